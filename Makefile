@@ -1,0 +1,13 @@
+.PHONY: build test lint
+
+build:
+	go build -o bin/stet ./cmd/stet
+
+test:
+	go test ./...
+
+lint:
+	test -z "$$(gofmt -l .)"
+	go vet ./...
+	go tool staticcheck ./...
+	GOOS=js GOARCH=wasm go build ./text

@@ -1,0 +1,66 @@
+// Package store keeps Stet's replicated logs in NATS JetStream, behind a narrow interface.
+package store
+
+import (
+	"context"
+	"errors"
+)
+
+// A Store holds named logs of records. Every operation is linearizable, and may be called from any goroutine.
+// Operations ride out failovers by retrying until their context ends.
+type Store interface {
+	// Append adds a record if the log still ends at after (the zero Pos for a new log), and returns once a quorum has
+	// synced it. It returns ErrConflict if the log ends elsewhere. After any error the record may or may not be there.
+	Append(ctx context.Context, log Log, after Pos, data []byte) (Pos, error)
+	// Last returns a log's last record, or the zero Record if it has none.
+	Last(ctx context.Context, log Log) (Record, error)
+	// Read returns every record still held whose number is from or more, in order and without gaps.
+	Read(ctx context.Context, log Log, from uint64) ([]Record, error)
+	// Trim discards the records before keep. Their bytes leave every disk within the store's sweep interval.
+	Trim(ctx context.Context, log Log, keep Pos) error
+	// List returns the names of the logs of one kind, sorted.
+	List(ctx context.Context, kind Kind) ([]string, error)
+
+	// Announce tells those who listen to a topic something, at most once and without storing it. It does not block.
+	Announce(topic string, data []byte)
+	// Listen calls hear with each announcement on a topic until stop is called.
+	Listen(topic string, hear func(data []byte)) (stop func())
+}
+
+// A Log is the address of a log. Its name is any UTF-8 of up to 255 bytes.
+type Log struct {
+	Kind Kind
+	Name string
+}
+
+// Kind separates logs whose traffic must not delay each other.
+type Kind uint8
+
+const (
+	Partition  Kind = iota // a few logs; small, urgent appends; trimmed every few seconds
+	Manuscript             // very many logs; appends of any size; records may stay for years
+	Setting                // a few logs that rarely change
+)
+
+// A Pos is a record's place in its log.
+type Pos struct {
+	Number uint64 // ours: 1, 2, 3 and so on in each log
+	Sum    uint64 // ours: a checksum of the record, chained to the one before
+	Seq    uint64 // the engine's
+}
+
+// A Record is what one Append wrote.
+type Record struct {
+	Pos
+	Data []byte
+}
+
+// MaxRecord is the most that one Append takes.
+const MaxRecord = 2 << 20
+
+var (
+	// ErrConflict means that the log did not end where an append expected.
+	ErrConflict = errors.New("store: the log has moved")
+	// ErrDamaged means that no replica has a sound copy of a record.
+	ErrDamaged = errors.New("store: damaged record")
+)

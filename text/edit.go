@@ -1,0 +1,165 @@
+// Package text is the engine: Peritext over RGA, with compaction that never changes a reading.
+package text
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"unicode/utf8"
+)
+
+// A Stamp is an edit's unique id and its rank. The cut comes first, so whatever is written under a newer cut
+// outranks all that a laptop under an older one will ever write. Ticks start at 1 under each cut.
+type Stamp struct {
+	Cut, Tick uint32
+	Replica   uint64
+}
+
+// Compare orders stamps by rank.
+func (a Stamp) Compare(b Stamp) int {
+	switch {
+	case a.Cut != b.Cut:
+		return cmp.Compare(a.Cut, b.Cut)
+	case a.Tick != b.Tick:
+		return cmp.Compare(a.Tick, b.Tick)
+	}
+	return cmp.Compare(a.Replica, b.Replica)
+}
+
+// A Name says which character an edit means. The zero Name is the edge of the text.
+type Name struct {
+	Number uint32 // the place, from 1, in the visible text of the edit's own cut; or else
+	Stamp  Stamp  // the stamp of a character that was logged after that cut
+}
+
+// A Span is Len characters with consecutive numbers or ticks.
+type Span struct {
+	From Name
+	Len  uint32
+}
+
+// A Key is what a mark sets: bold, link, or one particular comment.
+type Key struct {
+	Type  string
+	Name  string // which one, for a type that can overlap itself
+	Since uint32 // the cut under which a named mark was first made
+}
+
+// Kind says what an edit does.
+type Kind uint8
+
+const (
+	Insert Kind = iota // Text goes after At
+	Delete             // Spans die
+	Mark               // Key is Value from At up to End
+)
+
+// An Edit is one change to a manuscript. It names only characters that its author saw alive.
+type Edit struct {
+	Stamp   Stamp
+	Kind    Kind
+	Through bool // the mark ends just after End, not just before it
+	At, End Name
+	Text    string
+	Spans   []Span
+	Key     Key
+	Value   string // JSON, such as true or "https://example.org"; empty removes the mark
+}
+
+// Limits on one edit. A longer insertion or a more scattered deletion becomes several edits.
+const (
+	MaxText  = 32 << 10 // bytes of Text
+	MaxSpans = 2048
+	MaxValue = 16 << 10 // bytes of Value
+	MaxLabel = 255      // bytes of a key's Type or Name
+	MaxTick  = math.MaxInt32
+)
+
+// ErrInvalid is wrapped by every error about an edit that can have no effect.
+var ErrInvalid = errors.New("invalid edit")
+
+func invalid(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, args...))
+}
+
+// Ticks returns how many ticks the edit takes: one for each character inserted, or else one.
+func (e *Edit) Ticks() uint32 {
+	if e.Kind == Insert {
+		return uint32(utf8.RuneCountInString(e.Text))
+	}
+	return 1
+}
+
+// Check reports what is wrong with the edit, as far as that can be told without a document.
+func (e *Edit) Check() error {
+	if e.Stamp.Tick == 0 || uint64(e.Stamp.Tick)+uint64(e.Ticks()) > MaxTick {
+		return invalid("tick %d is out of range", e.Stamp.Tick)
+	}
+	switch e.Kind {
+	case Insert:
+		if e.Text == "" || len(e.Text) > MaxText || !utf8.ValidString(e.Text) {
+			return invalid("text must be 1 to %d bytes of UTF-8", MaxText)
+		}
+		return e.checkName(e.At, 1)
+	case Delete:
+		return e.checkDelete()
+	case Mark:
+		return e.checkMark()
+	}
+	return invalid("unknown kind %d", e.Kind)
+}
+
+func (e *Edit) checkDelete() error {
+	if len(e.Spans) == 0 || len(e.Spans) > MaxSpans {
+		return invalid("a deletion must have 1 to %d spans", MaxSpans)
+	}
+	for _, s := range e.Spans {
+		if s.From == (Name{}) || s.Len == 0 {
+			return invalid("a span must have a start and a length")
+		}
+		if err := e.checkName(s.From, s.Len); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *Edit) checkMark() error {
+	label := func(s string) bool { return len(s) <= MaxLabel && utf8.ValidString(s) }
+	switch k := e.Key; {
+	case k.Type == "" || !label(k.Type) || !label(k.Name):
+		return invalid("a mark needs a type, and its type and name must be at most %d bytes of UTF-8", MaxLabel)
+	case k.Since > e.Stamp.Cut || k.Name == "" && k.Since != 0:
+		return invalid("%s cannot date from cut %d", k.Type, k.Since)
+	case e.At == (Name{}) || e.Through && e.End == (Name{}):
+		return invalid("a mark must start on a character, and can only end through one")
+	case e.Value != "" && !validValue(e.Value):
+		return invalid("a mark's value must be at most %d bytes of JSON, and not null", MaxValue)
+	}
+	return cmp.Or(e.checkName(e.At, 1), e.checkName(e.End, 1))
+}
+
+func validValue(v string) bool {
+	return v == "true" || len(v) <= MaxValue && v[0] > ' ' && v[0] != 'n' && v[len(v)-1] > ' ' &&
+		utf8.ValidString(v) && json.Valid([]byte(v))
+}
+
+// checkName checks n characters from the named one on.
+func (e *Edit) checkName(name Name, n uint32) error {
+	last := name.Stamp
+	switch {
+	case name.Stamp == (Stamp{}):
+		if uint64(name.Number)+uint64(n) > MaxTick {
+			return invalid("number %d is out of range", name.Number)
+		}
+		return nil
+	case name.Number != 0 || last.Tick == 0 || uint64(last.Tick)+uint64(n) > MaxTick:
+		return invalid("malformed name %v", name)
+	}
+	if last.Tick += n - 1; last.Compare(e.Stamp) >= 0 {
+		return invalid("%v does not outrank %v, which it names", e.Stamp, last)
+	}
+	return nil
+}
