@@ -1,0 +1,59 @@
+package main
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/stetsync/stet/internal/auth"
+)
+
+func init() {
+	var (
+		secretFile, subject string
+		ttl                 time.Duration
+		patterns            [auth.Admin + 1][]string
+	)
+	cmd := &cobra.Command{
+		Use:     "token",
+		Short:   "Mint an access token",
+		Long:    "Print a signed token. A grant names a manuscript, or a prefix followed by *; the highest that matches counts.",
+		Example: "  stet token --secret-file secret --subject ann --write 'novel/*' --read style-guide --ttl 720h",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			secret, err := auth.LoadSecret(secretFile)
+			if err != nil {
+				return err
+			}
+			grants := map[string]auth.Level{}
+			for level, names := range patterns {
+				for _, name := range names {
+					grants[name] = auth.Level(level)
+				}
+			}
+			if len(grants) == 0 {
+				return errors.New("the token would grant nothing: give --read, --write or --admin")
+			}
+			if ttl <= 0 {
+				return errors.New("--ttl must be positive")
+			}
+			now := time.Now()
+			claims := auth.Claims{Subject: subject, ID: rand.Text(), IssuedAt: now, Expires: now.Add(ttl), Grants: grants}
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), secret.Mint(claims))
+			return err
+		},
+	}
+	f := cmd.Flags()
+	f.StringVar(&secretFile, "secret-file", "", "the cluster's secret")
+	f.StringVar(&subject, "subject", "", "who the token is for")
+	f.DurationVar(&ttl, "ttl", 24*time.Hour, "how long the token lasts")
+	for level := auth.Read; level <= auth.Admin; level++ {
+		f.StringArrayVar(&patterns[level], level.String(), nil, "grant "+level.String()+" access to a manuscript or prefix* (repeatable)")
+	}
+	cmd.MarkFlagRequired("secret-file")
+	cmd.MarkFlagRequired("subject")
+	root.AddCommand(cmd)
+}

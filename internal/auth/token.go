@@ -1,0 +1,104 @@
+package auth
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// A Level is what a token allows on a manuscript. Each level includes those below it.
+type Level uint8
+
+const (
+	None Level = iota
+	Read
+	Write
+	Admin
+)
+
+var levelNames = []string{"none", "read", "write", "admin"}
+
+func (l Level) String() string {
+	if int(l) >= len(levelNames) {
+		return fmt.Sprintf("level(%d)", uint8(l))
+	}
+	return levelNames[l]
+}
+
+// MarshalText returns the level's name.
+func (l Level) MarshalText() ([]byte, error) { return []byte(l.String()), nil }
+
+// UnmarshalText reads a level's name.
+func (l *Level) UnmarshalText(name []byte) error {
+	i := slices.Index(levelNames, string(name))
+	if i < 0 {
+		return fmt.Errorf("unknown level %q: want none, read, write or admin", name)
+	}
+	*l = Level(i)
+	return nil
+}
+
+// Claims are what a token says. Times are kept to the second.
+type Claims struct {
+	Subject  string // who holds the token
+	ID       string // tells this token from the subject's others
+	IssuedAt time.Time
+	Expires  time.Time
+	Grants   map[string]Level // by manuscript name, or by a prefix followed by *
+}
+
+// Level returns the highest level that any grant gives on a manuscript.
+func (c Claims) Level(doc string) Level {
+	level := c.Grants[doc]
+	for pattern, l := range c.Grants {
+		if prefix, ok := strings.CutSuffix(pattern, "*"); ok && strings.HasPrefix(doc, prefix) {
+			level = max(level, l)
+		}
+	}
+	return level
+}
+
+var (
+	// ErrExpired means that a token is genuine, but its time has passed.
+	ErrExpired = errors.New("the token has expired")
+	// ErrInvalid means that a token is malformed, or was not signed with this cluster's secret.
+	ErrInvalid = errors.New("the token is not valid")
+)
+
+type jwtClaims struct {
+	jwt.RegisteredClaims
+	Grants map[string]Level `json:"grants"`
+}
+
+// Mint returns a signed token (a JWT) that carries c.
+func (s Secret) Mint(c Claims) string {
+	j := jwtClaims{jwt.RegisteredClaims{Subject: c.Subject, ID: c.ID, ExpiresAt: jwt.NewNumericDate(c.Expires)}, c.Grants}
+	if !c.IssuedAt.IsZero() {
+		j.IssuedAt = jwt.NewNumericDate(c.IssuedAt)
+	}
+	return must(jwt.NewWithClaims(jwt.SigningMethodHS256, j).SignedString(s.derive("tokens")))
+}
+
+// Verify returns a token's claims, or ErrInvalid or ErrExpired. A token issued in the future is accepted, since the
+// minter's clock may be ahead.
+func (s Secret) Verify(token string, now time.Time) (Claims, error) {
+	var j jwtClaims
+	_, err := jwt.ParseWithClaims(token, &j, func(*jwt.Token) (any, error) { return s.derive("tokens"), nil },
+		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}),
+		jwt.WithExpirationRequired(),
+		jwt.WithTimeFunc(func() time.Time { return now }))
+	if errors.Is(err, jwt.ErrTokenExpired) {
+		return Claims{}, ErrExpired
+	} else if err != nil {
+		return Claims{}, fmt.Errorf("%w: %v", ErrInvalid, err)
+	}
+	c := Claims{Subject: j.Subject, ID: j.ID, Expires: j.ExpiresAt.Time, Grants: j.Grants}
+	if j.IssuedAt != nil {
+		c.IssuedAt = j.IssuedAt.Time
+	}
+	return c, nil
+}
