@@ -1,0 +1,258 @@
+// Package replay is Stet's specification: what a set of edits reads as when nothing is ever compacted.
+//
+// It is Peritext over an RGA tree. Each character is a child of the one it was typed after, siblings stand highest
+// stamp first, and the text is the tree read depth first. A deleted character stays in the tree. A mark covers a
+// stretch of that order, and on each character the highest stamp wins for each key. A cut changes nothing here: it
+// only notes the visible text, so that later edits can name characters by their place in it.
+//
+// The package shares no logic with the engine, so that each can judge the other.
+package replay
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+	"unicode/utf8"
+)
+
+// A Doc is the whole history of one manuscript.
+type Doc struct {
+	tree    tree
+	cuts    []numbering // the visible text at each cut so far; cut 0 is empty
+	edits   []edit      // in the order of the log
+	laptops map[string]*laptop
+	typed   map[author][]int32 // each author's inserts, as indexes into edits, by rising tick
+	deletes []deletion
+	marks   []mark
+	invalid []error
+}
+
+type laptop struct{ index, edits int32 }
+
+// An author is one replica under one cut, so its ticks are unique.
+type author struct{ cut, replica uint64 }
+
+type edit struct {
+	id          Stamp
+	laptop, nth int32 // it is this laptop's nth edit, from 0
+	window      int32 // it was logged after this cut and before the next
+	first, len  char  // the characters that it inserted
+}
+
+// A deletion kills len characters that were typed in a row.
+type deletion struct {
+	edit       int32
+	first, len char
+}
+
+type key struct {
+	typ, name string
+	since     uint64
+}
+
+type mark struct {
+	edit     int32
+	key      key
+	value    string // JSON; empty removes
+	from, to char   // to is root for the end of the text
+	through  bool
+}
+
+// New returns a manuscript with no history.
+func New() *Doc {
+	return &Doc{tree: newTree(), cuts: []numbering{{}}, laptops: map[string]*laptop{}, typed: map[author][]int32{}}
+}
+
+// Add takes the next line of the manuscript's history, and keeps no reference to it. Edits that never reached the
+// log come last. An edit that is repeated or invalid does nothing, but still counts as one of its laptop's edits;
+// only a line that no history could hold is an error.
+func (d *Doc) Add(l *Line) error {
+	var apply func(*Line, int32) error
+	switch l.Op {
+	case "cut":
+		if l.Cut != uint64(len(d.cuts)) {
+			return fmt.Errorf("cut %d follows cut %d", l.Cut, len(d.cuts)-1)
+		}
+		d.cuts = append(d.cuts, d.tree.visible())
+		return nil
+	case "insert":
+		apply = d.insert
+	case "delete":
+		apply = d.delete
+	case "mark":
+		apply = d.mark
+	default:
+		return fmt.Errorf("unknown op %q", l.Op)
+	}
+	if len(d.tree.nodes)+len(d.edits)+len(l.Text) >= math.MaxInt32 {
+		return errors.New("the history is too long")
+	}
+
+	by := d.laptops[l.By]
+	if by == nil {
+		by = &laptop{index: int32(len(d.laptops))}
+		d.laptops[l.By] = by
+	}
+	d.edits = append(d.edits, edit{id: l.ID, laptop: by.index, nth: by.edits, window: int32(len(d.cuts) - 1)})
+	by.edits++
+
+	var err error
+	switch {
+	case l.ID.tick() == 0 || l.ID.tick() >= math.MaxInt32:
+		err = errors.New("its tick is out of range")
+	case l.ID.cut() >= uint64(len(d.cuts)):
+		err = errors.New("its cut has not been taken")
+	default:
+		err = apply(l, int32(len(d.edits)-1))
+	}
+	if err != nil {
+		d.invalid = append(d.invalid, fmt.Errorf("%s %v by %s: %w", l.Op, l.ID, l.By, err))
+	}
+	return nil
+}
+
+// Invalid says why each invalid edit did nothing. An honest history has none.
+func (d *Doc) Invalid() []error { return d.invalid }
+
+// Edits returns how many edits each laptop has in the history.
+func (d *Doc) Edits() map[string]int {
+	all := make(map[string]int, len(d.laptops))
+	for name, l := range d.laptops {
+		all[name] = int(l.edits)
+	}
+	return all
+}
+
+func (d *Doc) insert(l *Line, index int32) error {
+	length := char(utf8.RuneCountInString(l.Text))
+	if length == 0 || !utf8.ValidString(l.Text) {
+		return errors.New("it has no text")
+	}
+	who := author{l.ID[0], l.ID[2]}
+	typed := d.typed[who]
+	i := d.firstEndingAfter(typed, l.ID.tick())
+	if i < len(typed) && d.edits[typed[i]].id.tick() < l.ID.tick()+uint64(length) {
+		return nil // a repeat
+	}
+	parent, err := d.findOrEdge(l.After, l.ID)
+	if err != nil {
+		return err
+	}
+	d.typed[who] = slices.Insert(typed, i, index)
+	d.edits[index].first, d.edits[index].len = char(len(d.tree.nodes)), length
+	d.tree.add(parent, l.Text, index, func(sibling char) bool { return d.stamp(sibling).compare(l.ID) > 0 })
+	return nil
+}
+
+// delete kills every character of every span or, if one name is bad, none.
+func (d *Doc) delete(l *Line, index int32) error {
+	if len(l.Spans) == 0 {
+		return errors.New("it has no spans")
+	}
+	var runs []deletion
+	for _, span := range l.Spans {
+		if span.Len <= 0 {
+			return errors.New("a span is empty")
+		}
+		for i := range span.Len {
+			c, err := d.find(span.From.plus(i), l.ID)
+			if err != nil {
+				return err
+			}
+			if last := len(runs) - 1; last >= 0 && runs[last].first+runs[last].len == c {
+				runs[last].len++
+			} else {
+				runs = append(runs, deletion{index, c, 1})
+			}
+		}
+	}
+	for _, run := range runs {
+		for i := range run.len {
+			d.tree.kill(run.first + i)
+		}
+	}
+	d.deletes = append(d.deletes, runs...)
+	return nil
+}
+
+// mark notes a mark for later readings. A reversed range needs no check, because it covers nothing.
+func (d *Doc) mark(l *Line, index int32) error {
+	m := mark{edit: index, key: key{typ: l.Type, name: l.Name}, through: l.Through.kind != absent}
+	if l.Since != nil {
+		m.key.since = *l.Since
+	}
+	if string(l.Value) != "null" {
+		m.value = string(l.Value)
+	}
+	switch {
+	case l.Type == "":
+		return errors.New("it has no type")
+	case m.key.since > l.ID.cut() || m.key.since != 0 && l.Name == "":
+		return fmt.Errorf("it cannot date from cut %d", m.key.since)
+	case m.through && l.Before.kind != absent:
+		return errors.New("it has two ends")
+	}
+	var errFrom, errTo error
+	m.from, errFrom = d.find(l.From, l.ID)
+	if m.through {
+		m.to, errTo = d.find(l.Through, l.ID)
+	} else {
+		m.to, errTo = d.findOrEdge(l.Before, l.ID)
+	}
+	if err := cmp.Or(errFrom, errTo); err != nil {
+		return err
+	}
+	d.marks = append(d.marks, m)
+	return nil
+}
+
+// find returns the character that an edit names. The edit may name by number what its own cut shows, and by stamp
+// what was logged since that cut and ranks below the edit.
+func (d *Doc) find(n Name, by Stamp) (char, error) {
+	switch n.kind {
+	case numbered:
+		if c, ok := d.cuts[by.cut()].at(n.number); ok {
+			return c, nil
+		}
+		return 0, fmt.Errorf("cut %d has no character %d", by.cut(), n.number)
+	case stamped:
+		typed := d.typed[author{n.stamp[0], n.stamp[2]}]
+		i := d.firstEndingAfter(typed, n.stamp.tick())
+		if i == len(typed) || d.edits[typed[i]].id.tick() > n.stamp.tick() {
+			return 0, fmt.Errorf("no character %v is logged before it", n.stamp)
+		}
+		e := &d.edits[typed[i]]
+		if uint64(e.window) < by.cut() {
+			return 0, fmt.Errorf("%v was logged before cut %d, so only a number can name it", n.stamp, by.cut())
+		}
+		if n.stamp.compare(by) >= 0 {
+			return 0, fmt.Errorf("it does not outrank %v", n.stamp)
+		}
+		return e.first + char(n.stamp.tick()-e.id.tick()), nil
+	}
+	return 0, errors.New("it names the edge of the text where it needs a character")
+}
+
+func (d *Doc) findOrEdge(n Name, by Stamp) (char, error) {
+	if n.isEdge() {
+		return root, nil
+	}
+	return d.find(n, by)
+}
+
+// firstEndingAfter returns the first of an author's inserts that uses the given tick or a later one.
+func (d *Doc) firstEndingAfter(inserts []int32, tick uint64) int {
+	return sort.Search(len(inserts), func(i int) bool {
+		e := &d.edits[inserts[i]]
+		return e.id.tick()+uint64(e.len) > tick
+	})
+}
+
+// stamp returns a character's stamp. An insert's characters take consecutive ticks.
+func (d *Doc) stamp(c char) Stamp {
+	e := &d.edits[d.tree.nodes[c].edit]
+	return Stamp{e.id[0], e.id[1] + uint64(c-e.first), e.id[2]}
+}

@@ -1,0 +1,140 @@
+package replay
+
+import (
+	"slices"
+	"sort"
+)
+
+// A char is a character, counted in the order of arrival.
+type char = int32
+
+// root is the start of the text: the parent of all that is typed there. It is nobody's child or sibling, so in
+// those links it means "none".
+const root char = 0
+
+type node struct {
+	letter         rune
+	edit           int32 // the insert that made it
+	child, sibling char  // its highest child, and its next lower sibling
+	page           int32
+	dead           bool
+}
+
+// A tree holds every character ever typed. Walking it at each cut would be too slow for a book, so it also keeps
+// its depth-first order written out on pages.
+type tree struct {
+	nodes []node
+	pages []page // in the order made; the text starts on page 0
+}
+
+type page struct {
+	chars []char
+	next  int32  // the page that follows, or 0
+	live  []char // the live ones among chars, unless stale; replaced and never changed, because cuts share it
+	stale bool
+}
+
+const pageSize = 512
+
+func newTree() tree {
+	return tree{nodes: []node{root: {dead: true}}, pages: []page{{chars: []char{root}}}}
+}
+
+// add hangs a text under parent, below the siblings that outrank it. Each further character is the only child of
+// the one before it.
+func (t *tree) add(parent char, text string, edit int32, outranks func(sibling char) bool) {
+	above, below := root, t.nodes[parent].child
+	for below != root && outranks(below) {
+		above, below = below, t.nodes[below].sibling
+	}
+	first, previous := char(len(t.nodes)), parent
+	if above == root {
+		t.nodes[parent].child = first
+	} else {
+		previous = t.lastUnder(above)
+		t.nodes[above].sibling = first
+	}
+	for _, letter := range text {
+		t.nodes = append(t.nodes, node{letter: letter, edit: edit, child: char(len(t.nodes) + 1)})
+	}
+	t.nodes[len(t.nodes)-1].child = root
+	t.nodes[first].sibling = below
+	t.write(previous, first)
+}
+
+// lastUnder returns the last character of c's subtree.
+func (t *tree) lastUnder(c char) char {
+	for t.nodes[c].child != root {
+		for c = t.nodes[c].child; t.nodes[c].sibling != root; {
+			c = t.nodes[c].sibling
+		}
+	}
+	return c
+}
+
+// write puts the newest characters, from first on, right after previous, and splits their page if it overflows.
+func (t *tree) write(previous, first char) {
+	at := t.nodes[previous].page
+	added := make([]char, 0, 32)
+	for c := first; c < char(len(t.nodes)); c++ {
+		t.nodes[c].page = at
+		added = append(added, c)
+	}
+	chars := t.pages[at].chars
+	chars = slices.Insert(chars, slices.Index(chars, previous)+1, added...)
+	for len(chars) > pageSize {
+		rest := len(chars) - pageSize/2
+		for _, c := range chars[rest:] {
+			t.nodes[c].page = int32(len(t.pages))
+		}
+		t.pages = append(t.pages, page{chars: slices.Clone(chars[rest:]), next: t.pages[at].next, stale: true})
+		t.pages[at].next, chars = int32(len(t.pages)-1), chars[:rest]
+	}
+	t.pages[at].chars, t.pages[at].stale = chars, true
+}
+
+func (t *tree) kill(c char) {
+	t.nodes[c].dead = true
+	t.pages[t.nodes[c].page].stale = true
+}
+
+// inOrder yields the pages in reading order.
+func (t *tree) inOrder(yield func(*page) bool) {
+	for p := &t.pages[0]; yield(p) && p.next != 0; {
+		p = &t.pages[p.next]
+	}
+}
+
+// A numbering is the visible text at a cut, in parts.
+type numbering struct {
+	parts [][]char
+	ends  []int32 // the number that follows each part
+}
+
+func (t *tree) visible() (n numbering) {
+	length := 0
+	for p := range t.inOrder {
+		if p.stale {
+			p.live, p.stale = nil, false
+			for _, c := range p.chars {
+				if !t.nodes[c].dead {
+					p.live = append(p.live, c)
+				}
+			}
+		}
+		if len(p.live) > 0 {
+			length += len(p.live)
+			n.parts, n.ends = append(n.parts, p.live), append(n.ends, int32(length))
+		}
+	}
+	return n
+}
+
+func (n numbering) at(number int64) (char, bool) {
+	i := sort.Search(len(n.ends), func(i int) bool { return int64(n.ends[i]) > number })
+	if number < 0 || i == len(n.ends) {
+		return 0, false
+	}
+	part := n.parts[i]
+	return part[len(part)-int(int64(n.ends[i])-number)], true
+}
