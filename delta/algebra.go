@@ -1,0 +1,116 @@
+package delta
+
+import "cmp"
+
+// Compose returns the one delta that does a and then b. If a is a document, so is the result, provided that b fits it.
+func Compose(a, b Delta) Delta {
+	x, y := iterator{rest: a}, iterator{rest: b}
+	var out Builder
+	for x.more() || y.more() {
+		p, m := x.peek()
+		q, n := y.peek()
+		switch {
+		case q.Insert != "":
+			out.Push(y.take(n))
+		case p.Delete > 0:
+			out.Push(x.take(m))
+		default:
+			n = min(m, n)
+			p, q = x.take(n), y.take(n)
+			switch {
+			case q.Delete > 0:
+				out.Delete(p.Retain)
+			case p.Insert != "":
+				out.Insert(p.Insert, p.Attributes.Apply(q.Attributes))
+			default:
+				out.Retain(n, combine(p.Attributes, q.Attributes, func(x, y *Attribute) *Attribute { return cmp.Or(y, x) }))
+			}
+		}
+	}
+	return out.Delta()
+}
+
+// Transform takes two patches to the same document and returns b as it applies after a. If aWins, a's text comes first
+// where both insert, and a's value stands where both set a mark.
+func Transform(a, b Delta, aWins bool) Delta {
+	x, y := iterator{rest: a}, iterator{rest: b}
+	var out Builder
+	for y.more() {
+		p, m := x.peek()
+		q, n := y.peek()
+		switch {
+		case p.Insert != "" && (aWins || q.Insert == ""):
+			x.take(m)
+			out.Retain(m, nil)
+		case q.Insert != "":
+			out.Push(y.take(n))
+		default:
+			n = min(m, n)
+			p, q = x.take(n), y.take(n)
+			if aWins {
+				q.Attributes = q.Attributes.without(p.Attributes)
+			}
+			if p.Delete == 0 {
+				out.Push(q)
+			}
+		}
+	}
+	return out.Delta()
+}
+
+// TransformPosition returns where a position is after a patch. If stay is set, text that is inserted just there goes
+// after it; otherwise the position moves on.
+func TransformPosition(patch Delta, pos int, stay bool) int {
+	at := 0
+	for _, o := range patch {
+		if at > pos {
+			break
+		}
+		n := o.Len()
+		if o.Delete > 0 {
+			pos -= min(n, pos-at)
+			continue
+		}
+		if o.Insert != "" && (at < pos || !stay) {
+			pos += n
+		}
+		at += n
+	}
+	return pos
+}
+
+// A Source is a document that can be read in parts. A Delta is one.
+type Source interface {
+	Slice(from, to int) Delta
+}
+
+// Invert returns the patch that undoes a patch to base. It reads only what the patch deletes or reformats.
+func Invert(patch Delta, base Source) Delta {
+	var out Builder
+	whole, isDelta := base.(Delta)
+	it, at := iterator{rest: whole}, 0
+	for _, o := range patch {
+		n := o.Len()
+		if o.Insert != "" {
+			out.Delete(n)
+			continue
+		}
+		if o.Delete == 0 && len(o.Attributes) == 0 {
+			it.each(n, func(Op, int) {})
+			out.Retain(n, nil)
+		} else {
+			if !isDelta { // a Delta is read in one pass instead, as slicing it takes linear time
+				it = iterator{rest: base.Slice(at, at+n)}
+			}
+			it.each(n, func(old Op, k int) {
+				if o.Delete > 0 {
+					out.Push(old)
+				} else {
+					out.Retain(k, old.Attributes.Apply(o.Attributes).Diff(old.Attributes))
+				}
+			})
+		}
+		at += n
+	}
+	return out.Delta()
+}

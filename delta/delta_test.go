@@ -1,0 +1,177 @@
+package delta
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+)
+
+func parse(t testing.TB, s string) (d Delta) {
+	t.Helper()
+	if err := json.Unmarshal([]byte(s), &d); err != nil {
+		t.Fatal(err)
+	}
+	return d
+}
+
+func plain(s string) Delta { return new(Builder).Insert(s, nil).Delta() }
+
+func randomChange(r *rand.Rand) (a Attributes) {
+	for _, m := range []Attribute{{"bold", "", "true"}, {"comment", "c1", "true"}, {"comment", "c2", "true"}, {"link", "", fmt.Sprintf(`"<%d>"`, r.IntN(2))}} {
+		switch r.IntN(6) {
+		case 0:
+			m.Value = ""
+			fallthrough
+		case 1:
+			a = append(a, m)
+		}
+	}
+	return a
+}
+
+func randomPatch(r *rand.Rand, n int) Delta {
+	var b Builder
+	for range 1 + r.IntN(8) {
+		k := min(n, r.IntN(9))
+		switch r.IntN(4) {
+		case 0:
+			for range 1 + r.IntN(8) {
+				b.Insert([]string{"a", "b", "the", " ", " ", "\n", "é", "😀", "字", ". ", `"`}[r.IntN(11)], Attributes(nil).Apply(randomChange(r)))
+			}
+			continue
+		case 1:
+			b.Delete(k)
+		case 2:
+			b.Retain(k, randomChange(r))
+		default:
+			b.Retain(k, nil)
+		}
+		n -= k
+	}
+	return b.Delta()
+}
+
+func randomDoc(r *rand.Rand) (d Delta) {
+	for range 1 + r.IntN(6) {
+		d = Compose(d, randomPatch(r, d.Len()))
+	}
+	return d
+}
+
+// sliced hides that a Source is a Delta.
+type sliced struct{ Delta }
+
+func TestLaws(t *testing.T) {
+	for seed := range uint64(3000) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		doc := randomDoc(r)
+		a, b := randomPatch(r, doc.Len()), randomPatch(r, doc.Len())
+		da, db := Compose(doc, a), Compose(doc, b)
+		same := func(law string, got, want Delta) {
+			t.Helper()
+			if !got.Equal(want) {
+				t.Fatalf("seed %d: %s\ndoc  %v\na    %v\nb    %v\ngot  %v\nwant %v", seed, law, doc, a, b, got, want)
+			}
+		}
+		same("JSON of a document", parse(t, da.String()), da)
+		same("JSON of a patch", parse(t, a.String()), a)
+		same("transform converges", Compose(da, Transform(a, b, true)), Compose(db, Transform(b, a, false)))
+		next := randomPatch(r, da.Len())
+		same("compose associates", Compose(doc, Compose(a, next)), Compose(da, next))
+		same("invert", Compose(da, Invert(a, doc)), doc)
+		same("invert from slices", Invert(a, sliced{doc}), Invert(a, doc))
+		same("diff", Compose(da, Diff(da, db)), db)
+		same("merge with nothing of theirs", Compose(doc, Merge(doc, da, doc)), da)
+		same("merge with nothing of mine", Merge(doc, doc, db), nil)
+		same("merge with the same change", Merge(doc, da, da), nil)
+		same("union with itself", Union(da, da), nil)
+		for _, patch := range []Delta{Merge(doc, da, db), Union(da, db)} {
+			for _, o := range Compose(db, patch) {
+				if o.Insert == "" {
+					t.Fatalf("seed %d: %v does not fit %v", seed, patch, db)
+				}
+			}
+		}
+		united := Compose(db, Union(da, db)).Text()
+		if !within(da.Text(), united) || !within(db.Text(), united) {
+			t.Fatalf("seed %d: the union of %q and %q is %q", seed, da.Text(), db.Text(), united)
+		}
+		at := r.IntN(doc.Len() + 1)
+		for _, stay := range []bool{true, false} {
+			caret := Transform(a, new(Builder).Retain(at, nil).Insert("|", nil).Delta(), !stay)
+			if got, want := TransformPosition(a, at, stay), caret.Len()-1; got != want {
+				t.Fatalf("seed %d: position %d over %v is %d, want %d", seed, at, a, got, want)
+			}
+		}
+	}
+}
+
+// within reports whether the characters of a are in b, in order.
+func within(a, b string) bool {
+	for _, r := range a {
+		var ok bool
+		if _, b, ok = strings.Cut(b, string(r)); !ok {
+			return false
+		}
+	}
+	return true
+}
+
+func TestJSON(t *testing.T) {
+	for in, want := range map[string]string{
+		`[{"insert":"<a>\n","attributes":{"link":"https://x?a\u0026b","comment":["c2","c1"],"bold":true}}]`: `[{"insert":"<a>\n","attributes":{"bold":true,"comment":["c1","c2"],"link":"https://x?a&b"}}]`,
+		`{"ops":[{"insert":"a","attributes":{"bold":null,"comment":{"c1":true,"c2":null}}}]}`:               `[{"insert":"a","attributes":{"comment":["c1"]}}]`,
+		`[{"retain":2,"attributes":{"bold":null,"comment":{"c2":null,"c1":true}}},{"delete":1}]`:            `[{"retain":2,"attributes":{"bold":null,"comment":{"c1":true,"c2":null}}},{"delete":1}]`,
+		`null`: `[]`,
+	} {
+		if got := parse(t, in).String(); got != want {
+			t.Errorf("%s\ngot  %s\nwant %s", in, got, want)
+		}
+	}
+	for _, bad := range []string{`{}`, `[{"insert":{"image":"x"}}]`, `[{"retain":-1}]`, `[{"insert":"a","delete":1}]`, `[{"retain":1,"attributes":{"comment":[1]}}]`, `[{"retain":1,"attributes":7}]`, `[{"delete":1e18}]`} {
+		if json.Unmarshal([]byte(bad), new(Delta)) == nil {
+			t.Errorf("%s was accepted", bad)
+		}
+	}
+}
+
+func TestUndo(t *testing.T) {
+	doc := parse(t, `[{"insert":"one "},{"insert":"two","attributes":{"bold":true}}]`)
+	var u Undo
+	edit := func(s string, group bool) {
+		u.Record(Invert(parse(t, s), doc), group)
+		doc = Compose(doc, parse(t, s))
+	}
+	step := func(patch Delta, want string) {
+		t.Helper()
+		if doc = Compose(doc, patch); doc.String() != want {
+			t.Fatalf("got %v, want %s", doc, want)
+		}
+	}
+	edit(`[{"retain":4},{"delete":3}]`, false)
+	edit(`[{"retain":4},{"insert":"a"}]`, false)
+	edit(`[{"retain":5},{"insert":"b"}]`, true)
+	remote := parse(t, `[{"delete":4},{"retain":1},{"insert":"X"}]`)
+	u.Rebase(remote)
+	step(remote, `[{"insert":"aXb"}]`)
+	step(u.Undo(doc), `[{"insert":"X"}]`)
+	step(u.Undo(doc), `[{"insert":"X"},{"insert":"two","attributes":{"bold":true}}]`)
+	step(u.Undo(doc), doc.String())
+	step(u.Redo(doc), `[{"insert":"X"}]`)
+	step(u.Redo(doc), `[{"insert":"aXb"}]`)
+	for range 2 * maxUndoSteps {
+		edit(`[{"insert":"a"}]`, false)
+	}
+	if len(u.undo) != maxUndoSteps || u.CanRedo() {
+		t.Errorf("%d steps to undo, %d to redo", len(u.undo), len(u.redo))
+	}
+}
+
+func ExampleCompose() {
+	doc := Delta{{Insert: "Let it go"}}
+	patch := new(Builder).Retain(7, nil).Delete(2).Insert("stand", Attributes{{Type: "bold", Value: "true"}}).Delta()
+	fmt.Println(Compose(doc, patch))
+	// Output: [{"insert":"Let it "},{"insert":"stand","attributes":{"bold":true}}]
+}

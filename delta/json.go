@@ -1,0 +1,211 @@
+package delta
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+)
+
+// MarshalJSON writes d as an array of Quill ops. On an insert, the marks of a named type are a sorted list of names,
+// "comment":["c1"]; on a retain they are an object, "comment":{"c1":true,"c2":null}. If a type has both named marks and
+// an unnamed one, only the named are written. Note that json.Marshal adds HTML escaping of its own.
+func (d Delta) MarshalJSON() ([]byte, error) { return d.AppendJSON(nil), nil }
+
+// MarshalJSON writes one Quill op.
+func (o Op) MarshalJSON() ([]byte, error) { return o.appendJSON(nil), nil }
+
+// String returns d as JSON.
+func (d Delta) String() string { return string(d.AppendJSON(nil)) }
+
+// AppendJSON appends what MarshalJSON returns to b.
+func (d Delta) AppendJSON(b []byte) []byte {
+	b = append(b, '[')
+	for i, o := range d {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = o.appendJSON(b)
+	}
+	return append(b, ']')
+}
+
+func (o Op) appendJSON(b []byte) []byte {
+	switch {
+	case o.Insert != "":
+		b = appendString(append(b, `{"insert":`...), o.Insert)
+	case o.Delete > 0:
+		b = strconv.AppendInt(append(b, `{"delete":`...), int64(o.Delete), 10)
+	default:
+		b = strconv.AppendInt(append(b, `{"retain":`...), int64(o.Retain), 10)
+	}
+	if len(o.Attributes) > 0 {
+		b = o.Attributes.appendJSON(append(b, `,"attributes":`...), o.Insert != "")
+	}
+	return append(b, '}')
+}
+
+func (a Attributes) appendJSON(b []byte, asList bool) []byte {
+	for sep := byte('{'); len(a) > 0; sep = ',' {
+		n := 1
+		for n < len(a) && a[n].Type == a[0].Type {
+			n++
+		}
+		same := a[:n]
+		a = a[n:]
+		b = append(appendString(append(b, sep), same[0].Type), ':')
+		if same[0].Name == "" {
+			if n == 1 {
+				b = appendValue(b, same[0].Value)
+				continue
+			}
+			same = same[1:]
+		}
+		next, end := byte('{'), byte('}')
+		if asList {
+			next, end = '[', ']'
+		}
+		for _, m := range same {
+			b, next = appendString(append(b, next), m.Name), ','
+			if !asList {
+				b = appendValue(append(b, ':'), m.Value)
+			}
+		}
+		b = append(b, end)
+	}
+	return append(b, '}')
+}
+
+func appendValue(b []byte, v string) []byte {
+	switch {
+	case v == "":
+		return append(b, "null"...)
+	case v == "true" || json.Valid([]byte(v)):
+		return append(b, v...)
+	}
+	return appendString(b, v) // a peer's malformed value must not break out of its place
+}
+
+// Quote returns a string as the JSON value of an attribute.
+func Quote(s string) string { return string(appendString(nil, s)) }
+
+func appendString(b []byte, s string) []byte {
+	b = append(b, '"')
+	for _, r := range s {
+		switch {
+		case r == '"' || r == '\\':
+			b = append(b, '\\', byte(r))
+		case r == '\n':
+			b = append(b, `\n`...)
+		case r == '\t':
+			b = append(b, `\t`...)
+		case r == '\r':
+			b = append(b, `\r`...)
+		case r < ' ':
+			b = fmt.Appendf(b, `\u%04x`, r)
+		default:
+			b = utf8.AppendRune(b, r)
+		}
+	}
+	return append(b, '"')
+}
+
+type wireOp struct {
+	Insert         string
+	Retain, Delete int
+	Attributes     json.RawMessage
+}
+
+// UnmarshalJSON reads an array of Quill ops, or an object that holds one as "ops". Either form of a named type is
+// accepted on any op, so the value of an unnamed mark cannot be an array or an object. Embeds are an error.
+func (d *Delta) UnmarshalJSON(data []byte) error {
+	var doc struct{ Ops []wireOp }
+	var into any = &doc.Ops
+	wrapped := bytes.HasPrefix(bytes.TrimSpace(data), []byte("{"))
+	if wrapped {
+		into = &doc
+	}
+	if err := json.Unmarshal(data, into); err != nil {
+		return fmt.Errorf("delta: %w", err)
+	}
+	if wrapped && doc.Ops == nil {
+		return errors.New(`delta: want an array of ops, or an object with "ops"`)
+	}
+	out := make(Delta, 0, len(doc.Ops))
+	formats := map[string]Attributes{} // a long document has few distinct formats
+	for i, w := range doc.Ops {
+		o := Op{Insert: w.Insert, Retain: w.Retain, Delete: w.Delete}
+		kinds := min(len(o.Insert), 1) + min(o.Retain, 1) + min(o.Delete, 1)
+		if kinds > 1 || min(o.Retain, o.Delete) < 0 || max(o.Retain, o.Delete) > math.MaxInt32 {
+			return fmt.Errorf("delta: op %d must have one of insert, retain and delete, with a possible length", i)
+		}
+		if kinds == 0 {
+			continue
+		}
+		if len(w.Attributes) > 0 && o.Delete == 0 {
+			a, ok := formats[string(w.Attributes)]
+			if !ok {
+				var err error
+				if a, err = parseAttributes(w.Attributes); err != nil {
+					return fmt.Errorf("delta: attributes of op %d: %w", i, err)
+				}
+				formats[string(w.Attributes)] = a
+			}
+			if o.Insert != "" && slices.ContainsFunc(a, func(m Attribute) bool { return m.Value == "" }) {
+				a = Attributes(nil).Apply(a)
+			}
+			o.Attributes = a
+		}
+		out = append(out, o)
+	}
+	*d = out
+	return nil
+}
+
+func parseAttributes(data []byte) (a Attributes, err error) {
+	var types map[string]json.RawMessage
+	if err := json.Unmarshal(data, &types); err != nil {
+		return nil, err
+	}
+	for typ, raw := range types {
+		named := map[string]json.RawMessage{}
+		switch raw[0] {
+		case '[':
+			var names []string
+			err = json.Unmarshal(raw, &names)
+			for _, name := range names {
+				named[name] = json.RawMessage("true")
+			}
+		case '{':
+			err = json.Unmarshal(raw, &named)
+		default:
+			a = append(a, Attribute{Type: typ, Value: canonical(raw)})
+		}
+		if _, blank := named[""]; err != nil || blank {
+			return nil, fmt.Errorf("%q must list names, none of them empty", typ)
+		}
+		for name, raw := range named {
+			a = append(a, Attribute{typ, name, canonical(raw)})
+		}
+	}
+	slices.SortFunc(a, compareKeys)
+	return a, nil
+}
+
+// canonical spells a string one way however it was escaped, since values are compared as text.
+func canonical(raw []byte) string {
+	v := string(raw)
+	var s string
+	switch {
+	case v == "null":
+		return ""
+	case v[0] == '"' && strings.Contains(v, `\`) && json.Unmarshal(raw, &s) == nil:
+		return Quote(s)
+	}
+	return v
+}

@@ -1,0 +1,90 @@
+package delta
+
+import "slices"
+
+// The most steps that each stack of an Undo holds, and the most bytes of text in all but its newest.
+const (
+	maxUndoSteps = 200
+	maxUndoBytes = 4 << 20
+)
+
+// Undo holds the patches that take back, and make again, one writer's own edits. It works by position and keeps the
+// text and formatting that it would bring back, so compaction does not affect it. Every change to the document must
+// reach it once: as Record, as Rebase, or as the result of Undo or Redo. The zero value is ready to use.
+type Undo struct {
+	undo, redo stack
+	open       bool // whether the next edit may join the newest step
+}
+
+// Record notes one's own edit by its inverse (see Invert). With group set, it joins the step before it.
+func (u *Undo) Record(inverse Delta, group bool) {
+	if len(inverse) == 0 {
+		return
+	}
+	if group && u.open {
+		inverse = Compose(inverse, u.undo.pop())
+	}
+	u.undo.push(inverse)
+	u.redo, u.open = nil, len(inverse) > 0
+}
+
+// Rebase moves every step over a patch that somebody else made.
+func (u *Undo) Rebase(patch Delta) {
+	u.undo.rebase(patch)
+	u.redo.rebase(patch)
+}
+
+// Undo returns the patch to doc that takes back the newest step, or nil if there is none. The caller must apply it,
+// and must not record it.
+func (u *Undo) Undo(doc Source) Delta { return u.move(&u.undo, &u.redo, doc) }
+
+// Redo is like Undo, for the step that was last taken back.
+func (u *Undo) Redo(doc Source) Delta { return u.move(&u.redo, &u.undo, doc) }
+
+// CanUndo reports whether there is a step to take back.
+func (u *Undo) CanUndo() bool { return len(u.undo) > 0 }
+
+// CanRedo reports whether there is a step to make again.
+func (u *Undo) CanRedo() bool { return len(u.redo) > 0 }
+
+func (u *Undo) move(from, to *stack, doc Source) Delta {
+	u.open = false
+	patch := from.pop()
+	to.push(Invert(patch, doc))
+	return patch
+}
+
+// A stack's last patch applies to the document as it is, and each other one after those that follow it.
+type stack []Delta
+
+func (s *stack) pop() (d Delta) {
+	if n := len(*s) - 1; n >= 0 {
+		d = (*s)[n]
+		*s = slices.Delete(*s, n, n+1)
+	}
+	return d
+}
+
+func (s *stack) push(d Delta) {
+	if len(d) == 0 {
+		return
+	}
+	keep := len(*s)
+	for size := 0; keep > 0 && len(*s)-keep < maxUndoSteps-1; keep-- {
+		for _, o := range (*s)[keep-1] {
+			size += len(o.Insert)
+		}
+		if size > maxUndoBytes {
+			break
+		}
+	}
+	*s = append(slices.Delete(*s, 0, keep), d)
+}
+
+func (s *stack) rebase(patch Delta) {
+	for i := len(*s) - 1; i >= 0 && len(patch) > 0; i-- {
+		step := (*s)[i]
+		(*s)[i], patch = Transform(patch, step, true), Transform(step, patch, false)
+	}
+	*s = slices.DeleteFunc(*s, func(d Delta) bool { return len(d) == 0 })
+}
