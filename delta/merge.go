@@ -11,20 +11,19 @@ const beyondChance = 16
 func Merge(base, mine, theirs Delta) Delta {
 	b, m, t := flatten(base), flatten(mine), flatten(theirs)
 	toMine, toTheirs := matchWords(b.text, m.text), matchWords(b.text, t.text)
+	inMine := survivors(b.text, m.text, trusted(b.text, m.text, toMine))
+	inTheirs := survivors(b.text, t.text, trusted(b.text, t.text, toTheirs))
 
-	// Formatting a stray word does little harm, so the marks follow every match.
-	var marks Builder
-	inMine, inTheirs := survivors(b.text, m.text, toMine), survivors(b.text, t.text, toTheirs)
+	// A word of theirs that may be a stray is never deleted, but formatting it does little harm.
+	var marks, out Builder
+	maybeMine, maybeTheirs := survivors(b.text, m.text, toMine), survivors(b.text, t.text, toTheirs)
 	for i, done := 0, 0; i < len(b.text); i++ {
-		if mi, ti := inMine[i], inTheirs[i]; mi >= 0 && ti >= 0 {
+		if mi, ti := maybeMine[i], maybeTheirs[i]; mi >= 0 && ti >= 0 && inTheirs[i] < 0 {
 			marks.Retain(ti-done, nil).Retain(1, remake(b.format[i], m.format[mi], t.format[ti]))
 			done = ti + 1
 		}
 	}
 
-	var out Builder
-	inMine = survivors(b.text, m.text, trusted(b.text, m.text, toMine))
-	inTheirs = survivors(b.text, t.text, trusted(b.text, t.text, toTheirs))
 	b0, m0, t0 := 0, 0, 0
 	for i := range len(b.text) + 1 {
 		mi, ti := inMine[i], inTheirs[i]
