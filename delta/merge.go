@@ -130,14 +130,29 @@ func mergeStretch(out *Builder, base flat, mine, theirs version) {
 	m, _ := mine.split()
 	t, dropOld := theirs.split()
 	var b Builder
-	shared := trusted(m.text, t.text, matchWords(m.text, t.text))
-	unite(&b, m, t, slices.DeleteFunc(shared, func(x match) bool { return x.n < beyondChance/2 }))
+	unite(&b, m, t, shared(m.text, t.text))
 	left := len(theirs.text)
 	for _, o := range Compose(dropOld, b.Delta()) {
 		out.Push(o)
 		left -= o.Retain + o.Delete
 	}
 	out.Retain(left, nil)
+}
+
+// shared returns what two insertions at one place owe to a common source. Two writers may well use the same phrase, so
+// a short match counts only if one insertion is nearly all in the other, or begins with the other's end.
+func shared(a, b []rune) []match {
+	ms, total := trusted(a, b, matchWords(a, b)), 0
+	for _, m := range ms {
+		total += m.n
+	}
+	if n := min(len(a), len(b)); total == n || total >= 5*beyondChance && total*10 >= n*9 {
+		return ms
+	}
+	return slices.DeleteFunc(ms, func(m match) bool {
+		continues := m.a == 0 && m.b+m.n == len(b) || m.b == 0 && m.a+m.n == len(a)
+		return m.n < beyondChance/2 || m.n < 5*beyondChance && !continues
+	})
 }
 
 // mergeInsertions handles a word in or next to which each side only typed once, and reports whether that is so.

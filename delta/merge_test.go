@@ -24,6 +24,7 @@ func TestMerge(t *testing.T) {
 		{"longer within a word", "hel", "hello world", "hello wor", "hello world"},
 		{"after a third writer's", "a\n", "a\nlost text here", "a\nother. lost text", "a\nother. lost text here"},
 		{"different insertions", "a b", "a the cat b", "a the dog b", "a the dog the cat b"},
+		{"a common phrase", "", "And then she said no. ", "And then she said yes. ", "And then she said yes. And then she said no. "},
 		{"both ends of a word", "word", "words", "sword", "swords"},
 		{"both change a word", "a b c", "a x c", "a y c", "a yx c"},
 	} {
