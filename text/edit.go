@@ -127,18 +127,26 @@ func (e *Edit) checkDelete() error {
 }
 
 func (e *Edit) checkMark() error {
-	label := func(s string) bool { return len(s) <= MaxLabel && utf8.ValidString(s) }
 	switch k := e.Key; {
-	case k.Type == "" || !label(k.Type) || !label(k.Name):
-		return invalid("a mark needs a type, and its type and name must be at most %d bytes of UTF-8", MaxLabel)
-	case k.Since > e.Stamp.Cut || k.Name == "" && k.Since != 0:
+	case k.Since > e.Stamp.Cut:
 		return invalid("%s cannot date from cut %d", k.Type, k.Since)
 	case e.At == (Name{}) || e.Through && e.End == (Name{}):
 		return invalid("a mark must start on a character, and can only end through one")
-	case e.Value != "" && !validValue(e.Value):
+	}
+	return cmp.Or(checkAttr(attr{e.Key, e.Value}), e.checkName(e.At, 1), e.checkName(e.End, 1))
+}
+
+func checkAttr(a attr) error {
+	label := func(s string) bool { return len(s) <= MaxLabel && utf8.ValidString(s) }
+	switch k := a.key; {
+	case k.Type == "" || !label(k.Type) || !label(k.Name):
+		return invalid("a mark needs a type, and its type and name must be at most %d bytes of UTF-8", MaxLabel)
+	case k.Name == "" && k.Since != 0:
+		return invalid("%s has no name, so it cannot date from cut %d", k.Type, k.Since)
+	case a.value != "" && !validValue(a.value):
 		return invalid("a mark's value must be at most %d bytes of JSON, and not null", MaxValue)
 	}
-	return cmp.Or(e.checkName(e.At, 1), e.checkName(e.End, 1))
+	return nil
 }
 
 func validValue(v string) bool {

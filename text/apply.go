@@ -1,0 +1,314 @@
+package text
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/stetsync/stet/delta"
+)
+
+// ErrReleased is wrapped by the error for an edit whose cut is no longer kept. It wraps ErrInvalid.
+var ErrReleased = fmt.Errorf("%w: its cut has been released", ErrInvalid)
+
+// errClash means that a logged insert takes stamps that an unsent one has.
+var errClash = errors.New("clash with an unsent edit")
+
+// Apply merges an edit that the log holds in the current window. Any causal order gives the same result, and a
+// duplicate does nothing. If the edit is the echo of an unsent one, that is now settled.
+//
+// An invalid edit returns an error that wraps ErrInvalid, and changes nothing but the clock. Whether an edit is valid
+// depends only on the log and the edit's own cut, so it is the same on every replica, however that has compacted.
+func (d *Doc) Apply(e Edit) error {
+	echo := d.outbox.find(e.Stamp)
+	if echo != nil && !echo.equal(&e) {
+		return d.applyBeneath(&e)
+	}
+	if err := e.Check(); err != nil {
+		return err
+	}
+	if e.Stamp.Cut == d.cut {
+		d.clock = max(d.clock, e.lastTick())
+		d.tick = max(d.tick, d.clock)
+	}
+	err := d.merge(&e, true, echo != nil)
+	if err == errClash || err != nil && echo != nil {
+		return d.applyBeneath(&e)
+	}
+	if echo != nil {
+		d.outbox.remove(echo)
+	}
+	return err
+}
+
+func (e *Edit) lastTick() uint32 { return e.Stamp.Tick + e.Ticks() - 1 }
+
+// applyBeneath applies a logged edit that contradicts an unsent one, which honest replicas never cause. The unsent
+// edits are taken off, and those that still make sense are laid over again.
+func (d *Doc) applyBeneath(e *Edit) error {
+	next := d.Logged()
+	err := next.Apply(*e)
+	for u := range d.outbox.all() {
+		if u.Stamp != e.Stamp {
+			_ = next.Overlay(*u)
+		}
+	}
+	next.tick = max(next.tick, d.tick)
+	d.Replace(next)
+	return err
+}
+
+// Overlay lays an unsent edit, written under any kept cut, over the document, as after a restart or a catch-up by
+// snapshot. It shows at once, but is left out of snapshots and digests until Apply gets its echo.
+func (d *Doc) Overlay(e Edit) error {
+	if err := e.Check(); err != nil {
+		return err
+	}
+	if known := d.outbox.find(e.Stamp); known != nil {
+		if !known.equal(&e) {
+			return invalid("another unsent edit is %v", e.Stamp)
+		}
+		return nil
+	}
+	return d.overlay(&e)
+}
+
+func (d *Doc) overlay(e *Edit) error {
+	if e.Stamp.Cut == d.cut {
+		d.tick = max(d.tick, e.lastTick())
+	}
+	records := len(d.home)
+	err := d.merge(e, false, false)
+	if err == nil && (e.Kind != Insert || len(d.home) > records) {
+		d.outbox.add(e)
+	}
+	return err
+}
+
+// merge applies an edit that has passed Check.
+func (d *Doc) merge(e *Edit, logged, echo bool) error {
+	switch cut := e.Stamp.Cut; {
+	case cut > d.cut:
+		return invalid("cut %d has not been taken", cut)
+	case cut < d.cut && !d.pins.has(cut):
+		return fmt.Errorf("%w: %v", ErrReleased, e.Stamp)
+	case e.Kind == Insert:
+		return d.insert(e, logged, echo)
+	case e.Kind == Delete:
+		return d.delete(e, logged)
+	}
+	return d.mark(e, logged)
+}
+
+func (d *Doc) insert(e *Edit, logged, echo bool) error {
+	at, err := d.resolve(e.At, e.Stamp.Cut, logged)
+	if err != nil {
+		return err
+	}
+	n, ticks := e.Ticks(), indexOf(d.writers(e.Stamp.Cut), e.Stamp.Replica)
+	known := uint32(0)
+	for seg := range ticks.within(e.Stamp.Tick, n) {
+		known += seg.n
+		for s, k := range d.pieces(seg) {
+			if echo {
+				s = d.isolate(s, k)
+				s.run().born = int32(d.cut)
+				d.tidy(s)
+			} else if logged && s.run().born == never {
+				return errClash
+			}
+		}
+	}
+	if known == n {
+		return nil
+	} else if known > 0 {
+		return invalid("some ticks of %v are taken", e.Stamp)
+	}
+
+	at = landing(at, e.Stamp)
+	r := run{stamp: e.Stamp, born: never, died: never, text: uint32(len(d.text)), on: at.run().on}
+	if at.off+1 == at.run().n {
+		r.on = at.run().gap
+	}
+	if r.gap = r.on; logged {
+		r.born = int32(d.cut)
+	}
+	first := d.base + uint32(len(d.home))
+	*ticks = ticks.with(segment{e.Stamp.Tick, first, n})
+	d.text = append(d.text, e.Text...)
+	for done := uint32(0); ; at = d.find(first + done - 1) {
+		r.n = min(n-done, maxRun)
+		size, wide := measure(d.text[r.text:], r.n)
+		r.size, r.wide = uint16(size), uint16(wide)
+		d.tidy(d.place(at, r))
+		if done += r.n; done == n {
+			break
+		}
+		r.stamp.Tick, r.text = r.stamp.Tick+r.n, r.text+uint32(size)
+	}
+	d.count(r.on, int(n))
+	if d.watch != nil {
+		var patch delta.Builder
+		patch.Retain(d.position(d.find(first)), nil)
+		patch.Insert(e.Text, (&painter{palette: &d.palette}).attributes(r.on))
+		d.watch(patch.Delta())
+	}
+	return nil
+}
+
+// tidy joins the run at s to its neighbours in the leaf where they are alike, and keeps the tree in balance.
+func (d *Doc) tidy(s spot) {
+	for i := min(s.i+1, len(s.leaf.runs)-1); i >= max(s.i, 1); i-- {
+		a, b := &s.leaf.runs[i-1], &s.leaf.runs[i]
+		if a.id+a.n == b.id && a.precedes(b) && a.id != 0 && b.id != d.base && a.n+b.n <= maxRun &&
+			(a.erased() || a.text+uint32(a.size) == b.text) && d.equal(a.on, a.gap) && d.equal(a.on, b.on) {
+			a.absorb(b)
+			s.leaf.runs = slices.Delete(s.leaf.runs, i, i+1)
+		}
+	}
+	d.balance(s.leaf)
+}
+
+func (d *Doc) delete(e *Edit, logged bool) (err error) {
+	segs := make([]segment, 0, 8)
+	for _, span := range disjoint(e.Spans) {
+		if segs, err = d.resolveSpan(segs, span, e.Stamp.Cut, logged); err != nil {
+			return err
+		}
+	}
+	var patch delta.Delta
+	if d.watch != nil {
+		patch = d.deletion(segs)
+	}
+	died := int32(unsent)
+	if logged {
+		died = int32(d.cut)
+	}
+	for _, seg := range segs {
+		for s, n := range d.pieces(seg) {
+			if s.run().died <= died {
+				continue
+			}
+			s = d.isolate(s, n)
+			r := s.run()
+			if r.visible() {
+				hide(s)
+				d.count(r.on, -int(n))
+			}
+			if r.died = died; logged {
+				r.size, r.wide = 0, 0
+			}
+			d.tidy(s)
+		}
+	}
+	d.tell(patch)
+	return nil
+}
+
+// disjoint joins spans that overlap, so that a deletion costs no more than the records it names.
+func disjoint(spans []Span) []Span {
+	if len(spans) <= 8 {
+		return spans
+	}
+	spans = slices.Clone(spans)
+	slices.SortFunc(spans, func(x, y Span) int {
+		a, b := x.From.Stamp, y.From.Stamp
+		return cmp.Or(cmp.Compare(a.Cut, b.Cut), cmp.Compare(a.Replica, b.Replica), cmp.Compare(a.Tick, b.Tick),
+			cmp.Compare(x.From.Number, y.From.Number))
+	})
+	joined := spans[:1]
+	for _, s := range spans[1:] {
+		last := &joined[len(joined)-1]
+		ahead := s.From.Number + s.From.Stamp.Tick - last.From.Number - last.From.Stamp.Tick
+		if ahead <= last.Len && last.From.plus(ahead) == s.From {
+			last.Len = max(last.Len, ahead+s.Len)
+		} else {
+			joined = append(joined, s)
+		}
+	}
+	return joined
+}
+
+// deletion returns the patch that deleting the records will amount to.
+func (d *Doc) deletion(segs []segment) delta.Delta {
+	var ranges [][2]int
+	for _, seg := range segs {
+		for s, n := range d.pieces(seg) {
+			if s.run().visible() {
+				pos := d.position(s)
+				ranges = append(ranges, [2]int{pos, pos + int(n)})
+			}
+		}
+	}
+	slices.SortFunc(ranges, func(a, b [2]int) int { return a[0] - b[0] })
+	var patch delta.Builder
+	pos := 0
+	for _, r := range ranges {
+		if from := max(r[0], pos); from < r[1] {
+			patch.Retain(from-pos, nil)
+			patch.Delete(r[1] - from)
+			pos = r[1]
+		}
+	}
+	return patch.Delta()
+}
+
+func (d *Doc) tell(patch delta.Delta) {
+	if len(patch) > 0 && d.watch != nil {
+		d.watch(patch)
+	}
+}
+
+func (d *Doc) mark(e *Edit, logged bool) error {
+	from, err := d.resolve(e.At, e.Stamp.Cut, logged)
+	if err != nil {
+		return err
+	}
+	to, err := d.resolve(e.End, e.Stamp.Cut, logged)
+	if err != nil {
+		return err
+	}
+	first, last := from.id(), to.id()
+	if last != 0 && !earlier(from, to) && !(e.Through && first == last) {
+		return invalid("the range of %v does not run forwards", e.Stamp)
+	}
+	if e.Through {
+		to.off++
+	}
+	d.balance(d.split(to).leaf)
+	d.balance(d.split(d.find(first)).leaf)
+	from = d.find(first)
+
+	var patch delta.Builder
+	if d.watch != nil {
+		patch.Retain(d.position(from), nil)
+	}
+	w := write{e.Stamp, d.intern(attr{e.Key, e.Value}), !logged}
+	before, after := format(0), format(0)
+	paint := func(f format) format {
+		if after == 0 || !d.equal(f, before) {
+			before, after = f, d.with(f, w)
+		}
+		return after
+	}
+	for s := from; s.leaf != nil && (e.Through || s.run().id != last); s = s.following() {
+		r := s.run()
+		old := r.on
+		if r.on = paint(old); r.visible() {
+			d.count(old, -int(r.n))
+			d.count(r.on, int(r.n))
+			if d.watch != nil {
+				p := painter{palette: &d.palette}
+				patch.Retain(int(r.n), p.attributes(old).Diff(p.attributes(r.on)))
+			}
+		}
+		if e.Through && r.id+r.n-1 == last {
+			break
+		}
+		r.gap = paint(r.gap)
+	}
+	d.sweep()
+	d.tell(patch.Delta())
+	return nil
+}

@@ -1,0 +1,329 @@
+package text
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/stetsync/stet/delta"
+)
+
+// An Author is a replica that writes. Its id must be one that no other, and no earlier run of itself, has used.
+type Author struct {
+	Replica uint64
+	Types   Types // nil means DefaultTypes
+}
+
+// Types declares the marks that an author may use. They affect only how its edits are written, never how any edit is
+// applied or read, so replicas need not agree on them.
+type Types map[string]MarkType
+
+// A MarkType says how one kind of mark behaves.
+type MarkType struct {
+	Grows    bool // text typed at its end joins it
+	Overlaps bool // several can cover the same text, each with its own Name
+	Line     bool // it styles a paragraph, and sits on the line break that ends it
+}
+
+// DefaultTypes are the marks of an ordinary rich-text editor.
+var DefaultTypes = Types{
+	"bold": {Grows: true}, "italic": {Grows: true}, "underline": {Grows: true}, "strike": {Grows: true}, "code": {Grows: true},
+	"link": {}, "comment": {Overlaps: true},
+	"header": {Line: true}, "blockquote": {Line: true}, "list": {Line: true}, "indent": {Line: true},
+}
+
+// ErrRange is wrapped by the error for a position or length that does not fit the text.
+var ErrRange = errors.New("out of range")
+
+// A pen writes one author's edits, applying each as unsent. What it is asked to write has been checked.
+type pen struct {
+	*Doc
+	Author
+	edits []Edit
+	err   error
+}
+
+func (d *Doc) pen(by Author) pen {
+	if by.Types == nil {
+		by.Types = DefaultTypes
+	}
+	return pen{Doc: d, Author: by}
+}
+
+// Insert types s before position at, and returns the unsent edits that do so. The text takes the formatting of where
+// it lands, except that a mark that does not grow covers it only if both neighbours have that mark.
+func (d *Doc) Insert(by Author, at int, s string) ([]Edit, error) {
+	if !utf8.ValidString(s) {
+		return nil, invalid("text must be UTF-8")
+	}
+	if err := d.fits(at, 0, len(s)); err != nil || s == "" {
+		return nil, err
+	}
+	p := d.pen(by)
+	n := p.insert(at, s)
+	// The gap may still have a link whose last character was deleted. Removing it there means no edit names a tombstone.
+	if on := d.seek(at).run().on; on != 0 {
+		var keys []Key
+		left, right := d.winners(nil, d.seek(at-1).run().on), d.winners(nil, d.seek(at+n).run().on)
+		for _, id := range d.winners(nil, on) {
+			if !p.Types[d.attrs[id].Type].Grows && !(slices.Contains(left, id) && slices.Contains(right, id)) {
+				keys = append(keys, d.key(id))
+			}
+		}
+		for _, key := range keys {
+			p.mark(at, n, key, "", false)
+		}
+	}
+	return p.edits, p.err
+}
+
+// Delete deletes the n characters from position at, and returns the unsent edits that do so.
+func (d *Doc) Delete(by Author, at, n int) ([]Edit, error) {
+	if err := d.fits(at, n, n); err != nil {
+		return nil, err
+	}
+	p := d.pen(by)
+	p.delete(at, n)
+	return p.edits, p.err
+}
+
+// Mark sets an attribute on the n characters from position at, or removes it if its Value is empty, and returns the
+// unsent edits that do so. A Name means the marks of that name that the document shows, or else a new one.
+func (d *Doc) Mark(by Author, at, n int, a delta.Attribute) ([]Edit, error) {
+	p := d.pen(by)
+	if err := errors.Join(p.check(a), d.fits(at, n, n)); err != nil || n == 0 {
+		return nil, err
+	}
+	p.set(at, n, a)
+	return p.edits, p.err
+}
+
+// Edit applies a whole patch, or none of it, and returns the unsent edits that do so. Inserted text ends up with
+// exactly the attributes of its op, those of a Line type on its line breaks alone. No mark is written that would
+// change nothing.
+func (d *Doc) Edit(by Author, patch delta.Delta) ([]Edit, error) {
+	p := d.pen(by)
+	if err := p.checkPatch(patch); err != nil {
+		return nil, err
+	}
+	at := 0
+	for _, op := range patch {
+		n := op.Retain
+		if op.Insert != "" {
+			n = p.insert(at, op.Insert)
+			p.strip(at, n, op.Attributes)
+		}
+		p.delete(at, op.Delete)
+		for _, a := range op.Attributes {
+			p.ensure(at, n, a)
+		}
+		at += n
+	}
+	return p.edits, p.err
+}
+
+// fits checks a range, and that the clock has room for about the given number of ticks.
+func (d *Doc) fits(at, n, ticks int) error {
+	if at < 0 || n < 0 || at > d.Len() || n > d.Len()-at {
+		return fmt.Errorf("%w: %d characters from %d, in a text of %d", ErrRange, n, at, d.Len())
+	}
+	if int64(d.tick)+int64(ticks) >= MaxTick-1<<20 {
+		return fmt.Errorf("%w: no ticks are left under cut %d", ErrRange, d.cut)
+	}
+	return nil
+}
+
+func (p *pen) check(a delta.Attribute) error {
+	t, ok := p.Types[a.Type]
+	switch {
+	case !ok:
+		return invalid("mark type %q is not declared", a.Type)
+	case t.Overlaps != (a.Name != ""):
+		return invalid("a %s mark must have a name if, and only if, its type overlaps", a.Type)
+	}
+	return checkAttr(attr{Key{Type: a.Type, Name: a.Name}, a.Value})
+}
+
+func (p *pen) checkPatch(patch delta.Delta) error {
+	at, ticks := 0, 0
+	for _, op := range patch {
+		if op.Insert != "" && (op.Retain != 0 || op.Delete != 0) || op.Retain != 0 && op.Delete != 0 || !utf8.ValidString(op.Insert) {
+			return invalid("an op must insert UTF-8, retain or delete, and only one of those")
+		}
+		n := op.Retain + op.Delete
+		ticks += (len(op.Insert) + min(n, p.Len())) * (1 + len(op.Attributes))
+		if err := p.fits(at, n, ticks); err != nil {
+			return err
+		}
+		at += n
+		for _, a := range op.Attributes {
+			if err := p.check(a); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (p *pen) write(e Edit) {
+	if p.err != nil {
+		return
+	}
+	e.Stamp = Stamp{p.cut, p.tick + 1, p.Replica}
+	if e.lastTick() >= MaxTick {
+		p.err = fmt.Errorf("%w: no ticks are left under cut %d", ErrRange, p.cut)
+	} else if p.err = p.overlay(&e); p.err == nil {
+		p.edits = append(p.edits, e)
+	}
+}
+
+// insert returns the number of characters typed.
+func (p *pen) insert(at int, s string) (n int) {
+	for s != "" {
+		size := min(len(s), MaxText)
+		for size < len(s) && !utf8.RuneStart(s[size]) {
+			size--
+		}
+		p.write(Edit{Kind: Insert, At: p.name(p.seek(at + n - 1)), Text: s[:size]})
+		n, s = n+utf8.RuneCountInString(s[:size]), s[size:]
+	}
+	return n
+}
+
+func (p *pen) delete(at, n int) {
+	var spans []Span
+	for s, k := range p.shown(at, n) {
+		name := p.name(s)
+		if last := len(spans) - 1; last >= 0 && spans[last].From.plus(spans[last].Len) == name {
+			spans[last].Len += k
+		} else {
+			spans = append(spans, Span{name, k})
+		}
+	}
+	for part := range slices.Chunk(spans, MaxSpans) {
+		p.write(Edit{Kind: Delete, Spans: part})
+	}
+}
+
+func (p *pen) mark(at, n int, key Key, value string, through bool) {
+	end := at + n
+	if through {
+		end--
+	}
+	p.write(Edit{Kind: Mark, Key: key, Value: value, Through: through, At: p.name(p.seek(at)), End: p.name(p.seek(end))})
+}
+
+// set writes the marks for an attribute, as its type asks.
+func (p *pen) set(at, n int, a delta.Attribute) {
+	t := p.Types[a.Type]
+	for _, key := range p.keys(a) {
+		if !t.Line {
+			p.mark(at, n, key, a.Value, a.Value != "" && !t.Grows)
+			continue
+		}
+		for _, pos := range p.lineBreaks(at, n) {
+			p.mark(pos, 1, key, a.Value, true)
+		}
+	}
+}
+
+func (p *pen) lineBreaks(at, n int) (breaks []int) {
+	text, _ := p.slice(at, n)
+	for line := range strings.Lines(text) {
+		if at += utf8.RuneCountInString(line); strings.HasSuffix(line, "\n") {
+			breaks = append(breaks, at-1)
+		}
+	}
+	return breaks
+}
+
+// ensure is set, except where the text already reads that way.
+func (p *pen) ensure(at, n int, a delta.Attribute) {
+	if !p.Types[a.Type].Line {
+		if !p.reads(at, n, a) {
+			p.set(at, n, a)
+		}
+		return
+	}
+	for _, pos := range p.lineBreaks(at, n) {
+		if !p.reads(pos, 1, a) {
+			p.set(pos, 1, a)
+		}
+	}
+}
+
+// reads reports whether every character of a range shows the attribute's value, or none if that is empty.
+func (d *Doc) reads(at, n int, a delta.Attribute) bool {
+	var ids []uint32
+	for s := range d.shown(at, n) {
+		value := ""
+		ids = d.winners(ids[:0], s.run().on)
+		for _, id := range ids {
+			if compareLabels(&d.attrs[id], &a) == 0 {
+				value = d.attrs[id].Value
+			}
+		}
+		if value != a.Value {
+			return false
+		}
+	}
+	return true
+}
+
+// strip removes from text just typed the marks that it took from its surroundings and should not have.
+func (p *pen) strip(at, n int, want delta.Attributes) {
+	var keys []Key
+	for _, id := range p.winners(nil, p.seek(at).run().on) {
+		has := p.attrs[id]
+		wanted := func(a delta.Attribute) bool { return a.Value != "" && compareLabels(&a, &has) == 0 }
+		if p.Types[has.Type].Line || !slices.ContainsFunc(want, wanted) {
+			keys = append(keys, p.key(id))
+		}
+	}
+	for _, key := range keys {
+		p.mark(at, n, key, "", false)
+	}
+}
+
+// keys returns the keys that setting an attribute acts on, in order.
+func (s *state) keys(a delta.Attribute) (keys []Key) {
+	if a.Name == "" {
+		return []Key{{Type: a.Type}}
+	}
+	for _, id := range s.labelled(label{a.Type, a.Name}) {
+		if s.shows(id) {
+			keys = append(keys, s.key(id))
+		}
+	}
+	if keys == nil && a.Value != "" {
+		return []Key{{a.Type, a.Name, s.cut}}
+	}
+	slices.SortFunc(keys, func(a, b Key) int { return int(a.Since) - int(b.Since) })
+	return slices.Compact(keys)
+}
+
+// shows reports whether an attr wins on any visible character.
+func (s *state) shows(id uint32) bool {
+	if s.showing == nil {
+		s.showing = make([]int, len(s.attrs))
+		for r := range s.all() {
+			if r.visible() {
+				s.count(r.on, int(r.n))
+			}
+		}
+	}
+	return int(id) < len(s.showing) && s.showing[id] > 0
+}
+
+// count records that n more visible characters have the format.
+func (s *state) count(f format, n int) {
+	if f == 0 || s.showing == nil {
+		return
+	}
+	s.showing = append(s.showing, make([]int, len(s.attrs)-len(s.showing))...)
+	for _, id := range s.winners(make([]uint32, 0, 8), f) {
+		s.showing[id] += n
+	}
+}

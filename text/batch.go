@@ -1,0 +1,261 @@
+package text
+
+import "math"
+
+// The columns of a batch. docs/formats.md describes them.
+const (
+	batchHeader = iota
+	batchShape
+	batchWriter
+	batchTick
+	batchForm
+	batchNumber
+	batchBack
+	batchSize
+	batchText
+	batchSpans
+	batchLength
+	batchType
+	batchName
+	batchSince
+	batchValue
+	batchColumns
+)
+
+// An edit's shape says which of its fields are stored. Twice the shape, plus 1 if the edit does not simply follow the
+// one before, starts each edit.
+const (
+	shapeInsert = iota
+	shapeDelete
+	shapeMark
+	shapeThrough
+	shapeAny // every field: a batch carries even a malformed edit unchanged, for Apply to judge
+)
+
+// The forms of a name. One with both a number and a stamp is malformed.
+const (
+	formEdge     = iota
+	formNumber   // relative to the last number
+	formPrevious // the writer's last tick
+	formOwn      // an earlier tick of the same writer
+	formStamp
+	formBoth
+)
+
+// What decoding allocates at most, in bytes, for each thing that a batch counts.
+const (
+	editMemory = 256
+	spanMemory = 32
+)
+
+// A writer is a replica under one cut.
+type writer struct {
+	cut     uint32
+	replica uint64
+}
+
+// A batchContext is what both ends know from the edits so far. Differences wrap around.
+type batchContext struct {
+	writers dictionary[writer]
+	who     replicas
+	kinds   dictionary[string]
+	next    Stamp // of the current edit; between edits, of one that would simply follow
+	number  uint32
+}
+
+func shapeOf(e *Edit) uint64 {
+	marks := e.Through || e.End != (Name{}) || e.Key != (Key{}) || e.Value != ""
+	switch {
+	case e.Kind == Insert && !marks && len(e.Spans) == 0:
+		return shapeInsert
+	case e.Kind == Delete && !marks && e.Text == "" && e.At == (Name{}):
+		return shapeDelete
+	case e.Kind != Mark || e.Text != "" || len(e.Spans) > 0:
+		return shapeAny
+	case e.Through:
+		return shapeThrough
+	}
+	return shapeMark
+}
+
+type batchEncoder struct {
+	*table
+	batchContext
+}
+
+// EncodeBatch returns edits, of any replicas and cuts, as bytes for DecodeBatch.
+func EncodeBatch(edits []Edit) []byte {
+	b := batchEncoder{table: newTable(batchColumns, len(edits) < 100)}
+	spans := 0
+	for i := range edits {
+		spans += len(edits[i].Spans)
+	}
+	b.count(batchHeader, len(edits), editMemory)
+	b.count(batchHeader, spans, spanMemory)
+	for i := range edits {
+		b.edit(&edits[i])
+	}
+	return b.seal(batchV1, quickly)
+}
+
+func (b *batchEncoder) edit(e *Edit) {
+	shape := shapeOf(e)
+	if e.Stamp == b.next {
+		b.at(batchShape).uint(2 * shape)
+	} else {
+		b.at(batchShape).uint(2*shape + 1)
+		b.stamp(e.Stamp, batchTick)
+		b.next = e.Stamp
+	}
+	if shape == shapeAny {
+		flags := uint64(e.Kind) << 1
+		if e.Through {
+			flags++
+		}
+		b.at(batchShape).uint(flags)
+	}
+	if shape != shapeDelete {
+		b.name(e.At)
+	}
+	if shape == shapeInsert || shape == shapeAny {
+		b.at(batchSize).uint(uint64(len(e.Text)))
+		*b.at(batchText) = append(*b.at(batchText), e.Text...)
+	}
+	if shape == shapeDelete || shape == shapeAny {
+		b.at(batchSpans).uint(uint64(len(e.Spans)))
+		for _, s := range e.Spans {
+			b.name(s.From)
+			b.at(batchLength).uint(uint64(s.Len))
+		}
+	}
+	if shape >= shapeMark {
+		b.name(e.End)
+		if _, fresh := b.kinds.put(b.at(batchType), e.Key.Type); fresh {
+			b.at(batchHeader).string(e.Key.Type)
+		}
+		b.at(batchName).string(e.Key.Name)
+		b.at(batchSince).uint(uint64(e.Key.Since))
+		b.at(batchValue).string(e.Value)
+	}
+	b.next.Tick += e.Ticks()
+}
+
+func (b *batchEncoder) stamp(s Stamp, ticks int) {
+	if _, fresh := b.writers.put(b.at(batchWriter), writer{s.Cut, s.Replica}); fresh {
+		b.at(batchHeader).uint(uint64(s.Cut))
+		b.who.write(b.at(batchHeader), b.at(batchHeader), s.Replica)
+	}
+	b.at(ticks).int(int64(int32(s.Tick - b.next.Tick)))
+}
+
+func (b *batchEncoder) name(name Name) {
+	form, s := formBoth, name.Stamp
+	switch own := s.Cut == b.next.Cut && s.Replica == b.next.Replica; {
+	case name == (Name{}):
+		form = formEdge
+	case s == (Stamp{}):
+		form = formNumber
+	case name.Number != 0:
+	case !own:
+		form = formStamp
+	case s.Tick == b.next.Tick-1:
+		form = formPrevious
+	default:
+		form = formOwn
+	}
+	b.at(batchForm).uint(uint64(form))
+	if form == formNumber || form == formBoth {
+		b.at(batchNumber).int(int64(int32(name.Number - b.number)))
+		b.number = name.Number
+	}
+	if form == formOwn {
+		b.at(batchBack).uint(uint64(b.next.Tick - s.Tick))
+	} else if form >= formStamp {
+		b.stamp(s, batchBack)
+	}
+}
+
+type batchDecoder struct {
+	*reader
+	batchContext
+	spans []Span // not yet handed out
+}
+
+// DecodeBatch returns the edits that EncodeBatch was given. It does not judge them; Check and Apply do. Bad bytes give
+// an error that wraps ErrCorrupt.
+func DecodeBatch(batch []byte) ([]Edit, error) {
+	r, err := unseal(batch, batchV1, batchColumns)
+	if err != nil {
+		return nil, err
+	}
+	b := batchDecoder{reader: r}
+	edits := make([]Edit, b.count(batchHeader, editMemory))
+	b.spans = make([]Span, b.count(batchHeader, spanMemory))
+	for i := 0; i < len(edits) && b.err == nil; i++ {
+		b.edit(&edits[i])
+	}
+	if err := b.close(); err != nil || len(edits) == 0 {
+		return nil, err
+	}
+	return edits, nil
+}
+
+func (b *batchDecoder) edit(e *Edit) {
+	head := b.at(batchShape).uint(2*shapeAny + 1)
+	if head%2 == 1 {
+		b.next = b.stamp(batchTick)
+	}
+	shape := head / 2
+	e.Stamp, e.Kind, e.Through = b.next, Kind(min(shape, shapeMark)), shape == shapeThrough
+	if shape == shapeAny {
+		flags := b.at(batchShape).uint(2*math.MaxUint8 + 1)
+		e.Kind, e.Through = Kind(flags>>1), flags&1 == 1
+	}
+	if shape != shapeDelete {
+		e.At = b.name()
+	}
+	if shape == shapeInsert || shape == shapeAny {
+		e.Text = string(b.at(batchText).bytes(int(b.at(batchSize).uint(math.MaxInt32))))
+	}
+	if shape == shapeDelete || shape == shapeAny {
+		if n := b.at(batchSpans).uint(uint64(len(b.spans))); n > 0 {
+			e.Spans, b.spans = b.spans[:n:n], b.spans[n:]
+		}
+		for i := 0; i < len(e.Spans) && b.err == nil; i++ {
+			e.Spans[i] = Span{b.name(), b.at(batchLength).uint32()}
+		}
+	}
+	if shape >= shapeMark {
+		e.End = b.name()
+		e.Key.Type, _ = b.kinds.get(b.at(batchType), b.at(batchHeader).string)
+		e.Key.Name, e.Key.Since, e.Value = b.at(batchName).string(), b.at(batchSince).uint32(), b.at(batchValue).string()
+	}
+	b.next.Tick += e.Ticks()
+}
+
+func (b *batchDecoder) stamp(ticks int) Stamp {
+	w, _ := b.writers.get(b.at(batchWriter), func() writer {
+		header := b.at(batchHeader)
+		return writer{header.uint32(), b.who.read(header, header)}
+	})
+	return Stamp{w.cut, b.next.Tick + uint32(b.at(ticks).int()), w.replica}
+}
+
+func (b *batchDecoder) name() (name Name) {
+	form := b.at(batchForm).uint(formBoth)
+	if form == formNumber || form == formBoth {
+		b.number += uint32(b.at(batchNumber).int())
+		name.Number = b.number
+	}
+	switch form {
+	case formPrevious:
+		name.Stamp = b.next
+		name.Stamp.Tick--
+	case formOwn:
+		name.Stamp = b.next
+		name.Stamp.Tick -= b.at(batchBack).uint32()
+	case formStamp, formBoth:
+		name.Stamp = b.stamp(batchBack)
+	}
+	return name
+}

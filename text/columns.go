@@ -1,0 +1,323 @@
+package text
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// This file is the container that snapshots and batches share. docs/formats.md describes its bytes.
+
+// ErrCorrupt is wrapped by every error about bytes that are not a sound snapshot or batch.
+var ErrCorrupt = errors.New("damaged or unknown encoding")
+
+func corrupt(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, args...))
+}
+
+// The first byte says what follows, and in which version.
+const (
+	snapshotV1 = 0xD1
+	batchV1    = 0xB1
+)
+
+// How a column is stored.
+const (
+	stored = iota
+	zstandard
+	codecs = 4 // room in a column's header
+)
+
+// A decoder may allocate only in proportion to its input. An encoder pads the rare output that is denser than that.
+const (
+	freeMemory    = 1 << 20
+	memoryPerByte = 1024
+	maxColumns    = 128
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A column is one stream of values being written.
+type column []byte
+
+func (c *column) uint(v uint64) {
+	if v < 0x80 {
+		*c = append(*c, byte(v))
+	} else {
+		*c = binary.AppendUvarint(*c, v)
+	}
+}
+
+func (c *column) int(v int64) { c.uint(uint64(v<<1 ^ v>>63)) }
+
+func (c *column) string(s string) {
+	c.uint(uint64(len(s)))
+	*c = append(*c, s...)
+}
+
+// A table is the columns being written. If it has just one, all values go there in turn, which suits small things.
+type table struct {
+	columns []column
+	memory  int64 // what the decoder will charge for, besides the columns
+}
+
+func newTable(columns int, small bool) *table {
+	if small {
+		return &table{columns: []column{make(column, 0, 64)}}
+	}
+	return &table{columns: make([]column, columns)}
+}
+
+func (t *table) at(i int) *column {
+	if len(t.columns) == 1 {
+		i = 0
+	}
+	return &t.columns[i]
+}
+
+// count writes how many things follow, each of which takes the decoder the given bytes of memory.
+func (t *table) count(col, n, size int) {
+	t.at(col).uint(uint64(n))
+	t.memory += int64(n) * int64(size)
+}
+
+// A compressor appends a column's stored form to dst.
+type compressor func(dst, src []byte) (_ []byte, codec int)
+
+func zstdAt(level zstd.EncoderLevel) compressor {
+	pool := sync.Pool{New: func() any {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
+			zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true))
+		return e
+	}}
+	return func(dst, src []byte) ([]byte, int) {
+		e := pool.Get().(*zstd.Encoder)
+		defer pool.Put(e)
+		return e.EncodeAll(src, dst), zstandard
+	}
+}
+
+var (
+	quickly = zstdAt(zstd.SpeedDefault)
+	tightly = zstdAt(zstd.SpeedBestCompression)
+	unzstd  = sync.OnceValue(func() *zstd.Decoder {
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxWindow(8<<20))
+		return d
+	})
+)
+
+// seal returns the finished bytes.
+func (t *table) seal(kind byte, compress compressor) []byte {
+	out := append(make(column, 0, 16+min(len(t.columns[0]), 256)), kind, byte(len(t.columns)))
+	memory := t.memory
+	var packed []byte
+	for _, raw := range t.columns {
+		memory += int64(len(raw))
+		codec := stored
+		if len(raw) >= 32 && (len(t.columns) > 1 || len(raw) >= 192) {
+			packed, codec = compress(packed[:0], raw)
+		}
+		if codec == stored || len(packed)+2 >= len(raw) {
+			out.uint(uint64(len(raw))*codecs + stored)
+			out = append(out, raw...)
+			continue
+		}
+		out.uint(uint64(len(packed))*codecs + uint64(codec))
+		out.uint(uint64(len(raw)))
+		out = append(out, packed...)
+	}
+	if short := (memory-freeMemory)/memoryPerByte - int64(len(out)); short > 0 {
+		out = append(out, make([]byte, short)...)
+	}
+	return binary.LittleEndian.AppendUint32(out, crc32.Checksum(out, castagnoli))
+}
+
+// A reader is a table being read. After its first error every value is zero.
+type reader struct {
+	columns []source
+	memory  int64 // what may still be allocated
+	err     error
+}
+
+type source struct {
+	rest        []byte
+	raw, stored int
+	*reader
+}
+
+// unseal checks and decompresses what seal wrote, which must have one column or the given number.
+func unseal(b []byte, kind byte, columns int) (*reader, error) {
+	if len(b) < 7 || crc32.Checksum(b[:len(b)-4], castagnoli) != binary.LittleEndian.Uint32(b[len(b)-4:]) {
+		return nil, corrupt("the checksum does not match")
+	}
+	if b[0] != kind || b[1] != 1 && int(b[1]) != columns {
+		return nil, corrupt("it starts %#x, which is another format or a newer version", b[:2])
+	}
+	r := &reader{columns: make([]source, b[1]), memory: freeMemory + memoryPerByte*int64(len(b))}
+	in := source{rest: b[2 : len(b)-4], reader: r}
+	for i := range r.columns {
+		left, head := len(in.rest), in.uint(math.MaxInt32)
+		size := head / codecs
+		if head%codecs != stored {
+			size = in.uint(math.MaxInt32)
+		}
+		data := in.bytes(int(head / codecs))
+		if r.charge(int64(size)); r.err != nil {
+			return nil, r.err
+		}
+		data, err := expand(data, int(head%codecs), int(size))
+		if err != nil || len(data) != int(size) {
+			return nil, corrupt("column %d does not expand to %d bytes", i, size)
+		}
+		r.columns[i] = source{data, len(data), left - len(in.rest), r}
+	}
+	for _, pad := range in.rest {
+		if pad != 0 {
+			return nil, corrupt("bytes follow the last column")
+		}
+	}
+	return r, nil
+}
+
+func expand(data []byte, codec, size int) ([]byte, error) {
+	switch codec {
+	case stored:
+		return data, nil
+	case zstandard:
+		return unzstd().DecodeAll(data, make([]byte, 0, size+16)) // it is faster with a little room to overrun
+	}
+	return nil, ErrCorrupt
+}
+
+func (r *reader) at(i int) *source {
+	if len(r.columns) == 1 {
+		i = 0
+	}
+	return &r.columns[i]
+}
+
+func (r *reader) fail(format string, args ...any) {
+	if r.err == nil {
+		r.err = corrupt(format, args...)
+	}
+	for i := range r.columns {
+		r.columns[i].rest = nil
+	}
+}
+
+func (r *reader) charge(bytes int64) {
+	if r.memory -= bytes; r.memory < 0 {
+		r.fail("it claims to hold more than its size allows")
+	}
+}
+
+func (r *reader) count(col, size int) int {
+	n := r.at(col).uint(math.MaxInt32)
+	if r.charge(int64(n) * int64(size)); r.err != nil {
+		return 0
+	}
+	return int(n)
+}
+
+// close returns the first error, if there was one or anything is left unread.
+func (r *reader) close() error {
+	for i := range r.columns {
+		if len(r.columns[i].rest) > 0 {
+			r.fail("column %d is too long", i)
+		}
+	}
+	return r.err
+}
+
+// uint reads a value that must be at most limit.
+func (s *source) uint(limit uint64) uint64 {
+	if len(s.rest) > 0 && s.rest[0] < 0x80 && uint64(s.rest[0]) <= limit {
+		v := s.rest[0]
+		s.rest = s.rest[1:]
+		return uint64(v)
+	}
+	v, n := binary.Uvarint(s.rest)
+	if n <= 0 || v > limit {
+		s.fail("a number is missing or out of range")
+		return 0
+	}
+	s.rest = s.rest[n:]
+	return v
+}
+
+func (s *source) uint32() uint32 { return uint32(s.uint(math.MaxUint32)) }
+
+func (s *source) int() int64 {
+	v := s.uint(math.MaxUint64)
+	return int64(v>>1) ^ -int64(v&1)
+}
+
+func (s *source) bytes(n int) []byte {
+	if n > len(s.rest) {
+		s.fail("it ends too soon")
+		return nil
+	}
+	b := s.rest[:n:n]
+	s.rest = s.rest[n:]
+	return b
+}
+
+func (s *source) string() string { return string(s.bytes(int(s.uint(math.MaxInt32)))) }
+
+// A dictionary numbers values from 1 as they first appear. A 0 in the column means that a new value is spelled out.
+type dictionary[T comparable] struct {
+	values []T
+	ids    map[T]int // only once there are too many values to scan
+}
+
+// put writes the value's number and returns its index, and whether the caller must now spell it out.
+func (d *dictionary[T]) put(c *column, v T) (index int, fresh bool) {
+	const few = 8
+	for i := range min(len(d.values), few) {
+		if d.values[i] == v {
+			c.uint(uint64(i + 1))
+			return i, false
+		}
+	}
+	if i, ok := d.ids[v]; ok {
+		c.uint(uint64(i + 1))
+		return i, false
+	}
+	if index = len(d.values); index >= few {
+		if d.ids == nil {
+			d.ids = map[T]int{}
+		}
+		d.ids[v] = index
+	}
+	d.values = append(d.values, v)
+	c.uint(0)
+	return index, true
+}
+
+// get reads what put wrote, calling spell for a new value.
+func (d *dictionary[T]) get(s *source, spell func() T) (_ T, index int) {
+	index = int(s.uint(uint64(len(d.values)))) - 1
+	if index < 0 {
+		index, d.values = len(d.values), append(d.values, spell())
+	}
+	return d.values[index], index
+}
+
+// replicas is a dictionary of replica ids.
+type replicas struct{ dictionary[uint64] }
+
+func (d *replicas) write(c, spelled *column, id uint64) {
+	if _, fresh := d.put(c, id); fresh {
+		spelled.uint(id)
+	}
+}
+
+func (d *replicas) read(s, spelled *source) uint64 {
+	id, _ := d.get(s, func() uint64 { return spelled.uint(math.MaxUint64) })
+	return id
+}

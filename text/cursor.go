@@ -1,0 +1,173 @@
+package text
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/stetsync/stet/delta"
+)
+
+// A Side says which neighbour a cursor keeps to when text arrives exactly where it is.
+type Side uint8
+
+const (
+	Left  Side = iota // stays behind the character on its left, as a caret or the end of a selection does
+	Right             // stays ahead of the character on its right, as the start of a selection does
+)
+
+// A Cursor is a position that stays valid through edits, cuts and Replace.
+type Cursor struct {
+	doc  *Doc
+	side Side
+	id   uint32 // of the neighbour; 0 for the edge of the text
+}
+
+// Cursor returns a cursor at a position, which is clamped to the text. Close it when done.
+func (d *Doc) Cursor(pos int, side Side) *Cursor {
+	c := &Cursor{doc: d, side: side}
+	c.Move(pos)
+	d.cursors = append(d.cursors, c)
+	return c
+}
+
+// Move puts the cursor at a position, which is clamped to the text.
+func (c *Cursor) Move(pos int) {
+	if pos = c.doc.clamp(pos); c.side == Left {
+		pos--
+	}
+	c.id = c.doc.seek(pos).id()
+}
+
+// Pos returns where the cursor is now.
+func (c *Cursor) Pos() int {
+	switch s := c.doc.find(c.id); {
+	case c.side == Left:
+		return c.doc.behind(s)
+	case c.id == 0:
+		return c.doc.Len()
+	default:
+		return c.doc.position(s)
+	}
+}
+
+// Close detaches the cursor from its document. It then stays at 0.
+func (c *Cursor) Close() {
+	c.doc.cursors = slices.DeleteFunc(c.doc.cursors, func(o *Cursor) bool { return o == c })
+	*c = Cursor{doc: New()}
+}
+
+// behind returns the position just after a record.
+func (t *tree) behind(s spot) int {
+	if s.run().visible() {
+		return t.position(s) + 1
+	}
+	return t.position(s)
+}
+
+// A Selection is a range that stays valid as a Cursor does. Text that arrives at either end stays outside it.
+type Selection struct{ from, to *Cursor }
+
+// Select returns a selection of the n characters from position at. Close it when done.
+func (d *Doc) Select(at, n int) Selection {
+	return Selection{d.Cursor(at, Right), d.Cursor(at+n, Left)}
+}
+
+// Range returns what is selected now.
+func (s Selection) Range() (at, n int) {
+	to := s.to.Pos()
+	at = min(s.from.Pos(), to)
+	return at, to - at
+}
+
+// Close detaches the selection from its document.
+func (s Selection) Close() {
+	s.from.Close()
+	s.to.Close()
+}
+
+// An Anchor names a position to another replica: the one just after a character.
+type Anchor struct {
+	Cut  uint32
+	Name Name
+}
+
+// Anchor names a position, which is clamped to the text.
+func (d *Doc) Anchor(pos int) Anchor { return Anchor{d.cut, d.name(d.seek(d.clamp(pos) - 1))} }
+
+// Locate returns where an anchor is in this replica. It fails if the anchor's cut or character has not arrived yet,
+// or if the cut is no longer kept.
+func (d *Doc) Locate(a Anchor) (pos int, ok bool) {
+	if a.Cut > d.cut || !d.pins.has(a.Cut) || a.Name.Stamp.Cut > a.Cut || max(a.Name.Number, a.Name.Stamp.Tick) > MaxTick {
+		return 0, false
+	}
+	s, err := d.resolve(a.Name, a.Cut, false)
+	if err != nil {
+		return 0, false
+	}
+	return d.behind(s), true
+}
+
+// Replace makes d into next, a newer state of the same manuscript with any unsent edits already laid over it, and
+// leaves next empty. The watcher gets one patch, and cursors move with their text. If next still keeps d's cut the
+// patch follows each character exactly; otherwise it comes from comparing the two texts.
+func (d *Doc) Replace(next *Doc) {
+	if next == d {
+		return
+	}
+	var patch delta.Delta
+	switch {
+	case d.watch == nil && len(d.cursors) == 0:
+	case d.cut <= next.cut && next.pins.has(d.cut):
+		patch = d.changesTo(next)
+	default:
+		patch = delta.Diff(d.Delta(), next.Delta())
+	}
+	d.become(next, patch)
+	next.become(New(), nil)
+	d.tell(patch)
+}
+
+// become takes over the state of next, whose text differs by the patch.
+func (d *Doc) become(next *Doc, patch delta.Delta) {
+	places := make([]int, len(d.cursors))
+	for i, c := range d.cursors {
+		places[i] = delta.TransformPosition(patch, c.Pos(), c.side == Left)
+	}
+	d.state = next.state
+	for i, c := range d.cursors {
+		c.Move(places[i])
+	}
+}
+
+// changesTo returns the patch from d to next, matching characters by their names under d's cut. A match counts only
+// if it is in order and has the same content, so the patch is right even if next comes from another history.
+func (d *Doc) changesTo(next *Doc) delta.Delta {
+	var patch delta.Builder
+	was, now := painter{palette: &d.palette}, painter{palette: &next.palette}
+	oldDone, newDone := 0, 0
+	skipTo := func(oldPos, newPos int) {
+		for _, op := range next.Range(newDone, newPos-newDone) {
+			patch.Insert(op.Insert, op.Attributes)
+		}
+		patch.Delete(oldPos - oldDone)
+	}
+	pos := 0
+	for s, n := range d.shown(0, d.Len()) {
+		x, first := next.lookup(d.name(s), d.cut)
+		for seg := range x.within(first, n) {
+			old := spot{s.leaf, s.i, seg.first - first}
+			for to, k := range next.pieces(seg) {
+				oldPos, newPos := pos+int(old.off), next.position(to)
+				if to.run().visible() && oldPos >= oldDone && newPos >= newDone && bytes.Equal(d.bytes(old, k), next.bytes(to, k)) {
+					skipTo(oldPos, newPos)
+					patch.Retain(int(k), was.attributes(s.run().on).Diff(now.attributes(to.run().on)))
+					oldDone, newDone = oldPos+int(k), newPos+int(k)
+				}
+				old.off += k
+			}
+		}
+		pos += int(n)
+	}
+	skipTo(d.Len(), next.Len())
+	return patch.Delta()
+}

@@ -1,0 +1,135 @@
+package text
+
+import (
+	"encoding/hex"
+	"slices"
+
+	"github.com/stetsync/stet/delta"
+)
+
+// A Doc is one replica of a manuscript: what its log holds, with any unsent edits laid over that. Positions and
+// lengths count Unicode code points. A Doc is not safe for concurrent use.
+type Doc struct {
+	state
+	watch   func(delta.Delta)
+	cursors []*Cursor
+}
+
+// A state is all of a Doc that is replaced at a cut.
+type state struct {
+	history
+	tree
+	palette
+	names
+	outbox outbox
+	tick   uint32 // the highest under the current cut, unsent edits included
+
+	showing                 []int // by attr: how many visible characters it wins on; built when first needed
+	sweptWrites, sweptAttrs int   // the palette's size when it last held nothing unused
+}
+
+// A history is what the log says besides the text.
+type history struct {
+	cut    uint32
+	pins   pins   // ends with cut; shared, so never changed in place
+	clock  uint32 // the highest tick logged under cut
+	digest Digest
+}
+
+// A Digest is a hash of the logged state at a cut. Replicas with the same log have the same digest.
+type Digest [16]byte
+
+func (d Digest) String() string { return hex.EncodeToString(d[:]) }
+
+func newState(h history, runs []run, text []byte, p palette) state {
+	return state{history: h, tree: build(runs, text), palette: p, tick: h.clock, sweptWrites: len(p.writes), sweptAttrs: len(p.attrs)}
+}
+
+// New returns an empty document at cut 0.
+func New() *Doc {
+	return &Doc{state: newState(history{pins: pins{0}}, []run{start}, nil, newPalette(attrTable{}, 0, 0))}
+}
+
+// Cut returns the newest cut, which local edits are written under.
+func (d *Doc) Cut() uint32 { return d.cut }
+
+// Pins returns the cuts under which edits can still be applied, ascending. The last is the current cut.
+func (d *Doc) Pins() []uint32 { return slices.Clone(d.pins) }
+
+// Digest returns the digest of the newest cut. That of cut 0 is all zeros.
+func (d *Doc) Digest() Digest { return d.digest }
+
+// Clock returns the highest tick that the log holds under the current cut.
+func (d *Doc) Clock() uint32 { return d.clock }
+
+// Len returns the number of visible characters.
+func (d *Doc) Len() int { return int(d.root.visible) }
+
+// Unsent returns the number of edits laid over the logged state.
+func (d *Doc) Unsent() int { return d.outbox.waiting }
+
+// Watch has f called with a patch after each visible change, local or remote. It may read the document but must not
+// change it. A nil f stops the calls.
+func (d *Doc) Watch(f func(patch delta.Delta)) { d.watch = f }
+
+// Clone returns an independent copy, with the unsent edits but without the watcher or cursors.
+func (d *Doc) Clone() *Doc {
+	runs := make([]run, 0, d.countRuns())
+	for leaf := d.leaves[0]; leaf != nil; leaf = leaf.next {
+		runs = append(runs, leaf.runs...)
+	}
+	c := &Doc{state: newState(d.history, runs, slices.Clip(d.text), d.share())}
+	c.tick, c.outbox = d.tick, outbox{slices.Clone(d.outbox.edits), d.outbox.waiting}
+	c.sweptWrites, c.sweptAttrs = d.sweptWrites, d.sweptAttrs
+	return c
+}
+
+// Logged returns an independent copy without the unsent edits.
+func (d *Doc) Logged() *Doc {
+	c := d.recolour(d.share().attrTable, func(w write) (write, bool) { return w, !w.unsent })
+	runs := append(make([]run, 0, d.countRuns()), start)
+	for old := range d.all() {
+		if old.born == never {
+			continue
+		}
+		r := *old
+		if r.on, r.gap = c.format(r.on), c.format(r.gap); r.died == unsent {
+			r.died = never
+		}
+		runs = append(runs, r)
+	}
+	return &Doc{state: newState(d.history, runs, slices.Clip(d.text), c.to)}
+}
+
+// logged returns the state without unsent edits, for reading only.
+func (d *Doc) logged() *state {
+	if d.outbox.waiting == 0 {
+		return &d.state
+	}
+	return &d.Logged().state
+}
+
+// Stats counts what the logged state holds.
+type Stats struct {
+	Live       int // visible characters
+	Tombstones int // records of deleted characters that some pin can still name
+	Roots      int // further such records, kept only for the format of text that lands after them
+	MarkRuns   int // stretches over which one mark or removal wins
+}
+
+// Stats takes one pass over the document.
+func (d *Doc) Stats() Stats {
+	s := d.logged()
+	spans, _ := s.markSpans()
+	stats := Stats{Live: int(s.root.visible), MarkRuns: len(spans)}
+	for r := range s.all() {
+		switch {
+		case r.visible():
+		case s.pins.within(int32(r.stamp.Cut), r.died):
+			stats.Tombstones += int(r.n)
+		default:
+			stats.Roots += int(r.n)
+		}
+	}
+	return stats
+}

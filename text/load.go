@@ -1,0 +1,279 @@
+package text
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"unicode/utf8"
+)
+
+// Load returns the document that a snapshot holds. It behaves exactly as the one that wrote the snapshot, less its
+// unsent edits. Bad bytes give an error that wraps ErrCorrupt.
+func Load(snapshot []byte) (*Doc, error) {
+	r, err := unseal(snapshot, snapshotV1, snapshotColumns)
+	if err != nil {
+		return nil, err
+	}
+	return (&loader{reader: r}).load()
+}
+
+type loader struct {
+	*reader
+	history
+	palette
+	who   replicas
+	kinds dictionary[string]
+
+	// The sweep through the cells that turns spans into formats:
+	spans   []markSpan // not yet reached
+	open    []markSpan // covering the current cell, in order of key
+	current format
+	until   uint32 // the next cell at which a span starts or ends
+}
+
+func (l *loader) load() (*Doc, error) {
+	header := l.at(colHeader)
+	l.pins = make(pins, l.count(colHeader, pinMemory))
+	for i := range l.pins {
+		step := uint32(header.uint(uint64(maxCut - l.cut)))
+		if step == 0 && i > 0 {
+			l.fail("a pin is repeated")
+		}
+		l.cut += step
+		l.pins[i] = l.cut
+	}
+	if len(l.pins) == 0 {
+		l.fail("there is no current cut")
+	}
+	if l.clock = uint32(header.uint(MaxTick)); l.cut > 0 {
+		copy(l.digest[:], header.bytes(len(l.digest)))
+	}
+	runs, spans, writes := l.count(colHeader, runMemory), l.count(colHeader, markMemory), l.count(colHeader, writeMemory)
+	text := bytes.Clone(l.at(colText).bytes(int(header.uint(math.MaxInt32))))
+	if !utf8.Valid(text) {
+		l.fail("the text is not UTF-8")
+	}
+	if l.err != nil {
+		return nil, l.err
+	}
+	l.palette = newPalette(attrTable{}, min(writes, 2*spans), writes)
+	l.readMarks(spans)
+	all := l.readRuns(runs, text)
+	if err := l.close(); err != nil {
+		return nil, err
+	}
+	return &Doc{state: newState(l.history, all, text, l.palette)}, nil
+}
+
+// readStamp reads the rest of a stamp whose tick is stored relative to the given one.
+func (l *loader) readStamp(cut uint32, replica, tick *source, base, n uint32) Stamp {
+	id, t := l.who.read(replica, l.at(colHeader)), int64(base)+tick.int()
+	if t < 1 || t > MaxTick-int64(n) || cut == l.cut && t+int64(n)-1 > int64(l.clock) {
+		l.fail("tick %d is out of range", t)
+	}
+	return Stamp{cut, uint32(t), id}
+}
+
+func (l *loader) readRank(s *source) (cut uint32, stamped bool) {
+	v := s.uint(uint64(l.cut)<<1 | 1)
+	return uint32(v >> 1), v&1 == 1
+}
+
+func (l *loader) readMarks(n int) {
+	var (
+		byKind     [][]uint32
+		from, tick uint32
+	)
+	l.spans = make([]markSpan, n)
+	for i := 0; i < n && l.err == nil; i++ {
+		name, kind := l.kinds.get(l.at(colMarkType), l.at(colHeader).string)
+		if kind == len(byKind) {
+			byKind = append(byKind, nil)
+		}
+		g, span := group(kind), &l.spans[i]
+		from += uint32(l.at(colMarkStart).uint(uint64(2*maxRecords - from)))
+		span.from, span.to = from, from+uint32(l.at(g+colLength).uint(uint64(2*maxRecords-from)))
+		if span.to == from {
+			l.fail("a mark is empty")
+		}
+		var stamped bool
+		if span.stamp.Cut, stamped = l.readRank(l.at(g + colRank)); stamped {
+			span.stamp = l.readStamp(span.stamp.Cut, l.at(colMarkReplica), l.at(colMarkTick), tick, 1)
+			tick = span.stamp.Tick
+		}
+		known := byKind[kind]
+		if back := int(l.at(g + colAttr).uint(uint64(len(known)))); back > 0 {
+			span.attr = known[len(known)-back]
+			continue
+		}
+		a := attr{key: Key{Type: name, Name: l.at(g + colName).string()}}
+		if a.key.Name != "" {
+			a.key.Since = uint32(l.at(g + colSince).uint(uint64(l.cut)))
+		}
+		a.value = l.at(g + colValue).string()
+		if err := checkAttr(a); err != nil {
+			l.fail("%v", err)
+		}
+		span.attr = l.add(a)
+		byKind[kind] = append(known, span.attr)
+	}
+}
+
+// formatAt returns the format of a cell. Cells must be asked for in order, none skipped at which it changes.
+func (l *loader) formatAt(cell uint32) format {
+	if cell < l.until {
+		return l.current
+	}
+	l.open = slices.DeleteFunc(l.open, func(s markSpan) bool { return s.to <= cell })
+	for ; len(l.spans) > 0 && l.spans[0].from <= cell; l.spans = l.spans[1:] {
+		span := l.spans[0]
+		i, clash := slices.BinarySearchFunc(l.open, span.attr, func(s markSpan, id uint32) int { return l.compareKeys(s.attr, id) })
+		if clash {
+			l.fail("two marks win for one key")
+			return 0
+		}
+		l.open = slices.Insert(l.open, i, span)
+	}
+	if len(l.writes)+len(l.open) > cap(l.writes) {
+		l.fail("there are more formats than it claims")
+		return 0
+	}
+	if l.until = math.MaxUint32; len(l.spans) > 0 {
+		l.until = l.spans[0].from
+	}
+	for _, span := range l.open {
+		l.writes, l.until = append(l.writes, span.write), min(l.until, span.to)
+	}
+	l.current = l.finish()
+	return l.current
+}
+
+func (l *loader) readClass() (c class) {
+	spelled := l.at(colClasses)
+	c.cut, c.stamped = l.readRank(spelled)
+	born := int64(c.cut) + spelled.int()
+	if born < -1 || born > int64(l.cut) {
+		l.fail("a run is born in window %d", born)
+	}
+	c.born, c.died = int32(born), never
+	if age := spelled.uint(uint64(l.cut) + 2); age > 0 {
+		c.died = int32(int64(l.cut) + 1 - int64(age))
+	}
+	if c.died < c.born || !c.stamped && c.born == int32(l.cut) {
+		l.fail("a run has an impossible history")
+	}
+	return c
+}
+
+func (l *loader) readRuns(n int, text []byte) []run {
+	var (
+		classes            dictionary[class]
+		record, tick, used uint32
+	)
+	ascii := utf8.RuneCount(text) == len(text)
+	runs := append(make([]run, 0, 1+n+2*len(l.spans)+len(text)/maxRun), start)
+	for ; n > 0 && l.err == nil; n-- {
+		c, _ := classes.get(l.at(colRunClass), l.readClass)
+		r := run{stamp: Stamp{Cut: c.cut}, born: c.born, died: c.died}
+		lengths := l.at(colDeadLength)
+		if r.visible() {
+			lengths = l.at(colLiveLength)
+		}
+		left := uint32(lengths.uint(uint64(maxRecords - record)))
+		if c.stamped {
+			r.stamp = l.readStamp(c.cut, l.at(colRunReplica), l.at(colRunTick), tick, left)
+			tick = r.stamp.Tick + left
+		}
+		for left > 0 {
+			if r.on = l.formatAt(2 * record); l.err != nil {
+				return nil
+			}
+			if r.n = min(left, l.until/2+l.until%2-record); r.visible() {
+				r.n = min(r.n, maxRun)
+				size, wide := int(r.n), 0
+				if !ascii {
+					size, wide = measure(text[used:], r.n)
+				}
+				if size < 0 || size > len(text)-int(used) {
+					l.fail("the text is too short")
+					return nil
+				}
+				r.text, r.size, r.wide = used, uint16(size), uint16(wide)
+				used += uint32(size)
+			}
+			record, left = record+r.n, left-r.n
+			r.gap = l.formatAt(2*record - 1)
+			runs = append(runs, r)
+			r.stamp = r.stampAt(r.n)
+		}
+	}
+	if l.formatAt(2 * record); int(used) != len(text) || len(l.open)+len(l.spans) > 0 {
+		l.fail("the text or a mark is too long")
+	}
+	return runs
+}
+
+// A Report explains a snapshot's bytes.
+type Report struct {
+	Version    int            `json:"version"`
+	Bytes      int            `json:"bytes"`
+	Framing    int            `json:"framing"` // bytes outside the columns: version, checksum and any padding
+	Cut        uint32         `json:"cut"`
+	Pins       []uint32       `json:"pins"`
+	Clock      uint32         `json:"clock"`
+	Digest     string         `json:"digest"`
+	Live       int            `json:"live"`
+	Tombstones int            `json:"tombstones"`
+	Roots      int            `json:"roots"`
+	MarkRuns   int            `json:"mark_runs"`
+	Columns    []ColumnReport `json:"columns"` // those that are not empty
+}
+
+// A ColumnReport gives one column's size before and after compression.
+type ColumnReport struct {
+	Name   string `json:"name"`
+	Raw    int    `json:"raw"`
+	Stored int    `json:"stored"`
+}
+
+var (
+	columnNames = [colGroups]string{"header", "text", "run class", "classes", "live length", "dead length", "run replica",
+		"run tick", "mark type", "mark start", "mark replica", "mark tick"}
+	groupNames = [groupColumns]string{"length", "rank", "attr", "name", "since", "value"}
+)
+
+// Inspect loads a snapshot and says what its bytes are spent on.
+func Inspect(snapshot []byte) (Report, error) {
+	r, err := unseal(snapshot, snapshotV1, snapshotColumns)
+	if err != nil {
+		return Report{}, err
+	}
+	l := loader{reader: r}
+	d, err := l.load()
+	if err != nil {
+		return Report{}, err
+	}
+	s := d.Stats()
+	report := Report{Version: 1, Bytes: len(snapshot), Framing: len(snapshot), Cut: d.cut, Pins: d.Pins(), Clock: d.clock,
+		Digest: d.digest.String(), Live: s.Live, Tombstones: s.Tombstones, Roots: s.Roots, MarkRuns: s.MarkRuns}
+	for i, c := range r.columns {
+		if c.raw > 0 {
+			report.Columns = append(report.Columns, ColumnReport{l.columnName(i), c.raw, c.stored})
+			report.Framing -= c.stored
+		}
+	}
+	return report, nil
+}
+
+func (l *loader) columnName(i int) string {
+	if len(l.columns) == 1 {
+		return "all"
+	} else if i < colGroups {
+		return columnNames[i]
+	}
+	kind, name := (i-colGroups)/groupColumns, groupNames[(i-colGroups)%groupColumns]
+	if kind == groups-1 && len(l.kinds.values) > groups {
+		return "other marks' " + name
+	}
+	return l.kinds.values[kind] + " " + name
+}

@@ -1,0 +1,70 @@
+package text
+
+import (
+	"iter"
+	"slices"
+)
+
+// An outbox holds the unsent edits in order of stamp. That is a causal order, since an edit outranks all that it names.
+type outbox struct {
+	edits   []outgoing
+	waiting int
+}
+
+type outgoing struct {
+	Edit
+	done bool // logged, but behind one that is not
+}
+
+func (o *outbox) search(stamp Stamp) (int, bool) {
+	switch n := len(o.edits); {
+	case n == 0 || o.edits[n-1].Stamp.less(stamp):
+		return n, false
+	case o.edits[0].Stamp == stamp:
+		return 0, true
+	}
+	return slices.BinarySearchFunc(o.edits, stamp, func(e outgoing, s Stamp) int { return e.Stamp.Compare(s) })
+}
+
+// find returns the unsent edit with the given stamp, or nil.
+func (o *outbox) find(stamp Stamp) *outgoing {
+	if i, ok := o.search(stamp); ok && !o.edits[i].done {
+		return &o.edits[i]
+	}
+	return nil
+}
+
+func (o *outbox) add(e *Edit) {
+	i, _ := o.search(e.Stamp)
+	o.edits = slices.Insert(o.edits, i, outgoing{Edit: *e})
+	o.edits[i].Spans = slices.Clone(e.Spans)
+	o.waiting++
+}
+
+func (o *outbox) remove(e *outgoing) {
+	*e = outgoing{Edit{Stamp: e.Stamp}, true}
+	if o.waiting--; o.waiting == 0 {
+		o.edits = o.edits[:0]
+		if cap(o.edits) > 512 {
+			o.edits = nil
+		}
+	}
+	for len(o.edits) > 0 && o.edits[0].done {
+		o.edits = o.edits[1:]
+	}
+}
+
+func (o *outbox) all() iter.Seq[*Edit] {
+	return func(yield func(*Edit) bool) {
+		for i := range o.edits {
+			if !o.edits[i].done && !yield(&o.edits[i].Edit) {
+				return
+			}
+		}
+	}
+}
+
+func (e *Edit) equal(o *Edit) bool {
+	return e.Stamp == o.Stamp && e.Kind == o.Kind && e.Through == o.Through && e.At == o.At && e.End == o.End &&
+		e.Text == o.Text && slices.Equal(e.Spans, o.Spans) && e.Key == o.Key && e.Value == o.Value
+}

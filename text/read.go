@@ -1,0 +1,107 @@
+package text
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/stetsync/stet/delta"
+)
+
+// Text returns the visible text.
+func (d *Doc) Text() string {
+	text, _ := d.slice(0, d.Len())
+	return text
+}
+
+// Delta returns the visible text with its formatting, equal neighbours joined.
+func (d *Doc) Delta() delta.Delta { return d.Range(0, d.Len()) }
+
+// Range is Delta for the n characters from position at, or as many of them as there are.
+func (d *Doc) Range(at, n int) delta.Delta {
+	at = d.clamp(at)
+	if n = min(n, d.Len()-at); n <= 0 {
+		return nil
+	}
+	text, runs := d.slice(at, n)
+	ops := make(delta.Delta, 0, runs)
+	p := painter{palette: &d.palette}
+	from, to, last := 0, 0, format(0)
+	for s, k := range d.shown(at, n) {
+		if on := s.run().on; on != last || len(ops) == 0 {
+			attrs := p.attributes(on)
+			if last = on; len(ops) == 0 || !slices.Equal(attrs, ops[len(ops)-1].Attributes) {
+				ops, from = append(ops, delta.Op{Attributes: attrs}), to
+			}
+		}
+		to += len(d.bytes(s, k))
+		ops[len(ops)-1].Insert = text[from:to]
+	}
+	return ops
+}
+
+// Slice is Range from one position up to another, which makes a Doc a delta.Source.
+func (d *Doc) Slice(from, to int) delta.Delta { return d.Range(from, d.clamp(to)-d.clamp(from)) }
+
+func (d *Doc) clamp(pos int) int { return max(0, min(pos, d.Len())) }
+
+// slice returns the text of a range, and the number of runs that it lies in.
+func (t *tree) slice(at, n int) (text string, runs int) {
+	var b strings.Builder
+	b.Grow(n)
+	for s, k := range t.shown(at, n) {
+		b.Write(t.bytes(s, k))
+		runs++
+	}
+	return b.String(), runs
+}
+
+// bytes returns the content of n records of one run.
+func (t *tree) bytes(s spot, n uint32) []byte {
+	r := s.run()
+	if n == r.n {
+		return t.content(r)
+	}
+	from, _ := t.prefix(r, s.off)
+	to, _ := t.prefix(r, s.off+n)
+	return t.content(r)[from:to]
+}
+
+// UTF16 returns the number of UTF-16 code units before a position, which is clamped to the text.
+func (d *Doc) UTF16(pos int) int {
+	if pos = d.clamp(pos); pos == d.Len() || d.root.wide == 0 {
+		return pos + int(d.root.wide)
+	}
+	_, wide := d.before(d.seek(pos))
+	return pos + wide
+}
+
+// FromUTF16 is the inverse of UTF16. The middle of a surrogate pair counts as its start.
+func (d *Doc) FromUTF16(units int) int {
+	if units <= 0 || d.root.wide == 0 || units >= d.Len()+int(d.root.wide) {
+		return d.clamp(units)
+	}
+	n, pos := d.root, 0
+	for n.kids != nil {
+		i := 0
+		for ; units >= int(n.kids[i].visible+n.kids[i].wide); i++ {
+			pos, units = pos+int(n.kids[i].visible), units-int(n.kids[i].visible+n.kids[i].wide)
+		}
+		n = n.kids[i]
+	}
+	for i := 0; ; i++ {
+		r := &n.runs[i]
+		if !r.visible() {
+			continue
+		}
+		if size := int(r.n) + int(r.wide); units >= size {
+			pos, units = pos+int(r.n), units-size
+			continue
+		}
+		for text := d.content(r); ; pos++ {
+			size, wide := measure(text, 1)
+			if text, units = text[size:], units-1-wide; units < 0 {
+				return pos
+			}
+		}
+	}
+}

@@ -1,0 +1,245 @@
+package text
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// The columns of a snapshot. docs/formats.md describes them.
+const (
+	colHeader = iota
+	colText
+	colRunClass
+	colClasses
+	colLiveLength
+	colDeadLength
+	colRunReplica
+	colRunTick
+	colMarkType
+	colMarkStart
+	colMarkReplica
+	colMarkTick
+	colGroups // then a group for each of the first mark types to appear; later types share the last
+)
+
+// The columns of a group.
+const (
+	colLength = iota
+	colRank
+	colAttr
+	colName
+	colSince
+	colValue
+	groupColumns
+
+	groups          = 6
+	snapshotColumns = colGroups + groups*groupColumns
+)
+
+func group(kind int) int { return colGroups + min(kind, groups-1)*groupColumns }
+
+// What loading allocates at most, in bytes, for each thing that a snapshot counts.
+const (
+	runMemory   = 128
+	markMemory  = 320
+	writeMemory = 24
+	pinMemory   = 4
+)
+
+// maxRecords keeps cells, and ids with all that may be inserted later, within 32 bits.
+const maxRecords = 1 << 30
+
+// Snapshot returns the logged state, at a cut or within a window, as bytes for Load. It leaves out unsent edits, and
+// holds nothing of deleted text's content.
+func (d *Doc) Snapshot() []byte { return d.logged().encode(false).seal(snapshotV1, quickly) }
+
+// SnapshotSmall is Snapshot with slower, stronger compression, for what is stored for long. Load reads both.
+func (d *Doc) SnapshotSmall() []byte { return d.logged().encode(false).seal(snapshotV1, tightly) }
+
+// hash digests the uncompressed columns, which depend on nothing but the logged state.
+func (s *state) hash() Digest {
+	h := sha256.New()
+	var lengths []byte
+	for _, c := range s.encode(true).columns {
+		h.Write(c)
+		lengths = binary.AppendUvarint(lengths, uint64(len(c)))
+	}
+	h.Write(lengths)
+	return Digest(h.Sum(nil))
+}
+
+// A markSpan is a stretch of cells over which one write wins. Record i has cell 2i for its character and cell 2i+1 for
+// the gap after it.
+type markSpan struct {
+	write
+	from, to uint32
+}
+
+// markSpans returns the longest such stretches, in order of start and then key, and how many writes Load will need for
+// the formats between their ends.
+func (s *state) markSpans() (spans []markSpan, writes int) {
+	spans = make([]markSpan, 0, len(s.ends))
+	latest := make([]uint32, len(s.attrs)) // each attr's last span, plus 1
+	cell, previous := uint32(0), 0
+	cover := func(f format, cells uint32) {
+		if cells == 0 {
+			return
+		}
+		format, known := s.get(f), len(spans)
+		for _, w := range format {
+			if i := latest[w.attr]; i > 0 && spans[i-1].to == cell && spans[i-1].stamp == w.stamp {
+				spans[i-1].to += cells
+			} else {
+				spans = append(spans, markSpan{w, cell, cell + cells})
+				latest[w.attr] = uint32(len(spans))
+			}
+		}
+		if len(spans) > known || len(format) != previous {
+			writes += len(format)
+		}
+		cell, previous = cell+cells, len(format)
+	}
+	for r := range s.all() {
+		switch {
+		case r.on == r.gap:
+			cover(r.on, 2*r.n)
+		case r.erased(): // a deleted character never shows, so its own cell is like its gap
+			cover(r.on, 2*r.n-2)
+			cover(r.gap, 2)
+		default:
+			cover(r.on, 2*r.n-1)
+			cover(r.gap, 1)
+		}
+	}
+	return spans, writes
+}
+
+// A class is the part of a run's history that many runs have in common.
+type class struct {
+	cut        uint32
+	born, died int32
+	stamped    bool
+}
+
+// encode writes a state that has no unsent edits. The values depend on neither its tree's shape nor its palette's.
+func (s *state) encode(forDigest bool) *table {
+	runs, size := 0, 0
+	var last *run
+	for r := range s.all() {
+		if last == nil || !last.precedes(r) {
+			runs++
+		}
+		last, size = r, size+int(r.size)
+	}
+	spans, writes := s.markSpans()
+	t := newTable(snapshotColumns, runs+len(spans) < 100)
+
+	header := t.at(colHeader)
+	t.count(colHeader, len(s.pins), pinMemory)
+	previous := uint32(0)
+	for _, pin := range s.pins {
+		header.uint(uint64(pin - previous))
+		previous = pin
+	}
+	header.uint(uint64(s.clock))
+	if s.cut > 0 && !forDigest {
+		*header = append(*header, s.digest[:]...)
+	}
+	t.count(colHeader, runs, runMemory)
+	t.count(colHeader, len(spans), markMemory)
+	t.count(colHeader, writes, writeMemory)
+	header.uint(uint64(size))
+
+	text := t.at(colText)
+	*text = append(make(column, 0, len(*text)+size), *text...)
+	for r := range s.all() {
+		*text = append(*text, s.content(r)...)
+	}
+	var who replicas
+	s.encodeMarks(t, spans, &who)
+	s.encodeRuns(t, &who)
+	return t
+}
+
+func (s *state) encodeRuns(t *table, who *replicas) {
+	var classes dictionary[class]
+	var tick uint32
+	put := func(r *run) {
+		c := class{r.stamp.Cut, r.born, r.died, r.stamp.Tick != 0}
+		if _, fresh := classes.put(t.at(colRunClass), c); fresh {
+			spelled := t.at(colClasses)
+			spelled.uint(rank(r.stamp))
+			spelled.int(int64(c.born) - int64(c.cut))
+			if r.visible() {
+				spelled.uint(0)
+			} else {
+				spelled.uint(uint64(int64(s.cut) - int64(c.died) + 1))
+			}
+		}
+		if r.visible() {
+			t.at(colLiveLength).uint(uint64(r.n))
+		} else {
+			t.at(colDeadLength).uint(uint64(r.n))
+		}
+		if c.stamped {
+			who.write(t.at(colRunReplica), t.at(colHeader), r.stamp.Replica)
+			t.at(colRunTick).int(int64(r.stamp.Tick) - int64(tick))
+			tick = r.stamp.Tick + r.n
+		}
+	}
+	var joined run
+	for r := range s.all() {
+		if joined.n > 0 && joined.precedes(r) {
+			joined.n += r.n
+			continue
+		}
+		if joined.n > 0 {
+			put(&joined)
+		}
+		joined = *r
+	}
+	if joined.n > 0 {
+		put(&joined)
+	}
+}
+
+// rank packs a stamp's cut with whether the rest of it is remembered.
+func rank(s Stamp) uint64 { return uint64(s.Cut)<<1 | uint64(min(s.Tick, 1)) }
+
+func (s *state) encodeMarks(t *table, spans []markSpan, who *replicas) {
+	var (
+		kinds      dictionary[string]
+		counts     []uint32                       // by type: its attrs so far
+		numbers    = make([]uint32, len(s.attrs)) // by attr: its place, from 1, among those of its type
+		from, tick uint32
+	)
+	for i := range spans {
+		span := &spans[i]
+		a := &s.attrs[span.attr]
+		kind, fresh := kinds.put(t.at(colMarkType), a.Type)
+		if fresh {
+			t.at(colHeader).string(a.Type)
+			counts = append(counts, 0)
+		}
+		g := group(kind)
+		t.at(colMarkStart).uint(uint64(span.from - from))
+		t.at(g + colLength).uint(uint64(span.to - span.from))
+		t.at(g + colRank).uint(rank(span.stamp))
+		if from = span.from; span.stamp.Tick != 0 {
+			who.write(t.at(colMarkReplica), t.at(colHeader), span.stamp.Replica)
+			t.at(colMarkTick).int(int64(span.stamp.Tick) - int64(tick))
+			tick = span.stamp.Tick
+		}
+		if number := numbers[span.attr]; number > 0 {
+			t.at(g + colAttr).uint(uint64(counts[kind] + 1 - number))
+			continue
+		}
+		counts[kind]++
+		numbers[span.attr] = counts[kind]
+		t.at(g + colAttr).uint(0)
+		if t.at(g + colName).string(a.Name); a.Name != "" {
+			t.at(g + colSince).uint(uint64(s.since[span.attr]))
+		}
+		t.at(g + colValue).string(a.Value)
+	}
+}

@@ -1,0 +1,119 @@
+package text
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"unicode/utf8"
+)
+
+// Verify checks the document's structure in depth, so that a fuzzer meets damage near its cause. It is slow.
+func (d *Doc) Verify() error {
+	if len(d.pins) == 0 || d.pins[len(d.pins)-1] != d.cut || !slices.IsSorted(d.pins) || d.tick < d.clock {
+		return fmt.Errorf("cut %d has pins %v, clock %d and tick %d", d.cut, d.pins, d.clock, d.tick)
+	}
+	if first := d.leaves[0].runs[0]; first != start {
+		return fmt.Errorf("the text starts with %+v", first)
+	}
+	var leaves []*node
+	if err := d.verifyNode(d.root, &leaves); err != nil {
+		return err
+	}
+	records := uint32(0)
+	for i, leaf := range leaves {
+		if d.leaves[leaf.index] != leaf || (i+1 < len(leaves)) != (leaf.next != nil) || leaf.next != nil && leaf.next != leaves[i+1] {
+			return fmt.Errorf("leaf %d is linked wrongly", i)
+		}
+		for j := range leaf.runs {
+			if err := d.verifyRun(spot{leaf, j, 0}); err != nil {
+				return fmt.Errorf("run %+v: %w", leaf.runs[j], err)
+			}
+			records += leaf.runs[j].n
+		}
+	}
+	if len(leaves) != len(d.leaves) || records != d.base+uint32(len(d.home)) {
+		return errors.New("a leaf or a record is missing")
+	}
+	return d.verifyCaches()
+}
+
+func (d *Doc) verifyNode(n *node, leaves *[]*node) error {
+	if size := len(n.kids) + len(n.runs); size == 0 || size >= 2*fill || n.sum != d.total(n) {
+		return fmt.Errorf("a node of %d has the sum %+v, not %+v", size, n.sum, d.total(n))
+	}
+	if n.kids == nil {
+		*leaves = append(*leaves, n)
+	}
+	for _, kid := range n.kids {
+		if kid.parent != n {
+			return errors.New("a node has the wrong parent")
+		}
+		if err := d.verifyNode(kid, leaves); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Doc) verifyRun(s spot) error {
+	r := s.run()
+	if r.n == 0 || d.find(r.id) != s || d.find(r.id+r.n-1) != (spot{s.leaf, s.i, r.n - 1}) {
+		return errors.New("its ids lead elsewhere")
+	}
+	if r.erased() {
+		if r.size != 0 || r.born > r.died || r.died > int32(d.cut) {
+			return errors.New("it is wrongly deleted")
+		}
+	} else if size, wide := measure(d.content(r), r.n); size != int(r.size) || wide != int(r.wide) || r.n > maxRun || !utf8.Valid(d.content(r)) {
+		return errors.New("its content does not fit it")
+	}
+	if (r.born == never || r.died == unsent) && d.outbox.waiting == 0 {
+		return errors.New("it is unsent, but no edit is")
+	}
+	if r.stamp.Tick != 0 {
+		x, first := d.lookup(Name{Stamp: r.stamp}, d.cut)
+		id := r.id
+		for seg := range x.within(first, r.n) {
+			if seg.id == id {
+				id += seg.n
+			}
+		}
+		if id != r.id+r.n {
+			return errors.New("its stamps lead elsewhere")
+		}
+	}
+	return errors.Join(d.verifyFormat(r.on), d.verifyFormat(r.gap))
+}
+
+func (d *Doc) verifyFormat(f format) error {
+	writes := d.get(f)
+	for i, w := range writes {
+		if w.unsent && d.outbox.find(w.stamp) == nil {
+			return fmt.Errorf("mark %v is unsent, but its edit is not", w.stamp)
+		}
+		if i == 0 {
+			continue
+		}
+		last := writes[i-1]
+		if c := d.compareKeys(last.attr, w.attr); c > 0 || c == 0 && (last.unsent || !w.unsent || !last.stamp.less(w.stamp)) {
+			return fmt.Errorf("the marks %v are out of order", writes)
+		}
+	}
+	return nil
+}
+
+// verifyCaches compares what was built when first needed, and kept up since, with what would be built now.
+func (d *Doc) verifyCaches() error {
+	fresh := state{tree: d.tree, palette: d.palette}
+	for cut, x := range d.numberings {
+		if !slices.Equal(x, fresh.numbering(cut)) {
+			return fmt.Errorf("the numbering of cut %d has changed", cut)
+		}
+	}
+	for id, n := range d.showing {
+		if fresh.shows(uint32(id)); n != fresh.showing[id] {
+			return fmt.Errorf("%v shows on %d characters, not %d", d.attrs[id], fresh.showing[id], n)
+		}
+	}
+	return nil
+}
