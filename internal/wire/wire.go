@@ -1,0 +1,129 @@
+// Package wire reads and writes the few primitives that Stet's messages and records are made of.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"math"
+)
+
+// ErrMalformed is what a Reader reports about any bytes that it cannot make sense of.
+var ErrMalformed = errors.New("malformed or damaged bytes")
+
+// A Writer appends values to itself.
+type Writer []byte
+
+func (w *Writer) Byte(v byte)     { *w = append(*w, v) }
+func (w *Writer) Uint(v uint64)   { *w = binary.AppendUvarint(*w, v) }
+func (w *Writer) Uint32(v uint32) { w.Uint(uint64(v)) }
+func (w *Writer) Int(v int)       { w.Uint(uint64(v)) }
+func (w *Writer) Fixed(v uint64)  { *w = binary.LittleEndian.AppendUint64(*w, v) }
+func (w *Writer) Raw(v []byte)    { *w = append(*w, v...) }
+func (w *Writer) Bytes(v []byte)  { w.Int(len(v)); w.Raw(v) }
+func (w *Writer) Text(v string)   { w.Int(len(v)); *w = append(*w, v...) }
+
+func (w *Writer) Bool(v bool) {
+	if v {
+		w.Byte(1)
+	} else {
+		w.Byte(0)
+	}
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Sum returns the bytes written, followed by their checksum.
+func (w Writer) Sum() []byte {
+	return binary.LittleEndian.AppendUint32(w, crc32.Checksum(w, castagnoli))
+}
+
+// A Reader takes values off the front of Rest. After the first failure it returns zeros, so check Err once at the end.
+type Reader struct {
+	Rest []byte
+	Err  error
+}
+
+// Checked returns a reader of what Sum returned, already failed if the checksum is wrong.
+func Checked(b []byte) Reader {
+	n := len(b) - 4
+	if n < 0 || crc32.Checksum(b[:n], castagnoli) != binary.LittleEndian.Uint32(b[n:]) {
+		return Reader{Err: ErrMalformed}
+	}
+	return Reader{Rest: b[:n]}
+}
+
+// Require fails the reader unless ok.
+func (r *Reader) Require(ok bool) {
+	if !ok {
+		r.Rest, r.Err = nil, ErrMalformed
+	}
+}
+
+// More reports whether anything is left.
+func (r *Reader) More() bool { return len(r.Rest) > 0 }
+
+// Done returns the reader's error, or one if anything is left.
+func (r *Reader) Done() error {
+	r.Require(!r.More())
+	return r.Err
+}
+
+// Raw returns the next n bytes without copying them.
+func (r *Reader) Raw(n int) []byte {
+	if r.Require(n <= len(r.Rest)); r.Err != nil {
+		return nil
+	}
+	v := r.Rest[:n:n]
+	r.Rest = r.Rest[n:]
+	return v
+}
+
+func (r *Reader) Byte() byte {
+	if b := r.Raw(1); b != nil {
+		return b[0]
+	}
+	return 0
+}
+
+func (r *Reader) Fixed() uint64 {
+	if b := r.Raw(8); b != nil {
+		return binary.LittleEndian.Uint64(b)
+	}
+	return 0
+}
+
+func (r *Reader) Uint() uint64 {
+	v, n := binary.Uvarint(r.Rest)
+	if r.Require(n > 0); r.Err != nil {
+		return 0
+	}
+	r.Rest = r.Rest[n:]
+	return v
+}
+
+// Upto reads a number, and fails if it is over most.
+func (r *Reader) Upto(most uint64) uint64 {
+	v := r.Uint()
+	if r.Require(v <= most); r.Err != nil {
+		return 0
+	}
+	return v
+}
+
+// Count reads the length of a list whose items take at least a byte each, so that it is safe to allocate.
+func (r *Reader) Count() int { return int(r.Upto(uint64(len(r.Rest)))) }
+
+func (r *Reader) Uint32() uint32 { return uint32(r.Upto(math.MaxUint32)) }
+func (r *Reader) Int() int       { return int(r.Upto(math.MaxInt32)) }
+func (r *Reader) Bool() bool     { return r.Upto(1) == 1 }
+func (r *Reader) Bytes() []byte  { return r.Raw(r.Count()) }
+func (r *Reader) Text() string   { return string(r.Bytes()) }
+
+// List reads a count and then that many items.
+func List[T any](r *Reader, item func() T) (list []T) {
+	for n := r.Count(); n > 0 && r.Err == nil; n-- {
+		list = append(list, item())
+	}
+	return list
+}

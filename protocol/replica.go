@@ -1,0 +1,451 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+	"time"
+	"unicode/utf8"
+)
+
+// MaxManuscriptName bounds a manuscript's name, in bytes.
+const MaxManuscriptName = 200
+
+// CheckName reports what is wrong with a manuscript's name.
+func CheckName(name string) error {
+	if name == "" || len(name) > MaxManuscriptName || !utf8.ValidString(name) || slices.ContainsFunc([]byte(name), func(c byte) bool { return c < ' ' }) {
+		return fmt.Errorf("a manuscript's name must be 1 to %d bytes of UTF-8, without control characters", MaxManuscriptName)
+	}
+	return nil
+}
+
+// How long a replica waits for things.
+const (
+	pingBusy     = 300 * time.Millisecond // of silence while it expects something
+	pingIdle     = 10 * time.Second       // of silence otherwise
+	patience     = 600 * time.Millisecond // for a pong or a connection; it doubles each time that it runs out
+	mostPatience = 20 * time.Second
+	healthy      = 30 * time.Second // on one connection restores the patience
+	backoff      = 50 * time.Millisecond
+	mostBackoff  = 5 * time.Second
+	retryRefused = 30 * time.Second
+	lazyFlush    = time.Second      // for entries that the service has anyway
+	tidyWithin   = 10 * time.Second // of a cut, at random, so that co-editors do not all do it at once
+	retryDisk    = time.Second
+)
+
+// A Replica is a whole laptop: its manuscripts, over one connection that comes and goes. Its host owns the socket,
+// the disk and the clock. It reports what happens, and after anything at all calls Poll and does as that says.
+// Times are from any fixed origin, and never go back.
+type Replica struct {
+	servers int
+	random  func() uint64
+	token   string
+	docs    map[string]*open
+	order   []*open // the same, in a fixed order
+	touched []*open
+	opened  map[uint32]*open
+
+	link     linkState
+	offline  bool
+	server   int
+	channel  uint32 // the last that was opened
+	failures int    // since the last manuscript caught up
+	patience time.Duration
+	since    time.Duration // when the link last changed state; or, while it is down, when to dial
+	heard    time.Duration // when the silence began
+	pinged   time.Duration // or 0
+	expects  bool
+	wake     time.Duration // when Poll asked to be called
+	due      time.Duration // no manuscript needs attention before
+	refusal  *Refusal
+	ready    Ready
+}
+
+type linkState uint8
+
+const (
+	down linkState = iota
+	dialing
+	up
+)
+
+// An open manuscript's times are 0 when nothing is due.
+type open struct {
+	*Laptop
+	name                   string
+	channel                uint32
+	touched                bool
+	asks                   int // since it last stayed caught up
+	asked                  time.Duration
+	retry, flush, tidy     time.Duration
+	lastStatus             Status
+	presence               []byte
+	announced, diskFailing bool
+}
+
+// Ready is what the host must do, in the order of its fields. It is valid until the next Poll.
+type Ready struct {
+	Writes  []DocWrite
+	Hangup  bool // close the connection, or give up dialing, and report nothing more about it
+	Dial    bool // connect to Server, and report Connected or Disconnected
+	Server  int
+	Send    [][]byte      // WebSocket messages, which the host may keep
+	Changed []string      // manuscripts whose Status is new
+	Wake    time.Duration // Poll again then, at the latest
+}
+
+// A DocWrite is a write to one manuscript's local log.
+type DocWrite struct {
+	Name string
+	Write
+}
+
+// NewReplica returns a replica that may use any of so many servers. With none it stays offline.
+func NewReplica(servers int, token string, random func() uint64) *Replica {
+	r := &Replica{servers: servers, token: token, random: random, docs: map[string]*open{}, opened: map[uint32]*open{}, patience: patience}
+	if servers > 0 {
+		r.server = int(random() % uint64(servers))
+	}
+	return r
+}
+
+// Open starts syncing a manuscript from its stored writes. The options' Random is filled in.
+func (r *Replica) Open(name string, writes [][]byte, o Options) (*Laptop, error) {
+	if err := CheckName(name); err != nil {
+		return nil, err
+	}
+	if r.docs[name] != nil {
+		return nil, fmt.Errorf("%s is already open", name)
+	}
+	o.Random = r.random
+	l, err := OpenLaptop(writes, o)
+	if err != nil {
+		return nil, err
+	}
+	d := &open{Laptop: l, name: name}
+	r.docs[name], r.order = d, append(r.order, d)
+	r.touch(d)
+	return l, nil
+}
+
+// Close stops syncing a manuscript. Its last write, if any, is in the next Ready.
+func (r *Replica) Close(name string) {
+	d := r.docs[name]
+	if d == nil {
+		return
+	}
+	if w, ok := d.Flush(); ok {
+		r.ready.Writes = append(r.ready.Writes, DocWrite{name, w})
+	}
+	r.closeChannel(d)
+	same := func(other *open) bool { return other == d }
+	r.order, r.touched = slices.DeleteFunc(r.order, same), slices.DeleteFunc(r.touched, same)
+	delete(r.docs, name)
+}
+
+func (r *Replica) closeChannel(d *open) {
+	if d.channel != 0 {
+		r.send(Frame{Kind: FrameClose, Channel: d.channel})
+		delete(r.opened, d.channel)
+		d.channel = 0
+	}
+}
+
+// Touch reports that the host has edited a manuscript, or otherwise called its Laptop.
+func (r *Replica) Touch(name string) {
+	if d := r.docs[name]; d != nil {
+		r.touch(d)
+	}
+}
+
+func (r *Replica) touch(d *open) {
+	if !d.touched {
+		d.touched, r.touched = true, append(r.touched, d)
+	}
+}
+
+// Announce tells a manuscript's co-editors something, now and whenever the laptop has caught up again.
+func (r *Replica) Announce(name string, data []byte) {
+	if d := r.docs[name]; d != nil {
+		d.presence, d.announced = data, false
+		r.touch(d)
+	}
+}
+
+// Durable reports that a manuscript's writes up to the given number are synced.
+func (r *Replica) Durable(name string, number uint64) {
+	if d := r.docs[name]; d != nil {
+		d.Durable(number)
+		r.touch(d)
+	}
+}
+
+// WriteFailed reports that a write did not happen. The host drops the manuscript's later writes until one that
+// replaces everything, which comes after a pause. Editing goes on meanwhile, unacknowledged.
+func (r *Replica) WriteFailed(name string, now time.Duration) {
+	if d := r.docs[name]; d != nil {
+		d.Rewrite()
+		d.diskFailing, d.flush = true, now+retryDisk
+		r.touch(d)
+	}
+}
+
+// SetToken replaces the token, and tries again whatever was refused.
+func (r *Replica) SetToken(token string) {
+	r.token, r.refusal = token, nil
+	switch r.link {
+	case up:
+		r.send(Frame{Kind: FrameAuth, Data: []byte(token)})
+	case down:
+		r.since = 0
+	}
+	for _, d := range r.order {
+		if d.phase == stopped {
+			d.retry = 1
+			r.touch(d)
+		}
+	}
+}
+
+// SetOffline stops or resumes all use of the network. Resuming also ends any wait before the next attempt.
+func (r *Replica) SetOffline(offline bool, now time.Duration) {
+	if r.offline = offline; offline && r.link != down {
+		r.hangup(now)
+	}
+	if r.link == down {
+		r.since, r.failures = now, 0
+	}
+}
+
+// Online reports whether the replica is connected.
+func (r *Replica) Online() bool { return r.link == up }
+
+// Refusal returns why the service last turned the whole connection away, until a manuscript catches up again.
+func (r *Replica) Refusal() *Refusal { return r.refusal }
+
+// Connected reports that dialing has succeeded.
+func (r *Replica) Connected(now time.Duration) {
+	r.link, r.since, r.heard, r.pinged, r.channel = up, now, now, 0, 0
+	r.send(Frame{Kind: FrameAuth, Data: []byte(r.token)})
+	for _, d := range r.order {
+		d.retry, d.asks = 0, 0
+		r.touch(d)
+	}
+}
+
+// Disconnected reports that dialing has failed or the connection has broken. The next server is tried: at once
+// after a first failure, and after a growing, random pause from then on.
+func (r *Replica) Disconnected(now time.Duration) {
+	if r.link == up && now-r.since > healthy {
+		r.patience = patience
+	}
+	r.link, r.ready.Send = down, nil
+	r.since = now + r.jitter(min(backoff<<min(r.failures, 10), mostBackoff))
+	if r.failures++; r.servers > 1 {
+		r.server = (r.server + 1 + int(r.random()%uint64(r.servers-1))) % r.servers
+	}
+	clear(r.opened)
+	for _, d := range r.order {
+		d.channel = 0
+		d.Reset()
+		r.touch(d)
+	}
+}
+
+func (r *Replica) jitter(most time.Duration) time.Duration {
+	return 1 + time.Duration(r.random()%uint64(most))
+}
+
+func (r *Replica) hangup(now time.Duration) {
+	r.ready.Hangup = true
+	r.Disconnected(now)
+}
+
+// Receive takes a WebSocket message. It does not keep it.
+func (r *Replica) Receive(msg []byte, now time.Duration) {
+	r.heard, r.pinged = now, 0
+	for len(msg) > 0 && r.link == up {
+		f, rest, err := NextFrame(msg)
+		d := r.opened[f.Channel]
+		switch msg = rest; {
+		case err != nil:
+			r.hangup(now)
+		case f.Kind == FramePing:
+			r.send(Frame{Kind: FramePong})
+		case f.Kind == FrameClose && (f.Channel == 0 || d != nil):
+			r.closed(d, DecodeRefusal(f.Data), now)
+		case f.Kind == FrameData && d != nil:
+			_ = d.Receive(f.Data) // it has raised an alarm, and will ask again
+			r.touch(d)
+		}
+	}
+}
+
+// closed handles the end of a channel, or of the connection if d is nil.
+func (r *Replica) closed(d *open, why *Refusal, now time.Duration) {
+	if why == nil || why.Code == Unavailable || d == nil {
+		r.hangup(now)
+		if why != nil && why.Code <= Expired {
+			r.refusal, r.since = why, now+retryRefused
+			for _, d := range r.order {
+				d.refuse(why)
+			}
+		}
+		return
+	}
+	delete(r.opened, d.channel)
+	d.channel = 0
+	d.Reset()
+	d.refuse(why)
+	r.touch(d)
+}
+
+func (r *Replica) send(f Frame) {
+	out := r.ready.Send
+	if n := len(out); n > 0 && len(out[n-1])+len(f.Data) < 2*pushBytes {
+		out[n-1] = f.Append(out[n-1])
+	} else {
+		r.ready.Send = append(out, f.Append(make([]byte, 0, len(f.Data)+16)))
+	}
+}
+
+// Poll returns what the host must do now.
+func (r *Replica) Poll(now time.Duration) Ready {
+	if late := now - r.wake; r.wake > 0 && late > 0 && r.link != down {
+		// The host was asleep or busy, which is not the server's fault.
+		r.since, r.heard = min(r.since+late, now), min(r.heard+late, now)
+		if r.pinged > 0 {
+			r.pinged = min(r.pinged+late, now)
+		}
+	}
+	r.tendLink(now)
+	if now >= r.due {
+		r.due = now + time.Hour
+		for _, d := range r.order {
+			r.touch(d)
+		}
+	}
+	if len(r.touched) > 0 {
+		for _, d := range r.touched {
+			r.tend(d, now)
+		}
+		r.touched = r.touched[:0]
+		expects := slices.ContainsFunc(r.order, func(d *open) bool { return d.Waiting() })
+		if expects && !r.expects && r.pinged == 0 {
+			r.heard = now
+		}
+		r.expects = expects
+	}
+	r.wake = min(r.due, r.linkDue())
+	ready := r.ready
+	ready.Wake, r.ready = r.wake, Ready{}
+	return ready
+}
+
+// linkDue returns when the connection next needs attention.
+func (r *Replica) linkDue() time.Duration {
+	switch {
+	case r.link == down && (r.offline || r.servers == 0):
+		return r.due
+	case r.link == down:
+		return r.since
+	case r.link == dialing:
+		return r.since + r.patience
+	case r.pinged > 0:
+		return r.pinged + r.patience
+	case r.expects:
+		return r.heard + pingBusy
+	}
+	return r.heard + pingIdle
+}
+
+func (r *Replica) tendLink(now time.Duration) {
+	switch {
+	case now < r.linkDue() || r.offline || r.servers == 0:
+	case r.link == down:
+		r.link, r.since, r.ready.Dial, r.ready.Server = dialing, now, true, r.server
+	case r.link == up && r.pinged == 0:
+		r.pinged = max(now, 1)
+		r.send(Frame{Kind: FramePing})
+	default:
+		r.hangup(now)
+		r.patience = min(2*r.patience, mostPatience)
+	}
+}
+
+func (r *Replica) tend(d *open, now time.Duration) {
+	d.touched = false
+	if r.link == up {
+		r.converse(d, now)
+	}
+
+	switch {
+	case !d.Untidy():
+		d.tidy = 0
+	case d.tidy == 0:
+		d.tidy = now + r.jitter(tidyWithin)
+	case now >= d.tidy:
+		d.Tidy()
+		d.tidy = 0
+	}
+	if d.Urgent() && !d.diskFailing || d.flush != 0 && now >= d.flush {
+		if w, ok := d.Flush(); ok {
+			r.ready.Writes = append(r.ready.Writes, DocWrite{d.name, w})
+		}
+		d.flush, d.diskFailing = 0, false
+	} else if d.flush == 0 && d.disk.flushed < d.disk.rows.Last {
+		d.flush = now + lazyFlush
+	}
+
+	for _, t := range [...]time.Duration{d.retry, d.flush, d.tidy} {
+		if t > now {
+			r.due = min(r.due, t)
+		}
+	}
+	if status := d.Status(); status != d.lastStatus {
+		if status.Following && !d.lastStatus.Following {
+			r.failures, r.refusal = 0, nil
+		}
+		d.lastStatus, r.ready.Changed = status, append(r.ready.Changed, d.name)
+	}
+}
+
+func (r *Replica) converse(d *open, now time.Duration) {
+	switch {
+	case d.left:
+		r.closeChannel(d)
+		return
+	case d.phase == stopped && d.retry == 0:
+		r.closeChannel(d)
+		d.retry = now + retryRefused
+	case d.phase == mustAsk && d.retry == 0 && d.asks > 3 && now-d.asked < mostBackoff:
+		d.retry = now + r.jitter(min(backoff<<min(d.asks-3, 10), mostBackoff))
+	}
+	if now < d.retry {
+		return
+	}
+	if d.retry = 0; d.phase == stopped {
+		d.Reset()
+	}
+	if d.phase != following {
+		d.announced = false
+	} else if !d.announced && d.presence != nil {
+		d.Announce(d.presence)
+		d.announced = true
+	}
+	asks := d.Laptop.asks
+	for _, msg := range d.Poll() {
+		if d.channel == 0 {
+			r.channel++
+			d.channel, r.opened[r.channel] = r.channel, d
+			r.send(Frame{FrameOpen, d.channel, []byte(d.name)})
+		}
+		r.send(Frame{FrameData, d.channel, msg})
+	}
+	if d.Laptop.asks != asks {
+		if now-d.asked > mostBackoff {
+			d.asks = 0
+		}
+		d.asks, d.asked = d.asks+1, now
+	}
+}
