@@ -153,10 +153,12 @@ func (s State) apply(e *Entry) error {
 const snapshotMagic = "stet\x01"
 
 // Snapshot returns the logged state as bytes.
-func (s State) Snapshot() []byte {
+func (s State) Snapshot() []byte { return s.wrap(s.Doc.Snapshot()) }
+
+func (s State) wrap(doc []byte) []byte {
 	w := wire.Writer(snapshotMagic)
 	w.Bytes(s.Ledger.Encode())
-	w.Raw(s.Doc.Snapshot())
+	w.Raw(doc)
 	return w.Sum()
 }
 
@@ -247,7 +249,7 @@ func (a Archive) Compact(index uint64) (next Archive, seal Entry, stats text.Sta
 	if err != nil {
 		return a, seal, stats, err
 	}
-	next = Archive{Base: index, Snapshot: s.Snapshot()}
+	next = Archive{Base: index, Snapshot: s.wrap(s.Doc.SnapshotSmall())}
 	again, err := next.At(index)
 	if err != nil || again.Doc.Digest() != s.Doc.Digest() || again.Doc.Text() != s.Doc.Text() {
 		return a, seal, stats, errors.Join(errors.New("the new snapshot does not load as it was written"), err)
