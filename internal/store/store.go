@@ -11,12 +11,14 @@ import (
 type Store interface {
 	// Append adds a record if the log still ends at after (the zero Pos for a new log), and returns once a quorum has
 	// synced it. It returns ErrConflict if the log ends elsewhere. After any error the record may or may not be there.
+	// The same data after the same position is the same append: repeating it succeeds until the record is trimmed.
 	Append(ctx context.Context, log Log, after Pos, data []byte) (Pos, error)
 	// Last returns a log's last record, or the zero Record if it has none.
 	Last(ctx context.Context, log Log) (Record, error)
 	// Read returns every record still held whose number is from or more, in order and without gaps.
 	Read(ctx context.Context, log Log, from uint64) ([]Record, error)
 	// Trim discards the records before keep. Their bytes leave every disk within the store's sweep interval.
+	// It returns ErrConflict if the log has not reached keep, or holds another record there.
 	Trim(ctx context.Context, log Log, keep Pos) error
 	// List returns the names of the logs of one kind, sorted.
 	List(ctx context.Context, kind Kind) ([]string, error)

@@ -1,0 +1,247 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/auth"
+)
+
+// patient returns a context that outlasts any slow machine, but not a hang.
+func patient(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func eventually(t testing.TB, what string, ok func() bool) {
+	t.Helper()
+	for ctx := patient(t); !ok(); {
+		if !sleep(ctx, 20*time.Millisecond) {
+			t.Fatal("gave up waiting until ", what)
+		}
+	}
+}
+
+// freeAddr returns the first of three free ports, below those that the kernel hands out.
+func freeAddr() string {
+	for {
+		port, free := 10000+4*rand.N(5000), true
+		for i := range 3 {
+			if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port+i)); err != nil {
+				free = false
+			} else {
+				l.Close()
+			}
+		}
+		if _, taken := takenPorts.LoadOrStore(port, true); free && !taken {
+			return fmt.Sprint("127.0.0.1:", port)
+		}
+	}
+}
+
+var (
+	takenPorts sync.Map
+	logLevel   = flag.Int("log-level", 0, "the nodes' log level; -4 shows what NATS says")
+)
+
+func testLogger(t testing.TB) *slog.Logger {
+	return slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.Level(*logLevel)}))
+}
+
+func startNode(t testing.TB, cfg NodeConfig) *Node {
+	t.Helper()
+	cfg.Logger = testLogger(t).With("store", cfg.Index)
+	n, err := Start(patient(t), cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { n.Close() })
+	return n
+}
+
+func TestConformance(t *testing.T) {
+	dial := func(t *testing.T, peers ...string) Store {
+		secret := auth.NewSecret()
+		for i := range peers {
+			startNode(t, NodeConfig{Dir: t.TempDir(), Peers: peers, Index: i, Secret: secret, Sweep: time.Second})
+		}
+		if _, err := Dial(patient(t), peers, auth.NewSecret(), nil); err == nil && !testing.Short() {
+			t.Log("a client with the wrong secret was not told at once")
+		}
+		c := must(Dial(patient(t), peers, secret, testLogger(t)))
+		t.Cleanup(func() { c.Close() })
+		return c
+	}
+	for name, open := range map[string]func(*testing.T) Store{
+		"memory": func(*testing.T) Store { return new(Memory) },
+		"in process": func(t *testing.T) Store {
+			return startNode(t, NodeConfig{Dir: t.TempDir(), Sweep: time.Second}).Client()
+		},
+		"one node":    func(t *testing.T) Store { return dial(t, freeAddr()) },
+		"three nodes": func(t *testing.T) Store { return dial(t, freeAddr(), freeAddr(), freeAddr()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := open(t)
+			t.Run("a log's life", func(t *testing.T) { testLog(t, s) })
+			t.Run("names and sizes", func(t *testing.T) { testLimits(t, s) })
+			t.Run("rival writers", func(t *testing.T) { testRivals(t, s) })
+			t.Run("announcements", func(t *testing.T) { testAnnounce(t, s) })
+		})
+	}
+}
+
+func sameRecords(a, b []Record) bool {
+	return slices.EqualFunc(a, b, func(a, b Record) bool { return a.Pos == b.Pos && bytes.Equal(a.Data, b.Data) })
+}
+
+func testLog(t *testing.T, s Store) {
+	ctx, log := patient(t), Log{Manuscript, "novel"}
+	if last := must(s.Last(ctx, log)); last.Pos != (Pos{}) || len(must(s.Read(ctx, log, 0))) > 0 {
+		t.Fatal("a new log is not empty")
+	}
+	var all []Record
+	var end Pos
+	for i := range 5 {
+		data := fmt.Append(nil, "record ", i)
+		pos := must(s.Append(ctx, log, end, data))
+		if again := must(s.Append(ctx, log, end, data)); again != pos || pos.Number != uint64(i+1) {
+			t.Fatalf("append %d gave %v, then %v", i, pos, again)
+		}
+		all, end = append(all, Record{pos, data}), pos
+	}
+	check := func(from uint64, want []Record) {
+		t.Helper()
+		if got := must(s.Read(ctx, log, from)); !sameRecords(got, want) {
+			t.Fatalf("from %d: got %v, want %v", from, got, want)
+		}
+		for _, after := range []Pos{{}, all[3].Pos, {5, end.Sum + 1, end.Seq}, {6, end.Sum, end.Seq}, {Number: 1<<64 - 1}} {
+			if _, err := s.Append(ctx, log, after, []byte("stale")); err != ErrConflict {
+				t.Fatalf("appending after %v: %v", after, err)
+			}
+		}
+		if last := must(s.Last(ctx, log)); !sameRecords([]Record{last}, all[4:]) {
+			t.Fatalf("last is %v", last)
+		}
+	}
+	check(0, all)
+	check(3, all[2:])
+	check(6, nil)
+	for _, keep := range []Pos{{6, end.Sum, end.Seq}, {5, end.Sum + 1, end.Seq}} {
+		if err := s.Trim(ctx, log, keep); err != ErrConflict {
+			t.Fatalf("trimming to %v, which is not in the log: %v", keep, err)
+		}
+	}
+	if err := errors.Join(s.Trim(ctx, log, all[2].Pos), s.Trim(ctx, log, all[1].Pos), s.Trim(ctx, log, Pos{})); err != nil {
+		t.Fatal(err)
+	}
+	check(1, all[2:])
+	if err := s.Trim(ctx, log, end); err != nil {
+		t.Fatal(err)
+	}
+	check(0, all[4:])
+	if last := must(s.Last(ctx, Log{Partition, "novel"})); last.Number != 0 {
+		t.Fatal("kinds share names")
+	}
+}
+
+func testLimits(t *testing.T, s Store) {
+	ctx := patient(t)
+	names := []string{"", " a.b > *\r\n", "..", strings.Repeat("é", 127) + "x"}
+	for i, name := range names {
+		data := bytes.Repeat([]byte{byte(i)}, []int{0, 1, 300, MaxRecord}[i])
+		pos := must(s.Append(ctx, Log{Setting, name}, Pos{}, data))
+		if last := must(s.Last(ctx, Log{Setting, name})); !sameRecords([]Record{last}, []Record{{pos, data}}) {
+			t.Errorf("%q did not read back", name)
+		}
+	}
+	for _, log := range []Log{{Setting, strings.Repeat("x", 256)}, {Setting, "\xff"}, {Setting + 1, "x"}} {
+		if _, err := s.Append(ctx, log, Pos{}, nil); err == nil {
+			t.Errorf("%v was accepted", log)
+		}
+	}
+	if _, err := s.Append(ctx, Log{Setting, "big"}, Pos{}, make([]byte, MaxRecord+1)); err == nil {
+		t.Error("an oversized record was accepted")
+	}
+	if got := must(s.List(ctx, Setting)); !slices.Equal(got, names) {
+		t.Errorf("listed %q", got)
+	}
+	dead, cancel := context.WithCancel(ctx)
+	cancel()
+	if _, err := s.Last(dead, Log{}); !errors.Is(err, context.Canceled) {
+		t.Errorf("with a dead context: %v", err)
+	}
+}
+
+func testRivals(t *testing.T, s Store) {
+	ctx, log := patient(t), Log{Partition, "contested"}
+	var winners sync.Map
+	var highest atomic.Uint64
+	var wg sync.WaitGroup
+	for writer := range byte(6) {
+		wg.Go(func() {
+			for range 15 {
+				known := highest.Load()
+				last := must(s.Last(ctx, log))
+				if last.Number < known {
+					t.Errorf("last is %d, after %d was confirmed", last.Number, known)
+				}
+				if pos, err := s.Append(ctx, log, last.Pos, []byte{writer}); err == nil {
+					highest.Store(pos.Number)
+					if _, taken := winners.LoadOrStore(pos.Number, writer); taken {
+						t.Errorf("two writers won number %d", pos.Number)
+					}
+				} else if err != ErrConflict {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	wg.Wait()
+	for _, r := range must(s.Read(ctx, log, 0)) {
+		if winner, _ := winners.Load(r.Number); winner != r.Data[0] {
+			t.Errorf("number %d is by %d, but %v was told so", r.Number, r.Data[0], winner)
+		}
+	}
+}
+
+func testAnnounce(t *testing.T, s Store) {
+	var heard atomic.Int32
+	last := -1
+	defer s.Listen("beacons", func(data []byte) {
+		n := 0
+		if fmt.Sscan(string(data), &n); n <= last {
+			t.Errorf("heard %q after %d", data, last)
+		}
+		last = n
+		heard.Add(1)
+	})()
+	s.Listen("beacons", func([]byte) { t.Error("heard after stop") })()
+	n := 0
+	eventually(t, "announcements arrive", func() bool {
+		n++
+		s.Announce("other", []byte("0"))
+		s.Announce("beacons", fmt.Append(nil, n))
+		return heard.Load() >= 5
+	})
+}

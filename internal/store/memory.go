@@ -1,0 +1,118 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+)
+
+// Memory is a Store for tests that keeps everything in memory. The zero Memory is empty and ready to use.
+type Memory struct {
+	mu       sync.Mutex
+	logs     map[Log][]Record
+	seq      uint64
+	audience audience
+}
+
+var _ Store = (*Memory)(nil)
+
+// from returns the records numbered number or more.
+func (m *Memory) from(log Log, number uint64) []Record {
+	i, _ := slices.BinarySearchFunc(m.logs[log], number, func(r Record, n uint64) int { return cmp.Compare(r.Number, n) })
+	return m.logs[log][i:]
+}
+
+func (m *Memory) last(log Log) Record {
+	if records := m.logs[log]; len(records) > 0 {
+		return records[len(records)-1]
+	}
+	return Record{}
+}
+
+// Append implements Store.
+func (m *Memory) Append(ctx context.Context, log Log, after Pos, data []byte) (Pos, error) {
+	message, err := encodeAppend(log, after, data)
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return Pos{}, err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if held := m.from(log, after.Number+1); len(held) > 0 && held[0].Sum == sumOf(message) {
+		return held[0].Pos, nil
+	}
+	if last := m.last(log); last.Number != after.Number || last.Sum != after.Sum {
+		return Pos{}, ErrConflict
+	}
+	if m.logs == nil {
+		m.logs = map[Log][]Record{}
+	}
+	m.seq++
+	pos := Pos{after.Number + 1, sumOf(message), m.seq}
+	m.logs[log] = append(m.logs[log], Record{pos, bytes.Clone(data)})
+	return pos, nil
+}
+
+// Last implements Store.
+func (m *Memory) Last(ctx context.Context, log Log) (Record, error) {
+	if err := cmp.Or(log.check(), ctx.Err()); err != nil {
+		return Record{}, err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	last := m.last(log)
+	return Record{last.Pos, bytes.Clone(last.Data)}, nil
+}
+
+// Read implements Store.
+func (m *Memory) Read(ctx context.Context, log Log, from uint64) (records []Record, err error) {
+	if err := cmp.Or(log.check(), ctx.Err()); err != nil {
+		return nil, err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, r := range m.from(log, from) {
+		records = append(records, Record{r.Pos, bytes.Clone(r.Data)})
+	}
+	return records, nil
+}
+
+// Trim implements Store.
+func (m *Memory) Trim(ctx context.Context, log Log, keep Pos) error {
+	if err := cmp.Or(log.check(), ctx.Err()); err != nil || keep.Number == 0 {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	held := m.from(log, keep.Number)
+	if len(held) == 0 || held[0].Number == keep.Number && held[0].Sum != keep.Sum {
+		return ErrConflict
+	}
+	m.logs[log] = slices.Clone(held)
+	return nil
+}
+
+// List implements Store.
+func (m *Memory) List(ctx context.Context, kind Kind) (names []string, err error) {
+	if err := cmp.Or(Log{Kind: kind}.check(), ctx.Err()); err != nil {
+		return nil, err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for log := range m.logs {
+		if log.Kind == kind {
+			names = append(names, log.Name)
+		}
+	}
+	slices.Sort(names)
+	return names, nil
+}
+
+// Announce implements Store.
+func (m *Memory) Announce(topic string, data []byte) { m.audience.tell(topic, data) }
+
+// Listen implements Store.
+func (m *Memory) Listen(topic string, hear func(data []byte)) (stop func()) {
+	return m.audience.join(context.Background(), topic, hear)
+}

@@ -1,0 +1,342 @@
+package store
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nats-io/nats-server/v2/server"
+	"github.com/nats-io/nats.go"
+)
+
+// A replica is one node's copy of one kind's stream. Any sound replica can serve any request, since NATS carries
+// its messages to the leader; the leader's is the quickest.
+type replica struct {
+	engine *engine
+	kind   Kind
+	conn   *nats.Conn
+	stream natsStream
+	store  server.StreamStore
+	files  fileStore
+	raft   server.RaftNode // nil on a lone node
+	opened time.Time
+
+	// For those who must not wait for mu.
+	seq       atomic.Uint64
+	liveBytes atomic.Int64
+	sound     atomic.Bool
+	current   atomic.Bool // it has passed a barrier
+
+	mu     sync.Mutex
+	index  *index
+	buffer server.StoreMsg
+
+	barrierMu sync.Mutex
+	boarding  *flight // the barrier that has not been sent yet
+	flying    bool
+}
+
+// A flight is one barrier, shared by all who asked for one before it was sent.
+type flight struct {
+	done chan struct{}
+	err  error
+}
+
+var (
+	errNoLeader = errors.New("no leader")
+	errNotReady = errors.New("the node is catching up")
+)
+
+// openReplica returns nil while NATS is still winding the stream back to replay its Raft log.
+func openReplica(e *engine, k Kind, s natsStream, conn *nats.Conn) (*replica, error) {
+	r := &replica{engine: e, kind: k, conn: conn, stream: s, store: streamStore(s), raft: streamRaftNode(s), index: newIndex(), opened: time.Now()}
+	if r.store == nil {
+		return nil, nil
+	}
+	var err error
+	if r.files, err = filesOf(r.store); err != nil {
+		return nil, err
+	}
+	r.files.setBlockSize(blockSize)
+	if e.node.replicated() {
+		if r.raft == nil {
+			return nil, nil
+		}
+		if _, _, applied := r.raft.Progress(); applied == 0 {
+			return nil, nil
+		}
+	}
+	return r, nil
+}
+
+// blockSize is what NATS reads to get one cold message, and what a sweep rewrites to drop one.
+const blockSize = 512 << 10
+
+// run keeps the index up to date and the files swept, until the engine fails.
+func (r *replica) run() error {
+	e := r.engine
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { e.fail(r.sweepForever()) })
+	wg.Go(r.prove)
+	for sleep(e.ctx, 20*time.Millisecond) {
+		for r.advance() && e.ctx.Err() == nil {
+		}
+		if err := streamWriteErr(r.stream); err != nil {
+			e.fail(err)
+		} else if r.conn.IsClosed() || r.raft != nil && r.raft.State() == server.Closed {
+			e.fail(fmt.Errorf("the engine has closed the %v stream", r.kind))
+		}
+	}
+	return nil
+}
+
+// advance gives the index some of the messages that the stream has gained, and reports whether there may be more.
+func (r *replica) advance() (more bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	x := r.index
+	defer func() {
+		r.sound.Store(x.sound)
+		r.seq.Store(x.seq)
+		r.liveBytes.Store(x.liveBytes)
+	}()
+	x.now = time.Since(r.opened) + r.engine.node.cfg.Sweep // garbage from before is overdue
+	next := x.seq + 1
+	for range 256 {
+		m, _, err := r.store.LoadNextMsg(">", true, next, &r.buffer)
+		if err == server.ErrStoreEOF {
+			x.rebuild()
+		}
+		if err != nil {
+			return false
+		}
+		seq, body := messageOf(m)
+		if h, _, err := decode(seq, body); err == nil {
+			x.see(h)
+		} // else it leaves a gap
+		next = seq + 1
+	}
+	return true
+}
+
+// prove finds out whether the replica is current, at the start and after every gap. A copy made while the stream
+// changed can be short of a checkpoint that is yet to arrive, so one is called damaged only after several barriers.
+func (r *replica) prove() {
+	ctx := r.engine.ctx
+	for failures := 0; sleep(ctx, 20*time.Millisecond); {
+		if r.sound.Load() && r.current.Load() {
+			failures = 0
+			continue
+		}
+		r.current.Store(false)
+		if r.barrier(ctx) != nil {
+			continue
+		}
+		for r.advance() && ctx.Err() == nil {
+		}
+		if r.sound.Load() {
+			r.current.Store(true)
+		} else if failures++; failures >= 4 && ctx.Err() == nil {
+			r.engine.node.foundDamage(fmt.Errorf("%w: the %v stream does not match its checkpoint", ErrDamaged, r.kind))
+			sleep(ctx, r.engine.node.cfg.Sweep)
+		}
+	}
+}
+
+// commit adds a message to the stream, and returns once the index has seen it.
+func (r *replica) commit(ctx context.Context, message []byte) error {
+	if r.raft != nil {
+		reign := r.engine.node.reigns[r.kind].Load()
+		if reign.leader < 0 {
+			return errNoLeader
+		}
+		// What is sent before a new leader has begun to listen is lost in silence.
+		patience := min(time.Since(reign.since)+200*time.Millisecond, 3*time.Second)
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, patience)
+		defer cancel()
+		defer context.AfterFunc(reign.ctx, cancel)()
+	}
+	reply, err := r.conn.RequestWithContext(ctx, r.kind.subject(), message)
+	if err != nil {
+		return err
+	}
+	var ack struct {
+		Seq   uint64
+		Error *server.ApiError
+	}
+	if err := json.Unmarshal(reply.Data, &ack); err != nil || ack.Seq == 0 {
+		return fmt.Errorf("the engine answered %s", reply.Data)
+	}
+	for pause := 100 * time.Microsecond; r.seq.Load() < ack.Seq; pause = min(2*pause, 5*time.Millisecond) {
+		if !r.advance() && r.seq.Load() < ack.Seq && !sleep(ctx, pause) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// barrier returns once the index has seen every message that was committed before the call. It takes a round of
+// Raft, so neither a deposed leader nor a wrong clock can fool it.
+func (r *replica) barrier(ctx context.Context) error {
+	if r.raft == nil {
+		for r.advance() {
+		}
+		return nil
+	}
+	r.barrierMu.Lock()
+	if r.boarding == nil {
+		r.boarding = &flight{done: make(chan struct{})}
+	}
+	f := r.boarding
+	if !r.flying {
+		r.flying = true
+		go r.fly()
+	}
+	r.barrierMu.Unlock()
+	select {
+	case <-f.done:
+		return f.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (r *replica) fly() {
+	for {
+		r.barrierMu.Lock()
+		f := r.boarding
+		r.boarding, r.flying = nil, f != nil
+		r.barrierMu.Unlock()
+		if f == nil {
+			return
+		}
+		f.err = r.commit(r.engine.ctx, encode(verbBarrier, "", 0, 0, nil))
+		close(f.done)
+	}
+}
+
+// view calls look with the index as it stands, which may be behind but is never wrong.
+func (r *replica) view(look func(*index)) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.index.sound {
+		return errNotReady
+	}
+	look(r.index)
+	return nil
+}
+
+// viewCurrent is view after a barrier.
+func (r *replica) viewCurrent(ctx context.Context, look func(*index)) error {
+	if err := r.barrier(ctx); err != nil {
+		return err
+	}
+	return r.view(look)
+}
+
+// append offers a record, and returns its sequence. Offering it again is harmless.
+func (r *replica) append(ctx context.Context, message []byte) (seq uint64, err error) {
+	h, _, err := decode(0, message)
+	if err != nil || h.verb != verbAppend {
+		return 0, errors.New("a garbled request")
+	}
+	settled := false
+	judge := func(x *index) {
+		settled = x.last(h.name).Number >= h.number
+		if held, ok := x.record(h.name, h.number); ok && held.sum == h.sum {
+			seq = held.seq
+		}
+	}
+	if err = r.view(judge); err == nil && !settled {
+		if err = r.commit(ctx, message); err == nil {
+			err = r.view(judge)
+		}
+	}
+	if err == nil && seq == 0 {
+		err = ErrConflict
+	}
+	return seq, err
+}
+
+func (r *replica) trim(ctx context.Context, name string, keep Pos) error {
+	var held []header
+	var behind, done bool
+	look := func(x *index) {
+		held, behind = x.from(name, keep.Number), x.last(name).Number < keep.Number
+		done = !behind && len(held) == len(x.from(name, 0))
+	}
+	err := r.view(look)
+	if err == nil && behind {
+		err = r.viewCurrent(ctx, look)
+	}
+	switch {
+	case err != nil:
+		return err
+	case behind || held[0].number == keep.Number && held[0].sum != keep.Sum:
+		return ErrConflict
+	case done:
+		return nil
+	}
+	return r.commit(ctx, encode(verbTrim, name, held[0].seq, 0, nil))
+}
+
+// read returns a log's records from a number on, or only the last.
+func (r *replica) read(ctx context.Context, name string, from uint64, onlyLast bool) ([]stored, error) {
+	var held []header
+	err := r.viewCurrent(ctx, func(x *index) {
+		if onlyLast {
+			from = x.last(name).Number
+		}
+		held = x.from(name, from)
+	})
+	if err != nil {
+		return nil, err
+	}
+	records := make([]stored, len(held))
+	for i, h := range held {
+		message, err := r.load(ctx, h)
+		if err != nil {
+			return nil, err
+		}
+		records[i] = stored{h.seq, message}
+	}
+	return records, nil
+}
+
+// load returns a message that was live a moment ago. If it is unreadable and still live, the replica is damaged.
+func (r *replica) load(ctx context.Context, h header) ([]byte, error) {
+	for try := 0; ; try++ {
+		m, err := r.store.LoadMsg(h.seq, nil)
+		if err == nil {
+			_, body := messageOf(m)
+			if got, _, err := decode(h.seq, body); err == nil && got.sum == h.sum {
+				return body, nil
+			}
+		}
+		live := false
+		if err := r.viewCurrent(ctx, func(x *index) { live = x.isLive(h) }); err != nil {
+			return nil, err
+		}
+		if !live || r.engine.ctx.Err() != nil || err == server.ErrStoreClosed {
+			return nil, errors.New("the log changed during the read")
+		}
+		if try == 1 {
+			err = fmt.Errorf("%w: number %d of the %v log %q (%v)", ErrDamaged, h.number, r.kind, h.name, err)
+			r.engine.node.foundDamage(err)
+			return nil, err
+		}
+	}
+}
+
+func (r *replica) list(ctx context.Context) (names []string, err error) {
+	err = r.viewCurrent(ctx, func(x *index) { names = x.names() })
+	slices.Sort(names)
+	return names, err
+}

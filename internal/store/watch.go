@@ -1,0 +1,210 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/nats-io/nats-server/v2/server"
+)
+
+// Nodes ask each other for their status on every beat, and use the answers to replace a lost leader quickly and to
+// keep a cut-off node from disturbing the others. Only speed depends on this: Raft and the guard decide who may lead.
+const (
+	beat = 50 * time.Millisecond
+	// peerPatience is how long a peer may be silent. It answers from memory, so a slow disk is not silence.
+	peerPatience = 700 * time.Millisecond
+	// turn is how long a node has to win an election before the next one tries.
+	turn = 8 * beat
+	// stuckAfter is how long a replica may be behind without gaining on the others.
+	stuckAfter = 20 * time.Second
+)
+
+// A status is what a node says of itself.
+type status struct {
+	Running    bool // its engine runs, and is connected to another
+	Ready      bool // every replica is sound and has caught up
+	Leads      [groups]bool
+	Leaderless [groups]bool // it hears from no leader
+	Seq        [kinds]uint64
+}
+
+type peer struct {
+	link   *link
+	status atomic.Pointer[status] // nil while it is silent
+}
+
+func (n *Node) pollPeer(i int) {
+	p := n.peers[i]
+	for {
+		var s *status
+		rep, err := p.link.call(n.ctx, &request{Op: opStatus}, peerPatience)
+		if err == nil {
+			s = &rep.Status
+		}
+		if was := p.status.Swap(s); was != nil && s == nil && n.ctx.Err() == nil {
+			n.log.Warn("lost a peer", "peer", n.cfg.Peers[i], "error", err)
+		} else if was == nil && s != nil {
+			n.log.Info("reached a peer", "peer", n.cfg.Peers[i])
+		}
+		if !sleep(n.ctx, beat) {
+			return
+		}
+	}
+}
+
+// A reign is a time during which one node leads a stream, as far as this node can tell.
+type reign struct {
+	leader int // or -1
+	term   uint64
+	since  time.Time
+	ctx    context.Context // ends with the reign
+	end    func()
+}
+
+func (n *Node) crown(k Kind, leader int, term uint64) {
+	old := n.reigns[k].Load()
+	if old != nil && old.leader == leader && old.term == term {
+		return
+	}
+	r := &reign{leader: leader, term: term, since: time.Now()}
+	r.ctx, r.end = context.WithCancel(context.Background())
+	n.reigns[k].Store(r)
+	if old != nil {
+		old.end()
+	}
+	if leader == n.cfg.Index && n.replicated() {
+		n.elections.Add(1)
+		n.log.Info("leading", "kind", k, "term", term)
+	}
+}
+
+// watch acts on the peers' statuses, and publishes this node's. It counts beats, so its own pauses mislead it little.
+func (e *engine) watch() {
+	n := e.node
+	defer func() {
+		n.status.Store(&status{})
+		for k := range Kind(kinds) {
+			n.crown(k, -1, 0)
+		}
+	}()
+	e.workers.Go(func() {
+		for sleep(e.ctx, 4*beat) {
+			n.lowerFloors(e.ctx)
+		}
+	})
+	var vacant [groups]time.Duration
+	var alone time.Duration
+	var progress [kinds]progress
+	for sleep(e.ctx, beat) {
+		damaged := n.damage.Load() != nil
+		own := &status{Running: e.server.NumRemotes() > 0, Ready: e.ready()}
+		others := map[int]*status{}
+		for i, p := range n.peers {
+			if s := p.status.Load(); s != nil && s.Running && own.Running {
+				others[i] = s
+			}
+		}
+		if alone += beat; len(others) > 0 {
+			alone = 0
+		}
+		if damaged && len(others) == len(n.peers) {
+			e.fail(errors.New("stopping for a repair")) // until now, its vote was needed
+		}
+
+		var rafts [groups]server.RaftNode
+		var willing [groups]bool
+		for g := range groups {
+			raft := e.raft(g)
+			if rafts[g] = raft; raft != nil && raft.State() == server.Leader && (damaged || alone > 3*beat) {
+				raft.StepDown() // the others may hear it, though it cannot hear them
+			}
+			own.Leads[g] = raft != nil && raft.State() == server.Leader
+			leader, seconded, rank := -1, false, 0
+			for i, s := range others {
+				if s.Leads[g] {
+					leader = i
+				}
+				seconded = seconded || s.Leaderless[g]
+				if (i+g)%3 < (n.cfg.Index+g)%3 {
+					rank++
+				}
+			}
+			if own.Leads[g] && (leader < 0 || raft.Quorum()) {
+				leader = n.cfg.Index
+			}
+			own.Leaderless[g] = leader < 0
+			// NATS has no pre-vote, so a node that stands unseats the leader even if it cannot win.
+			willing[g] = !damaged && (leader >= 0 || seconded)
+			if vacant[g] += beat; leader >= 0 || !seconded {
+				vacant[g] = 0
+			}
+			if raft == nil {
+				continue
+			}
+			if vacant[g]%(3*turn) == time.Duration(rank)*turn+2*beat && raft.State() == server.Follower {
+				raft.Campaign()
+			}
+			if g < kinds {
+				n.crown(Kind(g), leader, raft.Term())
+			}
+		}
+		n.guard.release(e, rafts, willing)
+		for k := range Kind(kinds) {
+			own.Seq[k] = progress[k].check(e, k, others)
+		}
+		if meta := rafts[kinds]; meta == nil || meta.State() == server.Closed {
+			e.fail(errors.New("the engine's meta group has stopped"))
+		}
+		n.status.Store(own)
+	}
+}
+
+// progress notices a replica that has stopped following a healthy leader, for whatever reason.
+type progress struct {
+	mark  uint64
+	still time.Duration
+}
+
+// check is called on every beat, and returns how far the replica has got. The first cure is to restart the engine,
+// and the second to copy the others.
+func (p *progress) check(e *engine, k Kind, others map[int]*status) (seq uint64) {
+	var mark uint64
+	if s, err := lookupStream(e.server.GlobalAccount(), k.String()); err == nil && streamStore(s) != nil {
+		var state server.StreamState
+		streamStore(s).FastState(&state)
+		mark = state.LastSeq
+	}
+	if r := e.replicas[k].Load(); r != nil {
+		seq = r.seq.Load()
+	}
+	behind := false
+	for _, s := range others {
+		behind = behind || s.Ready && s.Leads[k] && s.Seq[k] > seq
+	}
+	if p.still += beat; !behind || mark+seq != p.mark {
+		p.mark, p.still = mark+seq, 0
+	}
+	if p.still >= stuckAfter {
+		err := fmt.Errorf("the %v stream is stuck at %d", k, seq)
+		if e.node.wasStuck.Swap(true) {
+			e.node.foundDamage(fmt.Errorf("%w: %w", ErrDamaged, err))
+		}
+		e.fail(err)
+	} else if e.ready() && !behind {
+		e.node.wasStuck.Store(false)
+	}
+	return seq
+}
+
+// ready reports whether every replica is sound and has caught up.
+func (e *engine) ready() bool {
+	for k := range e.replicas {
+		if r := e.replicas[k].Load(); r == nil || !r.sound.Load() || !r.current.Load() {
+			return false
+		}
+	}
+	return e.ctx.Err() == nil && (e.node.damage.Load() == nil || !e.node.replicated())
+}
