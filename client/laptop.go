@@ -1,0 +1,408 @@
+// Package client is a Stet laptop: it keeps manuscripts on its own disk, edits them with or without a network, and
+// syncs all of them whenever it can reach a server.
+//
+// An edit shows at once. It is acknowledged when it is on the laptop's disk, from when it survives any crash, and
+// saved when the cluster has it. [Manuscript.Status] tells which, and the Wait methods wait for each.
+//
+// All methods are safe for concurrent use. Callbacks run one at a time and in order, with the laptop locked: they
+// must return soon, and must not call its methods or those of its manuscripts.
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/text"
+)
+
+var (
+	// ErrClosed means that the laptop has been closed, or has left the manuscript.
+	ErrClosed = errors.New("closed")
+	// ErrDisk is wrapped by the error of a disk that is full or failing. Edits still show, but are not acknowledged
+	// or sent until it works again, which the laptop finds out by itself.
+	ErrDisk = errors.New("cannot write to the laptop's disk")
+)
+
+// Options configure a laptop. With none it works offline.
+type Options struct {
+	Servers []string    // as HOST:PORT or URLs; any of a cluster's will do, and the laptop moves between them
+	TLS     *tls.Config // if set, HOST:PORT is reached over TLS too
+	Name    string      // shown to co-editors and operators
+	Offline bool        // start as after SetOffline(true)
+	Types   text.Types  // the marks that may be used; nil means text.DefaultTypes
+
+	// Token grants access. Renew, if set, is asked for another when there is none or the service turns it away.
+	Token string
+	Renew func(context.Context) (token string, err error)
+
+	// ReadOnly says which manuscripts are only read. The service keeps no history for a reader's sake.
+	ReadOnly func(manuscript string) bool
+
+	// Hooks is called as each manuscript is opened.
+	Hooks func(manuscript string) Hooks
+
+	// Dial, if set, makes the connections.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// Hooks report what happens to a manuscript. Any may be nil.
+type Hooks struct {
+	Status   func(Status)            // it has changed
+	Notice   func(protocol.Notice)   // something that the user should be told, such as a salvage
+	Presence func(protocol.Presence) // a co-editor has announced something, or gone
+
+	// For tools that study the log; see protocol.Options. What Opened is given may be read within any hook.
+	Opened func(*protocol.Laptop)
+	Entry  func(index uint64, e *protocol.Entry)
+	Logged func(e *text.Edit, window uint32)
+}
+
+// A Laptop holds any number of manuscripts, and syncs them over one connection.
+type Laptop struct {
+	options  Options
+	servers  []string
+	disk     *Disk
+	prefix   string // on the disk
+	ownsDisk bool
+	ctx      context.Context // ends at Close
+	stop     context.CancelFunc
+
+	mu          sync.Mutex
+	replica     *protocol.Replica
+	manuscripts map[string]*Manuscript
+	damaged     map[string]damage
+	link        *link
+	linkErr     error
+	online      bool
+	renewing    bool
+	timer       *time.Timer
+	timerAt     time.Duration // or 0 if it has fired
+	closed      bool
+}
+
+type damage struct {
+	err    error
+	writes [][]byte // as far as they could be read
+}
+
+var origin = time.Now()
+
+func clock() time.Duration { return time.Since(origin) }
+
+func random() uint64 {
+	var b [8]byte
+	rand.Read(b[:])
+	return binary.LittleEndian.Uint64(b[:])
+}
+
+// Open starts the laptop whose data is in dir, or a new one there, and syncs every manuscript that it holds.
+// It does not wait for the network.
+func Open(dir string, o Options) (*Laptop, error) {
+	d, err := OpenDisk(dir)
+	if err != nil {
+		return nil, err
+	}
+	l, err := d.Open("", o)
+	if err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	l.ownsDisk = true
+	return l, nil
+}
+
+// Open starts one of the laptops on a shared disk. Each has its own prefix.
+func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
+	l := &Laptop{options: o, disk: d, prefix: prefix, manuscripts: map[string]*Manuscript{}}
+	for _, server := range o.Servers {
+		address, err := syncURL(server, o.TLS != nil)
+		if err != nil {
+			return nil, err
+		}
+		l.servers = append(l.servers, address)
+	}
+	var ids map[string]int64
+	err := d.use(func(db *db) (err error) {
+		if d.laptops[prefix] {
+			return ErrLocked
+		}
+		if ids, err = db.list(prefix); err == nil {
+			err = db.size(len(d.laptops) + 1)
+		}
+		if err == nil {
+			d.laptops[prefix] = true
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ctx, l.stop = context.WithCancel(context.Background())
+	l.replica = protocol.NewReplica(len(l.servers), o.Token, random)
+	l.replica.SetOffline(o.Offline, clock())
+	l.timer = time.AfterFunc(time.Hour, func() { l.do(func() { l.timerAt = 0 }) })
+	for _, name := range slices.Sorted(maps.Keys(ids)) {
+		var writes [][]byte
+		err := d.use(func(db *db) (err error) { writes, err = db.read(ids[name]); return err })
+		if err == nil {
+			_, err = l.open(name, writes, place{ids[name], int64(len(writes))})
+		}
+		if err != nil {
+			if l.damaged == nil {
+				l.damaged = map[string]damage{}
+			}
+			l.damaged[name] = damage{fmt.Errorf("%s: %w", name, err), writes}
+		}
+	}
+	l.poll()
+	return l, nil
+}
+
+func (l *Laptop) open(name string, writes [][]byte, at place) (_ *Manuscript, err error) {
+	m := &Manuscript{laptop: l, name: name, log: log{saved: at}}
+	if l.options.Hooks != nil {
+		m.hooks = l.options.Hooks(name)
+	}
+	m.core, err = l.replica.Open(name, writes, protocol.Options{
+		Name: l.options.Name, Types: l.options.Types, ReadOnly: l.options.ReadOnly != nil && l.options.ReadOnly(name),
+		OnNotice: m.hooks.Notice, OnPresence: m.hooks.Presence, OnEntry: m.hooks.Entry, OnLogged: m.hooks.Logged,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if l.manuscripts[name] = m; m.hooks.Opened != nil {
+		m.hooks.Opened(m.core)
+	}
+	return m, nil
+}
+
+// Manuscript returns the named manuscript, at once. One that the laptop does not hold yet is empty until it has
+// synced, and edits to it meanwhile are merged with whatever the service has under that name.
+//
+// If the laptop's copy cannot be read the error wraps protocol.ErrDamagedDisk; see Recover.
+func (l *Laptop) Manuscript(name string) (*Manuscript, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch m := l.manuscripts[name]; {
+	case l.closed:
+		return nil, ErrClosed
+	case m != nil:
+		return m, nil
+	case l.damaged[name].err != nil:
+		return nil, l.damaged[name].err
+	}
+	defer l.poll()
+	return l.open(name, nil, place{})
+}
+
+// Manuscripts returns the names of all that the laptop holds, damaged ones included, in order.
+func (l *Laptop) Manuscripts() []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	names := slices.AppendSeq(slices.Collect(maps.Keys(l.manuscripts)), maps.Keys(l.damaged))
+	slices.Sort(names)
+	return names
+}
+
+// Recover opens a damaged manuscript as it was before the damage, like one restored from a backup. Edits after that
+// point come back only if they were saved. The damaged writes stay in the database, for a rescue by hand.
+func (l *Laptop) Recover(name string) (*Manuscript, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	d, ok := l.damaged[name]
+	if !ok || l.closed {
+		return nil, fmt.Errorf("%s is not a damaged manuscript of an open laptop", name)
+	}
+	sound := sort.Search(len(d.writes), func(i int) bool {
+		_, err := protocol.OpenLaptop(d.writes[:i+1], protocol.Options{Random: random})
+		return err != nil
+	})
+	m, err := l.open(name, d.writes[:sound], place{})
+	if err == nil {
+		delete(l.damaged, name)
+		m.core.Rewrite()
+		l.poll()
+	}
+	return m, err
+}
+
+// A Copy is what a manuscript showed just before its edits were salvaged.
+type Copy struct {
+	ID         int64
+	Manuscript string
+	Time       time.Time
+	Delta      delta.Delta
+}
+
+// Copies returns the copies that salvages have left, oldest first. They stay until they are deleted.
+func (l *Laptop) Copies() (copies []Copy, err error) {
+	err = l.disk.use(func(db *db) error { copies, err = db.copies(l.prefix); return err })
+	return copies, err
+}
+
+// DeleteCopy deletes a copy.
+func (l *Laptop) DeleteCopy(id int64) error {
+	return l.disk.use(func(db *db) error { l.disk.scrubSoon(); return db.deleteCopy(l.prefix, id) })
+}
+
+// SetOffline stops or resumes all use of the network. Resuming tries a server at once.
+func (l *Laptop) SetOffline(offline bool) {
+	l.do(func() { l.replica.SetOffline(offline, clock()) })
+}
+
+// SetToken replaces the token, and tries again whatever was refused.
+func (l *Laptop) SetToken(token string) {
+	l.do(func() {
+		for _, m := range l.manuscripts {
+			m.stale = m.core.Status().Refusal
+		}
+		l.options.Token = token
+		l.replica.SetToken(token)
+	})
+}
+
+// Close writes all that is pending to the disk and releases it. It does not wait for the network: unsaved edits are
+// sent when the laptop is next opened. An error that wraps ErrDisk means that unacknowledged edits were not written.
+func (l *Laptop) Close() error {
+	l.mu.Lock()
+	if l.closed {
+		l.mu.Unlock()
+		return ErrClosed
+	}
+	l.replica.SetOffline(true, clock())
+	l.poll()
+	l.closed = true
+	l.stop()
+	l.timer.Stop()
+	l.mu.Unlock()
+
+	err := l.flush()
+	if err != nil {
+		err = l.flush() // in case the failure was that of an earlier write
+	}
+	l.mu.Lock()
+	for _, m := range l.manuscripts {
+		m.changed()
+	}
+	l.mu.Unlock()
+	_ = l.disk.use(func(*db) error { delete(l.disk.laptops, l.prefix); return nil })
+	if l.ownsDisk {
+		err = errors.Join(err, l.disk.Close())
+	}
+	return err
+}
+
+// flush makes a closed laptop's last writes, and waits for them.
+func (l *Laptop) flush() (err error) {
+	done := make(chan error, 1)
+	l.disk.submit(job{done: done})
+	<-done // from here on, the logs change only by the jobs below
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	done = make(chan error, len(l.manuscripts))
+	jobs, last := 0, map[*Manuscript]uint64{}
+	for _, m := range l.manuscripts {
+		if m.log.broken {
+			m.core.Rewrite()
+		}
+		w, ok := m.core.Flush()
+		if last[m] = w.Number - 1; ok {
+			w.Sync, last[m] = true, w.Number
+			l.disk.submit(job{m: m, write: w, done: done})
+			jobs++
+		}
+	}
+	for range jobs {
+		if e := <-done; e != nil {
+			err = e
+		}
+	}
+	for m, number := range last {
+		if m.diskErr = err; !m.log.broken {
+			m.core.Durable(number)
+			m.diskErr = nil
+		}
+	}
+	return err
+}
+
+// do runs f and then whatever the replica asks for, unless the laptop is closed.
+func (l *Laptop) do(f func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.closed {
+		f()
+		l.poll()
+	}
+}
+
+// poll does what the replica asks for. It never blocks.
+func (l *Laptop) poll() {
+	now := clock()
+	ready := l.replica.Poll(now)
+	for _, w := range ready.Writes {
+		if m := l.manuscripts[w.Name]; m != nil {
+			l.disk.submit(job{m: m, write: w.Write})
+		}
+	}
+	if ready.Hangup {
+		l.hangup()
+	}
+	if ready.Dial {
+		l.dial(ready.Server)
+	}
+	if k := l.link; k != nil && len(ready.Send) > 0 {
+		if k.queue == nil {
+			k.queue = ready.Send
+		} else {
+			k.queue = append(k.queue, ready.Send...)
+		}
+		if !k.sending {
+			k.sending = true
+			go l.send(k)
+		}
+	}
+	if online := l.replica.Online(); online != l.online {
+		l.online, ready.Changed = online, slices.Collect(maps.Keys(l.manuscripts))
+	}
+	for _, name := range ready.Changed {
+		if m := l.manuscripts[name]; m != nil {
+			m.changed()
+		}
+	}
+	if l.options.Renew != nil && !l.renewing && (l.options.Token == "" || l.replica.Refusal() != nil) {
+		l.renewing = true
+		go l.renew()
+	}
+
+	// A timer that fires early only costs a poll, so it is never moved later.
+	if l.timerAt == 0 || ready.Wake < l.timerAt {
+		l.timerAt = ready.Wake
+		l.timer.Reset(ready.Wake - now)
+	}
+}
+
+// renew gets a token, and then pauses, so that one that is always refused is not asked for in a tight loop.
+func (l *Laptop) renew() {
+	if token, err := l.options.Renew(l.ctx); err == nil {
+		l.SetToken(token)
+	} else {
+		l.do(func() { l.linkErr = fmt.Errorf("renewing the token: %w", err) })
+	}
+	time.AfterFunc(time.Second, func() { l.do(func() { l.renewing = false }) })
+}

@@ -1,0 +1,323 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/text"
+)
+
+// undoGroup is the longest pause within one step of Undo.
+const undoGroup = time.Second
+
+// A Manuscript is one formatted text on a laptop. Positions and lengths count Unicode code points.
+type Manuscript struct {
+	laptop *Laptop
+	name   string
+	hooks  Hooks
+	log    log // the disk's
+
+	core      *protocol.Laptop
+	diskErr   error
+	failedAt  uint64            // the last write that failed
+	writtenAt uint64            // the last that was synced
+	stale     *protocol.Refusal // one that was for an earlier token
+	change    chan struct{}     // closed at the next change of status, if anybody waits
+	gone      chan error        // once it has been left: the outcome of deleting it
+
+	watchers []*func(delta.Delta)
+	undo     delta.Undo
+	own      bool // the change under way is one that undo knows of
+	edited   time.Duration
+}
+
+// Status says where a manuscript's work is. A laptop that is Online but not yet Following is catching up.
+type Status struct {
+	protocol.Status
+	Online    bool
+	LinkError error // why the laptop could not connect, or lost its connection; it keeps trying
+	DiskError error // wraps ErrDisk while edits cannot be acknowledged
+}
+
+// Name returns the manuscript's name.
+func (m *Manuscript) Name() string { return m.name }
+
+// Status returns where the manuscript's work is.
+func (m *Manuscript) Status() Status { return get(m, m.status) }
+
+func (m *Manuscript) status() Status {
+	return Status{m.core.Status(), m.laptop.online, m.laptop.linkErr, m.diskErr}
+}
+
+func get[T any](m *Manuscript, f func() T) T {
+	m.laptop.mu.Lock()
+	defer m.laptop.mu.Unlock()
+	return f()
+}
+
+// Len returns the number of characters.
+func (m *Manuscript) Len() int { return get(m, m.core.Doc().Len) }
+
+// Text returns the text without its formatting.
+func (m *Manuscript) Text() string { return get(m, m.core.Doc().Text) }
+
+// Delta returns the text with its formatting.
+func (m *Manuscript) Delta() delta.Delta { return get(m, m.core.Doc().Delta) }
+
+// Do calls f with the manuscript's state machine, while nothing else can change it, and then stores and sends what
+// f did. Use it to read and edit in one step. Undo treats such edits as somebody else's.
+func (m *Manuscript) Do(f func(*protocol.Laptop) error) error {
+	l := m.laptop
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed || m.gone != nil {
+		return ErrClosed
+	}
+	err := f(m.core)
+	l.replica.Touch(m.name)
+	l.poll()
+	return err
+}
+
+// Insert types s before a position. It takes the formatting of where it lands.
+func (m *Manuscript) Insert(at int, s string) error {
+	return m.edit(new(delta.Builder).Retain(max(at, 0), nil).Insert(s, nil).Delta(), func() ([]text.Edit, error) { return m.core.Insert(at, s) })
+}
+
+// Delete deletes n characters.
+func (m *Manuscript) Delete(at, n int) error {
+	return m.edit(new(delta.Builder).Retain(max(at, 0), nil).Delete(max(n, 0)).Delta(), func() ([]text.Edit, error) { return m.core.Delete(at, n) })
+}
+
+// Mark sets an attribute on n characters, or removes it if its Value is empty.
+func (m *Manuscript) Mark(at, n int, a delta.Attribute) error {
+	patch := new(delta.Builder).Retain(max(at, 0), nil).Retain(max(n, 0), delta.Attributes{a}).Delta()
+	return m.edit(patch, func() ([]text.Edit, error) { return m.core.Mark(at, n, a) })
+}
+
+// Edit applies a whole patch, or none of it.
+func (m *Manuscript) Edit(patch delta.Delta) error {
+	return m.edit(patch, func() ([]text.Edit, error) { return m.core.Edit(patch) })
+}
+
+// edit calls apply, which touches the characters that patch does, and notes how to take it back.
+func (m *Manuscript) edit(patch delta.Delta, apply func() ([]text.Edit, error)) error {
+	return m.Do(func(c *protocol.Laptop) error {
+		inverse := delta.Invert(patch, c.Doc())
+		made, err := m.asOwn(apply)
+		if made {
+			now := clock()
+			m.undo.Record(inverse, now-m.edited < undoGroup)
+			m.edited = now
+		}
+		return err
+	})
+}
+
+func (m *Manuscript) asOwn(apply func() ([]text.Edit, error)) (made bool, err error) {
+	m.core.Doc().Watch(m.patched)
+	m.own = true
+	edits, err := apply()
+	m.own = false
+	return len(edits) > 0, err
+}
+
+func (m *Manuscript) patched(patch delta.Delta) {
+	if !m.own {
+		m.undo.Rebase(patch)
+	}
+	for _, f := range m.watchers {
+		(*f)(patch)
+	}
+}
+
+// Undo takes back this laptop's last burst of edits, and nobody else's. It reports whether there was one.
+func (m *Manuscript) Undo() (bool, error) { return m.step(m.undo.Undo) }
+
+// Redo makes again what Undo last took back.
+func (m *Manuscript) Redo() (bool, error) { return m.step(m.undo.Redo) }
+
+func (m *Manuscript) step(take func(delta.Source) delta.Delta) (done bool, err error) {
+	err = m.Do(func(c *protocol.Laptop) error {
+		patch := take(c.Doc())
+		if done = patch != nil; !done {
+			return nil
+		}
+		if _, err = m.asOwn(func() ([]text.Edit, error) { return c.Edit(patch) }); err != nil {
+			done, m.undo = false, delta.Undo{} // its steps no longer fit the text
+		}
+		return err
+	})
+	return done, err
+}
+
+// Watch calls f with the whole text, and then with a patch for each change, local or remote, until stop is called.
+func (m *Manuscript) Watch(f func(patch delta.Delta)) (stop func()) {
+	mu := &m.laptop.mu
+	mu.Lock()
+	defer mu.Unlock()
+	m.core.Doc().Watch(m.patched)
+	m.watchers = append(m.watchers, &f)
+	f(m.core.Doc().Delta())
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		m.watchers = slices.DeleteFunc(m.watchers, func(g *func(delta.Delta)) bool { return g == &f })
+	}
+}
+
+// A Cursor is a position that moves with the text around it.
+type Cursor struct {
+	m *Manuscript
+	c *text.Cursor
+}
+
+// Cursor returns a cursor at a position. Close it when done.
+func (m *Manuscript) Cursor(pos int, side text.Side) Cursor {
+	return get(m, func() Cursor { return Cursor{m, m.core.Doc().Cursor(pos, side)} })
+}
+
+// Pos returns where the cursor is now.
+func (c Cursor) Pos() int { return get(c.m, c.c.Pos) }
+
+// Move puts the cursor at a position.
+func (c Cursor) Move(pos int) { get(c.m, func() any { c.c.Move(pos); return nil }) }
+
+// Close detaches the cursor.
+func (c Cursor) Close() { get(c.m, func() any { c.c.Close(); return nil }) }
+
+// Anchor names a position so that a co-editor can Locate it.
+func (m *Manuscript) Anchor(pos int) text.Anchor {
+	return get(m, func() text.Anchor { return m.core.Doc().Anchor(pos) })
+}
+
+// Locate returns where a co-editor's anchor is, if this laptop can tell.
+func (m *Manuscript) Locate(a text.Anchor) (pos int, ok bool) {
+	m.laptop.mu.Lock()
+	defer m.laptop.mu.Unlock()
+	return m.core.Doc().Locate(a)
+}
+
+// Announce tells the co-editors something that is never stored, such as where the cursor is; see Hooks.Presence.
+func (m *Manuscript) Announce(data []byte) error {
+	if len(data) > protocol.MaxPresence {
+		return fmt.Errorf("an announcement may have at most %d bytes", protocol.MaxPresence)
+	}
+	return m.Do(func(*protocol.Laptop) error { m.laptop.replica.Announce(m.name, slices.Clone(data)); return nil })
+}
+
+// WaitAcknowledged waits until every edit made so far is on the laptop's disk. It fails if the disk does.
+func (m *Manuscript) WaitAcknowledged(ctx context.Context) error {
+	made := m.Status().Made
+	return m.wait(ctx, false, func(s Status) bool { return s.Acknowledged >= made })
+}
+
+// WaitSaved waits until the cluster has every edit made so far, those of earlier runs included. It fails if the
+// disk does, or with a *protocol.Refusal if the service will not sync the manuscript.
+func (m *Manuscript) WaitSaved(ctx context.Context) error {
+	made := m.Status().Made
+	return m.wait(ctx, true, func(s Status) bool { return s.Unsaved == 0 || made > 0 && s.Saved >= made })
+}
+
+// WaitSynced waits until the laptop has caught up, gets each new edit as it is saved, and has nothing left to send.
+// It fails as WaitSaved does.
+func (m *Manuscript) WaitSynced(ctx context.Context) error {
+	return m.wait(ctx, true, func(s Status) bool { return s.Settled })
+}
+
+// Leave waits until every edit is saved, tells the service to keep nothing more for this laptop's sake, and deletes
+// the manuscript from the disk. If ctx ends first it goes on all the same, even after a restart.
+func (m *Manuscript) Leave(ctx context.Context) error {
+	if err := m.Do(func(c *protocol.Laptop) error { c.Leave(); return nil }); err != nil {
+		return err
+	}
+	if err := m.wait(ctx, true, func(Status) bool { return m.gone != nil }); err != nil {
+		return err
+	}
+	err := <-m.gone
+	m.gone <- err
+	return err
+}
+
+func (m *Manuscript) wait(ctx context.Context, network bool, done func(Status) bool) error {
+	l := m.laptop
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for {
+		s := m.status()
+		switch {
+		case done(s):
+			return nil
+		case s.DiskError != nil:
+			return s.DiskError
+		case l.closed || m.gone != nil:
+			return ErrClosed
+		case network && s.Refusal != nil && !m.retrying(s.Refusal):
+			return s.Refusal
+		case ctx.Err() != nil && network:
+			return errors.Join(ctx.Err(), s.LinkError)
+		case ctx.Err() != nil:
+			return ctx.Err()
+		}
+		if m.change == nil {
+			m.change = make(chan struct{})
+		}
+		change := m.change
+		l.mu.Unlock()
+		select {
+		case <-change:
+		case <-ctx.Done():
+		}
+		l.mu.Lock()
+	}
+}
+
+// retrying reports whether a refusal was for a token that has been, or is about to be, replaced.
+func (m *Manuscript) retrying(r *protocol.Refusal) bool {
+	return r == m.stale || m.laptop.options.Renew != nil && r.Code == protocol.Expired
+}
+
+// changed tells all who want to know that the status has changed.
+func (m *Manuscript) changed() {
+	l, s := m.laptop, m.status()
+	if s.Left && m.gone == nil && !l.closed {
+		l.replica.Close(m.name)
+		delete(l.manuscripts, m.name)
+		m.gone = make(chan error, 1)
+		l.disk.submit(job{m: m, remove: true, done: m.gone})
+		go l.do(func() {}) // to close its channel
+	}
+	if m.change != nil {
+		close(m.change)
+		m.change = nil
+	}
+	if m.hooks.Status != nil {
+		m.hooks.Status(s)
+	}
+}
+
+// written takes the outcome of a write. Outcomes may arrive out of order.
+func (m *Manuscript) written(number uint64, err error) {
+	l := m.laptop
+	l.do(func() {
+		switch {
+		case m.gone != nil:
+		case err != nil && number > m.writtenAt:
+			m.diskErr, m.failedAt = err, max(m.failedAt, number)
+			l.replica.WriteFailed(m.name, clock())
+			m.changed()
+		case err == nil:
+			m.writtenAt = max(m.writtenAt, number)
+			l.replica.Durable(m.name, number)
+			if m.diskErr != nil && number > m.failedAt {
+				m.diskErr = nil
+				m.changed()
+			}
+		}
+	})
+}
