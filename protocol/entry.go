@@ -236,7 +236,7 @@ const (
 func writeName(w *wire.Writer, n text.Name, in text.Stamp) {
 	switch s := n.Stamp; {
 	case s == (text.Stamp{}):
-		w.Uint(uint64(n.Number)<<2 | byNumber)
+		w.Uint(uint64(n.Number)<<2 + byNumber)
 	case s.Cut == in.Cut && s.Replica == in.Replica:
 		w.Uint(uint64(in.Tick-s.Tick)<<2 | byOwn)
 	default:
