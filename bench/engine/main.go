@@ -1,0 +1,66 @@
+// Command engine measures package text on a made-up manuscript, and checks each reading against the replay.
+// docs/engine-performance.md explains the figures.
+//
+//	go run ./bench/engine [flags] speed   # applying, opening, cutting and merging a backlog; beside -peers, if any
+//	go run ./bench/engine [flags] size    # snapshots over the history, with and without a laptop away
+//	go run ./bench/engine [flags] pins    # many laptops, each away since a different cut
+package main
+
+import (
+	"flag"
+	"fmt"
+	"log"
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/internal/manuscript"
+)
+
+var (
+	seed  = flag.Uint64("seed", 1, "of the manuscript")
+	scale = flag.Float64("scale", 1, "of the manuscript: 1 is 600,000 live characters, 9 million typed and 250,000 marks")
+	marks = flag.String("marks", "", "only this mode: history or visible")
+	peers = flag.String("peers", "", "others to run on the same scripts, such as loro,automerge,yjs")
+)
+
+func main() {
+	log.SetFlags(0)
+	flag.Parse()
+	measure := map[string]func(manuscript.Options){"speed": speed, "size": size, "pins": pins}[flag.Arg(0)]
+	if measure == nil {
+		log.Fatal("usage: engine [flags] speed|size|pins")
+	}
+	for _, mode := range []string{"history", "visible"} {
+		if *marks == "" || *marks == mode {
+			fmt.Printf("\n## marks %s, scale %g, seed %d\n\n", mode, *scale, *seed)
+			measure(manuscript.Options{Seed: *seed, Scale: *scale, Visible: mode == "visible", Cuts: 200})
+		}
+	}
+}
+
+func check(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func get[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+// A sample is the times of several runs.
+type sample []time.Duration
+
+func repeat(n int, f func()) (s sample) {
+	for range n {
+		s = append(s, timed(f))
+	}
+	return s
+}
+
+func (s sample) median() float64 { return slices.Sorted(slices.Values(s))[len(s)/2].Seconds() }
+
+func (s sample) String() string {
+	return fmt.Sprintf("%.1f ms (%.1f to %.1f)", 1000*s.median(), 1000*slices.Min(s).Seconds(), 1000*slices.Max(s).Seconds())
+}
