@@ -106,7 +106,7 @@ func (d *Doc) insert(e *Edit, logged, echo bool) error {
 	if err != nil {
 		return err
 	}
-	n, ticks := e.Ticks(), indexOf(d.writers(e.Stamp.Cut), e.Stamp.Replica)
+	n, ticks := e.Ticks(), d.ticksOf(e.Stamp, true)
 	known := uint32(0)
 	for seg := range ticks.within(e.Stamp.Tick, n) {
 		known += seg.n
@@ -162,7 +162,7 @@ func (d *Doc) tidy(s spot) {
 	for i := min(s.i+1, len(s.leaf.runs)-1); i >= max(s.i, 1); i-- {
 		a, b := &s.leaf.runs[i-1], &s.leaf.runs[i]
 		if a.id+a.n == b.id && a.precedes(b) && a.id != 0 && b.id != d.base && a.n+b.n <= maxRun &&
-			(a.erased() || a.text+uint32(a.size) == b.text) && d.equal(a.on, a.gap) && d.equal(a.on, b.on) {
+			(a.erased() || a.text+uint32(a.size) == b.text) && d.continues(a, b) {
 			a.absorb(b)
 			s.leaf.runs = slices.Delete(s.leaf.runs, i, i+1)
 		}
@@ -284,7 +284,7 @@ func (d *Doc) mark(e *Edit, logged bool) error {
 	if d.watch != nil {
 		patch.Retain(d.position(from), nil)
 	}
-	w := write{e.Stamp, d.intern(attr{e.Key, e.Value}), !logged}
+	w := write{e.Stamp, d.intern(attr{e.Key, e.Value}), e.Value == "", !logged}
 	before, after := format(0), format(0)
 	paint := func(f format) format {
 		if after == 0 || !d.equal(f, before) {

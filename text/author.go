@@ -64,11 +64,13 @@ func (d *Doc) Insert(by Author, at int, s string) ([]Edit, error) {
 	p := d.pen(by)
 	n := p.insert(at, s)
 	// The gap may still have a link whose last character was deleted. Removing it there means no edit names a tombstone.
-	if on := d.seek(at).run().on; on != 0 {
+	if on := p.typed().run().on; on != 0 && p.err == nil {
 		var keys []Key
-		left, right := d.winners(nil, d.seek(at-1).run().on), d.winners(nil, d.seek(at+n).run().on)
-		for _, id := range d.winners(nil, on) {
-			if !p.Types[d.attrs[id].Type].Grows && !(slices.Contains(left, id) && slices.Contains(right, id)) {
+		has := func(pos int, id uint32) bool {
+			return slices.Contains(d.winners(make([]uint32, 0, 8), d.seek(pos).run().on), id)
+		}
+		for _, id := range d.winners(make([]uint32, 0, 8), on) {
+			if !p.Types[d.attrs[id].Type].Grows && !(has(at-1, id) && has(at+n, id)) {
 				keys = append(keys, d.key(id))
 			}
 		}
@@ -192,6 +194,9 @@ func (p *pen) insert(at int, s string) (n int) {
 	return n
 }
 
+// typed returns the character inserted last.
+func (p *pen) typed() spot { return p.find(p.base + uint32(len(p.home)) - 1) }
+
 func (p *pen) delete(at, n int) {
 	var spans []Span
 	for s, k := range p.shown(at, n) {
@@ -275,7 +280,7 @@ func (d *Doc) reads(at, n int, a delta.Attribute) bool {
 // strip removes from text just typed the marks that it took from its surroundings and should not have.
 func (p *pen) strip(at, n int, want delta.Attributes) {
 	var keys []Key
-	for _, id := range p.winners(nil, p.seek(at).run().on) {
+	for _, id := range p.winners(nil, p.typed().run().on) {
 		has := p.attrs[id]
 		wanted := func(a delta.Attribute) bool { return a.Value != "" && compareLabels(&a, &has) == 0 }
 		if p.Types[has.Type].Line || !slices.ContainsFunc(want, wanted) {

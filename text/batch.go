@@ -79,13 +79,16 @@ func shapeOf(e *Edit) uint64 {
 }
 
 type batchEncoder struct {
-	*table
+	table
 	batchContext
 }
 
 // EncodeBatch returns edits, of any replicas and cuts, as bytes for DecodeBatch.
 func EncodeBatch(edits []Edit) []byte {
-	b := batchEncoder{table: newTable(batchColumns, len(edits) < 100)}
+	b := batchEncoder{table: table{columns: []column{make(column, 0, 64)}}}
+	if len(edits) >= 100 {
+		b.columns = make([]column, batchColumns)
+	}
 	spans := 0
 	for i := range edits {
 		spans += len(edits[i].Spans)

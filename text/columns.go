@@ -6,9 +6,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"slices"
 	"sync"
-
-	"github.com/klauspost/compress/zstd"
 )
 
 // This file is the container that snapshots and batches share. docs/formats.md describes its bytes.
@@ -26,18 +25,10 @@ const (
 	batchV1    = 0xB1
 )
 
-// How a column is stored.
-const (
-	stored = iota
-	zstandard
-	codecs = 4 // room in a column's header
-)
-
 // A decoder may allocate only in proportion to its input. An encoder pads the rare output that is denser than that.
 const (
 	freeMemory    = 1 << 20
 	memoryPerByte = 1024
-	maxColumns    = 128
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -66,13 +57,6 @@ type table struct {
 	memory  int64 // what the decoder will charge for, besides the columns
 }
 
-func newTable(columns int, small bool) *table {
-	if small {
-		return &table{columns: []column{make(column, 0, 64)}}
-	}
-	return &table{columns: make([]column, columns)}
-}
-
 func (t *table) at(i int) *column {
 	if len(t.columns) == 1 {
 		i = 0
@@ -86,31 +70,6 @@ func (t *table) count(col, n, size int) {
 	t.memory += int64(n) * int64(size)
 }
 
-// A compressor appends a column's stored form to dst.
-type compressor func(dst, src []byte) (_ []byte, codec int)
-
-func zstdAt(level zstd.EncoderLevel) compressor {
-	pool := sync.Pool{New: func() any {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
-			zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true))
-		return e
-	}}
-	return func(dst, src []byte) ([]byte, int) {
-		e := pool.Get().(*zstd.Encoder)
-		defer pool.Put(e)
-		return e.EncodeAll(src, dst), zstandard
-	}
-}
-
-var (
-	quickly = zstdAt(zstd.SpeedDefault)
-	tightly = zstdAt(zstd.SpeedBestCompression)
-	unzstd  = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxWindow(8<<20))
-		return d
-	})
-)
-
 // seal returns the finished bytes.
 func (t *table) seal(kind byte, compress compressor) []byte {
 	out := append(make(column, 0, 16+min(len(t.columns[0]), 256)), kind, byte(len(t.columns)))
@@ -120,7 +79,7 @@ func (t *table) seal(kind byte, compress compressor) []byte {
 		memory += int64(len(raw))
 		codec := stored
 		if len(raw) >= 32 && (len(t.columns) > 1 || len(raw) >= 192) {
-			packed, codec = compress(packed[:0], raw)
+			packed, codec = compress(packed, raw)
 		}
 		if codec == stored || len(packed)+2 >= len(raw) {
 			out.uint(uint64(len(raw))*codecs + stored)
@@ -146,7 +105,8 @@ type reader struct {
 
 type source struct {
 	rest        []byte
-	raw, stored int
+	raw, stored int // its sizes
+	codec       int // of rest
 	*reader
 }
 
@@ -162,36 +122,43 @@ func unseal(b []byte, kind byte, columns int) (*reader, error) {
 	in := source{rest: b[2 : len(b)-4], reader: r}
 	for i := range r.columns {
 		left, head := len(in.rest), in.uint(math.MaxInt32)
-		size := head / codecs
-		if head%codecs != stored {
+		size, codec := head/codecs, int(head%codecs)
+		if codec != stored {
 			size = in.uint(math.MaxInt32)
 		}
 		data := in.bytes(int(head / codecs))
-		if r.charge(int64(size)); r.err != nil {
-			return nil, r.err
+		r.columns[i] = source{data, int(size), left - len(in.rest), codec, r}
+		if r.charge(int64(size)); codec == blockSorted && kind != snapshotV1 { // too slow to let any laptop ask for
+			r.fail("column %d has the wrong codec", i)
 		}
-		data, err := expand(data, int(head%codecs), int(size))
-		if err != nil || len(data) != int(size) {
-			return nil, corrupt("column %d does not expand to %d bytes", i, size)
-		}
-		r.columns[i] = source{data, len(data), left - len(in.rest), r}
 	}
-	for _, pad := range in.rest {
-		if pad != 0 {
-			return nil, corrupt("bytes follow the last column")
+	if slices.ContainsFunc(in.rest, func(pad byte) bool { return pad != 0 }) {
+		r.fail("bytes follow the last column")
+	}
+	if r.err != nil {
+		return nil, r.err
+	}
+	var slow sync.WaitGroup
+	for i := range r.columns {
+		if c := &r.columns[i]; c.codec == blockSorted {
+			slow.Go(c.expand)
+		} else {
+			c.expand()
+		}
+	}
+	slow.Wait()
+	for i, c := range r.columns {
+		if c.codec != stored || len(c.rest) != c.raw {
+			return nil, corrupt("column %d does not expand to %d bytes", i, c.raw)
 		}
 	}
 	return r, nil
 }
 
-func expand(data []byte, codec, size int) ([]byte, error) {
-	switch codec {
-	case stored:
-		return data, nil
-	case zstandard:
-		return unzstd().DecodeAll(data, make([]byte, 0, size+16)) // it is faster with a little room to overrun
+func (s *source) expand() {
+	if raw, err := expand(s.rest, s.codec, s.raw); err == nil {
+		s.rest, s.codec = raw, stored
 	}
-	return nil, ErrCorrupt
 }
 
 func (r *reader) at(i int) *source {

@@ -97,8 +97,7 @@ type compactor struct {
 	pins    pins
 	flaw    flaw.Flaw
 	colours *recolouring
-	runs    []run
-	text    []byte
+	*builder
 }
 
 func (s *state) compacted(p pins) state {
@@ -107,8 +106,7 @@ func (s *state) compacted(p pins) state {
 		c.pins = slices.Delete(slices.Clone(p), 1, 2)
 	}
 	c.colours = s.recolour(s.attrTable, c.settle)
-	c.runs = append(make([]run, 0, s.countRuns()), start)
-	c.text = make([]byte, 0, min(len(s.text), 4*int(s.root.visible)))
+	c.builder = newBuilder(s.countRuns(), make([]byte, 0, min(len(s.text), int(s.root.visible)*5/4)))
 
 	// passed is the last record dropped since one was kept. Every pin below low passes over all of those.
 	var passed *run
@@ -135,14 +133,14 @@ func (s *state) compacted(p pins) state {
 	if passed != nil && c.pins.within(0, low-1) {
 		c.keepRoot(passed)
 	}
-	next := newState(history{cut: s.cut + 1, pins: p}, c.runs, c.text, c.colours.to)
+	next := newState(history{cut: s.cut + 1, pins: p}, c.builder, c.colours.to)
 	next.sweptAttrs = s.sweptAttrs
 	return next
 }
 
 // keepRoot keeps the last record of a run, unless text would be formatted the same without it.
 func (c *compactor) keepRoot(r *run) {
-	if c.flaw == flaw.NoRoots || c.colours.to.equal(c.colours.format(r.gap), c.runs[len(c.runs)-1].gap) {
+	if c.flaw == flaw.NoRoots || c.colours.to.equal(c.colours.format(r.gap), c.last.gap) {
 		return
 	}
 	root := *r
@@ -169,11 +167,11 @@ func (c *compactor) keep(r run, content []byte) {
 	r.on, r.gap, r.text = c.colours.format(r.on), c.colours.format(r.gap), uint32(len(c.text))
 	c.text = append(c.text, content...)
 
-	last, p := &c.runs[len(c.runs)-1], &c.colours.to
-	if len(c.runs) > 1 && last.precedes(&r) && (r.erased() || last.n+r.n <= maxRun) && p.equal(last.on, r.on) && p.equal(last.on, last.gap) {
+	last, p := c.last, &c.colours.to
+	if last.precedes(&r) && !c.empty() && (r.erased() || last.n+r.n <= maxRun) && p.continues(last, &r) {
 		last.absorb(&r)
 	} else {
-		c.runs = append(c.runs, r)
+		c.add(&r)
 	}
 }
 
@@ -182,10 +180,8 @@ func (c *compactor) settle(w write) (write, bool) {
 	if w.unsent {
 		return w, false
 	}
-	if t := c.colours.from; t.attrs[w.attr].Value == "" {
-		if !c.pins.within(int32(t.since[w.attr]), int32(w.stamp.Cut)) || c.flaw == flaw.ForgetRemovals {
-			return w, false
-		}
+	if w.removal && (!c.pins.within(int32(c.colours.from.since[w.attr]), int32(w.stamp.Cut)) || c.flaw == flaw.ForgetRemovals) {
+		return w, false
 	}
 	w.stamp = c.pins.blur(w.stamp)
 	return w, true

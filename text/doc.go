@@ -41,13 +41,13 @@ type Digest [16]byte
 
 func (d Digest) String() string { return hex.EncodeToString(d[:]) }
 
-func newState(h history, runs []run, text []byte, p palette) state {
-	return state{history: h, tree: build(runs, text), palette: p, tick: h.clock, sweptWrites: len(p.writes), sweptAttrs: len(p.attrs)}
+func newState(h history, b *builder, p palette) state {
+	return state{history: h, tree: b.build(), palette: p, tick: h.clock, sweptWrites: len(p.writes), sweptAttrs: len(p.attrs)}
 }
 
 // New returns an empty document at cut 0.
 func New() *Doc {
-	return &Doc{state: newState(history{pins: pins{0}}, []run{start}, nil, newPalette(attrTable{}, 0, 0))}
+	return &Doc{state: newState(history{pins: pins{0}}, newBuilder(0, nil), newPalette(attrTable{}, 0, 0))}
 }
 
 // Cut returns the newest cut, which local edits are written under.
@@ -74,12 +74,12 @@ func (d *Doc) Watch(f func(patch delta.Delta)) { d.watch = f }
 
 // Clone returns an independent copy, with the unsent edits but without the watcher or cursors.
 func (d *Doc) Clone() *Doc {
-	runs := make([]run, 0, d.countRuns())
-	for leaf := d.leaves[0]; leaf != nil; leaf = leaf.next {
-		runs = append(runs, leaf.runs...)
+	b := newBuilder(d.countRuns(), slices.Clip(d.text))
+	for r := range d.all() {
+		b.add(r)
 	}
-	c := &Doc{state: newState(d.history, runs, slices.Clip(d.text), d.share())}
-	c.tick, c.outbox = d.tick, outbox{slices.Clone(d.outbox.edits), d.outbox.waiting}
+	c := &Doc{state: newState(d.history, b, d.share())}
+	c.tick, c.outbox = d.tick, outbox{edits: slices.Clone(d.outbox.edits), waiting: d.outbox.waiting}
 	c.sweptWrites, c.sweptAttrs = d.sweptWrites, d.sweptAttrs
 	return c
 }
@@ -87,7 +87,7 @@ func (d *Doc) Clone() *Doc {
 // Logged returns an independent copy without the unsent edits.
 func (d *Doc) Logged() *Doc {
 	c := d.recolour(d.share().attrTable, func(w write) (write, bool) { return w, !w.unsent })
-	runs := append(make([]run, 0, d.countRuns()), start)
+	b := newBuilder(d.countRuns(), slices.Clip(d.text))
 	for old := range d.all() {
 		if old.born == never {
 			continue
@@ -96,9 +96,9 @@ func (d *Doc) Logged() *Doc {
 		if r.on, r.gap = c.format(r.on), c.format(r.gap); r.died == unsent {
 			r.died = never
 		}
-		runs = append(runs, r)
+		b.add(&r)
 	}
-	return &Doc{state: newState(d.history, runs, slices.Clip(d.text), c.to)}
+	return &Doc{state: newState(d.history, b, c.to)}
 }
 
 // logged returns the state without unsent edits, for reading only.
@@ -120,7 +120,7 @@ type Stats struct {
 // Stats takes one pass over the document.
 func (d *Doc) Stats() Stats {
 	s := d.logged()
-	spans, _ := s.markSpans()
+	spans, _ := s.markSpans(nil)
 	stats := Stats{Live: int(s.root.visible), MarkRuns: len(spans)}
 	for r := range s.all() {
 		switch {

@@ -151,7 +151,17 @@ func checkAttr(a attr) error {
 
 func validValue(v string) bool {
 	return v == "true" || len(v) <= MaxValue && v[0] > ' ' && v[0] != 'n' && v[len(v)-1] > ' ' &&
-		utf8.ValidString(v) && json.Valid([]byte(v))
+		utf8.ValidString(v) && (plainString(v) || json.Valid([]byte(v)))
+}
+
+// plainString reports whether v is a JSON string without escapes, as most values are.
+func plainString(v string) bool {
+	for i := 1; i < len(v)-1; i++ {
+		if c := v[i]; c < ' ' || c == '"' || c == '\\' {
+			return false
+		}
+	}
+	return len(v) >= 2 && v[0] == '"' && v[len(v)-1] == '"'
 }
 
 // checkName checks n characters from the named one on.

@@ -16,9 +16,10 @@ import (
 type format uint32
 
 type write struct {
-	stamp  Stamp
-	attr   uint32 // the key and value, as an index into palette.attrs
-	unsent bool
+	stamp   Stamp
+	attr    uint32 // the key and value, as an index into palette.attrs
+	removal bool   // the value is empty
+	unsent  bool
 }
 
 // A palette holds a document's formats. Its slices are only appended to, so that copies can share them.
@@ -35,6 +36,7 @@ type attrTable struct {
 
 	// Built when first needed:
 	ids   map[attr]uint32
+	kinds map[string]string  // one copy of each type, since equal pointers compare fastest
 	named map[label][]uint32 // the attrs with a name and a value
 }
 
@@ -65,15 +67,15 @@ func (t *attrTable) add(a attr) uint32 {
 
 func (t *attrTable) intern(a attr) uint32 {
 	if t.ids == nil {
-		t.ids = make(map[attr]uint32, len(t.attrs))
-		for id := range uint32(len(t.attrs)) {
-			t.ids[attr{t.key(id), t.attrs[id].Value}] = id
+		t.ids, t.kinds = make(map[attr]uint32, len(t.attrs)), map[string]string{}
+		for id, a := range t.attrs {
+			t.ids[attr{t.key(uint32(id)), a.Value}], t.kinds[a.Type] = uint32(id), a.Type
 		}
 	}
 	id, ok := t.ids[a]
 	if !ok {
-		// The strings may be small parts of a large batch.
-		a = attr{Key{strings.Clone(a.key.Type), strings.Clone(a.key.Name), a.key.Since}, strings.Clone(a.value)}
+		a.key.Type = cmp.Or(t.kinds[a.key.Type], a.key.Type)
+		t.kinds[a.key.Type] = a.key.Type
 		id = t.add(a)
 		if t.ids[a] = id; t.named != nil {
 			t.indexName(id)
@@ -126,6 +128,9 @@ func (p *palette) get(f format) []write {
 
 func (p *palette) equal(a, b format) bool { return a == b || slices.Equal(p.get(a), p.get(b)) }
 
+// continues reports whether one format covers a, the gap after it and b.
+func (p *palette) continues(a, b *run) bool { return p.equal(a.on, b.on) && p.equal(a.on, a.gap) }
+
 // finish makes a format of the writes appended since the last one.
 func (p *palette) finish() format {
 	if int(p.ends[len(p.ends)-1]) == len(p.writes) {
@@ -162,7 +167,7 @@ func (p *palette) winners(ids []uint32, f format) []uint32 {
 	writes := p.get(f)
 	for i, w := range writes {
 		beaten := i+1 < len(writes) && writes[i+1].unsent && p.compareKeys(w.attr, writes[i+1].attr) == 0
-		if !beaten && p.attrs[w.attr].Value != "" {
+		if !beaten && !w.removal {
 			ids = append(ids, w.attr)
 		}
 	}

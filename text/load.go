@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"unicode/utf8"
+
+	"github.com/stetsync/stet/delta"
 )
 
 // Load returns the document that a snapshot holds. It behaves exactly as the one that wrote the snapshot, less its
@@ -49,6 +51,7 @@ func (l *loader) load() (*Doc, error) {
 		copy(l.digest[:], header.bytes(len(l.digest)))
 	}
 	runs, spans, writes := l.count(colHeader, runMemory), l.count(colHeader, markMemory), l.count(colHeader, writeMemory)
+	attrs := int(header.uint(uint64(spans)))
 	text := bytes.Clone(l.at(colText).bytes(int(header.uint(math.MaxInt32))))
 	if !utf8.Valid(text) {
 		l.fail("the text is not UTF-8")
@@ -56,13 +59,13 @@ func (l *loader) load() (*Doc, error) {
 	if l.err != nil {
 		return nil, l.err
 	}
-	l.palette = newPalette(attrTable{}, min(writes, 2*spans), writes)
+	l.palette = newPalette(attrTable{attrs: make([]delta.Attribute, 0, attrs), since: make([]uint32, 0, attrs)}, min(writes, 2*spans), writes)
 	l.readMarks(spans)
-	all := l.readRuns(runs, text)
+	b := l.readRuns(runs, text)
 	if err := l.close(); err != nil {
 		return nil, err
 	}
-	return &Doc{state: newState(l.history, all, text, l.palette)}, nil
+	return &Doc{state: newState(l.history, b, l.palette)}, nil
 }
 
 // readStamp reads the rest of a stamp whose tick is stored relative to the given one.
@@ -104,6 +107,7 @@ func (l *loader) readMarks(n int) {
 		known := byKind[kind]
 		if back := int(l.at(g + colAttr).uint(uint64(len(known)))); back > 0 {
 			span.attr = known[len(known)-back]
+			span.removal = l.attrs[span.attr].Value == ""
 			continue
 		}
 		a := attr{key: Key{Type: name, Name: l.at(g + colName).string()}}
@@ -114,7 +118,7 @@ func (l *loader) readMarks(n int) {
 		if err := checkAttr(a); err != nil {
 			l.fail("%v", err)
 		}
-		span.attr = l.add(a)
+		span.attr, span.removal = l.add(a), a.value == ""
 		byKind[kind] = append(known, span.attr)
 	}
 }
@@ -165,13 +169,13 @@ func (l *loader) readClass() (c class) {
 	return c
 }
 
-func (l *loader) readRuns(n int, text []byte) []run {
+func (l *loader) readRuns(n int, text []byte) *builder {
 	var (
 		classes            dictionary[class]
 		record, tick, used uint32
 	)
 	ascii := utf8.RuneCount(text) == len(text)
-	runs := append(make([]run, 0, 1+n+2*len(l.spans)+len(text)/maxRun), start)
+	b := newBuilder(n+2*len(l.spans)+len(text)/maxRun, text)
 	for ; n > 0 && l.err == nil; n-- {
 		c, _ := classes.get(l.at(colRunClass), l.readClass)
 		r := run{stamp: Stamp{Cut: c.cut}, born: c.born, died: c.died}
@@ -203,14 +207,14 @@ func (l *loader) readRuns(n int, text []byte) []run {
 			}
 			record, left = record+r.n, left-r.n
 			r.gap = l.formatAt(2*record - 1)
-			runs = append(runs, r)
+			b.add(&r)
 			r.stamp = r.stampAt(r.n)
 		}
 	}
 	if l.formatAt(2 * record); int(used) != len(text) || len(l.open)+len(l.spans) > 0 {
 		l.fail("the text or a mark is too long")
 	}
-	return runs
+	return b
 }
 
 // A Report explains a snapshot's bytes.

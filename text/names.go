@@ -16,8 +16,8 @@ type index []segment
 // after returns the first segment that ends after the given number or tick.
 func (x index) after(first uint32) int {
 	lo, hi := 0, len(x)
-	if hi > 0 && x[hi-1].first <= first { // typing names what was typed last
-		lo = hi - 1
+	if hi > 8 && x[hi-8].first <= first { // an edit mostly names what was just typed
+		lo = hi - 8
 	}
 	for lo < hi {
 		if mid := (lo + hi) / 2; x[mid].first+x[mid].n <= first {
@@ -55,22 +55,40 @@ type names struct {
 	numberings map[uint32]index             // by cut; a numbering cannot change between cuts
 	segments   int                          // in all numberings
 	ticks      map[uint32]map[uint64]*index // by cut and replica
+
+	// The last used, as one writer's edits tend to come together:
+	numbered     index
+	numberedCut  uint32
+	ticked       *index
+	tickedWriter writer
 }
 
 // maxSegments bounds the memory in numberings, should very many absent laptops return in one window.
 const maxSegments = 4 << 20
 
 func (s *state) numbering(cut uint32) index {
-	x, ok := s.numberings[cut]
-	if ok {
-		return x
+	if s.numbered == nil || s.numberedCut != cut {
+		x, ok := s.numberings[cut]
+		if !ok {
+			x = s.number(cut)
+		}
+		s.numbered, s.numberedCut = x, cut
 	}
+	return s.numbered
+}
+
+func (s *state) number(cut uint32) (x index) {
 	number := uint32(1)
 	for r := range s.all() {
-		if r.numberedIn(cut) {
-			x = x.with(segment{number, r.id, r.n})
-			number += r.n
+		if !r.numberedIn(cut) {
+			continue
 		}
+		if last := len(x) - 1; last >= 0 && x[last].id+x[last].n == r.id {
+			x[last].n += r.n
+		} else {
+			x = append(x, segment{number, r.id, r.n})
+		}
+		number += r.n
 	}
 	if s.segments += len(x); s.numberings == nil || s.segments > maxSegments {
 		s.numberings, s.segments = map[uint32]index{}, len(x)
@@ -87,6 +105,9 @@ func (s *state) writers(cut uint32) map[uint64]*index {
 	}
 	writers = map[uint64]*index{}
 	for r := range s.all() {
+		if cut > s.newest {
+			break // any later insert under it would have made the index
+		}
 		if r.stamp.Cut == cut && r.stamp.Tick != 0 {
 			x := indexOf(writers, r.stamp.Replica)
 			*x = append(*x, segment{r.stamp.Tick, r.id, r.n})
@@ -100,6 +121,17 @@ func (s *state) writers(cut uint32) map[uint64]*index {
 	}
 	s.ticks[cut] = writers
 	return writers
+}
+
+// ticksOf returns the index for a stamp's cut and replica. If there is none it returns nil, or else makes one.
+func (s *state) ticksOf(stamp Stamp, create bool) *index {
+	if w := (writer{stamp.Cut, stamp.Replica}); s.ticked == nil || s.tickedWriter != w {
+		writers := s.writers(w.cut)
+		if s.ticked, s.tickedWriter = writers[w.replica], w; s.ticked == nil && create {
+			s.ticked = indexOf(writers, w.replica)
+		}
+	}
+	return s.ticked
 }
 
 func indexOf(writers map[uint64]*index, replica uint64) *index {
@@ -116,7 +148,7 @@ func (s *state) lookup(name Name, cut uint32) (x index, first uint32) {
 	if name.Number != 0 {
 		return s.numbering(cut), name.Number
 	}
-	if x := s.writers(name.Stamp.Cut)[name.Stamp.Replica]; x != nil {
+	if x := s.ticksOf(name.Stamp, false); x != nil {
 		return *x, name.Stamp.Tick
 	}
 	return nil, 0

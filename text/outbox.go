@@ -8,6 +8,7 @@ import (
 // An outbox holds the unsent edits in order of stamp. That is a causal order, since an edit outranks all that it names.
 type outbox struct {
 	edits   []outgoing
+	array   []outgoing // where edits last began, to be used again once it is empty
 	waiting int
 }
 
@@ -36,7 +37,12 @@ func (o *outbox) find(stamp Stamp) *outgoing {
 
 func (o *outbox) add(e *Edit) {
 	i, _ := o.search(e.Stamp)
-	o.edits = slices.Insert(o.edits, i, outgoing{Edit: *e})
+	grows := len(o.edits) == cap(o.edits)
+	if o.edits = append(o.edits, outgoing{}); grows {
+		o.array = o.edits
+	}
+	copy(o.edits[i+1:], o.edits[i:])
+	o.edits[i].Edit, o.edits[i].done = *e, false
 	o.edits[i].Spans = slices.Clone(e.Spans)
 	o.waiting++
 }
@@ -44,10 +50,10 @@ func (o *outbox) add(e *Edit) {
 func (o *outbox) remove(e *outgoing) {
 	*e = outgoing{Edit{Stamp: e.Stamp}, true}
 	if o.waiting--; o.waiting == 0 {
-		o.edits = o.edits[:0]
-		if cap(o.edits) > 512 {
-			o.edits = nil
+		if cap(o.array) > 4096 {
+			o.array = nil
 		}
+		o.edits = o.array[:0]
 	}
 	for len(o.edits) > 0 && o.edits[0].done {
 		o.edits = o.edits[1:]

@@ -3,6 +3,8 @@ package text
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
+	"sync"
 )
 
 // The columns of a snapshot. docs/formats.md describes them.
@@ -51,22 +53,39 @@ const maxRecords = 1 << 30
 
 // Snapshot returns the logged state, at a cut or within a window, as bytes for Load. It leaves out unsent edits, and
 // holds nothing of deleted text's content.
-func (d *Doc) Snapshot() []byte { return d.logged().encode(false).seal(snapshotV1, quickly) }
+func (d *Doc) Snapshot() []byte { return d.snapshot(quickly) }
 
-// SnapshotSmall is Snapshot with slower, stronger compression, for what is stored for long. Load reads both.
-func (d *Doc) SnapshotSmall() []byte { return d.logged().encode(false).seal(snapshotV1, tightly) }
+// SnapshotSmall is Snapshot for what is stored for long. For a book it is about a third smaller, and several times
+// slower to write and to load.
+func (d *Doc) SnapshotSmall() []byte { return d.snapshot(tightly) }
+
+func (d *Doc) snapshot(compress compressor) []byte {
+	work := workspaces.Get().(*workspace)
+	defer workspaces.Put(work)
+	return d.logged().encode(work, false).seal(snapshotV1, compress)
+}
 
 // hash digests the uncompressed columns, which depend on nothing but the logged state.
 func (s *state) hash() Digest {
+	work := workspaces.Get().(*workspace)
+	defer workspaces.Put(work)
 	h := sha256.New()
 	var lengths []byte
-	for _, c := range s.encode(true).columns {
+	for _, c := range s.encode(work, true).columns {
 		h.Write(c)
 		lengths = binary.AppendUvarint(lengths, uint64(len(c)))
 	}
 	h.Write(lengths)
 	return Digest(h.Sum(nil))
 }
+
+// A workspace is memory that one encoding leaves for the next.
+type workspace struct {
+	columns [snapshotColumns]column
+	spans   []markSpan
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
 // A markSpan is a stretch of cells over which one write wins. Record i has cell 2i for its character and cell 2i+1 for
 // the gap after it.
@@ -75,10 +94,12 @@ type markSpan struct {
 	from, to uint32
 }
 
-// markSpans returns the longest such stretches, in order of start and then key, and how many writes Load will need for
-// the formats between their ends.
-func (s *state) markSpans() (spans []markSpan, writes int) {
-	spans = make([]markSpan, 0, len(s.ends))
+// markCounts says how much room Load needs for a palette.
+type markCounts struct{ writes, attrs int }
+
+// markSpans returns the longest such stretches, in order of start and then key. It reuses the given slice.
+func (s *state) markSpans(spans []markSpan) (_ []markSpan, counts markCounts) {
+	spans = slices.Grow(spans[:0], len(s.ends))
 	latest := make([]uint32, len(s.attrs)) // each attr's last span, plus 1
 	cell, previous := uint32(0), 0
 	cover := func(f format, cells uint32) {
@@ -90,12 +111,15 @@ func (s *state) markSpans() (spans []markSpan, writes int) {
 			if i := latest[w.attr]; i > 0 && spans[i-1].to == cell && spans[i-1].stamp == w.stamp {
 				spans[i-1].to += cells
 			} else {
+				if i == 0 {
+					counts.attrs++
+				}
 				spans = append(spans, markSpan{w, cell, cell + cells})
 				latest[w.attr] = uint32(len(spans))
 			}
 		}
 		if len(spans) > known || len(format) != previous {
-			writes += len(format)
+			counts.writes += len(format)
 		}
 		cell, previous = cell+cells, len(format)
 	}
@@ -111,7 +135,7 @@ func (s *state) markSpans() (spans []markSpan, writes int) {
 			cover(r.gap, 1)
 		}
 	}
-	return spans, writes
+	return spans, counts
 }
 
 // A class is the part of a run's history that many runs have in common.
@@ -122,7 +146,7 @@ type class struct {
 }
 
 // encode writes a state that has no unsent edits. The values depend on neither its tree's shape nor its palette's.
-func (s *state) encode(forDigest bool) *table {
+func (s *state) encode(work *workspace, forDigest bool) *table {
 	runs, size := 0, 0
 	var last *run
 	for r := range s.all() {
@@ -131,8 +155,15 @@ func (s *state) encode(forDigest bool) *table {
 		}
 		last, size = r, size+int(r.size)
 	}
-	spans, writes := s.markSpans()
-	t := newTable(snapshotColumns, runs+len(spans) < 100)
+	spans, counts := s.markSpans(work.spans)
+	work.spans = spans
+	t := &table{columns: work.columns[:]}
+	if runs+len(spans) < 100 && size < 2000 {
+		t.columns = t.columns[:1]
+	}
+	for i := range t.columns {
+		t.columns[i] = t.columns[i][:0]
+	}
 
 	header := t.at(colHeader)
 	t.count(colHeader, len(s.pins), pinMemory)
@@ -147,11 +178,12 @@ func (s *state) encode(forDigest bool) *table {
 	}
 	t.count(colHeader, runs, runMemory)
 	t.count(colHeader, len(spans), markMemory)
-	t.count(colHeader, writes, writeMemory)
+	t.count(colHeader, counts.writes, writeMemory)
+	header.uint(uint64(counts.attrs))
 	header.uint(uint64(size))
 
 	text := t.at(colText)
-	*text = append(make(column, 0, len(*text)+size), *text...)
+	*text = slices.Grow(*text, size)
 	for r := range s.all() {
 		*text = append(*text, s.content(r)...)
 	}

@@ -18,6 +18,8 @@ type tree struct {
 	base   uint32
 	home   []uint32 // by id - base: an index into leaves
 	text   []byte   // only ever appended to, so that copies can share it
+	newest uint32   // the highest cut in the stamps that it was built from
+	finger *node    // the leaf last visited, where the next edit is likely to be
 }
 
 type node struct {
@@ -54,20 +56,48 @@ func (s spot) following() spot {
 	return spot{leaf: s.leaf.next}
 }
 
-// build makes a tree that owns runs, the first of which is start, and gives them new ids.
-func build(runs []run, text []byte) tree {
-	t := tree{text: text, leaves: make([]*node, (len(runs)+fill-1)/fill)}
-	for i := range runs {
-		runs[i].id = t.base
-		t.base += runs[i].n
+// A builder makes a tree from runs in reading order, and gives them new ids.
+type builder struct {
+	tree
+	last   *run
+	blocks [][]run // which the leaves will share
+	expect int     // at most how many more runs will come
+}
+
+func newBuilder(expect int, text []byte) *builder {
+	b := &builder{tree: tree{text: text}, expect: expect + 1}
+	b.add(&start)
+	return b
+}
+
+func (b *builder) add(r *run) {
+	n := len(b.blocks) - 1
+	if n < 0 || len(b.blocks[n]) == cap(b.blocks[n]) {
+		b.blocks = append(b.blocks, make([]run, 0, max(1, min(b.expect, 32*fill))))
+		n++
 	}
-	nodes := make([]node, len(t.leaves))
-	for i := range nodes {
-		leaf := &nodes[i]
-		leaf.runs, leaf.index = slices.Clip(runs[i*fill:min((i+1)*fill, len(runs))]), uint32(i)
-		leaf.sum = t.total(leaf)
-		if t.leaves[i] = leaf; i > 0 {
-			nodes[i-1].next = leaf
+	b.blocks[n] = append(b.blocks[n], *r)
+	b.last, b.expect = &b.blocks[n][len(b.blocks[n])-1], b.expect-1
+}
+
+// empty reports whether last is still start.
+func (b *builder) empty() bool { return b.last == &b.blocks[0][0] }
+
+func (b *builder) build() tree {
+	t := b.tree
+	for _, block := range b.blocks {
+		for i := range block {
+			r := &block[i]
+			r.id, t.base, t.newest = t.base, t.base+r.n, max(t.newest, r.stamp.Cut)
+		}
+		nodes := make([]node, (len(block)+fill-1)/fill)
+		for i := range nodes {
+			leaf := &nodes[i]
+			leaf.runs, leaf.index = slices.Clip(block[i*fill:min((i+1)*fill, len(block))]), uint32(len(t.leaves))
+			if leaf.sum = t.total(leaf); leaf.index > 0 {
+				t.leaves[leaf.index-1].next = leaf
+			}
+			t.leaves = append(t.leaves, leaf)
 		}
 	}
 	level := slices.Clone(t.leaves)
@@ -127,7 +157,9 @@ func (t *tree) all() iter.Seq[*run] {
 	}
 }
 
-func (t *tree) countRuns() (n int) {
+// countRuns returns how many runs all yields.
+func (t *tree) countRuns() int {
+	n := -1
 	for _, leaf := range t.leaves {
 		n += len(leaf.runs)
 	}
@@ -151,10 +183,15 @@ func (t *tree) prefix(r *run, n uint32) (size, wide int) {
 
 // find returns the record with the given id, which must exist.
 func (t *tree) find(id uint32) spot {
-	n := t.root
 	if id >= t.base {
-		n = t.leaves[t.home[id-t.base]]
+		return t.leaves[t.home[id-t.base]].find(id)
 	}
+	if t.finger != nil {
+		if s := t.finger.find(id); s.leaf != nil {
+			return s
+		}
+	}
+	n := t.root
 	for rest := id; n.kids != nil; {
 		i := 0
 		for ; rest >= n.kids[i].base; i++ {
@@ -162,11 +199,17 @@ func (t *tree) find(id uint32) spot {
 		}
 		n = n.kids[i]
 	}
-	i := 0
-	for id-n.runs[i].id >= n.runs[i].n {
-		i++
+	t.finger = n
+	return n.find(id)
+}
+
+func (n *node) find(id uint32) spot {
+	for i := range n.runs {
+		if r := &n.runs[i]; id-r.id < r.n {
+			return spot{n, i, id - r.id}
+		}
 	}
-	return spot{n, i, id - n.runs[i].id}
+	return spot{}
 }
 
 // seek returns the visible character at a position, or start if there is none.

@@ -1,0 +1,138 @@
+package text
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"sync"
+
+	kanzi "github.com/flanglet/kanzi-go/v2"
+	"github.com/flanglet/kanzi-go/v2/bitstream"
+	"github.com/flanglet/kanzi-go/v2/entropy"
+	"github.com/flanglet/kanzi-go/v2/transform"
+	"github.com/klauspost/compress/zstd"
+)
+
+// How a column is stored.
+const (
+	stored = iota
+	zstandard
+	blockSorted
+	codecs = 4 // room in a column's header
+)
+
+// Block sorting does not pay on short columns, and needs too much memory for very long ones.
+const (
+	minSorted = 2 << 10
+	maxSorted = 4<<20 - 4096
+)
+
+// A compressor returns a column's stored form, which may use the memory of dst.
+type compressor func(dst, raw []byte) (_ []byte, codec int)
+
+var (
+	zstdEncoders = sync.Pool{New: func() any {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20),
+			zstd.WithAllLitEntropyCompression(true), zstd.WithLowerEncoderMem(true))
+		return e
+	}}
+	zstdDecoder = sync.OnceValue(func() *zstd.Decoder {
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxWindow(8<<20))
+		return d
+	})
+)
+
+func quickly(dst, raw []byte) ([]byte, int) {
+	e := zstdEncoders.Get().(*zstd.Encoder)
+	defer zstdEncoders.Put(e)
+	return e.EncodeAll(raw, dst[:0]), zstandard
+}
+
+// tightly block-sorts a column if that is clearly smaller. What it writes may be the only copy, so it reads that back.
+func tightly(dst, raw []byte) ([]byte, int) {
+	quick, codec := quickly(dst, raw)
+	if len(raw) < minSorted || len(raw) > maxSorted || len(quick) < 256 {
+		return quick, codec
+	}
+	sorted, err := sortBlock(raw)
+	if err != nil || len(sorted) > len(quick)-len(quick)/50 {
+		return quick, codec
+	}
+	if back, err := unsortBlock(sorted, len(raw)); err != nil || !bytes.Equal(back, raw) {
+		return quick, codec
+	}
+	return sorted, blockSorted
+}
+
+// expand undoes a compressor. It allocates in proportion to size, whatever the data says.
+func expand(data []byte, codec, size int) ([]byte, error) {
+	switch {
+	case codec == stored:
+		return data, nil
+	case codec == zstandard:
+		return zstdDecoder().DecodeAll(data, make([]byte, 0, size+16)) // it is faster with a little room to overrun
+	case codec == blockSorted && size <= maxSorted:
+		return unsortBlock(data, size)
+	}
+	return nil, ErrCorrupt
+}
+
+// sortStages returns the Burrows-Wheeler transform, then sorted ranks, then runs of zeros.
+func sortStages() *transform.ByteTransformSequence {
+	bwt, _ := transform.NewBWTBlockCodec()
+	ranks, _ := transform.NewSRT()
+	zeros, _ := transform.NewZRLT()
+	stages, _ := transform.NewByteTransformSequence([]kanzi.ByteTransform{bwt, ranks, zeros})
+	return stages
+}
+
+// catch turns a panic, which is how kanzi reports some bad input, into an error.
+func catch(err *error) {
+	if recover() != nil {
+		*err = ErrCorrupt
+	}
+}
+
+type closingBuffer struct{ bytes.Buffer }
+
+func (*closingBuffer) Close() error { return nil }
+
+func sortBlock(raw []byte) (_ []byte, err error) {
+	defer catch(&err)
+	stages := sortStages()
+	room := stages.MaxEncodedLen(len(raw))
+	// The stages use their input as scratch space.
+	in, mid := append(make([]byte, 0, room), raw...), make([]byte, room)
+	_, n, err := stages.Forward(in, mid)
+	if err != nil {
+		return nil, err
+	}
+	var out closingBuffer
+	out.Write(binary.AppendUvarint([]byte{stages.SkipFlags()}, uint64(n)))
+	bits, _ := bitstream.NewDefaultOutputBitStream(&out, 4096)
+	coder, _ := entropy.NewFPAQEncoder(bits)
+	_, err = coder.Write(mid[:n])
+	coder.Dispose()
+	err = errors.Join(err, bits.Close())
+	return out.Bytes(), err
+}
+
+func unsortBlock(data []byte, size int) (_ []byte, err error) {
+	defer catch(&err)
+	stages := sortStages()
+	stages.SetSkipFlags(data[0])
+	room := stages.MaxEncodedLen(size)
+	n, head := binary.Uvarint(data[1:])
+	if head <= 0 || n > uint64(room) {
+		return nil, ErrCorrupt
+	}
+	bits, _ := bitstream.NewDefaultInputBitStream(io.NopCloser(bytes.NewReader(data[1+head:])), 4096)
+	coder, _ := entropy.NewFPAQDecoder(bits)
+	mid, raw := make([]byte, n, room), make([]byte, room)
+	if _, err := coder.Read(mid); err != nil {
+		return nil, err
+	}
+	_, m, err := stages.Inverse(mid, raw)
+	return raw[:m], err
+}
