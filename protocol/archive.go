@@ -32,11 +32,12 @@ func (s Segment) Append(b []byte) []byte {
 // DecodeSegment is the inverse of Append. The segment shares b.
 func DecodeSegment(b []byte) (Segment, error) {
 	r := &wire.Reader{Rest: b}
-	s := readSegment(r)
+	s := ReadSegment(r)
 	return s, r.Done()
 }
 
-func readSegment(r *wire.Reader) Segment {
+// ReadSegment reads what Append wrote.
+func ReadSegment(r *wire.Reader) Segment {
 	after := r.Upto(1 << 62)
 	return Segment{after, after + uint64(r.Int()), r.Bool(), r.Bytes()}
 }
@@ -69,6 +70,16 @@ func (s Segment) Each(after uint64, f func(index uint64, e *Entry) error) error 
 		}
 	}
 	return r.Done()
+}
+
+// From returns the entries after an index within the segment, in rows.
+func (s Segment) From(after uint64) (Segment, error) {
+	if after == s.After && !s.Packed {
+		return s, nil
+	}
+	var rows wire.Writer
+	err := s.Each(after, func(_ uint64, e *Entry) error { e.write(&rows); return nil })
+	return Segment{After: after, Last: s.Last, Data: rows}, err
 }
 
 // packedHeads bounds the heads of one packed segment.
@@ -289,5 +300,5 @@ func (a Archive) write(w *wire.Writer) {
 }
 
 func readArchive(r *wire.Reader) Archive {
-	return Archive{r.Uint(), r.Bytes(), wire.List(r, func() Segment { return readSegment(r) })}
+	return Archive{r.Uint(), r.Bytes(), wire.List(r, func() Segment { return ReadSegment(r) })}
 }

@@ -246,7 +246,7 @@ func (l *Laptop) judge(next *Ledger) (v verdict) {
 	switch count := was.Count + uint64(v.logged); {
 	case next.Origin > old.Index && l.holds != NoCut:
 		v.reason = "the manuscript was deleted and made again"
-	case next.lacks(old.Position()) && next.Origin <= old.Index:
+	case next.Lacks(old.Position()) && next.Origin <= old.Index:
 		v.diverged, v.reason = true, "the service has gone back to an earlier state"
 	case row.Count < count:
 		v.reason = "the service has forgotten this laptop"

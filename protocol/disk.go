@@ -194,7 +194,7 @@ func (l *Laptop) load(writes [][]byte) (err error) {
 				d.rebase(readArchive(&r))
 				items, d.size, d.grown = nil, len(data), 0
 			case partRows:
-				s := readSegment(&r)
+				s := ReadSegment(&r)
 				r.Require(s.After == d.rows.Last && !s.Packed)
 				d.rows.Last, d.rows.Data = s.Last, append(d.rows.Data, s.Data...)
 			case partItem:

@@ -418,7 +418,7 @@ func (l *Laptop) Receive(msg []byte) error {
 	r := &wire.Reader{Rest: msg}
 	switch r.Byte() {
 	case msgEntries:
-		if s := readSegment(r); r.Done() == nil {
+		if s := ReadSegment(r); r.Done() == nil {
 			return l.follow(s)
 		}
 	case msgPart:

@@ -149,14 +149,14 @@ func (l *Ledger) termAt(index uint64) (term uint64, known bool) {
 	return 0, true
 }
 
-// has reports whether a position is certainly on this log.
-func (l *Ledger) has(p Position) bool {
+// Has reports whether a position is certainly on this log.
+func (l *Ledger) Has(p Position) bool {
 	term, known := l.termAt(p.Index)
 	return p.Index <= l.Index && known && term == p.Term
 }
 
-// lacks reports whether a position is certainly not on this log.
-func (l *Ledger) lacks(p Position) bool {
+// Lacks reports whether a position is certainly not on this log.
+func (l *Ledger) Lacks(p Position) bool {
 	term, known := l.termAt(p.Index)
 	return p.Index > l.Index || known && term != p.Term
 }

@@ -48,6 +48,7 @@ type Owner struct {
 	archive *Archive // older log, only while the host lends it
 
 	busy      []*Session // those with an inbox
+	queued    int        // the bytes in them
 	followers []*Session
 	replies   []reply    // to be sent once the next Take is saved
 	pending   []reply    // to be sent once the last one is
@@ -96,17 +97,24 @@ func (o *Owner) Receive(s *Session, msg []byte) {
 		if len(s.inbox) == 0 {
 			o.busy = append(o.busy, s)
 		}
-		s.inbox, s.queued = append(s.inbox, msg), s.queued+len(msg)+inboxOverhead
+		s.inbox = append(s.inbox, msg)
+		o.queue(s, len(msg)+inboxOverhead)
 	}
 }
 
 // inboxOverhead is charged for each queued message, so that tiny ones are bounded too.
 const inboxOverhead = 32
 
+func (o *Owner) queue(s *Session, n int) { s.queued, o.queued = s.queued+n, o.queued+n }
+
+// Queued returns the bytes of the messages that wait for a Take.
+func (o *Owner) Queued() int { return o.queued }
+
 // Close ends a session.
 func (o *Owner) Close(s *Session) {
 	o.presence(s, nil)
 	o.unfollow(s)
+	o.queue(s, -s.queued)
 	s.closed, s.inbox, s.answer = true, nil, nil
 }
 
@@ -138,7 +146,8 @@ func (o *Owner) Take(budget int, now uint64) Segment {
 		n, small := 0, smallPush
 		for ; n < len(s.inbox) && (budget > 0 || len(s.inbox[n]) <= small); n++ {
 			msg := s.inbox[n]
-			budget, small, s.queued = budget-len(msg), small-len(msg), s.queued-len(msg)-inboxOverhead
+			budget, small = budget-len(msg), small-len(msg)
+			o.queue(s, -len(msg)-inboxOverhead)
 			if refusal := o.handle(s, msg, now); refusal != nil {
 				o.replies = append(o.replies, reply{s, refusal.Encode()})
 			}
@@ -332,7 +341,7 @@ func (o *Owner) handleAsk(s *Session, a ask, now uint64) *Refusal {
 	o.unfollow(s)
 	s.ask, s.answer = a, nil
 	if a.write {
-		if taken := a.holds == m.Granted && a.holds != NoCut && l.has(a.at); taken && m.Granted != l.Newest().Cut {
+		if taken := a.holds == m.Granted && a.holds != NoCut && l.Has(a.at); taken && m.Granted != l.Newest().Cut {
 			return Refuse(ConfirmFirst, "cut %d is granted and not confirmed", m.Granted)
 		}
 		o.log(&Entry{Kind: Grant, ID: s.id, Number: a.number, Name: s.name, Time: now})
@@ -350,7 +359,7 @@ func (o *Owner) handlePush(s *Session, p *Push) *Refusal {
 		return new(refuseDeleted)
 	case e.Member < 0:
 		return Refuse(Adrift, "the laptop holds no pin")
-	case !l.has(p.At) || p.At.Index < l.Origin:
+	case !l.Has(p.At) || p.At.Index < l.Origin:
 		return Refuse(Adrift, "the laptop has read a log that this one does not continue")
 	}
 	m := &l.Members[e.Member]
@@ -437,7 +446,7 @@ func (o *Owner) answer(s *Session) {
 		return
 	}
 	at := s.ask.at.Index
-	byLog := !s.ask.reload && o.ledger.has(s.ask.at) && at <= o.saved && (at > 0 || o.ledger.Newest().Index == 0)
+	byLog := !s.ask.reload && o.ledger.Has(s.ask.at) && at <= o.saved && (at > 0 || o.ledger.Newest().Index == 0)
 	var a Archive
 	switch {
 	case byLog && at >= o.base:

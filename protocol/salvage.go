@@ -32,7 +32,7 @@ func (l *Laptop) salvage(next State, answer Archive, byLog bool, v verdict) (s s
 	old := l.state.Ledger
 	base := State{old, l.state.Doc.Logged()}
 	if v.diverged {
-		s.lost = lastOf(slices.DeleteFunc(append(s.lost, old.ends()...), next.Ledger.has), keptPositions)
+		s.lost = lastOf(slices.DeleteFunc(append(s.lost, old.ends()...), next.Ledger.Has), keptPositions)
 		index := old.shared(slices.Concat(next.Ledger.ends(), next.Ledger.restored))
 		switch own := l.disk.all(); {
 		case index == old.Index:

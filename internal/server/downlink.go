@@ -1,0 +1,177 @@
+package server
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/internal/wire"
+	"github.com/stetsync/stet/protocol"
+)
+
+// A downlink is the owner's end of a link.
+type downlink struct {
+	server    *Server
+	conn      Conn
+	partition *partition // nil until the relay has said which; the rest is under its lock
+	sessions  map[uint64]*session
+	out       wire.Writer
+	bulk      [][]byte // frames that wait until the link is quiet
+	listed    bool
+	pacing    bool
+	last      *session // scratch for send
+}
+
+type session struct {
+	protocol.Session
+	link       *downlink
+	number     uint64
+	manuscript *manuscript
+}
+
+// AcceptLink takes a relay's new link.
+func (s *Server) AcceptLink(c Conn) Handler {
+	return &downlink{server: s, conn: c, sessions: map[uint64]*session{}}
+}
+
+func (l *downlink) Receive(msg []byte) time.Duration {
+	if l.partition == nil {
+		l.hello(msg)
+		return 0
+	}
+	p := l.partition
+	p.mu.Lock()
+	defer p.unlock()
+	if p.stopped || p.epoch.Load() == 0 || !eachFrame(msg, l.handle) {
+		l.conn.Close()
+	}
+	return 0
+}
+
+func (l *downlink) hello(msg []byte) {
+	eachFrame(msg, func(kind byte, number uint64, data []byte) {
+		l.server.mu.Lock()
+		defer l.server.mu.Unlock()
+		if kind == linkHello && number < uint64(len(l.server.owned)) && string(data) == linkVersion {
+			l.partition = l.server.owned[number]
+		}
+	})
+	p := l.partition
+	if p == nil {
+		l.conn.Close()
+		return
+	}
+	p.mu.Lock()
+	defer p.unlock()
+	if p.links = append(p.links, l); p.stopped {
+		l.conn.Close()
+	} else if p.epoch.Load() > 0 {
+		l.pong()
+	}
+}
+
+func (l *downlink) handle(kind byte, number uint64, data []byte) {
+	p, s := l.partition, l.sessions[number]
+	r := &wire.Reader{Rest: data}
+	switch {
+	case kind == linkPing:
+		l.pong()
+	case kind == linkOpen && s == nil:
+		s = &session{link: l, number: number}
+		s.Write, s.Subject, s.Peer = r.Bool(), r.Text(), s
+		l.sessions[number] = s
+		p.manuscript(r.Text()).join(s)
+	case kind == linkCall:
+		c := call{link: l, number: number, op: Op(r.Byte()), id: r.Uint()}
+		p.manuscript(r.Text()).call(c)
+	case s == nil:
+	case kind == linkClose:
+		s.close(nil)
+	case kind == linkData && p.backlog > maxBacklog && len(data) > 4<<10:
+		s.close(protocol.Refuse(protocol.AskAgain, "the service is busy"))
+	case kind == linkData:
+		s.manuscript.receive(s, data)
+	}
+}
+
+func (l *downlink) pong() {
+	p, stuck := l.partition, uint64(0)
+	if p.committing > 0 && l.server.env.Now()-p.committing > stuckAfter {
+		stuck = 1
+	}
+	l.put(linkPong, stuck, nil)
+}
+
+func (l *downlink) Closed() {
+	p := l.partition
+	if p == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.unlock()
+	p.links, l.bulk = slices.DeleteFunc(p.links, func(other *downlink) bool { return other == l }), nil
+	for _, number := range slices.Sorted(maps.Keys(l.sessions)) {
+		l.sessions[number].close(nil)
+	}
+}
+
+// close ends a session, and tells the relay if there is a reason.
+func (s *session) close(why *protocol.Refusal) {
+	delete(s.link.sessions, s.number)
+	s.manuscript.leave(s)
+	if why != nil {
+		s.link.put(linkClose, s.number, why.Encode())
+	}
+}
+
+func (l *downlink) put(kind byte, number uint64, data []byte) {
+	putFrame(&l.out, kind, number, data)
+	l.list()
+}
+
+func (l *downlink) list() {
+	if p := l.partition; !l.listed {
+		l.listed, p.unsent = true, append(p.unsent, l)
+	}
+}
+
+// send is every owner's Send. Each link carries a message once, however many of its laptops are to have it.
+func (p *partition) send(to []*protocol.Session, msg []byte, bulk bool) {
+	for _, t := range to {
+		s := t.Peer.(*session)
+		if l := s.link; bulk {
+			var w wire.Writer
+			putFrame(&w, linkData, s.number, msg)
+			l.bulk = append(l.bulk, w)
+			l.list()
+		} else if l.last != nil {
+			putFrame(&l.out, linkAlso, s.number, nil)
+		} else {
+			l.last = s
+		}
+	}
+	for _, t := range to {
+		if l := t.Peer.(*session).link; l.last != nil {
+			l.put(linkData, l.last.number, msg)
+			l.last = nil
+		}
+	}
+}
+
+// pace sends bulk frames while the link is nearly empty, so that keystrokes never queue behind many of them.
+func (l *downlink) pace() {
+	for len(l.bulk) > 0 && l.conn.Queued() < bulkQueue {
+		l.conn.Send(l.bulk[0])
+		l.bulk[0], l.bulk = nil, l.bulk[1:]
+	}
+	if p := l.partition; len(l.bulk) > 0 && !l.pacing {
+		l.pacing = true
+		l.server.env.After(time.Millisecond, func() {
+			p.mu.Lock()
+			defer p.unlock()
+			if l.pacing = false; !p.stopped {
+				l.list()
+			}
+		})
+	}
+}

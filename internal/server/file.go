@@ -1,0 +1,161 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/wire"
+	"github.com/stetsync/stet/protocol"
+)
+
+// A manuscript's file is a log in the store. Each write to it is a protocol.Archive: the entries since the write
+// before, or else a snapshot and all since, which makes the earlier writes needless. A write ends with a head, and
+// counts only if that is there; if it is large, chunks come first. Only saved entries are ever written, so even
+// a stale owner writes nothing wrong, and the conditional append keeps the writes in one line.
+type file struct {
+	store store.Store
+	log   store.Log
+}
+
+const (
+	kindChunk = iota
+	kindHead
+
+	inlineBytes = 16 << 10 // a larger write goes in chunks, so that reading a head stays cheap
+	chunkBytes  = 256 << 10
+)
+
+// A head describes a file.
+type head struct {
+	end    store.Pos // of the file; chunks of an unfinished write may lie between the head and this
+	start  uint64    // the first record that is needed
+	stored int       // bytes from there on
+	ledger *protocol.Ledger
+
+	chunks int // before it, that hold its write
+	inline []byte
+}
+
+func fileOf(s store.Store, name string) file {
+	return file{s, store.Log{Kind: store.Manuscript, Name: name}}
+}
+
+func decodeHead(b []byte) (h head, err error) {
+	r := wire.Reader{Rest: b}
+	r.Require(r.Byte() == kindHead)
+	h.start, h.stored, h.chunks = r.Uint(), int(r.Upto(1<<50))+len(b), r.Int()
+	h.ledger, err = protocol.DecodeLedger(r.Bytes())
+	h.inline = r.Rest
+	return h, err
+}
+
+func isHead(r store.Record) bool { return len(r.Data) > 0 && r.Data[0] == kindHead }
+
+// head reads the file's last head.
+func (f file) head(ctx context.Context) (head, error) {
+	last, err := f.store.Last(ctx, f.log)
+	if err != nil || last.Number == 0 {
+		return head{ledger: protocol.NewLedger()}, err
+	}
+	if !isHead(last) {
+		h, _, err := f.read(ctx, 0)
+		return h, err
+	}
+	h, err := decodeHead(last.Data)
+	h.end, h.inline = last.Pos, nil
+	return h, err
+}
+
+// read returns the writes from a record on, as one archive. From 0 that is the whole manuscript.
+func (f file) read(ctx context.Context, from uint64) (h head, a protocol.Archive, err error) {
+	records, err := f.store.Read(ctx, f.log, from)
+	h.ledger = protocol.NewLedger()
+	if err != nil || len(records) == 0 {
+		return h, a, err
+	}
+	for _, r := range slices.Backward(records) {
+		if isHead(r) {
+			h, err = decodeHead(r.Data)
+			break
+		}
+	}
+	h.end, h.inline = records[len(records)-1].Pos, nil
+	if err != nil || from == 0 && records[0].Number > max(h.start, 1) {
+		return h, a, errors.Join(fmt.Errorf("%q: the start of its file is missing", f.log.Name), err)
+	}
+	for i, r := range records {
+		if r.Number < h.start || !isHead(r) {
+			continue
+		}
+		write, err := assemble(records[:i+1])
+		if err != nil {
+			return h, a, fmt.Errorf("%q, record %d: %w", f.log.Name, r.Number, err)
+		}
+		if len(write.Snapshot) > 0 {
+			a = write
+		} else {
+			a.Segments = append(a.Segments, write.Segments...)
+		}
+	}
+	return h, a, nil
+}
+
+// assemble returns the write whose head is the last record.
+func assemble(records []store.Record) (protocol.Archive, error) {
+	last := len(records) - 1
+	h, err := decodeHead(records[last].Data)
+	if err != nil || h.chunks > last {
+		return protocol.Archive{}, wire.ErrMalformed
+	}
+	for _, chunk := range records[last-h.chunks : last] {
+		h.inline = append(slices.Clip(h.inline), chunk.Data[min(1, len(chunk.Data)):]...)
+	}
+	return protocol.DecodeArchive(h.inline)
+}
+
+// write adds an archive that ends where the ledger does.
+func (f file) write(ctx context.Context, h head, a protocol.Archive, ledger *protocol.Ledger) (_ head, err error) {
+	if len(a.Snapshot) > 0 {
+		h.start, h.stored = h.end.Number+1, 0
+	}
+	inline, chunks := a.Encode(), 0
+	if len(inline) > inlineBytes {
+		for chunk := range slices.Chunk(inline, chunkBytes) {
+			if h.end, err = f.store.Append(ctx, f.log, h.end, append([]byte{kindChunk}, chunk...)); err != nil {
+				return h, err
+			}
+			h.stored, chunks = h.stored+len(chunk)+1, chunks+1
+		}
+		inline = nil
+	}
+	w := wire.Writer{kindHead}
+	w.Uint(h.start)
+	w.Int(h.stored)
+	w.Int(chunks)
+	w.Bytes(ledger.Encode())
+	w.Raw(inline)
+	h.stored, h.ledger = h.stored+len(w), ledger
+	h.end, err = f.store.Append(ctx, f.log, h.end, w)
+	return h, err
+}
+
+// replace writes a snapshot, reads it back, and only then discards what came before.
+func (f file) replace(ctx context.Context, old head, a protocol.Archive, ledger *protocol.Ledger) (head, error) {
+	h, err := f.write(ctx, old, a, ledger)
+	if err != nil {
+		return h, err
+	}
+	records, err := f.store.Read(ctx, f.log, h.start)
+	n := int(h.end.Number - h.start + 1)
+	if err != nil || len(records) < n || records[n-1].Pos != h.end {
+		return h, errors.Join(errors.New("the new snapshot cannot be read back"), err)
+	}
+	if back, err := assemble(records[:n]); err != nil || !bytes.Equal(back.Encode(), a.Encode()) {
+		return h, errors.Join(errors.New("the new snapshot reads back changed"), err)
+	}
+	return h, f.store.Trim(ctx, f.log, records[0].Pos)
+}

@@ -1,0 +1,203 @@
+package server
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Net is the real Env. Links between servers are length-prefixed messages over mutual TLS.
+type Net struct {
+	addr   string
+	tls    *tls.Config
+	origin time.Time
+	server *Server
+	ready  chan struct{} // closed once server is set
+}
+
+// Start starts a real server. It takes links from other servers on the listener, if there is one.
+func Start(cfg Config, links net.Listener, nodeTLS *tls.Config) *Server {
+	n := &Net{addr: cfg.Addr, tls: nodeTLS, origin: time.Now().Add(-time.Minute), ready: make(chan struct{})}
+	n.server = New(n, cfg)
+	close(n.ready)
+	if links != nil {
+		go n.accept(links)
+	}
+	return n.server
+}
+
+func (n *Net) Now() time.Duration    { return time.Since(n.origin) }
+func (n *Net) Wall() time.Time       { return time.Now() }
+func (n *Net) Random() uint64        { return rand.Uint64() }
+func (n *Net) Go(f func())           { go f() }
+func (n *Net) Sleep(d time.Duration) { time.Sleep(d) }
+
+func (n *Net) After(d time.Duration, f func()) func() {
+	t := time.AfterFunc(d, f)
+	return func() { t.Stop() }
+}
+
+func (n *Net) Timeout(d time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.Background(), d)
+}
+
+// linkLinger is how long a relay's link waits after a write, so that a busy one sends several keystrokes at a time.
+const linkLinger = time.Millisecond
+
+func (n *Net) Dial(addr string, h Handler) Conn {
+	near := newPipe(linkLinger)
+	go func() {
+		if <-n.ready; addr == n.addr {
+			far := newPipe(0)
+			owner := n.server.AcceptLink(far)
+			go far.handTo(h, near)
+			near.handTo(owner, far)
+			return
+		}
+		conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 2 * time.Second}, "tcp", addr, n.tls)
+		if err != nil {
+			near.Close()
+			h.Closed()
+			return
+		}
+		near.run(conn, h)
+	}()
+	return near
+}
+
+func (n *Net) accept(links net.Listener) {
+	for {
+		conn, err := links.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			time.Sleep(tick)
+			continue
+		}
+		go func() {
+			secure := tls.Server(conn, n.tls)
+			ctx, cancel := n.Timeout(storeTimeout)
+			defer cancel()
+			if secure.HandshakeContext(ctx) != nil {
+				conn.Close()
+				return
+			}
+			p := newPipe(0)
+			p.run(secure, n.server.AcceptLink(p))
+		}()
+	}
+}
+
+// A pipe is the sending half of a link: a queue that one goroutine empties.
+type pipe struct {
+	linger time.Duration
+	queued atomic.Int64
+
+	mu     sync.Mutex
+	wake   sync.Cond
+	buf    []byte
+	closed bool
+	conn   net.Conn
+}
+
+func newPipe(linger time.Duration) *pipe {
+	p := &pipe{linger: linger}
+	p.wake.L = &p.mu
+	return p
+}
+
+func (p *pipe) Queued() int { return int(p.queued.Load()) }
+
+// Send relies on frames being self-contained: messages that wait together leave as one.
+func (p *pipe) Send(msg []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed {
+		return
+	}
+	if len(p.buf) == 0 {
+		p.buf = append(p.buf, 0, 0, 0, 0)
+		p.wake.Signal()
+	}
+	p.buf = append(p.buf, msg...)
+	p.queued.Add(int64(len(msg)))
+}
+
+func (p *pipe) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.closed && p.conn != nil {
+		p.conn.SetDeadline(time.Now().Add(time.Second))
+	}
+	p.closed = true
+	p.wake.Signal()
+}
+
+// drain passes each batch, with its length in front, to write, until that fails or the pipe is closed and empty.
+func (p *pipe) drain(write func(batch []byte) error) {
+	var spare []byte
+	for {
+		p.mu.Lock()
+		for len(p.buf) == 0 && !p.closed {
+			p.wake.Wait()
+		}
+		batch := p.buf
+		p.buf = spare[:0]
+		p.mu.Unlock()
+		if len(batch) == 0 {
+			return
+		}
+		binary.LittleEndian.PutUint32(batch, uint32(len(batch)-4))
+		if write(batch) != nil {
+			p.Close()
+			return
+		}
+		p.queued.Add(int64(4 - len(batch)))
+		if spare = batch; cap(spare) > 256<<10 {
+			spare = nil
+		}
+		time.Sleep(p.linger)
+	}
+}
+
+// handTo is a link within one process.
+func (p *pipe) handTo(h Handler, back *pipe) {
+	p.drain(func(batch []byte) error {
+		h.Receive(append([]byte(nil), batch[4:]...))
+		return nil
+	})
+	back.Close()
+	h.Closed()
+}
+
+// run joins the pipe and a handler to a socket, until it breaks.
+func (p *pipe) run(conn net.Conn, h Handler) {
+	p.mu.Lock()
+	p.conn = conn
+	p.mu.Unlock()
+	go func() {
+		p.drain(func(batch []byte) error { _, err := conn.Write(batch); return err })
+		conn.Close()
+	}()
+	defer h.Closed()
+	defer p.Close()
+	r := bufio.NewReaderSize(conn, 4<<10)
+	for size := make([]byte, 4); ; {
+		if _, err := io.ReadFull(r, size); err != nil || binary.LittleEndian.Uint32(size) > 4*maxLinkQueue {
+			return
+		}
+		msg := make([]byte, binary.LittleEndian.Uint32(size))
+		if _, err := io.ReadFull(r, msg); err != nil {
+			return
+		}
+		h.Receive(msg)
+	}
+}

@@ -1,0 +1,315 @@
+package server
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+const (
+	commitBudget = 256 << 10 // of large pushes in one commit; keystrokes never wait for it
+	commitBytes  = 1 << 20   // a commit takes in no more manuscripts after this
+	maxBacklog   = 64 << 20  // queued in a partition; beyond it, large pushes are told to come again
+	stuckAfter   = 500 * time.Millisecond
+
+	longestRound = 20 * time.Second
+	roundBytes   = 8 << 20 // a round is hurried once the log has grown by this, so that a takeover stays quick
+	flushers     = 8       // files written at a time
+	bulkQueue    = 128 << 10
+)
+
+var errDeposed = errors.New("another server has taken the partition")
+
+// A partition is owned by one server at a time. It commits all that its manuscripts have ordered in one conditional
+// append, and starts on the next as soon as that returns.
+//
+// Its log is kept short in rounds. In each, every manuscript's older entries are moved to its own file, and any that
+// still has work due is noted afresh. Then the records from before the round are trimmed.
+type partition struct {
+	server *Server
+	number int
+	store  store.Store
+	epoch  atomic.Uint64 // 0 until it has taken over
+
+	mu          sync.Mutex
+	manuscripts map[string]*manuscript
+	list        []*manuscript // the same, in a fixed order
+	dirty       []*manuscript // those with something to commit
+	links       []*downlink
+	unsent      []*downlink // those with frames to send
+	backlog     int
+	flushing    int
+	next        int // in the list, to be tended when a job ends
+
+	end        store.Pos
+	committing time.Duration // since when the current append has been out; or 0
+	running    bool          // the commit loop
+	releasing  bool
+	stopped    bool
+
+	round        int           // counts up
+	roundStarted time.Duration //
+	roundFirst   store.Pos     // its first commit's first record, once there is one
+	roundWritten int
+	trimming     bool
+	trimmed      store.Pos // the first record that the last trim kept
+	emptyEnd     bool      // no record from there on held a note
+}
+
+func newPartition(s *Server, number int) *partition {
+	return &partition{server: s, number: number, store: s.storeOf(number), manuscripts: map[string]*manuscript{}}
+}
+
+// takeOver fences the last owner and reads what it left.
+func (p *partition) takeOver() {
+	s, log := p.server, partitionLog(p.number)
+	started := s.env.Now()
+	ctx, cancel := s.env.Timeout(storeTimeout)
+	defer cancel()
+	last, err := p.store.Last(ctx, log)
+	var end store.Pos
+	if err == nil {
+		end, err = p.store.Append(ctx, log, last.Pos, record{addr: s.cfg.Addr, epoch: last.Number + 1}.encode())
+	}
+	var records []store.Record
+	if err == nil {
+		records, err = p.store.Read(ctx, log, 0)
+	}
+	if err == nil && (len(records) == 0 || records[len(records)-1].Pos != end) {
+		err = errDeposed
+	}
+	var found []*recent
+	if err == nil {
+		found, err = recoverLog(records)
+	}
+
+	p.mu.Lock()
+	for _, r := range found {
+		if err == nil && r.ledger != nil {
+			err = p.manuscript(r.name).recover(r)
+		}
+	}
+	if err == nil && !p.stopped {
+		p.end = end
+		p.epoch.Store(end.Number)
+		p.startRound()
+		for _, l := range p.links {
+			l.pong()
+		}
+		s.env.After(tick, p.tick)
+		s.metrics.takeovers.Inc()
+		s.log.Info("took over", "partition", p.number, "records", len(records), "manuscripts", len(p.list), "in", s.env.Now()-started)
+	}
+	p.unlock()
+	if err != nil {
+		p.stop(err)
+	}
+}
+
+// unlock sends what has been said while the lock was held, and releases it.
+func (p *partition) unlock() {
+	for _, l := range p.unsent {
+		l.listed = false
+		flush(l.conn, &l.out)
+		l.pace()
+		if l.conn.Queued() > maxLinkQueue {
+			l.conn.Close()
+		}
+	}
+	p.unsent = p.unsent[:0]
+	p.mu.Unlock()
+}
+
+// release stops the partition between two commits.
+func (p *partition) release() {
+	p.mu.Lock()
+	p.releasing = true
+	idle := !p.running
+	p.mu.Unlock()
+	if idle {
+		p.stop(nil)
+	}
+}
+
+// stop gives the partition up. Laptops send again whatever they have not seen saved.
+func (p *partition) stop(err error) {
+	p.mu.Lock()
+	if p.stopped {
+		p.mu.Unlock()
+		return
+	}
+	p.stopped = true
+	for _, l := range p.links {
+		l.conn.Close()
+	}
+	for _, m := range p.list {
+		m.discard()
+	}
+	p.mu.Unlock()
+	p.server.log.Info("gave up", "partition", p.number, "error", err)
+	p.server.lost(p, err != nil)
+}
+
+func (p *partition) manuscript(name string) *manuscript {
+	m := p.manuscripts[name]
+	if m == nil {
+		m = &manuscript{partition: p, name: name, file: fileOf(p.store, name), noted: -1}
+		p.manuscripts[name], p.list = m, append(p.list, m)
+	}
+	return m
+}
+
+// commitSoon puts a manuscript in the next commit.
+func (p *partition) commitSoon(m *manuscript) {
+	if !m.dirty {
+		m.dirty, p.dirty = true, append(p.dirty, m)
+	}
+	if !p.running {
+		p.running = true
+		p.server.env.Go(p.commitLoop)
+	}
+}
+
+func (p *partition) commitLoop() {
+	s := p.server
+	var taken []*manuscript
+	var notes wire.Writer
+	p.mu.Lock()
+	for len(p.dirty) > 0 && !p.stopped && !p.releasing {
+		started, round, end := s.env.Now(), p.round, p.end
+		taken, notes = p.take(taken[:0], notes[:0])
+		p.committing = started
+		p.unlock()
+
+		first, end, err := p.append(end, notes)
+		if err != nil {
+			p.stop(err)
+			return
+		}
+
+		p.mu.Lock()
+		p.end, p.committing = end, 0
+		if p.roundWritten += len(notes); round == p.round && p.roundFirst.Number == 0 {
+			p.roundFirst = first
+		}
+		for _, m := range taken {
+			m.saved()
+		}
+		p.unlock()
+		took := s.env.Now() - started
+		s.metrics.commitSeconds.Observe(took.Seconds())
+		s.metrics.logBytes.Add(float64(len(notes)))
+		if took < s.cfg.Linger {
+			s.env.Sleep(s.cfg.Linger - took)
+		}
+		p.mu.Lock()
+	}
+	p.running = false
+	releasing := p.releasing
+	p.unlock()
+	if releasing {
+		p.stop(nil)
+	}
+}
+
+// take orders what the dirty manuscripts have queued. Those that do not fit go first next time.
+func (p *partition) take(taken []*manuscript, notes wire.Writer) ([]*manuscript, wire.Writer) {
+	now := uint64(p.server.env.Wall().Unix())
+	n := 0
+	var starved []*manuscript
+	for ; n < len(p.dirty) && len(notes) < commitBytes; n++ {
+		m := p.dirty[n]
+		if m.dirty = false; m.owner == nil {
+			continue
+		}
+		budget := commitBudget - len(notes)
+		m.take(&notes, budget, now)
+		if taken = append(taken, m); budget <= 0 && m.owner.Waiting() {
+			m.dirty, starved = true, append(starved, m)
+		}
+	}
+	p.dirty = append(slices.Delete(p.dirty, 0, n), starved...)
+	return taken, notes
+}
+
+// append writes one commit, and returns where its first and last records are.
+func (p *partition) append(end store.Pos, notes []byte) (first, _ store.Pos, err error) {
+	ctx, cancel := p.server.env.Timeout(storeTimeout)
+	defer cancel()
+	for c := (record{addr: p.server.cfg.Addr, epoch: p.epoch.Load(), more: true}); c.more && err == nil; {
+		n := min(len(notes), store.MaxRecord-1024)
+		c.data, c.more, notes = notes[:n], n < len(notes), notes[n:]
+		if end, err = p.store.Append(ctx, partitionLog(p.number), end, c.encode()); first.Number == 0 {
+			first = end
+		}
+	}
+	return first, end, err
+}
+
+func (p *partition) roundLength() time.Duration {
+	return min(longestRound, p.server.cfg.EraseWithin/16)
+}
+
+func (p *partition) startRound() {
+	p.round++
+	p.roundStarted, p.roundFirst, p.roundWritten = p.server.env.Now(), store.Pos{}, 0
+	p.list = slices.DeleteFunc(p.list, func(m *manuscript) bool {
+		idle := m.startRound()
+		if idle {
+			delete(p.manuscripts, m.name)
+		}
+		return idle
+	})
+}
+
+func (p *partition) hurried() bool { return p.roundWritten > roundBytes }
+
+func (p *partition) tick() {
+	p.mu.Lock()
+	defer p.unlock()
+	if p.stopped {
+		return
+	}
+	p.server.env.After(min(2*tick, p.roundLength()/4), p.tick)
+	now, done := p.server.env.Now(), true
+	for _, m := range p.list {
+		m.tend(now)
+		done = done && m.doneWithRound()
+	}
+	if done && !p.trimming && (now-p.roundStarted >= p.roundLength() || p.hurried()) {
+		p.endRound()
+	}
+}
+
+// endRound trims the records from before the round.
+func (p *partition) endRound() {
+	keep, env := p.roundFirst, p.server.env
+	switch {
+	case keep.Number == 0 && p.running:
+		return
+	case keep.Number == 0 && p.trimmed.Number == p.end.Number && p.emptyEnd:
+		p.startRound() // nothing has happened
+		return
+	case keep.Number == 0:
+		p.commitSoon(&manuscript{}) // an empty record to end the log on
+		return
+	}
+	p.trimming = true
+	empty := p.roundWritten == 0
+	env.Go(func() {
+		ctx, cancel := env.Timeout(storeTimeout)
+		defer cancel()
+		err := p.store.Trim(ctx, partitionLog(p.number), keep)
+		p.mu.Lock()
+		defer p.unlock()
+		if p.trimming = false; err == nil && !p.stopped {
+			p.trimmed, p.emptyEnd = keep, empty
+			p.startRound()
+		}
+	})
+}

@@ -1,0 +1,258 @@
+package server
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/wire"
+	"github.com/stetsync/stet/protocol"
+)
+
+// What one laptop may ask of a server.
+const (
+	maxChannels    = 4096
+	maxLaptopQueue = 16 << 20 // a laptop that reads more slowly than this catches up later
+	authWithin     = 10 * time.Second
+
+	// A laptop that sends faster than this is read more slowly.
+	allowance  = time.Second             // the burst
+	costOfByte = time.Second / (8 << 20) //
+	costOfData = time.Second / 5000
+	costOfOpen = time.Second / 500
+)
+
+var refuseElsewhere = protocol.Refuse(protocol.Unavailable, "this server cannot serve now; try another")
+
+// A laptop is one connection to the relay.
+type laptop struct {
+	server *Server
+	conn   Conn
+	place  int // in server.laptops, under the server's lock; -1 once removed
+
+	mu       sync.Mutex
+	token    string
+	claims   auth.Claims
+	channels map[uint32]*channel
+	debt     time.Duration // the time until which its traffic so far is paid for
+	cancel   func()        // the timer that ends its access
+	gone     bool
+}
+
+// A channel is one manuscript on a laptop's connection, or one operator's call. It does not change.
+type channel struct {
+	laptop  *laptop
+	number  uint32
+	name    string
+	level   auth.Level
+	route   *route
+	session uint64
+	reply   func([]byte, *protocol.Refusal) // of a call
+}
+
+// AcceptLaptop takes a laptop's new connection.
+func (s *Server) AcceptLaptop(c Conn) Handler {
+	l := &laptop{server: s, conn: c, place: -1, channels: map[uint32]*channel{}}
+	l.mu.Lock()
+	l.cancel = s.env.After(authWithin, func() { l.dismiss(protocol.Refuse(protocol.Unavailable, "no token was sent")) })
+	l.mu.Unlock()
+	s.mu.Lock()
+	welcome := !s.draining && !s.stopped.Load() && !s.isolated
+	if welcome {
+		l.place, s.laptops = len(s.laptops), append(s.laptops, l)
+	}
+	s.mu.Unlock()
+	if !welcome {
+		l.dismiss(refuseElsewhere)
+	}
+	return l
+}
+
+func (s *Server) connected() []*laptop {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.laptops)
+}
+
+// Recheck verifies every connected laptop's token again, as after a revocation.
+func (s *Server) Recheck() {
+	for _, l := range s.connected() {
+		l.recheck()
+	}
+}
+
+func (l *laptop) recheck() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.token != "" && !l.gone {
+		l.end(l.authenticate(l.token))
+	}
+}
+
+func (l *laptop) Receive(msg []byte) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.server.metrics.bytesIn.Add(float64(len(msg)))
+	now := l.server.env.Now()
+	l.debt = max(l.debt, now-allowance) + time.Duration(len(msg))*costOfByte + costOfData
+	for len(msg) > 0 && !l.gone {
+		f, rest, err := protocol.NextFrame(msg)
+		switch msg = rest; {
+		case err != nil:
+			l.end(protocol.Refuse(protocol.Malformed, "malformed frame"))
+		case l.debt > now+10*allowance:
+			l.end(protocol.Refuse(protocol.Unavailable, "too many frames at once"))
+		default:
+			l.end(l.handle(f))
+		}
+	}
+	return max(0, l.debt-now)
+}
+
+// handle returns a refusal if the frame ends the connection.
+func (l *laptop) handle(f protocol.Frame) *protocol.Refusal {
+	l.debt += costOfData
+	switch c := l.channels[f.Channel]; {
+	case f.Kind == protocol.FrameAuth:
+		l.debt += costOfOpen
+		return l.authenticate(string(f.Data))
+	case l.token == "":
+		return protocol.Refuse(protocol.Unauthorized, "the first frame must carry a token")
+	case f.Kind == protocol.FramePing:
+		l.send(protocol.Frame{Kind: protocol.FramePong})
+	case f.Kind == protocol.FrameOpen && (c != nil || f.Channel == 0):
+		return protocol.Refuse(protocol.Malformed, "channel %d cannot be opened", f.Channel)
+	case f.Kind == protocol.FrameOpen:
+		l.debt += costOfOpen
+		if why := l.open(f.Channel, string(f.Data)); why != nil {
+			l.send(protocol.Frame{Kind: protocol.FrameClose, Channel: f.Channel, Data: why.Encode()})
+		}
+	case c == nil: // the channel was closed while this was on its way
+	case f.Kind == protocol.FrameClose:
+		l.close(c)
+	case f.Kind == protocol.FrameData && len(f.Data) > protocol.MaxMessage:
+		return TooLarge
+	case f.Kind == protocol.FrameData:
+		c.route.forward(c, f.Data)
+	}
+	return nil
+}
+
+// TooLarge is the answer to a message over the limit.
+var TooLarge = protocol.Refuse(protocol.TooLarge, "a message may be at most %d bytes", protocol.MaxMessage)
+
+func (l *laptop) authenticate(token string) *protocol.Refusal {
+	env := l.server.env
+	claims, err := l.server.cfg.Verify(token, env.Wall())
+	if errors.Is(err, auth.ErrExpired) {
+		return protocol.Refuse(protocol.Expired, "%v; unsent edits stay on the laptop until it has a new one", err)
+	} else if err != nil {
+		return protocol.Refuse(protocol.Unauthorized, "%v", err)
+	}
+	l.token, l.claims = token, claims
+	l.cancel()
+	// Look again at least hourly, in case the clock is set meanwhile.
+	l.cancel = env.After(min(max(claims.Expires.Sub(env.Wall()), tick), time.Hour), l.recheck)
+	for _, c := range l.sorted() {
+		if claims.Level(c.name) != c.level {
+			l.close(c)
+			l.send(protocol.Frame{Kind: protocol.FrameClose, Channel: c.number, Data: refuseMoved.Encode()})
+		}
+	}
+	return nil
+}
+
+func (l *laptop) sorted() []*channel {
+	return slices.SortedFunc(maps.Values(l.channels), func(a, b *channel) int { return int(a.number) - int(b.number) })
+}
+
+func (l *laptop) open(number uint32, name string) *protocol.Refusal {
+	level := l.claims.Level(name)
+	if err := protocol.CheckName(name); err != nil {
+		return protocol.Refuse(protocol.Malformed, "%v", err)
+	} else if level == auth.None {
+		return protocol.Refuse(protocol.Denied, "the token gives no access to %q", name)
+	} else if len(l.channels) >= maxChannels {
+		return protocol.Refuse(protocol.TooLarge, "one connection may open at most %d manuscripts", maxChannels)
+	}
+	c := &channel{laptop: l, number: number, name: name, level: level, route: l.server.routeOf(name)}
+	var w wire.Writer
+	w.Bool(level >= auth.Write)
+	w.Text(l.claims.Subject)
+	w.Text(name)
+	l.channels[number] = c
+	c.route.open(c, linkOpen, w)
+	return nil
+}
+
+func (l *laptop) close(c *channel) {
+	delete(l.channels, c.number)
+	c.route.close(c)
+}
+
+// ended tells the laptop that the owner's side of a channel is gone.
+func (c *channel) ended(why *protocol.Refusal) {
+	l := c.laptop
+	if l == nil {
+		c.reply(nil, why)
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.channels[c.number] == c {
+		delete(l.channels, c.number)
+		l.send(protocol.Frame{Kind: protocol.FrameClose, Channel: c.number, Data: why.Encode()})
+	}
+}
+
+func (l *laptop) send(f protocol.Frame) { l.deliver(f.Append(nil)) }
+
+// deliver needs no lock.
+func (l *laptop) deliver(frames []byte) {
+	if l.conn.Send(frames); l.conn.Queued() > maxLaptopQueue {
+		l.server.metrics.shed.Inc()
+		l.conn.Close()
+	}
+}
+
+func (l *laptop) dismiss(why *protocol.Refusal) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.end(why)
+}
+
+// end closes the connection if there is a reason to.
+func (l *laptop) end(why *protocol.Refusal) {
+	if why != nil && !l.gone {
+		l.send(protocol.Frame{Kind: protocol.FrameClose, Data: why.Encode()})
+		l.release()
+	}
+}
+
+func (l *laptop) Closed() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.gone {
+		l.release()
+	}
+}
+
+func (l *laptop) release() {
+	l.gone = true
+	l.cancel()
+	l.conn.Close()
+	for _, c := range l.sorted() {
+		l.close(c)
+	}
+	s := l.server
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if last := len(s.laptops) - 1; l.place >= 0 {
+		s.laptops[l.place], s.laptops[last].place = s.laptops[last], l.place
+		s.laptops[last], l.place = nil, -1
+		s.laptops = s.laptops[:last]
+	}
+}

@@ -1,0 +1,263 @@
+package server
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stetsync/stet/internal/wire"
+	"github.com/stetsync/stet/protocol"
+)
+
+// How a relay watches an owner.
+const (
+	suspectAfter = 300 * time.Millisecond  // of silence, it pings; after as long again, it looks for a new owner
+	pingIdle     = 2 * time.Second         // of silence when nothing was sent
+	cutOffAfter  = 1300 * time.Millisecond // without the owner or the store, its laptops had better go elsewhere
+	giveUpAfter  = 4 * time.Second         // without the owner
+)
+
+var refuseMoved = protocol.Refuse(protocol.Moved, "open the manuscript again")
+
+// A route is a relay's way to one partition. It finds the owner by reading the end of the partition's log.
+type route struct {
+	server    *Server
+	partition int
+
+	mu       sync.Mutex
+	channels map[uint64]*channel
+	sessions uint64
+	link     *uplink     // nil while there is no owner to try
+	accepted bool        // the owner has answered on it
+	out      wire.Writer // frames that wait for that
+
+	heard     time.Duration // from the owner
+	expecting time.Duration // since when it should have said something; or 0
+	pinged    time.Duration
+	stuck     bool          // the owner says that it cannot commit
+	looking   bool          // for the owner
+	looked    time.Duration // when that last succeeded
+}
+
+// An uplink is one attempt to reach one owner.
+type uplink struct {
+	route *route
+	conn  Conn
+	epoch uint64
+
+	batch   []delivery // only for Receive
+	scratch []byte
+}
+
+type delivery struct {
+	to   *channel
+	kind byte
+	data []byte
+}
+
+func (s *Server) routeOf(name string) *route { return s.routes[PartitionOf(name, len(s.routes))] }
+
+func (r *route) open(c *channel, kind byte, data []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.sessions++
+	c.session, r.channels[r.sessions] = r.sessions, c
+	r.put(kind, c.session, data)
+	if r.link == nil {
+		r.look()
+	}
+}
+
+func (r *route) forward(c *channel, msg []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.channels[c.session] == c {
+		r.put(linkData, c.session, msg)
+	}
+}
+
+func (r *route) close(c *channel) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.channels[c.session] == c {
+		delete(r.channels, c.session)
+		putFrame(&r.out, linkClose, c.session, nil)
+		r.flushSoon()
+	}
+}
+
+func (r *route) put(kind byte, session uint64, data []byte) {
+	putFrame(&r.out, kind, session, data)
+	if r.expecting == 0 {
+		r.expecting = r.server.env.Now()
+	}
+	r.flushSoon()
+}
+
+func (r *route) flushSoon() {
+	if r.accepted {
+		flush(r.link.conn, &r.out)
+	}
+}
+
+func (r *route) tick() {
+	r.mu.Lock()
+	now := r.server.env.Now()
+	if len(r.channels) == 0 {
+		r.expecting = 0
+		if !r.accepted || now-r.heard > time.Minute {
+			r.reset(refuseMoved)
+			return
+		}
+	} else if r.expecting == 0 && now-r.heard > pingIdle {
+		r.expecting = now - suspectAfter
+	}
+	silence := now - r.expecting
+	switch {
+	case len(r.out) > maxLinkQueue || r.link != nil && r.link.conn.Queued() > maxLinkQueue:
+		r.reset(refuseElsewhere)
+		return
+	case r.expecting == 0 && !r.stuck:
+	case r.expecting != 0 && (silence > giveUpAfter || silence > cutOffAfter && r.looked < r.expecting):
+		r.server.log.Warn("cannot reach a partition's owner", "partition", r.partition, "for", silence)
+		r.reset(refuseElsewhere)
+		return
+	default:
+		if r.accepted && (r.stuck || silence >= suspectAfter) && now-r.pinged >= suspectAfter {
+			r.pinged = now
+			r.put(linkPing, 0, nil)
+		}
+		if r.link == nil || r.stuck || silence >= 2*suspectAfter {
+			r.look()
+		}
+	}
+	r.mu.Unlock()
+}
+
+// reset drops the link and every channel on it. It releases the lock.
+func (r *route) reset(why *protocol.Refusal) {
+	if r.link != nil {
+		r.link.conn.Close()
+	}
+	var channels []*channel
+	for _, session := range slices.Sorted(maps.Keys(r.channels)) {
+		channels = append(channels, r.channels[session])
+	}
+	clear(r.channels)
+	r.link, r.accepted, r.out, r.expecting, r.stuck = nil, false, nil, 0, false
+	r.mu.Unlock()
+	for _, c := range channels {
+		c.ended(why)
+	}
+}
+
+func (r *route) stop() {
+	r.mu.Lock()
+	r.reset(refuseElsewhere)
+}
+
+// look finds the owner, and dials it if it is not the one in use.
+func (r *route) look() {
+	if r.looking || r.server.stopped.Load() {
+		return
+	}
+	r.looking = true
+	env := r.server.env
+	env.Go(func() {
+		ctx, cancel := env.Timeout(storeTimeout)
+		defer cancel()
+		last, err := r.server.storeOf(r.partition).Last(ctx, partitionLog(r.partition))
+		owner, _ := readRecord(last.Data)
+
+		r.mu.Lock()
+		if r.looking = false; err == nil {
+			r.looked = env.Now()
+		}
+		switch {
+		case owner.addr == "" || r.link != nil && r.link.epoch == owner.epoch || r.server.stopped.Load():
+		case r.accepted:
+			r.reset(refuseMoved)
+			return
+		default:
+			r.dial(owner)
+		}
+		r.mu.Unlock()
+	})
+}
+
+func (r *route) dial(owner record) {
+	if r.link != nil {
+		r.link.conn.Close()
+	}
+	r.link = &uplink{route: r, epoch: owner.epoch}
+	r.link.conn = r.server.env.Dial(owner.addr, r.link)
+	var hello wire.Writer
+	putFrame(&hello, linkHello, uint64(r.partition), []byte(linkVersion))
+	r.link.conn.Send(hello)
+}
+
+func (u *uplink) Closed() {
+	r := u.route
+	if r.mu.Lock(); r.link == u && r.accepted {
+		r.reset(refuseMoved)
+		return
+	}
+	if r.link == u {
+		r.link = nil // nothing was sent yet, so it can wait for the next
+	}
+	r.mu.Unlock()
+}
+
+func (u *uplink) Receive(msg []byte) time.Duration {
+	r := u.route
+	r.mu.Lock()
+	if r.link != u {
+		r.mu.Unlock()
+		return 0
+	}
+	r.heard, r.expecting, r.stuck = r.server.env.Now(), 0, false
+	if !r.accepted {
+		r.accepted, r.expecting = true, r.heard
+		r.flushSoon()
+	}
+	batch, shared := u.batch[:0], 0
+	sound := eachFrame(msg, func(kind byte, number uint64, data []byte) {
+		if kind == linkPong {
+			r.stuck = number == 1
+			return
+		}
+		if c := r.channels[number]; c != nil {
+			if batch = append(batch, delivery{to: c}); kind == linkClose || c.reply != nil {
+				delete(r.channels, number)
+			}
+		}
+		for ; kind != linkAlso && shared < len(batch); shared++ {
+			batch[shared].kind, batch[shared].data = kind, data
+		}
+	})
+	r.mu.Unlock()
+
+	sent := 0
+	for _, d := range batch[:shared] {
+		switch c := d.to; {
+		case d.kind == linkClose:
+			if why := protocol.DecodeRefusal(d.data); why != nil {
+				c.ended(why)
+			}
+		case c.reply != nil:
+			c.reply(d.data, nil)
+		default:
+			u.scratch = protocol.Frame{Channel: c.number, Data: d.data}.Append(u.scratch[:0])
+			c.laptop.deliver(u.scratch)
+			sent += len(u.scratch)
+		}
+	}
+	r.server.metrics.deliveries.Add(float64(shared))
+	r.server.metrics.bytesOut.Add(float64(sent))
+	clear(batch)
+	if u.batch = batch; !sound {
+		u.conn.Close()
+	}
+	return 0
+}

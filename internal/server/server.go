@@ -1,0 +1,184 @@
+// Package server is the editing server. It relays laptops to the owners of their manuscripts, and owns a share of the
+// partitions itself: it orders their edits, commits them to the store in groups, and takes their cuts.
+//
+//	laptop ⇄ relay.go ⇄ route.go ⇄ partition.go ⇄ store
+//	                               manuscript.go, file.go   flushes and cuts
+//	                               election.go              who should own what
+//
+// All of that reaches the world only through an Env and a store.Store, so it runs unchanged in the simulator.
+// net.go and websocket.go are the real Env.
+package server
+
+import (
+	"cmp"
+	"context"
+	"hash/fnv"
+	"log/slog"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/text"
+)
+
+// An Env is a server's clock, scheduler and network. The server never blocks while it holds a lock, and blocks only
+// inside Go, on Sleep or on the store.
+type Env interface {
+	Now() time.Duration // monotonic, and above 0
+	Wall() time.Time    // only for tokens and for people
+	Random() uint64
+	Go(f func())
+	After(d time.Duration, f func()) (cancel func())
+	Sleep(d time.Duration)
+	Timeout(d time.Duration) (context.Context, context.CancelFunc)
+	// Dial opens a link to a server, perhaps this one. What is sent meanwhile waits.
+	Dial(addr string, h Handler) Conn
+}
+
+// A Conn carries whole messages in order, until it breaks. Its methods neither block nor call its handler.
+type Conn interface {
+	Send(msg []byte) // it does not keep msg
+	Queued() int     // bytes that have not left yet
+	Close()          // after what was sent, if that leaves promptly
+}
+
+// A Handler is told what happens on a Conn, one call at a time.
+type Handler interface {
+	// Receive takes a message, and says how long to wait before the next. Only a link's handler keeps msg.
+	Receive(msg []byte) (pause time.Duration)
+	Closed()
+}
+
+// Config is a server's settings. Zero values mean the defaults.
+type Config struct {
+	Addr       string        // where other servers dial this one
+	Stores     []store.Store // partitions are dealt out among them
+	Partitions int           // the same on every server, for the cluster's life
+	Alone      bool          // there are no other servers
+	Verify     func(token string, now time.Time) (auth.Claims, error)
+	Logger     *slog.Logger
+
+	Policy      text.Policy
+	EraseWithin time.Duration // deleted text leaves the store within this time, if it sweeps in a quarter of it
+	Settle      time.Duration // a manuscript this long unedited is cut if that frees anything worth having
+	CutShare    float64       // a busy manuscript is cut when that frees this share of its snapshot,
+	CutMin      int           // and at least this many bytes
+	Cutters     int           // cuts at a time
+	Linger      time.Duration // the least time between a partition's commits
+}
+
+// Defaults for a Config.
+const (
+	PartitionsPerStore = 16
+	DefaultEraseWithin = 20 * time.Minute
+	DefaultSettle      = 2 * time.Minute
+	DefaultCutShare    = 0.2
+	DefaultCutMin      = 16 << 10
+)
+
+// storeTimeout bounds one piece of work on the store. It outlasts a failover.
+const storeTimeout = 10 * time.Second
+
+// A Server is one editing server.
+type Server struct {
+	cfg     Config
+	env     Env
+	log     *slog.Logger
+	metrics *metrics
+	routes  []*route
+	cutting atomic.Int32
+	stopped atomic.Bool
+
+	mu       sync.Mutex
+	laptops  []*laptop
+	draining bool
+	election
+}
+
+// New starts a server.
+func New(env Env, cfg Config) *Server {
+	cfg.Partitions = cmp.Or(cfg.Partitions, PartitionsPerStore*len(cfg.Stores))
+	cfg.EraseWithin, cfg.Settle = cmp.Or(cfg.EraseWithin, DefaultEraseWithin), cmp.Or(cfg.Settle, DefaultSettle)
+	cfg.CutShare, cfg.CutMin = cmp.Or(cfg.CutShare, DefaultCutShare), cmp.Or(cfg.CutMin, DefaultCutMin)
+	cfg.Cutters = cmp.Or(cfg.Cutters, 4)
+	s := &Server{cfg: cfg, env: env, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))}
+	s.metrics = newMetrics(s)
+	for n := range cfg.Partitions {
+		s.routes = append(s.routes, &route{server: s, partition: n, channels: map[uint64]*channel{}})
+	}
+	s.startElection()
+	s.every(tick, func() {
+		for _, r := range s.routes {
+			r.tick()
+		}
+	})
+	return s
+}
+
+// tick is how often timeouts are looked at.
+const tick = 100 * time.Millisecond
+
+func (s *Server) every(d time.Duration, f func()) {
+	s.env.After(d, func() {
+		if !s.stopped.Load() {
+			f()
+			s.every(d, f)
+		}
+	})
+}
+
+// slots is the fixed number of parts into which names hash.
+const slots = 4096
+
+// PartitionOf returns the partition of a manuscript.
+func PartitionOf(name string, partitions int) int {
+	h := fnv.New64a()
+	h.Write([]byte(name))
+	return int(h.Sum64()*0x9e3779b97f4a7c15>>32) % slots % partitions
+}
+
+func (s *Server) storeOf(partition int) store.Store { return s.cfg.Stores[partition%len(s.cfg.Stores)] }
+
+func partitionLog(n int) store.Log { return store.Log{Kind: store.Partition, Name: strconv.Itoa(n)} }
+
+// Drain hands the server's partitions to others, sends its laptops elsewhere, and stops it. It blocks.
+func (s *Server) Drain() {
+	s.mu.Lock()
+	s.draining = true
+	s.mu.Unlock()
+	for deadline := s.env.Now() + 2*time.Second; s.handOff() && s.env.Now() < deadline; {
+		s.env.Sleep(10 * time.Millisecond)
+	}
+	// A tenth at a time, so that the other servers are not rushed.
+	for left := 10; left > 0; left-- {
+		laptops := s.connected()
+		if len(laptops) == 0 {
+			break
+		}
+		for _, l := range laptops[:(len(laptops)+left-1)/left] {
+			l.dismiss(refuseElsewhere)
+		}
+		s.env.Sleep(tick)
+	}
+	s.Stop()
+}
+
+// Stop ends the server's work at once.
+func (s *Server) Stop() {
+	s.stopped.Store(true)
+	for _, l := range s.connected() {
+		l.dismiss(refuseElsewhere)
+	}
+	for _, p := range s.partitions() {
+		p.stop(nil)
+	}
+	for _, r := range s.routes {
+		r.stop()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stopListening()
+}
