@@ -1,7 +1,10 @@
-.PHONY: build test lint
+.PHONY: run build test lint
 
 build:
 	go build -o bin/stet ./cmd/stet
+
+run: build
+	bin/stet serve
 
 test:
 	go test ./...

@@ -12,6 +12,7 @@ import (
 const (
 	flushBytes   = 1 << 20  // of entries in memory are written to the file without waiting for the round
 	maxUnflushed = 32 << 20 // beyond it, large pushes wait for the file
+	manyWrites   = 32       // to a file, of nothing but laptops coming and going
 	retryJob     = 500 * time.Millisecond
 	lastTick     = 1 << 30 // a cut restarts the clock long before it runs out
 )
@@ -311,7 +312,11 @@ func (m *manuscript) worthCutting(now time.Duration) bool {
 	if m.head != nil && l.Sealed == l.Newest().Index {
 		log = max(log, float64(m.head.stored)-snapshot)
 	}
-	switch frees := log - stays; {
+	frees := log - stays
+	if l.Window.Edits == 0 && (m.head == nil || m.head.end.Number < m.head.start+manyWrites) {
+		frees = 0 // the confirmations that follow a cut must not cause the next
+	}
+	switch {
 	case l.Erased || l.Index == 0:
 	case frees >= max(float64(cfg.CutMin), cfg.CutShare*snapshot), m.eraseAt > 0 && now >= m.eraseAt, l.Newest().Tick > lastTick:
 		return true

@@ -74,7 +74,7 @@ func (p *partition) takeOver() {
 	last, err := p.store.Last(ctx, log)
 	var end store.Pos
 	if err == nil {
-		end, err = p.store.Append(ctx, log, last.Pos, record{addr: s.cfg.Addr, epoch: last.Number + 1}.encode())
+		end, err = p.store.Append(ctx, log, last.Pos, record{addr: s.cfg.Addr, epoch: last.Number + 1, nonce: s.env.Random()}.encode())
 	}
 	var records []store.Record
 	if err == nil {

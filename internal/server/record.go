@@ -15,6 +15,7 @@ const recordVersion = 1
 type record struct {
 	addr  string // the owner's
 	epoch uint64 // the number of its first record
+	nonce uint64 // in that one, so that no two takeovers look like one append repeated
 	more  bool   // the commit goes on in the next record, and counts only if that follows
 	data  []byte // notes
 }
@@ -23,6 +24,7 @@ func (c record) encode() []byte {
 	w := append(make(wire.Writer, 0, len(c.data)+len(c.addr)+16), recordVersion)
 	w.Text(c.addr)
 	w.Uint(c.epoch)
+	w.Uint(c.nonce)
 	w.Bool(c.more)
 	w.Raw(c.data)
 	return w
@@ -31,7 +33,7 @@ func (c record) encode() []byte {
 func readRecord(b []byte) (record, error) {
 	r := wire.Reader{Rest: b}
 	r.Require(r.Byte() == recordVersion)
-	c := record{addr: r.Text(), epoch: r.Uint(), more: r.Bool()}
+	c := record{addr: r.Text(), epoch: r.Uint(), nonce: r.Uint(), more: r.Bool()}
 	c.data = r.Rest
 	return c, r.Err
 }

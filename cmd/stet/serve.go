@@ -1,0 +1,63 @@
+package main
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/store"
+)
+
+func init() {
+	var o serverOptions
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "serve",
+		Short: "Run everything in one process",
+		Long: "Run a store and an editing server in one process, with no configuration. It makes its secret on the first\n" +
+			"start, and prints a link that opens the editor, signed in. The same token is left in DATA/token.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if err := os.MkdirAll(dir, 0o700); err != nil {
+				return err
+			}
+			if o.secret, err = auth.LoadOrCreateSecret(filepath.Join(dir, "secret")); err != nil {
+				return err
+			}
+			o.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			node, err := store.Start(cmd.Context(), store.NodeConfig{
+				Dir: filepath.Join(dir, "store"), Secret: o.secret, Sweep: min(store.DefaultSweep, o.EraseWithin/4), Logger: o.Logger,
+			})
+			if err != nil {
+				return err
+			}
+			defer node.Close()
+			if err := node.Ready(cmd.Context()); err != nil {
+				return err
+			}
+			now := time.Now()
+			token := o.secret.Mint(auth.Claims{
+				Subject: cmp.Or(os.Getenv("USER"), "owner"), ID: rand.Text(), IssuedAt: now, Expires: now.Add(30 * 24 * time.Hour),
+				Grants: map[string]auth.Level{"*": auth.Admin},
+			})
+			if err := os.WriteFile(filepath.Join(dir, "token"), []byte(token), 0o600); err != nil {
+				return err
+			}
+			// One node syncs each append by itself, so fewer, larger commits are quicker.
+			o.Addr, o.Alone, o.Stores, o.Partitions = "local", true, []store.Store{node.Client()}, cmp.Or(o.Partitions, 4)
+			return o.run(cmd.Context(), nil, func(url string) {
+				fmt.Fprintf(cmd.OutOrStdout(), "\nStet is running. Open\n\n  %s/#token=%s&doc=Welcome\n\n", url, token)
+			})
+		},
+	}
+	o.register(cmd.Flags())
+	cmd.Flags().StringVar(&dir, "data", "data", "the directory for the store and the secret")
+	root.AddCommand(cmd)
+}

@@ -1,0 +1,137 @@
+package server_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
+)
+
+// A fleet is real servers and laptops on real sockets, over a store in memory.
+type fleet struct {
+	t       *testing.T
+	ctx     context.Context
+	secret  auth.Secret
+	store   *store.Memory
+	servers []*server.Server
+	urls    []string
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func startFleet(t *testing.T, servers int) *fleet {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	f := &fleet{t: t, ctx: ctx, secret: auth.NewSecret(), store: new(store.Memory)}
+	for range servers {
+		links, laptops := must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))
+		s := server.Start(server.Config{
+			Addr: links.Addr().String(), Stores: []store.Store{f.store}, Partitions: 4, Verify: f.secret.Verify,
+			EraseWithin: 2 * time.Second, Settle: 200 * time.Millisecond, CutMin: 200,
+		}, links, f.secret.NodeTLS())
+		web := &http.Server{Handler: http.HandlerFunc(s.ServeSync)}
+		go web.Serve(server.Listener(laptops))
+		t.Cleanup(func() { s.Stop(); web.Close(); links.Close() })
+		f.servers, f.urls = append(f.servers, s), append(f.urls, "http://"+laptops.Addr().String())
+	}
+	return f
+}
+
+func (f *fleet) laptop() *client.Laptop {
+	token := f.secret.Mint(auth.Claims{Subject: "ada", Expires: time.Now().Add(time.Hour), Grants: map[string]auth.Level{"*": auth.Write}})
+	l := must(client.Open(f.t.TempDir(), client.Options{Servers: f.urls, Token: token}))
+	f.t.Cleanup(func() { l.Close() })
+	return l
+}
+
+func (f *fleet) eventually(what string, ok func() bool) {
+	f.t.Helper()
+	for !ok() {
+		if f.ctx.Err() != nil {
+			f.t.Fatalf("gave up waiting until %s", what)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func TestEditsSurviveCutsAStopAndADrain(t *testing.T) {
+	f := startFleet(t, 3)
+	const manuscripts, typed = 4, 300
+	var open [manuscripts][]*client.Manuscript
+	for range 3 {
+		l := f.laptop()
+		for i := range open {
+			m := must(l.Manuscript(fmt.Sprint("book", i)))
+			if err := m.WaitSynced(f.ctx); err != nil {
+				t.Fatal(err)
+			}
+			open[i] = append(open[i], m)
+		}
+	}
+	for step := range typed {
+		for _, copies := range open {
+			m := copies[rand.N(len(copies))]
+			m.Insert(rand.N(m.Len()+1), "x")
+		}
+		switch time.Sleep(5 * time.Millisecond); step {
+		case typed / 3:
+			f.servers[0].Stop()
+		case typed * 2 / 3:
+			f.servers[1].Drain()
+		}
+	}
+	for i, copies := range open {
+		name := fmt.Sprint("book", i)
+		if report := must(f.servers[2].Call(f.ctx, name, server.Cut, 0)); report.Ledger.Newest().Cut == 0 {
+			t.Errorf("%s was never cut", name)
+		}
+		for _, m := range append(copies, must(f.laptop().Manuscript(name))) {
+			f.eventually("every laptop has every edit", func() bool { return m.Len() == typed })
+		}
+	}
+	f.eventually("the partitions' logs are trimmed", func() bool {
+		for _, name := range must(f.store.List(f.ctx, store.Partition)) {
+			if len(must(f.store.Read(f.ctx, store.Log{Kind: store.Partition, Name: name}, 0))) > 1 {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func TestAnErasedManuscriptLeavesTheStoreButNotTheLaptop(t *testing.T) {
+	f := startFleet(t, 1)
+	l := f.laptop()
+	m := must(l.Manuscript("book"))
+	m.Insert(0, "saved ")
+	if err := m.WaitSaved(f.ctx); err != nil {
+		t.Fatal(err)
+	}
+	l.SetOffline(true)
+	m.Insert(6, "unsent")
+	must(f.servers[0].Call(f.ctx, "book", server.Erase, 0))
+	l.SetOffline(false)
+	f.eventually("the laptop is told", func() bool { return m.Status().Refusal != nil })
+	if got := m.Text(); got != "saved unsent" {
+		t.Errorf("the laptop shows %q", got)
+	}
+
+	must(f.servers[0].Call(f.ctx, "book", server.Create, 0))
+	l.SetOffline(true)
+	l.SetOffline(false)
+	other := must(f.laptop().Manuscript("book"))
+	f.eventually("only the unsent edit comes back", func() bool { return other.Text() == "unsent" })
+}
