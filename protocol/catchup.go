@@ -145,7 +145,8 @@ func (l *Laptop) catchUp(a Archive, byLog bool) (err error) {
 	if l.writes() && !l.leaving {
 		l.confirm()
 	}
-	l.phase, l.saved, l.refusal, l.adrift, l.reload, l.remake = following, 0, nil, false, false, false
+	l.phase, l.saved, l.refusal = following, 0, nil
+	l.warned, l.adrift, l.reload, l.remake = false, false, false, false
 	l.rewind()
 	return nil
 }

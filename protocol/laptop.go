@@ -113,6 +113,7 @@ type Laptop struct {
 	asks    uint64 // the number of the latest
 	answer  []byte // so far
 	out     [][]byte
+	warned  bool // it has been told to confirm first, since it last caught up
 	adrift  bool // even its confirmation was refused, so the next ask gives up its grant
 	reload  bool // its text may be wrong
 	remake  bool // its edits were refused
@@ -462,6 +463,10 @@ func (l *Laptop) refuse(e *Refusal) {
 	case StaleAsk:
 		l.phase, l.asks = mustAsk, max(l.asks, e.newest)
 	case ConfirmFirst:
+		// If it has pushed every confirmation again and is still refused, the grant is one that it never took: its
+		// pin was released, and the same cut granted anew.
+		owes := slices.ContainsFunc(l.outbox[l.saved:], func(it item) bool { return it.kind == Confirm })
+		l.adrift, l.warned = l.adrift || l.warned && !owes, true
 		l.phase, l.saved = mustPush, 0 // what it was told is saved, evidently is not
 		l.rewind()
 	case Gap:

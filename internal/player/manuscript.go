@@ -87,6 +87,7 @@ type laptop struct {
 	made     int // edits
 	progress []progress
 	notices  []protocol.Notice
+	refusals int
 }
 
 // progress says how many of a laptop's edits the log held at an index.
@@ -155,9 +156,15 @@ func (l *laptop) edit(s script.Step) (edits []text.Edit, err error) {
 	return edits, err
 }
 
-// push sends the outbox. The laptop does not ask, so all that it hears is what was saved.
+// push sends the outbox, unless it is refused. The laptop does not ask, so it only hears what was saved.
 func (m *manuscript) push(l *laptop) error {
-	return m.converse(l, func() [][]byte { return l.Push(math.MaxInt) })
+	refusals := l.refusals
+	return m.converse(l, func() [][]byte {
+		if l.refusals > refusals {
+			return nil
+		}
+		return l.Push(math.MaxInt)
+	})
 }
 
 // pull asks once, and from then on sends only receipts for the parts of the answer.
@@ -220,6 +227,9 @@ func (m *manuscript) send(from *laptop, link *protocol.Link, msgs ...[]byte) {
 func (m *manuscript) receive(l *laptop, msg []byte) error {
 	if m.onMessage != nil {
 		m.onMessage(l, msg, false)
+	}
+	if protocol.DecodeRefusal(msg) != nil {
+		l.refusals++
 	}
 	if err := l.Receive(msg); err != nil {
 		return fmt.Errorf("%s: %w", l.name, err)

@@ -1,0 +1,98 @@
+package player
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/text"
+)
+
+var update = flag.Bool("update", false, "rewrite the stories' expected output")
+
+var word = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|\S+`)
+
+// parseStep reads a line such as `ann: insert 0 "The fox"`, or for the service, `cut`.
+func parseStep(line string) (s step) {
+	words := word.FindAllString(line, -1)
+	for i, w := range words {
+		if unquoted, err := strconv.Unquote(w); err == nil {
+			words[i] = unquoted
+		}
+	}
+	if by, ok := strings.CutSuffix(words[0], ":"); ok && len(words) > 1 {
+		s.by, words = by, words[1:]
+	}
+	s.op, s.args = words[0], words[1:]
+	return s
+}
+
+func formatSteps(steps []step) string {
+	var b strings.Builder
+	for _, s := range steps {
+		if s.by != "" {
+			b.WriteString(s.by + ": ")
+		}
+		b.WriteString(s.op)
+		for _, arg := range s.args {
+			if quoted := strconv.Quote(arg); arg == "" || strings.Contains(arg, " ") || quoted != `"`+arg+`"` {
+				arg = quoted
+			}
+			b.WriteString(" " + arg)
+		}
+		b.WriteString("\n")
+	}
+	return b.String()
+}
+
+// retell plays a story, and returns it with what really happened after each step.
+func retell(t *testing.T, story string) string {
+	var told strings.Builder
+	var steps []step
+	w := newWorld(text.Pinned)
+	w.say = func(format string, args ...any) { fmt.Fprintf(&told, "    > "+format+"\n", args...) }
+	for line := range strings.Lines(story) {
+		trimmed := strings.TrimSpace(line)
+		if strings.HasPrefix(trimmed, ">") {
+			continue
+		}
+		if told.WriteString(line); trimmed == "" || trimmed[0] == '#' {
+			continue
+		}
+		steps = append(steps, parseStep(trimmed))
+		if err := w.take(steps[len(steps)-1]); err != nil {
+			t.Fatalf("%v\n%s", err, &told)
+		}
+	}
+	if err := underEveryPolicy(steps, w); err != nil {
+		t.Error(err)
+	}
+	return told.String()
+}
+
+func TestStories(t *testing.T) {
+	files, _ := filepath.Glob("testdata/*.txt")
+	if len(files) == 0 {
+		t.Fatal("there are no stories")
+	}
+	for _, file := range files {
+		t.Run(strings.TrimSuffix(filepath.Base(file), ".txt"), func(t *testing.T) {
+			story, err := os.ReadFile(file)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if told := retell(t, string(story)); *update {
+				if err := os.WriteFile(file, []byte(told), 0o644); err != nil {
+					t.Fatal(err)
+				}
+			} else if told != string(story) {
+				t.Errorf("the story went otherwise; if that is right, run with -update\n%s", told)
+			}
+		})
+	}
+}
