@@ -1,0 +1,342 @@
+openapi: 3.1.0
+info:
+  title: Stet
+  version: "1"
+  description: |
+    The HTTP API of an editing server. Any server answers for the whole cluster.
+
+    Send a token from `stet token` as `Authorization: Bearer TOKEN`. Each operation's `x-level` is what the token must
+    grant on the manuscript; `operator` means admin on `*`. A manuscript's name is one path segment, so escape it whole
+    (`novel/ch 1` is `novel%2Fch%201`). The comment threads of NAME live in the manuscript NAME/comments, which is
+    shared and deleted with it and left out of lists.
+
+    Laptops do not sync through this API, but through the WebSocket at `/v1/sync`: see protocol.md.
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+servers:
+  - url: http://127.0.0.1:7380
+security:
+  - token: []
+
+paths:
+  /v1/manuscripts:
+    get:
+      operationId: list
+      summary: List the manuscripts that the token may read, by name
+      description: A page may be short, even empty, and still have a next. What was made through another server in the last few seconds may be missing.
+      x-level: any
+      parameters:
+        - { name: prefix, in: query, schema: { type: string } }
+        - { name: after, in: query, description: The `next` of the page before., schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 200 } }
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [manuscripts]
+                properties:
+                  manuscripts:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: { type: string }
+                        level: { $ref: "#/components/schemas/Level" }
+                        stored_bytes: { type: integer, description: In its file; the last moments' edits are not counted. }
+                  next: { type: string, description: Absent on the last page. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}:
+    parameters: [$ref: "#/components/parameters/Name"]
+    get:
+      operationId: stat
+      summary: A manuscript's storage and pins
+      x-level: read
+      responses:
+        "200": { $ref: "#/components/responses/Manuscript" }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: create
+      summary: Create an empty manuscript
+      description: Answers 409 if it exists. The name of a deleted one can be used again.
+      x-level: write
+      responses:
+        "201": { $ref: "#/components/responses/Manuscript" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: delete
+      summary: Delete a manuscript and its comments
+      description: Laptops stop syncing it, and keep their copies with any unsent edits.
+      x-level: admin
+      responses:
+        "204": { description: Its text is gone from the store's logs. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/content:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - name: format
+        in: query
+        description: If absent, it follows from Accept or Content-Type, and is otherwise markdown.
+        schema: { enum: [markdown, html, delta] }
+    get:
+      operationId: export
+      summary: Export the text
+      description: Links other than http, https, mailto, tel and relative ones are dropped. Only a Delta has the comments' anchors.
+      x-level: read
+      responses:
+        "200":
+          description: The text, with every edit saved before the request.
+          content: &formats
+            text/markdown: { schema: { type: string } }
+            text/html: { schema: { type: string } }
+            application/json: { schema: { $ref: "#/components/schemas/Delta" } }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: import
+      summary: Make the text read like the body, creating the manuscript if need be
+      description: |
+        Only what differs is edited, so co-editors' cursors, comments and offline edits keep their places. Scripts,
+        styles and unsafe links are dropped. The body may be up to 32 MiB. Repeating an import is safe.
+      x-level: write
+      requestBody: { required: true, content: *formats }
+      responses:
+        "200":
+          description: The edits are saved.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  created: { type: boolean }
+                  length: { type: integer, description: Characters in the manuscript now. }
+                  inserted: { type: integer }
+                  deleted: { type: integer }
+                  formatted: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/cut:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: cut
+      summary: Cut now, and answer when the snapshot is saved
+      x-level: admin
+      responses:
+        "200": { $ref: "#/components/responses/Manuscript" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/share:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: share
+      summary: Mint a token for one manuscript and its comments
+      description: It never grants more than the caller's token, expires no later, and is revoked with it.
+      x-level: read
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [level]
+              properties:
+                level: { enum: [read, write] }
+                seconds: { type: integer, minimum: 1, default: 2592000, description: How long it should last. }
+      responses:
+        "200":
+          description: The editor opens it at `/#token=TOKEN&doc=NAME`.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  token: { type: string }
+                  id: { type: string, description: By which it can be revoked. }
+                  level: { $ref: "#/components/schemas/Level" }
+                  expires: { type: string, format: date-time }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/laptops/{id}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - { name: id, in: path, required: true, description: "A pin's `laptop`, in hexadecimal.", schema: { type: string } }
+    delete:
+      operationId: retire
+      summary: Release a lost laptop's pins
+      description: If it returns after all, it salvages its edits by comparing texts. Its token stays valid.
+      x-level: admin
+      responses:
+        "200": { $ref: "#/components/responses/Manuscript" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/laptops/{laptop}:
+    parameters:
+      - { name: laptop, in: path, required: true, description: "A pin's `name`.", schema: { type: string } }
+    delete:
+      operationId: retireEverywhere
+      summary: Release the pins of all laptops with a name, in every manuscript on which the token has admin
+      x-level: any
+      responses:
+        "200":
+          description: One line of progress after another. The last has `finished` or `error`; after an error, ask again.
+          content:
+            application/x-ndjson:
+              schema:
+                type: object
+                properties:
+                  checked: { type: integer }
+                  total: { type: integer }
+                  retired: { type: array, items: { type: string }, description: Manuscripts since the line before. }
+                  finished: { type: boolean }
+                  error: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/revocations:
+    get:
+      operationId: revocations
+      summary: List the revocations
+      x-level: operator
+      responses:
+        "200":
+          description: Oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  revocations: { type: array, items: { $ref: "#/components/schemas/Revocation" } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: revoke
+      summary: Revoke one token, or all that a subject has been issued so far
+      description: |
+        What was shared from them goes too. Open connections are closed, on every server that can reach the store,
+        usually at once and otherwise within 5 seconds. Unsent edits stay on the laptops.
+      x-level: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Revocation" }
+      responses:
+        "201":
+          description: It is stored.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revocation" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/cluster:
+    get:
+      operationId: cluster
+      summary: The servers, who owns each partition, and the stores
+      x-level: operator
+      responses:
+        "200":
+          description: As this server sees it.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  healthy: { type: boolean, description: Every store answers and every partition has an owner. }
+                  servers:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        address: { type: string }
+                        laptops: { type: integer }
+                        partitions: { type: integer }
+                        draining: { type: boolean }
+                  partitions:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        number: { type: integer }
+                        store: { type: integer }
+                        owner: { type: string, description: Empty if no live server claims it. }
+                  stores:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        number: { type: integer }
+                        nodes: { type: array, items: { type: string } }
+                        read_ms: { type: number }
+                        error: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/backup:
+    get:
+      operationId: backup
+      summary: A backup of the whole cluster, for `stet restore`
+      description: It holds every edit saved before the request. Prefer `stet backup`, which also checks that it is whole.
+      x-level: operator
+      responses:
+        "200":
+          description: One checksummed stream.
+          content:
+            application/octet-stream: {}
+        default: { $ref: "#/components/responses/Error" }
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer, bearerFormat: JWT }
+  parameters:
+    Name: { name: name, in: path, required: true, description: Up to 200 bytes of UTF-8., schema: { type: string } }
+  responses:
+    Manuscript:
+      description: The manuscript's storage and pins.
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/Manuscript" }
+    Error:
+      description: "400 malformed, 401 no valid token, 403 too low a level, 404, 409, 413 too large, 503 try again."
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              error: { type: string, description: What went wrong and what to do next. }
+  schemas:
+    Level: { enum: [read, write, admin] }
+    Delta:
+      description: A Quill Delta of inserts, as an array or as an object with `ops`.
+      type: [array, object]
+    Manuscript:
+      type: object
+      properties:
+        name: { type: string }
+        cut: { type: integer, description: The newest. }
+        stored_bytes: { type: integer, description: Of one copy. }
+        edits_since_cut: { type: integer }
+        connected: { type: integer, description: Laptops. }
+        pins:
+          type: array
+          items:
+            type: object
+            properties:
+              laptop: { type: string }
+              name: { type: string }
+              cut: { type: integer, description: The oldest that it holds. }
+              since: { type: string, format: date-time, description: When it was last granted a cut. }
+        samples:
+          type: array
+          description: Storage at some of the cuts, the newest last.
+          items:
+            type: object
+            properties:
+              time: { type: string, format: date-time }
+              stored_bytes: { type: integer }
+              uncompacted_bytes: { type: integer }
+    Revocation:
+      type: object
+      description: Give either `id` or `subject`.
+      properties:
+        id: { type: string, description: A token's `jti`. }
+        subject: { type: string }
+        time: { type: string, format: date-time, readOnly: true }
