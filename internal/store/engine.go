@@ -193,7 +193,7 @@ func (l engineLog) Warnf(format string, v ...any)   { l.print(slog.LevelDebug+2,
 func (l engineLog) Fatalf(format string, v ...any)  { l.e.fail(fmt.Errorf(format, v...)) }
 
 func (l engineLog) Errorf(format string, v ...any) {
-	if strings.HasPrefix(format, "Error trying to connect to route") {
+	if strings.HasPrefix(format, "Error trying to connect to route") || strings.Contains(format, " - rid:") {
 		l.Warnf(format, v...)
 	} else {
 		l.print(slog.LevelWarn, format, v)

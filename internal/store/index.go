@@ -63,7 +63,7 @@ func (x *index) apply(h header) {
 	switch {
 	case h.verb == verbAppend && h.follows(x.last(h.name)):
 		x.accept(h)
-	case h.verb == verbTrim && log != nil && h.number > log.records[0].seq && h.number <= x.last(h.name).Seq:
+	case h.verb == verbTrim && log != nil && h.number > log.trim.number && h.number <= x.last(h.name).Seq:
 		n := 0
 		for ; log.records[n].seq < h.number; n++ {
 			x.kill(log.records[n], h.seq)

@@ -60,7 +60,7 @@ var (
 
 // Pointers to NATS's private types.
 type (
-	natsStream struct{ p unsafe.Pointer }
+	natsStream struct{ _ unsafe.Pointer }
 	fileStore  struct{ p unsafe.Pointer }
 	msgBlock   struct{ p unsafe.Pointer }
 )

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -166,10 +167,18 @@ func (e *engine) scrubDir(dir string, visit func(seq uint64, body []byte)) {
 	files, _ := blockFiles(dir)
 	for _, f := range files {
 		sound, err := f.scan(visit)
-		if errors.Is(err, ErrDamaged) && sleep(e.ctx, 100*time.Millisecond) {
-			// The engine may have been cutting the file short and writing it again.
-			if _, err = f.scan(visit); errors.Is(err, ErrDamaged) {
-				e.node.foundDamage(err)
+		// The engine may be in the middle of writing the file, or of cutting it short. Damage stays where it is.
+		for tries := 0; err == errTorn || errors.Is(err, ErrDamaged); tries++ {
+			if tries == 30 || tries > 0 && err != errTorn {
+				e.node.foundDamage(fmt.Errorf("%w at byte %d of %s", ErrDamaged, sound, f.path))
+				break
+			}
+			was := sound
+			if !sleep(e.ctx, 100*time.Millisecond) {
+				return
+			}
+			if sound, err = f.scan(visit); sound != was {
+				break
 			}
 		}
 		if !sleep(e.ctx, time.Duration(sound)*time.Second/scrubRate) {

@@ -96,7 +96,7 @@ func (e *engine) watch() {
 		}
 	})
 	var vacant [groups]time.Duration
-	var alone time.Duration
+	var stoodIn [groups]uint64
 	var progress [kinds]progress
 	for sleep(e.ctx, beat) {
 		damaged := n.damage.Load() != nil
@@ -107,9 +107,6 @@ func (e *engine) watch() {
 				others[i] = s
 			}
 		}
-		if alone += beat; len(others) > 0 {
-			alone = 0
-		}
 		if damaged && len(others) == len(n.peers) {
 			e.fail(errors.New("stopping for a repair")) // until now, its vote was needed
 		}
@@ -118,7 +115,7 @@ func (e *engine) watch() {
 		var willing [groups]bool
 		for g := range groups {
 			raft := e.raft(g)
-			if rafts[g] = raft; raft != nil && raft.State() == server.Leader && (damaged || alone > 3*beat) {
+			if rafts[g] = raft; raft != nil && raft.State() == server.Leader && (damaged || len(others) == 0) {
 				raft.StepDown() // the others may hear it, though it cannot hear them
 			}
 			own.Leads[g] = raft != nil && raft.State() == server.Leader
@@ -144,11 +141,14 @@ func (e *engine) watch() {
 			if raft == nil {
 				continue
 			}
-			if vacant[g]%(3*turn) == time.Duration(rank)*turn+2*beat && raft.State() == server.Follower {
+			// A last word from the old leader cancels a campaign, so ask again until an election has begun.
+			term, since := raft.Term(), vacant[g]%(3*turn)-time.Duration(rank)*turn
+			if since == 2*beat || since == 5*beat && term == stoodIn[g] {
+				stoodIn[g] = term
 				raft.Campaign()
 			}
 			if g < kinds {
-				n.crown(Kind(g), leader, raft.Term())
+				n.crown(Kind(g), leader, term)
 			}
 		}
 		n.guard.release(e, rafts, willing)
