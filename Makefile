@@ -1,19 +1,40 @@
-.PHONY: run build test lint histories sizes fuzz
+.PHONY: run build test lint web test-browser bench-browser browser-tools histories sizes fuzz
 
 build:
 	go build -o bin/stet ./cmd/stet
 
-run: build
+run:
+	$(MAKE) web || echo "The editor could not be built (it needs Node.js 20), so the server starts without it."
+	$(MAKE) build
 	bin/stet serve
+
+# The JavaScript package, and the editor that the next build embeds.
+web: web/node_modules
+	cd web && npm run --silent build
+
+web/node_modules: web/package-lock.json
+	cd web && npm ci --ignore-scripts --no-audit --no-fund && touch node_modules
 
 test:
 	go test ./...
+	$(MAKE) test-browser
+
+test-browser: browser-tools
+	cd web && npm run --silent lint && npm test
+
+bench-browser: browser-tools
+	cd web && npm run --silent bench
+
+browser-tools: web
+	$(MAKE) build
+	go build -o bin/test-peer ./web/test/peer
+	web/test/install-chromium.sh
 
 lint:
 	test -z "$$(gofmt -l .)"
 	go vet ./...
 	go tool staticcheck ./...
-	GOOS=js GOARCH=wasm go build ./text
+	GOOS=js GOARCH=wasm go vet ./web/wasm
 
 # The long runs; docs/testing.md says what each shows and how long it takes.
 histories:

@@ -32,6 +32,7 @@ var DefaultTypes = Types{
 	"bold": {Grows: true}, "italic": {Grows: true}, "underline": {Grows: true}, "strike": {Grows: true}, "code": {Grows: true},
 	"link": {}, "comment": {Overlaps: true},
 	"header": {Line: true}, "blockquote": {Line: true}, "list": {Line: true}, "indent": {Line: true},
+	"code-block": {Line: true}, "divider": {Line: true},
 }
 
 // ErrRange is wrapped by the error for a position or length that does not fit the text.

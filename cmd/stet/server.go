@@ -23,6 +23,7 @@ import (
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/text"
+	"github.com/stetsync/stet/web"
 )
 
 // serverOptions are what `stet server` and `stet serve` share.
@@ -150,6 +151,7 @@ func (o *serverOptions) listener() (net.Listener, string, error) {
 func (o *serverOptions) routes(s *server.Server) http.Handler {
 	s.Metrics().MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	mux := http.NewServeMux()
+	mux.Handle("/", web.Handler())
 	mux.HandleFunc("GET /v1/sync", s.ServeSync)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.Metrics(), promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })

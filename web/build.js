@@ -1,0 +1,56 @@
+// Builds the package into lib/, and the editor, gzipped for embedding, into static/app/.
+
+import { execFileSync } from "node:child_process";
+import { createHash } from "node:crypto";
+import { cpSync, mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { basename } from "node:path";
+import { gzipSync } from "node:zlib";
+import { build } from "esbuild";
+
+process.chdir(import.meta.dirname);
+const run = (command, args, env) =>
+  execFileSync(command, args, {
+    env: { ...process.env, ...env },
+    stdio: ["ignore", "pipe", "inherit"],
+    encoding: "utf8",
+  });
+const common = {
+  bundle: true,
+  format: "esm",
+  target: "es2022",
+  alias: { "go:wasm_exec": `${run("go", ["env", "GOROOT"]).trim()}/lib/wasm/wasm_exec.js` },
+};
+
+rmSync("lib", { recursive: true, force: true });
+run("go", ["build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", "lib/stet.wasm", "./wasm"], {
+  GOOS: "js",
+  GOARCH: "wasm",
+});
+execFileSync("npx", ["tsc", "-p", "tsconfig.lib.json"], { stdio: "inherit" });
+await build({ ...common, entryPoints: ["src/worker/browser.ts"], outfile: "lib/worker.js", minify: true });
+await build({
+  ...common,
+  entryPoints: ["src/worker/node.ts"],
+  outfile: "lib/worker-node.js",
+  platform: "node",
+  external: ["ws", "classic-level"],
+});
+cpSync("../LICENSE", "lib/LICENSE");
+
+const inMemory = { ...common, outdir: "static/app", write: false, minify: !process.env.STET_DEBUG };
+const editor = await build({ ...inMemory, entryPoints: ["editor/main.tsx"], loader: { ".woff2": "file" } });
+const files = new Map(editor.outputFiles.map((file) => [basename(file.path), file.contents]));
+for (const path of ["editor/index.html", "editor/icon.svg", "lib/worker.js", "lib/stet.wasm"])
+  files.set(basename(path), readFileSync(path));
+
+const version = [...files.values()].reduce((hash, data) => hash.update(data), createHash("sha256")).digest("hex");
+const needed = [...files.keys()]
+  .filter((name) => !name.endsWith(".woff2") || name.includes("-latin-wght"))
+  .map((name) => name.replace("index.html", "./"));
+const define = { FILES: JSON.stringify(needed), VERSION: JSON.stringify(version.slice(0, 16)) };
+const worker = await build({ ...inMemory, entryPoints: ["editor/service-worker.ts"], format: "iife", define });
+files.set("service-worker.js", worker.outputFiles[0].contents);
+
+rmSync("static/app", { recursive: true, force: true });
+mkdirSync("static/app");
+for (const [name, data] of files) writeFileSync(`static/app/${name}.gz`, gzipSync(data, { level: 9 }));

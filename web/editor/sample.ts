@@ -1,0 +1,68 @@
+import type { Stet } from "../src/browser.js";
+import type { Attributes, Delta } from "../src/delta.js";
+import { addNote, commentsOf } from "./threads.js";
+
+/** A manuscript of this name is filled with the sample if it is empty. */
+export const sampleName = "Welcome";
+
+const t = (insert: string, attributes?: Attributes) => ({ insert, attributes });
+
+const sample: Delta = [
+  [t("Let it stand"), t("\n", { header: 1 })],
+  [
+    t("A proofreader who has struck out a word and thinks better of it puts a row of dots beneath, and writes "),
+    t("stet", { italic: true }),
+  ],
+  [t(" in the margin. This page keeps the same promise: "), t("what you write here stands", { comment: ["welcome"] })],
+  [t(", whether you write it at your desk or in a tunnel.\n")],
+  [t("Things to try"), t("\n", { header: 2 })],
+  [
+    t("Go offline.", { bold: true }),
+    t(" Stop the server, keep typing, and reload. The top of the page says where your work is."),
+  ],
+  [t("\n", { list: "bullet" })],
+  [
+    t("Write together.", { bold: true }),
+    t(" Use "),
+    t("Share", { italic: true }),
+    t(" and open the link in a private window."),
+  ],
+  [t("\n", { list: "bullet" })],
+  [
+    t("Cut a chapter.", { bold: true }),
+    t(" Then open "),
+    t("Storage", { italic: true }),
+    t(": deleted text is really gone, and still merges."),
+  ],
+  [t("\n", { list: "bullet" })],
+  [t("The night train"), t("\n", { header: 2 })],
+  [
+    t(
+      "The signal gave out somewhere past the last of the allotments, and Marian did not notice. She had the compartment to herself, ",
+    ),
+  ],
+  [t("a flask of tea gone lukewarm", { comment: ["tea"] })],
+  [t(", and a lighthouse keeper who for three chapters had refused to say why he came ashore.\n")],
+  [t("Four hundred miles to the south her editor was striking out the second of those chapters, and enjoying it.\n")],
+  [t("By morning they would both be right."), t("\n", { blockquote: true })],
+].flat();
+
+/** It has sessions of its own, so that the writer's first undo does not take the sample away. */
+export async function fillSample(stet: Stet) {
+  const [doc, comments] = await Promise.all([stet.open(sampleName), stet.open(commentsOf(sampleName))]);
+  await Promise.all([doc.saved(), comments.saved()]);
+  if (!doc.readOnly && doc.length + comments.length === 0) {
+    void doc.edit(sample);
+    const text =
+      "Select some words and press the speech bubble to start a thread like this one. Replies work offline too.";
+    void addNote(comments, { thread: "welcome", by: "Stet", quote: "what you write here stands", text });
+    void addNote(comments, {
+      thread: "tea",
+      by: "Tom",
+      quote: "a flask of tea gone lukewarm",
+      text: "Wasn’t it coffee in chapter two?",
+    });
+    void addNote(comments, { thread: "tea", by: "Marian", text: "It was a long journey. Stet." });
+  }
+  await Promise.all([doc.close(), comments.close()]);
+}

@@ -1,0 +1,122 @@
+import { Cloud, Plus } from "lucide";
+import { useEffect, useState } from "preact/hooks";
+import type { Stet, Summary } from "../src/browser.js";
+import { levelOn } from "../src/token.js";
+import { accounts, api, linkTo, setWriterName, writerName, type Account } from "./account.js";
+import { isComments } from "./threads.js";
+import { Avatar, Icon, plural, Prompt, Tool } from "./ui.js";
+
+export function Sidebar({
+  stet,
+  account,
+  current,
+  onChoose,
+}: {
+  stet: Stet;
+  account: Account;
+  current?: string;
+  onChoose(): void;
+}) {
+  const [held, setHeld] = useState<Summary[]>([]);
+  const [remote, setRemote] = useState<string[]>([]);
+  const [asking, setAsking] = useState<"new" | "name">();
+  useEffect(() => {
+    const refresh = () => void stet.list().then(setHeld, () => {});
+    const timer = setInterval(refresh, 2000);
+    refresh();
+    api<{ manuscripts: { name: string }[] }>(account, "GET", "manuscripts").then(
+      (answer) => setRemote(answer.manuscripts?.map(({ name }) => name) ?? []),
+      () => {}, // offline, the list is what this laptop holds
+    );
+    return () => clearInterval(timer);
+  }, [current]);
+
+  const named = (a: Account) => Object.keys(a.grants).filter((name) => !name.endsWith("*") && !isComments(name));
+  const names = [
+    ...new Set([...held.map(({ name }) => name), ...remote, ...named(account), ...(current ? [current] : [])]),
+  ];
+  const prefix = Object.entries(account.grants)
+    .find(([name, level]) => name.endsWith("*") && level !== "read")?.[0]
+    .slice(0, -1);
+  const others = accounts().filter(({ id }) => id !== account.id);
+
+  const create = (name: string) => {
+    if (!name || isComments(name)) return "Give it a name that does not end in “/comments”.";
+    if (!["write", "admin"].includes(levelOn(account, name)))
+      return `Your link lets you make only names that start with “${prefix}”.`;
+    location.hash = linkTo(account, name);
+  };
+  const rename = (name: string) => {
+    setWriterName(name);
+    stet.setName(writerName(account));
+  };
+
+  return (
+    <nav class="sidebar" aria-label="Manuscripts">
+      <a class="brand" href={linkTo(account)}>
+        <img src="icon.svg" alt="" width="22" /> Stet
+      </a>
+      <h2>
+        Manuscripts
+        {prefix !== undefined && <Tool icon={Plus} label="New manuscript" onClick={() => setAsking("new")} />}
+      </h2>
+      <ul>
+        {names
+          .filter((name) => !isComments(name))
+          .sort((a, b) => a.localeCompare(b))
+          .map((name) => {
+            const local = held.find((summary) => summary.name === name);
+            return (
+              <li key={name}>
+                <a href={linkTo(account, name)} aria-current={name === current} onClick={onChoose}>
+                  <span>{name}</span>
+                  {name !== current && !local && (
+                    <i title="Not on this laptop yet">
+                      <Icon of={Cloud} />
+                    </i>
+                  )}
+                  {name !== current && !!local?.waiting && (
+                    <i title={`${plural(local.waiting, "edit")} waiting`}>{local.waiting}</i>
+                  )}
+                </a>
+              </li>
+            );
+          })}
+      </ul>
+      {others.length > 0 && <h2>Through other links</h2>}
+      <ul>
+        {others.map((other) => (
+          <li key={other.id}>
+            <a href={linkTo(other, named(other)[0])}>
+              <span>{named(other)[0] ?? `${other.subject}’s manuscripts`}</span>
+              {levelOn(other, named(other)[0] ?? "") === "read" && <i>read</i>}
+            </a>
+          </li>
+        ))}
+      </ul>
+      <button class="writer" title="Change your name" onClick={() => setAsking("name")}>
+        <Avatar name={writerName(account)} /> <span>{writerName(account)}</span>
+      </button>
+      {asking === "new" && (
+        <Prompt
+          title="New manuscript"
+          label="Name"
+          value={prefix}
+          action="Create"
+          onSubmit={create}
+          onClose={() => setAsking(undefined)}
+        />
+      )}
+      {asking === "name" && (
+        <Prompt
+          title="Your name"
+          label="Shown with your cursor and your comments"
+          value={writerName(account)}
+          action="Save"
+          onSubmit={rename}
+          onClose={() => setAsking(undefined)}
+        />
+      )}
+    </nav>
+  );
+}

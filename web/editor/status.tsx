@@ -1,0 +1,92 @@
+import { Check, CloudOff, Eye, Laptop, RefreshCw, TriangleAlert, X, type IconNode } from "lucide";
+import { useEffect, useState } from "preact/hooks";
+import type { Copy, Manuscript, Notice } from "../src/browser.js";
+import { textOf, type Delta } from "../src/delta.js";
+import { download, Icon, plural, Tool, useRefresh } from "./ui.js";
+
+/** Says where the work is. Comments count as work too. */
+export function StatusPill({ doc, notes }: { doc: Manuscript; notes: Manuscript }) {
+  useRefresh((refresh) => [doc.on("status", refresh), notes.on("status", refresh)], [doc], 120);
+  const [state, icon, text, detail] = describe(doc, notes);
+  return (
+    <div class="status" role="status" data-state={state} title={detail}>
+      <Icon of={icon} /> <span>{text}</span>
+    </div>
+  );
+}
+
+function describe(doc: Manuscript, notes: Manuscript): [state: string, icon: IconNode, text: string, detail: string] {
+  const { connected, caughtUp, readOnly, error } = doc.status;
+  const waiting = doc.status.waiting + notes.status.waiting;
+  const queue = waiting > 0 ? ` · ${plural(waiting, "edit")} waiting` : "";
+  const safe = "Your work is on this laptop’s disk";
+  if (error) return ["error", TriangleAlert, `Not syncing${queue}`, error];
+  if (!connected)
+    return ["offline", CloudOff, `Offline${queue}`, `${safe}, and will be sent when the server can be reached.`];
+  if (!caughtUp)
+    return ["syncing", RefreshCw, `Catching up${queue}`, "Fetching what was written while this laptop was away."];
+  if (readOnly) return ["saved", Eye, "Read only", "Your link lets you read this manuscript."];
+  if (doc.status.state === "writing" || notes.status.state === "writing")
+    return ["writing", Laptop, "Saving…", "Writing to this laptop’s disk."];
+  if (waiting > 0) return ["syncing", Laptop, "On this laptop", `${safe}, and is on its way to the server.`];
+  return ["saved", Check, "Saved", "The server has everything."];
+}
+
+/** What the writer must not miss. A salvage is shown until it is dismissed, even if it happened with no page open. */
+export function Notices({ doc, notes }: { doc: Manuscript; notes: Manuscript }) {
+  const [notices, setNotices] = useState<Notice[]>([]);
+  const [copy, setCopy] = useState<Copy>();
+  const dismissedKey = `stet.salvage.${doc.name}`;
+  useRefresh((refresh) => [doc.on("status", refresh)], [doc], 300);
+  useEffect(() => {
+    const findCopy = () =>
+      doc.copies().then(
+        (all) => setCopy(all.findLast(({ time }) => time > Number(localStorage.getItem(dismissedKey)))),
+        () => {},
+      );
+    const add = (notice: Notice) => {
+      if (notice.kind === "salvage") void findCopy();
+      else setNotices((all) => [...all.filter(({ message }) => message !== notice.message), notice]);
+    };
+    const stops = [doc.on("notice", add), notes.on("notice", add)];
+    void findCopy();
+    return () => stops.forEach((stop) => stop());
+  }, [doc]);
+
+  const banner = (kind: string, headline: string, text: string, mine?: () => Delta, dismiss?: () => void) => (
+    <div class={`notice ${kind}`} role="alert">
+      <p>
+        <b>{headline}</b> {text[0].toUpperCase() + text.slice(1).replace(/\.?$/, ".")}
+      </p>
+      {mine && <button onClick={() => download(`${doc.name}.txt`, textOf(mine()))}>Download my version</button>}
+      {dismiss && <Tool icon={X} label="Dismiss" onClick={dismiss} />}
+    </div>
+  );
+  const { error } = doc.status;
+  const current = doc.length > 0 ? () => doc.delta() : undefined;
+  const dismissCopy = () => {
+    localStorage.setItem(dismissedKey, String(copy!.time));
+    setCopy(undefined);
+  };
+  return (
+    <div class="notices">
+      {error && banner("alarm", "This manuscript is not syncing; your work stays on this laptop.", error, current)}
+      {copy &&
+        banner(
+          "salvage",
+          "Please look over your offline edits.",
+          "They could not be placed exactly, so they were merged by comparing versions. Nothing that you typed was dropped.",
+          () => copy.delta,
+          dismissCopy,
+        )}
+      {notices
+        .filter(({ message }) => message !== error)
+        .map((notice) => {
+          const dismiss = () => setNotices(notices.filter((other) => other !== notice));
+          if (notice.kind === "refused")
+            return banner("refused", "An edit was taken back.", notice.message, undefined, dismiss);
+          return banner("alarm", "Something went wrong.", notice.message, current, dismiss);
+        })}
+    </div>
+  );
+}

@@ -1,0 +1,131 @@
+import type { ChainedCommands, Editor } from "@tiptap/core";
+import {
+  Bold,
+  Code,
+  ExternalLink,
+  Heading1,
+  Heading2,
+  Heading3,
+  Italic,
+  Link,
+  List,
+  ListOrdered,
+  MessageSquarePlus,
+  Redo2,
+  Strikethrough,
+  TextQuote,
+  Underline,
+  Undo2,
+  type IconNode,
+} from "lucide";
+import { useEffect, useState } from "preact/hooks";
+import type { Manuscript } from "../src/browser.js";
+import { isSafeLink } from "../src/prosemirror/index.js";
+import { Icon, listen, Prompt, Tool, useRefresh } from "./ui.js";
+
+type Toggle = [
+  icon: IconNode,
+  label: string,
+  keys: string,
+  type: string,
+  run: (chain: ChainedCommands) => ChainedCommands,
+  attrs?: object,
+];
+
+const heading = (icon: IconNode, level: 1 | 2 | 3): Toggle => [
+  icon,
+  `Heading ${level}`,
+  `Alt+${level}`,
+  "heading",
+  (c) => c.toggleHeading({ level }),
+  { level },
+];
+
+const groups: Toggle[][] = [
+  [
+    [Bold, "Bold", "B", "bold", (c) => c.toggleBold()],
+    [Italic, "Italic", "I", "italic", (c) => c.toggleItalic()],
+    [Underline, "Underline", "U", "underline", (c) => c.toggleUnderline()],
+    [Strikethrough, "Strike through", "Shift+S", "strike", (c) => c.toggleStrike()],
+    [Code, "Code", "E", "code", (c) => c.toggleCode()],
+  ],
+  [heading(Heading1, 1), heading(Heading2, 2), heading(Heading3, 3)],
+  [
+    [List, "Bulleted list", "Shift+8", "bulletList", (c) => c.toggleBulletList()],
+    [ListOrdered, "Numbered list", "Shift+7", "orderedList", (c) => c.toggleOrderedList()],
+    [TextQuote, "Quotation", "Shift+B", "blockquote", (c) => c.toggleBlockquote()],
+  ],
+];
+
+export function onEditor(editor: Editor, listener: () => void): () => void {
+  editor.on("transaction", listener);
+  return () => void editor.off("transaction", listener);
+}
+
+export function Toolbar({ editor, doc, onComment }: { editor: Editor; doc: Manuscript; onComment(): void }) {
+  useRefresh((refresh) => [onEditor(editor, refresh), doc.on("status", refresh)], [editor]);
+  const [linking, setLinking] = useState(false);
+  useEffect(
+    () =>
+      listen(editor.view.dom, "keydown", (event: KeyboardEvent) => {
+        if (!(event.ctrlKey || event.metaKey) || doc.readOnly) return;
+        if (event.code === "KeyK") setLinking(true);
+        else if (event.code === "KeyM" && event.altKey) onComment();
+        else if (event.code !== "KeyS") return; // there is nothing to save, and no need for the browser's dialog
+        event.preventDefault();
+      }),
+    [editor],
+  );
+  if (doc.readOnly) return null;
+
+  const { empty, from, to } = editor.state.selection;
+  const small = to - from < 20_000; // looking through a whole selected book would take too long
+  const href = small ? editor.getAttributes("link").href : undefined;
+  const setLink = (typed: string) => {
+    const url = /^([a-z][a-z0-9+.-]*:(?!\d)|[#/]|$)/i.test(typed) ? typed : `https://${typed}`;
+    if (url && !isSafeLink(url)) return "A link must start with https:, http:, mailto: or tel:.";
+    const chain = editor.chain().focus();
+    if (!url) chain.unsetLink().run();
+    else if (empty && !href)
+      chain.insertContent({ type: "text", text: typed, marks: [{ type: "link", attrs: { href: url } }] }).run();
+    else chain.extendMarkRange("link").setLink({ href: url }).run();
+  };
+  return (
+    <div class="toolbar" role="toolbar" aria-label="Formatting">
+      <Tool icon={Undo2} label="Undo" keys="Z" disabled={!doc.status.canUndo} onClick={() => doc.undo()} />
+      <Tool icon={Redo2} label="Redo" keys="Shift+Z" disabled={!doc.status.canRedo} onClick={() => doc.redo()} />
+      <hr />
+      <Tool icon={Link} label="Link" keys="K" on={!!href} onClick={() => setLinking(true)} />
+      <Tool icon={MessageSquarePlus} label="Comment" keys="Alt+M" disabled={empty} onClick={onComment} />
+      {groups.map((group) => (
+        <>
+          <hr />
+          {group.map(([icon, label, keys, type, run, attrs]) => (
+            <Tool
+              icon={icon}
+              label={label}
+              keys={keys}
+              on={small && editor.isActive(type, attrs)}
+              onClick={() => run(editor.chain().focus()).run()}
+            />
+          ))}
+        </>
+      ))}
+      {isSafeLink(href) && (
+        <a class="follow" href={href} target="_blank" rel="noopener noreferrer">
+          <span>{href}</span> <Icon of={ExternalLink} />
+        </a>
+      )}
+      {linking && (
+        <Prompt
+          title="Link"
+          label="Address (leave it empty to remove the link)"
+          value={href}
+          action="Apply"
+          onSubmit={setLink}
+          onClose={() => setLinking(false)}
+        />
+      )}
+    </div>
+  );
+}

@@ -1,0 +1,127 @@
+// One open manuscript: its bar, page and panels.
+
+import { Editor } from "@tiptap/core";
+import { Code } from "@tiptap/extension-code";
+import { StarterKit } from "@tiptap/starter-kit";
+import { ChartLine, MessagesSquare } from "lucide";
+import type { ComponentChildren } from "preact";
+import { useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
+import type { Manuscript, Stet } from "../src/browser.js";
+import { isSafeLink } from "../src/prosemirror/index.js";
+import { LongText, starterKit, StetExtension } from "../src/tiptap.js";
+import { levelOn } from "../src/token.js";
+import { writerName, type Account } from "./account.js";
+import { CommentsPanel, Margin, useComments } from "./comments.js";
+import { fillSample, sampleName } from "./sample.js";
+import { Share } from "./share.js";
+import { Notices, StatusPill } from "./status.js";
+import { StoragePanel } from "./storage.js";
+import { commentsOf } from "./threads.js";
+import { Toolbar } from "./toolbar.js";
+import { Avatar, listen, Tool, useRefresh } from "./ui.js";
+
+interface Props {
+  stet: Stet;
+  account: Account;
+  name: string;
+  menu: ComponentChildren;
+}
+
+export function Workspace(props: Props) {
+  const { stet, name } = props;
+  const opening = useMemo(() => Promise.all([stet.open(name), stet.open(commentsOf(name))]), []);
+  const [opened, setOpened] = useState<[Manuscript, Manuscript] | Error>();
+  useLayoutEffect(() => {
+    opening.then(setOpened, setOpened);
+    if (name === sampleName) fillSample(stet).catch(() => {});
+    return () => void opening.then((both) => both.forEach((manuscript) => manuscript.close())).catch(() => {});
+  }, []);
+  if (Array.isArray(opened)) return <Open {...props} doc={opened[0]} notes={opened[1]} />;
+  return (
+    <main class="workspace">
+      <header class="bar">
+        {props.menu}
+        <h1>{name}</h1>
+      </header>
+      <div class="blank">{opened ? <p class="problem">{opened.message}</p> : <p class="later">Opening…</p>}</div>
+    </main>
+  );
+}
+
+function makeEditor(manuscript: Manuscript): Editor {
+  const link = { openOnClick: false, isAllowedUri: isSafeLink, defaultProtocol: "https", linkOnPaste: true };
+  return new Editor({
+    extensions: [
+      StarterKit.configure({ ...starterKit, link, code: false }),
+      Code.extend({ excludes: "" }),
+      StetExtension.configure({ manuscript }),
+      LongText,
+    ],
+    injectCSS: false,
+    editorProps: {
+      attributes: { "aria-label": "Manuscript", "aria-multiline": "true" },
+      scrollMargin: 80,
+      scrollThreshold: 40,
+    },
+  });
+}
+
+function Open({ account, name, menu, doc, notes }: Props & { doc: Manuscript; notes: Manuscript }) {
+  const editor = useMemo(() => makeEditor(doc), []);
+  const page = useRef<HTMLDivElement>(null);
+  const [panel, setPanel] = useState<"comments" | "storage" | "share">();
+  const comments = useComments(editor, notes, () => writerName(account));
+  useLayoutEffect(() => {
+    page.current!.append(editor.view.dom);
+    if (matchMedia("(pointer: fine)").matches) editor.view.focus();
+    return () => editor.destroy();
+  }, []);
+  useEffect(() => {
+    const unsafe = () => doc.status.state === "writing" || notes.status.state === "writing";
+    return listen(window, "beforeunload", (event: Event) => unsafe() && event.preventDefault());
+  }, []);
+
+  const toggle = (which: typeof panel) => () => setPanel(panel === which ? undefined : which);
+  const close = () => setPanel(undefined);
+  return (
+    <main class={`workspace ${panel === "comments" || panel === "storage" ? "with-panel" : ""}`}>
+      <header class="bar">
+        {menu}
+        <h1>{name}</h1>
+        <StatusPill doc={doc} notes={notes} />
+        <Peers doc={doc} />
+        <Tool icon={MessagesSquare} label="Comments" on={panel === "comments"} onClick={toggle("comments")} />
+        <Tool icon={ChartLine} label="Storage" on={panel === "storage"} onClick={toggle("storage")} />
+        <button class="primary" onClick={toggle("share")}>
+          Share
+        </button>
+      </header>
+      <Toolbar editor={editor} doc={doc} onComment={comments.start} />
+      <Notices doc={doc} notes={notes} />
+      <div class="scroller">
+        <div class="sheet">
+          <div class="page" ref={page} />
+          {panel !== "comments" && <Margin comments={comments} />}
+        </div>
+      </div>
+      {panel === "comments" && <CommentsPanel comments={comments} onClose={close} />}
+      {panel === "storage" && (
+        <StoragePanel doc={doc} account={account} canCut={levelOn(account, name) === "admin"} onClose={close} />
+      )}
+      {panel === "share" && <Share doc={doc} account={account} onClose={close} />}
+    </main>
+  );
+}
+
+function Peers({ doc }: { doc: Manuscript }) {
+  useRefresh((refresh) => [doc.on("peers", refresh)], [doc], 300);
+  const names = [...new Set(doc.peers.map((peer) => peer.name))];
+  return (
+    <div class="peers">
+      {names.slice(0, 4).map((name) => (
+        <Avatar key={name} name={name} />
+      ))}
+      {names.length > 4 && <small>+{names.length - 4}</small>}
+    </div>
+  );
+}

@@ -1,0 +1,337 @@
+// Package engine is what runs in the JavaScript client's worker: a protocol.Replica, and a session for each manuscript
+// that a page has open. It does no I/O. Its messages are described in web/src/messages.ts.
+package engine
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/text"
+)
+
+// A Host does an engine's I/O. None of its methods may call back before it returns.
+type Host interface {
+	Post(tab string, message []byte)
+	Read(name string) // answered by Loaded
+	Write(protocol.DocWrite)
+	Remove(name string)
+	Dial()
+	Hangup()
+	Send(message []byte)
+}
+
+// Config is what an engine starts with.
+type Config struct {
+	Token, Name string
+	Types       text.Types // besides the default ones
+	Stored      []string   // the manuscripts on the disk
+}
+
+// Manuscripts that no page asks for are loaded this far apart, so that they do not hold up those that one does.
+const backgroundPause = 2 * time.Second
+
+// An Engine is one laptop. After any call, its host calls Poll.
+type Engine struct {
+	*protocol.Replica
+	host     Host
+	config   Config
+	now      time.Duration
+	docs     map[string]*manuscript
+	sessions map[[2]string]*session // by tab and id
+	nextLoad time.Duration
+	cutOff   bool // the last connection, or attempt at one, has ended
+}
+
+// New returns an engine whose clock starts at 0.
+func New(host Host, c Config, random func() uint64) *Engine {
+	types := maps.Clone(text.DefaultTypes)
+	maps.Copy(types, c.Types)
+	c.Types = types
+	return &Engine{
+		Replica: protocol.NewReplica(1, c.Token, random), host: host, config: c,
+		docs: map[string]*manuscript{}, sessions: map[[2]string]*session{}, nextLoad: backgroundPause,
+	}
+}
+
+type request struct {
+	Op, Session, Name, Token string
+	Call, Seen               int
+	Patch                    delta.Delta
+	Shown, Base              *delta.Delta
+	Group                    bool
+	Selection                [2]int
+}
+
+// Request takes a message from a tab.
+func (e *Engine) Request(tab string, message []byte) error {
+	var r request
+	if err := json.Unmarshal(message, &r); err != nil {
+		return err
+	}
+	switch r.Op {
+	case "token":
+		if r.Token != e.config.Token {
+			e.config.Token = r.Token
+			e.SetToken(r.Token)
+		}
+	case "name":
+		e.config.Name = r.Name
+		for _, m := range e.docs {
+			m.announceAt = 0
+		}
+	case "list":
+		e.answer(tab, r.Call, e.list(), nil)
+	case "storage":
+		m := e.manuscript(r.Name)
+		m.whenLoaded(func() {
+			if m.err != nil {
+				e.answer(tab, r.Call, nil, m.err)
+			} else {
+				e.answer(tab, r.Call, m.storage(), nil)
+			}
+		})
+	case "leave":
+		m := e.manuscript(r.Name)
+		m.whenLoaded(func() { m.leave(func(err error) { e.answer(tab, r.Call, nil, err) }) })
+	case "open":
+		s := &session{manuscript: e.manuscript(r.Name), tab: tab, id: r.Session}
+		e.sessions[[2]string{tab, r.Session}] = s
+		s.whenLoaded(func() { s.open(r) })
+	default:
+		if s := e.sessions[[2]string{tab, r.Session}]; s != nil {
+			s.whenLoaded(func() { s.handle(r) })
+		}
+	}
+	return nil
+}
+
+// Drop ends the sessions of a tab that has gone.
+func (e *Engine) Drop(tab string) {
+	for _, s := range e.sessions {
+		if s.tab == tab {
+			s.whenLoaded(s.close)
+		}
+	}
+}
+
+func (e *Engine) answer(tab string, call int, value any, err error) {
+	e.host.Post(tab, marshal(map[string]any{"call": call, "value": value, "error": reason(err)}))
+}
+
+func reason(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
+}
+
+func marshal(v any) []byte {
+	b, _ := json.Marshal(v) // only plain values are passed
+	return b
+}
+
+func (e *Engine) list() []map[string]any {
+	list := []map[string]any{}
+	for _, name := range e.config.Stored {
+		waiting := 0
+		if m := e.docs[name]; m != nil && m.laptop != nil {
+			waiting = m.laptop.Status().Unsaved
+		}
+		list = append(list, map[string]any{"name": name, "waiting": waiting})
+	}
+	return list
+}
+
+// A manuscript is one that the laptop holds, whether or not any page has it open.
+type manuscript struct {
+	engine   *Engine
+	name     string
+	laptop   *protocol.Laptop
+	err      error // why there is no laptop
+	readOnly bool
+	ready    bool
+	waiting  []func() // until it is ready
+	onLeft   []func(error)
+
+	attached []*session
+	changes  []delta.Delta // that no session has been given yet
+	presence
+}
+
+// manuscript returns one by name, and starts to load it if need be.
+func (e *Engine) manuscript(name string) *manuscript {
+	m := e.docs[name]
+	if m == nil {
+		m = &manuscript{engine: e, name: name}
+		if m.err = protocol.CheckName(name); m.err != nil {
+			m.ready = true
+			return m
+		}
+		e.docs[name] = m
+		e.host.Read(name)
+	}
+	return m
+}
+
+// Loaded answers Host.Read.
+func (e *Engine) Loaded(name string, writes [][]byte, readOnly bool, err error) {
+	m := e.docs[name]
+	if m.readOnly, m.err = readOnly, err; err == nil {
+		m.laptop, m.err = e.Open(name, writes, protocol.Options{
+			Name: e.config.Name, ReadOnly: readOnly, Types: e.config.Types, OnNotice: m.notice, OnPresence: m.hear,
+		})
+	}
+	if m.err == nil && !slices.Contains(e.config.Stored, name) {
+		e.config.Stored = append(e.config.Stored, name)
+	}
+}
+
+func (m *manuscript) whenLoaded(f func()) {
+	if m.ready {
+		f()
+	} else {
+		m.waiting = append(m.waiting, f)
+	}
+}
+
+// loaded reports whether the manuscript can be shown. One that this laptop has never seen is fetched first if that is
+// possible, or the first keystrokes would be written into an empty text.
+func (m *manuscript) loaded() bool {
+	if m.laptop == nil {
+		return m.err != nil
+	}
+	s := m.laptop.Status()
+	return m.laptop.Ledger().Index > 0 || s.Unsaved > 0 || s.Following || s.Refusal != nil || m.engine.cutOff
+}
+
+func (m *manuscript) leave(done func(error)) {
+	switch {
+	case m.err != nil:
+		done(m.err)
+	case len(m.attached) > 0:
+		done(errors.New("close the manuscript, in every tab, before leaving it"))
+	default:
+		m.laptop.Leave()
+		m.engine.Touch(m.name)
+		m.onLeft = append(m.onLeft, done)
+	}
+}
+
+func (m *manuscript) notice(n protocol.Notice) {
+	// A refusal is part of the status.
+	if kind, ok := map[protocol.NoticeKind]string{protocol.Salvaged: "salvage", protocol.Alarm: "alarm"}[n.Kind]; ok {
+		for _, s := range m.attached {
+			s.queue(0, marshal(map[string]any{"type": "notice", "notice": map[string]string{"kind": kind, "message": n.Reason}}))
+		}
+	}
+}
+
+// DiskFailed is Replica.WriteFailed, and tells the pages.
+func (e *Engine) DiskFailed(name, why string, now time.Duration) {
+	if e.WriteFailed(name, now); e.docs[name] != nil {
+		e.docs[name].notice(protocol.Notice{Kind: protocol.Alarm, Reason: fmt.Sprintf("the disk refused a write (%s); free some space, and keep this open", why)})
+	}
+}
+
+func (m *manuscript) storage() map[string]any {
+	ledger := m.laptop.Ledger()
+	samples, pins := []map[string]uint64{}, []map[string]any{}
+	for _, s := range ledger.Samples {
+		samples = append(samples, map[string]uint64{"time": s.Time, "stored": s.Stored, "uncompacted": s.Uncompacted})
+	}
+	for _, member := range ledger.Members {
+		if !member.Gone() {
+			pins = append(pins, map[string]any{
+				"id": laptopID(member.ID), "name": member.Name, "mine": member.ID == m.laptop.ID(),
+				"cut": min(member.Held, member.Granted), "since": member.Seen,
+			})
+		}
+	}
+	return map[string]any{"cut": ledger.Newest().Cut, "samples": samples, "pins": pins}
+}
+
+func laptopID(id uint64) string { return strconv.FormatUint(id, 16) }
+
+// Connected reports that dialing has succeeded.
+func (e *Engine) Connected(now time.Duration) {
+	e.cutOff = false
+	e.Replica.Connected(now)
+}
+
+// Disconnected reports that dialing has failed or the connection has broken.
+func (e *Engine) Disconnected(now time.Duration) {
+	e.cutOff = true
+	e.Replica.Disconnected(now)
+}
+
+// Poll has the host do all that is due, and returns when to call it again at the latest.
+func (e *Engine) Poll(now time.Duration) (wake time.Duration) {
+	e.now = now
+	if now >= e.nextLoad {
+		e.nextLoad = now + backgroundPause
+		if i := slices.IndexFunc(e.config.Stored, func(name string) bool { return e.docs[name] == nil }); i >= 0 {
+			e.manuscript(e.config.Stored[i])
+		}
+	}
+	for _, m := range e.docs {
+		m.tend()
+	}
+	ready := e.Replica.Poll(now)
+	for _, w := range ready.Writes {
+		if e.docs[w.Name] != nil {
+			e.host.Write(w)
+		}
+	}
+	if ready.Hangup {
+		e.cutOff = true
+		e.host.Hangup()
+	}
+	if ready.Dial {
+		e.host.Dial()
+	}
+	for _, message := range ready.Send {
+		e.host.Send(message)
+	}
+	for _, s := range e.sessions {
+		s.deliver()
+	}
+	if ready.Hangup {
+		return now
+	}
+	return min(ready.Wake, e.nextLoad)
+}
+
+func (m *manuscript) tend() {
+	e := m.engine
+	if !m.ready && m.loaded() {
+		m.ready = true
+		for _, f := range m.waiting {
+			f()
+		}
+		m.waiting = nil
+	}
+	switch {
+	case m.laptop == nil:
+	case m.laptop.Status().Left:
+		for _, s := range slices.Clone(m.attached) {
+			s.fail(protocol.ErrLeft)
+		}
+		e.Close(m.name)
+		e.host.Remove(m.name)
+		delete(e.docs, m.name)
+		e.config.Stored = slices.DeleteFunc(e.config.Stored, func(name string) bool { return name == m.name })
+		for _, done := range m.onLeft {
+			done(nil)
+		}
+	default:
+		m.publish(nil)
+		m.tendPresence()
+	}
+}

@@ -1,0 +1,57 @@
+/**
+ * Stet in a browser.
+ *
+ *     const stet = connect({ url: "https://stet.example.org", token });
+ *     const doc = await stet.open("novel");
+ *     await doc.insert(0, "Call me Ishmael.");
+ *
+ * @module
+ */
+
+import { setupFor, Stet, type Options } from "./client.js";
+import { channelName, type FromTab, type ToTabs } from "./tabs.js";
+
+export * from "./client.js";
+
+export interface BrowserOptions extends Options {
+  /** Where the package's `worker.js` and `stet.wasm` are served, if your bundler does not find them by itself. */
+  workerUrl?: string;
+  wasmUrl?: string;
+}
+
+/** Starts a laptop. All tabs that use the same database are one laptop, also offline. */
+export function connect(options: BrowserOptions): Stet {
+  if (!navigator.locks) throw new Error("stet: this page must be served over HTTPS or from localhost");
+  const wasm = new URL(options.wasmUrl ?? new URL("./stet.wasm", import.meta.url), location.href);
+  const setup = setupFor(options, "stet", wasm.href);
+  return new Stet(options.token, (listener) => {
+    const worker = options.workerUrl
+      ? new Worker(options.workerUrl, { type: "module" })
+      : new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
+    worker.onerror = (event) => listener.fail(event.message || "the worker could not be loaded; set workerUrl");
+    worker.onmessage = (event) => listener.fail(event.data);
+    worker.postMessage(setup);
+
+    const tab = crypto.randomUUID();
+    const open = (to: string) => new BroadcastChannel(channelName(setup.database, to));
+    const [toEngine, fromEngine, toAll] = [open("engine"), open(tab), open("tabs")];
+    const post = (message: FromTab) => toEngine.postMessage(message);
+    let engine = "";
+    toAll.onmessage = fromEngine.onmessage = ({ data }: MessageEvent<ToTabs>) => {
+      if (data.message !== undefined) return void (data.engine === engine && listener.message(data.message));
+      if (engine !== (engine = data.engine)) listener.ready();
+    };
+    // The engine learns from this lock when the tab has gone.
+    let release = () => {};
+    const closed = new Promise<void>((resolve) => (release = resolve));
+    void navigator.locks.request(fromEngine.name, () => (post({ tab }), closed));
+    return {
+      send: (message) => post({ tab, engine, message }),
+      async close() {
+        worker.terminate();
+        for (const channel of [toEngine, fromEngine, toAll]) channel.close();
+        release();
+      },
+    };
+  });
+}

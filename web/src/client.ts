@@ -1,0 +1,150 @@
+import { Manuscript } from "./manuscript.js";
+import type { MarkType, Reply, Request, Setup, Summary } from "./messages.js";
+import { readToken } from "./token.js";
+
+export type { Attributes, Delta, Op } from "./delta.js";
+export type { Change, Manuscript, Status } from "./manuscript.js";
+export type { Copy, MarkType, Notice, Peer, Storage, Summary } from "./messages.js";
+
+export interface Options {
+  /** The server, such as `https://stet.example.org`. */
+  url: string;
+  /** An access token, from `stet token` or your own backend. */
+  token: string;
+  /** What co-editors see beside this writer's cursor. */
+  name?: string;
+  /** Where this laptop keeps its manuscripts: an IndexedDB name in a browser, a directory under Node. One for each user. */
+  database?: string;
+  /** Types of mark besides the usual ones. */
+  types?: Record<string, MarkType>;
+}
+
+/** @internal The way to whichever engine is running now. */
+export interface Transport {
+  send(message: string): void;
+  close(): Promise<void>;
+}
+
+/** @internal */
+export interface Listener {
+  /** An engine has started. What was sent to an earlier one may have been lost. */
+  ready(): void;
+  message(message: string): void;
+  fail(error: string): void;
+}
+
+/** @internal */
+export function setupFor(options: Options, database: string, wasm: string): Setup {
+  const url = new URL("v1/sync", options.url.replace(/\/?$/, "/").replace(/^http/, "ws"));
+  return {
+    database: options.database ?? database,
+    url: url.href,
+    token: options.token,
+    name: options.name ?? readToken(options.token)?.subject ?? "",
+    types: options.types,
+    wasm,
+  };
+}
+
+/** A laptop: a full replica of every manuscript that it has opened. It works with or without a network. */
+export class Stet {
+  readonly #transport: Transport;
+  readonly #manuscripts = new Set<Manuscript>();
+  readonly #calls = new Map<number, { request: Request; resolve(value: never): void; reject(error: Error): void }>();
+  #serial = 0;
+  #token: string;
+  #ready = false;
+  #error?: string;
+
+  /** @internal Use `connect`. */
+  constructor(token: string, start: (listener: Listener) => Transport) {
+    this.#token = token;
+    this.#transport = start({
+      ready: () => {
+        this.#ready = true;
+        this.setToken(this.#token);
+        for (const manuscript of this.#manuscripts) manuscript.attach(String(++this.#serial));
+        for (const { request } of this.#calls.values()) this.#send(request);
+      },
+      message: (message) => this.#receive(JSON.parse(message)),
+      fail: (error) => this.#fail(error),
+    });
+  }
+
+  /** Opens a manuscript from this laptop's disk. One that is not there is fetched first, if online. A new name makes an empty one. */
+  open(name: string): Promise<Manuscript> {
+    return new Promise((resolve, reject) => {
+      if (this.#error) throw new Error(`stet: ${this.#error}`);
+      const owner = {
+        send: (request: Request) => this.#send(request),
+        call: <T>(op: "storage" | "copies") => this.#call<T>({ op, call: ++this.#serial, name }),
+        forget: (manuscript: Manuscript) => void this.#manuscripts.delete(manuscript),
+      };
+      const manuscript: Manuscript = new Manuscript(name, owner, (error) => {
+        if (!error) return resolve(manuscript);
+        owner.forget(manuscript);
+        reject(new Error(`stet: cannot open ${name}: ${error}`));
+      });
+      this.#manuscripts.add(manuscript);
+      manuscript.attach(String(++this.#serial));
+    });
+  }
+
+  /** The manuscripts on this laptop. */
+  list(): Promise<Summary[]> {
+    return this.#call({ op: "list", call: ++this.#serial });
+  }
+
+  /** Gives up a manuscript: once its edits are saved, this laptop releases its pin and removes its copy. */
+  leave(name: string): Promise<void> {
+    return this.#call({ op: "leave", call: ++this.#serial, name });
+  }
+
+  /** Replaces the token, as before it expires. No edit is lost in between. */
+  setToken(token: string): void {
+    this.#send({ op: "token", token: (this.#token = token) });
+  }
+
+  /** Changes what co-editors see beside this writer's cursor. */
+  setName(name: string): void {
+    this.#send({ op: "name", name });
+  }
+
+  /** Waits for the disk, and stops. Edits that the service lacks are sent the next time. */
+  async close(): Promise<void> {
+    await Promise.all([...this.#manuscripts].map((manuscript) => manuscript.close()));
+    this.#fail("the client is closed");
+    await this.#transport.close();
+  }
+
+  #call<T>(request: Request & { call: number }): Promise<T> {
+    return new Promise((resolve, reject) => {
+      if (this.#error) throw new Error(`stet: ${this.#error}`);
+      this.#calls.set(request.call, { request, resolve, reject });
+      this.#send(request);
+    });
+  }
+
+  #send(request: Request) {
+    if (this.#ready) this.#transport.send(JSON.stringify(request));
+  }
+
+  #receive(reply: Reply) {
+    if ("session" in reply) {
+      return [...this.#manuscripts]
+        .find((manuscript) => manuscript.session === reply.session)
+        ?.receive(reply.events, reply.status);
+    }
+    const call = this.#calls.get(reply.call);
+    this.#calls.delete(reply.call);
+    if (reply.error) call?.reject(new Error(`stet: ${reply.error}`));
+    else call?.resolve(reply.value as never);
+  }
+
+  #fail(error: string) {
+    [this.#ready, this.#error] = [false, this.#error ?? error];
+    for (const manuscript of [...this.#manuscripts]) manuscript.fail(error);
+    for (const call of this.#calls.values()) call.reject(new Error(`stet: ${error}`));
+    this.#calls.clear();
+  }
+}

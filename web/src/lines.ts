@@ -1,0 +1,83 @@
+import { Builder, compose, length, Reader, type Delta } from "./delta.js";
+
+/** A paragraph with the "\n" that ends it, which only the last may lack. It never changes: an edit makes a new one. */
+export interface Line {
+  readonly ops: Delta;
+  readonly length: number;
+}
+
+/** A document held as lines, so that an edit touches only those that it changes. */
+export class Lines {
+  constructor(public all: readonly Line[] = []) {}
+
+  static of(doc: Delta): Lines {
+    const lines: Line[] = [];
+    let ops: Delta = [];
+    const end = () => {
+      lines.push({ ops, length: length(ops) });
+      ops = [];
+    };
+    for (const op of doc) {
+      if (!op.insert!.includes("\n")) ops.push(op);
+      else {
+        for (const insert of op.insert!.split(/(?<=\n)/)) {
+          ops.push({ ...op, insert });
+          if (insert.endsWith("\n")) end();
+        }
+      }
+    }
+    if (ops.length > 0) end();
+    return new Lines(lines);
+  }
+
+  get length(): number {
+    return this.all.reduce((n, line) => n + line.length, 0);
+  }
+
+  slice(from = 0, to = Infinity): Delta {
+    const out = new Builder();
+    let at = 0;
+    for (const line of this.all) {
+      if (at >= to) break;
+      if (at + line.length > from) {
+        const reader = new Reader(line.ops);
+        reader.read(from - at);
+        out.concat(reader.read(to - Math.max(at, from)));
+      }
+      at += line.length;
+    }
+    return out.done();
+  }
+
+  /** Returns the document after a patch. */
+  apply(patch: Delta): Lines {
+    const reader = new Reader(patch);
+    const out: Line[] = [];
+    let open: Delta = []; // what has been made since the last line that was kept
+    const flush = () => {
+      for (const line of Lines.of(new Builder().concat(open).done()).all) out.push(line);
+      open = [];
+    };
+    for (const line of this.all) {
+      const untouched = reader.op.retain && !reader.op.attributes && reader.left >= line.length;
+      if (untouched && (open.length === 0 || endsLine(open)) && endsLine(line.ops)) {
+        if (open.length > 0) flush();
+        out.push(line);
+        reader.take(line.length);
+        continue;
+      }
+      const part: Delta = [];
+      for (let left = line.length; left > 0 && !reader.done;) {
+        const op = reader.take(reader.op.insert ? undefined : left);
+        left -= op.retain ?? op.delete ?? 0;
+        part.push(op);
+      }
+      for (const op of compose(line.ops, part)) open.push(op);
+    }
+    open = open.concat(reader.read(Infinity).filter((op) => op.insert));
+    flush();
+    return new Lines(out);
+  }
+}
+
+export const endsLine = (ops: Delta): boolean => ops.at(-1)?.insert!.endsWith("\n") ?? false;

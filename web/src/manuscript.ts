@@ -1,0 +1,290 @@
+import { compose, normalize, textOf, transform, transformPosition, type Attributes, type Delta } from "./delta.js";
+import { Lines } from "./lines.js";
+import type { Copy, EngineStatus, Event, Notice, Peer, Request, Storage } from "./messages.js";
+
+export interface Change {
+  patch: Delta;
+  /** `undo` is for a redo too. `remote` includes other tabs. */
+  source: "local" | "undo" | "remote";
+}
+
+export interface Status extends EngineStatus {
+  /**
+   * Where the work is.
+   * - `writing`: the newest edits are on their way to this laptop's disk.
+   * - `offline`: everything is on that disk, and `waiting` edits will be sent later.
+   * - `syncing`: everything is on that disk, and is being sent, or this laptop is catching up.
+   * - `saved`: the service has everything.
+   */
+  state: "writing" | "offline" | "syncing" | "saved";
+}
+
+interface Events {
+  change: Change;
+  status: Status;
+  peers: Peer[];
+  notice: Notice;
+}
+
+/** @internal What a manuscript needs from its client. */
+export interface Owner {
+  send(request: Request): void;
+  call<T>(op: "storage" | "copies"): Promise<T>;
+  forget(manuscript: Manuscript): void;
+}
+
+interface Pending {
+  patch: Delta;
+  settle(error?: string): void;
+}
+
+/** An open manuscript. Positions count Unicode code points. */
+export class Manuscript {
+  /** @internal The text as the page shows it: `#durable` and then every `#pending`. */
+  lines = new Lines();
+  /** @internal */
+  session = "";
+  peers: Peer[] = [];
+
+  readonly #owner: Owner;
+  readonly #listeners = new Map<keyof Events, Set<(value: never) => void>>();
+  #durable = this.lines;
+  #pending: Pending[] = [];
+  /** Patches received in this session, and how many of those the engine knows of. */
+  #seen = 0;
+  #reported = 0;
+  #engine: EngineStatus = {
+    connected: false,
+    caughtUp: false,
+    waiting: 0,
+    readOnly: false,
+    canUndo: false,
+    canRedo: false,
+    cut: 0,
+  };
+  #announced = "";
+  #unheard: Notice[] = [];
+  #loading?: (error?: string) => void;
+  #closed = false;
+  #failed = false;
+
+  /** @internal */
+  constructor(
+    readonly name: string,
+    owner: Owner,
+    loaded: (error?: string) => void,
+  ) {
+    this.#owner = owner;
+    this.#loading = loaded;
+  }
+
+  get length(): number {
+    return this.lines.length;
+  }
+
+  get readOnly(): boolean {
+    return this.#engine.readOnly || this.#closed;
+  }
+
+  get status(): Status {
+    const { connected, caughtUp, waiting } = this.#engine;
+    const state =
+      this.#pending.length > 0 ? "writing" : !connected ? "offline" : waiting > 0 || !caughtUp ? "syncing" : "saved";
+    return { ...this.#engine, state };
+  }
+
+  /** Returns the manuscript, or a part of it, as a Quill Delta. */
+  delta(from?: number, to?: number): Delta {
+    return this.lines.slice(from, to);
+  }
+
+  text(from?: number, to?: number): string {
+    return textOf(this.delta(from, to));
+  }
+
+  /**
+   * Applies a patch. It shows at once, and the promise resolves when it is on this laptop's disk.
+   * With `group` set, it is undone together with the edit before it.
+   */
+  edit(patch: Delta, { group = false } = {}): Promise<void> {
+    patch = normalize(patch, this.length);
+    if (patch.length === 0) return Promise.resolve();
+    return this.#submit({ op: "edit", ...this.#header(), patch, group }, patch);
+  }
+
+  /** Inserts text with exactly the given format. */
+  insert(at: number, text: string, attributes?: Attributes): Promise<void> {
+    return this.edit([{ retain: at }, { insert: text, attributes }]);
+  }
+
+  delete(at: number, length: number): Promise<void> {
+    return this.edit([{ retain: at }, { delete: length }]);
+  }
+
+  /** Sets marks, such as `{bold: true}` or `{comment: {c1: true}}`, or removes them with null. */
+  format(at: number, length: number, attributes: Attributes): Promise<void> {
+    return this.edit([{ retain: at }, { retain: length, attributes }]);
+  }
+
+  /** Takes back the last edit made through this object. The result arrives as a change. */
+  undo(): Promise<void> {
+    return this.#submit({ op: "undo", ...this.#header() }, []);
+  }
+
+  redo(): Promise<void> {
+    return this.#submit({ op: "redo", ...this.#header() }, []);
+  }
+
+  /** Tells co-editors where this writer's cursor or selection is. */
+  select(anchor: number, head = anchor): void {
+    this.#owner.send({ op: "select", ...this.#header(), selection: [anchor, head] });
+  }
+
+  /** Resolves when the service has all of this laptop's edits, and this laptop has caught up. Offline, it waits. */
+  saved(): Promise<void> {
+    return new Promise((resolve) => {
+      const check = () => this.status.state === "saved" && (stop(), resolve());
+      const stop = this.on("status", check);
+      check();
+    });
+  }
+
+  storage(): Promise<Storage> {
+    return this.#owner.call("storage");
+  }
+
+  /** The versions that this laptop kept aside before each salvage, oldest first. */
+  copies(): Promise<Copy[]> {
+    return this.#owner.call("copies");
+  }
+
+  /** Adds a listener, and returns a function that removes it. */
+  on<K extends keyof Events>(type: K, listener: (value: Events[K]) => void): () => void {
+    const listeners = this.#listeners.get(type) ?? new Set();
+    this.#listeners.set(type, listeners.add(listener));
+    if (type === "notice") for (const notice of this.#unheard.splice(0)) this.#emit("notice", notice);
+    return () => void listeners.delete(listener);
+  }
+
+  /** Waits for the disk and stops following the manuscript. The laptop still holds it, and goes on syncing it. */
+  async close(): Promise<void> {
+    this.#closed = true;
+    if (this.#pending.length > 0)
+      await new Promise<void>((resolve) => this.on("status", () => this.#pending.length > 0 || resolve()));
+    this.#owner.send({ op: "close", ...this.#header() });
+    this.#owner.forget(this);
+    this.#listeners.clear();
+  }
+
+  /** @internal Starts a session, with a first engine or with the successor of one that died. */
+  attach(session: string): void {
+    [this.session, this.#seen, this.#reported] = [session, 0, 0];
+    if (this.#loading) return this.#owner.send({ op: "open", session, name: this.name });
+    const lost = this.#pending.splice(0);
+    const base = lost.length > 0 ? this.#durable.slice() : undefined;
+    this.#owner.send({ op: "open", session, name: this.name, shown: this.delta(), base });
+    // The new engine acknowledges them all at once, before its first patch.
+    if (base)
+      this.#pending.push({
+        patch: lost.map((p) => p.patch).reduce(compose),
+        settle: (error) => lost.forEach((p) => p.settle(error)),
+      });
+  }
+
+  /** @internal */
+  receive(events: Event[], status: EngineStatus): void {
+    if (this.#failed) return;
+    this.#engine = status;
+    for (const event of events) {
+      if (event.type === "loaded") {
+        this.lines = this.#durable = Lines.of(event.doc);
+        this.#loading?.();
+        this.#loading = undefined;
+      } else if (event.type === "ack") {
+        const { patch, settle } = this.#pending.shift()!;
+        this.#durable = this.#pending.length > 0 ? this.#durable.apply(patch) : this.lines;
+        settle(event.error);
+        if (event.error) this.#notify({ kind: "refused", message: event.error });
+      } else if (event.type === "patch") this.#receivePatch(event.patch, event.undo ? "undo" : "remote");
+      else if (event.type === "peers") {
+        this.peers = this.#pending.reduce((peers, { patch }) => movePeers(peers, patch), event.peers);
+        this.#emit("peers", this.peers);
+      } else if (event.type === "notice") this.#notify(event.notice);
+      else this.fail(event.error);
+    }
+    if (this.#seen - this.#reported >= 32) this.#owner.send({ op: "seen", ...this.#header() });
+    this.#announce();
+  }
+
+  /** @internal The engine cannot go on with this manuscript. */
+  fail(error: string): void {
+    this.#failed = true;
+    this.#loading?.(error);
+    this.#engine = { ...this.#engine, connected: false, readOnly: true, error };
+    for (const { settle } of this.#pending.splice(0)) settle(error);
+    this.#notify({ kind: "alarm", message: error });
+    this.#announce();
+  }
+
+  #submit(request: Request, patch: Delta): Promise<void> {
+    if (this.readOnly) throw new Error(`stet: ${this.name} is ${this.#closed ? "closed" : "open for reading only"}`);
+    const durable = new Promise<void>((resolve, reject) => {
+      this.#pending.push({ patch, settle: (error) => (error ? reject(new Error(`stet: ${error}`)) : resolve()) });
+    });
+    durable.catch(() => {}); // a refusal is also a notice, so the caller need not wait
+    this.#owner.send(request);
+    this.#apply({ patch, source: "local" });
+    this.#announce();
+    return durable;
+  }
+
+  #receivePatch(patch: Delta, source: Change["source"]) {
+    this.#seen++;
+    const behind = this.#pending.length > 0;
+    if (behind) this.#durable = this.#durable.apply(patch);
+    for (const own of this.#pending)
+      [own.patch, patch] = [transform(patch, own.patch, false), transform(own.patch, patch, true)];
+    this.#apply({ patch, source });
+  }
+
+  #apply(change: Change) {
+    this.lines = this.lines.apply(change.patch);
+    if (this.#pending.length === 0) this.#durable = this.lines;
+    this.peers = movePeers(this.peers, change.patch);
+    if (change.patch.length > 0) this.#emit("change", change);
+  }
+
+  #header() {
+    this.#reported = this.#seen;
+    return { session: this.session, seen: this.#seen };
+  }
+
+  #notify(notice: Notice) {
+    if (this.#listeners.get("notice")?.size) this.#emit("notice", notice);
+    else this.#unheard = [...this.#unheard.slice(-9), notice];
+  }
+
+  #announce() {
+    const status = this.status;
+    if (this.#announced !== (this.#announced = JSON.stringify(status))) this.#emit("status", status);
+  }
+
+  #emit<K extends keyof Events>(type: K, value: Events[K]) {
+    for (const listener of [...(this.#listeners.get(type) ?? [])]) {
+      try {
+        listener(value as never);
+      } catch (error) {
+        // A listener's bug must not leave the page and the engine out of step.
+        queueMicrotask(() => {
+          throw error;
+        });
+      }
+    }
+  }
+}
+
+const movePeers = (peers: Peer[], patch: Delta): Peer[] =>
+  peers.map((peer) => ({
+    ...peer,
+    selection: peer.selection?.map((at) => transformPosition(patch, at, true)) as Peer["selection"],
+  }));

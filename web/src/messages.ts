@@ -1,0 +1,104 @@
+// What a page and the engine say to each other, as JSON. The other end is ../internal/engine.
+//
+// A session is one open Manuscript. Both ends change it at once, so each transforms what arrives over what it has sent
+// and the other had not yet seen. The engine answers an edit only when it is on disk, and holds back all later events.
+
+import type { Delta } from "./delta.js";
+
+export type Request =
+  // After a change of engine, `shown` is what the page has, and `base` is that without its unacknowledged edits.
+  | { op: "open"; session: string; name: string; shown?: Delta; base?: Delta }
+  | { op: "edit"; session: string; seen: number; patch: Delta; group: boolean }
+  | { op: "select"; session: string; seen: number; selection: [number, number] }
+  | { op: "seen" | "undo" | "redo" | "close"; session: string; seen: number }
+  | { op: "storage" | "leave" | "copies"; call: number; name: string }
+  | { op: "list"; call: number }
+  | { op: "token"; token: string }
+  | { op: "name"; name: string };
+
+export type Event =
+  | { type: "loaded"; doc: Delta }
+  | { type: "patch"; patch: Delta; undo?: boolean }
+  | { type: "ack"; error?: string }
+  | { type: "peers"; peers: Peer[] }
+  | { type: "notice"; notice: Notice }
+  | { type: "failed"; error: string };
+
+export type Reply =
+  { session: string; events: Event[]; status: EngineStatus } | { call: number; value?: unknown; error?: string };
+
+export interface EngineStatus {
+  /** Whether the service is reachable, and has accepted the token for this manuscript. */
+  connected: boolean;
+  /** Whether this laptop has all that the service has. */
+  caughtUp: boolean;
+  /** Edits on this laptop's disk that the service has not yet saved. */
+  waiting: number;
+  readOnly: boolean;
+  canUndo: boolean;
+  canRedo: boolean;
+  /** The newest cut that this laptop has. */
+  cut: number;
+  /** Why the manuscript is not syncing, if the service gave a reason. */
+  error?: string;
+}
+
+/** Somebody else who has the manuscript open. */
+export interface Peer {
+  id: string;
+  name: string;
+  selection?: [anchor: number, head: number];
+}
+
+/** Something that the writer should be told. */
+export interface Notice {
+  /**
+   * `salvage`: edits could not be placed exactly, and were remade by comparing versions.
+   * `alarm`: this laptop and the service disagreed, or the disk failed. `refused`: an edit was taken back.
+   */
+  kind: "salvage" | "alarm" | "refused";
+  message: string;
+}
+
+/** What this laptop showed just before a salvage. */
+export interface Copy {
+  /** Unix milliseconds. */
+  time: number;
+  delta: Delta;
+}
+
+/** How a type of mark behaves. One that is not declared does not grow. */
+export interface MarkType {
+  /** Text that a co-editor types at its end at the same time joins it, as with bold. */
+  grows?: boolean;
+  /** Several can cover the same text, each with its own name, as with comments. */
+  overlaps?: boolean;
+  /** It styles a paragraph, and sits on the "\n" that ends it. */
+  line?: boolean;
+}
+
+/** What the service stores for a manuscript, as far as this laptop has heard. Times are Unix seconds. */
+export interface Storage {
+  cut: number;
+  /** At some of the cuts: the bytes stored, and those that the whole history would have taken. */
+  samples: { time: number; stored: number; uncompacted: number }[];
+  /** The laptops that may still write under a cut, and when that cut was taken. */
+  pins: { id: string; name: string; cut: number; since: number; mine: boolean }[];
+}
+
+/** A manuscript that this laptop holds. */
+export interface Summary {
+  name: string;
+  waiting: number;
+}
+
+/** The first message to a worker. */
+export interface Setup {
+  /** The database's name, or its directory. */
+  database: string;
+  url: string;
+  token: string;
+  name: string;
+  types?: Record<string, MarkType>;
+  wasm: string;
+}

@@ -1,0 +1,29 @@
+/**
+ * Stet under Node. It is the same as in a browser, but keeps its manuscripts in a directory.
+ *
+ * @module
+ */
+
+import { fileURLToPath } from "node:url";
+import { Worker } from "node:worker_threads";
+import { setupFor, Stet, type Options } from "./client.js";
+
+export * from "./client.js";
+
+/** Starts a laptop. Only one process at a time can use its database. It keeps the process alive until it is closed. */
+export function connect(options: Options): Stet {
+  const workerData = setupFor(options, "stet-data", fileURLToPath(new URL("./stet.wasm", import.meta.url)));
+  return new Stet(options.token, (listener) => {
+    const worker = new Worker(new URL("./worker-node.js", import.meta.url), { workerData, execArgv: [] });
+    const exited = new Promise((resolve) => worker.once("exit", resolve));
+    worker.on("message", (message: string | null) => (message === null ? listener.ready() : listener.message(message)));
+    worker.on("error", (error) => listener.fail(error.message));
+    return {
+      send: (message) => worker.postMessage(message),
+      async close() {
+        worker.postMessage(null);
+        await exited;
+      },
+    };
+  });
+}

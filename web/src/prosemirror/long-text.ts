@@ -1,0 +1,112 @@
+// A book with a mark on every other word is half a million DOM nodes. Far from the screen and the selection, a paragraph
+// is drawn as its plain text instead, so that the browser can still search it and size it.
+
+import { DOMSerializer, type Node } from "prosemirror-model";
+import { Plugin, PluginKey } from "prosemirror-state";
+import { Decoration, DecorationSet, type EditorView, type NodeViewConstructor } from "prosemirror-view";
+
+/** A manuscript shorter than this is drawn in full. */
+const longEnough = 50_000;
+
+type Range = [from: number, to: number];
+
+/** The state is the range of positions that is near the screen. */
+const key = new PluginKey<Range>("stet-long-text");
+
+/** The top-level blocks that are within so many pixels of the screen. */
+export function visibleBlocks(view: EditorView, margin: number): Element[] {
+  const blocks = view.dom.children;
+  let [low, high] = [0, blocks.length];
+  while (low < high) {
+    const middle = (low + high) >> 1;
+    if (blocks[middle].getBoundingClientRect().bottom < -margin) low = middle + 1;
+    else high = middle;
+  }
+  const found = [];
+  for (
+    let i = low;
+    i < blocks.length && found.length < 300 && blocks[i].getBoundingClientRect().top < innerHeight + margin;
+    i++
+  )
+    found.push(blocks[i]);
+  return found;
+}
+
+const isAwake = (decorations: readonly Decoration[]) => decorations.some((decoration) => decoration.spec.awake);
+
+/** Speeds up very long manuscripts. It takes over the drawing of paragraphs. */
+export function longTextPlugin(): Plugin {
+  let size = 0;
+  const sleeps = (node: Node, view: EditorView, decorations: readonly Decoration[]) =>
+    node.childCount > 1 && size > longEnough && !isAwake(decorations) && isTopLevel(view.state.doc, node);
+
+  const paragraph: NodeViewConstructor = (node, view, _getPos, decorations) => {
+    const { dom, contentDOM } = DOMSerializer.renderSpec(document, node.type.spec.toDOM!(node));
+    const asleep = sleeps(node, view, decorations);
+    if (asleep) contentDOM!.textContent = node.textBetween(0, node.content.size, "", "\n");
+    return {
+      dom: dom as HTMLElement,
+      contentDOM: asleep ? null : contentDOM,
+      // A paragraph that has been woken stays awake, so that it keeps its height.
+      update: (next, nextDecorations) => (asleep ? next === node && !isAwake(nextDecorations) : next.sameMarkup(node)),
+    };
+  };
+
+  return new Plugin<Range>({
+    key,
+    state: {
+      init: () => [0, 4000],
+      apply: (tr, range) =>
+        tr.getMeta(key) ?? (tr.before.content.size < range[1] ? range : range.map((pos) => tr.mapping.map(pos))),
+    },
+    props: {
+      nodeViews: { paragraph },
+      decorations(state) {
+        const { doc, selection } = state;
+        if ((size = doc.content.size) <= longEnough) return null;
+        // The keyboard can take the cursor to either end of the text, or just past its own paragraph.
+        const ranges = [
+          key.getState(state)!,
+          ...[0, size, selection.anchor, selection.head].map((pos) => [pos - 1000, pos + 1000]),
+        ];
+        const awake: Decoration[] = [];
+        doc.forEach((node, pos) => {
+          const end = pos + node.nodeSize;
+          if (ranges.some(([from, to]) => pos <= to && from <= end))
+            awake.push(Decoration.node(pos, end, {}, awakeSpec));
+        });
+        return DecorationSet.create(doc, awake);
+      },
+    },
+    view(view) {
+      let frame = 0;
+      const look = () => {
+        frame = 0;
+        const blocks = size > longEnough ? visibleBlocks(view, 300) : [];
+        if (!blocks.some((block) => block.getAttribute("contenteditable") === "false" && block.tagName === "P")) return;
+        const [from, to] = [blocks[0], blocks.at(-1)!].map((block) => view.posAtDOM(block, 0));
+        view.dispatch(view.state.tr.setMeta(key, [from - 1000, to + 1000]));
+      };
+      const schedule = () => void (frame ||= requestAnimationFrame(look));
+      addEventListener("scroll", schedule, { capture: true, passive: true });
+      addEventListener("resize", schedule);
+      return {
+        update: (_, previous) => void (previous.doc !== view.state.doc && schedule()),
+        destroy() {
+          removeEventListener("scroll", schedule, { capture: true });
+          removeEventListener("resize", schedule);
+          cancelAnimationFrame(frame);
+        },
+      };
+    },
+  });
+}
+
+const awakeSpec = { awake: true };
+
+let topLevel: { doc: Node; nodes: Set<Node> } | undefined;
+
+function isTopLevel(doc: Node, node: Node): boolean {
+  if (topLevel?.doc !== doc) topLevel = { doc, nodes: new Set(doc.children) };
+  return topLevel.nodes.has(node);
+}

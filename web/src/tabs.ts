@@ -1,0 +1,18 @@
+// Every tab starts a worker, but only the one that holds a Web Lock runs the engine and touches the database. All tabs
+// reach it over broadcast channels. When its tab closes the next worker takes over, under a new engine id.
+
+/** `to` is "engine", "tabs" or one tab's id. */
+export const channelName = (database: string, to: string) => `stet ${database} ${to}`;
+
+/** Without a message, it asks which engine is running. */
+export interface FromTab {
+  tab: string;
+  engine?: string;
+  message?: string;
+}
+
+/** Without a message, it says that this engine is running. */
+export interface ToTabs {
+  engine: string;
+  message?: string;
+}

@@ -1,0 +1,56 @@
+/**
+ * Binds a Tiptap editor to a manuscript.
+ *
+ *     new Editor({ element, extensions: [StarterKit.configure(starterKit), StetExtension.configure({ manuscript })] });
+ *
+ * @module
+ */
+
+import { Extension, Mark } from "@tiptap/core";
+import type { Manuscript } from "./manuscript.js";
+import { longTextPlugin, redo, stetPlugin, undo } from "./prosemirror/index.js";
+
+/** Options for StarterKit. Stet has its own undo, and a trailing paragraph would be added once by every co-editor. */
+export const starterKit = { undoRedo: false, trailingNode: false } as const;
+
+/** Shows comments, as `<span data-comment="ID">`. They may overlap, and do not grow at their edges. */
+export const Comment = Mark.create({
+  name: "comment",
+  excludes: "",
+  inclusive: false,
+  addAttributes: () => ({ id: { parseHTML: (dom) => dom.getAttribute("data-comment"), rendered: false } }),
+  parseHTML: () => [{ tag: "span[data-comment]" }],
+  renderHTML: ({ mark }) => ["span", { "data-comment": mark.attrs.id }, 0],
+});
+
+/** Syncs the editor's content and co-editors' cursors, and provides the commands undo and redo. */
+export const StetExtension = Extension.create<{ manuscript: Manuscript }>({
+  name: "stet",
+  priority: 1000,
+  addExtensions: () => [Comment],
+  addProseMirrorPlugins() {
+    if (!this.options.manuscript) throw new Error("stet: use StetExtension.configure({ manuscript })");
+    return [stetPlugin(this.options.manuscript)];
+  },
+  addCommands() {
+    return {
+      undo:
+        () =>
+        ({ editor, dispatch }) =>
+          undo(editor.state, dispatch),
+      redo:
+        () =>
+        ({ editor, dispatch }) =>
+          redo(editor.state, dispatch),
+    };
+  },
+});
+
+/** Speeds up very long manuscripts, by drawing paragraphs far from the screen without their marks. */
+export const LongText = Extension.create({ name: "stetLongText", addProseMirrorPlugins: () => [longTextPlugin()] });
+
+declare module "@tiptap/core" {
+  interface Commands<ReturnType> {
+    stet: { undo: () => ReturnType; redo: () => ReturnType };
+  }
+}

@@ -1,0 +1,198 @@
+// Runs the Go engine (../../wasm), and does its I/O.
+
+import "go:wasm_exec";
+import type { Copy, Setup } from "../messages.js";
+import { levelOn, readToken } from "../token.js";
+
+/** The next piece of a manuscript's local log. */
+export interface Write {
+  name: string;
+  number: number;
+  /** Without data, the write removes the manuscript. */
+  data?: Uint8Array;
+  /** Whether it takes the place of all earlier writes. */
+  replace: boolean;
+  /** A Delta, as JSON, to be kept aside. */
+  copy?: string;
+}
+
+export interface Disk {
+  names(): Promise<string[]>;
+  read(name: string): Promise<Uint8Array[]>;
+  copies(name: string): Promise<Copy[]>;
+  /** Makes all of the writes or none, and resolves only when they would survive a loss of power. */
+  commit(writes: Write[]): Promise<void>;
+}
+
+export interface Platform {
+  disk: Disk;
+  wasm: Promise<BufferSource>;
+  WebSocket: typeof WebSocket;
+  post(tab: string, message: string): void;
+  /** The engine has died, and the worker must end. */
+  fail(error: string): void;
+}
+
+interface Engine {
+  /** Returns the milliseconds until it must be called again. */
+  poll(): number;
+  request(tab: string, message: string): void;
+  drop(tab: string): void;
+  loaded(name: string, writes: Uint8Array[], readOnly: boolean): void;
+  unreadable(name: string, error: string): void;
+  durable(name: string, number: number): void;
+  diskFailed(name: string, error: string): void;
+  connected(): void;
+  disconnected(): void;
+  receive(message: Uint8Array): void;
+  retry(): void;
+}
+
+declare class Go {
+  importObject: WebAssembly.Imports;
+  run(instance: WebAssembly.Instance): Promise<void>;
+}
+
+export const describe = (error: unknown) => (error instanceof Error ? error.message || error.name : String(error));
+
+export class Host {
+  readonly #setup: Setup;
+  readonly #platform: Platform;
+  #engine!: Engine;
+  #socket?: WebSocket;
+  #timer?: ReturnType<typeof setTimeout>;
+  #queue: Write[] = [];
+  /** Settles when the disk has done all that it was asked to so far. */
+  #idle: Promise<unknown> = Promise.resolve();
+  /** Manuscripts whose log has a hole: nothing more may be written to it until it is replaced. With each, any copy that was lost. */
+  readonly #broken = new Map<string, string | undefined>();
+  #stopped = false;
+
+  static async start(setup: Setup, platform: Platform): Promise<Host> {
+    const host = new Host(setup, platform);
+    const go = new Go();
+    const [{ instance }, stored] = await Promise.all([
+      WebAssembly.instantiate(await platform.wasm, go.importObject),
+      platform.disk.names(),
+    ]);
+    Object.assign(globalThis, { stetHost: host.#imports(stored) });
+    void go.run(instance).then(() => platform.fail("the engine has stopped; all acknowledged edits are on disk"));
+    host.#call(() => {});
+    return host;
+  }
+
+  private constructor(setup: Setup, platform: Platform) {
+    [this.#setup, this.#platform] = [setup, platform];
+  }
+
+  request(tab: string, message: string) {
+    if (message.startsWith('{"op":"token"')) this.#setup.token = JSON.parse(message).token;
+    if (!message.startsWith('{"op":"copies"')) return this.#call((engine) => engine.request(tab, message));
+    const { call, name } = JSON.parse(message);
+    const answer = (reply: object) => this.#platform.post(tab, JSON.stringify({ call, ...reply }));
+    this.#inTurn(() => this.#platform.disk.copies(name)).then(
+      (value) => answer({ value }),
+      (error) => answer({ error: describe(error) }),
+    );
+  }
+
+  drop(tab: string) {
+    this.#call((engine) => engine.drop(tab));
+  }
+
+  /** The network may be back. */
+  retry() {
+    this.#call((engine) => engine.retry());
+  }
+
+  async stop() {
+    this.#stopped = true;
+    clearTimeout(this.#timer);
+    this.#hangup();
+    await this.#idle;
+  }
+
+  #call(action: (engine: Engine) => void) {
+    if (this.#stopped) return;
+    action(this.#engine);
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(() => this.#call(() => {}), this.#engine.poll());
+  }
+
+  #imports(stored: string[]) {
+    const { token, name, types } = this.#setup;
+    const { post, fail } = this.#platform;
+    return {
+      config: JSON.stringify({ token, name, types, stored }),
+      started: (engine: Engine) => (this.#engine = engine),
+      fail,
+      post,
+      reject: (tab: string, message: string, error: string) =>
+        post(
+          tab,
+          JSON.stringify({ session: JSON.parse(message).session, status: {}, events: [{ type: "failed", error }] }),
+        ),
+      read: (name: string) => this.#read(name),
+      write: (name: string, number: number, data: Uint8Array, replace: boolean, copy: string) =>
+        this.#write({ name, number, data, replace, copy }),
+      remove: (name: string) => this.#write({ name, number: 0, replace: true }),
+      dial: () => this.#dial(),
+      hangup: () => this.#hangup(),
+      send: (message: Uint8Array<ArrayBuffer>) => this.#socket?.send(message),
+    };
+  }
+
+  #inTurn<T>(work: () => Promise<T>): Promise<T> {
+    const done = this.#idle.then(work);
+    this.#idle = done.catch(() => {});
+    return done;
+  }
+
+  #read(name: string) {
+    const claims = readToken(this.#setup.token);
+    this.#inTurn(() => this.#platform.disk.read(name)).then(
+      (writes) => this.#call((engine) => engine.loaded(name, writes, !!claims && levelOn(claims, name) === "read")),
+      (error) => this.#call((engine) => engine.unreadable(name, describe(error))),
+    );
+  }
+
+  /** Writes that arrive while the disk is busy share the next commit. */
+  #write(write: Write) {
+    if (this.#queue.push(write) > 1) return;
+    void this.#inTurn(async () => {
+      const writes = this.#queue.splice(0).filter((write) => {
+        if (!write.replace) return !this.#broken.has(write.name);
+        write.copy ||= this.#broken.get(write.name);
+        this.#broken.delete(write.name);
+        return true;
+      });
+      const last = new Map(writes.map(({ name, number }) => [name, number]));
+      try {
+        await this.#platform.disk.commit(writes);
+      } catch (error) {
+        for (const { name, copy } of writes) this.#broken.set(name, copy || this.#broken.get(name));
+        return this.#call((engine) => last.forEach((_, name) => engine.diskFailed(name, describe(error))));
+      }
+      this.#call((engine) => last.forEach((number, name) => number > 0 && engine.durable(name, number)));
+    });
+  }
+
+  #dial() {
+    const socket = (this.#socket = new this.#platform.WebSocket(this.#setup.url, "stet.v1"));
+    socket.binaryType = "arraybuffer";
+    socket.onerror = () => {}; // a close follows
+    socket.onopen = () => this.#call((engine) => engine.connected());
+    socket.onmessage = ({ data }) => this.#call((engine) => engine.receive(new Uint8Array(data)));
+    socket.onclose = () => {
+      this.#socket = undefined;
+      this.#call((engine) => engine.disconnected());
+    };
+  }
+
+  #hangup() {
+    if (!this.#socket) return;
+    this.#socket.onopen = this.#socket.onmessage = this.#socket.onclose = null;
+    this.#socket.close();
+    this.#socket = undefined;
+  }
+}

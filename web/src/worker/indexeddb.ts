@@ -1,0 +1,60 @@
+import { openDB, type DBSchema } from "idb";
+import type { Disk } from "./host.js";
+
+// Both stores are keyed by a manuscript's name and then a number that rises.
+interface Schema extends DBSchema {
+  writes: { key: [string, number]; value: Uint8Array };
+  copies: { key: [string, number]; value: string };
+}
+
+const allOf = (name: string) => IDBKeyRange.bound([name, 0], [name, Infinity]);
+
+export async function openIndexedDB(database: string): Promise<Disk> {
+  const db = await openDB<Schema>(database, 1, {
+    upgrade(db) {
+      db.createObjectStore("writes");
+      db.createObjectStore("copies");
+    },
+  });
+  const last = new Map<string, number>();
+  return {
+    async names() {
+      const names = [];
+      for (
+        let at = await db.transaction("writes").store.openKeyCursor();
+        at;
+        at = await at.continue([at.key[0], Infinity])
+      )
+        names.push(at.key[0]);
+      return names;
+    },
+    async read(name) {
+      const { store } = db.transaction("writes");
+      const [writes, end] = await Promise.all([store.getAll(allOf(name)), store.openKeyCursor(allOf(name), "prev")]);
+      last.set(name, end?.key[1] ?? 0);
+      return writes;
+    },
+    async copies(name) {
+      const { store } = db.transaction("copies");
+      const [keys, values] = await Promise.all([store.getAllKeys(allOf(name)), store.getAll(allOf(name))]);
+      return keys.map(([, time], i) => ({ time, delta: JSON.parse(values[i]) }));
+    },
+    async commit(writes) {
+      // Without strict durability, a browser reports a transaction as complete before it is on the disk.
+      const tx = db.transaction(["writes", "copies"], "readwrite", { durability: "strict" });
+      const requests: Promise<unknown>[] = [tx.done];
+      try {
+        for (const { name, data, replace, copy } of writes) {
+          last.set(name, last.get(name)! + 1);
+          if (replace) requests.push(tx.objectStore("writes").delete(allOf(name)));
+          if (data) requests.push(tx.objectStore("writes").add(data, [name, last.get(name)!]));
+          if (copy) requests.push(tx.objectStore("copies").put(copy, [name, Date.now()]));
+        }
+      } catch (error) {
+        requests.push(Promise.reject(error));
+        tx.abort();
+      }
+      await Promise.all(requests);
+    },
+  };
+}

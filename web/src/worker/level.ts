@@ -1,0 +1,52 @@
+import { ClassicLevel } from "classic-level";
+import type { Disk } from "./host.js";
+
+// A key is "w" for a write or "c" for a copy, a manuscript's name, "\0", and a number that rises.
+const keyOf = (kind: string, name: string, n: number) => `${kind}${name}\0${String(n).padStart(16, "0")}`;
+const allOf = (kind: string, name: string) => ({ gt: `${kind}${name}\0`, lt: `${kind}${name}\x01` });
+const numberIn = (key: string) => Number(key.slice(-16));
+
+/** Opens a LevelDB directory, which also locks it against other processes. */
+export async function openLevel(directory: string): Promise<Disk & { close(): Promise<void> }> {
+  const db = new ClassicLevel<string, Uint8Array>(directory, { valueEncoding: "view" });
+  await db.open().catch(({ cause }) => {
+    throw new Error(
+      cause?.code === "LEVEL_LOCKED"
+        ? `${directory} is in use by another client; give each its own database`
+        : cause?.message,
+    );
+  });
+  const logs = new Map<string, { first: number; next: number }>();
+  return {
+    close: () => db.close(),
+    async names() {
+      const keys = await db.keys({ gt: "w", lt: "x" }).all();
+      return [...new Set(keys.map((key) => key.slice(1, -17)))];
+    },
+    async read(name) {
+      const entries = await db.iterator(allOf("w", name)).all();
+      const first = entries.length > 0 ? numberIn(entries[0][0]) : 0;
+      logs.set(name, { first, next: entries.length > 0 ? numberIn(entries.at(-1)![0]) + 1 : 0 });
+      return entries.map(([, data]) => data);
+    },
+    async copies(name) {
+      const entries = await db.iterator(allOf("c", name)).all();
+      return entries.map(([key, json]) => ({ time: numberIn(key), delta: JSON.parse(new TextDecoder().decode(json)) }));
+    },
+    async commit(writes) {
+      const batch = db.batch();
+      const starts = new Map<string, number>();
+      for (const { name, data, replace, copy } of writes) {
+        const log = logs.get(name)!;
+        if (replace) {
+          for (let n = log.first; n < log.next; n++) batch.del(keyOf("w", name, n));
+          starts.set(name, log.next);
+        }
+        if (data) batch.put(keyOf("w", name, log.next++), data);
+        if (copy) batch.put(keyOf("c", name, Date.now()), new TextEncoder().encode(copy));
+      }
+      await batch.write({ sync: true });
+      for (const [name, first] of starts) logs.get(name)!.first = first;
+    },
+  };
+}

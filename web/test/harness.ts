@@ -1,0 +1,255 @@
+// Real parts for the tests: `stet serve`, Chromium with a profile on disk, and a Go laptop.
+
+import assert from "node:assert/strict";
+import { execFileSync, spawn, type ChildProcess } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import net from "node:net";
+import { tmpdir } from "node:os";
+import { delimiter, join } from "node:path";
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Editor } from "@tiptap/core";
+import { chromium, type Browser, type Page } from "playwright-core";
+import type { Manuscript } from "../src/browser.js";
+import type { Delta } from "../src/delta.js";
+
+export { sleep };
+
+// Page scripts can use these two.
+declare global {
+  const editor: Editor;
+  const doc: Manuscript;
+}
+
+export const bin = (name: string) => join(import.meta.dirname, "../../bin", name);
+
+const scratch = mkdtempSync(join(tmpdir(), "stet-test-"));
+export const newDir = () => mkdtempSync(join(scratch, "d"));
+
+const running = new Set<ChildProcess>();
+const killGroup = (child: ChildProcess) => running.delete(child) && process.kill(-child.pid!, "SIGKILL");
+process.on("SIGINT", () => process.exit(130));
+process.on("exit", () => {
+  running.forEach(killGroup);
+  rmSync(scratch, { recursive: true, force: true, maxRetries: 5 });
+});
+
+function start(command: string, args: string[]) {
+  const child = spawn(command, args, { detached: true });
+  running.add(child.on("exit", () => running.delete(child)));
+  return child;
+}
+
+async function kill(child: ChildProcess) {
+  if (killGroup(child)) await once(child, "exit");
+}
+
+/** Resolves with the first match in a child's output, all of which is drained. */
+function awaitOutput(child: ChildProcess, pattern: RegExp): Promise<RegExpMatchArray> {
+  let output = "";
+  return new Promise((resolve, reject) => {
+    child.on("exit", () => reject(new Error(`${child.spawnfile} exited:\n${output}`)));
+    for (const stream of [child.stdout!, child.stderr!]) {
+      stream.on("data", (data) => {
+        const match = (output = output.slice(-10_000) + data).match(pattern);
+        if (match) resolve(match);
+      });
+    }
+  });
+}
+
+/** Tries a check until it passes. The limit is only there to end a test that has failed. */
+export async function eventually<T>(check: () => T | Promise<T>, limit = 60_000): Promise<T> {
+  for (const end = Date.now() + limit; ; await sleep(40)) {
+    try {
+      return await check();
+    } catch (error) {
+      if (Date.now() > end) throw error;
+    }
+  }
+}
+
+export class Server {
+  url = "";
+  admin = "";
+  readonly #dir = newDir();
+  #process!: ChildProcess;
+
+  async start(...flags: string[]): Promise<this> {
+    this.#process = start(bin("stet"), [
+      "serve",
+      "--data",
+      this.#dir,
+      "--listen",
+      this.url.slice("http://".length) || "127.0.0.1:0",
+      ...flags,
+    ]);
+    this.url = (await awaitOutput(this.#process, /(http:\S+)\/#token=/))[1];
+    this.admin = readFileSync(join(this.#dir, "token"), "utf8");
+    return this;
+  }
+
+  kill = () => kill(this.#process);
+
+  token(subject: string, level: "read" | "write" | "admin" = "write", ...names: string[]): string {
+    const grants = (names.length > 0 ? names : ["*"]).flatMap((name) => [`--${level}`, name]);
+    return execFileSync(
+      bin("stet"),
+      ["token", "--secret-file", join(this.#dir, "secret"), "--subject", subject, ...grants],
+      { encoding: "utf8" },
+    ).trim();
+  }
+
+  async api(method: string, name: string, action: string, body?: string, type = "application/json") {
+    const headers = { Authorization: `Bearer ${this.admin}`, "Content-Type": type };
+    const response = await fetch(`${this.url}/v1/manuscripts/${encodeURIComponent(name)}${action}`, {
+      method,
+      headers,
+      body,
+    });
+    const text = await response.text();
+    assert.ok(response.ok, `${method} ${action}: ${response.status} ${text}`);
+    return text;
+  }
+
+  cut = (name: string) => this.api("POST", name, "/cut");
+}
+
+/** A laptop's way to the server, which can be cut. */
+export class Network {
+  url = "";
+  #up = true;
+  readonly #sockets = new Set<net.Socket>();
+
+  static async to(server: Server): Promise<Network> {
+    const network = new Network();
+    const proxy = net.createServer({ noDelay: true }, (near) => {
+      if (!network.#up) return void near.destroy();
+      const far = net.connect({ port: Number(new URL(server.url).port), host: "127.0.0.1", noDelay: true });
+      for (const [a, b] of [
+        [near, far],
+        [far, near],
+      ]) {
+        network.#sockets.add(a.unref());
+        a.on("error", () => {}).on("close", () => (network.#sockets.delete(a), b.destroy()));
+        a.pipe(b);
+      }
+    });
+    await once(proxy.listen(0, "127.0.0.1").unref(), "listening");
+    network.url = `http://127.0.0.1:${(proxy.address() as net.AddressInfo).port}`;
+    return network;
+  }
+
+  set online(up: boolean) {
+    if (!(this.#up = up)) for (const socket of this.#sockets) socket.destroy();
+  }
+}
+
+function findChromium(): string {
+  const names = ["chromium", "chromium-browser", "google-chrome"];
+  const paths = process.env.PATH!.split(delimiter).flatMap((dir) => names.map((name) => join(dir, name)));
+  return process.env.CHROMIUM ?? paths.find(existsSync) ?? assert.fail("install Chromium, or set CHROMIUM to its path");
+}
+
+/** A browser with its own disk and network. */
+export class Laptop {
+  /** Exceptions that no page caught. */
+  readonly errors: Error[] = [];
+  readonly #profile = newDir();
+  #process!: ChildProcess;
+  #browser!: Browser;
+
+  constructor(
+    readonly network: Network,
+    readonly token: string,
+  ) {}
+
+  static async start(server: Server, token: string): Promise<Laptop> {
+    return new Laptop(await Network.to(server), token).boot();
+  }
+
+  async boot(): Promise<this> {
+    const flags =
+      "--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking --disable-component-update --disable-sync --disable-dev-shm-usage --remote-debugging-port=0".split(
+        " ",
+      );
+    if (process.getuid?.() === 0) flags.push("--no-sandbox"); // it will not start as root otherwise
+    this.#process = start(findChromium(), [...flags, `--user-data-dir=${this.#profile}`, "about:blank"]);
+    this.#browser = await chromium.connectOverCDP((await awaitOutput(this.#process, /listening on (ws:\S+)\s/))[1]);
+    this.context.setDefaultTimeout(60_000);
+    this.context.on("weberror", (error) => this.errors.push(error.error()));
+    await this.context.addInitScript(`
+      globalThis.__name = (f) => f; // the TypeScript loader wraps named functions in it
+      Object.defineProperties(globalThis, {
+        editor: { get: () => document.querySelector(".ProseMirror").editor },
+        doc: { get: () => editor.extensionManager.extensions.find((e) => e.name === "stet").options.manuscript },
+      });`);
+    return this;
+  }
+
+  get context() {
+    return this.#browser.contexts()[0];
+  }
+
+  /** Kills every process of the browser, with no chance to save anything. */
+  kill = () => kill(this.#process);
+
+  link = (name: string, token = this.token) => `${this.network.url}/#${new URLSearchParams({ token, doc: name })}`;
+
+  async newPage(): Promise<Page> {
+    const page = await this.context.newPage();
+    await page.setViewportSize({ width: 1360, height: 850 });
+    return page;
+  }
+
+  /** Opens a manuscript in a new tab, and waits until the editor could also be loaded offline. */
+  async open(name: string, token?: string): Promise<Page> {
+    const page = await this.newPage();
+    await page.goto(this.link(name, token));
+    await page.waitForSelector(".ProseMirror");
+    await page.evaluate(() => navigator.serviceWorker.ready.then(() => {}));
+    return page;
+  }
+}
+
+export interface Reading {
+  Delta: Delta;
+  Replay: Delta;
+  Marks: number;
+  Stats: { Live: number; Tombstones: number };
+}
+
+/** See peer/main.go. */
+export class GoLaptop {
+  readonly #process;
+  readonly #answers;
+
+  constructor(server: Server, name: string) {
+    this.#process = start(bin("test-peer"), [server.url, server.admin, name, newDir()]);
+    this.#process.stderr.pipe(process.stderr);
+    this.#answers = createInterface(this.#process.stdout)[Symbol.asyncIterator]();
+  }
+
+  async #ask(command: object): Promise<Reading> {
+    this.#process.stdin.write(`${JSON.stringify(command)}\n`);
+    const answer = JSON.parse((await this.#answers.next()).value);
+    assert.equal(answer.Error, "");
+    return answer;
+  }
+
+  edit = (patch: Delta) => this.#ask({ op: "edit", patch });
+  scribble = (seed: number) => this.#ask({ op: "scribble", seed });
+  read = () => this.#ask({ op: "read" });
+  saved = () => this.#ask({ op: "saved" });
+  kill = () => kill(this.#process);
+}
+
+/** A seeded source of whole numbers below n. */
+export function seeded(seed: number) {
+  return (n: number) => {
+    seed = (seed + 0x9e3779b9) | 0;
+    const x = Math.imul(seed ^ (seed >>> 16), 0x85ebca6b);
+    return (Math.imul(x ^ (x >>> 13), 0xc2b2ae35) >>> 8) % n;
+  };
+}

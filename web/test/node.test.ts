@@ -1,0 +1,98 @@
+// The built package under Node.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { createInterface } from "node:readline";
+import { after, before, test } from "node:test";
+import type * as Package from "../src/node.js";
+import { eventually, Network, newDir, seeded, Server } from "./harness.js";
+
+const built = new URL("../lib/node.js", import.meta.url).href;
+const { connect }: typeof Package = await import(built);
+
+let server: Server;
+before(async () => void (server = await new Server().start()));
+after(() => server.kill());
+
+const laptop = (options: Partial<Package.Options> = {}) =>
+  connect({ url: server.url, token: server.admin, database: newDir(), ...options });
+
+test("every acknowledged edit survives kill -9, and is sent later", async (t) => {
+  const [database, network] = [newDir(), await Network.to(server)];
+  network.online = false;
+  const script = `
+    const { connect } = await import(${JSON.stringify(built)});
+    const doc = await connect(${JSON.stringify({ url: network.url, token: server.admin, database })}).open("crash");
+    for (let i = 0; ; i++) await doc.insert(doc.length, i + " ").then(() => console.log(i));`;
+  const child = spawn(process.execPath, ["--input-type=module", "-e", script], {
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  const exited = once(child, "exit");
+  let last = -1;
+  for await (const line of createInterface(child.stdout)) if ((last = Number(line)) === 50) child.kill("SIGKILL");
+  await exited;
+
+  const [again, other] = [laptop({ database }), laptop()];
+  t.after(() => Promise.all([again.close(), other.close()]));
+  const doc = await again.open("crash");
+  assert.ok(last >= 50 && doc.text().startsWith(Array.from({ length: last + 1 }, (_, i) => `${i} `).join("")));
+  await doc.saved();
+  assert.equal((await other.open("crash")).text(), doc.text());
+  await assert.rejects(laptop({ database }).open("crash"), /in use by another client/);
+});
+
+test("edits that cross on the way to the worker converge", async (t) => {
+  const [one, two] = [laptop(), laptop()];
+  t.after(() => Promise.all([one.close(), two.close()]));
+  const docs = [await one.open("cross"), await one.open("cross"), await two.open("cross")];
+  const notices: Package.Notice[] = [];
+  for (const doc of docs) doc.on("notice", (notice) => notices.push(notice));
+  const random = seeded(2);
+  for (let i = 0; i < 1500; i++) {
+    const doc = docs[random(3)];
+    const at = random(doc.length + 1);
+    const n = Math.min(random(5), doc.length - at);
+    const marks: Package.Attributes[] = [
+      { bold: true },
+      { bold: null },
+      { link: `u${i}` },
+      { comment: { c: true } },
+      { comment: { c: null } },
+      { header: 1 },
+      { mine: i },
+    ];
+    const actions = [
+      () => doc.insert(at, "a😀\n".repeat(2), random(2) ? marks[0] : undefined),
+      () => doc.delete(at, n),
+      () => doc.format(at, n, marks[random(marks.length)]),
+      () => doc.undo(),
+      () => doc.redo(),
+    ];
+    const done = actions[random(actions.length)]();
+    if (random(20) === 0) await done;
+  }
+  await eventually(async () => {
+    await Promise.all(docs.map((doc) => doc.saved()));
+    const fresh = await two.open("cross");
+    for (const doc of docs) assert.deepEqual(doc.delta(), fresh.delta());
+  });
+  assert.deepEqual(notices, []);
+});
+
+test("bad input is an error, and a laptop can leave", async (t) => {
+  const [stet, stranger] = [laptop(), laptop({ token: "nonsense" })];
+  t.after(() => Promise.all([stet.close(), stranger.close()]));
+  await assert.rejects(stet.open(""), /name must be/);
+  assert.match((await stranger.open("errors")).status.error!, /token/);
+  const doc = await stet.open("errors");
+  assert.throws(() => doc.delete(0, 1), RangeError);
+  assert.throws(() => doc.edit([{ retain: -1 }]), TypeError);
+  await doc.insert(0, "kept");
+  await assert.rejects(doc.insert(0, "x", { link: "x".repeat(20_000) }), /value must be/);
+  await eventually(() => assert.equal(doc.text(), "kept"));
+  await doc.close();
+  await stet.leave("errors");
+  assert.deepEqual(await stet.list(), []);
+  assert.equal((await stet.open("errors")).text(), "kept");
+});

@@ -1,0 +1,136 @@
+// Driving the editor's page, and judging it. This shares no code with the binding.
+
+import assert from "node:assert/strict";
+import type { Page } from "playwright-core";
+import type { Delta } from "../src/delta.js";
+import { eventually, type GoLaptop } from "./harness.js";
+
+/** What a paragraph looks like: its style, and each character followed by its marks. */
+type Look = { style: string; text: string[] };
+
+/** Reads the paragraphs off the DOM. */
+export const onScreen = (page: Page): Promise<Look[]> =>
+  page.evaluate(() => {
+    const root = document.querySelector(".ProseMirror")!;
+    const around = (node: Node): HTMLElement[] =>
+      node.parentElement === root ? [] : [node.parentElement!, ...around(node.parentElement!)];
+    const names: Record<string, string> = { STRONG: "bold", EM: "italic", U: "underline", S: "strike", CODE: "code" };
+    const markOf = (e: HTMLElement) =>
+      names[e.tagName] ??
+      (e.tagName === "A" ? `link=${e.getAttribute("href")}` : e.dataset.comment ? `comment=${e.dataset.comment}` : []);
+    return [...root.querySelectorAll("p, h1, h2, h3, h4, h5, h6, pre, hr")].flatMap((block) => {
+      const outer = around(block)
+        .reverse()
+        .map((e) => e.tagName.toLowerCase())
+        .filter((tag) => tag !== "li");
+      const lines: string[][] = [[]];
+      const walker = document.createTreeWalker(block);
+      for (let node; (node = walker.nextNode());) {
+        if (node.parentElement!.closest(".stet-caret")) continue;
+        const isBreak = node.nodeName === "BR" && !(node as Element).classList.contains("ProseMirror-trailingBreak");
+        const marks = block.tagName === "PRE" ? [] : around(node).flatMap(markOf).sort();
+        for (const char of isBreak ? "\u2028" : (node.nodeValue ?? "")) {
+          if (char === "\n") lines.push([]);
+          else lines.at(-1)!.push([char, ...marks].join(" "));
+        }
+      }
+      return lines.map((text) => ({ style: [...outer, block.tagName.toLowerCase()].join(" "), text }));
+    });
+  });
+
+/** How a manuscript should look, by the rules in docs/integrating.md. */
+export function lookOf(delta: Delta): Look[] {
+  const looks: Look[] = [];
+  let text: string[][] = [];
+  let lists: string[] = [];
+  let quoted = false;
+  const ended = delta.at(-1)?.insert!.endsWith("\n") ? delta : [...delta, { insert: "\n" }];
+  for (const { insert, attributes: a = {} } of ended) {
+    for (const char of insert!) {
+      if (char !== "\n") {
+        const flags = ["bold", "italic", "underline", "strike", "code"].filter((type) => a[type]);
+        const link = /^https:/.test(String(a.link)) ? [`link=${a.link}`] : [];
+        text.push([
+          char,
+          ...[...flags, ...link, ...((a.comment as string[]) ?? []).map((id) => `comment=${id}`)].sort(),
+        ]);
+        continue;
+      }
+      if (quoted !== !!a.blockquote) [quoted, lists] = [!quoted, []];
+      lists = a.list ? [...lists.slice(0, Math.min(Number(a.indent ?? 0), 8)), a.list === "ordered" ? "ol" : "ul"] : [];
+      const tag = a.list
+        ? "p"
+        : a["code-block"]
+          ? "pre"
+          : a.divider && text.length === 0
+            ? "hr"
+            : a.header
+              ? `h${a.header}`
+              : "p";
+      looks.push({
+        style: [...(quoted ? ["blockquote"] : []), ...lists, tag].join(" "),
+        text: text.map((c) => (tag === "pre" ? c[0] : c.join(" "))),
+      });
+      text = [];
+    }
+  }
+  return looks;
+}
+
+/** Waits until the Go laptop, and every page's manuscript and DOM, are exactly the never-compacted replay. */
+export function agree(go: GoLaptop, ...pages: Page[]) {
+  return eventually(async () => {
+    for (const page of pages) assert.equal(await page.evaluate(() => doc.status.state), "saved");
+    const reading = await go.read();
+    assert.deepEqual(reading.Delta, reading.Replay);
+    for (const page of pages) {
+      assert.deepEqual(await page.evaluate(() => doc.delta()), reading.Replay);
+      assert.deepEqual(await onScreen(page), lookOf(reading.Replay));
+    }
+    return reading;
+  });
+}
+
+/** Selects some words, or puts the cursor after them. */
+export function select(page: Page, words: string, after = false) {
+  return eventually(() =>
+    page.evaluate(
+      ([words, after]) => {
+        let from = -1;
+        editor.state.doc.descendants((node, pos) => {
+          if (from < 0 && node.isTextblock && node.textContent.includes(words))
+            from = pos + 1 + node.textContent.indexOf(words);
+        });
+        if (from < 0) throw new Error(`"${words}" is not in "${editor.state.doc.textContent}"`);
+        editor.commands.setTextSelection({ from: after ? from + words.length : from, to: from + words.length });
+        editor.view.focus();
+      },
+      [words, after] as const,
+    ),
+  );
+}
+
+export const paste = (page: Page, html: string) =>
+  page.evaluate((html) => {
+    const clipboardData = new DataTransfer();
+    clipboardData.setData("text/html", html);
+    editor.view.dom.dispatchEvent(new ClipboardEvent("paste", { clipboardData, bubbles: true, cancelable: true }));
+  }, html);
+
+export const textOf = (page: Page) => page.evaluate(() => doc.text());
+
+/** Waits until an element's text matches. */
+export const shows = (page: Page, selector: string, pattern: RegExp) =>
+  eventually(async () => assert.match((await page.locator(selector).allInnerTexts()).join("\n"), pattern));
+
+/** Waits until all of a page's edits are acknowledged. */
+export const acknowledged = (page: Page) =>
+  eventually(async () => assert.notEqual(await page.evaluate(() => doc.status.state), "writing"));
+
+export async function comment(page: Page, words: string, remark: string) {
+  await select(page, words);
+  await page.keyboard.press("Control+Alt+m");
+  await page.getByPlaceholder("Add a comment").fill(remark);
+  await page.keyboard.press("Enter");
+  await shows(page, ".remark", new RegExp(remark.replace(/\W/g, ".")));
+}

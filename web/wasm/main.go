@@ -1,0 +1,90 @@
+//go:build js && wasm
+
+// Command wasm is the engine of the JavaScript client. Its host is web/src/worker/host.ts.
+package main
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"syscall/js"
+	"time"
+
+	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/web/internal/engine"
+)
+
+type host struct{ js.Value }
+
+func (h host) Post(tab string, message []byte) { h.Call("post", tab, string(message)) }
+func (h host) Read(name string)                { h.Call("read", name) }
+func (h host) Remove(name string)              { h.Call("remove", name) }
+func (h host) Dial()                           { h.Call("dial") }
+func (h host) Hangup()                         { h.Call("hangup") }
+func (h host) Send(message []byte)             { h.Call("send", toJS(message)) }
+func (h host) Write(w protocol.DocWrite) {
+	h.Call("write", w.Name, w.Number, toJS(w.Data), w.Replace, string(w.Copy))
+}
+
+func toJS(b []byte) js.Value {
+	v := js.Global().Get("Uint8Array").New(len(b))
+	js.CopyBytesToJS(v, b)
+	return v
+}
+
+func fromJS(v js.Value) []byte {
+	b := make([]byte, v.Length())
+	js.CopyBytesToGo(b, v)
+	return b
+}
+
+func random() uint64 {
+	var b [8]byte
+	rand.Read(b[:])
+	return binary.LittleEndian.Uint64(b[:])
+}
+
+func main() {
+	h := host{js.Global().Get("stetHost")}
+	var config engine.Config
+	if err := json.Unmarshal([]byte(h.Get("config").String()), &config); err != nil {
+		h.Call("fail", err.Error())
+		return
+	}
+	e, start := engine.New(h, config, random), time.Now()
+	now := func() time.Duration { return time.Since(start) }
+
+	methods := map[string]any{
+		"poll": js.FuncOf(func(js.Value, []js.Value) any { return (e.Poll(now()) - now()).Milliseconds() + 1 }),
+	}
+	for name, f := range map[string]func(args []js.Value){
+		"request": func(a []js.Value) {
+			if err := e.Request(a[0].String(), []byte(a[1].String())); err != nil {
+				h.Call("reject", a[0], a[1], err.Error())
+			}
+		},
+		"drop": func(a []js.Value) { e.Drop(a[0].String()) },
+		"loaded": func(a []js.Value) {
+			writes := make([][]byte, a[1].Length())
+			for i := range writes {
+				writes[i] = fromJS(a[1].Index(i))
+			}
+			e.Loaded(a[0].String(), writes, a[2].Bool(), nil)
+		},
+		"unreadable":   func(a []js.Value) { e.Loaded(a[0].String(), nil, false, errors.New(a[1].String())) },
+		"durable":      func(a []js.Value) { e.Durable(a[0].String(), uint64(a[1].Float())) },
+		"diskFailed":   func(a []js.Value) { e.DiskFailed(a[0].String(), a[1].String(), now()) },
+		"connected":    func([]js.Value) { e.Connected(now()) },
+		"disconnected": func([]js.Value) { e.Disconnected(now()) },
+		"receive":      func(a []js.Value) { e.Receive(fromJS(a[0]), now()) },
+		"retry":        func([]js.Value) { e.SetOffline(false, now()) },
+	} {
+		methods[name] = js.FuncOf(func(_ js.Value, args []js.Value) any {
+			f(args)
+			return nil
+		})
+	}
+	h.Call("started", methods)
+	select {}
+}

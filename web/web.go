@@ -1,0 +1,67 @@
+// Package web serves the browser editor. Its source is in this directory, and `make web` builds it into static/app.
+package web
+
+import (
+	"compress/gzip"
+	"embed"
+	"io"
+	"io/fs"
+	"mime"
+	"net/http"
+	"path"
+	"strings"
+)
+
+//go:embed static
+var static embed.FS
+
+// The page holds access tokens and shows text written by others, so it may run no script but its own.
+const policy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self' 'unsafe-inline'; " +
+	"object-src 'none'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+
+// Handler serves the editor, or a page that says how to build it if this binary was made without it.
+func Handler() http.Handler { return handler(static) }
+
+func handler(files fs.FS) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet && r.Method != http.MethodHead {
+			http.Error(w, "method not allowed", http.StatusMethodNotAllowed)
+			return
+		}
+		name := path.Clean("/" + r.URL.Path)
+		if name == "/" {
+			name = "/index.html"
+		}
+		h := w.Header()
+		h.Set("Content-Security-Policy", policy)
+		h.Set("X-Content-Type-Options", "nosniff")
+		h.Set("Referrer-Policy", "no-referrer")
+		h.Set("Cache-Control", "no-cache") // the service worker is the cache
+		h.Set("Vary", "Accept-Encoding")
+
+		// The build leaves every file gzipped.
+		file, err := files.Open("static/app" + name + ".gz")
+		if err != nil {
+			if name == "/index.html" {
+				http.ServeFileFS(w, r, files, "static/unbuilt.html")
+			} else {
+				http.NotFound(w, r)
+			}
+			return
+		}
+		defer file.Close()
+		var body io.Reader = file
+		if strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
+			h.Set("Content-Encoding", "gzip")
+		} else if body, err = gzip.NewReader(file); err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		if kind := mime.TypeByExtension(path.Ext(name)); kind != "" {
+			h.Set("Content-Type", kind)
+		} else {
+			h.Set("Content-Type", "application/octet-stream")
+		}
+		io.Copy(w, body)
+	})
+}
