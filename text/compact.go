@@ -65,7 +65,7 @@ func (d *Doc) Compact(keep []uint32) (Digest, error) {
 	for e := range d.outbox.all() {
 		_ = next.overlay(e) // cannot fail, for its pin has kept all that it names
 	}
-	d.become(&next, nil)
+	d.become(&next, (*Cursor).Pos)
 	return d.digest, nil
 }
 

@@ -31,11 +31,13 @@ func (d *Doc) Cursor(pos int, side Side) *Cursor {
 }
 
 // Move puts the cursor at a position, which is clamped to the text.
-func (c *Cursor) Move(pos int) {
-	if pos = c.doc.clamp(pos); c.side == Left {
+func (c *Cursor) Move(pos int) { c.id = c.neighbour(c.doc.clamp(pos)).id() }
+
+func (c *Cursor) neighbour(pos int) spot {
+	if c.side == Left {
 		pos--
 	}
-	c.id = c.doc.seek(pos).id()
+	return c.doc.seek(pos)
 }
 
 // Pos returns where the cursor is now.
@@ -115,23 +117,31 @@ func (d *Doc) Replace(next *Doc) {
 		return
 	}
 	var patch delta.Delta
+	exact := d.cut <= next.cut && next.pins.has(d.cut)
 	switch {
 	case d.watch == nil && len(d.cursors) == 0:
-	case d.cut <= next.cut && next.pins.has(d.cut):
+	case exact:
 		patch = d.changesTo(next)
 	default:
 		patch = delta.Diff(d.Delta(), next.Delta())
 	}
-	d.become(next, patch)
-	next.become(New(), nil)
+	d.become(next, func(c *Cursor) int {
+		if exact {
+			if s, err := next.resolve(d.name(c.neighbour(c.Pos())), d.cut, false); err == nil {
+				return (&Cursor{next, c.side, s.id()}).Pos()
+			}
+		}
+		return delta.TransformPosition(patch, c.Pos(), c.side == Left)
+	})
+	next.become(New(), (*Cursor).Pos)
 	d.tell(patch)
 }
 
-// become takes over the state of next, whose text differs by the patch.
-func (d *Doc) become(next *Doc, patch delta.Delta) {
+// become takes over the state of next, and moves each cursor to its place there.
+func (d *Doc) become(next *Doc, place func(*Cursor) int) {
 	places := make([]int, len(d.cursors))
 	for i, c := range d.cursors {
-		places[i] = delta.TransformPosition(patch, c.Pos(), c.side == Left)
+		places[i] = place(c)
 	}
 	d.state = next.state
 	for i, c := range d.cursors {

@@ -1,3 +1,19 @@
+// Package text is Stet's engine: formatted text that many replicas edit at once, with compaction that never changes
+// how it reads. It is Peritext over RGA. It does no I/O and reads no clock.
+//
+// A manuscript has one log of edits and cuts, and a [Doc] is one replica of it:
+//
+//   - [Doc.Insert], [Doc.Delete], [Doc.Mark] and [Doc.Edit] change it at once and return the edits to send. Those are
+//     unsent until the log has them.
+//   - [Doc.Apply] takes the log's edits, the replica's own included.
+//   - [Doc.Compact] takes the log's cuts. A cut renumbers the text and discards what is dead, except for what a
+//     replica that still writes under an older cut, a pin, could tell.
+//   - [Doc.Snapshot] and [Load] save and restore the logged state, and [Doc.Overlay] puts unsent edits back on it.
+//
+// Package protocol keeps the log and the pins. Package replay is the specification of what a log reads as.
+//
+// An insert costs O(log n) in the size of the document, under any pin. A deletion or a mark also costs in proportion
+// to the runs that it covers, tombstones included, and a mark to the other marks on them.
 package text
 
 import (

@@ -1,4 +1,3 @@
-// Package text is the engine: Peritext over RGA, with compaction that never changes a reading.
 package text
 
 import (

@@ -129,14 +129,19 @@ func (l *loader) formatAt(cell uint32) format {
 		return l.current
 	}
 	l.open = slices.DeleteFunc(l.open, func(s markSpan) bool { return s.to <= cell })
+	carried := len(l.open)
 	for ; len(l.spans) > 0 && l.spans[0].from <= cell; l.spans = l.spans[1:] {
-		span := l.spans[0]
-		i, clash := slices.BinarySearchFunc(l.open, span.attr, func(s markSpan, id uint32) int { return l.compareKeys(s.attr, id) })
-		if clash {
-			l.fail("two marks win for one key")
-			return 0
-		}
-		l.open = slices.Insert(l.open, i, span)
+		l.open = append(l.open, l.spans[0])
+	}
+	if len(l.open) > max(carried, 1) {
+		// Any sort has to compare two spans with the same key.
+		slices.SortFunc(l.open, func(a, b markSpan) int {
+			c := l.compareKeys(a.attr, b.attr)
+			if c == 0 {
+				l.fail("two marks win for one key")
+			}
+			return c
+		})
 	}
 	if len(l.writes)+len(l.open) > cap(l.writes) {
 		l.fail("there are more formats than it claims")

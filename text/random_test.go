@@ -21,6 +21,7 @@ import (
 var (
 	histories = flag.Int("histories", 200, "random histories to try")
 	firstSeed = flag.Int("seed", 0, "the first history to try")
+	marksFlag = flag.Int("marks", 5000, "marks that keep losing their boundaries; the full size is 250000")
 )
 
 // A randomHistory has laptops edit a short text, so that their edits collide, and checks all that a Doc promises.

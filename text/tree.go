@@ -239,7 +239,7 @@ func (t *tree) seek(pos int) spot {
 // stretch's length.
 func (t *tree) shown(at, n int) iter.Seq2[spot, uint32] {
 	return func(yield func(spot, uint32) bool) {
-		pos, end := at, at+n
+		pos, end := at, min(at+n, int(t.root.visible))
 		for s := t.seek(pos); pos < end; {
 			if r := s.run(); r.visible() {
 				k := min(r.n-s.off, uint32(end-pos))

@@ -1,0 +1,273 @@
+package text
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"math/rand/v2"
+	"os"
+	"reflect"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/delta"
+)
+
+var update = flag.Bool("update", false, "write testdata/v1.*, which must never change once released")
+
+// sample makes a document with a laptop away, and so with every kind of record and mark, and the edits that made it.
+func sample(steps int) (d *Doc, log []Edit) {
+	rnd, d := rand.New(rand.NewPCG(1, 2)), New()
+	words := strings.Fields("the light of a prism is refracted and reflected in colours né 世界 🙂")
+	types := []string{"bold", "italic", "underline", "strike", "code", "link", "comment"}
+	for i := range steps {
+		by, at := Author{Replica: uint64(1 + i%11)}, rnd.IntN(d.Len()+1)
+		n := min(1+rnd.IntN(6), d.Len()-at)
+		var edits []Edit
+		switch rnd.IntN(4) {
+		case 0:
+			edits, _ = d.Delete(by, at, n)
+		case 1:
+			a := delta.Attribute{Type: types[rnd.IntN(len(types))], Value: []string{"", "true", `"x"`}[rnd.IntN(3)]}
+			if a.Type == "comment" {
+				a.Name = fmt.Sprint("c", rnd.IntN(9))
+			}
+			edits, _ = d.Mark(by, at, n, a)
+		default:
+			edits, _ = d.Insert(by, at, words[rnd.IntN(len(words))]+" ")
+		}
+		for _, e := range edits {
+			d.Apply(e)
+		}
+		if log = append(log, edits...); i%(steps/5+1) == steps/5 {
+			d.Compact(Pinned.Pins(d.Pins(), []uint32{1, d.Cut()}))
+		}
+	}
+	return d, log
+}
+
+// Stored bytes must stay readable, and digests the same, whatever becomes of the code and of the compressors.
+func TestVersion1StaysReadable(t *testing.T) {
+	d, log := sample(3000)
+	files := map[string][]byte{"snapshot": d.Snapshot(), "small": d.SnapshotSmall(), "batch": EncodeBatch(log)}
+	for name, b := range files {
+		path := "testdata/v1." + name
+		if *update {
+			os.WriteFile(path, b, 0o644)
+		}
+		files[name], _ = os.ReadFile(path)
+	}
+	if len(files["small"]) >= len(files["snapshot"]) {
+		t.Error("nothing was block-sorted")
+	}
+	for _, name := range []string{"snapshot", "small"} {
+		loaded, err := Load(files[name])
+		if err != nil || loaded.Digest() != d.Digest() || !bytes.Equal(loaded.Snapshot(), d.Snapshot()) {
+			t.Errorf("%s holds another state: %v", name, err)
+		}
+	}
+	if edits, err := DecodeBatch(files["batch"]); err != nil || !reflect.DeepEqual(edits, log) {
+		t.Errorf("the batch holds other edits: %v", err)
+	}
+}
+
+func TestSmallThingsStaySmall(t *testing.T) {
+	d := New()
+	edits, _ := d.Insert(Author{Replica: math.MaxUint64}, 0, "x")
+	if empty, keystroke := len(d.Snapshot()), len(EncodeBatch(edits)); empty > 16 || keystroke > 28 {
+		t.Errorf("an empty document takes %d bytes, and a keystroke %d", empty, keystroke)
+	}
+	if n := allocated(func() { d = New() }); n > 2000 {
+		t.Errorf("an empty document takes %d bytes of memory", n)
+	}
+}
+
+func allocated(f func()) uint64 {
+	least := uint64(math.MaxUint64)
+	for range 3 { // something else may allocate too
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		f()
+		runtime.ReadMemStats(&after)
+		least = min(least, after.TotalAlloc-before.TotalAlloc)
+	}
+	return least
+}
+
+func TestInspectAccountsForEveryByte(t *testing.T) {
+	for _, steps := range []int{0, 20, 3000} {
+		d, _ := sample(steps)
+		r, err := Inspect(d.SnapshotSmall())
+		sum := r.Framing
+		for _, c := range r.Columns {
+			sum += c.Stored
+		}
+		if err != nil || sum != r.Bytes || r.Framing > 6+snapshotColumns || r.Live != d.Len() {
+			t.Errorf("%+v: %v", r, err)
+		}
+	}
+}
+
+func checksummed(b []byte) []byte {
+	return binary.LittleEndian.AppendUint32(slices.Clone(b), crc32.Checksum(b, castagnoli))
+}
+
+func TestDamageIsNoticed(t *testing.T) {
+	d, log := sample(60)
+	for _, b := range [][]byte{d.Snapshot(), EncodeBatch(log)} {
+		for i := range b {
+			flipped := slices.Clone(b)
+			flipped[i] ^= 1 << (i % 8)
+			for _, bad := range [][]byte{flipped, b[:i], checksummed(b[:min(i, len(b)-5)])} {
+				_, err1 := Load(bad)
+				if _, err2 := DecodeBatch(bad); !errors.Is(err1, ErrCorrupt) || !errors.Is(err2, ErrCorrupt) {
+					t.Fatalf("%x: %v, %v", bad, err1, err2)
+				}
+			}
+		}
+	}
+}
+
+func TestDecodersAllocateInProportion(t *testing.T) {
+	// Something this repetitive is padded, and so it loads.
+	d := New()
+	edits, _ := d.Insert(Author{}, 0, strings.Repeat("a", 8<<20))
+	for _, e := range edits {
+		d.Apply(e)
+	}
+	snapshot, batch := d.Snapshot(), EncodeBatch(edits)
+	_, err1 := Load(snapshot)
+	if _, err2 := DecodeBatch(batch); err1 != nil || err2 != nil {
+		t.Fatal(err1, err2)
+	}
+
+	unpadded := func(b []byte) []byte { return checksummed(b[:len(bytes.TrimRight(b[:len(b)-4], "\x00"))+100]) }
+	bomb, _ := quickly(nil, make([]byte, 8<<20))
+	lying := column{batchV1, 1}
+	lying.uint(uint64(len(bomb))*codecs + zstandard)
+	lying.uint(100)
+	counting := table{columns: make([]column, 1)}
+	counting.at(0).uint(math.MaxInt32)
+	for i, b := range [][]byte{unpadded(snapshot), unpadded(batch), checksummed(append(lying, bomb...)),
+		counting.seal(batchV1, quickly), counting.seal(snapshotV1, quickly)} {
+		n := allocated(func() {
+			_, err1 = Load(b)
+			_, err2 := DecodeBatch(b)
+			if err1 == nil || err2 == nil {
+				t.Errorf("case %d was accepted", i)
+			}
+		})
+		if n > freeMemory+2*memoryPerByte*uint64(len(b)) {
+			t.Errorf("case %d: %d bytes made it allocate %d", i, len(b), n)
+		}
+	}
+}
+
+// addSeeds adds what is encoded for some samples, less the checksum, which the fuzz targets make good. It is added
+// uncompressed too, so that the fuzzer can change single values.
+func addSeeds(f *testing.F, kind byte, columns int, encode func(*Doc, []Edit) []byte) {
+	for _, steps := range []int{0, 6, 25, 60, 200} {
+		b := encode(sample(steps))
+		r, _ := unseal(b, kind, columns)
+		var t table
+		for _, c := range r.columns {
+			t.columns = append(t.columns, c.rest)
+		}
+		raw := t.seal(kind, func(_, _ []byte) ([]byte, int) { return nil, stored })
+		f.Add(b[:len(b)-4])
+		f.Add(raw[:len(raw)-4])
+	}
+}
+
+// exercise does everything to a document, and checks that what it then saves reads the same.
+func exercise(t *testing.T, d *Doc) {
+	seen, me := d.Delta(), Author{Replica: 1}
+	d.Watch(func(patch delta.Delta) { seen = delta.Compose(seen, patch) })
+	c := d.Cursor(d.Len()/2, Left)
+	d.Locate(d.Anchor(d.FromUTF16(d.UTF16(c.Pos()))))
+	edits, _ := d.Edit(me, delta.Delta{{Retain: d.Len() / 3, Attributes: delta.Attributes{{Type: "comment", Name: "c1", Value: "1"}}},
+		{Insert: "x"}, {Delete: d.Len() / 3}})
+	d.Compact(d.Pins())
+	for _, e := range edits {
+		d.Apply(e)
+	}
+	for _, pin := range d.Pins() {
+		d.Apply(Edit{Stamp: Stamp{pin, 3, 77}, At: Name{Number: 1}, Text: "late"})
+	}
+	for range 2 {
+		loaded, err := Load(d.Snapshot())
+		if err != nil || !loaded.Delta().Equal(d.Logged().Delta()) {
+			t.Fatalf("it does not load as it was: %v", err)
+		}
+		d.Replace(loaded)
+		d.Compact(nil)
+	}
+	if !seen.Equal(d.Delta()) {
+		t.Fatalf("the patches add up to %v, not %v", seen, d.Delta())
+	}
+}
+
+func FuzzLoad(f *testing.F) {
+	addSeeds(f, snapshotV1, snapshotColumns, func(d *Doc, _ []Edit) []byte { return d.Snapshot() })
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if _, err := Inspect(checksummed(b)); err == nil {
+			d, _ := Load(checksummed(b))
+			exercise(t, d)
+		}
+	})
+}
+
+// FuzzDecodeBatch also applies whatever decodes, as logged or as unsent, with cuts between.
+func FuzzDecodeBatch(f *testing.F) {
+	addSeeds(f, batchV1, batchColumns, func(_ *Doc, log []Edit) []byte { return EncodeBatch(log) })
+	f.Fuzz(func(t *testing.T, b []byte) {
+		edits, err := DecodeBatch(checksummed(b))
+		if err != nil {
+			return
+		}
+		if again, err := DecodeBatch(EncodeBatch(edits)); err != nil || !reflect.DeepEqual(again, edits) {
+			t.Fatalf("the edits changed: %v", err)
+		}
+		service, laptop := New(), New()
+		for i, e := range edits[:min(len(edits), 300)] {
+			if e.Stamp.Cut > service.Cut() {
+				a, _ := service.Compact(service.Pins())
+				if b, _ := laptop.Compact(laptop.Pins()); a != b {
+					t.Fatal("unsent edits changed a digest")
+				}
+			}
+			laptop.Overlay(edits[min(i+i%3, len(edits)-1)])
+			if a, b := service.Apply(e), laptop.Apply(e); (a == nil) != (b == nil) {
+				t.Fatalf("unsent edits changed what is valid: %v, %v", a, b)
+			}
+		}
+		if err := errors.Join(service.Verify(), laptop.Verify()); err != nil || !bytes.Equal(service.Snapshot(), laptop.Snapshot()) {
+			t.Fatalf("the logged states differ, or: %v", err)
+		}
+		exercise(t, service)
+	})
+}
+
+func FuzzUnsortBlock(f *testing.F) {
+	for _, s := range []string{strings.Repeat("so many colours, ", 20), strings.Repeat("\x00", 999)} {
+		b, _ := sortBlock([]byte(s))
+		f.Add(b, uint16(len(s)))
+	}
+	f.Fuzz(func(t *testing.T, b []byte, size uint16) { _, _ = expand(b, blockSorted, int(size)) })
+}
+
+func FuzzPlainString(f *testing.F) {
+	f.Add(`"https://example.org"`)
+	f.Fuzz(func(t *testing.T, v string) {
+		if plainString(v) && !json.Valid([]byte(v)) {
+			t.Errorf("%q is not JSON", v)
+		}
+	})
+}
