@@ -14,7 +14,7 @@ type Kind uint8
 const (
 	Edits   Kind = iota // Member's writer Replica made Edits
 	Confirm             // Member now writes under Cut, and releases its earlier pin
-	Leave               // Member releases its pins
+	Leave               // Member releases its pins, and voids its asks up to Number
 	Salvage             // Member's Edits bring back the Lost stretches of a log that went back in time
 	Grant               // the laptop ID, in its ask Number, is granted the newest cut
 	Cut                 // everybody compacts under Policy; the Granted members get the new cut
@@ -96,6 +96,8 @@ func (e *Entry) writeHead(w *wire.Writer) {
 		w.Int(len(e.Edits))
 	case Confirm:
 		w.Uint32(e.Cut)
+	case Leave:
+		w.Uint(e.Number)
 	case Grant:
 		w.Fixed(e.ID)
 		w.Uint(e.Number)
@@ -134,6 +136,8 @@ func (e *Entry) readHead(r *wire.Reader) (edits int) {
 		return int(r.Upto(maxEdits))
 	case Confirm:
 		e.Cut = r.Uint32()
+	case Leave:
+		e.Number = r.Upto(1 << 62)
 	case Grant:
 		e.ID, e.Number, e.Name, e.Time = r.Fixed(), r.Uint(), r.Text(), r.Uint()
 	case Cut:

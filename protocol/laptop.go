@@ -394,7 +394,10 @@ func (l *Laptop) nextPush(end int) Push {
 	p.Entry = Entry{Kind: first.kind, Replica: first.replica, Cut: first.cut, Lost: first.lost}
 	from, room := l.sent, pushBytes
 	switch first.kind {
-	case Confirm, Leave:
+	case Confirm:
+		return p
+	case Leave:
+		p.Entry.Number = l.asks // one that is still on its way would take a pin that nobody releases
 		return p
 	case Salvage: // in one piece if at all possible, so that another laptop's salvage sees all of it
 		from, room, end = from+1, MaxMessage-2*text.MaxText-64*text.MaxSpans, len(l.outbox)

@@ -262,6 +262,7 @@ func (l *Ledger) stream(e *Entry) {
 		}
 		m.tallies = slices.DeleteFunc(m.tallies, func(t tally) bool { return t.cut <= e.Cut })
 	case Leave:
+		m.ask = max(m.ask, e.Number)
 		m.release()
 	case Salvage:
 		l.salvaged, l.restored = l.Index, lastOf(append(l.restored, e.Lost...), 4*keptPositions)
