@@ -50,3 +50,15 @@ fuzz:
 	grep -rHo --include='*_test.go' --exclude-dir=experiments '^func Fuzz\w*' . | while IFS=': ' read -r file _ target; do \
 		go test "$$(dirname "$$file")" -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZTIME) || exit; \
 	done
+
+# The main job on 3 stores and 4 servers: as much of the standard load as one machine of 32 cores carries.
+# docs/load.md explains it. Change none of these defaults, or results can no longer be compared.
+RATE ?= 20000
+LAPTOPS ?= 7500
+DOCS ?= 2500
+SECONDS ?= 30
+SEED ?= 1
+.PHONY: bench
+bench: build
+	@bench/cluster.sh --rate $(RATE) --laptops $(LAPTOPS) --docs $(DOCS) --stored $$(($(DOCS) * 10)) \
+		--duration $(SECONDS)s --seed $(SEED) --laptops-per-disk 100 $(LOAD)

@@ -57,6 +57,16 @@ func (p *prose) sentence(rng *rand.Rand) []string {
 	return words
 }
 
+// Prose returns at least n bytes of made-up paragraphs.
+func Prose(seed uint64, n int) string {
+	var b strings.Builder
+	for rng := rand.New(rand.NewPCG(seed, 0)); b.Len() < n; {
+		b.WriteString(strings.Join(defaultProse().sentence(rng), " "))
+		b.WriteByte("\n    "[rng.IntN(5)])
+	}
+	return b.String()
+}
+
 func (p *prose) url(rng *rand.Rand) string {
 	word := func() string {
 		return strings.ToLower(strings.Map(func(r rune) rune {

@@ -5,7 +5,6 @@ import (
 	"math"
 	"sort"
 
-	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/script"
 	"github.com/stetsync/stet/protocol"
 	"github.com/stetsync/stet/replay"
@@ -142,16 +141,7 @@ func (l *laptop) loggedBy(index uint64) int {
 }
 
 func (l *laptop) edit(s script.Step) (edits []text.Edit, err error) {
-	switch {
-	case !s.Clamp(l.Doc().Len()):
-	case s.Op == script.Insert:
-		edits, err = l.Insert(s.At, s.Text)
-	case s.Op == script.Delete:
-		edits, err = l.Delete(s.At, s.Len)
-	default:
-		name, value := s.MarkValue()
-		edits, err = l.Mark(s.At, s.Len, delta.Attribute{Type: s.Type, Name: name, Value: value})
-	}
+	edits, err = s.Edit(l.Laptop)
 	l.made += len(edits)
 	return edits, err
 }

@@ -13,7 +13,10 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/jsonl"
+	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/text"
 )
 
 // An Op is the kind of a step.
@@ -64,6 +67,20 @@ func (s *Step) Clamp(length int) bool {
 		return s.Text != ""
 	}
 	return s.Len > 0
+}
+
+// Edit clamps an edit and makes it on a laptop.
+func (s *Step) Edit(l *protocol.Laptop) ([]text.Edit, error) {
+	switch {
+	case !s.Clamp(l.Doc().Len()):
+		return nil, nil
+	case s.Op == Insert:
+		return l.Insert(s.At, s.Text)
+	case s.Op == Delete:
+		return l.Delete(s.At, s.Len)
+	}
+	name, value := s.MarkValue()
+	return l.Mark(s.At, s.Len, delta.Attribute{Type: s.Type, Name: name, Value: value})
 }
 
 // MarkValue returns the name and the JSON value that a mark or unmark step sets. An empty value removes the mark.

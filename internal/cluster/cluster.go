@@ -1,0 +1,263 @@
+// Package cluster runs a whole cluster on one machine, each node as its own process.
+package cluster
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	mathrand "math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/stetsync/stet/internal/auth"
+)
+
+// Config describes a cluster.
+type Config struct {
+	Executable            string // stet
+	Dir                   string
+	Stores, Servers       int // nodes; the stores' are one, or groups of three
+	StoreArgs, ServerArgs []string
+	Logger                *slog.Logger
+}
+
+const (
+	layoutFile = "layout.json" // the addresses, kept so that laptops find a restarted cluster
+	tokenLife  = 365 * 24 * time.Hour
+	grace      = 10 * time.Second // between SIGTERM and SIGKILL
+)
+
+type cluster struct {
+	Config
+	mu    sync.Mutex
+	info  Info
+	ready bool
+}
+
+// Run runs a cluster until ctx ends. Once every node is ready it writes InfoFile, and from then on it restarts any
+// node that dies.
+func Run(ctx context.Context, cfg Config) (err error) {
+	if cfg.Servers < 1 || cfg.Stores != 1 && (cfg.Stores < 3 || cfg.Stores%3 != 0) {
+		return errors.New("a cluster needs a server or more, and 1 store node or a multiple of 3")
+	}
+	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Join(cfg.Dir, "logs"), 0o700); err != nil {
+		return err
+	}
+	lock := flock.New(filepath.Join(cfg.Dir, "lock"))
+	if ok, err := lock.TryLock(); !ok {
+		return errors.Join(fmt.Errorf("another cluster is running in %s", cfg.Dir), err)
+	}
+	defer lock.Close()
+	c := &cluster{Config: cfg}
+	os.Remove(c.path(InfoFile))
+	defer os.Remove(c.path(InfoFile))
+	if err := c.plan(ctx); err != nil {
+		return err
+	}
+
+	outer := ctx
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	// Deferred calls run last first, so the servers stop while they can still save.
+	for _, role := range []string{Store, Server} {
+		var nodes sync.WaitGroup
+		running, stop := context.WithCancel(context.Background())
+		defer nodes.Wait()
+		defer stop()
+		var addresses []string
+		for i, n := range c.nodes() {
+			if n.Role == role {
+				addresses = append(addresses, n.HTTP)
+				nodes.Go(func() { fail(c.supervise(running, i)) })
+			}
+		}
+		for _, address := range addresses {
+			for !isReady(ctx, address) && sleep(ctx, 20*time.Millisecond) {
+			}
+		}
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	if ctx.Err() == nil {
+		if err := c.update(func() { c.ready = true }); err != nil {
+			return err
+		}
+		c.Logger.Info("ready", "servers", strings.Join(c.info.Servers, ","), "file", c.path(InfoFile))
+	}
+	if <-ctx.Done(); outer.Err() != nil {
+		return nil
+	}
+	return context.Cause(ctx)
+}
+
+func (c *cluster) path(name string) string { return filepath.Join(c.Dir, name) }
+
+func (c *cluster) nodes() []Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.info.Nodes)
+}
+
+func (c *cluster) update(change func()) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if change(); !c.ready {
+		return nil
+	}
+	return writeJSON(c.path(InfoFile), c.info)
+}
+
+// plan gives every node its files and addresses: those of the last run, where they are still free.
+func (c *cluster) plan(ctx context.Context) error {
+	c.info.SecretFile = c.path("secret")
+	secret, err := auth.LoadOrCreateSecret(c.info.SecretFile)
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	c.info.Token = secret.Mint(auth.Claims{Subject: "cluster", ID: rand.Text(), IssuedAt: now, Expires: now.Add(tokenLife), Grants: map[string]auth.Level{"*": auth.Admin}})
+
+	var layout struct{ Stores, Servers []int } // each node's first port, of three in a row
+	if err := readJSON(c.path(layoutFile), &layout); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if n := len(layout.Stores); n != 0 && n != c.Stores {
+		return fmt.Errorf("%s holds a cluster of %d store nodes, not %d", c.Dir, n, c.Stores)
+	}
+	ports := append(layout.Stores, layout.Servers...)
+	ports = append(ports, make([]int, max(0, c.Stores+c.Servers-len(ports)))...)[:c.Stores+c.Servers]
+	dying, cancel := context.WithTimeout(ctx, 3*time.Second) // the last run's nodes may not be quite gone
+	defer cancel()
+	for i := range ports {
+		for ports[i] != 0 && !free(ports[i]) && sleep(dying, 50*time.Millisecond) {
+		}
+		for tries := 0; ports[i] == 0 || slices.Contains(ports[:i], ports[i]) || !free(ports[i]); tries++ {
+			if tries == 10_000 {
+				return errors.New("no free ports on loopback")
+			}
+			ports[i] = 10_002 + 3*mathrand.IntN(7_500) // below those that the system gives to outgoing connections
+		}
+		n, name := Node{Role: Server, HTTP: loopback(ports[i]), Link: loopback(ports[i] + 1)}, fmt.Sprint(Server, i-c.Stores)
+		if i < c.Stores {
+			name = fmt.Sprint(Store, i)
+			n.Role, n.Data = Store, c.path(name)
+		} else {
+			c.info.Servers = append(c.info.Servers, n.HTTP)
+		}
+		n.Log = c.path(filepath.Join("logs", name+".log"))
+		c.info.Nodes = append(c.info.Nodes, n)
+	}
+	layout.Stores, layout.Servers = ports[:c.Stores], ports[c.Stores:]
+	return writeJSON(c.path(layoutFile), layout)
+}
+
+func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+
+func free(first int) bool {
+	for port := first; port < first+3; port++ {
+		l, err := net.Listen("tcp", loopback(port))
+		if err != nil {
+			return false
+		}
+		l.Close()
+	}
+	return true
+}
+
+func (c *cluster) args(i int) []string {
+	nodes := c.nodes()
+	var stores []string
+	for group := range slices.Chunk(nodes[:c.Stores], 3) {
+		var peers []string
+		for _, n := range group {
+			peers = append(peers, n.Link)
+		}
+		stores = append(stores, strings.Join(peers, ","))
+	}
+	n := nodes[i]
+	if n.Role == Store {
+		return append([]string{Store, "--secret-file", c.info.SecretFile, "--data", n.Data, "--peers", stores[i/3], "--index", strconv.Itoa(i % 3), "--http", n.HTTP}, c.StoreArgs...)
+	}
+	return append([]string{Server, "--secret-file", c.info.SecretFile, "--stores", strings.Join(stores, "/"), "--listen", n.HTTP, "--link", n.Link}, c.ServerArgs...)
+}
+
+// supervise keeps a node running until ctx ends. It fails if the node exits before the cluster is ready.
+func (c *cluster) supervise(ctx context.Context, i int) error {
+	runtime.LockOSThread() // see Adopt
+	defer runtime.UnlockOSThread()
+	n := c.nodes()[i]
+	log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	for restarts, pause := 0, time.Duration(0); sleep(ctx, pause); restarts++ {
+		cmd := exec.CommandContext(ctx, c.Executable, c.args(i)...)
+		cmd.Stdout, cmd.Stderr, cmd.WaitDelay = log, log, grace
+		cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+		Adopt(cmd)
+		started := time.Now()
+		if err := cmd.Start(); err != nil {
+			return err
+		}
+		if err := c.update(func() { c.info.Nodes[i].PID, c.info.Nodes[i].Restarts = cmd.Process.Pid, restarts }); err != nil {
+			c.Logger.Error("cannot update "+InfoFile, "err", err)
+		}
+		err := cmd.Wait()
+		c.mu.Lock()
+		ready := c.ready
+		c.mu.Unlock()
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case !ready:
+			return fmt.Errorf("a %s did not start (%v): %s", n.Role, err, lastLine(n.Log))
+		case time.Since(started) < time.Second:
+			pause = min(2*pause+100*time.Millisecond, 2*time.Second)
+		default:
+			pause = 100 * time.Millisecond
+		}
+		c.Logger.Warn("restarting a node", "role", n.Role, "pid", cmd.Process.Pid, "err", err, "log", n.Log)
+	}
+	return nil
+}
+
+func lastLine(file string) string {
+	data, _ := os.ReadFile(file)
+	text := strings.TrimSpace(string(data))
+	return text[strings.LastIndexByte(text, '\n')+1:]
+}
+
+func isReady(ctx context.Context, address string) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	req.Close = true
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return false
+	}
+	resp.Body.Close()
+	return resp.StatusCode == http.StatusOK
+}

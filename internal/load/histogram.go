@@ -1,0 +1,96 @@
+package load
+
+import (
+	"maps"
+	"math/bits"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// Waits are counted in microseconds, in 64 buckets for each doubling, so a percentile is at most 1.6% too high.
+const (
+	bucketBits = 6
+	buckets    = (33 - bucketBits) << bucketBits // up to 71 minutes
+)
+
+func bucket(us int64) int {
+	shift := max(0, bits.Len64(uint64(us))-bucketBits-1)
+	return min(shift<<bucketBits+int(us>>shift), buckets-1)
+}
+
+// ceiling returns the longest wait in a bucket.
+func ceiling(b int) int64 {
+	shift := max(0, b>>bucketBits-1)
+	return int64(b-shift<<bucketBits+1)<<shift - 1
+}
+
+// A Histogram counts waits. Histograms from different processes add up exactly.
+type Histogram struct {
+	Counts map[int]int64 `json:"counts,omitempty"` // by bucket
+	Max    int64         `json:"max_us,omitempty"`
+}
+
+func (h *Histogram) count(bucket int, n int64) {
+	if h.Counts == nil {
+		h.Counts = map[int]int64{}
+	}
+	h.Counts[bucket] += n
+}
+
+func (h *Histogram) add(other Histogram) {
+	for b, n := range other.Counts {
+		h.count(b, n)
+	}
+	h.Max = max(h.Max, other.Max)
+}
+
+// Waits are a histogram's percentiles, in milliseconds.
+type Waits struct {
+	P50   float64 `json:"p50"`
+	P99   float64 `json:"p99"`
+	P999  float64 `json:"p999"`
+	Max   float64 `json:"max"`
+	Count int64   `json:"count"`
+}
+
+func (h Histogram) waits() Waits {
+	w := Waits{Max: float64(h.Max) / 1000}
+	for _, n := range h.Counts {
+		w.Count += n
+	}
+	var below int64
+	for _, b := range slices.Sorted(maps.Keys(h.Counts)) {
+		for perMille, p := range map[int64]*float64{500: &w.P50, 990: &w.P99, 999: &w.P999} {
+			if below*1000 < perMille*w.Count {
+				*p = float64(min(ceiling(b), h.Max)) / 1000
+			}
+		}
+		below += h.Counts[b]
+	}
+	return w
+}
+
+// A meter is a histogram that is being filled, from any goroutine.
+type meter struct {
+	counts [buckets]atomic.Int32
+	max    atomic.Int64
+}
+
+func (m *meter) observe(wait time.Duration) {
+	us := max(0, wait.Microseconds())
+	m.counts[bucket(us)].Add(1)
+	for old := m.max.Load(); us > old && !m.max.CompareAndSwap(old, us); {
+		old = m.max.Load()
+	}
+}
+
+// drain moves what the meter has counted to h.
+func (m *meter) drain(h *Histogram) {
+	for b := range m.counts {
+		if m.counts[b].Load() != 0 {
+			h.count(b, int64(m.counts[b].Swap(0)))
+		}
+	}
+	h.Max = max(h.Max, m.max.Swap(0))
+}

@@ -1,0 +1,104 @@
+package load
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/stetsync/stet/internal/cluster"
+)
+
+// A monitor follows the cluster's nodes through their metrics.
+type monitor struct {
+	http  http.Client
+	nodes []*watched
+}
+
+type watched struct {
+	role, url string
+	last      map[string]float64 // the latest reading
+	cpu       float64            // seconds used since the first
+	restarts  int
+}
+
+const (
+	metricCPU     = "process_cpu_seconds_total"
+	metricStarted = "process_start_time_seconds"
+	metricMemory  = "process_resident_memory_bytes"
+	metricDisk    = "stet_store_disk_bytes"
+)
+
+func newMonitor(nodes []cluster.Node, config *tls.Config) *monitor {
+	m := &monitor{http: http.Client{Timeout: 900 * time.Millisecond, Transport: &http.Transport{TLSClientConfig: config, DisableCompression: true}}}
+	for _, n := range nodes {
+		url := strings.Replace(strings.TrimSuffix(n.HTTP, "/v1/sync"), "ws", "http", 1)
+		switch {
+		case strings.Contains(url, "://"):
+		case config != nil && n.Role == cluster.Server:
+			url = "https://" + n.HTTP
+		default:
+			url = "http://" + n.HTTP
+		}
+		m.nodes = append(m.nodes, &watched{role: n.Role, url: strings.TrimSuffix(url, "/") + "/metrics"})
+	}
+	return m
+}
+
+// sample reads every node that answers, and returns the totals for each role.
+func (m *monitor) sample(ctx context.Context) map[string]float64 {
+	var wg sync.WaitGroup
+	for _, n := range m.nodes {
+		wg.Go(func() {
+			now := m.scrape(ctx, n.url)
+			switch {
+			case now[metricStarted] == 0:
+				return
+			case n.last == nil:
+			case now[metricCPU] < n.last[metricCPU] || now[metricStarted] > n.last[metricStarted]+1:
+				n.cpu += now[metricCPU] // less what the old process used after its last reading
+				n.restarts++
+			default:
+				n.cpu += now[metricCPU] - n.last[metricCPU]
+			}
+			n.last = now
+		})
+	}
+	wg.Wait()
+	totals := map[string]float64{}
+	for _, n := range m.nodes {
+		totals[n.role+"_cpu_s"] += n.cpu
+		totals[n.role+"_mb"] += n.last[metricMemory] / 1e6
+		totals["store_disk_mb"] += n.last[metricDisk] / 1e6
+		totals["node_restarts"] += float64(n.restarts)
+	}
+	return totals
+}
+
+// scrape returns the metrics that have no labels.
+func (m *monitor) scrape(ctx context.Context, url string) map[string]float64 {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil
+	}
+	resp, err := m.http.Do(req)
+	if err != nil {
+		return nil
+	}
+	defer resp.Body.Close()
+	values := map[string]float64{}
+	lines := bufio.NewScanner(resp.Body)
+	for lines.Scan() {
+		if name, value, _ := strings.Cut(lines.Text(), " "); !strings.ContainsAny(name, "#{") {
+			values[name], _ = strconv.ParseFloat(value, 64)
+		}
+	}
+	if lines.Err() != nil {
+		return nil
+	}
+	return values
+}

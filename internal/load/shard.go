@@ -1,0 +1,136 @@
+package load
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/stetsync/stet/internal/cluster"
+)
+
+// A Shard is a share of a run: every Of-th manuscript, from the Index-th. It plays and checks those alone.
+type Shard struct{ Index, Of int }
+
+func (s Shard) String() string { return fmt.Sprintf("%d/%d", s.Index, s.Of) }
+
+// Set reads "i/n".
+func (s *Shard) Set(text string) error {
+	if _, err := fmt.Sscanf(text, "%d/%d", &s.Index, &s.Of); err != nil || s.Index < 0 || s.Index >= s.Of {
+		return errors.New("a shard is i/n, with i from 0 to n-1")
+	}
+	return nil
+}
+
+// Type names the value in a flag's help.
+func (Shard) Type() string { return "i/n" }
+
+func (s Shard) has(manuscript int) bool { return manuscript%s.Of == s.Index }
+
+func (s Shard) overlaps(t Shard) bool {
+	a, b := s.Of, t.Of
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return s.Index%a == t.Index%a
+}
+
+// A process that is part of another's run prints this when its stage is set, and is then sent the time to start.
+const readyLine = "ready"
+
+// AskParent is the Config.Start of a process that Spread has started.
+func AskParent(context.Context) (time.Time, error) {
+	fmt.Println(readyLine)
+	var start int64
+	_, err := fmt.Scanln(&start)
+	return time.Unix(0, start), err
+}
+
+// Spread plays cfg's shard in several processes, just as it could be on several machines. Each runs the command with
+// further flags that override its shard and its files, and must use AskParent.
+func Spread(ctx context.Context, cfg Config, processes int, command []string) (*Summary, error) {
+	dir, err := os.MkdirTemp(cfg.Dir, "stet-load-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+
+	var staged, done sync.WaitGroup
+	staged.Add(processes)
+	start := sync.OnceValues(func() (time.Time, error) { staged.Wait(); return cfg.Start(ctx) })
+	file := func(kind string, i int) string { return filepath.Join(dir, fmt.Sprint(kind, i)) }
+	outputs := map[string]io.Writer{"history": cfg.History, "reads": cfg.Reads}
+	var summaries []string
+	for i := range processes {
+		shard := Shard{cfg.Shard.Index + i*cfg.Shard.Of, cfg.Shard.Of * processes}
+		summaries = append(summaries, file("summary", i))
+		cmd := exec.CommandContext(ctx, command[0], command[1:]...)
+		cmd.Args = append(cmd.Args, "--child", "--shard", shard.String(), "--data", dir, "--summary", summaries[i])
+		for kind, w := range outputs {
+			if w != nil {
+				cmd.Args = append(cmd.Args, "--"+kind, file(kind, i))
+			}
+		}
+		if cmd.Stderr = os.Stderr; i > 0 {
+			cmd.Args = append(cmd.Args, "--quiet")
+		}
+		done.Go(func() {
+			if err := runChild(cmd, sync.OnceFunc(staged.Done), start); err != nil {
+				fail(fmt.Errorf("shard %v: %w", shard, err))
+			}
+		})
+	}
+	if done.Wait(); ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	for kind, w := range outputs {
+		for i := 0; w != nil && i < processes; i++ {
+			f, err := os.Open(file(kind, i))
+			if err != nil {
+				return nil, err
+			}
+			_, err = io.Copy(w, f)
+			if err := errors.Join(err, f.Close()); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return Merge(summaries)
+}
+
+func runChild(cmd *exec.Cmd, staged func(), start func() (time.Time, error)) error {
+	runtime.LockOSThread() // see cluster.Adopt
+	defer runtime.UnlockOSThread()
+	defer staged()
+	cluster.Adopt(cmd)
+	in, errIn := cmd.StdinPipe()
+	out, errOut := cmd.StdoutPipe()
+	if err := errors.Join(errIn, errOut, cmd.Start()); err != nil {
+		return err
+	}
+	if lines := bufio.NewScanner(out); lines.Scan() && lines.Text() == readyLine {
+		staged()
+		if at, err := start(); err == nil {
+			fmt.Fprintln(in, at.UnixNano())
+		}
+	}
+	in.Close()
+	return cmd.Wait()
+}
+
+// Processes returns how many it takes to play so many laptops. Each has a socket, and each disk two files. A small
+// heap also keeps the collector's pauses out of the waits.
+func Processes(laptops, laptopsPerDisk int) int {
+	const most = 5500
+	fit := min(most, max(1, (fileLimit()*9/10-300)*laptopsPerDisk/(laptopsPerDisk+2)))
+	return max(1, (laptops+fit-1)/fit)
+}

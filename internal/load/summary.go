@@ -1,0 +1,223 @@
+package load
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"os"
+	"slices"
+)
+
+// A wait is one of the things that are timed. docs/load.md defines each.
+type wait int
+
+const (
+	waitLocal wait = iota
+	waitSaved
+	waitSeen
+	waitSeenLive   // of edits that were made online
+	waitSeenOthers // those, outside the busiest manuscripts
+	waitCatchUp
+	waitOpen
+	waitLag
+	waitKinds
+)
+
+var waitNames = [waitKinds]string{"local", "saved", "seen", "seen_live", "seen_others", "catch_up", "open", "lag"}
+
+// A Summary is all that one shard of a run has to report. Summaries merge into that of the whole run.
+type Summary struct {
+	Shards   []Shard              `json:"shards"`
+	Counts   map[string]float64   `json:"counts"`  // these add up
+	Highest  map[string]float64   `json:"highest"` // of these the highest counts
+	Waits    map[string]Histogram `json:"waits"`
+	Busiest  map[string]Histogram `json:"busiest"` // seen, by manuscript
+	Seconds  []Second             `json:"seconds"`
+	Problems []string             `json:"problems,omitempty"` // the first few
+}
+
+// A Second holds the waits that ended in one second of a run, and the last reading of some gauges.
+type Second struct {
+	Waits  map[string]Histogram `json:"waits,omitempty"`
+	Gauges map[string]float64   `json:"gauges,omitempty"`
+}
+
+const maxProblems = 20
+
+func newSummary() *Summary {
+	return &Summary{Counts: map[string]float64{}, Highest: map[string]float64{}, Waits: map[string]Histogram{}, Busiest: map[string]Histogram{}}
+}
+
+func addWaits(to, from map[string]Histogram) {
+	for name, h := range from {
+		sum := to[name]
+		sum.add(h)
+		to[name] = sum
+	}
+}
+
+func (s *Summary) second(i int) *Second {
+	for len(s.Seconds) <= i {
+		s.Seconds = append(s.Seconds, Second{map[string]Histogram{}, map[string]float64{}})
+	}
+	return &s.Seconds[i]
+}
+
+// Merge reads the summaries of a run's shards, and returns that of them all.
+func Merge(files []string) (*Summary, error) {
+	all := newSummary()
+	for _, file := range files {
+		var s Summary
+		data, err := os.ReadFile(file)
+		if err == nil {
+			err = json.Unmarshal(data, &s)
+		}
+		if err == nil && (len(s.Shards) == 0 || slices.ContainsFunc(s.Shards, func(s Shard) bool { return s.Of < 1 })) {
+			err = errors.New("it is not a summary")
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", file, err)
+		}
+		all.Shards = append(all.Shards, s.Shards...)
+		for name, n := range s.Counts {
+			all.Counts[name] += n
+		}
+		for name, n := range s.Highest {
+			all.Highest[name] = max(all.Highest[name], n)
+		}
+		addWaits(all.Waits, s.Waits)
+		addWaits(all.Busiest, s.Busiest)
+		for i, second := range s.Seconds {
+			addWaits(all.second(i).Waits, second.Waits)
+			maps.Copy(all.second(i).Gauges, second.Gauges)
+		}
+		all.Problems = append(all.Problems, s.Problems[:min(len(s.Problems), maxProblems-len(all.Problems))]...)
+	}
+	return all, nil
+}
+
+// Whole reports whether the summary's shards make up a run: none is missing, and none is there twice.
+func (s *Summary) Whole() error {
+	share := 0.0
+	for i, a := range s.Shards {
+		share += 1 / float64(a.Of)
+		if j := slices.IndexFunc(s.Shards[:i], a.overlaps); j >= 0 {
+			return fmt.Errorf("shards %v and %v overlap", s.Shards[j], a)
+		}
+	}
+	if share < 1-1e-9 {
+		return fmt.Errorf("the summaries cover only %.1f%% of the run", 100*share)
+	}
+	return nil
+}
+
+// Save writes the summary to a file.
+func (s *Summary) Save(file string) error {
+	data, err := json.Marshal(s)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(file, data, 0o644)
+}
+
+// failures are the counts that must be 0.
+var failures = []string{"lost", "wrong", "doubled", "refused", "unsynced", "alarms"}
+
+// Verdict returns an error if a promise was broken.
+func (s *Summary) Verdict() (err error) {
+	for _, name := range failures {
+		if n := s.Counts[name]; n != 0 {
+			err = errors.Join(err, fmt.Errorf("%s: %.0f", name, n))
+		}
+	}
+	return err
+}
+
+// A line is a JSON object that keeps its order.
+type line []byte
+
+func (l *line) add(name string, value any) {
+	if f, ok := value.(float64); ok {
+		if value = math.Round(f*100) / 100; math.IsNaN(f) || math.IsInf(f, 0) {
+			value = 0
+		}
+	}
+	data, _ := json.Marshal(value) // numbers, strings and structs of them
+	*l = fmt.Appendf(*l, ",%q:%s", name, data)
+}
+
+func (l line) write(w io.Writer) error {
+	_, err := fmt.Fprintf(w, "{%s}\n", l[1:])
+	return err
+}
+
+// WriteResult writes the result line.
+func (s *Summary) WriteResult(w io.Writer) error {
+	var l line
+	counts := func(names ...string) {
+		for _, name := range names {
+			l.add(name, s.Counts[name])
+		}
+	}
+	seconds, saved := s.Highest["seconds"], s.Waits["saved"].waits()
+	rate := float64(saved.Count) / max(seconds, s.Highest["last_saved_s"])
+	deliveries := float64(s.Waits["seen"].waits().Count) / max(seconds, s.Highest["last_saved_s"])
+	counts("edits")
+	l.add("saved_per_s", math.Round(rate))
+	counts("cuts")
+	counts(failures...)
+	counts("salvaged")
+	l.add("longest_stall_ms", max(saved.Max, s.Highest["unsaved_ms"]))
+	for _, name := range waitNames {
+		l.add(name+"_ms", s.Waits[name].waits())
+	}
+
+	type busy struct {
+		Doc string `json:"doc"`
+		Waits
+	}
+	var together Histogram
+	busiest := []busy{}
+	for doc, h := range s.Busiest {
+		together.add(h)
+		busiest = append(busiest, busy{doc, h.waits()})
+	}
+	slices.SortFunc(busiest, func(a, b busy) int { return cmp.Or(cmp.Compare(b.Count, a.Count), cmp.Compare(a.Doc, b.Doc)) })
+	l.add("seen_busiest_ms", together.waits())
+	l.add("busiest", busiest)
+
+	cores := s.Highest["server_cores"] + s.Highest["store_cores"]
+	for _, name := range []string{"server_cores", "store_cores", "server_mb", "store_mb", "store_disk_mb", "seconds", "late_start_ms", "stage_s", "drain_s", "laptops_per_disk"} {
+		l.add(name, s.Highest[name])
+	}
+	l.add("edits_per_core_s", math.Round(rate/cores))
+	l.add("deliveries_per_s", math.Round(deliveries))
+	l.add("deliveries_per_core_s", math.Round(deliveries/cores))
+	l.add("sent_bytes_per_edit", s.Counts["sent_bytes"]/s.Counts["edits"])
+	l.add("received_bytes_per_edit", s.Counts["received_bytes"]/s.Counts["edits"])
+	counts("load_cores", "laptops", "manuscripts", "reads", "logged", "late_merges", "stage_cuts", "unreplayed", "connections", "node_restarts")
+	l.add("shards", len(s.Shards))
+	return l.write(w)
+}
+
+// WriteTimeline writes one line for each second of the run, for plots.
+func (s *Summary) WriteTimeline(w io.Writer) (err error) {
+	for i, second := range s.Seconds {
+		var l line
+		l.add("t", i+1)
+		for _, name := range waitNames {
+			if h, ok := second.Waits[name]; ok {
+				l.add(name+"_ms", h.waits())
+			}
+		}
+		for _, name := range slices.Sorted(maps.Keys(second.Gauges)) {
+			l.add(name, second.Gauges[name])
+		}
+		err = cmp.Or(err, l.write(w))
+	}
+	return err
+}
