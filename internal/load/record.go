@@ -142,7 +142,7 @@ func (d *doc) writeEdits(s *seat, edits []text.Edit) {
 		if _, known := d.byID[id]; !known {
 			d.byID[id], d.replicas = len(d.replicas), append(d.replicas, writer{id, s})
 		}
-		push := protocol.Push{Entry: protocol.Entry{Edits: some, Replica: id}}
+		push := protocol.Push{Number: 1, Entry: protocol.Entry{Edits: some, Replica: id}}
 		d.tape.Byte(recordMade)
 		d.tape.Int(s.number)
 		d.tape.Bytes(push.Encode())
