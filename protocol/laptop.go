@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/flaw"
 	"github.com/stetsync/stet/internal/wire"
 	"github.com/stetsync/stet/text"
 )
@@ -221,6 +222,10 @@ func (l *Laptop) confirm() {
 	if cut := l.state.Doc.Cut(); l.holds != cut {
 		l.holds = cut
 		l.queue(item{kind: Confirm, cut: cut})
+		if flaw.Active() == flaw.EarlyConfirm {
+			last := len(l.outbox) - 1
+			l.outbox = slices.Insert(l.outbox[:last], l.sent, l.outbox[last])
+		}
 	}
 }
 

@@ -1,5 +1,5 @@
-// Package flaw lets a test switch off one of the engine's compaction rules, to show that the rule is needed and that
-// the test would notice its loss.
+// Package flaw lets a test switch off one rule, to show that the rule is needed and that the test would notice its
+// loss.
 package flaw
 
 import "sync/atomic"
@@ -16,12 +16,18 @@ const (
 	ForgetAPin     Flaw = "honours every pin but the second oldest"
 )
 
-// All lists every flaw.
+// Flaws of the protocol and the server, for the simulator.
+const (
+	EarlyConfirm Flaw = "lets a confirmation overtake older edits"
+	EarlyTrim    Flaw = "truncates a file before its snapshot is saved"
+)
+
+// All lists the engine's flaws.
 var All = []Flaw{NoRoots, WrongSiblings, LateArrivals, ForgetRemovals, ForgetAPin}
 
 var active atomic.Value
 
-// Inject puts the flaw into every compaction in the process until undo is called, so a test that uses it must not
+// Inject puts the flaw into the whole process until undo is called, so a test that uses it must not
 // run in parallel with others.
 func Inject(f Flaw) (undo func()) {
 	active.Store(f)

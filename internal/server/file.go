@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/stetsync/stet/internal/flaw"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 	"github.com/stetsync/stet/protocol"
@@ -62,7 +63,7 @@ func (f file) head(ctx context.Context) (head, error) {
 		return head{ledger: protocol.NewLedger()}, err
 	}
 	if !isHead(last) {
-		h, _, err := f.read(ctx, 0)
+		h, _, err := f.read(ctx)
 		return h, err
 	}
 	h, err := decodeHead(last.Data)
@@ -70,12 +71,24 @@ func (f file) head(ctx context.Context) (head, error) {
 	return h, err
 }
 
-// read returns the writes from a record on, as one archive. From 0 that is the whole manuscript.
-func (f file) read(ctx context.Context, from uint64) (h head, a protocol.Archive, err error) {
-	records, err := f.store.Read(ctx, f.log, from)
-	h.ledger = protocol.NewLedger()
-	if err != nil || len(records) == 0 {
-		return h, a, err
+// read returns the whole manuscript.
+func (f file) read(ctx context.Context) (head, protocol.Archive, error) {
+	records, err := f.store.Read(ctx, f.log, 0)
+	if err != nil {
+		return head{}, protocol.Archive{}, err
+	}
+	return decodeFile(records)
+}
+
+// ReadFile returns the manuscript that the records of its file hold.
+func ReadFile(records []store.Record) (protocol.Archive, error) {
+	_, a, err := decodeFile(records)
+	return a, err
+}
+
+func decodeFile(records []store.Record) (h head, a protocol.Archive, err error) {
+	if h.ledger = protocol.NewLedger(); len(records) == 0 {
+		return h, a, nil
 	}
 	for _, r := range slices.Backward(records) {
 		if isHead(r) {
@@ -84,8 +97,8 @@ func (f file) read(ctx context.Context, from uint64) (h head, a protocol.Archive
 		}
 	}
 	h.end, h.inline = records[len(records)-1].Pos, nil
-	if err != nil || from == 0 && records[0].Number > max(h.start, 1) {
-		return h, a, errors.Join(fmt.Errorf("%q: the start of its file is missing", f.log.Name), err)
+	if err != nil || records[0].Number > max(h.start, 1) {
+		return h, a, errors.Join(errors.New("the start of the file is missing"), err)
 	}
 	for i, r := range records {
 		if r.Number < h.start || !isHead(r) {
@@ -93,7 +106,7 @@ func (f file) read(ctx context.Context, from uint64) (h head, a protocol.Archive
 		}
 		write, err := assemble(records[:i+1])
 		if err != nil {
-			return h, a, fmt.Errorf("%q, record %d: %w", f.log.Name, r.Number, err)
+			return h, a, fmt.Errorf("record %d: %w", r.Number, err)
 		}
 		if len(write.Snapshot) > 0 {
 			a = write
@@ -145,6 +158,9 @@ func (f file) write(ctx context.Context, h head, a protocol.Archive, ledger *pro
 
 // replace writes a snapshot, reads it back, and only then discards what came before.
 func (f file) replace(ctx context.Context, old head, a protocol.Archive, ledger *protocol.Ledger) (head, error) {
+	if flaw.Active() == flaw.EarlyTrim {
+		_ = f.store.Trim(ctx, f.log, old.end)
+	}
 	h, err := f.write(ctx, old, a, ledger)
 	if err != nil {
 		return h, err

@@ -27,7 +27,7 @@ func (j *job) run(ctx context.Context) (err error) {
 	var a protocol.Archive
 	switch {
 	case j.cut > 0:
-		h, a, err = j.file.read(ctx, 0)
+		h, a, err = j.file.read(ctx)
 	case j.head == nil:
 		h, err = j.file.head(ctx)
 	default:

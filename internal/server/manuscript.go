@@ -201,7 +201,7 @@ func (m *manuscript) take(notes *wire.Writer, budget int, now uint64) {
 	if len(m.owner.Tail(m.flushed).Data) > maxUnflushed {
 		budget = 0
 	}
-	n := note{name: m.name, entries: m.owner.Take(budget, now)}
+	n := Note{Name: m.name, Entries: m.owner.Take(budget, now)}
 	m.count()
 	m.answering, m.calls = append(m.answering, m.calls...), nil
 	ledger, clock := m.owner.Ledger(), p.server.env.Now()
@@ -212,17 +212,17 @@ func (m *manuscript) take(notes *wire.Writer, budget int, now uint64) {
 	if m.eraseAt == 0 && erasable(ledger) {
 		m.eraseAt = clock + p.server.cfg.EraseWithin/2
 	}
-	m.clean = m.clean && len(n.entries.Data) == 0
+	m.clean = m.clean && len(n.Entries.Data) == 0
 	if m.noted != p.round && !m.clean {
-		m.noted, n.ledger = p.round, ledger.Encode()
+		m.noted, n.Ledger = p.round, ledger.Encode()
 		if m.eraseAt > 0 {
 			n.eraseIn = max(1, m.eraseAt-clock)
 		}
 	}
-	if len(n.entries.Data)+len(n.ledger) > 0 {
+	if len(n.Entries.Data)+len(n.Ledger) > 0 {
 		n.write(notes)
 	}
-	m.taken = n.entries.Last
+	m.taken = n.Entries.Last
 }
 
 // saved follows a commit that the manuscript was in.
@@ -423,7 +423,7 @@ func (m *manuscript) lend() {
 	m.background(func() func() {
 		ctx, cancel := s.env.Timeout(storeTimeout)
 		defer cancel()
-		h, a, err := m.file.read(ctx, 0)
+		h, a, err := m.file.read(ctx)
 		return func() {
 			switch m.lending = false; {
 			case err != nil:

@@ -38,26 +38,26 @@ func readRecord(b []byte) (record, error) {
 	return c, r.Err
 }
 
-// A note is one manuscript's part of a commit. Its first note in each round also has its ledger, so a new owner can
+// A Note is one manuscript's part of a commit. Its first note in each round also has its ledger, so a new owner can
 // go on ordering edits after reading only the partition's log.
-type note struct {
-	name    string
-	entries protocol.Segment
-	ledger  []byte        // after the entries
+type Note struct {
+	Name    string
+	Entries protocol.Segment
+	Ledger  []byte        // after the entries
 	eraseIn time.Duration // with a ledger: how long its deleted text may still stay; or 0
 }
 
-func (n note) write(w *wire.Writer) {
-	w.Text(n.name)
-	*w = n.entries.Append(*w)
-	if w.Bytes(n.ledger); len(n.ledger) > 0 {
+func (n Note) write(w *wire.Writer) {
+	w.Text(n.Name)
+	*w = n.Entries.Append(*w)
+	if w.Bytes(n.Ledger); len(n.Ledger) > 0 {
 		w.Uint(uint64(n.eraseIn))
 	}
 }
 
-func readNote(r *wire.Reader) note {
-	n := note{name: r.Text(), entries: protocol.ReadSegment(r), ledger: r.Bytes()}
-	if len(n.ledger) > 0 {
+func readNote(r *wire.Reader) Note {
+	n := Note{Name: r.Text(), Entries: protocol.ReadSegment(r), Ledger: r.Bytes()}
+	if len(n.Ledger) > 0 {
 		n.eraseIn = time.Duration(r.Upto(1 << 62))
 	}
 	return n
@@ -71,15 +71,14 @@ type recent struct {
 	eraseIn time.Duration
 }
 
-// recoverLog folds a partition's log into the ledgers and the last entries of its manuscripts.
-func recoverLog(records []store.Record) ([]*recent, error) {
-	var list []*recent
-	byName := map[string]*recent{}
+// EachNote calls f on the notes of each whole commit in a partition's log, until it fails. The number is that of the
+// commit's last record.
+func EachNote(records []store.Record, f func(number uint64, n Note) error) error {
 	var commit record
 	for _, stored := range records {
 		c, err := readRecord(stored.Data)
 		if err != nil {
-			return nil, fmt.Errorf("record %d: %w", stored.Number, err)
+			return fmt.Errorf("record %d: %w", stored.Number, err)
 		}
 		if commit.more && commit.epoch == c.epoch {
 			c.data = append(commit.data[:len(commit.data):len(commit.data)], c.data...)
@@ -87,26 +86,35 @@ func recoverLog(records []store.Record) ([]*recent, error) {
 		commit = c
 		for r := (wire.Reader{Rest: c.data}); !c.more && r.More(); {
 			n := readNote(&r)
-			if byName[n.name] == nil {
-				byName[n.name] = &recent{name: n.name}
-				list = append(list, byName[n.name])
-			}
 			if err = r.Err; err == nil {
-				err = byName[n.name].add(n)
+				err = f(stored.Number, n)
 			}
 			if err != nil {
-				return nil, fmt.Errorf("record %d, manuscript %q: %w", stored.Number, n.name, err)
+				return fmt.Errorf("record %d, manuscript %q: %w", stored.Number, n.Name, err)
 			}
 		}
 	}
-	return list, nil
+	return nil
 }
 
-func (m *recent) add(n note) (err error) {
-	continues := n.entries.After == m.tail.Last
-	if len(n.ledger) > 0 {
+// recoverLog folds a partition's log into the ledgers and the last entries of its manuscripts.
+func recoverLog(records []store.Record) (list []*recent, err error) {
+	byName := map[string]*recent{}
+	err = EachNote(records, func(_ uint64, n Note) error {
+		if byName[n.Name] == nil {
+			byName[n.Name] = &recent{name: n.Name}
+			list = append(list, byName[n.Name])
+		}
+		return byName[n.Name].add(n)
+	})
+	return list, err
+}
+
+func (m *recent) add(n Note) (err error) {
+	continues := n.Entries.After == m.tail.Last
+	if len(n.Ledger) > 0 {
 		before := m.ledger
-		if m.ledger, err = protocol.DecodeLedger(n.ledger); err != nil {
+		if m.ledger, err = protocol.DecodeLedger(n.Ledger); err != nil {
 			return err
 		}
 		m.eraseIn, continues = n.eraseIn, continues && (before == nil || m.ledger.Has(before.Position()))
@@ -114,11 +122,11 @@ func (m *recent) add(n note) (err error) {
 		if !continues {
 			return fmt.Errorf("entry %d is missing", m.tail.Last+1)
 		}
-		err = n.entries.Each(0, func(_ uint64, e *protocol.Entry) error { return m.ledger.Apply(e) })
+		err = n.Entries.Each(0, func(_ uint64, e *protocol.Entry) error { return m.ledger.Apply(e) })
 	}
 	if !continues {
-		m.tail = protocol.Segment{After: n.entries.After}
+		m.tail = protocol.Segment{After: n.Entries.After}
 	}
-	m.tail.Last, m.tail.Data = n.entries.Last, append(m.tail.Data, n.entries.Data...)
+	m.tail.Last, m.tail.Data = n.Entries.Last, append(m.tail.Data, n.Entries.Data...)
 	return err
 }
