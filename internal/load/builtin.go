@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sort"
 	"time"
+	"unicode/utf8"
 
 	"github.com/stetsync/stet/internal/script"
 )
@@ -50,6 +51,7 @@ const (
 	crowdLaptops = 6000
 	mostWriters  = 5 // elsewhere, unless there are more laptops than that leaves room for
 	awayEdits    = 200
+	draftSize    = 48_000 // the most that has been written and thrown away since a small manuscript's last cut
 )
 
 // A docPlan is an open manuscript. The first are the crowded ones, and then come the other full-size ones.
@@ -252,6 +254,10 @@ func (b *Builtin) setUp(r *run, c *cast) {
 	if c.full {
 		b.age(r, c)
 	}
+	// Each starts at a random point on the way to its next cut, so that even a short run has its share of them.
+	draft := excerpt(c.rng, 1+c.rng.IntN(max(draftSize, c.size/6)))
+	author.do(event{unmeasured, author, c.doc, &script.Step{Op: script.Insert, Text: draft}})
+	author.do(event{unmeasured, author, c.doc, &script.Step{Op: script.Delete, Len: utf8.RuneCountInString(draft)}})
 	for _, l := range slices.Concat(c.watching, c.opening) {
 		l.readOnly = true
 	}
