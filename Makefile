@@ -48,7 +48,7 @@ sizes: build
 FUZZTIME ?= 30s
 fuzz:
 	grep -rHo --include='*_test.go' --exclude-dir=experiments '^func Fuzz\w*' . | while IFS=': ' read -r file _ target; do \
-		go test "$$(dirname "$$file")" -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZTIME) || exit; \
+		go test "$$(dirname "$$file")" -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 10x || exit; \
 	done
 
 # The main job on 3 stores and 4 servers: as much of the standard load as one machine of 32 cores carries.
@@ -62,3 +62,10 @@ SEED ?= 1
 bench: build
 	@bench/cluster.sh --rate $(RATE) --laptops $(LAPTOPS) --docs $(DOCS) --stored $$(($(DOCS) * 10)) \
 		--duration $(SECONDS)s --seed $(SEED) --laptops-per-disk 100 $(LOAD)
+
+# The text engine beside Loro, on the same scripts. Needs Node 20 and zstd, and takes about ten minutes.
+.PHONY: bench-engine
+PEERS ?= loro
+bench-engine:
+	npm install --prefix bench/peers --no-package-lock --silent
+	go run ./bench/engine -peers '$(PEERS)' speed

@@ -121,7 +121,9 @@ func TestBadLocalEditsChangeNothing(t *testing.T) {
 }
 
 func TestLargeEditsAreSplit(t *testing.T) {
-	w, ann, _ := begin("")
+	w, ann, bob := begin("")
+	ann.Watch(nil)
+	bob.Watch(nil)
 	ann.insert(0, strings.Repeat("世", text.MaxText))
 	for i := range text.MaxSpans {
 		ann.insert(2*i, "x")

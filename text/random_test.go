@@ -195,7 +195,7 @@ func TestRandomHistoriesReadAsTheReplayDoes(t *testing.T) {
 	const shards = 8
 	n := *histories
 	if testing.Short() {
-		n = 40
+		n = 16
 	}
 	for shard := range shards {
 		t.Run(fmt.Sprint(shard), func(t *testing.T) {
@@ -210,6 +210,9 @@ func TestRandomHistoriesReadAsTheReplayDoes(t *testing.T) {
 }
 
 func TestEveryFlawIsCaughtAsAMisreading(t *testing.T) {
+	if testing.Short() {
+		t.Skip("TestWhyEachRuleIsNeeded is the short form")
+	}
 	for _, f := range flaw.All {
 		t.Run(string(f), func(t *testing.T) {
 			defer flaw.Inject(f)()

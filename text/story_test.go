@@ -292,14 +292,15 @@ func TestManyMergesAtOneSpotAcrossCuts(t *testing.T) {
 	}
 }
 
-// Every mark keeps losing the characters that it starts and ends on, while a laptop stays away throughout.
+// Every mark is made again and again between new characters, which are then deleted, while a laptop stays away. So each
+// needs retention roots, and each time other ones.
 func TestMarksThatKeepLosingTheirBoundariesDoNotGrow(t *testing.T) {
 	marks, cuts := *marksFlag, 200
 	if testing.Short() {
 		marks, cuts = 100, 40
 	}
-	// Each word is "a<bb>z ", marked over "<bb>": it starts on "<", and ends before "z" or through ">".
-	const word = "a<bb>z "
+	const word = "abbz " // marked over bb
+	markOf := func(i int) delta.Attribute { return []delta.Attribute{bold, link("x"), comment(fmt.Sprint(i))}[i%3] }
 	d, me := text.New(), text.Author{Replica: 1}
 	log := func(edits []text.Edit, err error) {
 		must(err)
@@ -309,7 +310,7 @@ func TestMarksThatKeepLosingTheirBoundariesDoNotGrow(t *testing.T) {
 	}
 	log(d.Insert(me, 0, strings.Repeat(word, marks)))
 	for i := range marks {
-		log(d.Mark(me, i*len(word)+1, 4, []delta.Attribute{bold, link("x"), comment(fmt.Sprint(i))}[i%3]))
+		log(d.Mark(me, i*len(word)+1, 2, markOf(i)))
 	}
 	cut := func(pins ...uint32) {
 		_, err := d.Compact(pins)
@@ -320,22 +321,21 @@ func TestMarksThatKeepLosingTheirBoundariesDoNotGrow(t *testing.T) {
 	cut(away)
 
 	const turns = 10 // cuts in which every mark has a turn
-	var halfway, bytesHalfway = text.Stats{}, 0
+	halfway, bytesHalfway := text.Stats{}, 0
 	for n := 1; n <= cuts; n++ {
 		for i := n % turns; i < marks; i += turns {
 			at := i * len(word)
-			log(d.Insert(me, at+2, "<")) // inside the mark, so that it has it
+			log(d.Insert(me, at+3, ">|"))
+			log(d.Insert(me, at+1, "<"))
+			log(d.Mark(me, at+1, 4, markOf(i))) // from "<", through ">" or up to "|"
+			log(d.Delete(me, at+4, 2))
 			log(d.Delete(me, at+1, 1))
-			log(d.Insert(me, at+4, ">"))
-			log(d.Delete(me, at+5, 1))
-			log(d.Insert(me, at+6, "z"))
-			log(d.Delete(me, at+5, 1))
 		}
 		if cut(away, d.Cut()); n == cuts/2 {
 			halfway, bytesHalfway = d.Stats(), len(d.Snapshot())
 		}
 	}
-	if end, size := d.Stats(), len(d.Snapshot()); end != halfway || size > bytesHalfway+bytesHalfway/50+16 {
+	if end, size := d.Stats(), len(d.Snapshot()); end != halfway || end.Roots < marks || size > bytesHalfway+bytesHalfway/50+16 {
 		t.Errorf("it grew from %+v in %d bytes to %+v in %d", halfway, bytesHalfway, end, size)
 	}
 	t.Logf("after %d cuts: %+v in %d bytes; after %d: %d bytes", cuts/2, halfway, bytesHalfway, cuts, len(d.Snapshot()))
