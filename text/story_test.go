@@ -257,7 +257,12 @@ func scaled(n int) int {
 
 // Bob's inserts, all at one spot, arrive across many cuts. Each must pass over all that Ann has typed there since.
 func TestManyMergesAtOneSpotAcrossCuts(t *testing.T) {
-	const cuts = 20
+	for _, cuts := range []int{1, 20} {
+		t.Run(fmt.Sprint(cuts), func(t *testing.T) { mergeAtOneSpot(t, cuts) })
+	}
+}
+
+func mergeAtOneSpot(t *testing.T, cuts int) {
 	each := scaled(100_000) / cuts
 	w, ann, bob := begin("<>")
 	ann.Watch(nil)
