@@ -200,6 +200,23 @@ func TestTheReplayReadsAsItsDefinition(t *testing.T) {
 	}
 }
 
+// A backlog typed at one spot passes all the newer text there, however that was typed.
+func TestManyInsertsAtOneSpot(t *testing.T) {
+	const n = 50_000
+	doc := New()
+	doc.Add(&Line{Op: "cut", Cut: 1})
+	for i := range uint64(n) {
+		doc.Add(&Line{Op: "insert", ID: Stamp{1, n + i + 1, 1}, Text: "a"})
+	}
+	doc.Add(&Line{Op: "insert", ID: Stamp{1, 1, 1}, Text: strings.Repeat("b", n)})
+	for i := range uint64(n) {
+		doc.Add(&Line{Op: "insert", ID: Stamp{0, i + 1, 2}, Text: "c"})
+	}
+	if doc.Read()[0].Insert != strings.Repeat("a", n)+strings.Repeat("b", n)+strings.Repeat("c", n) {
+		t.Error("the order is wrong")
+	}
+}
+
 func FuzzLoadAndVerify(f *testing.F) {
 	f.Add(prelude+`{"op":"delete","by":"b","id":[1,1,2],"spans":[{"from":1,"len":2}]}
 {"op":"mark","by":"b","id":[1,2,2],"type":"c","name":"n","since":1,"value":[1],"from":0,"through":[0,4,1]}`,

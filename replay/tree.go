@@ -8,23 +8,24 @@ import (
 // A char is a character, counted in the order of arrival.
 type char = int32
 
-// root is the start of the text: the parent of all that is typed there. It is nobody's child or sibling, so in
-// those links it means "none".
+// root is the start of the text: the parent of all that is typed there. It is nobody's child, so as a child it
+// means "none".
 const root char = 0
 
 type node struct {
-	letter         rune
-	edit           int32 // the insert that made it
-	child, sibling char  // its highest child, and its next lower sibling
-	page           int32
-	dead           bool
+	letter rune
+	edit   int32 // the insert that made it
+	lowest char  // its child with the lowest stamp
+	page   int32
+	dead   bool
 }
 
 // A tree holds every character ever typed. Walking it at each cut would be too slow for a book, so it also keeps
 // its depth-first order written out on pages.
 type tree struct {
-	nodes []node
-	pages []page // in the order made; the text starts on page 0
+	nodes    []node
+	children map[char][]char // of those that have several, lowest stamp first
+	pages    []page          // in the order made; the text starts on page 0
 }
 
 type page struct {
@@ -37,51 +38,50 @@ type page struct {
 const pageSize = 512
 
 func newTree() tree {
-	return tree{nodes: []node{root: {dead: true}}, pages: []page{{chars: []char{root}}}}
+	return tree{nodes: []node{root: {dead: true}}, children: map[char][]char{}, pages: []page{{chars: []char{root}}}}
 }
 
-// add hangs a text under parent, below the siblings that outrank it. Each further character is the only child of
-// the one before it.
+// add hangs a text under parent, among its siblings by rank. Each further character is the only child of the one
+// before it.
 func (t *tree) add(parent char, text string, edit int32, outranks func(sibling char) bool) {
-	above, below := root, t.nodes[parent].child
-	for below != root && outranks(below) {
-		above, below = below, t.nodes[below].sibling
+	first, siblings := char(len(t.nodes)), t.children[parent]
+	if only := t.nodes[parent].lowest; siblings == nil && only != root {
+		siblings = []char{only}
 	}
-	first, previous := char(len(t.nodes)), parent
-	if above == root {
-		t.nodes[parent].child = first
-	} else {
-		previous = t.lastUnder(above)
-		t.nodes[above].sibling = first
+	rank := sort.Search(len(siblings), func(i int) bool { return outranks(siblings[i]) })
+	if siblings != nil {
+		t.children[parent] = slices.Insert(siblings, rank, first)
 	}
 	for _, letter := range text {
-		t.nodes = append(t.nodes, node{letter: letter, edit: edit, child: char(len(t.nodes) + 1)})
+		t.nodes = append(t.nodes, node{letter: letter, edit: edit, lowest: char(len(t.nodes) + 1)})
 	}
-	t.nodes[len(t.nodes)-1].child = root
-	t.nodes[first].sibling = below
-	t.write(previous, first)
+	t.nodes[len(t.nodes)-1].lowest = root
+
+	// It is read just before its next lower sibling or, if it has none, after all else that descends from its parent.
+	if rank > 0 {
+		t.write(first, siblings[rank-1], before)
+		return
+	}
+	last := parent
+	for t.nodes[last].lowest != root {
+		last = t.nodes[last].lowest
+	}
+	t.nodes[parent].lowest = first
+	t.write(first, last, after)
 }
 
-// lastUnder returns the last character of c's subtree.
-func (t *tree) lastUnder(c char) char {
-	for t.nodes[c].child != root {
-		for c = t.nodes[c].child; t.nodes[c].sibling != root; {
-			c = t.nodes[c].sibling
-		}
-	}
-	return c
-}
+const before, after = 0, 1
 
-// write puts the newest characters, from first on, right after previous, and splits their page if it overflows.
-func (t *tree) write(previous, first char) {
-	at := t.nodes[previous].page
+// write puts the newest characters, from first on, beside a neighbour, and splits their page if it overflows.
+func (t *tree) write(first, neighbour char, side int) {
+	at := t.nodes[neighbour].page
 	added := make([]char, 0, 32)
 	for c := first; c < char(len(t.nodes)); c++ {
 		t.nodes[c].page = at
 		added = append(added, c)
 	}
 	chars := t.pages[at].chars
-	chars = slices.Insert(chars, slices.Index(chars, previous)+1, added...)
+	chars = slices.Insert(chars, slices.Index(chars, neighbour)+side, added...)
 	for len(chars) > pageSize {
 		rest := len(chars) - pageSize/2
 		for _, c := range chars[rest:] {
