@@ -323,6 +323,7 @@ func (l *Laptop) Waiting() bool { return l.phase == asking || l.sent > l.saved }
 func (l *Laptop) Poll() [][]byte {
 	if l.phase == mustAsk && l.leaving && l.former == 0 && !l.adrift {
 		l.phase = mustPush // an ask would take a new pin
+		l.rewind()         // it will not see the echo of what is in flight
 	}
 	if l.phase == mustPush && !slices.ContainsFunc(l.outbox[l.saved:], func(it item) bool { return it.kind != Edits }) {
 		l.phase = mustAsk
@@ -395,7 +396,7 @@ func (l *Laptop) nextPush(end int) Push {
 	if l.sent > 0 {
 		p.After = l.outbox[l.sent-1].replica
 	}
-	p.Starts = p.After != first.replica
+	p.Starts, p.Deaf = p.After != first.replica, l.phase != following
 	p.Entry = Entry{Kind: first.kind, Replica: first.replica, Cut: first.cut, Lost: first.lost}
 	from, room := l.sent, pushBytes
 	switch first.kind {

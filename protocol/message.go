@@ -80,6 +80,7 @@ func readAsk(r *wire.Reader) ask {
 type Push struct {
 	At     Position // how far the laptop has read the log; all that the entry names lies before it
 	Number uint64   // of the entry's first item in the stream
+	Deaf   bool     // the laptop is not following the log, so it will not see the echo
 	Starts bool     // the entry is its writer's first; only then are the next two sent
 	Nonce  uint64   // from which the writer's replica id derives
 	After  uint64   // the replica id of the writer before, or 0
@@ -91,7 +92,7 @@ func (p *Push) Encode() []byte {
 	w := append(make(wire.Writer, 0, 64), msgPush)
 	p.At.write(&w)
 	w.Uint(p.Number)
-	if w.Bool(p.Starts); p.Starts {
+	if w.Flags(p.Starts, p.Deaf); p.Starts {
 		w.Uint(p.Nonce)
 		w.Uint(p.After)
 	}
@@ -108,8 +109,8 @@ func DecodePush(msg []byte) (*Push, error) {
 }
 
 func (p *Push) read(r *wire.Reader) {
-	p.At, p.Number, p.Starts, p.Nonce, p.After = readPosition(r), r.Upto(1<<62), r.Bool(), 0, 0
-	if p.Starts {
+	p.At, p.Number, p.Nonce, p.After = readPosition(r), r.Upto(1<<62), 0, 0
+	if r.Flags(&p.Starts, &p.Deaf); p.Starts {
 		p.Nonce, p.After = r.Uint(), r.Uint()
 	}
 	p.Entry.read(r)

@@ -329,6 +329,8 @@ func (o *Owner) handleAsk(s *Session, a ask, now uint64) *Refusal {
 	l := o.ledger
 	m := l.member(s.id)
 	switch {
+	case a.number <= s.ask.number:
+		return nil // a repeat, whose answer the laptop would ignore
 	case l.Erased:
 		return new(refuseDeleted)
 	case a.write && !s.Write:
@@ -377,7 +379,7 @@ func (o *Owner) handlePush(s *Session, p *Push) *Refusal {
 			return refusal
 		}
 		o.log(e)
-		if s.following {
+		if s.following && !p.Deaf {
 			return nil // the echo says as much
 		}
 	}

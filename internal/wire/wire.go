@@ -31,6 +31,17 @@ func (w *Writer) Bool(v bool) {
 	}
 }
 
+// Flags writes up to seven booleans as one byte, the first in its lowest bit.
+func (w *Writer) Flags(flags ...bool) {
+	var b byte
+	for i, set := range flags {
+		if set {
+			b |= 1 << i
+		}
+	}
+	w.Byte(b)
+}
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Sum returns the bytes written, followed by their checksum.
@@ -119,6 +130,14 @@ func (r *Reader) Int() int       { return int(r.Upto(math.MaxInt32)) }
 func (r *Reader) Bool() bool     { return r.Upto(1) == 1 }
 func (r *Reader) Bytes() []byte  { return r.Raw(r.Count()) }
 func (r *Reader) Text() string   { return string(r.Bytes()) }
+
+// Flags reads what Writer.Flags wrote.
+func (r *Reader) Flags(flags ...*bool) {
+	b := r.Upto(1<<len(flags) - 1)
+	for i, set := range flags {
+		*set = b>>i&1 == 1
+	}
+}
 
 // List reads a count and then that many items.
 func List[T any](r *Reader, item func() T) (list []T) {
