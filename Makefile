@@ -69,3 +69,21 @@ PEERS ?= loro
 bench-engine:
 	npm install --prefix bench/peers --no-package-lock --silent
 	go run ./bench/engine -peers '$(PEERS)' speed
+
+# Stet beside Yjs on Hocuspocus, on the same cores; see bench/hocuspocus/README.md.
+.PHONY: bench-peer
+bench-peer: build bench/hocuspocus/node_modules
+	@node bench/hocuspocus/compare.mjs $(PEER)
+
+# If SQLite's binding must be compiled, the headers of the Node in use will do.
+bench/hocuspocus/node_modules: bench/hocuspocus/package-lock.json
+	cd bench/hocuspocus && npm_config_nodedir="$$(node -p 'path.resolve(process.execPath, "../..")')" \
+		npm ci --no-audit --no-fund && touch node_modules
+
+# Real processes under load and faults; docs/guarantees.md explains both.
+.PHONY: chaos trials
+chaos: build
+	go run ./cmd/stet-chaos --rounds 2 --seed $(SEED) $(CHAOS)
+
+trials: build
+	go run ./cmd/stet-chaos --trials --seed $(SEED) $(CHAOS)
