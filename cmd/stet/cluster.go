@@ -3,6 +3,7 @@ package main
 import (
 	"log/slog"
 	"os"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -45,6 +46,7 @@ func init() {
 	f := cmd.Flags()
 	f.StringVar(&cfg.Dir, "data", "", "the directory for all of the cluster's data")
 	f.IntVar(&cfg.Stores, "stores", 3, "store nodes: 1, or three for each store")
+	f.IntVar(&cfg.Cores, "cores", min(4, runtime.GOMAXPROCS(0)), "cores that each node may use")
 	f.IntVar(&cfg.Servers, "servers", 4, "editing servers")
 	for _, p := range passed {
 		for _, name := range p.names {

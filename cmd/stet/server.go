@@ -44,7 +44,7 @@ func (o *serverOptions) register(f *pflag.FlagSet) {
 	f.DurationVar(&o.Settle, "settle", server.DefaultSettle, "cut a manuscript that has been quiet this long, if that frees anything")
 	f.Float64Var(&o.CutShare, "cut-share", server.DefaultCutShare, "cut a busy manuscript when that frees this share of its snapshot")
 	f.IntVar(&o.CutMin, "cut-min", server.DefaultCutMin, "and at least this many bytes")
-	f.DurationVar(&o.Linger, "linger", 0, "the least time between a partition's commits")
+	f.DurationVar(&o.Linger, "linger", server.DefaultLinger, "the least time between a partition's commits")
 	f.BoolVar(&o.profile, "profile", false, "serve /debug/pprof, to anybody")
 }
 
@@ -113,7 +113,8 @@ func (o *serverOptions) run(ctx context.Context, links net.Listener, ready func(
 	if err := server.CheckLayout(ctx, o.Stores, o.Partitions); err != nil {
 		return err
 	}
-	o.Verify, o.Cutters = o.secret.Verify, min(max(2, runtime.GOMAXPROCS(0)), 8)
+	o.Verify, o.CutCores = o.secret.Verify, max(1, runtime.GOMAXPROCS(0)/4)
+	o.Cutters = 4 * o.CutCores
 	s := server.Start(o.Config, links, o.secret.NodeTLS())
 
 	web := &http.Server{Handler: o.routes(s), ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(o.Logger.Handler(), slog.LevelDebug)}

@@ -31,6 +31,7 @@ type Config struct {
 	Executable            string // stet
 	Dir                   string
 	Stores, Servers       int // nodes; the stores' are one, or groups of three
+	Cores                 int // for each node, if not 0
 	StoreArgs, ServerArgs []string
 	Logger                *slog.Logger
 }
@@ -211,6 +212,9 @@ func (c *cluster) supervise(ctx context.Context, i int) error {
 	defer log.Close()
 	for restarts, pause := 0, time.Duration(0); sleep(ctx, pause); restarts++ {
 		cmd := exec.CommandContext(ctx, c.Executable, c.args(i)...)
+		if c.Cores > 0 && os.Getenv("GOMAXPROCS") == "" {
+			cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", c.Cores))
+		}
 		cmd.Stdout, cmd.Stderr, cmd.WaitDelay = log, log, grace
 		cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 		Adopt(cmd)

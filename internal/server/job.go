@@ -11,11 +11,12 @@ import (
 // A job brings a manuscript's file up to a saved point of its log, off the path of edits. It may be abandoned at
 // any step and begun again by any owner.
 type job struct {
-	file   file
-	head   *head // the file's, if known; the job leaves the new one here
-	ledger *protocol.Ledger
-	tail   protocol.Segment // ends where the ledger does
-	cut    uint64           // the index of a cut to compact at; or 0
+	file    file
+	head    *head // the file's, if known; the job leaves the new one here
+	ledger  *protocol.Ledger
+	tail    protocol.Segment // ends where the ledger does
+	cut     uint64           // the index of a cut to compact at; or 0
+	compute func(func())
 
 	seal               protocol.Entry
 	stats              text.Stats
@@ -47,7 +48,7 @@ func (j *job) run(ctx context.Context) (err error) {
 	before := h.stored
 	if j.cut > 0 {
 		a.Segments = append(slices.Clip(a.Segments), fresh)
-		if a, j.seal, j.stats, err = a.Compact(j.cut); err == nil {
+		if j.compute(func() { a, j.seal, j.stats, err = a.Compact(j.cut) }); err == nil {
 			h, err = j.file.replace(ctx, h, a, j.ledger)
 		}
 		j.written, j.reclaimed = h.stored, max(0, before-h.stored)

@@ -345,7 +345,7 @@ var errDiverged = errors.New("the manuscript's file does not match its log")
 // work moves the saved entries to the file. If cut is the index of one, it does that cut's work on the way.
 func (m *manuscript) work(cut uint64) {
 	p, s := m.partition, m.partition.server
-	job := job{file: m.file, head: m.head, ledger: m.owner.Ledger().Clone(), tail: m.owner.Tail(m.flushed), cut: cut}
+	job := job{file: m.file, head: m.head, ledger: m.owner.Ledger().Clone(), tail: m.owner.Tail(m.flushed), cut: cut, compute: s.compute}
 	m.working = true
 	p.flushing++
 	m.background(func() func() {

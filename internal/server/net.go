@@ -50,7 +50,7 @@ func (n *Net) Timeout(d time.Duration) (context.Context, context.CancelFunc) {
 }
 
 // linkLinger is how long a relay's link waits after a write, so that a busy one sends several keystrokes at a time.
-const linkLinger = time.Millisecond
+const linkLinger = 2 * time.Millisecond
 
 func (n *Net) Dial(addr string, h Handler) Conn {
 	near := newPipe(linkLinger)

@@ -67,6 +67,7 @@ type Config struct {
 	CutShare    float64       // a busy manuscript is cut when that frees this share of its snapshot,
 	CutMin      int           // and at least this many bytes
 	Cutters     int           // cuts at a time
+	CutCores    int           // how many of those may compute at once; 0 for all
 	Linger      time.Duration // the least time between a partition's commits
 }
 
@@ -77,6 +78,7 @@ const (
 	DefaultSettle      = 2 * time.Minute
 	DefaultCutShare    = 0.2
 	DefaultCutMin      = 16 << 10
+	DefaultLinger      = 8 * time.Millisecond
 )
 
 // storeTimeout bounds one piece of work on the store. It outlasts a failover.
@@ -90,6 +92,7 @@ type Server struct {
 	metrics *metrics
 	routes  []*route
 	cutting atomic.Int32
+	cores   chan struct{} // holds one for each cut that is computing
 	stopped atomic.Bool
 
 	mu       sync.Mutex
@@ -105,7 +108,7 @@ func New(env Env, cfg Config) *Server {
 	cfg.CutShare, cfg.CutMin = cmp.Or(cfg.CutShare, DefaultCutShare), cmp.Or(cfg.CutMin, DefaultCutMin)
 	cfg.Cutters = cmp.Or(cfg.Cutters, 4)
 	s := &Server{cfg: cfg, env: env, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))}
-	s.metrics = newMetrics(s)
+	s.metrics, s.cores = newMetrics(s), make(chan struct{}, cmp.Or(cfg.CutCores, 1<<20))
 	for n := range cfg.Partitions {
 		s.routes = append(s.routes, &route{server: s, partition: n, channels: map[uint64]*channel{}})
 	}
@@ -116,6 +119,13 @@ func New(env Env, cfg Config) *Server {
 		}
 	})
 	return s
+}
+
+// compute keeps heavy work to a few cores, so that keystrokes always find one free.
+func (s *Server) compute(f func()) {
+	s.cores <- struct{}{}
+	defer func() { <-s.cores }()
+	f()
 }
 
 // tick is how often timeouts are looked at.
