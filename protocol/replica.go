@@ -24,7 +24,7 @@ const (
 	pingIdle     = 10 * time.Second       // of silence otherwise
 	patience     = 600 * time.Millisecond // for a pong or a connection; it doubles each time that it runs out
 	mostPatience = 20 * time.Second
-	healthy      = 30 * time.Second // on one connection restores the patience
+	healthy      = 30 * time.Second // on one connection restores the patience, as does having all its answers
 	backoff      = 50 * time.Millisecond
 	mostBackoff  = 5 * time.Second
 	retryRefused = 30 * time.Second
@@ -48,9 +48,11 @@ type Replica struct {
 	link     linkState
 	offline  bool
 	server   int
+	stride   int    // between servers, so that all are tried before any is tried again
 	channel  uint32 // the last that was opened
 	failures int    // since the last manuscript caught up
 	patience time.Duration
+	usual    time.Duration // the patience that this connection's round trip calls for
 	since    time.Duration // when the link last changed state; or, while it is down, when to dial
 	heard    time.Duration // when the silence began
 	pinged   time.Duration // or 0
@@ -104,9 +106,19 @@ type DocWrite struct {
 func NewReplica(servers int, token string, random func() uint64) *Replica {
 	r := &Replica{servers: servers, token: token, random: random, docs: map[string]*open{}, opened: map[uint32]*open{}, patience: patience}
 	if servers > 0 {
-		r.server = int(random() % uint64(servers))
+		r.server, r.stride = int(random()%uint64(servers)), int(random()%uint64(servers))
+		for gcd(r.stride, servers) > 1 {
+			r.stride++
+		}
 	}
 	return r
+}
+
+func gcd(a, b int) int {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
 }
 
 // Open starts syncing a manuscript from its stored writes. The options' Random is filled in.
@@ -225,6 +237,7 @@ func (r *Replica) Refusal() *Refusal { return r.refusal }
 
 // Connected reports that dialing has succeeded.
 func (r *Replica) Connected(now time.Duration) {
+	r.usual = min(max(patience, 2*(now-r.since)), mostPatience)
 	r.link, r.since, r.heard, r.pinged, r.channel = up, now, now, 0, 0
 	r.send(Frame{Kind: FrameAuth, Data: []byte(r.token)})
 	for _, d := range r.order {
@@ -237,12 +250,12 @@ func (r *Replica) Connected(now time.Duration) {
 // after a first failure, and after a growing, random pause from then on.
 func (r *Replica) Disconnected(now time.Duration) {
 	if r.link == up && now-r.since > healthy {
-		r.patience = patience
+		r.patience = r.usual
 	}
 	r.link, r.ready.Send = down, nil
 	r.since = now + r.jitter(min(backoff<<min(r.failures, 10), mostBackoff))
 	if r.failures++; r.servers > 1 {
-		r.server = (r.server + 1 + int(r.random()%uint64(r.servers-1))) % r.servers
+		r.server = (r.server + r.stride) % r.servers
 	}
 	clear(r.opened)
 	for _, d := range r.order {
@@ -333,6 +346,8 @@ func (r *Replica) Poll(now time.Duration) Ready {
 		expects := slices.ContainsFunc(r.order, func(d *open) bool { return d.Waiting() })
 		if expects && !r.expects && r.pinged == 0 {
 			r.heard = now
+		} else if r.expects && !expects && r.link == up && r.failures == 0 {
+			r.patience = r.usual // the last server was lost, not slow
 		}
 		r.expects = expects
 	}

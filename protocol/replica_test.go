@@ -1,0 +1,99 @@
+package protocol
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/text"
+)
+
+// A host runs a replica with one manuscript, a perfect disk and a clock that it moves itself.
+type host struct {
+	*Replica
+	t       *testing.T
+	laptop  *Laptop
+	service *Service
+	session *Link
+	channel uint32
+	now     time.Duration
+	at      int // the server in use
+	silent  int // the one that answers nothing
+}
+
+func newHost(t *testing.T, servers int, seed uint64) *host {
+	h := &host{Replica: NewReplica(servers, "", rand.New(rand.NewPCG(seed, 0)).Uint64), t: t, silent: -1}
+	var err error
+	if h.service, err = NewService(text.Pinned, Archive{}, 1); err != nil {
+		t.Fatal(err)
+	}
+	if h.laptop, err = h.Open("doc", nil, Options{}); err != nil {
+		t.Fatal(err)
+	}
+	return h
+}
+
+// save makes an edit, and returns how long it took to be saved.
+func (h *host) save() time.Duration {
+	if _, err := h.laptop.Insert(0, "x"); err != nil {
+		h.t.Fatal(err)
+	}
+	h.Touch("doc")
+	for start := h.now; ; h.now += time.Millisecond {
+		ready := h.Poll(h.now)
+		if h.laptop.Status().Settled {
+			return h.now - start
+		}
+		for _, w := range ready.Writes {
+			h.Durable(w.Name, w.Number)
+		}
+		if ready.Dial {
+			if h.at = ready.Server; h.at != h.silent {
+				h.session = h.service.Connect(true)
+				h.Connected(h.now)
+			}
+		}
+		if h.at == h.silent {
+			continue
+		}
+		for _, msg := range ready.Send {
+			for f := (Frame{}); len(msg) > 0; {
+				if f, msg, _ = NextFrame(msg); f.Kind == FrameData {
+					h.channel = f.Channel
+					h.session.Send(f.Data)
+				}
+			}
+		}
+		for h.session != nil && len(h.session.Inbox) > 0 {
+			h.Receive(Frame{FrameData, h.channel, h.session.Inbox[0]}.Append(nil), h.now)
+			h.session.Inbox = h.session.Inbox[1:]
+		}
+	}
+}
+
+func TestLosingOneServerAfterAnotherTakesNoLongerEachTime(t *testing.T) {
+	h := newHost(t, 3, 1)
+	h.save()
+	for loss := range 5 {
+		h.silent = h.at
+		if took := h.save(); took > pingBusy+patience+2*backoff {
+			t.Fatalf("loss %d stalled saving for %v", loss+1, took)
+		}
+		h.now += time.Second
+	}
+}
+
+func TestEveryServerIsTriedBeforeAnyIsTriedAgain(t *testing.T) {
+	for seed := range uint64(100) {
+		servers := 1 + int(seed%12)
+		h, tried := newHost(t, servers, seed), map[int]bool{}
+		for range servers {
+			h.now += time.Minute
+			tried[h.Poll(h.now).Server] = true
+			h.Disconnected(h.now)
+		}
+		if len(tried) != servers {
+			t.Fatalf("seed %d: of %d servers it tried %v", seed, servers, tried)
+		}
+	}
+}
