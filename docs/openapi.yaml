@@ -71,7 +71,7 @@ paths:
       description: Laptops stop syncing it, and keep their copies with any unsent edits.
       x-level: admin
       responses:
-        "204": { description: Its text is gone from the store's logs. }
+        "204": { description: It is deleted, or was already. Its text leaves the disks within the erase time. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/manuscripts/{name}/content:
@@ -99,7 +99,7 @@ paths:
       summary: Make the text read like the body, creating the manuscript if need be
       description: |
         Only what differs is edited, so co-editors' cursors, comments and offline edits keep their places. Scripts,
-        styles and unsafe links are dropped. The body may be up to 32 MiB. Repeating an import is safe.
+        styles and unsafe links are dropped. The body may be up to 16 MiB. Repeating an import is safe.
       x-level: write
       requestBody: { required: true, content: *formats }
       responses:
@@ -177,6 +177,7 @@ paths:
     delete:
       operationId: retireEverywhere
       summary: Release the pins of all laptops with a name, in every manuscript on which the token has admin
+      description: The token must have admin on something.
       x-level: any
       responses:
         "200":
@@ -241,7 +242,7 @@ paths:
               schema:
                 type: object
                 properties:
-                  healthy: { type: boolean, description: Every store answers and every partition has an owner. }
+                  healthy: { type: boolean, description: Every store node answers and every partition has an owner. }
                   servers:
                     type: array
                     items:
@@ -265,7 +266,11 @@ paths:
                       type: object
                       properties:
                         number: { type: integer }
-                        nodes: { type: array, items: { type: string } }
+                        nodes:
+                          type: array
+                          items:
+                            type: object
+                            properties: { address: { type: string }, error: { type: string } }
                         read_ms: { type: number }
                         error: { type: string }
         default: { $ref: "#/components/responses/Error" }

@@ -241,7 +241,9 @@ func (r *Replica) Connected(now time.Duration) {
 	r.link, r.since, r.heard, r.pinged, r.channel = up, now, now, 0, 0
 	r.send(Frame{Kind: FrameAuth, Data: []byte(r.token)})
 	for _, d := range r.order {
-		d.retry, d.asks = 0, 0
+		if d.retry, d.asks = 0, 0; d.phase == stopped {
+			d.Reset() // it has waited already, or has a new token
+		}
 		r.touch(d)
 	}
 }

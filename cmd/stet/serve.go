@@ -15,6 +15,9 @@ import (
 	"github.com/stetsync/stet/internal/store"
 )
 
+// servePartitions is few: one node syncs each append by itself, so fewer, larger commits are quicker.
+const servePartitions = 4
+
 func init() {
 	var o serverOptions
 	var dir string
@@ -50,8 +53,7 @@ func init() {
 			if err := os.WriteFile(filepath.Join(dir, "token"), []byte(token), 0o600); err != nil {
 				return err
 			}
-			// One node syncs each append by itself, so fewer, larger commits are quicker.
-			o.Addr, o.Alone, o.Stores, o.Partitions = "local", true, []store.Store{node.Client()}, cmp.Or(o.Partitions, 4)
+			o.Addr, o.Alone, o.Stores, o.Partitions = "local", true, []store.Store{node.Client()}, cmp.Or(o.Partitions, servePartitions)
 			return o.run(cmd.Context(), nil, func(url string) {
 				fmt.Fprintf(cmd.OutOrStdout(), "\nStet is running. Open\n\n  %s/#token=%s&doc=Welcome\n\n", url, token)
 			})

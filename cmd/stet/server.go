@@ -19,6 +19,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -113,11 +114,15 @@ func (o *serverOptions) run(ctx context.Context, links net.Listener, ready func(
 	if err := server.CheckLayout(ctx, o.Stores, o.Partitions); err != nil {
 		return err
 	}
-	o.Verify, o.CutCores = o.secret.Verify, max(1, runtime.GOMAXPROCS(0)/4)
+	access, err := api.LoadAccess(ctx, o.secret, o.Stores[0])
+	if err != nil {
+		return err
+	}
+	o.Verify, o.CutCores = access.Verify, max(1, runtime.GOMAXPROCS(0)/4)
 	o.Cutters = 4 * o.CutCores
 	s := server.Start(o.Config, links, o.secret.NodeTLS())
 
-	web := &http.Server{Handler: o.routes(s), ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(o.Logger.Handler(), slog.LevelDebug)}
+	web := &http.Server{Handler: o.routes(ctx, s, access), ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(o.Logger.Handler(), slog.LevelDebug)}
 	defer web.Close()
 	go web.Serve(listener)
 	for !s.Ready() && ctx.Err() == nil {
@@ -149,11 +154,12 @@ func (o *serverOptions) listener() (net.Listener, string, error) {
 	return tls.NewListener(server.Listener(plain), config), "https://" + plain.Addr().String(), nil
 }
 
-func (o *serverOptions) routes(s *server.Server) http.Handler {
+func (o *serverOptions) routes(ctx context.Context, s *server.Server, access *api.Access) http.Handler {
 	s.Metrics().MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	mux := http.NewServeMux()
 	mux.Handle("/", web.Handler())
 	mux.HandleFunc("GET /v1/sync", s.ServeSync)
+	api.Mount(ctx, mux, s, o.Config, access)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.Metrics(), promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {

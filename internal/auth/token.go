@@ -49,6 +49,7 @@ type Claims struct {
 	IssuedAt time.Time
 	Expires  time.Time
 	Grants   map[string]Level // by manuscript name, or by a prefix followed by *
+	Origins  []Origin         // the tokens that it was shared from, the first one first
 }
 
 // Level returns the highest level that any grant gives on a manuscript.
@@ -71,12 +72,13 @@ var (
 
 type jwtClaims struct {
 	jwt.RegisteredClaims
-	Grants map[string]Level `json:"grants"`
+	Grants  map[string]Level `json:"grants"`
+	Origins []Origin         `json:"from,omitempty"`
 }
 
 // Mint returns a signed token (a JWT) that carries c.
 func (s Secret) Mint(c Claims) string {
-	j := jwtClaims{jwt.RegisteredClaims{Subject: c.Subject, ID: c.ID, ExpiresAt: jwt.NewNumericDate(c.Expires)}, c.Grants}
+	j := jwtClaims{jwt.RegisteredClaims{Subject: c.Subject, ID: c.ID, ExpiresAt: jwt.NewNumericDate(c.Expires)}, c.Grants, c.Origins}
 	if !c.IssuedAt.IsZero() {
 		j.IssuedAt = jwt.NewNumericDate(c.IssuedAt)
 	}
@@ -96,7 +98,7 @@ func (s Secret) Verify(token string, now time.Time) (Claims, error) {
 	} else if err != nil {
 		return Claims{}, fmt.Errorf("%w: %v", ErrInvalid, err)
 	}
-	c := Claims{Subject: j.Subject, ID: j.ID, Expires: j.ExpiresAt.Time, Grants: j.Grants}
+	c := Claims{Subject: j.Subject, ID: j.ID, Expires: j.ExpiresAt.Time, Grants: j.Grants, Origins: j.Origins}
 	if j.IssuedAt != nil {
 		c.IssuedAt = j.IssuedAt.Time
 	}

@@ -4,30 +4,65 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/stetsync/stet/internal/store"
 )
 
+var layoutLog = store.Log{Kind: store.Setting, Name: "layout"}
+
+const layoutFormat = "store %d of %d, with %d partitions in all"
+
+func layout(i, stores, partitions int) string {
+	return fmt.Sprintf(layoutFormat, i+1, stores, partitions)
+}
+
+func checkPartitions(stores, partitions int) error {
+	if partitions < stores || partitions > slots {
+		return fmt.Errorf("there must be from %d to %d partitions", stores, slots)
+	}
+	return nil
+}
+
 // CheckLayout records in each store its place among the stores and the number of partitions, or checks that they are
 // as recorded. A server that disagreed with the others would give a manuscript two owners.
 func CheckLayout(ctx context.Context, stores []store.Store, partitions int) error {
-	if partitions < len(stores) || partitions > slots {
-		return fmt.Errorf("there must be from %d to %d partitions", len(stores), slots)
+	if err := checkPartitions(len(stores), partitions); err != nil {
+		return err
 	}
-	log := store.Log{Kind: store.Setting, Name: "layout"}
 	for i, s := range stores {
-		want := fmt.Sprintf("store %d of %d, with %d partitions in all", i+1, len(stores), partitions)
-		last, err := s.Last(ctx, log)
+		want := layout(i, len(stores), partitions)
+		last, err := s.Last(ctx, layoutLog)
 		if err == nil && last.Number == 0 {
-			if _, err = s.Append(ctx, log, store.Pos{}, []byte(want)); err == nil || errors.Is(err, store.ErrConflict) {
-				last, err = s.Last(ctx, log)
+			if _, err = s.Append(ctx, layoutLog, store.Pos{}, []byte(want)); err == nil || errors.Is(err, store.ErrConflict) {
+				last, err = s.Last(ctx, layoutLog)
 			}
 		}
+		switch {
+		case err != nil:
+			return err
+		case strings.HasPrefix(string(last.Data), restoring):
+			return fmt.Errorf("store %d is still %s; wait for `stet restore`, or run it again", i+1, last.Data)
+		case string(last.Data) != want:
+			return fmt.Errorf("this server would use %s, but it was set up as %s; fix --stores or --partitions, or back up and restore", want, last.Data)
+		}
+	}
+	return nil
+}
+
+// CheckWhole checks that the stores are all those of one cluster, in order. It writes nothing.
+func CheckWhole(ctx context.Context, stores []store.Store) error {
+	for i, s := range stores {
+		last, err := s.Last(ctx, layoutLog)
 		if err != nil {
 			return err
 		}
-		if string(last.Data) != want {
-			return fmt.Errorf("this server would use %s, but it was set up as %s; fix --stores or --partitions, or back up and restore", want, last.Data)
+		var place, count, partitions int
+		fmt.Sscanf(string(last.Data), layoutFormat, &place, &count, &partitions)
+		if last.Number == 0 {
+			return fmt.Errorf("no server has ever used store %d; is it the right one?", i+1)
+		} else if place != i+1 || count != len(stores) {
+			return fmt.Errorf("what was given as store %d of %d is %s", i+1, len(stores), last.Data)
 		}
 	}
 	return nil

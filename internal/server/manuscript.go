@@ -280,9 +280,14 @@ func (m *manuscript) tend(now time.Duration) {
 	case unsealed == 0 && m.worthCutting(now) && m.getCutter():
 		m.cut()
 	case m.flushed < m.index && p.flushing < flushers &&
-		(turn && m.flushed < m.owed || m.flushed == 0 || len(m.owner.Tail(m.flushed).Data) > flushBytes):
+		(turn && m.flushed < m.owed || m.unlisted() || len(m.owner.Tail(m.flushed).Data) > flushBytes):
 		m.work(0)
 	}
+}
+
+// unlisted reports whether the file does not yet show that the manuscript exists. Lists go by the files.
+func (m *manuscript) unlisted() bool {
+	return m.flushed == 0 || m.head != nil && m.head.ledger.Erased && !m.owner.Ledger().Erased
 }
 
 func (m *manuscript) getCutter() bool {

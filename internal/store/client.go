@@ -111,6 +111,23 @@ func (c *Client) Close() error {
 	return nil
 }
 
+// Probe asks each node how it is. It returns, by address, what is wrong with it or "".
+func (c *Client) Probe(ctx context.Context) map[string]string {
+	problems := map[string]string{}
+	for _, l := range c.urgent {
+		if l.local != nil {
+			continue
+		}
+		problems[l.addr] = ""
+		if rep, err := l.call(ctx, &request{Op: opStatus}, clientPatience); err != nil {
+			problems[l.addr] = err.Error()
+		} else if !rep.Status.Ready {
+			problems[l.addr] = errNotReady.Error()
+		}
+	}
+	return problems
+}
+
 // pick returns the first link from at onwards that is not down, or at if all are.
 func pick(links []*link, at int) int {
 	for i := range links {

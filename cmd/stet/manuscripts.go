@@ -1,0 +1,165 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"github.com/stetsync/stet/internal/api"
+)
+
+func init() {
+	remoteCommand(&cobra.Command{
+		Use:     "list [PREFIX]",
+		Short:   "List the manuscripts that the token may read",
+		Example: "  stet list novel/",
+		Args:    cobra.MaximumNArgs(1),
+	}, list)
+
+	remoteCommand(&cobra.Command{
+		Use:   "create NAME",
+		Short: "Create an empty manuscript",
+		Long:  "Create an empty manuscript. Laptops create one simply by opening it, unless it has been deleted.",
+		Args:  cobra.ExactArgs(1),
+	}, func(r *remote, args []string) error { return r.describe(http.MethodPut, manuscriptPath(args[0])) })
+
+	remoteCommand(&cobra.Command{
+		Use:   "delete NAME",
+		Short: "Delete a manuscript and its comments",
+		Long: "Delete a manuscript and its comments from the cluster, for good. Laptops stop syncing it and keep their\n" +
+			"copies. If it is created again, the edits that they had not yet sent come back in it.",
+		Args: cobra.ExactArgs(1),
+	}, func(r *remote, args []string) error {
+		if err := r.call(http.MethodDelete, manuscriptPath(args[0]), nil, nil); err != nil {
+			return err
+		}
+		return r.print(map[string]string{"deleted": args[0]}, func(w io.Writer) { fmt.Fprintf(w, "Deleted %q.\n", args[0]) })
+	})
+
+	remoteCommand(&cobra.Command{
+		Use:   "stat NAME",
+		Short: "Show a manuscript's storage and pins",
+		Long: "Show a manuscript's storage and pins. Each laptop that may edit pins the last cut that it saw, and an old\n" +
+			"pin keeps some history stored. \"stet retire\" releases that of a laptop that will not return.",
+		Args: cobra.ExactArgs(1),
+	}, func(r *remote, args []string) error { return r.describe(http.MethodGet, manuscriptPath(args[0])) })
+
+	remoteCommand(&cobra.Command{
+		Use:   "cut NAME",
+		Short: "Discard a manuscript's dead text now",
+		Long:  "Take a cut now, and wait until its snapshot is saved. Cuts also happen by themselves. None changes how the text reads.",
+		Args:  cobra.ExactArgs(1),
+	}, func(r *remote, args []string) error {
+		return r.describe(http.MethodPost, manuscriptPath(args[0])+"/cut")
+	})
+
+	var everywhere string
+	remoteCommand(&cobra.Command{
+		Use:   "retire (NAME LAPTOP-ID | --everywhere LAPTOP-NAME)",
+		Short: "Release the pins of a lost laptop",
+		Long: "Release the pins of a laptop that will not return, so that cuts can drop what was kept for it. \"stet stat\"\n" +
+			"shows ids and names. If it returns after all, its edits are merged by comparing texts, which is less exact.\n" +
+			"Its token still works: for a stolen laptop, \"stet revoke\" first.",
+		Example: "  stet retire novel 9f2c41d07be3a865\n  stet retire --everywhere ann/thinkpad",
+	}, func(r *remote, args []string) error {
+		switch {
+		case everywhere != "" && len(args) == 0:
+			return retireEverywhere(r, everywhere)
+		case everywhere == "" && len(args) == 2:
+			return r.describe(http.MethodDelete, manuscriptPath(args[0])+"/laptops/"+url.PathEscape(args[1]))
+		}
+		return errors.New("give a manuscript and a laptop's id, or else --everywhere and a laptop's name")
+	}).Flags().StringVar(&everywhere, "everywhere", "", "retire all laptops with this name, in every manuscript")
+}
+
+// plain makes a name that somebody else chose safe for a terminal.
+func plain(name string) string {
+	if strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Sprintf("%q", name)
+	}
+	return cmp.Or(name, "-")
+}
+
+func list(r *remote, args []string) error {
+	all := api.Page{Manuscripts: []api.Listed{}}
+	_, stop := showProgress(r.Command, "listing")
+	defer stop()
+	for query := (url.Values{"prefix": args, "limit": {"1000"}}); ; {
+		var page api.Page
+		if err := r.call(http.MethodGet, "manuscripts?"+query.Encode(), nil, &page); err != nil {
+			return err
+		}
+		if all.Manuscripts = append(all.Manuscripts, page.Manuscripts...); page.Next == "" {
+			break
+		}
+		query.Set("after", page.Next)
+	}
+	stop()
+	return r.print(all, func(w io.Writer) {
+		fmt.Fprintln(w, "NAME\tACCESS\tSTORED")
+		for _, m := range all.Manuscripts {
+			fmt.Fprintf(w, "%s\t%v\t%s\n", plain(m.Name), m.Level, byteSize(int64(m.Stored)))
+		}
+	})
+}
+
+// describe makes a call that is answered with a manuscript's storage and pins.
+func (r *remote) describe(method, path string) error {
+	var m api.Manuscript
+	_, stop := showProgress(r.Command, "waiting for the manuscript's owner")
+	err := r.call(method, path, nil, &m)
+	if stop(); err != nil {
+		return err
+	}
+	return r.print(m, func(w io.Writer) {
+		fmt.Fprintf(w, "Manuscript\t%s\nStored\t%s\n", plain(m.Name), byteSize(int64(m.Stored)))
+		if n := len(m.Samples); n > 0 {
+			last := m.Samples[n-1]
+			fmt.Fprintf(w, "At the last cut\t%s, of a history of %s\n", byteSize(int64(last.Stored)), byteSize(int64(last.Uncompacted)))
+		}
+		fmt.Fprintf(w, "Cuts\t%d\nEdits since\t%d\nLaptops online\t%d\n", m.Cut, m.Edits, m.Connected)
+		if len(m.Pins) > 0 {
+			fmt.Fprintln(w, "\nLAPTOP\tNAME\tPINS CUT\tSINCE")
+		}
+		for _, p := range m.Pins {
+			fmt.Fprintf(w, "%s\t%s\t%d\t%s\n", p.Laptop, plain(p.Name), p.Cut, p.Since.Local().Format(time.DateTime))
+		}
+	})
+}
+
+func retireEverywhere(r *remote, laptop string) error {
+	update, stop := showProgress(r.Command, "searching")
+	defer stop()
+	in, err := r.open(r.Context(), http.MethodDelete, "laptops/"+url.PathEscape(laptop), nil)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	var line api.Retiring
+	var retired []string
+	for lines := json.NewDecoder(in); !line.Finished; {
+		line = api.Retiring{}
+		if err := lines.Decode(&line); err != nil || line.Error != "" {
+			return fmt.Errorf("stopped after retiring it in %d manuscripts (%s); run this again", len(retired), cmp.Or(line.Error, fmt.Sprint(err)))
+		}
+		retired = append(retired, line.Retired...)
+		update(line.Checked, line.Total)
+	}
+	stop()
+	line.Retired = retired
+	return r.print(line, func(w io.Writer) {
+		for _, name := range retired {
+			fmt.Fprintln(w, plain(name))
+		}
+		fmt.Fprintf(w, "Retired %q in %d of %d manuscripts.\n", laptop, len(retired), line.Total)
+	})
+}

@@ -1,0 +1,204 @@
+package api
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/store"
+)
+
+const (
+	topicRevoked = "revoked"
+	pollEvery    = 2 * time.Second // an announcement may be lost
+	defaultShare = 30 * 24 * time.Hour
+	maxLineage   = 8
+)
+
+// Access verifies tokens against the secret and the revocations, which it follows in the first store.
+type Access struct {
+	secret  auth.Secret
+	store   store.Store
+	changed chan struct{}
+
+	mu      sync.RWMutex
+	revoked auth.Revocations
+	end     store.Pos // of the log, as far as it is read
+}
+
+// LoadAccess reads the revocations. A server must not start without them.
+func LoadAccess(ctx context.Context, secret auth.Secret, first store.Store) (*Access, error) {
+	a := &Access{secret: secret, store: first, changed: make(chan struct{}, 1)}
+	_, err := a.refresh(ctx)
+	return a, err
+}
+
+// Verify is for server.Config.
+func (a *Access) Verify(token string, now time.Time) (auth.Claims, error) {
+	claims, err := a.secret.Verify(token, now)
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	if err == nil && a.revoked.Cover(claims) {
+		return auth.Claims{}, auth.ErrRevoked
+	}
+	return claims, err
+}
+
+// refresh reads what is new in the log, and returns where that ends.
+func (a *Access) refresh(ctx context.Context) (end store.Pos, err error) {
+	a.mu.RLock()
+	known := a.end
+	a.mu.RUnlock()
+	records, err := a.store.Read(ctx, backup.Revocations, known.Number)
+	rewound := err == nil && known.Number > 0 && (len(records) == 0 || records[0].Sum != known.Sum)
+	if rewound { // what was revoked stays revoked here, and the log is followed afresh
+		records, err = a.store.Read(ctx, backup.Revocations, 0)
+	}
+	if err != nil {
+		return end, err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if rewound {
+		a.end = store.Pos{}
+	}
+	for _, r := range records {
+		if r.Number > a.end.Number {
+			if err := a.revoked.Add(r.Data); err != nil {
+				return end, fmt.Errorf("revocation %d: %w", r.Number, err)
+			}
+			a.end = r.Pos
+			poke(a.changed)
+		}
+	}
+	return a.end, nil
+}
+
+func poke(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// watch follows the log, and calls recheck after each change.
+func (a *Access) watch(ctx context.Context, recheck func(), log *slog.Logger) {
+	news := make(chan struct{}, 1)
+	defer a.store.Listen(topicRevoked, func([]byte) { poke(news) })()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-a.changed:
+			recheck()
+			continue
+		case <-news:
+		case <-time.After(pollEvery):
+		}
+		reading, cancel := context.WithTimeout(ctx, 5*pollEvery)
+		if _, err := a.refresh(reading); err != nil && ctx.Err() == nil {
+			log.Warn("cannot read the revocations", "error", err)
+		}
+		cancel()
+	}
+}
+
+func (a *Access) revoke(ctx context.Context, r auth.Revocation) error {
+	data, _ := json.Marshal(r)
+	for {
+		end, err := a.refresh(ctx)
+		if err == nil {
+			_, err = a.store.Append(ctx, backup.Revocations, end, data)
+		}
+		if err == nil {
+			a.store.Announce(topicRevoked, nil)
+			_, err = a.refresh(ctx)
+		}
+		if !errors.Is(err, store.ErrConflict) {
+			return err
+		}
+	}
+}
+
+func (a *API) revoke(r *request) error {
+	var body auth.Revocation
+	if err := r.decode(&body); err != nil {
+		return err
+	} else if (body.ID == "") == (body.Subject == "") {
+		return fail(http.StatusBadRequest, "give either a token's id or a subject")
+	}
+	body.Time = time.Now().UTC().Truncate(time.Second)
+	if err := a.access.revoke(r.ctx, body); err != nil {
+		return err
+	}
+	return r.reply(http.StatusCreated, body)
+}
+
+// Revocations lists what has been revoked.
+type Revocations struct {
+	All []auth.Revocation `json:"revocations"`
+}
+
+func (a *API) revocations(r *request) error {
+	if _, err := a.access.refresh(r.ctx); err != nil {
+		return err
+	}
+	a.access.mu.RLock()
+	all := append([]auth.Revocation{}, a.access.revoked.All...)
+	a.access.mu.RUnlock()
+	return r.reply(http.StatusOK, Revocations{all})
+}
+
+// Sharing asks for a token to give away.
+type Sharing struct {
+	Level   auth.Level `json:"level"`
+	Seconds int64      `json:"seconds,omitempty"`
+}
+
+// Shared is that token.
+type Shared struct {
+	Token   string     `json:"token"`
+	ID      string     `json:"id"`
+	Level   auth.Level `json:"level"`
+	Expires time.Time  `json:"expires"`
+}
+
+func (a *API) share(r *request) error {
+	var body Sharing
+	if err := r.decode(&body); err != nil {
+		return err
+	}
+	lineage := r.claims.Lineage()
+	switch has := r.claims.Level(r.name); {
+	case body.Level != auth.Read && body.Level != auth.Write || body.Seconds < 0:
+		return fail(http.StatusBadRequest, "level must be read or write, and seconds must be positive")
+	case body.Level > has:
+		return fail(http.StatusForbidden, "the token has only %v access to %q, so share it at that level", has, r.name)
+	case strings.HasSuffix(r.name, "*"):
+		return fail(http.StatusBadRequest, "a name that ends in * cannot be shared, since a token would take it for a prefix")
+	case len(lineage) > maxLineage:
+		return fail(http.StatusForbidden, "this link has been passed on too often; ask its first owner for one")
+	}
+	now, lasts := time.Now(), defaultShare
+	if body.Seconds > 0 {
+		lasts = time.Duration(min(body.Seconds, 1<<32)) * time.Second
+	}
+	c := auth.Claims{
+		Subject: "guest of " + lineage[0].Subject, ID: rand.Text(), IssuedAt: now, Origins: lineage,
+		Expires: time.Unix(min(now.Add(lasts).Unix(), r.claims.Expires.Unix()), 0).UTC(),
+		Grants:  map[string]auth.Level{r.name: body.Level},
+	}
+	if level := min(body.Level, r.claims.Level(r.name+comments)); level > auth.None {
+		c.Grants[r.name+comments] = level
+	}
+	return r.reply(http.StatusOK, Shared{a.access.secret.Mint(c), c.ID, body.Level, c.Expires})
+}

@@ -1,0 +1,184 @@
+// Package api is the HTTP API of an editing server. docs/openapi.yaml describes it.
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/protocol"
+)
+
+// Bounds on a request.
+const (
+	MaxImport   = 16 << 20
+	maxJSON     = 16 << 10
+	patience    = 30 * time.Second // for one step in the cluster
+	bodyTimeout = 5 * time.Minute
+	conversions = 2 // imports and exports at a time, since each holds a whole text
+)
+
+// An API answers requests on behalf of one server.
+type API struct {
+	server     *server.Server
+	stores     []store.Store
+	partitions int
+	access     *Access
+	log        *slog.Logger
+	converting chan struct{}
+	names      nameCache
+}
+
+// Mount adds the API to a mux. The config is the one that the server was started with. It works until ctx ends.
+func Mount(ctx context.Context, mux *http.ServeMux, s *server.Server, cfg server.Config, access *Access) {
+	a := &API{
+		server: s, stores: cfg.Stores, partitions: cfg.Partitions, access: access, log: cfg.Logger,
+		converting: make(chan struct{}, conversions),
+	}
+	go access.watch(ctx, s.Recheck, a.log)
+	context.AfterFunc(ctx, a.stores[0].Listen(topicRollCall, a.answerRollCall))
+	for _, r := range routes {
+		mux.HandleFunc(r.pattern, func(w http.ResponseWriter, req *http.Request) { a.serve(r, w, req) })
+	}
+}
+
+// A route needs a level on the manuscript in its path. If it has none, that is the level on all manuscripts.
+type route struct {
+	pattern string
+	level   auth.Level
+	handle  func(*API, *request) error
+}
+
+var routes = []route{
+	{"GET /v1/manuscripts", auth.None, (*API).list},
+	{"GET /v1/manuscripts/{name}", auth.Read, (*API).stat},
+	{"PUT /v1/manuscripts/{name}", auth.Write, (*API).create},
+	{"DELETE /v1/manuscripts/{name}", auth.Admin, (*API).delete},
+	{"GET /v1/manuscripts/{name}/content", auth.Read, (*API).export},
+	{"PUT /v1/manuscripts/{name}/content", auth.Write, (*API).importText},
+	{"POST /v1/manuscripts/{name}/cut", auth.Admin, (*API).cut},
+	{"POST /v1/manuscripts/{name}/share", auth.Read, (*API).share},
+	{"DELETE /v1/manuscripts/{name}/laptops/{id}", auth.Admin, (*API).retire},
+	{"DELETE /v1/laptops/{laptop}", auth.None, (*API).retireEverywhere},
+	{"GET /v1/revocations", auth.Admin, (*API).revocations},
+	{"POST /v1/revocations", auth.Admin, (*API).revoke},
+	{"GET /v1/cluster", auth.Admin, (*API).cluster},
+	{"GET /v1/backup", auth.Admin, (*API).backup},
+}
+
+// A request has passed its route's checks.
+type request struct {
+	*http.Request
+	w      http.ResponseWriter
+	ctx    context.Context // ends after one step's patience
+	token  string
+	claims auth.Claims
+	name   string // of the manuscript
+}
+
+// An Error is the body of every answer that is not a success.
+type Error struct {
+	Status  int    `json:"-"`
+	Message string `json:"error"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+func fail(status int, format string, args ...any) error {
+	return &Error{status, fmt.Sprintf(format, args...)}
+}
+
+func (a *API) serve(route route, w http.ResponseWriter, req *http.Request) {
+	ctx, cancel := context.WithTimeout(req.Context(), patience)
+	defer cancel()
+	r := &request{Request: req, w: w, ctx: ctx, name: req.PathValue("name")}
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Content-Security-Policy", "default-src 'none'; sandbox")
+	if req.ContentLength != 0 {
+		http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
+	}
+	err := a.admit(route, r)
+	if err == nil {
+		err = route.handle(a, r)
+	}
+	if err == nil {
+		if r.Method != http.MethodGet && r.Method != http.MethodHead {
+			a.log.Info("api", "method", r.Method, "path", r.URL.Path, "subject", r.claims.Subject, "token", r.claims.ID)
+		}
+		return
+	}
+	e, ours := errors.AsType[*Error](err)
+	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		e = &Error{http.StatusRequestEntityTooLarge, fmt.Sprintf("the body may be at most %d bytes; send less", tooLarge.Limit)}
+	} else if !ours {
+		a.log.Warn("api", "method", r.Method, "path", r.URL.Path, "error", err)
+		e = &Error{http.StatusServiceUnavailable, fmt.Sprintf("the cluster did not finish this (%v); it is safe to try again, and `stet status` shows what is down", err)}
+	}
+	if e.Status == http.StatusUnauthorized {
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	r.reply(e.Status, e)
+}
+
+func (a *API) admit(route route, r *request) (err error) {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") || token == "" {
+		return fail(http.StatusUnauthorized, "send a token from `stet token` in the header Authorization: Bearer TOKEN")
+	}
+	r.token = token
+	if r.claims, err = a.access.Verify(token, time.Now()); err != nil {
+		return fail(http.StatusUnauthorized, "%v; ask for a new link, or mint a token with `stet token`", err)
+	}
+	// Not Level("*"), which the grant "**" would satisfy.
+	what, level := "*", r.claims.Grants["*"]
+	if strings.Contains(route.pattern, "{name}") {
+		if err := protocol.CheckName(r.name); err != nil {
+			return fail(http.StatusBadRequest, "%v", err)
+		}
+		what, level = r.name, r.claims.Level(r.name)
+	}
+	if level < route.level {
+		return fail(http.StatusForbidden, "this needs %v access to %q, and the token has %v; use one from `stet token --%[1]v %[2]q`", route.level, what, level)
+	}
+	return nil
+}
+
+func (r *request) reply(status int, body any) error {
+	r.w.Header().Set("Content-Type", "application/json")
+	r.w.WriteHeader(status)
+	json.NewEncoder(r.w).Encode(body)
+	return nil
+}
+
+func (r *request) decode(body any) error {
+	d := json.NewDecoder(http.MaxBytesReader(r.w, r.Body, maxJSON))
+	d.DisallowUnknownFields()
+	err := d.Decode(body)
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); err == nil || tooLarge {
+		return err
+	}
+	return fail(http.StatusBadRequest, "the body is not the JSON that openapi.yaml describes: %v", err)
+}
+
+// A stream is the body of a long answer. It gives up on a reader that stalls.
+type stream struct {
+	w       http.ResponseWriter
+	started bool
+}
+
+func (s *stream) Write(b []byte) (int, error) {
+	s.started = true
+	control := http.NewResponseController(s.w)
+	control.SetWriteDeadline(time.Now().Add(bodyTimeout))
+	n, err := s.w.Write(b)
+	return n, errors.Join(err, control.Flush())
+}

@@ -1,0 +1,153 @@
+// Package apitest runs real servers, with their API, and real laptops inside a test.
+package apitest
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/api"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
+)
+
+// Must returns v, or panics with err.
+func Must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A Site is a few addresses, behind which a cluster can be started, stopped and replaced.
+type Site struct {
+	Ctx     context.Context
+	Secret  auth.Secret
+	URLs    []string
+	Admin   string // a token for everything
+	Servers []*server.Server
+	Stop    func()
+
+	t     *testing.T
+	muxes []atomic.Pointer[http.ServeMux]
+}
+
+// New returns a site with room for so many servers.
+func New(t *testing.T, servers int) *Site {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	t.Cleanup(cancel)
+	s := &Site{Ctx: ctx, Secret: auth.NewSecret(), t: t, muxes: make([]atomic.Pointer[http.ServeMux], servers)}
+	s.Admin = s.Token("root", map[string]auth.Level{"*": auth.Admin})
+	for i := range servers {
+		s.muxes[i].Store(http.NewServeMux())
+		web := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.muxes[i].Load().ServeHTTP(w, r) }))
+		web.Listener = server.Listener(web.Listener)
+		web.Start()
+		t.Cleanup(web.Close)
+		s.URLs = append(s.URLs, web.URL)
+	}
+	return s
+}
+
+// Start starts the servers, and waits until they are ready. With no stores in the config it uses one in memory.
+func (s *Site) Start(cfg server.Config) *Site {
+	if cfg.Stores == nil {
+		cfg.Stores, cfg.Partitions = []store.Store{new(store.Memory)}, 4
+	}
+	if err := server.CheckLayout(s.Ctx, cfg.Stores, cfg.Partitions); err != nil {
+		s.t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(s.Ctx)
+	var servers []*server.Server
+	for i := range s.muxes {
+		links, access := Must(net.Listen("tcp", "127.0.0.1:0")), Must(api.LoadAccess(ctx, s.Secret, cfg.Stores[0]))
+		context.AfterFunc(ctx, func() { links.Close() })
+		cfg.Addr, cfg.Alone, cfg.Verify, cfg.Logger = links.Addr().String(), len(s.muxes) == 1, access.Verify, slog.New(slog.DiscardHandler)
+		one, mux := server.Start(cfg, links, s.Secret.NodeTLS()), http.NewServeMux()
+		mux.HandleFunc("GET /v1/sync", one.ServeSync)
+		api.Mount(ctx, mux, one, cfg, access)
+		s.muxes[i].Store(mux)
+		servers = append(servers, one)
+	}
+	s.Servers, s.Stop = servers, func() {
+		cancel()
+		for _, one := range servers {
+			one.Stop()
+		}
+	}
+	s.t.Cleanup(s.Stop)
+	for _, one := range servers {
+		s.Eventually("the servers are ready", one.Ready)
+	}
+	return s
+}
+
+// Token mints one that was issued a minute ago and lasts an hour.
+func (s *Site) Token(subject string, grants map[string]auth.Level) string {
+	now := time.Now()
+	return s.Secret.Mint(auth.Claims{Subject: subject, ID: rand.Text(), IssuedAt: now.Add(-time.Minute), Expires: now.Add(time.Hour), Grants: grants})
+}
+
+// Laptop opens a new one, which may use any server unless the options name some.
+func (s *Site) Laptop(o client.Options) *client.Laptop {
+	if o.Servers == nil {
+		o.Servers = s.URLs
+	}
+	if o.Token == "" {
+		o.Token = s.Admin
+	}
+	l := Must(client.Open(s.t.TempDir(), o))
+	s.t.Cleanup(func() { l.Close() })
+	return l
+}
+
+// Synced opens a manuscript on a laptop, and waits until neither has news for the other.
+func (s *Site) Synced(l *client.Laptop, name string) *client.Manuscript {
+	s.t.Helper()
+	m := Must(l.Manuscript(name))
+	if err := m.WaitSynced(s.Ctx); err != nil {
+		s.t.Fatal(err)
+	}
+	return m
+}
+
+// Do calls the API of the last server, and fails the test unless the status is as wanted.
+func (s *Site) Do(want int, token, method, path, body string) string {
+	s.t.Helper()
+	req := Must(http.NewRequestWithContext(s.Ctx, method, s.URLs[len(s.URLs)-1]+"/v1/"+path, strings.NewReader(body)))
+	req.Header.Set("Authorization", "Bearer "+token)
+	resp := Must(http.DefaultClient.Do(req))
+	defer resp.Body.Close()
+	answer := string(Must(io.ReadAll(resp.Body)))
+	if resp.StatusCode != want {
+		s.t.Fatalf("%s %s: %s, not %d: %.500s", method, path, resp.Status, want, answer)
+	}
+	return answer
+}
+
+// JSON decodes an answer.
+func JSON[T any](answer string) (v T) {
+	err := json.Unmarshal([]byte(answer), &v)
+	return Must(v, err)
+}
+
+// Eventually waits for something.
+func (s *Site) Eventually(what string, ok func() bool) {
+	s.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !ok(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			s.t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package api
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"maps"
+	mathrand "math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
+)
+
+// Servers keep no list of each other, so the one that is asked calls the roll. The call names a topic for the
+// answers, which are spread out so that those of a thousand servers do not crowd out the election's beacons.
+const (
+	topicRollCall = "roll call"
+	rollCallFor   = time.Second
+	storePatience = 3 * time.Second
+)
+
+func (a *API) answerRollCall(topic []byte) {
+	time.AfterFunc(mathrand.N(rollCallFor/2), func() {
+		state, _ := json.Marshal(a.server.State())
+		a.stores[0].Announce(string(topic), state)
+	})
+}
+
+func (a *API) callRoll() map[string]server.State {
+	var mu sync.Mutex
+	own, topic := a.server.State(), "present "+rand.Text()
+	heard := map[string]server.State{own.Addr: own}
+	defer a.stores[0].Listen(topic, func(data []byte) {
+		mu.Lock()
+		defer mu.Unlock()
+		if s := (server.State{}); json.Unmarshal(data, &s) == nil {
+			heard[s.Addr] = s
+		}
+	})()
+	a.stores[0].Announce(topicRollCall, []byte(topic))
+	time.Sleep(rollCallFor)
+	mu.Lock()
+	defer mu.Unlock()
+	return maps.Clone(heard)
+}
+
+// A Cluster is the state of the servers and the stores.
+type Cluster struct {
+	Healthy    bool        `json:"healthy"`
+	Servers    []Server    `json:"servers"`
+	Partitions []Partition `json:"partitions"`
+	Stores     []Store     `json:"stores"`
+}
+
+// A Server is one that answered the roll call.
+type Server struct {
+	Address    string `json:"address"`
+	Laptops    int    `json:"laptops"`
+	Partitions int    `json:"partitions"`
+	Draining   bool   `json:"draining"`
+}
+
+// A Partition says who owns one.
+type Partition struct {
+	Number int    `json:"number"`
+	Store  int    `json:"store"`
+	Owner  string `json:"owner"`
+}
+
+// A Store says how one answered.
+type Store struct {
+	Number int     `json:"number"`
+	Nodes  []Node  `json:"nodes"`
+	Read   float64 `json:"read_ms"`
+	Error  string  `json:"error,omitempty"`
+}
+
+// A Node says whether one of a store's nodes answered.
+type Node struct {
+	Address string `json:"address"`
+	Error   string `json:"error,omitempty"`
+}
+
+func (a *API) cluster(r *request) error {
+	c := Cluster{Healthy: true, Stores: make([]Store, len(a.stores))}
+	var probes sync.WaitGroup
+	for i, s := range a.stores {
+		probes.Go(func() { c.Stores[i] = probe(r.ctx, i+1, s) })
+	}
+	heard := a.callRoll()
+	probes.Wait()
+	for _, s := range c.Stores {
+		c.Healthy = c.Healthy && s.Error == "" && !slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Error != "" })
+	}
+	for _, addr := range slices.Sorted(maps.Keys(heard)) {
+		s := heard[addr]
+		c.Servers = append(c.Servers, Server{addr, s.Laptops, len(s.Epochs), s.Draining})
+	}
+	for n := range a.partitions {
+		p := Partition{Number: n, Store: n%len(a.stores) + 1}
+		for addr, s := range heard {
+			if s.Epochs[n] > heard[p.Owner].Epochs[n] {
+				p.Owner = addr
+			}
+		}
+		c.Partitions, c.Healthy = append(c.Partitions, p), c.Healthy && p.Owner != ""
+	}
+	return r.reply(http.StatusOK, c)
+}
+
+func probe(ctx context.Context, number int, s store.Store) Store {
+	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
+	state := Store{Number: number, Nodes: []Node{}}
+	if client, ok := s.(*store.Client); ok {
+		problems := client.Probe(ctx)
+		for _, addr := range slices.Sorted(maps.Keys(problems)) {
+			state.Nodes = append(state.Nodes, Node{addr, problems[addr]})
+		}
+	}
+	started := time.Now()
+	if _, err := s.Last(ctx, store.Log{Kind: store.Partition, Name: "probe"}); err != nil {
+		state.Error = err.Error()
+	}
+	state.Read = float64(time.Since(started).Microseconds()) / 1000
+	return state
+}
+
+func (a *API) backup(r *request) error {
+	r.w.Header().Set("Content-Type", "application/octet-stream")
+	out := &stream{w: r.w}
+	err := backup.Write(r.Context(), out, a.stores)
+	a.log.Info("backup", "subject", r.claims.Subject, "token", r.claims.ID, "error", err)
+	if out.started {
+		return nil // the stream says why it failed, if it did
+	}
+	return err
+}

@@ -1,0 +1,164 @@
+package api
+
+import (
+	"context"
+	"io"
+	"maps"
+	"mime"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/text"
+)
+
+// format returns the one that the query names, or else the first known one in a header.
+func (r *request) format(header string) (*convert.Format, error) {
+	if name := r.URL.Query().Get("format"); name != "" {
+		if f := convert.Find(name); f != nil {
+			return f, nil
+		}
+		return nil, fail(http.StatusBadRequest, "there is no format %q; use markdown, html or delta", name)
+	}
+	for choice := range strings.SplitSeq(r.Header.Get(header), ",") {
+		if media, _, _ := mime.ParseMediaType(choice); convert.Find(media) != nil {
+			return convert.Find(media), nil
+		}
+	}
+	return convert.Markdown, nil
+}
+
+// convert runs f once there is room for another whole text in memory.
+func (a *API) convert(ctx context.Context, f func() error) error {
+	select {
+	case a.converting <- struct{}{}:
+		defer func() { <-a.converting }()
+		return f()
+	case <-ctx.Done():
+		return fail(http.StatusServiceUnavailable, "this server is busy with other imports and exports; try again, or another server")
+	}
+}
+
+func (a *API) export(r *request) error {
+	format, err := r.format("Accept")
+	if err != nil {
+		return err
+	}
+	var body []byte
+	err = a.convert(r.ctx, func() error {
+		v, err := a.visit(r, protocol.Options{ReadOnly: true})
+		if err != nil {
+			return err
+		}
+		defer v.hangUp()
+		if err := v.until(r.ctx, func(s protocol.Status) bool { return s.Following }); err != nil {
+			return err
+		} else if !exists(v.Ledger()) {
+			return r.missing()
+		}
+		body = format.Render(v.Doc().Delta())
+		return nil
+	})
+	if err == nil {
+		r.w.Header().Set("Content-Type", format.MediaType+"; charset=utf-8")
+		(&stream{w: r.w}).Write(body)
+	}
+	return err
+}
+
+// Imported says what an import did, in characters.
+type Imported struct {
+	Created   bool `json:"created"`
+	Length    int  `json:"length"`
+	Inserted  int  `json:"inserted"`
+	Deleted   int  `json:"deleted"`
+	Formatted int  `json:"formatted"`
+}
+
+// importTimeout bounds an import from when its body has arrived.
+const importTimeout = 2 * time.Minute
+
+func (a *API) importText(r *request) error {
+	format, err := r.format("Content-Type")
+	if err != nil {
+		return err
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(r.w, r.Body, MaxImport))
+	if err != nil {
+		return err
+	}
+	// It goes on if the caller hangs up, so as to leave neither half a text nor a pin.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), importTimeout)
+	defer cancel()
+	var result Imported
+	err = a.convert(ctx, func() error {
+		wanted, err := format.Parse(body)
+		if err == nil { // on a scratch text first, so that a bad mark creates nothing
+			_, err = text.New().Edit(text.Author{Replica: 1, Types: typesIn(wanted)}, wanted)
+		}
+		if err != nil {
+			return fail(http.StatusBadRequest, "the body cannot be imported as %s: %v", format.Name, err)
+		}
+		result, err = a.rewrite(ctx, r, format, wanted)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return r.reply(http.StatusOK, result)
+}
+
+// rewrite edits a manuscript as any laptop would, and then leaves it.
+func (a *API) rewrite(ctx context.Context, r *request, format *convert.Format, wanted delta.Delta) (result Imported, err error) {
+	report, err := a.ensure(ctx, r.name)
+	if err != nil {
+		return result, err
+	}
+	types := text.Types{}
+	v, err := a.visit(r, protocol.Options{Name: "import", Types: types})
+	if err != nil {
+		return result, err
+	}
+	defer func() {
+		if v.hangUp(); !v.Status().Left {
+			ctx, cancel := context.WithTimeout(context.Background(), patience)
+			defer cancel()
+			a.server.Call(ctx, r.name, server.Retire, v.ID())
+		}
+	}()
+	if err := v.until(ctx, func(s protocol.Status) bool { return s.Following }); err != nil {
+		return result, err
+	}
+	patch := format.Patch(v.Doc().Delta(), wanted)
+	maps.Copy(types, typesIn(patch))
+	if _, err := v.Edit(patch); err != nil {
+		return result, fail(http.StatusBadRequest, "the body cannot be imported: %v", err)
+	}
+	result = Imported{Created: report.Done, Length: v.Doc().Len()}
+	for _, op := range patch {
+		if result.Deleted += op.Delete; op.Insert != "" {
+			result.Inserted += op.Len()
+		} else if len(op.Attributes) > 0 {
+			result.Formatted += op.Retain
+		}
+	}
+	v.Leave()
+	return result, v.until(ctx, func(s protocol.Status) bool { return s.Left })
+}
+
+// typesIn declares the usual marks, and whatever others a delta uses.
+func typesIn(d delta.Delta) text.Types {
+	types := maps.Clone(text.DefaultTypes)
+	for _, op := range d {
+		for _, a := range op.Attributes {
+			if _, known := types[a.Type]; !known {
+				types[a.Type] = text.MarkType{Overlaps: a.Name != ""}
+			}
+		}
+	}
+	return types
+}

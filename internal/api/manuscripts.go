@@ -1,0 +1,301 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/protocol"
+)
+
+// comments ends the name of the manuscript that holds another's comment threads.
+const comments = "/comments"
+
+const (
+	defaultPage = 200
+	maxPage     = 1000
+	readers     = 16 // of files' heads at a time, for one request
+)
+
+// A Page is part of the list of manuscripts.
+type Page struct {
+	Manuscripts []Listed `json:"manuscripts"`
+	Next        string   `json:"next,omitempty"`
+}
+
+// Listed is a manuscript in a list.
+type Listed struct {
+	Name   string     `json:"name"`
+	Level  auth.Level `json:"level"`
+	Stored int        `json:"stored_bytes"`
+}
+
+// A nameCache holds the names of all files, so that a large cluster is not listed again for every page.
+type nameCache struct {
+	mu      sync.Mutex
+	names   []string // sorted, and never changed in place
+	expires time.Time
+}
+
+func (c *nameCache) get(ctx context.Context, stores []store.Store) ([]string, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Now().Before(c.expires) {
+		return c.names, nil
+	}
+	var all []string
+	for _, s := range stores {
+		names, err := s.List(ctx, store.Manuscript)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, names...)
+	}
+	slices.Sort(all)
+	// A short list is always fresh, and one of 100,000 is at most 5 seconds old.
+	c.names, c.expires = all, time.Now().Add(min(time.Duration(len(all)/1000)*50*time.Millisecond, 5*time.Second))
+	return all, nil
+}
+
+func (c *nameCache) forget() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.expires = time.Time{}
+}
+
+func (a *API) list(r *request) (err error) {
+	query := r.URL.Query()
+	prefix, after := query.Get("prefix"), query.Get("after")
+	limit, err := strconv.Atoi(cmp.Or(query.Get("limit"), strconv.Itoa(defaultPage)))
+	if err != nil || limit < 1 || limit > maxPage {
+		return fail(http.StatusBadRequest, "limit must be from 1 to %d", maxPage)
+	}
+	names := slices.Sorted(maps.Keys(r.claims.Grants))
+	if slices.ContainsFunc(names, func(grant string) bool { return strings.HasSuffix(grant, "*") }) {
+		if names, err = a.names.get(r.ctx, a.stores); err != nil {
+			return err
+		}
+	}
+	at, _ := slices.BinarySearch(names, max(prefix, after+"\x00"))
+	more := func() bool { return at < len(names) && strings.HasPrefix(names[at], prefix) }
+
+	// Only its file tells whether a manuscript is deleted. After reading so many, the page ends however short it is.
+	page := Page{Manuscripts: []Listed{}}
+	for budget := limit + 2*maxPage; more() && len(page.Manuscripts) < limit && budget > 0; {
+		var batch []Listed
+		for ; more() && len(batch) < limit-len(page.Manuscripts); at++ {
+			name := names[at]
+			if level := r.claims.Level(name); level >= auth.Read && !strings.HasSuffix(name, comments) && protocol.CheckName(name) == nil {
+				batch, page.Next = append(batch, Listed{Name: name, Level: level}), name
+			}
+		}
+		budget -= len(batch)
+		exists := make([]bool, len(batch))
+		err := parallel(r.ctx, len(batch), func(ctx context.Context, i int) (err error) {
+			exists[i], batch[i].Stored, err = a.server.Peek(ctx, batch[i].Name)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		for i := range batch {
+			if exists[i] {
+				page.Manuscripts = append(page.Manuscripts, batch[i])
+			}
+		}
+	}
+	if !more() {
+		page.Next = ""
+	}
+	return r.reply(http.StatusOK, page)
+}
+
+func parallel(ctx context.Context, n int, f func(ctx context.Context, i int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readers)
+	for i := range n {
+		group.Go(func() error { return f(ctx, i) })
+	}
+	return group.Wait()
+}
+
+// A Manuscript is one manuscript's storage and pins.
+type Manuscript struct {
+	Name      string   `json:"name"`
+	Cut       uint32   `json:"cut"`
+	Stored    int      `json:"stored_bytes"`
+	Edits     uint64   `json:"edits_since_cut"`
+	Connected int      `json:"connected"`
+	Pins      []Pin    `json:"pins"`
+	Samples   []Sample `json:"samples"`
+}
+
+// A Pin is a laptop that may edit, and the oldest cut that it holds.
+type Pin struct {
+	Laptop string    `json:"laptop"`
+	Name   string    `json:"name"`
+	Cut    uint32    `json:"cut"`
+	Since  time.Time `json:"since"`
+}
+
+// A Sample is the storage at a cut.
+type Sample struct {
+	Time        time.Time `json:"time"`
+	Stored      uint64    `json:"stored_bytes"`
+	Uncompacted uint64    `json:"uncompacted_bytes"`
+}
+
+func exists(l *protocol.Ledger) bool { return l.Index > 0 && !l.Erased }
+
+func (r *request) missing() error {
+	return fail(http.StatusNotFound, "there is no manuscript %q; `stet list` shows those there are", r.name)
+}
+
+func (r *request) describe(status int, report server.Report, err error) error {
+	if err != nil {
+		return err
+	}
+	l := report.Ledger
+	if !exists(l) {
+		return r.missing()
+	}
+	m := Manuscript{r.name, l.Newest().Cut, report.Stored, l.Window.Edits, report.Connected, []Pin{}, []Sample{}}
+	for _, member := range l.Members {
+		if !member.Gone() {
+			m.Pins = append(m.Pins, Pin{strconv.FormatUint(member.ID, 16), member.Name, min(member.Held, member.Granted), unix(member.Seen)})
+		}
+	}
+	for _, s := range l.Samples {
+		m.Samples = append(m.Samples, Sample{unix(s.Time), s.Stored, s.Uncompacted})
+	}
+	return r.reply(status, m)
+}
+
+func unix(seconds uint64) time.Time { return time.Unix(int64(seconds), 0).UTC() }
+
+func (a *API) stat(r *request) error {
+	report, err := a.server.Call(r.ctx, r.name, server.Stat, 0)
+	return r.describe(http.StatusOK, report, err)
+}
+
+func (a *API) cut(r *request) error {
+	report, err := a.server.Call(r.ctx, r.name, server.Cut, 0)
+	return r.describe(http.StatusOK, report, err)
+}
+
+func (a *API) create(r *request) error {
+	report, err := a.ensure(r.ctx, r.name)
+	if err == nil && !report.Done {
+		return fail(http.StatusConflict, "%q exists already; choose another name, or import into it", r.name)
+	}
+	return r.describe(http.StatusCreated, report, err)
+}
+
+// ensure creates a manuscript if there is none, and then waits a little for its file, so that lists show it.
+func (a *API) ensure(ctx context.Context, name string) (server.Report, error) {
+	report, err := a.server.Call(ctx, name, server.Create, 0)
+	if err != nil || !report.Done {
+		return report, err
+	}
+	defer a.names.forget()
+	for pause := time.Millisecond; pause < time.Second; pause *= 2 {
+		if listed, _, err := a.server.Peek(ctx, name); listed || err != nil {
+			break
+		}
+		time.Sleep(pause)
+	}
+	return report, nil
+}
+
+// delete takes the comments first, so that asking again after a failure finishes the job.
+func (a *API) delete(r *request) error {
+	if protocol.CheckName(r.name+comments) == nil {
+		if _, err := a.server.Call(r.ctx, r.name+comments, server.Erase, 0); err != nil {
+			return err
+		}
+	}
+	report, err := a.server.Call(r.ctx, r.name, server.Erase, 0)
+	if err != nil {
+		return err
+	} else if !report.Done && !report.Ledger.Erased {
+		return r.missing()
+	}
+	r.w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (a *API) retire(r *request) error {
+	id, err := strconv.ParseUint(r.PathValue("id"), 16, 64)
+	if err != nil {
+		return fail(http.StatusBadRequest, "a laptop's id is hexadecimal; `stet stat` shows them")
+	}
+	report, err := a.server.Call(r.ctx, r.name, server.Retire, id)
+	if err == nil && exists(report.Ledger) && report.Ledger.Find(id) < 0 {
+		return fail(http.StatusNotFound, "%q knows no laptop %x; `stet stat` shows those that hold pins", r.name, id)
+	}
+	return r.describe(http.StatusOK, report, err)
+}
+
+// Retiring is one line of the progress of retiring a laptop everywhere.
+type Retiring struct {
+	Checked  int      `json:"checked"`
+	Total    int      `json:"total"`
+	Retired  []string `json:"retired,omitempty"`
+	Finished bool     `json:"finished,omitempty"`
+	Error    string   `json:"error,omitempty"`
+}
+
+func (a *API) retireEverywhere(r *request) error {
+	if !slices.Contains(slices.Collect(maps.Values(r.claims.Grants)), auth.Admin) {
+		return fail(http.StatusForbidden, "this needs admin access; use a token from `stet token --admin '*'`")
+	}
+	catalog, err := server.OpenCatalog(r.ctx, a.stores)
+	if err != nil {
+		return err
+	}
+	names := slices.DeleteFunc(slices.Clone(catalog.Names), func(name string) bool { return r.claims.Level(name) < auth.Admin })
+	r.w.Header().Set("Content-Type", "application/x-ndjson")
+	out, line := json.NewEncoder(&stream{w: r.w}), Retiring{Total: len(names)}
+	for batch := range slices.Chunk(names, maxPage) {
+		retired := make([]string, len(batch))
+		err := parallel(r.Context(), len(batch), func(ctx context.Context, i int) error {
+			ctx, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			ledger, err := catalog.Ledger(ctx, batch[i])
+			if err != nil {
+				return err
+			}
+			for _, m := range ledger.Members {
+				if m.Name == r.PathValue("laptop") && !m.Gone() {
+					if _, err := a.server.Call(ctx, batch[i], server.Retire, m.ID); err != nil {
+						return err
+					}
+					retired[i] = batch[i]
+				}
+			}
+			return nil
+		})
+		if line.Retired = slices.DeleteFunc(retired, func(name string) bool { return name == "" }); err != nil {
+			line.Error = err.Error()
+			out.Encode(line)
+			return nil
+		}
+		line.Checked += len(batch)
+		out.Encode(line)
+	}
+	line.Retired, line.Finished = nil, true
+	out.Encode(line)
+	return nil
+}

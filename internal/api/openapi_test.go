@@ -1,0 +1,107 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/stetsync/stet/internal/auth"
+)
+
+// A node is part of the OpenAPI file.
+type node = map[string]any
+
+func readSpec(t *testing.T) (spec node) {
+	b, err := os.ReadFile("../../docs/openapi.yaml")
+	if err == nil {
+		err = yaml.Unmarshal(b, &spec)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return spec
+}
+
+// at follows keys and references.
+func at(spec, n node, keys ...string) node {
+	if ref, ok := n["$ref"].(string); ok {
+		n = at(spec, spec, strings.Split(ref, "/")[1:]...)
+	}
+	if len(keys) == 0 {
+		return n
+	}
+	inner, _ := n[keys[0]].(node)
+	return at(spec, inner, keys[1:]...)
+}
+
+func TestTheOpenAPIFileHasExactlyTheRoutesAndTheirLevels(t *testing.T) {
+	spec := readSpec(t)
+	var documented, served []string
+	for path := range at(spec, spec, "paths") {
+		for method := range at(spec, spec, "paths", path) {
+			if method != "parameters" {
+				documented = append(documented, fmt.Sprint(strings.ToUpper(method), " ", path, " ", at(spec, spec, "paths", path, method)["x-level"]))
+			}
+		}
+	}
+	for _, r := range routes {
+		level := r.level.String()
+		if !strings.Contains(r.pattern, "{name}") {
+			level = map[auth.Level]string{auth.None: "any", auth.Admin: "operator"}[r.level]
+		}
+		served = append(served, r.pattern+" "+level)
+	}
+	slices.Sort(documented)
+	if slices.Sort(served); !slices.Equal(documented, served) {
+		t.Errorf("documented:\n%s\nserved:\n%s", strings.Join(documented, "\n"), strings.Join(served, "\n"))
+	}
+}
+
+func TestTheOpenAPIFileHasExactlyTheFields(t *testing.T) {
+	spec := readSpec(t)
+	var compare func(schema node, typ reflect.Type)
+	compare = func(schema node, typ reflect.Type) {
+		if typ.Kind() == reflect.Slice {
+			compare(at(spec, schema, "items"), typ.Elem())
+		} else if typ.Kind() == reflect.Struct && !typ.Implements(reflect.TypeFor[json.Marshaler]()) {
+			left := maps.Clone(at(spec, schema, "properties"))
+			for field := range typ.Fields() {
+				if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "-" && left[name] == nil {
+					t.Errorf("%v: %s is not documented", typ, name)
+				} else {
+					compare(at(spec, left, name), field.Type)
+					delete(left, name)
+				}
+			}
+			if len(left) > 0 {
+				t.Errorf("%v lacks %v", typ, left)
+			}
+		}
+	}
+	for where, body := range map[string]any{
+		"/v1/manuscripts get responses 200":                Page{},
+		"/v1/manuscripts get responses default":            Error{},
+		"/v1/manuscripts/{name} get responses 200":         Manuscript{},
+		"/v1/manuscripts/{name}/content put responses 200": Imported{},
+		"/v1/manuscripts/{name}/share post requestBody":    Sharing{},
+		"/v1/manuscripts/{name}/share post responses 200":  Shared{},
+		"/v1/laptops/{laptop} delete responses 200":        Retiring{},
+		"/v1/revocations get responses 200":                Revocations{},
+		"/v1/cluster get responses 200":                    Cluster{},
+	} {
+		content := at(spec, at(spec, spec, "paths"), append(strings.Fields(where), "content")...)
+		if len(content) != 1 {
+			t.Errorf("%s has %d bodies", where, len(content))
+		}
+		for media := range content {
+			compare(at(spec, content, media, "schema"), reflect.TypeOf(body))
+		}
+	}
+}

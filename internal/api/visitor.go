@@ -1,0 +1,143 @@
+package api
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/protocol"
+)
+
+// A visitor is a laptop without a disk, which lives for one request and connects to its own server with the
+// caller's token. So imports and exports pass the same checks, and survive the same failovers, as any other sync.
+type visitor struct {
+	*protocol.Laptop
+	request *request
+	server  *server.Server
+	replica *protocol.Replica
+	born    time.Time
+	wire    *wire // nil while it is not connected
+	relay   server.Handler
+}
+
+func (a *API) visit(r *request, o protocol.Options) (_ *visitor, err error) {
+	v := &visitor{request: r, server: a.server, replica: protocol.NewReplica(1, r.token, rand.Uint64), born: time.Now()}
+	v.Laptop, err = v.replica.Open(r.name, nil, o)
+	return v, err
+}
+
+// until syncs until the laptop's status is as wanted.
+func (v *visitor) until(ctx context.Context, done func(protocol.Status) bool) error {
+	for v.replica.Touch(v.request.name); ; {
+		ready := v.replica.Poll(time.Since(v.born))
+		if status := v.Status(); done(status) {
+			return nil
+		} else if status.Refusal != nil {
+			return v.refused(status.Refusal)
+		}
+		v.do(ready)
+		if len(ready.Writes) > 0 || ready.Dial {
+			continue
+		}
+		var news chan struct{}
+		if v.wire != nil {
+			news = v.wire.news
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(ready.Wake - time.Since(v.born)):
+		case <-news:
+			v.receive()
+		}
+	}
+}
+
+func (v *visitor) do(ready protocol.Ready) {
+	for _, w := range ready.Writes {
+		v.replica.Durable(w.Name, w.Number)
+	}
+	if ready.Hangup {
+		v.hangUp()
+	}
+	if ready.Dial {
+		v.wire = &wire{news: make(chan struct{}, 1)}
+		v.relay = v.server.AcceptLaptop(v.wire)
+		v.replica.Connected(time.Since(v.born))
+	}
+	for _, msg := range ready.Send {
+		if v.wire != nil {
+			time.Sleep(v.relay.Receive(msg))
+		}
+	}
+}
+
+func (v *visitor) receive() {
+	inbox, closed := v.wire.take()
+	for _, msg := range inbox {
+		v.replica.Receive(msg, time.Since(v.born))
+	}
+	if closed && v.replica.Online() {
+		v.hangUp()
+		v.replica.Disconnected(time.Since(v.born))
+	}
+}
+
+func (v *visitor) hangUp() {
+	if v.wire != nil {
+		v.relay.Closed()
+		v.wire = nil
+	}
+}
+
+func (v *visitor) refused(why *protocol.Refusal) error {
+	switch why.Code {
+	case protocol.Deleted:
+		return v.request.missing()
+	case protocol.Unauthorized, protocol.Expired:
+		return fail(http.StatusUnauthorized, "%v", why)
+	}
+	return fail(http.StatusConflict, "%v", why)
+}
+
+// A wire is the server's end of a visitor's connection.
+type wire struct {
+	news chan struct{}
+
+	mu     sync.Mutex
+	inbox  [][]byte
+	queued int
+	closed bool
+}
+
+func (w *wire) change(f func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.closed {
+		f()
+	}
+	poke(w.news)
+}
+
+func (w *wire) Send(msg []byte) {
+	w.change(func() { w.inbox, w.queued = append(w.inbox, slices.Clone(msg)), w.queued+len(msg) })
+}
+
+func (w *wire) Close() { w.change(func() { w.closed = true }) }
+
+func (w *wire) Queued() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.queued
+}
+
+func (w *wire) take() (inbox [][]byte, closed bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	inbox, w.inbox, w.queued = w.inbox, nil, 0
+	return inbox, w.closed
+}

@@ -1,0 +1,94 @@
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+)
+
+// A backup is the magic and then frames:
+//
+//	kind (1 byte) | length (4, little-endian) | payload | SHA-256 of the sum before, and of those three
+//
+// The sums are chained, so a frame that is changed, missing or from another backup is found before it is used.
+const magic = "stet backup 1\n"
+
+const (
+	frameHeader     = iota + 1 // first: a Summary, as JSON
+	frameRevocation            // one record of that log
+	frameManuscript            // a name, a ledger and an archive
+	frameFailure               // why the backup could not be finished
+	frameEnd                   // last
+)
+
+const maxFrame = 1 << 31
+
+// ErrDamaged is wrapped by the error for a backup that is not as it was written.
+var ErrDamaged = errors.New("the backup is damaged or incomplete")
+
+type chain [sha256.Size]byte
+
+func (c *chain) add(head, payload []byte) {
+	h := sha256.New()
+	h.Write(c[:])
+	h.Write(head)
+	h.Write(payload)
+	h.Sum(c[:0])
+}
+
+type writer struct {
+	mu  sync.Mutex
+	out *bufio.Writer
+	sum chain
+}
+
+func (w *writer) frame(kind byte, payload []byte) error {
+	if uint64(len(payload)) > maxFrame {
+		return fmt.Errorf("%d bytes are too many for one frame", len(payload))
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	head := binary.LittleEndian.AppendUint32([]byte{kind}, uint32(len(payload)))
+	w.sum.add(head, payload)
+	w.out.Write(head)
+	w.out.Write(payload)
+	_, err := w.out.Write(w.sum[:])
+	return err
+}
+
+type reader struct {
+	in     *bufio.Reader
+	sum    chain
+	offset int64
+}
+
+func (r *reader) read(n int64) ([]byte, error) {
+	var b bytes.Buffer // it grows only as bytes arrive, so a damaged length costs nothing
+	got, err := io.CopyN(&b, r.in, n)
+	if r.offset += got; err == io.EOF || err == io.ErrUnexpectedEOF {
+		err = fmt.Errorf("%w: it ends early, after %d bytes", ErrDamaged, r.offset)
+	}
+	return b.Bytes(), err
+}
+
+func (r *reader) frame() (kind byte, payload []byte, err error) {
+	start := r.offset
+	head, err := r.read(5)
+	if err != nil {
+		return 0, nil, err
+	}
+	n := int64(binary.LittleEndian.Uint32(head[1:]))
+	body, err := r.read(n + sha256.Size)
+	if err != nil {
+		return 0, nil, err
+	}
+	if r.sum.add(head, body[:n]); r.sum != chain(body[n:]) {
+		return 0, nil, fmt.Errorf("%w: the frame at byte %d has a wrong checksum", ErrDamaged, start)
+	}
+	return head[0], body[:n], nil
+}

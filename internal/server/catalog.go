@@ -1,0 +1,132 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/protocol"
+)
+
+// A Catalog reads manuscripts straight from the stores while their owners work. What it returns has every entry that
+// was saved before it was opened.
+//
+// That rests on the order of its reads: first the partitions' logs, and only then the files. An entry leaves a log
+// only once it is in its file, and a file never loses ground, so an entry that the first read missed the second finds.
+type Catalog struct {
+	Names []string // sorted; deleted manuscripts too
+
+	files  map[string]file
+	recent map[string]*recent
+}
+
+// OpenCatalog reads the partitions' logs, and lists the manuscripts.
+func OpenCatalog(ctx context.Context, stores []store.Store) (*Catalog, error) {
+	c := &Catalog{files: map[string]file{}, recent: map[string]*recent{}}
+	for _, s := range stores {
+		partitions, err := s.List(ctx, store.Partition)
+		if err != nil {
+			return nil, err
+		}
+		for _, partition := range partitions {
+			records, err := s.Read(ctx, store.Log{Kind: store.Partition, Name: partition}, 0)
+			if err != nil {
+				return nil, err
+			}
+			found, err := recoverLog(records)
+			if err != nil {
+				return nil, fmt.Errorf("partition %s: %w", partition, err)
+			}
+			for _, r := range found {
+				if r.ledger != nil {
+					c.recent[r.name], c.files[r.name] = r, fileOf(s, r.name)
+				}
+			}
+		}
+		names, err := s.List(ctx, store.Manuscript)
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			c.files[name] = fileOf(s, name)
+		}
+	}
+	c.Names = slices.Sorted(maps.Keys(c.files))
+	return c, nil
+}
+
+// ahead returns what the partition's log has of a manuscript, if that goes on from its file's head. Where the two
+// disagree it believes the file, as an owner does.
+func (c *Catalog) ahead(name string, h head) *recent {
+	r := c.recent[name]
+	if r == nil || h.ledger.Index < r.tail.After || r.ledger.Lacks(h.ledger.Position()) || h.ledger.Index == r.ledger.Index {
+		return nil
+	}
+	return r
+}
+
+// Ledger returns the ledger of one of the Names. Do not change it.
+func (c *Catalog) Ledger(ctx context.Context, name string) (*protocol.Ledger, error) {
+	h, err := c.files[name].head(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if r := c.ahead(name, h); r != nil {
+		return r.ledger, nil
+	}
+	return h.ledger, nil
+}
+
+// A Copy is all that is stored of a manuscript.
+type Copy struct {
+	Name    string
+	Ledger  *protocol.Ledger // where the archive ends
+	Archive protocol.Archive
+}
+
+// Read returns one of the Names.
+func (c *Catalog) Read(ctx context.Context, name string) (Copy, error) {
+	h, a, err := c.files[name].read(ctx)
+	if err != nil {
+		return Copy{}, err
+	}
+	r := c.ahead(name, h)
+	if r == nil {
+		return Copy{name, h.ledger, a}, nil
+	}
+	rest, err := r.tail.From(h.ledger.Index)
+	a.Segments = append(slices.Clip(a.Segments), rest)
+	return Copy{name, r.ledger, a}, err
+}
+
+// Peek reads only the head of a manuscript's file, which may lag its log by some seconds.
+func (s *Server) Peek(ctx context.Context, name string) (exists bool, stored int, err error) {
+	h, err := fileOf(s.storeOf(PartitionOf(name, s.cfg.Partitions)), name).head(ctx)
+	if err != nil {
+		return false, 0, err
+	}
+	return h.ledger.Index > 0 && !h.ledger.Erased, h.stored, nil
+}
+
+// A State is what a server is doing.
+type State struct {
+	Addr     string
+	Laptops  int
+	Draining bool
+	Epochs   map[int]uint64 // of the partitions that it owns; of two claims, the higher is the newer
+}
+
+// State returns what the server is doing.
+func (s *Server) State() State {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	state := State{Addr: s.cfg.Addr, Laptops: len(s.laptops), Draining: s.draining, Epochs: map[int]uint64{}}
+	for _, c := range s.beacon().claims {
+		if c.epoch > 0 {
+			state.Epochs[c.partition] = c.epoch
+		}
+	}
+	return state
+}

@@ -1,0 +1,121 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/wire"
+	"github.com/stetsync/stet/protocol"
+)
+
+// A Restore fills empty stores. It takes each store's layout log first, with a record that no server accepts, and
+// writes the real layout only when all else is there. All that it appends depends only on the backup and the layout,
+// and a repeated append is the same append, so after any failure it can simply be run again.
+type Restore struct {
+	// Filled means that an earlier run got as far as Finish. Servers may be at work, so nothing more may be put.
+	Filled bool
+
+	stores     []store.Store
+	partitions int
+	claims     []store.Pos
+
+	mu  sync.Mutex
+	due map[string]*protocol.Ledger // manuscripts that have a cut coming
+}
+
+const restoring = "being restored from backup "
+
+// ErrNotEmpty means that a store already holds something else.
+var ErrNotEmpty = errors.New("restore only into new, empty stores, before any server has used them")
+
+// BeginRestore claims the stores for the backup with the given id.
+func BeginRestore(ctx context.Context, stores []store.Store, partitions int, id string) (*Restore, error) {
+	if err := checkPartitions(len(stores), partitions); err != nil {
+		return nil, err
+	}
+	r := &Restore{stores: stores, partitions: partitions, due: map[string]*protocol.Ledger{}}
+	claim := func(i int) string { return restoring + id + " as " + layout(i, len(stores), partitions) }
+	for i, s := range stores {
+		records, err := s.Read(ctx, layoutLog, 0)
+		if err != nil {
+			return nil, err
+		}
+		if len(records) > 0 && string(records[0].Data) != claim(i) {
+			return nil, fmt.Errorf("store %d is already %s: %w", i+1, records[len(records)-1].Data, ErrNotEmpty)
+		}
+		r.Filled = r.Filled || len(records) > 1
+		for kind := store.Partition; kind <= store.Setting && len(records) == 0; kind++ {
+			if names, err := s.List(ctx, kind); err != nil {
+				return nil, err
+			} else if len(names) > 0 {
+				return nil, fmt.Errorf("store %d has data in it: %w", i+1, ErrNotEmpty)
+			}
+		}
+	}
+	for i, s := range stores {
+		if last, err := s.Last(ctx, layoutLog); err != nil {
+			return nil, err
+		} else if r.Filled && last.Number == 0 {
+			return nil, fmt.Errorf("store %d is empty, but another has been restored already: %w", i+1, ErrNotEmpty)
+		}
+		pos, err := s.Append(ctx, layoutLog, store.Pos{}, []byte(claim(i)))
+		if errors.Is(err, store.ErrConflict) {
+			return nil, fmt.Errorf("store %d has just been taken, or is listed twice: %w", i+1, ErrNotEmpty)
+		} else if err != nil {
+			return nil, err
+		}
+		r.claims = append(r.claims, pos)
+	}
+	return r, nil
+}
+
+// Put writes a manuscript's file. It may be called from many goroutines.
+func (r *Restore) Put(ctx context.Context, c Copy) error {
+	if l := c.Ledger; erasable(l) || l.Sealed < l.Newest().Index {
+		r.mu.Lock()
+		r.due[c.Name] = l
+		r.mu.Unlock()
+	}
+	s := r.stores[PartitionOf(c.Name, r.partitions)%len(r.stores)]
+	_, err := fileOf(s, c.Name).write(ctx, head{}, c.Archive, c.Ledger)
+	return err
+}
+
+// Finish lets servers use the stores.
+func (r *Restore) Finish(ctx context.Context) error {
+	// An owner tends only the manuscripts that its log mentions, and deleted text must go though nobody opens them.
+	ends := make([]store.Pos, r.partitions)
+	notes := make([]wire.Writer, r.partitions)
+	flush := func(p int) (err error) {
+		if len(notes[p]) > 0 {
+			ends[p], err = r.stores[p%len(r.stores)].Append(ctx, partitionLog(p), ends[p], record{epoch: 1, data: notes[p]}.encode())
+		}
+		notes[p] = nil
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.due)) {
+		l, p := r.due[name], PartitionOf(name, r.partitions)
+		Note{Name: name, Entries: protocol.Segment{After: l.Index, Last: l.Index}, Ledger: l.Encode()}.write(&notes[p])
+		if len(notes[p]) > commitBudget {
+			if err := flush(p); err != nil {
+				return err
+			}
+		}
+	}
+	for p := range notes {
+		if err := flush(p); err != nil {
+			return err
+		}
+	}
+	for i, s := range r.stores {
+		if _, err := s.Append(ctx, layoutLog, r.claims[i], []byte(layout(i, len(r.stores), r.partitions))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
