@@ -111,20 +111,51 @@ func (d *Doc) Edit(by Author, patch delta.Delta) ([]Edit, error) {
 	if err := p.checkPatch(patch); err != nil {
 		return nil, err
 	}
-	at := 0
-	for _, op := range patch {
+	for at := 0; len(patch) > 0; {
+		op, ops := patch[0], 1
 		n := op.Retain
 		if op.Insert != "" {
-			n = p.insert(at, op.Insert)
-			p.strip(at, n, op.Attributes)
+			for ops < len(patch) && patch[ops].Insert != "" {
+				ops++
+			}
+			n = p.paste(at, patch[:ops])
+		} else {
+			p.delete(at, op.Delete)
+			for _, a := range op.Attributes {
+				p.ensure(at, n, a)
+			}
 		}
-		p.delete(at, op.Delete)
-		for _, a := range op.Attributes {
-			p.ensure(at, n, a)
-		}
-		at += n
+		at, patch = at+n, patch[ops:]
 	}
 	return p.edits, p.err
+}
+
+// paste inserts formatted text, and returns its length. All of the text goes in before any mark. Op by op, each mark
+// would reach to the end of the passage, over all that was still to come, and cost every replica that much to apply.
+func (p *pen) paste(at int, passage delta.Delta) int {
+	n := p.insert(at, passage.Text())
+	throughout := passage[0].Attributes
+	for _, op := range passage[1:] {
+		throughout = slices.DeleteFunc(slices.Clone(throughout), func(a delta.Attribute) bool { return !slices.Contains(op.Attributes, a) })
+	}
+	p.strip(at, n, throughout)
+
+	starts := map[delta.Attribute]int{} // of the marks that are still open
+	for i, op := range passage {
+		end := at + op.Len()
+		for _, a := range op.Attributes {
+			from, open := starts[a]
+			if !open {
+				from = at
+			}
+			if starts[a] = from; i+1 == len(passage) || !slices.Contains(passage[i+1].Attributes, a) {
+				p.ensure(from, end-from, a)
+				delete(starts, a)
+			}
+		}
+		at = end
+	}
+	return n
 }
 
 // fits checks a range, and that the clock has room for about the given number of ticks.

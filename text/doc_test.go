@@ -157,6 +157,16 @@ func TestEditWritesNoNeedlessMarks(t *testing.T) {
 	}
 }
 
+func TestAPasteTakesOneEditForEachMark(t *testing.T) {
+	_, ann, _ := begin("ab")
+	edits, err := ann.Edit(ann.author, delta.Delta{
+		{Retain: 2}, {Insert: "c", Attributes: delta.Attributes{bold}}, {Insert: "d", Attributes: delta.Attributes{bold, link("u")}}, {Insert: "e"},
+	})
+	if got := show(ann.Delta()); err != nil || len(edits) != 3 || got != "ab[bold|c][bold u|d]e" {
+		t.Errorf("%d edits made %s: %v", len(edits), got, err)
+	}
+}
+
 func TestACommentIsTheOneThatShows(t *testing.T) {
 	w, ann, bob := begin("abcd")
 	bob.style("cd", comment("c"))
