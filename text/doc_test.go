@@ -262,3 +262,19 @@ func BenchmarkKeystroke(b *testing.B) {
 		must(errors.Join(there.Apply(edits[0]), here.Apply(edits[0])))
 	}
 }
+
+// A known limit: each run lists all the marks on it, so comments that all overlap cost far more than their number.
+func BenchmarkOverlappingComments(b *testing.B) {
+	for _, n := range []int{100, 300, 1000} {
+		b.Run(fmt.Sprint(n), func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				d, me := text.New(), text.Author{Replica: 1}
+				d.Insert(me, 0, strings.Repeat("x", 2*n))
+				for i := range n {
+					d.Mark(me, i, n, comment(fmt.Sprint(i)))
+				}
+			}
+		})
+	}
+}
