@@ -22,11 +22,12 @@ var errClash = errors.New("clash with an unsent edit")
 // depends only on the log and the edit's own cut, so it is the same on every replica, however that has compacted.
 func (d *Doc) Apply(e Edit) error {
 	echo := d.outbox.find(e.Stamp)
-	if echo != nil && !echo.equal(&e) {
+	if echo == nil {
+		if err := e.Check(); err != nil {
+			return err
+		}
+	} else if !echo.equal(&e) {
 		return d.applyBeneath(&e)
-	}
-	if err := e.Check(); err != nil {
-		return err
 	}
 	if e.Stamp.Cut == d.cut {
 		d.clock = max(d.clock, e.lastTick())
@@ -284,31 +285,41 @@ func (d *Doc) mark(e *Edit, logged bool) error {
 	if d.watch != nil {
 		patch.Retain(d.position(from), nil)
 	}
-	w := write{e.Stamp, d.intern(attr{e.Key, e.Value}), e.Value == "", !logged}
-	before, after := format(0), format(0)
-	paint := func(f format) format {
-		if after == 0 || !d.equal(f, before) {
-			before, after = f, d.with(f, w)
-		}
-		return after
+	a := attr{e.Key, e.Value}
+	b := brush{palette: &d.palette, write: newWrite(d.intern(a), a)}
+	b.stamp, b.unsent = e.Stamp, !logged
+	if d.showing != nil && len(d.showing) < len(d.attrs) {
+		d.showing = append(d.showing, 0)
 	}
 	for s := from; s.leaf != nil && (e.Through || s.run().id != last); s = s.following() {
 		r := s.run()
 		old := r.on
-		if r.on = paint(old); r.visible() {
-			d.count(old, -int(r.n))
-			d.count(r.on, int(r.n))
+		if r.on = b.paint(old); r.visible() {
+			if e.Key.Name != "" {
+				d.recount(old, r.on, b.attr, int(r.n))
+			}
 			if d.watch != nil {
-				p := painter{palette: &d.palette}
-				patch.Retain(int(r.n), p.attributes(old).Diff(p.attributes(r.on)))
+				patch.Retain(int(r.n), d.change(old, r.on, d.attrs[b.attr]))
 			}
 		}
 		if e.Through && r.id+r.n-1 == last {
 			break
 		}
-		r.gap = paint(r.gap)
+		if r.gap == old {
+			r.gap = r.on
+		} else {
+			r.gap = b.paint(r.gap)
+		}
 	}
 	d.sweep()
 	d.tell(patch.Delta())
 	return nil
+}
+
+// change returns what a reader sees change between two formats that differ only for the type and name of a.
+func (p *palette) change(from, to format, a delta.Attribute) delta.Attributes {
+	if a.Value = p.value(to, &a); a.Value == p.value(from, &a) {
+		return nil
+	}
+	return delta.Attributes{a}
 }

@@ -68,7 +68,8 @@ func (d *Doc) Insert(by Author, at int, s string) ([]Edit, error) {
 	if on := p.typed().run().on; on != 0 && p.err == nil {
 		var keys []Key
 		has := func(pos int, id uint32) bool {
-			return slices.Contains(d.winners(make([]uint32, 0, 8), d.seek(pos).run().on), id)
+			w := d.winner(d.seek(pos).run().on, id)
+			return w != nil && w.attr == id
 		}
 		for _, id := range d.winners(make([]uint32, 0, 8), on) {
 			if !p.Types[d.attrs[id].Type].Grows && !(has(at-1, id) && has(at+n, id)) {
@@ -206,7 +207,7 @@ func (p *pen) write(e Edit) {
 		return
 	}
 	e.Stamp = Stamp{p.cut, p.tick + 1, p.Replica}
-	if e.lastTick() >= MaxTick {
+	if int64(e.Stamp.Tick)+int64(len(e.Text)) >= MaxTick {
 		p.err = fmt.Errorf("%w: no ticks are left under cut %d", ErrRange, p.cut)
 	} else if p.err = p.overlay(&e); p.err == nil {
 		p.edits = append(p.edits, e)
@@ -293,16 +294,8 @@ func (p *pen) ensure(at, n int, a delta.Attribute) {
 
 // reads reports whether every character of a range shows the attribute's value, or none if that is empty.
 func (d *Doc) reads(at, n int, a delta.Attribute) bool {
-	var ids []uint32
 	for s := range d.shown(at, n) {
-		value := ""
-		ids = d.winners(ids[:0], s.run().on)
-		for _, id := range ids {
-			if compareLabels(&d.attrs[id], &a) == 0 {
-				value = d.attrs[id].Value
-			}
-		}
-		if value != a.Value {
+		if d.value(s.run().on, &a) != a.Value {
 			return false
 		}
 	}
@@ -351,7 +344,7 @@ func (s *state) shows(id uint32) bool {
 			}
 		}
 	}
-	return int(id) < len(s.showing) && s.showing[id] > 0
+	return s.showing[id] > 0
 }
 
 // count records that n more visible characters have the format.
@@ -359,8 +352,20 @@ func (s *state) count(f format, n int) {
 	if f == 0 || s.showing == nil {
 		return
 	}
-	s.showing = append(s.showing, make([]int, len(s.attrs)-len(s.showing))...)
 	for _, id := range s.winners(make([]uint32, 0, 8), f) {
 		s.showing[id] += n
+	}
+}
+
+// recount records that n visible characters have changed format, for an attr's key alone.
+func (s *state) recount(from, to format, attr uint32, n int) {
+	if from == to || s.showing == nil {
+		return
+	}
+	if w := s.winner(from, attr); w != nil && !w.removal {
+		s.showing[w.attr] -= n
+	}
+	if w := s.winner(to, attr); !w.removal {
+		s.showing[w.attr] += n
 	}
 }

@@ -40,8 +40,8 @@ type state struct {
 	outbox outbox
 	tick   uint32 // the highest under the current cut, unsent edits included
 
-	showing                 []int // by attr: how many visible characters it wins on; built when first needed
-	sweptWrites, sweptAttrs int   // the palette's size when it last held nothing unused
+	showing                []int // by attr, if it has a name: how many visible characters it wins on; built when needed
+	sweptNodes, sweptAttrs int   // the palette's size when it last held nothing unused
 }
 
 // A history is what the log says besides the text.
@@ -58,12 +58,12 @@ type Digest [16]byte
 func (d Digest) String() string { return hex.EncodeToString(d[:]) }
 
 func newState(h history, b *builder, p palette) state {
-	return state{history: h, tree: b.build(), palette: p, tick: h.clock, sweptWrites: len(p.writes), sweptAttrs: len(p.attrs)}
+	return state{history: h, tree: b.build(), palette: p, tick: h.clock, sweptNodes: len(p.nodes), sweptAttrs: len(p.attrs)}
 }
 
 // New returns an empty document at cut 0.
 func New() *Doc {
-	return &Doc{state: newState(history{pins: pins{0}}, newBuilder(0, nil), newPalette(attrTable{}, 0, 0))}
+	return &Doc{state: newState(history{pins: pins{0}}, newBuilder(0, nil), newPalette(attrTable{}, 0))}
 }
 
 // Cut returns the newest cut, which local edits are written under.
@@ -96,7 +96,7 @@ func (d *Doc) Clone() *Doc {
 	}
 	c := &Doc{state: newState(d.history, b, d.share())}
 	c.tick, c.outbox = d.tick, outbox{edits: slices.Clone(d.outbox.edits), waiting: d.outbox.waiting}
-	c.sweptWrites, c.sweptAttrs = d.sweptWrites, d.sweptAttrs
+	c.sweptNodes, c.sweptAttrs = d.sweptNodes, d.sweptAttrs
 	return c
 }
 

@@ -263,9 +263,9 @@ func BenchmarkKeystroke(b *testing.B) {
 	}
 }
 
-// A known limit: each run lists all the marks on it, so comments that all overlap cost far more than their number.
+// A known limit: a mark visits every run that it covers, so comments that all overlap cost the square of their number.
 func BenchmarkOverlappingComments(b *testing.B) {
-	for _, n := range []int{100, 300, 1000} {
+	for _, n := range []int{100, 1000, 3000} {
 		b.Run(fmt.Sprint(n), func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {

@@ -3,7 +3,6 @@ package text
 import (
 	"bytes"
 	"math"
-	"slices"
 	"unicode/utf8"
 
 	"github.com/stetsync/stet/delta"
@@ -27,10 +26,11 @@ type loader struct {
 	kinds dictionary[string]
 
 	// The sweep through the cells that turns spans into formats:
-	spans   []markSpan // not yet reached
-	open    []markSpan // covering the current cell, in order of key
-	current format
-	until   uint32 // the next cell at which a span starts or ends
+	spans      []markSpan // not yet reached
+	open       []markSpan // covering the current cell
+	current    format
+	writesLeft int
+	until      uint32 // the next cell at which a span starts or ends
 }
 
 func (l *loader) load() (*Doc, error) {
@@ -59,7 +59,8 @@ func (l *loader) load() (*Doc, error) {
 	if l.err != nil {
 		return nil, l.err
 	}
-	l.palette = newPalette(attrTable{attrs: make([]delta.Attribute, 0, attrs), since: make([]uint32, 0, attrs)}, min(writes, 2*spans), writes)
+	l.palette = newPalette(attrTable{attrs: make([]delta.Attribute, 0, attrs), since: make([]uint32, 0, attrs)}, 2*spans)
+	l.writesLeft = writes
 	l.readMarks(spans)
 	b := l.readRuns(runs, text)
 	if err := l.close(); err != nil {
@@ -84,7 +85,7 @@ func (l *loader) readRank(s *source) (cut uint32, stamped bool) {
 
 func (l *loader) readMarks(n int) {
 	var (
-		byKind     [][]uint32
+		byKind     [][]uint32 // by type: the first span with each of its attrs
 		from, tick uint32
 	)
 	l.spans = make([]markSpan, n)
@@ -99,28 +100,32 @@ func (l *loader) readMarks(n int) {
 		if span.to == from {
 			l.fail("a mark is empty")
 		}
-		var stamped bool
-		if span.stamp.Cut, stamped = l.readRank(l.at(g + colRank)); stamped {
-			span.stamp = l.readStamp(span.stamp.Cut, l.at(colMarkReplica), l.at(colMarkTick), tick, 1)
-			tick = span.stamp.Tick
+		cut, stamped := l.readRank(l.at(g + colRank))
+		stamp := Stamp{Cut: cut}
+		if stamped {
+			stamp = l.readStamp(cut, l.at(colMarkReplica), l.at(colMarkTick), tick, 1)
+			tick = stamp.Tick
 		}
 		known := byKind[kind]
 		if back := int(l.at(g + colAttr).uint(uint64(len(known)))); back > 0 {
-			span.attr = known[len(known)-back]
-			span.removal = l.attrs[span.attr].Value == ""
-			continue
+			span.write = l.spans[known[len(known)-back]].write
+		} else {
+			span.write, byKind[kind] = l.readAttr(name, g), append(known, uint32(i))
 		}
-		a := attr{key: Key{Type: name, Name: l.at(g + colName).string()}}
-		if a.key.Name != "" {
-			a.key.Since = uint32(l.at(g + colSince).uint(uint64(l.cut)))
-		}
-		a.value = l.at(g + colValue).string()
-		if err := checkAttr(a); err != nil {
-			l.fail("%v", err)
-		}
-		span.attr, span.removal = l.add(a), a.value == ""
-		byKind[kind] = append(known, span.attr)
+		span.stamp = stamp
 	}
+}
+
+func (l *loader) readAttr(kind string, group int) write {
+	a := attr{key: Key{Type: kind, Name: l.at(group + colName).string()}}
+	if a.key.Name != "" {
+		a.key.Since = uint32(l.at(group + colSince).uint(uint64(l.cut)))
+	}
+	a.value = l.at(group + colValue).string()
+	if err := checkAttr(a); err != nil {
+		l.fail("%v", err)
+	}
+	return newWrite(l.add(a), a)
 }
 
 // formatAt returns the format of a cell. Cells must be asked for in order, none skipped at which it changes.
@@ -128,32 +133,29 @@ func (l *loader) formatAt(cell uint32) format {
 	if cell < l.until {
 		return l.current
 	}
-	l.open = slices.DeleteFunc(l.open, func(s markSpan) bool { return s.to <= cell })
-	carried := len(l.open)
-	for ; len(l.spans) > 0 && l.spans[0].from <= cell; l.spans = l.spans[1:] {
-		l.open = append(l.open, l.spans[0])
-	}
-	if len(l.open) > max(carried, 1) {
-		// Any sort has to compare two spans with the same key.
-		slices.SortFunc(l.open, func(a, b markSpan) int {
-			c := l.compareKeys(a.attr, b.attr)
-			if c == 0 {
-				l.fail("two marks win for one key")
-			}
-			return c
-		})
-	}
-	if len(l.writes)+len(l.open) > cap(l.writes) {
-		l.fail("there are more formats than it claims")
-		return 0
-	}
-	if l.until = math.MaxUint32; len(l.spans) > 0 {
-		l.until = l.spans[0].from
-	}
+	l.until = math.MaxUint32
+	open := l.open[:0]
 	for _, span := range l.open {
-		l.writes, l.until = append(l.writes, span.write), min(l.until, span.to)
+		if span.to <= cell {
+			l.current = l.drop(l.current, span.write, nil)
+		} else {
+			open, l.until = append(open, span), min(l.until, span.to)
+		}
 	}
-	l.current = l.finish()
+	for ; len(l.spans) > 0 && l.spans[0].from <= cell; l.spans = l.spans[1:] {
+		span := l.spans[0]
+		if l.winner(l.current, span.attr) != nil {
+			l.fail("two marks win for one key")
+		}
+		l.current = l.put(l.current, span.write, nil)
+		open, l.until = append(open, span), min(l.until, span.to)
+	}
+	if l.open = open; len(l.spans) > 0 {
+		l.until = min(l.until, l.spans[0].from)
+	}
+	if l.writesLeft -= len(open); l.writesLeft < 0 {
+		l.fail("there are more formats than it claims")
+	}
 	return l.current
 }
 

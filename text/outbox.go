@@ -50,7 +50,7 @@ func (o *outbox) add(e *Edit) {
 func (o *outbox) remove(e *outgoing) {
 	*e = outgoing{Edit{Stamp: e.Stamp}, true}
 	if o.waiting--; o.waiting == 0 {
-		if cap(o.array) > 512 {
+		if cap(o.array) > 2048 {
 			o.array = nil
 		}
 		o.edits = o.array[:0]

@@ -28,8 +28,8 @@ var (
 type randomHistory struct {
 	*world
 	*rand.Rand
-	length, burst int
-	away          map[*laptop]int
+	length, burst, comments int
+	away                    map[*laptop]int
 }
 
 func playRandom(seed int) (err error) {
@@ -41,7 +41,7 @@ func playRandom(seed int) (err error) {
 		}
 	}()
 	rnd := rand.New(rand.NewPCG(uint64(seed), 0))
-	h := randomHistory{newWorld(text.Policy(max(0, rnd.IntN(8)-5))), rnd, 2 + rnd.IntN(12), 1 + rnd.IntN(4), map[*laptop]int{}}
+	h := randomHistory{newWorld(text.Policy(max(0, rnd.IntN(8)-5))), rnd, 2 + rnd.IntN(12), 1 + rnd.IntN(4), []int{2, 3, 40}[seed%3], map[*laptop]int{}}
 	steps, cutEvery, hostile := 50+h.IntN(300), 2+h.IntN(12), h.IntN(3) == 0
 	if seed%50 == 49 { // a deeper tree, with long runs
 		h.length, h.burst, steps, cutEvery = 4000, 5, 1500, 200
@@ -106,7 +106,7 @@ func (h *randomHistory) words() string {
 func (h *randomHistory) attribute() delta.Attribute {
 	a := delta.Attribute{Type: []string{"bold", "bold", "link", "link", "comment", "comment", "header"}[h.IntN(7)]}
 	if a.Value = []string{"", "true", `"y"`}[h.IntN(3)]; a.Type == "comment" {
-		a.Name = fmt.Sprint("c", h.IntN(3))
+		a.Name = fmt.Sprint("c", h.IntN(h.comments))
 	}
 	return a
 }

@@ -40,7 +40,7 @@ const (
 
 func group(kind int) int { return colGroups + min(kind, groups-1)*groupColumns }
 
-// What loading allocates at most, in bytes, for each thing that a snapshot counts.
+// About what loading and reading allocate, in bytes, for each thing that a snapshot counts.
 const (
 	runMemory   = 128
 	markMemory  = 320
@@ -94,20 +94,22 @@ type markSpan struct {
 	from, to uint32
 }
 
-// markCounts says how much room Load needs for a palette.
+// markCounts gives the writes in force, summed over every cell where they change, and the distinct attrs.
 type markCounts struct{ writes, attrs int }
 
 // markSpans returns the longest such stretches, in order of start and then key. It reuses the given slice.
 func (s *state) markSpans(spans []markSpan) (_ []markSpan, counts markCounts) {
-	spans = slices.Grow(spans[:0], len(s.ends))
+	spans = slices.Grow(spans[:0], len(s.nodes))
 	latest := make([]uint32, len(s.attrs)) // each attr's last span, plus 1
 	cell, previous := uint32(0), 0
+	var writes []write
 	cover := func(f format, cells uint32) {
 		if cells == 0 {
 			return
 		}
-		format, known := s.get(f), len(spans)
-		for _, w := range format {
+		known := len(spans)
+		writes = s.writes(writes[:0], f)
+		for _, w := range writes {
 			if i := latest[w.attr]; i > 0 && spans[i-1].to == cell && spans[i-1].stamp == w.stamp {
 				spans[i-1].to += cells
 			} else {
@@ -118,10 +120,10 @@ func (s *state) markSpans(spans []markSpan) (_ []markSpan, counts markCounts) {
 				latest[w.attr] = uint32(len(spans))
 			}
 		}
-		if len(spans) > known || len(format) != previous {
-			counts.writes += len(format)
+		if len(spans) > known || len(writes) != previous {
+			counts.writes += len(writes)
 		}
-		cell, previous = cell+cells, len(format)
+		cell, previous = cell+cells, len(writes)
 	}
 	for r := range s.all() {
 		switch {

@@ -86,7 +86,10 @@ func (d *Doc) verifyRun(s spot) error {
 }
 
 func (d *Doc) verifyFormat(f format) error {
-	writes := d.get(f)
+	writes := d.writes(nil, f)
+	if !d.heaped(f) {
+		return fmt.Errorf("the marks %v are in the wrong shape", writes)
+	}
 	for i, w := range writes {
 		if w.unsent && d.outbox.find(w.stamp) == nil {
 			return fmt.Errorf("mark %v is unsent, but its edit is not", w.stamp)
@@ -102,6 +105,12 @@ func (d *Doc) verifyFormat(f format) error {
 	return nil
 }
 
+func (p *palette) heaped(f format) bool {
+	n := p.nodes[f]
+	return (n.left == 0 || p.nodes[n.left].weight < n.weight && p.heaped(n.left)) &&
+		(n.right == 0 || p.nodes[n.right].weight <= n.weight && p.heaped(n.right))
+}
+
 // verifyCaches compares what was built when first needed, and kept up since, with what would be built now.
 func (d *Doc) verifyCaches() error {
 	fresh := state{tree: d.tree, palette: d.palette}
@@ -111,7 +120,7 @@ func (d *Doc) verifyCaches() error {
 		}
 	}
 	for id, n := range d.showing {
-		if fresh.shows(uint32(id)); n != fresh.showing[id] {
+		if fresh.shows(uint32(id)); n != fresh.showing[id] && d.attrs[id].Name != "" {
 			return fmt.Errorf("%v shows on %d characters, not %d", d.attrs[id], fresh.showing[id], n)
 		}
 	}

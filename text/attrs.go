@@ -1,0 +1,89 @@
+package text
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/stetsync/stet/delta"
+)
+
+// An attrTable holds each distinct key and value once.
+type attrTable struct {
+	attrs []delta.Attribute
+	since []uint32 // the rest of each one's key
+
+	// Built when first needed:
+	ids   map[attr]uint32
+	kinds map[string]string  // one copy of each type, since equal pointers compare fastest
+	named map[label][]uint32 // the attrs with a name and a value
+}
+
+type attr struct {
+	key   Key
+	value string
+}
+
+// A label is a key as a reader sees it.
+type label struct{ kind, name string }
+
+func (t *attrTable) key(id uint32) Key { return Key{t.attrs[id].Type, t.attrs[id].Name, t.since[id]} }
+
+func (t *attrTable) add(a attr) uint32 {
+	t.attrs = append(t.attrs, delta.Attribute{Type: a.key.Type, Name: a.key.Name, Value: a.value})
+	t.since = append(t.since, a.key.Since)
+	return uint32(len(t.attrs) - 1)
+}
+
+func (t *attrTable) intern(a attr) uint32 {
+	if t.ids == nil {
+		t.ids, t.kinds = make(map[attr]uint32, len(t.attrs)), map[string]string{}
+		for id, a := range t.attrs {
+			t.ids[attr{t.key(uint32(id)), a.Value}], t.kinds[a.Type] = uint32(id), a.Type
+		}
+	}
+	id, ok := t.ids[a]
+	if !ok {
+		a.key.Type = cmp.Or(t.kinds[a.key.Type], a.key.Type)
+		t.kinds[a.key.Type] = a.key.Type
+		id = t.add(a)
+		if t.ids[a] = id; t.named != nil {
+			t.indexName(id)
+		}
+	}
+	return id
+}
+
+func (t *attrTable) indexName(id uint32) {
+	if a := &t.attrs[id]; a.Name != "" && a.Value != "" {
+		l := label{a.Type, a.Name}
+		t.named[l] = append(t.named[l], id)
+	}
+}
+
+// labelled returns the attrs that give the label a value.
+func (t *attrTable) labelled(l label) []uint32 {
+	if t.named == nil {
+		t.named = map[label][]uint32{}
+		for id := range uint32(len(t.attrs)) {
+			t.indexName(id)
+		}
+	}
+	return t.named[l]
+}
+
+func (t *attrTable) compareKeys(a, b uint32) int {
+	if a == b {
+		return 0
+	}
+	if c := compareLabels(&t.attrs[a], &t.attrs[b]); c != 0 {
+		return c
+	}
+	return cmp.Compare(t.since[a], t.since[b])
+}
+
+func compareLabels(a, b *delta.Attribute) int {
+	if c := strings.Compare(a.Type, b.Type); c != 0 {
+		return c
+	}
+	return strings.Compare(a.Name, b.Name)
+}
