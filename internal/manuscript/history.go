@@ -10,7 +10,7 @@ func play(c config, plan []plannedMark, out *output) *text {
 	author := &editor{doc: doc, out: out, prose: c.prose, rng: c.random(streamText)}
 	marks := &marker{editor: author, rng: c.random(streamMarks), prefix: "c", backlog: max(10, c.marks/100)}
 	syncAll := func() {
-		for _, name := range laptops {
+		for _, name := range Writers {
 			out.sync(name)
 		}
 	}
@@ -28,7 +28,7 @@ func play(c config, plan []plannedMark, out *output) *text {
 			if author.name != "" {
 				out.sync(author.name)
 			}
-			author.name = pick(author.rng, laptops)
+			author.name = pick(author.rng, Writers)
 			turnLeft = between(author.rng, 20, 400)
 			out.sync(author.name)
 			author.jump()
@@ -74,13 +74,13 @@ func play(c config, plan []plannedMark, out *output) *text {
 
 	for range 3 {
 		if away != nil {
-			out.sync(awayLaptop) // first, so that one round brings its edits to everyone
+			out.sync(Away) // first, so that one round brings its edits to everyone
 		}
 		syncAll()
 		out.emit(script.Step{Op: script.Cut})
 	}
 	out.emit(script.Step{Op: script.Stats})
-	out.emit(script.Step{Op: script.Read, By: laptops[0]})
+	out.emit(script.Step{Op: script.Read, By: Writers[0]})
 	return doc
 }
 
@@ -92,9 +92,9 @@ type absence struct {
 }
 
 func leave(c config, doc *text, out *output) *absence {
-	out.sync(awayLaptop)
+	out.sync(Away)
 	rng := c.random(streamAway)
-	e := &editor{name: awayLaptop, doc: doc.clone(), out: out, prose: c.prose, rng: rng}
+	e := &editor{name: Away, doc: doc.clone(), out: out, prose: c.prose, rng: rng}
 	e.jump()
 	return &absence{editor: e, marks: &marker{editor: e, rng: rng, prefix: "a", backlog: 20}, since: doc.typed()}
 }

@@ -38,10 +38,13 @@ const (
 	fullAway   = 2_000     // steps that the away laptop takes offline
 
 	growthShare = 0.18 // the part of the history in which the text grows
-	awayLaptop  = "away"
 )
 
-var laptops = []string{"ada", "ben", "cho", "dev", "eve"}
+// Away is the laptop that edits offline.
+const Away = "away"
+
+// Writers are the laptops that take turns.
+var Writers = []string{"ada", "ben", "cho", "dev", "eve"}
 
 // Independent random streams under one seed.
 const (
@@ -107,7 +110,7 @@ type output struct {
 }
 
 func (o *output) emit(s script.Step) {
-	if s.By == awayLaptop && s.IsEdit() {
+	if s.By == Away && s.IsEdit() {
 		o.awayEdits++
 	}
 	s.Doc = script.DefaultDoc

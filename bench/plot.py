@@ -1,0 +1,70 @@
+#!/usr/bin/env python3
+"""Draws the JSON lines of stet load as an SVG, with nothing but the standard library.
+
+    plot.py footprint pinned.jsonl settled.jsonl off.jsonl > footprint.svg
+    plot.py timeline timeline.jsonl > waits.svg
+"""
+import json
+import math
+import pathlib
+import sys
+
+WIDTH, HEIGHT, LEFT, RIGHT = 760, 280, 60, 150
+COLOURS = ["#1b6ca8", "#d9730d", "#777777", "#2f8f5b"]
+
+
+def panel(top, title, x_label, series, rules=()):
+    """One chart with a logarithmic y axis. A series is (label, colour, faint, points)."""
+    series = [(*s[:3], [p for p in s[3] if p[1] > 0]) for s in series]
+    xs, ys = zip(*(p for s in series for p in s[3]))
+    low, high = min([*ys, *rules]) / 1.2, max([*ys, *rules]) * 1.2
+    x = lambda v: LEFT + v / max(xs) * (WIDTH - LEFT - RIGHT)
+    y = lambda v: top + HEIGHT - 45 - math.log(v / low) / math.log(high / low) * (HEIGHT - 75)
+    line = lambda v, style: f'<path d="M{LEFT} {y(v):.1f}H{WIDTH - RIGHT}" {style}/>'
+    print(f'<text x="{LEFT}" y="{top + 20}" font-weight="bold">{title}</text>')
+    print(f'<text x="{x(max(xs) / 2):.0f}" y="{top + HEIGHT - 10}" text-anchor="middle">{x_label}</text>')
+    steps = [m * 10.0**e for e in range(-2, 9) for m in (1, 2, 5)]
+    for v in (v for v in steps if low <= v <= high):
+        print(line(v, 'stroke="#e4e4e4"'), f'<text x="{LEFT - 6}" y="{y(v) + 4:.1f}" text-anchor="end">{v:g}</text>')
+    for v in rules:
+        print(line(v, 'stroke="#c0392b" stroke-dasharray="4 4"'))
+    step = next(v for v in steps if max(xs) / v <= 10)
+    for i in range(int(max(xs) / step) + 1):
+        print(f'<text x="{x(i * step):.1f}" y="{top + HEIGHT - 28}" text-anchor="middle">{i * step:g}</text>')
+    legend = top + 30
+    for label, colour, faint, points in series:
+        style = 'stroke-opacity=".3"' if faint else 'stroke-width="2"'
+        print(f'<polyline fill="none" stroke="{colour}" {style} points="{" ".join(f"{x(a):.1f},{y(b):.1f}" for a, b in points)}"/>')
+        if label:
+            legend += 18
+            print(f'<text x="{WIDTH - RIGHT + 10}" y="{legend}" fill="{colour}">{label}</text>')
+
+
+def footprint(runs):
+    def series(field):
+        for (name, rows), colour in zip(runs.items(), COLOURS):
+            floor = max(rows, key=lambda r: r["phase"] == "quiet")["floor"]
+            points = lambda rows: [(r["typed"] / 1e6, r[field] / floor) for r in rows if r["typed"] > 0]
+            yield "", colour, True, points(rows)
+            yield name, colour, False, points([r for r in rows if "floor" in r])
+
+    label = "MB typed into each manuscript. Bold: after each rest. Faint: every second. The laptop returns at the right edge."
+    panel(0, "One copy on the stores' disks, × the final floor (dashed: 2 and 1.25)", label, list(series("store")), (1.25, 2))
+    panel(HEIGHT, "The disk of a laptop that stays online, × the final floor", label, list(series("writer")))
+
+
+def timeline(runs):
+    (rows,) = runs.values()
+    points = lambda wait, field: [(r["t"], r[wait + "_ms"][field]) for r in rows if wait + "_ms" in r]
+    waits = list(zip(["seen", "saved", "local"], COLOURS))
+    series = [(w + " p99", c, False, points(w, "p99")) for w, c in waits] + [("", c, True, points(w, "p50")) for w, c in waits]
+    panel(0, "Waits in ms (faint: p50; dashed: the gate)", "seconds", series, (50,))
+    panel(HEIGHT, "A second", "seconds", [(l, c, False, points(w, "count")) for l, (w, c) in zip(["deliveries", "edits saved"], waits)])
+
+
+if len(sys.argv) < 3 or sys.argv[1] not in ("footprint", "timeline"):
+    sys.exit(__doc__)
+print(f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {2 * HEIGHT}" font-family="sans-serif" font-size="12">')
+print('<rect width="100%" height="100%" fill="white"/>')
+globals()[sys.argv[1]]({pathlib.Path(f).stem.split("-")[-1]: [json.loads(l) for l in open(f)] for f in sys.argv[2:]})
+print("</svg>")
