@@ -6,6 +6,6 @@ cd "$(dirname "$0")/.."
 out=${OUT:-out/footprint}
 mkdir -p "$out"
 for policy in ${POLICIES:-pinned settled off}; do
-	CLUSTER="--compaction $policy --sweep 2s --settle 30s" bench/cluster.sh footprint "$@" --samples "$out/footprint-$policy.jsonl"
+	CLUSTER="--compaction $policy --sweep 2s --settle 30s --erase-within 80s" bench/cluster.sh footprint "$@" --samples "$out/footprint-$policy.jsonl"
 done
 bench/plot.py footprint "$out"/footprint-*.jsonl >"$out/footprint.svg"

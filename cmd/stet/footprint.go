@@ -47,7 +47,7 @@ func init() {
 	f.Float64Var(&w.Scale, "scale", 1, "their size, as for stet manuscript")
 	f.BoolVar(&w.Visible, "visible", false, "every mark is on text that survives")
 	f.BoolVar(&w.Away, "away", true, "each has a laptop that edits offline from the time it is full length until the end")
-	f.DurationVar(&w.Rest, "rest", 8*time.Second, "the pause after each twentieth of the history")
+	f.DurationVar(&w.Rest, "rest", 17*time.Second, "the pause after each twentieth of the history")
 	f.DurationVar(&w.Quiet, "quiet-for", 90*time.Second, "the pause at the end")
 	w.Cuts = 200 // it only spaces the rests
 	cmd.MarkFlagRequired("samples")
