@@ -1,0 +1,256 @@
+package backup_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
+)
+
+func quiet(done, total int) {}
+
+func memory(n int) (stores []store.Store) {
+	for range n {
+		stores = append(stores, new(store.Memory))
+	}
+	return stores
+}
+
+func take(s *apitest.Site) []byte { return []byte(s.Do(200, s.Admin, "GET", "backup", "")) }
+
+func restore(t *testing.T, b []byte, stores []store.Store, partitions int) backup.Summary {
+	t.Helper()
+	apitest.Must(backup.Check(t.Context(), bytes.NewReader(b), true, quiet))
+	return apitest.Must(backup.Restore(t.Context(), bytes.NewReader(b), stores, partitions, quiet))
+}
+
+// texts reads every manuscript straight from the stores.
+func texts(ctx context.Context, stores []store.Store) map[string]string {
+	all, catalog := map[string]string{}, apitest.Must(server.OpenCatalog(ctx, stores))
+	for _, name := range catalog.Names {
+		c := apitest.Must(catalog.Read(ctx, name))
+		all[name] = apitest.Must(c.Archive.At(c.Ledger.Index)).Doc.Text()
+	}
+	return all
+}
+
+// hooked is a store that calls a function before each read and each append.
+type hooked struct {
+	store.Store
+	before func() error
+}
+
+func (h hooked) Read(ctx context.Context, log store.Log, from uint64) ([]store.Record, error) {
+	if err := h.before(); err != nil {
+		return nil, err
+	}
+	return h.Store.Read(ctx, log, from)
+}
+
+func (h hooked) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	if err := h.before(); err != nil {
+		return store.Pos{}, err
+	}
+	pos, err := h.Store.Append(ctx, log, after, data)
+	return pos, errors.Join(err, h.before()) // or it happened, and the answer was lost
+}
+
+// Each laptop appends numbers, so any state of its manuscript is a prefix of the next. Rounds last 25 ms, and each of
+// the backup's reads is held up for a different time, so flushes, cuts and trims fall between any two of them.
+func TestABackupHoldsEveryEditSavedBeforeIt(t *testing.T) {
+	t.Parallel()
+	stores := memory(2)
+	s := apitest.New(t, 2).Start(server.Config{Stores: stores, Partitions: 2, EraseWithin: 400 * time.Millisecond, CutMin: 100})
+	var saved sync.Map
+	var writers sync.WaitGroup
+	writing, stop := context.WithCancel(s.Ctx)
+	defer writers.Wait()
+	defer stop()
+	for w := range 4 {
+		l := s.Laptop(client.Options{})
+		writers.Go(func() {
+			for i := 0; writing.Err() == nil; i++ {
+				name := fmt.Sprint(w, "-", i/50)
+				m := apitest.Must(l.Manuscript(name))
+				m.Insert(m.Len(), fmt.Sprint(i, " x"))
+				if m.Delete(m.Len()-1, 1); m.WaitSaved(writing) == nil {
+					saved.Store(name, m.Text())
+				}
+				time.Sleep(4 * time.Millisecond)
+			}
+		})
+	}
+	for round := range 40 {
+		var slow []store.Store
+		var reads atomic.Int64
+		for _, st := range stores {
+			slow = append(slow, hooked{st, func() error {
+				time.Sleep(time.Duration(round%4) * time.Duration(reads.Add(1)%3) * 12 * time.Millisecond)
+				return nil
+			}})
+		}
+		before := map[string]string{}
+		saved.Range(func(name, text any) bool { before[name.(string)] = text.(string); return true })
+		var b bytes.Buffer
+		if err := backup.Write(s.Ctx, &b, slow); err != nil {
+			t.Fatal(err)
+		}
+		restored := memory(1)
+		restore(t, b.Bytes(), restored, 3)
+		got := texts(s.Ctx, restored)
+		for name, want := range before {
+			if !strings.HasPrefix(got[name], want) {
+				t.Fatalf("backup %d has %q of %s, but %q was saved", round, got[name], name, want)
+			}
+		}
+	}
+	if apitest.Must(s.Servers[0].Call(s.Ctx, "0-0", server.Stat, 0)).Ledger.Sealed == 0 {
+		t.Error("there were no cuts")
+	}
+}
+
+// small makes a cluster with a little of everything, and returns its backup and a revoked token.
+func small(t *testing.T) (s *apitest.Site, b []byte, revoked string) {
+	t.Parallel()
+	s = apitest.New(t, 1).Start(server.Config{})
+	for i := range 6 {
+		s.Do(200, s.Admin, "PUT", fmt.Sprintf("manuscripts/book%d/content", i), "A **first** draft, with a swordfish.")
+	}
+	s.Do(200, s.Admin, "POST", "manuscripts/book0/cut", "")
+	for i := range 4 {
+		s.Do(200, s.Admin, "PUT", fmt.Sprintf("manuscripts/book%d/content", i), "A **first** draft.")
+	}
+	s.Do(204, s.Admin, "DELETE", "manuscripts/book5", "")
+	s.Do(201, s.Admin, "POST", "revocations", `{"subject":"ann"}`)
+	b = take(s)
+	s.Stop()
+	return s, b, s.Token("ann", map[string]auth.Level{"*": auth.Read})
+}
+
+func TestRestoreIntoRealStoresWithAnotherLayout(t *testing.T) {
+	s, b, revoked := small(t)
+	var stores []store.Store
+	for range 2 {
+		node := apitest.Must(store.Start(s.Ctx, store.NodeConfig{Dir: t.TempDir()}))
+		t.Cleanup(func() { node.Close() })
+		if err := node.Ready(s.Ctx); err != nil {
+			t.Fatal(err)
+		}
+		stores = append(stores, node.Client())
+	}
+	if _, err := backup.Restore(s.Ctx, bytes.NewReader(b[:len(b)-1]), stores, 5, quiet); !errors.Is(err, backup.ErrDamaged) {
+		t.Fatalf("restoring a short backup: %v", err)
+	}
+	restore(t, b, stores, 5)
+	s.Start(server.Config{Stores: stores, Partitions: 5})
+	if got := s.Do(200, s.Admin, "GET", "manuscripts/book0/content", ""); got != "A **first** draft.\n" {
+		t.Errorf("got %q", got)
+	}
+	s.Do(404, s.Admin, "GET", "manuscripts/book5", "")
+	s.Do(401, revoked, "GET", "manuscripts", "")
+
+	s.Do(200, s.Admin, "PUT", "manuscripts/book0/content", "Newer.")
+	if !restore(t, b, stores, 5).Repeated || s.Do(200, s.Admin, "GET", "manuscripts/book0/content", "") != "Newer.\n" {
+		t.Error("restoring again did something")
+	}
+	for what, err := range map[string]error{
+		"another backup": second(backup.Restore(s.Ctx, bytes.NewReader(take(s)), stores, 5, quiet)),
+		"another layout": second(backup.Restore(s.Ctx, bytes.NewReader(b), stores, 6, quiet)),
+		"an empty store": second(backup.Restore(s.Ctx, bytes.NewReader(b), append(memory(1), stores[1]), 5, quiet)),
+	} {
+		if !errors.Is(err, server.ErrNotEmpty) {
+			t.Errorf("%s: %v", what, err)
+		}
+	}
+	if err := backup.Write(s.Ctx, new(bytes.Buffer), stores[:1]); err == nil {
+		t.Error("half of the cluster was backed up")
+	}
+}
+
+func second[T any](_ T, err error) error { return err }
+
+func TestARestoreThatFailsAtAnyStepIsNotServedAndCanBeRepeated(t *testing.T) {
+	s, b, _ := small(t)
+	whole := memory(2)
+	restore(t, b, whole, 4)
+	want := fmt.Sprint(texts(s.Ctx, whole))
+	for steps := int64(0); ; steps++ {
+		var left atomic.Int64
+		left.Store(steps)
+		fail := func() error {
+			if left.Add(-1) < 0 {
+				return errors.New("the store is gone")
+			}
+			return nil
+		}
+		stores := memory(2)
+		if second(backup.Restore(s.Ctx, bytes.NewReader(b), []store.Store{hooked{stores[0], fail}, hooked{stores[1], fail}}, 4, quiet)) == nil {
+			return
+		}
+		touched := len(apitest.Must(stores[0].List(s.Ctx, store.Setting))) > 0
+		if touched && server.CheckLayout(s.Ctx, stores, 4) == nil && fmt.Sprint(texts(s.Ctx, stores)) != want {
+			t.Fatalf("after %d steps a server would start on half of it", steps)
+		}
+		restore(t, b, stores, 4)
+		if err := server.CheckLayout(s.Ctx, stores, 4); err != nil || fmt.Sprint(texts(s.Ctx, stores)) != want {
+			t.Fatalf("after %d steps and a second run: %v, %v", steps, err, texts(s.Ctx, stores))
+		}
+	}
+}
+
+func TestAnyDamageIsFound(t *testing.T) {
+	s, b, _ := small(t)
+	damaged := [][]byte{append(slices.Clone(b), 0)}
+	for i := range b {
+		flipped := slices.Clone(b)
+		flipped[i] ^= 1 << (i % 8)
+		damaged = append(damaged, flipped, b[:i])
+	}
+	for i, d := range damaged {
+		if _, err := backup.Check(s.Ctx, bytes.NewReader(d), false, quiet); !errors.Is(err, backup.ErrDamaged) {
+			t.Fatalf("damage %d: %v", i, err)
+		}
+	}
+}
+
+func TestABackupThatFailsSaysSo(t *testing.T) {
+	s, b, _ := small(t)
+	stores := memory(1)
+	restore(t, b, stores, 1)
+	var reads atomic.Int64
+	var out bytes.Buffer
+	failing := hooked{stores[0], func() error { return map[bool]error{true: store.ErrDamaged}[reads.Add(1) == 5] }}
+	if err := backup.Write(s.Ctx, &out, []store.Store{failing}); !errors.Is(err, store.ErrDamaged) {
+		t.Errorf("writing: %v", err)
+	}
+	if _, err := backup.Check(s.Ctx, &out, false, quiet); err == nil || !strings.Contains(err.Error(), "damaged record") {
+		t.Errorf("checking: %v", err)
+	}
+}
+
+func TestDeletedTextLeavesRestoredManuscriptsThatNobodyOpens(t *testing.T) {
+	s, b, _ := small(t)
+	stores := memory(1)
+	restore(t, b, stores, 2)
+	s.Start(server.Config{Stores: stores, Partitions: 2, EraseWithin: time.Second})
+	s.Eventually("each has been cut since its deletion", func() bool {
+		catalog := apitest.Must(server.OpenCatalog(s.Ctx, stores))
+		return !slices.ContainsFunc(catalog.Names, func(name string) bool {
+			l := apitest.Must(catalog.Ledger(s.Ctx, name))
+			return l.Window.Deleted > 0 || l.Sealed < l.Newest().Index
+		})
+	})
+}
