@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -36,7 +37,7 @@ func (s *Server) ServeSync(w http.ResponseWriter, r *http.Request) {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
-	c := &socket{ws: ws, conn: conn.(*eagerConn)}
+	c := &socket{ws: ws, conn: conn.(*eagerConn), courier: &couriers[s.env.Random()%uint64(len(couriers))]}
 	c.conn.takeOver()
 	l := s.AcceptLaptop(c).(*laptop)
 	c.conn.raw.serve(func() { c.read(l) })
@@ -44,21 +45,85 @@ func (s *Server) ServeSync(w http.ResponseWriter, r *http.Request) {
 
 // A socket is a laptop's Conn.
 type socket struct {
-	mu   sync.Mutex
-	ws   *websocket.Conn
-	conn *eagerConn
+	ws      *websocket.Conn
+	conn    *eagerConn
+	courier *courier
+
+	mu  sync.Mutex
+	out []byte // frames that wait for the courier
 }
 
+// A courier writes to the sockets that have something to say, in rounds. A write costs far more than a frame, so a
+// server that falls behind sends more frames with each and catches up: a round is one write for each laptop at most.
+type courier struct {
+	mu      sync.Mutex
+	waiting []*socket
+	running bool
+}
+
+var couriers = make([]courier, min(1+runtime.GOMAXPROCS(0)/4, 8))
+
+func (k *courier) call(c *socket) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.waiting = append(k.waiting, c); !k.running {
+		k.running = true
+		go k.run()
+	}
+}
+
+func (k *courier) run() {
+	for round := []*socket(nil); ; clear(round) {
+		k.mu.Lock()
+		if k.running = len(k.waiting) > 0; !k.running {
+			k.mu.Unlock()
+			return
+		}
+		round, k.waiting = k.waiting, round[:0]
+		k.mu.Unlock()
+		for _, c := range round {
+			c.flush()
+		}
+	}
+}
+
+// Send relies on frames being self-contained: those that wait together leave as one message.
 func (c *socket) Send(msg []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.ws.WriteMessage(websocket.BinaryMessage, msg) != nil {
+	if len(c.out)+len(msg) > 16<<10 {
+		c.write(c.out)
+		c.write(msg)
+		c.out = nil
+		return
+	}
+	if len(c.out) == 0 {
+		c.courier.call(c)
+	}
+	c.out = append(c.out, msg...)
+}
+
+func (c *socket) flush() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.write(c.out)
+	if c.out = c.out[:0]; cap(c.out) > 256 {
+		c.out = nil
+	}
+}
+
+func (c *socket) write(msg []byte) {
+	if len(msg) > 0 && c.ws.WriteMessage(websocket.BinaryMessage, msg) != nil {
 		c.conn.finish()
 	}
 }
 
+func (c *socket) Close() {
+	c.flush()
+	c.conn.finish()
+}
+
 func (c *socket) Queued() int { return int(c.conn.queued.Load()) }
-func (c *socket) Close()      { c.conn.finish() }
 
 func (c *socket) read(l *laptop) {
 	defer l.Closed()
