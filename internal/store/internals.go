@@ -155,6 +155,7 @@ var layout struct {
 	once                      sync.Once
 	mu, blockMu               field[sync.RWMutex]
 	blockSize                 field[uint64]
+	cacheExpire               field[time.Duration]
 	blocks                    field[[]msgBlock]
 	lastBlock                 field[msgBlock]
 	closed                    field[atomic.Bool]
@@ -172,7 +173,7 @@ func filesOf(store any) (fileStore, error) {
 		l, fs := &layout, v.Type().Elem()
 		l.mu, l.blockSize = fieldOf[sync.RWMutex](fs, "mu"), fieldOf[uint64](fs, "fcfg", "BlockSize")
 		l.blocks, l.lastBlock = fieldOf[[]msgBlock](fs, "blks"), fieldOf[msgBlock](fs, "lmb")
-		l.closed = fieldOf[atomic.Bool](fs, "closed")
+		l.closed, l.cacheExpire = fieldOf[atomic.Bool](fs, "closed"), fieldOf[time.Duration](fs, "fcfg", "CacheExpire")
 		mb, _ := find(fs, "lmb")
 		mb = mb.Elem()
 		l.blockMu, l.blockClosed = fieldOf[sync.RWMutex](mb, "mu"), fieldOf[bool](mb, "closed")
@@ -191,11 +192,11 @@ func walOf(n server.RaftNode) (fileStore, error) {
 func (fs fileStore) mu() *sync.RWMutex { return layout.mu.of(fs.p) }
 func (mb msgBlock) mu() *sync.RWMutex  { return layout.blockMu.of(mb.p) }
 
-// setBlockSize sets the size of the blocks to come. NATS reads and rewrites only whole blocks.
-func (fs fileStore) setBlockSize(size uint64) {
+// shapeBlocks sets the size of the blocks to come, and how long an unused one stays in memory.
+func (fs fileStore) shapeBlocks(size uint64, cached time.Duration) {
 	fs.mu().Lock()
 	defer fs.mu().Unlock()
-	*layout.blockSize.of(fs.p) = size
+	*layout.blockSize.of(fs.p), *layout.cacheExpire.of(fs.p) = size, cached
 }
 
 // A block is one file of a file store.

@@ -62,7 +62,7 @@ func openReplica(e *engine, k Kind, s natsStream, conn *nats.Conn) (*replica, er
 	if r.files, err = filesOf(r.store); err != nil {
 		return nil, err
 	}
-	r.files.setBlockSize(blockSize)
+	r.files.shapeBlocks(blockSize, 2*time.Second)
 	if e.node.replicated() {
 		if r.raft == nil {
 			return nil, nil
