@@ -84,6 +84,9 @@ func (r *replica) run() error {
 	defer wg.Wait()
 	wg.Go(func() { e.fail(r.sweepForever()) })
 	wg.Go(r.prove)
+	if r.kind == Partition && r.raft != nil {
+		wg.Go(r.syncAhead)
+	}
 	for sleep(e.ctx, 20*time.Millisecond) {
 		for r.advance() && e.ctx.Err() == nil {
 		}
@@ -106,7 +109,7 @@ func (r *replica) advance() (more bool) {
 		r.seq.Store(x.seq)
 		r.liveBytes.Store(x.liveBytes)
 	}()
-	x.now = time.Since(r.opened) + r.engine.node.cfg.Sweep // garbage from before is overdue
+	x.now = r.now()
 	next := x.seq + 1
 	for range 256 {
 		m, _, err := r.store.LoadNextMsg(">", true, next, &r.buffer)
@@ -124,6 +127,9 @@ func (r *replica) advance() (more bool) {
 	}
 	return true
 }
+
+// now is the clock that dates garbage. Its zero, the date of what a rebuild finds, is always overdue.
+func (r *replica) now() time.Duration { return time.Since(r.opened) + r.engine.node.cfg.Sweep }
 
 // prove finds out whether the replica is current, at the start and after every gap. A copy made while the stream
 // changed can be short of a checkpoint that is yet to arrive, so one is called damaged only after several barriers.

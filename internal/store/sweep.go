@@ -24,7 +24,14 @@ func (r *replica) sweepForever() error {
 			continue
 		}
 		r.checkpoint()
-		if err := errors.Join(r.sweepRaftLog(), r.sweepBlocks(round)); err != nil {
+		// After a crash NATS winds the stream back to its last snapshot, so that must come after the checkpoint.
+		var all []garbage
+		r.view(func(x *index) { all = x.removable() })
+		done, err := r.sweepRaftLog()
+		if done {
+			err = r.sweepBlocks(all, round)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -46,39 +53,46 @@ func (r *replica) checkpoint() {
 
 // sweepRaftLog drops the Raft log's copies of messages. A snapshot deletes only whole blocks of it, so the block
 // being written is sealed, to go by the next round.
-func (r *replica) sweepRaftLog() error {
+func (r *replica) sweepRaftLog() (done bool, err error) {
 	if r.raft == nil {
-		return nil
+		return true, nil
 	}
 	if entries, _ := r.raft.Size(); entries == 0 {
-		return nil
+		return true, nil
 	}
 	wal, err := walOf(r.raft)
 	if err != nil {
-		return err
+		return false, err
 	}
 	if blocks := wal.blocks(); len(blocks) > 0 && blocks[len(blocks)-1].msgs > 0 {
 		if err := wal.seal(blocks[len(blocks)-1].msgBlock); err != nil {
-			return err
+			return false, err
 		}
 	}
 	// The snapshot syncs the stream with appends held up, so leave it little to sync.
 	if err := r.store.FlushAllPending(); err != nil {
-		return err
+		return false, err
 	}
 	if err := r.engine.server.JetStreamSnapshotStream(account, r.kind.String()); err != nil {
 		r.engine.node.log.Debug("no snapshot this round", "kind", r.kind, "error", err) // as while a peer catches up
+		return false, nil
 	}
-	return nil
+	return true, nil
+}
+
+// syncAhead syncs the stream's files a little at a time. Otherwise NATS syncs 8 MB at once, with appends held up.
+func (r *replica) syncAhead() {
+	for synced := uint64(0); sleep(r.engine.ctx, beat/2); {
+		if _, size := r.raft.Size(); size < synced || size > synced+blockSize {
+			r.store.FlushAllPending() // an error stays with the store, and stops the next write
+			synced = size
+		}
+	}
 }
 
 // sweepBlocks removes ripe garbage from the stream's files, taking about one round.
-func (r *replica) sweepBlocks(round time.Duration) error {
-	var all []garbage
-	var ripe time.Duration
-	if r.view(func(x *index) { all, ripe = x.removable(), x.now-roundsToRipen*round }) != nil {
-		return nil
-	}
+func (r *replica) sweepBlocks(all []garbage, round time.Duration) error {
+	ripe := r.now() - roundsToRipen*round
 	slices.SortFunc(all, func(a, b garbage) int { return cmp.Compare(a.seq, b.seq) })
 	type job struct {
 		block
