@@ -5,11 +5,14 @@ package store
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	_ "net/http/pprof"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,7 +23,7 @@ import (
 	"testing"
 	"time"
 
-	_ "net/http/pprof"
+	"golang.org/x/sys/unix"
 
 	"github.com/stetsync/stet/internal/auth"
 )
@@ -79,8 +82,14 @@ func newCluster(t *testing.T, sweep time.Duration, proxies bool) *cluster {
 		return addrs
 	}
 	for i := range c.specs {
-		config := NodeConfig{Dir: filepath.Join(dir, fmt.Sprint(i)), Peers: seenFrom(i), Index: i, Listen: real[i], Sweep: sweep}
+		config := NodeConfig{Dir: filepath.Join(dir, fmt.Sprint(i), "data"), Peers: seenFrom(i), Index: i, Listen: real[i], Sweep: sweep}
 		c.specs[i] = nodeSpec{config, filepath.Join(dir, "secret"), offset(real[i], 2), slog.Level(*logLevel)}
+		if *ownDisks {
+			c.run("mkdir", c.mountPoint(i))
+			c.run("mkfs.ext4", "-q", c.mountPoint(i)+".img", "4G")
+			c.mount(i)
+			t.Cleanup(func() { c.run("umount", c.mountPoint(i)) })
+		}
 	}
 	c.addrs = seenFrom(clients)
 	c.client = c.dial(c.addrs...)
@@ -157,6 +166,9 @@ func (c *cluster) isolate(node int, sent, received bool) {
 
 func (c *cluster) start(nodes ...int) {
 	for _, i := range nodes {
+		if *ownDisks {
+			c.run("sync", "-f", c.mountPoint(i)) // what the test did to its files
+		}
 		cmd := exec.Command(os.Args[0])
 		cmd.Env = append(os.Environ(), "STET_TEST_NODE="+string(must(json.Marshal(c.specs[i]))))
 		cmd.Stderr, cmd.SysProcAttr = c.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -176,9 +188,35 @@ func (c *cluster) kill(nodes ...int) {
 			if p.Wait(); p.ProcessState.Exited() {
 				c.Errorf("node %d had crashed: %v", i, p.ProcessState)
 			}
+			if *ownDisks {
+				c.cutPower(i)
+			}
 			c.procs[i] = nil
 		}
 	}
+}
+
+var ownDisks = flag.Bool("own-disks", false, "give each node an ext4 image, which loses unsynced writes when it is killed (needs root)")
+
+func (c *cluster) run(command ...string) {
+	if out, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
+		c.Fatalf("%v: %v: %s", command, err, out)
+	}
+}
+
+func (c *cluster) mountPoint(node int) string { return filepath.Dir(c.dir(node)) }
+
+func (c *cluster) mount(node int) {
+	c.run("mount", "-o", "loop", c.mountPoint(node)+".img", c.mountPoint(node))
+}
+
+// cutPower stops a file system without writing its cache or its journal, and mounts what is left.
+func (c *cluster) cutPower(node int) {
+	const shutdown, noLogFlush = 0x8004587d, 2
+	f := must(os.Open(c.mountPoint(node)))
+	must(0, errors.Join(unix.IoctlSetPointerInt(int(f.Fd()), shutdown, noLogFlush), f.Close()))
+	eventually(c, "it is unmounted", func() bool { return unix.Unmount(c.mountPoint(node), 0) == nil })
+	c.mount(node)
 }
 
 func (c *cluster) dir(node int) string { return c.specs[node].Config.Dir }

@@ -6,12 +6,9 @@ import (
 	"bytes"
 	"errors"
 	"flag"
-	"fmt"
-	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -224,9 +221,7 @@ func TestDamageInPowerCut(t *testing.T) {
 	}
 }
 
-var smallDisk = flag.String("small-disk", "", "a file system of about 64 MB for TestFullDisk to fill, such as a tmpfs")
-
-// Without -small-disk, a limit on the size of files stands in for a full disk.
+// Without -own-disks, a limit on the size of files stands in for a full disk.
 func TestFullDisk(t *testing.T) {
 	t.Parallel()
 	c, m := newCluster(t, time.Second, false), &model{log: Log{Manuscript, "novel"}}
@@ -234,17 +229,13 @@ func TestFullDisk(t *testing.T) {
 		must(0, unix.Prlimit(c.procs[nodeA].Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: unix.RLIM_INFINITY}, nil))
 	}
 	fill, free := func() { limit(1000) }, func() { limit(unix.RLIM_INFINITY) }
-	if *smallDisk != "" {
-		c.specs[nodeA].Config.Dir = must(os.MkdirTemp(*smallDisk, "node"))
-		defer os.RemoveAll(c.dir(nodeA))
-		ballast := filepath.Join(c.dir(nodeA), "ballast")
+	if *ownDisks {
+		ballast := filepath.Join(c.mountPoint(nodeA), "ballast")
 		free = func() { os.Remove(ballast) }
 		fill = func() {
 			f := must(os.Create(ballast))
 			defer f.Close()
-			for err := error(nil); err == nil; {
-				_, err = io.Copy(f, strings.NewReader(fmt.Sprintf("%4096d", 0)))
-			}
+			unix.Fallocate(int(f.Fd()), 0, 0, 1<<33) // takes all that there is
 		}
 	}
 	c.start(0, 1, 2)

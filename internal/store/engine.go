@@ -44,9 +44,11 @@ func raftAddr(addr string) (host string, port int, err error) {
 	return host, port + 1, nil
 }
 
+func serverName(index int) string { return fmt.Sprint("store", index) }
+
 func newEngine(n *Node) (*engine, error) {
 	o := &server.Options{
-		ServerName: fmt.Sprint("store", n.cfg.Index), DontListen: true, NoSigs: true,
+		ServerName: serverName(n.cfg.Index), DontListen: true, NoSigs: true,
 		JetStream: true, StoreDir: string(n.disk), SyncAlways: true, DisableJetStreamBanner: true,
 		JetStreamMaxStore: 1 << 60, JetStreamMaxMemory: 1 << 20,
 		JetStreamMaxCatchup: 4 << 20, // in flight to a node that is behind, ahead of urgent appends

@@ -182,6 +182,10 @@ func (d disk) standing(group string) (s standing, err error) {
 	if err != nil {
 		return s, err
 	}
+	// The list of members has no checksum, and a wrong one would change what a quorum is.
+	if b, err := os.ReadFile(filepath.Join(dir, "peers.idx")); err == nil && !soundMembers(b) {
+		return s, fmt.Errorf("%w in the members of %s", ErrDamaged, dir)
+	}
 	newest := ""
 	for _, name := range snapshots {
 		var end logEnd
@@ -215,6 +219,19 @@ func (d disk) standing(group string) (s standing, err error) {
 		return s, err
 	}
 	return s, nil
+}
+
+// soundMembers checks: size (4) | count (4) | ids (8 each) | unused (2).
+func soundMembers(b []byte) bool {
+	if len(b) < 10 || binary.LittleEndian.Uint32(b) != 3 || len(b) != 10+8*int(binary.LittleEndian.Uint32(b[4:])) {
+		return false
+	}
+	for id := range slices.Chunk(b[8:len(b)-2], 8) {
+		if !slices.ContainsFunc([]int{0, 1, 2}, func(i int) bool { return string(id) == raftID(serverName(i)) }) {
+			return false
+		}
+	}
+	return true
 }
 
 // spendVote moves a group to a term, having voted in it for nobody. It need not be synced: every start does it anew.

@@ -68,6 +68,9 @@ type (
 //go:linkname lookupRaftNode github.com/nats-io/nats-server/v2/server.(*Server).lookupRaftNode
 func lookupRaftNode(s *server.Server, group string) server.RaftNode
 
+//go:linkname raftID github.com/nats-io/nats-server/v2/server.getHash
+func raftID(serverName string) string
+
 //go:linkname lookupStream github.com/nats-io/nats-server/v2/server.(*Account).lookupStream
 func lookupStream(a *server.Account, name string) (natsStream, error)
 

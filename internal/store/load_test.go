@@ -4,10 +4,12 @@ package store
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,9 +19,10 @@ import (
 )
 
 var (
-	trials   = flag.Int("trials", 0, "run each fault this many times under full load, and report the stalls")
-	measure  = flag.Duration("measure", 0, "run TestMeasure's load for this long")
-	sweepFor = flag.Duration("sweep", 6*time.Second, "the sweep interval for -trials and -measure")
+	trials    = flag.Int("trials", 0, "run each fault this many times under full load, and report the stalls")
+	onlyFault = flag.String("fault", "", "run only the faults that match")
+	measure   = flag.Duration("measure", 0, "run TestMeasure's load for this long")
+	sweepFor  = flag.Duration("sweep", 6*time.Second, "the sweep interval for -trials and -measure")
 )
 
 // A load is what Stet asks of a store. It checks every answer.
@@ -144,10 +147,11 @@ func TestFaults(t *testing.T) {
 	l := startLoad(c, manuscripts, pause)
 	start, mend := func(i int) { c.start(i) }, func(i int) { c.isolate(i, false, false) }
 	signal := func(s syscall.Signal) func(int) { return func(i int) { c.procs[i].Process.Signal(s) } }
-	faults := []struct {
+	type fault struct {
 		name     string
 		do, undo func(node int)
-	}{
+	}
+	faults := []fault{
 		{"killed", func(i int) { c.kill(i) }, start},
 		{"paused", signal(syscall.SIGSTOP), signal(syscall.SIGCONT)},
 		{"cut off", func(i int) { c.isolate(i, true, true) }, mend},
@@ -166,8 +170,20 @@ func TestFaults(t *testing.T) {
 		}, mend},
 		{"cut from clients", func(i int) { c.cuts[i][clients][0].Store(true) }, mend},
 		{"destroyed", func(i int) { c.kill(i); os.RemoveAll(c.dir(i)) }, start},
+		{"rolled back", func(i int) {
+			old := t.TempDir()
+			defer os.RemoveAll(old)
+			c.kill(i)
+			must(0, os.CopyFS(old, os.DirFS(c.dir(i))))
+			c.start(i)
+			c.awaitReady(i)
+			time.Sleep(rand.N(lasts + 1))
+			c.kill(i)
+			must(0, errors.Join(os.RemoveAll(c.dir(i)), os.CopyFS(c.dir(i), os.DirFS(old))))
+		}, start},
 		{"all three killed", func(int) { c.kill(0, 1, 2); c.start(0, 1, 2) }, func(int) {}},
 	}
+	faults = slices.DeleteFunc(faults, func(f fault) bool { return !regexp.MustCompile(*onlyFault).MatchString(f.name) })
 	stalls := make([][]time.Duration, len(faults))
 	for range max(1, *trials) {
 		for f, fault := range faults {
@@ -192,7 +208,13 @@ func TestFaults(t *testing.T) {
 		}
 	}
 	l.stop()
-	checkAll(t, c.everyNode(), l.models...)
+	var checks sync.WaitGroup // at once, to share barriers
+	for _, s := range c.everyNode() {
+		for models := range slices.Chunk(l.models, 100) {
+			checks.Go(func() { checkAll(t, []Store{s}, models...) })
+		}
+	}
+	checks.Wait()
 	for f, fault := range faults {
 		slices.Sort(stalls[f])
 		t.Logf("longest append with the leader %-18s %v", fault.name, stalls[f])

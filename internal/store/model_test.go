@@ -99,7 +99,8 @@ func checkAll(t testing.TB, stores []Store, models ...*model) {
 		ctx := patient(t)
 		for _, m := range models {
 			if got, err := s.Read(ctx, m.log, 0); err != nil || !sameRecords(got, m.records) {
-				t.Fatalf("store %d has %d records of %v that are not the %d confirmed (%v)", i, len(got), m.log, len(m.records), err)
+				t.Errorf("store %d has %d records of %v that are not the %d confirmed (%v)", i, len(got), m.log, len(m.records), err)
+				return
 			}
 		}
 	}
