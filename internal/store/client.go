@@ -151,28 +151,32 @@ func (c *Client) do(ctx context.Context, req *request, check func(*reply) error)
 	}
 	damaged := make([]bool, len(links))
 	at, patience := int(favourite.Load()), clientPatience
-	for try := 0; ; try, at = try+1, at+1 {
+	for try := 0; ; try++ {
 		if err := context.Cause(ctx); err != nil {
 			return err
 		}
 		at = pick(links, at)
 		rep, err := links[at].call(ctx, req, patience)
+		leader := -1
 		if err == nil {
-			if err = rep.Error.err(); err == nil {
+			if err, leader = rep.Error.err(), rep.Leader; err == nil {
 				err = check(rep)
 			}
 		}
+		if leader < 0 || leader >= len(links) {
+			leader = at
+		}
 		if err == nil || err == ErrConflict {
-			if rep.Leader >= 0 && rep.Leader < len(links) {
-				at = rep.Leader
-			}
-			favourite.Store(int32(at))
+			favourite.Store(int32(leader))
 			return err
 		}
 		if damaged[at] = errors.Is(err, ErrDamaged); !slices.Contains(damaged, false) {
 			return err
 		}
-		if err == errSilent {
+		if leader == at || links[leader].down.Load() || try%4 == 3 { // hints may go round in a circle
+			leader = at + 1
+		}
+		if at = leader; err == errSilent {
 			patience = min(2*patience, redialAfter) // a large request on a slow network looks the same
 		}
 		if try == 50 {

@@ -169,6 +169,12 @@ func TestFaults(t *testing.T) {
 			}
 		}, mend},
 		{"cut from clients", func(i int) { c.cuts[i][clients][0].Store(true) }, mend},
+		{"killed, one behind", func(i int) {
+			signal(syscall.SIGSTOP)((i + 1) % 3)
+			time.Sleep(lasts)
+			signal(syscall.SIGCONT)((i + 1) % 3)
+			c.kill(i)
+		}, start},
 		{"destroyed", func(i int) { c.kill(i); os.RemoveAll(c.dir(i)) }, start},
 		{"rolled back", func(i int) {
 			old := t.TempDir()

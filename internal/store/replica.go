@@ -30,7 +30,7 @@ type replica struct {
 	seq       atomic.Uint64
 	liveBytes atomic.Int64
 	sound     atomic.Bool
-	current   atomic.Bool // it has passed a barrier
+	current   atomic.Bool // it has passed a barrier, and not fallen behind since
 
 	mu     sync.Mutex
 	index  *index
@@ -180,9 +180,16 @@ func (r *replica) commit(ctx context.Context, message []byte) error {
 	if err := json.Unmarshal(reply.Data, &ack); err != nil || ack.Seq == 0 {
 		return fmt.Errorf("the engine answered %s", reply.Data)
 	}
-	for pause := 100 * time.Microsecond; r.seq.Load() < ack.Seq; pause = min(2*pause, 5*time.Millisecond) {
-		if !r.advance() && r.seq.Load() < ack.Seq && !sleep(ctx, pause) {
-			return ctx.Err()
+	// A follower gets the message a little later, unless it is catching up: then the caller is better off elsewhere.
+	for seq, pause := r.seq.Load(), 100*time.Microsecond; r.seq.Load() < ack.Seq; {
+		if r.advance() || r.seq.Load() >= ack.Seq {
+			continue
+		}
+		if pause += pause / 2; r.seq.Load() > seq {
+			seq, pause = r.seq.Load(), time.Millisecond
+		}
+		if pause > beat || !sleep(ctx, pause) {
+			return errNotReady
 		}
 	}
 	return nil

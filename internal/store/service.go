@@ -137,7 +137,7 @@ func (n *Node) handleLog(ctx context.Context, req *request, rep *reply) (err err
 	if e != nil && e.ctx.Err() == nil && (n.damage.Load() == nil || !n.replicated()) {
 		r = e.replicas[req.Log.Kind].Load()
 	}
-	if r == nil || !r.sound.Load() {
+	if r == nil || !r.sound.Load() || !r.current.Load() && n.reigns[r.kind].Load().leader != n.cfg.Index {
 		if err = n.Health(); err == nil {
 			err = errNotReady
 		}

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,8 +29,9 @@ type status struct {
 	Running    bool // its engine runs, and is connected to another
 	Ready      bool // every replica is sound and has caught up
 	Leads      [groups]bool
-	Leaderless [groups]bool // it hears from no leader
-	Seq        [kinds]uint64
+	Leaderless [groups]bool   // it hears from no leader
+	Entries    [groups]uint64 // the length of its Raft logs
+	Seq        [kinds]uint64  // how far its replicas have got
 }
 
 type peer struct {
@@ -118,15 +121,18 @@ func (e *engine) watch() {
 			if rafts[g] = raft; raft != nil && raft.State() == server.Leader && (damaged || len(others) == 0) {
 				raft.StepDown() // the others may hear it, though it cannot hear them
 			}
-			own.Leads[g] = raft != nil && raft.State() == server.Leader
+			if raft != nil {
+				own.Leads[g] = raft.State() == server.Leader
+				own.Entries[g], _, _ = raft.Progress()
+			}
 			leader, seconded, rank := -1, false, 0
 			for i, s := range others {
 				if s.Leads[g] {
 					leader = i
 				}
 				seconded = seconded || s.Leaderless[g]
-				if (i+g)%3 < (n.cfg.Index+g)%3 {
-					rank++
+				if cmp.Or(cmp.Compare(own.Entries[g], s.Entries[g]), (i+g)%3-(n.cfg.Index+g)%3) < 0 {
+					rank++ // the longest log stands first
 				}
 			}
 			if own.Leads[g] && (leader < 0 || raft.Quorum()) {
@@ -166,6 +172,8 @@ func (e *engine) watch() {
 type progress struct {
 	mark  uint64
 	still time.Duration
+	// trail is where the leader was on each of the last beats. A replica that is behind all of them is not current.
+	trail [10]uint64
 }
 
 // check is called on every beat, and returns how far the replica has got. The first cure is to restart the engine,
@@ -178,11 +186,17 @@ func (p *progress) check(e *engine, k Kind, others map[int]*status) (seq uint64)
 		mark = state.LastSeq
 	}
 	if r := e.replicas[k].Load(); r != nil {
-		seq = r.seq.Load()
+		if seq = r.seq.Load(); seq < slices.Min(p.trail[:]) {
+			r.current.Store(false)
+		}
 	}
+	copy(p.trail[1:], p.trail[:])
+	p.trail[0] = 0
 	behind := false
 	for _, s := range others {
-		behind = behind || s.Ready && s.Leads[k] && s.Seq[k] > seq
+		if s.Leads[k] {
+			p.trail[0], behind = s.Seq[k], s.Ready && s.Seq[k] > seq
+		}
 	}
 	if p.still += beat; !behind || mark+seq != p.mark {
 		p.mark, p.still = mark+seq, 0
