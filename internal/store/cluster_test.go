@@ -65,6 +65,9 @@ const clients = 3
 
 // newCluster returns a cluster that is not started. With proxies, its traffic passes through cuts.
 func newCluster(t *testing.T, sweep time.Duration, proxies bool) *cluster {
+	if testing.Short() && t.Name() != "TestSweep" {
+		t.Skip("starts processes")
+	}
 	c := &cluster{T: t, ctx: t.Context(), secret: auth.NewSecret()}
 	dir := t.TempDir()
 	must(0, c.secret.Save(filepath.Join(dir, "secret")))

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -42,19 +43,24 @@ func eventually(t testing.TB, what string, ok func() bool) {
 	}
 }
 
-// freeAddr returns the first of three free ports, below those that the kernel hands out.
+// freeAddr returns the first of three free ports, below those that the kernel hands out. Linux has loopback addresses
+// to spare, which keeps other processes from taking them meanwhile.
 func freeAddr() string {
+	host := "127.0.0.1"
+	if runtime.GOOS == "linux" {
+		host = fmt.Sprintf("127.77.%d.%d", rand.N(256), 1+rand.N(254))
+	}
 	for {
-		port, free := 10000+4*rand.N(5000), true
-		for i := range 3 {
-			if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port+i)); err != nil {
-				free = false
-			} else {
-				l.Close()
+		port := 10000 + 4*rand.N(5000)
+		_, taken := takenPorts.LoadOrStore(port, true)
+		for i := 0; i < 3 && !taken; i++ {
+			conn, err := net.Dial("tcp", fmt.Sprint(host, ":", port+i)) // a fork would keep a trial listener open
+			if taken = err == nil; taken {
+				conn.Close()
 			}
 		}
-		if _, taken := takenPorts.LoadOrStore(port, true); free && !taken {
-			return fmt.Sprint("127.0.0.1:", port)
+		if !taken {
+			return fmt.Sprint(host, ":", port)
 		}
 	}
 }
@@ -85,9 +91,13 @@ func TestConformance(t *testing.T) {
 		for i := range peers {
 			startNode(t, NodeConfig{Dir: t.TempDir(), Peers: peers, Index: i, Secret: secret, Sweep: time.Second})
 		}
-		if _, err := Dial(patient(t), peers, auth.NewSecret(), nil); err == nil && !testing.Short() {
-			t.Log("a client with the wrong secret was not told at once")
-		}
+		eventually(t, "a client with the wrong secret is told so", func() bool {
+			c, err := Dial(patient(t), peers, auth.NewSecret(), nil)
+			if err == nil {
+				c.Close()
+			}
+			return err != nil
+		})
 		c := must(Dial(patient(t), peers, secret, testLogger(t)))
 		t.Cleanup(func() { c.Close() })
 		return c

@@ -184,6 +184,32 @@ func TestDamage(t *testing.T) {
 	}
 }
 
+// Two replicas are damaged at once, in different records.
+func TestTwoDamaged(t *testing.T) {
+	t.Parallel()
+	c, m := startCluster(t, time.Hour, false), &model{log: Log{Manuscript, "novel"}}
+	m.fill(t, c.client, 200, 50_000) // enough for the Raft log to let go of the first
+	for i := range 2 {
+		eventually(t, "the Raft log is cut", func() bool {
+			m.fill(t, c.client, 1, 50_000)
+			path, _ := locate(c.disk(i).groupDir(""), m.records[30].Data)
+			return path == ""
+		})
+	}
+	checkAll(t, c.everyNode(), m)
+	c.kill(0, 1, 2)
+	for i := range 2 {
+		flip(locate(c.disk(i).streamDir(Manuscript), m.records[30*i].Data))
+	}
+	c.start(0, 1, 2)
+	eventually(t, "both are repaired", func() bool {
+		checkAll(t, []Store{c.client}, m)
+		return c.metric(0, "stet_store_repairs_total") > 0 && c.metric(1, "stet_store_repairs_total") > 0
+	})
+	c.awaitReady(0, 1, 2)
+	checkAll(t, c.everyNode(), m)
+}
+
 var everyFile = flag.Int("every-file", 0, "damage each of a node's files this many times, not only its Raft log")
 
 // Everything stops at once, and one node comes back with a flipped bit.

@@ -234,13 +234,18 @@ func soundMembers(b []byte) bool {
 	return true
 }
 
-// spendVote moves a group to a term, having voted in it for nobody. It need not be synced: every start does it anew.
+// spendVote moves a group to a term, having voted in it for nobody.
 func (d disk) spendVote(group string, term uint64) error {
 	path := filepath.Join(d.groupDir(group), "tav.idx")
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	if err := os.WriteFile(path+".tmp", append(binary.LittleEndian.AppendUint64(nil, term), "-nobody-"...), 0o600); err != nil {
+	f, err := os.OpenFile(path+".tmp", os.O_CREATE|os.O_TRUNC|os.O_WRONLY|os.O_SYNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(append(binary.LittleEndian.AppendUint64(nil, term), "-nobody-"...))
+	if err := errors.Join(err, f.Close()); err != nil {
 		return err
 	}
 	return os.Rename(path+".tmp", path)

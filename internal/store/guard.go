@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -98,7 +99,9 @@ func (n *Node) askPeers(ctx context.Context, req *request) (replies map[int]*rep
 	for i, p := range n.peers {
 		rep, failed := p.link.call(ctx, req, time.Second)
 		if failed == nil {
-			failed = rep.Error.err()
+			if failed = rep.Error.err(); rep.Index != i {
+				failed = fmt.Errorf("it is node %d, not %d: every node needs the same list of peers", rep.Index, i)
+			}
 		}
 		if failed != nil {
 			err = errors.Join(err, fmt.Errorf("%s: %w", n.cfg.Peers[i], failed))
@@ -229,27 +232,28 @@ func (g *guard) holding(e *engine) bool {
 	return e.lameDuck
 }
 
-// repair empties a damaged disk, to be filled again from the others, once one of them is sound and has all that it has.
+// repair empties a damaged disk, to be filled again from the others, once a sound node has all of each of its logs.
 func (n *Node) repair() error {
 	own, _ := n.survey()
 	replies, err := n.askPeers(n.ctx, &request{Op: opSurvey})
 	if err != nil {
 		return err
 	}
+	covered := map[string]bool{}
 	for _, rep := range replies {
-		complete := rep.Status.Ready
 		for g, st := range rep.Survey {
-			complete = complete && !st.Busy && !st.End.before(own[g].End)
-		}
-		if complete {
-			if err := n.disk.wipe(); err != nil {
-				return err
-			}
-			n.damage.Store(nil)
-			n.repairs.Add(1)
-			n.log.Warn("emptied the damaged disk, to copy the others")
-			return nil
+			covered[g] = covered[g] || rep.Status.Ready && !st.Busy && !st.End.before(own[g].End)
 		}
 	}
-	return errors.New("no other node has a sound and complete copy to repair this one from")
+	if len(covered) < groups || slices.Contains(slices.Collect(maps.Values(covered)), false) {
+		return errors.New("no other node has a sound and complete copy to repair this one from")
+	}
+	if err := n.disk.wipe(); err != nil {
+		return err
+	}
+	n.damage.Store(nil)
+	n.wasStuck.Store(false)
+	n.repairs.Add(1)
+	n.log.Warn("emptied the damaged disk, to copy the others")
+	return nil
 }

@@ -20,6 +20,7 @@ import (
 
 var (
 	trials    = flag.Int("trials", 0, "run each fault this many times under full load, and report the stalls")
+	listeners = flag.Int("listeners", 4, "how many clients listen to beacons")
 	onlyFault = flag.String("fault", "", "run only the faults that match")
 	measure   = flag.Duration("measure", 0, "run TestMeasure's load for this long")
 	sweepFor  = flag.Duration("sweep", 6*time.Second, "the sweep interval for -trials and -measure")
@@ -47,9 +48,7 @@ func startLoad(c *cluster, manuscripts int, pause time.Duration) *load {
 			c.Errorf("%s: %v", what, err)
 			cancel()
 		}
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.times[what] = append(l.times[what], time.Since(start))
+		l.note(what, time.Since(start))
 	}
 	write := func(s Store, m *model, size int) {
 		data := noise(size)
@@ -103,7 +102,27 @@ func startLoad(c *cluster, manuscripts int, pause time.Duration) *load {
 			}
 		})
 	}
+	wg.Go(func() {
+		for sleep(ctx, 10*time.Millisecond) {
+			c.client.Announce("beacons", noise(50))
+		}
+	})
+	for range *listeners {
+		var last time.Time
+		context.AfterFunc(ctx, c.dial(c.addrs...).Listen("beacons", func([]byte) {
+			if gap := time.Since(last); !last.IsZero() && gap > time.Millisecond {
+				l.note("gap in beacons", gap)
+			}
+			last = time.Now()
+		}))
+	}
 	return l
+}
+
+func (l *load) note(what string, took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.times[what] = append(l.times[what], took)
 }
 
 // take returns how long each call has taken since the last time, sorted.
@@ -191,6 +210,7 @@ func TestFaults(t *testing.T) {
 	}
 	faults = slices.DeleteFunc(faults, func(f fault) bool { return !regexp.MustCompile(*onlyFault).MatchString(f.name) })
 	stalls := make([][]time.Duration, len(faults))
+	var deafest time.Duration
 	for range max(1, *trials) {
 		for f, fault := range faults {
 			victim := c.leader(Partition)
@@ -207,7 +227,9 @@ func TestFaults(t *testing.T) {
 			if t.Failed() {
 				return
 			}
-			stalls[f] = append(stalls[f], quantile(l.take()["partition append"], 1).Round(10*time.Millisecond))
+			times := l.take()
+			stalls[f] = append(stalls[f], quantile(times["partition append"], 1).Round(10*time.Millisecond))
+			deafest = max(deafest, quantile(append([]time.Duration{0}, times["gap in beacons"]...), 1))
 			if n := c.metric(0, "stet_store_repairs") + c.metric(1, "stet_store_repairs") + c.metric(2, "stet_store_repairs"); n > 0 {
 				t.Fatal("a sound disk was taken for a damaged one")
 			}
@@ -221,6 +243,7 @@ func TestFaults(t *testing.T) {
 		}
 	}
 	checks.Wait()
+	t.Log("longest gap in beacons", deafest)
 	for f, fault := range faults {
 		slices.Sort(stalls[f])
 		t.Logf("longest append with the leader %-18s %v", fault.name, stalls[f])

@@ -128,6 +128,12 @@ func (r *replica) advance() (more bool) {
 	return true
 }
 
+func lastSeq(s server.StreamStore) uint64 {
+	var state server.StreamState
+	s.FastState(&state)
+	return state.LastSeq
+}
+
 // now is the clock that dates garbage. Its zero, the date of what a rebuild finds, is always overdue.
 func (r *replica) now() time.Duration { return time.Since(r.opened) + r.engine.node.cfg.Sweep }
 
@@ -180,9 +186,14 @@ func (r *replica) commit(ctx context.Context, message []byte) error {
 	if err := json.Unmarshal(reply.Data, &ack); err != nil || ack.Seq == 0 {
 		return fmt.Errorf("the engine answered %s", reply.Data)
 	}
-	// A follower gets the message a little later, unless it is catching up: then the caller is better off elsewhere.
-	for seq, pause := r.seq.Load(), 100*time.Microsecond; r.seq.Load() < ack.Seq; {
-		if r.advance() || r.seq.Load() >= ack.Seq {
+	return r.reach(ctx, ack.Seq)
+}
+
+// reach waits until the index has seen a message. A follower gets it a little later than the leader, unless it is
+// catching up: then the caller is better off elsewhere.
+func (r *replica) reach(ctx context.Context, goal uint64) error {
+	for seq, pause := r.seq.Load(), 100*time.Microsecond; r.seq.Load() < goal; {
+		if r.advance() || r.seq.Load() >= goal {
 			continue
 		}
 		if pause += pause / 2; r.seq.Load() > seq {
@@ -199,9 +210,7 @@ func (r *replica) commit(ctx context.Context, message []byte) error {
 // Raft, so neither a deposed leader nor a wrong clock can fool it.
 func (r *replica) barrier(ctx context.Context) error {
 	if r.raft == nil {
-		for r.advance() {
-		}
-		return nil
+		return r.reach(ctx, lastSeq(r.store))
 	}
 	r.barrierMu.Lock()
 	if r.boarding == nil {

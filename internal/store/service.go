@@ -45,6 +45,7 @@ type reply = struct {
 	Names   []string
 	News    []announcement
 	Cursor  cursor
+	Index   int // of the node that answers
 	Status  status
 	Survey  survey
 }
@@ -105,6 +106,7 @@ func (n *Node) accept(l net.Listener) {
 
 func (n *Node) handle(ctx context.Context, req *request, rep *reply) {
 	var err error
+	rep.Index = n.cfg.Index
 	switch req.Op {
 	case opStatus:
 		rep.Status = *n.status.Load()

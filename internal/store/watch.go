@@ -110,10 +110,7 @@ func (e *engine) watch() {
 				others[i] = s
 			}
 		}
-		if damaged && len(others) == len(n.peers) {
-			e.fail(errors.New("stopping for a repair")) // until now, its vote was needed
-		}
-
+		spare := len(others) == len(n.peers) // the others can do without this node
 		var rafts [groups]server.RaftNode
 		var willing [groups]bool
 		for g := range groups {
@@ -135,6 +132,7 @@ func (e *engine) watch() {
 					rank++ // the longest log stands first
 				}
 			}
+			spare = spare && leader >= 0
 			if own.Leads[g] && (leader < 0 || raft.Quorum()) {
 				leader = n.cfg.Index
 			}
@@ -161,6 +159,9 @@ func (e *engine) watch() {
 		for k := range Kind(kinds) {
 			own.Seq[k] = progress[k].check(e, k, others)
 		}
+		if damaged && spare {
+			e.fail(errors.New("stopping for a repair"))
+		}
 		if meta := rafts[kinds]; meta == nil || meta.State() == server.Closed {
 			e.fail(errors.New("the engine's meta group has stopped"))
 		}
@@ -181,9 +182,7 @@ type progress struct {
 func (p *progress) check(e *engine, k Kind, others map[int]*status) (seq uint64) {
 	var mark uint64
 	if s, err := lookupStream(e.server.GlobalAccount(), k.String()); err == nil && streamStore(s) != nil {
-		var state server.StreamState
-		streamStore(s).FastState(&state)
-		mark = state.LastSeq
+		mark = lastSeq(streamStore(s))
 	}
 	if r := e.replicas[k].Load(); r != nil {
 		if seq = r.seq.Load(); seq < slices.Min(p.trail[:]) {
@@ -194,11 +193,14 @@ func (p *progress) check(e *engine, k Kind, others map[int]*status) (seq uint64)
 	p.trail[0] = 0
 	behind := false
 	for _, s := range others {
-		if s.Leads[k] {
-			p.trail[0], behind = s.Seq[k], s.Ready && s.Seq[k] > seq
+		if behind = behind || s.Ready && s.Seq[k] > seq; s.Leads[k] {
+			p.trail[0] = s.Seq[k]
 		}
 	}
-	if p.still += beat; !behind || mark+seq != p.mark {
+	if seq > 0 && e.node.reigns[k].Load().leader == e.node.cfg.Index {
+		mark = 0 // a leader's stream grows even if it cannot be read
+	}
+	if p.still += beat; !behind || e.node.reigns[k].Load().leader < 0 || mark+seq != p.mark {
 		p.mark, p.still = mark+seq, 0
 	}
 	if p.still >= stuckAfter {
