@@ -478,10 +478,14 @@ func (l *Laptop) refuse(e *Refusal) {
 		l.adrift, l.warned = l.adrift || l.warned && !owes, true
 		l.phase, l.saved = mustPush, 0 // what it was told is saved, evidently is not
 		l.rewind()
-	case Gap:
-		if l.rewind(); l.phase == mustPush {
-			l.saved, l.sent = 0, 0
+	case Gap: // it starts again from its hello, since the same push might only get the same answer
+		switch l.phase {
+		case mustPush:
+			l.saved, l.greeted = 0, false
+		case following:
+			l.phase, l.greeted = mustAsk, false
 		}
+		l.rewind()
 	case Adrift, Invalid:
 		if e.Code == Invalid && l.phase != asking {
 			l.notify(Notice{Kind: Alarm, Reason: "the service refused an edit: " + e.Reason})
