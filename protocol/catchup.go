@@ -8,13 +8,14 @@ import (
 )
 
 // follow applies newly saved entries, up to any that the laptop cannot pass without asking.
-func (l *Laptop) follow(s Segment) error {
-	if l.phase != following {
+func (l *Laptop) follow(term uint32, s Segment) error {
+	at := l.state.Ledger.Position()
+	if l.phase != following || s.Last <= at.Index {
 		return nil
 	}
 	err := errStop
-	if s.After <= l.state.Ledger.Index {
-		err = s.Each(l.state.Ledger.Index, func(_ uint64, e *Entry) error {
+	if s.After == at.Index && term == uint32(at.Term) {
+		err = s.Each(at.Index, func(_ uint64, e *Entry) error {
 			if !l.mayPass(e) {
 				return errStop
 			}

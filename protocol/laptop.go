@@ -428,8 +428,8 @@ func (l *Laptop) Receive(msg []byte) error {
 	r := &wire.Reader{Rest: msg}
 	switch r.Byte() {
 	case msgEntries:
-		if s := ReadSegment(r); r.Done() == nil {
-			return l.follow(s)
+		if term, s := r.Uint32(), ReadSegment(r); r.Done() == nil {
+			return l.follow(term, s)
 		}
 	case msgPart:
 		if number, offset, total := r.Uint(), r.Int(), int(r.Upto(maxAnswer)); r.Err == nil {

@@ -170,7 +170,7 @@ func (o *Owner) Take(budget int, now uint64) Segment {
 // Saved reports that all that was taken is stored, and lets the laptops know.
 func (o *Owner) Saved() {
 	if o.saved < o.taken && len(o.followers) > 0 {
-		o.Send(o.followers, entriesMessage(o.between(o.saved, o.taken)), false)
+		o.Send(o.followers, o.entriesMessage(o.between(o.saved, o.taken)), false)
 	}
 	o.saved = o.taken
 	for _, r := range o.pending {
@@ -184,8 +184,12 @@ func (o *Owner) Saved() {
 	o.pending = o.pending[:0]
 }
 
-func entriesMessage(s Segment) []byte {
-	return s.Append(append(make([]byte, 0, len(s.Data)+16), msgEntries))
+// entriesMessage starts with part of the term that the entries follow, so that they can continue no other log.
+func (o *Owner) entriesMessage(s Segment) []byte {
+	term, _ := o.ledger.termAt(s.After)
+	w := append(make(wire.Writer, 0, len(s.Data)+24), msgEntries)
+	w.Uint32(uint32(term))
+	return s.Append(w)
 }
 
 // Tail returns the saved entries after an index, or after the oldest that is still in memory. The data is shared.
@@ -502,7 +506,7 @@ func (o *Owner) sendParts(s *Session, acknowledged int) {
 		return
 	}
 	if len(missed.Data) > 0 {
-		o.tell(s, entriesMessage(missed))
+		o.tell(s, o.entriesMessage(missed))
 	}
 	s.following, o.followers = true, append(o.followers, s)
 }
