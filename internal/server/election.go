@@ -15,6 +15,8 @@ const (
 	beaconTopic = "servers"
 	beaconEvery = 2 * tick
 	deadAfter   = 700 * time.Millisecond // without a beacon
+	deafAfter   = 900 * time.Millisecond // without any, even its own: the others have taken its partitions
+	shareFor    = 30 * time.Second       // after a server joins, the others may send it laptops
 	spares      = 4                      // candidates beyond one for each partition
 	restFor     = 5 * time.Second        // a server that is not needed, before it listens again
 )
@@ -23,6 +25,7 @@ const (
 type beacon struct {
 	addr     string
 	draining bool
+	laptops  int
 	claims   []claim
 	heard    time.Duration // on the election's clock
 }
@@ -48,6 +51,8 @@ type election struct {
 	moved     time.Duration // when it last gave a partition away, or the candidates changed
 	listening time.Duration // since when; or, while unlisten is nil, when to start again
 	unlisten  func()
+	joined    time.Duration // when a candidate last did
+	movable   int           // laptops that may still be sent away on its account
 }
 
 func (s *Server) startElection() {
@@ -77,7 +82,7 @@ func (s *Server) partitions() []*partition {
 }
 
 func (s *Server) beacon() beacon {
-	b := beacon{addr: s.cfg.Addr, draining: s.draining}
+	b := beacon{addr: s.cfg.Addr, draining: s.draining, laptops: len(s.laptops)}
 	for _, p := range s.owned {
 		if p != nil {
 			b.claims = append(b.claims, claim{p.number, p.epoch.Load()})
@@ -94,6 +99,7 @@ func (s *Server) announce() {
 	b := s.beacon()
 	w.Text(b.addr)
 	w.Bool(b.draining)
+	w.Int(b.laptops)
 	w.Int(len(b.claims))
 	for _, c := range b.claims {
 		w.Int(c.partition)
@@ -104,7 +110,7 @@ func (s *Server) announce() {
 
 func (s *Server) hear(data []byte) {
 	r := &wire.Reader{Rest: data}
-	b := beacon{addr: r.Text(), draining: r.Bool()}
+	b := beacon{addr: r.Text(), draining: r.Bool(), laptops: r.Int()}
 	b.claims = wire.List(r, func() claim { return claim{int(r.Upto(uint64(len(s.routes) - 1))), r.Uint()} })
 	if r.Done() != nil {
 		return
@@ -118,6 +124,7 @@ func (s *Server) hear(data []byte) {
 		i, known := slices.BinarySearchFunc(s.peers, b, byAddr)
 		if !known {
 			s.peers, s.moved = slices.Insert(s.peers, i, b), now
+			s.joined, s.movable = now, len(s.laptops)
 		}
 		s.peers[i] = b
 		for _, c := range b.claims {
@@ -156,8 +163,8 @@ func (s *Server) elect() {
 		s.announce()
 	}
 	was := s.isolated
-	s.isolated = s.candidate && now-s.heard > cutOffAfter
-	shed := s.isolated && !was
+	s.isolated = s.candidate && now-s.heard > deafAfter
+	shed, surplus := s.isolated && !was, s.surplus(now)
 	s.mu.Unlock()
 
 	if spare != nil {
@@ -165,10 +172,33 @@ func (s *Server) elect() {
 	}
 	if shed {
 		s.log.Warn("cut off from the store; sending laptops elsewhere")
-		for _, l := range s.connected() {
-			l.dismiss(refuseElsewhere)
+		surplus = s.connected()
+	}
+	for _, l := range surplus {
+		l.dismiss(refuseElsewhere)
+	}
+}
+
+// surplus returns a few laptops to send elsewhere, if a server has joined and this one has more than its share.
+// Otherwise each restart would leave the laptops on fewer servers. It gives up in the end, since they may know no other.
+func (s *Server) surplus(now time.Duration) (laptops []*laptop) {
+	own := len(s.laptops)
+	if s.movable <= 0 || now-s.joined > shareFor || s.isolated {
+		return nil
+	}
+	all, servers := own, 1
+	for _, b := range s.peers {
+		if !b.draining {
+			all, servers = all+b.laptops, servers+1
 		}
 	}
+	if share := all / servers; own > share+share/10+10 {
+		for range 1 + own/100 {
+			laptops = append(laptops, s.laptops[s.env.Random()%uint64(own)])
+		}
+	}
+	s.movable -= len(laptops)
+	return laptops
 }
 
 // listen decides whether the server is needed as a candidate, and reports whether it knows enough to act as one.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/protocol"
 )
 
 // A fleet is real servers and laptops on real sockets, over a store in memory.
@@ -37,17 +39,21 @@ func startFleet(t *testing.T, servers int) *fleet {
 	t.Cleanup(cancel)
 	f := &fleet{t: t, ctx: ctx, secret: auth.NewSecret(), store: new(store.Memory)}
 	for range servers {
-		links, laptops := must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))
-		s := server.Start(server.Config{
-			Addr: links.Addr().String(), Stores: []store.Store{f.store}, Partitions: 4, Verify: f.secret.Verify,
-			EraseWithin: 2 * time.Second, Settle: 200 * time.Millisecond, CutMin: 200,
-		}, links, f.secret.NodeTLS())
-		web := &http.Server{Handler: http.HandlerFunc(s.ServeSync)}
-		go web.Serve(server.Listener(laptops))
-		t.Cleanup(func() { s.Stop(); web.Close(); links.Close() })
-		f.servers, f.urls = append(f.servers, s), append(f.urls, "http://"+laptops.Addr().String())
+		f.addServer()
 	}
 	return f
+}
+
+func (f *fleet) addServer() {
+	links, laptops := must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))
+	s := server.Start(server.Config{
+		Addr: links.Addr().String(), Stores: []store.Store{f.store}, Partitions: 4, Verify: f.secret.Verify,
+		EraseWithin: 2 * time.Second, Settle: 200 * time.Millisecond, CutMin: 200,
+	}, links, f.secret.NodeTLS())
+	web := &http.Server{Handler: http.HandlerFunc(s.ServeSync)}
+	go web.Serve(server.Listener(laptops))
+	f.t.Cleanup(func() { s.Stop(); web.Close(); links.Close() })
+	f.servers, f.urls = append(f.servers, s), append(f.urls, "http://"+laptops.Addr().String())
 }
 
 func (f *fleet) laptop() *client.Laptop {
@@ -134,4 +140,23 @@ func TestAnErasedManuscriptLeavesTheStoreButNotTheLaptop(t *testing.T) {
 	l.SetOffline(false)
 	other := must(f.laptop().Manuscript("book"))
 	f.eventually("only the unsent edit comes back", func() bool { return other.Text() == "unsent" })
+}
+
+// A mute is a laptop's connection that only counts its closing.
+type mute struct{ closed *atomic.Int32 }
+
+func (mute) Send([]byte) {}
+func (mute) Queued() int { return 0 }
+func (m mute) Close()    { m.closed.Add(1) }
+
+func TestAServerThatJoinsIsSentLaptops(t *testing.T) {
+	f := startFleet(t, 1)
+	token := f.secret.Mint(auth.Claims{Subject: "ada", Expires: time.Now().Add(time.Hour)})
+	var sent atomic.Int32
+	f.eventually("the server is ready", f.servers[0].Ready)
+	for range 500 {
+		f.servers[0].AcceptLaptop(mute{&sent}).Receive(protocol.Frame{Kind: protocol.FrameAuth, Data: []byte(token)}.Append(nil))
+	}
+	f.addServer()
+	f.eventually("some laptops are sent elsewhere", func() bool { return sent.Load() > 30 })
 }
