@@ -107,7 +107,7 @@ func (d *doc) travel(s *seat, offline bool, at time.Duration) {
 		s.state = away
 		return
 	}
-	if at == unmeasured {
+	if at == unmeasured && d.run.start.Load() != 0 { // it is back only for the final check
 		s.present = d.run.now()
 	}
 	for i := range s.unlogged {
