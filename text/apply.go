@@ -99,7 +99,7 @@ func (d *Doc) merge(e *Edit, logged, echo bool) error {
 	case e.Kind == Delete:
 		return d.delete(e, logged)
 	}
-	return d.mark(e, logged)
+	return d.mark(e, logged, echo)
 }
 
 func (d *Doc) insert(e *Edit, logged, echo bool) error {
@@ -113,9 +113,7 @@ func (d *Doc) insert(e *Edit, logged, echo bool) error {
 		known += seg.n
 		for s, k := range d.pieces(seg) {
 			if echo {
-				s = d.isolate(s, k)
-				s.run().born = int32(d.cut)
-				d.tidy(s)
+				d.tidy(d.settle(d.isolate(s, k)))
 			} else if logged && s.run().born == never {
 				return errClash
 			}
@@ -132,9 +130,7 @@ func (d *Doc) insert(e *Edit, logged, echo bool) error {
 	if at.off+1 == at.run().n {
 		r.on = at.run().gap
 	}
-	if r.gap = r.on; logged {
-		r.born = int32(d.cut)
-	}
+	r.gap = r.on
 	first := d.base + uint32(len(d.home))
 	*ticks = ticks.with(segment{e.Stamp.Tick, first, n})
 	d.text = append(d.text, e.Text...)
@@ -142,7 +138,10 @@ func (d *Doc) insert(e *Edit, logged, echo bool) error {
 		r.n = min(n-done, maxRun)
 		size, wide := measure(d.text[r.text:], r.n)
 		r.size, r.wide = uint16(size), uint16(wide)
-		d.tidy(d.place(at, r))
+		if at = d.place(at, r); logged {
+			d.settle(at)
+		}
+		d.tidy(at)
 		if done += r.n; done == n {
 			break
 		}
@@ -156,6 +155,24 @@ func (d *Doc) insert(e *Edit, logged, echo bool) error {
 		d.watch(patch.Delta())
 	}
 	return nil
+}
+
+// settle turns the unsent run at s into a logged one.
+//
+// The echo of a mark passes over unsent runs, of which there may be very many, and leaves their formats stale: they
+// read rightly, but lack that mark among the log's writes. Any logged mark that covers an unsent run also covers the gap
+// after the last logged run before it, so the run can catch up from there.
+func (d *Doc) settle(s spot) spot {
+	if s.log(d.cut); d.outbox.stale {
+		r := s.run()
+		for _, w := range d.writes(make([]write, 0, 8), s.nearestLogged(-1).run().gap) {
+			if !w.unsent {
+				b := brush{palette: &d.palette, write: w}
+				r.on, r.gap = b.paint(r.on), b.paint(r.gap)
+			}
+		}
+	}
+	return s
 }
 
 // tidy joins the run at s to its neighbours in the leaf where they are alike, and keeps the tree in balance.
@@ -261,7 +278,7 @@ func (d *Doc) tell(patch delta.Delta) {
 	}
 }
 
-func (d *Doc) mark(e *Edit, logged bool) error {
+func (d *Doc) mark(e *Edit, logged, echo bool) error {
 	from, err := d.resolve(e.At, e.Stamp.Cut, logged)
 	if err != nil {
 		return err
@@ -291,10 +308,18 @@ func (d *Doc) mark(e *Edit, logged bool) error {
 	if d.showing != nil && len(d.showing) < len(d.attrs) {
 		d.showing = append(d.showing, 0)
 	}
-	for s := from; s.leaf != nil && (e.Through || s.run().id != last); s = s.following() {
+	next := func(s spot) spot {
+		after := s.following()
+		if echo && after.leaf != nil && after.run().born == never {
+			d.outbox.stale = true
+			return s.nearestLogged(1)
+		}
+		return after
+	}
+	for s := from; s.leaf != nil && (e.Through || s.run().id != last); s = next(s) {
 		r := s.run()
 		old := r.on
-		if r.on = b.paint(old); r.visible() {
+		if r.on = b.paint(old); r.visible() && !echo {
 			if e.Key.Name != "" {
 				d.recount(old, r.on, b.attr, int(r.n))
 			}

@@ -95,7 +95,7 @@ func (d *Doc) Clone() *Doc {
 		b.add(r)
 	}
 	c := &Doc{state: newState(d.history, b, d.share())}
-	c.tick, c.outbox = d.tick, outbox{edits: slices.Clone(d.outbox.edits), waiting: d.outbox.waiting}
+	c.tick, c.outbox = d.tick, outbox{edits: slices.Clone(d.outbox.edits), waiting: d.outbox.waiting, stale: d.outbox.stale}
 	c.sweptNodes, c.sweptAttrs = d.sweptNodes, d.sweptAttrs
 	return c
 }

@@ -10,6 +10,7 @@ type outbox struct {
 	edits   []outgoing
 	array   []outgoing // where edits last began, to be used again once it is empty
 	waiting int
+	stale   bool // some unsent runs may lack logged writes; see Doc.settle
 }
 
 type outgoing struct {
@@ -53,7 +54,7 @@ func (o *outbox) remove(e *outgoing) {
 		if cap(o.array) > 2048 {
 			o.array = nil
 		}
-		o.edits = o.array[:0]
+		o.edits, o.stale = o.array[:0], false
 	}
 	for len(o.edits) > 0 && o.edits[0].done {
 		o.edits = o.edits[1:]

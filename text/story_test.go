@@ -1,6 +1,8 @@
 package text_test
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -369,4 +371,25 @@ func TestAnAbsentLaptopHoldsOnlyWhatItSaw(t *testing.T) {
 	}
 	w.settle()
 	bob.check()
+}
+
+// Each change of style while drafting at the end is a mark up to the edge of the text. By the time of its echo it
+// covers all that was typed later.
+func TestTheEchoOfALongDraft(t *testing.T) {
+	w, ann, _ := begin("")
+	ann.Watch(nil)
+	words := scaled(30_000)
+	for i := range words {
+		ann.insert(ann.Len(), "ab")
+		ann.mark(ann.Len()-2, 2, []delta.Attribute{bold, no(bold)}[i%2])
+	}
+	for i, e := range ann.edits {
+		must(errors.Join(w.doc.Apply(e), ann.Apply(e)))
+		if i%words == words-1 && !bytes.Equal(ann.Snapshot(), w.doc.Snapshot()) {
+			t.Fatalf("after %d echoes the logged states differ", i+1)
+		}
+	}
+	if show(ann.Delta()) != strings.Repeat("[bold|ab]ab", words/2) {
+		t.Error("it reads wrongly")
+	}
 }

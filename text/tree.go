@@ -35,6 +35,7 @@ type node struct {
 type sum struct {
 	visible, wide uint32 // characters shown, and those of them that take two UTF-16 units
 	base          uint32 // records with ids below tree.base
+	logged        uint32 // records that are not unsent
 	low           Stamp  // the lowest stamp
 }
 
@@ -125,6 +126,7 @@ func (t *tree) adopt(kids []*node) *node {
 func (t *tree) total(n *node) (s sum) {
 	for i, kid := range n.kids {
 		s.visible, s.wide, s.base = s.visible+kid.visible, s.wide+kid.wide, s.base+kid.base
+		s.logged += kid.logged
 		if i == 0 || kid.low.less(s.low) {
 			s.low = kid.low
 		}
@@ -136,6 +138,9 @@ func (t *tree) total(n *node) (s sum) {
 		}
 		if r.id < t.base {
 			s.base += r.n
+		}
+		if r.born != never {
+			s.logged += r.n
 		}
 		if i == 0 || r.stamp.less(s.low) {
 			s.low = r.stamp
@@ -341,7 +346,7 @@ func (t *tree) isolate(s spot, n uint32) spot {
 	return s
 }
 
-// place puts a new, visible run after the record at s, and gives it the next ids.
+// place puts a new, visible, unsent run after the record at s, and gives it the next ids.
 func (t *tree) place(s spot, r run) spot {
 	r.id = t.base + uint32(len(t.home))
 	for range r.n {
@@ -357,6 +362,38 @@ func (t *tree) place(s spot, r run) spot {
 		}
 	}
 	return s
+}
+
+// log records that the log holds the insert of the run at s.
+func (s spot) log(window uint32) {
+	r := s.run()
+	r.born = int32(window)
+	for n := s.leaf; n != nil; n = n.parent {
+		n.logged += r.n
+	}
+}
+
+// nearestLogged returns the closest run after s (step 1) or before it (step -1) that is not unsent. Its leaf is nil
+// if there is none.
+func (s spot) nearestLogged(step int) spot {
+	n, i := s.leaf, s.i+step
+	for {
+		switch {
+		case i < 0 || i >= len(n.runs)+len(n.kids):
+			if n.parent == nil {
+				return spot{}
+			}
+			n, i = n.parent, slices.Index(n.parent.kids, n)+step
+		case n.kids == nil && n.runs[i].born != never:
+			return spot{n, i, 0}
+		case n.kids == nil || n.kids[i].logged == 0:
+			i += step
+		default:
+			if n, i = n.kids[i], 0; step < 0 {
+				i = len(n.runs) + len(n.kids) - 1
+			}
+		}
+	}
 }
 
 // hide takes the run at s out of the counts of visible characters.

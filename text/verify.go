@@ -82,16 +82,17 @@ func (d *Doc) verifyRun(s spot) error {
 			return errors.New("its stamps lead elsewhere")
 		}
 	}
-	return errors.Join(d.verifyFormat(r.on), d.verifyFormat(r.gap))
+	stale := r.born == never && d.outbox.stale
+	return errors.Join(d.verifyFormat(r.on, stale), d.verifyFormat(r.gap, stale))
 }
 
-func (d *Doc) verifyFormat(f format) error {
+func (d *Doc) verifyFormat(f format, stale bool) error {
 	writes := d.writes(nil, f)
 	if !d.heaped(f) {
 		return fmt.Errorf("the marks %v are in the wrong shape", writes)
 	}
 	for i, w := range writes {
-		if w.unsent && d.outbox.find(w.stamp) == nil {
+		if w.unsent && !stale && d.outbox.find(w.stamp) == nil {
 			return fmt.Errorf("mark %v is unsent, but its edit is not", w.stamp)
 		}
 		if i == 0 {
