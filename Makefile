@@ -1,4 +1,4 @@
-.PHONY: run build test lint web test-browser bench-browser browser-tools histories sizes fuzz
+.PHONY: run build test lint web test-browser bench-browser browser-tools histories sim sizes fuzz
 
 build:
 	go build -o bin/stet ./cmd/stet
@@ -41,6 +41,9 @@ histories:
 	GOGC=1000 go test ./internal/player -v -timeout 0 -run RandomHistories -histories 1000000
 	GOGC=1000 go test ./internal/player -v -timeout 0 -run RandomDisasters -histories 100000
 	GOGC=1000 go test ./internal/player -v -timeout 0 -run EverySmallHistory -deep
+
+sim:
+	GOGC=400 go test ./internal/sim -v -timeout 0 -seeds 100000
 
 sizes: build
 	bench/sizes.sh

@@ -1,6 +1,11 @@
 package delta
 
-import "slices"
+import (
+	"slices"
+	"strings"
+	"sync"
+	"unicode/utf8"
+)
 
 // Two texts that share this many characters in a row are taken not to do so by chance.
 const beyondChance = 16
@@ -41,15 +46,6 @@ func Merge(base, mine, theirs Delta) Delta {
 	return Compose(marks.Delta(), out.Delta())
 }
 
-// Union returns a patch to theirs that adds the text and marks of mine that it lacks, for when no base is known.
-// It removes nothing.
-func Union(mine, theirs Delta) Delta {
-	var out Builder
-	m, t := flatten(mine), flatten(theirs)
-	unite(&out, m, t, trusted(m.text, t.text, matchWords(m.text, t.text)))
-	return out.Delta()
-}
-
 // remake returns the change to the format theirs that repeats the one from base to mine.
 func remake(base, mine, theirs *Attributes) Attributes {
 	return theirs.Diff(theirs.Apply(base.Diff(*mine)))
@@ -59,6 +55,7 @@ func remake(base, mine, theirs *Attributes) Attributes {
 // share with the one it replaced.
 func trusted(a, b []rune, words []match) (out []match) {
 	ms := refine(a, b, words, beyondChance)
+	rare := sync.OnceValue(func() map[string]bool { return rareWords(a, b) })
 	for i := 0; i <= len(ms); i++ {
 		next := match{len(a), len(b), 0}
 		if i < len(ms) {
@@ -77,11 +74,36 @@ func trusted(a, b []rune, words []match) (out []match) {
 			if !stray || m.n >= beyondChance || hasWord && m.n > min(max(m.b-prev.b-prev.n, goneBefore), max(next.b-m.b-m.n, goneAfter))+2 {
 				break
 			}
+			if hasWord && slices.ContainsFunc(wordsOf(a[m.a:m.a+m.n]), func(w string) bool { return rare()[w] }) {
+				break
+			}
 			out = out[:len(out)-1]
 		}
 		out = addMatch(out, next)
 	}
 	return out
+}
+
+// rareWords returns the long words that occur once in a and once in b.
+func rareWords(a, b []rune) map[string]bool {
+	times := map[string][2]int{}
+	for side, s := range [2][]rune{a, b} {
+		for _, w := range wordsOf(s) {
+			if n := times[w]; utf8.RuneCountInString(w) > 4 {
+				n[side]++
+				times[w] = n
+			}
+		}
+	}
+	rare := map[string]bool{}
+	for w, n := range times {
+		rare[w] = n == [2]int{1, 1}
+	}
+	return rare
+}
+
+func wordsOf(s []rune) []string {
+	return strings.FieldsFunc(string(s), func(r rune) bool { return !inWord(r) })
 }
 
 // survivors returns where each position of base, its end included, is in a later version, or -1.
@@ -193,21 +215,25 @@ func mergeInsertions(out *Builder, base, mine, theirs flat) bool {
 
 // unite writes a patch over all of theirs that adds what it lacks of mine, given some matches of the two.
 func unite(out *Builder, mine, theirs flat, known []match) {
-	var ms []match
 	all := gap{0, len(mine.text), 0, len(theirs.text)}
-	around(all, known, func(g gap, m match) {
-		for _, x := range overlap(mine.text[g.a0:g.a1], theirs.text[g.b0:g.b1]) {
-			ms = addMatch(ms, match{g.a0 + x.a, g.b0 + x.b, x.n})
-		}
-		ms = addMatch(ms, m)
-	})
-	around(all, ms, func(g gap, m match) {
+	around(all, withOverlaps(mine.text, theirs.text, known), func(g gap, m match) {
 		out.Retain(g.b1-g.b0, nil)
 		mine.slice(g.a0, g.a1).insert(out)
 		for i := range m.n {
 			out.Retain(1, mine.format[m.a+i].without(*theirs.format[m.b+i]))
 		}
 	})
+}
+
+// withOverlaps adds to some matches the overlaps of the gaps between them.
+func withOverlaps(a, b []rune, known []match) (ms []match) {
+	around(gap{0, len(a), 0, len(b)}, known, func(g gap, m match) {
+		for _, x := range overlap(a[g.a0:g.a1], b[g.b0:g.b1]) {
+			ms = addMatch(ms, match{g.a0 + x.a, g.b0 + x.b, x.n})
+		}
+		ms = addMatch(ms, m)
+	})
+	return ms
 }
 
 // overlap returns the matches of a and b if one is a longer version of the other.

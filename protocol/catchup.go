@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/stetsync/stet/internal/wire"
@@ -51,9 +52,13 @@ func (l *Laptop) mayPass(e *Entry) bool {
 	case e.Kind == Retire:
 		return !mine
 	case e.Kind <= Salvage && mine:
-		return e.items() > 0 && e.items() <= len(l.outbox) && l.outbox[0].replica == e.Replica
-	case e.Kind == Salvage:
-		return !salvaging(l.outbox)
+		// A twin may have gone on with the writer that was running when the disk was copied.
+		n := e.items()
+		return n > 0 && n <= len(l.outbox) && l.outbox[0].replica == e.Replica && l.outbox[n-1].replica == e.Replica
+	case e.Kind == Salvage || e.Kind < Salvage && l.salvages > 0:
+		brings := reach{e.Replica: math.MaxUint64}
+		brings.include(e.Lost)
+		return !brings.overlaps(l.outbox, l.row(l.state.Ledger).Count)
 	}
 	return true
 }
@@ -61,10 +66,6 @@ func (l *Laptop) mayPass(e *Entry) bool {
 func (l *Laptop) isMine(member int) bool {
 	members := l.state.Ledger.Members
 	return member < len(members) && members[member].ID == l.id
-}
-
-func salvaging(items []item) bool {
-	return slices.ContainsFunc(items, func(it item) bool { return it.kind == Salvage })
 }
 
 // apply folds the log's next entry into the laptop's own state.
@@ -256,8 +257,8 @@ func (l *Laptop) judge(next *Ledger) (v verdict) {
 		v.forked, v.reason = true, "this laptop's disk is an old or second copy"
 	case released:
 		v.reason = "this laptop's pin was released"
-	case next.salvaged > old.Index && salvaging(rest):
-		v.reason = "another laptop salvaged at the same time"
+	case next.reach().overlaps(rest, count):
+		v.reason = "another laptop has brought back some of its edits"
 	case l.remake:
 		v.reason = "its own state was damaged"
 	default:

@@ -135,7 +135,7 @@ func (l *Laptop) Flush() (Write, bool) {
 // writeItems writes a run of the outbox as one entry, and returns its length.
 func (l *Laptop) writeItems(w *wire.Writer, from int) int {
 	first := &l.outbox[from]
-	e := Entry{Kind: first.kind, Replica: first.replica, Cut: first.cut, Lost: first.lost}
+	e := Entry{Kind: first.kind, Replica: first.replica, Cut: first.cut, Lost: first.lost, Number: first.remade}
 	for _, it := range l.outbox[from:min(from+1024, len(l.outbox))] {
 		if first.kind != Edits || it.kind != Edits || it.replica != first.replica {
 			break
@@ -222,11 +222,8 @@ func (l *Laptop) load(writes [][]byte) (err error) {
 	}
 	l.outbox, l.holds = slices.Clone(items[len(items)-min(len(items), int(unlogged)):]), row.Held
 	for _, it := range l.outbox {
-		switch it.kind {
-		case Confirm:
+		if l.tally(it.kind, 1); it.kind == Confirm {
 			l.holds = it.cut
-		case Edits:
-			l.edits++
 		}
 	}
 	l.left = l.leaving && len(l.outbox) == 0
@@ -238,7 +235,7 @@ func readItems(r *wire.Reader) (number uint64, items []item) {
 	var e Entry
 	e.read(r)
 	r.Require(e.items() > 0 && (e.Kind == Edits || len(e.Edits) == 0))
-	it := item{kind: e.Kind, cut: e.Cut, replica: e.Replica, nonce: nonce, lost: e.Lost}
+	it := item{kind: e.Kind, cut: e.Cut, replica: e.Replica, nonce: nonce, lost: e.Lost, remade: e.Number}
 	for i := range cmp.Or(len(e.Edits), 1) {
 		if e.Kind == Edits && r.Err == nil {
 			it.edit = e.Edits[i]

@@ -15,7 +15,7 @@ const (
 	Edits   Kind = iota // Member's writer Replica made Edits
 	Confirm             // Member now writes under Cut, and releases its earlier pin
 	Leave               // Member releases its pins, and voids its asks up to Number
-	Salvage             // Member's Edits bring back the Lost stretches of a log that went back in time
+	Salvage             // Member's next Number edits, from Edits on, bring back the Lost stretches
 	Grant               // the laptop ID, in its ask Number, is granted the newest cut
 	Cut                 // everybody compacts under Policy; the Granted members get the new cut
 	Seal                // the cut at index Number has Digest, and its snapshot of Size bytes replaces Dropped
@@ -33,7 +33,7 @@ type Entry struct {
 	Member  int // a place in Ledger.Members
 	Replica uint64
 	Edits   []text.Edit
-	Lost    []Position
+	Lost    []Stretch
 	Granted []int
 
 	ID, Number    uint64
@@ -90,7 +90,8 @@ func (e *Entry) writeHead(w *wire.Writer) {
 	}
 	switch e.Kind {
 	case Salvage:
-		writePositions(w, e.Lost)
+		writeStretches(w, e.Lost)
+		w.Uint(e.Number)
 		fallthrough
 	case Edits:
 		w.Int(len(e.Edits))
@@ -129,8 +130,7 @@ func (e *Entry) readHead(r *wire.Reader) (edits int) {
 	}
 	switch e.Kind {
 	case Salvage:
-		e.Lost = readPositions(r)
-		r.Require(len(e.Lost) <= keptPositions)
+		e.Lost, e.Number = readStretches(r), r.Uint()
 		fallthrough
 	case Edits:
 		return int(r.Upto(maxEdits))

@@ -72,10 +72,11 @@ type item struct {
 	kind           Kind
 	cut            uint32 // of a Confirm
 	replica, nonce uint64
-	edit           text.Edit  // of Edits
-	lost           []Position // of a Salvage
-	action         uint64     // that made it, or 0
-	write          uint64     // that holds it
+	edit           text.Edit // of Edits
+	lost           []Stretch // of a Salvage
+	remade         uint64    // how many edits belong to it
+	action         uint64    // that made it, or 0
+	write          uint64    // that holds it
 }
 
 // phase is where the conversation with the owner stands.
@@ -105,6 +106,7 @@ type Laptop struct {
 	outbox      []item
 	saved, sent int
 	edits       int   // items in the outbox that are edits
+	salvages    int   // and those that start a salvage
 	flights     []int // pairs: the items and the bytes of each push that is not yet saved
 
 	disk disk
@@ -231,17 +233,27 @@ func (l *Laptop) confirm() {
 
 func (l *Laptop) queue(it item) {
 	it.replica, it.nonce, it.write = l.replica, l.nonce, l.disk.next()
-	if l.outbox = append(l.outbox, it); it.kind == Edits {
-		l.edits++
+	l.outbox = append(l.outbox, it)
+	l.tally(it.kind, 1)
+}
+
+// tally counts an item that enters or leaves the outbox.
+func (l *Laptop) tally(kind Kind, n int) {
+	switch kind {
+	case Edits:
+		l.edits += n
+	case Salvage:
+		l.salvages += n
 	}
 }
 
 // drop removes the first n items, which the log holds.
 func (l *Laptop) drop(n int, window func(i int) uint32) {
 	for i := range l.outbox[:n] {
-		switch it := &l.outbox[i]; it.kind {
+		it := &l.outbox[i]
+		switch l.tally(it.kind, -1); it.kind {
 		case Edits:
-			if l.edits--; l.options.OnLogged != nil {
+			if l.options.OnLogged != nil {
 				l.options.OnLogged(&it.edit, window(i))
 			}
 		case Leave:
@@ -397,7 +409,7 @@ func (l *Laptop) nextPush(end int) Push {
 		p.After = l.outbox[l.sent-1].replica
 	}
 	p.Starts, p.Deaf = p.After != first.replica, l.phase != following
-	p.Entry = Entry{Kind: first.kind, Replica: first.replica, Cut: first.cut, Lost: first.lost}
+	p.Entry = Entry{Kind: first.kind, Replica: first.replica, Cut: first.cut, Lost: first.lost, Number: first.remade}
 	from, room := l.sent, pushBytes
 	switch first.kind {
 	case Confirm:

@@ -17,7 +17,7 @@ const (
 	keptWriters   = 8   // of each member
 	keptTallies   = 16  // of each member
 	keptGone      = 128 // members that hold no pin
-	keptPositions = 16  // terms that no pin needs, and restored stretches
+	keptPositions = 16  // terms that no pin needs
 	keptSamples   = 32
 )
 
@@ -34,8 +34,7 @@ type Ledger struct {
 	Origin  uint64 // the index of the last Erase; nothing from before it means anything now
 
 	terms    []Position // where each term starts; term 0 is a stretch that is forgotten
-	salvaged uint64     // the index of the last Salvage
-	restored []Position // the ends of the lost stretches that have been salvaged
+	restored []Stretch  // the last that have been salvaged
 }
 
 // A Pin is a cut under which some laptop may still write.
@@ -161,19 +160,6 @@ func (l *Ledger) Lacks(p Position) bool {
 	return p.Index > l.Index || known && term != p.Term
 }
 
-// ends returns the last position of each term that is remembered.
-func (l *Ledger) ends() (ends []Position) {
-	for i, t := range l.terms {
-		if t.Index = l.Index; i+1 < len(l.terms) {
-			t.Index = l.terms[i+1].Index - 1
-		}
-		if t.Term != 0 {
-			ends = append(ends, t)
-		}
-	}
-	return ends
-}
-
 // Gone reports whether the member holds no pin.
 func (m *Member) Gone() bool { return m.Held == NoCut && m.Granted == NoCut }
 
@@ -265,7 +251,7 @@ func (l *Ledger) stream(e *Entry) {
 		m.ask = max(m.ask, e.Number)
 		m.release()
 	case Salvage:
-		l.salvaged, l.restored = l.Index, lastOf(append(l.restored, e.Lost...), 4*keptPositions)
+		l.restored = lastOf(append(l.restored, e.Lost...), keptStretches)
 	}
 	for i := range e.Edits {
 		edit := &e.Edits[i]
@@ -363,11 +349,11 @@ func (l *Ledger) Encode() []byte {
 			w.Uint(v)
 		}
 	}
-	put(l.Index, l.Sealed, l.Origin, l.salvaged, uint64(l.Edited+1))
+	put(l.Index, l.Sealed, l.Origin, uint64(l.Edited+1))
 	put(l.Window.Edits, l.Window.Typed, l.Window.Deleted, l.Window.Marks)
 	w.Bool(l.Erased)
 	writePositions(&w, l.terms)
-	writePositions(&w, l.restored)
+	writeStretches(&w, l.restored)
 	w.Int(len(l.Pins))
 	for _, p := range l.Pins {
 		put(uint64(p.Cut), uint64(p.Tick), p.Index, p.End, p.Time)
@@ -398,9 +384,9 @@ func (l *Ledger) Encode() []byte {
 // DecodeLedger is the inverse of Encode.
 func DecodeLedger(b []byte) (*Ledger, error) {
 	r := &wire.Reader{Rest: b}
-	l := &Ledger{Index: r.Uint(), Sealed: r.Uint(), Origin: r.Uint(), salvaged: r.Uint(), Edited: r.Uint32() - 1}
+	l := &Ledger{Index: r.Uint(), Sealed: r.Uint(), Origin: r.Uint(), Edited: r.Uint32() - 1}
 	l.Window, l.Erased = Window{r.Uint(), r.Uint(), r.Uint(), r.Uint()}, r.Bool()
-	l.terms, l.restored = readPositions(r), readPositions(r)
+	l.terms, l.restored = readPositions(r), readStretches(r)
 	l.Pins = wire.List(r, func() Pin { return Pin{r.Uint32(), r.Uint32(), r.Uint(), r.Uint(), r.Uint()} })
 	var last Sample
 	l.Samples = wire.List(r, func() Sample {

@@ -27,6 +27,7 @@ type Session struct {
 	present   bool // its co-editors have been told of it
 	closed    bool
 	ask       ask    // its latest
+	asker     uint64 // the id under which it made that
 	answer    []byte // to that ask, while parts of it are still unacknowledged
 	sent      int    // bytes of the answer
 	through   uint64 // the index at which the answer ends
@@ -333,6 +334,9 @@ func (o *Owner) handleAsk(s *Session, a ask, now uint64) *Refusal {
 	l := o.ledger
 	m := l.member(s.id)
 	switch {
+	case a.number <= s.ask.number && s.id != s.asker:
+		o.tell(s, Refuse(AskAgain, "the laptop has gone back to an earlier key").Encode())
+		return nil
 	case a.number <= s.ask.number:
 		return nil // a repeat, whose answer the laptop would ignore
 	case l.Erased:
@@ -345,7 +349,7 @@ func (o *Owner) handleAsk(s *Session, a ask, now uint64) *Refusal {
 		return Refuse(TooLarge, "%d laptops already edit this manuscript; retire some", maxMembers)
 	}
 	o.unfollow(s)
-	s.ask, s.answer = a, nil
+	s.ask, s.asker, s.answer = a, s.id, nil
 	if a.write {
 		if taken := a.holds == m.Granted && a.holds != NoCut && l.Has(a.at); taken && m.Granted != l.Newest().Cut {
 			return Refuse(ConfirmFirst, "cut %d is granted and not confirmed", m.Granted)
@@ -408,8 +412,8 @@ func (o *Owner) check(m *Member, p *Push) *Refusal {
 	switch {
 	case e.Kind == Confirm && (e.Cut == NoCut || e.Cut != m.Held && e.Cut != m.Granted):
 		return Refuse(Adrift, "cut %d is not granted to this laptop", e.Cut)
-	case e.Kind == Salvage && o.ledger.salvaged > p.At.Index:
-		return Refuse(Adrift, "another laptop has salvaged meanwhile")
+	case e.Kind == Salvage && o.ledger.reach().touches(e.Lost), len(e.Edits) > 0 && o.ledger.salvaged(e.Replica, m.Count+1):
+		return Refuse(Adrift, "another laptop has brought back the same edits")
 	}
 	last, highest := m.Last, uint32(0)
 	for i := range e.Edits {

@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	commitBudget = 256 << 10 // of large pushes in one commit; keystrokes never wait for it
-	commitBytes  = 1 << 20   // a commit takes in no more manuscripts after this
-	maxBacklog   = 64 << 20  // queued in a partition; beyond it, large pushes are told to come again
+	commitBudget = 256 << 10   // of large pushes in one commit; keystrokes never wait for it
+	commitBytes  = 1 << 20     // a commit takes in no more manuscripts after this
+	maxBacklog   = 64 << 20    // queued in a partition; beyond it, large pushes are told to come again
+	checkEvery   = time.Second // an idle partition looks at its log
 	stuckAfter   = 500 * time.Millisecond
 
 	longestRound = 20 * time.Second
@@ -48,6 +49,7 @@ type partition struct {
 
 	end        store.Pos
 	committing time.Duration // since when the current append has been out; or 0
+	checked    time.Duration // when it last appended, or looked at the end
 	running    bool          // the commit loop
 	releasing  bool
 	stopped    bool
@@ -183,7 +185,7 @@ func (p *partition) commitLoop() {
 	for len(p.dirty) > 0 && !p.stopped && !p.releasing {
 		started, round, end := s.env.Now(), p.round, p.end
 		taken, notes = p.take(taken[:0], notes[:0])
-		p.committing = started
+		p.committing, p.checked = started, started
 		p.unlock()
 
 		first, end, err := p.append(end, notes)
@@ -281,9 +283,30 @@ func (p *partition) tick() {
 		m.tend(now)
 		done = done && m.doneWithRound()
 	}
+	if !p.running && now-p.checked >= checkEvery {
+		p.checkEnd()
+	}
 	if done && !p.trimming && (now-p.roundStarted >= p.roundLength() || p.hurried()) {
 		p.endRound()
 	}
+}
+
+// checkEnd stops an idle partition whose log has moved or gone back. Relays follow the log, so they would never bring
+// it the edit whose append would find that out, and other servers leave a partition alone while it is claimed.
+func (p *partition) checkEnd() {
+	end, env := p.end, p.server.env
+	p.checked = env.Now()
+	env.Go(func() {
+		ctx, cancel := env.Timeout(storeTimeout)
+		defer cancel()
+		last, err := p.store.Last(ctx, partitionLog(p.number))
+		p.mu.Lock()
+		moved := err == nil && last.Pos != end && p.end == end && !p.running
+		p.mu.Unlock()
+		if moved {
+			p.stop(errDeposed)
+		}
+	})
 }
 
 // endRound trims the records from before the round.

@@ -1,0 +1,221 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/text"
+)
+
+// An account is what one copy of a manuscript has promised.
+type account struct {
+	actions             []action // of this run
+	acknowledged, saved int      // how many of them
+	owed                []*edit  // acknowledged, in any run
+	excused             bool     // it has a reason to salvage
+	salvaged            bool     // since it was last judged
+
+	at        protocol.Position
+	following bool
+}
+
+// An action is one call that made edits.
+type action struct {
+	edits []*edit
+	words []string
+}
+
+func (c *book) excuse() { c.excused = true }
+
+func (c *book) register(edits []text.Edit) (a action) {
+	h := c.history
+	for _, e := range edits {
+		if h.edits[e.Stamp] != nil {
+			h.w.fail("%v uses a stamp again: %v", c, e.Stamp)
+		}
+		h.edits[e.Stamp] = &edit{Edit: e}
+		if a.edits = append(a.edits, h.edits[e.Stamp]); h.w.words {
+			a.words = append(a.words, wordsIn(e.Text)...)
+		}
+	}
+	return a
+}
+
+// made notes an action of the writer's.
+func (c *book) made(edits []text.Edit, deleted []string) {
+	if len(edits) == 0 {
+		return
+	}
+	if c.Ledger().Index == 0 {
+		c.laptop.w.paths["an edit is made before the first sync"]++
+		c.excuse() // cut 0 may be gone
+	}
+	c.actions = append(c.actions, c.register(edits))
+	for _, s := range deleted {
+		c.history.word(s).deleted = true
+	}
+}
+
+func (c *book) notice(n protocol.Notice) {
+	w := c.laptop.w
+	switch n.Kind {
+	case protocol.Salvaged:
+		w.count(c.laptop.machine, "salvage: "+n.Reason)
+		if w.Trace != nil {
+			w.say(c.laptop.machine, "showed %.2000q\nand now %.2000q, by%s", n.Copy.Text(), c.Doc().Text(), describeEdits(n.Edits))
+		}
+		if !c.maySalvage() {
+			w.fail("%v salvages without cause: %s", c, n.Reason)
+		}
+		c.register(n.Edits)
+		c.salvaged = true
+		c.forgive()
+	case protocol.Refused:
+		if w.disaster != Deletion && c.laptop.replica.Refusal() == nil {
+			w.fail("%v is refused: %s", c, n.Reason)
+		}
+	default:
+		w.fail("%v raises an alarm: %s", c, n.Reason)
+	}
+}
+
+// maySalvage reports whether anything has happened after which the copy's edits may not fit the log.
+func (c *book) maySalvage() bool {
+	if c.excused || c.history.rewound {
+		return true
+	}
+	if w := c.laptop.w; w.disaster != Retirement && w.disaster != Deletion {
+		return false
+	}
+	me := c.history.ledger.Find(c.ID())
+	for e := c.history.tip; e != nil; e = e.parent {
+		if e.Kind == protocol.Erase || e.Kind == protocol.Retire && e.Member == me {
+			return true
+		}
+	}
+	return false
+}
+
+// forgive lets the copy's edits go unlogged. Their words are still owed.
+func (c *book) forgive() {
+	for i := range c.actions {
+		c.actions[i].edits = nil
+	}
+	c.owed = nil
+}
+
+// disown follows the end of a copy's disk. The words that stay are still owed, unless the store too may lose them.
+func (c *book) disown(stays func(word string) bool) {
+	w := c.laptop.w
+	for s, word := range c.history.words {
+		if w.disaster == Restore || w.disaster == OldLog || !stays(s) {
+			word.keepers = slices.DeleteFunc(word.keepers, func(other *book) bool { return other == c })
+		}
+	}
+}
+
+// opened checks that a restart has lost nothing that was acknowledged.
+func (c *book) opened() {
+	c.actions, c.acknowledged, c.saved = nil, 0, 0
+	if e := c.missing(); e != nil {
+		c.laptop.w.fail("%v has lost an acknowledged edit:%s", c, describeEdits([]text.Edit{e.Edit}))
+	}
+	c.checkReading()
+}
+
+// missing returns an edit that the copy has made or owes, but has neither in its log nor in its outbox.
+func (c *book) missing() *edit {
+	edits, log, unsent := slices.Clip(c.owed), c.log(), c.Unsent()
+	for _, a := range c.actions[c.acknowledged:] {
+		edits = append(edits, a.edits...)
+	}
+	for _, e := range edits {
+		if !e.in(log) && !slices.ContainsFunc(unsent, func(u text.Edit) bool { return u.Stamp == e.Stamp }) {
+			return e
+		}
+	}
+	return nil
+}
+
+// checkArrived checks that the log holds each edit that the copy has acknowledged.
+func (c *book) checkArrived() {
+	for _, e := range c.owed {
+		if !e.in(c.history.tip) && !c.history.rewound {
+			c.laptop.w.fail("an acknowledged edit of %v never arrived:%s", c, describeEdits([]text.Edit{e.Edit}))
+		}
+	}
+}
+
+// log returns the last entry that the copy has read.
+func (c *book) log() *entry {
+	at := c.Ledger().Position()
+	e := c.history.entries[at]
+	if e == nil {
+		c.laptop.w.fail("%v has read entry %d, which is not saved", c, at.Index)
+	}
+	return e
+}
+
+// judge follows every step of the laptop's.
+func (c *book) judge() {
+	w, h, status := c.laptop.w, c.history, c.Status()
+	if status.Following && !c.following && c.maySalvage() && c.missing() != nil {
+		c.forgive() // a salvage that changes nothing gives no notice
+	}
+	for ; c.acknowledged < int(status.Acknowledged); c.acknowledged++ {
+		a := c.actions[c.acknowledged]
+		c.owed = append(c.owed, a.edits...)
+		for _, s := range a.words {
+			h.word(s).keepers = append(h.word(s).keepers, c)
+		}
+	}
+	for ; c.saved < int(status.Saved); c.saved++ {
+		for _, e := range c.actions[c.saved].edits {
+			if len(e.logged) == 0 {
+				w.fail("%v says that an edit is saved, but it is not:%s", c, describeEdits([]text.Edit{e.Edit}))
+			}
+		}
+	}
+	if at := c.Ledger().Position(); at != c.at || status.Following != c.following || c.salvaged {
+		if c.log(); status.Following && !c.following || c.salvaged || w.chance(0.02) {
+			c.checkReading()
+		}
+		c.at, c.following, c.salvaged = at, status.Following, false
+		c.checkPins()
+	}
+	if status.Left {
+		c.forget()
+	}
+}
+
+// checkReading compares what the laptop shows with the replay of the edits that it has.
+func (c *book) checkReading() {
+	w := c.laptop.w
+	w.paths["a reading is checked"]++
+	if got, want := c.Doc().Delta(), c.history.read(c.log(), c.Unsent()); !got.Equal(want) {
+		w.fail("%v reads\n%.1000s\nbut the replay reads\n%.1000s", c, got, want)
+	}
+}
+
+// checkPins checks that the log holds a pin for all that the laptop has written or may write. The ledger has room for
+// two, so this also shows that the laptop never relies on more than one unconfirmed grant.
+func (c *book) checkPins() {
+	h := c.history
+	if c.laptop.reader || c.Ledger().Index == 0 || c.maySalvage() {
+		return
+	}
+	m := h.ledger.Members[h.ledger.Find(c.ID())]
+	need := func(cut uint32) {
+		if cut != m.Held && cut != m.Granted {
+			h.w.fail("%v writes under cut %d, but holds %d and is granted %d", c, cut, int32(m.Held), int32(m.Granted))
+		}
+	}
+	for _, e := range c.Unsent() {
+		if len(h.edits[e.Stamp].logged) == 0 {
+			need(e.Stamp.Cut)
+		}
+	}
+	if _, err := c.Edit(nil); err == nil {
+		need(c.Doc().Cut())
+	}
+}

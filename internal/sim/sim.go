@@ -1,0 +1,180 @@
+// Package sim is a deterministic simulator of a whole cluster. The real laptop, relay, owner, election and compaction
+// code run in one thread, on a simulated network, disk, store and clock. A seed decides everything, so it replays a
+// failure exactly.
+//
+//	clock.go, network.go, store.go   the world
+//	server.go, laptop.go             hosts for the real code
+//	writer.go, faults.go             what people do, and what goes wrong
+//	history.go, judge.go             what must hold throughout
+//	heal.go                          what must hold once the faults stop
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/text"
+)
+
+// A Disaster is an event after which edits may have to be salvaged, and so can only be judged word by word.
+type Disaster string
+
+const (
+	None       Disaster = "none"
+	Retirement Disaster = "retirement"  // an operator retires laptops that are still in use
+	OldDisk    Disaster = "old disk"    // laptops are restored from backups
+	Clone      Disaster = "clone"       // laptops' disks are copied, and both books are used
+	Deletion   Disaster = "deletion"    // manuscripts are deleted and made again
+	Restore    Disaster = "restore"     // the whole store goes back in time
+	OldLog     Disaster = "one old log" // one of its logs does
+)
+
+var disasters = []Disaster{None, None, None, None, None, None, Retirement, OldDisk, Clone, Deletion, Restore, OldLog}
+
+// A Plant is a bug in a simulated host, for showing that the checks would notice it.
+type Plant string
+
+const (
+	AckBeforeSync  Plant = "a laptop acknowledges before the fsync"
+	NoFencing      Plant = "the store takes a stale owner's append"
+	GrantBeforeLog Plant = "a grant is sent before it is logged"
+)
+
+// Options are what a seed does not decide.
+type Options struct {
+	Trace io.Writer // if set, it is told all that happens
+	Plant Plant
+}
+
+// A Result is what came of one seed.
+type Result struct {
+	Err      error
+	Disaster Disaster
+	Hash     uint64         // of every message and store operation, and its time
+	Paths    map[string]int // how often each rare thing happened
+	Elapsed  time.Duration  // simulated
+}
+
+// A world is one run.
+type world struct {
+	Options
+	clock
+	*rand.Rand
+	hash  *xxhash.Digest
+	paths map[string]int
+
+	disaster  Disaster
+	config    server.Config
+	latency   time.Duration // the usual most for one hop
+	luck      luck
+	words     bool          // edits keep to whole words, each of which is typed only once
+	typed     int           // words so far
+	lastFault time.Duration // when the last of those drawn so far is over
+	healed    bool
+	network   network
+	store     *cellar
+	servers   []*host
+	laptops   []*laptop
+	histories []*history
+}
+
+// Run simulates one seed.
+func Run(seed uint64, o Options) (r Result) {
+	w := &world{Options: o, Rand: rand.New(rand.NewPCG(seed, 0x57e7)), hash: xxhash.New(), paths: map[string]int{}}
+	w.disaster = disasters[seed%uint64(len(disasters))]
+	defer func() {
+		switch p := recover().(type) {
+		case nil:
+		case failure:
+			r.Err = fmt.Errorf("at %v: %s", w.now, p)
+		default:
+			r.Err = fmt.Errorf("at %v: panic: %v\n%s", w.now, p, debug.Stack())
+		}
+		r.Disaster, r.Hash, r.Paths, r.Elapsed = w.disaster, w.hash.Sum64(), w.paths, w.now
+		w.stopThreads()
+	}()
+	w.build()
+	w.misbehave(w.between(5*time.Second, 25*time.Second))
+	w.heal()
+	return r
+}
+
+// build draws the cluster. Its settings are small, so that cuts, rounds and evictions are frequent.
+func (w *world) build() {
+	w.latency = oneOf(w, time.Millisecond, 5*time.Millisecond, 30*time.Millisecond)
+	w.words = w.disaster != None || w.chance(0.5)
+	w.config = server.Config{
+		Partitions:  1 + w.IntN(3),
+		Policy:      oneOf(w, text.Pinned, text.Pinned, text.Pinned, text.Settled),
+		EraseWithin: w.between(3*time.Second, 12*time.Second),
+		Settle:      w.between(200*time.Millisecond, 3*time.Second),
+		CutMin:      oneOf(w, 40, 150, 1000),
+		Cutters:     1 + w.IntN(2),
+		Linger:      oneOf(w, 0, 0, 20*time.Millisecond),
+		Verify:      verify,
+	}
+	servers := oneOf(w, 1, 2, 2, 2, 3, 3, 4)
+	if w.chance(0.01) {
+		servers, w.config.Partitions = 7, 1 // more than the election has use for
+	}
+	w.config.Alone = servers == 1 && w.chance(0.5)
+	w.store = newCellar(w)
+	for i := range oneOf(w, 1, 1, 2, 3) {
+		w.histories = append(w.histories, newHistory(w, fmt.Sprint("book", i)))
+	}
+	for range servers {
+		w.addServer()
+	}
+	for i := range 2 + w.IntN(4) {
+		w.addLaptop(i > 1 && w.chance(0.3)).start()
+	}
+	w.say(nil, "disaster: %s; %d servers, %d partitions, %d laptops; erase within %v, settle %v, cut at %d bytes, %v",
+		w.disaster, servers, w.config.Partitions, len(w.laptops), w.config.EraseWithin, w.config.Settle, w.config.CutMin, w.config.Policy)
+}
+
+// A failure is a broken promise.
+type failure string
+
+func (w *world) fail(format string, args ...any) {
+	w.say(nil, "FAILED: "+format, args...)
+	panic(failure(fmt.Sprintf(format, args...)))
+}
+
+// say adds a line to the trace.
+func (w *world) say(who *machine, format string, args ...any) {
+	if w.Trace == nil {
+		return
+	}
+	name := ""
+	if who != nil {
+		name = who.name
+	}
+	fmt.Fprintf(w.Trace, "%9.4f %-8s %s\n", w.now.Seconds(), name, fmt.Sprintf(format, args...))
+}
+
+// count notes that a rare thing has happened.
+func (w *world) count(who *machine, path string) {
+	w.paths[path]++
+	w.say(who, "%s", path)
+}
+
+func (w *world) chance(p float64) bool { return p > 0 && w.Float64() < p }
+
+func (w *world) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(w.Int64N(int64(most-least)+1))
+}
+
+// while returns how long a fault lasts: mostly about as long as a timeout, and sometimes longer than all of them.
+func (w *world) while() time.Duration {
+	d := w.between(0, oneOf(w, 100*time.Millisecond, time.Second, time.Second, 3*time.Second, 3*time.Second, 15*time.Second))
+	w.lastFault = max(w.lastFault, w.now+d)
+	return d
+}
+
+func oneOf[T any](w *world, options ...T) T { return options[w.IntN(len(options))] }

@@ -1,0 +1,213 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/protocol"
+)
+
+// logs is what a store holds. Its slices are never changed in place, so a shallow copy is a backup.
+type logs map[store.Log][]store.Record
+
+func (l logs) from(log store.Log, number uint64) []store.Record {
+	records := l[log]
+	for len(records) > 0 && records[0].Number < number {
+		records = records[1:]
+	}
+	return records
+}
+
+func (l logs) last(log store.Log) store.Record {
+	if records := l[log]; len(records) > 0 {
+		return records[len(records)-1]
+	}
+	return store.Record{}
+}
+
+// The cellar is the store itself. Each operation takes effect at one instant.
+type cellar struct {
+	*machine
+	w         *world
+	logs      logs
+	listeners []*listener
+}
+
+type listener struct {
+	*env
+	topic string
+	hear  func([]byte)
+}
+
+func newCellar(w *world) *cellar {
+	return &cellar{machine: &machine{name: "store"}, w: w, logs: logs{}}
+}
+
+func next(after store.Pos, data []byte) store.Pos {
+	return store.Pos{Number: after.Number + 1, Sum: xxhash.Sum64(data) + 31*after.Sum, Seq: after.Number + 1}
+}
+
+func (c *cellar) append(by *machine, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	pos := next(after, data)
+	if held := c.logs.from(log, pos.Number); len(held) > 0 && held[0].Pos == pos {
+		return pos, nil
+	}
+	if last := c.logs.last(log).Pos; last != after && c.w.Plant == NoFencing && log.Kind == store.Partition {
+		pos = next(last, data)
+	} else if last != after {
+		c.w.count(by, "an append to a "+kindName(log)+" is fenced")
+		return store.Pos{}, store.ErrConflict
+	}
+	c.logs[log] = append(slices.Clip(c.logs[log]), store.Record{Pos: pos, Data: data})
+	c.w.say(by, "appends record %d to %s %s: %d bytes", pos.Number, kindName(log), log.Name, len(data))
+	for _, h := range c.w.histories {
+		if log == h.partition {
+			h.committed(c.logs[log])
+		}
+	}
+	return pos, nil
+}
+
+func (c *cellar) trim(by *machine, log store.Log, keep store.Pos) error {
+	held := c.logs.from(log, keep.Number)
+	if keep.Number > 0 && (len(held) == 0 || held[0].Number == keep.Number && held[0].Pos != keep) {
+		return store.ErrConflict
+	}
+	if len(held) < len(c.logs[log]) {
+		c.logs[log] = held
+		c.w.say(by, "trims %s %s to record %d", kindName(log), log.Name, keep.Number)
+		c.w.trimmed(log)
+	}
+	return nil
+}
+
+func kindName(log store.Log) string {
+	if log.Kind == store.Partition {
+		return "partition"
+	}
+	return "file"
+}
+
+// A storeClient is one server's way to the store. Its calls suspend the thread that makes them.
+type storeClient struct{ *env }
+
+var errUnknown = errors.New("the store did not answer")
+
+// call carries out an operation at the store. It may fail before or after that, or have the server crash there. An
+// operation that has failed may still take effect, at any later time.
+func call[T any](ctx context.Context, c storeClient, op func() (T, error)) (result T, err error) {
+	w, t, done := c.w, c.w.running, false
+	finish := func(r T, e error) {
+		if !done {
+			result, err, done = r, e, true
+			w.resume(t)
+		}
+	}
+	giveUp := func() { finish(result, errUnknown) }
+	timeout := w.after(ctx.Value(deadlineKey{}).(time.Duration)-w.now, c.process, giveUp)
+	arrive := func() {
+		r, e := op()
+		if w.chance(w.luck.crash) && !c.process.ended() {
+			c.host.crash()
+		}
+		if done {
+			w.count(c.host.machine, "the store carries out an operation that has failed")
+		}
+		w.travel(w.store.machine, c.host.machine, func() { w.after(0, c.process, func() { finish(r, e) }) })
+	}
+
+	send := func() { w.travel(c.host.machine, w.store.machine, arrive) }
+	if !w.chance(w.luck.unknown) {
+		send()
+	} else if w.after(w.hop(), c.process, giveUp); w.chance(0.7) {
+		w.after(oneOf(w, 0, w.while()), nil, send)
+	}
+	t.suspend()
+	timeout.do = nil
+	return result, err
+}
+
+func (c storeClient) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	w, data := c.w, bytes.Clone(data)
+	if len(data) > store.MaxRecord {
+		w.fail("%s appends %d bytes at once", c.host.name, len(data))
+	}
+	w.mix(data)
+	op := func() (store.Pos, error) { return w.store.append(c.host.machine, log, after, data) }
+	if w.Plant == GrantBeforeLog && log.Kind == store.Partition && grants(data) {
+		w.travel(c.host.machine, w.store.machine, func() { _, _ = op() })
+		return next(after, data), nil
+	}
+	return call(ctx, c, op)
+}
+
+func grants(record []byte) (found bool) {
+	_ = server.EachNote([]store.Record{{Data: record}}, func(_ uint64, n server.Note) error {
+		return n.Entries.Each(0, func(_ uint64, e *protocol.Entry) error {
+			found = found || e.Kind == protocol.Grant
+			return nil
+		})
+	})
+	return found
+}
+
+func (c storeClient) Last(ctx context.Context, log store.Log) (store.Record, error) {
+	return call(ctx, c, func() (store.Record, error) { return c.w.store.logs.last(log), nil })
+}
+
+func (c storeClient) Read(ctx context.Context, log store.Log, from uint64) ([]store.Record, error) {
+	return call(ctx, c, func() ([]store.Record, error) { return slices.Clone(c.w.store.logs.from(log, from)), nil })
+}
+
+func (c storeClient) Trim(ctx context.Context, log store.Log, keep store.Pos) error {
+	_, err := call(ctx, c, func() (struct{}, error) { return struct{}{}, c.w.store.trim(c.host.machine, log, keep) })
+	return err
+}
+
+func (c storeClient) List(ctx context.Context, kind store.Kind) ([]string, error) {
+	return call(ctx, c, func() (names []string, _ error) {
+		for log := range maps.Keys(c.w.store.logs) {
+			if log.Kind == kind {
+				names = append(names, log.Name)
+			}
+		}
+		slices.Sort(names)
+		return names, nil
+	})
+}
+
+// Announce loses what meets a cut, and whatever a server says while it is muted.
+func (c storeClient) Announce(topic string, data []byte) {
+	w, s := c.w, c.w.store
+	if w.isCut(c.host.machine, s.machine) || w.isCut(c.host.machine, nil) {
+		return
+	}
+	data = bytes.Clone(data)
+	s.listeners = slices.DeleteFunc(s.listeners, func(l *listener) bool { return l.hear == nil || l.process.ended() })
+	for _, l := range s.listeners {
+		if l.topic == topic && !w.isCut(s.machine, l.host.machine) {
+			w.after(w.hop(), l.process, func() {
+				if l.hear != nil {
+					l.hear(data)
+				}
+			})
+		}
+	}
+}
+
+func (c storeClient) Listen(topic string, hear func([]byte)) (stop func()) {
+	l := &listener{c.env, topic, hear}
+	c.w.store.listeners = append(c.w.store.listeners, l)
+	return func() {
+		c.w.count(c.host.machine, "a server stops listening")
+		l.hear = nil
+	}
+}
