@@ -66,7 +66,9 @@ func (l *Laptop) salvage(next State, answer Archive, byLog bool, v verdict) (s s
 		case Edits:
 			r.turn(r.fate(cmp.Or(l.former, l.id), it.replica, number))
 			_ = r.doc.Overlay(it.edit) // if it fails, the last comparison makes up for it
-			if mine.extend(it.replica, number); wasRemade && r.remade == 0 {
+			if !wasRemade {
+				mine.extend(it.replica, number)
+			} else if r.remade == 0 {
 				remakeAll(mine)
 				clear(mine)
 			}
