@@ -25,7 +25,11 @@ func (d Delta) String() string { return string(d.AppendJSON(nil)) }
 
 // AppendJSON appends what MarshalJSON returns to b.
 func (d Delta) AppendJSON(b []byte) []byte {
-	b = append(b, '[')
+	size := 0
+	for i := range d {
+		size += 32 + len(d[i].Insert) + 20*len(d[i].Attributes) // a guess, to save most of the regrowing
+	}
+	b = append(slices.Grow(b, size), '[')
 	for i, o := range d {
 		if i > 0 {
 			b = append(b, ',')
@@ -85,10 +89,20 @@ func appendValue(b []byte, v string) []byte {
 	switch {
 	case v == "":
 		return append(b, "null"...)
-	case v == "true" || json.Valid([]byte(v)):
+	case v == "true", len(v) > 1 && v[0] == '"' && v[len(v)-1] == '"' && isPlain(v[1:len(v)-1]), json.Valid([]byte(v)):
 		return append(b, v...)
 	}
 	return appendString(b, v) // a peer's malformed value must not break out of its place
+}
+
+// isPlain reports whether s is ASCII that needs no escape.
+func isPlain(s string) bool {
+	for i := range len(s) {
+		if c := s[i]; c < ' ' || c > '~' || c == '"' || c == '\\' {
+			return false
+		}
+	}
+	return true
 }
 
 // Quote returns a string as the JSON value of an attribute.
@@ -96,6 +110,9 @@ func Quote(s string) string { return string(appendString(nil, s)) }
 
 func appendString(b []byte, s string) []byte {
 	b = append(b, '"')
+	if isPlain(s) {
+		return append(append(b, s...), '"')
+	}
 	for _, r := range s {
 		switch {
 		case r == '"' || r == '\\':

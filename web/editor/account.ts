@@ -55,13 +55,27 @@ export function route(): Route {
 export const writerName = (account: Account) => localStorage.getItem("stet.name") || account.subject || "Anonymous";
 export const setWriterName = (name: string) => localStorage.setItem("stet.name", name);
 
+/** The HTTP API's path for something about a manuscript. */
+export const pathOf = (doc: string, rest = "") => `manuscripts/${encodeURIComponent(doc)}${rest}`;
+
 /** Calls the HTTP API. */
-export async function api<T>(account: Account, method: string, path: string, body?: unknown): Promise<T> {
+export async function api(account: Account, method: string, path: string, body?: unknown): Promise<Response> {
   const headers = { Authorization: `Bearer ${account.token}`, "Content-Type": "application/json" };
   const response = await fetch(`v1/${path}`, { method, headers, body: JSON.stringify(body) }).catch(() => {
     throw new Error("The server cannot be reached. Try again when you are online.");
   });
-  const answer = await response.json().catch(() => ({}));
-  if (!response.ok) throw new Error(answer.error ?? `The server answered ${response.status}.`);
-  return answer;
+  if (response.ok) return response;
+  throw new Error((await response.json().catch(() => ({}))).error ?? `The server answered ${response.status}.`);
+}
+
+/** The names that the server lists, up to about a thousand. */
+export async function listOnServer(account: Account): Promise<string[]> {
+  const names: string[] = [];
+  for (let after = ""; ;) {
+    const { manuscripts, next } = await (
+      await api(account, "GET", `manuscripts?${new URLSearchParams({ after })}`)
+    ).json();
+    for (const { name } of manuscripts) names.push(name);
+    if (!(after = next) || names.length >= 1000) return names;
+  }
 }

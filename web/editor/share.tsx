@@ -1,8 +1,9 @@
+import { Download } from "lucide";
 import { useEffect, useState } from "preact/hooks";
 import type { Manuscript } from "../src/browser.js";
 import { levelOn } from "../src/token.js";
-import { api, type Account } from "./account.js";
-import { Dialog } from "./ui.js";
+import { api, pathOf, type Account } from "./account.js";
+import { Dialog, download, Icon } from "./ui.js";
 
 export function Share({ doc, account, onClose }: { doc: Manuscript; account: Account; onClose(): void }) {
   const levels = levelOn(account, doc.name) === "read" ? ["read"] : ["read", "write"];
@@ -11,9 +12,8 @@ export function Share({ doc, account, onClose }: { doc: Manuscript; account: Acc
   useEffect(() => {
     let current = true; // a late answer must not show a link for the other level
     setResult({});
-    api<{ token: string; expires: string }>(account, "POST", `manuscripts/${encodeURIComponent(doc.name)}/share`, {
-      level,
-    })
+    api(account, "POST", pathOf(doc.name, "/share"), { level })
+      .then((response) => response.json())
       .then(({ token, expires }) => ({
         link: new URL(`#${new URLSearchParams({ token, doc: doc.name })}`, location.href).href,
         expires,
@@ -22,6 +22,10 @@ export function Share({ doc, account, onClose }: { doc: Manuscript; account: Acc
       .then((answer) => current && setResult(answer));
     return () => void (current = false);
   }, [level]);
+  const save = (format: string, ending: string) =>
+    api(account, "GET", pathOf(doc.name, `/content?format=${format}`))
+      .then(async (response) => download(`${doc.name}.${ending}`, await response.text()))
+      .catch((error) => setResult({ ...result, problem: error.message }));
   const copy = () => navigator.clipboard.writeText(result.link!).then(() => setResult({ ...result, copied: true }));
   return (
     <Dialog title={`Share “${doc.name}”`} onClose={onClose}>
@@ -42,6 +46,12 @@ export function Share({ doc, account, onClose }: { doc: Manuscript; account: Acc
         </p>
       )}
       <footer>
+        <button onClick={() => save("markdown", "md")}>
+          <Icon of={Download} /> Markdown
+        </button>
+        <button class="last" onClick={() => save("html", "html")}>
+          <Icon of={Download} /> HTML
+        </button>
         <button class="primary" disabled={!result.link} onClick={copy}>
           {result.copied ? "Copied" : "Copy link"}
         </button>

@@ -2,7 +2,7 @@ import { Cloud, Plus } from "lucide";
 import { useEffect, useState } from "preact/hooks";
 import type { Stet, Summary } from "../src/browser.js";
 import { levelOn } from "../src/token.js";
-import { accounts, api, linkTo, setWriterName, writerName, type Account } from "./account.js";
+import { accounts, linkTo, listOnServer, setWriterName, writerName, type Account } from "./account.js";
 import { isComments } from "./threads.js";
 import { Avatar, Icon, plural, Prompt, Tool } from "./ui.js";
 
@@ -24,10 +24,7 @@ export function Sidebar({
     const refresh = () => void stet.list().then(setHeld, () => {});
     const timer = setInterval(refresh, 2000);
     refresh();
-    api<{ manuscripts: { name: string }[] }>(account, "GET", "manuscripts").then(
-      (answer) => setRemote(answer.manuscripts?.map(({ name }) => name) ?? []),
-      () => {}, // offline, the list is what this laptop holds
-    );
+    listOnServer(account).then(setRemote, () => {}); // offline, the list is what this laptop holds
     return () => clearInterval(timer);
   }, [current]);
 

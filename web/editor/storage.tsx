@@ -1,6 +1,8 @@
 import { useEffect, useState } from "preact/hooks";
-import type { Manuscript, Storage } from "../src/browser.js";
-import { api, type Account } from "./account.js";
+import type { Manuscript, Stet, Storage } from "../src/browser.js";
+import { levelOn } from "../src/token.js";
+import { api, linkTo, pathOf, type Account } from "./account.js";
+import { commentsOf } from "./threads.js";
 import { ago, Avatar, Panel, plural } from "./ui.js";
 
 function bytes(n: number): string {
@@ -8,17 +10,20 @@ function bytes(n: number): string {
   return `${Number((n / 1000 ** unit).toPrecision(3))} ${["B", "kB", "MB", "GB"][unit]}`;
 }
 
-export function StoragePanel({
-  doc,
-  account,
-  canCut,
-  onClose,
-}: {
-  doc: Manuscript;
+interface Props {
+  stet: Stet;
   account: Account;
-  canCut: boolean;
+  doc: Manuscript;
+  notes: Manuscript;
   onClose(): void;
-}) {
+}
+
+export function StoragePanel({ stet, account, doc, notes, onClose }: Props) {
+  const remove = async () => {
+    await Promise.all([doc.close(), notes.close()]);
+    location.hash = linkTo(account);
+    await Promise.all([stet.leave(doc.name), stet.leave(commentsOf(doc.name))]).catch((error) => alert(error.message));
+  };
   const [storage, setStorage] = useState<Storage>();
   const [problem, setProblem] = useState("");
   useEffect(() => {
@@ -28,7 +33,7 @@ export function StoragePanel({
     return () => clearInterval(timer);
   }, [doc]);
   const cut = () =>
-    api(account, "POST", `manuscripts/${encodeURIComponent(doc.name)}/cut`)
+    api(account, "POST", pathOf(doc.name, "/cut"))
       .then(
         () => "",
         (error) => error.message,
@@ -61,7 +66,7 @@ export function StoragePanel({
           what that saves.
         </p>
       )}
-      {canCut && <button onClick={cut}>Cut now</button>}
+      {levelOn(account, doc.name) === "admin" && <button onClick={cut}>Cut now</button>}
       {problem && <p class="problem">{problem}</p>}
       <h3>Pins</h3>
       <p class="hint">
@@ -80,6 +85,15 @@ export function StoragePanel({
           </li>
         ))}
       </ul>
+      <footer>
+        <button
+          disabled={doc.status.waiting > 0}
+          title="Releases this laptop’s pin. The server keeps the manuscript."
+          onClick={remove}
+        >
+          Remove from this laptop
+        </button>
+      </footer>
     </Panel>
   );
 }

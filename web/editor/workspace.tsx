@@ -9,7 +9,7 @@ import { useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/ho
 import type { Manuscript, Stet } from "../src/browser.js";
 import { isSafeLink } from "../src/prosemirror/index.js";
 import { LongText, starterKit, StetExtension } from "../src/tiptap.js";
-import { levelOn } from "../src/token.js";
+
 import { writerName, type Account } from "./account.js";
 import { CommentsPanel, Margin, useComments } from "./comments.js";
 import { fillSample, sampleName } from "./sample.js";
@@ -66,7 +66,7 @@ function makeEditor(manuscript: Manuscript): Editor {
   });
 }
 
-function Open({ account, name, menu, doc, notes }: Props & { doc: Manuscript; notes: Manuscript }) {
+function Open({ stet, account, name, menu, doc, notes }: Props & { doc: Manuscript; notes: Manuscript }) {
   const editor = useMemo(() => makeEditor(doc), []);
   const page = useRef<HTMLDivElement>(null);
   const [panel, setPanel] = useState<"comments" | "storage" | "share">();
@@ -105,9 +105,7 @@ function Open({ account, name, menu, doc, notes }: Props & { doc: Manuscript; no
         </div>
       </div>
       {panel === "comments" && <CommentsPanel comments={comments} onClose={close} />}
-      {panel === "storage" && (
-        <StoragePanel doc={doc} account={account} canCut={levelOn(account, name) === "admin"} onClose={close} />
-      )}
+      {panel === "storage" && <StoragePanel doc={doc} account={account} stet={stet} notes={notes} onClose={close} />}
       {panel === "share" && <Share doc={doc} account={account} onClose={close} />}
     </main>
   );

@@ -71,7 +71,7 @@ export function applyFormat(base: Attributes | undefined, change: Attributes | u
 
 /** The change that turns one format into another, if they differ. */
 export function diffFormat(from?: Attributes, to?: Attributes): Attributes | undefined {
-  if (from === to) return undefined;
+  if (sameFormat(from, to)) return undefined;
   const [a, b] = [spread(from), spread(to)];
   const removed = [...a.keys()].filter((key) => !b.has(key)).map((key): [string, null] => [key, null]);
   return gather([...removed, ...[...b].filter(([key, value]) => a.get(key) !== value)], "retain");
@@ -86,7 +86,18 @@ export function commonFormat(a?: Attributes, b?: Attributes): Attributes | undef
   );
 }
 
-export const sameFormat = (a?: Attributes, b?: Attributes): boolean => a === b || (!!a && !!b && !diffFormat(a, b));
+export function sameFormat(a: Attributes = {}, b: Attributes = {}): boolean {
+  for (const type in b) if (!(type in a)) return false;
+  for (const type in a) {
+    const [x, y] = [a[type], b[type]];
+    if (
+      x !== y &&
+      !(x && y && typeof x === "object" && typeof y === "object" && sameFormat(x as Attributes, y as Attributes))
+    )
+      return false;
+  }
+  return true;
+}
 
 /** Makes a Delta in its shortest form. */
 export class Builder {

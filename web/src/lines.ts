@@ -1,9 +1,11 @@
-import { Builder, compose, length, Reader, type Delta } from "./delta.js";
+import { Builder, compose, length, Reader, type Attributes, type Delta } from "./delta.js";
 
 /** A paragraph with the "\n" that ends it, which only the last may lack. It never changes: an edit makes a new one. */
 export interface Line {
   readonly ops: Delta;
   readonly length: number;
+  /** The marks on its "\n", if it has one. */
+  readonly style?: Attributes;
 }
 
 /** A document held as lines, so that an edit touches only those that it changes. */
@@ -14,7 +16,7 @@ export class Lines {
     const lines: Line[] = [];
     let ops: Delta = [];
     const end = () => {
-      lines.push({ ops, length: length(ops) });
+      lines.push({ ops, length: length(ops), style: endsLine(ops) ? (ops.at(-1)!.attributes ?? plain) : undefined });
       ops = [];
     };
     for (const op of doc) {
@@ -60,7 +62,7 @@ export class Lines {
     };
     for (const line of this.all) {
       const untouched = reader.op.retain && !reader.op.attributes && reader.left >= line.length;
-      if (untouched && (open.length === 0 || endsLine(open)) && endsLine(line.ops)) {
+      if (untouched && (open.length === 0 || endsLine(open)) && line.style) {
         if (open.length > 0) flush();
         out.push(line);
         reader.take(line.length);
@@ -80,4 +82,6 @@ export class Lines {
   }
 }
 
-export const endsLine = (ops: Delta): boolean => ops.at(-1)?.insert!.endsWith("\n") ?? false;
+const plain = {};
+
+const endsLine = (ops: Delta): boolean => ops.at(-1)?.insert!.endsWith("\n") ?? false;

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"runtime/debug"
 	"syscall/js"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 
 type host struct{ js.Value }
 
-func (h host) Post(tab string, message []byte) { h.Call("post", tab, string(message)) }
+func (h host) Post(tab string, message []byte) { h.Call("post", tab, toJS(message)) }
 func (h host) Read(name string)                { h.Call("read", name) }
 func (h host) Remove(name string)              { h.Call("remove", name) }
 func (h host) Dial()                           { h.Call("dial") }
@@ -46,6 +47,7 @@ func random() uint64 {
 }
 
 func main() {
+	debug.SetGCPercent(250) // collecting has no thread of its own here, and opening a book is mostly allocation
 	h := host{js.Global().Get("stetHost")}
 	var config engine.Config
 	if err := json.Unmarshal([]byte(h.Get("config").String()), &config); err != nil {

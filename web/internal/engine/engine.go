@@ -308,6 +308,12 @@ func (e *Engine) Poll(now time.Duration) (wake time.Duration) {
 	return min(ready.Wake, e.nextLoad)
 }
 
+// gone reports whether the laptop's copy can be removed. A deleted manuscript has no pin to release.
+func (m *manuscript) gone() bool {
+	s := m.laptop.Status()
+	return s.Left || len(m.onLeft) > 0 && s.Unsaved == 0 && s.Refusal != nil && s.Refusal.Code == protocol.Deleted
+}
+
 func (m *manuscript) tend() {
 	e := m.engine
 	if !m.ready && m.loaded() {
@@ -319,7 +325,7 @@ func (m *manuscript) tend() {
 	}
 	switch {
 	case m.laptop == nil:
-	case m.laptop.Status().Left:
+	case m.gone():
 		for _, s := range slices.Clone(m.attached) {
 			s.fail(protocol.ErrLeft)
 		}

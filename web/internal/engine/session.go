@@ -1,8 +1,8 @@
 package engine
 
 import (
-	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/stetsync/stet/delta"
@@ -152,7 +152,6 @@ func formatted(patch delta.Delta, doc *text.Doc) (parts []passage) {
 func (s *session) travel(patch delta.Delta) {
 	err := s.edit(patch)
 	if made := s.publish(s); len(made) > 0 {
-		s.queue(s.laptop.Status().Made, nil)
 		s.send(made, true)
 	}
 	if err != nil {
@@ -210,9 +209,11 @@ func (s *session) send(patch delta.Delta, undo bool) {
 	s.unseen = append(s.unseen, patch)
 	b := patch.AppendJSON([]byte(`{"type":"patch","patch":`))
 	if undo {
-		b = append(b, `,"undo":true`...)
+		// If it were shown before it is on disk, and this engine died, the page would take it for somebody else's.
+		s.queue(s.laptop.Status().Made, append(b, `,"undo":true}`...))
+	} else {
+		s.queue(0, append(b, '}'))
 	}
-	s.queue(0, append(b, '}'))
 }
 
 func (s *session) acknowledge(err error) {
@@ -229,9 +230,10 @@ func (s *session) deliver() {
 	now := s.laptop.Status()
 	var events [][]byte
 	for ; len(s.events) > 0 && s.events[0].after <= now.Acknowledged; s.events = s.events[1:] {
-		if s.events[0].json != nil {
-			events = append(events, s.events[0].json)
+		if len(events) > 0 {
+			events = append(events, []byte(","))
 		}
+		events = append(events, s.events[0].json)
 	}
 	if len(s.events) == 0 {
 		s.events = nil
@@ -245,7 +247,7 @@ func (s *session) deliver() {
 	}
 	if len(events) > 0 || status != s.lastStatus {
 		s.lastStatus = status
-		s.engine.host.Post(s.tab, slices.Concat([]byte(`{"session":`), marshal(s.id), []byte(`,"status":`), marshal(status),
-			[]byte(`,"events":[`), bytes.Join(events, []byte(",")), []byte(`]}`)))
+		head := fmt.Appendf(nil, `{"session":%s,"status":%s,"events":[`, marshal(s.id), marshal(status))
+		s.engine.host.Post(s.tab, slices.Concat(slices.Concat([][]byte{head}, events, [][]byte{[]byte("]}")})...))
 	}
 }

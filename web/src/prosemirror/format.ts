@@ -2,7 +2,7 @@
 
 import { Fragment, Mark, type MarkType, type Node, type NodeType, type Schema } from "prosemirror-model";
 import { applyFormat, Builder, count, indexAt, length, type Attributes, type Delta } from "../delta.js";
-import { endsLine, type Line } from "../lines.js";
+import type { Line } from "../lines.js";
 
 /** The marks on a "\n" that style its paragraph. */
 export const blockTypes = ["header", "blockquote", "list", "indent", "code-block", "divider"];
@@ -34,10 +34,10 @@ const nodeNames = {
 
 /** Reports whether following a link cannot run a script. */
 export function isSafeLink(href: unknown): href is string {
+  if (typeof href !== "string") return false;
+  if (/^https?:/.test(href)) return true;
   try {
-    return (
-      typeof href === "string" && /^(https?|mailto|tel):$/.test(new URL(href, "https://relative.invalid").protocol)
-    );
+    return /^(https?|mailto|tel):$/.test(new URL(href, "https://relative.invalid").protocol);
   } catch {
     return false;
   }
@@ -49,7 +49,7 @@ export interface Flat {
   length: number;
 }
 
-const styleOf = (line: Line): Attributes => (endsLine(line.ops) && line.ops.at(-1)!.attributes) || {};
+const styleOf = (line: Line): Attributes => line.style ?? {};
 
 /** Converts both ways for one schema. What the schema lacks is not shown, and what Stet lacks is not kept. */
 export class Format {
@@ -154,22 +154,23 @@ export class Format {
       node = heading.create({ level: style.header }, content);
     else node = paragraph!.create(null, content);
     this.#rendered.set(line, node);
-    this.#lengths.set(node, line.length + (endsLine(line.ops) ? 0 : 1));
+    this.#lengths.set(node, line.length + (line.style ? 0 : 1));
     return node;
   }
 
   #marksFor(attributes?: Attributes): readonly Mark[] {
-    let marks = Mark.none;
-    if (!attributes) return marks;
-    for (const [type, mark] of this.#marks) {
-      const value = attributes[type];
-      if (!value) continue;
+    const marks: Mark[] = [];
+    for (const type in attributes) {
+      const [mark, value] = [this.#marks.get(type), attributes[type]];
+      if (!mark || !value) continue;
       if (type === "comment") {
-        if (Array.isArray(value)) for (const id of value) marks = mark.create({ id }).addToSet(marks);
-      } else if (type !== "link") marks = mark.create().addToSet(marks);
-      else if (isSafeLink(value)) marks = mark.create({ href: value }).addToSet(marks);
+        if (Array.isArray(value)) for (const id of value) marks.push(mark.create({ id }));
+      } else if (type !== "link") marks.push(mark.create());
+      else if (isSafeLink(value)) marks.push(mark.create({ href: value }));
     }
-    return marks;
+    // Where marks exclude one another, as code may all others, the schema decides which is shown.
+    const clash = marks.some((a) => marks.some((b) => a !== b && a.type.excludes(b.type)));
+    return clash ? Mark.setFrom(marks).reduce((set, mark) => mark.addToSet(set), Mark.none) : Mark.setFrom(marks);
   }
 
   /** Returns a top-level node as text. */

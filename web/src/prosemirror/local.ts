@@ -14,7 +14,7 @@ import {
   type Attributes,
   type Delta,
 } from "../delta.js";
-import { endsLine, type Lines } from "../lines.js";
+import type { Lines } from "../lines.js";
 import { blockTypes, type Format } from "./format.js";
 
 /** Returns the patch for one step. Its map says which text is new; without one, that is found by comparing. */
@@ -116,6 +116,4 @@ export function fit(format: Format, lines: Lines, patch: Delta): Delta {
 
 /** The editor shows a last "\n" that the manuscript may lack. This patch makes it real. */
 export const missingEnd = (lines: Lines): Delta =>
-  endsLine(lines.all.at(-1)?.ops ?? [])
-    ? []
-    : new Builder().push({ retain: lines.length }).push({ insert: "\n" }).done();
+  lines.all.at(-1)?.style ? [] : new Builder().push({ retain: lines.length }).push({ insert: "\n" }).done();

@@ -53,6 +53,8 @@ declare class Go {
   run(instance: WebAssembly.Instance): Promise<void>;
 }
 
+const decoder = new TextDecoder();
+
 export const describe = (error: unknown) => (error instanceof Error ? error.message || error.name : String(error));
 
 export class Host {
@@ -126,7 +128,7 @@ export class Host {
       config: JSON.stringify({ token, name, types, stored }),
       started: (engine: Engine) => (this.#engine = engine),
       fail,
-      post,
+      post: (tab: string, message: Uint8Array) => post(tab, decoder.decode(message)),
       reject: (tab: string, message: string, error: string) =>
         post(
           tab,

@@ -1,0 +1,166 @@
+// Opens the full-size manuscript in the editor and types into it. `make bench-browser` runs it.
+//
+// Opening is from the start of navigation, in a newly started browser, to the end of the first frame that has the text.
+// A keystroke is from the key event's time stamp to the end of the next frame's work on the page's thread; `screen` is
+// the browser's own figure up to presentation (Event Timing), which it rounds to 8 ms. Keys are sent open-loop.
+
+import assert from "node:assert/strict";
+import { execSync } from "node:child_process";
+import { readdirSync, statSync } from "node:fs";
+import { join } from "node:path";
+import { parseArgs } from "node:util";
+import type { Page } from "playwright-core";
+import { length, type Delta } from "../src/delta.js";
+import { bin, eventually, GoLaptop, Laptop, seeded, Server, sleep } from "./harness.js";
+
+const { values: flags } = parseArgs({
+  options: {
+    seed: { type: "string", default: String(Date.now() % 100_000) },
+    marks: { type: "string", default: "history,visible" },
+    keys: { type: "string", default: "500" },
+    opens: { type: "string", default: "5" },
+  },
+});
+const random = seeded(Number(flags.seed));
+
+function book(marks: string): Delta {
+  const stet = JSON.stringify(bin("stet"));
+  const command = `${stet} manuscript --seed ${Number(flags.seed)} --marks ${marks} --cuts 20 | ${stet} replay - | grep '"op":"read"' | tail -1`;
+  return JSON.parse(execSync(command, { maxBuffer: 1 << 28, encoding: "utf8" })).delta;
+}
+
+async function open(laptop: Laptop, name: string): Promise<[Page, number]> {
+  const page = await laptop.newPage();
+  await page.addInitScript(() => {
+    const afterFrame = (f: () => void) => requestAnimationFrame(() => setTimeout(f));
+    const opened = new Promise((resolve) => {
+      const observer = new MutationObserver(() => {
+        if ((document.querySelector(".ProseMirror")?.childElementCount ?? 0) < 100) return;
+        observer.disconnect();
+        afterFrame(() => resolve(performance.now()));
+      });
+      observer.observe(document, { childList: true, subtree: true });
+    });
+    const [painted, shown] = [[] as number[], new Map<number, number>()];
+    addEventListener("keydown", ({ timeStamp }) => afterFrame(() => painted.push(performance.now() - timeStamp)), true);
+    new PerformanceObserver((list) => {
+      for (const entry of list.getEntries()) if (entry.name === "keydown") shown.set(entry.startTime, entry.duration);
+    }).observe({ type: "event", durationThreshold: 16 } as PerformanceObserverInit);
+    Object.assign(globalThis, { opened, painted, shown });
+  });
+  await page.goto(laptop.link(name));
+  return [page, Math.round(await page.evaluate("opened"))];
+}
+
+function spread(values: number[]) {
+  const sorted = values.toSorted((a, b) => a - b);
+  const at = (share: number) => Math.round(10 * sorted[Math.ceil(share * sorted.length) - 1]) / 10;
+  return { p50: at(0.5), p99: at(0.99), max: at(1) };
+}
+
+/** Types prose, with a slip now and then, at 15 keys a second, in five places. */
+async function type(laptop: Laptop, page: Page) {
+  const session = await laptop.context.newCDPSession(page);
+  const prose = [..."It was a bright cold dsy\b\bay in Aprik\bl.\nThe clocks were striking, and nobody minded. "];
+  await page.evaluate("painted.length = 0; shown.clear()");
+  const n = Number(flags.keys);
+  for (let i = 0; i < n; i++) {
+    if (i % Math.ceil(n / 5) === 0) {
+      await page.evaluate(
+        (at) =>
+          void editor
+            .chain()
+            .focus(at % editor.state.doc.content.size)
+            .run(),
+        random(1 << 24),
+      );
+      await sleep(500);
+    }
+    const text = prose[i % prose.length];
+    const special = {
+      "\b": { key: "Backspace", windowsVirtualKeyCode: 8 },
+      "\n": { key: "Enter", windowsVirtualKeyCode: 13, text: "\r" },
+    }[text];
+    for (const type of ["keyDown", "keyUp"] as const)
+      void session.send("Input.dispatchKeyEvent", { type, ...(special ?? { key: text, text }) });
+    await sleep(50 + random(34));
+  }
+  await sleep(500);
+  const [painted, shown] = await page.evaluate<number[][]>("[painted, [...shown.values()]]");
+  assert.equal(painted.length, n);
+  return { ...spread(painted), screen_p99: spread(painted.map((_, i) => shown[i] ?? 16)).p99 };
+}
+
+const server = await new Server().start();
+for (const marks of flags.marks.split(",")) {
+  const delta = book(marks);
+  const go = new GoLaptop(server, marks);
+  await go.read();
+  await go.edit(delta);
+  await go.saved();
+  await server.cut(marks);
+
+  const laptop = await Laptop.start(server, server.token("Ann"));
+  let [page, first] = await open(laptop, marks);
+  const opens: number[] = [];
+  for (let i = 0; i < Number(flags.opens); i++) {
+    await page.evaluate(() => Promise.all([doc.saved(), navigator.serviceWorker.ready]).then(() => {}));
+    await sleep(1500);
+    await laptop.kill();
+    await laptop.boot();
+    await sleep(1500);
+    [page, opens[i]] = await open(laptop, marks);
+  }
+  assert.deepEqual(await page.evaluate(() => doc.length), length(delta));
+  await sleep(1000);
+  const quiet = await type(laptop, page);
+
+  // A co-editor types and deletes ten times a second, and the server cuts every two seconds.
+  let busy = true;
+  const before = await page.evaluate(() => doc.status.cut);
+  const repeat = async (pause: number, action: () => Promise<unknown>) => {
+    while (busy) await action().then(() => sleep(pause));
+  };
+  const others = Promise.all([repeat(100, () => go.scribble(random(1e6))), repeat(2000, () => server.cut(marks))]);
+  const cutting = await type(laptop, page);
+  busy = false;
+  await others;
+  await eventually(async () =>
+    assert.ok(
+      (await page.evaluate(() => JSON.stringify(doc.delta()))) === JSON.stringify((await go.read()).Replay),
+      "wrong reading",
+    ),
+  );
+  const cuts = (await page.evaluate(() => doc.status.cut)) - before;
+  assert.deepEqual(laptop.errors, []);
+  const sizes = { characters: length(delta), runs: delta.length };
+  console.log(
+    JSON.stringify({
+      marks,
+      seed: flags.seed,
+      ...sizes,
+      first_open_ms: first,
+      open_ms: opens,
+      key_ms: quiet,
+      key_ms_with_cuts: cutting,
+      cuts,
+    }),
+  );
+  await Promise.all([laptop.kill(), go.kill()]);
+}
+await server.kill();
+
+const app = join(import.meta.dirname, "../static/app");
+const kB = (pattern: RegExp) =>
+  Math.round(
+    readdirSync(app).reduce((n, name) => n + (pattern.test(name) ? statSync(join(app, name)).size : 0), 0) / 1000,
+  );
+console.log(
+  JSON.stringify({
+    download_kB_gzipped: {
+      engine: kB(/^(stet\.wasm|worker)/),
+      editor: kB(/^(main|index|icon|service)/),
+      fonts: kB(/-latin-wght/),
+    },
+  }),
+);

@@ -1,0 +1,391 @@
+// The editor in real Chromium, against a real server.
+
+import assert from "node:assert/strict";
+import { after, afterEach, before, test } from "node:test";
+import type { Page } from "playwright-core";
+import { eventually, GoLaptop, Laptop, seeded, Server, sleep } from "./harness.js";
+import { acknowledged, agree, comment, lookOf, onScreen, paste, select, shows, textOf } from "./page.js";
+
+let server: Server, ann: Laptop, ben: Laptop, go: GoLaptop;
+
+before(async () => {
+  server = await new Server().start();
+  [ann, ben] = await Promise.all(["Ann", "Ben"].map((name) => Laptop.start(server, server.token(name, "admin"))));
+});
+afterEach(async () => {
+  await go.kill();
+  for (const laptop of [ann, ben]) {
+    laptop.network.online = true;
+    for (const page of laptop.context.pages().slice(1)) await page.close();
+    assert.deepEqual(laptop.errors.splice(0), []);
+  }
+});
+after(() => Promise.all([ann.kill(), ben.kill(), server.kill()]));
+
+/** Starts a manuscript, which the Go laptop follows from its first entry. */
+async function begin(name: string, text: string, ...laptops: Laptop[]): Promise<Page[]> {
+  go = new GoLaptop(server, name);
+  await go.read();
+  await go.edit([{ insert: text }]);
+  await go.read();
+  const pages = await Promise.all(laptops.map((laptop) => laptop.open(name)));
+  await agree(go, ...pages);
+  return pages;
+}
+
+async function cut(name: string, page: Page) {
+  await page.evaluate(() => doc.saved());
+  const last = await page.evaluate(() => doc.status.cut);
+  await server.cut(name);
+  await eventually(async () => assert.ok((await page.evaluate(() => doc.status.cut)) > last));
+}
+
+async function replace(page: Page, words: string, ...keys: string[]) {
+  await select(page, words);
+  for (const key of keys) await page.keyboard.press(key);
+}
+
+async function typeAfter(page: Page, words: string, text: string) {
+  await select(page, words, true);
+  await page.keyboard.type(text);
+}
+
+test("a laptop edits offline, is killed, and returns after cuts have dropped the text that it marked", async () => {
+  let [a, b] = await begin(
+    "train",
+    "The Keeper\nThe quick brown fox jumps over the lazy dog.\nA doomed paragraph sits here.\nThe end.\n",
+    ann,
+    ben,
+  );
+  await replace(a, "Keeper", "Control+Alt+1");
+  await replace(b, "quick brown", "Control+i");
+  await agree(go, a, b);
+  await cut("train", b);
+
+  ben.network.online = false;
+  await replace(b, "fox jumps over", "Control+b");
+  await comment(b, "doomed paragraph", "Keep this?");
+  await typeAfter(b, "A doomed", " but brave");
+  await shows(b, ".status", /Offline · \d+ edits waiting/);
+  await acknowledged(b);
+  const written = await onScreen(b);
+  await sleep(300); // for the comment's own manuscript
+  await ben.kill();
+  b = await (await ben.boot()).open("train");
+  assert.deepEqual(await onScreen(b), written);
+  await shows(b, ".status", /Offline · \d+ edits waiting/);
+  await replace(b, "the lazy", "Control+k");
+  await b.getByRole("dialog").getByRole("textbox").fill("example.org/lazy");
+  await b.keyboard.press("Enter");
+  await typeAfter(b, "jumps", " high 🦊");
+
+  await cut("train", a); // Ben cannot have seen what is typed after this
+  for (const words of ["brown fox ", "A doomed paragraph sits here.", " over the"]) {
+    await replace(a, words, "Backspace");
+    await typeAfter(a, "The end", " of a passing thought");
+    await cut("train", a);
+    await replace(a, " of a passing thought", "Backspace");
+    await cut("train", a);
+  }
+  // The last passing thought goes once the laptops that are online have confirmed a cut after it.
+  await go.read();
+  await cut("train", a);
+  await go.read();
+  await cut("train", a);
+  const { Stats } = await go.read();
+  assert.equal(
+    Stats.Tombstones,
+    "brown fox A doomed paragraph sits here. over the".length,
+    "only what Ben saw is remembered",
+  );
+
+  ben.network.online = true;
+  const { Replay } = await agree(go, a, b);
+  assert.equal(await textOf(a), "The Keeper\nThe quick jumps high 🦊 lazy dog.\n but brave\nThe end.\n");
+  assert.ok(Replay.some((op) => op.insert === "jumps high 🦊" && op.attributes?.bold));
+  assert.ok(Replay.some((op) => op.insert === " lazy" && op.attributes?.link === "https://example.org/lazy"));
+  await shows(a, ".margin", /Keep this\?/);
+  assert.equal(await b.locator(".notice").count(), 0, "the merge was exact, not a salvage");
+});
+
+// For longer runs: STET_SEED=7 STET_ROUNDS=200 npm test
+test("random editing leaves the editor and the engine showing the same, with a Go laptop editing too", async () => {
+  const seed = Number(process.env.STET_SEED ?? 1);
+  const random = seeded(seed);
+  const pages = await begin("random", "Once upon a time\nthere was a 😀 text\nwith three lines", ann, ben);
+  const keys = ["Enter", "Enter", "Shift+Enter", "Backspace", "Backspace", "Delete", "Tab", "Shift+Tab", "a", "Space"];
+  const shortcuts = [
+    "b",
+    "i",
+    "u",
+    "e",
+    "z",
+    "z",
+    "Shift+z",
+    "Alt+1",
+    "Alt+0",
+    "Alt+c",
+    "Shift+7",
+    "Shift+8",
+    "Shift+8",
+    "Shift+b",
+  ];
+  const clips = [
+    "<b>bold <i>both</i></b> plain",
+    "<ul><li>one<ol><li><p>two</p><p>more</p></li></ol></li><li><h2>three</h2></li></ul>",
+    "<blockquote><p>said</p><blockquote>again</blockquote></blockquote><hr><h3>👩‍👩‍👧 title</h3>",
+    '<p><a href="https://example.org/">link</a><br><span data-comment="p1">noted</span></p><pre>x\ny</pre>',
+  ];
+  const act = async (page: Page, [where, span, what, which]: number[]) => {
+    await page.evaluate(
+      ([where, span]) => {
+        const { doc } = editor.state;
+        const places: number[] = [];
+        doc.descendants((node, pos) => {
+          if (node.isTextblock) places.push(pos + node.nodeSize - 1);
+          if (node.isText) for (const char of node.text!) places.push((pos += char.length) - char.length);
+        });
+        const i = where % places.sort((a, b) => a - b).length;
+        if (places.length > 0) editor.commands.setTextSelection({ from: places[i], to: places[i + span] ?? places[i] });
+        editor.view.focus();
+      },
+      [where, span],
+    );
+    if (what < 3) await page.keyboard.press(keys[which % keys.length]);
+    else if (what < 6) await page.keyboard.press(`Control+${shortcuts[which % shortcuts.length]}`);
+    else if (what < 8) await page.keyboard.insertText(["words here ", "🙂", "漢字"][which % 3]);
+    else if (what < 9) await paste(page, clips[which % clips.length]);
+    else await page.evaluate((id) => void editor.commands.setMark("comment", { id }), `r${which % 3}`);
+    // Whatever is in flight, the page shows its own copy of the manuscript.
+    await eventually(async () =>
+      assert.deepEqual(await onScreen(page), lookOf(await page.evaluate(() => doc.delta()))),
+    );
+  };
+  for (let round = 0; round < Number(process.env.STET_ROUNDS ?? 8); round++) {
+    const plans = pages.map(() =>
+      Array.from({ length: 15 }, () => [random(1e6), random(2) * random(20), random(10), random(1e3)]),
+    );
+    const scribbles = Array.from({ length: 15 }, () => random(1e6));
+    await Promise.all([
+      ...pages.map(async (page, i) => {
+        for (const action of plans[i]) await act(page, action);
+      }),
+      (async () => {
+        for (const n of scribbles) await go.scribble(n).then(() => sleep(n % 40));
+        await server.cut("random");
+      })(),
+    ]);
+    await agree(go, ...pages).catch((error) => assert.fail(`seed ${seed}, round ${round}: ${error.message}`));
+  }
+  for (const page of pages) assert.deepEqual(await page.locator(".notice").allInnerTexts(), []);
+});
+
+test("undo takes back only one's own edits, across cuts, and brings back formatting", async () => {
+  const [a, b] = await begin("undo", "one two three\n", ann, ben);
+  await replace(a, "two", "Control+b");
+  await replace(a, "two ", "Backspace");
+  await typeAfter(b, "three", " four");
+  await cut("undo", b);
+  await cut("undo", a);
+  await a.keyboard.press("Control+z");
+  assert.deepEqual((await agree(go, a, b)).Replay, [
+    { insert: "one " },
+    { insert: "two", attributes: { bold: true } },
+    { insert: " three four\n" },
+  ]);
+  await a.keyboard.press("Control+z");
+  await a.keyboard.press("Control+z");
+  assert.deepEqual((await agree(go, a, b)).Replay, [{ insert: "one two three four\n" }]);
+  await a.keyboard.press("Control+Shift+z");
+  await a.keyboard.press("Control+Shift+z");
+  await agree(go, a, b);
+  assert.equal(await textOf(b), "one three four\n");
+});
+
+test("typing writes no redundant marks, an input method survives a co-editor, and cursors have names", async () => {
+  const [a, b] = await begin("typing", "first line\nsecond line\n", ann, ben);
+  await a.locator(".ProseMirror").press("Control+a");
+  await a.keyboard.press("Control+b");
+  await typeAfter(a, "first", " bold\nstill bold");
+  assert.equal((await agree(go, a, b)).Marks, 1);
+  await shows(b, ".stet-caret", /Ann/);
+  assert.match(await b.locator("p:has(.stet-caret)").innerText(), /^still bold\W*Ann\s+line/);
+
+  await select(a, "second", true);
+  const ime = await ann.context.newCDPSession(a);
+  await ime.send("Input.imeSetComposition", { text: "に", selectionStart: 1, selectionEnd: 1 });
+  await typeAfter(b, "second line", "!");
+  await shows(a, ".ProseMirror", /line!/);
+  await ime.send("Input.imeSetComposition", { text: "にほん", selectionStart: 3, selectionEnd: 3 });
+  await ime.send("Input.insertText", { text: "日本" });
+  await agree(go, a, b);
+  assert.equal(await textOf(b), "first bold\nstill bold line\nsecond日本 line!\n");
+});
+
+test("tabs share one laptop offline, and nothing is lost or doubled when the leading tab closes", async () => {
+  const [first] = await begin("tabs", "left\nright\n", ann);
+  ann.network.online = false;
+  const [second, third] = [await ann.open("tabs"), await ann.open("tabs")];
+  await typeAfter(first, "left", " one");
+  await acknowledged(first);
+  const [long, other] = [" typed without a pause while the engine moves", " and so was this, in another tab"];
+  await Promise.all([select(second, "right", true), select(third, "left one", true)]);
+  await Promise.all([
+    second.keyboard.type(long, { delay: 15 }),
+    third.keyboard.type(other, { delay: 20 }),
+    sleep(250).then(() => first.close()),
+  ]);
+  for (const page of [second, third])
+    await eventually(async () => assert.equal(await textOf(page), `left one${other}\nright${long}\n`));
+  ann.network.online = true;
+  await agree(go, second, third);
+  assert.equal((await second.evaluate(() => doc.storage())).pins.filter((pin) => pin.name === "Ann").length, 1);
+});
+
+test("comment threads merge, resolve, and outlive their text", async () => {
+  const [a, b] = await begin("threads", "A claim that needs a source.\n", ann, ben);
+  await comment(a, "claim that", "Source?");
+  await comment(a, "that needs", "Overlapping");
+  await shows(b, ".margin", /Source\?[^]*Overlapping/);
+  ben.network.online = false;
+  for (const [page, reply] of [
+    [a, "Online reply"],
+    [b, "Offline reply"],
+  ] as const) {
+    await page.locator(".card", { hasText: "Source?" }).click();
+    await page.getByPlaceholder("Reply").fill(reply);
+    await page.keyboard.press("Enter");
+  }
+  await b.locator(".card", { hasText: "Overlapping" }).getByLabel("Resolve").click();
+  await replace(a, "A claim that ", "Backspace");
+  ben.network.online = true;
+  const panels = () =>
+    Promise.all([a, b].map((page) => page.locator(".panel p, .panel h3, .panel small").allTextContents()));
+  for (const page of [a, b]) await page.getByLabel("Comments", { exact: true }).click();
+  await eventually(async () => {
+    const [mine, theirs] = await panels();
+    assert.deepEqual(mine, theirs);
+    assert.deepEqual(mine.toSorted(), [
+      "Offline reply",
+      "Online reply",
+      "Overlapping",
+      "Resolved",
+      "Source?",
+      "The text was deleted.",
+    ]);
+  });
+});
+
+test("a retired laptop's edits are salvaged, and its writer is told", async () => {
+  const [a, b] = await begin("salvage", "alpha beta gamma\n", ann, ben);
+  const { id } = (await b.evaluate(() => doc.storage())).pins.find((pin) => pin.mine)!;
+  ben.network.online = false;
+  await typeAfter(b, "gamma", " delta");
+  await acknowledged(b);
+  await server.api("DELETE", "salvage", `/laptops/${id}`);
+  await replace(a, "beta ", "Backspace");
+  await cut("salvage", a);
+  ben.network.online = true;
+  await agree(go, a, b);
+  assert.equal(await textOf(a), "alpha gamma delta\n");
+  await b.reload();
+  await shows(b, ".notice", /look over your offline edits/);
+  assert.deepEqual(
+    (await b.evaluate(() => doc.copies())).map((copy) => copy.delta),
+    [[{ insert: "alpha beta gamma delta\n" }]],
+  );
+});
+
+test("a hostile link, comment, name or piece of HTML runs no script", async () => {
+  const attack = `"]}*{display:none}</style><img src=x onerror="pwned=1"><script>pwned=1</script>`;
+  const html = `<p onclick="pwned=1">pasted <a href="javascript:pwned=1">one</a> <a href=" jav&#x09;ascript:pwned=1">two</a>${attack.slice(25)}
+    <svg onload="pwned=1"></svg><iframe srcdoc="<script>parent.pwned=1</script>"></iframe></p>`;
+  const [a] = await begin("hostile", "start\n", ann);
+  // The content security policy would stop all of this too. It is off here, to test the editor itself.
+  await (await ann.context.newCDPSession(a)).send("Page.setBypassCSP", { enabled: true });
+  await a.reload();
+  const links = [
+    "javascript:pwned=1",
+    " \x01java\nscript:pwned=1",
+    "data:text/html,<script>pwned=1</script>",
+    "vbscript:x",
+    attack,
+  ];
+  await go.edit([
+    ...links.map((link) => ({ insert: "click ", attributes: { link } })),
+    { insert: attack, attributes: { comment: [attack] } },
+    { insert: "\n", attributes: { header: attack } },
+  ]);
+  const notes = new GoLaptop(server, "hostile/comments");
+  const note = { id: attack, thread: attack, by: attack, at: 1, text: attack, quote: attack };
+  await notes.read();
+  await notes.edit([
+    {
+      insert: [note, null, { ...note, text: { type: "script" } }, { ...note, at: 1e99 }]
+        .map((n) => `${JSON.stringify(n)}\n`)
+        .join(""),
+    },
+  ]);
+  await notes.read().then(notes.kill);
+  await ben.open("hostile", server.token(attack));
+  await shows(a, ".remark p", /onerror/);
+  await shows(a, ".stet-caret", /display:none|$/);
+  await select(a, "start", true);
+  await paste(a, html);
+  await a.evaluate(() => doc.saved());
+  await server.api("PUT", "hostile-import", "/content", html, "text/html");
+
+  for (const name of ["hostile", "hostile-import"]) {
+    await a.goto(ann.link(name));
+    await shows(a, ".bar h1", new RegExp(`${name}$`));
+    await shows(a, ".ProseMirror", /pasted/);
+    await a.getByLabel("Comments", { exact: true }).click();
+    await a.evaluate(() =>
+      document
+        .querySelectorAll<HTMLElement>(".ProseMirror :not(a), .card, .card *:not(button, svg, svg *)")
+        .forEach((e) => e.click()),
+    );
+    const found = await a.evaluate(() => ({
+      pwned: "pwned" in globalThis,
+      hidden: getComputedStyle(document.body).display === "none",
+      schemes: [...document.links].map((link) => link.protocol).filter((scheme) => scheme !== "http:"),
+      elements: document.body.querySelectorAll("script, iframe, img[src=x], [onclick], [onload], [onerror]").length,
+    }));
+    assert.deepEqual(found, { pwned: false, hidden: false, schemes: [], elements: 0 });
+  }
+});
+
+test("a read-only link cannot write, even with the page's checks removed", async () => {
+  const [a] = await begin("shared", "For your eyes.\n", ann);
+  await a.getByRole("button", { name: "Share" }).click();
+  const link = await eventually(async () => new URL(await a.getByRole("dialog").getByLabel("Link").inputValue()));
+  await a.keyboard.press("Escape");
+  const token = new URLSearchParams(link.hash.slice(1)).get("token")!;
+  const reader = await ben.open("shared", token);
+  await shows(reader, ".status", /Read only/);
+  await reader.locator(".ProseMirror").click();
+  await reader.keyboard.type("graffiti");
+  await reader.evaluate(() => void editor.commands.insertContent("graffiti"));
+  await assert.rejects(
+    reader.evaluate(() => doc.insert(0, "graffiti")),
+    /reading only/,
+  );
+  await typeAfter(a, "eyes", " only");
+  await agree(go, a, reader);
+
+  // This worker believes that any token may write, so only the server stands in the way.
+  const vandal = await Laptop.start(server, token);
+  try {
+    const page = await vandal.newPage();
+    const [worker] = await Promise.all([page.waitForEvent("worker"), page.goto(vandal.link(""))]);
+    await worker.evaluate(() => void (globalThis.atob = () => ""));
+    await page.goto(vandal.link("shared"));
+    await page.waitForSelector(".ProseMirror");
+    await page.evaluate(() => doc.insert(0, "graffiti").catch(() => {}));
+    await shows(page, ".notice", /not syncing|taken back/);
+  } finally {
+    await vandal.kill();
+  }
+  await agree(go, a, reader);
+  assert.equal(await textOf(a), "For your eyes only.\n");
+});
