@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -10,33 +11,43 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"github.com/stetsync/stet/internal/wire"
 	"github.com/stetsync/stet/protocol"
 )
 
 // ErrLocked means that another process, or another part of this one, has the directory open.
 var ErrLocked = errors.New("the laptop's data is in use")
 
-// A write's row is its manuscript's id and its place in that manuscript's log, so each log is one range of keys.
-// A manuscript without a name has been set aside by Recover.
+// A row of writes holds one or more of a manuscript's, each after its length. Its key is the manuscript's id and the
+// number of the last of them, so each log is one range of keys. A manuscript without a name was set aside by Recover.
+//
+// The journal is for a shared disk. There a commit has a small write for each of many manuscripts, and putting each
+// in its place would cost a page apiece. So they go side by side in the journal, and are folded into writes later.
 const schema = `
-	CREATE TABLE IF NOT EXISTS manuscripts (id INTEGER PRIMARY KEY, laptop TEXT NOT NULL, name TEXT, UNIQUE (laptop, name));
+	CREATE TABLE IF NOT EXISTS manuscripts (id INTEGER PRIMARY KEY AUTOINCREMENT, laptop TEXT NOT NULL, name TEXT, UNIQUE (laptop, name));
 	CREATE TABLE IF NOT EXISTS writes (row INTEGER PRIMARY KEY, data BLOB NOT NULL);
+	CREATE TABLE IF NOT EXISTS journal (id INTEGER PRIMARY KEY, row INTEGER NOT NULL, data BLOB NOT NULL);
 	CREATE TABLE IF NOT EXISTS copies (id INTEGER PRIMARY KEY, laptop TEXT NOT NULL, name TEXT NOT NULL, time INTEGER NOT NULL, delta BLOB NOT NULL);
 	PRAGMA user_version = 1;`
+
+// After a crash, each manuscript takes from the journal what lies beyond its last row.
+const recovery = `
+	INSERT INTO writes SELECT row, data FROM journal j
+		WHERE row > (SELECT max(row) FROM writes WHERE row BETWEEN j.row >> 32 << 32 AND j.row | 0xffffffff);
+	DELETE FROM journal`
 
 // Small pages keep a keystroke's commit small. The exclusive lock is held until Close.
 const settings = `
 	PRAGMA locking_mode = EXCLUSIVE; PRAGMA page_size = 1024; PRAGMA auto_vacuum = INCREMENTAL; PRAGMA journal_mode = WAL;
 	PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = FAST; PRAGMA temp_store = MEMORY;`
 
-const placeBits = 32
-
 // db is the SQLite database. It is not safe for concurrent use.
 type db struct {
-	conn                  *sqlite3.Conn
-	begin, commit, insert *sqlite3.Stmt
-	syncs                 bool // whether a commit does
-	failed                bool // the last commit did, so unsynced ones before it may never reach the disk
+	conn                        *sqlite3.Conn
+	begin, commit, insert, note *sqlite3.Stmt
+	noted                       int64 // the journal's last id
+	syncs                       bool  // whether a commit does
+	failed                      bool  // the last commit did, so unsynced ones before it may never reach the disk
 }
 
 // openDB opens the database in dir through the named SQLite file system; "" is the operating system's.
@@ -89,33 +100,45 @@ func (d *db) prepare() (err error) {
 	if err := d.conn.Exec(settings); err != nil {
 		return err
 	}
-	var version int
-	if err := d.query(func(s *sqlite3.Stmt) { version = s.ColumnInt(0) }, `PRAGMA user_version`); err != nil {
+	version, err := d.number(`PRAGMA user_version`)
+	switch {
+	case err != nil:
 		return err
-	}
-	switch version {
-	case 0:
-		err = d.conn.Exec(`BEGIN;` + schema + `COMMIT`)
-	case 1:
-	default:
-		err = errors.New("it was written by a newer version of Stet")
-	}
-	for sql, s := range map[string]**sqlite3.Stmt{`BEGIN`: &d.begin, `COMMIT`: &d.commit, `INSERT INTO writes VALUES (?, ?)`: &d.insert} {
-		if err == nil {
-			*s, _, err = d.conn.Prepare(sql)
+	case version > 1:
+		return errors.New("it was written by a newer version of Stet")
+	case version == 0:
+		if err := d.conn.Exec(`BEGIN;` + schema + `COMMIT`); err != nil {
+			return err
 		}
 	}
-	return err
+	for sql, s := range map[string]**sqlite3.Stmt{
+		`BEGIN`: &d.begin, `COMMIT`: &d.commit, `INSERT INTO writes VALUES (?, ?)`: &d.insert, `INSERT INTO journal VALUES (?3, ?1, ?2)`: &d.note,
+	} {
+		if *s, _, err = d.conn.Prepare(sql); err != nil {
+			return err
+		}
+	}
+	if left, err := d.number(`SELECT EXISTS (SELECT 1 FROM journal)`); left == 0 {
+		return err
+	}
+	return d.transact(true, func() error { return d.conn.Exec(recovery) })
 }
 
-// size fits the cache and the write-ahead log to the number of laptops that share them.
+// size fits the cache and the write-ahead log to the number of laptops that share them. A checkpoint holds up the
+// next commit, so the log stays short.
 func (d *db) size(laptops int) error {
-	pages := min(64*laptops, 4096)
-	return d.conn.Exec(fmt.Sprintf(`PRAGMA cache_size = %d; PRAGMA wal_autocheckpoint = %d; PRAGMA journal_size_limit = %d`, pages, 2*pages, 4096*pages))
+	frames := min(128*laptops, 1024)
+	return d.conn.Exec(fmt.Sprintf(`PRAGMA cache_size = %d; PRAGMA wal_autocheckpoint = %d; PRAGMA journal_size_limit = %d`,
+		min(64*laptops, 4096), frames, 2048*frames))
 }
 
 func (d *db) close() error {
-	return errors.Join(d.begin.Close(), d.commit.Close(), d.insert.Close(), d.conn.Close())
+	return errors.Join(d.begin.Close(), d.commit.Close(), d.insert.Close(), d.note.Close(), d.conn.Close())
+}
+
+func (d *db) number(sql string) (n int64, err error) {
+	err = d.query(func(s *sqlite3.Stmt) { n = s.ColumnInt64(0) }, sql)
+	return n, err
 }
 
 // query runs a statement, and calls row, which may be nil, at each row of its result.
@@ -183,21 +206,37 @@ func (d *db) checkpoint() error {
 	return err
 }
 
-// scrub gives free pages back to the system and empties the write-ahead log, so that what was replaced is gone.
-func (d *db) scrub() error {
-	err := d.transact(false, func() error { return d.conn.Exec(`PRAGMA incremental_vacuum`) })
-	if err == nil {
-		err = d.checkpoint()
+// scrub gives so many free pages back to the system, or with 0 all of them. Once there are no more it empties the
+// write-ahead log, so that what was replaced is in no file, and reports that it is done.
+func (d *db) scrub(pages int) (done bool, err error) {
+	if err := d.transact(false, func() error { return d.conn.Exec(fmt.Sprintf(`PRAGMA incremental_vacuum(%d)`, pages)) }); err != nil {
+		return false, err
 	}
+	if free, err := d.number(`PRAGMA freelist_count`); free > 0 || err != nil {
+		return false, err
+	}
+	err = d.checkpoint()
 	d.failed = err != nil
-	return err
+	return !d.failed, err
+}
+
+// wasteful reports whether much of the file is free.
+func (d *db) wasteful() bool {
+	free, _ := d.number(`PRAGMA freelist_count`)
+	all, _ := d.number(`PRAGMA page_count`)
+	return free > 1024+all/3
 }
 
 // A place is where a manuscript's log stands. The zero place is that of one that has never been written.
-type place struct{ id, next int64 }
+type place struct {
+	row   int64  // the manuscript's id, in the high half, and the number of its last write
+	tail  []byte // the writes that are only in the journal
+	since int64  // the id there of the first of them
+}
 
-func (p place) first() int64 { return p.id << placeBits }
-func (p place) last() int64  { return (p.id+1)<<placeBits - 1 }
+func (p place) id() int64    { return p.row >> 32 }
+func (p place) first() int64 { return p.id() << 32 }
+func (p place) last() int64  { return p.row | math.MaxUint32 }
 
 // list returns the ids of a laptop's manuscripts.
 func (d *db) list(laptop string) (map[string]int64, error) {
@@ -207,11 +246,16 @@ func (d *db) list(laptop string) (map[string]int64, error) {
 }
 
 // read returns a manuscript's writes: with an error, those before the damage.
-func (d *db) read(id int64) (writes [][]byte, err error) {
-	p, gap := place{id: id}, false
+func (d *db) read(id int64) (writes [][]byte, p place, err error) {
+	p.row = id << 32
+	gap := false
 	err = d.query(func(s *sqlite3.Stmt) {
-		if gap = gap || s.ColumnInt64(0) != p.first()+int64(len(writes)); !gap {
-			writes = append(writes, s.ColumnBlob(1, nil))
+		var row [][]byte
+		for r := (wire.Reader{Rest: s.ColumnBlob(1, nil)}); r.More(); {
+			row = append(row, r.Bytes())
+		}
+		if gap = gap || len(writes) > 0 && s.ColumnInt64(0) != p.row+int64(len(row)); !gap {
+			writes, p.row = append(writes, row...), s.ColumnInt64(0)
 		}
 	}, `SELECT row, data FROM writes WHERE row BETWEEN ? AND ?`, p.first(), p.last())
 	if err == nil && (gap || len(writes) == 0) {
@@ -220,31 +264,55 @@ func (d *db) read(id int64) (writes [][]byte, err error) {
 	if err != nil {
 		err = fmt.Errorf("%w: %w", protocol.ErrDamagedDisk, err)
 	}
-	return writes, err
+	return writes, p, err
 }
 
-// append adds a write to a manuscript's log, within a transaction.
-func (d *db) append(laptop, name string, p *place, w *protocol.Write) (err error) {
+// append adds a write to a manuscript's log, within a transaction. It goes in the journal if it leaves the tail
+// shorter than room.
+func (d *db) append(laptop, name string, p *place, w *protocol.Write, room int) (err error) {
 	switch {
-	case p.id == 0:
+	case p.row == 0:
 		// The name is taken only if Recover is replacing a damaged copy, which is kept.
 		if err := d.query(nil, `UPDATE manuscripts SET name = NULL WHERE laptop = ? AND name = ?`, laptop, name); err != nil {
 			return err
 		}
 		err = d.query(nil, `INSERT INTO manuscripts (laptop, name) VALUES (?, ?)`, laptop, name)
-		p.id = d.conn.LastInsertRowID()
+		p.row, room = d.conn.LastInsertRowID()<<32, 0
 	case w.Replace:
-		err, p.next = d.clear(*p), 0
+		err, p.tail, room = d.clear(*p), nil, 0
 	}
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(d.insert.BindInt64(1, p.first()+p.next), d.insert.BindBlob(2, w.Data)); err != nil {
+	before := len(p.tail)
+	(*wire.Writer)(&p.tail).Bytes(w.Data)
+	if p.row++; len(p.tail) >= room || len(w.Data) >= room/8 {
+		return d.fold(p)
+	}
+	if d.noted++; before == 0 {
+		p.since = d.noted
+	}
+	return errors.Join(d.note.BindInt64(3, d.noted), put(d.note, p.row, p.tail[before:]))
+}
+
+// fold moves a manuscript's tail to its place, within a transaction.
+func (d *db) fold(p *place) error {
+	tail := p.tail
+	if p.tail = nil; tail == nil {
+		return nil
+	}
+	return put(d.insert, p.row, tail)
+}
+
+func put(s *sqlite3.Stmt, row int64, data []byte) error {
+	if err := errors.Join(s.BindInt64(1, row), s.BindBlob(2, data)); err != nil {
 		return err
 	}
-	p.next++
-	return errors.Join(d.insert.Exec(), d.insert.ClearBindings())
+	return errors.Join(s.Exec(), s.ClearBindings())
 }
+
+// forget deletes the journal up to an id, within a transaction.
+func (d *db) forget(last int64) error { return d.query(nil, `DELETE FROM journal WHERE id <= ?`, last) }
 
 func (d *db) clear(p place) error {
 	return d.query(nil, `DELETE FROM writes WHERE row BETWEEN ? AND ?`, p.first(), p.last())
@@ -255,7 +323,7 @@ func (d *db) remove(p place) error {
 	if err := d.clear(p); err != nil {
 		return err
 	}
-	return d.query(nil, `DELETE FROM manuscripts WHERE id = ?`, p.id)
+	return d.query(nil, `DELETE FROM manuscripts WHERE id = ?`, p.id())
 }
 
 // keep stores a salvage's copy, within a transaction.

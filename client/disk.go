@@ -3,22 +3,43 @@ package client
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/stetsync/stet/protocol"
 )
 
-// scrubAfter is how long replaced data may stay in the database's files.
-const scrubAfter = 20 * time.Second
+const (
+	// On a shared disk:
+	tailBytes   = 16 << 10              // of one manuscript may be only in the journal,
+	tailAge     = time.Minute           // for about so long
+	pacePerUser = 40 * time.Microsecond // between commits, for each laptop but the first,
+	slowestPace = 4 * time.Millisecond  // up to this
+
+	scrubAfter = 20 * time.Second // replaced data leaves the files at the first quiet moment after this
+
+	// Housework holds commits up, so it is done in small steps.
+	choreEvery = 50 * time.Millisecond
+	choreFolds = 16
+	chorePages = 128
+)
 
 // A Disk is a directory with one database in it. Open makes one for its laptop alone. A program that acts for many
 // people can put several laptops on one, so that they share its files and its syncs.
 type Disk struct {
-	dbMu    sync.Mutex // guards the next group, and every log
-	db      *db        // nil once closed
-	laptops map[string]bool
-	scrub   *time.Timer // set while a scrub is due
+	dbMu           sync.Mutex // guards the next group, and every log
+	db             *db        // nil once closed
+	laptops        map[string]bool
+	tails          map[*log]bool // those with writes that are only in the journal
+	forgotten      int64         // the journal's last id that has been deleted
+	scrubAt        time.Duration // or 0
+	commits, noted int64         // since the last chore; and the journal's last id then
+	chores         *time.Timer
+	choresAt       time.Duration // or 0
 
 	mu    sync.Mutex
 	queue []job
@@ -28,12 +49,13 @@ type Disk struct {
 
 // A log is one manuscript's writes.
 type log struct {
-	saved, staged place    // after the last commit, and within the one under way
-	broken        bool     // a write failed, so only one that replaces everything may follow
+	saved, staged place // after the last commit, and within the one under way
+	broken        bool  // a write failed, so only one that replaces everything may follow
+	foldAt        time.Duration
 	copies        [][]byte // that have not been committed
 }
 
-// A job is a write, the removal of a manuscript, or with no manuscript only a place in the queue.
+// A job is a write or the removal of a manuscript. With neither, it is only a place in the queue.
 type job struct {
 	m      *Manuscript
 	write  protocol.Write
@@ -51,6 +73,7 @@ func openDisk(dir, vfs string) (*Disk, error) {
 		return nil, err
 	}
 	d := &Disk{db: db, laptops: map[string]bool{}, wake: make(chan struct{}, 1), quit: make(chan struct{})}
+	d.tails, d.chores = map[*log]bool{}, time.AfterFunc(math.MaxInt64, func() { _ = d.use(d.doChores) })
 	go d.run()
 	return d, nil
 }
@@ -62,9 +85,12 @@ func (d *Disk) Close() error {
 			return errors.New("a laptop is still using the disk")
 		}
 		close(d.quit)
-		if d.db = nil; d.scrub != nil {
-			d.scrub.Stop()
-			_ = db.scrub() // it only frees space
+		defer d.chores.Stop()
+		if d.db = nil; d.forgotten < db.noted {
+			_ = d.tidy(db, slices.Collect(maps.Keys(d.tails)), db.noted) // this and the next only free space
+		}
+		if d.scrubAt != 0 {
+			_, _ = db.scrub(0)
 		}
 		return db.close()
 	})
@@ -102,7 +128,11 @@ func (d *Disk) run() {
 		jobs, d.queue = d.queue, jobs[:0]
 		d.mu.Unlock()
 
-		err := d.use(func(db *db) error { return d.commit(db, jobs) })
+		next := clock()
+		err := d.use(func(db *db) error {
+			next += min(time.Duration(len(d.laptops)-1)*pacePerUser, slowestPace)
+			return d.commit(db, jobs)
+		})
 		if err != nil {
 			err = fmt.Errorf("%w: %w", ErrDisk, err)
 		}
@@ -115,6 +145,7 @@ func (d *Disk) run() {
 			}
 		}
 		clear(jobs)
+		time.Sleep(next - clock())
 	}
 }
 
@@ -137,11 +168,14 @@ func (d *Disk) commit(db *db, jobs []job) error {
 	if !writes {
 		return nil
 	}
-	kept := map[*log][][]byte{}
+	kept, room := map[*log][][]byte{}, 0
+	if len(d.laptops) > 1 {
+		room = tailBytes
+	}
 	err := db.transact(sync, func() error {
 		for i := range jobs {
 			if j := &jobs[i]; j.active {
-				if err := j.stage(db, kept); err != nil {
+				if err := j.stage(db, kept, room); err != nil {
 					return err
 				}
 			}
@@ -153,19 +187,33 @@ func (d *Disk) commit(db *db, jobs []job) error {
 			continue
 		}
 		if l := &jobs[i].m.log; err == nil {
-			l.saved = l.staged
+			d.save(l)
 		} else if l.broken = true; kept[l] != nil {
 			l.copies = kept[l]
 		}
 	}
-	if err == nil && frees {
+	if d.commits++; err == nil && frees {
 		d.scrubSoon()
+	}
+	if d.forgotten < db.noted {
+		d.choresIn(choreEvery)
 	}
 	return err
 }
 
+// save notes that what was staged for a log has been committed.
+func (d *Disk) save(l *log) {
+	switch {
+	case l.staged.tail == nil:
+		delete(d.tails, l)
+	case l.saved.tail == nil || l.saved.since != l.staged.since:
+		d.tails[l], l.foldAt = true, clock()+tailAge/2+rand.N(tailAge)
+	}
+	l.saved = l.staged
+}
+
 // stage does a job within a transaction. It moves the copies that it stores to kept.
-func (j *job) stage(db *db, kept map[*log][][]byte) error {
+func (j *job) stage(db *db, kept map[*log][][]byte, room int) error {
 	l, laptop := &j.m.log, j.m.laptop.prefix
 	if l.copies != nil {
 		kept[l], l.copies = l.copies, nil
@@ -176,21 +224,95 @@ func (j *job) stage(db *db, kept map[*log][][]byte) error {
 		}
 	}
 	if j.remove {
+		l.staged.tail = nil
 		return db.remove(l.staged)
 	}
-	return db.append(laptop, j.m.name, &l.staged, &j.write)
+	return db.append(laptop, j.m.name, &l.staged, &j.write, room)
 }
 
 func (d *Disk) scrubSoon() {
-	if d.scrub != nil {
-		return
+	if d.scrubAt == 0 {
+		d.scrubAt = clock() + scrubAfter
+		d.choresIn(scrubAfter)
 	}
-	d.scrub = time.AfterFunc(scrubAfter, func() {
-		_ = d.use(func(db *db) error {
-			if d.scrub = nil; db.scrub() != nil {
-				d.scrubSoon()
+}
+
+func (d *Disk) choresIn(wait time.Duration) {
+	if at := clock() + wait; d.choresAt == 0 || at < d.choresAt {
+		d.choresAt = at
+		d.chores.Reset(wait)
+	}
+}
+
+// doChores takes the next small step towards an empty journal and no free pages.
+func (d *Disk) doChores(db *db) (err error) {
+	now := clock()
+	var due []*log
+	unneeded := min(db.noted, d.forgotten+2*(db.noted-d.noted)+chorePages) // so the journal goes about as fast as it comes
+	for l := range d.tails {
+		if l.foldAt <= now && len(due) < choreFolds {
+			due = append(due, l)
+		} else {
+			unneeded = min(unneeded, l.saved.since-1)
+		}
+	}
+	if len(due) > 0 || unneeded > d.forgotten {
+		err = d.tidy(db, due, unneeded)
+	}
+	// A busy disk soon uses its free pages again.
+	if err == nil && d.scrubAt != 0 && d.scrubAt <= now && (d.commits == 0 && len(d.tails) == 0 || db.wasteful()) {
+		var done bool
+		if done, err = db.scrub(chorePages); done {
+			d.scrubAt = 0
+		}
+	}
+	switch d.commits, d.noted, d.choresAt = 0, db.noted, 0; {
+	case err != nil:
+		d.choresIn(scrubAfter)
+	case d.forgotten < db.noted:
+		d.choresIn(choreEvery)
+	case d.scrubAt != 0:
+		d.choresIn(max(choreEvery, d.scrubAt-now))
+	}
+	return err
+}
+
+// tidy folds some tails, and deletes the journal up to an id.
+func (d *Disk) tidy(db *db, logs []*log, unneeded int64) error {
+	err := db.transact(false, func() error {
+		for _, l := range logs {
+			l.staged = l.saved
+			if err := db.fold(&l.staged); err != nil {
+				return err
 			}
-			return nil
-		})
+		}
+		return db.forget(unneeded)
 	})
+	if err != nil {
+		return err
+	}
+	for _, l := range logs {
+		d.save(l)
+	}
+	if unneeded > d.forgotten {
+		d.forgotten = unneeded
+		d.scrubSoon()
+	}
+	return nil
+}
+
+// adopt folds the tails that a laptop left when it was closed, so that it can be read again.
+func (d *Disk) adopt(db *db, ids map[string]int64) error {
+	var logs []*log
+	for _, id := range ids {
+		for l := range d.tails {
+			if l.saved.id() == id {
+				logs = append(logs, l)
+			}
+		}
+	}
+	if logs == nil {
+		return nil
+	}
+	return d.tidy(db, logs, 0)
 }

@@ -31,11 +31,21 @@ func check(t *testing.T, errs ...error) {
 	}
 }
 
+// openOn opens a laptop that has a disk to itself, or in a test of the journal, shares it with an idle one.
 func openOn(t *testing.T, fs *faultyFS) *Laptop {
-	l := must(must(openDisk(os.TempDir(), fs.name)).Open("", Options{}))
-	l.ownsDisk = true
-	t.Cleanup(func() { l.Close() })
+	d := must(openDisk(os.TempDir(), fs.name))
+	if strings.Contains(t.Name(), "shared") {
+		d.laptops["other"] = true
+	}
+	l := must(d.Open("", Options{}))
+	t.Cleanup(func() { closeAll(l) })
 	return l
+}
+
+func closeAll(l *Laptop) error {
+	err := l.Close()
+	_ = l.disk.use(func(*db) error { clear(l.disk.laptops); return nil })
+	return errors.Join(err, l.disk.Close())
 }
 
 func shows(t *testing.T, l *Laptop, name, want string) {
@@ -70,21 +80,31 @@ func TestRestartKeepsEveryManuscript(t *testing.T) {
 }
 
 func TestLaptopsShareADisk(t *testing.T) {
-	d := must(OpenDisk(t.TempDir()))
-	for _, name := range []string{"a", "b"} {
-		l := must(d.Open(name, Options{}))
-		if _, err := d.Open(name, Options{}); !errors.Is(err, ErrLocked) || d.Close() == nil {
-			t.Fatalf("opened twice, or closed in use: %v", err)
-		}
-		check(t, must(l.Manuscript("doc")).Insert(0, name), l.Close())
+	dir := t.TempDir()
+	d := must(OpenDisk(dir))
+	b := must(d.Open("b", Options{}))
+	if _, err := d.Open("b", Options{}); !errors.Is(err, ErrLocked) || d.Close() == nil {
+		t.Fatalf("opened twice, or closed in use: %v", err)
 	}
-	l := must(d.Open("a", Options{}))
-	shows(t, l, "doc", "a")
-	check(t, l.Close(), d.Close())
+	for typed := ""; len(typed) < 4; typed += "a" {
+		a := must(d.Open("a", Options{}))
+		shows(t, a, "doc", typed)
+		check(t, must(a.Manuscript("doc")).Insert(0, "a"), must(b.Manuscript("doc")).Insert(0, "b"), a.Close())
+	}
+	check(t, b.Close(), d.Close())
+	d = must(OpenDisk(dir))
+	b = must(d.Open("b", Options{}))
+	shows(t, b, "doc", "bbbb")
+	check(t, b.Close(), d.Close())
 }
 
 // Power is lost after every single call to the file system, and any of the unsynced sectors survive.
 func TestPowerLossKeepsWhatWasAcknowledged(t *testing.T) {
+	t.Run("own", testPowerLoss)
+	t.Run("shared", testPowerLoss)
+}
+
+func testPowerLoss(t *testing.T) {
 	type crash struct {
 		fs           *faultyFS
 		acknowledged int
@@ -105,27 +125,33 @@ func TestPowerLossKeepsWhatWasAcknowledged(t *testing.T) {
 		if i%10 == 9 {
 			check(t, m.Do(func(c *protocol.Laptop) error { c.Tidy(); return nil }))
 		}
+		if i%7 == 6 {
+			check(t, l.disk.use(func(db *db) error {
+				m.log.foldAt, l.disk.scrubAt, l.disk.commits = 0, 1, 0
+				return l.disk.doChores(db)
+			}))
+		}
 		if i%3 > 0 {
 			check(t, m.WaitAcknowledged(t.Context()))
 			acknowledged.Store(int64(len(typed)))
 		}
 	}
-	check(t, l.Close())
+	check(t, closeAll(l))
 	for i, c := range crashes {
 		l := openOn(t, c.fs)
 		if got := must(l.Manuscript("doc")).Text(); len(got) < c.acknowledged || !strings.HasPrefix(typed, got) {
 			t.Fatalf("crash %d of %d: %d characters, but %d were acknowledged", i, len(crashes), len(got), c.acknowledged)
 		}
-		check(t, l.Close())
+		check(t, closeAll(l))
 		clear(c.fs.files)
 	}
 }
 
 func TestFailingDiskAcknowledgesNothingAndRecovers(t *testing.T) {
-	for _, fault := range []string{"full", "sync"} {
+	for _, fault := range []string{"full", "sync", "full, shared", "sync, shared"} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
-			fs := newFaultyFS()
+			fs, fault := newFaultyFS(), fault[:4]
 			fail := func(on bool) { fs.set(func() { fs.full, fs.failSync = on && fault == "full", on && fault == "sync" }) }
 			afterCrash := func() (l *Laptop) {
 				var left *faultyFS

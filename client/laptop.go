@@ -138,7 +138,7 @@ func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 			return ErrLocked
 		}
 		if ids, err = db.list(prefix); err == nil {
-			err = db.size(len(d.laptops) + 1)
+			err = errors.Join(d.adopt(db, ids), db.size(len(d.laptops)+1))
 		}
 		if err == nil {
 			d.laptops[prefix] = true
@@ -157,9 +157,10 @@ func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 	l.timer = time.AfterFunc(time.Hour, func() { l.do(func() { l.timerAt = 0 }) })
 	for _, name := range slices.Sorted(maps.Keys(ids)) {
 		var writes [][]byte
-		err := d.use(func(db *db) (err error) { writes, err = db.read(ids[name]); return err })
+		var at place
+		err := d.use(func(db *db) (err error) { writes, at, err = db.read(ids[name]); return err })
 		if err == nil {
-			_, err = l.open(name, writes, place{ids[name], int64(len(writes))})
+			_, err = l.open(name, writes, at)
 		}
 		if err != nil {
 			if l.damaged == nil {

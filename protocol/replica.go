@@ -28,7 +28,7 @@ const (
 	backoff      = 50 * time.Millisecond
 	mostBackoff  = 5 * time.Second
 	retryRefused = 30 * time.Second
-	lazyFlush    = time.Second      // for entries that the service has anyway
+	lazyFlush    = 10 * time.Second // for entries that the service has anyway
 	tidyWithin   = 10 * time.Second // of a cut, at random, so that co-editors do not all do it at once
 	retryDisk    = time.Second
 )
