@@ -40,7 +40,7 @@ func OpenCatalog(ctx context.Context, stores []store.Store) (*Catalog, error) {
 				return nil, fmt.Errorf("partition %s: %w", partition, err)
 			}
 			for _, r := range found {
-				if r.ledger != nil {
+				if r.ledger != nil && r.ledger.Index > 0 { // or it was only asked about
 					c.recent[r.name], c.files[r.name] = r, fileOf(s, r.name)
 				}
 			}

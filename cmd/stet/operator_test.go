@@ -1,0 +1,130 @@
+package main
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/spf13/pflag"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/api"
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
+)
+
+// operate runs a command line, and returns what it prints or its error.
+func operate(line string) string {
+	var out bytes.Buffer
+	root.SetOut(&out)
+	defer root.SetOut(nil)
+	root.SetArgs(strings.Fields(line))
+	cmd, err := root.ExecuteC()
+	cmd.Flags().VisitAll(func(f *pflag.Flag) { f.Value.Set(f.DefValue); f.Changed = false })
+	if err != nil {
+		return "error: " + err.Error()
+	}
+	return out.String()
+}
+
+func TestTheOperatorsCommands(t *testing.T) {
+	s := apitest.New(t, 1).Start(server.Config{})
+	t.Chdir(t.TempDir())
+	t.Setenv("STET_SERVER", s.URLs[0])
+	t.Setenv("STET_TOKEN", "")
+	expect := func(line, want string) string {
+		t.Helper()
+		got := operate(line)
+		if !strings.Contains(got, want) || strings.HasPrefix(got, "error") != strings.HasPrefix(want, "error") {
+			t.Fatalf("stet %s:\n%s\nlacks %q", line, got, want)
+		}
+		return got
+	}
+	expect("list", "error: no token")
+	os.Mkdir("data", 0o700)
+	os.WriteFile("data/token", []byte(s.Admin), 0o600)
+	os.WriteFile("draft.md", []byte("# One\n\nIt *began*.\n"), 0o600)
+	expect("list --server http://elsewhere.invalid", "error: no token")
+
+	expect("create ..", "Manuscript")
+	expect("import novel/1 draft.md", "14 inserted")
+	expect("export novel/1 out.html", "")
+	expect("import novel/1 out.html --json", `"inserted":0,"deleted":0,"formatted":0`)
+	expect("export novel/1 --json", `{"insert":"began","attributes":{"italic":true}}`)
+	expect("export nothing", `error: there is no manuscript "nothing"`)
+	expect("list nov", "novel/1")
+	for _, name := range []string{"a", "b"} {
+		s.Synced(s.Laptop(client.Options{Name: name}), "novel/1")
+	}
+	expect("cut novel/1", "root/b")
+	expect("retire novel/1 "+apitest.JSON[api.Manuscript](expect("stat novel/1 --json", "pins")).Pins[0].Laptop, "LAPTOP")
+	expect("retire --everywhere root/b", "in 1 of 2 manuscripts")
+	shared := apitest.JSON[api.Shared](expect("share novel/1 --json", `"level":"read"`))
+	expect("delete novel/1 --token "+shared.Token, "error: this needs admin access")
+	expect("revoke --id "+shared.Token, shared.ID)
+	expect("revoke --list", shared.ID)
+	expect("list --token "+shared.Token, "error: the token has been revoked")
+	expect("status", "[0 1 2 3]")
+
+	expect("backup all.stet", "Backed up 2 manuscripts and 1 revocations")
+	expect("delete novel/1", "Deleted")
+	expect("restore all.stet --check", "Verified 2")
+	expect("restore draft.md --data new", "error: the backup is damaged")
+	expect("restore all.stet --data new", "Restored 2")
+	expect("restore all.stet --data new", "Changed nothing")
+	expect("backup later.stet", "Backed up")
+	expect("restore later.stet --data new", "error: store 1 is already")
+}
+
+func readDoc(name string) string {
+	return string(apitest.Must(os.ReadFile(filepath.Join("..", "..", "docs", name))))
+}
+
+func TestTheDashboardAndAlertsUseOnlyMetricsThatExist(t *testing.T) {
+	s := apitest.New(t, 1).Start(server.Config{})
+	node := apitest.Must(store.Start(s.Ctx, store.NodeConfig{Dir: t.TempDir()}))
+	defer node.Close()
+	others := prometheus.NewRegistry()
+	others.MustRegister(append(node.Metrics(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))...)
+	exists := map[string]bool{}
+	for _, family := range apitest.Must(prometheus.Gatherers{s.Servers[0].Metrics(), others}.Gather()) {
+		if family.Metric[0].Histogram != nil {
+			exists[family.GetName()+"_bucket"] = true
+		} else {
+			exists[family.GetName()] = true
+		}
+	}
+	apitest.JSON[map[string]any](readDoc("grafana.json"))
+	for _, file := range []string{"grafana.json", "alerts.yml"} {
+		used := regexp.MustCompile(`\b(stet|process|go)_\w+`).FindAllString(readDoc(file), -1)
+		for _, name := range used {
+			if !exists[name] {
+				t.Errorf("%s uses %s", file, name)
+			}
+		}
+		if len(used) < 10 {
+			t.Errorf("%s uses only %q", file, used)
+		}
+	}
+}
+
+func TestTheOperatingGuideUsesOnlyFlagsThatExist(t *testing.T) {
+	guide := strings.ReplaceAll(readDoc("operating.md"), "\\\n", "")
+	for _, line := range regexp.MustCompile("[ `(]stet ([a-z]+)([^`\n]*)").FindAllStringSubmatch(guide, -1) {
+		cmd, _, err := root.Find(line[1:2])
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, flag := range regexp.MustCompile(` --([a-z-]+)`).FindAllStringSubmatch(line[2], -1) {
+			if cmd.Flags().Lookup(flag[1]) == nil {
+				t.Errorf("stet %s has no%s", line[1], flag[0])
+			}
+		}
+	}
+}
