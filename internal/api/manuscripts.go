@@ -26,7 +26,7 @@ const comments = "/comments"
 const (
 	defaultPage = 200
 	maxPage     = 1000
-	readers     = 16 // of files' heads at a time, for one request
+	readers     = 64 // of files' heads at a time, for one request
 )
 
 // A Page is part of the list of manuscripts.

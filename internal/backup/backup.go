@@ -27,7 +27,7 @@ var Revocations = store.Log{Kind: store.Setting, Name: "revocations"}
 
 // How many manuscripts are in flight. A backup shares the stores with edits; a restore has them to itself.
 const (
-	readers = 8
+	readers = 32
 	writers = 64
 )
 

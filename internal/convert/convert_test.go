@@ -83,7 +83,7 @@ func TestNothingHostileIsImported(t *testing.T) {
 
 func TestBadInputIsAnError(t *testing.T) {
 	for f, inputs := range map[*Format][]string{
-		Markdown: {"\xff", strings.Repeat(">", 1<<20), strings.Repeat("- ", 1<<19) + "x"},
+		Markdown: {"\xff", strings.Repeat(">", 1<<20), strings.Repeat("- ", 1<<19) + "x", strings.Repeat("_a* ", 1<<18), strings.Repeat("[a]: b\n", 1<<16)},
 		HTML:     {strings.Repeat("<div>", 1<<16)},
 		Delta:    {`{`, `[{"retain":1}]`, `[{"insert":{"image":"x"}}]`},
 	} {

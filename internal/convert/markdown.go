@@ -2,6 +2,7 @@ package convert
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -10,19 +11,66 @@ import (
 	"unicode/utf8"
 
 	"github.com/yuin/goldmark"
+	"github.com/yuin/goldmark/ast"
 	"github.com/yuin/goldmark/extension"
+	"github.com/yuin/goldmark/parser"
 	"github.com/yuin/goldmark/renderer/html"
+	"github.com/yuin/goldmark/text"
+	"github.com/yuin/goldmark/util"
 
 	"github.com/stetsync/stet/delta"
 )
 
 // Markdown is read by way of HTML, which lets its raw HTML through to the one place where that is made harmless.
-var commonMark = goldmark.New(goldmark.WithExtensions(extension.Strikethrough, extension.Table), goldmark.WithRendererOptions(html.WithUnsafe()))
+var commonMark = goldmark.New(
+	goldmark.WithExtensions(extension.Strikethrough, extension.Table),
+	goldmark.WithRendererOptions(html.WithUnsafe()),
+	goldmark.WithParserOptions(
+		parser.WithInlineParsers(util.Prioritized(meter{}, 0)),
+		parser.WithParagraphTransformers(util.Prioritized(meter{}, 0)),
+	),
+)
+
+// A meter stops the parser before hostile input can keep it busy for long. Its time is quadratic within a paragraph:
+// 100 kB of "_a* " takes seconds. So each marker is charged its paragraph's length, and so is each line.
+type meter struct{}
+
+const budget = 1 << 32 // some seconds at worst, and several times what a book with a mark on every word needs
+
+var (
+	spentKey   = parser.NewContextKey()
+	errTangled = errors.New("its paragraphs are too long for so many marks; break them up, or import HTML")
+)
+
+func (meter) charge(block ast.Node, times int, pc parser.Context) {
+	if lines := block.Lines(); lines.Len() > 0 {
+		spent := pc.ComputeIfAbsent(spentKey, func() any { return new(int64) }).(*int64)
+		if *spent += int64(times) * int64(lines.At(lines.Len()-1).Stop-lines.At(0).Start); *spent > budget {
+			panic(errTangled) // goldmark has no other way out
+		}
+	}
+}
+
+func (meter) Trigger() []byte { return []byte("*_~[]") }
+
+func (m meter) Parse(block ast.Node, _ text.Reader, pc parser.Context) ast.Node {
+	m.charge(block, 1, pc)
+	return nil
+}
+
+func (m meter) Transform(p *ast.Paragraph, _ text.Reader, pc parser.Context) {
+	m.charge(p, p.Lines().Len(), pc)
+}
 
 // maxPrefix bounds the markers at the start of a line, and with them how deep quotes and lists can nest.
 const maxPrefix = 200
 
-func parseMarkdown(b []byte) (delta.Delta, error) {
+func parseMarkdown(b []byte) (_ delta.Delta, err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("%v", p)
+		}
+	}()
 	b = bytes.ReplaceAll(b, []byte("\r\n"), []byte("\n"))
 	for l := range bytes.Lines(b) {
 		prefix := l[:len(l)-len(bytes.TrimLeft(l, ">-+*0123456789.) \t"))]
@@ -120,7 +168,7 @@ func inlineMarkdown(d delta.Delta, ifEmpty string) string {
 		return ifEmpty
 	}
 	var out strings.Builder
-	possible := true
+	possible := len(d) < 1000 // reading it back must stay cheap
 	nest(d, func(kind int, address string, opening bool) {
 		switch m := inlineMarks[kind]; {
 		case m.markdown != "":
@@ -144,8 +192,10 @@ func inlineMarkdown(d delta.Delta, ifEmpty string) string {
 	if len(d) == 1 && len(d[0].Attributes) == 0 {
 		return written
 	}
-	if back, err := parseMarkdown([]byte(written)); err == nil && possible && back.Equal(append(slices.Clip(d), delta.Op{Insert: "\n"})) {
-		return written
+	if possible {
+		if back, err := parseMarkdown([]byte(written)); err == nil && back.Equal(append(slices.Clip(d), delta.Op{Insert: "\n"})) {
+			return written
+		}
 	}
 	return guardEnds(inlineHTML(d, escapeMarkdown))
 }
