@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
@@ -118,17 +117,15 @@ func edit(d *text.Doc, by text.Author, s script.Step) []text.Edit {
 	return get(d.Mark(by, s.At, s.Len, delta.Attribute{Type: s.Type, Name: name, Value: value}))
 }
 
-// follow applies a recorded log to a new replica. It stops before each cut to yield the replica and the cut's pins.
-func follow(d *text.Doc, windows []window) iter.Seq[[]uint32] {
-	return func(yield func([]uint32) bool) {
-		for i, w := range windows {
-			if i > 0 {
-				yield(w.pins)
-				get(d.Compact(w.pins))
-			}
-			for _, e := range w.edits {
-				check(d.Apply(e))
-			}
+// follow applies a recorded log to a new replica, and calls beforeCut with the pins of each cut.
+func follow(d *text.Doc, windows []window, beforeCut func(pins []uint32)) {
+	for i, w := range windows {
+		if i > 0 {
+			beforeCut(w.pins)
+			get(d.Compact(w.pins))
+		}
+		for _, e := range w.edits {
+			check(d.Apply(e))
 		}
 	}
 }

@@ -32,10 +32,8 @@ func speed(o manuscript.Options) {
 	p.record = true
 	p.play(all)
 	verify(p.doc.Delta(), p.windows)
-	fmt.Printf("apply the log as remote edits, with its cuts: %v\n", repeat(3, func() {
-		for range follow(text.New(), p.windows) {
-		}
-	}))
+	apply := repeat(3, func() { follow(text.New(), p.windows, func([]uint32) {}) })
+	fmt.Printf("apply the log as remote edits, with its cuts: %v\n", apply)
 	cutting(p.windows)
 	backlog(all)
 
@@ -52,8 +50,8 @@ func speed(o manuscript.Options) {
 		if r.SHA256 != sum {
 			log.Fatalf("%s ends with another text", r.Peer)
 		}
-		fmt.Printf("%s %s: apply %.1f s (%.0f times ours), open %.2f s (%.0f and %.0f times ours), %d kB, %d MB of memory\n", r.Peer, r.Form,
-			r.Apply, r.Apply/write.median(), r.Load, r.Load/open.median(), r.Load/openStored.median(), r.Bytes/1000, r.Memory/1e6)
+		fmt.Printf("%s %s: apply %.1f s (%.1f times our write, %.1f our apply), open %.2f s (%.1f and %.1f times ours), %d kB, %d MB\n",
+			r.Peer, r.Form, r.Apply, r.Apply/write.median(), r.Apply/apply.median(), r.Load, r.Load/open.median(), r.Load/openStored.median(), r.Bytes/1000, r.Memory/1e6)
 	}
 }
 
@@ -91,7 +89,7 @@ func opening(name string, snapshot []byte) sample {
 func cutting(windows []window) {
 	var compact, quick, small, open sample
 	d := text.New()
-	for pins := range follow(d, windows) {
+	follow(d, windows, func(pins []uint32) {
 		if left := len(windows) - int(d.Cut()); left > 4 && left <= 25 {
 			c := d.Clone()
 			var snapshot []byte
@@ -101,7 +99,7 @@ func cutting(windows []window) {
 			small = append(small, took+timed(func() { c.SnapshotSmall() }))
 			open = append(open, timed(func() { get(text.Load(snapshot)).Delta() }))
 		}
-	}
+	})
 	fmt.Printf("open after a cut: %v\n", open)
 	for i, s := range []sample{compact, quick, small} {
 		fmt.Printf("Compact%s: %v, %.1f opens\n", []string{"", " and Snapshot", " and SnapshotSmall"}[i], s, s.median()/open.median())
