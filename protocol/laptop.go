@@ -109,7 +109,8 @@ type Laptop struct {
 	salvages    int   // and those that start a salvage
 	flights     []int // pairs: the items and the bytes of each push that is not yet saved
 
-	disk disk
+	pasts []*past // from which the salvages in the outbox were made, unless it has restarted since
+	disk  disk
 
 	phase   phase
 	greeted bool
@@ -243,7 +244,9 @@ func (l *Laptop) tally(kind Kind, n int) {
 	case Edits:
 		l.edits += n
 	case Salvage:
-		l.salvages += n
+		if l.salvages += n; l.salvages == 0 {
+			l.pasts = nil
+		}
 	}
 }
 

@@ -3,7 +3,6 @@ package protocol
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/stetsync/stet/delta"
@@ -15,6 +14,7 @@ type salvage struct {
 	nonce uint64
 	copy  delta.Delta // what the laptop showed
 	parts []remake
+	pasts []*past // that the parts come from
 }
 
 // A remake brings back one part of a laptop's history.
@@ -23,60 +23,48 @@ type remake struct {
 	edits []text.Edit
 }
 
+// A past is what a laptop held when it had to salvage.
+type past struct {
+	id       uint64
+	logged   State   // without the outbox
+	own      Archive // its copy of the log
+	outbox   []item
+	shown    delta.Delta
+	diverged bool
+}
+
+// keptPasts bounds the pasts that wait in memory for their salvage to be logged.
+const keptPasts = 4
+
 // salvage remakes, as new edits on next, all that the laptop shows and the log lacks. It changes nothing else.
 //
 // It goes through its own history again, and asks of each edit whether the log has it. Those that it surely lacks are
-// made again as they were, and texts are compared only to find their places. Comparing has to say what is missing
-// only where the history does not reach, or the log has part of an earlier salvage.
-//
-// The log that the laptop has read, each earlier salvage in its outbox, and its own edits are remade one by one. So if
-// another laptop is quicker with one of them, it is still known which edits that makes needless.
+// made again as they were, and texts are compared only to find their places. If another laptop is quicker with some
+// of them, it starts again from the same past. Comparing has to say what is missing only where the history does not
+// reach, or after a restart has forgotten that past.
 func (l *Laptop) salvage(next State, answer Archive, byLog bool, v verdict) (s salvage, err error) {
 	s.nonce = l.options.Random()
 	if !v.diverged && !slices.ContainsFunc(l.outbox[v.logged:], func(it item) bool { return it.kind == Edits }) {
 		return s, nil
 	}
 	s.copy = l.state.Doc.Delta()
-	old, claimed := l.state.Ledger, next.Ledger.reach()
-	r := &review{next: next.Ledger, held: maps.Clone(claimed)}
-
-	// remakeAll remakes what has been reviewed since the last call, which is all of the given reach.
-	remakeAll := func(mine reach) {
-		patch := r.remake(next.Doc)
-		edits, failure := next.Doc.Edit(text.Author{Replica: replicaID(l.id, s.nonce), Types: withTypesOf(patch, l.options.Types)}, patch)
-		if err = cmp.Or(err, failure); len(edits) > 0 {
-			s.parts = append(s.parts, remake{claimed.claim(mine), edits})
-		}
+	r := &review{next: next, held: next.Ledger.reach(), claimed: next.Ledger.reach(), replica: replicaID(l.id, s.nonce), types: l.options.Types}
+	if !byLog {
+		r.answer = &answer
 	}
-	if shared := old.shared(r.held); v.diverged && shared < old.Index {
-		r.log(l, shared, answer, byLog)
-		remakeAll(old.reach())
+	if !v.diverged {
+		s.pasts = slices.Clone(l.pasts)
 	}
-
-	r.watch(l.state.Doc.Logged())
-	mine, count := reach{}, l.row(old).Count
-	for i := range l.outbox {
-		it, number, wasRemade := &l.outbox[i], count+uint64(i)+1, r.remade > 0
-		switch it.kind {
-		case Salvage:
-			remakeAll(mine)
-			clear(mine)
-			r.salvage(it.replica, number, it.remade, it.lost)
-			mine.include(it.lost)
-		case Edits:
-			r.turn(r.fate(cmp.Or(l.former, l.id), it.replica, number))
-			_ = r.doc.Overlay(it.edit) // if it fails, the last comparison makes up for it
-			if !wasRemade {
-				mine.extend(it.replica, number)
-			} else if r.remade == 0 {
-				remakeAll(mine)
-				clear(mine)
-			}
-		}
+	for _, p := range s.pasts {
+		r.review(p)
 	}
-	r.finish(s.copy)
-	if remakeAll(mine); err != nil {
-		return s, fmt.Errorf("salvaging: %w", err)
+	before := len(r.parts)
+	now := &past{cmp.Or(l.former, l.id), State{l.state.Ledger, l.state.Doc.Logged()}, l.disk.all(), slices.Clone(l.outbox), s.copy, v.diverged}
+	if r.review(now); len(r.parts) > before && len(s.pasts) < keptPasts {
+		s.pasts = append(s.pasts, now)
+	}
+	if s.parts = r.parts; r.err != nil {
+		return s, fmt.Errorf("salvaging: %w", r.err)
 	}
 	return s, nil
 }
@@ -90,32 +78,69 @@ const (
 	missing
 )
 
-// A review replays a laptop's history, and sorts its edits by their fate in the next log.
+// A review replays a laptop's history, sorts its edits by their fate in the next log, and remakes what that lacks.
 type review struct {
 	changes
-	next *Ledger
-	held reach
-	base *delta.Delta // if set, all that is not in it is in doubt
+	next    State
+	answer  *Archive // the next log, if it came with a snapshot
+	replica uint64
+	types   text.Types
+	held    reach        // by the next log, or dealt with by now
+	claimed reach        // by the next log, or by the parts
+	base    *delta.Delta // if set, all that is not in it is in doubt
+	parts   []remake
+	err     error
 
 	// So many more edits of this writer's belong to a salvage, and share a fate.
 	remade, remaker uint64
 	remadeFate      fate
 }
 
-// log replays the entries that the laptop has read beyond the shared ones, as far as it still has them.
-func (r *review) log(l *Laptop, shared uint64, answer Archive, byLog bool) {
-	own := l.disk.all()
-	from := max(shared, own.Base)
-	if r.entries(own, from) != nil {
-		from = l.state.Ledger.Index
-		r.watch(l.state.Doc.Logged())
+// review remakes, one by one, the log that the laptop had read, each salvage in its outbox, and its own edits.
+func (r *review) review(p *past) {
+	ledger := p.logged.Ledger
+	if shared := ledger.shared(r.held); p.diverged && shared < ledger.Index {
+		r.log(p, shared)
+		r.remake(ledger.reach())
+	}
+	r.watch(p.logged.Doc.Clone())
+	mine, count := reach{}, ledger.member(p.id).Count
+	for i := range p.outbox {
+		it, number, wasRemade := &p.outbox[i], count+uint64(i)+1, r.remade > 0
+		switch it.kind {
+		case Salvage:
+			r.remake(mine)
+			r.salvage(it.replica, number, it.remade, it.lost)
+			mine.include(it.lost)
+		case Edits:
+			r.turn(r.fate(p.id, it.replica, number))
+			_ = r.doc.Overlay(it.edit) // if it fails, the last comparison makes up for it
+			if !wasRemade {
+				mine.extend(it.replica, number)
+			} else if r.remade == 0 {
+				r.remake(mine)
+			}
+		}
+	}
+	r.finish(p.shown)
+	r.remake(mine)
+}
+
+// log replays the entries that the laptop had read beyond the shared ones, as far as it still had them.
+func (r *review) log(p *past, shared uint64) {
+	from := max(shared, p.own.Base)
+	if r.entries(p.own, from) != nil {
+		from = p.logged.Ledger.Index
+		r.watch(p.logged.Doc.Clone())
 	}
 	if r.remade = 0; from == shared {
 		return
 	}
-	r.base = new(delta.Delta) // its history starts too late, but the service's may not
-	if then, err := answer.At(shared); err == nil && !byLog && l.state.Ledger.Has(then.Ledger.Position()) {
-		*r.base = then.Doc.Delta()
+	r.base = new(delta.Delta)
+	if r.answer != nil { // the service's history may reach further back
+		if then, err := r.answer.At(shared); err == nil && p.logged.Ledger.Has(then.Ledger.Position()) {
+			*r.base = then.Doc.Delta()
+		}
 	}
 }
 
@@ -142,32 +167,43 @@ func (r *review) entries(own Archive, from uint64) error {
 	})
 }
 
-// remake returns the patch to theirs that adds the changes so far, and starts afresh.
-func (r *review) remake(theirs *text.Doc) (patch delta.Delta) {
-	if r.fold(); r.base == nil && len(r.undo[doubtful]) == 0 {
-		return nil
+// remake makes a part of the changes so far, which amount to the given reach, and empties both.
+func (r *review) remake(mine reach) {
+	if r.fold(); r.base != nil || len(r.undo[doubtful]) > 0 {
+		onto := r.next.Doc.Delta()
+		base, sure := delta.Compose(r.before, r.undo[doubtful]), delta.Compose(r.before, r.undo[missing])
+		if r.base != nil {
+			base = *r.base
+		}
+		var guess delta.Delta
+		if !base.Equal(sure) {
+			guess = delta.Restore(base, sure, onto)
+		}
+		if mine[guesses] = 0; len(guess) > 0 {
+			mine[guesses] = r.claimed[guesses] + 1
+		}
+		patch := delta.Compose(guess, delta.Rebase(sure, delta.Invert(r.undo[missing], r.before), delta.Compose(onto, guess)))
+		edits, err := r.next.Doc.Edit(text.Author{Replica: r.replica, Types: withTypesOf(patch, r.types)}, patch)
+		if r.err = cmp.Or(r.err, err); len(edits) > 0 {
+			r.parts = append(r.parts, remake{r.claimed.claim(mine), edits})
+		}
 	}
-	onto, mine := theirs.Delta(), r.before
-	base, sure := delta.Compose(mine, r.undo[doubtful]), delta.Compose(mine, r.undo[missing])
-	if r.base != nil {
-		base = *r.base
-	}
-	if !base.Equal(sure) {
-		patch = delta.Restore(base, sure, onto)
-	}
-	patch = delta.Compose(patch, delta.Rebase(sure, delta.Invert(r.undo[missing], mine), delta.Compose(onto, patch)))
+	r.held.claim(mine)
 	r.base = nil
 	clear(r.undo[:])
-	return patch
+	clear(mine)
 }
 
 // salvage notes that the next edits were themselves made by a salvage.
 func (r *review) salvage(replica, number, edits uint64, lost []Stretch) {
 	r.remade, r.remaker, r.remadeFate = edits, replica, doubtful
-	if r.held[replica] >= number || !r.held.touches(lost) {
+	switch {
+	case r.held[replica] >= number: // the log has its start, so its claim says nothing about the rest
 		r.remadeFate = missing
-	} else if r.held.covers(lost) {
+	case r.held.covers(lost):
 		r.remadeFate = present
+	case !r.held.touches(lost):
+		r.remadeFate = missing
 	}
 }
 
@@ -180,8 +216,8 @@ func (r *review) fate(laptop, replica, number uint64) fate {
 		return present
 	}
 	// The ledger remembers only so many writers, and so many laptops that have gone.
-	m := r.next.member(laptop)
-	if len(m.writers) > 0 && number < m.writers[0].first || m.Count+1 < number && len(r.next.Members) > keptGone {
+	m := r.next.Ledger.member(laptop)
+	if len(m.writers) > 0 && number < m.writers[0].first || m.Count+1 < number && len(r.next.Ledger.Members) > keptGone {
 		return min(f, doubtful)
 	}
 	return f
@@ -267,7 +303,10 @@ func (l *Laptop) swapOutbox(s salvage, v verdict) {
 	l.forked = (l.forked || v.forked) && l.former == 0
 	l.former, l.nonce, l.replica = 0, s.nonce, replicaID(l.id, s.nonce)
 	l.outbox, l.edits, l.salvages, l.saved, l.sent, l.holds, l.left = nil, 0, 0, 0, 0, NoCut, false
-	l.disk.replace = true
+	l.disk.replace, l.pasts = true, nil
+	if len(s.parts) > 0 {
+		l.pasts = s.pasts
+	}
 	l.confirm()
 	var edits []text.Edit
 	for _, part := range s.parts {

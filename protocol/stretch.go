@@ -14,6 +14,9 @@ type Stretch struct {
 	After, Last uint64
 }
 
+// guesses stands for the salvages that went by comparing texts. Each claims the next one, so no two are made at once.
+const guesses = 0
+
 // keptStretches bounds those of one salvage, and those that a ledger remembers.
 const keptStretches = 512
 
@@ -79,7 +82,8 @@ func (r reach) touches(list []Stretch) bool {
 }
 
 func (r reach) covers(list []Stretch) bool {
-	return !slices.ContainsFunc(list, func(s Stretch) bool { return r[s.Of] < s.Last })
+	lacks := func(s Stretch) bool { return s.Of != guesses && r[s.Of] < s.Last }
+	return !slices.ContainsFunc(list, lacks) && slices.ContainsFunc(list, func(s Stretch) bool { return s.Of != guesses })
 }
 
 // overlaps reports whether the log already holds any of what the items after the given number would bring.

@@ -13,6 +13,7 @@ const (
 	flushBytes   = 1 << 20  // of entries in memory are written to the file without waiting for the round
 	maxUnflushed = 32 << 20 // beyond it, large pushes wait for the file
 	manyWrites   = 32       // to a file, of nothing but laptops coming and going
+	checkRounds  = 16       // between looks at the file of a manuscript that is open but idle
 	retryJob     = 500 * time.Millisecond
 	lastTick     = 1 << 30 // a cut restarts the clock long before it runs out
 )
@@ -47,6 +48,7 @@ type manuscript struct {
 	notedSafe int           // the same, once that commit is saved
 	owed      uint64        // what must be in the file before this round ends
 	flushAt   time.Duration // its turn in the round
+	quiet     int           // rounds for which it has been clean, since its file was last looked at
 	used      bool          // in this round
 
 	edits   uint64        // in the window, when last looked at
@@ -252,6 +254,8 @@ func (m *manuscript) startRound() (idle bool) {
 		m.flushed == m.owner.Ledger().Index && len(m.calls)+len(m.answering) == 0
 	if m.used = false; idle {
 		m.discard()
+	} else if m.quiet++; !m.clean {
+		m.quiet = 0
 	}
 	return idle
 }
@@ -281,6 +285,9 @@ func (m *manuscript) tend(now time.Duration) {
 		m.cut()
 	case m.flushed < m.index && p.flushing < flushers &&
 		(turn && m.flushed < m.owed || m.unlisted() || len(m.owner.Tail(m.flushed).Data) > flushBytes):
+		m.work(0)
+	case turn && m.quiet >= checkRounds && m.flushed > 0 && p.flushing < flushers:
+		m.quiet, m.head = 0, nil // if the file has gone back in time, laptops that are here can still make up for it
 		m.work(0)
 	}
 }

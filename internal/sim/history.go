@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/script"
@@ -34,9 +35,10 @@ type history struct {
 // An entry knows the log that leads to it.
 type entry struct {
 	protocol.Entry
-	at     protocol.Position
-	parent *entry
-	lines  []replay.Line // of the whole log since it was last erased
+	at      protocol.Position
+	parent  *entry
+	lines   []replay.Line // of the whole log since it was last erased
+	reading delta.Delta   // of those lines, once it has been asked for
 }
 
 type edit struct {
@@ -177,16 +179,21 @@ func (h *history) grow(next *protocol.Entry) {
 	case protocol.Erase:
 		h.erase(e)
 	}
+	if len(e.Edits) == 0 && e.Kind != protocol.Erase {
+		e.reading = e.parent.reading
+	}
 }
 
 // in reports whether the log up to an entry holds the edit.
 func (e *edit) in(log *entry) bool { return slices.ContainsFunc(e.logged, log.follows) }
 
 func (h *history) erase(e *entry) {
+	var typed strings.Builder // a long paste is split, even within a word
 	for _, line := range e.lines {
-		for _, s := range wordsIn(line.Text) {
-			h.word(s).erased = true
-		}
+		typed.WriteString(line.Text)
+	}
+	for _, s := range wordsIn(typed.String()) {
+		h.word(s).erased = true
 	}
 	e.lines = nil
 }
@@ -200,6 +207,9 @@ func (h *history) word(s string) *word {
 
 // read returns the never-compacted replay of the log up to an entry, with some unsent edits.
 func (h *history) read(log *entry, unsent []text.Edit) delta.Delta {
+	if len(unsent) == 0 && log.reading != nil {
+		return log.reading
+	}
 	doc, lines := replay.New(), slices.Clip(log.lines)
 	for i := range unsent {
 		lines = append(lines, script.EditLine("", "", &unsent[i]))
@@ -212,7 +222,11 @@ func (h *history) read(log *entry, unsent []text.Edit) delta.Delta {
 	if invalid := doc.Invalid(); len(invalid) > 0 {
 		h.w.fail("%s has an invalid edit: %v", h.name, invalid[0])
 	}
-	return doc.Read()
+	reading := doc.Read()
+	if len(unsent) == 0 {
+		log.reading = reading
+	}
+	return reading
 }
 
 func (w *world) wentBack() {
