@@ -28,8 +28,10 @@ const (
 	backoff      = 50 * time.Millisecond
 	mostBackoff  = 5 * time.Second
 	retryRefused = 30 * time.Second
-	lazyFlush    = 10 * time.Second // for entries that the service has anyway
-	tidyWithin   = 10 * time.Second // of a cut, at random, so that co-editors do not all do it at once
+	lazyFlush    = 10 * time.Second   // for entries that the service has anyway
+	tidyWithin   = 10 * time.Second   // of a cut, at random, so that co-editors do not all do it at once
+	tidyPerByte  = time.Second / 2000 // more, so that a large manuscript is not rewritten at every cut
+	mostTidy     = 3 * time.Minute
 	retryDisk    = time.Second
 )
 
@@ -400,7 +402,7 @@ func (r *Replica) tend(d *open, now time.Duration) {
 	case !d.Untidy():
 		d.tidy = 0
 	case d.tidy == 0:
-		d.tidy = now + r.jitter(tidyWithin)
+		d.tidy = now + r.jitter(min(tidyWithin+time.Duration(d.disk.size)*tidyPerByte, mostTidy))
 	case now >= d.tidy:
 		d.Tidy()
 		d.tidy = 0

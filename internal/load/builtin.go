@@ -174,8 +174,8 @@ func (b *Builtin) stage(ctx context.Context, r *run) (iter.Seq[event], time.Dura
 		}
 		c := &cast{docPlan: p, doc: r.newDoc(fmt.Sprint(b.Prefix, i), p.busy), rng: rand.New(rand.NewPCG(b.Seed, uint64(i)+1))}
 		hire := func(role string, n int) (laptops []*laptop) {
-			for j := range n {
-				laptops = append(laptops, r.newLaptop(fmt.Sprintf("%s-%d-%d", role, i, j)))
+			for j := range n { // on a shared disk, one laptop's snapshot would hold up keystrokes that no real one does
+				laptops = append(laptops, r.newLaptop(fmt.Sprintf("%s-%d-%d", role, i, j), fmt.Sprint(role, p.full)))
 			}
 			return laptops
 		}

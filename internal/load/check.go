@@ -68,7 +68,7 @@ func (r *run) check() {
 	var output sync.Mutex
 	reachable, giveUp := context.WithCancel(r.ctx)
 	defer giveUp()
-	replaying := make(chan struct{}, min(runtime.GOMAXPROCS(0), 8)) // a long history takes much memory
+	replaying := make(chan struct{}, min(runtime.GOMAXPROCS(0), 4)) // a long history takes much memory
 	parallel(r.ctx, 32, r.docs, func(d *doc) {
 		stored, err := r.readAfresh(reachable, checker, d.name)
 		if err != nil {

@@ -76,7 +76,7 @@ func (f *Footprint) stage(ctx context.Context, r *run) (iter.Seq[event], time.Du
 		defer stop()
 		b := &book{r.newDoc(fmt.Sprint("book-", o.Seed), false), map[string]*laptop{}, next}
 		for _, name := range append([]string{manuscript.Away}, manuscript.Writers...) {
-			b.laptops[name] = r.newLaptop(fmt.Sprint(name, "-", o.Seed))
+			b.laptops[name] = r.newLaptop(fmt.Sprint(name, "-", o.Seed), "")
 		}
 		books = append(books, b)
 	}

@@ -73,12 +73,13 @@ type action struct {
 	made, start time.Duration
 }
 
-// newLaptop is called by one goroutine only.
-func (r *run) newLaptop(name string) *laptop {
-	if len(r.laptops)%r.LaptopsPerDisk == 0 {
-		r.newDisk()
+// newLaptop is called by one goroutine only. Laptops share disks only within their group.
+func (r *run) newLaptop(name, group string) *laptop {
+	if d := r.filling[group]; d == nil || d.laptops == r.LaptopsPerDisk {
+		r.filling[group] = r.newDisk()
 	}
-	l := &laptop{run: r, name: name, stripe: &r.stripes[len(r.laptops)%len(r.stripes)], disk: r.disks[len(r.disks)-1], seats: map[string]*seat{}}
+	r.filling[group].laptops++
+	l := &laptop{run: r, name: name, stripe: &r.stripes[len(r.laptops)%len(r.stripes)], disk: r.filling[group], seats: map[string]*seat{}}
 	r.laptops = append(r.laptops, l)
 	r.count("laptops", 1)
 	return l
@@ -86,9 +87,10 @@ func (r *run) newLaptop(name string) *laptop {
 
 // A disk is a database that is opened when it is first needed.
 type disk struct {
-	dir    string
-	mu     sync.Mutex
-	opened *client.Disk
+	dir     string
+	laptops int
+	mu      sync.Mutex
+	opened  *client.Disk
 }
 
 func (r *run) newDisk() *disk {

@@ -20,16 +20,17 @@ type monitor struct {
 }
 
 type watched struct {
-	role, url string
-	last      map[string]float64 // the latest reading
-	cpu       float64            // seconds used since the first
-	restarts  int
+	role, url    string
+	last         map[string]float64 // the latest reading
+	cpu, written float64            // seconds and bytes, since the first
+	restarts     int
 }
 
 const (
 	metricCPU     = "process_cpu_seconds_total"
 	metricStarted = "process_start_time_seconds"
 	metricMemory  = "process_resident_memory_bytes"
+	metricWritten = "stet_store_written_bytes_total"
 	metricDisk    = "stet_store_disk_bytes"
 )
 
@@ -61,9 +62,11 @@ func (m *monitor) sample(ctx context.Context) map[string]float64 {
 			case n.last == nil:
 			case now[metricCPU] < n.last[metricCPU] || now[metricStarted] > n.last[metricStarted]+1:
 				n.cpu += now[metricCPU] // less what the old process used after its last reading
+				n.written += now[metricWritten]
 				n.restarts++
 			default:
 				n.cpu += now[metricCPU] - n.last[metricCPU]
+				n.written += now[metricWritten] - n.last[metricWritten]
 			}
 			n.last = now
 		})
@@ -74,6 +77,7 @@ func (m *monitor) sample(ctx context.Context) map[string]float64 {
 		totals[n.role+"_cpu_s"] += n.cpu
 		totals[n.role+"_mb"] += n.last[metricMemory] / 1e6
 		totals["store_disk_mb"] += n.last[metricDisk] / 1e6
+		totals["store_written_mb"] += n.written / 1e6
 		totals["node_restarts"] += float64(n.restarts)
 	}
 	return totals

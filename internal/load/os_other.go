@@ -2,5 +2,5 @@
 
 package load
 
-func cpuSeconds() float64 { return 0 }
-func fileLimit() int      { return 1 << 20 }
+func used() (cpu, written float64) { return 0, 0 }
+func fileLimit() int               { return 1 << 20 }

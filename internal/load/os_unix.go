@@ -7,10 +7,11 @@ import (
 	"time"
 )
 
-func cpuSeconds() float64 {
+// used returns the CPU seconds that this process has used, and the bytes that it has sent to disks.
+func used() (cpu, written float64) {
 	var u syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u) // it cannot fail for oneself
-	return time.Duration(u.Utime.Nano() + u.Stime.Nano()).Seconds()
+	return time.Duration(u.Utime.Nano() + u.Stime.Nano()).Seconds(), 512 * float64(u.Oublock)
 }
 
 func fileLimit() int {

@@ -77,6 +77,7 @@ type run struct {
 	laptops []*laptop
 	docs    []*doc
 	disks   []*disk
+	filling map[string]*disk // by group
 	summary *Summary
 }
 
@@ -103,7 +104,7 @@ func Run(ctx context.Context, cfg Config, w Workload) (*Summary, error) {
 }
 
 func newRun(ctx context.Context, cfg Config) (r *run, err error) {
-	r = &run{Config: cfg, origin: time.Now(), summary: newSummary()}
+	r = &run{Config: cfg, origin: time.Now(), filling: map[string]*disk{}, summary: newSummary()}
 	r.summary.Shards, r.summary.Highest["laptops_per_disk"] = []Shard{cfg.Shard}, float64(cfg.LaptopsPerDisk)
 	if r.dir, err = os.MkdirTemp(cfg.Dir, "stet-load-"); err != nil {
 		return nil, err
@@ -292,7 +293,8 @@ func (r *run) watchCosts(length time.Duration) {
 	m := newMonitor(nodes, r.TLS)
 	defer m.http.CloseIdleConnections()
 	own := func() map[string]float64 {
-		used := map[string]float64{"load_cpu_s": cpuSeconds()}
+		cpu, written := used()
+		used := map[string]float64{"load_cpu_s": cpu, "load_written_bytes": written}
 		for i := range r.stripes {
 			used["sent_bytes"] += float64(r.stripes[i].sent.Load())
 			used["received_bytes"] += float64(r.stripes[i].received.Load())

@@ -66,7 +66,7 @@ func (s *Script) Size(shard Shard) int { return len(s.laptops(shard)) }
 func (s *Script) stage(ctx context.Context, r *run) (iter.Seq[event], time.Duration, error) {
 	laptops, docs := map[string]*laptop{}, map[string]*doc{}
 	for _, name := range slices.Sorted(maps.Keys(s.laptops(r.Shard))) {
-		laptops[name] = r.newLaptop(name)
+		laptops[name] = r.newLaptop(name, "")
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.docs)) {
 		if r.Shard.has(s.docs[name]) {

@@ -199,6 +199,8 @@ func (s *Summary) WriteResult(w io.Writer) error {
 	l.add("deliveries_per_core_s", math.Round(deliveries/cores))
 	l.add("sent_bytes_per_edit", s.Counts["sent_bytes"]/s.Counts["edits"])
 	l.add("received_bytes_per_edit", s.Counts["received_bytes"]/s.Counts["edits"])
+	l.add("store_disk_bytes_per_edit", 1e6*s.Highest["store_written_mb"]/s.Counts["edits"])
+	l.add("laptop_disk_bytes_per_edit", s.Counts["load_written_bytes"]/s.Counts["edits"])
 	counts("load_cores", "laptops", "manuscripts", "reads", "logged", "late_merges", "stage_cuts", "unreplayed", "connections", "node_restarts")
 	l.add("shards", len(s.Shards))
 	return l.write(w)

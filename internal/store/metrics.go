@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/procfs"
 )
 
 // DiskBytes returns the size of all of the node's files.
@@ -52,6 +53,13 @@ func (n *Node) Metrics() (all []prometheus.Collector) {
 	counter("engine_restarts", "Times that the engine stopped, as for a full disk or a repair.", &n.restarts)
 	counter("elections_won", "Times that this node became a leader.", &n.elections)
 	counter("scrubs", "Complete readings of the disk in search of damage.", &n.scrubs)
+	all = append(all, prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "stet_store_written_bytes_total", Help: "Bytes that the process has sent to its disk, where the system counts them.",
+	}, func() float64 {
+		self, _ := procfs.Self()
+		used, _ := self.IO()
+		return float64(used.WriteBytes)
+	}))
 	return all
 }
 
