@@ -1,39 +1,39 @@
 package delta
 
 // Rebase takes a patch to base and returns it as it applies to theirs, a later document whose history is unknown.
-// Unlike Merge it guesses only at where things go: it inserts exactly what the patch does, and of what the patch
-// deletes, only what theirs surely still has.
-func Rebase(base, patch, theirs Delta) Delta {
+// Unlike Merge it guesses only at where things go: it inserts all that the patch does, and of what the patch deletes,
+// only what theirs surely still has. It adds a space where words would otherwise run together.
+func Rebase(base, patch, theirs Delta) Delta { return rebase(base, patch, theirs, true) }
+
+// rebase lets words join only if the patch may do that, and does it in base too.
+func rebase(base, patch, theirs Delta, mayJoin bool) Delta {
 	b, t := flatten(base), flatten(theirs)
 	words := matchWords(b.text, t.text)
-	sure := trusted(b.text, t.text, words)
+	sure := withOwnSpaces(b.text, t.text, trusted(b.text, t.text, words))
 	surely, maybe := survivors(b.text, t.text, sure), survivors(b.text, t.text, words)
 	place := places(b.text, t.text, sure)
 
-	var marks, out Builder
-	at, marked, done := 0, 0, 0 // in base, and for each patch in theirs
+	var marks Builder
+	out := splicer{text: t.text}
+	at, marked, inMine := 0, 0, false // inMine: what the patch has made so far ends within a word
 	for _, o := range patch {
 		end := min(at+o.Len(), len(b.text))
 		switch {
 		case o.Insert != "":
-			to := max(done, place[at])
-			out.Retain(to-done, nil).Push(o)
-			done, end = to, at
+			out.skipTo(place[at])
+			out.insert(flatten(Delta{o}), inMine)
+			inMine, end = out.word, at
 		case o.Delete > 0:
-			for i, j := at, at; i < end; i = j {
-				for j++; j < end && surely[i] >= 0 && surely[j] == surely[i]+j-i; {
-					j++
-				}
-				if from, to := surely[i], surely[i]+j-i; from >= done {
-					if !joins(b.text, at, end) {
-						from, to = spareSpace(t.text, from, to)
-					}
-					out.Retain(from-done, nil).Delete(to - from)
-					done = to
+			for _, to := range surely[at:end] {
+				if to >= out.at {
+					out.skipTo(to)
+					out.delete()
+					out.joins = false
 				}
 			}
-		case len(o.Attributes) > 0:
-			for i := at; i < end; i++ {
+		case at < end:
+			inMine = inWord(b.text[end-1])
+			for i := at; i < end && len(o.Attributes) > 0; i++ {
 				to := surely[i]
 				if to < 0 {
 					to = maybe[i] // formatting a stray does little harm
@@ -44,22 +44,45 @@ func Rebase(base, patch, theirs Delta) Delta {
 				}
 			}
 		}
-		at = end
+		if at = end; o.Retain == 0 {
+			out.joins = mayJoin && inMine && at < len(b.text) && inWord(b.text[at])
+		}
 	}
+	out.skipTo(len(t.text))
 	return Compose(marks.Delta(), out.Delta())
 }
 
-// joins reports whether deleting a range would leave a word with no space after it.
-func joins(s []rune, from, to int) bool {
-	return from > 0 && inWord(s[from-1]) && (to == len(s) || inWord(s[to]))
+// A splicer builds a patch to a text, and keeps apart the words that this brings together.
+type splicer struct {
+	Builder
+	text    []rune
+	at      int
+	word    bool // the result so far ends within a word
+	spliced bool // and not with the character before at
+	joins   bool // the text from at on is meant to continue that word
 }
 
-// spareSpace shortens a range to be deleted, if a space at its edge is all that would keep two words apart.
-func spareSpace(s []rune, from, to int) (int, int) {
-	if joins(s, from, to) && s[from] == ' ' {
-		from++
+func (s *splicer) skipTo(to int) {
+	if to > s.at {
+		if s.spliced && s.word && !s.joins && inWord(s.text[s.at]) {
+			s.Insert(" ", nil)
+		}
+		s.Retain(to-s.at, nil)
+		s.at, s.word, s.spliced = to, inWord(s.text[to-1]), false
 	}
-	return from, to
+}
+
+func (s *splicer) insert(f flat, joins bool) {
+	if s.word && !joins && inWord(f.text[0]) {
+		s.Insert(" ", nil)
+	}
+	f.insert(&s.Builder)
+	s.word, s.spliced = inWord(f.text[len(f.text)-1]), true
+}
+
+func (s *splicer) delete() {
+	s.Delete(1)
+	s.at, s.spliced = s.at+1, true
 }
 
 // Restore returns a patch to theirs that remakes what turned base into mine, when theirs probably has some of that
@@ -68,52 +91,54 @@ func Restore(base, mine, theirs Delta) Delta {
 	b, m := flatten(base), flatten(mine)
 	var changes Builder
 	old := make([]bool, len(m.text))
-	around(gap{0, len(b.text), 0, len(m.text)}, trusted(b.text, m.text, matchWords(b.text, m.text)), func(g gap, kept match) {
+	around(gap{0, len(b.text), 0, len(m.text)}, withOwnSpaces(b.text, m.text, trusted(b.text, m.text, matchWords(b.text, m.text))), func(g gap, kept match) {
 		changes.Delete(g.a1 - g.a0)
 		for i := range kept.n {
 			changes.Retain(1, b.format[kept.a+i].Diff(*m.format[kept.b+i]))
 			old[kept.b+i] = true
 		}
 	})
-	first := Rebase(base, changes.Delta(), theirs)
+	first := rebase(base, changes.Delta(), theirs, false)
 
-	var out Builder
+	var marks Builder
 	t := flatten(Compose(theirs, first))
+	out := splicer{text: t.text}
 	all := gap{0, len(m.text), 0, len(t.text)}
-	around(all, withOverlaps(m.text, t.text, trusted(m.text, t.text, matchWords(m.text, t.text))), func(g gap, same match) {
-		at := between(t.text, g.b0, g.b1)
-		out.Retain(at-g.b0, nil)
-		before, end := t.text[:at], -1
+	known := withOverlaps(m.text, t.text, trusted(m.text, t.text, matchWords(m.text, t.text)))
+	around(all, withOwnSpaces(m.text, t.text, known), func(g gap, same match) {
 		for i, j := g.a0, g.a0; i < g.a1; i = j {
 			for j < g.a1 && old[j] == old[i] {
 				j++
 			}
 			if !old[i] {
-				keepApart(&out, before, m.text[i:], splitsWord(m.text, i))
-				m.slice(i, j).insert(&out)
-				before, end = m.text[:j], j
+				out.skipTo(between(t.text, g.b0, g.b1))
+				out.insert(m.slice(i, j), splitsWord(m.text, i))
+				out.joins = splitsWord(m.text, j)
 			}
 		}
-		if end >= 0 {
-			keepApart(&out, before, t.text[at:], splitsWord(m.text, end))
-		}
-		out.Retain(g.b1-at, nil)
+		marks.Retain(g.b1-g.b0, nil)
 		for i := range same.n {
 			if old[same.a+i] {
-				out.Retain(1, nil)
+				marks.Retain(1, nil)
 			} else {
-				out.Retain(1, m.format[same.a+i].without(*t.format[same.b+i]))
+				marks.Retain(1, m.format[same.a+i].without(*t.format[same.b+i]))
 			}
 		}
 	})
-	return Compose(first, out.Delta())
+	out.skipTo(len(t.text))
+	return Compose(Compose(first, marks.Delta()), out.Delta())
 }
 
-// keepApart inserts a space between two texts, if words would otherwise run together that are not meant to.
-func keepApart(out *Builder, before, after []rune, meant bool) {
-	if !meant && len(before) > 0 && len(after) > 0 && inWord(before[len(before)-1]) && inWord(after[0]) {
-		out.Insert(" ", nil)
-	}
+// withOwnSpaces unmatches the space after words that replace others. A word that borrowed it would lose it to whoever
+// deletes the other word.
+func withOwnSpaces(a, b []rune, ms []match) (out []match) {
+	around(gap{0, len(a), 0, len(b)}, ms, func(g gap, m match) {
+		if m.n > 0 && a[m.a] == ' ' && g.a0 < g.a1 && g.b0 < g.b1 && !splitsWord(a, g.a0) && !splitsWord(b, g.b0) {
+			m = match{m.a + 1, m.b + 1, m.n - 1}
+		}
+		out = addMatch(out, m)
+	})
+	return out
 }
 
 // between returns the end of a range at which to put other text: the last, unless only the first follows a space.

@@ -1,0 +1,40 @@
+package delta
+
+import "testing"
+
+func TestRebase(t *testing.T) {
+	for _, c := range []struct {
+		name, base   string
+		at, n        int
+		typed        string
+		theirs, want string
+	}{
+		{"apart", "one two three", 0, 0, "zero ", "one three", "zero one three"},
+		{"the same words are still typed twice", "a b", 2, 0, "the cat ", "a the cat b", "a the cat the cat b"},
+		{"their words in my deletion stay", "one two three four", 4, 10, "", "one two new three four", "one new four"},
+		{"my words in their deletion stay", "one two three four", 8, 0, "new ", "one four", "one new four"},
+		{"within a word that they made longer", "the cat sat", 6, 0, "r", "the cats sat", "the carts sat"},
+		{"two words are joined on purpose", "a some thing", 6, 1, "", "a some thing more", "a something more"},
+		{"but never by accident", "old ", 4, 0, "mine ", "theirs", "mine theirs"},
+	} {
+		patch, theirs := new(Builder).Retain(c.at, nil).Insert(c.typed, nil).Delete(c.n).Delta(), plain(c.theirs)
+		if got := Compose(theirs, Rebase(plain(c.base), patch, theirs)).Text(); got != c.want {
+			t.Errorf("%s: got %q, want %q", c.name, got, c.want)
+		}
+	}
+}
+
+func TestRestore(t *testing.T) {
+	for _, c := range []struct{ name, base, mine, theirs, want string }{
+		{"they have part of it", "a z", "a first second third z", "a first other third z", "a first other second third z"},
+		{"a deletion is remade", "one two three", "one three", "one two three four", "one three four"},
+		{"what they deleted stays deleted", "one two three", "one two three four", "one three", "one three four"},
+		{"without a base nothing is deleted", "", "one three four", "one two three", "one two three four"},
+		{"mine is longer", "hel", "hello world", "hello wor", "hello world"},
+	} {
+		theirs := plain(c.theirs)
+		if got := Compose(theirs, Restore(plain(c.base), plain(c.mine), theirs)).Text(); got != c.want {
+			t.Errorf("%s: got %q, want %q", c.name, got, c.want)
+		}
+	}
+}
