@@ -403,7 +403,7 @@ func (r *Replica) tend(d *open, now time.Duration) {
 		d.tidy = 0
 	case d.tidy == 0:
 		d.tidy = now + r.jitter(min(tidyWithin+time.Duration(d.disk.size)*tidyPerByte, mostTidy))
-	case now >= d.tidy:
+	case now >= d.tidy || d.disk.grown > 1<<20+4*d.disk.size:
 		d.Tidy()
 		d.tidy = 0
 	}

@@ -48,7 +48,7 @@ func init() {
 	f.BoolVar(&w.Visible, "visible", false, "every mark is on text that survives")
 	f.BoolVar(&w.Away, "away", true, "each has a laptop that edits offline from the time it is full length until the end")
 	f.DurationVar(&w.Rest, "rest", 17*time.Second, "the pause after each twentieth of the history")
-	f.DurationVar(&w.Quiet, "quiet-for", 90*time.Second, "the pause at the end")
+	f.DurationVar(&w.Quiet, "quiet-for", 4*time.Minute, "the pause at the end")
 	w.Cuts = 200 // it only spaces the rests
 	cmd.MarkFlagRequired("samples")
 	loadCmd.AddCommand(cmd)
