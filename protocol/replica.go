@@ -20,7 +20,7 @@ func CheckName(name string) error {
 
 // How long a replica waits for things.
 const (
-	pingBusy     = 300 * time.Millisecond // of silence while it expects something
+	pingBusy     = 200 * time.Millisecond // of silence while it expects something
 	pingIdle     = 10 * time.Second       // of silence otherwise
 	patience     = 600 * time.Millisecond // for a pong or a connection; it doubles each time that it runs out
 	mostPatience = 20 * time.Second
@@ -239,7 +239,7 @@ func (r *Replica) Refusal() *Refusal { return r.refusal }
 
 // Connected reports that dialing has succeeded.
 func (r *Replica) Connected(now time.Duration) {
-	r.usual = min(max(patience, 2*(now-r.since)), mostPatience)
+	r.usual = min(max(patience, now-r.since), mostPatience)
 	r.link, r.since, r.heard, r.pinged, r.channel = up, now, now, 0, 0
 	r.send(Frame{Kind: FrameAuth, Data: []byte(r.token)})
 	for _, d := range r.order {

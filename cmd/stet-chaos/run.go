@@ -64,7 +64,11 @@ func (o *options) torment(c *cluster, w io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-	load, err := o.startLoad(c, time.Duration(len(plan))*o.longest)
+	each := o.longest + time.Second // about as long as a fault and its rest take
+	if o.trials {
+		each += 3 * time.Second
+	}
+	load, err := o.startLoad(c, time.Duration(len(plan))*each)
 	if err != nil {
 		return err
 	}

@@ -213,7 +213,7 @@ func (s *Server) listen(now time.Duration) bool {
 	s.peers = slices.DeleteFunc(s.peers, func(b beacon) bool {
 		dead := s.clock-b.heard > deadAfter
 		if dead {
-			s.moved = now
+			s.moved, s.movable = now, 0 // laptops that are sent away might try the dead one
 		}
 		return dead
 	})

@@ -47,6 +47,7 @@ func (n *Node) Metrics() (all []prometheus.Collector) {
 		flag("leader", "Whether this node leads the logs of a kind.", labels,
 			func() bool { return !n.replicated() || n.reigns[k].Load().leader == n.cfg.Index })
 	}
+	gauge("brake_microseconds", "How long appends are held back, so that a slower node keeps up.", nil, func() int64 { return n.brake.delay.Load() / 1000 })
 	flag("ready", "Whether the node can serve requests.", nil, func() bool { return n.Health() == nil })
 	flag("damaged", "Whether the disk has damage that is not yet repaired.", nil, func() bool { return n.damage.Load() != nil })
 	counter("repairs", "Times that a damaged disk was emptied and copied from the others.", &n.repairs)

@@ -54,6 +54,7 @@ type Node struct {
 	client  *Client
 	board   board
 	guard   guard
+	brake   brake
 	ctx     context.Context
 	cancel  func()
 	workers sync.WaitGroup

@@ -150,6 +150,9 @@ func (n *Node) handleLog(ctx context.Context, req *request, rep *reply) (err err
 	defer context.AfterFunc(e.ctx, cancel)()
 	switch req.Op {
 	case opAppend:
+		if req.Log.Kind == Partition {
+			n.brake.wait(ctx)
+		}
 		rep.Seq, err = r.append(ctx, req.Message)
 	case opLast, opRead:
 		rep.Records, err = r.read(ctx, req.Log.Name, req.Pos.Number, req.Op == opLast)

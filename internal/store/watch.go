@@ -30,6 +30,7 @@ type status struct {
 	Ready      bool // every replica is sound and has caught up
 	Leads      [groups]bool
 	Leaderless [groups]bool   // it hears from no leader
+	Lagging    bool           // a replica is a quarter of a second behind its leader, or more
 	Entries    [groups]uint64 // the length of its Raft logs
 	Seq        [kinds]uint64  // how far its replicas have got
 }
@@ -158,7 +159,13 @@ func (e *engine) watch() {
 		n.guard.release(e, rafts, willing)
 		for k := range Kind(kinds) {
 			own.Seq[k] = progress[k].check(e, k, others)
+			own.Lagging = own.Lagging || own.Seq[k] > 0 && own.Seq[k] < slices.Min(progress[k].trail[:4])
 		}
+		lagging := own.Lagging
+		for _, s := range others {
+			lagging = lagging || s.Lagging
+		}
+		n.brake.adjust(lagging)
 		if damaged && spare {
 			e.fail(errors.New("stopping for a repair"))
 		}
@@ -166,6 +173,30 @@ func (e *engine) watch() {
 			e.fail(errors.New("the engine's meta group has stopped"))
 		}
 		n.status.Store(own)
+	}
+}
+
+// A brake delays partitions' appends while any node lags. Owners commit as often as the two quicker disks allow, so
+// without it the third falls ever further behind, and losing either of those stalls everything until it has caught up.
+// A delay makes commits fewer and larger. It is bounded, so a sick disk costs the others little.
+type brake struct{ delay atomic.Int64 }
+
+const (
+	brakeStep = 2 * time.Millisecond // on each beat; it eases ten times as slowly
+	mostBrake = 40 * time.Millisecond
+)
+
+func (b *brake) adjust(lagging bool) {
+	step := -brakeStep / 10
+	if lagging {
+		step = brakeStep
+	}
+	b.delay.Store(min(max(b.delay.Load()+int64(step), 0), int64(mostBrake)))
+}
+
+func (b *brake) wait(ctx context.Context) {
+	if d := b.delay.Load(); d > 0 {
+		sleep(ctx, time.Duration(d))
 	}
 }
 
