@@ -111,11 +111,13 @@ func (o *serverOptions) run(ctx context.Context, links net.Listener, ready func(
 	}
 	defer listener.Close()
 	o.Partitions = cmp.Or(o.Partitions, server.PartitionsPerStore*len(o.Stores))
-	if err := server.CheckLayout(ctx, o.Stores, o.Partitions); err != nil {
-		return err
+	var access *api.Access
+	if err = server.CheckLayout(ctx, o.Stores, o.Partitions); err == nil {
+		access, err = api.LoadAccess(ctx, o.secret, o.Stores[0])
 	}
-	access, err := api.LoadAccess(ctx, o.secret, o.Stores[0])
-	if err != nil {
+	if ctx.Err() != nil {
+		return nil // told to stop while it waited for the store
+	} else if err != nil {
 		return err
 	}
 	o.Verify, o.CutCores = access.Verify, max(1, runtime.GOMAXPROCS(0)/4)

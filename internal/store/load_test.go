@@ -315,3 +315,18 @@ func TestMeasure(t *testing.T) {
 	}
 	checkAll(t, []Store{c.client}, l.models...)
 }
+
+func TestAppendsAreHeldBackOnlyWhileANodeLags(t *testing.T) {
+	c := startCluster(t, time.Minute, true)
+	startLoad(c, 0, 20*time.Millisecond)
+	leader := c.leader(Partition)
+	slow := (leader + 1) % 3
+	braking := func() bool { return c.metric(leader, "stet_store_brake") > 0 }
+	eventually(c, "the leader holds appends back", func() bool {
+		c.cuts[leader][slow][1].Store(true)
+		time.Sleep(700 * time.Millisecond)
+		defer c.cuts[leader][slow][1].Store(false)
+		return braking()
+	})
+	eventually(c, "it stops", func() bool { return !braking() })
+}
