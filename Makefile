@@ -51,7 +51,7 @@ sizes: build
 FUZZTIME ?= 30s
 fuzz:
 	grep -rHo --include='*_test.go' --exclude-dir=experiments '^func Fuzz\w*' . | while IFS=': ' read -r file _ target; do \
-		go test "$$(dirname "$$file")" -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 10x || exit; \
+		go test "$$(dirname "$$file")" -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 20x -fuzzminimizetime 10x || exit; \
 	done
 
 # The main job on 3 stores and 4 servers: as much of the standard load as one machine of 32 cores carries.

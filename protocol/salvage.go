@@ -52,16 +52,21 @@ func (l *Laptop) salvage(next State, answer Archive, byLog bool, v verdict) (s s
 	if !byLog {
 		r.answer = &answer
 	}
-	if !v.diverged {
-		s.pasts = slices.Clone(l.pasts)
-	}
-	for _, p := range s.pasts {
-		r.review(p)
-	}
-	before := len(r.parts)
 	now := &past{cmp.Or(l.former, l.id), State{l.state.Ledger, l.state.Doc.Logged()}, l.disk.all(), slices.Clone(l.outbox), s.copy, v.diverged}
-	if r.review(now); len(r.parts) > before && len(s.pasts) < keptPasts {
-		s.pasts = append(s.pasts, now)
+	s.pasts = append(slices.Clone(l.pasts), now)
+	for _, p := range s.pasts {
+		if shared := p.logged.Ledger.shared(r.held); p.diverged && shared < p.logged.Ledger.Index {
+			r.log(p, shared)
+			r.remake(p.logged.Ledger.reach())
+		}
+	}
+	var before int
+	for _, p := range s.pasts {
+		before = len(r.parts)
+		r.outbox(p)
+	}
+	if len(r.parts) == before && !now.diverged || len(s.pasts) > keptPasts {
+		s.pasts = l.pasts
 	}
 	if s.parts = r.parts; r.err != nil {
 		return s, fmt.Errorf("salvaging: %w", r.err)
@@ -96,15 +101,10 @@ type review struct {
 	remadeFate      fate
 }
 
-// review remakes, one by one, the log that the laptop had read, each salvage in its outbox, and its own edits.
-func (r *review) review(p *past) {
-	ledger := p.logged.Ledger
-	if shared := ledger.shared(r.held); p.diverged && shared < ledger.Index {
-		r.log(p, shared)
-		r.remake(ledger.reach())
-	}
+// outbox remakes, one by one, each salvage in an outbox and the laptop's own edits.
+func (r *review) outbox(p *past) {
 	r.watch(p.logged.Doc.Clone())
-	mine, count := reach{}, ledger.member(p.id).Count
+	mine, count := reach{}, p.logged.Ledger.member(p.id).Count
 	for i := range p.outbox {
 		it, number, wasRemade := &p.outbox[i], count+uint64(i)+1, r.remade > 0
 		switch it.kind {
@@ -172,11 +172,10 @@ func (r *review) remake(mine reach) {
 	if r.fold(); r.base != nil || len(r.undo[doubtful]) > 0 {
 		onto := r.next.Doc.Delta()
 		base, sure := delta.Compose(r.before, r.undo[doubtful]), delta.Compose(r.before, r.undo[missing])
-		if r.base != nil {
-			base = *r.base
-		}
 		var guess delta.Delta
-		if !base.Equal(sure) {
+		if r.base != nil {
+			guess = delta.Restore(*r.base, delta.Compose(r.before, r.undo[present]), onto)
+		} else if !base.Equal(sure) {
 			guess = delta.Restore(base, sure, onto)
 		}
 		if mine[guesses] = 0; len(guess) > 0 {
@@ -226,10 +225,13 @@ func (r *review) fate(laptop, replica, number uint64) fate {
 // changes watches a text, and keeps the patches that would take some of its changes out again.
 type changes struct {
 	doc     *text.Doc
-	fate    fate                     // of the changes that come now
-	before  delta.Delta              // the text before them
-	patches []delta.Delta            // the changes themselves
-	undo    [missing + 1]delta.Delta // for each fate, a patch to before that takes out it and the worse ones
+	fate    fate          // of the changes that come now
+	before  delta.Delta   // the text before them
+	patches []delta.Delta // the changes themselves
+
+	// Patches to before. Each takes out the missing changes. That for doubtful also takes out the doubtful ones, and
+	// that for present the text that the present ones typed.
+	undo [missing + 1]delta.Delta
 }
 
 func (c *changes) watch(doc *text.Doc) {
@@ -257,11 +259,19 @@ func (c *changes) fold() {
 		return
 	}
 	patch := composeAll(c.patches)
-	for f := doubtful; f <= missing; f++ {
-		if c.fate >= f {
-			c.undo[f] = delta.Compose(delta.Invert(patch, c.before), c.undo[f])
-		} else {
-			c.undo[f] = delta.Transform(patch, c.undo[f], true)
+	inverse := delta.Invert(patch, c.before)
+	for f, undo := range c.undo {
+		switch {
+		case c.fate == missing || c.fate == doubtful && fate(f) == doubtful:
+			c.undo[f] = delta.Compose(inverse, undo)
+		case c.fate == present && fate(f) == present:
+			untype := slices.DeleteFunc(slices.Clone(inverse), func(o delta.Op) bool { return o.Insert != "" })
+			for i := range untype {
+				untype[i].Attributes = nil
+			}
+			c.undo[f] = delta.Compose(untype, delta.Transform(delta.Compose(patch, untype), undo, true))
+		default:
+			c.undo[f] = delta.Transform(patch, undo, true)
 		}
 	}
 	c.before, c.patches = delta.Compose(c.before, patch), nil

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/text"
 )
@@ -85,28 +86,41 @@ type world struct {
 }
 
 // Run simulates one seed.
-func Run(seed uint64, o Options) (r Result) {
-	w := &world{Options: o, Rand: rand.New(rand.NewPCG(seed, 0x57e7)), hash: xxhash.New(), paths: map[string]int{}}
-	w.disaster = disasters[seed%uint64(len(disasters))]
+func Run(seed uint64, o Options) Result {
+	w := newWorld(seed, o)
+	err := w.run(func() {
+		w.build(verify)
+		w.misbehave(w.between(5*time.Second, 25*time.Second))
+		w.heal()
+	})
+	return Result{err, w.disaster, w.hash.Sum64(), w.paths, w.now}
+}
+
+func newWorld(seed uint64, o Options) *world {
+	return &world{
+		Options: o, Rand: rand.New(rand.NewPCG(seed, 0x57e7)), hash: xxhash.New(), paths: map[string]int{},
+		disaster: disasters[seed%uint64(len(disasters))],
+	}
+}
+
+// run returns the failure or the panic, if any, that ends a story.
+func (w *world) run(story func()) (err error) {
+	defer w.stopThreads()
 	defer func() {
 		switch p := recover().(type) {
 		case nil:
 		case failure:
-			r.Err = fmt.Errorf("at %v: %s", w.now, p)
+			err = fmt.Errorf("at %v: %s", w.now, p)
 		default:
-			r.Err = fmt.Errorf("at %v: panic: %v\n%s", w.now, p, debug.Stack())
+			err = fmt.Errorf("at %v: panic: %v\n%s", w.now, p, debug.Stack())
 		}
-		r.Disaster, r.Hash, r.Paths, r.Elapsed = w.disaster, w.hash.Sum64(), w.paths, w.now
-		w.stopThreads()
 	}()
-	w.build()
-	w.misbehave(w.between(5*time.Second, 25*time.Second))
-	w.heal()
-	return r
+	story()
+	return nil
 }
 
 // build draws the cluster. Its settings are small, so that cuts, rounds and evictions are frequent.
-func (w *world) build() {
+func (w *world) build(verify func(token string, now time.Time) (auth.Claims, error)) {
 	w.latency = oneOf(w, time.Millisecond, 5*time.Millisecond, 30*time.Millisecond)
 	w.words = w.disaster != None || w.chance(0.5)
 	w.config = server.Config{
