@@ -318,7 +318,7 @@ func TestMeasure(t *testing.T) {
 
 func TestAppendsAreHeldBackOnlyWhileANodeLags(t *testing.T) {
 	c := startCluster(t, time.Minute, true)
-	startLoad(c, 0, 20*time.Millisecond)
+	startLoad(c, 10, 20*time.Millisecond)
 	leader := c.leader(Partition)
 	slow := (leader + 1) % 3
 	braking := func() bool { return c.metric(leader, "stet_store_brake") > 0 }
