@@ -59,7 +59,7 @@ func init() {
 	f.Var(&o.Shard, "shard", "play only this share of the manuscripts; stet load merge joins the shards' summaries")
 	f.Int64Var(&o.startAt, "start-at", 0, "the Unix time at which all shards start (default: once the stage is set)")
 	f.IntVar(&o.processes, "processes", 0, "spread the laptops over so many processes (default: as few as the limit on files allows)")
-	f.IntVar(&o.LaptopsPerDisk, "laptops-per-disk", 1, "laptops that share one database, and so its syncs")
+	f.IntVar(&o.LaptopsPerDisk, "laptops-per-disk", 0, "laptops that share one database, and so its syncs (default: 1, or 1000 above 1000 edits/s)")
 	f.StringVar(&o.cpuProfile, "cpu-profile", "", "write a profile of the first shard, from the start on, to this file")
 	f.BoolVar(&o.child, "child", false, "")
 	f.MarkHidden("child")
@@ -152,19 +152,21 @@ func (o *loadFlags) findCluster(cmd *cobra.Command) (err error) {
 	return nil
 }
 
-func (o *loadFlags) workload() (load.Workload, error) {
+// workload also returns its edits a second.
+func (o *loadFlags) workload() (load.Workload, float64, error) {
 	if o.script != "" {
 		f, err := jsonl.Open(o.script)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		defer f.Close()
-		return load.ReadScript(f)
+		s, err := load.ReadScript(f)
+		return s, s.Rate(), err
 	}
 	if o.builtin.Prefix == "" {
 		o.builtin.Prefix = "load-" + strconv.FormatInt(time.Now().UnixMilli(), 36) + "/"
 	}
-	return &o.builtin, o.builtin.Plan()
+	return &o.builtin, max(o.builtin.Rate, o.builtin.BurstRate), o.builtin.Plan()
 }
 
 func (o *loadFlags) start(ctx context.Context) (time.Time, error) {
@@ -185,12 +187,15 @@ func (o *loadFlags) start(ctx context.Context) (time.Time, error) {
 }
 
 func (o *loadFlags) run(cmd *cobra.Command) error {
-	if o.LaptopsPerDisk < 1 || o.processes < 0 {
+	if o.LaptopsPerDisk < 0 || o.processes < 0 {
 		return errors.New("--laptops-per-disk and --processes must be positive")
 	}
-	w, err := o.workload()
+	w, rate, err := o.workload()
 	if err != nil {
 		return err
+	}
+	if o.LaptopsPerDisk == 0 {
+		o.LaptopsPerDisk = load.LaptopsPerDisk(rate / float64(o.Shard.Of))
 	}
 	if err := o.findCluster(cmd); err != nil {
 		return err

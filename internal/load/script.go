@@ -48,6 +48,15 @@ func ReadScript(r io.Reader) (*Script, error) {
 	return s, err
 }
 
+// Rate returns the script's measured steps a second, over a second at least.
+func (s *Script) Rate() float64 {
+	first := slices.IndexFunc(s.steps, func(s script.Step) bool { return s.T > 0 })
+	if first < 0 {
+		return 0
+	}
+	return float64(len(s.steps)-first) / max(1, s.steps[len(s.steps)-1].T/1000)
+}
+
 // laptops returns the names of those that have a manuscript in the shard. One with manuscripts in several shards is
 // played as a laptop in each.
 func (s *Script) laptops(shard Shard) map[string]bool {

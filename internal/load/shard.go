@@ -74,7 +74,7 @@ func Spread(ctx context.Context, cfg Config, processes int, command []string) (*
 		shard := Shard{cfg.Shard.Index + i*cfg.Shard.Of, cfg.Shard.Of * processes}
 		summaries = append(summaries, file("summary", i))
 		cmd := exec.CommandContext(ctx, command[0], command[1:]...)
-		cmd.Args = append(cmd.Args, "--child", "--shard", shard.String(), "--data", dir, "--summary", summaries[i])
+		cmd.Args = append(cmd.Args, "--child", "--shard", shard.String(), "--data", dir, "--summary", summaries[i], "--laptops-per-disk", fmt.Sprint(cfg.LaptopsPerDisk))
 		for kind, w := range outputs {
 			if w != nil {
 				cmd.Args = append(cmd.Args, "--"+kind, file(kind, i))
@@ -125,6 +125,15 @@ func runChild(cmd *exec.Cmd, staged func(), start func() (time.Time, error)) err
 	}
 	in.Close()
 	return cmd.Wait()
+}
+
+// LaptopsPerDisk returns how many should share a database, on a machine whose laptops make so many edits a second.
+// With one each, every edit is a sync, and one real disk soon has a queue that no real laptop would see.
+func LaptopsPerDisk(rate float64) int {
+	if rate > 1000 {
+		return 1000
+	}
+	return 1
 }
 
 // Processes returns how many it takes to play so many laptops. Each has a socket, and each disk two files. A small
