@@ -177,6 +177,12 @@ func (s *Server) elect() {
 	for _, l := range surplus {
 		l.dismiss(refuseElsewhere)
 	}
+	if shed {
+		// TCP backs off for seconds on a cut link, and would hold up the laptops that come once the network is mended.
+		for _, r := range s.routes {
+			r.stop()
+		}
+	}
 }
 
 // surplus returns a few laptops to send elsewhere, if a server has joined and this one has more than its share.
