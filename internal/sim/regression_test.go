@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/server"
+)
+
+// These seeds have failed; journal/simulator.md says how. Any change to the code sends a seed down another path, so
+// each bug that a short story can reach also has one, below or in package protocol.
+var onceFailed = []uint64{
+	4, 27, 63, // a laptop leaves during a cut
+	439, 971, 322, 4871, 2278, // an idle owner has been fenced, or its log has gone back
+	632, 1952, // a twin's echo
+	5084,                                                                      // a repeated hello
+	10091,                                                                     // an idle manuscript's file has gone back
+	30, 70, 82, 94, 165, 189, 358, 478, 1690, 8002, 8746, 11122, 12356, 15464, // salvages that double or lose a word
+}
+
+func TestSeedsThatOnceFailed(t *testing.T) {
+	if testing.Short() {
+		t.Skip()
+	}
+	for _, seed := range onceFailed {
+		if r := Run(seed, Options{}); r.Err != nil {
+			t.Errorf("seed %d: %v", seed, r.Err)
+		}
+	}
+}
+
+// idle runs f once every laptop has caught up and the owners have nothing to do. Then it heals.
+func idle(t *testing.T, f func(w *world, h *history)) {
+	w := newWorld(0, Options{})
+	err := w.run(func() {
+		w.build(verify)
+		w.keepWorking(100 * time.Millisecond)
+		w.pass(5 * time.Second)
+		w.healed = true
+		w.within(settleWithin, func() error { return first(w.disagreement, w.untidiness) })
+		f(w, w.histories[0])
+		w.heal()
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Relays go to the server that the log names, so the fenced owner gets no edit that would tell it.
+func TestAnIdleOwnerNoticesThatItIsFenced(t *testing.T) {
+	idle(t, func(w *world, _ *history) {
+		ghost := &host{machine: w.newMachine("ghost"), w: w}
+		w.servers = append(w.servers, ghost)
+		w.config.Alone = true // it takes every partition, and tells nobody
+		ghost.start()
+		w.pass(20 * w.latency)
+		w.kill(ghost.machine, false)
+		w.config.Alone = false
+		w.after(30*time.Second, nil, ghost.start)
+
+		for _, h := range w.servers[:len(w.servers)-1] {
+			for _, link := range h.process.pipes {
+				link.sever()
+			}
+		}
+		w.pass(time.Second)
+		w.within(10*time.Second, w.disagreement)
+	})
+}
+
+func TestAnIdleFileThatGoesBackIsNoticed(t *testing.T) {
+	idle(t, func(w *world, h *history) {
+		old := w.store.logs[h.file]
+		w.operate(h.name, server.Cut, 0, func(server.Report) {})
+		w.pass(w.config.EraseWithin)
+		w.within(settleWithin, w.untidiness)
+		w.store.logs[h.file] = old
+		w.wentBack()
+		w.within(2*w.config.EraseWithin, func() error { return first(w.disagreement, w.untidiness) })
+	})
+}

@@ -1,0 +1,81 @@
+# The simulator, and what it found
+
+## The problem
+
+The protocol's rules had only been reasoned about, and the server had two tests. Faults of real processes take seconds
+each and cannot be replayed. `internal/sim` runs the real laptop, relay, owner, election and compaction code in one
+thread. A seed costs about 45 ms of CPU and covers about 40 s.
+
+    make sim                                              # 100,000 seeds, and the planted bugs
+    go test ./internal/sim -run 'TestSeed$' -seed 8746    # one seed, with its trace
+
+Half of the seeds have only faults after which everything must be exact. The others add one kind of disaster: retired
+laptops, old disks, clones, deletion, a restored store, or one old log. There every word is typed only once, and at the
+end each that was acknowledged and not deleted must be there exactly once.
+
+The truth is read from the partitions' logs as each append lands, not from any laptop or owner. So "saved", "this laptop
+has read an entry" and "this trim loses nothing" are judged at the instant at which they are claimed.
+
+## What it does not cover
+
+- Goroutines switch only where the server blocks. A race between two locks is left to `-race` and `make chaos`.
+- The store is a model of `store.Store`. JetStream, SQLite, TLS and sockets are not in it.
+- A week is not lived through. The laptop is away for 5 to 20 s, across cuts, and then the clocks skip a week.
+- A reading is compared with the replay at every restart, catch-up and salvage, at the end, and at random, about 85 times
+  a seed; not after every entry. Even so the replay is a quarter of the cost.
+- Stalls are bounded loosely, at a minute. `make trials` measures them.
+
+## Bugs
+
+The first 600 seeds failed 50 times. A few of those were the simulator's own mistakes. No seed ever read differently from
+the replay: all that follows is in the protocol around the text.
+
+| bug | first seed | fix | what it taught |
+| --- | --- | --- | --- |
+| A laptop that left just as a cut came hung for ever. It had stopped following, while its owner counted on the echo. | 4 | A push says whether it needs an answer. | Two ends each kept a copy of "following". Say it in the message. |
+| **An edit was dropped and called saved.** A clone took its twin's echo for its own, because the entry's first item was common to both. | 632 | Compare the last item too. | A fork can begin in the middle of an entry. |
+| **A partition went unserved for ever.** A server fenced an idle owner and crashed before announcing it. Relays followed the log to the dead server, and the others respected the idle owner's claim. | 439 | An idle owner reads the end of its log every second. | "Its next append will fail" assumes that there is one. |
+| The same after the log went back: the owner retried one trim for ever. | 4871 | The same. | |
+| An open but idle manuscript never noticed that its file had gone back, though its laptops could have mended it. | 10091 | Look at the file every 16 rounds. | |
+| A repeated hello silently ended a twin's following. A repeated ask could do so to a reader (found by reading). | 5084 | Ignore a repeated ask, and refuse one under an old key. | |
+| **Salvage doubled words, and sometimes lost one**, in 95 of 1,200 disaster seeds. | 30 | See below. | |
+
+Reading the code to build this, I expected a late ask to take a pin after its laptop had left. The protocol's own fuzzer
+had found that by the time that the simulator ran.
+
+## Salvage: from comparing texts to knowing edits
+
+Salvage compared three texts, and so had to guess what the laptop itself had done, and whether somebody had already
+brought that back. The laptop knows the first exactly, and the log can record the second.
+
+| step | seeds with a doubled or lost word |
+| --- | --- |
+| three-way comparison (1741c92) | 95 of 2,400 |
+| replay the laptop's own edits, and log which stretches of terms and writers a salvage brings back | 57 of 2,400 |
+| for what is still in doubt, look for it everywhere, and trust a word that occurs once on each side | 18 of 2,400 |
+| remake the log and the outbox as separate parts | 10 of 12,000 |
+| stop following at an entry that overlaps a salvage in the outbox (6464d73) | 9 of 18,000 |
+| when overtaken, start again from the same past and not from the first attempt; one guess at a time (832ce4d) | 2 of about 30,000 |
+| keep that past through a second rollback; never guess about text that is known to be there (3e369c8) | RESULT |
+
+Only the rows with a commit were kept, and the counts include a few mistakes of the simulator's that were mended on the way.
+
+Comparing remains where a laptop's history does not reach back to where the logs part. If two laptops have then put the
+same words in different orders, a third can double one. I considered leaving out any rare word that the other text has
+somewhere else. That would pass with unique words, but in real prose it would take a word out of somebody's sentence,
+and losing is worse than doubling.
+
+A writer can claim a stretch falsely, and so make another's unsent edits look salvaged. It could as well delete them on
+arrival, and the other laptop keeps a copy and tells its user.
+
+## Planted bugs
+
+`TestPlantedBugsAreCaught` needs a dozen seeds at most for each.
+
+| bug | planted in | caught as |
+| --- | --- | --- |
+| acknowledging before the fsync | the laptop's host | an acknowledged edit is gone after a power cut |
+| no fencing | the store | the log has two entries with one number |
+| a grant sent before it is logged | the store's client | a laptop has read an entry that is not saved |
+| a confirmation that overtakes older edits | `internal/flaw` | a salvage without a cause |
+| truncating before the snapshot is saved | `internal/flaw` | after a trim the store cannot rebuild the manuscript |

@@ -1,0 +1,55 @@
+package protocol
+
+import (
+	"strings"
+	"testing"
+)
+
+// The simulator found these.
+
+func TestALaptopThatLeavesDuringACutIsToldThatItHasLeft(t *testing.T) {
+	for _, seesTheCutFirst := range []bool{false, true} {
+		s := newScene(t)
+		s.ok(s.service.Cut()) // Ann will not pass it, and so will see no more echoes
+		if s.ann.Leave(); seesTheCutFirst {
+			s.ann.deliver()
+		}
+		for range 4 {
+			s.ann.save()
+			s.ann.link.Send(s.ann.Poll()...)
+			s.ann.deliver()
+		}
+		if !s.ann.Status().Left {
+			t.Errorf("ann is stuck with %+v", s.ann.Status())
+		}
+	}
+}
+
+func TestATwinsEchoIsNotTakenForTheLaptopsOwn(t *testing.T) {
+	s := newScene(t)
+	insert := func(a *actor, word string) {
+		_, err := a.Insert(0, word)
+		s.ok(err)
+		a.save()
+	}
+	insert(s.ann, "both ")
+	twin := s.open(3, s.ann.disk)
+	insert(s.ann, "ann ")
+	insert(twin, "twin ")
+	twin.link.Send(twin.Ask()...)
+	twin.deliver()
+	s.ann.link.Send(s.ann.Poll()...) // one entry with two edits, of which only the first is the twin's
+	twin.deliver()
+	s.sync(twin)
+	s.sync(s.ann)
+	if got := s.ann.Doc().Text(); strings.Count(got, "twin ") != 1 {
+		t.Errorf("the twin's edit is lost: %q", got)
+	}
+}
+
+func (a *actor) deliver() {
+	for _, msg := range a.link.Inbox {
+		_ = a.Receive(msg)
+	}
+	a.link.Inbox = nil
+}
