@@ -35,7 +35,8 @@ the replay: all that follows is in the protocol around the text.
 | A laptop that left just as a cut came hung for ever. It had stopped following, while its owner counted on the echo. | 4 | A push says whether it needs an answer. | Two ends each kept a copy of "following". Say it in the message. |
 | **An edit was dropped and called saved.** A clone took its twin's echo for its own, because the entry's first item was common to both. | 632 | Compare the last item too. | A fork can begin in the middle of an entry. |
 | **A partition went unserved for ever.** A server fenced an idle owner and crashed before announcing it. Relays followed the log to the dead server, and the others respected the idle owner's claim. | 439 | An idle owner reads the end of its log every second. | "Its next append will fail" assumes that there is one. |
-| The same after the log went back: the owner retried one trim for ever. | 4871 | The same. | |
+| **A laptop that restarted more than 8 times while away salvaged for no reason.** The ledger had forgotten its first writers, so it took its own logged edits for a twin's. | 7641 | The last logged item vouches for those before it. | Test past every bound. It showed once in tens of thousands of seeds. |
+| A partition also stuck after its log went back: the owner retried one trim for ever. | 4871 | The same read, every second. | |
 | An open but idle manuscript never noticed that its file had gone back, though its laptops could have mended it. | 10091 | Look at the file every 16 rounds. | |
 | A repeated hello silently ended a twin's following. A repeated ask could do so to a reader (found by reading). | 5084 | Ignore a repeated ask, and refuse one under an old key. | |
 | **Salvage doubled words, and sometimes lost one**, in 95 of 1,200 disaster seeds. | 30 | See below. | |
@@ -60,7 +61,8 @@ brought that back. The laptop knows the first exactly, and the log can record th
 
 Only the rows with a commit were kept, and the counts include a few mistakes of the simulator's that were mended on the way.
 
-Comparing remains where a laptop's history does not reach back to where the logs part. If two laptops have then put the
+Comparing remains where a laptop's history does not reach back to where the logs part, or where it restarts
+while another laptop overtakes its salvage. If two laptops have then put the
 same words in different orders, a third can double one. I considered leaving out any rare word that the other text has
 somewhere else. That would pass with unique words, but in real prose it would take a word out of somebody's sentence,
 and losing is worse than doubling.

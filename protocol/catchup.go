@@ -234,9 +234,13 @@ func (l *Laptop) judge(next *Ledger) (v verdict) {
 	}
 	was, row := l.row(old), l.row(next)
 	writer := was.writer(was.Count)
-	for v.logged < len(l.outbox) && row.writer(was.Count+uint64(v.logged)+1) == l.outbox[v.logged].replica {
-		writer = l.outbox[v.logged].replica
-		v.logged++
+	// A writer starts only after the one before it is all logged, so the last item that is there vouches for the
+	// earlier ones, whose writers the ledger may have forgotten.
+	for v.logged = len(l.outbox); v.logged > 0; v.logged-- {
+		if replica := l.outbox[v.logged-1].replica; row.writer(was.Count+uint64(v.logged)) == replica {
+			writer = replica
+			break
+		}
 	}
 	rest := l.outbox[v.logged:]
 	unpinned := func(it item) bool {

@@ -502,6 +502,9 @@ func (l *Laptop) refuse(e *Refusal) {
 		}
 		l.rewind()
 	case Adrift, Invalid:
+		if e.newest != 0 && e.newest <= l.row(l.state.Ledger).Count+uint64(l.saved) {
+			return
+		}
 		if e.Code == Invalid && l.phase != asking {
 			l.notify(Notice{Kind: Alarm, Reason: "the service refused an edit: " + e.Reason})
 			l.reload, l.remake = true, true

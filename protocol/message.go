@@ -142,7 +142,7 @@ type Refusal struct {
 	Code   Code
 	Reason string
 	ask    uint64 // the ask that it answers, if any
-	newest uint64 // with StaleAsk, the number to beat
+	newest uint64 // with StaleAsk, the number to beat; with Adrift, an item that is no cause for alarm if it is saved
 }
 
 func (e *Refusal) Error() string { return e.Reason }

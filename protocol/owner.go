@@ -377,6 +377,10 @@ func (o *Owner) handlePush(s *Session, p *Push) *Refusal {
 	switch {
 	case p.Number > m.Count+1:
 		return Refuse(Gap, "expected item %d of the stream, not %d", m.Count+1, p.Number)
+	case p.Number <= m.Count && m.writer(min(last, m.Count)) == 0 && len(m.writers) > 0:
+		// Its writer is forgotten. If the oldest that is not is the laptop's own too, it knows that all is well.
+		o.replies = append(o.replies, reply{s, savedMessage(m.writers[0].first, m.writers[0].replica)})
+		return &Refusal{Code: Adrift, Reason: "the laptop's stream has gone on without it", newest: last}
 	case p.Number <= m.Count && m.writer(min(last, m.Count)) != e.Replica:
 		return Refuse(Adrift, "another copy of the laptop has continued its stream")
 	case last > m.Count:
@@ -391,11 +395,15 @@ func (o *Owner) handlePush(s *Session, p *Push) *Refusal {
 			return nil // the echo says as much
 		}
 	}
+	o.replies = append(o.replies, reply{s, savedMessage(last, e.Replica)})
+	return nil
+}
+
+func savedMessage(last, replica uint64) []byte {
 	w := wire.Writer{msgSaved}
 	w.Uint(last)
-	w.Uint(e.Replica)
-	o.replies = append(o.replies, reply{s, w})
-	return nil
+	w.Uint(replica)
+	return w
 }
 
 // check decides whether a push may continue a member's stream. It looks only at the ledger.

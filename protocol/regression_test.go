@@ -47,6 +47,33 @@ func TestATwinsEchoIsNotTakenForTheLaptopsOwn(t *testing.T) {
 	}
 }
 
+// The ledger remembers only the last few writers of a laptop, and each start makes a new one.
+func TestManyRestartsAwayCauseNoSalvage(t *testing.T) {
+	for _, leaves := range []bool{false, true} {
+		s := newScene(t)
+		for i := range 2 * keptWriters {
+			s.bob = s.open(uint64(10+i), s.bob.disk)
+			_, err := s.bob.Insert(0, "x")
+			s.ok(err)
+			s.bob.save()
+		}
+		s.bob.link.Send(s.bob.Push(1000)...) // all is logged, but the answers are lost
+		s.bob = s.open(9, s.bob.disk)
+		s.bob.options.OnNotice = func(n Notice) { t.Errorf("bob is told: %s", n.Reason) }
+		if leaves {
+			s.bob.Leave() // so it pushes everything again without asking
+		}
+		for range 4 {
+			s.bob.save()
+			s.bob.link.Send(s.bob.Poll()...)
+			s.bob.deliver()
+		}
+		if status := s.bob.Status(); s.bob.adrift || status.Unsaved > 0 || status.Left != leaves {
+			t.Errorf("bob ends with %+v", status)
+		}
+	}
+}
+
 func (a *actor) deliver() {
 	for _, msg := range a.link.Inbox {
 		_ = a.Receive(msg)

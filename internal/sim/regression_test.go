@@ -13,6 +13,7 @@ var onceFailed = []uint64{
 	4, 27, 63, // a laptop leaves during a cut
 	439, 971, 322, 4871, 2278, // an idle owner has been fenced, or its log has gone back
 	632, 1952, // a twin's echo
+	7641,                                                                      // more restarts while away than the ledger remembers
 	5084,                                                                      // a repeated hello
 	10091,                                                                     // an idle manuscript's file has gone back
 	30, 70, 82, 94, 165, 189, 358, 478, 1690, 8002, 8746, 11122, 12356, 15464, // salvages that double or lose a word
