@@ -1,5 +1,11 @@
 package delta
 
+import (
+	"maps"
+	"slices"
+	"sync"
+)
+
 // Rebase takes a patch to base and returns it as it applies to theirs, a later document whose history is unknown.
 // Unlike Merge it guesses only at where things go: it inserts all that the patch does, and of what the patch deletes,
 // only what theirs surely still has. It adds a space where words would otherwise run together.
@@ -13,9 +19,11 @@ func rebase(base, patch, theirs Delta, mayJoin bool) Delta {
 	surely, maybe := survivors(b.text, t.text, sure), survivors(b.text, t.text, words)
 	place := places(b.text, t.text, sure)
 
-	var marks Builder
+	moved := sync.OnceValue(func() []int { return rarePlaces(b.text, t.text) })
+
+	changes := map[int]Attributes{}
 	out := splicer{text: t.text}
-	at, marked, inMine := 0, 0, false // inMine: what the patch has made so far ends within a word
+	at, inMine := 0, false // inMine: what the patch has made so far ends within a word
 	for _, o := range patch {
 		end := min(at+o.Len(), len(b.text))
 		switch {
@@ -38,9 +46,11 @@ func rebase(base, patch, theirs Delta, mayJoin bool) Delta {
 				if to < 0 {
 					to = maybe[i] // formatting a stray does little harm
 				}
-				if to >= marked {
-					marks.Retain(to-marked, nil).Retain(1, t.format[to].Diff(t.format[to].Apply(o.Attributes)))
-					marked = to + 1
+				if to < 0 {
+					to = moved()[i] // two salvages may have put neighbours in another order
+				}
+				if to >= 0 {
+					changes[to] = t.format[to].Diff(t.format[to].Apply(o.Attributes))
 				}
 			}
 		}
@@ -49,7 +59,37 @@ func rebase(base, patch, theirs Delta, mayJoin bool) Delta {
 		}
 	}
 	out.skipTo(len(t.text))
+	var marks Builder
+	marked := 0
+	for _, to := range slices.Sorted(maps.Keys(changes)) {
+		marks.Retain(to-marked, nil).Retain(1, changes[to])
+		marked = to + 1
+	}
 	return Compose(marks.Delta(), out.Delta())
+}
+
+// rarePlaces returns where in b each character of a is, if it is in one of their rare words, and otherwise -1.
+func rarePlaces(a, b []rune) []int {
+	rare := rareWords(a, b)
+	starts := func(s []rune) map[string]int {
+		found := map[string]int{}
+		for i, j := 0, 0; i < len(s); i = j {
+			for j++; splitsWord(s, j); {
+				j++
+			}
+			if w := string(s[i:j]); rare[w] {
+				found[w] = i
+			}
+		}
+		return found
+	}
+	at, inB := slices.Repeat([]int{-1}, len(a)), starts(b)
+	for w, from := range starts(a) {
+		for i := range len([]rune(w)) {
+			at[from+i] = inB[w] + i
+		}
+	}
+	return at
 }
 
 // A splicer builds a patch to a text, and keeps apart the words that this brings together.

@@ -38,3 +38,13 @@ func TestRestore(t *testing.T) {
 		}
 	}
 }
+
+func TestRebaseFormatsAWordThatHasChangedPlaces(t *testing.T) {
+	bold := Attributes{{Type: "bold", Value: "true"}}
+	base, theirs := Delta{{Insert: "an orange purple sky"}}, Delta{{Insert: "an purple orange sky"}}
+	patch := Delta{{Retain: 3}, {Retain: 6, Attributes: bold}, {Retain: 1}, {Retain: 6, Attributes: bold}}
+	want := Delta{{Insert: "an "}, {Insert: "purple", Attributes: bold}, {Insert: " "}, {Insert: "orange", Attributes: bold}, {Insert: " sky"}}
+	if got := Compose(theirs, Rebase(base, patch, theirs)); !got.Equal(want) {
+		t.Errorf("got %v", got)
+	}
+}
