@@ -68,6 +68,16 @@ func (h hooked) Append(ctx context.Context, log store.Log, after store.Pos, data
 	return pos, errors.Join(err, h.before()) // or it happened, and the answer was lost
 }
 
+// lingering is a store that reads at once, but delivers a file only some rounds later.
+type lingering struct{ store.Store }
+
+func (l lingering) Read(ctx context.Context, log store.Log, from uint64) ([]store.Record, error) {
+	if log.Kind == store.Manuscript {
+		defer time.Sleep(150 * time.Millisecond)
+	}
+	return l.Store.Read(ctx, log, from)
+}
+
 // Each laptop appends numbers, so any state of its manuscript is a prefix of the next. Rounds last 25 ms, and each of
 // the backup's reads is held up for a different time, so flushes, cuts and trims fall between any two of them.
 func TestABackupHoldsEveryEditSavedBeforeIt(t *testing.T) {
@@ -93,10 +103,14 @@ func TestABackupHoldsEveryEditSavedBeforeIt(t *testing.T) {
 			}
 		})
 	}
-	for round := range 40 {
+	for round := range 60 {
 		var slow []store.Store
 		var reads atomic.Int64
 		for _, st := range stores {
+			if round < 20 {
+				slow = append(slow, lingering{st})
+				continue
+			}
 			slow = append(slow, hooked{st, func() error {
 				time.Sleep(time.Duration(round%4) * time.Duration(reads.Add(1)%3) * 12 * time.Millisecond)
 				return nil

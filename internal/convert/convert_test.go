@@ -130,9 +130,16 @@ func random(r *rand.Rand, hostile bool) delta.Delta {
 	return b.Delta()
 }
 
+func documents() int {
+	if testing.Short() {
+		return 300
+	}
+	return 5000
+}
+
 func TestEveryFormatKeepsTextAndMarks(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 1))
-	for range 5000 {
+	for range documents() {
 		d := random(r, false)
 		for _, f := range []*Format{Markdown, HTML, Delta} {
 			if written := f.Render(d); !parse(t, f, string(written)).Equal(d) {
@@ -145,7 +152,7 @@ func TestEveryFormatKeepsTextAndMarks(t *testing.T) {
 func TestNothingHostileIsExported(t *testing.T) {
 	allowed := setOf("html head meta body p h1 h2 h3 h4 h5 h6 blockquote ul ol li pre code hr br a strong em s del u span")
 	r := rand.New(rand.NewPCG(2, 2))
-	for range 3000 {
+	for range documents() {
 		d := random(r, true)
 		var viewed bytes.Buffer // as a viewer that trusts raw HTML would show it
 		commonMark.Convert(bytes.ReplaceAll(Markdown.Render(d), []byte("\r"), []byte("\n")), &viewed)
