@@ -80,7 +80,7 @@ export function StoragePanel({ stet, account, doc, notes, onClose }: Props) {
               {pin.name || "Unnamed"} {pin.mine && <small>this laptop</small>}
             </span>
             <small class={pin.cut < storage.cut ? "behind" : ""} title={new Date(pin.since * 1000).toLocaleString()}>
-              cut {pin.cut} · since {ago(pin.since * 1000)}
+              cut {pin.cut} · pinned {ago(pin.since * 1000)}
             </small>
           </li>
         ))}

@@ -87,8 +87,10 @@ function Open({ stet, account, name, menu, doc, notes }: Props & { doc: Manuscri
     <main class={`workspace ${panel === "comments" || panel === "storage" ? "with-panel" : ""}`}>
       <header class="bar">
         {menu}
-        <h1>{name}</h1>
-        <StatusPill doc={doc} notes={notes} />
+        <div class="title">
+          <h1>{name}</h1>
+          <StatusPill doc={doc} notes={notes} />
+        </div>
         <Peers doc={doc} />
         <Tool icon={MessagesSquare} label="Comments" on={panel === "comments"} onClick={toggle("comments")} />
         <Tool icon={ChartLine} label="Storage" on={panel === "storage"} onClick={toggle("storage")} />

@@ -39,7 +39,10 @@ export function connect(options: BrowserOptions): Stet {
     let engine = "";
     toAll.onmessage = fromEngine.onmessage = ({ data }: MessageEvent<ToTabs>) => {
       if (data.message !== undefined) return void (data.engine === engine && listener.message(data.message));
-      if (engine !== (engine = data.engine)) listener.ready();
+      if (engine === data.engine) return;
+      engine = data.engine;
+      listener.ready();
+      post({ tab }); // if that was a dead engine's late answer, the live one will correct it
     };
     // The engine learns from this lock when the tab has gone.
     let release = () => {};

@@ -102,6 +102,7 @@ export class Stet {
 
   /** Replaces the token, as before it expires. No edit is lost in between. */
   setToken(token: string): void {
+    if (token !== this.#token) for (const manuscript of this.#manuscripts) manuscript.clearError();
     this.#send({ op: "token", token: (this.#token = token) });
   }
 

@@ -140,12 +140,20 @@ export class Manuscript {
     this.#owner.send({ op: "select", ...this.#header(), selection: [anchor, head] });
   }
 
-  /** Resolves when the service has all of this laptop's edits, and this laptop has caught up. Offline, it waits. */
+  /**
+   * Resolves when the service has all of this laptop's edits, and this laptop has caught up. Offline, it waits.
+   * It rejects if the service refuses, as for an expired token; the edits stay on the laptop.
+   */
   saved(): Promise<void> {
-    return new Promise((resolve) => {
-      const check = () => this.status.state === "saved" && (stop(), resolve());
+    return new Promise((resolve, reject) => {
+      const check = ({ state, error }: Status) => {
+        if (state !== "saved" && !error) return;
+        stop();
+        if (error) reject(new Error(`stet: ${error}`));
+        else resolve();
+      };
       const stop = this.on("status", check);
-      check();
+      check(this.status);
     });
   }
 
@@ -214,6 +222,11 @@ export class Manuscript {
     }
     if (this.#seen - this.#reported >= 32) this.#owner.send({ op: "seen", ...this.#header() });
     this.#announce();
+  }
+
+  /** @internal What the service said of the last token does not hold for a new one. */
+  clearError(): void {
+    if (!this.#failed) this.#engine = { ...this.#engine, error: undefined };
   }
 
   /** @internal The engine cannot go on with this manuscript. */

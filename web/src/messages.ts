@@ -82,7 +82,7 @@ export interface Storage {
   cut: number;
   /** At some of the cuts: the bytes stored, and those that the whole history would have taken. */
   samples: { time: number; stored: number; uncompacted: number }[];
-  /** The laptops that may still write under a cut, and when that cut was taken. */
+  /** The laptops that may still write under a cut, and when each was last granted one. */
   pins: { id: string; name: string; cut: number; since: number; mine: boolean }[];
 }
 

@@ -3,10 +3,12 @@
 // Opening is from the start of navigation, in a newly started browser, to the end of the first frame that has the text.
 // A keystroke is from the key event's time stamp to the end of the next frame's work on the page's thread; `screen` is
 // the browser's own figure up to presentation (Event Timing), which it rounds to 8 ms. Keys are sent open-loop.
+// `cpu` is the page thread's processor time for each key, all else that it did meanwhile included.
 
 import assert from "node:assert/strict";
 import { execSync } from "node:child_process";
 import { readdirSync, statSync } from "node:fs";
+import { loadavg } from "node:os";
 import { join } from "node:path";
 import { parseArgs } from "node:util";
 import type { Page } from "playwright-core";
@@ -23,10 +25,12 @@ const { values: flags } = parseArgs({
 });
 const random = seeded(Number(flags.seed));
 
+/** The text at the end of the whole history. That takes a while to play, so it is kept in out/. */
 function book(marks: string): Delta {
-  const stet = JSON.stringify(bin("stet"));
-  const command = `${stet} manuscript --seed ${Number(flags.seed)} --marks ${marks} --cuts 20 | ${stet} replay - | grep '"op":"read"' | tail -1`;
-  return JSON.parse(execSync(command, { maxBuffer: 1 << 28, encoding: "utf8" })).delta;
+  const file = `out/book-${Number(flags.seed)}-${marks}.json`;
+  const play = `bin/stet manuscript --seed ${Number(flags.seed)} --marks ${marks} --cuts 20 | bin/stet replay - | grep '"op":"read"' | tail -1`;
+  const command = `mkdir -p out; [ -s ${file} ] || ${play} > ${file}; cat ${file}`;
+  return JSON.parse(execSync(command, { cwd: bin(".."), maxBuffer: 1 << 28, encoding: "utf8" })).delta;
 }
 
 async function open(laptop: Laptop, name: string): Promise<[Page, number]> {
@@ -48,7 +52,9 @@ async function open(laptop: Laptop, name: string): Promise<[Page, number]> {
     }).observe({ type: "event", durationThreshold: 16 } as PerformanceObserverInit);
     Object.assign(globalThis, { opened, painted, shown });
   });
-  await page.goto(laptop.link(name));
+  await page.goto(laptop.link(name).replace("#", `?${process.env.VARIANT}#`));
+  if (process.env.VARIANT?.includes("nocv"))
+    await page.addStyleTag({ content: ".ProseMirror > * {content-visibility: visible !important}" });
   return [page, Math.round(await page.evaluate("opened"))];
 }
 
@@ -63,7 +69,10 @@ async function type(laptop: Laptop, page: Page) {
   const session = await laptop.context.newCDPSession(page);
   const prose = [..."It was a bright cold dsy\b\bay in Aprik\bl.\nThe clocks were striking, and nobody minded. "];
   await page.evaluate("painted.length = 0; shown.clear()");
-  const n = Number(flags.keys);
+  await session.send("Performance.enable", { timeDomain: "threadTicks" });
+  const cpu = async () =>
+    1000 * (await session.send("Performance.getMetrics")).metrics.find((m) => m.name === "ThreadTime")!.value;
+  const [n, before] = [Number(flags.keys), await cpu()];
   for (let i = 0; i < n; i++) {
     if (i % Math.ceil(n / 5) === 0) {
       await page.evaluate(
@@ -88,7 +97,12 @@ async function type(laptop: Laptop, page: Page) {
   await sleep(500);
   const [painted, shown] = await page.evaluate<number[][]>("[painted, [...shown.values()]]");
   assert.equal(painted.length, n);
-  return { ...spread(painted), screen_p99: spread(painted.map((_, i) => shown[i] ?? 16)).p99 };
+  if (process.env.VARIANT) console.error(shown.join(" "));
+  return {
+    ...spread(painted),
+    screen: spread(painted.map((_, i) => shown[i] ?? 16)),
+    cpu: Math.round(((await cpu()) - before) / n),
+  };
 }
 
 const server = await new Server().start();
@@ -96,8 +110,13 @@ for (const marks of flags.marks.split(",")) {
   const delta = book(marks);
   const go = new GoLaptop(server, marks);
   await go.read();
-  await go.edit(delta);
-  await go.saved();
+  // In pieces, or the laptop would fall behind the cuts and skip part of the log that the replay needs.
+  for (let [i, at] = [0, 0]; i < delta.length; i += 2000) {
+    const piece = delta.slice(i, i + 2000);
+    await go.edit([{ retain: at }, ...piece]);
+    await go.saved();
+    at += length(piece);
+  }
   await server.cut(marks);
 
   const laptop = await Laptop.start(server, server.token("Ann"));
@@ -144,6 +163,7 @@ for (const marks of flags.marks.split(",")) {
       key_ms: quiet,
       key_ms_with_cuts: cutting,
       cuts,
+      load: Math.round(loadavg()[0]),
     }),
   );
   await Promise.all([laptop.kill(), go.kill()]);

@@ -222,6 +222,31 @@ test("typing writes no redundant marks, an input method survives a co-editor, an
   assert.equal(await textOf(b), "first bold\nstill bold line\nsecond日本 line!\n");
 });
 
+test("a long manuscript draws its marks wherever one goes, and takes typing there", async () => {
+  const [a] = await begin("long", "\n", ann);
+  const filler = " and so on".repeat(30);
+  await go.edit(
+    Array.from({ length: 400 }, (_, i) => [
+      { insert: `part ${i}.`, attributes: { bold: true } },
+      { insert: `${filler}\n` },
+    ]).flat(),
+  );
+  await shows(a, ".ProseMirror > :first-child", /part 0/);
+  assert.ok((await a.locator(".ProseMirror strong").count()) < 100);
+  await a.getByText("part 200.").scrollIntoViewIfNeeded();
+  await a.locator("strong", { hasText: "part 200." }).click();
+  await a.keyboard.press("Home");
+  await a.keyboard.type("Here: ");
+  for (let i = 0; i < 60; i++) await a.keyboard.press("ArrowDown");
+  await a.keyboard.type("@");
+  await a.keyboard.press("Control+End");
+  await a.keyboard.type("## The end");
+  await a.evaluate(() => dispatchEvent(new Event("beforeprint")));
+  await agree(go, a);
+  assert.match(await textOf(a), /\nHere: part 200\.[^@]{2000,6000}@[^@]*\nThe end\n$/);
+  await shows(a, ".ProseMirror h2", /^The end$/);
+});
+
 test("tabs share one laptop offline, and nothing is lost or doubled when the leading tab closes", async () => {
   const [first] = await begin("tabs", "left\nright\n", ann);
   ann.network.online = false;

@@ -171,7 +171,7 @@ export class Laptop {
 
   async boot(): Promise<this> {
     const flags =
-      "--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking --disable-component-update --disable-sync --disable-dev-shm-usage --remote-debugging-port=0".split(
+      "--headless --window-size=1400,1000 --disable-gpu --disable-quic --no-first-run --disable-background-networking --disable-component-update --disable-sync --disable-dev-shm-usage --remote-debugging-port=0".split(
         " ",
       );
     if (process.getuid?.() === 0) flags.push("--no-sandbox"); // it will not start as root otherwise

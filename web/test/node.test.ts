@@ -84,7 +84,11 @@ test("bad input is an error, and a laptop can leave", async (t) => {
   const [stet, stranger] = [laptop(), laptop({ token: "nonsense" })];
   t.after(() => Promise.all([stet.close(), stranger.close()]));
   await assert.rejects(stet.open(""), /name must be/);
-  assert.match((await stranger.open("errors")).status.error!, /token/);
+  const refused = await stranger.open("other");
+  await refused.insert(0, "written anyway");
+  await assert.rejects(refused.saved(), /token/);
+  stranger.setToken(server.admin);
+  await refused.saved();
   const doc = await stet.open("errors");
   assert.throws(() => doc.delete(0, 1), RangeError);
   assert.throws(() => doc.edit([{ retain: -1 }]), TypeError);

@@ -80,6 +80,11 @@ func (e *Engine) Request(tab string, message []byte) error {
 		if r.Token != e.config.Token {
 			e.config.Token = r.Token
 			e.SetToken(r.Token)
+			for _, m := range e.docs {
+				if m.laptop != nil {
+					m.outdated = m.laptop.Status().Refusal
+				}
+			}
 		}
 	case "name":
 		e.config.Name = r.Name
@@ -159,6 +164,7 @@ type manuscript struct {
 	ready    bool
 	waiting  []func() // until it is ready
 	onLeft   []func(error)
+	outdated *protocol.Refusal // of the token before this one
 
 	attached []*session
 	changes  []delta.Delta // that no session has been given yet

@@ -242,7 +242,7 @@ func (s *session) deliver() {
 		Connected: s.engine.Online() && now.Refusal == nil, CaughtUp: now.Following, Waiting: now.Unsaved, ReadOnly: s.readOnly,
 		CanUndo: s.undo.CanUndo(), CanRedo: s.undo.CanRedo(), Cut: s.laptop.Doc().Cut(),
 	}
-	if why := cmp.Or(s.engine.Refusal(), now.Refusal); why != nil {
+	if why := cmp.Or(s.engine.Refusal(), now.Refusal); why != nil && why != s.outdated {
 		status.Error = why.Reason
 	}
 	if len(events) > 0 || status != s.lastStatus {

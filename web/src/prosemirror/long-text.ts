@@ -61,6 +61,10 @@ export function longTextPlugin(): Plugin {
     },
     props: {
       nodeViews: { paragraph },
+      handleDOMEvents: {
+        beforeinput: (view, event) =>
+          size > longEnough && !location.search.includes("native") && typeDirectly(view, event),
+      },
       decorations(state) {
         const { doc, selection } = state;
         if ((size = doc.content.size) <= longEnough) return null;
@@ -90,16 +94,42 @@ export function longTextPlugin(): Plugin {
       const schedule = () => void (frame ||= requestAnimationFrame(look));
       addEventListener("scroll", schedule, { capture: true, passive: true });
       addEventListener("resize", schedule);
+      const print = () => view.dispatch(view.state.tr.setMeta(key, [0, size]));
+      addEventListener("beforeprint", print);
       return {
         update: (_, previous) => void (previous.doc !== view.state.doc && schedule()),
         destroy() {
           removeEventListener("scroll", schedule, { capture: true });
           removeEventListener("resize", schedule);
+          removeEventListener("beforeprint", print);
           cancelAnimationFrame(frame);
         },
       };
     },
   });
+}
+
+/** The browser's own way of typing takes longer the longer the text is. Input methods and touch keyboards still need it. */
+function typeDirectly(view: EditorView, event: InputEvent): boolean {
+  const { data } = event;
+  if (
+    event.inputType !== "insertText" ||
+    !data ||
+    data.includes("\n") ||
+    view.composing ||
+    !event.cancelable ||
+    matchMedia("(pointer: coarse)").matches
+  )
+    return false;
+  const { from, to } = view.state.selection;
+  const [target] = event.getTargetRanges();
+  // An accent menu, for one, replaces text that is not selected.
+  if (from !== to || !target?.collapsed || view.posAtDOM(target.startContainer, target.startOffset) !== from)
+    return false;
+  event.preventDefault();
+  const insert = () => view.state.tr.insertText(data).scrollIntoView();
+  if (!view.someProp("handleTextInput", (handle) => handle(view, from, to, data, insert))) view.dispatch(insert());
+  return true;
 }
 
 const awakeSpec = { awake: true };

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -101,7 +102,7 @@ func (p *peer) obey(c command) (a answer, err error) {
 	}
 	err = p.Do(func(l *protocol.Laptop) error {
 		a = answer{Delta: l.Doc().Delta(), Replay: p.history.Read(), Marks: p.marks, Stats: l.Doc().Stats()}
-		return errors.Join(append(p.history.Invalid(), p.err)...)
+		return cmp.Or(p.err, errors.Join(p.history.Invalid()...))
 	})
 	return a, err
 }
