@@ -6,7 +6,7 @@ import { download, Icon, plural, Tool, useRefresh } from "./ui.js";
 
 /** Says where the work is. Comments count as work too. */
 export function StatusPill({ doc, notes }: { doc: Manuscript; notes: Manuscript }) {
-  useRefresh((refresh) => [doc.on("status", refresh), notes.on("status", refresh)], [doc], 120);
+  useRefresh((refresh) => [doc.on("status", refresh), notes.on("status", refresh)], [doc], 250);
   const [state, icon, text, detail] = describe(doc, notes);
   return (
     <div class="status" role="status" data-state={state} title={detail}>

@@ -63,7 +63,7 @@ export function onEditor(editor: Editor, listener: () => void): () => void {
 }
 
 export function Toolbar({ editor, doc, onComment }: { editor: Editor; doc: Manuscript; onComment(): void }) {
-  useRefresh((refresh) => [onEditor(editor, refresh), doc.on("status", refresh)], [editor]);
+  useRefresh((refresh) => [onEditor(editor, refresh), doc.on("status", refresh)], [editor], 150);
   const [linking, setLinking] = useState(false);
   useEffect(
     () =>

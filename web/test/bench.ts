@@ -52,9 +52,7 @@ async function open(laptop: Laptop, name: string): Promise<[Page, number]> {
     }).observe({ type: "event", durationThreshold: 16 } as PerformanceObserverInit);
     Object.assign(globalThis, { opened, painted, shown });
   });
-  await page.goto(laptop.link(name).replace("#", `?${process.env.VARIANT}#`));
-  if (process.env.VARIANT?.includes("nocv"))
-    await page.addStyleTag({ content: ".ProseMirror > * {content-visibility: visible !important}" });
+  await page.goto(laptop.link(name));
   return [page, Math.round(await page.evaluate("opened"))];
 }
 
@@ -97,7 +95,6 @@ async function type(laptop: Laptop, page: Page) {
   await sleep(500);
   const [painted, shown] = await page.evaluate<number[][]>("[painted, [...shown.values()]]");
   assert.equal(painted.length, n);
-  if (process.env.VARIANT) console.error(shown.join(" "));
   return {
     ...spread(painted),
     screen: spread(painted.map((_, i) => shown[i] ?? 16)),

@@ -61,10 +61,6 @@ export function longTextPlugin(): Plugin {
     },
     props: {
       nodeViews: { paragraph },
-      handleDOMEvents: {
-        beforeinput: (view, event) =>
-          size > longEnough && !location.search.includes("native") && typeDirectly(view, event),
-      },
       decorations(state) {
         const { doc, selection } = state;
         if ((size = doc.content.size) <= longEnough) return null;
@@ -107,29 +103,6 @@ export function longTextPlugin(): Plugin {
       };
     },
   });
-}
-
-/** The browser's own way of typing takes longer the longer the text is. Input methods and touch keyboards still need it. */
-function typeDirectly(view: EditorView, event: InputEvent): boolean {
-  const { data } = event;
-  if (
-    event.inputType !== "insertText" ||
-    !data ||
-    data.includes("\n") ||
-    view.composing ||
-    !event.cancelable ||
-    matchMedia("(pointer: coarse)").matches
-  )
-    return false;
-  const { from, to } = view.state.selection;
-  const [target] = event.getTargetRanges();
-  // An accent menu, for one, replaces text that is not selected.
-  if (from !== to || !target?.collapsed || view.posAtDOM(target.startContainer, target.startOffset) !== from)
-    return false;
-  event.preventDefault();
-  const insert = () => view.state.tr.insertText(data).scrollIntoView();
-  if (!view.someProp("handleTextInput", (handle) => handle(view, from, to, data, insert))) view.dispatch(insert());
-  return true;
 }
 
 const awakeSpec = { awake: true };
