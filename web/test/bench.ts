@@ -121,7 +121,7 @@ for (const marks of flags.marks.split(",")) {
   const opens: number[] = [];
   for (let i = 0; i < Number(flags.opens); i++) {
     await page.evaluate(() => Promise.all([doc.saved(), navigator.serviceWorker.ready]).then(() => {}));
-    await sleep(1500);
+    await sleep(i === 0 ? 5000 : 1000);
     await laptop.kill();
     await laptop.boot();
     await sleep(1500);

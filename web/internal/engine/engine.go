@@ -166,6 +166,10 @@ type manuscript struct {
 	onLeft   []func(error)
 	outdated *protocol.Refusal // of the token before this one
 
+	following bool
+	cut       uint32        // when it was loaded, or last following
+	tidyAt    time.Duration // or 0
+
 	attached []*session
 	changes  []delta.Delta // that no session has been given yet
 	presence
@@ -194,7 +198,10 @@ func (e *Engine) Loaded(name string, writes [][]byte, readOnly bool, err error) 
 			Name: e.config.Name, ReadOnly: readOnly, Types: e.config.Types, OnNotice: m.notice, OnPresence: m.hear,
 		})
 	}
-	if m.err == nil && !slices.Contains(e.config.Stored, name) {
+	if m.err != nil {
+		return
+	}
+	if m.cut = m.laptop.Doc().Cut(); !slices.Contains(e.config.Stored, name) {
 		e.config.Stored = append(e.config.Stored, name)
 	}
 }
@@ -314,6 +321,23 @@ func (e *Engine) Poll(now time.Duration) (wake time.Duration) {
 	return min(ready.Wake, e.nextLoad)
 }
 
+// tendSnapshot replaces, soon after catching up, a snapshot from the service. That is packed for size, and takes twice
+// as long to open as the laptop's own.
+func (m *manuscript) tendSnapshot() {
+	e, cut, following := m.engine, m.laptop.Doc().Cut(), m.laptop.Status().Following
+	if following && !m.following && cut != m.cut {
+		m.tidyAt = e.now + backgroundPause/2
+	}
+	if m.following = following; following {
+		m.cut = cut
+	}
+	if m.tidyAt > 0 && e.now >= m.tidyAt {
+		m.tidyAt = 0
+		m.laptop.Tidy()
+		e.Touch(m.name)
+	}
+}
+
 // gone reports whether the laptop's copy can be removed. A deleted manuscript has no pin to release.
 func (m *manuscript) gone() bool {
 	s := m.laptop.Status()
@@ -345,5 +369,6 @@ func (m *manuscript) tend() {
 	default:
 		m.publish(nil)
 		m.tendPresence()
+		m.tendSnapshot()
 	}
 }
