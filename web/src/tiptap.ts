@@ -46,7 +46,7 @@ export const StetExtension = Extension.create<{ manuscript: Manuscript }>({
   },
 });
 
-/** Speeds up very long manuscripts, by drawing paragraphs far from the screen without their marks. */
+/** Speeds up very long manuscripts, by not drawing paragraphs that are far from the screen. */
 export const LongText = Extension.create({ name: "stetLongText", addProseMirrorPlugins: () => [longTextPlugin()] });
 
 declare module "@tiptap/core" {

@@ -231,14 +231,26 @@ test("a long manuscript draws its marks wherever one goes, and takes typing ther
       { insert: `${filler}\n` },
     ]).flat(),
   );
+  await go.saved();
+  await eventually(async () => assert.equal(await a.evaluate(() => doc.delta().length), 800));
+  await a.reload(); // what arrived while it was still short is drawn in full
   await shows(a, ".ProseMirror > :first-child", /part 0/);
   assert.ok((await a.locator(".ProseMirror strong").count()) < 100);
-  await a.getByText("part 200.").scrollIntoViewIfNeeded();
+  await a.evaluate(() => editor.view.dom.children[200].scrollIntoView());
   await a.locator("strong", { hasText: "part 200." }).click();
   await a.keyboard.press("Home");
   await a.keyboard.type("Here: ");
   for (let i = 0; i < 60; i++) await a.keyboard.press("ArrowDown");
   await a.keyboard.type("@");
+  await a.mouse.wheel(0, -20_000);
+  await eventually(async () => {
+    const near = await a.evaluate(() =>
+      [...editor.view.dom.children]
+        .filter((p) => Math.abs(p.getBoundingClientRect().top - 400) < 500)
+        .map((p) => p.innerHTML),
+    );
+    assert.ok(near.length > 3 && near.every((html) => /<strong>part (\d\d?|1\d\d)\./.test(html)), near.join());
+  });
   await a.keyboard.press("Control+End");
   await a.keyboard.type("## The end");
   await a.evaluate(() => dispatchEvent(new Event("beforeprint")));

@@ -35,7 +35,7 @@ process.on("exit", () => {
   rmSync(scratch, { recursive: true, force: true, maxRetries: 5 });
 });
 
-function start(command: string, args: string[]) {
+export function start(command: string, args: string[]) {
   const child = spawn(command, args, { detached: true });
   running.add(child.on("exit", () => running.delete(child)));
   return child;
@@ -46,7 +46,7 @@ async function kill(child: ChildProcess) {
 }
 
 /** Resolves with the first match in a child's output, all of which is drained. */
-function awaitOutput(child: ChildProcess, pattern: RegExp): Promise<RegExpMatchArray> {
+export function awaitOutput(child: ChildProcess, pattern: RegExp): Promise<RegExpMatchArray> {
   let output = "";
   return new Promise((resolve, reject) => {
     child.on("exit", () => reject(new Error(`${child.spawnfile} exited:\n${output}`)));

@@ -1,5 +1,6 @@
-// A book with a mark on every other word is half a million DOM nodes. Far from the screen and the selection, a paragraph
-// is drawn as its plain text instead, so that the browser can still search it and size it.
+// A book with a mark on every other word is half a million DOM nodes, and even `content-visibility: auto` checks every
+// paragraph in every frame. So a paragraph far from the screen and the selection sleeps: it is plain text, hidden in the
+// way that the browser's find still searches, with a guess at its height.
 
 import { DOMSerializer, type Node } from "prosemirror-model";
 import { Plugin, PluginKey } from "prosemirror-state";
@@ -38,12 +39,16 @@ const isAwake = (decorations: readonly Decoration[]) => decorations.some((decora
 export function longTextPlugin(): Plugin {
   let size = 0;
   const sleeps = (node: Node, view: EditorView, decorations: readonly Decoration[]) =>
-    node.childCount > 1 && size > longEnough && !isAwake(decorations) && isTopLevel(view.state.doc, node);
+    size > longEnough && !isAwake(decorations) && isTopLevel(view.state.doc, node);
 
   const paragraph: NodeViewConstructor = (node, view, _getPos, decorations) => {
     const { dom, contentDOM } = DOMSerializer.renderSpec(document, node.type.spec.toDOM!(node));
     const asleep = sleeps(node, view, decorations);
-    if (asleep) contentDOM!.textContent = node.textBetween(0, node.content.size, "", "\n");
+    if (asleep) {
+      contentDOM!.textContent = node.textBetween(0, node.content.size, "", "\n");
+      contentDOM!.setAttribute("hidden", "until-found");
+      contentDOM!.style.cssText = `display:block;contain-intrinsic-height:${Math.ceil((node.content.size + 1) / 72)}lh`;
+    }
     return {
       dom: dom as HTMLElement,
       contentDOM: asleep ? null : contentDOM,
@@ -56,8 +61,11 @@ export function longTextPlugin(): Plugin {
     key,
     state: {
       init: () => [0, 4000],
-      apply: (tr, range) =>
-        tr.getMeta(key) ?? (tr.before.content.size < range[1] ? range : range.map((pos) => tr.mapping.map(pos))),
+      apply(tr, [from, to]) {
+        // Only the start is mapped, or one large change would stretch the range over all of it.
+        const start = tr.mapping.map(from, -1);
+        return tr.getMeta(key) ?? [start, start + to - from];
+      },
     },
     props: {
       nodeViews: { paragraph },
@@ -85,7 +93,10 @@ export function longTextPlugin(): Plugin {
         const blocks = size > longEnough ? visibleBlocks(view, 300) : [];
         if (!blocks.some((block) => block.getAttribute("contenteditable") === "false" && block.tagName === "P")) return;
         const [from, to] = [blocks[0], blocks.at(-1)!].map((block) => view.posAtDOM(block, 0));
-        view.dispatch(view.state.tr.setMeta(key, [from - 1000, to + 1000]));
+        const range = [Math.max(0, from - 1000), to + 1000];
+        if (String(range) === String(key.getState(view.state))) return;
+        view.dispatch(view.state.tr.setMeta(key, range));
+        schedule(); // if the guesses were too tall, more has come into view
       };
       const schedule = () => void (frame ||= requestAnimationFrame(look));
       addEventListener("scroll", schedule, { capture: true, passive: true });
