@@ -24,6 +24,8 @@ interface Events {
   status: Status;
   peers: Peer[];
   notice: Notice;
+  /** A change or new cursors are about to be applied. An editor that buffers input should hand it over now. */
+  incoming: void;
 }
 
 /** @internal What a manuscript needs from its client. */
@@ -202,6 +204,7 @@ export class Manuscript {
   /** @internal */
   receive(events: Event[], status: EngineStatus): void {
     if (this.#failed) return;
+    if (events.some(({ type }) => type === "patch" || type === "peers")) this.#emit("incoming", undefined);
     this.#engine = status;
     for (const event of events) {
       if (event.type === "loaded") {

@@ -253,9 +253,17 @@ test("a long manuscript draws its marks wherever one goes, and takes typing ther
   });
   await a.keyboard.press("Control+End");
   await a.keyboard.type("## The end");
+  await eventually(async () =>
+    assert.ok((await a.locator(".ProseMirror h2").boundingBox())!.y < 850, "it is on the screen"),
+  );
   await a.evaluate(() => dispatchEvent(new Event("beforeprint")));
   await agree(go, a);
-  assert.match(await textOf(a), /\nHere: part 200\.[^@]{2000,6000}@[^@]*\nThe end\n$/);
+  const typed = (await textOf(a))
+    .split("\n")
+    .map((line) => line.replace(filler, ""))
+    .filter((line) => !/^(part \d+\.)?$/.test(line));
+  assert.match(typed.join("|"), /^Here: part 200\.\|[^|]*@[^|]*\|[^|]*The end$/);
+  assert.match(typed[1].replace("@", ""), /^part 21\d/);
   await shows(a, ".ProseMirror h2", /^The end$/);
 });
 

@@ -24,6 +24,7 @@ import type { Change, Manuscript } from "../manuscript.js";
 import type { Peer } from "../messages.js";
 import { Format } from "./format.js";
 import { fit, missingEnd, patchFor } from "./local.js";
+import { readSelection } from "./long-text.js";
 import { reconcile } from "./remote.js";
 
 export { isSafeLink } from "./format.js";
@@ -117,6 +118,7 @@ class Binding {
     [this.#view, this.#manuscript, this.#format] = [view, manuscript, new Format(view.state.schema)];
     let readOnly = manuscript.readOnly;
     this.#stops = [
+      manuscript.on("incoming", () => readSelection(view)),
       manuscript.on("change", (change) => this.#sending || this.#show(change)),
       manuscript.on(
         "peers",

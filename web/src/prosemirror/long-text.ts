@@ -3,7 +3,7 @@
 // way that the browser's find still searches, with a guess at its height.
 
 import { DOMSerializer, type Node } from "prosemirror-model";
-import { Plugin, PluginKey } from "prosemirror-state";
+import { Plugin, PluginKey, Selection, TextSelection } from "prosemirror-state";
 import { Decoration, DecorationSet, type EditorView, type NodeViewConstructor } from "prosemirror-view";
 
 /** A manuscript shorter than this is drawn in full. */
@@ -32,6 +32,10 @@ export function visibleBlocks(view: EditorView, margin: number): Element[] {
     found.push(blocks[i]);
   return found;
 }
+
+/** The browser reports a moved cursor late. A transaction made before then would put it back. */
+export const readSelection = (view: EditorView) =>
+  view.hasFocus() && view.dom.ownerDocument.dispatchEvent(new Event("selectionchange"));
 
 const isAwake = (decorations: readonly Decoration[]) => decorations.some((decoration) => decoration.spec.awake);
 
@@ -69,13 +73,25 @@ export function longTextPlugin(): Plugin {
     },
     props: {
       nodeViews: { paragraph },
+      // The browser will not take the cursor past hidden text to either end.
+      handleKeyDown(view, { key: name, ctrlKey, metaKey, shiftKey }) {
+        const toStart = (ctrlKey && name === "Home") || (metaKey && name === "ArrowUp");
+        const toEnd = (ctrlKey && name === "End") || (metaKey && name === "ArrowDown");
+        if (size <= longEnough || !(toStart || toEnd)) return false;
+        const { doc, selection, tr } = view.state;
+        const edge = toStart ? Selection.atStart(doc) : Selection.atEnd(doc);
+        view.dispatch(
+          tr.setSelection(shiftKey ? TextSelection.between(selection.$anchor, edge.$head) : edge).scrollIntoView(),
+        );
+        return true;
+      },
       decorations(state) {
         const { doc, selection } = state;
         if ((size = doc.content.size) <= longEnough) return null;
-        // The keyboard can take the cursor to either end of the text, or just past its own paragraph.
+        // The arrow keys can take the cursor just past its own paragraph.
         const ranges = [
           key.getState(state)!,
-          ...[0, size, selection.anchor, selection.head].map((pos) => [pos - 1000, pos + 1000]),
+          ...[selection.anchor, selection.head].map((pos) => [pos - 1000, pos + 1000]),
         ];
         const awake: Decoration[] = [];
         doc.forEach((node, pos) => {
@@ -95,6 +111,7 @@ export function longTextPlugin(): Plugin {
         const [from, to] = [blocks[0], blocks.at(-1)!].map((block) => view.posAtDOM(block, 0));
         const range = [Math.max(0, from - 1000), to + 1000];
         if (String(range) === String(key.getState(view.state))) return;
+        readSelection(view);
         view.dispatch(view.state.tr.setMeta(key, range));
         schedule(); // if the guesses were too tall, more has come into view
       };
