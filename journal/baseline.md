@@ -29,3 +29,9 @@ every manuscript began just after one, so ea38c56 starts each at a random point 
 ```json
 {"edits":600157,"saved_per_s":19618,"cuts":214,"lost":0,"wrong":0,"doubled":0,"refused":0,"unsynced":0,"alarms":0,"salvaged":0,"longest_stall_ms":2708,"local_ms":{"p50":9.727,"p99":219.135,"p999":958.463,"max":2678.821,"count":600157},"saved_ms":{"p50":70.655,"p99":372.735,"p999":1261.567,"max":2707.998,"count":600157},"seen_ms":{"p50":77.823,"p99":2129.919,"p999":2523.135,"max":2713.919,"count":3996245},"seen_live_ms":{"p50":76.799,"p99":2129.919,"p999":2523.135,"max":2713.919,"count":3967193},"seen_others_ms":{"p50":69.631,"p99":331.775,"p999":565.247,"max":885.245,"count":1379201},"catch_up_ms":{"p50":133.119,"p99":540.671,"p999":925.478,"max":925.478,"count":306},"open_ms":{"p50":208.895,"p99":539.485,"p999":539.485,"max":539.485,"count":20},"lag_ms":{"p50":0.551,"p99":88.063,"p999":219.135,"max":529.064,"count":600157},"seen_busiest_ms":{"p50":81.919,"p99":2260.991,"p999":2555.903,"max":2713.919,"count":2606274},"busiest":[{"doc":"load-myhfs3ej/0","p50":81.919,"p99":2293.759,"p999":2555.903,"max":2713.919,"count":2568034},{"doc":"load-myhfs3ej/1460","p50":72.703,"p99":430.079,"p999":563.695,"max":563.695,"count":4740},{"doc":"load-myhfs3ej/1608","p50":73.727,"p99":331.775,"p999":458.751,"max":573.752,"count":4644},{"doc":"load-myhfs3ej/2059","p50":65.535,"p99":278.527,"p999":319.487,"max":339.219,"count":4416},{"doc":"load-myhfs3ej/1086","p50":73.727,"p99":438.271,"p999":524.287,"max":558.074,"count":4380},{"doc":"load-myhfs3ej/627","p50":65.535,"p99":258.047,"p999":323.583,"max":329.975,"count":4324},{"doc":"load-myhfs3ej/471","p50":67.583,"p99":372.735,"p999":573.439,"max":609.994,"count":4280},{"doc":"load-myhfs3ej/1205","p50":66.559,"p99":425.983,"p999":671.743,"max":690.964,"count":4148},{"doc":"load-myhfs3ej/2323","p50":66.559,"p99":282.623,"p999":327.679,"max":333.487,"count":4032},{"doc":"load-myhfs3ej/2470","p50":74.751,"p99":307.199,"p999":450.559,"max":504.729,"count":3276}],"server_cores":2.15,"store_cores":0.58,"server_mb":1400.9,"store_mb":1612.46,"store_disk_mb":796.53,"seconds":30,"late_start_ms":0,"stage_s":36.57,"drain_s":1.17,"laptops_per_disk":100,"edits_per_core_s":7181,"deliveries_per_s":130629,"deliveries_per_core_s":47814,"sent_bytes_per_edit":37.27,"received_bytes_per_edit":177.26,"load_cores":6.01,"laptops":7569,"manuscripts":25000,"reads":32569,"logged":1033396,"late_merges":78117,"stage_cuts":495,"unreplayed":0,"connections":326,"node_restarts":0,"shards":2}
 ```
+
+## On a quiet machine
+
+ea38c56 on 32 idle cores, at 20,000 edits/s for 20 s with 1,000 laptops to a database: seen 15 / 549 / 2,556 ms, on 6.27 + 2.29 cores.
+The tail was the laptops' shared disks; see `laptop-database.md`. Since 35b987f only laptops of one kind share a database, which is
+the one change to the workload.
