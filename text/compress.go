@@ -32,20 +32,30 @@ const (
 type compressor func(dst, raw []byte) (_ []byte, codec int)
 
 var (
-	zstdEncoders = sync.Pool{New: func() any {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20),
-			zstd.WithAllLitEntropyCompression(true), zstd.WithLowerEncoderMem(true))
-		return e
-	}}
+	// The default level's tables miss the cache on nearly every byte of a short column, and gain it nothing.
+	shortEncoders, longEncoders = zstdEncoders(zstd.SpeedFastest), zstdEncoders(zstd.SpeedDefault)
+
 	zstdDecoder = sync.OnceValue(func() *zstd.Decoder {
 		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxWindow(8<<20))
 		return d
 	})
 )
 
+func zstdEncoders(level zstd.EncoderLevel) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20),
+			zstd.WithAllLitEntropyCompression(true), zstd.WithLowerEncoderMem(true), zstd.WithEncoderLevel(level))
+		return e
+	}}
+}
+
 func quickly(dst, raw []byte) ([]byte, int) {
-	e := zstdEncoders.Get().(*zstd.Encoder)
-	defer zstdEncoders.Put(e)
+	encoders := longEncoders
+	if len(raw) < minSorted {
+		encoders = shortEncoders
+	}
+	e := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(e)
 	return e.EncodeAll(raw, dst[:0]), zstandard
 }
 
