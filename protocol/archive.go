@@ -260,23 +260,6 @@ func (a Archive) Compact(index uint64) (next Archive, seal Entry, stats text.Sta
 	if err != nil {
 		return a, seal, stats, err
 	}
-	return a.CompactFrom(s)
-}
-
-// Follow folds in a segment's entries, and calls atCut with a copy of the state after each cut.
-func (s State) Follow(entries Segment, atCut func(State)) error {
-	return entries.Each(s.Ledger.Index, func(_ uint64, e *Entry) error {
-		err := s.apply(e)
-		if e.Kind == Cut || e.Kind == Erase {
-			atCut(State{s.Ledger.Clone(), s.Doc.Clone()})
-		}
-		return err
-	})
-}
-
-// CompactFrom is Compact for one who has the state at the cut already.
-func (a Archive) CompactFrom(s State) (next Archive, seal Entry, stats text.Stats, err error) {
-	index := s.Ledger.Index
 	next = Archive{Base: index, Snapshot: s.wrap(s.Doc.SnapshotSmall())}
 	again, err := next.At(index)
 	if err != nil || again.Doc.Digest() != s.Doc.Digest() || again.Doc.Text() != s.Doc.Text() {

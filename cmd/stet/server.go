@@ -46,8 +46,6 @@ func (o *serverOptions) register(f *pflag.FlagSet) {
 	f.Float64Var(&o.CutShare, "cut-share", server.DefaultCutShare, "cut a busy manuscript when that frees this share of its snapshot")
 	f.IntVar(&o.CutMin, "cut-min", server.DefaultCutMin, "and at least this many bytes")
 	f.DurationVar(&o.Linger, "linger", server.DefaultLinger, "the least time between a partition's commits")
-	f.BoolVar(&o.Direct, "direct", false, "send each laptop to the owner of its first manuscript")
-	f.BoolVar(&o.Resident, "resident", false, "keep open manuscripts' texts in memory")
 	f.BoolVar(&o.profile, "profile", false, "serve /debug/pprof, to anybody")
 }
 

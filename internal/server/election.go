@@ -189,7 +189,7 @@ func (s *Server) elect() {
 // Otherwise each restart would leave the laptops on fewer servers. It gives up in the end, since they may know no other.
 func (s *Server) surplus(now time.Duration) (laptops []*laptop) {
 	own := len(s.laptops)
-	if s.movable <= 0 || s.cfg.Direct || now-s.joined > shareFor || s.isolated {
+	if s.movable <= 0 || now-s.joined > shareFor || s.isolated {
 		return nil
 	}
 	all, servers := own, 1

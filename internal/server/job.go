@@ -17,7 +17,6 @@ type job struct {
 	tail    protocol.Segment // ends where the ledger does
 	cut     uint64           // the index of a cut to compact at; or 0
 	compute func(func())
-	state   *protocol.State // at the cut, if the owner has it
 
 	seal               protocol.Entry
 	stats              text.Stats
@@ -28,7 +27,7 @@ func (j *job) run(ctx context.Context) (err error) {
 	var h head
 	var a protocol.Archive
 	switch {
-	case j.cut > 0 && j.state == nil:
+	case j.cut > 0:
 		h, a, err = j.file.read(ctx)
 	case j.head == nil:
 		h, err = j.file.head(ctx)
@@ -47,13 +46,7 @@ func (j *job) run(ctx context.Context) (err error) {
 	}
 
 	before := h.stored
-	if j.state != nil {
-		a.Segments = []protocol.Segment{j.tail}
-		if j.compute(func() { a, j.seal, j.stats, err = a.CompactFrom(*j.state) }); err == nil {
-			h, err = j.file.replace(ctx, h, a, j.ledger)
-		}
-		j.written, j.reclaimed = h.stored, max(0, before-h.stored)
-	} else if j.cut > 0 {
+	if j.cut > 0 {
 		a.Segments = append(slices.Clip(a.Segments), fresh)
 		if j.compute(func() { a, j.seal, j.stats, err = a.Compact(j.cut) }); err == nil {
 			h, err = j.file.replace(ctx, h, a, j.ledger)

@@ -21,17 +21,16 @@ const (
 // A manuscript is what a partition holds of one: its ledger and its last entries, but never its text.
 // It is guarded by the partition's lock.
 type manuscript struct {
-	partition   *partition
-	name        string
-	file        file
-	owner       *protocol.Owner // nil until the ledger is read, and once discarded
-	text, atCut *protocol.State // with Resident: the saved state, and that at the unsealed cut
-	loading     bool
-	sessions    []*session
-	early       []func() // what came before the ledger
-	queued      int      // bytes counted in the partition's backlog
-	calls       []call   // to be answered after the next commit
-	answering   []call   // after this one
+	partition *partition
+	name      string
+	file      file
+	owner     *protocol.Owner // nil until the ledger is read, and once discarded
+	loading   bool
+	sessions  []*session
+	early     []func() // what came before the ledger
+	queued    int      // bytes counted in the partition's backlog
+	calls     []call   // to be answered after the next commit
+	answering []call   // after this one
 
 	// forgettable <= flushed <= index <= taken <= the ledger's index
 	taken       uint64 // the last entry that has gone into a commit
@@ -122,14 +121,6 @@ func (m *manuscript) load() {
 		ctx, cancel := m.partition.server.env.Timeout(storeTimeout)
 		defer cancel()
 		h, err := m.file.head(ctx)
-		if err == nil && m.partition.server.cfg.Resident {
-			var a protocol.Archive
-			if h, a, err = m.file.read(ctx); err == nil {
-				var state protocol.State
-				state, err = a.At(a.Last())
-				m.text = &state
-			}
-		}
 		return func() {
 			if m.loading = false; err == nil {
 				err = m.start(h.ledger.Clone(), protocol.Segment{}, 0) // anything deleted in it is overdue
@@ -242,9 +233,6 @@ func (m *manuscript) saved() {
 		return
 	}
 	m.owner.Saved()
-	if m.text != nil && m.text.Follow(m.owner.Tail(m.index), func(s protocol.State) { m.atCut = &s }) != nil {
-		m.text, m.atCut = nil, nil
-	}
 	m.index, m.notedSafe = m.taken, m.noted
 	m.answer()
 	m.lend()
@@ -370,9 +358,6 @@ var errDiverged = errors.New("the manuscript's file does not match its log")
 func (m *manuscript) work(cut uint64) {
 	p, s := m.partition, m.partition.server
 	job := job{file: m.file, head: m.head, ledger: m.owner.Ledger().Clone(), tail: m.owner.Tail(m.flushed), cut: cut, compute: s.compute}
-	if m.atCut != nil && m.atCut.Ledger.Index == cut && m.flushed <= cut {
-		job.state, m.atCut = m.atCut, nil
-	}
 	m.working = true
 	p.flushing++
 	m.background(func() func() {
@@ -443,10 +428,6 @@ func (m *manuscript) restart(err error) {
 func (m *manuscript) lend() {
 	s := m.partition.server
 	if !m.owner.NeedsArchive() || m.lending || s.env.Now() < m.notBefore {
-		return
-	}
-	if m.text != nil {
-		m.owner.Lend(protocol.Archive{Base: m.index, Snapshot: m.text.Snapshot()})
 		return
 	}
 	m.lending = true

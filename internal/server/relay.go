@@ -178,9 +178,6 @@ func (l *laptop) open(number uint32, name string) *protocol.Refusal {
 	} else if len(l.channels) >= maxChannels {
 		return protocol.Refuse(protocol.TooLarge, "one connection may open at most %d manuscripts", maxChannels)
 	}
-	if l.server.cfg.Direct && len(l.channels) == 0 && !l.server.owns(name) {
-		return refuseElsewhere // the laptop tries each server in turn, and stays with the owner
-	}
 	c := &channel{laptop: l, number: number, name: name, level: level, route: l.server.routeOf(name)}
 	var w wire.Writer
 	w.Bool(level >= auth.Write)
@@ -189,12 +186,6 @@ func (l *laptop) open(number uint32, name string) *protocol.Refusal {
 	l.channels[number] = c
 	c.route.open(c, linkOpen, w)
 	return nil
-}
-
-func (s *Server) owns(name string) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.owned[PartitionOf(name, len(s.owned))] != nil
 }
 
 func (l *laptop) close(c *channel) {

@@ -57,8 +57,6 @@ type Config struct {
 	Addr       string        // where other servers dial this one
 	Stores     []store.Store // partitions are dealt out among them
 	Partitions int           // the same on every server, for the cluster's life
-	Direct     bool          // send each laptop to the owner of its first manuscript
-	Resident   bool          // keep open manuscripts' texts in memory
 	Alone      bool          // there are no other servers
 	Verify     func(token string, now time.Time) (auth.Claims, error)
 	Logger     *slog.Logger
