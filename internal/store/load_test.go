@@ -12,7 +12,6 @@ import (
 	"regexp"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -23,7 +22,8 @@ var (
 	listeners = flag.Int("listeners", 4, "how many clients listen to beacons")
 	onlyFault = flag.String("fault", "", "run only the faults that match")
 	measure   = flag.Duration("measure", 0, "run TestMeasure's load for this long")
-	sweepFor  = flag.Duration("sweep", 6*time.Second, "the sweep interval for -trials and -measure")
+	manyLogs  = flag.Int("logs", 0, "run TestManyLogs with this many")
+	sweepFor  = flag.Duration("sweep", 6*time.Second, "the sweep interval under load")
 )
 
 // A load is what Stet asks of a store. It checks every answer.
@@ -293,26 +293,8 @@ func TestMeasure(t *testing.T) {
 			t.Error("a trimmed record is still in", path)
 		}
 	}
-	start = time.Now()
 	c.start(0, 1, 2)
-	must(c.client.Last(c.ctx, l.models[16].log))
-	t.Log("a cold start took", time.Since(start))
 	c.awaitReady(0, 1, 2)
-
-	start = time.Now()
-	var wg sync.WaitGroup
-	var wrong atomic.Int32
-	for _, m := range l.models[16:] {
-		wg.Go(func() {
-			if must(c.client.Last(c.ctx, m.log)).Pos != m.end() {
-				wrong.Add(1)
-			}
-		})
-	}
-	wg.Wait()
-	if t.Logf("Last of 10,000 logs at once took %v", time.Since(start)); wrong.Load() > 0 {
-		t.Error(wrong.Load(), "were wrong")
-	}
 	checkAll(t, []Store{c.client}, l.models...)
 }
 
@@ -329,4 +311,52 @@ func TestAppendsAreHeldBackOnlyWhileANodeLags(t *testing.T) {
 		return braking()
 	})
 	eventually(c, "it stops", func() bool { return !braking() })
+}
+
+// Each log gets two records of about 10 kB, and loses the first. So every block must be rewritten.
+func TestManyLogs(t *testing.T) {
+	if *manyLogs == 0 {
+		t.Skip("needs -logs")
+	}
+	c, ends := startCluster(t, *sweepFor, false), make([]Pos, *manyLogs)
+	timed := func(what string, f func()) {
+		start := time.Now()
+		f()
+		t.Log(what, "took", time.Since(start).Round(time.Millisecond))
+	}
+	each := func(logs []int, workers int, f func(Log, *Pos)) {
+		var wg sync.WaitGroup
+		for some := range slices.Chunk(logs, max(1, len(logs)/workers)) {
+			wg.Go(func() {
+				for _, i := range some {
+					f(Log{Manuscript, fmt.Sprint("manuscript ", i)}, &ends[i])
+				}
+			})
+		}
+		wg.Wait()
+	}
+	timed("writing", func() {
+		each(rand.Perm(len(ends)), 64, func(log Log, end *Pos) {
+			for _, size := range []int{rand.N(10_000), rand.N(20_000)} {
+				*end = must(c.client.Append(c.ctx, log, *end, noise(size)))
+			}
+			must(0, c.client.Trim(c.ctx, log, *end))
+		})
+	})
+	time.Sleep(*sweepFor)
+	t.Logf("one sweep interval later: %.1f MB on disk for %.1f MB live, with %.0f MB of memory", c.metric(0, "stet_store_disk_bytes")/1e6,
+		c.metric(0, "stet_store_live_bytes")/1e6, c.metric(0, "process_resident_memory_bytes")/1e6)
+	c.kill(0, 1, 2)
+	timed("a cold start", func() { c.start(0, 1, 2); c.awaitReady(0, 1, 2) })
+	check := func(log Log, end *Pos) {
+		if last := must(c.client.Last(c.ctx, log)); last.Pos != *end {
+			t.Errorf("%v ends at %v, not %v", log, last.Pos, *end)
+		}
+	}
+	timed("Last of a tenth of the logs at once", func() { each(rand.Perm(len(ends))[:len(ends)/10], len(ends), check) })
+	c.kill(0)
+	os.RemoveAll(c.dir(0))
+	timed("filling an empty node", func() { c.start(0); c.awaitReady(0) })
+	c.client = c.dial(c.addrs[0])
+	each(rand.Perm(len(ends)), 500, check)
 }
