@@ -150,13 +150,14 @@ func (c *Client) do(ctx context.Context, req *request, check func(*reply) error)
 		links = c.bulk
 	}
 	damaged := make([]bool, len(links))
-	at, patience := int(favourite.Load()), clientPatience
+	at, silences := int(favourite.Load()), 0
 	for try := 0; ; try++ {
 		if err := context.Cause(ctx); err != nil {
 			return err
 		}
 		at = pick(links, at)
-		rep, err := links[at].call(ctx, req, patience)
+		// If every node seems silent, the request may only be large for the network.
+		rep, err := links[at].call(ctx, req, clientPatience<<min(silences/len(links), 3))
 		leader := -1
 		if err == nil {
 			if err, leader = rep.Error.err(), rep.Leader; err == nil {
@@ -177,7 +178,7 @@ func (c *Client) do(ctx context.Context, req *request, check func(*reply) error)
 			leader = at + 1
 		}
 		if at = leader; err == errSilent {
-			patience = min(2*patience, redialAfter) // a large request on a slow network looks the same
+			silences++
 		}
 		if try == 50 {
 			c.log.Warn("the store is not available", "kind", req.Log.Kind, "error", err)

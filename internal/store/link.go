@@ -86,15 +86,18 @@ func (c countingConn) Read(b []byte) (int, error) {
 
 // send starts a call. Even writing it can block, so that is done in the background.
 func (l *link) send(req *request, rep *reply) (*session, <-chan error) {
-	s, done := l.connect(), make(chan error, 1)
+	s, done, wasDown := l.connect(), make(chan error, 1), l.down.Load()
 	go func() {
 		<-s.opened
 		err := s.err
 		if err == nil {
 			err = s.client.Call("Store.Do", req, rep)
 		}
-		if l.down.Store(err != nil); err != nil {
+		if err != nil {
+			l.down.Store(true)
 			s.close()
+		} else if wasDown {
+			l.down.Store(false) // a reply to an older call would not show that the node can hear
 		}
 		done <- err
 	}()

@@ -171,6 +171,7 @@ func TestFaults(t *testing.T) {
 		do, undo func(node int)
 	}
 	faults := []fault{
+		{"left alone", func(int) {}, func(int) {}}, // shows the machine's own stalls
 		{"killed", func(i int) { c.kill(i) }, start},
 		{"paused", signal(syscall.SIGSTOP), signal(syscall.SIGCONT)},
 		{"cut off", func(i int) { c.isolate(i, true, true) }, mend},
