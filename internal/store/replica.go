@@ -147,8 +147,14 @@ func (r *replica) prove() {
 			continue
 		}
 		r.current.Store(false)
-		if r.barrier(ctx) != nil {
-			continue
+		goal := lastSeq(r.store)
+		if r.raft != nil {
+			var err error
+			if goal, err = r.publish(ctx, encode(verbBarrier, "", 0, 0, nil)); err != nil {
+				continue
+			}
+		}
+		for r.reach(ctx, goal) != nil && ctx.Err() == nil { // however slow the disk
 		}
 		for r.advance() && ctx.Err() == nil {
 		}
@@ -163,13 +169,25 @@ func (r *replica) prove() {
 
 // commit adds a message to the stream, and returns once the index has seen it.
 func (r *replica) commit(ctx context.Context, message []byte) error {
+	seq, err := r.publish(ctx, message)
+	if err != nil {
+		return err
+	}
+	return r.reach(ctx, seq)
+}
+
+// publish adds a message to the stream, and returns its sequence once it is committed.
+func (r *replica) publish(ctx context.Context, message []byte) (seq uint64, err error) {
 	if r.raft != nil {
 		reign := r.engine.node.reigns[r.kind].Load()
 		if reign.leader < 0 {
-			return errNoLeader
+			return 0, errNoLeader
 		}
-		// What is sent before a new leader has begun to listen is lost in silence.
-		patience := min(time.Since(reign.since)+200*time.Millisecond, 3*time.Second)
+		// What is sent before a new leader has begun to listen is lost in silence, as is what a route drops.
+		patience := time.Since(reign.since) + 200*time.Millisecond
+		if patience = min(patience, 30*time.Second); reign.leader != r.engine.node.cfg.Index {
+			patience = min(patience, 3*time.Second)
+		}
 		var cancel func()
 		ctx, cancel = context.WithTimeout(ctx, patience)
 		defer cancel()
@@ -177,16 +195,16 @@ func (r *replica) commit(ctx context.Context, message []byte) error {
 	}
 	reply, err := r.conn.RequestWithContext(ctx, r.kind.subject(), message)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	var ack struct {
 		Seq   uint64
 		Error *server.ApiError
 	}
 	if err := json.Unmarshal(reply.Data, &ack); err != nil || ack.Seq == 0 {
-		return fmt.Errorf("the engine answered %s", reply.Data)
+		return 0, fmt.Errorf("the engine answered %s", reply.Data)
 	}
-	return r.reach(ctx, ack.Seq)
+	return ack.Seq, nil
 }
 
 // reach waits until the index has seen a message. A follower gets it a little later than the leader, unless it is

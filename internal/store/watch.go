@@ -99,8 +99,7 @@ func (e *engine) watch() {
 			n.lowerFloors(e.ctx)
 		}
 	})
-	var vacant [groups]time.Duration
-	var stoodIn [groups]uint64
+	var vacancies [groups]vacancy
 	var progress [kinds]progress
 	for sleep(e.ctx, beat) {
 		damaged := n.damage.Load() != nil
@@ -140,16 +139,11 @@ func (e *engine) watch() {
 			own.Leaderless[g] = leader < 0
 			// NATS has no pre-vote, so a node that stands unseats the leader even if it cannot win.
 			willing[g] = !damaged && (leader >= 0 || seconded)
-			if vacant[g] += beat; leader >= 0 || !seconded {
-				vacant[g] = 0
-			}
 			if raft == nil {
 				continue
 			}
-			// A last word from the old leader cancels a campaign, so ask again until an election has begun.
-			term, since := raft.Term(), vacant[g]%(3*turn)-time.Duration(rank)*turn
-			if since == 2*beat || since == 5*beat && term == stoodIn[g] {
-				stoodIn[g] = term
+			term := raft.Term()
+			if vacancies[g].due(leader < 0 && seconded, term, rank) {
 				raft.Campaign()
 			}
 			if g < kinds {
@@ -198,6 +192,28 @@ func (b *brake) wait(ctx context.Context) {
 	if d := b.delay.Load(); d > 0 {
 		sleep(ctx, time.Duration(d))
 	}
+}
+
+// A vacancy times a node's campaigns while a group has no leader.
+type vacancy struct {
+	age       time.Duration
+	term      uint64
+	elections int // begun so far
+}
+
+// due is called on every beat. Each election that begins doubles the turns, since on slow disks it needs longer.
+func (v *vacancy) due(vacant bool, term uint64, rank int) bool {
+	if !vacant {
+		*v = vacancy{term: term}
+		return false
+	}
+	if term != v.term {
+		*v = vacancy{-turn << v.elections, term, min(v.elections+1, 3)}
+	}
+	v.age += beat
+	slot := turn << v.elections
+	since := v.age%(3*slot) - time.Duration(rank)*slot
+	return since == 2*beat || since == 5*beat // twice, as a last word from the old leader cancels a campaign
 }
 
 // progress notices a replica that has stopped following a healthy leader, for whatever reason.
