@@ -22,6 +22,8 @@ const (
 	turn = 8 * beat
 	// stuckAfter is how long a replica may be behind without gaining on the others.
 	stuckAfter = 20 * time.Second
+	// stuckCopyingAfter is the same for one that is copying the leader's stream, which ends by syncing every block.
+	stuckCopyingAfter = 30 * time.Minute
 )
 
 // A status is what a node says of itself.
@@ -250,7 +252,7 @@ func (p *progress) check(e *engine, k Kind, others map[int]*status) (seq uint64)
 	if p.still += beat; !behind || e.node.reigns[k].Load().leader < 0 || mark+seq != p.mark {
 		p.mark, p.still = mark+seq, 0
 	}
-	if p.still >= stuckAfter {
+	if p.still >= stuckCopyingAfter || p.still >= stuckAfter && !e.copying(k) {
 		err := fmt.Errorf("the %v stream is stuck at %d", k, seq)
 		if e.node.wasStuck.Swap(true) {
 			e.node.foundDamage(fmt.Errorf("%w: %w", ErrDamaged, err))
@@ -260,6 +262,11 @@ func (p *progress) check(e *engine, k Kind, others map[int]*status) (seq uint64)
 		e.node.wasStuck.Store(false)
 	}
 	return seq
+}
+
+func (e *engine) copying(k Kind) bool {
+	raft := e.raft(int(k))
+	return raft != nil && e.running()[raft.Group()].Busy
 }
 
 // ready reports whether every replica is sound and has caught up.
