@@ -6,8 +6,18 @@ import { download, Icon, plural, Tool, useRefresh } from "./ui.js";
 
 /** Says where the work is. Comments count as work too. */
 export function StatusPill({ doc, notes }: { doc: Manuscript; notes: Manuscript }) {
-  useRefresh((refresh) => [doc.on("status", refresh), notes.on("status", refresh)], [doc], 250);
-  const [state, icon, text, detail] = describe(doc, notes);
+  const [[state, icon, text, detail], show] = useState(() => describe(doc, notes));
+  useEffect(() => {
+    // Every keystroke passes through "writing" and "syncing", so those are shown only if they last.
+    let passing = false;
+    const timer = setInterval(() => {
+      const now = describe(doc, notes);
+      const wasPassing = passing;
+      passing = now[0] === "writing" || now[0] === "syncing";
+      if (!passing || wasPassing) show(now);
+    }, 200);
+    return () => clearInterval(timer);
+  }, [doc]);
   return (
     <div class="status" role="status" data-state={state} title={detail}>
       <Icon of={icon} /> <span>{text}</span>
@@ -20,14 +30,14 @@ function describe(doc: Manuscript, notes: Manuscript): [state: string, icon: Ico
   const waiting = doc.status.waiting + notes.status.waiting;
   const queue = waiting > 0 ? ` · ${plural(waiting, "edit")} waiting` : "";
   const safe = "Your work is on this laptop’s disk";
+  if (doc.status.state === "writing" || notes.status.state === "writing")
+    return ["writing", Laptop, "Saving…", "Writing to this laptop’s disk."];
   if (error) return ["error", TriangleAlert, `Not syncing${queue}`, error];
   if (!connected)
     return ["offline", CloudOff, `Offline${queue}`, `${safe}, and will be sent when the server can be reached.`];
   if (!caughtUp)
     return ["syncing", RefreshCw, `Catching up${queue}`, "Fetching what was written while this laptop was away."];
   if (readOnly) return ["saved", Eye, "Read only", "Your link lets you read this manuscript."];
-  if (doc.status.state === "writing" || notes.status.state === "writing")
-    return ["writing", Laptop, "Saving…", "Writing to this laptop’s disk."];
   if (waiting > 0) return ["syncing", Laptop, "On this laptop", `${safe}, and is on its way to the server.`];
   return ["saved", Check, "Saved", "The server has everything."];
 }

@@ -32,6 +32,14 @@ export const StetExtension = Extension.create<{ manuscript: Manuscript }>({
     if (!this.options.manuscript) throw new Error("stet: use StetExtension.configure({ manuscript })");
     return [stetPlugin(this.options.manuscript)];
   },
+  addKeyboardShortcuts: () => ({
+    // Tiptap's own Enter can throw on a selection that runs from one kind of block into another, so it gets an empty one.
+    Enter({ editor }) {
+      const { $from, $to } = editor.state.selection;
+      if ($from.parent.isTextblock && !$from.sameParent($to)) editor.commands.deleteSelection();
+      return false;
+    },
+  }),
   addCommands() {
     return {
       undo:

@@ -69,7 +69,7 @@ test("a laptop edits offline, is killed, and returns after cuts have dropped the
   await shows(b, ".status", /Offline · \d+ edits waiting/);
   await acknowledged(b);
   const written = await onScreen(b);
-  await sleep(300); // for the comment's own manuscript
+
   await ben.kill();
   b = await (await ben.boot()).open("train");
   assert.deepEqual(await onScreen(b), written);
@@ -287,6 +287,39 @@ test("tabs share one laptop offline, and nothing is lost or doubled when the lea
   assert.equal((await second.evaluate(() => doc.storage())).pins.filter((pin) => pin.name === "Ann").length, 1);
 });
 
+test("typing goes on while the server is killed and the disk fails, and is acknowledged only when it is on disk", async () => {
+  const [a, b] = await begin("faults", "mine:\ntheirs:\n", ann, ben);
+  const [worker] = a.workers();
+  await worker.evaluate(() => {
+    const { add } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.add = function (...args) {
+      if (this.transaction.durability !== "strict" || "full" in globalThis)
+        throw new DOMException("no room", "QuotaExceededError");
+      return add.apply(this, args);
+    };
+  });
+  const digits = Array.from({ length: 40 }, (_, i) => ` ${i}`).join("");
+  await Promise.all([select(a, "mine:", true), select(b, "theirs:", true)]);
+  const typing = Promise.all([a, b].map((page) => page.keyboard.type(digits, { delay: 15 })));
+  await sleep(300);
+  await server.kill();
+  await server.start();
+  await typing;
+  await agree(go, a, b);
+
+  await worker.evaluate("globalThis.full = true");
+  await a.keyboard.type(" unwritten");
+  await shows(a, ".notice", /disk refused a write/);
+  await shows(a, ".status", /Saving/);
+  assert.equal(await a.evaluate(() => doc.status.state), "writing");
+  assert.doesNotMatch(await textOf(b), /unwritten/);
+  await worker.evaluate("delete globalThis.full");
+  await acknowledged(a);
+  await a.reload();
+  await agree(go, a, b);
+  assert.equal(await textOf(b), `mine:${digits} unwritten\ntheirs:${digits}\n`);
+});
+
 test("comment threads merge, resolve, and outlive their text", async () => {
   const [a, b] = await begin("threads", "A claim that needs a source.\n", ann, ben);
   await comment(a, "claim that", "Source?");
@@ -372,9 +405,9 @@ test("a hostile link, comment, name or piece of HTML runs no script", async () =
     },
   ]);
   await notes.read().then(notes.kill);
-  await ben.open("hostile", server.token(attack));
+  await select(await ben.open("hostile", server.token(attack)), "start");
   await shows(a, ".remark p", /onerror/);
-  await shows(a, ".stet-caret", /display:none|$/);
+  await shows(a, ".stet-caret", /display:none/);
   await select(a, "start", true);
   await paste(a, html);
   await a.evaluate(() => doc.saved());

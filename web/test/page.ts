@@ -123,9 +123,11 @@ export const textOf = (page: Page) => page.evaluate(() => doc.text());
 export const shows = (page: Page, selector: string, pattern: RegExp) =>
   eventually(async () => assert.match((await page.locator(selector).allInnerTexts()).join("\n"), pattern));
 
-/** Waits until all of a page's edits are acknowledged. */
+/** Waits until all of a page's edits and comments are acknowledged, which is when it would let its tab close. */
 export const acknowledged = (page: Page) =>
-  eventually(async () => assert.notEqual(await page.evaluate(() => doc.status.state), "writing"));
+  eventually(async () =>
+    assert.ok(await page.evaluate(() => dispatchEvent(new Event("beforeunload", { cancelable: true })))),
+  );
 
 export async function comment(page: Page, words: string, remark: string) {
   await select(page, words);
