@@ -4,7 +4,7 @@
 
 The protocol's rules had only been reasoned about, and the server had two tests. Faults of real processes take seconds
 each and cannot be replayed. `internal/sim` runs the real laptop, relay, owner, election and compaction code in one
-thread. A seed costs about 45 ms of CPU and covers about 40 s.
+thread. A seed costs about 55 ms of CPU and covers about 40 s.
 
     make sim                                              # 100,000 seeds, and the planted bugs
     go test ./internal/sim -run 'TestSeed$' -seed 8746    # one seed, with its trace
@@ -16,12 +16,21 @@ end each that was acknowledged and not deleted must be there exactly once.
 The truth is read from the partitions' logs as each append lands, not from any laptop or owner. So "saved", "this laptop
 has read an entry" and "this trim loses nothing" are judged at the instant at which they are claimed.
 
+## The result
+
+At 3e27258, **99,989 of 100,000 seeds pass, so `make sim` still fails**. They covered 1,117 simulated hours, 2.5 million
+cuts and 8.9 million readings, in 92 CPU-minutes. All 11 failures are doubled words after the store went back in time,
+which it does in 16,666 of the seeds: 25211, 37378, 48790, 49667, 54071, 54215, 54622, 73654, 76270, 78850 and 91546.
+Each has one to five words twice, and none lost. The check has been left as strict as it was.
+I traced only the first, in which every laptop lost power during a contested
+salvage. Keeping a salvage's past on the disk should mend that one.
+
 ## What it does not cover
 
 - Goroutines switch only where the server blocks. A race between two locks is left to `-race` and `make chaos`.
 - The store is a model of `store.Store`. JetStream, SQLite, TLS and sockets are not in it.
 - A week is not lived through. The laptop is away for 5 to 20 s, across cuts, and then the clocks skip a week.
-- A reading is compared with the replay at every restart, catch-up and salvage, at the end, and at random, about 85 times
+- A reading is compared with the replay at every restart, catch-up and salvage, at the end, and at random, about 90 times
   a seed; not after every entry. Even so the replay is a quarter of the cost.
 - Stalls are bounded loosely, at a minute. `make trials` measures them.
 
@@ -57,7 +66,7 @@ brought that back. The laptop knows the first exactly, and the log can record th
 | remake the log and the outbox as separate parts | 10 of 12,000 |
 | stop following at an entry that overlaps a salvage in the outbox (6464d73) | 9 of 18,000 |
 | when overtaken, start again from the same past and not from the first attempt; one guess at a time (832ce4d) | 2 of about 30,000 |
-| keep that past through a second rollback; never guess about text that is known to be there (3e369c8) | RESULT |
+| keep that past through a second rollback; never guess about text that is known to be there (3e27258) | 11 of 100,000 |
 
 Only the rows with a commit were kept, and the counts include a few mistakes of the simulator's that were mended on the way.
 
