@@ -124,9 +124,13 @@ func (o *serverOptions) run(ctx context.Context, links net.Listener, ready func(
 	o.Cutters = 4 * o.CutCores
 	s := server.Start(o.Config, links, o.secret.NodeTLS())
 
-	web := &http.Server{Handler: o.routes(ctx, s, access), ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(o.Logger.Handler(), slog.LevelDebug)}
-	defer web.Close()
-	go web.Serve(listener)
+	// No connection stays for ever without a token. The API extends these for its long transfers.
+	site := &http.Server{
+		Handler: o.routes(ctx, s, access), ErrorLog: slog.NewLogLogger(o.Logger.Handler(), slog.LevelDebug),
+		ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
+	}
+	defer site.Close()
+	go site.Serve(listener)
 	for !s.Ready() && ctx.Err() == nil {
 		time.Sleep(20 * time.Millisecond)
 	}

@@ -23,25 +23,26 @@ const (
 	maxJSON     = 16 << 10
 	patience    = 30 * time.Second // for one step in the cluster
 	bodyTimeout = 5 * time.Minute
-	conversions = 2 // imports and exports at a time, since each holds a whole text
+	conversions = 2  // imports and exports at a time, since each holds a whole text
+	transfers   = 16 // those whose bodies are in memory, on their way in or out
 )
 
 // An API answers requests on behalf of one server.
 type API struct {
-	server     *server.Server
-	stores     []store.Store
-	partitions int
-	access     *Access
-	log        *slog.Logger
-	converting chan struct{}
-	names      nameCache
+	server                   *server.Server
+	stores                   []store.Store
+	partitions               int
+	access                   *Access
+	log                      *slog.Logger
+	converting, transferring places
+	names                    nameCache
 }
 
 // Mount adds the API to a mux. The config is the one that the server was started with. It works until ctx ends.
 func Mount(ctx context.Context, mux *http.ServeMux, s *server.Server, cfg server.Config, access *Access) {
 	a := &API{
 		server: s, stores: cfg.Stores, partitions: cfg.Partitions, access: access, log: cfg.Logger,
-		converting: make(chan struct{}, conversions),
+		converting: make(places, conversions), transferring: make(places, transfers),
 	}
 	go access.watch(ctx, s.Recheck, a.log)
 	context.AfterFunc(ctx, a.stores[0].Listen(topicRollCall, a.answerRollCall))
@@ -62,8 +63,8 @@ var routes = []route{
 	{"GET /v1/manuscripts/{name}", auth.Read, (*API).stat},
 	{"PUT /v1/manuscripts/{name}", auth.Write, (*API).create},
 	{"DELETE /v1/manuscripts/{name}", auth.Admin, (*API).delete},
-	{"GET /v1/manuscripts/{name}/content", auth.Read, (*API).export},
-	{"PUT /v1/manuscripts/{name}/content", auth.Write, (*API).importText},
+	{"GET /v1/manuscripts/{name}/content", auth.Read, transfer((*API).export)},
+	{"PUT /v1/manuscripts/{name}/content", auth.Write, transfer((*API).importText)},
 	{"POST /v1/manuscripts/{name}/cut", auth.Admin, (*API).cut},
 	{"POST /v1/manuscripts/{name}/share", auth.Read, (*API).share},
 	{"DELETE /v1/manuscripts/{name}/laptops/{id}", auth.Admin, (*API).retire},

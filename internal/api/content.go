@@ -32,14 +32,24 @@ func (r *request) format(header string) (*convert.Format, error) {
 	return convert.Markdown, nil
 }
 
-// convert runs f once there is room for another whole text in memory.
-func (a *API) convert(ctx context.Context, f func() error) error {
+// places bounds how many requests do something at once.
+type places chan struct{}
+
+// do runs f once a place is free.
+func (p places) do(ctx context.Context, f func() error) error {
 	select {
-	case a.converting <- struct{}{}:
-		defer func() { <-a.converting }()
+	case p <- struct{}{}:
+		defer func() { <-p }()
 		return f()
 	case <-ctx.Done():
 		return fail(http.StatusServiceUnavailable, "this server is busy with other imports and exports; try again, or another server")
+	}
+}
+
+// transfer wraps a handler that holds a whole text while its client takes its time.
+func transfer(handle func(*API, *request) error) func(*API, *request) error {
+	return func(a *API, r *request) error {
+		return a.transferring.do(r.ctx, func() error { return handle(a, r) })
 	}
 }
 
@@ -49,7 +59,7 @@ func (a *API) export(r *request) error {
 		return err
 	}
 	var body []byte
-	err = a.convert(r.ctx, func() error {
+	err = a.converting.do(r.ctx, func() error {
 		v, err := a.visit(r, protocol.Options{ReadOnly: true})
 		if err != nil {
 			return err
@@ -95,7 +105,7 @@ func (a *API) importText(r *request) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), importTimeout)
 	defer cancel()
 	var result Imported
-	err = a.convert(ctx, func() error {
+	err = a.converting.do(ctx, func() error {
 		wanted, err := format.Parse(body)
 		if err == nil { // on a scratch text first, so that a bad mark creates nothing
 			_, err = text.New().Edit(text.Author{Replica: 1, Types: typesIn(wanted)}, wanted)
