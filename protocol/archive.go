@@ -121,8 +121,12 @@ func (s Segment) Pack() (Segment, error) {
 		edits = append(edits, e.Edits...)
 		return nil
 	})
+	if err != nil || len(heads) > packedHeads {
+		return s, err
+	}
 	w.Bytes(compressor().EncodeAll(heads, nil))
-	if w.Raw(text.EncodeBatch(edits)); len(w) < len(s.Data) {
+	w.Raw(text.EncodeBatch(edits))
+	if len(w) < len(s.Data) {
 		s.Packed, s.Data = true, w
 	}
 	return s, err
@@ -235,7 +239,7 @@ func (a Archive) each(after, last uint64, f func(e *Entry) error) error {
 
 // At returns the state at an index from Base to Last.
 func (a Archive) At(index uint64) (State, error) {
-	s := State{NewLedger(), nil}
+	s := State{Ledger: NewLedger()}
 	if len(a.Snapshot) == 0 {
 		s.Doc = text.New()
 	} else {
@@ -246,7 +250,8 @@ func (a Archive) At(index uint64) (State, error) {
 		if s.Doc, err = text.Load(doc); err != nil {
 			return s, err
 		}
-		if s.Ledger = ledger; !slices.Equal(ledger.kept(), s.Doc.Pins()) {
+		s.Ledger = ledger
+		if !slices.Equal(ledger.kept(), s.Doc.Pins()) {
 			return s, errors.New("the snapshot's ledger and text disagree")
 		}
 	}
@@ -272,7 +277,10 @@ func (a Archive) Compact(index uint64) (next Archive, seal Entry, stats text.Sta
 	packed, err := Segment{After: index, Last: a.Last(), Data: rest}.Pack()
 	next.Segments = []Segment{packed}
 	dropped := max(0, a.Size()-len(a.Snapshot)-len(packed.Data))
-	seal = Entry{Kind: Seal, Number: index, Digest: s.Doc.Digest(), Size: uint64(len(next.Snapshot)), Dropped: uint64(dropped)}
+	seal = Entry{
+		Kind: Seal, Number: index, Digest: s.Doc.Digest(),
+		Size: uint64(len(next.Snapshot)), Dropped: uint64(dropped), Weight: uint64(s.Doc.Weight()),
+	}
 	return next, seal, s.Doc.Stats(), err
 }
 

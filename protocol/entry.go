@@ -41,6 +41,7 @@ type Entry struct {
 	Time          uint64 // Unix seconds, only ever shown to people
 	Digest        text.Digest
 	Size, Dropped uint64
+	Weight        uint64 // of a Seal: the text's, at its cut
 }
 
 // A Position is a point in a log. An owner draws a new term whenever it takes a manuscript up, so the same
@@ -116,6 +117,7 @@ func (e *Entry) writeHead(w *wire.Writer) {
 		w.Raw(e.Digest[:])
 		w.Uint(e.Size)
 		w.Uint(e.Dropped)
+		w.Uint(e.Weight)
 	case Retire:
 		w.Int(e.Member)
 	case Term:
@@ -145,7 +147,7 @@ func (e *Entry) readHead(r *wire.Reader) (edits int) {
 	case Seal:
 		e.Number = r.Uint()
 		copy(e.Digest[:], r.Raw(len(e.Digest)))
-		e.Size, e.Dropped = r.Uint(), r.Uint()
+		e.Size, e.Dropped, e.Weight = r.Uint(), r.Uint(), r.Uint()
 	case Retire:
 		e.Member = r.Int()
 	case Term:

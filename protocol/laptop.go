@@ -398,8 +398,8 @@ func (l *Laptop) Push(n int) [][]byte {
 		}
 		p := l.nextPush(end)
 		msg, items := p.Encode(), p.Entry.items()
-		l.out, l.flights = append(l.out, msg), append(l.flights, items, len(msg)+inboxOverhead)
-		l.sent, flying = l.sent+items, flying+len(msg)+inboxOverhead
+		l.out, l.flights = append(l.out, msg), append(l.flights, items, len(msg)+QueueOverhead)
+		l.sent, flying = l.sent+items, flying+len(msg)+QueueOverhead
 	}
 	return l.take()
 }

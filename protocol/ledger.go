@@ -27,6 +27,7 @@ type Ledger struct {
 	Pins    []Pin    // the cuts that the text keeps, oldest first; the last is the newest cut
 	Members []Member // the laptops that may edit, and some that used to
 	Window  Window   // what has happened since the newest cut
+	Weight  uint64   // of the text at that cut, or more until it is sealed; see MaxWeight
 	Edited  uint32   // the last window with an edit in it, or NoCut
 	Sealed  uint64   // the index of the newest cut whose snapshot is saved
 	Samples []Sample // storage at some of the cuts, the newest last
@@ -69,7 +70,13 @@ type tally struct {
 }
 
 // A Window counts what a cut would have to work on.
-type Window struct{ Edits, Typed, Deleted, Marks uint64 }
+type Window struct {
+	Edits, Typed, Deleted, Marks uint64
+	Weight                       uint64 // about what its edits add to the text's
+}
+
+// editWeight is what an edit weighs besides its strings.
+const editWeight = 4
 
 // A Sample compares a cut's snapshot with all the log that had been stored by then, in bytes.
 type Sample struct{ Time, Stored, Uncompacted uint64 }
@@ -204,7 +211,8 @@ func (l *Ledger) Apply(e *Entry) error {
 			l.Members[i].release()
 			l.Members[i].Last, l.Members[i].tallies = text.Stamp{}, nil
 		}
-		l.Pins, l.Window, l.Edited, l.Samples = []Pin{{Index: l.Index}}, Window{}, NoCut, nil
+		l.Pins = []Pin{{Index: l.Index}}
+		l.Window, l.Weight, l.Edited, l.Samples = Window{}, 0, NoCut, nil
 		l.Erased, l.Origin = true, l.Index
 	case Revive:
 		l.Erased = false
@@ -259,6 +267,7 @@ func (l *Ledger) stream(e *Entry) {
 		pin := l.pin(m.Last.Cut)
 		pin.Tick, l.Edited = max(pin.Tick, m.Last.Tick), l.Newest().Cut
 		l.Window.Edits++
+		l.Window.Weight += uint64(editWeight + len(edit.Text) + len(edit.Key.Type) + len(edit.Key.Name) + len(edit.Value))
 		l.Window.Typed += uint64(len(edit.Text) + len(edit.Value))
 		for _, s := range edit.Spans {
 			l.Window.Deleted += uint64(s.Len)
@@ -277,6 +286,7 @@ func (l *Ledger) cut(e *Entry) {
 		_, kept := slices.BinarySearch(keep, p.Cut)
 		return !kept
 	}), next)
+	l.Weight += l.Window.Weight
 	l.Window = Window{}
 	for _, i := range e.Granted {
 		l.grant(i, e.Time)
@@ -309,7 +319,7 @@ func (l *Ledger) forgetTerms() {
 }
 
 func (l *Ledger) seal(e *Entry) {
-	l.Sealed = e.Number
+	l.Sealed, l.Weight = e.Number, e.Weight
 	s := Sample{l.Newest().Time, e.Size, e.Dropped}
 	if n := len(l.Samples); n > 0 {
 		s.Uncompacted += l.Samples[n-1].Uncompacted
@@ -350,7 +360,7 @@ func (l *Ledger) Encode() []byte {
 		}
 	}
 	put(l.Index, l.Sealed, l.Origin, uint64(l.Edited+1))
-	put(l.Window.Edits, l.Window.Typed, l.Window.Deleted, l.Window.Marks)
+	put(l.Window.Edits, l.Window.Typed, l.Window.Deleted, l.Window.Marks, l.Window.Weight, l.Weight)
 	w.Bool(l.Erased)
 	writePositions(&w, l.terms)
 	writeStretches(&w, l.restored)
@@ -385,7 +395,8 @@ func (l *Ledger) Encode() []byte {
 func DecodeLedger(b []byte) (*Ledger, error) {
 	r := &wire.Reader{Rest: b}
 	l := &Ledger{Index: r.Uint(), Sealed: r.Uint(), Origin: r.Uint(), Edited: r.Uint32() - 1}
-	l.Window, l.Erased = Window{r.Uint(), r.Uint(), r.Uint(), r.Uint()}, r.Bool()
+	l.Window = Window{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()}
+	l.Weight, l.Erased = r.Uint(), r.Bool()
 	l.terms, l.restored = readPositions(r), readStretches(r)
 	l.Pins = wire.List(r, func() Pin { return Pin{r.Uint32(), r.Uint32(), r.Uint(), r.Uint(), r.Uint()} })
 	var last Sample

@@ -32,9 +32,20 @@ const (
 	pushBytes   = 32 << 10  // a push stops growing here
 	pushWindow  = 256 << 10 // pushed and not yet saved
 	partBytes   = 64 << 10
-	partWindow  = 8 * partBytes
+	partWindow  = MaxParts * partBytes
 	maxAnswer   = 1 << 30
+
+	MaxParts      = 8                         // of an answer, sent and not yet acknowledged
+	MaxQueued     = MaxMessage + 2*pushWindow // one laptop's messages that wait for the owner
+	QueueOverhead = 32                        // counted for each of those, so that tiny ones are bounded too
 )
+
+// MaxWeight is about how many bytes of text and marks a manuscript may hold, uncompressed. A cut loads all of it, so
+// beyond this it takes only deletions; other edits wait on their laptops.
+const MaxWeight = 64 << 20
+
+// IsPresence reports whether a laptop's message is only for its co-editors, so that a later one can take its place.
+func IsPresence(msg []byte) bool { return len(msg) > 0 && msg[0] == msgPresence }
 
 // A Key is a laptop's secret for one manuscript. Its id derives from it, so nobody else can act as that laptop.
 type Key [16]byte

@@ -8,8 +8,13 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
-// maxMembers bounds the laptops that one ledger lists.
-const maxMembers = 5000
+// What one manuscript's laptops may ask of its owner.
+const (
+	maxMembers = 5000     // laptops in its ledger
+	maxHeld    = 64 << 20 // bytes of long answers under way; then more readers wait, and at twice this writers too
+	maxTaken   = 256      // messages of one session in one Take
+	smallPush  = 2 << 10  // bytes that each session may add to a Take, even when the budget is spent
+)
 
 // A Session is one laptop's conversation with an owner. The host fills in the exported fields.
 type Session struct {
@@ -31,6 +36,8 @@ type Session struct {
 	answer    []byte // to that ask, while parts of it are still unacknowledged
 	sent      int    // bytes of the answer
 	through   uint64 // the index at which the answer ends
+	owed      bool   // an answer to its ask is among the owner's replies
+	stalled   bool   // no part has been sent since the last DropStalled
 }
 
 // An Owner orders one manuscript's log. Its host feeds it messages, and repeats one cycle: Take what is waiting,
@@ -54,6 +61,9 @@ type Owner struct {
 	replies   []reply    // to be sent once the next Take is saved
 	pending   []reply    // to be sent once the last one is
 	waiting   []*Session // for the archive
+	crowded   []*Session // for others' long answers to end
+	answering []*Session // those with a long answer under way
+	held      int        // the bytes of those answers
 	push      Push       // scratch
 }
 
@@ -87,26 +97,27 @@ func (o *Owner) Receive(s *Session, msg []byte) {
 	switch kind := r.Byte(); {
 	case s.closed:
 	case kind == msgMore:
-		if number, offset := r.Uint(), r.Int(); r.Done() == nil && number == s.ask.number && s.answer != nil {
+		number, offset := r.Uint(), r.Int()
+		if r.Done() == nil && number == s.ask.number && s.answer != nil && offset <= s.sent {
 			o.sendParts(s, offset)
 		}
 	case kind == msgPresence:
 		o.presence(s, r.Rest)
-	case s.queued+len(msg) > MaxMessage+2*pushWindow:
+	case s.queued+len(msg) > MaxQueued:
 		o.tell(s, Refuse(AskAgain, "too much was sent at once").Encode())
 	default:
 		if len(s.inbox) == 0 {
 			o.busy = append(o.busy, s)
 		}
 		s.inbox = append(s.inbox, msg)
-		o.queue(s, len(msg)+inboxOverhead)
+		o.queue(s, len(msg)+QueueOverhead)
 	}
 }
 
-// inboxOverhead is charged for each queued message, so that tiny ones are bounded too.
-const inboxOverhead = 32
-
-func (o *Owner) queue(s *Session, n int) { s.queued, o.queued = s.queued+n, o.queued+n }
+func (o *Owner) queue(s *Session, bytes int) {
+	s.queued += bytes
+	o.queued += bytes
+}
 
 // Queued returns the bytes of the messages that wait for a Take.
 func (o *Owner) Queued() int { return o.queued }
@@ -116,7 +127,8 @@ func (o *Owner) Close(s *Session) {
 	o.presence(s, nil)
 	o.unfollow(s)
 	o.queue(s, -s.queued)
-	s.closed, s.inbox, s.answer = true, nil, nil
+	o.dropAnswer(s)
+	s.closed, s.inbox = true, nil
 }
 
 func (o *Owner) presence(from *Session, data []byte) {
@@ -136,24 +148,22 @@ func (o *Owner) Waiting() bool {
 	return len(o.busy) > 0 || len(o.replies) > 0 || o.taken < o.ledger.Index
 }
 
-// smallPush is what each session may add to a Take, even when the budget is spent.
-const smallPush = 2 << 10
-
 // Take orders the queued messages, as far as about budget bytes, and returns the entries to be stored. The host must
 // commit even if there are none. The time is in Unix seconds.
 func (o *Owner) Take(budget int, now uint64) Segment {
 	var served, skipped []*Session
 	for _, s := range o.busy {
 		n, small := 0, smallPush
-		for ; n < len(s.inbox) && (budget > 0 || len(s.inbox[n]) <= small); n++ {
+		for ; n < min(len(s.inbox), maxTaken) && (budget > 0 || len(s.inbox[n]) <= small); n++ {
 			msg := s.inbox[n]
 			budget, small = budget-len(msg), small-len(msg)
-			o.queue(s, -len(msg)-inboxOverhead)
+			o.queue(s, -len(msg)-QueueOverhead)
 			if refusal := o.handle(s, msg, now); refusal != nil {
 				o.replies = append(o.replies, reply{s, refusal.Encode()})
 			}
 		}
-		switch s.inbox = slices.Delete(s.inbox, 0, n); {
+		s.inbox = slices.Delete(s.inbox, 0, n)
+		switch {
 		case len(s.inbox) == 0:
 		case n == 0:
 			skipped = append(skipped, s)
@@ -176,6 +186,7 @@ func (o *Owner) Saved() {
 	o.saved = o.taken
 	for _, r := range o.pending {
 		if r.msg == nil {
+			r.to.owed = false
 			o.answer(r.to)
 		} else {
 			o.tell(r.to, r.msg)
@@ -228,7 +239,7 @@ func (o *Owner) log(e *Entry) {
 		o.log(&Entry{Kind: Term, Number: o.term})
 	}
 	if err := o.ledger.Apply(e); err != nil {
-		panic(err)
+		panic(err) // it refuses only strangers and unpinned cuts, which no message gets past handlePush
 	}
 	o.starts = append(o.starts, len(o.rows))
 	e.write(&o.rows)
@@ -349,13 +360,15 @@ func (o *Owner) handleAsk(s *Session, a ask, now uint64) *Refusal {
 		return Refuse(TooLarge, "%d laptops already edit this manuscript; retire some", maxMembers)
 	}
 	o.unfollow(s)
-	s.ask, s.asker, s.answer = a, s.id, nil
+	o.dropAnswer(s)
+	s.ask, s.asker = a, s.id
 	if a.write {
 		if taken := a.holds == m.Granted && a.holds != NoCut && l.Has(a.at); taken && m.Granted != l.Newest().Cut {
 			return Refuse(ConfirmFirst, "cut %d is granted and not confirmed", m.Granted)
 		}
 		o.log(&Entry{Kind: Grant, ID: s.id, Number: a.number, Name: s.name, Time: now})
 	}
+	s.owed = true
 	o.replies = append(o.replies, reply{to: s})
 	return nil
 }
@@ -423,6 +436,7 @@ func (o *Owner) check(m *Member, p *Push) *Refusal {
 	case e.Kind == Salvage && o.ledger.reach().touches(e.Lost), len(e.Edits) > 0 && o.ledger.salvaged(e.Replica, m.Count+1):
 		return Refuse(Adrift, "another laptop has brought back the same edits")
 	}
+	full := o.ledger.Weight+o.ledger.Window.Weight >= MaxWeight
 	last, highest := m.Last, uint32(0)
 	for i := range e.Edits {
 		edit := &e.Edits[i]
@@ -433,7 +447,11 @@ func (o *Owner) check(m *Member, p *Push) *Refusal {
 		if err := edit.Check(); err != nil {
 			return Refuse(Invalid, "%v", err)
 		}
-		if highest = max(highest, pin.Tick); last.Cut == pin.Cut && tick <= last.Tick || tick > highest+1 {
+		if full && edit.Kind != text.Delete {
+			return Refuse(TooLarge, "the manuscript holds %d MiB and is full; these edits stay on the laptop until another deletes some", MaxWeight>>20)
+		}
+		highest = max(highest, pin.Tick)
+		if last.Cut == pin.Cut && tick <= last.Tick || tick > highest+1 {
 			return Refuse(Invalid, "tick %d must rise, and be at most %d", tick, highest+1)
 		}
 		last = text.Stamp{Cut: pin.Cut, Tick: tick + edit.Ticks() - 1}
@@ -487,11 +505,42 @@ func (o *Owner) answer(s *Session) {
 		}
 	}
 	a.Segments = append(a.Segments, o.Tail(a.Last()))
+	if a.Size() > partBytes && (o.held >= 2*maxHeld || o.held >= maxHeld && !s.Write) {
+		o.crowded = append(o.crowded, s)
+		return
+	}
 	w := make(wire.Writer, 0, a.Size()+32*(len(a.Segments)+1))
 	w.Bool(byLog)
 	a.write(&w)
 	s.answer, s.sent, s.through = w, 0, o.saved
+	o.answering = append(o.answering, s)
+	o.held += len(w)
 	o.sendParts(s, 0)
+}
+
+// dropAnswer forgets a session's answer, if it has one, and lets those that waited for the room try again.
+func (o *Owner) dropAnswer(s *Session) {
+	if s.answer == nil {
+		return
+	}
+	if len(s.answer) > partBytes {
+		o.waiting = append(o.waiting, o.crowded...)
+		o.crowded = nil
+	}
+	o.answering = slices.DeleteFunc(o.answering, func(other *Session) bool { return other == s })
+	o.held -= len(s.answer)
+	s.answer = nil
+}
+
+// DropStalled gives up the answers that have got no further since its last call. The host calls it now and then.
+func (o *Owner) DropStalled() {
+	for _, s := range slices.Clone(o.answering) {
+		if s.stalled {
+			o.dropAnswer(s)
+			o.tell(s, Refuse(AskAgain, "the answer was not read").Encode())
+		}
+		s.stalled = true
+	}
 }
 
 // sendParts sends what fits in the window beyond the acknowledged bytes. When all is there, the laptop follows.
@@ -507,11 +556,12 @@ func (o *Owner) sendParts(s *Session, acknowledged int) {
 		w.Raw(data)
 		o.Send([]*Session{s}, w, !whole)
 		s.sent += len(data)
+		s.stalled = false
 	}
 	if !whole && acknowledged != total {
 		return
 	}
-	s.answer = nil
+	o.dropAnswer(s)
 	missed := o.Tail(s.through)
 	if missed.After != s.through || len(missed.Data) > partWindow {
 		o.tell(s, Refuse(AskAgain, "the log has moved on").Encode())
@@ -530,8 +580,12 @@ func (o *Owner) unfollow(s *Session) {
 	}
 	// An answer to an earlier ask must not pass for one to the next, whose grant is not saved yet.
 	o.waiting = slices.DeleteFunc(o.waiting, same)
-	o.pending = slices.DeleteFunc(o.pending, func(r reply) bool { return r.to == s && r.msg == nil })
-	o.replies = slices.DeleteFunc(o.replies, func(r reply) bool { return r.to == s && r.msg == nil })
+	o.crowded = slices.DeleteFunc(o.crowded, same)
+	if s.owed {
+		answers := func(r reply) bool { return r.to == s && r.msg == nil }
+		o.pending, o.replies = slices.DeleteFunc(o.pending, answers), slices.DeleteFunc(o.replies, answers)
+		s.owed = false
+	}
 }
 
 func (o *Owner) tell(s *Session, msg []byte) {

@@ -16,18 +16,30 @@ type downlink struct {
 	partition *partition // nil until the relay has said which; the rest is under its lock
 	sessions  map[uint64]*session
 	out       wire.Writer
-	bulk      [][]byte // frames that wait until the link is quiet
+	bulk      []*session // one for each part that waits until the link is quiet
 	listed    bool
 	pacing    bool
 	last      *session // scratch for send
 }
 
+// A session is the owner's end of a channel.
 type session struct {
 	protocol.Session
 	link       *downlink
 	number     uint64
-	manuscript *manuscript
+	manuscript *manuscript // nil once it is closed
+
+	parts    [][]byte // frames of a long answer, which wait in link.bulk
+	early    int      // bytes that wait for the manuscript to load
+	presence []byte   // its latest, if that has yet to be passed on
+	muted    bool     // too little time has passed since the last was
 }
+
+// A laptop's presence is passed on at most so often, and more seldom the more laptops there are to tell.
+const (
+	presenceEvery     = 20 * time.Millisecond
+	presencePerLaptop = time.Millisecond
+)
 
 // AcceptLink takes a relay's new link.
 func (s *Server) AcceptLink(c Conn) Handler {
@@ -89,9 +101,34 @@ func (l *downlink) handle(kind byte, number uint64, data []byte) {
 		s.close(nil)
 	case kind == linkData && p.backlog > maxBacklog && len(data) > 4<<10:
 		s.close(protocol.Refuse(protocol.AskAgain, "the service is busy"))
+	case kind == linkData && protocol.IsPresence(data):
+		s.announce(data)
 	case kind == linkData:
 		s.manuscript.receive(s, data)
 	}
+}
+
+// announce passes a laptop's presence on. Of those that follow too soon, only the last counts.
+func (s *session) announce(msg []byte) {
+	m, p := s.manuscript, s.link.partition
+	if m == nil || m.owner == nil || len(msg) > 1+protocol.MaxPresence {
+		return
+	}
+	if s.muted {
+		s.presence = append(s.presence[:0], msg...)
+		return
+	}
+	m.receive(s, msg)
+	s.muted = true
+	p.server.env.After(presenceEvery+time.Duration(len(m.sessions))*presencePerLaptop, func() {
+		p.mu.Lock()
+		defer p.unlock()
+		latest := s.presence
+		s.muted, s.presence = false, nil
+		if latest != nil {
+			s.announce(latest)
+		}
+	})
 }
 
 func (l *downlink) pong() {
@@ -119,6 +156,7 @@ func (l *downlink) Closed() {
 func (s *session) close(why *protocol.Refusal) {
 	delete(s.link.sessions, s.number)
 	s.manuscript.leave(s)
+	s.parts = nil
 	if why != nil {
 		s.link.put(linkClose, s.number, why.Encode())
 	}
@@ -140,10 +178,7 @@ func (p *partition) send(to []*protocol.Session, msg []byte, bulk bool) {
 	for _, t := range to {
 		s := t.Peer.(*session)
 		if l := s.link; bulk {
-			var w wire.Writer
-			putFrame(&w, linkData, s.number, msg)
-			l.bulk = append(l.bulk, w)
-			l.list()
+			s.queuePart(msg)
 		} else if l.last != nil {
 			putFrame(&l.out, linkAlso, s.number, nil)
 		} else {
@@ -158,11 +193,28 @@ func (p *partition) send(to []*protocol.Session, msg []byte, bulk bool) {
 	}
 }
 
+// queuePart holds a part back for pace. One beyond the window pushes out the oldest, which is of an earlier answer.
+func (s *session) queuePart(msg []byte) {
+	var w wire.Writer
+	putFrame(&w, linkData, s.number, msg)
+	if len(s.parts) == protocol.MaxParts {
+		s.parts = slices.Delete(s.parts, 0, 1)
+	} else {
+		s.link.bulk = append(s.link.bulk, s)
+	}
+	s.parts = append(s.parts, w)
+	s.link.list()
+}
+
 // pace sends bulk frames while the link is nearly empty, so that keystrokes never queue behind many of them.
 func (l *downlink) pace() {
 	for len(l.bulk) > 0 && l.conn.Queued() < bulkQueue {
-		l.conn.Send(l.bulk[0])
-		l.bulk[0], l.bulk = nil, l.bulk[1:]
+		if s := l.bulk[0]; len(s.parts) > 0 {
+			l.conn.Send(s.parts[0])
+			s.parts = slices.Delete(s.parts, 0, 1)
+		}
+		l.bulk[0] = nil
+		l.bulk = l.bulk[1:]
 	}
 	if p := l.partition; len(l.bulk) > 0 && !l.pacing {
 		l.pacing = true

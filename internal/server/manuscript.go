@@ -15,7 +15,9 @@ const (
 	manyWrites   = 32       // to a file, of nothing but laptops coming and going
 	checkRounds  = 16       // between looks at the file of a manuscript that is open but idle
 	retryJob     = 500 * time.Millisecond
-	lastTick     = 1 << 30 // a cut restarts the clock long before it runs out
+	stalledAfter = 30 * time.Second // an answer that gets no further for this long, or at most twice that, is given up
+	lendRate     = 64 << 20         // bytes a second, at most, are read from one file for laptops that are behind
+	lastTick     = 1 << 30          // a cut restarts the clock long before it runs out
 )
 
 // A manuscript is what a partition holds of one: its ledger and its last entries, but never its text.
@@ -41,8 +43,10 @@ type manuscript struct {
 	dirty       bool
 	working     bool // on the file
 	lending     bool
-	cutter      bool // it holds one of the server's places for a cut
-	notBefore   time.Duration
+	cutter      bool          // it holds one of the server's places for a cut
+	notBefore   time.Duration // after a failure
+	lendAt      time.Duration // the file is not read for laptops again before
+	stalledAt   time.Duration // when to look for answers that have stalled
 
 	noted     int           // the round in which the partition's log last got its ledger
 	notedSafe int           // the same, once that commit is saved
@@ -74,7 +78,14 @@ func (m *manuscript) leave(s *session) {
 
 func (m *manuscript) receive(s *session, msg []byte) {
 	if m.owner == nil {
-		m.queued, m.partition.backlog = m.queued+len(msg), m.partition.backlog+len(msg)
+		size := len(msg) + protocol.QueueOverhead
+		if s.early+size > protocol.MaxQueued {
+			s.close(protocol.Refuse(protocol.AskAgain, "too much was sent at once"))
+			return
+		}
+		s.early += size
+		m.queued += size
+		m.partition.backlog += size
 		m.early = append(m.early, func() {
 			if s.manuscript == m {
 				m.receive(s, msg)
@@ -275,7 +286,12 @@ func (m *manuscript) tend(now time.Duration) {
 	if turn && !m.clean && m.noted != p.round {
 		p.commitSoon(m)
 	}
-	if m.lend(); m.working || now < m.notBefore || m.owner.Ledger().Index != m.index {
+	if now >= m.stalledAt {
+		m.stalledAt = now + stalledAfter
+		m.owner.DropStalled()
+	}
+	m.lend()
+	if m.working || now < m.notBefore || m.owner.Ledger().Index != m.index {
 		return // the file's head needs a ledger with nothing unsaved in it
 	}
 	switch unsealed := m.owner.Unsealed(); {
@@ -427,7 +443,7 @@ func (m *manuscript) restart(err error) {
 // lend reads the file for laptops that are further behind than the entries in memory.
 func (m *manuscript) lend() {
 	s := m.partition.server
-	if !m.owner.NeedsArchive() || m.lending || s.env.Now() < m.notBefore {
+	if !m.owner.NeedsArchive() || m.lending || s.env.Now() < max(m.notBefore, m.lendAt) {
 		return
 	}
 	m.lending = true
@@ -443,6 +459,7 @@ func (m *manuscript) lend() {
 			case h.ledger.Index < base || h.ledger.Index > m.index || m.owner.Ledger().Lacks(h.ledger.Position()):
 				m.restart(errDiverged)
 			default:
+				m.lendAt = s.env.Now() + time.Duration(a.Size())*time.Second/lendRate
 				m.owner.Lend(a)
 				m.lend()
 			}

@@ -90,7 +90,8 @@ type polledConn struct {
 	poller *poller
 	resume func() (struct{}, bool)
 	yield  func(struct{}) bool
-	turn   int // bytes that it may still read before it yields
+	turn   int         // bytes that it may still read before it yields
+	wake   *time.Timer // ends the latest pause
 
 	mu sync.Mutex // so that the descriptor is never used after it is closed
 	fd int        // -1 once closed; only the reader changes it
@@ -178,11 +179,15 @@ func (c *polledConn) read(b []byte) (int, error) {
 }
 
 func (c *polledConn) pause(d time.Duration) {
-	if d > 0 {
-		c.watch(unix.EPOLL_CTL_MOD, 0)
-		time.AfterFunc(d, func() { c.watch(unix.EPOLL_CTL_MOD, unix.EPOLLIN) })
-		c.turn = 0
+	if d <= 0 {
+		return
 	}
+	if c.wake != nil {
+		c.wake.Stop() // messages that were already buffered have made the pause longer
+	}
+	c.watch(unix.EPOLL_CTL_MOD, 0)
+	c.wake = time.AfterFunc(d, func() { c.watch(unix.EPOLL_CTL_MOD, unix.EPOLLIN) })
+	c.turn = 0
 }
 
 func (c *polledConn) tryWrite(b []byte) int {

@@ -19,10 +19,11 @@ const (
 	authWithin     = 10 * time.Second
 
 	// A laptop that sends faster than this is read more slowly.
-	allowance  = time.Second             // the burst
-	costOfByte = time.Second / (8 << 20) //
+	allowance  = time.Second // the burst
+	costOfByte = time.Second / (8 << 20)
 	costOfData = time.Second / 5000
 	costOfOpen = time.Second / 500
+	costOfLook = time.Second / 100_000 // at each channel, when a token is renewed
 )
 
 var refuseElsewhere = protocol.Refuse(protocol.Unavailable, "this server cannot serve now; try another")
@@ -37,8 +38,9 @@ type laptop struct {
 	token    string
 	claims   auth.Claims
 	channels map[uint32]*channel
-	debt     time.Duration // the time until which its traffic so far is paid for
-	cancel   func()        // the timer that ends its access
+	named    map[string]*channel // the same
+	debt     time.Duration       // the time until which its traffic so far is paid for
+	cancel   func()              // the timer that ends its access
 	gone     bool
 }
 
@@ -55,7 +57,7 @@ type channel struct {
 
 // AcceptLaptop takes a laptop's new connection.
 func (s *Server) AcceptLaptop(c Conn) Handler {
-	l := &laptop{server: s, conn: c, place: -1, channels: map[uint32]*channel{}}
+	l := &laptop{server: s, conn: c, place: -1, channels: map[uint32]*channel{}, named: map[string]*channel{}}
 	l.mu.Lock()
 	l.cancel = s.env.After(authWithin, func() { l.dismiss(protocol.Refuse(protocol.Unavailable, "no token was sent")) })
 	l.mu.Unlock()
@@ -100,7 +102,8 @@ func (l *laptop) Receive(msg []byte) time.Duration {
 	l.debt = max(l.debt, now-allowance) + time.Duration(len(msg))*costOfByte + costOfData
 	for len(msg) > 0 && !l.gone {
 		f, rest, err := protocol.NextFrame(msg)
-		switch msg = rest; {
+		msg = rest
+		switch {
 		case err != nil:
 			l.end(protocol.Refuse(protocol.Malformed, "malformed frame"))
 		case l.debt > now+10*allowance:
@@ -117,7 +120,7 @@ func (l *laptop) handle(f protocol.Frame) *protocol.Refusal {
 	l.debt += costOfData
 	switch c := l.channels[f.Channel]; {
 	case f.Kind == protocol.FrameAuth:
-		l.debt += costOfOpen
+		l.debt += costOfOpen + time.Duration(len(l.channels))*costOfLook
 		return l.authenticate(string(f.Data))
 	case l.token == "":
 		return protocol.Refuse(protocol.Unauthorized, "the first frame must carry a token")
@@ -128,7 +131,7 @@ func (l *laptop) handle(f protocol.Frame) *protocol.Refusal {
 	case f.Kind == protocol.FrameOpen:
 		l.debt += costOfOpen
 		if why := l.open(f.Channel, string(f.Data)); why != nil {
-			l.send(protocol.Frame{Kind: protocol.FrameClose, Channel: f.Channel, Data: why.Encode()})
+			l.refuse(f.Channel, why)
 		}
 	case c == nil: // the channel was closed while this was on its way
 	case f.Kind == protocol.FrameClose:
@@ -159,7 +162,7 @@ func (l *laptop) authenticate(token string) *protocol.Refusal {
 	for _, c := range l.sorted() {
 		if claims.Level(c.name) != c.level {
 			l.close(c)
-			l.send(protocol.Frame{Kind: protocol.FrameClose, Channel: c.number, Data: refuseMoved.Encode()})
+			l.refuse(c.number, refuseMoved)
 		}
 	}
 	return nil
@@ -178,19 +181,28 @@ func (l *laptop) open(number uint32, name string) *protocol.Refusal {
 	} else if len(l.channels) >= maxChannels {
 		return protocol.Refuse(protocol.TooLarge, "one connection may open at most %d manuscripts", maxChannels)
 	}
+	if old := l.named[name]; old != nil { // or one connection could have each entry sent thousands of times
+		l.close(old)
+		l.refuse(old.number, refuseMoved)
+	}
 	c := &channel{laptop: l, number: number, name: name, level: level, route: l.server.routeOf(name)}
 	var w wire.Writer
 	w.Bool(level >= auth.Write)
 	w.Text(l.claims.Subject)
 	w.Text(name)
-	l.channels[number] = c
+	l.channels[number], l.named[name] = c, c
 	c.route.open(c, linkOpen, w)
 	return nil
 }
 
 func (l *laptop) close(c *channel) {
-	delete(l.channels, c.number)
+	l.forget(c)
 	c.route.close(c)
+}
+
+func (l *laptop) forget(c *channel) {
+	delete(l.channels, c.number)
+	delete(l.named, c.name)
 }
 
 // ended tells the laptop that the owner's side of a channel is gone.
@@ -203,16 +215,22 @@ func (c *channel) ended(why *protocol.Refusal) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.channels[c.number] == c {
-		delete(l.channels, c.number)
-		l.send(protocol.Frame{Kind: protocol.FrameClose, Channel: c.number, Data: why.Encode()})
+		l.forget(c)
+		l.refuse(c.number, why)
 	}
+}
+
+// refuse tells the laptop why a channel is over, or with channel 0 the connection.
+func (l *laptop) refuse(channel uint32, why *protocol.Refusal) {
+	l.send(protocol.Frame{Kind: protocol.FrameClose, Channel: channel, Data: why.Encode()})
 }
 
 func (l *laptop) send(f protocol.Frame) { l.deliver(f.Append(nil)) }
 
 // deliver needs no lock.
 func (l *laptop) deliver(frames []byte) {
-	if l.conn.Send(frames); l.conn.Queued() > maxLaptopQueue {
+	l.conn.Send(frames)
+	if l.conn.Queued() > maxLaptopQueue {
 		l.server.metrics.shed.Inc()
 		l.conn.Close()
 	}
@@ -227,7 +245,7 @@ func (l *laptop) dismiss(why *protocol.Refusal) {
 // end closes the connection if there is a reason to.
 func (l *laptop) end(why *protocol.Refusal) {
 	if why != nil && !l.gone {
-		l.send(protocol.Frame{Kind: protocol.FrameClose, Data: why.Encode()})
+		l.refuse(0, why)
 		l.release()
 	}
 }
@@ -250,9 +268,11 @@ func (l *laptop) release() {
 	s := l.server
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if last := len(s.laptops) - 1; l.place >= 0 {
-		s.laptops[l.place], s.laptops[last].place = s.laptops[last], l.place
-		s.laptops[last], l.place = nil, -1
-		s.laptops = s.laptops[:last]
+	if l.place >= 0 { // the last takes its place
+		last := len(s.laptops) - 1
+		s.laptops[l.place] = s.laptops[last]
+		s.laptops[l.place].place = l.place
+		s.laptops = slices.Delete(s.laptops, last, last+1)
+		l.place = -1
 	}
 }

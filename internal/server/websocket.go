@@ -127,6 +127,15 @@ func (c *socket) Queued() int { return int(c.conn.queued.Load()) }
 
 func (c *socket) read(l *laptop) {
 	defer l.Closed()
+	// The library answers pings by itself. They must be paid for like any message, and their answers read.
+	pong := c.ws.PingHandler()
+	c.ws.SetPingHandler(func(data string) error {
+		c.conn.raw.pause(l.Receive(nil))
+		if c.Queued() > maxLaptopQueue {
+			return io.ErrShortWrite
+		}
+		return pong(data)
+	})
 	var buf bytes.Buffer
 	limited := new(io.LimitedReader)
 	for {

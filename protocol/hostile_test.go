@@ -1,0 +1,119 @@
+package protocol
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/internal/wire"
+	"github.com/stetsync/stet/text"
+)
+
+// write has Ann paste some bytes, and syncs until she has sent them or is refused.
+func (s *scene) write(bytes int) {
+	_, err := s.ann.Insert(0, strings.Repeat("a", bytes))
+	s.ok(err)
+	for status := s.ann.Status(); !status.Settled && status.Refusal == nil; status = s.ann.Status() {
+		s.ok(s.sync(s.ann))
+		s.up, s.down = nil, nil
+	}
+}
+
+// snoop is a reader that asks for all of the manuscript, and acknowledges nothing.
+func (s *scene) snoop() *Link {
+	link := s.service.Connect(false)
+	link.Send(s.up[0], ask{number: 1, holds: NoCut}.encode())
+	return link
+}
+
+func TestAcknowledgingWhatWasNotSentOpensNoWindow(t *testing.T) {
+	s := newScene(t)
+	hello := s.up[0]
+	s.write(4 * partWindow)
+	s.up = [][]byte{hello}
+	link, more := s.snoop(), wire.Writer{msgMore, 1}
+	more.Int(math.MaxInt32 - partWindow)
+	if link.Send(more); len(link.Inbox) > partWindow/partBytes {
+		t.Errorf("it was sent %d parts", len(link.Inbox))
+	}
+}
+
+func TestUnacknowledgedAnswersAreBoundedAndExpire(t *testing.T) {
+	s := newScene(t)
+	hello := s.up[0]
+	s.write(maxHeld / 8)
+	s.up = [][]byte{hello}
+	var links []*Link
+	for range 12 {
+		links = append(links, s.snoop())
+	}
+	waits := func(link *Link) bool { return len(link.Inbox) == 0 }
+	if first := slices.IndexFunc(links, waits); first != 8 {
+		t.Fatalf("the first reader to wait is number %d", first)
+	}
+	s.service.owner.DropStalled()
+	s.service.owner.DropStalled()
+	if s.service.commit(); slices.ContainsFunc(links, waits) {
+		t.Error("readers still wait for others that have stalled")
+	}
+	if last := DecodeRefusal(links[0].Inbox[len(links[0].Inbox)-1]); last == nil || last.Code != AskAgain {
+		t.Errorf("a stalled reader is told %v", last)
+	}
+}
+
+func TestOneTakeHandlesFewOfASessionsMessages(t *testing.T) {
+	s := newScene(t)
+	link, owner := s.service.Connect(false), s.service.owner
+	for range 20_000 {
+		owner.Receive(&link.session, []byte{0})
+	}
+	owner.Take(math.MaxInt32, 0)
+	if owner.Saved(); len(link.Inbox) > 1000 || !owner.Waiting() {
+		t.Errorf("%d were handled while all other laptops waited", len(link.Inbox))
+	}
+}
+
+func TestWhateverIsPackedCanBeRead(t *testing.T) {
+	e := Entry{Kind: Salvage, Replica: 1, Lost: slices.Repeat([]Stretch{{1 << 63, 1 << 63, 1 << 63}}, keptStretches)}
+	var s Segment
+	for ; len(s.Data) <= packedHeads; s.Last++ {
+		e.write((*wire.Writer)(&s.Data))
+	}
+	packed, err := s.Pack()
+	if err == nil {
+		err = packed.Each(0, func(uint64, *Entry) error { return nil })
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// A server loads the whole text to cut it, so one without a limit would bring down each owner in turn.
+func TestAFullManuscriptTakesDeletionsAndThenTheEditsThatWaited(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it writes 64 MiB")
+	}
+	s := newScene(t)
+	s.ok(s.sync(s.bob))
+	s.write(MaxWeight - text.MaxText)
+	s.ok(s.service.Cut())
+	s.write(4 * text.MaxText)
+	if status := s.ann.Status(); status.Refusal == nil || status.Refusal.Code != TooLarge || status.Unsaved == 0 {
+		t.Fatalf("ann has %+v", status)
+	}
+	for s.bob.Doc().Len() < MaxWeight/2 {
+		s.ok(s.sync(s.bob))
+	}
+	_, err := s.bob.Delete(0, s.bob.Doc().Len())
+	s.ok(err)
+	s.ok(s.sync(s.bob))
+	s.ann.Reset()
+	s.ok(s.sync(s.ann))
+	s.ok(s.service.Cut())
+	s.ann.Reset()
+	s.ok(s.sync(s.ann))
+	if status := s.ann.Status(); !status.Settled || s.ann.Doc().Len() == 0 {
+		t.Errorf("ann has %+v, and %d characters", status, s.ann.Doc().Len())
+	}
+}
