@@ -1,0 +1,71 @@
+# What the fault tests found
+
+No run lost, doubled, refused or misread an edit. Every failure was one of time, and most showed only on
+separate machines. [The results](../docs/results/faults.md) describe those machines and list every trial. Runs 2 to 4
+each began with the faults of the run before, at the same times, under the same load, on the same machines.
+
+## A laptop's patience only grew
+
+The first `make trials` (b9e06b9, on a very busy machine) missed once in 17: 2,040 ms for a server that could send but
+not hear. A laptop doubles its patience whenever it runs out, for the sake of slow links, and restored it only after 30
+healthy seconds. So a second lost server in that time stalled it for 1.5 s, and a third for 2.7 s; a test with a
+simulated clock shows the first figure. It also chose the next server at random, so it could go back to the dead one.
+
+Now its patience returns once the new server has answered everything, and it tries all servers in turn (caf8a9f). The
+patience that it returns to was first twice the time of the last dial, and is now once that time, because dials are slow
+just when a server has been lost. The trial has since taken 1,392 and 1,290 ms, on a machine as busy.
+
+## Run 1: a server that fell behind never caught up
+
+After the fourth server fault, waits grew steadily to 8 s, and stayed there until the next fault happened to remove one
+server. The logs showed that the partitions had been taken over in 0.7 s, so it was not the election. Two things met:
+
+- Laptops never went back to a server that had returned, so each fault left them on fewer.
+- Every frame was its own `write`, about 40 µs on those machines. A backlog made the work no cheaper, so it never shrank.
+
+A courier now writes once to each laptop in each round, with all that has gathered (3407f8a). In run 2 the same three
+trials took 1,813, 1,951 and 2,118 ms, where they had taken 6,050, 8,114 and 3,551.
+
+## Run 2: 2,118 ms for a server cut off from the store
+
+It kept its laptops for 1.3 s, though the others had taken its partitions after 0.7 s. It now lets go after 0.9 s, and
+servers with more than their share send some laptops to one that joins (94eb38d). That trial then took 1,365 ms.
+
+## Run 3: the third store node was not really there
+
+Losing either of two store nodes stalled everything for 6 s, until it came back. One of them did not even lead the
+partitions. The terms rose with no winner, which looked like a fault in elections, but the third node reported itself
+not ready with no fault in force: its disk was a little slower. Owners commit as often as the store answers, which the
+two quicker nodes decide, so the third falls behind without bound. The store had three copies and the availability of two.
+
+Each node now says when it is a quarter of a second behind, and while any does, appends to partitions wait: 2 ms more
+each beat, up to 40 ms, easing ten times as slowly (d763299). Commits become fewer and larger. On those machines it rose
+to 28 ms as the load began, and all three nodes stayed ready. The same two trials took 374 and 1,287 ms. The cost is
+that a slow or returning node adds up to 40 ms to every save; `stet_store_brake_microseconds` shows it. A longer fixed
+`--linger` was not tried: it would cost every cluster, and no one value suits all disks.
+
+The run also had a paused server at 2,021 ms. Laptops were still being shared out after the previous fault, and some
+probably went to the paused server. Sharing now stops when a server dies, and laptops ping after 200 ms of silence, not
+300. It then took 1,417 ms.
+
+## Run 4: the stall came after the network was mended
+
+When a cut-off server returned, the laptops that were sent to it waited 2 s. The first guess was to share laptops out
+later. But the wait ended 6.2 s after the cut began, however long that had lasted, which is when TCP retransmits for the
+fifth time. The server had kept its links to the other owners, with unacknowledged bytes in them. It now drops them when
+it finds itself cut off (9b7eae8). The proxies of `make chaos` cannot show this, since they hold bytes and drop no packets.
+In run 5 the longest wait after a server returned was 1,561 ms, and that during the next fault; in run 4 it was 3,452.
+
+One miss of run 4 is not explained: 2,178 ms for a server that lost power, 3 s after a store leader had returned. The
+same sequence took 1,385 ms in run 5, but with another store node leading, and nothing was changed for it.
+
+## Smaller things
+
+- `make chaos` failed once because a server that got SIGTERM while it waited for the store exited with status 1. It now exits cleanly.
+- The checker's first run called 881 of 929 readings wrong. It had looked up laptops by their names, to which the server adds the token's subject.
+- On a machine with a load average above 400, `make chaos` passed, but local syncs took up to 8 s, and through a row of
+  seven faults almost nothing was saved, so that some edits waited 112 s. That was not looked into further.
+- Run 4's check was first started while the laptops were still shutting down. It could not open their disks, and so failed
+  for want of final readings. It passed on the same record and disks once they had ended.
+- After every server has been down, saving takes up to 10 s to resume, most likely because laptops back off for up to 5 s
+  and pick servers that are not ready yet. No limit covers that.
