@@ -3,6 +3,7 @@
 
     plot.py footprint pinned.jsonl settled.jsonl off.jsonl > footprint.svg
     plot.py timeline timeline.jsonl > waits.svg
+    plot.py fleet pinned.jsonl [settled.jsonl] > fleet.svg
 """
 import json
 import math
@@ -13,18 +14,23 @@ WIDTH, HEIGHT, LEFT, RIGHT = 760, 280, 60, 150
 COLOURS = ["#1b6ca8", "#d9730d", "#777777", "#2f8f5b"]
 
 
-def panel(top, title, x_label, series, rules=()):
-    """One chart with a logarithmic y axis. A series is (label, colour, faint, points)."""
+def panel(top, title, x_label, series, rules=(), shaded=(), linear=False):
+    """One chart, with a logarithmic y axis by default. A series is (label, colour, faint, points)."""
     series = [(*s[:3], [p for p in s[3] if p[1] > 0]) for s in series]
     xs, ys = zip(*(p for s in series for p in s[3]))
     low, high = min([*ys, *rules]) / 1.2, max([*ys, *rules]) * 1.2
     x = lambda v: LEFT + v / max(xs) * (WIDTH - LEFT - RIGHT)
     y = lambda v: top + HEIGHT - 45 - math.log(v / low) / math.log(high / low) * (HEIGHT - 75)
+    if linear:
+        low, y = 0, lambda v: top + HEIGHT - 45 - v / high * (HEIGHT - 75)
+    for a, b in shaded:
+        print(f'<rect x="{x(a):.1f}" y="{top + 30}" width="{x(min(b, max(xs))) - x(a):.1f}" height="{HEIGHT - 75}" fill="#fbf0ea"/>' if a < max(xs) else "", end="")
     line = lambda v, style: f'<path d="M{LEFT} {y(v):.1f}H{WIDTH - RIGHT}" {style}/>'
     print(f'<text x="{LEFT}" y="{top + 20}" font-weight="bold">{title}</text>')
     print(f'<text x="{x(max(xs) / 2):.0f}" y="{top + HEIGHT - 10}" text-anchor="middle">{x_label}</text>')
     steps = [m * 10.0**e for e in range(-2, 9) for m in (1, 2, 5)]
-    for v in (v for v in steps if low <= v <= high):
+    unit = next(v for v in steps if high / v <= 8)
+    for v in (v for v in ([i * unit for i in range(9)] if linear else steps) if low <= v <= high):
         print(line(v, 'stroke="#e4e4e4"'), f'<text x="{LEFT - 6}" y="{y(v) + 4:.1f}" text-anchor="end">{v:g}</text>')
     for v in rules:
         print(line(v, 'stroke="#c0392b" stroke-dasharray="4 4"'))
@@ -62,9 +68,34 @@ def timeline(runs):
     panel(HEIGHT, "A second", "seconds", [(l, c, False, points(w, "count")) for l, (w, c) in zip(["deliveries", "edits saved"], waits)])
 
 
-if len(sys.argv) < 3 or sys.argv[1] not in ("footprint", "timeline"):
+def fleet(runs):
+    rows = next(iter(runs.values()))
+    faults = [(r["t"] - 5, r["t"]) for r in rows if r["faults"]]
+    gauge = lambda name, rows=rows: [(r["t"], r.get(name, 0)) for r in rows]
+    wait = lambda name, field: [(r["t"], r[name + "_ms"][field]) for r in rows if name + "_ms" in r]
+    named = lambda *pairs: [(label, colour, False, points) for (label, points), colour in zip(pairs, COLOURS)]
+    each = lambda name: named(*((run, gauge(name, rows)) for run, rows in runs.items()))
+    roles = lambda unit: named(*((role, gauge(f"{role}_{unit}")) for role in ("store", "owner", "relay", "laptops")))
+    waits = named(("p99, not hit", wait("bystanders", "p99")), ("p99", wait("seen_live", "p99")), ("p50", wait("seen_live", "p50")), ("longest save", wait("saved", "max")))
+    end = max(r["t"] for r in rows if r["typing"])
+    label = f"seconds. Shaded: a fault, or the 10 s after one. At {end} the typing ends, and the absent laptops return."
+    for i, (title, series, rules, linear) in enumerate([
+        ("From a keystroke to a co-editor, ms (dashed: the gate)", waits, (50,), False),
+        ("Edits saved a second", named(("", gauge("saved_per_s"))), (), True),
+        ("One copy on the stores' disks, with logs and what awaits sweeping, MB", each("disk_mb"), (), True),
+        ("The files of the manuscripts that the owners have open, MB", each("stored_mb"), (), True),
+        ("Their retention roots", each("roots"), (), True),
+        ("Cores in all", roles("cores"), (), False),
+        ("Memory in all, MB", roles("mb"), (), False),
+    ]):
+        if any(v > 0 for s in series for _, v in s[3]):
+            panel(i * HEIGHT, title, label, series, rules, faults, linear)
+
+
+PANELS = {"footprint": 2, "timeline": 2, "fleet": 7}
+if len(sys.argv) < 3 or sys.argv[1] not in PANELS:
     sys.exit(__doc__)
-print(f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {2 * HEIGHT}" font-family="sans-serif" font-size="12">')
+print(f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {PANELS[sys.argv[1]] * HEIGHT}" font-family="sans-serif" font-size="12">')
 print('<rect width="100%" height="100%" fill="white"/>')
 globals()[sys.argv[1]]({pathlib.Path(f).stem.split("-")[-1]: [json.loads(l) for l in open(f)] for f in sys.argv[2:]})
 print("</svg>")

@@ -38,6 +38,7 @@ var (
 // Options configure a laptop. With none it works offline.
 type Options struct {
 	Servers []string    // as HOST:PORT or URLs; any of a cluster's will do, and the laptop moves between them
+	InOrder bool        // try them from the first on; otherwise the order is random, so that laptops spread out
 	TLS     *tls.Config // if set, HOST:PORT is reached over TLS too
 	Name    string      // shown to co-editors and operators
 	Offline bool        // start as after SetOffline(true)
@@ -152,7 +153,9 @@ func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.ctx, l.stop = context.WithCancel(context.Background())
-	l.replica = protocol.NewReplica(len(l.servers), o.Token, random)
+	if l.replica = protocol.NewReplica(len(l.servers), o.Token, random); o.InOrder {
+		l.replica.InOrder()
+	}
 	l.replica.SetOffline(o.Offline, clock())
 	l.timer = time.AfterFunc(time.Hour, func() { l.do(func() { l.timerAt = 0 }) })
 	for _, name := range slices.Sorted(maps.Keys(ids)) {

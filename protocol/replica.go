@@ -231,6 +231,9 @@ func (r *Replica) SetOffline(offline bool, now time.Duration) {
 	}
 }
 
+// InOrder makes a new replica try the servers from the first on, in place of a random order.
+func (r *Replica) InOrder() { r.server, r.stride = 0, 1 }
+
 // Online reports whether the replica is connected.
 func (r *Replica) Online() bool { return r.link == up }
 

@@ -338,7 +338,10 @@ func TestMarksThatKeepLosingTheirBoundariesDoNotGrow(t *testing.T) {
 			log(d.Delete(me, at+4, 2))
 			log(d.Delete(me, at+1, 1))
 		}
-		if cut(away, d.Cut()); n == cuts/2 {
+		if cut(away, d.Cut()); n%(cuts/10) == 0 && testing.Verbose() {
+			t.Logf("cut %d: %d roots in %d bytes", n, d.Stats().Roots, len(d.Snapshot()))
+		}
+		if n == cuts/2 {
 			halfway, bytesHalfway = d.Stats(), len(d.Snapshot())
 		}
 	}

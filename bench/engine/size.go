@@ -17,20 +17,21 @@ func size(o manuscript.Options) {
 			if policy == text.Settled && !o.Away {
 				continue // the same as pinned
 			}
-			var quick, small []int
+			var quick, small, roots []int
 			var most text.Stats
 			p := newPlayer(policy)
 			p.record = true
 			p.onStats = func() {
 				quick, small = append(quick, len(p.doc.Snapshot())/1000), append(small, len(p.doc.SnapshotSmall())/1000)
+				roots = append(roots, p.doc.Stats().Roots)
 				if s := p.doc.Stats(); s.Tombstones > most.Tombstones {
 					most = s
 				}
 			}
 			p.play(all)
 			verify(p.doc.Delta(), p.windows)
-			fmt.Printf("away %v, %v: at most %+v; at the end %+v\n  Snapshot, kB:      %v\n  SnapshotSmall, kB: %v\n",
-				o.Away, policy, most, p.doc.Stats(), quick, small)
+			fmt.Printf("away %v, %v: at most %+v; at the end %+v\n  Snapshot, kB:      %v\n  SnapshotSmall, kB: %v\n  roots:             %v\n",
+				o.Away, policy, most, p.doc.Stats(), quick, small, roots)
 		}
 	}
 }

@@ -64,28 +64,7 @@ func init() {
 	f.BoolVar(&o.child, "child", false, "")
 	f.MarkHidden("child")
 
-	b := &o.builtin
-	f.IntVar(&b.Laptops, "laptops", 300, "connected laptops")
-	f.IntVar(&b.Docs, "docs", 100, "open manuscripts")
-	f.IntVar(&b.Stored, "stored", 0, "manuscripts in all (default: only the open ones)")
-	f.Float64Var(&b.Rate, "rate", 800, "edits a second")
-	f.DurationVar(&b.Duration, "duration", 30*time.Second, "how long they type")
-	f.Uint64Var(&b.Seed, "seed", 1, "random seed")
-	f.StringVar(&b.Prefix, "prefix", "", "of the manuscripts' names (default: made from the time)")
-	f.Float64Var(&b.FullShare, "full", 0.01, "the share of the open manuscripts that are full-size and aged")
-	f.IntVar(&b.FullSize, "full-size", 600_000, "characters in a full-size manuscript")
-	f.IntVar(&b.FullMarks, "full-marks", 5_000, "marks in a full-size manuscript")
-	f.IntVar(&b.AgeCuts, "age", 3, "rounds of rewriting that a full-size manuscript has been through, each worth a cut")
-	f.Float64Var(&b.AwayShare, "away", 0.01, "the share of the manuscripts, besides the full-size ones, with a laptop away throughout")
-	f.Float64Var(&b.AbsentShare, "absent", 0.01, "the share of the writers that are offline for a few seconds, at any time")
-	f.Float64Var(&b.OpenRate, "open-rate", 0.5, "new laptops a second that open a full-size manuscript")
-	f.DurationVar(&b.EventAt, "event-at", 0, "when the following happen (default: a third of the way through)")
-	f.Float64Var(&b.BurstRate, "burst", 0, "edits a second in a burst")
-	f.DurationVar(&b.BurstFor, "burst-for", 10*time.Second, "how long the burst lasts")
-	f.IntVar(&b.Returners, "returners", 0, "more laptops that return at once, the first to full-size manuscripts")
-	f.IntVar(&b.Backlog, "backlog", 1000, "edits that each of those brings")
-	f.Float64Var(&b.ReconnectShare, "reconnect", 0, "the share of the laptops that reconnect at once")
-	f.IntVar(&b.Openers, "openers", 0, "new laptops that open one full-size manuscript at once")
+	builtinFlags(f, &o.builtin)
 
 	merged := new(loadFlags)
 	merge := &cobra.Command{
@@ -103,6 +82,31 @@ func init() {
 	merged.resultFlags(merge.Flags())
 	loadCmd.AddCommand(merge)
 	root.AddCommand(loadCmd)
+}
+
+func builtinFlags(f *pflag.FlagSet, b *load.Builtin) {
+	f.IntVar(&b.Laptops, "laptops", 300, "connected laptops")
+	f.IntVar(&b.Docs, "docs", 100, "open manuscripts")
+	f.IntVar(&b.Stored, "stored", 0, "manuscripts in all (default: only the open ones)")
+	f.Float64Var(&b.Rate, "rate", 800, "edits a second")
+	f.DurationVar(&b.Duration, "duration", 30*time.Second, "how long they type")
+	f.Uint64Var(&b.Seed, "seed", 1, "random seed")
+	f.StringVar(&b.Prefix, "prefix", "", "of the manuscripts' names (default: made from the time)")
+	f.Float64Var(&b.FullShare, "full", 0.01, "the share of the open manuscripts that are full-size and aged")
+	f.IntVar(&b.FullSize, "full-size", 600_000, "characters in a full-size manuscript")
+	f.IntVar(&b.FullMarks, "full-marks", 5_000, "marks in a full-size manuscript")
+	f.IntVar(&b.AgeCuts, "age", 3, "rounds of rewriting that a full-size manuscript has been through, each worth a cut")
+	f.Float64Var(&b.AwayShare, "away", 0.01, "the share of the manuscripts, besides the full-size ones, with a laptop away throughout")
+	f.Float64Var(&b.AbsentShare, "absent", 0.01, "the share of the writers that are offline for a few seconds, at any time")
+	f.DurationVar(&b.AbsentFor, "absent-for", 10*time.Second, "the longest of those absences")
+	f.Float64Var(&b.OpenRate, "open-rate", 0.5, "new laptops a second that open a full-size manuscript")
+	f.DurationVar(&b.EventAt, "event-at", 0, "when the following happen (default: a third of the way through)")
+	f.Float64Var(&b.BurstRate, "burst", 0, "edits a second in a burst")
+	f.DurationVar(&b.BurstFor, "burst-for", 10*time.Second, "how long the burst lasts")
+	f.IntVar(&b.Returners, "returners", 0, "more laptops that return at once, the first to full-size manuscripts")
+	f.IntVar(&b.Backlog, "backlog", 1000, "edits that each of those brings")
+	f.Float64Var(&b.ReconnectShare, "reconnect", 0, "the share of the laptops that reconnect at once")
+	f.IntVar(&b.Openers, "openers", 0, "new laptops that open one full-size manuscript at once")
 }
 
 func (o *loadFlags) clusterFlags(f *pflag.FlagSet) {

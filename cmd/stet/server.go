@@ -83,6 +83,7 @@ func init() {
 	cmd.Flags().StringVar(&stores, "stores", "127.0.0.1:7400", "each store's nodes, with commas between nodes and a slash between stores")
 	cmd.Flags().StringVar(&link, "link", "127.0.0.1:7390", "host:port for the other servers")
 	cmd.Flags().StringVar(&o.Addr, "advertise", "", "host:port at which the other servers reach --link")
+	cmd.Flags().BoolVar(&o.RelayOnly, "relay-only", false, "never own a partition; for a small machine, while others can")
 	cmd.Flags().StringVar(&secretFile, "secret-file", "", "the cluster's secret")
 	cmd.MarkFlagRequired("secret-file")
 	root.AddCommand(cmd)

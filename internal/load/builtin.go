@@ -30,9 +30,10 @@ type Builtin struct {
 	FullMarks     int
 	AgeCuts       int // that a full-size manuscript has been through
 
-	AwayShare   float64 // of the open manuscripts: those with one more laptop, which is away for the whole run
-	AbsentShare float64 // of the writers: those that are offline for a few seconds, at any time
-	OpenRate    float64 // new laptops a second that open a full-size manuscript
+	AwayShare   float64       // of the open manuscripts: those with one more laptop, which is away for the whole run
+	AbsentShare float64       // of the writers: those that are offline for a few seconds, at any time
+	AbsentFor   time.Duration // the longest of those absences; at least 10 s
+	OpenRate    float64       // new laptops a second that open a full-size manuscript
 
 	// These happen at EventAt.
 	EventAt            time.Duration
@@ -182,6 +183,11 @@ func (b *Builtin) stage(ctx context.Context, r *run) (iter.Seq[event], time.Dura
 		c.writing, c.watching, c.opening = hire("writer", len(p.writers)), hire("watcher", p.watchers), hire("opener", len(p.opens))
 		c.absent, c.coming = hire("away", p.away), hire("returner", p.returners)
 		casts = append(casts, c)
+		r.count("laptops_away", p.away)
+	}
+	if r.diary.resumes() {
+		err := b.resume(r, casts)
+		return b.events(r.Shard, casts, weight), b.Duration, err
 	}
 	open := slices.Clone(r.docs)
 	if err := b.stockShelves(ctx, r); err != nil {
@@ -330,7 +336,7 @@ func (b *Builtin) events(shard Shard, casts []*cast, weight float64) iter.Seq[ev
 }
 
 func (b *Builtin) comingsAndGoings(rng *rand.Rand, c *cast) (events []event) {
-	const shortest, longest = 2 * time.Second, 10 * time.Second
+	shortest, longest := 2*time.Second, max(10*time.Second, b.AbsentFor)
 	add := func(at time.Duration, l *laptop, step *script.Step) {
 		if at < b.Duration {
 			events = append(events, event{at, l, c.doc, step})

@@ -28,6 +28,7 @@ type recorded struct {
 	window   uint32
 	logged   bool // its author knows so
 	salvaged bool // its author gave it up, and made another
+	mortal   bool // its process died before it was acknowledged
 }
 
 func (e *recorded) inLog() bool { return e.logged || e.index != 0 }
@@ -127,7 +128,9 @@ func (d *doc) check(stored *view, history, reads io.Writer) error {
 		if i < logged && e.window > e.Stamp.Cut {
 			late++
 		}
-		if i >= logged && !e.salvaged || i < logged && stored.lacks(e) {
+		if i >= logged && e.mortal {
+			r.count("died_unacknowledged", 1)
+		} else if i >= logged && !e.salvaged || i < logged && stored.lacks(e) {
 			lost++
 		}
 	}
@@ -211,6 +214,7 @@ func (d *doc) recall() (edits []recorded, cuts uint32, err error) {
 		return nil, 0, err
 	}
 	places, doubled := map[text.Stamp]int{}, 0
+	living, acknowledged := make([][]int, len(d.seats)), make([]int, len(d.seats)) // each seat's edits in one process
 	r := wire.Reader{Rest: append(data, tail...)}
 	for r.More() {
 		kind, n := r.Byte(), r.Uint()
@@ -221,7 +225,26 @@ func (d *doc) recall() (edits []recorded, cuts uint32, err error) {
 				return nil, 0, err
 			}
 			for _, e := range push.Entry.Edits {
+				living[n] = append(living[n], len(edits))
 				places[e.Stamp], edits = len(edits), append(edits, recorded{Edit: e, by: d.seats[n]})
+			}
+			continue
+		case recordSeat:
+			r.Text()
+			continue
+		case recordAcknowledged:
+			acknowledged[n] = r.Int()
+			continue
+		case recordBegun, recordDied:
+			for seat, made := range living {
+				if kind == recordBegun {
+					acknowledged[seat] = len(made)
+					continue
+				}
+				for _, i := range made[acknowledged[seat]:] {
+					edits[i].mortal = true
+				}
+				living[seat], acknowledged[seat] = nil, 0
 			}
 			continue
 		case recordSalvaged:

@@ -38,11 +38,25 @@ func (h *Histogram) count(bucket int, n int64) {
 	h.Counts[bucket] += n
 }
 
-func (h *Histogram) add(other Histogram) {
+// Add adds another histogram to this one.
+func (h *Histogram) Add(other Histogram) {
 	for b, n := range other.Counts {
 		h.count(b, n)
 	}
 	h.Max = max(h.Max, other.Max)
+}
+
+// coarsen returns the main waits in an eighth of the buckets, so that a percentile is at most 12.5% too high.
+func coarsen(waits map[string]Histogram) map[string]Histogram {
+	all := map[string]Histogram{}
+	for _, kind := range []wait{waitLocal, waitSaved, waitSeenLive, waitLag} {
+		h := Histogram{Max: waits[waitNames[kind]].Max}
+		for b, n := range waits[waitNames[kind]].Counts {
+			h.count(b|7, n)
+		}
+		all[waitNames[kind]] = h
+	}
+	return all
 }
 
 // Waits are a histogram's percentiles, in milliseconds.
@@ -54,7 +68,8 @@ type Waits struct {
 	Count int64   `json:"count"`
 }
 
-func (h Histogram) waits() Waits {
+// Waits returns the percentiles.
+func (h Histogram) Waits() Waits {
 	w := Waits{Max: float64(h.Max) / 1000}
 	for _, n := range h.Counts {
 		w.Count += n

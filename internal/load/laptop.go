@@ -21,6 +21,7 @@ import (
 type laptop struct {
 	run      *run
 	name     string
+	number   int
 	stripe   *stripe
 	disk     *disk
 	readOnly bool
@@ -79,7 +80,7 @@ func (r *run) newLaptop(name, group string) *laptop {
 		r.filling[group] = r.newDisk()
 	}
 	r.filling[group].laptops++
-	l := &laptop{run: r, name: name, stripe: &r.stripes[len(r.laptops)%len(r.stripes)], disk: r.filling[group], seats: map[string]*seat{}}
+	l := &laptop{run: r, name: name, number: len(r.laptops), stripe: &r.stripes[len(r.laptops)%len(r.stripes)], disk: r.filling[group], seats: map[string]*seat{}}
 	r.laptops = append(r.laptops, l)
 	r.count("laptops", 1)
 	return l
@@ -122,8 +123,13 @@ func (l *laptop) start() error {
 	if err != nil {
 		return err
 	}
+	servers := l.run.Cluster.Servers
+	if home := l.run.Home; home > 1 {
+		first := l.number % home
+		servers = slices.Concat(servers[first:home], servers[:first], servers[home:])
+	}
 	l.client, err = disk.Open(l.name, client.Options{
-		Servers: l.run.Cluster.Servers, Token: l.run.Cluster.Token, TLS: l.run.TLS, Name: l.name, Dial: l.stripe.dial,
+		Servers: servers, InOrder: l.run.Home > 0, Token: l.run.Cluster.Token, TLS: l.run.TLS, Name: l.name, Dial: l.stripe.dial,
 		Offline: l.offline.Load(), ReadOnly: func(string) bool { return l.readOnly },
 		Hooks: func(name string) client.Hooks { return l.seats[name].hooks() },
 	})
@@ -306,9 +312,12 @@ func (s *seat) hooks() client.Hooks {
 
 // changed ends the waits that a new status ends.
 func (s *seat) changed(status client.Status) {
-	now := s.run.now()
+	now, acked := s.run.now(), s.acked
 	for ; s.acked < len(s.actions) && s.actions[s.acked].number <= status.Acknowledged; s.acked++ {
 		s.stripe.waits[waitLocal].observe(now - s.actions[s.acked].made)
+	}
+	if s.acked > acked && s.run.diary != nil {
+		s.doc.acknowledged(s, s.actions[s.acked-1].edits)
 	}
 	saved := 0
 	for ; saved < s.acked && s.actions[saved].edits <= s.edits-status.Unsaved; saved++ {

@@ -58,7 +58,7 @@ func TestAScriptIsTimedAndRecorded(t *testing.T) {
 	s := r.summary
 	counts := []int64{int64(s.Counts["edits"]), int64(s.Counts["logged"]), int64(s.Counts["reads"])}
 	for _, name := range []string{"local", "saved", "seen", "seen_live", "catch_up"} {
-		counts = append(counts, s.Waits[name].waits().Count)
+		counts = append(counts, s.Waits[name].Waits().Count)
 	}
 	// The mark is seen by c alone, as b is away; b's insert is seen by both.
 	if want := []int64{2, 3, 4, 2, 2, 3, 1, 1}; !slices.Equal(counts, want) || s.Verdict() != nil {
@@ -117,9 +117,9 @@ func TestPercentilesAreNeverTooLow(t *testing.T) {
 	var h, other Histogram
 	halves[0].drain(&h)
 	halves[1].drain(&other)
-	h.add(other)
+	h.Add(other)
 	slices.Sort(all)
-	w := h.waits()
+	w := h.Waits()
 	for rank, got := range map[int]float64{5000: w.P50, 9900: w.P99, 9990: w.P999, 10_000: w.Max} {
 		if want := all[rank-1]; got < want || got > want*1.016 {
 			t.Errorf("wait %d of 10,000 is %v, want %v", rank, got, want)

@@ -55,7 +55,7 @@ func (m *monitor) sample(ctx context.Context) map[string]float64 {
 	var wg sync.WaitGroup
 	for _, n := range m.nodes {
 		wg.Go(func() {
-			now := m.scrape(ctx, n.url)
+			now := Scrape(ctx, &m.http, n.url)
 			switch {
 			case now[metricStarted] == 0:
 				return
@@ -83,13 +83,13 @@ func (m *monitor) sample(ctx context.Context) map[string]float64 {
 	return totals
 }
 
-// scrape returns the metrics that have no labels.
-func (m *monitor) scrape(ctx context.Context, url string) map[string]float64 {
+// Scrape returns the metrics that have no labels, or nil if the node does not answer.
+func Scrape(ctx context.Context, client *http.Client, url string) map[string]float64 {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil
 	}
-	resp, err := m.http.Do(req)
+	resp, err := client.Do(req)
 	if err != nil {
 		return nil
 	}

@@ -28,6 +28,7 @@ type doc struct {
 	foreign  bool           // it had been edited before this run
 
 	tape   wire.Writer // the records that have not been spilled
+	kept   int         // how much of it is in the diary
 	chunks []chunk
 
 	top, edited uint64      // the last entry that any seat has read, and the last that may have had edits
@@ -57,6 +58,12 @@ const (
 	recordSalvaged        // the seat: what it has made and not logged is given up
 	recordEntry           // the index, and a stamp
 	recordLogged          // the window, and a stamp
+
+	// These are only for a run that can resume.
+	recordSeat         // the seat, and its laptop's name
+	recordAcknowledged // the seat, and how many of the edits that it has made in this process
+	recordBegun        // the newest cut at the start; what was made before counts as acknowledged
+	recordDied         // 0: the process has
 )
 
 // chunkBytes of records are kept in memory for each manuscript.
@@ -74,7 +81,31 @@ func (r *run) newDoc(name string, busy bool) *doc {
 func (d *doc) begin() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.begun = d.cut
+	if d.begun = d.cut; d.run.diary != nil {
+		d.note(recordBegun, int(d.cut))
+		d.keep()
+	}
+}
+
+func (d *doc) note(kind byte, n int) {
+	d.tape.Byte(kind)
+	d.tape.Int(n)
+}
+
+// keep puts the new records in the diary, before anything can come of what they describe.
+func (d *doc) keep() {
+	if d.run.diary != nil && d.kept < len(d.tape) {
+		d.run.diary.write(d.name, d.tape[d.kept:])
+		d.kept = len(d.tape)
+	}
+}
+
+func (d *doc) acknowledged(s *seat, edits int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.note(recordAcknowledged, s.number)
+	d.tape.Int(edits)
+	d.keep()
 }
 
 func (d *doc) newestCut() uint32 {
@@ -96,6 +127,11 @@ func (d *doc) join(s *seat, at time.Duration) {
 	s.number, s.present, d.seats = len(d.seats), at, append(d.seats, s)
 	if s.offline.Load() {
 		s.state = away
+	}
+	if d.run.diary != nil {
+		d.note(recordSeat, s.number)
+		d.tape.Text(s.name)
+		d.keep()
 	}
 }
 
@@ -131,29 +167,31 @@ func (d *doc) salvaged(s *seat, edits []text.Edit) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	s.unlogged = nil
-	d.tape.Byte(recordSalvaged)
-	d.tape.Int(s.number)
+	d.note(recordSalvaged, s.number)
 	d.writeEdits(s, edits)
 }
 
 func (d *doc) writeEdits(s *seat, edits []text.Edit) {
 	for some := range slices.Chunk(edits, 1024) {
 		id := some[0].Stamp.Replica
-		if _, known := d.byID[id]; !known {
-			d.byID[id], d.replicas = len(d.replicas), append(d.replicas, writer{id, s})
-		}
+		d.knows(id, s)
 		push := protocol.Push{Number: 1, Entry: protocol.Entry{Edits: some, Replica: id}}
-		d.tape.Byte(recordMade)
-		d.tape.Int(s.number)
+		d.note(recordMade, s.number)
 		d.tape.Bytes(push.Encode())
 	}
-	if len(d.tape) >= chunkBytes {
+	if d.keep(); len(d.tape) >= chunkBytes {
 		d.flush()
 	}
 }
 
+func (d *doc) knows(id uint64, s *seat) {
+	if _, known := d.byID[id]; !known {
+		d.byID[id], d.replicas = len(d.replicas), append(d.replicas, writer{id, s})
+	}
+}
+
 func (d *doc) flush() {
-	d.chunks, d.tape = append(d.chunks, d.run.spill.put(d.tape)), nil
+	d.chunks, d.tape, d.kept = append(d.chunks, d.run.spill.put(d.tape)), nil, 0
 }
 
 func (d *doc) writeStamp(kind byte, n uint64, stamp text.Stamp) {
@@ -172,6 +210,7 @@ func (d *doc) logged(e *text.Edit, window uint32) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.writeStamp(recordLogged, uint64(window), e.Stamp)
+	d.keep()
 }
 
 // received notes that a seat has applied an entry.
@@ -183,6 +222,7 @@ func (d *doc) received(s *seat, index uint64, e *protocol.Entry) {
 		for i := range e.Edits {
 			d.writeStamp(recordEntry, index, e.Edits[i].Stamp)
 		}
+		d.keep()
 		if i, known := d.byID[e.Replica]; known {
 			d.land(d.replicas[i].seat, index, e.Edits[len(e.Edits)-1].Stamp)
 		}

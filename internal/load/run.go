@@ -30,7 +30,13 @@ type Config struct {
 
 	Dir            string // a temporary directory is made here for the laptops' disks; "" is the system's
 	LaptopsPerDisk int
+	Home           int           // so many of the first servers are on this machine, and a laptop tries one of those first
 	Patience       time.Duration // how long to wait for laptops to sync, while none makes progress
+
+	// Record, if set, is a directory from which a run of the built-in workload resumes after its process has died.
+	// The laptops' disks are then in Dir itself. The record is not synced: keep it where the power is not cut.
+	Record string
+	Slice  int // if set, the timeline is small: it has a coarse histogram of the main waits for each so many seconds
 
 	History, Reads, Progress io.Writer // any may be nil
 }
@@ -68,6 +74,7 @@ type run struct {
 	fail     context.CancelCauseFunc
 	dir      string
 	spill    *spill
+	diary    *diary // nil without a Record
 	origin   time.Time
 	start    atomic.Int64 // since the origin
 	stripes  [8]stripe
@@ -93,6 +100,7 @@ func Run(ctx context.Context, cfg Config, w Workload) (*Summary, error) {
 	if err == nil {
 		err = r.play(events, length)
 	}
+	r.diary.stop()
 	if err == nil {
 		r.say("checking %d manuscripts", len(r.docs))
 		r.check()
@@ -104,13 +112,18 @@ func Run(ctx context.Context, cfg Config, w Workload) (*Summary, error) {
 }
 
 func newRun(ctx context.Context, cfg Config) (r *run, err error) {
-	r = &run{Config: cfg, origin: time.Now(), filling: map[string]*disk{}, summary: newSummary()}
+	r = &run{Config: cfg, origin: time.Now(), filling: map[string]*disk{}, summary: NewSummary()}
 	r.summary.Shards, r.summary.Highest["laptops_per_disk"] = []Shard{cfg.Shard}, float64(cfg.LaptopsPerDisk)
-	if r.dir, err = os.MkdirTemp(cfg.Dir, "stet-load-"); err != nil {
+	r.ctx, r.fail = context.WithCancelCause(ctx)
+	if cfg.Record == "" {
+		r.dir, err = os.MkdirTemp(cfg.Dir, "stet-load-")
+	} else if r.dir, err = cfg.Dir, os.MkdirAll(cfg.Dir, 0o700); err == nil {
+		r.diary, err = openDiary(cfg.Record, r.fail)
+	}
+	if err != nil {
 		return nil, err
 	}
-	r.ctx, r.fail = context.WithCancelCause(ctx)
-	if r.spill, err = newSpill(r.dir, r.fail); err != nil {
+	if r.spill, err = newSpill(r.dir, r.fail); err != nil && r.diary == nil {
 		os.RemoveAll(r.dir)
 	}
 	return r, err
@@ -125,8 +138,11 @@ func (r *run) close() {
 		}
 	})
 	parallel(context.Background(), 32, r.disks, (*disk).close)
-	r.spill.close()
-	os.RemoveAll(r.dir)
+	if r.spill.close(); r.diary == nil {
+		os.RemoveAll(r.dir)
+	} else {
+		r.diary.file.Close()
+	}
 }
 
 // parallel calls f with each item, from so many goroutines, until ctx ends.
@@ -182,23 +198,33 @@ func (r *run) problem(name string, n int, format string, args ...any) {
 		if s.Counts[name] += float64(n); n > 0 && len(s.Problems) < maxProblems {
 			s.Problems = append(s.Problems, name+": "+fmt.Sprintf(format, args...))
 		}
+		if n > 0 {
+			r.diary.save(s)
+		}
 	})
 }
 
 // play takes each step at its time, whatever has become of the earlier ones, and then lets every laptop sync.
 func (r *run) play(events iter.Seq[event], length time.Duration) error {
-	s := r.summary
-	s.Highest["stage_s"], s.Highest["seconds"] = r.now().Seconds(), length.Seconds()
+	s, staged := r.summary, r.now()
 	runtime.GC()
 	start, err := r.Start(r.ctx)
 	if err != nil {
 		return err
 	}
-	s.Highest["late_start_ms"] = float64(max(0, time.Since(start).Milliseconds()))
 	r.start.Store(int64(time.Since(r.origin) + time.Until(start)))
-	for _, d := range r.docs {
-		d.begin()
+	if r.diary.resumes() {
+		events = r.skipMissed(events)
+	} else {
+		r.report(func(s *Summary) {
+			s.Highest["stage_s"], s.Highest["seconds"] = staged.Seconds(), length.Seconds()
+			s.Highest["late_start_ms"] = float64(max(0, r.now().Milliseconds()))
+		})
+		for _, d := range r.docs {
+			d.begin()
+		}
 	}
+	r.report(r.diary.begin)
 
 	var watching sync.WaitGroup
 	synced := make(chan struct{})
@@ -226,7 +252,6 @@ func (r *run) play(events iter.Seq[event], length time.Duration) error {
 	watching.Wait()
 	s.Highest["drain_s"] = max(0, drained.Seconds())
 	for i := range r.stripes {
-		s.Counts["edits"] += float64(r.stripes[i].edits.Load())
 		s.Highest["last_saved_s"] = max(s.Highest["last_saved_s"], time.Duration(r.stripes[i].lastSaved.Load()).Seconds())
 	}
 	return nil
@@ -267,6 +292,7 @@ func (r *run) watchWaits(stop <-chan struct{}) {
 			stopped = true
 		case <-time.After(time.Duration(i+1)*time.Second - r.now()):
 		}
+		i = max(i, int(r.now()/time.Second)-1) // the process may have been paused, or dead
 		waits := map[string]Histogram{}
 		for kind, name := range waitNames {
 			var h Histogram
@@ -277,10 +303,20 @@ func (r *run) watchWaits(stop <-chan struct{}) {
 				waits[name] = h
 			}
 		}
-		r.report(func(s *Summary) { addWaits(s.second(i).Waits, waits); addWaits(s.Waits, waits) })
-		saved := waits["saved"].waits()
+		r.report(func(s *Summary) {
+			if addWaits(s.Waits, waits); r.Slice == 0 {
+				addWaits(s.second(i).Waits, waits)
+			} else {
+				addWaits(s.second(i/r.Slice).Waits, coarsen(waits))
+			}
+			for j := range r.stripes {
+				s.Counts["edits"] += float64(r.stripes[j].edits.Swap(0))
+			}
+			r.diary.save(s)
+		})
+		saved := waits["saved"].Waits()
 		r.say("%4d s  %7d saved  p99: local %.1f, saved %.1f, seen %.1f, lag %.1f ms",
-			i+1, saved.Count, waits["local"].waits().P99, saved.P99, waits["seen"].waits().P99, waits["lag"].waits().P99)
+			i+1, saved.Count, waits["local"].Waits().P99, saved.P99, waits["seen"].Waits().P99, waits["lag"].Waits().P99)
 	}
 }
 
@@ -306,7 +342,9 @@ func (r *run) watchCosts(length time.Duration) {
 	first, before, gauges := r.now(), own(), m.sample(r.ctx)
 	at, interval := first, time.Duration(1+len(nodes)/100)*time.Second
 	for t := interval; at < length && r.sleep(min(t, length)-r.now()); t += interval {
-		at, gauges = r.now(), m.sample(r.ctx)
+		if at, gauges = r.now(), m.sample(r.ctx); len(nodes) == 0 {
+			continue
+		}
 		r.report(func(s *Summary) {
 			for name, value := range gauges {
 				s.second(int((min(t, length) - 1) / time.Second)).Gauges[name] = value

@@ -48,14 +48,15 @@ type Second struct {
 
 const maxProblems = 20
 
-func newSummary() *Summary {
+// NewSummary returns an empty summary.
+func NewSummary() *Summary {
 	return &Summary{Counts: map[string]float64{}, Highest: map[string]float64{}, Waits: map[string]Histogram{}, Busiest: map[string]Histogram{}}
 }
 
 func addWaits(to, from map[string]Histogram) {
 	for name, h := range from {
 		sum := to[name]
-		sum.add(h)
+		sum.Add(h)
 		to[name] = sum
 	}
 }
@@ -69,7 +70,7 @@ func (s *Summary) second(i int) *Second {
 
 // Merge reads the summaries of a run's shards, and returns that of them all.
 func Merge(files []string) (*Summary, error) {
-	all := newSummary()
+	all := NewSummary()
 	for _, file := range files {
 		var s Summary
 		data, err := os.ReadFile(file)
@@ -82,22 +83,27 @@ func Merge(files []string) (*Summary, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", file, err)
 		}
-		all.Shards = append(all.Shards, s.Shards...)
-		for name, n := range s.Counts {
-			all.Counts[name] += n
-		}
-		for name, n := range s.Highest {
-			all.Highest[name] = max(all.Highest[name], n)
-		}
-		addWaits(all.Waits, s.Waits)
-		addWaits(all.Busiest, s.Busiest)
-		for i, second := range s.Seconds {
-			addWaits(all.second(i).Waits, second.Waits)
-			maps.Copy(all.second(i).Gauges, second.Gauges)
-		}
-		all.Problems = append(all.Problems, s.Problems[:min(len(s.Problems), maxProblems-len(all.Problems))]...)
+		all.Add(&s)
 	}
 	return all, nil
+}
+
+// Add adds the summary of another shard.
+func (s *Summary) Add(other *Summary) {
+	s.Shards = append(s.Shards, other.Shards...)
+	for name, n := range other.Counts {
+		s.Counts[name] += n
+	}
+	for name, n := range other.Highest {
+		s.Highest[name] = max(s.Highest[name], n)
+	}
+	addWaits(s.Waits, other.Waits)
+	addWaits(s.Busiest, other.Busiest)
+	for i, second := range other.Seconds {
+		addWaits(s.second(i).Waits, second.Waits)
+		maps.Copy(s.second(i).Gauges, second.Gauges)
+	}
+	s.Problems = append(s.Problems, other.Problems[:min(len(other.Problems), maxProblems-len(s.Problems))]...)
 }
 
 // Whole reports whether the summary's shards make up a run: none is missing, and none is there twice.
@@ -155,17 +161,23 @@ func (l line) write(w io.Writer) error {
 	return err
 }
 
+// A Field is one more member of the result line.
+type Field struct {
+	Name  string
+	Value any
+}
+
 // WriteResult writes the result line.
-func (s *Summary) WriteResult(w io.Writer) error {
+func (s *Summary) WriteResult(w io.Writer, more ...Field) error {
 	var l line
 	counts := func(names ...string) {
 		for _, name := range names {
 			l.add(name, s.Counts[name])
 		}
 	}
-	seconds, saved := s.Highest["seconds"], s.Waits["saved"].waits()
+	seconds, saved := s.Highest["seconds"], s.Waits["saved"].Waits()
 	rate := float64(saved.Count) / max(seconds, s.Highest["last_saved_s"])
-	deliveries := float64(s.Waits["seen"].waits().Count) / max(seconds, s.Highest["last_saved_s"])
+	deliveries := float64(s.Waits["seen"].Waits().Count) / max(seconds, s.Highest["last_saved_s"])
 	counts("edits")
 	l.add("saved_per_s", math.Round(rate))
 	counts("cuts")
@@ -173,7 +185,7 @@ func (s *Summary) WriteResult(w io.Writer) error {
 	counts("salvaged")
 	l.add("longest_stall_ms", max(saved.Max, s.Highest["unsaved_ms"]))
 	for _, name := range waitNames {
-		l.add(name+"_ms", s.Waits[name].waits())
+		l.add(name+"_ms", s.Waits[name].Waits())
 	}
 
 	type busy struct {
@@ -183,11 +195,11 @@ func (s *Summary) WriteResult(w io.Writer) error {
 	var together Histogram
 	busiest := []busy{}
 	for doc, h := range s.Busiest {
-		together.add(h)
-		busiest = append(busiest, busy{doc, h.waits()})
+		together.Add(h)
+		busiest = append(busiest, busy{doc, h.Waits()})
 	}
 	slices.SortFunc(busiest, func(a, b busy) int { return cmp.Or(cmp.Compare(b.Count, a.Count), cmp.Compare(a.Doc, b.Doc)) })
-	l.add("seen_busiest_ms", together.waits())
+	l.add("seen_busiest_ms", together.Waits())
 	l.add("busiest", busiest)
 
 	cores := s.Highest["server_cores"] + s.Highest["store_cores"]
@@ -203,6 +215,9 @@ func (s *Summary) WriteResult(w io.Writer) error {
 	l.add("laptop_disk_bytes_per_edit", s.Counts["load_written_bytes"]/s.Counts["edits"])
 	counts("load_cores", "laptops", "manuscripts", "reads", "logged", "late_merges", "stage_cuts", "unreplayed", "connections", "node_restarts")
 	l.add("shards", len(s.Shards))
+	for _, f := range more {
+		l.add(f.Name, f.Value)
+	}
 	return l.write(w)
 }
 
@@ -213,7 +228,7 @@ func (s *Summary) WriteTimeline(w io.Writer) (err error) {
 		l.add("t", i+1)
 		for _, name := range waitNames {
 			if h, ok := second.Waits[name]; ok {
-				l.add(name+"_ms", h.waits())
+				l.add(name+"_ms", h.Waits())
 			}
 		}
 		for _, name := range slices.Sorted(maps.Keys(second.Gauges)) {

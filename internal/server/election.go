@@ -58,8 +58,10 @@ type election struct {
 func (s *Server) startElection() {
 	n := s.cfg.Partitions
 	s.owned, s.notBefore, s.orphaned = make([]*partition, n), make([]time.Duration, n), make([]time.Duration, n)
-	s.elect()
-	s.every(tick, s.elect)
+	if !s.cfg.RelayOnly {
+		s.elect()
+		s.every(tick, s.elect)
+	}
 }
 
 // Ready reports whether the server can take laptops.
@@ -72,7 +74,7 @@ func (s *Server) Ready() bool {
 			claimed[c.partition] = claimed[c.partition] || c.epoch > 0
 		}
 	}
-	return !s.draining && !s.isolated && !slices.Contains(claimed, false)
+	return !s.draining && !s.isolated && (s.cfg.RelayOnly || !slices.Contains(claimed, false))
 }
 
 func (s *Server) partitions() []*partition {
@@ -189,8 +191,8 @@ func (s *Server) elect() {
 // Otherwise each restart would leave the laptops on fewer servers. It gives up in the end, since they may know no other.
 func (s *Server) surplus(now time.Duration) (laptops []*laptop) {
 	own := len(s.laptops)
-	if s.movable <= 0 || now-s.joined > shareFor || s.isolated {
-		return nil
+	if s.movable <= 0 || now-s.joined > shareFor || s.isolated || !s.candidate {
+		return nil // to one that only listens now and then, every candidate seems to have just joined
 	}
 	all, servers := own, 1
 	for _, b := range s.peers {

@@ -58,6 +58,7 @@ type Config struct {
 	Stores     []store.Store // partitions are dealt out among them
 	Partitions int           // the same on every server, for the cluster's life
 	Alone      bool          // there are no other servers
+	RelayOnly  bool          // it never owns a partition, and takes no part in choosing who does
 	Verify     func(token string, now time.Time) (auth.Claims, error)
 	Logger     *slog.Logger
 

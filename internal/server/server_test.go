@@ -25,6 +25,7 @@ type fleet struct {
 	store   *store.Memory
 	servers []*server.Server
 	urls    []string
+	relay   bool // the next server only relays
 }
 
 func must[T any](v T, err error) T {
@@ -47,7 +48,7 @@ func startFleet(t *testing.T, servers int) *fleet {
 func (f *fleet) addServer() {
 	links, laptops := must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))
 	s := server.Start(server.Config{
-		Addr: links.Addr().String(), Stores: []store.Store{f.store}, Partitions: 4, Verify: f.secret.Verify,
+		Addr: links.Addr().String(), Stores: []store.Store{f.store}, Partitions: 4, RelayOnly: f.relay, Verify: f.secret.Verify,
 		EraseWithin: 2 * time.Second, Settle: 200 * time.Millisecond, CutMin: 200,
 	}, links, f.secret.NodeTLS())
 	web := &http.Server{Handler: http.HandlerFunc(s.ServeSync)}
@@ -159,4 +160,20 @@ func TestAServerThatJoinsIsSentLaptops(t *testing.T) {
 	}
 	f.addServer()
 	f.eventually("some laptops are sent elsewhere", func() bool { return sent.Load() > 30 })
+}
+
+func TestARelayOwnsNothingEvenIfNobodyElseCan(t *testing.T) {
+	f := startFleet(t, 0)
+	f.relay = true
+	f.addServer()
+	m := must(f.laptop().Manuscript("book"))
+	m.Insert(0, "waiting")
+	if time.Sleep(2 * time.Second); m.Status().Saved > 0 || !f.servers[0].Ready() {
+		t.Fatalf("with only a relay: %+v", m.Status())
+	}
+	f.relay = false
+	f.addServer() // which the laptop does not know
+	if err := m.WaitSaved(f.ctx); err != nil {
+		t.Fatal(err)
+	}
 }

@@ -1,0 +1,43 @@
+#!/bin/bash
+# Runs a small fleet on this machine, each host on its own loopback address, while hosts are paused and killed.
+# Options go to stet fleet. SMALL, LASTS, STAGE and PORT change its size, its times in seconds and its ports, and KEEP
+# names a directory that is not removed. It needs Linux. docs/fleet.md has the same on many machines.
+set -eu
+stet=${STET:-$(dirname "$0")/../bin/stet}
+small=${SMALL:-8} lasts=${LASTS:-60} start=$(($(date +%s) + ${STAGE:-20}))
+dir=${KEEP:-$(mktemp -d "${TMPDIR:-/tmp}/stet-fleet.XXXXXX")}
+mkdir -p "$dir"
+declare -A pid
+trap 'kill -CONT "${pid[@]/#/-}"; kill "${pid[@]}"; wait; [ -n "${KEEP:-}" ] || rm -rf "$dir"' EXIT
+"$stet" secret "$dir/secret" >&2
+hosts() { seq -s "${3:-,}" -f 127.0.1.%g "$1" "$2"; }
+options=(--stores "$(hosts 1 3)" --owners "$(hosts 4 6)" --large "$(hosts 7 7)" --small "$(hosts 8 $((7 + small)))"
+	--servers $((5 + small * 6 / 5)) --port "${PORT:-7380}" --secret-file "$dir/secret" --start-at "$start" --ramp 2s
+	--duration "${lasts}s" --laptops $((10 * small)) --docs $((3 * small)) --stored $((10 * small)) --rate $((25 * small))
+	--full-size 50000 --full-marks 500 --away 0.5 --absent 0.1 --absent-for 20s
+	--store-args '--sweep 4s' --server-args '--erase-within 16s' "$@")
+up() {
+	setsid "$stet" fleet --self "$1" --data "$dir/$1/data" --record "$dir/$1/record" --summary "$dir/$1.json.gz" "${options[@]}" 2>>"$dir/$1.log" &
+	pid[$1]=$!
+}
+for host in $(hosts 1 $((7 + small)) ' '); do up "$host"; done
+
+# strike KIND HOST...: pauses or kills them for a tenth of the run.
+strike() {
+	local kind=$1 from host
+	shift && from=$(date +%s)
+	for host; do kill "-$([ "$kind" = pause ] && echo STOP || echo KILL)" -- "-${pid[$host]}"; done
+	sleep $((lasts / 10))
+	for host; do if [ "$kind" = pause ]; then kill -CONT -- "-${pid[$host]}"; else up "$host"; fi; done
+	echo "$kind $from $(date +%s) $*" >>"$dir/faults"
+	sleep $((lasts / 20))
+}
+sleep $((start - $(date +%s) + lasts / 5))
+strike kill 127.0.1.{7,8,9}
+strike pause 127.0.1.{4,10}
+strike kill 127.0.1.{1,5,8}
+strike pause 127.0.1.{2,9}
+for host in $(hosts 7 $((7 + small)) ' '); do
+	until grep -q msg=finished "$dir/$host.log"; do kill -0 "${pid[$host]}" && sleep 1 || exit 1; done
+done
+"$stet" fleet merge "$dir"/*.json.gz --faults "$dir/faults" --timeline "$dir/timeline.jsonl" --report "$dir/report.md"
