@@ -31,7 +31,8 @@ func (l *Laptop) fail(err error) error {
 	if err == nil {
 		return nil
 	}
-	if l.phase = mustAsk; err == errStop {
+	l.phase = mustAsk
+	if err == errStop {
 		return nil
 	}
 	l.reload = true
@@ -107,7 +108,8 @@ func (l *Laptop) receivePart(number uint64, offset, total int, data []byte) erro
 	}
 	r := &wire.Reader{Rest: l.answer}
 	byLog, a := r.Bool(), readArchive(r)
-	if l.answer = nil; r.Done() != nil {
+	l.answer = nil
+	if r.Done() != nil {
 		return l.fail(r.Err)
 	}
 	return l.fail(l.catchUp(a, byLog))

@@ -35,18 +35,21 @@ type disk struct {
 	archive Archive
 	rows    Segment // the entries after the archive
 
-	flushed      uint64   // the last entry written
-	offset       int      // where it ends in the rows
-	last         uint64   // the last write's number
-	durable      uint64   // the last that is synced
-	identityAt   uint64   // the last with the identity in it
-	actions      []uint64 // pairs: an unsynced write, and the last action in it
+	flushed      uint64     // the last entry written
+	offset       int        // where it ends in the rows
+	last         uint64     // the last write's number
+	durable      uint64     // the last that is synced
+	identityAt   uint64     // the last with the identity in it
+	actions      []unsynced // oldest first
 	acknowledged uint64
 	size, grown  int // bytes at the last replacement, and written since
 
 	identity, replace bool // what the next write needs
 	copy              []byte
 }
+
+// unsynced is a write that something waits for, and the last action in it.
+type unsynced struct{ write, action uint64 }
 
 func (d *disk) next() uint64          { return d.last + 1 }
 func (d *disk) identityDurable() bool { return !d.identity && d.identityAt <= d.durable }
@@ -121,11 +124,12 @@ func (l *Laptop) Flush() (Write, bool) {
 	}
 	out.Data = w.Sum()
 
-	if d.grown += len(w); d.replace {
+	d.grown += len(w)
+	if d.replace {
 		d.size, d.grown = len(w), 0
 	}
 	if out.Sync {
-		d.actions = append(d.actions, out.Number, l.made)
+		d.actions = append(d.actions, unsynced{out.Number, l.made})
 	}
 	d.flushed, d.offset, d.last = d.rows.Last, len(d.rows.Data), out.Number
 	d.identity, d.replace, d.copy = false, false, nil
@@ -154,8 +158,8 @@ func (l *Laptop) Durable(number uint64) {
 	d := &l.disk
 	d.durable = max(d.durable, number)
 	n := 0
-	for ; n < len(d.actions) && d.actions[n] <= number; n += 2 {
-		d.acknowledged = d.actions[n+1]
+	for ; n < len(d.actions) && d.actions[n].write <= number; n++ {
+		d.acknowledged = d.actions[n].action
 	}
 	d.actions = slices.Delete(d.actions, 0, n)
 }
@@ -196,13 +200,15 @@ func (l *Laptop) load(writes [][]byte) (err error) {
 			case partRows:
 				s := ReadSegment(&r)
 				r.Require(s.After == d.rows.Last && !s.Packed)
-				d.rows.Last, d.rows.Data = s.Last, append(d.rows.Data, s.Data...)
+				d.rows.Last = s.Last
+				d.rows.Data = append(d.rows.Data, s.Data...)
 			case partItem:
 				number, run := readItems(&r)
 				if number != next {
 					items = nil // those in between were logged before they could be written
 				}
-				items, next = append(items, run...), number+uint64(len(run))
+				items = append(items, run...)
+				next = number + uint64(len(run))
 			}
 		}
 		if r.Err != nil {
@@ -222,7 +228,8 @@ func (l *Laptop) load(writes [][]byte) (err error) {
 	}
 	l.outbox, l.holds = slices.Clone(items[len(items)-min(len(items), int(unlogged)):]), row.Held
 	for _, it := range l.outbox {
-		if l.tally(it.kind, 1); it.kind == Confirm {
+		l.tally(it.kind, 1)
+		if it.kind == Confirm {
 			l.holds = it.cut
 		}
 	}

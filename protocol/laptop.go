@@ -79,15 +79,18 @@ type item struct {
 	write          uint64    // that holds it
 }
 
+// A flight is a push that is not yet saved.
+type flight struct{ items, bytes int }
+
 // phase is where the conversation with the owner stands.
 type phase uint8
 
 const (
-	mustAsk   phase = iota
-	asking          // nothing but the answer counts
-	mustPush        // the owner waits for a confirmation that is still in the outbox
-	following       //
-	stopped         // by a refusal that asking again will not change
+	mustAsk   phase = iota // it is behind, or has just connected
+	asking                 // nothing but the answer counts
+	mustPush               // the owner waits for a confirmation that is still in the outbox
+	following              // it gets each entry as that is saved, and pushes freely
+	stopped                // by a refusal that asking again will not change
 )
 
 // A Laptop is one manuscript on one laptop. After any call, its host stores what Flush returns and reports that
@@ -105,9 +108,9 @@ type Laptop struct {
 	// The outbox is the stream beyond the ledger's count. saved <= sent <= len(outbox).
 	outbox      []item
 	saved, sent int
-	edits       int   // items in the outbox that are edits
-	salvages    int   // and those that start a salvage
-	flights     []int // pairs: the items and the bytes of each push that is not yet saved
+	edits       int      // items in the outbox that are edits
+	salvages    int      // and those that start a salvage
+	flights     []flight // oldest first
 
 	pasts []*past // from which the salvages in the outbox were made, unless it has restarted since
 	disk  disk
@@ -244,7 +247,8 @@ func (l *Laptop) tally(kind Kind, n int) {
 	case Edits:
 		l.edits += n
 	case Salvage:
-		if l.salvages += n; l.salvages == 0 {
+		l.salvages += n
+		if l.salvages == 0 {
 			l.pasts = nil
 		}
 	}
@@ -254,7 +258,8 @@ func (l *Laptop) tally(kind Kind, n int) {
 func (l *Laptop) drop(n int, window func(i int) uint32) {
 	for i := range l.outbox[:n] {
 		it := &l.outbox[i]
-		switch l.tally(it.kind, -1); it.kind {
+		l.tally(it.kind, -1)
+		switch it.kind {
 		case Edits:
 			if l.options.OnLogged != nil {
 				l.options.OnLogged(&it.edit, window(i))
@@ -265,20 +270,27 @@ func (l *Laptop) drop(n int, window func(i int) uint32) {
 	}
 	l.markSaved(n)
 	clear(l.outbox[:n])
-	if n < len(l.outbox) {
+	switch {
+	case n < len(l.outbox):
 		l.outbox = l.outbox[n:]
-	} else if l.outbox = l.outbox[:0]; cap(l.outbox) > 8 {
+	case cap(l.outbox) > 8:
 		l.outbox = nil
+	default:
+		l.outbox = l.outbox[:0]
 	}
-	l.saved, l.sent = l.saved-n, l.sent-n
+	l.saved -= n
+	l.sent -= n
 }
 
 // markSaved notes that the service has the first n items.
 func (l *Laptop) markSaved(n int) {
 	for more := n - l.saved; more > 0 && len(l.flights) > 0; {
-		landed := min(more, l.flights[0])
-		if more, l.flights[0] = more-landed, l.flights[0]-landed; l.flights[0] == 0 {
-			l.flights = slices.Delete(l.flights, 0, 2)
+		oldest := &l.flights[0]
+		landed := min(more, oldest.items)
+		more -= landed
+		oldest.items -= landed
+		if oldest.items == 0 {
+			l.flights = slices.Delete(l.flights, 0, 1)
 		}
 	}
 	l.saved, l.sent = max(l.saved, n), max(l.sent, n)
@@ -293,7 +305,10 @@ func (l *Laptop) Leave() {
 }
 
 func (l *Laptop) queueLeave() {
-	if l.left = l.options.ReadOnly && l.holds == NoCut || l.left; !l.left {
+	if !l.writes() {
+		l.left = true // it has no pin to release
+	}
+	if !l.left {
 		l.queue(item{kind: Leave})
 	}
 }
@@ -363,7 +378,8 @@ func (l *Laptop) hello() {
 	w := wire.Writer{msgHello}
 	w.Raw(l.key[:])
 	w.Text(l.options.Name)
-	l.out, l.greeted = append(l.out, w), true
+	l.out = append(l.out, w)
+	l.greeted = true
 }
 
 // Ask returns the messages that ask for a grant and the current state. Poll calls it when that is due.
@@ -388,8 +404,8 @@ func (l *Laptop) Ask() [][]byte {
 // window allows. Poll calls it when that is due.
 func (l *Laptop) Push(n int) [][]byte {
 	flying := 0
-	for i := 1; i < len(l.flights); i += 2 {
-		flying += l.flights[i]
+	for _, f := range l.flights {
+		flying += f.bytes
 	}
 	end := l.sent + min(n, len(l.outbox)-l.sent)
 	for l.former == 0 && l.sent < end && flying < pushWindow && l.outbox[l.sent].write <= l.disk.durable {
@@ -397,9 +413,12 @@ func (l *Laptop) Push(n int) [][]byte {
 			l.hello()
 		}
 		p := l.nextPush(end)
-		msg, items := p.Encode(), p.Entry.items()
-		l.out, l.flights = append(l.out, msg), append(l.flights, items, len(msg)+QueueOverhead)
-		l.sent, flying = l.sent+items, flying+len(msg)+QueueOverhead
+		msg := p.Encode()
+		f := flight{items: p.Entry.items(), bytes: len(msg) + QueueOverhead}
+		l.out = append(l.out, msg)
+		l.flights = append(l.flights, f)
+		l.sent += f.items
+		flying += f.bytes
 	}
 	return l.take()
 }
@@ -421,7 +440,9 @@ func (l *Laptop) nextPush(end int) Push {
 		p.Entry.Number = l.asks // one that is still on its way would take a pin that nobody releases
 		return p
 	case Salvage: // in one piece if at all possible, so that another laptop's salvage sees all of it
-		from, room, end = from+1, MaxMessage-2*text.MaxText-64*text.MaxSpans, len(l.outbox)
+		from++
+		room = MaxMessage - 2*text.MaxText - 64*text.MaxSpans
+		end = len(l.outbox)
 	}
 	for i := from; i < end && room > 0; i++ {
 		it := &l.outbox[i]
@@ -509,7 +530,8 @@ func (l *Laptop) refuse(e *Refusal) {
 			l.notify(Notice{Kind: Alarm, Reason: "the service refused an edit: " + e.Reason})
 			l.reload, l.remake = true, true
 		}
-		if l.adrift = l.adrift || l.phase == mustPush; l.phase != asking {
+		l.adrift = l.adrift || l.phase == mustPush
+		if l.phase != asking {
 			l.phase = mustAsk
 		}
 	case AskAgain, Moved, Unavailable:

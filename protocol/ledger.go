@@ -194,7 +194,8 @@ func (l *Ledger) Apply(e *Entry) error {
 	case Grant:
 		i := l.Find(e.ID)
 		if i < 0 {
-			i, l.Members = len(l.Members), append(l.Members, Member{ID: e.ID, Held: NoCut, Granted: NoCut})
+			i = len(l.Members)
+			l.Members = append(l.Members, Member{ID: e.ID, Held: NoCut, Granted: NoCut})
 		}
 		l.Members[i].ask, l.Members[i].Name = e.Number, e.Name
 		l.grant(i, e.Time)
@@ -238,7 +239,8 @@ func (m *Member) release() { m.Held, m.Granted = NoCut, NoCut }
 // grant gives a member the newest cut, in place of any grant that it has not confirmed.
 func (l *Ledger) grant(member int, time uint64) {
 	m := &l.Members[member]
-	if m.Seen = time; m.Held != l.Newest().Cut {
+	m.Seen = time
+	if m.Held != l.Newest().Cut {
 		m.Granted = l.Newest().Cut
 	}
 }
@@ -251,7 +253,8 @@ func (l *Ledger) stream(e *Entry) {
 	m.Count += uint64(e.items())
 	switch e.Kind {
 	case Confirm:
-		if m.Held = e.Cut; m.Granted == e.Cut {
+		m.Held = e.Cut
+		if m.Granted == e.Cut {
 			m.Granted = NoCut
 		}
 		m.tallies = slices.DeleteFunc(m.tallies, func(t tally) bool { return t.cut <= e.Cut })
@@ -265,7 +268,8 @@ func (l *Ledger) stream(e *Entry) {
 		edit := &e.Edits[i]
 		m.Last = text.Stamp{Cut: edit.Stamp.Cut, Tick: edit.Stamp.Tick + edit.Ticks() - 1}
 		pin := l.pin(m.Last.Cut)
-		pin.Tick, l.Edited = max(pin.Tick, m.Last.Tick), l.Newest().Cut
+		pin.Tick = max(pin.Tick, m.Last.Tick)
+		l.Edited = l.Newest().Cut
 		l.Window.Edits++
 		l.Window.Weight += uint64(editWeight + len(edit.Text) + len(edit.Key.Type) + len(edit.Key.Name) + len(edit.Value))
 		l.Window.Typed += uint64(len(edit.Text) + len(edit.Value))
@@ -299,7 +303,8 @@ func (l *Ledger) cut(e *Entry) {
 			m.tallies = lastOf(append(m.tallies, tally{next.Cut, m.Count}), keptTallies)
 		}
 		if m.Gone() {
-			if gone++; gone > keptGone {
+			gone++
+			if gone > keptGone {
 				l.Members = slices.Delete(l.Members, i, i+1)
 			}
 		}
@@ -324,7 +329,8 @@ func (l *Ledger) seal(e *Entry) {
 	if n := len(l.Samples); n > 0 {
 		s.Uncompacted += l.Samples[n-1].Uncompacted
 	}
-	if l.Samples = append(l.Samples, s); len(l.Samples) > keptSamples {
+	l.Samples = append(l.Samples, s)
+	if len(l.Samples) > keptSamples {
 		// Drop the sample whose neighbours are closest.
 		span := func(i int) uint64 { return l.Samples[i+1].Uncompacted - l.Samples[i-1].Uncompacted }
 		least := 1

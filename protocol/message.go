@@ -103,7 +103,8 @@ func (p *Push) Encode() []byte {
 	w := append(make(wire.Writer, 0, 64), msgPush)
 	p.At.write(&w)
 	w.Uint(p.Number)
-	if w.Flags(p.Starts, p.Deaf); p.Starts {
+	w.Flags(p.Starts, p.Deaf)
+	if p.Starts {
 		w.Uint(p.Nonce)
 		w.Uint(p.After)
 	}
@@ -121,7 +122,8 @@ func DecodePush(msg []byte) (*Push, error) {
 
 func (p *Push) read(r *wire.Reader) {
 	p.At, p.Number, p.Nonce, p.After = readPosition(r), r.Upto(1<<62), 0, 0
-	if r.Flags(&p.Starts, &p.Deaf); p.Starts {
+	r.Flags(&p.Starts, &p.Deaf)
+	if p.Starts {
 		p.Nonce, p.After = r.Uint(), r.Uint()
 	}
 	p.Entry.read(r)

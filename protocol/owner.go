@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/stetsync/stet/internal/wire"
 	"github.com/stetsync/stet/text"
@@ -131,6 +130,7 @@ func (o *Owner) Close(s *Session) {
 	s.closed, s.inbox = true, nil
 }
 
+// presence tells the followers what one of them has announced, or with nil that it has gone.
 func (o *Owner) presence(from *Session, data []byte) {
 	if !from.following || len(data) > MaxPresence || len(o.followers) < 2 || data == nil && !from.present {
 		return
@@ -156,7 +156,8 @@ func (o *Owner) Take(budget int, now uint64) Segment {
 		n, small := 0, smallPush
 		for ; n < min(len(s.inbox), maxTaken) && (budget > 0 || len(s.inbox[n]) <= small); n++ {
 			msg := s.inbox[n]
-			budget, small = budget-len(msg), small-len(msg)
+			budget -= len(msg)
+			small -= len(msg)
 			o.queue(s, -len(msg)-QueueOverhead)
 			if refusal := o.handle(s, msg, now); refusal != nil {
 				o.replies = append(o.replies, reply{s, refusal.Encode()})
@@ -172,7 +173,8 @@ func (o *Owner) Take(budget int, now uint64) Segment {
 		}
 	}
 	o.busy = append(append(o.busy[:0], skipped...), served...)
-	o.pending, o.replies = append(o.pending, o.replies...), o.replies[:0]
+	o.pending = append(o.pending, o.replies...)
+	o.replies = o.replies[:0]
 	after := o.taken
 	o.taken = o.ledger.Index
 	return o.between(after, o.taken)
@@ -211,9 +213,12 @@ func (o *Owner) Tail(after uint64) Segment {
 
 // Forget drops the entries up to an index from memory. The archive must hold them.
 func (o *Owner) Forget(index uint64) {
-	if index = min(index, o.saved); index > o.base {
+	index = min(index, o.saved)
+	if index > o.base {
 		offset := o.offset(index)
-		o.rows, o.starts, o.base = slices.Clone(o.rows[offset:]), slices.Clone(o.starts[index-o.base:]), index
+		o.rows = slices.Clone(o.rows[offset:])
+		o.starts = slices.Clone(o.starts[index-o.base:])
+		o.base = index
 		for i := range o.starts {
 			o.starts[i] -= offset
 		}
@@ -296,296 +301,6 @@ func (o *Owner) Create() bool {
 	}
 	o.log(&Entry{Kind: Revive})
 	return true
-}
-
-func (o *Owner) handle(s *Session, msg []byte, now uint64) *Refusal {
-	r := &wire.Reader{Rest: msg}
-	switch kind := r.Byte(); {
-	case kind == msgHello:
-		var key Key
-		copy(key[:], r.Raw(len(key)))
-		name := r.Text()
-		if r.Done() != nil {
-			break
-		}
-		if s.Subject != "" && name != s.Subject {
-			name = strings.TrimSuffix(s.Subject+"/"+name, "/")
-		}
-		if key.ID() != s.id {
-			o.unfollow(s)
-		}
-		s.id, s.name = key.ID(), strings.ToValidUTF8(name[:min(len(name), maxName)], "")
-		return nil
-	case s.id == 0:
-		return Refuse(AskAgain, "the laptop has not said hello")
-	case kind == msgAsk:
-		a := readAsk(r)
-		if r.Done() != nil {
-			break
-		}
-		refusal := o.handleAsk(s, a, now)
-		if refusal != nil {
-			refusal.ask = a.number
-		}
-		return refusal
-	case kind == msgPush:
-		if o.push.read(r); r.Done() == nil {
-			return o.handlePush(s, &o.push)
-		}
-	}
-	return Refuse(Malformed, "malformed message")
-}
-
-var (
-	refuseDeleted  = Refusal{Code: Deleted, Reason: "the manuscript has been deleted"}
-	refuseReadOnly = Refusal{Code: Denied, Reason: "the token may read this manuscript but not write to it"}
-)
-
-func (o *Owner) handleAsk(s *Session, a ask, now uint64) *Refusal {
-	l := o.ledger
-	m := l.member(s.id)
-	switch {
-	case a.number <= s.ask.number && s.id != s.asker:
-		o.tell(s, Refuse(AskAgain, "the laptop has gone back to an earlier key").Encode())
-		return nil
-	case a.number <= s.ask.number:
-		return nil // a repeat, whose answer the laptop would ignore
-	case l.Erased:
-		return new(refuseDeleted)
-	case a.write && !s.Write:
-		return new(refuseReadOnly)
-	case a.write && a.number <= m.ask:
-		return &Refusal{Code: StaleAsk, Reason: "a later ask has been answered", newest: m.ask}
-	case a.write && m.ID == 0 && len(l.Members) >= maxMembers:
-		return Refuse(TooLarge, "%d laptops already edit this manuscript; retire some", maxMembers)
-	}
-	o.unfollow(s)
-	o.dropAnswer(s)
-	s.ask, s.asker = a, s.id
-	if a.write {
-		if taken := a.holds == m.Granted && a.holds != NoCut && l.Has(a.at); taken && m.Granted != l.Newest().Cut {
-			return Refuse(ConfirmFirst, "cut %d is granted and not confirmed", m.Granted)
-		}
-		o.log(&Entry{Kind: Grant, ID: s.id, Number: a.number, Name: s.name, Time: now})
-	}
-	s.owed = true
-	o.replies = append(o.replies, reply{to: s})
-	return nil
-}
-
-func (o *Owner) handlePush(s *Session, p *Push) *Refusal {
-	l, e := o.ledger, &p.Entry
-	switch e.Member = l.Find(s.id); {
-	case !s.Write:
-		return new(refuseReadOnly)
-	case l.Erased:
-		return new(refuseDeleted)
-	case e.Member < 0:
-		return Refuse(Adrift, "the laptop holds no pin")
-	case !l.Has(p.At) || p.At.Index < l.Origin:
-		return Refuse(Adrift, "the laptop has read a log that this one does not continue")
-	}
-	m := &l.Members[e.Member]
-	last := p.Number + uint64(e.items()) - 1
-	switch {
-	case p.Number > m.Count+1:
-		return Refuse(Gap, "expected item %d of the stream, not %d", m.Count+1, p.Number)
-	case p.Number <= m.Count && m.writer(min(last, m.Count)) == 0 && len(m.writers) > 0:
-		// Its writer is forgotten. If the oldest that is not is the laptop's own too, it knows that all is well.
-		o.replies = append(o.replies, reply{s, savedMessage(m.writers[0].first, m.writers[0].replica)})
-		return &Refusal{Code: Adrift, Reason: "the laptop's stream has gone on without it", newest: last}
-	case p.Number <= m.Count && m.writer(min(last, m.Count)) != e.Replica:
-		return Refuse(Adrift, "another copy of the laptop has continued its stream")
-	case last > m.Count:
-		if logged := m.Count + 1 - p.Number; logged > 0 {
-			e.Kind, e.Edits, e.Lost = Edits, e.Edits[len(e.Edits)-int(last-m.Count):], nil
-		}
-		if refusal := o.check(m, p); refusal != nil {
-			return refusal
-		}
-		o.log(e)
-		if s.following && !p.Deaf {
-			return nil // the echo says as much
-		}
-	}
-	o.replies = append(o.replies, reply{s, savedMessage(last, e.Replica)})
-	return nil
-}
-
-func savedMessage(last, replica uint64) []byte {
-	w := wire.Writer{msgSaved}
-	w.Uint(last)
-	w.Uint(replica)
-	return w
-}
-
-// check decides whether a push may continue a member's stream. It looks only at the ledger.
-func (o *Owner) check(m *Member, p *Push) *Refusal {
-	e := &p.Entry
-	if writer := m.writer(m.Count); e.Replica != writer {
-		if !p.Starts || p.After != writer {
-			return Refuse(Adrift, "another copy of the laptop has continued its stream")
-		}
-		if e.Replica != replicaID(m.ID, p.Nonce) {
-			return Refuse(Invalid, "replica id %d does not belong to this laptop", e.Replica)
-		}
-	}
-	switch {
-	case e.Kind == Confirm && (e.Cut == NoCut || e.Cut != m.Held && e.Cut != m.Granted):
-		return Refuse(Adrift, "cut %d is not granted to this laptop", e.Cut)
-	case e.Kind == Salvage && o.ledger.reach().touches(e.Lost), len(e.Edits) > 0 && o.ledger.salvaged(e.Replica, m.Count+1):
-		return Refuse(Adrift, "another laptop has brought back the same edits")
-	}
-	full := o.ledger.Weight+o.ledger.Window.Weight >= MaxWeight
-	last, highest := m.Last, uint32(0)
-	for i := range e.Edits {
-		edit := &e.Edits[i]
-		pin, tick := o.ledger.pin(edit.Stamp.Cut), edit.Stamp.Tick
-		if pin == nil || pin.Cut != m.Held {
-			return Refuse(Adrift, "cut %d is not pinned by this laptop", edit.Stamp.Cut)
-		}
-		if err := edit.Check(); err != nil {
-			return Refuse(Invalid, "%v", err)
-		}
-		if full && edit.Kind != text.Delete {
-			return Refuse(TooLarge, "the manuscript holds %d MiB and is full; these edits stay on the laptop until another deletes some", MaxWeight>>20)
-		}
-		highest = max(highest, pin.Tick)
-		if last.Cut == pin.Cut && tick <= last.Tick || tick > highest+1 {
-			return Refuse(Invalid, "tick %d must rise, and be at most %d", tick, highest+1)
-		}
-		last = text.Stamp{Cut: pin.Cut, Tick: tick + edit.Ticks() - 1}
-		highest = max(highest, last.Tick)
-	}
-	return nil
-}
-
-// NeedsArchive reports whether a laptop waits for more of the log than is in memory.
-func (o *Owner) NeedsArchive() bool { return len(o.waiting) > 0 }
-
-// Lend answers the laptops that wait. It is of no use unless the archive reaches the entries in memory.
-func (o *Owner) Lend(a Archive) {
-	if a.Last() < o.base || a.Base > o.saved {
-		return
-	}
-	waiting := o.waiting
-	o.archive, o.waiting = &a, nil
-	for _, s := range waiting {
-		o.answer(s)
-	}
-	o.archive = nil
-}
-
-// answer brings a laptop up to date: by the log if that reaches back far enough, or else by snapshot.
-func (o *Owner) answer(s *Session) {
-	if s.closed || s.following || s.answer != nil {
-		return
-	}
-	at := s.ask.at.Index
-	byLog := !s.ask.reload && o.ledger.Has(s.ask.at) && at <= o.saved && (at > 0 || o.ledger.Newest().Index == 0)
-	var a Archive
-	switch {
-	case byLog && at >= o.base:
-		a.Base = at
-	case o.archive == nil:
-		if !slices.Contains(o.waiting, s) {
-			o.waiting = append(o.waiting, s)
-		}
-		return
-	case byLog && at >= o.archive.Base:
-		a.Base = at
-	default:
-		a.Base, a.Snapshot, byLog = o.archive.Base, o.archive.Snapshot, false
-	}
-	if o.archive != nil {
-		for _, segment := range o.archive.Segments {
-			if a.Base < segment.Last && segment.Last <= o.saved {
-				a.Segments = append(a.Segments, segment)
-			}
-		}
-	}
-	a.Segments = append(a.Segments, o.Tail(a.Last()))
-	if a.Size() > partBytes && (o.held >= 2*maxHeld || o.held >= maxHeld && !s.Write) {
-		o.crowded = append(o.crowded, s)
-		return
-	}
-	w := make(wire.Writer, 0, a.Size()+32*(len(a.Segments)+1))
-	w.Bool(byLog)
-	a.write(&w)
-	s.answer, s.sent, s.through = w, 0, o.saved
-	o.answering = append(o.answering, s)
-	o.held += len(w)
-	o.sendParts(s, 0)
-}
-
-// dropAnswer forgets a session's answer, if it has one, and lets those that waited for the room try again.
-func (o *Owner) dropAnswer(s *Session) {
-	if s.answer == nil {
-		return
-	}
-	if len(s.answer) > partBytes {
-		o.waiting = append(o.waiting, o.crowded...)
-		o.crowded = nil
-	}
-	o.answering = slices.DeleteFunc(o.answering, func(other *Session) bool { return other == s })
-	o.held -= len(s.answer)
-	s.answer = nil
-}
-
-// DropStalled gives up the answers that have got no further since its last call. The host calls it now and then.
-func (o *Owner) DropStalled() {
-	for _, s := range slices.Clone(o.answering) {
-		if s.stalled {
-			o.dropAnswer(s)
-			o.tell(s, Refuse(AskAgain, "the answer was not read").Encode())
-		}
-		s.stalled = true
-	}
-}
-
-// sendParts sends what fits in the window beyond the acknowledged bytes. When all is there, the laptop follows.
-func (o *Owner) sendParts(s *Session, acknowledged int) {
-	total := len(s.answer)
-	whole := total <= partBytes
-	for s.sent < min(total, acknowledged+partWindow) {
-		data := s.answer[s.sent:min(total, s.sent+partBytes)]
-		w := append(make(wire.Writer, 0, len(data)+24), msgPart)
-		w.Uint(s.ask.number)
-		w.Int(s.sent)
-		w.Int(total)
-		w.Raw(data)
-		o.Send([]*Session{s}, w, !whole)
-		s.sent += len(data)
-		s.stalled = false
-	}
-	if !whole && acknowledged != total {
-		return
-	}
-	o.dropAnswer(s)
-	missed := o.Tail(s.through)
-	if missed.After != s.through || len(missed.Data) > partWindow {
-		o.tell(s, Refuse(AskAgain, "the log has moved on").Encode())
-		return
-	}
-	if len(missed.Data) > 0 {
-		o.tell(s, o.entriesMessage(missed))
-	}
-	s.following, o.followers = true, append(o.followers, s)
-}
-
-func (o *Owner) unfollow(s *Session) {
-	same := func(other *Session) bool { return other == s }
-	if s.following {
-		s.following, o.followers = false, slices.DeleteFunc(o.followers, same)
-	}
-	// An answer to an earlier ask must not pass for one to the next, whose grant is not saved yet.
-	o.waiting = slices.DeleteFunc(o.waiting, same)
-	o.crowded = slices.DeleteFunc(o.crowded, same)
-	if s.owed {
-		answers := func(r reply) bool { return r.to == s && r.msg == nil }
-		o.pending, o.replies = slices.DeleteFunc(o.pending, answers), slices.DeleteFunc(o.replies, answers)
-		s.owed = false
-	}
 }
 
 func (o *Owner) tell(s *Session, msg []byte) {

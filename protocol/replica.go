@@ -137,7 +137,8 @@ func (r *Replica) Open(name string, writes [][]byte, o Options) (*Laptop, error)
 		return nil, err
 	}
 	d := &open{Laptop: l, name: name}
-	r.docs[name], r.order = d, append(r.order, d)
+	r.docs[name] = d
+	r.order = append(r.order, d)
 	r.touch(d)
 	return l, nil
 }
@@ -153,7 +154,8 @@ func (r *Replica) Close(name string) {
 	}
 	r.closeChannel(d)
 	same := func(other *open) bool { return other == d }
-	r.order, r.touched = slices.DeleteFunc(r.order, same), slices.DeleteFunc(r.touched, same)
+	r.order = slices.DeleteFunc(r.order, same)
+	r.touched = slices.DeleteFunc(r.touched, same)
 	delete(r.docs, name)
 }
 
@@ -174,7 +176,8 @@ func (r *Replica) Touch(name string) {
 
 func (r *Replica) touch(d *open) {
 	if !d.touched {
-		d.touched, r.touched = true, append(r.touched, d)
+		d.touched = true
+		r.touched = append(r.touched, d)
 	}
 }
 
@@ -223,7 +226,8 @@ func (r *Replica) SetToken(token string) {
 
 // SetOffline stops or resumes all use of the network. Resuming also ends any wait before the next attempt.
 func (r *Replica) SetOffline(offline bool, now time.Duration) {
-	if r.offline = offline; offline && r.link != down {
+	r.offline = offline
+	if offline && r.link != down {
 		r.hangup(now)
 	}
 	if r.link == down {
@@ -246,7 +250,8 @@ func (r *Replica) Connected(now time.Duration) {
 	r.link, r.since, r.heard, r.pinged, r.channel = up, now, now, 0, 0
 	r.send(Frame{Kind: FrameAuth, Data: []byte(r.token)})
 	for _, d := range r.order {
-		if d.retry, d.asks = 0, 0; d.phase == stopped {
+		d.retry, d.asks = 0, 0
+		if d.phase == stopped {
 			d.Reset() // it has waited already, or has a new token
 		}
 		r.touch(d)
@@ -261,7 +266,8 @@ func (r *Replica) Disconnected(now time.Duration) {
 	}
 	r.link, r.ready.Send = down, nil
 	r.since = now + r.jitter(min(backoff<<min(r.failures, 10), mostBackoff))
-	if r.failures++; r.servers > 1 {
+	r.failures++
+	if r.servers > 1 {
 		r.server = (r.server + r.stride) % r.servers
 	}
 	clear(r.opened)
@@ -287,7 +293,8 @@ func (r *Replica) Receive(msg []byte, now time.Duration) {
 	for len(msg) > 0 && r.link == up {
 		f, rest, err := NextFrame(msg)
 		d := r.opened[f.Channel]
-		switch msg = rest; {
+		msg = rest
+		switch {
 		case err != nil:
 			r.hangup(now)
 		case f.Kind == FramePing:
@@ -428,7 +435,8 @@ func (r *Replica) tend(d *open, now time.Duration) {
 		if status.Following && !d.lastStatus.Following {
 			r.failures, r.refusal = 0, nil
 		}
-		d.lastStatus, r.ready.Changed = status, append(r.ready.Changed, d.name)
+		d.lastStatus = status
+		r.ready.Changed = append(r.ready.Changed, d.name)
 	}
 }
 
@@ -446,7 +454,8 @@ func (r *Replica) converse(d *open, now time.Duration) {
 	if now < d.retry {
 		return
 	}
-	if d.retry = 0; d.phase == stopped {
+	d.retry = 0
+	if d.phase == stopped {
 		d.Reset()
 	}
 	if d.phase != following {
@@ -468,6 +477,7 @@ func (r *Replica) converse(d *open, now time.Duration) {
 		if now-d.asked > mostBackoff {
 			d.asks = 0
 		}
-		d.asks, d.asked = d.asks+1, now
+		d.asks++
+		d.asked = now
 	}
 }

@@ -68,7 +68,8 @@ func (l *Laptop) salvage(next State, answer Archive, byLog bool, v verdict) (s s
 	if len(r.parts) == before && !now.diverged || len(s.pasts) > keptPasts {
 		s.pasts = l.pasts
 	}
-	if s.parts = r.parts; r.err != nil {
+	s.parts = r.parts
+	if r.err != nil {
 		return s, fmt.Errorf("salvaging: %w", r.err)
 	}
 	return s, nil
@@ -133,7 +134,8 @@ func (r *review) log(p *past, shared uint64) {
 		from = p.logged.Ledger.Index
 		r.watch(p.logged.Doc.Clone())
 	}
-	if r.remade = 0; from == shared {
+	r.remade = 0
+	if from == shared {
 		return
 	}
 	r.base = new(delta.Delta)
@@ -169,7 +171,8 @@ func (r *review) entries(own Archive, from uint64) error {
 
 // remake makes a part of the changes so far, which amount to the given reach, and empties both.
 func (r *review) remake(mine reach) {
-	if r.fold(); r.base != nil || len(r.undo[doubtful]) > 0 {
+	r.fold()
+	if r.base != nil || len(r.undo[doubtful]) > 0 {
 		onto := r.next.Doc.Delta()
 		base, sure := delta.Compose(r.before, r.undo[doubtful]), delta.Compose(r.before, r.undo[missing])
 		var guess delta.Delta
@@ -178,12 +181,14 @@ func (r *review) remake(mine reach) {
 		} else if !base.Equal(sure) {
 			guess = delta.Restore(base, sure, onto)
 		}
-		if mine[guesses] = 0; len(guess) > 0 {
+		mine[guesses] = 0
+		if len(guess) > 0 {
 			mine[guesses] = r.claimed[guesses] + 1
 		}
 		patch := delta.Compose(guess, delta.Rebase(sure, delta.Invert(r.undo[missing], r.before), delta.Compose(onto, guess)))
 		edits, err := r.next.Doc.Edit(text.Author{Replica: r.replica, Types: withTypesOf(patch, r.types)}, patch)
-		if r.err = cmp.Or(r.err, err); len(edits) > 0 {
+		r.err = cmp.Or(r.err, err)
+		if len(edits) > 0 {
 			r.parts = append(r.parts, remake{r.claimed.claim(mine), edits})
 		}
 	}
@@ -209,7 +214,8 @@ func (r *review) salvage(replica, number, edits uint64, lost []Stretch) {
 func (r *review) fate(laptop, replica, number uint64) fate {
 	f := missing
 	if r.remade > 0 && r.remaker == replica {
-		r.remade, f = r.remade-1, r.remadeFate
+		r.remade--
+		f = r.remadeFate
 	}
 	if r.held[replica] >= number {
 		return present
@@ -249,8 +255,10 @@ func (c *changes) turn(f fate) {
 
 // finish takes any difference between the replay and what was shown, which only damage can cause, as one more change.
 func (c *changes) finish(shown delta.Delta) {
-	if c.fold(); !c.before.Equal(shown) {
-		c.fate, c.patches = doubtful, append(c.patches, delta.Diff(c.before, shown))
+	c.fold()
+	if !c.before.Equal(shown) {
+		c.fate = doubtful
+		c.patches = append(c.patches, delta.Diff(c.before, shown))
 	}
 }
 
@@ -312,8 +320,10 @@ func (l *Laptop) swapOutbox(s salvage, v verdict) {
 	action := min(l.Status().Saved+1, l.made)
 	l.forked = (l.forked || v.forked) && l.former == 0
 	l.former, l.nonce, l.replica = 0, s.nonce, replicaID(l.id, s.nonce)
-	l.outbox, l.edits, l.salvages, l.saved, l.sent, l.holds, l.left = nil, 0, 0, 0, 0, NoCut, false
-	l.disk.replace, l.pasts = true, nil
+	l.outbox, l.pasts = nil, nil
+	l.edits, l.salvages, l.saved, l.sent = 0, 0, 0, 0
+	l.holds, l.left = NoCut, false
+	l.disk.replace = true
 	if len(s.parts) > 0 {
 		l.pasts = s.pasts
 	}

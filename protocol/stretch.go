@@ -49,10 +49,11 @@ func (r reach) include(list []Stretch) {
 func (l *Ledger) reach() reach {
 	r := reach{}
 	for i, t := range l.terms {
-		if t.Index = l.Index; i+1 < len(l.terms) {
-			t.Index = l.terms[i+1].Index - 1
+		last := l.Index
+		if i+1 < len(l.terms) {
+			last = l.terms[i+1].Index - 1
 		}
-		r.extend(t.Term, t.Index)
+		r.extend(t.Term, last)
 	}
 	delete(r, 0)
 	for i := range l.Members {
@@ -70,7 +71,8 @@ func (l *Ledger) reach() reach {
 func (r reach) claim(more reach) (added []Stretch) {
 	for _, of := range slices.Sorted(maps.Keys(more)) {
 		if more[of] > r[of] && len(added) < keptStretches {
-			added, r[of] = append(added, Stretch{of, r[of], more[of]}), more[of]
+			added = append(added, Stretch{of, r[of], more[of]})
+			r[of] = more[of]
 		}
 	}
 	return added

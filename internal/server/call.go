@@ -80,7 +80,8 @@ func (s *Server) Call(ctx context.Context, name string, op Op, id uint64) (Repor
 func (c call) refuse(why *protocol.Refusal) { c.link.put(linkClose, c.number, why.Encode()) }
 
 func (m *manuscript) call(c call) {
-	if m.load(); m.owner == nil {
+	m.load()
+	if m.owner == nil {
 		m.early = append(m.early, func() {
 			if m.owner == nil {
 				c.refuse(refuseMoved)

@@ -17,9 +17,9 @@ type downlink struct {
 	sessions  map[uint64]*session
 	out       wire.Writer
 	bulk      []*session // one for each part that waits until the link is quiet
-	listed    bool
-	pacing    bool
-	last      *session // scratch for send
+	listed    bool       // in partition.unsent
+	pacing    bool       // a timer will call pace again
+	last      *session   // scratch for send
 }
 
 // A session is the owner's end of a channel.
@@ -75,7 +75,8 @@ func (l *downlink) hello(msg []byte) {
 	}
 	p.mu.Lock()
 	defer p.unlock()
-	if p.links = append(p.links, l); p.stopped {
+	p.links = append(p.links, l)
+	if p.stopped {
 		l.conn.Close()
 	} else if p.epoch.Load() > 0 {
 		l.pong()
@@ -146,7 +147,8 @@ func (l *downlink) Closed() {
 	}
 	p.mu.Lock()
 	defer p.unlock()
-	p.links, l.bulk = slices.DeleteFunc(p.links, func(other *downlink) bool { return other == l }), nil
+	p.links = slices.DeleteFunc(p.links, func(other *downlink) bool { return other == l })
+	l.bulk = nil
 	for _, number := range slices.Sorted(maps.Keys(l.sessions)) {
 		l.sessions[number].close(nil)
 	}
@@ -169,7 +171,8 @@ func (l *downlink) put(kind byte, number uint64, data []byte) {
 
 func (l *downlink) list() {
 	if p := l.partition; !l.listed {
-		l.listed, p.unsent = true, append(p.unsent, l)
+		l.listed = true
+		p.unsent = append(p.unsent, l)
 	}
 }
 
@@ -221,7 +224,8 @@ func (l *downlink) pace() {
 		l.server.env.After(time.Millisecond, func() {
 			p.mu.Lock()
 			defer p.unlock()
-			if l.pacing = false; !p.stopped {
+			l.pacing = false
+			if !p.stopped {
 				l.list()
 			}
 		})

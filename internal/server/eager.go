@@ -47,7 +47,8 @@ type eagerConn struct {
 }
 
 func (c *eagerConn) takeOver() {
-	if c.raw = pollConn(c.Conn); c.raw == nil {
+	c.raw = pollConn(c.Conn)
+	if c.raw == nil {
 		c.raw = plainConn{c.Conn}
 	}
 }
@@ -71,7 +72,8 @@ func (c *eagerConn) Write(b []byte) (int, error) {
 	}
 	if len(rest) > 0 && !c.finishing {
 		c.queue = append(c.queue, rest...)
-		if c.queued.Add(int64(len(rest))); !c.draining {
+		c.queued.Add(int64(len(rest)))
+		if !c.draining {
 			c.draining = true
 			go c.drain()
 		}
@@ -88,7 +90,8 @@ func (c *eagerConn) drain() {
 		c.mu.Unlock()
 		err := c.raw.write(batch)
 		c.mu.Lock()
-		if c.queued.Add(-int64(len(batch))); err != nil {
+		c.queued.Add(-int64(len(batch)))
+		if err != nil {
 			c.queue, c.finishing = nil, true
 			c.raw.shut()
 		}

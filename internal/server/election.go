@@ -94,7 +94,8 @@ func (s *Server) beacon() beacon {
 }
 
 func (s *Server) announce() {
-	if s.announced = s.env.Now(); s.cfg.Alone || !s.candidate {
+	s.announced = s.env.Now()
+	if s.cfg.Alone || !s.candidate {
 		return
 	}
 	var w wire.Writer
@@ -125,7 +126,8 @@ func (s *Server) hear(data []byte) {
 	if b.addr != s.cfg.Addr {
 		i, known := slices.BinarySearchFunc(s.peers, b, byAddr)
 		if !known {
-			s.peers, s.moved = slices.Insert(s.peers, i, b), now
+			s.peers = slices.Insert(s.peers, i, b)
+			s.moved = now
 			s.joined, s.movable = now, len(s.laptops)
 		}
 		s.peers[i] = b
@@ -197,7 +199,8 @@ func (s *Server) surplus(now time.Duration) (laptops []*laptop) {
 	all, servers := own, 1
 	for _, b := range s.peers {
 		if !b.draining {
-			all, servers = all+b.laptops, servers+1
+			all += b.laptops
+			servers++
 		}
 	}
 	if share := all / servers; own > share+share/10+10 {
@@ -297,7 +300,8 @@ func (s *Server) take(n int, now time.Duration) {
 func (s *Server) lost(p *partition, failed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.owned[p.number] = nil; failed {
+	s.owned[p.number] = nil
+	if failed {
 		s.notBefore[p.number] = s.env.Now() + deadAfter
 	}
 	s.announce()

@@ -87,7 +87,8 @@ func ReadFile(records []store.Record) (protocol.Archive, error) {
 }
 
 func decodeFile(records []store.Record) (h head, a protocol.Archive, err error) {
-	if h.ledger = protocol.NewLedger(); len(records) == 0 {
+	h.ledger = protocol.NewLedger()
+	if len(records) == 0 {
 		return h, a, nil
 	}
 	for _, r := range slices.Backward(records) {
@@ -141,7 +142,8 @@ func (f file) write(ctx context.Context, h head, a protocol.Archive, ledger *pro
 			if h.end, err = f.store.Append(ctx, f.log, h.end, append([]byte{kindChunk}, chunk...)); err != nil {
 				return h, err
 			}
-			h.stored, chunks = h.stored+len(chunk)+1, chunks+1
+			h.stored = h.stored + len(chunk) + 1
+			chunks++
 		}
 		inline = nil
 	}
@@ -151,7 +153,8 @@ func (f file) write(ctx context.Context, h head, a protocol.Archive, ledger *pro
 	w.Int(chunks)
 	w.Bytes(ledger.Encode())
 	w.Raw(inline)
-	h.stored, h.ledger = h.stored+len(w), ledger
+	h.stored += len(w)
+	h.ledger = ledger
 	h.end, err = f.store.Append(ctx, f.log, h.end, w)
 	return h, err
 }

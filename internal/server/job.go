@@ -48,7 +48,8 @@ func (j *job) run(ctx context.Context) (err error) {
 	before := h.stored
 	if j.cut > 0 {
 		a.Segments = append(slices.Clip(a.Segments), fresh)
-		if j.compute(func() { a, j.seal, j.stats, err = a.Compact(j.cut) }); err == nil {
+		j.compute(func() { a, j.seal, j.stats, err = a.Compact(j.cut) })
+		if err == nil {
 			h, err = j.file.replace(ctx, h, a, j.ledger)
 		}
 		j.written, j.reclaimed = h.stored, max(0, before-h.stored)

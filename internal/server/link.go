@@ -45,7 +45,8 @@ func flush(c Conn, w *wire.Writer) {
 	if len(*w) > 0 {
 		c.Send(*w)
 	}
-	if *w = (*w)[:0]; cap(*w) > 256<<10 {
+	*w = (*w)[:0]
+	if cap(*w) > 256<<10 {
 		*w = nil
 	}
 }

@@ -74,9 +74,11 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	partitions, now := m.server.partitions(), int(m.server.env.Wall().Unix())
 	for _, p := range partitions {
 		p.mu.Lock()
-		manuscripts, backlog = manuscripts+len(p.list), backlog+p.backlog
+		manuscripts += len(p.list)
+		backlog += p.backlog
 		for _, d := range p.list {
-			if roots += d.roots; d.head != nil {
+			roots += d.roots
+			if d.head != nil {
 				stored += d.head.stored
 			}
 			if d.owner == nil {

@@ -55,7 +55,8 @@ const linkLinger = 2 * time.Millisecond
 func (n *Net) Dial(addr string, h Handler) Conn {
 	near := newPipe(linkLinger)
 	go func() {
-		if <-n.ready; addr == n.addr {
+		<-n.ready
+		if addr == n.addr {
 			far := newPipe(0)
 			owner := n.server.AcceptLink(far)
 			go far.handTo(h, near)
@@ -161,7 +162,8 @@ func (p *pipe) drain(write func(batch []byte) error) {
 			return
 		}
 		p.queued.Add(int64(4 - len(batch)))
-		if spare = batch; cap(spare) > 256<<10 {
+		spare = batch
+		if cap(spare) > 256<<10 {
 			spare = nil
 		}
 		time.Sleep(p.linger)

@@ -54,9 +54,9 @@ type partition struct {
 	releasing  bool
 	stopped    bool
 
-	round        int           // counts up
-	roundStarted time.Duration //
-	roundFirst   store.Pos     // its first commit's first record, once there is one
+	round        int // counts up
+	roundStarted time.Duration
+	roundFirst   store.Pos // its first commit's first record, once there is one
 	roundWritten int
 	trimming     bool
 	trimmed      store.Pos // the first record that the last trim kept
@@ -161,7 +161,8 @@ func (p *partition) manuscript(name string) *manuscript {
 	m := p.manuscripts[name]
 	if m == nil {
 		m = &manuscript{partition: p, name: name, file: fileOf(p.store, name), noted: -1}
-		p.manuscripts[name], p.list = m, append(p.list, m)
+		p.manuscripts[name] = m
+		p.list = append(p.list, m)
 	}
 	return m
 }
@@ -169,7 +170,8 @@ func (p *partition) manuscript(name string) *manuscript {
 // commitSoon puts a manuscript in the next commit.
 func (p *partition) commitSoon(m *manuscript) {
 	if !m.dirty {
-		m.dirty, p.dirty = true, append(p.dirty, m)
+		m.dirty = true
+		p.dirty = append(p.dirty, m)
 	}
 	if !p.running {
 		p.running = true
@@ -196,7 +198,8 @@ func (p *partition) commitLoop() {
 
 		p.mu.Lock()
 		p.end, p.committing = end, 0
-		if p.roundWritten += len(notes); round == p.round && p.roundFirst.Number == 0 {
+		p.roundWritten += len(notes)
+		if round == p.round && p.roundFirst.Number == 0 {
 			p.roundFirst = first
 		}
 		for _, m := range taken {
@@ -226,13 +229,16 @@ func (p *partition) take(taken []*manuscript, notes wire.Writer) ([]*manuscript,
 	var starved []*manuscript
 	for ; n < len(p.dirty) && len(notes) < commitBytes; n++ {
 		m := p.dirty[n]
-		if m.dirty = false; m.owner == nil {
+		m.dirty = false
+		if m.owner == nil {
 			continue
 		}
 		budget := commitBudget - len(notes)
 		m.take(&notes, budget, now)
-		if taken = append(taken, m); budget <= 0 && m.owner.Waiting() {
-			m.dirty, starved = true, append(starved, m)
+		taken = append(taken, m)
+		if budget <= 0 && m.owner.Waiting() {
+			m.dirty = true
+			starved = append(starved, m)
 		}
 	}
 	p.dirty = append(slices.Delete(p.dirty, 0, n), starved...)
@@ -246,7 +252,8 @@ func (p *partition) append(end store.Pos, notes []byte) (first, _ store.Pos, err
 	for c := (record{addr: p.server.cfg.Addr, epoch: p.epoch.Load(), more: true}); c.more && err == nil; {
 		n := min(len(notes), store.MaxRecord-1024)
 		c.data, c.more, notes = notes[:n], n < len(notes), notes[n:]
-		if end, err = p.store.Append(ctx, partitionLog(p.number), end, c.encode()); first.Number == 0 {
+		end, err = p.store.Append(ctx, partitionLog(p.number), end, c.encode())
+		if first.Number == 0 {
 			first = end
 		}
 	}
@@ -330,7 +337,8 @@ func (p *partition) endRound() {
 		err := p.store.Trim(ctx, partitionLog(p.number), keep)
 		p.mu.Lock()
 		defer p.unlock()
-		if p.trimming = false; err == nil && !p.stopped {
+		p.trimming = false
+		if err == nil && !p.stopped {
 			p.trimmed, p.emptyEnd = keep, empty
 			p.startRound()
 		}

@@ -53,7 +53,8 @@ func (p *poller) run() {
 				c.resume()
 			}
 		}
-		if empty++; n > 0 {
+		empty++
+		if n > 0 {
 			empty = 0
 		}
 		if empty < idleAfter || !p.sleep() {
@@ -162,7 +163,8 @@ func (c *polledConn) read(b []byte) (int, error) {
 			c.yield(struct{}{})
 		}
 		n, errno := transfer(unix.SYS_RECVFROM, c.fd, b)
-		if c.turn -= n; n < len(b) {
+		c.turn -= n
+		if n < len(b) {
 			c.turn = 0 // there is no more, so save the call that would say so
 		}
 		switch {

@@ -50,7 +50,8 @@ type Note struct {
 func (n Note) write(w *wire.Writer) {
 	w.Text(n.Name)
 	*w = n.Entries.Append(*w)
-	if w.Bytes(n.Ledger); len(n.Ledger) > 0 {
+	w.Bytes(n.Ledger)
+	if len(n.Ledger) > 0 {
 		w.Uint(uint64(n.eraseIn))
 	}
 }
@@ -127,6 +128,7 @@ func (m *recent) add(n Note) (err error) {
 	if !continues {
 		m.tail = protocol.Segment{After: n.Entries.After}
 	}
-	m.tail.Last, m.tail.Data = n.Entries.Last, append(m.tail.Data, n.Entries.Data...)
+	m.tail.Last = n.Entries.Last
+	m.tail.Data = append(m.tail.Data, n.Entries.Data...)
 	return err
 }

@@ -64,7 +64,8 @@ func (s *Server) AcceptLaptop(c Conn) Handler {
 	s.mu.Lock()
 	welcome := !s.draining && !s.stopped.Load() && !s.isolated
 	if welcome {
-		l.place, s.laptops = len(s.laptops), append(s.laptops, l)
+		l.place = len(s.laptops)
+		s.laptops = append(s.laptops, l)
 	}
 	s.mu.Unlock()
 	if !welcome {

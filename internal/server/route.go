@@ -83,7 +83,7 @@ func (r *route) close(c *channel) {
 	if r.channels[c.session] == c {
 		delete(r.channels, c.session)
 		putFrame(&r.out, linkClose, c.session, nil)
-		r.flushSoon()
+		r.flush()
 	}
 }
 
@@ -92,10 +92,11 @@ func (r *route) put(kind byte, session uint64, data []byte) {
 	if r.expecting == 0 {
 		r.expecting = r.server.env.Now()
 	}
-	r.flushSoon()
+	r.flush()
 }
 
-func (r *route) flushSoon() {
+// flush sends what waits, if the owner has answered.
+func (r *route) flush() {
 	if r.accepted {
 		flush(r.link.conn, &r.out)
 	}
@@ -171,7 +172,8 @@ func (r *route) look() {
 		owner, _ := readRecord(last.Data)
 
 		r.mu.Lock()
-		if r.looking = false; err == nil {
+		r.looking = false
+		if err == nil {
 			r.looked = env.Now()
 		}
 		switch {
@@ -199,7 +201,8 @@ func (r *route) dial(owner record) {
 
 func (u *uplink) Closed() {
 	r := u.route
-	if r.mu.Lock(); r.link == u && r.accepted {
+	r.mu.Lock()
+	if r.link == u && r.accepted {
 		r.reset(refuseMoved)
 		return
 	}
@@ -219,7 +222,7 @@ func (u *uplink) Receive(msg []byte) time.Duration {
 	r.heard, r.expecting, r.stuck = r.server.env.Now(), 0, false
 	if !r.accepted {
 		r.accepted, r.expecting = true, r.heard
-		r.flushSoon()
+		r.flush()
 	}
 	batch, shared := u.batch[:0], 0
 	sound := eachFrame(msg, func(kind byte, number uint64, data []byte) {
@@ -228,7 +231,8 @@ func (u *uplink) Receive(msg []byte) time.Duration {
 			return
 		}
 		if c := r.channels[number]; c != nil {
-			if batch = append(batch, delivery{to: c}); kind == linkClose || c.reply != nil {
+			batch = append(batch, delivery{to: c})
+			if kind == linkClose || c.reply != nil {
 				delete(r.channels, number)
 			}
 		}
@@ -256,7 +260,8 @@ func (u *uplink) Receive(msg []byte) time.Duration {
 	r.server.metrics.deliveries.Add(float64(shared))
 	r.server.metrics.bytesOut.Add(float64(sent))
 	clear(batch)
-	if u.batch = batch; !sound {
+	u.batch = batch
+	if !sound {
 		u.conn.Close()
 	}
 	return 0

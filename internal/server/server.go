@@ -1,12 +1,15 @@
 // Package server is the editing server. It relays laptops to the owners of their manuscripts, and owns a share of the
 // partitions itself: it orders their edits, commits them to the store in groups, and takes their cuts.
 //
-//	laptop ⇄ relay.go ⇄ route.go ⇄ partition.go ⇄ store
-//	                               manuscript.go, file.go   flushes and cuts
+//	laptop ⇄ relay.go ⇄ route.go ⇄ downlink.go, partition.go ⇄ store
+//	                               manuscript.go            one ledger and its sessions
+//	                               tend.go, file.go         flushes and cuts
 //	                               election.go              who should own what
 //
 // All of that reaches the world only through an Env and a store.Store, so it runs unchanged in the simulator.
 // net.go and websocket.go are the real Env.
+//
+// A laptop's lock is taken before a route's or the server's. A partition's is never held with any of those.
 package server
 
 import (

@@ -66,7 +66,8 @@ var couriers = make([]courier, min(1+runtime.GOMAXPROCS(0)/4, 8))
 func (k *courier) call(c *socket) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.waiting = append(k.waiting, c); !k.running {
+	k.waiting = append(k.waiting, c)
+	if !k.running {
 		k.running = true
 		go k.run()
 	}
@@ -75,7 +76,8 @@ func (k *courier) call(c *socket) {
 func (k *courier) run() {
 	for round := []*socket(nil); ; clear(round) {
 		k.mu.Lock()
-		if k.running = len(k.waiting) > 0; !k.running {
+		k.running = len(k.waiting) > 0
+		if !k.running {
 			k.mu.Unlock()
 			return
 		}
@@ -107,7 +109,8 @@ func (c *socket) flush() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.write(c.out)
-	if c.out = c.out[:0]; cap(c.out) > 256 {
+	c.out = c.out[:0]
+	if cap(c.out) > 256 {
 		c.out = nil
 	}
 }
@@ -140,7 +143,8 @@ func (c *socket) read(l *laptop) {
 	limited := new(io.LimitedReader)
 	for {
 		kind, r, err := c.ws.NextReader()
-		if buf.Reset(); err == nil {
+		buf.Reset()
+		if err == nil {
 			limited.R, limited.N = r, protocol.MaxFrames+1
 			_, err = buf.ReadFrom(limited)
 		}

@@ -1,0 +1,223 @@
+package server
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+// This file is the work on a manuscript that edits never wait for: cuts, and writing and reading its file.
+
+const (
+	flushBytes   = 1 << 20  // of entries in memory are written to the file without waiting for the round
+	maxUnflushed = 32 << 20 // beyond it, large pushes wait for the file
+	manyWrites   = 32       // to a file, of nothing but laptops coming and going
+	checkRounds  = 16       // between looks at the file of a manuscript that is open but idle
+	retryJob     = 500 * time.Millisecond
+	stalledAfter = 30 * time.Second // an answer that gets no further for this long, or at most twice that, is given up
+	lendRate     = 64 << 20         // bytes a second, at most, are read from one file for laptops that are behind
+	lastTick     = 1 << 30          // a cut restarts the clock long before it runs out
+)
+
+// tend starts whatever is due: a cut, the work of one, or a flush.
+func (m *manuscript) tend(now time.Duration) {
+	p := m.partition
+	if m.owner == nil {
+		return
+	}
+	turn := now >= m.flushAt || p.hurried()
+	if turn && !m.clean && m.noted != p.round {
+		p.commitSoon(m)
+	}
+	if now >= m.stalledAt {
+		m.stalledAt = now + stalledAfter
+		m.owner.DropStalled()
+	}
+	m.lend()
+	if m.working || now < m.notBefore || m.owner.Ledger().Index != m.index {
+		return // the file's head needs a ledger with nothing unsaved in it
+	}
+	switch unsealed := m.owner.Unsealed(); {
+	case unsealed > 0 && m.getCutter():
+		m.work(unsealed)
+	case unsealed == 0 && m.worthCutting(now) && m.getCutter():
+		m.cut()
+	case m.flushed < m.index && p.flushing < flushers &&
+		(turn && m.flushed < m.owed || m.unlisted() || len(m.owner.Tail(m.flushed).Data) > flushBytes):
+		m.work(0)
+	case turn && m.quiet >= checkRounds && m.flushed > 0 && p.flushing < flushers:
+		m.quiet, m.head = 0, nil // if the file has gone back in time, laptops that are here can still make up for it
+		m.work(0)
+	}
+}
+
+// unlisted reports whether the file does not yet show that the manuscript exists. Lists go by the files.
+func (m *manuscript) unlisted() bool {
+	return m.flushed == 0 || m.head != nil && m.head.ledger.Erased && !m.owner.Ledger().Erased
+}
+
+// getCutter takes one of the server's places for a cut, and reports whether the manuscript holds one.
+func (m *manuscript) getCutter() bool {
+	s := m.partition.server
+	if !m.cutter {
+		m.cutter = true
+		if int(s.cutting.Add(1)) > s.cfg.Cutters {
+			m.freeCutter()
+		}
+	}
+	return m.cutter
+}
+
+func (m *manuscript) freeCutter() {
+	if m.cutter {
+		m.cutter = false
+		m.partition.server.cutting.Add(-1)
+	}
+}
+
+// worthCutting estimates what a cut would free, and compares that with the snapshot that it would have to write.
+// If no cut will be worth it until there are more entries, it marks the manuscript clean.
+func (m *manuscript) worthCutting(now time.Duration) bool {
+	cfg, l := &m.partition.server.cfg, m.owner.Ledger()
+	if m.cutNow || m.clean {
+		return m.cutNow
+	}
+	var snapshot float64
+	if n := len(l.Samples); n > 0 {
+		snapshot = float64(l.Samples[n-1].Stored)
+	}
+	// Prose packs to about a third, and an entry or an edit to about three bytes besides.
+	stays := float64(l.Window.Typed)/3 - float64(l.Window.Deleted)/3
+	log := float64(l.Window.Typed)/3 + 3*float64(l.Window.Edits+l.Index-l.Newest().Index)
+	if m.head != nil && l.Sealed == l.Newest().Index {
+		log = max(log, float64(m.head.stored)-snapshot)
+	}
+	frees := log - stays
+	if l.Window.Edits == 0 && (m.head == nil || m.head.end.Number < m.head.start+manyWrites) {
+		frees = 0 // the confirmations that follow a cut must not cause the next
+	}
+	switch {
+	case l.Erased || l.Index == 0:
+	case frees >= max(float64(cfg.CutMin), cfg.CutShare*snapshot), m.eraseAt > 0 && now >= m.eraseAt, l.Newest().Tick > lastTick:
+		return true
+	case now-m.changed < cfg.Settle:
+		return false
+	case frees >= max(float64(cfg.CutMin)/4, snapshot/50) || l.Stale(cfg.Policy):
+		return true
+	}
+	m.clean = m.eraseAt == 0 && m.flushed == m.index
+	return false
+}
+
+func (m *manuscript) cut() {
+	s := m.partition.server
+	m.cutNow = false
+	if !m.owner.Cut(s.cfg.Policy, uint64(s.env.Wall().Unix())) {
+		m.freeCutter()
+		return
+	}
+	m.edits, m.eraseAt, m.changed = 0, 0, s.env.Now()
+	m.partition.commitSoon(m)
+}
+
+// errDiverged means that a manuscript's file and its owner's log are not the same history.
+var errDiverged = errors.New("the manuscript's file does not match its log")
+
+// work moves the saved entries to the file. If cut is the index of one, it does that cut's work on the way.
+func (m *manuscript) work(cut uint64) {
+	p, s := m.partition, m.partition.server
+	job := job{file: m.file, head: m.head, ledger: m.owner.Ledger().Clone(), tail: m.owner.Tail(m.flushed), cut: cut, compute: s.compute}
+	m.working = true
+	p.flushing++
+	m.background(func() func() {
+		started := s.env.Now()
+		ctx, cancel := s.env.Timeout(6 * storeTimeout)
+		defer cancel()
+		err := job.run(ctx)
+		p.mu.Lock()
+		p.flushing--
+		p.mu.Unlock()
+		return func() {
+			m.working, m.head = false, nil
+			m.freeCutter()
+			if errors.Is(err, errDiverged) {
+				m.restart(err)
+				return
+			} else if err != nil {
+				m.fail("write", err)
+				return
+			}
+			m.head, m.flushed = job.head, job.ledger.Index
+			s.metrics.fileBytes.Add(float64(job.written))
+			if cut > 0 {
+				m.owner.Seal(job.seal)
+				m.roots = job.stats.Roots
+				p.commitSoon(m)
+				s.metrics.cuts.Inc()
+				s.metrics.reclaimed.Add(float64(job.reclaimed))
+				s.metrics.cutSeconds.Observe((s.env.Now() - started).Seconds())
+			}
+			if len(m.owner.Tail(0).Data) > 2*flushBytes {
+				m.owner.Forget(m.flushed)
+			}
+			p.tendNext()
+		}
+	})
+}
+
+// tendNext gives the place that a job has left to a manuscript that waits for one, when there are many.
+func (p *partition) tendNext() {
+	now := p.server.env.Now()
+	for range min(len(p.list), 64) {
+		p.next = (p.next + 1) % len(p.list)
+		p.list[p.next].tend(now)
+	}
+}
+
+func (m *manuscript) fail(doing string, err error) {
+	s := m.partition.server
+	m.notBefore = s.env.Now() + retryJob
+	s.metrics.failures.Inc()
+	s.log.Warn("cannot "+doing+" a manuscript's file", "manuscript", m.name, "error", err)
+}
+
+// restart believes the file. Either this owner is stale, and its next commit fails, or part of the store has gone
+// back in time; then laptops that are ahead of the file notice by their positions, and salvage what they hold.
+func (m *manuscript) restart(err error) {
+	p := m.partition
+	p.server.metrics.diverged.Inc()
+	p.server.log.Error("reloading a manuscript from its file", "manuscript", m.name, "error", err)
+	m.evict(refuseMoved)
+	m.discard()
+	delete(p.manuscripts, m.name)
+	p.list = slices.DeleteFunc(p.list, func(other *manuscript) bool { return other == m })
+	p.manuscript(m.name).load()
+}
+
+// lend reads the file for laptops that are further behind than the entries in memory.
+func (m *manuscript) lend() {
+	s := m.partition.server
+	if !m.owner.NeedsArchive() || m.lending || s.env.Now() < max(m.notBefore, m.lendAt) {
+		return
+	}
+	m.lending = true
+	base := m.owner.Tail(0).After
+	m.background(func() func() {
+		ctx, cancel := s.env.Timeout(storeTimeout)
+		defer cancel()
+		h, a, err := m.file.read(ctx)
+		return func() {
+			m.lending = false
+			switch {
+			case err != nil:
+				m.fail("read", err)
+			case h.ledger.Index < base || h.ledger.Index > m.index || m.owner.Ledger().Lacks(h.ledger.Position()):
+				m.restart(errDiverged)
+			default:
+				m.lendAt = s.env.Now() + time.Duration(a.Size())*time.Second/lendRate
+				m.owner.Lend(a)
+				m.lend()
+			}
+		}
+	})
+}
