@@ -90,3 +90,8 @@ chaos: build
 
 trials: build
 	go run ./cmd/stet-chaos --trials --seed $(SEED) $(CHAOS)
+
+# The independent audit: real processes under faults, judged by a checker written from the documents alone.
+.PHONY: audit
+audit: build
+	go run ./audit -seed $(SEED) $(AUDIT)

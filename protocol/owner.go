@@ -262,6 +262,8 @@ func (o *Owner) Cut(policy text.Policy, now uint64) bool {
 			e.Granted = append(e.Granted, i)
 		}
 	}
+	slices.Sort(e.Granted)
+	e.Granted = slices.Compact(e.Granted) // a laptop's old connection may not have closed yet
 	o.log(&e)
 	return true
 }

@@ -80,3 +80,16 @@ func (a *actor) deliver() {
 	}
 	a.link.Inbox = nil
 }
+
+// The audit found this one.
+func TestACutNamesALaptopWithTwoConnectionsOnce(t *testing.T) {
+	s := newScene(t)
+	twin := s.open(3, s.ann.disk)
+	s.sync(twin)
+	var granted []int
+	twin.options.OnEntry = func(_ uint64, e *Entry) { granted = append(granted, e.Granted...) }
+	s.ok(s.service.Cut())
+	if twin.deliver(); len(granted) != 1 {
+		t.Errorf("the cut is granted to members %v, not to ann once", granted)
+	}
+}

@@ -1,0 +1,174 @@
+//go:build linux
+
+package main
+
+// The thing under test: one process of the public Go client. Another client can take its place by printing the same
+// events and obeying the same orders.
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/text"
+)
+
+// A job is a laptop process's one argument.
+type job struct {
+	Run, Rate        int
+	Seed             uint64
+	Name, Dir, Token string
+	Servers, Docs    []string
+	ReadOnly         bool
+}
+
+// An order, on standard input, ends the typing. The laptop reads each manuscript once it has nothing unsaved, has
+// reached the given index and, if Final, is rid of its tombstones; or when it has waited too long.
+type order struct {
+	Reach map[string]uint64
+	Final bool
+}
+
+// Marked characters are typed only once in a whole audit, so each can be followed without trusting any stamp.
+const firstMarked, markedPerRun = 0x20000, 7000
+
+func marked(r rune) bool { return r >= firstMarked }
+
+func editsOf(edits []text.Edit) (own []Edit) {
+	sure(json.Unmarshal([]byte(asJSON(edits)), &own))
+	for i, e := range edits {
+		own[i].Op = slices.Index([]text.Kind{text.Insert, text.Delete, text.Mark}, e.Kind)
+	}
+	return own
+}
+
+func runLaptop(j job) {
+	say := func(e Event) { // unbuffered, so that it outlives kill -9
+		e.T, e.Run = now(), j.Run
+		must(os.Stdout.WriteString(asJSON(e) + "\n"))
+	}
+	laptop := must(client.Open(j.Dir, client.Options{Servers: j.Servers, Token: j.Token, Name: j.Name,
+		ReadOnly: func(string) bool { return j.ReadOnly },
+		Hooks: func(doc string) client.Hooks {
+			var told [2]uint64
+			return client.Hooks{
+				Status: func(s client.Status) {
+					if is := [2]uint64{s.Acknowledged, s.Saved}; is != told {
+						told = is
+						say(Event{What: "status", Doc: doc, N: s.Acknowledged, Saved: s.Saved})
+					}
+				},
+				Notice: func(n protocol.Notice) {
+					kind := map[bool]string{true: "salvaged: ", false: fmt.Sprint("notice ", n.Kind, ": ")}[n.Kind == protocol.Salvaged]
+					say(Event{What: "notice", Doc: doc, Text: kind + n.Reason, Edits: editsOf(n.Edits)})
+				},
+			}
+		}}))
+	do := func(doc string, f func(*protocol.Laptop) error) {
+		if err := must(laptop.Manuscript(doc)).Do(f); err != nil {
+			say(Event{What: "error", Doc: doc, Text: err.Error()})
+		}
+	}
+	read := func(doc string) (e Event) {
+		do(doc, func(l *protocol.Laptop) error {
+			stats := l.Doc().Stats()
+			e = Event{What: "read", Doc: doc, N: l.Ledger().Index, Dead: stats.Tombstones + stats.Roots}
+			for _, edit := range editsOf(l.Unsent()) {
+				e.Unsent = append(e.Unsent, edit.Stamp)
+			}
+			return json.Unmarshal(l.Doc().Delta().AppendJSON(nil), &e.Shows)
+		})
+		return e
+	}
+	orders := make(chan order)
+	go func() {
+		for in := json.NewDecoder(os.Stdin); in.More(); {
+			var o order
+			sure(in.Decode(&o))
+			orders <- o
+		}
+		os.Exit(0)
+	}()
+	for _, doc := range j.Docs {
+		say(read(doc)) // as it came off the disk
+	}
+	t := typist{Rand: rand.New(rand.NewPCG(j.Seed, uint64(j.Run))), next: firstMarked + rune(j.Run*markedPerRun)}
+	typing, reading := time.Tick(time.Second/time.Duration(max(j.Rate, 1))), time.Tick(700*time.Millisecond)
+	for {
+		doc := j.Docs[t.IntN(len(j.Docs))]
+		select {
+		case <-typing:
+			if j.Rate > 0 {
+				do(doc, func(l *protocol.Laptop) error {
+					e, err := t.act(l)
+					if e.Doc, e.N = doc, l.Status().Made; len(e.Edits) > 0 {
+						say(e)
+					}
+					return err
+				})
+			}
+		case <-reading:
+			say(read(doc))
+		case o := <-orders:
+			typing, reading = nil, nil
+			for _, doc := range j.Docs {
+				var e Event
+				eventually(func() bool {
+					e = read(doc)
+					return must(laptop.Manuscript(doc)).Status().Settled && len(e.Unsent) == 0 && e.N >= o.Reach[doc] &&
+						(!o.Final || e.Dead == 0 || rough(doc))
+				})
+				e.Final = o.Final
+				say(e)
+			}
+			say(Event{What: "obeyed"})
+		}
+	}
+}
+
+// A typist keeps a manuscript short, so that edits, marks and tombstones keep meeting.
+type typist struct {
+	*rand.Rand
+	next rune
+}
+
+func (t *typist) act(l *protocol.Laptop) (Event, error) {
+	var (
+		e      = Event{What: "made"}
+		before = []rune(l.Doc().Delta().Text())
+		at     = t.IntN(len(before) + 1)
+		n      = min(1+t.IntN(1+t.IntN(12)), len(before)-at)
+		edits  []text.Edit
+		err    error
+	)
+	switch roll := t.IntN(100); {
+	case n > 0 && roll < 25:
+		a := []delta.Attribute{{Type: "bold", Value: "true"}, {Type: "italic", Value: "true"},
+			{Type: "link", Value: fmt.Sprintf(`"https://example.org/%d"`, t.IntN(3))},
+			{Type: "comment", Name: fmt.Sprint("c", t.IntN(3)), Value: "true"}}[t.IntN(4)]
+		if t.IntN(2) == 0 {
+			a.Value = ""
+		}
+		edits, err = l.Mark(at, n, a)
+	case n > 0 && roll < 25+min(len(before)/15, 50):
+		e.Deleted = string(before[at : at+n])
+		edits, err = l.Delete(at, n)
+	default:
+		e.Typed = []string{"a", " ", "é ", "the ", "\n"}[t.IntN(5)]
+		if t.IntN(3) == 0 && (t.next-firstMarked)%markedPerRun < markedPerRun-3 {
+			e.Typed, t.next = string([]rune{t.next, t.next + 1, t.next + 2, ' '}), t.next+3
+		}
+		edits, err = l.Insert(at, e.Typed)
+	}
+	if want := string(before[:at]) + e.Typed + string(before[at+len([]rune(e.Deleted)):]); err == nil && l.Doc().Delta().Text() != want {
+		err = fmt.Errorf("an edit at %d does not show as it was made", at)
+	}
+	e.Edits = editsOf(edits)
+	return e, err
+}

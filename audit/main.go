@@ -1,0 +1,151 @@
+//go:build linux
+
+// Command audit puts a real cluster and real laptops through faults, records what the laptops do, send and are told,
+// and checks that record against promises.md. It was written from the documents, and shares no logic with Stet.
+package main
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"log"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+func main() {
+	stet := flag.String("stet", "bin/stet", "the binary to audit")
+	seed := flag.Uint64("seed", 1, "decides the faults and the typing, though not how real processes interleave")
+	rate := flag.Int("rate", 100, "edits a second on each of 16 laptops")
+	record := flag.String("check", "", "only check this record")
+	keep := flag.Bool("keep", false, "keep the record, logs and disks even if all is well")
+	laptop := flag.String("laptop", "", "run as one laptop (used by the audit itself)")
+	flag.Parse()
+	log.SetFlags(log.Ltime)
+	if *laptop != "" {
+		var j job
+		sure(json.Unmarshal([]byte(*laptop), &j))
+		runLaptop(j)
+	}
+	dir := ""
+	if *record == "" {
+		dir = must(os.MkdirTemp("", "stet-audit-"))
+		log.Print("seed ", *seed, " in ", dir)
+		run(newRig(*stet, dir, *seed), *rate)
+		*record = dir + "/record.jsonl"
+	}
+	if !report(readRecord(*record)) {
+		log.Fatal("FAILED: ", *record)
+	}
+	if log.Print("passed"); !*keep {
+		sure(os.RemoveAll(dir))
+	}
+}
+
+func run(g *rig, rate int) {
+	exact, docs := []string{"one", "two", "three", "four"}, []string{"one", "two", "three", "four", "rough1", "rough2"}
+	write, read := g.token("writers", "--write", "*"), g.token("readers", "--read", "*")
+	var all []*process
+	add := func(name string, j job) *process {
+		all = append(all, g.laptop(name, j))
+		return all[len(all)-1]
+	}
+	writer := func(name string, docs ...string) *process {
+		return add(name, job{Rate: rate, Token: write, Docs: docs})
+	}
+	for i := range 10 {
+		writer(fmt.Sprint("laptop", i), exact[i%4], exact[(i+1+i/4)%4])
+	}
+	away, troubled := all[:3], all[3:10]
+	writer("steady", "rough1", "rough2")
+	retired := writer("retired", "rough1")
+	restored, original := writer("restored", "rough1"), writer("original", "rough2")
+	add("reader", job{Token: read, Docs: docs, ReadOnly: true})
+	g.start(all...)
+	clone, stranger := writer("clone", "rough2"), writer("stranger", "rough2")
+	g.progress("entry", 2000)
+	log.Print("probing access")
+	g.access()
+
+	var done atomic.Bool
+	var others sync.WaitGroup
+	draw := func(stream uint64) troublemaker { return troublemaker{g, rand.New(rand.NewPCG(g.seed, stream<<32))} }
+	others.Go(func() { draw(1).laptops(troubled, done.Load) })
+	others.Go(func() { draw(2).disks(restored, original, clone) })
+	others.Go(func() { draw(6).unpinned(retired, stranger) })
+	for i, p := range away[1:] {
+		others.Go(func() {
+			for t := draw(3 + uint64(i)); !done.Load(); t.linger() {
+				t.note(p.name + " goes away")
+				heal := g.isolate(p, true, true)
+				t.progress("entry", 2000+t.IntN(8000))
+				t.hit("kill", p)
+				heal()
+			}
+		})
+	}
+	comeBack := g.isolate(away[0], true, true) // for all of the faults, and of the erasing
+	draw(5).cluster()
+	done.Store(true)
+	others.Wait()
+
+	tell := func(ps []*process, final bool) {
+		g.rec.Lock()
+		o, goal := asJSON(order{g.rec.head, final}), g.rec.count["obeyed"]+len(ps)
+		g.rec.Unlock()
+		for _, p := range ps {
+			fmt.Fprintln(p.orders, o)
+		}
+		g.expect("the laptops to settle", func() bool { return g.rec.tally("obeyed") == goal })
+	}
+	log.Print("waiting for deleted text to leave the disks")
+	kill(away[0])
+	tell(all[1:], false)
+	quiet := time.Now()
+	for _, wait := range []time.Duration{0, eraseWithin, 3 * eraseWithin} { // a busy machine gets a second chance
+		if wait > eraseWithin && len(check(readRecord(g.rec.file.Name())).broken["erased"]) == 0 {
+			break
+		}
+		time.Sleep(time.Until(quiet.Add(wait)))
+		g.rec.add(Event{What: "scan", N: uint64(time.Since(quiet)), Typed: g.scan()})
+		log.Print("scanned the stores' files after ", wait)
+	}
+
+	log.Print("the last laptop returns")
+	comeBack()
+	away[0].job.Rate = 0
+	g.start(away[0], add("newcomer", job{Token: read, Docs: docs, ReadOnly: true}))
+	tell(all, false)
+	tell(all, true)
+	for _, doc := range docs {
+		g.rec.add(Event{What: "export", Doc: doc, Shows: g.export(doc)})
+	}
+	kill(slices.Concat(all, g.servers, g.stores)...)
+	g.rec.Lock() // for good: the record is complete
+}
+
+func report(events []Event) (ok bool) {
+	v := check(events)
+	for _, what := range slices.Sorted(maps.Keys(v.tested)) {
+		fmt.Printf("%8d %s\n", v.tested[what], what)
+	}
+	for _, rule := range slices.Sorted(maps.Keys(v.broken)) {
+		fmt.Printf("BROKEN %s, %d times\n", rule, len(v.broken[rule]))
+		for _, why := range v.broken[rule][:min(5, len(v.broken[rule]))] {
+			fmt.Printf("    %.600s\n", why)
+		}
+	}
+	if ok = len(v.broken) == 0; ok {
+		for _, p := range plants {
+			caught := p.caught(events)
+			fmt.Printf("planted, and caught: %-5v %s\n", caught, p.what)
+			ok = ok && caught
+		}
+	}
+	return ok
+}
