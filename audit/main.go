@@ -108,7 +108,7 @@ func run(g *rig, rate int) {
 	tell(all[1:], false)
 	quiet := time.Now()
 	for _, wait := range []time.Duration{0, eraseWithin, 3 * eraseWithin} { // a busy machine gets a second chance
-		if wait > eraseWithin && len(check(readRecord(g.rec.file.Name())).broken["erased"]) == 0 {
+		if wait > eraseWithin && erased(g.rec.file.Name()) {
 			break
 		}
 		time.Sleep(time.Until(quiet.Add(wait)))
@@ -127,6 +127,12 @@ func run(g *rig, rate int) {
 	}
 	kill(slices.Concat(all, g.servers, g.stores)...)
 	g.rec.Lock() // for good: the record is complete
+}
+
+// erased reports whether the last scan in a record found no deleted text.
+func erased(record string) bool {
+	events := readRecord(record, "entry", "snapshot", "push", "scan")
+	return len(check(events).broken["erased"]) == 0
 }
 
 func report(events []Event) (ok bool) {

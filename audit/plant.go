@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 )
@@ -71,7 +72,7 @@ func (p plant) caught(events []Event) bool {
 		sure(json.Unmarshal([]byte(asJSON(e)), &own))
 		if changed := p.rewrite(own); changed != nil {
 			rest := slices.DeleteFunc(slices.Concat(events[:i], events[i+1:], changed), func(x Event) bool {
-				return x.Doc != "" && e.Doc != "" && x.Doc != e.Doc // for speed
+				return x.Doc != "" && x.Doc != cmp.Or(e.Doc, "one") || x.What == "read" && p.in != "read" // for speed
 			})
 			return len(check(rest).broken[p.rule]) > 0
 		}

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -143,13 +144,16 @@ func (r *recorder) tally(what string) int {
 	return r.count[what]
 }
 
-func readRecord(path string) (events []Event) {
+// readRecord returns the events of the given kinds, or all.
+func readRecord(path string, kinds ...string) (events []Event) {
 	f := must(os.Open(path))
 	defer f.Close()
 	for in := json.NewDecoder(bufio.NewReader(f)); in.More(); {
 		var e Event
 		sure(in.Decode(&e))
-		events = append(events, e)
+		if kinds == nil || slices.Contains(kinds, e.What) {
+			events = append(events, e)
+		}
 	}
 	return events
 }
