@@ -111,7 +111,7 @@ func (r *reader) entry(edits func(writer, count uint64) []Edit) *Entry {
 			e.Members = append(e.Members, r.uint())
 		}
 	case kindSeal:
-		e.Rest = []uint64{r.uint(), r.fixed(), r.fixed(), r.uint(), r.uint()}
+		e.Rest = []uint64{r.uint(), r.fixed(), r.fixed(), r.uint(), r.uint(), r.uint()}
 	case kindRetire:
 		e.Member = r.uint()
 	}
