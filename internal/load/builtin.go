@@ -28,7 +28,8 @@ type Builtin struct {
 	FullShare     float64 // of the open manuscripts: those that are full-size and aged
 	FullSize      int     // characters
 	FullMarks     int
-	AgeCuts       int // that a full-size manuscript has been through
+	Scatter       float64 // of the keystrokes: those made somewhere else than the last, as in revising
+	AgeCuts       int     // that a full-size manuscript has been through
 
 	AwayShare   float64       // of the open manuscripts: those with one more laptop, which is away for the whole run
 	AbsentShare float64       // of the writers: those that are offline for a few seconds, at any time
@@ -247,7 +248,7 @@ func (b *Builtin) setUp(r *run, c *cast) {
 	r.settle([]*doc{c.doc})
 	sit := func(l *laptop, seed uint64) {
 		if l.do(event{unmeasured, l, c.doc, online}); r.ctx.Err() == nil {
-			l.seats[c.doc.name].typist = typist{rng: rand.New(rand.NewPCG(seed, 0)), size: c.size}
+			l.seats[c.doc.name].typist = typist{rng: rand.New(rand.NewPCG(seed, 0)), size: c.size, jumps: b.Scatter}
 		}
 	}
 	for i, l := range slices.Concat(c.absent, c.coming) {

@@ -30,7 +30,8 @@ func excerpt(rng *rand.Rand, n int) string {
 // A typist writes at one place, a keystroke at a time, and now and then moves on, formats, pastes or cuts.
 type typist struct {
 	rng    *rand.Rand
-	size   int // that the manuscript stays near
+	size   int     // that the manuscript stays near
+	jumps  float64 // the share of its steps before which it moves on
 	cursor *text.Cursor
 	ahead  string // what is still to be typed at this place
 }
@@ -40,7 +41,7 @@ func (t *typist) next(doc *text.Doc) script.Step {
 	if t.cursor == nil {
 		t.cursor = doc.Cursor(t.rng.IntN(length+1), text.Left)
 	}
-	if t.ahead == "" {
+	if t.ahead == "" || t.jumps > 0 && t.rng.Float64() < t.jumps {
 		t.ahead = excerpt(t.rng, 10+t.rng.IntN(150))
 		t.cursor.Move(t.rng.IntN(length + 1))
 	}
