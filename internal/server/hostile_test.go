@@ -78,6 +78,12 @@ func (c *tap) Send(msg []byte) {
 	c.got = append(c.got, msg...)
 }
 
+func (c *tap) size() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.got)
+}
+
 func (c *tap) count(s string) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -109,7 +115,7 @@ func (g *target) follow(key byte, name string) (*tap, Handler) {
 	c := new(tap)
 	h := g.AcceptLaptop(c)
 	h.Receive(slices.Concat(authFrame, openFrame(1, name), dataFrame(hello(key)), dataFrame(askToRead(1))))
-	g.until("the reader is answered", func() bool { return c.count("") > 1 })
+	g.until("the reader is answered", func() bool { return c.size() > 0 })
 	return c, h
 }
 
@@ -221,9 +227,9 @@ func TestAskingAgainAndAgainQueuesOneWindow(t *testing.T) {
 		g.ok(err)
 	}
 	c.queued.Store(0)
-	g.until("the link has caught up", func() bool { return c.count("") > 500<<10 })
-	if _, err = g.Call(t.Context(), "book", Stat, 0); c.count("") > 2<<20 {
-		t.Errorf("the owner had queued %d bytes for one laptop (%v)", c.count(""), err)
+	g.until("the link has caught up", func() bool { return c.size() > 500<<10 })
+	if _, err = g.Call(t.Context(), "book", Stat, 0); c.size() > 2<<20 {
+		t.Errorf("the owner had queued %d bytes for one laptop (%v)", c.size(), err)
 	}
 }
 
