@@ -116,6 +116,9 @@ func (o *Owner) handlePush(s *Session, p *Push) *Refusal {
 		if logged := m.Count + 1 - p.Number; logged > 0 {
 			e.Kind, e.Edits, e.Lost = Edits, e.Edits[len(e.Edits)-int(last-m.Count):], nil
 		}
+		if e.Kind == Salvage {
+			s.turn = 0 // its check goes through the whole ledger
+		}
 		if refusal := o.check(m, p); refusal != nil {
 			return refusal
 		}

@@ -265,6 +265,30 @@ func (a Archive) Compact(index uint64) (next Archive, seal Entry, stats text.Sta
 	if err != nil {
 		return a, seal, stats, err
 	}
+	return a.restartFrom(s)
+}
+
+// CompactErased is Compact for the index of an Erase. It never loads the text, so it works even if that cannot be done.
+func (a Archive) CompactErased(index uint64) (next Archive, seal Entry, stats text.Stats, err error) {
+	ledger := NewLedger()
+	if len(a.Snapshot) > 0 {
+		ledger, _, err = SplitSnapshot(a.Snapshot)
+	}
+	if err == nil {
+		err = a.each(ledger.Index, index, ledger.Apply)
+	}
+	if err == nil && ledger.Origin != index {
+		err = fmt.Errorf("entry %d is not an Erase", index)
+	}
+	if err != nil {
+		return a, seal, stats, err
+	}
+	return a.restartFrom(State{ledger, text.New()})
+}
+
+// restartFrom replaces the archive, up to where a state stands, with that state's snapshot.
+func (a Archive) restartFrom(s State) (next Archive, seal Entry, stats text.Stats, err error) {
+	index := s.Ledger.Index
 	next = Archive{Base: index, Snapshot: s.wrap(s.Doc.SnapshotSmall())}
 	again, err := next.At(index)
 	if err != nil || again.Doc.Digest() != s.Doc.Digest() || again.Doc.Text() != s.Doc.Text() {

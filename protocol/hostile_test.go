@@ -117,3 +117,16 @@ func TestAFullManuscriptTakesDeletionsAndThenTheEditsThatWaited(t *testing.T) {
 		t.Errorf("ann has %+v, and %d characters", status, s.ann.Doc().Len())
 	}
 }
+
+func TestOneTakeChecksOneOfASessionsSalvages(t *testing.T) {
+	s := newScene(t)
+	owner := s.service.owner
+	count := owner.ledger.member(s.ann.id).Count
+	for i := range uint64(100) {
+		p := Push{At: owner.ledger.Position(), Number: count + 1 + i, Entry: Entry{Kind: Salvage, Replica: s.ann.replica}}
+		owner.Receive(&s.ann.link.session, p.Encode())
+	}
+	if taken := owner.Take(math.MaxInt32, 0); taken.Last-taken.After != 1 {
+		t.Errorf("%d were checked, each against the whole ledger", taken.Last-taken.After)
+	}
+}

@@ -26,6 +26,7 @@ type Session struct {
 
 	inbox  [][]byte // messages that wait for the next Take
 	queued int      // their bytes
+	turn   int      // how many more of them the current Take may handle
 
 	following bool // it is sent each entry as soon as that is saved
 	present   bool // its co-editors have been told of it
@@ -154,10 +155,11 @@ func (o *Owner) Take(budget int, now uint64) Segment {
 	var served, skipped []*Session
 	for _, s := range o.busy {
 		n, small := 0, smallPush
-		for ; n < min(len(s.inbox), maxTaken) && (budget > 0 || len(s.inbox[n]) <= small); n++ {
+		for s.turn = maxTaken; n < len(s.inbox) && s.turn > 0 && (budget > 0 || len(s.inbox[n]) <= small); n++ {
 			msg := s.inbox[n]
 			budget -= len(msg)
 			small -= len(msg)
+			s.turn--
 			o.queue(s, -len(msg)-QueueOverhead)
 			if refusal := o.handle(s, msg, now); refusal != nil {
 				o.replies = append(o.replies, reply{s, refusal.Encode()})

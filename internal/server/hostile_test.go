@@ -35,7 +35,7 @@ type target struct {
 
 func newTarget(t *testing.T, s store.Store) *target {
 	g := &target{T: t}
-	g.Server = Start(Config{Addr: "self", Stores: []store.Store{s}, Partitions: 1, Alone: true, Verify: func(string, time.Time) (auth.Claims, error) {
+	g.Server = Start(Config{Addr: "self", Stores: []store.Store{s}, Partitions: 1, Alone: true, EraseWithin: 16 * time.Second, Verify: func(string, time.Time) (auth.Claims, error) {
 		return auth.Claims{Expires: time.Now().Add(time.Hour), Grants: map[string]auth.Level{"*": auth.Write}}, nil
 	}}, nil, nil)
 	web := httptest.NewUnstartedServer(http.HandlerFunc(g.ServeSync))
@@ -252,4 +252,25 @@ func TestWhatWaitsForAManuscriptToLoadIsBounded(t *testing.T) {
 	if c.count("too much") != 1 {
 		t.Error("the owner kept them all")
 	}
+}
+
+func TestAManuscriptThatCannotBeCutHoldsUpNoOtherAndCanBeDeleted(t *testing.T) {
+	s, ctx := new(store.Memory), t.Context()
+	ledger := protocol.NewLedger()
+	ledger.Index = 1
+	snapshot := wire.Writer("stet\x01")
+	snapshot.Bytes(ledger.Encode())
+	snapshot.Text("not a text")
+	_, err := fileOf(s, "book").write(ctx, head{}, protocol.Archive{Base: 1, Snapshot: snapshot.Sum()}, ledger)
+	g := newTarget(t, s)
+	g.ok(err)
+	g.Ask("book", Cut, 0, func(Report, error) {})
+	g.until("the cut is logged and moved to the file, so that the partition's log can be trimmed", func() bool {
+		h, err := fileOf(s, "book").head(ctx)
+		return err == nil && h.ledger.Newest().Cut == 1
+	})
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	_, err = g.Call(ctx, "book", Erase, 0)
+	g.ok(err)
 }

@@ -1,8 +1,8 @@
 package server
 
 import (
-	"context"
 	"slices"
+	"time"
 
 	"github.com/stetsync/stet/protocol"
 	"github.com/stetsync/stet/text"
@@ -11,19 +11,25 @@ import (
 // A job brings a manuscript's file up to a saved point of its log, off the path of edits. It may be abandoned at
 // any step and begun again by any owner.
 type job struct {
-	file    file
-	head    *head // the file's, if known; the job leaves the new one here
-	ledger  *protocol.Ledger
-	tail    protocol.Segment // ends where the ledger does
-	cut     uint64           // the index of a cut to compact at; or 0
-	compute func(func())
+	server *Server
+	file   file
+	head   *head // the file's, if known; the job leaves the new one here
+	ledger *protocol.Ledger
+	tail   protocol.Segment // ends where the ledger does
+	cut    uint64           // the index of a cut to compact at; or 0
 
 	seal               protocol.Entry
 	stats              text.Stats
 	written, reclaimed int
+	rest               time.Duration // before the manuscript's next cut, if this one failed or was very slow
 }
 
-func (j *job) run(ctx context.Context) (err error) {
+// jobTimeout bounds a job's reading, and again its writing.
+const jobTimeout = 6 * storeTimeout
+
+func (j *job) run() (err error) {
+	ctx, cancel := j.server.env.Timeout(jobTimeout)
+	defer cancel()
 	var h head
 	var a protocol.Archive
 	switch {
@@ -48,10 +54,7 @@ func (j *job) run(ctx context.Context) (err error) {
 	before := h.stored
 	if j.cut > 0 {
 		a.Segments = append(slices.Clip(a.Segments), fresh)
-		j.compute(func() { a, j.seal, j.stats, err = a.Compact(j.cut) })
-		if err == nil {
-			h, err = j.file.replace(ctx, h, a, j.ledger)
-		}
+		h, err = j.compact(h, a)
 		j.written, j.reclaimed = h.stored, max(0, before-h.stored)
 	} else if fresh.After < fresh.Last {
 		if fresh, err = fresh.Pack(); err == nil {
@@ -61,4 +64,25 @@ func (j *job) run(ctx context.Context) (err error) {
 	}
 	j.head = &h
 	return err
+}
+
+// compact does the cut's work on the whole archive, and replaces the file with the result.
+func (j *job) compact(h head, a protocol.Archive) (head, error) {
+	compact := a.Compact
+	if j.cut == j.ledger.Origin {
+		compact = a.CompactErased
+	}
+	took, err := j.server.compute(func() (err error) {
+		a, j.seal, j.stats, err = compact(j.cut)
+		return err
+	})
+	if err != nil || took > storeTimeout {
+		j.rest = storeTimeout + 4*took
+	}
+	if err != nil {
+		return h, err
+	}
+	ctx, cancel := j.server.env.Timeout(jobTimeout)
+	defer cancel()
+	return j.file.replace(ctx, h, a, j.ledger)
 }

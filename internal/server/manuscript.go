@@ -33,6 +33,7 @@ type manuscript struct {
 	lending     bool          // the file is being read for laptops
 	cutter      bool          // it holds one of the server's places for a cut
 	notBefore   time.Duration // after a failure
+	cutAt       time.Duration // no cut's work starts before, but flushes go on
 	lendAt      time.Duration // the file is not read for laptops again before
 	stalledAt   time.Duration // when to look for answers that have stalled
 

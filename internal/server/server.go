@@ -15,8 +15,10 @@ package server
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"hash/fnv"
 	"log/slog"
+	"runtime/debug"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -126,10 +128,18 @@ func New(env Env, cfg Config) *Server {
 }
 
 // compute keeps heavy work to a few cores, so that keystrokes always find one free.
-func (s *Server) compute(f func()) {
+// A panic is an error here, or one manuscript could bring down each of its owners in turn.
+func (s *Server) compute(f func() error) (took time.Duration, err error) {
 	s.cores <- struct{}{}
-	defer func() { <-s.cores }()
-	f()
+	started := s.env.Now()
+	defer func() {
+		<-s.cores
+		took = s.env.Now() - started
+		if p := recover(); p != nil {
+			err = fmt.Errorf("panic: %v\n%s", p, debug.Stack())
+		}
+	}()
+	return 0, f()
 }
 
 // tick is how often timeouts are looked at.

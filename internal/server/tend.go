@@ -37,10 +37,12 @@ func (m *manuscript) tend(now time.Duration) {
 	if m.working || now < m.notBefore || m.owner.Ledger().Index != m.index {
 		return // the file's head needs a ledger with nothing unsaved in it
 	}
-	switch unsealed := m.owner.Unsealed(); {
-	case unsealed > 0 && m.getCutter():
+	unsealed := m.owner.Unsealed()
+	rested := now >= m.cutAt || unsealed > 0 && unsealed == m.owner.Ledger().Origin // erasing is always cheap
+	switch {
+	case unsealed > 0 && rested && m.getCutter():
 		m.work(unsealed)
-	case unsealed == 0 && m.worthCutting(now) && m.getCutter():
+	case unsealed == 0 && rested && m.worthCutting(now) && m.getCutter():
 		m.cut()
 	case m.flushed < m.index && p.flushing < flushers &&
 		(turn && m.flushed < m.owed || m.unlisted() || len(m.owner.Tail(m.flushed).Data) > flushBytes):
@@ -126,19 +128,18 @@ var errDiverged = errors.New("the manuscript's file does not match its log")
 // work moves the saved entries to the file. If cut is the index of one, it does that cut's work on the way.
 func (m *manuscript) work(cut uint64) {
 	p, s := m.partition, m.partition.server
-	job := job{file: m.file, head: m.head, ledger: m.owner.Ledger().Clone(), tail: m.owner.Tail(m.flushed), cut: cut, compute: s.compute}
+	job := job{server: s, file: m.file, head: m.head, ledger: m.owner.Ledger().Clone(), tail: m.owner.Tail(m.flushed), cut: cut}
 	m.working = true
 	p.flushing++
 	m.background(func() func() {
 		started := s.env.Now()
-		ctx, cancel := s.env.Timeout(6 * storeTimeout)
-		defer cancel()
-		err := job.run(ctx)
+		err := job.run()
 		p.mu.Lock()
 		p.flushing--
 		p.mu.Unlock()
 		return func() {
 			m.working, m.head = false, nil
+			m.cutAt = max(m.cutAt, s.env.Now()+job.rest)
 			m.freeCutter()
 			if errors.Is(err, errDiverged) {
 				m.restart(err)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/stetsync/stet/internal/wire"
 	"github.com/stetsync/stet/protocol"
 	"github.com/stetsync/stet/text"
 )
@@ -49,7 +50,10 @@ func (w *world) traceFrames(who *machine, verb string, msg []byte) {
 func describeMessage(msg []byte) string {
 	if p, err := protocol.DecodePush(msg); err == nil {
 		return fmt.Sprintf("push of item %d at entry %d: %s", p.Number, p.At.Index, describeEntry(&p.Entry))
-	} else if s, err := protocol.DecodeSegment(msg[1:]); err == nil && messageNames[msg[0]] == "entries" {
+	}
+	r := wire.Reader{Rest: msg[1:]}
+	r.Uint32() // the term that entries follow
+	if s, err := protocol.DecodeSegment(r.Rest); err == nil && messageNames[msg[0]] == "entries" {
 		return fmt.Sprintf("entries %d to %d", s.After+1, s.Last)
 	}
 	return fmt.Sprintf("%s, %d bytes", messageNames[msg[0]], len(msg))
