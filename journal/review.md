@@ -1,0 +1,68 @@
+# A review for hostile laptops, lost edits and layout
+
+Somebody who had written none of the code read the relay, the owner, the API, the tokens and the client, and asked what
+a laptop with any token, or none, could do to others. Each attack below was a test first, and failed before its fix.
+They are in `hostile_test.go` in `protocol`, `internal/server` and `internal/api`, and assert only upper bounds.
+
+## Fixed
+
+| needs | attack | before | now |
+| --- | --- | --- | --- |
+| no token | WebSocket pings, which the library answered by itself into a queue with no limit | 272,721 answered in 2 s | paid for like any message |
+| any token | many tiny messages: each set its own timer, and the earliest ended the pause | 30,583 in 2 s, where 15,201 are allowed | one timer |
+| read | open one manuscript on every channel, and be sent each edit that many times | 99 of 99 opened | one channel for each manuscript |
+| read | renew the token, which looks at every channel on the shared poller | 2 million looks for one message | paid for by the channel |
+| read | flood co-editors with presence | all 2,000 passed on | the latest, each 20 ms and 1 ms more for each co-editor |
+| read | ask again and again on a busy link | 10 MB queued by 20 asks | one window for each session; a file is read at 64 MiB/s at most |
+| read | acknowledge parts that were never sent | the whole answer at once | ignored |
+| read | ask, and never acknowledge | a copy of the manuscript held for ever, for each | 64 MiB for readers and as much again for writers; given up within a minute |
+| read | a burst of tiny messages, handled under the partition's lock | 20,000 in one commit | 256 for each session |
+| read | send while the manuscript loads | no limit, and empty messages counted as nothing | the same limit as afterwards |
+| write | empty salvages, each checked against the whole ledger (6 ms with 5,000 members) | all in one commit | one for each session and commit |
+| write | over 64 MiB of entries' heads in one segment | it packed, and could never be read again | left unpacked |
+| write | grow a manuscript until loading it for a cut exhausts each owner's memory in turn | no limit | full at 64 MiB; then only deletions, and other edits wait on their laptops |
+| write | start many imports | 40 of 40 bodies of 16 MiB accepted | 16 at a time |
+| damage | a cut that fails | retried for ever in place of flushes, so the partition's log was never trimmed; and deleting needed the same work | it rests while flushes go on; an Erase never loads the text |
+
+Without a test of their own: HTTP connections that are idle, or slow with a body, now time out. A panic in a cut's work
+is an error. A cut that computes for over a minute no longer finds its time for writing already spent.
+
+The limit on size needed a number that the ledger lacked. The snapshot's stored size would not do, since a run of one
+letter compresses to nothing, and a number in the owner's memory is lost at each takeover. So the Seal carries the
+text's uncompressed weight.
+
+## Not fixed
+
+- **A forged salvage takes another laptop's unsent edits out of the text.** A writer logs a Salvage that claims the
+  victim's replica id, which is in the log. The victim believes that its edits were brought back, drops those of that
+  run, and reports them saved. It does keep a copy and tell its user. This was reproduced. The same writer could
+  delete those edits when they arrived, but this way no co-editor ever sees them. The owner cannot tell a true claim
+  from a false one; a claim could carry a hash of its last item, for the victim to check.
+- **Marks that all overlap make a cut quadratic.** 2,000, 4,000 and 8,000 nested comments (47, 99 and 203 kB of pushes)
+  took 0.35, 1.3 and 4.4 s to cut, allocating 30, 82 and 246 MB. The limit on weight does not stop this. While such a
+  cut computes, it holds one of the server's cores for cuts, and its partition's log may not be trimmed.
+- **Limits are for each connection.** Nothing limits the connections of a token or an address, or the rate of API
+  requests. A reader with many connections can delay other readers' long catch-ups on its manuscript. One with a prefix
+  grant can have 500 names a second held in memory for about a minute. Sixteen stalled transfers block one server's
+  imports and exports for up to 5 minutes.
+- **A writer can fill a manuscript's 5,000 members**, so that no new laptop can edit until some are retired and a cut is
+  taken. With many such manuscripts it can slow their partition.
+- **A replica id has 52 random bits.** With 2^52 hashes a writer could match a co-editor's, and take its stamps.
+- **A connection syncs at most 4,096 manuscripts.** The rest are refused, and keep their edits.
+- `/metrics` needs no token. It names no manuscript.
+
+## Looked for and not found
+
+- The panic in `Owner.log` needs an entry with an unknown member or an unpinned cut; `handlePush` refuses both first.
+- A push that the owner accepts is written again from what was decoded, and no field is read back under a tighter limit.
+- A ledger with 5,000 members is about 1.3 MB by calculation, and a record may have 2 MiB.
+- Expiry and revocation reach open connections, imports and exports. Each route checks its level.
+- No cycle among the locks, by reading; `go test -race -short` on the server, client and API reported nothing.
+- No way to lose an edit among honest laptops, by reading only.
+
+## Layout
+
+`protocol/owner.go` became `owner.go`, `accept.go` and `answer.go`, and the server's `manuscript.go` gave its slow work
+to `tend.go`. In those two packages, assignments were moved out of `if` headers, mixed ones split, and two slices of
+pairs made structs. No file is over 600 lines. `deadcode` finds only what tests, the simulator or the WebAssembly build
+use. The 31 repeated passages are nearly all import blocks and test flags, and were left.
