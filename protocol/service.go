@@ -87,8 +87,8 @@ func (s *Service) Cut() error {
 	if err != nil {
 		return err
 	}
+	s.owner.Forget(s.archive.Base) // as on a server, a laptop that has only just missed a cut catches up by the log
 	s.archive = next
-	s.owner.Forget(next.Last())
 	s.owner.Seal(seal)
 	s.commit()
 	return nil
