@@ -36,7 +36,10 @@ function book(marks: string): Delta {
 async function open(laptop: Laptop, name: string): Promise<[Page, number]> {
   const page = await laptop.newPage();
   await page.addInitScript(() => {
-    const afterFrame = (f: () => void) => requestAnimationFrame(() => setTimeout(f));
+    // A timer would not do: the browser holds timers back while there is input.
+    const { scheduler } = globalThis as unknown as { scheduler: { postTask(f: () => void, options: object): void } };
+    const afterFrame = (f: () => void) =>
+      requestAnimationFrame(() => scheduler.postTask(f, { priority: "user-blocking" }));
     const opened = new Promise((resolve) => {
       const observer = new MutationObserver(() => {
         if ((document.querySelector(".ProseMirror")?.childElementCount ?? 0) < 100) return;

@@ -11,14 +11,16 @@ function fail(error: unknown) {
   close();
 }
 
-async function fetchWasm(url: string) {
+async function fetchWasm(url: string): Promise<WebAssembly.Module> {
   const response = await fetch(url);
-  const bytes = await response.arrayBuffer();
-  if (!response.ok || new Uint8Array(bytes)[0] !== 0) throw new Error(`the engine is not at ${url}; set wasmUrl`);
-  return bytes;
+  // A browser keeps the optimised code only of a module that was streamed.
+  if (response.headers.get("Content-Type") === "application/wasm") return WebAssembly.compileStreaming(response);
+  return WebAssembly.compile(await response.arrayBuffer()).catch(() => {
+    throw new Error(`the engine is not at ${url}; set wasmUrl`);
+  });
 }
 
-async function lead(setup: Setup, wasm: Promise<ArrayBuffer>) {
+async function lead(setup: Setup, wasm: Promise<WebAssembly.Module>) {
   const engine = crypto.randomUUID();
   const open = (to: string) => new BroadcastChannel(channelName(setup.database, to));
   const tabs = new Map<string, BroadcastChannel>();

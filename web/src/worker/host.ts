@@ -26,7 +26,7 @@ export interface Disk {
 
 export interface Platform {
   disk: Disk;
-  wasm: Promise<BufferSource>;
+  wasm: Promise<WebAssembly.Module>;
   WebSocket: typeof WebSocket;
   post(tab: string, message: string): void;
   /** The engine has died, and the worker must end. */
@@ -73,7 +73,7 @@ export class Host {
   static async start(setup: Setup, platform: Platform): Promise<Host> {
     const host = new Host(setup, platform);
     const go = new Go();
-    const [{ instance }, stored] = await Promise.all([
+    const [instance, stored] = await Promise.all([
       WebAssembly.instantiate(await platform.wasm, go.importObject),
       platform.disk.names(),
     ]);

@@ -12,7 +12,7 @@ const port = parentPort!;
 const disk = await openLevel(setup.database);
 const host = await Host.start(setup, {
   disk,
-  wasm: readFile(setup.wasm),
+  wasm: readFile(setup.wasm).then(WebAssembly.compile),
   WebSocket: NodeWebSocket as unknown as typeof WebSocket,
   post: (_, message) => port.postMessage(message),
   fail(error) {
