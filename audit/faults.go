@@ -3,8 +3,11 @@
 package main
 
 import (
+	"io/fs"
 	"log"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"syscall"
@@ -90,8 +93,24 @@ func (t troublemaker) badDisk(kind string) {
 	t.start(s[1])
 }
 
+// damage kills a store node and flips a bit in each of its larger files.
+func (t troublemaker) damage() {
+	p, bits := t.stores[t.IntN(3)], rand.New(rand.NewPCG(t.Uint64(), 0))
+	t.note("damaged disk in " + p.name)
+	kill(p)
+	sure(filepath.WalkDir(p.dir, func(path string, _ fs.DirEntry, err error) error {
+		if b, _ := os.ReadFile(path); len(b) > 4096 {
+			b[bits.IntN(len(b))] ^= 1 << bits.IntN(8)
+			return os.WriteFile(path, b, 0o600)
+		}
+		return err
+	}))
+	t.start(p)
+}
+
 func (t troublemaker) cluster() {
 	faults := []func(){
+		t.damage,
 		func() { t.badDisk("old") },
 		func() { t.badDisk("empty") },
 		func() {
