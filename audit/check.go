@@ -191,7 +191,9 @@ func (m *manuscript) grants() {
 			}
 		case kindConfirm:
 			m.tested["confirmations"]++
-			if g, known := granted[laptop]; known && g != e.Cut {
+			h, holds := held[laptop]
+			again := holds && h == e.Cut && rough(m.name) // a restored laptop confirms anew the cut that the log says it holds
+			if g, known := granted[laptop]; known && g != e.Cut && !again {
 				m.fail("grants", "%s: %x confirms cut %d at %d, but its one grant is of %d", m.name, laptop, e.Cut, event.N, g)
 			}
 			held[laptop] = e.Cut

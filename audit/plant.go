@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"slices"
+	"strings"
 )
 
 // A plant is a violation that the checker must find. It rewrites one event, or returns nil if that one will not do.
@@ -52,6 +53,9 @@ var plants = []plant{
 	{"a grant that is never confirmed, and then another", "grants", "entry", func(e Event) []Event {
 		return when(e.Entry.Kind == kindConfirm && e.Entry.Cut == 5, func() { e.Entry = &Entry{Kind: kindTerm} }, &e)
 	}},
+	{"a salvaging laptop confirms a cut that it has released", "grants", "rough entry", func(e Event) []Event {
+		return when(e.Entry.Kind == kindConfirm && e.Entry.Cut > 5, func() { e.Entry.Cut = 1 }, &e)
+	}},
 	{"deleted text on a disk", "erased", "made", func(e Event) []Event {
 		if !slices.ContainsFunc([]rune(e.Deleted), marked) {
 			return nil
@@ -65,7 +69,7 @@ var plants = []plant{
 // caught plants the violation late in a record, and reports whether the checker finds it.
 func (p plant) caught(events []Event) bool {
 	for i, e := range slices.Backward(events) {
-		if e.What != p.in || rough(e.Doc) {
+		if what, inRough := strings.CutPrefix(p.in, "rough "); e.What != what || rough(e.Doc) != inRough {
 			continue
 		}
 		var own Event
