@@ -91,3 +91,11 @@ func TestAStallBelongsToTheFaultInWhichItBegan(t *testing.T) {
 		t.Error(kept, &out)
 	}
 }
+
+func TestAStallThatMeetsAFaultCountsFromTheFault(t *testing.T) {
+	var out bytes.Buffer
+	kept := trial{Fault: "f", Struck: 1000, Mended: 4000, Until: 5000, Limit: 2000}.report(&out, []pulse{{Time: 3500, SavedWait: 3400}})
+	if kept || !strings.Contains(out.String(), "| 2500 |") {
+		t.Error(kept, &out)
+	}
+}

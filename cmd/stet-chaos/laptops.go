@@ -203,6 +203,18 @@ func (d *docCopy) changed(s client.Status) {
 	}
 }
 
+// giveUp reports a wait that has not ended. The check finds out whether the edit is lost.
+func (d *docCopy) giveUp() {
+	d.Do(func(*protocol.Laptop) error {
+		d.crowd.mu.Lock()
+		defer d.crowd.mu.Unlock()
+		if p := &d.crowd.pulse; len(d.due) > 0 && !d.wanders {
+			p.SavedWait = max(p.SavedWait, time.Since(d.due[0]).Milliseconds())
+		}
+		return nil
+	})
+}
+
 // edit makes one random edit. Most are keystrokes, and deletions keep the text near textSize.
 func (d *docCopy) edit(random *rand.Rand, due time.Time) {
 	const keys = "etaoin shrdlu é漢😀"
@@ -321,7 +333,9 @@ func (f *fleet) runLaptops(ctx context.Context, process int) error {
 	last, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
 	for _, d := range c.copies {
-		d.WaitSaved(last) // the check finds out if they are not
+		if d.WaitSaved(last) != nil {
+			d.giveUp()
+		}
 	}
 	time.Sleep(2 * pulseTime)
 	return c.close()

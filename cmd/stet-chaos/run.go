@@ -64,11 +64,7 @@ func (o *options) torment(c *cluster, w io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-	each := o.longest + time.Second // about as long as a fault and its rest take
-	if o.trials {
-		each += 3 * time.Second
-	}
-	load, err := o.startLoad(c, time.Duration(len(plan))*each)
+	load, err := o.startLoad(c)
 	if err != nil {
 		return err
 	}
@@ -89,8 +85,9 @@ func (o *options) torment(c *cluster, w io.Writer) (err error) {
 	}
 	end(syscall.SIGTERM, c.laptops...)
 	stalled := reportTrials(w, trials, c.pulses)
+	loaded := load.wait(w)
 	size, err := o.judge(c.ctx, w)
-	if err = errors.Join(err, load.wait(w)); err == nil {
+	if err = errors.Join(err, loaded); err == nil {
 		err = c.shrinks(w, size+load.size, o.manuscripts+load.manuscripts)
 	}
 	return errors.Join(err, stalled)

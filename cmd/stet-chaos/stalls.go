@@ -41,7 +41,7 @@ func reportTrials(w io.Writer, trials []trial, pulses []pulse) error {
 }
 
 // report prints a trial as a row of a table, and reports whether it kept its limit. A stall is counted in the phase
-// in which it began, however late it ended.
+// in which it began, however late it ended. If it lasts into a later fault, the rest of it counts there too.
 func (t trial) report(w io.Writer, pulses []pulse) bool {
 	var stall, onReturn, cleared, local, saved int64
 	for _, p := range pulses {
@@ -49,7 +49,9 @@ func (t trial) report(w io.Writer, pulses []pulse) bool {
 			local, saved = max(local, p.LocalWait), saved+int64(p.Saved)
 		}
 		switch began := p.Time - p.SavedWait; {
-		case began < t.Struck-inFlight || began >= t.Until-inFlight:
+		case began < t.Struck-inFlight:
+			stall = max(stall, p.Time-t.Struck)
+		case began >= t.Until-inFlight:
 		case began >= t.Mended:
 			onReturn = max(onReturn, p.SavedWait)
 		case p.SavedWait > backlogged.Milliseconds():

@@ -33,7 +33,7 @@ type loadFlags struct {
 	summary, timeline, cpuProfile string
 	startAt                       int64
 	processes                     int
-	quiet, child                  bool
+	quiet, child, piped           bool
 }
 
 var loadCmd = &cobra.Command{
@@ -61,6 +61,7 @@ func init() {
 	f.IntVar(&o.processes, "processes", 0, "spread the laptops over so many processes (default: as few as the limit on files allows)")
 	f.IntVar(&o.LaptopsPerDisk, "laptops-per-disk", 0, "laptops that share one database, and so its syncs (default: 1, or 1000 above 1000 edits/s)")
 	f.StringVar(&o.cpuProfile, "cpu-profile", "", "write a profile of the first shard, from the start on, to this file")
+	f.BoolVar(&o.piped, "piped", false, "print a line at the start, and stop early when standard input ends; uses one process")
 	f.BoolVar(&o.child, "child", false, "")
 	f.MarkHidden("child")
 
@@ -182,6 +183,9 @@ func (o *loadFlags) start(ctx context.Context) (time.Time, error) {
 		}
 		defer pprof.StartCPUProfile(f)
 	}
+	if o.piped {
+		fmt.Println("started")
+	}
 	switch {
 	case o.child:
 		return load.AskParent(ctx)
@@ -205,10 +209,18 @@ func (o *loadFlags) run(cmd *cobra.Command) error {
 	if err := o.findCluster(cmd); err != nil {
 		return err
 	}
-	if o.Start = o.start; o.child || o.script == "-" {
+	if o.Start = o.start; o.child || o.piped || o.script == "-" {
 		o.processes = 1
 	} else if o.processes == 0 {
 		o.processes = load.Processes(w.Size(o.Shard), o.LaptopsPerDisk)
+	}
+	if o.piped {
+		stop := make(chan struct{})
+		o.Stop = stop
+		go func() {
+			io.Copy(io.Discard, cmd.InOrStdin())
+			close(stop)
+		}()
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(300) // no real laptop waits for the garbage of thousands

@@ -27,6 +27,8 @@ type Config struct {
 
 	// Start is called when the stage is set, and returns the time at which the workload starts.
 	Start func(context.Context) (time.Time, error)
+	// Stop, if it is closed, ends the workload early. The laptops then sync and are checked as usual.
+	Stop <-chan struct{}
 
 	Dir            string // a temporary directory is made here for the laptops' disks; "" is the system's
 	LaptopsPerDisk int
@@ -174,6 +176,15 @@ func (r *run) sleep(d time.Duration) bool {
 	return r.ctx.Err() == nil
 }
 
+func (r *run) stopped() bool {
+	select {
+	case <-r.Stop:
+		return true
+	default:
+		return false
+	}
+}
+
 func (r *run) say(format string, args ...any) {
 	if r.Progress == nil {
 		return
@@ -230,8 +241,14 @@ func (r *run) play(events iter.Seq[event], length time.Duration) error {
 	synced := make(chan struct{})
 	watching.Go(func() { r.watchWaits(synced) })
 	watching.Go(func() { r.watchCosts(length) })
+	played := length
 	for e := range events {
 		if early := e.at - r.now(); early > 0 && !r.sleep(early) || r.ctx.Err() != nil {
+			break
+		}
+		if r.stopped() {
+			played = max(0, r.now())
+			r.report(func(s *Summary) { s.Highest["seconds"] = played.Seconds() })
 			break
 		}
 		e.laptop.post(e)
@@ -247,7 +264,7 @@ func (r *run) play(events iter.Seq[event], length time.Duration) error {
 	}
 	r.stepping.Wait()
 	r.settle(r.docs)
-	drained := r.now() - length
+	drained := r.now() - played
 	close(synced)
 	watching.Wait()
 	s.Highest["drain_s"] = max(0, drained.Seconds())
@@ -341,7 +358,7 @@ func (r *run) watchCosts(length time.Duration) {
 	r.sleep(-r.now())
 	first, before, gauges := r.now(), own(), m.sample(r.ctx)
 	at, interval := first, time.Duration(1+len(nodes)/100)*time.Second
-	for t := interval; at < length && r.sleep(min(t, length)-r.now()); t += interval {
+	for t := interval; at < length && !r.stopped() && r.sleep(min(t, length)-r.now()); t += interval {
 		if at, gauges = r.now(), m.sample(r.ctx); len(nodes) == 0 {
 			continue
 		}

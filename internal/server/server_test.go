@@ -166,6 +166,7 @@ func TestARelayOwnsNothingEvenIfNobodyElseCan(t *testing.T) {
 	f := startFleet(t, 0)
 	f.relay = true
 	f.addServer()
+	f.eventually("the relay is ready", f.servers[0].Ready)
 	m := must(f.laptop().Manuscript("book"))
 	m.Insert(0, "waiting")
 	if time.Sleep(2 * time.Second); m.Status().Saved > 0 || !f.servers[0].Ready() {

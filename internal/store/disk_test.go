@@ -4,6 +4,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"flag"
 	"math/rand/v2"
@@ -154,10 +155,7 @@ func TestDamage(t *testing.T) {
 		if harm.data == nil {
 			m.fill(t, c.client, 1, 100)
 			harm.data = m.records[len(m.records)-1].Data
-			eventually(t, "it is written", func() bool {
-				path, _ := locate(c.disk(victim).streamDir(Manuscript), harm.data)
-				return path != ""
-			})
+			c.awaitOnDisk(victim, harm.data)
 		}
 		t.Log(harm.name, "on node", victim)
 		repairs := c.metric(victim, "stet_store_repairs_total")
@@ -175,12 +173,57 @@ func TestDamage(t *testing.T) {
 		}
 		eventually(t, "the damage is repaired", func() bool {
 			if harm.stopped { // otherwise, the scrub must find it
+				checkIfItAnswers(t, nodes[victim], m, single)
 				checkAll(t, []Store{c.client}, m, single)
 			}
 			return c.metric(victim, "stet_store_repairs_total") > repairs
 		})
 		c.awaitReady(victim)
 		checkAll(t, nodes, m, single)
+		c.awaitOnDisk(victim, harm.data)
+	}
+}
+
+// A sweep may mend a block from memory before the scrub sees it, or else the node is repaired. Either will do.
+func TestDamageDuringSweep(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, time.Second, false)
+	m, trimmed := &model{log: Log{Manuscript, "novel"}}, &model{log: Log{Manuscript, "trimmed"}}
+	for range 5 {
+		m.fill(t, c.client, 1, 50_000)
+		trimmed.fill(t, c.client, 1, 100)
+	}
+	victim, data, nodes := c.leader(Manuscript), m.records[2].Data, c.everyNode()
+	must(0, trimmed.trim(patient(t), c.client, 1))
+	flip(c.awaitOnDisk(victim, data))
+	c.awaitOnDisk(victim, data)
+	c.awaitReady(victim)
+	checkAll(t, nodes, m, trimmed)
+	c.kill(victim) // so that it reads its disk
+	c.start(victim)
+	c.awaitReady(victim)
+	checkAll(t, nodes, m, trimmed)
+}
+
+// awaitOnDisk waits until a node's files hold a manuscript's record intact, and returns where.
+func (c *cluster) awaitOnDisk(node int, data []byte) (path string, at int) {
+	c.Helper()
+	eventually(c, "the record is on the disk", func() bool {
+		path, at = locate(c.disk(node).streamDir(Manuscript), data)
+		return path != ""
+	})
+	return path, at
+}
+
+// checkIfItAnswers lets a damaged node refuse or stay silent, but not answer wrongly.
+func checkIfItAnswers(t *testing.T, s Store, models ...*model) {
+	t.Helper()
+	for _, m := range models {
+		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		got, err := s.Read(ctx, m.log, 0)
+		if cancel(); err == nil && !sameRecords(got, m.records) {
+			t.Errorf("a damaged node has %d records of %v that are not the %d confirmed", len(got), m.log, len(m.records))
+		}
 	}
 }
 
@@ -196,18 +239,24 @@ func TestTwoDamaged(t *testing.T) {
 			return path == ""
 		})
 	}
-	checkAll(t, c.everyNode(), m)
+	nodes := c.everyNode()
+	checkAll(t, nodes, m)
 	c.kill(0, 1, 2)
 	for i := range 2 {
 		flip(locate(c.disk(i).streamDir(Manuscript), m.records[30*i].Data))
 	}
 	c.start(0, 1, 2)
 	eventually(t, "both are repaired", func() bool {
+		checkIfItAnswers(t, nodes[0], m)
+		checkIfItAnswers(t, nodes[1], m)
 		checkAll(t, []Store{c.client}, m)
 		return c.metric(0, "stet_store_repairs_total") > 0 && c.metric(1, "stet_store_repairs_total") > 0
 	})
 	c.awaitReady(0, 1, 2)
-	checkAll(t, c.everyNode(), m)
+	checkAll(t, nodes, m)
+	for i := range 2 {
+		c.awaitOnDisk(i, m.records[30*i].Data)
+	}
 }
 
 var everyFile = flag.Int("every-file", 0, "damage each of a node's files this many times, not only its Raft log")
