@@ -97,7 +97,9 @@ export function longTextPlugin(): Plugin {
         doc.forEach((node, pos) => {
           const end = pos + node.nodeSize;
           if (ranges.some(([from, to]) => pos <= to && from <= end))
-            awake.push(Decoration.node(pos, end, {}, awakeSpec));
+            awake.push(
+              Decoration.node(pos, end, pos < selection.head && selection.head < end ? current : {}, awakeSpec),
+            );
         });
         return DecorationSet.create(doc, awake);
       },
@@ -134,6 +136,9 @@ export function longTextPlugin(): Plugin {
 }
 
 const awakeSpec = { awake: true };
+
+/** Marks the block with the cursor, which a style sheet must not let `content-visibility: auto` skip. */
+const current = { class: "stet-current" };
 
 let topLevel: { doc: Node; nodes: Set<Node> } | undefined;
 
