@@ -69,3 +69,18 @@ same sequence took 1,385 ms in run 5, but with another store node leading, and n
   for want of final readings. It passed on the same record and disks once they had ended.
 - After every server has been down, saving takes up to 10 s to resume, most likely because laptops back off for up to 5 s
   and pick servers that are not ready yet. No limit covers that.
+
+## Tests that were replaced, and whether they are as strict
+
+Checked by somebody who wrote none of them. All but the last were changed before their first commit, so the old forms
+are known only from this journal and [the store's](store.md). None was changed to hide a fault in the system.
+
+| change | verdict | what was added |
+| --- | --- | --- |
+| `TestDamage` waits for the sweeps | Right: the old one demanded a repair of a block that was sound again. But it dropped damage during a sweep. | `TestDamageDuringSweep`. Both now demand the intact record on the disk, since a read may come from memory. |
+| `TestTwoDamaged` reads through all three nodes during the repair | Weaker: the sound node could answer every read. | Each damaged node is also read alone, here and in `TestDamage`. It may refuse, but not answer wrongly. |
+| The checker drops the subject from laptops' names | As strict. A name that does not match makes readings wrong, not right, and final readings use no names. | |
+| A stall counts under the fault in which it began | Weaker in one case: one that began before a fault counted under an earlier limit, or none. And neither form saw a wait that never ended. | The part after a fault strikes counts there too, and so does a wait that is open when the laptops stop. |
+| `stet load` runs for the whole plan (d763299) | Stricter, but only an estimate of the plan's length, which a slow machine can overrun. | It is typing before the first fault, and is stopped after the last (`--piped`). |
+
+The stalls in [the results](../docs/results/faults.md) were counted before those additions.
