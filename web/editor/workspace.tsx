@@ -73,7 +73,7 @@ function Open({ stet, account, name, menu, doc, notes }: Props & { doc: Manuscri
   const comments = useComments(editor, notes, () => writerName(account));
   useLayoutEffect(() => {
     page.current!.append(editor.view.dom);
-    if (matchMedia("(pointer: fine)").matches) editor.view.focus();
+    if (!matchMedia("(pointer: coarse)").matches) editor.view.focus();
     return () => editor.destroy();
   }, []);
   useEffect(() => {
