@@ -56,8 +56,10 @@ func align(ms []match, a, b []int32, g gap, depth int) []match {
 	g = gap{g.a0 + head, g.a1 - tail, g.b0 + head, g.b1 - tail}
 	if x, y := a[g.a0:g.a1], b[g.b0:g.b1]; len(x) > 0 && len(y) > 0 {
 		found, exact := shortest(x, y)
-		for k := 32; !exact && found == nil && k > 0 && depth < maxDepth; k /= 4 {
-			found = anchors(x, y, k)
+		for _, k := range [...]int{32, 8, 2, 1} {
+			if !exact && found == nil && depth < maxDepth {
+				found = anchors(x, y, k)
+			}
 		}
 		for i := range found {
 			found[i].a += g.a0

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -86,17 +87,20 @@ func TestLaws(t *testing.T) {
 		same("merge with nothing of theirs", Compose(doc, Merge(doc, da, doc)), da)
 		same("merge with nothing of mine", Merge(doc, doc, db), nil)
 		same("merge with the same change", Merge(doc, da, da), nil)
-		same("union with itself", Restore(nil, da, da), nil)
-		for _, patch := range []Delta{Merge(doc, da, db), Restore(doc, da, db), Rebase(doc, Diff(doc, da), db), Restore(nil, da, db)} {
+		same("union with itself", Restore(nil, da, da, Origins{}), nil)
+		for _, patch := range []Delta{Merge(doc, da, db), Restore(doc, da, db, Origins{}), Rebase(doc, Diff(doc, da), db), Restore(nil, da, db, Origins{})} {
 			for _, o := range Compose(db, patch) {
 				if o.Insert == "" {
 					t.Fatalf("seed %d: %v does not fit %v", seed, patch, db)
 				}
 			}
 		}
-		united := Compose(db, Restore(nil, da, db)).Text()
+		united := Compose(db, Restore(nil, da, db, Origins{})).Text()
 		if !within(da.Text(), united) || !within(db.Text(), united) {
 			t.Fatalf("seed %d: the union of %q and %q is %q", seed, da.Text(), db.Text(), united)
+		}
+		if united = Compose(db, Restore(nil, da, db, Origins{Copied: slices.Repeat([]bool{true}, db.Len())})).Text(); !within(da.Text(), united) {
+			t.Fatalf("seed %d: the union of %q and its copy %q is %q", seed, da.Text(), db.Text(), united)
 		}
 		at := r.IntN(doc.Len() + 1)
 		for _, stay := range []bool{true, false} {

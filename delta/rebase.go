@@ -125,9 +125,18 @@ func (s *splicer) delete() {
 	s.at, s.spliced = s.at+1, true
 }
 
+// Origins is what is known of where characters came from. The lists go by position, and may be nil.
+type Origins struct {
+	Delivered []bool // of mine: theirs has had it, so it is never added
+	Copied    []bool // of theirs: it is a copy from an earlier version of mine, so it moves to where mine has it
+}
+
 // Restore returns a patch to theirs that remakes what turned base into mine, when theirs probably has some of that
 // already. So unlike Merge it looks everywhere in theirs for what mine has added. With an empty base it removes nothing.
-func Restore(base, mine, theirs Delta) Delta {
+//
+// Text that the two have in different orders is added again unless its origin is known, since two writers may well use
+// the same words.
+func Restore(base, mine, theirs Delta, origins Origins) Delta {
 	b, m := flatten(base), flatten(mine)
 	var changes Builder
 	old := make([]bool, len(m.text))
@@ -138,7 +147,12 @@ func Restore(base, mine, theirs Delta) Delta {
 			old[kept.b+i] = true
 		}
 	})
-	first := rebase(base, changes.Delta(), theirs, false)
+	had := slices.Clone(old)
+	for i := range min(len(had), len(origins.Delivered)) {
+		had[i] = had[i] || origins.Delivered[i]
+	}
+	first := takeMisplaced(m, flatten(theirs), had, origins.Copied)
+	first = Compose(first, rebase(base, changes.Delta(), Compose(theirs, first), false))
 
 	var marks Builder
 	t := flatten(Compose(theirs, first))
@@ -147,10 +161,10 @@ func Restore(base, mine, theirs Delta) Delta {
 	known := withOverlaps(m.text, t.text, trusted(m.text, t.text, matchWords(m.text, t.text)))
 	around(all, withOwnSpaces(m.text, t.text, known), func(g gap, same match) {
 		for i, j := g.a0, g.a0; i < g.a1; i = j {
-			for j < g.a1 && old[j] == old[i] {
+			for j < g.a1 && had[j] == had[i] {
 				j++
 			}
-			if !old[i] {
+			if !had[i] {
 				out.skipTo(between(t.text, g.b0, g.b1))
 				out.insert(m.slice(i, j), splitsWord(m.text, i))
 				out.joins = splitsWord(m.text, j)

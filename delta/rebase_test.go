@@ -1,6 +1,11 @@
 package delta
 
-import "testing"
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
 
 func TestRebase(t *testing.T) {
 	for _, c := range []struct {
@@ -33,7 +38,7 @@ func TestRestore(t *testing.T) {
 		{"mine is longer", "hel", "hello world", "hello wor", "hello world"},
 	} {
 		theirs := plain(c.theirs)
-		if got := Compose(theirs, Restore(plain(c.base), plain(c.mine), theirs)).Text(); got != c.want {
+		if got := Compose(theirs, Restore(plain(c.base), plain(c.mine), theirs, Origins{})).Text(); got != c.want {
 			t.Errorf("%s: got %q, want %q", c.name, got, c.want)
 		}
 	}
@@ -46,5 +51,40 @@ func TestRebaseFormatsAWordThatHasChangedPlaces(t *testing.T) {
 	want := Delta{{Insert: "an "}, {Insert: "purple", Attributes: bold}, {Insert: " "}, {Insert: "orange", Attributes: bold}, {Insert: " sky"}}
 	if got := Compose(theirs, Rebase(base, patch, theirs)); !got.Equal(want) {
 		t.Errorf("got %v", got)
+	}
+}
+
+func TestRestoreFindsOneWordBesideALongPaste(t *testing.T) {
+	paste := ""
+	for i := range 2 * maxDistance {
+		paste += fmt.Sprintf("word%d ", i)
+	}
+	theirs := plain("their shared ending")
+	got := Compose(theirs, Restore(nil, plain("my shared "+paste), theirs, Origins{})).Text()
+	if n := strings.Count(got, "shared"); n != 1 {
+		t.Errorf("the word is there %d times", n)
+	}
+}
+
+func TestRestoreGoesByOriginsWhereTheOrderDiffers(t *testing.T) {
+	const mine, theirs = "at the harbour we waited all night long ", "we waited all night long at the harbour "
+	bold := Attributes{{Type: "bold", Value: "true"}}
+	formatted := Delta{{Insert: theirs[:32]}, {Insert: "harbour", Attributes: bold}, {Insert: " "}}
+	copied := slices.Concat(make([]bool, 25), slices.Repeat([]bool{true}, 15))
+
+	want := Delta{{Insert: "at the "}, {Insert: "harbour", Attributes: bold}, {Insert: mine[14:]}}
+	if got := Compose(formatted, Restore(nil, plain(mine), formatted, Origins{Copied: copied})); !got.Equal(want) {
+		t.Errorf("a copy: got %v", got)
+	}
+	if got := Compose(formatted, Restore(nil, plain(mine), formatted, Origins{})).Text(); got != mine+"at the harbour " {
+		t.Errorf("what somebody else may have typed: got %q", got)
+	}
+	delivered := slices.Repeat([]bool{true}, 15)
+	if got := Restore(nil, plain(mine), formatted, Origins{Delivered: delivered}); len(got) > 0 {
+		t.Errorf("what theirs is known to have had: got %v", got)
+	}
+	// Mine adds nothing here, so to take the copy away would lose it.
+	if got := Restore(plain(mine), plain(mine), formatted, Origins{Copied: copied}); len(got) > 0 {
+		t.Errorf("text of the base: got %v", got)
 	}
 }

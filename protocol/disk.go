@@ -28,6 +28,7 @@ const (
 	partArchive
 	partRows
 	partItem
+	partPast
 )
 
 // disk tracks what a laptop has stored, and what it still has to.
@@ -46,6 +47,8 @@ type disk struct {
 
 	identity, replace bool // what the next write needs
 	copy              []byte
+
+	pasts bool // it holds some
 }
 
 // unsynced is a write that something waits for, and the last action in it.
@@ -72,7 +75,8 @@ func (d *disk) all() Archive {
 
 // Untidy reports whether Tidy would free disk space, or erase deleted text.
 func (l *Laptop) Untidy() bool {
-	return l.state.Ledger.Newest().Index > l.disk.archive.Base || l.disk.grown > 64<<10+2*l.disk.size
+	return l.state.Ledger.Newest().Index > l.disk.archive.Base || l.disk.grown > 64<<10+2*l.disk.size ||
+		l.disk.pasts && l.pasts == nil
 }
 
 // Tidy makes the next write a fresh snapshot that replaces the local log. The host chooses a quiet moment.
@@ -115,12 +119,18 @@ func (l *Laptop) Flush() (Write, bool) {
 	if d.replace {
 		w.Byte(partArchive)
 		d.all().write(&w)
+		for _, p := range l.pasts {
+			w.Byte(partPast)
+			w.Bytes(p.encode())
+		}
+		d.pasts = l.pasts != nil
 	} else if d.flushed < d.rows.Last {
 		w.Byte(partRows)
 		w = Segment{After: d.flushed, Last: d.rows.Last, Data: d.rows.Data[d.offset:]}.Append(w)
 	}
 	for i := from; i < len(l.outbox); {
-		i += l.writeItems(&w, i)
+		w.Byte(partItem)
+		i += writeItems(&w, l.row(l.state.Ledger).Count+uint64(i)+1, l.outbox[i:])
 	}
 	out.Data = w.Sum()
 
@@ -136,18 +146,17 @@ func (l *Laptop) Flush() (Write, bool) {
 	return out, true
 }
 
-// writeItems writes a run of the outbox as one entry, and returns its length.
-func (l *Laptop) writeItems(w *wire.Writer, from int) int {
-	first := &l.outbox[from]
+// writeItems writes the first run of some items as one entry, and returns its length.
+func writeItems(w *wire.Writer, number uint64, items []item) int {
+	first := &items[0]
 	e := Entry{Kind: first.kind, Replica: first.replica, Cut: first.cut, Lost: first.lost, Number: first.remade}
-	for _, it := range l.outbox[from:min(from+1024, len(l.outbox))] {
+	for _, it := range items[:min(1024, len(items))] {
 		if first.kind != Edits || it.kind != Edits || it.replica != first.replica {
 			break
 		}
 		e.Edits = append(e.Edits, it.edit)
 	}
-	w.Byte(partItem)
-	w.Uint(l.row(l.state.Ledger).Count + uint64(from) + 1)
+	w.Uint(number)
 	w.Fixed(first.nonce)
 	e.write(w)
 	return e.items()
@@ -184,19 +193,22 @@ func OpenLaptop(writes [][]byte, o Options) (*Laptop, error) {
 func (l *Laptop) load(writes [][]byte) (err error) {
 	d := &l.disk
 	var items []item
+	var pasts [][]byte
 	var next uint64 // the number after the last item's
 	for _, data := range writes {
 		r := wire.Checked(data)
 		r.Require(r.Byte() == diskVersion)
 		d.grown += len(data)
 		for r.More() {
-			switch r.Upto(partItem) {
+			switch r.Upto(partPast) {
 			case partIdentity:
 				copy(l.key[:], r.Raw(len(l.key)))
 				l.former, l.starts, l.forked, l.leaving = r.Uint(), r.Upto(1<<36), r.Bool(), r.Bool()
 			case partArchive:
 				d.rebase(readArchive(&r))
-				items, d.size, d.grown = nil, len(data), 0
+				items, pasts, d.size, d.grown = nil, nil, len(data), 0
+			case partPast:
+				pasts = append(pasts, r.Bytes())
 			case partRows:
 				s := ReadSegment(&r)
 				r.Require(s.After == d.rows.Last && !s.Packed)
@@ -233,6 +245,9 @@ func (l *Laptop) load(writes [][]byte) (err error) {
 			l.holds = it.cut
 		}
 	}
+	if d.pasts = pasts != nil; l.salvages > 0 {
+		l.pasts = decodePasts(pasts)
+	}
 	l.left = l.leaving && len(l.outbox) == 0
 	return overlay(l.state, l.outbox)
 }
@@ -250,4 +265,37 @@ func readItems(r *wire.Reader) (number uint64, items []item) {
 		items = append(items, it)
 	}
 	return number, items
+}
+
+func (p *past) encode() []byte {
+	var w wire.Writer
+	w.Fixed(p.id)
+	w.Bool(p.diverged)
+	p.own.write(&w)
+	w.Bytes(p.shown.AppendJSON(nil))
+	for i := 0; i < len(p.outbox); {
+		i += writeItems(&w, 0, p.outbox[i:])
+	}
+	return w
+}
+
+// decodePasts returns none unless all are sound. The outbox has all their text, so a salvage can do without them.
+func decodePasts(stored [][]byte) (pasts []*past) {
+	for _, data := range stored {
+		r := &wire.Reader{Rest: data}
+		p := &past{id: r.Fixed(), diverged: r.Bool(), own: readArchive(r)}
+		err := p.shown.UnmarshalJSON(r.Bytes())
+		for r.More() {
+			_, run := readItems(r)
+			p.outbox = append(p.outbox, run...)
+		}
+		if err = cmp.Or(err, r.Err); err == nil {
+			p.logged, err = p.own.At(p.own.Last())
+		}
+		if err != nil {
+			return nil
+		}
+		pasts = append(pasts, p)
+	}
+	return pasts
 }

@@ -112,7 +112,7 @@ type Laptop struct {
 	salvages    int      // and those that start a salvage
 	flights     []flight // oldest first
 
-	pasts []*past // from which the salvages in the outbox were made, unless it has restarted since
+	pasts []*past // from which the salvages in the outbox were made
 	disk  disk
 
 	phase   phase

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"bytes"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -71,6 +73,45 @@ func TestManyRestartsAwayCauseNoSalvage(t *testing.T) {
 		if status := s.bob.Status(); s.bob.adrift || status.Unsaved > 0 || status.Left != leaves {
 			t.Errorf("bob ends with %+v", status)
 		}
+	}
+}
+
+func TestASalvageKeepsItsPastThroughARestart(t *testing.T) {
+	s := newScene(t)
+	s.service.Retire(s.bob.ID())
+	for s.bob.salvages == 0 {
+		s.bob.save()
+		s.bob.link.Send(s.bob.Ask()...)
+		s.bob.deliver()
+	}
+	s.bob.save()
+	before := s.bob.pasts
+	s.bob = s.open(3, s.bob.disk)
+	if after := s.bob.pasts; len(before) != 1 || len(after) != 1 || !bytes.Equal(after[0].encode(), before[0].encode()) ||
+		!after[0].logged.Doc.Delta().Equal(before[0].logged.Doc.Delta()) {
+		t.Fatalf("the pasts were %v, and are %v", before, after)
+	}
+	s.bob.Tidy()
+	if s.ok(s.sync(s.bob)); !s.bob.Untidy() {
+		t.Error("the past, and the deleted text in it, would stay on the disk")
+	}
+	s.bob.Tidy()
+	if s.bob.save(); s.open(4, s.bob.disk).Laptop.disk.pasts {
+		t.Error("the past is still on the disk")
+	}
+}
+
+// A stale hello gives a session another key, so that its pushes leave a gap in somebody else's stream.
+func TestAGapMakesALaptopIntroduceItselfAgain(t *testing.T) {
+	s := newScene(t)
+	s.bob.hello()
+	s.ann.link.Send(s.bob.take()...)
+	s.edit(s.ann)
+	s.down = nil
+	s.sync(s.ann)
+	gap := func(msg []byte) bool { e := DecodeRefusal(msg); return e != nil && e.Code == Gap }
+	if !slices.ContainsFunc(s.down, gap) || !s.ann.Status().Settled {
+		t.Errorf("ann ends with %+v; was there a gap? %v", s.ann.Status(), slices.ContainsFunc(s.down, gap))
 	}
 }
 

@@ -33,7 +33,7 @@ type past struct {
 	diverged bool
 }
 
-// keptPasts bounds the pasts that wait in memory for their salvage to be logged.
+// keptPasts bounds the pasts that wait for their salvage to be logged.
 const keptPasts = 4
 
 // salvage remakes, as new edits on next, all that the laptop shows and the log lacks. It changes nothing else.
@@ -41,7 +41,7 @@ const keptPasts = 4
 // It goes through its own history again, and asks of each edit whether the log has it. Those that it surely lacks are
 // made again as they were, and texts are compared only to find their places. If another laptop is quicker with some
 // of them, it starts again from the same past. Comparing has to say what is missing only where the history does not
-// reach, or after a restart has forgotten that past.
+// reach.
 func (l *Laptop) salvage(next State, answer Archive, byLog bool, v verdict) (s salvage, err error) {
 	s.nonce = l.options.Random()
 	if !v.diverged && !slices.ContainsFunc(l.outbox[v.logged:], func(it item) bool { return it.kind == Edits }) {
@@ -49,8 +49,10 @@ func (l *Laptop) salvage(next State, answer Archive, byLog bool, v verdict) (s s
 	}
 	s.copy = l.state.Doc.Delta()
 	r := &review{next: next, held: next.Ledger.reach(), claimed: next.Ledger.reach(), replica: replicaID(l.id, s.nonce), types: l.options.Types}
-	if !byLog {
-		r.answer = &answer
+	r.recent = answer
+	if byLog {
+		r.recent = l.disk.all()
+		r.recent.Segments = append(r.recent.Segments, answer.Segments...)
 	}
 	now := &past{cmp.Or(l.former, l.id), State{l.state.Ledger, l.state.Doc.Logged()}, l.disk.all(), slices.Clone(l.outbox), s.copy, v.diverged}
 	s.pasts = append(slices.Clone(l.pasts), now)
@@ -88,7 +90,8 @@ const (
 type review struct {
 	changes
 	next    State
-	answer  *Archive // the next log, if it came with a snapshot
+	recent  Archive       // the next log, as far back as it is known here
+	patched []delta.Delta // the parts, as patches
 	replica uint64
 	types   text.Types
 	held    reach        // by the next log, or dealt with by now
@@ -113,6 +116,10 @@ func (r *review) outbox(p *past) {
 			r.remake(mine)
 			r.salvage(it.replica, number, it.remade, it.lost)
 			mine.include(it.lost)
+		case Confirm, Leave:
+			if mine[it.replica] > 0 { // or the claim would fall short of what others have read of this writer's
+				mine.extend(it.replica, number)
+			}
 		case Edits:
 			r.turn(r.fate(p.id, it.replica, number))
 			_ = r.doc.Overlay(it.edit) // if it fails, the last comparison makes up for it
@@ -139,10 +146,9 @@ func (r *review) log(p *past, shared uint64) {
 		return
 	}
 	r.base = new(delta.Delta)
-	if r.answer != nil { // the service's history may reach further back
-		if then, err := r.answer.At(shared); err == nil && p.logged.Ledger.Has(then.Ledger.Position()) {
-			*r.base = then.Doc.Delta()
-		}
+	// The service's history may reach further back.
+	if then, err := r.recent.At(shared); err == nil && p.logged.Ledger.Has(then.Ledger.Position()) {
+		*r.base = then.Doc.Delta()
 	}
 }
 
@@ -177,9 +183,10 @@ func (r *review) remake(mine reach) {
 		base, sure := delta.Compose(r.before, r.undo[doubtful]), delta.Compose(r.before, r.undo[missing])
 		var guess delta.Delta
 		if r.base != nil {
-			guess = delta.Restore(*r.base, delta.Compose(r.before, r.undo[present]), onto)
+			origins := delta.Origins{Delivered: r.delivered(mine), Copied: r.copies(mine)}
+			guess = delta.Restore(*r.base, delta.Compose(r.before, r.undo[present]), onto, origins)
 		} else if !base.Equal(sure) {
-			guess = delta.Restore(base, sure, onto)
+			guess = delta.Restore(base, sure, onto, delta.Origins{Copied: r.copies(mine)})
 		}
 		mine[guesses] = 0
 		if len(guess) > 0 {
@@ -190,6 +197,7 @@ func (r *review) remake(mine reach) {
 		r.err = cmp.Or(r.err, err)
 		if len(edits) > 0 {
 			r.parts = append(r.parts, remake{r.claimed.claim(mine), edits})
+			r.patched = append(r.patched, patch)
 		}
 	}
 	r.held.claim(mine)

@@ -1,6 +1,7 @@
 package text
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -15,6 +16,17 @@ func (d *Doc) Text() string {
 
 // Delta returns the visible text with its formatting, equal neighbours joined.
 func (d *Doc) Delta() delta.Delta { return d.Range(0, d.Len()) }
+
+// Writers yields the visible text in runs: the replica that typed each, or 0 if a cut has forgotten that, and its length.
+func (d *Doc) Writers() iter.Seq2[uint64, int] {
+	return func(yield func(uint64, int) bool) {
+		for r := range d.all() {
+			if r.visible() && !yield(r.stamp.Replica, int(r.n)) {
+				return
+			}
+		}
+	}
+}
 
 // Range is Delta for the n characters from position at, or as many of them as there are.
 func (d *Doc) Range(at, n int) delta.Delta {

@@ -17,6 +17,10 @@ var onceFailed = []uint64{
 	5084,                                                                      // a repeated hello
 	10091,                                                                     // an idle manuscript's file has gone back
 	30, 70, 82, 94, 165, 189, 358, 478, 1690, 8002, 8746, 11122, 12356, 15464, // salvages that double or lose a word
+	37378, 48790, 49667, 54071, 54622, 76270, 78850, // a word beside a long paste is doubled
+	25211,                      // a restart during a contested salvage
+	54215, 73654, 91546, 39538, // two salvages put words in different orders
+	31487, // an overtaken salvage forgets its base
 }
 
 func TestSeedsThatOnceFailed(t *testing.T) {

@@ -38,6 +38,8 @@ const (
 
 var disasters = []Disaster{None, None, None, None, None, None, Retirement, OldDisk, Clone, Deletion, Restore, OldLog}
 
+func disasterOf(seed uint64) Disaster { return disasters[seed%uint64(len(disasters))] }
+
 // A Plant is a bug in a simulated host, for showing that the checks would notice it.
 type Plant string
 
@@ -99,7 +101,7 @@ func Run(seed uint64, o Options) Result {
 func newWorld(seed uint64, o Options) *world {
 	return &world{
 		Options: o, Rand: rand.New(rand.NewPCG(seed, 0x57e7)), hash: xxhash.New(), paths: map[string]int{},
-		disaster: disasters[seed%uint64(len(disasters))],
+		disaster: disasterOf(seed),
 	}
 }
 

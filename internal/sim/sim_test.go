@@ -18,6 +18,7 @@ import (
 var (
 	seeds = flag.Uint64("seeds", 600, "how many seeds to run")
 	from  = flag.Uint64("from", 1, "the first of them")
+	back  = flag.Bool("rollbacks", false, "run only those of them in which the store goes back in time")
 	seed  = flag.Uint64("seed", 0, "the seed that TestSeed traces")
 )
 
@@ -48,6 +49,9 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < n; i = next.Add(1) - 1 {
+				if d := disasterOf(*from + i); *back && d != Restore && d != OldLog {
+					continue
+				}
 				r := Run(*from+i, Options{})
 				if r.Err != nil {
 					t.Errorf("seed %d (%s): %v", *from+i, r.Disaster, r.Err)
@@ -67,7 +71,7 @@ func TestSeeds(t *testing.T) {
 		t.Logf("%10d %s", paths[path], path)
 	}
 	for _, path := range rare {
-		if paths[path] == 0 && n >= 600 {
+		if paths[path] == 0 && n >= 600 && !*back {
 			t.Errorf("this never happened: %s", path)
 		}
 	}
