@@ -67,17 +67,22 @@ func (w *world) checkPatch(d *device, patch delta.Delta) {
 		if w.deleted[letter] || strings.ContainsRune(after, letter) {
 			continue
 		}
-		// A salvage may move a letter, by deleting it and typing it again, so then it need only be back by the end.
-		if w.missing[letter] = true; !w.disaster {
+		// A salvage may move a letter, by deleting it and typing it again, so then it need only be back after the step.
+		if d.missing = append(d.missing, letter); !w.disaster {
 			w.fail(fmt.Errorf("%s has dropped %q, which nobody deleted: %q became %q", d.name, letter, before.Text(), after))
 		}
 	}
 }
 
-// found notes that the letters of a text are not missing.
-func (w *world) found(doc delta.Delta) {
-	for _, letter := range doc.Text() {
-		delete(w.missing, letter)
+// checkMoves checks that the letters which a laptop has stopped showing are back.
+func (w *world) checkMoves() {
+	for _, d := range w.devices {
+		for _, letter := range d.missing {
+			if !w.deleted[letter] && !strings.ContainsRune(d.patched.Text(), letter) {
+				w.fail(fmt.Errorf("%s has dropped %q, which nobody deleted, and shows %s", d.name, letter, markUp(d.patched)))
+			}
+		}
+		d.missing = nil
 	}
 }
 
@@ -208,12 +213,6 @@ func (w *world) settle() error {
 		}
 		if !w.disaster && d.logged != len(d.wrote) {
 			err = errors.Join(err, fmt.Errorf("%s made %d edits, but the log has %d", d.name, len(d.wrote), d.logged))
-		}
-	}
-	w.found(spec.Read())
-	for letter := range w.missing {
-		if !w.deleted[letter] {
-			err = errors.Join(err, fmt.Errorf("text is dropped: nobody deleted %q, but %s lacks it", letter, markUp(spec.Read())))
 		}
 	}
 	if invalid := spec.Invalid(); len(invalid) > 0 && !w.forged {

@@ -64,7 +64,6 @@ type world struct {
 	logs    map[uint64][]loggedLine // as each earlier term left it
 	typed   []text.Stamp            // every character, logged or not
 	deleted map[rune]bool           // letters that somebody meant to delete
-	missing map[rune]bool           // others that a laptop stopped showing
 	forged  bool                    // a hostile laptop may have deleted any
 
 	disaster bool // something has happened that calls for salvage
@@ -93,6 +92,7 @@ type device struct {
 	actions []int         // len(wrote) after each action of this run, from action 0
 	logged  int           // how many of them the log has
 	patched delta.Delta   // the sum of the patches that it gave
+	missing []rune        // letters that they have taken away in this step
 	leaving bool
 	hostile bool // it forges edits, and takes no other step
 }
@@ -101,7 +101,7 @@ func newWorld(policy text.Policy) *world {
 	m, err := newManuscript(script.DefaultDoc, policy, rand.New(rand.NewPCG(1, 2)).Uint64)
 	w := &world{
 		manuscript: m, policy: policy, err: err, devices: map[string]*device{}, seen: coverage{},
-		logs: map[uint64][]loggedLine{}, deleted: map[rune]bool{}, missing: map[rune]bool{},
+		logs: map[uint64][]loggedLine{}, deleted: map[rune]bool{},
 	}
 	m.onLine, m.onMessage = w.checkLogged, w.overhear
 	return w
@@ -143,6 +143,7 @@ func (w *world) take(steps ...step) (err error) {
 			w.fail(w.laptopStep(d, s))
 		}
 		w.checkNotices()
+		w.checkMoves()
 	}
 	return w.err
 }
@@ -165,7 +166,6 @@ func (w *world) serviceStep(s step) (err error) {
 		w.backup.log = w.log
 	case "rollback":
 		w.disaster = true
-		w.found(w.replayAt(w.service.Ledger().Position()).Read())
 		return w.restartService(w.backup.archive, w.backup.log)
 	case "retire":
 		if d := w.devices[s.word(0)]; d != nil {
@@ -293,7 +293,6 @@ func (w *world) diskStep(d *device, s step) error {
 		d.backup = slices.Clone(d.disk)
 	case "restore":
 		if d.backup != nil {
-			w.found(d.patched)
 			w.disaster, d.disk = true, slices.Clone(d.backup)
 			return w.boot(d)
 		}

@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/protocol"
 	"github.com/stetsync/stet/text"
 )
@@ -17,6 +18,7 @@ type account struct {
 
 	at        protocol.Position
 	following bool
+	shown     delta.Delta // when it was last judged, if it was not following
 }
 
 // An action is one call that made edits.
@@ -159,9 +161,7 @@ func (c *book) log() *entry {
 // judge follows every step of the laptop's.
 func (c *book) judge() {
 	w, h, status := c.laptop.w, c.history, c.Status()
-	if status.Following && !c.following && c.maySalvage() && c.missing() != nil {
-		c.forgive() // a salvage that changes nothing gives no notice
-	}
+	c.checkSilentSalvage(status.Following)
 	for ; c.acknowledged < int(status.Acknowledged); c.acknowledged++ {
 		a := c.actions[c.acknowledged]
 		c.owed = append(c.owed, a.edits...)
@@ -185,6 +185,22 @@ func (c *book) judge() {
 	}
 	if status.Left {
 		c.forget()
+	}
+}
+
+// checkSilentSalvage lets edits go without a notice only if the log has come to read just as the laptop did.
+func (c *book) checkSilentSalvage(following bool) {
+	if !c.following && (following || c.Ledger().Position() != c.at) && c.maySalvage() && c.missing() != nil {
+		for e := c.log(); !c.history.read(e, nil).Equal(c.shown); {
+			if e = e.parent; e == nil {
+				c.laptop.w.fail("%v has dropped an edit in silence:%s", c, describeEdits([]text.Edit{c.missing().Edit}))
+			}
+		}
+		c.laptop.w.count(c.laptop.machine, "a salvage changes nothing")
+		c.forgive()
+	}
+	if c.shown = nil; !following {
+		c.shown = c.Doc().Delta()
 	}
 }
 
