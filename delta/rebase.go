@@ -125,12 +125,6 @@ func (s *splicer) delete() {
 	s.at, s.spliced = s.at+1, true
 }
 
-// Origins is what is known of where characters came from. The lists go by position, and may be nil.
-type Origins struct {
-	Delivered []bool // of mine: theirs has had it, so it is never added
-	Copied    []bool // of theirs: it is a copy from an earlier version of mine, so it moves to where mine has it
-}
-
 // Restore returns a patch to theirs that remakes what turned base into mine, when theirs probably has some of that
 // already. So unlike Merge it looks everywhere in theirs for what mine has added. With an empty base it removes nothing.
 //
@@ -140,17 +134,15 @@ func Restore(base, mine, theirs Delta, origins Origins) Delta {
 	b, m := flatten(base), flatten(mine)
 	var changes Builder
 	old := make([]bool, len(m.text))
-	around(gap{0, len(b.text), 0, len(m.text)}, withOwnSpaces(b.text, m.text, trusted(b.text, m.text, matchWords(b.text, m.text))), func(g gap, kept match) {
+	kept := withOwnSpaces(b.text, m.text, trusted(b.text, m.text, matchWords(b.text, m.text)))
+	around(gap{0, len(b.text), 0, len(m.text)}, kept, func(g gap, same match) {
 		changes.Delete(g.a1 - g.a0)
-		for i := range kept.n {
-			changes.Retain(1, b.format[kept.a+i].Diff(*m.format[kept.b+i]))
-			old[kept.b+i] = true
+		for i := range same.n {
+			changes.Retain(1, b.format[same.a+i].Diff(*m.format[same.b+i]))
+			old[same.b+i] = true
 		}
 	})
-	had := slices.Clone(old)
-	for i := range min(len(had), len(origins.Delivered)) {
-		had[i] = had[i] || origins.Delivered[i]
-	}
+	had := withDelivered(b.text, m.text, kept, old, origins.Delivered)
 	first := takeMisplaced(m, flatten(theirs), had, origins.Copied)
 	first = Compose(first, rebase(base, changes.Delta(), Compose(theirs, first), false))
 

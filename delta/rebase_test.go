@@ -54,6 +54,13 @@ func TestRebaseFormatsAWordThatHasChangedPlaces(t *testing.T) {
 	}
 }
 
+func TestRestoreKeepsWhatIsLeftOfADeliveredWord(t *testing.T) {
+	base, origins := plain("the cats"), Origins{Delivered: slices.Repeat([]bool{true}, 7)}
+	if got := Compose(base, Restore(base, plain("the cat"), base, origins)).Text(); got != "the cat" {
+		t.Errorf("got %q", got)
+	}
+}
+
 func TestRestoreFindsOneWordBesideALongPaste(t *testing.T) {
 	paste := ""
 	for i := range 2 * maxDistance {
@@ -79,7 +86,7 @@ func TestRestoreGoesByOriginsWhereTheOrderDiffers(t *testing.T) {
 	if got := Compose(formatted, Restore(nil, plain(mine), formatted, Origins{})).Text(); got != mine+"at the harbour " {
 		t.Errorf("what somebody else may have typed: got %q", got)
 	}
-	delivered := slices.Repeat([]bool{true}, 15)
+	delivered := slices.Concat(slices.Repeat([]bool{true}, 15), make([]bool, 25))
 	if got := Restore(nil, plain(mine), formatted, Origins{Delivered: delivered}); len(got) > 0 {
 		t.Errorf("what theirs is known to have had: got %v", got)
 	}

@@ -2,24 +2,38 @@ package protocol
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/text"
 )
 
 // Two salvages may put the same passages in different orders, and texts alone cannot tell that from two writers using
 // the same words. So a salvage that has to compare texts first finds out what it can of where they came from.
 
-// delivered returns, for each character of the text that is to be compared, whether the next log surely has had it: the
-// text remembers its writer, and that log holds all that the given reach does of that writer's.
-func (r *review) delivered(mine reach) []bool {
+// deliveries returns the writers of whom the next log holds all that mine does, each with its laptop's last stamp in
+// the base.
+func (r *review) deliveries(mine, base *Ledger) map[uint64]text.Stamp {
+	after, read := map[uint64]text.Stamp{}, mine.reach()
+	for _, m := range mine.Members {
+		for _, w := range m.writers {
+			if r.held[w.replica] >= read[w.replica] {
+				after[w.replica] = base.member(m.ID).Last
+			}
+		}
+	}
+	return after
+}
+
+// delivered returns, for each character of the text that is to be compared, whether it is one of those deliveries. The
+// text remembers who typed it while that laptop holds its pin, as one does that has not heard that its edit was saved.
+func (r *review) delivered() []bool {
 	var b delta.Builder
-	for writer, n := range r.doc.Writers() {
+	for s := range r.doc.Stamps() {
 		var label delta.Attributes
-		if writer != 0 && mine[writer] > 0 && r.held[writer] >= mine[writer] {
+		if last, ok := r.after[s.Replica]; ok && (s.Cut > last.Cut || s.Cut == last.Cut && s.Tick > last.Tick) {
 			label = labelled
 		}
-		b.Insert(strings.Repeat(" ", n), label)
+		b.Insert(" ", label)
 	}
 	return labels(delta.Compose(b.Delta(), relabel(r.undo[present], nil)))
 }

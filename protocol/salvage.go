@@ -94,9 +94,10 @@ type review struct {
 	patched []delta.Delta // the parts, as patches
 	replica uint64
 	types   text.Types
-	held    reach        // by the next log, or dealt with by now
-	claimed reach        // by the next log, or by the parts
-	base    *delta.Delta // if set, all that is not in it is in doubt
+	held    reach                 // by the next log, or dealt with by now
+	claimed reach                 // by the next log, or by the parts
+	base    *delta.Delta          // if set, all that is not in it is in doubt
+	after   map[uint64]text.Stamp // but for these writers' text after these stamps
 	parts   []remake
 	err     error
 
@@ -145,10 +146,10 @@ func (r *review) log(p *past, shared uint64) {
 	if from == shared {
 		return
 	}
-	r.base = new(delta.Delta)
+	r.base, r.after = new(delta.Delta), r.deliveries(p.logged.Ledger, NewLedger())
 	// The service's history may reach further back.
 	if then, err := r.recent.At(shared); err == nil && p.logged.Ledger.Has(then.Ledger.Position()) {
-		*r.base = then.Doc.Delta()
+		*r.base, r.after = then.Doc.Delta(), r.deliveries(p.logged.Ledger, then.Ledger)
 	}
 }
 
@@ -183,7 +184,7 @@ func (r *review) remake(mine reach) {
 		base, sure := delta.Compose(r.before, r.undo[doubtful]), delta.Compose(r.before, r.undo[missing])
 		var guess delta.Delta
 		if r.base != nil {
-			origins := delta.Origins{Delivered: r.delivered(mine), Copied: r.copies(mine)}
+			origins := delta.Origins{Delivered: r.delivered(), Copied: r.copies(mine)}
 			guess = delta.Restore(*r.base, delta.Compose(r.before, r.undo[present]), onto, origins)
 		} else if !base.Equal(sure) {
 			guess = delta.Restore(base, sure, onto, delta.Origins{Copied: r.copies(mine)})

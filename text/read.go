@@ -17,12 +17,14 @@ func (d *Doc) Text() string {
 // Delta returns the visible text with its formatting, equal neighbours joined.
 func (d *Doc) Delta() delta.Delta { return d.Range(0, d.Len()) }
 
-// Writers yields the visible text in runs: the replica that typed each, or 0 if a cut has forgotten that, and its length.
-func (d *Doc) Writers() iter.Seq2[uint64, int] {
-	return func(yield func(uint64, int) bool) {
+// Stamps yields the stamp of each visible character. Where a cut has forgotten it, its Tick and Replica are 0.
+func (d *Doc) Stamps() iter.Seq[Stamp] {
+	return func(yield func(Stamp) bool) {
 		for r := range d.all() {
-			if r.visible() && !yield(r.stamp.Replica, int(r.n)) {
-				return
+			for i := uint32(0); i < r.n && r.visible(); i++ {
+				if !yield(r.stampAt(i)) {
+					return
+				}
 			}
 		}
 	}

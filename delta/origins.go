@@ -5,6 +5,55 @@ import (
 	"unicode"
 )
 
+// Origins is what is known of where characters came from. The lists go by position, and may be nil.
+type Origins struct {
+	Delivered []bool // of mine: it is newer than base, but theirs has had it, so it is not added
+	Copied    []bool // of theirs: it is a copy from an earlier version of mine, so it moves to where mine has it
+}
+
+// withDelivered adds to the old characters of mine the words that are wholly delivered. It leaves out any that may be
+// what is left of a deleted word of base, since theirs is about to lose that one.
+func withDelivered(base, mine []rune, kept []match, old, delivered []bool) []bool {
+	if len(delivered) != len(mine) {
+		return old
+	}
+	had, all := slices.Clone(old), gap{0, len(base), 0, len(mine)}
+	deleted := map[string]bool{}
+	around(all, kept, func(g gap, _ match) {
+		for _, w := range wordsOf(base[g.a0:g.a1]) {
+			deleted[w] = true
+		}
+	})
+	around(all, kept, func(g gap, _ match) {
+		near := wordsOf(base[g.a0:g.a1])
+		for i, j := g.b0, g.b0; i < g.b1 && len(near) <= maxDistance; i = j {
+			for j++; j < g.b1 && splitsWord(mine, j); {
+				j++
+			}
+			word := mine[i:j]
+			for j < g.b1 && mine[j] == ' ' {
+				j++
+			}
+			if slices.Contains(delivered[i:j], false) || deleted[string(word)] ||
+				slices.ContainsFunc(near, func(w string) bool { return isLeftOf(word, w) }) {
+				continue
+			}
+			copy(had[i:j], delivered[i:j])
+		}
+	})
+	return had
+}
+
+// isLeftOf reports whether deleting letters can turn a word into rest.
+func isLeftOf(rest []rune, word string) bool {
+	for _, r := range word {
+		if len(rest) > 0 && rest[0] == r {
+			rest = rest[1:]
+		}
+	}
+	return len(rest) == 0
+}
+
 // takeMisplaced returns a patch that deletes the copies in theirs which mine has added in another place. It gives their
 // formats to mine.
 func takeMisplaced(mine, theirs flat, old, copied []bool) Delta {
