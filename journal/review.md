@@ -31,13 +31,14 @@ The limit on size needed a number that the ledger lacked. The snapshot's stored 
 letter compresses to nothing, and a number in the owner's memory is lost at each takeover. So the Seal carries the
 text's uncompressed weight.
 
+**A forged salvage took another laptop's unsent edits out of the text.** A writer logged a Salvage that claimed the
+victim's replica id, and the victim believed that its edits had been brought back. The owner cannot tell a true claim
+from a false one. So the ledger now keeps a running sum of each writer's edits, a claim carries it, and the victim checks
+it against its own outbox (`TestAFalseClaimTakesNoEditAway`). A hash of the last item alone would not do, since one
+keystroke can be guessed. Without the right sum the victim compares texts, and remakes what is missing.
+
 ## Not fixed
 
-- **A forged salvage takes another laptop's unsent edits out of the text.** A writer logs a Salvage that claims the
-  victim's replica id, which is in the log. The victim believes that its edits were brought back, drops those of that
-  run, and reports them saved. It does keep a copy and tell its user. This was reproduced. The same writer could
-  delete those edits when they arrived, but this way no co-editor ever sees them. The owner cannot tell a true claim
-  from a false one; a claim could carry a hash of its last item, for the victim to check.
 - **Marks that all overlap make a cut quadratic.** 2,000, 4,000 and 8,000 nested comments (47, 99 and 203 kB of pushes)
   took 0.35, 1.3 and 4.4 s to cut, allocating 30, 82 and 246 MB. The limit on weight does not stop this. While such a
   cut computes, it holds one of the server's cores for cuts, and its partition's log may not be trimmed.

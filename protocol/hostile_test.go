@@ -3,6 +3,7 @@ package protocol
 import (
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -75,7 +76,7 @@ func TestOneTakeHandlesFewOfASessionsMessages(t *testing.T) {
 }
 
 func TestWhateverIsPackedCanBeRead(t *testing.T) {
-	e := Entry{Kind: Salvage, Replica: 1, Lost: slices.Repeat([]Stretch{{1 << 63, 1 << 63, 1 << 63}}, keptStretches)}
+	e := Entry{Kind: Salvage, Replica: 1, Lost: slices.Repeat([]Stretch{{1 << 63, 1 << 63, 1 << 63, 1 << 31}}, keptStretches)}
 	var s Segment
 	for ; len(s.Data) <= packedHeads; s.Last++ {
 		e.write((*wire.Writer)(&s.Data))
@@ -128,5 +129,50 @@ func TestOneTakeChecksOneOfASessionsSalvages(t *testing.T) {
 	}
 	if taken := owner.Take(math.MaxInt32, 0); taken.Last-taken.After != 1 {
 		t.Errorf("%d were checked, each against the whole ledger", taken.Last-taken.After)
+	}
+}
+
+func TestAFalseClaimTakesNoEditAway(t *testing.T) {
+	for _, beyond := range []uint64{1, 2, 1 << 40} {
+		s := newScene(t)
+		s.sync(s.bob)
+		want := s.bob.Doc().Text()
+		for round := range 2 * keptPasts { // each time before the salvage from the time before is logged
+			for _, word := range []string{"first", "second"} {
+				word += strconv.Itoa(round) + " "
+				_, err := s.bob.Insert(0, word)
+				s.ok(err)
+				want = word + want
+			}
+			s.bob.save()
+			s.sync(s.ann)
+			count := s.bob.row(s.bob.Ledger()).Count
+			claim := Stretch{Of: s.bob.replica, After: count, Last: count + uint64(len(s.bob.outbox)) - 2 + beyond}
+			s.ann.queue(item{kind: Salvage, lost: []Stretch{claim}})
+			s.sync(s.ann)
+			s.bob.link.Send(s.bob.Ask()...)
+			s.bob.deliver()
+			if s.bob.salvages == 0 {
+				t.Fatalf("round %d: bob has remade nothing, and shows %.100q", round, s.bob.Doc().Text())
+			}
+		}
+		s.sync(s.bob)
+		s.sync(s.ann)
+		got := s.ann.Doc().Text()
+		for _, word := range strings.Fields(want)[:4*keptPasts] {
+			if n := strings.Count(got, word); n != 1 {
+				t.Errorf("%s is there %d times in %.200q", word, n, got)
+			}
+		}
+	}
+}
+
+func TestATrueClaimIsBelieved(t *testing.T) {
+	s := newScene(t)
+	twin := s.open(3, s.bob.disk)
+	s.service.Retire(s.bob.ID())
+	s.sync(s.bob)
+	if got := proven(s.bob.Ledger(), []*past{{id: twin.id, logged: twin.state, outbox: twin.outbox}}); !got.overlaps(twin.outbox, twin.row(twin.Ledger()).Count) {
+		t.Errorf("nothing of the twin's outbox is proven: %v", got)
 	}
 }

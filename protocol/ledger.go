@@ -61,8 +61,11 @@ type Member struct {
 	tallies []tally  // its count at each cut since the one that it holds, where that had changed
 }
 
-// A writer is one run of a laptop's program: a replica id, and the first number in the stream that it wrote.
-type writer struct{ replica, first uint64 }
+// A writer is one run of a laptop's program.
+type writer struct {
+	replica, first uint64 // its id, and the first number in the stream that it wrote
+	sum            uint32 // of its edits; see addToSum
+}
 
 type tally struct {
 	cut   uint32
@@ -248,9 +251,12 @@ func (l *Ledger) grant(member int, time uint64) {
 func (l *Ledger) stream(e *Entry) {
 	m := &l.Members[e.Member]
 	if m.writer(m.Count) != e.Replica {
-		m.writers = lastOf(append(m.writers, writer{e.Replica, m.Count + 1}), keptWriters)
+		m.writers = lastOf(append(m.writers, writer{replica: e.Replica, first: m.Count + 1}), keptWriters)
 	}
 	m.Count += uint64(e.items())
+	if n := len(m.writers); n > 0 && len(e.Edits) > 0 {
+		m.writers[n-1].sum = addToSum(m.writers[n-1].sum, e.Edits...)
+	}
 	switch e.Kind {
 	case Confirm:
 		m.Held = e.Cut
@@ -387,7 +393,7 @@ func (l *Ledger) Encode() []byte {
 		put(uint64(m.Held+1), uint64(m.Granted+1), m.Seen, m.Count, uint64(m.Last.Cut), uint64(m.Last.Tick), m.ask)
 		w.Int(len(m.writers))
 		for _, writer := range m.writers {
-			put(writer.replica, writer.first)
+			put(writer.replica, writer.first, uint64(writer.sum))
 		}
 		w.Int(len(m.tallies))
 		for _, t := range m.tallies {
@@ -414,7 +420,7 @@ func DecodeLedger(b []byte) (*Ledger, error) {
 		return Member{
 			ID: r.Fixed(), Name: r.Text(), Held: r.Uint32() - 1, Granted: r.Uint32() - 1, Seen: r.Uint(), Count: r.Uint(),
 			Last: text.Stamp{Cut: r.Uint32(), Tick: r.Uint32()}, ask: r.Uint(),
-			writers: wire.List(r, func() writer { return writer{r.Uint(), r.Uint()} }),
+			writers: wire.List(r, func() writer { return writer{r.Uint(), r.Uint(), r.Uint32()} }),
 			tallies: wire.List(r, func() tally { return tally{r.Uint32(), r.Uint()} }),
 		}
 	})

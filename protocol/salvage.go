@@ -62,15 +62,17 @@ func (l *Laptop) salvage(next State, answer Archive, byLog bool, v verdict) (s s
 			r.remake(p.logged.Ledger.reach())
 		}
 	}
+	r.proven, r.partial = proven(next.Ledger, s.pasts), len(l.pasts) == 0 || len(l.pasts) == keptPasts
 	var before int
 	for _, p := range s.pasts {
 		before = len(r.parts)
 		r.outbox(p)
 	}
+	s.parts = r.parts
+	s.prove(s.pasts)
 	if len(r.parts) == before && !now.diverged || len(s.pasts) > keptPasts {
 		s.pasts = l.pasts
 	}
-	s.parts = r.parts
 	if r.err != nil {
 		return s, fmt.Errorf("salvaging: %w", r.err)
 	}
@@ -96,6 +98,8 @@ type review struct {
 	types   text.Types
 	held    reach                 // by the next log, or dealt with by now
 	claimed reach                 // by the next log, or by the parts
+	proven  reach                 // if set, what is held beyond this is only said to be
+	partial bool                  // the pasts may not have all that the salvages in the outboxes were made from
 	base    *delta.Delta          // if set, all that is not in it is in doubt
 	after   map[uint64]text.Stamp // but for these writers' text after these stamps
 	parts   []remake
@@ -211,13 +215,17 @@ func (r *review) remake(mine reach) {
 func (r *review) salvage(replica, number, edits uint64, lost []Stretch) {
 	r.remade, r.remaker, r.remadeFate = edits, replica, doubtful
 	switch {
-	case r.held[replica] >= number: // the log has its start, so its claim says nothing about the rest
+	case r.holds(replica, number): // the log has its start, so its claim says nothing about the rest
 		r.remadeFate = missing
-	case r.held.covers(lost):
+	case r.held.covers(lost) && !r.partial:
 		r.remadeFate = present
 	case !r.held.touches(lost):
 		r.remadeFate = missing
 	}
+}
+
+func (r *review) holds(replica, number uint64) bool {
+	return r.held[replica] >= number && (r.proven == nil || r.proven[replica] >= number)
 }
 
 func (r *review) fate(laptop, replica, number uint64) fate {
@@ -226,8 +234,11 @@ func (r *review) fate(laptop, replica, number uint64) fate {
 		r.remade--
 		f = r.remadeFate
 	}
-	if r.held[replica] >= number {
+	if r.holds(replica, number) {
 		return present
+	}
+	if r.held[replica] >= number { // the claim is false, or is that of a twin which had gone further
+		return min(f, doubtful)
 	}
 	// The ledger remembers only so many writers, and so many laptops that have gone.
 	m := r.next.Ledger.member(laptop)

@@ -12,6 +12,7 @@ import (
 type Stretch struct {
 	Of          uint64 // the term, or the writer's replica id
 	After, Last uint64
+	Proof       uint32 // of a writer's: the sum of its edits up to Last, which only those who have seen them know
 }
 
 // guesses stands for the salvages that went by comparing texts. Each claims the next one, so no two are made at once.
@@ -26,11 +27,12 @@ func writeStretches(w *wire.Writer, list []Stretch) {
 		w.Uint(s.Of)
 		w.Uint(s.After)
 		w.Uint(s.Last)
+		w.Uint(uint64(s.Proof))
 	}
 }
 
 func readStretches(r *wire.Reader) []Stretch {
-	list := wire.List(r, func() Stretch { return Stretch{r.Uint(), r.Uint(), r.Uint()} })
+	list := wire.List(r, func() Stretch { return Stretch{r.Uint(), r.Uint(), r.Uint(), r.Uint32()} })
 	r.Require(len(list) <= keptStretches)
 	return list
 }
@@ -56,22 +58,28 @@ func (l *Ledger) reach() reach {
 		r.extend(t.Term, last)
 	}
 	delete(r, 0)
+	r.include(l.writers())
+	r.include(l.restored)
+	return r
+}
+
+// writers returns the stretch of each writer that the ledger remembers.
+func (l *Ledger) writers() (list []Stretch) {
 	for i := range l.Members {
 		last := l.Members[i].Count
 		for _, w := range slices.Backward(l.Members[i].writers) {
-			r.extend(w.replica, last)
+			list = append(list, Stretch{w.replica, w.first - 1, last, w.sum})
 			last = w.first - 1
 		}
 	}
-	r.include(l.restored)
-	return r
+	return list
 }
 
 // claim adds another reach, and returns the stretches that this adds. Any over the limit are left out.
 func (r reach) claim(more reach) (added []Stretch) {
 	for _, of := range slices.Sorted(maps.Keys(more)) {
 		if more[of] > r[of] && len(added) < keptStretches {
-			added = append(added, Stretch{of, r[of], more[of]})
+			added = append(added, Stretch{Of: of, After: r[of], Last: more[of]})
 			r[of] = more[of]
 		}
 	}

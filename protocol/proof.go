@@ -1,0 +1,90 @@
+package protocol
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/stetsync/stet/internal/wire"
+	"github.com/stetsync/stet/text"
+)
+
+// Any writer can claim to have salvaged another's edits, and an owner cannot tell whether it has. So a laptop gives up
+// an unsent edit only for a claim which proves that the claimant has seen it.
+
+// addToSum continues the sum of a writer's edits, which starts at 0.
+func addToSum(sum uint32, edits ...text.Edit) uint32 {
+	w := make(wire.Writer, 0, 64)
+	for i := range edits {
+		w = w[:0]
+		w.Uint(uint64(sum))
+		writeEdit(&w, &edits[i], text.Stamp{})
+		sum = uint32(xxhash.Sum64(w))
+	}
+	return sum
+}
+
+// proofs holds the sums of writers' edits, by replica id and number.
+type proofs map[[2]uint64]uint32
+
+func (p proofs) include(list []Stretch) {
+	for _, s := range list {
+		p[[2]uint64{s.Of, s.Last}] = s.Proof
+	}
+}
+
+// unsent returns the sum at each item of the outbox.
+func (p *past) unsent() (list []Stretch) {
+	m := p.logged.Ledger.member(p.id)
+	var last writer
+	if n := len(m.writers); n > 0 {
+		last = m.writers[n-1]
+	}
+	for i, it := range p.outbox {
+		if it.replica != last.replica {
+			last = writer{replica: it.replica}
+		}
+		if it.kind == Edits {
+			last.sum = addToSum(last.sum, it.edit)
+		}
+		list = append(list, Stretch{Of: it.replica, Last: m.Count + uint64(i) + 1, Proof: last.sum})
+	}
+	return list
+}
+
+// proven returns how far others are known to have had the outboxes of some pasts: it was logged, or claimed with a proof.
+func proven(next *Ledger, pasts []*past) reach {
+	ledgers, sums, r := []*Ledger{next}, proofs{}, reach{}
+	for _, p := range pasts {
+		ledgers = append(ledgers, p.logged.Ledger)
+		sums.include(p.unsent())
+	}
+	for _, l := range ledgers {
+		r.include(l.writers())
+		for _, s := range l.restored {
+			if sum, ok := sums[[2]uint64{s.Of, s.Last}]; ok && sum == s.Proof {
+				r.extend(s.Of, s.Last)
+			}
+		}
+	}
+	return r
+}
+
+// prove adds to each claim of a salvage its proof, from the pasts that it was made of.
+func (s *salvage) prove(pasts []*past) {
+	sums := proofs{}
+	for _, p := range pasts {
+		sums.include(p.logged.Ledger.restored)
+		for i := range p.outbox {
+			sums.include(p.outbox[i].lost)
+		}
+	}
+	for _, p := range pasts {
+		sums.include(slices.Concat(p.logged.Ledger.writers(), p.unsent()))
+	}
+	for _, part := range s.parts {
+		for i, claim := range part.lost {
+			part.lost[i].Proof = sums[[2]uint64{claim.Of, claim.Last}]
+		}
+	}
+}
