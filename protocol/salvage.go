@@ -219,6 +219,8 @@ func (r *review) salvage(replica, number, edits uint64, lost []Stretch) {
 		r.remadeFate = missing
 	case r.held.covers(lost) && !r.partial:
 		r.remadeFate = present
+	case slices.ContainsFunc(lost, func(s Stretch) bool { return s.Of == guesses }):
+		// It may have brought back any text at all, whatever else it claims.
 	case !r.held.touches(lost):
 		r.remadeFate = missing
 	}

@@ -21,6 +21,7 @@ var onceFailed = []uint64{
 	25211,                      // a restart during a contested salvage
 	54215, 73654, 91546, 39538, // two salvages put words in different orders
 	31487, // an overtaken salvage forgets its base
+	61354, // a salvage that compared texts is taken to hold only what it claims
 }
 
 func TestSeedsThatOnceFailed(t *testing.T) {
