@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -34,6 +35,7 @@ type Disk struct {
 	dbMu           sync.Mutex // guards the next group, and every log
 	db             *db        // nil once closed
 	laptops        map[string]bool
+	pace           time.Duration // see SetPace
 	tails          map[*log]bool // those with writes that are only in the journal
 	forgotten      int64         // the journal's last id that has been deleted
 	scrubAt        time.Duration // or 0
@@ -76,6 +78,13 @@ func openDisk(dir, vfs string) (*Disk, error) {
 	d.tails, d.chores = map[*log]bool{}, time.AfterFunc(math.MaxInt64, func() { _ = d.use(d.doChores) })
 	go d.run()
 	return d, nil
+}
+
+// SetPace sets the least time from one commit to the next. An edit may wait that much longer to be acknowledged. The
+// default, 0, suits one Disk on a device: no wait for one laptop, and up to 4 ms for many. Many Disks on one device need
+// more, or together they ask for more syncs than it can do.
+func (d *Disk) SetPace(pace time.Duration) {
+	_ = d.use(func(*db) error { d.pace = pace; return nil })
 }
 
 // Close releases the disk. Its laptops must have been closed.
@@ -130,7 +139,7 @@ func (d *Disk) run() {
 
 		next := clock()
 		err := d.use(func(db *db) error {
-			next += min(time.Duration(len(d.laptops)-1)*pacePerUser, slowestPace)
+			next += cmp.Or(d.pace, min(time.Duration(len(d.laptops)-1)*pacePerUser, slowestPace))
 			return d.commit(db, jobs)
 		})
 		if err != nil {

@@ -184,6 +184,7 @@ func (l *Laptop) open(name string, writes [][]byte, at place) (_ *Manuscript, er
 	m.core, err = l.replica.Open(name, writes, protocol.Options{
 		Name: l.options.Name, Types: l.options.Types, ReadOnly: l.options.ReadOnly != nil && l.options.ReadOnly(name),
 		OnNotice: m.hooks.Notice, OnPresence: m.hooks.Presence, OnEntry: m.hooks.Entry, OnLogged: m.hooks.Logged,
+		Cutting: m.cutting,
 	})
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 
 // undoGroup is the longest pause within one step of Undo.
 const undoGroup = time.Second
+
+// longText is the length at which a cut takes about a millisecond.
+const longText = 100_000
 
 // A Manuscript is one formatted text on a laptop. Positions and lengths count Unicode code points.
 type Manuscript struct {
@@ -299,6 +303,18 @@ func (m *Manuscript) changed() {
 	if m.hooks.Status != nil {
 		m.hooks.Status(s)
 	}
+}
+
+// cutters are the turns at cutting a long manuscript. Co-editors all get a cut in the same instant, so if hundreds are
+// in one process they would take every core from the keystrokes of the rest.
+var cutters = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4))
+
+func (m *Manuscript) cutting(work func()) {
+	if m.core.Doc().Len() > longText {
+		cutters <- struct{}{}
+		defer func() { <-cutters }()
+	}
+	work()
 }
 
 // written takes the outcome of a write. Outcomes may arrive out of order.

@@ -72,7 +72,11 @@ func (l *Laptop) isMine(member int) bool {
 // apply folds the log's next entry into the laptop's own state.
 func (l *Laptop) apply(e *Entry) error {
 	mine := e.Kind <= Salvage && l.isMine(e.Member)
-	if err := l.state.apply(e); err != nil {
+	apply := l.state.apply
+	if e.Kind == Cut && l.options.Cutting != nil {
+		apply = l.cut
+	}
+	if err := apply(e); err != nil {
 		return err
 	}
 	l.record(e)
@@ -83,6 +87,11 @@ func (l *Laptop) apply(e *Entry) error {
 		l.confirm()
 	}
 	return nil
+}
+
+func (l *Laptop) cut(e *Entry) (err error) {
+	l.options.Cutting(func() { err = l.state.apply(e) })
+	return err
 }
 
 func (l *Laptop) record(e *Entry) {

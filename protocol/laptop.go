@@ -18,6 +18,9 @@ type Options struct {
 	ReadOnly bool          // take no pin; ignored while one is already held
 	Types    text.Types
 
+	// Cutting, if set, must call work, which takes a cut. A host of many laptops can make them take turns.
+	Cutting func(work func())
+
 	OnNotice   func(Notice)
 	OnPresence func(Presence)
 	OnEntry    func(index uint64, e *Entry)      // each entry received; a snapshot skips some

@@ -423,7 +423,7 @@ func (r *Replica) tend(d *open, now time.Duration) {
 		}
 		d.flush, d.diskFailing = 0, false
 	} else if d.flush == 0 && d.disk.flushed < d.disk.rows.Last {
-		d.flush = now + lazyFlush
+		d.flush = now + lazyFlush - time.Duration(d.id%uint64(lazyFlush/2)) // co-editors do not all write at once
 	}
 
 	for _, t := range [...]time.Duration{d.retry, d.flush, d.tidy} {

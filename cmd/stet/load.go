@@ -60,6 +60,7 @@ func init() {
 	f.Int64Var(&o.startAt, "start-at", 0, "the Unix time at which all shards start (default: once the stage is set)")
 	f.IntVar(&o.processes, "processes", 0, "spread the laptops over so many processes (default: as few as the limit on files allows)")
 	f.IntVar(&o.LaptopsPerDisk, "laptops-per-disk", 0, "laptops that share one database, and so its syncs (default: 1, or 1000 above 1000 edits/s)")
+	f.DurationVar(&o.CommitEvery, "commit-every", 0, "the least time between a shared database's commits (default: so that the machine's disk gets about 5,000 a second, up to 20ms)")
 	f.StringVar(&o.cpuProfile, "cpu-profile", "", "write a profile of the first shard, from the start on, to this file")
 	f.BoolVar(&o.piped, "piped", false, "print a line at the start, and stop early when standard input ends; uses one process")
 	f.BoolVar(&o.child, "child", false, "")
@@ -205,6 +206,9 @@ func (o *loadFlags) run(cmd *cobra.Command) error {
 	}
 	if o.LaptopsPerDisk == 0 {
 		o.LaptopsPerDisk = load.LaptopsPerDisk(rate / float64(o.Shard.Of))
+	}
+	if o.CommitEvery == 0 {
+		o.CommitEvery = load.CommitEvery(rate/float64(o.Shard.Of), w.Size(o.Shard), o.LaptopsPerDisk)
 	}
 	if err := o.findCluster(cmd); err != nil {
 		return err

@@ -110,6 +110,15 @@ func (d *disk) open() (_ *client.Disk, err error) {
 	return d.opened, err
 }
 
+// paceDisks waits until the stage is set, whose steps come one after another and would only be slowed.
+func (r *run) paceDisks() {
+	for _, d := range r.disks {
+		if d.opened != nil {
+			d.opened.SetPace(r.CommitEvery)
+		}
+	}
+}
+
 func (d *disk) close() {
 	if d.opened != nil {
 		_ = d.opened.Close() // every write has been synced or has failed by now
@@ -127,6 +136,9 @@ func (l *laptop) start() error {
 	if home := l.run.Home; home > 1 {
 		first := l.number % home
 		servers = slices.Concat(servers[first:home], servers[:first], servers[home:])
+	}
+	if l.run.start.Load() != 0 {
+		disk.SetPace(l.run.CommitEvery)
 	}
 	l.client, err = disk.Open(l.name, client.Options{
 		Servers: servers, InOrder: l.run.Home > 0, Token: l.run.Cluster.Token, TLS: l.run.TLS, Name: l.name, Dial: l.stripe.dial,

@@ -10,7 +10,6 @@ import (
 	"iter"
 	"net"
 	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +32,7 @@ type Config struct {
 	Dir            string // a temporary directory is made here for the laptops' disks; "" is the system's
 	LaptopsPerDisk int
 	Home           int           // so many of the first servers are on this machine, and a laptop tries one of those first
+	CommitEvery    time.Duration // see client.Disk.SetPace; it holds from the start on
 	Patience       time.Duration // how long to wait for laptops to sync, while none makes progress
 
 	// Record, if set, is a directory from which a run of the built-in workload resumes after its process has died.
@@ -116,6 +116,7 @@ func Run(ctx context.Context, cfg Config, w Workload) (*Summary, error) {
 func newRun(ctx context.Context, cfg Config) (r *run, err error) {
 	r = &run{Config: cfg, origin: time.Now(), filling: map[string]*disk{}, summary: NewSummary()}
 	r.summary.Shards, r.summary.Highest["laptops_per_disk"] = []Shard{cfg.Shard}, float64(cfg.LaptopsPerDisk)
+	r.summary.Highest["commit_every_ms"] = cfg.CommitEvery.Seconds() * 1000
 	r.ctx, r.fail = context.WithCancelCause(ctx)
 	if cfg.Record == "" {
 		r.dir, err = os.MkdirTemp(cfg.Dir, "stet-load-")
@@ -218,7 +219,10 @@ func (r *run) problem(name string, n int, format string, args ...any) {
 // play takes each step at its time, whatever has become of the earlier ones, and then lets every laptop sync.
 func (r *run) play(events iter.Seq[event], length time.Duration) error {
 	s, staged := r.summary, r.now()
-	runtime.GC()
+	if !r.diary.resumes() { // then the clock is running
+		warmHeap()
+	}
+	r.paceDisks()
 	start, err := r.Start(r.ctx)
 	if err != nil {
 		return err

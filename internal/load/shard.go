@@ -74,7 +74,8 @@ func Spread(ctx context.Context, cfg Config, processes int, command []string) (*
 		shard := Shard{cfg.Shard.Index + i*cfg.Shard.Of, cfg.Shard.Of * processes}
 		summaries = append(summaries, file("summary", i))
 		cmd := exec.CommandContext(ctx, command[0], command[1:]...)
-		cmd.Args = append(cmd.Args, "--child", "--shard", shard.String(), "--data", dir, "--summary", summaries[i], "--laptops-per-disk", fmt.Sprint(cfg.LaptopsPerDisk))
+		cmd.Args = append(cmd.Args, "--child", "--shard", shard.String(), "--data", dir, "--summary", summaries[i], "--laptops-per-disk", fmt.Sprint(cfg.LaptopsPerDisk),
+			"--commit-every", cfg.CommitEvery.String())
 		for kind, w := range outputs {
 			if w != nil {
 				cmd.Args = append(cmd.Args, "--"+kind, file(kind, i))
@@ -134,6 +135,17 @@ func LaptopsPerDisk(rate float64) int {
 		return 1000
 	}
 	return 1
+}
+
+// CommitEvery returns the pace at which a machine's shared databases together ask no more of its one disk than it can
+// do without a queue, or 0 if their own will do.
+func CommitEvery(rate float64, laptops, laptopsPerDisk int) time.Duration {
+	const syncs, ownPace, slowest = 5000, 4 * time.Millisecond, 20 * time.Millisecond
+	pace := time.Duration(laptops/laptopsPerDisk) * time.Second / syncs
+	if rate <= syncs || laptopsPerDisk == 1 || pace <= ownPace {
+		return 0
+	}
+	return min(pace, slowest)
 }
 
 // Processes returns how many it takes to play so many laptops. Each has a socket, and each disk two files. A small

@@ -203,7 +203,7 @@ func (s *Summary) WriteResult(w io.Writer, more ...Field) error {
 	l.add("busiest", busiest)
 
 	cores := s.Highest["server_cores"] + s.Highest["store_cores"]
-	for _, name := range []string{"server_cores", "store_cores", "server_mb", "store_mb", "store_disk_mb", "seconds", "late_start_ms", "stage_s", "drain_s", "laptops_per_disk"} {
+	for _, name := range []string{"server_cores", "store_cores", "server_mb", "store_mb", "store_disk_mb", "seconds", "late_start_ms", "stage_s", "drain_s", "laptops_per_disk", "commit_every_ms"} {
 		l.add(name, s.Highest[name])
 	}
 	l.add("edits_per_core_s", math.Round(rate/cores))
