@@ -22,10 +22,22 @@ const common = {
 };
 
 rmSync("lib", { recursive: true, force: true });
-run("go", ["build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", "lib/stet.wasm", "./wasm"], {
-  GOOS: "js",
-  GOARCH: "wasm",
-});
+run(
+  "go",
+  [
+    "build",
+    "-trimpath",
+    "-buildvcs=false",
+    ...(process.env.STET_DEBUG ? [] : ["-ldflags=-s -w"]),
+    "-o",
+    "lib/stet.wasm",
+    "./wasm",
+  ],
+  {
+    GOOS: "js",
+    GOARCH: "wasm",
+  },
+);
 execFileSync("npx", ["tsc", "-p", "tsconfig.lib.json"], { stdio: "inherit" });
 await build({ ...common, entryPoints: ["src/worker/browser.ts"], outfile: "lib/worker.js", minify: true });
 await build({

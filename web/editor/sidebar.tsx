@@ -4,7 +4,7 @@ import type { Stet, Summary } from "../src/browser.js";
 import { levelOn } from "../src/token.js";
 import { accounts, linkTo, listOnServer, setWriterName, writerName, type Account } from "./account.js";
 import { isComments } from "./threads.js";
-import { Avatar, Icon, plural, Prompt, Tool } from "./ui.js";
+import { Avatar, Icon, listen, plural, Prompt, Tool } from "./ui.js";
 
 export function Sidebar({
   stet,
@@ -24,8 +24,10 @@ export function Sidebar({
     const refresh = () => void stet.list().then(setHeld, () => {});
     const timer = setInterval(refresh, 2000);
     refresh();
-    listOnServer(account).then(setRemote, () => {}); // offline, the list is what this laptop holds
-    return () => clearInterval(timer);
+    const ask = () => void listOnServer(account).then(setRemote, () => {}); // offline, the list is what this laptop holds
+    const stop = listen(window, "focus", ask); // the writer may be back from importing one
+    ask();
+    return () => (clearInterval(timer), stop());
   }, [current]);
 
   const named = (a: Account) => Object.keys(a.grants).filter((name) => !name.endsWith("*") && !isComments(name));

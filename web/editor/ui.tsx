@@ -131,7 +131,9 @@ export function listen(target: EventTarget, type: string, listener: (event: neve
   return () => target.removeEventListener(type, listener as EventListener);
 }
 
-export const plural = (n: number, thing: string) => `${n.toLocaleString("en")} ${thing}${n === 1 ? "" : "s"}`;
+const numbers = new Intl.NumberFormat("en");
+
+export const plural = (n: number, thing: string) => `${numbers.format(n)} ${thing}${n === 1 ? "" : "s"}`;
 
 export function ago(milliseconds: number): string {
   const minutes = Math.floor((Date.now() - milliseconds) / 60_000);

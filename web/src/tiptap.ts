@@ -6,7 +6,8 @@
  * @module
  */
 
-import { Extension, Mark } from "@tiptap/core";
+import { commands, Extension, getMarkType, Mark } from "@tiptap/core";
+import { AddMarkStep, RemoveMarkStep } from "prosemirror-transform";
 import type { Manuscript } from "./manuscript.js";
 import { longTextPlugin, redo, stetPlugin, undo } from "./prosemirror/index.js";
 
@@ -55,7 +56,29 @@ export const StetExtension = Extension.create<{ manuscript: Manuscript }>({
 });
 
 /** Speeds up very long manuscripts, by not drawing paragraphs that are far from the screen. */
-export const LongText = Extension.create({ name: "stetLongText", addProseMirrorPlugins: () => [longTextPlugin()] });
+export const LongText = Extension.create({
+  name: "stetLongText",
+  addProseMirrorPlugins: () => [longTextPlugin()],
+  // Tiptap formats a selection with a step for every run of text, and each step copies the list of paragraphs.
+  addCommands: () => ({
+    setMark: (name, attributes) => (props) => {
+      const { from, to } = props.tr.selection;
+      if (to - from < longSelection) return commands.setMark(name, attributes)(props);
+      const mark = getMarkType(name, props.state.schema).create(attributes);
+      if (props.dispatch) props.tr.step(new AddMarkStep(from, to, mark)).setMeta("preventAutolink", true);
+      return true;
+    },
+    unsetMark: (name, options) => (props) => {
+      const { from, to } = props.tr.selection;
+      const type = getMarkType(name, props.state.schema);
+      if (to - from < longSelection || type.spec.attrs) return commands.unsetMark(name, options)(props);
+      if (props.dispatch) props.tr.step(new RemoveMarkStep(from, to, type.create())).setMeta("preventAutolink", true);
+      return true;
+    },
+  }),
+});
+
+const longSelection = 20_000;
 
 declare module "@tiptap/core" {
   interface Commands<ReturnType> {

@@ -1,8 +1,9 @@
 // Opens the full-size manuscript in the editor and types into it. `make bench-browser` runs it.
 //
 // Opening is from the start of navigation, in a newly started browser, to the end of the first frame that has the text.
-// A keystroke is from the key event's time stamp to the end of the next frame's work on the page's thread; `screen` is
-// the browser's own figure up to presentation (Event Timing), which it rounds to 8 ms. Keys are sent open-loop.
+// A keystroke is from the key event's time stamp to the end of the page thread's work on the first frame that has its
+// change. `screen` is the browser's own figure up to presentation (Event Timing), which it rounds to 8 ms and which counts
+// here as at least 16. Keys are sent open-loop.
 // `cpu` is the page thread's processor time for each key, all else that it did meanwhile included.
 
 import assert from "node:assert/strict";
@@ -21,6 +22,7 @@ const { values: flags } = parseArgs({
     marks: { type: "string", default: "history,visible" },
     keys: { type: "string", default: "500" },
     opens: { type: "string", default: "5" },
+    trace: { type: "boolean", default: false },
   },
 });
 const random = seeded(Number(flags.seed));
@@ -49,7 +51,17 @@ async function open(laptop: Laptop, name: string): Promise<[Page, number]> {
       observer.observe(document, { childList: true, subtree: true });
     });
     const [painted, shown] = [[] as number[], new Map<number, number>()];
-    addEventListener("keydown", ({ timeStamp }) => afterFrame(() => painted.push(performance.now() - timeStamp)), true);
+    // A frame counts only if the key's change was in the editor when it began.
+    const timeKey = ({ timeStamp, ctrlKey }: KeyboardEvent) => {
+      const before = editor.state.doc;
+      const wait = () =>
+        requestAnimationFrame(() => {
+          if (!ctrlKey && editor.state.doc === before) return void wait();
+          scheduler.postTask(() => painted.push(performance.now() - timeStamp), { priority: "user-blocking" });
+        });
+      wait();
+    };
+    addEventListener("keydown", timeKey, true);
     new PerformanceObserver((list) => {
       for (const entry of list.getEntries()) if (entry.name === "keydown") shown.set(entry.startTime, entry.duration);
     }).observe({ type: "event", durationThreshold: 16 } as PerformanceObserverInit);
@@ -57,6 +69,28 @@ async function open(laptop: Laptop, name: string): Promise<[Page, number]> {
   });
   await page.goto(laptop.link(name));
   return [page, Math.round(await page.evaluate("opened"))];
+}
+
+/** With --trace, leaves a file in out/ for the Performance panel of Chromium's developer tools. */
+async function traced<T>(laptop: Laptop, name: string, work: () => Promise<T>): Promise<T> {
+  if (!flags.trace) return work();
+  const browser = laptop.context.browser()!;
+  const categories = ["devtools.timeline", "toplevel", "blink", "cc", "input", "disabled-by-default-v8.cpu_profiler"];
+  await browser.startTracing(undefined, { path: bin(`../out/trace-${name}.json`), categories });
+  return work().finally(() => browser.stopTracing());
+}
+
+/** Selects the whole book and makes it bold, and returns the milliseconds until that is painted and until it is saved. */
+async function formatAll(page: Page) {
+  await page.keyboard.press("Control+a");
+  await sleep(1000);
+  await page.evaluate("painted.length = 0");
+  const start = performance.now();
+  await page.keyboard.press("Control+b");
+  await page.evaluate(() => doc.saved());
+  const saved = Math.round(performance.now() - start);
+  await sleep(500);
+  return { painted: Math.round(await page.evaluate("Math.max(...painted)")), saved };
 }
 
 function spread(values: number[]) {
@@ -128,11 +162,11 @@ for (const marks of flags.marks.split(",")) {
     await laptop.kill();
     await laptop.boot();
     await sleep(1500);
-    [page, opens[i]] = await open(laptop, marks);
+    [page, opens[i]] = await traced(laptop, `open-${marks}`, () => open(laptop, marks));
   }
   assert.deepEqual(await page.evaluate(() => doc.length), length(delta));
   await sleep(1000);
-  const quiet = await type(laptop, page);
+  const quiet = await traced(laptop, `keys-${marks}`, () => type(laptop, page));
 
   // A co-editor types and deletes ten times a second, and the server cuts every two seconds.
   let busy = true;
@@ -141,15 +175,19 @@ for (const marks of flags.marks.split(",")) {
     while (busy) await action().then(() => sleep(pause));
   };
   const others = Promise.all([repeat(100, () => go.scribble(random(1e6))), repeat(2000, () => server.cut(marks))]);
-  const cutting = await type(laptop, page);
+  const cutting = await traced(laptop, `cuts-${marks}`, () => type(laptop, page));
   busy = false;
   await others;
-  await eventually(async () =>
-    assert.ok(
-      (await page.evaluate(() => JSON.stringify(doc.delta()))) === JSON.stringify((await go.read()).Replay),
-      "wrong reading",
-    ),
-  );
+  const check = () =>
+    eventually(async () =>
+      assert.ok(
+        (await page.evaluate(() => JSON.stringify(doc.delta()))) === JSON.stringify((await go.read()).Replay),
+        "wrong reading",
+      ),
+    );
+  await check();
+  const bold = await traced(laptop, `bold-${marks}`, () => formatAll(page));
+  await check();
   const cuts = (await page.evaluate(() => doc.status.cut)) - before;
   assert.deepEqual(laptop.errors, []);
   const sizes = { characters: length(delta), runs: delta.length };
@@ -163,6 +201,7 @@ for (const marks of flags.marks.split(",")) {
       key_ms: quiet,
       key_ms_with_cuts: cutting,
       cuts,
+      bold_all_ms: bold,
       load: Math.round(loadavg()[0]),
     }),
   );

@@ -51,9 +51,13 @@ async function typeAfter(page: Page, words: string, text: string) {
 }
 
 test("a laptop edits offline, is killed, and returns after cuts have dropped the text that it marked", async () => {
+  // Random letters cannot be packed into less than 4.7 bits each, so sizes show whether they are still stored.
+  const random = seeded(1);
+  const noise = Array.from({ length: 4000 }, () => String.fromCharCode(97 + random(26))).join("");
+  const noiseBytes = (noise.length * 4.7) / 8;
   let [a, b] = await begin(
     "train",
-    "The Keeper\nThe quick brown fox jumps over the lazy dog.\nA doomed paragraph sits here.\nThe end.\n",
+    `The Keeper\nThe quick brown fox jumps over the lazy dog.\nA doomed paragraph sits here.\nThe end.\n${noise}\n`,
     ann,
     ben,
   );
@@ -62,7 +66,11 @@ test("a laptop edits offline, is killed, and returns after cuts have dropped the
   await agree(go, a, b);
   await cut("train", b);
 
+  const stored = () => a.evaluate(async () => (await doc.storage()).samples.at(-1)!.stored);
+  assert.ok((await go.read()).Snapshot > noiseBytes && (await eventually(stored)) > noiseBytes);
+
   ben.network.online = false;
+  await replace(b, noise, "Control+u");
   await replace(b, "fox jumps over", "Control+b");
   await comment(b, "doomed paragraph", "Keep this?");
   await typeAfter(b, "A doomed", " but brave");
@@ -79,7 +87,11 @@ test("a laptop edits offline, is killed, and returns after cuts have dropped the
   await b.keyboard.press("Enter");
   await typeAfter(b, "jumps", " high 🦊");
 
-  await cut("train", a); // Ben cannot have seen what is typed after this
+  // For all the service knows, Ben saw what was typed before the next cut. He cannot have seen what is typed after it.
+  await typeAfter(a, "The end", " of an early thought");
+  await cut("train", a);
+  await replace(a, " of an early thought", "Backspace");
+  await replace(a, noise, "Backspace");
   for (const words of ["brown fox ", "A doomed paragraph sits here.", " over the"]) {
     await replace(a, words, "Backspace");
     await typeAfter(a, "The end", " of a passing thought");
@@ -92,16 +104,20 @@ test("a laptop edits offline, is killed, and returns after cuts have dropped the
   await cut("train", a);
   await go.read();
   await cut("train", a);
-  const { Stats } = await go.read();
+  const { Stats, Snapshot } = await go.read();
   assert.equal(
     Stats.Tombstones,
-    "brown fox A doomed paragraph sits here. over the".length,
-    "only what Ben saw is remembered",
+    "brown fox A doomed paragraph sits here. over the of an early thought".length + noise.length,
+    "only the places of what Ben may have seen are remembered",
   );
+  assert.ok(Snapshot < noiseBytes / 2, `the letters that Ben underlined are gone from a replica of ${Snapshot} bytes`);
+  assert.ok((await stored()) < noiseBytes / 2, "and from the service's snapshot");
+  const { cut: newest, pins } = await a.evaluate(() => doc.storage());
+  assert.ok(newest - pins.find((pin) => pin.name === "Ben")!.cut >= 9, "Ben has missed all of those cuts");
 
   ben.network.online = true;
   const { Replay } = await agree(go, a, b);
-  assert.equal(await textOf(a), "The Keeper\nThe quick jumps high 🦊 lazy dog.\n but brave\nThe end.\n");
+  assert.equal(await textOf(a), "The Keeper\nThe quick jumps high 🦊 lazy dog.\n but brave\nThe end.\n\n");
   assert.ok(Replay.some((op) => op.insert === "jumps high 🦊" && op.attributes?.bold));
   assert.ok(Replay.some((op) => op.insert === " lazy" && op.attributes?.link === "https://example.org/lazy"));
   await shows(a, ".margin", /Keep this\?/);
@@ -236,7 +252,11 @@ test("a long manuscript draws its marks wherever one goes, and takes typing ther
   await a.reload(); // what arrived while it was still short is drawn in full
   await shows(a, ".ProseMirror > :first-child", /part 0/);
   assert.ok((await a.locator(".ProseMirror strong").count()) < 100);
-  await a.evaluate(() => editor.view.dom.children[200].scrollIntoView());
+  await a.evaluate(() => {
+    const fold = [...editor.view.dom.children].find((block) => block.textContent.includes("part 200."))!;
+    if (fold.getAttribute("hidden") !== "until-found") throw new Error("the browser's find would not search it");
+    fold.scrollIntoView();
+  });
   await a.locator("strong", { hasText: "part 200." }).click();
   await a.keyboard.press("Home");
   await a.keyboard.type("Here: ");
@@ -246,7 +266,7 @@ test("a long manuscript draws its marks wherever one goes, and takes typing ther
   await eventually(async () => {
     const near = await a.evaluate(() =>
       [...editor.view.dom.children]
-        .filter((p) => Math.abs(p.getBoundingClientRect().top - 400) < 500)
+        .filter((p) => p.checkVisibility() && Math.abs(p.getBoundingClientRect().top - 400) < 500)
         .map((p) => p.innerHTML),
     );
     assert.ok(near.length > 3 && near.every((html) => /<strong>part (\d\d?|1\d\d)\./.test(html)), near.join());
@@ -265,6 +285,34 @@ test("a long manuscript draws its marks wherever one goes, and takes typing ther
   assert.match(typed.join("|"), /^Here: part 200\.\|[^|]*@[^|]*\|[^|]*The end$/);
   assert.match(typed[1].replace("@", ""), /^part 21\d/);
   await shows(a, ".ProseMirror h2", /^The end$/);
+
+  // All of it is formatted at once, with one mark.
+  await a.reload();
+  await shows(a, ".ProseMirror > :first-child", /part 0/);
+  const { Marks } = await go.read();
+  await a.keyboard.press("Control+a");
+  await a.keyboard.press("Control+i");
+  await a.evaluate(() => doc.saved());
+  const italic = await go.read();
+  assert.ok(italic.Replay.every((op) => op.attributes?.italic || !op.insert!.trim()));
+  assert.equal(italic.Marks, Marks + 1);
+  await a.keyboard.press("Control+i");
+  await a.evaluate(() => doc.saved());
+  assert.ok((await go.read()).Replay.every((op) => !op.attributes?.italic || !op.insert!.trim()));
+
+  // Typing over sleeping paragraphs replaces them, and undo brings them back.
+  const whole = await textOf(a);
+  await select(a, "part 1.");
+  await a.keyboard.press("Control+Shift+End");
+  await a.keyboard.type("x");
+  assert.equal(await textOf(a), `part 0.${filler}\nx\n`);
+  await a.keyboard.press("Control+z");
+  await eventually(async () => assert.ok((await textOf(a)) === whole));
+
+  // Once it is short again, nothing sleeps.
+  await select(a, "part 0.");
+  await go.edit([{ retain: 1000 }, { delete: 100_000 }]);
+  await agree(go, a);
 });
 
 test("tabs share one laptop offline, and nothing is lost or doubled when the leading tab closes", async () => {

@@ -217,6 +217,7 @@ export interface Reading {
   Delta: Delta;
   Replay: Delta;
   Marks: number;
+  Snapshot: number;
   Stats: { Live: number; Tombstones: number };
 }
 

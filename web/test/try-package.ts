@@ -14,6 +14,14 @@ const [inBrowser, inNode] = [...guide.matchAll(/```js\n([^]*?)```/g)].map(([, co
   code.replace("TOKEN", server.admin),
 );
 
+assert.ok(
+  readFileSync(bin("../README.md"), "utf8")
+    .replaceAll("http://127.0.0.1:7380", server.url)
+    .replace("TOKEN", server.admin)
+    .includes(inBrowser),
+  "the README's example is the guide's first",
+);
+
 process.chdir(newDir());
 const run = (command: string) => execSync(command, { encoding: "utf8", stdio: ["ignore", "pipe", "inherit"] });
 mkdirSync("data");

@@ -46,8 +46,11 @@ func random() uint64 {
 	return binary.LittleEndian.Uint64(b[:])
 }
 
+// Collecting has no thread of its own here, so it is rare, and waits while a manuscript is opened.
+const gcPercent = 250
+
 func main() {
-	debug.SetGCPercent(250) // collecting has no thread of its own here, and opening a book is mostly allocation
+	debug.SetGCPercent(gcPercent)
 	h := host{js.Global().Get("stetHost")}
 	var config engine.Config
 	if err := json.Unmarshal([]byte(h.Get("config").String()), &config); err != nil {
@@ -57,8 +60,16 @@ func main() {
 	e, start := engine.New(h, config, random), time.Now()
 	now := func() time.Duration { return time.Since(start) }
 
+	opening := false
 	methods := map[string]any{
-		"poll": js.FuncOf(func(js.Value, []js.Value) any { return (e.Poll(now()) - now()).Milliseconds() + 1 }),
+		"poll": js.FuncOf(func(js.Value, []js.Value) any {
+			wake := e.Poll(now())
+			if opening {
+				opening = false
+				debug.SetGCPercent(gcPercent)
+			}
+			return (wake - now()).Milliseconds() + 1
+		}),
 	}
 	for name, f := range map[string]func(args []js.Value){
 		"request": func(a []js.Value) {
@@ -68,6 +79,8 @@ func main() {
 		},
 		"drop": func(a []js.Value) { e.Drop(a[0].String()) },
 		"loaded": func(a []js.Value) {
+			opening = true
+			debug.SetGCPercent(-1)
 			writes := make([][]byte, a[1].Length())
 			for i := range writes {
 				writes[i] = fromJS(a[1].Index(i))

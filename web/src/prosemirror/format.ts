@@ -59,6 +59,7 @@ export class Format {
   readonly #types = new Map<MarkType, string>();
   readonly #rendered = new WeakMap<Line, Node>();
   readonly #flattened = new WeakMap<Node, Flat>();
+  readonly #plainMarks = new Map<string, readonly Mark[]>();
   readonly #lengths = new WeakMap<Node, number>();
 
   constructor(schema: Schema) {
@@ -158,7 +159,20 @@ export class Format {
     return node;
   }
 
+  /** A book has many runs but few combinations of bold, italic and the like, so those are made once. */
   #marksFor(attributes?: Attributes): readonly Mark[] {
+    let key = "";
+    for (const type in attributes) {
+      if (!this.#marks.has(type)) continue;
+      if (attributes[type] !== true) return this.#makeMarks(attributes);
+      key += `${type} `;
+    }
+    let marks = this.#plainMarks.get(key);
+    if (!marks) this.#plainMarks.set(key, (marks = this.#makeMarks(attributes)));
+    return marks;
+  }
+
+  #makeMarks(attributes?: Attributes): readonly Mark[] {
     const marks: Mark[] = [];
     for (const type in attributes) {
       const [mark, value] = [this.#marks.get(type), attributes[type]];

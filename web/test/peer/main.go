@@ -31,6 +31,7 @@ type answer struct {
 	Error         string
 	Delta, Replay delta.Delta
 	Marks         int // mark edits in the log
+	Snapshot      int // its size in bytes
 	Stats         text.Stats
 }
 
@@ -102,6 +103,7 @@ func (p *peer) obey(c command) (a answer, err error) {
 	}
 	err = p.Do(func(l *protocol.Laptop) error {
 		a = answer{Delta: l.Doc().Delta(), Replay: p.history.Read(), Marks: p.marks, Stats: l.Doc().Stats()}
+		a.Snapshot = len(l.Doc().Snapshot())
 		return cmp.Or(p.err, errors.Join(p.history.Invalid()...))
 	})
 	return a, err
