@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -172,14 +173,20 @@ func (e *engine) watch() {
 	}
 }
 
-// A brake delays partitions' appends while any node lags. Owners commit as often as the two quicker disks allow, so
-// without it the third falls ever further behind, and losing either of those stalls everything until it has caught up.
-// A delay makes commits fewer and larger. It is bounded, so a sick disk costs the others little.
-type brake struct{ delay atomic.Int64 }
+// A brake lets partitions' appends through in waves, each of which costs every disk a sync or two. Left alone, owners
+// commit as often as the two quicker disks allow, so the third never makes up for a hiccup, and losing either of those
+// stalls everything until it has caught up. While any node lags the waves are further apart.
+type brake struct {
+	delay atomic.Int64 // added to the time between waves
+
+	mu   sync.Mutex
+	wave time.Time // the next, or the last if that has gone
+}
 
 const (
-	brakeStep = 2 * time.Millisecond // on each beat; it eases ten times as slowly
-	mostBrake = 40 * time.Millisecond
+	waveGap   = 3 * time.Millisecond
+	brakeStep = time.Millisecond // on each beat; it eases ten times as slowly
+	mostBrake = 20 * time.Millisecond
 )
 
 func (b *brake) adjust(lagging bool) {
@@ -190,9 +197,20 @@ func (b *brake) adjust(lagging bool) {
 	b.delay.Store(min(max(b.delay.Load()+int64(step), 0), int64(mostBrake)))
 }
 
+// wait returns with the next wave. On an idle store that is at once.
 func (b *brake) wait(ctx context.Context) {
-	if d := b.delay.Load(); d > 0 {
-		sleep(ctx, time.Duration(d))
+	b.mu.Lock()
+	now := time.Now()
+	if b.wave.Before(now) {
+		b.wave = b.wave.Add(waveGap + time.Duration(b.delay.Load()))
+	}
+	if b.wave.Before(now) {
+		b.wave = now
+	}
+	d := b.wave.Sub(now)
+	b.mu.Unlock()
+	if d > 0 {
+		sleep(ctx, d)
 	}
 }
 
