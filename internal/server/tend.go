@@ -77,6 +77,9 @@ func (m *manuscript) freeCutter() {
 	}
 }
 
+// crowdSize is how many laptops make a cut cost so much more that it should wait for more to free.
+const crowdSize = 64
+
 // worthCutting estimates what a cut would free, and compares that with the snapshot that it would have to write.
 // If no cut will be worth it until there are more entries, it marks the manuscript clean.
 func (m *manuscript) worthCutting(now time.Duration) bool {
@@ -95,12 +98,13 @@ func (m *manuscript) worthCutting(now time.Duration) bool {
 		log = max(log, float64(m.head.stored)-snapshot)
 	}
 	frees := log - stays
+	crowd := max(1, float64(len(m.sessions))/crowdSize) // every laptop that follows does the cut's work too
 	if l.Window.Edits == 0 && (m.head == nil || m.head.end.Number < m.head.start+manyWrites) {
 		frees = 0 // the confirmations that follow a cut must not cause the next
 	}
 	switch {
 	case l.Erased || l.Index == 0:
-	case frees >= max(float64(cfg.CutMin), cfg.CutShare*snapshot), m.eraseAt > 0 && now >= m.eraseAt, l.Newest().Tick > lastTick:
+	case frees >= max(float64(cfg.CutMin), cfg.CutShare*snapshot*crowd), m.eraseAt > 0 && now >= m.eraseAt, l.Newest().Tick > lastTick:
 		return true
 	case now-m.changed < cfg.Settle:
 		return false
