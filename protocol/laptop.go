@@ -499,7 +499,7 @@ func (l *Laptop) receiveSaved(last, replica uint64) {
 	n := last - l.row(l.state.Ledger).Count
 	if n-1 < uint64(len(l.outbox)) && l.outbox[n-1].replica == replica {
 		l.markSaved(int(n))
-		l.left = l.left || l.outbox[n-1].kind == Leave
+		l.left = l.left || l.outbox[n-1].kind == Leave && !l.adrift // or it has asked since, which takes a new pin
 	}
 }
 

@@ -115,6 +115,24 @@ func TestAGapMakesALaptopIntroduceItselfAgain(t *testing.T) {
 	}
 }
 
+func TestALaptopThatAsksAfterLeavingLeavesAgain(t *testing.T) {
+	s := newScene(t)
+	s.bob.Leave()
+	s.bob.save()
+	s.bob.link.Send(s.bob.Poll()...) // all is logged, but a stale refusal comes before the answers
+	s.ok(s.bob.Receive(Refuse(Adrift, "stale").Encode()))
+	ask := s.bob.Poll()
+	s.bob.deliver()
+	s.bob.link.Send(ask...)
+	if s.bob.Status().Left {
+		t.Error("bob has left, but is granted a new pin")
+	}
+	s.sync(s.bob)
+	if m := s.service.Ledger().member(s.bob.ID()); !s.bob.Status().Left || !m.Gone() {
+		t.Errorf("bob ends with %+v, and the ledger with %+v", s.bob.Status(), m)
+	}
+}
+
 func (a *actor) deliver() {
 	for _, msg := range a.link.Inbox {
 		_ = a.Receive(msg)
