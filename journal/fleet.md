@@ -25,6 +25,8 @@ laptops to one-core neighbours.
 
 ## Five minutes of typing do not tell `pinned` from `settled`
 
+The trials here kept their files in memory, to spare a shared disk; [the result](../docs/results/absent.md) did not.
+
 We expected the standard workload to. On one machine, with a laptop away from each of 150 manuscripts and 1,200 edits/s for
 200 s, the manuscripts' files came to 1.45 MB under `pinned` and 1.66 under `settled`: a byte for each edit. The stores' disks held
 about 6 MB under both, mostly logs and what awaited sweeping. A manuscript gets only 2,400 edits in five minutes, and nobody
