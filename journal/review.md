@@ -35,7 +35,8 @@ text's uncompressed weight.
 victim's replica id, and the victim believed that its edits had been brought back. The owner cannot tell a true claim
 from a false one. So the ledger now keeps a running sum of each writer's edits, a claim carries it, and the victim checks
 it against its own outbox (`TestAFalseClaimTakesNoEditAway`). A hash of the last item alone would not do, since one
-keystroke can be guessed. Without the right sum the victim compares texts, and remakes what is missing.
+keystroke can be guessed. Sums alone doubled words in the simulator (seed 44036), as a clone cannot check that of a twin
+which has typed more; so a claim to a laptop's own outbox is signed with the writer's nonce. Without a proof the victim compares texts, and remakes what is missing.
 
 ## Not fixed
 

@@ -170,6 +170,7 @@ func TestAFalseClaimTakesNoEditAway(t *testing.T) {
 func TestATrueClaimIsBelieved(t *testing.T) {
 	s := newScene(t)
 	twin := s.open(3, s.bob.disk)
+	s.edit(s.bob) // so that the claim ends beyond what the twin has
 	s.service.Retire(s.bob.ID())
 	s.sync(s.bob)
 	if got := proven(s.bob.Ledger(), []*past{{id: twin.id, logged: twin.state, outbox: twin.outbox}}); !got.overlaps(twin.outbox, twin.row(twin.Ledger()).Count) {

@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"slices"
-
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/stetsync/stet/internal/wire"
@@ -52,17 +50,26 @@ func (p *past) unsent() (list []Stretch) {
 	return list
 }
 
+// signature is the proof of those who have a writer's nonce, as only copies of its disk do. Unlike a sum, it can be
+// checked by a copy that stopped at an earlier item.
+func signature(nonce, last uint64) uint32 { return uint32(replicaID(nonce, last) >> 1) }
+
 // proven returns how far others are known to have had the outboxes of some pasts: it was logged, or claimed with a proof.
 func proven(next *Ledger, pasts []*past) reach {
-	ledgers, sums, r := []*Ledger{next}, proofs{}, reach{}
+	ledgers, sums, nonces, r := []*Ledger{next}, proofs{}, map[uint64]uint64{}, reach{}
 	for _, p := range pasts {
 		ledgers = append(ledgers, p.logged.Ledger)
 		sums.include(p.unsent())
+		for i := range p.outbox {
+			nonces[p.outbox[i].replica] = p.outbox[i].nonce
+		}
 	}
 	for _, l := range ledgers {
 		r.include(l.writers())
 		for _, s := range l.restored {
-			if sum, ok := sums[[2]uint64{s.Of, s.Last}]; ok && sum == s.Proof {
+			sum, known := sums[[2]uint64{s.Of, s.Last}]
+			nonce, mine := nonces[s.Of]
+			if known && s.Proof == sum || mine && s.Proof == signature(nonce, s.Last) {
 				r.extend(s.Of, s.Last)
 			}
 		}
@@ -72,19 +79,23 @@ func proven(next *Ledger, pasts []*past) reach {
 
 // prove adds to each claim of a salvage its proof, from the pasts that it was made of.
 func (s *salvage) prove(pasts []*past) {
-	sums := proofs{}
+	known, nonces := proofs{}, map[[2]uint64]uint64{}
 	for _, p := range pasts {
-		sums.include(p.logged.Ledger.restored)
-		for i := range p.outbox {
-			sums.include(p.outbox[i].lost)
+		known.include(p.logged.Ledger.restored)
+		known.include(p.logged.Ledger.writers())
+		count := p.logged.Ledger.member(p.id).Count
+		for i, it := range p.outbox {
+			known.include(it.lost)
+			nonces[[2]uint64{it.replica, count + uint64(i) + 1}] = it.nonce
 		}
-	}
-	for _, p := range pasts {
-		sums.include(slices.Concat(p.logged.Ledger.writers(), p.unsent()))
 	}
 	for _, part := range s.parts {
 		for i, claim := range part.lost {
-			part.lost[i].Proof = sums[[2]uint64{claim.Of, claim.Last}]
+			end := [2]uint64{claim.Of, claim.Last}
+			part.lost[i].Proof = known[end]
+			if nonce, mine := nonces[end]; mine {
+				part.lost[i].Proof = signature(nonce, claim.Last)
+			}
 		}
 	}
 }

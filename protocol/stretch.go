@@ -12,7 +12,7 @@ import (
 type Stretch struct {
 	Of          uint64 // the term, or the writer's replica id
 	After, Last uint64
-	Proof       uint32 // of a writer's: the sum of its edits up to Last, which only those who have seen them know
+	Proof       uint32 // of a writer's: the sum of its edits up to Last, or its signature; see proof.go
 }
 
 // guesses stands for the salvages that went by comparing texts. Each claims the next one, so no two are made at once.

@@ -22,6 +22,7 @@ var onceFailed = []uint64{
 	54215, 73654, 91546, 39538, // two salvages put words in different orders
 	31487, // an overtaken salvage forgets its base
 	61354, // a salvage that compared texts is taken to hold only what it claims
+	44036, // a clone cannot check the claim of a twin that has typed more
 	35901, // a laptop hears that it has left while its ask is on the way
 }
 
