@@ -21,6 +21,7 @@ func CheckName(name string) error {
 // How long a replica waits for things.
 const (
 	pingBusy     = 200 * time.Millisecond // of silence while it expects something
+	pingLively   = time.Second            // of silence after news from co-editors
 	pingIdle     = 10 * time.Second       // of silence otherwise
 	patience     = 600 * time.Millisecond // for a pong or a connection; it doubles each time that it runs out
 	mostPatience = 20 * time.Second
@@ -58,6 +59,7 @@ type Replica struct {
 	since    time.Duration // when the link last changed state; or, while it is down, when to dial
 	heard    time.Duration // when the silence began
 	pinged   time.Duration // or 0
+	lively   bool          // the last thing heard was about a manuscript
 	expects  bool
 	wake     time.Duration // when Poll asked to be called
 	due      time.Duration // no manuscript needs attention before
@@ -289,6 +291,7 @@ func (r *Replica) hangup(now time.Duration) {
 
 // Receive takes a WebSocket message. It does not keep it.
 func (r *Replica) Receive(msg []byte, now time.Duration) {
+	r.lively = false
 	r.heard, r.pinged = now, 0
 	for len(msg) > 0 && r.link == up {
 		f, rest, err := NextFrame(msg)
@@ -302,6 +305,7 @@ func (r *Replica) Receive(msg []byte, now time.Duration) {
 		case f.Kind == FrameClose && (f.Channel == 0 || d != nil):
 			r.closed(d, DecodeRefusal(f.Data), now)
 		case f.Kind == FrameData && d != nil:
+			r.lively = true
 			_ = d.Receive(f.Data) // it has raised an alarm, and will ask again
 			r.touch(d)
 		}
@@ -384,6 +388,8 @@ func (r *Replica) linkDue() time.Duration {
 		return r.pinged + r.patience
 	case r.expects:
 		return r.heard + pingBusy
+	case r.lively:
+		return r.heard + pingLively
 	}
 	return r.heard + pingIdle
 }
