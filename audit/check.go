@@ -165,6 +165,7 @@ func (m *manuscript) grants() {
 		laptopOf[p.Entry.Writer] = p.Entry.Laptop
 	}
 	held, granted, cut := map[uint64]uint64{}, map[uint64]uint64{}, uint64(0)
+	released := map[uint64]bool{}
 	for _, event := range m.log {
 		e := event.Entry
 		if event.Text != "" {
@@ -192,17 +193,30 @@ func (m *manuscript) grants() {
 		case kindConfirm:
 			m.tested["confirmations"]++
 			h, holds := held[laptop]
-			again := holds && h == e.Cut && rough(m.name) // a restored laptop confirms anew the cut that the log says it holds
+			// A restored laptop confirms anew the cut that the log says it holds.
+			again := holds && h == e.Cut && !released[laptop] && rough(m.name) && m.salvageFollows(event)
 			if g, known := granted[laptop]; known && g != e.Cut && !again {
 				m.fail("grants", "%s: %x confirms cut %d at %d, but its one grant is of %d", m.name, laptop, e.Cut, event.N, g)
 			}
-			held[laptop] = e.Cut
+			held[laptop], released[laptop] = e.Cut, false
+		case kindLeave, kindRetire:
+			released[placed[e.Member]] = true
 		case kindEdits:
 			if h, known := held[laptop]; known && slices.ContainsFunc(e.Edits, func(x Edit) bool { return x.Stamp.Cut != h }) {
 				m.fail("grants", "%s: entry %d is not under cut %d, which its laptop holds", m.name, event.N, h)
 			}
 		}
 	}
+}
+
+// salvageFollows reports whether the writer of a confirmation logs no edits before its next salvage.
+func (m *manuscript) salvageFollows(confirm Event) bool {
+	for _, next := range m.log[confirm.N+1:] {
+		if e := next.Entry; e.Writer == confirm.Entry.Writer && e.Kind != kindConfirm {
+			return e.Kind == kindSalvage
+		}
+	}
+	return true
 }
 
 func (m *manuscript) readings() {

@@ -115,6 +115,24 @@ func TestAGapMakesALaptopIntroduceItselfAgain(t *testing.T) {
 	}
 }
 
+// The same for a laptop that only pushes, and so has no ask to carry its hello.
+func TestAGapMakesALeavingLaptopIntroduceItselfAgain(t *testing.T) {
+	s := newScene(t)
+	s.ann.Reset()
+	s.edit(s.ann)
+	s.ann.Leave()
+	s.ann.save()
+	out := s.ann.Poll()
+	s.bob.hello()
+	s.ann.link.Send(slices.Concat(out[:1], s.bob.take(), out[1:])...)
+	s.down = nil
+	s.sync(s.ann)
+	gap := func(msg []byte) bool { e := DecodeRefusal(msg); return e != nil && e.Code == Gap }
+	if !slices.ContainsFunc(s.down, gap) || !s.ann.Status().Left {
+		t.Errorf("ann ends with %+v; was there a gap? %v", s.ann.Status(), slices.ContainsFunc(s.down, gap))
+	}
+}
+
 func TestALaptopThatAsksAfterLeavingLeavesAgain(t *testing.T) {
 	s := newScene(t)
 	s.bob.Leave()
