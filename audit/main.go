@@ -71,6 +71,7 @@ func run(g *rig, rate int) {
 	g.progress("entry", 2000)
 	log.Print("probing access")
 	g.access()
+	g.falseClaim()
 
 	var done atomic.Bool
 	var others sync.WaitGroup

@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -55,38 +56,71 @@ func speak(server string, message []byte, then func()) (got string) {
 	return got
 }
 
-// access takes a real push from an honest laptop, and tries to have it saved by every means that must fail.
-func (g *rig) access() {
+// opening is what a laptop sends first: a token, and some messages about one manuscript.
+func opening(token, doc string, messages ...[]byte) []byte {
+	b := append(frame(0, frameAuth, []byte(token)), frame(1, frameOpen, []byte(doc))...)
+	for _, m := range messages {
+		b = append(b, frame(1, frameData, m)...)
+	}
+	return b
+}
+
+// strand has a new laptop type one text that is saved and one that is not, and returns its hello and the missing push.
+func (g *rig) strand(name, token, doc, saved, unsent string) (hello, push []byte) {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*patience)
 	defer cancel()
-	server, write, read := g.servers[0].http, g.token("ann", "--write", "vault"), g.token("bob", "--read", "vault")
-	var hello []byte
 	pushes := make(chan []byte, 1)
-	g.intercept.Store("victim", func(message []byte) (swallow bool) {
+	g.intercept.Store(name, func(message []byte) (swallow bool) {
 		frames(message, func(_, kind uint64, r *reader) {
 			if kind == frameData && r.b[0] == msgHello && hello == nil {
 				hello = r.b
-			} else if swallow = swallow || bytes.Contains(r.b, []byte("FORGED")); swallow && len(pushes) == 0 {
+			} else if swallow = swallow || bytes.Contains(r.b, []byte(unsent)); swallow && len(pushes) == 0 {
 				pushes <- r.b
 			}
 		})
 		return swallow
 	})
-	victim := must(client.Open(g.dir+"/victim", client.Options{Servers: []string{g.tap("victim", server)}, Token: write}))
-	_, err := client.Open(g.dir+"/victim", client.Options{})
+	l := must(client.Open(g.dir+"/"+name, client.Options{Servers: []string{g.tap(name, g.servers[0].http)}, Token: token}))
+	_, err := client.Open(g.dir+"/"+name, client.Options{})
 	g.probe("a laptop's data opened twice is locked", errors.Is(err, client.ErrLocked), "true")
-	vault := must(victim.Manuscript("vault"))
-	sure(errors.Join(vault.Insert(0, "private"), vault.WaitSynced(ctx), vault.Insert(0, "FORGED")))
-	push := <-pushes
-	sure(victim.Close())
+	m := must(l.Manuscript(doc))
+	sure(errors.Join(m.Insert(0, saved), m.WaitSynced(ctx), m.Insert(0, unsent)))
+	push = <-pushes
+	sure(l.Close())
+	return hello, push
+}
 
-	session := func(token string, messages ...[]byte) []byte {
-		b := append(frame(0, frameAuth, []byte(token)), frame(1, frameOpen, []byte("vault"))...)
-		for _, m := range messages {
-			b = append(b, frame(1, frameData, m)...)
-		}
-		return b
+// falseClaim has one laptop log that it has salvaged another's unsent edit, which it has never seen.
+func (g *rig) falseClaim() {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*patience)
+	defer cancel()
+	split := func(push []byte) (head []byte, item uint64, e *Entry) {
+		r := &reader{push[1:]}
+		item = r.pushHead()
+		head = slices.Clone(push[:len(push)-len(r.b)])
+		return head, item, r.entry(r.edits)
 	}
+	server, token := g.servers[0].http, g.token("ida", "--write", "claimed")
+	_, stranded := g.strand("claimed", token, "claimed", "one ", "UNSENT ")
+	hello, push := g.strand("liar", token, "claimed", "two ", "LIE")
+	_, item, victim := split(stranded)
+	claim, _, liar := split(push)
+	for _, n := range []uint64{kindSalvage, liar.Member, liar.Writer, 1, victim.Writer, item - 1, item, 0, 0, 0} {
+		claim = binary.AppendUvarint(claim, n)
+	}
+	g.probe("a false claim is logged", speak(server, opening(token, "claimed", hello, claim), nil), "saved")
+	l := must(client.Open(g.dir+"/claimed", client.Options{Servers: []string{server}, Token: token}))
+	sure(errors.Join(must(l.Manuscript("claimed")).WaitSynced(ctx), l.Close()))
+	g.probe("the text after a false claim", g.export("claimed")[0].Insert, "(UNSENT two|two UNSENT) one \n?")
+}
+
+// access takes a real push from an honest laptop, and tries to have it saved by every means that must fail.
+func (g *rig) access() {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*patience)
+	defer cancel()
+	server, write, read := g.servers[0].http, g.token("ann", "--write", "vault"), g.token("bob", "--read", "vault")
+	hello, push := g.strand("victim", write, "vault", "private", "FORGED")
+	session := func(token string, messages ...[]byte) []byte { return opening(token, "vault", messages...) }
 	other := slices.Concat([]byte{msgHello}, bytes.Repeat([]byte{7}, 16), []byte{0})
 	look, askToWrite := []byte{msgAsk, 99, 0, 0, 0, 0, 0}, []byte{msgAsk, 99, 0, 0, 0, 1, 0}
 	g.command("secret", g.dir+"/other-secret")

@@ -240,6 +240,15 @@ func frames(message []byte, each func(channel, kind uint64, r *reader)) {
 	}
 }
 
+// pushHead reads what comes before a push's entry, and returns the number of its first item.
+func (r *reader) pushHead() uint64 {
+	_, _, item, flags := r.uint(), r.uint(), r.uint(), r.uint()
+	if flags&1 != 0 {
+		_, _ = r.uint(), r.uint()
+	}
+	return item
+}
+
 // A channel is one manuscript on one connection.
 type channel struct {
 	doc    string
@@ -256,10 +265,7 @@ func (c *channel) message(r *reader, add func(Event)) {
 		id := sha256.Sum256(r.take(16))
 		c.laptop = binary.LittleEndian.Uint64(id[:])
 	case msgPush:
-		_, _, item, flags := r.uint(), r.uint(), r.uint(), r.uint()
-		if flags&1 != 0 {
-			_, _ = r.uint(), r.uint()
-		}
+		item := r.pushHead()
 		e := r.entry(r.edits)
 		r.end()
 		e.Laptop, e.Rest = c.laptop, []uint64{item}
