@@ -111,7 +111,9 @@ func (g *rig) falseClaim() {
 	g.probe("a false claim is logged", speak(server, opening(token, "claimed", hello, claim), nil), "saved")
 	l := must(client.Open(g.dir+"/claimed", client.Options{Servers: []string{server}, Token: token}))
 	sure(errors.Join(must(l.Manuscript("claimed")).WaitSynced(ctx), l.Close()))
-	g.probe("the text after a false claim", g.export("claimed")[0].Insert, "(UNSENT two|two UNSENT) one \n?")
+	words := strings.Fields(g.export("claimed")[0].Insert)
+	slices.Sort(words) // they were typed concurrently
+	g.probe("the words after a false claim", strings.Join(words, " "), "UNSENT one two")
 }
 
 // access takes a real push from an honest laptop, and tries to have it saved by every means that must fail.
