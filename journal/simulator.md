@@ -18,12 +18,13 @@ has read an entry" and "this trim loses nothing" are judged at the instant at wh
 
 ## The result
 
-At 3e27258, **99,989 of 100,000 seeds pass, so `make sim` still fails**. They covered 1,117 simulated hours, 2.5 million
-cuts and 8.9 million readings, in 92 CPU-minutes. All 11 failures are doubled words after the store went back in time,
-which it does in 16,666 of the seeds: 25211, 37378, 48790, 49667, 54071, 54215, 54622, 73654, 76270, 78850 and 91546.
-Each has one to five words twice, and none lost. The check has been left as strict as it was.
-I traced only the first, in which every laptop lost power during a contested
-salvage. Keeping a salvage's past on the disk should mend that one.
+At 9782874, **99,998 of 100,000 seeds pass, so `make sim` still fails**. They covered 1,117 simulated hours, 2.6 million
+cuts and 8.9 million readings, in 81 CPU-minutes. Seeds 41446 and 99970 have words twice, each after the store was
+restored three times. No seed lost a word. The store goes back in time in 16,666 of the seeds, and `-rollbacks` runs
+only those.
+
+Both failures have one cause, which is [still open](#what-is-left). Which seeds meet it changes with any change to the
+bytes: seed 56374 did one commit earlier, and passes now by chance. So expect two or three in 100,000.
 
 ## What it does not cover
 
@@ -67,17 +68,53 @@ brought that back. The laptop knows the first exactly, and the log can record th
 | stop following at an entry that overlaps a salvage in the outbox (6464d73) | 9 of 18,000 |
 | when overtaken, start again from the same past and not from the first attempt; one guess at a time (832ce4d) | 2 of about 30,000 |
 | keep that past through a second rollback; never guess about text that is known to be there (3e27258) | 11 of 100,000 |
+| keep it on the disk; go by where text came from (9782874) | 2 of 100,000 |
 
 Only the rows with a commit were kept, and the counts include a few mistakes of the simulator's that were mended on the way.
 
-Comparing remains where a laptop's history does not reach back to where the logs part, or where it restarts
-while another laptop overtakes its salvage. If two laptops have then put the
-same words in different orders, a third can double one. I considered leaving out any rare word that the other text has
-somewhere else. That would pass with unique words, but in real prose it would take a word out of somebody's sentence,
-and losing is worse than doubling.
+### The 11, and those that came after
 
-A writer can claim a stretch falsely, and so make another's unsent edits look salvaged. It could as well delete them on
-arrival, and the other laptop keeps a copy and tells its user.
+I first took all 11 for one bug, and only one was. With the fixes applied to 3e27258, all 11 pass there.
+
+| seeds | cause | fix |
+| --- | --- | --- |
+| 37378, 48790, 49667, 54071, 54622, 76270, 78850 | Beside a long paste, the diff looked for common passages of 32, 8 and 2 words, but never of one. | Look for one too. |
+| 25211 | A restart forgot the past that a contested salvage was made from. | It is on the disk until the salvage is logged, and the next tidying erases it. |
+| 54215, 91546 | Two salvages put the same words in different orders. | Replay the recent log to see which text is a salvage's copy of history that this laptop holds. Move that, with its formats. |
+| 73654, 39538 | The same, but the other salvage also had edits that this laptop never saw. | The text still has the stamps of a writer that kept its pin. Leave out what the log is known to have had of that writer's. |
+| 31487 | An overtaken salvage no longer had its base. | Look for that in the laptop's own log too. |
+| 61354 | After a second restore, a salvage that had compared texts was taken to hold only what it claimed. | It is in doubt. |
+| 44036 | A clone could not check its twin's claim. This came with the [proofs of claims](review.md). | Sign it with the writer's nonce. |
+| 35901 | No doubling: a laptop heard that it had left while an ask was on its way, and that took a pin for ever. | It leaves again. |
+
+My first version of leaving text out **lost a word**: a word that has lost a letter is deleted whole, and what was left
+of it was not added again. The player's random disasters caught that before it was pushed. Now only whole words that are newer
+than the base are left out, and none that could be the rest of a deleted one.
+
+### What is left
+
+A laptop has to compare texts; another salvage has put the same words in another order; and a cut or a further restore
+has hidden that salvage from it. Then nothing tells the copy from a co-editor's use of the same words, and it adds its
+own. Leaving out any rare word that the other text has somewhere else would pass with unique words. But in real prose it
+would take a word out of somebody's sentence, and losing is worse than doubling. The exact cure is for snapshots to
+remember which text was salvaged. That is not built.
+
+## A second look at the changed checks
+
+Somebody who had not written these changes compared each with what it replaced.
+
+| change | as strict? |
+| --- | --- |
+| A salvage that changes nothing needs no notice. | **No.** It forgave any missing edit. A laptop made to drop, in silence, what it wrote before its first sync passed 300 seeds. Now the log must have read just as the laptop did, and that bug fails 13 of them. |
+| An erased word may be split by a 32 kB paste. | Yes: it excuses only words that were logged before the Erase. But the one word at each split was never owed as a word, and still is not. Until a salvage, its edits are. |
+| After a rollback, the truth follows the entry that a note continues. | Yes: numbers must still be consecutive, and the owner's ledger must equal that of the branch. |
+| Healing revives deleted manuscripts, and waits for delayed requests. | Yes: reviving brings more under the checks, and the wait comes after the first deadline has been met. |
+| The stories `rule-2-fresh-replica-id` and `salvage-after-clone` | Yes: the same steps, refusals and words. Two concurrent words changed places, and Salvage items are counted. |
+| The story `stale-hello-after-parting` | **No.** It passes with its fix taken out. `TestAGapMakesALaptopIntroduceItselfAgain` does not. |
+| `TestLaws`: Restore and Rebase for Union | Yes: the same three laws, and two more patches must fit. |
+| `checkPatch`: after a disaster, a letter need only be back by the end | **Looser than it need be.** Now it must be back on that laptop after the same step. 6,000 histories pass. |
+
+The third and fourth were made before the simulator's first commit, so they were judged by reading alone.
 
 ## Planted bugs
 
