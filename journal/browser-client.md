@@ -43,4 +43,9 @@ first fix. A short match now counts only if one insertion is all in the other, o
 - Margin cards could be pushed up under the toolbar, out of reach.
 - Ctrl+End did nothing once far paragraphs were hidden.
 - The test of an offline laptop first expected 48 tombstones and found 69. The test was wrong: text typed in the very
-  window that the absent laptop is pinned on must be remembered. It now takes a cut before typing that text.
+  window that the absent laptop is pinned on must be remembered. It then took a cut before typing that text.
+  A second reader found the reason right, but the test weaker: it had lost that case, and a count of tombstones never
+  showed that any text was gone. Now one phrase is typed in that window and must be remembered, three later ones must not
+  be, and 4,000 random letters that the absent laptop underlines must leave the snapshots of a replica and of the service.
+  With `--compaction off` the count fails, as it should. The sizes pass even then: no snapshot holds deleted letters.
+- A long manuscript that was cut down to a short one never woke its hidden paragraphs (found by reading; now tested).

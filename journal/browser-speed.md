@@ -4,7 +4,7 @@ The targets are 2 s to open, and 30 ms at p99 from a key to its paint. `make ben
 
 **Every figure here is from a 32-core machine that was shared and overloaded** (the load average is given), with
 Chromium drawing in software. Variants were therefore run side by side, and compared by the page thread's processor time
-for each key (`cpu`) as well as by the waits. None has been measured on a quiet machine.
+for each key (`cpu`) as well as by the waits. [The final figures](../docs/browser-performance.md) are from a calmer hour.
 
 ## Where the time goes
 
@@ -36,7 +36,7 @@ Going past the browser's editing gained little and puts spelling and accent menu
 That was kept. It is meant to leave the browser's find working, which no test checks. The price is that a screen reader
 sees only the text near the screen and the cursor, in manuscripts over 50,000 characters.
 
-## Results (d5a3c54)
+## First results (d5a3c54)
 
 | marks | seed | load | first open, with download | open, ms | key p50 / p99 | with cuts |
 | --- | --: | --: | --: | --: | --: | --: |
@@ -52,5 +52,39 @@ Two earlier figures were the benchmark's own fault. Presentation seemed to stall
 on the page, because the browser's window was smaller than the emulated one. And a timer marked the end of a frame, but
 Chromium holds timers back during input, which gave a p99 (332 ms) above the browser's own figure to the screen (144 ms).
 
-Left to try: sending the text to the page in pieces, so that the two halves of opening overlap; and putting paragraphs
-back to sleep, as those that have been seen stay awake.
+## Folding (d3256a9)
+
+A trace (`--trace`) of typing showed that hidden paragraphs still cost: each is a box and a paint layer, and layout,
+pre-paint, paint and compositing visited all 2,000 for every key, 7.5 ms in all. Now sleeping neighbours are folded: the
+first holds the plain text and the height of about 4,000 characters, and the rest are `display: none`. The same four steps
+take 2.5 ms. Paragraphs also go back to sleep. The first version gave 1.5 ms back by listing the unfolded blocks in every
+frame, and woke whole folds, which with visible marks left the browser too many nodes to walk for the selection.
+
+Two other designs were thought through but not built. Section nodes in the schema would put a seam in every editing
+command. Slots in a shadow root would group the boxes behind ProseMirror's back, but rely on editing across slots.
+
+Before → after, run side by side. `open` is the worst of three.
+
+| marks | seed | load | open | key p99 | with cuts | `cpu` |
+| --- | --: | --: | --: | --: | --: | --: |
+| history | 101 | 41 | 861 → 930 | 34.5 → 23.3 | 35.6 → 25.4 | 18 / 27 → 14 / 19 |
+| history | 102 | 26 | 815 → 954 | 41.2 → 32.2 | 30.7 → 19 | 18 / 25 → 14 / 18 |
+| history | 103 | 21 | 659 → 621 | 25.8 → 17.9 | 32.3 → 19.6 | 17 / 25 → 14 / 17 |
+| visible | 101 | 40 | 2,730 → 2,608 | 66.6 → 38.3 | 89.7 → 38.7 | 32 / 43 → 25 / 32 |
+| visible | 102 | 23 | 2,455 → 2,216 | 45.4 → 35.7 | 47.9 → 34.5 | 30 / 43 → 25 / 30 |
+| visible | 103 | 24 | 2,407 → 1,938 | 35.7 → 26.5 | 38.1 → 29.1 | 27 / 32 → 19 / 26 |
+
+Opening with visible marks gained from not collecting garbage in the worker while it loads (370 ms of write barriers in
+one profile), and a little from making common sets of marks once. Opening with ordinary marks did not change.
+
+The benchmark was checked too. It adds no frame of its own, as it waits for the one that the key causes. It could have
+flattered by counting a frame that came before the key's change; it now waits for the change. Its main figure stops before
+the frame is drawn, so the browser's own figure to the screen is reported beside it.
+
+Making the whole book bold took 3.4 s under tracing, and with visible marks had not ended when the run was stopped after
+minutes. Tiptap makes a step for every run of text, each step copies the list of paragraphs, and we composed their patches
+one by one. `LongText` now makes one step of a long selection: 0.6 to 0.9 s, and 4.5 to 6 s with visible marks. Removing
+a link from a long selection still goes run by run.
+
+Left to try: sending the text to the page in pieces, so that the two halves of opening overlap; and warming the typing
+code, as the first key after opening takes several times as long as the others, with no one function to blame.
