@@ -38,3 +38,12 @@ within its swings, and from 0.38 to 0.92 under `settled`. It was chosen to make 
 
 In that run the roots rose to the end, to 13 for each manuscript, which looked like the failure that we were after. With 16 times
 the edits for each (5 manuscripts, 447,000 edits) they peaked at 16 each, and fell to 5.
+
+## Where it stands
+
+No run on one machine has failed. The largest had 23 hosts, 24 servers and 229 laptops. The store's part of the full run was
+tried apart, with `stet load` at 8,000 edits/s: 10,000 open and 100,000 stored manuscripts, `--erase-within 60s` and
+`--sweep 15s`. It kept up with 294 cuts a second on 2.4 cores, but each node wrote 35 MB/s, and the stage took 90 s.
+
+The runs on 100 and 1,000 machines have not been made, as the machines were taken by other measurements. Nothing is known yet
+of 1,200 clients on one store, or of an owner with hundreds of links.
