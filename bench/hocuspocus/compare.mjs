@@ -19,6 +19,7 @@ const { values: flags } = parseArgs({
     "from-peer": { type: "string", default: "1000" }, // the first rate for each core
     "from-stet": { type: "string", default: "4000" },
     seed: { type: "string", default: "1" },
+    "stet-flags": { type: "string", default: "--partitions 1" }, // for its editing server, sized to 2 cores
   },
 });
 const gate = 50;
@@ -50,7 +51,8 @@ const systems = {
   // Three store nodes, which sync every write, and one editing server.
   async stet(timeout) {
     const data = mkdtempSync(join(dir, "cluster-"));
-    const cluster = spawn("taskset", ["-c", `${serverCores}`, flags.stet, "cluster", "--data", data, "--stores", "3", "--servers", "1"], { stdio: "ignore" });
+    const cluster = spawn("taskset", ["-c", `${serverCores}`, flags.stet, "cluster", "--data", data, "--stores", "3", "--servers", "1",
+      "--", ...flags["stet-flags"].split(" ").filter(Boolean)], { stdio: "ignore" });
     const ended = once(cluster, "exit");
     try {
       const r = await lastLine(timeout, "taskset", "-c", `${laptopCores}`, flags.stet, "load", "--quiet", "--script", script,
