@@ -53,3 +53,6 @@ under all three policies: 164 million steps, 10.5 million readings under `pinned
 With every mark visible the marks themselves pile up to the end, so those rows are not flat. No dead record is left in
 any row. One play takes about two minutes, half of it in undoing the block sort: in a stepped script every laptop misses
 every cut, and loads the snapshot.
+
+The million was run again at 4d9706a, after the last change to the engine and the protocol: seeds 0 to 1,000,079, each under
+all three policies. All passed.

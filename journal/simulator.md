@@ -26,6 +26,11 @@ only those.
 Both failures have one cause, which is [still open](#what-is-left). Which seeds meet it changes with any change to the
 bytes: seed 56374 did one commit earlier, and passes now by chance. So expect two or three in 100,000.
 
+At 4d9706a, 100,007 of 100,008 pass. Those two pass there only because a change to the laptop's timers (b1085a0) moved every
+history, not because anything was fixed. The one failure is new, has no disaster in it, and loses nothing: in seed 90912 a
+delayed Leave is logged while its laptop is asking, a later ask takes a new pin, and the laptop then counts itself as gone.
+That pin stays until an operator retires it. It is not fixed.
+
 ## What it does not cover
 
 - Goroutines switch only where the server blocks. A race between two locks is left to `-race` and `make chaos`.

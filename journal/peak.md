@@ -1,0 +1,39 @@
+# The peak on separate machines
+
+[The results](../docs/performance.md) have the machines and the commands.
+
+## The problem
+
+The first ten minutes at 80,000 edits/s (ab81357) had a p99 of 188 ms, though an ordinary second's was about 33. The timeline
+of each shard showed three kinds of bad second.
+
+1. **The median rose to 60 ms for several seconds, on every shard.** The store's brake metric rose with it. NATS's followers sync
+   once for each batch that the leader makes, and the leader makes them as fast as the two quicker disks allow. So the third has no
+   slack, falls behind after any hiccup, and the brake then added up to 28 ms to every append.
+2. **Every 22 s, the shards with a crowd stalled for 200 to 900 ms**, with `lag` and `local` high: 300 replicas compacting in one process.
+3. **Stalls of about 250, 450 and 950 ms on all shards**, with `local` low, and almost no commit over 128 ms. Not explained.
+
+## What was changed
+
+- **Waves** (60dce1c). Partitions' appends are let through together, at least 3 ms apart, so every disk has slack. The brake now
+  spaces the waves instead of delaying each append, which cuts syncs by far more for each millisecond that it costs.
+- **A crowd waits for a cut to free more** (f23895f): in proportion to its size beyond 64 laptops, since each of them does the cut's work
+  too. A crowd of 300 may so keep a log about as large as its snapshot. The deadline for erasing is unchanged.
+- The load's long cuts take turns, and its heap is warmed ([tail.md](tail.md)).
+
+| | seen p50 | p99 | p99.9 | seconds with p99 within 50 ms | cores |
+| --- | --: | --: | --: | --: | --: |
+| ab81357 | 26 | 188 | 565 | 201 of 601 | 7.72 |
+| b1085a0 | 24 | 62 | 737 | 403 of 601 | 7.61 |
+
+That is one run each, with different seeds, and the three changes were not measured apart. The p99.9 got **worse**: a crowd's cuts are
+rarer, but each takes longer in the load.
+
+## Wrong guesses
+
+- We blamed the store's sweeps for the third kind, until the servers' commit histograms showed that the store had answered in time.
+- Runs of 15 to 25 s after the change had p99s of 38 to 50, and suggested that the gate was met. The ten minutes did not agree.
+
+## Spent
+
+147 core-hours of virtual machines in all: 27 on faults, 87 on these runs and the long tests, and 33 on a start that failed.
