@@ -40,3 +40,20 @@ One burst of 150 to 400 ms in each run, on the crowded manuscript alone, which h
 cut, and decides whether p99 is 42 or 55. In a profile, 46% of a cut is its digest and the rest the copy, and the indexes that the
 next edits rebuild add a quarter. The digest could be taken off the path of edits, at the price of a second copy of the state. I did
 not build that, and a snapshot is also still taken under the laptop's lock. [The results](../docs/results/one-machine.md).
+
+## Fewer, larger commits on two cores
+
+Beside Hocuspocus, Stet used 1.7 of its 2 cores at every rate, which looked like a fixed cost for each partition's commits. I tried
+five sizings with `compare.mjs --stet-flags`, Stet alone, one run each, on a busy machine (load average 5 to 53).
+
+| the server's flags | p99 in ms; cores used, at 4,000 edits/s a core | at 8,000 |
+| --- | --- | --- |
+| none | 39; 1.55 | 92; 1.70 |
+| `--partitions 2 --linger 12ms` | 52; 1.11 | not tried |
+| `--partitions 1 --linger 12ms` | 63; 0.94 | not tried |
+| `--partitions 2`, and the default 8 ms | 29; 1.13 | 100; 1.45 |
+| `--partitions 1` | 23; 0.88 | 65; 1.49 |
+
+The first guess, 2 partitions and 12 ms, missed the gate, though the machine's noise may be why. Fewer partitions saved CPU and the longer
+wait saved none, so 1317778 runs the comparison with one partition. On another seed that gave 2.0 and 2.8 times the peer, where the
+defaults had given 0.5 to 1.6 on another machine of the same kind. It is still short of 5. The server's own default is unchanged.
