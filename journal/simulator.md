@@ -29,7 +29,10 @@ bytes: seed 56374 did one commit earlier, and passes now by chance. So expect tw
 At 4d9706a, 100,007 of 100,008 pass. Those two pass there only because a change to the laptop's timers (b1085a0) moved every
 history, not because anything was fixed. The one failure is new, has no disaster in it, and loses nothing: in seed 90912 a
 delayed Leave is logged while its laptop is asking, a later ask takes a new pin, and the laptop then counts itself as gone.
-That pin stays until an operator retires it. It is not fixed.
+That was the second bug of its kind (35901 below), so this time I wrote down the rule: a laptop has left only if no ask of its
+own can be logged after its Leave. That showed two more ways that no seed had met, both with a restart between the ask and its
+answer. Now a laptop that has been answered leaves again, and the owner refuses a repeated Leave that a later ask has outdated.
+`TestNoAskOutlivesALeave` has all three.
 
 ## What it does not cover
 

@@ -112,6 +112,8 @@ func (o *Owner) handlePush(s *Session, p *Push) *Refusal {
 		return &Refusal{Code: Adrift, Reason: "the laptop's stream has gone on without it", newest: last}
 	case p.Number <= m.Count && m.writer(min(last, m.Count)) != e.Replica:
 		return Refuse(Adrift, "another copy of the laptop has continued its stream")
+	case p.Number <= m.Count && e.Kind == Leave && (e.Number > m.ask || !m.Gone()):
+		return Refuse(Adrift, "the laptop may have asked again since it left")
 	case last > m.Count:
 		if logged := m.Count + 1 - p.Number; logged > 0 {
 			e.Kind, e.Edits, e.Lost = Edits, e.Edits[len(e.Edits)-int(last-m.Count):], nil

@@ -158,6 +158,10 @@ func (l *Laptop) catchUp(a Archive, byLog bool) (err error) {
 	if l.writes() && !l.leaving {
 		l.confirm()
 	}
+	if l.leaving && !slices.ContainsFunc(l.outbox, func(it item) bool { return it.kind == Leave }) {
+		l.left = false // its Leave is logged, but this answer came with a new pin
+		l.queueLeave()
+	}
 	l.phase, l.saved, l.refusal = following, 0, nil
 	l.warned, l.adrift, l.reload, l.remake = false, false, false, false
 	l.rewind()

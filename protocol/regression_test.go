@@ -151,6 +151,33 @@ func TestALaptopThatAsksAfterLeavingLeavesAgain(t *testing.T) {
 	}
 }
 
+func TestNoAskOutlivesALeave(t *testing.T) {
+	for _, then := range []string{"reads the answer", "restarts", "restarts with the ask on its way"} {
+		s := newScene(t)
+		cat := s.open(3, nil)
+		cat.save()
+		cat.link.Send(cat.Poll()...) // it is granted a pin, and never takes it
+		cat.Leave()
+		cat.Reset()
+		cat.save()
+		cat.link.Send(cat.Poll()...)
+		cat.link.Inbox = nil
+		s.ok(cat.Receive(Refuse(Adrift, "stale").Encode()))
+		old, ask := cat.link, cat.Poll()
+		if then != "restarts with the ask on its way" {
+			old.Send(ask...)
+		}
+		if then != "reads the answer" {
+			cat = s.open(4, cat.disk)
+		}
+		s.ok(s.sync(cat))
+		old.Send(ask...)
+		if m := s.service.Ledger().member(cat.ID()); !cat.Status().Left || !m.Gone() {
+			t.Errorf("a laptop that %s ends with %+v, and the ledger with %+v", then, cat.Status(), m)
+		}
+	}
+}
+
 func (a *actor) deliver() {
 	for _, msg := range a.link.Inbox {
 		_ = a.Receive(msg)

@@ -24,6 +24,7 @@ var onceFailed = []uint64{
 	61354, // a salvage that compared texts is taken to hold only what it claims
 	44036, // a clone cannot check the claim of a twin that has typed more
 	35901, // a laptop hears that it has left while its ask is on the way
+	90912, // it finds its Leave in the answer to a later ask
 }
 
 func TestSeedsThatOnceFailed(t *testing.T) {
