@@ -83,8 +83,23 @@ func (w *world) misbehave(d time.Duration) {
 		at := w.between(time.Second, d)
 		w.after(at, nil, func() { w.strike(w.between(0, min(d-at, 8*time.Second))) })
 	}
+	if w.Dense {
+		w.thicken(d)
+	}
 	w.keepWorking(oneOf(w, 50*time.Millisecond, 100*time.Millisecond, 300*time.Millisecond))
 	w.pass(d)
+}
+
+// thicken adds restores, absences and cuts, so that laptops hold many branches and must compare texts to join them.
+func (w *world) thicken(d time.Duration) {
+	for range 2 + w.IntN(5) {
+		at := w.between(time.Second, d)
+		w.after(at, nil, func() { w.strike(w.between(0, min(d-at, 12*time.Second))) })
+	}
+	for at := time.Second; at < d; at += w.between(0, 2*time.Second) {
+		w.after(at, nil, func() { oneOf(w, w.laptops...).goAway(w.between(time.Second, 8*time.Second), 0) })
+		w.after(at, nil, func() { w.operate(w.histories[0].name, server.Cut, 0, func(server.Report) {}) })
+	}
 }
 
 func (w *world) machines() []*machine {

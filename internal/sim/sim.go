@@ -53,6 +53,7 @@ const (
 type Options struct {
 	Trace io.Writer // if set, it is told all that happens
 	Plant Plant
+	Dense bool // the store goes back in time again and again, among more laptops and more cuts
 }
 
 // A Result is what came of one seed.
@@ -99,10 +100,14 @@ func Run(seed uint64, o Options) Result {
 }
 
 func newWorld(seed uint64, o Options) *world {
-	return &world{
+	w := &world{
 		Options: o, Rand: rand.New(rand.NewPCG(seed, 0x57e7)), hash: xxhash.New(), paths: map[string]int{},
 		disaster: disasterOf(seed),
 	}
+	if o.Dense {
+		w.disaster = Restore
+	}
+	return w
 }
 
 // run returns the failure or the panic, if any, that ends a story.
@@ -135,13 +140,20 @@ func (w *world) build(verify func(token string, now time.Time) (auth.Claims, err
 		Linger:      oneOf(w, 0, 0, 20*time.Millisecond),
 		Verify:      verify,
 	}
+	if w.Dense {
+		w.config.CutMin, w.config.Settle = 40, w.between(200*time.Millisecond, time.Second)
+	}
 	servers := oneOf(w, 1, 2, 2, 2, 3, 3, 4)
 	if w.chance(0.01) {
 		servers, w.config.Partitions = 7, 1 // more than the election has use for
 	}
 	w.config.Alone = servers == 1 && w.chance(0.5)
 	w.store = newCellar(w)
-	for i := range oneOf(w, 1, 1, 2, 3) {
+	books := oneOf(w, 1, 1, 2, 3)
+	if w.Dense {
+		books = 1
+	}
+	for i := range books {
 		w.histories = append(w.histories, newHistory(w, fmt.Sprint("book", i)))
 	}
 	for range servers {
@@ -149,6 +161,9 @@ func (w *world) build(verify func(token string, now time.Time) (auth.Claims, err
 	}
 	for i := range 2 + w.IntN(4) {
 		w.addLaptop(i > 1 && w.chance(0.3)).start()
+	}
+	for w.Dense && len(w.laptops) < 5 {
+		w.addLaptop(false).start()
 	}
 	w.say(nil, "disaster: %s; %d servers, %d partitions, %d laptops; erase within %v, settle %v, cut at %d bytes, %v",
 		w.disaster, servers, w.config.Partitions, len(w.laptops), w.config.EraseWithin, w.config.Settle, w.config.CutMin, w.config.Policy)

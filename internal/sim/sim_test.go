@@ -19,6 +19,7 @@ var (
 	seeds = flag.Uint64("seeds", 600, "how many seeds to run")
 	from  = flag.Uint64("from", 1, "the first of them")
 	back  = flag.Bool("rollbacks", false, "run only those of them in which the store goes back in time")
+	dense = flag.Bool("dense", false, "have the store go back in time many times in every seed")
 	seed  = flag.Uint64("seed", 0, "the seed that TestSeed traces")
 )
 
@@ -52,7 +53,7 @@ func TestSeeds(t *testing.T) {
 				if d := disasterOf(*from + i); *back && d != Restore && d != OldLog {
 					continue
 				}
-				r := Run(*from+i, Options{})
+				r := Run(*from+i, Options{Dense: *dense})
 				if r.Err != nil {
 					t.Errorf("seed %d (%s): %v", *from+i, r.Disaster, r.Err)
 				}
@@ -71,7 +72,7 @@ func TestSeeds(t *testing.T) {
 		t.Logf("%10d %s", paths[path], path)
 	}
 	for _, path := range rare {
-		if paths[path] == 0 && n >= 600 && !*back {
+		if paths[path] == 0 && n >= 600 && !*back && !*dense {
 			t.Errorf("this never happened: %s", path)
 		}
 	}
@@ -81,7 +82,7 @@ func TestSeed(t *testing.T) {
 	if *seed == 0 {
 		t.Skip("give -seed")
 	}
-	if r := Run(*seed, Options{Trace: os.Stdout}); r.Err != nil {
+	if r := Run(*seed, Options{Trace: os.Stdout, Dense: *dense}); r.Err != nil {
 		t.Fatal(r.Err)
 	}
 }
