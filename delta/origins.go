@@ -9,13 +9,14 @@ import (
 type Origins struct {
 	Delivered []bool // of mine: it is newer than base, but theirs has had it, so it is not added
 	Copied    []bool // of theirs: it is a copy from an earlier version of mine, so it moves to where mine has it
+	Seen      []bool // of theirs, when there is no base: mine has had it, so it is deleted if mine lacks it
 }
 
 // withDelivered adds to the old characters of mine the words that are wholly delivered. It leaves out any that may be
 // what is left of a deleted word of base, since theirs is about to lose that one.
 func withDelivered(base, mine []rune, kept []match, old, delivered []bool) []bool {
 	if len(delivered) != len(mine) {
-		return old
+		return slices.Clone(old)
 	}
 	had, all := slices.Clone(old), gap{0, len(base), 0, len(mine)}
 	deleted := map[string]bool{}

@@ -126,7 +126,8 @@ func (s *splicer) delete() {
 }
 
 // Restore returns a patch to theirs that remakes what turned base into mine, when theirs probably has some of that
-// already. So unlike Merge it looks everywhere in theirs for what mine has added. With an empty base it removes nothing.
+// already. So unlike Merge it looks everywhere in theirs for what mine has added. With an empty base it removes only
+// what mine is known to have seen.
 //
 // Text that the two have in different orders is added again unless its origin is known, since two writers may well use
 // the same words.
@@ -143,11 +144,14 @@ func Restore(base, mine, theirs Delta, origins Origins) Delta {
 		}
 	})
 	had := withDelivered(b.text, m.text, kept, old, origins.Delivered)
-	first := takeMisplaced(m, flatten(theirs), had, origins.Copied)
+	t := flatten(theirs)
+	gone := findDeleted(m.text, t.text, had, origins.Seen)
+	first := takeMisplaced(m, t, had, origins.Copied)
+	first = Compose(first, Transform(first, without(t.text, gone), true))
 	first = Compose(first, rebase(base, changes.Delta(), Compose(theirs, first), false))
 
 	var marks Builder
-	t := flatten(Compose(theirs, first))
+	t = flatten(Compose(theirs, first))
 	out := splicer{text: t.text}
 	all := gap{0, len(m.text), 0, len(t.text)}
 	known := withOverlaps(m.text, t.text, trusted(m.text, t.text, matchWords(m.text, t.text)))

@@ -76,7 +76,7 @@ func TestOneTakeHandlesFewOfASessionsMessages(t *testing.T) {
 }
 
 func TestWhateverIsPackedCanBeRead(t *testing.T) {
-	e := Entry{Kind: Salvage, Replica: 1, Lost: slices.Repeat([]Stretch{{1 << 63, 1 << 63, 1 << 63, 1 << 31}}, keptStretches)}
+	e := Entry{Kind: Salvage, Replica: 1, Lost: slices.Repeat([]Stretch{{Of: 1 << 63, After: 1 << 63, Last: 1 << 63, Proof: 1 << 31}}, keptStretches)}
 	var s Segment
 	for ; len(s.Data) <= packedHeads; s.Last++ {
 		e.write((*wire.Writer)(&s.Data))

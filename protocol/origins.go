@@ -4,39 +4,10 @@ import (
 	"slices"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/text"
 )
 
 // Two salvages may put the same passages in different orders, and texts alone cannot tell that from two writers using
 // the same words. So a salvage that has to compare texts first finds out what it can of where they came from.
-
-// deliveries returns the writers of whom the next log holds all that mine does, each with its laptop's last stamp in
-// the base.
-func (r *review) deliveries(mine, base *Ledger) map[uint64]text.Stamp {
-	after, read := map[uint64]text.Stamp{}, mine.reach()
-	for _, m := range mine.Members {
-		for _, w := range m.writers {
-			if r.held[w.replica] >= read[w.replica] {
-				after[w.replica] = base.member(m.ID).Last
-			}
-		}
-	}
-	return after
-}
-
-// delivered returns, for each character of the text that is to be compared, whether it is one of those deliveries. The
-// text remembers who typed it while that laptop holds its pin, as one does that has not heard that its edit was saved.
-func (r *review) delivered() []bool {
-	var b delta.Builder
-	for s := range r.doc.Stamps() {
-		var label delta.Attributes
-		if last, ok := r.after[s.Replica]; ok && (s.Cut > last.Cut || s.Cut == last.Cut && s.Tick > last.Tick) {
-			label = labelled
-		}
-		b.Insert(" ", label)
-	}
-	return labels(delta.Compose(b.Delta(), relabel(r.undo[present], nil)))
-}
 
 // copies returns, for each character of the next text, whether it is known to be another salvage's copy of something
 // within the given reach. A salvage from before the recent entries is not known.

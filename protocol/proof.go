@@ -22,12 +22,12 @@ func addToSum(sum uint32, edits ...text.Edit) uint32 {
 	return sum
 }
 
-// proofs holds the sums of writers' edits, by replica id and number.
-type proofs map[[2]uint64]uint32
+// proofs holds writers' stretches, by replica id and last number.
+type proofs map[[2]uint64]Stretch
 
 func (p proofs) include(list []Stretch) {
 	for _, s := range list {
-		p[[2]uint64{s.Of, s.Last}] = s.Proof
+		p[[2]uint64{s.Of, s.Last}] = s
 	}
 }
 
@@ -67,9 +67,9 @@ func proven(next *Ledger, pasts []*past) reach {
 	for _, l := range ledgers {
 		r.include(l.writers())
 		for _, s := range l.restored {
-			sum, known := sums[[2]uint64{s.Of, s.Last}]
+			own, known := sums[[2]uint64{s.Of, s.Last}]
 			nonce, mine := nonces[s.Of]
-			if known && s.Proof == sum || mine && s.Proof == signature(nonce, s.Last) {
+			if known && s.Proof == own.Proof || mine && s.Proof == signature(nonce, s.Last) {
 				r.extend(s.Of, s.Last)
 			}
 		}
@@ -92,7 +92,7 @@ func (s *salvage) prove(pasts []*past) {
 	for _, part := range s.parts {
 		for i, claim := range part.lost {
 			end := [2]uint64{claim.Of, claim.Last}
-			part.lost[i].Proof = known[end]
+			part.lost[i].Proof, part.lost[i].Stamp = known[end].Proof, known[end].Stamp
 			if nonce, mine := nonces[end]; mine {
 				part.lost[i].Proof = signature(nonce, claim.Last)
 			}

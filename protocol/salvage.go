@@ -96,12 +96,11 @@ type review struct {
 	patched []delta.Delta // the parts, as patches
 	replica uint64
 	types   text.Types
-	held    reach                 // by the next log, or dealt with by now
-	claimed reach                 // by the next log, or by the parts
-	proven  reach                 // if set, what is held beyond this is only said to be
-	partial bool                  // the pasts may not have all that the salvages in the outboxes were made from
-	base    *delta.Delta          // if set, all that is not in it is in doubt
-	after   map[uint64]text.Stamp // but for these writers' text after these stamps
+	held    reach       // by the next log, or dealt with by now
+	claimed reach       // by the next log, or by the parts
+	proven  reach       // if set, what is held beyond this is only said to be
+	partial bool        // the pasts may not have all that the salvages in the outboxes were made from
+	doubt   *comparison // if set, all that is not in its base is in doubt
 	parts   []remake
 	err     error
 
@@ -141,29 +140,26 @@ func (r *review) outbox(p *past) {
 
 // log replays the entries that the laptop had read beyond the shared ones, as far as it still had them.
 func (r *review) log(p *past, shared uint64) {
-	from := max(shared, p.own.Base)
-	if r.entries(p.own, from) != nil {
-		from = p.logged.Ledger.Index
+	from := p.logged.Ledger
+	s, err := p.own.At(max(shared, p.own.Base))
+	if err == nil {
+		start := s.Ledger.Clone()
+		if err = r.entries(p.own, s); err == nil {
+			from = start
+		}
+	}
+	if err != nil {
 		r.watch(p.logged.Doc.Clone())
 	}
 	r.remade = 0
-	if from == shared {
-		return
-	}
-	r.base, r.after = new(delta.Delta), r.deliveries(p.logged.Ledger, NewLedger())
-	// The service's history may reach further back.
-	if then, err := r.recent.At(shared); err == nil && p.logged.Ledger.Has(then.Ledger.Position()) {
-		*r.base, r.after = then.Doc.Delta(), r.deliveries(p.logged.Ledger, then.Ledger)
+	if from.Index > shared {
+		r.doubt = r.compare(p, from, shared)
 	}
 }
 
-func (r *review) entries(own Archive, from uint64) error {
-	s, err := own.At(from)
-	if err != nil {
-		return err
-	}
+func (r *review) entries(own Archive, s State) error {
 	r.watch(s.Doc)
-	return own.each(from, own.Last(), func(e *Entry) error {
+	return own.each(s.Ledger.Index, own.Last(), func(e *Entry) error {
 		if e.Kind > Salvage || !s.Ledger.fits(e) {
 			return s.apply(e)
 		}
@@ -183,13 +179,13 @@ func (r *review) entries(own Archive, from uint64) error {
 // remake makes a part of the changes so far, which amount to the given reach, and empties both.
 func (r *review) remake(mine reach) {
 	r.fold()
-	if r.base != nil || len(r.undo[doubtful]) > 0 {
+	if r.doubt != nil || len(r.undo[doubtful]) > 0 {
 		onto := r.next.Doc.Delta()
 		base, sure := delta.Compose(r.before, r.undo[doubtful]), delta.Compose(r.before, r.undo[missing])
 		var guess delta.Delta
-		if r.base != nil {
-			origins := delta.Origins{Delivered: r.delivered(), Copied: r.copies(mine)}
-			guess = delta.Restore(*r.base, delta.Compose(r.before, r.undo[present]), onto, origins)
+		if c := r.doubt; c != nil {
+			origins := delta.Origins{Delivered: r.delivered(c), Copied: r.copies(mine), Seen: c.seen}
+			guess = delta.Restore(c.base, delta.Compose(r.before, r.undo[present]), onto, origins)
 		} else if !base.Equal(sure) {
 			guess = delta.Restore(base, sure, onto, delta.Origins{Copied: r.copies(mine)})
 		}
@@ -206,7 +202,7 @@ func (r *review) remake(mine reach) {
 		}
 	}
 	r.held.claim(mine)
-	r.base = nil
+	r.doubt = nil
 	clear(r.undo[:])
 	clear(mine)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/stetsync/stet/internal/wire"
+	"github.com/stetsync/stet/text"
 )
 
 // A Stretch is a part of history that a salvage brings back, so that no other laptop brings it back too. It is
@@ -12,7 +13,8 @@ import (
 type Stretch struct {
 	Of          uint64 // the term, or the writer's replica id
 	After, Last uint64
-	Proof       uint32 // of a writer's: the sum of its edits up to Last, or its signature; see proof.go
+	Proof       uint32     // of a writer's: the sum of its edits up to Last, or its signature; see proof.go
+	Stamp       text.Stamp // of a writer's, if known: the cut and tick at which it ends
 }
 
 // guesses stands for the salvages that went by comparing texts. Each claims the next one, so no two are made at once.
@@ -28,11 +30,15 @@ func writeStretches(w *wire.Writer, list []Stretch) {
 		w.Uint(s.After)
 		w.Uint(s.Last)
 		w.Uint(uint64(s.Proof))
+		w.Uint(uint64(s.Stamp.Cut))
+		w.Uint(uint64(s.Stamp.Tick))
 	}
 }
 
 func readStretches(r *wire.Reader) []Stretch {
-	list := wire.List(r, func() Stretch { return Stretch{r.Uint(), r.Uint(), r.Uint(), r.Uint32()} })
+	list := wire.List(r, func() Stretch {
+		return Stretch{r.Uint(), r.Uint(), r.Uint(), r.Uint32(), text.Stamp{Cut: r.Uint32(), Tick: r.Uint32()}}
+	})
 	r.Require(len(list) <= keptStretches)
 	return list
 }
@@ -49,6 +55,13 @@ func (r reach) include(list []Stretch) {
 }
 
 func (l *Ledger) reach() reach {
+	r := l.written()
+	r.include(l.restored)
+	return r
+}
+
+// written is the reach of the log's own entries, without what its salvages claim.
+func (l *Ledger) written() reach {
 	r := reach{}
 	for i, t := range l.terms {
 		last := l.Index
@@ -59,17 +72,16 @@ func (l *Ledger) reach() reach {
 	}
 	delete(r, 0)
 	r.include(l.writers())
-	r.include(l.restored)
 	return r
 }
 
 // writers returns the stretch of each writer that the ledger remembers.
 func (l *Ledger) writers() (list []Stretch) {
 	for i := range l.Members {
-		last := l.Members[i].Count
+		last, stamp := l.Members[i].Count, l.Members[i].Last
 		for _, w := range slices.Backward(l.Members[i].writers) {
-			list = append(list, Stretch{w.replica, w.first - 1, last, w.sum})
-			last = w.first - 1
+			list = append(list, Stretch{w.replica, w.first - 1, last, w.sum, stamp})
+			last, stamp = w.first-1, text.Stamp{}
 		}
 	}
 	return list

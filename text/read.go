@@ -30,6 +30,17 @@ func (d *Doc) Stamps() iter.Seq[Stamp] {
 	}
 }
 
+// Numbered reports, for each visible character, whether the log had it before the given cut, which is one of Pins.
+func (d *Doc) Numbered(cut uint32) []bool {
+	list := make([]bool, 0, d.Len())
+	for r := range d.all() {
+		for i := uint32(0); i < r.n && r.visible(); i++ {
+			list = append(list, cut > 0 && r.numberedIn(cut))
+		}
+	}
+	return list
+}
+
 // Range is Delta for the n characters from position at, or as many of them as there are.
 func (d *Doc) Range(at, n int) delta.Delta {
 	at = d.clamp(at)

@@ -1,0 +1,101 @@
+package protocol
+
+import (
+	"math"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/text"
+)
+
+// When a log has gone back and both branches have been cut since, nobody has the text at which they parted. But each
+// branch still knows, for its pins, how old its characters are. One that both have had and one lacks was deleted there.
+
+// A clock holds, for some writers, a stamp up to which a log has had all their edits.
+type clock map[uint64]text.Stamp
+
+var endOfTime = text.Stamp{Cut: math.MaxUint32}
+
+func (c clock) has(s text.Stamp) bool {
+	last, ok := c[s.Replica]
+	return ok && s.Tick != 0 && !later(s, last)
+}
+
+func later(a, b text.Stamp) bool { return a.Cut > b.Cut || a.Cut == b.Cut && a.Tick > b.Tick }
+
+// clock returns how much of this log's writers is within some stretches.
+func (l *Ledger) clock(list []Stretch) clock {
+	c, written := clock{}, reach{}
+	written.include(l.writers())
+	for _, s := range list {
+		if last, ok := written[s.Of]; ok && last <= s.Last {
+			s.Stamp = endOfTime
+		}
+		if later(s.Stamp, c[s.Of]) {
+			c[s.Of] = s.Stamp
+		}
+	}
+	return c
+}
+
+// older returns, for each character of a text, whether it is known to have been logged by the given index.
+func (s State) older(index uint64) []bool {
+	cut := uint32(0)
+	for _, p := range s.Ledger.Pins {
+		if p.Index <= index {
+			cut = p.Cut
+		}
+	}
+	return s.Doc.Numbered(cut)
+}
+
+// A comparison is what is known when the laptop's own history does not reach back to where the logs part.
+type comparison struct {
+	base     delta.Delta // the text there, if the service still has it
+	baseline clock       // and how far it goes
+	had      clock       // of the laptop's text, by the next log
+	old      []bool      // likewise, for each character whose stamp may be forgotten
+	seen     []bool      // for each character of the next text: the laptop has had it
+}
+
+// compare prepares for a comparison, given the ledger from which the laptop's own history goes on.
+func (r *review) compare(p *past, from *Ledger, shared uint64) *comparison {
+	mine, next := p.logged.Ledger, r.next.Ledger
+	c := &comparison{had: mine.clock(append(next.writers(), next.restored...))}
+	// The service's history may reach further back.
+	if then, err := r.recent.At(shared); err == nil && mine.Has(then.Ledger.Position()) {
+		c.base, c.baseline = then.Doc.Delta(), clock{}
+		for _, m := range mine.Members {
+			for _, w := range m.writers {
+				c.baseline[w.replica] = then.Ledger.member(m.ID).Last
+			}
+		}
+		return c
+	}
+	c.old = State{mine, r.doc}.older(shared)
+
+	// What the laptop has only heard to be salvaged, it may not have seen.
+	read, saw := from.written(), next.clock(from.writers())
+	c.seen = r.next.older(next.shared(read))
+	copied, i := r.copies(read), 0
+	for s := range r.next.Doc.Stamps() {
+		c.seen[i] = c.seen[i] || saw.has(s) || i < len(copied) && copied[i]
+		i++
+	}
+	return c
+}
+
+// delivered returns, for each character of the text that is to be compared, whether the next log has had it. The text
+// remembers who typed it while some laptop holds the pin, as one does that has stopped reading there.
+func (r *review) delivered(c *comparison) []bool {
+	var b delta.Builder
+	i := 0
+	for s := range r.doc.Stamps() {
+		var label delta.Attributes
+		if c.had.has(s) && !c.baseline.has(s) || c.old != nil && c.old[i] {
+			label = labelled
+		}
+		b.Insert(" ", label)
+		i++
+	}
+	return labels(delta.Compose(b.Delta(), relabel(r.undo[present], nil)))
+}
