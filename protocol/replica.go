@@ -27,6 +27,7 @@ const (
 	mostPatience = 20 * time.Second
 	healthy      = 30 * time.Second // on one connection restores the patience, as does having all its answers
 	backoff      = 50 * time.Millisecond
+	earlyBackoff = time.Second // bounds the pause as an outage begins; a quarter of its length is added
 	mostBackoff  = 5 * time.Second
 	retryRefused = 30 * time.Second
 	lazyFlush    = 10 * time.Second   // for entries that the service has anyway
@@ -51,9 +52,10 @@ type Replica struct {
 	link     linkState
 	offline  bool
 	server   int
-	stride   int    // between servers, so that all are tried before any is tried again
-	channel  uint32 // the last that was opened
-	failures int    // since the last manuscript caught up
+	stride   int           // between servers, so that all are tried before any is tried again
+	channel  uint32        // the last that was opened
+	failures int           // since the last manuscript caught up
+	failed   time.Duration // when the first of them was
 	patience time.Duration
 	usual    time.Duration // the patience that this connection's round trip calls for
 	since    time.Duration // when the link last changed state; or, while it is down, when to dial
@@ -261,13 +263,17 @@ func (r *Replica) Connected(now time.Duration) {
 }
 
 // Disconnected reports that dialing has failed or the connection has broken. The next server is tried: at once
-// after a first failure, and after a growing, random pause from then on.
+// after a first failure, and after a growing, random pause from then on. Refused dials fail so fast that counting
+// them alone would make a long wait of a short outage.
 func (r *Replica) Disconnected(now time.Duration) {
 	if r.link == up && now-r.since > healthy {
 		r.patience = r.usual
 	}
 	r.link, r.ready.Send = down, nil
-	r.since = now + r.jitter(min(backoff<<min(r.failures, 10), mostBackoff))
+	if r.failures == 0 {
+		r.failed = now
+	}
+	r.since = now + r.jitter(min(backoff<<min(r.failures, 10), earlyBackoff+(now-r.failed)/4, mostBackoff))
 	r.failures++
 	if r.servers > 1 {
 		r.server = (r.server + r.stride) % r.servers

@@ -97,3 +97,36 @@ func TestEveryServerIsTriedBeforeAnyIsTriedAgain(t *testing.T) {
 		}
 	}
 }
+
+// Every dial is refused at once, as when the servers restart together.
+func TestTheWaitAfterAnOutageFitsItsLengthAndLaptopsDoNotStorm(t *testing.T) {
+	const laptops = 3000
+	for _, c := range []struct {
+		outage, wait time.Duration // the longest, from its end to a laptop's next dial
+		dials        int           // by the average laptop, during it
+	}{
+		{2 * time.Second, 1500 * time.Millisecond, 8},
+		{8 * time.Second, 3 * time.Second, 15},
+		{5 * time.Minute, 5 * time.Second, 135},
+	} {
+		wait, dials := time.Duration(0), 0
+		for seed := range uint64(laptops) {
+			r, now := NewReplica(4, "", rand.New(rand.NewPCG(seed, 0)).Uint64), time.Hour
+			for end := now + c.outage; ; {
+				if ready := r.Poll(now); !ready.Dial {
+					now = ready.Wake
+				} else if now >= end {
+					wait = max(wait, now-end)
+					break
+				} else {
+					dials++
+					r.Disconnected(now)
+				}
+			}
+		}
+		t.Logf("%v: the last laptop dials %v after it, and each %.1f times during it", c.outage, wait, float64(dials)/laptops)
+		if wait > c.wait || dials > c.dials*laptops {
+			t.Errorf("the bounds are %v and %d", c.wait, c.dials)
+		}
+	}
+}
