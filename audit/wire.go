@@ -92,7 +92,7 @@ func (r *reader) entry(edits func(writer, count uint64) []Edit) *Entry {
 	}
 	switch e.Kind {
 	case kindSalvage:
-		skip(6*r.uint() + 1)
+		skip(7*r.uint() + 1)
 		fallthrough
 	case kindEdits:
 		e.Edits = edits(e.Writer, r.uint())

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/stetsync/stet/internal/wire"
@@ -154,6 +155,10 @@ func (o *Owner) check(m *Member, p *Push) *Refusal {
 	switch {
 	case e.Kind == Confirm && (e.Cut == NoCut || e.Cut != m.Held && e.Cut != m.Granted):
 		return Refuse(Adrift, "cut %d is not granted to this laptop", e.Cut)
+	case e.Kind == Salvage && slices.ContainsFunc(e.Lost, func(s Stretch) bool { return s.Of == o.term }):
+		return Refuse(Invalid, "nothing of the present term can be lost") // or the claim would lie in wait for a restore
+	case e.Kind == Salvage && slices.ContainsFunc(e.Lost, func(s Stretch) bool { return s.Stamp.Replica != 0 && s.Stamp.Replica != e.Replica }):
+		return Refuse(Invalid, "a salvage may call only its own edits copies")
 	case e.Kind == Salvage && o.ledger.reach().touches(e.Lost), len(e.Edits) > 0 && o.ledger.salvaged(e.Replica, m.Count+1):
 		return Refuse(Adrift, "another laptop has brought back the same edits")
 	}

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"math"
+	"slices"
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/text"
@@ -48,6 +49,34 @@ func (s State) older(index uint64) []bool {
 	return s.Doc.Numbered(cut)
 }
 
+// sign notes, in the claim to the end of a log, which edits are the copy of that log.
+func (part remake) sign(end Position) {
+	last := &part.edits[len(part.edits)-1]
+	for i, s := range part.lost {
+		if s.Of == end.Term && s.Last == end.Index {
+			part.lost[i].Stamp = last.Stamp
+			part.lost[i].Stamp.Tick += last.Ticks() - 1
+		}
+	}
+}
+
+// keptCopies bounds the cuts that are kept only for the stamps of such copies.
+const keptCopies = 4
+
+// needed returns the cuts that the text must keep: those that are held, and those under which a lost log was copied,
+// while some laptop has not been back since. It may have read further in that log, and seen some of the copy deleted.
+func (l *Ledger) needed() []uint32 {
+	held := l.Held()
+	cuts := held
+	for _, s := range slices.Backward(l.restored) {
+		cut := s.Stamp.Cut
+		if s.Stamp.Replica != 0 && len(held) > 0 && held[0] < cut && len(cuts) < len(held)+keptCopies && !slices.Contains(cuts, cut) {
+			cuts = append(cuts, cut)
+		}
+	}
+	return cuts
+}
+
 // A comparison is what is known when the laptop's own history does not reach back to where the logs part.
 type comparison struct {
 	base     delta.Delta // the text there, if the service still has it
@@ -76,9 +105,14 @@ func (r *review) compare(p *past, from *Ledger, shared uint64) *comparison {
 	// What the laptop has only heard to be salvaged, it may not have seen.
 	read, saw := from.written(), next.clock(from.writers())
 	c.seen = r.next.older(next.shared(read))
-	copied, i := r.copies(read), 0
+	for _, s := range next.restored {
+		if s.Stamp.Replica != 0 && read[s.Of] >= s.Last && !saw.has(s.Stamp) {
+			saw[s.Stamp.Replica] = s.Stamp
+		}
+	}
+	i := 0
 	for s := range r.next.Doc.Stamps() {
-		c.seen[i] = c.seen[i] || saw.has(s) || i < len(copied) && copied[i]
+		c.seen[i] = c.seen[i] || saw.has(s)
 		i++
 	}
 	return c

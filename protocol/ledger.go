@@ -133,7 +133,7 @@ func (l *Ledger) kept() (cuts []uint32) {
 
 // Stale reports whether the text still keeps something for a pin that has since been released.
 func (l *Ledger) Stale(policy text.Policy) bool {
-	keep := policy.Pins(l.kept(), l.Held())
+	keep := policy.Pins(l.kept(), l.needed())
 	return slices.ContainsFunc(l.Pins[:len(l.Pins)-1], func(p Pin) bool {
 		_, kept := slices.BinarySearch(keep, p.Cut)
 		return !kept && l.Edited != NoCut && p.Cut <= l.Edited
@@ -291,7 +291,7 @@ func (l *Ledger) stream(e *Entry) {
 func (l *Ledger) cut(e *Entry) {
 	l.Newest().End = l.Index
 	next := Pin{Cut: l.Newest().Cut + 1, Index: l.Index, Time: e.Time}
-	keep := e.Policy.Pins(l.kept(), l.Held())
+	keep := e.Policy.Pins(l.kept(), l.needed())
 	l.Pins = append(slices.DeleteFunc(l.Pins, func(p Pin) bool {
 		_, kept := slices.BinarySearch(keep, p.Cut)
 		return !kept

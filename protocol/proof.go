@@ -92,7 +92,9 @@ func (s *salvage) prove(pasts []*past) {
 	for _, part := range s.parts {
 		for i, claim := range part.lost {
 			end := [2]uint64{claim.Of, claim.Last}
-			part.lost[i].Proof, part.lost[i].Stamp = known[end].Proof, known[end].Stamp
+			if s := known[end]; s.Stamp.Replica == 0 && claim.Stamp.Replica == 0 {
+				part.lost[i].Proof, part.lost[i].Stamp = s.Proof, s.Stamp
+			}
 			if nonce, mine := nonces[end]; mine {
 				part.lost[i].Proof = signature(nonce, claim.Last)
 			}

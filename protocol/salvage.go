@@ -59,7 +59,10 @@ func (l *Laptop) salvage(next State, answer Archive, byLog bool, v verdict) (s s
 	for _, p := range s.pasts {
 		if shared := p.logged.Ledger.shared(r.held); p.diverged && shared < p.logged.Ledger.Index {
 			r.log(p, shared)
-			r.remake(p.logged.Ledger.reach())
+			first := len(r.parts) == 0
+			if r.remake(p.logged.Ledger.reach()); first && len(r.parts) > 0 {
+				r.parts[0].sign(p.logged.Ledger.Position())
+			}
 		}
 	}
 	r.proven, r.partial = proven(next.Ledger, s.pasts), len(l.pasts) == 0 || len(l.pasts) == keptPasts

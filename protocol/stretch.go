@@ -13,8 +13,11 @@ import (
 type Stretch struct {
 	Of          uint64 // the term, or the writer's replica id
 	After, Last uint64
-	Proof       uint32     // of a writer's: the sum of its edits up to Last, or its signature; see proof.go
-	Stamp       text.Stamp // of a writer's, if known: the cut and tick at which it ends
+	Proof       uint32 // of a writer's: the sum of its edits up to Last, or its signature; see proof.go
+
+	// Of a writer's, the cut and tick at which it ends, if that is known. Of the term in which the salvager's log ended,
+	// the salvage's own last stamp: up to there, that writer has only copied from that log. Only this has a Replica.
+	Stamp text.Stamp
 }
 
 // guesses stands for the salvages that went by comparing texts. Each claims the next one, so no two are made at once.
@@ -32,12 +35,13 @@ func writeStretches(w *wire.Writer, list []Stretch) {
 		w.Uint(uint64(s.Proof))
 		w.Uint(uint64(s.Stamp.Cut))
 		w.Uint(uint64(s.Stamp.Tick))
+		w.Uint(s.Stamp.Replica)
 	}
 }
 
 func readStretches(r *wire.Reader) []Stretch {
 	list := wire.List(r, func() Stretch {
-		return Stretch{r.Uint(), r.Uint(), r.Uint(), r.Uint32(), text.Stamp{Cut: r.Uint32(), Tick: r.Uint32()}}
+		return Stretch{r.Uint(), r.Uint(), r.Uint(), r.Uint32(), text.Stamp{Cut: r.Uint32(), Tick: r.Uint32(), Replica: r.Uint()}}
 	})
 	r.Require(len(list) <= keptStretches)
 	return list
