@@ -37,7 +37,9 @@ type route struct {
 	pinged    time.Duration
 	stuck     bool          // the owner says that it cannot commit
 	looking   bool          // for the owner
+	asked     time.Duration // when that last began
 	looked    time.Duration // when that last succeeded
+	epoch     uint64        // what it found
 }
 
 // An uplink is one attempt to reach one owner.
@@ -102,14 +104,29 @@ func (r *route) flush() {
 	}
 }
 
-func (r *route) tick() {
+// tickRoutes has the routes that are in doubt take turns to look. When the store is slow, all of them are on every relay,
+// and would make it slower. Once one finds a new owner the others probably have one too, and do not wait.
+func (s *Server) tickRoutes() {
+	turn := time.Duration(s.doubts)*tick - tick/2
+	if s.env.Now() < time.Duration(s.newOwner.Load())+time.Second {
+		turn = 0
+	}
+	s.doubts = 0
+	for _, r := range s.routes {
+		if r.tick(turn) {
+			s.doubts++
+		}
+	}
+}
+
+func (r *route) tick(turn time.Duration) (inDoubt bool) {
 	r.mu.Lock()
 	now := r.server.env.Now()
 	if len(r.channels) == 0 {
 		r.expecting = 0
 		if !r.accepted || now-r.heard > time.Minute {
 			r.reset(refuseMoved)
-			return
+			return false
 		}
 	} else if r.expecting == 0 && now-r.heard > pingIdle {
 		r.expecting = now - suspectAfter
@@ -118,22 +135,24 @@ func (r *route) tick() {
 	switch {
 	case len(r.out) > maxLinkQueue || r.link != nil && r.link.conn.Queued() > maxLinkQueue:
 		r.reset(refuseElsewhere)
-		return
+		return false
 	case r.expecting == 0 && !r.stuck:
 	case r.expecting != 0 && (silence > giveUpAfter || silence > cutOffAfter && r.looked < r.expecting):
 		r.server.log.Warn("cannot reach a partition's owner", "partition", r.partition, "for", silence)
 		r.reset(refuseElsewhere)
-		return
+		return false
 	default:
 		if r.accepted && (r.stuck || silence >= suspectAfter) && now-r.pinged >= suspectAfter {
 			r.pinged = now
 			r.put(linkPing, 0, nil)
 		}
-		if r.link == nil || r.stuck || silence >= 2*suspectAfter {
+		inDoubt = r.link == nil || r.stuck || silence >= 2*suspectAfter
+		if inDoubt && (now-r.asked >= turn || !r.stuck && r.looked < r.expecting) {
 			r.look()
 		}
 	}
 	r.mu.Unlock()
+	return inDoubt
 }
 
 // reset drops the link and every channel on it. It releases the lock.
@@ -163,18 +182,21 @@ func (r *route) look() {
 	if r.looking || r.server.stopped.Load() {
 		return
 	}
-	r.looking = true
 	env := r.server.env
+	r.looking, r.asked = true, env.Now()
 	env.Go(func() {
 		ctx, cancel := env.Timeout(storeTimeout)
 		defer cancel()
-		last, err := r.server.storeOf(r.partition).Last(ctx, partitionLog(r.partition))
-		owner, _ := readRecord(last.Data)
+		head, err := r.server.storeOf(r.partition).Peek(ctx, partitionLog(r.partition))
+		owner, _ := readRecord(head)
 
 		r.mu.Lock()
 		r.looking = false
 		if err == nil {
-			r.looked = env.Now()
+			if r.looked = env.Now(); r.epoch != 0 && r.epoch != owner.epoch {
+				r.server.newOwner.Store(int64(r.looked))
+			}
+			r.epoch = owner.epoch
 		}
 		switch {
 		case owner.addr == "" || r.link != nil && r.link.epoch == owner.epoch || r.server.stopped.Load():

@@ -92,14 +92,16 @@ const storeTimeout = 10 * time.Second
 
 // A Server is one editing server.
 type Server struct {
-	cfg     Config
-	env     Env
-	log     *slog.Logger
-	metrics *metrics
-	routes  []*route
-	cutting atomic.Int32
-	cores   chan struct{} // holds one for each cut that is computing
-	stopped atomic.Bool
+	cfg      Config
+	env      Env
+	log      *slog.Logger
+	metrics  *metrics
+	routes   []*route
+	doubts   int          // routes that wanted to look for their owners at the last tick
+	newOwner atomic.Int64 // when one last found another
+	cutting  atomic.Int32
+	cores    chan struct{} // holds one for each cut that is computing
+	stopped  atomic.Bool
 
 	mu       sync.Mutex
 	laptops  []*laptop
@@ -119,11 +121,7 @@ func New(env Env, cfg Config) *Server {
 		s.routes = append(s.routes, &route{server: s, partition: n, channels: map[uint64]*channel{}})
 	}
 	s.startElection()
-	s.every(tick, func() {
-		for _, r := range s.routes {
-			r.tick()
-		}
-	})
+	s.every(tick, s.tickRoutes)
 	return s
 }
 

@@ -163,6 +163,11 @@ func (c storeClient) Last(ctx context.Context, log store.Log) (store.Record, err
 	return call(ctx, c, func() (store.Record, error) { return c.w.store.logs.last(log), nil })
 }
 
+func (c storeClient) Peek(ctx context.Context, log store.Log) ([]byte, error) {
+	last, err := c.Last(ctx, log)
+	return last.Head(), err
+}
+
 func (c storeClient) Read(ctx context.Context, log store.Log, from uint64) ([]store.Record, error) {
 	return call(ctx, c, func() ([]store.Record, error) { return slices.Clone(c.w.store.logs.from(log, from)), nil })
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -21,14 +22,17 @@ type announcement struct {
 // backlog is how many announcements may wait anywhere. More are dropped.
 const backlog = 1024
 
+// hold is how long a node keeps a poll for which it has no news.
+const hold = 2 * time.Second
+
 // A board holds a node's recent announcements.
 type board struct {
-	listeners atomic.Int64
+	eager atomic.Int64 // listeners
 
-	mu     sync.Mutex
-	end    cursor
-	recent []posted
-	posted chan struct{} // closed by the next post
+	mu      sync.Mutex
+	end     cursor
+	recent  []posted
+	waiting map[string]map[chan struct{}]bool // by topic
 }
 
 type posted struct {
@@ -44,24 +48,27 @@ func (b *board) post(news []announcement) {
 	defer b.mu.Unlock()
 	for _, a := range news {
 		b.recent = append(b.recent, posted{a, time.Now()})
+		for wake := range b.waiting[a.Topic] {
+			poke(wake)
+		}
 	}
 	b.recent = b.recent[max(0, len(b.recent)-backlog):]
 	b.end.Count += uint64(len(news))
-	if b.posted != nil {
-		close(b.posted)
-		b.posted = nil
+}
+
+func poke(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
 }
 
 // since returns what follows a cursor, or for a newcomer what was posted while it was connecting.
-func (b *board) since(c cursor) (news []announcement, end cursor, posted <-chan struct{}) {
+func (b *board) since(c cursor, topics []string) (news []announcement, end cursor) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.end.Board == 0 {
 		b.end.Board = rand.Uint64() | 1
-	}
-	if b.posted == nil {
-		b.posted = make(chan struct{})
 	}
 	for i, p := range slices.Backward(b.recent) {
 		heard := b.end.Count-uint64(len(b.recent)-i) < c.Count
@@ -71,28 +78,57 @@ func (b *board) since(c cursor) (news []announcement, end cursor, posted <-chan 
 		if heard {
 			break
 		}
-		news = append(news, p.announcement)
-	}
-	slices.Reverse(news)
-	return news, b.end, b.posted
-}
-
-// wait is since, but waits a while for news. The more listeners there are, the more each gets at a time.
-func (b *board) wait(ctx context.Context, c cursor) ([]announcement, cursor) {
-	defer b.listeners.Add(-1)
-	if others := b.listeners.Add(1) - 1; others > 0 {
-		sleep(ctx, min(time.Duration(others)*200*time.Microsecond, 2*beat))
-	}
-	news, end, posted := b.since(c)
-	if len(news) == 0 {
-		select {
-		case <-posted:
-			news, end, _ = b.since(end)
-		case <-ctx.Done():
-		case <-time.After(time.Second):
+		if slices.Contains(topics, p.Topic) {
+			news = append(news, p.announcement)
 		}
 	}
-	return news, end
+	slices.Reverse(news)
+	return news, b.end
+}
+
+// watch returns a channel that is poked by each post on some topics, until stop is called.
+func (b *board) watch(topics []string) (wake chan struct{}, stop func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if wake = make(chan struct{}, 1); b.waiting == nil {
+		b.waiting = map[string]map[chan struct{}]bool{}
+	}
+	for _, t := range topics {
+		if b.waiting[t] == nil {
+			b.waiting[t] = map[chan struct{}]bool{}
+		}
+		b.waiting[t][wake] = true
+	}
+	return wake, func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		for _, t := range topics {
+			if delete(b.waiting[t], wake); len(b.waiting[t]) == 0 {
+				delete(b.waiting, t)
+			}
+		}
+	}
+}
+
+// wait is since, but waits a while for news. The more eager listeners there are, the more each gets at a time.
+func (b *board) wait(ctx context.Context, req *request) ([]announcement, cursor) {
+	news, end := b.since(req.Cursor, req.Topics)
+	if req.Eager {
+		defer b.eager.Add(-1)
+		sleep(ctx, min(time.Duration(b.eager.Add(1)-1)*200*time.Microsecond, 2*beat))
+	}
+	wake, stop := b.watch(req.Topics)
+	defer stop()
+	more, end := b.since(end, req.Topics)
+	if news = append(news, more...); len(news) > 0 {
+		return news, end
+	}
+	select {
+	case <-wake:
+	case <-ctx.Done():
+	case <-time.After(hold):
+	}
+	return b.since(end, req.Topics)
 }
 
 // Announce implements Store.
@@ -141,18 +177,29 @@ func (c *Client) Listen(topic string, hear func(data []byte)) (stop func()) {
 	return c.audience.join(c.ctx, topic, hear)
 }
 
+// hear polls for the topics that have listeners. While there is news it is eager, and leaves a silent node at once.
+// Otherwise it takes silence for no news, or a thousand idle servers would keep the nodes busy with their pings.
 func (c *Client) hear() {
 	var from cursor
+	var eager bool
 	heard := map[uint64]uint64{} // each sender's last number, since two nodes may both tell us
 	for at := rand.N(len(c.urgent)); c.ctx.Err() == nil; {
+		topics, ctx, fresh := c.audience.topics(c.ctx)
+		if fresh {
+			from, eager = cursor{}, true // what was said on a new topic before is stale
+		}
 		at = pick(c.urgent, at)
-		rep, err := c.urgent[at].call(c.ctx, &request{Op: opHear, Cursor: from}, clientPatience*4/5)
+		rep, err := c.urgent[at].poll(ctx, &request{Op: opHear, Cursor: from, Topics: topics, Eager: eager})
 		if err != nil {
-			at++
-			sleep(c.ctx, beat/5)
+			if pause := beat / 5; ctx.Err() == nil {
+				if at++; !eager {
+					pause = rand.N(pingAfter)
+				}
+				sleep(ctx, pause)
+			}
 			continue
 		}
-		if from = rep.Cursor; len(heard) > 1<<16 {
+		if from, eager = rep.Cursor, len(rep.News) > 0; len(heard) > 1<<16 {
 			clear(heard)
 		}
 		for _, a := range rep.News {
@@ -164,10 +211,39 @@ func (c *Client) hear() {
 	}
 }
 
+// poll is a call that the node may hold.
+func (l *link) poll(ctx context.Context, req *request) (*reply, error) {
+	if req.Eager || l.local != nil {
+		return l.call(ctx, req, clientPatience*4/5)
+	}
+	rep := new(reply)
+	_, done := l.send(req, rep)
+	select {
+	case err := <-done:
+		return rep, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-time.After(hold):
+		return rep, l.await(ctx, done, clientPatience)
+	}
+}
+
 // An audience is the listeners in one process. Each is called from its own goroutine, so a slow one delays no other.
 type audience struct {
 	mu        sync.Mutex
 	listeners map[chan []byte]string // to its topic
+	current   context.Context        // ends when another joins
+	outdate   func()
+}
+
+// topics returns those that have listeners, a context that ends when another joins, and whether one has since the last call.
+func (a *audience) topics(ctx context.Context) (topics []string, current context.Context, fresh bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if fresh = a.current == nil || a.current.Err() != nil; fresh {
+		a.current, a.outdate = context.WithCancel(ctx)
+	}
+	return slices.Collect(maps.Values(a.listeners)), a.current, fresh
 }
 
 func (a *audience) join(ctx context.Context, topic string, hear func([]byte)) (stop func()) {
@@ -178,7 +254,9 @@ func (a *audience) join(ctx context.Context, topic string, hear func([]byte)) (s
 	if a.listeners == nil {
 		a.listeners = map[chan []byte]string{}
 	}
-	a.listeners[inbox] = topic
+	if a.listeners[inbox] = topic; a.outdate != nil {
+		a.outdate()
+	}
 	go func() {
 		for ctx.Err() == nil {
 			select {

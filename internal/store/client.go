@@ -28,7 +28,8 @@ type Client struct {
 	log    *slog.Logger
 	// Manuscripts have their own connections, so that a snapshot is never ahead of an urgent append.
 	urgent, bulk []*link
-	favourite    [kinds]atomic.Int32 // the node to try first
+	favourite    [kinds]atomic.Int32           // the node to try first
+	scout        atomic.Pointer[chan struct{}] // closed when the one Peek that is still trying returns
 
 	id        uint64
 	announced uint64 // guarded by announceMu
@@ -150,8 +151,23 @@ func (c *Client) do(ctx context.Context, req *request, check func(*reply) error)
 		links = c.bulk
 	}
 	damaged := make([]bool, len(links))
-	at, silences := int(favourite.Load()), 0
+	at, silences, step := int(favourite.Load()), 0, 5*time.Millisecond
+	queues := req.Op == opPeek
 	for try := 0; ; try++ {
+		// When saving stalls, every relay asks who owns each partition. While that fails, only one call of each goes on.
+		if scout := c.scout.Load(); queues && scout != nil {
+			select {
+			case <-*scout:
+				at = int(favourite.Load())
+			case <-ctx.Done():
+			}
+		} else if queues && try >= len(links) {
+			if done := make(chan struct{}); c.scout.CompareAndSwap(nil, &done) {
+				defer close(done)
+				defer c.scout.Store(nil)
+				queues, step = false, 5*step
+			}
+		}
 		if err := context.Cause(ctx); err != nil {
 			return err
 		}
@@ -186,7 +202,7 @@ func (c *Client) do(ctx context.Context, req *request, check func(*reply) error)
 		if c.ctx.Err() != nil {
 			return errClosed
 		}
-		if pause := min(time.Duration(try)*5*time.Millisecond, 250*time.Millisecond); !sleep(ctx, pause/2+rand.N(pause/2+1)) {
+		if pause := min(time.Duration(try)*step, 250*time.Millisecond); !sleep(ctx, pause/2+rand.N(pause/2+1)) {
 			return fmt.Errorf("store: %w (last: %v)", ctx.Err(), err)
 		}
 	}
@@ -212,6 +228,15 @@ func (c *Client) Last(ctx context.Context, log Log) (Record, error) {
 		return Record{}, err
 	}
 	return records[0], nil
+}
+
+// Peek implements Store.
+func (c *Client) Peek(ctx context.Context, log Log) (head []byte, err error) {
+	err = c.do(ctx, &request{Op: opPeek, Log: log}, func(rep *reply) error {
+		head = rep.Head
+		return nil
+	})
+	return head, err
 }
 
 // Read implements Store.

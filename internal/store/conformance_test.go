@@ -150,6 +150,9 @@ func testLog(t *testing.T, s Store) {
 				t.Fatalf("appending after %v: %v", after, err)
 			}
 		}
+		if head := must(s.Peek(ctx, log)); !bytes.Equal(head, all[4].Head()) {
+			t.Errorf("a peek gave %q", head)
+		}
 		if last := must(s.Last(ctx, log)); !sameRecords([]Record{last}, all[4:]) {
 			t.Fatalf("last is %v", last)
 		}
@@ -181,6 +184,9 @@ func testLimits(t *testing.T, s Store) {
 	for i, name := range names {
 		data := bytes.Repeat([]byte{byte(i)}, []int{0, 1, 300, MaxRecord}[i])
 		pos := must(s.Append(ctx, Log{Setting, name}, Pos{}, data))
+		if head := must(s.Peek(ctx, Log{Setting, name})); !bytes.Equal(head, data[:min(len(data), PeekBytes)]) {
+			t.Errorf("%q: a peek gave %d bytes of %d", name, len(head), len(data))
+		}
 		if last := must(s.Last(ctx, Log{Setting, name})); !sameRecords([]Record{last}, []Record{{pos, data}}) {
 			t.Errorf("%q did not read back", name)
 		}

@@ -65,6 +65,12 @@ func (m *Memory) Last(ctx context.Context, log Log) (Record, error) {
 	return Record{last.Pos, bytes.Clone(last.Data)}, nil
 }
 
+// Peek implements Store.
+func (m *Memory) Peek(ctx context.Context, log Log) ([]byte, error) {
+	last, err := m.Last(ctx, log)
+	return last.Head(), err
+}
+
 // Read implements Store.
 func (m *Memory) Read(ctx context.Context, log Log, from uint64) (records []Record, err error) {
 	if err := cmp.Or(log.check(), ctx.Err()); err != nil {

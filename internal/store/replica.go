@@ -36,6 +36,8 @@ type replica struct {
 	index  *index
 	buffer server.StoreMsg
 
+	peeked sync.Map // by log, the newest *peek
+
 	barrierMu sync.Mutex
 	boarding  *flight // the barrier that has not been sent yet
 	flying    bool
@@ -43,8 +45,9 @@ type replica struct {
 
 // A flight is one barrier, shared by all who asked for one before it was sent.
 type flight struct {
-	done chan struct{}
-	err  error
+	done       chan struct{}
+	err        error
+	passengers int
 }
 
 var (
@@ -235,7 +238,7 @@ func (r *replica) barrier(ctx context.Context) error {
 		r.boarding = &flight{done: make(chan struct{})}
 	}
 	f := r.boarding
-	if !r.flying {
+	if f.passengers++; !r.flying {
 		r.flying = true
 		go r.fly()
 	}
@@ -259,6 +262,9 @@ func (r *replica) fly() {
 		}
 		f.err = r.commit(r.engine.ctx, encode(verbBarrier, "", 0, 0, nil))
 		close(f.done)
+		if r.kind == Setting { // every server polls these, and each barrier costs every disk a sync
+			sleep(r.engine.ctx, time.Duration(min(f.passengers-1, 10))*10*time.Millisecond)
+		}
 	}
 }
 
@@ -348,6 +354,34 @@ func (r *replica) read(ctx context.Context, name string, from uint64, onlyLast b
 		records[i] = stored{h.seq, message}
 	}
 	return records, nil
+}
+
+// A peek loads one record, once for all who ask.
+type peek struct {
+	sum  uint64
+	head func() ([]byte, error)
+}
+
+func (r *replica) peek(ctx context.Context, name string) ([]byte, error) {
+	var held []header
+	if err := r.viewCurrent(ctx, func(x *index) { held = x.from(name, x.last(name).Number) }); err != nil || len(held) == 0 {
+		return nil, err
+	}
+	h := held[0]
+	if p, ok := r.peeked.Load(name); ok && p.(*peek).sum == h.sum {
+		return p.(*peek).head()
+	}
+	p := &peek{h.sum, sync.OnceValues(func() ([]byte, error) {
+		message, err := r.load(ctx, h)
+		if err != nil {
+			r.peeked.Delete(name)
+			return nil, err
+		}
+		_, data, err := decode(h.seq, message)
+		return Record{Data: data}.Head(), err
+	})}
+	r.peeked.Store(name, p)
+	return p.head()
 }
 
 // load returns a message that was live a moment ago. If it is unreadable and still live, the replica is damaged.

@@ -25,6 +25,7 @@ const (
 	opHear
 	opSurvey
 	opHold
+	opPeek
 )
 
 type request = struct {
@@ -34,6 +35,8 @@ type request = struct {
 	Message []byte         // opAppend
 	News    []announcement // opAnnounce
 	Cursor  cursor         // opHear
+	Topics  []string       // opHear
+	Eager   bool           // opHear: the last poll had news
 	Surveys map[int]survey // opHold
 }
 
@@ -41,6 +44,7 @@ type reply = struct {
 	Error   failure
 	Leader  int // the node to ask next time, or -1
 	Records []stored
+	Head    []byte
 	Seq     uint64
 	Names   []string
 	News    []announcement
@@ -113,7 +117,7 @@ func (n *Node) handle(ctx context.Context, req *request, rep *reply) {
 	case opAnnounce:
 		n.board.post(req.News)
 	case opHear:
-		rep.News, rep.Cursor = n.board.wait(ctx, req.Cursor)
+		rep.News, rep.Cursor = n.board.wait(ctx, req)
 	case opHold:
 		if err = n.hold(req.Surveys); err != nil {
 			break
@@ -156,6 +160,8 @@ func (n *Node) handleLog(ctx context.Context, req *request, rep *reply) (err err
 		rep.Seq, err = r.append(ctx, req.Message)
 	case opLast, opRead:
 		rep.Records, err = r.read(ctx, req.Log.Name, req.Pos.Number, req.Op == opLast)
+	case opPeek:
+		rep.Head, err = r.peek(ctx, req.Log.Name)
 	case opTrim:
 		err = r.trim(ctx, req.Log.Name, req.Pos)
 	case opList:

@@ -2,6 +2,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 )
@@ -15,6 +16,8 @@ type Store interface {
 	Append(ctx context.Context, log Log, after Pos, data []byte) (Pos, error)
 	// Last returns a log's last record, or the zero Record if it has none.
 	Last(ctx context.Context, log Log) (Record, error)
+	// Peek returns the first PeekBytes of the data that Last would. Many may call it at once, however large that is.
+	Peek(ctx context.Context, log Log) ([]byte, error)
 	// Read returns every record still held whose number is from or more, in order and without gaps.
 	Read(ctx context.Context, log Log, from uint64) ([]Record, error)
 	// Trim discards the records before keep. Their bytes leave every disk within the store's sweep interval.
@@ -56,6 +59,12 @@ type Record struct {
 	Pos
 	Data []byte
 }
+
+// PeekBytes is the most that Peek returns.
+const PeekBytes = 320
+
+// Head returns a copy of the part of a record's data that Peek would.
+func (r Record) Head() []byte { return bytes.Clone(r.Data[:min(len(r.Data), PeekBytes)]) }
 
 // MaxRecord is the most that one Append takes.
 const MaxRecord = 2 << 20
