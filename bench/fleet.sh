@@ -8,7 +8,7 @@ small=${SMALL:-8} lasts=${LASTS:-60} start=$(($(date +%s) + ${STAGE:-20}))
 dir=${KEEP:-$(mktemp -d "${TMPDIR:-/tmp}/stet-fleet.XXXXXX")}
 mkdir -p "$dir"
 declare -A pid
-trap 'kill -CONT "${pid[@]/#/-}"; kill "${pid[@]}"; wait; [ -n "${KEEP:-}" ] || rm -rf "$dir"' EXIT
+trap 'for p in "${pid[@]}"; do pkill -CONT -s "$p"; done; kill "${pid[@]}"; wait; [ -n "${KEEP:-}" ] || rm -rf "$dir"' EXIT
 "$stet" secret "$dir/secret" >&2
 hosts() { seq -s "${3:-,}" -f 127.0.1.%g "$1" "$2"; }
 options=(--stores "$(hosts 1 3)" --owners "$(hosts 4 6)" --large "$(hosts 7 7)" --small "$(hosts 8 $((7 + small)))"
@@ -22,13 +22,13 @@ up() {
 }
 for host in $(hosts 1 $((7 + small)) ' '); do up "$host"; done
 
-# strike KIND HOST...: pauses or kills them for a tenth of the run.
+# strike KIND HOST...: pauses or kills every process in their sessions for a tenth of the run.
 strike() {
 	local kind=$1 from host
 	shift && from=$(date +%s)
-	for host; do kill "-$([ "$kind" = pause ] && echo STOP || echo KILL)" -- "-${pid[$host]}"; done
+	for host; do pkill "-$([ "$kind" = pause ] && echo STOP || echo KILL)" -s "${pid[$host]}"; done
 	sleep $((lasts / 10))
-	for host; do if [ "$kind" = pause ]; then kill -CONT -- "-${pid[$host]}"; else up "$host"; fi; done
+	for host; do if [ "$kind" = pause ]; then pkill -CONT -s "${pid[$host]}"; else up "$host"; fi; done
 	echo "$kind $from $(date +%s) $*" >>"$dir/faults"
 	sleep $((lasts / 20))
 }

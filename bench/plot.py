@@ -83,8 +83,8 @@ def fleet(runs):
         ("From a keystroke to a co-editor, ms (dashed: the gate)", waits, (50,), False),
         ("Edits saved a second", named(("", gauge("saved_per_s"))), (), True),
         ("One copy on the stores' disks, with logs and what awaits sweeping, MB", each("disk_mb"), (), True),
-        ("The files of the manuscripts that the owners have open, MB", each("stored_mb"), (), True),
-        ("Their retention roots", each("roots"), (), True),
+        ("Of that, the manuscripts' files, MB", each("live_mb"), (), True),
+        ("The retention roots of the manuscripts that are open", each("roots"), (), True),
         ("Cores in all", roles("cores"), (), False),
         ("Memory in all, MB", roles("mb"), (), False),
     ]):

@@ -18,7 +18,6 @@ import (
 
 func init() {
 	cfg := fleet.Config{Workload: new(load.Builtin)}
-	var startAt int64
 	var storeArgs, serverArgs string
 	cmd := &cobra.Command{
 		Use:   "fleet",
@@ -33,7 +32,7 @@ func init() {
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(300) // as in stet load
 			}
-			cfg.Start, cfg.StoreArgs, cfg.ServerArgs = time.Unix(startAt, 0), strings.Fields(storeArgs), strings.Fields(serverArgs)
+			cfg.StoreArgs, cfg.ServerArgs = strings.Fields(storeArgs), strings.Fields(serverArgs)
 			cfg.Workload.Prefix = cmp.Or(cfg.Workload.Prefix, "fleet/")
 			cfg.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			return fleet.Run(cmd.Context(), cfg)
@@ -53,7 +52,7 @@ func init() {
 	f.StringVar(&cfg.Data, "data", "", "a new directory for the disks of the store node or the laptops")
 	f.StringVar(&cfg.Record, "record", "", "a new directory for what the laptops record, where the power is not cut")
 	f.StringVar(&cfg.Summary, "summary", "", "the file for this machine's summary, also where the power is not cut; end it in .gz")
-	f.Int64Var(&startAt, "start-at", 0, "the Unix time at which the typing starts, after the stage is set")
+	f.StringVar(&cfg.StartAt, "start-at", "", "the Unix time at which the typing starts, or a file to which you write it once every machine is staged")
 	f.DurationVar(&cfg.Ramp, "ramp", 30*time.Second, "the time over which the machines with laptops begin")
 	f.DurationVar(&cfg.Patience, "patience", 3*time.Minute, "how long to wait for a laptop that makes no progress")
 	f.StringVar(&storeArgs, "store-args", "", "more options for stet store")

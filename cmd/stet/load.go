@@ -99,6 +99,7 @@ func builtinFlags(f *pflag.FlagSet, b *load.Builtin) {
 	f.IntVar(&b.FullMarks, "full-marks", 5_000, "marks in a full-size manuscript")
 	f.IntVar(&b.AgeCuts, "age", 3, "rounds of rewriting that a full-size manuscript has been through, each worth a cut")
 	f.Float64Var(&b.Scatter, "scatter", 0, "the share of the keystrokes that are made somewhere else than the last, as in revising")
+	f.Float64Var(&b.RevisedShare, "revised", 0, "the share of the manuscripts, besides the full-size ones, that are short and have every keystroke scattered")
 	f.Float64Var(&b.AwayShare, "away", 0.01, "the share of the manuscripts, besides the full-size ones, with a laptop away throughout")
 	f.Float64Var(&b.AbsentShare, "absent", 0.01, "the share of the writers that are offline for a few seconds, at any time")
 	f.DurationVar(&b.AbsentFor, "absent-for", 10*time.Second, "the longest of those absences")

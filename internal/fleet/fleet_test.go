@@ -62,6 +62,15 @@ func TestWaitsAreSplitByFaults(t *testing.T) {
 	}
 }
 
+func TestALostMachineIsNamedAndTheRestReported(t *testing.T) {
+	machines := append(pair(), &Summary{Host: "s", Role: roleStore, Start: 100, Hosts: []string{"a", "b", "c", "d", "s"}}, &Summary{Host: "d"})
+	machines[1].Load = nil
+	r := merged(t, machines)
+	if got := strings.Join(r.unchecked(), " "); got != "b c d" || r.Verdict() == nil || r.phase(calm)["saved"].Max != 2 {
+		t.Errorf("unchecked: %s; waits: %v; verdict: %v", got, r.phase(calm), r.Verdict())
+	}
+}
+
 func TestOneBadMachineFailsTheRun(t *testing.T) {
 	for name, spoil := range map[string]func(m []*Summary) []*Summary{
 		"missing":    func(m []*Summary) []*Summary { return m[:1] },

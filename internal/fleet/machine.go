@@ -47,8 +47,10 @@ const (
 
 const largeRelays = 2
 
+func (l Layout) hosts() []string { return slices.Concat(l.Stores, l.Owners, l.Large, l.Small) }
+
 func (l Layout) check() error {
-	hosts := slices.Sorted(slices.Values(slices.Concat(l.Stores, l.Owners, l.Large, l.Small)))
+	hosts := slices.Sorted(slices.Values(l.hosts()))
 	switch {
 	case len(l.Stores) != 1 && (len(l.Stores) == 0 || len(l.Stores)%3 != 0) || len(l.Owners) == 0 || len(l.Small) == 0:
 		return errors.New("a fleet needs 1 store node or a multiple of 3, an owner and a small machine")
@@ -96,7 +98,7 @@ type Config struct {
 	Summary               string
 	StoreArgs, ServerArgs []string
 	Workload              *load.Builtin
-	Start                 time.Time
+	StartAt               string        // a Unix time, or a file in which one will appear
 	Ramp                  time.Duration // the machines with laptops begin at even intervals over this time
 	Patience              time.Duration
 	Logger                *slog.Logger
@@ -112,8 +114,9 @@ type node struct {
 type machine struct {
 	Config
 	nodes   []*node
-	shard   load.Shard // of 0, if it has no laptops
-	servers []string   // that its laptops use
+	shard   load.Shard                // of 0, if it has no laptops
+	servers []string                  // that its laptops use
+	start   func() (time.Time, error) // waits until it is known
 
 	mu      sync.Mutex
 	summary Summary
@@ -129,6 +132,16 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := m.plan(); err != nil {
 		return err
 	}
+	m.summary.Start = m.readStart()
+	m.start = sync.OnceValues(func() (time.Time, error) {
+		for ok := true; ok; ok = sleep(ctx, 500*time.Millisecond) {
+			if at := m.readStart(); at > 0 {
+				m.update(func(s *Summary) { s.Start = at })
+				return time.Unix(at, 0), nil
+			}
+		}
+		return time.Time{}, ctx.Err()
+	})
 	if earlier, err := readSummary(m.Summary); err == nil && earlier.Start == m.summary.Start {
 		m.summary = *earlier
 		m.summary.Restarts++
@@ -160,8 +173,18 @@ func Run(ctx context.Context, cfg Config) error {
 	return nil
 }
 
+// readStart returns 0 while the start is not known.
+func (m *machine) readStart() int64 {
+	at, err := strconv.ParseInt(m.StartAt, 10, 64)
+	if err != nil {
+		line, _ := os.ReadFile(m.StartAt)
+		fmt.Sscanf(string(line), "%d\n", &at)
+	}
+	return at
+}
+
 func (m *machine) plan() error {
-	m.summary = Summary{Host: m.Self, Commit: commit(), Cores: runtime.NumCPU(), Start: m.Start.Unix(), Machines: len(m.Stores) + len(m.Owners) + len(m.Large) + len(m.Small)}
+	m.summary = Summary{Host: m.Self, Commit: commit(), Cores: runtime.NumCPU(), Machines: len(m.hosts())}
 	bind := cmp.Or(m.Bind, m.Self)
 	serve := func(role string, count int) {
 		for i := range count {
@@ -176,7 +199,7 @@ func (m *machine) plan() error {
 	}
 	shards := len(m.Large) + len(m.Small)
 	if i := slices.Index(m.Stores, m.Self); i >= 0 {
-		m.summary.Role = roleStore
+		m.summary.Role, m.summary.Hosts = roleStore, m.hosts()
 		m.nodes = []*node{{role: roleStore, http: m.address(m.Self, 0), args: slices.Concat([]string{
 			"store", "--secret-file", m.SecretFile, "--data", filepath.Join(m.Data, "store"), "--peers", m.storeGroups()[i/3],
 			"--index", strconv.Itoa(i % 3), "--listen", bind, "--http", m.address(bind, 0),
@@ -229,8 +252,8 @@ func (m *machine) play(ctx context.Context) (*load.Summary, error) {
 		Cluster: cluster.Info{Servers: m.servers, Token: token}, Home: len(m.nodes), Shard: m.shard,
 		Dir: filepath.Join(m.Data, "laptops"), Record: m.Record, LaptopsPerDisk: 1, Slice: slice, Patience: m.Patience,
 		Start: func(context.Context) (time.Time, error) {
-			m.Logger.Info("staged", "ahead", time.Until(m.Start).Round(time.Second))
-			return m.Start, nil
+			m.Logger.Info("staged", "in", time.Since(now).Round(time.Second))
+			return m.start()
 		},
 	}, m.Workload)
 }

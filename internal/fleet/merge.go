@@ -44,15 +44,20 @@ type Result struct {
 	faults   []Fault
 	load     *load.Summary
 	slices   int // of the workload
+	unread   []error
 }
 
-// Merge reads the machines' summaries.
+// Merge reads the machines' summaries. One that cannot be read counts as missing.
 func Merge(files []string, faults []Fault) (*Result, error) {
 	r := &Result{faults: faults, load: load.NewSummary()}
 	for _, file := range files {
 		s, err := readSummary(file)
+		if err == nil && s.Start == 0 {
+			err = fmt.Errorf("%s never learned when to start", s.Host)
+		}
 		if err != nil {
-			return nil, err
+			r.unread = append(r.unread, err)
+			continue
 		}
 		if r.machines = append(r.machines, s); s.Load != nil {
 			r.load.Add(s.Load)
@@ -61,16 +66,31 @@ func Merge(files []string, faults []Fault) (*Result, error) {
 			return nil, fmt.Errorf("%s and %s are from different runs or commits", files[0], file)
 		}
 	}
-	if len(files) == 0 {
-		return nil, errors.New("there are no summaries")
+	if len(r.machines) == 0 {
+		return nil, errors.Join(append(r.unread, errors.New("there are no summaries"))...)
 	}
 	r.slices = int(math.Ceil(r.load.Highest["seconds"] / slice))
 	return r, nil
 }
 
+// unchecked returns the hosts that left no summary, and those that did not finish checking their laptops.
+func (r *Result) unchecked() []string {
+	var all []string
+	done := map[string]bool{}
+	for _, m := range r.machines {
+		all = append(append(all, m.Host), m.Hosts...)
+		done[m.Host] = m.Load != nil || m.Role == roleStore || m.Role == roleOwner
+	}
+	slices.Sort(all)
+	return slices.DeleteFunc(slices.Compact(all), func(host string) bool { return done[host] })
+}
+
 // Verdict returns an error if a promise was broken, or if any machine failed or is missing.
 func (r *Result) Verdict() error {
-	errs, hosts := []error{r.load.Verdict(), r.load.Whole()}, map[string]bool{}
+	errs, hosts := append([]error{r.load.Verdict(), r.load.Whole()}, r.unread...), map[string]bool{}
+	if hosts := r.unchecked(); len(hosts) > 0 {
+		errs = append(errs, fmt.Errorf("nothing is known of the edits on %s; the result is of the other machines", strings.Join(hosts, " ")))
+	}
 	for _, m := range r.machines {
 		if hosts[m.Host] = true; len(m.Errors) > 0 && len(errs) < 20 {
 			errs = append(errs, fmt.Errorf("%s: %s", m.Host, strings.Join(m.Errors, "; ")))
@@ -174,9 +194,9 @@ func (r *Result) uses() (all []use) {
 	return slices.DeleteFunc(all, func(u use) bool { return u.Machines == 0 })
 }
 
-// sample adds up the machines' samples of one slice. Of disk_mb it gives one copy: the nodes' mean, for each store.
+// sample adds up the machines' samples of one slice. Of the stores' bytes it gives one copy: the nodes' mean, for each store.
 func (r *Result) sample(i int) Sample {
-	sum, stores, heard := Sample{}, 0, 0.0
+	sum, heard, stores := Sample{}, Sample{}, 0
 	for _, m := range r.machines {
 		if m.Role == roleStore {
 			stores++
@@ -185,13 +205,14 @@ func (r *Result) sample(i int) Sample {
 			continue
 		}
 		for name, v := range m.Samples[i] {
-			if sum[name] += v; name == "disk_mb" {
-				heard++
-			}
+			sum[name] += v
+			heard[name]++
 		}
 	}
-	if heard > 0 {
-		sum["disk_mb"] *= float64(max(1, stores/3)) / heard
+	for _, name := range []string{"disk_mb", "live_mb"} {
+		if heard[name] > 0 {
+			sum[name] *= float64(max(1, stores/3)) / heard[name]
+		}
 	}
 	return sum
 }
@@ -216,6 +237,8 @@ func (r *Result) WriteResult(w io.Writer) error {
 	add := func(name string, value any) { fields = append(fields, load.Field{Name: name, Value: value}) }
 	add("passed", r.Verdict() == nil)
 	add("machines", len(r.machines))
+	add("machines_planned", r.machines[0].Machines)
+	add("machines_unchecked", r.unchecked())
 	add("machine_cores", cores)
 	add("servers", servers)
 	add("laptops_away", r.load.Counts["laptops_away"])

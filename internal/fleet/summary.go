@@ -27,7 +27,8 @@ type Summary struct {
 	Host     string        `json:"host"`
 	Role     string        `json:"role"`
 	Commit   string        `json:"commit"`
-	Machines int           `json:"machines"` // in the fleet
+	Machines int           `json:"machines"`        // in the fleet
+	Hosts    []string      `json:"hosts,omitempty"` // all of them; only the stores say
 	Cores    int           `json:"cores"`
 	Servers  int           `json:"servers"`
 	Start    int64         `json:"start"` // Unix time
@@ -46,7 +47,7 @@ var gauges = map[string]struct {
 	unit   float64
 }{
 	"disk_mb":    {"stet_store_disk_bytes", 1e6},
-	"stored_mb":  {"stet_stored_bytes", 1e6},
+	"live_mb":    {`stet_store_live_bytes{kind="manuscript"}`, 1e6},
 	"roots":      {"stet_roots", 1},
 	"partitions": {"stet_partitions", 1},
 	"connected":  {"stet_laptops", 1},
@@ -88,9 +89,10 @@ func (m *machine) watch(ctx context.Context) {
 	const step = slice * time.Second
 	var before map[int]float64
 	var then time.Time
-	for {
-		i := max(0, int((time.Since(m.Start)+step)/step)) // the next boundary
-		if time.Duration(i)*step > m.Workload.Duration+watchAfter || !sleep(ctx, time.Until(m.Start.Add(time.Duration(i)*step))) {
+	start, err := m.start()
+	for err == nil {
+		i := max(0, int((time.Since(start)+step)/step)) // the next boundary
+		if time.Duration(i)*step > m.Workload.Duration+watchAfter || !sleep(ctx, time.Until(start.Add(time.Duration(i)*step))) {
 			return
 		}
 		now, sample, cpu := time.Now(), Sample{}, map[int]float64{}

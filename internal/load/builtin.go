@@ -29,6 +29,7 @@ type Builtin struct {
 	FullSize      int     // characters
 	FullMarks     int
 	Scatter       float64 // of the keystrokes: those made somewhere else than the last, as in revising
+	RevisedShare  float64 // of the other open manuscripts: those that are short, and have every keystroke scattered
 	AgeCuts       int     // that a full-size manuscript has been through
 
 	AwayShare   float64       // of the open manuscripts: those with one more laptop, which is away for the whole run
@@ -53,6 +54,7 @@ const (
 	crowdLaptops = 6000
 	mostWriters  = 5 // elsewhere, unless there are more laptops than that leaves room for
 	awayEdits    = 200
+	revisedSize  = 300
 	draftSize    = 48_000 // the most that has been written and thrown away since a small manuscript's last cut
 )
 
@@ -60,6 +62,7 @@ const (
 type docPlan struct {
 	size                      int
 	full                      bool
+	scatter                   float64
 	writers                   []float64 // how much each types
 	watchers, away, returners int
 	opens                     []time.Duration
@@ -89,8 +92,10 @@ func (b *Builtin) Plan() error {
 	for i := range b.docs {
 		p := &b.docs[i]
 		p.size, p.full, writers[i] = min(b.FullSize, int(500*math.Pow(100, rng.Float64()))), i < full, 1
-		if p.full {
+		if p.scatter = b.Scatter; p.full {
 			p.size = b.FullSize
+		} else if b.RevisedShare > 0 && rng.Float64() < b.RevisedShare {
+			p.size, p.scatter = revisedSize, 1
 		}
 		if p.full && b.AwayShare > 0 || rng.Float64() < b.AwayShare {
 			p.away = 1
@@ -194,7 +199,7 @@ func (b *Builtin) stage(ctx context.Context, r *run) (iter.Seq[event], time.Dura
 	if err := b.stockShelves(ctx, r); err != nil {
 		return nil, 0, err
 	}
-	parallel(ctx, stageWorkers, casts, func(c *cast) { b.setUp(r, c) })
+	parallel(ctx, r.workers(stageWorkers), casts, func(c *cast) { b.setUp(r, c) })
 	if ctx.Err() != nil || !r.settle(open) {
 		return nil, 0, errStuck
 	}
@@ -209,15 +214,17 @@ func (b *Builtin) stockShelves(ctx context.Context, r *run) error {
 			numbers = append(numbers, i)
 		}
 	}
-	disk := r.newDisk()
-	parallel(ctx, stageWorkers, slices.Collect(slices.Chunk(numbers, 1+len(numbers)/stageWorkers)), func(numbers []int) {
+	disk, workers := r.newDisk(), r.workers(stageWorkers)
+	parallel(ctx, workers, slices.Collect(slices.Chunk(numbers, 1+len(numbers)/workers)), func(numbers []int) {
 		l := &laptop{run: r, name: fmt.Sprint("librarian-", numbers[0]), stripe: &r.stripes[0], disk: disk, seats: map[string]*seat{}}
 		for _, i := range numbers {
 			d, rng := r.newDoc(fmt.Sprint(b.Prefix, i), false), rand.New(rand.NewPCG(b.Seed, uint64(i)+1))
 			if write(l, d, rng, int(200*math.Pow(25, rng.Float64())), 3); ctx.Err() != nil {
 				break
 			}
-			if err := l.seats[d.name].leave(); err != nil {
+			if !r.settle([]*doc{d}) { // one that is leaving does not read the log, so the record would lack what it holds
+				r.fail(errStuck)
+			} else if err := l.seats[d.name].leave(); err != nil {
 				r.fail(err)
 			}
 			delete(l.seats, d.name)
@@ -248,7 +255,7 @@ func (b *Builtin) setUp(r *run, c *cast) {
 	r.settle([]*doc{c.doc})
 	sit := func(l *laptop, seed uint64) {
 		if l.do(event{unmeasured, l, c.doc, online}); r.ctx.Err() == nil {
-			l.seats[c.doc.name].typist = typist{rng: rand.New(rand.NewPCG(seed, 0)), size: c.size, jumps: b.Scatter}
+			l.seats[c.doc.name].typist = typist{rng: rand.New(rand.NewPCG(seed, 0)), size: c.size, jumps: c.scatter}
 		}
 	}
 	for i, l := range slices.Concat(c.absent, c.coming) {

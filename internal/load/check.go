@@ -70,7 +70,7 @@ func (r *run) check() {
 	reachable, giveUp := context.WithCancel(r.ctx)
 	defer giveUp()
 	replaying := make(chan struct{}, min(runtime.GOMAXPROCS(0), 4)) // a long history takes much memory
-	parallel(r.ctx, 32, r.docs, func(d *doc) {
+	parallel(r.ctx, r.workers(32), r.docs, func(d *doc) {
 		stored, err := r.readAfresh(reachable, checker, d.name)
 		if err != nil {
 			r.problem("unsynced", 1, "a new laptop cannot read %s: %v", d.name, err)

@@ -3,7 +3,9 @@ package load
 import (
 	"bytes"
 	"context"
+	"io"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -143,5 +145,40 @@ func TestBadScriptsAreErrors(t *testing.T) {
 		if _, err := ReadScript(strings.NewReader(steps)); err == nil {
 			t.Errorf("%s was accepted", steps)
 		}
+	}
+}
+
+// breaking returns the address of a proxy that breaks each connection after a few of the server's messages.
+func breaking(t *testing.T, url string) string {
+	l := apitest.Must(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { l.Close() })
+	go func() {
+		for near, err := l.Accept(); err == nil; near, err = l.Accept() {
+			go func() {
+				defer near.Close()
+				if far, err := net.Dial("tcp", strings.TrimPrefix(url, "http://")); err == nil {
+					defer far.Close()
+					go io.Copy(far, near)
+					io.CopyN(near, far, 200+rand.Int64N(8000))
+				}
+			}()
+		}
+	}()
+	return l.Addr().String()
+}
+
+func TestStoredManuscriptsAreRecordedThoughConnectionsBreak(t *testing.T) {
+	t.Parallel()
+	info := newSite(t)
+	b := &Builtin{Prefix: "p/", Laptops: 1, Docs: 1, Stored: 200, FullSize: 1000}
+	r := apitest.Must(newRun(t.Context(), Config{Cluster: info, Shard: Shard{Of: 1}, Dir: t.TempDir(), Patience: time.Minute}))
+	defer r.close()
+	r.Cluster.Servers = []string{breaking(t, info.Servers[0])}
+	if err := b.stockShelves(r.ctx, r); err != nil {
+		t.Fatal(context.Cause(r.ctx))
+	}
+	r.Cluster = info
+	if r.check(); r.summary.Verdict() != nil || r.summary.Counts["manuscripts"] != 199 {
+		t.Errorf("counts: %v; problems: %v", r.summary.Counts, r.summary.Problems)
 	}
 }

@@ -97,7 +97,7 @@ func Scrape(ctx context.Context, client *http.Client, url string) map[string]flo
 	values := map[string]float64{}
 	lines := bufio.NewScanner(resp.Body)
 	for lines.Scan() {
-		if name, value, _ := strings.Cut(lines.Text(), " "); !strings.ContainsAny(name, "#{") {
+		if name, value, _ := strings.Cut(lines.Text(), " "); name != "#" {
 			values[name], _ = strconv.ParseFloat(value, 64)
 		}
 	}

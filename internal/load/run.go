@@ -162,6 +162,9 @@ func parallel[T any](ctx context.Context, workers int, items []T, f func(T)) {
 	wg.Wait()
 }
 
+// workers returns how many manuscripts a shard stages or checks at once. All the shards queue for the same store.
+func (r *run) workers(most int) int { return min(most, max(3, 2048/max(1, r.Shard.Of))) }
+
 // now returns the time since the start.
 func (r *run) now() time.Duration { return time.Since(r.origin) - time.Duration(r.start.Load()) }
 
