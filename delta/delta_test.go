@@ -99,7 +99,10 @@ func TestLaws(t *testing.T) {
 		if !within(da.Text(), united) || !within(db.Text(), united) {
 			t.Fatalf("seed %d: the union of %q and %q is %q", seed, da.Text(), db.Text(), united)
 		}
-		if united = Compose(db, Restore(nil, da, db, Origins{Copied: slices.Repeat([]bool{true}, db.Len())})).Text(); !within(da.Text(), united) {
+		// Where a salvage has chosen the order, that stands. So all of a is there, but perhaps in another order.
+		united = Compose(db, Restore(nil, da, db, Origins{Theirs: scrambled(db.Len())})).Text()
+		sorted := func(s string) string { return string(slices.Sorted(slices.Values([]rune(s)))) }
+		if !within(sorted(da.Text()), sorted(united)) || !within(db.Text(), united) {
 			t.Fatalf("seed %d: the union of %q and its copy %q is %q", seed, da.Text(), db.Text(), united)
 		}
 		at := r.IntN(doc.Len() + 1)

@@ -129,8 +129,8 @@ func (s *splicer) delete() {
 // already. So unlike Merge it looks everywhere in theirs for what mine has added. With an empty base it removes only
 // what mine is known to have seen.
 //
-// Text that the two have in different orders is added again unless its origin is known, since two writers may well use
-// the same words.
+// Text that the two have in different orders is added again unless a salvage is known to have chosen that order, since
+// two writers may well use the same words.
 func Restore(base, mine, theirs Delta, origins Origins) Delta {
 	b, m := flatten(base), flatten(mine)
 	var changes Builder
@@ -145,38 +145,72 @@ func Restore(base, mine, theirs Delta, origins Origins) Delta {
 	})
 	had := withDelivered(b.text, m.text, kept, old, origins.Delivered)
 	t := flatten(theirs)
-	gone := findDeleted(m.text, t.text, had, origins.Seen)
-	first := takeMisplaced(m, t, had, origins.Copied)
-	first = Compose(first, Transform(first, without(t.text, gone), true))
+	first := without(t.text, findDeleted(m.text, t.text, had, origins.Seen))
 	first = Compose(first, rebase(base, changes.Delta(), Compose(theirs, first), false))
+	return Compose(first, addMissing(m, flatten(Compose(theirs, first)), old, had, origins.Mine, origins.Theirs.After(first)))
+}
 
-	var marks Builder
-	t = flatten(Compose(theirs, first))
-	out := splicer{text: t.text}
-	all := gap{0, len(m.text), 0, len(t.text)}
-	known := withOverlaps(m.text, t.text, trusted(m.text, t.text, matchWords(m.text, t.text)))
-	around(all, withOwnSpaces(m.text, t.text, known), func(g gap, same match) {
+// addMissing returns a patch to t that adds the text of m which it neither has nor had, and the formats of what is not
+// old. Text next to a word that t has in another order goes to that word, so that m's sentences stay whole.
+func addMissing(m, t flat, old, had []bool, inM, inT Seams) Delta {
+	type piece struct {
+		from, to, at int
+		strays       bool // it leaves the order of m, and so is a layer of its own
+	}
+	var pieces []piece
+	known := withOwnSpaces(m.text, t.text, withOverlaps(m.text, t.text, trusted(m.text, t.text, matchWords(m.text, t.text))))
+	elsewhere := crossed(m.text, t.text, known, inM, inT)
+	lacks := func(i int) bool { return !had[i] && elsewhere[i] < 0 }
+	around(gap{0, len(m.text), 0, len(t.text)}, known, func(g gap, _ match) {
 		for i, j := g.a0, g.a0; i < g.a1; i = j {
-			for j < g.a1 && had[j] == had[i] {
+			for j < g.a1 && lacks(j) == lacks(i) {
 				j++
 			}
-			if !had[i] {
-				out.skipTo(between(t.text, g.b0, g.b1))
-				out.insert(m.slice(i, j), splitsWord(m.text, i))
-				out.joins = splitsWord(m.text, j)
-			}
-		}
-		marks.Retain(g.b1-g.b0, nil)
-		for i := range same.n {
-			if old[same.a+i] {
-				marks.Retain(1, nil)
-			} else {
-				marks.Retain(1, m.format[same.a+i].without(*t.format[same.b+i]))
+			switch {
+			case !lacks(i):
+			case i > g.a0 && elsewhere[i-1] >= 0:
+				pieces = append(pieces, piece{i, j, elsewhere[i-1] + 1, true})
+			case j < g.a1 && elsewhere[j] >= 0:
+				pieces = append(pieces, piece{i, j, elsewhere[j], true})
+			default:
+				pieces = append(pieces, piece{i, j, between(t.text, g.b0, g.b1), false})
 			}
 		}
 	})
+	slices.SortStableFunc(pieces, func(a, b piece) int { return a.at - b.at })
+	out := splicer{text: t.text}
+	for _, p := range pieces {
+		out.skipTo(p.at)
+		added := m.slice(p.from, p.to)
+		if p.strays || len(inM) > 0 {
+			var b Builder
+			added.insert(&b)
+			seams := inM[min(p.from, len(inM)):min(p.to, len(inM))]
+			if p.strays {
+				seams = slices.Clone(seams)
+				seams = append(seams, make(Seams, p.to-p.from-len(seams))...)
+				for i := range seams {
+					seams[i].Layer += uint64(p.to) << 32
+				}
+			}
+			added = flatten(seams.Layered(b.Delta()))
+		}
+		out.insert(added, splitsWord(m.text, p.from))
+		out.joins = splitsWord(m.text, p.to)
+	}
 	out.skipTo(len(t.text))
-	return Compose(Compose(first, marks.Delta()), out.Delta())
+
+	formats := make([]Attributes, len(t.text))
+	for i, to := range survivors(m.text, t.text, known)[:len(m.text)] {
+		if to = max(to, elsewhere[i]); to >= 0 && !old[i] {
+			formats[to] = m.format[i].without(*t.format[to])
+		}
+	}
+	var marks Builder
+	for _, f := range formats {
+		marks.Retain(1, f)
+	}
+	return Compose(marks.Delta(), out.Delta())
 }
 
 // withOwnSpaces unmatches the space after words that replace others. A word that borrowed it would lose it to whoever

@@ -77,10 +77,9 @@ func TestRestoreGoesByOriginsWhereTheOrderDiffers(t *testing.T) {
 	const mine, theirs = "at the harbour we waited all night long ", "we waited all night long at the harbour "
 	bold := Attributes{{Type: "bold", Value: "true"}}
 	formatted := Delta{{Insert: theirs[:32]}, {Insert: "harbour", Attributes: bold}, {Insert: " "}}
-	copied := slices.Concat(make([]bool, 25), slices.Repeat([]bool{true}, 15))
+	copied := slices.Concat(slices.Repeat(Seams{{Loose: true}}, 25), slices.Repeat(Seams{{true, 1}}, 15))
 
-	want := Delta{{Insert: "at the "}, {Insert: "harbour", Attributes: bold}, {Insert: mine[14:]}}
-	if got := Compose(formatted, Restore(nil, plain(mine), formatted, Origins{Copied: copied})); !got.Equal(want) {
+	if got := Restore(nil, plain(mine), formatted, Origins{Theirs: copied}); len(got) > 0 {
 		t.Errorf("a copy: got %v", got)
 	}
 	if got := Compose(formatted, Restore(nil, plain(mine), formatted, Origins{})).Text(); got != mine+"at the harbour " {
@@ -91,7 +90,7 @@ func TestRestoreGoesByOriginsWhereTheOrderDiffers(t *testing.T) {
 		t.Errorf("what theirs is known to have had: got %v", got)
 	}
 	// Mine adds nothing here, so to take the copy away would lose it.
-	if got := Restore(plain(mine), plain(mine), formatted, Origins{Copied: copied}); len(got) > 0 {
+	if got := Restore(plain(mine), plain(mine), formatted, Origins{Theirs: copied}); len(got) > 0 {
 		t.Errorf("text of the base: got %v", got)
 	}
 }

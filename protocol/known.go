@@ -133,3 +133,22 @@ func (r *review) delivered(c *comparison) []bool {
 	}
 	return labels(delta.Compose(b.Delta(), relabel(r.undo[present], nil)))
 }
+
+// A label is a format that follows some characters through patches.
+var labelled = delta.Attributes{{Type: "label", Value: "true"}}
+
+// relabel returns a patch that changes no formats, and gives what it inserts the label.
+func relabel(patch delta.Delta, label delta.Attributes) delta.Delta {
+	var b delta.Builder
+	for _, o := range patch {
+		b.Retain(o.Retain, nil).Insert(o.Insert, label).Delete(o.Delete)
+	}
+	return b.Delta()
+}
+
+func labels(doc delta.Delta) (has []bool) {
+	for _, o := range doc {
+		has = append(has, slices.Repeat([]bool{len(o.Attributes) > 0}, o.Len())...)
+	}
+	return has
+}

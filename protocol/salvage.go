@@ -95,8 +95,7 @@ const (
 type review struct {
 	changes
 	next    State
-	recent  Archive       // the next log, as far back as it is known here
-	patched []delta.Delta // the parts, as patches
+	recent  Archive // the next log, as far back as it is known here
 	replica uint64
 	types   text.Types
 	held    reach       // by the next log, or dealt with by now
@@ -105,6 +104,8 @@ type review struct {
 	partial bool        // the pasts may not have all that the salvages in the outboxes were made from
 	doubt   *comparison // if set, all that is not in its base is in doubt
 	parts   []remake
+	edits   []text.Edit // of the part that is being made
+	guessed bool        // and whether it goes by comparing texts
 	err     error
 
 	// So many more edits of this writer's belong to a salvage, and share a fate.
@@ -181,33 +182,37 @@ func (r *review) entries(own Archive, s State) error {
 
 // remake makes a part of the changes so far, which amount to the given reach, and empties both.
 func (r *review) remake(mine reach) {
+	if r.step(); len(r.edits) > 0 {
+		if mine[guesses] = 0; r.guessed {
+			mine[guesses] = r.claimed[guesses] + 1
+		}
+		r.parts = append(r.parts, remake{r.claimed.claim(mine), r.edits})
+	}
+	r.held.claim(mine)
+	r.edits, r.guessed = nil, false
+	clear(mine)
+}
+
+// step makes the changes so far again in the next text, and empties them.
+func (r *review) step() {
 	r.fold()
 	if r.doubt != nil || len(r.undo[doubtful]) > 0 {
 		onto := r.next.Doc.Delta()
 		base, sure := delta.Compose(r.before, r.undo[doubtful]), delta.Compose(r.before, r.undo[missing])
+		inMine, inTheirs := r.seams()
 		var guess delta.Delta
 		if c := r.doubt; c != nil {
-			origins := delta.Origins{Delivered: r.delivered(c), Copied: r.copies(mine), Seen: c.seen}
+			origins := delta.Origins{Delivered: r.delivered(c), Seen: c.seen, Mine: inMine.After(r.undo[present]), Theirs: inTheirs}
 			guess = delta.Restore(c.base, delta.Compose(r.before, r.undo[present]), onto, origins)
 		} else if !base.Equal(sure) {
-			guess = delta.Restore(base, sure, onto, delta.Origins{Copied: r.copies(mine)})
+			guess = delta.Restore(base, sure, onto, delta.Origins{Mine: inMine.After(r.undo[missing]), Theirs: inTheirs})
 		}
-		mine[guesses] = 0
-		if len(guess) > 0 {
-			mine[guesses] = r.claimed[guesses] + 1
-		}
-		patch := delta.Compose(guess, delta.Rebase(sure, delta.Invert(r.undo[missing], r.before), delta.Compose(onto, guess)))
-		edits, err := r.next.Doc.Edit(text.Author{Replica: r.replica, Types: withTypesOf(patch, r.types)}, patch)
-		r.err = cmp.Or(r.err, err)
-		if len(edits) > 0 {
-			r.parts = append(r.parts, remake{r.claimed.claim(mine), edits})
-			r.patched = append(r.patched, patch)
-		}
+		r.guessed = r.guessed || len(guess) > 0
+		redo := delta.Invert(r.undo[missing], inMine.Layered(r.before))
+		r.write(onto, delta.Compose(guess, delta.Rebase(sure, redo, delta.Compose(onto, guess))), inMine, inTheirs)
 	}
-	r.held.claim(mine)
 	r.doubt = nil
 	clear(r.undo[:])
-	clear(mine)
 }
 
 // salvage notes that the next edits were themselves made by a salvage.
@@ -222,6 +227,13 @@ func (r *review) salvage(replica, number, edits uint64, lost []Stretch) {
 		// It may have brought back any text at all, whatever else it claims.
 	case !r.held.touches(lost):
 		r.remadeFate = missing
+	}
+	if r.remadeFate != doubtful {
+		return
+	}
+	// It may have brought back what was deleted before it. With the deletion undone, that would be there twice.
+	if r.fold(); r.undo[missing].Text() != "" {
+		r.step()
 	}
 }
 
