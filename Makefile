@@ -95,3 +95,8 @@ trials: build
 .PHONY: audit
 audit: build
 	go run ./audit -seed $(SEED) $(AUDIT)
+
+# The same, with tabs of the JavaScript package in Chromium writing beside the Go laptops.
+.PHONY: audit-browser
+audit-browser: browser-tools
+	go run ./audit -web web -seed $(SEED) $(AUDIT)

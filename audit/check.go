@@ -39,6 +39,10 @@ func check(events []Event) *verdict {
 			if !regexp.MustCompile("^(" + e.Want + ")$").MatchString(e.Got) {
 				v.fail("probe", "%s: got %q, want %q", e.Text, e.Got, e.Want)
 			}
+		case e.What == "write":
+			if v.tested["browsers' writes"]++; e.Got != "strict" {
+				v.fail("durable", "%s wrote with durability %q", e.Browser, e.Got)
+			}
 		case e.Doc == "":
 			shared[e.What] = append(shared[e.What], e)
 		default:
@@ -57,10 +61,18 @@ func check(events []Event) *verdict {
 		m.readings()
 		m.survival()
 		m.erasure()
+		m.browsers()
 	}
 	v.tested["faults"] = len(shared["fault"])
-	for _, what := range []string{"acknowledged edits", "edits 3 or more cuts late", "edits acknowledged in an outage",
-		"confirmations", "readings with unsent edits", "final readings", "salvages", "live text found on disk", "probes"} {
+	needed := []string{"acknowledged edits", "edits 3 or more cuts late", "edits acknowledged in an outage",
+		"confirmations", "readings with unsent edits", "final readings", "salvages", "live text found on disk", "probes"}
+	if slices.ContainsFunc(shared["start"], func(e Event) bool { return e.Browser != "" }) {
+		for _, what := range []string{"writes", "acknowledged actions", "actions acknowledged in an outage", "actions on a failing disk",
+			"alarms about a failing disk", "edits 3 or more cuts late", "links", "readings with unsent edits", "final readings", "salvages"} {
+			needed = append(needed, "browsers' "+what)
+		}
+	}
+	for _, what := range needed {
 		if v.tested[what] == 0 {
 			v.fail("coverage", "the run had no %s", what)
 		}
@@ -127,6 +139,15 @@ func (m *manuscript) play() {
 				m.fail("once", "%s: stamp %v was used twice", m.name, edit.Stamp)
 			}
 			m.made[edit.Stamp] = edit
+		}
+	}
+	for _, e := range m.events["push"] { // a browser's edits are first seen there
+		for _, edit := range e.Entry.Edits {
+			if made, again := m.made[edit.Stamp]; e.Browser != "" && !again {
+				m.made[edit.Stamp] = edit
+			} else if e.Browser != "" && !reflect.DeepEqual(made, edit) {
+				m.fail("once", "%s: stamp %v was used twice", m.name, edit.Stamp)
+			}
 		}
 	}
 	for _, e := range m.log {
@@ -256,10 +277,7 @@ func (m *manuscript) survival() {
 			m.fail("exact", "%s: run %d: %s", m.name, e.Run, e.Text)
 		}
 	}
-	statuses, wiped, shown, deleted := map[int][]Event{}, map[int]bool{}, map[rune]int{}, map[rune]bool{}
-	for _, e := range m.events["status"] {
-		statuses[e.Run] = append(statuses[e.Run], e)
-	}
+	told, wiped, shown, deleted := m.told(), map[int]bool{}, map[rune]int{}, map[rune]bool{}
 	for _, e := range m.events["wiped"] {
 		wiped[e.Run] = true
 	}
@@ -274,14 +292,8 @@ func (m *manuscript) survival() {
 		}
 	}
 	for _, e := range m.events["made"] {
-		when := func(field func(Event) uint64) int64 { // that the application was first told so, or 0
-			told := statuses[e.Run]
-			if i, _ := slices.BinarySearchFunc(told, e.N, func(s Event, n uint64) int { return cmp.Compare(field(s), n) }); i < len(told) {
-				return told[i].T
-			}
-			return 0
-		}
-		acknowledged, saved := when(func(s Event) uint64 { return s.N }), when(func(s Event) uint64 { return s.Saved })
+		a := told(e)
+		acknowledged, saved := a.acknowledged, a.saved
 		if saved == 0 && (acknowledged == 0 || wiped[e.Run]) {
 			continue
 		}

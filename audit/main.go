@@ -24,6 +24,7 @@ func main() {
 	rate := flag.Int("rate", 100, "edits a second on each of 16 laptops")
 	record := flag.String("check", "", "only check this record")
 	keep := flag.Bool("keep", false, "keep the record, logs and disks even if all is well")
+	web := flag.String("web", "", "the JavaScript package's directory, built; with it, browsers write too")
 	laptop := flag.String("laptop", "", "run as one laptop (used by the audit itself)")
 	flag.Parse()
 	log.SetFlags(log.Ltime)
@@ -36,7 +37,7 @@ func main() {
 	if *record == "" {
 		dir = must(os.MkdirTemp("", "stet-audit-"))
 		log.Print("seed ", *seed, " in ", dir)
-		run(newRig(*stet, dir, *seed), *rate)
+		run(newRig(*stet, dir, *seed), *rate, *web)
 		*record = dir + "/record.jsonl"
 	}
 	if !report(readRecord(*record)) {
@@ -47,7 +48,7 @@ func main() {
 	}
 }
 
-func run(g *rig, rate int) {
+func run(g *rig, rate int, web string) {
 	exact, docs := []string{"one", "two", "three", "four"}, []string{"one", "two", "three", "four", "rough1", "rough2"}
 	write, read := g.token("writers", "--write", "*"), g.token("readers", "--read", "*")
 	var all []*process
@@ -65,6 +66,17 @@ func run(g *rig, rate int) {
 	writer("steady", "rough1", "rough2")
 	retired := writer("retired", "rough1")
 	restored, original := writer("restored", "rough1"), writer("original", "rough2")
+	bs := &browsers{rig: g}
+	if web != "" {
+		docs = append(docs, "web1", "web2", "rough3")
+		add("beside1", job{Rate: rate / 2, Token: write, Docs: []string{"web1", "web2", "rough3"}})
+		troubled = append(troubled[:7:7], add("beside2", job{Rate: rate / 2, Token: write, Docs: []string{"web1", "web2"}}))
+		bs.prepare(web)
+		bs.add("browser-away", write, &tab{Doc: "web1"}, &tab{Doc: "web1"})
+		bs.add("browser1", write, &tab{Doc: "web1"}, &tab{Doc: "web1"}, &tab{Doc: "web2"})
+		bs.add("browser2", write, &tab{Doc: "web2", Editor: true}, &tab{Doc: "web2"}, &tab{Doc: "one"})
+		bs.add("browser-retired", write, &tab{Doc: "rough3"}, &tab{Doc: "rough3"})
+	}
 	add("reader", job{Token: read, Docs: docs, ReadOnly: true})
 	g.start(all...)
 	clone, stranger := writer("clone", "rough2"), writer("stranger", "rough2")
@@ -72,6 +84,7 @@ func run(g *rig, rate int) {
 	log.Print("probing access")
 	g.access()
 	g.falseClaim()
+	bs.start()
 
 	var done atomic.Bool
 	var others sync.WaitGroup
@@ -90,6 +103,9 @@ func run(g *rig, rate int) {
 			}
 		})
 	}
+	for i, b := range bs.all {
+		others.Go(func() { draw(10+uint64(i)).trouble(b, i == 0, done.Load) })
+	}
 	comeBack := g.isolate(away[0], true, true) // for all of the faults, and of the erasing
 	draw(5).cluster()
 	done.Store(true)
@@ -106,6 +122,7 @@ func run(g *rig, rate int) {
 	}
 	log.Print("waiting for deleted text to leave the disks")
 	kill(away[0])
+	bs.rest()
 	tell(all[1:], false)
 	quiet := time.Now()
 	for _, wait := range []time.Duration{0, eraseWithin, 3 * eraseWithin} { // a busy machine gets a second chance
@@ -121,11 +138,18 @@ func run(g *rig, rate int) {
 	comeBack()
 	away[0].job.Rate = 0
 	g.start(away[0], add("newcomer", job{Token: read, Docs: docs, ReadOnly: true}))
+	bs.reunite()
 	tell(all, false)
 	tell(all, true)
+	texts := map[string]string{}
 	for _, doc := range docs {
-		g.rec.add(Event{What: "export", Doc: doc, Shows: g.export(doc)})
+		shows := g.export(doc)
+		g.rec.add(Event{What: "export", Doc: doc, Shows: shows})
+		for _, p := range shows {
+			texts[doc] += p.Insert
+		}
 	}
+	bs.finish(texts)
 	kill(slices.Concat(all, g.servers, g.stores)...)
 	g.rec.Lock() // for good: the record is complete
 }

@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -103,20 +104,26 @@ func dial(server string) (*websocket.Conn, error) {
 	return c, err
 }
 
-// tap returns an address through which one laptop reaches one server, and records what they say.
-func (n *network) tap(laptop, server string) string {
+// tap returns an address through which one laptop reaches any of some servers, and records what they say.
+func (n *network) tap(laptop string, servers ...string) string {
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
 	near, far := func() string { return laptop }, func() string { return "" }
 	go http.Serve(l, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		n.wait(near, far)
-		out, err := dial(server)
+		out, err := dial(servers[rand.IntN(len(servers))])
 		if err != nil {
 			panic(http.ErrAbortHandler)
 		}
-		in, err := (&websocket.Upgrader{Subprotocols: []string{"stet.v1"}}).Upgrade(w, r, nil)
+		in, err := (&websocket.Upgrader{Subprotocols: []string{"stet.v1"}, CheckOrigin: func(*http.Request) bool { return true }}).Upgrade(w, r, nil)
 		if err != nil {
 			out.Close()
 			return
+		}
+		add := func(e Event) {
+			if e.What == "push" && r.Header.Get("Origin") != "" {
+				e.Browser = laptop
+			}
+			n.rec.add(e)
 		}
 		var mu sync.Mutex
 		channels := map[uint64]*channel{}
@@ -132,7 +139,7 @@ func (n *network) tap(laptop, server string) string {
 				if kind == frameOpen {
 					channels[number] = &channel{doc: string(r.b)}
 				} else if kind == frameData {
-					channels[number].message(r, n.rec.add)
+					channels[number].message(r, add)
 				}
 			})
 		}

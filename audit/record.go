@@ -79,13 +79,20 @@ const (
 //	  read     Run, Doc, N (its log's index), Unsent, Shows, Dead (tombstones and roots), Final
 //	  notice   Run, Doc, Text, and a salvage's Edits
 //	  error    Run, Doc, Text
+//	from a tab, each with its Browser
+//	  made     as above without Edits, but with the marked characters Left and Right of it; or Text, a link on Linked
+//	  status   as above
+//	  shown    Run, Doc, N (its actions, all acknowledged), Shows, Final
+//	  told     Run, Doc, Got (the kind of notice), Text
+//	  write    Got, the durability of an IndexedDB transaction
 //	from the wire
-//	  push     Doc, Entry (with the Laptop that said hello), the first time that it is sent
+//	  push     Doc, Entry (with the Laptop that said hello), Browser if it is one, the first time that it is sent
 //	  entry    Doc, N (index), Entry, the first time that anybody is sent this at that index
 //	  snapshot Doc, N (index), likewise
 //	from the auditor
 //	  fault    Text
 //	  outage   from T Until when no two stores could sync a write
+//	  failing  from T Until when a Browser's disk took no write
 //	  wiped    Run, whose disk was destroyed
 //	  scan     N (nanoseconds since the last deletion), Typed (runs of marked characters in the stores' files)
 //	  export   Doc, Shows
@@ -103,6 +110,9 @@ type Event struct {
 	Shows          []Piece `json:",omitzero"`
 	Dead           int     `json:",omitzero"`
 	Final          bool    `json:",omitzero"`
+	Browser        string  `json:",omitzero"`
+	Left, Right    string  `json:",omitzero"`
+	Linked         string  `json:",omitzero"`
 	Got, Want      string  `json:",omitzero"`
 }
 

@@ -108,12 +108,15 @@ func (p *replay) visible(holds func(birth) bool) (text []*char) {
 }
 
 // read returns each visible character with its formatting.
-func (p *replay) read(index uint64, unsent []Stamp) (glyphs []string) {
+func (p *replay) read(index uint64, unsent []Stamp) []string {
 	own := map[Stamp]bool{}
 	for _, s := range unsent {
 		own[s] = true
 	}
-	holds := func(b birth) bool { return b.index <= index || len(own) > 0 && own[b.stamp] }
+	return p.glyphs(func(b birth) bool { return b.index <= index || len(own) > 0 && own[b.stamp] })
+}
+
+func (p *replay) glyphs(holds func(birth) bool) (glyphs []string) {
 	text := p.visible(holds)
 	values := make([]map[Key]string, len(text))
 	for i := range values {
