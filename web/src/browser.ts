@@ -30,9 +30,9 @@ export function connect(options: BrowserOptions): Stet {
       : new Worker(new URL("./worker.js", import.meta.url), { type: "module" });
     worker.onerror = (event) => listener.fail(event.message || "the worker could not be loaded; set workerUrl");
     worker.onmessage = (event) => listener.fail(event.data);
-    worker.postMessage(setup);
-
     const tab = crypto.randomUUID();
+    worker.postMessage({ ...setup, tab });
+
     const open = (to: string) => new BroadcastChannel(channelName(setup.database, to));
     const [toEngine, fromEngine, toAll] = [open("engine"), open(tab), open("tabs")];
     const post = (message: FromTab) => toEngine.postMessage(message);

@@ -95,7 +95,7 @@ export class Stet {
     return this.#call({ op: "list", call: ++this.#serial });
   }
 
-  /** Gives up a manuscript: once its edits are saved, this laptop releases its pin and removes its copy. */
+  /** Gives up a manuscript: once its edits are saved, this laptop releases its pin and removes its copy. Close it in every tab first. */
   leave(name: string): Promise<void> {
     return this.#call({ op: "leave", call: ++this.#serial, name });
   }

@@ -1,4 +1,4 @@
-import { compose, normalize, textOf, transform, transformPosition, type Attributes, type Delta } from "./delta.js";
+import { normalize, textOf, transform, transformPosition, type Attributes, type Delta } from "./delta.js";
 import { Lines } from "./lines.js";
 import type { Copy, EngineStatus, Event, Notice, Peer, Request, Storage } from "./messages.js";
 
@@ -36,6 +36,7 @@ export interface Owner {
 }
 
 interface Pending {
+  request: Request;
   patch: Delta;
   settle(error?: string): void;
 }
@@ -52,9 +53,10 @@ export class Manuscript {
   readonly #listeners = new Map<keyof Events, Set<(value: never) => void>>();
   #durable = this.lines;
   #pending: Pending[] = [];
-  /** Patches received in this session, and how many of those the engine knows of. */
+  #page = "";
+  /** Patches and acknowledgements received, from any engine. */
   #seen = 0;
-  #reported = 0;
+  #acknowledged = 0;
   #engine: EngineStatus = {
     connected: false,
     caughtUp: false,
@@ -188,17 +190,17 @@ export class Manuscript {
 
   /** @internal Starts a session, with a first engine or with the successor of one that died. */
   attach(session: string): void {
-    [this.session, this.#seen, this.#reported] = [session, 0, 0];
-    if (this.#loading) return this.#owner.send({ op: "open", session, name: this.name });
-    const lost = this.#pending.splice(0);
-    const base = lost.length > 0 ? this.#durable.slice() : undefined;
-    this.#owner.send({ op: "open", session, name: this.name, shown: this.delta(), base });
-    // The new engine acknowledges them all at once, before its first patch.
-    if (base)
-      this.#pending.push({
-        patch: lost.map((p) => p.patch).reduce(compose),
-        settle: (error) => lost.forEach((p) => p.settle(error)),
-      });
+    this.session = session;
+    const open = { op: "open", session, page: (this.#page ||= session), name: this.name } as const;
+    if (this.#loading) return this.#owner.send(open);
+    this.#owner.send({
+      ...open,
+      seen: this.#seen,
+      acknowledged: this.#acknowledged,
+      again: this.#pending.map(({ request }) => request),
+      shown: this.delta(),
+      base: this.#pending.length > 0 ? this.#durable.slice() : undefined,
+    });
   }
 
   /** @internal */
@@ -213,6 +215,7 @@ export class Manuscript {
         this.#loading = undefined;
       } else if (event.type === "ack") {
         const { patch, settle } = this.#pending.shift()!;
+        this.#acknowledged++;
         this.#durable = this.#pending.length > 0 ? this.#durable.apply(patch) : this.lines;
         settle(event.error);
         if (event.error) this.#notify({ kind: "refused", message: event.error });
@@ -223,7 +226,7 @@ export class Manuscript {
       } else if (event.type === "notice") this.#notify(event.notice);
       else this.fail(event.error);
     }
-    if (this.#seen - this.#reported >= 32) this.#owner.send({ op: "seen", ...this.#header() });
+    if (events.some(({ type }) => type === "patch")) this.#owner.send({ op: "seen", ...this.#header() });
     this.#announce();
   }
 
@@ -245,7 +248,11 @@ export class Manuscript {
   #submit(request: Request, patch: Delta): Promise<void> {
     if (this.readOnly) throw new Error(`stet: ${this.name} is ${this.#closed ? "closed" : "open for reading only"}`);
     const durable = new Promise<void>((resolve, reject) => {
-      this.#pending.push({ patch, settle: (error) => (error ? reject(new Error(`stet: ${error}`)) : resolve()) });
+      this.#pending.push({
+        request,
+        patch,
+        settle: (error) => (error ? reject(new Error(`stet: ${error}`)) : resolve()),
+      });
     });
     durable.catch(() => {}); // a refusal is also a notice, so the caller need not wait
     this.#owner.send(request);
@@ -271,7 +278,6 @@ export class Manuscript {
   }
 
   #header() {
-    this.#reported = this.#seen;
     return { session: this.session, seen: this.#seen };
   }
 

@@ -6,8 +6,7 @@
 import type { Delta } from "./delta.js";
 
 export type Request =
-  // After a change of engine, `shown` is what the page has, and `base` is that without its unacknowledged edits.
-  | { op: "open"; session: string; name: string; shown?: Delta; base?: Delta }
+  | ({ op: "open"; session: string; page: string; name: string } & Partial<Resumption>)
   | { op: "edit"; session: string; seen: number; patch: Delta; group: boolean }
   | { op: "select"; session: string; seen: number; selection: [number, number] }
   | { op: "seen" | "undo" | "redo" | "close"; session: string; seen: number }
@@ -15,6 +14,17 @@ export type Request =
   | { op: "list"; call: number }
   | { op: "token"; token: string }
   | { op: "name"; name: string };
+
+/** Where a page stands after a change of engine. `page` is the id of its first session. */
+export interface Resumption {
+  /** How many patches and acknowledgements it has had, and the requests that are still to be acknowledged. */
+  seen: number;
+  acknowledged: number;
+  again: Request[];
+  /** In case its session was not stored: what it shows, and that without the edits in `again`. */
+  shown: Delta;
+  base?: Delta;
+}
 
 export type Event =
   | { type: "loaded"; doc: Delta }
@@ -89,7 +99,8 @@ export interface Storage {
 /** A manuscript that this laptop holds. */
 export interface Summary {
   name: string;
-  waiting: number;
+  /** Unsent edits. It is missing until the manuscript has been read from the disk, which is done one by one. */
+  waiting?: number;
 }
 
 /** The first message to a worker. */
@@ -101,4 +112,6 @@ export interface Setup {
   name: string;
   types?: Record<string, MarkType>;
   wasm: string;
+  /** In a browser, the id of the worker's own tab. */
+  tab?: string;
 }

@@ -9,7 +9,7 @@
 import { commands, Extension, getMarkType, Mark } from "@tiptap/core";
 import { AddMarkStep, RemoveMarkStep } from "prosemirror-transform";
 import type { Manuscript } from "./manuscript.js";
-import { longTextPlugin, redo, stetPlugin, undo } from "./prosemirror/index.js";
+import { load, longTextPlugin, redo, stetPlugin, undo } from "./prosemirror/index.js";
 
 /** Options for StarterKit. Stet has its own undo, and a trailing paragraph would be added once by every co-editor. */
 export const starterKit = { undoRedo: false, trailingNode: false } as const;
@@ -29,6 +29,9 @@ export const StetExtension = Extension.create<{ manuscript: Manuscript }>({
   name: "stet",
   priority: 1000,
   addExtensions: () => [Comment],
+  onBeforeCreate() {
+    this.editor.on("mount", ({ editor }) => load(editor.view));
+  },
   addProseMirrorPlugins() {
     if (!this.options.manuscript) throw new Error("stet: use StetExtension.configure({ manuscript })");
     return [stetPlugin(this.options.manuscript)];

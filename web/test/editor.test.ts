@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
+import type { Editor } from "@tiptap/core";
 import type { Page } from "playwright-core";
 import { eventually, GoLaptop, Laptop, seeded, Server, sleep } from "./harness.js";
 import { acknowledged, agree, comment, lookOf, onScreen, paste, select, shows, textOf } from "./page.js";
@@ -335,6 +336,44 @@ test("tabs share one laptop offline, and nothing is lost or doubled when the lea
   assert.equal((await second.evaluate(() => doc.storage())).pins.filter((pin) => pin.name === "Ann").length, 1);
 });
 
+test("a new engine takes over other tabs' edits exactly, whether or not the old one had stored them", async () => {
+  const [first] = await begin("handover", "the colour of it\n", ann);
+  const [second, third] = [await ann.open("handover"), await ann.open("handover")];
+  await third.evaluate(() => doc.insert(0, "O "));
+  await agree(go, second, third);
+  // The engine stores and sends these two, but its answers are lost.
+  const [worker] = first.workers();
+  await worker.evaluate(() => void (BroadcastChannel.prototype.postMessage = () => {}));
+  await second.evaluate(() => void doc.edit([{ retain: 6 }, { insert: "C" }, { delete: 1 }]));
+  await third.evaluate(() => void doc.insert(12, "ing"));
+  await eventually(async () => assert.deepEqual((await go.read()).Delta, [{ insert: "O the Colouring of it\n" }]));
+  // These it never gets.
+  await Promise.all(
+    [second, third].map((page) =>
+      page.evaluate(() => {
+        const { postMessage } = BroadcastChannel.prototype;
+        BroadcastChannel.prototype.postMessage = () => {};
+        void (doc.text().includes("C") ? doc.delete(10, 1) : doc.insert(6, "dis"));
+        BroadcastChannel.prototype.postMessage = postMessage;
+      }),
+    ),
+  );
+  await first.close();
+  const { Delta } = await agree(go, second, third);
+  assert.match(Delta.map((op) => op.insert).join(""), /^O the (Cdis|disC)oloring of it\n$/);
+});
+
+test("a new editor has the manuscript at once, and keeps an edit made in the same tick", async () => {
+  const [page] = await begin("at once", "text\n", ann);
+  const text = await page.evaluate(() => {
+    const other = new (editor.constructor as typeof Editor)({ extensions: editor.options.extensions });
+    other.commands.insertContent("new ");
+    other.destroy();
+    return doc.text();
+  });
+  assert.equal(text, "new text\n");
+});
+
 test("typing goes on while the server is killed and the disk fails, and is acknowledged only when it is on disk", async () => {
   const [a, b] = await begin("faults", "mine:\ntheirs:\n", ann, ben);
   const [worker] = a.workers();
@@ -355,6 +394,7 @@ test("typing goes on while the server is killed and the disk fails, and is ackno
   await typing;
   await agree(go, a, b);
 
+  await a.evaluate(() => doc.insert(0, "x").then(() => doc.delete(0, 1))); // so that the next write is an edit's
   await worker.evaluate("globalThis.full = true");
   await a.keyboard.type(" unwritten");
   await shows(a, ".notice", /disk refused a write/);

@@ -100,3 +100,27 @@ test("bad input is an error, and a laptop can leave", async (t) => {
   assert.deepEqual(await stet.list(), []);
   assert.equal((await stet.open("errors")).text(), "kept");
 });
+
+test("a closed manuscript's waiting edits are not denied, and its salvage is announced later", async (t) => {
+  const [database, network, other] = [newDir(), await Network.to(server), laptop()];
+  let stet = laptop({ database, url: network.url, name: "lost", token: server.token("lee") });
+  t.after(() => Promise.all([stet.close(), other.close()]));
+  const [mine, theirs] = [await stet.open("closed"), await other.open("closed")];
+  await mine.insert(0, "saved and ");
+  await mine.saved();
+  network.online = false;
+  await mine.insert(10, "unsent");
+  await stet.close();
+  stet = laptop({ database, url: network.url, token: server.token("lee") });
+  assert.notEqual((await stet.list())[0].waiting, 0);
+  await eventually(async () => assert.deepEqual(await stet.list(), [{ name: "closed", waiting: 1 }]));
+
+  const { pins } = await theirs.storage();
+  await server.api("DELETE", "closed", `/laptops/${pins.find((pin) => !pin.mine)!.id}`);
+  network.online = true;
+  await eventually(() => assert.equal(theirs.text(), "saved and unsent"));
+  const [again, notices] = [await stet.open("closed"), [] as string[]];
+  again.on("notice", ({ kind }) => notices.push(kind));
+  await again.saved();
+  assert.deepEqual(notices, ["salvage"]);
+});

@@ -28,6 +28,10 @@ func (h host) Write(w protocol.DocWrite) {
 	h.Call("write", w.Name, w.Number, toJS(w.Data), w.Replace, string(w.Copy))
 }
 
+func (h host) Keep(name string, number uint64, sessions []byte) {
+	h.Call("keep", name, number, string(sessions))
+}
+
 func toJS(b []byte) js.Value {
 	v := js.Global().Get("Uint8Array").New(len(b))
 	js.CopyBytesToJS(v, b)
@@ -85,10 +89,11 @@ func main() {
 			for i := range writes {
 				writes[i] = fromJS(a[1].Index(i))
 			}
-			e.Loaded(a[0].String(), writes, a[2].Bool(), nil)
+			e.Loaded(a[0].String(), writes, []byte(a[2].String()), a[3].Bool(), nil)
 		},
-		"unreadable":   func(a []js.Value) { e.Loaded(a[0].String(), nil, false, errors.New(a[1].String())) },
+		"unreadable":   func(a []js.Value) { e.Loaded(a[0].String(), nil, nil, false, errors.New(a[1].String())) },
 		"durable":      func(a []js.Value) { e.Durable(a[0].String(), uint64(a[1].Float())) },
+		"kept":         func(a []js.Value) { e.Kept(a[0].String(), uint64(a[1].Float())) },
 		"diskFailed":   func(a []js.Value) { e.DiskFailed(a[0].String(), a[1].String(), now()) },
 		"connected":    func([]js.Value) { e.Connected(now()) },
 		"disconnected": func([]js.Value) { e.Disconnected(now()) },

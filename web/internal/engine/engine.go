@@ -21,6 +21,7 @@ type Host interface {
 	Post(tab string, message []byte)
 	Read(name string) // answered by Loaded
 	Write(protocol.DocWrite)
+	Keep(name string, number uint64, sessions []byte) // in one commit with the writes just before it; answered by Kept
 	Remove(name string)
 	Dial()
 	Hangup()
@@ -30,6 +31,7 @@ type Host interface {
 // Config is what an engine starts with.
 type Config struct {
 	Token, Name string
+	Tab         string     // the one that ends with this engine
 	Types       text.Types // besides the default ones
 	Stored      []string   // the manuscripts on the disk
 }
@@ -61,12 +63,13 @@ func New(host Host, c Config, random func() uint64) *Engine {
 }
 
 type request struct {
-	Op, Session, Name, Token string
-	Call, Seen               int
-	Patch                    delta.Delta
-	Shown, Base              *delta.Delta
-	Group                    bool
-	Selection                [2]int
+	Op, Session, Page, Name, Token string
+	Call, Seen, Acknowledged       int
+	Again                          []request
+	Patch                          delta.Delta
+	Shown, Base                    *delta.Delta
+	Group                          bool
+	Selection                      [2]int
 }
 
 // Request takes a message from a tab.
@@ -106,7 +109,7 @@ func (e *Engine) Request(tab string, message []byte) error {
 		m := e.manuscript(r.Name)
 		m.whenLoaded(func() { m.leave(func(err error) { e.answer(tab, r.Call, nil, err) }) })
 	case "open":
-		s := &session{manuscript: e.manuscript(r.Name), tab: tab, id: r.Session}
+		s := &session{manuscript: e.manuscript(r.Name), thread: thread{Tab: tab, Page: r.Page}, id: r.Session}
 		e.sessions[[2]string{tab, r.Session}] = s
 		s.whenLoaded(func() { s.open(r) })
 	default:
@@ -120,7 +123,7 @@ func (e *Engine) Request(tab string, message []byte) error {
 // Drop ends the sessions of a tab that has gone.
 func (e *Engine) Drop(tab string) {
 	for _, s := range e.sessions {
-		if s.tab == tab {
+		if s.Tab == tab {
 			s.whenLoaded(s.close)
 		}
 	}
@@ -145,11 +148,11 @@ func marshal(v any) []byte {
 func (e *Engine) list() []map[string]any {
 	list := []map[string]any{}
 	for _, name := range e.config.Stored {
-		waiting := 0
+		summary := map[string]any{"name": name}
 		if m := e.docs[name]; m != nil && m.laptop != nil {
-			waiting = m.laptop.Status().Unsaved
+			summary["waiting"] = m.laptop.Status().Unsaved
 		}
-		list = append(list, map[string]any{"name": name, "waiting": waiting})
+		list = append(list, summary)
 	}
 	return list
 }
@@ -172,7 +175,9 @@ type manuscript struct {
 
 	attached []*session
 	changes  []delta.Delta // that no session has been given yet
+	unheard  [][]byte      // notices for the next page that opens it
 	presence
+	keeper
 }
 
 // manuscript returns one by name, and starts to load it if need be.
@@ -191,7 +196,7 @@ func (e *Engine) manuscript(name string) *manuscript {
 }
 
 // Loaded answers Host.Read.
-func (e *Engine) Loaded(name string, writes [][]byte, readOnly bool, err error) {
+func (e *Engine) Loaded(name string, writes [][]byte, sessions []byte, readOnly bool, err error) {
 	m := e.docs[name]
 	if m.readOnly, m.err = readOnly, err; err == nil {
 		m.laptop, m.err = e.Open(name, writes, protocol.Options{
@@ -201,6 +206,7 @@ func (e *Engine) Loaded(name string, writes [][]byte, readOnly bool, err error) 
 	if m.err != nil {
 		return
 	}
+	m.restore(sessions)
 	if m.cut = m.laptop.Doc().Cut(); !slices.Contains(e.config.Stored, name) {
 		e.config.Stored = append(e.config.Stored, name)
 	}
@@ -225,7 +231,7 @@ func (m *manuscript) loaded() bool {
 }
 
 func (m *manuscript) leave(done func(error)) {
-	switch {
+	switch m.giveUp(); {
 	case m.err != nil:
 		done(m.err)
 	case len(m.attached) > 0:
@@ -241,15 +247,27 @@ func (m *manuscript) notice(n protocol.Notice) {
 	// A refusal is part of the status.
 	if kind, ok := map[protocol.NoticeKind]string{protocol.Salvaged: "salvage", protocol.Alarm: "alarm"}[n.Kind]; ok {
 		for _, s := range m.attached {
-			s.queue(0, marshal(map[string]any{"type": "notice", "notice": map[string]string{"kind": kind, "message": n.Reason}}))
+			s.queue(noticeOf(kind, n.Reason))
+		}
+		if !slices.ContainsFunc(m.attached, func(s *session) bool { return !s.dormant }) {
+			m.unheard = append(m.unheard[max(0, len(m.unheard)-9):], noticeOf(kind, n.Reason))
 		}
 	}
 }
 
+func noticeOf(kind, message string) []byte {
+	return marshal(map[string]any{"type": "notice", "notice": map[string]string{"kind": kind, "message": message}})
+}
+
 // DiskFailed is Replica.WriteFailed, and tells the pages.
 func (e *Engine) DiskFailed(name, why string, now time.Duration) {
-	if e.WriteFailed(name, now); e.docs[name] != nil {
-		e.docs[name].notice(protocol.Notice{Kind: protocol.Alarm, Reason: fmt.Sprintf("the disk refused a write (%s); free some space, and keep this open", why)})
+	e.WriteFailed(name, now)
+	if m := e.docs[name]; m != nil {
+		m.failing, m.wanted = true, m.issued > m.kept || m.wanted
+		alarm := noticeOf("alarm", fmt.Sprintf("the disk refused a write (%s); free some space, and keep this open", why))
+		for _, s := range m.attached { // ahead of the events that wait for that disk
+			s.events = slices.Insert(s.events, 0, event{json: alarm})
+		}
 	}
 }
 
@@ -300,6 +318,11 @@ func (e *Engine) Poll(now time.Duration) (wake time.Duration) {
 	for _, w := range ready.Writes {
 		if e.docs[w.Name] != nil {
 			e.host.Write(w)
+		}
+	}
+	for name, m := range e.docs {
+		if m.laptop != nil {
+			m.keep(slices.ContainsFunc(ready.Writes, func(w protocol.DocWrite) bool { return w.Name == name }))
 		}
 	}
 	if ready.Hangup {
@@ -367,6 +390,9 @@ func (m *manuscript) tend() {
 			done(nil)
 		}
 	default:
+		if e.now > m.giveUpAt {
+			m.giveUp()
+		}
 		m.publish(nil)
 		m.tendPresence()
 		m.tendSnapshot()

@@ -108,7 +108,7 @@ func (m *manuscript) tendPresence() {
 			peers = append(peers, m.peers[id])
 		}
 		for _, s := range m.attached {
-			s.queue(0, marshal(map[string]any{"type": "peers", "peers": peers}))
+			s.queue(marshal(map[string]any{"type": "peers", "peers": peers}))
 		}
 		m.peersChanged = false
 	}

@@ -13,21 +13,22 @@ import (
 // way. Where they conflict the page's wins, on both sides, as it is the later one in the text.
 type session struct {
 	*manuscript
-	tab, id string
+	thread
+	id      string
 	opened  bool
+	dormant bool // its page is told nothing for now
 	undo    delta.Undo
-
-	unseen []delta.Delta // patches for the page that it had not applied when it last spoke, as they apply after its edits
-	seen   int           // how many came before those
 
 	events     []event
 	lastStatus status
+	followed   bool
+	caughtUpAt uint64 // the keep after which the page has all that the laptop had to catch up on
 }
 
-// An event waits, and holds back those behind it, until an action of the laptop's is on disk.
+// An event waits, and holds back those behind it, until an action of the laptop's and a keep are on disk.
 type event struct {
-	after uint64
-	json  []byte
+	after, keep uint64
+	json        []byte
 }
 
 type status struct {
@@ -46,30 +47,43 @@ func (s *session) open(r request) {
 		s.fail(s.err)
 		return
 	}
-	m, doc := s.manuscript, s.laptop.Doc()
-	if r.Base != nil && r.Shown != nil {
-		// The engine before this one died, and may or may not have stored the page's last edits.
-		s.acknowledge(s.edit(delta.Merge(*r.Base, *r.Shown, doc.Delta())))
+	s.publish(nil)
+	var old *session
+	if i := slices.IndexFunc(s.attached, func(o *session) bool { return o.Tab == s.Tab && o.Page == s.Page }); i >= 0 {
+		old = s.attached[i]
 	}
-	m.publish(nil)
+	if s.attach(); old != nil {
+		old.close()
+	}
 	if r.Shown != nil {
-		s.send(delta.Diff(*r.Shown, doc.Delta()), false)
+		s.resume(r, old)
+	} else if loaded := append(s.laptop.Doc().Delta().AppendJSON([]byte(`{"type":"loaded","doc":`)), '}'); old != nil {
+		s.hold(0, loaded) // until the disk has forgotten the session that the page never heard of
 	} else {
-		s.queue(0, append(doc.Delta().AppendJSON([]byte(`{"type":"loaded","doc":`)), '}'))
+		s.queue(loaded)
 	}
-	s.opened, m.attached, m.peersChanged = true, append(m.attached, s), true
-	doc.Watch(func(patch delta.Delta) { m.changes = append(m.changes, patch) })
+	for _, notice := range s.unheard {
+		s.queue(notice)
+	}
+	s.unheard = nil
+	s.peersChanged, s.wanted = true, s.wanted || s.outlivesEngine()
+}
+
+func (s *session) attach() {
+	m := s.manuscript
+	s.opened, m.attached = true, append(m.attached, s)
+	m.laptop.Doc().Watch(func(patch delta.Delta) { m.changes = append(m.changes, patch) })
 }
 
 func (s *session) fail(err error) {
-	s.engine.host.Post(s.tab, marshal(map[string]any{
+	s.engine.host.Post(s.Tab, marshal(map[string]any{
 		"session": s.id, "status": status{}, "events": []any{map[string]string{"type": "failed", "error": err.Error()}},
 	}))
 	s.close()
 }
 
 func (s *session) close() {
-	delete(s.engine.sessions, [2]string{s.tab, s.id})
+	delete(s.engine.sessions, [2]string{s.Tab, s.id})
 	s.attached = slices.DeleteFunc(s.attached, func(other *session) bool { return other == s })
 	if s.opened && len(s.attached) == 0 {
 		s.laptop.Doc().Watch(nil)
@@ -84,8 +98,8 @@ func (s *session) handle(r request) {
 		return
 	}
 	s.publish(nil)
-	n := min(max(r.Seen-s.seen, 0), len(s.unseen))
-	s.unseen, s.seen = slices.Delete(s.unseen, 0, n), s.seen+n
+	n := min(max(r.Seen-s.Seen, 0), len(s.Unseen))
+	s.Unseen, s.Seen = slices.Delete(s.Unseen, 0, n), s.Seen+n
 	switch doc := s.laptop.Doc(); r.Op {
 	case "edit":
 		s.receive(r.Patch, r.Group)
@@ -94,7 +108,7 @@ func (s *session) handle(r request) {
 	case "redo":
 		s.travel(s.undo.Redo(doc))
 	case "select":
-		for _, patch := range s.unseen {
+		for _, patch := range s.Unseen {
 			r.Selection = moved(r.Selection, patch)
 		}
 		s.selection, s.announceAt = &r.Selection, 0
@@ -104,8 +118,8 @@ func (s *session) handle(r request) {
 }
 
 func (s *session) receive(patch delta.Delta, group bool) {
-	for i, theirs := range s.unseen {
-		s.unseen[i], patch = delta.Transform(patch, theirs, true), delta.Transform(theirs, patch, false)
+	for i, theirs := range s.Unseen {
+		s.Unseen[i], patch = delta.Transform(patch, theirs, true), delta.Transform(theirs, patch, false)
 	}
 	doc := s.laptop.Doc()
 	inverse, expected := delta.Invert(patch, doc), formatted(patch, doc)
@@ -206,21 +220,47 @@ func composeAll(patches []delta.Delta) delta.Delta {
 }
 
 func (s *session) send(patch delta.Delta, undo bool) {
-	s.unseen = append(s.unseen, patch)
+	s.Unseen = append(s.Unseen, patch)
+	s.show(patch, undo)
+}
+
+func (s *session) show(patch delta.Delta, undo bool) {
 	b := patch.AppendJSON([]byte(`{"type":"patch","patch":`))
 	if undo {
 		// If it were shown before it is on disk, and this engine died, the page would take it for somebody else's.
-		s.queue(s.laptop.Status().Made, append(b, `,"undo":true}`...))
+		s.hold(s.laptop.Status().Made, append(b, `,"undo":true}`...))
 	} else {
-		s.queue(0, append(b, '}'))
+		s.hold(0, append(b, '}'))
 	}
 }
 
 func (s *session) acknowledge(err error) {
-	s.queue(s.laptop.Status().Made, marshal(map[string]string{"type": "ack", "error": reason(err)}))
+	if s.Received++; err != nil {
+		if s.Refused == nil {
+			s.Refused = map[int]string{}
+		}
+		s.Refused[s.Received] = err.Error()
+	}
+	s.answer(reason(err))
 }
 
-func (s *session) queue(after uint64, json []byte) { s.events = append(s.events, event{after, json}) }
+func (s *session) answer(refusal string) {
+	s.hold(s.laptop.Status().Made, marshal(map[string]string{"type": "ack", "error": refusal}))
+}
+
+// hold queues an event that changes what the page has.
+func (s *session) hold(after uint64, json []byte) {
+	if s.dormant {
+		return
+	}
+	e := event{after: after, json: json}
+	if s.outlivesEngine() {
+		e.keep, s.wanted = s.issued+1, true
+	}
+	s.events = append(s.events, e)
+}
+
+func (s *session) queue(json []byte) { s.events = append(s.events, event{json: json}) }
 
 // deliver posts the events that need wait no longer, with the status.
 func (s *session) deliver() {
@@ -229,7 +269,7 @@ func (s *session) deliver() {
 	}
 	now := s.laptop.Status()
 	var events [][]byte
-	for ; len(s.events) > 0 && s.events[0].after <= now.Acknowledged; s.events = s.events[1:] {
+	for ; len(s.events) > 0 && s.events[0].after <= now.Acknowledged && s.events[0].keep <= s.kept; s.events = s.events[1:] {
 		if len(events) > 0 {
 			events = append(events, []byte(","))
 		}
@@ -238,8 +278,14 @@ func (s *session) deliver() {
 	if len(s.events) == 0 {
 		s.events = nil
 	}
+	if now.Following && !s.followed {
+		for _, e := range s.events {
+			s.caughtUpAt = max(s.caughtUpAt, e.keep)
+		}
+	}
+	s.followed = now.Following
 	status := status{
-		Connected: s.engine.Online() && now.Refusal == nil, CaughtUp: now.Following, Waiting: now.Unsaved, ReadOnly: s.readOnly,
+		Connected: s.engine.Online() && now.Refusal == nil, CaughtUp: now.Following && s.kept >= s.caughtUpAt, Waiting: now.Unsaved, ReadOnly: s.readOnly,
 		CanUndo: s.undo.CanUndo(), CanRedo: s.undo.CanRedo(), Cut: s.laptop.Doc().Cut(),
 	}
 	if why := cmp.Or(s.engine.Refusal(), now.Refusal); why != nil && why != s.outdated {
@@ -248,6 +294,6 @@ func (s *session) deliver() {
 	if len(events) > 0 || status != s.lastStatus {
 		s.lastStatus = status
 		head := fmt.Appendf(nil, `{"session":%s,"status":%s,"events":[`, marshal(s.id), marshal(status))
-		s.engine.host.Post(s.tab, slices.Concat(slices.Concat([][]byte{head}, events, [][]byte{[]byte("]}")})...))
+		s.engine.host.Post(s.Tab, slices.Concat(slices.Concat([][]byte{head}, events, [][]byte{[]byte("]}")})...))
 	}
 }

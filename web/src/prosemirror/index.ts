@@ -102,6 +102,11 @@ export function stetPlugin(manuscript: Manuscript): Plugin {
   });
 }
 
+const bindings = new WeakMap<EditorView, Binding>();
+
+/** Fills a new view now. Otherwise that happens in a microtask, and replaces whatever was put in the view before then. */
+export const load = (view: EditorView): void => bindings.get(view)?.load();
+
 class Binding {
   readonly #view: EditorView;
   readonly #manuscript: Manuscript;
@@ -128,7 +133,12 @@ class Binding {
         if (readOnly !== (readOnly = manuscript.readOnly)) view.setProps({});
       }),
     ];
-    queueMicrotask(() => this.#show()); // a view cannot dispatch while it is being made
+    bindings.set(view, this);
+    queueMicrotask(() => this.load()); // a view cannot dispatch while it is being made
+  }
+
+  load() {
+    if (!this.#doc) this.#show();
   }
 
   destroy() {

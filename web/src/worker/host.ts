@@ -8,18 +8,22 @@ import { levelOn, readToken } from "../token.js";
 export interface Write {
   name: string;
   number: number;
-  /** Without data, the write removes the manuscript. */
+  /** A write that replaces, and has no data, removes the manuscript. */
   data?: Uint8Array;
   /** Whether it takes the place of all earlier writes. */
   replace: boolean;
   /** A Delta, as JSON, to be kept aside. */
   copy?: string;
+  /** In place of data: the open sessions, for the next engine. They are numbered apart, and replace the last. */
+  sessions?: string;
 }
 
 export interface Disk {
   names(): Promise<string[]>;
   read(name: string): Promise<Uint8Array[]>;
   copies(name: string): Promise<Copy[]>;
+  /** Only where a page can outlive its engine. */
+  sessions?(name: string): Promise<string | undefined>;
   /** Makes all of the writes or none, and resolves only when they would survive a loss of power. */
   commit(writes: Write[]): Promise<void>;
 }
@@ -38,9 +42,10 @@ interface Engine {
   poll(): number;
   request(tab: string, message: string): void;
   drop(tab: string): void;
-  loaded(name: string, writes: Uint8Array[], readOnly: boolean): void;
+  loaded(name: string, writes: Uint8Array[], sessions: string, readOnly: boolean): void;
   unreadable(name: string, error: string): void;
   durable(name: string, number: number): void;
+  kept(name: string, number: number): void;
   diskFailed(name: string, error: string): void;
   connected(): void;
   disconnected(): void;
@@ -122,10 +127,10 @@ export class Host {
   }
 
   #imports(stored: string[]) {
-    const { token, name, types } = this.#setup;
+    const { token, name, types, tab } = this.#setup;
     const { post, fail } = this.#platform;
     return {
-      config: JSON.stringify({ token, name, types, stored }),
+      config: JSON.stringify({ token, name, types, tab, stored }),
       started: (engine: Engine) => (this.#engine = engine),
       fail,
       post: (tab: string, message: Uint8Array) => post(tab, decoder.decode(message)),
@@ -137,6 +142,7 @@ export class Host {
       read: (name: string) => this.#read(name),
       write: (name: string, number: number, data: Uint8Array, replace: boolean, copy: string) =>
         this.#write({ name, number, data, replace, copy }),
+      keep: (name: string, number: number, sessions: string) => this.#write({ name, number, sessions, replace: false }),
       remove: (name: string) => this.#write({ name, number: 0, replace: true }),
       dial: () => this.#dial(),
       hangup: () => this.#hangup(),
@@ -152,8 +158,9 @@ export class Host {
 
   #read(name: string) {
     const claims = readToken(this.#setup.token);
-    this.#inTurn(() => this.#platform.disk.read(name)).then(
-      (writes) => this.#call((engine) => engine.loaded(name, writes, !!claims && levelOn(claims, name) === "read")),
+    const [{ disk }, readOnly] = [this.#platform, !!claims && levelOn(claims, name) === "read"];
+    this.#inTurn(() => Promise.all([disk.read(name), disk.sessions?.(name)])).then(
+      ([writes, sessions = ""]) => this.#call((engine) => engine.loaded(name, writes, sessions, readOnly)),
       (error) => this.#call((engine) => engine.unreadable(name, describe(error))),
     );
   }
@@ -168,14 +175,17 @@ export class Host {
         this.#broken.delete(write.name);
         return true;
       });
-      const last = new Map(writes.map(({ name, number }) => [name, number]));
       try {
         await this.#platform.disk.commit(writes);
       } catch (error) {
+        const names = new Set(writes.map(({ name }) => name));
         for (const { name, copy } of writes) this.#broken.set(name, copy || this.#broken.get(name));
-        return this.#call((engine) => last.forEach((_, name) => engine.diskFailed(name, describe(error))));
+        return this.#call((engine) => names.forEach((name) => engine.diskFailed(name, describe(error))));
       }
-      this.#call((engine) => last.forEach((number, name) => number > 0 && engine.durable(name, number)));
+      this.#call((engine) => {
+        for (const { name, number, sessions } of writes)
+          if (number > 0) engine[sessions ? "kept" : "durable"](name, number);
+      });
     });
   }
 

@@ -1,19 +1,21 @@
 import { openDB, type DBSchema } from "idb";
 import type { Disk } from "./host.js";
 
-// Both stores are keyed by a manuscript's name and then a number that rises.
+// Writes and copies are keyed by a manuscript's name and then a number that rises.
 interface Schema extends DBSchema {
   writes: { key: [string, number]; value: Uint8Array };
   copies: { key: [string, number]; value: string };
+  sessions: { key: string; value: string };
 }
+
+const stores = ["writes", "copies", "sessions"] as const;
 
 const allOf = (name: string) => IDBKeyRange.bound([name, 0], [name, Infinity]);
 
 export async function openIndexedDB(database: string): Promise<Disk> {
-  const db = await openDB<Schema>(database, 1, {
+  const db = await openDB<Schema>(database, 2, {
     upgrade(db) {
-      db.createObjectStore("writes");
-      db.createObjectStore("copies");
+      for (const store of stores) if (!db.objectStoreNames.contains(store)) db.createObjectStore(store);
     },
   });
   const last = new Map<string, number>();
@@ -39,14 +41,17 @@ export async function openIndexedDB(database: string): Promise<Disk> {
       const [keys, values] = await Promise.all([store.getAllKeys(allOf(name)), store.getAll(allOf(name))]);
       return keys.map(([, time], i) => ({ time, delta: JSON.parse(values[i]) }));
     },
+    sessions: (name) => db.get("sessions", name),
     async commit(writes) {
       // Without strict durability, a browser reports a transaction as complete before it is on the disk.
-      const tx = db.transaction(["writes", "copies"], "readwrite", { durability: "strict" });
+      const tx = db.transaction(stores, "readwrite", { durability: "strict" });
       const requests: Promise<unknown>[] = [tx.done];
       try {
-        for (const { name, data, replace, copy } of writes) {
+        for (const { name, data, replace, copy, sessions } of writes) {
           last.set(name, last.get(name)! + 1);
-          if (replace) requests.push(tx.objectStore("writes").delete(allOf(name)));
+          if (replace)
+            requests.push(tx.objectStore("writes").delete(allOf(name)), tx.objectStore("sessions").delete(name));
+          if (sessions) requests.push(tx.objectStore("sessions").put(sessions, name));
           if (data) requests.push(tx.objectStore("writes").add(data, [name, last.get(name)!]));
           if (copy) requests.push(tx.objectStore("copies").put(copy, [name, Date.now()]));
         }
