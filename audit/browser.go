@@ -34,10 +34,10 @@ const (
 
 // A tab writes in one manuscript. One with none runs page/probes.js.
 type tab struct {
-	Doc    string
-	Editor bool
-	id     string
-	opened atomic.Int32
+	Doc            string
+	Editor         bool
+	id             string
+	opened, alarms atomic.Int32
 }
 
 type browser struct {
@@ -110,6 +110,8 @@ func (bs *browsers) add(name, token string, tabs ...*tab) *browser {
 			bs.rec.add(e)
 			if t, _ := slots.Load(e.Run); e.What == "opened" {
 				t.(*tab).opened.Add(1)
+			} else if e.Got == "alarm" {
+				t.(*tab).alarms.Add(1)
 			}
 		}
 		return nil
@@ -224,9 +226,15 @@ func (t troublemaker) trouble(b *browser, away bool, done func() bool) {
 	reload := func(tab *tab) { b.send(tab, "Page.reload") }
 	restart := func() { b.kill(); t.linger(); b.boot() }
 	failing := func(meanwhile func()) {
+		for _, tab := range b.tabs {
+			tab.alarms.Store(0)
+		}
 		b.failing.Store(true)
 		from := now()
 		t.linger()
+		t.expect("every tab of "+b.name+" to say that the disk fails", func() bool {
+			return !slices.ContainsFunc(b.tabs, func(tab *tab) bool { return tab.alarms.Load() == 0 })
+		})
 		meanwhile()
 		t.rec.add(Event{What: "failing", Browser: b.name, T: from, Until: now()})
 		b.failing.Store(false)

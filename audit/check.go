@@ -186,7 +186,7 @@ func (m *manuscript) grants() {
 		laptopOf[p.Entry.Writer] = p.Entry.Laptop
 	}
 	held, granted, cut := map[uint64]uint64{}, map[uint64]uint64{}, uint64(0)
-	released := map[uint64]bool{}
+	released, regranted := map[uint64]bool{}, map[uint64]bool{} // the second: granted the cut that it holds
 	for _, event := range m.log {
 		e := event.Entry
 		if event.Text != "" {
@@ -202,6 +202,7 @@ func (m *manuscript) grants() {
 		switch e.Kind {
 		case kindGrant:
 			granted[e.Laptop] = cut // which voids the one before
+			regranted[e.Laptop] = held[e.Laptop] == cut
 		case kindCut:
 			cut++
 			for _, member := range e.Members {
@@ -215,15 +216,16 @@ func (m *manuscript) grants() {
 			m.tested["confirmations"]++
 			h, holds := held[laptop]
 			// A restored laptop confirms anew the cut that the log says it holds.
-			again := holds && h == e.Cut && !released[laptop] && rough(m.name) && m.salvageFollows(event)
+			again := holds && h == e.Cut && !released[laptop] && rough(m.name) &&
+				(m.salvageFollows(event) || regranted[laptop] && m.salvagedNothing(event))
 			if g, known := granted[laptop]; known && g != e.Cut && !again {
 				m.fail("grants", "%s: %x confirms cut %d at %d, but its one grant is of %d", m.name, laptop, e.Cut, event.N, g)
 			}
-			held[laptop], released[laptop] = e.Cut, false
+			held[laptop], released[laptop], regranted[laptop] = e.Cut, false, false
 		case kindLeave, kindRetire:
-			released[placed[e.Member]] = true
+			released[placed[e.Member]], granted[placed[e.Member]] = true, never
 		case kindEdits:
-			if h, known := held[laptop]; known && slices.ContainsFunc(e.Edits, func(x Edit) bool { return x.Stamp.Cut != h }) {
+			if h, known := held[laptop]; known && slices.ContainsFunc(e.Edits, func(x Edit) bool { return x.Stamp.Cut != h || released[laptop] }) {
 				m.fail("grants", "%s: entry %d is not under cut %d, which its laptop holds", m.name, event.N, h)
 			}
 		}
@@ -238,6 +240,15 @@ func (m *manuscript) salvageFollows(confirm Event) bool {
 		}
 	}
 	return true
+}
+
+// salvagedNothing reports whether the writer of a confirmation had announced a salvage with no edits, which logs none.
+func (m *manuscript) salvagedNothing(confirm Event) bool {
+	return slices.ContainsFunc(m.events["notice"], func(n Event) bool {
+		return len(n.Edits) == 0 && n.T < confirm.T && slices.ContainsFunc(m.events["made"], func(e Event) bool {
+			return e.Run == n.Run && len(e.Edits) > 0 && e.Edits[0].Stamp.Replica == confirm.Entry.Writer
+		})
+	})
 }
 
 func (m *manuscript) readings() {

@@ -172,6 +172,9 @@ func report(events []Event) (ok bool) {
 		}
 	}
 	if ok = len(v.broken) == 0; ok {
+		if v.tested["browsers' writes"] > 0 {
+			plants = append(plants, browserPlants...)
+		}
 		for _, p := range plants {
 			caught := p.caught(events)
 			fmt.Printf("planted, and caught: %-5v %s\n", caught, p.what)

@@ -66,19 +66,60 @@ var plants = []plant{
 	{"a forgery accepted", "probe", "probe", func(e Event) []Event { return when(true, func() { e.Got = "saved" }, &e) }},
 }
 
-// caught plants the violation late in a record, and reports whether the checker finds it.
+// These rewrite only what browsers recorded.
+var browserPlants = []plant{
+	{"a tab's acknowledged letter that is never sent", "lost", "tab made", func(e Event) []Event {
+		return when(e.Typed != "", func() { e.Typed += "\U0010FFFD" }, &e)
+	}},
+	{"a letter that a browser logs once more than it was typed", "once", "tab made", func(e Event) []Event {
+		return when(marked(first(e.Typed)), func() { e.Typed = "" }, &e)
+	}},
+	{"a browser deletes what it was not asked to", "unchanged", "tab made", func(e Event) []Event {
+		return when(marked(first(e.Deleted)), func() { e.Deleted = "" }, &e)
+	}},
+	{"a tab's text lands in the wrong place", "unchanged", "tab made", func(e Event) []Event {
+		return when(marked(first(e.Typed)), func() { e.Left, e.Right = e.Right, e.Left }, &e)
+	}},
+	{"a tab's acknowledged link that is never sent", "lost", "tab made", func(e Event) []Event {
+		return when(marked(first(e.Linked)), func() { e.Text += "/other" }, &e)
+	}},
+	{"a tab shows a mark that nobody made", "reading", "tab shown", func(e Event) []Event {
+		return when(!e.Final && len(e.Shows) > 0, func() { e.Shows[0].Attributes = map[string]any{"code": true} }, &e)
+	}},
+	{"a tab ends without the whole text", "reading", "tab shown", func(e Event) []Event {
+		return when(e.Final, func() { e.Shows = e.Shows[1:] }, &e)
+	}},
+	{"a tab says saved before it has sent", "saved", "tab push", func(e Event) []Event {
+		told := e.Browser != "browser-away" // whose tabs end before anything is saved
+		return when(told && len(e.Entry.Edits) > 0 && marked(first(e.Entry.Edits[0].Text)), func() { e.T = int64(never >> 1) }, &e)
+	}},
+	{"a tab acknowledges while its disk fails", "durable", "tab failing", func(e Event) []Event {
+		return when(e.Browser == "browser2", func() { e.Until = int64(never >> 1) }, &e) // which writes in "one"
+	}},
+	{"a write that is not strict", "durable", "tab write", func(e Event) []Event { return when(true, func() { e.Got = "default" }, &e) }},
+	{"a tab salvages for no reason", "exact", "tab told", func(e Event) []Event { return when(true, func() { e.Got = "salvage" }, &e) }},
+}
+
+// caught plants the violation late in a record, and reports whether the checker finds it. A tab's action may have had no
+// effect, if a co-editor had just deleted its text, so several of those are tried.
 func (p plant) caught(events []Event) bool {
+	what, inRough := strings.CutPrefix(p.in, "rough ")
+	what, inTab := strings.CutPrefix(what, "tab ")
+	tries := map[bool]int{false: 1, true: 5}[inTab]
 	for i, e := range slices.Backward(events) {
-		if what, inRough := strings.CutPrefix(p.in, "rough "); e.What != what || rough(e.Doc) != inRough {
+		if e.What != what || rough(e.Doc) != inRough || inTab != (e.Browser != "") {
 			continue
 		}
 		var own Event
 		sure(json.Unmarshal([]byte(asJSON(e)), &own))
 		if changed := p.rewrite(own); changed != nil {
 			rest := slices.DeleteFunc(slices.Concat(events[:i], events[i+1:], changed), func(x Event) bool {
-				return x.Doc != "" && x.Doc != cmp.Or(e.Doc, "one") || x.What == "read" && p.in != "read" // for speed
+				return x.Doc != "" && x.Doc != cmp.Or(e.Doc, "one") || (x.What == "read" || x.What == "shown") && x.What != what // for speed
 			})
-			return len(check(rest).broken[p.rule]) > 0
+			caught := len(check(rest).broken[p.rule]) > 0
+			if tries--; caught || tries == 0 {
+				return caught
+			}
 		}
 	}
 	return false

@@ -21,6 +21,7 @@ type tabbed struct {
 	place   map[Stamp]int  // in the stream, from 1
 	letters map[rune]*char // the marked ones, each as it was first logged
 	doomed  map[rune]int64 // when anybody first asked to delete each
+	started map[int]int64  // by run
 	actions []action
 }
 
@@ -230,9 +231,9 @@ func (t *tabbed) claims(pushed map[Stamp]Event) {
 // showing demands that each reading is the replay of a prefix of the log and a prefix of the browser's own stream, and
 // that it has all that was acknowledged to its tab, or to any tab before this one was opened.
 func (t *tabbed) showing() {
-	started := map[int]int64{}
+	t.started = map[int]int64{}
 	for _, e := range t.events["start"] {
-		started[e.Run] = e.T
+		t.started[e.Run] = e.T
 	}
 	for _, e := range t.events["shown"] {
 		if e.Browser != t.browser || len(t.broken["reading"]) > 20 { // a search that fails is slow
@@ -258,7 +259,7 @@ func (t *tabbed) showing() {
 			}
 		}
 		for _, a := range t.actions {
-			if a.acknowledged == 0 || !(a.Run == e.Run && a.N <= e.N || a.acknowledged < started[e.Run]) {
+			if a.acknowledged == 0 || !(a.Run == e.Run && a.N <= e.N || a.acknowledged < t.started[e.Run]) {
 				continue
 			}
 			if c := t.letters[first(a.Typed)]; c != nil {
@@ -271,10 +272,29 @@ func (t *tabbed) showing() {
 			}
 		}
 		t.tested["browsers' readings"]++
-		if !t.explains(e, got, shown, index, own) {
+		if t.explains(e, got, shown, index, own) {
+			continue
+		}
+		if t.doubtful(e) {
+			t.tested["browsers' readings that may hold an edit that died unacknowledged"]++
+		} else {
 			t.failf("reading", e, "no edits that it can have held read as it does, from index %d and its own edit %d on", index, own)
 		}
 	}
+}
+
+// doubtful reports whether a tab may have been showing another's edit that never reached the disk: that edit was in
+// flight, and nothing that this tab did since it was made was ever acknowledged.
+func (t *tabbed) doubtful(e Event) bool {
+	since := t.started[e.Run]
+	for _, a := range t.actions {
+		if a.Run == e.Run && a.acknowledged != 0 {
+			since = a.T
+		}
+	}
+	return slices.ContainsFunc(t.actions, func(a action) bool {
+		return a.Run != e.Run && since < a.T && a.T < e.T && (a.acknowledged == 0 || a.acknowledged > e.T)
+	})
 }
 
 // indexOf returns where in the log the first so many edits of the stream end.

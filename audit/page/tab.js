@@ -64,7 +64,7 @@ function tiptap(doc) {
           else attributes[type.name] = attrs.href ?? true;
         }
         let pos = start + 1 + offset;
-        for (const insert of node.text) all.push({ insert, attributes, pos }), (pos += insert.length);
+        for (const insert of node.text) (all.push({ insert, attributes, pos }), (pos += insert.length));
       });
       all.push({ insert: "\n", pos: start + paragraph.nodeSize - 1 });
     });
@@ -98,7 +98,12 @@ async function write() {
   const doc = await stet.open(job.Doc);
   if (job.First) await doc.saved(); // or it could be writing before its first sync
   const view = job.Editor ? tiptap(doc) : direct(doc);
-  const text = () => [...view.shows().map((op) => op.insert).join("")];
+  const text = () => [
+    ...view
+      .shows()
+      .map((op) => op.insert)
+      .join(""),
+  ];
 
   let [made, acknowledged, saved, order] = [0, 0, 0, undefined];
   function told(n, m) {
@@ -161,8 +166,13 @@ async function write() {
     order = ask("/order");
     if (order.N === 0) {
       if (draw(3) === 0) read();
-      for (let burst = 1 + draw(10); burst > 0; burst--) act(), draw(4) && (await sleep(draw(40)));
-      if (draw(10) === 0) ((n) => doc.saved().then(() => told(n, n), () => {}))(made);
+      for (let burst = 1 + draw(10); burst > 0; burst--) (act(), draw(4) && (await sleep(draw(40))));
+      if (draw(10) === 0)
+        ((n) =>
+          doc.saved().then(
+            () => told(n, n),
+            () => {},
+          ))(made);
     } else if (order.N > obeyed) {
       obeyed = order.N;
       await doc.saved();
@@ -176,6 +186,7 @@ async function write() {
 }
 
 if (job.Doc) write();
-else probes({ ask, sleep, files }, (Text, got, Want) => say({ What: "probe", Text, Got: String(got), Want }))
+else
+  probes({ ask, sleep, files }, (Text, got, Want) => say({ What: "probe", Text, Got: String(got), Want }))
     .catch(fail)
     .then(() => say({ What: "probed" }));
