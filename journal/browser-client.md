@@ -22,6 +22,19 @@ Three ways were weighed, and only the last was built.
 - A Web Lock picks one tab's worker, and every tab, that one included, talks to it over a BroadcastChannel. There is
   one path, so the ordinary tests exercise it. Undo history is lost when the leading tab closes.
 
+## When the engine's tab closes
+
+At first the other tabs' unacknowledged edits were carried across by the three-way merge above. The
+[audit](../audit/findings.md#the-third-audit-browsers) showed that this doubles and deletes characters: two tabs that
+change "colour" got "ColouringColordiscolouring". The merge cannot know which edits the dead engine had stored.
+
+Now each write also stores the sessions of the other tabs: how many of their edits it holds, and the patches that they
+may not have seen (`web/internal/engine/handover.go`). The next engine takes those up, and the page sends again what was
+not acknowledged. That is exact only if no such page is ahead of the disk, so its patches wait for one commit, and
+for as long as the disk fails. The engine's own tab dies with it, and waits for nothing new. The merge remains for a session that was not stored.
+
+Storing only the count of edits was weighed and not built: the rest would still have been placed by comparing texts.
+
 ## Storage
 
 IndexedDB with strict durability, one record for each write of the protocol's local log. Under Node the plan was an

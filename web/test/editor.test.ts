@@ -394,10 +394,11 @@ test("typing goes on while the server is killed and the disk fails, and is ackno
   await typing;
   await agree(go, a, b);
 
-  await a.evaluate(() => doc.insert(0, "x").then(() => doc.delete(0, 1))); // so that the next write is an edit's
   await worker.evaluate("globalThis.full = true");
   await a.keyboard.type(" unwritten");
   await shows(a, ".notice", /disk refused a write/);
+  await a.evaluate(() => void doc.on("notice", () => (document.title = "told while edits wait")));
+  await eventually(async () => assert.equal(await a.title(), "told while edits wait"));
   await shows(a, ".status", /Saving/);
   assert.equal(await a.evaluate(() => doc.status.state), "writing");
   assert.doesNotMatch(await textOf(b), /unwritten/);
