@@ -258,6 +258,17 @@ func (a Archive) At(index uint64) (State, error) {
 	return s, a.each(s.Ledger.Index, index, s.apply)
 }
 
+// ledgerAt is At without the text.
+func (a Archive) ledgerAt(index uint64) (ledger *Ledger, err error) {
+	ledger = NewLedger()
+	if len(a.Snapshot) > 0 {
+		if ledger, _, err = SplitSnapshot(a.Snapshot); err != nil {
+			return nil, err
+		}
+	}
+	return ledger, a.each(ledger.Index, index, ledger.Apply)
+}
+
 // Compact does the work of the cut at the given index. It returns the archive that replaces this one, and the Seal to
 // log once that is saved. The new snapshot is loaded again and compared first, since a cut cannot be undone.
 func (a Archive) Compact(index uint64) (next Archive, seal Entry, stats text.Stats, err error) {
@@ -270,13 +281,7 @@ func (a Archive) Compact(index uint64) (next Archive, seal Entry, stats text.Sta
 
 // CompactErased is Compact for the index of an Erase. It never loads the text, so it works even if that cannot be done.
 func (a Archive) CompactErased(index uint64) (next Archive, seal Entry, stats text.Stats, err error) {
-	ledger := NewLedger()
-	if len(a.Snapshot) > 0 {
-		ledger, _, err = SplitSnapshot(a.Snapshot)
-	}
-	if err == nil {
-		err = a.each(ledger.Index, index, ledger.Apply)
-	}
+	ledger, err := a.ledgerAt(index)
 	if err == nil && ledger.Origin != index {
 		err = fmt.Errorf("entry %d is not an Erase", index)
 	}

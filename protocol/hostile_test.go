@@ -177,3 +177,99 @@ func TestATrueClaimIsBelieved(t *testing.T) {
 		t.Errorf("nothing of the twin's outbox is proven: %v", got)
 	}
 }
+
+// A restore is a scene in which the service has gone back, and Bob alone holds the two words that he saved meanwhile.
+// Ann has read neither.
+type restore struct {
+	*scene
+	term, index  uint64 // where the backup ends
+	writer       Stretch
+	first, later Position // after each word
+}
+
+func newRestore(t *testing.T, tidy bool) restore {
+	s := restore{scene: newScene(t)}
+	s.sync(s.bob)
+	s.sync(s.ann)
+	backup, err := s.service.Archive()
+	s.ok(err)
+	s.term, s.index = 1, backup.Last()
+	s.writer = s.service.Ledger().member(s.bob.ID()).stretches()[0]
+	save := func(word string) Position {
+		_, err := s.bob.Insert(0, word)
+		s.ok(err)
+		s.sync(s.bob)
+		s.ok(s.service.Cut())
+		s.sync(s.bob)
+		return s.bob.Ledger().Position()
+	}
+	s.first, s.later = save("first "), save("later ")
+	if tidy {
+		s.bob.Tidy()
+	}
+	s.service, err = NewService(text.Pinned, backup, 2)
+	s.ok(err)
+	for _, a := range []*actor{s.ann, s.bob} {
+		a.link = s.service.Connect(true)
+		a.Reset()
+	}
+	s.sync(s.ann)
+	return s
+}
+
+func TestAFalseClaimKeepsNoSavedEditOut(t *testing.T) {
+	for variant := range 4 {
+		tidy, cut := variant&1 != 0, variant&2 != 0
+		r := newRestore(t, tidy)
+		terms, writers := [][]Stretch{nil}, [][]Stretch{nil}
+		for _, last := range []uint64{r.index + 1, r.first.Index, r.later.Index - 1, r.later.Index, 1 << 40} {
+			terms = append(terms, []Stretch{{Of: r.term, After: r.index, Last: last}})
+		}
+		for _, more := range []uint64{0, 1, 2, 3, 4, 1 << 40} { // with the last sum that Ann has seen
+			writers = append(writers, []Stretch{{r.writer.Of, r.writer.Last, r.writer.Last + more, r.writer.Proof, endOfTime}})
+		}
+		for _, term := range terms {
+			for _, writer := range writers {
+				s, claim := newRestore(t, tidy), slices.Concat(term, writer)
+				s.ann.queue(item{kind: Salvage, lost: claim})
+				if s.sync(s.ann); len(s.service.Ledger().restored) != len(claim) {
+					t.Fatalf("%v is not logged", claim)
+				}
+				for i := 0; i < 2 && cut; i++ {
+					s.ok(s.service.Cut())
+					s.sync(s.ann)
+				}
+				want := s.bob.Doc().Text()
+				s.sync(s.bob)
+				if s.sync(s.ann); s.ann.Doc().Text() != want {
+					t.Errorf("tidy %v, cut %v: after %v the text is %.40q", tidy, cut, claim, s.ann.Doc().Text())
+				}
+			}
+		}
+	}
+}
+
+// One who has read the words can keep them out, as by deleting them. Their author keeps a copy, and is told.
+func TestAClaimWithItsProofIsNotSilent(t *testing.T) {
+	s := newRestore(t, true)
+	mine := s.bob.Ledger().member(s.bob.ID()).stretches()[0]
+	mine.After = s.writer.Last
+	s.ann.queue(item{kind: Salvage, lost: []Stretch{{Of: s.term, After: s.index, Last: s.later.Index}, mine}})
+	s.sync(s.ann)
+	var kept string
+	s.bob.options.OnNotice = func(n Notice) { kept = n.Copy.Text() }
+	if s.sync(s.bob); !strings.HasPrefix(kept, "later first ") || strings.Contains(s.bob.Doc().Text(), "later") {
+		t.Errorf("bob keeps %.40q, and shows %.40q", kept, s.bob.Doc().Text())
+	}
+}
+
+func TestNoClaimLiesInWaitForARestore(t *testing.T) {
+	s := newScene(t)
+	at, count := s.service.Ledger().Position(), s.service.Ledger().member(s.ann.id).Count
+	for _, claim := range []Stretch{{Of: at.Term, After: 1 << 39, Last: 1 << 40}, {Of: 7, Last: 1, Stamp: text.Stamp{Tick: 1, Replica: s.bob.replica}}} {
+		p := Push{At: at, Number: count + 1, Entry: Entry{Kind: Salvage, Replica: s.ann.replica, Lost: []Stretch{claim}}}
+		if s.ann.link.Send(p.Encode()); len(s.service.Ledger().restored) > 0 {
+			t.Errorf("%v is logged", claim)
+		}
+	}
+}

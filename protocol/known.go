@@ -89,7 +89,17 @@ type comparison struct {
 // compare prepares for a comparison, given the ledger from which the laptop's own history goes on.
 func (r *review) compare(p *past, from *Ledger, shared uint64) *comparison {
 	mine, next := p.logged.Ledger, r.next.Ledger
-	c := &comparison{had: mine.clock(append(next.writers(), next.restored...))}
+	held := next.writers()
+	for of, last := range r.sure {
+		held = append(held, Stretch{Of: of, Last: last})
+	}
+	own := mine.member(p.id).writers
+	for _, s := range next.restored { // a claim without a proof may speak only for the edits of others
+		if r.proven == nil && !slices.ContainsFunc(own, func(w writer) bool { return w.replica == s.Of }) {
+			held = append(held, s)
+		}
+	}
+	c := &comparison{had: mine.clock(held)}
 	// The service's history may reach further back.
 	if then, err := r.recent.At(shared); err == nil && mine.Has(then.Ledger.Position()) {
 		c.base, c.baseline = then.Doc.Delta(), clock{}
@@ -100,7 +110,7 @@ func (r *review) compare(p *past, from *Ledger, shared uint64) *comparison {
 		}
 		return c
 	}
-	c.old = State{mine, r.doc}.older(shared)
+	c.old = State{mine, r.doc}.older(min(shared, r.vouched(mine)))
 
 	// What the laptop has only heard to be salvaged, it may not have seen.
 	read, saw := from.written(), next.clock(from.writers())

@@ -56,13 +56,11 @@ func (l *Laptop) salvage(next State, answer Archive, byLog bool, v verdict) (s s
 	}
 	now := &past{cmp.Or(l.former, l.id), State{l.state.Ledger, l.state.Doc.Logged()}, l.disk.all(), slices.Clone(l.outbox), s.copy, v.diverged}
 	s.pasts = append(slices.Clone(l.pasts), now)
+	r.sure = next.Ledger.written()
+	r.sure.include(withProof(s.pasts, next.Ledger))
 	for _, p := range s.pasts {
-		if shared := p.logged.Ledger.shared(r.held); p.diverged && shared < p.logged.Ledger.Index {
-			r.log(p, shared)
-			first := len(r.parts) == 0
-			if r.remake(p.logged.Ledger.reach()); first && len(r.parts) > 0 {
-				r.parts[0].sign(p.logged.Ledger.Position())
-			}
+		if p.diverged {
+			r.lostLog(p)
 		}
 	}
 	r.proven, r.partial = proven(next.Ledger, s.pasts), len(l.pasts) == 0 || len(l.pasts) == keptPasts
@@ -100,6 +98,7 @@ type review struct {
 	types   text.Types
 	held    reach       // by the next log, or dealt with by now
 	claimed reach       // by the next log, or by the parts
+	sure    reach       // what of that is not a mere claim
 	proven  reach       // if set, what is held beyond this is only said to be
 	partial bool        // the pasts may not have all that the salvages in the outboxes were made from
 	doubt   *comparison // if set, all that is not in its base is in doubt
@@ -140,6 +139,24 @@ func (r *review) outbox(p *past) {
 	}
 	r.finish(p.shown)
 	r.remake(mine)
+}
+
+// lostLog remakes what the laptop had read and the next log lacks. One false claim puts all claims in doubt.
+func (r *review) lostLog(p *past) {
+	mine := p.logged.Ledger
+	shared := mine.shared(r.held)
+	r.proven, r.partial = nil, false
+	if r.belied(p) {
+		shared, r.proven, r.partial = mine.shared(r.sure), r.sure, true
+	}
+	if shared < mine.Index {
+		r.log(p, shared)
+		first := len(r.parts) == 0
+		if r.remake(mine.reach()); first && len(r.parts) > 0 {
+			r.parts[0].sign(mine.Position())
+		}
+	}
+	r.sure.claim(mine.written())
 }
 
 // log replays the entries that the laptop had read beyond the shared ones, as far as it still had them.

@@ -82,11 +82,17 @@ func (l *Ledger) written() reach {
 // writers returns the stretch of each writer that the ledger remembers.
 func (l *Ledger) writers() (list []Stretch) {
 	for i := range l.Members {
-		last, stamp := l.Members[i].Count, l.Members[i].Last
-		for _, w := range slices.Backward(l.Members[i].writers) {
-			list = append(list, Stretch{w.replica, w.first - 1, last, w.sum, stamp})
-			last, stamp = w.first-1, text.Stamp{}
-		}
+		list = append(list, l.Members[i].stretches()...)
+	}
+	return list
+}
+
+// stretches returns those of a member's writers, the newest first.
+func (m *Member) stretches() (list []Stretch) {
+	last, stamp := m.Count, m.Last
+	for _, w := range slices.Backward(m.writers) {
+		list = append(list, Stretch{w.replica, w.first - 1, last, w.sum, stamp})
+		last, stamp = w.first-1, text.Stamp{}
 	}
 	return list
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stetsync/stet/client"
@@ -79,20 +80,47 @@ func (s *story) cut() { s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "") }
 func TestLaptopsAheadOfTheBackupBringBackEveryWordOnce(t *testing.T) {
 	for _, together := range []bool{true, false} {
 		for cuts := range 4 {
-			for seed := range *seeds {
-				before, after := cuts&1 != 0, cuts&2 != 0
-				t.Run(fmt.Sprintf("together=%v,lostCuts=%v,newCuts=%v,seed=%d", together, before, after, seed), func(t *testing.T) {
-					t.Parallel()
-					s := &story{Site: apitest.New(t, 1).Start(server.Config{}), t: t, rand: rand.New(rand.NewPCG(uint64(seed), uint64(cuts)))}
-					s.play(together, before, after)
-				})
-			}
+			p := plot{together: together, lostCuts: cuts&1 != 0, newCuts: cuts&2 != 0}
+			p.run(t, uint64(cuts), []int64{1, 2, 1, 3}[cuts])
 		}
 	}
 }
 
+// With no pin left near the backup, a laptop cannot tell that a word is older than that, and adds it again if it was
+// deleted on the restored cluster.
+func TestLaptopsFarAheadOfTheBackupBringBackEveryWordOnce(t *testing.T) {
+	for _, together := range []bool{true, false} {
+		plot{together: together, lostCuts: true, far: true}.run(t, 4, 2)
+		plot{together: together, lostCuts: true, newCuts: true, far: true}.run(t, 5, 3)
+	}
+}
+
+type plot struct{ together, lostCuts, newCuts, far bool }
+
+// run plays the seeds, and lets at most a percentage of all their deleted words come back.
+func (p plot) run(t *testing.T, stream uint64, percent int64) {
+	const chance = 6 // words, since a few seeds are a small sample
+	var deleted, back atomic.Int64
+	name := fmt.Sprintf("together=%v,lostCuts=%v,newCuts=%v", p.together, p.lostCuts, p.newCuts)
+	t.Cleanup(func() {
+		t.Logf("%s: %d of %d deleted words came back", name, back.Load(), deleted.Load())
+		if back.Load() > deleted.Load()*percent/100+chance {
+			t.Errorf("that is over %d%%", percent)
+		}
+	})
+	for seed := range *seeds {
+		t.Run(fmt.Sprintf("%s,seed=%d", name, seed), func(t *testing.T) {
+			t.Parallel()
+			s := &story{Site: apitest.New(t, 1).Start(server.Config{}), t: t, rand: rand.New(rand.NewPCG(uint64(seed), stream))}
+			back.Add(int64(s.check(s.play(p))))
+			deleted.Add(int64(len(s.deleted)))
+		})
+	}
+}
+
 // play has four laptops leave one by one: the first before the backup, and the others further and further beyond it.
-func (s *story) play(together, lostCuts, newCuts bool) {
+// If they are far, all first work on through two more cuts.
+func (s *story) play(p plot) delta.Delta {
 	s.deleted, s.bold = map[string]bool{}, map[string]bool{}
 	for range 4 {
 		s.laptops = append(s.laptops, s.Laptop(client.Options{}))
@@ -101,14 +129,20 @@ func (s *story) play(together, lostCuts, newCuts bool) {
 	s.work(s.laptops)
 	s.cut()
 	var b []byte
+	if p.far {
+		s.work(s.laptops)
+		b = take(s.Site)
+		s.work(s.laptops)
+		s.cut()
+	}
 	for i, l := range s.laptops {
-		if s.work(s.laptops[i:]); i > 0 && lostCuts {
+		if s.work(s.laptops[i:]); (i > 0 || p.far) && p.lostCuts {
 			s.cut()
 			s.work(s.laptops[i:])
 			apitest.Must(l.Manuscript("book")).Do(func(p *protocol.Laptop) error { p.Tidy(); return nil }) // it forgets its past
 		}
 		l.SetOffline(true)
-		if s.edit(l, 6); i == 0 {
+		if s.edit(l, 6); b == nil {
 			b = take(s.Site)
 		}
 	}
@@ -121,20 +155,21 @@ func (s *story) play(together, lostCuts, newCuts bool) {
 	s.Synced(online[0], "book")
 	s.work(online)
 	for n, i := range s.rand.Perm(len(s.laptops)) {
-		if newCuts && (n == 0 || !together) {
+		if p.newCuts && (n == 0 || !p.together) {
 			s.cut()
 			s.cut()
 		}
 		s.laptops[i].SetOffline(false)
-		if online = append(online, s.laptops[i]); !together {
+		if online = append(online, s.laptops[i]); !p.together {
 			s.agree(online)
 			s.edit(online[0], 3)
 		}
 	}
-	s.check(s.agree(online))
+	return s.agree(online)
 }
 
-func (s *story) check(text delta.Delta) {
+// check returns how many deleted words have come back.
+func (s *story) check(text delta.Delta) (undeleted int) {
 	count, bold := map[string]int{}, map[string]bool{}
 	for _, w := range strings.Fields(text.Text()) {
 		count[w]++
@@ -144,7 +179,6 @@ func (s *story) check(text delta.Delta) {
 			bold[w] = op.Attributes.Get("bold", "") != ""
 		}
 	}
-	undeleted := 0
 	for n := 1; n <= s.typed; n++ {
 		w := word(n)
 		switch {
@@ -162,5 +196,5 @@ func (s *story) check(text delta.Delta) {
 	if len(count) > 0 {
 		s.t.Errorf("nobody typed %v", count)
 	}
-	s.t.Logf("%d of %d deleted words came back", undeleted, len(s.deleted))
+	return undeleted
 }
