@@ -5,61 +5,128 @@ import (
 	"unicode"
 )
 
+// Words repeat, so two texts can be aligned wrongly, and a word that both have can seem to be missing from each. To
+// delete it from theirs, and leave it out of mine as one that they have had, would lose it. So a passage of mine is
+// left out only if none of its words can be such a one.
+
 // A passage of this many words is told from another by its phrases, and a shorter one by its words.
 const longPassage = 8
 
-// findDeleted returns the characters of theirs that mine has deleted: whole words that it had seen, and lacks.
-//
-// Mine may seem to lack a word only because the two were aligned wrongly, or have it in different places. To delete it
-// there and take it as had here would lose it. So any passage of mine that might hold such a word stops being had.
+// A region is the gaps between two matches that are too long to be chance.
+type region struct {
+	gaps  []gap
+	words map[string]bool // that are suspect here
+}
+
+// regions calls note with each gap and the match after it, and keeps the words that it returns.
+func regions(a, b []rune, ms []match, note func(gap, match) []string) []region {
+	list := []region{{}, {words: map[string]bool{}}} // with an empty one at each end
+	around(gap{0, len(a), 0, len(b)}, ms, func(g gap, m match) {
+		r := &list[len(list)-1]
+		r.gaps = append(r.gaps, g)
+		for _, w := range note(g, m) {
+			r.words[w] = true
+		}
+		if m.n >= 2*beyondChance {
+			list = append(list, region{words: map[string]bool{}})
+		}
+	})
+	return append(list, region{})
+}
+
+// doubt makes a gap of mine, with the spaces after it, one to be added.
+func doubt(mine []rune, had []bool, g gap) {
+	for g.a1 > g.a0 && g.a1 < len(mine) && mine[g.a1] == ' ' {
+		g.a1++
+	}
+	clear(had[g.a0:g.a1])
+}
+
+// findDeleted returns the characters of theirs that mine has deleted: whole words that it had seen, and lacks. It
+// doubts the passages of mine that may hold those words.
 func findDeleted(mine, theirs []rune, had, seen []bool) []bool {
 	gone := make([]bool, len(theirs))
 	if len(seen) != len(theirs) || !slices.Contains(seen, true) {
 		return gone
 	}
-	known := slices.Clone(theirs)
-	eachWord(theirs, func(i, j int) {
-		if slices.Contains(seen[i:j], false) {
-			copy(known[i:j], slices.Repeat([]rune{unicode.MaxRune}, j-i))
-		}
-	})
-	doubt := func(g gap) {
-		for g.a1 > g.a0 && g.a1 < len(mine) && mine[g.a1] == ' ' {
-			g.a1++
-		}
-		clear(had[g.a0:g.a1])
-	}
-	var gaps []gap
-	phrases := map[string]bool{}
-	around(gap{0, len(mine), 0, len(known)}, matchWords(mine, known), func(g gap, _ match) {
-		var passage []rune
+	known := masked(theirs, seen)
+	phrases, rare := map[string]bool{}, rareWords(mine, theirs)
+	list := regions(mine, known, matchWords(mine, known), func(g gap, _ match) []string {
 		for i := g.b0; i < g.b1; i++ {
-			if gone[i] = known[i] != unicode.MaxRune; gone[i] {
-				passage = append(passage, known[i])
-			}
+			gone[i] = known[i] != unicode.MaxRune
 		}
-		if slices.ContainsFunc(passage, func(r rune) bool { return r != ' ' }) {
-			doubt(g) // it may be the same word, less some letters
+		words := tokens(known[g.b0:g.b1], gone[g.b0:g.b1], true)
+		if len(words) > 0 {
+			doubt(mine, had, g) // it may be the same word, less some letters
 		}
-		gaps = append(gaps, g)
-		words := tokens(passage)
 		for i, w := range words {
-			phrases[w] = phrases[w] || len(words) < longPassage
-			phrases[phrase(words, i)] = true
+			phrases[w], phrases[phrase(words, i)] = rare[w], true
 		}
+		return words
 	})
-	rare := rareWords(mine, theirs)
-	for _, g := range gaps {
-		words := tokens(mine[g.a0:g.a1])
-		for i, w := range words {
-			if alone, isDeleted := phrases[w]; isDeleted && (alone || rare[w] || len(words) < longPassage) || phrases[phrase(words, i)] {
-				doubt(g)
-				break
+	for k, r := range list {
+		for _, g := range r.gaps {
+			words := tokens(mine[g.a0:g.a1], had[g.a0:g.a1], true)
+			for i, w := range words {
+				beside := len(words) < longPassage && (list[k-1].words[w] || list[k+1].words[w])
+				if r.words[w] || beside || phrases[w] || phrases[phrase(words, i)] {
+					doubt(mine, had, g)
+					break
+				}
 			}
 		}
 	}
 	takeOwnSpaces(theirs, seen, gone)
 	return gone
+}
+
+// stillThere returns the characters of mine that theirs has had and has. The rest of mine is not aligned, or a paste
+// could take the place of what it was copied from.
+func stillThere(mine, theirs []rune, had []bool) []bool {
+	there, known := make([]bool, len(mine)), masked(mine, had)
+	for _, m := range matchWords(known, theirs) {
+		copy(there[m.a:m.a+m.n], had[m.a:])
+	}
+	return there
+}
+
+// doubtMispaired doubts the passages of mine that some matches leave out, if theirs still had one of their words or
+// the same word, newly typed near by, may have taken its place. A word that each has only once is just elsewhere.
+func doubtMispaired(mine, theirs []rune, ms []match, old, had, there []bool) {
+	times := map[string][2]int{}
+	for side, s := range [2][]rune{mine, theirs} {
+		eachWord(s, func(i, j int) {
+			n := times[string(s[i:j])]
+			n[side]++
+			times[string(s[i:j])] = n
+		})
+	}
+	repeats := func(w string) bool { return times[w] != [2]int{1, 1} }
+	list := regions(mine, theirs, ms, func(_ gap, m match) []string {
+		return tokens(mine[m.a:m.a+m.n], had[m.a:m.a+m.n], false)
+	})
+	for k, r := range list {
+		near := func(w string) bool { return r.words[w] || list[k-1].words[w] || list[k+1].words[w] }
+		for _, g := range r.gaps {
+			holds := func(marks []bool, f func(string) bool) bool {
+				return slices.ContainsFunc(tokens(mine[g.a0:g.a1], marks[g.a0:g.a1], true), f)
+			}
+			if !slices.Contains(old[g.a0:g.a1], true) && (holds(there, repeats) || holds(had, near)) {
+				doubt(mine, had, g)
+			}
+		}
+	}
+}
+
+// masked returns a text in which only the words that are wholly marked can match.
+func masked(text []rune, marks []bool) []rune {
+	known := slices.Clone(text)
+	eachWord(text, func(i, j int) {
+		if slices.Contains(marks[i:j], false) {
+			copy(known[i:j], slices.Repeat([]rune{unicode.MaxRune}, j-i))
+		}
+	})
+	return known
 }
 
 // takeOwnSpaces makes deleted words take the space after them and leave the one before, as most who delete them do.
@@ -91,10 +158,10 @@ func phrase(words []string, i int) (s string) {
 	return s
 }
 
-// tokens returns the words of a text, and each other character but spaces.
-func tokens(s []rune) (list []string) {
+// tokens returns the words of a text, and each other character but spaces, that start with the given mark.
+func tokens(s []rune, marks []bool, mark bool) (list []string) {
 	eachWord(s, func(i, j int) {
-		if s[i] != ' ' {
+		if s[i] != ' ' && marks[i] == mark {
 			list = append(list, string(s[i:j]))
 		}
 	})

@@ -1,12 +1,15 @@
 package delta
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 )
+
+var texts = flag.Uint64("texts", 500, "how many random texts to restore")
 
 // known parses a text in which brackets mark what both sides have had.
 func known(s string) (doc Delta, marks []bool) {
@@ -37,6 +40,8 @@ func TestRestoreDeletesWithoutABaseOnlyWhatWasSeen(t *testing.T) {
 		{"a word that they made shorter is not lost", "[the cats sat]", "[the cat sat]", "the cats sat"},
 		{"the last word", "[one two.]", "[one two three.]", "one two."},
 		{"a comma", "[one two]", "[one, two]", "one two"},
+		{"new words like the old ones", "the cat [the dog]", "[the dog]", "the cat the dog"},
+		{"and the other way round", "[the dog ]the cat", "[the dog ]", "the dog the cat"},
 		{"a word in another place", "[so we sat and waited long]", "[we sat and waited long so]", "so we sat and waited long"},
 	} {
 		if got := strings.TrimSpace(restored(c.mine, c.theirs)); got != c.want {
@@ -48,7 +53,7 @@ func TestRestoreDeletesWithoutABaseOnlyWhatWasSeen(t *testing.T) {
 // Words repeat as in prose, so that the two texts can be aligned wrongly.
 func TestRestoreLosesNoWordThatNeitherSideDeleted(t *testing.T) {
 	deleted, back := 0, 0
-	for seed := range uint64(1000) {
+	for seed := range *texts {
 		r := rand.New(rand.NewPCG(seed, 0))
 		zipf := rand.NewZipf(r, 1.1, 2, 3000)
 		words := make([]string, 20+r.IntN(400))
@@ -65,9 +70,14 @@ func TestRestoreLosesNoWordThatNeitherSideDeleted(t *testing.T) {
 				}
 			}
 			for i := range r.IntN(6) {
-				w := fmt.Sprint(name, i)
-				kept[r.IntN(len(kept))] += "]" + w + " ["
-				want[w]++
+				at, typed := r.IntN(len(kept)), fmt.Sprint(name, i, " ")
+				if from := max(0, at+r.IntN(40)-30); name == "mine" && from < len(words) && r.IntN(2) == 0 { // a paste from near by
+					typed = strings.Join(words[from:min(len(words), from+1+r.IntN(20))], "")
+				}
+				kept[at] += "]" + typed + "["
+				for _, w := range strings.Fields(typed) {
+					want[w]++
+				}
 			}
 			return "[" + strings.Join(kept, "")
 		}

@@ -162,6 +162,17 @@ func (r *review) vouched(mine *Ledger) uint64 {
 	return index
 }
 
+// addRead adds, to each claim that goes beyond what a log holds of a writer, one that ends there. The longer one is
+// passed on from an earlier salvage, and the writer's laptop may no longer be able to check it.
+func (part *remake) addRead(l *Ledger) {
+	read := l.written()
+	for _, s := range part.lost {
+		if last := read[s.Of]; s.Stamp.Replica == 0 && s.After < last && last < s.Last && len(part.lost) < keptStretches {
+			part.lost = append(part.lost, Stretch{Of: s.Of, After: s.After, Last: last})
+		}
+	}
+}
+
 // prove adds to each claim of a salvage its proof, from the pasts that it was made of.
 func (s *salvage) prove(pasts []*past) {
 	known, nonces := proofs{}, map[[2]uint64]uint64{}

@@ -154,6 +154,7 @@ func (r *review) lostLog(p *past) {
 		first := len(r.parts) == 0
 		if r.remake(mine.reach()); first && len(r.parts) > 0 {
 			r.parts[0].sign(mine.Position())
+			r.parts[0].addRead(mine)
 		}
 	}
 	r.sure.claim(mine.written())
