@@ -37,7 +37,6 @@ type route struct {
 	pinged    time.Duration
 	stuck     bool          // the owner says that it cannot commit
 	looking   bool          // for the owner
-	asked     time.Duration // when that last began
 	looked    time.Duration // when that last succeeded
 	epoch     uint64        // what it found
 }
@@ -104,22 +103,20 @@ func (r *route) flush() {
 	}
 }
 
-// tickRoutes has the routes that are in doubt take turns to look. When the store is slow, all of them are on every relay,
-// and would make it slower. Once one finds a new owner the others probably have one too, and do not wait.
+// tickRoutes lets one of the routes that are in doubt look, each in turn. When the store is slow, all of them are on every
+// relay, and would make it slower. Once one finds a new owner the others probably have one too, and do not wait.
 func (s *Server) tickRoutes() {
-	turn := time.Duration(s.doubts)*tick - tick/2
-	if s.env.Now() < time.Duration(s.newOwner.Load())+time.Second {
-		turn = 0
-	}
-	s.doubts = 0
-	for _, r := range s.routes {
-		if r.tick(turn) {
-			s.doubts++
+	hurry := s.env.Now() < time.Duration(s.newOwner.Load())+time.Second
+	first, taken := s.turn, false
+	for i := range s.routes {
+		n := (first + i) % len(s.routes)
+		if s.routes[n].tick(hurry || !taken) && !taken {
+			s.turn, taken = n+1, true
 		}
 	}
 }
 
-func (r *route) tick(turn time.Duration) (inDoubt bool) {
+func (r *route) tick(mayLook bool) (inDoubt bool) {
 	r.mu.Lock()
 	now := r.server.env.Now()
 	if len(r.channels) == 0 {
@@ -147,7 +144,7 @@ func (r *route) tick(turn time.Duration) (inDoubt bool) {
 			r.put(linkPing, 0, nil)
 		}
 		inDoubt = r.link == nil || r.stuck || silence >= 2*suspectAfter
-		if inDoubt && (now-r.asked >= turn || !r.stuck && r.looked < r.expecting) {
+		if inDoubt && (mayLook || !r.stuck && r.looked < r.expecting) {
 			r.look()
 		}
 	}
@@ -182,8 +179,8 @@ func (r *route) look() {
 	if r.looking || r.server.stopped.Load() {
 		return
 	}
+	r.looking = true
 	env := r.server.env
-	r.looking, r.asked = true, env.Now()
 	env.Go(func() {
 		ctx, cancel := env.Timeout(storeTimeout)
 		defer cancel()

@@ -97,7 +97,7 @@ type Server struct {
 	log      *slog.Logger
 	metrics  *metrics
 	routes   []*route
-	doubts   int          // routes that wanted to look for their owners at the last tick
+	turn     int          // the route that may look for its owner next
 	newOwner atomic.Int64 // when one last found another
 	cutting  atomic.Int32
 	cores    chan struct{} // holds one for each cut that is computing

@@ -1,0 +1,53 @@
+package server
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/store"
+)
+
+// An orphanage is the Env and the store of a relay whose partitions have no owners. The test moves its clock.
+type orphanage struct {
+	Env
+	store.Store
+	now     time.Duration
+	pending []func()
+	looks   []store.Log
+}
+
+func (o *orphanage) Now() time.Duration { return o.now }
+func (o *orphanage) Go(f func())        { o.pending = append(o.pending, f) }
+
+func (o *orphanage) Timeout(time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithCancel(context.Background())
+}
+
+func (o *orphanage) Peek(_ context.Context, log store.Log) ([]byte, error) {
+	o.looks = append(o.looks, log)
+	return nil, nil
+}
+
+// Routes that lose their owner together must not look together, and then all wait: a new one would go unseen meanwhile.
+func TestOneRouteInDoubtLooksAtEveryTick(t *testing.T) {
+	o := &orphanage{now: time.Hour}
+	s := &Server{env: o, cfg: Config{Stores: []store.Store{o}}}
+	for n := range 16 {
+		s.routes = append(s.routes, &route{server: s, partition: n, channels: map[uint64]*channel{}})
+	}
+	lost := s.routes[4:12]
+	for _, r := range lost {
+		r.open(new(channel), linkOpen, nil)
+	}
+	for i := range 3 * len(lost) {
+		for _, f := range o.pending {
+			f()
+		}
+		if i == 0 && len(o.looks) != len(lost) || i > 0 && (len(o.looks) != 1 || o.looks[0] != partitionLog(4+(i-1)%len(lost))) {
+			t.Fatalf("at tick %d it looked at %v", i, o.looks)
+		}
+		o.now, o.pending, o.looks = o.now+tick, nil, nil
+		s.tickRoutes()
+	}
+}
