@@ -306,10 +306,12 @@ func (s *seat) edit(e event) {
 func (s *seat) leave() error {
 	ctx, cancel := context.WithTimeout(s.run.ctx, s.run.Patience)
 	defer cancel()
-	err := s.m.Leave(ctx)
+	if err := s.m.Leave(ctx); err != nil {
+		return err // its hooks may still be called
+	}
 	s.doc.travel(s, true, unmeasured)
 	s.m, s.core, s.typist = nil, nil, typist{}
-	return err
+	return nil
 }
 
 func (s *seat) hooks() client.Hooks {
