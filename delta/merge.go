@@ -53,13 +53,9 @@ func remake(base, mine, theirs *Attributes) Attributes {
 
 // trusted returns the matches of a and b less the strays: the spaces and short words that a rewritten passage happens to
 // share with the one it replaced.
-func trusted(a, b []rune, words []match) []match {
-	return trustedGiven(sync.OnceValue(func() map[string]bool { return rareWords(a, b) }), a, b, words)
-}
-
-// trustedGiven is trusted for parts of texts, whose rare words are those of the whole.
-func trustedGiven(rare func() map[string]bool, a, b []rune, words []match) (out []match) {
+func trusted(a, b []rune, words []match) (out []match) {
 	ms := refine(a, b, words, beyondChance)
+	rare := sync.OnceValue(func() map[string]bool { return rareWords(a, b) })
 	for i := 0; i <= len(ms); i++ {
 		next := match{len(a), len(b), 0}
 		if i < len(ms) {

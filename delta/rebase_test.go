@@ -77,7 +77,7 @@ func TestRestoreGoesByOriginsWhereTheOrderDiffers(t *testing.T) {
 	const mine, theirs = "at the harbour we waited all night long ", "we waited all night long at the harbour "
 	bold := Attributes{{Type: "bold", Value: "true"}}
 	formatted := Delta{{Insert: theirs[:32]}, {Insert: "harbour", Attributes: bold}, {Insert: " "}}
-	copied := slices.Concat(slices.Repeat(Seams{{Loose: true}}, 25), slices.Repeat(Seams{{true, 1}}, 15))
+	copied := slices.Concat(slices.Repeat(Seams{{Loose: true}}, 25), slices.Repeat(Seams{{Loose: true, Layer: 1}}, 15))
 
 	if got := Restore(nil, plain(mine), formatted, Origins{Theirs: copied}); len(got) > 0 {
 		t.Errorf("a copy: got %v", got)

@@ -14,6 +14,7 @@ import (
 type Seam struct {
 	Loose bool   // it is in a gap that a salvage has filled, so the other text may have it elsewhere in that gap
 	Layer uint64 // 0 if it was typed; the copies of one layer are in the order of their originals
+	Alone bool   // it is a copy of something that the other text has never had
 }
 
 // Seams go by position. They may end early, and then the rest have nothing recorded.
@@ -34,7 +35,7 @@ func (s Seams) After(patch Delta) (out Seams) {
 	at := 0
 	for _, o := range patch {
 		if o.Insert != "" {
-			added := Seam{s.at(at-1).Loose || s.at(at).Loose, uint64(len(out)) + 1}
+			added := Seam{Loose: s.at(at-1).Loose || s.at(at).Loose, Layer: uint64(len(out)) + 1}
 			out = append(out, slices.Repeat([]Seam{added}, o.Len())...)
 		}
 		for i := range o.Retain {
@@ -119,32 +120,52 @@ func Filled(mine, theirs, patch Delta, inMine, inTheirs Seams) (ranges [][2]int)
 
 // A layer is some of a text's words, with what follows each.
 type layer struct {
+	Seam
 	text []rune
-	from []int // where each character is in the whole, or -1
+	from []int           // where each character is in the whole, or -1
+	free map[string]bool // its words that had no match
 }
 
 // maxLayers bounds those of one gap, since each is compared with all of the other text's. Any more are joined.
-const maxLayers = 32
+const maxLayers = 256
 
-func layers(text []rune, seams Seams, from, to int) (all []layer) {
-	index, n := map[uint64]int{}, -1
-	for i := from; i < to; i++ {
-		if n < 0 || text[i] != ' ' && !splitsWord(text, i) {
-			var known bool
-			if n, known = index[seams.at(i).Layer]; !known {
-				n = min(len(all), maxLayers-1)
-				if index[seams.at(i).Layer] = n; n == len(all) {
-					all = append(all, layer{})
+func layers(text []rune, free []bool, seams Seams, from, to int) (all []*layer) {
+	index := map[uint64]*layer{}
+	var l *layer
+	eachWord(text[from:to], func(i, j int) {
+		i, j = from+i, from+j
+		if s := seams.at(i); l == nil || text[i] != ' ' {
+			if index[s.Layer] == nil {
+				if len(all) < maxLayers {
+					all = append(all, &layer{Seam: s, free: map[string]bool{}})
 				}
+				index[s.Layer] = all[len(all)-1]
 			}
+			l = index[s.Layer]
 		}
-		l := &all[n]
-		if last := len(l.text) - 1; last >= 0 && l.from[last] != i-1 && inWord(l.text[last]) && inWord(text[i]) {
+		if last := len(l.text) - 1; last >= 0 && inWord(l.text[last]) && inWord(text[i]) {
 			l.text, l.from = append(l.text, ' '), append(l.from, -1)
 		}
-		l.text, l.from = append(l.text, text[i]), append(l.from, i)
-	}
+		if free[i] && isLetter(text[i]) {
+			l.free[string(text[i:j])] = true
+		}
+		for ; i < j; i++ {
+			l.text, l.from = append(l.text, text[i]), append(l.from, i)
+		}
+	})
 	return all
+}
+
+func (l *layer) meets(other *layer) bool {
+	if len(l.free) > len(other.free) {
+		return other.meets(l)
+	}
+	for w := range l.free {
+		if other.free[w] {
+			return !l.Alone && !other.Alone
+		}
+	}
+	return false
 }
 
 // crossed returns where in b the words of a are that the matches miss because a salvage has changed their order, and -1
@@ -155,9 +176,11 @@ func crossed(a, b []rune, ms []match, inA, inB Seams) []int {
 	markGaps(freeA, freeB, ms)
 	rare := sync.OnceValue(func() map[string]bool { return rareWords(a, b) })
 	// pair takes the whole words that two layers share and that are not paired yet, and the signs and spaces after them.
-	pair := func(x, y layer) {
+	pair := func(x, y *layer) {
 		words := false
-		for _, m := range trustedGiven(rare, x.text, y.text, matchWords(x.text, y.text)) {
+		for _, m := range refine(x.text, y.text, matchWords(x.text, y.text), beyondChance) {
+			// With most of their surroundings in other layers, short matches of common words could be anything.
+			sure := m.n >= beyondChance || slices.ContainsFunc(wordsOf(x.text[m.a:m.a+m.n]), func(w string) bool { return rare()[w] })
 			eachWord(x.text[m.a:m.a+m.n], func(i, j int) {
 				from, to, n := x.from[m.a+i], y.from[m.b+i], j-i
 				if min(from, to) < 0 {
@@ -168,7 +191,7 @@ func crossed(a, b []rune, ms []match, inA, inB Seams) []int {
 				case a[from] == ' ':
 					takes = from > 0 && to > 0 && found[from-1] == to-1
 				case isLetter(a[from]):
-					takes = takes && !splitsWord(a, from) && !splitsWord(b, to) && !splitsWord(a, from+n) && !splitsWord(b, to+n)
+					takes = takes && sure && !splitsWord(a, from) && !splitsWord(b, to) && !splitsWord(a, from+n) && !splitsWord(b, to+n)
 					words = words || takes
 				default:
 					takes = takes && words
@@ -180,18 +203,15 @@ func crossed(a, b []rune, ms []match, inA, inB Seams) []int {
 		}
 	}
 	for _, g := range looseGaps(a, b, ms, inA, inB) {
-		xs, ys := layers(a, inA, g.a0, g.a1), layers(b, inB, g.b0, g.b1)
+		xs, ys := layers(a, freeA, inA, g.a0, g.a1), layers(b, freeB, inB, g.b0, g.b1)
 		for _, x := range xs {
 			for _, y := range ys {
-				if x.has(freeA) && y.has(freeB) {
+				// What was typed has the same order in both, so only text that is a copy in both can have hidden it.
+				if (x.Layer != 0 || y.Layer != 0 || len(xs) > 1 && len(ys) > 1) && x.meets(y) {
 					pair(x, y)
 				}
 			}
 		}
 	}
 	return found
-}
-
-func (l layer) has(free []bool) bool {
-	return slices.ContainsFunc(l.from, func(i int) bool { return i >= 0 && free[i] })
 }

@@ -9,7 +9,7 @@ import (
 // scrambled says of a text that any order may be a salvage's.
 func scrambled(n int) (s Seams) {
 	for i := range n {
-		s = append(s, Seam{true, uint64(i / 3 % 4)})
+		s = append(s, Seam{Loose: true, Layer: uint64(i / 3 % 4)})
 	}
 	return s
 }
@@ -37,16 +37,19 @@ func seamed(marked string) (Delta, Seams) {
 
 func TestRestoreComparesLayerByLayer(t *testing.T) {
 	for _, c := range []struct{ name, mine, theirs, want string }{
-		{"their copy", "So. It rained all day long. We left. End.", "So. [(We left. )It rained all day long. ]End.",
-			"So. We left. It rained all day long. End."},
-		{"my copy", "So. [It rained all day long. (We left. )]End.", "So. We left. It rained all day long. End.",
-			"So. We left. It rained all day long. End."},
+		{"their copy", "So. It rained all day long. We sailed. End.", "So. [(We sailed. )It rained all day long. ]End.",
+			"So. We sailed. It rained all day long. End."},
+		{"my copy", "So. [It rained all day long. (We sailed. )]End.", "So. We sailed. It rained all day long. End.",
+			"So. We sailed. It rained all day long. End."},
 		{"new words stay with their sentence", "So. It rained all day long. We sailed home at last. End.",
 			"So. [(We sailed home. )It rained all day long. ]End.", "So. We sailed home at last. It rained all day long. End."},
 		{"the same word outside the gap is somebody else's", "Zanzibar at last. So it was and so it went. End.",
 			"So it was and so it went. [(Zanzibar! )]End.", "Zanzibar at last. So it was and so it went. Zanzibar! End."},
 		{"so is one that is out of order within a layer", "Zanzibar at last. So it was and so it went. ",
 			"[(So it was and so it went. Zanzibar! )]", "Zanzibar at last. So it was and so it went. Zanzibar! "},
+		{"and one that was typed on both sides", "It was Zanzibar, and so it went on. ",
+			"[(It was, and so it went on. )To Zanzibar! ]", "It was Zanzibar, and so it went on. To Zanzibar! "},
+		{"and a common word", "It is not as it was and so on. ", "[(It is as it was and so on. )(Why not ask? )]", "It is not as it was and so on. Why not ask? "},
 	} {
 		mine, inMine := seamed(c.mine)
 		theirs, inTheirs := seamed(c.theirs)

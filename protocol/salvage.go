@@ -58,6 +58,7 @@ func (l *Laptop) salvage(next State, answer Archive, byLog bool, v verdict) (s s
 	s.pasts = append(slices.Clone(l.pasts), now)
 	r.sure = next.Ledger.written()
 	r.sure.include(withProof(s.pasts, next.Ledger))
+	r.seen = reachOf(s.pasts)
 	for _, p := range s.pasts {
 		if p.diverged {
 			r.lostLog(p)
@@ -99,12 +100,14 @@ type review struct {
 	held    reach       // by the next log, or dealt with by now
 	claimed reach       // by the next log, or by the parts
 	sure    reach       // what of that is not a mere claim
+	seen    reach       // by any of the pasts
 	proven  reach       // if set, what is held beyond this is only said to be
 	partial bool        // the pasts may not have all that the salvages in the outboxes were made from
 	doubt   *comparison // if set, all that is not in its base is in doubt
 	parts   []remake
 	edits   []text.Edit // of the part that is being made
 	guessed bool        // and whether it goes by comparing texts
+	first   Stretch     // if it is of the laptop's own unsent edits, the first of those that the log lacks
 	err     error
 
 	// So many more edits of this writer's belong to a salvage, and share a fate.
@@ -131,6 +134,9 @@ func (r *review) outbox(p *past) {
 			r.turn(r.fate(p.id, it.replica, number))
 			_ = r.doc.Overlay(it.edit) // if it fails, the last comparison makes up for it
 			if !wasRemade {
+				if r.first.Of == 0 && r.changes.fate != present {
+					r.first = Stretch{Of: it.replica, Last: number}
+				}
 				mine.extend(it.replica, number)
 			} else if r.remade == 0 {
 				r.remake(mine)
@@ -207,7 +213,7 @@ func (r *review) remake(mine reach) {
 		r.parts = append(r.parts, remake{r.claimed.claim(mine), r.edits})
 	}
 	r.held.claim(mine)
-	r.edits, r.guessed = nil, false
+	r.edits, r.guessed, r.first = nil, false, Stretch{}
 	clear(mine)
 }
 

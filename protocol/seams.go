@@ -17,7 +17,7 @@ import (
 const (
 	noteGap   = "g" // the gaps that one part of a salvage has filled
 	noteStart = "s" // such a gap that reaches the start of the text, before which no note can begin
-	noteLayer = "l" // the copies that it has made of one layer
+	noteLayer = "l" // the copies that it has made of one layer; if of unsent edits, then the writer and number of the first
 )
 
 // seams returns what the notes say about the text under review, and about the next.
@@ -26,11 +26,22 @@ func (r *review) seams() (mine, theirs delta.Seams) {
 	if r.doc.Len() != r.before.Len() {
 		a = nil // the replay went wrong
 	}
-	return readSeams(a, b), readSeams(b, a)
+	return readSeams(a, b, r.held), readSeams(b, a, r.seen)
 }
 
-// readSeams leaves out the gaps that the other text has too, since both then have the same salvage's order.
-func readSeams(notes, other delta.Delta) (seams delta.Seams) {
+func reachOf(pasts []*past) reach {
+	r := reach{}
+	for _, p := range pasts {
+		for of, last := range p.logged.Ledger.reach() {
+			r.extend(of, last)
+		}
+		r.include(p.unsent())
+	}
+	return r
+}
+
+// readSeams leaves out the notes that the other text has too, since both then have the same salvage's order.
+func readSeams(notes, other delta.Delta, otherHas reach) (seams delta.Seams) {
 	shared := map[string]bool{}
 	for _, o := range other {
 		for _, a := range o.Attributes {
@@ -40,17 +51,23 @@ func readSeams(notes, other delta.Delta) (seams delta.Seams) {
 	start := 0
 	for _, o := range notes {
 		var s delta.Seam
+		known := false // the other text may have this too
 		for _, a := range o.Attributes {
 			switch {
-			case strings.HasPrefix(a.Name, noteLayer):
-				s.Layer += xxhash.Sum64String(a.Name)
 			case shared[a.Name]:
+			case strings.HasPrefix(a.Name, noteLayer):
+				var id string
+				var writer, item uint64
+				_, _ = fmt.Sscanf(a.Name, "%s %x %x", &id, &writer, &item) // most name no writer
+				s.Layer += xxhash.Sum64String(id)
+				known = known || otherHas[writer] >= item
 			case strings.HasPrefix(a.Name, noteStart):
 				start = len(seams) + o.Retain
 			default:
 				s.Loose = true
 			}
 		}
+		s.Alone = s.Layer != 0 && !known
 		seams = append(seams, slices.Repeat([]delta.Seam{s}, o.Retain)...)
 	}
 	for i := range start {
@@ -75,6 +92,9 @@ func (r *review) write(onto, layered delta.Delta, mine, theirs delta.Seams) {
 	keep := func(more []text.Edit, err error) { r.edits, r.err = append(r.edits, more...), cmp.Or(r.err, err) }
 	note := func(from, to int, kind, of string) {
 		name := fmt.Sprintf("%s%x", kind, uint32(xxhash.Sum64String(step+" "+of)))
+		if of == "0" && r.first.Of != 0 {
+			name += fmt.Sprintf(" %x %x", r.first.Of, r.first.Last)
+		}
 		keep(r.next.Doc.Note(by, from, to-from, name, kind != noteLayer))
 	}
 	if keep(r.next.Doc.Edit(by, patch)); r.err != nil || patch.Text() == "" {
