@@ -14,7 +14,7 @@ import (
 type Seam struct {
 	Loose bool   // it is in a gap that a salvage has filled, so the other text may have it elsewhere in that gap
 	Layer uint64 // 0 if it was typed; the copies of one layer are in the order of their originals
-	Alone bool   // it is a copy of something that the other text has never had
+	Alone bool   // the other text is known never to have had it, or else to have it in the same order
 }
 
 // Seams go by position. They may end early, and then the rest have nothing recorded.
@@ -206,8 +206,7 @@ func crossed(a, b []rune, ms []match, inA, inB Seams) []int {
 		xs, ys := layers(a, freeA, inA, g.a0, g.a1), layers(b, freeB, inB, g.b0, g.b1)
 		for _, x := range xs {
 			for _, y := range ys {
-				// What was typed has the same order in both, so only text that is a copy in both can have hidden it.
-				if (x.Layer != 0 || y.Layer != 0 || len(xs) > 1 && len(ys) > 1) && x.meets(y) {
+				if x.meets(y) {
 					pair(x, y)
 				}
 			}

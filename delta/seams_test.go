@@ -14,7 +14,7 @@ func scrambled(n int) (s Seams) {
 	return s
 }
 
-// seamed reads a text in which [brackets] are a loose gap, and (parentheses) within one a copy.
+// seamed reads a text in which [brackets] are a loose gap, (parentheses) a copy, and {braces} alone.
 func seamed(marked string) (Delta, Seams) {
 	var text strings.Builder
 	var seams Seams
@@ -23,6 +23,8 @@ func seamed(marked string) (Delta, Seams) {
 		switch r {
 		case '[', ']':
 			s.Loose = r == '['
+		case '{', '}':
+			s.Alone = r == '{'
 		case '(':
 			s.Layer = uint64(i + 1)
 		case ')':
@@ -47,8 +49,8 @@ func TestRestoreComparesLayerByLayer(t *testing.T) {
 			"So it was and so it went. [(Zanzibar! )]End.", "Zanzibar at last. So it was and so it went. Zanzibar! End."},
 		{"so is one that is out of order within a layer", "Zanzibar at last. So it was and so it went. ",
 			"[(So it was and so it went. Zanzibar! )]", "Zanzibar at last. So it was and so it went. Zanzibar! "},
-		{"and one that was typed on both sides", "It was Zanzibar, and so it went on. ",
-			"[(It was, and so it went on. )To Zanzibar! ]", "It was Zanzibar, and so it went on. To Zanzibar! "},
+		{"and one that mine cannot have had", "It was Zanzibar, and so it went on. ",
+			"[(It was, and so it went on. ){To Zanzibar! }]", "It was Zanzibar, and so it went on. To Zanzibar! "},
 		{"and a common word", "It is not as it was and so on. ", "[(It is as it was and so on. )(Why not ask? )]", "It is not as it was and so on. Why not ask? "},
 	} {
 		mine, inMine := seamed(c.mine)

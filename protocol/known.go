@@ -86,8 +86,9 @@ type comparison struct {
 	seen     []bool      // for each character of the next text: the laptop has had it
 }
 
-// compare prepares for a comparison, given the ledger from which the laptop's own history goes on.
-func (r *review) compare(p *past, from *Ledger, shared uint64) *comparison {
+// compare prepares for a comparison, given the ledger from which the laptop's own history goes on, and the state
+// that its replay has reached.
+func (r *review) compare(p *past, from *Ledger, now State, shared uint64) *comparison {
 	mine, next := p.logged.Ledger, r.next.Ledger
 	held := next.writers()
 	for of, last := range r.sure {
@@ -110,7 +111,7 @@ func (r *review) compare(p *past, from *Ledger, shared uint64) *comparison {
 		}
 		return c
 	}
-	c.old = State{mine, r.doc}.older(min(shared, r.vouched(mine)))
+	c.old = now.older(min(shared, r.vouched(mine)))
 
 	// What the laptop has only heard to be salvaged, it may not have seen.
 	read, saw := from.written(), next.clock(from.writers())

@@ -97,13 +97,13 @@ type review struct {
 	recent  Archive // the next log, as far back as it is known here
 	replica uint64
 	types   text.Types
-	held    reach       // by the next log, or dealt with by now
-	claimed reach       // by the next log, or by the parts
-	sure    reach       // what of that is not a mere claim
-	seen    reach       // by any of the pasts
-	proven  reach       // if set, what is held beyond this is only said to be
-	partial bool        // the pasts may not have all that the salvages in the outboxes were made from
-	doubt   *comparison // if set, all that is not in its base is in doubt
+	held    reach              // by the next log, or dealt with by now
+	claimed reach              // by the next log, or by the parts
+	sure    reach              // what of that is not a mere claim
+	seen    reach              // by any of the pasts
+	proven  reach              // if set, what is held beyond this is only said to be
+	partial bool               // the pasts may not have all that the salvages in the outboxes were made from
+	doubt   func() *comparison // if set, all that is not in its base is in doubt
 	parts   []remake
 	edits   []text.Edit // of the part that is being made
 	guessed bool        // and whether it goes by comparing texts
@@ -168,25 +168,24 @@ func (r *review) lostLog(p *past) {
 
 // log replays the entries that the laptop had read beyond the shared ones, as far as it still had them.
 func (r *review) log(p *past, shared uint64) {
-	from := p.logged.Ledger
-	s, err := p.own.At(max(shared, p.own.Base))
-	if err == nil {
-		start := s.Ledger.Clone()
-		if err = r.entries(p.own, s); err == nil {
-			from = start
+	start := func(s State) {
+		r.watch(s.Doc)
+		if from := s.Ledger.Clone(); from.Index > shared {
+			r.doubt = func() *comparison { return r.compare(p, from, s, shared) }
 		}
 	}
+	s, err := p.own.At(max(shared, p.own.Base))
+	if err == nil {
+		start(s)
+		err = r.entries(p.own, s)
+	}
 	if err != nil {
-		r.watch(p.logged.Doc.Clone())
+		start(State{p.logged.Ledger, p.logged.Doc.Clone()})
 	}
 	r.remade = 0
-	if from.Index > shared {
-		r.doubt = r.compare(p, from, shared)
-	}
 }
 
 func (r *review) entries(own Archive, s State) error {
-	r.watch(s.Doc)
 	return own.each(s.Ledger.Index, own.Last(), func(e *Entry) error {
 		if e.Kind > Salvage || !s.Ledger.fits(e) {
 			return s.apply(e)
@@ -225,7 +224,8 @@ func (r *review) step() {
 		base, sure := delta.Compose(r.before, r.undo[doubtful]), delta.Compose(r.before, r.undo[missing])
 		inMine, inTheirs := r.seams()
 		var guess delta.Delta
-		if c := r.doubt; c != nil {
+		if r.doubt != nil {
+			c := r.doubt()
 			origins := delta.Origins{Delivered: r.delivered(c), Seen: c.seen, Mine: inMine.After(r.undo[present]), Theirs: inTheirs}
 			guess = delta.Restore(c.base, delta.Compose(r.before, r.undo[present]), onto, origins)
 		} else if !base.Equal(sure) {

@@ -26,7 +26,16 @@ func (r *review) seams() (mine, theirs delta.Seams) {
 	if r.doc.Len() != r.before.Len() {
 		a = nil // the replay went wrong
 	}
-	return readSeams(a, b, r.held), readSeams(b, a, r.seen)
+	mine, theirs = readSeams(a, b, r.held), readSeams(b, a, r.seen)
+	// If this laptop holds no copies, and every salvage was from its own branch, what was typed here since is new to it.
+	otherBranch := func(s Stretch) bool { return s.Of != guesses && s.Proof == 0 && r.seen[s.Of] < s.Last }
+	if !slices.ContainsFunc(mine, func(s delta.Seam) bool { return s.Layer != 0 }) && !slices.ContainsFunc(r.next.Ledger.restored, otherBranch) {
+		theirs = append(theirs, make(delta.Seams, r.next.Doc.Len()-len(theirs))...)
+		for i := range theirs {
+			theirs[i].Alone = theirs[i].Alone || theirs[i].Layer == 0
+		}
+	}
+	return mine, theirs
 }
 
 func reachOf(pasts []*past) reach {
