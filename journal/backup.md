@@ -47,5 +47,59 @@ in turn, with and without cuts on either side.
 Deleted words that came back, in the run of 1,200: 0 to 1% if no cut was lost, 14 to 20% if some were, and 45 to 48% if
 the restored cluster had also been cut again, so that nobody had the text of the backup to compare with.
 
+## Deleted words that came back
+
+With no base, a comparison could only add. That revived words in three ways: the restored text had one that the lost
+branch had deleted; an earlier salvage had copied one that a later laptop saw deleted; or the laptop added one that had
+been deleted since the restore. Keeping the base would mean keeping deleted text, which we promise to erase. But a base
+is more than is needed. It is enough to know which live characters the other side has had, and pins know that:
+
+- The restored text keeps the returning laptop's pin, so it knows which characters are older, and the stamps of that
+  window. The laptop's ledger says which of those stamps it had read.
+- The laptop's text keeps the pins of those who stopped before it. A claim now gives each writer's last stamp.
+- A salvage's claim says which of its edits copy the lost log, and cuts keep those stamps while an older pin is held.
+  That costs up to four more kept cuts, only after a restore. Its bytes were not measured.
+
+`go test ./internal/backup -run Ahead -seeds 150 -v`, returning together / in turn. The test now asserts the bounds.
+
+| | before (28889c4) | now (ae42b42) | bound |
+| --- | --- | --- | --- |
+| no cut lost | 0 / 0.1% | 0 / 0% | 1% |
+| the same, and the restored cluster is cut | 0 / 0.5% | 0.04 / 0% | 1% |
+| cuts lost | 15.5 / 11.9% | 1.0 / 0.8% | 2% |
+| cuts on both sides | 44.5 / 42.7% | 1.9 / 1.6% | 3% |
+| cuts lost, and no laptop stopped near the backup | 19.0 / 15.8% | 0.8 / 0.8% | 2% |
+| the same, with cuts on both sides | 47.0 / 43.9% | 2.5 / 2.5% | 3% |
+
+Without the kept stamps (63fc944), returning in turn with cuts on both sides still gave 6.2%.
+
+**My first version lost words, and neither this test nor the simulator could see it**, since their words are unique.
+Where words repeat, a surviving word can be aligned with the wrong twin. It is then deleted from one text as gone, and
+left out of the other as had. `go test ./delta -run LosesNo -texts 120000 -v` has such words, and pastes from near by.
+
+| a passage is added after all if | texts that lose a word | deleted words that return |
+| --- | --- | --- |
+| it shares a phrase with a deleted one, or a word if either is short (a060463; no pastes yet) | at least 4 of 60,000 | 21% |
+| it shares any word with one near by, or new text near by has such a word | 6 of 120,000 | 13% |
+| the first of those, or aligning only the old text finds one of its words | 7 of 120,000 | 13% |
+| any of these (ae42b42) | 0 of 120,000, and 0 of 240,000 new ones | 14% |
+
+Those texts are short and heavily edited. In one of 120,000 words, with 330 or 3,300 deletions, 6 to 8% returned where
+all had before, and comparing took 0.8 to 1.1 s where it had taken 0.7 to 0.8. The rule is tested, not proved. One that can be
+proved would add any passage that shares a word with any deleted one, which in prose is nearly all; it was not built.
+
+**What still comes back.**
+
+- Words beside one that the other side deleted. They might be one word that has lost letters. Without this rule the 1.5%
+  of that time was 0.5%, but a letter could be lost.
+- A word that was deleted on the restored cluster, if that has been cut and no pin in the laptop's text is near the
+  backup. The restored text's tombstones give only lengths, and "cat" may have become "dog". Each laptop would have to
+  store the age of every character for ever. That was not built. The test has only a few such words.
+- Text that was typed between a laptop's pin and the backup, if no other pin tells it from newer text.
+- A laptop's own words, under a claim that it [cannot check](review.md).
+- Removed formats: with no base, a comparison still only adds those.
+
+## Beside this
+
 **Hostile Markdown** turned up beside this: the parser took 10 s on 100 kB of `_a* `, since it is quadratic within a
 paragraph. It is now metered through its own hooks, and the slowest 1 MB input that we found is refused after 10 s.

@@ -38,8 +38,24 @@ it against its own outbox (`TestAFalseClaimTakesNoEditAway`). A hash of the last
 keystroke can be guessed. Sums alone doubled words in the simulator (seed 44036), as a clone cannot check that of a twin
 which has typed more; so a claim to a laptop's own outbox is signed with the writer's nonce. Without a proof the victim compares texts, and remakes what is missing.
 
+**After a restore, the same claim kept saved edits out.** Only the outbox was checked. Now a laptop checks claims to its
+own logged edits as well, against the sums in its copy of the log. One that fails puts every claim in doubt, and it
+compares texts. A claim that ends before that copy begins cannot be checked, so it counts only for other writers' edits;
+this brings back about 0.3% more of the deleted words. The owner also refuses a claim to its own term, which could have
+lain in a backup and acted long after its author's token was revoked. `TestAFalseClaimKeepsNoSavedEditOut` tries 168
+claims and histories: 160 left the text wrong at a060463, and none does now. My first version took an honest claim for a
+false one, because it passed on a signature whose nonce the laptop had dropped (the story `stale-hello-after-parting`
+showed it). A claimant now also gives the sum of what it read itself.
+
 ## Not fixed
 
+- **A writer who had read the lost edits can still keep them out**, and no check can stop that. Suppose that an honest
+  laptop read further than Bob, and saw all his words deleted. It logs true proofs and no text, which is exactly what
+  the liar logs. To doubt both would bring back every word that was deleted after a laptop stopped reading. Signing
+  deletions would not help, since the liar may delete: it gains nothing that a deletion would not give it. Bob keeps a
+  copy and is told (`TestAClaimWithItsProofIsNotSilent`). Nor can a laptop check a claim to other writers' edits that
+  goes beyond what it read, so those are safe only if their author returns. Nor its own, if the ledger has forgotten
+  their writer, 8 runs later, or if they are the copies of a salvage that a second restore has lost.
 - **Marks that all overlap make a cut quadratic.** 2,000, 4,000 and 8,000 nested comments (47, 99 and 203 kB of pushes)
   took 0.35, 1.3 and 4.4 s to cut, allocating 30, 82 and 246 MB. The limit on weight does not stop this. While such a
   cut computes, it holds one of the server's cores for cuts, and its partition's log may not be trimmed.

@@ -87,7 +87,7 @@ func TestLaptopsAheadOfTheBackupBringBackEveryWordOnce(t *testing.T) {
 }
 
 // With no pin left near the backup, a laptop cannot tell that a word is older than that, and adds it again if it was
-// deleted on the restored cluster.
+// deleted on the restored cluster, which has been cut since.
 func TestLaptopsFarAheadOfTheBackupBringBackEveryWordOnce(t *testing.T) {
 	for _, together := range []bool{true, false} {
 		plot{together: together, lostCuts: true, far: true}.run(t, 4, 2)
