@@ -37,17 +37,21 @@ export function connect(options: BrowserOptions): Stet {
     const [toEngine, fromEngine, toAll] = [open("engine"), open(tab), open("tabs")];
     const post = (message: FromTab) => toEngine.postMessage(message);
     let engine = "";
-    toAll.onmessage = fromEngine.onmessage = ({ data }: MessageEvent<ToTabs>) => {
+    const hear = ({ data }: MessageEvent<ToTabs>) => {
       if (data.message !== undefined) return void (data.engine === engine && listener.message(data.message));
       if (engine === data.engine) return;
       engine = data.engine;
       listener.ready();
       post({ tab }); // if that was a dead engine's late answer, the live one will correct it
     };
-    // The engine learns from this lock when the tab has gone.
+    // The engine learns from this lock when the tab has gone, so it must not hear of the tab before the lock is held.
     let release = () => {};
     const closed = new Promise<void>((resolve) => (release = resolve));
-    void navigator.locks.request(fromEngine.name, () => (post({ tab }), closed));
+    void navigator.locks.request(fromEngine.name, () => {
+      toAll.onmessage = fromEngine.onmessage = hear;
+      post({ tab });
+      return closed;
+    });
     return {
       send: (message) => post({ tab, engine, message }),
       async close() {

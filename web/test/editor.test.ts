@@ -363,6 +363,20 @@ test("a new engine takes over other tabs' edits exactly, whether or not the old 
   assert.match(Delta.map((op) => op.insert).join(""), /^O the (Cdis|disC)oloring of it\n$/);
 });
 
+test("a tab that is slow to get its lock is not taken for one that has gone", async () => {
+  await begin("slow", "text\n");
+  const page = await ann.newPage();
+  await page.addInitScript(`{
+    const request = navigator.locks.request.bind(navigator.locks);
+    navigator.locks.request = (...args) => new Promise((r) => setTimeout(r, 1500)).then(() => request(...args));
+  }`);
+  await page.goto(ann.link("slow"));
+  await page.waitForSelector(".ProseMirror");
+  await sleep(700);
+  await typeAfter(page, "text", " kept");
+  assert.deepEqual((await agree(go, page)).Delta, [{ insert: "text kept\n" }]);
+});
+
 test("a new editor has the manuscript at once, and keeps an edit made in the same tick", async () => {
   const [page] = await begin("at once", "text\n", ann);
   const text = await page.evaluate(() => {
