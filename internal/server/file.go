@@ -162,7 +162,7 @@ func (f file) write(ctx context.Context, h head, a protocol.Archive, ledger *pro
 // replace writes a snapshot, reads it back, and only then discards what came before.
 func (f file) replace(ctx context.Context, old head, a protocol.Archive, ledger *protocol.Ledger) (head, error) {
 	if flaw.Active() == flaw.EarlyTrim {
-		_ = f.store.Trim(ctx, f.log, old.end)
+		_ = f.store.Trim(ctx, f.log, old.end.Number, old.end)
 	}
 	h, err := f.write(ctx, old, a, ledger)
 	if err != nil {
@@ -176,5 +176,5 @@ func (f file) replace(ctx context.Context, old head, a protocol.Archive, ledger 
 	if back, err := assemble(records[:n]); err != nil || !bytes.Equal(back.Encode(), a.Encode()) {
 		return h, errors.Join(errors.New("the new snapshot reads back changed"), err)
 	}
-	return h, f.store.Trim(ctx, f.log, records[0].Pos)
+	return h, f.store.Trim(ctx, f.log, h.start, h.end)
 }

@@ -318,7 +318,7 @@ func (p *partition) checkEnd() {
 
 // endRound trims the records from before the round.
 func (p *partition) endRound() {
-	keep, env := p.roundFirst, p.server.env
+	keep, end, env := p.roundFirst, p.end, p.server.env
 	switch {
 	case keep.Number == 0 && p.running:
 		return
@@ -334,7 +334,7 @@ func (p *partition) endRound() {
 	env.Go(func() {
 		ctx, cancel := env.Timeout(storeTimeout)
 		defer cancel()
-		err := p.store.Trim(ctx, partitionLog(p.number), keep)
+		err := p.store.Trim(ctx, partitionLog(p.number), keep.Number, end)
 		p.mu.Lock()
 		defer p.unlock()
 		p.trimming = false

@@ -76,14 +76,13 @@ func (c *cellar) append(by *machine, log store.Log, after store.Pos, data []byte
 	return pos, nil
 }
 
-func (c *cellar) trim(by *machine, log store.Log, keep store.Pos) error {
-	held := c.logs.from(log, keep.Number)
-	if keep.Number > 0 && (len(held) == 0 || held[0].Number == keep.Number && held[0].Pos != keep) {
+func (c *cellar) trim(by *machine, log store.Log, keep uint64, end store.Pos) error {
+	if held := c.logs.from(log, end.Number); keep > 0 && (len(held) == 0 || held[0].Number == end.Number && held[0].Pos != end) {
 		return store.ErrConflict
 	}
-	if len(held) < len(c.logs[log]) {
+	if held := c.logs.from(log, keep); len(held) < len(c.logs[log]) {
 		c.logs[log] = held
-		c.w.say(by, "trims %s %s to record %d", kindName(log), log.Name, keep.Number)
+		c.w.say(by, "trims %s %s to record %d", kindName(log), log.Name, keep)
 		c.w.trimmed(log)
 	}
 	return nil
@@ -172,8 +171,8 @@ func (c storeClient) Read(ctx context.Context, log store.Log, from uint64) ([]st
 	return call(ctx, c, func() ([]store.Record, error) { return slices.Clone(c.w.store.logs.from(log, from)), nil })
 }
 
-func (c storeClient) Trim(ctx context.Context, log store.Log, keep store.Pos) error {
-	_, err := call(ctx, c, func() (struct{}, error) { return struct{}{}, c.w.store.trim(c.host.machine, log, keep) })
+func (c storeClient) Trim(ctx context.Context, log store.Log, keep uint64, end store.Pos) error {
+	_, err := call(ctx, c, func() (struct{}, error) { return struct{}{}, c.w.store.trim(c.host.machine, log, keep, end) })
 	return err
 }
 

@@ -261,11 +261,11 @@ func (c *Client) read(ctx context.Context, req *request) (records []Record, err 
 }
 
 // Trim implements Store.
-func (c *Client) Trim(ctx context.Context, log Log, keep Pos) error {
-	if keep.Number == 0 {
+func (c *Client) Trim(ctx context.Context, log Log, keep uint64, end Pos) error {
+	if keep == 0 {
 		return log.check()
 	}
-	return c.do(ctx, &request{Op: opTrim, Log: log, Pos: keep}, func(*reply) error { return nil })
+	return c.do(ctx, &request{Op: opTrim, Log: log, Keep: keep, Pos: end}, func(*reply) error { return nil })
 }
 
 // List implements Store.

@@ -161,15 +161,19 @@ func testLog(t *testing.T, s Store) {
 	check(3, all[2:])
 	check(6, nil)
 	for _, keep := range []Pos{{6, end.Sum, end.Seq}, {5, end.Sum + 1, end.Seq}} {
-		if err := s.Trim(ctx, log, keep); err != ErrConflict {
+		if err := s.Trim(ctx, log, keep.Number, keep); err != ErrConflict {
 			t.Fatalf("trimming to %v, which is not in the log: %v", keep, err)
 		}
+		if err := s.Trim(ctx, log, 3, keep); err != ErrConflict {
+			t.Fatalf("trimming for the sake of %v, which is not in the log: %v", keep, err)
+		}
 	}
-	if err := errors.Join(s.Trim(ctx, log, all[2].Pos), s.Trim(ctx, log, all[1].Pos), s.Trim(ctx, log, Pos{})); err != nil {
+	check(0, all)
+	if err := errors.Join(s.Trim(ctx, log, 3, end), s.Trim(ctx, log, 2, all[1].Pos), s.Trim(ctx, log, 0, Pos{})); err != nil {
 		t.Fatal(err)
 	}
 	check(1, all[2:])
-	if err := s.Trim(ctx, log, end); err != nil {
+	if err := s.Trim(ctx, log, end.Number, end); err != nil {
 		t.Fatal(err)
 	}
 	check(0, all[4:])

@@ -341,7 +341,7 @@ func TestManyLogs(t *testing.T) {
 			for _, size := range []int{rand.N(10_000), rand.N(20_000)} {
 				*end = must(c.client.Append(c.ctx, log, *end, noise(size)))
 			}
-			must(0, c.client.Trim(c.ctx, log, *end))
+			must(0, c.client.Trim(c.ctx, log, end.Number, *end))
 		})
 	})
 	time.Sleep(*sweepFor)

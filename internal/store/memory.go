@@ -85,17 +85,16 @@ func (m *Memory) Read(ctx context.Context, log Log, from uint64) (records []Reco
 }
 
 // Trim implements Store.
-func (m *Memory) Trim(ctx context.Context, log Log, keep Pos) error {
-	if err := cmp.Or(log.check(), ctx.Err()); err != nil || keep.Number == 0 {
+func (m *Memory) Trim(ctx context.Context, log Log, keep uint64, end Pos) error {
+	if err := cmp.Or(log.check(), ctx.Err()); err != nil || keep == 0 {
 		return err
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	held := m.from(log, keep.Number)
-	if len(held) == 0 || held[0].Number == keep.Number && held[0].Sum != keep.Sum {
+	if held := m.from(log, end.Number); keep > end.Number || len(held) == 0 || held[0].Number == end.Number && held[0].Sum != end.Sum {
 		return ErrConflict
 	}
-	m.logs[log] = slices.Clone(held)
+	m.logs[log] = slices.Clone(m.from(log, keep))
 	return nil
 }
 

@@ -61,7 +61,7 @@ func (m *model) trim(ctx context.Context, s Store, n int) error {
 	rest := m.records[max(0, len(m.records)-n):]
 	m.keep = rest[0].Number
 	m.mu.Unlock()
-	err := s.Trim(ctx, m.log, rest[0].Pos)
+	err := s.Trim(ctx, m.log, rest[0].Number, rest[0].Pos)
 	if err == nil {
 		m.mu.Lock()
 		defer m.mu.Unlock()

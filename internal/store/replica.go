@@ -311,11 +311,12 @@ func (r *replica) append(ctx context.Context, message []byte) (seq uint64, err e
 	return seq, err
 }
 
-func (r *replica) trim(ctx context.Context, name string, keep Pos) error {
+func (r *replica) trim(ctx context.Context, name string, keep uint64, end Pos) error {
 	var held []header
-	var behind, done bool
+	var behind, other, done bool
 	look := func(x *index) {
-		held, behind = x.from(name, keep.Number), x.last(name).Number < keep.Number
+		last, ok := x.record(name, end.Number)
+		held, behind, other = x.from(name, keep), x.last(name).Number < end.Number, ok && last.sum != end.Sum
 		done = !behind && len(held) == len(x.from(name, 0))
 	}
 	err := r.view(look)
@@ -325,7 +326,7 @@ func (r *replica) trim(ctx context.Context, name string, keep Pos) error {
 	switch {
 	case err != nil:
 		return err
-	case behind || held[0].number == keep.Number && held[0].sum != keep.Sum:
+	case behind || other || keep > end.Number:
 		return ErrConflict
 	case done:
 		return nil

@@ -31,7 +31,8 @@ const (
 type request = struct {
 	Op      op
 	Log     Log
-	Pos     Pos            // opRead: from its Number; opTrim: what to keep
+	Pos     Pos            // opRead: from its Number; opTrim: the end
+	Keep    uint64         // opTrim
 	Message []byte         // opAppend
 	News    []announcement // opAnnounce
 	Cursor  cursor         // opHear
@@ -163,7 +164,7 @@ func (n *Node) handleLog(ctx context.Context, req *request, rep *reply) (err err
 	case opPeek:
 		rep.Head, err = r.peek(ctx, req.Log.Name)
 	case opTrim:
-		err = r.trim(ctx, req.Log.Name, req.Pos)
+		err = r.trim(ctx, req.Log.Name, req.Keep, req.Pos)
 	case opList:
 		rep.Names, err = r.list(ctx)
 	default:

@@ -20,9 +20,10 @@ type Store interface {
 	Peek(ctx context.Context, log Log) ([]byte, error)
 	// Read returns every record still held whose number is from or more, in order and without gaps.
 	Read(ctx context.Context, log Log, from uint64) ([]Record, error)
-	// Trim discards the records before keep. Their bytes leave every disk within the store's sweep interval.
-	// It returns ErrConflict if the log has not reached keep, or holds another record there.
-	Trim(ctx context.Context, log Log, keep Pos) error
+	// Trim discards the records before number keep, because those from there to end take their place. Their bytes leave
+	// every disk within the store's sweep interval. It returns ErrConflict if the log has not reached end, or holds
+	// another record there, as it may when a late call meets a store that has gone back in time.
+	Trim(ctx context.Context, log Log, keep uint64, end Pos) error
 	// List returns the names of the logs of one kind, sorted.
 	List(ctx context.Context, kind Kind) ([]string, error)
 
