@@ -2,7 +2,8 @@
 
 No run lost, doubled, refused or misread an edit. Every failure was one of time, and most showed only on
 separate machines. [The results](../docs/results/faults.md) describe those machines and list every trial. Runs 2 to 4
-each began with the faults of the run before, at the same times, under the same load, on the same machines.
+each began with the faults of the run before, at the same times, under the same load, on the same machines. Runs 6 to 8
+had servers of 4 cores in place of 2.
 
 ## A laptop's patience only grew
 
@@ -59,6 +60,48 @@ In run 5 the longest wait after a server returned was 1,561 ms, and that during 
 One miss of run 4 is not explained: 2,178 ms for a server that lost power, 3 s after a store leader had returned. The
 same sequence took 1,385 ms in run 5, but with another store node leading, and nothing was changed for it.
 
+## Run 6: no miss, and a full disk that is full
+
+Run 4's plan had not been kept, so it was written again from that run's table: the same faults, victims, order and lengths,
+with the gaps estimated, 3 s in most places. No trial missed. The code and the servers had both changed, so the run does not
+say which helped, nor explain run 4's 2,178 ms.
+
+In run 4 the laptops' full disk had not stopped them, presumably since SQLite had room inside its files. So the disk is now
+kept full by a loop, and one more such fault comes first, while the files still grow. Both stopped the laptops, in runs 6 and
+7: acknowledgements waited for 10 s, and once for 7. The edits were saved within 1.4 s of there being room.
+
+## A short outage, and a long wait
+
+When all servers lost power for a second, the stall was 5.8 and 6.8 s in run 6, and up to 10.7 in run 4. The guess had been
+that laptops chose servers that were not ready. Run 4's logs show otherwise: the partitions had owners 2.3 s after the
+cut, most edits were saved in the next half second, and a few laptops came back over four seconds more. A refused dial fails at
+once, so a laptop that draws short pauses can double its way to the longest, 5 s, within a second or two. The 10.7 s seems
+to be one whose pause ran into the next fault.
+
+The pause is now also at most 1 s plus a quarter of the outage so far (38c1293). A flat 1 s would have 30,000 laptops
+dial 60,000 times a second for as long as an outage lasts, so it was not tried. With 3,000 laptops on a simulated clock
+(`go test ./protocol -run Outage -v`):
+
+| outage | the last laptop dials after, s: before | now | dials by each during it: before | now |
+| --- | --: | --: | --: | --: |
+| 2 s | 4.9 | 1.5 | 6.9 | 7.6 |
+| 8 s | 5.0 | 3.0 | 9.6 | 13.6 |
+| 5 min | 4.8 | 4.9 | 126 | 132 |
+
+In run 7 the same two trials took 3.5 and 3.6 s, and pausing all stores for 3 s took 5.2 s where it had taken 8.1. No run
+has had 30,000 laptops come back from an outage. One in which dials go unanswered still doubles a laptop's patience, up to 20 s.
+
+## Run 7: turns that all came at once
+
+It passed, but a lost server's median stall had risen from 959 to 1,176 ms, and after a power loss of everything, saving
+once began 0.6 s after the partitions had owners. Between the runs, relays had been changed to spare a slow store (475ec89):
+each of N routes in doubt looked for its owner only every N ticks. But routes lose their owner together, so they all looked
+at one tick and then none did: for 0.35 s with four of them, and 1.55 s with sixteen. With more partitions on each server
+that could have cost the limit. Now one looks at each tick, which asks no more of the store (bd4e879). In run 8 the median was
+932 ms, of only nine trials. Its longest, 1,579 ms for a server that could not hear, is the longest of the three runs.
+
+Once in run 7, edits waited 1,033 ms just after a server had returned. That was not looked into.
+
 ## Smaller things
 
 - `make chaos` failed once because a server that got SIGTERM while it waited for the store exited with status 1. It now exits cleanly.
@@ -67,8 +110,6 @@ same sequence took 1,385 ms in run 5, but with another store node leading, and n
   seven faults almost nothing was saved, so that some edits waited 112 s. That was not looked into further.
 - Run 4's check was first started while the laptops were still shutting down. It could not open their disks, and so failed
   for want of final readings. It passed on the same record and disks once they had ended.
-- After every server has been down, saving takes up to 10 s to resume, most likely because laptops back off for up to 5 s
-  and pick servers that are not ready yet. No limit covers that.
 
 ## Tests that were replaced, and whether they are as strict
 
@@ -83,4 +124,4 @@ are known only from this journal and [the store's](store.md). None was changed t
 | A stall counts under the fault in which it began | Weaker in one case: one that began before a fault counted under an earlier limit, or none. And neither form saw a wait that never ended. | The part after a fault strikes counts there too, and so does a wait that is open when the laptops stop. |
 | `stet load` runs for the whole plan (d763299) | Stricter, but only an estimate of the plan's length, which a slow machine can overrun. | It is typing before the first fault, and is stopped after the last (`--piped`). |
 
-The stalls in [the results](../docs/results/faults.md) were counted before those additions.
+The stalls of runs 1 to 5 were counted before those additions, and those of runs 6 to 8 with them.
