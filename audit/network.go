@@ -59,7 +59,7 @@ func (n *network) caller(c net.Conn) (name string) {
 	n.pids.Range(func(node, pid any) bool {
 		fds, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
 		for _, fd := range fds {
-			if to, _ := os.Readlink(fd); ok && to == "socket:["+strings.Fields(line[:120])[5]+"]" {
+			if to, _ := os.Readlink(fd); ok && to == "socket:["+strings.Fields(line[:min(120, len(line))])[5]+"]" {
 				name = node.(string)
 			}
 		}

@@ -84,7 +84,7 @@ var browserPlants = []plant{
 		return when(marked(first(e.Linked)), func() { e.Text += "/other" }, &e)
 	}},
 	{"a tab shows a mark that nobody made", "reading", "tab shown", func(e Event) []Event {
-		return when(!e.Final && len(e.Shows) > 0, func() { e.Shows[0].Attributes = map[string]any{"code": true} }, &e)
+		return when(!e.Final && len(e.Shows) > 0 && e.Browser != "browser-away", func() { e.Shows[0].Attributes = map[string]any{"code": true} }, &e)
 	}},
 	{"a tab ends without the whole text", "reading", "tab shown", func(e Event) []Event {
 		return when(e.Final, func() { e.Shows = e.Shows[1:] }, &e)
