@@ -202,6 +202,11 @@ func (l engineLog) Errorf(format string, v ...any) {
 	}
 }
 
+var started = time.Now()
+
+// nap sleeps until the next half beat. All who poll wake at the same moment, since waking costs more than they do.
+func nap(ctx context.Context) bool { return sleep(ctx, beat/2-time.Since(started)%(beat/2)) }
+
 // sleep waits, and reports whether ctx is still alive.
 func sleep(ctx context.Context, d time.Duration) bool {
 	t := time.NewTimer(d)

@@ -62,7 +62,7 @@ func (l *link) connect() *session {
 		context.AfterFunc(s.ctx, func() { raw.Close() })
 		conn := tls.Client(countingConn{raw, &l.reads, s.close}, l.tls)
 		if s.err = conn.Handshake(); s.err == nil {
-			s.client = rpc.NewClient(conn)
+			s.client = rpc.NewClient(&gatherConn{Conn: conn})
 		}
 	}()
 	return s

@@ -90,7 +90,7 @@ func (r *replica) run() error {
 	if r.kind == Partition && r.raft != nil {
 		wg.Go(r.syncAhead)
 	}
-	for sleep(e.ctx, 20*time.Millisecond) {
+	for nap(e.ctx) {
 		for r.advance() && e.ctx.Err() == nil {
 		}
 		if err := streamWriteErr(r.stream); err != nil {
@@ -144,7 +144,7 @@ func (r *replica) now() time.Duration { return time.Since(r.opened) + r.engine.n
 // changed can be short of a checkpoint that is yet to arrive, so one is called damaged only after several barriers.
 func (r *replica) prove() {
 	ctx := r.engine.ctx
-	for failures := 0; sleep(ctx, 20*time.Millisecond); {
+	for failures := 0; nap(ctx); {
 		if r.sound.Load() && r.current.Load() {
 			failures = 0
 			continue

@@ -103,7 +103,7 @@ func (n *Node) accept(l net.Listener) {
 			ctx, cancel := context.WithTimeout(n.ctx, 10*time.Second)
 			defer cancel()
 			if conn.(interface{ HandshakeContext(context.Context) error }).HandshakeContext(ctx) == nil {
-				server.ServeConn(conn)
+				server.ServeConn(&gatherConn{Conn: conn})
 			}
 		})
 	}

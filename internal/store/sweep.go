@@ -82,7 +82,7 @@ func (r *replica) sweepRaftLog() (done bool, err error) {
 
 // syncAhead syncs the stream's files a little at a time. Otherwise NATS syncs 8 MB at once, with appends held up.
 func (r *replica) syncAhead() {
-	for synced := uint64(0); sleep(r.engine.ctx, beat/2); {
+	for synced := uint64(0); nap(r.engine.ctx); {
 		if _, size := r.raft.Size(); size < synced || size > synced+blockSize {
 			r.store.FlushAllPending() // an error stays with the store, and stops the next write
 			synced = size
