@@ -254,7 +254,7 @@ func (m *manuscript) startRound() (idle bool) {
 	}
 	m.owner.Forget(m.forgettable)
 	m.owed, m.forgettable = m.taken, m.flushed
-	m.flushAt = p.roundStarted + time.Duration(p.server.env.Random()%uint64(p.roundLength()*3/4+1))
+	m.flushAt = p.nextTick(p.roundStarted + time.Duration(p.server.env.Random()%uint64(p.roundLength()*3/4+1)))
 	idle = !m.used && len(m.sessions) == 0 && m.clean && !m.working && !m.lending && !m.dirty &&
 		m.flushed == m.owner.Ledger().Index && len(m.calls)+len(m.answering) == 0
 	m.used = false

@@ -278,14 +278,21 @@ func (p *partition) startRound() {
 
 func (p *partition) hurried() bool { return p.roundWritten > roundBytes }
 
+// nextTick returns the first tick after t. All of a server's partitions tick together, so the files that they then
+// write share the store's syncs.
+func (p *partition) nextTick(t time.Duration) time.Duration {
+	every := max(time.Millisecond, min(2*tick, p.roundLength()/4))
+	return t - t%every + every
+}
+
 func (p *partition) tick() {
 	p.mu.Lock()
 	defer p.unlock()
 	if p.stopped {
 		return
 	}
-	p.server.env.After(min(2*tick, p.roundLength()/4), p.tick)
 	now, done := p.server.env.Now(), true
+	p.server.env.After(p.nextTick(now)-now, p.tick)
 	for _, m := range p.list {
 		m.tend(now)
 		done = done && m.doneWithRound()
