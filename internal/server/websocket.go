@@ -61,6 +61,9 @@ type courier struct {
 	running bool
 }
 
+// yieldEvery is so many writes, or about a millisecond. With few cores, commits would otherwise wait for a whole round.
+const yieldEvery = 128
+
 var couriers = make([]courier, min(1+runtime.GOMAXPROCS(0)/4, 8))
 
 func (k *courier) call(c *socket) {
@@ -83,8 +86,11 @@ func (k *courier) run() {
 		}
 		round, k.waiting = k.waiting, round[:0]
 		k.mu.Unlock()
-		for _, c := range round {
+		for i, c := range round {
 			c.flush()
+			if i%yieldEvery == yieldEvery-1 {
+				runtime.Gosched()
+			}
 		}
 	}
 }
