@@ -37,7 +37,7 @@ func (s *Server) ServeSync(w http.ResponseWriter, r *http.Request) {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
-	c := &socket{ws: ws, under: ws.NetConn(), conn: conn.(*eagerConn), courier: &couriers[s.env.Random()%uint64(len(couriers))]}
+	c := &socket{ws: ws, conn: conn.(*eagerConn), courier: &couriers[s.env.Random()%uint64(len(couriers))]}
 	c.conn.takeOver()
 	l := s.AcceptLaptop(c).(*laptop)
 	c.conn.raw.serve(func() { c.read(l) })
@@ -46,13 +46,11 @@ func (s *Server) ServeSync(w http.ResponseWriter, r *http.Request) {
 // A socket is a laptop's Conn.
 type socket struct {
 	ws      *websocket.Conn
-	under   io.Writer // what ws writes to
 	conn    *eagerConn
 	courier *courier
 
-	mu    sync.Mutex
-	out   []byte        // frames that wait for the courier
-	short [2 + 125]byte // a message whose length fits its two-byte header; out begins in here
+	mu  sync.Mutex
+	out []byte // frames that wait for the courier
 }
 
 // A courier writes to the sockets that have something to say, in rounds. A write costs far more than a frame, so a
@@ -108,7 +106,6 @@ func (c *socket) Send(msg []byte) {
 		return
 	}
 	if len(c.out) == 0 {
-		c.out = c.short[2:2]
 		c.courier.call(c)
 	}
 	c.out = append(c.out, msg...)
@@ -117,15 +114,11 @@ func (c *socket) Send(msg []byte) {
 func (c *socket) flush() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if n := len(c.out); n == 0 || n > len(c.short)-2 {
-		c.write(c.out)
-	} else { // the usual case, for which the library's locks and buffers are a tenth of the cost
-		c.short[0], c.short[1] = 0x80|websocket.BinaryMessage, byte(n)
-		if _, err := c.under.Write(c.short[:2+n]); err != nil {
-			c.conn.finish()
-		}
+	c.write(c.out)
+	c.out = c.out[:0]
+	if cap(c.out) > 256 {
+		c.out = nil
 	}
-	c.out = nil
 }
 
 func (c *socket) write(msg []byte) {
