@@ -44,6 +44,7 @@ histories:
 
 sim:
 	GOGC=400 go test ./internal/sim -v -timeout 0 -seeds 100000
+	GOGC=400 go test ./internal/sim -v -timeout 0 -seeds 10000 -dense -run 'TestSeeds$$'
 
 sizes: build
 	bench/sizes.sh

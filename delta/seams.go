@@ -120,7 +120,6 @@ func Filled(mine, theirs, patch Delta, inMine, inTheirs Seams) (ranges [][2]int)
 
 // A layer is some of a text's words, with what follows each.
 type layer struct {
-	Seam
 	text []rune
 	from []int           // where each character is in the whole, or -1
 	free map[string]bool // its words that had no match
@@ -134,14 +133,18 @@ func layers(text []rune, free []bool, seams Seams, from, to int) (all []*layer) 
 	var l *layer
 	eachWord(text[from:to], func(i, j int) {
 		i, j = from+i, from+j
-		if s := seams.at(i); l == nil || text[i] != ' ' {
+		s := seams.at(i)
+		if l == nil || text[i] != ' ' {
 			if index[s.Layer] == nil {
 				if len(all) < maxLayers {
-					all = append(all, &layer{Seam: s, free: map[string]bool{}})
+					all = append(all, &layer{free: map[string]bool{}})
 				}
 				index[s.Layer] = all[len(all)-1]
 			}
 			l = index[s.Layer]
+		}
+		if s.Alone {
+			return
 		}
 		if last := len(l.text) - 1; last >= 0 && inWord(l.text[last]) && inWord(text[i]) {
 			l.text, l.from = append(l.text, ' '), append(l.from, -1)
@@ -162,7 +165,7 @@ func (l *layer) meets(other *layer) bool {
 	}
 	for w := range l.free {
 		if other.free[w] {
-			return !l.Alone && !other.Alone
+			return true
 		}
 	}
 	return false

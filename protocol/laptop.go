@@ -411,7 +411,8 @@ func (l *Laptop) Push(n int) [][]byte {
 		flying += f.bytes
 	}
 	end := l.sent + min(n, len(l.outbox)-l.sent)
-	for l.former == 0 && l.sent < end && flying < pushWindow && l.outbox[l.sent].write <= l.disk.durable {
+	// What was read from the disk may not have been synced by the last run. It is once this run's first write is.
+	for l.former == 0 && l.disk.durable > 0 && l.sent < end && flying < pushWindow && l.outbox[l.sent].write <= l.disk.durable {
 		if !l.greeted {
 			l.hello()
 		}

@@ -197,3 +197,17 @@ func TestACutNamesALaptopWithTwoConnectionsOnce(t *testing.T) {
 		t.Errorf("the cut is granted to members %v, not to ann once", granted)
 	}
 }
+
+func TestALaptopSendsNothingThatAnEarlierRunLeftUnsynced(t *testing.T) {
+	s := newScene(t)
+	s.edit(s.ann)
+	s.ann.Leave() // so it pushes without asking
+	s.ann.save()
+	s.ann = s.open(3, s.ann.disk)
+	if out := s.ann.Poll(); len(out) > 0 {
+		t.Errorf("ann sends %d messages before anything is synced", len(out))
+	}
+	if s.ok(s.sync(s.ann)); !s.ann.Status().Left {
+		t.Errorf("ann ends with %+v", s.ann.Status())
+	}
+}

@@ -58,7 +58,7 @@ func (l *Laptop) salvage(next State, answer Archive, byLog bool, v verdict) (s s
 	s.pasts = append(slices.Clone(l.pasts), now)
 	r.sure = next.Ledger.written()
 	r.sure.include(withProof(s.pasts, next.Ledger))
-	r.seen = reachOf(s.pasts)
+	r.seen, r.seenUntil = reachOf(s.pasts)
 	for _, p := range s.pasts {
 		if p.diverged {
 			r.lostLog(p)
@@ -93,22 +93,23 @@ const (
 // A review replays a laptop's history, sorts its edits by their fate in the next log, and remakes what that lacks.
 type review struct {
 	changes
-	next    State
-	recent  Archive // the next log, as far back as it is known here
-	replica uint64
-	types   text.Types
-	held    reach              // by the next log, or dealt with by now
-	claimed reach              // by the next log, or by the parts
-	sure    reach              // what of that is not a mere claim
-	seen    reach              // by any of the pasts
-	proven  reach              // if set, what is held beyond this is only said to be
-	partial bool               // the pasts may not have all that the salvages in the outboxes were made from
-	doubt   func() *comparison // if set, all that is not in its base is in doubt
-	parts   []remake
-	edits   []text.Edit // of the part that is being made
-	guessed bool        // and whether it goes by comparing texts
-	first   Stretch     // if it is of the laptop's own unsent edits, the first of those that the log lacks
-	err     error
+	next      State
+	recent    Archive // the next log, as far back as it is known here
+	replica   uint64
+	types     text.Types
+	held      reach              // by the next log, or dealt with by now
+	claimed   reach              // by the next log, or by the parts
+	sure      reach              // what of that is not a mere claim
+	seen      reach              // by any of the pasts
+	seenUntil clock              // likewise, in stamps
+	proven    reach              // if set, what is held beyond this is only said to be
+	partial   bool               // the pasts may not have all that the salvages in the outboxes were made from
+	doubt     func() *comparison // if set, all that is not in its base is in doubt
+	parts     []remake
+	edits     []text.Edit // of the part that is being made
+	guessed   bool        // and whether it goes by comparing texts
+	first     Stretch     // if it is of the laptop's own unsent edits, the first of those that the log lacks
+	err       error
 
 	// So many more edits of this writer's belong to a salvage, and share a fate.
 	remade, remaker uint64
@@ -242,17 +243,18 @@ func (r *review) step() {
 // salvage notes that the next edits were themselves made by a salvage.
 func (r *review) salvage(replica, number, edits uint64, lost []Stretch) {
 	r.remade, r.remaker, r.remadeFate = edits, replica, doubtful
+	guessed := slices.ContainsFunc(lost, func(s Stretch) bool { return s.Of == guesses })
 	switch {
 	case r.holds(replica, number): // the log has its start, so its claim says nothing about the rest
 		r.remadeFate = missing
 	case r.held.covers(lost) && !r.partial:
 		r.remadeFate = present
-	case slices.ContainsFunc(lost, func(s Stretch) bool { return s.Of == guesses }):
+	case guessed:
 		// It may have brought back any text at all, whatever else it claims.
 	case !r.held.touches(lost):
 		r.remadeFate = missing
 	}
-	if r.remadeFate != doubtful {
+	if r.remadeFate != doubtful && !guessed {
 		return
 	}
 	// It may have brought back what was deleted before it. With the deletion undone, that would be there twice.

@@ -26,63 +26,77 @@ func (r *review) seams() (mine, theirs delta.Seams) {
 	if r.doc.Len() != r.before.Len() {
 		a = nil // the replay went wrong
 	}
-	mine, theirs = readSeams(a, b, r.held), readSeams(b, a, r.seen)
-	// If this laptop holds no copies, and every salvage was from its own branch, what was typed here since is new to it.
+	mine, copiedHere := readSeams(a, b, r.held, r.before.Len())
+	theirs, copiedThere := readSeams(b, a, r.seen, r.next.Doc.Len())
 	otherBranch := func(s Stretch) bool { return s.Of != guesses && s.Proof == 0 && r.seen[s.Of] < s.Last }
-	if !slices.ContainsFunc(mine, func(s delta.Seam) bool { return s.Layer != 0 }) && !slices.ContainsFunc(r.next.Ledger.restored, otherBranch) {
-		theirs = append(theirs, make(delta.Seams, r.next.Doc.Len()-len(theirs))...)
-		for i := range theirs {
-			theirs[i].Alone = theirs[i].Alone || theirs[i].Layer == 0
-		}
+	if slices.Contains(copiedHere, true) || slices.ContainsFunc(r.next.Ledger.restored, otherBranch) {
+		return mine, theirs
+	}
+	// Every salvage was from this laptop's own branch. So typed text is in the right order, unless both logs got it.
+	i := 0
+	for s := range r.next.Doc.Stamps() {
+		theirs[i].Alone = theirs[i].Alone || !copiedThere[i] && !r.seenUntil.has(s)
+		i++
 	}
 	return mine, theirs
 }
 
-func reachOf(pasts []*past) reach {
-	r := reach{}
+func reachOf(pasts []*past) (reach, clock) {
+	r, c := reach{}, clock{}
 	for _, p := range pasts {
 		for of, last := range p.logged.Ledger.reach() {
 			r.extend(of, last)
 		}
 		r.include(p.unsent())
+		for _, m := range p.logged.Ledger.Members {
+			for _, w := range m.writers {
+				if later(m.Last, c[w.replica]) {
+					c[w.replica] = m.Last
+				}
+			}
+		}
 	}
-	return r
+	return r, c
 }
 
-// readSeams leaves out the notes that the other text has too, since both then have the same salvage's order.
-func readSeams(notes, other delta.Delta, otherHas reach) (seams delta.Seams) {
+// readSeams reads the notes on a text of n characters. It also says which are copies that the other text lacks. A gap
+// that both have is not loose, since both then have the same salvage's order.
+func readSeams(notes, other delta.Delta, otherHas reach, n int) (seams delta.Seams, copied []bool) {
 	shared := map[string]bool{}
 	for _, o := range other {
 		for _, a := range o.Attributes {
 			shared[a.Name] = true
 		}
 	}
-	start := 0
+	seams, copied = make(delta.Seams, n), make([]bool, n)
+	at, start := 0, 0
 	for _, o := range notes {
 		var s delta.Seam
-		known := false // the other text may have this too
+		var own, known bool // known: the other text may have this too
 		for _, a := range o.Attributes {
 			switch {
-			case shared[a.Name]:
 			case strings.HasPrefix(a.Name, noteLayer):
 				var id string
 				var writer, item uint64
 				_, _ = fmt.Sscanf(a.Name, "%s %x %x", &id, &writer, &item) // most name no writer
 				s.Layer += xxhash.Sum64String(id)
-				known = known || otherHas[writer] >= item
+				own, known = own || !shared[a.Name], known || otherHas[writer] >= item
+			case shared[a.Name]:
 			case strings.HasPrefix(a.Name, noteStart):
-				start = len(seams) + o.Retain
+				start = at + o.Retain
 			default:
 				s.Loose = true
 			}
 		}
 		s.Alone = s.Layer != 0 && !known
-		seams = append(seams, slices.Repeat([]delta.Seam{s}, o.Retain)...)
+		for end := at + o.Retain; at < end; at++ {
+			seams[at], copied[at] = s, own
+		}
 	}
 	for i := range start {
 		seams[i].Loose = true
 	}
-	return seams
+	return seams, copied
 }
 
 // write applies a patch, whose insertions carry their layers, to the next text, and notes where it has put them.

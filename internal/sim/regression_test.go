@@ -20,10 +20,11 @@ var onceFailed = []uint64{
 	37378, 48790, 49667, 54071, 54622, 76270, 78850, // a word beside a long paste is doubled
 	25211,                      // a restart during a contested salvage
 	54215, 73654, 91546, 39538, // two salvages put words in different orders
-	31487, // an overtaken salvage forgets its base
-	61354, // a salvage that compared texts is taken to hold only what it claims
-	44036, // a clone cannot check the claim of a twin that has typed more
-	35901, // a laptop hears that it has left while its ask is on the way
+	31487,               // an overtaken salvage forgets its base
+	61354,               // a salvage that compared texts is taken to hold only what it claims
+	44036,               // a clone cannot check the claim of a twin that has typed more
+	35901,               // a laptop hears that it has left while its ask is on the way
+	41446, 56374, 99970, // a cut or a restore hides a salvage that chose another order
 	90912, // it finds its Leave in the answer to a later ask
 }
 
@@ -34,6 +35,11 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	for _, seed := range onceFailed {
 		if r := Run(seed, Options{}); r.Err != nil {
 			t.Errorf("seed %d: %v", seed, r.Err)
+		}
+	}
+	for _, seed := range []uint64{161, 381, 703, 3640, 4904, 10171, 17863} { // each had a word twice
+		if r := Run(seed, Options{Dense: true}); r.Err != nil {
+			t.Errorf("dense seed %d: %v", seed, r.Err)
 		}
 	}
 }
