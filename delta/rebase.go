@@ -148,12 +148,13 @@ func Restore(base, mine, theirs Delta, origins Origins) Delta {
 	there := stillThere(m.text, t.text, had)
 	first := without(t.text, findDeleted(m.text, t.text, had, origins.Seen))
 	first = Compose(first, rebase(base, changes.Delta(), Compose(theirs, first), false))
-	return Compose(first, addMissing(m, flatten(Compose(theirs, first)), old, had, there, origins.Mine, origins.Theirs.After(first)))
+	origins.Theirs = origins.Theirs.After(first)
+	return Compose(first, addMissing(m, flatten(Compose(theirs, first)), old, had, there, origins))
 }
 
 // addMissing returns a patch to t that adds the text of m which it neither has nor had, and the formats of what is not
 // old. Text next to a word that t has in another order goes to that word, so that m's sentences stay whole.
-func addMissing(m, t flat, old, had, there []bool, inM, inT Seams) Delta {
+func addMissing(m, t flat, old, had, there []bool, origins Origins) Delta {
 	type piece struct {
 		from, to, at int
 		strays       bool // it leaves the order of m, and so is a layer of its own
@@ -161,7 +162,7 @@ func addMissing(m, t flat, old, had, there []bool, inM, inT Seams) Delta {
 	var pieces []piece
 	known := withOwnSpaces(m.text, t.text, withOverlaps(m.text, t.text, trusted(m.text, t.text, matchWords(m.text, t.text))))
 	doubtMispaired(m.text, t.text, known, old, had, there)
-	elsewhere := crossed(m.text, t.text, known, inM, inT)
+	elsewhere, inM := crossed(m.text, t.text, known, origins), origins.Mine
 	lacks := func(i int) bool { return !had[i] && elsewhere[i] < 0 }
 	around(gap{0, len(m.text), 0, len(t.text)}, known, func(g gap, _ match) {
 		for i, j := g.a0, g.a0; i < g.a1; i = j {

@@ -133,8 +133,7 @@ func layers(text []rune, free []bool, seams Seams, from, to int) (all []*layer) 
 	var l *layer
 	eachWord(text[from:to], func(i, j int) {
 		i, j = from+i, from+j
-		s := seams.at(i)
-		if l == nil || text[i] != ' ' {
+		if s := seams.at(i); l == nil || text[i] != ' ' {
 			if index[s.Layer] == nil {
 				if len(all) < maxLayers {
 					all = append(all, &layer{free: map[string]bool{}})
@@ -142,9 +141,6 @@ func layers(text []rune, free []bool, seams Seams, from, to int) (all []*layer) 
 				index[s.Layer] = all[len(all)-1]
 			}
 			l = index[s.Layer]
-		}
-		if s.Alone {
-			return
 		}
 		if last := len(l.text) - 1; last >= 0 && inWord(l.text[last]) && inWord(text[i]) {
 			l.text, l.from = append(l.text, ' '), append(l.from, -1)
@@ -173,7 +169,8 @@ func (l *layer) meets(other *layer) bool {
 
 // crossed returns where in b the words of a are that the matches miss because a salvage has changed their order, and -1
 // for all other characters. Within each loose gap it compares every layer of one text with every layer of the other.
-func crossed(a, b []rune, ms []match, inA, inB Seams) []int {
+func crossed(a, b []rune, ms []match, o Origins) []int {
+	inA, inB := o.Mine, o.Theirs
 	found := slices.Repeat([]int{-1}, len(a))
 	freeA, freeB := make([]bool, len(a)), make([]bool, len(b))
 	markGaps(freeA, freeB, ms)
@@ -194,6 +191,7 @@ func crossed(a, b []rune, ms []match, inA, inB Seams) []int {
 				case a[from] == ' ':
 					takes = from > 0 && to > 0 && found[from-1] == to-1
 				case isLetter(a[from]):
+					takes = takes && (!inA.at(from).Alone && !inB.at(to).Alone || from < len(o.Delivered) && o.Delivered[from])
 					takes = takes && sure && !splitsWord(a, from) && !splitsWord(b, to) && !splitsWord(a, from+n) && !splitsWord(b, to+n)
 					words = words || takes
 				default:

@@ -234,7 +234,7 @@ func (r *review) step() {
 		}
 		r.guessed = r.guessed || len(guess) > 0
 		redo := delta.Invert(r.undo[missing], inMine.Layered(r.before))
-		r.write(onto, delta.Compose(guess, delta.Rebase(sure, redo, delta.Compose(onto, guess))), inMine, inTheirs)
+		r.write(onto, delta.Compose(apart(guess), delta.Rebase(sure, redo, delta.Compose(onto, guess))), inMine, inTheirs)
 	}
 	r.doubt = nil
 	clear(r.undo[:])

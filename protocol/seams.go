@@ -99,6 +99,17 @@ func readSeams(notes, other delta.Delta, otherHas reach, n int) (seams delta.Sea
 	return seams, copied
 }
 
+// apart gives what a patch inserts layers of its own, since another patch may not keep its order with that.
+func apart(patch delta.Delta) delta.Delta {
+	patch = slices.Clone(patch)
+	for i, o := range patch {
+		if o.Insert != "" {
+			patch[i].Attributes = o.Attributes.Apply(delta.Attributes{{Type: delta.LayerType, Value: "-" + o.Attributes.Get(delta.LayerType, "")}})
+		}
+	}
+	return patch
+}
+
 // write applies a patch, whose insertions carry their layers, to the next text, and notes where it has put them.
 func (r *review) write(onto, layered delta.Delta, mine, theirs delta.Seams) {
 	var plain, copies delta.Builder

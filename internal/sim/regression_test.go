@@ -24,6 +24,7 @@ var onceFailed = []uint64{
 	61354,               // a salvage that compared texts is taken to hold only what it claims
 	44036,               // a clone cannot check the claim of a twin that has typed more
 	35901,               // a laptop hears that it has left while its ask is on the way
+	9930,                // a leaving laptop sends what its last run had not synced
 	41446, 56374, 99970, // a cut or a restore hides a salvage that chose another order
 	90912, // it finds its Leave in the answer to a later ask
 }
@@ -37,7 +38,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 			t.Errorf("seed %d: %v", seed, r.Err)
 		}
 	}
-	for _, seed := range []uint64{161, 381, 703, 3640, 4904, 10171, 17863} { // each had a word twice
+	for _, seed := range []uint64{161, 381, 703, 3640, 4904, 10171, 17863, 42152, 48723, 54420, 59691} { // each had a word twice
 		if r := Run(seed, Options{Dense: true}); r.Err != nil {
 			t.Errorf("dense seed %d: %v", seed, r.Err)
 		}
