@@ -16,9 +16,6 @@ import (
 // undoGroup is the longest pause within one step of Undo.
 const undoGroup = time.Second
 
-// longText is the length at which a cut takes about a millisecond.
-const longText = 100_000
-
 // A Manuscript is one formatted text on a laptop. Positions and lengths count Unicode code points.
 type Manuscript struct {
 	laptop *Laptop
@@ -305,16 +302,19 @@ func (m *Manuscript) changed() {
 	}
 }
 
-// cutters are the turns at cutting a long manuscript. Co-editors all get a cut in the same instant, so if hundreds are
-// in one process they would take every core from the keystrokes of the rest.
-var cutters = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4))
+// cutters are the turns at the work of a cut. Nothing waits for that, so it leaves most cores to keystrokes.
+var cutters = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
 
 func (m *Manuscript) cutting(work func()) {
-	if m.core.Doc().Len() > longText {
-		cutters <- struct{}{}
-		defer func() { <-cutters }()
-	}
-	work()
+	go func() {
+		select {
+		case cutters <- struct{}{}:
+			work()
+			<-cutters
+			m.laptop.do(func() { m.laptop.replica.Touch(m.name) })
+		case <-m.laptop.ctx.Done():
+		}
+	}()
 }
 
 // written takes the outcome of a write. Outcomes may arrive out of order.

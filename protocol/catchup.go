@@ -72,11 +72,7 @@ func (l *Laptop) isMine(member int) bool {
 // apply folds the log's next entry into the laptop's own state.
 func (l *Laptop) apply(e *Entry) error {
 	mine := e.Kind <= Salvage && l.isMine(e.Member)
-	apply := l.state.apply
-	if e.Kind == Cut && l.options.Cutting != nil {
-		apply = l.cut
-	}
-	if err := apply(e); err != nil {
+	if err := l.fold(e); err != nil {
 		return err
 	}
 	l.record(e)
@@ -87,11 +83,6 @@ func (l *Laptop) apply(e *Entry) error {
 		l.confirm()
 	}
 	return nil
-}
-
-func (l *Laptop) cut(e *Entry) (err error) {
-	l.options.Cutting(func() { err = l.state.apply(e) })
-	return err
 }
 
 func (l *Laptop) record(e *Entry) {
@@ -170,6 +161,9 @@ func (l *Laptop) catchUp(a Archive, byLog bool) (err error) {
 
 // replace builds the new state aside, and then swaps it in.
 func (l *Laptop) replace(next State, a Archive, byLog bool, v verdict) error {
+	if err := l.finishCut(); err != nil {
+		return err
+	}
 	old := l.state.Ledger
 	if byLog {
 		next = State{old.Clone(), l.state.Doc.Logged()}

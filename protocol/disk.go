@@ -75,13 +75,18 @@ func (d *disk) all() Archive {
 
 // Untidy reports whether Tidy would free disk space, or erase deleted text.
 func (l *Laptop) Untidy() bool {
+	if l.reload {
+		return false // a snapshot would hide that the text may be wrong
+	}
 	return l.state.Ledger.Newest().Index > l.disk.archive.Base || l.disk.grown > 64<<10+2*l.disk.size ||
 		l.disk.pasts && l.pasts == nil
 }
 
 // Tidy makes the next write a fresh snapshot that replaces the local log. The host chooses a quiet moment.
 func (l *Laptop) Tidy() {
-	l.disk.rebase(Archive{Base: l.state.Ledger.Index, Snapshot: l.state.Snapshot()})
+	if l.fail(l.finishCut()) == nil && !l.reload {
+		l.disk.rebase(Archive{Base: l.state.Ledger.Index, Snapshot: l.state.Snapshot()})
+	}
 }
 
 // Rewrite makes the next write replace everything. The host calls it after a write has failed.
@@ -228,7 +233,7 @@ func (l *Laptop) load(writes [][]byte) (err error) {
 		}
 	}
 	d.flushed, d.offset, d.replace = d.rows.Last, len(d.rows.Data), false
-	if l.state, err = d.all().At(d.rows.Last); err != nil {
+	if err = l.restore(d.all()); err != nil {
 		return err
 	}
 

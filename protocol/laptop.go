@@ -18,7 +18,8 @@ type Options struct {
 	ReadOnly bool          // take no pin; ignored while one is already held
 	Types    text.Types
 
-	// Cutting, if set, must call work, which takes a cut. A host of many laptops can make them take turns.
+	// Cutting, if set, is given the work of each cut, so that edits need not wait for it. The host runs it when it likes,
+	// on any goroutine and without its lock, and then calls FinishCut, or Touch on a Replica.
 	Cutting func(work func())
 
 	OnNotice   func(Notice)
@@ -107,6 +108,7 @@ type Laptop struct {
 	replica uint64
 	holds   uint32 // the cut that it writes under: the text's newest, or NoCut
 	made    uint64 // actions
+	cutting *cutting
 
 	// The outbox is the stream beyond the ledger's count. saved <= sent <= len(outbox).
 	outbox      []item

@@ -416,6 +416,7 @@ func (r *Replica) tendLink(now time.Duration) {
 
 func (r *Replica) tend(d *open, now time.Duration) {
 	d.touched = false
+	d.FinishCut()
 	if r.link == up {
 		r.converse(d, now)
 	}
@@ -425,6 +426,7 @@ func (r *Replica) tend(d *open, now time.Duration) {
 		d.tidy = 0
 	case d.tidy == 0:
 		d.tidy = now + r.jitter(min(tidyWithin+time.Duration(d.disk.size)*tidyPerByte, mostTidy))
+	case d.cutting != nil: // the host will touch it
 	case now >= d.tidy || d.disk.grown > 1<<20+4*d.disk.size:
 		d.Tidy()
 		d.tidy = 0

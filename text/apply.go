@@ -40,6 +40,9 @@ func (d *Doc) Apply(e Edit) error {
 	if echo != nil {
 		d.outbox.remove(echo)
 	}
+	if d.cutting != nil {
+		d.cutting.note(e)
+	}
 	return err
 }
 
@@ -317,6 +320,7 @@ func (d *Doc) mark(e *Edit, logged, echo bool) error {
 		return after
 	}
 	for s := from; s.leaf != nil && (e.Through || s.run().id != last); s = next(s) {
+		s.leaf.own()
 		r := s.run()
 		old := r.on
 		if r.on = b.paint(old); r.visible() && !echo {

@@ -34,12 +34,16 @@ func (t *attrTable) add(a attr) uint32 {
 	return uint32(len(t.attrs) - 1)
 }
 
+func (t *attrTable) indexAttrs() {
+	t.ids, t.kinds = make(map[attr]uint32, len(t.attrs)), map[string]string{}
+	for id, a := range t.attrs {
+		t.ids[attr{t.key(uint32(id)), a.Value}], t.kinds[a.Type] = uint32(id), a.Type
+	}
+}
+
 func (t *attrTable) intern(a attr) uint32 {
 	if t.ids == nil {
-		t.ids, t.kinds = make(map[attr]uint32, len(t.attrs)), map[string]string{}
-		for id, a := range t.attrs {
-			t.ids[attr{t.key(uint32(id)), a.Value}], t.kinds[a.Type] = uint32(id), a.Type
-		}
+		t.indexAttrs()
 	}
 	id, ok := t.ids[a]
 	if !ok {

@@ -1,7 +1,6 @@
 package text
 
 import (
-	"fmt"
 	"math"
 	"slices"
 
@@ -40,35 +39,6 @@ func (p pins) blur(s Stamp) Stamp {
 	return s
 }
 
-// Compact takes the next cut and returns its digest. Edits can afterwards be applied under the new cut and under keep,
-// an ascending subset of Pins; all that no such edit could tell is discarded. The document reads the same as before.
-//
-// The result depends only on the log: unsent edits are taken off, and then laid over again. If keep leaves out the
-// cut of one, Compact changes nothing and returns ErrReleased.
-func (d *Doc) Compact(keep []uint32) (Digest, error) {
-	for i, cut := range keep {
-		if cut > d.cut || !d.pins.has(cut) || i > 0 && cut <= keep[i-1] {
-			return Digest{}, fmt.Errorf("cannot keep cut %d: it is out of order or not held", cut)
-		}
-	}
-	for e := range d.outbox.all() {
-		if !pins(keep).has(e.Stamp.Cut) {
-			return Digest{}, fmt.Errorf("%w: %v is still unsent", ErrReleased, e.Stamp)
-		}
-	}
-	if d.cut >= maxCut {
-		return Digest{}, fmt.Errorf("cut %d is the last", d.cut)
-	}
-	next := Doc{state: d.compacted(append(slices.Clone(keep), d.cut+1))}
-	next.digest = next.hash()
-	next.sweep()
-	for e := range d.outbox.all() {
-		_ = next.overlay(e) // cannot fail, for its pin has kept all that it names
-	}
-	d.become(&next, (*Cursor).Pos)
-	return d.digest, nil
-}
-
 // A compactor copies what a cut keeps. The simple rule is "drop what was deleted and forget who typed the rest", and
 // each exception is for a laptop that still writes under an older pin P. Below, capitals are that laptop's late edits
 // and brackets mark tombstones.
@@ -100,7 +70,8 @@ type compactor struct {
 	*builder
 }
 
-func (s *state) compacted(p pins) state {
+// compacted returns the logged state after the next cut, with its digest.
+func (s *state) compacted(p pins) *Doc {
 	c := compactor{pins: p, flaw: flaw.Active()}
 	if c.flaw == flaw.ForgetAPin && len(p) > 2 {
 		c.pins = slices.Delete(slices.Clone(p), 1, 2)
@@ -133,8 +104,9 @@ func (s *state) compacted(p pins) state {
 	if passed != nil && c.pins.within(0, low-1) {
 		c.keepRoot(passed)
 	}
-	next := newState(history{cut: s.cut + 1, pins: p}, c.builder, c.colours.to)
-	next.sweptAttrs = s.sweptAttrs
+	next := &Doc{state: newState(history{cut: s.cut + 1, pins: p}, c.builder, c.colours.to)}
+	next.digest, next.sweptAttrs = next.hash(), s.sweptAttrs
+	next.sweep()
 	return next
 }
 

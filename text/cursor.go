@@ -163,7 +163,7 @@ func (d *Doc) changesTo(next *Doc) delta.Delta {
 	}
 	pos := 0
 	for s, n := range d.shown(0, d.Len()) {
-		x, first := next.lookup(d.name(s), d.cut)
+		x, first := next.lookup(d.name(s), n, d.cut)
 		for seg := range x.within(first, n) {
 			old := spot{s.leaf, s.i, seg.first - first}
 			for to, k := range next.pieces(seg) {

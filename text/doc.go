@@ -7,7 +7,7 @@
 //     unsent until the log has them.
 //   - [Doc.Apply] takes the log's edits, the replica's own included.
 //   - [Doc.Compact] takes the log's cuts. A cut renumbers the text and discards what is dead, except for what a
-//     replica that still writes under an older cut, a pin, could tell.
+//     replica that still writes under an older cut, a pin, could tell. [Doc.StartCut] does the same in the background.
 //   - [Doc.Snapshot] and [Load] save and restore the logged state, and [Doc.Overlay] puts unsent edits back on it.
 //
 // Package protocol keeps the log and the pins. Package replay is the specification of what a log reads as.
@@ -39,6 +39,8 @@ type state struct {
 	names
 	outbox outbox
 	tick   uint32 // the highest under the current cut, unsent edits included
+
+	cutting *Cut // the newest cut, until it is finished
 
 	showing                []int // by attr, if it has a name: how many visible characters it wins on; built when needed
 	sweptNodes, sweptAttrs int   // the palette's size when it last held nothing unused
@@ -73,7 +75,12 @@ func (d *Doc) Cut() uint32 { return d.cut }
 func (d *Doc) Pins() []uint32 { return slices.Clone(d.pins) }
 
 // Digest returns the digest of the newest cut. That of cut 0 is all zeros.
-func (d *Doc) Digest() Digest { return d.digest }
+func (d *Doc) Digest() Digest {
+	if d.cutting != nil {
+		return d.cutting.result().digest
+	}
+	return d.digest
+}
 
 // Clock returns the highest tick that the log holds under the current cut.
 func (d *Doc) Clock() uint32 { return d.clock }
@@ -90,6 +97,12 @@ func (d *Doc) Watch(f func(patch delta.Delta)) { d.watch = f }
 
 // Clone returns an independent copy, with the unsent edits but without the watcher or cursors.
 func (d *Doc) Clone() *Doc {
+	if d.cutting != nil {
+		c := d.Logged()
+		c.tick = d.tick
+		d.layOver(c)
+		return c
+	}
 	b := newBuilder(d.countRuns(), slices.Clip(d.text))
 	for r := range d.all() {
 		b.add(r)
@@ -102,6 +115,9 @@ func (d *Doc) Clone() *Doc {
 
 // Logged returns an independent copy without the unsent edits.
 func (d *Doc) Logged() *Doc {
+	if d.cutting != nil {
+		return d.cutting.result().Clone()
+	}
 	c := d.recolour(d.share().attrTable, func(w write) (write, bool) { return w, !w.unsent })
 	b := newBuilder(d.countRuns(), slices.Clip(d.text))
 	for old := range d.all() {
@@ -119,6 +135,9 @@ func (d *Doc) Logged() *Doc {
 
 // logged returns the state without unsent edits, for reading only.
 func (d *Doc) logged() *state {
+	if d.cutting != nil {
+		return &d.cutting.result().state
+	}
 	if d.outbox.waiting == 0 {
 		return &d.state
 	}

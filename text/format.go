@@ -340,6 +340,9 @@ func (s *state) sweep() {
 		w.attr = moved[w.attr] - 1
 		return w, true
 	})
+	for _, leaf := range s.leaves {
+		leaf.own()
+	}
 	for r := range s.all() {
 		r.on, r.gap = c.format(r.on), c.format(r.gap)
 	}

@@ -143,8 +143,11 @@ func indexOf(writers map[uint64]*index, replica uint64) *index {
 	return x
 }
 
-// lookup returns the index that a name issued under a cut is found in, and what to look for there.
-func (s *state) lookup(name Name, cut uint32) (x index, first uint32) {
+// lookup returns an index that has n names issued under a cut, from the given one on, and what to look for there.
+func (s *state) lookup(name Name, n, cut uint32) (x index, first uint32) {
+	if name.Number != 0 && s.cutting != nil && cut == s.cut {
+		return s.cutting.numbering(name.Number, n), name.Number
+	}
 	if name.Number != 0 {
 		return s.numbering(cut), name.Number
 	}
@@ -178,7 +181,7 @@ func (s *state) resolve(name Name, cut uint32, logged bool) (spot, error) {
 	if name == (Name{}) {
 		return spot{leaf: s.leaves[0]}, nil
 	}
-	x, first := s.lookup(name, cut)
+	x, first := s.lookup(name, 1, cut)
 	for seg := range x.within(first, 1) {
 		if at := s.find(seg.id); name.Number != 0 || at.run().mayStamp(cut, logged) {
 			return at, nil
@@ -189,7 +192,7 @@ func (s *state) resolve(name Name, cut uint32, logged bool) (spot, error) {
 
 // resolveSpan appends the records of a span to segs.
 func (s *state) resolveSpan(segs []segment, span Span, cut uint32, logged bool) ([]segment, error) {
-	x, first := s.lookup(span.From, cut)
+	x, first := s.lookup(span.From, span.Len, cut)
 	found := uint32(0)
 	for seg := range x.within(first, span.Len) {
 		segs, found = append(segs, seg), found+seg.n
@@ -216,6 +219,9 @@ func (s *state) name(at spot) Name {
 	}
 	if !r.numberedIn(s.cut) {
 		return Name{Stamp: r.stampAt(at.off)}
+	}
+	if s.cutting != nil {
+		return Name{Number: s.cutting.number(at)}
 	}
 	x := s.numbering(s.cut)
 	seg := x[sort.Search(len(x), func(i int) bool { return x[i].id+x[i].n > id })]

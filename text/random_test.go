@@ -32,7 +32,9 @@ type randomHistory struct {
 	away                    map[*laptop]int
 }
 
-func playRandom(seed int) (err error) {
+func playRandom(seed int) error { return playRandomly(seed, false) }
+
+func playRandomly(seed int, slow bool) (err error) {
 	defer func() {
 		if r := recover(); r != nil {
 			if err, _ = r.(failure); err == (failure{}) {
@@ -46,6 +48,7 @@ func playRandom(seed int) (err error) {
 	if seed%50 == 49 { // a deeper tree, with long runs
 		h.length, h.burst, steps, cutEvery = 4000, 5, 1500, 200
 	}
+	h.slow = slow
 	h.join()
 	h.join()
 	for step := range steps {
@@ -191,9 +194,12 @@ func (h *randomHistory) inspect(l *laptop) {
 	require(ok && pos == at, "the anchor of %d leads to %d", at, pos)
 }
 
-func TestRandomHistoriesReadAsTheReplayDoes(t *testing.T) {
+func TestRandomHistoriesReadAsTheReplayDoes(t *testing.T) { tryHistories(t, *histories, false) }
+
+func TestRandomHistoriesWithUnfinishedCuts(t *testing.T) { tryHistories(t, *histories/2, true) }
+
+func tryHistories(t *testing.T, n int, slow bool) {
 	const shards = 8
-	n := *histories
 	if testing.Short() {
 		n = 16
 	}
@@ -201,7 +207,7 @@ func TestRandomHistoriesReadAsTheReplayDoes(t *testing.T) {
 		t.Run(fmt.Sprint(shard), func(t *testing.T) {
 			t.Parallel()
 			for seed := *firstSeed + shard; seed < *firstSeed+n; seed += shards {
-				if err := playRandom(seed); err != nil {
+				if err := playRandomly(seed, slow); err != nil {
 					t.Fatalf("seed %d: %v", seed, err)
 				}
 			}

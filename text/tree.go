@@ -29,6 +29,17 @@ type node struct {
 	runs   []run  // a leaf has these instead, and never none
 	next   *node  // the following leaf
 	index  uint32 // in tree.leaves
+
+	// While a cut is unfinished:
+	origin uint32 // the one of Cut.leaves that this leaf comes from
+	shared bool   // it still has the same runs
+}
+
+// own lets a leaf's runs be changed. Every change starts with this, or with split.
+func (n *node) own() {
+	if n.shared {
+		n.runs, n.shared = append(make([]run, 0, len(n.runs)+2), n.runs...), false
+	}
 }
 
 // A sum describes all the records below a node.
@@ -323,6 +334,7 @@ func landing(s spot, stamp Stamp) spot {
 
 // split makes s, which may be just past the end of its run, the start of a run. Call balance when done with the leaf.
 func (t *tree) split(s spot) spot {
+	s.leaf.own()
 	r := s.run()
 	if s.off == 0 {
 		return s
@@ -411,6 +423,7 @@ func (t *tree) balance(n *node) {
 	}
 	half := len(n.runs) / 2
 	right := &node{runs: append(make([]run, 0, 2*fill), n.runs[half:]...), next: n.next, index: uint32(len(t.leaves))}
+	right.origin = n.origin
 	n.runs, n.next, t.leaves = n.runs[:half], right, append(t.leaves, right)
 	for i := range right.runs {
 		if r := &right.runs[i]; r.id >= t.base {

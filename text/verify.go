@@ -71,7 +71,7 @@ func (d *Doc) verifyRun(s spot) error {
 		return errors.New("it is unsent, but no edit is")
 	}
 	if r.stamp.Tick != 0 {
-		x, first := d.lookup(Name{Stamp: r.stamp}, d.cut)
+		x, first := d.lookup(Name{Stamp: r.stamp}, r.n, d.cut)
 		id := r.id
 		for seg := range x.within(first, r.n) {
 			if seg.id == id {

@@ -21,6 +21,7 @@ type world struct {
 	log     []entry
 	laptops []*laptop
 	attacks uint64
+	slow    bool // laptops leave the work of cuts for later
 }
 
 // An entry is an edit, or else a cut.
@@ -42,6 +43,7 @@ type laptop struct {
 	pushed int         // of those, how many the log holds
 	seen   int         // how much of the log it has
 	mirror delta.Delta // the sum of the patches that it was told of
+	digest text.Digest // of the last cut that it has started
 }
 
 const all = math.MaxInt
@@ -160,7 +162,10 @@ func (l *laptop) pull(n int) {
 	}
 	for ; l.seen < len(w.log) && (n > 0 || l.Cut() < w.doc.Cut()); l.seen, n = l.seen+1, n-1 {
 		e := w.log[l.seen]
-		if e.by == "" {
+		if e.by == "" && w.slow {
+			l.startCut(e)
+			continue
+		} else if e.by == "" {
 			digest, err := l.Compact(e.pins)
 			must(err)
 			require(digest == e.digest, "the digests of cut %d differ", l.Cut())
@@ -170,7 +175,25 @@ func (l *laptop) pull(n int) {
 			err := l.Apply(e.edit)
 			require((err == nil) == e.valid, "replicas disagree about %+v: %v", e.edit, err)
 		}
+		if w.slow && l.seen%(7+int(l.digest[1])) == 0 {
+			l.finishCut()
+		}
 	}
+}
+
+// startCut has the work of every other cut done on another goroutine, and that of the rest when it is needed.
+func (l *laptop) startCut(e entry) {
+	l.finishCut()
+	cut, err := l.StartCut(e.pins)
+	must(err)
+	if l.digest = e.digest; e.digest[2]%2 == 0 {
+		go cut.Work()
+	}
+}
+
+func (l *laptop) finishCut() {
+	l.FinishCut()
+	require(l.digest == text.Digest{} || l.digest == l.Digest(), "the digests of cut %d differ", l.Cut())
 }
 
 func (l *laptop) restart() { l.reopen(l.Doc) }
@@ -181,6 +204,7 @@ func (l *laptop) reopen(from *text.Doc) {
 		must(next.Overlay(e))
 	}
 	l.Replace(next)
+	l.digest = text.Digest{}
 }
 
 // unsent returns the edits whose echo the laptop has not had.

@@ -77,12 +77,27 @@ func (l *laptop) start() {
 
 func (c *book) open() {
 	l := c.laptop
-	core, err := l.replica.Open(c.history.name, c.stored(), protocol.Options{Name: l.name, ReadOnly: l.reader, OnNotice: c.notice})
+	core, err := l.replica.Open(c.history.name, c.stored(), protocol.Options{
+		Name: l.name, ReadOnly: l.reader, OnNotice: c.notice, Cutting: c.cutting,
+	})
 	if err != nil {
 		l.w.fail("%v cannot be opened: %v", c, err)
 	}
 	c.Laptop, c.leaving = core, false
 	c.opened()
+}
+
+// cutting does the work of a cut some time later, and tells the replica later still.
+func (c *book) cutting(work func()) {
+	l, w := c.laptop, c.laptop.w
+	some := func() time.Duration {
+		most := []time.Duration{time.Millisecond, 100 * time.Millisecond, 2 * time.Second}[w.cuts.IntN(3)]
+		return time.Duration(w.cuts.Int64N(int64(most)))
+	}
+	w.after(some(), l.process, func() {
+		work()
+		w.after(some(), l.process, func() { l.replica.Touch(c.history.name); l.poll() })
+	})
 }
 
 func (c *book) String() string { return c.laptop.name + "'s " + c.history.name }

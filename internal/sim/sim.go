@@ -70,6 +70,7 @@ type world struct {
 	Options
 	clock
 	*rand.Rand
+	cuts  *rand.Rand // draws how long laptops take over the work of a cut
 	hash  *xxhash.Digest
 	paths map[string]int
 
@@ -102,7 +103,7 @@ func Run(seed uint64, o Options) Result {
 func newWorld(seed uint64, o Options) *world {
 	w := &world{
 		Options: o, Rand: rand.New(rand.NewPCG(seed, 0x57e7)), hash: xxhash.New(), paths: map[string]int{},
-		disaster: disasterOf(seed),
+		disaster: disasterOf(seed), cuts: rand.New(rand.NewPCG(seed, 0xc07)),
 	}
 	if o.Dense {
 		w.disaster = Restore

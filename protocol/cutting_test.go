@@ -1,0 +1,68 @@
+package protocol
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/text"
+)
+
+// passCut has Ann type past a cut and its Seal, and returns the work that she has left.
+func (s *scene) passCut() (work func()) {
+	s.ann.options.Cutting = func(w func()) { work = w }
+	s.ok(s.service.Cut())
+	s.ok(s.sync(s.ann))
+	s.edit(s.ann)
+	s.ok(s.sync(s.ann))
+	if c := s.ann.cutting; c == nil || c.Ready() || c.seal == nil || !s.ann.Status().Settled {
+		s.Fatal("Ann has waited for the work of the cut")
+	}
+	return work
+}
+
+func TestEditsDoNotWaitForACut(t *testing.T) {
+	s := newScene(t)
+	work := s.passCut()
+	s.ok(s.sync(s.bob))
+	s.ok(s.sync(s.ann))
+	work()
+	if s.ann.FinishCut(); s.ann.cutting != nil || s.ann.reload || !s.ann.Doc().Delta().Equal(s.bob.Doc().Delta()) {
+		t.Error("Ann and Bob disagree after the cut")
+	}
+}
+
+func TestAWrongDigestIsNoticedHoweverTheCutEnds(t *testing.T) {
+	for name, end := range map[string]func(*scene, func()){
+		"its work": func(s *scene, work func()) { work(); s.ann.FinishCut() },
+		"tidying":  func(s *scene, _ func()) { s.ann.Tidy() },
+		"the next": func(s *scene, _ func()) { s.ok(s.service.Cut()); _ = s.sync(s.ann) },
+		"a cut that is missed": func(s *scene, _ func()) {
+			s.ann.link.Close()
+			s.ok(s.service.Cut())
+			s.ann.link = s.service.Connect(true)
+			s.ann.Reset()
+			_ = s.sync(s.ann)
+		},
+		"a restart": func(s *scene, _ func()) {
+			s.ann.save()
+			s.ann.link.Close()
+			if s.ann = s.open(3, s.ann.disk); s.ann == nil {
+				s.Fatal("her disk is taken to be damaged")
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			s.ok(s.ann.Doc().Apply(text.Edit{Stamp: text.Stamp{Tick: 1, Replica: 7}, Kind: text.Insert, Text: "wrong"}))
+			s.ann.Tidy()
+			work := s.passCut()
+			_, err := s.ann.Insert(0, "unsent")
+			s.ok(err)
+			end(s, work)
+			s.ok(s.sync(s.ann))
+			if got := s.ann.Doc().Text(); strings.Contains(got, "wrong") || !strings.Contains(got, "unsent") || !s.ann.Status().Settled {
+				t.Errorf("Ann reads %q", got)
+			}
+		})
+	}
+}

@@ -1,0 +1,78 @@
+package text_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/text"
+)
+
+// crowded returns a full-size text with 10,000 marks, on which 100 writers have made 30,000 keystrokes since its cut.
+func crowded() *text.Doc {
+	d, rnd := text.New(), rand.New(rand.NewPCG(1, 0))
+	log := func(edits []text.Edit, err error) {
+		must(err)
+		for _, e := range edits {
+			must(d.Apply(e))
+		}
+	}
+	log(d.Insert(text.Author{Replica: 1}, 0, strings.Repeat("Let it stand, said the proofreader. ", 16_667)))
+	for i := range 10_000 {
+		a := []delta.Attribute{{Type: "bold", Value: "true"}, {Type: "italic", Value: "true"}, {Type: "comment", Name: fmt.Sprint(i), Value: "true"}}[i%3]
+		log(d.Mark(text.Author{Replica: 1}, rnd.IntN(d.Len()-40), 1+rnd.IntN(40), a))
+	}
+	_, err := d.Compact(nil)
+	must(err)
+	var cursors []*text.Cursor
+	for range 100 {
+		cursors = append(cursors, d.Cursor(rnd.IntN(d.Len()), text.Right))
+	}
+	for range 30_000 {
+		i := rnd.IntN(len(cursors))
+		if by, at := (text.Author{Replica: uint64(2 + i)}), cursors[i].Pos(); rnd.IntN(8) == 0 && at > 0 {
+			log(d.Delete(by, at-1, 1))
+		} else {
+			log(d.Insert(by, at, "x"))
+		}
+	}
+	return d
+}
+
+// BenchmarkCut times each part of a cut, up to the end of the keystroke that follows it.
+func BenchmarkCut(b *testing.B) {
+	from := crowded()
+	var cut *text.Cut
+	var err error
+	compact := func(d *text.Doc) { _, err = d.Compact(d.Pins()) }
+	start := func(d *text.Doc) { cut, err = d.StartCut(d.Pins()) }
+	work := func(*text.Doc) { cut.Work() }
+	keystroke := func(d *text.Doc) { _, err = d.Insert(text.Author{Replica: 1}, d.Len()/2, "x") }
+	for _, c := range []struct {
+		name          string
+		before, timed []func(*text.Doc)
+	}{
+		{"Compact", nil, []func(*text.Doc){compact, keystroke}},
+		{"StartCut", nil, []func(*text.Doc){start, keystroke}},
+		{"Work", []func(*text.Doc){start}, []func(*text.Doc){work}},
+		{"FinishCut", []func(*text.Doc){start, work}, []func(*text.Doc){(*text.Doc).FinishCut, keystroke}},
+		{"Snapshot", []func(*text.Doc){compact}, []func(*text.Doc){func(d *text.Doc) { d.Snapshot() }}},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			b.ReportAllocs()
+			for range b.N {
+				b.StopTimer()
+				d := from.Clone()
+				for i, step := range append(c.before, c.timed...) {
+					if i == len(c.before) {
+						b.StartTimer()
+					}
+					step(d)
+					must(err)
+				}
+			}
+		})
+	}
+}
