@@ -65,6 +65,8 @@ func BenchmarkCut(b *testing.B) {
 			for range b.N {
 				b.StopTimer()
 				d := from.Clone()
+				edits, _ := d.Insert(text.Author{Replica: 1}, 0, "x") // which gives the clone room to type in
+				must(d.Apply(edits[0]))
 				for i, step := range append(c.before, c.timed...) {
 					if i == len(c.before) {
 						b.StartTimer()
