@@ -182,7 +182,8 @@ func (c *Client) Listen(topic string, hear func(data []byte)) (stop func()) {
 func (c *Client) hear() {
 	var from cursor
 	var eager bool
-	heard := map[uint64]uint64{} // each sender's last number, since two nodes may both tell us
+	var busy atomic.Bool // the last poll had news
+	overhearing := make([]atomic.Bool, len(c.urgent))
 	for at := rand.N(len(c.urgent)); c.ctx.Err() == nil; {
 		topics, ctx, fresh := c.audience.topics(c.ctx)
 		if fresh {
@@ -199,15 +200,32 @@ func (c *Client) hear() {
 			}
 			continue
 		}
-		if from, eager = rep.Cursor, len(rep.News) > 0; len(heard) > 1<<16 {
-			clear(heard)
-		}
-		for _, a := range rep.News {
-			if a.Number > heard[a.From] {
-				heard[a.From] = a.Number
-				c.audience.tell(a.Topic, a.Data)
+		from, eager = rep.Cursor, len(rep.News) > 0
+		busy.Store(eager)
+		c.audience.relate(rep.News)
+		for i, l := range c.urgent {
+			if eager && i != at && !overhearing[i].Swap(true) {
+				go func() {
+					defer overhearing[i].Store(false)
+					c.overhear(ctx, l, topics, &busy)
+				}()
 			}
 		}
+	}
+}
+
+// overhear polls another node too while there is news, for an announcer may not reach them all.
+func (c *Client) overhear(ctx context.Context, l *link, topics []string, busy *atomic.Bool) {
+	for from := (cursor{}); busy.Load() && ctx.Err() == nil; {
+		if l.down.Load() {
+			l.ping()
+		} else if rep, err := l.poll(ctx, &request{Op: opHear, Cursor: from, Topics: topics, Eager: true}); err == nil {
+			from = rep.Cursor
+			c.audience.relate(rep.News)
+			continue
+		}
+		from = cursor{} // what it has missed is stale
+		sleep(ctx, pingAfter)
 	}
 }
 
@@ -234,6 +252,24 @@ type audience struct {
 	listeners map[chan []byte]string // to its topic
 	current   context.Context        // ends when another joins
 	outdate   func()
+
+	relating sync.Mutex
+	heard    map[uint64]uint64 // each sender's last number, since several nodes tell the same
+}
+
+// relate tells what is new in a node's news.
+func (a *audience) relate(news []announcement) {
+	a.relating.Lock()
+	defer a.relating.Unlock()
+	if a.heard == nil || len(a.heard) > 1<<16 {
+		a.heard = map[uint64]uint64{}
+	}
+	for _, n := range news {
+		if n.Number > a.heard[n.From] {
+			a.heard[n.From] = n.Number
+			a.tell(n.Topic, n.Data)
+		}
+	}
 }
 
 // topics returns those that have listeners, a context that ends when another joins, and whether one has since the last call.

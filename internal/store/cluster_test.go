@@ -261,3 +261,23 @@ func (c *cluster) leader(k Kind) (node int) {
 func (c *cluster) everyNode() []Store {
 	return []Store{c.dial(c.addrs[0]), c.dial(c.addrs[1]), c.dial(c.addrs[2])}
 }
+
+// Or a server with one broken link would seem dead to some, who would take its partitions, and alive to others.
+func TestAnAnnouncerThatReachesOneNodeIsHeardByAll(t *testing.T) {
+	c := startCluster(t, time.Minute, false)
+	lame := c.dial(c.addrs[0], freeAddr(), freeAddr())
+	var heard [12]atomic.Bool
+	for i := range heard {
+		defer c.dial(c.addrs...).Listen("beacons", func(data []byte) { heard[i].CompareAndSwap(false, string(data) == "lame") })()
+	}
+	eventually(c, "all have heard it", func() bool {
+		c.client.Announce("beacons", nil)
+		lame.Announce("beacons", []byte("lame"))
+		for i := range heard {
+			if !heard[i].Load() {
+				return false
+			}
+		}
+		return true
+	})
+}
