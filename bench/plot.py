@@ -75,6 +75,8 @@ def fleet(runs):
     wait = lambda name, field: [(r["t"], r[name + "_ms"][field]) for r in rows if name + "_ms" in r]
     named = lambda *pairs: [(label, colour, False, points) for (label, points), colour in zip(pairs, COLOURS)]
     each = lambda name: named(*((run, gauge(name, rows)) for run, rows in runs.items()))
+    least = lambda rows: min((r["live_mb"] for r in rows if "live_mb" in r), default=1)
+    growth = lambda rows: [(t, 100 * (mb / least(rows) - 1) + 1e-9) for t, mb in gauge("live_mb", rows)]
     roles = lambda unit: named(*((role, gauge(f"{role}_{unit}")) for role in ("store", "owner", "relay", "laptops")))
     waits = named(("p99, not hit", wait("bystanders", "p99")), ("p99", wait("seen_live", "p99")), ("p50", wait("seen_live", "p50")), ("longest save", wait("saved", "max")))
     end = max(r["t"] for r in rows if r["typing"])
@@ -83,7 +85,7 @@ def fleet(runs):
         ("From a keystroke to a co-editor, ms (dashed: the gate)", waits, (50,), False),
         ("Edits saved a second", named(("", gauge("saved_per_s"))), (), True),
         ("One copy on the stores' disks, with logs and what awaits sweeping, MB", each("disk_mb"), (), True),
-        ("Of that, the manuscripts' files, MB", each("live_mb"), (), True),
+        ("Of that, the manuscripts' files, % above their least", named(*((run, growth(rows)) for run, rows in runs.items())), (), True),
         ("The retention roots of the manuscripts that are open", each("roots"), (), True),
         ("Cores in all", roles("cores"), (), False),
         ("Memory in all, MB", roles("mb"), (), False),

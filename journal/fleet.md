@@ -39,11 +39,54 @@ within its swings, and from 0.38 to 0.92 under `settled`. It was chosen to make 
 In that run the roots rose to the end, to 13 for each manuscript, which looked like the failure that we were after. With 16 times
 the edits for each (5 manuscripts, 447,000 edits) they peaked at 16 each, and fell to 5.
 
-## Where it stands
+For the fleet, `--revised` mixes the two. These are the manuscripts' files, in kB, for 100 of them with five minutes' edits played in one:
 
-No run on one machine has failed. The largest had 23 hosts, 24 servers and 229 laptops. The store's part of the full run was
-tried apart, with `stet load` at 8,000 edits/s: 10,000 open and 100,000 stored manuscripts, `--erase-within 60s` and
-`--sweep 15s`. It kept up with 294 cuts a second on 2.4 cores, but each node wrote 35 MB/s, and the stage took 90 s.
+| | `pinned`, after 12 s and 54 s | `settled` |
+| --- | --- | --- |
+| the standard workload | 689, 752 | 695, 912 |
+| `--scatter 1` | 846, 1,070 | 849, 1,633 |
+| `--revised 0.5` | 552, 639 | 557, 957 |
+| `--revised 1` | 430, 526 | 440, 950 |
 
-The runs on 100 and 1,000 machines have not been made, as the machines were taken by other measurements. Nothing is known yet
-of 1,200 clients on one store, or of an owner with hundreds of links.
+We took `--revised 0.5`. It had all but stopped growing under `pinned`, and leaves half of the manuscripts as they were.
+
+## 1,200 real servers on one machine
+
+Reading had missed these.
+
+- **Every relay heard every beacon.** Each listens for revocations, and the store sent all topics to all listeners. With no laptop at all,
+  1,180 relays took the stores from 0.6 cores to 3.4, and loopback from 5,000 packets a second to 57,000. Now a poll names its topics,
+  and one that has had no news waits without pinging: 0.9 cores and 11,000 packets (475ec89). Their polls of the revocations share barriers.
+- **A slow store was made slower.** When saving stalls, each relay asks who owns each of its partitions, ten times a second, and the
+  answer was the log's whole last record, of up to a megabyte. Now `Peek` returns its head, and a relay's routes take turns. Our first turns
+  let all look and then none, which added 200 ms to failovers; bd4e879 mended that. This was found by reading after the run below stalled, and
+  was not measured apart.
+- **The first run of 1,000 hosts failed, with 397 edits lost and 100 manuscripts wrong.** The cluster had them all. The laptop that writes
+  the stored manuscripts left each at once, and one that reconnects while leaving is told that its edits are saved but does not read the log.
+  So the record never saw them there. It now waits until it has. A test that breaks its connections fails in the old way without that.
+- **`bench/fleet.sh` had never paused a node.** It signalled a process group, and nodes have their own. We noticed as pausing all three
+  stores delayed nothing. It now signals the session.
+- **The second run collapsed**, on ten cores for everything: the stage took minutes, a laptop that timed out while leaving crashed its
+  process, and saving stalled for a minute after all the stores were paused. Linux shared the cores equally among the hosts, so the stores got
+  next to none. With three cores for the stores and two for the owners, 1,200 servers passed the same faults. Its longest stall was 14 s, on a
+  machine with a load average of 500.
+
+The stage and the check now keep about 2,000 manuscripts under way in all, where 900 machines would have started 100,000 at once.
+The start is chosen after the stage, and no longer guessed before it.
+
+## 100 machines
+
+All [three runs](../docs/results/fleet-100.md) passed, for 41 core-hours.
+
+- **One broken link started a fight.** After a partition was healed, one server still could not reach one store node. Those who polled that
+  node took its partitions, and the others gave it more: one server lost 27 in a minute. Nothing was lost, as each takeover is fenced. Listeners now
+  poll all three nodes while there is news. That came after these runs, and has passed `make trials`.
+- **Cuts can fall behind.** A server takes four at a time on four cores, about 100 a second. In the third run four servers owed one to each of
+  90,000 manuscripts that had just been written, and at least half of the open ones got none in 100 s.
+- **Copying the program to every machine from one place took 83 s**, and would take a quarter of an hour for 1,000. Have them fetch it from each other.
+- We had feared the stage and the check. For 100,000 manuscripts they took a minute and 6 s.
+
+We tried a manuscript of 250,000 marks, cut as fast as it would go, to put beside the fleet. Each cut held a server's core for 0.6 s, so 200 of
+them would have starved its other manuscripts. [The engine's own result](../docs/results/absent.md) has to stand for that.
+
+Nothing is known yet of an owner with links from hundreds of separate machines.
