@@ -56,6 +56,7 @@ type seat struct {
 	state    seatState
 	index    uint64        // how far it has read the log
 	present  time.Duration // since when it should be getting edits as they are made
+	caughtUp time.Duration // when it first did, after that; or never
 	unlogged []flight      // its actions that nobody has seen in the log yet
 }
 

@@ -124,7 +124,7 @@ func (d *doc) shelve() {
 func (d *doc) join(s *seat, at time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	s.number, s.present, d.seats = len(d.seats), at, append(d.seats, s)
+	s.number, s.present, s.caughtUp, d.seats = len(d.seats), at, never, append(d.seats, s)
 	if s.offline.Load() {
 		s.state = away
 	}
@@ -139,7 +139,7 @@ func (d *doc) join(s *seat, at time.Duration) {
 func (d *doc) travel(s *seat, offline bool, at time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if s.state, s.present = syncing, at; offline {
+	if s.state, s.present, s.caughtUp = syncing, at, never; offline {
 		s.state = away
 		return
 	}
@@ -305,6 +305,9 @@ func (d *doc) advance(s *seat, index uint64) {
 			if waits[waitSeenLive].observe(took); d.seen == nil {
 				waits[waitSeenOthers].observe(took)
 			}
+			if f.start >= s.caughtUp {
+				waits[waitSeenStayed].observe(took)
+			}
 		}
 	}
 	s.index = index
@@ -321,6 +324,11 @@ func (d *doc) reached(s *seat, following, isSettled bool) {
 		d.cut = max(d.cut, ledger.Newest().Cut)
 		d.skipTo(ledger.Index)
 		d.advance(s, ledger.Index)
+		if s.caughtUp == never && s.state != away {
+			if s.caughtUp = s.present; s.present != unmeasured {
+				s.caughtUp = d.run.now()
+			}
+		}
 	}
 	if s.state != away {
 		if s.state = syncing; isSettled {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"math"
 	"net"
 	"os"
 	"sync"
@@ -59,7 +60,10 @@ type event struct {
 	step   *script.Step // nil for whatever its typist does next
 }
 
-const unmeasured = time.Duration(-1)
+const (
+	unmeasured = time.Duration(-1)
+	never      = time.Duration(math.MaxInt64)
+)
 
 // busiest is how many manuscripts are reported by themselves.
 const busiest = 10

@@ -20,6 +20,7 @@ const (
 	waitSaved
 	waitSeen
 	waitSeenLive   // of edits that were made online
+	waitSeenStayed // the same, at co-editors that had caught up by then
 	waitSeenOthers // those, outside the busiest manuscripts
 	waitCatchUp
 	waitOpen
@@ -27,7 +28,7 @@ const (
 	waitKinds
 )
 
-var waitNames = [waitKinds]string{"local", "saved", "seen", "seen_live", "seen_others", "catch_up", "open", "lag"}
+var waitNames = [waitKinds]string{"local", "saved", "seen", "seen_live", "seen_stayed", "seen_others", "catch_up", "open", "lag"}
 
 // A Summary is all that one shard of a run has to report. Summaries merge into that of the whole run.
 type Summary struct {
