@@ -71,6 +71,16 @@ type ask struct {
 	holds  uint32 // the cut that the laptop writes under, or NoCut
 	write  bool
 	reload bool // it wants a snapshot, even if the log would do
+	brings int  // edits that it will push once it has caught up; left out if there are none
+}
+
+// Backlog returns how many edits a laptop says that it brings, if the message is an ask. It is only a hint.
+func Backlog(msg []byte) (edits int, isAsk bool) {
+	if len(msg) == 0 || msg[0] != msgAsk {
+		return 0, false
+	}
+	r := &wire.Reader{Rest: msg[1:]}
+	return readAsk(r).brings, r.Done() == nil
 }
 
 func (a ask) encode() []byte {
@@ -80,11 +90,18 @@ func (a ask) encode() []byte {
 	w.Uint32(a.holds + 1)
 	w.Bool(a.write)
 	w.Bool(a.reload)
+	if a.brings > 0 {
+		w.Int(a.brings)
+	}
 	return w
 }
 
 func readAsk(r *wire.Reader) ask {
-	return ask{r.Upto(1 << 62), readPosition(r), r.Uint32() - 1, r.Bool(), r.Bool()}
+	a := ask{r.Upto(1 << 62), readPosition(r), r.Uint32() - 1, r.Bool(), r.Bool(), 0}
+	if r.More() {
+		a.brings = r.Int()
+	}
+	return a
 }
 
 // A Push is the next part of a laptop's stream.

@@ -31,6 +31,8 @@ type session struct {
 
 	parts    [][]byte // frames of a long answer, which wait in link.bulk
 	early    int      // bytes that wait for the manuscript to load
+	asked    bool     // only its first ask may have to wait
+	held     []byte   // that ask, while it does
 	presence []byte   // its latest, if that has yet to be passed on
 	muted    bool     // too little time has passed since the last was
 }
@@ -105,7 +107,7 @@ func (l *downlink) handle(kind byte, number uint64, data []byte) {
 	case kind == linkData && protocol.IsPresence(data):
 		s.announce(data)
 	case kind == linkData:
-		s.manuscript.receive(s, data)
+		p.admit(s, data)
 	}
 }
 
@@ -158,7 +160,7 @@ func (l *downlink) Closed() {
 func (s *session) close(why *protocol.Refusal) {
 	delete(s.link.sessions, s.number)
 	s.manuscript.leave(s)
-	s.parts = nil
+	s.parts, s.held = nil, nil
 	if why != nil {
 		s.link.put(linkClose, s.number, why.Encode())
 	}

@@ -46,6 +46,7 @@ type partition struct {
 	backlog     int
 	flushing    int
 	next        int // in the list, to be tended when a job ends
+	returning   returning
 
 	end        store.Pos
 	committing time.Duration // since when the current append has been out; or 0

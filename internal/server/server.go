@@ -3,6 +3,7 @@
 //
 //	laptop ⇄ relay.go ⇄ route.go ⇄ downlink.go, partition.go ⇄ store
 //	                               manuscript.go            one ledger and its sessions
+//	                               admit.go                 laptops that return with a backlog take turns
 //	                               tend.go, file.go         flushes and cuts
 //	                               election.go              who should own what
 //
