@@ -71,16 +71,6 @@ type ask struct {
 	holds  uint32 // the cut that the laptop writes under, or NoCut
 	write  bool
 	reload bool // it wants a snapshot, even if the log would do
-	brings int  // edits that it will push once it has caught up; left out if there are none
-}
-
-// Backlog returns how many edits a laptop says that it brings, if the message is an ask. It is only a hint.
-func Backlog(msg []byte) (edits int, isAsk bool) {
-	if len(msg) == 0 || msg[0] != msgAsk {
-		return 0, false
-	}
-	r := &wire.Reader{Rest: msg[1:]}
-	return readAsk(r).brings, r.Done() == nil
 }
 
 func (a ask) encode() []byte {
@@ -90,18 +80,11 @@ func (a ask) encode() []byte {
 	w.Uint32(a.holds + 1)
 	w.Bool(a.write)
 	w.Bool(a.reload)
-	if a.brings > 0 {
-		w.Int(a.brings)
-	}
 	return w
 }
 
 func readAsk(r *wire.Reader) ask {
-	a := ask{r.Upto(1 << 62), readPosition(r), r.Uint32() - 1, r.Bool(), r.Bool(), 0}
-	if r.More() {
-		a.brings = r.Int()
-	}
-	return a
+	return ask{r.Upto(1 << 62), readPosition(r), r.Uint32() - 1, r.Bool(), r.Bool()}
 }
 
 // A Push is the next part of a laptop's stream.
@@ -137,12 +120,27 @@ func DecodePush(msg []byte) (*Push, error) {
 	return p, r.Done()
 }
 
-func (p *Push) read(r *wire.Reader) {
+// PeekPush reports whether a laptop's message is a push, and how many edits it claims to hold, without reading them.
+func PeekPush(msg []byte) (edits int, isPush bool) {
+	if len(msg) == 0 || msg[0] != msgPush {
+		return 0, false
+	}
+	var p Push
+	r := wire.Reader{Rest: msg[1:]}
+	p.readHead(&r)
+	return p.Entry.readHead(&r), true
+}
+
+func (p *Push) readHead(r *wire.Reader) {
 	p.At, p.Number, p.Nonce, p.After = readPosition(r), r.Upto(1<<62), 0, 0
 	r.Flags(&p.Starts, &p.Deaf)
 	if p.Starts {
 		p.Nonce, p.After = r.Uint(), r.Uint()
 	}
+}
+
+func (p *Push) read(r *wire.Reader) {
+	p.readHead(r)
 	p.Entry.read(r)
 	r.Require(p.Entry.items() > 0 && p.Number > 0 && p.Entry.Replica != 0)
 }

@@ -13,9 +13,10 @@ import (
 const (
 	minBacklog  = 256 // edits; a laptop with fewer never waits, so a failover does not
 	turnPerEdit = 40 * time.Microsecond
-	turnPerByte = 200 * time.Nanosecond // of the manuscript, which the laptop may have to load again
-	longestTurn = 400 * time.Millisecond
+	longestTurn = 100 * time.Millisecond
 	admitWithin = 8 * time.Second // turns are shortened so that none waits much longer
+	mostHeld    = 512 << 10       // bytes of one laptop's pushes
+	allHeld     = 32 << 20        // in a partition; beyond either, they do not wait
 )
 
 // returning is a partition's queue of laptops with a backlog.
@@ -24,6 +25,7 @@ type returning struct {
 	total time.Duration // of their turns
 	most  time.Duration // the highest total since the queue was last empty
 	next  time.Duration // when the next turn starts
+	bytes int           // of the pushes that are held
 }
 
 type turn struct {
@@ -53,26 +55,27 @@ func (r *returning) due(now time.Duration) *session {
 	return nil
 }
 
-// admit passes a laptop's message to its manuscript, unless it is a first ask that has to wait for its turn.
+// admit passes a laptop's message to its manuscript, unless it is the start of a backlog or a push that follows that.
+// Any other message, or more than a laptop may have under way, ends the wait, so that all stay in order.
 func (p *partition) admit(s *session, msg []byte) {
-	s.pass() // nothing overtakes an ask
-	m, edits := s.manuscript, 0
-	if m != nil && !s.asked {
-		edits, s.asked = protocol.Backlog(msg)
+	var edits int
+	var isPush bool
+	if s.held != nil || !s.admitted && len(msg) > minBacklog {
+		edits, isPush = protocol.PeekPush(msg)
 	}
-	switch {
-	case m == nil:
-	case !s.asked || edits < minBacklog:
-		m.receive(s, msg)
-	default:
-		length := time.Duration(edits) * turnPerEdit
-		if m.owner != nil {
-			length += time.Duration(m.owner.Ledger().Weight) * turnPerByte
-		}
-		s.held = slices.Clone(msg)
-		p.returning.add(turn{s, min(length, longestTurn)}, p.server.env.Now())
+	switch m := s.manuscript; {
+	case isPush && s.held != nil && s.heldBytes+len(msg) < mostHeld && p.returning.bytes < allHeld:
+		s.hold(msg)
+	case isPush && !s.admitted && edits >= minBacklog && len(msg) < mostHeld && p.returning.bytes < allHeld:
+		s.admitted = true
+		s.hold(msg)
+		p.returning.add(turn{s, min(time.Duration(edits)*turnPerEdit, longestTurn)}, p.server.env.Now())
 		if len(p.returning.queue) == 1 {
 			p.admitDue()
+		}
+	default:
+		if s.pass(); s.manuscript != nil {
+			m.receive(s, msg)
 		}
 	}
 }
@@ -94,10 +97,24 @@ func (p *partition) admitDue() {
 	}
 }
 
-// pass hands the session's held ask, if it has one, to its manuscript.
+func (s *session) hold(msg []byte) {
+	s.held = append(s.held, slices.Clone(msg))
+	s.heldBytes += len(msg) + protocol.QueueOverhead
+	s.link.partition.returning.bytes += len(msg) + protocol.QueueOverhead
+}
+
+// unhold returns the session's held pushes, and forgets them.
+func (s *session) unhold() (pushes [][]byte) {
+	s.link.partition.returning.bytes -= s.heldBytes
+	pushes, s.held, s.heldBytes = s.held, nil, 0
+	return pushes
+}
+
+// pass hands them to its manuscript.
 func (s *session) pass() {
-	if ask := s.held; ask != nil {
-		s.held = nil
-		s.manuscript.receive(s, ask)
+	for _, msg := range s.unhold() {
+		if s.manuscript != nil {
+			s.manuscript.receive(s, msg)
+		}
 	}
 }

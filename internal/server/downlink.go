@@ -29,12 +29,13 @@ type session struct {
 	number     uint64
 	manuscript *manuscript // nil once it is closed
 
-	parts    [][]byte // frames of a long answer, which wait in link.bulk
-	early    int      // bytes that wait for the manuscript to load
-	asked    bool     // only its first ask may have to wait
-	held     []byte   // that ask, while it does
-	presence []byte   // its latest, if that has yet to be passed on
-	muted    bool     // too little time has passed since the last was
+	parts     [][]byte // frames of a long answer, which wait in link.bulk
+	early     int      // bytes that wait for the manuscript to load
+	admitted  bool     // it has had a turn for a backlog, or waits for it
+	held      [][]byte // its pushes, while it waits
+	heldBytes int
+	presence  []byte // its latest, if that has yet to be passed on
+	muted     bool   // too little time has passed since the last was
 }
 
 // A laptop's presence is passed on at most so often, and more seldom the more laptops there are to tell.
@@ -160,7 +161,8 @@ func (l *downlink) Closed() {
 func (s *session) close(why *protocol.Refusal) {
 	delete(s.link.sessions, s.number)
 	s.manuscript.leave(s)
-	s.parts, s.held = nil, nil
+	s.unhold()
+	s.parts = nil
 	if why != nil {
 		s.link.put(linkClose, s.number, why.Encode())
 	}
