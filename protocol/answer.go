@@ -11,6 +11,21 @@ import (
 // NeedsArchive reports whether a laptop waits for more of the log than is in memory.
 func (o *Owner) NeedsArchive() bool { return len(o.waiting) > 0 }
 
+// Newcomers returns how many of those could take a Shortcut.
+func (o *Owner) Newcomers() (n int) {
+	for _, s := range o.waiting {
+		if s.ask.holdsNothing() {
+			n++
+		}
+	}
+	return n
+}
+
+// holdsNothing reports whether a laptop can have no use for the log before the present, as a salvage has.
+func (a *ask) holdsNothing() bool {
+	return a.at.Index == 0 && a.holds == NoCut && a.brings == 0 && !a.reload
+}
+
 // Lend answers the laptops that wait. It is of no use unless the archive reaches the entries in memory.
 func (o *Owner) Lend(a Archive) {
 	if a.Last() < o.base || a.Base > o.saved {
@@ -35,6 +50,8 @@ func (o *Owner) answer(s *Session) {
 	switch {
 	case byLog && at >= o.base:
 		a.Base = at
+	case s.ask.holdsNothing() && len(o.Shortcut.Snapshot) > 0 && o.Shortcut.Base >= max(o.base, o.ledger.Newest().Index):
+		a.Base, a.Snapshot, byLog = o.Shortcut.Base, o.Shortcut.Snapshot, false
 	case o.archive == nil:
 		if !slices.Contains(o.waiting, s) {
 			o.waiting = append(o.waiting, s)

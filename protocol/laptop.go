@@ -396,7 +396,7 @@ func (l *Laptop) Ask() [][]byte {
 		return l.take()
 	}
 	l.asks++
-	a := ask{number: l.asks, at: l.state.Ledger.Position(), holds: l.holds, write: l.writes(), reload: l.reload}
+	a := ask{number: l.asks, at: l.state.Ledger.Position(), holds: l.holds, write: l.writes(), reload: l.reload, brings: l.edits}
 	if l.adrift || l.former != 0 {
 		a.holds = NoCut
 	}

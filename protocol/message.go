@@ -47,6 +47,9 @@ const MaxWeight = 64 << 20
 // IsPresence reports whether a laptop's message is only for its co-editors, so that a later one can take its place.
 func IsPresence(msg []byte) bool { return len(msg) > 0 && msg[0] == msgPresence }
 
+// IsPush reports whether a laptop's message is part of its stream.
+func IsPush(msg []byte) bool { return len(msg) > 0 && msg[0] == msgPush }
+
 // A Key is a laptop's secret for one manuscript. Its id derives from it, so nobody else can act as that laptop.
 type Key [16]byte
 
@@ -71,6 +74,19 @@ type ask struct {
 	holds  uint32 // the cut that the laptop writes under, or NoCut
 	write  bool
 	reload bool // it wants a snapshot, even if the log would do
+	brings int  // edits that it will push once it has caught up; left out if there are none
+}
+
+// Backlog returns how many edits a laptop says that it brings, if the message is an ask. It is only a hint.
+func Backlog(msg []byte) (edits int, isAsk bool) {
+	if len(msg) == 0 || msg[0] != msgAsk {
+		return 0, false
+	}
+	r := &wire.Reader{Rest: msg[1:]}
+	if a := readAsk(r); r.Done() == nil {
+		return a.brings, true
+	}
+	return 0, false
 }
 
 func (a ask) encode() []byte {
@@ -80,11 +96,18 @@ func (a ask) encode() []byte {
 	w.Uint32(a.holds + 1)
 	w.Bool(a.write)
 	w.Bool(a.reload)
+	if a.brings > 0 {
+		w.Int(a.brings)
+	}
 	return w
 }
 
 func readAsk(r *wire.Reader) ask {
-	return ask{r.Upto(1 << 62), readPosition(r), r.Uint32() - 1, r.Bool(), r.Bool()}
+	a := ask{r.Upto(1 << 62), readPosition(r), r.Uint32() - 1, r.Bool(), r.Bool(), 0}
+	if r.More() {
+		a.brings = r.Int()
+	}
+	return a
 }
 
 // A Push is the next part of a laptop's stream.
@@ -120,27 +143,12 @@ func DecodePush(msg []byte) (*Push, error) {
 	return p, r.Done()
 }
 
-// PeekPush reports whether a laptop's message is a push, and how many edits it claims to hold, without reading them.
-func PeekPush(msg []byte) (edits int, isPush bool) {
-	if len(msg) == 0 || msg[0] != msgPush {
-		return 0, false
-	}
-	var p Push
-	r := wire.Reader{Rest: msg[1:]}
-	p.readHead(&r)
-	return p.Entry.readHead(&r), true
-}
-
-func (p *Push) readHead(r *wire.Reader) {
+func (p *Push) read(r *wire.Reader) {
 	p.At, p.Number, p.Nonce, p.After = readPosition(r), r.Upto(1<<62), 0, 0
 	r.Flags(&p.Starts, &p.Deaf)
 	if p.Starts {
 		p.Nonce, p.After = r.Uint(), r.Uint()
 	}
-}
-
-func (p *Push) read(r *wire.Reader) {
-	p.readHead(r)
 	p.Entry.read(r)
 	r.Require(p.Entry.items() > 0 && p.Number > 0 && p.Entry.Replica != 0)
 }

@@ -45,6 +45,9 @@ type Session struct {
 type Owner struct {
 	// Send carries a message to laptops, in order. Bulk messages may be overtaken. It must not keep the list.
 	Send func(to []*Session, msg []byte, bulk bool)
+	// Shortcut, if the host sets it, is a recent snapshot of the saved log, without segments. Laptops that hold nothing
+	// get it in place of the archive, until the next cut or until the entries after it are forgotten.
+	Shortcut Archive
 
 	ledger  *Ledger // includes what is not yet saved
 	term    uint64

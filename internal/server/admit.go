@@ -8,24 +8,30 @@ import (
 )
 
 // A laptop that returns with a backlog makes work for the owner, the store and every co-editor. One does no harm, but
-// thousands at once would hold up keystrokes in all of those places. So in each partition they take turns: the first
-// starts at once, and each makes the next wait in proportion to its work.
+// thousands at once would hold up keystrokes in all of those places. So in each partition they take turns: briefly to
+// read what they have missed, and then for longer to push. The first starts at once, and each makes the next wait in
+// proportion to its work. Turns are shortened as the line grows, so that the wait has a bound.
 const (
-	minBacklog  = 256 // edits; a laptop with fewer never waits, so a failover does not
+	minBacklog = 256 // edits; a laptop with fewer never waits, so a failover does not
+
+	readTurn    = 10 * time.Millisecond
+	turnPerByte = 200 * time.Nanosecond // of the manuscript, which the laptop may have to load again
+	readWithin  = 600 * time.Millisecond
+
 	turnPerEdit = 40 * time.Microsecond
-	longestTurn = 100 * time.Millisecond
-	admitWithin = 8 * time.Second // turns are shortened so that none waits much longer
-	mostHeld    = 512 << 10       // bytes of one laptop's pushes
-	allHeld     = 32 << 20        // in a partition; beyond either, they do not wait
+	longestTurn = 400 * time.Millisecond
+	pushWithin  = 8 * time.Second
+
+	maxHeld = 32 << 20 // bytes that wait in a partition; beyond it, nothing more does
 )
 
-// returning is a partition's queue of laptops with a backlog.
-type returning struct {
-	queue []turn
-	total time.Duration // of their turns
-	most  time.Duration // the highest total since the queue was last empty
-	next  time.Duration // when the next turn starts
-	bytes int           // of the pushes that are held
+// A line is sessions that wait for their turns.
+type line struct {
+	within time.Duration
+	turns  []turn
+	total  time.Duration // of their lengths
+	most   time.Duration // the highest total since the line was last empty
+	next   time.Duration // when the next turn starts
 }
 
 type turn struct {
@@ -33,46 +39,48 @@ type turn struct {
 	length  time.Duration
 }
 
-func (r *returning) add(t turn, now time.Duration) {
-	if len(r.queue) == 0 {
-		r.most, r.next = 0, max(r.next, now)
+func (l *line) add(t turn, now time.Duration) {
+	if len(l.turns) == 0 {
+		l.most, l.next = 0, max(l.next, now)
 	}
-	r.queue, r.total = append(r.queue, t), r.total+t.length
-	r.most = max(r.most, r.total)
+	l.turns, l.total = append(l.turns, t), l.total+t.length
+	l.most = max(l.most, l.total)
 }
 
 // due returns a session whose turn has come, or nil. One that no longer waits takes no time.
-func (r *returning) due(now time.Duration) *session {
-	for len(r.queue) > 0 && r.next <= now {
-		t := r.queue[0]
-		r.queue[0] = turn{}
-		r.queue, r.total = r.queue[1:], r.total-t.length
+func (l *line) due(now time.Duration) *session {
+	for len(l.turns) > 0 && l.next <= now {
+		t := l.turns[0]
+		l.turns[0] = turn{}
+		l.turns, l.total = l.turns[1:], l.total-t.length
 		if t.session.held != nil {
-			r.next += time.Duration(float64(t.length) * min(1, float64(admitWithin)/float64(r.most)))
+			l.next += time.Duration(float64(t.length) * min(1, float64(l.within)/float64(l.most)))
 			return t.session
 		}
 	}
 	return nil
 }
 
-// admit passes a laptop's message to its manuscript, unless it is the start of a backlog or a push that follows that.
-// Any other message, or more than a laptop may have under way, ends the wait, so that all stay in order.
+// admit passes a laptop's message to its manuscript, unless it has to wait for a turn. Only pushes wait behind a
+// message that does. Any other, or too much, ends the wait, so all stay in order.
 func (p *partition) admit(s *session, msg []byte) {
-	var edits int
-	var isPush bool
-	if s.held != nil || !s.admitted && len(msg) > minBacklog {
-		edits, isPush = protocol.PeekPush(msg)
+	m, edits := s.manuscript, 0
+	if !s.asked {
+		edits, s.asked = protocol.Backlog(msg)
 	}
-	switch m := s.manuscript; {
-	case isPush && s.held != nil && s.heldBytes+len(msg) < mostHeld && p.returning.bytes < allHeld:
-		s.hold(msg)
-	case isPush && !s.admitted && edits >= minBacklog && len(msg) < mostHeld && p.returning.bytes < allHeld:
-		s.admitted = true
-		s.hold(msg)
-		p.returning.add(turn{s, min(time.Duration(edits)*turnPerEdit, longestTurn)}, p.server.env.Now())
-		if len(p.returning.queue) == 1 {
-			p.admitDue()
+	room := p.held < maxHeld && s.heldBytes+len(msg) < protocol.MaxMessage
+	switch push := protocol.IsPush(msg); {
+	case room && edits >= minBacklog:
+		length := readTurn
+		if s.backlog = edits; m.owner != nil {
+			length += time.Duration(m.owner.Ledger().Weight) * turnPerByte
 		}
+		p.wait(&p.toRead, s, msg, min(length, readWithin/4))
+	case room && push && s.held != nil:
+		s.hold(msg)
+	case room && push && s.backlog > 0:
+		edits, s.backlog = s.backlog, 0
+		p.wait(&p.toPush, s, msg, min(time.Duration(edits)*turnPerEdit, longestTurn))
 	default:
 		if s.pass(); s.manuscript != nil {
 			m.receive(s, msg)
@@ -80,34 +88,42 @@ func (p *partition) admit(s *session, msg []byte) {
 	}
 }
 
-// admitDue runs again and again, until the queue is empty.
-func (p *partition) admitDue() {
-	r, now := &p.returning, p.server.env.Now()
-	for s := r.due(now); s != nil; s = r.due(now) {
+func (p *partition) wait(l *line, s *session, msg []byte, length time.Duration) {
+	s.hold(msg)
+	if l.add(turn{s, length}, p.server.env.Now()); len(l.turns) == 1 {
+		p.serve(l)
+	}
+}
+
+// serve runs again and again, until the line is empty.
+func (p *partition) serve(l *line) {
+	now := p.server.env.Now()
+	for s := l.due(now); s != nil; s = l.due(now) {
 		s.pass()
 	}
-	if len(r.queue) > 0 {
-		p.server.env.After(r.next-now, func() {
+	if len(l.turns) > 0 {
+		p.server.env.After(l.next-now, func() {
 			p.mu.Lock()
 			defer p.unlock()
 			if !p.stopped {
-				p.admitDue()
+				p.serve(l)
 			}
 		})
 	}
 }
 
 func (s *session) hold(msg []byte) {
-	s.held = append(s.held, slices.Clone(msg))
-	s.heldBytes += len(msg) + protocol.QueueOverhead
-	s.link.partition.returning.bytes += len(msg) + protocol.QueueOverhead
+	size := len(msg) + protocol.QueueOverhead
+	s.held = append(s.held, slices.Clone(msg)) // or it would keep all that came with it
+	s.heldBytes += size
+	s.link.partition.held += size
 }
 
-// unhold returns the session's held pushes, and forgets them.
-func (s *session) unhold() (pushes [][]byte) {
-	s.link.partition.returning.bytes -= s.heldBytes
-	pushes, s.held, s.heldBytes = s.held, nil, 0
-	return pushes
+// unhold returns the session's held messages, and forgets them.
+func (s *session) unhold() (held [][]byte) {
+	s.link.partition.held -= s.heldBytes
+	held, s.held, s.heldBytes = s.held, nil, 0
+	return held
 }
 
 // pass hands them to its manuscript.

@@ -29,13 +29,15 @@ type session struct {
 	number     uint64
 	manuscript *manuscript // nil once it is closed
 
-	parts     [][]byte // frames of a long answer, which wait in link.bulk
-	early     int      // bytes that wait for the manuscript to load
-	admitted  bool     // it has had a turn for a backlog, or waits for it
-	held      [][]byte // its pushes, while it waits
+	parts    [][]byte // frames of a long answer, which wait in link.bulk
+	early    int      // bytes that wait for the manuscript to load
+	presence []byte   // its latest, if that has yet to be passed on
+	muted    bool     // too little time has passed since the last was
+
+	asked     bool     // only its first ask may have to wait for a turn
+	backlog   int      // the edits that it brings, until it starts to push them
+	held      [][]byte // its messages that wait for a turn
 	heldBytes int
-	presence  []byte // its latest, if that has yet to be passed on
-	muted     bool   // too little time has passed since the last was
 }
 
 // A laptop's presence is passed on at most so often, and more seldom the more laptops there are to tell.

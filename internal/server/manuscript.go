@@ -37,6 +37,9 @@ type manuscript struct {
 	lendAt      time.Duration // the file is not read for laptops again before
 	stalledAt   time.Duration // when to look for answers that have stalled
 
+	newcomers    int // new laptops that have lately been lent the file
+	shortcutEnds time.Duration
+
 	noted     int           // the round in which the partition's log last got its ledger
 	notedSafe int           // the same, once that commit is saved
 	owed      uint64        // what must be in the file before this round ends

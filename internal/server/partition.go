@@ -37,16 +37,17 @@ type partition struct {
 	store  store.Store
 	epoch  atomic.Uint64 // 0 until it has taken over
 
-	mu          sync.Mutex
-	manuscripts map[string]*manuscript
-	list        []*manuscript // the same, in a fixed order
-	dirty       []*manuscript // those with something to commit
-	links       []*downlink
-	unsent      []*downlink // those with frames to send
-	backlog     int
-	flushing    int
-	next        int // in the list, to be tended when a job ends
-	returning   returning
+	mu             sync.Mutex
+	manuscripts    map[string]*manuscript
+	list           []*manuscript // the same, in a fixed order
+	dirty          []*manuscript // those with something to commit
+	links          []*downlink
+	unsent         []*downlink // those with frames to send
+	backlog        int
+	flushing       int
+	next           int  // in the list, to be tended when a job ends
+	toRead, toPush line // laptops with a backlog
+	held           int  // bytes that wait in those
 
 	end        store.Pos
 	committing time.Duration // since when the current append has been out; or 0
@@ -65,7 +66,8 @@ type partition struct {
 }
 
 func newPartition(s *Server, number int) *partition {
-	return &partition{server: s, number: number, store: s.storeOf(number), manuscripts: map[string]*manuscript{}}
+	return &partition{server: s, number: number, store: s.storeOf(number), manuscripts: map[string]*manuscript{},
+		toRead: line{within: readWithin}, toPush: line{within: pushWithin}}
 }
 
 // takeOver fences the last owner and reads what it left.

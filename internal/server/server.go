@@ -5,6 +5,7 @@
 //	                               manuscript.go            one ledger and its sessions
 //	                               admit.go                 laptops that return with a backlog take turns
 //	                               tend.go, file.go         flushes and cuts
+//	                               lend.go                  reading files for laptops that are behind
 //	                               election.go              who should own what
 //
 // All of that reaches the world only through an Env and a store.Store, so it runs unchanged in the simulator.
@@ -104,6 +105,8 @@ type Server struct {
 	cores    chan struct{} // holds one for each cut that is computing
 	stopped  atomic.Bool
 
+	shortcutting atomic.Bool // a snapshot is being made for a crowd of new laptops
+
 	mu       sync.Mutex
 	laptops  []*laptop
 	draining bool
@@ -127,18 +130,22 @@ func New(env Env, cfg Config) *Server {
 }
 
 // compute keeps heavy work to a few cores, so that keystrokes always find one free.
-// A panic is an error here, or one manuscript could bring down each of its owners in turn.
 func (s *Server) compute(f func() error) (took time.Duration, err error) {
 	s.cores <- struct{}{}
 	started := s.env.Now()
+	err = caught(f)
+	<-s.cores
+	return s.env.Now() - started, err
+}
+
+// caught makes an error of a panic, or one manuscript could bring down each of its owners in turn.
+func caught(f func() error) (err error) {
 	defer func() {
-		<-s.cores
-		took = s.env.Now() - started
 		if p := recover(); p != nil {
 			err = fmt.Errorf("panic: %v\n%s", p, debug.Stack())
 		}
 	}()
-	return 0, f()
+	return f()
 }
 
 // tick is how often timeouts are looked at.

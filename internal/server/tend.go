@@ -4,9 +4,11 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/stetsync/stet/protocol"
 )
 
-// This file is the work on a manuscript that edits never wait for: cuts, and writing and reading its file.
+// This file is the work on a manuscript that edits never wait for: cuts, and writing its file.
 
 const (
 	flushBytes   = 1 << 20  // of entries in memory are written to the file without waiting for the round
@@ -15,7 +17,6 @@ const (
 	checkRounds  = 16       // between looks at the file of a manuscript that is open but idle
 	retryJob     = 500 * time.Millisecond
 	stalledAfter = 30 * time.Second // an answer that gets no further for this long, or at most twice that, is given up
-	lendRate     = 64 << 20         // bytes a second, at most, are read from one file for laptops that are behind
 	lastTick     = 1 << 30          // a cut restarts the clock long before it runs out
 )
 
@@ -32,6 +33,9 @@ func (m *manuscript) tend(now time.Duration) {
 	if now >= m.stalledAt {
 		m.stalledAt = now + stalledAfter
 		m.owner.DropStalled()
+	}
+	if now >= m.shortcutEnds {
+		m.owner.Shortcut = protocol.Archive{}
 	}
 	m.lend()
 	if m.working || now < m.notBefore || m.owner.Ledger().Index != m.index {
@@ -197,32 +201,4 @@ func (m *manuscript) restart(err error) {
 	delete(p.manuscripts, m.name)
 	p.list = slices.DeleteFunc(p.list, func(other *manuscript) bool { return other == m })
 	p.manuscript(m.name).load()
-}
-
-// lend reads the file for laptops that are further behind than the entries in memory.
-func (m *manuscript) lend() {
-	s := m.partition.server
-	if !m.owner.NeedsArchive() || m.lending || s.env.Now() < max(m.notBefore, m.lendAt) {
-		return
-	}
-	m.lending = true
-	base := m.owner.Tail(0).After
-	m.background(func() func() {
-		ctx, cancel := s.env.Timeout(storeTimeout)
-		defer cancel()
-		h, a, err := m.file.read(ctx)
-		return func() {
-			m.lending = false
-			switch {
-			case err != nil:
-				m.fail("read", err)
-			case h.ledger.Index < base || h.ledger.Index > m.index || m.owner.Ledger().Lacks(h.ledger.Position()):
-				m.restart(errDiverged)
-			default:
-				m.lendAt = s.env.Now() + time.Duration(a.Size())*time.Second/lendRate
-				m.owner.Lend(a)
-				m.lend()
-			}
-		}
-	})
 }

@@ -1,0 +1,88 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/protocol"
+)
+
+const (
+	lendRate = 64 << 20 // bytes a second, at most, are read from one file for laptops that are behind
+
+	// A stored snapshot is small and slow to load, and the log since must be replayed. When several new laptops open a
+	// long manuscript together, the owner does that once, and they all get a quick snapshot of the present.
+	shortcutCrowd = 4
+	shortcutFrom  = 32 << 10 // bytes in the file
+	shortcutUpTo  = 16 << 20 // the text's weight
+	shortcutFor   = 5 * time.Second
+)
+
+// lend reads the file for laptops that are further behind than the entries in memory.
+func (m *manuscript) lend() {
+	s := m.partition.server
+	if !m.owner.NeedsArchive() || m.lending || s.env.Now() < max(m.notBefore, m.lendAt) {
+		return
+	}
+	m.lending = true
+	base := m.owner.Tail(0).After
+	m.background(func() func() {
+		ctx, cancel := s.env.Timeout(storeTimeout)
+		defer cancel()
+		h, a, err := m.file.read(ctx)
+		return func() {
+			m.lending = false
+			switch {
+			case err != nil:
+				m.fail("read", err)
+			case h.ledger.Index < base || h.ledger.Index > m.index || m.owner.Ledger().Lacks(h.ledger.Position()):
+				m.restart(errDiverged)
+			case m.wantsShortcut(a) && s.shortcutting.CompareAndSwap(false, true):
+				m.makeShortcut(a)
+			default:
+				m.lendOut(a)
+			}
+		}
+	})
+}
+
+func (m *manuscript) lendOut(a protocol.Archive) {
+	m.lendAt = m.partition.server.env.Now() + time.Duration(a.Size())*time.Second/lendRate
+	m.owner.Lend(a)
+	m.lend()
+}
+
+// wantsShortcut counts the new laptops that wait, with those of the last moment.
+func (m *manuscript) wantsShortcut(a protocol.Archive) bool {
+	l, now := m.owner.Ledger(), m.partition.server.env.Now()
+	if now > m.lendAt+tick {
+		m.newcomers = 0
+	}
+	waiting := m.owner.Newcomers()
+	m.newcomers += waiting
+	return waiting > 0 && m.newcomers >= shortcutCrowd && a.Size() >= shortcutFrom && l.Weight+l.Window.Weight <= shortcutUpTo
+}
+
+// makeShortcut holds the server's one place for this work. If it fails, the laptops get the archive as it is.
+func (m *manuscript) makeShortcut(a protocol.Archive) {
+	s, whole := m.partition.server, a
+	whole.Segments = append(slices.Clip(a.Segments), m.owner.Tail(a.Last()))
+	m.lending, m.newcomers = true, 0
+	m.background(func() func() {
+		defer s.shortcutting.Store(false)
+		var shortcut protocol.Archive
+		err := caught(func() error {
+			state, err := whole.At(whole.Last())
+			if err == nil {
+				shortcut = protocol.Archive{Base: whole.Last(), Snapshot: state.Snapshot()}
+			}
+			return err
+		})
+		return func() {
+			if m.lending = false; err == nil {
+				m.owner.Shortcut, m.shortcutEnds = shortcut, s.env.Now()+shortcutFor
+			}
+			m.lendOut(a)
+		}
+	})
+}
