@@ -8,6 +8,7 @@ thread. A seed costs about 55 ms of CPU and covers about 40 s.
 
     make sim                                              # 100,000 seeds, and the planted bugs
     go test ./internal/sim -run 'TestSeed$' -seed 8746    # one seed, with its trace
+    go test ./internal/sim -run 'TestSeeds$' -dense       # 3 to 9 restores a seed, among more absences and cuts
 
 Half of the seeds have only faults after which everything must be exact. The others add one kind of disaster: retired
 laptops, old disks, clones, deletion, a restored store, or one old log. There every word is typed only once, and at the
@@ -18,13 +19,13 @@ has read an entry" and "this trim loses nothing" are judged at the instant at wh
 
 ## The result
 
-At 9782874, **99,998 of 100,000 seeds pass, so `make sim` still fails**. They covered 1,117 simulated hours, 2.6 million
+At 9782874, 99,998 of 100,000 seeds passed. They covered 1,117 simulated hours, 2.6 million
 cuts and 8.9 million readings, in 81 CPU-minutes. Seeds 41446 and 99970 have words twice, each after the store was
 restored three times. No seed lost a word. The store goes back in time in 16,666 of the seeds, and `-rollbacks` runs
 only those.
 
-Both failures have one cause, which is [still open](#what-is-left). Which seeds meet it changes with any change to the
-bytes: seed 56374 did one commit earlier, and passes now by chance. So expect two or three in 100,000.
+Both failures have one cause, which is [now fixed](#salvages-that-chose-different-orders). Which seeds met it changed with any
+change to the bytes: seed 56374 did one commit earlier.
 
 At 4d9706a, 100,007 of 100,008 pass. Those two pass there only because a change to the laptop's timers (b1085a0) moved every
 history, not because anything was fixed. The one failure is new, has no disaster in it, and loses nothing: in seed 90912 a
@@ -33,6 +34,10 @@ That was the second bug of its kind (35901 below), so this time I wrote down the
 own can be logged after its Leave. That showed two more ways that no seed had met, both with a restart between the ask and its
 answer. Now a laptop that has been answered leaves again, and the owner refuses a repeated Leave that a later ask has outdated.
 `TestNoAskOutlivesALeave` has all three.
+
+Of 100,000 seeds in which the store goes back (`-rollbacks -seeds 600000`), all pass at 874b1a2. At cbeb075 none doubles or
+loses a word, but **7 leave the store untidy, which is not fixed**: 42623, 146243, 171562, 248422, 384671, 435827 and 468119.
+A log goes back to before a trim, or a file to before its snapshot, and no later cut comes to do that again.
 
 ## What it does not cover
 
@@ -57,6 +62,7 @@ the replay: all that follows is in the protocol around the text.
 | A partition also stuck after its log went back: the owner retried one trim for ever. | 4871 | The same read, every second. | |
 | An open but idle manuscript never noticed that its file had gone back, though its laptops could have mended it. | 10091 | Look at the file every 16 rounds. | |
 | A repeated hello silently ended a twin's following. A repeated ask could do so to a reader (found by reading). | 5084 | Ignore a repeated ask, and refuse one under an old key. | |
+| A leaving laptop sent what its last run had written but not synced, and a power cut then took that away. | 9930 | Push nothing until this run's first write is synced. | Only asking waited for that, and a leaving laptop does not ask. |
 | **Salvage doubled words, and sometimes lost one**, in 95 of 1,200 disaster seeds. | 30 | See below. | |
 
 Reading the code to build this, I expected a late ask to take a pin after its laptop had left. The protocol's own fuzzer
@@ -99,13 +105,47 @@ My first version of leaving text out **lost a word**: a word that has lost a let
 of it was not added again. The player's random disasters caught that before it was pushed. Now only whole words that are newer
 than the base are left out, and none that could be the rest of a deleted one.
 
+### Salvages that chose different orders
+
+What was left: a laptop has to compare texts, another salvage has put the same words in another order, and a cut or a
+further restore has hidden that salvage. `-dense` meets this 14 times in 4,000 seeds, where `-rollbacks` had twice in 16,666.
+
+Text that was typed has the same order in every version. Only a salvage makes up an order, and only within the gap that it
+fills. So it now [leaves notes](../docs/protocol.md#the-log) on that gap and on its copies, which form *layers*, each in the order
+of its originals. A later salvage compares every layer of one text with every layer of the other, within such a gap
+and nowhere else. That replaced replaying the recent log and moving the copies found there.
+
+A note is the removal of a mark that nobody sets. So no reading changes, and the engine needed one rule: cuts keep it.
+I thought about three other ways, and built none. Delaying cuts ends at the erasure deadline, and does not survive a second
+restore. Keeping the salvager's text keeps deleted words. And no record can be dropped once every laptop is back, since
+a newer backup may yet be restored.
+
+| commit | change | dense seeds with a word twice |
+| --- | --- | --- |
+| 05ae9b4 | before | 14 of 4,000 |
+| | notes and layers; remake a deletion before a salvage that may have undone it | 1 of 20,000 |
+| 615fac5 | compare only what the other side can have had | 4 of 30,000 |
+| 874b1a2 | the same, but less where there are several branches | 0 of 30,000, and then 4 of the next 30,000 |
+| | 874b1a2, with the notes written but not used | 11 of 4,000 |
+| cbeb075 | those four, each a mistake in what is one layer or one step | **0 of 50,000 new ones** |
+
+**My first version lost words**, and no seed could show it, since there every word is typed once. It took a rare word in
+the laptop's sentence for the same word in what others had typed in that gap. It was pushed before I thought of that.
+`salvage-keeps-a-word-that-others-used.txt` has the case. Now a copy of unsent edits names their writer, and while
+all salvages are from the laptop's own branch, typed text crosses nothing unless both logs are known to have got it.
+
+With these files put into their own commits, seeds 41446, 56374 and 99970 pass. That proves something only of 99970, which
+fails again when the notes are not used; notes are bytes, and move a history. The stories `salvage-in-two-orders.txt` and
+`salvage-of-a-copy-of-copies.txt` fail without the fix.
+
+In 630,000 made-up characters with 500 swapped passages, comparing added 27,467 characters twice without notes and 352
+with them, in 0.75 s either way. Finding the gaps takes 0.2 s more.
+
 ### What is left
 
-A laptop has to compare texts; another salvage has put the same words in another order; and a cut or a further restore
-has hidden that salvage from it. Then nothing tells the copy from a co-editor's use of the same words, and it adds its
-own. Leaving out any rare word that the other text has somewhere else would pass with unique words. But in real prose it
-would take a word out of somebody's sentence, and losing is worse than doubling. The exact cure is for snapshots to
-remember which text was salvaged. That is not built.
+- Out of order, a match counts only if it has 16 characters or a word that is once in each text. Less is added again.
+- With several lost branches, two writers may put such a word in the same gap. It is then kept once, with both sentences around it.
+- A deletion is still looked for only in order, so it can miss a passage that a salvage has put elsewhere.
 
 ## A second look at the changed checks
 
