@@ -6,3 +6,5 @@ import "os/exec"
 
 // Adopt does nothing: only Linux can make a child die with a parent that is killed.
 func Adopt(*exec.Cmd) {}
+
+func slackenTimers() {}

@@ -204,6 +204,7 @@ func (c *cluster) args(i int) []string {
 func (c *cluster) supervise(ctx context.Context, i int) error {
 	runtime.LockOSThread() // see Adopt
 	defer runtime.UnlockOSThread()
+	slackenTimers()
 	n := c.nodes()[i]
 	log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
