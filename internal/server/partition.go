@@ -279,7 +279,14 @@ func (p *partition) startRound() {
 	})
 }
 
-func (p *partition) hurried() bool { return p.roundWritten > roundBytes }
+// share is how many of the usual partitions this one stands for. Its limits grow with that, or fewer
+// partitions would write files more often and fewer at a time. Its log grows less, since a takeover reads it alone.
+func (p *partition) share() int {
+	return max(1, PartitionsPerStore*len(p.server.cfg.Stores)/p.server.cfg.Partitions)
+}
+
+func (p *partition) hurried() bool  { return p.roundWritten > roundBytes*min(p.share(), 4) }
+func (p *partition) mayFlush() bool { return p.flushing < flushers*p.share() }
 
 // nextTick returns the first tick after t. All of a server's partitions tick together, so the files that they then
 // write share the store's syncs.

@@ -48,10 +48,10 @@ func (m *manuscript) tend(now time.Duration) {
 		m.work(unsealed)
 	case unsealed == 0 && rested && m.worthCutting(now) && m.getCutter():
 		m.cut()
-	case m.flushed < m.index && p.flushing < flushers &&
+	case m.flushed < m.index && p.mayFlush() &&
 		(turn && m.flushed < m.owed || m.unlisted() || len(m.owner.Tail(m.flushed).Data) > flushBytes):
 		m.work(0)
-	case turn && m.quiet >= checkRounds && m.flushed > 0 && p.flushing < flushers:
+	case turn && m.quiet >= checkRounds && m.flushed > 0 && p.mayFlush():
 		m.quiet, m.head = 0, nil // if the file has gone back in time, laptops that are here can still make up for it
 		m.work(0)
 	}
