@@ -147,6 +147,17 @@ with them, in 0.75 s either way. Finding the gaps takes 0.2 s more.
 - With several lost branches, two writers may put such a word in the same gap. It is then kept once, with both sentences around it.
 - A deletion is still looked for only in order, so it can miss a passage that a salvage has put elsewhere.
 
+## Trims and snapshots that the store forgets
+
+With the doubling gone, the rollback seeds found two more bugs, in the servers.
+
+- **A late trim emptied a file for good** (one dense seed in 100,000). It arrived after the store had gone back to between a
+  snapshot's chunks and its head. A trim now names the last record that it relies on (9ab4f0a).
+- **Deleted words stayed on disk** (7 of 100,000 rollback seeds at cbeb075, such as 42623, 146243 and 468119). The store went back
+  only to before a trim or a snapshot, so no entry was missing and nobody noticed. Owners remembered having done the work, where they
+  should have looked. Now a file's head names its snapshot, and an owner repeats the last trim whenever it looks at a log, which
+  writes nothing if all is well. All seven pass with that change alone. The 100,000 before, at 874b1a2, had met none of them.
+
 ## A second look at the changed checks
 
 Somebody who had not written these changes compared each with what it replaced.

@@ -35,6 +35,7 @@ type head struct {
 	end    store.Pos // of the file; chunks of an unfinished write may lie between the head and this
 	start  uint64    // the first record that is needed
 	stored int       // bytes from there on
+	base   uint64    // the index of its snapshot
 	ledger *protocol.Ledger
 
 	chunks int // before it, that hold its write
@@ -48,7 +49,7 @@ func fileOf(s store.Store, name string) file {
 func decodeHead(b []byte) (h head, err error) {
 	r := wire.Reader{Rest: b}
 	r.Require(r.Byte() == kindHead)
-	h.start, h.stored, h.chunks = r.Uint(), int(r.Upto(1<<50))+len(b), r.Int()
+	h.start, h.base, h.stored, h.chunks = r.Uint(), r.Uint(), int(r.Upto(1<<50))+len(b), r.Int()
 	h.ledger, err = protocol.DecodeLedger(r.Bytes())
 	h.inline = r.Rest
 	return h, err
@@ -134,7 +135,7 @@ func assemble(records []store.Record) (protocol.Archive, error) {
 // write adds an archive that ends where the ledger does.
 func (f file) write(ctx context.Context, h head, a protocol.Archive, ledger *protocol.Ledger) (_ head, err error) {
 	if len(a.Snapshot) > 0 {
-		h.start, h.stored = h.end.Number+1, 0
+		h.start, h.base, h.stored = h.end.Number+1, a.Base, 0
 	}
 	inline, chunks := a.Encode(), 0
 	if len(inline) > inlineBytes {
@@ -149,6 +150,7 @@ func (f file) write(ctx context.Context, h head, a protocol.Archive, ledger *pro
 	}
 	w := wire.Writer{kindHead}
 	w.Uint(h.start)
+	w.Uint(h.base)
 	w.Int(h.stored)
 	w.Int(chunks)
 	w.Bytes(ledger.Encode())

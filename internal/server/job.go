@@ -51,6 +51,13 @@ func (j *job) run() (err error) {
 		return err
 	}
 
+	if j.head == nil && j.cut == 0 && h.start > 1 && h.base <= j.ledger.Sealed {
+		// The last trim is undone if the file has gone back in time. If not, this writes nothing.
+		if err := j.file.store.Trim(ctx, j.file.log, h.start, h.end); err != nil {
+			return err
+		}
+	}
+
 	before := h.stored
 	if j.cut > 0 {
 		a.Segments = append(slices.Clip(a.Segments), fresh)

@@ -340,8 +340,7 @@ func (p *partition) endRound() {
 	case keep.Number == 0 && p.running:
 		return
 	case keep.Number == 0 && p.trimmed.Number == p.end.Number && p.emptyEnd:
-		p.startRound() // nothing has happened
-		return
+		keep = p.trimmed // nothing has happened, so this writes nothing unless the log has gone back in time
 	case keep.Number == 0:
 		p.commitSoon(&manuscript{}) // an empty record to end the log on
 		return

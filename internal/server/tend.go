@@ -42,6 +42,9 @@ func (m *manuscript) tend(now time.Duration) {
 		return // the file's head needs a ledger with nothing unsaved in it
 	}
 	unsealed := m.owner.Unsealed()
+	if l := m.owner.Ledger(); m.head != nil && m.head.base < l.Sealed && l.Sealed == l.Newest().Index {
+		unsealed = l.Sealed // the file has gone back to before that cut's snapshot
+	}
 	rested := now >= m.cutAt || unsealed > 0 && unsealed == m.owner.Ledger().Origin // erasing is always cheap
 	switch {
 	case unsealed > 0 && rested && m.getCutter():

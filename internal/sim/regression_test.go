@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/protocol"
 )
 
 // These seeds have failed; journal/simulator.md says how. Any change to the code sends a seed down another path, so
@@ -94,4 +96,53 @@ func TestAnIdleFileThatGoesBackIsNoticed(t *testing.T) {
 		w.wentBack()
 		w.within(2*w.config.EraseWithin, func() error { return first(w.disagreement, w.untidiness) })
 	})
+}
+
+// A store that goes back only a little has all of the entries, so no laptop notices.
+func TestWhatTheStoreForgetsOfACutIsDoneAgain(t *testing.T) {
+	for _, forgets := range []string{"the file's trim", "the snapshot", "the partition's trim"} {
+		t.Run(forgets, func(t *testing.T) {
+			idle(t, func(w *world, h *history) {
+				log, old := h.file, w.store.logs[h.file]
+				w.operate(h.name, server.Cut, 0, func(server.Report) {})
+				for w.store.logs[log][0].Pos == old[0].Pos {
+					old = w.store.logs[log]
+					w.pass(w.latency / 16)
+				}
+				switch forgets {
+				case "the snapshot":
+					old = old[:len(old)-len(w.store.logs[log])]
+					base, sealed := h.stored().Base, false
+					for !sealed {
+						w.pass(w.latency / 16)
+						for e := h.tip; e.at.Index > base; e = e.parent {
+							sealed = sealed || e.Kind == protocol.Seal
+						}
+					}
+					for _, s := range w.servers { // the next owners have the entries from the partition's log
+						s.crash()
+					}
+					defer w.within(2*w.config.EraseWithin, func() error {
+						if got := h.stored().Base; got < base {
+							return fmt.Errorf("the file's snapshot is that of entry %d, not %d", got, base)
+						}
+						return nil
+					})
+				case "the partition's trim":
+					log, old = h.partition, nil
+					for range 4000 {
+						for _, r := range w.store.logs[log] {
+							if len(old) == 0 || r.Number > old[len(old)-1].Number {
+								old = append(old, r)
+							}
+						}
+						w.pass(w.config.EraseWithin / 2000)
+					}
+				}
+				w.store.logs[log] = old
+				w.wentBack()
+				w.within(2*w.config.EraseWithin, func() error { return first(w.disagreement, w.untidiness) })
+			})
+		})
+	}
 }
