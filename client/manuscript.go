@@ -305,11 +305,11 @@ func (m *Manuscript) changed() {
 // cutters are the turns at the work of a cut. Nothing waits for that, so it leaves most cores to keystrokes.
 var cutters = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
 
-func (m *Manuscript) cutting(work func()) {
+func (m *Manuscript) cutting(cut *text.Cut) {
 	go func() {
 		select {
 		case cutters <- struct{}{}:
-			work()
+			cut.Work()
 			<-cutters
 			m.laptop.do(func() { m.laptop.replica.Touch(m.name) })
 		case <-m.laptop.ctx.Done():

@@ -34,7 +34,7 @@ func (l *Laptop) fold(e *Entry) error {
 	cut, err := l.state.Doc.StartCut(kept[:len(kept)-1])
 	if err == nil {
 		l.cutting = &cutting{Cut: cut}
-		l.options.Cutting(cut.Work)
+		l.options.Cutting(cut)
 	}
 	return err
 }

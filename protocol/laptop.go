@@ -18,9 +18,9 @@ type Options struct {
 	ReadOnly bool          // take no pin; ignored while one is already held
 	Types    text.Types
 
-	// Cutting, if set, is given the work of each cut, so that edits need not wait for it. The host runs it when it likes,
+	// Cutting, if set, is given the work of each cut, so that edits need not wait for it. The host does it when it likes,
 	// on any goroutine and without its lock, and then calls FinishCut, or Touch on a Replica.
-	Cutting func(work func())
+	Cutting func(*text.Cut)
 
 	OnNotice   func(Notice)
 	OnPresence func(Presence)

@@ -78,6 +78,7 @@ func (s *state) compacted(p pins) *Doc {
 	}
 	c.colours = s.recolour(s.attrTable, c.settle)
 	c.builder = newBuilder(s.countRuns(), make([]byte, 0, min(len(s.text), int(s.root.visible)*5/4)))
+	c.pause = s.pause
 
 	// passed is the last record dropped since one was kept. Every pin below low passes over all of those.
 	var passed *run

@@ -2,6 +2,7 @@ package text
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"sort"
 	"sync"
@@ -90,6 +91,7 @@ type Cut struct {
 	marked   bool // the index of attrs was in use
 
 	working sync.Mutex
+	resume  func() (struct{}, bool) // the compaction that Step has begun
 	next    *Doc
 	ready   atomic.Bool
 
@@ -170,12 +172,11 @@ func (c *Cut) note(e Edit) {
 func (c *Cut) Work() {
 	c.working.Lock()
 	defer c.working.Unlock()
-	if c.next == nil {
-		c.next = c.thaw().compacted(c.pins)
-		c.next.numbering(c.cut()) // or the next keystroke would wait for it
-		if c.marked {
-			c.next.indexAttrs()
-		}
+	if c.next == nil && c.resume == nil {
+		c.compact(nil)
+	}
+	for c.next == nil {
+		c.resume()
 	}
 	c.mu.Lock()
 	edits := c.since
@@ -185,6 +186,32 @@ func (c *Cut) Work() {
 		_ = c.next.Apply(e) // an invalid one did nothing to the live document either
 	}
 	c.ready.Store(true)
+}
+
+// Step does a small part of Work, for a host that has no threads. Call it until it reports that all is done.
+func (c *Cut) Step() bool {
+	c.working.Lock()
+	if c.next == nil && c.resume == nil {
+		c.resume, _ = iter.Pull(func(yield func(struct{}) bool) { c.compact(func() { yield(struct{}{}) }) })
+	}
+	more := c.next == nil
+	if more {
+		_, more = c.resume()
+	}
+	if c.working.Unlock(); !more {
+		c.Work()
+	}
+	return !more
+}
+
+func (c *Cut) compact(pause func()) {
+	c.from.pause = pause
+	next := c.thaw().compacted(c.pins)
+	next.numbering(c.cut()) // or the next keystroke would wait for it
+	if c.marked {
+		next.indexAttrs()
+	}
+	c.next, next.pause = next, nil
 }
 
 // Ready reports whether Work has been done.
@@ -201,7 +228,8 @@ func (c *Cut) thaw() *state {
 	s, nodes := c.from, make([]node, len(c.leaves))
 	s.root, s.leaves = &node{sum: sum{visible: c.numbered}}, make([]*node, len(nodes))
 	for i := range nodes {
-		if nodes[i].runs, s.leaves[i] = c.leaves[i].runs, &nodes[i]; i > 0 {
+		nodes[i].runs, nodes[i].index = c.leaves[i].runs, uint32(i)
+		if s.leaves[i] = &nodes[i]; i > 0 {
 			nodes[i-1].next = &nodes[i]
 		}
 	}

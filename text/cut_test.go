@@ -1,10 +1,12 @@
 package text_test
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/text"
@@ -39,6 +41,57 @@ func crowded() *text.Doc {
 		}
 	}
 	return d
+}
+
+func TestACutInStepsIsTheSameCut(t *testing.T) {
+	if testing.Short() {
+		t.Skip()
+	}
+	from, rnd := crowded(), rand.New(rand.NewPCG(2, 0))
+	for _, most := range []int{3, 1000} { // finished early, and stepped to the end
+		d, plain := from.Clone(), from.Clone()
+		digest, err := plain.Compact(plain.Pins())
+		must(err)
+		cut, err := d.StartCut(d.Pins())
+		must(err)
+		steps := 0
+		for ; steps < most && !cut.Step(); steps++ {
+			for i := range 30 {
+				author, other := []*text.Doc{d, plain}[i%2], []*text.Doc{plain, d}[i%2]
+				var patch delta.Builder
+				patch.Retain(rnd.IntN(d.Len()-900), nil).Insert("new", nil).Delete(rnd.IntN(300))
+				patch.Retain(rnd.IntN(600), delta.Attributes{{Type: "bold", Value: "true"}})
+				edits, err := author.Edit(text.Author{Replica: uint64(1 + i%2)}, patch.Delta())
+				must(err)
+				for _, e := range edits {
+					must(author.Apply(e))
+					must(other.Apply(e))
+				}
+			}
+		}
+		shown := d.Delta()
+		if d.FinishCut(); steps < 3 || d.Digest() != digest || !shown.Equal(plain.Delta()) || !bytes.Equal(d.Snapshot(), plain.Snapshot()) {
+			t.Errorf("the two differ after %d steps", steps)
+		}
+	}
+}
+
+// BenchmarkSteps reports the longest step of a cut, as a mean over the cuts.
+func BenchmarkSteps(b *testing.B) {
+	from, steps, sum := crowded(), 0, time.Duration(0)
+	for range b.N {
+		cut, err := from.Clone().StartCut(from.Pins())
+		must(err)
+		var longest time.Duration
+		for done := false; !done; steps++ {
+			start := time.Now()
+			done = cut.Step()
+			longest = max(longest, time.Since(start))
+		}
+		sum += longest
+	}
+	b.ReportMetric(float64(sum)/float64(b.N), "ns/op")
+	b.ReportMetric(float64(steps)/float64(b.N), "steps/op")
 }
 
 // BenchmarkCut times each part of a cut, up to the end of the keystroke that follows it.

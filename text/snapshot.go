@@ -82,7 +82,11 @@ func (s *state) hash() Digest {
 	h := sha256.New()
 	var lengths []byte
 	for _, c := range s.encode(work, true).columns {
-		h.Write(c)
+		for part := range slices.Chunk(c, 64<<10) {
+			if h.Write(part); s.pause != nil && len(c) > len(part) {
+				s.pause()
+			}
+		}
 		lengths = binary.AppendUvarint(lengths, uint64(len(c)))
 	}
 	h.Write(lengths)
@@ -258,6 +262,9 @@ func (s *state) encodeMarks(t *table, spans []markSpan, who *replicas) {
 		from, tick uint32
 	)
 	for i := range spans {
+		if i%fill == 0 {
+			s.breathe(uint32(i / fill))
+		}
 		span := &spans[i]
 		a := &s.attrs[span.attr]
 		kind, fresh := kinds.put(t.at(colMarkType), a.Type)

@@ -20,6 +20,14 @@ type tree struct {
 	text   []byte   // only ever appended to, so that copies can share it
 	newest uint32   // the highest cut in the stamps that it was built from
 	finger *node    // the leaf last visited, where the next edit is likely to be
+	pause  func()   // only within Cut.Step
+}
+
+// breathe is called at the i-th leaf of a long pass, and now and then lets Cut.Step return.
+func (t *tree) breathe(i uint32) {
+	if t.pause != nil && i%256 == 255 {
+		t.pause()
+	}
 }
 
 type node struct {
@@ -110,6 +118,7 @@ func (b *builder) build() tree {
 				t.leaves[leaf.index-1].next = leaf
 			}
 			t.leaves = append(t.leaves, leaf)
+			t.breathe(leaf.index)
 		}
 	}
 	level := slices.Clone(t.leaves)
@@ -164,7 +173,7 @@ func (t *tree) total(n *node) (s sum) {
 func (t *tree) all() iter.Seq[*run] {
 	return func(yield func(*run) bool) {
 		for leaf, i := t.leaves[0], 1; leaf != nil; leaf, i = leaf.next, 0 {
-			for ; i < len(leaf.runs); i++ {
+			for t.breathe(leaf.index); i < len(leaf.runs); i++ {
 				if !yield(&leaf.runs[i]) {
 					return
 				}

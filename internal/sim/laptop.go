@@ -8,6 +8,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/text"
 )
 
 // A laptop hosts a protocol.Replica.
@@ -88,14 +89,14 @@ func (c *book) open() {
 }
 
 // cutting does the work of a cut some time later, and tells the replica later still.
-func (c *book) cutting(work func()) {
+func (c *book) cutting(cut *text.Cut) {
 	l, w := c.laptop, c.laptop.w
 	some := func() time.Duration {
 		most := []time.Duration{time.Millisecond, 100 * time.Millisecond, 2 * time.Second}[w.cuts.IntN(3)]
 		return time.Duration(w.cuts.Int64N(int64(most)))
 	}
 	w.after(some(), l.process, func() {
-		work()
+		cut.Work()
 		w.after(some(), l.process, func() { l.replica.Touch(c.history.name); l.poll() })
 	})
 }

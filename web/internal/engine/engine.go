@@ -47,8 +47,14 @@ type Engine struct {
 	now      time.Duration
 	docs     map[string]*manuscript
 	sessions map[[2]string]*session // by tab and id
+	cuts     []cut                  // whose work is not done
 	nextLoad time.Duration
 	cutOff   bool // the last connection, or attempt at one, has ended
+}
+
+type cut struct {
+	*text.Cut
+	name string
 }
 
 // New returns an engine whose clock starts at 0.
@@ -201,6 +207,7 @@ func (e *Engine) Loaded(name string, writes [][]byte, sessions []byte, readOnly 
 	if m.readOnly, m.err = readOnly, err; err == nil {
 		m.laptop, m.err = e.Open(name, writes, protocol.Options{
 			Name: e.config.Name, ReadOnly: readOnly, Types: e.config.Types, OnNotice: m.notice, OnPresence: m.hear,
+			Cutting: func(c *text.Cut) { e.cuts = append(e.cuts, cut{c, name}) },
 		})
 	}
 	if m.err != nil {
@@ -338,10 +345,22 @@ func (e *Engine) Poll(now time.Duration) (wake time.Duration) {
 	for _, s := range e.sessions {
 		s.deliver()
 	}
-	if ready.Hangup {
+	if cutting := e.stepCut(); cutting || ready.Hangup {
 		return now
 	}
 	return min(ready.Wake, e.nextLoad)
+}
+
+// stepCut does a little of the oldest cut's work, and reports whether there was any.
+func (e *Engine) stepCut() bool {
+	if len(e.cuts) == 0 {
+		return false
+	}
+	if c := e.cuts[0]; c.Step() {
+		e.Touch(c.name)
+		e.cuts = slices.Delete(e.cuts, 0, 1)
+	}
+	return true
 }
 
 // tendSnapshot replaces, soon after catching up, a snapshot from the service. That is packed for size, and takes twice
