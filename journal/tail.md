@@ -40,6 +40,7 @@ One burst of 150 to 400 ms in each run, on the crowded manuscript alone, which h
 cut, and decides whether p99 is 42 or 55. In a profile, 46% of a cut is its digest and the rest the copy, and the indexes that the
 next edits rebuild add a quarter. The digest could be taken off the path of edits, at the price of a second copy of the state. I did
 not build that, and a snapshot is also still taken under the laptop's lock. [The results](../docs/results/one-machine.md).
+Later, [cuts moved to the background](cuts-without-a-pause.md).
 
 ## Fewer, larger commits on two cores
 
