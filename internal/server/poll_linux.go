@@ -41,23 +41,18 @@ var pollers = sync.OnceValue(func() (list []*poller) {
 
 func (p *poller) run() {
 	events := make([]unix.EpollEvent, 4096)
-	var ready []*polledConn
 	for empty := 0; ; {
 		started := time.Now()
 		n, _ := unix.EpollWait(p.fd, events, 0)
-		p.mu.Lock()
-		for _, e := range events[:max(n, 0)] { // apart from the reading, so that the waits for memory overlap
-			if c := p.conns[e.Fd]; c != nil {
+		for _, e := range events[:max(n, 0)] {
+			p.mu.Lock()
+			c := p.conns[e.Fd]
+			p.mu.Unlock()
+			if c != nil {
 				c.turn = turnBytes
-				ready = append(ready, c)
+				c.resume()
 			}
 		}
-		p.mu.Unlock()
-		for _, c := range ready {
-			c.resume()
-		}
-		clear(ready)
-		ready = ready[:0]
 		empty++
 		if n > 0 {
 			empty = 0

@@ -39,7 +39,6 @@ type laptop struct {
 	claims   auth.Claims
 	channels map[uint32]*channel
 	named    map[string]*channel // the same
-	latest   *channel            // one of them, or nil; a map is slow when it is seldom used
 	debt     time.Duration       // the time until which its traffic so far is paid for
 	cancel   func()              // the timer that ends its access
 	gone     bool
@@ -120,10 +119,7 @@ func (l *laptop) Receive(msg []byte) time.Duration {
 // handle returns a refusal if the frame ends the connection.
 func (l *laptop) handle(f protocol.Frame) *protocol.Refusal {
 	l.debt += costOfData
-	if l.latest == nil || l.latest.number != f.Channel {
-		l.latest = l.channels[f.Channel]
-	}
-	switch c := l.latest; {
+	switch c := l.channels[f.Channel]; {
 	case f.Kind == protocol.FrameAuth:
 		l.debt += costOfOpen + time.Duration(len(l.channels))*costOfLook
 		return l.authenticate(string(f.Data))
@@ -206,7 +202,6 @@ func (l *laptop) close(c *channel) {
 }
 
 func (l *laptop) forget(c *channel) {
-	l.latest = nil
 	delete(l.channels, c.number)
 	delete(l.named, c.name)
 }

@@ -49,9 +49,8 @@ type socket struct {
 	conn    *eagerConn
 	courier *courier
 
-	mu    sync.Mutex
-	out   []byte    // frames that wait for the courier
-	small [128]byte // out begins here
+	mu  sync.Mutex
+	out []byte // frames that wait for the courier
 }
 
 // A courier writes to the sockets that have something to say, in rounds. A write costs far more than a frame, so a
@@ -107,7 +106,6 @@ func (c *socket) Send(msg []byte) {
 		return
 	}
 	if len(c.out) == 0 {
-		c.out = c.small[:0]
 		c.courier.call(c)
 	}
 	c.out = append(c.out, msg...)
@@ -117,7 +115,10 @@ func (c *socket) flush() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.write(c.out)
-	c.out = nil
+	c.out = c.out[:0]
+	if cap(c.out) > 256 {
+		c.out = nil
+	}
 }
 
 func (c *socket) write(msg []byte) {
