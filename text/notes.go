@@ -1,6 +1,10 @@
 package text
 
-import "github.com/stetsync/stet/delta"
+import (
+	"slices"
+
+	"github.com/stetsync/stet/delta"
+)
 
 // A note is a name on a range of the text, for the protocol's own use. It is written as the removal of a mark that
 // nobody sets, so it changes no reading. All that sets it apart is that cuts keep it for a while.
@@ -37,10 +41,10 @@ func (d *Doc) Notes() delta.Delta {
 		writes = d.writes(writes[:0], r.on)
 		for _, w := range writes {
 			if a := d.attrs[w.attr]; a.Type == NoteType {
-				notes = notes.Apply(delta.Attributes{{Type: a.Type, Name: a.Name, Value: "true"}})
+				notes = append(notes, delta.Attribute{Type: a.Type, Name: a.Name, Value: "true"})
 			}
 		}
-		b.Retain(int(r.n), notes)
+		b.Retain(int(r.n), slices.Compact(notes)) // writes are in order of name
 	}
 	return b.Delta()
 }

@@ -36,11 +36,14 @@ export function connect(options: BrowserOptions): Stet {
     const open = (to: string) => new BroadcastChannel(channelName(setup.database, to));
     const [toEngine, fromEngine, toAll] = [open("engine"), open(tab), open("tabs")];
     const post = (message: FromTab) => toEngine.postMessage(message);
-    let engine = "";
+    let [engine, count] = ["", 0];
     const hear = ({ data }: MessageEvent<ToTabs>) => {
-      if (data.message !== undefined) return void (data.engine === engine && listener.message(data.message));
-      if (engine === data.engine) return;
-      engine = data.engine;
+      if (data.message !== undefined) {
+        if (data.engine !== engine) return;
+        if (data.count === ++count) return listener.message(data.message);
+      } else if (engine === data.engine) return;
+      // It is another engine, or some messages are missing. Either way the sessions are taken up from where they are.
+      [engine, count] = [data.engine, data.count ?? 0];
       listener.ready();
       post({ tab }); // if that was a dead engine's late answer, the live one will correct it
     };

@@ -64,6 +64,7 @@ export class Stet {
         this.#ready = true;
         this.setToken(this.#token);
         for (const manuscript of this.#manuscripts) manuscript.attach(String(++this.#serial));
+        this.#send({ op: "resumed" });
         for (const { request } of this.#calls.values()) this.#send(request);
       },
       message: (message) => this.#receive(JSON.parse(message)),

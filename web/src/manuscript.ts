@@ -200,6 +200,7 @@ export class Manuscript {
       again: this.#pending.map(({ request }) => request),
       shown: this.delta(),
       base: this.#pending.length > 0 ? this.#durable.slice() : undefined,
+      pending: this.#pending.map(({ patch }) => patch),
     });
   }
 

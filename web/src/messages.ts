@@ -12,6 +12,7 @@ export type Request =
   | { op: "seen" | "undo" | "redo" | "close"; session: string; seen: number }
   | { op: "storage" | "leave" | "copies"; call: number; name: string }
   | { op: "list"; call: number }
+  | { op: "resumed" }
   | { op: "token"; token: string }
   | { op: "name"; name: string };
 
@@ -21,9 +22,10 @@ export interface Resumption {
   seen: number;
   acknowledged: number;
   again: Request[];
-  /** In case its session was not stored: what it shows, and that without the edits in `again`. */
+  /** In case its session was not stored: what it shows, that without the edits in `again`, and their patches to that. */
   shown: Delta;
   base?: Delta;
+  pending: Delta[];
 }
 
 export type Event =

@@ -15,4 +15,6 @@ export interface FromTab {
 export interface ToTabs {
   engine: string;
   message?: string;
+  /** Counts this engine's messages to the tab, since Chromium drops those for a page that is stopped in its debugger. */
+  count?: number;
 }

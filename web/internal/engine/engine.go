@@ -22,6 +22,7 @@ type Host interface {
 	Read(name string) // answered by Loaded
 	Write(protocol.DocWrite)
 	Keep(name string, number uint64, sessions []byte) // in one commit with the writes just before it; answered by Kept
+	Copy(name string, doc []byte)                     // to be kept aside, likewise
 	Remove(name string)
 	Dial()
 	Hangup()
@@ -32,6 +33,7 @@ type Host interface {
 type Config struct {
 	Token, Name string
 	Tab         string     // the one that ends with this engine
+	Awaited     []string   // the tabs that are open now, and may have had sessions with the engine before
 	Types       text.Types // besides the default ones
 	Stored      []string   // the manuscripts on the disk
 }
@@ -73,6 +75,7 @@ type request struct {
 	Call, Seen, Acknowledged       int
 	Again                          []request
 	Patch                          delta.Delta
+	Pending                        []delta.Delta
 	Shown, Base                    *delta.Delta
 	Group                          bool
 	Selection                      [2]int
@@ -95,6 +98,8 @@ func (e *Engine) Request(tab string, message []byte) error {
 				}
 			}
 		}
+	case "resumed":
+		e.resumed(tab)
 	case "name":
 		e.config.Name = r.Name
 		for _, m := range e.docs {
@@ -128,6 +133,7 @@ func (e *Engine) Request(tab string, message []byte) error {
 
 // Drop ends the sessions of a tab that has gone.
 func (e *Engine) Drop(tab string) {
+	e.resumed(tab)
 	for _, s := range e.sessions {
 		if s.Tab == tab {
 			s.whenLoaded(s.close)
@@ -273,6 +279,12 @@ func (e *Engine) DiskFailed(name, why string, now time.Duration) {
 		m.failing, m.wanted = true, m.issued > m.kept || m.wanted
 		alarm := noticeOf("alarm", fmt.Sprintf("the disk refused a write (%s); free some space, and keep this open", why))
 		for _, s := range m.attached { // ahead of the events that wait for that disk
+			if s.dormant {
+				continue
+			}
+			if len(s.events) > 0 && s.events[0].urgent {
+				s.events[0].keep = 0
+			}
 			s.events = slices.Insert(s.events, 0, event{json: alarm})
 		}
 	}
@@ -409,9 +421,7 @@ func (m *manuscript) tend() {
 			done(nil)
 		}
 	default:
-		if e.now > m.giveUpAt {
-			m.giveUp()
-		}
+		m.giveUp()
 		m.publish(nil)
 		m.tendPresence()
 		m.tendSnapshot()

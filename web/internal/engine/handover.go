@@ -2,7 +2,7 @@ package engine
 
 import (
 	"encoding/json"
-	"time"
+	"slices"
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/protocol"
@@ -11,10 +11,8 @@ import (
 // A page in another tab outlives this engine. So its session is stored with every write, and it hears of nothing that is
 // not on disk. The next engine then goes on with that session exactly: the page sends again what was not acknowledged.
 
-const (
-	awaitPages = 10 * time.Second // for which stored sessions are kept up to date, until their pages speak
-	mostUnseen = 1000             // beyond this a page is taken to be frozen, and its session is not stored
-)
+// A page with this many unseen patches may be frozen. Further ones are joined into one, which it gets when it speaks.
+const mostUnseen = 100
 
 // A thread is what it takes to go on with a session.
 type thread struct {
@@ -23,6 +21,7 @@ type thread struct {
 	Seen      int            // how many came before those
 	Received  int            // the page's edits, undos and redos
 	Refused   map[int]string // why some of those were taken back, by their number
+	Compared  int            // the last that was placed by comparing texts
 }
 
 // A keeper stores a manuscript's sessions, in keeps that are numbered from 1.
@@ -31,7 +30,6 @@ type keeper struct {
 	wanted       bool // an event waits for the next
 	any          bool // the last one had a session
 	failing      bool // nothing can be stored until the laptop tries the disk again
-	giveUpAt     time.Duration
 }
 
 func (s *session) outlivesEngine() bool { return s.Tab != s.engine.config.Tab }
@@ -44,7 +42,7 @@ func (m *manuscript) keep(wrote bool) {
 	m.publish(nil)
 	var threads []thread
 	for _, s := range m.attached {
-		if s.outlivesEngine() && len(s.Unseen) <= mostUnseen {
+		if s.outlivesEngine() {
 			threads = append(threads, s.thread)
 		}
 	}
@@ -74,18 +72,33 @@ func (m *manuscript) restore(stored []byte) {
 	for _, t := range threads {
 		(&session{manuscript: m, thread: t, dormant: true}).attach()
 	}
-	m.any, m.giveUpAt = len(threads) > 0, m.engine.now+awaitPages
+	m.any = len(threads) > 0
 }
 
+// resumed notes that a tab has asked for all the sessions that it wants from this engine, or has gone.
+func (e *Engine) resumed(tab string) {
+	e.config.Awaited = slices.DeleteFunc(e.config.Awaited, func(other string) bool { return other == tab })
+}
+
+// giveUp ends the stored sessions that no page will ask for. A frozen tab's are kept for as long as it lives.
 func (m *manuscript) giveUp() {
 	for i := len(m.attached) - 1; i >= 0; i-- {
-		if s := m.attached[i]; s.dormant {
+		if s := m.attached[i]; s.dormant && !m.engine.expects(s.thread) {
 			s.close()
 		}
 	}
 }
 
-// resume goes on with the session that a page had before, if that is known, and otherwise compares texts.
+func (e *Engine) expects(t thread) bool {
+	for _, s := range e.sessions {
+		if s.Tab == t.Tab && s.Page == t.Page {
+			return true
+		}
+	}
+	return slices.Contains(e.config.Awaited, t.Tab)
+}
+
+// resume goes on with the session that a page had before.
 func (s *session) resume(r request, old *session) {
 	last := r.Acknowledged + len(r.Again)
 	if old != nil && old.Received >= r.Acknowledged && old.Received <= last && r.Seen >= old.Seen && r.Seen <= old.Seen+len(old.Unseen) {
@@ -94,20 +107,20 @@ func (s *session) resume(r request, old *session) {
 			s.handle(again)
 		}
 		s.handle(request{Seen: r.Seen})
-		s.dormant = false
+		s.dormant, s.withheld = false, false
 	} else {
 		s.Seen, s.Received, s.Refused = r.Seen, last, map[int]string{}
-		if r.Base != nil {
-			err := s.edit(delta.Merge(*r.Base, *r.Shown, s.laptop.Doc().Delta()))
-			for n := r.Acknowledged + 1; err != nil && n <= last; n++ {
+		if err := s.carry(r); err != nil {
+			for n := r.Acknowledged + 1; n <= last; n++ {
 				s.Refused[n] = err.Error()
 			}
-			s.publish(s)
 		}
-		s.Unseen = nil
 	}
 	if now := s.laptop.Doc().Delta(); !delta.Compose(*r.Shown, composeAll(s.Unseen)).Equal(now) {
 		s.Unseen = []delta.Delta{delta.Diff(*r.Shown, now)}
+	}
+	if s.Compared > r.Acknowledged {
+		s.hold(0, noticeOf("salvage", "another tab closed before this one's edits were on disk, so they were placed by comparing texts"))
 	}
 	for n := r.Acknowledged + 1; n <= last; n++ {
 		s.answer(s.Refused[n])
@@ -115,4 +128,21 @@ func (s *session) resume(r request, old *session) {
 	for _, patch := range s.Unseen {
 		s.show(patch, false)
 	}
+}
+
+// carry makes the edits of a page whose session is not on disk, as when it was opened while the disk was failing. If the
+// text is no longer the one that it edited, their places are found as in a salvage, and with the same copy and notice.
+func (s *session) carry(r request) error {
+	patch := composeAll(r.Pending)
+	if r.Base == nil || len(patch) == 0 {
+		return nil
+	}
+	if now := s.laptop.Doc().Delta(); !now.Equal(*r.Base) {
+		patch = delta.Rebase(*r.Base, patch, now)
+		s.engine.host.Copy(s.name, r.Shown.AppendJSON(nil))
+		s.Compared = s.Received
+	}
+	err := s.edit(patch)
+	s.publish(s)
+	return err
 }

@@ -108,7 +108,9 @@ func (m *manuscript) tendPresence() {
 			peers = append(peers, m.peers[id])
 		}
 		for _, s := range m.attached {
-			s.queue(marshal(map[string]any{"type": "peers", "peers": peers}))
+			if !s.dormant && !s.withheld {
+				s.queue(marshal(map[string]any{"type": "peers", "peers": peers}))
+			}
 		}
 		m.peersChanged = false
 	}

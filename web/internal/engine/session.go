@@ -14,10 +14,11 @@ import (
 type session struct {
 	*manuscript
 	thread
-	id      string
-	opened  bool
-	dormant bool // its page is told nothing for now
-	undo    delta.Undo
+	id       string
+	opened   bool
+	dormant  bool // its page is told nothing for now
+	withheld bool // nor has it been sent the last of Unseen
+	undo     delta.Undo
 
 	events     []event
 	lastStatus status
@@ -28,6 +29,7 @@ type session struct {
 // An event waits, and holds back those behind it, until an action of the laptop's and a keep are on disk.
 type event struct {
 	after, keep uint64
+	urgent      bool // it does not wait for a disk that fails
 	json        []byte
 }
 
@@ -57,10 +59,11 @@ func (s *session) open(r request) {
 	}
 	if r.Shown != nil {
 		s.resume(r, old)
-	} else if loaded := append(s.laptop.Doc().Delta().AppendJSON([]byte(`{"type":"loaded","doc":`)), '}'); old != nil {
-		s.hold(0, loaded) // until the disk has forgotten the session that the page never heard of
-	} else {
+	} else if loaded := append(s.laptop.Doc().Delta().AppendJSON([]byte(`{"type":"loaded","doc":`)), '}'); old == nil && s.failing {
 		s.queue(loaded)
+	} else {
+		s.hold(0, loaded)
+		s.events[0].urgent = old == nil // or the disk has a session that the page never heard of
 	}
 	for _, notice := range s.unheard {
 		s.queue(notice)
@@ -90,6 +93,7 @@ func (s *session) close() {
 		s.changes, s.presence = nil, presence{}
 		s.engine.Announce(s.name, []byte{})
 	}
+	s.wanted = s.wanted || s.opened && s.any && s.outlivesEngine()
 	s.opened = false
 }
 
@@ -98,6 +102,7 @@ func (s *session) handle(r request) {
 		return
 	}
 	s.publish(nil)
+	s.release()
 	n := min(max(r.Seen-s.Seen, 0), len(s.Unseen))
 	s.Unseen, s.Seen = slices.Delete(s.Unseen, 0, n), s.Seen+n
 	switch doc := s.laptop.Doc(); r.Op {
@@ -200,7 +205,7 @@ func (m *manuscript) publish(author *session) delta.Delta {
 	for _, s := range m.attached {
 		if s != author {
 			s.undo.Rebase(patch)
-			s.send(patch, false)
+			s.relay(patch)
 		}
 	}
 	m.presence.move(patch)
@@ -217,6 +222,34 @@ func composeAll(patches []delta.Delta) delta.Delta {
 	default:
 		return delta.Compose(composeAll(patches[:half]), composeAll(patches[half:]))
 	}
+}
+
+// relay sends somebody else's patch, or withholds it from a page that is not listening.
+func (s *session) relay(patch delta.Delta) {
+	switch last := len(s.Unseen) - 1; {
+	case s.withheld:
+		s.Unseen[last] = delta.Compose(s.Unseen[last], patch)
+	case s.dormant || len(s.Unseen) >= mostUnseen:
+		s.Unseen, s.withheld = append(s.Unseen, patch), true
+	default:
+		s.send(patch, false)
+	}
+}
+
+func (s *session) release() {
+	if s.withheld {
+		s.withheld, s.peersChanged = false, true
+		s.show(s.Unseen[len(s.Unseen)-1], false)
+		s.caughtUpAt = max(s.caughtUpAt, s.lastKeep())
+	}
+}
+
+// lastKeep returns the last keep that some event waits for.
+func (s *session) lastKeep() (keep uint64) {
+	for _, e := range s.events {
+		keep = max(keep, e.keep)
+	}
+	return keep
 }
 
 func (s *session) send(patch delta.Delta, undo bool) {
@@ -279,14 +312,12 @@ func (s *session) deliver() {
 		s.events = nil
 	}
 	if now.Following && !s.followed {
-		for _, e := range s.events {
-			s.caughtUpAt = max(s.caughtUpAt, e.keep)
-		}
+		s.caughtUpAt = max(s.caughtUpAt, s.lastKeep())
 	}
 	s.followed = now.Following
 	status := status{
-		Connected: s.engine.Online() && now.Refusal == nil, CaughtUp: now.Following && s.kept >= s.caughtUpAt, Waiting: now.Unsaved, ReadOnly: s.readOnly,
-		CanUndo: s.undo.CanUndo(), CanRedo: s.undo.CanRedo(), Cut: s.laptop.Doc().Cut(),
+		Connected: s.engine.Online() && now.Refusal == nil, CaughtUp: now.Following && s.kept >= s.caughtUpAt && !s.withheld,
+		Waiting: now.Unsaved, ReadOnly: s.readOnly, CanUndo: s.undo.CanUndo(), CanRedo: s.undo.CanRedo(), Cut: s.laptop.Doc().Cut(),
 	}
 	if why := cmp.Or(s.engine.Refusal(), now.Refusal); why != nil && why != s.outdated {
 		status.Error = why.Reason

@@ -20,25 +20,38 @@ async function fetchWasm(url: string): Promise<WebAssembly.Module> {
   });
 }
 
+/** Every tab holds a lock, even while it is frozen. */
+async function openTabs(database: string): Promise<string[]> {
+  const [{ held = [] }, prefix] = [await navigator.locks.query(), channelName(database, "")];
+  const ids = held.flatMap(({ name }) => (name?.startsWith(prefix) ? name.slice(prefix.length) : []));
+  return ids.filter((id) => /^[\da-f-]{36}$/.test(id));
+}
+
 async function lead(setup: Setup, wasm: Promise<WebAssembly.Module>) {
   const engine = crypto.randomUUID();
   const open = (to: string) => new BroadcastChannel(channelName(setup.database, to));
-  const tabs = new Map<string, BroadcastChannel>();
-  const post = (tab: string, message?: string) => tabs.get(tab)?.postMessage({ engine, message } satisfies ToTabs);
-  const host = await Host.start(setup, { disk: await openIndexedDB(setup.database), wasm, WebSocket, post, fail });
+  const tabs = new Map<string, { channel: BroadcastChannel; count: number }>();
+  const post = (tab: string, message?: string) => {
+    const to = tabs.get(tab);
+    to?.channel.postMessage({ engine, message, count: message === undefined ? to.count : ++to.count } satisfies ToTabs);
+  };
+  const [disk, present] = await Promise.all([openIndexedDB(setup.database), openTabs(setup.database)]);
+  const host = await Host.start(setup, { disk, wasm, WebSocket, tabs: present, post, fail });
 
+  const watch = (tab: string) => {
+    const channel = open(tab);
+    tabs.set(tab, { channel, count: 0 });
+    void navigator.locks.request(channel.name, () => {
+      tabs.delete(tab);
+      channel.close();
+      // Its last edits may still be on their way.
+      setTimeout(() => host.drop(tab), 500);
+    });
+  };
+  present.forEach(watch);
   open("engine").onmessage = ({ data }: MessageEvent<FromTab>) => {
     const { tab, message } = data;
-    if (!tabs.has(tab)) {
-      const channel = open(tab);
-      tabs.set(tab, channel);
-      void navigator.locks.request(channel.name, () => {
-        tabs.delete(tab);
-        channel.close();
-        // Its last edits may still be on their way.
-        setTimeout(() => host.drop(tab), 500);
-      });
-    }
+    if (!tabs.has(tab)) watch(tab);
     if (message === undefined) post(tab);
     else if (data.engine === engine) host.request(tab, message);
   };

@@ -32,6 +32,8 @@ export interface Platform {
   disk: Disk;
   wasm: Promise<WebAssembly.Module>;
   WebSocket: typeof WebSocket;
+  /** The tabs that were open when this engine started. Each must speak to it, or be dropped. */
+  tabs?: string[];
   post(tab: string, message: string): void;
   /** The engine has died, and the worker must end. */
   fail(error: string): void;
@@ -130,7 +132,7 @@ export class Host {
     const { token, name, types, tab } = this.#setup;
     const { post, fail } = this.#platform;
     return {
-      config: JSON.stringify({ token, name, types, tab, stored }),
+      config: JSON.stringify({ token, name, types, tab, awaited: this.#platform.tabs, stored }),
       started: (engine: Engine) => (this.#engine = engine),
       fail,
       post: (tab: string, message: Uint8Array) => post(tab, decoder.decode(message)),
@@ -143,6 +145,7 @@ export class Host {
       write: (name: string, number: number, data: Uint8Array, replace: boolean, copy: string) =>
         this.#write({ name, number, data, replace, copy }),
       keep: (name: string, number: number, sessions: string) => this.#write({ name, number, sessions, replace: false }),
+      copy: (name: string, copy: string) => this.#write({ name, number: 0, copy, replace: false }),
       remove: (name: string) => this.#write({ name, number: 0, replace: true }),
       dial: () => this.#dial(),
       hangup: () => this.#hangup(),
@@ -170,7 +173,10 @@ export class Host {
     if (this.#queue.push(write) > 1) return;
     void this.#inTurn(async () => {
       const writes = this.#queue.splice(0).filter((write) => {
-        if (!write.replace) return !this.#broken.has(write.name);
+        if (!write.replace) {
+          if (write.copy && this.#broken.has(write.name)) this.#broken.set(write.name, write.copy);
+          return !this.#broken.has(write.name);
+        }
         write.copy ||= this.#broken.get(write.name);
         this.#broken.delete(write.name);
         return true;

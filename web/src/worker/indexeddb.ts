@@ -19,6 +19,7 @@ export async function openIndexedDB(database: string): Promise<Disk> {
     },
   });
   const last = new Map<string, number>();
+  let copied = 0;
   return {
     async names() {
       const names = [];
@@ -53,7 +54,8 @@ export async function openIndexedDB(database: string): Promise<Disk> {
             requests.push(tx.objectStore("writes").delete(allOf(name)), tx.objectStore("sessions").delete(name));
           if (sessions) requests.push(tx.objectStore("sessions").put(sessions, name));
           if (data) requests.push(tx.objectStore("writes").add(data, [name, last.get(name)!]));
-          if (copy) requests.push(tx.objectStore("copies").put(copy, [name, Date.now()]));
+          if (copy)
+            requests.push(tx.objectStore("copies").put(copy, [name, (copied = Math.max(copied + 1, Date.now()))]));
         }
       } catch (error) {
         requests.push(Promise.reject(error));
