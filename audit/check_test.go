@@ -29,6 +29,9 @@ func TestGrants(t *testing.T) {
 		{"the held cut, once retired", "rough", false, []*Entry{retire, confirm(1), salvage}},
 		{"a cut granted anew, after an empty salvage", "rough, told", true, []*Entry{confirm(2), grant, cut, confirm(2), edit(2)}},
 		{"the same with no salvage", "rough", false, []*Entry{confirm(2), grant, cut, confirm(2), edit(2)}},
+		{"the same if that salvage had edits", "rough, with edits", false, []*Entry{confirm(2), grant, cut, confirm(2), edit(2)}},
+		{"the same if it came later", "rough, later", false, []*Entry{confirm(2), grant, cut, confirm(2), edit(2)}},
+		{"the same if it was another run's", "rough, another", false, []*Entry{confirm(2), grant, cut, confirm(2), edit(2)}},
 		{"the same with no grant", "rough, told", false, []*Entry{confirm(2), cut, confirm(2), edit(2)}},
 		{"the same twice", "rough, told", false, []*Entry{confirm(2), grant, cut, confirm(2), confirm(2), edit(2)}},
 		{"an older cut", "rough", false, []*Entry{confirm(0), salvage}},
@@ -37,8 +40,9 @@ func TestGrants(t *testing.T) {
 	} {
 		m := &manuscript{verdict: &verdict{map[string][]string{}, map[string]int{}}, name: c.doc,
 			events: map[string][]Event{"push": {{Entry: &Entry{Writer: 7, Laptop: 9}}, {Entry: &Entry{Writer: 8, Laptop: 10}}}}}
-		if c.doc == "rough, told" {
-			m.events["notice"], m.events["made"] = []Event{{T: -1}}, []Event{{Edits: []Edit{{Stamp: Stamp{Replica: 7}}}}}
+		if notice, ok := map[string]Event{"rough, told": {T: -1}, "rough, with edits": {T: -1, Edits: []Edit{{}}},
+			"rough, later": {T: 1}, "rough, another": {T: -1, Run: 1}}[c.doc]; ok {
+			m.events["notice"], m.events["made"] = []Event{notice}, []Event{{Edits: []Edit{{Stamp: Stamp{Replica: 7}}}}}
 		}
 		for i, e := range append([]*Entry{grant, confirm(0), cut, confirm(1), cut}, c.story...) {
 			m.log = append(m.log, Event{N: uint64(i), Entry: e})

@@ -42,6 +42,10 @@ func TestRestoreDeletesWithoutABaseOnlyWhatWasSeen(t *testing.T) {
 		{"a comma", "[one two]", "[one, two]", "one two"},
 		{"new words like the old ones", "the cat [the dog]", "[the dog]", "the cat the dog"},
 		{"and the other way round", "[the dog ]the cat", "[the dog ]", "the dog the cat"},
+		{"my word starts one of theirs", "[we ate] a [today]", "[we ate] big apples [today]", "we ate big apples a today"},
+		{"their word starts mine", "[we ate] apples [today]", "[we ate] a [today]", "we ate a apples today"},
+		{"my word ends theirs", "[and] he [went]", "[and] she [went]", "and she he went"},
+		{"we both typed one short word there", "[we ate] fish in [town]", "[we ate] in [town]", "we ate in fish in town"},
 		{"a word in another place", "[so we sat and waited long]", "[we sat and waited long so]", "so we sat and waited long"},
 	} {
 		if got := strings.TrimSpace(restored(c.mine, c.theirs)); got != c.want {

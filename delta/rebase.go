@@ -148,7 +148,7 @@ func Restore(base, mine, theirs Delta, origins Origins) Delta {
 	there := stillThere(m.text, t.text, had)
 	first := without(t.text, findDeleted(m.text, t.text, had, origins.Seen))
 	first = Compose(first, rebase(base, changes.Delta(), Compose(theirs, first), false))
-	origins.Theirs = origins.Theirs.After(first)
+	origins.Theirs, origins.Seen = origins.Theirs.After(first), marksAfter(origins.Seen, first)
 	return Compose(first, addMissing(m, flatten(Compose(theirs, first)), old, had, there, origins))
 }
 
@@ -160,7 +160,8 @@ func addMissing(m, t flat, old, had, there []bool, origins Origins) Delta {
 		strays       bool // it leaves the order of m, and so is a layer of its own
 	}
 	var pieces []piece
-	known := withOwnSpaces(m.text, t.text, withOverlaps(m.text, t.text, trusted(m.text, t.text, matchWords(m.text, t.text))))
+	known := withOverlaps(m.text, t.text, trusted(m.text, t.text, matchWords(m.text, t.text)))
+	known = withOwnSpaces(m.text, t.text, withoutTwins(m.text, t.text, withoutFragments(m.text, t.text, known, had), had, origins))
 	doubtMispaired(m.text, t.text, known, old, had, there)
 	elsewhere, inM := crossed(m.text, t.text, known, origins), origins.Mine
 	lacks := func(i int) bool { return !had[i] && elsewhere[i] < 0 }

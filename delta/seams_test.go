@@ -68,3 +68,16 @@ func TestFilled(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestOneCopyDoesNotStandForTwoPassages(t *testing.T) {
+	const twice, other = "so we sat and waited ", "until the boats came home with the evening tide, one after another "
+	layer := func(s string, n uint64) Seams { return slices.Repeat(Seams{{Loose: true, Layer: n}}, len(s)) }
+	theirs := plain(other + twice)
+	patch := Restore(nil, plain(twice+twice+other), theirs, Origins{
+		Mine:   slices.Concat(layer(twice, 1), layer(twice, 2), layer(other, 0)),
+		Theirs: slices.Concat(layer(other, 0), layer(twice, 3)),
+	})
+	if got := Compose(theirs, patch).Text(); strings.Count(got, twice) != 2 {
+		t.Errorf("got %q", got)
+	}
+}

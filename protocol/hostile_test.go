@@ -273,3 +273,36 @@ func TestNoClaimLiesInWaitForARestore(t *testing.T) {
 		}
 	}
 }
+
+func TestClaimsKeepFewCutsAndOnlyWhileALaptopIsAway(t *testing.T) {
+	s := newScene(t)
+	s.sync(s.bob)
+	var claims []Stretch
+	for cut := range uint32(12) { // past, present and future ones
+		claims = append(claims, Stretch{Of: 100 + uint64(cut), Last: 1, Stamp: text.Stamp{Cut: cut, Tick: 1, Replica: s.ann.replica}})
+	}
+	s.ann.queue(item{kind: Salvage, lost: claims})
+	extra := func(present ...*actor) int {
+		_, err := s.ann.Insert(0, "x")
+		s.ok(err)
+		s.sync(s.ann)
+		s.ok(s.service.Cut())
+		for _, a := range present {
+			s.sync(a)
+		}
+		l := s.service.Ledger()
+		return len(l.Pins) - 1 - len(l.Held()) // the cut that Ann has just released is kept until the next
+	}
+	most := 0
+	for range 16 {
+		most = max(most, extra(s.ann))
+	}
+	if most != keptCopies {
+		t.Errorf("at most %d more cuts were kept", most)
+	}
+	s.sync(s.bob)
+	extra(s.ann, s.bob)
+	if n := extra(s.ann, s.bob); n > 0 || s.bob.Doc().Text() != s.ann.Doc().Text() {
+		t.Errorf("%d more are still kept", n)
+	}
+}

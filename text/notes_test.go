@@ -1,6 +1,7 @@
 package text_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stetsync/stet/delta"
@@ -37,5 +38,20 @@ func TestANoteShowsNowhereAndOutlastsCutsForAWhile(t *testing.T) {
 	}
 	if doc.Stats().MarkRuns > 0 {
 		t.Errorf("it still has the notes %v", doc.Notes())
+	}
+}
+
+// Any writer can leave notes, so many on the same text must not cost a salvage a list for each.
+func TestOverlappingNotesAreReadInOnePass(t *testing.T) {
+	doc, by := text.New(), text.Author{Replica: 1}
+	_, err := doc.Insert(by, 0, "text")
+	for i := 0; i < 500 && err == nil; i++ {
+		_, err = doc.Note(by, 0, 4, fmt.Sprint(i), false)
+	}
+	if notes := doc.Notes(); err != nil || len(notes[0].Attributes) != 500 {
+		t.Fatal(err, notes)
+	}
+	if n := testing.AllocsPerRun(1, func() { doc.Notes() }); n > 100 {
+		t.Errorf("%v allocations", n)
 	}
 }

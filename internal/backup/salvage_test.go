@@ -27,6 +27,7 @@ type story struct {
 	typed   int
 	deleted map[string]bool
 	bold    map[string]bool
+	prose   *prose // if set, words repeat
 }
 
 func (s *story) edit(l *client.Laptop, n int) {
@@ -37,11 +38,15 @@ func (s *story) edit(l *client.Laptop, n int) {
 			at := len(strings.Join(append(words[:i:i], ""), " "))
 			switch choice := s.rand.IntN(8); {
 			case choice == 0 && i < len(words):
-				s.deleted[words[i]] = true
+				if s.deleted[words[i]] = true; s.prose != nil {
+					s.prose.owed[words[i]]--
+				}
 				_, err = p.Delete(at, len(words[i])+1)
 			case choice == 1 && i < len(words):
 				s.bold[words[i]] = true
 				_, err = p.Mark(at, len(words[i]), delta.Attribute{Type: "bold", Value: "true"})
+			case s.prose != nil:
+				_, err = p.Edit(new(delta.Builder).Retain(at, nil).Insert(s.prose.phrase(s.rand), nil).Delta())
 			default:
 				s.typed++
 				_, err = p.Edit(new(delta.Builder).Retain(at, nil).Insert(word(s.typed)+" ", nil).Delta())

@@ -77,7 +77,7 @@ func (c *cellar) append(by *machine, log store.Log, after store.Pos, data []byte
 }
 
 func (c *cellar) trim(by *machine, log store.Log, keep uint64, end store.Pos) error {
-	if held := c.logs.from(log, end.Number); keep > 0 && (len(held) == 0 || held[0].Number == end.Number && held[0].Pos != end) {
+	if held := c.logs.from(log, end.Number); keep > 0 && (keep > end.Number || len(held) == 0 || held[0].Number == end.Number && held[0].Pos != end) {
 		return store.ErrConflict
 	}
 	if held := c.logs.from(log, keep); len(held) < len(c.logs[log]) {

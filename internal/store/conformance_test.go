@@ -168,6 +168,9 @@ func testLog(t *testing.T, s Store) {
 			t.Fatalf("trimming for the sake of %v, which is not in the log: %v", keep, err)
 		}
 	}
+	if err := s.Trim(ctx, log, 4, all[2].Pos); err != ErrConflict {
+		t.Fatalf("trimming beyond the record that is relied on: %v", err)
+	}
 	check(0, all)
 	if err := errors.Join(s.Trim(ctx, log, 3, end), s.Trim(ctx, log, 2, all[1].Pos), s.Trim(ctx, log, 0, Pos{})); err != nil {
 		t.Fatal(err)

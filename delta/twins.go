@@ -1,0 +1,89 @@
+package delta
+
+import "slices"
+
+// Two writers can type the same short word at one place, or one can type "a" where the other types "apple". To match
+// those would take a word out of somebody's sentence.
+
+// shortWord is the most letters that such a word has.
+const shortWord = 4
+
+// withoutFragments unmatches each short word that is only a part of the other text's word, unless theirs is known to
+// have had it, or it ends a paragraph and so may be unfinished.
+func withoutFragments(mine, theirs []rune, ms []match, had []bool) (out []match) {
+	goesOn := func(s []rune, i int) bool { return i < len(s) && s[i] != '\n' }
+	for _, m := range ms {
+		a, b := m.a+m.n, m.b+m.n
+		if m.n > 0 && !had[a-1] && (splitsWord(mine, a) || splitsWord(theirs, b)) && goesOn(mine, a) && goesOn(theirs, b) {
+			n := 1
+			for n < m.n && splitsWord(mine, a-n) {
+				n++
+			}
+			if n <= shortWord {
+				m.n -= n
+			}
+		}
+		if m.n > 0 && !had[m.a] && (splitsWord(mine, m.a) || splitsWord(theirs, m.b)) {
+			n := 1
+			for n < m.n && splitsWord(mine, m.a+n) {
+				n++
+			}
+			if n <= shortWord {
+				m = match{m.a + n, m.b + n, m.n - n}
+			}
+		}
+		out = addMatch(out, m)
+	}
+	return out
+}
+
+// withoutTwins unmatches a lone short word at either end of a match, if origins are known and none says that the two
+// texts got it from the same place.
+func withoutTwins(mine, theirs []rune, ms []match, had []bool, o Origins) (out []match) {
+	if len(o.Delivered) != len(mine) {
+		return ms
+	}
+	for _, m := range ms {
+		shared := func(i int) bool {
+			a, b := m.a+i, m.b+i
+			return had[a] || o.Delivered[a] || b < len(o.Seen) && o.Seen[b] || o.Mine.at(a).Layer != 0 || o.Theirs.at(b).Layer != 0
+		}
+		var words [][2]int
+		eachWord(mine[m.a:m.a+m.n], func(i, j int) {
+			if inWord(mine[m.a+i]) {
+				words = append(words, [2]int{i, j})
+			}
+		})
+		twin := func(k, beside int) bool {
+			i, j := words[k][0], words[k][1]
+			whole := !splitsWord(mine, m.a+i) && !splitsWord(mine, m.a+j) && !splitsWord(theirs, m.b+i) && !splitsWord(theirs, m.b+j)
+			return whole && j-i <= shortWord && !shared(i) && (len(words) == 1 || shared(words[beside][0]))
+		}
+		from, to := 0, m.n
+		if last := len(words) - 1; last >= 0 {
+			if twin(0, 1) {
+				out, from = addMatch(out, match{m.a, m.b, words[0][0]}), words[0][1]
+			}
+			if last > 0 && twin(last, last-1) {
+				to = words[last][0]
+			}
+		}
+		if out = addMatch(out, match{m.a + from, m.b + from, to - from}); to < m.n {
+			end := words[len(words)-1][1]
+			out = addMatch(out, match{m.a + end, m.b + end, m.n - end})
+		}
+	}
+	return out
+}
+
+// marksAfter returns where a patch leaves some marked characters.
+func marksAfter(marks []bool, patch Delta) (out []bool) {
+	for _, o := range patch {
+		if o.Insert != "" {
+			out = append(out, slices.Repeat([]bool{false}, o.Len())...)
+		}
+		out = append(out, marks[:min(o.Retain, len(marks))]...)
+		marks = marks[min(o.Retain+o.Delete, len(marks)):]
+	}
+	return append(out, marks...)
+}
