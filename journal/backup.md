@@ -99,6 +99,24 @@ proved would add any passage that shares a word with any deleted one, which in p
 - A laptop's own words, under a claim that it [cannot check](review.md).
 - Removed formats: with no base, a comparison still only adds those.
 
+## Words that repeat, end to end
+
+A reviewer played the same returns with phrases from a vocabulary of 3,000 words, and counted each word at the end
+(`go test ./internal/backup -run Prose -seeds 40 -v`). With no cut lost, none was missing. With cuts lost some were, and had
+been before today's changes. Giving each word a mark of its own showed two causes. Both sides had typed the same word in
+one gap, and it was taken for one. Or one side's "w15" was taken for the unfinished start of the other's "w150".
+
+| of 85,000 words | missing | extra, mostly deleted ones that came back |
+| --- | --: | --: |
+| at 28889c4 | 37 | 2,042 |
+| with deletions remade and notes | 41 | 468 |
+| a short word is not matched with part of a longer one | 45 | 472 |
+| nor with its twin at the end of a match, unless origins say that both had it (`delta/twins.go`) | 15, and 12 in a second run | 481, and 553 |
+
+Runs of the same seeds differ, as laptops race, so the third row shows no gain; its three cases are in
+`TestRestoreDeletesWithoutABaseOnlyWhatWasSeen`. **What is left is not fixed.** The rule leaves alone longer words, two
+words in a row, and comparisons that know no origins. The counts are a lower bound, since a word that came back can hide one that is missing.
+
 ## Beside this
 
 **Hostile Markdown** turned up beside this: the parser took 10 s on 100 kB of `_a* `, since it is quadratic within a

@@ -31,7 +31,18 @@ change "colour" got "ColouringColordiscolouring". The merge cannot know which ed
 Now each write also stores the sessions of the other tabs: how many of their edits it holds, and the patches that they
 may not have seen (`web/internal/engine/handover.go`). The next engine takes those up, and the page sends again what was
 not acknowledged. That is exact only if no such page is ahead of the disk, so its patches wait for one commit, and
-for as long as the disk fails. The engine's own tab dies with it, and waits for nothing new. The merge remains for a session that was not stored.
+for as long as the disk fails. The engine's own tab dies with it, and waits for nothing new.
+
+That left three ways to be merged in silence, which a reviewer closed:
+
+- A stored session was given up after 10 s. It is now kept for as long as its tab holds its lock and has not spoken.
+- One with over 1,000 unseen patches was not stored. Beyond 100, patches are now joined into one until the page speaks.
+- A new tab was shown the text before its session was on disk. It now waits for that commit, unless the disk fails. If
+  the engine then dies too, its edits are made as they were when the text is the same, and otherwise salvaged, with a notice.
+
+The first test froze a tab in the debugger, and that tab never recovered: Chromium drops a stopped page's broadcasts. A missed
+patch would have put its edits in the wrong place. Messages are now counted, and after a gap the page resumes as with a new
+engine. A page that misses a change of engine in that way stays at `writing` until the next.
 
 Storing only the count of edits was weighed and not built: the rest would still have been placed by comparing texts.
 

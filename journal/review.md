@@ -56,6 +56,10 @@ showed it). A claimant now also gives the sum of what it read itself.
   copy and is told (`TestAClaimWithItsProofIsNotSilent`). Nor can a laptop check a claim to other writers' edits that
   goes beyond what it read, so those are safe only if their author returns. Nor its own, if the ledger has forgotten
   their writer, 8 runs later, or if they are the copies of a salvage that a second restore has lost.
+- **Any writer can leave notes** (`stet:note`), which no reader sees and no API removes. They count towards the limit on
+  weight, so storage is bounded, but a manuscript that is filled with them stays full until the text under them is deleted
+  or 4,096 cuts have passed. Their names can hold anything, as any mark's can. A false claim keeps at most four more cuts,
+  and only while some laptop is away (`TestClaimsKeepFewCutsAndOnlyWhileALaptopIsAway`); it can push out the honest four.
 - **Marks that all overlap make a cut quadratic.** 2,000, 4,000 and 8,000 nested comments (47, 99 and 203 kB of pushes)
   took 0.35, 1.3 and 4.4 s to cut, allocating 30, 82 and 246 MB. The limit on weight does not stop this. While such a
   cut computes, it holds one of the server's cores for cuts, and its partition's log may not be trimmed.
