@@ -177,9 +177,13 @@ func (o *serverOptions) routes(ctx context.Context, s *server.Server, access *ap
 		fmt.Fprintln(w, "ready")
 	})
 	if o.profile {
-		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+		serveProfiles(mux)
 	}
 	return mux
+}
+
+func serveProfiles(mux *http.ServeMux) {
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 }

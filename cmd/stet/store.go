@@ -18,7 +18,7 @@ func init() {
 	var (
 		cfg                  store.NodeConfig
 		secretFile, httpAddr string
-		verbose              bool
+		verbose, profile     bool
 	)
 	cmd := &cobra.Command{
 		Use:   "store",
@@ -36,7 +36,7 @@ func init() {
 				level = slog.LevelDebug
 			}
 			cfg.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level})).With("store", cfg.Index)
-			return runStore(cmd.Context(), cfg, httpAddr)
+			return runStore(cmd.Context(), cfg, httpAddr, profile)
 		},
 	}
 	f := cmd.Flags()
@@ -49,12 +49,13 @@ func init() {
 	f.StringVar(&httpAddr, "http", "", "host:port for /healthz, /readyz and /metrics (default: none)")
 	f.BoolVar(&cfg.TrustDisk, "trust-disk", false, "start though a peer is unreachable; loses saved edits if this disk is old or empty")
 	f.BoolVar(&verbose, "verbose", false, "log the engine's messages too")
+	f.BoolVar(&profile, "profile", false, "serve /debug/pprof on --http, to anybody")
 	cmd.MarkFlagRequired("data")
 	cmd.MarkFlagRequired("secret-file")
 	root.AddCommand(cmd)
 }
 
-func runStore(ctx context.Context, cfg store.NodeConfig, httpAddr string) error {
+func runStore(ctx context.Context, cfg store.NodeConfig, httpAddr string, profile bool) error {
 	node, err := store.Start(ctx, cfg)
 	if err != nil {
 		return err
@@ -64,7 +65,12 @@ func runStore(ctx context.Context, cfg store.NodeConfig, httpAddr string) error 
 		if err != nil {
 			return errors.Join(err, node.Close())
 		}
-		server := &http.Server{Handler: node.Handler(), ReadHeaderTimeout: 10 * time.Second}
+		mux := http.NewServeMux()
+		mux.Handle("/", node.Handler())
+		if profile {
+			serveProfiles(mux)
+		}
+		server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 		defer server.Close()
 		go server.Serve(l)
 	}
