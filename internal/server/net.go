@@ -12,6 +12,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/stetsync/stet/internal/knob"
+	"github.com/stetsync/stet/internal/tcp"
 )
 
 // Net is the real Env. Links between servers are length-prefixed messages over mutual TLS.
@@ -50,7 +53,7 @@ func (n *Net) Timeout(d time.Duration) (context.Context, context.CancelFunc) {
 }
 
 // linkLinger is how long a relay's link waits after a write, so that a busy one sends several keystrokes at a time.
-const linkLinger = 2 * time.Millisecond
+var linkLinger = knob.D("LINK", 2*time.Millisecond)
 
 func (n *Net) Dial(addr string, h Handler) Conn {
 	near := newPipe(linkLinger)
@@ -182,6 +185,7 @@ func (p *pipe) handTo(h Handler, back *pipe) {
 
 // run joins the pipe and a handler to a socket, until it breaks.
 func (p *pipe) run(conn net.Conn, h Handler) {
+	tcp.Hurry(conn)
 	p.mu.Lock()
 	p.conn = conn
 	p.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stetsync/stet/internal/knob"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 )
@@ -52,6 +53,7 @@ type partition struct {
 	end        store.Pos
 	committing time.Duration // since when the current append has been out; or 0
 	checked    time.Duration // when it last appended, or looked at the end
+	beat       time.Duration // that of its last commit; only for the commit loop
 	running    bool          // the commit loop
 	releasing  bool
 	stopped    bool
@@ -186,8 +188,13 @@ func (p *partition) commitLoop() {
 	s := p.server
 	var taken []*manuscript
 	var notes wire.Writer
-	p.mu.Lock()
-	for len(p.dirty) > 0 && !p.stopped && !p.releasing {
+	for late := false; ; {
+		if wait := s.beat.next(s.env.Now(), s.cfg.Linger, &p.beat, late); wait > 0 {
+			s.env.Sleep(wait)
+		}
+		if p.mu.Lock(); p.stopped || p.releasing {
+			break
+		}
 		started, round, end := s.env.Now(), p.round, p.end
 		taken, notes = p.take(taken[:0], notes[:0])
 		p.committing, p.checked = started, started
@@ -208,14 +215,13 @@ func (p *partition) commitLoop() {
 		for _, m := range taken {
 			m.saved()
 		}
-		p.unlock()
 		took := s.env.Now() - started
 		s.metrics.commitSeconds.Observe(took.Seconds())
 		s.metrics.logBytes.Add(float64(len(notes)))
-		if took < s.cfg.Linger {
-			s.env.Sleep(s.cfg.Linger - took)
+		if late = took >= s.cfg.Linger; len(p.dirty) == 0 {
+			break
 		}
-		p.mu.Lock()
+		p.unlock()
 	}
 	p.running = false
 	releasing := p.releasing
@@ -223,6 +229,33 @@ func (p *partition) commitLoop() {
 	if releasing {
 		p.stop(nil)
 	}
+}
+
+// A beat has a server's partitions start their commits together, so that they share writes to the store and to laptops.
+type beat struct {
+	mu sync.Mutex
+	at time.Duration // the next, or the last if that has gone
+}
+
+var shareBeat = knob.D("BEAT", 1) > 0
+
+// next returns how long a partition should wait, and notes the beat in last. One whose commit was late waits for none.
+func (b *beat) next(now, linger time.Duration, last *time.Duration, late bool) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !shareBeat {
+		*last = max(*last+linger, now)
+		return *last - now
+	}
+	if late {
+		b.at, *last = max(b.at, now), now
+		return 0
+	}
+	if b.at <= *last || now > b.at+linger/8 {
+		b.at = max(b.at+linger, now)
+	}
+	*last = b.at
+	return b.at - now
 }
 
 // take orders what the dirty manuscripts have queued. Those that do not fit go first next time.

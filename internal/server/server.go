@@ -99,6 +99,7 @@ type Server struct {
 	log      *slog.Logger
 	metrics  *metrics
 	routes   []*route
+	beat     beat
 	turn     int          // the route that may look for its owner next
 	newOwner atomic.Int64 // when one last found another
 	cutting  atomic.Int32

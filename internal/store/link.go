@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/stetsync/stet/internal/tcp"
 )
 
 const (
@@ -59,6 +61,7 @@ func (l *link) connect() *session {
 		if s.err = err; err != nil {
 			return
 		}
+		tcp.Hurry(raw)
 		context.AfterFunc(s.ctx, func() { raw.Close() })
 		conn := tls.Client(countingConn{raw, &l.reads, s.close}, l.tls)
 		if s.err = conn.Handshake(); s.err == nil {

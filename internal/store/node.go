@@ -66,7 +66,7 @@ type Node struct {
 	trouble  atomic.Pointer[error] // why the engine is not running
 	wasStuck atomic.Bool
 
-	repairs, restarts, elections, scrubs atomic.Uint64
+	repairs, restarts, elections, scrubs, waves atomic.Uint64
 }
 
 func (n *Node) replicated() bool { return len(n.cfg.Peers) > 1 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +11,8 @@ import (
 
 	"github.com/nats-io/nats-server/v2/server"
 	"github.com/nats-io/nats.go"
+
+	"github.com/stetsync/stet/internal/knob"
 )
 
 // A replica is one node's copy of one kind's stream. Any sound replica can serve any request, since NATS carries
@@ -38,22 +39,13 @@ type replica struct {
 
 	peeked sync.Map // by log, the newest *peek
 
-	barrierMu sync.Mutex
-	boarding  *flight // the barrier that has not been sent yet
-	flying    bool
+	inbox    inbox
+	waveMu   sync.Mutex
+	boarding *wave         // the one that has not left yet
+	waiting  chan struct{} // poked when there is one
 }
 
-// A flight is one barrier, shared by all who asked for one before it was sent.
-type flight struct {
-	done       chan struct{}
-	err        error
-	passengers int
-}
-
-var (
-	errNoLeader = errors.New("no leader")
-	errNotReady = errors.New("the node is catching up")
-)
+var errNotReady = errors.New("the node is catching up")
 
 // openReplica returns nil while NATS is still winding the stream back to replay its Raft log.
 func openReplica(e *engine, k Kind, s natsStream, conn *nats.Conn) (*replica, error) {
@@ -65,7 +57,7 @@ func openReplica(e *engine, k Kind, s natsStream, conn *nats.Conn) (*replica, er
 	if r.files, err = filesOf(r.store); err != nil {
 		return nil, err
 	}
-	r.files.shapeBlocks(blockSize, 2*time.Second)
+	r.files.shapeBlocks(blockSize, knob.D("CACHE", 200*time.Millisecond))
 	if e.node.replicated() {
 		if r.raft == nil {
 			return nil, nil
@@ -74,7 +66,8 @@ func openReplica(e *engine, k Kind, s natsStream, conn *nats.Conn) (*replica, er
 			return nil, nil
 		}
 	}
-	return r, nil
+	r.waiting = make(chan struct{}, 1)
+	return r, r.inbox.subscribe(conn)
 }
 
 // blockSize is what NATS reads to get one cold message, and what a sweep rewrites to drop one.
@@ -87,8 +80,12 @@ func (r *replica) run() error {
 	defer wg.Wait()
 	wg.Go(func() { e.fail(r.sweepForever()) })
 	wg.Go(r.prove)
-	if r.kind == Partition && r.raft != nil {
+	if r.raft != nil {
+		wg.Go(r.sendWaves)
+	}
+	if r.raft != nil && (r.kind == Partition || r.kind == Manuscript && knob.D("AHEAD", 1) > 0) {
 		wg.Go(r.syncAhead)
+		wg.Go(r.freeRaftBlocks)
 	}
 	for nap(e.ctx) {
 		for r.advance() && e.ctx.Err() == nil {
@@ -170,46 +167,6 @@ func (r *replica) prove() {
 	}
 }
 
-// commit adds a message to the stream, and returns once the index has seen it.
-func (r *replica) commit(ctx context.Context, message []byte) error {
-	seq, err := r.publish(ctx, message)
-	if err != nil {
-		return err
-	}
-	return r.reach(ctx, seq)
-}
-
-// publish adds a message to the stream, and returns its sequence once it is committed.
-func (r *replica) publish(ctx context.Context, message []byte) (seq uint64, err error) {
-	if r.raft != nil {
-		reign := r.engine.node.reigns[r.kind].Load()
-		if reign.leader < 0 {
-			return 0, errNoLeader
-		}
-		// What is sent before a new leader has begun to listen is lost in silence, as is what a route drops.
-		patience := time.Since(reign.since) + 200*time.Millisecond
-		if patience = min(patience, 30*time.Second); reign.leader != r.engine.node.cfg.Index {
-			patience = min(patience, 3*time.Second)
-		}
-		var cancel func()
-		ctx, cancel = context.WithTimeout(ctx, patience)
-		defer cancel()
-		defer context.AfterFunc(reign.ctx, cancel)()
-	}
-	reply, err := r.conn.RequestWithContext(ctx, r.kind.subject(), message)
-	if err != nil {
-		return 0, err
-	}
-	var ack struct {
-		Seq   uint64
-		Error *server.ApiError
-	}
-	if err := json.Unmarshal(reply.Data, &ack); err != nil || ack.Seq == 0 {
-		return 0, fmt.Errorf("the engine answered %s", reply.Data)
-	}
-	return ack.Seq, nil
-}
-
 // reach waits until the index has seen a message. A follower gets it a little later than the leader, unless it is
 // catching up: then the caller is better off elsewhere.
 func (r *replica) reach(ctx context.Context, goal uint64) error {
@@ -225,47 +182,6 @@ func (r *replica) reach(ctx context.Context, goal uint64) error {
 		}
 	}
 	return nil
-}
-
-// barrier returns once the index has seen every message that was committed before the call. It takes a round of
-// Raft, so neither a deposed leader nor a wrong clock can fool it.
-func (r *replica) barrier(ctx context.Context) error {
-	if r.raft == nil {
-		return r.reach(ctx, lastSeq(r.store))
-	}
-	r.barrierMu.Lock()
-	if r.boarding == nil {
-		r.boarding = &flight{done: make(chan struct{})}
-	}
-	f := r.boarding
-	if f.passengers++; !r.flying {
-		r.flying = true
-		go r.fly()
-	}
-	r.barrierMu.Unlock()
-	select {
-	case <-f.done:
-		return f.err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (r *replica) fly() {
-	for {
-		r.barrierMu.Lock()
-		f := r.boarding
-		r.boarding, r.flying = nil, f != nil
-		r.barrierMu.Unlock()
-		if f == nil {
-			return
-		}
-		f.err = r.commit(r.engine.ctx, encode(verbBarrier, "", 0, 0, nil))
-		close(f.done)
-		if r.kind == Setting { // every server polls these, and each barrier costs every disk a sync
-			sleep(r.engine.ctx, time.Duration(min(f.passengers-1, 10))*10*time.Millisecond)
-		}
-	}
 }
 
 // view calls look with the index as it stands, which may be behind but is never wrong.
@@ -290,7 +206,7 @@ func (r *replica) viewCurrent(ctx context.Context, look func(*index)) error {
 // append offers a record, and returns its sequence. Offering it again is harmless.
 func (r *replica) append(ctx context.Context, message []byte) (seq uint64, err error) {
 	h, _, err := decode(0, message)
-	if err != nil || h.verb != verbAppend {
+	if err != nil || h.verb != verbAppend || h.size > MaxRecord {
 		return 0, errors.New("a garbled request")
 	}
 	settled := false

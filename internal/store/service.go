@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/rpc"
 	"time"
+
+	"github.com/stetsync/stet/internal/tcp"
 )
 
 // Clients and peers call a node by net/rpc over TLS, with one kind of request and of reply. Those two are aliases
@@ -99,6 +101,7 @@ func (n *Node) accept(l net.Listener) {
 		}
 		n.workers.Go(func() {
 			defer conn.Close()
+			tcp.Hurry(conn)
 			defer context.AfterFunc(n.ctx, func() { conn.SetDeadline(time.Now()) })()
 			ctx, cancel := context.WithTimeout(n.ctx, 10*time.Second)
 			defer cancel()
@@ -155,9 +158,6 @@ func (n *Node) handleLog(ctx context.Context, req *request, rep *reply) (err err
 	defer context.AfterFunc(e.ctx, cancel)()
 	switch req.Op {
 	case opAppend:
-		if req.Log.Kind == Partition {
-			n.brake.wait(ctx)
-		}
 		rep.Seq, err = r.append(ctx, req.Message)
 	case opLast, opRead:
 		rep.Records, err = r.read(ctx, req.Log.Name, req.Pos.Number, req.Op == opLast)

@@ -4,8 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
+	"runtime"
 	"slices"
 	"time"
+
+	"github.com/stetsync/stet/internal/knob"
 )
 
 // The sweep interval is six rounds. Garbage is covered by a checkpoint within one. A block that holds some is
@@ -86,6 +90,28 @@ func (r *replica) syncAhead() {
 		if _, size := r.raft.Size(); size < synced || size > synced+blockSize {
 			r.store.FlushAllPending() // an error stays with the store, and stops the next write
 			synced = size
+		}
+	}
+}
+
+// freeRaftBlocks keeps the Raft log's files open until NATS has deleted them. It deletes them with appends held up,
+// and the slow part of that, freeing their space, is so left to the closing here.
+func (r *replica) freeRaftBlocks() {
+	open := map[string]*os.File{}
+	for more := runtime.GOOS != "windows" && knob.D("FREE", 1) > 0; more; {
+		var files []blockFile
+		if more = sleep(r.engine.ctx, 4*beat); more {
+			files, _ = blockFiles(r.engine.node.disk.groupDir(r.raft.Group()))
+		}
+		old := open
+		open = map[string]*os.File{}
+		for _, b := range files[:min(len(files), 16)] {
+			if f, err := os.Open(b.path); err == nil {
+				open[b.path] = f
+			}
+		}
+		for _, f := range old {
+			f.Close()
 		}
 	}
 }

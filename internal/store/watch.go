@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -173,18 +172,13 @@ func (e *engine) watch() {
 	}
 }
 
-// A brake lets partitions' appends through in waves, each of which costs every disk a sync or two. Left alone, owners
-// commit as often as the two quicker disks allow, so the third never makes up for a hiccup, and losing either of those
-// stalls everything until it has caught up. While any node lags the waves are further apart.
+// A brake spaces partitions' waves further apart while any node lags. Owners can commit as often as the two quicker
+// disks allow, so a much slower third would never catch up, and losing either of those would stall everything.
 type brake struct {
 	delay atomic.Int64 // added to the time between waves
-
-	mu   sync.Mutex
-	wave time.Time // the next, or the last if that has gone
 }
 
 const (
-	waveGap   = 3 * time.Millisecond
 	brakeStep = time.Millisecond // on each beat; it eases ten times as slowly
 	mostBrake = 20 * time.Millisecond
 )
@@ -195,23 +189,6 @@ func (b *brake) adjust(lagging bool) {
 		step = brakeStep
 	}
 	b.delay.Store(min(max(b.delay.Load()+int64(step), 0), int64(mostBrake)))
-}
-
-// wait returns with the next wave. On an idle store that is at once.
-func (b *brake) wait(ctx context.Context) {
-	b.mu.Lock()
-	now := time.Now()
-	if b.wave.Before(now) {
-		b.wave = b.wave.Add(waveGap + time.Duration(b.delay.Load()))
-	}
-	if b.wave.Before(now) {
-		b.wave = now
-	}
-	d := b.wave.Sub(now)
-	b.mu.Unlock()
-	if d > 0 {
-		sleep(ctx, d)
-	}
 }
 
 // A vacancy times a node's campaigns while a group has no leader.

@@ -1,0 +1,10 @@
+//go:build !linux
+
+package tcp
+
+import (
+	"syscall"
+	"time"
+)
+
+func hurry(syscall.RawConn, time.Duration) {}
