@@ -1,16 +1,19 @@
 package store
 
 import (
+	"bufio"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/minio/highwayhash"
 )
@@ -131,6 +134,37 @@ func (f blockFile) record(b []byte) (length int, seq uint64, body []byte) {
 		return 0, 0, nil
 	}
 	return length, binary.LittleEndian.Uint64(b[4:]), b[recordHead+subject : length-8]
+}
+
+var blockReaders = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 64<<10) }}
+
+// findMessage returns the unchecked body of a message in a block's file, or nil.
+func findMessage(path string, seq uint64) []byte {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil
+	}
+	defer f.Close()
+	r := blockReaders.Get().(*bufio.Reader)
+	defer blockReaders.Put(r)
+	for r.Reset(f); ; {
+		head, err := r.Peek(recordHead)
+		if err != nil {
+			return nil
+		}
+		length, start := int(binary.LittleEndian.Uint32(head)), recordHead+int(binary.LittleEndian.Uint16(head[20:]))
+		if length < start+8 || length > 2*MaxRecord {
+			return nil
+		}
+		if binary.LittleEndian.Uint64(head[4:]) == seq {
+			b := make([]byte, length)
+			if _, err := io.ReadFull(r, b); err != nil {
+				return nil
+			}
+			return b[start : length-8]
+		}
+		r.Discard(length)
+	}
 }
 
 // errTorn means that the last block ends in a bad record, as it may after a power cut or in the middle of a write.

@@ -86,6 +86,9 @@ func streamWriteErr(s natsStream) error
 //go:linkname removeMsg github.com/nats-io/nats-server/v2/server.(*fileStore).removeMsg
 func removeMsg(fs fileStore, seq uint64, secure, viaLimits, lock bool) (bool, error)
 
+//go:linkname selectMsgBlock github.com/nats-io/nats-server/v2/server.(*fileStore).selectMsgBlock
+func selectMsgBlock(fs fileStore, seq uint64) msgBlock
+
 //go:linkname newMsgBlockForWrite github.com/nats-io/nats-server/v2/server.(*fileStore).newMsgBlockForWrite
 func newMsgBlockForWrite(fs fileStore) (msgBlock, error)
 
@@ -164,6 +167,7 @@ var layout struct {
 	closed                    field[atomic.Bool]
 	lastSeq, msgs, live, size field[uint64]
 	blockClosed               field[bool]
+	blockPath                 field[string]
 }
 
 // filesOf takes the file store behind a stream's store or a Raft log.
@@ -180,6 +184,7 @@ func filesOf(store any) (fileStore, error) {
 		mb, _ := find(fs, "lmb")
 		mb = mb.Elem()
 		l.blockMu, l.blockClosed = fieldOf[sync.RWMutex](mb, "mu"), fieldOf[bool](mb, "closed")
+		l.blockPath = fieldOf[string](mb, "mfn")
 		l.lastSeq, l.msgs = fieldOf[uint64](mb, "last", "seq"), fieldOf[uint64](mb, "msgs")
 		l.live, l.size = fieldOf[uint64](mb, "bytes"), fieldOf[uint64](mb, "rbytes")
 	})
@@ -221,6 +226,19 @@ func (fs fileStore) blocks() []block {
 		mb.mu().RUnlock()
 	}
 	return blocks
+}
+
+// pathOf returns the file that should hold a message, or "".
+func (fs fileStore) pathOf(seq uint64) string {
+	fs.mu().RLock()
+	mb := selectMsgBlock(fs, seq)
+	fs.mu().RUnlock()
+	if mb.p == nil {
+		return ""
+	}
+	mb.mu().RLock()
+	defer mb.mu().RUnlock()
+	return *layout.blockPath.of(mb.p)
 }
 
 // seal starts a new block if mb is the one being written.

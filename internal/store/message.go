@@ -40,6 +40,12 @@ func (h header) pos() Pos { return Pos{Number: h.number, Sum: h.sum, Seq: h.seq}
 // follows reports whether h is the record that comes after p.
 func (h header) follows(p Pos) bool { return h.number == p.Number+1 && h.ref == p.Sum }
 
+// is reports whether a message is sound, and the one that h describes.
+func (h header) is(message []byte) bool {
+	got, _, err := decode(h.seq, message)
+	return err == nil && got.sum == h.sum
+}
+
 func encode(v verb, name string, number, ref uint64, data []byte) []byte {
 	b := make([]byte, 0, len(name)+len(data)+28)
 	b = append(append(b, byte(v), byte(len(name))), name...)

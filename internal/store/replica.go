@@ -303,11 +303,16 @@ func (r *replica) peek(ctx context.Context, name string) ([]byte, error) {
 
 // load returns a message that was live a moment ago. If it is unreadable and still live, the replica is damaged.
 func (r *replica) load(ctx context.Context, h header) ([]byte, error) {
+	// A manuscript's records are each in another block, for which NATS would hold on to a megabyte.
+	if r.kind == Manuscript && knob.D("DIRECT", 1) > 0 {
+		if body := findMessage(r.files.pathOf(h.seq), h.seq); h.is(body) {
+			return body, nil
+		}
+	}
 	for try := 0; ; try++ {
 		m, err := r.store.LoadMsg(h.seq, nil)
 		if err == nil {
-			_, body := messageOf(m)
-			if got, _, err := decode(h.seq, body); err == nil && got.sum == h.sum {
+			if _, body := messageOf(m); h.is(body) {
 				return body, nil
 			}
 		}
