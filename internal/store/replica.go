@@ -41,7 +41,9 @@ type replica struct {
 
 	inbox    inbox
 	waveMu   sync.Mutex
-	boarding *wave         // the one that has not left yet
+	boarding *wave // the one that has not left yet
+	expected int
+	gathered chan struct{}
 	waiting  chan struct{} // poked when there is one
 }
 
@@ -66,7 +68,7 @@ func openReplica(e *engine, k Kind, s natsStream, conn *nats.Conn) (*replica, er
 			return nil, nil
 		}
 	}
-	r.waiting = make(chan struct{}, 1)
+	r.waiting, r.gathered = make(chan struct{}, 1), make(chan struct{}, 1)
 	return r, r.inbox.subscribe(conn)
 }
 

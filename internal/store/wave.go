@@ -27,6 +27,7 @@ type wave struct {
 var (
 	waveGap     = knob.D("GAP", 2*time.Millisecond)      // the least between partitions' waves
 	waveOverdue = knob.D("OVERDUE", 20*time.Millisecond) // then the next leaves anyway, in case this one was lost
+	gatherFor   = knob.D("GATHER", 0)
 	fileGap     = knob.D("FILEGAP", time.Millisecond)
 )
 
@@ -56,7 +57,9 @@ func (r *replica) board(ctx context.Context, messages ...[]byte) error {
 	}
 	w := r.boarding
 	w.messages = append(w.messages, messages...)
-	w.callers++
+	if w.callers++; w.callers == r.expected {
+		poke(r.gathered)
+	}
 	r.waveMu.Unlock()
 	select {
 	case <-w.done:
@@ -96,9 +99,29 @@ func (r *replica) sendWaves() {
 		case <-w.done:
 		case <-time.After(waveOverdue):
 		}
+		if r.kind == Partition && gatherFor > 0 {
+			r.gather(w.callers)
+		}
 		if rest := time.Until(next); rest > 0 {
 			sleep(ctx, rest)
 		}
+	}
+}
+
+// gather gives the callers of the last wave a moment to come back, as a busy owner does at once.
+func (r *replica) gather(callers int) {
+	r.waveMu.Lock()
+	if r.expected = callers; r.boarding != nil {
+		r.expected += r.boarding.callers
+	}
+	select {
+	case <-r.gathered:
+	default:
+	}
+	r.waveMu.Unlock()
+	select {
+	case <-r.gathered:
+	case <-time.After(gatherFor):
 	}
 }
 
