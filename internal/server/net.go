@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/stetsync/stet/internal/knob"
 	"github.com/stetsync/stet/internal/tcp"
 )
 
@@ -53,7 +52,7 @@ func (n *Net) Timeout(d time.Duration) (context.Context, context.CancelFunc) {
 }
 
 // linkLinger is how long a relay's link waits after a write, so that a busy one sends several keystrokes at a time.
-var linkLinger = knob.D("LINK", 2*time.Millisecond)
+const linkLinger = 2 * time.Millisecond
 
 func (n *Net) Dial(addr string, h Handler) Conn {
 	near := newPipe(linkLinger)

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/stetsync/stet/internal/knob"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 )
@@ -237,16 +236,10 @@ type beat struct {
 	at time.Duration // the next, or the last if that has gone
 }
 
-var shareBeat = knob.D("BEAT", 1) > 0
-
 // next returns how long a partition should wait, and notes the beat in last. One whose commit was late waits for none.
 func (b *beat) next(now, linger time.Duration, last *time.Duration, late bool) time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !shareBeat {
-		*last = max(*last+linger, now)
-		return *last - now
-	}
 	if late {
 		b.at, *last = max(b.at, now), now
 		return 0

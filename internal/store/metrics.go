@@ -54,7 +54,6 @@ func (n *Node) Metrics() (all []prometheus.Collector) {
 	counter("engine_restarts", "Times that the engine stopped, as for a full disk or a repair.", &n.restarts)
 	counter("elections_won", "Times that this node became a leader.", &n.elections)
 	counter("waves", "Groups in which this node has committed partitions' appends.", &n.waves)
-	gauge("entries", "", nil, func() int64 { return int64(n.status.Load().Entries[0]) })
 	counter("scrubs", "Complete readings of the disk in search of damage.", &n.scrubs)
 	all = append(all, prometheus.NewCounterFunc(prometheus.CounterOpts{
 		Name: "stet_store_written_bytes_total", Help: "Bytes that the process has sent to its disk, where the system counts them.",

@@ -11,8 +11,6 @@ import (
 
 	"github.com/nats-io/nats-server/v2/server"
 	"github.com/nats-io/nats.go"
-
-	"github.com/stetsync/stet/internal/knob"
 )
 
 // A replica is one node's copy of one kind's stream. Any sound replica can serve any request, since NATS carries
@@ -41,9 +39,7 @@ type replica struct {
 
 	inbox    inbox
 	waveMu   sync.Mutex
-	boarding *wave // the one that has not left yet
-	expected int
-	gathered chan struct{}
+	boarding *wave         // the one that has not left yet
 	waiting  chan struct{} // poked when there is one
 }
 
@@ -59,7 +55,7 @@ func openReplica(e *engine, k Kind, s natsStream, conn *nats.Conn) (*replica, er
 	if r.files, err = filesOf(r.store); err != nil {
 		return nil, err
 	}
-	r.files.shapeBlocks(blockSize, knob.D("CACHE", 200*time.Millisecond))
+	r.files.shapeBlocks(blockSize, 200*time.Millisecond)
 	if e.node.replicated() {
 		if r.raft == nil {
 			return nil, nil
@@ -68,7 +64,7 @@ func openReplica(e *engine, k Kind, s natsStream, conn *nats.Conn) (*replica, er
 			return nil, nil
 		}
 	}
-	r.waiting, r.gathered = make(chan struct{}, 1), make(chan struct{}, 1)
+	r.waiting = make(chan struct{}, 1)
 	return r, r.inbox.subscribe(conn)
 }
 
@@ -85,7 +81,7 @@ func (r *replica) run() error {
 	if r.raft != nil {
 		wg.Go(r.sendWaves)
 	}
-	if r.raft != nil && (r.kind == Partition || r.kind == Manuscript && knob.D("AHEAD", 1) > 0) {
+	if r.raft != nil && r.kind != Setting {
 		wg.Go(r.syncAhead)
 		wg.Go(r.freeRaftBlocks)
 	}
@@ -306,7 +302,7 @@ func (r *replica) peek(ctx context.Context, name string) ([]byte, error) {
 // load returns a message that was live a moment ago. If it is unreadable and still live, the replica is damaged.
 func (r *replica) load(ctx context.Context, h header) ([]byte, error) {
 	// A manuscript's records are each in another block, for which NATS would hold on to a megabyte.
-	if r.kind == Manuscript && knob.D("DIRECT", 1) > 0 {
+	if r.kind == Manuscript {
 		if body := findMessage(r.files.pathOf(h.seq), h.seq); h.is(body) {
 			return body, nil
 		}

@@ -8,8 +8,6 @@ import (
 	"runtime"
 	"slices"
 	"time"
-
-	"github.com/stetsync/stet/internal/knob"
 )
 
 // The sweep interval is six rounds. Garbage is covered by a checkpoint within one. A block that holds some is
@@ -98,7 +96,7 @@ func (r *replica) syncAhead() {
 // and the slow part of that, freeing their space, is so left to the closing here.
 func (r *replica) freeRaftBlocks() {
 	open := map[string]*os.File{}
-	for more := runtime.GOOS != "windows" && knob.D("FREE", 1) > 0; more; {
+	for more := runtime.GOOS != "windows"; more; {
 		var files []blockFile
 		if more = sleep(r.engine.ctx, 4*beat); more {
 			files, _ = blockFiles(r.engine.node.disk.groupDir(r.raft.Group()))

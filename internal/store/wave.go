@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/nats-io/nats.go"
-
-	"github.com/stetsync/stet/internal/knob"
 )
 
 // A wave is messages that go to NATS together, and so cost each disk one sync. The next leaves once it is committed:
@@ -24,11 +22,9 @@ type wave struct {
 	err      error
 }
 
-var (
-	waveGap     = knob.D("GAP", 2*time.Millisecond)      // the least between partitions' waves
-	waveOverdue = knob.D("OVERDUE", 20*time.Millisecond) // then the next leaves anyway, in case this one was lost
-	gatherFor   = knob.D("GATHER", 0)
-	fileGap     = knob.D("FILEGAP", time.Millisecond)
+const (
+	waveGap     = 2 * time.Millisecond  // the least between partitions' waves
+	waveOverdue = 20 * time.Millisecond // then the next leaves anyway, in case this one was lost
 )
 
 // commit adds a message to the stream, and returns once the index has seen it.
@@ -57,9 +53,7 @@ func (r *replica) board(ctx context.Context, messages ...[]byte) error {
 	}
 	w := r.boarding
 	w.messages = append(w.messages, messages...)
-	if w.callers++; w.callers == r.expected {
-		poke(r.gathered)
-	}
+	w.callers++
 	r.waveMu.Unlock()
 	select {
 	case <-w.done:
@@ -99,29 +93,9 @@ func (r *replica) sendWaves() {
 		case <-w.done:
 		case <-time.After(waveOverdue):
 		}
-		if r.kind == Partition && gatherFor > 0 {
-			r.gather(w.callers)
-		}
 		if rest := time.Until(next); rest > 0 {
 			sleep(ctx, rest)
 		}
-	}
-}
-
-// gather gives the callers of the last wave a moment to come back, as a busy owner does at once.
-func (r *replica) gather(callers int) {
-	r.waveMu.Lock()
-	if r.expected = callers; r.boarding != nil {
-		r.expected += r.boarding.callers
-	}
-	select {
-	case <-r.gathered:
-	default:
-	}
-	r.waveMu.Unlock()
-	select {
-	case <-r.gathered:
-	case <-time.After(gatherFor):
 	}
 }
 
@@ -133,7 +107,7 @@ func (r *replica) gapAfter(w *wave) time.Duration {
 	case Partition:
 		return waveGap + time.Duration(r.engine.node.brake.delay.Load())
 	case Manuscript:
-		return min(4*others, 10) * fileGap
+		return min(4*others, 10) * time.Millisecond
 	}
 	return others * 10 * time.Millisecond // every server polls the settings
 }

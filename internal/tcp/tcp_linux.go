@@ -5,16 +5,11 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/stetsync/stet/internal/knob"
 )
 
 const optRTOMin = 45 // TCP_RTO_MIN_US, since Linux 6.15
 
 func hurry(c syscall.RawConn, least time.Duration) {
-	if knob.D("TCP", 1) == 0 {
-		return
-	}
 	c.Control(func(fd uintptr) {
 		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, optRTOMin, int(least.Microseconds()))
