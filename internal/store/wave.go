@@ -13,8 +13,8 @@ import (
 	"github.com/nats-io/nats.go"
 )
 
-// A wave is messages that go to NATS together, and so cost each disk one sync. The next leaves once it is committed:
-// followers sync once for each batch that the leader makes, so with several under way they queue up after a hiccup.
+// A wave is messages that go to NATS together, and so mostly cost each disk one sync. Followers sync once for each
+// batch that the leader makes, so if it made them as fast as it could, they would never make up for a hiccup.
 type wave struct {
 	messages [][]byte
 	callers  int // those who only want a barrier bring no message
@@ -23,8 +23,8 @@ type wave struct {
 }
 
 const (
-	waveGap     = 2 * time.Millisecond  // the least between partitions' waves
-	waveOverdue = 20 * time.Millisecond // then the next leaves anyway, in case this one was lost
+	waveGap     = 3 * time.Millisecond  // between partitions' waves
+	waveOverdue = 20 * time.Millisecond // other kinds wait for their last wave, but no longer, in case it was lost
 )
 
 // commit adds a message to the stream, and returns once the index has seen it.
@@ -89,9 +89,11 @@ func (r *replica) sendWaves() {
 			w.err = r.send(ctx, w.messages...)
 			close(w.done)
 		})
-		select {
-		case <-w.done:
-		case <-time.After(waveOverdue):
+		if r.kind != Partition { // keystrokes do not wait for the round trip of the wave before
+			select {
+			case <-w.done:
+			case <-time.After(waveOverdue):
+			}
 		}
 		if rest := time.Until(next); rest > 0 {
 			sleep(ctx, rest)
