@@ -23,7 +23,7 @@ type wave struct {
 }
 
 const (
-	waveGap     = 3 * time.Millisecond  // between partitions' waves
+	waveGap     = 2 * time.Millisecond  // between partitions' waves
 	waveOverdue = 20 * time.Millisecond // other kinds wait for their last wave, but no longer, in case it was lost
 )
 
