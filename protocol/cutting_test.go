@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -46,9 +47,9 @@ func TestAWrongDigestIsNoticedHoweverTheCutEnds(t *testing.T) {
 		"a restart": func(s *scene, _ func()) {
 			s.ann.save()
 			s.ann.link.Close()
-			if s.ann = s.open(3, s.ann.disk); s.ann == nil {
-				s.Fatal("her disk is taken to be damaged")
-			}
+			l, err := OpenLaptop(s.ann.disk, s.ann.options)
+			s.ok(err)
+			s.ann = &actor{l, s.service.Connect(true), s.ann.disk}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -58,8 +59,13 @@ func TestAWrongDigestIsNoticedHoweverTheCutEnds(t *testing.T) {
 			work := s.passCut()
 			_, err := s.ann.Insert(0, "unsent")
 			s.ok(err)
+			var notices []NoticeKind
+			s.ann.options.OnNotice = func(n Notice) { notices = append(notices, n.Kind) }
 			end(s, work)
 			s.ok(s.sync(s.ann))
+			if !slices.Contains(notices, Alarm) {
+				t.Errorf("Ann has reloaded without an alarm: %v", notices)
+			}
 			if got := s.ann.Doc().Text(); strings.Contains(got, "wrong") || !strings.Contains(got, "unsent") || !s.ann.Status().Settled {
 				t.Errorf("Ann reads %q", got)
 			}

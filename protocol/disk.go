@@ -182,6 +182,7 @@ func (l *Laptop) Durable(number uint64) {
 var ErrDamagedDisk = errors.New("the laptop's copy of the manuscript is damaged")
 
 // OpenLaptop starts a laptop from the writes that it has stored, or a new one if there are none.
+// It raises an Alarm if they show that the last run's text was wrong.
 func OpenLaptop(writes [][]byte, o Options) (*Laptop, error) {
 	l := &Laptop{options: o, state: State{NewLedger(), text.New()}, holds: NoCut}
 	if len(writes) == 0 {
@@ -192,6 +193,9 @@ func OpenLaptop(writes [][]byte, o Options) (*Laptop, error) {
 	l.newWriter()
 	l.starts++
 	l.asks, l.disk.identity = l.starts*asksPerStart, true
+	if l.reload {
+		l.notify(Notice{Kind: Alarm, Reason: ErrDigest.Error()})
+	}
 	return l, nil
 }
 
