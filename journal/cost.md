@@ -30,6 +30,10 @@ These were measured on a busy machine, mostly one run each, so only counts and l
 - **Store requests that are written together leave together, a node's polls wake together** (9274a94), **files are written on shared
   ticks** (6f6219d), and **a courier yields** (a0dedbb). I could not show a gain for any of these by itself.
 
+All of that and the shared beat and waves together (ff08795) ran alternately with da97d70, at 12,000 edits/s on two cores with 16 partitions
+and the same load settings. The stores used 0.74, 0.58 and 0.56 cores against 0.94, 0.79 and 0.73, and the server about the same. p99 was 77, 256 and
+365 ms against 111, 242 and 344: better in the first pair, and worse in the other two, in which the host took 68 to 158 s from each run.
+
 ## What lost
 
 | tried | result |
