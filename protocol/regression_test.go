@@ -178,6 +178,18 @@ func TestNoAskOutlivesALeave(t *testing.T) {
 	}
 }
 
+func TestAnAskThatALeaveOvertakesGetsNoPin(t *testing.T) {
+	s := newScene(t)
+	ask := s.ann.Ask()
+	s.ann.Leave()
+	s.ann.Reset()
+	s.ok(s.sync(s.ann))
+	s.service.Connect(true).Send(ask...)
+	if m := s.service.Ledger().member(s.ann.ID()); !s.ann.Status().Left || !m.Gone() {
+		t.Errorf("ann ends with %+v, and the ledger with %+v", s.ann.Status(), m)
+	}
+}
+
 func (a *actor) deliver() {
 	for _, msg := range a.link.Inbox {
 		_ = a.Receive(msg)

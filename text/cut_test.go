@@ -76,6 +76,32 @@ func TestACutInStepsIsTheSameCut(t *testing.T) {
 	}
 }
 
+// Freeing formats renumbers them in every run, even in leaves that no edit has touched.
+func TestFormatsAreFreedDuringACut(t *testing.T) {
+	d := text.New()
+	log := func(edits []text.Edit, err error) {
+		must(err)
+		must(d.Apply(edits[0]))
+	}
+	link := func(at, n int) {
+		log(d.Mark(text.Author{Replica: 1}, at, 1, delta.Attribute{Type: "link", Value: fmt.Sprint(n)}))
+	}
+	log(d.Insert(text.Author{Replica: 1}, 0, strings.Repeat("x", 200)))
+	for i := range 200 {
+		link(199-i, i)
+	}
+	want, err := d.Clone().Compact(nil)
+	must(err)
+	_, err = d.StartCut(nil)
+	must(err)
+	for i := range 2000 {
+		link(0, 200+i)
+	}
+	if d.FinishCut(); d.Digest() != want {
+		t.Error("later marks have changed the cut")
+	}
+}
+
 // BenchmarkSteps reports the longest step of a cut, as a mean over the cuts.
 func BenchmarkSteps(b *testing.B) {
 	from, steps, sum := crowded(), 0, time.Duration(0)
