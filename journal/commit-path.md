@@ -34,6 +34,9 @@ That exact combination was not run on these machines. One at a time makes the fe
 the stores, which would be bad across zones. A wave now makes 1.2 Raft entries, reads ride along with it, and manuscripts' appends go in waves too.
 The Raft log's files are kept open until NATS has deleted them, and a server's partitions commit on one beat. I did not measure those apart.
 
+On one busy machine (3 stores, 2 servers, 6,000 edits/s for 10 s; cb2dfd5 and eee929e in turn, twice) the stores' cores fell from 1.70 and 1.73
+to 1.25 and 1.36. Saved p99 was 28.7 and 22.5 ms before, and 27.1 and 22.8 after.
+
 **Not built: two commits in flight for each partition.** With waves 2 ms apart it would shorten the mean wait for a commit to start, now half
 a commit, by about 2 ms, for twice the commits and their fan-out. A file's head also needs a ledger with nothing unsaved, which a busy manuscript would never have.
 
@@ -54,7 +57,7 @@ Three stores on one busy machine, `--laptops 3000 --docs 2500 --stored 25000 --r
 | blocks cached for 200 ms, not 2 s | 173 | 217 | 295 | 342 | 327 | 393 | 233 | 240 |
 | records read straight from the file (eee929e; the largest node, for 14 minutes) | 137 | 146 | 149 | 148 | | | | |
 
-So it did level off, after about 13 minutes. The shorter cache, my first guess, did little. A record is now found in its file through a 64 kB buffer
+The last run was stopped before its check. So it did level off, after about 13 minutes. The shorter cache, my first guess, did little. A record is now found in its file through a 64 kB buffer
 and checked against the index, and NATS is asked only if that fails. In the first two runs of the table above, the largest store had 343 MB before and 126 after.
 
 ## Lost packets
