@@ -1,0 +1,162 @@
+// Several tabs of one laptop, in real Chromium.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Page } from "playwright-core";
+import { eventually, sleep } from "./harness.js";
+import { acknowledged, agree, select, textOf } from "./page.js";
+import { ann, begin, go, typeAfter } from "./stage.js";
+
+test("tabs share one laptop offline, and nothing is lost or doubled when the leading tab closes", async () => {
+  const [first] = await begin("tabs", "left\nright\n", ann);
+  ann.network.online = false;
+  const [second, third] = [await ann.open("tabs"), await ann.open("tabs")];
+  await typeAfter(first, "left", " one");
+  await acknowledged(first);
+  const [long, other] = [" typed without a pause while the engine moves", " and so was this, in another tab"];
+  await Promise.all([select(second, "right", true), select(third, "left one", true)]);
+  await Promise.all([
+    second.keyboard.type(long, { delay: 15 }),
+    third.keyboard.type(other, { delay: 20 }),
+    sleep(250).then(() => first.close()),
+  ]);
+  for (const page of [second, third])
+    await eventually(async () => assert.equal(await textOf(page), `left one${other}\nright${long}\n`));
+  ann.network.online = true;
+  await agree(go, second, third);
+  assert.equal((await second.evaluate(() => doc.storage())).pins.filter((pin) => pin.name === "Ann").length, 1);
+});
+
+test("a new engine takes over other tabs' edits exactly, whether or not the old one had stored them", async () => {
+  const [first] = await begin("handover", "the colour of it\n", ann);
+  const [second, third] = [await ann.open("handover"), await ann.open("handover")];
+  await third.evaluate(() => doc.insert(0, "O "));
+  await agree(go, second, third);
+  // The engine stores and sends these two, but its answers are lost.
+  const [worker] = first.workers();
+  await worker.evaluate(() => void (BroadcastChannel.prototype.postMessage = () => {}));
+  await second.evaluate(() => void doc.edit([{ retain: 6 }, { insert: "C" }, { delete: 1 }]));
+  await third.evaluate(() => void doc.insert(12, "ing"));
+  await eventually(async () => assert.deepEqual((await go.read()).Delta, [{ insert: "O the Colouring of it\n" }]));
+  // These it never gets.
+  await Promise.all(
+    [second, third].map((page) =>
+      page.evaluate(() => {
+        const { postMessage } = BroadcastChannel.prototype;
+        BroadcastChannel.prototype.postMessage = () => {};
+        void (doc.text().includes("C") ? doc.delete(10, 1) : doc.insert(6, "dis"));
+        BroadcastChannel.prototype.postMessage = postMessage;
+      }),
+    ),
+  );
+  await first.close();
+  const { Delta } = await agree(go, second, third);
+  assert.match(Delta.map((op) => op.insert).join(""), /^O the (Cdis|disC)oloring of it\n$/);
+});
+
+/** Keeps the kinds of notice that a page gets, in `heard`. */
+const listen = (page: Page) =>
+  page.evaluate(`{ const all = (globalThis.heard = []); doc.on("notice", ({ kind }) => all.push(kind)); }`);
+
+for (const [what, changes, pause] of [
+  ["for 1,100 changes", 1100, 0],
+  ["for 12 s", 1, 12_000],
+] as const)
+  test(`a tab that is frozen ${what} while the engine changes goes on exactly`, async () => {
+    const name = `frozen ${what}`;
+    const [first] = await begin(name, "the colour of it\n", ann);
+    const [second, frozen] = [await ann.open(name), await ann.open(name)];
+    await listen(frozen);
+    // It makes one edit that is stored but not answered, and one that is never sent.
+    await first.workers()[0].evaluate(() => void (BroadcastChannel.prototype.postMessage = () => {}));
+    await frozen.evaluate(() => {
+      void doc.insert(10, "ing book");
+      const { postMessage } = BroadcastChannel.prototype;
+      BroadcastChannel.prototype.postMessage = () => {};
+      void doc.insert(4, "dis");
+      BroadcastChannel.prototype.postMessage = postMessage;
+    });
+    await eventually(async () => assert.deepEqual((await go.read()).Delta, [{ insert: "the colouring book of it\n" }]));
+    const [dialog] = await Promise.all([frozen.waitForEvent("dialog"), frozen.evaluate("void setTimeout(alert)")]);
+    await go.edit([{ retain: 13 }, { delete: 5 }]);
+    await first.evaluate((n) => {
+      for (let i = 0; i < n; i++) void doc.insert(doc.length - 1, "!");
+    }, changes);
+    const end = `colouring of it${"!".repeat(changes)}\n`;
+    await eventually(async () => assert.deepEqual((await go.read()).Delta, [{ insert: `the ${end}` }]));
+    await first.close();
+    await second.evaluate(() => doc.insert(0, "O "));
+    await sleep(pause);
+    await second.evaluate(() => doc.insert(1, "h"));
+    await dialog.dismiss();
+    assert.deepEqual((await agree(go, second, frozen)).Delta, [{ insert: `Oh the dis${end}` }]);
+    assert.deepEqual(await frozen.evaluate("heard"), []);
+  });
+
+test("a tab that has missed patches, as it was stopped in the debugger, edits the right text", async () => {
+  const [first] = await begin("debugged", "mine\n", ann);
+  const stopped = await ann.open("debugged");
+  const cdp = await ann.context.newCDPSession(stopped);
+  await cdp.send("Debugger.enable");
+  const paused = new Promise((resolve) => cdp.once("Debugger.paused", resolve));
+  const editing = stopped.evaluate("debugger; void doc.delete(1, 1)");
+  await paused;
+  await first.evaluate(() => doc.insert(0, "theirs "));
+  await sleep(500);
+  await cdp.detach();
+  await editing;
+  await stopped.evaluate(() => doc.insert(doc.text().indexOf("ne"), "a"));
+  assert.deepEqual((await agree(go, first, stopped)).Delta, [{ insert: "theirs mane\n" }]);
+});
+
+test("a new tab is shown nothing until the next engine could go on with it", async () => {
+  const [first] = await begin("stalled", "text\n", ann);
+  await first.workers()[0].evaluate(`{
+    const { put } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.put = function (...args) {
+      const stall = () => (this.count().onsuccess = stall);
+      stall();
+      return put.apply(this, args);
+    };
+  }`);
+  const late = await ann.newPage();
+  await late.goto(ann.link("stalled"));
+  await assert.rejects(late.waitForSelector(".ProseMirror", { timeout: 3000 }));
+  await first.close();
+  await late.waitForSelector(".ProseMirror");
+  await agree(go, late);
+});
+
+for (const changed of [false, true])
+  test(`a tab opened on a failing disk keeps its edits, ${changed ? "and says if it had to compare" : "exactly"}`, async () => {
+    const name = `failing ${changed}`;
+    const [first] = await begin(name, "the colour of the sea\n", ann);
+    await first.workers()[0].evaluate(() => {
+      IDBObjectStore.prototype.put = IDBObjectStore.prototype.add = () => {
+        throw new DOMException("no room", "QuotaExceededError");
+      };
+    });
+    if (changed) await first.evaluate(() => void doc.insert(10, "ing")); // which dies unacknowledged
+    const late = await ann.open(name);
+    await listen(late);
+    await late.evaluate(() => void [doc.insert(4, "dis"), doc.delete(doc.length - 8, 4)]);
+    await first.close();
+    assert.deepEqual((await agree(go, late)).Delta, [{ insert: "the discolour of sea\n" }]);
+    assert.equal(await late.evaluate(`heard.includes("salvage")`), changed);
+    const copies = await late.evaluate(async () => (await doc.copies()).map(({ delta }) => delta));
+    assert.deepEqual(copies, changed ? [[{ insert: "the discolouring of sea\n" }]] : []);
+  });
+
+test("a tab that is slow to get its lock is not taken for one that has gone", async () => {
+  await begin("slow", "text\n");
+  const page = await ann.newPage();
+  await page.addInitScript(`{
+    const request = navigator.locks.request.bind(navigator.locks);
+    navigator.locks.request = (...args) => new Promise((r) => setTimeout(r, 1500)).then(() => request(...args));
+  }`);
+  await page.goto(ann.link("slow"));
+  await page.waitForSelector(".ProseMirror");
+  await sleep(700);
+  await typeAfter(page, "text", " kept");
+  assert.deepEqual((await agree(go, page)).Delta, [{ insert: "text kept\n" }]);
+});
