@@ -55,7 +55,7 @@ leaves that change meanwhile, and the edits since.
 ## What it changed elsewhere
 
 **A Seal can now reach the disk before the laptop knows its own digest.** If they differed and the laptop then crashed, loading
-would have called the disk damaged, with acknowledged edits on it. So loading now keeps the edits and reloads the text, and a
+would have called the disk damaged, with acknowledged edits on it. So loading now keeps the edits, raises the alarm and reloads the text, and a
 laptop that doubts its text writes no snapshot. `TestAWrongDigestIsNoticedHoweverTheCutEnds` has the five ways.
 
 The first steps were 11 ms long in WebAssembly, until the text was hashed in pieces.

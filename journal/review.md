@@ -88,3 +88,30 @@ showed it). A claimant now also gives the sum of what it read itself.
 to `tend.go`. In those two packages, assignments were moved out of `if` headers, mixed ones split, and two slices of
 pairs made structs. No file is over 600 lines. `deadcode` finds only what tests, the simulator or the WebAssembly build
 use. The 31 repeated passages are nearly all import blocks and test flags, and were left.
+
+## A second review: the work on speed
+
+Somebody who had written none of it read the background cuts, the turns of returning laptops, the shortcut for new ones,
+the store's waves, gathered writes, direct reads and announcements, the routes, the Leave, and the redoing of trims.
+
+**One fault was found.** A laptop that stored a Seal, and stopped before its own digest was known, reloaded at its next
+start if the two differed, but raised no alarm. `OpenLaptop` now raises it. Twelve rules were then broken on purpose, one at a
+time, and three of them passed the tests that were run; each now has [a test](../audit/findings.md#a-second-reading-of-the-checks-changed-since-a21731e).
+
+Looked for and not found, by reading unless it says otherwise:
+
+- **A stale read.** A wave is closed before it is sent, so whatever a read rides with is committed after the read began.
+- **A wrong record during a sweep.** What is read from a file must have the checksum that the index holds, or NATS is asked.
+- **A starved laptop.** Turns shrink as the line grows, so nobody waits much over 0.6 s to read or 8 s to push. Its relay
+  answers its pings meanwhile, so it does not give up and lose its place.
+- **A race** between a cut's work and typing: `go test -race -short` on `text`, `protocol`, `client`, the server and the store.
+
+What a hostile laptop can still do:
+
+- A backlog is only claimed, so even a reader with many connections can make a partition's returning laptops wait those
+  full times. Laptops with fewer than 256 edits never wait.
+- A reader that keeps opening several long manuscripts can keep one core of their owner busy with shortcuts. Other manuscripts'
+  new laptops then get the stored snapshot, as they did before.
+
+`web/test/editor.test.ts`, the one file over 600 lines, gave its tests of tabs to `tabs.test.ts`, unchanged. `deadcode` finds
+one thing that only its own tests use, the public `delta.Merge`.
