@@ -158,6 +158,18 @@ With the doubling gone, the rollback seeds found two more bugs, in the servers.
   should have looked. Now a file's head names its snapshot, and an owner repeats the last trim whenever it looks at a log, which
   writes nothing if all is well. All seven pass with that change alone. The 100,000 before, at 874b1a2, had met none of them.
 
+## A pin that came back from the dead
+
+Seed 53783, the one failure in 100,000 at eee929e, ended with 140 tombstones in a file. My first guess was the cuts that a salvage's
+claim keeps, or `Ledger.Stale`. It was neither. The file had gone back to before two laptops left, so the ledger had their pins again,
+and the servers kept what those pins need. They must: nothing in the store says that the laptops have gone.
+
+The simulator's operator retires such pins, but it looked only once, 4 s after the file went back. The idle owner noticed after 7.6 s,
+at its next look at the file. So the check was wrong. Now the operator looks again if a log is found to have gone back after that.
+No deadline has moved, and a pin that is left over for any other reason still fails. `TestALostLeaveIsMadeUpForByRetiring` is the story.
+
+A salvage could bring back the Leaves that its laptop had read. I did not build that: one laptop's word would then release another's pin.
+
 ## A second look at the changed checks
 
 Somebody who had not written these changes compared each with what it replaced.

@@ -42,10 +42,19 @@ func (w *world) heal() {
 	w.within(settleWithin, w.disagreement)
 	w.within(settleWithin, w.ghost)
 
+	// An idle owner may only now notice that its file has gone back, to before some laptop left. Then the operator looks again.
+	noticed := w.paths[rewinds]
+	lateGhost := func() error {
+		if w.paths[rewinds] == noticed {
+			return nil
+		}
+		return w.ghost()
+	}
+
 	// A cut may be due for the deleted words, and another once that is confirmed. Each may wait for a clock that is
 	// slow, and the partition's log takes two more rounds to forget it.
 	tidyWithin := 2 * (w.config.EraseWithin + 2*w.config.Settle)
-	w.within(tidyWithin+settleWithin/2, func() error { return first(w.disagreement, w.untidiness) })
+	w.within(tidyWithin+settleWithin/2, func() error { return first(w.disagreement, lateGhost, w.untidiness) })
 
 	// One more cut may be taken, for the confirmations' sake. Then nothing more is written.
 	w.pass(2 * w.config.Settle)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,6 +30,7 @@ var onceFailed = []uint64{
 	9930,                // a leaving laptop sends what its last run had not synced
 	41446, 56374, 99970, // a cut or a restore hides a salvage that chose another order
 	90912, // it finds its Leave in the answer to a later ask
+	53783, // a Leave is lost, and that is noticed late
 }
 
 func TestSeedsThatOnceFailed(t *testing.T) {
@@ -96,6 +98,46 @@ func TestAnIdleFileThatGoesBackIsNoticed(t *testing.T) {
 		w.store.logs[h.file] = old
 		w.wentBack()
 		w.within(2*w.config.EraseWithin, func() error { return first(w.disagreement, w.untidiness) })
+	})
+}
+
+// The lost log had a laptop's Leave, so its pin is back. That shows only once the owner has looked at the file.
+func TestALostLeaveIsMadeUpForByRetiring(t *testing.T) {
+	for wait := range 4 { // so that some of them come just after a look
+		loseALeave(t, time.Duration(wait)*2*time.Second)
+	}
+}
+
+func loseALeave(t *testing.T, wait time.Duration) {
+	idle(t, func(w *world, h *history) {
+		old, books := w.store.logs[h.file], w.books(h)
+		books = slices.DeleteFunc(books, func(c *book) bool { return c.laptop.reader })
+		leaver, stayer, gone := books[0], books[1], books[0].ID()
+		leaver.laptop.do(func() {
+			leaver.leaving = true
+			leaver.Leave()
+			leaver.laptop.replica.Touch(h.name)
+		})
+		w.pass(time.Second)
+		leaver.laptop.do(leaver.open) // as a new member
+		for range 20 {
+			stayer.laptop.do(func() {
+				stayer.edit()
+				stayer.laptop.replica.Touch(h.name)
+			})
+			w.pass(w.latency)
+		}
+		w.within(settleWithin, func() error { return first(w.disagreement, w.untidiness) })
+		if !h.ledger.Members[h.ledger.Find(gone)].Gone() {
+			w.fail("the laptop has not left")
+		}
+		w.pass(wait)
+		w.store.logs[h.file] = old
+		w.wentBack()
+		w.heal()
+		if w.paths["entry: retire"] != 1 {
+			w.fail("%d laptops were retired, not just the one that had left", w.paths["entry: retire"])
+		}
 	})
 }
 
