@@ -197,15 +197,19 @@ test("typing writes no redundant marks, an input method survives a co-editor, an
   await shows(b, ".stet-caret", /Ann/);
   assert.match(await b.locator("p:has(.stet-caret)").innerText(), /^still bold\W*Ann\s+line/);
 
+  // Ben finds his place first: Ann's unfinished word reaches him too, and splits "second line".
+  await select(b, "second line", true);
   await select(a, "second", true);
   const ime = await ann.context.newCDPSession(a);
   await ime.send("Input.imeSetComposition", { text: "に", selectionStart: 1, selectionEnd: 1 });
-  await typeAfter(b, "second line", "!");
+  await b.keyboard.type("!"); // whether or not it has arrived
   await shows(a, ".ProseMirror", /line!/);
+  await typeAfter(b, "secondに line!", "?"); // and once it has
+  await shows(a, ".ProseMirror", /line!\?/);
   await ime.send("Input.imeSetComposition", { text: "にほん", selectionStart: 3, selectionEnd: 3 });
   await ime.send("Input.insertText", { text: "日本" });
   await agree(go, a, b);
-  assert.equal(await textOf(b), "first bold\nstill bold line\nsecond日本 line!\n");
+  assert.equal(await textOf(b), "first bold\nstill bold line\nsecond日本 line!?\n");
 });
 
 test("a long manuscript draws its marks wherever one goes, and takes typing there", async () => {
