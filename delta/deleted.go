@@ -12,14 +12,14 @@ import (
 // A passage of this many words is told from another by its phrases, and a shorter one by its words.
 const longPassage = 8
 
-// A region is the gaps between two matches that are too long to be chance.
+// A region is the gaps between two matches that are too long to be chance, and in an order that no salvage chose.
 type region struct {
 	gaps  []gap
 	words map[string]bool // that are suspect here
 }
 
 // regions calls note with each gap and the match after it, and keeps the words that it returns.
-func regions(a, b []rune, ms []match, note func(gap, match) []string) []region {
+func regions(a, b []rune, ms []match, o Origins, note func(gap, match) []string) []region {
 	list := []region{{}, {words: map[string]bool{}}} // with an empty one at each end
 	around(gap{0, len(a), 0, len(b)}, ms, func(g gap, m match) {
 		r := &list[len(list)-1]
@@ -27,7 +27,7 @@ func regions(a, b []rune, ms []match, note func(gap, match) []string) []region {
 		for _, w := range note(g, m) {
 			r.words[w] = true
 		}
-		if m.n >= 2*beyondChance {
+		if m.n >= 2*beyondChance && !(o.Mine.loose(m.a, m.n) || o.Theirs.loose(m.b, m.n)) {
 			list = append(list, region{words: map[string]bool{}})
 		}
 	})
@@ -44,14 +44,14 @@ func doubt(mine []rune, had []bool, g gap) {
 
 // findDeleted returns the characters of theirs that mine has deleted: whole words that it had seen, and lacks. It
 // doubts the passages of mine that may hold those words.
-func findDeleted(mine, theirs []rune, had, seen []bool) []bool {
-	gone := make([]bool, len(theirs))
+func findDeleted(mine, theirs []rune, had []bool, o Origins) []bool {
+	gone, seen := make([]bool, len(theirs)), o.Seen
 	if len(seen) != len(theirs) || !slices.Contains(seen, true) {
 		return gone
 	}
 	known := masked(theirs, seen)
 	phrases, rare := map[string]bool{}, rareWords(mine, theirs)
-	list := regions(mine, known, matchWords(mine, known), func(g gap, _ match) []string {
+	list := regions(mine, known, matchWords(mine, known), o, func(g gap, _ match) []string {
 		for i := g.b0; i < g.b1; i++ {
 			gone[i] = known[i] != unicode.MaxRune
 		}
@@ -92,7 +92,7 @@ func stillThere(mine, theirs []rune, had []bool) []bool {
 
 // doubtMispaired doubts the passages of mine that some matches leave out, if theirs still had one of their words or
 // the same word, newly typed near by, may have taken its place. A word that each has only once is just elsewhere.
-func doubtMispaired(mine, theirs []rune, ms []match, old, had, there []bool) {
+func doubtMispaired(mine, theirs []rune, ms []match, old, had, there []bool, o Origins) {
 	times := map[string][2]int{}
 	for side, s := range [2][]rune{mine, theirs} {
 		eachWord(s, func(i, j int) {
@@ -102,7 +102,7 @@ func doubtMispaired(mine, theirs []rune, ms []match, old, had, there []bool) {
 		})
 	}
 	repeats := func(w string) bool { return times[w] != [2]int{1, 1} }
-	list := regions(mine, theirs, ms, func(_ gap, m match) []string {
+	list := regions(mine, theirs, ms, o, func(_ gap, m match) []string {
 		return tokens(mine[m.a:m.a+m.n], had[m.a:m.a+m.n], false)
 	})
 	for k, r := range list {
@@ -111,7 +111,13 @@ func doubtMispaired(mine, theirs []rune, ms []match, old, had, there []bool) {
 			holds := func(marks []bool, f func(string) bool) bool {
 				return slices.ContainsFunc(tokens(mine[g.a0:g.a1], marks[g.a0:g.a1], true), f)
 			}
-			if !slices.Contains(old[g.a0:g.a1], true) && (holds(there, repeats) || holds(had, near)) {
+			if slices.Contains(old[g.a0:g.a1], true) { // the base shows what theirs has deleted, so only single words are in doubt
+				eachWord(mine[g.a0:g.a1], func(i, j int) {
+					if i, j = g.a0+i, g.a0+j; there[i] && near(string(mine[i:j])) {
+						doubt(mine, had, gap{a0: i, a1: j})
+					}
+				})
+			} else if holds(there, repeats) || holds(had, near) {
 				doubt(mine, had, g)
 			}
 		}

@@ -17,7 +17,7 @@ func rebase(base, patch, theirs Delta, mayJoin bool) Delta {
 	words := matchWords(b.text, t.text)
 	sure := withOwnSpaces(b.text, t.text, trusted(b.text, t.text, words))
 	surely, maybe := survivors(b.text, t.text, sure), survivors(b.text, t.text, words)
-	place := places(b.text, t.text, sure)
+	place, spared := places(b.text, t.text, sure), mayBeTwins(b.text, patch, sure)
 
 	moved := sync.OnceValue(func() []int { return rarePlaces(b.text, t.text) })
 
@@ -32,8 +32,8 @@ func rebase(base, patch, theirs Delta, mayJoin bool) Delta {
 			out.insert(flatten(Delta{o}), inMine)
 			inMine, end = out.word, at
 		case o.Delete > 0:
-			for _, to := range surely[at:end] {
-				if to >= out.at {
+			for i, to := range surely[at:end] {
+				if to >= out.at && !spared[at+i] {
 					out.skipTo(to)
 					out.delete()
 					out.joins = false
@@ -146,7 +146,7 @@ func Restore(base, mine, theirs Delta, origins Origins) Delta {
 	had := withDelivered(b.text, m.text, kept, old, origins.Delivered)
 	t := flatten(theirs)
 	there := stillThere(m.text, t.text, had)
-	first := without(t.text, findDeleted(m.text, t.text, had, origins.Seen))
+	first := without(t.text, findDeleted(m.text, t.text, had, origins))
 	first = Compose(first, rebase(base, changes.Delta(), Compose(theirs, first), false))
 	origins.Theirs, origins.Seen = origins.Theirs.After(first), marksAfter(origins.Seen, first)
 	return Compose(first, addMissing(m, flatten(Compose(theirs, first)), old, had, there, origins))
@@ -162,7 +162,7 @@ func addMissing(m, t flat, old, had, there []bool, origins Origins) Delta {
 	var pieces []piece
 	known := withOverlaps(m.text, t.text, trusted(m.text, t.text, matchWords(m.text, t.text)))
 	known = withOwnSpaces(m.text, t.text, withoutTwins(m.text, t.text, withoutFragments(m.text, t.text, known, had), had, origins))
-	doubtMispaired(m.text, t.text, known, old, had, there)
+	doubtMispaired(m.text, t.text, known, old, had, there, origins)
 	elsewhere, inM := crossed(m.text, t.text, known, origins), origins.Mine
 	lacks := func(i int) bool { return !had[i] && elsewhere[i] < 0 }
 	around(gap{0, len(m.text), 0, len(t.text)}, known, func(g gap, _ match) {

@@ -27,6 +27,11 @@ func (s Seams) at(i int) Seam {
 	return s[i]
 }
 
+// loose reports whether all of the n characters from a position are.
+func (s Seams) loose(at, n int) bool {
+	return at+n <= len(s) && !slices.ContainsFunc(s[at:at+n], func(s Seam) bool { return !s.Loose })
+}
+
 // After returns the seams of the text that a patch makes. Each insertion is a layer, and loose if a neighbour is.
 func (s Seams) After(patch Delta) (out Seams) {
 	if len(s) == 0 {

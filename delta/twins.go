@@ -76,6 +76,44 @@ func withoutTwins(mine, theirs []rune, ms []match, had []bool, o Origins) (out [
 	return out
 }
 
+// mayBeTwins returns the words of base that a patch deletes, and whose match may really be a word that it keeps. Where
+// "the cat the dog" has become "the dog", either "the" may be the one that is left.
+func mayBeTwins(base []rune, patch Delta, ms []match) []bool {
+	var deleted []bool
+	for _, o := range patch {
+		deleted = append(deleted, slices.Repeat([]bool{o.Delete > 0}, o.Retain+o.Delete)...)
+	}
+	deleted = append(deleted, make([]bool, max(0, len(base)-len(deleted)))...)
+	twins := make([]bool, len(base))
+	// compare looks at a matched stretch, which reads the same at some distance.
+	compare := func(from, to, distance int) {
+		eachWord(base[from:to], func(i, j int) {
+			i, j = from+i, from+j
+			whole := !slices.ContainsFunc([]int{i, j, i + distance, j + distance}, func(at int) bool { return splitsWord(base, at) })
+			if whole && isLetter(base[i]) && deleted[i] && !deleted[i+distance] {
+				if j < len(base) && base[j] == ' ' {
+					j++
+				}
+				copy(twins[i:j], deleted[i:j])
+			}
+		})
+	}
+	last := 0 // where the match before the gap starts
+	around(gap{a1: len(base)}, ms, func(g gap, m match) {
+		if n := g.a1 - g.a0; n > 0 {
+			head, _ := ends(base[g.a0:], base[m.a:m.a+m.n])
+			tail := 0
+			for tail < g.a0-last && base[g.a0-tail-1] == base[g.a1-tail-1] {
+				tail++
+			}
+			compare(g.a0-tail, g.a0, n)
+			compare(g.a1, g.a1+head, -n)
+		}
+		last = m.a
+	})
+	return twins
+}
+
 // marksAfter returns where a patch leaves some marked characters.
 func marksAfter(marks []bool, patch Delta) (out []bool) {
 	for _, o := range patch {

@@ -51,13 +51,18 @@ func (s State) older(index uint64) []bool {
 
 // sign notes, in the claim to the end of a log, which edits are the copy of that log.
 func (part remake) sign(end Position) {
-	last := &part.edits[len(part.edits)-1]
 	for i, s := range part.lost {
 		if s.Of == end.Term && s.Last == end.Index {
-			part.lost[i].Stamp = last.Stamp
-			part.lost[i].Stamp.Tick += last.Ticks() - 1
+			part.lost[i].Stamp = lastStamp(part.edits)
 		}
 	}
+}
+
+func lastStamp(edits []text.Edit) text.Stamp {
+	last := &edits[len(edits)-1]
+	s := last.Stamp
+	s.Tick += last.Ticks() - 1
+	return s
 }
 
 // keptCopies bounds the cuts that are kept only for the stamps of such copies.

@@ -93,6 +93,7 @@ const (
 // A review replays a laptop's history, sorts its edits by their fate in the next log, and remakes what that lacks.
 type review struct {
 	changes
+	past      *past // that is being replayed
 	next      State
 	recent    Archive // the next log, as far back as it is known here
 	replica   uint64
@@ -118,6 +119,7 @@ type review struct {
 
 // outbox remakes, one by one, each salvage in an outbox and the laptop's own edits.
 func (r *review) outbox(p *past) {
+	r.past = p
 	r.watch(p.logged.Doc.Clone())
 	mine, count := reach{}, p.logged.Ledger.member(p.id).Count
 	for i := range p.outbox {
@@ -152,7 +154,7 @@ func (r *review) outbox(p *past) {
 func (r *review) lostLog(p *past) {
 	mine := p.logged.Ledger
 	shared := mine.shared(r.held)
-	r.proven, r.partial = nil, false
+	r.past, r.proven, r.partial = p, nil, false
 	if r.belied(p) {
 		shared, r.proven, r.partial = mine.shared(r.sure), r.sure, true
 	}
@@ -221,7 +223,7 @@ func (r *review) remake(mine reach) {
 func (r *review) step() {
 	r.fold()
 	if r.doubt != nil || len(r.undo[doubtful]) > 0 {
-		onto := r.next.Doc.Delta()
+		onto := delta.Veil(r.before, r.next.Doc.Delta(), r.kinship())
 		base, sure := delta.Compose(r.before, r.undo[doubtful]), delta.Compose(r.before, r.undo[missing])
 		inMine, inTheirs := r.seams()
 		var guess delta.Delta

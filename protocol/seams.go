@@ -17,8 +17,27 @@ import (
 const (
 	noteGap   = "g" // the gaps that one part of a salvage has filled
 	noteStart = "s" // such a gap that reaches the start of the text, before which no note can begin
-	noteLayer = "l" // the copies that it has made of one layer; if of unsent edits, then the writer and number of the first
+	noteLayer = "l" // the copies that it has made of one layer; see layerNote
 )
+
+// A layerNote is what the name of a layer's note says.
+type layerNote struct {
+	id           string
+	last         text.Stamp // of the edits that made the copies
+	writer, item uint64     // if they are of unsent edits, the first of those
+}
+
+func readLayerNote(name string) (n layerNote, ok bool) {
+	if ok = strings.HasPrefix(name, noteLayer); ok {
+		_, _ = fmt.Sscanf(name, "%s %x %x %x %x %x", &n.id, &n.last.Replica, &n.last.Cut, &n.last.Tick, &n.writer, &n.item) // most name no writer
+	}
+	return n, ok
+}
+
+// made reports whether a character under the note is known to be one of the copies.
+func (n layerNote) made(s text.Stamp) bool {
+	return s.Tick != 0 && s.Replica == n.last.Replica && !later(s, n.last)
+}
 
 // seams returns what the notes say about the text under review, and about the next.
 func (r *review) seams() (mine, theirs delta.Seams) {
@@ -74,13 +93,10 @@ func readSeams(notes, other delta.Delta, otherHas reach, n int) (seams delta.Sea
 		var s delta.Seam
 		var own, known bool // known: the other text may have this too
 		for _, a := range o.Attributes {
-			switch {
-			case strings.HasPrefix(a.Name, noteLayer):
-				var id string
-				var writer, item uint64
-				_, _ = fmt.Sscanf(a.Name, "%s %x %x", &id, &writer, &item) // most name no writer
-				s.Layer += xxhash.Sum64String(id)
-				own, known = own || !shared[a.Name], known || otherHas[writer] >= item
+			switch n, layer := readLayerNote(a.Name); {
+			case layer:
+				s.Layer += xxhash.Sum64String(n.id)
+				own, known = own || !shared[a.Name], known || otherHas[n.writer] >= n.item
 			case shared[a.Name]:
 			case strings.HasPrefix(a.Name, noteStart):
 				start = at + o.Retain
@@ -124,15 +140,19 @@ func (r *review) write(onto, layered delta.Delta, mine, theirs delta.Seams) {
 	patch, step := plain.Delta(), fmt.Sprint(r.replica, len(r.parts), len(r.edits))
 	by := text.Author{Replica: r.replica, Types: withTypesOf(patch, r.types)}
 	keep := func(more []text.Edit, err error) { r.edits, r.err = append(r.edits, more...), cmp.Or(r.err, err) }
+	if keep(r.next.Doc.Edit(by, patch)); r.err != nil || patch.Text() == "" {
+		return
+	}
+	last := lastStamp(r.edits)
 	note := func(from, to int, kind, of string) {
 		name := fmt.Sprintf("%s%x", kind, uint32(xxhash.Sum64String(step+" "+of)))
+		if kind == noteLayer {
+			name += fmt.Sprintf(" %x %x %x", last.Replica, last.Cut, last.Tick)
+		}
 		if of == "0" && r.first.Of != 0 {
 			name += fmt.Sprintf(" %x %x", r.first.Of, r.first.Last)
 		}
 		keep(r.next.Doc.Note(by, from, to-from, name, kind != noteLayer))
-	}
-	if keep(r.next.Doc.Edit(by, patch)); r.err != nil || patch.Text() == "" {
-		return
 	}
 	for _, gap := range delta.Filled(r.before, onto, patch, mine, theirs) {
 		if gap[0] == 0 {

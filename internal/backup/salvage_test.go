@@ -28,6 +28,7 @@ type story struct {
 	deleted map[string]bool
 	bold    map[string]bool
 	prose   *prose // if set, words repeat
+	back    bool   // some laptop has returned from before the restore
 }
 
 func (s *story) edit(l *client.Laptop, n int) {
@@ -39,14 +40,14 @@ func (s *story) edit(l *client.Laptop, n int) {
 			switch choice := s.rand.IntN(8); {
 			case choice == 0 && i < len(words):
 				if s.deleted[words[i]] = true; s.prose != nil {
-					s.prose.owed[words[i]]--
+					s.prose.delete(words[i], p.Doc().Range(at, 1)[0], s.back)
 				}
 				_, err = p.Delete(at, len(words[i])+1)
 			case choice == 1 && i < len(words):
 				s.bold[words[i]] = true
 				_, err = p.Mark(at, len(words[i]), delta.Attribute{Type: "bold", Value: "true"})
 			case s.prose != nil:
-				_, err = p.Edit(new(delta.Builder).Retain(at, nil).Insert(s.prose.phrase(s.rand), nil).Delta())
+				_, err = p.Edit(s.prose.phrase(s.rand, at))
 			default:
 				s.typed++
 				_, err = p.Edit(new(delta.Builder).Retain(at, nil).Insert(word(s.typed)+" ", nil).Delta())
@@ -165,6 +166,7 @@ func (s *story) play(p plot) delta.Delta {
 			s.cut()
 		}
 		s.laptops[i].SetOffline(false)
+		s.back = true
 		if online = append(online, s.laptops[i]); !p.together {
 			s.agree(online)
 			s.edit(online[0], 3)
