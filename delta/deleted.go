@@ -51,7 +51,8 @@ func findDeleted(mine, theirs []rune, had []bool, o Origins) []bool {
 	}
 	known := masked(theirs, seen)
 	phrases, rare := map[string]bool{}, rareWords(mine, theirs)
-	list := regions(mine, known, matchWords(mine, known), o, func(g gap, _ match) []string {
+	older := veil(mine, known, func(i int) bool { return o.newer(i) && !had[i] })
+	list := regions(mine, known, flipped(withoutSlides(known, flipped(matchWords(older, known)))), o, func(g gap, _ match) []string {
 		for i := g.b0; i < g.b1; i++ {
 			gone[i] = known[i] != unicode.MaxRune
 		}

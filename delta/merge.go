@@ -239,11 +239,7 @@ func withOverlaps(a, b []rune, known []match) (ms []match) {
 // overlap returns the matches of a and b if one is a longer version of the other.
 func overlap(a, b []rune) []match {
 	if len(a) > len(b) {
-		ms := overlap(b, a)
-		for i, m := range ms {
-			ms[i] = match{m.b, m.a, m.n}
-		}
-		return ms
+		return flipped(overlap(b, a))
 	}
 	if head, tail := ends(a, b); head+tail == len(a) {
 		return []match{{0, 0, head}, {head, len(b) - tail, tail}}

@@ -5,10 +5,13 @@ import "slices"
 // Origins is what is known of where characters came from. The lists go by position, and may be nil.
 type Origins struct {
 	Delivered []bool // of mine: it is newer than base, but theirs has had it, so it is not added
+	Newer     []bool // of mine: it came after the two parted, so it is not in base, and theirs has it only if it is delivered
 	Seen      []bool // of theirs, when there is no base: mine has had it, so it is deleted if mine lacks it
 
 	Mine, Theirs Seams
 }
+
+func (o Origins) newer(i int) bool { return i < len(o.Newer) && o.Newer[i] }
 
 // withDelivered adds to the old characters of mine the words that are wholly delivered. It leaves out any that may be
 // what is left of a deleted word of base, since theirs is about to lose that one.

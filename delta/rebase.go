@@ -17,7 +17,7 @@ func rebase(base, patch, theirs Delta, mayJoin bool) Delta {
 	words := matchWords(b.text, t.text)
 	sure := withOwnSpaces(b.text, t.text, trusted(b.text, t.text, words))
 	surely, maybe := survivors(b.text, t.text, sure), survivors(b.text, t.text, words)
-	place, spared := places(b.text, t.text, sure), mayBeTwins(b.text, patch, sure)
+	place, spared := places(b.text, t.text, sure), mayBeKept(b.text, patch, sure)
 
 	moved := sync.OnceValue(func() []int { return rarePlaces(b.text, t.text) })
 
@@ -135,7 +135,8 @@ func Restore(base, mine, theirs Delta, origins Origins) Delta {
 	b, m := flatten(base), flatten(mine)
 	var changes Builder
 	old := make([]bool, len(m.text))
-	kept := withOwnSpaces(b.text, m.text, trusted(b.text, m.text, matchWords(b.text, m.text)))
+	older := veil(m.text, b.text, origins.newer)
+	kept := withOwnSpaces(b.text, older, withoutSlides(b.text, trusted(b.text, older, matchWords(b.text, older))))
 	around(gap{0, len(b.text), 0, len(m.text)}, kept, func(g gap, same match) {
 		changes.Delete(g.a1 - g.a0)
 		for i := range same.n {

@@ -76,42 +76,64 @@ func withoutTwins(mine, theirs []rune, ms []match, had []bool, o Origins) (out [
 	return out
 }
 
-// mayBeTwins returns the words of base that a patch deletes, and whose match may really be a word that it keeps. Where
-// "the cat the dog" has become "the dog", either "the" may be the one that is left.
-func mayBeTwins(base []rune, patch Delta, ms []match) []bool {
-	var deleted []bool
-	for _, o := range patch {
-		deleted = append(deleted, slices.Repeat([]bool{o.Delete > 0}, o.Retain+o.Delete)...)
-	}
-	deleted = append(deleted, make([]bool, max(0, len(base)-len(deleted)))...)
-	twins := make([]bool, len(base))
-	// compare looks at a matched stretch, which reads the same at some distance.
-	compare := func(from, to, distance int) {
-		eachWord(base[from:to], func(i, j int) {
+// eachTwin calls f with each matched word of a that a gap could slide over, with the space after it, and with where its
+// twin is. If "the cat the dog" has become "the dog", either "the" may be the one that is left.
+func eachTwin(a []rune, ms []match, f func(from, to, twin int)) {
+	words := func(from, to, distance int) {
+		eachWord(a[from:to], func(i, j int) {
 			i, j = from+i, from+j
-			whole := !slices.ContainsFunc([]int{i, j, i + distance, j + distance}, func(at int) bool { return splitsWord(base, at) })
-			if whole && isLetter(base[i]) && deleted[i] && !deleted[i+distance] {
-				if j < len(base) && base[j] == ' ' {
-					j++
-				}
-				copy(twins[i:j], deleted[i:j])
+			if !isLetter(a[i]) || slices.ContainsFunc([]int{i, j, i + distance, j + distance}, func(at int) bool { return splitsWord(a, at) }) {
+				return
 			}
+			if j < to && a[j] == ' ' {
+				j++
+			}
+			f(i, j, i+distance)
 		})
 	}
 	last := 0 // where the match before the gap starts
-	around(gap{a1: len(base)}, ms, func(g gap, m match) {
+	around(gap{a1: len(a)}, ms, func(g gap, m match) {
 		if n := g.a1 - g.a0; n > 0 {
-			head, _ := ends(base[g.a0:], base[m.a:m.a+m.n])
+			head, _ := ends(a[g.a0:], a[m.a:m.a+m.n])
 			tail := 0
-			for tail < g.a0-last && base[g.a0-tail-1] == base[g.a1-tail-1] {
+			for tail < g.a0-last && a[g.a0-tail-1] == a[g.a1-tail-1] {
 				tail++
 			}
-			compare(g.a0-tail, g.a0, n)
-			compare(g.a1, g.a1+head, -n)
+			words(g.a0-tail, g.a0, n)
+			words(g.a1, g.a1+head, -n)
 		}
 		last = m.a
 	})
-	return twins
+}
+
+// mayBeKept returns the words of base that a patch deletes, and whose match may really be a twin that it keeps.
+func mayBeKept(base []rune, patch Delta, ms []match) []bool {
+	deleted, kept := make([]bool, 0, len(base)), make([]bool, len(base))
+	for _, o := range patch {
+		deleted = append(deleted, slices.Repeat([]bool{o.Delete > 0}, min(o.Retain+o.Delete, len(base)-len(deleted)))...)
+	}
+	deleted = deleted[:len(base)]
+	eachTwin(base, ms, func(from, to, twin int) {
+		if deleted[from] && !deleted[twin] {
+			copy(kept[from:to], deleted[from:to])
+		}
+	})
+	return kept
+}
+
+// withoutSlides unmatches the words of a whose twins are deleted, so that both go and one is added again. To delete the
+// wrong one would leave neither, once the deletion of the right one arrives from somebody else.
+func withoutSlides(a []rune, ms []match) (out []match) {
+	twins := make([]bool, len(a))
+	eachTwin(a, ms, func(from, to, _ int) { copy(twins[from:to], slices.Repeat([]bool{true}, to-from)) })
+	for _, m := range ms {
+		for i := range m.n {
+			if !twins[m.a+i] {
+				out = addMatch(out, match{m.a + i, m.b + i, 1})
+			}
+		}
+	}
+	return out
 }
 
 // marksAfter returns where a patch leaves some marked characters.

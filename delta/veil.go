@@ -25,22 +25,29 @@ func Veil(mine, theirs Delta, kin []Kinship) Delta {
 	if slices.Contains(kin, Unlikely) {
 		kin = withLikenesses(m, t.text, kin)
 	}
-	letter := rune(0x10400) // of a script that is no longer written
-	for letter < unicode.MaxRune && (!inWord(letter) || slices.Contains(m, letter)) {
-		letter++
-	}
-	for i, r := range t.text {
-		switch {
-		case kin[i] == Possible || r == ' ':
-		case inWord(r):
-			t.text[i] = letter
-		default:
-			t.text[i] = unicode.MaxRune
-		}
-	}
+	t.text = veil(t.text, m, func(i int) bool { return kin[i] != Possible })
 	var b Builder
 	t.insert(&b)
 	return b.Delta()
+}
+
+// veil returns a text in which some characters, unless they are spaces, match nothing in the other.
+func veil(text, other []rune, hidden func(int) bool) []rune {
+	letter := rune(0x10400) // of a script that is no longer written
+	for letter < unicode.MaxRune && (!inWord(letter) || slices.Contains(other, letter)) {
+		letter++
+	}
+	text = slices.Clone(text)
+	for i, r := range text {
+		switch {
+		case r == ' ' || !hidden(i):
+		case inWord(r):
+			text[i] = letter
+		default:
+			text[i] = unicode.MaxRune
+		}
+	}
+	return text
 }
 
 // withLikenesses makes possible the unlikely words that are rare, and the matches that are long or have such a word.

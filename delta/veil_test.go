@@ -1,6 +1,7 @@
 package delta
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
@@ -67,12 +68,38 @@ func TestRestoreKeepsNewWordsThatLookOld(t *testing.T) {
 	}
 }
 
+func TestRestoreTakesNoNewerWordForADeletedOne(t *testing.T) {
+	mine, newer := known("we sat [down in the ]town")
+	for _, c := range []struct{ base, theirs string }{{"we sat in town", "we sat town"}, {"", "[we sat in town]"}} {
+		theirs, seen := known(c.theirs)
+		patch := Restore(plain(c.base), mine, theirs, Origins{Newer: newer, Seen: seen})
+		if got := Compose(theirs, patch); !got.Equal(mine) || !strings.Contains(patch.Text(), "down in the") {
+			t.Errorf("%v: got %q, by adding %q", c, got.Text(), patch.Text())
+		}
+	}
+}
+
+func TestRestoreLeavesOneOfTwoEqualWordsWhicheverAnotherDeletes(t *testing.T) {
+	theirs, seen := known("[it was very very good]")
+	mine, had := known("[it was very good]")
+	for _, patch := range []Delta{Restore(theirs, mine, theirs, Origins{}), Restore(nil, mine, theirs, Origins{Delivered: had, Seen: seen})} {
+		for _, other := range []Delta{nil, {{Retain: 7}, {Delete: 5}}, {{Retain: 12}, {Delete: 5}}} {
+			if got := Compose(Compose(theirs, patch), Transform(patch, other, true)); !got.Equal(mine) {
+				t.Errorf("with %v: got %q", other, got.Text())
+			}
+		}
+	}
+}
+
 func TestRestoreKeepsAWordThatASalvageHasPutElsewhere(t *testing.T) {
-	const long = "and so we sat and waited all night long until the boats came home "
-	const other = "while the rain went on falling over the whole of the old town "
-	mine, had := known("[" + long + "new " + other + "one ]")
-	theirs, seen := known("[one " + long + "]its [" + other + "]")
-	got := Compose(theirs, Restore(nil, mine, theirs, Origins{Delivered: had, Seen: seen, Theirs: scrambled(theirs.Len())})).Text()
+	var mine, theirs strings.Builder
+	for _, s := range []string{"and so we sat and waited all night long ", "while the rain went on falling on the town ", "until the boats came home with the tide "} {
+		mine.WriteString("[" + s + "]new ")
+		theirs.WriteString("[" + s + "]")
+	}
+	m, had := known(mine.String() + "[one]")
+	doc, seen := known("[one ]" + theirs.String())
+	got := Compose(doc, Restore(nil, m, doc, Origins{Delivered: had, Seen: seen, Theirs: slices.Repeat(Seams{{Loose: true}}, doc.Len())})).Text()
 	if !strings.Contains(got, "one") {
 		t.Errorf("got %q", got)
 	}

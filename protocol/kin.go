@@ -39,7 +39,7 @@ func (p *past) newAfter(next *Ledger, has reach) clock {
 	}
 	// The notes on a copy come after it, and may not be logged yet.
 	for _, s := range next.restored {
-		if last, ok := c[s.Stamp.Replica]; ok && later(s.Stamp, last) {
+		if c.lacks(s.Stamp) {
 			c[s.Stamp.Replica] = s.Stamp
 		}
 	}
@@ -49,17 +49,15 @@ func (p *past) newAfter(next *Ledger, has reach) clock {
 // kinship says, for each character of the next text, whether the past under review can have had it.
 func (r *review) kinship() []delta.Kinship {
 	next, has := r.next.Ledger, r.past.reach()
-	after, shared := r.past.newAfter(next, has), next.shared(has)
-	parted := slices.IndexFunc(next.Pins, func(p Pin) bool { return p.End == 0 || p.End > shared })
-	older, stamps := r.next.Doc.Numbered(next.Pins[max(0, parted)].Cut), slices.Collect(r.next.Doc.Stamps())
+	after, newer, stamps := r.past.newAfter(next, has), r.next.newer(next.shared(has)), slices.Collect(r.next.Doc.Stamps())
 	// The next log may have got edits that the laptop has only in its outbox, or as copies.
 	read := r.past.logged.Ledger.written()
 	got := slices.ContainsFunc(next.writers(), func(s Stretch) bool { return min(s.Last, has[s.Of]) > read[s.Of] })
 	kin := make([]delta.Kinship, len(stamps))
 	for i, s := range stamps {
-		if last, ok := after[s.Replica]; ok && s.Tick != 0 && later(s, last) {
+		if after.lacks(s) {
 			kin[i] = delta.Never
-		} else if s.Tick == 0 && !older[i] && !got {
+		} else if s.Tick == 0 && newer[i] && !got {
 			kin[i] = delta.Unlikely // nothing says any more that it was not somebody's edit that both logs got
 		}
 	}

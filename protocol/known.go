@@ -21,6 +21,11 @@ func (c clock) has(s text.Stamp) bool {
 	return ok && s.Tick != 0 && !later(s, last)
 }
 
+func (c clock) lacks(s text.Stamp) bool {
+	last, ok := c[s.Replica]
+	return ok && s.Tick != 0 && later(s, last)
+}
+
 func later(a, b text.Stamp) bool { return a.Cut > b.Cut || a.Cut == b.Cut && a.Tick > b.Tick }
 
 // clock returns how much of this log's writers is within some stretches.
@@ -47,6 +52,19 @@ func (s State) older(index uint64) []bool {
 		}
 	}
 	return s.Doc.Numbered(cut)
+}
+
+// newer returns, for each character of a text, whether it is known to have been logged after the given index. Of the
+// window with that index in it, it says nothing.
+func (s State) newer(index uint64) []bool {
+	pins := s.Ledger.Pins
+	first := pins[max(0, slices.IndexFunc(pins, func(p Pin) bool { return p.End == 0 || p.End > index }))]
+	list, i := s.Doc.Numbered(first.Cut), 0
+	for stamp := range s.Doc.Stamps() {
+		list[i] = !list[i] && (stamp.Tick == 0 || stamp.Cut > first.Cut || first.Index > index)
+		i++
+	}
+	return list
 }
 
 // sign notes, in the claim to the end of a log, which edits are the copy of that log.
@@ -86,6 +104,8 @@ func (l *Ledger) needed() []uint32 {
 type comparison struct {
 	base     delta.Delta // the text there, if the service still has it
 	baseline clock       // and how far it goes
+	newer    []bool      // for each character of the laptop's text: it was logged after that
+	until    clock       // for those writers where it is known, the stamp after which all was
 	had      clock       // of the laptop's text, by the next log
 	old      []bool      // likewise, for each character whose stamp may be forgotten
 	seen     []bool      // for each character of the next text: the laptop has had it
@@ -105,7 +125,7 @@ func (r *review) compare(p *past, from *Ledger, now State, shared uint64) *compa
 			held = append(held, s)
 		}
 	}
-	c := &comparison{had: mine.clock(held)}
+	c := &comparison{had: mine.clock(held), newer: now.newer(shared)}
 	// The service's history may reach further back.
 	if then, err := r.recent.At(shared); err == nil && mine.Has(then.Ledger.Position()) {
 		c.base, c.baseline = then.Doc.Delta(), clock{}
@@ -114,9 +134,16 @@ func (r *review) compare(p *past, from *Ledger, now State, shared uint64) *compa
 				c.baseline[w.replica] = then.Ledger.member(m.ID).Last
 			}
 		}
+		c.until = c.baseline
 		return c
 	}
 	c.old = now.older(min(shared, r.vouched(mine)))
+	c.until = mine.clock(append(held, next.restored...))
+	for _, s := range mine.writers() {
+		if r.held[s.Of] == 0 {
+			c.until[s.Of] = text.Stamp{}
+		}
+	}
 
 	// What the laptop has only heard to be salvaged, it may not have seen.
 	read, saw := from.written(), next.clock(from.writers())
@@ -134,20 +161,28 @@ func (r *review) compare(p *past, from *Ledger, now State, shared uint64) *compa
 	return c
 }
 
-// delivered returns, for each character of the text that is to be compared, whether the next log has had it. The text
-// remembers who typed it while some laptop holds the pin, as one does that has stopped reading there.
-func (r *review) delivered(c *comparison) []bool {
-	var b delta.Builder
-	i := 0
-	for s := range r.doc.Stamps() {
-		var label delta.Attributes
-		if c.had.has(s) && !c.baseline.has(s) || c.old != nil && c.old[i] {
-			label = labelled
+// origins says, for each character of the text that is to be compared, whether the next log has had it, and whether it
+// came after the logs parted. The text remembers who typed it while some laptop holds the pin, as one does that has
+// stopped reading there.
+func (r *review) origins(c *comparison) delta.Origins {
+	follow := func(has func(int, text.Stamp) bool) []bool {
+		var b delta.Builder
+		i := 0
+		for s := range r.doc.Stamps() {
+			var label delta.Attributes
+			if has(i, s) {
+				label = labelled
+			}
+			b.Insert(" ", label)
+			i++
 		}
-		b.Insert(" ", label)
-		i++
+		return labels(delta.Compose(b.Delta(), relabel(r.undo[present], nil)))
 	}
-	return labels(delta.Compose(b.Delta(), relabel(r.undo[present], nil)))
+	return delta.Origins{
+		Delivered: follow(func(i int, s text.Stamp) bool { return c.had.has(s) && !c.baseline.has(s) || c.old != nil && c.old[i] }),
+		Newer:     follow(func(i int, s text.Stamp) bool { return c.newer[i] || c.until.lacks(s) }),
+		Seen:      c.seen,
+	}
 }
 
 // A label is a format that follows some characters through patches.

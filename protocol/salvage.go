@@ -229,7 +229,8 @@ func (r *review) step() {
 		var guess delta.Delta
 		if r.doubt != nil {
 			c := r.doubt()
-			origins := delta.Origins{Delivered: r.delivered(c), Seen: c.seen, Mine: inMine.After(r.undo[present]), Theirs: inTheirs}
+			origins := r.origins(c)
+			origins.Mine, origins.Theirs = inMine.After(r.undo[present]), inTheirs
 			guess = delta.Restore(c.base, delta.Compose(r.before, r.undo[present]), onto, origins)
 		} else if !base.Equal(sure) {
 			guess = delta.Restore(base, sure, onto, delta.Origins{Mine: inMine.After(r.undo[missing]), Theirs: inTheirs})
