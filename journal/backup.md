@@ -114,8 +114,47 @@ one gap, and it was taken for one. Or one side's "w15" was taken for the unfinis
 | nor with its twin at the end of a match, unless origins say that both had it (`delta/twins.go`) | 15, and 12 in a second run | 481, and 553 |
 
 Runs of the same seeds differ, as laptops race, so the third row shows no gain; its three cases are in
-`TestRestoreDeletesWithoutABaseOnlyWhatWasSeen`. **What is left is not fixed.** The rule leaves alone longer words, two
+`TestRestoreDeletesWithoutABaseOnlyWhatWasSeen`. The rule left alone longer words, two
 words in a row, and comparisons that know no origins. The counts are a lower bound, since a word that came back can hide one that is missing.
+
+## Comparing only what can be the same
+
+Each word in that test now has a link of its own, and I printed the comparison in which each missing one went. The count
+had been too low: a word that two laptops deleted was counted as two deletions, which hid a loss.
+
+| cause | remedy |
+| --- | --- |
+| Nearly all: a word was matched with one that the laptop never had, typed after the restore or copied from another's unsent edits. | Such text is veiled before any comparison, so it is neither matched nor deleted (`protocol/kin.go`, `delta/veil.go`). |
+| Text typed within a copy is under the copy's note, and passed for it. | The note has the stamp of the copy's last edit. |
+| A word typed after the backup was taken for an equal, older one that had been deleted. | The laptop's newer text is veiled when finding what it deleted. |
+| Both sides deleted "the cat " from "the cat the dog", and the second deletion took the other "the". | A deletion spares a word whose match may be its twin. |
+| A comparison deleted the wrong one of "very very", and another laptop's exact deletion then took the right one. | Both go, and one is added again. |
+| A word that a salvage had put elsewhere was deleted from one text and left out of the other. | Doubt reaches across all of a gap that a salvage filled. |
+| The alignments of the three texts disagreed about which of two equal words was old. | An old word is added if a new one near by has taken its match. |
+
+Veiling needed no new stored fact but that stamp. It takes 0.3 s on 578,000 characters, beside 0.9 s for the comparison.
+
+`go test ./internal/backup -run Prose -seeds N -v`, which now fails on any missing word:
+
+| | seeds | words | missing | extra, per 1,000 |
+| --- | --- | --: | --: | --: |
+| before (eee929e) | 0 to 99 | 371,596 | 47 | 3.0 |
+| now | 0 to 399, which I had used to find the causes | 1,485,042 | 0 | 2.4 |
+| now | 1000 to 1599, new | 2,227,760 | **1** | 2.4 |
+| now, with `far` set and cuts lost | 0 to 199 | 622,397 | 0 | 3.1 |
+
+Deleted words that return (`-run Ahead/together -seeds 150`) are at most 2.6%, within the same bounds. The simulator passes
+`-rollbacks -seeds 60000` and `-dense -seeds 10000`.
+
+**What is left.** This is tested, not proved, and a word that came back can still hide one that is missing.
+
+- Seed 1521 lost a word, with no cut lost. Unsent deletions find their places by text, and what another laptop has
+  brought back from further on in the lost log is not veiled.
+- Of two equal words near each other the wrong one can be taken for the deleted one. The count is right, but not the place.
+- Where cuts have forgotten the stamps, newer text may be an edit that both logs got. It is veiled unless it shares a
+  rare word or 16 characters with the laptop's. So such a passage that two writers both typed is kept once, and a shorter
+  edit that both logs got is doubled. If the restored log has some of the laptop's own unsent edits, no such text is veiled.
+- Age is known only as finely as pins keep it. Text from between the backup and the next kept cut is not veiled.
 
 ## Beside this
 

@@ -145,6 +145,7 @@ with them, in 0.75 s either way. Finding the gaps takes 0.2 s more.
 
 - Out of order, a match counts only if it has 16 characters or a word that is once in each text. Less is added again.
 - With several lost branches, two writers may put such a word in the same gap. It is then kept once, with both sentences around it.
+  Since [veiling](backup.md#comparing-only-what-can-be-the-same), only if cuts have forgotten who typed it.
 - A deletion is still looked for only in order, so it can miss a passage that a salvage has put elsewhere.
 
 ## Trims and snapshots that the store forgets
