@@ -17,7 +17,8 @@ func rebase(base, patch, theirs Delta, mayJoin bool) Delta {
 	words := matchWords(b.text, t.text)
 	sure := withOwnSpaces(b.text, t.text, trusted(b.text, t.text, words))
 	surely, maybe := survivors(b.text, t.text, sure), survivors(b.text, t.text, words)
-	place, spared := places(b.text, t.text, sure), mayBeKept(b.text, patch, sure)
+	place := places(b.text, t.text, sure)
+	spared := mayBeKept(b.text, patch, sure, withOwnSpaces(b.text, t.text, words)) // a twin may be beside an unsure match
 
 	moved := sync.OnceValue(func() []int { return rarePlaces(b.text, t.text) })
 

@@ -107,17 +107,19 @@ func eachTwin(a []rune, ms []match, f func(from, to, twin int)) {
 }
 
 // mayBeKept returns the words of base that a patch deletes, and whose match may really be a twin that it keeps.
-func mayBeKept(base []rune, patch Delta, ms []match) []bool {
+func mayBeKept(base []rune, patch Delta, alignments ...[]match) []bool {
 	deleted, kept := make([]bool, 0, len(base)), make([]bool, len(base))
 	for _, o := range patch {
 		deleted = append(deleted, slices.Repeat([]bool{o.Delete > 0}, min(o.Retain+o.Delete, len(base)-len(deleted)))...)
 	}
 	deleted = deleted[:len(base)]
-	eachTwin(base, ms, func(from, to, twin int) {
-		if deleted[from] && !deleted[twin] {
-			copy(kept[from:to], deleted[from:to])
-		}
-	})
+	for _, ms := range alignments {
+		eachTwin(base, ms, func(from, to, twin int) {
+			if deleted[from] && !deleted[twin] {
+				copy(kept[from:to], deleted[from:to])
+			}
+		})
+	}
 	return kept
 }
 

@@ -104,3 +104,11 @@ func TestRestoreKeepsAWordThatASalvageHasPutElsewhere(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestADeletionSparesATwinBesideAnUnsureMatch(t *testing.T) {
+	const base, theirs = "it was long ago then so very very good for all of us", "it was long ago and far away so much and more very good for all of us"
+	patch := new(Builder).Retain(strings.LastIndex(base, "very"), nil).Delete(5).Delta()
+	if got := Compose(plain(theirs), Rebase(plain(base), patch, plain(theirs))).Text(); got != theirs {
+		t.Errorf("got %q", got)
+	}
+}
