@@ -139,17 +139,20 @@ Veiling needed no new stored fact but that stamp. It takes 0.3 s on 578,000 char
 | | seeds | words | missing | extra, per 1,000 |
 | --- | --- | --: | --: | --: |
 | before (eee929e) | 0 to 99 | 371,596 | 47 | 3.0 |
-| now | 0 to 399, which I had used to find the causes | 1,485,042 | 0 | 2.4 |
-| now | 1000 to 1599, new | 2,227,760 | **1** | 2.4 |
-| now, with `far` set and cuts lost | 0 to 199 | 622,397 | 0 | 3.1 |
+| all of those remedies | 0 to 399, which I had used to find the causes | 1,485,042 | 0 | 2.4 |
+| the same, with `far` set and cuts lost | 0 to 199 | 622,397 | 0 | 3.1 |
+| the same | 1000 to 1599, new | 2,227,760 | **1** | 2.4 |
+| twins are also sought beside matches that are not trusted | 2000 to 2499, new | 1,854,469 | **0** | 2.4 |
 
-Deleted words that return (`-run Ahead/together -seeds 150`) are at most 2.6%, within the same bounds. The simulator passes
+That one was seed 1521, which lost its word in 16 of 40 runs before the last change, and in none of 40 after.
+
+Deleted words that return (`-run Ahead/together -seeds 150`) are at most 2.5%, within the same bounds. The simulator passes
 `-rollbacks -seeds 60000` and `-dense -seeds 10000`.
 
 **What is left.** This is tested, not proved, and a word that came back can still hide one that is missing.
 
-- Seed 1521 lost a word, with no cut lost. Unsent deletions find their places by text, and what another laptop has
-  brought back from further on in the lost log is not veiled.
+- Unsent deletions find their places by text, and what another laptop has brought back from further on in the lost log is
+  not veiled. If that laptop saw a word deleted and an equal one typed in its place, the new one is deleted.
 - Of two equal words near each other the wrong one can be taken for the deleted one. The count is right, but not the place.
 - Where cuts have forgotten the stamps, newer text may be an edit that both logs got. It is veiled unless it shares a
   rare word or 16 characters with the laptop's. So such a passage that two writers both typed is kept once, and a shorter
