@@ -89,4 +89,10 @@ All [three runs](../docs/results/fleet-100.md) passed, for 41 core-hours.
 We tried a manuscript of 250,000 marks, cut as fast as it would go, to put beside the fleet. Each cut held a server's core for 0.6 s, so 200 of
 them would have starved its other manuscripts. [The engine's own result](../docs/results/absent.md) has to stand for that.
 
+## 1,000 machines: refused
+
+We asked for 1,000 machines with 1,116 cores. After 20 minutes the provider answered that none could be started, and charged 33 core-hours. Its hosts
+had been [overloaded](peak.md#a-third-run-which-proves-little) just before. We did not fall back to a smaller fleet, as there was too little time left
+that day to finish one, and the budget allows only one large run. In all, 322 core-hours are spent.
+
 Nothing is known yet of an owner with links from hundreds of separate machines.

@@ -34,6 +34,17 @@ rarer, but each takes longer in the load.
 - We blamed the store's sweeps for the third kind, until the servers' commit histograms showed that the store had answered in time.
 - Runs of 15 to 25 s after the change had p99s of 38 to 50, and suggested that the gate was met. The ten minutes did not agree.
 
+## A third run, which proves little
+
+After [background cuts](cuts-without-a-pause.md), [turns for backlogs](bulk-work.md) and [the store's waves](commit-path.md), the ten minutes gave
+p50 50, p99 205 and p99.9 426 ms (eee929e). I first took the doubled median for a regression. But the earlier code gave 51 on the same machines: they were
+twice as far apart, and their hosts were overloaded. Replacing the four worst did not help, since the overload moved about. Each laptop machine's p99 ran from
+84 to 303 ms, and the worst was the one that lost the most time. I should have measured the machines before the first run, and waited for better ones.
+
+It did show that one slow store disk (8 ms a sync) holds the brake at 10 to 20 ms for everybody. Letting a follower that is behind sync many entries at
+once would avoid that, but means changing NATS. Scaling out was not tried again, as a ratio of two such runs would have been noise.
+
 ## Spent
 
 147 core-hours of virtual machines in all: 27 on faults, 87 on these runs and the long tests, and 33 on a start that failed.
+Then 29 on faults again, 19 on the commit, and 53 on the third run and its events.
