@@ -19,6 +19,9 @@ has read an entry" and "this trim loses nothing" are judged at the instant at wh
 
 ## The result
 
+**At 21fa7d2, all 100,000 seeds pass, and so do 10,000 dense ones.** The run before, at eee929e, failed one (53783), where the simulator's
+own operator had not retired a pin. The rest of this section is how it got there.
+
 At 9782874, 99,998 of 100,000 seeds passed. They covered 1,117 simulated hours, 2.6 million
 cuts and 8.9 million readings, in 81 CPU-minutes. Seeds 41446 and 99970 have words twice, each after the store was
 restored three times. No seed lost a word. The store goes back in time in 16,666 of the seeds, and `-rollbacks` runs
@@ -36,7 +39,7 @@ answer. Now a laptop that has been answered leaves again, and the owner refuses 
 `TestNoAskOutlivesALeave` has all three.
 
 Of 100,000 seeds in which the store goes back (`-rollbacks -seeds 600000`), all pass at 874b1a2. At cbeb075 none doubles or
-loses a word, but **7 leave the store untidy, which is not fixed**: 42623, 146243, 171562, 248422, 384671, 435827 and 468119.
+loses a word, but 7 leave the store untidy, which is [since fixed](#trims-and-snapshots-that-the-store-forgets): 42623, 146243, 171562, 248422, 384671, 435827 and 468119.
 A log goes back to before a trim, or a file to before its snapshot, and no later cut comes to do that again.
 
 ## What it does not cover

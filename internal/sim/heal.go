@@ -42,13 +42,25 @@ func (w *world) heal() {
 	w.within(settleWithin, w.disagreement)
 	w.within(settleWithin, w.ghost)
 
-	// An idle owner may only now notice that its file has gone back, to before some laptop left. Then the operator looks again.
-	noticed := w.paths[rewinds]
+	// An idle owner may only now notice that its file has gone back, to before some laptop left. The operator retires
+	// those that the log had seen go, and no others.
+	ledgers := map[*history]*protocol.Ledger{}
+	for _, h := range w.histories {
+		ledgers[h] = h.ledger.Clone()
+	}
 	lateGhost := func() error {
-		if w.paths[rewinds] == noticed {
-			return nil
+		for _, h := range w.histories {
+			for _, m := range h.ledger.Members {
+				i := ledgers[h].Find(m.ID)
+				wentBack := !h.ledger.Has(ledgers[h].Position())
+				inUse := slices.ContainsFunc(w.books(h), func(c *book) bool { return c.ID() == m.ID })
+				if h.rewound && wentBack && !inUse && !m.Gone() && i >= 0 && ledgers[h].Members[i].Gone() {
+					w.operate(h.name, server.Retire, m.ID, func(server.Report) {})
+					return fmt.Errorf("%s has again the pin of a copy of %s's that had gone", h.name, m.Name)
+				}
+			}
 		}
-		return w.ghost()
+		return nil
 	}
 
 	// A cut may be due for the deleted words, and another once that is confirmed. Each may wait for a clock that is

@@ -15,9 +15,6 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
-// rewinds counts the times that an owner has noticed that the store has gone back.
-const rewinds = "a log continues from an earlier entry"
-
 // A history is the truth about one manuscript: every entry that has ever reached its partition's log, which the
 // simulator reads as it lands, and every edit and word that anybody has made.
 type history struct {
@@ -124,7 +121,7 @@ func (h *history) branch(n server.Note, e *entry) error {
 		}
 	}
 	if e != nil && e != h.tip {
-		h.w.count(nil, rewinds)
+		h.w.count(nil, "a log continues from an earlier entry")
 		h.tip, h.ledger = e, e.ledger()
 	}
 	return nil
