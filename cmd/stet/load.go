@@ -97,6 +97,7 @@ func builtinFlags(f *pflag.FlagSet, b *load.Builtin) {
 	f.Float64Var(&b.FullShare, "full", 0.01, "the share of the open manuscripts that are full-size and aged")
 	f.IntVar(&b.FullSize, "full-size", 600_000, "characters in a full-size manuscript")
 	f.IntVar(&b.FullMarks, "full-marks", 5_000, "marks in a full-size manuscript")
+	f.BoolVar(&b.Retype, "retype", false, "keep all those marks visible; in place of ageing and typing, each step there replaces a few characters and lays their marks again")
 	f.IntVar(&b.AgeCuts, "age", 3, "rounds of rewriting that a full-size manuscript has been through, each worth a cut")
 	f.Float64Var(&b.Scatter, "scatter", 0, "the share of the keystrokes that are made somewhere else than the last, as in revising")
 	f.Float64Var(&b.RevisedShare, "revised", 0, "the share of the manuscripts, besides the full-size ones, that are short and have every keystroke scattered")

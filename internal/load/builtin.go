@@ -28,6 +28,7 @@ type Builtin struct {
 	FullShare     float64 // of the open manuscripts: those that are full-size and aged
 	FullSize      int     // characters
 	FullMarks     int
+	Retype        bool    // those marks all stay visible, and the writers keep replacing the text under them
 	Scatter       float64 // of the keystrokes: those made somewhere else than the last, as in revising
 	RevisedShare  float64 // of the other open manuscripts: those that are short, and have every keystroke scattered
 	AgeCuts       int     // that a full-size manuscript has been through
@@ -61,7 +62,7 @@ const (
 // A docPlan is an open manuscript. The first are the crowded ones, and then come the other full-size ones.
 type docPlan struct {
 	size                      int
-	full                      bool
+	full, retype              bool
 	scatter                   float64
 	writers                   []float64 // how much each types
 	watchers, away, returners int
@@ -74,6 +75,10 @@ func (p *docPlan) weight() (sum float64) {
 		sum += w
 	}
 	return sum
+}
+
+func (p *docPlan) typist(rng *rand.Rand) typist {
+	return typist{rng: rng, size: p.size, jumps: p.scatter, retype: p.retype}
 }
 
 // Plan checks the options and draws the manuscripts. Every shard draws the same ones.
@@ -93,7 +98,7 @@ func (b *Builtin) Plan() error {
 		p := &b.docs[i]
 		p.size, p.full, writers[i] = min(b.FullSize, int(500*math.Pow(100, rng.Float64()))), i < full, 1
 		if p.scatter = b.Scatter; p.full {
-			p.size = b.FullSize
+			p.size, p.retype = b.FullSize, b.Retype
 		} else if b.RevisedShare > 0 && rng.Float64() < b.RevisedShare {
 			p.size, p.scatter = revisedSize, 1
 		}
@@ -118,7 +123,11 @@ func (b *Builtin) Plan() error {
 			heat = spread()
 		}
 		for range writers[i] {
-			b.docs[i].writers = append(b.docs[i].writers, heat*spread())
+			pace := heat * spread()
+			if b.docs[i].retype {
+				pace = 1 / float64(writers[i]) // so that all get as far
+			}
+			b.docs[i].writers = append(b.docs[i].writers, pace)
 		}
 	}
 
@@ -251,11 +260,18 @@ func (b *Builtin) setUp(r *run, c *cast) {
 	if c.full {
 		marks = b.FullMarks
 	}
-	write(author, c.doc, c.rng, c.size, marks)
+	if c.retype {
+		author.do(event{unmeasured, author, c.doc, &script.Step{Op: script.Insert, Text: string([]rune(prose())[c.rng.IntN(100_000):][:c.size])}})
+		for i := 0; i < marks && r.ctx.Err() == nil; i++ {
+			author.do(event{unmeasured, author, c.doc, new(separateMark(c.rng, i, marks, c.size))})
+		}
+	} else {
+		write(author, c.doc, c.rng, c.size, marks)
+	}
 	r.settle([]*doc{c.doc})
 	sit := func(l *laptop, seed uint64) {
 		if l.do(event{unmeasured, l, c.doc, online}); r.ctx.Err() == nil {
-			l.seats[c.doc.name].typist = typist{rng: rand.New(rand.NewPCG(seed, 0)), size: c.size, jumps: c.scatter}
+			l.seats[c.doc.name].typist = c.typist(rand.New(rand.NewPCG(seed, 0)))
 		}
 	}
 	for i, l := range slices.Concat(c.absent, c.coming) {
@@ -265,7 +281,7 @@ func (b *Builtin) setUp(r *run, c *cast) {
 			l.do(event{at: unmeasured, doc: c.doc})
 		}
 	}
-	if c.full {
+	if c.full && !c.retype {
 		b.age(r, c)
 	}
 	// Each starts at a random point on the way to its next cut, so that even a short run has its share of them.

@@ -277,18 +277,16 @@ func (s *seat) edit(e event) {
 		s.stripe.waits[waitLag].observe(s.run.now() - e.at)
 	}
 	err := s.m.Do(func(c *protocol.Laptop) error {
-		var step script.Step
+		var edits []text.Edit
+		var err error
 		if e.step != nil {
-			step = *e.step
+			step := *e.step
+			edits, err = step.Edit(c)
 		} else {
-			step = s.typist.next(c.Doc())
+			edits, err = s.typist.edit(c)
 		}
-		edits, err := step.Edit(c)
 		if len(edits) == 0 {
 			return err
-		}
-		if e.step == nil {
-			s.typist.did(step)
 		}
 		s.edits += len(edits)
 		s.doc.made(s, edits, e.at)

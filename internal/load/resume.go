@@ -120,7 +120,7 @@ func (b *Builtin) resume(r *run, casts []*cast) (err error) {
 	clear(r.diary.earlier)
 	for _, c := range casts {
 		for _, s := range c.doc.seats {
-			s.typist = typist{rng: rand.New(rand.NewPCG(c.rng.Uint64(), uint64(r.summary.Counts["resumed"]))), size: c.size, jumps: c.scatter}
+			s.typist = c.typist(rand.New(rand.NewPCG(c.rng.Uint64(), uint64(r.summary.Counts["resumed"]))))
 		}
 	}
 	parallel(r.ctx, 8, r.laptops, func(l *laptop) {

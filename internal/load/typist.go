@@ -6,8 +6,10 @@ import (
 	"sync"
 	"unicode/utf8"
 
+	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/manuscript"
 	"github.com/stetsync/stet/internal/script"
+	"github.com/stetsync/stet/protocol"
 	"github.com/stetsync/stet/text"
 )
 
@@ -32,8 +34,22 @@ type typist struct {
 	rng    *rand.Rand
 	size   int     // that the manuscript stays near
 	jumps  float64 // the share of its steps before which it moves on
+	retype bool    // it does nothing but replace passages, marks and all
 	cursor *text.Cursor
 	ahead  string // what is still to be typed at this place
+}
+
+// edit takes the typist's next step.
+func (t *typist) edit(l *protocol.Laptop) ([]text.Edit, error) {
+	if t.retype {
+		return l.Edit(t.retyping(l.Doc()))
+	}
+	s := t.next(l.Doc())
+	edits, err := s.Edit(l)
+	if len(edits) > 0 && s.Op == script.Insert {
+		t.cursor.Move(s.At + utf8.RuneCountInString(s.Text))
+	}
+	return edits, err
 }
 
 func (t *typist) next(doc *text.Doc) script.Step {
@@ -63,11 +79,18 @@ func (t *typist) next(doc *text.Doc) script.Step {
 	return script.Step{Op: script.Insert, At: at, Text: key}
 }
 
-// did moves the cursor past what a step typed.
-func (t *typist) did(s script.Step) {
-	if s.Op == script.Insert {
-		t.cursor.Move(s.At + utf8.RuneCountInString(s.Text))
+// retyping returns a patch that types a passage again with the same marks, and deletes the old one with all their
+// anchors. Two who retype one passage at once double it, so while the text is too long some patches only delete.
+func (t *typist) retyping(doc *text.Doc) delta.Delta {
+	n := min(1+t.rng.IntN(20), doc.Len())
+	at := t.rng.IntN(doc.Len() - n + 1)
+	patch := new(delta.Builder).Retain(at, nil)
+	if doc.Len() <= t.size || t.rng.IntN(10) > 0 {
+		for _, op := range doc.Range(at, n) {
+			patch.Push(op)
+		}
 	}
+	return patch.Delete(n).Delta()
 }
 
 func markStep(rng *rand.Rand, length int) script.Step {
@@ -81,6 +104,22 @@ func markStep(rng *rand.Rand, length int) script.Step {
 		s.Type, s.Value = "comment", "c"+strconv.Itoa(rng.IntN(1_000_000))
 	case p < 60:
 		s.Op = script.Unmark
+	}
+	return s
+}
+
+// separateMark returns the ith of so many marks, of which none hides or joins another if the text has room for that.
+func separateMark(rng *rand.Rand, i, marks, length int) script.Step {
+	types := []string{"bold", "italic", "link", "comment"}
+	slots := (marks + len(types) - 1) / len(types)
+	slot, room := i/len(types), max(1, length/slots-1)
+	s := script.Step{Op: script.Mark, Len: 1 + rng.IntN(room), Type: types[i%len(types)]}
+	s.At = slot*length/slots + rng.IntN(room-s.Len+1)
+	switch s.Type {
+	case "link":
+		s.Value = "https://example.org/" + strconv.Itoa(rng.IntN(100_000))
+	case "comment":
+		s.Value = "m" + strconv.Itoa(slot)
 	}
 	return s
 }

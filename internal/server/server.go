@@ -68,6 +68,7 @@ type Config struct {
 	RelayOnly  bool          // it never owns a partition, and takes no part in choosing who does
 	Verify     func(token string, now time.Time) (auth.Claims, error)
 	Logger     *slog.Logger
+	LogCuts    bool // say what each cut keeps
 
 	Policy      text.Policy
 	EraseWithin time.Duration // deleted text leaves the store within this time, if it sweeps in a quarter of it

@@ -165,6 +165,10 @@ func (m *manuscript) work(cut uint64) {
 				m.owner.Seal(job.seal)
 				m.roots = job.stats.Roots
 				p.commitSoon(m)
+				if s.cfg.LogCuts {
+					s.log.Info("cut", "manuscript", m.name, "cut", job.ledger.Newest().Cut, "pins", len(job.ledger.Pins), "bytes", job.seal.Size,
+						"live", job.stats.Live, "tombstones", job.stats.Tombstones, "roots", job.stats.Roots, "mark_runs", job.stats.MarkRuns)
+				}
 				s.metrics.cuts.Inc()
 				s.metrics.reclaimed.Add(float64(job.reclaimed))
 				s.metrics.cutSeconds.Observe((s.env.Now() - started).Seconds())
