@@ -4,6 +4,7 @@
     plot.py footprint pinned.jsonl settled.jsonl off.jsonl > footprint.svg
     plot.py timeline timeline.jsonl > waits.svg
     plot.py fleet pinned.jsonl [settled.jsonl] > fleet.svg
+    plot.py cuts *.log > cuts.svg        (of servers with --log-cuts)
 """
 import json
 import math
@@ -94,10 +95,23 @@ def fleet(runs):
             panel(i * HEIGHT, title, label, series, rules, faults, linear)
 
 
-PANELS = {"footprint": 2, "timeline": 2, "fleet": 7}
+def cuts(runs):
+    rows = sorted((r for rows in runs.values() for r in rows if r.get("msg") == "cut"), key=lambda r: int(r["cut"]))
+    names = sorted({r["manuscript"] for r in rows})
+    panels = [("Retention roots, thousands", "roots"), ("The snapshot, kB", "bytes"), ("Mark runs, thousands", "mark_runs")]
+    for i, (title, field) in enumerate(panels):
+        points = lambda name: [(int(r["cut"]), int(r[field]) / 1000) for r in rows if r["manuscript"] == name]
+        panel(i * HEIGHT, title, "the manuscript's cuts", [(n, COLOURS[j % 4], False, points(n)) for j, n in enumerate(names)], linear=True)
+
+
+def parse(line):
+    return dict(word.split("=", 1) for word in line.split() if "=" in word) if sys.argv[1] == "cuts" else json.loads(line)
+
+
+PANELS = {"footprint": 2, "timeline": 2, "fleet": 7, "cuts": 3}
 if len(sys.argv) < 3 or sys.argv[1] not in PANELS:
     sys.exit(__doc__)
 print(f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {PANELS[sys.argv[1]] * HEIGHT}" font-family="sans-serif" font-size="12">')
 print('<rect width="100%" height="100%" fill="white"/>')
-globals()[sys.argv[1]]({pathlib.Path(f).stem.split("-")[-1]: [json.loads(l) for l in open(f)] for f in sys.argv[2:]})
+globals()[sys.argv[1]]({pathlib.Path(f).stem.split("-")[-1]: [parse(l) for l in open(f)] for f in sys.argv[2:]})
 print("</svg>")
