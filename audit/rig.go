@@ -10,6 +10,7 @@ import (
 	"io"
 	"log"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -41,6 +42,7 @@ type rig struct {
 	seed             uint64
 	stores, servers  []*process
 	runs             atomic.Int32
+	claim            net.Listener // its port numbers the subnet, so no other rig has the same
 }
 
 type process struct {
@@ -59,7 +61,9 @@ func newRig(stet, dir string, seed uint64) *rig {
 	g := &rig{network: &network{rec: rec}, stet: stet, dir: dir, seed: seed}
 	g.command("secret", dir+"/secret")
 	g.admin = g.token("auditor", "--admin", "*")
-	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250)) // of its own, so that no port is taken
+	g.claim = must(net.Listen("tcp", "127.0.0.1:0"))
+	own := g.claim.Addr().(*net.TCPAddr).Port
+	subnet := fmt.Sprintf("127.%d.%d.", own>>8, own&255)
 	at := func(host, port int) string { return fmt.Sprint(subnet, host, ":", 17400+port) }
 	peers := at(20, 0) + "," + at(21, 0) + "," + at(22, 0)
 	for i := range 3 {

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -123,7 +122,14 @@ func newCluster(ctx context.Context, o *options) (*cluster, error) {
 	if err = errors.Join(err, auth.NewSecret().Save(f.secretFile)); err != nil {
 		return c, err
 	}
-	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250))
+	// A port that the kernel has picked is nobody else's, so neither is a subnet with its number.
+	claim, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return c, err
+	}
+	context.AfterFunc(c.ctx, func() { claim.Close() })
+	port := claim.Addr().(*net.TCPAddr).Port
+	subnet := fmt.Sprintf("127.%d.%d.", port>>8, port&255)
 	var peers []string
 	for i := range 3 {
 		n := &node{name: fmt.Sprint("store", i), subnet: subnet, number: i, dir: c.path(fmt.Sprint("store", i))}

@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	mathrand "math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -24,6 +22,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/ports"
 )
 
 // Config describes a cluster.
@@ -44,6 +43,8 @@ const (
 
 type cluster struct {
 	Config
+	reserved []*ports.Block // for as long as it runs, so that a node that restarts finds its ports free
+
 	mu    sync.Mutex
 	info  Info
 	ready bool
@@ -69,6 +70,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	c := &cluster{Config: cfg}
 	os.Remove(c.path(InfoFile))
 	defer os.Remove(c.path(InfoFile))
+	defer c.release()
 	if err := c.plan(ctx); err != nil {
 		return err
 	}
@@ -143,44 +145,38 @@ func (c *cluster) plan(ctx context.Context) error {
 	if n := len(layout.Stores); n != 0 && n != c.Stores {
 		return fmt.Errorf("%s holds a cluster of %d store nodes, not %d", c.Dir, n, c.Stores)
 	}
-	ports := append(layout.Stores, layout.Servers...)
-	ports = append(ports, make([]int, max(0, c.Stores+c.Servers-len(ports)))...)[:c.Stores+c.Servers]
+	last := append(layout.Stores, layout.Servers...)
+	layout.Stores, layout.Servers = nil, nil
 	dying, cancel := context.WithTimeout(ctx, 3*time.Second) // the last run's nodes may not be quite gone
 	defer cancel()
-	for i := range ports {
-		for ports[i] != 0 && !free(ports[i]) && sleep(dying, 50*time.Millisecond) {
+	for i := range c.Stores + c.Servers {
+		var b *ports.Block
+		for trying := i < len(last); trying; trying = err != nil && sleep(dying, 50*time.Millisecond) {
+			b, err = ports.Reserve(last[i])
 		}
-		for tries := 0; ports[i] == 0 || slices.Contains(ports[:i], ports[i]) || !free(ports[i]); tries++ {
-			if tries == 10_000 {
-				return errors.New("no free ports on loopback")
+		if b == nil {
+			if b, err = ports.ReserveAny(); err != nil {
+				return err
 			}
-			ports[i] = 10_002 + 3*mathrand.IntN(7_500) // below those that the system gives to outgoing connections
 		}
-		n, name := Node{Role: Server, HTTP: loopback(ports[i]), Link: loopback(ports[i] + 1)}, fmt.Sprint(Server, i-c.Stores)
+		c.reserved = append(c.reserved, b)
+		n, name := Node{Role: Server, HTTP: b.Address(0), Link: b.Address(1)}, fmt.Sprint(Server, i-c.Stores)
 		if i < c.Stores {
 			name = fmt.Sprint(Store, i)
-			n.Role, n.Data = Store, c.path(name)
+			n.Role, n.Data, layout.Stores = Store, c.path(name), append(layout.Stores, b.First)
 		} else {
-			c.info.Servers = append(c.info.Servers, n.HTTP)
+			c.info.Servers, layout.Servers = append(c.info.Servers, n.HTTP), append(layout.Servers, b.First)
 		}
 		n.Log = c.path(filepath.Join("logs", name+".log"))
 		c.info.Nodes = append(c.info.Nodes, n)
 	}
-	layout.Stores, layout.Servers = ports[:c.Stores], ports[c.Stores:]
 	return writeJSON(c.path(layoutFile), layout)
 }
 
-func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
-
-func free(first int) bool {
-	for port := first; port < first+3; port++ {
-		l, err := net.Listen("tcp", loopback(port))
-		if err != nil {
-			return false
-		}
-		l.Close()
+func (c *cluster) release() {
+	for _, b := range c.reserved {
+		b.Release()
 	}
-	return true
 }
 
 func (c *cluster) args(i int) []string {

@@ -6,8 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log"
-	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,9 +21,13 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/cluster"
+	"github.com/stetsync/stet/internal/ports"
 )
 
-const root = "../.."
+const (
+	root     = "../.."
+	patience = 4 * time.Minute
+)
 
 var stet string
 
@@ -55,7 +60,7 @@ func check(t *testing.T, errs ...error) {
 
 // patient returns a context that ends only if a test is stuck, however slow the machine.
 func patient(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -86,6 +91,7 @@ type testCluster struct {
 	dir  string
 	args []string
 	stop func(os.Signal)
+	life context.Context // ends when the command exits
 }
 
 func startCluster(t *testing.T, args ...string) *testCluster {
@@ -99,20 +105,44 @@ func startCluster(t *testing.T, args ...string) *testCluster {
 		}
 	})
 	c.start()
+	for _, n := range c.info().Nodes { // or another cluster could take them while this one is stopped
+		kept := must(ports.Keep(firstPort(n)))
+		t.Cleanup(func() { kept.Close() })
+	}
 	return c
 }
 
 func (c *testCluster) start() {
 	os.Remove(c.file()) // one that was killed leaves it behind
 	cmd := exec.Command(stet, append([]string{"cluster", "--data", c.dir}, c.args...)...)
-	cmd.Stderr = c.t.Output()
-	c.stop = start(c.t, cmd)
+	var said bytes.Buffer
+	cmd.Stderr = io.MultiWriter(c.t.Output(), &said)
+	check(c.t, cmd.Start())
+	life, end := context.WithCancelCause(context.Background())
+	go func() {
+		cmd.Wait()
+		end(fmt.Errorf("the cluster has ended (%v): %s", cmd.ProcessState, &said))
+	}()
+	stop := func(s os.Signal) {
+		cmd.Process.Signal(s)
+		<-life.Done()
+	}
+	c.t.Cleanup(func() { stop(syscall.SIGTERM) })
+	c.life, c.stop = life, stop
 	c.info()
 }
 
 func (c *testCluster) file() string { return filepath.Join(c.dir, cluster.InfoFile) }
 
-func (c *testCluster) info() cluster.Info { return must(cluster.ReadInfo(patient(c.t), c.file())) }
+// info waits until the cluster is ready, and fails as soon as it has ended.
+func (c *testCluster) info() cluster.Info {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.life, patience)
+	defer cancel()
+	info, err := cluster.ReadInfo(ctx, c.file())
+	check(c.t, context.Cause(ctx), err)
+	return info
+}
 
 func (c *testCluster) secret() auth.Secret { return must(auth.LoadSecret(c.info().SecretFile)) }
 
@@ -133,12 +163,28 @@ func (c *testCluster) synced(doc string) (*client.Laptop, *client.Manuscript) {
 	return l, m
 }
 
+// Nothing else on the machine can be given a node's ports, even while the node is down.
+func TestAClusterReservesItsPorts(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "--stores", "1", "--servers", "1", "--partitions", "1")
+	server := c.info().Nodes[1]
+	check(t, must(os.FindProcess(server.PID)).Kill())
+	eventually(t, "the server is restarted", func() bool {
+		if _, err := ports.Reserve(firstPort(server)); err == nil {
+			t.Fatal("its ports were free")
+		}
+		return c.info().Nodes[1].PID != server.PID
+	})
+}
+
+func firstPort(n cluster.Node) int { return int(netip.MustParseAddrPort(n.HTTP).Port()) }
+
 // The example, and every program in the README, runs against stet serve.
 func TestExamples(t *testing.T) {
 	t.Parallel()
-	dir, l := t.TempDir(), must(net.Listen("tcp", "127.0.0.1:0"))
-	address := l.Addr().String()
-	l.Close()
+	dir, port := t.TempDir(), must(ports.ReserveAny())
+	t.Cleanup(port.Release)
+	address := port.Address(0)
 	serve := exec.Command(stet, "serve", "--listen", address)
 	serve.Dir = dir
 	start(t, serve)

@@ -71,13 +71,13 @@ func newCluster(t *testing.T, sweep time.Duration, proxies bool) *cluster {
 	c := &cluster{T: t, ctx: t.Context(), secret: auth.NewSecret()}
 	dir := t.TempDir()
 	must(0, c.secret.Save(filepath.Join(dir, "secret")))
-	real := []string{freeAddr(), freeAddr(), freeAddr()}
+	real := []string{freeAddr(t), freeAddr(t), freeAddr(t)}
 	seenFrom := func(from int) (addrs []string) {
 		if !proxies {
 			return real
 		}
 		for to := range real {
-			addrs = append(addrs, freeAddr()) // a node's own address leads nowhere, or NATS would find it by gossip
+			addrs = append(addrs, freeAddr(t)) // a node's own address leads nowhere, or NATS would find it by gossip
 			for port := 0; port < 2 && to != from; port++ {
 				c.proxy(offset(addrs[to], port), offset(real[to], port), &c.cuts[from][to][port], &c.cuts[to][from][port])
 			}
@@ -265,7 +265,7 @@ func (c *cluster) everyNode() []Store {
 // Or a server with one broken link would seem dead to some, who would take its partitions, and alive to others.
 func TestAnAnnouncerThatReachesOneNodeIsHeardByAll(t *testing.T) {
 	c := startCluster(t, time.Minute, false)
-	lame := c.dial(c.addrs[0], freeAddr(), freeAddr())
+	lame := c.dial(c.addrs[0], freeAddr(t), freeAddr(t))
 	var heard [12]atomic.Bool
 	for i := range heard {
 		defer c.dial(c.addrs...).Listen("beacons", func(data []byte) { heard[i].CompareAndSwap(false, string(data) == "lame") })()

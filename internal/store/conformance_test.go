@@ -7,9 +7,6 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"net"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +15,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/ports"
 )
 
 // patient returns a context that outlasts any slow machine, but not a hang.
@@ -43,32 +41,14 @@ func eventually(t testing.TB, what string, ok func() bool) {
 	}
 }
 
-// freeAddr returns the first of three free ports, below those that the kernel hands out. Linux has loopback addresses
-// to spare, which keeps other processes from taking them meanwhile.
-func freeAddr() string {
-	host := "127.0.0.1"
-	if runtime.GOOS == "linux" {
-		host = fmt.Sprintf("127.77.%d.%d", rand.N(256), 1+rand.N(254))
-	}
-	for {
-		port := 10000 + 4*rand.N(5000)
-		_, taken := takenPorts.LoadOrStore(port, true)
-		for i := 0; i < 3 && !taken; i++ {
-			conn, err := net.Dial("tcp", fmt.Sprint(host, ":", port+i)) // a fork would keep a trial listener open
-			if taken = err == nil; taken {
-				conn.Close()
-			}
-		}
-		if !taken {
-			return fmt.Sprint(host, ":", port)
-		}
-	}
+// freeAddr returns the first of three ports that are the test's until it ends.
+func freeAddr(t testing.TB) string {
+	b := must(ports.ReserveAny())
+	t.Cleanup(b.Release)
+	return b.Address(0)
 }
 
-var (
-	takenPorts sync.Map
-	logLevel   = flag.Int("log-level", 0, "the nodes' log level; -4 shows what NATS says")
-)
+var logLevel = flag.Int("log-level", 0, "the nodes' log level; -4 shows what NATS says")
 
 func testLogger(t testing.TB) *slog.Logger {
 	return slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.Level(*logLevel)}))
@@ -107,8 +87,8 @@ func TestConformance(t *testing.T) {
 		"in process": func(t *testing.T) Store {
 			return startNode(t, NodeConfig{Dir: t.TempDir(), Sweep: time.Second}).Client()
 		},
-		"one node":    func(t *testing.T) Store { return dial(t, freeAddr()) },
-		"three nodes": func(t *testing.T) Store { return dial(t, freeAddr(), freeAddr(), freeAddr()) },
+		"one node":    func(t *testing.T) Store { return dial(t, freeAddr(t)) },
+		"three nodes": func(t *testing.T) Store { return dial(t, freeAddr(t), freeAddr(t), freeAddr(t)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -99,7 +99,7 @@ func TestLoneNode(t *testing.T) {
 	models := testSweep(t, n.Client(), cfg.Dir)
 	models[0].fill(t, n.Client(), 2, 100)
 	n.Close()
-	if _, err := Start(patient(t), NodeConfig{Dir: cfg.Dir, Peers: []string{"a:1", "b:1", "c:1"}, Listen: freeAddr(), Secret: auth.NewSecret()}); err == nil {
+	if _, err := Start(patient(t), NodeConfig{Dir: cfg.Dir, Peers: []string{"a:1", "b:1", "c:1"}, Listen: freeAddr(t), Secret: auth.NewSecret()}); err == nil {
 		t.Error("a lone node's directory was taken for a replica's")
 	}
 

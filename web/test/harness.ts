@@ -77,20 +77,17 @@ export class Server {
   #process!: ChildProcess;
 
   async start(...flags: string[]): Promise<this> {
-    this.#process = start(bin("stet"), [
-      "serve",
-      "--data",
-      this.#dir,
-      "--listen",
-      this.url.slice("http://".length) || "127.0.0.1:0",
-      ...flags,
-    ]);
+    // A restart takes a new port, since the old one may be another's by then. Each Network follows it.
+    this.#process = start(bin("stet"), ["serve", "--data", this.#dir, "--listen", "127.0.0.1:0", ...flags]);
     this.url = (await awaitOutput(this.#process, /(http:\S+)\/#token=/))[1];
     this.admin = readFileSync(join(this.#dir, "token"), "utf8");
     return this;
   }
 
-  kill = () => kill(this.#process);
+  kill() {
+    this.url = "";
+    return kill(this.#process);
+  }
 
   token(subject: string, level: "read" | "write" | "admin" = "write", ...names: string[]): string {
     const grants = (names.length > 0 ? names : ["*"]).flatMap((name) => [`--${level}`, name]);
@@ -125,7 +122,7 @@ export class Network {
   static async to(server: Server): Promise<Network> {
     const network = new Network();
     const proxy = net.createServer({ noDelay: true }, (near) => {
-      if (!network.#up) return void near.destroy();
+      if (!network.#up || !server.url) return void near.destroy();
       const far = net.connect({ port: Number(new URL(server.url).port), host: "127.0.0.1", noDelay: true });
       for (const [a, b] of [
         [near, far],
@@ -226,8 +223,8 @@ export class GoLaptop {
   readonly #process;
   readonly #answers;
 
-  constructor(server: Server, name: string) {
-    this.#process = start(bin("test-peer"), [server.url, server.admin, name, newDir()]);
+  constructor(server: Server, name: string, url = server.url) {
+    this.#process = start(bin("test-peer"), [url, server.admin, name, newDir()]);
     this.#process.stderr.pipe(process.stderr);
     this.#answers = createInterface(this.#process.stdout)[Symbol.asyncIterator]();
   }

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, afterEach, before } from "node:test";
 import type { Page } from "playwright-core";
-import { GoLaptop, Laptop, Server } from "./harness.js";
+import { GoLaptop, Laptop, Network, Server } from "./harness.js";
 import { agree, select } from "./page.js";
 
 export let server: Server, ann: Laptop, ben: Laptop, go: GoLaptop;
@@ -24,7 +24,7 @@ after(() => Promise.all([ann.kill(), ben.kill(), server.kill()]));
 
 /** Starts a manuscript, which the Go laptop follows from its first entry. */
 export async function begin(name: string, text: string, ...laptops: Laptop[]): Promise<Page[]> {
-  go = new GoLaptop(server, name);
+  go = new GoLaptop(server, name, (await Network.to(server)).url);
   await go.read();
   await go.edit([{ insert: text }]);
   await go.read();
