@@ -43,10 +43,10 @@ func (w *world) heal() {
 	w.within(settleWithin, w.ghost)
 
 	// An idle owner may only now notice that its file has gone back, to before some laptop left. The operator retires
-	// those that the log had seen go, and no others.
-	ledgers := map[*history]*protocol.Ledger{}
+	// those that the log had seen go, in an entry that it has lost since, and no others.
+	ledgers, tips := map[*history]*protocol.Ledger{}, map[*history]*entry{}
 	for _, h := range w.histories {
-		ledgers[h] = h.ledger.Clone()
+		ledgers[h], tips[h] = h.ledger.Clone(), h.tip
 	}
 	lateGhost := func() error {
 		for _, h := range w.histories {
@@ -54,7 +54,7 @@ func (w *world) heal() {
 				i := ledgers[h].Find(m.ID)
 				wentBack := !h.ledger.Has(ledgers[h].Position())
 				inUse := slices.ContainsFunc(w.books(h), func(c *book) bool { return c.ID() == m.ID })
-				if h.rewound && wentBack && !inUse && !m.Gone() && i >= 0 && ledgers[h].Members[i].Gone() {
+				if h.rewound && wentBack && !inUse && !m.Gone() && i >= 0 && ledgers[h].Members[i].Gone() && !h.tip.follows(tips[h].release(m.ID)) {
 					w.operate(h.name, server.Retire, m.ID, func(server.Report) {})
 					return fmt.Errorf("%s has again the pin of a copy of %s's that had gone", h.name, m.Name)
 				}

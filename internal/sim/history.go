@@ -136,6 +136,17 @@ func (e *entry) ledger() *protocol.Ledger {
 	return l
 }
 
+// release returns the entry from which on a member has held no pin, in a log that ends with it gone.
+func (e *entry) release(id uint64) *entry {
+	for ; e.parent != nil; e = e.parent {
+		before := e.parent.ledger()
+		if i := before.Find(id); i >= 0 && !before.Members[i].Gone() {
+			break
+		}
+	}
+	return e
+}
+
 // follows reports whether an entry's log includes another entry.
 func (e *entry) follows(other *entry) bool {
 	for e.at.Index > other.at.Index {
