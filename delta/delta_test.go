@@ -84,11 +84,9 @@ func TestLaws(t *testing.T) {
 		same("invert", Compose(da, Invert(a, doc)), doc)
 		same("invert from slices", Invert(a, sliced{doc}), Invert(a, doc))
 		same("diff", Compose(da, Diff(da, db)), db)
-		same("merge with nothing of theirs", Compose(doc, Merge(doc, da, doc)), da)
-		same("merge with nothing of mine", Merge(doc, doc, db), nil)
-		same("merge with the same change", Merge(doc, da, da), nil)
+		same("restore with nothing of mine", Restore(doc, doc, db, Origins{}), nil)
 		same("union with itself", Restore(nil, da, da, Origins{}), nil)
-		for _, patch := range []Delta{Merge(doc, da, db), Restore(doc, da, db, Origins{}), Rebase(doc, Diff(doc, da), db), Restore(nil, da, db, Origins{})} {
+		for _, patch := range []Delta{Restore(doc, da, db, Origins{}), Rebase(doc, Diff(doc, da), db), Restore(nil, da, db, Origins{})} {
 			for _, o := range Compose(db, patch) {
 				if o.Insert == "" {
 					t.Fatalf("seed %d: %v does not fit %v", seed, patch, db)

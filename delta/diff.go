@@ -10,19 +10,14 @@ import (
 func Diff(a, b Delta) Delta {
 	var out Builder
 	x, y := flatten(a), flatten(b)
-	rewrite(&out, x, y, x, matchWords(x.text, y.text))
-	return out.Delta()
-}
-
-// rewrite writes the change from a to b, given their matches by word, as a patch to onto, which has the text of a.
-func rewrite(out *Builder, a, b, onto flat, words []match) {
-	around(gap{0, len(a.text), 0, len(b.text)}, refine(a.text, b.text, words, 1), func(g gap, m match) {
-		b.slice(g.b0, g.b1).insert(out)
+	around(gap{0, len(x.text), 0, len(y.text)}, refine(x.text, y.text, matchWords(x.text, y.text), 1), func(g gap, m match) {
+		y.slice(g.b0, g.b1).insert(&out)
 		out.Delete(g.a1 - g.a0)
 		for i := range m.n {
-			out.Retain(1, remake(a.format[m.a+i], b.format[m.b+i], onto.format[m.a+i]))
+			out.Retain(1, x.format[m.a+i].Diff(*y.format[m.b+i]))
 		}
 	})
+	return out.Delta()
 }
 
 // A flat is a document with a format for each character.

@@ -7,7 +7,7 @@ import (
 )
 
 // Rebase takes a patch to base and returns it as it applies to theirs, a later document whose history is unknown.
-// Unlike Merge it guesses only at where things go: it inserts all that the patch does, and of what the patch deletes,
+// It guesses only at where things go: it inserts all that the patch does, and of what the patch deletes,
 // only what theirs surely still has. It adds a space where words would otherwise run together.
 func Rebase(base, patch, theirs Delta) Delta { return rebase(base, patch, theirs, true) }
 
@@ -127,7 +127,7 @@ func (s *splicer) delete() {
 }
 
 // Restore returns a patch to theirs that remakes what turned base into mine, when theirs probably has some of that
-// already. So unlike Merge it looks everywhere in theirs for what mine has added. With an empty base it removes only
+// already. So it looks everywhere in theirs for what mine has added. With an empty base it removes only
 // what mine is known to have seen.
 //
 // Text that the two have in different orders is added again unless a salvage is known to have chosen that order, since

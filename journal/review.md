@@ -114,4 +114,4 @@ What a hostile laptop can still do:
   new laptops then get the stored snapshot, as they did before.
 
 `web/test/editor.test.ts`, the one file over 600 lines, gave its tests of tabs to `tabs.test.ts`, unchanged. `deadcode` finds
-one thing that only its own tests use, the public `delta.Merge`.
+one thing that only its own tests use, the public `delta.Merge`, which has since been removed.
