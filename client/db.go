@@ -27,8 +27,7 @@ const schema = `
 	CREATE TABLE IF NOT EXISTS manuscripts (id INTEGER PRIMARY KEY AUTOINCREMENT, laptop TEXT NOT NULL, name TEXT, UNIQUE (laptop, name));
 	CREATE TABLE IF NOT EXISTS writes (row INTEGER PRIMARY KEY, data BLOB NOT NULL);
 	CREATE TABLE IF NOT EXISTS journal (id INTEGER PRIMARY KEY, row INTEGER NOT NULL, data BLOB NOT NULL);
-	CREATE TABLE IF NOT EXISTS copies (id INTEGER PRIMARY KEY, laptop TEXT NOT NULL, name TEXT NOT NULL, time INTEGER NOT NULL, delta BLOB NOT NULL);
-	PRAGMA user_version = 1;`
+	CREATE TABLE IF NOT EXISTS copies (id INTEGER PRIMARY KEY, laptop TEXT NOT NULL, name TEXT NOT NULL, time INTEGER NOT NULL, delta BLOB NOT NULL);`
 
 // After a crash, each manuscript takes from the journal what lies beyond its last row.
 const recovery = `
@@ -103,13 +102,13 @@ func (d *db) prepare() (err error) {
 	version, err := d.number(`PRAGMA user_version`)
 	switch {
 	case err != nil:
-		return err
-	case version > 1:
-		return errors.New("it was written by a newer version of Stet")
 	case version == 0:
-		if err := d.conn.Exec(`BEGIN;` + schema + `COMMIT`); err != nil {
-			return err
-		}
+		err = d.conn.Exec(fmt.Sprintf(`BEGIN; %s PRAGMA user_version = %d; COMMIT`, schema, wire.Version))
+	default:
+		err = wire.CheckVersion(int(version))
+	}
+	if err != nil {
+		return err
 	}
 	for sql, s := range map[string]**sqlite3.Stmt{
 		`BEGIN`: &d.begin, `COMMIT`: &d.commit, `INSERT INTO writes VALUES (?, ?)`: &d.insert, `INSERT INTO journal VALUES (?3, ?1, ?2)`: &d.note,

@@ -198,7 +198,7 @@ func (l *Laptop) open(name string, writes [][]byte, at place) (_ *Manuscript, er
 // Manuscript returns the named manuscript, at once. One that the laptop does not hold yet is empty until it has
 // synced, and edits to it meanwhile are merged with whatever the service has under that name.
 //
-// If the laptop's copy cannot be read the error wraps protocol.ErrDamagedDisk; see Recover.
+// If the laptop's copy cannot be read the error wraps protocol.ErrDamagedDisk (see Recover) or protocol.ErrVersion.
 func (l *Laptop) Manuscript(name string) (*Manuscript, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -231,6 +231,9 @@ func (l *Laptop) Recover(name string) (*Manuscript, error) {
 	d, ok := l.damaged[name]
 	if !ok || l.closed {
 		return nil, fmt.Errorf("%s is not a damaged manuscript of an open laptop", name)
+	}
+	if errors.Is(d.err, protocol.ErrVersion) { // it is not damaged, and that version can still send its edits
+		return nil, d.err
 	}
 	sound := sort.Search(len(d.writes), func(i int) bool {
 		_, err := protocol.OpenLaptop(d.writes[:i+1], protocol.Options{Random: random})

@@ -165,13 +165,13 @@ func (s State) apply(e *Entry) error {
 	return nil
 }
 
-const snapshotMagic = "stet\x01"
+const snapshotMagic = "stet"
 
 // Snapshot returns the logged state as bytes.
 func (s State) Snapshot() []byte { return s.wrap(s.Doc.Snapshot()) }
 
 func (s State) wrap(doc []byte) []byte {
-	w := wire.Writer(snapshotMagic)
+	w := append(wire.Writer(snapshotMagic), wire.Version)
 	w.Bytes(s.Ledger.Encode())
 	w.Raw(doc)
 	return w.Sum()
@@ -181,9 +181,12 @@ func (s State) wrap(doc []byte) []byte {
 func SplitSnapshot(snapshot []byte) (*Ledger, []byte, error) {
 	r := wire.Checked(snapshot)
 	r.Require(string(r.Raw(len(snapshotMagic))) == snapshotMagic)
+	if err := r.Version(); errors.Is(err, ErrVersion) {
+		return nil, nil, fmt.Errorf("a snapshot cannot be read: %w", err)
+	}
 	ledger, err := DecodeLedger(r.Bytes())
 	if err != nil {
-		return nil, nil, fmt.Errorf("not a sound version 1 snapshot: %w", err)
+		return nil, nil, fmt.Errorf("not a sound snapshot: %w", err)
 	}
 	return ledger, r.Rest, nil
 }

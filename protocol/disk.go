@@ -20,8 +20,6 @@ type Write struct {
 	Copy    []byte // a Quill Delta to be kept aside with it: what the laptop showed before a salvage
 }
 
-const diskVersion = 1
-
 // The parts of a write.
 const (
 	partIdentity = iota
@@ -105,7 +103,7 @@ func (l *Laptop) Flush() (Write, bool) {
 	if !out.Sync && d.flushed == d.rows.Last {
 		return out, false
 	}
-	w := append(make(wire.Writer, 0, 128), diskVersion)
+	w := append(make(wire.Writer, 0, 128), wire.Version)
 	if d.identity || d.replace {
 		w.Byte(partIdentity)
 		w.Raw(l.key[:])
@@ -181,13 +179,18 @@ func (l *Laptop) Durable(number uint64) {
 // ErrDamagedDisk means that a laptop's stored writes cannot be read back.
 var ErrDamagedDisk = errors.New("the laptop's copy of the manuscript is damaged")
 
+// ErrVersion means that stored data is sound, but in the format of another version of Stet. It is left as it is.
+var ErrVersion = wire.ErrVersion
+
 // OpenLaptop starts a laptop from the writes that it has stored, or a new one if there are none.
 // It raises an Alarm if they show that the last run's text was wrong.
 func OpenLaptop(writes [][]byte, o Options) (*Laptop, error) {
 	l := &Laptop{options: o, state: State{NewLedger(), text.New()}, holds: NoCut}
 	if len(writes) == 0 {
 		l.newKey()
-	} else if err := l.load(writes); err != nil {
+	} else if err := l.load(writes); errors.Is(err, ErrVersion) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamagedDisk, err)
 	}
 	l.newWriter()
@@ -206,7 +209,9 @@ func (l *Laptop) load(writes [][]byte) (err error) {
 	var next uint64 // the number after the last item's
 	for _, data := range writes {
 		r := wire.Checked(data)
-		r.Require(r.Byte() == diskVersion)
+		if err := r.Version(); err != nil {
+			return err
+		}
 		d.grown += len(data)
 		for r.More() {
 			switch r.Upto(partPast) {

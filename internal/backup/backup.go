@@ -4,6 +4,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -112,7 +113,9 @@ func (v visitor) visit(ctx context.Context, from io.Reader, progress Progress) (
 	if start, err := r.read(int64(len(magic))); err != nil && !errors.Is(err, ErrDamaged) {
 		return s, err
 	} else if string(start) != magic {
-		return s, fmt.Errorf("%w: it does not start like one that this version writes", ErrDamaged)
+		version := wire.Version
+		fmt.Sscanf(string(start), magicFormat, &version)
+		return s, cmp.Or(wire.CheckVersion(version), fmt.Errorf("%w: it does not start like one", ErrDamaged))
 	}
 	kind, payload, err := r.frame()
 	if err == nil && (kind != frameHeader || json.Unmarshal(payload, &s) != nil) {

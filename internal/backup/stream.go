@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 	"sync"
+
+	"github.com/stetsync/stet/internal/wire"
 )
 
 // A backup is the magic and then frames:
@@ -16,7 +18,9 @@ import (
 //	kind (1 byte) | length (4, little-endian) | payload | SHA-256 of the sum before, and of those three
 //
 // The sums are chained, so a frame that is changed, missing or from another backup is found before it is used.
-const magic = "stet backup 1\n"
+var magic = fmt.Sprintf(magicFormat+"\n", wire.Version)
+
+const magicFormat = "stet backup %d"
 
 const (
 	frameHeader     = iota + 1 // first: a Summary, as JSON

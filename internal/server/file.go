@@ -23,8 +23,8 @@ type file struct {
 }
 
 const (
-	kindChunk = iota
-	kindHead
+	kindChunk = 0
+	kindHead  = wire.Version
 
 	inlineBytes = 16 << 10 // a larger write goes in chunks, so that reading a head stays cheap
 	chunkBytes  = 256 << 10
@@ -91,6 +91,11 @@ func decodeFile(records []store.Record) (h head, a protocol.Archive, err error) 
 	h.ledger = protocol.NewLedger()
 	if len(records) == 0 {
 		return h, a, nil
+	}
+	for _, r := range records {
+		if err := checkVersion(r.Data); err != nil {
+			return h, a, fmt.Errorf("record %d: %w", r.Number, err)
+		}
 	}
 	for _, r := range slices.Backward(records) {
 		if isHead(r) {

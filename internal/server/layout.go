@@ -25,7 +25,8 @@ func checkPartitions(stores, partitions int) error {
 }
 
 // CheckLayout records in each store its place among the stores and the number of partitions, or checks that they are
-// as recorded. A server that disagreed with the others would give a manuscript two owners.
+// as recorded. A server that disagreed with the others would give a manuscript two owners. It also
+// refuses a store that another version has written to.
 func CheckLayout(ctx context.Context, stores []store.Store, partitions int) error {
 	if err := checkPartitions(len(stores), partitions); err != nil {
 		return err
@@ -45,6 +46,12 @@ func CheckLayout(ctx context.Context, stores []store.Store, partitions int) erro
 			return fmt.Errorf("store %d is still %s; wait for `stet restore`, or run it again", i+1, last.Data)
 		case string(last.Data) != want:
 			return fmt.Errorf("this server would use %s, but it was set up as %s; fix --stores or --partitions, or back up and restore", want, last.Data)
+		}
+		if last, err = s.Last(ctx, partitionLog(i)); err == nil {
+			err = checkVersion(last.Data)
+		}
+		if err != nil {
+			return fmt.Errorf("store %d: %w", i+1, err)
 		}
 	}
 	return nil

@@ -78,6 +78,9 @@ func (p *partition) takeOver() {
 	ctx, cancel := s.env.Timeout(storeTimeout)
 	defer cancel()
 	last, err := p.store.Last(ctx, log)
+	if err == nil {
+		err = checkVersion(last.Data) // before its owner is fenced
+	}
 	var end store.Pos
 	if err == nil {
 		end, err = p.store.Append(ctx, log, last.Pos, record{addr: s.cfg.Addr, epoch: last.Number + 1, nonce: s.env.Random()}.encode())

@@ -9,8 +9,6 @@ import (
 	"github.com/stetsync/stet/protocol"
 )
 
-const recordVersion = 1
-
 // A record is one append to a partition's log. A new owner's first is empty, and fences the old owner.
 type record struct {
 	addr  string // the owner's
@@ -21,7 +19,7 @@ type record struct {
 }
 
 func (c record) encode() []byte {
-	w := append(make(wire.Writer, 0, len(c.data)+len(c.addr)+16), recordVersion)
+	w := append(make(wire.Writer, 0, len(c.data)+len(c.addr)+16), wire.Version)
 	w.Text(c.addr)
 	w.Uint(c.epoch)
 	w.Uint(c.nonce)
@@ -32,10 +30,20 @@ func (c record) encode() []byte {
 
 func readRecord(b []byte) (record, error) {
 	r := wire.Reader{Rest: b}
-	r.Require(r.Byte() == recordVersion)
+	if err := r.Version(); err != nil {
+		return record{}, err
+	}
 	c := record{addr: r.Text(), epoch: r.Uint(), nonce: r.Uint(), more: r.Bool()}
 	c.data = r.Rest
 	return c, r.Err
+}
+
+// checkVersion fails if a record of a partition's log or of a file is of another version. Only a chunk has none.
+func checkVersion(data []byte) error {
+	if len(data) == 0 || data[0] == kindChunk {
+		return nil
+	}
+	return wire.CheckVersion(int(data[0]))
 }
 
 // A Note is one manuscript's part of a commit. Its first note in each round also has its ledger, so a new owner can

@@ -11,6 +11,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +20,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/wire"
 )
 
 // NodeConfig describes one node of a store.
@@ -141,8 +144,20 @@ func (c *NodeConfig) complete() error {
 	return err
 }
 
+// versionFile holds the version of a node's directory, unless that is 1.
+const versionFile = "version"
+
 // openDir locks the directory. A lone node's data is kept apart from a replica's, which NATS would delete as stray.
 func (n *Node) openDir() error {
+	version := 1
+	if text, err := os.ReadFile(filepath.Join(n.cfg.Dir, versionFile)); err == nil {
+		version, _ = strconv.Atoi(strings.TrimSpace(string(text)))
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := wire.CheckVersion(version); err != nil {
+		return fmt.Errorf("store: %s: %w", n.cfg.Dir, err)
+	}
 	own, other := "lone", "replica"
 	if n.replicated() {
 		own, other = other, own

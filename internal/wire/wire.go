@@ -4,12 +4,27 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"math"
 )
 
 // ErrMalformed is what a Reader reports about any bytes that it cannot make sense of.
 var ErrMalformed = errors.New("malformed or damaged bytes")
+
+// Version is that of all that is stored. There is only one, because entries and ledgers are inside nearly everything.
+const Version = 1
+
+// ErrVersion means that stored data is sound, but not for this version to read.
+var ErrVersion = errors.New("it was written by another version of Stet")
+
+// CheckVersion returns an error unless a version that was read is Version.
+func CheckVersion(v int) error {
+	if v != Version {
+		return fmt.Errorf("%w: it is in format %d, and this one reads format %d", ErrVersion, v, Version)
+	}
+	return nil
+}
 
 // A Writer appends values to itself.
 type Writer []byte
@@ -95,6 +110,14 @@ func (r *Reader) Byte() byte {
 		return b[0]
 	}
 	return 0
+}
+
+// Version reads a byte. It returns the reader's error, or else one if that is not Version.
+func (r *Reader) Version() error {
+	if v := r.Byte(); r.Err == nil {
+		return CheckVersion(int(v))
+	}
+	return r.Err
 }
 
 func (r *Reader) Fixed() uint64 {

@@ -1,0 +1,60 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/wire"
+	"github.com/stetsync/stet/internal/wire/golden"
+	"github.com/stetsync/stet/protocol"
+)
+
+func TestFormatOfAPartition(t *testing.T) {
+	var notes wire.Writer
+	Note{Name: "a", Entries: protocol.Segment{After: 1, Last: 4, Data: []byte("rows")}, Ledger: []byte("ledger"), eraseIn: 5}.write(&notes)
+	Note{Name: "b", Entries: protocol.Segment{After: 6, Last: 6}}.write(&notes)
+	golden.Same(t, "record", record{addr: "host:1", epoch: 7, nonce: 8, more: true, data: notes}.encode())
+
+	var names []string
+	for _, name := range []string{"", "a", "book/1", "é😀"} { // where a manuscript is kept is part of the format too
+		names = append(names, fmt.Sprint(name, " is in ", partitionLog(PartitionOf(name, 48)).Name, "\n"))
+	}
+	golden.Same(t, "layout", []byte(layout(0, 3, 48)+"\n"+strings.Join(names, "")))
+}
+
+func TestFormatOfAFile(t *testing.T) {
+	f := fileOf(new(store.Memory), "a")
+	h, err := f.write(t.Context(), head{}, protocol.Archive{Base: 3, Snapshot: make([]byte, inlineBytes)}, protocol.NewLedger())
+	_, err2 := f.write(t.Context(), h, protocol.Archive{Segments: []protocol.Segment{{After: 3, Last: 5, Data: []byte("rows")}}}, h.ledger)
+	records, err3 := f.store.Read(t.Context(), f.log, 0)
+	if err := errors.Join(err, err2, err3); err != nil {
+		t.Fatal(err)
+	}
+	var starts wire.Writer
+	for _, r := range records {
+		starts.Int(len(r.Data))
+		starts.Bytes(r.Data[:min(len(r.Data), 64)])
+	}
+	golden.Same(t, "file", starts)
+}
+
+func TestAnotherVersionIsRefused(t *testing.T) {
+	ctx, s := t.Context(), new(store.Memory)
+	f, newer := fileOf(s, "a"), []byte{wire.Version + 1}
+	for _, log := range []store.Log{f.log, partitionLog(0)} {
+		if _, err := s.Append(ctx, log, store.Pos{}, newer); err != nil {
+			t.Fatal(err)
+		}
+	}
+	_, errHead := f.head(ctx)
+	_, _, errFile := f.read(ctx)
+	_, errLog := recoverLog([]store.Record{{Data: newer}})
+	for what, err := range map[string]error{"a head": errHead, "a file": errFile, "a log": errLog, "a store": CheckLayout(ctx, []store.Store{s}, 1)} {
+		if !errors.Is(err, wire.ErrVersion) {
+			t.Errorf("%s: %v", what, err)
+		}
+	}
+}
