@@ -66,4 +66,4 @@ The first steps were 11 ms long in WebAssembly, until the text was hashed in pie
   WebAssembly. It happens at a random time within up to three minutes of a cut, so a crowd does not do it together.
 - A laptop that has missed a cut and catches up by the log still compacts under its lock.
 - A cut that comes before the last one is finished does that one's work first.
-- Many nested comments still make the work quadratic ([review.md](review.md)), though a following laptop no longer waits for it.
+- Many nested comments made the work quadratic, [until later](review.md#nested-comments).

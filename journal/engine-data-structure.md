@@ -66,4 +66,4 @@ up left out, the random histories fail at once, on a digest.
 A mark visits every run that it covers, tombstones included. So *k* marks that each cover most of the others' ends cost
 *k*², and so does reading them as a Delta. No rule of validity can forbid that, since validity must not depend on what has
 been compacted. Someone who may edit a manuscript can therefore make it slow to open and to cut, with some tens of
-thousands of such marks. Nothing is lost or misread.
+thousands of such marks. Nothing is lost or misread. Cutting and opening have [since been made](review.md#nested-comments) nearly linear.

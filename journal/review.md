@@ -47,6 +47,30 @@ claims and histories: 160 left the text wrong at a060463, and none does now. My 
 false one, because it passed on a signature whose nonce the laptop had dropped (the story `stale-hello-after-parting`
 showed it). A claimant now also gives the sum of what it read itself.
 
+### Nested comments
+
+The review found that 8,000 comments, each inside the last, took a server 4.4 s to cut. There were four causes.
+
+- Encoding listed every mark in force wherever one changed, and a cut encodes four times. It now compares neighbouring
+  formats, passing over the subtrees that they share. Loading went through all open marks likewise, and now keeps a heap.
+- The snapshot was padded for that sum, which is the square: 1.5 MB for 8,000. It is now charged for up to 128 a mark.
+- **From 46,341 comments on the sum passed 31 bits, and the snapshot could not be loaded.** The server noticed, and so never cut again.
+- Written from the inside out, the same comments took ten times as long, since each is painted on every run that it covers.
+  Now, once a stored log's marks have cost a few passes over the text, the rest are held back and painted in one (`text/held.go`).
+  Marks commute, so the result is the same: `go test ./text -run ABatch -batches 20000` compares the bytes, and 20,000 random
+  histories passed with every mark held.
+
+`go test ./protocol -run - -bench CutComments -benchtime 1x -count 3`, in seconds, on a busy machine:
+
+| comments | each inside the last: before | now | each around the last: before | now | sliding: before | now |
+| --: | --: | --: | --: | --: | --: | --: |
+| 2,000 | 0.34 to 0.42 | 0.05 to 0.06 | 4.2 to 4.3 | 0.03 | 2.9 to 3.4 | 0.02 |
+| 4,000 | 1.2 to 1.3 | 0.13 to 0.17 | 17 to 22 | 0.05 to 0.08 | 11 to 14 | 0.06 to 0.09 |
+| 8,000 | 5.0 to 5.1 | 0.37 to 0.46 | 41 to 48 | 0.15 to 0.19 | 34 to 39 | 0.19 to 0.20 |
+| 64,000 | failed | 1.8 to 2.9 | not tried | 1.6 to 2.2 | not tried | 1.8 to 2.3 |
+
+No digest changes, and every older snapshot loads. An ordinary document encodes and loads as fast as before.
+
 ## Not fixed
 
 - **A writer who had read the lost edits can still keep them out**, and no check can stop that. Suppose that an honest
@@ -60,9 +84,8 @@ showed it). A claimant now also gives the sum of what it read itself.
   weight, so storage is bounded, but a manuscript that is filled with them stays full until the text under them is deleted
   or 4,096 cuts have passed. Their names can hold anything, as any mark's can. A false claim keeps at most four more cuts,
   and only while some laptop is away (`TestClaimsKeepFewCutsAndOnlyWhileALaptopIsAway`); it can push out the honest four.
-- **Marks that all overlap make a cut quadratic.** 2,000, 4,000 and 8,000 nested comments (47, 99 and 203 kB of pushes)
-  took 0.35, 1.3 and 4.4 s to cut, allocating 30, 82 and 246 MB. The limit on weight does not stop this. While such a
-  cut computes, it holds one of the server's cores for cuts, and its partition's log may not be trimmed.
+- **Marks that all overlap are still quadratic to follow, and to read as a Delta**, as a server does for an export. Their
+  cut [no longer is](#nested-comments). By reading, deleting one long stretch over and over also costs its runs each time, in a cut too.
 - **Limits are for each connection.** Nothing limits the connections of a token or an address, or the rate of API
   requests. A reader with many connections can delay other readers' long catch-ups on its manuscript. One with a prefix
   grant can have 500 names a second held in memory for about a minute. Sixteen stalled transfers block one server's

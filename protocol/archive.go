@@ -258,7 +258,7 @@ func (a Archive) At(index uint64) (State, error) {
 			return s, errors.New("the snapshot's ledger and text disagree")
 		}
 	}
-	return s, a.each(s.Ledger.Index, index, s.apply)
+	return s, s.Doc.Batch(func() error { return a.each(s.Ledger.Index, index, s.apply) })
 }
 
 // ledgerAt is At without the text.

@@ -294,22 +294,21 @@ func (d *Doc) mark(e *Edit, logged, echo bool) error {
 	if last != 0 && !earlier(from, to) && !(e.Through && first == last) {
 		return invalid("the range of %v does not run forwards", e.Stamp)
 	}
-	if e.Through {
-		to.off++
-	}
-	d.balance(d.split(to).leaf)
-	d.balance(d.split(d.find(first)).leaf)
-	from = d.find(first)
-
-	var patch delta.Builder
-	if d.watch != nil {
-		patch.Retain(d.position(from), nil)
-	}
 	a := attr{e.Key, e.Value}
 	b := brush{palette: &d.palette, write: newWrite(d.intern(a), a)}
 	b.stamp, b.unsent = e.Stamp, !logged
 	if d.showing != nil && len(d.showing) < len(d.attrs) {
 		d.showing = append(d.showing, 0)
+	}
+	if d.hold(heldMark{b.write, first, last, e.Through}) {
+		return nil
+	}
+	d.splitAtEnds(first, to, e.Through)
+	from = d.find(first)
+
+	var patch delta.Builder
+	if d.watch != nil {
+		patch.Retain(d.position(from), nil)
 	}
 	next := func(s spot) spot {
 		after := s.following()
@@ -340,9 +339,21 @@ func (d *Doc) mark(e *Edit, logged, echo bool) error {
 			r.gap = b.paint(r.gap)
 		}
 	}
+	if d.held != nil {
+		d.held.strokes += max(0, b.strokes-shortMark)
+	}
 	d.sweep()
 	d.tell(patch.Delta())
 	return nil
+}
+
+// splitAtEnds makes a mark begin and end between runs.
+func (d *Doc) splitAtEnds(first uint32, to spot, through bool) {
+	if through {
+		to.off++
+	}
+	d.balance(d.split(to).leaf)
+	d.balance(d.split(d.find(first)).leaf)
 }
 
 // change returns what a reader sees change between two formats that differ only for the type and name of a.

@@ -116,6 +116,7 @@ func (d *Doc) Replace(next *Doc) {
 	if next == d {
 		return
 	}
+	d.paintHeld()
 	var patch delta.Delta
 	exact := d.cut <= next.cut && next.pins.has(d.cut)
 	switch {

@@ -20,6 +20,7 @@ func (d *Doc) Compact(keep []uint32) (Digest, error) {
 		return Digest{}, err
 	}
 	d.FinishCut()
+	d.paintHeld()
 	d.swap(d.compacted(p))
 	return d.digest, nil
 }

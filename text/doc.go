@@ -13,7 +13,7 @@
 // Package protocol keeps the log and the pins. Package replay is the specification of what a log reads as.
 //
 // An insert costs O(log n) in the size of the document, under any pin. A deletion or a mark also costs in proportion
-// to the runs that it covers, tombstones included, and a mark to the other marks on them.
+// to the runs that it covers, tombstones included, and a mark to the other marks on them; but see [Doc.Batch].
 package text
 
 import (
@@ -29,6 +29,7 @@ type Doc struct {
 	state
 	watch   func(delta.Delta)
 	cursors []*Cursor
+	held    *held // only within a Batch
 }
 
 // A state is all of a Doc that is replaced at a cut.

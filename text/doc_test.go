@@ -263,7 +263,7 @@ func BenchmarkKeystroke(b *testing.B) {
 	}
 }
 
-// A known limit: a mark visits every run that it covers, so comments that all overlap cost the square of their number.
+// A known limit outside a Batch: a mark visits every run that it covers, so comments that all overlap cost the square of their number.
 func BenchmarkOverlappingComments(b *testing.B) {
 	for _, n := range []int{100, 1000, 3000} {
 		b.Run(fmt.Sprint(n), func(b *testing.B) {

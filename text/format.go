@@ -128,6 +128,22 @@ func (p *palette) writes(all []write, f format) []write {
 	return all
 }
 
+// differences appends, in order, the writes of a to gone and those of b to come, less most that both have. It passes
+// over what they share, so for neighbours it takes time in the logarithm of their size.
+func (p *palette) differences(gone, come []write, a, b format) (_, _ []write) {
+	for a != b {
+		x, y := &p.nodes[a], &p.nodes[b]
+		if a == 0 || b == 0 || x.weight != y.weight || p.order(&x.write, &y.write) != 0 {
+			return p.writes(gone, a), p.writes(come, b)
+		}
+		if gone, come = p.differences(gone, come, x.left, y.left); x.write != y.write {
+			gone, come = append(gone, x.write), append(come, y.write)
+		}
+		a, b = x.right, y.right
+	}
+	return gone, come
+}
+
 // winners appends the attrs that give a key of the format a value, in order.
 func (p *palette) winners(ids []uint32, f format) []uint32 {
 	for ; f != 0; f = p.nodes[f].right {

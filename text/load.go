@@ -2,6 +2,7 @@ package text
 
 import (
 	"bytes"
+	"container/heap"
 	"math"
 	"unicode/utf8"
 
@@ -27,11 +28,20 @@ type loader struct {
 
 	// The sweep through the cells that turns spans into formats:
 	spans      []markSpan // not yet reached
-	open       []markSpan // covering the current cell
+	open       byEnd      // covering the current cell
 	current    format
 	writesLeft int
 	until      uint32 // the next cell at which a span starts or ends
 }
+
+// byEnd is a heap.
+type byEnd []markSpan
+
+func (h byEnd) Len() int           { return len(h) }
+func (h byEnd) Less(i, j int) bool { return h[i].to < h[j].to }
+func (h byEnd) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *byEnd) Push(span any)     { *h = append(*h, span.(markSpan)) }
+func (h *byEnd) Pop() any          { *h = (*h)[:len(*h)-1]; return nil }
 
 func (l *loader) load() (*Doc, error) {
 	header := l.at(colHeader)
@@ -50,7 +60,8 @@ func (l *loader) load() (*Doc, error) {
 	if l.clock = uint32(header.uint(MaxTick)); l.cut > 0 {
 		copy(l.digest[:], header.bytes(len(l.digest)))
 	}
-	runs, spans, writes := l.count(colHeader, runMemory), l.count(colHeader, markMemory), l.count(colHeader, writeMemory)
+	runs, spans, writes := l.count(colHeader, runMemory), l.count(colHeader, markMemory), int(header.uint(math.MaxInt))
+	l.charge(writesMemory(writes, spans))
 	attrs := int(header.uint(uint64(spans)))
 	text := bytes.Clone(l.at(colText).bytes(int(header.uint(math.MaxInt32))))
 	if !utf8.Valid(text) {
@@ -133,14 +144,9 @@ func (l *loader) formatAt(cell uint32) format {
 	if cell < l.until {
 		return l.current
 	}
-	l.until = math.MaxUint32
-	open := l.open[:0]
-	for _, span := range l.open {
-		if span.to <= cell {
-			l.current = l.drop(l.current, span.write, nil)
-		} else {
-			open, l.until = append(open, span), min(l.until, span.to)
-		}
+	for len(l.open) > 0 && l.open[0].to <= cell {
+		l.current = l.drop(l.current, l.open[0].write, nil)
+		heap.Pop(&l.open)
 	}
 	for ; len(l.spans) > 0 && l.spans[0].from <= cell; l.spans = l.spans[1:] {
 		span := l.spans[0]
@@ -148,12 +154,16 @@ func (l *loader) formatAt(cell uint32) format {
 			l.fail("two marks win for one key")
 		}
 		l.current = l.put(l.current, span.write, nil)
-		open, l.until = append(open, span), min(l.until, span.to)
+		l.open = append(l.open, span)
+		heap.Fix(&l.open, len(l.open)-1)
 	}
-	if l.open = open; len(l.spans) > 0 {
+	if l.until = math.MaxUint32; len(l.open) > 0 {
+		l.until = l.open[0].to
+	}
+	if len(l.spans) > 0 {
 		l.until = min(l.until, l.spans[0].from)
 	}
-	if l.writesLeft -= len(open); l.writesLeft < 0 {
+	if l.writesLeft -= len(l.open); l.writesLeft < 0 {
 		l.fail("there are more formats than it claims")
 	}
 	return l.current

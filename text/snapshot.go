@@ -40,13 +40,16 @@ const (
 
 func group(kind int) int { return colGroups + min(kind, groups-1)*groupColumns }
 
-// About what loading and reading allocate, in bytes, for each thing that a snapshot counts.
+// About what loading allocates, in bytes, for each thing that a snapshot counts.
 const (
 	runMemory   = 128
 	markMemory  = 320
 	writeMemory = 24
 	pinMemory   = 4
 )
+
+// writesMemory is for the marks in force. Under many, each span's ends copy only a path of the format before.
+func writesMemory(writes, spans int) int64 { return writeMemory * min(int64(writes), 128*int64(spans)) }
 
 // maxRecords keeps cells, and ids with all that may be inserted later, within 32 bits.
 const maxRecords = 1 << 30
@@ -115,29 +118,30 @@ type markCounts struct{ writes, attrs int }
 func (s *state) markSpans(spans []markSpan) (_ []markSpan, counts markCounts) {
 	spans = slices.Grow(spans[:0], len(s.nodes))
 	latest := make([]uint32, len(s.attrs)) // each attr's last span, plus 1
-	cell, previous := uint32(0), 0
-	var writes []write
+	cell, previous, inForce := uint32(0), format(0), 0
+	var gone, come []write
 	cover := func(f format, cells uint32) {
 		if cells == 0 {
 			return
 		}
 		known := len(spans)
-		writes = s.writes(writes[:0], f)
-		for _, w := range writes {
-			if i := latest[w.attr]; i > 0 && spans[i-1].to == cell && spans[i-1].stamp == w.stamp {
-				spans[i-1].to += cells
-			} else {
+		gone, come = s.differences(gone[:0], come[:0], previous, f)
+		for _, w := range gone {
+			spans[latest[w.attr]-1].to = cell
+		}
+		for _, w := range come {
+			if i := latest[w.attr]; i == 0 || spans[i-1].to != cell || spans[i-1].stamp != w.stamp {
 				if i == 0 {
 					counts.attrs++
 				}
-				spans = append(spans, markSpan{w, cell, cell + cells})
+				spans = append(spans, markSpan{write: w, from: cell})
 				latest[w.attr] = uint32(len(spans))
 			}
 		}
-		if len(spans) > known || len(writes) != previous {
-			counts.writes += len(writes)
+		if inForce += len(come) - len(gone); len(spans) > known || len(come) != len(gone) {
+			counts.writes += inForce
 		}
-		cell, previous = cell+cells, len(writes)
+		cell, previous = cell+cells, f
 	}
 	for r := range s.all() {
 		switch {
@@ -151,6 +155,7 @@ func (s *state) markSpans(spans []markSpan) (_ []markSpan, counts markCounts) {
 			cover(r.gap, 1)
 		}
 	}
+	cover(0, 1) // ends the last
 	return spans, counts
 }
 
@@ -194,7 +199,8 @@ func (s *state) encode(work *workspace, forDigest bool) *table {
 	}
 	t.count(colHeader, runs, runMemory)
 	t.count(colHeader, len(spans), markMemory)
-	t.count(colHeader, counts.writes, writeMemory)
+	header.uint(uint64(counts.writes))
+	t.memory += writesMemory(counts.writes, len(spans))
 	header.uint(uint64(counts.attrs))
 	header.uint(uint64(size))
 
