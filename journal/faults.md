@@ -102,6 +102,59 @@ that could have cost the limit. Now one looks at each tick, which asks no more o
 
 Once in run 7, edits waited 1,033 ms just after a server had returned. That was not looked into.
 
+## Coming back
+
+Four reports of slow recovery had their causes in the laptop's timers, which the Go and JavaScript clients share. All that follows was
+measured on one machine, which other work kept at a load average of 50 to 200. "Before" is de8179b.
+
+**After a partition.** On [100 machines](../docs/results/fleet-100.md), laptops took up to 16 s to save once it had healed. The proxies cannot
+show this, so `bench/partition.sh` drops real packets between network namespaces. It showed 7 s, not 16. Three waits add up:
+
+- A dial's patience doubled to 20 s, in which TCP sends its SYN ever more seldom. It now stops at 5 s. One dial in 13 still gets 20 s,
+  for links that need it; so such a link first connects after a minute, where it took half that or less. The first of those begins 55 s into a partition,
+  and if that heals just then, the wait can be 8 s and more.
+- The pause after it was drawn from 0 to 5 s. Only the mean matters to the servers, and only the longest to the user, so it is now
+  drawn from the middle: 2.3 to 2.7 s. Time spent dialing counts towards it. Refused dials are as many as before, 131 in five minutes.
+  Unanswered ones are more, 8 in 30 s where there were 5, and after the healing laptops return within 2.7 s where they took 5 or more.
+- A relay kept a link whose last laptop had left, though bytes on it were unacknowledged, and the next laptop would wait 4 s behind them. It now
+  drops such a link unless a ping is answered. This was found by reading, and shown on a fake clock; the script's routes are too busy to meet it.
+
+The store's client and NATS's routes were suspects too, and were not changed. Counting the time for which a cut-off relay holds a laptop as part of the pause
+might save another second, but would mean half as many dials again, so it was not tried.
+
+| cut off for 20, 23 and 26 s | the slowest laptop saves after, s: before | now |
+| --- | --- | --- |
+| laptops that know one server | 1.0, 4.2, 5.8 | 1.4, 1.3, 1.1 |
+| laptops with their relay, the only one they know | 5.2, 5.1, 4.8 | 3.3, 3.6, 2.8 |
+| the same, knowing two other servers | 5.4, 6.9, 5.7 | 3.3, 2.7, 2.5 |
+| both owners | 5.5, 4.8, 7.1 | 3.2, 3.1, 3.0 |
+| each store node | 5.8, 5.4, 6.3 | 3.9, 3.9, 4.0 |
+| the editor in Chromium | 0.7, 3.9, 4.7 | 0.1, 0.1, 0.1 |
+| the same, for 32, 35, 38 and 130 s | 7.2, 5.2, 2.0, 2.6 | 0.4, 1.0, 0.0, 0.2 |
+
+No run has had 30,000 laptops come back so.
+
+**A muted server, 2.7 s.** In that run of `make chaos` it came just after the whole cluster had been paused. A laptop took the time of its dial as
+the measure of its link, and kept it for that connection's life; but those dials had waited for the pause to end. On a fake clock that gives 2,732 ms. The first answer on a
+connection now corrects it, and lost dials no longer add to the patience for pongs. With `--only 'pause cluster|mute server' --rounds 7 --longest 8s`, the
+longest stall for a muted server in seeds 1 to 3 was 2,326, 3,131 and 5,419 ms, and is now 1,739, **2,006 and 2,150**. Those two struck 0.3 s after the pause had ended.
+
+**4 to 6 s after a short outage.** Both were two faults, not one. The 6.2 s is the same before and after: the servers were parted from each other
+for 4.7 s, from 1.6 s after a restart. In the other, a server was drained before the restarted cluster had owners, which takes it 1.9 s, and the laptops that it sent
+away paused again. The narrower pause helps a little: 3.7 to 3.9 s in three runs of seed 1, and now 3.4 to 3.7. When a store node was paused just after all three
+had restarted, it was 2.3 to 4.3 s, and is now 1.9 to 3.5. Having a draining server say that others are up would save that pause, but needs a new refusal.
+
+**Watchers on a paused server.** A laptop pinged 1 s after news, but after that one pong it waited 10 s, so any lull of a second left it slow. It now pings every 2 s
+for a minute after news. With 3,000 watchers on a relay that was paused 22 to 32 s after their last news, three runs each:
+
+| | an edit is seen after, s: median | longest | the relay's cores, while they only ping |
+| --- | --: | --: | --: |
+| before | 5.5 to 5.8 | 10.6 | 0.07 to 0.08 |
+| now | 1.6 to 1.7 | 2.6 | 0.10 to 0.12 |
+
+So if all of 30,000 laptops were in such a lull, that would be 15,000 pings a second and about 0.3 cores more in all. A laptop that hears something
+every second sends none. One that has heard nothing for a minute still takes up to 10.6 s: pinging for ever would cost idle laptops their batteries.
+
 ## Smaller things
 
 - `make chaos` failed once because a server that got SIGTERM while it waited for the store exited with status 1. It now exits cleanly.

@@ -22,13 +22,19 @@ func CheckName(name string) error {
 const (
 	pingBusy     = 200 * time.Millisecond // of silence while it expects something
 	pingLively   = time.Second            // of silence after news from co-editors
+	pingWatching = 2 * time.Second        // of silence after a pong,
+	watchFor     = time.Minute            // for so long after such news
 	pingIdle     = 10 * time.Second       // of silence otherwise
 	patience     = 600 * time.Millisecond // for a pong or a connection; it doubles each time that it runs out
 	mostPatience = 20 * time.Second
+	mostDial     = 5 * time.Second  // by then TCP knocks so seldom that a mended network would go unnoticed
+	longDials    = 13               // one unanswered dial in so many has mostPatience, for links that are that slow
 	healthy      = 30 * time.Second // on one connection restores the patience, as does having all its answers
 	backoff      = 50 * time.Millisecond
 	earlyBackoff = time.Second // bounds the pause as an outage begins; a quarter of its length is added
 	mostBackoff  = 5 * time.Second
+	mostPause    = 2700 * time.Millisecond // between dials; they average half of the bound all the same
+	mostStagger  = 500 * time.Millisecond  // after a dial that was longer than the pause
 	retryRefused = 30 * time.Second
 	lazyFlush    = 10 * time.Second   // for entries that the service has anyway
 	tidyWithin   = 10 * time.Second   // of a cut, at random, so that co-editors do not all do it at once
@@ -56,12 +62,14 @@ type Replica struct {
 	channel  uint32        // the last that was opened
 	failures int           // since the last manuscript caught up
 	failed   time.Duration // when the first of them was
-	patience time.Duration
+	unheeded int           // dials that have timed out since the last connection
+	patience time.Duration // as lost pongs have doubled it
 	usual    time.Duration // the patience that this connection's round trip calls for
 	since    time.Duration // when the link last changed state; or, while it is down, when to dial
 	heard    time.Duration // when the silence began
 	pinged   time.Duration // or 0
 	lively   bool          // the last thing heard was about a manuscript
+	watching time.Duration // until when more of that is likely
 	expects  bool
 	wake     time.Duration // when Poll asked to be called
 	due      time.Duration // no manuscript needs attention before
@@ -251,7 +259,7 @@ func (r *Replica) Refusal() *Refusal { return r.refusal }
 // Connected reports that dialing has succeeded.
 func (r *Replica) Connected(now time.Duration) {
 	r.usual = min(max(patience, now-r.since), mostPatience)
-	r.link, r.since, r.heard, r.pinged, r.channel = up, now, now, 0, 0
+	r.link, r.since, r.heard, r.pinged, r.channel, r.unheeded = up, now, now, 0, 0, 0
 	r.send(Frame{Kind: FrameAuth, Data: []byte(r.token)})
 	for _, d := range r.order {
 		d.retry, d.asks = 0, 0
@@ -267,13 +275,13 @@ func (r *Replica) Connected(now time.Duration) {
 // them alone would make a long wait of a short outage.
 func (r *Replica) Disconnected(now time.Duration) {
 	if r.link == up && now-r.since > healthy {
-		r.patience = r.usual
+		r.patience = patience
 	}
-	r.link, r.ready.Send = down, nil
 	if r.failures == 0 {
 		r.failed = now
 	}
-	r.since = now + r.jitter(min(backoff<<min(r.failures, 10), earlyBackoff+(now-r.failed)/4, mostBackoff))
+	r.since = now + r.pause(now)
+	r.link, r.ready.Send = down, nil
 	r.failures++
 	if r.servers > 1 {
 		r.server = (r.server + r.stride) % r.servers
@@ -284,6 +292,31 @@ func (r *Replica) Disconnected(now time.Duration) {
 		d.Reset()
 		r.touch(d)
 	}
+}
+
+// pause returns the wait before the next dial. Its mean sets the load on the servers, and its longest how late a
+// laptop returns, so it is drawn from near the middle of its bound. A dial that went unanswered was a wait already.
+func (r *Replica) pause(now time.Duration) time.Duration {
+	bound := min(backoff<<min(r.failures, 10), earlyBackoff+(now-r.failed)/4, mostBackoff)
+	least := max(bound/4, bound-mostPause)
+	pause := least + r.jitter(bound-2*least)
+	if r.link == dialing {
+		pause -= now - r.since
+	}
+	if pause <= 0 {
+		return r.jitter(min(bound, mostStagger))
+	}
+	return pause
+}
+
+// pongWithin and dialWithin return how long to wait for each.
+func (r *Replica) pongWithin() time.Duration { return max(r.patience, r.usual) }
+
+func (r *Replica) dialWithin() time.Duration {
+	if r.unheeded%longDials == longDials-1 {
+		return mostPatience
+	}
+	return min(r.pongWithin()<<min(r.unheeded, 4), max(mostDial, 2*r.usual), mostPatience)
 }
 
 func (r *Replica) jitter(most time.Duration) time.Duration {
@@ -299,6 +332,7 @@ func (r *Replica) hangup(now time.Duration) {
 func (r *Replica) Receive(msg []byte, now time.Duration) {
 	r.lively = false
 	r.heard, r.pinged = now, 0
+	r.usual = min(r.usual, max(patience, 3*(now-r.since))) // a slow dial may have waited for an outage to end
 	for len(msg) > 0 && r.link == up {
 		f, rest, err := NextFrame(msg)
 		d := r.opened[f.Channel]
@@ -311,7 +345,7 @@ func (r *Replica) Receive(msg []byte, now time.Duration) {
 		case f.Kind == FrameClose && (f.Channel == 0 || d != nil):
 			r.closed(d, DecodeRefusal(f.Data), now)
 		case f.Kind == FrameData && d != nil:
-			r.lively = true
+			r.lively, r.watching = true, now+watchFor
 			_ = d.Receive(f.Data) // it has raised an alarm, and will ask again
 			r.touch(d)
 		}
@@ -371,7 +405,7 @@ func (r *Replica) Poll(now time.Duration) Ready {
 		if expects && !r.expects && r.pinged == 0 {
 			r.heard = now
 		} else if r.expects && !expects && r.link == up && r.failures == 0 {
-			r.patience = r.usual // the last server was lost, not slow
+			r.patience = patience // the last server was lost, not slow
 		}
 		r.expects = expects
 	}
@@ -389,13 +423,15 @@ func (r *Replica) linkDue() time.Duration {
 	case r.link == down:
 		return r.since
 	case r.link == dialing:
-		return r.since + r.patience
+		return r.since + r.dialWithin()
 	case r.pinged > 0:
-		return r.pinged + r.patience
+		return r.pinged + r.pongWithin()
 	case r.expects:
 		return r.heard + pingBusy
 	case r.lively:
 		return r.heard + pingLively
+	case r.heard < r.watching:
+		return r.heard + pingWatching
 	}
 	return r.heard + pingIdle
 }
@@ -405,12 +441,15 @@ func (r *Replica) tendLink(now time.Duration) {
 	case now < r.linkDue() || r.offline || r.servers == 0:
 	case r.link == down:
 		r.link, r.since, r.ready.Dial, r.ready.Server = dialing, now, true, r.server
-	case r.link == up && r.pinged == 0:
+	case r.link == dialing:
+		r.hangup(now)
+		r.unheeded++
+	case r.pinged == 0:
 		r.pinged = max(now, 1)
 		r.send(Frame{Kind: FramePing})
 	default:
 		r.hangup(now)
-		r.patience = min(2*r.patience, mostPatience)
+		r.patience = min(2*r.pongWithin(), mostPatience)
 	}
 }
 

@@ -83,8 +83,7 @@ func (r *route) close(c *channel) {
 	defer r.mu.Unlock()
 	if r.channels[c.session] == c {
 		delete(r.channels, c.session)
-		putFrame(&r.out, linkClose, c.session, nil)
-		r.flush()
+		r.put(linkClose, c.session, nil)
 	}
 }
 
@@ -120,8 +119,8 @@ func (r *route) tick(mayLook bool) (inDoubt bool) {
 	r.mu.Lock()
 	now := r.server.env.Now()
 	if len(r.channels) == 0 {
-		r.expecting = 0
-		if !r.accepted || now-r.heard > time.Minute {
+		// A link with something unanswered on it may be in TCP's back-off when it is next needed.
+		if !r.accepted || now-r.heard > time.Minute || r.expecting != 0 && now-r.expecting > cutOffAfter {
 			r.reset(refuseMoved)
 			return false
 		}

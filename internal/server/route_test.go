@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -49,5 +50,45 @@ func TestOneRouteInDoubtLooksAtEveryTick(t *testing.T) {
 		}
 		o.now, o.pending, o.looks = o.now+tick, nil, nil
 		s.tickRoutes()
+	}
+}
+
+// A wiretap is a link on which nothing comes back unless the test says so.
+type wiretap struct {
+	pings  int
+	closed bool
+}
+
+func (w *wiretap) Queued() int { return 0 }
+func (w *wiretap) Close()      { w.closed = true }
+
+func (w *wiretap) Send(msg []byte) {
+	eachFrame(msg, func(kind byte, _ uint64, _ []byte) {
+		if kind == linkPing {
+			w.pings++
+		}
+	})
+}
+
+// TCP sends what was lost in a partition ever more seldom, so the next laptop would wait behind it long after.
+func TestARouteThatItsLastLaptopLeavesIsKeptOnlyIfItWorks(t *testing.T) {
+	for _, works := range []bool{true, false} {
+		o, link, c := &orphanage{now: time.Hour}, new(wiretap), new(channel)
+		s := &Server{env: o, log: slog.New(slog.DiscardHandler)}
+		s.metrics = newMetrics(s)
+		r := &route{server: s, channels: map[uint64]*channel{}, accepted: true, heard: o.now}
+		r.link = &uplink{route: r, conn: link}
+		r.open(c, linkOpen, nil)
+		r.link.Receive(nil)
+		r.close(c)
+		for range 10 * time.Second / tick {
+			o.now += tick
+			if r.tick(true); works && link.pings > 0 && r.expecting != 0 {
+				r.link.Receive(nil)
+			}
+		}
+		if link.closed == works || works && link.pings > 1 {
+			t.Errorf("works: %v, but the link is %+v", works, *link)
+		}
 	}
 }
