@@ -26,6 +26,14 @@ func (v *verdict) fail(rule, format string, args ...any) {
 // rough manuscripts are those on laptops that may have to salvage.
 func rough(doc string) bool { return strings.HasPrefix(doc, "rough") }
 
+// plan says which run a record is of.
+func plan(events []Event) string {
+	if i := slices.IndexFunc(events, func(e Event) bool { return e.What == "plan" }); i >= 0 {
+		return events[i].Text
+	}
+	return ""
+}
+
 // check judges a record. It knows nothing else of the run.
 func check(events []Event) *verdict {
 	v := &verdict{map[string][]string{}, map[string]int{}}
@@ -55,12 +63,20 @@ func check(events []Event) *verdict {
 	for name, own := range docs {
 		maps.Copy(own, shared)
 		m := &manuscript{verdict: v, name: name, events: own, replay: newReplay(), logged: map[Stamp]Event{}}
+		if plan(shared["plan"]) == "restores" {
+			m.rollbacks()
+			m.copies()
+			continue
+		}
 		m.assemble()
 		m.play()
 		m.grants()
 		m.readings()
 		m.survival()
 		m.erasure()
+		m.backups()
+		m.fullDisks()
+		m.copies()
 		m.browsers()
 	}
 	v.tested["faults"] = len(shared["fault"])
@@ -71,6 +87,13 @@ func check(events []Event) *verdict {
 			"alarms about a failing disk", "edits 3 or more cuts late", "links", "readings with unsent edits", "final readings", "salvages"} {
 			needed = append(needed, "browsers' "+what)
 		}
+	}
+	switch plan(shared["plan"]) {
+	case "operate":
+		needed = append(needed, "manuscripts in backups", "edits on a full disk", "snapshots that are not of a cut", "copies")
+	case "restores":
+		needed = []string{"acknowledged letters", "letters of a destroyed laptop that another had", "readings at the same position",
+			"final readings", "salvages", "copies"}
 	}
 	for _, what := range needed {
 		if v.tested[what] == 0 {
@@ -104,21 +127,31 @@ func (m *manuscript) assemble() {
 		}
 	}
 	put(Event{Entry: &Entry{Kind: kindTerm}})
-	sent := map[Stamp]bool{}
+	sent, sealed := map[Stamp]bool{}, map[uint64]bool{}
 	for _, e := range m.events["entry"] {
-		put(e)
+		if put(e); e.Entry.Kind == kindSeal {
+			sealed[e.Entry.Rest[0]] = true
+		}
 		for _, edit := range e.Entry.Edits {
 			sent[edit.Stamp] = true
 		}
 	}
-	// After an outage a cut can come before anybody has heard of the entries behind it. Those can only hold what
+	// After an outage a snapshot can come before anybody has heard of the entries behind it. Those can only hold what
 	// had been pushed by then and is nowhere else in the log. If that guess were wrong, the readings would differ.
 	for _, s := range m.events["snapshot"] {
 		if s.N < uint64(len(m.log)) && m.log[s.N].Text != "gap" {
+			if m.log[s.N].Entry.Kind != kindCut {
+				m.tested["snapshots that are not of a cut"]++
+			}
 			continue
 		}
-		m.tested["cuts known only by their snapshot"]++
 		s.Text, s.Entry = "guess", &Entry{Kind: kindCut}
+		if sealed[s.N] {
+			m.tested["cuts known only by their snapshot"]++
+		} else { // newcomers may be lent a snapshot of the present
+			m.tested["snapshots that are not of a cut"]++
+			s.Entry.Kind = kindTerm
+		}
 		for _, p := range m.events["push"] {
 			for _, edit := range p.Entry.Edits {
 				if p.T < s.T && !sent[edit.Stamp] && s.N > 0 && m.log[min(s.N, uint64(len(m.log)))-1].Text == "gap" {

@@ -52,3 +52,15 @@ func TestGrants(t *testing.T) {
 		}
 	}
 }
+
+// Nobody was sent entry 2, but somebody was sent a snapshot of it.
+func TestASnapshotIsOfACutOnlyIfThatIsSealed(t *testing.T) {
+	for cuts, last := range []*Entry{{Kind: kindGrant}, {Kind: kindSeal, Rest: []uint64{2}}} {
+		m := &manuscript{verdict: &verdict{map[string][]string{}, map[string]int{}}, replay: newReplay(), events: map[string][]Event{
+			"entry": {{N: 1, Entry: &Entry{Kind: kindTerm}}, {N: 3, Entry: last}}, "snapshot": {{N: 2}}}}
+		m.assemble()
+		if m.play(); m.tested["cuts"] != cuts {
+			t.Errorf("%d cuts, want %d", m.tested["cuts"], cuts)
+		}
+	}
+}

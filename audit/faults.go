@@ -20,6 +20,10 @@ type troublemaker struct {
 	*rand.Rand
 }
 
+func (g *rig) draw(stream uint64) troublemaker {
+	return troublemaker{g, rand.New(rand.NewPCG(g.seed, stream<<32))}
+}
+
 func (t troublemaker) note(what string) {
 	log.Print(what)
 	t.rec.add(Event{What: "fault", Text: what})

@@ -6,6 +6,7 @@ package main
 // events and obeying the same orders.
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -26,13 +27,17 @@ type job struct {
 	Name, Dir, Token string
 	Servers, Docs    []string
 	ReadOnly         bool
+	SyncFirst        bool // before it types
+	Paste            int  // characters that it begins with
+	Longer           int  // its manuscripts grow so many times their usual length, beyond that
 }
 
 // An order, on standard input, ends the typing. The laptop reads each manuscript once it has nothing unsaved, has
-// reached the given index and, if Final, is rid of its tombstones; or when it has waited too long.
+// reached the given index and, if Final, is rid of its tombstones; or when it has waited too long. With Leave it
+// only starts to leave them all.
 type order struct {
-	Reach map[string]uint64
-	Final bool
+	Reach        map[string]uint64
+	Final, Leave bool
 }
 
 // Marked characters are typed only once in a whole audit, so each can be followed without trusting any stamp.
@@ -48,6 +53,11 @@ func editsOf(edits []text.Edit) (own []Edit) {
 	return own
 }
 
+func piecesOf(d delta.Delta) (pieces []Piece) {
+	sure(json.Unmarshal(d.AppendJSON(nil), &pieces))
+	return pieces
+}
+
 func runLaptop(j job) {
 	say := func(e Event) { // unbuffered, so that it outlives kill -9
 		e.T, e.Run = now(), j.Run
@@ -57,16 +67,21 @@ func runLaptop(j job) {
 		ReadOnly: func(string) bool { return j.ReadOnly },
 		Hooks: func(doc string) client.Hooks {
 			var told [2]uint64
+			var failing bool
 			return client.Hooks{
 				Status: func(s client.Status) {
 					if is := [2]uint64{s.Acknowledged, s.Saved}; is != told {
 						told = is
 						say(Event{What: "status", Doc: doc, N: s.Acknowledged, Saved: s.Saved})
 					}
+					if is := s.DiskError != nil; is != failing {
+						failing = is
+						say(Event{What: map[bool]string{true: "disk error", false: "disk mended"}[is]})
+					}
 				},
 				Notice: func(n protocol.Notice) {
 					kind := map[bool]string{true: "salvaged: ", false: fmt.Sprint("notice ", n.Kind, ": ")}[n.Kind == protocol.Salvaged]
-					say(Event{What: "notice", Doc: doc, Text: kind + n.Reason, Edits: editsOf(n.Edits)})
+					say(Event{What: "notice", Doc: doc, Text: kind + n.Reason, Edits: editsOf(n.Edits), Shows: piecesOf(n.Copy)})
 				},
 			}
 		}}))
@@ -78,11 +93,12 @@ func runLaptop(j job) {
 	read := func(doc string) (e Event) {
 		do(doc, func(l *protocol.Laptop) error {
 			stats := l.Doc().Stats()
-			e = Event{What: "read", Doc: doc, N: l.Ledger().Index, Dead: stats.Tombstones + stats.Roots}
+			e = Event{What: "read", Doc: doc, N: l.Ledger().Index, Term: l.Ledger().Position().Term,
+				Shows: piecesOf(l.Doc().Delta()), Dead: stats.Tombstones + stats.Roots}
 			for _, edit := range editsOf(l.Unsent()) {
 				e.Unsent = append(e.Unsent, edit.Stamp)
 			}
-			return json.Unmarshal(l.Doc().Delta().AppendJSON(nil), &e.Shows)
+			return nil
 		})
 		return e
 	}
@@ -97,8 +113,11 @@ func runLaptop(j job) {
 	}()
 	for _, doc := range j.Docs {
 		say(read(doc)) // as it came off the disk
+		if j.SyncFirst {
+			sure(must(laptop.Manuscript(doc)).WaitSynced(context.Background()))
+		}
 	}
-	t := typist{Rand: rand.New(rand.NewPCG(j.Seed, uint64(j.Run))), next: firstMarked + rune(j.Run*markedPerRun)}
+	t := typist{Rand: rand.New(rand.NewPCG(j.Seed, uint64(j.Run))), next: firstMarked + rune(j.Run*markedPerRun), paste: j.Paste, longer: j.Longer}
 	typing, reading := time.Tick(time.Second/time.Duration(max(j.Rate, 1))), time.Tick(700*time.Millisecond)
 	for {
 		doc := j.Docs[t.IntN(len(j.Docs))]
@@ -118,6 +137,12 @@ func runLaptop(j job) {
 		case o := <-orders:
 			typing, reading = nil, nil
 			for _, doc := range j.Docs {
+				if o.Leave {
+					ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+					must(laptop.Manuscript(doc)).Leave(ctx) // it goes on if that ends first
+					cancel()
+					continue
+				}
 				var e Event
 				eventually(func() bool {
 					e = read(doc)
@@ -127,6 +152,9 @@ func runLaptop(j job) {
 				e.Final = o.Final
 				say(e)
 			}
+			for _, c := range must(laptop.Copies()) {
+				say(Event{What: "copy", Doc: c.Manuscript, Shows: piecesOf(c.Delta)})
+			}
 			say(Event{What: "obeyed"})
 		}
 	}
@@ -135,7 +163,8 @@ func runLaptop(j job) {
 // A typist keeps a manuscript short, so that edits, marks and tombstones keep meeting.
 type typist struct {
 	*rand.Rand
-	next rune
+	next          rune
+	paste, longer int
 }
 
 func (t *typist) act(l *protocol.Laptop) (Event, error) {
@@ -148,6 +177,9 @@ func (t *typist) act(l *protocol.Laptop) (Event, error) {
 		err    error
 	)
 	switch roll := t.IntN(100); {
+	case t.paste > 0:
+		e.Typed, t.paste = noise(t.Rand, t.paste), 0
+		edits, err = l.Insert(at, e.Typed)
 	case n > 0 && roll < 25:
 		a := []delta.Attribute{{Type: "bold", Value: "true"}, {Type: "italic", Value: "true"},
 			{Type: "link", Value: fmt.Sprintf(`"https://example.org/%d"`, t.IntN(3))},
@@ -156,7 +188,7 @@ func (t *typist) act(l *protocol.Laptop) (Event, error) {
 			a.Value = ""
 		}
 		edits, err = l.Mark(at, n, a)
-	case n > 0 && roll < 25+min(len(before)/15, 50):
+	case n > 0 && roll < 25+min(len(before)/15/(1+t.longer), 50):
 		e.Deleted = string(before[at : at+n])
 		edits, err = l.Delete(at, n)
 	default:
@@ -171,4 +203,13 @@ func (t *typist) act(l *protocol.Laptop) (Event, error) {
 	}
 	e.Edits = editsOf(edits)
 	return e, err
+}
+
+// noise is text that hardly compresses.
+func noise(r *rand.Rand, n int) string {
+	text := make([]rune, n)
+	for i := range text {
+		text[i] = 0x4E00 + r.Int32N(20000)
+	}
+	return string(text)
 }

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log"
 	"maps"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -25,6 +24,8 @@ func main() {
 	record := flag.String("check", "", "only check this record")
 	keep := flag.Bool("keep", false, "keep the record, logs and disks even if all is well")
 	web := flag.String("web", "", "the JavaScript package's directory, built; with it, browsers write too")
+	operate := flag.Bool("operate", false, "also back up, grow, leave and delete manuscripts, fill a laptop's disk, and probe security")
+	restores := flag.Int("restores", 0, "instead, take the cluster back in time so many times")
 	laptop := flag.String("laptop", "", "run as one laptop (used by the audit itself)")
 	flag.Parse()
 	log.SetFlags(log.Ltime)
@@ -37,7 +38,11 @@ func main() {
 	if *record == "" {
 		dir = must(os.MkdirTemp("", "stet-audit-"))
 		log.Print("seed ", *seed, " in ", dir)
-		run(newRig(*stet, dir, *seed), *rate, *web)
+		if g := newRig(*stet, dir, *seed); *restores > 0 {
+			runRestores(g, *rate, *restores)
+		} else {
+			run(g, *rate, *web, *operate)
+		}
 		*record = dir + "/record.jsonl"
 	}
 	if !report(readRecord(*record)) {
@@ -48,7 +53,7 @@ func main() {
 	}
 }
 
-func run(g *rig, rate int, web string) {
+func run(g *rig, rate int, web string, operate bool) {
 	exact, docs := []string{"one", "two", "three", "four"}, []string{"one", "two", "three", "four", "rough1", "rough2"}
 	write, read := g.token("writers", "--write", "*"), g.token("readers", "--read", "*")
 	var all []*process
@@ -78,6 +83,11 @@ func run(g *rig, rate int, web string) {
 		bs.add("browser-retired", write, &tab{Doc: "rough3"}, &tab{Doc: "rough3"})
 	}
 	add("reader", job{Token: read, Docs: docs, ReadOnly: true})
+	var full *process
+	if operate {
+		g.rec.add(Event{What: "plan", Text: "operate"})
+		full = writer("full", "one", "two")
+	}
 	g.start(all...)
 	clone, stranger := writer("clone", "rough2"), writer("stranger", "rough2")
 	g.progress("entry", 2000)
@@ -88,7 +98,15 @@ func run(g *rig, rate int, web string) {
 
 	var done atomic.Bool
 	var others sync.WaitGroup
-	draw := func(stream uint64) troublemaker { return troublemaker{g, rand.New(rand.NewPCG(g.seed, stream<<32))} }
+	draw := g.draw
+	if operate {
+		g.stock()
+		g.security()
+		others.Go(func() { draw(21).backups(docs, done.Load) })
+		others.Go(func() { draw(22).fill(full) })
+		others.Go(func() { draw(23).leavers(write, rate) })
+		others.Go(g.deletion)
+	}
 	others.Go(func() { draw(1).laptops(troubled, done.Load) })
 	others.Go(func() { draw(2).disks(restored, original, clone) })
 	others.Go(func() { draw(6).unpinned(retired, stranger) })
@@ -111,19 +129,15 @@ func run(g *rig, rate int, web string) {
 	done.Store(true)
 	others.Wait()
 
-	tell := func(ps []*process, final bool) {
-		g.rec.Lock()
-		o, goal := asJSON(order{g.rec.head, final}), g.rec.count["obeyed"]+len(ps)
-		g.rec.Unlock()
-		for _, p := range ps {
-			fmt.Fprintln(p.orders, o)
-		}
-		g.expect("the laptops to settle", func() bool { return g.rec.tally("obeyed") == goal })
+	if operate {
+		all, docs = append(all, draw(25).crowd(write)...), append(docs, "crowd")
+		draw(26).grow()
 	}
+
 	log.Print("waiting for deleted text to leave the disks")
 	kill(away[0])
 	bs.rest()
-	tell(all[1:], false)
+	g.tell(all[1:], false)
 	quiet := time.Now()
 	for _, wait := range []time.Duration{0, eraseWithin, 3 * eraseWithin} { // a busy machine gets a second chance
 		if wait > eraseWithin && erased(g.rec.file.Name()) {
@@ -139,18 +153,20 @@ func run(g *rig, rate int, web string) {
 	away[0].job.Rate = 0
 	g.start(away[0], add("newcomer", job{Token: read, Docs: docs, ReadOnly: true}))
 	bs.reunite()
-	tell(all, false)
-	tell(all, true)
+	g.tell(all, false)
+	g.tell(all, true)
 	texts := map[string]string{}
 	for _, doc := range docs {
 		shows := g.export(doc)
 		g.rec.add(Event{What: "export", Doc: doc, Shows: shows})
-		for _, p := range shows {
-			texts[doc] += p.Insert
-		}
+		texts[doc] = textOf(shows)
 	}
 	bs.finish(texts)
-	kill(slices.Concat(all, g.servers, g.stores)...)
+	kill(all...)
+	if operate {
+		g.replaceSecret()
+	}
+	kill(slices.Concat(g.servers, g.stores)...)
 	g.rec.Lock() // for good: the record is complete
 }
 
@@ -174,6 +190,12 @@ func report(events []Event) (ok bool) {
 	if ok = len(v.broken) == 0; ok {
 		if v.tested["browsers' writes"] > 0 {
 			plants = append(plants, browserPlants...)
+		}
+		switch plan(events) {
+		case "operate":
+			plants = append(plants, operatingPlants...)
+		case "restores":
+			plants = restorePlants
 		}
 		for _, p := range plants {
 			caught := p.caught(events)

@@ -100,6 +100,36 @@ var browserPlants = []plant{
 	{"a tab salvages for no reason", "exact", "tab told", func(e Event) []Event { return when(true, func() { e.Got = "salvage" }, &e) }},
 }
 
+var operatingPlants = []plant{
+	{"a backup that lacks what was saved before it began", "backup", "backup", func(e Event) []Event {
+		return when(true, func() { e.T += int64(patience); e.Until += int64(patience) }, &e)
+	}},
+	{"a backup of a text that never was", "backup", "backup", func(e Event) []Event {
+		return when(len(e.Shows) > 1, func() { e.Shows[0], e.Shows[1] = e.Shows[1], e.Shows[0] }, &e)
+	}},
+	{"a laptop acknowledges while its disk is full", "durable", "full", func(e Event) []Event {
+		return when(true, func() { e.Until = int64(never >> 1) }, &e)
+	}},
+}
+
+var restorePlants = []plant{
+	{"an acknowledged letter that no restore brings back", "lost", "rough made", func(e Event) []Event {
+		return when(e.Typed != "", func() { e.Typed, e.N = "\U0010FFFD", 1 }, &e)
+	}},
+	{"a word that a restore doubles", "once", "rough export", func(e Event) []Event {
+		return when(true, func() { e.Shows = append(e.Shows, e.Shows...) }, &e)
+	}},
+	{"a laptop that ends with another text", "reading", "rough read", func(e Event) []Event {
+		return when(e.Final, func() { e.Shows = e.Shows[1:] }, &e)
+	}},
+	{"a salvage that is not announced", "exact", "rough notice", func(e Event) []Event {
+		return when(len(e.Edits) > 0, func() { e.What = "nothing" }, &e)
+	}},
+	{"a copy that is not on the disk", "copy", "rough notice", func(e Event) []Event {
+		return when(true, func() { e.Shows = append(e.Shows, Piece{Insert: "!"}) }, &e)
+	}},
+}
+
 // caught plants the violation late in a record, and reports whether the checker finds it. A tab's action may have had no
 // effect, if a co-editor had just deleted its text, so several of those are tried.
 func (p plant) caught(events []Event) bool {

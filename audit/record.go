@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -76,8 +77,9 @@ const (
 //	from a laptop's API
 //	  made     Run, Doc, N (the action), Edits, Typed, Deleted; written before the laptop can store it
 //	  status   Run, Doc, N (acknowledged), Saved
-//	  read     Run, Doc, N (its log's index), Unsent, Shows, Dead (tombstones and roots), Final
-//	  notice   Run, Doc, Text, and a salvage's Edits
+//	  read     Run, Doc, N (its log's index), Term, Unsent, Shows, Dead (tombstones and roots), Final
+//	  notice   Run, Doc, Text, and a salvage's Edits and Shows (its copy)
+//	  copy     Run, Doc, Shows; one for each that is on its disk, when it obeys an order
 //	  error    Run, Doc, Text
 //	from a tab, each with its Browser
 //	  made     as above without Edits, but with the marked characters Left and Right of it; or Text, a link on Linked
@@ -90,9 +92,13 @@ const (
 //	  entry    Doc, N (index), Entry, the first time that anybody is sent this at that index
 //	  snapshot Doc, N (index), likewise
 //	from the auditor
+//	  plan     Text, the flag that chose the run, if any did
 //	  fault    Text
 //	  outage   from T Until when no two stores could sync a write
 //	  failing  from T Until when a Browser's disk took no write
+//	  full     likewise for the disk of a Run
+//	  backup   Doc, Shows, as restored from a backup that was taken from T Until
+//	  rollback the cluster goes back to its state at T, which every steady laptop is ahead of, and is up again after Until
 //	  wiped    Run, whose disk was destroyed
 //	  scan     N (nanoseconds since the last deletion), Typed (runs of marked characters in the stores' files)
 //	  export   Doc, Shows
@@ -102,7 +108,7 @@ type Event struct {
 	What           string
 	Run            int     `json:",omitzero"` // one run of one laptop's program
 	Doc, Text      string  `json:",omitzero"`
-	N, Saved       uint64  `json:",omitzero"`
+	N, Saved, Term uint64  `json:",omitzero"`
 	Edits          []Edit  `json:",omitzero"`
 	Entry          *Entry  `json:",omitzero"`
 	Typed, Deleted string  `json:",omitzero"`
@@ -120,6 +126,14 @@ type Event struct {
 type Piece struct {
 	Insert     string         `json:"insert"`
 	Attributes map[string]any `json:"attributes,omitempty"`
+}
+
+func textOf(pieces []Piece) string {
+	var text strings.Builder
+	for _, p := range pieces {
+		text.WriteString(p.Insert)
+	}
+	return text.String()
 }
 
 func now() int64 { return time.Now().UnixNano() }

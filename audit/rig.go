@@ -5,16 +5,19 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"log"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -39,6 +42,7 @@ func eventually(ok func() bool) bool {
 type rig struct {
 	*network
 	stet, dir, admin string
+	subnet, peers    string
 	seed             uint64
 	stores, servers  []*process
 	runs             atomic.Int32
@@ -63,15 +67,13 @@ func newRig(stet, dir string, seed uint64) *rig {
 	g.admin = g.token("auditor", "--admin", "*")
 	g.claim = must(net.Listen("tcp", "127.0.0.1:0"))
 	own := g.claim.Addr().(*net.TCPAddr).Port
-	subnet := fmt.Sprintf("127.%d.%d.", own>>8, own&255)
-	at := func(host, port int) string { return fmt.Sprint(subnet, host, ":", 17400+port) }
-	peers := at(20, 0) + "," + at(21, 0) + "," + at(22, 0)
+	g.subnet = fmt.Sprintf("127.%d.%d.", own>>8, own&255)
+	at := g.at
+	g.peers = g.group(20)
 	for i := range 3 {
-		store := &process{name: fmt.Sprint("store", i), dir: fmt.Sprint(dir, "/store", i), http: at(10+i, 2)}
-		store.args = []string{"store", "--data", store.dir, "--peers", peers, "--index", fmt.Sprint(i),
-			"--listen", at(10+i, 0), "--http", store.http, "--sweep", (eraseWithin / 4).String()}
+		store := g.store(i, g.peers)
 		server := &process{name: fmt.Sprint("server", i), http: at(10+i, 3)}
-		server.args = []string{"server", "--stores", peers, "--listen", server.http, "--link", at(10+i, 4), "--advertise", at(20+i, 4),
+		server.args = []string{"server", "--stores", g.peers, "--listen", server.http, "--link", at(10+i, 4), "--advertise", at(20+i, 4),
 			"--erase-within", eraseWithin.String(), "--cut-min", "2000", "--settle", "2s"}
 		g.forward(at(20+i, 0), at(10+i, 0), store.name)
 		g.forward(at(20+i, 1), at(10+i, 1), store.name)
@@ -82,6 +84,34 @@ func newRig(stet, dir string, seed uint64) *rig {
 	g.start(g.servers...)
 	g.ready()
 	return g
+}
+
+func (g *rig) at(host, port int) string { return fmt.Sprint(g.subnet, host, ":", 17400+port) }
+
+func (g *rig) group(host int) string {
+	return g.at(host, 0) + "," + g.at(host+1, 0) + "," + g.at(host+2, 0)
+}
+
+func (g *rig) store(i int, peers string) *process {
+	p := &process{name: fmt.Sprint("store", i), dir: fmt.Sprint(g.dir, "/store", i), http: g.at(10+i, 2)}
+	p.args = []string{"store", "--data", p.dir, "--peers", peers, "--index", fmt.Sprint(i % 3),
+		"--listen", g.at(10+i, 0), "--http", p.http, "--sweep", (eraseWithin / 4).String()}
+	return p
+}
+
+// try runs a command that may fail, as the operator, and returns "ok: " or "failed: " and what it said.
+func (g *rig) try(limit time.Duration, args ...string) string {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, g.stet, args...)
+	cmd.Env = append(os.Environ(), "STET_TOKEN="+g.admin, "STET_SERVER=http://"+g.servers[rand.IntN(3)].http)
+	dieWithParent(cmd)
+	said, err := cmd.CombinedOutput()
+	outcome := map[bool]string{true: "ok: ", false: "failed: "}[err == nil]
+	if ctx.Err() != nil {
+		outcome = "still running: "
+	}
+	return outcome + strings.Join(strings.Fields(string(said)), " ")
 }
 
 func (g *rig) command(args ...string) string {
@@ -115,8 +145,11 @@ func (g *rig) api(method, path, body string) (answer []byte) {
 	return answer
 }
 
-func (g *rig) export(doc string) (pieces []Piece) {
-	answer := g.api("GET", "/v1/manuscripts/"+doc+"/content?format=delta", "")
+func contentPath(doc string) string { return "/v1/manuscripts/" + doc + "/content?format=delta" }
+
+func (g *rig) export(doc string) []Piece { return exported(g.api("GET", contentPath(doc), "")) }
+
+func exported(answer []byte) (pieces []Piece) {
 	if bytes.HasPrefix(answer, []byte("{")) {
 		sure(json.Unmarshal(answer, &struct{ Ops *[]Piece }{&pieces}))
 	} else {
@@ -138,8 +171,26 @@ func (g *rig) progress(what string, more int) {
 	g.expect("more of: "+what, func() bool { return g.rec.tally(what) >= goal })
 }
 
-func (g *rig) ready() {
-	for _, p := range append(g.stores[:3:3], g.servers...) {
+// tell ends the laptops' typing, and waits until they have read all that anybody has been sent.
+func (g *rig) tell(ps []*process, final bool) {
+	g.rec.Lock()
+	o := order{Reach: maps.Clone(g.rec.head), Final: final}
+	g.rec.Unlock()
+	g.order(o, ps...)
+}
+
+func (g *rig) order(o order, ps ...*process) {
+	goal := g.rec.tally("obeyed") + len(ps)
+	for _, p := range ps {
+		fmt.Fprintln(p.orders, asJSON(o))
+	}
+	g.expect("the laptops to settle", func() bool { return g.rec.tally("obeyed") == goal })
+}
+
+func (g *rig) ready() { g.await(slices.Concat(g.stores, g.servers)...) }
+
+func (g *rig) await(nodes ...*process) {
+	for _, p := range nodes {
 		g.expect(p.name, func() bool { status, _ := call("GET", p.http, "/readyz", "", ""); return status == 200 })
 	}
 }

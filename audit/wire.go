@@ -217,16 +217,18 @@ const (
 	frameAuth
 	frameOpen
 	frameClose
+	framePing
 )
 
 const (
-	msgHello   = 1
-	msgAsk     = 2
-	msgPush    = 3
-	msgPart    = 6
-	msgEntries = 7
-	msgSaved   = 8
-	msgRefusal = 9
+	msgHello    = 1
+	msgAsk      = 2
+	msgPush     = 3
+	msgPresence = 5
+	msgPart     = 6
+	msgEntries  = 7
+	msgSaved    = 8
+	msgRefusal  = 9
 )
 
 func frame(channel, kind uint64, b []byte) []byte {
