@@ -117,6 +117,9 @@ func runLaptop(j job) {
 			sure(must(laptop.Manuscript(doc)).WaitSynced(context.Background()))
 		}
 	}
+	if j.SyncFirst {
+		say(Event{What: "synced"})
+	}
 	t := typist{Rand: rand.New(rand.NewPCG(j.Seed, uint64(j.Run))), next: firstMarked + rune(j.Run*markedPerRun), paste: j.Paste, longer: j.Longer}
 	typing, reading := time.Tick(time.Second/time.Duration(max(j.Rate, 1))), time.Tick(700*time.Millisecond)
 	for {

@@ -175,9 +175,9 @@ func (t troublemaker) fill(p *process) {
 // leavers leave a manuscript with edits unsent. Every other one is killed before it can send them.
 func (t troublemaker) leavers(token string, rate int) {
 	for i := range 4 {
-		p := t.laptop(fmt.Sprint("leaver", i), job{Rate: rate, Token: token, Docs: []string{"three"}, SyncFirst: true})
+		p := t.laptop(fmt.Sprint("leaver", i), job{Rate: rate, Token: token, Docs: []string{"three"}})
 		pinned := func() bool { return bytes.Contains(t.api("GET", "/v1/manuscripts/three", ""), []byte(p.name)) }
-		t.start(p)
+		t.startSynced(p)
 		t.expect(p.name+"'s pin", pinned)
 		t.progress("entry", 2000)
 		heal := t.isolate(p, true, true)
@@ -254,18 +254,21 @@ func (t troublemaker) crowd(token string) (ps []*process) {
 	}
 	j.Paste = 24_000
 	author := t.laptop("author", j)
-	t.start(append(ps, author)...)
+	t.start(ps...)
+	t.startSynced(author)
 	t.progress("entry", 2000)
 	t.tell([]*process{author}, false)
 	time.Sleep(8 * time.Second) // for its cuts
 	kill(author)
 	t.note("a crowd arrives")
+	synced := t.rec.tally("synced")
 	pause(t.stores...) // so that they all wait for one commit
 	for _, heal := range heals {
 		heal()
 	}
 	time.Sleep(500 * time.Millisecond)
 	resume(t.stores...)
+	t.expect("the crowd to sync", func() bool { return t.rec.tally("synced") == synced+len(ps) })
 	t.progress("entry", 3000)
 	t.api("DELETE", "/v1/laptops/writers%2Fauthor", "")
 	t.progress("entry", 5000)

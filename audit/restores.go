@@ -18,18 +18,16 @@ func runRestores(g *rig, rate, rounds int) {
 	docs, t := []string{"rough1", "rough2", "rough3"}, g.draw(1)
 	write, read := g.token("writers", "--write", "*"), g.token("readers", "--read", "*")
 	writer := func(name string, i int) *process {
-		return g.laptop(name, job{Rate: rate / 2, Token: write, Docs: []string{docs[i%3], docs[(i+1)%3]}, SyncFirst: true, Longer: 5})
+		return g.laptop(name, job{Rate: rate / 2, Token: write, Docs: []string{docs[i%3], docs[(i+1)%3]}, Longer: 5})
 	}
 	all := []*process{g.laptop("reader", job{Token: read, Docs: docs, ReadOnly: true}), writer("away", 0), writer("late", 1)}
 	for i := range 3 {
 		all = append(all, writer(fmt.Sprint("steady", i), i), writer(fmt.Sprint("troubled", i), i))
 	}
 	away, late, troubled := all[1], all[2], []*process{all[4], all[6], all[8]}
-	g.start(all...)
+	g.start(all[0])
+	g.startSynced(all[1:]...)
 	g.progress("entry", 3000)
-	for _, p := range all {
-		p.job.SyncFirst = false
-	}
 	offline := func(p *process) (heal func()) { // with nothing left in the proxies
 		kill(p)
 		defer g.start(p)
@@ -57,7 +55,7 @@ func runRestores(g *rig, rate, rounds int) {
 	}
 	for round := range rounds {
 		doomed := writer(fmt.Sprint("doomed", round), round)
-		g.start(doomed)
+		g.startSynced(doomed)
 		awayReturns := offline(away) // it is behind the backup, so it has nothing to salvage
 		trouble(1000)
 		back, behind, catchUp := Event{What: "rollback", T: now()}, g.stores[t.IntN(3)], func() {}

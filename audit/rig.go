@@ -236,6 +236,17 @@ func (g *rig) start(ps ...*process) {
 	}
 }
 
+// startSynced starts laptops that type only once they have synced, and waits for that.
+func (g *rig) startSynced(ps ...*process) {
+	goal := g.rec.tally("synced") + len(ps)
+	for _, p := range ps {
+		p.job.SyncFirst = true
+		g.start(p)
+		p.job.SyncFirst = false
+	}
+	g.expect("new laptops to sync", func() bool { return g.rec.tally("synced") == goal })
+}
+
 func signal(s syscall.Signal, ps ...*process) {
 	for _, p := range ps {
 		p.cmd.Process.Signal(s)
