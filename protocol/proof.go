@@ -128,10 +128,13 @@ func (r *review) belied(p *past) bool {
 	if err != nil {
 		return false
 	}
-	oldest := base.written()
+	oldest, logged := base.written(), r.next.Ledger.written()
 	for _, s := range mine.member(p.id).stretches() {
 		if held := r.held[s.Of]; r.sure[s.Of] < min(held, s.Last) && held >= oldest[s.Of] {
 			return true
+		}
+		if logged[s.Of] > 0 {
+			break // so were the writers before it, though the ledger may have forgotten them
 		}
 	}
 	if shared < p.own.Base || shared == mine.shared(r.sure) {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stetsync/stet/text"
 )
 
 // The simulator found these.
@@ -221,5 +223,50 @@ func TestALaptopSendsNothingThatAnEarlierRunLeftUnsynced(t *testing.T) {
 	}
 	if s.ok(s.sync(s.ann)); !s.ann.Status().Left {
 		t.Errorf("ann ends with %+v", s.ann.Status())
+	}
+}
+
+// The audit found this. Bob's oldest writer was claimed in an earlier restore, and the ledger forgets it when Bob's
+// salvage starts a new one. Bob then took Ann's honest claim for a false one, and brought back again what she had.
+func TestAForgottenWriterBeliesNoClaim(t *testing.T) {
+	for restarts := range 2 * keptWriters {
+		s := newRestore(t, false)
+		write := func(a *actor, word string) {
+			_, err := a.Insert(0, word)
+			s.ok(err)
+			s.sync(a)
+		}
+		s.sync(s.bob)
+		for i := range restarts {
+			s.bob = s.open(uint64(10+i), s.bob.disk)
+			write(s.bob, "again ")
+		}
+		backup, err := s.service.Archive()
+		s.ok(err)
+		s.sync(s.ann)
+		write(s.ann, "regretted ")
+		s.sync(s.bob)
+		write(s.ann, "unread ")
+		s.service, err = NewService(text.Pinned, backup, 3)
+		s.ok(err)
+		for _, a := range []*actor{s.ann, s.bob} {
+			a.link = s.service.Connect(true)
+			a.Reset()
+		}
+
+		s.bob.link.Send(s.bob.Poll()...) // Bob salvages first, but Ann is quicker to send
+		for _, msg := range s.bob.link.Inbox {
+			s.ok(s.bob.Receive(msg))
+		}
+		s.bob.link.Inbox = nil
+		s.sync(s.ann)
+		_, err = s.ann.Delete(len("unread "), len("regretted "))
+		s.ok(err)
+		s.sync(s.ann)
+		want := s.ann.Doc().Text()
+		s.sync(s.bob)
+		if s.sync(s.ann); s.ann.Doc().Text() != want || s.bob.Doc().Text() != want {
+			t.Errorf("after %d restarts the text is %.30q, not %.30q", restarts, s.ann.Doc().Text(), want)
+		}
 	}
 }
