@@ -109,7 +109,7 @@ func (g *rig) revocations() {
 
 func (g *rig) wireLimits() {
 	server := g.servers[1].http
-	g.probe("a connection that sends no token", speak(server, frame(0, framePing, nil), nil), "refusal [13]|.*close.*")
+	g.probe("a connection that sends no token", speak(server, nil, nil), `refusal \d+`)
 	g.probe("a manuscript before a token", speak(server, opening("", "vault", anyHello, anyLook)[2:], nil), "refusal [13]")
 	for _, name := range []string{"", strings.Repeat("x", 201), "a\nb", "\xff"} {
 		g.probe(fmt.Sprintf("the name %.9q", name), speak(server, opening(g.admin, name, anyHello, anyLook), nil), "refusal [12]")

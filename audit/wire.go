@@ -217,7 +217,6 @@ const (
 	frameAuth
 	frameOpen
 	frameClose
-	framePing
 )
 
 const (
