@@ -97,7 +97,17 @@ trials: build
 audit: build
 	go run ./audit -seed $(SEED) $(AUDIT)
 
-# The same, with tabs of the JavaScript package in Chromium writing beside the Go laptops.
+# The same, with backups, growth, leaving, deleting, a laptop's full disk and more probes of security.
+.PHONY: audit-operate
+audit-operate: build
+	go run ./audit -operate -seed $(SEED) $(AUDIT)
+
+# The cluster is restored from older backups, and loses two store disks, while laptops type.
+.PHONY: audit-restore
+audit-restore: build
+	go run ./audit -restores 6 -seed $(SEED) $(AUDIT)
+
+# The same as audit, with tabs of the JavaScript package in Chromium writing beside the Go laptops.
 .PHONY: audit-browser
 audit-browser: browser-tools
 	go run ./audit -web web -seed $(SEED) $(AUDIT)

@@ -10,6 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"slices"
@@ -113,6 +115,11 @@ func (t troublemaker) grow() {
 	for what, b := range map[string][]byte{"damaged": damaged, "short": whole[:len(whole)-1-t.IntN(len(whole)-1)]} {
 		sure(os.WriteFile(file+".bad", b, 0o600))
 		t.probe("a restore of a "+what+" file", t.try(patience, restore(file+".bad")...), "failed: .*")
+		sender := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(b) }))
+		outcome := t.try(patience, "backup", file+".new", "--server", sender.URL)
+		_, err := os.Stat(file + ".new")
+		t.probe("a backup that arrives "+what+", and whether its file appears", fmt.Sprint(outcome, " ", err == nil), "failed: .*damaged.* false")
+		sender.Close()
 	}
 
 	cmd := exec.Command(t.stet, restore("-")...)
@@ -278,11 +285,29 @@ func (t troublemaker) crowd(token string) (ps []*process) {
 
 // backups demands that each is the replay of a prefix of the log, with all that anybody had been sent when it began.
 func (m *manuscript) backups() {
+	if len(m.events["backup"]) == 0 {
+		return
+	}
 	madeAt := map[Stamp]int64{}
 	for _, e := range m.events["made"] {
 		for _, edit := range e.Edits {
 			madeAt[edit.Stamp] = e.T
 		}
+	}
+	length := make([]int, len(m.log)) // of the text at each index, which saves reading most of them
+	for _, c := range m.replay.chars {
+		died := never
+		for _, d := range c.deaths {
+			died = min(died, d.index)
+		}
+		for index, change := range map[uint64]int{c.born.index: 1, died: -1} {
+			if index != never && c.born.index != died {
+				length[index] += change
+			}
+		}
+	}
+	for i := 1; i < len(length); i++ {
+		length[i] += length[i-1]
 	}
 	for _, b := range m.events["backup"] {
 		m.tested["manuscripts in backups"]++
@@ -296,7 +321,7 @@ func (m *manuscript) backups() {
 			if found || slices.ContainsFunc(e.Entry.Edits, func(x Edit) bool { return madeAt[x.Stamp] > b.Until }) {
 				break
 			}
-			found = slices.Equal(got, m.replay.read(e.N, nil))
+			found = length[e.N] == len(got) && slices.Equal(got, m.replay.read(e.N, nil))
 		}
 		if !found {
 			m.fail("backup", "%s: the backup begun at %v is of no index from %d on", m.name, time.Unix(0, b.T), from)

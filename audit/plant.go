@@ -51,7 +51,8 @@ var plants = []plant{
 		return when(true, func() { e.Until = int64(never >> 1) }, &e)
 	}},
 	{"a grant that is never confirmed, and then another", "grants", "entry", func(e Event) []Event {
-		return when(e.Entry.Kind == kindConfirm && e.Entry.Cut == 5, func() { e.Entry = &Entry{Kind: kindTerm} }, &e)
+		more := e.Doc != "crowd" // which may have no later cut
+		return when(more && e.Entry.Kind == kindConfirm && e.Entry.Cut == 5, func() { e.Entry = &Entry{Kind: kindTerm} }, &e)
 	}},
 	{"a salvaging laptop confirms a cut that it has released", "grants", "rough entry", func(e Event) []Event {
 		return when(e.Entry.Kind == kindConfirm && e.Entry.Cut > 5, func() { e.Entry.Cut = 1 }, &e)
@@ -116,8 +117,11 @@ var restorePlants = []plant{
 	{"an acknowledged letter that no restore brings back", "lost", "rough made", func(e Event) []Event {
 		return when(e.Typed != "", func() { e.Typed, e.N = "\U0010FFFD", 1 }, &e)
 	}},
-	{"a word that a restore doubles", "once", "rough export", func(e Event) []Event {
+	{"a passage that a restore doubles", "once", "rough export", func(e Event) []Event {
 		return when(true, func() { e.Shows = append(e.Shows, e.Shows...) }, &e)
+	}},
+	{"a salvage of what another has brought back", "once", "rough entry", func(e Event) []Event {
+		return when(e.Entry.Kind == kindSalvage, func() { e.Entry.Rest = make([]uint64, 7+1) }, &e)
 	}},
 	{"a laptop that ends with another text", "reading", "rough read", func(e Event) []Event {
 		return when(e.Final, func() { e.Shows = e.Shows[1:] }, &e)

@@ -147,24 +147,36 @@ func count(pieces []Piece) map[rune]int {
 	return n
 }
 
+// alike returns the length of the passage that is the same around two places in a text, the earlier first.
+func alike(text []rune, i, j int) (n int) {
+	for i > 0 && text[i-1] == text[j-1] {
+		i, j = i-1, j-1
+	}
+	for j+n < len(text) && text[i+n] == text[j+n] {
+		n++
+	}
+	return n
+}
+
 func (m *manuscript) rollbacks() {
 	names, deleted, told, final := m.laptopsOf(), m.deleted(), m.told(), m.events["export"][0]
 	steady := func(run int) bool { return strings.HasPrefix(names[run], "steady") } // never killed
 	doomed := func(run int) bool { return strings.HasPrefix(names[run], "doomed") }
 
-	// Every replica ends with one text, and on the way equal positions read alike. No word is there twice.
+	// Every replica ends with one text, and on the way equal positions read alike. No passage is there twice.
 	at, had, doubled := map[[2]uint64]Event{}, map[rune]bool{}, map[rune]bool{}
 	for _, e := range slices.Concat(m.events["read"], m.events["export"]) {
-		shown, other := count(e.Shows), at[[2]uint64{e.Term, e.N}]
-		for r, n := range shown {
-			had[r] = had[r] || steady(e.Run)
-			if n > 1 && len(e.Unsent) == 0 && !doubled[r] {
-				doubled[r] = true
-				m.tested["doubled letters"]++
+		text, where, other := []rune(textOf(e.Shows)), map[rune]int{}, at[[2]uint64{e.Term, e.N}]
+		for i, r := range text {
+			if !marked(r) {
+				continue
 			}
-			if n > 1 && len(e.Unsent) == 0 && (r-firstMarked)%markedPerRun%3 == 0 && strings.Count(textOf(e.Shows), string([]rune{r, r + 1, r + 2, ' '})) > 1 {
-				m.fail("once", "%s: the word at %U is there twice, as %s reads index %d", m.name, r, names[e.Run], e.N)
+			if before, again := where[r]; again && len(e.Unsent) == 0 {
+				if doubled[r] = true; alike(text, before, i) >= 16 {
+					m.fail("once", "%s: the passage at %U is there twice, as %s reads index %d", m.name, r, names[e.Run], e.N)
+				}
 			}
+			where[r], had[r] = i, had[r] || steady(e.Run)
 		}
 		if e.Final {
 			m.tested["final readings"]++
@@ -178,6 +190,8 @@ func (m *manuscript) rollbacks() {
 			}
 		}
 	}
+
+	m.tested["doubled letters"] += len(doubled)
 
 	// What a surviving laptop acknowledged, or had been sent, stays unless somebody deleted it.
 	shown, first := count(final.Shows), m.events["rollback"][0]
@@ -225,6 +239,10 @@ func (m *manuscript) rollbacks() {
 	for _, e := range m.events["entry"] {
 		if slices.ContainsFunc(e.Entry.Edits, func(x Edit) bool { return !reported[x.Stamp] }) {
 			m.fail("exact", "%s: entry %d has edits that were neither typed nor announced", m.name, e.N)
+		}
+		// Nobody lies here, so nobody has cause to remake what another has claimed. Term 0 is no stretch of history.
+		if stretches := e.Entry.Rest; e.Entry.Kind == kindSalvage && len(stretches) == 7+1 && stretches[0] == 0 {
+			m.fail("once", "%s: the salvage at %d remakes only what was already brought back", m.name, e.N)
 		}
 	}
 	for _, e := range m.events["notice"] {
