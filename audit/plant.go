@@ -120,6 +120,10 @@ var restorePlants = []plant{
 	{"a passage that a restore doubles", "once", "rough export", func(e Event) []Event {
 		return when(true, func() { e.Shows = append(e.Shows, e.Shows...) }, &e)
 	}},
+	{"one word that a restore doubles", "once", "rough read", func(e Event) []Event {
+		word := string([]rune{firstMarked, firstMarked + 1, firstMarked + 2, ' '})
+		return when(len(e.Unsent) == 0, func() { e.Shows = append(e.Shows, Piece{Insert: "<" + word + "|" + word + ">"}) }, &e)
+	}},
 	{"a salvage of what another has brought back", "once", "rough entry", func(e Event) []Event {
 		return when(e.Entry.Kind == kindSalvage, func() { e.Entry.Rest = make([]uint64, 7+1) }, &e)
 	}},

@@ -163,7 +163,7 @@ func (m *manuscript) rollbacks() {
 	steady := func(run int) bool { return strings.HasPrefix(names[run], "steady") } // never killed
 	doomed := func(run int) bool { return strings.HasPrefix(names[run], "doomed") }
 
-	// Every replica ends with one text, and on the way equal positions read alike. No passage is there twice.
+	// Every replica ends with one text, and on the way equal positions read alike. No word or passage is there twice.
 	at, had, doubled := map[[2]uint64]Event{}, map[rune]bool{}, map[rune]bool{}
 	for _, e := range slices.Concat(m.events["read"], m.events["export"]) {
 		text, where, other := []rune(textOf(e.Shows)), map[rune]int{}, at[[2]uint64{e.Term, e.N}]
@@ -174,6 +174,9 @@ func (m *manuscript) rollbacks() {
 			if before, again := where[r]; again && len(e.Unsent) == 0 {
 				if doubled[r] = true; alike(text, before, i) >= 16 {
 					m.fail("once", "%s: the passage at %U is there twice, as %s reads index %d", m.name, r, names[e.Run], e.N)
+				}
+				if (r-firstMarked)%markedPerRun%3 == 0 && strings.Count(textOf(e.Shows), string([]rune{r, r + 1, r + 2, ' '})) > 1 {
+					m.fail("once", "%s: the word at %U is there twice, as %s reads index %d", m.name, r, names[e.Run], e.N)
 				}
 			}
 			where[r], had[r] = i, had[r] || steady(e.Run)
