@@ -155,6 +155,25 @@ for a minute after news. With 3,000 watchers on a relay that was paused 22 to 32
 So if all of 30,000 laptops were in such a lull, that would be 15,000 pings a second and about 0.3 cores more in all. A laptop that hears something
 every second sends none. One that has heard nothing for a minute still takes up to 10.6 s: pinging for ever would cost idle laptops their batteries.
 
+## A crowd of handshakes
+
+A review tried the new timers on a server that is short of cores. A handshake costs the same if its laptop has given up. So once they queue
+for 5 s, all the work is wasted, and the laptops dial no less often. With 20 s of patience the queue could drain. The server now limits handshakes
+to about half of its cores, going by how long its key takes to sign, and refuses the others before any cryptography (`internal/server/handshake.go`).
+
+`stet serve` on one core, with bare `protocol.Replica`s that dial real TLS from another process, all starting within 2.5 s. One run each, on a busy machine, sampled every 5 s:
+
+| laptops, key | all are connected after: de8179b | f36fb73 | with the limit |
+| --- | --- | --- | --- |
+| 2,500, RSA-2048 | not tried | 15 s | 15 s |
+| 5,000, RSA-2048 | 30 s | **12 laptops at 40 s** | 20 s |
+| 15,000, RSA-2048 | 3,779 laptops at 70 s | **5 laptops at 60 s**, and 4,979 at 70 s | 70 s |
+| 15,000, ECDSA | not tried | 15 s | **25 s** |
+
+I did not give the laptops their patience back, since they cannot tell a busy server from a partition. Two costs of the 5 s remain, by reading.
+A link that is slow only to dial, as with a dead first name server, waits for the 13th dial at every reconnection. And if there are just 13 silent
+servers in turn, that long dial always goes to the same one.
+
 ## Smaller things
 
 - `make chaos` failed once because a server that got SIGTERM while it waited for the store exited with status 1. It now exits cleanly.

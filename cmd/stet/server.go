@@ -158,8 +158,7 @@ func (o *serverOptions) listener() (net.Listener, string, error) {
 	if err != nil {
 		return nil, "", errors.Join(err, plain.Close())
 	}
-	config := &tls.Config{Certificates: []tls.Certificate{pair}}
-	return tls.NewListener(server.Listener(plain), config), "https://" + plain.Addr().String(), nil
+	return tls.NewListener(server.Listener(plain), server.LaptopTLS(pair)), "https://" + plain.Addr().String(), nil
 }
 
 func (o *serverOptions) routes(ctx context.Context, s *server.Server, access *api.Access) http.Handler {
