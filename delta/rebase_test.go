@@ -2,6 +2,7 @@ package delta
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -40,6 +41,55 @@ func TestRestore(t *testing.T) {
 		theirs := plain(c.theirs)
 		if got := Compose(theirs, Restore(plain(c.base), plain(c.mine), theirs, Origins{})).Text(); got != c.want {
 			t.Errorf("%s: got %q, want %q", c.name, got, c.want)
+		}
+	}
+}
+
+// Every word here is unique, so it is clear what the result must hold, and which words must be bold.
+func TestRestoreKeepsEveryWordOnce(t *testing.T) {
+	bold := Attributes{{Type: "bold", Value: "true"}}
+	for seed := range uint64(2000) {
+		r, count := rand.New(rand.NewPCG(seed, 2)), 0
+		edit := func(words []string, times int) []string {
+			words = slices.Clone(words)
+			for range times {
+				at := r.IntN(len(words) + 1)
+				if r.IntN(3) == 0 {
+					words = slices.Delete(words, at, min(len(words), at+r.IntN(6)))
+					continue
+				}
+				for i := range 1 + r.IntN(6) {
+					count++
+					words = slices.Insert(words, at+i, fmt.Sprintf("w%03dx", count))
+				}
+			}
+			return words
+		}
+		doc := func(words []string, strong string) Delta {
+			var b Builder
+			for _, w := range words {
+				b.Insert(w, map[bool]Attributes{true: bold}[w == strong]).Insert(" ", nil)
+			}
+			return b.Delta()
+		}
+		base := edit(nil, 12)
+		lost := edit(base, r.IntN(3)) // what both have, and base lacks
+		mine, theirs := edit(lost, 1+r.IntN(3)), edit(lost, r.IntN(3))
+		if len(mine) == 0 {
+			continue
+		}
+		strong := mine[r.IntN(len(mine))]
+		got := Compose(doc(theirs, ""), Restore(doc(base, ""), doc(mine, strong), doc(theirs, ""), Origins{}))
+		for _, w := range slices.Concat(base, mine, theirs) {
+			b, m, th := slices.Contains(base, w), slices.Contains(mine, w), slices.Contains(theirs, w)
+			n := strings.Count(got.Text(), w)
+			marked := slices.ContainsFunc(got, func(o Op) bool { return o.Insert == w && o.Attributes.Equal(bold) })
+			want := !b || m && th
+			// Where both added a word and then edited around it, or deleted the words beside it, keeping too much is allowed.
+			if want && n == 0 || n > 1 && !(m && th) || slices.Equal(lost, base) && n != map[bool]int{true: 1}[want] || want && w == strong && !marked {
+				t.Errorf("seed %d: %s occurs %d times\nbase   %v\nmine   %v\ntheirs %v\ngot    %v", seed, w, n, base, mine, theirs, got)
+				break
+			}
 		}
 	}
 }

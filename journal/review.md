@@ -84,7 +84,8 @@ No digest changes, and every older snapshot loads. An ordinary document encodes 
   weight, so storage is bounded, but a manuscript that is filled with them stays full until the text under them is deleted
   or 4,096 cuts have passed. Their names can hold anything, as any mark's can. A false claim keeps at most four more cuts,
   and only while some laptop is away (`TestClaimsKeepFewCutsAndOnlyWhileALaptopIsAway`); it can push out the honest four.
-- **Marks that all overlap are still quadratic to follow, and to read as a Delta**, as a server does for an export. Their
+- **Marks that all overlap are still quadratic to follow, and to read as a Delta**, as a server does for an export. By arithmetic,
+  exporting 20,000 nested ones takes 19 GB, so one writer can run a server out of memory. Their
   cut [no longer is](#nested-comments). By reading, deleting one long stretch over and over also costs its runs each time, in a cut too.
 - **Limits are for each connection.** Nothing limits the connections of a token or an address, or the rate of API
   requests. A reader with many connections can delay other readers' long catch-ups on its manuscript. One with a prefix

@@ -193,7 +193,7 @@ The third and fourth were made before the simulator's first commit, so they were
 
 ## Planted bugs
 
-`TestPlantedBugsAreCaught` needs a dozen seeds at most for each.
+`TestPlantedBugsAreCaught` needs about a dozen seeds at most for each.
 
 | bug | planted in | caught as |
 | --- | --- | --- |

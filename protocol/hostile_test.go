@@ -1,7 +1,10 @@
 package protocol
 
 import (
+	"flag"
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -10,6 +13,8 @@ import (
 	"github.com/stetsync/stet/internal/wire"
 	"github.com/stetsync/stet/text"
 )
+
+var claims = flag.Int("claims", 200, "random histories in which to try a false claim")
 
 // write has Ann paste some bytes, and syncs until she has sent them or is refused.
 func (s *scene) write(bytes int) {
@@ -207,14 +212,20 @@ func newRestore(t *testing.T, tidy bool) restore {
 	if tidy {
 		s.bob.Tidy()
 	}
-	s.service, err = NewService(text.Pinned, backup, 2)
+	s.goBack(backup, 2)
+	s.sync(s.ann)
+	return s
+}
+
+// goBack restores a backup, and connects Ann and Bob to it.
+func (s *scene) goBack(backup Archive, term uint64) {
+	var err error
+	s.service, err = NewService(text.Pinned, backup, term)
 	s.ok(err)
 	for _, a := range []*actor{s.ann, s.bob} {
 		a.link = s.service.Connect(true)
 		a.Reset()
 	}
-	s.sync(s.ann)
-	return s
 }
 
 func TestAFalseClaimKeepsNoSavedEditOut(t *testing.T) {
@@ -244,6 +255,66 @@ func TestAFalseClaimKeepsNoSavedEditOut(t *testing.T) {
 				if s.sync(s.ann); s.ann.Doc().Text() != want {
 					t.Errorf("tidy %v, cut %v: after %v the text is %.40q", tidy, cut, claim, s.ann.Doc().Text())
 				}
+			}
+		}
+	}
+}
+
+// Bob restarts so often that the ledgers forget some of his writers, and may have salvaged once already.
+func TestAFalseClaimKeepsNoEarlierWritersEditOut(t *testing.T) {
+	for seed := range uint64(*claims) {
+		s, r := newScene(t), rand.New(rand.NewPCG(seed, 1))
+		s.sync(s.bob)
+		var words []string
+		work := func(steps int) {
+			for range steps {
+				if r.IntN(4) > 0 {
+					s.bob = s.open(r.Uint64(), s.bob.disk)
+				}
+				if r.IntN(6) > 0 {
+					words = append(words, fmt.Sprintf("w%dq%dz ", len(words)*7919%1000, len(words)))
+					_, err := s.bob.Insert(0, words[len(words)-1])
+					s.ok(err)
+				}
+				if s.sync(s.bob); r.IntN(3) == 0 {
+					s.ok(s.service.Cut())
+					s.sync(s.bob)
+				}
+				if r.IntN(4) == 0 {
+					s.bob.Tidy()
+					s.bob.save()
+				}
+			}
+		}
+		for term, last := uint64(1), 1+seed%2; term <= last; term++ {
+			work(r.IntN(keptWriters + 2))
+			s.sync(s.ann)
+			backup, err := s.service.Archive()
+			s.ok(err)
+			work(1 + r.IntN([]int{3, keptWriters + 4}[r.IntN(2)]))
+			lost := s.service.Ledger()
+			s.goBack(backup, term+1)
+			if s.sync(s.ann); term == last {
+				var claim []Stretch
+				has, share := s.service.Ledger().reach(), r.IntN(4)
+				for i, w := range append([]Stretch{{Of: term, After: backup.Last(), Last: lost.Index}}, lost.member(s.bob.ID()).stretches()...) {
+					if i == 0 || r.IntN(3) < share {
+						claim = append(claim, Stretch{Of: w.Of, After: has[w.Of], Last: []uint64{1 << 40, w.Last, w.After + 1}[r.IntN(3)]})
+					}
+				}
+				s.ann.queue(item{kind: Salvage, lost: claim})
+				s.sync(s.ann)
+				for range 2 * r.IntN(2) {
+					s.ok(s.service.Cut())
+					s.sync(s.ann)
+				}
+			}
+			s.sync(s.bob)
+			s.sync(s.ann)
+		}
+		for _, word := range words {
+			if n := strings.Count(s.ann.Doc().Text(), word); n != 1 {
+				t.Fatalf("seed %d: %s is there %d times", seed, word, n)
 			}
 		}
 	}

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/stetsync/stet/text"
 )
 
 // The simulator found these.
@@ -100,6 +98,46 @@ func TestASalvageKeepsItsPastThroughARestart(t *testing.T) {
 	s.bob.Tidy()
 	if s.bob.save(); s.open(4, s.bob.disk).Laptop.disk.pasts {
 		t.Error("the past is still on the disk")
+	}
+}
+
+// One that compared texts may have brought back anything, so the next log can hold its words without what it claims.
+func TestALostSalvageThatComparedTextsIsInDoubt(t *testing.T) {
+	term := Stretch{Of: 7, After: 10, Last: 20}
+	for want, claim := range map[fate][]Stretch{missing: {term}, doubtful: {{Of: guesses, Last: 1}, term}} {
+		r := review{next: State{Ledger: NewLedger()}, held: reach{term.Of: term.After}}
+		r.salvage(9, 1, 1, claim)
+		if got := r.fate(1, 9, 2); got != want {
+			t.Errorf("the fate of an edit under %v is %d, not %d", claim, got, want)
+		}
+	}
+}
+
+func TestARepeatedHelloOrAskLeavesALaptopFollowing(t *testing.T) {
+	for _, repeat := range []string{"hello", "ask", "ask under an earlier key"} {
+		s := newScene(t)
+		reader := &actor{link: s.service.Connect(true)}
+		var err error
+		reader.Laptop, err = OpenLaptop(nil, Options{Random: s.bob.options.Random, ReadOnly: true})
+		s.ok(err)
+		s.up = nil
+		s.sync(reader)
+		switch hello, ask := s.up[0], s.up[1]; repeat {
+		case "hello":
+			reader.link.Send(hello)
+		case "ask":
+			if reader.link.Send(hello, ask); len(reader.link.Inbox) > 0 {
+				t.Error("a repeated ask is answered, though the laptop would take no part of that")
+			}
+		default:
+			s.bob.hello()
+			reader.link.Send(append(s.bob.take(), ask)...)
+		}
+		s.edit(s.ann)
+		s.sync(s.ann)
+		if s.sync(reader); reader.Doc().Text() != s.ann.Doc().Text() {
+			t.Errorf("after a repeated %s it hears nothing more", repeat)
+		}
 	}
 }
 
@@ -247,12 +285,7 @@ func TestAForgottenWriterBeliesNoClaim(t *testing.T) {
 		write(s.ann, "regretted ")
 		s.sync(s.bob)
 		write(s.ann, "unread ")
-		s.service, err = NewService(text.Pinned, backup, 3)
-		s.ok(err)
-		for _, a := range []*actor{s.ann, s.bob} {
-			a.link = s.service.Connect(true)
-			a.Reset()
-		}
+		s.goBack(backup, 3)
 
 		s.bob.link.Send(s.bob.Poll()...) // Bob salvages first, but Ann is quicker to send
 		for _, msg := range s.bob.link.Inbox {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -12,6 +13,9 @@ import (
 )
 
 var batches = flag.Int("batches", 120, "random logs to apply with and without a Batch")
+
+// HoldMarks makes a Batch hold back marks from now until its next cut, however little they have cost.
+func (d *Doc) HoldMarks() { d.held.strokes = math.MaxInt32 }
 
 // crossed writes a log in which laptops mark long stretches without seeing each other's latest edits. Some are under
 // an old cut, and a few marks share a stamp. A nil entry is a cut.

@@ -73,6 +73,7 @@ func playRandomly(seed int, slow bool) (err error) {
 	for _, l := range h.laptops {
 		h.inspect(l)
 	}
+	h.reread()
 	stats := h.doc.Stats()
 	require(h.policy == text.Off || hostile || stats.Tombstones+stats.Roots == 0, "history survives: %+v", stats)
 	return nil
@@ -192,6 +193,34 @@ func (h *randomHistory) inspect(l *laptop) {
 	require(l.UTF16(at) == units && l.FromUTF16(units) == at, "position %d is not %d in UTF-16", at, units)
 	pos, ok := l.Clone().Locate(l.Anchor(at))
 	require(ok && pos == at, "the anchor of %d leads to %d", at, pos)
+}
+
+// reread applies the log again in Batches that hold back most marks, now and then from a snapshot.
+func (h *randomHistory) reread() {
+	d, plain := text.New(), text.New()
+	for part := range slices.Chunk(h.log, 1+h.IntN(len(h.log))) {
+		must(d.Batch(func() error {
+			for _, e := range part {
+				if e.by == "" {
+					plain.Compact(e.pins)
+					digest, err := d.Compact(e.pins)
+					require(err == nil && digest == e.digest, "in a Batch, the digest of cut %d differs: %v", d.Cut(), err)
+					continue
+				}
+				if h.IntN(4) == 0 {
+					d.HoldMarks()
+				}
+				plain.Apply(e.edit)
+				require((d.Apply(e.edit) == nil) == e.valid, "a Batch disagrees about %+v", e.edit)
+			}
+			return nil
+		}))
+		must(d.Verify())
+		require(bytes.Equal(d.Snapshot(), plain.Snapshot()) && d.Delta().Equal(plain.Delta()), "a Batch changed the state")
+		if h.IntN(2) == 0 {
+			d = reload(d)
+		}
+	}
 }
 
 func TestRandomHistoriesReadAsTheReplayDoes(t *testing.T) { tryHistories(t, *histories, false) }

@@ -10,8 +10,8 @@ import (
 	"github.com/stetsync/stet/protocol"
 )
 
-// These seeds have failed; journal/simulator.md says how. Any change to the code sends a seed down another path, so
-// each bug that a short story can reach also has one, below or in package protocol.
+// These seeds have failed; journal/simulator.md says how. Any change to the code sends a seed down another path, and
+// hardly any still meets its bug. audit/findings.md lists the direct tests that do.
 var onceFailed = []uint64{
 	4, 27, 63, // a laptop leaves during a cut
 	439, 971, 322, 4871, 2278, // an idle owner has been fenced, or its log has gone back
@@ -42,7 +42,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 			t.Errorf("seed %d: %v", seed, r.Err)
 		}
 	}
-	// Each had a word twice. The last three do if salvages ignore their notes; a change of timing can end that.
+	// Each had a word twice. The first still does if salvages ignore their notes; a change of timing can end that.
 	for _, seed := range []uint64{161, 381, 703, 3640, 4904, 10171, 17863, 42152, 48723, 54420, 59691, 70, 198, 403} {
 		if r := Run(seed, Options{Dense: true}); r.Err != nil {
 			t.Errorf("dense seed %d: %v", seed, r.Err)
