@@ -15,6 +15,9 @@ text only while its character lives. So roots should rise until the absent lapto
 place makes its gaps alike, so they should fall. They do both, for each size of manuscript in its turn. A sum over sizes from 300 to
 600,000 therefore rises for a long time.
 
+Our first long run on the service had 20 manuscripts and 17 million edits. Its roots stayed between 133 and 166 from the first two minutes on, but
+it proved little: it happened to draw no manuscript above 12,000 characters. The run in the results has 100.
+
 ## Looking for a leak
 
 | suspect | test | found |
