@@ -94,15 +94,8 @@ func stillThere(mine, theirs []rune, had []bool) []bool {
 // doubtMispaired doubts the passages of mine that some matches leave out, if theirs still had one of their words or
 // the same word, newly typed near by, may have taken its place. A word that each has only once is just elsewhere.
 func doubtMispaired(mine, theirs []rune, ms []match, old, had, there []bool, o Origins) {
-	times := map[string][2]int{}
-	for side, s := range [2][]rune{mine, theirs} {
-		eachWord(s, func(i, j int) {
-			n := times[string(s[i:j])]
-			n[side]++
-			times[string(s[i:j])] = n
-		})
-	}
-	repeats := func(w string) bool { return times[w] != [2]int{1, 1} }
+	times := countWords(mine, theirs, eachWord)
+	repeats := func(w string) bool { return times[w] != once }
 	list := regions(mine, theirs, ms, o, func(_ gap, m match) []string {
 		return tokens(mine[m.a:m.a+m.n], had[m.a:m.a+m.n], false)
 	})

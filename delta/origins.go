@@ -22,9 +22,8 @@ func withDelivered(base, mine []rune, kept []match, old, delivered []bool) []boo
 	had, all := slices.Clone(old), gap{0, len(base), 0, len(mine)}
 	deleted := map[string]bool{}
 	around(all, kept, func(g gap, _ match) {
-		for _, w := range wordsOf(base[g.a0:g.a1]) {
-			deleted[w] = true
-		}
+		gone := base[g.a0:g.a1]
+		eachWord(gone, func(i, j int) { deleted[string(gone[i:j])] = isLetter(gone[i]) })
 	})
 	around(all, kept, func(g gap, _ match) {
 		near := wordsOf(base[g.a0:g.a1])

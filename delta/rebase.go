@@ -147,25 +147,27 @@ func Restore(base, mine, theirs Delta, origins Origins) Delta {
 	})
 	had := withDelivered(b.text, m.text, kept, old, origins.Delivered)
 	t := flatten(theirs)
-	there := stillThere(m.text, t.text, had)
+	there, sole := stillThere(m.text, t.text, had), soleWords(m.text, t.text, had)
 	first := without(t.text, findDeleted(m.text, t.text, had, origins))
 	first = Compose(first, rebase(base, changes.Delta(), Compose(theirs, first), false))
 	origins.Theirs, origins.Seen = origins.Theirs.After(first), marksAfter(origins.Seen, first)
-	return Compose(first, addMissing(m, flatten(Compose(theirs, first)), old, had, there, origins))
+	return Compose(first, addMissing(m, flatten(Compose(theirs, first)), old, had, there, sole, origins))
 }
 
 // addMissing returns a patch to t that adds the text of m which it neither has nor had, and the formats of what is not
 // old. Text next to a word that t has in another order goes to that word, so that m's sentences stay whole.
-func addMissing(m, t flat, old, had, there []bool, origins Origins) Delta {
+func addMissing(m, t flat, old, had, there []bool, sole map[string]int, origins Origins) Delta {
 	type piece struct {
 		from, to, at int
 		strays       bool // it leaves the order of m, and so is a layer of its own
 	}
 	var pieces []piece
-	known := withOverlaps(m.text, t.text, trusted(m.text, t.text, matchWords(m.text, t.text)))
+	words := matchWords(m.text, t.text)
+	known := withOverlaps(m.text, t.text, withRareRuns(m.text, t.text, trusted(m.text, t.text, words), words))
 	known = withOwnSpaces(m.text, t.text, withoutTwins(m.text, t.text, withoutFragments(m.text, t.text, known, had), had, origins))
 	doubtMispaired(m.text, t.text, known, old, had, there, origins)
 	elsewhere, inM := crossed(m.text, t.text, known, origins), origins.Mine
+	findSole(m.text, t.text, known, had, sole, elsewhere)
 	lacks := func(i int) bool { return !had[i] && elsewhere[i] < 0 }
 	around(gap{0, len(m.text), 0, len(t.text)}, known, func(g gap, _ match) {
 		for i, j := g.a0, g.a0; i < g.a1; i = j {

@@ -180,12 +180,14 @@ func crossed(a, b []rune, ms []match, o Origins) []int {
 	freeA, freeB := make([]bool, len(a)), make([]bool, len(b))
 	markGaps(freeA, freeB, ms)
 	rare := sync.OnceValue(func() map[string]bool { return rareWords(a, b) })
+	eachRare := rareRuns(a, b)
 	// pair takes the whole words that two layers share and that are not paired yet, and the signs and spaces after them.
 	pair := func(x, y *layer) {
 		words := false
 		for _, m := range refine(x.text, y.text, matchWords(x.text, y.text), beyondChance) {
 			// With most of their surroundings in other layers, short matches of common words could be anything.
 			sure := m.n >= beyondChance || slices.ContainsFunc(wordsOf(x.text[m.a:m.a+m.n]), func(w string) bool { return rare()[w] })
+			eachRare(x.text[m.a:m.a+m.n], func(int, int) { sure = true })
 			eachWord(x.text[m.a:m.a+m.n], func(i, j int) {
 				from, to, n := x.from[m.a+i], y.from[m.b+i], j-i
 				if min(from, to) < 0 {

@@ -45,21 +45,31 @@ func trusted(a, b []rune, words []match) (out []match) {
 
 // rareWords returns the long words that occur once in a and once in b.
 func rareWords(a, b []rune) map[string]bool {
-	times := map[string][2]int{}
-	for side, s := range [2][]rune{a, b} {
-		for _, w := range wordsOf(s) {
-			if n := times[w]; utf8.RuneCountInString(w) > 4 {
-				n[side]++
-				times[w] = n
-			}
-		}
-	}
 	rare := map[string]bool{}
-	for w, n := range times {
-		rare[w] = n == [2]int{1, 1}
+	for w, n := range countWords(a, b, eachWord) {
+		if n == once && utf8.RuneCountInString(w) > shortWord {
+			rare[w] = true
+		}
 	}
 	return rare
 }
+
+// countWords returns how often each word is in a, and in b.
+func countWords(a, b []rune, each func([]rune, func(i, j int))) map[string][2]int {
+	times := map[string][2]int{}
+	for side, s := range [2][]rune{a, b} {
+		each(s, func(i, j int) {
+			w := string(s[i:j])
+			n := times[w]
+			n[side]++
+			times[w] = n
+		})
+	}
+	return times
+}
+
+// once is the count of a word that each text has once.
+var once = [2]int{1, 1}
 
 func wordsOf(s []rune) []string {
 	return strings.FieldsFunc(string(s), func(r rune) bool { return !inWord(r) })

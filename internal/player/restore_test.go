@@ -1,0 +1,222 @@
+package player
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/text"
+)
+
+var (
+	restores     = flag.Uint64("restores", 4, "how many histories with restores to play in each kind of text")
+	firstRestore = flag.Uint64("first-restore", 0, "the seed of the first")
+)
+
+// A rewriting is laptops that type all over a short text, and delete any part of it, while the service goes back in time.
+type rewriting struct {
+	*manuscript
+	*rand.Rand
+	t       *testing.T
+	phrase  func() string
+	typed   []rune      // each is tagged with a link to its index, which no comparison of texts looks at
+	deleted map[int]int // by that index: 1 more than the salvages before it
+	doubled map[rune]bool
+}
+
+// Characters from here on are typed only once, in words of three. They are of the Han script.
+const firstUnique = 0x20000
+
+func (w *rewriting) ok(err error) {
+	if err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func eachTag(text delta.Delta, f func(tag int)) {
+	for _, o := range text {
+		if tag, err := strconv.Atoi(o.Attributes.Get("link", "")); err == nil {
+			for range o.Len() {
+				f(tag)
+			}
+		}
+	}
+}
+
+// delete notes a deletion. It refuses that of a character that a salvage may have left standing for an equal one, since
+// nobody could say whether that counts once or twice.
+func (w *rewriting) delete(text, all delta.Delta) (ok bool) {
+	salvages, ok := 1, true
+	for _, l := range w.order {
+		salvages += len(l.notices)
+	}
+	times := map[int]int{}
+	eachTag(all, func(tag int) { times[tag]++ })
+	eachTag(text, func(tag int) { ok = ok && times[tag] == 1 && (w.deleted[tag] == 0 || w.deleted[tag] == salvages) })
+	if ok {
+		eachTag(text, func(tag int) { w.deleted[tag] = salvages })
+	}
+	return ok
+}
+
+func (w *rewriting) act(l *laptop) {
+	length := l.Doc().Len()
+	at := w.IntN(length + 1)
+	patch := new(delta.Builder).Retain(at, nil)
+	if n := min(1+w.IntN(1+w.IntN(12)), length-at); n > 0 && w.IntN(75) < min(length/30, 50) {
+		if w.delete(l.Doc().Range(at, n), l.Doc().Delta()) {
+			patch.Delete(n)
+		}
+	} else {
+		for _, r := range w.phrase() {
+			patch.Insert(string(r), delta.Attributes{{Type: "link", Value: strconv.Itoa(len(w.typed))}})
+			w.typed = append(w.typed, r)
+		}
+	}
+	_, err := l.Edit(patch.Delta())
+	w.ok(err)
+}
+
+// work has all edit, while those that are online sync, and forget their pasts, now and then.
+func (w *rewriting) work(rounds int, online []*laptop, offline ...*laptop) {
+	for range rounds {
+		for _, l := range slices.Concat(online, offline) {
+			for range w.IntN(6) {
+				w.act(l)
+			}
+		}
+		for _, i := range w.Perm(len(online)) {
+			if w.IntN(4) > 0 {
+				w.ok(w.sync(online[i]))
+			}
+			if w.IntN(6) == 0 {
+				online[i].Tidy()
+			}
+		}
+		if w.IntN(6) == 0 {
+			w.ok(w.service.Cut())
+		}
+		w.checkOnce(online[0])
+	}
+}
+
+func (w *rewriting) checkOnce(l *laptop) {
+	shown, seen := l.Doc().Text(), map[rune]bool{}
+	for _, r := range shown {
+		if r >= firstUnique && seen[r] {
+			if w.doubled[r] = true; (r-firstUnique)%3 == 0 && strings.Count(shown, string([]rune{r, r + 1, r + 2, ' '})) > 1 {
+				w.t.Fatalf("the word at %U is there twice", r)
+			}
+		}
+		seen[r] = true
+	}
+}
+
+// play returns the final text. One laptop is behind each backup, and one ahead of it comes back long after the others.
+func (w *rewriting) play() string {
+	for i := range 5 {
+		_, err := w.open(fmt.Sprint(i))
+		w.ok(err)
+	}
+	all := w.order
+	steady, late, away := all[:3], all[3], all[4]
+	w.work(25, all)
+	for range 2 {
+		w.work(5, all[:4], away)
+		backup, err := w.service.Archive()
+		w.ok(err)
+		w.work(2+w.IntN(30), all[:4], away)
+		w.work(3, steady, late, away)
+		for range 1 + w.IntN(2) {
+			w.ok(w.serve(text.Pinned, backup))
+			w.work(1+w.IntN(4), steady, late, away)
+		}
+		w.work(w.IntN(25), steady, late, away)
+		w.work(10, all)
+	}
+	for _, l := range slices.Concat(all, all) {
+		w.ok(w.sync(l))
+	}
+	w.checkOnce(all[0])
+	return all[0].Doc().Text()
+}
+
+// scraps are what the audit types: unique words among a few common ones.
+func scraps(r *rand.Rand) func() string {
+	next := rune(firstUnique)
+	return func() string {
+		if r.IntN(3) > 0 {
+			return []string{"a", " ", "é ", "the ", "\n"}[r.IntN(5)]
+		}
+		next += 3
+		return string([]rune{next - 3, next - 2, next - 1, ' '})
+	}
+}
+
+// chinese is phrases with no spaces, whose words, and the characters in those, repeat as a language's do.
+func chinese(r *rand.Rand) func() string {
+	characters, words := rand.NewZipf(r, 1.05, 8, 3500), make([]string, 3001)
+	for i := range words {
+		for range 1 + r.IntN(2) + r.IntN(8)/7 {
+			words[i] += string(rune(0x4e00 + characters.Uint64()))
+		}
+	}
+	common := rand.NewZipf(r, 1.1, 2, 3000)
+	return func() (s string) {
+		for range 1 + r.IntN(3) {
+			s += words[common.Uint64()]
+		}
+		return s + []string{"", "", "", "", "，", "。"}[r.IntN(6)]
+	}
+}
+
+// Of scraps, seed 3 once doubled a word, and seed 196 lost a character.
+func TestRestoresOfTextThatIsRewritten(t *testing.T) {
+	for name, language := range map[string]func(*rand.Rand) func() string{"scraps": scraps, "chinese": chinese} {
+		var typed, missing, extra, doubled atomic.Int64
+		t.Cleanup(func() {
+			t.Logf("%s: of %d characters %d are missing and %d extra; %d unique ones were ever doubled",
+				name, typed.Load(), missing.Load(), extra.Load(), doubled.Load())
+			// A common character can be taken for an equal one; docs/operating.md admits that.
+			if missing.Load() > typed.Load()/40_000+2 {
+				t.Errorf("%s: over 1 in 40,000 are missing", name)
+			}
+		})
+		for seed := *firstRestore; seed < *firstRestore+*restores; seed++ {
+			t.Run(fmt.Sprintf("%s,seed=%d", name, seed), func(t *testing.T) {
+				if testing.Short() && seed > *firstRestore {
+					t.Skip()
+				}
+				t.Parallel()
+				r := rand.New(rand.NewPCG(seed, 0))
+				m, err := newManuscript("book", text.Pinned, r.Uint64)
+				w := &rewriting{manuscript: m, Rand: r, t: t, phrase: language(r), deleted: map[int]int{}, doubled: map[rune]bool{}}
+				w.ok(err)
+				owed := map[rune]int{}
+				defer func() { doubled.Add(int64(len(w.doubled))) }()
+				for _, r := range w.play() {
+					owed[r]--
+				}
+				for tag, r := range w.typed {
+					if w.deleted[tag] == 0 {
+						owed[r]++
+					}
+				}
+				typed.Add(int64(len(w.typed)))
+				for r, n := range owed {
+					if n > 0 && r >= firstUnique {
+						t.Errorf("%U is lost", r)
+					}
+					missing.Add(int64(max(n, 0)))
+					extra.Add(int64(max(-n, 0)))
+				}
+			})
+		}
+	}
+}
