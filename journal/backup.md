@@ -159,6 +159,56 @@ Deleted words that return (`-run Ahead/together -seeds 150`) are at most 2.5%, w
   edit that both logs got is doubled. If the restored log has some of the laptop's own unsent edits, no such text is veiled.
 - Age is known only as finely as pins keep it. Text from between the backup and the next kept cut is not veiled.
 
+## Scraps that were doubled
+
+The [fifth audit](../audit/findings.md#the-fifth-audit-backups-and-restores) saw words of three unique Han characters doubled, in
+about one run of several. `go test ./internal/player -run RestoresOf -restores N -v` types in the same way, with no network, and
+doubles one in 1 or 2 histories of 100. It also types made-up Chinese, whose words and characters repeat as a language's do.
+I printed each comparison that doubled something.
+
+| cause | remedy (`delta/scraps.go`) |
+| --- | --- |
+| A short match between rewritten text is taken for chance unless it has a rare word, and each Han character was a word too short to be rare. | A run that says as much as five letters can be rare. A Han character counts as three. |
+| For the same reason, such a word was not found where another salvage had put it. | The same. |
+| When one common word of a passage was in doubt, all of the passage was added, even words that stamps show theirs has had. | Such a word is not added if each text has it once, and theirs keeps it. That needs no alignment. |
+
+Stamps alone could not have done it. In many cases both texts held copies, made by different salvages, of text newer than the base.
+
+**My first version lost more text.** It made such runs rare everywhere, and so also deleted on their evidence. Of 200 histories of each kind:
+
+| rare runs count | Chinese: missing, of 660,000 | extra | scraps: unique characters ever doubled |
+| --- | --: | --: | --: |
+| nowhere, and no other change | 3 | 10,198 | 25 |
+| everywhere | **28** | 2,199 | 2 |
+| in what to add, and in comparing the base with mine | **16** | 5,560 | 2 |
+| in what to add, and in placing deletions | **11** | 7,014 | 3 |
+| only in what to add, with three Han characters to a run | 3 | 10,194 | 9 |
+| only in what to add, with two (efe3297) | 3 | 10,216 | 3 |
+
+The extra characters are mostly deleted ones that came back. They can hide missing ones, so part of that rise may only have been
+uncovered. But a loss is worse than a return, so runs count only in what to add. The other variants were not committed.
+
+The test also lost a unique character, before the change too. A delivered word is added after all if the base's equal one is
+about to be deleted, but the list of those left out Han characters.
+
+| on new seeds | before | efe3297 |
+| --- | --- | --- |
+| scraps, 20000 to 22999: histories with a doubled word | 34 | **0** |
+| unique characters ever doubled, and lost | 370, 0 | 17, 0 |
+| common characters missing, of 7.9 million | 9 | 8 |
+| Chinese, 10000 to 10499: missing, of 1.6 million | 17 | **17** |
+| extra | 24,495 | 24,517 |
+
+`-run Prose -seeds 300`, with the seeds moved to start at 8000, misses none of 1,111,753 words. Deleted words that return
+(`-run BringBack -seeds 150`) are at most 2.5%. The simulator passes `-rollbacks -seeds 60000 -from 2000001` and
+`-dense -seeds 10000 -from 3000001`. Comparing 600,000 Han characters takes 3.4 to 3.9 s, and took 3.5.
+
+**What is left.** A single character, or a common word, can still be doubled. And characters still go missing. In the four
+cases that I followed to the end, one vanished when a laptop from before the backup returned and merged its deletions exactly.
+It seems that a salvage had kept an old character, deleted on the lost branch, in place of a new and equal one, and that laptop had deleted the
+old one too. In another, a remade deletion took an equal character. To forbid matches between old and new text would double
+what salvages have copied, since copies count as new. That was not tried.
+
 ## Beside this
 
 **Hostile Markdown** turned up beside this: the parser took 10 s on 100 kB of `_a* `, since it is quadratic within a
