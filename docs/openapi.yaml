@@ -84,7 +84,12 @@ paths:
     get:
       operationId: export
       summary: Export the text
-      description: Links other than http, https, mailto, tel and relative ones are dropped. Only a Delta has the comments' anchors.
+      description: |
+        Links other than http, https, mailto, tel and relative ones are dropped. Only a Delta has the comments' anchors.
+
+        A manuscript whose marks would take over 256 MiB, written out on each piece and line of text that they cover,
+        is refused with 409 in every format. Each counts as its type, name and value and 32 bytes. About 2,400 comments
+        that all overlap reach this. The manuscript still syncs; remove some marks, or the text under them.
       x-level: read
       responses:
         "200":
@@ -100,6 +105,12 @@ paths:
       description: |
         Only what differs is edited, so co-editors' cursors, comments and offline edits keep their places. Scripts,
         styles and unsafe links are dropped. The body may be up to 16 MiB. Repeating an import is safe.
+
+        The export's limit on marks applies to the manuscript (409) and to the body (413). So does another: the marks
+        beyond the fourth on each character may add up to 8,388,608. A body may have 1,000 marks on one character, and
+        an import gives up between two changes once it has made 1,048,576 edits (413). Markdown or HTML that would
+        swell as it is parsed, through repeated link references, short table rows or unclosed tags, gets 400.
+        None of these changes the text. If the import's edits stop fitting the manuscript, as after a restore, it gets 503.
       x-level: write
       requestBody: { required: true, content: *formats }
       responses:

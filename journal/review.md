@@ -71,6 +71,30 @@ The review found that 8,000 comments, each inside the last, took a server 4.4 s 
 
 No digest changes, and every older snapshot loads. An ordinary document encodes and loads as fast as before.
 
+### Exports and imports
+
+A Delta repeats a mark on each piece that it covers. Exporting 2,000 nested comments allocated 566 MB, and that grows with
+the square. I looked at each place where a server or the store holds a text. A cut, a shortcut for new laptops and a deep
+check of a backup use `Archive.At` and snapshots, which never list a piece's marks. Stat, other lending, backups and the
+store use only the ledger and bytes. That leaves the export and the import:
+
+| attack | before | now |
+| --- | --- | --- |
+| export or import a manuscript with nested comments, or a long link over many lines or pieces | the product of the two | measured first by `Doc.Pieces`, in linear time; 409 |
+| the same before its first cut, when the server caught up by the log, mark by mark | 9 s and 6.7 GB allocated for 3,000 | in a `Batch`, on laptops too: under 30 MB |
+| import a body with such marks, or compare a long text that is under many | by reading, characters times marks | 413 or 409 |
+| import many insertions under many comments, each of which takes an edit to remove | by reading, the product | 413 after a million edits, with none sent (`go test ./internal/api -run TooManyEdits -rewrite`) |
+| make an import salvage, which reads whole texts | by reading, as the first | it never does; 503, and it can be repeated |
+| Markdown that refers often to one long address, or a wide table with short rows | by reading, the product | 400 |
+| HTML with 400 unclosed tags, which the parser copies into each paragraph | 492 MB allocated for 23 kB | 400 beyond 4 million copies, about 1 GB |
+| read many large exports slowly | 16 held | two, of those over 64 MiB |
+
+The limits are in `internal/api/bulk.go` and `docs/openapi.yaml`. A made-up book of 600,000 characters in 300,000 pieces, with
+three comments on each, gives the same bytes as before in each format, and after an import. In seconds, on a busy
+machine, before (one run) and now (two): Delta 0.54 and 0.52 to 0.57, HTML 0.71 and 0.82 to 0.86, Markdown 1.63 and 1.66 to
+1.85, import 5.6 and 5.3 to 5.6. Markdown and HTML are refused too, though they show no comments: leaving those out would need a
+second way to read.
+
 ## Not fixed
 
 - **A writer who had read the lost edits can still keep them out**, and no check can stop that. Suppose that an honest
@@ -84,9 +108,14 @@ No digest changes, and every older snapshot loads. An ordinary document encodes 
   weight, so storage is bounded, but a manuscript that is filled with them stays full until the text under them is deleted
   or 4,096 cuts have passed. Their names can hold anything, as any mark's can. A false claim keeps at most four more cuts,
   and only while some laptop is away (`TestClaimsKeepFewCutsAndOnlyWhileALaptopIsAway`); it can push out the honest four.
-- **Marks that all overlap are still quadratic to follow, and to read as a Delta**, as a server does for an export. By arithmetic,
-  exporting 20,000 nested ones takes 19 GB, so one writer can run a server out of memory. Their
-  cut [no longer is](#nested-comments). By reading, deleting one long stretch over and over also costs its runs each time, in a cut too.
+- **Marks that all overlap are still quadratic on a laptop**, to write, to follow and to read as a Delta. The editor reads
+  one when it opens a manuscript, as do `Manuscript.Delta`, `Watch` and salvage, so by arithmetic 20,000 nested comments
+  take 19 GB there. A Go laptop took over 5 minutes to write and sync that many, and I did not wait for it. One that only
+  syncs can still delete the text. `Doc.Pieces` would let a host refuse, but none does. [Servers do](#exports-and-imports).
+- **A writer can still keep a server's core busy.** By reading: deleting one long stretch over and over costs its runs each
+  time, in a cut too. And an import applies co-editors' marks one by one while its own edits are unsaved, as does an export
+  with any that arrive just behind its answer. Their deadlines are looked at only between messages.
+- **A conversion within the limits can take gigabytes**, and a server runs two at once. I did not measure the worst case.
 - **Limits are for each connection.** Nothing limits the connections of a token or an address, or the rate of API
   requests. A reader with many connections can delay other readers' long catch-ups on its manuscript. One with a prefix
   grant can have 500 names a second held in memory for about a minute. Sixteen stalled transfers block one server's

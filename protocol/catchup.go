@@ -140,7 +140,7 @@ func (l *Laptop) catchUp(a Archive, byLog bool) (err error) {
 	}
 
 	if byLog && v.fits && newest.Index <= old.Index {
-		if err := a.each(old.Index, last, l.apply); err != nil {
+		if err := l.state.Doc.Batch(func() error { return a.each(old.Index, last, l.apply) }); err != nil {
 			return err
 		}
 	} else if err := l.replace(next, a, byLog, v); err != nil {
@@ -167,12 +167,16 @@ func (l *Laptop) replace(next State, a Archive, byLog bool, v verdict) error {
 	old := l.state.Ledger
 	if byLog {
 		next = State{old.Clone(), l.state.Doc.Logged()}
-		if err := a.each(old.Index, a.Last(), next.apply); err != nil {
+		if err := next.Doc.Batch(func() error { return a.each(old.Index, a.Last(), next.apply) }); err != nil {
 			return err
 		}
 	}
 	if v.fits && overlay(next, l.outbox[v.logged:]) != nil {
 		next.Doc, v.fits, v.reason = next.Doc.Logged(), false, "its own state was damaged"
+	}
+	if !v.fits && l.options.NoSalvage && (v.diverged || l.edits > 0) {
+		l.refusal = &Refusal{Code: Unavailable, Reason: v.reason}
+		return errStop
 	}
 	var s salvage
 	if !v.fits {

@@ -18,6 +18,10 @@ type Options struct {
 	ReadOnly bool          // take no pin; ignored while one is already held
 	Types    text.Types
 
+	// NoSalvage is for a host that can make its edits again, and cannot afford to compare whatever texts others write.
+	// Edits that no longer fit the log then stay unsent, and Status has a Refusal.
+	NoSalvage bool
+
 	// Cutting, if set, is given the work of each cut, so that edits need not wait for it. The host does it when it likes,
 	// on any goroutine and without its lock, and then calls FinishCut, or Touch on a Replica.
 	Cutting func(*text.Cut)

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
@@ -21,8 +22,8 @@ var overlaps = []struct {
 	{"sliding", func(i, n int) (int, int) { return i, n + i }},
 }
 
-// cutComments returns the work of a server's cut after n such comments, which returns the size of the snapshot.
-func cutComments(t testing.TB, n int, place func(i, n int) (first, last int)) func() int {
+// commentsLog returns a log of n such comments, and perhaps a cut.
+func commentsLog(n int, place func(i, n int) (first, last int), cut bool) Archive {
 	stamp := func(tick int) text.Stamp { return text.Stamp{Tick: uint32(1 + tick), Replica: 1} }
 	var edits []text.Edit
 	for at := 0; at < 2*n; at += text.MaxText {
@@ -41,11 +42,19 @@ func cutComments(t testing.TB, n int, place func(i, n int) (first, last int)) fu
 	for some := range slices.Chunk(edits, 1000) {
 		entries = append(entries, Entry{Kind: Edits, Replica: 1, Edits: some})
 	}
+	if cut {
+		entries = append(entries, Entry{Kind: Cut})
+	}
 	var log wire.Writer
-	for _, e := range append(entries, Entry{Kind: Cut}) {
+	for _, e := range entries {
 		e.write(&log)
 	}
-	a := Archive{Segments: []Segment{{Last: uint64(len(entries) + 1), Data: log}}}
+	return Archive{Segments: []Segment{{Last: uint64(len(entries)), Data: log}}}
+}
+
+// cutComments returns the work of a server's cut after such a log, which returns the size of the snapshot.
+func cutComments(t testing.TB, n int, place func(i, n int) (first, last int)) func() int {
+	a := commentsLog(n, place, true)
 	return func() int {
 		next, _, stats, err := a.Compact(a.Last())
 		if err != nil || stats.MarkRuns != n {
@@ -69,6 +78,34 @@ func TestCommentsThatAllOverlapAreCutInProportion(t *testing.T) {
 		if memory := after.TotalAlloc - before.TotalAlloc; size > 10*n || memory > 40_000*uint64(n) {
 			t.Errorf("%s: the snapshot has %d bytes, and %d were allocated", o.name, size, memory)
 		}
+	}
+}
+
+// A server catches up like this for an export, and before a manuscript's first cut it does so by the log.
+func TestCommentsThatAllOverlapAreCaughtUpWithInProportion(t *testing.T) {
+	const n = 3000
+	a := commentsLog(n, overlaps[1].place, false)
+	l, _ := OpenLaptop(nil, Options{Random: rand.Uint64, ReadOnly: true})
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	err := l.catchUp(a, true)
+	runtime.ReadMemStats(&after)
+	if got := len(l.Doc().Range(n, 1)[0].Attributes); err != nil || got != n {
+		t.Fatalf("it shows %d of %d comments: %v", got, n, err)
+	}
+	if memory := after.TotalAlloc - before.TotalAlloc; memory > 10_000*n {
+		t.Errorf("%d bytes were allocated", memory)
+	}
+}
+
+func TestALaptopThatMayNotSalvageKeepsItsEditsAndSaysSo(t *testing.T) {
+	s := newScene(t)
+	s.bob.options.NoSalvage = true
+	s.service.Retire(s.bob.ID())
+	before, shown := s.bob.Status().Unsaved, s.bob.Doc().Delta()
+	s.ok(s.sync(s.bob))
+	if got := s.bob.Status(); got.Refusal == nil || got.Following || got.Unsaved != before || !shown.Equal(s.bob.Doc().Delta()) {
+		t.Errorf("bob has %+v", got)
 	}
 }
 

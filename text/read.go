@@ -1,6 +1,7 @@
 package text
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 	"strings"
@@ -16,6 +17,46 @@ func (d *Doc) Text() string {
 
 // Delta returns the visible text with its formatting, equal neighbours joined.
 func (d *Doc) Delta() delta.Delta { return d.Range(0, d.Len()) }
+
+// A Piece is some visible text with one format. Its neighbours may have the same.
+type Piece struct {
+	Len, Breaks     int   // its characters, and the line breaks among them
+	Marks, Removals int   // on it; removals do not show, but reading passes over them
+	Weight          int64 // of the marks together
+}
+
+// Pieces measures what Delta would return, given each mark's weight. It takes linear time and memory however the marks
+// overlap, whereas Delta takes the square of their number if they all do. So call it first on a text that is not trusted.
+func (d *Doc) Pieces(weigh func(delta.Attribute) int64) iter.Seq[Piece] {
+	return func(yield func(Piece) bool) {
+		weights := make([]int64, len(d.attrs))
+		for id, a := range d.attrs {
+			weights[id] = weigh(a)
+		}
+		type total struct {
+			marks, removals int32
+			weight          int64
+		}
+		totals := make([]total, len(d.nodes))
+		for f := 1; f < len(totals); f++ { // a node is made after its children
+			n := &d.nodes[f]
+			left, right := totals[n.left], totals[n.right]
+			t := total{left.marks + right.marks, left.removals + right.removals, left.weight + right.weight}
+			if n.removal {
+				t.removals++
+			} else {
+				t.marks, t.weight = t.marks+1, t.weight+weights[n.attr]
+			}
+			totals[f] = t
+		}
+		for r := range d.all() {
+			t := totals[r.on]
+			if r.visible() && !yield(Piece{int(r.n), bytes.Count(d.content(r), []byte{'\n'}), int(t.marks), int(t.removals), t.weight}) {
+				return
+			}
+		}
+	}
+}
 
 // Stamps yields the stamp of each visible character. Where a cut has forgotten it, its Tick and Replica are 0.
 func (d *Doc) Stamps() iter.Seq[Stamp] {

@@ -70,14 +70,33 @@ func (a *API) export(r *request) error {
 		} else if !exists(v.Ledger()) {
 			return r.missing()
 		}
-		body = format.Render(v.Doc().Delta())
+		current, err := read(v.Doc(), toRender)
+		if err != nil {
+			return err
+		}
+		r.w.Header().Set("Content-Type", format.MediaType+"; charset=utf-8")
+		if body = format.Render(current); len(body) > largeExport {
+			v.hangUp()
+			(&stream{w: r.w}).Write(body)
+			body = nil
+		}
 		return nil
 	})
-	if err == nil {
-		r.w.Header().Set("Content-Type", format.MediaType+"; charset=utf-8")
+	if len(body) > 0 {
 		(&stream{w: r.w}).Write(body)
 	}
 	return err
+}
+
+// largeExport is the size from which an export keeps its place among the conversions until it is sent, so that few are held.
+const largeExport = 64 << 20
+
+// read returns a manuscript's formatted text, if the server can afford to.
+func read(doc *text.Doc, p purpose) (delta.Delta, error) {
+	if err := affordable(doc.Pieces(weigh), p); err != nil {
+		return nil, fail(http.StatusConflict, "the manuscript is too heavily marked for a server to convert: %v; remove some marks, or the text under them", err)
+	}
+	return doc.Delta(), nil
 }
 
 // Imported says what an import did, in characters.
@@ -107,7 +126,11 @@ func (a *API) importText(r *request) error {
 	var result Imported
 	err = a.converting.do(ctx, func() error {
 		wanted, err := format.Parse(body)
-		if err == nil { // on a scratch text first, so that a bad mark creates nothing
+		if err == nil {
+			if err := affordable(piecesOf(wanted), toPaste); err != nil {
+				return fail(http.StatusRequestEntityTooLarge, "the body is too heavily marked: %v", err)
+			}
+			// On a scratch text first, so that a bad mark creates nothing
 			_, err = text.New().Edit(text.Author{Replica: 1, Types: typesIn(wanted)}, wanted)
 		}
 		if err != nil {
@@ -129,7 +152,7 @@ func (a *API) rewrite(ctx context.Context, r *request, format *convert.Format, w
 		return result, err
 	}
 	types := text.Types{}
-	v, err := a.visit(r, protocol.Options{Name: "import", Types: types})
+	v, err := a.visit(r, protocol.Options{Name: "import", Types: types, NoSalvage: true})
 	if err != nil {
 		return result, err
 	}
@@ -143,10 +166,14 @@ func (a *API) rewrite(ctx context.Context, r *request, format *convert.Format, w
 	if err := v.until(ctx, func(s protocol.Status) bool { return s.Following }); err != nil {
 		return result, err
 	}
-	patch := format.Patch(v.Doc().Delta(), wanted)
+	current, err := read(v.Doc(), toCompare)
+	if err != nil {
+		return result, err
+	}
+	patch := format.Patch(current, wanted)
 	maps.Copy(types, typesIn(patch))
-	if _, err := v.Edit(patch); err != nil {
-		return result, fail(http.StatusBadRequest, "the body cannot be imported: %v", err)
+	if err := v.edit(ctx, patch); err != nil {
+		return result, err
 	}
 	result = Imported{Created: report.Done, Length: v.Doc().Len()}
 	for _, op := range patch {
@@ -158,6 +185,31 @@ func (a *API) rewrite(ctx context.Context, r *request, format *convert.Format, w
 	}
 	v.Leave()
 	return result, v.until(ctx, func(s protocol.Status) bool { return s.Left })
+}
+
+// edit applies a patch one change at a time, so that it can give up: text that is put under many marks takes an edit
+// to remove each. Nothing is sent meanwhile.
+func (v *visitor) edit(ctx context.Context, patch delta.Delta) error {
+	for at, made := 0, 0; len(patch) > 0; {
+		if made > maxRewrites {
+			return fail(http.StatusRequestEntityTooLarge, "the import would take over %d edits; change less at a time", maxRewrites)
+		}
+		n := 1
+		for n < len(patch) && patch[n].Retain == 0 {
+			n++
+		}
+		edits, err := v.Edit(append(delta.Delta{{Retain: at}}, patch[:n]...))
+		if err != nil {
+			return fail(http.StatusBadRequest, "the body cannot be imported: %v", err)
+		} else if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		for _, op := range patch[:n] {
+			at += op.Len() - op.Delete
+		}
+		patch, made = patch[n:], made+len(edits)
+	}
+	return nil
 }
 
 // typesIn declares the usual marks, and whatever others a delta uses.

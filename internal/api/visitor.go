@@ -52,7 +52,7 @@ func (v *visitor) until(ctx context.Context, done func(protocol.Status) bool) er
 			return ctx.Err()
 		case <-time.After(ready.Wake - time.Since(v.born)):
 		case <-news:
-			v.receive()
+			v.receive(ctx)
 		}
 	}
 }
@@ -76,9 +76,13 @@ func (v *visitor) do(ready protocol.Ready) {
 	}
 }
 
-func (v *visitor) receive() {
+func (v *visitor) receive(ctx context.Context) {
 	inbox, closed := v.wire.take()
 	for _, msg := range inbox {
+		if ctx.Err() != nil {
+			closed = true // what co-editors send can take long to apply
+			break
+		}
 		v.replica.Receive(msg, time.Since(v.born))
 	}
 	if closed && v.replica.Online() {
@@ -98,6 +102,8 @@ func (v *visitor) refused(why *protocol.Refusal) error {
 	switch why.Code {
 	case protocol.Deleted:
 		return v.request.missing()
+	case protocol.Unavailable:
+		return why
 	case protocol.Unauthorized, protocol.Expired:
 		return fail(http.StatusUnauthorized, "%v", why)
 	}

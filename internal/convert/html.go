@@ -116,6 +116,9 @@ var (
 )
 
 func readHTML(b []byte, space *regexp.Regexp) (delta.Delta, error) {
+	if err := checkUnclosed(b); err != nil {
+		return nil, err
+	}
 	root, err := html.Parse(bytes.NewReader(b)) // it refuses very deep nesting
 	if err != nil {
 		return nil, err

@@ -37,8 +37,12 @@ type meter struct{}
 
 const budget = 1 << 32 // some seconds at worst, and several times what a book with a mark on every word needs
 
+const maxFilled = 1 << 20 // cells that the tables' rows leave out
+
 var (
 	spentKey   = parser.NewContextKey()
+	filledKey  = parser.NewContextKey()
+	errSwollen = errors.New("its links or tables would make it many times as long; import HTML")
 	errTangled = errors.New("its paragraphs are too long for so many marks; break them up, or import HTML")
 )
 
@@ -58,8 +62,32 @@ func (m meter) Parse(block ast.Node, _ text.Reader, pc parser.Context) ast.Node 
 	return nil
 }
 
-func (m meter) Transform(p *ast.Paragraph, _ text.Reader, pc parser.Context) {
+func (m meter) Transform(p *ast.Paragraph, r text.Reader, pc parser.Context) {
 	m.charge(p, p.Lines().Len(), pc)
+	// If it is a table, each short row will be filled up with cells.
+	widest, written := 0, 0
+	for i := range p.Lines().Len() {
+		line := p.Lines().At(i)
+		bars := bytes.Count(line.Value(r.Source()), []byte("|"))
+		widest, written = max(widest, bars), written+bars
+	}
+	filled := pc.ComputeIfAbsent(filledKey, func() any { return new(int) }).(*int)
+	if *filled += widest*p.Lines().Len() - written; *filled > maxFilled {
+		panic(errSwollen)
+	}
+}
+
+// A boundedBuffer stops the renderer, which repeats a link's address wherever the text refers to it.
+type boundedBuffer struct {
+	data []byte
+	most int
+}
+
+func (b *boundedBuffer) Write(p []byte) (int, error) {
+	if b.data = append(b.data, p...); len(b.data) > b.most {
+		panic(errSwollen)
+	}
+	return len(p), nil
 }
 
 // maxPrefix bounds the markers at the start of a line, and with them how deep quotes and lists can nest.
@@ -78,11 +106,11 @@ func parseMarkdown(b []byte) (_ delta.Delta, err error) {
 			return nil, fmt.Errorf("quotes or lists nest more than %d deep", maxPrefix/2)
 		}
 	}
-	var out bytes.Buffer
+	out := boundedBuffer{most: 16<<20 + 16*len(b)}
 	if err := commonMark.Convert(b, &out); err != nil {
 		return nil, err
 	}
-	return readHTML(out.Bytes(), wrappedSpace)
+	return readHTML(out.data, wrappedSpace)
 }
 
 func renderMarkdown(d delta.Delta) []byte {
