@@ -81,7 +81,7 @@ store use only the ledger and bytes. That leaves the export and the import:
 | attack | before | now |
 | --- | --- | --- |
 | export or import a manuscript with nested comments, or a long link over many lines or pieces | the product of the two | measured first by `Doc.Pieces`, in linear time; 409 |
-| the same before its first cut, when the server caught up by the log, mark by mark | 9 s and 6.7 GB allocated for 3,000 | in a `Batch`, on laptops too: under 30 MB |
+| the same before its first cut, when the server caught up by the log, mark by mark | 9 s and 6.7 GB allocated for 3,000 | in a `Batch`, on laptops too: under 30 MB; 20,000 are caught up with and measured in 0.2 to 0.9 s, allocating 147 to 556 MB |
 | import a body with such marks, or compare a long text that is under many | by reading, characters times marks | 413 or 409 |
 | import many insertions under many comments, each of which takes an edit to remove | by reading, the product | 413 after a million edits, with none sent (`go test ./internal/api -run TooManyEdits -rewrite`) |
 | make an import salvage, which reads whole texts | by reading, as the first | it never does; 503, and it can be repeated |
