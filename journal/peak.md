@@ -44,7 +44,13 @@ twice as far apart, and their hosts were overloaded. Replacing the four worst di
 It did show that one slow store disk (8 ms a sync) holds the brake at 10 to 20 ms for everybody. Letting a follower that is behind sync many entries at
 once would avoid that, but means changing NATS. Scaling out was not tried again, as a ratio of two such runs would have been noise.
 
+## A fourth run, on quiet machines
+
+At f36fb73, on what was left of [the fleet](fleet.md), it gave p50 40, p99 116 and p99.9 262 ms. I had put the third run's miss down to its overloaded hosts, and
+expected about 60. They were only half of it: at 2 ms apart the median alone takes four fifths of the gate. The brake reached its 20 ms, but was mostly off.
+The crowds are no longer the tail, as their p99 is the same as everybody's.
+
 ## Spent
 
 147 core-hours of virtual machines in all: 27 on faults, 87 on these runs and the long tests, and 33 on a start that failed.
-Then 29 on faults again, 19 on the commit, and 53 on the third run and its events.
+Then 29 on faults again, 19 on the commit, and 53 on the third run and its events. The fourth is counted with the fleet.
