@@ -37,6 +37,10 @@ func veil(text, other []rune, hidden func(int) bool) []rune {
 	for letter < unicode.MaxRune && (!inWord(letter) || slices.Contains(other, letter)) {
 		letter++
 	}
+	sign := unicode.MaxRune
+	for sign > letter && slices.Contains(other, sign) { // as it does if it is masked
+		sign--
+	}
 	text = slices.Clone(text)
 	for i, r := range text {
 		switch {
@@ -44,7 +48,7 @@ func veil(text, other []rune, hidden func(int) bool) []rune {
 		case inWord(r):
 			text[i] = letter
 		default:
-			text[i] = unicode.MaxRune
+			text[i] = sign
 		}
 	}
 	return text

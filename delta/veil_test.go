@@ -112,3 +112,14 @@ func TestADeletionSparesATwinBesideAnUnsureMatch(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+// Mine has split a word, and theirs has typed before it. What is hidden in each must not match.
+func TestRestoreKeepsBothHalvesOfAWordThatANewSignSplits(t *testing.T) {
+	mine, had := known("[we sail]-[ed]")
+	_, newer := known("we sail[-]ed")
+	theirs, seen := known("[we ]([sailed]")
+	got := Compose(theirs, Restore(nil, mine, theirs, Origins{Delivered: had, Newer: newer, Seen: seen})).Text()
+	if !strings.Contains(got, "sail-ed") {
+		t.Errorf("got %q", got)
+	}
+}
