@@ -118,6 +118,9 @@ func (l *Laptop) receivePart(number uint64, offset, total int, data []byte) erro
 // catchUp takes an answer whole, or not at all. It lays the outbox over the new state if it still fits there.
 func (l *Laptop) catchUp(a Archive, byLog bool) (err error) {
 	old, last := l.state.Ledger, a.Last()
+	if byLog && a.Base > old.Index {
+		return errStop // it is for an ask with this number that was made before the disk was restored
+	}
 	next := State{Ledger: old.Clone()}
 	if byLog {
 		err = a.each(old.Index, last, next.Ledger.Apply)
