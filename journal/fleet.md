@@ -87,12 +87,31 @@ All [three runs](../docs/results/fleet-100.md) passed, for 41 core-hours.
 - We had feared the stage and the check. For 100,000 manuscripts they took a minute and 6 s.
 
 We tried a manuscript of 250,000 marks, cut as fast as it would go, to put beside the fleet. Each cut held a server's core for 0.6 s, so 200 of
-them would have starved its other manuscripts. [The engine's own result](../docs/results/absent.md) has to stand for that.
+them would have starved its other manuscripts. They later had [a fleet of their own](roots.md).
 
 ## 1,000 machines: refused
 
-We asked for 1,000 machines with 1,116 cores. After 20 minutes the provider answered that none could be started, and charged 33 core-hours. Its hosts
-had been [overloaded](peak.md#a-third-run-which-proves-little) just before. We did not fall back to a smaller fleet, as there was too little time left
-that day to finish one, and the budget allows only one large run. In all, 322 core-hours are spent.
+| asked for | cores | the provider | core-hours |
+| --- | --: | --- | --: |
+| 1,000 machines | 1,116 | refused after 20 minutes; its hosts had been [overloaded](peak.md#a-third-run-which-proves-little) just before | 33 |
+| 1,000, an hour later | 1,116 | refused after 20 minutes | 33 |
+| 500 | 616 | refused after 15 | 33 |
+| 250 | 366 | started in 9 | 56 |
 
-Nothing is known yet of an owner with links from hundreds of separate machines.
+Each answer said to try again later, with fewer. Nothing between 250 and 500 was tried. We should have asked for fewer the second time.
+
+## 250 machines
+
+We kept the 1,200 servers, the 30,000 laptops and the rate, and put four times as many on each small machine. The first run, of ten minutes,
+[passed](../docs/results/fleet.md), so there is no failed run to tell of.
+
+- We expected a median of 45 ms, as in the rehearsal with all the manuscripts, and got 25. That had four owners, and this twenty.
+- We feared that a failover would stall for seconds, as a thousand relays dialed the new owner. On machines that were not hit, the longest save beside an owner's failure was 1.5 to 3.6 s.
+  But saves of up to 3.8 s came with no fault too, so the crowded small machines may be to blame for both.
+- Relays took 40 cores for what eight servers do on 7. Most of a relay's cost is for each send, and 1,200 of them have little to batch. A dozen servers is the better deployment.
+- The [new timers](faults.md#coming-back) held with 1,900 laptops cut off at once: their waits outlasted a partition by 3.5 s at most, and not 16.
+
+Nothing is known of an owner with links from a thousand separate machines, where they may also be colder.
+
+The run cost 141 core-hours with its start. What was left of its machines then ran [the peak](peak.md#a-fourth-run-on-quiet-machines), the `settled` twin and the
+roots, for 93. In all 623 are spent, 133 of them on four refusals.
