@@ -87,7 +87,7 @@ All [three runs](../docs/results/fleet-100.md) passed, for 41 core-hours.
 - We had feared the stage and the check. For 100,000 manuscripts they took a minute and 6 s.
 
 We tried a manuscript of 250,000 marks, cut as fast as it would go, to put beside the fleet. Each cut held a server's core for 0.6 s, so 200 of
-them would have starved its other manuscripts. They later had [a fleet of their own](roots.md).
+them would have starved its other manuscripts. They later had [a fleet of their own](../docs/results/fleet.md#roots-with-250000-marks).
 
 ## 1,000 machines: refused
 
@@ -109,9 +109,9 @@ We kept the 1,200 servers, the 30,000 laptops and the rate, and put four times a
 - We feared that a failover would stall for seconds, as a thousand relays dialed the new owner. On machines that were not hit, the longest save beside an owner's failure was 1.5 to 3.6 s.
   But saves of up to 3.8 s came with no fault too, so the crowded small machines may be to blame for both.
 - Relays took 40 cores for what eight servers do on 7. Most of a relay's cost is for each send, and 1,200 of them have little to batch. A dozen servers is the better deployment.
-- The [new timers](faults.md#coming-back) held with 1,900 laptops cut off at once: their waits outlasted a partition by 3.5 s at most, and not 16.
+- The [new timers](faults.md#coming-back) held with 1,600 laptops cut off at once: their waits outlasted a partition by 3.5 s at most, and not 16.
 
-Nothing is known of an owner with links from a thousand separate machines, where they may also be colder.
+Nothing is known of an owner with links from a thousand separate machines.
 
-The run cost 141 core-hours with its start. What was left of its machines then ran [the peak](peak.md#a-fourth-run-on-quiet-machines), the `settled` twin and the
-roots, for 93. In all 623 are spent, 133 of them on four refusals.
+The run cost 145 core-hours with its start. What was left of its machines then ran [the peak](peak.md#a-fourth-run-on-quiet-machines), the `settled` twin and the
+roots, for 89. In all 623 are spent, 133 of them on four refusals.
