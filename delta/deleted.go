@@ -52,13 +52,22 @@ func findDeleted(mine, theirs []rune, had []bool, o Origins) []bool {
 	known := masked(theirs, seen)
 	phrases, rare := map[string]bool{}, rareWords(mine, theirs)
 	older := veil(mine, known, func(i int) bool { return o.newer(i) && !had[i] })
-	list := regions(mine, known, flipped(withoutSlides(known, flipped(matchWords(older, known)))), o, func(g gap, _ match) []string {
+	same := flipped(withoutSlides(known, flipped(matchWords(older, known))))
+	var joined []gap // with only what could have been typed into a word between them
+	deletes := false
+	list := regions(mine, known, byNames(older, known, same, o.InMine, o.InTheirs, true), o, func(g gap, next match) []string {
 		for i := g.b0; i < g.b1; i++ {
 			gone[i] = known[i] != unicode.MaxRune
 		}
 		words := tokens(known[g.b0:g.b1], gone[g.b0:g.b1], true)
-		if len(words) > 0 {
-			doubt(mine, had, g) // it may be the same word, less some letters
+		if joined, deletes = append(joined, g), deletes || len(words) > 0; deletes {
+			for _, g := range joined {
+				doubt(mine, had, g) // it may be the same word, less some letters
+			}
+			joined = nil
+		}
+		if between := mine[next.a : next.a+next.n]; slices.ContainsFunc(between, inWord) || next.n > shortWord && slices.ContainsFunc(between, isLetter) {
+			joined, deletes = nil, false
 		}
 		for i, w := range words {
 			phrases[w], phrases[phrase(words, i)] = rare[w], true
@@ -96,6 +105,7 @@ func stillThere(mine, theirs []rune, had []bool) []bool {
 func doubtMispaired(mine, theirs []rune, ms []match, old, had, there []bool, o Origins) {
 	times := countWords(mine, theirs, eachWord)
 	repeats := func(w string) bool { return times[w] != once }
+	newSpace := func(i int) bool { return i >= 0 && i < len(mine) && mine[i] == ' ' && !had[i] }
 	list := regions(mine, theirs, ms, o, func(_ gap, m match) []string {
 		return tokens(mine[m.a:m.a+m.n], had[m.a:m.a+m.n], false)
 	})
@@ -106,8 +116,9 @@ func doubtMispaired(mine, theirs []rune, ms []match, old, had, there []bool, o O
 				return slices.ContainsFunc(tokens(mine[g.a0:g.a1], marks[g.a0:g.a1], true), f)
 			}
 			if slices.Contains(old[g.a0:g.a1], true) { // the base shows what theirs has deleted, so only single words are in doubt
+				spaces := !slices.ContainsFunc(mine[g.a0:g.a1], func(r rune) bool { return r != ' ' }) && (newSpace(g.a0-1) || newSpace(g.a1))
 				eachWord(mine[g.a0:g.a1], func(i, j int) {
-					if i, j = g.a0+i, g.a0+j; there[i] && near(string(mine[i:j])) {
+					if i, j = g.a0+i, g.a0+j; there[i] && (near(string(mine[i:j])) || spaces) {
 						doubt(mine, had, gap{a0: i, a1: j})
 					}
 				})

@@ -7,11 +7,19 @@ type Origins struct {
 	Delivered []bool // of mine: it is newer than base, but theirs has had it, so it is not added
 	Newer     []bool // of mine: it came after the two parted, so it is not in base, and theirs has it only if it is delivered
 	Seen      []bool // of theirs, when there is no base: mine has had it, so it is deleted if mine lacks it
+	Ageless   bool   // theirs has forgotten which of its text came after the two parted, so that may not be veiled
 
 	Mine, Theirs Seams
+
+	InBase, InMine, InTheirs Names
 }
 
 func (o Origins) newer(i int) bool { return i < len(o.Newer) && o.Newer[i] }
+
+// akin reports whether anything says that a character of mine and one of theirs may have come from the same place.
+func (o Origins) akin(i, j int) bool {
+	return o.Delivered[i] || j < len(o.Seen) && o.Seen[j] || o.Mine.at(i).Layer != 0 || o.Theirs.at(j).Layer != 0
+}
 
 // withDelivered adds to the old characters of mine the words that are wholly delivered. It leaves out any that may be
 // what is left of a deleted word of base, since theirs is about to lose that one.

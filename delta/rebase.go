@@ -9,16 +9,21 @@ import (
 // Rebase takes a patch to base and returns it as it applies to theirs, a later document whose history is unknown.
 // It guesses only at where things go: it inserts all that the patch does, and of what the patch deletes,
 // only what theirs surely still has. It adds a space where words would otherwise run together.
-func Rebase(base, patch, theirs Delta) Delta { return rebase(base, patch, theirs, true) }
+func Rebase(base, patch, theirs Delta) Delta { return RebaseNamed(base, patch, theirs, nil, nil) }
+
+// RebaseNamed is Rebase, but deletes no character in place of one with another name.
+func RebaseNamed(base, patch, theirs Delta, inBase, inTheirs Names) Delta {
+	return rebase(base, patch, theirs, inBase, inTheirs, true)
+}
 
 // rebase lets words join only if the patch may do that, and does it in base too.
-func rebase(base, patch, theirs Delta, mayJoin bool) Delta {
+func rebase(base, patch, theirs Delta, inBase, inTheirs Names, mayJoin bool) Delta {
 	b, t := flatten(base), flatten(theirs)
 	words := matchWords(b.text, t.text)
 	sure := withOwnSpaces(b.text, t.text, trusted(b.text, t.text, words))
-	surely, maybe := survivors(b.text, t.text, sure), survivors(b.text, t.text, words)
+	surely, maybe := survivors(b.text, t.text, byNames(b.text, t.text, sure, inBase, inTheirs, false)), survivors(b.text, t.text, words)
 	place := places(b.text, t.text, sure)
-	spared := mayBeKept(b.text, patch, sure, withOwnSpaces(b.text, t.text, words)) // a twin may be beside an unsure match
+	spared := mayBeKept(b.text, t.text, patch, sure, withOwnSpaces(b.text, t.text, words)) // a twin may be beside an unsure match
 
 	moved := sync.OnceValue(func() []int { return rarePlaces(b.text, t.text) })
 
@@ -34,7 +39,7 @@ func rebase(base, patch, theirs Delta, mayJoin bool) Delta {
 			inMine, end = out.word, at
 		case o.Delete > 0:
 			for i, to := range surely[at:end] {
-				if to >= out.at && !spared[at+i] {
+				if to >= out.at && (!spared[at+i] || inBase.at(at+i) != Unnamed) {
 					out.skipTo(to)
 					out.delete()
 					out.joins = false
@@ -137,7 +142,8 @@ func Restore(base, mine, theirs Delta, origins Origins) Delta {
 	var changes Builder
 	old := make([]bool, len(m.text))
 	older := veil(m.text, b.text, origins.newer)
-	kept := withOwnSpaces(b.text, older, withoutSlides(b.text, trusted(b.text, older, matchWords(b.text, older))))
+	kept := withoutSlides(b.text, trusted(b.text, older, matchWords(b.text, older)))
+	kept = withOwnSpaces(b.text, older, byNames(b.text, older, kept, origins.InBase, origins.InMine, false))
 	around(gap{0, len(b.text), 0, len(m.text)}, kept, func(g gap, same match) {
 		changes.Delete(g.a1 - g.a0)
 		for i := range same.n {
@@ -149,8 +155,8 @@ func Restore(base, mine, theirs Delta, origins Origins) Delta {
 	t := flatten(theirs)
 	there, sole := stillThere(m.text, t.text, had), soleWords(m.text, t.text, had)
 	first := without(t.text, findDeleted(m.text, t.text, had, origins))
-	first = Compose(first, rebase(base, changes.Delta(), Compose(theirs, first), false))
-	origins.Theirs, origins.Seen = origins.Theirs.After(first), marksAfter(origins.Seen, first)
+	first = Compose(first, rebase(base, changes.Delta(), Compose(theirs, first), origins.InBase, origins.InTheirs.After(first), false))
+	origins.Theirs, origins.Seen, origins.InTheirs = origins.Theirs.After(first), marksAfter(origins.Seen, first), origins.InTheirs.After(first)
 	return Compose(first, addMissing(m, flatten(Compose(theirs, first)), old, had, there, sole, origins))
 }
 
@@ -164,10 +170,17 @@ func addMissing(m, t flat, old, had, there []bool, sole map[string]int, origins 
 	var pieces []piece
 	words := matchWords(m.text, t.text)
 	known := withOverlaps(m.text, t.text, withRareRuns(m.text, t.text, trusted(m.text, t.text, words), words))
+	known = withoutCoincidences(m.text, t.text, known, had, origins)
 	known = withOwnSpaces(m.text, t.text, withoutTwins(m.text, t.text, withoutFragments(m.text, t.text, known, had), had, origins))
+	known = byNames(m.text, t.text, known, origins.InMine, origins.InTheirs, true)
 	doubtMispaired(m.text, t.text, known, old, had, there, origins)
 	elsewhere, inM := crossed(m.text, t.text, known, origins), origins.Mine
 	findSole(m.text, t.text, known, had, sole, elsewhere)
+	for i, to := range elsewhere {
+		if to >= 0 && !mayStandFor(origins.InTheirs.at(to), origins.InMine.at(i)) {
+			elsewhere[i] = -1
+		}
+	}
 	lacks := func(i int) bool { return !had[i] && elsewhere[i] < 0 }
 	around(gap{0, len(m.text), 0, len(t.text)}, known, func(g gap, _ match) {
 		for i, j := g.a0, g.a0; i < g.a1; i = j {

@@ -1,6 +1,9 @@
 package delta
 
-import "slices"
+import (
+	"slices"
+	"sync"
+)
 
 // Two writers can type the same short word at one place, or one can type "a" where the other types "apple". To match
 // those would take a word out of somebody's sentence.
@@ -44,10 +47,7 @@ func withoutTwins(mine, theirs []rune, ms []match, had []bool, o Origins) (out [
 		return ms
 	}
 	for _, m := range ms {
-		shared := func(i int) bool {
-			a, b := m.a+i, m.b+i
-			return had[a] || o.Delivered[a] || b < len(o.Seen) && o.Seen[b] || o.Mine.at(a).Layer != 0 || o.Theirs.at(b).Layer != 0
-		}
+		shared := func(i int) bool { return had[m.a+i] || o.akin(m.a+i, m.b+i) }
 		var words [][2]int
 		eachWord(mine[m.a:m.a+m.n], func(i, j int) {
 			if inWord(mine[m.a+i]) {
@@ -73,6 +73,35 @@ func withoutTwins(mine, theirs []rune, ms []match, had []bool, o Origins) (out [
 			out = addMatch(out, match{m.a + end, m.b + end, m.n - end})
 		}
 	}
+	return out
+}
+
+// withoutCoincidences unmatches the short runs, in a script without spaces, that two passages share where both texts have
+// one of their own. It does so if theirs is ageless and nothing says that the two got the run from the same place, and
+// for a pair of characters that theirs is not known to have been given.
+func withoutCoincidences(mine, theirs []rune, ms []match, had []bool, o Origins) (out []match) {
+	if len(o.Delivered) != len(mine) {
+		return ms
+	}
+	var weak []match
+	var inMine, inTheirs bool // there is unmatched text among the weak matches
+	around(gap{0, len(mine), 0, len(theirs)}, ms, func(g gap, m match) {
+		inMine, inTheirs = inMine || g.a0 < g.a1, inTheirs || g.b0 < g.b1
+		sure := m.n == 0 || m.n >= beyondChance
+		for i := 0; i < m.n && !sure; i++ {
+			a := m.a + i
+			suspect := o.Ageless && !o.akin(a, m.b+i) || m.n <= 2 && o.newer(a) && !o.Delivered[a]
+			sure = !suspect || had[a] || inWord(mine[a]) || mine[a] == ' '
+		}
+		if !sure {
+			weak = append(weak, m)
+			return
+		}
+		if !inMine || !inTheirs {
+			out = append(out, weak...)
+		}
+		out, weak, inMine, inTheirs = addMatch(out, m), nil, false, false
+	})
 	return out
 }
 
@@ -106,17 +135,43 @@ func eachTwin(a []rune, ms []match, f func(from, to, twin int)) {
 	})
 }
 
-// mayBeKept returns the words of base that a patch deletes, and whose match may really be a twin that it keeps.
-func mayBeKept(base []rune, patch Delta, alignments ...[]match) []bool {
+// mayBeKept returns the words of base that a patch deletes, and whose match in theirs may really be a twin.
+func mayBeKept(base, theirs []rune, patch Delta, sure, all []match) []bool {
 	deleted, kept := make([]bool, 0, len(base)), make([]bool, len(base))
 	for _, o := range patch {
 		deleted = append(deleted, slices.Repeat([]bool{o.Delete > 0}, min(o.Retain+o.Delete, len(base)-len(deleted)))...)
 	}
 	deleted = deleted[:len(base)]
-	for _, ms := range alignments {
+	for _, ms := range [][]match{sure, all} {
 		eachTwin(base, ms, func(from, to, twin int) {
 			if deleted[from] && !deleted[twin] {
 				copy(kept[from:to], deleted[from:to])
+			}
+		})
+	}
+	// A few common words are not known by their neighbours either, if those were rewritten or include an equal word.
+	rare, eachRare := sync.OnceValue(func() map[string]bool { return rareWords(base, theirs) }), rareRuns(base, theirs)
+	var gaps []gap
+	around(gap{0, len(base), 0, len(theirs)}, sure, func(g gap, _ match) { gaps = append(gaps, g) })
+	for k, m := range sure {
+		before, after := gaps[k], gaps[k+1]
+		gone, added := after.a1-before.a0 > m.n, after.b1-before.b0 > m.n
+		if !slices.Contains(deleted[m.a:m.a+m.n], true) {
+			continue
+		}
+		alone := (gone && added || before.a0 < before.a1 && after.a0 < after.a1) && m.n < beyondChance && !slices.ContainsFunc(wordsOf(base[m.a:m.a+m.n]), func(w string) bool { return rare()[w] })
+		if alone {
+			eachRare(base[m.a:m.a+m.n], func(int, int) { alone = false })
+		}
+		left, right := tokens(base[before.a0:before.a1], deleted[before.a0:], false), tokens(base[after.a0:after.a1], deleted[after.a0:], false)
+		eachWord(base[m.a:m.a+m.n], func(i, j int) {
+			w := string(base[m.a+i : m.a+j])
+			edge := (i == 0 && before.b0 < before.b1 || j == m.n && after.b0 < after.b1) && j-i < shortWord && w != " "
+			if alone || edge || i < shortWord && slices.Contains(left, w) || m.n-j < shortWord && slices.Contains(right, w) {
+				if j < m.n && base[m.a+j] == ' ' {
+					j++
+				}
+				copy(kept[m.a+i:m.a+j], deleted[m.a+i:])
 			}
 		})
 	}
@@ -136,16 +191,4 @@ func withoutSlides(a []rune, ms []match) (out []match) {
 		}
 	}
 	return out
-}
-
-// marksAfter returns where a patch leaves some marked characters.
-func marksAfter(marks []bool, patch Delta) (out []bool) {
-	for _, o := range patch {
-		if o.Insert != "" {
-			out = append(out, slices.Repeat([]bool{false}, o.Len())...)
-		}
-		out = append(out, marks[:min(o.Retain, len(marks))]...)
-		marks = marks[min(o.Retain+o.Delete, len(marks)):]
-	}
-	return append(out, marks...)
 }

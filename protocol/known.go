@@ -103,6 +103,7 @@ func (l *Ledger) needed() []uint32 {
 // A comparison is what is known when the laptop's own history does not reach back to where the logs part.
 type comparison struct {
 	base     delta.Delta // the text there, if the service still has it
+	names    delta.Names // of its characters
 	baseline clock       // and how far it goes
 	newer    []bool      // for each character of the laptop's text: it was logged after that
 	until    clock       // for those writers where it is known, the stamp after which all was
@@ -128,7 +129,7 @@ func (r *review) compare(p *past, from *Ledger, now State, shared uint64) *compa
 	c := &comparison{had: mine.clock(held), newer: now.newer(shared)}
 	// The service's history may reach further back.
 	if then, err := r.recent.At(shared); err == nil && mine.Has(then.Ledger.Position()) {
-		c.base, c.baseline = then.Doc.Delta(), clock{}
+		c.base, c.names, c.baseline = then.Doc.Delta(), namesIn(r.name(then.Doc)), clock{}
 		for _, m := range mine.Members {
 			for _, w := range m.writers {
 				c.baseline[w.replica] = then.Ledger.member(m.ID).Last
@@ -178,10 +179,12 @@ func (r *review) origins(c *comparison) delta.Origins {
 		}
 		return labels(delta.Compose(b.Delta(), relabel(r.undo[present], nil)))
 	}
+	parted := r.next.Ledger.shared(r.past.reach())
 	return delta.Origins{
 		Delivered: follow(func(i int, s text.Stamp) bool { return c.had.has(s) && !c.baseline.has(s) || c.old != nil && c.old[i] }),
 		Newer:     follow(func(i int, s text.Stamp) bool { return c.newer[i] || c.until.lacks(s) }),
 		Seen:      c.seen,
+		Ageless:   !slices.ContainsFunc(r.next.Ledger.Pins, func(p Pin) bool { return p.Index <= parted && (p.End == 0 || p.End > parted) }),
 	}
 }
 

@@ -120,7 +120,7 @@ type review struct {
 // outbox remakes, one by one, each salvage in an outbox and the laptop's own edits.
 func (r *review) outbox(p *past) {
 	r.past = p
-	r.watch(p.logged.Doc.Clone())
+	r.watch(p.logged.Doc.Clone(), sharedNames(p.logged.Ledger, r.next.Ledger))
 	mine, count := reach{}, p.logged.Ledger.member(p.id).Count
 	for i := range p.outbox {
 		it, number, wasRemade := &p.outbox[i], count+uint64(i)+1, r.remade > 0
@@ -172,7 +172,7 @@ func (r *review) lostLog(p *past) {
 // log replays the entries that the laptop had read beyond the shared ones, as far as it still had them.
 func (r *review) log(p *past, shared uint64) {
 	start := func(s State) {
-		r.watch(s.Doc)
+		r.watch(s.Doc, sharedNames(p.logged.Ledger, r.next.Ledger))
 		if from := s.Ledger.Clone(); from.Index > shared {
 			r.doubt = func() *comparison { return r.compare(p, from, s, shared) }
 		}
@@ -226,21 +226,25 @@ func (r *review) step() {
 		onto := delta.Veil(r.before, r.next.Doc.Delta(), r.kinship())
 		base, sure := delta.Compose(r.before, r.undo[doubtful]), delta.Compose(r.before, r.undo[missing])
 		inMine, inTheirs := r.seams()
+		names := namesIn(r.name(r.next.Doc))
 		var guess delta.Delta
 		if r.doubt != nil {
 			c := r.doubt()
 			origins := r.origins(c)
 			origins.Mine, origins.Theirs = inMine.After(r.undo[present]), inTheirs
+			origins.InBase, origins.InMine, origins.InTheirs = c.names, r.namesWithout(present), names
 			guess = delta.Restore(c.base, delta.Compose(r.before, r.undo[present]), onto, origins)
 		} else if !base.Equal(sure) {
-			guess = delta.Restore(base, sure, onto, delta.Origins{Mine: inMine.After(r.undo[missing]), Theirs: inTheirs})
+			guess = delta.Restore(base, sure, onto, delta.Origins{Mine: inMine.After(r.undo[missing]), Theirs: inTheirs,
+				InBase: r.namesWithout(doubtful), InMine: r.namesWithout(missing), InTheirs: names})
 		}
 		r.guessed = r.guessed || len(guess) > 0
 		redo := delta.Invert(r.undo[missing], inMine.Layered(r.before))
-		r.write(onto, delta.Compose(apart(guess), delta.Rebase(sure, redo, delta.Compose(onto, guess))), inMine, inTheirs)
+		redo = delta.RebaseNamed(sure, redo, delta.Compose(onto, guess), r.namesWithout(missing), names.After(guess))
+		r.write(onto, delta.Compose(apart(guess), redo), inMine, inTheirs)
 	}
 	r.doubt = nil
-	clear(r.undo[:])
+	r.undo, r.undoNames = undoing{}, undoing{}
 }
 
 // salvage notes that the next edits were themselves made by a salvage.
@@ -296,14 +300,20 @@ type changes struct {
 	fate    fate          // of the changes that come now
 	before  delta.Delta   // the text before them
 	patches []delta.Delta // the changes themselves
+	undo    undoing
 
-	// Patches to before. Each takes out the missing changes. That for doubtful also takes out the doubtful ones, and
-	// that for present the text that the present ones typed.
-	undo [missing + 1]delta.Delta
+	// The same, with the names of the characters in their place.
+	name      namer
+	names     delta.Delta
+	undoNames undoing
 }
 
-func (c *changes) watch(doc *text.Doc) {
-	*c = changes{doc: doc, before: doc.Delta()}
+// An undoing is patches to a text. Each takes out the missing changes. That for doubtful also takes out the doubtful
+// ones, and that for present the text that the present ones typed.
+type undoing [missing + 1]delta.Delta
+
+func (c *changes) watch(doc *text.Doc, name namer) {
+	*c = changes{doc: doc, before: doc.Delta(), name: name, names: name(doc)}
 	doc.Watch(func(patch delta.Delta) { c.patches = append(c.patches, slices.Clone(patch)) })
 }
 
@@ -329,22 +339,33 @@ func (c *changes) fold() {
 		return
 	}
 	patch := composeAll(c.patches)
-	inverse := delta.Invert(patch, c.before)
-	for f, undo := range c.undo {
+	c.undo.add(patch, c.before, c.fate)
+	c.undoNames.add(patch, c.names, c.fate)
+	c.before, c.names, c.patches = delta.Compose(c.before, patch), c.name(c.doc), nil
+}
+
+// namesWithout returns the names of the text that undo[f] leaves.
+func (c *changes) namesWithout(f fate) delta.Names {
+	return namesIn(delta.Compose(c.names, c.undoNames[f]))
+}
+
+// add notes a change to a text.
+func (u *undoing) add(patch, before delta.Delta, of fate) {
+	inverse := delta.Invert(patch, before)
+	for f, undo := range u {
 		switch {
-		case c.fate == missing || c.fate == doubtful && fate(f) == doubtful:
-			c.undo[f] = delta.Compose(inverse, undo)
-		case c.fate == present && fate(f) == present:
+		case of == missing || of == doubtful && fate(f) == doubtful:
+			u[f] = delta.Compose(inverse, undo)
+		case of == present && fate(f) == present:
 			untype := slices.DeleteFunc(slices.Clone(inverse), func(o delta.Op) bool { return o.Insert != "" })
 			for i := range untype {
 				untype[i].Attributes = nil
 			}
-			c.undo[f] = delta.Compose(untype, delta.Transform(delta.Compose(patch, untype), undo, true))
+			u[f] = delta.Compose(untype, delta.Transform(delta.Compose(patch, untype), undo, true))
 		default:
-			c.undo[f] = delta.Transform(patch, undo, true)
+			u[f] = delta.Transform(patch, undo, true)
 		}
 	}
-	c.before, c.patches = delta.Compose(c.before, patch), nil
 }
 
 // composeAll works in halves, since a week's keystrokes one at a time would take quadratic time.

@@ -82,6 +82,28 @@ func (d *Doc) Numbered(cut uint32) []bool {
 	return list
 }
 
+// Names yields, for each visible character, its number in the given cut, which is one of Pins, or else its stamp as in Stamps.
+func (d *Doc) Names(cut uint32) iter.Seq[Name] {
+	return func(yield func(Name) bool) {
+		number := uint32(1)
+		for r := range d.all() {
+			numbered := r.numberedIn(cut)
+			for i := uint32(0); i < r.n && r.visible(); i++ {
+				name := Name{Stamp: r.stampAt(i)}
+				if numbered {
+					name = Name{Number: number + i}
+				}
+				if !yield(name) {
+					return
+				}
+			}
+			if numbered {
+				number += r.n
+			}
+		}
+	}
+}
+
 // Range is Delta for the n characters from position at, or as many of them as there are.
 func (d *Doc) Range(at, n int) delta.Delta {
 	at = d.clamp(at)

@@ -183,10 +183,6 @@ func TestRestoresOfTextThatIsRewritten(t *testing.T) {
 		t.Cleanup(func() {
 			t.Logf("%s: of %d characters %d are missing and %d extra; %d unique ones were ever doubled",
 				name, typed.Load(), missing.Load(), extra.Load(), doubled.Load())
-			// A common character can be taken for an equal one; docs/operating.md admits that.
-			if missing.Load() > typed.Load()/40_000+2 {
-				t.Errorf("%s: over 1 in 40,000 are missing", name)
-			}
 		})
 		for seed := *firstRestore; seed < *firstRestore+*restores; seed++ {
 			t.Run(fmt.Sprintf("%s,seed=%d", name, seed), func(t *testing.T) {
@@ -210,13 +206,69 @@ func TestRestoresOfTextThatIsRewritten(t *testing.T) {
 				}
 				typed.Add(int64(len(w.typed)))
 				for r, n := range owed {
-					if n > 0 && r >= firstUnique {
+					if n > 0 {
 						t.Errorf("%U is lost", r)
 					}
 					missing.Add(int64(max(n, 0)))
 					extra.Add(int64(max(-n, 0)))
 				}
 			})
+		}
+	}
+}
+
+// A laptop that joined after the backup has no pin on the restored cluster, so cuts there forget who typed what.
+func TestTwoPassagesAtOnePlaceSurviveARestore(t *testing.T) {
+	for seed := range uint64(150) {
+		r := rand.New(rand.NewPCG(seed, 7))
+		phrase := chinese(r)
+		say := func(n int) (s string) {
+			for range n {
+				s += phrase()
+			}
+			return s
+		}
+		m, err := newManuscript("book", text.Pinned, r.Uint64)
+		w := &rewriting{manuscript: m, Rand: r, t: t}
+		w.ok(err)
+		open := func(name string) *laptop {
+			l, err := w.open(name)
+			w.ok(err)
+			w.ok(w.sync(l))
+			return l
+		}
+		write := func(l *laptop, at int, s string) {
+			_, err := l.Edit(new(delta.Builder).Retain(at, nil).Insert(s, nil).Delta())
+			w.ok(err)
+			for range 3 {
+				w.ok(w.sync(l))
+				w.ok(w.service.Cut())
+				w.ok(w.sync(l))
+				l.Tidy()
+			}
+		}
+		head, tail, mine, theirs := say(40), say(40), say(5+r.IntN(30)), say(5+r.IntN(30))
+		ann := open("ann")
+		write(ann, 0, head+tail)
+		backup, err := w.service.Archive()
+		w.ok(err)
+		bob := open("bob")
+		write(bob, len([]rune(head)), mine)
+		w.ok(w.serve(text.Pinned, backup))
+		w.ok(w.sync(ann))
+		write(ann, len([]rune(head)), theirs)
+		w.ok(w.sync(bob))
+		w.ok(w.sync(bob))
+		got, a, b := bob.Doc().Text(), []rune(mine), []rune(theirs)
+		// Nothing tells equal first or last characters from old text, and they are kept once; docs/operating.md admits that.
+		for len(a) > 0 && len(b) > 0 && a[0] == b[0] {
+			head, a, b = head+string(a[0]), a[1:], b[1:]
+		}
+		for len(a) > 0 && len(b) > 0 && a[len(a)-1] == b[len(b)-1] {
+			tail, a, b = string(a[len(a)-1])+tail, a[:len(a)-1], b[:len(b)-1]
+		}
+		if want := head + string(b) + string(a) + tail; len(got) < len(want) || !strings.Contains(got, string(a)) || !strings.Contains(got, string(b)) {
+			t.Errorf("seed %d: got\n%s, want\n%s", seed, got, want)
 		}
 	}
 }
