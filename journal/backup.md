@@ -207,7 +207,56 @@ about to be deleted, but the list of those left out Han characters.
 cases that I followed to the end, one vanished when a laptop from before the backup returned and merged its deletions exactly.
 It seems that a salvage had kept an old character, deleted on the lost branch, in place of a new and equal one, and that laptop had deleted the
 old one too. In another, a remade deletion took an equal character. To forbid matches between old and new text would double
-what salvages have copied, since copies count as new. That was not tried.
+what salvages have copied, since copies count as new. That was not tried then.
+
+## Characters that went missing
+
+Each character in that test has a link of its own, so I printed every comparison that dropped one of the 17 that were
+missing from the Chinese, or moved its link to another character. None was a mistake in the counting. The 8 of the scraps were not traced.
+
+| cause | of 17 | remedy (1f69b07) |
+| --- | --: | --- |
+| Comparing the base with mine took a deleted old character for an equal one that was typed or kept near by. Somebody then deleted the old one. | 15 | names |
+| A remade deletion took an equal character. | 2 | names; and where there are none, a deletion that is unsure deletes nothing |
+
+**Names.** A laptop from before the backup can delete only what its pin names, and that pin is in both logs. So a salvage
+now calls each character what an edit under the newest such pin would: its number, or a stamp that both logs got
+(`protocol/names.go`, `delta/names.go`). Words whose names differ are unmatched, and those with the same are matched. Nothing new is stored or sent.
+
+**Without names** a deletion spares a short match of common words between rewritten text, a word with a kept twin in the gap beside it,
+and one of up to three letters beside the other side's insertion. Two Han characters that theirs is not known to have been
+given are not matched between two different passages. I added each of these for one or two histories that I had read.
+
+| Chinese, 500 histories from 10000 | missing, of 1.6 million | extra |
+| --- | --: | --: |
+| before | 17 | 24,517 |
+| names only unmatch | 2 | 34,354 |
+| they match too, and unsure deletions are spared | 1 | 10,467 |
+| 1f69b07 | 0 | 12,252 |
+
+The steps between were not committed. One of them lost none of 2.3 million new characters, and a later one 3 of 3.3 million, so a run of that size proves little.
+Two stories caught rules that were too wide: one kept a deleted "lazy" beside a new "very", and one doubled spaces.
+
+| `-run RestoresOf`, on seeds that no version had met | characters | missing | extra, per 1,000 (before) | unique ones ever doubled (before) |
+| --- | --: | --: | --- | --- |
+| Chinese, 1,000 from 100000 and 700 from 200000 | 5,597,085 | **1** | 7.5 (15.0) | |
+| scraps, 3,000 from 110000 | 7,906,767 | **1** | 22.9 (29.7) | 13 (17), and no word |
+
+The figures in brackets are from the earlier seeds. `-run 'Prose|BringBack|Ahead' -seeds 150` misses none of 557,588 words, and at most 2.5% of deleted
+words return. The simulator passes `-rollbacks -seeds 20000 -from 5000001` and `-dense -seeds 5000 -from 6000001`, and 20,000 random
+disasters pass. One salvage of 598,000 Han characters took 4.0 s, and had taken 3.7.
+
+The sixth audit's findings 27 and 28 were dealt with in the same change. Doubt about a word that both sides changed now reaches across
+the signs, and the few Han characters, that were typed into it. And if the restored text has forgotten its age, short runs of Han
+characters are not matched between two different passages.
+
+**What is left** is in text with no names: copies, and what is newer than the pin. The test allows no missing character, so these seeds fail.
+
+- Chinese, 200074: a laptop deleted a character; further on in the lost log, another had an equal one in its place. The texts
+  cannot show that. A copy would have to keep the name of its original, which changes what is stored.
+- Scraps, 110563: a copied line break was taken for another laptop's copy of a different one, two characters away.
+- With no pin on the restored cluster, what two passages at one place both start or end with looks like old text, and is kept once.
+  The restored cluster would have to keep the backup's cut for a time. That was not built.
 
 ## Beside this
 

@@ -176,7 +176,8 @@ func chinese(r *rand.Rand) func() string {
 	}
 }
 
-// Of scraps, seed 3 once doubled a word, and seed 196 lost a character.
+// Of scraps, seed 3 once doubled a word, and seed 196 lost a character. Seed 110563 still loses one, as does
+// 200074 of Chinese; see journal/backup.md.
 func TestRestoresOfTextThatIsRewritten(t *testing.T) {
 	for name, language := range map[string]func(*rand.Rand) func() string{"scraps": scraps, "chinese": chinese} {
 		var typed, missing, extra, doubled atomic.Int64
