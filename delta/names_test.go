@@ -53,3 +53,15 @@ func TestRestoreKeepsAWordThatBothSidesChanged(t *testing.T) {
 		}
 	}
 }
+
+func TestASparedDeletionSplitsNoEarlierWord(t *testing.T) {
+	patch := Delta{{Retain: 4}, {Insert: "dis"}, {Retain: 13}, {Delete: 4}}
+	for _, c := range []struct{ base, theirs, want string }{
+		{"the colouring of the sea\n", "the colour of the sea\n", "the discolour of sea\n"},
+		{"the colouring of the sea\n", "the colouring of sea\n", "the discolouring of sea\n"},
+	} {
+		if got := Compose(plain(c.theirs), Rebase(plain(c.base), patch, plain(c.theirs))).Text(); got != c.want {
+			t.Errorf("%v: got %q", c, got)
+		}
+	}
+}

@@ -30,8 +30,8 @@ func rebase(base, patch, theirs Delta, inBase, inTheirs Names, mayJoin bool) Del
 	changes := map[int]Attributes{}
 	out := splicer{text: t.text}
 	at, inMine := 0, false // inMine: what the patch has made so far ends within a word
-	for _, o := range patch {
-		end := min(at+o.Len(), len(b.text))
+	for k, o := range patch {
+		end, was := min(at+o.Len(), len(b.text)), out.at
 		switch {
 		case o.Insert != "":
 			out.skipTo(place[at])
@@ -60,7 +60,8 @@ func rebase(base, patch, theirs Delta, inBase, inTheirs Names, mayJoin bool) Del
 				}
 			}
 		}
-		if at = end; o.Retain == 0 {
+		idle := o.Delete > 0 && out.at == was && k > 0 && patch[k-1].Retain > 0 // it says nothing of an earlier splice
+		if at = end; o.Retain == 0 && !idle {
 			out.joins = mayJoin && inMine && at < len(b.text) && inWord(b.text[at])
 		}
 	}

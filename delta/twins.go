@@ -159,7 +159,9 @@ func mayBeKept(base, theirs []rune, patch Delta, sure, all []match) []bool {
 		if !slices.Contains(deleted[m.a:m.a+m.n], true) {
 			continue
 		}
-		alone := (gone && added || before.a0 < before.a1 && after.a0 < after.a1) && m.n < beyondChance && !slices.ContainsFunc(wordsOf(base[m.a:m.a+m.n]), func(w string) bool { return rare()[w] })
+		anchored := m.a == 0 && m.b == 0 || m.a+m.n == len(base) && m.b+m.n == len(theirs)
+		alone := !anchored && (gone && added || before.a0 < before.a1 && after.a0 < after.a1) && m.n < beyondChance &&
+			!slices.ContainsFunc(wordsOf(base[m.a:m.a+m.n]), func(w string) bool { return rare()[w] })
 		if alone {
 			eachRare(base[m.a:m.a+m.n], func(int, int) { alone = false })
 		}
