@@ -250,6 +250,9 @@ The sixth audit's findings 27 and 28 were dealt with in the same change. Doubt a
 the signs, and the few Han characters, that were typed into it. And if the restored text has forgotten its age, short runs of Han
 characters are not matched between two different passages.
 
+One more rule was too wide, which only a browser test showed: it spared a deletion in a short match at the text's end. That uncovered an older fault, by which
+a deletion that deleted nothing put a space into an earlier word. f502a49 mends both. On it `make sim` and all 100,000 disasters pass, and the 500 histories above still miss nothing.
+
 **What is left** is in text with no names: copies, and what is newer than the pin. The test allows no missing character, so these seeds fail.
 
 - Chinese, 200074: a laptop deleted a character; further on in the lost log, another had an equal one in its place. The texts
