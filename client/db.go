@@ -35,9 +35,9 @@ const recovery = `
 		WHERE row > (SELECT max(row) FROM writes WHERE row BETWEEN j.row >> 32 << 32 AND j.row | 0xffffffff);
 	DELETE FROM journal`
 
-// Small pages keep a keystroke's commit small. The exclusive lock is held until Close.
+// Small pages keep a keystroke's commit small.
 const settings = `
-	PRAGMA locking_mode = EXCLUSIVE; PRAGMA page_size = 1024; PRAGMA auto_vacuum = INCREMENTAL; PRAGMA journal_mode = WAL;
+	PRAGMA page_size = 1024; PRAGMA auto_vacuum = INCREMENTAL; PRAGMA journal_mode = WAL;
 	PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = FAST; PRAGMA temp_store = MEMORY;`
 
 // db is the SQLite database. It is not safe for concurrent use.
@@ -96,14 +96,16 @@ func makeDir(dir string) error {
 }
 
 func (d *db) prepare() (err error) {
-	if err := d.conn.Exec(settings); err != nil {
+	if err := d.conn.Exec(`PRAGMA locking_mode = EXCLUSIVE`); err != nil { // held until Close
 		return err
 	}
-	version, err := d.number(`PRAGMA user_version`)
+	version, err := d.number(`PRAGMA user_version`) // before the settings, which write to the file
 	switch {
 	case err != nil:
 	case version == 0:
-		err = d.conn.Exec(fmt.Sprintf(`BEGIN; %s PRAGMA user_version = %d; COMMIT`, schema, wire.Version))
+		err = d.conn.Exec(fmt.Sprintf(`%s BEGIN; %s PRAGMA user_version = %d; COMMIT`, settings, schema, wire.Version))
+	case version == wire.Version:
+		err = d.conn.Exec(settings)
 	default:
 		err = wire.CheckVersion(int(version))
 	}

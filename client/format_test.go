@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -43,7 +44,11 @@ func TestAnotherVersionIsRefused(t *testing.T) {
 	_, recovering := l.Recover("a")
 	check(t, l.Close())
 	change(`PRAGMA user_version = 99`)
+	before := must(os.ReadFile(dir + "/stet.db"))
 	_, err := Open(dir, Options{})
+	if !bytes.Equal(must(os.ReadFile(dir+"/stet.db")), before) {
+		t.Error("a database of another version was written to")
+	}
 	for what, err := range map[string]error{"a write": opening, "recovering from it": recovering, "a database": err} {
 		if !errors.Is(err, protocol.ErrVersion) {
 			t.Errorf("%s: %v", what, err)
