@@ -105,6 +105,7 @@ paths:
       description: |
         Only what differs is edited, so co-editors' cursors, comments and offline edits keep their places. Scripts,
         styles and unsafe links are dropped. The body may be up to 16 MiB. Repeating an import is safe.
+        Imports of one manuscript take turns. One that has held up another for 10 s is retired, and may get 503.
 
         The export's limit on marks applies to the manuscript (409) and to the body (413). So does another: the marks
         beyond the fourth on each character may add up to 8,388,608. A body may have 1,000 marks on one character, and

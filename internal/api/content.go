@@ -152,7 +152,7 @@ func (a *API) rewrite(ctx context.Context, r *request, format *convert.Format, w
 		return result, err
 	}
 	types := text.Types{}
-	v, err := a.visit(r, protocol.Options{Name: "import", Types: types, NoSalvage: true})
+	v, err := a.visit(r, protocol.Options{Name: importer, Types: types, NoSalvage: true})
 	if err != nil {
 		return result, err
 	}
@@ -163,7 +163,7 @@ func (a *API) rewrite(ctx context.Context, r *request, format *convert.Format, w
 			a.server.Call(ctx, r.name, server.Retire, v.ID())
 		}
 	}()
-	if err := v.until(ctx, func(s protocol.Status) bool { return s.Following }); err != nil {
+	if err := v.takeTurn(ctx); err != nil {
 		return result, err
 	}
 	current, err := read(v.Doc(), toCompare)

@@ -1,0 +1,44 @@
+package api_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/api/apitest"
+)
+
+func TestAnImportThatIsRepeatedBeforeItsAnswerAddsItsTextOnce(t *testing.T) {
+	s := start(t, 2)
+	for i := range 5 {
+		body := fmt.Sprint("Draft ", i, ".\n")
+		var repeats sync.WaitGroup
+		for _, server := range append(s.URLs[:2:2], s.URLs...) {
+			repeats.Go(func() {
+				req := apitest.Must(http.NewRequest("PUT", server+"/v1/manuscripts/book/content", strings.NewReader(body)))
+				req.Header.Set("Authorization", "Bearer "+s.Admin)
+				apitest.Must(http.DefaultClient.Do(req)).Body.Close()
+			})
+		}
+		repeats.Wait()
+		if got := s.Do(200, s.Admin, "GET", "manuscripts/book/content", ""); got != body {
+			t.Fatalf("got %q, want %q", got, body)
+		}
+	}
+}
+
+func TestAnImportRetiresOneThatNeverEndsAndNobodyElse(t *testing.T) {
+	s := start(t, 1)
+	for _, name := range []string{"import", "(import)"} {
+		l := s.Laptop(client.Options{Name: name})
+		s.Synced(l, "book")
+		l.SetOffline(true)
+	}
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "Text.\n")
+	if got := pins(s, "book"); len(got) != 1 || !strings.HasSuffix(got[0].Name, "/import") {
+		t.Errorf("pins: %+v", got)
+	}
+}
