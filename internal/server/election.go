@@ -17,6 +17,7 @@ const (
 	deadAfter   = 700 * time.Millisecond // without a beacon
 	deafAfter   = 900 * time.Millisecond // without any, even its own: the others have taken its partitions
 	shareFor    = 30 * time.Second       // after a server joins, the others may send it laptops
+	shareAfter  = time.Second            // but only those that have been served for so long
 	spares      = 4                      // candidates beyond one for each partition
 	restFor     = 5 * time.Second        // a server that is not needed, before it listens again
 )
@@ -191,6 +192,7 @@ func (s *Server) elect() {
 
 // surplus returns a few laptops to send elsewhere, if a server has joined and this one has more than its share.
 // Otherwise each restart would leave the laptops on fewer servers. It gives up in the end, since they may know no other.
+// A laptop that has yet to catch up after an outage stays: it would take this for more of the outage, and pause again.
 func (s *Server) surplus(now time.Duration) (laptops []*laptop) {
 	own := len(s.laptops)
 	if s.movable <= 0 || now-s.joined > shareFor || s.isolated || !s.candidate {
@@ -205,7 +207,10 @@ func (s *Server) surplus(now time.Duration) (laptops []*laptop) {
 	}
 	if share := all / servers; own > share+share/10+10 {
 		for range 1 + own/100 {
-			laptops = append(laptops, s.laptops[s.env.Random()%uint64(own)])
+			l := s.laptops[s.env.Random()%uint64(own)]
+			if since := time.Duration(l.served.Load()); since > 0 && now-since >= shareAfter {
+				laptops = append(laptops, l)
+			}
 		}
 	}
 	s.movable -= len(laptops)

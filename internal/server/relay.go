@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
@@ -32,7 +33,8 @@ var refuseElsewhere = protocol.Refuse(protocol.Unavailable, "this server cannot 
 type laptop struct {
 	server *Server
 	conn   Conn
-	place  int // in server.laptops, under the server's lock; -1 once removed
+	place  int          // in server.laptops, under the server's lock; -1 once removed
+	served atomic.Int64 // since when it has waited for no owner; 0 from opening a manuscript until one answers
 
 	mu       sync.Mutex
 	token    string
@@ -58,6 +60,7 @@ type channel struct {
 // AcceptLaptop takes a laptop's new connection.
 func (s *Server) AcceptLaptop(c Conn) Handler {
 	l := &laptop{server: s, conn: c, place: -1, channels: map[uint32]*channel{}, named: map[string]*channel{}}
+	l.served.Store(int64(s.env.Now()))
 	l.mu.Lock()
 	l.cancel = s.env.After(authWithin, func() { l.dismiss(protocol.Refuse(protocol.Unavailable, "no token was sent")) })
 	l.mu.Unlock()
@@ -192,6 +195,7 @@ func (l *laptop) open(number uint32, name string) *protocol.Refusal {
 	w.Text(l.claims.Subject)
 	w.Text(name)
 	l.channels[number], l.named[name] = c, c
+	l.served.Store(0)
 	c.route.open(c, linkOpen, w)
 	return nil
 }

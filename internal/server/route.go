@@ -271,7 +271,9 @@ func (u *uplink) Receive(msg []byte) time.Duration {
 			c.reply(d.data, nil)
 		default:
 			u.scratch = protocol.Frame{Channel: c.number, Data: d.data}.Append(u.scratch[:0])
-			c.laptop.deliver(u.scratch)
+			if c.laptop.deliver(u.scratch); c.laptop.served.Load() == 0 {
+				c.laptop.served.Store(int64(r.server.env.Now()))
+			}
 			sent += len(u.scratch)
 		}
 	}
