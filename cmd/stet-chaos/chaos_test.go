@@ -99,3 +99,22 @@ func TestAStallThatMeetsAFaultCountsFromTheFault(t *testing.T) {
 		t.Error(kept, &out)
 	}
 }
+
+func TestAnOutagesLimitCountsFromItsEnd(t *testing.T) {
+	outage := trial{Fault: "f", Struck: 1000, Mended: 21000, Until: 26000, Limit: 4000, Outage: true}
+	for _, c := range []struct {
+		last pulse
+		kept bool
+		note string
+	}{
+		{pulse{Time: 25000, SavedWait: 24000}, true, "| resumed after 4000 |"},
+		{pulse{Time: 25100, SavedWait: 4200}, false, "| resumed after 4100; **over 4000** |"},
+		{pulse{Time: 25600, SavedWait: 4100}, false, "**over 4000**"},
+		{pulse{Time: 27000, SavedWait: 26000}, false, "ran into the next fault"},
+	} {
+		var out bytes.Buffer
+		if kept := outage.report(&out, []pulse{{Time: 22000, SavedWait: 21000}, c.last}); kept != c.kept || !strings.Contains(out.String(), c.note) {
+			t.Error(kept, &out)
+		}
+	}
+}

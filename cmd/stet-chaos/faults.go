@@ -11,10 +11,11 @@ import (
 	"time"
 )
 
-// The longest that losing a node may stall saving.
+// The longest that losing a node may stall saving, and that a stall may outlast an outage.
 const (
 	serverLimit = 2 * time.Second
 	leaderLimit = 3 * time.Second
+	outageLimit = 4 * time.Second
 )
 
 // A fault strikes some nodes, and returns them. It lasts until the cluster is mended.
@@ -24,6 +25,8 @@ type fault struct {
 	short  bool          // it is in the short run
 	strike func(*cluster, *rand.Rand) []*node
 }
+
+func (f fault) isOutage() bool { return f.limit == outageLimit }
 
 type (
 	target func(*cluster, *rand.Rand) []*node
@@ -60,11 +63,11 @@ var faults = []fault{
 	{"cut server from servers", 0, false, hit(aServer, func(c *cluster, n []*node) { c.separate(n, c.servers) })},
 	{"cut leader from one follower", 0, false, hit(theLeader, func(c *cluster, n []*node) { c.separate(n, without(c.stores, n...)[:1]) })},
 	{"split off leader and server", 0, false, hit(both(theLeader, aServer), func(c *cluster, n []*node) { c.separate(n, without(c.service(), n...)) })},
-	{"no majority", 0, true, hit(allStores, func(c *cluster, n []*node) { c.separate(n, n) })},
+	{"no majority", outageLimit, true, hit(allStores, func(c *cluster, n []*node) { c.separate(n, n) })},
 	{"kill leader and server", 0, false, hit(both(theLeader, aServer), kill)},
-	{"kill stores", 0, false, hit(allStores, kill)},
-	{"pause cluster", 0, false, hit(wholeService, pause)},
-	{"kill cluster", 0, true, hit(wholeService, kill)},
+	{"kill stores", outageLimit, false, hit(allStores, kill)},
+	{"pause cluster", outageLimit, false, hit(wholeService, pause)},
+	{"kill cluster", outageLimit, true, hit(wholeService, kill)},
 	{"kill laptops", 0, true, hit(someLaptops, kill)},
 	{"pause laptops", 0, false, hit(someLaptops, pause)},
 	{"kill everything", 0, true, hit(func(c *cluster, _ *rand.Rand) []*node { return c.all() }, kill)},

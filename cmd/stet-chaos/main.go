@@ -46,10 +46,12 @@ func newRoot() *cobra.Command {
 	flags.IntVar(&o.loadRate, "load-rate", 1000, "further edits a second, from stet load")
 	flags.IntVar(&o.rounds, "rounds", 1, "each has every fault once")
 	flags.StringVar(&o.only, "only", "", "a regular expression for the faults' names")
+	flags.IntSliceVar(&o.numbers, "faults", nil, "inject only the faults with these numbers, in this order, to repeat a part of a run")
+	flags.BoolVar(&o.keep, "keep", false, "leave the logs, the disks and the record even if the run passes")
 	flags.DurationVar(&o.longest, "longest", 5*time.Second, "that a fault lasts")
 	flags.DurationVar(&o.eraseWithin, "erase-within", 20*time.Second, "for the servers; they cut in half of it")
 	flags.BoolVar(&o.short, "short", false, "leave out the faults that are most like others")
-	flags.BoolVar(&o.trials, "trials", false, "lose one node at a time from a calm cluster, and fail if saving stalls for too long")
+	flags.BoolVar(&o.trials, "trials", false, "lose one node at a time from a calm cluster, then have outages, and fail if saving stalls for too long")
 
 	var f fleet
 	laptops := &cobra.Command{
@@ -78,7 +80,7 @@ func newRoot() *cobra.Command {
 	root.AddCommand(laptops, judge, &cobra.Command{
 		Use:   "stalls TRIALS PULSES",
 		Short: "Report the stalls of faults that something else injected",
-		Long:  "Both files are JSON lines. A trial has fault, nodes, limit_ms, and struck, mended and until in Unix milliseconds.",
+		Long:  "Both files are JSON lines. A trial has fault, nodes, limit_ms, outage, and struck, mended and until in Unix milliseconds.",
 		Args:  cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			trials, err := readLines[trial](args[0])

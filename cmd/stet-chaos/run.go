@@ -24,7 +24,8 @@ type options struct {
 	longest             time.Duration // of a fault
 	eraseWithin         time.Duration
 	loadRate            int
-	short, trials       bool
+	short, trials, keep bool
+	numbers             []int // of the plan's faults, to inject in its place
 }
 
 // plan draws the faults.
@@ -36,11 +37,16 @@ func (o *options) plan(random *rand.Rand) (plan []fault, err error) {
 	round := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool {
 		return !only.MatchString(f.name) || o.short && !f.short || o.trials && f.limit == 0
 	})
+	var outages []fault // their trials come last
+	if o.trials {
+		outages = slices.DeleteFunc(slices.Clone(round), func(f fault) bool { return !f.isOutage() })
+		round = slices.DeleteFunc(round, fault.isOutage)
+	}
 	for range o.rounds {
 		random.Shuffle(len(round), func(i, j int) { round[i], round[j] = round[j], round[i] })
 		plan = append(plan, round...)
 	}
-	return plan, nil
+	return append(plan, slices.Repeat(outages, o.rounds)...), nil
 }
 
 // run injects the faults, mends everything, and checks the record. If that fails it leaves the directory.
@@ -56,6 +62,10 @@ func (o *options) run(ctx context.Context, w io.Writer) (err error) {
 	if c.close(); err != nil {
 		return fmt.Errorf("%w\nthe logs, the disks and the record are in %s", err, o.dir)
 	}
+	if o.keep {
+		fmt.Fprintln(w, "the logs, the disks and the record are in", o.dir)
+		return nil
+	}
 	return os.RemoveAll(o.dir)
 }
 
@@ -63,6 +73,13 @@ func (o *options) torment(c *cluster, w io.Writer) (err error) {
 	plan, err := o.plan(rand.New(rand.NewPCG(o.seed, 0)))
 	if err != nil {
 		return err
+	}
+	numbers := o.numbers
+	if slices.ContainsFunc(numbers, func(n int) bool { return n < 1 || n > len(plan) }) {
+		return fmt.Errorf("the plan's faults are numbered 1 to %d", len(plan))
+	}
+	for i := 0; o.numbers == nil && i < len(plan); i++ {
+		numbers = append(numbers, i+1)
 	}
 	load, err := o.startLoad(c)
 	if err != nil {
@@ -73,9 +90,10 @@ func (o *options) torment(c *cluster, w io.Writer) (err error) {
 	sleep(c.ctx, o.longest)
 
 	var trials []trial
-	for i, f := range plan {
-		fmt.Fprintf(w, "%s fault %d of %d: %s\n", time.Now().Format("15:04:05.000"), i+1, len(plan), f.name)
-		if trials = append(trials, o.inject(c, f, rand.New(rand.NewPCG(o.seed, uint64(i+1))))); c.ctx.Err() != nil {
+	for _, n := range numbers {
+		f := plan[n-1]
+		fmt.Fprintf(w, "%s fault %d of %d: %s\n", time.Now().Format("15:04:05.000"), n, len(plan), f.name)
+		if trials = append(trials, o.inject(c, f, rand.New(rand.NewPCG(o.seed, uint64(n))))); c.ctx.Err() != nil {
 			return nil // run reports the cause
 		}
 	}
@@ -100,6 +118,9 @@ func (o *options) inject(c *cluster, f fault, random *rand.Rand) trial {
 	nodes := f.strike(c, random)
 	if o.trials {
 		lasts, rest, t.Limit = o.longest, 3*time.Second+rest/10, f.limit.Milliseconds()
+		if t.Outage = f.isOutage(); t.Outage {
+			lasts, rest = 4*lasts, rest+outageLimit // by default, long enough for laptops to reach their longest pause
+		}
 	}
 	sleep(c.ctx, lasts)
 	c.acknowledge(without(c.laptops, nodes...))

@@ -5,6 +5,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"strings"
 	"time"
 )
 
@@ -16,6 +17,7 @@ type trial struct {
 	Mended int64  `json:"mended"`
 	Until  int64  `json:"until"`
 	Limit  int64  `json:"limit_ms"` // on the stall; 0 for none
+	Outage bool   `json:"outage"`   // the limit is only on the part of a stall that comes after the mending
 }
 
 // inFlight is how long before a fault, in milliseconds, an edit may have been made and still be held up by it.
@@ -43,12 +45,16 @@ func reportTrials(w io.Writer, trials []trial, pulses []pulse) error {
 // report prints a trial as a row of a table, and reports whether it kept its limit. A stall is counted in the phase
 // in which it began, however late it ended. If it lasts into a later fault, the rest of it counts there too.
 func (t trial) report(w io.Writer, pulses []pulse) bool {
-	var stall, onReturn, cleared, local, saved int64
+	var stall, onReturn, cleared, outlasted, local, saved int64
 	for _, p := range pulses {
 		if p.Time >= t.Struck && p.Time < t.Until {
 			local, saved = max(local, p.LocalWait), saved+int64(p.Saved)
 		}
-		switch began := p.Time - p.SavedWait; {
+		began := p.Time - p.SavedWait
+		if began < t.Mended {
+			outlasted = max(outlasted, p.Time-t.Mended)
+		}
+		switch {
 		case began < t.Struck-inFlight:
 			stall = max(stall, p.Time-t.Struck)
 		case began >= t.Until-inFlight:
@@ -61,11 +67,19 @@ func (t trial) report(w io.Writer, pulses []pulse) bool {
 			stall = max(stall, p.SavedWait)
 		}
 	}
-	kept, note := t.Limit == 0 || max(stall, onReturn) <= t.Limit, ""
+	var notes []string
+	counted := stall
+	if t.Outage {
+		counted, notes = outlasted, append(notes, fmt.Sprintf("resumed after %d", outlasted))
+	}
+	if t.Struck+cleared > t.Until {
+		notes = append(notes, "ran into the next fault")
+	}
+	kept := t.Limit == 0 || max(counted, onReturn) <= t.Limit
 	if !kept {
-		note = fmt.Sprintf("**over %d**", t.Limit)
+		notes = append(notes, fmt.Sprintf("**over %d**", t.Limit))
 	}
 	fmt.Fprintf(w, "| %s | %s | %.1f | %d | %d | %d | %d | %d | %s |\n", t.Fault, t.Nodes, float64(t.Mended-t.Struck)/1000,
-		stall, onReturn, cleared, local, 1000*saved/max(1, t.Until-t.Struck), note)
+		stall, onReturn, cleared, local, 1000*saved/max(1, t.Until-t.Struck), strings.Join(notes, "; "))
 	return kept
 }
