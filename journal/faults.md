@@ -174,6 +174,51 @@ I did not give the laptops their patience back, since they cannot tell a busy se
 A link that is slow only to dial, as with a dead first name server, waits for the 13th dial at every reconnection. And if there are just 13 silent
 servers in turn, that long dial always goes to the same one.
 
+## Three delays that had no explanation
+
+The runs here were on one machine, which other work kept at a load average of 10 to 60.
+
+**10.1 s after an outage of 4.6 was three faults.** The run's logs were gone, but its seed gives its plan. `make chaos SEED=68 CHAOS='--faults 24,25,26,27'`
+stalled for 9.8 to 10.1 s in six tries of seven, and for 8.4 in the other. Counted from the outage's end:
+
+| at, s | |
+| --: | --- |
+| 0.8 | The restarted store has leaders. The next fault cuts one off at once |
+| 1.8 | It has another, and the servers can start |
+| 2.1 | The next fault mutes a server, until 3.3 |
+| 2.9 | The other two own every partition |
+| 3.3 | The muted server turns away the laptops that had dialed it. For them it is still the same outage, so they pause for up to 2.2 s |
+| 5.5 | The last of them has saved |
+
+The outage alone stalled saving for 6.7 to 7.5 s, and with the second fault for 7.6 to 9.4, in four tries each. The guess had been the store's start, which takes 0.8 s
+with its guard. Nothing was changed for this: a laptop that tried the next server at once would dial more often throughout every outage.
+The table of `make chaos` now says when a stall ran into the next fault.
+
+**But one outage alone could break the promise too.** `make trials` now ends with four outages of 20 s, in which laptops reach their longest pause, and allows
+4 s after each. Its first run missed once in 12, with 4,294 ms after the whole cluster had been killed. The server that started first had the most laptops, heard
+the others join, and shared some out before the partitions had owners. Those took that for more of the outage, and paused for another 2.6 s. A server now shares only
+laptops that it has served for a second (`TestLaptopsAreSharedOutOnlyOnceTheyAreServed`). The first form of that never shared a laptop with no manuscript open, which an older test caught.
+
+| `make trials SEED=2 CHAOS='--only "kill cluster" --rounds 12'`, and seed 3 | over 4 s | the longest, ms |
+| --- | --: | --: |
+| before; in each miss, a server had shared laptops before it was ready | 5 of 24 | 4,468 |
+| now | 0 of 24 | 3,399 |
+
+The other three kinds of outage took 2.5 to 3.1 s. What remains is mostly one pause, of up to 2.7 s. A store that takes more than 1.3 s to start may still cost a second one, by reading.
+
+**The fleet's late deliveries were most likely early ones.** We suspected a watcher on a dead connection. But the machines' own summaries show 19 such deliveries, on four machines after three
+partitions, and none with a shorter wait beside it. So all were of edits made as the partition began, where a stuck watcher would have missed later ones too. A relay closes a
+link that is cut, but the kernel goes on sending what was in it, ever more seldom. If that gets through after the healing, the owner logs the edit. Usually its author has long since sent it again.
+If the author has gone offline meanwhile, it is delivered now and not on the author's return, and `seen_live` counts it from when it was typed.
+
+We provoked that in the namespaces of `bench/partition.sh`, with `stet load --absent 0.4 --absent-for 60s` behind the relay, and six partitions of 23 and 26 s. After four of them, 19 deliveries
+in all came about 6 to 9 s after the healing. Each was of an edit made within 0.2 s of the cut, whose author was offline; all others came within 4.5 s. With links that discard their bytes on closing there was none. It does no harm,
+so it stays. The fleet's records do not say who was offline, so for that run this is an inference.
+
+**The fleet's slow saves are located, and not explained.** With no fault in force, four slices had a save of over 2 s. In each, at most four of the 227 machines with laptops had any of over 1 s, so it was not an owner or
+the store. The five machines with those of over 2 s were all among the 16 busiest small ones, with 0.67 to 0.76 of their one core in use on average, where the median was 0.53. Their laptops' own disks took 0.5 to 1.5 s just then.
+A want of processor time is the likely cause, but whether the timers of laptops and relays made it worse is not known.
+
 ## Smaller things
 
 - `make chaos` failed once because a server that got SIGTERM while it waited for the store exited with status 1. It now exits cleanly.
