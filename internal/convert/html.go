@@ -116,17 +116,25 @@ var (
 )
 
 func readHTML(b []byte, space *regexp.Regexp) (delta.Delta, error) {
-	if err := checkUnclosed(b); err != nil {
-		return nil, err
-	}
-	root, err := html.Parse(bytes.NewReader(b)) // it refuses very deep nesting
+	root, err := parseTree(b)
 	if err != nil {
 		return nil, err
 	}
+	return readTree(root, space), nil
+}
+
+func parseTree(b []byte) (*html.Node, error) {
+	if checkUnclosed(b) != nil {
+		return parseClosed(b)
+	}
+	return html.Parse(bytes.NewReader(b)) // it refuses very deep nesting
+}
+
+func readTree(root *html.Node, space *regexp.Regexp) delta.Delta {
 	var r reader
 	r.walk(root, scope{space: space})
 	r.endLine(style{}, false)
-	return r.out.Delta(), nil
+	return r.out.Delta()
 }
 
 // A scope is what the enclosing elements mean for a piece of text.

@@ -13,7 +13,7 @@ import (
 const maxCopies = 4 << 20 // in elements; a long tag counts as several
 
 var (
-	errUnclosed = errors.New("too many of its formatting tags are left open across paragraphs; close them")
+	errUnclosed = errors.New("its formatting tags are left open or overlap, in too long a page; close each within the element that it starts in")
 
 	formatting = setOf("a b big code em font i nobr s small strike strong tt u")
 	harmless   = setOf("span o:p sub sup br img") // within those
