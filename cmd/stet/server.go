@@ -130,6 +130,7 @@ func (o *serverOptions) run(ctx context.Context, links net.Listener, ready func(
 	site := &http.Server{
 		Handler: o.routes(ctx, s, access), ErrorLog: slog.NewLogLogger(o.Logger.Handler(), slog.LevelDebug),
 		ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
+		ConnState: server.ConnState,
 	}
 	defer site.Close()
 	go site.Serve(listener)
@@ -158,7 +159,7 @@ func (o *serverOptions) listener() (net.Listener, string, error) {
 	if err != nil {
 		return nil, "", errors.Join(err, plain.Close())
 	}
-	return tls.NewListener(server.Listener(plain), server.LaptopTLS(pair)), "https://" + plain.Addr().String(), nil
+	return server.TLSListener(plain, pair), "https://" + plain.Addr().String(), nil
 }
 
 func (o *serverOptions) routes(ctx context.Context, s *server.Server, access *api.Access) http.Handler {

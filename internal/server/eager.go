@@ -39,6 +39,7 @@ type eagerConn struct {
 	net.Conn
 	raw    rawConn // nil until it is taken over
 	queued atomic.Int64
+	caller *caller // nil unless its TLS handshake is under way
 
 	mu        sync.Mutex
 	queue     []byte
@@ -54,10 +55,14 @@ func (c *eagerConn) takeOver() {
 }
 
 func (c *eagerConn) Read(b []byte) (int, error) {
-	if c.raw == nil {
-		return c.Conn.Read(b)
+	if c.raw != nil {
+		return c.raw.read(b)
 	}
-	return c.raw.read(b)
+	n, err := c.Conn.Read(b)
+	if c.caller != nil {
+		c.caller.digest.Write(b[:n])
+	}
+	return n, err
 }
 
 func (c *eagerConn) Write(b []byte) (int, error) {
