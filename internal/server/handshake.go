@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"net/netip"
 	"runtime"
-	sched "runtime/metrics"
 	"sync"
 	"time"
 
@@ -20,7 +19,6 @@ import (
 
 const (
 	handshakeCost = 400 * time.Microsecond // about what a TLS handshake and an upgrade take, besides the signature
-	shortQueue    = 16                     // goroutines waiting for each core, below which there is time to spare
 	unfinished    = 8                      // what a handshake weighs against its source until it finishes; then 1
 	neighbourly   = 1.0 / 16               // of that weight falls on the rest of the source's network
 	halfLife      = 5 * time.Second        // of those weights
@@ -33,7 +31,7 @@ var errCrowded = errors.New("too many handshakes at once")
 // are no cores for. Were they to queue, each laptop of a crowd would give up just before its turn.
 func TLSListener(l net.Listener, pair tls.Certificate) net.Listener {
 	perSecond := max(1, runtime.GOMAXPROCS(0)*int(time.Second/(2*(handshakeCost+signingTime(pair)))))
-	return newGate(rate.Limit(perSecond), perSecond, coresToSpare).listen(l, pair)
+	return newGate(rate.Limit(perSecond), perSecond).listen(l, pair)
 }
 
 // ConnState tells a TLSListener which of its handshakes have finished.
@@ -48,12 +46,12 @@ func ConnState(conn net.Conn, state http.ConnState) {
 
 // A gate decides who gets a handshake. Its bucket is worth about half of the cores. The more a source has had lately,
 // the more it must leave in the bucket for the others. So one that is alone, as an office behind one address may be, has
-// the whole rate, and a flood has only what nobody else wants. Beyond the bucket, anybody may use cores that are idle.
+// the whole rate, and a flood has only what nobody else wants.
 //
 // It remembers only those that it lets in, and not for long, so a flood cannot make it grow.
 type gate struct {
-	spare func() bool
-	seed  maphash.Seed
+	now  func() time.Time // read under mu, since a limiter that is taken back in time refills twice
+	seed maphash.Seed
 
 	mu              sync.Mutex
 	bucket, repeats *rate.Limiter
@@ -71,8 +69,8 @@ type caller struct {
 	age             int // when it was let in
 }
 
-func newGate(perSecond rate.Limit, burst int, spare func() bool) *gate {
-	return &gate{spare: spare, seed: maphash.MakeSeed(), bucket: rate.NewLimiter(perSecond, burst), repeats: rate.NewLimiter(repeats, repeats)}
+func newGate(perSecond rate.Limit, burst int) *gate {
+	return &gate{now: time.Now, seed: maphash.MakeSeed(), bucket: rate.NewLimiter(perSecond, burst), repeats: rate.NewLimiter(repeats, repeats)}
 }
 
 func (g *gate) caller(from netip.Addr) *caller {
@@ -86,9 +84,10 @@ func (g *gate) caller(from netip.Addr) *caller {
 	return h
 }
 
-func (g *gate) admit(h *caller, now time.Time) bool {
+func (g *gate) admit(h *caller) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	now := g.now()
 	g.forget(now)
 	digest := h.digest.Sum64()
 	if (g.seen[digest] || g.older[digest]) && !g.repeats.AllowN(now, 1) { // a real hello has 32 random bytes
@@ -97,9 +96,7 @@ func (g *gate) admit(h *caller, now time.Time) bool {
 	own, full := g.weights[h.source], float64(g.bucket.Burst())
 	weight := own + max(0, g.weights[h.network]-own)*neighbourly
 	leave := 0.9 * (full - 1) * weight / (weight + unfinished*full)
-	if g.bucket.TokensAt(now) >= leave+1 {
-		g.bucket.AllowN(now, 1)
-	} else if !g.spare() {
+	if g.bucket.TokensAt(now) < leave+1 || !g.bucket.AllowN(now, 1) {
 		return false
 	}
 	g.seen[digest], h.age = true, g.age
@@ -133,7 +130,7 @@ func (g *gate) forget(now time.Time) {
 
 func (g *gate) listen(l net.Listener, pair tls.Certificate) net.Listener {
 	check := func(info *tls.ClientHelloInfo) (*tls.Config, error) {
-		if !g.admit(info.Conn.(*eagerConn).caller, time.Now()) {
+		if !g.admit(info.Conn.(*eagerConn).caller) {
 			return nil, errCrowded
 		}
 		return nil, nil
@@ -153,12 +150,6 @@ func (l gatedListener) Accept() (net.Conn, error) {
 	}
 	from, _ := conn.RemoteAddr().(*net.TCPAddr)
 	return &eagerConn{Conn: conn, caller: l.gate.caller(from.AddrPort().Addr())}, nil
-}
-
-func coresToSpare() bool {
-	waiting := []sched.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	sched.Read(waiting)
-	return waiting[0].Value.Uint64() < uint64(shortQueue*runtime.GOMAXPROCS(0))
 }
 
 // signingTime returns the best of a few tries. An RSA key takes dozens of times as long as an elliptic one.

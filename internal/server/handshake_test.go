@@ -13,8 +13,6 @@ import (
 	"golang.org/x/time/rate"
 )
 
-func busy() bool { return false }
-
 // serveThrough starts a site behind a gate, or behind the real one if that is nil, and returns its address.
 func serveThrough(t *testing.T, g *gate) string {
 	example := httptest.NewTLSServer(nil)
@@ -44,7 +42,7 @@ func visit(addr string, n int) (got int) {
 }
 
 func TestHandshakesBeyondTheLimitAreRefusedAndNotQueued(t *testing.T) {
-	for g, want := range map[*gate]int{newGate(0, 3, busy): 2, newGate(0, 3, func() bool { return true }): 5, nil: 5} {
+	for g, want := range map[*gate]int{newGate(0, 3): 2, nil: 5} { // a source leaves some of the bucket for others
 		if got := visit(serveThrough(t, g), 5); got != want {
 			t.Errorf("%d of 5 connected, not %d", got, want)
 		}
@@ -52,7 +50,7 @@ func TestHandshakesBeyondTheLimitAreRefusedAndNotQueued(t *testing.T) {
 }
 
 func TestReplayedHellosLeaveHandshakesForTheirOwnAddress(t *testing.T) {
-	g := newGate(0, 100, busy)
+	g := newGate(0, 100)
 	g.repeats = rate.NewLimiter(0, 3)
 	addr := serveThrough(t, g)
 	near, far := net.Pipe()
@@ -87,14 +85,15 @@ type dialer struct {
 
 // compete plays 20 s at a gate for 300 a second. It returns how many of the honest got in during the last 10.
 func compete(honest, flood dialer) (g *gate, got int) {
-	g = newGate(300, 300, busy)
+	g = newGate(300, 300)
 	for ms, n := 0, 0; ms < 20_000; ms++ {
+		g.now = func() time.Time { return time.UnixMilli(int64(ms)) }
 		for who, d := range []dialer{flood, honest} {
 			for i := ms * d.rate / 1000; i < (ms+1)*d.rate/1000; i++ {
 				n++
 				h := g.caller(netip.MustParseAddr(fmt.Sprintf(d.format, 1+i%d.sources)))
 				fmt.Fprint(&h.digest, n)
-				if g.admit(h, time.UnixMilli(int64(ms))) && who == 1 {
+				if g.admit(h) && who == 1 {
 					if g.finished(h); ms >= 10_000 {
 						got++
 					}
