@@ -110,8 +110,8 @@ paths:
         The export's limit on marks applies to the manuscript (409) and to the body (413). So does another: the marks
         beyond the fourth on each character may add up to 8,388,608. A body may have 1,000 marks on one character, and
         an import gives up between two changes once it has made 1,048,576 edits (413). Markdown or HTML that would
-        swell as it is parsed, through repeated link references, short table rows or unclosed tags, gets 400. So can
-        a long page with many different formatting tags around blocks or unusual elements, even if all are closed.
+        swell as it is parsed, through repeated link references, short table rows or unclosed tags, gets 400. A page
+        whose formatting tags are all closed and properly nested does not swell; a long one in which any is not may be refused.
         None of these changes the text. If the import's edits stop fitting the manuscript, as after a restore, it gets 503.
       x-level: write
       requestBody: { required: true, content: *formats }

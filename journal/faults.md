@@ -219,6 +219,39 @@ so it stays. The fleet's records do not say who was offline, so for that run thi
 the store. The five machines with those of over 2 s were all among the 16 busiest small ones, with 0.67 to 0.76 of their one core in use on average, where the median was 0.53. Their laptops' own disks took 0.5 to 1.5 s just then.
 A want of processor time is the likely cause, but whether the timers of laptops and relays made it worse is not known.
 
+## A flood of hellos
+
+That limit was one for everybody, so a stranger could use it up (the audit's finding 30). Now a source must leave more of the bucket for others the
+more it has had lately. A handshake weighs 8 until it finishes and then 1, and a sixteenth of that falls on the rest of its /24 or /48. A fixed limit
+for each address would have held back an office. Hellos that were let in are remembered for 5 to 10 s, and only 10 repeats a second pass.
+
+`bench/handshakes`, with `stet serve` on one core and RSA-2048: how many of 100 honest dials got in, at 500, 1,000 and 3,000 hellos a second.
+The machine's load average swung from 8 to 98, and this core signed more slowly than the auditor's, who had 100, 100 and 0 with no limit.
+
+| flood | no limit (before a96cf81) | one limit | shared, and idle cores lent | shared (kept) |
+| --- | --- | --- | --- | --- |
+| replayed, from another address | 100, 4, 0; again 71, 6, 0 | 71, 28, 9; again 58, 14, 10 | 100, 100, 100 | 100, 100, 100 |
+| replayed, from the same (`-sources 0`) | addresses play no part | the same | 100, 100, 100 | 100, 100, 100 |
+| all different (`-fresh`), from others | | | one address: 100, 100, 100 | 20 addresses: 100, 100, 100 |
+| all different, from the same | 83, 19, 0 | 47, 19, 3 | 85, 42, 15 | **58, 34, 5**; in a draft, 71, 0, 0 |
+| median wait on an older connection, under that | 1.3 to 1.5 s | 1 to 2 ms | 13 to 19 ms | 2 ms; in that draft, up to 0.9 s |
+
+Nothing tells a fresh hello from an honest one at the same address, so the fourth row can only be helped with more of the core. I expected that
+lending idle cores, whenever fewer than 16 goroutines were waiting, would do that for nothing. It is the commit before the one that dropped it.
+It seemed to bring the collapse back: in three of six runs a crowd of 15,000 had only 486 to 6,244 connected after 100 s, and the others took 47 to 75 s.
+My guess is that a crowd waits in the kernel, where that count cannot see it. But the machine was busy, and the others failed at times too.
+So I ran the remaining two side by side, three times, until all 15,000 were connected:
+
+| key | one limit | shared |
+| --- | --- | --- |
+| ECDSA | 28, 66 and 27 s | 27, 41 and 29 s |
+| RSA-2048 | **2,527 laptops at 100 s**, 53 and 54 s | **8,513 laptops at 100 s**, 92 and 51 s |
+
+Run alone, shared took 55 and 71 s in a draft, and then twice did not finish (8,580 and 13,433 at 100 s); one limit finished in five runs of six.
+Every run that did not finish with either ended at a load average above 40. The rate is fixed when the server starts, so a core that later slows
+down can still fall behind. 5,000 laptops took 16 s with one limit and 17 s shared. Under 1,000 fresh hellos a second from another address they took 24 s
+shared, where one limit had connected 721 after 100 s.
+
 ## Smaller things
 
 - `make chaos` failed once because a server that got SIGTERM while it waited for the store exited with status 1. It now exits cleanly.

@@ -95,6 +95,23 @@ machine, before (one run) and now (two): Delta 0.54 and 0.52 to 0.57, HTML 0.71 
 1.85, import 5.6 and 5.3 to 5.6. Markdown and HTML are refused too, though they show no comments: leaving those out would need a
 second way to read.
 
+### Closed tags that were refused
+
+The scan that bounds the parser's copies must assume that a formatting tag around a block stays open, so it refused 3,000 paragraphs in 30 different
+`<font>` tags (the audit's finding 31). Matching end tags in the scan would be unsound: `<p><b><p>x</p></b>` looks closed, and is copied. To be sure it
+would have to be a second parser, so I did not build that. Instead a page that the scan doubts is parsed with its formatting tags renamed, so that none is
+copied, and is accepted if each ended at its own end tag (`internal/convert/closed.go`). One stray tag in such a page still has it refused.
+
+| page | time | allocated |
+| --- | --: | --: |
+| 16 MiB of those paragraphs: read | 1.8 s | 632 MB |
+| 400 unclosed tags and 12,000 paragraphs: refused | 9 ms | 3 MB |
+| the same with 16 MiB of paragraphs: refused, but now after a parse | 2.1 s | 1,072 MB |
+| those paragraphs alone: read, as before | 4.5 s | 1,223 MB |
+
+I thought that the two parses could not differ. Random pages showed two ways: a stray `</a>` in a formula, which is now refused, and a `<frameset>` after
+empty tags, where more text is read than before. Apart from that, 3 million agree (`go test ./internal/convert -run Disguise -pages 3000000`).
+
 ## Not fixed
 
 - **A writer who had read the lost edits can still keep them out**, and no check can stop that. Suppose that an honest
