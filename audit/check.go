@@ -66,6 +66,7 @@ func check(events []Event) *verdict {
 		if plan(shared["plan"]) == "restores" {
 			m.rollbacks()
 			m.copies()
+			m.tags()
 			continue
 		}
 		m.assemble()
@@ -77,11 +78,12 @@ func check(events []Event) *verdict {
 		m.backups()
 		m.fullDisks()
 		m.copies()
+		m.tags()
 		m.browsers()
 	}
-	v.tested["faults"] = len(shared["fault"])
+	v.tested["faults"], v.tested["repeated or late messages"] = len(shared["fault"]), len(shared["garbled"])
 	needed := []string{"acknowledged edits", "edits 3 or more cuts late", "edits acknowledged in an outage",
-		"confirmations", "readings with unsent edits", "final readings", "salvages", "live text found on disk", "probes"}
+		"confirmations", "readings with unsent edits", "final readings", "salvages", "live text found on disk", "probes", "tagged letters"}
 	if slices.ContainsFunc(shared["start"], func(e Event) bool { return e.Browser != "" }) {
 		for _, what := range []string{"writes", "acknowledged actions", "actions acknowledged in an outage", "actions on a failing disk",
 			"alarms about a failing disk", "edits 3 or more cuts late", "links", "readings with unsent edits", "final readings", "salvages"} {
@@ -90,10 +92,10 @@ func check(events []Event) *verdict {
 	}
 	switch plan(shared["plan"]) {
 	case "operate":
-		needed = append(needed, "manuscripts in backups", "edits on a full disk", "snapshots that are not of a cut", "copies")
+		needed = append(needed, "manuscripts in backups", "edits on a full disk", "snapshots that are not of a cut", "copies", "repeated or late messages")
 	case "restores":
 		needed = []string{"acknowledged letters", "letters of a destroyed laptop that another had", "readings at the same position",
-			"final readings", "salvages", "copies"}
+			"final readings", "salvages", "copies", "tagged letters", "probes"}
 	}
 	for _, what := range needed {
 		if v.tested[what] == 0 {

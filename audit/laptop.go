@@ -122,18 +122,24 @@ func runLaptop(j job) {
 	}
 	t := typist{Rand: rand.New(rand.NewPCG(j.Seed, uint64(j.Run))), next: firstMarked + rune(j.Run*markedPerRun), paste: j.Paste, longer: j.Longer}
 	typing, reading := time.Tick(time.Second/time.Duration(max(j.Rate, 1))), time.Tick(700*time.Millisecond)
-	for {
+	edit := func(doc string, act func(*protocol.Laptop) (Event, error)) {
+		do(doc, func(l *protocol.Laptop) error {
+			e, err := act(l)
+			if e.Doc, e.N = doc, l.Status().Made; len(e.Edits) > 0 {
+				say(e)
+			}
+			return err
+		})
+	}
+	for acts := 0; ; {
 		doc := j.Docs[t.IntN(len(j.Docs))]
 		select {
 		case <-typing:
 			if j.Rate > 0 {
-				do(doc, func(l *protocol.Laptop) error {
-					e, err := t.act(l)
-					if e.Doc, e.N = doc, l.Status().Made; len(e.Edits) > 0 {
-						say(e)
-					}
-					return err
-				})
+				edit(doc, t.act)
+				if acts++; rough(doc) && acts%25 == 0 {
+					edit(doc, tag(fmt.Sprint("tag", j.Run, "-", acts), acts))
+				}
 			}
 		case <-reading:
 			say(read(doc))
@@ -206,6 +212,21 @@ func (t *typist) act(l *protocol.Laptop) (Event, error) {
 	}
 	e.Edits = editsOf(edits)
 	return e, err
+}
+
+// tag puts a comment of its own, which nobody removes, on some marked character and the two after it.
+func tag(name string, pick int) func(*protocol.Laptop) (Event, error) {
+	return func(l *protocol.Laptop) (Event, error) {
+		text := []rune(l.Doc().Delta().Text())
+		for i := range text {
+			if at := (pick + i) % len(text); marked(text[at]) {
+				covered := text[at:min(at+3, len(text))]
+				edits, err := l.Mark(at, len(covered), delta.Attribute{Type: "comment", Name: name, Value: "true"})
+				return Event{What: "made", Text: name, Linked: string(covered), Edits: editsOf(edits)}, err
+			}
+		}
+		return Event{}, nil
+	}
 }
 
 // noise is text that hardly compresses.

@@ -87,6 +87,7 @@ func run(g *rig, rate int, web string, operate bool) {
 	if operate {
 		g.rec.add(Event{What: "plan", Text: "operate"})
 		full = writer("full", "one", "two")
+		g.garbled.Store(writer("garbled", "three", "four").name, true)
 	}
 	g.start(all...)
 	clone, stranger := writer("clone", "rough2"), writer("stranger", "rough2")
@@ -106,6 +107,8 @@ func run(g *rig, rate int, web string, operate bool) {
 		others.Go(func() { draw(22).fill(full) })
 		others.Go(func() { draw(23).leavers(write, rate) })
 		others.Go(g.deletion)
+		others.Go(func() { draw(27).imports(done.Load) })
+		others.Go(func() { g.sharing(); g.hostileText(); g.undo(); draw(28).impatientImports() })
 	}
 	others.Go(func() { draw(1).laptops(troubled, done.Load) })
 	others.Go(func() { draw(2).disks(restored, original, clone) })
@@ -127,10 +130,14 @@ func run(g *rig, rate int, web string, operate bool) {
 	comeBack := g.isolate(away[0], true, true) // for all of the faults, and of the erasing
 	draw(5).cluster()
 	done.Store(true)
+	g.garbled.Clear()
 	others.Wait()
 
 	if operate {
+		others.Go(draw(30).stalledImport)
 		all, docs = append(all, draw(25).crowd(write)...), append(docs, "crowd")
+		others.Wait()
+		draw(29).nodes()
 		draw(26).grow()
 	}
 

@@ -24,6 +24,7 @@ type network struct {
 	mute      sync.Map // names whose sending is held back
 	pids      sync.Map // the nodes' names and process ids
 	intercept sync.Map // a laptop's name, and a func(message []byte) bool that may swallow what it sends
+	garbled   sync.Map // names of laptops whose messages are lost, repeated and reordered
 }
 
 func (n *network) wait(from, to func() string) (held bool) {
@@ -104,6 +105,23 @@ func dial(server string) (*websocket.Conn, error) {
 	return c, err
 }
 
+// garble leaves out one Data frame in 100, and after one in 20 sends one of the last few, which may have been left out.
+func (n *network) garble(message []byte, past *[][]byte) (out []byte) {
+	frames(message, func(channel, kind uint64, r *reader) {
+		f, roll := frame(channel, kind, r.b), rand.IntN(100)
+		if kind != frameData || roll > 0 {
+			out = append(out, f...)
+		}
+		if kind == frameData {
+			if *past = append((*past)[max(0, len(*past)-20):], f); roll > 94 {
+				out = append(out, (*past)[rand.IntN(len(*past))]...)
+				n.rec.add(Event{What: "garbled"})
+			}
+		}
+	})
+	return out
+}
+
 // tap returns an address through which one laptop reaches any of some servers, and records what they say.
 func (n *network) tap(laptop string, servers ...string) string {
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
@@ -145,7 +163,7 @@ func (n *network) tap(laptop string, servers ...string) string {
 		}
 		pump := func(src, dst *websocket.Conn, from, to func() string) {
 			defer dst.Close()
-			for {
+			for past := [][]byte{}; ; {
 				kind, message, err := src.ReadMessage()
 				if err != nil {
 					return
@@ -154,6 +172,11 @@ func (n *network) tap(laptop string, servers ...string) string {
 					record(message)
 				} else if src == in && swallow.(func([]byte) bool)(message) {
 					continue
+				}
+				if _, ok := n.garbled.Load(laptop); ok {
+					if message = n.garble(message, &past); len(message) == 0 {
+						continue
+					}
 				}
 				n.wait(from, to)
 				if dst.WriteMessage(kind, message) != nil {

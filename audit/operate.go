@@ -57,7 +57,7 @@ func (g *rig) direct(stores string, args ...string) []string {
 func (t troublemaker) backups(docs []string, done func() bool) {
 	for i := 0; !done(); i++ {
 		t.linger()
-		file, dir := t.dir+"/backup", t.dir+"/lone"
+		file := t.dir + "/backup"
 		args, began := []string{"backup", file}, now()
 		if i%2 == 0 {
 			args = t.direct(t.peers, args...)
@@ -68,11 +68,8 @@ func (t troublemaker) backups(docs []string, done func() bool) {
 		if err != nil {
 			continue
 		}
-		t.probe("a restore into a lone node", t.try(patience, "restore", file, "--data", dir), "ok: .*")
-		sure(os.WriteFile(dir+"/secret", must(os.ReadFile(t.dir+"/secret")), 0o600))
-		lone, p := exec.Command(t.stet, "serve", "--data", dir, "--listen", t.at(40, 0)), &process{name: "lone", http: t.at(40, 0)}
-		dieWithParent(lone)
-		sure(lone.Start())
+		p := t.serve("lone", t.at(40, 0), file)
+		t.start(p)
 		t.await(p)
 		for _, doc := range docs {
 			if status, answer := call("GET", p.http, contentPath(doc), t.admin, ""); status != 200 {
@@ -82,9 +79,8 @@ func (t troublemaker) backups(docs []string, done func() bool) {
 			}
 		}
 		t.probeStock("in a backup", p.http)
-		lone.Process.Kill()
-		lone.Wait()
-		sure(errors.Join(os.RemoveAll(dir), os.Remove(file)))
+		kill(p)
+		sure(errors.Join(os.RemoveAll(p.dir), os.Remove(file)))
 	}
 }
 
@@ -140,6 +136,7 @@ func (t troublemaker) grow() {
 	t.ready()
 	t.progress("entry", 2000)
 	t.probe("the restore, once more while in use", t.try(patience, restore(file)...), "ok: Changed nothing.*")
+	t.layouts(t.peers, t.group(13))
 	t.probeStock("after growing", t.servers[0].http)
 	status, _ := call("GET", t.servers[1].http, contentPath("one"), revoked, "")
 	t.probe("a revocation after growing", status, "401")
@@ -152,18 +149,15 @@ func (t troublemaker) grow() {
 
 // fill makes a laptop's writes fail: all of them, or those beyond some size, which tears one. Then it dies, or goes on.
 func (t troublemaker) fill(p *process) {
-	limit := func(size uint64) {
-		sure(unix.Prlimit(p.cmd.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: unix.RLIM_INFINITY}, nil))
-	}
 	for i := range 12 {
 		t.progress("entry", 2000)
 		t.note("fill the disk of " + p.name)
 		told := t.rec.tally("disk error")
 		if i%2 == 1 {
-			limit(t.Uint64N(300_000))
+			limitFiles(p, t.Uint64N(300_000))
 			t.linger()
 		}
-		limit(0)
+		limitFiles(p, 0)
 		full := Event{What: "full", Run: p.job.Run, T: now()}
 		t.expect("a full disk to be reported", func() bool { return t.rec.tally("disk error") > told })
 		t.linger()
@@ -172,7 +166,7 @@ func (t troublemaker) fill(p *process) {
 			t.start(p)
 		} else {
 			mended := t.rec.tally("disk mended")
-			limit(unix.RLIM_INFINITY)
+			limitFiles(p, unix.RLIM_INFINITY)
 			t.expect("a disk to work again", func() bool { return t.rec.tally("disk mended") > mended })
 		}
 		t.rec.add(full)

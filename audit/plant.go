@@ -23,7 +23,12 @@ func when(ok bool, change func(), e *Event) []Event {
 	return []Event{*e}
 }
 
+var lostFormat = plant{"comments that a salvage does not bring back", "format", "rough export", func(e Event) []Event {
+	return when(strings.Contains(asJSON(e), `"tag`), func() { e.Shows = []Piece{{Insert: textOf(e.Shows)}} }, &e)
+}}
+
 var plants = []plant{
+	lostFormat,
 	{"an acknowledged edit dropped from the log", "lost", "entry", func(e Event) []Event {
 		return when(len(e.Entry.Edits) > 0, func() { e.Entry.Edits = nil }, &e)
 	}},
@@ -114,6 +119,7 @@ var operatingPlants = []plant{
 }
 
 var restorePlants = []plant{
+	lostFormat,
 	{"an acknowledged letter that no restore brings back", "lost", "rough made", func(e Event) []Event {
 		return when(e.Typed != "", func() { e.Typed, e.N = "\U0010FFFD", 1 }, &e)
 	}},

@@ -75,7 +75,7 @@ const (
 // An Event is one line of the record. What says which fields it has:
 //
 //	from a laptop's API
-//	  made     Run, Doc, N (the action), Edits, Typed, Deleted; written before the laptop can store it
+//	  made     Run, Doc, N (the action), Edits, Typed, Deleted, or Text, a comment on Linked; written before the laptop can store it
 //	  status   Run, Doc, N (acknowledged), Saved
 //	  read     Run, Doc, N (its log's index), Term, Unsent, Shows, Dead (tombstones and roots), Final
 //	  notice   Run, Doc, Text, and a salvage's Edits and Shows (its copy)
@@ -94,6 +94,7 @@ const (
 //	from the auditor
 //	  plan     Text, the flag that chose the run, if any did
 //	  fault    Text
+//	  garbled  a message was sent again, or late
 //	  outage   from T Until when no two stores could sync a write
 //	  failing  from T Until when a Browser's disk took no write
 //	  full     likewise for the disk of a Run

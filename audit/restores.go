@@ -53,6 +53,13 @@ func runRestores(g *rig, rate, rounds int) {
 		g.emptyStores()
 		g.probe("a restore", g.try(patience, g.direct(g.peers, "restore", g.dir+"/backup")...), "ok: Restored.*")
 	}
+	var beside sync.WaitGroup
+	beside.Go(func() {
+		g.laptopTLS()
+		g.wrongReplica()
+		g.draw(1 << 31).refusedData()
+		g.draw(1<<31 + 1).fullManuscript()
+	})
 	for round := range rounds {
 		doomed := writer(fmt.Sprint("doomed", round), round)
 		g.startSynced(doomed)
@@ -100,6 +107,24 @@ func runRestores(g *rig, rate, rounds int) {
 		trouble(2000)
 		g.progress("entry", 1000)
 	}
+	beside.Wait()
+	awayReturns := offline(away)
+	g.progress("entry", 1000)
+	back := Event{What: "rollback", T: now()}
+	g.probe("a backup", g.try(patience, "backup", g.dir+"/backup"), "ok: .*")
+	g.progress("entry", 2000)
+	t.note("restore into stet serve")
+	kill(slices.Concat(g.servers, g.stores)...)
+	lone := g.serve("lone", g.servers[0].http, g.dir+"/backup", "--cut-min", "2000", "--settle", "2s")
+	g.stores, g.servers = nil, []*process{lone, lone, lone}
+	back.Until = now()
+	g.rec.add(back)
+	g.start(lone)
+	g.progress("entry", 3000)
+	awayReturns()
+	t.hit("kill", lone)
+	g.progress("entry", 2000)
+
 	all = append(all, g.laptop("newcomer", job{Token: read, Docs: docs, ReadOnly: true}))
 	g.start(all[len(all)-1])
 	for i := range 3 { // an index of a lost history says nothing
@@ -257,6 +282,45 @@ func (m *manuscript) rollbacks() {
 		for _, back := range m.events["rollback"] {
 			if e.Final && steady(e.Run) && !slices.ContainsFunc(m.events["notice"], func(n Event) bool { return n.Run == e.Run && n.T > back.Until }) {
 				m.fail("exact", "%s: %s was ahead of a backup, and was not told", m.name, names[e.Run])
+			}
+		}
+	}
+}
+
+// tags demands that a comment which nobody removes stays on each of its letters that nobody deleted, if a surviving
+// laptop acknowledged it, or one that is never killed showed it.
+func (m *manuscript) tags() {
+	if !rough(m.name) || len(m.events["export"]) == 0 {
+		return
+	}
+	names, deleted, told, wiped := m.laptopsOf(), m.deleted(), m.told(), map[int]bool{}
+	for _, e := range m.events["wiped"] {
+		wiped[e.Run] = true
+	}
+	note := func(on map[string]bool, pieces []Piece) {
+		for _, p := range pieces {
+			comments, _ := p.Attributes["comment"].([]any)
+			for _, name := range comments {
+				for _, r := range p.Insert {
+					on[name.(string)+string(r)] = true
+				}
+			}
+		}
+	}
+	had, final, shown := map[string]bool{}, map[string]bool{}, count(m.events["export"][0].Shows)
+	note(final, m.events["export"][0].Shows)
+	for _, e := range m.events["read"] {
+		if strings.HasPrefix(names[e.Run], "steady") {
+			note(had, e.Shows)
+		}
+	}
+	for _, e := range m.events["made"] {
+		for _, r := range e.Linked {
+			if e.Browser != "" || shown[r] == 0 || deleted[r] || !had[e.Text+string(r)] && (told(e).acknowledged == 0 || wiped[e.Run]) {
+				continue
+			}
+			if m.tested["tagged letters"]++; !final[e.Text+string(r)] {
+				m.fail("format", "%s: %s put %s on %U in action %d of run %d, and nobody removed it, but it is gone", m.name, names[e.Run], e.Text, r, e.N, e.Run)
 			}
 		}
 	}

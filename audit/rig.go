@@ -131,7 +131,9 @@ func call(method, address, path, token, body string) (status int, answer []byte)
 		return 0, nil
 	}
 	defer res.Body.Close()
-	answer, _ = io.ReadAll(res.Body)
+	if answer, err = io.ReadAll(res.Body); err != nil && res.StatusCode/100 == 2 {
+		return 0, nil // its server died half-way
+	}
 	return res.StatusCode, answer
 }
 
@@ -145,7 +147,7 @@ func (g *rig) api(method, path, body string) (answer []byte) {
 	return answer
 }
 
-func contentPath(doc string) string { return "/v1/manuscripts/" + doc + "/content?format=delta" }
+func contentPath(doc string) string { return pathOf(doc) + "/content?format=delta" }
 
 func (g *rig) export(doc string) []Piece { return exported(g.api("GET", contentPath(doc), "")) }
 
@@ -206,7 +208,9 @@ func (g *rig) laptop(name string, j job) *process {
 func (g *rig) start(ps ...*process) {
 	for _, p := range ps {
 		cmd := exec.Command(g.stet, append(p.args, "--secret-file", g.dir+"/secret")...)
-		if p.args == nil {
+		if p.args != nil && p.args[0] == "serve" {
+			cmd = exec.Command(g.stet, p.args...)
+		} else if p.args == nil {
 			p.job.Run = int(g.runs.Add(1))
 			cmd = exec.Command(must(os.Executable()), "-laptop", asJSON(p.job))
 			g.rec.add(Event{What: "start", Run: p.job.Run, Text: p.name})

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 )
 
@@ -38,7 +39,8 @@ func TestAnImportRetiresOneThatNeverEndsAndNobodyElse(t *testing.T) {
 		l.SetOffline(true)
 	}
 	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "Text.\n")
-	if got := pins(s, "book"); len(got) != 1 || !strings.HasSuffix(got[0].Name, "/import") {
-		t.Errorf("pins: %+v", got)
+	got := apitest.JSON[api.Manuscript](s.Do(200, s.Admin, "GET", "manuscripts/book", ""))
+	if got.Cut == 0 || len(got.Pins) != 1 || !strings.HasSuffix(got.Pins[0].Name, "/import") {
+		t.Errorf("want a cut and one pin, got %+v", got)
 	}
 }
