@@ -100,7 +100,7 @@ func (n *network) forward(listen, target, node string) {
 }
 
 func dial(server string) (*websocket.Conn, error) {
-	d := websocket.Dialer{Subprotocols: []string{"stet.v1"}, HandshakeTimeout: patience}
+	d := websocket.Dialer{Subprotocols: []string{"stet.v2"}, HandshakeTimeout: patience}
 	c, _, err := d.Dial("ws://"+server+"/v1/sync", nil)
 	return c, err
 }
@@ -132,7 +132,7 @@ func (n *network) tap(laptop string, servers ...string) string {
 		if err != nil {
 			panic(http.ErrAbortHandler)
 		}
-		in, err := (&websocket.Upgrader{Subprotocols: []string{"stet.v1"}, CheckOrigin: func(*http.Request) bool { return true }}).Upgrade(w, r, nil)
+		in, err := (&websocket.Upgrader{Subprotocols: []string{"stet.v2"}, CheckOrigin: func(*http.Request) bool { return true }}).Upgrade(w, r, nil)
 		if err != nil {
 			out.Close()
 			return

@@ -147,30 +147,34 @@ func anchors(a, b []int32, k int) (ms []match) {
 		return at
 	}
 	inA, inB := index(a), index(b)
-	type link struct{ a, b, prev int }
-	var links []link
-	var tails []int // tails[n] is the link that ends the best chain of length n+1
 	for i := 0; i+k <= len(a); i++ {
 		h := hash(a[i : i+k])
-		j, ok := inB[h]
-		if !ok || j < 0 || inA[h] < 0 || !slices.Equal(a[i:i+k], b[j:int(j)+k]) {
-			continue
+		if j, ok := inB[h]; ok && j >= 0 && inA[h] >= 0 && slices.Equal(a[i:i+k], b[j:int(j)+k]) {
+			ms = append(ms, match{i, int(j), 1})
 		}
-		l := link{i, int(j), -1}
-		n := sort.Search(len(tails), func(n int) bool { return links[tails[n]].b >= l.b })
-		if n > 0 {
-			l.prev = tails[n-1]
+	}
+	return longestChain(ms)
+}
+
+// longestChain takes matches of one item each that are in order in a, and returns the most that are in order in b too.
+func longestChain(all []match) (ms []match) {
+	if slices.IsSortedFunc(all, func(x, y match) int { return x.b - y.b }) {
+		return all
+	}
+	before := make([]int, len(all))
+	var tails []int // tails[n] is the match that ends the best chain of length n+1
+	for i, m := range all {
+		n := sort.Search(len(tails), func(n int) bool { return all[tails[n]].b >= m.b })
+		if before[i] = -1; n > 0 {
+			before[i] = tails[n-1]
 		}
 		if n == len(tails) {
 			tails = append(tails, 0)
 		}
-		tails[n], links = len(links), append(links, l)
+		tails[n] = i
 	}
-	if len(tails) == 0 {
-		return nil
-	}
-	for i := tails[len(tails)-1]; i >= 0; i = links[i].prev {
-		ms = append(ms, match{links[i].a, links[i].b, 1})
+	for i := tails[len(tails)-1]; i >= 0; i = before[i] {
+		ms = append(ms, all[i])
 	}
 	slices.Reverse(ms)
 	return ms

@@ -39,7 +39,7 @@ func BenchmarkBook(b *testing.B) {
 		"diff":            func() { Diff(x, y) },
 		"diff repetitive": func() { Diff(same, other) },
 		"diff unrelated":  func() { Diff(x, other) },
-		"restore":         func() { Restore(x, y, x, Origins{}) },
+		"restore":         func() { restore(x, y, x) },
 		"marshal":         func() { x.AppendJSON(nil) },
 		"unmarshal":       func() { new(Delta).UnmarshalJSON(data) },
 	} {

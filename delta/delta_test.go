@@ -84,21 +84,26 @@ func TestLaws(t *testing.T) {
 		same("invert", Compose(da, Invert(a, doc)), doc)
 		same("invert from slices", Invert(a, sliced{doc}), Invert(a, doc))
 		same("diff", Compose(da, Diff(da, db)), db)
-		same("restore with nothing of mine", Restore(doc, doc, db, Origins{}), nil)
-		same("union with itself", Restore(nil, da, da, Origins{}), nil)
-		for _, patch := range []Delta{Restore(doc, da, db, Origins{}), Rebase(doc, Diff(doc, da), db), Restore(nil, da, db, Origins{})} {
+		same("restore with nothing of mine", restore(doc, doc, db), nil)
+		same("union with itself", restore(nil, da, da), nil)
+		for _, patch := range []Delta{restore(doc, da, db), Rebase(doc, Diff(doc, da), db), restore(nil, da, db)} {
 			for _, o := range Compose(db, patch) {
 				if o.Insert == "" {
 					t.Fatalf("seed %d: %v does not fit %v", seed, patch, db)
 				}
 			}
 		}
-		united := Compose(db, Restore(nil, da, db, Origins{})).Text()
+		united := Compose(db, restore(nil, da, db)).Text()
 		if !within(da.Text(), united) || !within(db.Text(), united) {
 			t.Fatalf("seed %d: the union of %q and %q is %q", seed, da.Text(), db.Text(), united)
 		}
 		// Where a salvage has chosen the order, that stands. So all of a is there, but perhaps in another order.
-		united = Compose(db, Restore(nil, da, db, Origins{Theirs: scrambled(db.Len())})).Text()
+		copies := Chars(db)
+		for i := range copies {
+			copies[i].Kin = Copied
+		}
+		patch, _ := Merge(Chars(da), copies)
+		united = Compose(db, patch).Text()
 		sorted := func(s string) string { return string(slices.Sorted(slices.Values([]rune(s)))) }
 		if !within(sorted(da.Text()), sorted(united)) || !within(db.Text(), united) {
 			t.Fatalf("seed %d: the union of %q and its copy %q is %q", seed, da.Text(), db.Text(), united)

@@ -58,6 +58,16 @@ func isLetter(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) ||
 // splitsWord reports whether position i is inside a word.
 func splitsWord(s []rune, i int) bool { return i > 0 && i < len(s) && inWord(s[i-1]) && inWord(s[i]) }
 
+// eachWord calls f with the range of each word, and of each character between words.
+func eachWord(s []rune, f func(i, j int)) {
+	for i, j := 0, 0; i < len(s); i = j {
+		for j++; splitsWord(s, j); {
+			j++
+		}
+		f(i, j)
+	}
+}
+
 // matchWords returns the matches of a and b that are made of whole words and the characters between them.
 func matchWords(a, b []rune) []match {
 	ids := map[string]int32{}

@@ -1,7 +1,6 @@
 package delta
 
 import (
-	"slices"
 	"sync"
 	"unicode"
 )
@@ -61,40 +60,4 @@ func withRareRuns(a, b []rune, sure, all []match) (out []match) {
 		out = addMatch(out, next)
 	})
 	return out
-}
-
-// soleWords returns where mine has the words that theirs has had, and that each has only once. No alignment is needed to
-// tell that theirs has such a word, unless it is deleted there.
-func soleWords(mine, theirs []rune, had []bool) map[string]int {
-	at, times := map[string]int{}, countWords(mine, theirs, eachWord)
-	eachWord(mine, func(i, j int) {
-		if isLetter(mine[i]) && !slices.Contains(had[i:j], false) && times[string(mine[i:j])] == once {
-			at[string(mine[i:j])] = i
-		}
-	})
-	return at
-}
-
-// findSole notes where theirs still has the sole words that have no match and have come into doubt, and their spaces.
-func findSole(mine, theirs []rune, ms []match, had []bool, sole map[string]int, found []int) {
-	freeMine, freeTheirs := make([]bool, len(mine)+1), make([]bool, len(theirs)+1)
-	markGaps(freeMine[:len(mine)], freeTheirs[:len(theirs)], ms)
-	for i, to := range found {
-		if to >= 0 {
-			freeMine[i], freeTheirs[to] = false, false
-		}
-	}
-	eachWord(theirs, func(to, end int) {
-		from, ok := sole[string(theirs[to:end])]
-		n := end - to
-		if !ok || had[from] || slices.Contains(freeMine[from:from+n], false) || slices.Contains(freeTheirs[to:end], false) {
-			return
-		}
-		if freeMine[from+n] && freeTheirs[end] && mine[from+n] == ' ' && theirs[end] == ' ' {
-			n++
-		}
-		for k := range n {
-			found[from+k] = to + k
-		}
-	})
 }

@@ -113,3 +113,100 @@ func overlap(a, b []rune) []match {
 	}
 	return nil
 }
+
+// withoutCoincidences drops the short matches with no rare word, if they are very short or both passages have text of
+// their own around them. It keeps those at the edges of the whole texts.
+func withoutCoincidences(a, b []rune, ms []match, edges [2]bool) (out []match) {
+	rare := sync.OnceValue(func() map[string]bool { return rareWords(a, b) })
+	var weak []match
+	var inA, inB bool // there is unmatched text among the weak matches
+	around(gap{0, len(a), 0, len(b)}, ms, func(g gap, m match) {
+		inA, inB = inA || g.a0 < g.a1, inB || g.b0 < g.b1
+		first, last := m.a == 0 && m.b == 0, m.a+m.n == len(a) && m.b+m.n == len(b)
+		if m.n > 0 && !(first && last) && !(first && edges[0]) && !(last && edges[1]) && m.n < beyondChance && !slices.ContainsFunc(wordsOf(a[m.a:m.a+m.n]), func(w string) bool { return rare()[w] }) {
+			if m.n > shortWord+1 {
+				weak = append(weak, m)
+			}
+			return
+		}
+		if !inA || !inB {
+			out = append(out, weak...)
+		}
+		out, weak, inA, inB = addMatch(out, m), nil, false, false
+	})
+	return out
+}
+
+// withOwnSpaces unmatches the space after words that replace others. A word that borrowed it would lose it to whoever
+// deletes the other word.
+func withOwnSpaces(a, b []rune, ms []match) (out []match) {
+	around(gap{0, len(a), 0, len(b)}, ms, func(g gap, m match) {
+		if m.n > 0 && a[m.a] == ' ' && g.a0 < g.a1 && g.b0 < g.b1 && !splitsWord(a, g.a0) && !splitsWord(b, g.b0) {
+			m = match{m.a + 1, m.b + 1, m.n - 1}
+		}
+		out = addMatch(out, m)
+	})
+	return out
+}
+
+// onceInEach returns the matches, in any order, of the stretches that each text has once, with the space after each.
+func onceInEach(a, b []rune, each func([]rune, func(i, j int))) (ms []match) {
+	times, inB := countWords(a, b, each), map[string]int{}
+	each(b, func(i, j int) {
+		if w := string(b[i:j]); times[w] == once {
+			inB[w] = i
+		}
+	})
+	each(a, func(i, j int) {
+		if at, ok := inB[string(a[i:j])]; ok {
+			if end := at + j - i; j < len(a) && end < len(b) && a[j] == ' ' && b[end] == ' ' {
+				j++
+			}
+			ms = append(ms, match{i, at, j - i})
+		}
+	})
+	return ms
+}
+
+func eachLongWord(s []rune, f func(i, j int)) {
+	eachWord(s, func(i, j int) {
+		if j-i > shortWord {
+			f(i, j)
+		}
+	})
+}
+
+// eachPhrase calls f with the fewest whole words, from each on, that are beyond chance.
+func eachPhrase(s []rune, f func(i, j int)) {
+	eachWord(s, func(i, _ int) {
+		j := i + beyondChance
+		for splitsWord(s, j) {
+			j++
+		}
+		if j <= len(s) && s[i] != ' ' {
+			f(i, j)
+		}
+	})
+}
+
+// withoutFragments drops the parts of words at the ends of matches, unless they are beyond chance themselves.
+func withoutFragments(a, b []rune, ms []match) (out []match) {
+	for _, m := range ms {
+		splits := func(i int) bool { return splitsWord(a, m.a+i) || splitsWord(b, m.b+i) }
+		from, to := 0, m.n
+		for from < to && splits(from) {
+			from++
+		}
+		for to > 0 && splits(to) {
+			to--
+		}
+		if from >= beyondChance {
+			from = 0
+		}
+		if m.n-to >= beyondChance {
+			to = m.n
+		}
+		out = addMatch(out, match{m.a + from, m.b + from, max(0, to-from)})
+	}
+	return out
+}

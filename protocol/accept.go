@@ -117,7 +117,7 @@ func (o *Owner) handlePush(s *Session, p *Push) *Refusal {
 		return Refuse(Adrift, "the laptop may have asked again since it left")
 	case last > m.Count:
 		if logged := m.Count + 1 - p.Number; logged > 0 {
-			e.Kind, e.Edits, e.Lost = Edits, e.Edits[len(e.Edits)-int(last-m.Count):], nil
+			e.Kind, e.Edits, e.Lost, e.Aliases = Edits, e.Edits[len(e.Edits)-int(last-m.Count):], nil, nil
 		}
 		if e.Kind == Salvage {
 			s.turn = 0 // its check goes through the whole ledger
@@ -157,12 +157,13 @@ func (o *Owner) check(m *Member, p *Push) *Refusal {
 		return Refuse(Adrift, "cut %d is not granted to this laptop", e.Cut)
 	case e.Kind == Salvage && slices.ContainsFunc(e.Lost, func(s Stretch) bool { return s.Of == o.term }):
 		return Refuse(Invalid, "nothing of the present term can be lost") // or the claim would lie in wait for a restore
-	case e.Kind == Salvage && slices.ContainsFunc(e.Lost, func(s Stretch) bool { return s.Stamp.Replica != 0 && s.Stamp.Replica != e.Replica }):
-		return Refuse(Invalid, "a salvage may call only its own edits copies")
 	case e.Kind == Salvage && o.ledger.reach().touches(e.Lost), len(e.Edits) > 0 && o.ledger.salvaged(e.Replica, m.Count+1):
 		return Refuse(Adrift, "another laptop has brought back the same edits")
 	}
 	full := o.ledger.Weight+o.ledger.Window.Weight >= MaxWeight
+	if full && len(e.Aliases) > 0 {
+		return refuseFull()
+	}
 	last, highest := m.Last, uint32(0)
 	for i := range e.Edits {
 		edit := &e.Edits[i]
@@ -174,7 +175,7 @@ func (o *Owner) check(m *Member, p *Push) *Refusal {
 			return Refuse(Invalid, "%v", err)
 		}
 		if full && edit.Kind != text.Delete {
-			return Refuse(TooLarge, "the manuscript holds %d MiB and is full; these edits stay on the laptop until another deletes some", MaxWeight>>20)
+			return refuseFull()
 		}
 		highest = max(highest, pin.Tick)
 		if last.Cut == pin.Cut && tick <= last.Tick || tick > highest+1 {
@@ -184,4 +185,8 @@ func (o *Owner) check(m *Member, p *Push) *Refusal {
 		highest = max(highest, last.Tick)
 	}
 	return nil
+}
+
+func refuseFull() *Refusal {
+	return Refuse(TooLarge, "the manuscript holds %d MiB and is full; these edits stay on the laptop until another deletes some", MaxWeight>>20)
 }

@@ -134,9 +134,12 @@ func (s Segment) Pack() (Segment, error) {
 
 // A State is what a log amounts to.
 type State struct {
-	Ledger *Ledger
-	Doc    *text.Doc
+	Ledger  *Ledger
+	Doc     *text.Doc
+	aliases *aliases
 }
+
+func newState() State { return State{NewLedger(), text.New(), new(aliases)} }
 
 // ErrDigest means that a replica's text differed from the service's at a cut.
 var ErrDigest = errors.New("the digest of a cut does not match")
@@ -149,6 +152,7 @@ func (s State) apply(e *Entry) error {
 	if err := s.Ledger.Apply(e); err != nil {
 		return err
 	}
+	s.aliases.follow(e, s.Ledger, s.Doc)
 	for i := range e.Edits {
 		if err := s.Doc.Apply(e.Edits[i]); err != nil && !errors.Is(err, text.ErrInvalid) {
 			return err
@@ -173,22 +177,30 @@ func (s State) Snapshot() []byte { return s.wrap(s.Doc.Snapshot()) }
 func (s State) wrap(doc []byte) []byte {
 	w := append(wire.Writer(snapshotMagic), wire.Version)
 	w.Bytes(s.Ledger.Encode())
+	w.Bytes(s.aliases.encode())
 	w.Raw(doc)
 	return w.Sum()
 }
 
 // SplitSnapshot returns a snapshot's ledger, and the bytes that text.Load takes.
 func SplitSnapshot(snapshot []byte) (*Ledger, []byte, error) {
+	s, doc, err := splitSnapshot(snapshot)
+	return s.Ledger, doc, err
+}
+
+func splitSnapshot(snapshot []byte) (s State, doc []byte, err error) {
 	r := wire.Checked(snapshot)
 	r.Require(string(r.Raw(len(snapshotMagic))) == snapshotMagic)
 	if err := r.Version(); errors.Is(err, ErrVersion) {
-		return nil, nil, fmt.Errorf("a snapshot cannot be read: %w", err)
+		return s, nil, fmt.Errorf("a snapshot cannot be read: %w", err)
 	}
-	ledger, err := DecodeLedger(r.Bytes())
-	if err != nil {
-		return nil, nil, fmt.Errorf("not a sound snapshot: %w", err)
+	if s.Ledger, err = DecodeLedger(r.Bytes()); err == nil {
+		s.aliases, err = readAliases(r.Bytes())
 	}
-	return ledger, r.Rest, nil
+	if err = errors.Join(err, r.Err); err != nil {
+		return State{}, nil, fmt.Errorf("not a sound snapshot: %w", err)
+	}
+	return s, r.Rest, nil
 }
 
 // An Archive is a manuscript as it is stored: a snapshot, and the log from there on.
@@ -242,19 +254,17 @@ func (a Archive) each(after, last uint64, f func(e *Entry) error) error {
 
 // At returns the state at an index from Base to Last.
 func (a Archive) At(index uint64) (State, error) {
-	s := State{Ledger: NewLedger()}
-	if len(a.Snapshot) == 0 {
-		s.Doc = text.New()
-	} else {
-		ledger, doc, err := SplitSnapshot(a.Snapshot)
-		if err != nil {
+	s := newState()
+	if len(a.Snapshot) > 0 {
+		var doc []byte
+		var err error
+		if s, doc, err = splitSnapshot(a.Snapshot); err != nil {
 			return s, err
 		}
 		if s.Doc, err = text.Load(doc); err != nil {
 			return s, err
 		}
-		s.Ledger = ledger
-		if !slices.Equal(ledger.kept(), s.Doc.Pins()) {
+		if !slices.Equal(s.Ledger.kept(), s.Doc.Pins()) {
 			return s, errors.New("the snapshot's ledger and text disagree")
 		}
 	}
@@ -291,7 +301,7 @@ func (a Archive) CompactErased(index uint64) (next Archive, seal Entry, stats te
 	if err != nil {
 		return a, seal, stats, err
 	}
-	return a.restartFrom(State{ledger, text.New()})
+	return a.restartFrom(State{ledger, text.New(), new(aliases)})
 }
 
 // restartFrom replaces the archive, up to where a state stands, with that state's snapshot.
@@ -315,6 +325,22 @@ func (a Archive) restartFrom(s State) (next Archive, seal Entry, stats text.Stat
 	}
 	return next, seal, s.Doc.Stats(), err
 }
+
+// Restored returns an archive from a backup, and its ledger, as they are to be served. They end with a Restore, which
+// depends on nothing else, so that restoring can be repeated.
+func (a Archive) Restored(l *Ledger) (Archive, *Ledger) {
+	if l.Erased {
+		return a, l
+	}
+	e, next := &Entry{Kind: Restore, Number: restoreTerm(l.Position())}, l.Clone()
+	var rows wire.Writer
+	e.write(&rows)
+	_ = next.Apply(e) // it fits any ledger
+	a.Segments = append(slices.Clip(a.Segments), Segment{After: l.Index, Last: next.Index, Data: rows})
+	return a, next
+}
+
+func restoreTerm(after Position) uint64 { return replicaID(after.Term, after.Index) | 1 }
 
 // Encode returns the archive as bytes.
 func (a Archive) Encode() []byte {

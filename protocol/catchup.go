@@ -169,7 +169,7 @@ func (l *Laptop) replace(next State, a Archive, byLog bool, v verdict) error {
 	}
 	old := l.state.Ledger
 	if byLog {
-		next = State{old.Clone(), l.state.Doc.Logged()}
+		next = State{old.Clone(), l.state.Doc.Logged(), l.state.aliases.clone()}
 		if err := next.Doc.Batch(func() error { return a.each(old.Index, a.Last(), next.apply) }); err != nil {
 			return err
 		}
@@ -197,7 +197,14 @@ func (l *Laptop) replace(next State, a Archive, byLog bool, v verdict) error {
 		l.disk.rebase(a)
 		l.announce(a, old.Index)
 	}
-	l.state.Ledger = next.Ledger
+	if mine := l.recalled(); len(mine.terms) > keptPositions || len(next.Ledger.terms) > keptPositions {
+		shared := mine.Index
+		if v.diverged {
+			shared = mine.shared(next.Ledger.written())
+		}
+		l.recall = recall{mine.terms, mine.Index}.with(next.Ledger, shared)
+	}
+	l.state.Ledger, l.state.aliases = next.Ledger, next.aliases
 	l.state.Doc.Replace(next.Doc)
 	if !v.fits {
 		l.swapOutbox(s, v)

@@ -14,12 +14,15 @@ type cutting struct {
 
 // fold applies an entry to the laptop's state, without waiting for the work of a cut.
 func (l *Laptop) fold(e *Entry) error {
+	if e.Kind == Cut {
+		l.remember()
+	}
 	seals := e.Kind == Seal && e.Number == l.state.Ledger.Newest().Index
 	if seals && l.cutting != nil && l.cutting.seal == nil {
 		l.cutting.seal = new(e.Digest)
 		return l.state.Ledger.Apply(e)
 	}
-	if seals || e.Kind == Cut {
+	if seals || e.Kind == Cut || e.Kind == Restore {
 		if err := l.finishCut(); err != nil {
 			return err
 		}
@@ -30,6 +33,7 @@ func (l *Laptop) fold(e *Entry) error {
 	if err := l.state.Ledger.Apply(e); err != nil {
 		return err
 	}
+	l.state.aliases.follow(e, l.state.Ledger, l.state.Doc)
 	kept := l.state.Ledger.kept()
 	cut, err := l.state.Doc.StartCut(kept[:len(kept)-1])
 	if err == nil {

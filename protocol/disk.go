@@ -26,7 +26,8 @@ const (
 	partArchive
 	partRows
 	partItem
-	partPast
+	partMilestones
+	partTerms
 )
 
 // disk tracks what a laptop has stored, and what it still has to.
@@ -45,8 +46,6 @@ type disk struct {
 
 	identity, replace bool // what the next write needs
 	copy              []byte
-
-	pasts bool // it holds some
 }
 
 // unsynced is a write that something waits for, and the last action in it.
@@ -76,8 +75,7 @@ func (l *Laptop) Untidy() bool {
 	if l.reload {
 		return false // a snapshot would hide that the text may be wrong
 	}
-	return l.state.Ledger.Newest().Index > l.disk.archive.Base || l.disk.grown > 64<<10+2*l.disk.size ||
-		l.disk.pasts && l.pasts == nil
+	return l.state.Ledger.Newest().Index > l.disk.archive.Base || l.disk.grown > 64<<10+2*l.disk.size
 }
 
 // Tidy makes the next write a fresh snapshot that replaces the local log. The host chooses a quiet moment.
@@ -122,11 +120,15 @@ func (l *Laptop) Flush() (Write, bool) {
 	if d.replace {
 		w.Byte(partArchive)
 		d.all().write(&w)
-		for _, p := range l.pasts {
-			w.Byte(partPast)
-			w.Bytes(p.encode())
+		if l.pending != nil {
+			w.Byte(partMilestones)
+			writeMilestones(&w, l.pending)
 		}
-		d.pasts = l.pasts != nil
+		if l.recall.terms != nil {
+			w.Byte(partTerms)
+			w.Uint(l.recall.index)
+			writePositions(&w, l.recall.terms)
+		}
 	} else if d.flushed < d.rows.Last {
 		w.Byte(partRows)
 		w = Segment{After: d.flushed, Last: d.rows.Last, Data: d.rows.Data[d.offset:]}.Append(w)
@@ -152,7 +154,7 @@ func (l *Laptop) Flush() (Write, bool) {
 // writeItems writes the first run of some items as one entry, and returns its length.
 func writeItems(w *wire.Writer, number uint64, items []item) int {
 	first := &items[0]
-	e := Entry{Kind: first.kind, Replica: first.replica, Cut: first.cut, Lost: first.lost, Number: first.remade}
+	e := Entry{Kind: first.kind, Replica: first.replica, Cut: first.cut, Lost: first.lost, Aliases: first.aliases, Number: first.remade}
 	for _, it := range items[:min(1024, len(items))] {
 		if first.kind != Edits || it.kind != Edits || it.replica != first.replica {
 			break
@@ -185,7 +187,7 @@ var ErrVersion = wire.ErrVersion
 // OpenLaptop starts a laptop from the writes that it has stored, or a new one if there are none.
 // It raises an Alarm if they show that the last run's text was wrong.
 func OpenLaptop(writes [][]byte, o Options) (*Laptop, error) {
-	l := &Laptop{options: o, state: State{NewLedger(), text.New()}, holds: NoCut}
+	l := &Laptop{options: o, state: newState(), holds: NoCut}
 	if len(writes) == 0 {
 		l.newKey()
 	} else if err := l.load(writes); errors.Is(err, ErrVersion) {
@@ -205,7 +207,6 @@ func OpenLaptop(writes [][]byte, o Options) (*Laptop, error) {
 func (l *Laptop) load(writes [][]byte) (err error) {
 	d := &l.disk
 	var items []item
-	var pasts [][]byte
 	var next uint64 // the number after the last item's
 	for _, data := range writes {
 		r := wire.Checked(data)
@@ -214,15 +215,17 @@ func (l *Laptop) load(writes [][]byte) (err error) {
 		}
 		d.grown += len(data)
 		for r.More() {
-			switch r.Upto(partPast) {
+			switch r.Upto(partTerms) {
 			case partIdentity:
 				copy(l.key[:], r.Raw(len(l.key)))
 				l.former, l.starts, l.forked, l.leaving = r.Uint(), r.Upto(1<<36), r.Bool(), r.Bool()
 			case partArchive:
 				d.rebase(readArchive(&r))
-				items, pasts, d.size, d.grown = nil, nil, len(data), 0
-			case partPast:
-				pasts = append(pasts, r.Bytes())
+				items, l.pending, d.size, d.grown = nil, nil, len(data), 0
+			case partMilestones:
+				l.pending = readMilestones(&r)
+			case partTerms:
+				l.recall.index, l.recall.terms = r.Uint(), readPositions(&r)
 			case partRows:
 				s := ReadSegment(&r)
 				r.Require(s.After == d.rows.Last && !s.Packed)
@@ -259,8 +262,8 @@ func (l *Laptop) load(writes [][]byte) (err error) {
 			l.holds = it.cut
 		}
 	}
-	if d.pasts = pasts != nil; l.salvages > 0 {
-		l.pasts = decodePasts(pasts)
+	if l.salvages == 0 {
+		l.pending = nil
 	}
 	l.left = l.leaving && len(l.outbox) == 0
 	return overlay(l.state, l.outbox)
@@ -271,7 +274,7 @@ func readItems(r *wire.Reader) (number uint64, items []item) {
 	var e Entry
 	e.read(r)
 	r.Require(e.items() > 0 && (e.Kind == Edits || len(e.Edits) == 0))
-	it := item{kind: e.Kind, cut: e.Cut, replica: e.Replica, nonce: nonce, lost: e.Lost, remade: e.Number}
+	it := item{kind: e.Kind, cut: e.Cut, replica: e.Replica, nonce: nonce, lost: e.Lost, aliases: slices.Clone(e.Aliases), remade: e.Number}
 	for i := range cmp.Or(len(e.Edits), 1) {
 		if e.Kind == Edits && r.Err == nil {
 			it.edit = e.Edits[i]
@@ -281,35 +284,17 @@ func readItems(r *wire.Reader) (number uint64, items []item) {
 	return number, items
 }
 
-func (p *past) encode() []byte {
-	var w wire.Writer
-	w.Fixed(p.id)
-	w.Bool(p.diverged)
-	p.own.write(&w)
-	w.Bytes(p.shown.AppendJSON(nil))
-	for i := 0; i < len(p.outbox); {
-		i += writeItems(&w, 0, p.outbox[i:])
+func writeMilestones(w *wire.Writer, list []milestone) {
+	w.Int(len(list))
+	for _, m := range list {
+		for _, v := range []uint64{m.replica, m.number, m.nonce, uint64(m.sum), uint64(m.stamp.Cut), uint64(m.stamp.Tick)} {
+			w.Uint(v)
+		}
 	}
-	return w
 }
 
-// decodePasts returns none unless all are sound. The outbox has all their text, so a salvage can do without them.
-func decodePasts(stored [][]byte) (pasts []*past) {
-	for _, data := range stored {
-		r := &wire.Reader{Rest: data}
-		p := &past{id: r.Fixed(), diverged: r.Bool(), own: readArchive(r)}
-		err := p.shown.UnmarshalJSON(r.Bytes())
-		for r.More() {
-			_, run := readItems(r)
-			p.outbox = append(p.outbox, run...)
-		}
-		if err = cmp.Or(err, r.Err); err == nil {
-			p.logged, err = p.own.At(p.own.Last())
-		}
-		if err != nil {
-			return nil
-		}
-		pasts = append(pasts, p)
-	}
-	return pasts
+func readMilestones(r *wire.Reader) []milestone {
+	return wire.List(r, func() milestone {
+		return milestone{r.Uint(), r.Uint(), r.Uint(), r.Uint32(), text.Stamp{Cut: r.Uint32(), Tick: r.Uint32()}}
+	})
 }

@@ -15,7 +15,7 @@ const (
 	Edits   Kind = iota // Member's writer Replica made Edits
 	Confirm             // Member now writes under Cut, and releases its earlier pin
 	Leave               // Member releases its pins, and voids its asks up to Number
-	Salvage             // Member's next Number edits, from Edits on, bring back the Lost stretches
+	Salvage             // Member's next Number edits, from Edits on, bring back the Lost stretches, whose names are Aliases
 	Grant               // the laptop ID, in its ask Number, is granted the newest cut
 	Cut                 // everybody compacts under Policy; the Granted members get the new cut
 	Seal                // the cut at index Number has Digest, and its snapshot of Size bytes replaces Dropped
@@ -23,6 +23,7 @@ const (
 	Term                // the entries from here on were ordered in term Number
 	Erase               // the manuscript is deleted
 	Revive              // a deleted manuscript is made again, empty
+	Restore             // as Term, and the log so far is from a backup; it keeps its names as aliases
 )
 
 // An Entry is one item of a manuscript's log. Its kind says which fields it uses.
@@ -34,6 +35,7 @@ type Entry struct {
 	Replica uint64
 	Edits   []text.Edit
 	Lost    []Stretch
+	Aliases []byte
 	Granted []int
 
 	ID, Number    uint64
@@ -92,6 +94,7 @@ func (e *Entry) writeHead(w *wire.Writer) {
 	switch e.Kind {
 	case Salvage:
 		writeStretches(w, e.Lost)
+		w.Bytes(e.Aliases)
 		w.Uint(e.Number)
 		fallthrough
 	case Edits:
@@ -120,19 +123,19 @@ func (e *Entry) writeHead(w *wire.Writer) {
 		w.Uint(e.Weight)
 	case Retire:
 		w.Int(e.Member)
-	case Term:
+	case Term, Restore:
 		w.Uint(e.Number)
 	}
 }
 
 func (e *Entry) readHead(r *wire.Reader) (edits int) {
-	*e = Entry{Kind: Kind(r.Upto(uint64(Revive)))}
+	*e = Entry{Kind: Kind(r.Upto(uint64(Restore)))}
 	if e.Kind <= Salvage {
 		e.Member, e.Replica = r.Int(), r.Uint()
 	}
 	switch e.Kind {
 	case Salvage:
-		e.Lost, e.Number = readStretches(r), r.Uint()
+		e.Lost, e.Aliases, e.Number = readStretches(r), r.Bytes(), r.Uint()
 		fallthrough
 	case Edits:
 		return int(r.Upto(maxEdits))
@@ -150,7 +153,7 @@ func (e *Entry) readHead(r *wire.Reader) (edits int) {
 		e.Size, e.Dropped, e.Weight = r.Uint(), r.Uint(), r.Uint()
 	case Retire:
 		e.Member = r.Int()
-	case Term:
+	case Term, Restore:
 		e.Number = r.Uint()
 	}
 	return 0

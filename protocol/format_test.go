@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/wire"
 	"github.com/stetsync/stet/internal/wire/golden"
 	"github.com/stetsync/stet/text"
@@ -26,7 +25,26 @@ func rowsOf(after uint64, entries ...Entry) Segment {
 	return d.rows
 }
 
-var sampleLost = []Stretch{{Of: 1, After: 2, Last: 3, Proof: 4, Stamp: stamp(5, 6, 7)}}
+var sampleLost = []Stretch{{Of: 1, After: 2, Last: 3, Proof: 4}}
+
+var sampleAliases = aliasList{
+	{space: space{numbers, 1, 2, 3}, first: 4, n: 5, to: text.Name{Number: 1}, guessed: true},
+	{space: space{numbers, 1, 2, 3}, first: 9, n: 6},
+	{space: space{ticks, 7, 8, 0}, first: 10, n: 1, to: text.Name{Stamp: stamp(3, 10, 7)}},
+	{space: space{since, 11, 12, 0}, n: 1, to: text.Name{Stamp: stamp(3, 11, 7)}},
+}
+
+func TestFormatOfAliases(t *testing.T) {
+	data := sampleAliases.encode(100)[0]
+	if read := decodeAliases(data); !slices.Equal(read, sampleAliases) {
+		t.Errorf("they read as %v", read)
+	}
+	kept := &aliases{pages: []page{{cut: 1, time: 2, restored: true, data: data}}, forgotten: 3}
+	golden.Same(t, "aliases", kept.encode())
+	if read, err := readAliases(kept.encode()); err != nil || !reflect.DeepEqual(read, kept) {
+		t.Errorf("they read as %v: %v", read, err)
+	}
+}
 
 func TestFormatOfEntries(t *testing.T) {
 	own, other := text.Name{Stamp: stamp(3, 10, 7)}, text.Name{Stamp: stamp(2, 4, 8)}
@@ -39,7 +57,7 @@ func TestFormatOfEntries(t *testing.T) {
 		{Kind: Edits, Member: 1, Replica: 7, Edits: edits},
 		{Kind: Confirm, Member: 1, Replica: 7, Cut: 3},
 		{Kind: Leave, Member: 1, Replica: 7, Number: 9},
-		{Kind: Salvage, Member: 1, Replica: 7, Lost: sampleLost, Number: 2, Edits: edits[:1]},
+		{Kind: Salvage, Member: 1, Replica: 7, Lost: sampleLost, Aliases: sampleAliases.encode(100)[0], Number: 2, Edits: edits[:1]},
 		{Kind: Grant, ID: 11, Number: 12, Name: "Ann", Time: 13},
 		{Kind: Cut, Policy: text.Off, Time: 14, Granted: []int{0, 1}},
 		{Kind: Seal, Number: 15, Digest: text.Digest{1, 15: 2}, Size: 16, Dropped: 17, Weight: 18},
@@ -47,6 +65,7 @@ func TestFormatOfEntries(t *testing.T) {
 		{Kind: Term, Number: 19},
 		{Kind: Erase},
 		{Kind: Revive},
+		{Kind: Restore, Number: 20},
 	}
 	entries = append(entries, slices.Repeat(entries[4:7], 3)...) // enough to be worth packing
 	rows := rowsOf(40, entries...)
@@ -71,7 +90,7 @@ func TestFormatOfALedger(t *testing.T) {
 	l := &Ledger{
 		Index: 1, Sealed: 2, Origin: 3, Edited: 4, Window: Window{Edits: 6, Typed: 7, Deleted: 8, Marks: 9, Weight: 10}, Weight: 11, Erased: true,
 		terms: []Position{{Index: 12, Term: 13}}, restored: sampleLost,
-		Pins:    []Pin{{Cut: 14, Tick: 15, Index: 16, End: 17, Time: 18}},
+		Pins:    []Pin{{Cut: 14, Tick: 15, Index: 16, End: 17, Time: 18, Key: 36}},
 		Samples: []Sample{{Time: 19, Stored: 20, Uncompacted: 21}, {Time: 50, Stored: 22, Uncompacted: 60}},
 		Members: []Member{{
 			ID: 23, Name: "Ann", Held: 24, Granted: NoCut, Seen: 26, Count: 27, Last: stamp(28, 29, 0), ask: 30,
@@ -87,7 +106,7 @@ func TestFormatOfALedger(t *testing.T) {
 
 // The two writes have every part, and in them are an archive and a snapshot.
 func TestFormatOfALaptop(t *testing.T) {
-	l := &Laptop{identity: identity{key: Key{1, 15: 2}, starts: 3, forked: true}, state: State{NewLedger(), text.New()}}
+	l := &Laptop{identity: identity{key: Key{1, 15: 2}, starts: 3, forked: true}, state: newState()}
 	l.id = l.key.ID()
 	replica := replicaID(l.id, 4)
 	typed := func(tick uint32, s string) text.Edit {
@@ -102,11 +121,12 @@ func TestFormatOfALaptop(t *testing.T) {
 	logged(Entry{Kind: Confirm, Replica: replica})
 	logged(Entry{Kind: Edits, Replica: replica, Edits: []text.Edit{typed(1, "c")}})
 	l.Tidy()
-	l.pasts = []*past{{id: 5, diverged: true, shown: delta.Delta{{Insert: "old"}}, outbox: []item{{kind: Confirm, cut: 6, replica: 7, nonce: 8}}}}
+	l.pending = []milestone{{replica: 5, number: 6, nonce: 7, sum: 8, stamp: stamp(9, 10, 0)}}
+	l.recall = recall{[]Position{{Index: 1, Term: 11}}, 2}
 	first, _ := l.Flush()
 	logged(Entry{Kind: Edits, Replica: replica, Edits: []text.Edit{typed(2, "b")}})
 	l.outbox = []item{
-		{kind: Salvage, replica: replica, nonce: 4, lost: sampleLost, remade: 1, write: 2},
+		{kind: Salvage, replica: replica, nonce: 4, lost: sampleLost, aliases: sampleAliases.encode(100)[0], remade: 1, write: 2},
 		{kind: Edits, replica: replica, nonce: 4, edit: typed(3, "a"), write: 2},
 	}
 	second, _ := l.Flush()
@@ -115,7 +135,7 @@ func TestFormatOfALaptop(t *testing.T) {
 	options := Options{Random: func() uint64 { return 9 }}
 	if read, err := OpenLaptop([][]byte{first.Data, second.Data}, options); err != nil {
 		t.Error(err)
-	} else if read.Doc().Text() != "abc" || len(read.Unsent()) != 1 || len(read.pasts) != 1 || read.ID() != l.id {
+	} else if read.Doc().Text() != "abc" || len(read.Unsent()) != 1 || !slices.Equal(read.pending, l.pending) || !reflect.DeepEqual(read.recall, l.recall) || read.ID() != l.id {
 		t.Errorf("it reads as %q, with %v unsent", read.Doc().Text(), read.Unsent())
 	}
 

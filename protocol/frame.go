@@ -4,8 +4,8 @@ import "github.com/stetsync/stet/internal/wire"
 
 // Version is the protocol's, and Subprotocol its name in the WebSocket handshake.
 const (
-	Version     = 1
-	Subprotocol = "stet.v1"
+	Version     = 2
+	Subprotocol = "stet.v2"
 )
 
 // MaxFrames bounds one WebSocket message from a laptop.

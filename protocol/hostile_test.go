@@ -142,7 +142,7 @@ func TestAFalseClaimTakesNoEditAway(t *testing.T) {
 		s := newScene(t)
 		s.sync(s.bob)
 		want := s.bob.Doc().Text()
-		for round := range 2 * keptPasts { // each time before the salvage from the time before is logged
+		for round := range 8 { // each time before the salvage from the time before is logged
 			for _, word := range []string{"first", "second"} {
 				word += strconv.Itoa(round) + " "
 				_, err := s.bob.Insert(0, word)
@@ -164,7 +164,7 @@ func TestAFalseClaimTakesNoEditAway(t *testing.T) {
 		s.sync(s.bob)
 		s.sync(s.ann)
 		got := s.ann.Doc().Text()
-		for _, word := range strings.Fields(want)[:4*keptPasts] {
+		for _, word := range strings.Fields(want)[:16] {
 			if n := strings.Count(got, word); n != 1 {
 				t.Errorf("%s is there %d times in %.200q", word, n, got)
 			}
@@ -178,7 +178,7 @@ func TestATrueClaimIsBelieved(t *testing.T) {
 	s.edit(s.bob) // so that the claim ends beyond what the twin has
 	s.service.Retire(s.bob.ID())
 	s.sync(s.bob)
-	if got := proven(s.bob.Ledger(), []*past{{id: twin.id, logged: twin.state, outbox: twin.outbox}}); !got.overlaps(twin.outbox, twin.row(twin.Ledger()).Count) {
+	if got, _ := proven(s.bob.Ledger(), twin.milestones()); !got.overlaps(twin.outbox, twin.row(twin.Ledger()).Count) {
 		t.Errorf("nothing of the twin's outbox is proven: %v", got)
 	}
 }
@@ -237,7 +237,7 @@ func TestAFalseClaimKeepsNoSavedEditOut(t *testing.T) {
 			terms = append(terms, []Stretch{{Of: r.term, After: r.index, Last: last}})
 		}
 		for _, more := range []uint64{0, 1, 2, 3, 4, 1 << 40} { // with the last sum that Ann has seen
-			writers = append(writers, []Stretch{{r.writer.Of, r.writer.Last, r.writer.Last + more, r.writer.Proof, endOfTime}})
+			writers = append(writers, []Stretch{{r.writer.Of, r.writer.Last, r.writer.Last + more, r.writer.Proof}})
 		}
 		for _, term := range terms {
 			for _, writer := range writers {
@@ -325,7 +325,11 @@ func TestAClaimWithItsProofIsNotSilent(t *testing.T) {
 	s := newRestore(t, true)
 	mine := s.bob.Ledger().member(s.bob.ID()).stretches()[0]
 	mine.After = s.writer.Last
-	s.ann.queue(item{kind: Salvage, lost: []Stretch{{Of: s.term, After: s.index, Last: s.later.Index}, mine}})
+	var gone aliasList
+	for _, space := range s.bob.Ledger().spaces(nil) {
+		gone.add(alias{space: space, first: 1, n: uint32(len("later first "))})
+	}
+	s.ann.queue(item{kind: Salvage, lost: []Stretch{{Of: s.term, After: s.index, Last: s.later.Index}, mine}, aliases: gone.encode(100)[0]})
 	s.sync(s.ann)
 	var kept string
 	s.bob.options.OnNotice = func(n Notice) { kept = n.Copy.Text() }
@@ -337,7 +341,7 @@ func TestAClaimWithItsProofIsNotSilent(t *testing.T) {
 func TestNoClaimLiesInWaitForARestore(t *testing.T) {
 	s := newScene(t)
 	at, count := s.service.Ledger().Position(), s.service.Ledger().member(s.ann.id).Count
-	for _, claim := range []Stretch{{Of: at.Term, After: 1 << 39, Last: 1 << 40}, {Of: 7, Last: 1, Stamp: text.Stamp{Tick: 1, Replica: s.bob.replica}}} {
+	for _, claim := range []Stretch{{Of: at.Term, After: 1 << 39, Last: 1 << 40}} {
 		p := Push{At: at, Number: count + 1, Entry: Entry{Kind: Salvage, Replica: s.ann.replica, Lost: []Stretch{claim}}}
 		if s.ann.link.Send(p.Encode()); len(s.service.Ledger().restored) > 0 {
 			t.Errorf("%v is logged", claim)
@@ -345,35 +349,3 @@ func TestNoClaimLiesInWaitForARestore(t *testing.T) {
 	}
 }
 
-func TestClaimsKeepFewCutsAndOnlyWhileALaptopIsAway(t *testing.T) {
-	s := newScene(t)
-	s.sync(s.bob)
-	var claims []Stretch
-	for cut := range uint32(12) { // past, present and future ones
-		claims = append(claims, Stretch{Of: 100 + uint64(cut), Last: 1, Stamp: text.Stamp{Cut: cut, Tick: 1, Replica: s.ann.replica}})
-	}
-	s.ann.queue(item{kind: Salvage, lost: claims})
-	extra := func(present ...*actor) int {
-		_, err := s.ann.Insert(0, "x")
-		s.ok(err)
-		s.sync(s.ann)
-		s.ok(s.service.Cut())
-		for _, a := range present {
-			s.sync(a)
-		}
-		l := s.service.Ledger()
-		return len(l.Pins) - 1 - len(l.Held()) // the cut that Ann has just released is kept until the next
-	}
-	most := 0
-	for range 16 {
-		most = max(most, extra(s.ann))
-	}
-	if most != keptCopies {
-		t.Errorf("at most %d more cuts were kept", most)
-	}
-	s.sync(s.bob)
-	extra(s.ann, s.bob)
-	if n := extra(s.ann, s.bob); n > 0 || s.bob.Doc().Text() != s.ann.Doc().Text() {
-		t.Errorf("%d more are still kept", n)
-	}
-}

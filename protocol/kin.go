@@ -2,91 +2,352 @@ package protocol
 
 import (
 	"slices"
+	"unicode/utf8"
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/text"
 )
 
-// Two writers often type the same word at about the same place. So before texts are compared, what the laptop cannot
-// have had is veiled in the next one: all that was logged after the two parted, unless it is an edit that both logs got,
-// or a salvage's copy of something that the laptop had.
+// A side is one of the two texts that a salvage merges, with every name that its characters have.
+type side struct {
+	*view
+	ledger    *Ledger
+	reach     reach  // all that it has, as it was written or as a copy
+	forgotten uint64 // before this index it may have copies without aliases
+	names     names
+	whole     []space // numberings of its own log in which it knows every character
 
-// reach returns all that a past's text may hold, as it was written or as a copy.
-func (p *past) reach() reach {
-	r := p.logged.Ledger.reach()
-	r.include(p.unsent())
-	for i := range p.outbox {
-		r.include(p.outbox[i].lost)
-	}
-	return r
+	chars   []delta.Char
+	copied  []bool // a salvage has brought the character here, or found it here
+	standIn []bool // a guess has found it, and the other side knows for what; so its other names no longer count
 }
 
-// newAfter returns, for those writers of the next log where it is known, the stamp after which a past has nothing.
-func (p *past) newAfter(next *Ledger, has reach) clock {
-	c, mine, read := clock{}, p.logged.Ledger, p.logged.Ledger.written()
-	for _, theirs := range next.Members {
-		m := mine.member(theirs.ID)
-		for _, w := range theirs.writers {
-			forgotten := len(m.writers) > 0 && w.first < m.writers[0].first || m.Count == 0 && len(mine.Members) > keptGone
-			switch {
-			case forgotten || has[w.replica] > read[w.replica]:
-			case read[w.replica] > 0:
-				c[w.replica] = m.Last
-			default:
-				c[w.replica] = text.Stamp{}
+// newSide takes a state, the pins whose names count, and the aliases that are not logged yet.
+func newSide(s State, pins map[uint32]space, unlogged []page) *side {
+	v := newView(s.Doc, pins)
+	x := &side{view: v, ledger: s.Ledger, reach: s.Ledger.reach(), forgotten: s.aliases.forgotten, names: names{}}
+	x.chars, x.copied, x.standIn = make([]delta.Char, 0, v.len()), make([]bool, v.len()), make([]bool, v.len())
+	plain := new(delta.Attributes)
+	for _, r := range v.runs {
+		for range r.Len {
+			c, size := utf8.DecodeRune(r.Text)
+			if r.Text = r.Text[size:]; size == 0 {
+				c = delta.Erased
+			}
+			x.chars = append(x.chars, delta.Char{Rune: c, Dead: !r.Visible, Format: plain})
+		}
+	}
+	x.paint(s.Doc.Delta(), func(c *delta.Char, f *delta.Attributes) { c.Format = f })
+
+	for space, list := range v.own {
+		x.names[space] = slices.Clone(list)
+	}
+	for _, space := range pins {
+		x.whole = append(x.whole, space)
+	}
+	work := 0
+	for i, p := range slices.Concat(s.aliases.pages, unlogged) {
+		for _, span := range v.resolve(p) {
+			if span.at != deleted {
+				if work += int(span.n); work > maxJoin {
+					x.forgotten = s.Ledger.Index
+					break
+				}
+			}
+			span.unlogged = i >= len(s.aliases.pages)
+			if x.names.add(span); p.restored && span.space.kind == numbers && !slices.Contains(x.whole, span.space) {
+				x.whole = append(x.whole, span.space)
+			}
+			x.each(span, func(i int) { x.copied[i] = x.copied[i] || span.salvaged })
+		}
+	}
+	x.names.sort()
+	return x
+}
+
+// paint calls f with each visible character, and its format in a reading of the same text.
+func (x *side) paint(doc delta.Delta, f func(*delta.Char, *delta.Attributes)) {
+	i := 0
+	for k := range doc {
+		for n := doc[k].Len(); n > 0 && i < len(x.chars); i++ {
+			if c := &x.chars[i]; !c.Dead {
+				f(c, &doc[k].Attributes)
+				n--
 			}
 		}
 	}
-	// The notes on a copy come after it, and may not be logged yet.
-	for _, s := range next.restored {
-		if c.lacks(s.Stamp) {
-			c[s.Stamp.Replica] = s.Stamp
+}
+
+// each calls f with the index of each character that a span's names still mean.
+func (x *side) each(s span, f func(i int)) {
+	for i := s.at; s.at != deleted && i < s.at+int(s.n); i++ {
+		if s.guessed || !x.standIn[i] {
+			f(i)
+		}
+	}
+}
+
+// findStandIns notes the characters that stand for others, if the other side knows the history that those are from. One
+// that does not can only go by the names that they had before.
+func (x *side) findStandIns(other *side) {
+	guessed, known := slices.DeleteFunc(x.names.sorted(), func(s span) bool { return !s.guessed }), false
+	for _, s := range guessed {
+		known = known || other.names[s.space] != nil || s.space.kind == numbers && other.ledger.Has(s.space.position())
+	}
+	for _, s := range guessed {
+		x.each(s, func(i int) { x.standIn[i] = known })
+	}
+}
+
+// link makes twins of the characters that have a name in common. It believes an alias of the laptop's own stamps
+// beyond those that are vouched for only if it leads to a live character, and all such lead to the right ones.
+func link(mine, theirs *side, vouched clock) {
+	mine.findStandIns(theirs)
+	theirs.findStandIns(mine)
+	type end struct {
+		*side
+		gone, disputed []bool // its twin is deleted; or is alive, and another's
+	}
+	m := end{mine, make([]bool, mine.len()), make([]bool, mine.len())}
+	t := end{theirs, make([]bool, theirs.len()), make([]bool, theirs.len())}
+	// pairs calls f with each two indexes that have one name. A deleted character may have no index.
+	pairs := func(f func(i, j int, vouchedFor bool)) {
+		join(mine.names, theirs.names, func(a, b span) {
+			for k := uint32(0); k < a.n && max(a.at, b.at) != deleted; k++ {
+				i, j := a.part(a.first+k, 1).at, b.part(b.first+k, 1).at
+				if (i == deleted || a.guessed || !mine.standIn[i]) && (j == deleted || b.guessed || !theirs.standIn[j]) {
+					f(i, j, vouched.backs(b, k))
+				}
+			}
+		})
+	}
+	alive := func(x end, i int) bool { return i != deleted && !x.chars[i].Dead }
+	differ := func(i, j int) bool {
+		return min(i, j) != deleted && min(m.chars[i].Rune, t.chars[j].Rune) != delta.Erased && m.chars[i].Rune != t.chars[j].Rune
+	}
+	twins := func(i, j int) bool {
+		free := min(i, j) != deleted && m.chars[i].Twin == 0 && t.chars[j].Twin == 0
+		if free {
+			m.chars[i].Twin, t.chars[j].Twin = int32(j+1), int32(i+1)
+		}
+		return free
+	}
+	honest := true
+	pairs(func(i, j int, vouchedFor bool) { honest = honest && (vouchedFor || !differ(i, j)) })
+	pairs(func(i, j int, vouchedFor bool) {
+		if alive(m, i) && alive(t, j) && (vouchedFor || honest) && !differ(i, j) && !twins(i, j) {
+			m.disputed[i], t.disputed[j] = true, true
+		}
+	})
+	pairs(func(i, j int, vouchedFor bool) {
+		if alive(m, i) && alive(t, j) || !vouchedFor && !(honest && alive(t, j)) || differ(i, j) {
+			return
+		}
+		if alive(m, i) {
+			m.gone[i] = true
+		} else if alive(t, j) {
+			t.gone[j] = true
+		}
+		if !(alive(m, i) && m.disputed[i] || alive(t, j) && t.disputed[j]) {
+			twins(i, j)
+		}
+	})
+	for _, x := range []end{m, t} {
+		for i := range x.chars {
+			if x.disputed[i] {
+				x.chars[i].Kin = delta.Copied
+			} else if x.gone[i] {
+				x.chars[i].Kin = delta.Gone
+			}
+		}
+	}
+}
+
+// backs reports whether the kth name of a span is vouched for, given a clock that has only the laptop's own writers.
+func (c clock) backs(s span, k uint32) bool {
+	stamp := text.Stamp{Cut: uint32(s.space.at), Tick: s.first + k, Replica: s.space.of}
+	return s.space.kind != ticks || !s.salvaged || s.unlogged || !c.lacks(stamp)
+}
+
+// findKin says, of each character that no name has decided, whether the other side has had it. It returns the first index of
+// this side's log that the other lacks. For the stamps of unsent edits it goes by the given clocks.
+func (x *side) findKin(other *side, logged, claimed clock) uint64 {
+	had, never := make([]bool, x.len()), make([]bool, x.len())
+	parted := x.ledger.shared(other.ledger.written())
+	latest, all := other.ledger.latest(), x.ledger.within(other.ledger)
+	lacking := x.ledger.beyond(other.ledger, other.reach)
+	named := map[uint64]bool{} // the writers whose stamps the other side has
+	for space := range other.names {
+		named[space.of] = named[space.of] || space.kind == ticks
+	}
+	for space, list := range x.names {
+		at := space.position()
+		for _, s := range list {
+			x.each(s, func(i int) {
+				stamp := text.Stamp{Cut: uint32(space.at), Tick: s.first + uint32(i-s.at), Replica: space.of}
+				switch {
+				case space.kind == numbers:
+					had[i] = had[i] || other.ledger.Has(at) || at.Index <= parted && x.ledger.Has(at)
+				case space.kind == since:
+					never[i] = never[i] || other.reach[space.of] < space.at
+				case space.kind == unsent:
+					never[i] = never[i] || other.reach[space.of] < space.at || named[space.of]
+				case s.alias:
+					had[i] = had[i] || latest.has(stamp)
+				case s.unlogged:
+					had[i], never[i] = had[i] || logged.has(stamp), never[i] || !x.copied[i] && claimed.lacks(stamp)
+				default:
+					had[i], never[i] = had[i] || latest.has(stamp) || all.has(stamp), never[i] || !x.copied[i] && lacking.lacks(stamp)
+				}
+			})
+		}
+	}
+	newer := x.newer(other, max(x.ledger.lastShared(other.ledger, other.reach), x.forgotten))
+	for i := range x.chars {
+		switch c := &x.chars[i]; {
+		case c.Kin != delta.Unknown:
+		case had[i]:
+			c.Kin = delta.Had
+		case never[i] || newer[i] && !x.copied[i]:
+			c.Kin = delta.Never
+		case x.copied[i]:
+			c.Kin = delta.Copied
+		}
+	}
+	return x.ledger.shared(other.reach) + 1
+}
+
+// newer returns the characters that were logged after an index, unless a name says otherwise.
+func (x *side) newer(other *side, index uint64) []bool {
+	newer := make([]bool, x.len())
+	// mark sets those that a numbering lacks. Of the window after it, the stamps are known, and the other side may know them too.
+	mark := func(s space, stamped bool) {
+		numbered := make([]bool, x.len())
+		for _, s := range x.names[s] {
+			for i := s.at; s.at != deleted && i < s.at+int(s.n); i++ {
+				numbered[i] = true
+			}
+		}
+		for k, r := range x.runs {
+			for i := x.starts[k]; i < x.starts[k+1] && !r.Unsent && (stamped || r.Stamp.Tick == 0); i++ {
+				newer[i] = newer[i] || !numbered[i]
+			}
+		}
+	}
+	later := slices.DeleteFunc(slices.Clone(x.whole), func(s space) bool { return s.at+1 < index || s.at < index && !x.restoredAt(s) })
+	if len(later) > 0 {
+		mark(slices.MinFunc(later, space.compare), true)
+	}
+	for cut, s := range x.pins {
+		if p := x.ledger.pin(cut); p != nil && p.Index <= index && (p.End == 0 || index < p.End) {
+			mark(s, other.knows(s))
+		}
+	}
+	return newer
+}
+
+// restoredAt reports whether a numbering is that of the text at a Restore, which is the next entry and changes nothing.
+func (x *side) restoredAt(s space) bool {
+	term, _ := x.ledger.termAt(s.at + 1)
+	return term == restoreTerm(s.position())
+}
+
+// knows reports whether the side has all the names of a pin: its numbering, and the stamps of the window after it.
+func (x *side) knows(s space) bool { return x.names[s] != nil || slices.Contains(x.whole, s) }
+
+// takeBase gives the side what an earlier state of its own log shows: the content and format of each character then.
+func (x *side) takeBase(base *side, formats bool) {
+	at := base.ledger.Position()
+	whole, number := space{kind: numbers, of: at.Term, at: at.Index}, uint32(0)
+	found := make([]bool, x.len())
+	join(base.own, x.own, func(a, b span) {
+		for k := range int(a.n) {
+			if was, c := &base.chars[a.at+k], &x.chars[b.at+k]; !was.Dead {
+				if c.Rune, found[b.at+k] = was.Rune, true; formats {
+					c.Was = was.Format
+				}
+			}
+		}
+	})
+	for i := range found {
+		if found[i] {
+			number++
+			x.names.add(span{space: whole, first: number, n: 1, at: i})
+		}
+	}
+	if _, pinned := x.pins[base.ledger.Newest().Cut]; pinned {
+		x.whole = append(x.whole, whole)
+	}
+}
+
+// A clock holds, for some writers, a stamp up to which a log has had all their edits, or after which it has had none.
+type clock map[uint64]text.Stamp
+
+func (c clock) has(s text.Stamp) bool {
+	last, ok := c[s.Replica]
+	return ok && !later(s, last)
+}
+
+func (c clock) lacks(s text.Stamp) bool {
+	last, ok := c[s.Replica]
+	return ok && later(s, last)
+}
+
+func later(a, b text.Stamp) bool { return a.Cut > b.Cut || a.Cut == b.Cut && a.Tick > b.Tick }
+
+// latest returns how far the log has each member's newest writer.
+func (l *Ledger) latest() clock {
+	c := clock{}
+	for _, m := range l.Members {
+		c[m.writer(m.Count)] = m.Last
+	}
+	return c
+}
+
+// within returns a clock that has the writers of which the other log holds all that this one does.
+func (l *Ledger) within(other *Ledger) clock {
+	c, written := clock{}, other.written()
+	for _, m := range l.Members {
+		for _, s := range m.stretches() {
+			if s.Last <= written[s.Of] {
+				c[s.Of] = m.Last
+			}
 		}
 	}
 	return c
 }
 
-// kinship says, for each character of the next text, whether the past under review can have had it.
-func (r *review) kinship() []delta.Kinship {
-	next, has := r.next.Ledger, r.past.reach()
-	after, newer, stamps := r.past.newAfter(next, has), r.next.newer(next.shared(has)), slices.Collect(r.next.Doc.Stamps())
-	// The next log may have got edits that the laptop has only in its outbox, or as copies.
-	read := r.past.logged.Ledger.written()
-	got := slices.ContainsFunc(next.writers(), func(s Stretch) bool { return min(s.Last, has[s.Of]) > read[s.Of] })
-	kin := make([]delta.Kinship, len(stamps))
-	for i, s := range stamps {
-		if after.lacks(s) {
-			kin[i] = delta.Never
-		} else if s.Tick == 0 && newer[i] && !got {
-			kin[i] = delta.Unlikely // nothing says any more that it was not somebody's edit that both logs got
-		}
-	}
-
-	// Text that is typed within a copy is under its note too. Stamps tell them apart, if those of the copy are still known.
-	notes, stamped := r.next.Doc.Notes(), map[layerNote]bool{}
-	eachLayered(notes, func(i int, n layerNote) {
-		if n.made(stamps[i]) {
-			stamped[n] = true
-		}
-	})
-	eachLayered(notes, func(i int, n layerNote) {
-		if has[n.writer] >= n.item && (n.made(stamps[i]) || stamps[i].Tick == 0 && !stamped[n]) {
-			kin[i] = delta.Possible
-		}
-	})
-	return kin
-}
-
-// eachLayered calls f with the position of each character under the note of a layer.
-func eachLayered(notes delta.Delta, f func(int, layerNote)) {
-	at := 0
-	for _, o := range notes {
-		for _, a := range o.Attributes {
-			n, ok := readLayerNote(a.Name)
-			for i := 0; ok && i < o.Retain; i++ {
-				f(at+i, n)
+// beyond returns, for those of this log's writers where it is known, the stamp after which the other log has nothing.
+func (l *Ledger) beyond(other *Ledger, has reach) clock {
+	c, written := clock{}, other.written()
+	for _, m := range l.Members {
+		for _, w := range m.writers {
+			switch {
+			case other.forgot(m.ID, w.first) || has[w.replica] > written[w.replica]:
+			case written[w.replica] > 0:
+				c[w.replica] = other.member(m.ID).Last
+			default:
+				c[w.replica] = text.Stamp{}
 			}
 		}
-		at += o.Retain
 	}
+	return c
+}
+
+// forgot reports whether the log may have an item of a laptop's stream without remembering its writer.
+func (l *Ledger) forgot(laptop, number uint64) bool {
+	m := l.member(laptop)
+	return len(m.writers) > 0 && number < m.writers[0].first || m.Count+1 < number && len(l.Members) > keptGone
+}
+
+// lastShared returns an index of this log after which the other surely has none of it. Both forget old terms.
+func (l *Ledger) lastShared(other *Ledger, has reach) uint64 {
+	shared := l.shared(has)
+	for _, t := range l.terms {
+		index := max(t.Index, shared+1)
+		if term, _ := l.termAt(index); term != 0 && term == t.Term && index <= l.Index && other.Lacks(Position{index, term}) {
+			return index - 1
+		}
+	}
+	return l.Index
 }

@@ -82,6 +82,7 @@ type item struct {
 	replica, nonce uint64
 	edit           text.Edit // of Edits
 	lost           []Stretch // of a Salvage
+	aliases        []byte    // likewise
 	remade         uint64    // how many edits belong to it
 	action         uint64    // that made it, or 0
 	write          uint64    // that holds it
@@ -121,8 +122,9 @@ type Laptop struct {
 	salvages    int      // and those that start a salvage
 	flights     []flight // oldest first
 
-	pasts []*past // from which the salvages in the outbox were made
-	disk  disk
+	pending []milestone // of the edits that the salvages in the outbox have replaced
+	recall  recall
+	disk    disk
 
 	phase   phase
 	greeted bool
@@ -258,7 +260,7 @@ func (l *Laptop) tally(kind Kind, n int) {
 	case Salvage:
 		l.salvages += n
 		if l.salvages == 0 {
-			l.pasts = nil
+			l.pending = nil
 		}
 	}
 }
@@ -441,7 +443,7 @@ func (l *Laptop) nextPush(end int) Push {
 		p.After = l.outbox[l.sent-1].replica
 	}
 	p.Starts, p.Deaf = p.After != first.replica, l.phase != following
-	p.Entry = Entry{Kind: first.kind, Replica: first.replica, Cut: first.cut, Lost: first.lost, Number: first.remade}
+	p.Entry = Entry{Kind: first.kind, Replica: first.replica, Cut: first.cut, Lost: first.lost, Aliases: first.aliases, Number: first.remade}
 	from, room := l.sent, pushBytes
 	switch first.kind {
 	case Confirm:
@@ -449,24 +451,28 @@ func (l *Laptop) nextPush(end int) Push {
 	case Leave:
 		p.Entry.Number = l.asks // one that is still on its way would take a pin that nobody releases
 		return p
-	case Salvage: // in one piece if at all possible, so that another laptop's salvage sees all of it
+	case Salvage: // in one piece, so that another laptop's salvage sees all of it
 		from++
-		room = MaxMessage - 2*text.MaxText - 64*text.MaxSpans
-		end = len(l.outbox)
+		room, end = remakeEditBytes+1, min(len(l.outbox), from+int(first.remade))
 	}
 	for i := from; i < end && room > 0; i++ {
 		it := &l.outbox[i]
 		if it.kind != Edits || it.replica != first.replica || it.write > l.disk.durable {
 			break
 		}
-		e := &it.edit
-		p.Entry.Edits = append(p.Entry.Edits, *e)
-		room -= 24 + len(e.Text) + 24*len(e.Spans)
-		if e.Kind == text.Mark {
-			room -= 32 + len(e.Key.Type) + len(e.Key.Name) + len(e.Value)
-		}
+		p.Entry.Edits = append(p.Entry.Edits, it.edit)
+		room -= pushSize(&it.edit)
 	}
 	return p
+}
+
+// pushSize is at least the bytes that an edit takes in a push.
+func pushSize(e *text.Edit) int {
+	size := 24 + len(e.Text) + 24*len(e.Spans)
+	if e.Kind == text.Mark {
+		size += 32 + len(e.Key.Type) + len(e.Key.Name) + len(e.Value)
+	}
+	return size
 }
 
 // Receive takes a message from the owner. Lost, doubled and stale ones do no harm.

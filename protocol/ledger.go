@@ -44,6 +44,7 @@ type Pin struct {
 	Tick       uint32 // the highest logged under it
 	Index, End uint64 // of its entry, and of the next cut's; End is 0 for the newest
 	Time       uint64
+	Key        uint32 // a sum of all the edits before it
 }
 
 // A Member is a laptop that may edit.
@@ -133,7 +134,7 @@ func (l *Ledger) kept() (cuts []uint32) {
 
 // Stale reports whether the text still keeps something for a pin that has since been released.
 func (l *Ledger) Stale(policy text.Policy) bool {
-	keep := policy.Pins(l.kept(), l.needed())
+	keep := policy.Pins(l.kept(), l.Held())
 	return slices.ContainsFunc(l.Pins[:len(l.Pins)-1], func(p Pin) bool {
 		_, kept := slices.BinarySearch(keep, p.Cut)
 		return !kept && l.Edited != NoCut && p.Cut <= l.Edited
@@ -208,7 +209,7 @@ func (l *Ledger) Apply(e *Entry) error {
 		l.seal(e)
 	case Retire:
 		l.Members[e.Member].release()
-	case Term:
+	case Term, Restore:
 		l.terms = append(l.terms, Position{l.Index, e.Number})
 	case Erase:
 		for i := range l.Members {
@@ -269,10 +270,11 @@ func (l *Ledger) stream(e *Entry) {
 		m.release()
 	case Salvage:
 		l.restored = lastOf(append(l.restored, e.Lost...), keptStretches)
+		l.Window.Weight += uint64(len(e.Aliases))
 	}
 	for i := range e.Edits {
 		edit := &e.Edits[i]
-		m.Last = text.Stamp{Cut: edit.Stamp.Cut, Tick: edit.Stamp.Tick + edit.Ticks() - 1}
+		m.Last = lastStamp(edit)
 		pin := l.pin(m.Last.Cut)
 		pin.Tick = max(pin.Tick, m.Last.Tick)
 		l.Edited = l.Newest().Cut
@@ -290,8 +292,8 @@ func (l *Ledger) stream(e *Entry) {
 
 func (l *Ledger) cut(e *Entry) {
 	l.Newest().End = l.Index
-	next := Pin{Cut: l.Newest().Cut + 1, Index: l.Index, Time: e.Time}
-	keep := e.Policy.Pins(l.kept(), l.needed())
+	next := Pin{Cut: l.Newest().Cut + 1, Index: l.Index, Time: e.Time, Key: l.key()}
+	keep := e.Policy.Pins(l.kept(), l.Held())
 	l.Pins = append(slices.DeleteFunc(l.Pins, func(p Pin) bool {
 		_, kept := slices.BinarySearch(keep, p.Cut)
 		return !kept
@@ -378,7 +380,7 @@ func (l *Ledger) Encode() []byte {
 	writeStretches(&w, l.restored)
 	w.Int(len(l.Pins))
 	for _, p := range l.Pins {
-		put(uint64(p.Cut), uint64(p.Tick), p.Index, p.End, p.Time)
+		put(uint64(p.Cut), uint64(p.Tick), p.Index, p.End, p.Time, uint64(p.Key))
 	}
 	w.Int(len(l.Samples))
 	var last Sample
@@ -410,7 +412,7 @@ func DecodeLedger(b []byte) (*Ledger, error) {
 	l.Window = Window{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()}
 	l.Weight, l.Erased = r.Uint(), r.Bool()
 	l.terms, l.restored = readPositions(r), readStretches(r)
-	l.Pins = wire.List(r, func() Pin { return Pin{r.Uint32(), r.Uint32(), r.Uint(), r.Uint(), r.Uint()} })
+	l.Pins = wire.List(r, func() Pin { return Pin{r.Uint32(), r.Uint32(), r.Uint(), r.Uint(), r.Uint(), r.Uint32()} })
 	var last Sample
 	l.Samples = wire.List(r, func() Sample {
 		last = Sample{uint64(uint32(last.Time) + r.Uint32()), r.Uint(), last.Uncompacted + r.Uint()}

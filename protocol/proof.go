@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"maps"
-
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/stetsync/stet/internal/wire"
@@ -24,179 +22,126 @@ func addToSum(sum uint32, edits ...text.Edit) uint32 {
 	return sum
 }
 
-// proofs holds writers' stretches, by replica id and last number.
-type proofs map[[2]uint64]Stretch
-
-func (p proofs) include(list []Stretch) {
-	for _, s := range list {
-		p[[2]uint64{s.Of, s.Last}] = s
-	}
-}
-
-// unsent returns the sum at each item of the outbox.
-func (p *past) unsent() (list []Stretch) {
-	m := p.logged.Ledger.member(p.id)
-	var last writer
-	if n := len(m.writers); n > 0 {
-		last = m.writers[n-1]
-	}
-	for i, it := range p.outbox {
-		if it.replica != last.replica {
-			last = writer{replica: it.replica}
+// key sums up all the edits so far, so that only those who have read them can know it.
+func (l *Ledger) key() uint32 {
+	var w wire.Writer
+	w.Uint32(l.Newest().Key)
+	for i := range l.Members {
+		for _, writer := range l.Members[i].writers {
+			w.Uint32(writer.sum)
 		}
-		if it.kind == Edits {
-			last.sum = addToSum(last.sum, it.edit)
-		}
-		list = append(list, Stretch{Of: it.replica, Last: m.Count + uint64(i) + 1, Proof: last.sum})
 	}
-	return list
+	return uint32(xxhash.Sum64(w))
 }
 
 // signature is the proof of those who have a writer's nonce, as only copies of its disk do. Unlike a sum, it can be
 // checked by a copy that stopped at an earlier item.
 func signature(nonce, last uint64) uint32 { return uint32(replicaID(nonce, last) >> 1) }
 
-// proven returns how far others are known to have had the outboxes of some pasts: it was logged, or claimed with a proof.
-func proven(next *Ledger, pasts []*past) reach {
-	ledgers, r := []*Ledger{next}, reach{}
-	for _, p := range pasts {
-		ledgers = append(ledgers, p.logged.Ledger)
-	}
-	for _, l := range ledgers {
-		r.include(l.writers())
-	}
-	r.include(withProof(pasts, ledgers...))
-	return r
+// A milestone is a point in the laptop's own stream at which it can check a claim.
+type milestone struct {
+	replica, number uint64
+	nonce           uint64 // of the writer, if the item was unsent
+	sum             uint32
+	stamp           text.Stamp // the laptop's last so far
 }
 
-// withProof returns the claims in some ledgers whose proofs the pasts bear out.
-func withProof(pasts []*past, ledgers ...*Ledger) (list []Stretch) {
-	sums, nonces := proofs{}, map[uint64]uint64{}
-	for _, p := range pasts {
-		maps.Copy(sums, p.sums())
-		for i := range p.outbox {
-			nonces[p.outbox[i].replica] = p.outbox[i].nonce
+// milestones returns those of the laptop's own copy of the log, and of its outbox.
+func (l *Laptop) milestones() (list []milestone) {
+	ends := func(m *Member) {
+		for _, s := range m.stretches() {
+			list = append(list, milestone{replica: s.Of, number: s.Last, sum: s.Proof, stamp: m.Last})
 		}
 	}
-	for _, l := range ledgers {
-		for _, s := range l.restored {
-			own, known := sums[[2]uint64{s.Of, s.Last}]
-			nonce, mine := nonces[s.Of]
-			if known && s.Proof == own.Proof || mine && s.Proof == signature(nonce, s.Last) {
-				list = append(list, s)
+	var at milestone
+	from := func(m *Member) {
+		if at = (milestone{number: m.Count, stamp: m.Last}); len(m.writers) > 0 {
+			at.replica, at.sum = m.writer(m.Count), m.writers[len(m.writers)-1].sum
+		}
+	}
+	step := func(replica, nonce uint64, e *text.Edit) {
+		if replica != at.replica {
+			at.replica, at.sum = replica, 0
+		}
+		if at.number, at.nonce = at.number+1, nonce; e != nil {
+			at.sum, at.stamp = addToSum(at.sum, *e), lastStamp(e)
+		}
+		list = append(list, at)
+	}
+	own := l.disk.all()
+	if then, err := own.ledgerAt(own.Base); err == nil {
+		ends(l.row(then))
+		_ = own.each(then.Index, own.Last(), func(e *Entry) error { // with fewer milestones, fewer claims are believed
+			if e.Kind <= Salvage && then.fits(e) && &then.Members[e.Member] == l.row(then) {
+				if from(l.row(then)); e.Kind != Edits {
+					step(e.Replica, 0, nil)
+				}
+				for i := range e.Edits {
+					step(e.Replica, 0, &e.Edits[i])
+				}
 			}
+			return then.Apply(e)
+		})
+	}
+	ends(l.row(l.state.Ledger))
+	from(l.row(l.state.Ledger))
+	for i := range l.outbox {
+		if it := &l.outbox[i]; it.kind == Edits {
+			step(it.replica, it.nonce, &it.edit)
+		} else {
+			step(it.replica, it.nonce, nil)
 		}
 	}
 	return list
 }
 
-// sums returns the sum at each of the laptop's items that its own copy of the log still has, and in its outbox.
-func (p *past) sums() proofs {
-	sums := proofs{}
-	sums.include(p.unsent())
-	sums.include(p.logged.Ledger.writers())
-	l, err := p.own.ledgerAt(p.own.Base)
-	if err != nil {
-		return sums
-	}
-	sums.include(l.writers())
-	_ = p.own.each(l.Index, p.own.Last(), func(e *Entry) error { // with fewer sums, fewer claims are believed
-		if e.Kind > Salvage || !l.fits(e) || l.Members[e.Member].ID != p.id {
-			return l.Apply(e)
-		}
-		m := &l.Members[e.Member]
-		s := Stretch{Of: e.Replica, Last: m.Count}
-		if m.writer(m.Count) == e.Replica {
-			s.Proof = m.writers[len(m.writers)-1].sum
-		}
-		for i := len(e.Edits) - e.items(); i < len(e.Edits); i++ {
-			if s.Last++; i >= 0 {
-				s.Proof = addToSum(s.Proof, e.Edits[i])
-			}
-			sums.include([]Stretch{s})
-		}
-		return l.Apply(e)
-	})
-	return sums
+func lastStamp(e *text.Edit) text.Stamp {
+	return text.Stamp{Cut: e.Stamp.Cut, Tick: e.Stamp.Tick + e.Ticks() - 1}
 }
 
-// belied reports whether some claim takes in edits that the laptop had saved, with a proof that is wrong or missing.
-// One that ends before the laptop's copy of the log begins cannot be judged.
-func (r *review) belied(p *past) bool {
-	mine, shared := p.logged.Ledger, p.logged.Ledger.shared(r.held)
-	base, err := p.own.ledgerAt(p.own.Base)
-	if err != nil {
-		return false
-	}
-	oldest, logged := base.written(), r.next.Ledger.written()
-	for _, s := range mine.member(p.id).stretches() {
-		if held := r.held[s.Of]; r.sure[s.Of] < min(held, s.Last) && held >= oldest[s.Of] {
-			return true
-		}
-		if logged[s.Of] > 0 {
-			break // so were the writers before it, though the ledger may have forgotten them
+// proven returns the reach of a log, in which the laptop's own writers go only as far as is logged or claimed with a
+// proof. It also returns the stamps that they reach.
+func proven(next *Ledger, own []milestone) (reach, clock) {
+	sure, written, stamps := next.reach(), next.written(), clock{}
+	sums, nonces := map[Stretch]bool{}, map[uint64]uint64{}
+	for _, m := range own {
+		sure[m.replica], stamps[m.replica] = written[m.replica], text.Stamp{}
+		if sums[Stretch{Of: m.replica, Last: m.number, Proof: m.sum}] = true; m.nonce != 0 {
+			nonces[m.replica] = m.nonce
 		}
 	}
-	if shared < p.own.Base || shared == mine.shared(r.sure) {
-		return false
-	}
-	then, err := p.own.ledgerAt(shared)
-	if err != nil {
-		return false
-	}
-	for _, s := range then.member(p.id).stretches() {
-		if s.Proof != 0 { // whoever has read its last edit has read them all
-			return r.sure[s.Of] < s.Last
+	for _, s := range next.restored {
+		nonce, known := nonces[s.Of]
+		if s.After = 0; sums[s] || known && s.Proof == signature(nonce, s.Last) {
+			sure.extend(s.Of, s.Last)
 		}
 	}
-	return false
+	for _, m := range own {
+		if m.number <= sure[m.replica] && later(m.stamp, stamps[m.replica]) {
+			stamps[m.replica] = m.stamp
+		}
+	}
+	return sure, stamps
 }
 
-// vouched returns an index up to which the next log holds this one, or a claimant has shown that it had read it.
-func (r *review) vouched(mine *Ledger) uint64 {
-	index := mine.shared(r.sure)
-	for _, m := range mine.Members {
-		if pin := mine.pin(m.Last.Cut); pin != nil && len(m.writers) > 0 {
-			if last := m.stretches()[0]; last.Proof != 0 && r.sure[last.Of] >= last.Last {
-				index = max(index, pin.Index)
-			}
+// prove adds to each claim of a salvage its proof.
+func (l *Laptop) prove(parts []remake) {
+	proofs := map[[2]uint64]uint32{}
+	include := func(list []Stretch) {
+		for _, s := range list {
+			proofs[[2]uint64{s.Of, s.Last}] = s.Proof
 		}
 	}
-	return index
-}
-
-// addRead adds, to each claim that goes beyond what a log holds of a writer, one that ends there. The longer one is
-// passed on from an earlier salvage, and the writer's laptop may no longer be able to check it.
-func (part *remake) addRead(l *Ledger) {
-	read := l.written()
-	for _, s := range part.lost {
-		if last := read[s.Of]; s.Stamp.Replica == 0 && s.After < last && last < s.Last && len(part.lost) < keptStretches {
-			part.lost = append(part.lost, Stretch{Of: s.Of, After: s.After, Last: last})
-		}
+	include(l.state.Ledger.restored)
+	include(l.state.Ledger.writers())
+	for i, it := range l.outbox {
+		number := l.row(l.state.Ledger).Count + uint64(i) + 1
+		include(it.lost)
+		proofs[[2]uint64{it.replica, number}] = signature(it.nonce, number)
 	}
-}
-
-// prove adds to each claim of a salvage its proof, from the pasts that it was made of.
-func (s *salvage) prove(pasts []*past) {
-	known, nonces := proofs{}, map[[2]uint64]uint64{}
-	for _, p := range pasts {
-		known.include(p.logged.Ledger.restored)
-		known.include(p.logged.Ledger.writers())
-		count := p.logged.Ledger.member(p.id).Count
-		for i, it := range p.outbox {
-			known.include(it.lost)
-			nonces[[2]uint64{it.replica, count + uint64(i) + 1}] = it.nonce
-		}
-	}
-	for _, part := range s.parts {
+	for _, part := range parts {
 		for i, claim := range part.lost {
-			end := [2]uint64{claim.Of, claim.Last}
-			if s := known[end]; s.Stamp.Replica == 0 && claim.Stamp.Replica == 0 {
-				part.lost[i].Proof, part.lost[i].Stamp = s.Proof, s.Stamp
-			}
-			if nonce, mine := nonces[end]; mine {
-				part.lost[i].Proof = signature(nonce, claim.Last)
-			}
+			part.lost[i].Proof = proofs[[2]uint64{claim.Of, claim.Last}]
 		}
 	}
 }

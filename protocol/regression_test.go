@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -76,7 +75,7 @@ func TestManyRestartsAwayCauseNoSalvage(t *testing.T) {
 	}
 }
 
-func TestASalvageKeepsItsPastThroughARestart(t *testing.T) {
+func TestASalvageCanStillCheckClaimsAfterARestart(t *testing.T) {
 	s := newScene(t)
 	s.service.Retire(s.bob.ID())
 	for s.bob.salvages == 0 {
@@ -85,31 +84,12 @@ func TestASalvageKeepsItsPastThroughARestart(t *testing.T) {
 		s.bob.deliver()
 	}
 	s.bob.save()
-	before := s.bob.pasts
-	s.bob = s.open(3, s.bob.disk)
-	if after := s.bob.pasts; len(before) != 1 || len(after) != 1 || !bytes.Equal(after[0].encode(), before[0].encode()) ||
-		!after[0].logged.Doc.Delta().Equal(before[0].logged.Doc.Delta()) {
-		t.Fatalf("the pasts were %v, and are %v", before, after)
+	before := s.bob.pending
+	if s.bob = s.open(3, s.bob.disk); len(before) == 0 || !slices.Equal(s.bob.pending, before) {
+		t.Fatalf("the milestones were %v, and are %v", before, s.bob.pending)
 	}
-	s.bob.Tidy()
-	if s.ok(s.sync(s.bob)); !s.bob.Untidy() {
-		t.Error("the past, and the deleted text in it, would stay on the disk")
-	}
-	s.bob.Tidy()
-	if s.bob.save(); s.open(4, s.bob.disk).Laptop.disk.pasts {
-		t.Error("the past is still on the disk")
-	}
-}
-
-// One that compared texts may have brought back anything, so the next log can hold its words without what it claims.
-func TestALostSalvageThatComparedTextsIsInDoubt(t *testing.T) {
-	term := Stretch{Of: 7, After: 10, Last: 20}
-	for want, claim := range map[fate][]Stretch{missing: {term}, doubtful: {{Of: guesses, Last: 1}, term}} {
-		r := review{next: State{Ledger: NewLedger()}, held: reach{term.Of: term.After}}
-		r.salvage(9, 1, 1, claim)
-		if got := r.fate(1, 9, 2); got != want {
-			t.Errorf("the fate of an edit under %v is %d, not %d", claim, got, want)
-		}
+	if s.ok(s.sync(s.bob)); s.bob.pending != nil || s.open(4, s.bob.disk).pending != nil {
+		t.Error("they outlive the salvage")
 	}
 }
 

@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/stetsync/stet/delta"
@@ -11,369 +12,341 @@ import (
 
 // A salvage is what takes the place of an outbox that no longer fits the log.
 type salvage struct {
-	nonce uint64
-	copy  delta.Delta // what the laptop showed
-	parts []remake
-	pasts []*past // that the parts come from
+	nonce      uint64
+	copy       delta.Delta // what the laptop showed
+	parts      []remake
+	milestones []milestone
 }
 
-// A remake brings back one part of a laptop's history.
+// A remake is one Salvage entry.
 type remake struct {
-	lost  []Stretch
-	edits []text.Edit
+	lost    []Stretch
+	aliases []byte
+	edits   []text.Edit
 }
 
-// A past is what a laptop held when it had to salvage.
-type past struct {
-	id       uint64
-	logged   State   // without the outbox
-	own      Archive // its copy of the log
-	outbox   []item
-	shown    delta.Delta
-	diverged bool
-}
-
-// keptPasts bounds the pasts that wait for their salvage to be logged.
-const keptPasts = 4
+// What one entry holds, so that it is sent and logged whole.
+const (
+	remakeAliasBytes = 256 << 10
+	remakeEditBytes  = 512 << 10
+)
 
 // salvage remakes, as new edits on next, all that the laptop shows and the log lacks. It changes nothing else.
 //
-// It goes through its own history again, and asks of each edit whether the log has it. Those that it surely lacks are
-// made again as they were, and texts are compared only to find their places. If another laptop is quicker with some
-// of them, it starts again from the same past. Comparing has to say what is missing only where the history does not
-// reach.
+// It merges first the laptop's logged text, if the log has gone back, and then that with its unsent edits. Characters
+// are known by their names wherever the two logs share some; see alias.go. Only the rest are compared by how they read.
 func (l *Laptop) salvage(next State, answer Archive, byLog bool, v verdict) (s salvage, err error) {
 	s.nonce = l.options.Random()
 	if !v.diverged && !slices.ContainsFunc(l.outbox[v.logged:], func(it item) bool { return it.kind == Edits }) {
 		return s, nil
 	}
-	s.copy = l.state.Doc.Delta()
-	r := &review{next: next, held: next.Ledger.reach(), claimed: next.Ledger.reach(), replica: replicaID(l.id, s.nonce), types: l.options.Types}
-	r.recent = answer
+	s.copy, s.milestones = l.state.Doc.Delta(), slices.Concat(l.pending, l.milestones())
+	r := &review{Laptop: l, next: next, claimed: next.Ledger.reach(), by: replicaID(l.id, s.nonce)}
+	r.sure, r.vouched = proven(next.Ledger, s.milestones)
 	if byLog {
-		r.recent = l.disk.all()
-		r.recent.Segments = append(r.recent.Segments, answer.Segments...)
+		own := l.disk.all()
+		own.Segments = append(own.Segments, answer.Segments...)
+		answer = own
 	}
-	now := &past{cmp.Or(l.former, l.id), State{l.state.Ledger, l.state.Doc.Logged()}, l.disk.all(), slices.Clone(l.outbox), s.copy, v.diverged}
-	s.pasts = append(slices.Clone(l.pasts), now)
-	r.sure = next.Ledger.written()
-	r.sure.include(withProof(s.pasts, next.Ledger))
-	r.seen, r.seenUntil = reachOf(s.pasts)
-	for _, p := range s.pasts {
-		if p.diverged {
-			r.lostLog(p)
-		}
+	if v.diverged {
+		r.lostLog(answer)
 	}
-	r.proven, r.partial = proven(next.Ledger, s.pasts), len(l.pasts) == 0 || len(l.pasts) == keptPasts
-	var before int
-	for _, p := range s.pasts {
-		before = len(r.parts)
-		r.outbox(p)
-	}
-	s.parts = r.parts
-	s.prove(s.pasts)
-	if len(r.parts) == before && !now.diverged || len(s.pasts) > keptPasts {
-		s.pasts = l.pasts
-	}
-	if r.err != nil {
+	if r.unsent(v.logged); r.err != nil {
 		return s, fmt.Errorf("salvaging: %w", r.err)
 	}
+	l.prove(r.parts)
+	s.parts = r.parts
 	return s, nil
 }
 
-// A fate says whether the log has an edit.
-type fate uint8
-
-const (
-	present fate = iota
-	doubtful
-	missing
-)
-
-// A review replays a laptop's history, sorts its edits by their fate in the next log, and remakes what that lacks.
+// A review merges what a laptop has into the next log's text.
 type review struct {
-	changes
-	past      *past // that is being replayed
-	next      State
-	recent    Archive // the next log, as far back as it is known here
-	replica   uint64
-	types     text.Types
-	held      reach              // by the next log, or dealt with by now
-	claimed   reach              // by the next log, or by the parts
-	sure      reach              // what of that is not a mere claim
-	seen      reach              // by any of the pasts
-	seenUntil clock              // likewise, in stamps
-	proven    reach              // if set, what is held beyond this is only said to be
-	partial   bool               // the pasts may not have all that the salvages in the outboxes were made from
-	doubt     func() *comparison // if set, all that is not in its base is in doubt
-	parts     []remake
-	edits     []text.Edit // of the part that is being made
-	guessed   bool        // and whether it goes by comparing texts
-	first     Stretch     // if it is of the laptop's own unsent edits, the first of those that the log lacks
-	err       error
-
-	// So many more edits of this writer's belong to a salvage, and share a fate.
-	remade, remaker uint64
-	remadeFate      fate
+	*Laptop
+	next    State
+	by      uint64 // the writer of the parts
+	claimed reach  // by the next log, or by the parts
+	sure    reach  // by the next log, without the claims to the laptop's own edits that have no proof
+	vouched clock  // the same, in stamps, for the laptop's own writers
+	parts   []remake
+	pages   []page // of the parts
+	err     error
 }
 
-// outbox remakes, one by one, each salvage in an outbox and the laptop's own edits.
-func (r *review) outbox(p *past) {
-	r.past = p
-	r.watch(p.logged.Doc.Clone(), sharedNames(p.logged.Ledger, r.next.Ledger))
-	mine, count := reach{}, p.logged.Ledger.member(p.id).Count
-	for i := range p.outbox {
-		it, number, wasRemade := &p.outbox[i], count+uint64(i)+1, r.remade > 0
-		switch it.kind {
-		case Salvage:
-			r.remake(mine)
-			r.salvage(it.replica, number, it.remade, it.lost)
-			mine.include(it.lost)
-		case Confirm, Leave:
-			if mine[it.replica] > 0 { // or the claim would fall short of what others have read of this writer's
-				mine.extend(it.replica, number)
-			}
-		case Edits:
-			r.turn(r.fate(p.id, it.replica, number))
-			_ = r.doc.Overlay(it.edit) // if it fails, the last comparison makes up for it
-			if !wasRemade {
-				if r.first.Of == 0 && r.changes.fate != present {
-					r.first = Stretch{Of: it.replica, Last: number}
-				}
-				mine.extend(it.replica, number)
-			} else if r.remade == 0 {
-				r.remake(mine)
-			}
-		}
-	}
-	r.finish(p.shown)
-	r.remake(mine)
+// A replay goes through edits, and tells the marks that the next log lacks.
+type replay struct {
+	sure            reach
+	remade, remaker uint64 // so many more edits of this writer's belong to a salvage
+	covered         bool   // and the next log has all that this brought back
 }
 
-// lostLog remakes what the laptop had read and the next log lacks. One false claim puts all claims in doubt.
-func (r *review) lostLog(p *past) {
-	mine := p.logged.Ledger
-	shared := mine.shared(r.held)
-	r.past, r.proven, r.partial = p, nil, false
-	if r.belied(p) {
-		shared, r.proven, r.partial = mine.shared(r.sure), r.sure, true
+func (p *replay) salvage(replica, edits uint64, lost []Stretch) {
+	if p.remade, p.remaker = edits, replica; claimsHistory(lost) {
+		p.covered = p.sure.covers(lost)
 	}
-	if shared < mine.Index {
-		r.log(p, shared)
-		first := len(r.parts) == 0
-		if r.remake(mine.reach()); first && len(r.parts) > 0 {
-			r.parts[0].sign(mine.Position())
-			r.parts[0].addRead(mine)
-		}
-	}
-	r.sure.claim(mine.written())
 }
 
-// log replays the entries that the laptop had read beyond the shared ones, as far as it still had them.
-func (r *review) log(p *past, shared uint64) {
-	start := func(s State) {
-		r.watch(s.Doc, sharedNames(p.logged.Ledger, r.next.Ledger))
-		if from := s.Ledger.Clone(); from.Index > shared {
-			r.doubt = func() *comparison { return r.compare(p, from, s, shared) }
-		}
+func (p *replay) lacks(replica, number uint64, e *text.Edit) bool {
+	remade := p.remade > 0 && p.remaker == replica
+	if remade {
+		p.remade--
 	}
-	s, err := p.own.At(max(shared, p.own.Base))
-	if err == nil {
-		start(s)
-		err = r.entries(p.own, s)
+	return e.Kind == text.Mark && p.sure[replica] < number && !(remade && p.covered)
+}
+
+// pins returns the numberings of a state that are of use in a salvage: under `settled` or `off` that is not all.
+func (r *review) pins(s State, unlogged []page) map[uint32]space {
+	kept := s.Ledger.kept()
+	cuts := slices.Concat(kept[max(0, len(kept)-16):], r.state.Ledger.Held(), r.next.Ledger.Held())
+	for _, p := range slices.Concat(s.aliases.pages, unlogged) {
+		cuts = append(cuts, p.cut)
 	}
+	return s.Ledger.spaces(append(cuts, r.state.Ledger.Newest().Cut))
+}
+
+// history replays the laptop's own copy of the log without the marks that the next log lacks, and keeps every pin on
+// the way. It reports whether the next log has all that came before.
+func (r *review) history(parted uint64) (doc *text.Doc, pins map[uint32]space, complete bool, err error) {
+	own := r.disk.all()
+	s, err := own.At(own.Base)
 	if err != nil {
-		start(State{p.logged.Ledger, p.logged.Doc.Clone()})
+		return nil, nil, false, err
 	}
-	r.remade = 0
-}
-
-func (r *review) entries(own Archive, s State) error {
-	return own.each(s.Ledger.Index, own.Last(), func(e *Entry) error {
-		if e.Kind > Salvage || !s.Ledger.fits(e) {
-			return s.apply(e)
+	complete = own.Base <= parted || !slices.ContainsFunc(s.Ledger.writers(), func(w Stretch) bool { return r.sure[w.Of] < w.Last })
+	pins, p := r.pins(s, nil), replay{sure: r.sure}
+	err = own.each(s.Ledger.Index, own.Last(), func(e *Entry) error {
+		if err := s.Ledger.Apply(e); err != nil {
+			return err
 		}
-		m := s.Ledger.Members[e.Member]
-		if e.Kind == Salvage {
-			m.Count++
-			r.salvage(e.Replica, m.Count, e.Number, e.Lost)
+		switch e.Kind {
+		case Salvage:
+			p.salvage(e.Replica, e.Number, e.Lost)
+		case Cut:
+			maps.Copy(pins, s.Ledger.spaces(nil))
+			_, err := s.Doc.Compact(s.Doc.Pins())
+			return err
+		case Erase:
+			s.Doc, pins = text.New(), s.Ledger.spaces(nil)
 		}
 		for i := range e.Edits {
-			r.turn(r.fate(m.ID, e.Replica, m.Count+uint64(i)+1))
-			_ = s.Doc.Apply(e.Edits[i]) // one that is invalid did nothing the first time either
+			number := s.Ledger.Members[e.Member].Count + 1 - uint64(len(e.Edits)-i)
+			if !p.lacks(e.Replica, number, &e.Edits[i]) || s.Ledger.Index <= parted {
+				_ = s.Doc.Apply(e.Edits[i]) // one that is invalid did nothing the first time either
+			}
 		}
-		return s.Ledger.Apply(e)
+		return nil
 	})
+	return s.Doc, pins, complete, err
 }
 
-// remake makes a part of the changes so far, which amount to the given reach, and empties both.
-func (r *review) remake(mine reach) {
-	if r.step(); len(r.edits) > 0 {
-		if mine[guesses] = 0; r.guessed {
+// lostLog merges what the laptop has read. The service's archive may still show the text at which the logs part.
+func (r *review) lostLog(archive Archive) {
+	logged := State{r.recalled(), r.state.Doc.Logged(), r.state.aliases}
+	parted, shown := logged.Ledger.shared(r.next.Ledger.written()), logged.Doc.Delta()
+	pins := r.pins(logged, nil)
+	doc, older, complete, err := r.history(parted)
+	if err == nil && doc.Text() == logged.Doc.Text() {
+		maps.Copy(pins, older)
+		logged.Doc = doc
+	} else {
+		complete = false
+	}
+	mine, theirs := newSide(logged, pins, nil), newSide(r.next, r.pins(r.next, nil), nil)
+	for i := range mine.chars {
+		mine.chars[i].Was, mine.chars[i].Unsure = mine.chars[i].Format, !complete
+	}
+	mine.paint(shown, func(c *delta.Char, f *delta.Attributes) { c.Format = f })
+	claimed := logged.Ledger.shared(r.claimed)
+	if archive.Base <= parted && parted <= archive.Last() {
+		if base, err := archive.At(parted); err == nil && logged.Ledger.Has(base.Ledger.Position()) {
+			base.aliases = new(aliases)
+			theirs.takeBase(newSide(base, r.pins(base, nil), nil), claimed == parted)
+		}
+	}
+	link(mine, theirs, r.vouched)
+	lost := mine.findKin(theirs, nil, nil)
+	theirs.findKin(mine, nil, nil)
+
+	edits, guessed := r.merge(mine, theirs)
+	if len(edits) > 0 || claimed < logged.Ledger.Index {
+		term, _ := logged.Ledger.termAt(lost)
+		held := logged.Ledger.spaces(logged.Ledger.Held())
+		useful := func(s span) bool {
+			return s.alias || s.space.kind == ticks || slices.Contains(slices.Collect(maps.Values(held)), s.space)
+		}
+		origin := func(int) space { return space{kind: since, of: term, at: lost} }
+		r.remake(logged.Ledger.reach(), r.aliases(mine, theirs, useful, origin), edits, guessed)
+	}
+}
+
+// unsent merges each salvage in the outbox, and the laptop's own edits. The log has the first few items.
+func (r *review) unsent(logged int) {
+	s, row := State{r.recalled(), r.state.Doc.Logged(), r.state.aliases}, r.row(r.state.Ledger)
+	written, held, all := r.next.Ledger.written(), r.next.Ledger.reach(), s.Ledger.reach()
+	was, p, cut := s.Doc.Clone(), replay{sure: r.sure}, row.Held
+	var pages []page
+	has, hasMaybe, claim := clock{}, clock{}, reach{}
+	ownEdits, changes := false, false
+	flush := func() {
+		if changes {
+			r.lostEdits(s, was, pages, all, claim, has, hasMaybe)
+			was = s.Doc.Clone()
+		}
+		claim, changes = reach{}, false
+	}
+	for i := range r.outbox {
+		it, number := &r.outbox[i], row.Count+uint64(i)+1
+		if starts := it.kind == Salvage && (ownEdits || claimsHistory(it.lost)); starts || it.kind == Edits && p.remade == 0 && !ownEdits {
+			flush()
+			ownEdits = !starts
+		}
+		all.extend(it.replica, number)
+		switch it.kind {
+		case Salvage:
+			p.salvage(it.replica, it.remade, it.lost)
+			all.include(it.lost)
+			claim.include(it.lost)
+			pages = append(pages, page{cut: cut, data: it.aliases})
+		case Confirm, Leave:
+			if it.kind == Confirm {
+				cut = it.cut
+			}
+			if claim[it.replica] > 0 { // or the claim would fall short of what others have read of this writer's
+				claim.extend(it.replica, number)
+			}
+		case Edits:
+			if ownEdits {
+				claim.extend(it.replica, number)
+			}
+			present := i < logged || written[it.replica] >= number
+			if present {
+				has[it.replica] = lastStamp(&it.edit)
+			}
+			if held[it.replica] >= number || r.next.Ledger.forgot(cmp.Or(r.former, r.id), number) {
+				hasMaybe[it.replica] = lastStamp(&it.edit)
+			} else if _, ok := hasMaybe[it.replica]; !ok {
+				hasMaybe[it.replica] = text.Stamp{}
+			}
+			if changes = changes || !present; !p.lacks(it.replica, number, &it.edit) || present {
+				_ = was.Overlay(it.edit)
+			}
+			_ = s.Doc.Overlay(it.edit) // one that fails does not show
+		}
+	}
+	flush()
+}
+
+// lostEdits merges a state whose logged text the next log has had. Was is the same without the marks that this lacks.
+func (r *review) lostEdits(s State, was *text.Doc, pages []page, all, claim reach, has, hasMaybe clock) {
+	mine, theirs := newSide(s, r.pins(s, pages), pages), newSide(r.next, r.pins(r.next, r.pages), r.pages)
+	mine.reach = all
+	for i := range mine.chars {
+		mine.chars[i].Was = mine.chars[i].Format
+	}
+	mine.paint(was.Delta(), func(c *delta.Char, f *delta.Attributes) { c.Was = f })
+	link(mine, theirs, r.vouched)
+	mine.findKin(theirs, has, hasMaybe)
+	theirs.findKin(mine, nil, nil)
+	writers := make([]uint64, mine.len())
+	for k, run := range mine.runs {
+		for i := mine.starts[k]; i < mine.starts[k+1]; i++ {
+			if writers[i] = run.Stamp.Replica; !run.Unsent && mine.chars[i].Twin == 0 && mine.chars[i].Kin != delta.Gone {
+				mine.chars[i].Kin = delta.Had
+			}
+		}
+	}
+	for i := range theirs.chars {
+		if c := &theirs.chars[i]; c.Twin == 0 && c.Kin == delta.Had {
+			c.Kin = delta.Copied // only an edit deletes it
+		}
+	}
+	if edits, guessed := r.merge(mine, theirs); len(edits) > 0 {
+		written := s.Ledger.written()
+		origin := func(i int) space { return space{kind: unsent, of: writers[i], at: written[writers[i]] + 1} }
+		r.remake(claim, r.aliases(mine, theirs, func(s span) bool { return s.unlogged }, origin), edits, guessed)
+	}
+}
+
+// merge edits the next text.
+func (r *review) merge(mine, theirs *side) ([]text.Edit, bool) {
+	patch, guessed := delta.Merge(mine.chars, theirs.chars)
+	debug(mine, theirs)
+	edits, err := r.next.Doc.Edit(text.Author{Replica: r.by, Types: withTypesOf(patch, r.options.Types)}, patch)
+	r.err = cmp.Or(r.err, err)
+	return edits, guessed
+}
+
+// aliases returns the useful names of mine that the next log lacks, once the two are merged, and where each new copy is from.
+func (r *review) aliases(mine, theirs *side, useful func(span) bool, origin func(i int) space) (list aliasList) {
+	if r.err != nil {
+		return nil
+	}
+	shown := slices.Collect(r.next.Doc.Names())
+	for _, space := range slices.SortedFunc(maps.Keys(mine.names), space.compare) {
+		known := slices.DeleteFunc(slices.Clone(theirs.names[space]), func(s span) bool { return !s.alias })
+		told := map[int]bool{} // the characters that theirs calls by this name already
+		var skip []span        // and the deleted ones
+		join(names{space: mine.names[space]}, names{space: known}, func(a, b span) {
+			if a.at == deleted {
+				skip = append(skip, a)
+			}
+			for k := 0; a.at != deleted && k < int(a.n); k++ {
+				c := &mine.chars[a.at+k]
+				if c.At == delta.Deleted || b.at != deleted && int(c.Twin) == b.at+k+1 && (b.guessed || !theirs.standIn[b.at+k]) {
+					told[a.at+k] = true
+				}
+			}
+		})
+		for _, s := range mine.names[space] {
+			if !useful(s) {
+				continue
+			}
+			if s.at == deleted && !slices.Contains(skip, s) {
+				list.add(alias{space: space, first: s.first, n: s.n, guessed: s.guessed})
+			}
+			mine.each(s, func(i int) {
+				c := &mine.chars[i]
+				a := alias{space: space, first: s.first + uint32(i-s.at), n: 1, guessed: s.guessed || c.Guessed}
+				if c.At >= 0 {
+					a.to = shown[c.At]
+				}
+				// A twin that only shows where the character is may be some other.
+				vague := c.At == delta.Somewhere || c.Guessed && c.Kin == delta.Had && theirs.chars[c.Twin-1].Kin != delta.Had
+				if !told[i] && !vague && (space.kind < since || c.Twin == 0) {
+					list.add(a)
+				}
+			})
+		}
+	}
+	for i := range mine.chars {
+		if c := &mine.chars[i]; c.At >= 0 && c.Kin == delta.Never && c.Twin == 0 && !mine.copied[i] && origin(i).of != 0 {
+			list.add(alias{space: origin(i), n: 1, to: shown[c.At]})
+		}
+	}
+	return list
+}
+
+// remake adds the entries that bring back the given reach. If there are several, or they rest on a guess, no other
+// salvage may come between.
+func (r *review) remake(mine reach, list aliasList, edits []text.Edit, guessed bool) {
+	var parts []remake
+	for _, data := range list.encode(remakeAliasBytes) {
+		parts, r.pages = append(parts, remake{aliases: data}), append(r.pages, page{cut: r.next.Doc.Cut(), data: data})
+	}
+	for i, size := 0, 0; i < len(edits); i++ {
+		if size += pushSize(&edits[i]); len(parts) == 0 || size > remakeEditBytes {
+			parts, size = append(parts, remake{}), pushSize(&edits[i])
+		}
+		last := &parts[len(parts)-1]
+		last.edits = append(last.edits, edits[i])
+	}
+	for i := range parts {
+		if mine[guesses] = 0; guessed || len(parts) > 1 {
 			mine[guesses] = r.claimed[guesses] + 1
 		}
-		r.parts = append(r.parts, remake{r.claimed.claim(mine), r.edits})
+		parts[i].lost = r.claimed.claim(mine)
+		clear(mine)
 	}
-	r.held.claim(mine)
-	r.edits, r.guessed, r.first = nil, false, Stretch{}
-	clear(mine)
-}
-
-// step makes the changes so far again in the next text, and empties them.
-func (r *review) step() {
-	r.fold()
-	if r.doubt != nil || len(r.undo[doubtful]) > 0 {
-		onto := delta.Veil(r.before, r.next.Doc.Delta(), r.kinship())
-		base, sure := delta.Compose(r.before, r.undo[doubtful]), delta.Compose(r.before, r.undo[missing])
-		inMine, inTheirs := r.seams()
-		names := namesIn(r.name(r.next.Doc))
-		var guess delta.Delta
-		if r.doubt != nil {
-			c := r.doubt()
-			origins := r.origins(c)
-			origins.Mine, origins.Theirs = inMine.After(r.undo[present]), inTheirs
-			origins.InBase, origins.InMine, origins.InTheirs = c.names, r.namesWithout(present), names
-			guess = delta.Restore(c.base, delta.Compose(r.before, r.undo[present]), onto, origins)
-		} else if !base.Equal(sure) {
-			guess = delta.Restore(base, sure, onto, delta.Origins{Mine: inMine.After(r.undo[missing]), Theirs: inTheirs,
-				InBase: r.namesWithout(doubtful), InMine: r.namesWithout(missing), InTheirs: names})
-		}
-		r.guessed = r.guessed || len(guess) > 0
-		redo := delta.Invert(r.undo[missing], inMine.Layered(r.before))
-		redo = delta.RebaseNamed(sure, redo, delta.Compose(onto, guess), r.namesWithout(missing), names.After(guess))
-		r.write(onto, delta.Compose(apart(guess), redo), inMine, inTheirs)
-	}
-	r.doubt = nil
-	r.undo, r.undoNames = undoing{}, undoing{}
-}
-
-// salvage notes that the next edits were themselves made by a salvage.
-func (r *review) salvage(replica, number, edits uint64, lost []Stretch) {
-	r.remade, r.remaker, r.remadeFate = edits, replica, doubtful
-	guessed := slices.ContainsFunc(lost, func(s Stretch) bool { return s.Of == guesses })
-	switch {
-	case r.holds(replica, number): // the log has its start, so its claim says nothing about the rest
-		r.remadeFate = missing
-	case r.held.covers(lost) && !r.partial:
-		r.remadeFate = present
-	case guessed:
-		// It may have brought back any text at all, whatever else it claims.
-	case !r.held.touches(lost):
-		r.remadeFate = missing
-	}
-	if r.remadeFate != doubtful && !guessed {
-		return
-	}
-	// It may have brought back what was deleted before it. With the deletion undone, that would be there twice.
-	if r.fold(); r.undo[missing].Text() != "" {
-		r.step()
-	}
-}
-
-func (r *review) holds(replica, number uint64) bool {
-	return r.held[replica] >= number && (r.proven == nil || r.proven[replica] >= number)
-}
-
-func (r *review) fate(laptop, replica, number uint64) fate {
-	f := missing
-	if r.remade > 0 && r.remaker == replica {
-		r.remade--
-		f = r.remadeFate
-	}
-	if r.holds(replica, number) {
-		return present
-	}
-	if r.held[replica] >= number { // the claim is false, or is that of a twin which had gone further
-		return min(f, doubtful)
-	}
-	// The ledger remembers only so many writers, and so many laptops that have gone.
-	m := r.next.Ledger.member(laptop)
-	if len(m.writers) > 0 && number < m.writers[0].first || m.Count+1 < number && len(r.next.Ledger.Members) > keptGone {
-		return min(f, doubtful)
-	}
-	return f
-}
-
-// changes watches a text, and keeps the patches that would take some of its changes out again.
-type changes struct {
-	doc     *text.Doc
-	fate    fate          // of the changes that come now
-	before  delta.Delta   // the text before them
-	patches []delta.Delta // the changes themselves
-	undo    undoing
-
-	// The same, with the names of the characters in their place.
-	name      namer
-	names     delta.Delta
-	undoNames undoing
-}
-
-// An undoing is patches to a text. Each takes out the missing changes. That for doubtful also takes out the doubtful
-// ones, and that for present the text that the present ones typed.
-type undoing [missing + 1]delta.Delta
-
-func (c *changes) watch(doc *text.Doc, name namer) {
-	*c = changes{doc: doc, before: doc.Delta(), name: name, names: name(doc)}
-	doc.Watch(func(patch delta.Delta) { c.patches = append(c.patches, slices.Clone(patch)) })
-}
-
-// turn says that the next changes have the given fate.
-func (c *changes) turn(f fate) {
-	if f != c.fate {
-		c.fold()
-		c.fate = f
-	}
-}
-
-// finish takes any difference between the replay and what was shown, which only damage can cause, as one more change.
-func (c *changes) finish(shown delta.Delta) {
-	c.fold()
-	if !c.before.Equal(shown) {
-		c.fate = doubtful
-		c.patches = append(c.patches, delta.Diff(c.before, shown))
-	}
-}
-
-func (c *changes) fold() {
-	if len(c.patches) == 0 {
-		return
-	}
-	patch := composeAll(c.patches)
-	c.undo.add(patch, c.before, c.fate)
-	c.undoNames.add(patch, c.names, c.fate)
-	c.before, c.names, c.patches = delta.Compose(c.before, patch), c.name(c.doc), nil
-}
-
-// namesWithout returns the names of the text that undo[f] leaves.
-func (c *changes) namesWithout(f fate) delta.Names {
-	return namesIn(delta.Compose(c.names, c.undoNames[f]))
-}
-
-// add notes a change to a text.
-func (u *undoing) add(patch, before delta.Delta, of fate) {
-	inverse := delta.Invert(patch, before)
-	for f, undo := range u {
-		switch {
-		case of == missing || of == doubtful && fate(f) == doubtful:
-			u[f] = delta.Compose(inverse, undo)
-		case of == present && fate(f) == present:
-			untype := slices.DeleteFunc(slices.Clone(inverse), func(o delta.Op) bool { return o.Insert != "" })
-			for i := range untype {
-				untype[i].Attributes = nil
-			}
-			u[f] = delta.Compose(untype, delta.Transform(delta.Compose(patch, untype), undo, true))
-		default:
-			u[f] = delta.Transform(patch, undo, true)
-		}
-	}
-}
-
-// composeAll works in halves, since a week's keystrokes one at a time would take quadratic time.
-func composeAll(patches []delta.Delta) delta.Delta {
-	if len(patches) == 1 {
-		return patches[0]
-	}
-	return delta.Compose(composeAll(patches[:len(patches)/2]), composeAll(patches[len(patches)/2:]))
+	r.parts = append(r.parts, parts...)
 }
 
 // withTypesOf declares the mark types that a patch uses and the application does not know.
@@ -403,17 +376,17 @@ func (l *Laptop) swapOutbox(s salvage, v verdict) {
 	action := min(l.Status().Saved+1, l.made)
 	l.forked = (l.forked || v.forked) && l.former == 0
 	l.former, l.nonce, l.replica = 0, s.nonce, replicaID(l.id, s.nonce)
-	l.outbox, l.pasts = nil, nil
+	l.outbox, l.pending = nil, nil
 	l.edits, l.salvages, l.saved, l.sent = 0, 0, 0, 0
 	l.holds, l.left = NoCut, false
 	l.disk.replace = true
 	if len(s.parts) > 0 {
-		l.pasts = s.pasts
+		l.pending = s.milestones
 	}
 	l.confirm()
 	var edits []text.Edit
 	for _, part := range s.parts {
-		l.queue(item{kind: Salvage, lost: part.lost, remade: uint64(len(part.edits)), action: action})
+		l.queue(item{kind: Salvage, lost: part.lost, aliases: part.aliases, remade: uint64(len(part.edits)), action: action})
 		l.queueEdits(part.edits, action)
 		edits = append(edits, part.edits...)
 	}

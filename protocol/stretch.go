@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/stetsync/stet/internal/wire"
-	"github.com/stetsync/stet/text"
 )
 
 // A Stretch is a part of history that a salvage brings back, so that no other laptop brings it back too. It is
@@ -14,13 +13,9 @@ type Stretch struct {
 	Of          uint64 // the term, or the writer's replica id
 	After, Last uint64
 	Proof       uint32 // of a writer's: the sum of its edits up to Last, or its signature; see proof.go
-
-	// Of a writer's, the cut and tick at which it ends, if that is known. Of the term in which the salvager's log ended,
-	// the salvage's own last stamp: up to there, that writer has only copied from that log. Only this has a Replica.
-	Stamp text.Stamp
 }
 
-// guesses stands for the salvages that went by comparing texts. Each claims the next one, so no two are made at once.
+// guesses stands for the salvages that went by comparing texts, or took several entries. Each claims the next one, so no two are made at once.
 const guesses = 0
 
 // keptStretches bounds those of one salvage, and those that a ledger remembers.
@@ -33,16 +28,11 @@ func writeStretches(w *wire.Writer, list []Stretch) {
 		w.Uint(s.After)
 		w.Uint(s.Last)
 		w.Uint(uint64(s.Proof))
-		w.Uint(uint64(s.Stamp.Cut))
-		w.Uint(uint64(s.Stamp.Tick))
-		w.Uint(s.Stamp.Replica)
 	}
 }
 
 func readStretches(r *wire.Reader) []Stretch {
-	list := wire.List(r, func() Stretch {
-		return Stretch{r.Uint(), r.Uint(), r.Uint(), r.Uint32(), text.Stamp{Cut: r.Uint32(), Tick: r.Uint32(), Replica: r.Uint()}}
-	})
+	list := wire.List(r, func() Stretch { return Stretch{r.Uint(), r.Uint(), r.Uint(), r.Uint32()} })
 	r.Require(len(list) <= keptStretches)
 	return list
 }
@@ -89,10 +79,10 @@ func (l *Ledger) writers() (list []Stretch) {
 
 // stretches returns those of a member's writers, the newest first.
 func (m *Member) stretches() (list []Stretch) {
-	last, stamp := m.Count, m.Last
+	last := m.Count
 	for _, w := range slices.Backward(m.writers) {
-		list = append(list, Stretch{w.replica, w.first - 1, last, w.sum, stamp})
-		last, stamp = w.first-1, text.Stamp{}
+		list = append(list, Stretch{w.replica, w.first - 1, last, w.sum})
+		last = w.first - 1
 	}
 	return list
 }
@@ -115,7 +105,11 @@ func (r reach) touches(list []Stretch) bool {
 
 func (r reach) covers(list []Stretch) bool {
 	lacks := func(s Stretch) bool { return s.Of != guesses && r[s.Of] < s.Last }
-	return !slices.ContainsFunc(list, lacks) && slices.ContainsFunc(list, func(s Stretch) bool { return s.Of != guesses })
+	return !slices.ContainsFunc(list, lacks) && claimsHistory(list)
+}
+
+func claimsHistory(list []Stretch) bool {
+	return slices.ContainsFunc(list, func(s Stretch) bool { return s.Of != guesses })
 }
 
 // overlaps reports whether the log already holds any of what the items after the given number would bring.

@@ -242,7 +242,7 @@ func disjoint(spans []Span) []Span {
 	for _, s := range spans[1:] {
 		last := &joined[len(joined)-1]
 		ahead := s.From.Number + s.From.Stamp.Tick - last.From.Number - last.From.Stamp.Tick
-		if ahead <= last.Len && last.From.plus(ahead) == s.From {
+		if ahead <= last.Len && last.From.Plus(ahead) == s.From {
 			last.Len = max(last.Len, ahead+s.Len)
 		} else {
 			joined = append(joined, s)

@@ -234,7 +234,7 @@ func (p *pen) delete(at, n int) {
 	var spans []Span
 	for s, k := range p.shown(at, n) {
 		name := p.name(s)
-		if last := len(spans) - 1; last >= 0 && spans[last].From.plus(spans[last].Len) == name {
+		if last := len(spans) - 1; last >= 0 && spans[last].From.Plus(spans[last].Len) == name {
 			spans[last].Len += k
 		} else {
 			spans = append(spans, Span{name, k})

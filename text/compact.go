@@ -148,15 +148,13 @@ func (c *compactor) keep(r run, content []byte) {
 	}
 }
 
-// settle strips a write of all that no pin can tell, and forgets a removal that has nothing left to beat,
-// unless it is a note.
+// settle strips a write of all that no pin can tell, and forgets a removal that has nothing left to beat.
 func (c *compactor) settle(w write) (write, bool) {
 	if w.unsent {
 		return w, false
 	}
 	from := c.colours.from
-	if w.removal && (!c.pins.within(int32(from.since[w.attr]), int32(w.stamp.Cut)) || c.flaw == flaw.ForgetRemovals) &&
-		!from.lasts(w.attr, c.pins[len(c.pins)-1]) {
+	if w.removal && (!c.pins.within(int32(from.since[w.attr]), int32(w.stamp.Cut)) || c.flaw == flaw.ForgetRemovals) {
 		return w, false
 	}
 	w.stamp = c.pins.blur(w.stamp)

@@ -228,8 +228,8 @@ func (s *state) name(at spot) Name {
 	return Name{Number: seg.first + id - seg.id}
 }
 
-// plus returns the name n characters further on in a span.
-func (name Name) plus(n uint32) Name {
+// Plus returns the name n characters further on in a span.
+func (name Name) Plus(n uint32) Name {
 	if name.Number != 0 {
 		name.Number += n
 	} else {

@@ -58,47 +58,47 @@ func (d *Doc) Pieces(weigh func(delta.Attribute) int64) iter.Seq[Piece] {
 	}
 }
 
-// Stamps yields the stamp of each visible character. Where a cut has forgotten it, its Tick and Replica are 0.
-func (d *Doc) Stamps() iter.Seq[Stamp] {
-	return func(yield func(Stamp) bool) {
+// A Run is some neighbouring characters, shown or not, that have the same history.
+type Run struct {
+	Stamp   Stamp // of the first; where a cut has forgotten it, its Tick and Replica are 0
+	Len     uint32
+	Text    []byte // empty once the log has deleted it; do not change it
+	Visible bool
+	Unsent  bool // the log lacks its insert
+
+	born, died int32
+}
+
+// NumberedIn reports whether the run is in the visible text of the given cut, which is one of Pins.
+func (r *Run) NumberedIn(cut uint32) bool { return r.born < int32(cut) && int32(cut) <= r.died }
+
+// KnownTo reports whether an edit under the given cut may name the run, by numbers or by stamps.
+func (r *Run) KnownTo(cut uint32) bool { return r.Stamp.Cut <= cut && int32(cut) <= r.died }
+
+// Runs yields all the characters that the document keeps, in order.
+func (d *Doc) Runs() iter.Seq[Run] {
+	return func(yield func(Run) bool) {
 		for r := range d.all() {
-			for i := uint32(0); i < r.n && r.visible(); i++ {
-				if !yield(r.stampAt(i)) {
-					return
-				}
+			if !yield(Run{r.stamp, r.n, d.content(r), r.visible(), r.born == never, r.born, r.died}) {
+				return
 			}
 		}
 	}
 }
 
-// Numbered reports, for each visible character, whether the log had it before the given cut, which is one of Pins.
-func (d *Doc) Numbered(cut uint32) []bool {
-	list := make([]bool, 0, d.Len())
-	for r := range d.all() {
-		for i := uint32(0); i < r.n && r.visible(); i++ {
-			list = append(list, cut > 0 && r.numberedIn(cut))
-		}
-	}
-	return list
-}
-
-// Names yields, for each visible character, its number in the given cut, which is one of Pins, or else its stamp as in Stamps.
-func (d *Doc) Names(cut uint32) iter.Seq[Name] {
+// Names yields what an edit would now call each visible character.
+func (d *Doc) Names() iter.Seq[Name] {
 	return func(yield func(Name) bool) {
 		number := uint32(1)
 		for r := range d.all() {
-			numbered := r.numberedIn(cut)
+			name := Name{Stamp: r.stamp}
+			if r.numberedIn(d.cut) {
+				name, number = Name{Number: number}, number+r.n
+			}
 			for i := uint32(0); i < r.n && r.visible(); i++ {
-				name := Name{Stamp: r.stampAt(i)}
-				if numbered {
-					name = Name{Number: number + i}
-				}
-				if !yield(name) {
+				if !yield(name.Plus(i)) {
 					return
 				}
-			}
-			if numbered {
-				number += r.n
 			}
 		}
 	}

@@ -57,7 +57,7 @@ func TestRetypingReplacesTheTextAndKeepsEveryMark(t *testing.T) {
 	for range 2000 {
 		d.log(apitest.Must(d.Edit(text.Author{Replica: 1}, typist.retyping(d.Doc))))
 	}
-	if slices.Contains(d.Numbered(d.Cut()), true) || !d.Delta().Equal(want) {
+	if slices.ContainsFunc(slices.Collect(d.Names()), func(n text.Name) bool { return n.Number != 0 }) || !d.Delta().Equal(want) {
 		t.Errorf("some of the first characters are left, or it reads %v and not %v", d.Delta(), want)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/protocol"
 	"github.com/stetsync/stet/text"
 )
 
@@ -28,6 +29,7 @@ type rewriting struct {
 	typed   []rune      // each is tagged with a link to its index, which no comparison of texts looks at
 	deleted map[int]int // by that index: 1 more than the salvages before it
 	doubled map[rune]bool
+	restore bool // the service is restored from its backups; otherwise it goes back to them unawares
 }
 
 // Characters from here on are typed only once, in words of three. They are of the Han script.
@@ -106,6 +108,14 @@ func (w *rewriting) work(rounds int, online []*laptop, offline ...*laptop) {
 	}
 }
 
+func (w *rewriting) backup() protocol.Archive {
+	a, err := w.service.Archive()
+	if w.ok(err); w.restore {
+		a, _ = a.Restored(w.service.Ledger())
+	}
+	return a
+}
+
 func (w *rewriting) checkOnce(l *laptop) {
 	shown, seen := l.Doc().Text(), map[rune]bool{}
 	for _, r := range shown {
@@ -129,8 +139,7 @@ func (w *rewriting) play() string {
 	w.work(25, all)
 	for range 2 {
 		w.work(5, all[:4], away)
-		backup, err := w.service.Archive()
-		w.ok(err)
+		backup := w.backup()
 		w.work(2+w.IntN(30), all[:4], away)
 		w.work(3, steady, late, away)
 		for range 1 + w.IntN(2) {
@@ -176,50 +185,80 @@ func chinese(r *rand.Rand) func() string {
 	}
 }
 
-// Of scraps, seed 3 once doubled a word, and seed 196 lost a character. Seed 110563 still loses one, as does
-// 200074 of Chinese; see journal/backup.md.
+// coins is the worst text to compare: any character could be any other.
+func coins(r *rand.Rand) func() string {
+	return func() (s string) {
+		for range 1 + r.IntN(4) {
+			s += []string{"正", "反"}[r.IntN(2)]
+		}
+		return s
+	}
+}
+
+var languages = map[string]func(*rand.Rand) func() string{"scraps": scraps, "chinese": chinese, "coins": coins}
+
+// A tally counts characters over many histories.
+type tally struct{ typed, missing, extra, doubled atomic.Int64 }
+
+// rewrite plays one history, and checks that each character is there as often as it should be.
+func (n *tally) rewrite(t *testing.T, language string, restore bool, seed uint64) {
+	t.Run(fmt.Sprintf("%s,restore=%v,seed=%d", language, restore, seed), func(t *testing.T) {
+		t.Parallel()
+		r := rand.New(rand.NewPCG(seed, 0))
+		m, err := newManuscript("book", text.Pinned, r.Uint64)
+		w := &rewriting{manuscript: m, Rand: r, t: t, phrase: languages[language](r), deleted: map[int]int{}, doubled: map[rune]bool{}, restore: restore}
+		w.ok(err)
+		owed := map[rune]int{}
+		defer func() { n.doubled.Add(int64(len(w.doubled))) }()
+		for _, r := range w.play() {
+			owed[r]--
+		}
+		for tag, r := range w.typed {
+			if w.deleted[tag] == 0 {
+				owed[r]++
+			}
+		}
+		n.typed.Add(int64(len(w.typed)))
+		for r, more := range owed {
+			if more > 0 {
+				t.Errorf("%U is lost", r)
+			}
+			n.missing.Add(int64(max(more, 0)))
+			n.extra.Add(int64(max(-more, 0)))
+		}
+	})
+}
+
 func TestRestoresOfTextThatIsRewritten(t *testing.T) {
-	for name, language := range map[string]func(*rand.Rand) func() string{"scraps": scraps, "chinese": chinese} {
-		var typed, missing, extra, doubled atomic.Int64
-		t.Cleanup(func() {
-			t.Logf("%s: of %d characters %d are missing and %d extra; %d unique ones were ever doubled",
-				name, typed.Load(), missing.Load(), extra.Load(), doubled.Load())
-		})
-		for seed := *firstRestore; seed < *firstRestore+*restores; seed++ {
-			t.Run(fmt.Sprintf("%s,seed=%d", name, seed), func(t *testing.T) {
-				if testing.Short() && seed > *firstRestore {
-					t.Skip()
-				}
-				t.Parallel()
-				r := rand.New(rand.NewPCG(seed, 0))
-				m, err := newManuscript("book", text.Pinned, r.Uint64)
-				w := &rewriting{manuscript: m, Rand: r, t: t, phrase: language(r), deleted: map[int]int{}, doubled: map[rune]bool{}}
-				w.ok(err)
-				owed := map[rune]int{}
-				defer func() { doubled.Add(int64(len(w.doubled))) }()
-				for _, r := range w.play() {
-					owed[r]--
-				}
-				for tag, r := range w.typed {
-					if w.deleted[tag] == 0 {
-						owed[r]++
-					}
-				}
-				typed.Add(int64(len(w.typed)))
-				for r, n := range owed {
-					if n > 0 {
-						t.Errorf("%U is lost", r)
-					}
-					missing.Add(int64(max(n, 0)))
-					extra.Add(int64(max(-n, 0)))
-				}
+	for language := range languages {
+		for _, restore := range []bool{false, true} {
+			var n tally
+			t.Cleanup(func() {
+				t.Logf("%s, restore=%v: of %d characters %d are missing and %d extra; %d unique ones were ever doubled",
+					language, restore, n.typed.Load(), n.missing.Load(), n.extra.Load(), n.doubled.Load())
 			})
+			for seed := *firstRestore; seed < *firstRestore+*restores && !(testing.Short() && seed > *firstRestore); seed++ {
+				n.rewrite(t, language, restore, seed)
+			}
 		}
 	}
 }
 
+// Each of these lost a character while salvages knew copies only by how they read.
+func TestRestoresThatOnceLostACharacter(t *testing.T) {
+	var n tally
+	n.rewrite(t, "scraps", false, 110563)
+	n.rewrite(t, "chinese", false, 200074)
+	n.rewrite(t, "chinese", false, 700008)
+}
+
 // A laptop that joined after the backup has no pin on the restored cluster, so cuts there forget who typed what.
 func TestTwoPassagesAtOnePlaceSurviveARestore(t *testing.T) {
+	twoPassages(t, true)
+	twoPassages(t, false)
+}
+
+func twoPassages(t *testing.T, restore bool) {
 	for seed := range uint64(150) {
 		r := rand.New(rand.NewPCG(seed, 7))
 		phrase := chinese(r)
@@ -230,7 +269,7 @@ func TestTwoPassagesAtOnePlaceSurviveARestore(t *testing.T) {
 			return s
 		}
 		m, err := newManuscript("book", text.Pinned, r.Uint64)
-		w := &rewriting{manuscript: m, Rand: r, t: t}
+		w := &rewriting{manuscript: m, Rand: r, t: t, restore: restore}
 		w.ok(err)
 		open := func(name string) *laptop {
 			l, err := w.open(name)
@@ -251,8 +290,7 @@ func TestTwoPassagesAtOnePlaceSurviveARestore(t *testing.T) {
 		head, tail, mine, theirs := say(40), say(40), say(5+r.IntN(30)), say(5+r.IntN(30))
 		ann := open("ann")
 		write(ann, 0, head+tail)
-		backup, err := w.service.Archive()
-		w.ok(err)
+		backup := w.backup()
 		bob := open("bob")
 		write(bob, len([]rune(head)), mine)
 		w.ok(w.serve(text.Pinned, backup))
@@ -261,7 +299,10 @@ func TestTwoPassagesAtOnePlaceSurviveARestore(t *testing.T) {
 		w.ok(w.sync(bob))
 		w.ok(w.sync(bob))
 		got, a, b := bob.Doc().Text(), []rune(mine), []rune(theirs)
-		// Nothing tells equal first or last characters from old text, and they are kept once; docs/operating.md admits that.
+		if restore && got != head+theirs+mine+tail {
+			t.Errorf("seed %d: got\n%s, want\n%s", seed, got, head+theirs+mine+tail)
+		}
+		// A store that goes back unawares has nothing to tell equal first or last characters from old text.
 		for len(a) > 0 && len(b) > 0 && a[0] == b[0] {
 			head, a, b = head+string(a[0]), a[1:], b[1:]
 		}

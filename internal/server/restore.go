@@ -76,6 +76,7 @@ func BeginRestore(ctx context.Context, stores []store.Store, partitions int, id 
 
 // Put writes a manuscript's file. It may be called from many goroutines.
 func (r *Restore) Put(ctx context.Context, c Copy) error {
+	c.Archive, c.Ledger = c.Archive.Restored(c.Ledger)
 	if l := c.Ledger; erasable(l) || l.Sealed < l.Newest().Index {
 		r.mu.Lock()
 		r.due[c.Name] = l

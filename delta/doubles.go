@@ -1,0 +1,120 @@
+package delta
+
+import (
+	"slices"
+	"sync"
+)
+
+// Words repeat, so a match can be of the wrong one of two that are equal.
+
+// shortWord is the most letters in a word that is likely to do so.
+const shortWord = 4
+
+// eachDouble calls f with each matched word of a that a gap could slide over, with the space after it, and with where its
+// double is. If "the cat the dog" has become "the dog", either "the" may be the one that is left.
+func eachDouble(a []rune, ms []match, f func(from, to, double int)) {
+	words := func(from, to, distance int) {
+		eachWord(a[from:to], func(i, j int) {
+			i, j = from+i, from+j
+			if !isLetter(a[i]) || slices.ContainsFunc([]int{i, j, i + distance, j + distance}, func(at int) bool { return splitsWord(a, at) }) {
+				return
+			}
+			if j < to && a[j] == ' ' {
+				j++
+			}
+			f(i, j, i+distance)
+		})
+	}
+	last := 0 // where the match before the gap starts
+	around(gap{a1: len(a)}, ms, func(g gap, m match) {
+		if n := g.a1 - g.a0; n > 0 {
+			head, _ := ends(a[g.a0:], a[m.a:m.a+m.n])
+			tail := 0
+			for tail < g.a0-last && a[g.a0-tail-1] == a[g.a1-tail-1] {
+				tail++
+			}
+			words(g.a0-tail, g.a0, n)
+			words(g.a1, g.a1+head, -n)
+		}
+		last = m.a
+	})
+}
+
+// mayBeKept returns the deleted words of base whose match in theirs may really be an equal word.
+func mayBeKept(base, theirs []rune, deleted []bool, sure, all []match) []bool {
+	kept := make([]bool, len(base))
+	for _, ms := range [][]match{sure, all} {
+		eachDouble(base, ms, func(from, to, double int) {
+			if deleted[from] && !deleted[double] {
+				copy(kept[from:to], deleted[from:to])
+			}
+		})
+	}
+	// A few common words are not known by their neighbours either, if those were rewritten or include an equal word.
+	rare, eachRare := sync.OnceValue(func() map[string]bool { return rareWords(base, theirs) }), rareRuns(base, theirs)
+	var gaps []gap
+	around(gap{0, len(base), 0, len(theirs)}, sure, func(g gap, _ match) { gaps = append(gaps, g) })
+	for k, m := range sure {
+		before, after := gaps[k], gaps[k+1]
+		gone, added := after.a1-before.a0 > m.n, after.b1-before.b0 > m.n
+		if !slices.Contains(deleted[m.a:m.a+m.n], true) {
+			continue
+		}
+		anchored := m.a == 0 && m.b == 0 || m.a+m.n == len(base) && m.b+m.n == len(theirs)
+		alone := !anchored && (gone && added || before.a0 < before.a1 && after.a0 < after.a1) && m.n < beyondChance &&
+			!slices.ContainsFunc(wordsOf(base[m.a:m.a+m.n]), func(w string) bool { return rare()[w] })
+		if alone {
+			eachRare(base[m.a:m.a+m.n], func(int, int) { alone = false })
+		}
+		left, right := tokens(base[before.a0:before.a1], deleted[before.a0:], false), tokens(base[after.a0:after.a1], deleted[after.a0:], false)
+		eachWord(base[m.a:m.a+m.n], func(i, j int) {
+			w := string(base[m.a+i : m.a+j])
+			edge := (i == 0 && before.b0 < before.b1 || j == m.n && after.b0 < after.b1) && j-i < shortWord && w != " "
+			if alone || edge || i < shortWord && slices.Contains(left, w) || m.n-j < shortWord && slices.Contains(right, w) {
+				if j < m.n && base[m.a+j] == ' ' {
+					j++
+				}
+				copy(kept[m.a+i:m.a+j], deleted[m.a+i:])
+			}
+		})
+	}
+	return kept
+}
+
+// sliding returns the matched words of a that may be equal ones in a gap beside them. Both then go, and one is added
+// again. To delete the wrong one would leave neither, once somebody else's deletion of the right one arrives.
+func sliding(a []rune, ms []match) []bool {
+	slides := make([]bool, len(a))
+	eachDouble(a, ms, func(from, to, _ int) { copy(slides[from:to], slices.Repeat([]bool{true}, to-from)) })
+	return slides
+}
+
+// inGapsToo returns the words in the short matches of a that are also in a gap beside them.
+func inGapsToo(a []rune, ms []match) []bool {
+	again := make([]bool, len(a))
+	var gaps []gap
+	around(gap{a1: len(a)}, ms, func(g gap, _ match) { gaps = append(gaps, g) })
+	for k, m := range ms {
+		if m.n >= 2*beyondChance {
+			continue
+		}
+		beside := slices.Concat(tokens(a[gaps[k].a0:gaps[k].a1], again[gaps[k].a0:], false), tokens(a[gaps[k+1].a0:gaps[k+1].a1], again[gaps[k+1].a0:], false))
+		eachWord(a[m.a:m.a+m.n], func(i, j int) {
+			i, j = m.a+i, m.a+j
+			if a[i] == ' ' && i > m.a && again[i-1] || slices.Contains(beside, string(a[i:j])) {
+				copy(again[i:j], slices.Repeat([]bool{true}, j-i))
+			}
+		})
+	}
+	return again
+}
+
+// tokens returns the words of a text, and each other character but spaces, that start with the given mark.
+func tokens(s []rune, marks []bool, mark bool) (list []string) {
+	eachWord(s, func(i, j int) {
+		if s[i] != ' ' && marks[i] == mark {
+			list = append(list, string(s[i:j]))
+		}
+	})
+	return list
+}
