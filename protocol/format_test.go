@@ -93,7 +93,7 @@ func TestFormatOfALedger(t *testing.T) {
 		Pins:    []Pin{{Cut: 14, Tick: 15, Index: 16, End: 17, Time: 18, Key: 36}},
 		Samples: []Sample{{Time: 19, Stored: 20, Uncompacted: 21}, {Time: 50, Stored: 22, Uncompacted: 60}},
 		Members: []Member{{
-			ID: 23, Name: "Ann", Held: 24, Granted: NoCut, Seen: 26, Count: 27, Last: stamp(28, 29, 0), ask: 30,
+			ID: 23, Name: "Ann", Held: 24, Granted: NoCut, Seen: 26, Count: 27, Last: stamp(28, 29, 0), wrote: 37, ask: 30,
 			writers: []writer{{replica: 31, first: 32, sum: addToSum(33, text.Edit{Stamp: stamp(1, 2, 3), Text: "x"})}},
 			tallies: []tally{{cut: 34, count: 35}},
 		}},

@@ -192,7 +192,7 @@ type restore struct {
 	first, later Position // after each word
 }
 
-func newRestore(t *testing.T, tidy bool) restore {
+func newRestore(t testing.TB, tidy bool) restore {
 	s := restore{scene: newScene(t)}
 	s.sync(s.bob)
 	s.sync(s.ann)
@@ -348,4 +348,3 @@ func TestNoClaimLiesInWaitForARestore(t *testing.T) {
 		}
 	}
 }
-

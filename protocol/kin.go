@@ -14,6 +14,7 @@ type side struct {
 	ledger    *Ledger
 	reach     reach  // all that it has, as it was written or as a copy
 	forgotten uint64 // before this index it may have copies without aliases
+	lost      bool   // its log has ended, so the other may yet get some of its edits
 	names     names
 	whole     []space // numberings of its own log in which it knows every character
 
@@ -202,7 +203,10 @@ func (x *side) findKin(other *side, logged, claimed clock) uint64 {
 			})
 		}
 	}
-	newer := x.newer(other, max(x.ledger.lastShared(other.ledger, other.reach), x.forgotten))
+	newer := make([]bool, x.len())
+	if index := max(x.ledger.lastShared(other.ledger, other.reach), x.forgotten); !x.mayBeResent(other, index) {
+		newer = x.newer(other, index)
+	}
 	for i := range x.chars {
 		switch c := &x.chars[i]; {
 		case c.Kin != delta.Unknown:
@@ -217,10 +221,20 @@ func (x *side) findKin(other *side, logged, claimed clock) uint64 {
 	return x.ledger.shared(other.reach) + 1
 }
 
+// mayBeResent reports whether an edit that was logged after an index can be in another log too, unknown by its stamp. An
+// author that has not heard of it sends it again, and its pin keeps the stamp; but not if it has left or been retired.
+func (x *side) mayBeResent(other *side, index uint64) bool {
+	return slices.ContainsFunc(x.ledger.Members, func(m Member) bool {
+		there := other.ledger.member(m.ID)
+		arrives := x.lost || slices.ContainsFunc(m.writers, func(w writer) bool { return other.reach[w.replica] > 0 })
+		return m.wrote > index && arrives && (m.Gone() || there.ID != 0 && there.Gone())
+	})
+}
+
 // newer returns the characters that were logged after an index, unless a name says otherwise.
 func (x *side) newer(other *side, index uint64) []bool {
 	newer := make([]bool, x.len())
-	// mark sets those that a numbering lacks. Of the window after it, the stamps are known, and the other side may know them too.
+	// mark sets those that a numbering lacks, or only those of them whose stamps are forgotten.
 	mark := func(s space, stamped bool) {
 		numbered := make([]bool, x.len())
 		for _, s := range x.names[s] {
@@ -238,9 +252,12 @@ func (x *side) newer(other *side, index uint64) []bool {
 	if len(later) > 0 {
 		mark(slices.MinFunc(later, space.compare), true)
 	}
+	// A laptop that stopped in a window knew all the stamps so far. One that went on, in whatever log, has forgotten them.
+	term, _ := x.ledger.termAt(index)
+	stopped := other.reach[term] == index && x.ledger.Has(Position{index + 1, term})
 	for cut, s := range x.pins {
 		if p := x.ledger.pin(cut); p != nil && p.Index <= index && (p.End == 0 || index < p.End) {
-			mark(s, other.knows(s))
+			mark(s, stopped && other.knows(s))
 		}
 	}
 	return newer
@@ -320,6 +337,9 @@ func (l *Ledger) within(other *Ledger) clock {
 // beyond returns, for those of this log's writers where it is known, the stamp after which the other log has nothing.
 func (l *Ledger) beyond(other *Ledger, has reach) clock {
 	c, written := clock{}, other.written()
+	if l.shared(has) > l.shared(written) {
+		return c // it has copies of this log, whose writers may have been forgotten before they could be claimed
+	}
 	for _, m := range l.Members {
 		for _, w := range m.writers {
 			switch {

@@ -57,6 +57,7 @@ type Member struct {
 	Count   uint64     // how many items of its stream are logged
 	Last    text.Stamp // the last cut and tick that it used
 
+	wrote   uint64   // the index of its last edit
 	ask     uint64   // the number of its last ask
 	writers []writer // the last few, oldest first
 	tallies []tally  // its count at each cut since the one that it holds, where that had changed
@@ -274,7 +275,7 @@ func (l *Ledger) stream(e *Entry) {
 	}
 	for i := range e.Edits {
 		edit := &e.Edits[i]
-		m.Last = lastStamp(edit)
+		m.Last, m.wrote = lastStamp(edit), l.Index
 		pin := l.pin(m.Last.Cut)
 		pin.Tick = max(pin.Tick, m.Last.Tick)
 		l.Edited = l.Newest().Cut
@@ -392,7 +393,7 @@ func (l *Ledger) Encode() []byte {
 	for _, m := range l.Members {
 		w.Fixed(m.ID)
 		w.Text(m.Name)
-		put(uint64(m.Held+1), uint64(m.Granted+1), m.Seen, m.Count, uint64(m.Last.Cut), uint64(m.Last.Tick), m.ask)
+		put(uint64(m.Held+1), uint64(m.Granted+1), m.Seen, m.Count, uint64(m.Last.Cut), uint64(m.Last.Tick), m.wrote, m.ask)
 		w.Int(len(m.writers))
 		for _, writer := range m.writers {
 			put(writer.replica, writer.first, uint64(writer.sum))
@@ -421,7 +422,7 @@ func DecodeLedger(b []byte) (*Ledger, error) {
 	l.Members = wire.List(r, func() Member {
 		return Member{
 			ID: r.Fixed(), Name: r.Text(), Held: r.Uint32() - 1, Granted: r.Uint32() - 1, Seen: r.Uint(), Count: r.Uint(),
-			Last: text.Stamp{Cut: r.Uint32(), Tick: r.Uint32()}, ask: r.Uint(),
+			Last: text.Stamp{Cut: r.Uint32(), Tick: r.Uint32()}, wrote: r.Uint(), ask: r.Uint(),
 			writers: wire.List(r, func() writer { return writer{r.Uint(), r.Uint(), r.Uint32()} }),
 			tallies: wire.List(r, func() tally { return tally{r.Uint32(), r.Uint()} }),
 		}

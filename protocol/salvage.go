@@ -151,6 +151,7 @@ func (r *review) lostLog(archive Archive) {
 		complete = false
 	}
 	mine, theirs := newSide(logged, pins, nil), newSide(r.next, r.pins(r.next, nil), nil)
+	mine.lost = true
 	for i := range mine.chars {
 		mine.chars[i].Was, mine.chars[i].Unsure = mine.chars[i].Format, !complete
 	}
@@ -269,7 +270,6 @@ func (r *review) lostEdits(s State, was *text.Doc, pages []page, all, claim reac
 // merge edits the next text.
 func (r *review) merge(mine, theirs *side) ([]text.Edit, bool) {
 	patch, guessed := delta.Merge(mine.chars, theirs.chars)
-	debug(mine, theirs)
 	edits, err := r.next.Doc.Edit(text.Author{Replica: r.by, Types: withTypesOf(patch, r.options.Types)}, patch)
 	r.err = cmp.Or(r.err, err)
 	return edits, guessed

@@ -352,6 +352,11 @@ func playRandom(t *testing.T, n int, disastrous bool, wanted ...string) {
 		if err := underEveryPolicy(steps, w); err != nil {
 			report(t, fmt.Sprint("seed ", *firstSeed+i), steps, err)
 		}
+		if restored := asRestores(steps); restored != nil {
+			if err := newWorld(text.Pinned).take(restored...); err != nil {
+				report(t, fmt.Sprint("seed ", *firstSeed+i, " with restores"), restored, err)
+			}
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		seen["histories"]++
@@ -368,6 +373,19 @@ func playRandom(t *testing.T, n int, disastrous bool, wanted ...string) {
 			t.Errorf("there were no %s", what)
 		}
 	}
+}
+
+// asRestores returns the same steps with a restore for each rollback, or nil if there is none.
+func asRestores(steps []step) (restored []step) {
+	for i, s := range steps {
+		if s.op == "rollback" {
+			if restored == nil {
+				restored = slices.Clone(steps)
+			}
+			restored[i].op = "restore"
+		}
+	}
+	return restored
 }
 
 func TestRandomHistoriesReadAsTheReplay(t *testing.T) {

@@ -167,6 +167,13 @@ func (w *world) serviceStep(s step) (err error) {
 	case "rollback":
 		w.disaster = true
 		return w.restartService(w.backup.archive, w.backup.log)
+	case "restore":
+		restored := w.backup.archive
+		state, err := restored.At(restored.Last())
+		if w.disaster = true; err == nil {
+			restored, _ = restored.Restored(state.Ledger)
+		}
+		return cmp.Or(err, w.restartService(restored, w.backup.log))
 	case "retire":
 		if d := w.devices[s.word(0)]; d != nil {
 			w.disaster = w.disaster || !d.hostile
