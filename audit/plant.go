@@ -131,7 +131,7 @@ var restorePlants = []plant{
 		return when(len(e.Unsent) == 0, func() { e.Shows = append(e.Shows, Piece{Insert: "<" + word + "|" + word + ">"}) }, &e)
 	}},
 	{"a salvage of what another has brought back", "once", "rough entry", func(e Event) []Event {
-		return when(e.Entry.Kind == kindSalvage, func() { e.Entry.Rest = make([]uint64, 7+1) }, &e)
+		return when(e.Entry.Kind == kindSalvage, func() { e.Entry.Rest = make([]uint64, 4+1) }, &e)
 	}},
 	{"a laptop that ends with another text", "reading", "rough read", func(e Event) []Event {
 		return when(e.Final, func() { e.Shows = e.Shows[1:] }, &e)

@@ -104,9 +104,8 @@ func (g *rig) falseClaim() {
 	_, stranded := g.strand("claimed", token, "claimed", "one ", "UNSENT ")
 	hello, push := g.strand("liar", token, "claimed", "two ", "LIE")
 	_, item, victim := split(stranded)
-	last := victim.Edits[len(victim.Edits)-1]
 	claim, _, liar := split(push)
-	for _, n := range []uint64{kindSalvage, liar.Member, liar.Writer, 1, victim.Writer, item - 1, item, 0, last.Stamp.Cut, last.Stamp.Tick + last.ticks() - 1, 0, 0, 0} {
+	for _, n := range []uint64{kindSalvage, liar.Member, liar.Writer, 1, victim.Writer, item - 1, item, 0, 0, 0, 0} {
 		claim = binary.AppendUvarint(claim, n)
 	}
 	g.probe("a false claim is logged", speak(server, opening(token, "claimed", hello, claim), nil), "saved")

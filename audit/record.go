@@ -57,7 +57,8 @@ type Entry struct {
 	Member, Writer, Laptop, Cut uint64   `json:",omitzero"`
 	Members                     []uint64 `json:",omitzero"`
 	Edits                       []Edit   `json:",omitzero"`
-	Rest                        []uint64 `json:",omitzero"` // the fields that are only compared
+	Rest                        []uint64 `json:",omitzero"`  // the fields that are only compared
+	Aliases                     []byte   `json:",omitempty"` // likewise
 }
 
 const (
@@ -70,6 +71,7 @@ const (
 	kindSeal
 	kindRetire
 	kindTerm
+	kindRestore = 11
 )
 
 // An Event is one line of the record. What says which fields it has:

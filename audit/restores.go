@@ -269,7 +269,7 @@ func (m *manuscript) rollbacks() {
 			m.fail("exact", "%s: entry %d has edits that were neither typed nor announced", m.name, e.N)
 		}
 		// Nobody lies here, so nobody has cause to remake what another has claimed. Term 0 is no stretch of history.
-		if stretches := e.Entry.Rest; e.Entry.Kind == kindSalvage && len(stretches) == 7+1 && stretches[0] == 0 {
+		if stretches := e.Entry.Rest; e.Entry.Kind == kindSalvage && len(stretches) == 4+1 && stretches[0] == 0 {
 			m.fail("once", "%s: the salvage at %d remakes only what was already brought back", m.name, e.N)
 		}
 	}

@@ -92,13 +92,15 @@ func (r *reader) entry(edits func(writer, count uint64) []Edit) *Entry {
 	}
 	switch e.Kind {
 	case kindSalvage:
-		skip(7*r.uint() + 1)
+		skip(4 * r.uint())
+		e.Aliases = r.bytes().b
+		skip(1)
 		fallthrough
 	case kindEdits:
 		e.Edits = edits(e.Writer, r.uint())
 	case kindConfirm:
 		e.Cut = r.uint()
-	case kindLeave, kindTerm:
+	case kindLeave, kindTerm, kindRestore:
 		skip(1)
 	case kindGrant:
 		e.Laptop = r.fixed()

@@ -10,7 +10,7 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
-func (s *scene) write(a *actor, at int, typed string) {
+func (s *scene) typeAt(a *actor, at int, typed string) {
 	_, err := a.Insert(at, typed)
 	s.ok(err)
 	s.sync(a)
@@ -87,8 +87,7 @@ func TestAliasesGoAfterAMonthOnceEveryLaptopIsBack(t *testing.T) {
 	s := newRestore(t, true)
 	s.sync(s.bob)
 	cutOn := func(day uint64, present ...*actor) int {
-		s.service.owner.Cut(text.Pinned, day*24*3600)
-		s.service.commit()
+		s.ok(s.service.cutAt(day * 24 * 3600))
 		for _, a := range present {
 			s.sync(a)
 		}
@@ -109,7 +108,7 @@ func TestAliasesGoAfterAMonthOnceEveryLaptopIsBack(t *testing.T) {
 // Each alias covers a text that is then cut into thousands of pieces.
 func TestHostileAliasesAreBounded(t *testing.T) {
 	s := newScene(t)
-	s.write(s.ann, 0, strings.Repeat("ab", 4000))
+	s.typeAt(s.ann, 0, strings.Repeat("ab", 4000))
 	s.cuts(1, s.ann)
 	var list aliasList
 	for i := range uint64(8000) {
@@ -140,7 +139,7 @@ func TestASalvageThatStopsHalfWayIsFinishedByAnother(t *testing.T) {
 	for long.Len() < 2*remakeEditBytes {
 		fmt.Fprintf(&long, "%x ", r.Uint64())
 	}
-	s.write(s.bob, 0, long.String())
+	s.typeAt(s.bob, 0, long.String())
 	for range 4 {
 		s.sync(s.bob)
 		s.sync(s.ann)
@@ -169,7 +168,7 @@ func TestASalvageThatStopsHalfWayIsFinishedByAnother(t *testing.T) {
 func TestALaptopKnowsABackupFromManyTermsAgo(t *testing.T) {
 	s := newScene(t)
 	s.sync(s.bob)
-	s.write(s.ann, 0, "regretted ")
+	s.typeAt(s.ann, 0, "regretted ")
 	s.cuts(2, s.ann, s.bob)
 	backup := s.backup()
 	_, err := s.bob.Delete(0, len("regretted "))
@@ -178,7 +177,7 @@ func TestALaptopKnowsABackupFromManyTermsAgo(t *testing.T) {
 		a, err := s.service.Archive()
 		s.ok(err)
 		s.goBack(a, 10+term)
-		s.write(s.bob, 0, "more ")
+		s.typeAt(s.bob, 0, "more ")
 		s.sync(s.ann)
 		s.cuts(1, s.bob)
 		s.bob.Tidy()

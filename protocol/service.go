@@ -78,8 +78,10 @@ func (s *Service) commit() {
 }
 
 // Cut takes a cut and compacts.
-func (s *Service) Cut() error {
-	s.owner.Cut(s.policy, 0)
+func (s *Service) Cut() error { return s.cutAt(0) }
+
+func (s *Service) cutAt(now uint64) error {
+	s.owner.Cut(s.policy, now)
 	s.commit()
 	a := s.archive
 	a.Segments = append(slices.Clip(a.Segments), s.owner.Tail(a.Last()))

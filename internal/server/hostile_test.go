@@ -258,7 +258,7 @@ func TestAManuscriptThatCannotBeCutHoldsUpNoOtherAndCanBeDeleted(t *testing.T) {
 	s, ctx := new(store.Memory), t.Context()
 	ledger := protocol.NewLedger()
 	ledger.Index = 1
-	snapshot := wire.Writer("stet\x01")
+	snapshot := append(wire.Writer("stet"), wire.Version)
 	snapshot.Bytes(ledger.Encode())
 	snapshot.Text("not a text")
 	_, err := fileOf(s, "book").write(ctx, head{}, protocol.Archive{Base: 1, Snapshot: snapshot.Sum()}, ledger)
