@@ -260,6 +260,7 @@ func TestAManuscriptThatCannotBeCutHoldsUpNoOtherAndCanBeDeleted(t *testing.T) {
 	ledger.Index = 1
 	snapshot := append(wire.Writer("stet"), wire.Version)
 	snapshot.Bytes(ledger.Encode())
+	snapshot.Bytes(nil) // no aliases
 	snapshot.Text("not a text")
 	_, err := fileOf(s, "book").write(ctx, head{}, protocol.Archive{Base: 1, Snapshot: snapshot.Sum()}, ledger)
 	g := newTarget(t, s)

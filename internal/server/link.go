@@ -19,7 +19,7 @@ const (
 	linkPong // the number is 1 if its commits are stuck
 )
 
-const linkVersion = "stet.link.v1"
+const linkVersion = "stet.link.v2"
 
 // maxLinkQueue is what a link may hold back before it is given up.
 const maxLinkQueue = 128 << 20

@@ -80,7 +80,7 @@ func FuzzFramesFromARelay(f *testing.F) {
 		}
 		calm(t, func(w *world) {
 			for partition := range w.config.Partitions {
-				w.stranger((*server.Server).AcceptLink, append([]byte{byte(partition << 3), 12}, "stet.link.v1"...), frames)
+				w.stranger((*server.Server).AcceptLink, append([]byte{byte(partition << 3), 12}, "stet.link.v2"...), frames)
 			}
 			h := w.servers[0]
 			storeClient{&env{w, h, h.process}}.Announce("servers", beacon)

@@ -144,7 +144,7 @@ func (c *NodeConfig) complete() error {
 	return err
 }
 
-// versionFile holds the version of a node's directory, unless that is 1.
+// versionFile holds the version of a node's directory, unless that is 1. The records in it have versions of their own.
 const versionFile = "version"
 
 // openDir locks the directory. A lone node's data is kept apart from a replica's, which NATS would delete as stray.
@@ -155,8 +155,8 @@ func (n *Node) openDir() error {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := wire.CheckVersion(version); err != nil {
-		return fmt.Errorf("store: %s: %w", n.cfg.Dir, err)
+	if version != 1 {
+		return fmt.Errorf("store: %s: %w: it is in format %d, and this one reads format 1", n.cfg.Dir, wire.ErrVersion, version)
 	}
 	own, other := "lone", "replica"
 	if n.replicated() {
