@@ -114,15 +114,16 @@ func (p passage) compare(q passage, edges [2]bool) {
 		}
 		return mayBeKept(a, b, deleted, sure, withOwnSpaces(a, b, words)) // a twin may be beside an unsure match
 	})
-	inB := flipped(slices.Clone(sure))
-	slides, beyondDoubt := sliding(b, inB), survivors(a, b, withoutCoincidences(a, b, sure, edges))
-	repeated := sync.OnceValue(func() []bool { return inGapsToo(b, inB) })
+	near, beyondDoubt := nearChanges(a, b, sure), survivors(a, b, withoutCoincidences(a, b, sure, edges))
 	p.pair(q, sure, func(i, j int, m, t *Char) bool {
 		switch {
 		case m.Dead:
 			return t.Dead || !spared()[i]
-		case t.Kin == Had: // without a match it is deleted, and mine is added
-			return !slides[j] && !(t.Dead && repeated()[j])
+		case t.Kin == Had && t.Dead:
+			return !near[j]
+		case t.Kin == Had:
+			m.renewed = near[j]
+			return true
 		}
 		return m.Kin != Unknown || t.Kin != Unknown || beyondDoubt[i] == j
 	})

@@ -81,32 +81,27 @@ func mayBeKept(base, theirs []rune, deleted []bool, sure, all []match) []bool {
 	return kept
 }
 
-// sliding returns the matched words of a that may be equal ones in a gap beside them. Both then go, and one is added
-// again. To delete the wrong one would leave neither, once somebody else's deletion of the right one arrives.
-func sliding(a []rune, ms []match) []bool {
-	slides := make([]bool, len(a))
-	eachDouble(a, ms, func(from, to, _ int) { copy(slides[from:to], slices.Repeat([]bool{true}, to-from)) })
-	return slides
-}
-
-// inGapsToo returns the words in the short matches of a that are also in a gap beside them.
-func inGapsToo(a []rune, ms []match) []bool {
-	again := make([]bool, len(a))
-	var gaps []gap
-	around(gap{a1: len(a)}, ms, func(g gap, _ match) { gaps = append(gaps, g) })
-	for k, m := range ms {
-		if m.n >= 2*beyondChance {
-			continue
+// nearChanges returns the matched words of b that may be other words after all: those that could slide over a gap,
+// and those that are near one. Further away, a change would have had to leave the text reading just as it did.
+func nearChanges(a, b []rune, ms []match) []bool {
+	near := make([]bool, len(b))
+	mark := func(from, to int) {
+		from, to = max(from, 0), min(to, len(b))
+		for n := 0; n < beyondChance && from > 0 && (splitsWord(b, from) || b[from] == ' '); n++ {
+			from--
 		}
-		beside := slices.Concat(tokens(a[gaps[k].a0:gaps[k].a1], again[gaps[k].a0:], false), tokens(a[gaps[k+1].a0:gaps[k+1].a1], again[gaps[k+1].a0:], false))
-		eachWord(a[m.a:m.a+m.n], func(i, j int) {
-			i, j = m.a+i, m.a+j
-			if a[i] == ' ' && i > m.a && again[i-1] || slices.Contains(beside, string(a[i:j])) {
-				copy(again[i:j], slices.Repeat([]bool{true}, j-i))
-			}
-		})
+		for n := 0; n < beyondChance && to < len(b) && (splitsWord(b, to) || b[to] == ' '); n++ {
+			to++
+		}
+		copy(near[from:to], slices.Repeat([]bool{true}, to-from))
 	}
-	return again
+	eachDouble(b, flipped(slices.Clone(ms)), func(from, to, _ int) { mark(from, to) })
+	around(gap{0, len(a), 0, len(b)}, ms, func(g gap, _ match) {
+		if g.a0 < g.a1 || g.b0 < g.b1 {
+			mark(min(g.b0-beyondChance, len(b)-1), g.b1+beyondChance)
+		}
+	})
+	return near
 }
 
 // tokens returns the words of a text, and each other character but spaces, that start with the given mark.

@@ -22,7 +22,8 @@ type Char struct {
 	Twin    int32 // 1 more than the index of the same character in the other version, or 0
 	Kin     Kinship
 	Dead    bool
-	Guessed bool // Merge has found the twin by comparing texts
+	Guessed bool // Merge has found the twin by comparing texts, and lets it stand for this
+	renewed bool // that twin is replaced by a copy, which no deletion of the twin can take
 
 	// In mine, Was is the format without the marks that theirs lacks. If it is Unsure, theirs may lack more of them, and
 	// then the Was of theirs, if there is one, is the format where the two parted.
@@ -67,7 +68,7 @@ func Merge(mine, theirs []Char) (patch Delta, guessed bool) {
 				m.At = Somewhere
 			}
 		}
-		guessed = guessed || m.Guessed && m.Kin != Had || m.lacking() && m.Kin != Never
+		guessed = guessed || m.renewed || m.Guessed && m.Kin != Had || m.lacking() && m.Kin != Never
 	}
 	out := splicer{mine: mine, joined: make([]bool, len(mine)), goesOn: make([]bool, len(mine)), last: -1}
 	for k := 1; k < len(shown); k++ {
@@ -200,7 +201,12 @@ func (s *splicer) keep(t *Char) {
 		}
 		format = format.Apply(m.Was.Diff(*m.Format))
 	}
-	s.Retain(1, t.Format.Diff(format))
+	if t.Twin != 0 && s.mine[t.twin()].renewed {
+		s.Insert(string(t.Rune), format).Delete(1)
+		s.mine[t.twin()].Guessed = false
+	} else {
+		s.Retain(1, t.Format.Diff(format))
+	}
 }
 
 // Rebase takes a patch to base and returns it as it applies to theirs, a later document whose history is unknown.

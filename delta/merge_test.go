@@ -65,7 +65,8 @@ func TestRestore(t *testing.T) {
 	for _, c := range []struct{ name, base, mine, theirs, want string }{
 		{"they have part of it", "a z", "a first second third z", "a first other third z", "a first other second third z"},
 		{"a deletion is remade", "one two three", "one three", "one two three four", "one three four"},
-		{"what they deleted stays deleted", "one two three", "one two three four", "one three", "one three four"},
+		{"what they deleted stays deleted", "one two three and so on to ten", "one two three and so on to ten more", "one three and so on to ten", "one three and so on to ten more"},
+		{"but not beside my change, where I may have typed it again", "one two three", "one two three four", "one three", "one two three four"},
 		{"without a base nothing is deleted", "", "one three four", "one two three", "one two three four"},
 	} {
 		theirs := plain(c.theirs)
@@ -78,6 +79,10 @@ func TestRestore(t *testing.T) {
 // Every word here is unique, so it is clear what the result must hold, and which words must be bold.
 func TestRestoreKeepsEveryWordOnce(t *testing.T) {
 	bold := Attributes{{Type: "bold", Value: "true"}}
+	near := func(words []string, w string) []string {
+		i := slices.Index(words, w)
+		return words[max(0, i-3):min(len(words), i+4)]
+	}
 	for seed := range uint64(2000) {
 		r, count := rand.New(rand.NewPCG(seed, 2)), 0
 		edit := func(words []string, times int) []string {
@@ -115,8 +120,10 @@ func TestRestoreKeepsEveryWordOnce(t *testing.T) {
 			n := strings.Count(got.Text(), w)
 			marked := slices.ContainsFunc(got, func(o Op) bool { return o.Insert == w && o.Attributes.Equal(bold) })
 			want := !b || m && th
-			// Where both added a word and then edited around it, or deleted the words beside it, keeping too much is allowed.
-			if want && n == 0 || n > 1 && !(m && th) || slices.Equal(lost, base) && n != map[bool]int{true: 1}[want] || want && w == strong && !marked {
+			// Where both added a word and then edited around it, keeping too much is allowed. So it is if theirs has deleted
+			// a word within three of a change in mine.
+			exact := slices.Equal(lost, base) && (!b || !m || th || slices.Equal(near(base, w), near(mine, w)))
+			if want && n == 0 || n > 1 && !(m && th) || exact && n != map[bool]int{true: 1}[want] || want && w == strong && !marked {
 				t.Errorf("seed %d: %s occurs %d times\nbase   %v\nmine   %v\ntheirs %v\ngot    %v", seed, w, n, base, mine, theirs, got)
 				break
 			}

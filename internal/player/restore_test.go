@@ -156,6 +156,34 @@ func (w *rewriting) play() string {
 	return all[0].Doc().Text()
 }
 
+// playWithNewcomer has somebody rewrite the restored text, online and then offline, before anybody is back. No laptop
+// has a pin in common with the backup, so the first to return has to compare the texts.
+func (w *rewriting) playWithNewcomer() string {
+	for i := range 3 {
+		_, err := w.open(fmt.Sprint(i))
+		w.ok(err)
+	}
+	w.work(60, w.order)
+	backup := w.backup()
+	w.work(30, w.order)
+	for _, l := range w.order {
+		w.ok(w.sync(l))
+		l.Tidy()
+	}
+	w.ok(w.serve(text.Pinned, backup))
+	newcomer, err := w.open("newcomer")
+	w.ok(err)
+	w.work(5, []*laptop{newcomer})
+	for range 20 {
+		w.act(newcomer)
+	}
+	for _, l := range w.order {
+		w.ok(w.sync(l))
+	}
+	w.checkOnce(newcomer)
+	return newcomer.Doc().Text()
+}
+
 // scraps are what the audit types: unique words among a few common ones.
 func scraps(r *rand.Rand) func() string {
 	next := rune(firstUnique)
@@ -201,7 +229,7 @@ var languages = map[string]func(*rand.Rand) func() string{"scraps": scraps, "chi
 type tally struct{ typed, missing, extra, doubled atomic.Int64 }
 
 // rewrite plays one history, and checks that each character is there as often as it should be.
-func (n *tally) rewrite(t *testing.T, language string, restore bool, seed uint64) {
+func (n *tally) rewrite(t *testing.T, language string, restore bool, seed uint64, play func(*rewriting) string) {
 	t.Run(fmt.Sprintf("%s,restore=%v,seed=%d", language, restore, seed), func(t *testing.T) {
 		t.Parallel()
 		r := rand.New(rand.NewPCG(seed, 0))
@@ -210,7 +238,7 @@ func (n *tally) rewrite(t *testing.T, language string, restore bool, seed uint64
 		w.ok(err)
 		owed := map[rune]int{}
 		defer func() { n.doubled.Add(int64(len(w.doubled))) }()
-		for _, r := range w.play() {
+		for _, r := range play(w) {
 			owed[r]--
 		}
 		for tag, r := range w.typed {
@@ -229,7 +257,13 @@ func (n *tally) rewrite(t *testing.T, language string, restore bool, seed uint64
 	})
 }
 
-func TestRestoresOfTextThatIsRewritten(t *testing.T) {
+func TestRestoresOfTextThatIsRewritten(t *testing.T) { rewriteAll(t, (*rewriting).play) }
+
+func TestRestoresOfTextThatANewcomerRewrites(t *testing.T) {
+	rewriteAll(t, (*rewriting).playWithNewcomer)
+}
+
+func rewriteAll(t *testing.T, play func(*rewriting) string) {
 	for language := range languages {
 		for _, restore := range []bool{false, true} {
 			var n tally
@@ -238,7 +272,7 @@ func TestRestoresOfTextThatIsRewritten(t *testing.T) {
 					language, restore, n.typed.Load(), n.missing.Load(), n.extra.Load(), n.doubled.Load())
 			})
 			for seed := *firstRestore; seed < *firstRestore+*restores && !(testing.Short() && seed > *firstRestore); seed++ {
-				n.rewrite(t, language, restore, seed)
+				n.rewrite(t, language, restore, seed, play)
 			}
 		}
 	}
@@ -247,9 +281,9 @@ func TestRestoresOfTextThatIsRewritten(t *testing.T) {
 // Each of these lost a character while salvages knew copies only by how they read.
 func TestRestoresThatOnceLostACharacter(t *testing.T) {
 	var n tally
-	n.rewrite(t, "scraps", false, 110563)
-	n.rewrite(t, "chinese", false, 200074)
-	n.rewrite(t, "chinese", false, 700008)
+	n.rewrite(t, "scraps", false, 110563, (*rewriting).play)
+	n.rewrite(t, "chinese", false, 200074, (*rewriting).play)
+	n.rewrite(t, "chinese", false, 700008, (*rewriting).play)
 }
 
 // A laptop that joined after the backup has no pin on the restored cluster, so cuts there forget who typed what.
