@@ -90,6 +90,10 @@ func (p passage) char(i int) *Char {
 	return &p.all[p.at[i]]
 }
 
+func (p passage) has(k Kinship) bool {
+	return slices.ContainsFunc(p.at, func(i int) bool { return i >= 0 && p.all[i].Kin == k })
+}
+
 // pair makes twins of the matched characters that are free, if they may be.
 func (p passage) pair(q passage, ms []match, may func(i, j int, m, t *Char) bool) {
 	for _, x := range ms {
@@ -115,6 +119,7 @@ func (p passage) compare(q passage, edges [2]bool) {
 		return mayBeKept(a, b, deleted, sure, withOwnSpaces(a, b, words)) // a twin may be beside an unsure match
 	})
 	near, beyondDoubt := nearChanges(a, b, sure), survivors(a, b, withoutCoincidences(a, b, sure, edges))
+	deletes := q.has(Had) // so what is taken for a twin by mistake may leave the real one to be deleted
 	p.pair(q, sure, func(i, j int, m, t *Char) bool {
 		switch {
 		case m.Dead:
@@ -125,15 +130,15 @@ func (p passage) compare(q passage, edges [2]bool) {
 			m.renewed = near[j]
 			return true
 		}
-		return m.Kin != Unknown || t.Kin != Unknown || beyondDoubt[i] == j
+		return beyondDoubt[i] == j || m.Kin == Copied || t.Kin == Copied || m.Kin == Had && !deletes
 	})
 	p.pair(q, withRareRuns(a, b, sure, words), func(i, j int, m, t *Char) bool {
-		return !m.Dead && !t.Dead && t.Kin != Had && (m.Kin != Unknown || t.Kin != Unknown)
+		return !m.Dead && !t.Dead && t.Kin != Had && (m.Kin == Copied || t.Kin == Copied || m.Kin == Had && !deletes)
 	})
 
 	// What theirs has had is not added anyway. Its twin only gets its format, and shows where its neighbours go.
 	harmless := func(i, _ int, m, t *Char) bool { return m.Kin == Had && t.Kin < Had && !m.Dead && !t.Dead }
-	if slices.ContainsFunc(p.at, func(i int) bool { return i >= 0 && p.all[i].Kin == Had && p.all[i].Twin == 0 }) {
+	if p.has(Had) && !deletes {
 		p.pair(q, withOverlaps(a, b, sure), harmless)
 		p.pair(q, onceInEach(a, b, eachLongWord), harmless)
 		p.pair(q, words, func(i, j int, m, t *Char) bool { return harmless(i, j, m, t) && !m.Was.Equal(*m.Format) })
