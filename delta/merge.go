@@ -23,6 +23,7 @@ type Char struct {
 	Kin     Kinship
 	Dead    bool
 	Guessed bool // Merge has found the twin by comparing texts, and lets it stand for this
+	Dropped bool // of theirs: Merge has deleted it, though nobody is known to have; it may have added it again
 	renewed bool // that twin is replaced by a copy, which no deletion of the twin can take
 
 	// In mine, Was is the format without the marks that theirs lacks. If it is Unsure, theirs may lack more of them, and
@@ -30,7 +31,7 @@ type Char struct {
 	Unsure      bool
 	Format, Was *Attributes
 
-	At int32 // Merge sets it, in mine, to the character's position in the result, or to Deleted or Somewhere
+	At int32 // Merge sets it to Deleted; or in mine to the character's position in the result, or to Somewhere
 }
 
 // Where a character is that has no position.
@@ -87,7 +88,8 @@ func Merge(mine, theirs []Char) (patch Delta, guessed bool) {
 		}
 		switch t := &theirs[j]; {
 		case t.Twin == 0 && t.Kin >= Had, t.Twin != 0 && mine[t.twin()].Dead:
-			guessed = guessed || t.Twin == 0 && t.Kin == Had
+			t.At, t.Dropped = Deleted, t.Twin == 0 && t.Kin == Had
+			guessed = guessed || t.Dropped
 			out.Delete(1)
 			out.spliced = true
 		default:
@@ -203,7 +205,7 @@ func (s *splicer) keep(t *Char) {
 	}
 	if t.Twin != 0 && s.mine[t.twin()].renewed {
 		s.Insert(string(t.Rune), format).Delete(1)
-		s.mine[t.twin()].Guessed = false
+		s.mine[t.twin()].Guessed, t.At, t.Dropped = false, Deleted, true
 	} else {
 		s.Retain(1, t.Format.Diff(format))
 	}

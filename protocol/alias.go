@@ -40,6 +40,7 @@ type alias struct {
 	first, n uint32
 	to       text.Name
 	guessed  bool // by comparing texts
+	dropped  bool // a salvage has deleted them, and perhaps copied them under other names; so the deletion proves nothing
 }
 
 // An aliasList joins the aliases that continue each other.
@@ -54,7 +55,7 @@ func (list *aliasList) add(a alias) {
 		if to != (text.Name{}) {
 			to = to.Plus(last.n)
 		}
-		if last.space == a.space && (last.first+last.n == a.first || a.space.kind >= since) && to == a.to && last.guessed == a.guessed {
+		if last.space == a.space && (last.first+last.n == a.first || a.space.kind >= since) && to == a.to && last.guessed == a.guessed && last.dropped == a.dropped {
 			last.n += a.n
 			return
 		}
@@ -71,7 +72,7 @@ func (list aliasList) encode(size int) (pieces [][]byte) {
 			a, to := &list[0], list[0].to.Stamp
 			fresh, stamped := len(w) == 0 || a.space != last.space, to.Tick != 0
 			writer := stamped && (to.Cut != last.to.Stamp.Cut || to.Replica != last.to.Stamp.Replica)
-			if w.Flags(fresh, a.guessed, a.to.Number != 0, stamped, writer); fresh {
+			if w.Flags(fresh, a.guessed, a.to.Number != 0, stamped, writer, a.dropped); fresh {
 				w.Byte(byte(a.space.kind))
 				w.Uint(a.space.of)
 				w.Uint(a.space.at)
@@ -106,7 +107,7 @@ func decodeAliases(data []byte) (list aliasList) {
 	for r.More() && r.Err == nil {
 		var a alias
 		var fresh, numbered, stamped, writer bool
-		if r.Flags(&fresh, &a.guessed, &numbered, &stamped, &writer); fresh {
+		if r.Flags(&fresh, &a.guessed, &numbered, &stamped, &writer, &a.dropped); fresh {
 			last.space = space{spaceKind(r.Upto(uint64(unsent))), r.Uint(), r.Uint(), r.Uint32()}
 			last.first, last.to.Number = 0, 0
 		}

@@ -29,7 +29,7 @@ var sampleLost = []Stretch{{Of: 1, After: 2, Last: 3, Proof: 4}}
 
 var sampleAliases = aliasList{
 	{space: space{numbers, 1, 2, 3}, first: 4, n: 5, to: text.Name{Number: 1}, guessed: true},
-	{space: space{numbers, 1, 2, 3}, first: 9, n: 6},
+	{space: space{numbers, 1, 2, 3}, first: 9, n: 6, dropped: true},
 	{space: space{ticks, 7, 8, 0}, first: 10, n: 1, to: text.Name{Stamp: stamp(3, 10, 7)}},
 	{space: space{since, 11, 12, 0}, n: 1, to: text.Name{Stamp: stamp(3, 11, 7)}},
 }

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"iter"
 	"slices"
 	"unicode/utf8"
 
@@ -20,6 +21,7 @@ type side struct {
 
 	chars   []delta.Char
 	copied  []bool // a salvage has brought the character here, or found it here
+	dropped []bool // the other side has deleted it only in a salvage; see alias
 	standIn []bool // a guess has found it, and the other side knows for what; so its other names no longer count
 }
 
@@ -100,67 +102,93 @@ func (x *side) findStandIns(other *side) {
 	}
 }
 
-// link makes twins of the characters that have a name in common. It believes an alias of the laptop's own stamps
-// beyond those that are vouched for only if it leads to a live character, and all such lead to the right ones.
-func link(mine, theirs *side, vouched clock) {
-	mine.findStandIns(theirs)
-	theirs.findStandIns(mine)
-	type end struct {
-		*side
-		gone, disputed []bool // its twin is deleted; or is alive, and another's
-	}
-	m := end{mine, make([]bool, mine.len()), make([]bool, mine.len())}
-	t := end{theirs, make([]bool, theirs.len()), make([]bool, theirs.len())}
-	// pairs calls f with each two indexes that have one name. A deleted character may have no index.
-	pairs := func(f func(i, j int, vouchedFor bool)) {
+// A pair is two characters that have one name. One that is deleted may have no index.
+type pair struct {
+	i, j    int
+	space   space
+	dropped bool // as in alias
+	vouched bool
+}
+
+// pairs yields those of two sides. Vouched says how far the laptop's own stamps are known to have reached theirs.
+func pairs(mine, theirs *side, vouched clock) iter.Seq[pair] {
+	return func(yield func(pair) bool) {
 		join(mine.names, theirs.names, func(a, b span) {
 			for k := uint32(0); k < a.n && max(a.at, b.at) != deleted; k++ {
 				i, j := a.part(a.first+k, 1).at, b.part(b.first+k, 1).at
 				if (i == deleted || a.guessed || !mine.standIn[i]) && (j == deleted || b.guessed || !theirs.standIn[j]) {
-					f(i, j, vouched.backs(b, k))
+					yield(pair{i, j, a.space, a.dropped || b.dropped, vouched.backs(b, k)})
 				}
 			}
 		})
 	}
-	alive := func(x end, i int) bool { return i != deleted && !x.chars[i].Dead }
-	differ := func(i, j int) bool {
-		return min(i, j) != deleted && min(m.chars[i].Rune, t.chars[j].Rune) != delta.Erased && m.chars[i].Rune != t.chars[j].Rune
+}
+
+func (x *side) alive(i int) bool { return i != deleted && !x.chars[i].Dead }
+
+// link makes twins of the characters that have a name in common, and says which have lost theirs. It believes an alias
+// that is not vouched for only if it leads to a live character, and all such lead to the right ones.
+func link(mine, theirs *side, vouched clock) {
+	mine.findStandIns(theirs)
+	theirs.findStandIns(mine)
+	m, t := mine.chars, theirs.chars
+	differ := func(p pair) bool {
+		return min(p.i, p.j) != deleted && min(m[p.i].Rune, t[p.j].Rune) != delta.Erased && m[p.i].Rune != t[p.j].Rune
 	}
-	twins := func(i, j int) bool {
-		free := min(i, j) != deleted && m.chars[i].Twin == 0 && t.chars[j].Twin == 0
+	twins := func(p pair) bool {
+		free := min(p.i, p.j) != deleted && m[p.i].Twin == 0 && t[p.j].Twin == 0
 		if free {
-			m.chars[i].Twin, t.chars[j].Twin = int32(j+1), int32(i+1)
+			m[p.i].Twin, t[p.j].Twin = int32(p.j+1), int32(p.i+1)
 		}
 		return free
 	}
-	honest := true
-	pairs(func(i, j int, vouchedFor bool) { honest = honest && (vouchedFor || !differ(i, j)) })
-	pairs(func(i, j int, vouchedFor bool) {
-		if alive(m, i) && alive(t, j) && (vouchedFor || honest) && !differ(i, j) && !twins(i, j) {
-			m.disputed[i], t.disputed[j] = true, true
+	// living returns the same for each pair in which one character is alive under one name.
+	living := func(p pair) pair {
+		if mine.alive(p.i) {
+			return pair{i: p.i, j: deleted, space: p.space}
 		}
-	})
-	pairs(func(i, j int, vouchedFor bool) {
-		if alive(m, i) && alive(t, j) || !vouchedFor && !(honest && alive(t, j)) || differ(i, j) {
-			return
+		return pair{i: deleted, j: p.j, space: p.space}
+	}
+	honest, dropped := true, map[pair]bool{}
+	for p := range pairs(mine, theirs, vouched) {
+		if honest = honest && (p.vouched || !differ(p)); p.dropped {
+			dropped[living(p)] = true
 		}
-		if alive(m, i) {
-			m.gone[i] = true
-		} else if alive(t, j) {
-			t.gone[j] = true
+	}
+	for p := range pairs(mine, theirs, vouched) {
+		if mine.alive(p.i) && theirs.alive(p.j) && (p.vouched || honest) && !differ(p) && !twins(p) && int(m[p.i].Twin) != p.j+1 {
+			m[p.i].Kin, t[p.j].Kin = delta.Copied, delta.Copied // one of them is another's twin, so neither is known to be deleted
 		}
-		if !(alive(m, i) && m.disputed[i] || alive(t, j) && t.disputed[j]) {
-			twins(i, j)
+	}
+	gone := func(c *delta.Char, p pair) {
+		if c.Twin == 0 && c.Kin != delta.Copied {
+			c.Kin = delta.Gone
+			twins(p)
 		}
-	})
-	for _, x := range []end{m, t} {
-		for i := range x.chars {
-			if x.disputed[i] {
-				x.chars[i].Kin = delta.Copied
-			} else if x.gone[i] {
-				x.chars[i].Kin = delta.Gone
-			}
+	}
+	theirs.dropped = slices.Repeat([]bool{true}, len(t))
+	var doubted []int
+	for p := range pairs(mine, theirs, vouched) {
+		switch here, there := mine.alive(p.i), theirs.alive(p.j); {
+		case here && there || differ(p) || !p.vouched && !(honest && there):
+		case here && dropped[living(p)]:
+			doubted = append(doubted, p.i)
+		case here:
+			gone(&m[p.i], p)
+		case there:
+			gone(&t[p.j], p)
+			theirs.dropped[p.j] = theirs.dropped[p.j] && dropped[living(p)]
+		default:
+			twins(p)
 		}
+	}
+	for _, i := range doubted {
+		if m[i].Kin == delta.Unknown {
+			m[i].Kin = delta.Copied
+		}
+	}
+	for j := range t {
+		theirs.dropped[j] = theirs.dropped[j] && t[j].Kin == delta.Gone
 	}
 }
 

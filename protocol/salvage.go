@@ -286,7 +286,7 @@ func (r *review) aliases(mine, theirs *side, useful func(span) bool, origin func
 		told := map[int]bool{} // the characters that theirs calls by this name already
 		var skip []span        // and the deleted ones
 		join(names{space: mine.names[space]}, names{space: known}, func(a, b span) {
-			if a.at == deleted {
+			if a.at == deleted && (b.dropped || !a.dropped) {
 				skip = append(skip, a)
 			}
 			for k := 0; a.at != deleted && k < int(a.n); k++ {
@@ -301,7 +301,7 @@ func (r *review) aliases(mine, theirs *side, useful func(span) bool, origin func
 				continue
 			}
 			if s.at == deleted && !slices.Contains(skip, s) {
-				list.add(alias{space: space, first: s.first, n: s.n, guessed: s.guessed})
+				list.add(alias{space: space, first: s.first, n: s.n, guessed: s.guessed, dropped: s.dropped})
 			}
 			mine.each(s, func(i int) {
 				c := &mine.chars[i]
@@ -316,6 +316,13 @@ func (r *review) aliases(mine, theirs *side, useful func(span) bool, origin func
 				}
 			})
 		}
+	}
+	for _, s := range theirs.names.sorted() {
+		theirs.each(s, func(j int) {
+			if c := &theirs.chars[j]; c.At == delta.Deleted && (c.Dropped || theirs.dropped[j]) {
+				list.add(alias{space: s.space, first: s.first + uint32(j-s.at), n: 1, dropped: true})
+			}
+		})
 	}
 	for i := range mine.chars {
 		if c := &mine.chars[i]; c.At >= 0 && c.Kin == delta.Never && c.Twin == 0 && !mine.copied[i] && origin(i).of != 0 {

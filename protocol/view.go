@@ -28,9 +28,9 @@ type span struct {
 	first, n uint32
 	at       int // or deleted
 
-	alias, guessed bool
-	salvaged       bool // the alias is from a salvage
-	unlogged       bool // the stamp, or the alias, is not in the log yet
+	alias, guessed, dropped bool
+	salvaged                bool // the alias is from a salvage
+	unlogged                bool // the stamp, or the alias, is not in the log yet
 }
 
 const deleted = -1
@@ -113,7 +113,7 @@ func (v *view) len() int { return v.starts[len(v.runs)] }
 // resolve finds the characters of a page's aliases. It leaves out any that the text has never had.
 func (v *view) resolve(p page) (spans []span) {
 	for _, a := range decodeAliases(p.data) {
-		s := span{space: a.space, first: a.first, n: a.n, at: deleted, alias: true, guessed: a.guessed, salvaged: !p.restored}
+		s := span{space: a.space, first: a.first, n: a.n, at: deleted, alias: true, guessed: a.guessed, dropped: a.dropped, salvaged: !p.restored}
 		own, from := v.own[v.pins[p.cut]], a.to.Number
 		if a.to == (text.Name{}) {
 			if own = nil; a.space.kind < since {
@@ -168,11 +168,11 @@ func (v *view) namesOfRuns(cut uint32, next bool) []text.Name {
 // rename adds a span to a list of aliases, given the names of the runs.
 func (v *view) rename(list *aliasList, s span, to []text.Name) {
 	if s.at == deleted {
-		list.add(alias{space: s.space, first: s.first, n: s.n, guessed: s.guessed})
+		list.add(alias{space: s.space, first: s.first, n: s.n, guessed: s.guessed, dropped: s.dropped})
 		return
 	}
 	for i, s := range v.pieces(s) {
-		a := alias{s.space, s.first, s.n, to[i], s.guessed}
+		a := alias{s.space, s.first, s.n, to[i], s.guessed, false}
 		if a.to != (text.Name{}) {
 			a.to = a.to.Plus(uint32(s.at - v.starts[i]))
 		}
