@@ -31,7 +31,7 @@ type Char struct {
 	Unsure      bool
 	Format, Was *Attributes
 
-	At int32 // Merge sets it to Deleted; or in mine to the character's position in the result, or to Somewhere
+	At int32 // Merge sets it, in mine, to the character's position in the result, or to Deleted or Somewhere
 }
 
 // Where a character is that has no position.
@@ -88,7 +88,7 @@ func Merge(mine, theirs []Char) (patch Delta, guessed bool) {
 		}
 		switch t := &theirs[j]; {
 		case t.Twin == 0 && t.Kin >= Had, t.Twin != 0 && mine[t.twin()].Dead:
-			t.At, t.Dropped = Deleted, t.Twin == 0 && t.Kin == Had
+			t.Dropped = t.Twin == 0 && t.Kin == Had
 			guessed = guessed || t.Dropped
 			out.Delete(1)
 			out.spliced = true
@@ -205,7 +205,7 @@ func (s *splicer) keep(t *Char) {
 	}
 	if t.Twin != 0 && s.mine[t.twin()].renewed {
 		s.Insert(string(t.Rune), format).Delete(1)
-		s.mine[t.twin()].Guessed, t.At, t.Dropped = false, Deleted, true
+		s.mine[t.twin()].Guessed, t.Dropped = false, true
 	} else {
 		s.Retain(1, t.Format.Diff(format))
 	}

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"unicode/utf8"
@@ -21,7 +22,6 @@ type side struct {
 
 	chars   []delta.Char
 	copied  []bool // a salvage has brought the character here, or found it here
-	dropped []bool // the other side has deleted it only in a salvage; see alias
 	standIn []bool // a guess has found it, and the other side knows for what; so its other names no longer count
 }
 
@@ -160,35 +160,30 @@ func link(mine, theirs *side, vouched clock) {
 			m[p.i].Kin, t[p.j].Kin = delta.Copied, delta.Copied // one of them is another's twin, so neither is known to be deleted
 		}
 	}
-	gone := func(c *delta.Char, p pair) {
-		if c.Twin == 0 && c.Kin != delta.Copied {
-			c.Kin = delta.Gone
-			twins(p)
-		}
-	}
-	theirs.dropped = slices.Repeat([]bool{true}, len(t))
-	var doubted []int
+	// A salvage that drops a character may have copied it. So mine may still be wanted, and theirs is only one that mine has had.
+	var doubted []pair
 	for p := range pairs(mine, theirs, vouched) {
-		switch here, there := mine.alive(p.i), theirs.alive(p.j); {
+		here, there := mine.alive(p.i), theirs.alive(p.j)
+		switch {
 		case here && there || differ(p) || !p.vouched && !(honest && there):
-		case here && dropped[living(p)]:
-			doubted = append(doubted, p.i)
-		case here:
-			gone(&m[p.i], p)
-		case there:
-			gone(&t[p.j], p)
-			theirs.dropped[p.j] = theirs.dropped[p.j] && dropped[living(p)]
-		default:
+		case !here && !there:
+			twins(p)
+		case dropped[living(p)]:
+			doubted = append(doubted, living(p))
+		case here && m[p.i].Twin == 0 && m[p.i].Kin != delta.Copied:
+			m[p.i].Kin = delta.Gone
+			twins(p)
+		case there && t[p.j].Twin == 0 && t[p.j].Kin != delta.Copied:
+			t[p.j].Kin = delta.Gone
 			twins(p)
 		}
 	}
-	for _, i := range doubted {
-		if m[i].Kin == delta.Unknown {
-			m[i].Kin = delta.Copied
+	for _, p := range doubted {
+		if p.i != deleted {
+			m[p.i].Kin = cmp.Or(m[p.i].Kin, delta.Copied)
+		} else {
+			t[p.j].Kin = cmp.Or(t[p.j].Kin, delta.Had)
 		}
-	}
-	for j := range t {
-		theirs.dropped[j] = theirs.dropped[j] && t[j].Kin == delta.Gone
 	}
 }
 

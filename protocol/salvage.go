@@ -245,6 +245,7 @@ func (r *review) lostEdits(s State, was *text.Doc, pages []page, all, claim reac
 	}
 	mine.paint(was.Delta(), func(c *delta.Char, f *delta.Attributes) { c.Was = f })
 	link(mine, theirs, r.vouched)
+	linked := slices.Clone(theirs.chars)
 	mine.findKin(theirs, has, hasMaybe)
 	theirs.findKin(mine, nil, nil)
 	writers := make([]uint64, mine.len())
@@ -256,7 +257,7 @@ func (r *review) lostEdits(s State, was *text.Doc, pages []page, all, claim reac
 		}
 	}
 	for i := range theirs.chars {
-		if c := &theirs.chars[i]; c.Twin == 0 && c.Kin == delta.Had {
+		if c := &theirs.chars[i]; c.Twin == 0 && c.Kin == delta.Had && linked[i].Kin != delta.Had {
 			c.Kin = delta.Copied // only an edit deletes it
 		}
 	}
@@ -319,7 +320,7 @@ func (r *review) aliases(mine, theirs *side, useful func(span) bool, origin func
 	}
 	for _, s := range theirs.names.sorted() {
 		theirs.each(s, func(j int) {
-			if c := &theirs.chars[j]; c.At == delta.Deleted && (c.Dropped || theirs.dropped[j]) {
+			if c := &theirs.chars[j]; c.Dropped {
 				list.add(alias{space: s.space, first: s.first + uint32(j-s.at), n: 1, dropped: true})
 			}
 		})
