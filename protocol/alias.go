@@ -3,6 +3,9 @@ package protocol
 import (
 	"cmp"
 	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/stetsync/stet/internal/wire"
 	"github.com/stetsync/stet/text"
@@ -241,26 +244,39 @@ func (t *aliases) cut(l *Ledger, doc *text.Doc) {
 	t.keep(pages, l.Index)
 }
 
-func (t *aliases) encode() (w wire.Writer) {
-	if len(t.pages) > 0 || t.forgotten > 0 {
-		w.Uint(t.forgotten)
+// encode compresses the pages together, since the numberings of one text are much alike.
+func (t *aliases) encode() []byte {
+	if len(t.pages) == 0 && t.forgotten == 0 {
+		return nil
 	}
+	var w wire.Writer
+	w.Uint(t.forgotten)
 	for _, p := range t.pages {
 		w.Uint32(p.cut)
 		w.Uint(p.time)
 		w.Bool(p.restored)
 		w.Bytes(p.data)
 	}
-	return w
+	return aliasCompressor().EncodeAll(w, nil)
 }
 
-func readAliases(data []byte) (*aliases, error) {
-	t, r := new(aliases), &wire.Reader{Rest: data}
-	if r.More() {
-		t.forgotten = r.Uint()
+var aliasCompressor = sync.OnceValue(func() *zstd.Encoder {
+	z, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithEncoderCRC(false),
+		zstd.WithWindowSize(1<<20), zstd.WithEncoderConcurrency(1))
+	return z
+})
+
+func readAliases(data []byte) (t *aliases, err error) {
+	if t = new(aliases); len(data) == 0 {
+		return t, nil
 	}
-	for r.More() && r.Err == nil {
-		t.pages = append(t.pages, page{r.Uint32(), r.Uint(), r.Bool(), slices.Clone(r.Bytes())})
+	r := new(wire.Reader)
+	if r.Rest, err = decompressor().DecodeAll(data, nil); err != nil {
+		return t, err
+	}
+	r.Require(len(r.Rest) <= 2*maxAliasBytes)
+	for t.forgotten = r.Uint(); r.More() && r.Err == nil; {
+		t.pages = append(t.pages, page{r.Uint32(), r.Uint(), r.Bool(), r.Bytes()})
 	}
 	return t, r.Err
 }

@@ -40,8 +40,8 @@ func TestFormatOfAliases(t *testing.T) {
 		t.Errorf("they read as %v", read)
 	}
 	kept := &aliases{pages: []page{{cut: 1, time: 2, restored: true, data: data}}, forgotten: 3}
-	golden.Same(t, "aliases", kept.encode())
-	if read, err := readAliases(kept.encode()); err != nil || !reflect.DeepEqual(read, kept) {
+	golden.Same(t, "page", data)
+	if read, err := readAliases(golden.Sample(t, "aliases", kept.encode())); err != nil || !reflect.DeepEqual(read, kept) {
 		t.Errorf("they read as %v: %v", read, err)
 	}
 }
