@@ -22,7 +22,7 @@ func (o *Owner) handle(s *Session, msg []byte, now uint64) *Refusal {
 			break
 		}
 		if s.Subject != "" && name != s.Subject {
-			name = strings.TrimSuffix(s.Subject+"/"+name, "/")
+			name = underSubject(s.Subject, name)
 		}
 		if key.ID() != s.id {
 			o.unfollow(s)
@@ -48,6 +48,16 @@ func (o *Owner) handle(s *Session, msg []byte, now uint64) *Refusal {
 		}
 	}
 	return Refuse(Malformed, "malformed message")
+}
+
+// underSubject puts a token's subject before a laptop's name. A long one is cut, so that a short name stays whole.
+func underSubject(subject, name string) string {
+	const shortName, cut = 12, "…"
+	name = strings.TrimSuffix("/"+name, "/")
+	if room := maxName - min(len(name), shortName); len(subject) > room {
+		subject = subject[:room-len(cut)] + cut
+	}
+	return subject + name
 }
 
 var (

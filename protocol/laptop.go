@@ -174,6 +174,9 @@ func (l *Laptop) writes() bool { return !l.options.ReadOnly || l.holds != NoCut 
 // ID returns the laptop's id among the ledger's members.
 func (l *Laptop) ID() uint64 { return l.id }
 
+// Asks returns how often the laptop has asked for a grant since it was opened, unless a twin has asked too.
+func (l *Laptop) Asks() uint64 { return l.asks % asksPerStart }
+
 // Doc returns the text, to read and watch. It stays the same for the laptop's life. Edit it only through the laptop.
 func (l *Laptop) Doc() *text.Doc { return l.state.Doc }
 

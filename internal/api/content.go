@@ -11,7 +11,6 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert"
-	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/protocol"
 	"github.com/stetsync/stet/text"
 )
@@ -152,20 +151,11 @@ func (a *API) rewrite(ctx context.Context, r *request, format *convert.Format, w
 		return result, err
 	}
 	types := text.Types{}
-	v, err := a.visit(r, protocol.Options{Name: importer, Types: types, NoSalvage: true})
+	v, err := a.visitInTurn(ctx, r, types)
 	if err != nil {
 		return result, err
 	}
-	defer func() {
-		if v.hangUp(); !v.Status().Left {
-			ctx, cancel := context.WithTimeout(context.Background(), patience)
-			defer cancel()
-			a.server.Call(ctx, r.name, server.Retire, v.ID())
-		}
-	}()
-	if err := v.takeTurn(ctx); err != nil {
-		return result, err
-	}
+	defer v.quit()
 	current, err := read(v.Doc(), toCompare)
 	if err != nil {
 		return result, err

@@ -1,5 +1,42 @@
 package api
 
-import "time"
+import (
+	"context"
+	"time"
+
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/protocol"
+)
 
 func init() { turn = 2 * time.Second }
+
+// An Import is one that a test can stall between its steps.
+type Import struct{ *visitor }
+
+func NewImport(s *server.Server, token, name string) (Import, error) {
+	v, err := (&API{server: s}).visit(&request{token: token, name: name}, protocol.Options{Name: importer, NoSalvage: true})
+	return Import{v}, err
+}
+
+func (i Import) TakeTurn(ctx context.Context) error { return i.takeTurn(ctx) }
+
+func (i Import) Until(ctx context.Context, done func(protocol.Status) bool) error {
+	return i.until(ctx, done)
+}
+
+// Reconnect loses whatever was on its way to the import.
+func (i Import) Reconnect() {
+	i.hangUp()
+	i.replica.Disconnected(time.Since(i.born))
+}
+
+// Finish adds a text if the manuscript was empty when it last looked.
+func (i Import) Finish(ctx context.Context, text string) error {
+	if i.Doc().Len() == 0 {
+		if _, err := i.Insert(0, text); err != nil {
+			return err
+		}
+	}
+	i.Leave()
+	return i.until(ctx, func(s protocol.Status) bool { return s.Left })
+}

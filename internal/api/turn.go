@@ -3,36 +3,73 @@ package api
 import (
 	"context"
 	"errors"
-	"strings"
+	"path"
 	"time"
 
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/text"
 )
 
-// importer ends the name of each laptop that makes an import.
+// importer is the name of each laptop that makes an import, after its token's subject.
 const importer = "(import)"
 
 // turn is how long an import waits for the one before it.
 var turn = 10 * time.Second
 
+// errOvertaken means that an import may have been retired, and a later one have taken its turn.
+var errOvertaken = errors.New("a later import may have begun")
+
+// visitInTurn returns an import whose turn has come. One that is overtaken starts again, as the last.
+func (a *API) visitInTurn(ctx context.Context, r *request, types text.Types) (*visitor, error) {
+	for {
+		v, err := a.visit(r, protocol.Options{Name: importer, Types: types, NoSalvage: true})
+		if err != nil {
+			return nil, err
+		}
+		if err = v.takeTurn(ctx); err == nil {
+			return v, nil
+		}
+		if v.quit(); !errors.Is(err, errOvertaken) {
+			return nil, err
+		}
+	}
+}
+
+// quit hangs up, and leaves no pin.
+func (v *visitor) quit() {
+	if v.hangUp(); !v.Status().Left {
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		defer cancel()
+		v.server.Call(ctx, v.request.name, server.Retire, v.ID())
+	}
+}
+
 // takeTurn syncs until every import that began earlier has left the manuscript. Two that compared with the same text
 // would both add what it lacks. One that does not leave, say because its server has died, is retired.
+// A turn starts only once the pin is confirmed in the log, so that no edit made in it fits after a retirement.
 func (v *visitor) takeTurn(ctx context.Context) error {
 	for seen := uint64(0); ; {
-		err := v.until(ctx, func(s protocol.Status) bool { return s.Following && v.Ledger().Index >= seen })
-		first := v.firstImport()
-		if err != nil || first == v.ID() {
+		err := v.until(ctx, func(s protocol.Status) bool { return s.Settled && v.Ledger().Index >= seen })
+		if err != nil {
 			return err
 		}
+		queue := v.imports()
+		first := queue[0]
+		if first == v.ID() {
+			if len(queue) > 1 && v.Asks() > 1 { // an ask after a retirement is granted at the old place
+				return errOvertaken
+			}
+			return nil
+		}
 		wait, cancel := context.WithTimeout(ctx, turn)
-		err = v.until(wait, func(protocol.Status) bool { return v.firstImport() != first })
+		err = v.until(wait, func(protocol.Status) bool { return v.imports()[0] != first })
 		if cancel(); err == nil {
 			continue
 		} else if ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
 			return err
 		}
-		for _, op := range []server.Op{server.Retire, server.Cut} { // after the cut, its edits no longer fit
+		for _, op := range []server.Op{server.Retire, server.Cut} { // the cut drops what its pin kept
 			report, err := v.server.Call(ctx, v.request.name, op, first)
 			if err != nil {
 				return err
@@ -42,12 +79,15 @@ func (v *visitor) takeTurn(ctx context.Context) error {
 	}
 }
 
-// firstImport returns the earliest import that holds a pin, or the visitor if none is before it.
-func (v *visitor) firstImport() uint64 {
+// imports returns the imports that hold a pin, and the visitor, in the order in which they began.
+func (v *visitor) imports() (ids []uint64) {
 	for _, m := range v.Ledger().Members {
-		if m.ID == v.ID() || strings.HasSuffix(m.Name, importer) && !m.Gone() {
-			return m.ID
+		if m.ID == v.ID() || path.Base(m.Name) == importer && !m.Gone() {
+			ids = append(ids, m.ID)
 		}
 	}
-	return v.ID()
+	if v.Ledger().Find(v.ID()) < 0 {
+		ids = append(ids, v.ID())
+	}
+	return ids
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/protocol"
 )
 
 func TestAnImportThatIsRepeatedBeforeItsAnswerAddsItsTextOnce(t *testing.T) {
@@ -42,5 +44,56 @@ func TestAnImportRetiresOneThatNeverEndsAndNobodyElse(t *testing.T) {
 	got := apitest.JSON[api.Manuscript](s.Do(200, s.Admin, "GET", "manuscripts/book", ""))
 	if got.Cut == 0 || len(got.Pins) != 1 || !strings.HasSuffix(got.Pins[0].Name, "/import") {
 		t.Errorf("want a cut and one pin, got %+v", got)
+	}
+}
+
+func TestAnImportThatWakesAsTheNextComparesAddsNothing(t *testing.T) {
+	s := start(t, 1)
+	slow := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
+	next := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
+	if err := slow.Until(s.Ctx, func(s protocol.Status) bool { return s.Following }); err != nil {
+		t.Fatal(err)
+	}
+	if err := next.TakeTurn(s.Ctx); err != nil {
+		t.Fatal(err)
+	}
+	if slow.Reconnect(); slow.TakeTurn(s.Ctx) == nil {
+		slow.Finish(s.Ctx, "Text.\n")
+	}
+	if err := next.Finish(s.Ctx, "Text.\n"); err != nil {
+		t.Fatal(err)
+	}
+	if got := s.Do(200, s.Admin, "GET", "manuscripts/book/content", ""); got != "Text.\n" {
+		t.Errorf("got %q", got)
+	}
+}
+
+// A third import, or an operator, may retire it. Then the next one does not wait for a cut.
+func TestAnImportThatIsRetiredInItsTurnAddsNothing(t *testing.T) {
+	s := start(t, 1)
+	slow := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
+	if err := slow.TakeTurn(s.Ctx); err != nil {
+		t.Fatal(err)
+	}
+	s.Do(200, s.Admin, "DELETE", fmt.Sprintf("manuscripts/book/laptops/%x", slow.ID()), "")
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "Text.\n")
+	if slow.Finish(s.Ctx, "Text.\n") == nil {
+		t.Error("it succeeded")
+	}
+	if got := s.Do(200, s.Admin, "GET", "manuscripts/book/content", ""); got != "Text.\n" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestAnImportIsKnownHoweverLongItsSubject(t *testing.T) {
+	s := start(t, 1)
+	slow := apitest.Must(api.NewImport(s.Servers[0], s.Token(strings.Repeat("é", 200), grants{"*": auth.Write}), "book"))
+	if err := slow.TakeTurn(s.Ctx); err != nil {
+		t.Fatal(err)
+	}
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "Text.\n")
+	slow.Finish(s.Ctx, "Text.\n")
+	if got := s.Do(200, s.Admin, "GET", "manuscripts/book/content", ""); got != "Text.\n" {
+		t.Errorf("got %q", got)
 	}
 }

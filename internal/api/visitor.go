@@ -34,12 +34,12 @@ func (a *API) visit(r *request, o protocol.Options) (_ *visitor, err error) {
 func (v *visitor) until(ctx context.Context, done func(protocol.Status) bool) error {
 	for v.replica.Touch(v.request.name); ; {
 		ready := v.replica.Poll(time.Since(v.born))
+		v.do(ready)
 		if status := v.Status(); done(status) {
 			return nil
 		} else if status.Refusal != nil {
 			return v.refused(status.Refusal)
 		}
-		v.do(ready)
 		if len(ready.Writes) > 0 || ready.Dial {
 			continue
 		}
