@@ -141,6 +141,8 @@ func (g *rig) wrongReplica() {
 	sure(errors.Join(l.Close(), author.Close()))
 }
 
+const storedVersion = 2 // as docs/formats.md has it
+
 // refusedData has a lone node, a laptop and a restore meet data of another version, and the node a damaged disk.
 func (t troublemaker) refusedData() {
 	const another = "failed: .*another version of Stet.*"
@@ -167,21 +169,23 @@ func (t troublemaker) refusedData() {
 		t.probe(what+" of another version is left as it is", fingerprint(filepath.Dir(path)), before)
 		sure(os.WriteFile(path, old, 0o600))
 	}
-	two := func(b []byte) []byte { return bytes.Replace(b, []byte("1"), []byte("2"), 1) }
 	start := func() string { return t.try(20*time.Second, p.args...) }
 	sure(os.WriteFile(p.dir+"/store/version", []byte("1\n"), 0o600))
-	altered("a store", p.dir+"/store/version", two, start)
-	altered("a laptop's database", t.dir+"/vera/stet.db",
-		func(b []byte) []byte { binary.BigEndian.PutUint32(b[60:], 2); return b }, // SQLite's user_version
-		func() string {
-			l, err := client.Open(t.dir+"/vera", client.Options{})
-			if err == nil {
-				l.Close()
-			}
-			return fmt.Sprint("failed: ", err)
-		})
-	sure(os.WriteFile(file+".2", two(must(os.ReadFile(file))), 0o600))
-	t.probe("a backup of another version", t.try(patience, "restore", file+".2", "--check"), another)
+	altered("a store", p.dir+"/store/version", func([]byte) []byte { return []byte("2\n") }, start) // it has a version of its own
+	for _, other := range []uint32{storedVersion - 1, storedVersion + 1} {
+		altered("a laptop's database", t.dir+"/vera/stet.db",
+			func(b []byte) []byte { binary.BigEndian.PutUint32(b[60:], other); return b }, // SQLite's user_version
+			func() string {
+				l, err := client.Open(t.dir+"/vera", client.Options{})
+				if err == nil {
+					l.Close()
+				}
+				return fmt.Sprint("failed: ", err)
+			})
+		backup := bytes.Replace(must(os.ReadFile(file)), fmt.Append(nil, storedVersion), fmt.Append(nil, other), 1)
+		sure(os.WriteFile(file+".other", backup, 0o600))
+		t.probe("a backup of another version", t.try(patience, "restore", file+".other", "--check"), another)
+	}
 
 	t.flip(p.dir)
 	t.probe("a lone node with a damaged disk", start(), "failed: .*damage.*")

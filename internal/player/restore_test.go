@@ -85,7 +85,7 @@ func (w *rewriting) act(l *laptop) {
 	w.ok(err)
 }
 
-// work has all edit, while those that are online sync, and forget their pasts, now and then.
+// work has all edit, while those that are online sync, and tidy their logs away, now and then.
 func (w *rewriting) work(rounds int, online []*laptop, offline ...*laptop) {
 	for range rounds {
 		for _, l := range slices.Concat(online, offline) {
