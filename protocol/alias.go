@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 
@@ -50,7 +51,7 @@ type alias struct {
 type aliasList []alias
 
 func (list *aliasList) add(a alias) {
-	if a.to == (text.Name{}) && a.space.kind >= since {
+	if a.to == (text.Name{}) && a.space.kind >= since || len(*list) > maxAliases {
 		return
 	}
 	if i := len(*list) - 1; i >= 0 {
@@ -146,25 +147,26 @@ type page struct {
 
 // aliases are those that a log remembers. They hold no text.
 type aliases struct {
-	pages     []page // oldest first; shared, so never changed in place
+	pages     []page // oldest first; shared, so only ever added to
+	size      int    // of those
 	forgotten uint64 // the index at which a page was last dropped
 }
 
 const (
-	aliasLife     = 30 * 24 * 3600 // seconds, and then until every laptop with a pin has been back
-	maxAliasBytes = 8 << 20        // beyond that the oldest go
+	aliasLife     = 30 * 24 * 3600    // seconds, and then until every laptop with a pin has been back
+	maxAliasBytes = 8 << 20           // beyond that the oldest go
+	maxAliases    = maxAliasBytes / 3 // in so many bytes
 )
 
-func (t *aliases) clone() *aliases { return new(*t) }
+func (t *aliases) clone() *aliases { return &aliases{slices.Clip(t.pages), t.size, t.forgotten} }
 
-// keep replaces the pages, at an index of the log.
-func (t *aliases) keep(pages []page, index uint64) {
-	t.pages = pages
-	for i, size := len(pages)-1, 0; i >= 0; i-- {
-		if size += 32 + len(pages[i].data); size > maxAliasBytes {
-			t.pages, t.forgotten = slices.Clone(pages[i+1:]), index
-			return
-		}
+func (p page) size() int { return 32 + len(p.data) }
+
+// keep adds a page, at an index of the log.
+func (t *aliases) keep(p page, index uint64) {
+	t.pages, t.size = append(t.pages, p), t.size+p.size()
+	for t.size > maxAliasBytes {
+		t.pages, t.size, t.forgotten = t.pages[1:], t.size-t.pages[0].size(), index
 	}
 }
 
@@ -173,10 +175,10 @@ func (t *aliases) follow(e *Entry, l *Ledger, doc *text.Doc) {
 	switch e.Kind {
 	case Salvage:
 		if cut := l.Members[e.Member].Held; len(e.Aliases) > 0 && l.pin(cut) != nil {
-			t.keep(append(slices.Clip(t.pages), page{cut: cut, data: slices.Clone(e.Aliases)}), l.Index)
+			t.keep(page{cut: cut, data: slices.Clone(e.Aliases)}, l.Index)
 		}
 	case Restore:
-		t.keep(append(slices.Clip(t.pages), ownNames(l, doc)), l.Index)
+		t.keep(ownNames(l, doc), l.Index)
 	case Cut:
 		if len(t.pages) > 0 {
 			t.cut(l, doc)
@@ -210,10 +212,15 @@ func (t *aliases) cut(l *Ledger, doc *text.Doc) {
 	now := l.Newest()
 	var pages []page
 	var released []uint32
+	allSeen := uint64(math.MaxUint64)
+	for _, m := range l.Members {
+		if !m.Gone() {
+			allSeen = min(allSeen, m.Seen)
+		}
+	}
 	for _, p := range t.pages {
 		p.time = cmp.Or(p.time, now.Time)
-		away := slices.ContainsFunc(l.Members, func(m Member) bool { return !m.Gone() && m.Seen < p.time })
-		if now.Time > p.time+aliasLife && !away {
+		if now.Time > p.time+aliasLife && allSeen >= p.time {
 			t.forgotten = l.Index
 			continue
 		}
@@ -241,7 +248,10 @@ func (t *aliases) cut(l *Ledger, doc *text.Doc) {
 			t.forgotten = l.Index
 		}
 	}
-	t.keep(pages, l.Index)
+	t.pages, t.size = nil, 0
+	for _, p := range pages {
+		t.keep(p, l.Index)
+	}
 }
 
 // encode compresses the pages together, since the numberings of one text are much alike.
@@ -276,7 +286,7 @@ func readAliases(data []byte) (t *aliases, err error) {
 	}
 	r.Require(len(r.Rest) <= 2*maxAliasBytes)
 	for t.forgotten = r.Uint(); r.More() && r.Err == nil; {
-		t.pages = append(t.pages, page{r.Uint32(), r.Uint(), r.Bool(), r.Bytes()})
+		t.keep(page{r.Uint32(), r.Uint(), r.Bool(), r.Bytes()}, t.forgotten)
 	}
 	return t, r.Err
 }

@@ -3,10 +3,12 @@ package protocol
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/text"
 )
 
@@ -127,6 +129,71 @@ func TestHostileAliasesAreBounded(t *testing.T) {
 	s.service.Retire(s.bob.ID())
 	if s.ok(s.sync(s.bob)); !s.bob.Status().Settled {
 		t.Errorf("bob has %+v", s.bob.Status())
+	}
+}
+
+func allocated(f func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+func TestManySmallPagesCostLittle(t *testing.T) {
+	s := newScene(t)
+	for range 10_000 {
+		s.ann.queue(item{kind: Salvage, aliases: []byte{0}})
+	}
+	if bytes := allocated(func() { s.sync(s.ann); s.cuts(3, s.ann) }); bytes > 500<<20 {
+		t.Errorf("it took %d bytes", bytes)
+	}
+}
+
+// The backup has the aliases too, so a salvage finds them on both sides.
+func TestHostileAliasesOnBothSidesCostLittle(t *testing.T) {
+	var list aliasList
+	for range 50 {
+		same := space{numbers, 1, 1, 1}
+		list = append(list, alias{space: same, first: 1, n: 2000, to: text.Name{Number: 1}}, alias{space: same, first: 1, n: 2000, dropped: true})
+	}
+	for i := range uint32(100_000) {
+		list = append(list, alias{space: space{numbers, 1, 2, 1}, first: 1 + 2*i, n: 1})
+	}
+	s := newScene(t)
+	s.typeAt(s.ann, 0, strings.Repeat("ab", 1000))
+	s.cuts(1, s.ann)
+	s.ann.queue(item{kind: Salvage, aliases: list.encode(1 << 20)[0]})
+	s.sync(s.ann)
+	s.sync(s.bob)
+	backup := s.backup()
+	s.typeAt(s.bob, 0, "hello")
+	want := s.bob.Doc().Text()
+	s.goBack(backup, 3)
+	if bytes := allocated(func() { s.sync(s.bob) }); bytes > 1<<30 || s.bob.Doc().Text() != want {
+		t.Errorf("it took %d bytes, and the text is %.40q", bytes, s.bob.Doc().Text())
+	}
+}
+
+// Neither has the log in which the link was changed, nor the text as it was in the backup.
+func TestAChangedFormatSurvivesCutsOfTheRestoredText(t *testing.T) {
+	s := newScene(t)
+	link := func(to string) {
+		_, err := s.bob.Mark(0, 3, delta.Attribute{Type: "link", Value: to})
+		s.ok(err)
+		s.sync(s.bob)
+	}
+	s.sync(s.bob)
+	link(`"old"`)
+	backup := s.backup()
+	link(`"new"`)
+	s.cuts(3, s.ann, s.bob)
+	s.bob.Tidy()
+	want := s.bob.Doc().Delta()
+	s.goBack(backup, 3)
+	s.cuts(3)
+	if s.sync(s.bob); !s.bob.Doc().Delta().Equal(want) {
+		t.Errorf("the text starts with %v", s.bob.Doc().Range(0, 3))
 	}
 }
 

@@ -39,7 +39,8 @@ func TestFormatOfAliases(t *testing.T) {
 	if read := decodeAliases(data); !slices.Equal(read, sampleAliases) {
 		t.Errorf("they read as %v", read)
 	}
-	kept := &aliases{pages: []page{{cut: 1, time: 2, restored: true, data: data}}, forgotten: 3}
+	kept := &aliases{forgotten: 3}
+	kept.keep(page{cut: 1, time: 2, restored: true, data: data}, 4)
 	golden.Same(t, "page", data)
 	if read, err := readAliases(golden.Sample(t, "aliases", kept.encode())); err != nil || !reflect.DeepEqual(read, kept) {
 		t.Errorf("they read as %v: %v", read, err)

@@ -3,6 +3,7 @@ package protocol
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"slices"
 	"unicode/utf8"
 
@@ -105,22 +106,54 @@ func (x *side) findStandIns(other *side) {
 // A pair is two characters that have one name. One that is deleted may have no index.
 type pair struct {
 	i, j    int
-	space   space
 	dropped bool // as in alias
 	vouched bool
 }
 
+// maxMeanings is far more than the pairs that one name makes, unless a writer has logged it over and over.
+const maxMeanings = 256
+
+// sharedSpaces returns those in which two sides have names, the newest first. Both forget the aliases of any space that
+// would take too long to join.
+func sharedSpaces(mine, theirs *side) (spaces []space) {
+	left := maxJoin
+	for _, s := range slices.Backward(slices.SortedFunc(maps.Keys(mine.names), space.compare)) {
+		a, b := mine.names[s], theirs.names[s]
+		limit := min(left, maxMeanings*(mine.len()+theirs.len()+len(a)+len(b)))
+		work := join(a, b, limit, func(int, span, span) {})
+		if left -= min(work, limit); work > limit {
+			mine.forget(s)
+			theirs.forget(s)
+		}
+		if work > 0 && left > 0 {
+			spaces = append(spaces, s)
+		}
+	}
+	return spaces
+}
+
+// forget drops the aliases of a space.
+func (x *side) forget(s space) {
+	x.forgotten = x.ledger.Index
+	if x.names[s] = slices.DeleteFunc(x.names[s], func(s span) bool { return s.alias }); len(x.names[s]) == 0 {
+		delete(x.names, s)
+		x.whole = slices.DeleteFunc(x.whole, func(t space) bool { return t == s })
+	}
+}
+
 // pairs yields those of two sides. Vouched says how far the laptop's own stamps are known to have reached theirs.
-func pairs(mine, theirs *side, vouched clock) iter.Seq[pair] {
+func pairs(mine, theirs *side, vouched clock, spaces ...space) iter.Seq[pair] {
 	return func(yield func(pair) bool) {
-		join(mine.names, theirs.names, func(a, b span) {
-			for k := uint32(0); k < a.n && max(a.at, b.at) != deleted; k++ {
-				i, j := a.part(a.first+k, 1).at, b.part(b.first+k, 1).at
-				if (i == deleted || a.guessed || !mine.standIn[i]) && (j == deleted || b.guessed || !theirs.standIn[j]) {
-					yield(pair{i, j, a.space, a.dropped || b.dropped, vouched.backs(b, k)})
+		for _, s := range spaces {
+			join(mine.names[s], theirs.names[s], maxJoin, func(_ int, a, b span) {
+				for k := uint32(0); k < a.n && max(a.at, b.at) != deleted; k++ {
+					i, j := a.part(a.first+k, 1).at, b.part(b.first+k, 1).at
+					if (i == deleted || a.guessed || !mine.standIn[i]) && (j == deleted || b.guessed || !theirs.standIn[j]) {
+						yield(pair{i, j, a.dropped || b.dropped, vouched.backs(b, k)})
+					}
 				}
-			}
-		})
+			})
+		}
 	}
 }
 
@@ -131,7 +164,7 @@ func (x *side) alive(i int) bool { return i != deleted && !x.chars[i].Dead }
 func link(mine, theirs *side, vouched clock) {
 	mine.findStandIns(theirs)
 	theirs.findStandIns(mine)
-	m, t := mine.chars, theirs.chars
+	m, t, spaces := mine.chars, theirs.chars, sharedSpaces(mine, theirs)
 	differ := func(p pair) bool {
 		return min(p.i, p.j) != deleted && min(m[p.i].Rune, t[p.j].Rune) != delta.Erased && m[p.i].Rune != t[p.j].Rune
 	}
@@ -142,50 +175,63 @@ func link(mine, theirs *side, vouched clock) {
 		}
 		return free
 	}
-	// living returns the same for each pair in which one character is alive under one name.
-	living := func(p pair) pair {
-		if mine.alive(p.i) {
-			return pair{i: p.i, j: deleted, space: p.space}
-		}
-		return pair{i: deleted, j: p.j, space: p.space}
+	honest := true
+	for p := range pairs(mine, theirs, vouched, spaces...) {
+		honest = honest && (p.vouched || !differ(p))
 	}
-	honest, dropped := true, map[pair]bool{}
-	for p := range pairs(mine, theirs, vouched) {
-		if honest = honest && (p.vouched || !differ(p)); p.dropped {
-			dropped[living(p)] = true
-		}
-	}
-	for p := range pairs(mine, theirs, vouched) {
+	for p := range pairs(mine, theirs, vouched, spaces...) {
 		if mine.alive(p.i) && theirs.alive(p.j) && (p.vouched || honest) && !differ(p) && !twins(p) && int(m[p.i].Twin) != p.j+1 {
 			m[p.i].Kin, t[p.j].Kin = delta.Copied, delta.Copied // one of them is another's twin, so neither is known to be deleted
 		}
 	}
 	// A salvage that drops a character may have copied it. So mine may still be wanted, and theirs is only one that mine has had.
-	var doubted []pair
-	for p := range pairs(mine, theirs, vouched) {
-		here, there := mine.alive(p.i), theirs.alive(p.j)
-		switch {
-		case here && there || differ(p) || !p.vouched && !(honest && there):
-		case !here && !there:
-			twins(p)
-		case dropped[living(p)]:
-			doubted = append(doubted, living(p))
-		case here && m[p.i].Twin == 0 && m[p.i].Kin != delta.Copied:
-			m[p.i].Kin = delta.Gone
-			twins(p)
-		case there && t[p.j].Twin == 0 && t[p.j].Kin != delta.Copied:
-			t[p.j].Kin = delta.Gone
-			twins(p)
+	droppedIn, doubted := make([]int, len(m)+len(t)), make([]bool, len(m)+len(t))
+	living := func(p pair) int {
+		if mine.alive(p.i) {
+			return p.i
+		}
+		return len(m) + p.j
+	}
+	for n, s := range spaces {
+		if slices.ContainsFunc(mine.names[s], span.isDropped) || slices.ContainsFunc(theirs.names[s], span.isDropped) {
+			for p := range pairs(mine, theirs, vouched, s) {
+				if p.dropped && (mine.alive(p.i) || p.j != deleted) {
+					droppedIn[living(p)] = n + 1
+				}
+			}
+		}
+		for p := range pairs(mine, theirs, vouched, s) {
+			here, there := mine.alive(p.i), theirs.alive(p.j)
+			switch {
+			case here && there || differ(p) || !p.vouched && !(honest && there):
+			case !here && !there: // or a comparison could take one for some live character
+				if twins(p); p.i != deleted {
+					m[p.i].Kin = delta.Gone
+				}
+				if p.j != deleted {
+					t[p.j].Kin = delta.Gone
+				}
+			case droppedIn[living(p)] == n+1:
+				doubted[living(p)] = true
+			case here && m[p.i].Twin == 0 && m[p.i].Kin != delta.Copied:
+				m[p.i].Kin = delta.Gone
+				twins(p)
+			case there && t[p.j].Twin == 0 && t[p.j].Kin != delta.Copied:
+				t[p.j].Kin = delta.Gone
+				twins(p)
+			}
 		}
 	}
-	for _, p := range doubted {
-		if p.i != deleted {
-			m[p.i].Kin = cmp.Or(m[p.i].Kin, delta.Copied)
-		} else {
-			t[p.j].Kin = cmp.Or(t[p.j].Kin, delta.Had)
+	for k := range doubted {
+		if doubted[k] && k < len(m) {
+			m[k].Kin = cmp.Or(m[k].Kin, delta.Copied)
+		} else if doubted[k] {
+			t[k-len(m)].Kin = cmp.Or(t[k-len(m)].Kin, delta.Had)
 		}
 	}
 }
+
+func (s span) isDropped() bool { return s.dropped }
 
 // backs reports whether the kth name of a span is vouched for, given a clock that has only the laptop's own writers.
 func (c clock) backs(s span, k uint32) bool {
@@ -200,7 +246,7 @@ func (x *side) findKin(other *side, logged, claimed clock) uint64 {
 	parted := x.ledger.shared(other.ledger.written())
 	latest, all := other.ledger.latest(), x.ledger.within(other.ledger)
 	lacking := x.ledger.beyond(other.ledger, other.reach)
-	named := map[uint64]bool{} // the writers whose stamps the other side has
+	named := other.pinnedWriters() // the writers whose stamps the other side has
 	for space := range other.names {
 		named[space.of] = named[space.of] || space.kind == ticks
 	}
@@ -242,6 +288,18 @@ func (x *side) findKin(other *side, logged, claimed clock) uint64 {
 		}
 	}
 	return x.ledger.shared(other.reach) + 1
+}
+
+// pinnedWriters returns those that the side has only as they were written, and whose laptops have a pin. That keeps the
+// stamps of all that they have not seen logged.
+func (x *side) pinnedWriters() map[uint64]bool {
+	pinned := map[uint64]bool{}
+	for _, m := range x.ledger.Members {
+		for _, s := range m.stretches() {
+			pinned[s.Of] = m.Held != NoCut && x.reach[s.Of] == s.Last
+		}
+	}
+	return pinned
 }
 
 // mayBeResent reports whether an edit that was logged after an index can be in another log too, unknown by its stamp. An
@@ -300,15 +358,17 @@ func (x *side) takeBase(base *side, formats bool) {
 	at := base.ledger.Position()
 	whole, number := space{kind: numbers, of: at.Term, at: at.Index}, uint32(0)
 	found := make([]bool, x.len())
-	join(base.own, x.own, func(a, b span) {
-		for k := range int(a.n) {
-			if was, c := &base.chars[a.at+k], &x.chars[b.at+k]; !was.Dead {
-				if c.Rune, found[b.at+k] = was.Rune, true; formats {
-					c.Was = was.Format
+	for s, list := range base.own {
+		join(list, x.own[s], maxJoin, func(_ int, a, b span) {
+			for k := range int(a.n) {
+				if was, c := &base.chars[a.at+k], &x.chars[b.at+k]; !was.Dead {
+					if c.Rune, found[b.at+k] = was.Rune, true; formats {
+						c.Was = was.Format
+					}
 				}
 			}
-		}
-	})
+		})
+	}
 	for i := range found {
 		if found[i] {
 			number++

@@ -163,6 +163,11 @@ func (r *review) lostLog(archive Archive) {
 			theirs.takeBase(newSide(base, r.pins(base, nil), nil), claimed == parted)
 		}
 	}
+	if claimed == parted && !slices.ContainsFunc(r.next.Ledger.Members, func(m Member) bool { return m.wrote > parted }) {
+		for i := range theirs.chars { // it still reads as it did then, even if it has been cut
+			theirs.chars[i].Was = theirs.chars[i].Format
+		}
+	}
 	link(mine, theirs, r.vouched)
 	lost := mine.findKin(theirs, nil, nil)
 	theirs.findKin(mine, nil, nil)
@@ -175,7 +180,13 @@ func (r *review) lostLog(archive Archive) {
 			return s.alias || s.space.kind == ticks || slices.Contains(slices.Collect(maps.Values(held)), s.space)
 		}
 		origin := func(int) space { return space{kind: since, of: term, at: lost} }
-		r.remake(logged.Ledger.reach(), r.aliases(mine, theirs, useful, origin), edits, guessed)
+		list, pinned := r.aliases(mine, theirs, useful, origin), mine.pinnedWriters()
+		for _, writer := range slices.Sorted(maps.Keys(pinned)) {
+			if pinned[writer] && mine.reach[writer] > r.claimed[writer] { // it may have no stamps, so say that none is left out
+				list.add(alias{space: space{kind: ticks, of: writer}, n: 1})
+			}
+		}
+		r.remake(logged.Ledger.reach(), list, edits, guessed)
 	}
 }
 
@@ -282,26 +293,24 @@ func (r *review) aliases(mine, theirs *side, useful func(span) bool, origin func
 		return nil
 	}
 	shown := slices.Collect(r.next.Doc.Names())
-	for _, space := range slices.SortedFunc(maps.Keys(mine.names), space.compare) {
+	toldIn := make([]int, mine.len()) // the space, from 1, in which theirs has a name for the character already
+	for n, space := range slices.SortedFunc(maps.Keys(mine.names), space.compare) {
 		known := slices.DeleteFunc(slices.Clone(theirs.names[space]), func(s span) bool { return !s.alias })
-		told := map[int]bool{} // the characters that theirs calls by this name already
-		var skip []span        // and the deleted ones
-		join(names{space: mine.names[space]}, names{space: known}, func(a, b span) {
-			if a.at == deleted && (b.dropped || !a.dropped) {
-				skip = append(skip, a)
-			}
+		skip := make([]bool, len(mine.names[space])) // the deleted ones that it has
+		join(mine.names[space], known, maxJoin, func(i int, a, b span) {
+			skip[i] = skip[i] || a == mine.names[space][i] && a.at == deleted && (b.dropped || !a.dropped)
 			for k := 0; a.at != deleted && k < int(a.n); k++ {
 				c := &mine.chars[a.at+k]
 				if c.At == delta.Deleted || b.at != deleted && int(c.Twin) == b.at+k+1 && (b.guessed || !theirs.standIn[b.at+k]) {
-					told[a.at+k] = true
+					toldIn[a.at+k] = n + 1
 				}
 			}
 		})
-		for _, s := range mine.names[space] {
+		for k, s := range mine.names[space] {
 			if !useful(s) {
 				continue
 			}
-			if s.at == deleted && !slices.Contains(skip, s) {
+			if s.at == deleted && !skip[k] {
 				list.add(alias{space: space, first: s.first, n: s.n, guessed: s.guessed, dropped: s.dropped})
 			}
 			mine.each(s, func(i int) {
@@ -312,7 +321,7 @@ func (r *review) aliases(mine, theirs *side, useful func(span) bool, origin func
 				}
 				// A twin that only shows where the character is may be some other.
 				vague := c.At == delta.Somewhere || c.Guessed && c.Kin == delta.Had && theirs.chars[c.Twin-1].Kin != delta.Had
-				if !told[i] && !vague && (space.kind < since || c.Twin == 0) {
+				if toldIn[i] != n+1 && !vague && (space.kind < since || c.Twin == 0) {
 					list.add(a)
 				}
 			})

@@ -187,29 +187,27 @@ func (v *view) rename(list *aliasList, s span, to []text.Name) {
 // maxJoin bounds the names that one salvage compares.
 const maxJoin = 1 << 29
 
-// join calls f with each two spans that have the same names. Spans of one space may overlap.
-func join(mine, theirs names, f func(a, b span)) {
-	work := 0
-	for _, s := range slices.Backward(slices.SortedFunc(maps.Keys(mine), space.compare)) {
-		var open []span
-		rest := theirs[s]
-		for _, a := range mine[s] {
-			if s.kind >= since || work > maxJoin || len(rest)+len(open) == 0 {
-				break
+// join calls f with each two spans of one space that have the same names, and the index of mine. The spans of a list may
+// overlap. It returns how much work that is, and stops once this is over a limit.
+func join(mine, theirs []span, limit int, f func(i int, a, b span)) (work int) {
+	var open []span
+	for i, a := range mine {
+		if a.space.kind >= since || work > limit || len(theirs)+len(open) == 0 {
+			break
+		}
+		for ; len(theirs) > 0 && theirs[0].first < a.first+a.n; theirs = theirs[1:] {
+			open = append(open, theirs[0])
+		}
+		open = slices.DeleteFunc(open, func(b span) bool { return b.first+b.n <= a.first })
+		for _, b := range open {
+			lo, hi := max(a.first, b.first), min(a.first+a.n, b.first+b.n)
+			if work++; lo >= hi {
+				continue
 			}
-			for ; len(rest) > 0 && rest[0].first < a.first+a.n; rest = rest[1:] {
-				open = append(open, rest[0])
-			}
-			open = slices.DeleteFunc(open, func(b span) bool { return b.first+b.n <= a.first })
-			for _, b := range open {
-				lo, hi := max(a.first, b.first), min(a.first+a.n, b.first+b.n)
-				if work++; lo >= hi || work > maxJoin {
-					continue
-				}
-				if f(a.part(lo, hi-lo), b.part(lo, hi-lo)); max(a.at, b.at) != deleted {
-					work += int(hi - lo)
-				}
+			if f(i, a.part(lo, hi-lo), b.part(lo, hi-lo)); max(a.at, b.at) != deleted {
+				work += int(hi - lo)
 			}
 		}
 	}
+	return work
 }

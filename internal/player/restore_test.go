@@ -284,6 +284,8 @@ func TestRestoresThatOnceLostACharacter(t *testing.T) {
 	n.rewrite(t, "scraps", false, 110563, (*rewriting).play)
 	n.rewrite(t, "chinese", false, 200074, (*rewriting).play)
 	n.rewrite(t, "chinese", false, 700008, (*rewriting).play)
+	n.rewrite(t, "coins", false, 800165, (*rewriting).play)
+	n.rewrite(t, "coins", true, 800165, (*rewriting).play)
 }
 
 // A laptop that joined after the backup has no pin on the restored cluster, so cuts there forget who typed what.
