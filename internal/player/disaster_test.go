@@ -17,6 +17,7 @@ import (
 var (
 	disasters     = flag.Uint64("disasters", 60, "how many unruly histories with restores to play")
 	firstDisaster = flag.Uint64("first-disaster", 0, "the seed of the first")
+	retirees      = flag.Bool("retirees", false, "retire, in those, half of the laptops that go away")
 )
 
 // A plot says what may happen in one history.
@@ -28,6 +29,7 @@ type plot struct {
 	quiet    bool   // a laptop that is ahead returns before anybody edits
 	joiners  bool
 	leavers  bool
+	retirees bool
 	cutting  bool
 	rounds   int
 }
@@ -111,6 +113,9 @@ func (d *disaster) step() {
 		d.ok(d.service.Cut())
 	case n < 55:
 		d.away[d.hangUp(l)] = !d.away[l]
+		if d.retirees && d.away[l] && d.IntN(2) == 0 {
+			d.service.Retire(l.ID())
+		}
 	case n < 59:
 		if c := d.cuts[l]; c != nil {
 			c.Work()
@@ -273,7 +278,7 @@ func newDisaster(t *testing.T, seed uint64) *disaster {
 
 // broken reports whether the damage is more than docs/operating.md allows for the plot.
 func (p plot) broken(h damage) bool {
-	named := !p.unaware && !p.leavers && p.rounds == 1 // no copy is ever known only by how it reads
+	named := !p.unaware && !p.leavers && !p.retirees && p.rounds == 1 // no copy is ever known only by how it reads
 	switch {
 	case h.missing > 0:
 		return named || p.language == "unique" || h.missing >= 16
@@ -293,6 +298,7 @@ func TestUnrulyRestores(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			d := newDisaster(t, seed)
+			d.retirees = *retirees
 			h := d.assess(d.play())
 			if d.broken(h) {
 				t.Errorf("%+v: %+v", d.plot, h)
