@@ -152,23 +152,25 @@ func keepWhatIsInDoubt(mine, theirs []Char) {
 		return !t.Dead && t.Kin == Had && (t.Twin == 0 || mine[t.twin()].Guessed && mine[t.twin()].Kin != Had)
 	}
 	region := func(g gap) {
-		lost := map[string]bool{}
+		lost, gone := map[string]bool{}, map[string]bool{}
 		eachShownWord(theirs[g.b0:g.b1], func(word string, chars []*Char) {
 			if slices.ContainsFunc(chars, unclaimed) {
 				lost[word] = true
+			} else if slices.ContainsFunc(chars, func(t *Char) bool { return !t.Dead && t.Kin == Gone }) {
+				gone[word] = true
 			}
 		})
 		doubt := false
 		eachShownWord(mine[g.a0:g.a1], func(word string, chars []*Char) {
-			doubt = lost[word] && word != " " || doubt && word == " "
+			doubt = (lost[word] || gone[word] && chars[0].Kin == Had) && word != " " || doubt && word == " "
 			for _, m := range chars {
-				if m.Twin == 0 && (m.Kin == Had && len(lost) > 0 || m.Kin == Gone && doubt) {
+				if m.Twin == 0 && (m.Kin == Had && len(lost) > 0 || m.Kin >= Had && doubt) {
 					m.Kin = Unknown
 				}
 			}
 		})
 	}
-	if !slices.ContainsFunc(theirs, func(t Char) bool { return unclaimed(&t) }) {
+	if !slices.ContainsFunc(mine, func(m Char) bool { return !m.Dead && m.Twin == 0 && m.Kin >= Had }) {
 		return
 	}
 	var g gap

@@ -47,6 +47,9 @@ in turn, with and without cuts on either side.
 Deleted words that came back, in the run of 1,200: 0 to 1% if no cut was lost, 14 to 20% if some were, and 45 to 48% if
 the restored cluster had also been cut again, so that nobody had the text of the backup to compare with.
 
+From here to "Beside this" is the history of a salvage that compared texts. [Salvage by name](salvage-by-name.md) has replaced it, and
+the files named here are at de23617.
+
 ## Deleted words that came back
 
 With no base, a comparison could only add. That revived words in three ways: the restored text had one that the lost

@@ -23,6 +23,7 @@ type side struct {
 
 	chars   []delta.Char
 	copied  []bool // a salvage has brought the character here, or found it here
+	dropped []bool // a salvage has deleted it by a guess, under whatever names it has had since
 	standIn []bool // a guess has found it, and the other side knows for what; so its other names no longer count
 }
 
@@ -31,6 +32,7 @@ func newSide(s State, pins map[uint32]space, unlogged []page) *side {
 	v := newView(s.Doc, pins)
 	x := &side{view: v, ledger: s.Ledger, reach: s.Ledger.reach(), forgotten: s.aliases.forgotten, names: names{}}
 	x.chars, x.copied, x.standIn = make([]delta.Char, 0, v.len()), make([]bool, v.len()), make([]bool, v.len())
+	x.dropped = make([]bool, v.len())
 	plain := new(delta.Attributes)
 	for _, r := range v.runs {
 		for range r.Len {
@@ -66,6 +68,16 @@ func newSide(s State, pins map[uint32]space, unlogged []page) *side {
 		}
 	}
 	x.names.sort()
+	for space, own := range v.own { // nobody deleted what a salvage has dropped, so no comparison may go by that
+		dropped := slices.DeleteFunc(slices.Clone(x.names[space]), func(s span) bool { return !s.dropped })
+		join(own, dropped, maxJoin/len(v.own), func(_ int, a, _ span) {
+			x.each(a, func(i int) {
+				if x.dropped[i] = x.chars[i].Dead; x.dropped[i] {
+					x.chars[i].Kin = delta.Gone
+				}
+			})
+		})
+	}
 	return x
 }
 
@@ -149,7 +161,7 @@ func pairs(mine, theirs *side, vouched clock, spaces ...space) iter.Seq[pair] {
 				for k := uint32(0); k < a.n && max(a.at, b.at) != deleted; k++ {
 					i, j := a.part(a.first+k, 1).at, b.part(b.first+k, 1).at
 					if (i == deleted || a.guessed || !mine.standIn[i]) && (j == deleted || b.guessed || !theirs.standIn[j]) {
-						yield(pair{i, j, a.dropped || b.dropped, vouched.backs(b, k)})
+						yield(pair{i, j, a.dropped || b.dropped || i != deleted && mine.dropped[i] || j != deleted && theirs.dropped[j], vouched.backs(b, k)})
 					}
 				}
 			})
@@ -193,11 +205,9 @@ func link(mine, theirs *side, vouched clock) {
 		return len(m) + p.j
 	}
 	for n, s := range spaces {
-		if slices.ContainsFunc(mine.names[s], span.isDropped) || slices.ContainsFunc(theirs.names[s], span.isDropped) {
-			for p := range pairs(mine, theirs, vouched, s) {
-				if p.dropped && (mine.alive(p.i) || p.j != deleted) {
-					droppedIn[living(p)] = n + 1
-				}
+		for p := range pairs(mine, theirs, vouched, s) {
+			if p.dropped && (mine.alive(p.i) || p.j != deleted) {
+				droppedIn[living(p)] = n + 1
 			}
 		}
 		for p := range pairs(mine, theirs, vouched, s) {
@@ -231,8 +241,6 @@ func link(mine, theirs *side, vouched clock) {
 	}
 }
 
-func (s span) isDropped() bool { return s.dropped }
-
 // backs reports whether the kth name of a span is vouched for, given a clock that has only the laptop's own writers.
 func (c clock) backs(s span, k uint32) bool {
 	stamp := text.Stamp{Cut: uint32(s.space.at), Tick: s.first + k, Replica: s.space.of}
@@ -242,8 +250,9 @@ func (c clock) backs(s span, k uint32) bool {
 // findKin says, of each character that no name has decided, whether the other side has had it. It returns the first index of
 // this side's log that the other lacks. For the stamps of unsent edits it goes by the given clocks.
 func (x *side) findKin(other *side, logged, claimed clock) uint64 {
-	had, never := make([]bool, x.len()), make([]bool, x.len())
-	parted := x.ledger.shared(other.ledger.written())
+	had, never, resent := make([]bool, x.len()), make([]bool, x.len()), make([]bool, x.len())
+	written := other.ledger.written()
+	parted := x.ledger.shared(written)
 	latest, all := other.ledger.latest(), x.ledger.within(other.ledger)
 	lacking := x.ledger.beyond(other.ledger, other.reach)
 	named := other.pinnedWriters() // the writers whose stamps the other side has
@@ -264,6 +273,7 @@ func (x *side) findKin(other *side, logged, claimed clock) uint64 {
 					never[i] = never[i] || other.reach[space.of] < space.at || named[space.of]
 				case s.alias:
 					had[i] = had[i] || latest.has(stamp)
+					resent[i] = resent[i] || other.reach[space.of] > written[space.of] && other.names[space] == nil // its writer may have sent it to both logs
 				case s.unlogged:
 					had[i], never[i] = had[i] || logged.has(stamp), never[i] || !x.copied[i] && claimed.lacks(stamp)
 				default:
@@ -281,7 +291,7 @@ func (x *side) findKin(other *side, logged, claimed clock) uint64 {
 		case c.Kin != delta.Unknown:
 		case had[i]:
 			c.Kin = delta.Had
-		case never[i] || newer[i] && !x.copied[i]:
+		case never[i] && !resent[i] || newer[i] && !x.copied[i]:
 			c.Kin = delta.Never
 		case x.copied[i]:
 			c.Kin = delta.Copied

@@ -315,7 +315,7 @@ func (r *review) aliases(mine, theirs *side, useful func(span) bool, origin func
 			}
 			mine.each(s, func(i int) {
 				c := &mine.chars[i]
-				a := alias{space: space, first: s.first + uint32(i-s.at), n: 1, guessed: s.guessed || c.Guessed}
+				a := alias{space: space, first: s.first + uint32(i-s.at), n: 1, guessed: s.guessed || c.Guessed, dropped: mine.dropped[i]}
 				if c.At >= 0 {
 					a.to = shown[c.At]
 				}
