@@ -32,7 +32,7 @@ func compareInAnyOrder(mine, theirs []Char) {
 	}
 	shown := func(c *Char) bool { return !c.Dead }
 	a, b := candidates(mine, 0, len(mine), shown), candidates(theirs, 0, len(theirs), shown)
-	for _, each := range []func([]rune, func(i, j int)){eachPhrase, eachLongWord, eachRun} {
+	for _, each := range []func([]rune, func(i, j int)){eachPhrase, eachLongWord} {
 		for _, x := range onceInEach(a.text, b.text, each) {
 			fits := true
 			for k := range x.n {
@@ -116,7 +116,9 @@ func (p passage) compare(q passage, edges [2]bool) {
 		for i := range deleted {
 			deleted[i] = p.char(i).Dead
 		}
-		return mayBeKept(a, b, deleted, sure, withOwnSpaces(a, b, words)) // a twin may be beside an unsure match
+		kept := mayBeKept(a, b, deleted, sure, withOwnSpaces(a, b, words)) // a twin may be beside an unsure match
+		mayBeNew(a, b, deleted, sure, kept)
+		return kept
 	})
 	near, beyondDoubt := nearChanges(a, b, sure), survivors(a, b, withoutCoincidences(a, b, sure, edges))
 	deletes := q.has(Had) // so what is taken for a twin by mistake may leave the real one to be deleted
@@ -130,10 +132,10 @@ func (p passage) compare(q passage, edges [2]bool) {
 			m.renewed = near[j]
 			return true
 		}
-		return beyondDoubt[i] == j || m.Kin == Copied || t.Kin == Copied || m.Kin == Had && !deletes
+		return beyondDoubt[i] == j || m.Kin == Had && !deletes
 	})
 	p.pair(q, withRareRuns(a, b, sure, words), func(i, j int, m, t *Char) bool {
-		return !m.Dead && !t.Dead && t.Kin != Had && (m.Kin == Copied || t.Kin == Copied || m.Kin == Had && !deletes)
+		return !m.Dead && !t.Dead && t.Kin != Had && m.Kin == Had && !deletes
 	})
 
 	// What theirs has had is not added anyway. Its twin only gets its format, and shows where its neighbours go.

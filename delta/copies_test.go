@@ -16,7 +16,7 @@ func TestACopyElsewhereIsNotAddedAgain(t *testing.T) {
 		{"their copy", "So. " + rain + ". We sailed. End.", "So. <We sailed. " + rain + ". >End.", rain, 1, 1},
 		{"its rare word", "So. " + rain + ". We sailed. End.", "So. <We sailed. " + rain + ". >End.", "sailed", 1, 1},
 		{"my copy", "So. <" + rain + ". We sailed. >End.", "So. We sailed. " + rain + ". End.", rain, 1, 1},
-		{"two Han characters", "那天雨下了很久。港口。完", "那天<港口。雨下了很久。>完", "港口", 1, 1},
+		{"a few Han characters may be another writer's", "那天雨下了很久。港口。完", "那天<港口。雨下了很久。>完", "港口", 2, 2},
 		{"new words beside it", "So. " + rain + ". We sailed home at last. End.", "So. <We sailed home. " + rain + ". >End.", "at last", 1, 1},
 		{"a common word is not a copy", "It is not as it was and so on. ", "<It is as it was and so on. Why not ask? >", "not", 2, 2},
 		{"nor is what mine never had", "It was Zanzibar, and so it went on. ", "<It was, and so it went on. >{To Zanzibar! }", "Zanzibar", 2, 2},

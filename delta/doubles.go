@@ -81,6 +81,33 @@ func mayBeKept(base, theirs []rune, deleted []bool, sure, all []match) []bool {
 	return kept
 }
 
+// mayBeNew adds to kept the deleted stretches of base whose match is near something that theirs may have typed, and so
+// may be new too, unless they have a word that each text has once. Without spaces, any change may hide such text.
+func mayBeNew(base, theirs []rune, deleted []bool, ms []match, kept []bool) {
+	near := make([]bool, len(theirs)+1)
+	around(gap{0, len(base), 0, len(theirs)}, ms, func(g gap, _ match) {
+		x, y := base[g.a0:g.a1], theirs[g.b0:g.b1]
+		head, tail := ends(x, y)
+		if head+tail < len(y) || slices.ContainsFunc(x, func(r rune) bool { return isLetter(r) && !inWord(r) }) {
+			for j := max(0, g.b0-beyondChance); j < min(len(theirs), g.b1+beyondChance); j++ {
+				near[j] = true
+			}
+		}
+	})
+	times := sync.OnceValue(func() map[string][2]int { return countWords(base, theirs, eachWord) })
+	for _, m := range ms {
+		for i, j := m.a, m.a; i < m.a+m.n; i = j {
+			for j < m.a+m.n && deleted[j] == deleted[i] {
+				j++
+			}
+			if deleted[i] && j-i < 2*beyondChance && string(base[i:j]) != " " && slices.Contains(near[i-m.a+m.b:j-m.a+m.b], true) &&
+				!slices.ContainsFunc(wordsOf(base[i:j]), func(w string) bool { return len([]rune(w)) > 1 && times()[w] == once }) {
+				copy(kept[i:j], deleted[i:j])
+			}
+		}
+	}
+}
+
 // nearChanges returns the matched words of b that may be other words after all: those that could slide over a gap,
 // and those that are near one. Further away, a change would have had to leave the text reading just as it did.
 func nearChanges(a, b []rune, ms []match) []bool {

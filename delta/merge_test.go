@@ -235,7 +235,6 @@ func TestRestoreLosesNoWordThatNeitherSideDeleted(t *testing.T) {
 
 func TestRestoreAddsNoScrapTwice(t *testing.T) {
 	for _, c := range []struct{ name, mine, theirs, scrap string }{
-		{"a rare run between rewritten text", "那天我们一起坐船到了码头然后沿着河走了很久。", "<那天风大雨急谁也不愿在码头等候末班渡轮靠岸。>", "码头"},
 		{"a word that both have had, in a passage that is in doubt",
 			"[so it was. we sat up on a fox and we sat up on and on. The end]", "[so it was. ]%% %%% %% [fox ]%% %%%% [we]%% %[. The end]", "fox"},
 	} {

@@ -251,8 +251,7 @@ func (c clock) backs(s span, k uint32) bool {
 // this side's log that the other lacks. For the stamps of unsent edits it goes by the given clocks.
 func (x *side) findKin(other *side, logged, claimed clock) uint64 {
 	had, never, resent := make([]bool, x.len()), make([]bool, x.len()), make([]bool, x.len())
-	written := other.ledger.written()
-	parted := x.ledger.shared(written)
+	parted := x.ledger.shared(other.ledger.written())
 	latest, all := other.ledger.latest(), x.ledger.within(other.ledger)
 	lacking := x.ledger.beyond(other.ledger, other.reach)
 	named := other.pinnedWriters() // the writers whose stamps the other side has
@@ -273,7 +272,7 @@ func (x *side) findKin(other *side, logged, claimed clock) uint64 {
 					never[i] = never[i] || other.reach[space.of] < space.at || named[space.of]
 				case s.alias:
 					had[i] = had[i] || latest.has(stamp)
-					resent[i] = resent[i] || other.reach[space.of] > written[space.of] && other.names[space] == nil // its writer may have sent it to both logs
+					resent[i] = resent[i] || other.reach[space.of] >= max(1, x.reach[space.of]) // its writer sent it to both logs
 				case s.unlogged:
 					had[i], never[i] = had[i] || logged.has(stamp), never[i] || !x.copied[i] && claimed.lacks(stamp)
 				default:

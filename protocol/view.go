@@ -20,7 +20,7 @@ type view struct {
 }
 
 // maxWork bounds the pieces into which a view resolves aliases, since any writer can log those.
-const maxWork = 1 << 22
+const maxWork = 1 << 21
 
 // A span says that n names of a space, from first on, mean the characters of a view from an index on.
 type span struct {
@@ -185,7 +185,7 @@ func (v *view) rename(list *aliasList, s span, to []text.Name) {
 }
 
 // maxJoin bounds the names that one salvage compares.
-const maxJoin = 1 << 29
+const maxJoin = 1 << 27
 
 // join calls f with each two spans of one space that have the same names, and the index of mine. The spans of a list may
 // overlap. It returns how much work that is, and stops once this is over a limit.

@@ -281,7 +281,7 @@ func (p plot) broken(h damage) bool {
 	named := !p.unaware && !p.leavers && !p.retirees && p.rounds == 1 // no copy is ever known only by how it reads
 	switch {
 	case h.missing > 0:
-		return named || p.language == "unique" || h.missing >= 16
+		return true
 	case named && (p.quiet || p.language == "unique"):
 		return len(h.gone)+len(h.twice)+len(h.uncommented) > 0
 	}
@@ -302,8 +302,6 @@ func TestUnrulyRestores(t *testing.T) {
 			h := d.assess(d.play())
 			if d.broken(h) {
 				t.Errorf("%+v: %+v", d.plot, h)
-			} else if h.missing > 0 {
-				t.Logf("kept once, as may be in %+v: %+v", d.plot, h)
 			}
 			n.typed.Add(int64(len(d.typed)))
 			n.missing.Add(int64(h.missing))
