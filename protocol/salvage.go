@@ -180,7 +180,7 @@ func (r *review) lostLog(archive Archive) {
 			return s.alias || s.space.kind == ticks || slices.Contains(slices.Collect(maps.Values(held)), s.space)
 		}
 		origin := func(int) space { return space{kind: since, of: term, at: lost} }
-		list, pinned := r.aliases(mine, theirs, useful, origin), mine.pinnedWriters()
+		list, pinned := r.aliases(mine, theirs, useful, false, origin), mine.pinnedWriters()
 		for _, writer := range slices.Sorted(maps.Keys(pinned)) {
 			if pinned[writer] && mine.reach[writer] > r.claimed[writer] { // it may have no stamps, so say that none is left out
 				list.add(alias{space: space{kind: ticks, of: writer}, n: 1})
@@ -275,7 +275,7 @@ func (r *review) lostEdits(s State, was *text.Doc, pages []page, all, claim reac
 	if edits, guessed := r.merge(mine, theirs); len(edits) > 0 {
 		written := s.Ledger.written()
 		origin := func(i int) space { return space{kind: unsent, of: writers[i], at: written[writers[i]] + 1} }
-		r.remake(claim, r.aliases(mine, theirs, func(s span) bool { return s.unlogged }, origin), edits, guessed)
+		r.remake(claim, r.aliases(mine, theirs, func(s span) bool { return s.unlogged }, true, origin), edits, guessed)
 	}
 }
 
@@ -288,7 +288,8 @@ func (r *review) merge(mine, theirs *side) ([]text.Edit, bool) {
 }
 
 // aliases returns the useful names of mine that the next log lacks, once the two are merged, and where each new copy is from.
-func (r *review) aliases(mine, theirs *side, useful func(span) bool, origin func(i int) space) (list aliasList) {
+// With all, the copies get their other names too.
+func (r *review) aliases(mine, theirs *side, useful func(span) bool, all bool, origin func(i int) space) (list aliasList) {
 	if r.err != nil {
 		return nil
 	}
@@ -307,14 +308,15 @@ func (r *review) aliases(mine, theirs *side, useful func(span) bool, origin func
 			}
 		})
 		for k, s := range mine.names[space] {
-			if !useful(s) {
-				continue
-			}
-			if s.at == deleted && !skip[k] {
+			wanted := useful(s)
+			if wanted && s.at == deleted && !skip[k] {
 				list.add(alias{space: space, first: s.first, n: s.n, guessed: s.guessed, dropped: s.dropped})
 			}
 			mine.each(s, func(i int) {
 				c := &mine.chars[i]
+				if copied := c.At >= 0 && (c.Twin == 0 || theirs.chars[c.Twin-1].Dropped); !wanted && !(copied && all) {
+					return
+				}
 				a := alias{space: space, first: s.first + uint32(i-s.at), n: 1, guessed: s.guessed || c.Guessed, dropped: mine.dropped[i]}
 				if c.At >= 0 {
 					a.to = shown[c.At]
