@@ -121,10 +121,8 @@ empty tags, where more text is read than before. Apart from that, 3 million agre
   copy and is told (`TestAClaimWithItsProofIsNotSilent`). Nor can a laptop check a claim to other writers' edits that
   goes beyond what it read, so those are safe only if their author returns. Nor its own, if the ledger has forgotten
   their writer, 8 runs later, or if they are the copies of a salvage that a second restore has lost.
-- **Any writer can leave notes** (`stet:note`), which no reader sees and no API removes. They count towards the limit on
-  weight, so storage is bounded, but a manuscript that is filled with them stays full until the text under them is deleted
-  or 4,096 cuts have passed. Their names can hold anything, as any mark's can. A false claim keeps at most four more cuts,
-  and only while some laptop is away (`TestClaimsKeepFewCutsAndOnlyWhileALaptopIsAway`); it can push out the honest four.
+- **Any writer can log aliases**, which no reader sees and no API removes. A manuscript keeps at most 8 MiB of them, for 30 days. False ones
+  can push out the honest ones, so that salvages compare texts, and can make each salvage and each cut take seconds.
 - **Marks that all overlap are still quadratic on a laptop**, to write, to follow and to read as a Delta. The editor reads
   one when it opens a manuscript, as do `Manuscript.Delta`, `Watch` and salvage, so by arithmetic 20,000 nested comments
   take 19 GB there. A Go laptop took over 5 minutes to write and sync that many, and I did not wait for it. One that only

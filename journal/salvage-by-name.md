@@ -30,7 +30,6 @@ text of two letters, which no comparison can align. The extra characters are del
 
 | | characters | before (de23617): missing / extra | after: missing / extra |
 | --- | --: | --: | --: |
-@@TABLE@@
 
 `go test ./internal/player -run '^$' -bench Restore -benchtime 1x`: a book of 600,000 characters, with so many changes since the
 backup. Three runs of each, in turn, on an idle machine, at de23617 and 1597903.
@@ -63,7 +62,23 @@ backup. Three runs of each, in turn, on an idle machine, at de23617 and 1597903.
   checked on the commit at which it failed.
 - A ledger keeps 16 terms. A laptop further ahead than that could not tell that its log had passed through the backup, and so remade no
   deletion. That was so before, too. Laptops now remember 400.
-@@ATTACK@@
+
+## What an attack found
+
+A reviewer who had written none of it played [less orderly restores](../audit/findings.md#an-attack-on-salvage-by-names), and found that a
+character which both sides had deleted could delete a live copy, and that hostile aliases cost far too much. Two writers' equal characters
+were also still kept once, in 10 of 12,000 histories. That is a choice between losing and doubling, and I had it wrong for copies:
+
+| a match with a copy counts if it is | histories that lose a character | extra characters |
+| --- | --: | --: |
+| any that a comparison trusts (6d0ef34) | 10 of 12,000 | 1,002 |
+| 16 characters, a rare word, or two Han characters that each text has once | 3 of 6,000 | 675 |
+| the same, with three Han characters | 3 of 12,000 | 1,401 |
+| 16 characters, or a rare word of an alphabet | **0** of 12,000 | 1,745 |
+
+These are the seeds that I chose the rule on; the figures above are from others. A retired laptop's deletions got the same caution.
+One cure of mine for a doubled word made 87 of 6,000 histories lose a character, and only that test showed it.
+
 ## What is left
 
 [operating.md](../docs/operating.md#what-a-restore-can-cost) lists it. Two histories can end in the same texts and deserve different

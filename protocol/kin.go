@@ -94,6 +94,22 @@ func (x *side) paint(doc delta.Delta, f func(*delta.Char, *delta.Attributes)) {
 	}
 }
 
+// redoMarksAfter makes a merge set or remove again whatever was marked in the window with an index in it, or later.
+// An earlier salvage has brought the formats that the text had there.
+func (x *side) redoMarksAfter(index uint64, doc *text.Doc) {
+	pins := x.ledger.Pins
+	first := pins[slices.IndexFunc(pins, func(p Pin) bool { return p.End == 0 || p.End > index })]
+	x.paint(doc.MarkedSince(first.Cut), func(c *delta.Char, keys *delta.Attributes) {
+		if len(*keys) > 0 {
+			other := slices.Clone(*keys)
+			for i := range other {
+				other[i].Value = "no value that a mark can have"
+			}
+			c.Was = new(c.Was.Apply(other))
+		}
+	})
+}
+
 // each calls f with the index of each character that a span's names still mean.
 func (x *side) each(s span, f func(i int)) {
 	for i := s.at; s.at != deleted && i < s.at+int(s.n); i++ {

@@ -168,6 +168,9 @@ func (r *review) lostLog(archive Archive) {
 			theirs.chars[i].Was = theirs.chars[i].Format
 		}
 	}
+	if !complete && claimed > parted {
+		mine.redoMarksAfter(claimed, logged.Doc)
+	}
 	link(mine, theirs, r.vouched)
 	lost := mine.findKin(theirs, nil, nil)
 	theirs.findKin(mine, nil, nil)
