@@ -90,6 +90,9 @@ func newEngine(n *Node) (*engine, error) {
 func (e *engine) run() error {
 	e.server.Start()
 	closeClientPort(e.server)
+	running, stopped := context.WithCancel(context.Background())
+	defer stopped()
+	go e.exitIfHung(running)
 	for k := range Kind(kinds) {
 		e.workers.Go(func() { e.fail(e.runStream(k)) })
 	}
