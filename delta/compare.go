@@ -121,6 +121,7 @@ func (p passage) compare(q passage, edges [2]bool) {
 		return kept
 	})
 	near, beyondDoubt := nearChanges(a, b, sure), survivors(a, b, withoutCoincidences(a, b, sure, edges))
+	distinct := sync.OnceValue(func() []int { return survivors(a, b, beyondChanceOnly(a, b, sure)) })
 	deletes := q.has(Had) // so what is taken for a twin by mistake may leave the real one to be deleted
 	p.pair(q, sure, func(i, j int, m, t *Char) bool {
 		switch {
@@ -131,6 +132,9 @@ func (p passage) compare(q passage, edges [2]bool) {
 		case t.Kin == Had:
 			m.renewed = near[j]
 			return true
+		}
+		if m.Kin != Had && (m.Kin == Copied || t.Kin == Copied) {
+			return distinct()[i] == j
 		}
 		return beyondDoubt[i] == j || m.Kin == Had && !deletes
 	})
@@ -153,6 +157,7 @@ func keepWhatIsInDoubt(mine, theirs []Char) {
 	unclaimed := func(t *Char) bool {
 		return !t.Dead && t.Kin == Had && (t.Twin == 0 || mine[t.twin()].Guessed && mine[t.twin()].Kin != Had)
 	}
+	anywhere := map[string]bool{} // two salvages can put a word far apart
 	region := func(g gap) {
 		lost, gone := map[string]bool{}, map[string]bool{}
 		eachShownWord(theirs[g.b0:g.b1], func(word string, chars []*Char) {
@@ -164,7 +169,7 @@ func keepWhatIsInDoubt(mine, theirs []Char) {
 		})
 		doubt := false
 		eachShownWord(mine[g.a0:g.a1], func(word string, chars []*Char) {
-			doubt = (lost[word] || gone[word] && chars[0].Kin == Had) && word != " " || doubt && word == " "
+			doubt = (lost[word] || anywhere[word] || gone[word] && chars[0].Kin == Had) && word != " " || doubt && word == " "
 			for _, m := range chars {
 				if m.Twin == 0 && (m.Kin == Had && len(lost) > 0 || m.Kin >= Had && doubt) {
 					m.Kin = Unknown
@@ -175,6 +180,11 @@ func keepWhatIsInDoubt(mine, theirs []Char) {
 	if !slices.ContainsFunc(mine, func(m Char) bool { return !m.Dead && m.Twin == 0 && m.Kin >= Had }) {
 		return
 	}
+	eachShownWord(theirs, func(word string, chars []*Char) {
+		if t := chars[0]; len(chars) > shortWord && !t.Dead && t.Twin == 0 && t.Kin == Had {
+			anywhere[word] = true
+		}
+	})
 	var g gap
 	for _, m := range inOrder(mine, func(m *Char) bool { return !m.Guessed }) {
 		if m.n >= beyondChance { // or a salvage may have put something on the other side of it

@@ -137,6 +137,14 @@ func withoutCoincidences(a, b []rune, ms []match, edges [2]bool) (out []match) {
 	return out
 }
 
+// beyondChanceOnly returns the matches that are long, or have a rare word.
+func beyondChanceOnly(a, b []rune, ms []match) []match {
+	rare := rareWords(a, b)
+	return slices.DeleteFunc(slices.Clone(ms), func(m match) bool {
+		return m.n < beyondChance && !slices.ContainsFunc(wordsOf(a[m.a:m.a+m.n]), func(w string) bool { return rare[w] })
+	})
+}
+
 // withOwnSpaces unmatches the space after words that replace others. A word that borrowed it would lose it to whoever
 // deletes the other word.
 func withOwnSpaces(a, b []rune, ms []match) (out []match) {

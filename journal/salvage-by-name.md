@@ -28,8 +28,14 @@ replaced notes, veils, layers, seams, kept stamps and the stored pasts of a salv
 `go test ./internal/player -run RestoresOf -restores 200 -first-restore 800000 -v`, where the store goes back unawares. Coins are
 text of two letters, which no comparison can align. The extra characters are deleted ones that returned, or added spaces.
 
-| | characters | before (de23617): missing / extra | after: missing / extra |
+| | characters | before (de23617): missing / extra | after (de4fd7d): missing / extra |
 | --- | --: | --: | --: |
+| five laptops, up to four restores: Chinese | 650,000 | 0 / 4,722 | 0 / 20 |
+| scraps | 530,000 | 0 / 12,007 | 0 / 309 |
+| coins | 530,000 | 0 / 11,819 | 0 / 32 |
+| a newcomer rewrites first: Chinese | 359,000 | **20** / 2,602 | 0 / 5,914 |
+| scraps | 279,000 | **16** / 3,756 | 0 / 4,618 |
+| coins | 275,000 | **106** / 2,450 | 0 / 4,505 |
 
 `go test ./internal/player -run '^$' -bench Restore -benchtime 1x`: a book of 600,000 characters, with so many changes since the
 backup. Three runs of each, in turn, on an idle machine, at de23617 and 1597903.
@@ -79,7 +85,13 @@ were also still kept once, in 10 of 12,000 histories. That is a choice between l
 These are the seeds that I chose the rule on; the figures above are from others. A retired laptop's deletions got the same caution.
 One cure of mine for a doubled word made 87 of 6,000 histories lose a character, and only that test showed it.
 
+The eighth audit then found two more such histories in 6,000 new ones, through exceptions that I had kept for short matches. Copies now have none.
+It also caught a cure of mine for lost formats that put an old link back over a newer one; only marks under a later cut are now made again.
+
 ## What is left
+
+**Formats.** They are still merged by the laptop's own log where that reaches, and otherwise mostly added. A salvage, and a Restore, could log
+each format as one more space of aliases, which would give every later laptop its base. That was not built, and for 250,000 marks it would be large.
 
 [operating.md](../docs/operating.md#what-a-restore-can-cost) lists it. Two histories can end in the same texts and deserve different
 answers, so without names for life some of it cannot be avoided.

@@ -94,12 +94,16 @@ func (x *side) paint(doc delta.Delta, f func(*delta.Char, *delta.Attributes)) {
 	}
 }
 
-// redoMarksAfter makes a merge set or remove again whatever was marked in the window with an index in it, or later.
-// An earlier salvage has brought the formats that the text had there.
+// redoMarksAfter makes a merge set or remove again whatever was marked under a cut after an index. No earlier salvage
+// has brought that, so it is newer than what the other side shows.
 func (x *side) redoMarksAfter(index uint64, doc *text.Doc) {
 	pins := x.ledger.Pins
 	first := pins[slices.IndexFunc(pins, func(p Pin) bool { return p.End == 0 || p.End > index })]
-	x.paint(doc.MarkedSince(first.Cut), func(c *delta.Char, keys *delta.Attributes) {
+	cut := first.Cut
+	if first.Index <= index {
+		cut++
+	}
+	x.paint(doc.MarkedSince(cut), func(c *delta.Char, keys *delta.Attributes) {
 		if len(*keys) > 0 {
 			other := slices.Clone(*keys)
 			for i := range other {

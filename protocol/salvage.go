@@ -211,7 +211,9 @@ func (r *review) unsent(logged int) {
 	for i := range r.outbox {
 		it, number := &r.outbox[i], row.Count+uint64(i)+1
 		if starts := it.kind == Salvage && (ownEdits || claimsHistory(it.lost)); starts || it.kind == Edits && p.remade == 0 && !ownEdits {
-			flush()
+			if ownEdits || !p.covered { // what others have brought back needs no entry of its own
+				flush()
+			}
 			ownEdits = !starts
 		}
 		all.extend(it.replica, number)

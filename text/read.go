@@ -105,7 +105,7 @@ func (d *Doc) Names() iter.Seq[Name] {
 }
 
 // MarkedSince returns a patch that retains the visible text, and sets to true each key that was last set or removed under
-// the given cut, which is one of Pins, or under a later one.
+// the given cut, which is one of Pins or follows one, or under a later one.
 func (d *Doc) MarkedSince(cut uint32) delta.Delta {
 	var b delta.Builder
 	var writes []write

@@ -43,7 +43,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		}
 	}
 	// Each had a word twice, or from 201290 on lost one.
-	for _, seed := range []uint64{161, 381, 703, 3640, 4904, 10171, 17863, 42152, 48723, 54420, 59691, 70, 198, 403, 306492, 402045, 201290, 305651} {
+	for _, seed := range []uint64{161, 381, 703, 3640, 4904, 10171, 17863, 42152, 48723, 54420, 59691, 70, 198, 403, 306492, 402045, 201290, 305651, 5124} {
 		if r := Run(seed, Options{Dense: true}); r.Err != nil {
 			t.Errorf("dense seed %d: %v", seed, r.Err)
 		}
