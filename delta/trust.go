@@ -10,6 +10,11 @@ import (
 // Two texts that share this many characters in a row are taken not to do so by chance.
 const beyondChance = 16
 
+// saysEnough reports whether a run is beyond chance. One of only a few different characters has to be longer.
+func saysEnough(s []rune) bool {
+	return len(s) >= 3*beyondChance || len(s) >= beyondChance && len(slices.Compact(slices.Sorted(slices.Values(s)))) > shortWord
+}
+
 // trusted returns the matches of a and b less the strays: the spaces and short words that a rewritten passage happens to
 // share with the one it replaced.
 func trusted(a, b []rune, words []match) (out []match) {
@@ -123,7 +128,7 @@ func withoutCoincidences(a, b []rune, ms []match, edges [2]bool) (out []match) {
 	around(gap{0, len(a), 0, len(b)}, ms, func(g gap, m match) {
 		inA, inB = inA || g.a0 < g.a1, inB || g.b0 < g.b1
 		first, last := m.a == 0 && m.b == 0, m.a+m.n == len(a) && m.b+m.n == len(b)
-		if m.n > 0 && !(first && last) && !(first && edges[0]) && !(last && edges[1]) && m.n < beyondChance && !slices.ContainsFunc(wordsOf(a[m.a:m.a+m.n]), func(w string) bool { return rare()[w] }) {
+		if m.n > 0 && !(first && last) && !(first && edges[0]) && !(last && edges[1]) && !saysEnough(a[m.a:m.a+m.n]) && !slices.ContainsFunc(wordsOf(a[m.a:m.a+m.n]), func(w string) bool { return rare()[w] }) {
 			if m.n > shortWord+1 {
 				weak = append(weak, m)
 			}
@@ -141,7 +146,7 @@ func withoutCoincidences(a, b []rune, ms []match, edges [2]bool) (out []match) {
 func beyondChanceOnly(a, b []rune, ms []match) []match {
 	rare := rareWords(a, b)
 	return slices.DeleteFunc(slices.Clone(ms), func(m match) bool {
-		return m.n < beyondChance && !slices.ContainsFunc(wordsOf(a[m.a:m.a+m.n]), func(w string) bool { return rare[w] })
+		return !saysEnough(a[m.a:m.a+m.n]) && !slices.ContainsFunc(wordsOf(a[m.a:m.a+m.n]), func(w string) bool { return rare[w] })
 	})
 }
 
@@ -191,7 +196,7 @@ func eachPhrase(s []rune, f func(i, j int)) {
 		for splitsWord(s, j) {
 			j++
 		}
-		if j <= len(s) && s[i] != ' ' {
+		if j <= len(s) && s[i] != ' ' && saysEnough(s[i:j]) {
 			f(i, j)
 		}
 	})

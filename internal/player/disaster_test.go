@@ -315,7 +315,7 @@ func TestUnrulyRestoresThatOnceLostACharacter(t *testing.T) {
 	for name, seeds := range map[string][]uint64{
 		"one that both had deleted was taken for a copy":          {8825, 4821, 8468},
 		"an unsent one was taken for one in an overtaken salvage": {30208, 28574},
-		"a short match was taken for a copy":                      {906834},
+		"a short match was taken for a copy":                      {906834, 202956},
 	} {
 		for _, seed := range seeds {
 			d := newDisaster(t, seed)
