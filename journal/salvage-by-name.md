@@ -90,6 +90,9 @@ It also caught a cure of mine for lost formats that put an old link back over a 
 
 ## What is left
 
+**Deleted text that returns with a later laptop**, which `make audit-restore` sees in most runs and no deterministic test does. The old salvage
+left out whatever a claim covered; this one wants a name for each character, and something leaves a few without. That is a guess. It is the next thing to trace.
+
 **Formats.** They are still merged by the laptop's own log where that reaches, and otherwise mostly added. A salvage, and a Restore, could log
 each format as one more space of aliases, which would give every later laptop its base. That was not built, and for 250,000 marks it would be large.
 
