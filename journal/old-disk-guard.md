@@ -71,3 +71,11 @@ Nothing is confirmed or read until A is reachable, and then all 200 records are 
 Two controls show that the test bites. With `--trust-disk` on B the writes are lost (`TestTrustDisk`). With the floors
 switched off by hand in `guard.release`, the old-disk case confirmed a write over the lost ones. No test isolates step 3:
 it rests on the argument.
+
+## A node that hangs on damage
+
+The eighth audit flipped bits under a running node, which hung and took 38 GB in three minutes. NATS believes a record's sequence number
+before it checks the hash, and notes every number up to it as deleted, holding its locks. Our own repair waits for those locks, so it
+never began. The node now exits if its engine stalls for 5 s and its disk has a bad record (23d0ad1). In the test that takes about 7 s and
+1.6 GB, and a restart repairs it. Exiting on any stall was not built, as it would end a node that is only slow. The audit's own damaged
+disk could not be tried with its peers, so the repair is shown only by `TestANodeThatHangsExitsAndIsRepaired`.
