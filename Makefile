@@ -1,7 +1,7 @@
 .PHONY: run build test lint web test-browser bench-browser browser-tools histories sim sizes fuzz
 
 build:
-	go build -o bin/stet ./cmd/stet
+	go build -o bin/ ./cmd/stet ./cmd/stetlab
 
 run:
 	$(MAKE) web || echo "The editor could not be built (it needs Node.js 20), so the server starts without it."
@@ -38,13 +38,13 @@ lint:
 
 # The long runs; docs/testing.md says what each shows and how long it takes.
 histories:
-	GOGC=1000 go test ./internal/player -v -timeout 0 -run RandomHistories -histories 1000000
-	GOGC=1000 go test ./internal/player -v -timeout 0 -run RandomDisasters -histories 100000
-	GOGC=1000 go test ./internal/player -v -timeout 0 -run EverySmallHistory -deep
+	GOGC=1000 go test ./internal/lab/player -v -timeout 0 -run RandomHistories -histories 1000000
+	GOGC=1000 go test ./internal/lab/player -v -timeout 0 -run RandomDisasters -histories 100000
+	GOGC=1000 go test ./internal/lab/player -v -timeout 0 -run EverySmallHistory -deep
 
 sim:
-	GOGC=400 go test ./internal/sim -v -timeout 0 -seeds 100000
-	GOGC=400 go test ./internal/sim -v -timeout 0 -seeds 10000 -dense -run 'TestSeeds$$'
+	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 100000
+	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 10000 -dense -run 'TestSeeds$$'
 
 sizes: build
 	bench/sizes.sh

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Shortens the result lines of stet load, read from standard input, for comparing runs by eye."""
+"""Shortens the result lines of stetlab load, read from standard input, for comparing runs by eye."""
 import json
 import sys
 

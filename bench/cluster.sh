@@ -1,5 +1,5 @@
 #!/bin/sh
-# Starts a cluster with fresh data, runs stet load against it with the given options, and removes it all again.
+# Starts a cluster with fresh data, runs stetlab load against it with the given options, and removes it all again.
 # CLUSTER holds options for stet cluster, and TMPDIR says where the data goes.
 set -eu
 stet=${STET:-$(dirname "$0")/../bin/stet}
@@ -9,4 +9,4 @@ dir=$(mktemp -d "${TMPDIR:-/tmp}/stet-bench.XXXXXX")
 cluster=$!
 trap 'kill $cluster 2>/dev/null; wait $cluster || true; rm -rf "$dir"' EXIT
 trap 'exit 130' INT TERM
-"$stet" load "$@" --cluster "$dir/cluster.json" --data "$dir"
+"${stet}lab" load "$@" --cluster "$dir/cluster.json" --data "$dir"

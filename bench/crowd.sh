@@ -1,6 +1,6 @@
 #!/bin/sh
 # One machine's share of the peak, with one crowd, whose manuscript is also cut every EVERY seconds so that a short run
-# has several cuts. Options go to stet load. PIN is put before the load, as in PIN='taskset -c 0-7'.
+# has several cuts. Options go to stetlab load. PIN is put before the load, as in PIN='taskset -c 0-7'.
 set -eu
 stet=${STET:-$(dirname "$0")/../bin/stet}
 dir=$(mktemp -d "${TMPDIR:-/tmp}/stet-bench.XXXXXX")
@@ -16,4 +16,4 @@ while sleep "${EVERY:-15}"; do
 	"$stet" cut m0 --server "http://$server" --token "$token" >/dev/null || true
 done &
 started="$started $!"
-${PIN:-} "$stet" load --laptops 3750 --docs 1250 --rate 10000 --duration 60s --prefix m "$@" --cluster "$dir/cluster.json" --data "$dir"
+${PIN:-} "${stet}lab" load --laptops 3750 --docs 1250 --rate 10000 --duration 60s --prefix m "$@" --cluster "$dir/cluster.json" --data "$dir"

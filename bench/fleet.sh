@@ -1,6 +1,6 @@
 #!/bin/bash
 # Runs a small fleet on this machine, each host on its own loopback address, while hosts are paused and killed.
-# Options go to stet fleet. SMALL, LASTS, STAGE and PORT change its size, its times in seconds and its ports, and KEEP
+# Options go to stetlab fleet. SMALL, LASTS, STAGE and PORT change its size, its times in seconds and its ports, and KEEP
 # names a directory that is not removed. It needs Linux. docs/fleet.md has the same on many machines.
 set -eu
 stet=${STET:-$(dirname "$0")/../bin/stet}
@@ -17,7 +17,7 @@ options=(--stores "$(hosts 1 3)" --owners "$(hosts 4 6)" --large "$(hosts 7 7)" 
 	--full-size 50000 --full-marks 500 --away 0.5 --absent 0.1 --absent-for 20s
 	--store-args '--sweep 4s' --server-args '--erase-within 16s' "$@")
 up() {
-	setsid "$stet" fleet --self "$1" --data "$dir/$1/data" --record "$dir/$1/record" --summary "$dir/$1.json.gz" "${options[@]}" 2>>"$dir/$1.log" &
+	setsid "${stet}lab" fleet --self "$1" --data "$dir/$1/data" --record "$dir/$1/record" --summary "$dir/$1.json.gz" "${options[@]}" 2>>"$dir/$1.log" &
 	pid[$1]=$!
 }
 for host in $(hosts 1 $((7 + small)) ' '); do up "$host"; done
@@ -40,4 +40,4 @@ strike pause 127.0.1.{2,9}
 for host in $(hosts 7 $((7 + small)) ' '); do
 	until grep -q msg=finished "$dir/$host.log"; do kill -0 "${pid[$host]}" && sleep 1 || exit 1; done
 done
-"$stet" fleet merge "$dir"/*.json.gz --faults "$dir/faults" --timeline "$dir/timeline.jsonl" --report "$dir/report.md"
+"${stet}lab" fleet merge "$dir"/*.json.gz --faults "$dir/faults" --timeline "$dir/timeline.jsonl" --report "$dir/report.md"

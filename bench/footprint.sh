@@ -1,7 +1,7 @@
 #!/bin/sh
 # Plays full-size manuscripts through a real cluster under each policy, with one laptop away from each, and plots the
 # size of the files. Under settled and off it takes up to 40 GB of memory.
-# Options go to stet load footprint. The cluster's clocks are scaled down, as the history's time is.
+# Options go to stetlab load footprint. The cluster's clocks are scaled down, as the history's time is.
 set -eu
 cd "$(dirname "$0")/.."
 out=${OUT:-out/footprint}

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the JSON lines of stet load as an SVG, with nothing but the standard library.
+"""Draws the JSON lines of stetlab load as an SVG, with nothing but the standard library.
 
     plot.py footprint pinned.jsonl settled.jsonl off.jsonl > footprint.svg
     plot.py timeline timeline.jsonl > waits.svg

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints each second's p99 of some waits, from a file written by stet load --timeline, to show where the bursts are."""
+"""Prints each second's p99 of some waits, from a file written by stetlab load --timeline, to show where the bursts are."""
 import json
 import sys
 

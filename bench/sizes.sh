@@ -9,9 +9,9 @@ mkdir -p "$out"
 play() { # NAME FLAGS...
 	local name=$out/$1 start=$SECONDS
 	shift
-	"$stet" manuscript --seed "$seed" "$@" | "$stet" replay - --compaction "$policy" --history "$name.history.gz" >"$name.jsonl"
+	"${stet}lab" book --seed "$seed" "$@" | "${stet}lab" replay - --compaction "$policy" --history "$name.history.gz" >"$name.jsonl"
 	echo $((SECONDS - start)) >"$name.seconds"
-	"$stet" verify --history "$name.history.gz" "$name.jsonl" >"$name.verified"
+	"${stet}lab" verify --history "$name.history.gz" "$name.jsonl" >"$name.verified"
 	rm "$name.history.gz"
 }
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api/apitest"
-	"github.com/stetsync/stet/internal/manuscript"
+	"github.com/stetsync/stet/internal/lab/book"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/protocol"
 )
@@ -77,7 +77,7 @@ func TestDiskShrinksAfterACutAndAfterLeaving(t *testing.T) {
 	s, dir := apitest.New(t, 1).Start(server.Config{}), t.TempDir()
 	file := func() []byte { return apitest.Must(os.ReadFile(filepath.Join(dir, "stet.db"))) }
 	l := open(t, s, dir, client.Options{Offline: true})
-	draft := "A secret sentence. " + manuscript.Prose(1, 500_000)
+	draft := "A secret sentence. " + book.Prose(1, 500_000)
 	check(t, apitest.Must(l.Manuscript("doc")).Insert(0, draft+strings.Repeat("!", 10)), l.Close())
 	if !bytes.Contains(file(), []byte("A secret")) {
 		t.Fatal("the search does not find what is there")

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/script"
+	"github.com/stetsync/stet/internal/lab/script"
 	"github.com/stetsync/stet/replay"
 	"github.com/stetsync/stet/text"
 )

@@ -13,7 +13,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/stetsync/stet/internal/manuscript"
+	"github.com/stetsync/stet/internal/lab/book"
 )
 
 var (
@@ -26,14 +26,14 @@ var (
 func main() {
 	log.SetFlags(0)
 	flag.Parse()
-	measure := map[string]func(manuscript.Options){"speed": speed, "size": size, "pins": pins}[flag.Arg(0)]
+	measure := map[string]func(book.Options){"speed": speed, "size": size, "pins": pins}[flag.Arg(0)]
 	if measure == nil {
 		log.Fatal("usage: engine [flags] speed|size|pins")
 	}
 	for _, mode := range []string{"history", "visible"} {
 		if *marks == "" || *marks == mode {
 			fmt.Printf("\n## marks %s, scale %g, seed %d\n\n", mode, *scale, *seed)
-			measure(manuscript.Options{Seed: *seed, Scale: *scale, Visible: mode == "visible", Cuts: 200})
+			measure(book.Options{Seed: *seed, Scale: *scale, Visible: mode == "visible", Cuts: 200})
 		}
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/manuscript"
-	"github.com/stetsync/stet/internal/script"
+	"github.com/stetsync/stet/internal/lab/book"
+	"github.com/stetsync/stet/internal/lab/script"
 	"github.com/stetsync/stet/replay"
 	"github.com/stetsync/stet/text"
 )
@@ -41,7 +41,7 @@ func newPlayer(policy text.Policy) *player {
 	return &player{doc: text.New(), policy: policy, authors: map[string]text.Author{}, windows: []window{{}}}
 }
 
-func steps(o manuscript.Options) []script.Step { return slices.Collect(get(manuscript.Steps(o))) }
+func steps(o book.Options) []script.Step { return slices.Collect(get(book.Steps(o))) }
 
 func (p *player) author(name string) text.Author {
 	a, ok := p.authors[name]

@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/stetsync/stet/internal/manuscript"
-	"github.com/stetsync/stet/internal/script"
+	"github.com/stetsync/stet/internal/lab/book"
+	"github.com/stetsync/stet/internal/lab/script"
 	"github.com/stetsync/stet/text"
 )
 
 // size prints the snapshot at every stats step, the last of which is after everyone has confirmed.
-func size(o manuscript.Options) {
+func size(o book.Options) {
 	for _, o.Away = range []bool{false, true} {
 		all := steps(o)
 		for _, policy := range []text.Policy{text.Pinned, text.Settled} {
@@ -37,7 +37,7 @@ func size(o manuscript.Options) {
 }
 
 // pins has laptops leave at evenly spread cuts, once the text has its full length, and never return.
-func pins(o manuscript.Options) {
+func pins(o book.Options) {
 	const first, leaving = 250, 1000 // cuts
 	o.Cuts = first + leaving
 	all := steps(o)

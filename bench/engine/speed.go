@@ -12,14 +12,14 @@ import (
 	"strings"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/manuscript"
-	"github.com/stetsync/stet/internal/script"
+	"github.com/stetsync/stet/internal/lab/book"
+	"github.com/stetsync/stet/internal/lab/script"
 	"github.com/stetsync/stet/text"
 )
 
 const backlogEdits = 100_000
 
-func speed(o manuscript.Options) {
+func speed(o book.Options) {
 	all := steps(o)
 	write := writing(all)
 	o.Scale /= 10

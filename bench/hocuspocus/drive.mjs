@@ -1,4 +1,4 @@
-// Plays a timed script against Hocuspocus, open loop, and prints a last line like that of `stet load`:
+// Plays a timed script against Hocuspocus, open loop, and prints a last line like that of `stetlab load`:
 //   node drive.mjs SCRIPT [--cores 0,1] [--driver-cores 2-15] [--drivers 12]
 import { spawn } from "node:child_process";
 import { once } from "node:events";

@@ -26,7 +26,7 @@ func TestChaos(t *testing.T) {
 		t.Skip("it builds and runs a whole cluster")
 	}
 	stet := filepath.Join(t.TempDir(), "stet")
-	if out, err := exec.Command("go", "build", "-o", stet, "../stet").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-o", filepath.Dir(stet), "../stet", "../stetlab").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	root := newRoot()

@@ -20,7 +20,7 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/script"
+	"github.com/stetsync/stet/internal/lab/script"
 	"github.com/stetsync/stet/protocol"
 	"github.com/stetsync/stet/replay"
 	"github.com/stetsync/stet/text"

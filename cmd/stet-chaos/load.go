@@ -15,7 +15,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// A load is a run of stet load beside the fleet. Its laptops are never killed, and it checks them by itself.
+// A load is a run of stetlab load beside the fleet. Its laptops are never killed, and it checks them by itself.
 type load struct {
 	cmd               *exec.Cmd
 	stop              io.Closer
@@ -32,7 +32,7 @@ func (o *options) startLoad(c *cluster) (*load, error) {
 		return new(load), err
 	}
 	l := &load{reads: c.path("load-reads.jsonl"), manuscripts: max(4, o.loadRate/20)}
-	l.cmd = exec.CommandContext(c.ctx, o.stet, strings.Fields(fmt.Sprintf(
+	l.cmd = exec.CommandContext(c.ctx, o.stet+"lab", strings.Fields(fmt.Sprintf(
 		"load --quiet --piped --servers %s --token %s --seed %d --rate %d --docs %d --laptops %d --duration 24h --patience %v "+
 			"--full 0 --away 0 --absent 0.1 --open-rate 0 --laptops-per-disk 50",
 		strings.Join(o.servers, ","), token, o.seed, o.loadRate, l.manuscripts, 3*l.manuscripts, patience))...)
@@ -50,7 +50,7 @@ func (o *options) startLoad(c *cluster) (*load, error) {
 	}
 	l.stdout = bufio.NewReader(stdout)
 	if _, err := l.stdout.ReadString('\n'); err != nil {
-		return nil, fmt.Errorf("stet load did not start: %w\n%s", errors.Join(err, l.cmd.Wait()), &l.stderr)
+		return nil, fmt.Errorf("stetlab load did not start: %w\n%s", errors.Join(err, l.cmd.Wait()), &l.stderr)
 	}
 	return l, nil
 }
@@ -62,7 +62,7 @@ func (l *load) wait(w io.Writer) error {
 	l.stop.Close()
 	result, err := io.ReadAll(l.stdout)
 	if err = errors.Join(err, l.cmd.Wait()); err != nil {
-		return fmt.Errorf("stet load: %w\n%s%s", err, &l.stderr, result)
+		return fmt.Errorf("stetlab load: %w\n%s%s", err, &l.stderr, result)
 	}
 	reads, err := readLines[struct {
 		Doc   string         `json:"doc"`
@@ -74,6 +74,6 @@ func (l *load) wait(w io.Writer) error {
 			counted[r.Doc], l.size = true, l.size+len(r.Delta)
 		}
 	}
-	fmt.Fprintf(w, "stet load: %s%s", &l.stderr, result)
+	fmt.Fprintf(w, "stetlab load: %s%s", &l.stderr, result)
 	return err
 }

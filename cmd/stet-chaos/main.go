@@ -43,7 +43,7 @@ func newRoot() *cobra.Command {
 	flags.StringVar(&o.stet, "stet", "bin/stet", "the program to test")
 	flags.StringVar(&o.dir, "dir", "", "where to make the run's directory (default: the system's temporary one)")
 	flags.IntVar(&o.serverCount, "servers", 3, "editing servers")
-	flags.IntVar(&o.loadRate, "load-rate", 1000, "further edits a second, from stet load")
+	flags.IntVar(&o.loadRate, "load-rate", 1000, "further edits a second, from stetlab load")
 	flags.IntVar(&o.rounds, "rounds", 1, "each has every fault once")
 	flags.StringVar(&o.only, "only", "", "a regular expression for the faults' names")
 	flags.IntSliceVar(&o.numbers, "faults", nil, "inject only the faults with these numbers, in this order, to repeat a part of a run")

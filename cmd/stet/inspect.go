@@ -25,10 +25,15 @@ func init() {
 	cmd := &cobra.Command{
 		Use:     "inspect FILE",
 		Short:   "Check a snapshot and explain what its bytes are spent on",
-		Example: "  stet replay script.jsonl --snapshot book.stet && stet inspect book.stet",
+		Example: "  stetlab replay script.jsonl --snapshot book.stet && stet inspect book.stet",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			snapshot, err := readAll(args[0])
+			file, err := openInput(cmd, args[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			snapshot, err := io.ReadAll(file)
 			if err != nil {
 				return err
 			}

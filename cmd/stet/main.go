@@ -1,4 +1,4 @@
-// Command stet runs, tests and administers Stet.
+// Command stet runs and administers Stet.
 package main
 
 import (

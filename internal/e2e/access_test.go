@@ -11,7 +11,7 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/manuscript"
+	"github.com/stetsync/stet/internal/lab/book"
 	"github.com/stetsync/stet/protocol"
 )
 
@@ -106,7 +106,7 @@ func TestBadClientsGetClearErrorsAndHarmNobody(t *testing.T) {
 		t.Fatalf("the renewed laptop shows %q", renewed.Text())
 	}
 
-	paste := manuscript.Prose(1, 6<<20)
+	paste := book.Prose(1, 6<<20)
 	check(t, good.Insert(0, paste), good.WaitSaved(ctx))
 	eventually(t, "the paste arrives", func() bool { return reader.Len() == good.Len() })
 	if _, fresh := c.synced("doc"); fresh.Text() != good.Text() || reader.Text() != good.Text() || !strings.HasPrefix(good.Text(), paste) {

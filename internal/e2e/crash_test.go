@@ -21,7 +21,7 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/cluster"
-	"github.com/stetsync/stet/internal/script"
+	"github.com/stetsync/stet/internal/lab/script"
 )
 
 const typistEnv = "STET_TEST_TYPIST"
@@ -109,10 +109,10 @@ func timedScript(seconds int) (steps []script.Step) {
 	return steps
 }
 
-// load starts stet load, and returns once its workload has. The result is its last line, if it kept every promise.
+// load starts stetlab load, and returns once its workload has. The result is its last line, if it kept every promise.
 func (c *testCluster) load(args ...string) (result func() map[string]any) {
 	var out, progress bytes.Buffer
-	cmd := exec.CommandContext(patient(c.t), stet, append([]string{"load", "--cluster", c.file(), "--data", c.t.TempDir()}, args...)...)
+	cmd := exec.CommandContext(patient(c.t), stetlab, append([]string{"load", "--cluster", c.file(), "--data", c.t.TempDir()}, args...)...)
 	cmd.Stdout = &out
 	lines := bufio.NewScanner(must(cmd.StderrPipe()))
 	start(c.t, cmd)
@@ -156,7 +156,7 @@ func TestKilledNodesLoseNothing(t *testing.T) {
 	if r["edits"].(float64) < 1000 || r["cuts"] == 0.0 || r["salvaged"] != 0.0 || r["unreplayed"] != 0.0 || r["reads"] != 27.0 {
 		t.Errorf("result: %v", r)
 	}
-	if out, err := exec.Command(stet, "verify", "--history", history, reads).CombinedOutput(); err != nil || !strings.Contains(string(out), "readings: 24") {
+	if out, err := exec.Command(stetlab, "verify", "--history", history, reads).CombinedOutput(); err != nil || !strings.Contains(string(out), "readings: 24") {
 		t.Errorf("%v: %s", err, out)
 	}
 
@@ -191,7 +191,7 @@ func TestBuiltinWorkloadInSeveralProcessesOnTwoStores(t *testing.T) {
 	if r["manuscripts"] != 30.0 || r["late_merges"] == 0.0 || count("saved_ms") != r["edits"] || count("seen_ms") == 0 || count("catch_up_ms") < 3 || count("open_ms") < 2 {
 		t.Errorf("result: %v", r)
 	}
-	if out, err := exec.Command(stet, "load", "merge", summary, summary).CombinedOutput(); err == nil || !strings.Contains(string(out), "overlap") {
+	if out, err := exec.Command(stetlab, "load", "merge", summary, summary).CombinedOutput(); err == nil || !strings.Contains(string(out), "overlap") {
 		t.Errorf("a shard was counted twice: %s", out)
 	}
 }

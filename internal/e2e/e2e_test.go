@@ -29,7 +29,7 @@ const (
 	patience = 4 * time.Minute
 )
 
-var stet string
+var stet, stetlab string
 
 func TestMain(m *testing.M) {
 	if dir := os.Getenv(typistEnv); dir != "" {
@@ -37,8 +37,8 @@ func TestMain(m *testing.M) {
 	}
 	dir := must(os.MkdirTemp("", "stet-e2e-"))
 	defer os.RemoveAll(dir)
-	stet = filepath.Join(dir, "stet")
-	if out, err := exec.Command("go", "build", "-o", stet, root+"/cmd/stet").CombinedOutput(); err != nil {
+	stet, stetlab = filepath.Join(dir, "stet"), filepath.Join(dir, "stetlab")
+	if out, err := exec.Command("go", "build", "-o", dir, root+"/cmd/stet", root+"/cmd/stetlab").CombinedOutput(); err != nil {
 		log.Fatalf("%v\n%s", err, out)
 	}
 	m.Run()

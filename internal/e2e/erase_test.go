@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/cluster"
-	"github.com/stetsync/stet/internal/manuscript"
+	"github.com/stetsync/stet/internal/lab/book"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/protocol"
@@ -87,7 +87,7 @@ func TestDeletedSentenceLeavesTheStores(t *testing.T) {
 	c := startCluster(t, "--servers", "2", "--erase-within", within.String(), "--sweep", fmt.Sprint(within/4), "--settle", "1h")
 	ctx := patient(t)
 	_, m := c.synced("doc")
-	check(t, m.Insert(0, first+manuscript.Prose(1, 5000)), m.Insert(m.Len(), manuscript.Prose(2, 100_000)), m.Delete(5000, m.Len()-5000))
+	check(t, m.Insert(0, first+book.Prose(1, 5000)), m.Insert(m.Len(), book.Prose(2, 100_000)), m.Delete(5000, m.Len()-5000))
 	eventually(t, "a snapshot holds the first sentence", func() (sealed bool) {
 		check(t, m.Do(func(l *protocol.Laptop) error { sealed = l.Ledger().Sealed > 0; return nil }))
 		return sealed

@@ -30,7 +30,7 @@ const random = seeded(Number(flags.seed));
 /** The text at the end of the whole history. That takes a while to play, so it is kept in out/. */
 function book(marks: string): Delta {
   const file = `out/book-${Number(flags.seed)}-${marks}.json`;
-  const play = `bin/stet manuscript --seed ${Number(flags.seed)} --marks ${marks} --cuts 20 | bin/stet replay - | grep '"op":"read"' | tail -1`;
+  const play = `bin/stetlab book --seed ${Number(flags.seed)} --marks ${marks} --cuts 20 | bin/stetlab replay - | grep '"op":"read"' | tail -1`;
   const command = `mkdir -p out; [ -s ${file} ] || ${play} > ${file}; cat ${file}`;
   return JSON.parse(execSync(command, { cwd: bin(".."), maxBuffer: 1 << 28, encoding: "utf8" })).delta;
 }

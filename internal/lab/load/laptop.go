@@ -1,0 +1,368 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/lab/script"
+	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/text"
+)
+
+// A laptop is a client and the steps that it has yet to take. It has a goroutine only while there are some.
+type laptop struct {
+	run      *run
+	name     string
+	number   int
+	stripe   *stripe
+	disk     *disk
+	readOnly bool
+	offline  atomic.Bool
+
+	mu    sync.Mutex
+	queue []event
+	busy  bool
+
+	client *client.Laptop
+	seats  map[string]*seat // by manuscript
+}
+
+// A seat is one laptop at one manuscript.
+type seat struct {
+	*laptop
+	doc    *doc
+	number int // among the manuscript's
+	m      *client.Manuscript
+	typist typist
+
+	// The client's lock guards these.
+	core      *protocol.Laptop
+	edits     int      // made
+	actions   []action // that are not yet saved
+	acked     int      // how many of those are acknowledged
+	returning wait     // what is being timed, from since until the seat is settled; or 0
+	since     time.Duration
+
+	// The manuscript's lock guards these.
+	id       uint64 // in the ledger
+	state    seatState
+	index    uint64        // how far it has read the log
+	present  time.Duration // since when it should be getting edits as they are made
+	caughtUp time.Duration // when it first did, after that; or never
+	unlogged []flight      // its actions that nobody has seen in the log yet
+}
+
+type seatState uint8
+
+const (
+	syncing seatState = iota
+	settled
+	away // offline, or gone for good
+)
+
+// An action is a measured step that made edits.
+type action struct {
+	number      uint64 // as its laptop counts them
+	edits       int    // that the seat had made by its end
+	made, start time.Duration
+}
+
+// newLaptop is called by one goroutine only. Laptops share disks only within their group.
+func (r *run) newLaptop(name, group string) *laptop {
+	if d := r.filling[group]; d == nil || d.laptops == r.LaptopsPerDisk {
+		r.filling[group] = r.newDisk()
+	}
+	r.filling[group].laptops++
+	l := &laptop{run: r, name: name, number: len(r.laptops), stripe: &r.stripes[len(r.laptops)%len(r.stripes)], disk: r.filling[group], seats: map[string]*seat{}}
+	r.laptops = append(r.laptops, l)
+	r.count("laptops", 1)
+	return l
+}
+
+// A disk is a database that is opened when it is first needed.
+type disk struct {
+	dir     string
+	laptops int
+	mu      sync.Mutex
+	opened  *client.Disk
+}
+
+func (r *run) newDisk() *disk {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.disks = append(r.disks, &disk{dir: filepath.Join(r.dir, "disks", strconv.Itoa(len(r.disks)))})
+	return r.disks[len(r.disks)-1]
+}
+
+func (d *disk) open() (_ *client.Disk, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.opened == nil {
+		d.opened, err = client.OpenDisk(d.dir)
+	}
+	return d.opened, err
+}
+
+// paceDisks waits until the stage is set, whose steps come one after another and would only be slowed.
+func (r *run) paceDisks() {
+	for _, d := range r.disks {
+		if d.opened != nil {
+			d.opened.SetPace(r.CommitEvery)
+		}
+	}
+}
+
+func (d *disk) close() {
+	if d.opened != nil {
+		_ = d.opened.Close() // every write has been synced or has failed by now
+		d.opened = nil
+	}
+}
+
+// start opens the laptop from its disk.
+func (l *laptop) start() error {
+	disk, err := l.disk.open()
+	if err != nil {
+		return err
+	}
+	servers := l.run.Cluster.Servers
+	if home := l.run.Home; home > 1 {
+		first := l.number % home
+		servers = slices.Concat(servers[first:home], servers[:first], servers[home:])
+	}
+	if l.run.start.Load() != 0 {
+		disk.SetPace(l.run.CommitEvery)
+	}
+	l.client, err = disk.Open(l.name, client.Options{
+		Servers: servers, InOrder: l.run.Home > 0, Token: l.run.Cluster.Token, TLS: l.run.TLS, Name: l.name, Dial: l.stripe.dial,
+		Offline: l.offline.Load(), ReadOnly: func(string) bool { return l.readOnly },
+		Hooks: func(name string) client.Hooks { return l.seats[name].hooks() },
+	})
+	for name, s := range l.seats {
+		if err == nil {
+			s.m, err = l.client.Manuscript(name)
+		}
+	}
+	return err
+}
+
+func (l *laptop) restart() error {
+	if err := l.client.Close(); err != nil {
+		l.run.problem("refused", 1, "%s: %v", l.name, err)
+	}
+	if l.run.LaptopsPerDisk == 1 {
+		l.disk.close()
+	}
+	return l.start()
+}
+
+func (l *laptop) post(e event) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.queue = append(l.queue, e); !l.busy {
+		l.busy = true
+		l.run.stepping.Go(l.work)
+	}
+}
+
+func (l *laptop) work() {
+	for i := 0; ; i++ {
+		l.mu.Lock()
+		if i == len(l.queue) || l.run.ctx.Err() != nil {
+			l.queue, l.busy = l.queue[:0], false
+			l.mu.Unlock()
+			return
+		}
+		e := l.queue[i]
+		l.mu.Unlock()
+		l.do(e)
+	}
+}
+
+// do takes a step. One goroutine at a time may call it.
+func (l *laptop) do(e event) {
+	if err := l.take(e); err != nil {
+		l.run.fail(fmt.Errorf("laptop %s: %w", l.name, err))
+	}
+}
+
+func (l *laptop) take(e event) (err error) {
+	var op script.Op
+	if e.step != nil {
+		op = e.step.Op
+	}
+	if op == script.Online && l.offline.Load() {
+		l.setOffline(false, e.at)
+	}
+	var s *seat
+	if e.doc != nil {
+		if s, err = l.open(e.doc, e.at); err != nil {
+			return err
+		}
+	}
+	switch op {
+	case script.Online:
+	case script.Offline:
+		l.setOffline(true, e.at)
+	case script.Restart:
+		if l.client != nil {
+			return l.restart()
+		}
+	default:
+		s.edit(e)
+	}
+	return nil
+}
+
+// open returns the laptop's seat at a manuscript. A new one gets the text first, if the laptop is online.
+func (l *laptop) open(d *doc, at time.Duration) (s *seat, err error) {
+	if s = l.seats[d.name]; s != nil {
+		return s, nil
+	}
+	s = &seat{laptop: l, doc: d, since: at}
+	if at != unmeasured && !l.offline.Load() {
+		s.returning = waitOpen
+	}
+	l.seats[d.name] = s
+	if d.join(s, at); l.client == nil {
+		err = l.start()
+	} else {
+		s.m, err = l.client.Manuscript(d.name)
+	}
+	if err != nil || l.offline.Load() {
+		return s, err
+	}
+	ctx, cancel := context.WithTimeout(l.run.ctx, l.run.Patience)
+	defer cancel()
+	if err := s.m.WaitSynced(ctx); err != nil {
+		return nil, fmt.Errorf("opening %s: %w", d.name, err)
+	}
+	return s, nil
+}
+
+func (l *laptop) setOffline(offline bool, at time.Duration) {
+	if l.offline.Swap(offline) == offline || l.client == nil {
+		return
+	}
+	if offline {
+		l.client.SetOffline(true)
+	}
+	for _, s := range l.seats {
+		_ = s.m.Do(func(*protocol.Laptop) error { // the client is open
+			if s.returning, s.since = 0, at; !offline && at != unmeasured {
+				s.returning = waitCatchUp
+			}
+			for i := range s.actions {
+				s.actions[i].start = at
+			}
+			s.doc.travel(s, offline, at)
+			return nil
+		})
+	}
+	if !offline {
+		l.client.SetOffline(false)
+	}
+}
+
+func (s *seat) edit(e event) {
+	if e.at != unmeasured {
+		s.stripe.waits[waitLag].observe(s.run.now() - e.at)
+	}
+	err := s.m.Do(func(c *protocol.Laptop) error {
+		var edits []text.Edit
+		var err error
+		if e.step != nil {
+			step := *e.step
+			edits, err = step.Edit(c)
+		} else {
+			edits, err = s.typist.edit(c)
+		}
+		if len(edits) == 0 {
+			return err
+		}
+		s.edits += len(edits)
+		s.doc.made(s, edits, e.at)
+		if e.at != unmeasured {
+			s.stripe.edits.Add(1)
+			s.actions = append(s.actions, action{c.Status().Made, s.edits, e.at, e.at})
+		}
+		return err
+	})
+	if err != nil {
+		s.run.problem("refused", 1, "%s by %s: %v", s.doc.name, s.name, err)
+	}
+}
+
+// leave gives the manuscript up for good.
+func (s *seat) leave() error {
+	ctx, cancel := context.WithTimeout(s.run.ctx, s.run.Patience)
+	defer cancel()
+	if err := s.m.Leave(ctx); err != nil {
+		return err // its hooks may still be called
+	}
+	s.doc.travel(s, true, unmeasured)
+	s.m, s.core, s.typist = nil, nil, typist{}
+	return nil
+}
+
+func (s *seat) hooks() client.Hooks {
+	return client.Hooks{
+		Opened: func(c *protocol.Laptop) { s.core, s.typist.cursor = c, nil; s.doc.reached(s, false, false) },
+		Status: s.changed,
+		Notice: s.noticed,
+		Entry:  func(index uint64, e *protocol.Entry) { s.doc.received(s, index, e) },
+		Logged: func(e *text.Edit, window uint32) { s.doc.logged(e, window) },
+	}
+}
+
+// changed ends the waits that a new status ends.
+func (s *seat) changed(status client.Status) {
+	now, acked := s.run.now(), s.acked
+	for ; s.acked < len(s.actions) && s.actions[s.acked].number <= status.Acknowledged; s.acked++ {
+		s.stripe.waits[waitLocal].observe(now - s.actions[s.acked].made)
+	}
+	if s.acked > acked && s.run.diary != nil {
+		s.doc.acknowledged(s, s.actions[s.acked-1].edits)
+	}
+	saved := 0
+	for ; saved < s.acked && s.actions[saved].edits <= s.edits-status.Unsaved; saved++ {
+		if start := s.actions[saved].start; start != unmeasured {
+			s.stripe.waits[waitSaved].observe(now - start)
+			s.stripe.lastSaved.Store(int64(now))
+		}
+	}
+	s.actions, s.acked = slices.Delete(s.actions, 0, saved), s.acked-saved
+
+	// One who types on is never quite settled, but has caught up once all that it made while away is saved.
+	if s.returning != 0 && status.Following && (status.Settled || len(s.actions) > 0 && s.actions[0].made > s.since && saved > 0) {
+		s.stripe.waits[s.returning].observe(now - s.since)
+		s.returning = 0
+	}
+	s.doc.reached(s, status.Following, status.Settled)
+}
+
+func (s *seat) noticed(n protocol.Notice) {
+	switch n.Kind {
+	case protocol.Salvaged:
+		s.run.problem("salvaged", 1, "%s by %s: %s", s.doc.name, s.name, n.Reason)
+		s.edits += len(n.Edits)
+		for i := range s.actions {
+			s.actions[i].edits = s.edits
+		}
+		s.doc.salvaged(s, n.Edits)
+	case protocol.Alarm:
+		s.run.problem("alarms", 1, "%s by %s: %s", s.doc.name, s.name, n.Reason)
+	case protocol.Refused:
+		s.run.problem("refused", 1, "%s by %s: %s", s.doc.name, s.name, n.Reason)
+	}
+}
+
+var errStuck = errors.New("the laptops could not sync while the stage was set")

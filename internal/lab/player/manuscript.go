@@ -1,0 +1,228 @@
+package player
+
+import (
+	"fmt"
+	"math"
+	"sort"
+
+	"github.com/stetsync/stet/internal/lab/script"
+	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/replay"
+	"github.com/stetsync/stet/text"
+)
+
+// A manuscript is one log's service, and the laptops that have opened it.
+type manuscript struct {
+	name    string
+	service *protocol.Service
+	random  func() uint64
+	laptops map[string]*laptop
+	order   []*laptop
+	members map[uint64]*laptop // by id
+
+	onLine    func(index uint64, l replay.Line)      // if set, is told the history as it is logged
+	onMessage func(l *laptop, msg []byte, sent bool) // if set, is told what laptops send and receive
+}
+
+func newManuscript(name string, policy text.Policy, random func() uint64) (*manuscript, error) {
+	m := &manuscript{name: name, random: random, laptops: map[string]*laptop{}, members: map[uint64]*laptop{}}
+	return m, m.serve(policy, protocol.Archive{})
+}
+
+// serve starts the service from what it has stored.
+func (m *manuscript) serve(policy text.Policy, stored protocol.Archive) (err error) {
+	if m.service, err = protocol.NewService(policy, stored, m.random()|1); err == nil {
+		m.service.OnEntry = m.logged
+	}
+	return err
+}
+
+func (m *manuscript) logged(index uint64, e *protocol.Entry) {
+	ledger := m.service.Ledger()
+	if e.Kind == protocol.Cut && m.onLine != nil {
+		m.onLine(index, script.CutLine(m.name, ledger.Newest().Cut))
+	}
+	if len(e.Edits) == 0 {
+		return
+	}
+	l := m.members[ledger.Members[e.Member].ID]
+	l.progress = append(l.progress, progress{index, l.loggedBy(index) + len(e.Edits)})
+	for i := 0; i < len(e.Edits) && m.onLine != nil; i++ {
+		m.onLine(index, script.EditLine(m.name, l.name, &e.Edits[i]))
+	}
+}
+
+// state returns what the service's stored bytes amount to.
+func (m *manuscript) state() (protocol.State, error) {
+	archive, err := m.service.Archive()
+	if err != nil {
+		return protocol.State{}, err
+	}
+	return archive.At(archive.Last())
+}
+
+// has counts the edits of each laptop that a reader holds.
+func (m *manuscript) has(reader *laptop) map[string]int {
+	has := map[string]int{}
+	for _, l := range m.order {
+		n := l.made
+		if l != reader {
+			n = l.loggedBy(reader.Ledger().Index)
+		}
+		if n > 0 {
+			has[l.name] = n
+		}
+	}
+	return has
+}
+
+// A laptop is the protocol's laptop with its disk.
+type laptop struct {
+	*protocol.Laptop
+	name    string
+	options protocol.Options
+	disk    [][]byte
+
+	made     int // edits
+	progress []progress
+	notices  []protocol.Notice
+	refusals int
+}
+
+// progress says how many of a laptop's edits the log held at an index.
+type progress struct {
+	index uint64
+	edits int
+}
+
+// add makes a laptop that has not yet been online.
+func (m *manuscript) add(name string) (*laptop, error) {
+	l := &laptop{name: name}
+	l.options = protocol.Options{Name: name, Random: m.random, OnNotice: func(n protocol.Notice) { l.notices = append(l.notices, n) }}
+	m.laptops[name], m.order = l, append(m.order, l)
+	return l, l.start()
+}
+
+func (m *manuscript) open(name string) (*laptop, error) {
+	l, err := m.add(name)
+	if err != nil {
+		return nil, err
+	}
+	return l, m.sync(l)
+}
+
+// start loads the laptop from its disk.
+func (l *laptop) start() (err error) {
+	l.Laptop, err = protocol.OpenLaptop(l.disk, l.options)
+	return err
+}
+
+// save writes and syncs all that has changed.
+func (l *laptop) save() {
+	if w, ok := l.Flush(); ok {
+		l.store(w)
+	}
+}
+
+func (l *laptop) store(w protocol.Write) {
+	if w.Replace {
+		l.disk = nil
+	}
+	l.disk = append(l.disk, w.Data)
+	l.Durable(w.Number)
+}
+
+// loggedBy returns how many of the laptop's edits the log held at an index.
+func (l *laptop) loggedBy(index uint64) int {
+	if i := sort.Search(len(l.progress), func(i int) bool { return l.progress[i].index > index }); i > 0 {
+		return l.progress[i-1].edits
+	}
+	return 0
+}
+
+func (l *laptop) edit(s script.Step) (edits []text.Edit, err error) {
+	edits, err = s.Edit(l.Laptop)
+	l.made += len(edits)
+	return edits, err
+}
+
+// push sends the outbox, unless it is refused. The laptop does not ask, so it only hears what was saved.
+func (m *manuscript) push(l *laptop) error {
+	refusals := l.refusals
+	return m.converse(l, func() [][]byte {
+		if l.refusals > refusals {
+			return nil
+		}
+		return l.Push(math.MaxInt)
+	})
+}
+
+// pull asks once, and from then on sends only receipts for the parts of the answer.
+func (m *manuscript) pull(l *laptop) error {
+	asked := false
+	return m.converse(l, func() [][]byte {
+		if asked {
+			return l.Push(0)
+		}
+		asked = true
+		return l.Ask()
+	})
+}
+
+func (m *manuscript) sync(l *laptop) error {
+	if err := m.converse(l, l.Poll); err != nil {
+		return err
+	}
+	if s := l.Status(); !s.Settled && !s.Left {
+		return fmt.Errorf("%s cannot finish syncing: %+v", l.name, s)
+	}
+	return nil
+}
+
+// maxRounds is far more than any conversation takes, unless the two ends are going round in circles.
+const maxRounds = 100_000
+
+// converse connects the laptop until it has nothing more to say.
+func (m *manuscript) converse(l *laptop, say func() [][]byte) error {
+	link := m.service.Connect(true)
+	defer link.Close()
+	l.Reset()
+	for range maxRounds {
+		l.save()
+		out := say()
+		if len(out) == 0 && !l.Urgent() {
+			return nil
+		}
+		m.send(l, link, out...)
+		for _, msg := range link.Inbox {
+			if err := m.receive(l, msg); err != nil {
+				return err
+			}
+		}
+		link.Inbox = nil
+	}
+	return fmt.Errorf("%s and the service never stop talking", l.name)
+}
+
+func (m *manuscript) send(from *laptop, link *protocol.Link, msgs ...[]byte) {
+	m.members[from.ID()] = from
+	for _, msg := range msgs {
+		if m.onMessage != nil {
+			m.onMessage(from, msg, true)
+		}
+		link.Send(msg)
+	}
+}
+
+func (m *manuscript) receive(l *laptop, msg []byte) error {
+	if m.onMessage != nil {
+		m.onMessage(l, msg, false)
+	}
+	if protocol.DecodeRefusal(msg) != nil {
+		l.refusals++
+	}
+	if err := l.Receive(msg); err != nil {
+		return fmt.Errorf("%s: %w", l.name, err)
+	}
+	return nil
+}

@@ -1,0 +1,476 @@
+package player
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/lab/script"
+	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/replay"
+	"github.com/stetsync/stet/text"
+)
+
+// A step is one line of a story. testdata/README.md lists them.
+type step struct {
+	by, op string // by is empty for the service
+	args   []string
+}
+
+func do(by, op string, args ...any) step {
+	s := step{by: by, op: op}
+	for _, arg := range args {
+		s.args = append(s.args, fmt.Sprint(arg))
+	}
+	return s
+}
+
+func (s step) word(i int) string {
+	if i < len(s.args) {
+		return s.args[i]
+	}
+	return ""
+}
+
+// number returns an argument, or "all of them" if it was left out.
+func (s step) number(i int) int {
+	if i >= len(s.args) {
+		return math.MaxInt32
+	}
+	n, err := strconv.Atoi(s.args[i])
+	if err != nil {
+		panic(err)
+	}
+	return n
+}
+
+// A world is a manuscript whose network, disks and laptops misbehave on command, and which checks all that happens.
+type world struct {
+	*manuscript
+	policy  text.Policy
+	devices map[string]*device
+	say     func(format string, args ...any) // tells a story's reader, if there is one
+	seen    coverage
+	err     error // the first broken promise
+
+	log     []loggedLine
+	logs    map[uint64][]loggedLine // as each earlier term left it
+	typed   []text.Stamp            // every character, logged or not
+	deleted map[rune]bool           // letters that somebody meant to delete
+	forged  bool                    // a hostile laptop may have deleted any
+
+	disaster bool // something has happened that calls for salvage
+	backup   struct {
+		archive protocol.Archive
+		log     []loggedLine
+	}
+}
+
+type loggedLine struct {
+	index uint64
+	replay.Line
+}
+
+// A device is a laptop with its wire and its unsynced writes.
+type device struct {
+	*laptop
+	link        *protocol.Link
+	zombies     []*protocol.Link // sessions that the service believes are still open
+	wire        [][]byte         // on the way to the service
+	sent, heard [][]byte
+	unsynced    []protocol.Write
+	backup      [][]byte
+
+	wrote   []replay.Line // every edit that it made and has not lost in a crash
+	actions []int         // len(wrote) after each action of this run, from action 0
+	logged  int           // how many of them the log has
+	patched delta.Delta   // the sum of the patches that it gave
+	missing []rune        // letters that they have taken away in this step
+	leaving bool
+	hostile bool // it forges edits, and takes no other step
+}
+
+func newWorld(policy text.Policy) *world {
+	m, err := newManuscript(script.DefaultDoc, policy, rand.New(rand.NewPCG(1, 2)).Uint64)
+	w := &world{
+		manuscript: m, policy: policy, err: err, devices: map[string]*device{}, seen: coverage{},
+		logs: map[uint64][]loggedLine{}, deleted: map[rune]bool{},
+	}
+	m.onLine, m.onMessage = w.checkLogged, w.overhear
+	return w
+}
+
+func (w *world) fail(err error) { w.err = cmp.Or(w.err, err) }
+
+func (w *world) tell(format string, args ...any) {
+	if w.say != nil {
+		w.say(format, args...)
+	}
+}
+
+func (w *world) overhear(l *laptop, msg []byte, sent bool) {
+	if d := w.devices[l.name]; sent {
+		d.sent = append(d.sent, msg)
+	} else if d.heard = append(d.heard, msg); w.say != nil {
+		if refusal := protocol.DecodeRefusal(msg); refusal != nil {
+			w.say("%s is refused: %s", l.name, refusal.Reason)
+		}
+	}
+}
+
+// take takes steps, until one breaks a promise.
+func (w *world) take(steps ...step) (err error) {
+	defer func() {
+		if r := recover(); r != nil {
+			w.fail(fmt.Errorf("panic: %v\n%s", r, debug.Stack()))
+		}
+		err = w.err
+	}()
+	for _, s := range steps {
+		if w.err != nil {
+			break
+		}
+		if s.by == "" {
+			w.fail(w.serviceStep(s))
+		} else if d := w.device(s); w.err == nil && (!d.hostile || s.op == "forge") {
+			w.fail(w.laptopStep(d, s))
+		}
+		w.checkNotices()
+		w.checkMoves()
+	}
+	return w.err
+}
+
+func (w *world) serviceStep(s step) (err error) {
+	switch s.op {
+	case "cut":
+		return w.service.Cut()
+	case "stats":
+		_, err = w.checkService()
+	case "ledger":
+		w.tellLedger()
+	case "settle":
+		return w.settle()
+	case "failover":
+		archive, err := w.service.Archive()
+		return cmp.Or(err, w.restartService(archive, w.log))
+	case "backup":
+		w.backup.archive, err = w.service.Archive()
+		w.backup.log = w.log
+	case "rollback":
+		w.disaster = true
+		return w.restartService(w.backup.archive, w.backup.log)
+	case "restore":
+		restored := w.backup.archive
+		state, err := restored.At(restored.Last())
+		if w.disaster = true; err == nil {
+			restored, _ = restored.Restored(state.Ledger)
+		}
+		return cmp.Or(err, w.restartService(restored, w.backup.log))
+	case "retire":
+		if d := w.devices[s.word(0)]; d != nil {
+			w.disaster = w.disaster || !d.hostile
+			w.service.Retire(d.ID())
+		}
+	default:
+		return fmt.Errorf("unknown step %q", s.op)
+	}
+	return err
+}
+
+func (w *world) restartService(stored protocol.Archive, log []loggedLine) error {
+	term := w.service.Ledger().Position().Term
+	if _, ended := w.logs[term]; !ended {
+		w.logs[term] = w.log
+	}
+	w.log = slices.Clip(log)
+	for _, d := range w.devices {
+		d.link, d.zombies, d.wire = nil, nil, nil
+	}
+	return w.serve(w.policy, stored)
+}
+
+// device returns a step's laptop. A new one opens the manuscript online, unless its first step says otherwise.
+func (w *world) device(s step) *device {
+	if d := w.devices[s.by]; d != nil {
+		return d
+	}
+	l, err := w.add(s.by)
+	d := &device{laptop: l}
+	w.devices[s.by] = d
+	l.options.ReadOnly = s.op == "watch"
+	l.options.OnEntry = func(_ uint64, e *protocol.Entry) {
+		w.seen.note(cutWithUnsent, e.Kind == protocol.Cut && d.Status().Following && d.Doc().Unsent() > 0)
+	}
+	w.fail(cmp.Or(err, w.boot(d)))
+	if s.op == "create" {
+		w.disaster = true // a cut may come before it is granted cut 0
+	} else if s.op != "clone" {
+		w.fail(w.sync(l))
+	}
+	return d
+}
+
+// boot starts a laptop from its disk.
+func (w *world) boot(d *device) error {
+	d.hangUp()
+	d.unsynced = nil
+	if err := d.start(); err != nil {
+		return err
+	}
+	d.actions, d.patched = []int{0}, d.Doc().Delta()
+	d.Doc().Watch(func(patch delta.Delta) { w.checkPatch(d, patch) })
+	return nil
+}
+
+func (d *device) hangUp() {
+	if d.link != nil {
+		d.link.Close()
+	}
+	d.link, d.wire = nil, nil
+}
+
+// fsync makes the writes that were started durable.
+func (d *device) fsync() {
+	for _, write := range d.unsynced {
+		d.store(write)
+	}
+	d.unsynced = nil
+}
+
+func (d *device) save() {
+	d.fsync()
+	d.laptop.save()
+}
+
+func (w *world) laptopStep(d *device, s step) error {
+	switch s.op {
+	case "create", "watch":
+	case "insert", "delete", "mark", "unmark":
+		return w.edit(d, s)
+	case "read":
+		return w.checkLaptop(d)
+	case "forge":
+		return w.forge(d, s)
+	case "leave":
+		d.leaving = true
+		d.Leave()
+	case "push", "pull", "sync":
+		d.hangUp()
+		d.save()
+		switch {
+		case s.op == "push":
+			return w.push(d.laptop)
+		case s.op == "pull" && !d.leaving: // asking would take a new pin
+			return w.pull(d.laptop)
+		}
+		return w.sync(d.laptop)
+	case "save", "write", "tidy", "restart", "crash", "backup", "restore", "clone":
+		return w.diskStep(d, s)
+	default:
+		return w.networkStep(d, s)
+	}
+	return nil
+}
+
+func (w *world) diskStep(d *device, s step) error {
+	switch s.op {
+	case "save":
+		d.save()
+	case "write":
+		if write, ok := d.Flush(); ok {
+			d.unsynced = append(d.unsynced, write)
+		}
+	case "tidy":
+		d.Tidy()
+	case "restart":
+		d.save()
+		return w.crash(d, 0)
+	case "crash":
+		return w.crash(d, min(s.number(0), len(d.unsynced)))
+	case "backup":
+		d.save()
+		d.backup = slices.Clone(d.disk)
+	case "restore":
+		if d.backup != nil {
+			w.disaster, d.disk = true, slices.Clone(d.backup)
+			return w.boot(d)
+		}
+	case "clone":
+		if original := w.devices[s.word(0)]; original != nil && !original.hostile {
+			original.save()
+			w.disaster, d.disk, d.leaving = true, slices.Clone(original.disk), original.leaving
+			return w.boot(d)
+		}
+		return w.sync(d.laptop)
+	}
+	return nil
+}
+
+// crash restarts a laptop with only the first few of its unsynced writes.
+func (w *world) crash(d *device, surviving int) error {
+	acknowledged := d.actions[min(int(d.Status().Acknowledged), len(d.actions)-1)]
+	d.unsynced = d.unsynced[:surviving]
+	d.fsync()
+	if err := w.boot(d); err != nil || w.disaster {
+		return err
+	}
+	kept := d.loggedBy(d.Ledger().Index) + len(d.Unsent())
+	if kept < max(acknowledged, d.logged) || kept > len(d.wrote) {
+		return fmt.Errorf("%s has %d edits after a crash; it made %d, acknowledged %d and sent %d", d.name, kept, len(d.wrote), acknowledged, d.logged)
+	}
+	w.seen.note(crashLostEdits, kept < len(d.wrote))
+	d.wrote, d.actions[0] = d.wrote[:kept], kept
+	return nil
+}
+
+func (w *world) networkStep(d *device, s step) error {
+	switch s.op {
+	case "hangup":
+		d.hangUp()
+		return nil
+	case "vanish":
+		if d.link != nil {
+			d.zombies, d.link, d.wire = append(d.zombies, d.link), nil, nil
+		}
+		return nil
+	}
+	if d.link == nil {
+		d.link = w.service.Connect(!d.options.ReadOnly)
+		d.Reset()
+	}
+	switch s.op {
+	case "live":
+		return w.live(d)
+	case "poll":
+		d.wire = append(d.wire, d.Poll()...)
+	case "offer":
+		d.wire = append(d.wire, d.Push(s.number(0))...)
+	case "up":
+		w.send(d.laptop, d.link, next(&d.wire, s.number(0))...)
+	case "down":
+		return w.deliver(d, next(&d.link.Inbox, s.number(0)))
+	case "lose-up":
+		next(&d.wire, s.number(0))
+	case "lose-down":
+		next(&d.link.Inbox, s.number(0))
+	case "delay":
+		d.sent = append(d.sent, next(&d.wire, s.number(0))...)
+		d.heard = append(d.heard, next(&d.link.Inbox, s.number(0))...)
+	case "resend":
+		d.link.Send(recent(d.sent, s.number(0))...)
+	case "rehear":
+		return w.deliver(d, recent(d.heard, s.number(0)))
+	default:
+		return fmt.Errorf("unknown step %q", s.op)
+	}
+	return nil
+}
+
+// next takes up to n messages from the front of a queue.
+func next(queue *[][]byte, n int) (taken [][]byte) {
+	n = min(n, len(*queue))
+	taken, *queue = (*queue)[:n:n], (*queue)[n:]
+	return taken
+}
+
+// recent returns the nth most recent message, counting from 1, if there is one.
+func recent(msgs [][]byte, n int) [][]byte {
+	if n < 1 || n > len(msgs) {
+		return nil
+	}
+	return [][]byte{msgs[len(msgs)-n]}
+}
+
+func (w *world) deliver(d *device, msgs [][]byte) error {
+	for _, msg := range msgs {
+		if err := w.receive(d.laptop, msg); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// live talks until both ends are quiet, and stays connected. Like a real host, it syncs only what something waits for.
+func (w *world) live(d *device) error {
+	for range 100 {
+		if err := w.deliver(d, next(&d.link.Inbox, math.MaxInt)); err != nil {
+			return err
+		}
+		if d.fsync(); d.Urgent() {
+			d.save()
+		}
+		if d.wire = append(d.wire, d.Poll()...); len(d.wire) == 0 && !d.Urgent() {
+			return nil
+		}
+		w.send(d.laptop, d.link, next(&d.wire, math.MaxInt)...)
+	}
+	return fmt.Errorf("%s and the service never stop talking", d.name)
+}
+
+// edit takes an editing step, and checks that it did to the laptop's own text just what was asked.
+func (w *world) edit(d *device, s step) error {
+	e := script.Step{Op: script.Op(s.op), At: s.number(0), Text: s.word(1)}
+	if e.Op != script.Insert {
+		e = script.Step{Op: e.Op, At: e.At, Len: s.number(1), Type: s.word(2), Value: s.word(3)}
+	}
+	before := []rune(d.Doc().Text())
+	if !e.Clamp(len(before)) {
+		return nil
+	}
+	want := string(before[:e.At]) + e.Text + string(before[e.At:])
+	if e.Op == script.Delete {
+		want = string(before[:e.At]) + string(before[e.At+e.Len:])
+		for _, letter := range before[e.At:][:e.Len] {
+			w.deleted[letter] = true
+		}
+	}
+	edits, err := d.laptop.edit(e)
+	if errors.Is(err, protocol.ErrLeft) && d.leaving || errors.Is(err, protocol.ErrReadOnly) && d.options.ReadOnly {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("%s's edit is refused: %w", d.name, err)
+	}
+	for i := range edits {
+		d.wrote = append(d.wrote, script.EditLine(w.name, d.name, &edits[i]))
+		for n := range uint32(len([]rune(edits[i].Text))) {
+			stamp := edits[i].Stamp
+			stamp.Tick += n
+			w.typed = append(w.typed, stamp)
+		}
+	}
+	if len(edits) > 0 {
+		d.actions = append(d.actions, len(d.wrote))
+	}
+	if got := d.Doc().Text(); got != want {
+		return fmt.Errorf("%s shows %q after its own edit, not %q", d.name, got, want)
+	}
+	if name, value := e.MarkValue(); e.Type != "" {
+		for _, op := range d.Doc().Range(e.At, e.Len) {
+			if op.Attributes.Get(e.Type, name) != value {
+				return fmt.Errorf("%s shows %s after its own mark", d.name, markUp(d.Doc().Delta()))
+			}
+		}
+	}
+	return nil
+}
+
+func (w *world) tellLedger() {
+	for _, m := range w.service.Ledger().Members {
+		pins := []string{}
+		if m.Held != protocol.NoCut {
+			pins = append(pins, fmt.Sprint("holds cut ", m.Held))
+		}
+		if m.Granted != protocol.NoCut {
+			pins = append(pins, fmt.Sprint("is granted cut ", m.Granted))
+		}
+		w.tell("%s %s; %d items logged", m.Name, cmp.Or(strings.Join(pins, " and "), "has no pin"), m.Count)
+	}
+}

@@ -1,0 +1,276 @@
+package sim
+
+import (
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/lab/script"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/replay"
+	"github.com/stetsync/stet/text"
+)
+
+// A history is the truth about one manuscript: every entry that has ever reached its partition's log, which the
+// simulator reads as it lands, and every edit and word that anybody has made.
+type history struct {
+	w               *world
+	name            string
+	file, partition store.Log
+
+	entries map[protocol.Position]*entry // a tree, if the store has gone back in time
+	tip     *entry
+	ledger  *protocol.Ledger     // at the tip
+	tips    map[store.Pos]*entry // after each record of the partition's log
+	rewound bool                 // the store has gone back in time, so the tip may not be there any more
+
+	edits map[text.Stamp]*edit
+	words map[string]*word
+}
+
+// An entry knows the log that leads to it.
+type entry struct {
+	protocol.Entry
+	at      protocol.Position
+	parent  *entry
+	lines   []replay.Line // of the whole log since it was last erased
+	reading delta.Delta   // of those lines, once it has been asked for
+}
+
+type edit struct {
+	text.Edit
+	logged []*entry
+}
+
+type word struct {
+	keepers []*book // that have promised not to lose it
+	deleted bool    // by somebody, whether or not that was saved
+	erased  bool    // with the whole manuscript
+}
+
+func newHistory(w *world, name string) *history {
+	root := new(entry)
+	return &history{
+		w: w, name: name, file: store.Log{Kind: store.Manuscript, Name: name},
+		partition: store.Log{Kind: store.Partition, Name: strconv.Itoa(server.PartitionOf(name, w.config.Partitions))},
+		entries:   map[protocol.Position]*entry{{}: root}, tip: root, ledger: protocol.NewLedger(),
+		tips: map[store.Pos]*entry{}, edits: map[text.Stamp]*edit{}, words: map[string]*word{},
+	}
+}
+
+// committed reads the commit, if any, that a partition's last record has completed.
+func (h *history) committed(records []store.Record) {
+	last := records[len(records)-1].Pos
+	first := len(records) - 1
+	if first > 0 {
+		h.tips[last] = h.tips[records[first-1].Pos]
+	}
+	for first > 0 && len(records[first-1].Data) > store.MaxRecord/2 {
+		first-- // it may be the start of the same commit
+	}
+	err := server.EachNote(records[first:], func(number uint64, n server.Note) error {
+		if number < last.Number || n.Name != h.name {
+			return nil
+		}
+		defer func() { h.tips[last] = h.tip }()
+		return h.add(n, h.tips[last])
+	})
+	if err != nil {
+		h.w.fail("a partition's log is unsound: %v", err)
+	}
+}
+
+// add takes a note from the partition's log, given where that log's previous note ended.
+func (h *history) add(n server.Note, previous *entry) error {
+	if h.rewound {
+		if err := h.branch(n, previous); err != nil {
+			return err
+		}
+	}
+	if n.Entries.After != h.tip.at.Index {
+		h.w.fail("%s has %d entries saved, and then one numbered %d", h.name, h.tip.at.Index, n.Entries.After+1)
+	}
+	err := n.Entries.Each(0, func(_ uint64, e *protocol.Entry) error {
+		if err := h.ledger.Apply(e); err != nil {
+			return err
+		}
+		h.grow(e)
+		return nil
+	})
+	if err == nil && len(n.Ledger) > 0 && !slices.Equal(n.Ledger, h.ledger.Encode()) {
+		h.w.fail("the owner's ledger of %s is not what its log amounts to", h.name)
+	}
+	return err
+}
+
+// branch moves the tip to the entry that a note continues.
+func (h *history) branch(n server.Note, e *entry) error {
+	if len(n.Ledger) > 0 {
+		ledger, err := protocol.DecodeLedger(n.Ledger)
+		if err != nil {
+			return err
+		}
+		for at, other := range h.entries {
+			if at.Index == n.Entries.After && ledger.Has(at) {
+				e = other
+			}
+		}
+	}
+	if e != nil && e != h.tip {
+		h.w.count(nil, "a log continues from an earlier entry")
+		h.tip, h.ledger = e, e.ledger()
+	}
+	return nil
+}
+
+func (e *entry) ledger() *protocol.Ledger {
+	if e.parent == nil {
+		return protocol.NewLedger()
+	}
+	l := e.parent.ledger()
+	_ = l.Apply(&e.Entry) // it has been applied before
+	return l
+}
+
+// release returns the entry from which on a member has held no pin, in a log that ends with it gone.
+func (e *entry) release(id uint64) *entry {
+	for ; e.parent != nil; e = e.parent {
+		before := e.parent.ledger()
+		if i := before.Find(id); i >= 0 && !before.Members[i].Gone() {
+			break
+		}
+	}
+	return e
+}
+
+// follows reports whether an entry's log includes another entry.
+func (e *entry) follows(other *entry) bool {
+	for e.at.Index > other.at.Index {
+		e = e.parent
+	}
+	return e == other
+}
+
+// grow adds the entry that the ledger has just taken.
+func (h *history) grow(next *protocol.Entry) {
+	w, e := h.w, &entry{Entry: *next, at: h.ledger.Position(), parent: h.tip, lines: h.tip.lines}
+	if e.Edits = slices.Clone(e.Edits); h.rewound {
+		e.lines = slices.Clone(e.lines)
+	}
+	h.tip, h.entries[e.at] = e, e
+	w.paths["entry: "+entryNames[e.Kind]]++
+	if w.Trace != nil {
+		by := ""
+		if e.Kind <= protocol.Salvage || e.Kind == protocol.Retire {
+			by = " (" + h.ledger.Members[e.Member].Name + ")"
+		}
+		w.say(nil, "%s entry %d: %s%s", h.name, e.at.Index, describeEntry(next), by)
+	}
+
+	for i := range e.Edits {
+		logged := &e.Edits[i]
+		made := h.edits[logged.Stamp]
+		if made == nil || !reflect.DeepEqual(made.Edit, *logged) {
+			w.fail("%s has an edit that nobody made: %+v", h.name, *logged)
+		} else if made.in(e) {
+			w.fail("%s has an edit twice:%s", h.name, describeEdits(e.Edits[i:i+1]))
+		}
+		if logged.Stamp.Cut != h.ledger.Newest().Cut {
+			w.paths["an edit arrives under an old cut"]++
+		}
+		made.logged, e.lines = append(made.logged, e), append(e.lines, script.EditLine("", "", logged))
+	}
+	switch e.Kind {
+	case protocol.Cut:
+		e.lines = append(e.lines, script.CutLine("", h.ledger.Newest().Cut))
+	case protocol.Erase:
+		h.erase(e)
+	}
+	if len(e.Edits) == 0 && e.Kind != protocol.Erase {
+		e.reading = e.parent.reading
+	}
+}
+
+// in reports whether the log up to an entry holds the edit.
+func (e *edit) in(log *entry) bool { return slices.ContainsFunc(e.logged, log.follows) }
+
+func (h *history) erase(e *entry) {
+	var typed strings.Builder // a long paste is split, even within a word
+	for _, line := range e.lines {
+		typed.WriteString(line.Text)
+	}
+	for _, s := range wordsIn(typed.String()) {
+		h.word(s).erased = true
+	}
+	e.lines = nil
+}
+
+func (h *history) word(s string) *word {
+	if h.words[s] == nil {
+		h.words[s] = new(word)
+	}
+	return h.words[s]
+}
+
+// read returns the never-compacted replay of the log up to an entry, with some unsent edits.
+func (h *history) read(log *entry, unsent []text.Edit) delta.Delta {
+	if len(unsent) == 0 && log.reading != nil {
+		return log.reading
+	}
+	doc, lines := replay.New(), slices.Clip(log.lines)
+	for i := range unsent {
+		lines = append(lines, script.EditLine("", "", &unsent[i]))
+	}
+	for i := range lines {
+		if err := doc.Add(&lines[i]); err != nil {
+			h.w.fail("%s cannot be replayed: %v", h.name, err)
+		}
+	}
+	if invalid := doc.Invalid(); len(invalid) > 0 {
+		h.w.fail("%s has an invalid edit: %v", h.name, invalid[0])
+	}
+	reading := doc.Read()
+	if len(unsent) == 0 {
+		log.reading = reading
+	}
+	return reading
+}
+
+func (w *world) wentBack() {
+	for _, h := range w.histories {
+		h.rewound = true
+	}
+}
+
+// trimmed checks that the store still has all that was saved.
+func (w *world) trimmed(log store.Log) {
+	for _, h := range w.histories {
+		if !h.rewound && (log == h.file || log == h.partition) {
+			if a := h.stored(); a.Last() != h.tip.at.Index {
+				w.fail("%s has %d entries saved, but a trim has left the store with %d", h.name, h.tip.at.Index, a.Last())
+			}
+		}
+	}
+}
+
+// stored returns the manuscript as far as it could be recovered from the store.
+func (h *history) stored() protocol.Archive {
+	logs := h.w.store.logs
+	a, err := server.ReadFile(logs[h.file])
+	if err == nil {
+		err = server.EachNote(logs[h.partition], func(_ uint64, n server.Note) error {
+			if n.Name == h.name && n.Entries.After <= a.Last() && a.Last() < n.Entries.Last {
+				a.Segments = append(a.Segments, n.Entries)
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		h.w.fail("the store has lost %s: %v", h.name, err)
+	}
+	return a
+}

@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"flag"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/flaw"
+)
+
+var (
+	seeds = flag.Uint64("seeds", 600, "how many seeds to run")
+	from  = flag.Uint64("from", 1, "the first of them")
+	back  = flag.Bool("rollbacks", false, "run only those of them in which the store goes back in time")
+	dense = flag.Bool("dense", false, "have the store go back in time many times in every seed")
+	seed  = flag.Uint64("seed", 0, "the seed that TestSeed traces")
+)
+
+// rare lists what a few hundred seeds must all have reached.
+var rare = []string{
+	"a log continues from an earlier entry", "a power cut loses writes", "a laptop's write fails", "a laptop has left",
+	"a laptop renews its token", "a week has passed", "a large paste", "an edit arrives under an old cut",
+	"an append to a partition is fenced", "an append to a file is fenced",
+	"the store carries out an operation that has failed", "entry: retire", "entry: erase",
+	"refusal: adrift", "refusal: ask again", "refusal: confirm first", "refusal: gap", "refusal: stale ask",
+	"salvage: another laptop has brought back some of its edits", "salvage: the manuscript was deleted and made again",
+	"salvage: the service has gone back to an earlier state", "salvage: this laptop's disk is an old or second copy",
+	"salvage: this laptop's pin was released", "server: reloading a manuscript from its file",
+}
+
+func TestSeeds(t *testing.T) {
+	n := *seeds
+	if testing.Short() {
+		n = 12
+	}
+	var (
+		mu        sync.Mutex
+		next      atomic.Uint64
+		workers   sync.WaitGroup
+		paths     = map[string]int{}
+		simulated time.Duration
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < n; i = next.Add(1) - 1 {
+				if d := disasterOf(*from + i); *back && d != Restore && d != OldLog {
+					continue
+				}
+				r := Run(*from+i, Options{Dense: *dense})
+				if r.Err != nil {
+					t.Errorf("seed %d (%s): %v", *from+i, r.Disaster, r.Err)
+				}
+				mu.Lock()
+				simulated += r.Elapsed
+				for path, times := range r.Paths {
+					paths[path] += times
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d seeds, %v simulated; to trace one: go test ./internal/lab/sim -run 'TestSeed$' -seed N", n, simulated.Round(time.Second))
+	for _, path := range slices.Sorted(maps.Keys(paths)) {
+		t.Logf("%10d %s", paths[path], path)
+	}
+	for _, path := range rare {
+		if paths[path] == 0 && n >= 600 && !*back && !*dense {
+			t.Errorf("this never happened: %s", path)
+		}
+	}
+}
+
+func TestSeed(t *testing.T) {
+	if *seed == 0 {
+		t.Skip("give -seed")
+	}
+	if r := Run(*seed, Options{Trace: os.Stdout, Dense: *dense}); r.Err != nil {
+		t.Fatal(r.Err)
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(len(disasters)) {
+		if plain, traced := Run(seed, Options{}), Run(seed, Options{Trace: io.Discard}); plain.Hash != traced.Hash {
+			t.Errorf("seed %d ran in two ways", seed)
+		}
+	}
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	catch := func(bug string, plant Plant) {
+		for seed := uint64(0); seed < 300*uint64(len(disasters)); seed += uint64(len(disasters)) {
+			if r := Run(seed, Options{Plant: plant}); r.Err != nil {
+				t.Logf("%s: seed %d: %v", bug, seed, r.Err)
+				return
+			}
+		}
+		t.Errorf("this went unnoticed: %s", bug)
+	}
+	for _, plant := range []Plant{AckBeforeSync, NoFencing, GrantBeforeLog} {
+		catch(string(plant), plant)
+	}
+	for _, f := range []flaw.Flaw{flaw.EarlyConfirm, flaw.EarlyTrim} {
+		undo := flaw.Inject(f)
+		catch(string(f), "")
+		undo()
+	}
+}
