@@ -32,7 +32,7 @@ import (
 // Months of writing take minutes, so at any moment the stores also hold much that they have yet to sweep. Everybody
 // therefore rests at each of the script's stats steps, and the sample after each rest is marked.
 type Footprint struct {
-	book.Options // each playedBook has the next seed
+	book.Options // each book has the next seed
 	Books        int
 	Rest, Quiet  time.Duration // at each stats step, and at the end
 	Samples      io.Writer     // gets a Sample each second
@@ -62,7 +62,7 @@ type playedBook struct {
 
 func (f *Footprint) stage(ctx context.Context, r *run) (iter.Seq[event], time.Duration, error) {
 	if f.Books < 1 || !slices.ContainsFunc(r.Cluster.Nodes, func(n cluster.Node) bool { return n.Data != "" }) {
-		return nil, 0, errors.New("it takes a playedBook or more, and the cluster.json of a cluster on this machine")
+		return nil, 0, errors.New("it takes a book or more, and the cluster.json of a cluster on this machine")
 	}
 	var books []*playedBook
 	for i := range f.Books {
@@ -74,7 +74,7 @@ func (f *Footprint) stage(ctx context.Context, r *run) (iter.Seq[event], time.Du
 		}
 		next, stop := iter.Pull(steps)
 		defer stop()
-		b := &playedBook{r.newDoc(fmt.Sprint("playedBook-", o.Seed), false), map[string]*laptop{}, next}
+		b := &playedBook{r.newDoc(fmt.Sprint("book-", o.Seed), false), map[string]*laptop{}, next}
 		for _, name := range append([]string{book.Away}, book.Writers...) {
 			b.laptops[name] = r.newLaptop(fmt.Sprint(name, "-", o.Seed), "")
 		}
