@@ -15,8 +15,9 @@ web: web/node_modules
 web/node_modules: web/package-lock.json
 	cd web && npm ci --ignore-scripts --no-audit --no-fund && touch node_modules
 
+# The tag lets tests plant flaws (internal/flaw). The binaries that tests start are built without it.
 test:
-	go test ./...
+	go test -tags flaws ./...
 	$(MAKE) test-browser
 
 test-browser: browser-tools
@@ -33,6 +34,7 @@ browser-tools: web
 lint:
 	test -z "$$(gofmt -l .)"
 	go vet ./...
+	go vet -tags flaws ./internal/flaw
 	go tool staticcheck ./...
 	GOOS=js GOARCH=wasm go vet ./web/wasm
 

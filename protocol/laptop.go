@@ -242,7 +242,7 @@ func (l *Laptop) confirm() {
 	if cut := l.state.Doc.Cut(); l.holds != cut {
 		l.holds = cut
 		l.queue(item{kind: Confirm, cut: cut})
-		if flaw.Active() == flaw.EarlyConfirm {
+		if flaw.Planted(flaw.EarlyConfirm) {
 			last := len(l.outbox) - 1
 			l.outbox = slices.Insert(l.outbox[:last], l.sent, l.outbox[last])
 		}

@@ -65,15 +65,14 @@ func (p pins) blur(s Stamp) Stamp {
 // and new enough to know the key.
 type compactor struct {
 	pins    pins
-	flaw    flaw.Flaw
 	colours *recolouring
 	*builder
 }
 
 // compacted returns the logged state after the next cut, with its digest.
 func (s *state) compacted(p pins) *Doc {
-	c := compactor{pins: p, flaw: flaw.Active()}
-	if c.flaw == flaw.ForgetAPin && len(p) > 2 {
+	c := compactor{pins: p}
+	if flaw.Planted(flaw.ForgetAPin) && len(p) > 2 {
 		c.pins = slices.Delete(slices.Clone(p), 1, 2)
 	}
 	c.colours = s.recolour(s.attrTable, c.settle)
@@ -92,7 +91,7 @@ func (s *state) compacted(p pins) *Doc {
 			c.keepRoot(passed) // some pin's insert stops between it and r
 		}
 		since := cut
-		if c.flaw == flaw.LateArrivals {
+		if flaw.Planted(flaw.LateArrivals) {
 			since = r.born
 		}
 		if r.erased() && !c.pins.within(since, r.died) {
@@ -113,7 +112,7 @@ func (s *state) compacted(p pins) *Doc {
 
 // keepRoot keeps the last record of a run, unless text would be formatted the same without it.
 func (c *compactor) keepRoot(r *run) {
-	if c.flaw == flaw.NoRoots || c.colours.to.equal(c.colours.format(r.gap), c.last.gap) {
+	if flaw.Planted(flaw.NoRoots) || c.colours.to.equal(c.colours.format(r.gap), c.last.gap) {
 		return
 	}
 	root := *r
@@ -126,7 +125,7 @@ func (c *compactor) keep(r run, content []byte) {
 	if born := c.pins.floor(r.born); born < int32(r.stamp.Cut) {
 		// No pin is between its cut and its birth, so born is the newest pin before both.
 		r.stamp, r.born = Stamp{Cut: uint32(born + 1)}, born
-		if c.flaw == flaw.WrongSiblings {
+		if flaw.Planted(flaw.WrongSiblings) {
 			r.stamp = Stamp{}
 		}
 	} else {
@@ -154,7 +153,7 @@ func (c *compactor) settle(w write) (write, bool) {
 		return w, false
 	}
 	from := c.colours.from
-	if w.removal && (!c.pins.within(int32(from.since[w.attr]), int32(w.stamp.Cut)) || c.flaw == flaw.ForgetRemovals) {
+	if w.removal && (!c.pins.within(int32(from.since[w.attr]), int32(w.stamp.Cut)) || flaw.Planted(flaw.ForgetRemovals)) {
 		return w, false
 	}
 	w.stamp = c.pins.blur(w.stamp)

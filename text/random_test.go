@@ -250,7 +250,7 @@ func TestEveryFlawIsCaughtAsAMisreading(t *testing.T) {
 	}
 	for _, f := range flaw.All {
 		t.Run(string(f), func(t *testing.T) {
-			defer flaw.Inject(f)()
+			defer flaw.Plant(t, f)()
 			others := map[string]bool{}
 			for seed := range 2000 {
 				err := playRandom(50*(seed/49) + seed%49) // short ones only

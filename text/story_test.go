@@ -213,7 +213,7 @@ func TestWhyEachRuleIsNeeded(t *testing.T) {
 			t.Run(fmt.Sprint(c.flaw, ": ", flawed), func(t *testing.T) {
 				w, ann, bob := begin("ab")
 				if flawed {
-					defer flaw.Inject(c.flaw)()
+					defer flaw.Plant(t, c.flaw)()
 				}
 				c.story(w, ann, bob)
 				w.passTime(ann)

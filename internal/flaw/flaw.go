@@ -1,14 +1,14 @@
 // Package flaw lets a test switch off one rule, to show that the rule is needed and that the test would notice its
-// loss.
+// loss. Flaws exist only in a build with the tag "flaws", which make test uses.
+//
+//	if flaw.Planted(flaw.EarlyTrim) { ... }  // in the code
+//	defer flaw.Plant(t, flaw.EarlyTrim)()    // in a test
 package flaw
-
-import "sync/atomic"
 
 // A Flaw is one rule switched off.
 type Flaw string
 
 const (
-	None           Flaw = ""
 	NoRoots        Flaw = "drops tombstones that marks still need"
 	WrongSiblings  Flaw = "renumbers siblings that a late insert must still be ranked against"
 	LateArrivals   Flaw = "dates a late edit's characters by their arrival, not by the cut they were typed under"
@@ -25,17 +25,5 @@ const (
 // All lists the engine's flaws.
 var All = []Flaw{NoRoots, WrongSiblings, LateArrivals, ForgetRemovals, ForgetAPin}
 
-var active atomic.Value
-
-// Inject puts the flaw into the whole process until undo is called, so a test that uses it must not
-// run in parallel with others.
-func Inject(f Flaw) (undo func()) {
-	active.Store(f)
-	return func() { active.Store(None) }
-}
-
-// Active returns the flaw now injected.
-func Active() Flaw {
-	f, _ := active.Load().(Flaw)
-	return f
-}
+// A Test is the part of a *testing.T that Plant needs.
+type Test interface{ Skip(args ...any) }

@@ -168,7 +168,7 @@ func (f file) write(ctx context.Context, h head, a protocol.Archive, ledger *pro
 
 // replace writes a snapshot, reads it back, and only then discards what came before.
 func (f file) replace(ctx context.Context, old head, a protocol.Archive, ledger *protocol.Ledger) (head, error) {
-	if flaw.Active() == flaw.EarlyTrim {
+	if flaw.Planted(flaw.EarlyTrim) {
 		_ = f.store.Trim(ctx, f.log, old.end.Number, old.end)
 	}
 	h, err := f.write(ctx, old, a, ledger)

@@ -402,7 +402,7 @@ func TestRandomDisastersDropNoText(t *testing.T) {
 func TestEveryFlawIsCaught(t *testing.T) {
 	for _, f := range flaw.All {
 		t.Run(string(f), func(t *testing.T) {
-			defer flaw.Inject(f)()
+			defer flaw.Plant(t, f)()
 			misread := func(steps []step) bool { return errors.Is(newWorld(text.Pinned).take(steps...), errMisread) }
 			for seed := range 1000 { // the histories that every run of the tests plays
 				if w, steps := randomHistory(seed, false); errors.Is(w.err, errMisread) {

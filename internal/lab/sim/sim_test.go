@@ -109,7 +109,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		catch(string(plant), plant)
 	}
 	for _, f := range []flaw.Flaw{flaw.EarlyConfirm, flaw.EarlyTrim} {
-		undo := flaw.Inject(f)
+		undo := flaw.Plant(t, f)
 		catch(string(f), "")
 		undo()
 	}
