@@ -3,6 +3,7 @@ module github.com/stetsync/stet
 go 1.26.8
 
 require (
+	github.com/aymanbagabas/go-udiff v0.4.2
 	github.com/cespare/xxhash/v2 v2.3.0
 	github.com/flanglet/kanzi-go/v2 v2.6.0
 	github.com/go-json-experiment/json v1.27.2

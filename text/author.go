@@ -30,7 +30,7 @@ type MarkType struct {
 // DefaultTypes are the marks of an ordinary rich-text editor.
 var DefaultTypes = Types{
 	"bold": {Grows: true}, "italic": {Grows: true}, "underline": {Grows: true}, "strike": {Grows: true}, "code": {Grows: true},
-	"link": {}, "comment": {Overlaps: true},
+	"link": {}, "comment": {Overlaps: true}, "recovered": {},
 	"header": {Line: true}, "blockquote": {Line: true}, "list": {Line: true}, "indent": {Line: true},
 	"code-block": {Line: true}, "divider": {Line: true},
 }

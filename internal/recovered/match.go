@@ -1,0 +1,116 @@
+package recovered
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/aymanbagabas/go-udiff/lcs"
+)
+
+const unmatched = -1
+
+// match pairs equal paragraphs of a and b, in order. For each of a it returns its index in b, or unmatched.
+//
+// The library's diff takes linear time because it stops searching after a hundred differences, and a week's work on a book
+// has more. So, as in git's patience diff, paragraphs that occur once on each side are paired first, and the library
+// compares the stretches between them.
+func match(a, b []paragraph) []int {
+	inB := slices.Repeat([]int{unmatched}, len(a))
+	var done pair
+	if a[0].id == b[0].id { // where both start with a line break, the empty stretches before it belong together
+		inB[0] = 0
+		done = pair{1, 1}
+	}
+	for _, anchor := range longestChain(uniquePairs(a, b, done)) {
+		matchStretch(inB, a, b, done, anchor)
+		inB[anchor.a] = anchor.b
+		done = pair{anchor.a + 1, anchor.b + 1}
+	}
+	matchStretch(inB, a, b, done, pair{len(a), len(b)})
+	return inB
+}
+
+// A pair is an index in each of two versions.
+type pair struct{ a, b int }
+
+// matchStretch fills in the matches from one pair up to another.
+func matchStretch(inB []int, a, b []paragraph, from, to pair) {
+	// Paragraphs that only one side has cannot match, and would use up the library's limit.
+	idsA, indexA := shared(a[from.a:to.a], b[from.b:to.b])
+	idsB, indexB := shared(b[from.b:to.b], a[from.a:to.a])
+	if len(idsA) == 0 {
+		return
+	}
+	end := lcs.Diff{Start: len(idsA), End: len(idsA)}
+	var i, j int
+	for _, difference := range append(lcs.DiffRunes(idsA, idsB), end) {
+		for ; i < difference.Start; i, j = i+1, j+1 {
+			inB[from.a+indexA[i]] = from.b + indexB[j]
+		}
+		i, j = difference.End, difference.ReplEnd
+	}
+}
+
+// shared returns the ids and indexes of the paragraphs of a that b has too.
+func shared(a, b []paragraph) (ids []rune, indexes []int) {
+	inB := make(map[rune]bool, len(b))
+	for _, par := range b {
+		inB[par.id] = true
+	}
+	for i, par := range a {
+		if inB[par.id] {
+			ids = append(ids, par.id)
+			indexes = append(indexes, i)
+		}
+	}
+	return ids, indexes
+}
+
+// uniquePairs returns the paragraphs that occur exactly once in a and in b, counting from a given pair, in a's order.
+func uniquePairs(a, b []paragraph, from pair) (pairs []pair) {
+	type tally struct{ inA, inB, indexB int }
+	tallies := make(map[rune]tally, len(a))
+	for _, par := range a[from.a:] {
+		t := tallies[par.id]
+		t.inA++
+		tallies[par.id] = t
+	}
+	for j := from.b; j < len(b); j++ {
+		t := tallies[b[j].id]
+		t.inB++
+		t.indexB = j
+		tallies[b[j].id] = t
+	}
+	for i := from.a; i < len(a); i++ {
+		if t := tallies[a[i].id]; t.inA == 1 && t.inB == 1 {
+			pairs = append(pairs, pair{i, t.indexB})
+		}
+	}
+	return pairs
+}
+
+// longestChain takes pairs that are in order in a, and returns as many as possible that are in order in b too.
+func longestChain(pairs []pair) []pair {
+	var ends []int                      // ends[n] is the pair with the lowest b that ends a chain of n+1 pairs
+	previous := make([]int, len(pairs)) // the pair before each one in its chain
+	for i, p := range pairs {
+		n := sort.Search(len(ends), func(n int) bool { return pairs[ends[n]].b > p.b })
+		if n > 0 {
+			previous[i] = ends[n-1]
+		}
+		if n == len(ends) {
+			ends = append(ends, 0)
+		}
+		ends[n] = i
+	}
+	if len(ends) == 0 {
+		return nil
+	}
+	chain := make([]pair, len(ends))
+	i := ends[len(ends)-1]
+	for n := len(chain) - 1; n >= 0; n-- {
+		chain[n] = pairs[i]
+		i = previous[i]
+	}
+	return chain
+}

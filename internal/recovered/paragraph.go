@@ -1,0 +1,120 @@
+package recovered
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"github.com/stetsync/stet/delta"
+)
+
+var (
+	setMark    = delta.Attributes{{Type: MarkType, Value: "true"}}
+	removeMark = delta.Attributes{{Type: MarkType}}
+)
+
+// A paragraph is a line break, which carries its block's type, and the text up to the next line break.
+type paragraph struct {
+	content    delta.Delta
+	id         rune // the same for equal paragraphs
+	unmarkedID rune // the same for paragraphs that are equal but for the recovered mark
+	imaginary  bool // it is the empty stretch before the line break that a text starts with
+}
+
+func equal(a, b []paragraph) bool {
+	return slices.EqualFunc(a, b, func(x, y paragraph) bool { return x.id == y.id })
+}
+
+func join(paragraphs []paragraph) (doc delta.Delta) {
+	for _, par := range paragraphs {
+		doc = append(doc, par.content...)
+	}
+	return doc
+}
+
+// A numbering gives equal strings equal numbers, across all the versions of one merge.
+type numbering struct{ numbers map[string]rune }
+
+func (n *numbering) number(key []byte) rune {
+	if n.numbers == nil {
+		n.numbers = map[string]rune{}
+	}
+	number, known := n.numbers[string(key)]
+	if !known {
+		number = rune(len(n.numbers) + 1)
+		n.numbers[string(key)] = number
+	}
+	return number
+}
+
+func (n *numbering) formatNumber(format delta.Attributes) rune {
+	return n.number(delta.Delta{{Retain: 1, Attributes: format}}.AppendJSON(nil))
+}
+
+// split divides a document into paragraphs. Text before the first line break has no line break of its own, so one is
+// put first in every document. Any paragraph can then follow any other without running into it.
+func (n *numbering) split(doc delta.Delta) (paragraphs []paragraph) {
+	var content delta.Delta
+	var key, unmarkedKey keyWriter
+	endParagraph := func() {
+		paragraphs = append(paragraphs, paragraph{content: content, id: n.number(key.bytes), unmarkedID: n.number(unmarkedKey.bytes)})
+		content, key, unmarkedKey = nil, keyWriter{}, keyWriter{}
+	}
+	for _, op := range slices.Concat(delta.Delta{{Insert: "\n"}}, doc) {
+		format := n.formatNumber(op.Attributes)
+		unmarkedFormat := n.formatNumber(op.Attributes.Apply(removeMark))
+		for rest := op.Insert; rest != ""; {
+			if rest[0] == '\n' && content != nil {
+				endParagraph()
+			}
+			piece := rest
+			if next := strings.IndexByte(rest[1:], '\n'); next >= 0 {
+				piece = rest[:1+next]
+			}
+			rest = rest[len(piece):]
+			content = append(content, delta.Op{Insert: piece, Attributes: op.Attributes})
+			key.write(piece, format)
+			unmarkedKey.write(piece, unmarkedFormat)
+		}
+	}
+	endParagraph()
+	paragraphs[0].imaginary = len(paragraphs[0].content) == 1
+	return paragraphs
+}
+
+// A keyWriter spells out formatted text in bytes that do not depend on how the text was divided into ops.
+type keyWriter struct {
+	bytes  []byte
+	format rune
+}
+
+func (w *keyWriter) write(text string, format rune) {
+	if format != w.format {
+		const neverInUTF8 = 0xff
+		w.bytes = binary.AppendUvarint(append(w.bytes, neverInUTF8), uint64(format))
+		w.format = format
+	}
+	w.bytes = append(w.bytes, text...)
+}
+
+// A stock counts paragraphs, whether or not they are marked as recovered.
+type stock map[rune]int
+
+func stockOf(paragraphs []paragraph) stock {
+	s := stock{}
+	for _, par := range paragraphs {
+		if !par.imaginary {
+			s[par.unmarkedID]++
+		}
+	}
+	return s
+}
+
+// take removes one copy of a paragraph, and reports whether there was one.
+func (s stock) take(par paragraph) bool {
+	if par.imaginary || s[par.unmarkedID] == 0 {
+		return false
+	}
+	s[par.unmarkedID]--
+	return true
+}
