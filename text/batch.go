@@ -1,6 +1,10 @@
 package text
 
-import "math"
+import (
+	"math"
+
+	"github.com/stetsync/stet/internal/compress"
+)
 
 // The columns of a batch. docs/formats.md describes them.
 const (
@@ -98,7 +102,7 @@ func EncodeBatch(edits []Edit) []byte {
 	for i := range edits {
 		b.edit(&edits[i])
 	}
-	return b.seal(batchV1, quickly)
+	return b.seal(batchV1, compress.Quickly)
 }
 
 func (b *batchEncoder) edit(e *Edit) {

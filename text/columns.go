@@ -8,6 +8,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+
+	"github.com/stetsync/stet/internal/compress"
 )
 
 // This file is the container that snapshots and batches share. docs/formats.md describes its bytes.
@@ -71,22 +73,22 @@ func (t *table) count(col, n, size int) {
 }
 
 // seal returns the finished bytes.
-func (t *table) seal(kind byte, compress compressor) []byte {
+func (t *table) seal(kind byte, pack compress.Func) []byte {
 	out := append(make(column, 0, 16+min(len(t.columns[0]), 256)), kind, byte(len(t.columns)))
 	memory := t.memory
 	var packed []byte
 	for _, raw := range t.columns {
 		memory += int64(len(raw))
-		codec := stored
+		codec := compress.Stored
 		if len(raw) >= 32 && (len(t.columns) > 1 || len(raw) >= 192) {
-			packed, codec = compress(packed, raw)
+			packed, codec = pack(packed, raw)
 		}
-		if codec == stored || len(packed)+2 >= len(raw) {
-			out.uint(uint64(len(raw))*codecs + stored)
+		if codec == compress.Stored || len(packed)+2 >= len(raw) {
+			out.uint(uint64(len(raw))*compress.Codecs + compress.Stored)
 			out = append(out, raw...)
 			continue
 		}
-		out.uint(uint64(len(packed))*codecs + uint64(codec))
+		out.uint(uint64(len(packed))*compress.Codecs + uint64(codec))
 		out.uint(uint64(len(raw)))
 		out = append(out, packed...)
 	}
@@ -122,13 +124,13 @@ func unseal(b []byte, kind byte, columns int) (*reader, error) {
 	in := source{rest: b[2 : len(b)-4], reader: r}
 	for i := range r.columns {
 		left, head := len(in.rest), in.uint(math.MaxInt32)
-		size, codec := head/codecs, int(head%codecs)
-		if codec != stored {
+		size, codec := head/compress.Codecs, int(head%compress.Codecs)
+		if codec != compress.Stored {
 			size = in.uint(math.MaxInt32)
 		}
-		data := in.bytes(int(head / codecs))
+		data := in.bytes(int(head / compress.Codecs))
 		r.columns[i] = source{data, int(size), left - len(in.rest), codec, r}
-		if r.charge(int64(size)); codec == blockSorted && kind != snapshotV1 { // too slow to let any laptop ask for
+		if r.charge(int64(size)); codec == compress.BlockSorted && kind != snapshotV1 { // too slow to let any laptop ask for
 			r.fail("column %d has the wrong codec", i)
 		}
 	}
@@ -140,7 +142,7 @@ func unseal(b []byte, kind byte, columns int) (*reader, error) {
 	}
 	var slow sync.WaitGroup
 	for i := range r.columns {
-		if c := &r.columns[i]; c.codec == blockSorted {
+		if c := &r.columns[i]; c.codec == compress.BlockSorted {
 			slow.Go(c.expand)
 		} else {
 			c.expand()
@@ -148,7 +150,7 @@ func unseal(b []byte, kind byte, columns int) (*reader, error) {
 	}
 	slow.Wait()
 	for i, c := range r.columns {
-		if c.codec != stored || len(c.rest) != c.raw {
+		if c.codec != compress.Stored || len(c.rest) != c.raw {
 			return nil, corrupt("column %d does not expand to %d bytes", i, c.raw)
 		}
 	}
@@ -156,8 +158,8 @@ func unseal(b []byte, kind byte, columns int) (*reader, error) {
 }
 
 func (s *source) expand() {
-	if raw, err := expand(s.rest, s.codec, s.raw); err == nil {
-		s.rest, s.codec = raw, stored
+	if raw, err := compress.Expand(s.rest, s.codec, s.raw); err == nil {
+		s.rest, s.codec = raw, compress.Stored
 	}
 }
 

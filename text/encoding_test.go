@@ -18,6 +18,7 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/compress"
 )
 
 var update = flag.Bool("update", false, "write testdata/v1.*, which must never change once released")
@@ -149,14 +150,14 @@ func TestDecodersAllocateInProportion(t *testing.T) {
 	}
 
 	unpadded := func(b []byte) []byte { return checksummed(b[:len(bytes.TrimRight(b[:len(b)-4], "\x00"))+100]) }
-	bomb, _ := quickly(nil, make([]byte, 8<<20))
+	bomb, _ := compress.Quickly(nil, make([]byte, 8<<20))
 	lying := column{batchV1, 1}
-	lying.uint(uint64(len(bomb))*codecs + zstandard)
+	lying.uint(uint64(len(bomb))*compress.Codecs + compress.Zstandard)
 	lying.uint(100)
 	counting := table{columns: make([]column, 1)}
 	counting.at(0).uint(math.MaxInt32)
 	for i, b := range [][]byte{unpadded(snapshot), unpadded(batch), checksummed(append(lying, bomb...)),
-		counting.seal(batchV1, quickly), counting.seal(snapshotV1, quickly)} {
+		counting.seal(batchV1, compress.Quickly), counting.seal(snapshotV1, compress.Quickly)} {
 		n := allocated(func() {
 			_, err1 = Load(b)
 			_, err2 := DecodeBatch(b)
@@ -180,7 +181,7 @@ func addSeeds(f *testing.F, kind byte, columns int, encode func(*Doc, []Edit) []
 		for _, c := range r.columns {
 			t.columns = append(t.columns, c.rest)
 		}
-		raw := t.seal(kind, func(_, _ []byte) ([]byte, int) { return nil, stored })
+		raw := t.seal(kind, func(_, _ []byte) ([]byte, int) { return nil, compress.Stored })
 		f.Add(b[:len(b)-4])
 		f.Add(raw[:len(raw)-4])
 	}
@@ -253,14 +254,6 @@ func FuzzDecodeBatch(f *testing.F) {
 		}
 		exercise(t, service)
 	})
-}
-
-func FuzzUnsortBlock(f *testing.F) {
-	for _, s := range []string{strings.Repeat("so many colours, ", 20), strings.Repeat("\x00", 999)} {
-		b, _ := sortBlock([]byte(s))
-		f.Add(b, uint16(len(s)))
-	}
-	f.Fuzz(func(t *testing.T, b []byte, size uint16) { _, _ = expand(b, blockSorted, int(size)) })
 }
 
 func FuzzPlainString(f *testing.F) {

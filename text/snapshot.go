@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+
+	"github.com/stetsync/stet/internal/compress"
 )
 
 // The columns of a snapshot. docs/formats.md describes them.
@@ -56,16 +58,16 @@ const maxRecords = 1 << 30
 
 // Snapshot returns the logged state, at a cut or within a window, as bytes for Load. It leaves out unsent edits, and
 // holds nothing of deleted text's content.
-func (d *Doc) Snapshot() []byte { return d.snapshot(quickly) }
+func (d *Doc) Snapshot() []byte { return d.snapshot(compress.Quickly) }
 
 // SnapshotSmall is Snapshot for what is stored for long. For a book it is about a third smaller, and several times
 // slower to write and to load.
-func (d *Doc) SnapshotSmall() []byte { return d.snapshot(tightly) }
+func (d *Doc) SnapshotSmall() []byte { return d.snapshot(compress.Tightly) }
 
-func (d *Doc) snapshot(compress compressor) []byte {
+func (d *Doc) snapshot(pack compress.Func) []byte {
 	work := workspaces.Get().(*workspace)
 	defer workspaces.Put(work)
-	return d.logged().encode(work, false).seal(snapshotV1, compress)
+	return d.logged().encode(work, false).seal(snapshotV1, pack)
 }
 
 // Weight returns the size of a snapshot before compression, which is a measure of what it takes to load.

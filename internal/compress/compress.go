@@ -1,4 +1,5 @@
-package text
+// Package compress packs the columns of snapshots, batches of edits and versions.
+package compress
 
 import (
 	"bytes"
@@ -16,11 +17,13 @@ import (
 
 // How a column is stored.
 const (
-	stored = iota
-	zstandard
-	blockSorted
-	codecs = 4 // room in a column's header
+	Stored = iota
+	Zstandard
+	BlockSorted
+	Codecs = 4 // room in a column's header
 )
+
+var errCorrupt = errors.New("the compressed bytes are damaged")
 
 // Block sorting does not pay on short columns, and needs too much memory for very long ones.
 const (
@@ -28,8 +31,8 @@ const (
 	maxSorted = 4<<20 - 4096
 )
 
-// A compressor returns a column's stored form, which may use the memory of dst.
-type compressor func(dst, raw []byte) (_ []byte, codec int)
+// A Func returns a column's stored form, which may use the memory of dst.
+type Func func(dst, raw []byte) (_ []byte, codec int)
 
 var (
 	// The default level's tables miss the cache on nearly every byte of a short column, and gain it nothing.
@@ -49,19 +52,20 @@ func zstdEncoders(level zstd.EncoderLevel) *sync.Pool {
 	}}
 }
 
-func quickly(dst, raw []byte) ([]byte, int) {
+// Quickly compresses a column with Zstandard.
+func Quickly(dst, raw []byte) ([]byte, int) {
 	encoders := longEncoders
 	if len(raw) < minSorted {
 		encoders = shortEncoders
 	}
 	e := encoders.Get().(*zstd.Encoder)
 	defer encoders.Put(e)
-	return e.EncodeAll(raw, dst[:0]), zstandard
+	return e.EncodeAll(raw, dst[:0]), Zstandard
 }
 
-// tightly block-sorts a column if that is clearly smaller. What it writes may be the only copy, so it reads that back.
-func tightly(dst, raw []byte) ([]byte, int) {
-	quick, codec := quickly(dst, raw)
+// Tightly block-sorts a column if that is clearly smaller. What it writes may be the only copy, so it reads that back.
+func Tightly(dst, raw []byte) ([]byte, int) {
+	quick, codec := Quickly(dst, raw)
 	if len(raw) < minSorted || len(raw) > maxSorted || len(quick) < 256 {
 		return quick, codec
 	}
@@ -72,20 +76,20 @@ func tightly(dst, raw []byte) ([]byte, int) {
 	if back, err := unsortBlock(sorted, len(raw)); err != nil || !bytes.Equal(back, raw) {
 		return quick, codec
 	}
-	return sorted, blockSorted
+	return sorted, BlockSorted
 }
 
-// expand undoes a compressor. It allocates in proportion to size, whatever the data says.
-func expand(data []byte, codec, size int) ([]byte, error) {
+// Expand undoes a Func. It allocates in proportion to size, whatever the data says.
+func Expand(data []byte, codec, size int) ([]byte, error) {
 	switch {
-	case codec == stored:
+	case codec == Stored:
 		return data, nil
-	case codec == zstandard:
+	case codec == Zstandard:
 		return zstdDecoder().DecodeAll(data, make([]byte, 0, size+16)) // it is faster with a little room to overrun
-	case codec == blockSorted && size <= maxSorted:
+	case codec == BlockSorted && size <= maxSorted:
 		return unsortBlock(data, size)
 	}
-	return nil, ErrCorrupt
+	return nil, errCorrupt
 }
 
 // sortStages returns the Burrows-Wheeler transform, then sorted ranks, then runs of zeros.
@@ -100,7 +104,7 @@ func sortStages() *transform.ByteTransformSequence {
 // catch turns a panic, which is how kanzi reports some bad input, into an error.
 func catch(err *error) {
 	if recover() != nil {
-		*err = ErrCorrupt
+		*err = errCorrupt
 	}
 }
 
@@ -135,7 +139,7 @@ func unsortBlock(data []byte, size int) (_ []byte, err error) {
 	room := stages.MaxEncodedLen(size)
 	n, head := binary.Uvarint(data[1:])
 	if head <= 0 || n > uint64(room) {
-		return nil, ErrCorrupt
+		return nil, errCorrupt
 	}
 	bits, _ := bitstream.NewDefaultInputBitStream(io.NopCloser(bytes.NewReader(data[1+head:])), 4096)
 	coder, _ := entropy.NewFPAQDecoder(bits)
