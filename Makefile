@@ -89,27 +89,27 @@ bench/hocuspocus/node_modules: bench/hocuspocus/package-lock.json
 # Real processes under load and faults; docs/guarantees.md explains both.
 .PHONY: chaos trials
 chaos: build
-	go run ./cmd/stet-chaos --rounds 2 --seed $(SEED) $(CHAOS)
+	bin/stetlab chaos --rounds 2 --seed $(SEED) $(CHAOS)
 
 trials: build
-	go run ./cmd/stet-chaos --trials --seed $(SEED) $(CHAOS)
+	bin/stetlab chaos --trials --seed $(SEED) $(CHAOS)
 
 # The independent audit: real processes under faults, judged by a checker written from the documents alone.
 .PHONY: audit
 audit: build
-	go run ./audit -seed $(SEED) $(AUDIT)
+	bin/stetlab audit --seed $(SEED) $(AUDIT)
 
 # The same, with backups, growth, leaving, deleting, a laptop's full disk and more probes of security.
 .PHONY: audit-operate
 audit-operate: build
-	go run ./audit -operate -seed $(SEED) $(AUDIT)
+	bin/stetlab audit --operate --seed $(SEED) $(AUDIT)
 
 # The cluster is restored from older backups, and loses two store disks, while laptops type.
 .PHONY: audit-restore
 audit-restore: build
-	go run ./audit -restores 6 -seed $(SEED) $(AUDIT)
+	bin/stetlab audit --restores 6 --seed $(SEED) $(AUDIT)
 
 # The same as audit, with tabs of the JavaScript package in Chromium writing beside the Go laptops.
 .PHONY: audit-browser
 audit-browser: browser-tools
-	go run ./audit -web web -seed $(SEED) $(AUDIT)
+	bin/stetlab audit --web web --seed $(SEED) $(AUDIT)

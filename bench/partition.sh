@@ -6,7 +6,7 @@
 set -eu
 [ -n "${INSIDE:-}" ] || INSIDE=1 exec unshare -rn "$0" "$@"
 bin=$(dirname "$0")/../bin
-stet=${STET:-$bin/stet} chaos=${CHAOS:-$bin/stet-chaos} dir=${KEEP:-$(mktemp -d)} victims=$1
+stet=${STET:-$bin/stet} dir=${KEEP:-$(mktemp -d)} victims=$1
 shift && mkdir -p "$dir"
 declare -a host crowds
 trap 'kill $(jobs -p); wait; [ -n "${KEEP:-}" ] || rm -rf "$dir"' EXIT
@@ -35,7 +35,7 @@ done
 declare -A at=([relayed]=6 [roaming]=6 [remote]=7)
 declare -A knows=([relayed]=10.0.6.2:7380 [roaming]=10.0.6.2:7380,10.0.4.2:7380,10.0.5.2:7380 [remote]=10.0.4.2:7380)
 crowd() {
-	on "${at[$1]}" "$chaos" "${@:2}" --prefix "$1" --servers "${knows[$1]}" --secret-file "$dir/secret" \
+	on "${at[$1]}" "${stet}lab" chaos "${@:2}" --prefix "$1" --servers "${knows[$1]}" --secret-file "$dir/secret" \
 		--data "$dir/$1" --record "$dir/$1.record" --manuscripts 100 --processes 1 --rate 300
 }
 sleep 5

@@ -1,0 +1,10 @@
+package main
+
+import (
+	"github.com/stetsync/stet/internal/lab/audit"
+	"github.com/stetsync/stet/internal/lab/chaos"
+)
+
+func init() {
+	root.AddCommand(chaos.Command(stetBeside()), audit.Command(stetBeside()))
+}

@@ -1,0 +1,397 @@
+//go:build linux
+
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A verdict lists the violations of each rule in promises.md, and counts what was put to the test.
+type verdict struct {
+	broken map[string][]string
+	tested map[string]int
+}
+
+func (v *verdict) fail(rule, format string, args ...any) {
+	v.broken[rule] = append(v.broken[rule], fmt.Sprintf(format, args...))
+}
+
+// rough manuscripts are those on laptops that may have to salvage.
+func rough(doc string) bool { return strings.HasPrefix(doc, "rough") }
+
+// plan says which run a record is of.
+func plan(events []Event) string {
+	if i := slices.IndexFunc(events, func(e Event) bool { return e.What == "plan" }); i >= 0 {
+		return events[i].Text
+	}
+	return ""
+}
+
+// check judges a record. It knows nothing else of the run.
+func check(events []Event) *verdict {
+	v := &verdict{map[string][]string{}, map[string]int{}}
+	docs, shared := map[string]map[string][]Event{}, map[string][]Event{}
+	for _, e := range events {
+		switch {
+		case e.What == "error":
+			v.fail("refused", "%s, run %d: %s", e.Doc, e.Run, e.Text)
+		case e.What == "probe":
+			v.tested["probes"]++
+			if !regexp.MustCompile("^(" + e.Want + ")$").MatchString(e.Got) {
+				v.fail("probe", "%s: got %q, want %q", e.Text, e.Got, e.Want)
+			}
+		case e.What == "write":
+			if v.tested["browsers' writes"]++; e.Got != "strict" {
+				v.fail("durable", "%s wrote with durability %q", e.Browser, e.Got)
+			}
+		case e.Doc == "":
+			shared[e.What] = append(shared[e.What], e)
+		default:
+			if docs[e.Doc] == nil {
+				docs[e.Doc] = map[string][]Event{}
+			}
+			docs[e.Doc][e.What] = append(docs[e.Doc][e.What], e)
+		}
+	}
+	for name, own := range docs {
+		maps.Copy(own, shared)
+		m := &manuscript{verdict: v, name: name, events: own, replay: newReplay(), logged: map[Stamp]Event{}}
+		if plan(shared["plan"]) == "restores" {
+			m.rollbacks()
+			m.copies()
+			m.tags()
+			continue
+		}
+		m.assemble()
+		m.play()
+		m.grants()
+		m.readings()
+		m.survival()
+		m.erasure()
+		m.backups()
+		m.fullDisks()
+		m.copies()
+		m.tags()
+		m.browsers()
+	}
+	v.tested["faults"], v.tested["repeated or late messages"] = len(shared["fault"]), len(shared["garbled"])
+	needed := []string{"acknowledged edits", "edits 3 or more cuts late", "edits acknowledged in an outage",
+		"confirmations", "readings with unsent edits", "final readings", "salvages", "live text found on disk", "probes", "tagged letters"}
+	if slices.ContainsFunc(shared["start"], func(e Event) bool { return e.Browser != "" }) {
+		for _, what := range []string{"writes", "acknowledged actions", "actions acknowledged in an outage", "actions on a failing disk",
+			"alarms about a failing disk", "edits 3 or more cuts late", "links", "readings with unsent edits", "final readings", "salvages"} {
+			needed = append(needed, "browsers' "+what)
+		}
+	}
+	switch plan(shared["plan"]) {
+	case "operate":
+		needed = append(needed, "manuscripts in backups", "edits on a full disk", "snapshots that are not of a cut", "copies", "repeated or late messages")
+	case "restores":
+		needed = []string{"acknowledged letters", "letters of a destroyed laptop that another had", "readings at the same position",
+			"final readings", "salvages", "copies", "tagged letters", "probes"}
+	}
+	for _, what := range needed {
+		if v.tested[what] == 0 {
+			v.fail("coverage", "the run had no %s", what)
+		}
+	}
+	return v
+}
+
+type manuscript struct {
+	*verdict
+	name   string
+	events map[string][]Event
+	log    []Event // by index; where nobody was sent an entry, Text is "gap"
+	made   map[Stamp]Edit
+	logged map[Stamp]Event
+	last   uint64 // the index of the last edit
+	replay *replay
+}
+
+// assemble makes one log of all that anybody was sent.
+func (m *manuscript) assemble() {
+	put := func(e Event) {
+		for uint64(len(m.log)) <= e.N {
+			m.log = append(m.log, Event{N: uint64(len(m.log)), Text: "gap", Entry: &Entry{Kind: kindTerm}})
+		}
+		if old := m.log[e.N]; old.Text != "gap" && old.What == e.What {
+			m.fail("one-history", "%s: index %d was %s and then %s", m.name, e.N, asJSON(old.Entry), asJSON(e.Entry))
+		} else if old.Text == "gap" {
+			m.log[e.N] = e
+		}
+	}
+	put(Event{Entry: &Entry{Kind: kindTerm}})
+	sent, sealed := map[Stamp]bool{}, map[uint64]bool{}
+	for _, e := range m.events["entry"] {
+		if put(e); e.Entry.Kind == kindSeal {
+			sealed[e.Entry.Rest[0]] = true
+		}
+		for _, edit := range e.Entry.Edits {
+			sent[edit.Stamp] = true
+		}
+	}
+	// After an outage a snapshot can come before anybody has heard of the entries behind it. Those can only hold what
+	// had been pushed by then and is nowhere else in the log. If that guess were wrong, the readings would differ.
+	for _, s := range m.events["snapshot"] {
+		if s.N < uint64(len(m.log)) && m.log[s.N].Text != "gap" {
+			if m.log[s.N].Entry.Kind != kindCut {
+				m.tested["snapshots that are not of a cut"]++
+			}
+			continue
+		}
+		s.Text, s.Entry = "guess", &Entry{Kind: kindCut}
+		if sealed[s.N] {
+			m.tested["cuts known only by their snapshot"]++
+		} else { // newcomers may be lent a snapshot of the present
+			m.tested["snapshots that are not of a cut"]++
+			s.Entry.Kind = kindTerm
+		}
+		for _, p := range m.events["push"] {
+			for _, edit := range p.Entry.Edits {
+				if p.T < s.T && !sent[edit.Stamp] && s.N > 0 && m.log[min(s.N, uint64(len(m.log)))-1].Text == "gap" {
+					sent[edit.Stamp], s.Entry.Edits = true, append(s.Entry.Edits, edit)
+				}
+			}
+		}
+		put(s)
+	}
+}
+
+// play feeds the replay with the log, and then with the edits that never reached it.
+func (m *manuscript) play() {
+	m.made = map[Stamp]Edit{}
+	for _, e := range slices.Concat(m.events["made"], m.events["notice"]) {
+		for _, edit := range e.Edits {
+			if _, again := m.made[edit.Stamp]; again {
+				m.fail("once", "%s: stamp %v was used twice", m.name, edit.Stamp)
+			}
+			m.made[edit.Stamp] = edit
+		}
+	}
+	for _, e := range m.events["push"] { // a browser's edits are first seen there
+		for _, edit := range e.Entry.Edits {
+			if made, again := m.made[edit.Stamp]; e.Browser != "" && !again {
+				m.made[edit.Stamp] = edit
+			} else if e.Browser != "" && !reflect.DeepEqual(made, edit) {
+				m.fail("once", "%s: stamp %v was used twice", m.name, edit.Stamp)
+			}
+		}
+	}
+	for _, e := range m.log {
+		for _, edit := range e.Entry.Edits {
+			if first, again := m.logged[edit.Stamp]; again {
+				m.fail("once", "%s: %v is at both %d and %d", m.name, edit.Stamp, first.N, e.N)
+				continue
+			}
+			m.logged[edit.Stamp], m.last = e, e.N
+			if made := m.made[edit.Stamp]; !reflect.DeepEqual(made, edit) {
+				m.fail("unchanged", "%s: logged %s, made %s", m.name, asJSON(edit), asJSON(made))
+			}
+			if !m.replay.add(edit, e.N) {
+				m.fail("unchanged", "%s: %s at %d names what is not in the log", m.name, asJSON(edit), e.N)
+			}
+			if edit.Stamp.Cut+3 < uint64(len(m.replay.numbered)) {
+				m.tested["edits 3 or more cuts late"]++
+			}
+		}
+		if e.Entry.Kind == kindCut {
+			m.replay.cut()
+			m.tested["cuts"]++
+		}
+	}
+	for _, s := range slices.SortedFunc(maps.Keys(m.made), Stamp.compare) {
+		if _, ok := m.logged[s]; !ok {
+			m.replay.add(m.made[s], never)
+		}
+	}
+}
+
+// grants follows each laptop's pins through the log, forgetting what it knows at a gap.
+func (m *manuscript) grants() {
+	laptopOf, placed := map[uint64]uint64{}, map[uint64]uint64{} // by writer, and by place among the members
+	for _, p := range m.events["push"] {
+		laptopOf[p.Entry.Writer] = p.Entry.Laptop
+	}
+	held, granted, cut := map[uint64]uint64{}, map[uint64]uint64{}, uint64(0)
+	released, regranted := map[uint64]bool{}, map[uint64]bool{} // the second: granted the cut that it holds
+	for _, event := range m.log {
+		e := event.Entry
+		if event.Text != "" {
+			clear(held)
+			clear(granted)
+		}
+		laptop := laptopOf[e.Writer]
+		if e.Kind <= kindSalvage {
+			if placed[e.Member] = cmp.Or(placed[e.Member], laptop); placed[e.Member] != laptop || laptop == 0 {
+				m.fail("grants", "%s: entry %d was not pushed by its member", m.name, event.N)
+			}
+		}
+		switch e.Kind {
+		case kindGrant:
+			granted[e.Laptop] = cut // which voids the one before
+			regranted[e.Laptop] = held[e.Laptop] == cut
+		case kindCut:
+			cut++
+			for _, member := range e.Members {
+				l := placed[member]
+				if h, known := held[l]; known && granted[l] > h {
+					m.fail("grants", "%s: cut %d is granted to %x, which has not confirmed %d", m.name, cut, l, granted[l])
+				}
+				granted[l] = cut
+			}
+		case kindConfirm:
+			m.tested["confirmations"]++
+			h, holds := held[laptop]
+			// A restored laptop confirms anew the cut that the log says it holds.
+			again := holds && h == e.Cut && !released[laptop] && rough(m.name) &&
+				(m.salvageFollows(event) || regranted[laptop] && m.salvagedNothing(event))
+			if g, known := granted[laptop]; known && g != e.Cut && !again {
+				m.fail("grants", "%s: %x confirms cut %d at %d, but its one grant is of %d", m.name, laptop, e.Cut, event.N, g)
+			}
+			held[laptop], released[laptop], regranted[laptop] = e.Cut, false, false
+		case kindLeave, kindRetire:
+			released[placed[e.Member]], granted[placed[e.Member]] = true, never
+		case kindEdits:
+			if h, known := held[laptop]; known && slices.ContainsFunc(e.Edits, func(x Edit) bool { return x.Stamp.Cut != h || released[laptop] }) {
+				m.fail("grants", "%s: entry %d is not under cut %d, which its laptop holds", m.name, event.N, h)
+			}
+		}
+	}
+}
+
+// salvageFollows reports whether the writer of a confirmation logs no edits before its next salvage.
+func (m *manuscript) salvageFollows(confirm Event) bool {
+	for _, next := range m.log[confirm.N+1:] {
+		if e := next.Entry; e.Writer == confirm.Entry.Writer && e.Kind != kindConfirm {
+			return e.Kind == kindSalvage
+		}
+	}
+	return true
+}
+
+// salvagedNothing reports whether the writer of a confirmation had announced a salvage with no edits, which logs none.
+func (m *manuscript) salvagedNothing(confirm Event) bool {
+	return slices.ContainsFunc(m.events["notice"], func(n Event) bool {
+		return len(n.Edits) == 0 && n.T < confirm.T && slices.ContainsFunc(m.events["made"], func(e Event) bool {
+			return e.Run == n.Run && len(e.Edits) > 0 && e.Edits[0].Stamp.Replica == confirm.Entry.Writer
+		})
+	})
+}
+
+func (m *manuscript) readings() {
+	for _, e := range slices.Concat(m.events["read"], m.events["export"]) {
+		if e.What == "export" {
+			e.N = m.last
+		}
+		got, want := glyphsOf(e.Shows), m.replay.read(e.N, e.Unsent)
+		if !slices.Equal(got, want) {
+			i := 0
+			for i < min(len(got), len(want)) && got[i] == want[i] {
+				i++
+			}
+			m.fail("reading", "%s: run %d at index %d with %d unsent shows %+q from character %d, not %+q",
+				m.name, e.Run, e.N, len(e.Unsent), got[i:min(i+3, len(got))], i, want[i:min(i+3, len(want))])
+		}
+		m.tested["readings"]++
+		if len(e.Unsent) > 0 {
+			m.tested["readings with unsent edits"]++
+		}
+		if e.Final {
+			m.tested["final readings"]++
+			if e.N < m.last || len(e.Unsent) > 0 {
+				m.fail("lost", "%s: run %d ends at %d of %d, with %d unsent", m.name, e.Run, e.N, m.last, len(e.Unsent))
+			}
+			if e.Dead > 0 && !rough(m.name) {
+				m.fail("small", "%s: run %d ends with %d tombstones and roots", m.name, e.Run, e.Dead)
+			}
+		}
+	}
+}
+
+// survival follows each action from the API to the final text: by its stamps, and apart from them by its characters.
+func (m *manuscript) survival() {
+	for _, e := range m.events["notice"] {
+		if m.tested["salvages"]++; !rough(m.name) || !strings.HasPrefix(e.Text, "salvaged") {
+			m.fail("exact", "%s: run %d: %s", m.name, e.Run, e.Text)
+		}
+	}
+	told, wiped, shown, deleted := m.told(), map[int]bool{}, map[rune]int{}, map[rune]bool{}
+	for _, e := range m.events["wiped"] {
+		wiped[e.Run] = true
+	}
+	for _, c := range m.replay.visible(func(b birth) bool { return b.index != never }) {
+		if shown[c.r]++; shown[c.r] == 2 && marked(c.r) {
+			m.fail("once", "%s: %U is in the final text twice", m.name, c.r)
+		}
+	}
+	for _, e := range m.events["made"] {
+		for _, r := range e.Deleted {
+			deleted[r] = true
+		}
+	}
+	for _, e := range m.events["made"] {
+		a := told(e)
+		acknowledged, saved := a.acknowledged, a.saved
+		if saved == 0 && (acknowledged == 0 || wiped[e.Run]) {
+			continue
+		}
+		for _, edit := range e.Edits {
+			m.tested["acknowledged edits"]++
+			entry, ok := m.logged[edit.Stamp]
+			if !ok && !rough(m.name) {
+				m.fail("lost", "%s: run %d's action %d, %v, is not in the log", m.name, e.Run, e.N, edit.Stamp)
+			}
+			for _, o := range m.events["outage"] {
+				if e.T > o.T && acknowledged < o.Until {
+					m.tested["edits acknowledged in an outage"]++
+					if ok && entry.T < o.Until || saved != 0 && saved < o.Until {
+						m.fail("saved", "%s: %v was relayed or called saved while no two stores could have it", m.name, edit.Stamp)
+					}
+				}
+			}
+		}
+		for _, r := range e.Typed {
+			if marked(r) && !deleted[r] && shown[r] == 0 {
+				m.fail("lost", "%s: run %d typed %U in action %d and nobody deleted it, but it is gone", m.name, e.Run, r, e.N)
+			}
+		}
+		for _, r := range e.Deleted {
+			if marked(r) && shown[r] > 0 && rough(m.name) {
+				m.tested["deleted characters that a salvage kept"]++
+			} else if marked(r) && shown[r] > 0 {
+				m.fail("lost", "%s: run %d deleted %U, but it is there", m.name, e.Run, r)
+			}
+		}
+	}
+}
+
+// erasure looks among what was found in the stores' files for characters whose deletion had been logged.
+func (m *manuscript) erasure() {
+	for i, scan := range m.events["scan"] {
+		state := map[rune]string{}
+		holds := func(b birth) bool { return b.index != never && m.log[b.index].T < scan.T }
+		for _, c := range m.replay.chars {
+			if slices.ContainsFunc(c.deaths, holds) {
+				state[c.r] = "deleted"
+			}
+		}
+		for _, c := range m.replay.visible(holds) {
+			state[c.r] = "live"
+		}
+		for _, r := range scan.Typed {
+			if state[r] == "deleted" && i == len(m.events["scan"])-1 {
+				m.fail("erased", "%s: %U is on a store's disk %v after its deletion", m.name, r, time.Duration(scan.N))
+			} else if state[r] != "" {
+				m.tested[state[r]+" text found on disk"]++
+			}
+		}
+	}
+}

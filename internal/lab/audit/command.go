@@ -1,0 +1,77 @@
+//go:build linux
+
+// Package audit puts a real cluster and real laptops through faults, records what the laptops do, send and are told,
+// and checks that record against audit/promises.md. It was written from the documents, and shares no logic with Stet.
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log"
+	"os"
+
+	"github.com/spf13/cobra"
+)
+
+type options struct {
+	stet, record, web, laptop string
+	seed                      uint64
+	rate, restores            int
+	keep, operate             bool
+}
+
+// Command returns the command stetlab audit. By default it audits the binary stet.
+func Command(stet string) *cobra.Command {
+	var o options
+	cmd := &cobra.Command{
+		Use:   "audit",
+		Short: "Run a cluster under faults, and judge it with a checker that shares no code with it",
+		Long:  "See audit/README.md. It needs Linux, but no privileges.",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			context.AfterFunc(cmd.Context(), func() { log.Fatal("interrupted") })
+			return o.audit()
+		},
+	}
+	f := cmd.Flags()
+	f.StringVar(&o.stet, "stet", stet, "the binary to audit")
+	f.Uint64Var(&o.seed, "seed", 1, "decides the faults and the typing, though not how real processes interleave")
+	f.IntVar(&o.rate, "rate", 100, "edits a second on each of 16 laptops")
+	f.StringVar(&o.record, "check", "", "only check this record")
+	f.BoolVar(&o.keep, "keep", false, "keep the record, logs and disks even if all is well")
+	f.StringVar(&o.web, "web", "", "the JavaScript package's directory, built; with it, browsers write too")
+	f.BoolVar(&o.operate, "operate", false, "also back up, grow, leave and delete manuscripts, fill a laptop's disk, and probe security")
+	f.IntVar(&o.restores, "restores", 0, "instead, take the cluster back in time so many times")
+	f.StringVar(&o.laptop, "laptop", "", "run as one laptop (used by the audit itself)")
+	return cmd
+}
+
+func (o options) audit() error {
+	log.SetFlags(log.Ltime)
+	if o.laptop != "" {
+		var j job
+		sure(json.Unmarshal([]byte(o.laptop), &j))
+		runLaptop(j)
+	}
+	dir := ""
+	if o.record == "" {
+		dir = must(os.MkdirTemp("", "stet-audit-"))
+		log.Print("seed ", o.seed, " in ", dir)
+		g := newRig(o.stet, dir, o.seed)
+		if o.restores > 0 {
+			runRestores(g, o.rate, o.restores)
+		} else {
+			run(g, o.rate, o.web, o.operate)
+		}
+		o.record = dir + "/record.jsonl"
+	}
+	if !report(readRecord(o.record)) {
+		return errors.New("FAILED: " + o.record)
+	}
+	log.Print("passed")
+	if o.keep {
+		return nil
+	}
+	return os.RemoveAll(dir)
+}

@@ -1,0 +1,239 @@
+//go:build linux
+
+package audit
+
+// The thing under test: one process of the public Go client. Another client can take its place by printing the same
+// events and obeying the same orders.
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/text"
+)
+
+// A job is a laptop process's one argument.
+type job struct {
+	Run, Rate        int
+	Seed             uint64
+	Name, Dir, Token string
+	Servers, Docs    []string
+	ReadOnly         bool
+	SyncFirst        bool // before it types
+	Paste            int  // characters that it begins with
+	Longer           int  // its manuscripts grow so many times their usual length, beyond that
+}
+
+// An order, on standard input, ends the typing. The laptop reads each manuscript once it has nothing unsaved, has
+// reached the given index and, if Final, is rid of its tombstones; or when it has waited too long. With Leave it
+// only starts to leave them all.
+type order struct {
+	Reach        map[string]uint64
+	Final, Leave bool
+}
+
+// Marked characters are typed only once in a whole audit, so each can be followed without trusting any stamp.
+const firstMarked, markedPerRun = 0x20000, 7000
+
+func marked(r rune) bool { return r >= firstMarked }
+
+func editsOf(edits []text.Edit) (own []Edit) {
+	sure(json.Unmarshal([]byte(asJSON(edits)), &own))
+	for i, e := range edits {
+		own[i].Op = slices.Index([]text.Kind{text.Insert, text.Delete, text.Mark}, e.Kind)
+	}
+	return own
+}
+
+func piecesOf(d delta.Delta) (pieces []Piece) {
+	sure(json.Unmarshal(d.AppendJSON(nil), &pieces))
+	return pieces
+}
+
+func runLaptop(j job) {
+	say := func(e Event) { // unbuffered, so that it outlives kill -9
+		e.T, e.Run = now(), j.Run
+		must(os.Stdout.WriteString(asJSON(e) + "\n"))
+	}
+	laptop := must(client.Open(j.Dir, client.Options{Servers: j.Servers, Token: j.Token, Name: j.Name,
+		ReadOnly: func(string) bool { return j.ReadOnly },
+		Hooks: func(doc string) client.Hooks {
+			var told [2]uint64
+			var failing bool
+			return client.Hooks{
+				Status: func(s client.Status) {
+					if is := [2]uint64{s.Acknowledged, s.Saved}; is != told {
+						told = is
+						say(Event{What: "status", Doc: doc, N: s.Acknowledged, Saved: s.Saved})
+					}
+					if is := s.DiskError != nil; is != failing {
+						failing = is
+						say(Event{What: map[bool]string{true: "disk error", false: "disk mended"}[is]})
+					}
+				},
+				Notice: func(n protocol.Notice) {
+					kind := map[bool]string{true: "salvaged: ", false: fmt.Sprint("notice ", n.Kind, ": ")}[n.Kind == protocol.Salvaged]
+					say(Event{What: "notice", Doc: doc, Text: kind + n.Reason, Edits: editsOf(n.Edits), Shows: piecesOf(n.Copy)})
+				},
+			}
+		}}))
+	do := func(doc string, f func(*protocol.Laptop) error) {
+		if err := must(laptop.Manuscript(doc)).Do(f); err != nil {
+			say(Event{What: "error", Doc: doc, Text: err.Error()})
+		}
+	}
+	read := func(doc string) (e Event) {
+		do(doc, func(l *protocol.Laptop) error {
+			stats := l.Doc().Stats()
+			e = Event{What: "read", Doc: doc, N: l.Ledger().Index, Term: l.Ledger().Position().Term,
+				Shows: piecesOf(l.Doc().Delta()), Dead: stats.Tombstones + stats.Roots}
+			for _, edit := range editsOf(l.Unsent()) {
+				e.Unsent = append(e.Unsent, edit.Stamp)
+			}
+			return nil
+		})
+		return e
+	}
+	orders := make(chan order)
+	go func() {
+		for in := json.NewDecoder(os.Stdin); in.More(); {
+			var o order
+			sure(in.Decode(&o))
+			orders <- o
+		}
+		os.Exit(0)
+	}()
+	for _, doc := range j.Docs {
+		say(read(doc)) // as it came off the disk
+		if j.SyncFirst {
+			sure(must(laptop.Manuscript(doc)).WaitSynced(context.Background()))
+		}
+	}
+	if j.SyncFirst {
+		say(Event{What: "synced"})
+	}
+	t := typist{Rand: rand.New(rand.NewPCG(j.Seed, uint64(j.Run))), next: firstMarked + rune(j.Run*markedPerRun), paste: j.Paste, longer: j.Longer}
+	typing, reading := time.Tick(time.Second/time.Duration(max(j.Rate, 1))), time.Tick(700*time.Millisecond)
+	edit := func(doc string, act func(*protocol.Laptop) (Event, error)) {
+		do(doc, func(l *protocol.Laptop) error {
+			e, err := act(l)
+			if e.Doc, e.N = doc, l.Status().Made; len(e.Edits) > 0 {
+				say(e)
+			}
+			return err
+		})
+	}
+	for acts := 0; ; {
+		doc := j.Docs[t.IntN(len(j.Docs))]
+		select {
+		case <-typing:
+			if j.Rate > 0 {
+				edit(doc, t.act)
+				if acts++; rough(doc) && acts%25 == 0 {
+					edit(doc, tag(fmt.Sprint("tag", j.Run, "-", acts), acts))
+				}
+			}
+		case <-reading:
+			say(read(doc))
+		case o := <-orders:
+			typing, reading = nil, nil
+			for _, doc := range j.Docs {
+				if o.Leave {
+					ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+					must(laptop.Manuscript(doc)).Leave(ctx) // it goes on if that ends first
+					cancel()
+					continue
+				}
+				var e Event
+				eventually(func() bool {
+					e = read(doc)
+					return must(laptop.Manuscript(doc)).Status().Settled && len(e.Unsent) == 0 && e.N >= o.Reach[doc] &&
+						(!o.Final || e.Dead == 0 || rough(doc))
+				})
+				e.Final = o.Final
+				say(e)
+			}
+			for _, c := range must(laptop.Copies()) {
+				say(Event{What: "copy", Doc: c.Manuscript, Shows: piecesOf(c.Delta)})
+			}
+			say(Event{What: "obeyed"})
+		}
+	}
+}
+
+// A typist keeps a manuscript short, so that edits, marks and tombstones keep meeting.
+type typist struct {
+	*rand.Rand
+	next          rune
+	paste, longer int
+}
+
+func (t *typist) act(l *protocol.Laptop) (Event, error) {
+	var (
+		e      = Event{What: "made"}
+		before = []rune(l.Doc().Delta().Text())
+		at     = t.IntN(len(before) + 1)
+		n      = min(1+t.IntN(1+t.IntN(12)), len(before)-at)
+		edits  []text.Edit
+		err    error
+	)
+	switch roll := t.IntN(100); {
+	case t.paste > 0:
+		e.Typed, t.paste = noise(t.Rand, t.paste), 0
+		edits, err = l.Insert(at, e.Typed)
+	case n > 0 && roll < 25:
+		a := []delta.Attribute{{Type: "bold", Value: "true"}, {Type: "italic", Value: "true"},
+			{Type: "link", Value: fmt.Sprintf(`"https://example.org/%d"`, t.IntN(3))},
+			{Type: "comment", Name: fmt.Sprint("c", t.IntN(3)), Value: "true"}}[t.IntN(4)]
+		if t.IntN(2) == 0 {
+			a.Value = ""
+		}
+		edits, err = l.Mark(at, n, a)
+	case n > 0 && roll < 25+min(len(before)/15/(1+t.longer), 50):
+		e.Deleted = string(before[at : at+n])
+		edits, err = l.Delete(at, n)
+	default:
+		e.Typed = []string{"a", " ", "é ", "the ", "\n"}[t.IntN(5)]
+		if t.IntN(3) == 0 && (t.next-firstMarked)%markedPerRun < markedPerRun-3 {
+			e.Typed, t.next = string([]rune{t.next, t.next + 1, t.next + 2, ' '}), t.next+3
+		}
+		edits, err = l.Insert(at, e.Typed)
+	}
+	if want := string(before[:at]) + e.Typed + string(before[at+len([]rune(e.Deleted)):]); err == nil && l.Doc().Delta().Text() != want {
+		err = fmt.Errorf("an edit at %d does not show as it was made", at)
+	}
+	e.Edits = editsOf(edits)
+	return e, err
+}
+
+// tag puts a comment of its own, which nobody removes, on some marked character and the two after it.
+func tag(name string, pick int) func(*protocol.Laptop) (Event, error) {
+	return func(l *protocol.Laptop) (Event, error) {
+		text := []rune(l.Doc().Delta().Text())
+		for i := range text {
+			if at := (pick + i) % len(text); marked(text[at]) {
+				covered := text[at:min(at+3, len(text))]
+				edits, err := l.Mark(at, len(covered), delta.Attribute{Type: "comment", Name: name, Value: "true"})
+				return Event{What: "made", Text: name, Linked: string(covered), Edits: editsOf(edits)}, err
+			}
+		}
+		return Event{}, nil
+	}
+}
+
+// noise is text that hardly compresses.
+func noise(r *rand.Rand, n int) string {
+	text := make([]rune, n)
+	for i := range text {
+		text[i] = 0x4E00 + r.Int32N(20000)
+	}
+	return string(text)
+}

@@ -1,0 +1,344 @@
+//go:build linux
+
+package audit
+
+// What -operate adds to a run, and the verdict on it. The log keeps one history, so every other rule applies too.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/protocol"
+	"golang.org/x/sys/unix"
+)
+
+const stocked = 100 // manuscripts that nobody has open, so that a backup and a restore take a while
+
+func stockOf(i int) (doc, text string) {
+	return fmt.Sprint("stock", i), noise(rand.New(rand.NewPCG(0, uint64(i))), 3000) + "\n"
+}
+
+func (g *rig) stock() {
+	for i := range stocked {
+		doc, text := stockOf(i)
+		g.api("PUT", contentPath(doc), asJSON([]Piece{{Insert: text}}))
+	}
+}
+
+func (g *rig) probeStock(what, server string) {
+	intact := 0
+	for i := range stocked {
+		doc, text := stockOf(i)
+		if status, answer := call("GET", server, contentPath(doc), g.admin, ""); status == 200 && textOf(exported(answer)) == text {
+			intact++
+		}
+	}
+	g.probe("stored manuscripts that are intact "+what, intact, fmt.Sprint(stocked))
+}
+
+// direct adds the flags with which a command uses stores without a server.
+func (g *rig) direct(stores string, args ...string) []string {
+	return append(args, "--stores", stores, "--secret-file", g.dir+"/secret")
+}
+
+// backups takes one backup after another, whatever is failing, and reads each in a lone node.
+func (t troublemaker) backups(docs []string, done func() bool) {
+	for i := 0; !done(); i++ {
+		t.linger()
+		file := t.dir + "/backup"
+		args, began := []string{"backup", file}, now()
+		if i%2 == 0 {
+			args = t.direct(t.peers, args...)
+		}
+		outcome, ended := t.try(patience, args...), now()
+		_, err := os.Stat(file)
+		t.probe("a backup's file appears only if all is well", fmt.Sprint(err == nil, " ", outcome), "true ok: .*|false failed: .*")
+		if err != nil {
+			continue
+		}
+		p := t.serve("lone", t.at(40, 0), file)
+		t.start(p)
+		t.await(p)
+		for _, doc := range docs {
+			if status, answer := call("GET", p.http, contentPath(doc), t.admin, ""); status != 200 {
+				t.probe("a backup's "+doc, status, "200")
+			} else {
+				t.rec.add(Event{What: "backup", Doc: doc, T: began, Until: ended, Shows: exported(answer)})
+			}
+		}
+		t.probeStock("in a backup", p.http)
+		kill(p)
+		sure(errors.Join(os.RemoveAll(p.dir), os.Remove(file)))
+	}
+}
+
+// emptyStores replaces every store node by an empty one.
+func (g *rig) emptyStores(more ...*process) {
+	kill(g.stores...)
+	g.stores = append(g.stores, more...)
+	for _, p := range g.stores {
+		swap(p, "")
+	}
+	g.start(g.stores...)
+	g.await(g.stores...)
+}
+
+// grow moves the cluster to two stores and other partitions, while the laptops type. The first restore is killed.
+func (t troublemaker) grow() {
+	t.note("grow the cluster")
+	file, stores, revoked := t.dir+"/grown", t.peers+"/"+t.group(13), t.token("gone", "--read", "*")
+	t.api("POST", "/v1/revocations", `{"subject":"gone"}`)
+	kill(t.servers...)
+	t.probe("a backup with no server", t.try(patience, t.direct(t.peers, "backup", file)...), "ok: .*")
+	t.probe("a restore into used stores", t.try(patience, t.direct(t.peers, "restore", file)...), "failed: .*empty.*")
+	whole := must(os.ReadFile(file))
+	damaged := slices.Clone(whole)
+	damaged[t.IntN(len(whole))] ^= 1 << t.IntN(8)
+	t.emptyStores(t.store(3, t.group(13)), t.store(4, t.group(13)), t.store(5, t.group(13)))
+	restore := func(file string) []string { return t.direct(stores, "restore", file, "--partitions", "10") }
+	for what, b := range map[string][]byte{"damaged": damaged, "short": whole[:len(whole)-1-t.IntN(len(whole)-1)]} {
+		sure(os.WriteFile(file+".bad", b, 0o600))
+		t.probe("a restore of a "+what+" file", t.try(patience, restore(file+".bad")...), "failed: .*")
+		sender := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(b) }))
+		outcome := t.try(patience, "backup", file+".new", "--server", sender.URL)
+		_, err := os.Stat(file + ".new")
+		t.probe("a backup that arrives "+what+", and whether its file appears", fmt.Sprint(outcome, " ", err == nil), "failed: .*damaged.* false")
+		sender.Close()
+	}
+
+	cmd := exec.Command(t.stet, restore("-")...)
+	dieWithParent(cmd)
+	in := must(cmd.StdinPipe())
+	sure(cmd.Start())
+	must(in.Write(whole[:len(whole)/2+t.IntN(len(whole)/2)])) // which is more than a pipe holds
+	t.linger()
+	cmd.Process.Kill()
+	cmd.Wait()
+	for _, p := range t.servers {
+		p.args = append(p.args, "--partitions", "10")
+		p.args[slices.Index(p.args, t.peers)] = stores
+	}
+	t.probe("a server on an unfinished restore", t.try(patience, append(t.servers[0].args, "--secret-file", t.dir+"/secret")...), "failed: .*restore.*")
+	t.probe("the restore, repeated", t.try(patience, restore(file)...), "ok: Restored.*")
+	t.start(t.servers...)
+	t.ready()
+	t.progress("entry", 2000)
+	t.probe("the restore, once more while in use", t.try(patience, restore(file)...), "ok: Changed nothing.*")
+	t.layouts(t.peers, t.group(13))
+	t.probeStock("after growing", t.servers[0].http)
+	status, _ := call("GET", t.servers[1].http, contentPath("one"), revoked, "")
+	t.probe("a revocation after growing", status, "401")
+	for _, p := range []*process{t.servers[t.IntN(3)], t.stores[3+t.IntN(3)]} {
+		t.hit("kill", p)
+		t.ready()
+		t.progress("entry", 1000)
+	}
+}
+
+// fill makes a laptop's writes fail: all of them, or those beyond some size, which tears one. Then it dies, or goes on.
+func (t troublemaker) fill(p *process) {
+	for i := range 12 {
+		t.progress("entry", 2000)
+		t.note("fill the disk of " + p.name)
+		told := t.rec.tally("disk error")
+		if i%2 == 1 {
+			limitFiles(p, t.Uint64N(300_000))
+			t.linger()
+		}
+		limitFiles(p, 0)
+		full := Event{What: "full", Run: p.job.Run, T: now()}
+		t.expect("a full disk to be reported", func() bool { return t.rec.tally("disk error") > told })
+		t.linger()
+		if full.Until = now(); i%4 < 2 {
+			kill(p)
+			t.start(p)
+		} else {
+			mended := t.rec.tally("disk mended")
+			limitFiles(p, unix.RLIM_INFINITY)
+			t.expect("a disk to work again", func() bool { return t.rec.tally("disk mended") > mended })
+		}
+		t.rec.add(full)
+	}
+}
+
+// leavers leave a manuscript with edits unsent. Every other one is killed before it can send them.
+func (t troublemaker) leavers(token string, rate int) {
+	for i := range 4 {
+		p := t.laptop(fmt.Sprint("leaver", i), job{Rate: rate, Token: token, Docs: []string{"three"}})
+		pinned := func() bool { return bytes.Contains(t.api("GET", "/v1/manuscripts/three", ""), []byte(p.name)) }
+		t.startSynced(p)
+		t.expect(p.name+"'s pin", pinned)
+		t.progress("entry", 2000)
+		heal := t.isolate(p, true, true)
+		t.linger()
+		t.note(p.name + " leaves")
+		if t.order(order{Leave: true}, p); i%2 == 0 {
+			t.progress("entry", 3000)
+			heal()
+			t.expect(p.name+"'s pin to go", func() bool { return !pinned() })
+		}
+		kill(p)
+		heal()
+		l := must(client.Open(p.dir, client.Options{Servers: p.job.Servers, Token: token, Name: p.name}))
+		t.expect(p.name+"'s pin and copy to go", func() bool { return !pinned() && len(l.Manuscripts()) == 0 })
+		sure(l.Close())
+	}
+}
+
+// secretWords returns marked characters that no laptop types.
+func secretWords(n int) string {
+	r := rune(firstMarked + 3*n)
+	return string([]rune{r, r + 1, r + 2})
+}
+
+// deletion deletes a manuscript under a laptop that has edits unsent, and later makes it again.
+func (g *rig) deletion() {
+	ctx, cancel := context.WithTimeout(context.Background(), 10*patience)
+	defer cancel()
+	saved, path, told := secretWords(0), "/v1/manuscripts/doomed", atomic.Bool{}
+	o := client.Options{Servers: []string{g.servers[0].http, g.servers[1].http}, Token: g.token("dora", "--write", "doomed"),
+		Hooks: func(string) client.Hooks {
+			return client.Hooks{Notice: func(n protocol.Notice) { told.CompareAndSwap(false, n.Kind == protocol.Salvaged) }}
+		}}
+	l := must(client.Open(g.dir+"/dora", o))
+	m := must(l.Manuscript("doomed"))
+	sure(errors.Join(m.Insert(0, saved), m.WaitSynced(ctx)))
+	g.expect("the manuscript to be on the disks", func() bool { return strings.Contains(g.scan(), saved) })
+	l.SetOffline(true)
+	sure(m.Insert(0, "unsent "))
+	g.api("DELETE", path, "")
+	l.SetOffline(false)
+	g.expect("a deleted manuscript to be refused", func() bool { r := m.Status().Refusal; return r != nil && r.Code == 6 })
+	g.expect("a deleted manuscript to be missing", func() bool {
+		status, _ := call("GET", g.servers[2].http, contentPath("doomed"), g.admin, "")
+		return status == 404
+	})
+	g.expect("a deleted manuscript to leave the disks", func() bool { time.Sleep(3 * time.Second); return !strings.Contains(g.scan(), saved) })
+	sure(l.Close())
+	g.api("PUT", contentPath("doomed"), `[{"insert":"anew\n"}]`)
+	o.Offline = true
+	l = must(client.Open(g.dir+"/dora", o))
+	m = must(l.Manuscript("doomed"))
+	g.probe("a laptop keeps a deleted manuscript", m.Text(), "unsent "+saved)
+	l.SetOffline(false)
+	sure(errors.Join(m.WaitSynced(ctx), l.Close()))
+	words := strings.Fields(textOf(g.export("doomed")))
+	slices.Sort(words)
+	g.probe("a deleted manuscript, made again", words, `\[anew unsent\]`)
+	g.probe("its laptop tells of a salvage", told.Load(), "true")
+	l = must(client.Open(g.dir+"/dora", o))
+	copies := must(l.Copies())
+	g.probe("and keeps a copy", len(copies) == 1 && copies[0].Delta.Text() == "unsent "+saved, "true")
+	sure(l.Close())
+}
+
+// crowd has new laptops open a long manuscript together while nobody else follows it, so that they are lent a snapshot
+// of the present, and nobody is sent the entries just before it.
+func (t troublemaker) crowd(token string) (ps []*process) {
+	j := job{Rate: 20, Token: token, Docs: []string{"crowd"}, SyncFirst: true}
+	var heals []func()
+	for i := range 8 {
+		ps = append(ps, t.laptop(fmt.Sprint("crowd", i), j))
+		heals = append(heals, t.isolate(ps[i], true, true))
+	}
+	j.Paste = 24_000
+	author := t.laptop("author", j)
+	t.start(ps...)
+	t.startSynced(author)
+	t.progress("entry", 2000)
+	t.tell([]*process{author}, false)
+	time.Sleep(8 * time.Second) // for its cuts
+	kill(author)
+	t.note("a crowd arrives")
+	synced := t.rec.tally("synced")
+	pause(t.stores...) // so that they all wait for one commit
+	for _, heal := range heals {
+		heal()
+	}
+	time.Sleep(500 * time.Millisecond)
+	resume(t.stores...)
+	t.expect("the crowd to sync", func() bool { return t.rec.tally("synced") == synced+len(ps) })
+	t.progress("entry", 3000)
+	t.api("DELETE", "/v1/laptops/writers%2Fauthor", "")
+	t.progress("entry", 5000)
+	t.tell(ps, false)
+	return ps
+}
+
+// backups demands that each is the replay of a prefix of the log, with all that anybody had been sent when it began.
+func (m *manuscript) backups() {
+	if len(m.events["backup"]) == 0 {
+		return
+	}
+	madeAt := map[Stamp]int64{}
+	for _, e := range m.events["made"] {
+		for _, edit := range e.Edits {
+			madeAt[edit.Stamp] = e.T
+		}
+	}
+	length := make([]int, len(m.log)) // of the text at each index, which saves reading most of them
+	for _, c := range m.replay.chars {
+		died := never
+		for _, d := range c.deaths {
+			died = min(died, d.index)
+		}
+		for index, change := range map[uint64]int{c.born.index: 1, died: -1} {
+			if index != never && c.born.index != died {
+				length[index] += change
+			}
+		}
+	}
+	for i := 1; i < len(length); i++ {
+		length[i] += length[i-1]
+	}
+	for _, b := range m.events["backup"] {
+		m.tested["manuscripts in backups"]++
+		from, got, found := 0, glyphsOf(b.Shows), false
+		for i, e := range m.log {
+			if e.Text == "" && e.T < b.T {
+				from = i
+			}
+		}
+		for _, e := range m.log[from:] {
+			if found || slices.ContainsFunc(e.Entry.Edits, func(x Edit) bool { return madeAt[x.Stamp] > b.Until }) {
+				break
+			}
+			found = length[e.N] == len(got) && slices.Equal(got, m.replay.read(e.N, nil))
+		}
+		if !found {
+			m.fail("backup", "%s: the backup begun at %v is of no index from %d on", m.name, time.Unix(0, b.T), from)
+		}
+	}
+}
+
+// fullDisks demands that what is typed while a laptop cannot write is neither acknowledged nor sent.
+func (m *manuscript) fullDisks() {
+	told, pushed := m.told(), map[Stamp]int64{}
+	for _, e := range slices.Backward(m.events["push"]) {
+		for _, edit := range e.Entry.Edits {
+			pushed[edit.Stamp] = e.T
+		}
+	}
+	for _, f := range m.events["full"] {
+		during := func(t int64) bool { return t > f.T && t < f.Until }
+		for _, e := range m.events["made"] {
+			if e.Run == f.Run && during(e.T) {
+				if m.tested["edits on a full disk"]++; during(told(e).acknowledged) || during(pushed[e.Edits[0].Stamp]) {
+					m.fail("durable", "%s: run %d acknowledged or sent action %d while its disk was full", m.name, e.Run, e.N)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,200 @@
+//go:build linux
+
+package audit
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Stamp, Name, Span and Edit are as docs/design.md defines them.
+type Stamp struct{ Cut, Tick, Replica uint64 }
+
+func (a Stamp) compare(b Stamp) int {
+	return cmp.Or(cmp.Compare(a.Cut, b.Cut), cmp.Compare(a.Tick, b.Tick), cmp.Compare(a.Replica, b.Replica))
+}
+
+type Name struct {
+	Number uint64 `json:",omitzero"`
+	Stamp  Stamp  `json:",omitzero"`
+}
+
+type Span struct {
+	From Name
+	Len  uint64
+}
+
+type Key struct {
+	Type, Name string
+	Since      uint64
+}
+
+type Edit struct {
+	Stamp       Stamp
+	Op          int
+	Through     bool   `json:",omitzero"`
+	At, End     Name   `json:",omitzero"`
+	Text, Value string `json:",omitzero"`
+	Spans       []Span `json:",omitzero"`
+	Key         Key    `json:",omitzero"`
+}
+
+const (
+	opInsert = iota
+	opDelete
+	opMark
+)
+
+// An Entry of a manuscript's log, as docs/protocol.md defines it.
+type Entry struct {
+	Kind                        int
+	Member, Writer, Laptop, Cut uint64   `json:",omitzero"`
+	Members                     []uint64 `json:",omitzero"`
+	Edits                       []Edit   `json:",omitzero"`
+	Rest                        []uint64 `json:",omitzero"`  // the fields that are only compared
+	Aliases                     []byte   `json:",omitempty"` // likewise
+}
+
+const (
+	kindEdits = iota
+	kindConfirm
+	kindLeave
+	kindSalvage
+	kindGrant
+	kindCut
+	kindSeal
+	kindRetire
+	kindTerm
+	kindRestore = 11
+)
+
+// An Event is one line of the record. What says which fields it has:
+//
+//	from a laptop's API
+//	  made     Run, Doc, N (the action), Edits, Typed, Deleted, or Text, a comment on Linked; written before the laptop can store it
+//	  status   Run, Doc, N (acknowledged), Saved
+//	  read     Run, Doc, N (its log's index), Term, Unsent, Shows, Dead (tombstones and roots), Final
+//	  notice   Run, Doc, Text, and a salvage's Edits and Shows (its copy)
+//	  copy     Run, Doc, Shows; one for each that is on its disk, when it obeys an order
+//	  error    Run, Doc, Text
+//	from a tab, each with its Browser
+//	  made     as above without Edits, but with the marked characters Left and Right of it; or Text, a link on Linked
+//	  status   as above
+//	  shown    Run, Doc, N (its actions, all acknowledged), Shows, Final
+//	  told     Run, Doc, Got (the kind of notice), Text
+//	  write    Got, the durability of an IndexedDB transaction
+//	from the wire
+//	  push     Doc, Entry (with the Laptop that said hello), Browser if it is one, the first time that it is sent
+//	  entry    Doc, N (index), Entry, the first time that anybody is sent this at that index
+//	  snapshot Doc, N (index), likewise
+//	from the auditor
+//	  plan     Text, the flag that chose the run, if any did
+//	  fault    Text
+//	  garbled  a message was sent again, or late
+//	  outage   from T Until when no two stores could sync a write
+//	  failing  from T Until when a Browser's disk took no write
+//	  full     likewise for the disk of a Run
+//	  backup   Doc, Shows, as restored from a backup that was taken from T Until
+//	  rollback the cluster goes back to its state at T, which every steady laptop is ahead of, and is up again after Until
+//	  wiped    Run, whose disk was destroyed
+//	  scan     N (nanoseconds since the last deletion), Typed (runs of marked characters in the stores' files)
+//	  export   Doc, Shows
+//	  probe    Text, Got, Want (a regular expression)
+type Event struct {
+	T, Until       int64 `json:",omitzero"`
+	What           string
+	Run            int     `json:",omitzero"` // one run of one laptop's program
+	Doc, Text      string  `json:",omitzero"`
+	N, Saved, Term uint64  `json:",omitzero"`
+	Edits          []Edit  `json:",omitzero"`
+	Entry          *Entry  `json:",omitzero"`
+	Typed, Deleted string  `json:",omitzero"`
+	Unsent         []Stamp `json:",omitzero"`
+	Shows          []Piece `json:",omitzero"`
+	Dead           int     `json:",omitzero"`
+	Final          bool    `json:",omitzero"`
+	Browser        string  `json:",omitzero"`
+	Left, Right    string  `json:",omitzero"`
+	Linked         string  `json:",omitzero"`
+	Got, Want      string  `json:",omitzero"`
+}
+
+// A Piece is one insert of a Quill Delta.
+type Piece struct {
+	Insert     string         `json:"insert"`
+	Attributes map[string]any `json:"attributes,omitempty"`
+}
+
+func textOf(pieces []Piece) string {
+	var text strings.Builder
+	for _, p := range pieces {
+		text.WriteString(p.Insert)
+	}
+	return text.String()
+}
+
+func now() int64 { return time.Now().UnixNano() }
+
+// A recorder appends events to a file, and keeps the tallies that the run waits on.
+type recorder struct {
+	sync.Mutex
+	file  *os.File
+	seen  map[string]bool
+	count map[string]int    // by What
+	head  map[string]uint64 // each manuscript's highest index
+}
+
+func (r *recorder) add(e Event) {
+	r.Lock()
+	defer r.Unlock()
+	if e.What == "push" || e.What == "entry" || e.What == "snapshot" {
+		key := asJSON(e)
+		if r.seen[key] {
+			return
+		}
+		r.seen[key], r.head[e.Doc] = true, max(r.head[e.Doc], e.N)
+	}
+	e.T = cmp.Or(e.T, now())
+	r.count[e.What]++
+	must(r.file.WriteString(asJSON(e) + "\n"))
+}
+
+func (r *recorder) tally(what string) int {
+	r.Lock()
+	defer r.Unlock()
+	return r.count[what]
+}
+
+// readRecord returns the events of the given kinds, or all.
+func readRecord(path string, kinds ...string) (events []Event) {
+	f := must(os.Open(path))
+	defer f.Close()
+	for in := json.NewDecoder(bufio.NewReader(f)); in.More(); {
+		var e Event
+		sure(in.Decode(&e))
+		if kinds == nil || slices.Contains(kinds, e.What) {
+			events = append(events, e)
+		}
+	}
+	return events
+}
+
+func asJSON(v any) string { return string(must(json.Marshal(v))) }
+
+// sure and must end the audit when it cannot go on. The processes that it started die with it.
+func sure(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func must[T any](v T, err error) T {
+	sure(err)
+	return v
+}

@@ -1,0 +1,357 @@
+//go:build linux
+
+package audit
+
+// A run in which the cluster goes back in time. Its log then has several histories, so the verdict follows the
+// characters that occur only once, and compares replicas with each other.
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+)
+
+func runRestores(g *rig, rate, rounds int) {
+	g.rec.add(Event{What: "plan", Text: "restores"})
+	docs, t := []string{"rough1", "rough2", "rough3"}, g.draw(1)
+	write, read := g.token("writers", "--write", "*"), g.token("readers", "--read", "*")
+	writer := func(name string, i int) *process {
+		return g.laptop(name, job{Rate: rate / 2, Token: write, Docs: []string{docs[i%3], docs[(i+1)%3]}, Longer: 5})
+	}
+	all := []*process{g.laptop("reader", job{Token: read, Docs: docs, ReadOnly: true}), writer("away", 0), writer("late", 1)}
+	for i := range 3 {
+		all = append(all, writer(fmt.Sprint("steady", i), i), writer(fmt.Sprint("troubled", i), i))
+	}
+	away, late, troubled := all[1], all[2], []*process{all[4], all[6], all[8]}
+	g.start(all[0])
+	g.startSynced(all[1:]...)
+	g.progress("entry", 3000)
+	offline := func(p *process) (heal func()) { // with nothing left in the proxies
+		kill(p)
+		defer g.start(p)
+		return g.isolate(p, true, true)
+	}
+	trouble := func(entries int) {
+		var done atomic.Bool
+		var others sync.WaitGroup
+		laptops, nodes := g.draw(2+t.Uint64N(1<<30)), g.draw(2+t.Uint64N(1<<30))
+		others.Go(func() { laptops.laptops(troubled, done.Load) })
+		others.Go(func() {
+			for !done.Load() {
+				nodes.hit(ways[nodes.IntN(len(ways))], []*process{g.servers[nodes.IntN(3)], nodes.leaderFirst()[0]}[nodes.IntN(2)])
+				g.ready()
+			}
+		})
+		g.progress("entry", entries)
+		done.Store(true)
+		others.Wait()
+	}
+	restore := func() {
+		kill(g.servers...)
+		g.emptyStores()
+		g.probe("a restore", g.try(patience, g.direct(g.peers, "restore", g.dir+"/backup")...), "ok: Restored.*")
+	}
+	var beside sync.WaitGroup
+	beside.Go(func() {
+		g.laptopTLS()
+		g.wrongReplica()
+		g.draw(1 << 31).refusedData()
+		g.draw(1<<31 + 1).fullManuscript()
+	})
+	for round := range rounds {
+		doomed := writer(fmt.Sprint("doomed", round), round)
+		g.startSynced(doomed)
+		awayReturns := offline(away) // it is behind the backup, so it has nothing to salvage
+		trouble(1000)
+		back, behind, catchUp := Event{What: "rollback", T: now()}, g.stores[t.IntN(3)], func() {}
+		twoDisks := round%3 == 1
+		if twoDisks {
+			catchUp = g.isolate(behind, true, true)
+			g.progress("entry", 500+t.IntN(3000))
+		} else {
+			g.probe("a backup", g.try(patience, "backup", g.dir+"/backup"), "ok: .*")
+			trouble(500 + t.IntN(3000))
+		}
+		lateReturns := offline(late) // it is ahead, and returns many cuts after the others
+		g.progress("entry", 500)
+		kill(doomed)
+		g.rec.add(Event{What: "wiped", Run: doomed.job.Run})
+		if twoDisks {
+			t.note("two store disks are lost, and " + behind.name + " is behind")
+			lost := slices.DeleteFunc(slices.Clone(g.stores), func(p *process) bool { return p == behind })
+			kill(lost...)
+			swap(lost[0], "")
+			swap(lost[1], "")
+			back.Until = now()
+			catchUp()
+			g.start(lost...)
+		} else {
+			t.note("restore the cluster")
+			restore()
+			back.Until = now()
+			g.start(g.servers...)
+		}
+		g.rec.add(back)
+		if g.ready(); round%3 == 2 {
+			g.progress("entry", 50+t.IntN(500))
+			t.note("restore the same backup again")
+			restore()
+			g.start(g.servers...)
+		}
+		trouble(3000)
+		t.note("the absent laptops return")
+		awayReturns()
+		lateReturns()
+		trouble(2000)
+		g.progress("entry", 1000)
+	}
+	beside.Wait()
+	awayReturns := offline(away)
+	g.progress("entry", 1000)
+	back := Event{What: "rollback", T: now()}
+	g.probe("a backup", g.try(patience, "backup", g.dir+"/backup"), "ok: .*")
+	g.progress("entry", 2000)
+	t.note("restore into stet serve")
+	kill(slices.Concat(g.servers, g.stores)...)
+	lone := g.serve("lone", g.servers[0].http, g.dir+"/backup", "--cut-min", "2000", "--settle", "2s")
+	g.stores, g.servers = nil, []*process{lone, lone, lone}
+	back.Until = now()
+	g.rec.add(back)
+	g.start(lone)
+	g.progress("entry", 3000)
+	awayReturns()
+	t.hit("kill", lone)
+	g.progress("entry", 2000)
+
+	all = append(all, g.laptop("newcomer", job{Token: read, Docs: docs, ReadOnly: true}))
+	g.start(all[len(all)-1])
+	for i := range 3 { // an index of a lost history says nothing
+		g.rec.Lock()
+		clear(g.rec.head)
+		g.rec.Unlock()
+		for _, doc := range docs {
+			g.api("POST", "/v1/manuscripts/"+doc+"/cut", "")
+		}
+		g.tell(all, i == 2)
+	}
+	for _, doc := range docs {
+		g.rec.add(Event{What: "export", Doc: doc, Shows: g.export(doc)})
+	}
+	kill(slices.Concat(all, g.servers, g.stores)...)
+	g.rec.Lock() // for good: the record is complete
+}
+
+// laptopsOf names the laptop of each run.
+func (m *manuscript) laptopsOf() map[int]string {
+	names := map[int]string{}
+	for _, e := range m.events["start"] {
+		names[e.Run] = e.Text
+	}
+	return names
+}
+
+func (m *manuscript) deleted() map[rune]bool {
+	deleted := map[rune]bool{}
+	for _, e := range m.events["made"] {
+		for _, r := range e.Deleted {
+			deleted[r] = true
+		}
+	}
+	return deleted
+}
+
+func count(pieces []Piece) map[rune]int {
+	n := map[rune]int{}
+	for _, r := range textOf(pieces) {
+		if marked(r) {
+			n[r]++
+		}
+	}
+	return n
+}
+
+// alike returns the length of the passage that is the same around two places in a text, the earlier first.
+func alike(text []rune, i, j int) (n int) {
+	for i > 0 && text[i-1] == text[j-1] {
+		i, j = i-1, j-1
+	}
+	for j+n < len(text) && text[i+n] == text[j+n] {
+		n++
+	}
+	return n
+}
+
+func (m *manuscript) rollbacks() {
+	names, deleted, told, final := m.laptopsOf(), m.deleted(), m.told(), m.events["export"][0]
+	steady := func(run int) bool { return strings.HasPrefix(names[run], "steady") } // never killed
+	doomed := func(run int) bool { return strings.HasPrefix(names[run], "doomed") }
+
+	// Every replica ends with one text, and on the way equal positions read alike. No word or passage is there twice.
+	at, had, doubled := map[[2]uint64]Event{}, map[rune]bool{}, map[rune]bool{}
+	for _, e := range slices.Concat(m.events["read"], m.events["export"]) {
+		text, where, other := []rune(textOf(e.Shows)), map[rune]int{}, at[[2]uint64{e.Term, e.N}]
+		for i, r := range text {
+			if !marked(r) {
+				continue
+			}
+			if before, again := where[r]; again && len(e.Unsent) == 0 {
+				if doubled[r] = true; alike(text, before, i) >= 16 {
+					m.fail("once", "%s: the passage at %U is there twice, as %s reads index %d", m.name, r, names[e.Run], e.N)
+				}
+				if (r-firstMarked)%markedPerRun%3 == 0 && strings.Count(textOf(e.Shows), string([]rune{r, r + 1, r + 2, ' '})) > 1 {
+					m.fail("once", "%s: the word at %U is there twice, as %s reads index %d", m.name, r, names[e.Run], e.N)
+				}
+			}
+			where[r], had[r] = i, had[r] || steady(e.Run)
+		}
+		if e.Final {
+			m.tested["final readings"]++
+			other = final
+		} else if len(e.Unsent) > 0 || e.What == "export" {
+			continue
+		}
+		if at[[2]uint64{e.Term, e.N}] = e; other.What != "" {
+			if m.tested["readings at the same position"]++; len(e.Unsent) > 0 || !slices.Equal(glyphsOf(e.Shows), glyphsOf(other.Shows)) {
+				m.fail("reading", "%s: %s at index %d, with %d unsent, differs from run %d's %s", m.name, names[e.Run], e.N, len(e.Unsent), other.Run, other.What)
+			}
+		}
+	}
+
+	m.tested["doubled letters"] += len(doubled)
+
+	// What a surviving laptop acknowledged, or had been sent, stays unless somebody deleted it.
+	shown, first := count(final.Shows), m.events["rollback"][0]
+	for _, e := range m.events["made"] {
+		a := told(e)
+		for _, r := range e.Typed {
+			if !marked(r) || deleted[r] || !had[r] && (a.acknowledged == 0 || doomed(e.Run)) {
+				continue
+			}
+			m.tested[map[bool]string{false: "acknowledged letters", true: "letters of a destroyed laptop that another had"}[doomed(e.Run)]]++
+			if shown[r] == 0 {
+				m.fail("lost", "%s: %s typed %U in action %d of run %d and nobody deleted it, but it is gone", m.name, names[e.Run], r, e.N, e.Run)
+			}
+		}
+	}
+
+	// Deleted text may return, but not if its deletion was in every backup.
+	lastShown := map[[2]int]int64{} // by run and letter
+	for _, e := range m.events["read"] {
+		for r := range count(e.Shows) {
+			lastShown[[2]int{e.Run, int(r)}] = e.T
+		}
+	}
+	for _, e := range m.events["made"] {
+		for _, r := range e.Deleted {
+			if !marked(r) || !steady(e.Run) {
+				continue
+			}
+			if m.tested["deleted letters"]++; lastShown[[2]int{e.Run, int(r)}] > e.T {
+				m.tested["deleted letters that returned"]++
+				if saved := told(e).saved; saved != 0 && saved < first.T {
+					m.fail("lost", "%s: %U is back, though its deletion was saved before the first backup", m.name, r)
+				}
+			}
+		}
+	}
+
+	// Whoever salvages says so. Those that are ahead must, and those that are not, or only read, must not.
+	reported := map[Stamp]bool{}
+	for _, e := range slices.Concat(m.events["made"], m.events["notice"]) {
+		for _, edit := range e.Edits {
+			reported[edit.Stamp] = true
+		}
+	}
+	for _, e := range m.events["entry"] {
+		if slices.ContainsFunc(e.Entry.Edits, func(x Edit) bool { return !reported[x.Stamp] }) {
+			m.fail("exact", "%s: entry %d has edits that were neither typed nor announced", m.name, e.N)
+		}
+		// Nobody lies here, so nobody has cause to remake what another has claimed. Term 0 is no stretch of history.
+		if stretches := e.Entry.Rest; e.Entry.Kind == kindSalvage && len(stretches) == 4+1 && stretches[0] == 0 {
+			m.fail("once", "%s: the salvage at %d remakes only what was already brought back", m.name, e.N)
+		}
+	}
+	for _, e := range m.events["notice"] {
+		if m.tested["salvages"]++; !strings.HasPrefix(e.Text, "salvaged") || names[e.Run] == "away" || names[e.Run] == "reader" && len(e.Edits) > 0 {
+			m.fail("exact", "%s: %s: %s", m.name, names[e.Run], e.Text)
+		}
+	}
+	for _, e := range m.events["read"] {
+		for _, back := range m.events["rollback"] {
+			if e.Final && steady(e.Run) && !slices.ContainsFunc(m.events["notice"], func(n Event) bool { return n.Run == e.Run && n.T > back.Until }) {
+				m.fail("exact", "%s: %s was ahead of a backup, and was not told", m.name, names[e.Run])
+			}
+		}
+	}
+}
+
+// tags demands that a comment which nobody removes stays on each of its letters that nobody deleted, if a surviving
+// laptop acknowledged it, or one that is never killed showed it.
+func (m *manuscript) tags() {
+	if !rough(m.name) || len(m.events["export"]) == 0 {
+		return
+	}
+	names, deleted, told, wiped := m.laptopsOf(), m.deleted(), m.told(), map[int]bool{}
+	for _, e := range m.events["wiped"] {
+		wiped[e.Run] = true
+	}
+	note := func(on map[string]bool, pieces []Piece) {
+		for _, p := range pieces {
+			comments, _ := p.Attributes["comment"].([]any)
+			for _, name := range comments {
+				for _, r := range p.Insert {
+					on[name.(string)+string(r)] = true
+				}
+			}
+		}
+	}
+	had, final, shown := map[string]bool{}, map[string]bool{}, count(m.events["export"][0].Shows)
+	note(final, m.events["export"][0].Shows)
+	for _, e := range m.events["read"] {
+		if strings.HasPrefix(names[e.Run], "steady") {
+			note(had, e.Shows)
+		}
+	}
+	for _, e := range m.events["made"] {
+		for _, r := range e.Linked {
+			if e.Browser != "" || shown[r] == 0 || deleted[r] || !had[e.Text+string(r)] && (told(e).acknowledged == 0 || wiped[e.Run]) {
+				continue
+			}
+			if m.tested["tagged letters"]++; !final[e.Text+string(r)] {
+				m.fail("format", "%s: %s put %s on %U in action %d of run %d, and nobody removed it, but it is gone", m.name, names[e.Run], e.Text, r, e.N, e.Run)
+			}
+		}
+	}
+}
+
+// copies demands that a salvage's copy is on the laptop's disk at the end, if that run of it acknowledged anything
+// later or lasted, and holds all that the run had typed since its salvage before, unless somebody deleted it.
+func (m *manuscript) copies() {
+	names, deleted, told, since := m.laptopsOf(), m.deleted(), m.told(), map[int]int64{}
+	for _, n := range m.events["notice"] {
+		copied, lasted := count(n.Shows), slices.ContainsFunc(m.events["read"], func(e Event) bool { return e.Final && e.Run == n.Run })
+		if !strings.HasPrefix(n.Text, "salvaged") {
+			continue
+		}
+		for _, e := range m.events["made"] {
+			if e.Run != n.Run {
+				continue
+			}
+			lasted = lasted || e.T > n.T && told(e).acknowledged != 0
+			if r := first(e.Typed); e.T > since[n.Run] && e.T < n.T && marked(r) && !deleted[r] && copied[r] == 0 {
+				m.fail("copy", "%s: %s's copy lacks %U, which it had typed", m.name, names[n.Run], r)
+			}
+		}
+		since[n.Run] = n.T
+		if !lasted || slices.ContainsFunc(m.events["wiped"], func(e Event) bool { return names[e.Run] == names[n.Run] && e.T > n.T }) {
+			continue
+		}
+		if m.tested["copies"]++; !slices.ContainsFunc(m.events["copy"], func(c Event) bool {
+			return names[c.Run] == names[n.Run] && asJSON(c.Shows) == asJSON(n.Shows)
+		}) {
+			m.fail("copy", "%s: run %d of %s salvaged, but its copy is not on the disk", m.name, n.Run, names[n.Run])
+		}
+	}
+}

@@ -1,0 +1,173 @@
+//go:build linux
+
+package audit
+
+import (
+	"fmt"
+	"log"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+func run(g *rig, rate int, web string, operate bool) {
+	exact, docs := []string{"one", "two", "three", "four"}, []string{"one", "two", "three", "four", "rough1", "rough2"}
+	write, read := g.token("writers", "--write", "*"), g.token("readers", "--read", "*")
+	var all []*process
+	add := func(name string, j job) *process {
+		all = append(all, g.laptop(name, j))
+		return all[len(all)-1]
+	}
+	writer := func(name string, docs ...string) *process {
+		return add(name, job{Rate: rate, Token: write, Docs: docs})
+	}
+	for i := range 10 {
+		writer(fmt.Sprint("laptop", i), exact[i%4], exact[(i+1+i/4)%4])
+	}
+	away, troubled := all[:3], all[3:10]
+	writer("steady", "rough1", "rough2")
+	retired := writer("retired", "rough1")
+	restored, original := writer("restored", "rough1"), writer("original", "rough2")
+	bs := &browsers{rig: g}
+	if web != "" {
+		docs = append(docs, "web1", "web2", "rough3")
+		add("beside1", job{Rate: rate / 2, Token: write, Docs: []string{"web1", "web2", "rough3"}})
+		troubled = append(troubled[:7:7], add("beside2", job{Rate: rate / 2, Token: write, Docs: []string{"web1", "web2"}}))
+		bs.prepare(web)
+		bs.add("browser-away", write, &tab{Doc: "web1"}, &tab{Doc: "web1"})
+		bs.add("browser1", write, &tab{Doc: "web1"}, &tab{Doc: "web1"}, &tab{Doc: "web2"})
+		bs.add("browser2", write, &tab{Doc: "web2", Editor: true}, &tab{Doc: "web2"}, &tab{Doc: "one"})
+		bs.add("browser-retired", write, &tab{Doc: "rough3"}, &tab{Doc: "rough3"})
+	}
+	add("reader", job{Token: read, Docs: docs, ReadOnly: true})
+	var full *process
+	if operate {
+		g.rec.add(Event{What: "plan", Text: "operate"})
+		full = writer("full", "one", "two")
+		g.garbled.Store(writer("garbled", "three", "four").name, true)
+	}
+	g.start(all...)
+	clone, stranger := writer("clone", "rough2"), writer("stranger", "rough2")
+	g.progress("entry", 2000)
+	log.Print("probing access")
+	g.access()
+	g.falseClaim()
+	bs.start()
+
+	var done atomic.Bool
+	var others sync.WaitGroup
+	draw := g.draw
+	if operate {
+		g.stock()
+		g.security()
+		others.Go(func() { draw(21).backups(docs, done.Load) })
+		others.Go(func() { draw(22).fill(full) })
+		others.Go(func() { draw(23).leavers(write, rate) })
+		others.Go(g.deletion)
+		others.Go(func() { draw(27).imports(done.Load) })
+		others.Go(func() { g.sharing(); g.hostileText(); g.undo(); draw(28).impatientImports() })
+	}
+	others.Go(func() { draw(1).laptops(troubled, done.Load) })
+	others.Go(func() { draw(2).disks(restored, original, clone) })
+	others.Go(func() { draw(6).unpinned(retired, stranger) })
+	for i, p := range away[1:] {
+		others.Go(func() {
+			for t := draw(3 + uint64(i)); !done.Load(); t.linger() {
+				t.note(p.name + " goes away")
+				heal := g.isolate(p, true, true)
+				t.progress("entry", 2000+t.IntN(8000))
+				t.hit("kill", p)
+				heal()
+			}
+		})
+	}
+	for i, b := range bs.all {
+		others.Go(func() { draw(10+uint64(i)).trouble(b, i == 0, done.Load) })
+	}
+	comeBack := g.isolate(away[0], true, true) // for all of the faults, and of the erasing
+	draw(5).cluster()
+	done.Store(true)
+	g.garbled.Clear()
+	others.Wait()
+
+	if operate {
+		others.Go(draw(30).stalledImport)
+		all, docs = append(all, draw(25).crowd(write)...), append(docs, "crowd")
+		others.Wait()
+		draw(29).nodes()
+		draw(26).grow()
+	}
+
+	log.Print("waiting for deleted text to leave the disks")
+	kill(away[0])
+	bs.rest()
+	g.tell(all[1:], false)
+	quiet := time.Now()
+	for _, wait := range []time.Duration{0, eraseWithin, 3 * eraseWithin} { // a busy machine gets a second chance
+		if wait > eraseWithin && erased(g.rec.file.Name()) {
+			break
+		}
+		time.Sleep(time.Until(quiet.Add(wait)))
+		g.rec.add(Event{What: "scan", N: uint64(time.Since(quiet)), Typed: g.scan()})
+		log.Print("scanned the stores' files after ", wait)
+	}
+
+	log.Print("the last laptop returns")
+	comeBack()
+	away[0].job.Rate = 0
+	g.start(away[0], add("newcomer", job{Token: read, Docs: docs, ReadOnly: true}))
+	bs.reunite()
+	g.tell(all, false)
+	g.tell(all, true)
+	texts := map[string]string{}
+	for _, doc := range docs {
+		shows := g.export(doc)
+		g.rec.add(Event{What: "export", Doc: doc, Shows: shows})
+		texts[doc] = textOf(shows)
+	}
+	bs.finish(texts)
+	kill(all...)
+	if operate {
+		g.replaceSecret()
+	}
+	kill(slices.Concat(g.servers, g.stores)...)
+	g.rec.Lock() // for good: the record is complete
+}
+
+// erased reports whether the last scan in a record found no deleted text.
+func erased(record string) bool {
+	events := readRecord(record, "entry", "snapshot", "push", "scan")
+	return len(check(events).broken["erased"]) == 0
+}
+
+func report(events []Event) (ok bool) {
+	v := check(events)
+	for _, what := range slices.Sorted(maps.Keys(v.tested)) {
+		fmt.Printf("%8d %s\n", v.tested[what], what)
+	}
+	for _, rule := range slices.Sorted(maps.Keys(v.broken)) {
+		fmt.Printf("BROKEN %s, %d times\n", rule, len(v.broken[rule]))
+		for _, why := range v.broken[rule][:min(5, len(v.broken[rule]))] {
+			fmt.Printf("    %.600s\n", why)
+		}
+	}
+	if ok = len(v.broken) == 0; ok {
+		if v.tested["browsers' writes"] > 0 {
+			plants = append(plants, browserPlants...)
+		}
+		switch plan(events) {
+		case "operate":
+			plants = append(plants, operatingPlants...)
+		case "restores":
+			plants = restorePlants
+		}
+		for _, p := range plants {
+			caught := p.caught(events)
+			fmt.Printf("planted, and caught: %-5v %s\n", caught, p.what)
+			ok = ok && caught
+		}
+	}
+	return ok
+}

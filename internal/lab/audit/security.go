@@ -1,0 +1,189 @@
+//go:build linux
+
+package audit
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/gorilla/websocket"
+)
+
+var (
+	anyHello = slices.Concat([]byte{msgHello}, bytes.Repeat([]byte{9}, 16), []byte{0})
+	anyLook  = []byte{msgAsk, 99, 0, 0, 0, 0, 0}
+)
+
+// security needs the manuscript and the second secret that access made.
+func (g *rig) security() {
+	var probes sync.WaitGroup
+	for _, probe := range []func(){g.nodePorts, g.revocations, g.wireLimits, g.presence, g.logs} {
+		probes.Go(probe)
+	}
+	probes.Wait()
+	for _, p := range slices.Concat(g.servers, g.stores) {
+		status, metrics := call("GET", p.http, "/metrics", "", "")
+		names := regexp.MustCompile(`vault|rough\d|stock\d|laptop\d|victim|auditor|ledgerbook|did-`).FindString(string(metrics))
+		g.probe(p.name+"'s metrics, and the names in them", fmt.Sprint(status, " ", names), "200 ")
+	}
+}
+
+func (g *rig) nodePorts() {
+	public, private, _ := ed25519.GenerateKey(nil)
+	own := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	stranger := tls.Certificate{Certificate: [][]byte{must(x509.CreateCertificate(rand.Reader, own, own, public, private))}, PrivateKey: private}
+	for _, port := range []int{0, 1, 4} { // the store's two, and the servers' link
+		dial := func() net.Conn {
+			c := must(net.Dial("tcp", g.at(10, port)))
+			c.SetDeadline(time.Now().Add(patience))
+			return c
+		}
+		c := dial()
+		c.Write([]byte("GET / HTTP/1.1\r\nHost: stet\r\n\r\n"))
+		answer, err := io.ReadAll(c)
+		g.probe(fmt.Sprint("port ", port, " without TLS"), fmt.Sprintf("%x, timeout %v", answer, os.IsTimeout(err)), "(15.{12})?, timeout false")
+		c.Close()
+		for what, cert := range map[string]*tls.Certificate{"no certificate": {}, "a certificate of its own": &stranger} {
+			c := tls.Client(dial(), &tls.Config{InsecureSkipVerify: true,
+				GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return cert, nil }})
+			_, err := c.Read(make([]byte, 1))
+			g.probe(fmt.Sprint("port ", port, " with ", what), err, "remote error: tls: .*certificate.*")
+			c.Close()
+		}
+	}
+	outcome := g.try(10*time.Second, "backup", g.dir+"/stolen", "--stores", g.peers, "--secret-file", g.dir+"/other-secret")
+	g.probe("a backup with another secret", outcome, "(failed|still running): .*")
+}
+
+// refused waits until no server takes a token, on the wire or over HTTP.
+func (g *rig) refused(what, token string) {
+	for _, s := range g.servers {
+		var status int
+		eventually(func() bool { status, _ = call("GET", s.http, contentPath("vault"), token, ""); return status == 401 })
+		g.probe(what+" exports", status, "401")
+		g.probe(what+" reads", speak(s.http, opening(token, "vault", anyHello, anyLook), nil), "refusal [345]")
+	}
+}
+
+func (g *rig) revocations() {
+	type link struct{ Token, ID string }
+	share := func(token string) (l link) {
+		_, answer := call("POST", g.servers[0].http, "/v1/manuscripts/vault/share", token, `{"level":"read"}`)
+		sure(json.Unmarshal(answer, &l))
+		return l
+	}
+	works := func(what, token string) {
+		g.probe(what+" reads", speak(g.servers[1].http, opening(token, "vault", anyHello, anyLook), nil), "the text")
+	}
+	ends := func(what, token, revocation string) {
+		revoke := sync.OnceFunc(func() { g.api("POST", "/v1/revocations", revocation) })
+		g.probe(what+" is connected", speak(g.servers[2].http, opening(token, "vault", anyHello, anyLook), revoke), "refusal [345]")
+		g.refused(what, token)
+	}
+	sam := g.token("sam", "--write", "vault")
+	first, second := share(sam), share(sam)
+	ofFirst, ofSecond := share(first.Token), share(second.Token)
+	works("a link from a link", ofFirst.Token)
+	ends("a link that is revoked by its id", first.Token, `{"id":"`+first.ID+`"}`)
+	g.refused("a link from that link", ofFirst.Token)
+	works("the token that shared it", sam)
+	works("another link", second.Token)
+	ends("a link from a link from a revoked subject", ofSecond.Token, `{"subject":"sam"}`)
+	g.refused("a link from a revoked subject", second.Token)
+	time.Sleep(2 * time.Second) // a token's time is in seconds
+	works("a token minted afterwards", g.token("sam", "--read", "vault"))
+}
+
+func (g *rig) wireLimits() {
+	server := g.servers[1].http
+	g.probe("a connection that sends no token", speak(server, nil, nil), `refusal \d+`)
+	g.probe("a manuscript before a token", speak(server, opening("", "vault", anyHello, anyLook)[2:], nil), "refusal [13]")
+	for _, name := range []string{"", strings.Repeat("x", 201), "a\nb", "\xff"} {
+		g.probe(fmt.Sprintf("the name %.9q", name), speak(server, opening(g.admin, name, anyHello, anyLook), nil), "refusal [12]")
+	}
+	for channels, want := range map[uint64]string{4096: "the text", 4097: "refusal [12]"} {
+		b := frame(0, frameAuth, []byte(g.admin))
+		for i := uint64(1); i < channels; i++ {
+			b = append(b, frame(i, frameOpen, fmt.Append(nil, "channel", i))...)
+		}
+		b = slices.Concat(b, frame(channels, frameOpen, []byte("paste")), frame(channels, frameData, anyHello), frame(channels, frameData, anyLook))
+		g.probe(fmt.Sprint(channels, " channels"), speak(server, b, nil), want)
+	}
+}
+
+// presence announces a byte too many, and later 1 KiB. A co-editor must get only that, and no disk may hold it.
+func (g *rig) presence() {
+	words, tooLong := secretWords(1), secretWords(2)
+	says := func(words string, size int) []byte {
+		return frame(1, frameData, append([]byte{msgPresence}, words+strings.Repeat(" ", size-len(words))...))
+	}
+	join := func(key byte) *websocket.Conn {
+		c, hello := must(dial(g.servers[key].http)), slices.Clone(anyHello)
+		hello[1] = key
+		c.SetReadDeadline(time.Now().Add(patience))
+		c.WriteMessage(websocket.BinaryMessage, opening(g.admin, "stock0", hello, anyLook))
+		c.ReadMessage()
+		return c
+	}
+	listener, speaker := join(0), join(1)
+	defer listener.Close()
+	defer speaker.Close()
+	speaker.WriteMessage(websocket.BinaryMessage, says(tooLong, 1025))
+	time.Sleep(2 * time.Second) // of several in quick succession, only the last may be passed on
+	speaker.WriteMessage(websocket.BinaryMessage, says(words, 1024))
+	var heard []byte
+	for !bytes.Contains(heard, []byte(words)) {
+		_, message, err := listener.ReadMessage()
+		if heard = append(heard, message...); err != nil {
+			break
+		}
+	}
+	g.probe("presence of 1 KiB, and of more, is passed on", []bool{bytes.Contains(heard, []byte(words)), bytes.Contains(heard, []byte(tooLong))}, `\[true false\]`)
+	g.api("POST", "/v1/manuscripts/stock0/cut", "")
+	g.probe("presence is stored", strings.Contains(g.scan(), words), "false")
+}
+
+// logs makes each change that the API offers, each under a name of its own.
+func (g *rig) logs() {
+	const path = "/v1/manuscripts/ledgerbook"
+	var stat struct{ Pins []struct{ Laptop string } }
+	speak(g.servers[0].http, opening(g.admin, "pinbook", anyHello, []byte{msgAsk, 99, 0, 0, 0, 1, 0}), nil) // which asks for a pin
+	sure(json.Unmarshal(g.api("GET", "/v1/manuscripts/pinbook", ""), &stat))
+	for i, c := range [][4]string{{"PUT", path, "", "ledgerbook"}, {"PUT", path + "/content", "text", "ledgerbook"},
+		{"POST", path + "/cut", "", "ledgerbook"}, {"POST", path + "/share", `{"level":"read"}`, "ledgerbook"},
+		{"DELETE", "/v1/manuscripts/pinbook/laptops/" + stat.Pins[0].Laptop, "", "pinbook"}, {"DELETE", "/v1/laptops/nobody", "", "nobody"},
+		{"POST", "/v1/revocations", `{"subject":"nemo"}`, "nemo|revocations"}, {"DELETE", path, "", "ledgerbook"}} {
+		who := fmt.Sprint("did-", i)
+		status, _ := call(c[0], g.servers[0].http, c[1], g.token(who, "--admin", "*"), c[2])
+		var line []byte
+		eventually(func() bool {
+			line = regexp.MustCompile(".*" + who + ".*").Find(must(os.ReadFile(g.dir + "/server0.log")))
+			return line != nil
+		})
+		g.probe("the log of "+c[0]+" "+c[1], fmt.Sprintf("%d %s", status, line), "2.. .*("+c[3]+").*")
+	}
+}
+
+func (g *rig) replaceSecret() {
+	nodes, old, before := slices.Concat(g.stores, g.servers), g.admin, asJSON(g.export("one"))
+	kill(nodes...)
+	sure(os.Rename(g.dir+"/other-secret", g.dir+"/secret"))
+	g.admin = g.token("auditor", "--admin", "*")
+	g.start(nodes...)
+	g.ready()
+	g.refused("a token from a replaced secret", old)
+	g.probe("the text is the same under a new secret", asJSON(g.export("one")) == before, "true")
+}

@@ -1,0 +1,347 @@
+//go:build linux
+
+package audit
+
+// The verdict on browsers. Their API tells no stamps, so what a tab did is matched with what its laptop pushed by
+// characters, and what it showed is matched with the replay by searching for the edits that it can have held.
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+)
+
+// A tabbed is one browser's part in one manuscript.
+type tabbed struct {
+	*manuscript
+	browser string
+	stream  []Edit         // its logged edits, in order
+	place   map[Stamp]int  // in the stream, from 1
+	letters map[rune]*char // the marked ones, each as it was first logged
+	doomed  map[rune]int64 // when anybody first asked to delete each
+	started map[int]int64  // by run
+	actions []action
+}
+
+// An action is a "made" event, with when its tab was first told that it was acknowledged, and saved; or 0.
+type action struct {
+	Event
+	acknowledged, saved int64
+}
+
+// told returns a function that says when the application was first told how far an action had come.
+func (m *manuscript) told() func(made Event) action {
+	statuses := map[int][]Event{}
+	for _, e := range m.events["status"] {
+		statuses[e.Run] = append(statuses[e.Run], e)
+	}
+	return func(e Event) action {
+		when := func(field func(Event) uint64) int64 {
+			told := statuses[e.Run]
+			if i := sort.Search(len(told), func(i int) bool { return field(told[i]) >= e.N }); i < len(told) {
+				return told[i].T
+			}
+			return 0
+		}
+		return action{e, when(func(s Event) uint64 { return s.N }), when(func(s Event) uint64 { return s.Saved })}
+	}
+}
+
+func (m *manuscript) browsers() {
+	letters, doomed, pushed, told := map[rune]*char{}, map[rune]int64{}, map[Stamp]Event{}, m.told()
+	for _, c := range m.replay.chars {
+		if first := letters[c.r]; marked(c.r) && (first == nil || c.born.index < first.born.index) {
+			letters[c.r] = c
+		}
+	}
+	for _, e := range slices.Backward(m.events["push"]) {
+		for _, edit := range e.Entry.Edits {
+			pushed[edit.Stamp] = e
+		}
+	}
+	all := map[string]*tabbed{}
+	for _, e := range m.events["made"] {
+		for _, r := range e.Deleted {
+			doomed[r] = min(cmp.Or(doomed[r], e.T), e.T)
+		}
+		if e.Browser != "" {
+			if all[e.Browser] == nil {
+				all[e.Browser] = &tabbed{manuscript: m, browser: e.Browser, place: map[Stamp]int{}, letters: letters, doomed: doomed}
+			}
+			all[e.Browser].actions = append(all[e.Browser].actions, told(e))
+		}
+	}
+	cuts := uint64(0)
+	for _, e := range m.log {
+		if e.Entry.Kind == kindCut {
+			cuts++
+		}
+		for _, edit := range e.Entry.Edits {
+			if t := all[pushed[edit.Stamp].Browser]; t != nil {
+				t.stream = append(t.stream, edit)
+				t.place[edit.Stamp] = len(t.stream)
+				if edit.Stamp.Cut+3 <= cuts {
+					m.tested["browsers' edits 3 or more cuts late"]++
+				}
+			}
+		}
+	}
+	m.replay.visible(func(birth) bool { return false }) // which numbers the places
+	for _, t := range all {
+		t.notices()
+		if !rough(m.name) {
+			t.typing()
+			t.links()
+			t.claims(pushed)
+		}
+		t.showing()
+	}
+}
+
+func (t *tabbed) failf(rule string, e Event, format string, args ...any) {
+	t.fail(rule, "%s: %s, run %d, action %d: "+format, append([]any{t.name, t.browser, e.Run, e.N}, args...)...)
+}
+
+// notices allows a salvage only where one may be needed, and an alarm only about a disk that has failed.
+func (t *tabbed) notices() {
+	for _, e := range t.events["told"] {
+		failed := slices.ContainsFunc(t.events["failing"], func(f Event) bool { return f.Browser == t.browser && f.T < e.T })
+		switch {
+		case e.Browser != t.browser:
+		case e.Got == "salvage" && rough(t.name):
+			t.tested["browsers' salvages"]++
+		case e.Got == "alarm" && failed && strings.Contains(strings.ToLower(e.Text), "disk"):
+			t.tested["browsers' alarms about a failing disk"]++
+		default:
+			t.failf("exact", e, "%s: %s", e.Got, e.Text)
+		}
+	}
+}
+
+// alive reports whether a character was in the log's text just before an index.
+func alive(c *char, index uint64) bool {
+	return c != nil && c.born.index <= index && !slices.ContainsFunc(c.deaths, func(b birth) bool { return b.index <= index })
+}
+
+func first(s string) rune { return append([]rune(s), 0)[0] }
+
+// typing demands that the log has each character as often as was acknowledged, no more often than it was typed, and
+// between the neighbours that it was typed between; and that the browser deleted nothing that it was not asked to.
+func (t *tabbed) typing() {
+	typed, acknowledged, logged, asked := map[rune]int{}, map[rune]int{}, map[rune]int{}, map[rune]bool{}
+	for _, e := range t.stream {
+		for _, r := range e.Text {
+			logged[r]++
+		}
+	}
+	for _, a := range t.actions {
+		if a.acknowledged != 0 {
+			t.tested["browsers' acknowledged actions"]++
+		}
+		for _, r := range a.Deleted {
+			asked[r] = true
+		}
+		for _, r := range a.Typed {
+			if typed[r]++; a.acknowledged != 0 && (t.doomed[r] == 0 || t.doomed[r] > a.acknowledged) && marked(r) {
+				acknowledged[r]++
+			}
+			c, left, right := t.letters[r], t.letters[first(a.Left)], t.letters[first(a.Right)]
+			if c != nil && (alive(left, c.born.index) && left.place > c.place || alive(right, c.born.index) && right.place < c.place) {
+				t.failf("unchanged", a.Event, "%U was typed between %+q and %+q, but is not", r, a.Left, a.Right)
+			}
+		}
+	}
+	for _, r := range slices.Sorted(maps.Keys(typed)) {
+		if logged[r] < acknowledged[r] {
+			t.fail("lost", "%s: %s was told that %U was on its disk, but it is not in the log", t.name, t.browser, r)
+		}
+	}
+	for _, r := range slices.Sorted(maps.Keys(logged)) {
+		if logged[r] > typed[r] && r != '\n' { // an editor ends the last paragraph by itself
+			t.fail("once", "%s: %s typed %U %d times, but logged it %d times", t.name, t.browser, r, typed[r], logged[r])
+		}
+	}
+	for r, c := range t.letters {
+		if !asked[r] && slices.ContainsFunc(c.deaths, func(b birth) bool { return t.place[b.stamp] > 0 }) {
+			t.fail("unchanged", "%s: %s deleted %U without being asked to", t.name, t.browser, r)
+		}
+	}
+}
+
+// links follows formatting by links, since no two have the same address.
+func (t *tabbed) links() {
+	marks := map[string][]mark{}
+	for _, m := range t.replay.marks {
+		if t.place[m.Stamp] > 0 {
+			marks[m.Value] = append(marks[m.Value], m)
+		}
+	}
+	for _, a := range t.actions {
+		if a.Linked == "" || a.acknowledged == 0 {
+			continue
+		}
+		t.tested["browsers' links"]++
+		covers := func(c *char, ifAlive bool) bool {
+			return c != nil && slices.ContainsFunc(marks[asJSON(a.Text)], func(m mark) bool {
+				return (!ifAlive || alive(c, m.born.index)) && m.from.place <= c.place && (c.place < m.to.place || m.Through && c == m.to)
+			})
+		}
+		for _, r := range a.Linked {
+			if marked(r) && (t.doomed[r] == 0 || t.doomed[r] > a.acknowledged) && !covers(t.letters[r], false) {
+				t.failf("lost", a.Event, "the link on %U is not in the log", r)
+			}
+		}
+		if covers(t.letters[first(a.Left)], true) || covers(t.letters[first(a.Right)], true) {
+			t.failf("unchanged", a.Event, "the link covers more than was chosen")
+		}
+	}
+}
+
+// claims demands that nothing was acknowledged while the disk failed, or called saved before it could be.
+func (t *tabbed) claims(pushed map[Stamp]Event) {
+	for _, a := range t.actions {
+		c := t.letters[first(a.Typed)]
+		if c == nil || c.born.index == never {
+			continue
+		}
+		if a.saved != 0 && a.saved < pushed[c.born.stamp].T {
+			t.failf("saved", a.Event, "called saved before it was sent")
+		}
+		for _, o := range t.events["outage"] {
+			if a.T > o.T && a.acknowledged != 0 && a.acknowledged < o.Until {
+				t.tested["browsers' actions acknowledged in an outage"]++
+				if t.log[c.born.index].T < o.Until || a.saved != 0 && a.saved < o.Until {
+					t.failf("saved", a.Event, "relayed or called saved while no two stores could have it")
+				}
+			}
+		}
+		for _, f := range t.events["failing"] {
+			if f.Browser == t.browser && a.T > f.T && a.T < f.Until {
+				t.tested["browsers' actions on a failing disk"]++
+				if a.acknowledged != 0 && a.acknowledged < f.Until || pushed[c.born.stamp].T < f.Until {
+					t.failf("durable", a.Event, "acknowledged or sent while the disk took no write")
+				}
+			}
+		}
+	}
+}
+
+// showing demands that each reading is the replay of a prefix of the log and a prefix of the browser's own stream, and
+// that it has all that was acknowledged to its tab, or to any tab before this one was opened.
+func (t *tabbed) showing() {
+	t.started = map[int]int64{}
+	for _, e := range t.events["start"] {
+		t.started[e.Run] = e.T
+	}
+	for _, e := range t.events["shown"] {
+		if e.Browser != t.browser || len(t.broken["reading"]) > 20 { // a search that fails is slow
+			continue
+		}
+		got := glyphsOf(e.Shows)
+		if e.Final {
+			t.tested["browsers' final readings"]++
+			if !slices.Equal(got, t.replay.read(t.last, nil)) {
+				t.failf("reading", e, "its last reading is not the whole log's")
+			}
+		}
+		if e.Final || rough(t.name) { // edits that were salvaged never reach the wire
+			continue
+		}
+		shown, index, own := map[rune]bool{}, uint64(0), 0
+		for _, glyph := range got {
+			shown[first(glyph)] = true
+			if c := t.letters[first(glyph)]; c != nil && t.place[c.born.stamp] > 0 {
+				own = max(own, t.place[c.born.stamp])
+			} else if c != nil {
+				index = max(index, c.born.index)
+			}
+		}
+		for _, a := range t.actions {
+			if a.acknowledged == 0 || !(a.Run == e.Run && a.N <= e.N || a.acknowledged < t.started[e.Run]) {
+				continue
+			}
+			if c := t.letters[first(a.Typed)]; c != nil {
+				own = max(own, t.place[c.born.stamp])
+			}
+			for _, r := range a.Deleted {
+				if marked(r) && shown[r] {
+					t.failf("lost", e, "shows %U, whose deletion was acknowledged", r)
+				}
+			}
+		}
+		t.tested["browsers' readings"]++
+		if t.explains(e, got, shown, index, own) {
+			continue
+		}
+		if t.doubtful(e) {
+			t.tested["browsers' readings that may hold an edit that died unacknowledged"]++
+		} else {
+			t.failf("reading", e, "no edits that it can have held read as it does, from index %d and its own edit %d on", index, own)
+		}
+	}
+}
+
+// doubtful reports whether a tab may have been showing another's edit that never reached the disk: that edit was in
+// flight, and nothing that this tab did since it was made was ever acknowledged.
+func (t *tabbed) doubtful(e Event) bool {
+	since := t.started[e.Run]
+	for _, a := range t.actions {
+		if a.Run == e.Run && a.acknowledged != 0 {
+			since = a.T
+		}
+	}
+	return slices.ContainsFunc(t.actions, func(a action) bool {
+		return a.Run != e.Run && since < a.T && a.T < e.T && (a.acknowledged == 0 || a.acknowledged > e.T)
+	})
+}
+
+// indexOf returns where in the log the first so many edits of the stream end.
+func (t *tabbed) indexOf(own int) uint64 {
+	if own == 0 {
+		return 0
+	}
+	return t.logged[t.stream[own-1].Stamp].N
+}
+
+// explains searches upwards from what a reading must have held, as far as the first edits that it cannot have.
+func (t *tabbed) explains(e Event, got []string, shown map[rune]bool, index uint64, own int) bool {
+	absent := func(edit Edit) bool {
+		r := first(edit.Text)
+		return marked(r) && !shown[r] && (t.doomed[r] == 0 || t.doomed[r] > e.T)
+	}
+	lastIndex, lastOwn := index, own
+	for lastIndex+1 < uint64(len(t.log)) && t.log[lastIndex+1].T < e.T && !slices.ContainsFunc(t.log[lastIndex+1].Entry.Edits, absent) {
+		lastIndex++
+	}
+	for lastOwn < len(t.stream) && !absent(t.stream[lastOwn]) {
+		lastOwn++
+	}
+	holding := func(index uint64, own int) func(birth) bool {
+		through := t.indexOf(own)
+		return func(b birth) bool {
+			return b.index <= index || b.index <= through && t.place[b.stamp] > 0 && t.place[b.stamp] <= own
+		}
+	}
+	narrow, least, most := *t.replay, holding(index, own), holding(lastIndex, lastOwn)
+	narrow.order = []*char{nil}
+	for _, c := range t.replay.order[1:] {
+		if !slices.ContainsFunc(c.deaths, least) && most(c.born) {
+			narrow.order = append(narrow.order, c)
+		}
+	}
+	for i := index; i <= lastIndex; i++ {
+		for k := own; k <= lastOwn; k++ {
+			text := narrow.visible(holding(i, k))
+			if slices.EqualFunc(text, got, func(c *char, glyph string) bool { return c.r == first(glyph) }) &&
+				slices.Equal(narrow.glyphs(holding(i, k)), got) {
+				if t.indexOf(k) > i {
+					t.tested["browsers' readings with unsent edits"]++
+				}
+				return true
+			}
+		}
+	}
+	return false
+}

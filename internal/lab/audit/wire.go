@@ -1,0 +1,299 @@
+//go:build linux
+
+package audit
+
+// The wire, decoded from docs/protocol.md and docs/formats.md alone. Bytes that do not fit them panic.
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"unicode/utf8"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+var unzstd = must(zstd.NewReader(nil))
+
+type reader struct{ b []byte }
+
+func (r *reader) take(n uint64) (b []byte) {
+	b, r.b = r.b[:n:len(r.b)], r.b[n:]
+	return b
+}
+
+func (r *reader) uint() uint64 {
+	v, n := binary.Uvarint(r.b)
+	if n <= 0 {
+		panic("no varint here")
+	}
+	r.b = r.b[n:]
+	return v
+}
+
+func (r *reader) int() uint64    { v := r.uint(); return v>>1 ^ -(v & 1) }
+func (r *reader) byte() int      { return int(r.take(1)[0]) }
+func (r *reader) fixed() uint64  { return binary.LittleEndian.Uint64(r.take(8)) }
+func (r *reader) bytes() *reader { return &reader{r.take(r.uint())} }
+func (r *reader) text() string   { return string(r.bytes().b) }
+
+func (r *reader) end() {
+	if len(r.b) > 0 {
+		panic(fmt.Sprint(len(r.b), " bytes left over"))
+	}
+}
+
+func (e *Edit) ticks() uint64 { return uint64(max(1, utf8.RuneCountInString(e.Text))) }
+
+func (r *reader) edits(writer, count uint64) (edits []Edit) {
+	next := Stamp{Replica: writer}
+	name := func() Name {
+		switch n := r.uint(); n & 3 {
+		case 0:
+			return Name{Number: n >> 2}
+		case 1:
+			return Name{Stamp: Stamp{next.Cut, next.Tick - n>>2, writer}}
+		default:
+			return Name{Stamp: Stamp{r.uint(), n >> 2, r.uint()}}
+		}
+	}
+	for range count {
+		flags := r.byte()
+		if flags&8 == 0 {
+			next.Cut, next.Tick = r.uint(), r.uint()
+		}
+		e := Edit{Stamp: next, Op: flags & 3, Through: flags&4 != 0}
+		switch e.Op {
+		case opInsert:
+			e.At, e.Text = name(), r.text()
+		case opDelete:
+			for range r.uint() {
+				e.Spans = append(e.Spans, Span{name(), r.uint()})
+			}
+		case opMark:
+			e.At, e.End, e.Key, e.Value = name(), name(), Key{r.text(), r.text(), r.uint()}, r.text()
+		}
+		edits, next.Tick = append(edits, e), next.Tick+e.ticks()
+	}
+	return edits
+}
+
+// entry reads one entry, and gets its edits from the given function.
+func (r *reader) entry(edits func(writer, count uint64) []Edit) *Entry {
+	e := &Entry{Kind: r.byte()}
+	skip := func(n uint64) {
+		for range n {
+			e.Rest = append(e.Rest, r.uint())
+		}
+	}
+	if e.Kind <= kindSalvage {
+		e.Member, e.Writer = r.uint(), r.uint()
+	}
+	switch e.Kind {
+	case kindSalvage:
+		skip(4 * r.uint())
+		e.Aliases = r.bytes().b
+		skip(1)
+		fallthrough
+	case kindEdits:
+		e.Edits = edits(e.Writer, r.uint())
+	case kindConfirm:
+		e.Cut = r.uint()
+	case kindLeave, kindTerm, kindRestore:
+		skip(1)
+	case kindGrant:
+		e.Laptop = r.fixed()
+		skip(1)
+		r.text()
+		skip(1)
+	case kindCut:
+		e.Rest = []uint64{uint64(r.byte()), r.uint()}
+		for range r.uint() {
+			e.Members = append(e.Members, r.uint())
+		}
+	case kindSeal:
+		e.Rest = []uint64{r.uint(), r.fixed(), r.fixed(), r.uint(), r.uint(), r.uint()}
+	case kindRetire:
+		e.Member = r.uint()
+	}
+	return e
+}
+
+func (r *reader) segment(each func(index uint64, e *Entry)) {
+	index, count, packed, body := r.uint(), r.uint(), r.uint(), r.bytes()
+	edits := body.edits
+	if packed != 0 {
+		entries := must(unzstd.DecodeAll(body.bytes().b, nil))
+		all := batch(body.b)
+		body = &reader{entries}
+		edits = func(_, n uint64) (some []Edit) {
+			some, all = append(some, all[:n]...), all[n:]
+			return some
+		}
+	}
+	for i := range count {
+		each(index+i+1, body.entry(edits))
+	}
+	body.end()
+}
+
+func batch(b []byte) (edits []Edit) {
+	r, sum := &reader{b[:len(b)-4]}, binary.LittleEndian.Uint32(b[len(b)-4:])
+	if crc32.Checksum(r.b, crc32.MakeTable(crc32.Castagnoli)) != sum || r.byte() != 0xB1 {
+		panic("not a batch")
+	}
+	var c []*reader
+	for range r.byte() {
+		head := r.uint()
+		if head&3 == 0 {
+			c = append(c, &reader{r.take(head >> 2)})
+		} else {
+			r.uint()
+			c = append(c, &reader{must(unzstd.DecodeAll(r.take(head>>2), nil))})
+		}
+	}
+	for len(c) < 15 {
+		c = append(c, c[0])
+	}
+	var (
+		authors  []Stamp
+		replicas []uint64
+		types    []string
+		next     Stamp
+		number   uint64
+	)
+	wrap := func(n uint64) uint64 { return uint64(uint32(n)) }
+	stamp := func(ticks *reader) Stamp {
+		s := lookUp(&authors, c[2], func() Stamp { return Stamp{Cut: c[0].uint(), Replica: lookUp(&replicas, c[0], c[0].uint)} })
+		s.Tick = wrap(next.Tick + ticks.int())
+		return s
+	}
+	name := func() Name {
+		switch c[4].uint() {
+		case 0:
+			return Name{}
+		case 1:
+			number = wrap(number + c[5].int())
+			return Name{Number: number}
+		case 2:
+			return Name{Stamp: Stamp{next.Cut, next.Tick - 1, next.Replica}}
+		case 3:
+			return Name{Stamp: Stamp{next.Cut, wrap(next.Tick - c[6].uint()), next.Replica}}
+		}
+		return Name{Stamp: stamp(c[6])}
+	}
+	count, _ := c[0].uint(), c[0].uint()
+	for range count {
+		shape := c[1].uint()
+		if shape&1 != 0 {
+			next = stamp(c[3])
+		}
+		e := Edit{Stamp: next, Op: min(int(shape>>1), opMark), Through: shape>>1 == 3}
+		switch e.Op {
+		case opInsert:
+			e.At, e.Text = name(), string(c[8].take(c[7].uint()))
+		case opDelete:
+			for range c[9].uint() {
+				e.Spans = append(e.Spans, Span{name(), c[10].uint()})
+			}
+		case opMark:
+			e.At, e.End = name(), name()
+			e.Key, e.Value = Key{lookUp(&types, c[11], c[0].text), c[12].text(), c[13].uint()}, c[14].text()
+		}
+		edits, next.Tick = append(edits, e), next.Tick+e.ticks()
+	}
+	return edits
+}
+
+func lookUp[T any](dictionary *[]T, column *reader, spell func() T) T {
+	if n := column.uint(); n > 0 {
+		return (*dictionary)[n-1]
+	}
+	*dictionary = append(*dictionary, spell())
+	return (*dictionary)[len(*dictionary)-1]
+}
+
+const (
+	frameData = iota
+	frameAuth
+	frameOpen
+	frameClose
+)
+
+const (
+	msgHello    = 1
+	msgAsk      = 2
+	msgPush     = 3
+	msgPresence = 5
+	msgPart     = 6
+	msgEntries  = 7
+	msgSaved    = 8
+	msgRefusal  = 9
+)
+
+func frame(channel, kind uint64, b []byte) []byte {
+	return append(binary.AppendUvarint(binary.AppendUvarint(nil, channel<<3|kind), uint64(len(b))), b...)
+}
+
+func frames(message []byte, each func(channel, kind uint64, r *reader)) {
+	for r := (&reader{message}); len(r.b) > 0; {
+		head := r.uint()
+		each(head>>3, head&7, r.bytes())
+	}
+}
+
+// pushHead reads what comes before a push's entry, and returns the number of its first item.
+func (r *reader) pushHead() uint64 {
+	_, _, item, flags := r.uint(), r.uint(), r.uint(), r.uint()
+	if flags&1 != 0 {
+		_, _ = r.uint(), r.uint()
+	}
+	return item
+}
+
+// A channel is one manuscript on one connection.
+type channel struct {
+	doc    string
+	laptop uint64
+	ask    uint64
+	answer []byte
+}
+
+// message records what one message on the channel says.
+func (c *channel) message(r *reader, add func(Event)) {
+	logged := func(index uint64, e *Entry) { add(Event{What: "entry", Doc: c.doc, N: index, Entry: e}) }
+	switch r.byte() {
+	case msgHello:
+		id := sha256.Sum256(r.take(16))
+		c.laptop = binary.LittleEndian.Uint64(id[:])
+	case msgPush:
+		item := r.pushHead()
+		e := r.entry(r.edits)
+		r.end()
+		e.Laptop, e.Rest = c.laptop, []uint64{item}
+		add(Event{What: "push", Doc: c.doc, Entry: e})
+	case msgEntries:
+		r.uint()
+		r.segment(logged)
+		r.end()
+	case msgPart:
+		ask, offset, total := r.uint(), r.uint(), r.uint()
+		if offset == 0 {
+			c.ask, c.answer = ask, nil
+		}
+		if ask != c.ask || offset != uint64(len(c.answer)) {
+			return
+		}
+		if c.answer = append(c.answer, r.b...); uint64(len(c.answer)) == total {
+			r = &reader{c.answer[1:]}
+			if index := r.uint(); len(r.bytes().b) > 0 {
+				add(Event{What: "snapshot", Doc: c.doc, N: index})
+			}
+			for range r.uint() {
+				r.segment(logged)
+			}
+			r.end()
+		}
+	}
+}

@@ -1,0 +1,428 @@
+//go:build linux
+
+package chaos
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/lab/script"
+	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/replay"
+	"github.com/stetsync/stet/text"
+)
+
+const (
+	writers   = 3 // of each manuscript, in different processes
+	shelf     = 2 // manuscripts on each laptop
+	textSize  = 2000
+	pulseTime = 100 * time.Millisecond
+)
+
+// A fleet describes the recording laptops of one machine.
+type fleet struct {
+	servers                  []string
+	secretFile, data, record string
+	prefix                   string
+	manuscripts, processes   int
+	rate                     float64
+	away                     time.Duration
+	seed                     uint64
+}
+
+func (f *fleet) register(flags *pflag.FlagSet) {
+	flags.StringSliceVar(&f.servers, "servers", nil, "the editing servers")
+	flags.StringVar(&f.secretFile, "secret-file", "", "the cluster's secret")
+	flags.StringVar(&f.data, "data", "", "the directory for the laptops' disks")
+	flags.StringVar(&f.record, "record", "", "the directory for the record")
+	flags.StringVar(&f.prefix, "prefix", "chaos", "of the manuscripts' names; another on each machine")
+	f.registerSize(flags)
+}
+
+func (f *fleet) registerSize(flags *pflag.FlagSet) {
+	flags.IntVar(&f.manuscripts, "manuscripts", 200, "each with three writers")
+	flags.IntVar(&f.processes, "processes", 3, "among which the laptops are dealt")
+	flags.Float64Var(&f.rate, "rate", 2000, "edits a second, from all of those")
+	flags.DurationVar(&f.away, "away", 30*time.Second, "the longest that one laptop in five stays offline")
+	flags.Uint64Var(&f.seed, "seed", 1, "for the edits and the faults")
+}
+
+func (f *fleet) name(manuscript int) string { return fmt.Sprint(f.prefix, "/", manuscript) }
+
+// token outlasts any run, and any clock that is wrong.
+func (f *fleet) token() (string, error) {
+	secret, err := auth.LoadSecret(f.secretFile)
+	if err != nil {
+		return "", err
+	}
+	return secret.Mint(auth.Claims{Subject: "chaos", Expires: time.Now().Add(48 * time.Hour), Grants: map[string]auth.Level{"*": auth.Write}}), nil
+}
+
+// A crowd is laptops on one disk.
+type crowd struct {
+	recorder
+	disk      *client.Disk
+	laptops   []*client.Laptop
+	wanderers []*client.Laptop
+	copies    []*docCopy
+
+	mu    sync.Mutex
+	pulse pulse
+}
+
+// A docCopy is one manuscript on one laptop. The laptop's lock guards it.
+type docCopy struct {
+	*client.Manuscript
+	crowd        *crowd
+	doc, by      string
+	wanders      bool
+	cursor       int
+	acked, saved uint64
+	due          []time.Time // of each action after saved
+}
+
+// open starts one process's laptops from their disk.
+func (f *fleet) open(process int, r recorder) (*crowd, error) {
+	c, err := newCrowd(filepath.Join(f.data, strconv.Itoa(process)), r)
+	for group := 0; group*shelf < f.manuscripts; group++ {
+		for w := range writers {
+			if (group+w)%f.processes == process && err == nil {
+				first, wanders := group*shelf, w > 0 && (group*writers+w)%10 < 3
+				err = c.add(f, fmt.Sprint("w", w), first, min(first+shelf, f.manuscripts), wanders)
+			}
+		}
+	}
+	return c, err
+}
+
+func newCrowd(dir string, r recorder) (*crowd, error) {
+	disk, err := client.OpenDisk(dir)
+	return &crowd{recorder: r, disk: disk}, err
+}
+
+// newcomer is the laptop that only reads, and has nothing but what the cluster sends it.
+const newcomer = "newcomer"
+
+func (c *crowd) add(f *fleet, by string, from, to int, wanders bool) error {
+	token, err := f.token()
+	if err != nil {
+		return err
+	}
+	copies := map[string]*docCopy{}
+	for i := from; i < to; i++ {
+		copies[f.name(i)] = &docCopy{crowd: c, doc: f.name(i), by: by, wanders: wanders}
+	}
+	l, err := c.disk.Open(fmt.Sprint(by, "-", from), client.Options{
+		Servers: f.servers, Token: token, Name: by,
+		ReadOnly: func(string) bool { return by == newcomer },
+		Hooks:    func(name string) client.Hooks { return copies[name].hooks() },
+	})
+	if err != nil {
+		return err
+	}
+	if c.laptops = append(c.laptops, l); wanders {
+		c.wanderers = append(c.wanderers, l)
+	}
+	for i := from; i < to; i++ {
+		d := copies[f.name(i)]
+		if d.Manuscript, err = l.Manuscript(d.doc); err != nil {
+			return err
+		}
+		c.copies = append(c.copies, d)
+	}
+	return nil
+}
+
+func (c *crowd) close() (err error) {
+	for _, l := range c.laptops {
+		err = errors.Join(err, l.Close())
+	}
+	return errors.Join(err, c.disk.Close())
+}
+
+func (d *docCopy) note(e event) {
+	e.Doc, e.By = d.doc, d.by
+	d.crowd.recorder.add(e)
+}
+
+func (d *docCopy) hooks() client.Hooks {
+	h := client.Hooks{
+		Status: d.changed,
+		Notice: func(n protocol.Notice) {
+			d.note(event{Is: trouble, Reason: fmt.Sprint("notice ", n.Kind, ": ", n.Reason)})
+		},
+		Logged: func(e *text.Edit, window uint32) {
+			d.note(event{Is: logged, IDs: []replay.Stamp{stampOf(e.Stamp)}, Window: window})
+		},
+	}
+	if d.by == "w0" { // one witness of the log is enough
+		h.Entry = func(index uint64, e *protocol.Entry) {
+			got := event{Is: received, Index: index}
+			for i := range e.Edits {
+				got.IDs = append(got.IDs, stampOf(e.Edits[i].Stamp))
+			}
+			d.note(got)
+		}
+	}
+	return h
+}
+
+func (d *docCopy) changed(s client.Status) {
+	if s.Acknowledged <= d.acked && s.Saved <= d.saved {
+		return
+	}
+	if s.Acknowledged > d.acked {
+		d.note(event{Is: acked, Action: s.Acknowledged})
+	}
+	d.crowd.mu.Lock()
+	defer d.crowd.mu.Unlock()
+	p := &d.crowd.pulse
+	if s.Acknowledged > d.acked {
+		p.LocalWait = max(p.LocalWait, time.Since(d.due[d.acked-d.saved]).Milliseconds())
+		p.Acked, d.acked = p.Acked+int(s.Acknowledged-d.acked), s.Acknowledged
+	}
+	if saved := min(s.Saved, d.acked); saved > d.saved {
+		if !d.wanders {
+			p.SavedWait = max(p.SavedWait, time.Since(d.due[0]).Milliseconds())
+		}
+		p.Saved, d.due, d.saved = p.Saved+int(saved-d.saved), d.due[saved-d.saved:], saved
+	}
+}
+
+// giveUp reports a wait that has not ended. The check finds out whether the edit is lost.
+func (d *docCopy) giveUp() {
+	d.Do(func(*protocol.Laptop) error {
+		d.crowd.mu.Lock()
+		defer d.crowd.mu.Unlock()
+		if p := &d.crowd.pulse; len(d.due) > 0 && !d.wanders {
+			p.SavedWait = max(p.SavedWait, time.Since(d.due[0]).Milliseconds())
+		}
+		return nil
+	})
+}
+
+// edit makes one random edit. Most are keystrokes, and deletions keep the text near textSize.
+func (d *docCopy) edit(random *rand.Rand, due time.Time) {
+	const keys = "etaoin shrdlu é漢😀"
+	err := d.Do(func(l *protocol.Laptop) (err error) {
+		size := l.Doc().Len()
+		if random.IntN(12) == 0 {
+			d.cursor = random.IntN(size + 1)
+		}
+		at := min(d.cursor, size)
+		span := min(1+random.IntN(30), size-at)
+		var edits []text.Edit
+		switch dice := random.IntN(100); {
+		case span > 0 && dice < 4:
+			marks := []delta.Attribute{{Type: "bold", Value: "true"}, {Type: "bold"}, {Type: "italic", Value: "true"}, {Type: "italic"},
+				{Type: "link", Value: `"https://example.org"`}, {Type: "link"}, {Type: "comment", Name: "c", Value: "true"}, {Type: "comment", Name: "c"}}
+			edits, err = l.Mark(at, span, marks[random.IntN(len(marks))])
+		case span > 0 && dice < 6+8*size/textSize:
+			edits, err = l.Delete(at, span)
+		case at > 0 && dice < 25:
+			edits, err = l.Delete(at-1, 1)
+			d.cursor = at - 1
+		default:
+			runes := []rune(keys)
+			typed := runes[random.IntN(len(runes)):]
+			if dice < 95 {
+				typed = typed[:1]
+			}
+			edits, err = l.Insert(at, string(typed))
+			d.cursor = at + len(typed)
+		}
+		if len(edits) > 0 {
+			d.due = append(d.due, due)
+		}
+		for i := range edits {
+			line := script.EditLine(d.doc, d.by, &edits[i])
+			d.note(event{Is: made, Action: d.saved + uint64(len(d.due)), Edit: &line})
+		}
+		return err
+	})
+	if err != nil {
+		d.note(event{Is: trouble, Reason: "an edit was refused: " + err.Error()})
+	}
+}
+
+// show records what the laptop shows, and which edits it holds.
+func (d *docCopy) show(as string) error {
+	return d.Do(func(l *protocol.Laptop) error {
+		upto := map[string]replay.Stamp{}
+		for _, m := range l.Ledger().Members {
+			if m.Last.Tick > 0 {
+				upto[path.Base(m.Name)] = replay.Stamp{uint64(m.Last.Cut), uint64(m.Last.Tick)} // the name follows the token's subject
+			}
+		}
+		e := event{Is: as, Upto: upto, Delta: l.Doc().Delta().AppendJSON(nil)}
+		if unsent := l.Unsent(); len(unsent) > 0 {
+			last := stampOf(unsent[len(unsent)-1].Stamp)
+			upto[d.by], e.IDs = last, []replay.Stamp{last}
+		}
+		d.note(e)
+		return nil
+	})
+}
+
+// runLaptops edits open loop until ctx ends, and then waits a little for the last edits to be saved.
+func (f *fleet) runLaptops(ctx context.Context, process int) error {
+	started := time.Now()
+	r, err := newRecorder(f.record)
+	if err != nil {
+		return err
+	}
+	c, err := f.open(process, r)
+	if err != nil {
+		return err
+	}
+	go func() {
+		for out := json.NewEncoder(os.Stdout); ; time.Sleep(pulseTime) {
+			c.mu.Lock()
+			p := c.pulse
+			c.pulse = pulse{}
+			c.mu.Unlock()
+			p.Time = started.Add(time.Since(started)).UnixMilli()
+			out.Encode(p)
+		}
+	}()
+
+	var all sync.WaitGroup
+	streams := uint64(process) << 32
+	spawn := func(work func(*rand.Rand)) {
+		streams++
+		random := rand.New(rand.NewPCG(f.seed, streams))
+		all.Go(func() { work(random) })
+	}
+	const typists = 4
+	gap := time.Duration(float64(time.Second) * typists * float64(f.processes) / f.rate)
+	for range typists {
+		spawn(func(random *rand.Rand) {
+			for due := time.Now(); sleep(ctx, time.Until(due)); due = due.Add(gap) {
+				c.copies[random.IntN(len(c.copies))].edit(random, due)
+			}
+		})
+	}
+	spawn(func(random *rand.Rand) {
+		for sleep(ctx, pulseTime) {
+			c.copies[random.IntN(len(c.copies))].show(read)
+		}
+	})
+	for _, l := range c.wanderers {
+		spawn(func(random *rand.Rand) {
+			for offline := true; sleep(ctx, time.Duration(random.Int64N(int64(f.away)))); offline = !offline {
+				l.SetOffline(offline)
+			}
+			l.SetOffline(false)
+		})
+	}
+	all.Wait()
+	last, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+	defer cancel()
+	for _, d := range c.copies {
+		if d.WaitSaved(last) != nil {
+			d.giveUp()
+		}
+	}
+	time.Sleep(2 * pulseTime)
+	return c.close()
+}
+
+// sleep waits, and reports whether ctx is still alive.
+func sleep(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		select {
+		case <-ctx.Done():
+		case <-time.After(d):
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// patience bounds every wait for something that must happen in the end. It is no promise of speed.
+const patience = 3 * time.Minute
+
+// eventually waits until try returns nil.
+func eventually(ctx context.Context, try func() error) error {
+	for start := time.Now(); ; {
+		err := try()
+		if err == nil || time.Since(start) > patience || !sleep(ctx, 50*time.Millisecond+time.Since(start)/20) {
+			return err
+		}
+	}
+}
+
+// settle restarts every laptop from its disk, adds a newcomer, and waits until all have synced and the dead text is
+// gone. It records what each then shows, and returns the size of the newcomer's readings.
+func (f *fleet) settle(ctx context.Context) (size int, err error) {
+	r, err := newRecorder(f.record)
+	if err != nil {
+		return 0, err
+	}
+	defer r.file.Close()
+	dir, err := os.MkdirTemp(f.data, newcomer)
+	if err != nil {
+		return 0, err
+	}
+	var copies []*docCopy
+	for process := range f.processes {
+		c, err := f.open(process, r)
+		if err != nil {
+			return 0, err
+		}
+		defer c.close()
+		copies = append(copies, c.copies...)
+	}
+	unsettled := eventually(ctx, func() error { return settled(copies) })
+	c, err := newCrowd(dir, r)
+	if err != nil {
+		return 0, err
+	}
+	defer c.close()
+	for i := 0; i < f.manuscripts && err == nil; i += 100 {
+		err = c.add(f, newcomer, i, min(i+100, f.manuscripts), false)
+	}
+	if copies = append(copies, c.copies...); unsettled == nil && err == nil {
+		unsettled = eventually(ctx, func() error { return settled(copies) })
+	}
+	for _, d := range copies {
+		if err = errors.Join(err, d.show(final)); d.by == newcomer {
+			size += len(d.Delta().AppendJSON(nil))
+		}
+	}
+	return size, errors.Join(err, unsettled)
+}
+
+func settled(copies []*docCopy) error {
+	ends := map[string]uint64{}
+	for _, d := range copies {
+		err := d.Do(func(l *protocol.Laptop) error {
+			end, known := ends[d.doc]
+			ends[d.doc] = l.Ledger().Index
+			if s := l.Status(); !s.Settled || known && end != l.Ledger().Index {
+				return fmt.Errorf("has not synced: %+v", s)
+			}
+			if s := l.Doc().Stats(); s.Tombstones+s.Roots > 0 {
+				return fmt.Errorf("still keeps dead text: %+v", s)
+			}
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("%s on %s %w", d.doc, d.by, err)
+		}
+	}
+	return nil
+}
