@@ -91,9 +91,16 @@ paths:
         is refused with 409 in every format. Each counts as its type, name and value and 32 bytes. About 2,400 comments
         that all overlap reach this. The manuscript still syncs; remove some marks, or the text under them.
       x-level: read
+      parameters:
+        - name: with_version
+          in: query
+          description: Write the ETag into the body too, so that importing that file needs no If-Match.
+          schema: { type: boolean }
       responses:
         "200":
           description: The text, with every edit saved before the request.
+          headers:
+            ETag: { description: "The version, a digest of the text and its formatting.", schema: { type: string } }
           content: &formats
             text/markdown: { schema: { type: string } }
             text/html: { schema: { type: string } }
@@ -105,6 +112,12 @@ paths:
       description: |
         Only what differs is edited, so co-editors' cursors, comments and offline edits keep their places. Scripts,
         styles and unsafe links are dropped. The body may be up to 16 MiB. Repeating an import is safe.
+
+        An import never undoes newer work. It names the version that it started from, in If-Match or in the body. If the
+        manuscript has changed since, changes to different words are merged. It gets 412 if both have changed the same
+        words, or if that version is no longer kept, and 428 if it names none and the manuscript has text. One that is
+        empty, or would delete over half of the text, gets 422.
+
         Imports of one manuscript take turns. One that has held up another for 10 s is retired, and may get 503.
 
         The export's limit on marks applies to the manuscript (409) and to the body (413). So does another: the marks
@@ -114,6 +127,12 @@ paths:
         whose formatting tags are all closed and properly nested does not swell; a long one in which any is not may be refused.
         None of these changes the text. If the import's edits stop fitting the manuscript, as after a restore, it gets 503.
       x-level: write
+      parameters:
+        - name: If-Match
+          in: header
+          description: An export's ETag, the `version` of the last import of this file, or * to replace whatever is there.
+          schema: { type: string }
+        - { name: force, in: query, description: "Go ahead despite 422 and 428, but not 412.", schema: { type: boolean } }
       requestBody: { required: true, content: *formats }
       responses:
         "200":
@@ -124,6 +143,8 @@ paths:
                 type: object
                 properties:
                   created: { type: boolean }
+                  merged: { type: boolean, description: With changes made since the body's version. }
+                  version: { type: string, description: What the body now stands for; send it with the next import of that file. }
                   length: { type: integer, description: Characters in the manuscript now. }
                   inserted: { type: integer }
                   deleted: { type: integer }

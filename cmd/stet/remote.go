@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
@@ -27,6 +28,7 @@ type remote struct {
 	*cobra.Command
 	server, token, data string
 	json                bool
+	header              http.Header // sent with each request
 }
 
 // remoteCommand adds a command that calls the API, with the flags that all of those have.
@@ -70,6 +72,7 @@ func (r *remote) open(ctx context.Context, method, path string, body []byte) (io
 		}
 		token = string(b)
 	}
+	maps.Copy(req.Header, r.header)
 	req.Header.Set("Authorization", "Bearer "+strings.TrimSpace(token))
 	resp, err := http.DefaultClient.Do(req)
 	if err != nil {

@@ -110,8 +110,8 @@ func TestAnImportMergesWithOfflineEditsAndLeavesNoPin(t *testing.T) {
 	l.SetOffline(true)
 	m.Insert(37, "very ")
 
-	edited := strings.Replace(s.Do(200, s.Admin, "GET", "manuscripts/book/content", ""), "slept", "**woke**", 1)
-	if got := apitest.JSON[api.Imported](s.Do(200, s.Admin, "PUT", "manuscripts/book/content", edited)); got != (api.Imported{Length: 42, Inserted: 4, Deleted: 5}) {
+	edited := strings.Replace(s.Do(200, s.Admin, "GET", "manuscripts/book/content?with_version=true", ""), "slept", "**woke**", 1)
+	if got := apitest.JSON[api.Imported](s.Do(200, s.Admin, "PUT", "manuscripts/book/content", edited)); got.Length != 42 || got.Inserted != 4 || got.Deleted != 5 {
 		t.Errorf("the import did %+v", got)
 	}
 	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")

@@ -95,7 +95,7 @@ func TestAnImportOfTooManyEditsChangesNothing(t *testing.T) {
 	}
 	write(s, func(m *client.Manuscript) { m.Edit(delta.Delta{commented(strings.Join(words, " "), 500)}) })
 	before := s.Do(200, s.Admin, "GET", content+"delta", "")
-	s.Do(413, s.Admin, "PUT", content+"markdown", strings.Join(words, " and "))
+	s.Do(413, s.Admin, "PUT", content+"markdown&force=true", strings.Join(words, " and "))
 	if s.Do(200, s.Admin, "GET", content+"delta", "") != before || len(pins(s, "book")) != 1 {
 		t.Error("it has left edits or a pin")
 	}

@@ -2,12 +2,9 @@ package api
 
 import (
 	"context"
-	"io"
-	"maps"
 	"mime"
 	"net/http"
 	"strings"
-	"time"
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert"
@@ -74,7 +71,13 @@ func (a *API) export(r *request) error {
 			return err
 		}
 		r.w.Header().Set("Content-Type", format.MediaType+"; charset=utf-8")
-		if body = format.Render(current); len(body) > largeExport {
+		version := current.Digest()
+		r.w.Header().Set("ETag", `"`+version+`"`)
+		body = format.Render(current)
+		if r.flag("with_version") {
+			body = format.WithVersion(body, version)
+		}
+		if len(body) > largeExport {
 			v.hangUp()
 			(&stream{w: r.w}).Write(body)
 			body = nil
@@ -98,119 +101,5 @@ func read(doc *text.Doc, p purpose) (delta.Delta, error) {
 	return doc.Delta(), nil
 }
 
-// Imported says what an import did, in characters.
-type Imported struct {
-	Created   bool `json:"created"`
-	Length    int  `json:"length"`
-	Inserted  int  `json:"inserted"`
-	Deleted   int  `json:"deleted"`
-	Formatted int  `json:"formatted"`
-}
-
-// importTimeout bounds an import from when its body has arrived.
-const importTimeout = 2 * time.Minute
-
-func (a *API) importText(r *request) error {
-	format, err := r.format("Content-Type")
-	if err != nil {
-		return err
-	}
-	body, err := io.ReadAll(http.MaxBytesReader(r.w, r.Body, MaxImport))
-	if err != nil {
-		return err
-	}
-	// It goes on if the caller hangs up, so as to leave neither half a text nor a pin.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), importTimeout)
-	defer cancel()
-	var result Imported
-	err = a.converting.do(ctx, func() error {
-		wanted, err := format.Parse(body)
-		if err == nil {
-			if err := affordable(piecesOf(wanted), toPaste); err != nil {
-				return fail(http.StatusRequestEntityTooLarge, "the body is too heavily marked: %v", err)
-			}
-			// On a scratch text first, so that a bad mark creates nothing
-			_, err = text.New().Edit(text.Author{Replica: 1, Types: typesIn(wanted)}, wanted)
-		}
-		if err != nil {
-			return fail(http.StatusBadRequest, "the body cannot be imported as %s: %v", format.Name, err)
-		}
-		result, err = a.rewrite(ctx, r, format, wanted)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return r.reply(http.StatusOK, result)
-}
-
-// rewrite edits a manuscript as any laptop would, and then leaves it.
-func (a *API) rewrite(ctx context.Context, r *request, format *convert.Format, wanted delta.Delta) (result Imported, err error) {
-	report, err := a.ensure(ctx, r.name)
-	if err != nil {
-		return result, err
-	}
-	types := text.Types{}
-	v, err := a.visitInTurn(ctx, r, types)
-	if err != nil {
-		return result, err
-	}
-	defer v.quit()
-	current, err := read(v.Doc(), toCompare)
-	if err != nil {
-		return result, err
-	}
-	patch := format.Patch(current, wanted)
-	maps.Copy(types, typesIn(patch))
-	if err := v.edit(ctx, patch); err != nil {
-		return result, err
-	}
-	result = Imported{Created: report.Done, Length: v.Doc().Len()}
-	for _, op := range patch {
-		if result.Deleted += op.Delete; op.Insert != "" {
-			result.Inserted += op.Len()
-		} else if len(op.Attributes) > 0 {
-			result.Formatted += op.Retain
-		}
-	}
-	v.Leave()
-	return result, v.until(ctx, func(s protocol.Status) bool { return s.Left })
-}
-
-// edit applies a patch one change at a time, so that it can give up: text that is put under many marks takes an edit
-// to remove each. Nothing is sent meanwhile.
-func (v *visitor) edit(ctx context.Context, patch delta.Delta) error {
-	for at, made := 0, 0; len(patch) > 0; {
-		if made > maxRewrites {
-			return fail(http.StatusRequestEntityTooLarge, "the import would take over %d edits; change less at a time", maxRewrites)
-		}
-		n := 1
-		for n < len(patch) && patch[n].Retain == 0 {
-			n++
-		}
-		edits, err := v.Edit(append(delta.Delta{{Retain: at}}, patch[:n]...))
-		if err != nil {
-			return fail(http.StatusBadRequest, "the body cannot be imported: %v", err)
-		} else if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		for _, op := range patch[:n] {
-			at += op.Len() - op.Delete
-		}
-		patch, made = patch[n:], made+len(edits)
-	}
-	return nil
-}
-
-// typesIn declares the usual marks, and whatever others a delta uses.
-func typesIn(d delta.Delta) text.Types {
-	types := maps.Clone(text.DefaultTypes)
-	for _, op := range d {
-		for _, a := range op.Attributes {
-			if _, known := types[a.Type]; !known {
-				types[a.Type] = text.MarkType{Overlaps: a.Name != ""}
-			}
-		}
-	}
-	return types
-}
+// flag reports whether the query sets an option to true.
+func (r *request) flag(name string) bool { return r.URL.Query().Get(name) == "true" }

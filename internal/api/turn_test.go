@@ -21,7 +21,7 @@ func TestAnImportThatIsRepeatedBeforeItsAnswerAddsItsTextOnce(t *testing.T) {
 		var repeats sync.WaitGroup
 		for _, server := range append(s.URLs[:2:2], s.URLs...) {
 			repeats.Go(func() {
-				req := apitest.Must(http.NewRequest("PUT", server+"/v1/manuscripts/book/content", strings.NewReader(body)))
+				req := apitest.Must(http.NewRequest("PUT", server+"/v1/manuscripts/book/content?force=true", strings.NewReader(body)))
 				req.Header.Set("Authorization", "Bearer "+s.Admin)
 				apitest.Must(http.DefaultClient.Do(req)).Body.Close()
 			})

@@ -23,7 +23,7 @@ export function Share({ doc, account, onClose }: { doc: Manuscript; account: Acc
     return () => void (current = false);
   }, [level]);
   const save = (format: string, ending: string) =>
-    api(account, "GET", pathOf(doc.name, `/content?format=${format}`))
+    api(account, "GET", pathOf(doc.name, `/content?format=${format}&with_version=true`))
       .then(async (response) => download(`${doc.name}.${ending}`, await response.text()))
       .catch((error) => setResult({ ...result, problem: error.message }));
   const copy = () => navigator.clipboard.writeText(result.link!).then(() => setResult({ ...result, copied: true }));

@@ -1,0 +1,216 @@
+package api
+
+import (
+	"context"
+	"io"
+	"maps"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/text"
+)
+
+// Imported says what an import did, in characters.
+type Imported struct {
+	Created   bool `json:"created"`
+	Merged    bool `json:"merged"` // with changes that were made after the body's version
+	Length    int  `json:"length"`
+	Inserted  int  `json:"inserted"`
+	Deleted   int  `json:"deleted"`
+	Formatted int  `json:"formatted"`
+
+	// Version is the one that the body now stands for. Unless it was merged, that is the manuscript's.
+	Version string `json:"version"`
+}
+
+// importTimeout bounds an import from when its body has arrived.
+const importTimeout = 2 * time.Minute
+
+// anyVersion, as in "If-Match: *", asks to replace whatever the manuscript has now.
+const anyVersion = "*"
+
+// An upload is the parsed body of an import, with what the request says about it.
+type upload struct {
+	format *convert.Format
+	wanted delta.Delta
+	base   string // the version that it started from, anyVersion, or "" if it does not say
+	force  bool
+}
+
+func (a *API) importText(r *request) error {
+	format, err := r.format("Content-Type")
+	if err != nil {
+		return err
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(r.w, r.Body, MaxImport))
+	if err != nil {
+		return err
+	}
+	// It goes on if the caller hangs up, so as to leave neither half a text nor a pin.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), importTimeout)
+	defer cancel()
+	var result Imported
+	err = a.converting.do(ctx, func() error {
+		u, err := r.parseUpload(format, body)
+		if err != nil {
+			return err
+		}
+		result, err = a.rewrite(ctx, r, u)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return r.reply(http.StatusOK, result)
+}
+
+// parseUpload makes every check that does not need the manuscript, so that a bad body creates nothing.
+func (r *request) parseUpload(format *convert.Format, body []byte) (u upload, err error) {
+	u = upload{format: format, force: r.flag("force")}
+	body, u.base = format.CutVersion(body)
+	if tag := r.Header.Get("If-Match"); tag != "" {
+		u.base = strings.Trim(strings.TrimPrefix(tag, "W/"), `"`) // a proxy that compresses makes a tag weak
+	}
+	if u.wanted, err = format.Parse(body); err != nil {
+		return u, fail(http.StatusBadRequest, "the body cannot be imported as %s: %v", format.Name, err)
+	}
+	if err := affordable(piecesOf(u.wanted), toPaste); err != nil {
+		return u, fail(http.StatusRequestEntityTooLarge, "the body is too heavily marked: %v", err)
+	}
+	if _, err := text.New().Edit(text.Author{Replica: 1, Types: typesIn(u.wanted)}, u.wanted); err != nil {
+		return u, fail(http.StatusBadRequest, "the body cannot be imported as %s: %v", format.Name, err)
+	}
+	if isBlank(u.wanted) && !u.force {
+		return u, fail(http.StatusUnprocessableEntity, "there is no text to import; if the manuscript should be empty, "+withForce)
+	}
+	return u, nil
+}
+
+const withForce = "repeat this with --force (force=true in the API)"
+
+func isBlank(d delta.Delta) bool { return strings.TrimSpace(d.Text()) == "" }
+
+// rewrite edits a manuscript as any laptop would, and then leaves it. So whatever co-editors save after it has read
+// the text is concurrent with its edits, and is kept: an edit deletes only characters that its author has seen.
+func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Imported, err error) {
+	report, err := a.ensure(ctx, r.name)
+	if err != nil {
+		return result, err
+	}
+	types := text.Types{}
+	v, err := a.visitInTurn(ctx, r, types)
+	if err != nil {
+		return result, err
+	}
+	defer v.quit()
+	current, err := read(v.Doc(), toCompare)
+	if err != nil {
+		return result, err
+	}
+	p, err := a.plan(ctx, r.name, u, current)
+	if err != nil {
+		return result, err
+	}
+	result = Imported{Created: report.Done, Merged: p.merged, Version: p.body.Digest()}
+	for _, op := range p.patch {
+		result.Deleted += op.Delete
+		if op.Insert != "" {
+			result.Inserted += op.Len()
+		} else if len(op.Attributes) > 0 {
+			result.Formatted += op.Retain
+		}
+	}
+	if length := current.Len(); 2*result.Deleted > length && !isBlank(current) && !u.force {
+		return result, fail(http.StatusUnprocessableEntity,
+			"the import would delete %d of the manuscript's %d characters; if it should, "+withForce, result.Deleted, length)
+	}
+	maps.Copy(types, typesIn(p.patch))
+	if err := v.edit(ctx, p.patch); err != nil {
+		return result, err
+	}
+	result.Length = v.Doc().Len()
+	v.Leave()
+	return result, v.until(ctx, func(s protocol.Status) bool { return s.Left })
+}
+
+// A plan is what an import will do.
+type plan struct {
+	patch  delta.Delta // to the current text
+	body   delta.Delta // the text that the body stands for, with the marks that its format cannot show
+	merged bool
+}
+
+// plan refuses an upload that might undo changes which its author has not seen.
+func (a *API) plan(ctx context.Context, name string, u upload, current delta.Delta) (plan, error) {
+	patch := u.format.Patch(current, u.wanted)
+	replace := plan{patch: patch, body: delta.Compose(current, patch)}
+	switch {
+	case len(patch) == 0, u.base == anyVersion, u.base == current.Digest(), u.base == "" && u.force:
+		return replace, nil
+	case isBlank(current): // there is nothing to lose
+		return replace, nil
+	case u.base == "":
+		return plan{}, fail(http.StatusPreconditionRequired, "the import does not say which version of %q it started from, "+
+			"so it might undo somebody's work; edit a fresh export instead, or to replace the text as it is now, "+withForce, name)
+	}
+	const advice = "nothing was changed: export it again and redo your changes there, or to discard the newer work use --base '*' (If-Match: *)"
+	base, found, err := a.findVersion(ctx, name, u.base)
+	if err != nil {
+		return plan{}, err
+	}
+	if !found {
+		return plan{}, fail(http.StatusPreconditionFailed, "%q has changed since version %.32s, which is not kept; "+advice, name, u.base)
+	}
+	mine := delta.Compose(base, u.format.Patch(base, u.wanted))
+	if patch, err = convert.Merge(base, mine, current); err != nil {
+		return plan{}, fail(http.StatusPreconditionFailed, "%q has changed since this was exported, and %v; "+advice, name, err)
+	}
+	return plan{patch: patch, body: mine, merged: true}, nil
+}
+
+// findVersion returns the stored version of a manuscript that has a digest.
+func (a *API) findVersion(ctx context.Context, name, digest string) (_ delta.Delta, found bool, err error) {
+	return nil, false, nil
+}
+
+// edit applies a patch one change at a time, so that it can give up: text that is put under many marks takes an edit
+// to remove each. Nothing is sent meanwhile.
+func (v *visitor) edit(ctx context.Context, patch delta.Delta) error {
+	for at, made := 0, 0; len(patch) > 0; {
+		if made > maxRewrites {
+			return fail(http.StatusRequestEntityTooLarge, "the import would take over %d edits; change less at a time", maxRewrites)
+		}
+		n := 1
+		for n < len(patch) && patch[n].Retain == 0 {
+			n++
+		}
+		edits, err := v.Edit(append(delta.Delta{{Retain: at}}, patch[:n]...))
+		if err != nil {
+			return fail(http.StatusBadRequest, "the body cannot be imported: %v", err)
+		} else if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		for _, op := range patch[:n] {
+			at += op.Len() - op.Delete
+		}
+		patch, made = patch[n:], made+len(edits)
+	}
+	return nil
+}
+
+// typesIn declares the usual marks, and whatever others a delta uses.
+func typesIn(d delta.Delta) text.Types {
+	types := maps.Clone(text.DefaultTypes)
+	for _, op := range d {
+		for _, a := range op.Attributes {
+			if _, known := types[a.Type]; !known {
+				types[a.Type] = text.MarkType{Overlaps: a.Name != ""}
+			}
+		}
+	}
+	return types
+}

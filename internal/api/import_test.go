@@ -1,0 +1,103 @@
+package api_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/protocol"
+)
+
+// exportBook returns the Markdown and its ETag.
+func exportBook(s *apitest.Site) (body, tag string) {
+	req := apitest.Must(http.NewRequest("GET", s.URLs[0]+"/v1/manuscripts/book/content", nil))
+	req.Header.Set("Authorization", "Bearer "+s.Admin)
+	resp := apitest.Must(http.DefaultClient.Do(req))
+	defer resp.Body.Close()
+	return string(apitest.Must(io.ReadAll(resp.Body))), resp.Header.Get("ETag")
+}
+
+func importBook(s *apitest.Site, server int, body, ifMatch string) (status int) {
+	req := apitest.Must(http.NewRequest("PUT", s.URLs[server]+"/v1/manuscripts/book/content", strings.NewReader(body)))
+	req.Header.Set("Authorization", "Bearer "+s.Admin)
+	req.Header.Set("If-Match", ifMatch)
+	resp := apitest.Must(http.DefaultClient.Do(req))
+	resp.Body.Close()
+	return resp.StatusCode
+}
+
+func TestAnImportMustSayWhereItStarted(t *testing.T) {
+	s := start(t, 1)
+	importBook(s, 0, "The old man slept by the sea.", "")
+	_, first := exportBook(s)
+	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
+	for _, c := range []struct {
+		body, ifMatch string
+		want          int
+	}{
+		{"The old man woke by the sea.", "", http.StatusPreconditionRequired},
+		{"The old man woke by the sea.", `"another"`, http.StatusPreconditionFailed},
+		{"The old man woke by the sea.", first, http.StatusOK},
+		{"The old man woke by the sea.", first, http.StatusOK}, // a repeat
+		{"The old man snored by the sea.", first, http.StatusPreconditionFailed},
+		{"The old man snored by the sea.", "*", http.StatusOK},
+		{"The end.", "*", http.StatusUnprocessableEntity},
+		{" \n", "*", http.StatusUnprocessableEntity},
+	} {
+		if got := importBook(s, 0, c.body, c.ifMatch); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+	if got, _ := exportBook(s); got != "The old man snored by the sea.\n" || len(pins(s, "book")) > 0 {
+		t.Errorf("got %q, with pins %v", got, pins(s, "book"))
+	}
+}
+
+// Importers on two servers each add words to the start of their own paragraph, while a laptop types at the end.
+func TestRacingImportsAndTypingLoseNothing(t *testing.T) {
+	s := start(t, 2)
+	const importers, rounds = 3, 4
+	importBook(s, 0, "start0 zero.\n\nstart1 one.\n\nstart2 two.\n\nTyped: end.", "")
+	l := s.Laptop(client.Options{})
+	m := s.Synced(l, "book")
+	var words sync.Map
+	var all sync.WaitGroup
+	for i := range importers {
+		all.Go(func() {
+			for round := 0; round < rounds; {
+				body, tag := exportBook(s)
+				word, place := fmt.Sprintf("i%dr%d", i, round), fmt.Sprint("start", i)
+				switch status := importBook(s, i%2, strings.Replace(body, place, place+" "+word, 1), tag); status {
+				case http.StatusOK:
+					words.Store(word, true)
+					round++
+				case http.StatusPreconditionFailed:
+				default:
+					t.Errorf("status %d", status)
+					return
+				}
+			}
+		})
+	}
+	for i := range 40 {
+		word := fmt.Sprintf("t%02d", i)
+		m.Do(func(p *protocol.Laptop) error {
+			_, err := p.Insert(strings.LastIndex(p.Doc().Text(), "end."), word+" ")
+			return err
+		})
+		words.Store(word, true)
+		s.Synced(l, "book")
+	}
+	all.Wait()
+	got, _ := exportBook(s)
+	for word := range words.Range {
+		if strings.Count(got, word.(string)) != 1 {
+			t.Errorf("%s is not there once in %q", word, got)
+		}
+	}
+}

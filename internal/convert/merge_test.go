@@ -1,0 +1,98 @@
+package convert
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/delta"
+)
+
+func TestMerging(t *testing.T) {
+	const conflict = ""
+	for _, c := range []struct{ base, mine, current, want string }{
+		{"The old man slept.", "The old man woke.", "The young man slept.", "The young man woke."},
+		{"The old man slept.", "The old man woke.", "The old man woke.", "The old man woke."},
+		{"The old man slept.", "The old man woke.", "The old man **woke**.", "The old man **woke**."},
+		{"The old man slept.", "The **old man** slept.", "The *old* man snored.", "The ***old* man** snored."},
+		{"The old man slept.", "The old man woke.", "The old man snored.", conflict},
+		{"The old man slept.", "The old man **woke**.", "The old man woke.", conflict},
+		{"The old man slept.", "The man slept.", "The *old* man slept.", conflict},
+		{"The old man slept.", "The [old](/a) man slept.", "The [old](/b) man slept.", conflict},
+		{"A cat sat.", "A cats sat.", "A bat sat.", conflict},
+		{"One.\n\nTwo three.\n\nFour.", "One.\n\nFour.", "One.\n\nTwo and three.\n\nFour.", conflict},
+		{"One.\n\nTwo three.\n\nFour.", "One.\n\nTwo and three.\n\nFour.", "One.\n\nFour.", conflict},
+		{"One.\n\nTwo.", "# One.\n\nTwo.", "One.\n\nTwo.\n\nThree.", "# One.\n\nTwo.\n\nThree."},
+	} {
+		current := parse(t, Markdown, c.current)
+		patch, err := Merge(parse(t, Markdown, c.base), parse(t, Markdown, c.mine), current)
+		if _, refused := errors.AsType[*Conflict](err); refused != (c.want == conflict) {
+			t.Errorf("%+v: %v", c, err)
+		} else if got := delta.Compose(current, patch); !refused && !got.Equal(parse(t, Markdown, c.want)) {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
+
+// Each side's new words are unique, among old words that repeat a lot.
+func TestAMergeKeepsBothSidesWordsOnceEvenIfRepeated(t *testing.T) {
+	r := rand.New(rand.NewPCG(3, 3))
+	plain := func(words []string) delta.Delta { return delta.Delta{{Insert: strings.Join(words, " ")}} }
+	edit := func(words []string, prefix string) (edited, added []string) {
+		edited = slices.Clone(words)
+		for i := range 1 + r.IntN(3) {
+			at := r.IntN(len(edited))
+			if word := fmt.Sprint(prefix, i); r.IntN(3) > 0 {
+				edited, added = slices.Insert(edited, at, word), append(added, word)
+			} else if slices.Contains(words, edited[at]) {
+				edited = slices.Delete(edited, at, at+1)
+			}
+		}
+		return edited, added
+	}
+	merged := 0
+	for range documents() {
+		var base []string
+		for range 60 {
+			base = append(base, strings.Fields("ha ho the a cat sat on mat and. it\n")[r.IntN(10)])
+		}
+		mine, myWords := edit(base, "mmm")
+		theirs, theirWords := edit(base, "ttt")
+		current := plain(theirs)
+		for range 2 {
+			patch, err := Merge(plain(base), plain(mine), current)
+			if err != nil {
+				break
+			}
+			merged++
+			current = delta.Compose(current, patch)
+			for _, word := range slices.Concat(myWords, theirWords) {
+				if n := strings.Count(current.Text(), word); n != 1 {
+					t.Fatalf("%q is there %d times\nbase   %q\nmine   %q\ntheirs %q\nresult %v", word, n, base, mine, theirs, current)
+				}
+			}
+		}
+	}
+	if merged < documents() {
+		t.Errorf("only %d of %d merges succeeded", merged, 2*documents())
+	}
+}
+
+func TestAFileCarriesItsVersion(t *testing.T) {
+	d := parse(t, Markdown, chapter)
+	for _, f := range []*Format{Markdown, HTML, Delta} {
+		file := f.WithVersion(f.Render(d), d.Digest())
+		for _, file := range []string{string(file), strings.ReplaceAll(string(file), "\n", "\r\n")} {
+			rest, version := f.CutVersion([]byte(file))
+			if version != d.Digest() || !parse(t, f, string(rest)).Equal(d) {
+				t.Errorf("%s: got version %q of\n%s", f.Name, version, rest)
+			}
+		}
+		if _, version := f.CutVersion(file[:len(file)/2]); version != "" {
+			t.Errorf("%s: half a file has a version", f.Name)
+		}
+	}
+}
