@@ -95,6 +95,7 @@ func (o importOptions) run(r *remote, name, file string) error {
 	record := importRecord{Manuscript: name, Exported: exported}
 	switch base := cmp.Or(o.base, record.lastVersion(file)); base {
 	case "":
+		r.header = nil
 	case "*":
 		r.header = http.Header{"If-Match": {base}}
 	default:

@@ -141,11 +141,11 @@ func small(t *testing.T) (s *apitest.Site, b []byte, revoked string) {
 	t.Parallel()
 	s = apitest.New(t, 1).Start(server.Config{})
 	for i := range 6 {
-		s.Do(200, s.Admin, "PUT", fmt.Sprintf("manuscripts/book%d/content", i), "A **first** draft, with a swordfish.")
+		s.Do(200, s.Admin, "PUT", fmt.Sprintf("manuscripts/book%d/content?force=true", i), "A **first** draft, with a swordfish.")
 	}
 	s.Do(200, s.Admin, "POST", "manuscripts/book0/cut", "")
 	for i := range 4 {
-		s.Do(200, s.Admin, "PUT", fmt.Sprintf("manuscripts/book%d/content", i), "A **first** draft.")
+		s.Do(200, s.Admin, "PUT", fmt.Sprintf("manuscripts/book%d/content?force=true", i), "A **first** draft.")
 	}
 	s.Do(204, s.Admin, "DELETE", "manuscripts/book5", "")
 	s.Do(201, s.Admin, "POST", "revocations", `{"subject":"ann"}`)
@@ -176,7 +176,7 @@ func TestRestoreIntoRealStoresWithAnotherLayout(t *testing.T) {
 	s.Do(404, s.Admin, "GET", "manuscripts/book5", "")
 	s.Do(401, revoked, "GET", "manuscripts", "")
 
-	s.Do(200, s.Admin, "PUT", "manuscripts/book0/content", "Newer.")
+	s.Do(200, s.Admin, "PUT", "manuscripts/book0/content?force=true", "Newer.")
 	if !restore(t, b, stores, 5).Repeated || s.Do(200, s.Admin, "GET", "manuscripts/book0/content", "") != "Newer.\n" {
 		t.Error("restoring again did something")
 	}
