@@ -113,7 +113,7 @@ func (t troublemaker) imports(done func() bool) {
 	type counts struct{ Inserted, Deleted, Formatted int }
 	put := func(format string) (c counts) {
 		body, _ := write(words, format)
-		status, answer := t.as(t.admin, "PUT", path+"/content?format="+format, body)
+		status, answer := t.as(t.admin, "PUT", path+"/content?force=true&format="+format, body)
 		t.probe("an import", fmt.Sprint(status, json.Unmarshal(answer, &c)), "200 <nil>")
 		return c
 	}

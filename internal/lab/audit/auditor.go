@@ -147,7 +147,7 @@ func (g *rig) api(method, path, body string) (answer []byte) {
 	return answer
 }
 
-func contentPath(doc string) string { return pathOf(doc) + "/content?format=delta" }
+func contentPath(doc string) string { return pathOf(doc) + "/content?format=delta&force=true" }
 
 func (g *rig) export(doc string) []Piece { return exported(g.api("GET", contentPath(doc), "")) }
 
