@@ -74,6 +74,9 @@ func TestTheOperatorsCommands(t *testing.T) {
 
 	expect("backup all.stet", "Backed up 2 manuscripts and 1 revocations")
 	expect("delete novel/1", "Deleted")
+	expect("extract all.stet", "novel/1")
+	expect("extract all.stet novel/1", "It *began*.")
+	expect("extract all.stet novel/2", `error: the backup has no manuscript "novel/2"`)
 	expect("restore all.stet --check", "Verified 2")
 	expect("restore draft.md --data new", "error: the backup is damaged")
 	expect("restore all.stet --data new", "Restored 2")

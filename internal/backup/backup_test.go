@@ -194,6 +194,41 @@ func TestRestoreIntoRealStoresWithAnotherLayout(t *testing.T) {
 	}
 }
 
+func TestSettingsAndAttachedLogsAreRestoredToTheRightStore(t *testing.T) {
+	t.Parallel()
+	ctx, old, restored := t.Context(), memory(2), memory(3)
+	if err := server.CheckLayout(ctx, old, 2); err != nil {
+		t.Fatal(err)
+	}
+	home := func(log store.Log, stores []store.Store, partitions int) store.Store {
+		if log.Kind == store.Setting {
+			return stores[0]
+		}
+		manuscript, _, _ := strings.Cut(log.Name, "\x00")
+		return stores[server.PartitionOf(manuscript, partitions)%len(stores)]
+	}
+	var logs []store.Log
+	for kind := store.Setting; kind < store.Kinds; kind++ {
+		for i := range 10 {
+			log := store.Log{Kind: kind, Name: fmt.Sprint("book", i/2, []string{"", "\x00more"}[i%2])}
+			first := apitest.Must(home(log, old, 2).Append(ctx, log, store.Pos{}, []byte(log.Name)))
+			apitest.Must(home(log, old, 2).Append(ctx, log, first, []byte("second")))
+			logs = append(logs, log)
+		}
+	}
+	var b bytes.Buffer
+	if err := backup.Write(ctx, &b, old); err != nil {
+		t.Fatal(err)
+	}
+	restore(t, b.Bytes(), restored, 7)
+	for _, log := range logs {
+		got := apitest.Must(home(log, restored, 7).Read(ctx, log, 0))
+		if len(got) != 2 || string(got[0].Data) != log.Name || string(got[1].Data) != "second" {
+			t.Errorf("%+v has %v", log, got)
+		}
+	}
+}
+
 func second[T any](_ T, err error) error { return err }
 
 func TestARestoreThatFailsAtAnyStepIsNotServedAndCanBeRepeated(t *testing.T) {

@@ -3,11 +3,14 @@ package backup_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"os"
 	"testing"
 
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 	"github.com/stetsync/stet/internal/wire/golden"
 )
@@ -25,9 +28,17 @@ func TestFormatOfABackup(t *testing.T) {
 	if got := apitest.JSON[map[string][]struct{ Subject string }](s.Do(200, s.Admin, "GET", "revocations", "")); len(got["revocations"]) != 1 || got["revocations"][0].Subject != "ann" {
 		t.Errorf("the revocations are %v", got)
 	}
+}
 
-	b[bytes.IndexByte(b, '\n')-1]++
-	if _, err := backup.Check(s.Ctx, bytes.NewReader(b), false, quiet); !errors.Is(err, wire.ErrVersion) {
-		t.Errorf("a backup of another version: %v", err)
+func TestABackupOfAnotherVersionIsRefusedAndNothingIsWritten(t *testing.T) {
+	later := fmt.Appendf(nil, "stet backup %d\n", wire.Version+1)
+	for _, b := range [][]byte{apitest.Must(os.ReadFile("testdata/v1.backup")), later} {
+		stores := memory(1)
+		if _, err := backup.Restore(t.Context(), bytes.NewReader(b), stores, 1, quiet); !errors.Is(err, wire.ErrVersion) {
+			t.Errorf("%.14q: %v", b, err)
+		}
+		if names := apitest.Must(stores[0].List(t.Context(), store.Setting)); len(names) > 0 {
+			t.Errorf("%.14q: the store now has %v", b, names)
+		}
 	}
 }

@@ -10,7 +10,10 @@ import (
 	"io"
 	"sync"
 
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
+	"github.com/stetsync/stet/protocol"
 )
 
 // A backup is the magic and then frames:
@@ -24,7 +27,7 @@ const magicFormat = "stet backup %d"
 
 const (
 	frameHeader     = iota + 1 // first: a Summary, as JSON
-	frameRevocation            // one record of that log
+	frameLog                   // a setting, or a log that is attached to a manuscript: its kind, name and records
 	frameManuscript            // a name, a ledger and an archive
 	frameFailure               // why the backup could not be finished
 	frameEnd                   // last
@@ -95,4 +98,52 @@ func (r *reader) frame() (kind byte, payload []byte, err error) {
 		return 0, nil, fmt.Errorf("%w: the frame at byte %d has a wrong checksum", ErrDamaged, start)
 	}
 	return head[0], body[:n], nil
+}
+
+// A Log is a copy of a setting, or of a log that is attached to a manuscript, such as an image.
+type Log struct {
+	store.Log
+	Records [][]byte
+}
+
+func (l Log) encode() []byte {
+	w := wire.Writer{byte(l.Kind)}
+	w.Text(l.Name)
+	for _, data := range l.Records {
+		w.Bytes(data)
+	}
+	return w
+}
+
+func decodeLog(payload []byte) (l Log, err error) {
+	r := wire.Reader{Rest: payload}
+	l.Kind, l.Name = store.Kind(r.Byte()), r.Text()
+	r.Require(l.Kind >= store.Setting && l.Kind < store.Kinds)
+	for len(r.Rest) > 0 && r.Err == nil {
+		l.Records = append(l.Records, r.Bytes())
+	}
+	if r.Err != nil {
+		return l, fmt.Errorf("%w: %w", ErrDamaged, r.Err)
+	}
+	return l, nil
+}
+
+func encodeManuscript(c server.Copy) []byte {
+	var w wire.Writer
+	w.Text(c.Name)
+	w.Bytes(c.Ledger.Encode())
+	w.Raw(c.Archive.Encode())
+	return w
+}
+
+func decodeManuscript(payload []byte) (c server.Copy, err error) {
+	r := wire.Reader{Rest: payload}
+	c.Name = r.Text()
+	if c.Ledger, err = protocol.DecodeLedger(r.Bytes()); err == nil {
+		c.Archive, err = protocol.DecodeArchive(r.Rest)
+	}
+	if err = errors.Join(err, protocol.CheckName(c.Name)); err != nil {
+		return c, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return c, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/stetsync/stet/internal/store"
@@ -49,7 +50,7 @@ func BeginRestore(ctx context.Context, stores []store.Store, partitions int, id 
 			return nil, fmt.Errorf("store %d is already %s: %w", i+1, records[len(records)-1].Data, ErrNotEmpty)
 		}
 		r.Filled = r.Filled || len(records) > 1
-		for kind := store.Partition; kind <= store.Setting && len(records) == 0; kind++ {
+		for kind := store.Partition; kind < store.Kinds && len(records) == 0; kind++ {
 			if names, err := s.List(ctx, kind); err != nil {
 				return nil, err
 			} else if len(names) > 0 {
@@ -82,10 +83,32 @@ func (r *Restore) Put(ctx context.Context, c Copy) error {
 		r.due[c.Name] = l
 		r.mu.Unlock()
 	}
-	s := r.stores[PartitionOf(c.Name, r.partitions)%len(r.stores)]
-	_, err := fileOf(s, c.Name).write(ctx, head{}, c.Archive, c.Ledger)
+	_, err := fileOf(r.storeOf(c.Name), c.Name).write(ctx, head{}, c.Archive, c.Ledger)
 	return err
 }
+
+// PutLog writes a setting, or a log that is attached to a manuscript. It may be called from many goroutines.
+func (r *Restore) PutLog(ctx context.Context, log store.Log, records [][]byte) (err error) {
+	to := r.stores[0]
+	if log.Kind != store.Setting {
+		manuscript, _, _ := strings.Cut(log.Name, "\x00")
+		to = r.storeOf(manuscript)
+	}
+	var end store.Pos
+	for _, data := range records {
+		if end, err = to.Append(ctx, log, end, data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Restore) storeOf(manuscript string) store.Store {
+	return r.stores[PartitionOf(manuscript, r.partitions)%len(r.stores)]
+}
+
+// IsPortable reports whether a setting belongs in a backup. The others describe one set of stores.
+func IsPortable(setting store.Log) bool { return setting != layoutLog }
 
 // Finish lets servers use the stores.
 func (r *Restore) Finish(ctx context.Context) error {

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/internal/server"
+)
+
+func init() {
+	var format string
+	cmd := &cobra.Command{
+		Use:   "extract BACKUP [NAME [FILE]]",
+		Short: "Read one manuscript out of a backup",
+		Long: "Write one manuscript of a backup to a file, or to the standard output, as \"stet export\" would have when the\n" +
+			"backup was made. With no name, list the backup's manuscripts. It needs no server, and restores nothing.",
+		Example: "  stet extract monday.stet\n  stet extract monday.stet novel novel.html",
+		Args:    cobra.RangeArgs(1, 3),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) == 1 {
+				return listBackup(cmd, args[0])
+			}
+			return extract(cmd, args[0], args[1], append(args, "-")[2], format)
+		},
+	}
+	cmd.Flags().StringVar(&format, "format", "", "as for \"stet export\"")
+	root.AddCommand(cmd)
+}
+
+func eachInBackup(cmd *cobra.Command, path string, f func(server.Copy)) error {
+	in, err := openInput(cmd, path)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	update, stop := showProgress(cmd, "reading")
+	defer stop()
+	_, err = backup.Each(cmd.Context(), in, update, f)
+	return err
+}
+
+func listBackup(cmd *cobra.Command, path string) error {
+	sizes := map[string]int{}
+	if err := eachInBackup(cmd, path, func(c server.Copy) { sizes[c.Name] = len(c.Archive.Encode()) }); err != nil {
+		return err
+	}
+	return printResult(cmd.OutOrStdout(), false, nil, func(w io.Writer) {
+		fmt.Fprintln(w, "NAME\tSTORED")
+		for _, name := range slices.Sorted(maps.Keys(sizes)) {
+			fmt.Fprintf(w, "%s\t%s\n", plain(name), byteSize(int64(sizes[name])))
+		}
+	})
+}
+
+func extract(cmd *cobra.Command, path, name, file, formatName string) error {
+	formatName = cmp.Or(formatName, strings.ToLower(filepath.Ext(file)), convert.Markdown.Name)
+	format := convert.Find(formatName)
+	if format == nil {
+		return fmt.Errorf("%q is not a known format; `stet export --help` lists them", formatName)
+	}
+	var found *server.Copy
+	err := eachInBackup(cmd, path, func(c server.Copy) {
+		if c.Name == name {
+			found = &c
+		}
+	})
+	switch {
+	case found == nil && err != nil:
+		return err
+	case found == nil:
+		return fmt.Errorf("the backup has no manuscript %q; `stet extract %s` lists those that it has", name, path)
+	case err != nil:
+		fmt.Fprintf(cmd.ErrOrStderr(), "stet: this manuscript is sound, but further on: %v\n", err)
+	}
+	state, err := found.Archive.At(found.Ledger.Index)
+	if err != nil {
+		return err
+	}
+	return writeOutput(cmd, file, func(w io.Writer) error {
+		_, err := w.Write(format.Render(state.Doc.Delta()))
+		return err
+	})
+}

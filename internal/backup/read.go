@@ -1,0 +1,136 @@
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// A visitor is what is done with the parts of a backup. Any of its functions may be nil.
+type visitor struct {
+	begin      func(context.Context, Summary) error
+	log        func(context.Context, Log) error
+	manuscript func(context.Context, server.Copy) error
+	workers    int // calls of log and manuscript at a time
+}
+
+// visit reads a backup, and returns nil only if it was whole.
+func (v visitor) visit(ctx context.Context, from io.Reader, progress Progress) (Summary, error) {
+	r := &reader{in: bufio.NewReaderSize(from, 64<<10)}
+	summary, err := r.header()
+	if err == nil && v.begin != nil {
+		err = step(ctx, func(ctx context.Context) error { return v.begin(ctx, summary) })
+	}
+	if err != nil {
+		return summary, err
+	}
+
+	group, working := errgroup.WithContext(ctx)
+	group.SetLimit(v.workers)
+	var done atomic.Int64
+	var kind byte
+	for err == nil && kind != frameEnd && working.Err() == nil {
+		var payload []byte
+		switch kind, payload, err = r.frame(); kind {
+		case frameLog:
+			group.Go(func() error { return v.visitLog(working, payload) })
+		case frameManuscript:
+			group.Go(func() error {
+				err := v.visitManuscript(working, payload)
+				progress(int(done.Add(1)), summary.Manuscripts)
+				return err
+			})
+		case frameFailure:
+			err = fmt.Errorf("%w: making it failed: %s", ErrDamaged, payload)
+		}
+	}
+	if err := errors.Join(err, group.Wait(), ctx.Err()); err != nil {
+		return summary, err
+	}
+	if _, err := r.in.ReadByte(); err != io.EOF || int(done.Load()) != summary.Manuscripts {
+		return summary, fmt.Errorf("%w: it does not end where it should", ErrDamaged)
+	}
+	summary.Bytes = r.offset
+	return summary, nil
+}
+
+func (v visitor) visitLog(ctx context.Context, payload []byte) error {
+	log, err := decodeLog(payload)
+	if err == nil && v.log != nil {
+		err = step(ctx, func(ctx context.Context) error { return v.log(ctx, log) })
+	}
+	if err != nil {
+		return fmt.Errorf("%q: %w", log.Name, err)
+	}
+	return nil
+}
+
+func (v visitor) visitManuscript(ctx context.Context, payload []byte) error {
+	c, err := decodeManuscript(payload)
+	if err == nil && v.manuscript != nil {
+		err = step(ctx, func(ctx context.Context) error { return v.manuscript(ctx, c) })
+	}
+	if err != nil {
+		return fmt.Errorf("%q: %w", c.Name, err)
+	}
+	return nil
+}
+
+// header reads the magic and the first frame.
+func (r *reader) header() (summary Summary, err error) {
+	start, err := r.read(int64(len(magic)))
+	if err != nil && !errors.Is(err, ErrDamaged) {
+		return summary, err
+	}
+	if string(start) != magic {
+		version := wire.Version
+		fmt.Sscanf(string(start), magicFormat, &version)
+		return summary, cmp.Or(wire.CheckVersion(version), fmt.Errorf("%w: it does not start like one", ErrDamaged))
+	}
+	kind, payload, err := r.frame()
+	if err == nil && (kind != frameHeader || json.Unmarshal(payload, &summary) != nil) {
+		err = ErrDamaged
+	}
+	return summary, err
+}
+
+// Check reads a whole backup and verifies its checksums. If deep, it also replays each manuscript, as a laptop would.
+func Check(ctx context.Context, from io.Reader, deep bool, progress Progress) (Summary, error) {
+	v := visitor{workers: runtime.GOMAXPROCS(0)}
+	if deep {
+		v.manuscript = func(_ context.Context, c server.Copy) error {
+			state, err := c.Archive.At(c.Ledger.Index)
+			if err == nil && !bytes.Equal(state.Ledger.Encode(), c.Ledger.Encode()) {
+				err = errors.New("its log and its ledger disagree")
+			}
+			return err
+		}
+	}
+	return v.visit(ctx, from, progress)
+}
+
+// Each calls f, from one goroutine, with every manuscript in a backup except the deleted ones. What f was given has
+// passed its checksum, even if damage is found further on.
+func Each(ctx context.Context, from io.Reader, progress Progress, f func(server.Copy)) (Summary, error) {
+	return visitor{
+		workers: 1,
+		manuscript: func(_ context.Context, c server.Copy) error {
+			if c.Ledger.Index > 0 && !c.Ledger.Erased {
+				f(c)
+			}
+			return nil
+		},
+	}.visit(ctx, from, progress)
+}
