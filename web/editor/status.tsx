@@ -1,4 +1,5 @@
 import { Check, CloudOff, Eye, Laptop, RefreshCw, TriangleAlert, X, type IconNode } from "lucide";
+import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import type { Copy, Manuscript, Notice } from "../src/browser.js";
 import { textOf, type Delta } from "../src/delta.js";
@@ -42,11 +43,19 @@ function describe(doc: Manuscript, notes: Manuscript): [state: string, icon: Ico
   return ["saved", Check, "Saved", "The server has everything."];
 }
 
-/** What the writer must not miss. A salvage is shown until it is dismissed, even if it happened with no page open. */
-export function Notices({ doc, notes }: { doc: Manuscript; notes: Manuscript }) {
+/** What the writer must not miss. A fallback is shown until it is dismissed, even if it happened with no page open. */
+export function Notices({
+  doc,
+  notes,
+  children,
+}: {
+  doc: Manuscript;
+  notes: Manuscript;
+  children?: ComponentChildren;
+}) {
   const [notices, setNotices] = useState<Notice[]>([]);
   const [copy, setCopy] = useState<Copy>();
-  const dismissedKey = `stet.salvage.${doc.name}`;
+  const dismissedKey = `stet.fallback.${doc.name}`;
   useRefresh((refresh) => [doc.on("status", refresh)], [doc], 300);
   useEffect(() => {
     const findCopy = () =>
@@ -55,7 +64,7 @@ export function Notices({ doc, notes }: { doc: Manuscript; notes: Manuscript }) 
         () => {},
       );
     const add = (notice: Notice) => {
-      if (notice.kind === "salvage") void findCopy();
+      if (notice.kind === "fallback") void findCopy();
       else setNotices((all) => [...all.filter(({ message }) => message !== notice.message), notice]);
     };
     const stops = [doc.on("notice", add), notes.on("notice", add)];
@@ -83,9 +92,9 @@ export function Notices({ doc, notes }: { doc: Manuscript; notes: Manuscript }) 
       {error && banner("alarm", "This manuscript is not syncing; your work stays on this laptop.", error, current)}
       {copy &&
         banner(
-          "salvage",
+          "fallback",
           "Please look over your offline edits.",
-          "They could not be placed exactly, so they were merged by comparing versions. Nothing that you typed was dropped.",
+          "They could not be placed exactly, so they were merged paragraph by paragraph. Nothing that you typed was dropped.",
           () => copy.delta,
           dismissCopy,
         )}
@@ -97,6 +106,7 @@ export function Notices({ doc, notes }: { doc: Manuscript; notes: Manuscript }) 
             return banner("refused", "An edit was taken back.", notice.message, undefined, dismiss);
           return banner("alarm", "Something went wrong.", notice.message, current, dismiss);
         })}
+      {children}
     </div>
   );
 }

@@ -12,6 +12,7 @@ import { LongText, starterKit, StetExtension } from "../src/tiptap.js";
 
 import { writerName, type Account } from "./account.js";
 import { CommentsPanel, Margin, useComments } from "./comments.js";
+import { RecoveredBanner, RecoveredPanel, useRecovered } from "./recovered.js";
 import { fillSample, sampleName } from "./sample.js";
 import { Share } from "./share.js";
 import { Notices, StatusPill } from "./status.js";
@@ -69,8 +70,9 @@ function makeEditor(manuscript: Manuscript): Editor {
 function Open({ stet, account, name, menu, doc, notes }: Props & { doc: Manuscript; notes: Manuscript }) {
   const editor = useMemo(() => makeEditor(doc), []);
   const page = useRef<HTMLDivElement>(null);
-  const [panel, setPanel] = useState<"comments" | "storage" | "share">();
+  const [panel, setPanel] = useState<"comments" | "storage" | "share" | "recovered">();
   const comments = useComments(editor, notes, () => writerName(account));
+  const recovered = useRecovered(doc);
   useLayoutEffect(() => {
     page.current!.append(editor.view.dom);
     if (!matchMedia("(pointer: coarse)").matches) editor.view.focus();
@@ -84,7 +86,7 @@ function Open({ stet, account, name, menu, doc, notes }: Props & { doc: Manuscri
   const toggle = (which: typeof panel) => () => setPanel(panel === which ? undefined : which);
   const close = () => setPanel(undefined);
   return (
-    <main class={`workspace ${panel === "comments" || panel === "storage" ? "with-panel" : ""}`}>
+    <main class={`workspace ${panel && panel !== "share" ? "with-panel" : ""}`}>
       <header class="bar">
         {menu}
         <div class="title">
@@ -99,7 +101,9 @@ function Open({ stet, account, name, menu, doc, notes }: Props & { doc: Manuscri
         </button>
       </header>
       <Toolbar editor={editor} doc={doc} onComment={comments.start} />
-      <Notices doc={doc} notes={notes} />
+      <Notices doc={doc} notes={notes}>
+        <RecoveredBanner paragraphs={recovered} onReview={toggle("recovered")} />
+      </Notices>
       <div class="scroller">
         <div class="sheet">
           <div class="page" ref={page} />
@@ -108,6 +112,7 @@ function Open({ stet, account, name, menu, doc, notes }: Props & { doc: Manuscri
       </div>
       {panel === "comments" && <CommentsPanel comments={comments} onClose={close} />}
       {panel === "storage" && <StoragePanel doc={doc} account={account} stet={stet} notes={notes} onClose={close} />}
+      {panel === "recovered" && <RecoveredPanel doc={doc} paragraphs={recovered} editor={editor} onClose={close} />}
       {panel === "share" && <Share doc={doc} account={account} onClose={close} />}
     </main>
   );

@@ -5,6 +5,7 @@ import { readToken } from "./token.js";
 export type { Attributes, Delta, Op } from "./delta.js";
 export type { Change, Manuscript, Status } from "./manuscript.js";
 export type { Copy, MarkType, Notice, Peer, Storage, Summary } from "./messages.js";
+export { dropRecovered, findRecovered, keepRecovered, type RecoveredParagraph } from "./recovered.js";
 
 export interface Options {
   /** The server, such as `https://stet.example.org`. */

@@ -165,7 +165,7 @@ export class Manuscript {
     return this.#owner.call("storage");
   }
 
-  /** The versions that this laptop kept aside before each salvage, oldest first. */
+  /** The versions that this laptop kept aside before each fallback, oldest first. */
   copies(): Promise<Copy[]> {
     return this.#owner.call("copies");
   }

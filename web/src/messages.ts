@@ -65,14 +65,14 @@ export interface Peer {
 /** Something that the writer should be told. */
 export interface Notice {
   /**
-   * `salvage`: edits could not be placed exactly, and were remade by comparing versions.
+   * `fallback`: edits could not be placed exactly, and were merged by paragraphs. `findRecovered` lists the conflicts.
    * `alarm`: this laptop and the service disagreed, or the disk failed. `refused`: an edit was taken back.
    */
-  kind: "salvage" | "alarm" | "refused";
+  kind: "fallback" | "alarm" | "refused";
   message: string;
 }
 
-/** What this laptop showed just before a salvage. */
+/** What this laptop showed just before a fallback. */
 export interface Copy {
   /** Unix milliseconds. */
   time: number;

@@ -24,11 +24,19 @@ export const Comment = Mark.create({
   renderHTML: ({ mark }) => ["span", { "data-comment": mark.attrs.id }, 0],
 });
 
+/** Shows text that the paragraph fallback has recovered, as `<span class="stet-recovered">`. A pasted copy is ordinary text. */
+export const Recovered = Mark.create({
+  name: "recovered",
+  inclusive: false,
+  keepOnSplit: false,
+  renderHTML: () => ["span", { class: "stet-recovered" }, 0],
+});
+
 /** Syncs the editor's content and co-editors' cursors, and provides the commands undo and redo. */
 export const StetExtension = Extension.create<{ manuscript: Manuscript }>({
   name: "stet",
   priority: 1000,
-  addExtensions: () => [Comment],
+  addExtensions: () => [Comment, Recovered],
   onBeforeCreate() {
     this.editor.on("mount", ({ editor }) => load(editor.view));
   },

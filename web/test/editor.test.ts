@@ -91,7 +91,7 @@ test("a laptop edits offline, is killed, and returns after cuts have dropped the
   assert.ok(Replay.some((op) => op.insert === "jumps high 🦊" && op.attributes?.bold));
   assert.ok(Replay.some((op) => op.insert === " lazy" && op.attributes?.link === "https://example.org/lazy"));
   await shows(a, ".margin", /Keep this\?/);
-  assert.equal(await b.locator(".notice").count(), 0, "the merge was exact, not a salvage");
+  assert.equal(await b.locator(".notice").count(), 0, "the merge was exact, not the fallback");
 });
 
 // For longer runs: STET_SEED=7 STET_ROUNDS=200 npm test
@@ -369,15 +369,15 @@ test("comment threads merge, resolve, and outlive their text", async () => {
   });
 });
 
-test("a retired laptop's edits are salvaged, and its writer is told", async () => {
-  const [a, b] = await begin("salvage", "alpha beta gamma\n", ann, ben);
+test("a retired laptop's edits take the fallback, and its writer is told", async () => {
+  const [a, b] = await begin("retired", "alpha beta gamma\n", ann, ben);
   const { id } = (await b.evaluate(() => doc.storage())).pins.find((pin) => pin.mine)!;
   ben.network.online = false;
   await typeAfter(b, "gamma", " delta");
   await acknowledged(b);
-  await server.api("DELETE", "salvage", `/laptops/${id}`);
+  await server.api("DELETE", "retired", `/laptops/${id}`);
   await replace(a, "beta ", "Backspace");
-  await cut("salvage", a);
+  await cut("retired", a);
   ben.network.online = true;
   await agree(go, a, b);
   assert.equal(await textOf(a), "alpha gamma delta\n");

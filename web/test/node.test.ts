@@ -101,7 +101,7 @@ test("bad input is an error, and a laptop can leave", async (t) => {
   assert.equal((await stet.open("errors")).text(), "kept");
 });
 
-test("a closed manuscript's waiting edits are not denied, and its salvage is announced later", async (t) => {
+test("a closed manuscript's waiting edits are not denied, and its fallback is announced later", async (t) => {
   const [database, network, other] = [newDir(), await Network.to(server), laptop()];
   let stet = laptop({ database, url: network.url, name: "lost", token: server.token("lee") });
   t.after(() => Promise.all([stet.close(), other.close()]));
@@ -122,5 +122,5 @@ test("a closed manuscript's waiting edits are not denied, and its salvage is ann
   const [again, notices] = [await stet.open("closed"), [] as string[]];
   again.on("notice", ({ kind }) => notices.push(kind));
   await again.saved();
-  assert.deepEqual(notices, ["salvage"]);
+  assert.deepEqual(notices, ["fallback"]);
 });

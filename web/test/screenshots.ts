@@ -89,7 +89,7 @@ await server.api("DELETE", "Welcome", `/laptops/${id}`);
 await server.cut("Welcome");
 tom.network.online = true;
 await shows(other, ".notice", /look over/);
-await shoot(other, "salvage");
+await shoot(other, "fallback");
 await server.api("DELETE", "Welcome", "");
 await shows(page, ".notice", /not syncing/);
 await page.getByLabel("Close").click();

@@ -128,7 +128,7 @@ test("a new tab is shown nothing until the next engine could go on with it", asy
 });
 
 for (const changed of [false, true])
-  test(`a tab opened on a failing disk keeps its edits, ${changed ? "and says if it had to compare" : "exactly"}`, async () => {
+  test(`a tab opened on a failing disk keeps its edits, ${changed ? "and says if it took the fallback" : "exactly"}`, async () => {
     const name = `failing ${changed}`;
     const [first] = await begin(name, "the colour of the sea\n", ann);
     await first.workers()[0].evaluate(() => {
@@ -141,8 +141,13 @@ for (const changed of [false, true])
     await listen(late);
     await late.evaluate(() => void [doc.insert(4, "dis"), doc.delete(doc.length - 8, 4)]);
     await first.close();
-    assert.deepEqual((await agree(go, late)).Delta, [{ insert: "the discolour of sea\n" }]);
-    assert.equal(await late.evaluate(`heard.includes("salvage")`), changed);
+    const both = [
+      { insert: "the colour of the sea" },
+      { insert: "\nthe discolouring of sea", attributes: { recovered: true } },
+      { insert: "\n" },
+    ];
+    assert.deepEqual((await agree(go, late)).Delta, changed ? both : [{ insert: "the discolour of sea\n" }]);
+    assert.equal(await late.evaluate(`heard.includes("fallback")`), changed);
     const copies = await late.evaluate(async () => (await doc.copies()).map(({ delta }) => delta));
     assert.deepEqual(copies, changed ? [[{ insert: "the discolouring of sea\n" }]] : []);
   });

@@ -258,7 +258,7 @@ func (m *manuscript) leave(done func(error)) {
 
 func (m *manuscript) notice(n protocol.Notice) {
 	// A refusal is part of the status.
-	if kind, ok := map[protocol.NoticeKind]string{protocol.Salvaged: "salvage", protocol.Alarm: "alarm"}[n.Kind]; ok {
+	if kind, ok := map[protocol.NoticeKind]string{protocol.Salvaged: "fallback", protocol.Alarm: "alarm"}[n.Kind]; ok {
 		for _, s := range m.attached {
 			s.queue(noticeOf(kind, n.Reason))
 		}

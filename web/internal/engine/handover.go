@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/recovered"
 	"github.com/stetsync/stet/protocol"
 )
 
@@ -21,7 +22,7 @@ type thread struct {
 	Seen      int            // how many came before those
 	Received  int            // the page's edits, undos and redos
 	Refused   map[int]string // why some of those were taken back, by their number
-	Compared  int            // the last that was placed by comparing texts
+	Compared  int            // the last that was merged by paragraphs
 }
 
 // A keeper stores a manuscript's sessions, in keeps that are numbered from 1.
@@ -120,7 +121,7 @@ func (s *session) resume(r request, old *session) {
 		s.Unseen = []delta.Delta{delta.Diff(*r.Shown, now)}
 	}
 	if s.Compared > r.Acknowledged {
-		s.hold(0, noticeOf("salvage", "another tab closed before this one's edits were on disk, so they were placed by comparing texts"))
+		s.hold(0, noticeOf("fallback", "another tab closed before this one's edits were on disk, so they were merged by paragraphs"))
 	}
 	for n := r.Acknowledged + 1; n <= last; n++ {
 		s.answer(s.Refused[n])
@@ -131,14 +132,14 @@ func (s *session) resume(r request, old *session) {
 }
 
 // carry makes the edits of a page whose session is not on disk, as when it was opened while the disk was failing. If the
-// text is no longer the one that it edited, their places are found as in a salvage, and with the same copy and notice.
+// text is no longer the one that it edited, they take the paragraph fallback, with its copy and notice.
 func (s *session) carry(r request) error {
 	patch := composeAll(r.Pending)
 	if r.Base == nil || len(patch) == 0 {
 		return nil
 	}
 	if now := s.laptop.Doc().Delta(); !now.Equal(*r.Base) {
-		patch = delta.Rebase(*r.Base, patch, now)
+		patch = recovered.Merge(*r.Base, delta.Compose(*r.Base, patch), now)
 		s.engine.host.Copy(s.name, r.Shown.AppendJSON(nil))
 		s.Compared = s.Received
 	}

@@ -19,6 +19,7 @@ const markNames = {
   code: ["code"],
   link: ["link"],
   comment: ["comment"],
+  recovered: ["recovered"],
 };
 const nodeNames = {
   paragraph: ["paragraph"],
