@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -15,12 +14,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/cluster"
+	"github.com/stetsync/stet/internal/lab/rig"
 	"github.com/stetsync/stet/internal/lab/script"
 )
 
@@ -47,22 +46,26 @@ func TestKilledLaptopKeepsWhatItAcknowledged(t *testing.T) {
 	c, dir := startCluster(t, "--stores", "1", "--servers", "1", "--cut-min", "500"), t.TempDir()
 	var acknowledged []string
 	for round := range 8 {
-		cmd := exec.Command(must(os.Executable()), c.file())
-		cmd.Env, cmd.Stderr = append(os.Environ(), typistEnv+"="+dir), os.Stderr
-		lines := bufio.NewScanner(must(cmd.StdoutPipe()))
-		stop := start(t, cmd)
-		for n := 0; lines.Scan(); n++ {
-			if acknowledged = append(acknowledged, lines.Text()); n == 1+round*round*3 {
-				if _, err := client.Open(dir, client.Options{}); !errors.Is(err, client.ErrLocked) {
-					t.Fatalf("a second process opened the laptop: %v", err)
-				}
-				time.Sleep(rand.N(5 * time.Millisecond))
-				cmd.Process.Kill()
+		words, enough := 0, make(chan struct{})
+		p := &rig.Process{Name: "typist", Command: []string{must(os.Executable()), c.file()}, Env: []string{typistEnv + "=" + dir}}
+		p.OnLine = func(word []byte) {
+			acknowledged = append(acknowledged, strings.TrimSpace(string(word)))
+			if words == 1+round*round*3 {
+				close(enough)
 			}
+			words++
 		}
-		if stop(os.Kill); cmd.ProcessState.Exited() {
+		c.Start(p)
+		select {
+		case <-enough:
+		case <-p.Exited():
 			t.Fatal("the typist failed")
 		}
+		if _, err := client.Open(dir, client.Options{}); !errors.Is(err, client.ErrLocked) {
+			t.Fatalf("a second process opened the laptop: %v", err)
+		}
+		time.Sleep(rand.N(5 * time.Millisecond))
+		rig.Kill(p)
 	}
 
 	l := must(client.Open(dir, client.Options{Servers: c.info().Servers, Token: c.info().Token}))
@@ -111,22 +114,17 @@ func timedScript(seconds int) (steps []script.Step) {
 
 // load starts stetlab load, and returns once its workload has. The result is its last line, if it kept every promise.
 func (c *testCluster) load(args ...string) (result func() map[string]any) {
-	var out, progress bytes.Buffer
-	cmd := exec.CommandContext(patient(c.t), stetlab, append([]string{"load", "--cluster", c.file(), "--data", c.t.TempDir()}, args...)...)
-	cmd.Stdout = &out
-	lines := bufio.NewScanner(must(cmd.StderrPipe()))
-	start(c.t, cmd)
-	for lines.Scan() && !strings.Contains(lines.Text(), " saved ") {
-		fmt.Fprintln(&progress, lines.Text())
-	}
+	var last []byte
+	p := &rig.Process{Name: "load", MayExit: true, OnLine: func(line []byte) { last = line },
+		Command: append([]string{stetlab, "load", "--cluster", c.file(), "--data", c.Dir}, args...)}
+	c.Start(p)
+	awaitLog(c.t, c.Rig, p, " saved ")
 	return func() (result map[string]any) {
-		for lines.Scan() {
-			fmt.Fprintln(&progress, lines.Text())
+		eventually(c.t, "the load has ended", func() bool { return !p.Running() })
+		if err := p.Wait(); err != nil {
+			c.t.Fatalf("%v\n%s", err, last)
 		}
-		if err := cmd.Wait(); err != nil {
-			c.t.Fatalf("%v\n%s%s", err, &progress, &out)
-		}
-		check(c.t, json.Unmarshal(out.Bytes(), &result))
+		check(c.t, json.Unmarshal(last, &result))
 		return result
 	}
 }
@@ -146,7 +144,7 @@ func TestKilledNodesLoseNothing(t *testing.T) {
 		time.Sleep(1500 * time.Millisecond)
 	}
 	nodes := c.info().Nodes
-	c.stop(os.Kill)
+	rig.Kill(c.process)
 	for _, n := range nodes {
 		eventually(t, "the nodes die with the cluster", func() bool { return !listens(n.HTTP) })
 	}
@@ -161,7 +159,7 @@ func TestKilledNodesLoseNothing(t *testing.T) {
 	}
 
 	// After a clean restart, new laptops read the same.
-	c.stop(syscall.SIGTERM)
+	rig.Terminate(c.process)
 	c.start()
 	for line := range bytes.Lines(must(os.ReadFile(reads))) {
 		var read script.Reading

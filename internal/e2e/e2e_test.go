@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log"
 	"net/netip"
 	"os"
@@ -14,13 +13,13 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/cluster"
+	"github.com/stetsync/stet/internal/lab/rig"
 	"github.com/stetsync/stet/internal/ports"
 )
 
@@ -37,9 +36,9 @@ func TestMain(m *testing.M) {
 	}
 	dir := must(os.MkdirTemp("", "stet-e2e-"))
 	defer os.RemoveAll(dir)
-	stet, stetlab = filepath.Join(dir, "stet"), filepath.Join(dir, "stetlab")
-	if out, err := exec.Command("go", "build", "-o", dir, root+"/cmd/stet", root+"/cmd/stetlab").CombinedOutput(); err != nil {
-		log.Fatalf("%v\n%s", err, out)
+	var err error
+	if stet, stetlab, err = rig.Build(dir); err != nil {
+		log.Fatal(err)
 	}
 	m.Run()
 }
@@ -74,36 +73,47 @@ func eventually(t *testing.T, what string, ok func() bool) {
 	}
 }
 
-// start runs a command until stop is called with a signal, or the test ends.
-func start(t *testing.T, cmd *exec.Cmd) (stop func(os.Signal)) {
-	check(t, cmd.Start())
-	stop = func(s os.Signal) {
-		cmd.Process.Signal(s)
-		cmd.Wait()
-	}
-	t.Cleanup(func() { stop(syscall.SIGTERM) })
-	return stop
-}
-
-// A testCluster is a running stet cluster.
-type testCluster struct {
-	t    *testing.T
-	dir  string
-	args []string
-	stop func(os.Signal)
-	life context.Context // ends when the command exits
-}
-
-func startCluster(t *testing.T, args ...string) *testCluster {
-	c := &testCluster{t: t, dir: t.TempDir(), args: args}
+// newRig returns a rig whose processes are killed when the test ends. If the test has failed, it shows their logs.
+func newRig(t *testing.T) *rig.Rig {
+	r := must(rig.New(t.Context(), rig.Options{Stet: stet, Dir: t.TempDir(), Patience: patience, Fail: func(err error) { t.Error(err) }}))
 	t.Cleanup(func() {
-		if logs, _ := filepath.Glob(filepath.Join(c.dir, "logs", "*")); t.Failed() {
-			for _, file := range logs {
-				text := must(os.ReadFile(file))
+		r.Close()
+		logs := append(must(filepath.Glob(r.Path("*.log"))), must(filepath.Glob(r.Path("*/logs/*")))...)
+		for _, file := range logs {
+			if text := must(os.ReadFile(file)); t.Failed() {
 				t.Logf("%s:\n%s", file, text[max(0, len(text)-3000):])
 			}
 		}
 	})
+	return r
+}
+
+// awaitLog waits until a process has logged some text, and fails if it exits first.
+func awaitLog(t *testing.T, r *rig.Rig, p *rig.Process, text string) {
+	t.Helper()
+	eventually(t, p.Name+" logs "+text, func() bool {
+		wasRunning := p.Running()
+		found := strings.Contains(string(must(os.ReadFile(r.Log(p)))), text)
+		if !found && !wasRunning {
+			t.Fatalf("%s exited before it logged %q", p.Name, text)
+		}
+		return found
+	})
+}
+
+// A testCluster is a running stet cluster.
+type testCluster struct {
+	*rig.Rig
+	t       *testing.T
+	dir     string
+	process *rig.Process
+}
+
+func startCluster(t *testing.T, args ...string) *testCluster {
+	c := &testCluster{Rig: newRig(t), t: t}
+	c.dir = c.Path("cluster")
+	c.process = &rig.Process{Name: "cluster", Command: append([]string{stet, "cluster", "--data", c.dir}, args...)}
+	t.Cleanup(func() { rig.Terminate(c.process) }) // so that its nodes have gone before their files are removed
 	c.start()
 	for _, n := range c.info().Nodes { // or another cluster could take them while this one is stopped
 		kept := must(ports.Keep(firstPort(n)))
@@ -114,21 +124,7 @@ func startCluster(t *testing.T, args ...string) *testCluster {
 
 func (c *testCluster) start() {
 	os.Remove(c.file()) // one that was killed leaves it behind
-	cmd := exec.Command(stet, append([]string{"cluster", "--data", c.dir}, c.args...)...)
-	var said bytes.Buffer
-	cmd.Stderr = io.MultiWriter(c.t.Output(), &said)
-	check(c.t, cmd.Start())
-	life, end := context.WithCancelCause(context.Background())
-	go func() {
-		cmd.Wait()
-		end(fmt.Errorf("the cluster has ended (%v): %s", cmd.ProcessState, &said))
-	}()
-	stop := func(s os.Signal) {
-		cmd.Process.Signal(s)
-		<-life.Done()
-	}
-	c.t.Cleanup(func() { stop(syscall.SIGTERM) })
-	c.life, c.stop = life, stop
+	c.Start(c.process)
 	c.info()
 }
 
@@ -137,8 +133,16 @@ func (c *testCluster) file() string { return filepath.Join(c.dir, cluster.InfoFi
 // info waits until the cluster is ready, and fails as soon as it has ended.
 func (c *testCluster) info() cluster.Info {
 	c.t.Helper()
-	ctx, cancel := context.WithTimeout(c.life, patience)
+	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
 	defer cancel()
+	exited := c.process.Exited()
+	go func() {
+		select {
+		case <-exited:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
 	info, err := cluster.ReadInfo(ctx, c.file())
 	check(c.t, context.Cause(ctx), err)
 	return info
@@ -182,12 +186,10 @@ func firstPort(n cluster.Node) int { return int(netip.MustParseAddrPort(n.HTTP).
 // The example, and every program in the README, runs against stet serve.
 func TestExamples(t *testing.T) {
 	t.Parallel()
-	dir, port := t.TempDir(), must(ports.ReserveAny())
+	r, port := newRig(t), must(ports.ReserveAny())
 	t.Cleanup(port.Release)
-	address := port.Address(0)
-	serve := exec.Command(stet, "serve", "--listen", address)
-	serve.Dir = dir
-	start(t, serve)
+	dir, address := r.Dir, port.Address(0)
+	r.Start(&rig.Process{Name: "serve", Command: []string{stet, "serve", "--listen", address}})
 	eventually(t, "there is a token", func() bool { token, _ := os.ReadFile(filepath.Join(dir, "data", "token")); return len(token) > 0 })
 
 	programs := []string{string(must(os.ReadFile(root + "/examples/sync/main.go")))}

@@ -1,12 +1,12 @@
 package e2e
 
 import (
-	"bufio"
 	"os/exec"
 	"strings"
 	"testing"
 
 	"github.com/stetsync/stet/internal/cluster"
+	"github.com/stetsync/stet/internal/lab/rig"
 )
 
 // A server that dealt manuscripts out differently from the others would give some of them two owners.
@@ -38,12 +38,7 @@ func TestAServerWithAnotherLayoutRefusesToStart(t *testing.T) {
 	}
 
 	// They changed nothing: a server with the right layout still joins.
-	right := server(a+"/"+b, "4")
-	log := bufio.NewScanner(must(right.StderrPipe()))
-	start(t, right)
-	for !strings.Contains(log.Text(), "msg=ready") {
-		if last := log.Text(); !log.Scan() {
-			t.Fatalf("the right layout was refused too: %s", last)
-		}
-	}
+	right := &rig.Process{Name: "right", Command: server(a+"/"+b, "4").Args}
+	c.Start(right)
+	awaitLog(t, c.Rig, right, "msg=ready")
 }

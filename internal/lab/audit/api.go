@@ -22,13 +22,14 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/lab/rig"
 	"github.com/stetsync/stet/protocol"
 )
 
 // as calls one server after another until the answer is not "try again".
-func (g *rig) as(token, method, path, body string) (status int, answer []byte) {
+func (g *auditor) as(token, method, path, body string) (status int, answer []byte) {
 	g.expect(method+" "+path, func() bool {
-		status, answer = call(method, g.servers[rand.IntN(3)].http, path, token, body)
+		status, answer = call(method, g.Servers[rand.IntN(3)].HTTP, path, token, body)
 		return status != 0 && status != 503
 	})
 	return status, answer
@@ -39,17 +40,17 @@ func pathOf(doc string) string { return "/v1/manuscripts/" + url.PathEscape(doc)
 // A guest is a laptop in the audit's own process, whose traffic is not recorded.
 type guest struct {
 	*client.Laptop
-	g       *rig
+	g       *auditor
 	notices atomic.Int32
 }
 
-func (g *rig) guest(name string, o client.Options) *guest {
+func (g *auditor) guest(name string, o client.Options) *guest {
 	l := &guest{g: g}
 	if o.Name = name; o.Servers == nil {
-		o.Servers = []string{g.servers[0].http, g.servers[1].http, g.servers[2].http}
+		o.Servers = []string{g.Servers[0].HTTP, g.Servers[1].HTTP, g.Servers[2].HTTP}
 	}
 	o.Hooks = func(string) client.Hooks { return client.Hooks{Notice: func(protocol.Notice) { l.notices.Add(1) }} }
-	l.Laptop = must(client.Open(g.dir+"/"+name, o))
+	l.Laptop = must(client.Open(g.Dir+"/"+name, o))
 	return l
 }
 
@@ -63,7 +64,7 @@ func (l *guest) synced(doc string) *client.Manuscript {
 }
 
 // same probes that two formatted texts are equal, and shows where they are not.
-func (g *rig) same(what string, got, want []Piece) bool {
+func (g *auditor) same(what string, got, want []Piece) bool {
 	a, b := glyphsOf(got), glyphsOf(want)
 	for len(a) > 0 && len(b) > 0 && a[0] == b[0] {
 		a, b = a[1:], b[1:]
@@ -176,24 +177,23 @@ func (t troublemaker) impatientImports() {
 
 // stalledImport pauses a server in the middle of a long import, repeats that elsewhere, and lets the first go on.
 func (t troublemaker) stalledImport() {
-	p := &process{name: "stalled", http: t.at(19, 3)}
-	p.args = []string{"server", "--stores", t.peers, "--listen", p.http, "--link", t.at(19, 4), "--relay-only"}
-	t.start(p)
-	defer kill(p)
+	p := t.NewServer("stalled", t.peers, "--relay-only")
+	t.Start(p)
+	defer rig.Kill(p)
 	t.await(p)
 	text, answered := noise(t.Rand, 1_000_000)+"\n", make(chan int)
 	body := asJSON([]Piece{{Insert: text}})
 	t.api("PUT", pathOf("stalled"), "")
 	pinned := func() bool { return bytes.Contains(t.api("GET", pathOf("stalled"), ""), []byte(`"laptop"`)) }
-	go func() { status, _ := call("PUT", p.http, contentPath("stalled"), t.admin, body); answered <- status }()
+	go func() { status, _ := call("PUT", p.HTTP, contentPath("stalled"), t.admin, body); answered <- status }()
 	t.expect("an import to begin", func() bool { // it runs only in moments, so as not to end unseen
-		resume(p)
+		rig.Resume(p)
 		time.Sleep(5 * time.Millisecond)
-		pause(p)
+		rig.Pause(p)
 		return pinned()
 	})
 	t.api("PUT", contentPath("stalled"), body)
-	resume(p)
+	rig.Resume(p)
 	t.probe("the answer to an import that was overtaken", <-answered, "200|503")
 	t.probe("the characters that it leaves", len([]rune(textOf(t.export("stalled")))), "1000001")
 	t.probe("and whether it leaves a pin", pinned(), "false")
@@ -201,7 +201,7 @@ func (t troublemaker) stalledImport() {
 }
 
 // hostileText goes in by import and by a laptop, and must come out harmless. What is refused must change nothing.
-func (g *rig) hostileText() {
+func (g *auditor) hostileText() {
 	const harm = `(?i)alert|script|data:|onerror|<img|<iframe|<style|color`
 	exports := func(what, doc, harm string, formats ...string) {
 		for _, format := range formats {
@@ -266,7 +266,7 @@ func (g *rig) hostileText() {
 }
 
 // undo takes back a deletion that cuts have since dropped, and not what a co-editor typed after it.
-func (g *rig) undo() {
+func (g *auditor) undo() {
 	bold := map[string]any{"bold": true}
 	g.api("PUT", contentPath("undone"), asJSON([]Piece{{Insert: "one "}, {"two", bold}, {Insert: " three"}}))
 	l, other := g.guest("undoer", client.Options{Token: g.admin}), g.guest("bystander", client.Options{Token: g.admin})
@@ -287,7 +287,7 @@ func (g *rig) undo() {
 }
 
 // list follows the pages of a token's list.
-func (g *rig) list(token, query string) (all []string) {
+func (g *auditor) list(token, query string) (all []string) {
 	for after := ""; ; {
 		var page struct {
 			Manuscripts []struct{ Name, Level string }
@@ -308,7 +308,7 @@ func (g *rig) list(token, query string) (all []string) {
 }
 
 // sharing tries lists, links, comments and retiring everywhere, with tokens that reach only part of a shelf.
-func (g *rig) sharing() {
+func (g *auditor) sharing() {
 	ann := g.token("ann2", "--admin", "shelf/a*", "--read", "shelf/b", "--ttl", "1h")
 	docs := []string{"shelf/a1", "shelf/a1/comments", "shelf/a1/notes", "shelf/a2", "shelf/b", "shelf/b/comments", "shelf/c", "shelves"}
 	lost, kept := g.guest("lost", client.Options{Token: g.token("lou", "--write", "*")}), g.guest("kept", client.Options{Token: g.token("lou", "--write", "*")})

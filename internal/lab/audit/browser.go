@@ -21,10 +21,10 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/gorilla/websocket"
+	"github.com/stetsync/stet/internal/lab/rig"
 )
 
 const (
@@ -42,15 +42,15 @@ type tab struct {
 
 type browser struct {
 	*browsers
-	name, origin, devtools string
-	tabs                   []*tab
-	cmd                    *exec.Cmd
-	engine                 atomic.Int32 // the tab whose worker wrote last
-	failing                atomic.Bool  // its disk
+	*process
+	origin, devtools string
+	tabs             []*tab
+	engine           atomic.Int32 // the tab whose worker wrote last
+	failing          atomic.Bool  // its disk
 }
 
 type browsers struct {
-	*rig
+	*auditor
 	all                       []*browser
 	files                     map[string][]byte
 	comeBack                  func()
@@ -79,11 +79,11 @@ func (bs *browsers) prepare(web string) {
 
 func (bs *browsers) add(name, token string, tabs ...*tab) *browser {
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
-	b := &browser{browsers: bs, name: name, origin: "http://" + l.Addr().String(), tabs: tabs}
+	b := &browser{browsers: bs, process: &process{Name: name, Family: true}, origin: "http://" + l.Addr().String(), tabs: tabs}
 	bs.all = append(bs.all, b)
 	var servers []string
-	for _, s := range bs.servers {
-		servers = append(servers, s.http)
+	for _, s := range bs.Servers {
+		servers = append(servers, s.HTTP)
 	}
 	url, mux := "http://"+bs.tap(name, servers...), http.NewServeMux()
 	for path, content := range bs.files {
@@ -137,7 +137,7 @@ func (bs *browsers) add(name, token string, tabs ...*tab) *browser {
 			return "http://" + bs.tap(a[0], servers...)
 		},
 		"/offline": func(a []string) string {
-			if heal := bs.isolate(&process{name: a[0]}, true, true); a[1] == "false" {
+			if heal := bs.Isolate(a[0], offline); a[1] == "false" {
 				heal()
 			}
 			return ""
@@ -154,7 +154,7 @@ func (bs *browsers) add(name, token string, tabs ...*tab) *browser {
 }
 
 func (b *browser) boot() {
-	chromium, profile := os.Getenv("CHROMIUM"), filepath.Join(b.dir, b.name)
+	chromium, profile := os.Getenv("CHROMIUM"), b.Path(b.Name)
 	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
 		path, _ := exec.LookPath(name)
 		chromium = cmp.Or(chromium, path)
@@ -166,14 +166,10 @@ func (b *browser) boot() {
 		flags = append(flags, "--no-sandbox") // it will not start as root otherwise
 	}
 	os.Remove(profile + "/DevToolsActivePort")
-	logs := must(os.OpenFile(profile+".log", os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600))
-	defer logs.Close()
-	b.cmd = exec.Command(chromium, append(flags, "--user-data-dir="+profile, "about:blank")...)
-	dieWithParent(b.cmd)
-	b.cmd.Stderr, b.cmd.SysProcAttr.Setpgid = logs, true
-	b.cmd.Env = append(os.Environ(), "TMPDIR="+b.dir) // a killed browser leaves files there
-	sure(b.cmd.Start())
-	b.expect(b.name+" to start", func() bool {
+	b.Command = slices.Concat([]string{chromium}, flags, []string{"--user-data-dir=" + profile, "about:blank"})
+	b.process.Env = []string{"TMPDIR=" + b.auditor.Dir} // a killed browser leaves files there
+	b.Start(b.process)
+	b.expect(b.Name+" to start", func() bool {
 		file, _ := os.ReadFile(profile + "/DevToolsActivePort")
 		port, _, whole := strings.Cut(string(file), "\n")
 		b.devtools = "127.0.0.1:" + port
@@ -182,13 +178,7 @@ func (b *browser) boot() {
 	b.load(b.open, b.tabs...)
 }
 
-// signal reaches every process of the browser.
-func (b *browser) signal(s syscall.Signal) { syscall.Kill(-b.cmd.Process.Pid, s) }
-
-func (b *browser) kill() {
-	b.signal(syscall.SIGKILL)
-	b.cmd.Wait()
-}
+func (b *browser) kill() { rig.Kill(b.process) }
 
 // load does something to tabs, and waits until they have their manuscripts open again.
 func (b *browser) load(how func(*tab), tabs ...*tab) {
@@ -197,7 +187,7 @@ func (b *browser) load(how func(*tab), tabs ...*tab) {
 		before := t.opened.Load()
 		how(t)
 		loading.Go(func() {
-			b.expect(b.name+" to open "+t.Doc, func() bool { return t.Doc == "" || t.opened.Load() > before })
+			b.expect(b.Name+" to open "+t.Doc, func() bool { return t.Doc == "" || t.opened.Load() > before })
 		})
 	}
 	loading.Wait()
@@ -232,11 +222,11 @@ func (t troublemaker) trouble(b *browser, away bool, done func() bool) {
 		b.failing.Store(true)
 		from := now()
 		t.linger()
-		t.expect("every tab of "+b.name+" to say that the disk fails", func() bool {
+		t.expect("every tab of "+b.Name+" to say that the disk fails", func() bool {
 			return !slices.ContainsFunc(b.tabs, func(tab *tab) bool { return tab.alarms.Load() == 0 })
 		})
 		meanwhile()
-		t.rec.add(Event{What: "failing", Browser: b.name, T: from, Until: now()})
+		t.rec.add(Event{What: "failing", Browser: b.Name, T: from, Until: now()})
 		b.failing.Store(false)
 	}
 	faults := map[string]func(){
@@ -247,26 +237,26 @@ func (t troublemaker) trouble(b *browser, away bool, done func() bool) {
 			b.load(func(tab *tab) { b.send(tab, "Page.crash"); t.linger(); b.close(tab); b.open(tab) }, engine())
 		},
 		"kill":          restart,
-		"pause":         func() { b.signal(syscall.SIGSTOP); t.linger(); b.signal(syscall.SIGCONT) },
+		"pause":         func() { rig.Pause(b.process); t.linger(); rig.Resume(b.process) },
 		"fail the disk": func() { failing(func() {}) },
 		"fail the disk, and close the engine's tab": func() {
 			b.load(func(tab *tab) { failing(func() { b.close(tab) }); b.open(tab) }, engine())
 		},
 	}
-	if link := (&process{name: b.name}); !away {
-		faults["deafen"] = func() { defer t.isolate(link, true, false)(); t.linger() }
-		faults["mute"] = func() { defer t.isolate(link, false, true)(); t.linger() }
+	if !away {
+		faults["deafen"] = func() { defer t.Isolate(b.Name, rig.Deaf)(); t.linger() }
+		faults["mute"] = func() { defer t.Isolate(b.Name, rig.Mute)(); t.linger() }
 		faults["go offline for several cuts, and kill"] = func() {
-			defer t.isolate(link, true, true)()
+			defer t.Isolate(b.Name, offline)()
 			t.progress("entry", 4000)
 			restart()
 			t.linger()
 		}
 		if rough(b.tabs[0].Doc) {
 			faults["retire"] = func() {
-				defer t.isolate(link, true, true)()
+				defer t.Isolate(b.Name, offline)()
 				t.linger()
-				t.api("DELETE", "/v1/laptops/writers%2F"+b.name, "")
+				t.api("DELETE", "/v1/laptops/writers%2F"+b.Name, "")
 				t.progress("entry", 3000)
 			}
 		}
@@ -276,7 +266,7 @@ func (t troublemaker) trouble(b *browser, away bool, done func() bool) {
 			if t.linger(); done() {
 				return
 			}
-			t.note(b.name + ": " + names[i])
+			t.note(b.Name + ": " + names[i])
 			faults[names[i]]()
 		}
 	}
@@ -306,7 +296,7 @@ func (bs *browsers) start() {
 	}
 	bs.expect("the probes", func() bool { return bs.rec.tally("probed") > 0 })
 	prober.kill()
-	bs.comeBack = bs.isolate(&process{name: bs.all[0].name}, true, true)
+	bs.comeBack = bs.Isolate(bs.all[0].Name, offline)
 }
 
 func (bs *browsers) rest() {

@@ -58,7 +58,7 @@ func (o options) audit() error {
 	if o.record == "" {
 		dir = must(os.MkdirTemp("", "stet-audit-"))
 		log.Print("seed ", o.seed, " in ", dir)
-		g := newRig(o.stet, dir, o.seed)
+		g := newAuditor(o.stet, dir, o.seed)
 		if o.restores > 0 {
 			runRestores(g, o.rate, o.restores)
 		} else {

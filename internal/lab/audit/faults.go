@@ -3,24 +3,21 @@
 package audit
 
 import (
-	"io/fs"
 	"log"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
-	"regexp"
 	"slices"
-	"syscall"
 	"time"
+
+	"github.com/stetsync/stet/internal/lab/rig"
 )
 
 // A troublemaker draws faults from its own stream of the seed.
 type troublemaker struct {
-	*rig
+	*auditor
 	*rand.Rand
 }
 
-func (g *rig) draw(stream uint64) troublemaker {
+func (g *auditor) draw(stream uint64) troublemaker {
 	return troublemaker{g, rand.New(rand.NewPCG(g.seed, stream<<32))}
 }
 
@@ -42,36 +39,33 @@ func (t troublemaker) outage() {
 var ways = []string{"kill", "pause", "cut off", "deafen", "mute", "terminate"}
 
 func (t troublemaker) hit(way string, p *process) {
-	t.note(way + " " + p.name)
+	t.note(way + " " + p.Name)
 	switch way {
-	case "kill", "terminate":
-		end(map[string]syscall.Signal{"kill": syscall.SIGKILL, "terminate": syscall.SIGTERM}[way], p)
-		defer t.start(p)
+	case "kill":
+		rig.Kill(p)
+		defer t.Start(p)
+	case "terminate":
+		rig.Terminate(p)
+		defer t.Start(p)
 	case "pause":
-		pause(p)
-		defer resume(p)
-	default:
-		defer t.isolate(p, way != "mute", way != "deafen")()
+		rig.Pause(p)
+		defer rig.Resume(p)
+	case "cut off":
+		defer t.Isolate(p.Name, offline)()
+	case "deafen":
+		defer t.Isolate(p.Name, rig.Deaf)()
+	case "mute":
+		defer t.Isolate(p.Name, rig.Mute)()
 	}
 	t.linger()
 }
 
-func (g *rig) isolate(p *process, deaf, mute bool) (heal func()) {
-	if deaf {
-		g.deaf.Store(p.name, true)
-	}
-	if mute {
-		g.mute.Store(p.name, true)
-	}
-	return func() { g.deaf.Delete(p.name); g.mute.Delete(p.name) }
-}
-
 // leaderFirst returns the stores in a random order, but for one that leads.
 func (t troublemaker) leaderFirst() []*process {
-	s := slices.Clone(t.stores)
+	s := slices.Clone(t.Stores)
 	t.Shuffle(3, func(i, j int) { s[i], s[j] = s[j], s[i] })
 	for i, p := range s {
-		if _, metrics := call("GET", p.http, "/metrics", "", ""); regexp.MustCompile(`(?m)^stet_store_leader\S* 1`).Match(metrics) {
+		if p.Leads() {
 			s[0], s[i] = s[i], s[0]
 		}
 	}
@@ -80,36 +74,34 @@ func (t troublemaker) leaderFirst() []*process {
 
 // badDisk has edits saved on two nodes only, kills both, and brings back first the one that has forgotten them.
 func (t troublemaker) badDisk(kind string) {
-	s := slices.Clone(t.stores)
+	s := slices.Clone(t.Stores)
 	t.Shuffle(3, func(i, j int) { s[i], s[j] = s[j], s[i] })
-	t.note(kind + " disk in " + s[0].name + ", while " + s[2].name + " is behind")
-	heal, disk := t.isolate(s[2], true, true), ""
+	t.note(kind + " disk in " + s[0].Name + ", while " + s[2].Name + " is behind")
+	heal, disk := t.Isolate(s[2].Name, offline), ""
 	if kind == "old" {
-		disk = s[0].dir + ".old"
+		disk = s[0].Dir + ".old"
 		image(s[0], disk)
 	}
 	t.progress("entry", 500)
-	kill(s[0], s[1])
-	swap(s[0], disk)
+	rig.Kill(s[0], s[1])
+	sure(s[0].SwapDisk(disk))
 	heal()
-	t.start(s[0])
+	t.Start(s[0])
 	t.outage()
-	t.start(s[1])
+	t.Start(s[1])
 }
 
 // damage kills a store node and flips a bit in each of its larger files.
 func (t troublemaker) damage() {
-	p, bits := t.stores[t.IntN(3)], rand.New(rand.NewPCG(t.Uint64(), 0))
-	t.note("damaged disk in " + p.name)
-	kill(p)
-	sure(filepath.WalkDir(p.dir, func(path string, _ fs.DirEntry, err error) error {
-		if b, _ := os.ReadFile(path); len(b) > 4096 {
-			b[bits.IntN(len(b))] ^= 1 << bits.IntN(8)
-			return os.WriteFile(path, b, 0o600)
+	p, bits := t.Stores[t.IntN(3)], rand.New(rand.NewPCG(t.Uint64(), 0))
+	t.note("damaged disk in " + p.Name)
+	rig.Kill(p)
+	sure(p.Damage(func(file []byte) {
+		if len(file) > 4096 {
+			file[bits.IntN(len(file))] ^= 1 << bits.IntN(8)
 		}
-		return err
 	}))
-	t.start(p)
+	t.Start(p)
 }
 
 func (t troublemaker) cluster() {
@@ -120,20 +112,20 @@ func (t troublemaker) cluster() {
 		func() {
 			s := t.leaderFirst()
 			t.note("pause the store's followers")
-			pause(s[1:]...)
+			rig.Pause(s[1:]...)
 			t.outage()
-			resume(s[1:]...)
+			rig.Resume(s[1:]...)
 		},
 		func() {
 			t.note("kill every node")
-			all := slices.Concat(t.stores, t.servers)
-			kill(all...)
+			all := t.Nodes()
+			rig.Kill(all...)
 			t.outage()
-			t.start(all...)
+			t.Start(all...)
 		},
 	}
 	for _, way := range ways {
-		faults = append(faults, func() { t.hit(way, t.servers[t.IntN(3)]) }, func() { t.hit(way, t.leaderFirst()[0]) })
+		faults = append(faults, func() { t.hit(way, t.Servers[t.IntN(3)]) }, func() { t.hit(way, t.leaderFirst()[0]) })
 	}
 	for _, i := range slices.Concat(t.Perm(len(faults)), t.Perm(len(faults))) {
 		faults[i]()
@@ -157,37 +149,37 @@ func (t troublemaker) laptops(ps []*process, done func() bool) {
 func (t troublemaker) disks(restored, original, clone *process) {
 	backUp := func(p *process, to string) {
 		t.progress("entry", 2000)
-		defer t.isolate(p, true, true)()
+		defer t.Isolate(p.Name, offline)()
 		t.linger()
 		image(p, to)
 	}
 	for range 4 {
-		backUp(restored, restored.dir+".old")
+		backUp(restored, restored.Dir+".old")
 		t.progress("entry", 500+t.IntN(6000))
-		t.note("restore " + restored.name)
-		kill(restored)
-		t.rec.add(Event{What: "wiped", Run: restored.job.Run})
-		swap(restored, restored.dir+".old")
-		t.start(restored)
+		t.note("restore " + restored.Name)
+		rig.Kill(restored)
+		t.rec.add(Event{What: "wiped", Run: t.job(restored).Run})
+		sure(restored.SwapDisk(restored.Dir + ".old"))
+		t.Start(restored)
 	}
-	backUp(original, clone.dir)
+	backUp(original, clone.Dir)
 	t.linger()
-	t.note("clone " + original.name)
-	t.start(clone)
+	t.note("clone " + original.Name)
+	t.Start(clone)
 }
 
 // unpinned retires a laptop while it is away, and has another write in a manuscript before it has ever synced it.
 func (t troublemaker) unpinned(retired, stranger *process) {
 	for i := range 3 {
 		t.progress("entry", 5000)
-		heal := t.isolate(retired, true, true)
+		heal := t.Isolate(retired.Name, offline)
 		if i == 0 {
-			defer t.isolate(stranger, true, true)()
-			t.start(stranger)
+			defer t.Isolate(stranger.Name, offline)()
+			t.Start(stranger)
 		}
 		t.linger()
-		t.note("retire " + retired.name)
-		t.api("DELETE", "/v1/laptops/writers%2F"+retired.name, "")
+		t.note("retire " + retired.Name)
+		t.api("DELETE", "/v1/laptops/writers%2F"+retired.Name, "")
 		t.progress("entry", 3000)
 		heal()
 	}

@@ -26,17 +26,17 @@ import (
 
 	"github.com/gorilla/websocket"
 	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/lab/rig"
 	"github.com/stetsync/stet/protocol"
 )
 
 // serve returns a lone node with the cluster's secret, filled from a backup if one is given.
-func (g *rig) serve(name, address, backup string, flags ...string) *process {
-	p := &process{name: name, dir: g.dir + "/" + name, http: address}
-	p.args = append([]string{"serve", "--data", p.dir, "--listen", address}, flags...)
+func (g *auditor) serve(name, address, backup string, flags ...string) *process {
+	p := g.NewLone(name, address, flags...)
 	if backup != "" {
-		g.probe("a restore into a lone node", g.try(patience, "restore", backup, "--data", p.dir), "ok: .*")
+		g.probe("a restore into a lone node", g.try(patience, "restore", backup, "--data", p.Dir), "ok: .*")
 	}
-	sure(errors.Join(os.MkdirAll(p.dir, 0o700), os.WriteFile(p.dir+"/secret", must(os.ReadFile(g.dir+"/secret")), 0o600)))
+	sure(errors.Join(os.MkdirAll(p.Dir, 0o700), os.WriteFile(p.Dir+"/secret", must(os.ReadFile(g.Dir+"/secret")), 0o600)))
 	return p
 }
 
@@ -66,16 +66,16 @@ func (c overheard) Read(b []byte) (int, error) {
 
 func (c overheard) Write(b []byte) (int, error) { c.keep(b); return c.Conn.Write(b) }
 
-func (g *rig) laptopTLS() {
+func (g *auditor) laptopTLS() {
 	donor := httptest.NewTLSServer(nil) // of a certificate for example.com and 127.0.0.1
 	donor.Close()
-	cert, key, trusted := g.dir+"/cert.pem", g.dir+"/key.pem", x509.NewCertPool()
+	cert, key, trusted := g.Dir+"/cert.pem", g.Dir+"/key.pem", x509.NewCertPool()
 	trusted.AddCert(donor.Certificate())
 	sure(os.WriteFile(cert, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: donor.Certificate().Raw}), 0o600))
 	sure(os.WriteFile(key, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(donor.TLS.Certificates[0].PrivateKey))}), 0o600))
-	p := g.serve("secure", g.at(41, 0), "", "--tls-cert", cert, "--tls-key", key)
-	g.start(p)
-	defer kill(p)
+	p := g.serve("secure", "", "", "--tls-cert", cert, "--tls-key", key)
+	g.Start(p)
+	defer rig.Kill(p)
 	var (
 		mu    sync.Mutex
 		heard []byte
@@ -83,7 +83,7 @@ func (g *rig) laptopTLS() {
 	open := func(name, server string, config *tls.Config) *guest {
 		l := g.guest(name, client.Options{Servers: []string{server}, TLS: config, Token: g.admin,
 			Dial: func(context.Context, string, string) (net.Conn, error) {
-				c, err := net.Dial("tcp", p.http)
+				c, err := net.Dial("tcp", p.HTTP)
 				return overheard{c, func(b []byte) { mu.Lock(); heard = append(heard, b...); mu.Unlock() }}, err
 			}})
 		sure(must(l.Manuscript("secure")).Insert(0, name+" "))
@@ -107,22 +107,22 @@ func (g *rig) laptopTLS() {
 	mu.Lock()
 	g.probe("an eavesdropper hears bytes, and among them words", fmt.Sprint(len(heard) > 0, bytes.Contains(heard, []byte("trusting")) || bytes.Contains(heard, []byte("/v1/sync"))), "true false")
 	mu.Unlock()
-	status, _ := call("GET", p.http, contentPath("secure"), g.admin, "")
+	status, _ := call("GET", p.HTTP, contentPath("secure"), g.admin, "")
 	g.probe("plain HTTP to a server with a certificate", status, "0|400")
-	g.probe("a command that does not know the signer", g.try(patience, "export", "secure", "--server", "https://"+p.http), "failed: .*certificate.*")
+	g.probe("a command that does not know the signer", g.try(patience, "export", "secure", "--server", "https://"+p.HTTP), "failed: .*certificate.*")
 }
 
 // wrongReplica changes a letter on its way to a laptop. The next cut must raise an alarm, and put that laptop right.
-func (g *rig) wrongReplica() {
-	p := g.serve("digests", g.at(44, 0), "")
-	g.start(p)
+func (g *auditor) wrongReplica() {
+	p := g.serve("digests", "", "")
+	g.Start(p)
 	g.await(p)
-	defer kill(p)
-	o := client.Options{Servers: []string{p.http}, Token: g.admin}
+	defer rig.Kill(p)
+	o := client.Options{Servers: []string{p.HTTP}, Token: g.admin}
 	author := g.guest("right", o)
 	var changed atomic.Bool
 	o.Dial = func(context.Context, string, string) (net.Conn, error) {
-		c, err := net.Dial("tcp", p.http)
+		c, err := net.Dial("tcp", p.HTTP)
 		return overheard{c, func(b []byte) {
 			if i := bytes.Index(b, []byte("stand")); i >= 0 && !changed.Swap(true) {
 				b[i+2] = 'u'
@@ -135,7 +135,7 @@ func (g *rig) wrongReplica() {
 	g.expect("a laptop to go wrong", func() bool { return m.Text() == "Let it stund" })
 	sure(m.Insert(0, "Do "))
 	l.synced("book")
-	call("POST", p.http, pathOf("book")+"/cut", g.admin, "")
+	call("POST", p.HTTP, pathOf("book")+"/cut", g.admin, "")
 	eventually(func() bool { return m.Text() == "Do Let it stand" })
 	g.probe("a wrong replica's alarms, its co-editor's, and its text", fmt.Sprint(l.notices.Load(), author.notices.Load(), " ", m.Text()), "[1-9] 0 Do Let it stand")
 	sure(errors.Join(l.Close(), author.Close()))
@@ -146,19 +146,19 @@ const storedVersion = 2 // as docs/formats.md has it
 // refusedData has a lone node, a laptop and a restore meet data of another version, and the node a damaged disk.
 func (t troublemaker) refusedData() {
 	const another = "failed: .*another version of Stet.*"
-	p, file := t.serve("versions", t.at(42, 0), ""), t.dir+"/versions.stet"
-	t.start(p)
+	p, file := t.serve("versions", "", ""), t.Dir+"/versions.stet"
+	t.Start(p)
 	t.await(p)
-	o, text := client.Options{Servers: []string{p.http}, Token: t.admin}, noise(t.Rand, 20_000)
+	o, text := client.Options{Servers: []string{p.HTTP}, Token: t.admin}, noise(t.Rand, 20_000)
 	l := t.guest("vera", o)
 	sure(l.synced("book").Insert(0, text))
 	l.synced("book")
-	t.probe("a lone node's backup", t.try(patience, "backup", file, "--server", "http://"+p.http), "ok: .*")
+	t.probe("a lone node's backup", t.try(patience, "backup", file, "--server", "http://"+p.HTTP), "ok: .*")
 	sure(l.synced("book").Insert(0, "since "))
 	l.synced("book")
 	l.SetOffline(true)
 	sure(errors.Join(must(l.Manuscript("book")).Insert(0, "unsent "), l.Close()))
-	kill(p)
+	rig.Kill(p)
 
 	// altered changes a file, demands a refusal that leaves its directory alone, and puts the file back.
 	altered := func(what, path string, change func([]byte) []byte, try func() string) {
@@ -169,14 +169,14 @@ func (t troublemaker) refusedData() {
 		t.probe(what+" of another version is left as it is", fingerprint(filepath.Dir(path)), before)
 		sure(os.WriteFile(path, old, 0o600))
 	}
-	start := func() string { return t.try(20*time.Second, p.args...) }
-	sure(os.WriteFile(p.dir+"/store/version", []byte("1\n"), 0o600))
-	altered("a store", p.dir+"/store/version", func([]byte) []byte { return []byte("2\n") }, start) // it has a version of its own
+	start := func() string { return t.try(20*time.Second, p.Command[1:]...) }
+	sure(os.WriteFile(p.Dir+"/"+rig.StoreVersionFile, []byte("1\n"), 0o600))
+	altered("a store", p.Dir+"/"+rig.StoreVersionFile, func([]byte) []byte { return []byte("2\n") }, start) // it has a version of its own
 	for _, other := range []uint32{storedVersion - 1, storedVersion + 1} {
-		altered("a laptop's database", t.dir+"/vera/stet.db",
+		altered("a laptop's database", t.Dir+"/vera/stet.db",
 			func(b []byte) []byte { binary.BigEndian.PutUint32(b[60:], other); return b }, // SQLite's user_version
 			func() string {
-				l, err := client.Open(t.dir+"/vera", client.Options{})
+				l, err := client.Open(t.Dir+"/vera", client.Options{})
 				if err == nil {
 					l.Close()
 				}
@@ -187,14 +187,14 @@ func (t troublemaker) refusedData() {
 		t.probe("a backup of another version", t.try(patience, "restore", file+".other", "--check"), another)
 	}
 
-	t.flip(p.dir)
+	sure(p.Damage(flip))
 	t.probe("a lone node with a damaged disk", start(), "failed: .*damage.*")
-	p = t.serve("versions2", p.http, file)
-	t.start(p)
-	defer kill(p)
+	p = t.serve("versions2", p.HTTP, file)
+	t.Start(p)
+	defer rig.Kill(p)
 	l = t.guest("vera", o)
 	l.synced("book")
-	_, answer := call("GET", p.http, contentPath("book"), t.admin, "")
+	_, answer := call("GET", p.HTTP, contentPath("book"), t.admin, "")
 	t.same("the text once that node is restored, and its laptop is back", exported(answer), []Piece{{Insert: "unsent since " + text}})
 	sure(l.Close())
 }
@@ -202,14 +202,14 @@ func (t troublemaker) refusedData() {
 // fullManuscript fills a manuscript, with one follower that reads nothing and one laptop that is killed and away.
 func (t troublemaker) fullManuscript() {
 	const mib = 1 << 20
-	p := t.serve("brim", t.at(43, 0), "")
-	t.start(p)
+	p := t.serve("brim", "", "")
+	t.Start(p)
 	t.await(p)
-	defer func() { kill(p) }()
-	o := client.Options{Servers: []string{p.http}, Token: t.admin}
+	defer func() { rig.Kill(p) }()
+	o := client.Options{Servers: []string{p.HTTP}, Token: t.admin}
 	l := t.guest("filler", o)
 	m := l.synced("brim")
-	deaf := must(dial(p.http))
+	deaf := must(dial(p.HTTP))
 	defer deaf.Close()
 	deaf.WriteMessage(websocket.BinaryMessage, opening(t.admin, "brim", anyHello, anyLook))
 	deaf.SetReadDeadline(time.Now().Add(patience))
@@ -238,14 +238,14 @@ func (t troublemaker) fullManuscript() {
 	t.probe("a follower that read nothing meanwhile was dropped", heard < 48*mib && !os.IsTimeout(err), "true")
 
 	sure(errors.Join(m.Insert(0, "waiting "), l.Close()))
-	kill(p)
-	t.start(p)
+	rig.Kill(p)
+	t.Start(p)
 	other := t.guest("pruner", o)
 	pruned := other.synced("brim")
 	t.probe("what was refused is saved", strings.HasPrefix(pruned.Text(), "waiting"), "false")
 	sure(pruned.Delete(0, 60*(mib/3)))
 	other.synced("brim")
-	status, _ := call("POST", p.http, "/v1/manuscripts/brim/cut", t.admin, "")
+	status, _ := call("POST", p.HTTP, "/v1/manuscripts/brim/cut", t.admin, "")
 	t.probe("a cut of what is left", status, "200")
 	l = t.guest("filler", o)
 	want := "waiting " + typed.String()[60*(mib/3)*3:]

@@ -13,15 +13,14 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/lab/rig"
 	"github.com/stetsync/stet/protocol"
-	"golang.org/x/sys/unix"
 )
 
 const stocked = 100 // manuscripts that nobody has open, so that a backup and a restore take a while
@@ -30,14 +29,14 @@ func stockOf(i int) (doc, text string) {
 	return fmt.Sprint("stock", i), noise(rand.New(rand.NewPCG(0, uint64(i))), 3000) + "\n"
 }
 
-func (g *rig) stock() {
+func (g *auditor) stock() {
 	for i := range stocked {
 		doc, text := stockOf(i)
 		g.api("PUT", contentPath(doc), asJSON([]Piece{{Insert: text}}))
 	}
 }
 
-func (g *rig) probeStock(what, server string) {
+func (g *auditor) probeStock(what, server string) {
 	intact := 0
 	for i := range stocked {
 		doc, text := stockOf(i)
@@ -48,19 +47,15 @@ func (g *rig) probeStock(what, server string) {
 	g.probe("stored manuscripts that are intact "+what, intact, fmt.Sprint(stocked))
 }
 
-// direct adds the flags with which a command uses stores without a server.
-func (g *rig) direct(stores string, args ...string) []string {
-	return append(args, "--stores", stores, "--secret-file", g.dir+"/secret")
-}
-
 // backups takes one backup after another, whatever is failing, and reads each in a lone node.
 func (t troublemaker) backups(docs []string, done func() bool) {
+	address := t.NewLone("lone", "").HTTP
 	for i := 0; !done(); i++ {
 		t.linger()
-		file := t.dir + "/backup"
+		file := t.Dir + "/backup"
 		args, began := []string{"backup", file}, now()
 		if i%2 == 0 {
-			args = t.direct(t.peers, args...)
+			args = t.Direct(t.peers, args...)
 		}
 		outcome, ended := t.try(patience, args...), now()
 		_, err := os.Stat(file)
@@ -68,46 +63,47 @@ func (t troublemaker) backups(docs []string, done func() bool) {
 		if err != nil {
 			continue
 		}
-		p := t.serve("lone", t.at(40, 0), file)
-		t.start(p)
+		p := t.serve("lone", address, file)
+		t.Start(p)
 		t.await(p)
 		for _, doc := range docs {
-			if status, answer := call("GET", p.http, contentPath(doc), t.admin, ""); status != 200 {
+			if status, answer := call("GET", p.HTTP, contentPath(doc), t.admin, ""); status != 200 {
 				t.probe("a backup's "+doc, status, "200")
 			} else {
 				t.rec.add(Event{What: "backup", Doc: doc, T: began, Until: ended, Shows: exported(answer)})
 			}
 		}
-		t.probeStock("in a backup", p.http)
-		kill(p)
-		sure(errors.Join(os.RemoveAll(p.dir), os.Remove(file)))
+		t.probeStock("in a backup", p.HTTP)
+		rig.Kill(p)
+		sure(errors.Join(os.RemoveAll(p.Dir), os.Remove(file)))
 	}
 }
 
 // emptyStores replaces every store node by an empty one.
-func (g *rig) emptyStores(more ...*process) {
-	kill(g.stores...)
-	g.stores = append(g.stores, more...)
-	for _, p := range g.stores {
-		swap(p, "")
+func (g *auditor) emptyStores(more ...*process) {
+	rig.Kill(g.Stores...)
+	g.Stores = append(g.Stores, more...)
+	for _, p := range g.Stores {
+		sure(p.SwapDisk(""))
 	}
-	g.start(g.stores...)
-	g.await(g.stores...)
+	g.Start(g.Stores...)
+	g.await(g.Stores...)
 }
 
 // grow moves the cluster to two stores and other partitions, while the laptops type. The first restore is killed.
 func (t troublemaker) grow() {
 	t.note("grow the cluster")
-	file, stores, revoked := t.dir+"/grown", t.peers+"/"+t.group(13), t.token("gone", "--read", "*")
+	second := t.NewStore(3)
+	file, stores, revoked := t.Dir+"/grown", rig.List(t.Stores, second), t.token("gone", "--read", "*")
 	t.api("POST", "/v1/revocations", `{"subject":"gone"}`)
-	kill(t.servers...)
-	t.probe("a backup with no server", t.try(patience, t.direct(t.peers, "backup", file)...), "ok: .*")
-	t.probe("a restore into used stores", t.try(patience, t.direct(t.peers, "restore", file)...), "failed: .*empty.*")
+	rig.Kill(t.Servers...)
+	t.probe("a backup with no server", t.try(patience, t.Direct(t.peers, "backup", file)...), "ok: .*")
+	t.probe("a restore into used stores", t.try(patience, t.Direct(t.peers, "restore", file)...), "failed: .*empty.*")
 	whole := must(os.ReadFile(file))
 	damaged := slices.Clone(whole)
 	damaged[t.IntN(len(whole))] ^= 1 << t.IntN(8)
-	t.emptyStores(t.store(3, t.group(13)), t.store(4, t.group(13)), t.store(5, t.group(13)))
-	restore := func(file string) []string { return t.direct(stores, "restore", file, "--partitions", "10") }
+	t.emptyStores(second...)
+	restore := func(file string) []string { return t.Direct(stores, "restore", file, "--partitions", "10") }
 	for what, b := range map[string][]byte{"damaged": damaged, "short": whole[:len(whole)-1-t.IntN(len(whole)-1)]} {
 		sure(os.WriteFile(file+".bad", b, 0o600))
 		t.probe("a restore of a "+what+" file", t.try(patience, restore(file+".bad")...), "failed: .*")
@@ -118,29 +114,26 @@ func (t troublemaker) grow() {
 		sender.Close()
 	}
 
-	cmd := exec.Command(t.stet, restore("-")...)
-	dieWithParent(cmd)
-	in := must(cmd.StdinPipe())
-	sure(cmd.Start())
-	must(in.Write(whole[:len(whole)/2+t.IntN(len(whole)/2)])) // which is more than a pipe holds
+	unfinished := &process{Name: "restore", Command: append([]string{t.Stet}, restore("-")...)}
+	t.Start(unfinished)
+	must(unfinished.Stdin().Write(whole[:len(whole)/2+t.IntN(len(whole)/2)])) // which is more than a pipe holds
 	t.linger()
-	cmd.Process.Kill()
-	cmd.Wait()
-	for _, p := range t.servers {
-		p.args = append(p.args, "--partitions", "10")
-		p.args[slices.Index(p.args, t.peers)] = stores
+	rig.Kill(unfinished)
+	for _, p := range t.Servers {
+		p.Command = append(p.Command, "--partitions", "10")
+		p.Command[slices.Index(p.Command, t.peers)] = stores
 	}
-	t.probe("a server on an unfinished restore", t.try(patience, append(t.servers[0].args, "--secret-file", t.dir+"/secret")...), "failed: .*restore.*")
+	t.probe("a server on an unfinished restore", t.try(patience, t.Servers[0].Command[1:]...), "failed: .*restore.*")
 	t.probe("the restore, repeated", t.try(patience, restore(file)...), "ok: Restored.*")
-	t.start(t.servers...)
+	t.Start(t.Servers...)
 	t.ready()
 	t.progress("entry", 2000)
 	t.probe("the restore, once more while in use", t.try(patience, restore(file)...), "ok: Changed nothing.*")
-	t.layouts(t.peers, t.group(13))
-	t.probeStock("after growing", t.servers[0].http)
-	status, _ := call("GET", t.servers[1].http, contentPath("one"), revoked, "")
+	t.layouts(t.peers, rig.List(second))
+	t.probeStock("after growing", t.Servers[0].HTTP)
+	status, _ := call("GET", t.Servers[1].HTTP, contentPath("one"), revoked, "")
 	t.probe("a revocation after growing", status, "401")
-	for _, p := range []*process{t.servers[t.IntN(3)], t.stores[3+t.IntN(3)]} {
+	for _, p := range []*process{t.Servers[t.IntN(3)], t.Stores[3+t.IntN(3)]} {
 		t.hit("kill", p)
 		t.ready()
 		t.progress("entry", 1000)
@@ -151,22 +144,22 @@ func (t troublemaker) grow() {
 func (t troublemaker) fill(p *process) {
 	for i := range 12 {
 		t.progress("entry", 2000)
-		t.note("fill the disk of " + p.name)
+		t.note("fill the disk of " + p.Name)
 		told := t.rec.tally("disk error")
 		if i%2 == 1 {
-			limitFiles(p, t.Uint64N(300_000))
+			sure(p.LimitFiles(t.Uint64N(300_000)))
 			t.linger()
 		}
-		limitFiles(p, 0)
-		full := Event{What: "full", Run: p.job.Run, T: now()}
+		sure(p.LimitFiles(0))
+		full := Event{What: "full", Run: t.job(p).Run, T: now()}
 		t.expect("a full disk to be reported", func() bool { return t.rec.tally("disk error") > told })
 		t.linger()
 		if full.Until = now(); i%4 < 2 {
-			kill(p)
-			t.start(p)
+			rig.Kill(p)
+			t.Start(p)
 		} else {
 			mended := t.rec.tally("disk mended")
-			limitFiles(p, unix.RLIM_INFINITY)
+			sure(p.LimitFiles(rig.NoLimit))
 			t.expect("a disk to work again", func() bool { return t.rec.tally("disk mended") > mended })
 		}
 		t.rec.add(full)
@@ -177,22 +170,22 @@ func (t troublemaker) fill(p *process) {
 func (t troublemaker) leavers(token string, rate int) {
 	for i := range 4 {
 		p := t.laptop(fmt.Sprint("leaver", i), job{Rate: rate, Token: token, Docs: []string{"three"}})
-		pinned := func() bool { return bytes.Contains(t.api("GET", "/v1/manuscripts/three", ""), []byte(p.name)) }
+		pinned := func() bool { return bytes.Contains(t.api("GET", "/v1/manuscripts/three", ""), []byte(p.Name)) }
 		t.startSynced(p)
-		t.expect(p.name+"'s pin", pinned)
+		t.expect(p.Name+"'s pin", pinned)
 		t.progress("entry", 2000)
-		heal := t.isolate(p, true, true)
+		heal := t.Isolate(p.Name, offline)
 		t.linger()
-		t.note(p.name + " leaves")
+		t.note(p.Name + " leaves")
 		if t.order(order{Leave: true}, p); i%2 == 0 {
 			t.progress("entry", 3000)
 			heal()
-			t.expect(p.name+"'s pin to go", func() bool { return !pinned() })
+			t.expect(p.Name+"'s pin to go", func() bool { return !pinned() })
 		}
-		kill(p)
+		rig.Kill(p)
 		heal()
-		l := must(client.Open(p.dir, client.Options{Servers: p.job.Servers, Token: token, Name: p.name}))
-		t.expect(p.name+"'s pin and copy to go", func() bool { return !pinned() && len(l.Manuscripts()) == 0 })
+		l := must(client.Open(p.Dir, client.Options{Servers: t.job(p).Servers, Token: token, Name: p.Name}))
+		t.expect(p.Name+"'s pin and copy to go", func() bool { return !pinned() && len(l.Manuscripts()) == 0 })
 		sure(l.Close())
 	}
 }
@@ -204,15 +197,15 @@ func secretWords(n int) string {
 }
 
 // deletion deletes a manuscript under a laptop that has edits unsent, and later makes it again.
-func (g *rig) deletion() {
+func (g *auditor) deletion() {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*patience)
 	defer cancel()
 	saved, path, told := secretWords(0), "/v1/manuscripts/doomed", atomic.Bool{}
-	o := client.Options{Servers: []string{g.servers[0].http, g.servers[1].http}, Token: g.token("dora", "--write", "doomed"),
+	o := client.Options{Servers: []string{g.Servers[0].HTTP, g.Servers[1].HTTP}, Token: g.token("dora", "--write", "doomed"),
 		Hooks: func(string) client.Hooks {
 			return client.Hooks{Notice: func(n protocol.Notice) { told.CompareAndSwap(false, n.Kind == protocol.Salvaged) }}
 		}}
-	l := must(client.Open(g.dir+"/dora", o))
+	l := must(client.Open(g.Dir+"/dora", o))
 	m := must(l.Manuscript("doomed"))
 	sure(errors.Join(m.Insert(0, saved), m.WaitSynced(ctx)))
 	g.expect("the manuscript to be on the disks", func() bool { return strings.Contains(g.scan(), saved) })
@@ -222,14 +215,14 @@ func (g *rig) deletion() {
 	l.SetOffline(false)
 	g.expect("a deleted manuscript to be refused", func() bool { r := m.Status().Refusal; return r != nil && r.Code == 6 })
 	g.expect("a deleted manuscript to be missing", func() bool {
-		status, _ := call("GET", g.servers[2].http, contentPath("doomed"), g.admin, "")
+		status, _ := call("GET", g.Servers[2].HTTP, contentPath("doomed"), g.admin, "")
 		return status == 404
 	})
 	g.expect("a deleted manuscript to leave the disks", func() bool { time.Sleep(3 * time.Second); return !strings.Contains(g.scan(), saved) })
 	sure(l.Close())
 	g.api("PUT", contentPath("doomed"), `[{"insert":"anew\n"}]`)
 	o.Offline = true
-	l = must(client.Open(g.dir+"/dora", o))
+	l = must(client.Open(g.Dir+"/dora", o))
 	m = must(l.Manuscript("doomed"))
 	g.probe("a laptop keeps a deleted manuscript", m.Text(), "unsent "+saved)
 	l.SetOffline(false)
@@ -238,7 +231,7 @@ func (g *rig) deletion() {
 	slices.Sort(words)
 	g.probe("a deleted manuscript, made again", words, `\[anew unsent\]`)
 	g.probe("its laptop tells of a salvage", told.Load(), "true")
-	l = must(client.Open(g.dir+"/dora", o))
+	l = must(client.Open(g.Dir+"/dora", o))
 	copies := must(l.Copies())
 	g.probe("and keeps a copy", len(copies) == 1 && copies[0].Delta.Text() == "unsent "+saved, "true")
 	sure(l.Close())
@@ -251,24 +244,24 @@ func (t troublemaker) crowd(token string) (ps []*process) {
 	var heals []func()
 	for i := range 8 {
 		ps = append(ps, t.laptop(fmt.Sprint("crowd", i), j))
-		heals = append(heals, t.isolate(ps[i], true, true))
+		heals = append(heals, t.Isolate(ps[i].Name, offline))
 	}
 	j.Paste = 24_000
 	author := t.laptop("author", j)
-	t.start(ps...)
+	t.Start(ps...)
 	t.startSynced(author)
 	t.progress("entry", 2000)
 	t.tell([]*process{author}, false)
 	time.Sleep(8 * time.Second) // for its cuts
-	kill(author)
+	rig.Kill(author)
 	t.note("a crowd arrives")
 	synced := t.rec.tally("synced")
-	pause(t.stores...) // so that they all wait for one commit
+	rig.Pause(t.Stores...) // so that they all wait for one commit
 	for _, heal := range heals {
 		heal()
 	}
 	time.Sleep(500 * time.Millisecond)
-	resume(t.stores...)
+	rig.Resume(t.Stores...)
 	t.expect("the crowd to sync", func() bool { return t.rec.tally("synced") == synced+len(ps) })
 	t.progress("entry", 3000)
 	t.api("DELETE", "/v1/laptops/writers%2Fauthor", "")

@@ -23,7 +23,7 @@ import (
 	"github.com/stetsync/stet/client"
 )
 
-func (g *rig) probe(what string, got any, want string) {
+func (g *auditor) probe(what string, got any, want string) {
 	g.rec.add(Event{What: "probe", Text: what, Got: fmt.Sprint(got), Want: want})
 }
 
@@ -66,7 +66,7 @@ func opening(token, doc string, messages ...[]byte) []byte {
 }
 
 // strand has a new laptop type one text that is saved and one that is not, and returns its hello and the missing push.
-func (g *rig) strand(name, token, doc, saved, unsent string) (hello, push []byte) {
+func (g *auditor) strand(name, token, doc, saved, unsent string) (hello, push []byte) {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*patience)
 	defer cancel()
 	pushes := make(chan []byte, 1)
@@ -80,8 +80,8 @@ func (g *rig) strand(name, token, doc, saved, unsent string) (hello, push []byte
 		})
 		return swallow
 	})
-	l := must(client.Open(g.dir+"/"+name, client.Options{Servers: []string{g.tap(name, g.servers[0].http)}, Token: token}))
-	_, err := client.Open(g.dir+"/"+name, client.Options{})
+	l := must(client.Open(g.Dir+"/"+name, client.Options{Servers: []string{g.tap(name, g.Servers[0].HTTP)}, Token: token}))
+	_, err := client.Open(g.Dir+"/"+name, client.Options{})
 	g.probe("a laptop's data opened twice is locked", errors.Is(err, client.ErrLocked), "true")
 	m := must(l.Manuscript(doc))
 	sure(errors.Join(m.Insert(0, saved), m.WaitSynced(ctx), m.Insert(0, unsent)))
@@ -91,7 +91,7 @@ func (g *rig) strand(name, token, doc, saved, unsent string) (hello, push []byte
 }
 
 // falseClaim has one laptop log that it has salvaged another's unsent edit, which it has never seen.
-func (g *rig) falseClaim() {
+func (g *auditor) falseClaim() {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*patience)
 	defer cancel()
 	split := func(push []byte) (head []byte, item uint64, e *Entry) {
@@ -100,7 +100,7 @@ func (g *rig) falseClaim() {
 		head = slices.Clone(push[:len(push)-len(r.b)])
 		return head, item, r.entry(r.edits)
 	}
-	server, token := g.servers[0].http, g.token("ida", "--write", "claimed")
+	server, token := g.Servers[0].HTTP, g.token("ida", "--write", "claimed")
 	_, stranded := g.strand("claimed", token, "claimed", "one ", "UNSENT ")
 	hello, push := g.strand("liar", token, "claimed", "two ", "LIE")
 	_, item, victim := split(stranded)
@@ -109,7 +109,7 @@ func (g *rig) falseClaim() {
 		claim = binary.AppendUvarint(claim, n)
 	}
 	g.probe("a false claim is logged", speak(server, opening(token, "claimed", hello, claim), nil), "saved")
-	l := must(client.Open(g.dir+"/claimed", client.Options{Servers: []string{server}, Token: token}))
+	l := must(client.Open(g.Dir+"/claimed", client.Options{Servers: []string{server}, Token: token}))
 	sure(errors.Join(must(l.Manuscript("claimed")).WaitSynced(ctx), l.Close()))
 	words := strings.Fields(g.export("claimed")[0].Insert)
 	slices.Sort(words) // they were typed concurrently
@@ -117,15 +117,15 @@ func (g *rig) falseClaim() {
 }
 
 // access takes a real push from an honest laptop, and tries to have it saved by every means that must fail.
-func (g *rig) access() {
+func (g *auditor) access() {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*patience)
 	defer cancel()
-	server, write, read := g.servers[0].http, g.token("ann", "--write", "vault"), g.token("bob", "--read", "vault")
+	server, write, read := g.Servers[0].HTTP, g.token("ann", "--write", "vault"), g.token("bob", "--read", "vault")
 	hello, push := g.strand("victim", write, "vault", "private", "FORGED")
 	session := func(token string, messages ...[]byte) []byte { return opening(token, "vault", messages...) }
 	other := slices.Concat([]byte{msgHello}, bytes.Repeat([]byte{7}, 16), []byte{0})
 	look, askToWrite := []byte{msgAsk, 99, 0, 0, 0, 0, 0}, []byte{msgAsk, 99, 0, 0, 0, 1, 0}
-	g.command("secret", g.dir+"/other-secret")
+	g.command("secret", g.Dir+"/other-secret")
 	revoke := func(subject string) func() {
 		return sync.OnceFunc(func() { g.api("POST", "/v1/revocations", `{"subject":"`+subject+`"}`) })
 	}
@@ -134,7 +134,7 @@ func (g *rig) access() {
 	g.probe("expires while connected", speak(server, session(g.token("tim", "--read", "vault", "--ttl", "4s"), other, look), func() {}), "refusal 4")
 	for what, token := range map[string]string{
 		"no token":             "",
-		"another secret":       g.command("token", "--secret-file", g.dir+"/other-secret", "--subject", "x", "--admin", "*"),
+		"another secret":       g.command("token", "--secret-file", g.Dir+"/other-secret", "--subject", "x", "--admin", "*"),
 		"unsigned token":       "eyJhbGciOiJub25lIiwidHlwIjoiSldUIn0." + strings.Split(write, ".")[1] + ".",
 		"expired token":        expired,
 		"revoked token":        revoked,
@@ -165,14 +165,14 @@ func (g *rig) access() {
 	}
 	g.probe("the text after that, sent twice", g.export("vault")[0].Insert, "FORGEDprivate\n?")
 
-	paster := must(client.Open(g.dir+"/paster", client.Options{Servers: []string{server}, Token: g.admin}))
+	paster := must(client.Open(g.Dir+"/paster", client.Options{Servers: []string{server}, Token: g.admin}))
 	big, paste := must(paster.Manuscript("paste")), strings.Repeat("Let it stand. ", 250_000)+"\n"
 	sure(errors.Join(big.Insert(0, paste), big.WaitSaved(ctx), paster.Close()))
 	g.probe("a paste of 3.5 MB arrives", g.export("paste")[0].Insert == paste, "true")
 }
 
 // scan returns the marked characters that stand three in a row, as typed, in the stores' files or a zstd frame in them.
-func (g *rig) scan() string {
+func (g *auditor) scan() string {
 	found := map[rune]bool{}
 	search := func(b []byte) {
 		for i := range b {
@@ -182,8 +182,8 @@ func (g *rig) scan() string {
 		}
 	}
 	z := must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1)))
-	for _, s := range g.stores {
-		filepath.WalkDir(s.dir, func(path string, _ fs.DirEntry, _ error) error {
+	for _, s := range g.Stores {
+		filepath.WalkDir(s.Dir, func(path string, _ fs.DirEntry, _ error) error {
 			b, _ := os.ReadFile(path) // the node may have removed it
 			search(b)
 			for i := range b {

@@ -11,9 +11,11 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"github.com/stetsync/stet/internal/lab/rig"
 )
 
-func runRestores(g *rig, rate, rounds int) {
+func runRestores(g *auditor, rate, rounds int) {
 	g.rec.add(Event{What: "plan", Text: "restores"})
 	docs, t := []string{"rough1", "rough2", "rough3"}, g.draw(1)
 	write, read := g.token("writers", "--write", "*"), g.token("readers", "--read", "*")
@@ -25,13 +27,13 @@ func runRestores(g *rig, rate, rounds int) {
 		all = append(all, writer(fmt.Sprint("steady", i), i), writer(fmt.Sprint("troubled", i), i))
 	}
 	away, late, troubled := all[1], all[2], []*process{all[4], all[6], all[8]}
-	g.start(all[0])
+	g.Start(all[0])
 	g.startSynced(all[1:]...)
 	g.progress("entry", 3000)
-	offline := func(p *process) (heal func()) { // with nothing left in the proxies
-		kill(p)
-		defer g.start(p)
-		return g.isolate(p, true, true)
+	goOffline := func(p *process) (heal func()) { // with nothing left in the proxies
+		rig.Kill(p)
+		defer g.Start(p)
+		return g.Isolate(p.Name, offline)
 	}
 	trouble := func(entries int) {
 		var done atomic.Bool
@@ -40,7 +42,7 @@ func runRestores(g *rig, rate, rounds int) {
 		others.Go(func() { laptops.laptops(troubled, done.Load) })
 		others.Go(func() {
 			for !done.Load() {
-				nodes.hit(ways[nodes.IntN(len(ways))], []*process{g.servers[nodes.IntN(3)], nodes.leaderFirst()[0]}[nodes.IntN(2)])
+				nodes.hit(ways[nodes.IntN(len(ways))], []*process{g.Servers[nodes.IntN(3)], nodes.leaderFirst()[0]}[nodes.IntN(2)])
 				g.ready()
 			}
 		})
@@ -49,9 +51,9 @@ func runRestores(g *rig, rate, rounds int) {
 		others.Wait()
 	}
 	restore := func() {
-		kill(g.servers...)
+		rig.Kill(g.Servers...)
 		g.emptyStores()
-		g.probe("a restore", g.try(patience, g.direct(g.peers, "restore", g.dir+"/backup")...), "ok: Restored.*")
+		g.probe("a restore", g.try(patience, g.Direct(g.peers, "restore", g.Dir+"/backup")...), "ok: Restored.*")
 	}
 	var beside sync.WaitGroup
 	beside.Go(func() {
@@ -63,42 +65,42 @@ func runRestores(g *rig, rate, rounds int) {
 	for round := range rounds {
 		doomed := writer(fmt.Sprint("doomed", round), round)
 		g.startSynced(doomed)
-		awayReturns := offline(away) // it is behind the backup, so it has nothing to salvage
+		awayReturns := goOffline(away) // it is behind the backup, so it has nothing to salvage
 		trouble(1000)
-		back, behind, catchUp := Event{What: "rollback", T: now()}, g.stores[t.IntN(3)], func() {}
+		back, behind, catchUp := Event{What: "rollback", T: now()}, g.Stores[t.IntN(3)], func() {}
 		twoDisks := round%3 == 1
 		if twoDisks {
-			catchUp = g.isolate(behind, true, true)
+			catchUp = g.Isolate(behind.Name, offline)
 			g.progress("entry", 500+t.IntN(3000))
 		} else {
-			g.probe("a backup", g.try(patience, "backup", g.dir+"/backup"), "ok: .*")
+			g.probe("a backup", g.try(patience, "backup", g.Dir+"/backup"), "ok: .*")
 			trouble(500 + t.IntN(3000))
 		}
-		lateReturns := offline(late) // it is ahead, and returns many cuts after the others
+		lateReturns := goOffline(late) // it is ahead, and returns many cuts after the others
 		g.progress("entry", 500)
-		kill(doomed)
-		g.rec.add(Event{What: "wiped", Run: doomed.job.Run})
+		rig.Kill(doomed)
+		g.rec.add(Event{What: "wiped", Run: g.job(doomed).Run})
 		if twoDisks {
-			t.note("two store disks are lost, and " + behind.name + " is behind")
-			lost := slices.DeleteFunc(slices.Clone(g.stores), func(p *process) bool { return p == behind })
-			kill(lost...)
-			swap(lost[0], "")
-			swap(lost[1], "")
+			t.note("two store disks are lost, and " + behind.Name + " is behind")
+			lost := slices.DeleteFunc(slices.Clone(g.Stores), func(p *process) bool { return p == behind })
+			rig.Kill(lost...)
+			sure(lost[0].SwapDisk(""))
+			sure(lost[1].SwapDisk(""))
 			back.Until = now()
 			catchUp()
-			g.start(lost...)
+			g.Start(lost...)
 		} else {
 			t.note("restore the cluster")
 			restore()
 			back.Until = now()
-			g.start(g.servers...)
+			g.Start(g.Servers...)
 		}
 		g.rec.add(back)
 		if g.ready(); round%3 == 2 {
 			g.progress("entry", 50+t.IntN(500))
 			t.note("restore the same backup again")
 			restore()
-			g.start(g.servers...)
+			g.Start(g.Servers...)
 		}
 		trouble(3000)
 		t.note("the absent laptops return")
@@ -108,25 +110,25 @@ func runRestores(g *rig, rate, rounds int) {
 		g.progress("entry", 1000)
 	}
 	beside.Wait()
-	awayReturns := offline(away)
+	awayReturns := goOffline(away)
 	g.progress("entry", 1000)
 	back := Event{What: "rollback", T: now()}
-	g.probe("a backup", g.try(patience, "backup", g.dir+"/backup"), "ok: .*")
+	g.probe("a backup", g.try(patience, "backup", g.Dir+"/backup"), "ok: .*")
 	g.progress("entry", 2000)
 	t.note("restore into stet serve")
-	kill(slices.Concat(g.servers, g.stores)...)
-	lone := g.serve("lone", g.servers[0].http, g.dir+"/backup", "--cut-min", "2000", "--settle", "2s")
-	g.stores, g.servers = nil, []*process{lone, lone, lone}
+	rig.Kill(g.Nodes()...)
+	lone := g.serve("lone", g.Servers[0].HTTP, g.Dir+"/backup", "--cut-min", "2000", "--settle", "2s")
+	g.Stores, g.Servers = nil, []*process{lone, lone, lone}
 	back.Until = now()
 	g.rec.add(back)
-	g.start(lone)
+	g.Start(lone)
 	g.progress("entry", 3000)
 	awayReturns()
 	t.hit("kill", lone)
 	g.progress("entry", 2000)
 
 	all = append(all, g.laptop("newcomer", job{Token: read, Docs: docs, ReadOnly: true}))
-	g.start(all[len(all)-1])
+	g.Start(all[len(all)-1])
 	for i := range 3 { // an index of a lost history says nothing
 		g.rec.Lock()
 		clear(g.rec.head)
@@ -139,7 +141,7 @@ func runRestores(g *rig, rate, rounds int) {
 	for _, doc := range docs {
 		g.rec.add(Event{What: "export", Doc: doc, Shows: g.export(doc)})
 	}
-	kill(slices.Concat(all, g.servers, g.stores)...)
+	rig.Kill(slices.Concat(all, g.Servers, g.Stores)...)
 	g.rec.Lock() // for good: the record is complete
 }
 

@@ -10,9 +10,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/stetsync/stet/internal/lab/rig"
 )
 
-func run(g *rig, rate int, web string, operate bool) {
+func run(g *auditor, rate int, web string, operate bool) {
 	exact, docs := []string{"one", "two", "three", "four"}, []string{"one", "two", "three", "four", "rough1", "rough2"}
 	write, read := g.token("writers", "--write", "*"), g.token("readers", "--read", "*")
 	var all []*process
@@ -30,7 +32,7 @@ func run(g *rig, rate int, web string, operate bool) {
 	writer("steady", "rough1", "rough2")
 	retired := writer("retired", "rough1")
 	restored, original := writer("restored", "rough1"), writer("original", "rough2")
-	bs := &browsers{rig: g}
+	bs := &browsers{auditor: g}
 	if web != "" {
 		docs = append(docs, "web1", "web2", "rough3")
 		add("beside1", job{Rate: rate / 2, Token: write, Docs: []string{"web1", "web2", "rough3"}})
@@ -46,9 +48,9 @@ func run(g *rig, rate int, web string, operate bool) {
 	if operate {
 		g.rec.add(Event{What: "plan", Text: "operate"})
 		full = writer("full", "one", "two")
-		g.garbled.Store(writer("garbled", "three", "four").name, true)
+		g.garbled.Store(writer("garbled", "three", "four").Name, true)
 	}
-	g.start(all...)
+	g.Start(all...)
 	clone, stranger := writer("clone", "rough2"), writer("stranger", "rough2")
 	g.progress("entry", 2000)
 	log.Print("probing access")
@@ -75,8 +77,8 @@ func run(g *rig, rate int, web string, operate bool) {
 	for i, p := range away[1:] {
 		others.Go(func() {
 			for t := draw(3 + uint64(i)); !done.Load(); t.linger() {
-				t.note(p.name + " goes away")
-				heal := g.isolate(p, true, true)
+				t.note(p.Name + " goes away")
+				heal := g.Isolate(p.Name, offline)
 				t.progress("entry", 2000+t.IntN(8000))
 				t.hit("kill", p)
 				heal()
@@ -86,7 +88,7 @@ func run(g *rig, rate int, web string, operate bool) {
 	for i, b := range bs.all {
 		others.Go(func() { draw(10+uint64(i)).trouble(b, i == 0, done.Load) })
 	}
-	comeBack := g.isolate(away[0], true, true) // for all of the faults, and of the erasing
+	comeBack := g.Isolate(away[0].Name, offline) // for all of the faults, and of the erasing
 	draw(5).cluster()
 	done.Store(true)
 	g.garbled.Clear()
@@ -101,7 +103,7 @@ func run(g *rig, rate int, web string, operate bool) {
 	}
 
 	log.Print("waiting for deleted text to leave the disks")
-	kill(away[0])
+	rig.Kill(away[0])
 	bs.rest()
 	g.tell(all[1:], false)
 	quiet := time.Now()
@@ -116,8 +118,8 @@ func run(g *rig, rate int, web string, operate bool) {
 
 	log.Print("the last laptop returns")
 	comeBack()
-	away[0].job.Rate = 0
-	g.start(away[0], add("newcomer", job{Token: read, Docs: docs, ReadOnly: true}))
+	g.job(away[0]).Rate = 0
+	g.Start(away[0], add("newcomer", job{Token: read, Docs: docs, ReadOnly: true}))
 	bs.reunite()
 	g.tell(all, false)
 	g.tell(all, true)
@@ -128,11 +130,11 @@ func run(g *rig, rate int, web string, operate bool) {
 		texts[doc] = textOf(shows)
 	}
 	bs.finish(texts)
-	kill(all...)
+	rig.Kill(all...)
 	if operate {
 		g.replaceSecret()
 	}
-	kill(slices.Concat(g.servers, g.stores)...)
+	rig.Kill(g.Nodes()...)
 	g.rec.Lock() // for good: the record is complete
 }
 

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/gorilla/websocket"
+	"github.com/stetsync/stet/internal/lab/rig"
 )
 
 var (
@@ -28,26 +29,26 @@ var (
 )
 
 // security needs the manuscript and the second secret that access made.
-func (g *rig) security() {
+func (g *auditor) security() {
 	var probes sync.WaitGroup
 	for _, probe := range []func(){g.nodePorts, g.revocations, g.wireLimits, g.presence, g.logs} {
 		probes.Go(probe)
 	}
 	probes.Wait()
-	for _, p := range slices.Concat(g.servers, g.stores) {
-		status, metrics := call("GET", p.http, "/metrics", "", "")
+	for _, p := range g.Nodes() {
+		status, metrics := call("GET", p.HTTP, "/metrics", "", "")
 		names := regexp.MustCompile(`vault|rough\d|stock\d|laptop\d|victim|auditor|ledgerbook|did-`).FindString(string(metrics))
-		g.probe(p.name+"'s metrics, and the names in them", fmt.Sprint(status, " ", names), "200 ")
+		g.probe(p.Name+"'s metrics, and the names in them", fmt.Sprint(status, " ", names), "200 ")
 	}
 }
 
-func (g *rig) nodePorts() {
+func (g *auditor) nodePorts() {
 	public, private, _ := ed25519.GenerateKey(nil)
 	own := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 	stranger := tls.Certificate{Certificate: [][]byte{must(x509.CreateCertificate(rand.Reader, own, own, public, private))}, PrivateKey: private}
-	for _, port := range []int{0, 1, 4} { // the store's two, and the servers' link
+	for _, port := range slices.Concat(g.Stores[0].NodePorts, g.Servers[0].NodePorts) {
 		dial := func() net.Conn {
-			c := must(net.Dial("tcp", g.at(10, port)))
+			c := must(net.Dial("tcp", port))
 			c.SetDeadline(time.Now().Add(patience))
 			return c
 		}
@@ -64,33 +65,33 @@ func (g *rig) nodePorts() {
 			c.Close()
 		}
 	}
-	outcome := g.try(10*time.Second, "backup", g.dir+"/stolen", "--stores", g.peers, "--secret-file", g.dir+"/other-secret")
+	outcome := g.try(10*time.Second, "backup", g.Dir+"/stolen", "--stores", g.peers, "--secret-file", g.Dir+"/other-secret")
 	g.probe("a backup with another secret", outcome, "(failed|still running): .*")
 }
 
 // refused waits until no server takes a token, on the wire or over HTTP.
-func (g *rig) refused(what, token string) {
-	for _, s := range g.servers {
+func (g *auditor) refused(what, token string) {
+	for _, s := range g.Servers {
 		var status int
-		eventually(func() bool { status, _ = call("GET", s.http, contentPath("vault"), token, ""); return status == 401 })
+		eventually(func() bool { status, _ = call("GET", s.HTTP, contentPath("vault"), token, ""); return status == 401 })
 		g.probe(what+" exports", status, "401")
-		g.probe(what+" reads", speak(s.http, opening(token, "vault", anyHello, anyLook), nil), "refusal [345]")
+		g.probe(what+" reads", speak(s.HTTP, opening(token, "vault", anyHello, anyLook), nil), "refusal [345]")
 	}
 }
 
-func (g *rig) revocations() {
+func (g *auditor) revocations() {
 	type link struct{ Token, ID string }
 	share := func(token string) (l link) {
-		_, answer := call("POST", g.servers[0].http, "/v1/manuscripts/vault/share", token, `{"level":"read"}`)
+		_, answer := call("POST", g.Servers[0].HTTP, "/v1/manuscripts/vault/share", token, `{"level":"read"}`)
 		sure(json.Unmarshal(answer, &l))
 		return l
 	}
 	works := func(what, token string) {
-		g.probe(what+" reads", speak(g.servers[1].http, opening(token, "vault", anyHello, anyLook), nil), "the text")
+		g.probe(what+" reads", speak(g.Servers[1].HTTP, opening(token, "vault", anyHello, anyLook), nil), "the text")
 	}
 	ends := func(what, token, revocation string) {
 		revoke := sync.OnceFunc(func() { g.api("POST", "/v1/revocations", revocation) })
-		g.probe(what+" is connected", speak(g.servers[2].http, opening(token, "vault", anyHello, anyLook), revoke), "refusal [345]")
+		g.probe(what+" is connected", speak(g.Servers[2].HTTP, opening(token, "vault", anyHello, anyLook), revoke), "refusal [345]")
 		g.refused(what, token)
 	}
 	sam := g.token("sam", "--write", "vault")
@@ -107,8 +108,8 @@ func (g *rig) revocations() {
 	works("a token minted afterwards", g.token("sam", "--read", "vault"))
 }
 
-func (g *rig) wireLimits() {
-	server := g.servers[1].http
+func (g *auditor) wireLimits() {
+	server := g.Servers[1].HTTP
 	g.probe("a connection that sends no token", speak(server, nil, nil), `refusal \d+`)
 	g.probe("a manuscript before a token", speak(server, opening("", "vault", anyHello, anyLook)[2:], nil), "refusal [13]")
 	for _, name := range []string{"", strings.Repeat("x", 201), "a\nb", "\xff"} {
@@ -125,13 +126,13 @@ func (g *rig) wireLimits() {
 }
 
 // presence announces a byte too many, and later 1 KiB. A co-editor must get only that, and no disk may hold it.
-func (g *rig) presence() {
+func (g *auditor) presence() {
 	words, tooLong := secretWords(1), secretWords(2)
 	says := func(words string, size int) []byte {
 		return frame(1, frameData, append([]byte{msgPresence}, words+strings.Repeat(" ", size-len(words))...))
 	}
 	join := func(key byte) *websocket.Conn {
-		c, hello := must(dial(g.servers[key].http)), slices.Clone(anyHello)
+		c, hello := must(dial(g.Servers[key].HTTP)), slices.Clone(anyHello)
 		hello[1] = key
 		c.SetReadDeadline(time.Now().Add(patience))
 		c.WriteMessage(websocket.BinaryMessage, opening(g.admin, "stock0", hello, anyLook))
@@ -157,32 +158,32 @@ func (g *rig) presence() {
 }
 
 // logs makes each change that the API offers, each under a name of its own.
-func (g *rig) logs() {
+func (g *auditor) logs() {
 	const path = "/v1/manuscripts/ledgerbook"
 	var stat struct{ Pins []struct{ Laptop string } }
-	speak(g.servers[0].http, opening(g.admin, "pinbook", anyHello, []byte{msgAsk, 99, 0, 0, 0, 1, 0}), nil) // which asks for a pin
+	speak(g.Servers[0].HTTP, opening(g.admin, "pinbook", anyHello, []byte{msgAsk, 99, 0, 0, 0, 1, 0}), nil) // which asks for a pin
 	sure(json.Unmarshal(g.api("GET", "/v1/manuscripts/pinbook", ""), &stat))
 	for i, c := range [][4]string{{"PUT", path, "", "ledgerbook"}, {"PUT", path + "/content", "text", "ledgerbook"},
 		{"POST", path + "/cut", "", "ledgerbook"}, {"POST", path + "/share", `{"level":"read"}`, "ledgerbook"},
 		{"DELETE", "/v1/manuscripts/pinbook/laptops/" + stat.Pins[0].Laptop, "", "pinbook"}, {"DELETE", "/v1/laptops/nobody", "", "nobody"},
 		{"POST", "/v1/revocations", `{"subject":"nemo"}`, "nemo|revocations"}, {"DELETE", path, "", "ledgerbook"}} {
 		who := fmt.Sprint("did-", i)
-		status, _ := call(c[0], g.servers[0].http, c[1], g.token(who, "--admin", "*"), c[2])
+		status, _ := call(c[0], g.Servers[0].HTTP, c[1], g.token(who, "--admin", "*"), c[2])
 		var line []byte
 		eventually(func() bool {
-			line = regexp.MustCompile(".*" + who + ".*").Find(must(os.ReadFile(g.dir + "/server0.log")))
+			line = regexp.MustCompile(".*" + who + ".*").Find(must(os.ReadFile(g.Dir + "/server0.log")))
 			return line != nil
 		})
 		g.probe("the log of "+c[0]+" "+c[1], fmt.Sprintf("%d %s", status, line), "2.. .*("+c[3]+").*")
 	}
 }
 
-func (g *rig) replaceSecret() {
-	nodes, old, before := slices.Concat(g.stores, g.servers), g.admin, asJSON(g.export("one"))
-	kill(nodes...)
-	sure(os.Rename(g.dir+"/other-secret", g.dir+"/secret"))
+func (g *auditor) replaceSecret() {
+	nodes, old, before := g.Nodes(), g.admin, asJSON(g.export("one"))
+	rig.Kill(nodes...)
+	sure(os.Rename(g.Dir+"/other-secret", g.Dir+"/secret"))
 	g.admin = g.token("auditor", "--admin", "*")
-	g.start(nodes...)
+	g.Start(nodes...)
 	g.ready()
 	g.refused("a token from a replaced secret", old)
 	g.probe("the text is the same under a new secret", asJSON(g.export("one")) == before, "true")

@@ -10,17 +10,19 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stetsync/stet/internal/lab/rig"
 )
 
 func TestChaos(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it builds and runs a whole cluster")
 	}
-	stet := filepath.Join(t.TempDir(), "stet")
-	if out, err := exec.Command("go", "build", "-o", filepath.Dir(stet), "../../../cmd/stet", "../../../cmd/stetlab").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
+	_, stetlab, err := rig.Build(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
 	}
-	run := exec.CommandContext(t.Context(), stet+"lab",
+	run := exec.CommandContext(t.Context(), stetlab,
 		strings.Fields("chaos --short --longest 1s --erase-within 4s --away 4s --rate 200 --manuscripts 12 --load-rate 80")...)
 	run.Stdout, run.Stderr = t.Output(), t.Output()
 	if err := run.Run(); err != nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/lab/rig"
 	"github.com/stetsync/stet/internal/lab/script"
 	"github.com/stetsync/stet/protocol"
 	"github.com/stetsync/stet/replay"
@@ -278,6 +279,24 @@ func (d *docCopy) show(as string) error {
 	})
 }
 
+// syncOnce waits for every manuscript's first sync, and notes that in a file, so that no later start waits. The record
+// follows edits by their stamps, which text typed before a first sync need not keep. The strangers test such text.
+func (c *crowd) syncOnce(ctx context.Context, note string) error {
+	if _, err := os.Stat(note); err == nil {
+		return nil
+	}
+	for _, d := range c.copies {
+		if err := d.WaitSynced(ctx); err != nil {
+			return err
+		}
+	}
+	f, err := os.Create(note)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
 // runLaptops edits open loop until ctx ends, and then waits a little for the last edits to be saved.
 func (f *fleet) runLaptops(ctx context.Context, process int) error {
 	started := time.Now()
@@ -287,6 +306,9 @@ func (f *fleet) runLaptops(ctx context.Context, process int) error {
 	}
 	c, err := f.open(process, r)
 	if err != nil {
+		return err
+	}
+	if err := c.syncOnce(ctx, filepath.Join(f.data, fmt.Sprint("synced-", process))); err != nil {
 		return err
 	}
 	go func() {
@@ -311,19 +333,19 @@ func (f *fleet) runLaptops(ctx context.Context, process int) error {
 	gap := time.Duration(float64(time.Second) * typists * float64(f.processes) / f.rate)
 	for range typists {
 		spawn(func(random *rand.Rand) {
-			for due := time.Now(); sleep(ctx, time.Until(due)); due = due.Add(gap) {
+			for due := time.Now(); rig.Sleep(ctx, time.Until(due)); due = due.Add(gap) {
 				c.copies[random.IntN(len(c.copies))].edit(random, due)
 			}
 		})
 	}
 	spawn(func(random *rand.Rand) {
-		for sleep(ctx, pulseTime) {
+		for rig.Sleep(ctx, pulseTime) {
 			c.copies[random.IntN(len(c.copies))].show(read)
 		}
 	})
 	for _, l := range c.wanderers {
 		spawn(func(random *rand.Rand) {
-			for offline := true; sleep(ctx, time.Duration(random.Int64N(int64(f.away)))); offline = !offline {
+			for offline := true; rig.Sleep(ctx, time.Duration(random.Int64N(int64(f.away)))); offline = !offline {
 				l.SetOffline(offline)
 			}
 			l.SetOffline(false)
@@ -339,30 +361,6 @@ func (f *fleet) runLaptops(ctx context.Context, process int) error {
 	}
 	time.Sleep(2 * pulseTime)
 	return c.close()
-}
-
-// sleep waits, and reports whether ctx is still alive.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(d):
-		}
-	}
-	return ctx.Err() == nil
-}
-
-// patience bounds every wait for something that must happen in the end. It is no promise of speed.
-const patience = 3 * time.Minute
-
-// eventually waits until try returns nil.
-func eventually(ctx context.Context, try func() error) error {
-	for start := time.Now(); ; {
-		err := try()
-		if err == nil || time.Since(start) > patience || !sleep(ctx, 50*time.Millisecond+time.Since(start)/20) {
-			return err
-		}
-	}
 }
 
 // settle restarts every laptop from its disk, adds a newcomer, and waits until all have synced and the dead text is

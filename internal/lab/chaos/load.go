@@ -3,25 +3,19 @@
 package chaos
 
 import (
-	"bufio"
-	"bytes"
-	"errors"
 	"fmt"
 	"io"
-	"os/exec"
+	"os"
 	"strings"
-	"syscall"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
 
 // A load is a run of stetlab load beside the fleet. Its laptops are never killed, and it checks them by itself.
 type load struct {
-	cmd               *exec.Cmd
-	stop              io.Closer
-	stdout            *bufio.Reader
-	stderr            bytes.Buffer
-	reads             string
+	process           *node
+	result            []byte // its last line
+	log, reads        string
 	manuscripts, size int // of its readings, once it has ended
 }
 
@@ -31,38 +25,41 @@ func (o *options) startLoad(c *cluster) (*load, error) {
 	if err != nil || o.loadRate == 0 {
 		return new(load), err
 	}
-	l := &load{reads: c.path("load-reads.jsonl"), manuscripts: max(4, o.loadRate/20)}
-	l.cmd = exec.CommandContext(c.ctx, o.stet+"lab", strings.Fields(fmt.Sprintf(
-		"load --quiet --piped --servers %s --token %s --seed %d --rate %d --docs %d --laptops %d --duration 24h --patience %v "+
+	p := &node{Name: "load", MayExit: true}
+	l := &load{process: p, log: c.Log(p), reads: c.Path("load-reads.jsonl"), manuscripts: max(4, o.loadRate/20)}
+	p.Command = append([]string{c.self, "load", "--data", c.Dir, "--reads", l.reads}, strings.Fields(fmt.Sprintf(
+		"--quiet --piped --servers %s --token %s --seed %d --rate %d --docs %d --laptops %d --duration 24h --patience %v "+
 			"--full 0 --away 0 --absent 0.1 --open-rate 0 --laptops-per-disk 50",
 		strings.Join(o.servers, ","), token, o.seed, o.loadRate, l.manuscripts, 3*l.manuscripts, patience))...)
-	l.cmd.Args = append(l.cmd.Args, "--data", c.dir, "--reads", l.reads)
-	l.cmd.Stderr, l.cmd.SysProcAttr = &l.stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if l.stop, err = l.cmd.StdinPipe(); err != nil {
-		return nil, err
+	typing := make(chan struct{})
+	p.OnLine = func(line []byte) {
+		if l.result == nil {
+			close(typing)
+		}
+		l.result = line
 	}
-	stdout, err := l.cmd.StdoutPipe()
-	if err == nil {
-		err = l.cmd.Start()
+	if c.Start(p); c.ctx.Err() != nil {
+		return nil, c.ctx.Err()
 	}
-	if err != nil {
-		return nil, err
+	select {
+	case <-typing:
+		return l, nil
+	case <-p.Exited():
+		return nil, fmt.Errorf("stetlab load did not start (%v); see %s", p.Wait(), l.log)
+	case <-c.ctx.Done():
+		return nil, c.ctx.Err()
 	}
-	l.stdout = bufio.NewReader(stdout)
-	if _, err := l.stdout.ReadString('\n'); err != nil {
-		return nil, fmt.Errorf("stetlab load did not start: %w\n%s", errors.Join(err, l.cmd.Wait()), &l.stderr)
-	}
-	return l, nil
 }
 
 func (l *load) wait(w io.Writer) error {
-	if l.cmd == nil {
+	if l.process == nil {
 		return nil
 	}
-	l.stop.Close()
-	result, err := io.ReadAll(l.stdout)
-	if err = errors.Join(err, l.cmd.Wait()); err != nil {
-		return fmt.Errorf("stetlab load: %w\n%s%s", err, &l.stderr, result)
+	l.process.Stdin().Close()
+	err := l.process.Wait()
+	said, _ := os.ReadFile(l.log)
+	if err != nil {
+		return fmt.Errorf("stetlab load: %w\n%s%s", err, said, l.result)
 	}
 	reads, err := readLines[struct {
 		Doc   string         `json:"doc"`
@@ -74,6 +71,6 @@ func (l *load) wait(w io.Writer) error {
 			counted[r.Doc], l.size = true, l.size+len(r.Delta)
 		}
 	}
-	fmt.Fprintf(w, "stetlab load: %s%s", &l.stderr, result)
+	fmt.Fprintf(w, "stetlab load: %s%s", said, l.result)
 	return err
 }

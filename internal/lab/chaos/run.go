@@ -8,13 +8,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
+
+	"github.com/stetsync/stet/internal/lab/rig"
 )
 
 type options struct {
@@ -54,12 +56,20 @@ func (o *options) run(ctx context.Context, w io.Writer) (err error) {
 	if o.dir, err = os.MkdirTemp(o.dir, "stet-chaos-"); err != nil {
 		return err
 	}
-	c, err := newCluster(ctx, o)
-	if err == nil {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	r, err := rig.New(ctx, rig.Options{Stet: o.stet, Dir: o.dir, Patience: patience, Fail: fail,
+		Policy: rig.Policy{EraseWithin: o.eraseWithin, Settle: time.Second, CutMin: 2048}})
+	if err != nil {
+		return err
+	}
+	c := &cluster{Rig: r, ctx: ctx, acked: map[*node]int{}}
+	if err = c.start(o); err == nil {
 		err = o.torment(c, w)
 	}
-	err = errors.Join(context.Cause(c.ctx), err)
-	if c.close(); err != nil {
+	err = errors.Join(context.Cause(ctx), err)
+	c.Close()
+	if err != nil {
 		return fmt.Errorf("%w\nthe logs, the disks and the record are in %s", err, o.dir)
 	}
 	if o.keep {
@@ -81,13 +91,18 @@ func (o *options) torment(c *cluster, w io.Writer) (err error) {
 	for i := 0; o.numbers == nil && i < len(plan); i++ {
 		numbers = append(numbers, i+1)
 	}
+	var strangers strangers
+	defer strangers.close()
+	if err := strangers.start(c, &o.fleet); err != nil {
+		return err
+	}
 	load, err := o.startLoad(c)
 	if err != nil {
 		return err
 	}
-	c.start(c.laptops...)
+	c.Start(c.laptops...)
 	c.acknowledge(c.laptops)
-	sleep(c.ctx, o.longest)
+	rig.Sleep(c.ctx, o.longest)
 
 	var trials []trial
 	for _, n := range numbers {
@@ -98,15 +113,15 @@ func (o *options) torment(c *cluster, w io.Writer) (err error) {
 		}
 	}
 
-	if err := c.ready(c.service()); err != nil {
+	if err := c.Ready(c.Nodes()...); err != nil {
 		return err
 	}
-	end(syscall.SIGTERM, c.laptops...)
+	rig.Terminate(c.laptops...)
 	stalled := reportTrials(w, trials, c.pulses)
 	loaded := load.wait(w)
 	size, err := o.judge(c.ctx, w)
-	if err = errors.Join(err, loaded); err == nil {
-		err = c.shrinks(w, size+load.size, o.manuscripts+load.manuscripts)
+	if err = errors.Join(err, loaded, strangers.check(c.ctx)); err == nil {
+		err = c.shrinks(w, size+load.size, o.manuscripts+load.manuscripts+1) // the last is the strangers'
 	}
 	return errors.Join(err, stalled)
 }
@@ -122,18 +137,18 @@ func (o *options) inject(c *cluster, f fault, random *rand.Rand) trial {
 			lasts, rest = 4*lasts, rest+outageLimit // by default, long enough for laptops to reach their longest pause
 		}
 	}
-	sleep(c.ctx, lasts)
+	rig.Sleep(c.ctx, lasts)
 	c.acknowledge(without(c.laptops, nodes...))
 	t.Mended = time.Now().UnixMilli()
 	if c.mend(); o.trials {
-		c.must(c.ready(c.service()))
+		c.Must(c.Ready(c.Nodes()...))
 	}
-	sleep(c.ctx, rest)
+	rig.Sleep(c.ctx, rest)
 	t.Until = time.Now().UnixMilli()
 
 	var names []string
 	for _, n := range nodes {
-		names = append(names, n.name)
+		names = append(names, n.Name)
 	}
 	if t.Nodes = strings.Join(names, " "); len(names) > 3 {
 		t.Nodes = fmt.Sprint("all ", len(names))
@@ -144,14 +159,15 @@ func (o *options) inject(c *cluster, f fault, random *rand.Rand) trial {
 // acknowledge waits until each process has acknowledged edits made from now on. No fault is mended before that.
 func (c *cluster) acknowledge(laptops []*node) {
 	for range 2 { // the first pulse may be of older edits
-		before := map[*node]int64{}
-		for _, n := range laptops {
-			before[n] = n.acked.Load()
-		}
-		c.must(eventually(c.ctx, func() error {
-			for n, count := range before {
-				if n.acked.Load() == count {
-					return fmt.Errorf("%s acknowledges no edits", n.name)
+		c.mu.Lock()
+		before := maps.Clone(c.acked)
+		c.mu.Unlock()
+		c.Must(eventually(c.ctx, func() error {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			for _, n := range laptops {
+				if c.acked[n] == before[n] {
+					return fmt.Errorf("%s acknowledges no edits", n.Name)
 				}
 			}
 			return nil
@@ -174,8 +190,8 @@ func (c *cluster) shrinks(w io.Writer, readings, manuscripts int) error {
 	most := float64(readings + 1024*manuscripts)
 	return eventually(c.ctx, func() error {
 		var held []float64
-		for _, n := range c.stores {
-			held = append(held, n.metric(`stet_store_live_bytes{kind="manuscript"}`)+n.metric(`stet_store_live_bytes{kind="partition"}`))
+		for _, n := range c.Stores {
+			held = append(held, n.LiveBytes())
 		}
 		if slices.Min(held) <= 0 || slices.Max(held) > most {
 			return fmt.Errorf("the store's nodes hold %.0f bytes, and not at most %.0f", held, most)
