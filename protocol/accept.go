@@ -177,7 +177,7 @@ func (o *Owner) check(m *Member, p *Push) *Refusal {
 	last, highest := m.Last, uint32(0)
 	for i := range e.Edits {
 		edit := &e.Edits[i]
-		pin, tick := o.ledger.pin(edit.Stamp.Cut), edit.Stamp.Tick
+		pin := o.ledger.pin(edit.Stamp.Cut)
 		if pin == nil || pin.Cut != m.Held {
 			return Refuse(Adrift, "cut %d is not pinned by this laptop", edit.Stamp.Cut)
 		}
@@ -187,12 +187,27 @@ func (o *Owner) check(m *Member, p *Push) *Refusal {
 		if full && edit.Kind != text.Delete {
 			return refuseFull()
 		}
-		highest = max(highest, pin.Tick)
-		if last.Cut == pin.Cut && tick <= last.Tick || tick > highest+1 {
-			return Refuse(Invalid, "tick %d must rise, and be at most %d", tick, highest+1)
+		highest = max(highest, pin.Era)
+		if refusal := checkStamp(edit.Stamp, last, highest); refusal != nil {
+			return refusal
 		}
-		last = text.Stamp{Cut: pin.Cut, Tick: tick + edit.Ticks() - 1}
-		highest = max(highest, last.Tick)
+		last = edit.LastStamp()
+		highest = max(highest, last.Era)
+	}
+	return nil
+}
+
+// checkStamp decides whether a laptop may use a stamp, given the last that it used and the highest era that is logged
+// under the stamp's cut. A laptop that restarts writes as a new replica, whose ticks start again.
+func checkStamp(s, last text.Stamp, highestEra uint32) *Refusal {
+	tick := text.NextStamp(s.Cut, s.Replica, last, last).Tick
+	switch {
+	case s.Tick != tick:
+		return Refuse(Invalid, "tick %d must be %d", s.Tick, tick)
+	case s.Cut == last.Cut && s.Era < last.Era:
+		return Refuse(Invalid, "era %d falls below %d", s.Era, last.Era)
+	case s.Era > highestEra+1:
+		return Refuse(Invalid, "era %d must be at most %d", s.Era, highestEra+1)
 	}
 	return nil
 }

@@ -54,7 +54,7 @@ func TestAWrongDigestIsNoticedHoweverTheCutEnds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t)
-			s.ok(s.ann.Doc().Apply(text.Edit{Stamp: text.Stamp{Tick: 1, Replica: 7}, Kind: text.Insert, Text: "wrong"}))
+			s.ok(s.ann.Doc().Apply(text.Edit{Stamp: text.Stamp{Era: 1, Tick: 1, Replica: 7}, Kind: text.Insert, Text: "wrong"}))
 			s.ann.Tidy()
 			work := s.passCut()
 			_, err := s.ann.Insert(0, "unsent")

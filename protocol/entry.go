@@ -190,6 +190,7 @@ func writeEdit(w *wire.Writer, e *text.Edit, next text.Stamp) text.Stamp {
 	} else {
 		w.Byte(flags)
 		w.Uint32(e.Stamp.Cut)
+		w.Uint32(e.Stamp.Era)
 		w.Uint32(e.Stamp.Tick)
 	}
 	switch e.Kind {
@@ -219,7 +220,7 @@ func readEdit(r *wire.Reader, e *text.Edit, next text.Stamp) text.Stamp {
 	flags := r.Upto(15)
 	*e = text.Edit{Stamp: next, Kind: text.Kind(flags & 3)}
 	if flags&flagNext == 0 {
-		e.Stamp.Cut, e.Stamp.Tick = r.Uint32(), r.Uint32()
+		e.Stamp.Cut, e.Stamp.Era, e.Stamp.Tick = r.Uint32(), r.Uint32(), r.Uint32()
 	}
 	switch e.Kind {
 	case text.Insert:
@@ -237,33 +238,42 @@ func readEdit(r *wire.Reader, e *text.Edit, next text.Stamp) text.Stamp {
 
 // A name starts with a number whose low two bits give its form.
 const (
-	byNumber = iota // 0 is the edge
-	byOwn           // so many ticks before the edit, by the same replica under the same cut
-	byStamp         // a tick, followed by a cut and a replica
+	byNumber     = iota // 0 is the edge
+	byOwn               // so many ticks before the edit, with the same cut, era and replica
+	byStamp             // a tick, followed by a cut, an era and a replica
+	byOwnEarlier        // as byOwn, followed by how many eras before
 )
 
 func writeName(w *wire.Writer, n text.Name, in text.Stamp) {
 	switch s := n.Stamp; {
 	case s == (text.Stamp{}):
 		w.Uint(uint64(n.Number)<<2 + byNumber)
-	case s.Cut == in.Cut && s.Replica == in.Replica:
+	case s.Cut == in.Cut && s.Replica == in.Replica && s.Era == in.Era:
 		w.Uint(uint64(in.Tick-s.Tick)<<2 | byOwn)
+	case s.Cut == in.Cut && s.Replica == in.Replica:
+		w.Uint(uint64(in.Tick-s.Tick)<<2 | byOwnEarlier)
+		w.Uint32(in.Era - s.Era)
 	default:
 		w.Uint(uint64(s.Tick)<<2 | byStamp)
 		w.Uint32(s.Cut)
+		w.Uint32(s.Era)
 		w.Uint(s.Replica)
 	}
 }
 
 func readName(r *wire.Reader, in text.Stamp) text.Name {
-	v := r.Upto(math.MaxUint32<<2 | byStamp)
+	v := r.Upto(math.MaxUint32<<2 | 3)
 	switch n := uint32(v >> 2); v & 3 {
 	case byNumber:
 		return text.Name{Number: n}
 	case byOwn:
 		in.Tick -= n
 		return text.Name{Stamp: in}
+	case byOwnEarlier:
+		in.Tick -= n
+		in.Era -= r.Uint32()
+		return text.Name{Stamp: in}
 	default:
-		return text.Name{Stamp: text.Stamp{Tick: n, Cut: r.Uint32(), Replica: r.Uint()}}
+		return text.Name{Stamp: text.Stamp{Tick: n, Cut: r.Uint32(), Era: r.Uint32(), Replica: r.Uint()}}
 	}
 }

@@ -14,7 +14,7 @@ import (
 // The samples are spelled out here, so that only a change of format can change their bytes.
 
 func stamp(cut, tick uint32, replica uint64) text.Stamp {
-	return text.Stamp{Cut: cut, Tick: tick, Replica: replica}
+	return text.Stamp{Cut: cut, Era: 1 + tick/12, Tick: tick, Replica: replica}
 }
 
 func rowsOf(after uint64, entries ...Entry) Segment {
@@ -30,8 +30,8 @@ var sampleLost = []Stretch{{Of: 1, After: 2, Last: 3, Proof: 4}}
 var sampleAliases = aliasList{
 	{space: space{numbers, 1, 2, 3}, first: 4, n: 5, to: text.Name{Number: 1}, guessed: true},
 	{space: space{numbers, 1, 2, 3}, first: 9, n: 6, dropped: true},
-	{space: space{ticks, 7, 8, 0}, first: 10, n: 1, to: text.Name{Stamp: stamp(3, 10, 7)}},
-	{space: space{since, 11, 12, 0}, n: 1, to: text.Name{Stamp: stamp(3, 11, 7)}},
+	{space: space{ticks, 7, 8, 0}, first: 10, n: 1, to: text.Name{Stamp: text.Stamp{Cut: 3, Tick: 10, Replica: 7}}},
+	{space: space{since, 11, 12, 0}, n: 1, to: text.Name{Stamp: text.Stamp{Cut: 3, Tick: 11, Replica: 7}}},
 }
 
 func TestFormatOfAliases(t *testing.T) {
@@ -91,7 +91,7 @@ func TestFormatOfALedger(t *testing.T) {
 	l := &Ledger{
 		Index: 1, Sealed: 2, Origin: 3, Edited: 4, Window: Window{Edits: 6, Typed: 7, Deleted: 8, Marks: 9, Weight: 10}, Weight: 11, Erased: true,
 		terms: []Position{{Index: 12, Term: 13}}, restored: sampleLost,
-		Pins:    []Pin{{Cut: 14, Tick: 15, Index: 16, End: 17, Time: 18, Key: 36}},
+		Pins:    []Pin{{Cut: 14, Era: 15, Index: 16, End: 17, Time: 18, Key: 36}},
 		Samples: []Sample{{Time: 19, Stored: 20, Uncompacted: 21}, {Time: 50, Stored: 22, Uncompacted: 60}},
 		Members: []Member{{
 			ID: 23, Name: "Ann", Held: 24, Granted: NoCut, Seen: 26, Count: 27, Last: stamp(28, 29, 0), wrote: 37, ask: 30,
@@ -122,7 +122,7 @@ func TestFormatOfALaptop(t *testing.T) {
 	logged(Entry{Kind: Confirm, Replica: replica})
 	logged(Entry{Kind: Edits, Replica: replica, Edits: []text.Edit{typed(1, "c")}})
 	l.Tidy()
-	l.pending = []milestone{{replica: 5, number: 6, nonce: 7, sum: 8, stamp: stamp(9, 10, 0)}}
+	l.pending = []milestone{{replica: 5, number: 6, nonce: 7, sum: 8, stamp: text.Stamp{Cut: 9, Tick: 10}}}
 	l.recall = recall{[]Position{{Index: 1, Term: 11}}, 2}
 	first, _ := l.Flush()
 	logged(Entry{Kind: Edits, Replica: replica, Edits: []text.Edit{typed(2, "b")}})

@@ -41,7 +41,7 @@ type Ledger struct {
 // A Pin is a cut under which some laptop may still write.
 type Pin struct {
 	Cut        uint32
-	Tick       uint32 // the highest logged under it
+	Era        uint32 // the highest logged under it
 	Index, End uint64 // of its entry, and of the next cut's; End is 0 for the newest
 	Time       uint64
 	Key        uint32 // a sum of all the edits before it
@@ -55,7 +55,7 @@ type Member struct {
 	Granted uint32     // a newer one that it has not yet confirmed, or NoCut
 	Seen    uint64     // when it was last granted a cut, in Unix seconds
 	Count   uint64     // how many items of its stream are logged
-	Last    text.Stamp // the last cut and tick that it used
+	Last    text.Stamp // the last that it used
 
 	wrote   uint64   // the index of its last edit
 	ask     uint64   // the number of its last ask
@@ -275,9 +275,9 @@ func (l *Ledger) stream(e *Entry) {
 	}
 	for i := range e.Edits {
 		edit := &e.Edits[i]
-		m.Last, m.wrote = lastStamp(edit), l.Index
+		m.Last, m.wrote = edit.LastStamp(), l.Index
 		pin := l.pin(m.Last.Cut)
-		pin.Tick = max(pin.Tick, m.Last.Tick)
+		pin.Era = max(pin.Era, m.Last.Era)
 		l.Edited = l.Newest().Cut
 		l.Window.Edits++
 		l.Window.Weight += uint64(editWeight + len(edit.Text) + len(edit.Key.Type) + len(edit.Key.Name) + len(edit.Value))
@@ -381,7 +381,7 @@ func (l *Ledger) Encode() []byte {
 	writeStretches(&w, l.restored)
 	w.Int(len(l.Pins))
 	for _, p := range l.Pins {
-		put(uint64(p.Cut), uint64(p.Tick), p.Index, p.End, p.Time, uint64(p.Key))
+		put(uint64(p.Cut), uint64(p.Era), p.Index, p.End, p.Time, uint64(p.Key))
 	}
 	w.Int(len(l.Samples))
 	var last Sample
@@ -393,7 +393,8 @@ func (l *Ledger) Encode() []byte {
 	for _, m := range l.Members {
 		w.Fixed(m.ID)
 		w.Text(m.Name)
-		put(uint64(m.Held+1), uint64(m.Granted+1), m.Seen, m.Count, uint64(m.Last.Cut), uint64(m.Last.Tick), m.wrote, m.ask)
+		put(uint64(m.Held+1), uint64(m.Granted+1), m.Seen, m.Count, m.wrote, m.ask)
+		put(uint64(m.Last.Cut), uint64(m.Last.Era), m.Last.Replica, uint64(m.Last.Tick))
 		w.Int(len(m.writers))
 		for _, writer := range m.writers {
 			put(writer.replica, writer.first, uint64(writer.sum))
@@ -422,7 +423,8 @@ func DecodeLedger(b []byte) (*Ledger, error) {
 	l.Members = wire.List(r, func() Member {
 		return Member{
 			ID: r.Fixed(), Name: r.Text(), Held: r.Uint32() - 1, Granted: r.Uint32() - 1, Seen: r.Uint(), Count: r.Uint(),
-			Last: text.Stamp{Cut: r.Uint32(), Tick: r.Uint32()}, wrote: r.Uint(), ask: r.Uint(),
+			wrote: r.Uint(), ask: r.Uint(),
+			Last:    text.Stamp{Cut: r.Uint32(), Era: r.Uint32(), Replica: r.Uint(), Tick: r.Uint32()},
 			writers: wire.List(r, func() writer { return writer{r.Uint(), r.Uint(), r.Uint32()} }),
 			tallies: wire.List(r, func() tally { return tally{r.Uint32(), r.Uint()} }),
 		}

@@ -24,7 +24,7 @@ var overlaps = []struct {
 
 // commentsLog returns a log of n such comments, and perhaps a cut.
 func commentsLog(n int, place func(i, n int) (first, last int), cut bool) Archive {
-	stamp := func(tick int) text.Stamp { return text.Stamp{Tick: uint32(1 + tick), Replica: 1} }
+	stamp := func(tick int) text.Stamp { return text.Stamp{Era: 1, Tick: uint32(1 + tick), Replica: 1} }
 	var edits []text.Edit
 	for at := 0; at < 2*n; at += text.MaxText {
 		e := text.Edit{Stamp: stamp(at), Text: strings.Repeat("x", min(text.MaxText, 2*n-at))}

@@ -157,6 +157,7 @@ func (v *view) namesOfRuns(cut uint32, next bool) []text.Name {
 			to[i].Number = number
 		} else if alive {
 			to[i].Stamp = r.Stamp
+			to[i].Stamp.Era = 0
 		}
 		if numbered {
 			number += r.Len

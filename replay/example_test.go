@@ -10,10 +10,10 @@ import (
 
 func Example() {
 	history, err := replay.Load(strings.NewReader(`
-		{"doc":"doc","op":"insert","by":"a","id":[0,1,1],"after":null,"text":"Hi!"}
+		{"doc":"doc","op":"insert","by":"a","id":[0,1,1,1],"after":null,"text":"Hi!"}
 		{"doc":"doc","op":"cut","cut":1}
-		{"doc":"doc","op":"mark","by":"b","id":[1,1,2],"type":"bold","value":true,"from":0,"before":2}
-		{"doc":"doc","op":"insert","by":"a","id":[0,4,1],"after":[0,2,1],"text":" there"}`))
+		{"doc":"doc","op":"mark","by":"b","id":[1,1,2,1],"type":"bold","value":true,"from":0,"before":2}
+		{"doc":"doc","op":"insert","by":"a","id":[0,1,1,4],"after":[0,1,1,2],"text":" there"}`))
 	if err != nil {
 		log.Fatal(err)
 	}

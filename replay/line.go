@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json"
@@ -35,17 +36,20 @@ type Line struct {
 	Through Name           `json:"through,omitzero"`
 }
 
-// A Stamp is an edit's id and its rank: cut, tick and replica, compared in that order.
-type Stamp [3]uint64
+// A Stamp is an edit's id and its rank: cut, era, replica and tick, compared in that order.
+type Stamp [4]uint64
 
-func (a Stamp) cut() uint64  { return a[0] }
-func (a Stamp) tick() uint64 { return a[1] }
+func (a Stamp) cut() uint64     { return a[0] }
+func (a Stamp) era() uint64     { return a[1] }
+func (a Stamp) replica() uint64 { return a[2] }
+func (a Stamp) tick() uint64    { return a[3] }
 
-func (a Stamp) compare(b Stamp) int {
-	return cmp.Or(cmp.Compare(a[0], b[0]), cmp.Compare(a[1], b[1]), cmp.Compare(a[2], b[2]))
-}
+func (a Stamp) compare(b Stamp) int { return slices.Compare(a[:], b[:]) }
 
-// A Span is Len characters with consecutive numbers or ticks.
+// plus returns the stamp n ticks later.
+func (a Stamp) plus(n uint64) Stamp { return Stamp{a.cut(), a.era(), a.replica(), a.tick() + n} }
+
+// A Span is Len characters with consecutive numbers, or with consecutive ticks in one era.
 type Span struct {
 	From Name  `json:"from"`
 	Len  int64 `json:"len"`
@@ -81,7 +85,7 @@ func (n Name) isEdge() bool { return n.kind == absent || n.kind == edge }
 // plus names the i-th character of the span that starts at n.
 func (n Name) plus(i int64) Name {
 	n.number += i
-	n.stamp[1] += uint64(i)
+	n.stamp = n.stamp.plus(uint64(i))
 	return n
 }
 

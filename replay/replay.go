@@ -103,6 +103,8 @@ func (d *Doc) Add(l *Line) error {
 	switch {
 	case l.ID.tick() == 0 || l.ID.tick() >= math.MaxInt32:
 		err = errors.New("its tick is out of range")
+	case l.ID.era() == 0 || l.ID.era() > math.MaxInt32:
+		err = errors.New("its era is out of range")
 	case l.ID.cut() >= uint64(len(d.cuts)):
 		err = errors.New("its cut has not been taken")
 	default:
@@ -131,7 +133,7 @@ func (d *Doc) insert(l *Line, index int32) error {
 	if length == 0 || !utf8.ValidString(l.Text) {
 		return errors.New("it has no text")
 	}
-	who := author{l.ID[0], l.ID[2]}
+	who := author{l.ID.cut(), l.ID.replica()}
 	typed := d.typed[who]
 	i := d.firstEndingAfter(typed, l.ID.tick())
 	if i < len(typed) && d.edits[typed[i]].id.tick() < l.ID.tick()+uint64(length) {
@@ -219,9 +221,9 @@ func (d *Doc) find(n Name, by Stamp) (char, error) {
 		}
 		return 0, fmt.Errorf("cut %d has no character %d", by.cut(), n.number)
 	case stamped:
-		typed := d.typed[author{n.stamp[0], n.stamp[2]}]
+		typed := d.typed[author{n.stamp.cut(), n.stamp.replica()}]
 		i := d.firstEndingAfter(typed, n.stamp.tick())
-		if i == len(typed) || d.edits[typed[i]].id.tick() > n.stamp.tick() {
+		if i == len(typed) || d.edits[typed[i]].id.tick() > n.stamp.tick() || d.edits[typed[i]].id.era() != n.stamp.era() {
 			return 0, fmt.Errorf("no character %v is logged before it", n.stamp)
 		}
 		e := &d.edits[typed[i]]
@@ -254,5 +256,5 @@ func (d *Doc) firstEndingAfter(inserts []int32, tick uint64) int {
 // stamp returns a character's stamp. An insert's characters take consecutive ticks.
 func (d *Doc) stamp(c char) Stamp {
 	e := &d.edits[d.tree.nodes[c].edit]
-	return Stamp{e.id[0], e.id[1] + uint64(c-e.first), e.id[2]}
+	return e.id.plus(uint64(c - e.first))
 }

@@ -23,33 +23,35 @@ func load(t *testing.T, history string) History {
 
 // prelude is "abc" before cut 1, and "de" typed after it under cut 0.
 const prelude = `
-{"op":"insert","by":"a","id":[0,1,1],"after":null,"text":"abc"}
+{"op":"insert","by":"a","id":[0,1,1,1],"after":null,"text":"abc"}
 {"op":"cut","cut":1}
-{"op":"insert","by":"a","id":[0,4,1],"after":[0,3,1],"text":"de"}
+{"op":"insert","by":"a","id":[0,1,1,4],"after":[0,1,1,3],"text":"de"}
 `
 
 func TestAnInvalidEditDoesNothing(t *testing.T) {
 	for why, edit := range map[string]string{
-		"unknown name":           `"op":"insert","id":[1,1,2],"after":[0,9,1],"text":"x"`,
-		"number beyond the text": `"op":"insert","id":[1,1,2],"after":3,"text":"x"`,
-		"negative number":        `"op":"insert","id":[1,1,2],"after":-1,"text":"x"`,
-		"number under cut 0":     `"op":"insert","id":[0,9,2],"after":0,"text":"x"`,
-		"stamp of a numbered":    `"op":"insert","id":[1,1,2],"after":[0,1,1],"text":"x"`,
-		"does not outrank":       `"op":"insert","id":[0,4,0],"after":[0,4,1],"text":"x"`,
-		"cut not taken":          `"op":"insert","id":[2,1,2],"after":null,"text":"x"`,
-		"tick 0":                 `"op":"insert","id":[1,0,2],"after":null,"text":"x"`,
-		"repeat":                 `"op":"insert","id":[0,4,1],"after":[0,3,1],"text":"de"`,
-		"one bad span":           `"op":"delete","id":[1,1,2],"spans":[{"from":0,"len":1},{"from":2,"len":2}]`,
-		"span past its ticks":    `"op":"delete","id":[1,1,2],"spans":[{"from":[0,4,1],"len":3}]`,
-		"span partly outranked":  `"op":"delete","id":[0,4,2],"spans":[{"from":[0,4,1],"len":2}]`,
-		"span from the edge":     `"op":"delete","id":[1,1,2],"spans":[{"from":null,"len":1}]`,
-		"absurd span":            `"op":"delete","id":[1,1,2],"spans":[{"from":0,"len":9000000000000000000}]`,
-		"reversed":               `"op":"mark","id":[1,1,2],"type":"bold","value":true,"from":2,"before":1`,
-		"reversed, through":      `"op":"mark","id":[1,1,2],"type":"bold","value":true,"from":2,"through":1`,
-		"no start":               `"op":"mark","id":[1,1,2],"type":"bold","value":true,"from":null,"before":1`,
-		"through the edge":       `"op":"mark","id":[1,1,2],"type":"bold","value":true,"from":0,"through":null`,
-		"since after its cut":    `"op":"mark","id":[1,1,2],"type":"comment","name":"c","since":2,"value":true,"from":0,"through":1`,
-		"since without a name":   `"op":"mark","id":[1,1,2],"type":"bold","since":1,"value":true,"from":0,"before":1`,
+		"unknown name":           `"op":"insert","id":[1,1,2,1],"after":[0,1,1,9],"text":"x"`,
+		"number beyond the text": `"op":"insert","id":[1,1,2,1],"after":3,"text":"x"`,
+		"negative number":        `"op":"insert","id":[1,1,2,1],"after":-1,"text":"x"`,
+		"number under cut 0":     `"op":"insert","id":[0,1,2,9],"after":0,"text":"x"`,
+		"stamp of a numbered":    `"op":"insert","id":[1,1,2,1],"after":[0,1,1,1],"text":"x"`,
+		"does not outrank":       `"op":"insert","id":[0,1,0,4],"after":[0,1,1,4],"text":"x"`,
+		"cut not taken":          `"op":"insert","id":[2,1,2,1],"after":null,"text":"x"`,
+		"tick 0":                 `"op":"insert","id":[1,1,2,0],"after":null,"text":"x"`,
+		"repeat":                 `"op":"insert","id":[0,1,1,4],"after":[0,1,1,3],"text":"de"`,
+		"one bad span":           `"op":"delete","id":[1,1,2,1],"spans":[{"from":0,"len":1},{"from":2,"len":2}]`,
+		"span past its ticks":    `"op":"delete","id":[1,1,2,1],"spans":[{"from":[0,1,1,4],"len":3}]`,
+		"span partly outranked":  `"op":"delete","id":[0,1,1,4],"spans":[{"from":[0,1,1,4],"len":2}]`,
+		"era 0":                  `"op":"insert","id":[1,0,2,1],"after":null,"text":"x"`,
+		"name of another era":    `"op":"insert","id":[1,1,2,1],"after":[0,2,1,4],"text":"x"`,
+		"span from the edge":     `"op":"delete","id":[1,1,2,1],"spans":[{"from":null,"len":1}]`,
+		"absurd span":            `"op":"delete","id":[1,1,2,1],"spans":[{"from":0,"len":9000000000000000000}]`,
+		"reversed":               `"op":"mark","id":[1,1,2,1],"type":"bold","value":true,"from":2,"before":1`,
+		"reversed, through":      `"op":"mark","id":[1,1,2,1],"type":"bold","value":true,"from":2,"through":1`,
+		"no start":               `"op":"mark","id":[1,1,2,1],"type":"bold","value":true,"from":null,"before":1`,
+		"through the edge":       `"op":"mark","id":[1,1,2,1],"type":"bold","value":true,"from":0,"through":null`,
+		"since after its cut":    `"op":"mark","id":[1,1,2,1],"type":"comment","name":"c","since":2,"value":true,"from":0,"through":1`,
+		"since without a name":   `"op":"mark","id":[1,1,2,1],"type":"bold","since":1,"value":true,"from":0,"before":1`,
 	} {
 		got := load(t, prelude+`{"by":"b",`+edit+`}`).Doc("").Read()
 		if want := (delta.Delta{{Insert: "abcde"}}); !reflect.DeepEqual(got, want) {
@@ -68,10 +70,10 @@ func TestALineThatNoHistoryCouldHoldIsAnError(t *testing.T) {
 
 func TestVerify(t *testing.T) {
 	h := load(t, prelude+`
-{"op":"mark","by":"b","id":[1,1,2],"type":"comment","name":"z","since":1,"value":true,"from":0,"through":1}
-{"op":"mark","by":"b","id":[1,2,2],"type":"comment","name":"y","since":0,"value":1,"from":1,"through":1}
-{"op":"mark","by":"b","id":[1,3,2],"type":"comment","name":"z","since":0,"value":2,"from":1,"through":2}
-{"op":"mark","by":"b","id":[1,4,2],"type":"size","value":{"w": 1,"h":2},"from":[0,5,1],"before":null}`)
+{"op":"mark","by":"b","id":[1,1,2,1],"type":"comment","name":"z","since":1,"value":true,"from":0,"through":1}
+{"op":"mark","by":"b","id":[1,1,2,2],"type":"comment","name":"y","since":0,"value":1,"from":1,"through":1}
+{"op":"mark","by":"b","id":[1,1,2,3],"type":"comment","name":"z","since":0,"value":2,"from":1,"through":2}
+{"op":"mark","by":"b","id":[1,1,2,4],"type":"size","value":{"w": 1,"h":2},"from":[0,1,1,5],"before":null}`)
 	const all = `{"insert":"a","attributes":{"comment":["z"]}},{"insert":"b","attributes":{"comment":["y","z"]}},` +
 		`{"insert":"c","attributes":{"comment":["z"]}},{"insert":"d"},{"insert":"e","attributes":{"size":{"h":2,"w":1}}}`
 	for line, want := range map[string]string{
@@ -159,7 +161,7 @@ func TestTheReplayReadsAsItsDefinition(t *testing.T) {
 				(&Line{Op: "cut", Cut: uint64(len(cuts) - 1)}).Write(&file)
 			}
 			cut := rnd.IntN(len(cuts))
-			id := Stamp{uint64(cut), uint64(1 + rnd.IntN(i+1)), uint64(i)}
+			id := Stamp{uint64(cut), uint64(1 + rnd.IntN(i+1)), uint64(i), 1}
 			newer := slices.DeleteFunc(slices.Concat(typedIn[cut:]...), func(s Stamp) bool { return s.compare(id) > 0 })
 			pick := func() (written, byStamp Name) {
 				switch n := rnd.IntN(len(cuts[cut]) + len(newer) + 1); {
@@ -206,11 +208,11 @@ func TestManyInsertsAtOneSpot(t *testing.T) {
 	doc := New()
 	doc.Add(&Line{Op: "cut", Cut: 1})
 	for i := range uint64(n) {
-		doc.Add(&Line{Op: "insert", ID: Stamp{1, n + i + 1, 1}, Text: "a"})
+		doc.Add(&Line{Op: "insert", ID: Stamp{1, 2 + i, 1, n + i + 1}, Text: "a"})
 	}
-	doc.Add(&Line{Op: "insert", ID: Stamp{1, 1, 1}, Text: strings.Repeat("b", n)})
+	doc.Add(&Line{Op: "insert", ID: Stamp{1, 1, 3, 1}, Text: strings.Repeat("b", n)})
 	for i := range uint64(n) {
-		doc.Add(&Line{Op: "insert", ID: Stamp{0, i + 1, 2}, Text: "c"})
+		doc.Add(&Line{Op: "insert", ID: Stamp{0, 1, 2, i + 1}, Text: "c"})
 	}
 	if doc.Read()[0].Insert != strings.Repeat("a", n)+strings.Repeat("b", n)+strings.Repeat("c", n) {
 		t.Error("the order is wrong")
@@ -218,8 +220,8 @@ func TestManyInsertsAtOneSpot(t *testing.T) {
 }
 
 func FuzzLoadAndVerify(f *testing.F) {
-	f.Add(prelude+`{"op":"delete","by":"b","id":[1,1,2],"spans":[{"from":1,"len":2}]}
-{"op":"mark","by":"b","id":[1,2,2],"type":"c","name":"n","since":1,"value":[1],"from":0,"through":[0,4,1]}`,
+	f.Add(prelude+`{"op":"delete","by":"b","id":[1,1,2,1],"spans":[{"from":1,"len":2}]}
+{"op":"mark","by":"b","id":[1,1,2,2],"type":"c","name":"n","since":1,"value":[1],"from":0,"through":[0,1,1,4]}`,
 		`{"op":"read","has":{"a":1},"delta":[{"insert":"abc","attributes":{"c":["n"]}}]}`)
 	f.Fuzz(func(t *testing.T, history, reads string) {
 		h, _ := Load(strings.NewReader(history))

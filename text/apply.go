@@ -30,8 +30,9 @@ func (d *Doc) Apply(e Edit) error {
 		return d.applyBeneath(&e)
 	}
 	if e.Stamp.Cut == d.cut {
-		d.clock = max(d.clock, e.lastTick())
-		d.tick = max(d.tick, d.clock)
+		last := e.LastStamp()
+		d.clock.see(last)
+		d.seen.see(last)
 	}
 	err := d.merge(&e, true, echo != nil)
 	if err == errClash || err != nil && echo != nil {
@@ -46,8 +47,6 @@ func (d *Doc) Apply(e Edit) error {
 	return err
 }
 
-func (e *Edit) lastTick() uint32 { return e.Stamp.Tick + e.Ticks() - 1 }
-
 // applyBeneath applies a logged edit that contradicts an unsent one, which honest replicas never cause. The unsent
 // edits are taken off, and those that still make sense are laid over again.
 func (d *Doc) applyBeneath(e *Edit) error {
@@ -58,7 +57,7 @@ func (d *Doc) applyBeneath(e *Edit) error {
 			_ = next.Overlay(*u)
 		}
 	}
-	next.tick = max(next.tick, d.tick)
+	next.seen.merge(&d.seen)
 	d.Replace(next)
 	return err
 }
@@ -80,7 +79,7 @@ func (d *Doc) Overlay(e Edit) error {
 
 func (d *Doc) overlay(e *Edit) error {
 	if e.Stamp.Cut == d.cut {
-		d.tick = max(d.tick, e.lastTick())
+		d.seen.see(e.LastStamp())
 	}
 	records := len(d.home)
 	err := d.merge(e, false, false)
@@ -234,9 +233,7 @@ func disjoint(spans []Span) []Span {
 	}
 	spans = slices.Clone(spans)
 	slices.SortFunc(spans, func(x, y Span) int {
-		a, b := x.From.Stamp, y.From.Stamp
-		return cmp.Or(cmp.Compare(a.Cut, b.Cut), cmp.Compare(a.Replica, b.Replica), cmp.Compare(a.Tick, b.Tick),
-			cmp.Compare(x.From.Number, y.From.Number))
+		return cmp.Or(x.From.Stamp.Compare(y.From.Stamp), cmp.Compare(x.From.Number, y.From.Number))
 	})
 	joined := spans[:1]
 	for _, s := range spans[1:] {

@@ -59,7 +59,7 @@ func (d *Doc) Insert(by Author, at int, s string) ([]Edit, error) {
 	if !utf8.ValidString(s) {
 		return nil, invalid("text must be UTF-8")
 	}
-	if err := d.fits(at, 0, len(s)); err != nil || s == "" {
+	if err := d.fits(by, at, 0, len(s)); err != nil || s == "" {
 		return nil, err
 	}
 	p := d.pen(by)
@@ -85,7 +85,7 @@ func (d *Doc) Insert(by Author, at int, s string) ([]Edit, error) {
 
 // Delete deletes the n characters from position at, and returns the unsent edits that do so.
 func (d *Doc) Delete(by Author, at, n int) ([]Edit, error) {
-	if err := d.fits(at, n, n); err != nil {
+	if err := d.fits(by, at, n, n); err != nil {
 		return nil, err
 	}
 	p := d.pen(by)
@@ -97,7 +97,7 @@ func (d *Doc) Delete(by Author, at, n int) ([]Edit, error) {
 // unsent edits that do so. A Name means the marks of that name that the document shows, or else a new one.
 func (d *Doc) Mark(by Author, at, n int, a delta.Attribute) ([]Edit, error) {
 	p := d.pen(by)
-	if err := errors.Join(p.check(a), d.fits(at, n, n)); err != nil || n == 0 {
+	if err := errors.Join(p.check(a), d.fits(by, at, n, n)); err != nil || n == 0 {
 		return nil, err
 	}
 	p.set(at, n, a)
@@ -160,12 +160,12 @@ func (p *pen) paste(at int, passage delta.Delta) int {
 }
 
 // fits checks a range, and that the clock has room for about the given number of ticks.
-func (d *Doc) fits(at, n, ticks int) error {
+func (d *Doc) fits(by Author, at, n, ticks int) error {
 	if at < 0 || n < 0 || at > d.Len() || n > d.Len()-at {
 		return fmt.Errorf("%w: %d characters from %d, in a text of %d", ErrRange, n, at, d.Len())
 	}
-	if int64(d.tick)+int64(ticks) >= MaxTick-1<<20 {
-		return fmt.Errorf("%w: no ticks are left under cut %d", ErrRange, d.cut)
+	if int64(d.seen.tick(by.Replica))+int64(ticks) >= MaxTick-1<<20 || d.seen.highest.Era >= MaxEra-1 {
+		return fmt.Errorf("%w: no stamps are left under cut %d", ErrRange, d.cut)
 	}
 	return nil
 }
@@ -189,7 +189,7 @@ func (p *pen) checkPatch(patch delta.Delta) error {
 		}
 		n := op.Retain + op.Delete
 		ticks += (len(op.Insert) + min(n, p.Len())) * (1 + len(op.Attributes))
-		if err := p.fits(at, n, ticks); err != nil {
+		if err := p.fits(p.Author, at, n, ticks); err != nil {
 			return err
 		}
 		at += n
@@ -206,9 +206,9 @@ func (p *pen) write(e Edit) {
 	if p.err != nil {
 		return
 	}
-	e.Stamp = Stamp{p.cut, p.tick + 1, p.Replica}
+	e.Stamp = p.seen.next(p.cut, p.Replica)
 	if int64(e.Stamp.Tick)+int64(len(e.Text)) >= MaxTick {
-		p.err = fmt.Errorf("%w: no ticks are left under cut %d", ErrRange, p.cut)
+		p.err = fmt.Errorf("%w: no stamps are left under cut %d", ErrRange, p.cut)
 	} else if p.err = p.overlay(&e); p.err == nil {
 		p.edits = append(p.edits, e)
 	}

@@ -11,9 +11,11 @@ const (
 	batchHeader = iota
 	batchShape
 	batchWriter
+	batchEra
 	batchTick
 	batchForm
 	batchNumber
+	batchEraBack
 	batchBack
 	batchSize
 	batchText
@@ -41,15 +43,15 @@ const (
 	formEdge     = iota
 	formNumber   // relative to the last number
 	formPrevious // the writer's last tick
-	formOwn      // an earlier tick of the same writer
+	formOwn      // another tick of the same writer
 	formStamp
 	formBoth
 )
 
 // What decoding allocates at most, in bytes, for each thing that a batch counts.
 const (
-	editMemory = 256
-	spanMemory = 32
+	editMemory = 320
+	spanMemory = 40
 )
 
 // A writer is a replica under one cut.
@@ -61,10 +63,31 @@ type writer struct {
 // A batchContext is what both ends know from the edits so far. Differences wrap around.
 type batchContext struct {
 	writers dictionary[writer]
+	last    []Stamp // by writer: the last that it has used, which its next edit and names of its text are relative to
+	current int     // the writer of the current edit
+	era     uint32  // of the current edit
 	who     replicas
 	kinds   dictionary[string]
-	next    Stamp // of the current edit; between edits, of one that would simply follow
 	number  uint32
+}
+
+// meet returns the last stamp of the writer with the given index, which may have just been spelled out.
+func (b *batchContext) meet(index int) *Stamp {
+	if index == len(b.last) {
+		w := b.writers.values[index]
+		b.last = append(b.last, Stamp{Cut: w.cut, Era: b.era, Replica: w.replica})
+	}
+	return &b.last[index]
+}
+
+// following returns the stamp of an edit that simply follows the one before. The first edit cannot.
+func (b *batchContext) following() (_ Stamp, ok bool) {
+	if len(b.last) == 0 {
+		return Stamp{}, false
+	}
+	next := b.last[b.current]
+	next.Tick++
+	return next, true
 }
 
 func shapeOf(e *Edit) uint64 {
@@ -102,17 +125,16 @@ func EncodeBatch(edits []Edit) []byte {
 	for i := range edits {
 		b.edit(&edits[i])
 	}
-	return b.seal(batchV1, compress.Quickly)
+	return b.seal(batchV2, compress.Quickly)
 }
 
 func (b *batchEncoder) edit(e *Edit) {
 	shape := shapeOf(e)
-	if e.Stamp == b.next {
+	if next, ok := b.following(); ok && e.Stamp == next {
 		b.at(batchShape).uint(2 * shape)
 	} else {
 		b.at(batchShape).uint(2*shape + 1)
-		b.stamp(e.Stamp, batchTick)
-		b.next = e.Stamp
+		b.stamp(e.Stamp)
 	}
 	if shape == shapeAny {
 		flags := uint64(e.Kind) << 1
@@ -144,41 +166,54 @@ func (b *batchEncoder) edit(e *Edit) {
 		b.at(batchSince).uint(uint64(e.Key.Since))
 		b.at(batchValue).string(e.Value)
 	}
-	b.next.Tick += e.Ticks()
+	b.last[b.current] = e.LastStamp()
 }
 
-func (b *batchEncoder) stamp(s Stamp, ticks int) {
-	if _, fresh := b.writers.put(b.at(batchWriter), writer{s.Cut, s.Replica}); fresh {
+func (b *batchEncoder) writer(s Stamp) (index int) {
+	index, fresh := b.writers.put(b.at(batchWriter), writer{s.Cut, s.Replica})
+	if fresh {
 		b.at(batchHeader).uint(uint64(s.Cut))
 		b.who.write(b.at(batchHeader), b.at(batchHeader), s.Replica)
 	}
-	b.at(ticks).int(int64(int32(s.Tick - b.next.Tick)))
+	return index
+}
+
+// stamp writes an edit's stamp. Its era is relative to the edit before, and its tick to its own writer's last.
+func (b *batchEncoder) stamp(s Stamp) {
+	b.current = b.writer(s)
+	last := b.meet(b.current)
+	b.at(batchEra).int(int64(int32(s.Era - b.era)))
+	b.era = s.Era
+	b.at(batchTick).int(int64(int32(s.Tick - 1 - last.Tick)))
+	last.Tick = s.Tick - 1
 }
 
 func (b *batchEncoder) name(name Name) {
-	form, s := formBoth, name.Stamp
-	switch own := s.Cut == b.next.Cut && s.Replica == b.next.Replica; {
+	form, s, last := formBoth, name.Stamp, b.last[b.current]
+	switch {
 	case name == (Name{}):
 		form = formEdge
 	case s == (Stamp{}):
 		form = formNumber
 	case name.Number != 0:
-	case !own:
-		form = formStamp
-	case s.Tick == b.next.Tick-1:
+	case s == last:
 		form = formPrevious
-	default:
+	case s.Cut == last.Cut && s.Replica == last.Replica:
 		form = formOwn
+	default:
+		form = formStamp
 	}
 	b.at(batchForm).uint(uint64(form))
 	if form == formNumber || form == formBoth {
 		b.at(batchNumber).int(int64(int32(name.Number - b.number)))
 		b.number = name.Number
 	}
-	if form == formOwn {
-		b.at(batchBack).uint(uint64(b.next.Tick - s.Tick))
-	} else if form >= formStamp {
-		b.stamp(s, batchBack)
+	if form >= formStamp {
+		last = *b.meet(b.writer(s))
+	}
+	if form >= formOwn {
+		b.at(batchEraBack).int(int64(int32(last.Era - s.Era)))
+		b.at(batchBack).int(int64(int32(last.Tick - s.Tick)))
 	}
 }
 
@@ -191,7 +226,7 @@ type batchDecoder struct {
 // DecodeBatch returns the edits that EncodeBatch was given. It does not judge them; Check and Apply do. Bad bytes give
 // an error that wraps ErrCorrupt.
 func DecodeBatch(batch []byte) ([]Edit, error) {
-	r, err := unseal(batch, batchV1, batchColumns)
+	r, err := unseal(batch, batchV2, batchColumns)
 	if err != nil {
 		return nil, err
 	}
@@ -210,10 +245,16 @@ func DecodeBatch(batch []byte) ([]Edit, error) {
 func (b *batchDecoder) edit(e *Edit) {
 	head := b.at(batchShape).uint(2*shapeAny + 1)
 	if head%2 == 1 {
-		b.next = b.stamp(batchTick)
+		b.stamp()
 	}
+	stamp, ok := b.following()
+	if !ok {
+		b.fail("the first edit has no stamp")
+		return
+	}
+	stamp.Era = b.era
 	shape := head / 2
-	e.Stamp, e.Kind, e.Through = b.next, Kind(min(shape, shapeMark)), shape == shapeThrough
+	e.Stamp, e.Kind, e.Through = stamp, Kind(min(shape, shapeMark)), shape == shapeThrough
 	if shape == shapeAny {
 		flags := b.at(batchShape).uint(2*math.MaxUint8 + 1)
 		e.Kind, e.Through = Kind(flags>>1), flags&1 == 1
@@ -237,15 +278,24 @@ func (b *batchDecoder) edit(e *Edit) {
 		e.Key.Type, _ = b.kinds.get(b.at(batchType), b.at(batchHeader).string)
 		e.Key.Name, e.Key.Since, e.Value = b.at(batchName).string(), b.at(batchSince).uint32(), b.at(batchValue).string()
 	}
-	b.next.Tick += e.Ticks()
+	b.last[b.current] = e.LastStamp()
 }
 
-func (b *batchDecoder) stamp(ticks int) Stamp {
-	w, _ := b.writers.get(b.at(batchWriter), func() writer {
+func (b *batchDecoder) writer() (index int) {
+	_, index = b.writers.get(b.at(batchWriter), func() writer {
 		header := b.at(batchHeader)
-		return writer{header.uint32(), b.who.read(header, header)}
+		cut := header.uint32()
+		replica, _ := b.who.read(header, header)
+		return writer{cut, replica}
 	})
-	return Stamp{w.cut, b.next.Tick + uint32(b.at(ticks).int()), w.replica}
+	return index
+}
+
+func (b *batchDecoder) stamp() {
+	b.current = b.writer()
+	last := b.meet(b.current)
+	b.era += uint32(b.at(batchEra).int())
+	last.Tick += uint32(b.at(batchTick).int())
 }
 
 func (b *batchDecoder) name() (name Name) {
@@ -254,15 +304,14 @@ func (b *batchDecoder) name() (name Name) {
 		b.number += uint32(b.at(batchNumber).int())
 		name.Number = b.number
 	}
-	switch form {
-	case formPrevious:
-		name.Stamp = b.next
-		name.Stamp.Tick--
-	case formOwn:
-		name.Stamp = b.next
-		name.Stamp.Tick -= b.at(batchBack).uint32()
-	case formStamp, formBoth:
-		name.Stamp = b.stamp(batchBack)
+	if form >= formStamp {
+		name.Stamp = *b.meet(b.writer())
+	} else if form >= formPrevious {
+		name.Stamp = b.last[b.current]
+	}
+	if form >= formOwn {
+		name.Stamp.Era -= uint32(b.at(batchEraBack).int())
+		name.Stamp.Tick -= uint32(b.at(batchBack).int())
 	}
 	return name
 }

@@ -23,8 +23,8 @@ func corrupt(format string, args ...any) error {
 
 // The first byte says what follows, and in which version.
 const (
-	snapshotV1 = 0xD1
-	batchV1    = 0xB1
+	snapshotV2 = 0xD2
+	batchV2    = 0xB2
 )
 
 // A decoder may allocate only in proportion to its input. An encoder pads the rare output that is denser than that.
@@ -118,7 +118,7 @@ func unseal(b []byte, kind byte, columns int) (*reader, error) {
 		return nil, corrupt("the checksum does not match")
 	}
 	if b[0] != kind || b[1] != 1 && int(b[1]) != columns {
-		return nil, corrupt("it starts %#x, which is another format or a newer version", b[:2])
+		return nil, corrupt("it starts %#x, which is another format or version", b[:2])
 	}
 	r := &reader{columns: make([]source, b[1]), memory: freeMemory + memoryPerByte*int64(len(b))}
 	in := source{rest: b[2 : len(b)-4], reader: r}
@@ -130,7 +130,7 @@ func unseal(b []byte, kind byte, columns int) (*reader, error) {
 		}
 		data := in.bytes(int(head / compress.Codecs))
 		r.columns[i] = source{data, int(size), left - len(in.rest), codec, r}
-		if r.charge(int64(size)); codec == compress.BlockSorted && kind != snapshotV1 { // too slow to let any laptop ask for
+		if r.charge(int64(size)); codec == compress.BlockSorted && kind != snapshotV2 { // too slow to let any laptop ask for
 			r.fail("column %d has the wrong codec", i)
 		}
 	}
@@ -280,13 +280,14 @@ func (d *dictionary[T]) get(s *source, spell func() T) (_ T, index int) {
 // replicas is a dictionary of replica ids.
 type replicas struct{ dictionary[uint64] }
 
-func (d *replicas) write(c, spelled *column, id uint64) {
-	if _, fresh := d.put(c, id); fresh {
+func (d *replicas) write(c, spelled *column, id uint64) (index int) {
+	index, fresh := d.put(c, id)
+	if fresh {
 		spelled.uint(id)
 	}
+	return index
 }
 
-func (d *replicas) read(s, spelled *source) uint64 {
-	id, _ := d.get(s, func() uint64 { return spelled.uint(math.MaxUint64) })
-	return id
+func (d *replicas) read(s, spelled *source) (id uint64, index int) {
+	return d.get(s, func() uint64 { return spelled.uint(math.MaxUint64) })
 }

@@ -69,7 +69,7 @@ func (d *Doc) StartCut(keep []uint32) (*Cut, error) {
 	c := &Cut{pins: p, marked: d.ids != nil, leaves: make([]frozenLeaf, 0, len(d.leaves))}
 	c.from = state{history: d.history, tree: tree{text: d.text}, palette: d.share(), sweptAttrs: d.sweptAttrs}
 	c.freeze(d.root, d.outbox.waiting > 0)
-	d.history, d.tick, d.cutting = history{cut: d.cut + 1, pins: p}, 0, c
+	d.history, d.seen, d.cutting = history{cut: d.cut + 1, pins: p}, clock{}, c
 	return c, nil
 }
 
@@ -77,7 +77,7 @@ func (d *Doc) StartCut(keep []uint32) (*Cut, error) {
 func (d *Doc) FinishCut() {
 	if c := d.cutting; c != nil {
 		next := c.result()
-		next.tick = max(next.tick, d.tick)
+		next.seen.merge(&d.seen)
 		d.swap(next)
 	}
 }

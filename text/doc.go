@@ -39,7 +39,7 @@ type state struct {
 	palette
 	names
 	outbox outbox
-	tick   uint32 // the highest under the current cut, unsent edits included
+	seen   clock // as history.clock, but with the unsent edits too
 
 	cutting *Cut // the newest cut, until it is finished
 
@@ -50,8 +50,8 @@ type state struct {
 // A history is what the log says besides the text.
 type history struct {
 	cut    uint32
-	pins   pins   // ends with cut; shared, so never changed in place
-	clock  uint32 // the highest tick logged under cut
+	pins   pins  // ends with cut; shared, so never changed in place
+	clock  clock // of the edits logged under cut
 	digest Digest
 }
 
@@ -61,7 +61,8 @@ type Digest [16]byte
 func (d Digest) String() string { return hex.EncodeToString(d[:]) }
 
 func newState(h history, b *builder, p palette) state {
-	return state{history: h, tree: b.build(), palette: p, tick: h.clock, sweptNodes: len(p.nodes), sweptAttrs: len(p.attrs)}
+	h.clock = h.clock.clone()
+	return state{history: h, tree: b.build(), palette: p, seen: h.clock.clone(), sweptNodes: len(p.nodes), sweptAttrs: len(p.attrs)}
 }
 
 // New returns an empty document at cut 0.
@@ -83,8 +84,8 @@ func (d *Doc) Digest() Digest {
 	return d.digest
 }
 
-// Clock returns the highest tick that the log holds under the current cut.
-func (d *Doc) Clock() uint32 { return d.clock }
+// Era returns the highest era that the log holds under the current cut.
+func (d *Doc) Era() uint32 { return d.clock.highest.Era }
 
 // Len returns the number of visible characters.
 func (d *Doc) Len() int { return int(d.root.visible) }
@@ -100,7 +101,7 @@ func (d *Doc) Watch(f func(patch delta.Delta)) { d.watch = f }
 func (d *Doc) Clone() *Doc {
 	if d.cutting != nil {
 		c := d.Logged()
-		c.tick = d.tick
+		c.seen = d.seen.clone()
 		d.layOver(c)
 		return c
 	}
@@ -109,7 +110,8 @@ func (d *Doc) Clone() *Doc {
 		b.add(r)
 	}
 	c := &Doc{state: newState(d.history, b, d.share())}
-	c.tick, c.outbox = d.tick, outbox{edits: slices.Clone(d.outbox.edits), waiting: d.outbox.waiting, stale: d.outbox.stale}
+	c.seen = d.seen.clone()
+	c.outbox = outbox{edits: slices.Clone(d.outbox.edits), waiting: d.outbox.waiting, stale: d.outbox.stale}
 	c.sweptNodes, c.sweptAttrs = d.sweptNodes, d.sweptAttrs
 	return c
 }

@@ -20,27 +20,32 @@ func TestAnInvalidEditChangesNothing(t *testing.T) {
 	ann.pull(all)
 	ann.insert(4, "e") // unsent
 	cut, d, e := ann.Cut(), ann.edits[1].Stamp, ann.edits[2].Stamp
-	stamp, number := text.Stamp{Cut: cut, Tick: 1, Replica: 9}, func(n uint32) text.Name { return text.Name{Number: n} }
+	stamp, number := text.Stamp{Cut: cut, Era: 1, Tick: 1, Replica: 9}, func(n uint32) text.Name { return text.Name{Number: n} }
 	mark := func(from, to uint32, value string) text.Edit {
 		return text.Edit{Stamp: stamp, Kind: text.Mark, At: number(from), End: number(to), Key: text.Key{Type: "bold"}, Value: value}
 	}
 	remove := func(spans ...text.Span) text.Edit { return text.Edit{Stamp: stamp, Kind: text.Delete, Spans: spans} }
 	for name, bad := range map[string]text.Edit{
-		"a released pin":      {Stamp: text.Stamp{Tick: 9, Replica: 9}, Text: "x"},
-		"a future cut":        {Stamp: text.Stamp{Cut: math.MaxUint32, Tick: 1}, Text: "x"},
-		"an absurd tick":      {Stamp: text.Stamp{Cut: cut, Tick: math.MaxUint32}, Text: "x"},
-		"invalid UTF-8":       {Stamp: stamp, Text: "\xff"},
-		"an unknown kind":     {Stamp: stamp, Kind: 7},
-		"an unknown number":   {Stamp: stamp, At: number(4), Text: "x"},
-		"an unknown stamp":    {Stamp: stamp, At: text.Name{Stamp: text.Stamp{Cut: cut, Tick: 1, Replica: 5}}, Text: "x"},
-		"a renumbered stamp":  {Stamp: stamp, At: text.Name{Stamp: ann.edits[0].Stamp}, Text: "x"},
-		"a higher stamp":      {Stamp: text.Stamp{Cut: cut, Tick: 1}, At: text.Name{Stamp: d}, Text: "x"},
-		"one bad span of two": remove(text.Span{From: number(1), Len: 1}, text.Span{From: number(3), Len: 2}),
-		"an absurd length":    remove(text.Span{From: number(1), Len: math.MaxUint32}),
-		"a reversed range":    mark(3, 1, "true"),
-		"an empty range":      mark(2, 2, "true"),
-		"a value not JSON":    mark(1, 2, `"a"b"`),
+		"a released pin":        {Stamp: text.Stamp{Era: 1, Tick: 9, Replica: 9}, Text: "x"},
+		"a future cut":          {Stamp: text.Stamp{Cut: math.MaxUint32, Era: 1, Tick: 1}, Text: "x"},
+		"an absurd tick":        {Stamp: text.Stamp{Cut: cut, Era: 1, Tick: math.MaxUint32}, Text: "x"},
+		"era 0":                 {Stamp: text.Stamp{Cut: cut, Tick: 1}, Text: "x"},
+		"a name of another era": {Stamp: text.Stamp{Cut: cut, Era: 3, Tick: 1}, At: text.Name{Stamp: text.Stamp{Cut: cut, Era: 2, Replica: d.Replica, Tick: d.Tick}}, Text: "x"},
+		"invalid UTF-8":         {Stamp: stamp, Text: "\xff"},
+		"an unknown kind":       {Stamp: stamp, Kind: 7},
+		"an unknown number":     {Stamp: stamp, At: number(4), Text: "x"},
+		"an unknown stamp":      {Stamp: stamp, At: text.Name{Stamp: text.Stamp{Cut: cut, Era: 1, Tick: 1, Replica: 5}}, Text: "x"},
+		"a renumbered stamp":    {Stamp: stamp, At: text.Name{Stamp: ann.edits[0].Stamp}, Text: "x"},
+		"a higher stamp":        {Stamp: text.Stamp{Cut: cut, Era: 1, Tick: 1}, At: text.Name{Stamp: d}, Text: "x"},
+		"one bad span of two":   remove(text.Span{From: number(1), Len: 1}, text.Span{From: number(3), Len: 2}),
+		"an absurd length":      remove(text.Span{From: number(1), Len: math.MaxUint32}),
+		"a reversed range":      mark(3, 1, "true"),
+		"an empty range":        mark(2, 2, "true"),
+		"a value not JSON":      mark(1, 2, `"a"b"`),
 	} {
+		if bad.Check() == nil { // it uses up its stamp
+			_ = ann.Apply(text.Edit{Stamp: bad.Stamp, Kind: text.Delete, Spans: []text.Span{{From: number(99), Len: 1}}})
+		}
 		before, reading := ann.Snapshot(), ann.Delta()
 		err := ann.Apply(bad)
 		if !errors.Is(err, text.ErrInvalid) || errors.Is(err, text.ErrReleased) != (name == "a released pin") {
@@ -50,9 +55,9 @@ func TestAnInvalidEditChangesNothing(t *testing.T) {
 			t.Errorf("%s changed the document", name)
 		}
 	}
-	afterUnsent := text.Edit{Stamp: text.Stamp{Cut: cut, Tick: 9, Replica: 9}, At: text.Name{Stamp: e}, Text: "x"}
-	if ann.Apply(afterUnsent) == nil || w.doc.Apply(afterUnsent) == nil || ann.Clock() != 9 {
-		t.Errorf("a logged edit named an unsent character, or left the clock at %d", ann.Clock())
+	afterUnsent := text.Edit{Stamp: text.Stamp{Cut: cut, Era: 9, Tick: 9, Replica: 9}, At: text.Name{Stamp: e}, Text: "x"}
+	if ann.Apply(afterUnsent) == nil || w.doc.Apply(afterUnsent) == nil || ann.Era() != 9 {
+		t.Errorf("a logged edit named an unsent character, or left the era at %d", ann.Era())
 	}
 }
 

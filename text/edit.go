@@ -9,31 +9,13 @@ import (
 	"unicode/utf8"
 )
 
-// A Stamp is an edit's unique id and its rank. The cut comes first, so whatever is written under a newer cut
-// outranks all that a laptop under an older one will ever write. Ticks start at 1 under each cut.
-type Stamp struct {
-	Cut, Tick uint32
-	Replica   uint64
-}
-
-// Compare orders stamps by rank.
-func (a Stamp) Compare(b Stamp) int {
-	switch {
-	case a.Cut != b.Cut:
-		return cmp.Compare(a.Cut, b.Cut)
-	case a.Tick != b.Tick:
-		return cmp.Compare(a.Tick, b.Tick)
-	}
-	return cmp.Compare(a.Replica, b.Replica)
-}
-
 // A Name says which character an edit means. The zero Name is the edge of the text.
 type Name struct {
 	Number uint32 // the place, from 1, in the visible text of the edit's own cut; or else
 	Stamp  Stamp  // the stamp of a character that was logged after that cut
 }
 
-// A Span is Len characters with consecutive numbers or ticks.
+// A Span is Len characters with consecutive numbers, or with consecutive ticks in one era.
 type Span struct {
 	From Name
 	Len  uint32
@@ -74,6 +56,7 @@ const (
 	MaxValue = 16 << 10 // bytes of Value
 	MaxLabel = 255      // bytes of a key's Type or Name
 	MaxTick  = math.MaxInt32
+	MaxEra   = math.MaxInt32
 )
 
 // ErrInvalid is wrapped by every error about an edit that can have no effect.
@@ -91,10 +74,20 @@ func (e *Edit) Ticks() uint32 {
 	return 1
 }
 
+// LastStamp returns the stamp of the edit's last tick.
+func (e *Edit) LastStamp() Stamp {
+	last := e.Stamp
+	last.Tick += e.Ticks() - 1
+	return last
+}
+
 // Check reports what is wrong with the edit, as far as that can be told without a document.
 func (e *Edit) Check() error {
 	if e.Stamp.Tick == 0 || uint64(e.Stamp.Tick)+uint64(e.Ticks()) > MaxTick {
 		return invalid("tick %d is out of range", e.Stamp.Tick)
+	}
+	if e.Stamp.Era == 0 || e.Stamp.Era > MaxEra {
+		return invalid("era %d is out of range", e.Stamp.Era)
 	}
 	switch e.Kind {
 	case Insert:
@@ -172,7 +165,7 @@ func (e *Edit) checkName(name Name, n uint32) error {
 			return invalid("number %d is out of range", name.Number)
 		}
 		return nil
-	case name.Number != 0 || last.Tick == 0 || uint64(last.Tick)+uint64(n) > MaxTick:
+	case name.Number != 0 || last.Era == 0 || last.Era > MaxEra || last.Tick == 0 || uint64(last.Tick)+uint64(n) > MaxTick:
 		return invalid("malformed name %v", name)
 	}
 	if last.Tick += n - 1; last.Compare(e.Stamp) >= 0 {

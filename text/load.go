@@ -12,7 +12,7 @@ import (
 // Load returns the document that a snapshot holds. It behaves exactly as the one that wrote the snapshot, less its
 // unsent edits. Bad bytes give an error that wraps ErrCorrupt.
 func Load(snapshot []byte) (*Doc, error) {
-	r, err := unseal(snapshot, snapshotV1, snapshotColumns)
+	r, err := unseal(snapshot, snapshotV2, snapshotColumns)
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +57,8 @@ func (l *loader) load() (*Doc, error) {
 	if len(l.pins) == 0 {
 		l.fail("there is no current cut")
 	}
-	if l.clock = uint32(header.uint(MaxTick)); l.cut > 0 {
+	l.readClock()
+	if l.cut > 0 {
 		copy(l.digest[:], header.bytes(len(l.digest)))
 	}
 	runs, spans, writes := l.count(colHeader, runMemory), l.count(colHeader, markMemory), int(header.uint(math.MaxInt))
@@ -80,13 +81,34 @@ func (l *loader) load() (*Doc, error) {
 	return &Doc{state: newState(l.history, b, l.palette)}, nil
 }
 
-// readStamp reads the rest of a stamp whose tick is stored relative to the given one.
-func (l *loader) readStamp(cut uint32, replica, tick *source, base, n uint32) Stamp {
-	id, t := l.who.read(replica, l.at(colHeader)), int64(base)+tick.int()
-	if t < 1 || t > MaxTick-int64(n) || cut == l.cut && t+int64(n)-1 > int64(l.clock) {
-		l.fail("tick %d is out of range", t)
+// readClock leaves the highest stamp with its replica's last tick, which is what it has in any log that an owner accepts.
+func (l *loader) readClock() {
+	header, n := l.at(colHeader), l.count(colHeader, tickMemory)
+	for i := 0; i < n && l.err == nil; i++ {
+		replica, _ := l.who.read(header, header)
+		l.clock.see(Stamp{Replica: replica, Tick: uint32(header.uint(MaxTick))})
 	}
-	return Stamp{cut, uint32(t), id}
+	if n > 0 {
+		era := uint32(header.uint(MaxEra))
+		replica, _ := l.who.read(header, header)
+		l.clock.highest = Stamp{l.cut, era, replica, l.clock.tick(replica)}
+	}
+}
+
+// readStamp reads the first of n stamps with consecutive ticks.
+func (l *loader) readStamp(c *stampColumns, cut, n uint32) Stamp {
+	replica, index := l.who.read(l.at(c.replica), l.at(colHeader))
+	next := c.expected(index)
+	era := int64(next.Era) + l.at(c.era).int()
+	tick := int64(next.Tick) + l.at(c.tick).int()
+	if era < 1 || era > MaxEra || tick < 1 || tick > MaxTick-int64(n) {
+		l.fail("era %d or tick %d is out of range", era, tick)
+	}
+	next.Era, next.Tick = uint32(era), uint32(tick)+n
+	if last := (Stamp{cut, next.Era, replica, next.Tick - 1}); cut == l.cut && !l.clock.covers(last) {
+		l.fail("stamp %v is ahead of the clock", last)
+	}
+	return Stamp{cut, uint32(era), replica, uint32(tick)}
 }
 
 func (l *loader) readRank(s *source) (cut uint32, stamped bool) {
@@ -96,8 +118,9 @@ func (l *loader) readRank(s *source) (cut uint32, stamped bool) {
 
 func (l *loader) readMarks(n int) {
 	var (
-		byKind     [][]uint32 // by type: the first span with each of its attrs
-		from, tick uint32
+		byKind [][]uint32 // by type: the first span with each of its attrs
+		stamps = markStamps(&l.who)
+		from   uint32
 	)
 	l.spans = make([]markSpan, n)
 	for i := 0; i < n && l.err == nil; i++ {
@@ -114,8 +137,7 @@ func (l *loader) readMarks(n int) {
 		cut, stamped := l.readRank(l.at(g + colRank))
 		stamp := Stamp{Cut: cut}
 		if stamped {
-			stamp = l.readStamp(cut, l.at(colMarkReplica), l.at(colMarkTick), tick, 1)
-			tick = stamp.Tick
+			stamp = l.readStamp(&stamps, cut, 1)
 		}
 		known := byKind[kind]
 		if back := int(l.at(g + colAttr).uint(uint64(len(known)))); back > 0 {
@@ -188,8 +210,9 @@ func (l *loader) readClass() (c class) {
 
 func (l *loader) readRuns(n int, text []byte) *builder {
 	var (
-		classes            dictionary[class]
-		record, tick, used uint32
+		classes      dictionary[class]
+		stamps       = runStamps(&l.who)
+		record, used uint32
 	)
 	ascii := utf8.RuneCount(text) == len(text)
 	b := newBuilder(n+2*len(l.spans)+len(text)/maxRun, text)
@@ -202,8 +225,7 @@ func (l *loader) readRuns(n int, text []byte) *builder {
 		}
 		left := uint32(lengths.uint(uint64(maxRecords - record)))
 		if c.stamped {
-			r.stamp = l.readStamp(c.cut, l.at(colRunReplica), l.at(colRunTick), tick, left)
-			tick = r.stamp.Tick + left
+			r.stamp = l.readStamp(&stamps, c.cut, left)
 		}
 		for left > 0 {
 			if r.on = l.formatAt(2 * record); l.err != nil {
@@ -241,7 +263,7 @@ type Report struct {
 	Framing    int            `json:"framing"` // bytes outside the columns: version, checksum and any padding
 	Cut        uint32         `json:"cut"`
 	Pins       []uint32       `json:"pins"`
-	Clock      uint32         `json:"clock"`
+	Era        uint32         `json:"era"`
 	Digest     string         `json:"digest"`
 	Live       int            `json:"live"`
 	Tombstones int            `json:"tombstones"`
@@ -259,13 +281,13 @@ type ColumnReport struct {
 
 var (
 	columnNames = [colGroups]string{"header", "text", "run class", "classes", "live length", "dead length", "run replica",
-		"run tick", "mark type", "mark start", "mark replica", "mark tick"}
+		"run era", "run tick", "mark type", "mark start", "mark replica", "mark era", "mark tick"}
 	groupNames = [groupColumns]string{"length", "rank", "attr", "name", "since", "value"}
 )
 
 // Inspect loads a snapshot and says what its bytes are spent on.
 func Inspect(snapshot []byte) (Report, error) {
-	r, err := unseal(snapshot, snapshotV1, snapshotColumns)
+	r, err := unseal(snapshot, snapshotV2, snapshotColumns)
 	if err != nil {
 		return Report{}, err
 	}
@@ -275,7 +297,7 @@ func Inspect(snapshot []byte) (Report, error) {
 		return Report{}, err
 	}
 	s := d.Stats()
-	report := Report{Version: 1, Bytes: len(snapshot), Framing: len(snapshot), Cut: d.cut, Pins: d.Pins(), Clock: d.clock,
+	report := Report{Version: 2, Bytes: len(snapshot), Framing: len(snapshot), Cut: d.cut, Pins: d.Pins(), Era: d.Era(),
 		Digest: d.digest.String(), Live: s.Live, Tombstones: s.Tombstones, Roots: s.Roots, MarkRuns: s.MarkRuns}
 	for i, c := range r.columns {
 		if c.raw > 0 {

@@ -171,9 +171,9 @@ func (t *tree) pieces(seg segment) iter.Seq2[spot, uint32] {
 	}
 }
 
-// mayStamp reports whether an edit under the given cut may name the run's records by their stamps.
-func (r *run) mayStamp(cut uint32, logged bool) bool {
-	return r.born >= int32(cut) && (r.born != never || !logged)
+// mayStamp reports whether an edit under the given cut may name the run's records by stamps of the given era.
+func (r *run) mayStamp(era, cut uint32, logged bool) bool {
+	return r.stamp.Era == era && r.born >= int32(cut) && (r.born != never || !logged)
 }
 
 // resolve finds the character that an edit under the given cut names. The edge of the text is start.
@@ -183,7 +183,7 @@ func (s *state) resolve(name Name, cut uint32, logged bool) (spot, error) {
 	}
 	x, first := s.lookup(name, 1, cut)
 	for seg := range x.within(first, 1) {
-		if at := s.find(seg.id); name.Number != 0 || at.run().mayStamp(cut, logged) {
+		if at := s.find(seg.id); name.Number != 0 || at.run().mayStamp(name.Stamp.Era, cut, logged) {
 			return at, nil
 		}
 	}
@@ -200,7 +200,7 @@ func (s *state) resolveSpan(segs []segment, span Span, cut uint32, logged bool) 
 			continue
 		}
 		for at := range s.pieces(seg) {
-			if !at.run().mayStamp(cut, logged) {
+			if !at.run().mayStamp(span.From.Stamp.Era, cut, logged) {
 				return nil, invalid("cut %d cannot name %v by its stamp", cut, at.run().stampAt(at.off))
 			}
 		}

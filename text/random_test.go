@@ -151,7 +151,7 @@ func (h *randomHistory) patch(l *laptop, at int) {
 func (h *randomHistory) attack() {
 	held := h.laptops[h.IntN(len(h.laptops))].held
 	h.attacks += 4
-	e := text.Edit{Stamp: text.Stamp{Cut: held[h.IntN(len(held))], Tick: uint32(1 + h.IntN(30)), Replica: 1000 + h.attacks}}
+	e := text.Edit{Stamp: text.Stamp{Cut: held[h.IntN(len(held))], Era: uint32(1 + h.IntN(30)), Tick: uint32(1 + h.IntN(30)), Replica: 1000 + h.attacks}}
 	name := func() text.Name {
 		if h.IntN(2) == 0 || len(h.log) == 0 {
 			return text.Name{Number: uint32(h.IntN(h.length + 2))}

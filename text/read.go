@@ -60,7 +60,7 @@ func (d *Doc) Pieces(weigh func(delta.Attribute) int64) iter.Seq[Piece] {
 
 // A Run is some neighbouring characters, shown or not, that have the same history.
 type Run struct {
-	Stamp   Stamp // of the first; where a cut has forgotten it, its Tick and Replica are 0
+	Stamp   Stamp // of the first; where a cut has forgotten it, all but its Cut is 0
 	Len     uint32
 	Text    []byte // empty once the log has deleted it; do not change it
 	Visible bool

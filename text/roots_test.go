@@ -24,7 +24,7 @@ func TestEveryRootIsNeeded(t *testing.T) {
 	for seed := range *rootHistories {
 		rnd := rand.New(rand.NewPCG(uint64(seed), 0))
 		d := New()
-		d.Apply(Edit{Kind: Insert, Stamp: Stamp{0, 1, 1}, Text: "abcdefghijklmnopqrst"})
+		d.Apply(Edit{Kind: Insert, Stamp: Stamp{0, 1, 1, 1}, Text: "abcdefghijklmnopqrst"})
 		d.Compact(nil)
 		whole, held := d.Clone(), []uint32{}
 		for range 30 {
@@ -99,7 +99,7 @@ func hasWitness(d *Doc, before []run, root *run) bool {
 		return !x.Delta().Equal(y.Delta())
 	}
 	for _, pin := range d.pins {
-		insert := Edit{Kind: Insert, Stamp: Stamp{pin, 1 << 20, 2}, Text: "!"}
+		insert := Edit{Kind: Insert, Stamp: Stamp{pin, 1 << 20, 2, 1}, Text: "!"}
 		number := uint32(0)
 		for _, r := range before { // its parent is the last record that does not outrank it
 			if r.numberedIn(pin) {
@@ -114,7 +114,7 @@ func hasWitness(d *Doc, before []run, root *run) bool {
 		}
 		for _, w := range d.writes(d.writes(nil, root.gap), before[len(before)-1].gap) {
 			for _, under := range d.pins {
-				if differ(insert, Edit{Kind: Mark, Stamp: Stamp{under, max(2, w.stamp.Tick), 3}, At: Name{Number: 1}, Key: d.key(w.attr), Value: "0"}) {
+				if differ(insert, Edit{Kind: Mark, Stamp: Stamp{under, max(2, w.stamp.Era), 3, 1}, At: Name{Number: 1}, Key: d.key(w.attr), Value: "0"}) {
 					return true
 				}
 			}

@@ -58,13 +58,6 @@ func (r *run) absorb(next *run) {
 	r.gap = next.gap
 }
 
-func (a Stamp) less(b Stamp) bool {
-	if a.Cut != b.Cut {
-		return a.Cut < b.Cut
-	}
-	return a.Tick < b.Tick || a.Tick == b.Tick && a.Replica < b.Replica
-}
-
 // measure returns the bytes in the first n characters of valid UTF-8, and how many of them take two UTF-16 units.
 // The size is negative if there are fewer than n.
 func measure(text []byte, n uint32) (size, wide int) {

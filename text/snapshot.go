@@ -18,10 +18,12 @@ const (
 	colLiveLength
 	colDeadLength
 	colRunReplica
+	colRunEra
 	colRunTick
 	colMarkType
 	colMarkStart
 	colMarkReplica
+	colMarkEra
 	colMarkTick
 	colGroups // then a group for each of the first mark types to appear; later types share the last
 )
@@ -48,6 +50,7 @@ const (
 	markMemory  = 320
 	writeMemory = 24
 	pinMemory   = 4
+	tickMemory  = 128
 )
 
 // writesMemory is for the marks in force. Under many, each span's ends copy only a path of the format before.
@@ -67,7 +70,7 @@ func (d *Doc) SnapshotSmall() []byte { return d.snapshot(compress.Tightly) }
 func (d *Doc) snapshot(pack compress.Func) []byte {
 	work := workspaces.Get().(*workspace)
 	defer workspaces.Put(work)
-	return d.logged().encode(work, false).seal(snapshotV1, pack)
+	return d.logged().encode(work, false).seal(snapshotV2, pack)
 }
 
 // Weight returns the size of a snapshot before compression, which is a measure of what it takes to load.
@@ -195,7 +198,8 @@ func (s *state) encode(work *workspace, forDigest bool) *table {
 		header.uint(uint64(pin - previous))
 		previous = pin
 	}
-	header.uint(uint64(s.clock))
+	var who replicas
+	s.clock.encode(t, &who)
 	if s.cut > 0 && !forDigest {
 		*header = append(*header, s.digest[:]...)
 	}
@@ -211,7 +215,6 @@ func (s *state) encode(work *workspace, forDigest bool) *table {
 	for r := range s.all() {
 		*text = append(*text, s.content(r)...)
 	}
-	var who replicas
 	s.encodeMarks(t, spans, &who)
 	s.encodeRuns(t, &who)
 	return t
@@ -219,7 +222,7 @@ func (s *state) encode(work *workspace, forDigest bool) *table {
 
 func (s *state) encodeRuns(t *table, who *replicas) {
 	var classes dictionary[class]
-	var tick uint32
+	stamps := runStamps(who)
 	put := func(r *run) {
 		c := class{r.stamp.Cut, r.born, r.died, r.stamp.Tick != 0}
 		if _, fresh := classes.put(t.at(colRunClass), c); fresh {
@@ -238,9 +241,7 @@ func (s *state) encodeRuns(t *table, who *replicas) {
 			t.at(colDeadLength).uint(uint64(r.n))
 		}
 		if c.stamped {
-			who.write(t.at(colRunReplica), t.at(colHeader), r.stamp.Replica)
-			t.at(colRunTick).int(int64(r.stamp.Tick) - int64(tick))
-			tick = r.stamp.Tick + r.n
+			stamps.write(t, r.stamp, r.n)
 		}
 	}
 	var joined run
@@ -259,15 +260,60 @@ func (s *state) encodeRuns(t *table, who *replicas) {
 	}
 }
 
+func (c *clock) encode(t *table, who *replicas) {
+	header, ticks := t.at(colHeader), c.ticks()
+	t.count(colHeader, len(ticks), tickMemory)
+	for _, last := range ticks {
+		who.write(header, header, last.replica)
+		header.uint(uint64(last.tick))
+	}
+	if len(ticks) > 0 {
+		header.uint(uint64(c.highest.Era))
+		who.write(header, header, c.highest.Replica)
+	}
+}
+
+// stampColumns stores what is remembered of stamps, apart from their cuts. An era or a tick is stored as its distance
+// from where the same replica left off.
+type stampColumns struct {
+	replica, era, tick int // columns
+	who                *replicas
+	next               []Stamp // by the replica's index in who
+}
+
+func runStamps(who *replicas) stampColumns {
+	return stampColumns{replica: colRunReplica, era: colRunEra, tick: colRunTick, who: who}
+}
+
+func markStamps(who *replicas) stampColumns {
+	return stampColumns{replica: colMarkReplica, era: colMarkEra, tick: colMarkTick, who: who}
+}
+
+func (c *stampColumns) expected(replica int) *Stamp {
+	for len(c.next) <= replica {
+		c.next = append(c.next, Stamp{})
+	}
+	return &c.next[replica]
+}
+
+// write stores the first of n stamps with consecutive ticks.
+func (c *stampColumns) write(t *table, s Stamp, n uint32) {
+	next := c.expected(c.who.write(t.at(c.replica), t.at(colHeader), s.Replica))
+	t.at(c.era).int(int64(s.Era) - int64(next.Era))
+	t.at(c.tick).int(int64(s.Tick) - int64(next.Tick))
+	next.Era, next.Tick = s.Era, s.Tick+n
+}
+
 // rank packs a stamp's cut with whether the rest of it is remembered.
 func rank(s Stamp) uint64 { return uint64(s.Cut)<<1 | uint64(min(s.Tick, 1)) }
 
 func (s *state) encodeMarks(t *table, spans []markSpan, who *replicas) {
 	var (
-		kinds      dictionary[string]
-		counts     []uint32                       // by type: its attrs so far
-		numbers    = make([]uint32, len(s.attrs)) // by attr: its place, from 1, among those of its type
-		from, tick uint32
+		kinds   dictionary[string]
+		counts  []uint32                       // by type: its attrs so far
+		numbers = make([]uint32, len(s.attrs)) // by attr: its place, from 1, among those of its type
+		stamps  = markStamps(who)
+		from    uint32
 	)
 	for i := range spans {
 		if i%fill == 0 {
@@ -285,9 +331,7 @@ func (s *state) encodeMarks(t *table, spans []markSpan, who *replicas) {
 		t.at(g + colLength).uint(uint64(span.to - span.from))
 		t.at(g + colRank).uint(rank(span.stamp))
 		if from = span.from; span.stamp.Tick != 0 {
-			who.write(t.at(colMarkReplica), t.at(colHeader), span.stamp.Replica)
-			t.at(colMarkTick).int(int64(span.stamp.Tick) - int64(tick))
-			tick = span.stamp.Tick
+			stamps.write(t, span.stamp, 1)
 		}
 		if number := numbers[span.attr]; number > 0 {
 			t.at(g + colAttr).uint(uint64(counts[kind] + 1 - number))

@@ -158,7 +158,7 @@ func TestRewritingAMarkAtTheCutIsWrong(t *testing.T) {
 		w, ann, bob := begin("abcd")
 		bob.typeAfter("c", "Y")
 		bob.typeAfter("b", "X")
-		must(w.append("carol", text.Edit{Stamp: text.Stamp{Cut: ann.Cut(), Tick: 1, Replica: 9}, Kind: text.Mark,
+		must(w.append("carol", text.Edit{Stamp: text.Stamp{Cut: ann.Cut(), Era: 1, Tick: 1, Replica: 9}, Kind: text.Mark,
 			At: text.Name{Number: 1}, End: c.end, Through: c.through, Key: text.Key{Type: "bold"}, Value: "true"}))
 		ann.erase("c")
 		w.passTime(ann)

@@ -9,8 +9,8 @@ import (
 
 // Verify checks the document's structure in depth, so that a fuzzer meets damage near its cause. It is slow.
 func (d *Doc) Verify() error {
-	if len(d.pins) == 0 || d.pins[len(d.pins)-1] != d.cut || !slices.IsSorted(d.pins) || d.tick < d.clock {
-		return fmt.Errorf("cut %d has pins %v, clock %d and tick %d", d.cut, d.pins, d.clock, d.tick)
+	if len(d.pins) == 0 || d.pins[len(d.pins)-1] != d.cut || !slices.IsSorted(d.pins) || d.seen.highest.less(d.clock.highest) {
+		return fmt.Errorf("cut %d has pins %v, and has logged %v but only seen %v", d.cut, d.pins, d.clock.highest, d.seen.highest)
 	}
 	if first := d.leaves[0].runs[0]; first != start {
 		return fmt.Errorf("the text starts with %+v", first)

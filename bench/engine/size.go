@@ -60,7 +60,7 @@ func pins(o book.Options) {
 			p.play(all[i : i+1])
 			if n := len(p.held); all[i].Op == script.Cut && n < c.laptops && int(p.doc.Cut()) == first+n*leaving/c.laptops {
 				p.held = append(p.held, p.doc.Cut())
-				late = append(late, text.Edit{Stamp: text.Stamp{Cut: p.doc.Cut(), Tick: 1, Replica: uint64(n)},
+				late = append(late, text.Edit{Stamp: text.Stamp{Cut: p.doc.Cut(), Era: 1, Tick: 1, Replica: uint64(n)},
 					At: text.Name{Number: uint32(p.doc.Len() / 2)}, Text: "late"})
 			}
 		}

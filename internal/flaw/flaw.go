@@ -16,6 +16,9 @@ const (
 	ForgetAPin     Flaw = "honours every pin but the second oldest"
 )
 
+// EraForEachEdit misreads nothing, but interleaves passages that were written apart.
+const EraForEachEdit Flaw = "ranks every edit by a Lamport clock, as plain RGA does"
+
 // Flaws of the protocol and the server, for the simulator.
 const (
 	EarlyConfirm Flaw = "lets a confirmation overtake older edits"

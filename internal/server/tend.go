@@ -17,7 +17,7 @@ const (
 	checkRounds  = 16       // between looks at the file of a manuscript that is open but idle
 	retryJob     = 500 * time.Millisecond
 	stalledAfter = 30 * time.Second // an answer that gets no further for this long, or at most twice that, is given up
-	lastTick     = 1 << 30          // a cut restarts the clock long before it runs out
+	lastEra      = 1 << 30          // a cut restarts the eras long before they run out
 )
 
 // tend starts whatever is due: a cut, the work of one, or a flush.
@@ -111,7 +111,7 @@ func (m *manuscript) worthCutting(now time.Duration) bool {
 	}
 	switch {
 	case l.Erased || l.Index == 0:
-	case frees >= max(float64(cfg.CutMin), cfg.CutShare*snapshot*crowd), m.eraseAt > 0 && now >= m.eraseAt, l.Newest().Tick > lastTick:
+	case frees >= max(float64(cfg.CutMin), cfg.CutShare*snapshot*crowd), m.eraseAt > 0 && now >= m.eraseAt, l.Newest().Era > lastEra:
 		return true
 	case now-m.changed < cfg.Settle:
 		return false

@@ -14,10 +14,10 @@ import (
 )
 
 // Stamp, Name, Span and Edit are as docs/design.md defines them.
-type Stamp struct{ Cut, Tick, Replica uint64 }
+type Stamp struct{ Cut, Era, Replica, Tick uint64 }
 
 func (a Stamp) compare(b Stamp) int {
-	return cmp.Or(cmp.Compare(a.Cut, b.Cut), cmp.Compare(a.Tick, b.Tick), cmp.Compare(a.Replica, b.Replica))
+	return cmp.Or(cmp.Compare(a.Cut, b.Cut), cmp.Compare(a.Era, b.Era), cmp.Compare(a.Replica, b.Replica), cmp.Compare(a.Tick, b.Tick))
 }
 
 type Name struct {

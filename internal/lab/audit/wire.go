@@ -53,15 +53,17 @@ func (r *reader) edits(writer, count uint64) (edits []Edit) {
 		case 0:
 			return Name{Number: n >> 2}
 		case 1:
-			return Name{Stamp: Stamp{next.Cut, next.Tick - n>>2, writer}}
+			return Name{Stamp: Stamp{next.Cut, next.Era, writer, next.Tick - n>>2}}
+		case 2:
+			return Name{Stamp: Stamp{r.uint(), r.uint(), r.uint(), n >> 2}}
 		default:
-			return Name{Stamp: Stamp{r.uint(), n >> 2, r.uint()}}
+			return Name{Stamp: Stamp{next.Cut, next.Era - r.uint(), writer, next.Tick - n>>2}}
 		}
 	}
 	for range count {
 		flags := r.byte()
 		if flags&8 == 0 {
-			next.Cut, next.Tick = r.uint(), r.uint()
+			next.Cut, next.Era, next.Tick = r.uint(), r.uint(), r.uint()
 		}
 		e := Edit{Stamp: next, Op: flags & 3, Through: flags&4 != 0}
 		switch e.Op {
@@ -140,7 +142,7 @@ func (r *reader) segment(each func(index uint64, e *Entry)) {
 
 func batch(b []byte) (edits []Edit) {
 	r, sum := &reader{b[:len(b)-4]}, binary.LittleEndian.Uint32(b[len(b)-4:])
-	if crc32.Checksum(r.b, crc32.MakeTable(crc32.Castagnoli)) != sum || r.byte() != 0xB1 {
+	if crc32.Checksum(r.b, crc32.MakeTable(crc32.Castagnoli)) != sum || r.byte() != 0xB2 {
 		panic("not a batch")
 	}
 	var c []*reader
@@ -153,55 +155,61 @@ func batch(b []byte) (edits []Edit) {
 			c = append(c, &reader{must(unzstd.DecodeAll(r.take(head>>2), nil))})
 		}
 	}
-	for len(c) < 15 {
+	for len(c) < 17 {
 		c = append(c, c[0])
 	}
 	var (
-		authors  []Stamp
-		replicas []uint64
-		types    []string
-		next     Stamp
-		number   uint64
+		authors     []*Stamp // each one's last
+		author      *Stamp
+		replicas    []uint64
+		types       []string
+		era, number uint64
 	)
 	wrap := func(n uint64) uint64 { return uint64(uint32(n)) }
-	stamp := func(ticks *reader) Stamp {
-		s := lookUp(&authors, c[2], func() Stamp { return Stamp{Cut: c[0].uint(), Replica: lookUp(&replicas, c[0], c[0].uint)} })
-		s.Tick = wrap(next.Tick + ticks.int())
-		return s
+	who := func() *Stamp {
+		return lookUp(&authors, c[2], func() *Stamp {
+			return &Stamp{Cut: c[0].uint(), Era: era, Replica: lookUp(&replicas, c[0], c[0].uint)}
+		})
+	}
+	back := func(from *Stamp) Name {
+		return Name{Stamp: Stamp{from.Cut, wrap(from.Era - c[7].int()), from.Replica, wrap(from.Tick - c[8].int())}}
 	}
 	name := func() Name {
-		switch c[4].uint() {
+		switch c[5].uint() {
 		case 0:
 			return Name{}
 		case 1:
-			number = wrap(number + c[5].int())
+			number = wrap(number + c[6].int())
 			return Name{Number: number}
 		case 2:
-			return Name{Stamp: Stamp{next.Cut, next.Tick - 1, next.Replica}}
+			return Name{Stamp: *author}
 		case 3:
-			return Name{Stamp: Stamp{next.Cut, wrap(next.Tick - c[6].uint()), next.Replica}}
+			return back(author)
 		}
-		return Name{Stamp: stamp(c[6])}
+		return back(who())
 	}
 	count, _ := c[0].uint(), c[0].uint()
 	for range count {
 		shape := c[1].uint()
 		if shape&1 != 0 {
-			next = stamp(c[3])
+			author = who()
+			era = wrap(era + c[3].int())
+			author.Tick = wrap(author.Tick + c[4].int())
 		}
-		e := Edit{Stamp: next, Op: min(int(shape>>1), opMark), Through: shape>>1 == 3}
+		e := Edit{Stamp: Stamp{author.Cut, era, author.Replica, author.Tick + 1}, Op: min(int(shape>>1), opMark), Through: shape>>1 == 3}
 		switch e.Op {
 		case opInsert:
-			e.At, e.Text = name(), string(c[8].take(c[7].uint()))
+			e.At, e.Text = name(), string(c[10].take(c[9].uint()))
 		case opDelete:
-			for range c[9].uint() {
-				e.Spans = append(e.Spans, Span{name(), c[10].uint()})
+			for range c[11].uint() {
+				e.Spans = append(e.Spans, Span{name(), c[12].uint()})
 			}
 		case opMark:
 			e.At, e.End = name(), name()
-			e.Key, e.Value = Key{lookUp(&types, c[11], c[0].text), c[12].text(), c[13].uint()}, c[14].text()
+			e.Key, e.Value = Key{lookUp(&types, c[13], c[0].text), c[14].text(), c[15].uint()}, c[16].text()
 		}
-		edits, next.Tick = append(edits, e), next.Tick+e.ticks()
+		edits = append(edits, e)
+		author.Era, author.Tick = era, author.Tick+e.ticks()
 	}
 	return edits
 }

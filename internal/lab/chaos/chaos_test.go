@@ -32,15 +32,15 @@ func TestChaos(t *testing.T) {
 
 // An honest record: w0 types "a", w1 types "b" after it but misses a cut, and w0's "c" dies unacknowledged.
 var honest = []string{
-	`{"doc":"d","by":"w0","is":"made","action":1,"edit":{"doc":"d","op":"insert","by":"w0","id":[0,1,7],"after":null,"text":"a"}}`,
+	`{"doc":"d","by":"w0","is":"made","action":1,"edit":{"doc":"d","op":"insert","by":"w0","id":[0,1,7,1],"after":null,"text":"a"}}`,
 	`{"doc":"d","by":"w0","is":"acked","action":1}`,
-	`{"doc":"d","by":"w0","is":"logged","ids":[[0,1,7]]}`,
-	`{"doc":"d","by":"w0","is":"received","index":1,"ids":[[0,1,7]]}`,
-	`{"doc":"d","by":"w1","is":"made","action":1,"edit":{"doc":"d","op":"insert","by":"w1","id":[0,2,8],"after":[0,1,7],"text":"b"}}`,
+	`{"doc":"d","by":"w0","is":"logged","ids":[[0,1,7,1]]}`,
+	`{"doc":"d","by":"w0","is":"received","index":1,"ids":[[0,1,7,1]]}`,
+	`{"doc":"d","by":"w1","is":"made","action":1,"edit":{"doc":"d","op":"insert","by":"w1","id":[0,1,8,2],"after":[0,1,7,1],"text":"b"}}`,
 	`{"doc":"d","by":"w1","is":"acked","action":1}`,
-	`{"doc":"d","by":"w0","is":"read","upto":{"w0":[0,1,0]},"delta":[{"insert":"a"}]}`,
-	`{"doc":"d","by":"w1","is":"logged","ids":[[0,2,8]],"window":1}`,
-	`{"doc":"d","by":"w0","is":"made","action":2,"edit":{"doc":"d","op":"insert","by":"w0","id":[1,1,7],"after":0,"text":"c"}}`,
+	`{"doc":"d","by":"w0","is":"read","upto":{"w0":[0,1,7,1]},"delta":[{"insert":"a"}]}`,
+	`{"doc":"d","by":"w1","is":"logged","ids":[[0,1,8,2]],"window":1}`,
+	`{"doc":"d","by":"w0","is":"made","action":2,"edit":{"doc":"d","op":"insert","by":"w0","id":[1,1,7,1],"after":0,"text":"c"}}`,
 	`{"doc":"d","by":"w0","is":"final","delta":[{"insert":"ab"}]}`,
 	`{"doc":"d","by":"w1","is":"final","delta":[{"insert":"ab"}]}`,
 	`{"doc":"d","by":"w2","is":"final","delta":[{"insert":"ab"}]}`,
@@ -54,12 +54,12 @@ func TestCheckNoticesBrokenPromises(t *testing.T) {
 	}{
 		"honest":               {},
 		"lost":                 {line: `{"doc":"d","by":"w0","is":"acked","action":2}`, lost: 1},
-		"delivered, lost":      {line: `{"doc":"d","by":"w0","is":"received","index":5,"ids":[[1,1,7]]}`, lost: 1},
-		"saved, then gone":     {line: `{"doc":"d","by":"w0","is":"logged","ids":[[1,1,7]],"window":1}`, wrong: 4},
-		"misformatted":         {line: `{"doc":"d","by":"w2","is":"read","upto":{"w0":[0,1,0]},"delta":[{"insert":"a","attributes":{"bold":true}}]}`, wrong: 1},
+		"delivered, lost":      {line: `{"doc":"d","by":"w0","is":"received","index":5,"ids":[[1,1,7,1]]}`, lost: 1},
+		"saved, then gone":     {line: `{"doc":"d","by":"w0","is":"logged","ids":[[1,1,7,1]],"window":1}`, wrong: 4},
+		"misformatted":         {line: `{"doc":"d","by":"w2","is":"read","upto":{"w0":[0,1,7,1]},"delta":[{"insert":"a","attributes":{"bold":true}}]}`, wrong: 1},
 		"rewritten entry":      {line: `{"doc":"d","by":"w0","is":"received","index":1}`, wrong: 1},
-		"in two entries":       {line: `{"doc":"d","by":"w0","is":"received","index":2,"ids":[[0,1,7]]}`, doubled: 1},
-		"edit out of thin air": {line: `{"doc":"d","by":"w0","is":"received","index":2,"ids":[[0,9,9]]}`, wrong: 1},
+		"in two entries":       {line: `{"doc":"d","by":"w0","is":"received","index":2,"ids":[[0,1,7,1]]}`, doubled: 1},
+		"edit out of thin air": {line: `{"doc":"d","by":"w0","is":"received","index":2,"ids":[[0,1,9,9]]}`, wrong: 1},
 		"refused":              {line: `{"doc":"d","by":"w0","is":"trouble","reason":"no"}`, refused: 1},
 	} {
 		t.Run(name, func(t *testing.T) {

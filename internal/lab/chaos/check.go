@@ -225,7 +225,7 @@ func (s *story) compare(history replay.History, streams map[string][]replay.Stam
 		for by, ids := range streams {
 			upto := e.Upto[by]
 			if has[by] = len(ids); e.Is == read {
-				has[by] = sort.Search(len(ids), func(i int) bool { return slices.Compare(ids[i][:2], upto[:2]) > 0 })
+				has[by] = sort.Search(len(ids), func(i int) bool { return slices.Compare(ids[i][:], upto[:]) > 0 })
 			}
 		}
 		if e.Is == final {

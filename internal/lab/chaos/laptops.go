@@ -266,7 +266,7 @@ func (d *docCopy) show(as string) error {
 		upto := map[string]replay.Stamp{}
 		for _, m := range l.Ledger().Members {
 			if m.Last.Tick > 0 {
-				upto[path.Base(m.Name)] = replay.Stamp{uint64(m.Last.Cut), uint64(m.Last.Tick)} // the name follows the token's subject
+				upto[path.Base(m.Name)] = stampOf(m.Last) // the name follows the token's subject
 			}
 		}
 		e := event{Is: as, Upto: upto, Delta: l.Doc().Delta().AppendJSON(nil)}

@@ -68,7 +68,7 @@ func (r recorder) add(e event) {
 }
 
 func stampOf(s text.Stamp) replay.Stamp {
-	return replay.Stamp{uint64(s.Cut), uint64(s.Tick), s.Replica}
+	return replay.Stamp{uint64(s.Cut), uint64(s.Era), s.Replica, uint64(s.Tick)}
 }
 
 // A pulse is what a process of laptops prints every tenth of a second. Waits are the longest that ended in that

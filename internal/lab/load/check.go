@@ -253,7 +253,7 @@ func (d *doc) recall() (edits []recorded, cuts uint32, err error) {
 			}
 			continue
 		}
-		i, made := places[text.Stamp{Replica: d.replicas[r.Int()].id, Cut: r.Uint32(), Tick: r.Uint32()}]
+		i, made := places[text.Stamp{Replica: d.replicas[r.Int()].id, Cut: r.Uint32(), Era: r.Uint32(), Tick: r.Uint32()}]
 		switch {
 		case !made:
 			d.run.problem("wrong", 1, "the log of %s has an edit that nobody made", d.name)

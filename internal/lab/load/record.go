@@ -203,6 +203,7 @@ func (d *doc) writeStamp(kind byte, n uint64, stamp text.Stamp) {
 	d.tape.Uint(n)
 	d.tape.Int(replica)
 	d.tape.Uint32(stamp.Cut)
+	d.tape.Uint32(stamp.Era)
 	d.tape.Uint32(stamp.Tick)
 }
 
@@ -278,7 +279,7 @@ func (d *doc) land(author *seat, index uint64, last text.Stamp) {
 }
 
 // later compares two stamps of one laptop, whose replica id may have changed between them.
-func later(a, b text.Stamp) bool { return a.Cut > b.Cut || a.Cut == b.Cut && a.Tick > b.Tick }
+func later(a, b text.Stamp) bool { return a.Compare(b) > 0 }
 
 func (d *doc) after(index uint64) int {
 	return sort.Search(len(d.flights), func(i int) bool { return d.flights[i].index > index })

@@ -163,7 +163,7 @@ func (d *doc) resume() error {
 			d.top = max(d.top, n)
 			fallthrough
 		case recordLogged:
-			_, _, _ = r.Int(), r.Uint32(), r.Uint32()
+			_, _, _, _ = r.Int(), r.Uint32(), r.Uint32(), r.Uint32()
 		}
 	}
 	d.edited, d.kept = d.top, len(d.tape)

@@ -17,7 +17,7 @@ import (
 //	forge delete NAME LEN [NAME LEN]...
 //	forge mark NAME before|through NAME TYPE[:NAME] VALUE|null [SINCE]
 //
-// Its stamp is the highest that the owner allows, unless "tick=N" or "cut=N" comes last.
+// Its stamp is the highest that the owner allows, unless "cut=N", "era=N" or "tick=N" comes last.
 func (w *world) forge(d *device, s step) error {
 	if !d.hostile {
 		if d.leaving || d.options.ReadOnly {
@@ -37,10 +37,10 @@ func (w *world) forge(d *device, s step) error {
 		return nil
 	}
 	member := ledger.Members[place]
-	e := text.Edit{Stamp: text.Stamp{Cut: member.Held, Tick: 1}}
+	e := text.Edit{Stamp: text.Stamp{Cut: member.Held, Era: 1}}
 	for _, pin := range ledger.Pins {
 		if pin.Cut == member.Held {
-			e.Stamp.Tick = pin.Tick + 1
+			e.Stamp.Era = pin.Era + 1
 		}
 	}
 	for _, msg := range d.sent {
@@ -48,8 +48,9 @@ func (w *world) forge(d *device, s step) error {
 			e.Stamp.Replica = p.Entry.Replica
 		}
 	}
+	e.Stamp.Tick = text.NextStamp(member.Held, e.Stamp.Replica, member.Last, member.Last).Tick
 	if field, value, ok := strings.Cut(s.args[len(s.args)-1], "="); ok {
-		*map[string]*uint32{"tick": &e.Stamp.Tick, "cut": &e.Stamp.Cut}[field] = parse32(value)
+		*map[string]*uint32{"cut": &e.Stamp.Cut, "era": &e.Stamp.Era, "tick": &e.Stamp.Tick}[field] = parse32(value)
 		s.args = s.args[:len(s.args)-1]
 	}
 
@@ -91,7 +92,7 @@ func (w *world) parseName(s string) text.Name {
 		if n := int(parse32(s[1:])); n < len(w.typed) {
 			return text.Name{Stamp: w.typed[n]}
 		}
-		return text.Name{Stamp: text.Stamp{Tick: 1, Replica: 2}}
+		return text.Name{Stamp: text.Stamp{Era: 1, Replica: 2, Tick: 1}}
 	}
 	return text.Name{}
 }

@@ -255,7 +255,7 @@ func (a *author) forge(by string) {
 		args = []any{"mark", name(), pick(a, "before", "through"), name(), key, pick(a, "true", "true", "null", "null", "7", "{"), since}
 	}
 	if a.oneIn(4) {
-		args = append(args, pick(a, fmt.Sprint("tick=", a.IntN(12)), fmt.Sprint("tick=", a.IntN(4)), "tick=2147483647", fmt.Sprint("cut=", a.IntN(8))))
+		args = append(args, pick(a, fmt.Sprint("tick=", a.IntN(12)), fmt.Sprint("era=", a.IntN(12)), fmt.Sprint("era=", a.IntN(4)), "tick=2147483647", "era=2147483647", fmt.Sprint("cut=", a.IntN(8))))
 	}
 	a.do(by, "forge", args...)
 }

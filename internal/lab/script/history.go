@@ -37,7 +37,9 @@ func CutLine(doc string, cut uint32) replay.Line {
 	return replay.Line{Doc: doc, Op: "cut", Cut: uint64(cut)}
 }
 
-func stamp(s text.Stamp) replay.Stamp { return replay.Stamp{uint64(s.Cut), uint64(s.Tick), s.Replica} }
+func stamp(s text.Stamp) replay.Stamp {
+	return replay.Stamp{uint64(s.Cut), uint64(s.Era), s.Replica, uint64(s.Tick)}
+}
 
 // name converts a name. The engine numbers characters from 1, and a history from 0.
 func name(n text.Name) replay.Name {

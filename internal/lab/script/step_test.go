@@ -54,7 +54,7 @@ func TestABadLineIsNamed(t *testing.T) {
 
 func TestEditsBecomeTheDocumentedLines(t *testing.T) {
 	stamp := func(cut, tick uint32, replica uint64) text.Stamp {
-		return text.Stamp{Cut: cut, Tick: tick, Replica: replica}
+		return text.Stamp{Cut: cut, Era: 1, Tick: tick, Replica: replica}
 	}
 	var got bytes.Buffer
 	for _, e := range []text.Edit{
@@ -67,10 +67,10 @@ func TestEditsBecomeTheDocumentedLines(t *testing.T) {
 		new(EditLine("doc", "a", &e)).Write(&got)
 	}
 	new(CutLine("doc", 1)).Write(&got)
-	const want = `{"doc":"doc","op":"insert","by":"a","id":[0,1,1],"after":null,"text":"Hi!"}
-{"doc":"doc","op":"mark","by":"a","id":[1,4,2],"type":"bold","value":null,"from":0,"before":null}
-{"doc":"doc","op":"mark","by":"a","id":[0,4,1],"type":"comment","name":"c1","since":0,"value":true,"from":[0,1,1],"through":[0,2,1]}
-{"doc":"doc","op":"delete","by":"a","id":[1,5,2],"spans":[{"from":1,"len":2}]}
+	const want = `{"doc":"doc","op":"insert","by":"a","id":[0,1,1,1],"after":null,"text":"Hi!"}
+{"doc":"doc","op":"mark","by":"a","id":[1,1,2,4],"type":"bold","value":null,"from":0,"before":null}
+{"doc":"doc","op":"mark","by":"a","id":[0,1,1,4],"type":"comment","name":"c1","since":0,"value":true,"from":[0,1,1,1],"through":[0,1,1,2]}
+{"doc":"doc","op":"delete","by":"a","id":[1,1,2,5],"spans":[{"from":1,"len":2}]}
 {"doc":"doc","op":"cut","cut":1}
 `
 	if got.String() != want {

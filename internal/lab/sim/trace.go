@@ -74,7 +74,7 @@ func describeEntry(e *protocol.Entry) string {
 
 func describeEdits(edits []text.Edit) (s string) {
 	for _, e := range edits {
-		s += fmt.Sprintf(" %d.%d.%03x", e.Stamp.Cut, e.Stamp.Tick, e.Stamp.Replica>>41)
+		s += fmt.Sprintf(" %d.%d.%03x.%d", e.Stamp.Cut, e.Stamp.Era, e.Stamp.Replica>>41, e.Stamp.Tick)
 		switch e.Kind {
 		case text.Insert:
 			s += fmt.Sprintf("+%.80q", e.Text)
