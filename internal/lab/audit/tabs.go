@@ -110,7 +110,7 @@ func (t *tabbed) notices() {
 		failed := slices.ContainsFunc(t.events["failing"], func(f Event) bool { return f.Browser == t.browser && f.T < e.T })
 		switch {
 		case e.Browser != t.browser:
-		case e.Got == "salvage" && rough(t.name):
+		case e.Got == "fallback" && rough(t.name):
 			t.tested["browsers' salvages"]++
 		case e.Got == "alarm" && failed && strings.Contains(strings.ToLower(e.Text), "disk"):
 			t.tested["browsers' alarms about a failing disk"]++

@@ -102,7 +102,7 @@ export async function probes({ ask, sleep, files }, probe) {
   await cut("tried", b);
   offline("ann", false);
   await eventually(() => notices.length > 0 && a.status.state === "saved");
-  probe("a retired laptop tells its user", notices, "salvage");
+  probe("a retired laptop tells its user", notices, "fallback");
   same(
     "and keeps a copy",
     (await a.copies()).map((c) => c.delta.map((op) => op.insert).join("")),
@@ -151,7 +151,7 @@ export async function probes({ ask, sleep, files }, probe) {
   a = await ann.open("tried");
   a.on("notice", (n) => notices.push(n.kind));
   await a.saved();
-  probe("and its salvage is announced when it is opened", notices, "salvage,salvage");
+  probe("and its salvage is announced when it is opened", notices, "fallback,fallback");
 
   offline("ann", true);
   await a.insert(0, "UNSENT ");

@@ -1,0 +1,159 @@
+// Package repository keeps a series of backups in a directory or in S3-compatible storage, and can encrypt them.
+package repository
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A Repository is a place for backups. It leaves alone any file there that it did not name.
+type Repository struct {
+	location string
+	files    storage
+}
+
+// storage is a flat set of named files.
+type storage interface {
+	// put makes a file that appears only once it is whole and durable, and not at all if write fails.
+	put(ctx context.Context, name string, write func(io.Writer) error) error
+	list(ctx context.Context) ([]string, error)
+	remove(ctx context.Context, name string) error
+}
+
+// Is reports whether a location is that of a repository, and not of one backup.
+func Is(location string) bool {
+	if isS3(location) {
+		return !namePattern.MatchString(location[strings.LastIndex(location, "/")+1:])
+	}
+	info, err := os.Stat(location)
+	return strings.HasSuffix(location, "/") || err == nil && info.IsDir()
+}
+
+// At returns the repository in a directory, or at s3://BUCKET/PREFIX.
+func At(location string) (*Repository, error) {
+	r := &Repository{location: strings.TrimSuffix(location, "/") + "/"}
+	if !isS3(location) {
+		r.files = directory(location)
+		return r, nil
+	}
+	var err error
+	r.files, err = dialBucket(r.location)
+	return r, err
+}
+
+// An Entry is one backup in a repository.
+type Entry struct {
+	Name string
+	Time time.Time // when it began
+}
+
+// Names sort by time: stet-20270105T040718.250Z.backup, with .age after it if it is encrypted.
+const timeLayout = "20060102T150405.000Z"
+
+var namePattern = regexp.MustCompile(`^stet-(\d{8}T\d{6}\.\d{3}Z)\.backup(\.age)?$`)
+
+// List returns the backups, oldest first.
+func (r *Repository) List(ctx context.Context) (entries []Entry, err error) {
+	names, err := r.files.list(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("listing %s: %w", r.location, err)
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if parts := namePattern.FindStringSubmatch(name); parts != nil {
+			if began, err := time.Parse(timeLayout, parts[1]); err == nil {
+				entries = append(entries, Entry{name, began})
+			}
+		}
+	}
+	return entries, nil
+}
+
+// Add stores what write writes as the newest backup, and returns its location once it is durable.
+func (r *Repository) Add(ctx context.Context, encrypted bool, write func(io.Writer) error) (location string, err error) {
+	entries, err := r.List(ctx)
+	if err != nil {
+		return "", err
+	}
+	// If the clock has been set back, the new backup must still sort last, or Prune would take it for an old one.
+	now := time.Now().UTC().Truncate(time.Millisecond)
+	if n := len(entries); n > 0 && !now.After(entries[n-1].Time) {
+		now = entries[n-1].Time.Add(time.Millisecond)
+	}
+	name := "stet-" + now.Format(timeLayout) + ".backup"
+	if encrypted {
+		name += ".age"
+	}
+	return r.location + name, r.files.put(ctx, name, write)
+}
+
+// A Retention says which backups to keep. One that either rule keeps stays, and so does the newest. The zero value keeps all.
+type Retention struct {
+	Last   int // so many of the newest
+	Weekly int // the newest of each of so many calendar weeks that have any
+}
+
+// Prune deletes the backups that are not to be kept, and returns their names.
+func (r *Repository) Prune(ctx context.Context, keep Retention) (deleted []string, err error) {
+	if keep == (Retention{}) {
+		return nil, nil
+	}
+	entries, err := r.List(ctx)
+	if err != nil {
+		return nil, err
+	}
+	slices.Reverse(entries)
+	weeks := map[[2]int]bool{}
+	for age, entry := range entries {
+		year, week := entry.Time.ISOWeek()
+		newestOfWeek := !weeks[[2]int{year, week}]
+		weeks[[2]int{year, week}] = true
+		if age < max(keep.Last, 1) || newestOfWeek && len(weeks) <= keep.Weekly {
+			continue
+		}
+		if err := r.files.remove(ctx, entry.Name); err != nil {
+			return deleted, err
+		}
+		deleted = append(deleted, entry.Name)
+	}
+	return deleted, nil
+}
+
+// Resolve returns the location of one backup: that which is given, or the newest in the repository that is given.
+func Resolve(ctx context.Context, location string) (string, error) {
+	if !Is(location) {
+		return location, nil
+	}
+	r, err := At(location)
+	if err != nil {
+		return "", err
+	}
+	entries, err := r.List(ctx)
+	if err != nil {
+		return "", err
+	}
+	if len(entries) == 0 {
+		return "", errors.New("there is no backup in " + r.location)
+	}
+	return r.location + entries[len(entries)-1].Name, nil
+}
+
+// Open opens one backup, in a file or in S3-compatible storage.
+func Open(ctx context.Context, location string) (io.ReadCloser, error) {
+	if !isS3(location) {
+		return os.Open(location)
+	}
+	nameAt := strings.LastIndex(location, "/") + 1
+	b, err := dialBucket(location[:nameAt])
+	if err != nil {
+		return nil, err
+	}
+	return b.open(ctx, location[nameAt:])
+}

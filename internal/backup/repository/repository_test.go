@@ -1,0 +1,127 @@
+package repository
+
+import (
+	"bytes"
+	"io"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func writing(content string, err error) func(io.Writer) error {
+	return func(w io.Writer) error {
+		io.WriteString(w, content)
+		return err
+	}
+}
+
+// inEachKind runs a test in a directory, and on an S3 server in this process.
+func inEachKind(t *testing.T, test func(t *testing.T, location string, r *Repository)) {
+	backend := s3mem.New()
+	backend.CreateBucket("books")
+	s3 := httptest.NewServer(gofakes3.New(backend).Server())
+	defer s3.Close()
+	t.Setenv("AWS_ENDPOINT_URL_S3", s3.URL)
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	for kind, location := range map[string]string{"directory": t.TempDir() + "/new/", "prefix": "s3://books/nightly", "bucket": "s3://books"} {
+		t.Run(kind, func(t *testing.T) { test(t, location, must(At(location))) })
+	}
+}
+
+func TestTheNewestWholeBackupIsFound(t *testing.T) {
+	inEachKind(t, func(t *testing.T, location string, r *Repository) {
+		ctx := t.Context()
+		if _, err := Resolve(ctx, location); err == nil {
+			t.Error("an empty repository has a backup")
+		}
+		r.files.put(ctx, "stet-29990101T000000.000Z.backup", writing("made by a clock that was wrong", nil))
+		newest := must(r.Add(ctx, false, writing("whole", nil)))
+		if _, err := r.Add(ctx, false, writing("half", io.ErrUnexpectedEOF)); err == nil {
+			t.Error("a failure was not reported")
+		}
+		for _, given := range []string{location, newest} {
+			in := must(Open(ctx, must(Resolve(ctx, given))))
+			if got := string(must(io.ReadAll(in))); got != "whole" {
+				t.Errorf("%s has %q", given, got)
+			}
+			in.Close()
+		}
+	})
+}
+
+func TestRetention(t *testing.T) {
+	inEachKind(t, func(t *testing.T, _ string, r *Repository) {
+		ctx := t.Context()
+		r.files.put(ctx, "notes.txt", writing("not a backup", nil))
+		for day := 4; day <= 27; day++ { // from a Monday to a Wednesday
+			date := time.Date(2027, time.January, day, 3, 0, 0, 0, time.UTC)
+			r.files.put(ctx, "stet-"+date.Format(timeLayout)+".backup", writing("x", nil))
+		}
+		if deleted := must(r.Prune(ctx, Retention{})); len(deleted) > 0 {
+			t.Errorf("with no rule, %v were deleted", deleted)
+		}
+		must(r.Prune(ctx, Retention{Last: 2, Weekly: 3}))
+		var days []int
+		for _, entry := range must(r.List(ctx)) {
+			days = append(days, entry.Time.Day())
+		}
+		if !slices.Equal(days, []int{17, 24, 26, 27}) || !slices.Contains(must(r.files.list(ctx)), "notes.txt") {
+			t.Errorf("left are %v", must(r.files.list(ctx)))
+		}
+	})
+}
+
+func TestEncryption(t *testing.T) {
+	var keyFiles, publicKeys []string
+	for range 3 {
+		file, public, _ := NewKey()
+		path := filepath.Join(t.TempDir(), "key")
+		os.WriteFile(path, []byte(file), 0o600)
+		keyFiles, publicKeys = append(keyFiles, path), append(publicKeys, public)
+	}
+	var sealed bytes.Buffer
+	if err := must(ParseRecipients(publicKeys[:2])).Encrypt(&sealed, writing("swordfish", nil)); err != nil {
+		t.Fatal(err)
+	}
+	read := func(b []byte, keyFile string) string {
+		in, err := Decrypt(bytes.NewReader(b), keyFile)
+		if err == nil {
+			b, err = io.ReadAll(in)
+		}
+		if err != nil {
+			return "error: " + err.Error()
+		}
+		return string(b)
+	}
+	b := sealed.Bytes()
+	for _, c := range []struct{ got, want string }{
+		{read(b, keyFiles[0]), "swordfish"},
+		{read(b, keyFiles[1]), "swordfish"},
+		{read(b, keyFiles[2]), "error: the backup cannot be decrypted"},
+		{read(b, ""), "error: the backup is encrypted"},
+		{read(b[:len(b)-1], keyFiles[0]), "error"},
+		{read([]byte("plain"), keyFiles[0]), "plain"},
+	} {
+		if !strings.HasPrefix(c.got, c.want) {
+			t.Errorf("got %q, want %q", c.got, c.want)
+		}
+	}
+	if bytes.Contains(b, []byte("swordfish")) {
+		t.Error("it is not encrypted")
+	}
+}
