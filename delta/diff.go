@@ -187,6 +187,8 @@ func tidy(a, b []int32, ms []match) []match {
 // breakAt rates position i: a paragraph's start is best, then a sentence's, then a word's.
 func breakAt(s []int32, i int) int {
 	switch {
+	case i < len(s) && s[i] == '\n': // a block opens with its marker, and should move with it
+		return 4
 	case i == 0 || s[i-1] == '\n':
 		return 3
 	case s[i-1] != ' ':

@@ -1,0 +1,74 @@
+package blocks
+
+import (
+	"hash/fnv"
+	"slices"
+	"strconv"
+)
+
+// idSpace holds the ids of five letters or digits.
+const idSpace = 36 * 36 * 36 * 36 * 36
+
+// An idMaker makes ids that look random, so that writers who work apart pick different ones. They follow from the
+// document's text, so that writing the same tree twice gives the same result.
+type idMaker struct {
+	doc   *Node
+	state uint64
+}
+
+func (m *idMaker) next() string {
+	if m.state == 0 {
+		hash := fnv.New64a()
+		hash.Write([]byte(m.doc.PlainText()))
+		m.state = hash.Sum64()
+	}
+	m.state = m.state*6364136223846793005 + 1442695040888963407 // Knuth's linear congruential generator
+	return strconv.FormatUint(m.state>>24%idSpace, 36)
+}
+
+// assignIDs gives each container an id that differs from those of its neighbours and ancestors. It keeps what it can.
+func assignIDs(doc *Node) {
+	maker := &idMaker{doc: doc}
+	var assign func(parent *Node, ancestors []string)
+	assign = func(parent *Node, ancestors []string) {
+		before := ""
+		for _, n := range parent.Content {
+			if !n.IsContainer() || len(ancestors) > MaxDepth {
+				before = ""
+				continue
+			}
+			for n.id == "" || n.id == before || slices.Contains(ancestors, n.id) {
+				n.id = maker.next()
+			}
+			if n.Type == "table" {
+				shareColumnIDs(n, maker)
+			}
+			before = n.id
+			assign(n, append(ancestors, n.id))
+		}
+	}
+	assign(doc, nil)
+}
+
+// shareColumnIDs gives new cells the ids of their columns.
+func shareColumnIDs(table *Node, maker *idMaker) {
+	rows, _ := Grid(table)
+	ids := map[int]string{}
+	for _, row := range rows {
+		for _, cell := range row {
+			if ids[cell.Column] == "" {
+				ids[cell.Column] = cell.id
+			}
+		}
+	}
+	for _, row := range rows {
+		for _, cell := range row {
+			if ids[cell.Column] == "" {
+				ids[cell.Column] = maker.next()
+			}
+			if cell.id == "" {
+				cell.id = ids[cell.Column]
+			}
+		}
+	}
+}

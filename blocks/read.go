@@ -1,0 +1,255 @@
+package blocks
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+	"strings"
+
+	"github.com/stetsync/stet/delta"
+)
+
+// Read returns a document's tree, whose root has the type "doc". Every text has one: what concurrent edits have left
+// incomplete, such as a table's row that lacks a cell, is repaired in the tree, alike on every replica.
+func Read(d delta.Delta) *Node {
+	r := reader{open: []*Node{New("doc")}}
+	for _, op := range d {
+		marks := marksOf(op.Attributes)
+		for i, words := range strings.Split(op.Insert, Marker) {
+			if i > 0 {
+				r.marker(op.Attributes)
+			}
+			if words != "" {
+				r.text(words, op.Attributes, marks)
+			}
+		}
+	}
+	r.endText()
+	doc := r.open[0]
+	if len(doc.Content) == 0 {
+		doc.Content = []*Node{New("paragraph")}
+	}
+	repair(doc)
+	return doc
+}
+
+type reader struct {
+	open  []*Node // the root, and the containers around the last block
+	block *Node   // the one that takes text, or nil if text needs a new paragraph
+
+	// That paragraph's containers, and the marker that has their attributes.
+	path     []step
+	pathFrom delta.Attributes
+
+	// The last text node, which grows while the marks stay the same.
+	growing *Node
+	grown   strings.Builder
+}
+
+func (r *reader) marker(marks delta.Attributes) {
+	r.endText()
+	r.path, r.pathFrom, r.block = parsePath(stringIn(marks, "in")), marks, nil
+	if marks.Get("end", "") == "true" {
+		r.path = r.path[:max(len(r.path)-1, 0)]
+		return
+	}
+	block := New(cmp.Or(stringIn(marks, "block"), "paragraph"))
+	setAttrs(block, marks, "block.")
+	r.add(block)
+	if kinds[block.Type] != noText {
+		r.block = block
+	}
+}
+
+// add puts a block in the containers of r.path. It shares those of the block before as far as the paths agree.
+func (r *reader) add(block *Node) {
+	shared := 0
+	for shared < min(len(r.path), len(r.open)-1) && r.path[shared] == (step{r.open[shared+1].Type, r.open[shared+1].id}) {
+		shared++
+	}
+	r.open = r.open[:shared+1]
+	for _, s := range r.path[shared:] {
+		container := &Node{Type: s.typ, id: s.id}
+		setAttrs(container, r.pathFrom, "in."+s.id+".")
+		r.appendToOpen(container)
+		r.open = append(r.open, container)
+	}
+	r.appendToOpen(block)
+}
+
+func (r *reader) appendToOpen(n *Node) {
+	parent := r.open[len(r.open)-1]
+	parent.Content = append(parent.Content, n)
+}
+
+// text adds what has no marker in it to the current block.
+func (r *reader) text(s string, stored delta.Attributes, marks []Mark) {
+	if r.block == nil {
+		r.block = New("paragraph")
+		r.add(r.block)
+	}
+	special := LineBreak
+	atom := stringIn(stored, "atom")
+	if atom != "" {
+		special += Placeholder
+	}
+	for s != "" {
+		end := strings.IndexAny(s, special)
+		switch {
+		case end < 0:
+			r.words(s, marks)
+			s = ""
+		case end > 0:
+			r.words(s[:end], marks)
+			s = s[end:]
+		case strings.HasPrefix(s, Placeholder):
+			r.inline(r.atom(atom, stored, marks))
+			s = s[len(Placeholder):]
+		case r.block.Type == "codeBlock":
+			r.words("\n", marks)
+			s = s[len(LineBreak):]
+		default:
+			r.inline(&Node{Type: "hardBreak", Marks: marks})
+			s = s[len(LineBreak):]
+		}
+	}
+}
+
+func (r *reader) atom(typ string, stored delta.Attributes, marks []Mark) *Node {
+	n := &Node{Type: typ, Marks: marks}
+	setAttrs(n, stored, "atom.")
+	n.Inline = kinds[typ] != inline && (typ != "image" || kinds[r.block.Type] != textBlock)
+	return n
+}
+
+func (r *reader) words(s string, marks []Mark) {
+	if r.growing == nil || !slices.EqualFunc(r.growing.Marks, marks, Mark.Equal) {
+		r.inline(Text("", marks...))
+		r.growing = r.block.Content[len(r.block.Content)-1]
+	}
+	r.grown.WriteString(s)
+}
+
+func (r *reader) inline(n *Node) {
+	r.endText()
+	r.block.Content = append(r.block.Content, n)
+}
+
+func (r *reader) endText() {
+	if r.growing != nil {
+		r.growing.Text = r.grown.String()
+		r.growing = nil
+		r.grown.Reset()
+	}
+}
+
+// Equal reports whether two marks have the same type and attributes.
+func (m Mark) Equal(other Mark) bool {
+	if m.Type != other.Type || len(m.Attrs) != len(other.Attrs) {
+		return false
+	}
+	if len(m.Attrs) == 0 {
+		return true
+	}
+	mine, _ := marshal(m.Attrs)
+	theirs, _ := marshal(other.Attrs)
+	return mine == theirs
+}
+
+// attrsOf returns the marks whose types have a prefix, as attributes.
+func attrsOf(marks delta.Attributes, prefix string) (attrs Attrs) {
+	first, _ := slices.BinarySearchFunc(marks, prefix, func(a delta.Attribute, prefix string) int {
+		return strings.Compare(a.Type, prefix)
+	})
+	for _, a := range marks[first:] {
+		name, ok := strings.CutPrefix(a.Type, prefix)
+		if !ok {
+			break
+		}
+		if a.Name == "" {
+			if attrs == nil {
+				attrs = Attrs{}
+			}
+			attrs[name] = decodeValue(a.Value)
+		}
+	}
+	return attrs
+}
+
+// The attributes that hold a block's marks and an inline node's children.
+const (
+	marksAttr   = "$marks"
+	contentAttr = "$content"
+)
+
+func setAttrs(n *Node, marks delta.Attributes, prefix string) {
+	n.Attrs = attrsOf(marks, prefix)
+	if prefix == "atom." {
+		n.Content = take[[]*Node](n.Attrs, contentAttr)
+		if slices.ContainsFunc(n.Content, hasHole) {
+			n.Content = nil
+		}
+	} else {
+		n.Marks = take[[]Mark](n.Attrs, marksAttr)
+	}
+	if len(n.Attrs) == 0 {
+		n.Attrs = nil
+	}
+}
+
+// hasHole reports whether JSON had null for a node or for one within it.
+func hasHole(n *Node) bool { return n == nil || slices.ContainsFunc(n.Content, hasHole) }
+
+// take removes an attribute, and returns it as a T, or the zero T if it is none.
+func take[T any](attrs Attrs, name string) (zero T) {
+	value, ok := attrs[name]
+	if !ok {
+		return zero
+	}
+	delete(attrs, name)
+	var taken T
+	if written, _ := json.Marshal(value); json.Unmarshal(written, &taken) != nil {
+		return zero
+	}
+	return taken
+}
+
+// marksOf returns the formatting among a character's stored marks.
+func marksOf(stored delta.Attributes) (marks []Mark) {
+	for _, a := range stored {
+		if isStructure(a.Type) || strings.Contains(a.Type, ".") {
+			continue
+		}
+		mark := Mark{Type: markTypeOf(a.Type)}
+		if a.Name != "" {
+			mark.Attrs, mark.Overlaps = attrsInName(a, stored), !overlapping[mark.Type]
+		} else if a.Value == "false" {
+			continue
+		} else {
+			mark.Attrs = attrsOf(stored, a.Type+".")
+		}
+		if a.Type == "link" && a.Name == "" && a.Value != "true" {
+			if mark.Attrs == nil {
+				mark.Attrs = Attrs{}
+			}
+			mark.Attrs["href"] = decodeValue(a.Value)
+		}
+		marks = append(marks, mark)
+	}
+	return slices.Clip(marks)
+}
+
+// attrsInName returns the attributes of a mark that can overlap itself.
+func attrsInName(a delta.Attribute, stored delta.Attributes) (attrs Attrs) {
+	written := a.Name
+	if strings.HasPrefix(a.Name, "#") {
+		written = strings.TrimPrefix(stringIn(stored, a.Type+"."+a.Name), jsonPrefix)
+	}
+	if !strings.HasPrefix(written, "{") || json.Unmarshal([]byte(written), &attrs) != nil {
+		return Attrs{"id": a.Name}
+	}
+	if len(attrs) == 0 {
+		return nil
+	}
+	return attrs
+}

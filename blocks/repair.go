@@ -1,0 +1,127 @@
+package blocks
+
+import "slices"
+
+// wrappers gives the type that wraps a child which its container cannot hold directly.
+var wrappers = map[string]string{
+	"bulletList": "listItem", "orderedList": "listItem", "taskList": "taskItem", "table": "tableRow", "tableRow": "tableCell",
+}
+
+// repair completes the lists and tables in a container.
+func repair(n *Node) {
+	if !n.IsContainer() {
+		return
+	}
+	wrapper := wrappers[n.Type]
+	for i, child := range n.Content {
+		if wrapper != "" && child.Type != wrapper && !(n.Type == "tableRow" && isCell(child)) {
+			n.Content[i] = New(wrapper, child)
+		}
+		repair(n.Content[i])
+	}
+	if n.Type == "table" {
+		squareUp(n)
+	}
+}
+
+// A few characters could otherwise describe a table with billions of cells.
+const (
+	maxSpan      = 1000
+	maxFillRatio = 64 // the cells that a table may gain, for each that it has
+)
+
+func span(cell *Node, name string) int { return min(max(cell.Attrs.Int(name, 1), 1), maxSpan) }
+
+func setSpan(cell *Node, name string, n int) {
+	if n > 1 {
+		cell.Set(name, float64(n))
+	} else if delete(cell.Attrs, name); len(cell.Attrs) == 0 {
+		cell.Attrs = nil
+	}
+}
+
+// A Cell is a table's cell with its place in the grid.
+type Cell struct {
+	*Node
+	Column, Columns, Rows int
+}
+
+// Grid places the cells of each row of a table, and returns its width too. It cuts spans short where they would overlap
+// or reach beyond the last row, which they do not in a table from Read.
+func Grid(table *Node) (rows [][]Cell, width int) {
+	var reachingDown []Cell // sorted by column; Rows counts down
+	for i, row := range table.Content {
+		var placed []Cell
+		column, above := 0, reachingDown
+		for _, n := range row.Content {
+			for len(above) > 0 && above[0].Column <= column {
+				column = above[0].Column + above[0].Columns
+				above = above[1:]
+			}
+			cell := Cell{n, column, span(n, "colspan"), min(span(n, "rowspan"), len(table.Content)-i)}
+			if len(above) > 0 {
+				cell.Columns = min(cell.Columns, above[0].Column-column)
+			}
+			placed = append(placed, cell)
+			column += cell.Columns
+		}
+		rows, width = append(rows, placed), max(width, column)
+
+		reachingDown = append(reachingDown, placed...)
+		for j := range reachingDown {
+			reachingDown[j].Rows--
+		}
+		reachingDown = slices.DeleteFunc(reachingDown, func(c Cell) bool { return c.Rows == 0 })
+		slices.SortFunc(reachingDown, func(a, b Cell) int { return a.Column - b.Column })
+	}
+	return rows, width
+}
+
+// squareUp makes a table rectangular.
+func squareUp(table *Node) {
+	rows, width := Grid(table)
+	covered := make([]int, len(rows))
+	cells, missing, spans := 0, width*len(rows), false
+	for i, row := range rows {
+		for _, cell := range row {
+			setSpan(cell.Node, "colspan", cell.Columns)
+			setSpan(cell.Node, "rowspan", cell.Rows)
+			for j := range cell.Rows {
+				covered[i+j] += cell.Columns
+			}
+			cells++
+			missing -= cell.Columns * cell.Rows
+			spans = spans || cell.Columns > 1 || cell.Rows > 1
+		}
+	}
+	if missing == 0 || missing > maxFillRatio*cells {
+		return
+	}
+	var pattern []*Node
+	if !spans {
+		pattern = table.Content[slices.Index(covered, width)].Content
+	}
+	columnOf := map[string]int{}
+	for column, cell := range slices.Backward(pattern) {
+		if cell.id != "" {
+			columnOf[cell.id] = column
+		}
+	}
+	for i, row := range table.Content {
+		row.Content = fill(row.Content, width-covered[i], columnOf)
+	}
+}
+
+// fill adds empty cells to a row, so that the others stand in their columns if those are known.
+func fill(row []*Node, short int, columnOf map[string]int) (filled []*Node) {
+	for _, cell := range row {
+		for ; short > 0 && columnOf[cell.id] > len(filled); short-- {
+			filled = append(filled, New("tableCell", New("paragraph")))
+		}
+		filled = append(filled, cell)
+	}
+	for range short {
+		filled = append(filled, New("tableCell", New("paragraph")))
+	}
+	return filled
+}
