@@ -16,18 +16,21 @@ import (
 	"github.com/stetsync/stet/internal/tcp"
 )
 
-// Net is the real Env. Links between servers are length-prefixed messages over mutual TLS.
+// Net is the real Env. Links between two servers share a trunk, whose messages are length-prefixed, over mutual TLS.
 type Net struct {
 	addr   string
 	tls    *tls.Config
 	origin time.Time
 	server *Server
 	ready  chan struct{} // closed once server is set
+
+	mu     sync.Mutex
+	trunks map[string]*trunk // the newest to each address
 }
 
 // Start starts a real server. It takes links from other servers on the listener, if there is one.
 func Start(cfg Config, links net.Listener, nodeTLS *tls.Config) *Server {
-	n := &Net{addr: cfg.Addr, tls: nodeTLS, origin: time.Now().Add(-time.Minute), ready: make(chan struct{})}
+	n := &Net{addr: cfg.Addr, tls: nodeTLS, origin: time.Now().Add(-time.Minute), ready: make(chan struct{}), trunks: map[string]*trunk{}}
 	n.server = New(n, cfg)
 	close(n.ready)
 	if links != nil {
@@ -51,29 +54,50 @@ func (n *Net) Timeout(d time.Duration) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.Background(), d)
 }
 
-// linkLinger is how long a relay's link waits after a write, so that a busy one sends several keystrokes at a time.
+// linkLinger is how long a relay's trunk waits after a write, so that a busy one sends several keystrokes at a time.
 const linkLinger = 2 * time.Millisecond
 
+// Dial opens a link on the trunk to a server, and first the trunk if there is no sound one.
 func (n *Net) Dial(addr string, h Handler) Conn {
-	near := newPipe(linkLinger)
-	go func() {
-		<-n.ready
-		if addr == n.addr {
-			far := newPipe(0)
-			owner := n.server.AcceptLink(far)
-			go far.handTo(h, near)
-			near.handTo(owner, far)
-			return
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if t := n.trunks[addr]; t != nil {
+		if link := t.open(h); link != nil {
+			return link
 		}
-		conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 2 * time.Second}, "tcp", addr, n.tls)
-		if err != nil {
-			near.Close()
-			h.Closed()
-			return
-		}
-		near.run(conn, h)
-	}()
-	return near
+	}
+	t := newTrunk(newPipe(linkLinger), nil)
+	n.trunks[addr] = t
+	link := t.open(h)
+	go n.connect(addr, t)
+	return link
+}
+
+// connect runs a trunk until it breaks.
+func (n *Net) connect(addr string, near *trunk) {
+	defer n.forget(addr, near)
+	<-n.ready
+	if addr == n.addr {
+		far := newTrunk(newPipe(0), n.server.AcceptLink)
+		go far.out.handTo(near, near.out)
+		near.out.handTo(far, far.out)
+		return
+	}
+	conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 2 * time.Second}, "tcp", addr, n.tls)
+	if err != nil {
+		near.out.Close()
+		near.Closed()
+		return
+	}
+	near.out.run(conn, near)
+}
+
+func (n *Net) forget(addr string, t *trunk) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.trunks[addr] == t {
+		delete(n.trunks, addr)
+	}
 }
 
 func (n *Net) accept(links net.Listener) {
@@ -93,13 +117,13 @@ func (n *Net) accept(links net.Listener) {
 				conn.Close()
 				return
 			}
-			p := newPipe(0)
-			p.run(secure, n.server.AcceptLink(p))
+			t := newTrunk(newPipe(0), n.server.AcceptLink)
+			t.out.run(secure, t)
 		}()
 	}
 }
 
-// A pipe is the sending half of a link: a queue that one goroutine empties.
+// A pipe is the sending half of a trunk: a queue that one goroutine empties.
 type pipe struct {
 	linger time.Duration
 	queued atomic.Int64
@@ -172,7 +196,7 @@ func (p *pipe) drain(write func(batch []byte) error) {
 	}
 }
 
-// handTo is a link within one process.
+// handTo is a trunk within one process.
 func (p *pipe) handTo(h Handler, back *pipe) {
 	p.drain(func(batch []byte) error {
 		h.Receive(append([]byte(nil), batch[4:]...))
@@ -194,7 +218,7 @@ func (p *pipe) run(conn net.Conn, h Handler) {
 	}()
 	defer h.Closed()
 	defer p.Close()
-	r := bufio.NewReaderSize(conn, 4<<10)
+	r := bufio.NewReaderSize(conn, 32<<10)
 	for size := make([]byte, 4); ; {
 		if _, err := io.ReadFull(r, size); err != nil || binary.LittleEndian.Uint32(size) > 4*maxLinkQueue {
 			return
