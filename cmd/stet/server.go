@@ -46,6 +46,7 @@ func (o *serverOptions) register(f *pflag.FlagSet) {
 	f.Float64Var(&o.CutShare, "cut-share", server.DefaultCutShare, "cut a busy manuscript when that frees this share of its snapshot")
 	f.IntVar(&o.CutMin, "cut-min", server.DefaultCutMin, "and at least this many bytes")
 	f.DurationVar(&o.Linger, "linger", server.DefaultLinger, "the least time between a partition's commits")
+	f.DurationVar(&o.WriteInterval, "write-interval", server.DefaultWriteInterval, "the time between writes to a laptop that gets many edits; longer costs less")
 	f.BoolVar(&o.LogCuts, "log-cuts", false, "log what each cut keeps")
 	f.BoolVar(&o.profile, "profile", false, "serve /debug/pprof, to anybody")
 }

@@ -30,6 +30,7 @@ type rawConn interface {
 	pause(d time.Duration)
 	tryWrite(b []byte) int // writes what the socket takes at once
 	write(b []byte) error  // writes all, within unreadFor
+	resent() uint32        // how many packets TCP has sent again, if that is known
 	shut()                 // makes reads and writes fail
 }
 
@@ -129,6 +130,7 @@ func (c plainConn) serve(reader func())        { go func() { reader(); c.Close()
 func (c plainConn) read(b []byte) (int, error) { return c.Read(b) }
 func (c plainConn) pause(d time.Duration)      { time.Sleep(d) }
 func (c plainConn) tryWrite([]byte) int        { return 0 }
+func (c plainConn) resent() uint32             { return 0 }
 func (c plainConn) shut()                      { c.Close() }
 
 func (c plainConn) write(b []byte) error {

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -12,6 +14,7 @@ type metrics struct {
 	edits, deliveries, bytesIn, bytesOut, shed prometheus.Counter
 	logBytes, fileBytes, reclaimed, cuts       prometheus.Counter
 	takeovers, failures, diverged              prometheus.Counter
+	writes                                     prometheus.Counter
 	commitSeconds, cutSeconds                  prometheus.Histogram
 }
 
@@ -32,6 +35,7 @@ func newMetrics(s *Server) *metrics {
 		server: s, registry: registry,
 		edits:         counter("edits", "Edits ordered by this server's partitions."),
 		deliveries:    counter("deliveries", "Messages relayed to laptops."),
+		writes:        counter("laptop_writes", "Writes to laptops' sockets."),
 		bytesIn:       counter("laptop_received_bytes", "Bytes of frames from laptops."),
 		bytesOut:      counter("laptop_sent_bytes", "Bytes of frames relayed to laptops."),
 		shed:          counter("slow_laptops", "Times that a laptop was too far behind to be sent more."),
@@ -45,6 +49,9 @@ func newMetrics(s *Server) *metrics {
 		commitSeconds: wait("commit", "How long a partition waits for the store to save its edits."),
 		cutSeconds:    wait("cut", "How long a cut's work takes."),
 	}
+	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "stet_write_interval_seconds", Help: "The time between writes to a busy laptop. It rises while packets are lost.",
+	}, func() float64 { return time.Duration(s.courier.loss.reported.Load()).Seconds() })
 	registry.MustRegister(m)
 	return m
 }

@@ -214,6 +214,16 @@ func (c *polledConn) write(b []byte) error {
 	return err
 }
 
+func (c *polledConn) resent() uint32 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	info, err := unix.GetsockoptTCPInfo(c.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return info.Total_retrans
+}
+
 func (c *polledConn) shut() {
 	c.mu.Lock()
 	defer c.mu.Unlock()

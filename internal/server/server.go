@@ -70,6 +70,8 @@ type Config struct {
 	Logger     *slog.Logger
 	LogCuts    bool // say what each cut keeps
 
+	WriteInterval time.Duration // between writes to a laptop that gets many edits; see courier
+
 	Policy      text.Policy
 	EraseWithin time.Duration // deleted text leaves the store within this time, if it sweeps in a quarter of it
 	Settle      time.Duration // a manuscript this long unedited is cut if that frees anything worth having
@@ -88,6 +90,8 @@ const (
 	DefaultCutShare    = 0.2
 	DefaultCutMin      = 16 << 10
 	DefaultLinger      = 8 * time.Millisecond
+
+	DefaultWriteInterval = 12 * time.Millisecond
 )
 
 // storeTimeout bounds one piece of work on the store. It outlasts a failover.
@@ -100,6 +104,7 @@ type Server struct {
 	log      *slog.Logger
 	metrics  *metrics
 	routes   []*route
+	courier  *courier
 	beat     beat
 	turn     int          // the route that may look for its owner next
 	newOwner atomic.Int64 // when one last found another
@@ -122,6 +127,7 @@ func New(env Env, cfg Config) *Server {
 	cfg.CutShare, cfg.CutMin = cmp.Or(cfg.CutShare, DefaultCutShare), cmp.Or(cfg.CutMin, DefaultCutMin)
 	cfg.Cutters = cmp.Or(cfg.Cutters, 4)
 	s := &Server{cfg: cfg, env: env, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))}
+	s.courier = newCourier(cmp.Or(cfg.WriteInterval, DefaultWriteInterval))
 	s.metrics, s.cores = newMetrics(s), make(chan struct{}, cmp.Or(cfg.CutCores, 1<<20))
 	for n := range cfg.Partitions {
 		s.routes = append(s.routes, &route{server: s, partition: n, channels: map[uint64]*channel{}})

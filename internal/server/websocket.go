@@ -5,9 +5,9 @@ import (
 	"crypto/tls"
 	"io"
 	"net/http"
-	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/gorilla/websocket"
 
@@ -37,7 +37,7 @@ func (s *Server) ServeSync(w http.ResponseWriter, r *http.Request) {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
-	c := &socket{ws: ws, conn: conn.(*eagerConn), courier: &couriers[s.env.Random()%uint64(len(couriers))]}
+	c := &socket{ws: ws, conn: conn.(*eagerConn), server: s, sampled: s.env.Random()%sampleOneIn == 0}
 	c.conn.takeOver()
 	l := s.AcceptLaptop(c).(*laptop)
 	c.conn.raw.serve(func() { c.read(l) })
@@ -45,89 +45,73 @@ func (s *Server) ServeSync(w http.ResponseWriter, r *http.Request) {
 
 // A socket is a laptop's Conn.
 type socket struct {
-	ws      *websocket.Conn
-	conn    *eagerConn
-	courier *courier
+	ws     *websocket.Conn
+	conn   *eagerConn
+	server *Server
 
-	mu  sync.Mutex
-	out []byte // frames that wait for the courier
-}
-
-// A courier writes to the sockets that have something to say, in rounds. A write costs far more than a frame, so a
-// server that falls behind sends more frames with each and catches up: a round is one write for each laptop at most.
-type courier struct {
 	mu      sync.Mutex
-	waiting []*socket
-	running bool
+	out     []byte        // frames that wait for the courier
+	called  bool          // the courier will flush it
+	paidTo  time.Duration // when its writes so far would have ended, had they been an interval apart
+	sampled bool          // its losses are counted
+	resent  uint32        // packets, as of its last write
 }
 
-// yieldEvery is so many writes, or about a millisecond. With few cores, commits would otherwise wait for a whole round.
-const yieldEvery = 128
-
-var couriers = make([]courier, min(1+runtime.GOMAXPROCS(0)/4, 8))
-
-func (k *courier) call(c *socket) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.waiting = append(k.waiting, c)
-	if !k.running {
-		k.running = true
-		go k.run()
-	}
-}
-
-func (k *courier) run() {
-	for round := []*socket(nil); ; clear(round) {
-		k.mu.Lock()
-		k.running = len(k.waiting) > 0
-		if !k.running {
-			k.mu.Unlock()
-			return
-		}
-		round, k.waiting = k.waiting, round[:0]
-		k.mu.Unlock()
-		for i, c := range round {
-			c.flush()
-			if i%yieldEvery == yieldEvery-1 {
-				runtime.Gosched()
-			}
-		}
-	}
-}
+// largeWrite is so many bytes that there is nothing to gain by waiting for more.
+const largeWrite = 16 << 10
 
 // Send relies on frames being self-contained: those that wait together leave as one message.
 func (c *socket) Send(msg []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.out)+len(msg) > 16<<10 {
-		c.write(c.out)
+	if len(c.out)+len(msg) > largeWrite {
+		c.flush()
 		c.write(msg)
-		c.out = nil
 		return
 	}
-	if len(c.out) == 0 {
-		c.courier.call(c)
-	}
 	c.out = append(c.out, msg...)
+	if !c.called {
+		c.called = true
+		c.server.courier.call(c, c.paidTo-writeBurst)
+	}
 }
 
-func (c *socket) flush() {
+// flushPaced is the courier's write.
+func (c *socket) flushPaced(now, interval time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.called = false
+	c.paidTo = max(c.paidTo, now) + interval
+	c.flush()
+	if c.sampled {
+		resent := c.conn.raw.resent()
+		c.server.courier.loss.observe(resent != c.resent)
+		c.resent = resent
+	}
+}
+
+// flush needs the lock.
+func (c *socket) flush() {
 	c.write(c.out)
 	c.out = c.out[:0]
-	if cap(c.out) > 256 {
+	if cap(c.out) > 1<<10 {
 		c.out = nil
 	}
 }
 
 func (c *socket) write(msg []byte) {
-	if len(msg) > 0 && c.ws.WriteMessage(websocket.BinaryMessage, msg) != nil {
+	if len(msg) == 0 {
+		return
+	}
+	c.server.metrics.writes.Inc()
+	if c.ws.WriteMessage(websocket.BinaryMessage, msg) != nil {
 		c.conn.finish()
 	}
 }
 
 func (c *socket) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.flush()
 	c.conn.finish()
 }
