@@ -16,25 +16,6 @@ type Author struct {
 	Types   Types // nil means DefaultTypes
 }
 
-// Types declares the marks that an author may use. They affect only how its edits are written, never how any edit is
-// applied or read, so replicas need not agree on them.
-type Types map[string]MarkType
-
-// A MarkType says how one kind of mark behaves.
-type MarkType struct {
-	Grows    bool // text typed at its end joins it
-	Overlaps bool // several can cover the same text, each with its own Name
-	Line     bool // it styles a paragraph, and sits on the line break that ends it
-}
-
-// DefaultTypes are the marks of an ordinary rich-text editor.
-var DefaultTypes = Types{
-	"bold": {Grows: true}, "italic": {Grows: true}, "underline": {Grows: true}, "strike": {Grows: true}, "code": {Grows: true},
-	"link": {}, "comment": {Overlaps: true}, "recovered": {},
-	"header": {Line: true}, "blockquote": {Line: true}, "list": {Line: true}, "indent": {Line: true},
-	"code-block": {Line: true}, "divider": {Line: true},
-}
-
 // ErrRange is wrapped by the error for a position or length that does not fit the text.
 var ErrRange = errors.New("out of range")
 
@@ -72,7 +53,7 @@ func (d *Doc) Insert(by Author, at int, s string) ([]Edit, error) {
 			return w != nil && w.attr == id
 		}
 		for _, id := range d.winners(make([]uint32, 0, 8), on) {
-			if !p.Types[d.attrs[id].Type].Grows && !(has(at-1, id) && has(at+n, id)) {
+			if !p.Types.of(d.attrs[id]).Grows && !(has(at-1, id) && has(at+n, id)) {
 				keys = append(keys, d.key(id))
 			}
 		}
@@ -105,8 +86,8 @@ func (d *Doc) Mark(by Author, at, n int, a delta.Attribute) ([]Edit, error) {
 }
 
 // Edit applies a whole patch, or none of it, and returns the unsent edits that do so. Inserted text ends up with
-// exactly the attributes of its op, those of a Line type on its line breaks alone. No mark is written that would
-// change nothing.
+// exactly the attributes of its op, those of a Line or Atom type on their own characters alone. No mark is written
+// that would change nothing.
 func (d *Doc) Edit(by Author, patch delta.Delta) ([]Edit, error) {
 	p := d.pen(by)
 	if err := p.checkPatch(patch); err != nil {
@@ -171,11 +152,7 @@ func (d *Doc) fits(by Author, at, n, ticks int) error {
 }
 
 func (p *pen) check(a delta.Attribute) error {
-	t, ok := p.Types[a.Type]
-	switch {
-	case !ok:
-		return invalid("mark type %q is not declared", a.Type)
-	case t.Overlaps != (a.Name != ""):
+	if p.Types.of(a).Overlaps != (a.Name != "") {
 		return invalid("a %s mark must have a name if, and only if, its type overlaps", a.Type)
 	}
 	return checkAttr(attr{Key{Type: a.Type, Name: a.Name}, a.Value})
@@ -255,37 +232,45 @@ func (p *pen) mark(at, n int, key Key, value string, through bool) {
 
 // set writes the marks for an attribute, as its type asks.
 func (p *pen) set(at, n int, a delta.Attribute) {
-	t := p.Types[a.Type]
+	t := p.Types.of(a)
 	for _, key := range p.keys(a) {
-		if !t.Line {
-			p.mark(at, n, key, a.Value, a.Value != "" && !t.Grows)
+		if t.carrier() == "" {
+			stops := a.Value != "" && !t.Grows || t.InBlock && p.endsBlock(at+n)
+			p.mark(at, n, key, a.Value, stops)
 			continue
 		}
-		for _, pos := range p.lineBreaks(at, n) {
+		for _, pos := range p.positionsOf(t.carrier(), at, n) {
 			p.mark(pos, 1, key, a.Value, true)
 		}
 	}
 }
 
-func (p *pen) lineBreaks(at, n int) (breaks []int) {
+// endsBlock reports whether a position is just before a line break or the end of the text.
+func (p *pen) endsBlock(at int) bool {
+	return at == p.Len() || p.bytes(p.seek(at), 1)[0] == '\n'
+}
+
+// positionsOf returns where a character occurs in a range.
+func (p *pen) positionsOf(char string, at, n int) (positions []int) {
 	text, _ := p.slice(at, n)
-	for line := range strings.Lines(text) {
-		if at += utf8.RuneCountInString(line); strings.HasSuffix(line, "\n") {
-			breaks = append(breaks, at-1)
+	for part := range strings.SplitAfterSeq(text, char) {
+		if at += utf8.RuneCountInString(part); strings.HasSuffix(part, char) {
+			positions = append(positions, at-1)
 		}
 	}
-	return breaks
+	return positions
 }
 
 // ensure is set, except where the text already reads that way.
 func (p *pen) ensure(at, n int, a delta.Attribute) {
-	if !p.Types[a.Type].Line {
+	carrier := p.Types.of(a).carrier()
+	if carrier == "" {
 		if !p.reads(at, n, a) {
 			p.set(at, n, a)
 		}
 		return
 	}
-	for _, pos := range p.lineBreaks(at, n) {
+	for _, pos := range p.positionsOf(carrier, at, n) {
 		if !p.reads(pos, 1, a) {
 			p.set(pos, 1, a)
 		}
@@ -308,7 +293,7 @@ func (p *pen) strip(at, n int, want delta.Attributes) {
 	for _, id := range p.winners(nil, p.typed().run().on) {
 		has := p.attrs[id]
 		wanted := func(a delta.Attribute) bool { return a.Value != "" && compareLabels(&a, &has) == 0 }
-		if p.Types[has.Type].Line || !slices.ContainsFunc(want, wanted) {
+		if p.Types.of(has).carrier() != "" || !slices.ContainsFunc(want, wanted) {
 			keys = append(keys, p.key(id))
 		}
 	}

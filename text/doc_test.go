@@ -112,7 +112,7 @@ func TestBadLocalEditsChangeNothing(t *testing.T) {
 		func() ([]text.Edit, error) { return ann.Insert(me, 0, "\xff") },
 		func() ([]text.Edit, error) { return ann.Delete(me, 1, math.MaxInt) },
 		func() ([]text.Edit, error) { return ann.Delete(me, -1, 1) },
-		func() ([]text.Edit, error) { return ann.Mark(me, 0, 1, delta.Attribute{Type: "blink", Value: "true"}) },
+		func() ([]text.Edit, error) { return ann.Mark(me, 0, 1, delta.Attribute{Type: "", Value: "true"}) },
 		func() ([]text.Edit, error) { return ann.Mark(me, 0, 1, comment("")) },
 		func() ([]text.Edit, error) { return ann.Mark(me, 0, 1, delta.Attribute{Type: "link", Value: "x"}) },
 		func() ([]text.Edit, error) { return ann.Edit(me, delta.Delta{{Insert: "x"}, {Retain: 2}, {Delete: 2}}) },

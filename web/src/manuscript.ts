@@ -1,6 +1,6 @@
 import { normalize, textOf, transform, transformPosition, type Attributes, type Delta } from "./delta.js";
 import { Lines } from "./lines.js";
-import type { Copy, EngineStatus, Event, Notice, Peer, Request, Storage } from "./messages.js";
+import type { Copy, EngineStatus, Event, MarkType, Notice, Peer, Request, Storage } from "./messages.js";
 
 export interface Change {
   patch: Delta;
@@ -108,12 +108,13 @@ export class Manuscript {
 
   /**
    * Applies a patch. It shows at once, and the promise resolves when it is on this laptop's disk.
-   * With `group` set, it is undone together with the edit before it.
+   * With `group` set, it is undone together with the edit before it. `types` declares types of mark, as the option
+   * of `connect` does.
    */
-  edit(patch: Delta, { group = false } = {}): Promise<void> {
+  edit(patch: Delta, { group = false, types }: { group?: boolean; types?: Record<string, MarkType> } = {}): Promise<void> {
     patch = normalize(patch, this.length);
     if (patch.length === 0) return Promise.resolve();
-    return this.#submit({ op: "edit", ...this.#header(), patch, group }, patch);
+    return this.#submit({ op: "edit", ...this.#header(), patch, group, types }, patch);
   }
 
   /** Inserts text with exactly the given format. */

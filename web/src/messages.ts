@@ -7,7 +7,7 @@ import type { Delta } from "./delta.js";
 
 export type Request =
   | ({ op: "open"; session: string; page: string; name: string } & Partial<Resumption>)
-  | { op: "edit"; session: string; seen: number; patch: Delta; group: boolean }
+  | { op: "edit"; session: string; seen: number; patch: Delta; group: boolean; types?: Record<string, MarkType> }
   | { op: "select"; session: string; seen: number; selection: [number, number] }
   | { op: "seen" | "undo" | "redo" | "close"; session: string; seen: number }
   | { op: "storage" | "leave" | "copies"; call: number; name: string }
@@ -79,14 +79,14 @@ export interface Copy {
   delta: Delta;
 }
 
-/** How a type of mark behaves. One that is not declared does not grow. */
+/** How a type of mark behaves. One that is not declared overlaps if it has names, and otherwise grows within its block. */
 export interface MarkType {
   /** Text that a co-editor types at its end at the same time joins it, as with bold. */
   grows?: boolean;
   /** Several can cover the same text, each with its own name, as with comments. */
   overlaps?: boolean;
-  /** It styles a paragraph, and sits on the "\n" that ends it. */
-  line?: boolean;
+  /** It does not grow at the end of a block, where a co-editor may be starting the next one. */
+  inBlock?: boolean;
 }
 
 /** What the service stores for a manuscript, as far as this laptop has heard. Times are Unix seconds. */

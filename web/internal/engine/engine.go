@@ -34,7 +34,7 @@ type Config struct {
 	Token, Name string
 	Tab         string     // the one that ends with this engine
 	Awaited     []string   // the tabs that are open now, and may have had sessions with the engine before
-	Types       text.Types // besides the default ones
+	Types       text.Types // those that do not behave as an undeclared type would
 	Stored      []string   // the manuscripts on the disk
 }
 
@@ -61,7 +61,12 @@ type cut struct {
 
 // New returns an engine whose clock starts at 0.
 func New(host Host, c Config, random func() uint64) *Engine {
-	types := maps.Clone(text.DefaultTypes)
+	types := text.Types{"comment": {Overlaps: true}}
+	for name, t := range text.DefaultTypes {
+		if t.Line {
+			types[name] = t
+		}
+	}
 	maps.Copy(types, c.Types)
 	c.Types = types
 	return &Engine{
@@ -78,6 +83,7 @@ type request struct {
 	Pending                        []delta.Delta
 	Shown, Base                    *delta.Delta
 	Group                          bool
+	Types                          text.Types
 	Selection                      [2]int
 }
 
@@ -129,6 +135,15 @@ func (e *Engine) Request(tab string, message []byte) error {
 		}
 	}
 	return nil
+}
+
+// declare adds types of mark that came with an edit. Every laptop shares the one map, and the first word on a type holds.
+func (e *Engine) declare(types text.Types) {
+	for name, t := range types {
+		if _, declared := e.config.Types[name]; !declared {
+			e.config.Types[name] = t
+		}
+	}
 }
 
 // Drop ends the sessions of a tab that has gone.

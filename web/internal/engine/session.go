@@ -107,6 +107,7 @@ func (s *session) handle(r request) {
 	s.Unseen, s.Seen = slices.Delete(s.Unseen, 0, n), s.Seen+n
 	switch doc := s.laptop.Doc(); r.Op {
 	case "edit":
+		s.engine.declare(r.Types)
 		s.receive(r.Patch, r.Group)
 	case "undo":
 		s.travel(s.undo.Undo(doc))
@@ -182,14 +183,6 @@ func (s *session) travel(patch delta.Delta) {
 func (m *manuscript) edit(patch delta.Delta) error {
 	if len(patch) == 0 {
 		return nil
-	}
-	// An application need not declare a plain mark, and an undo may bring back one that only a co-editor knows.
-	for _, op := range patch {
-		for _, a := range op.Attributes {
-			if _, known := m.engine.config.Types[a.Type]; !known {
-				m.engine.config.Types[a.Type] = text.MarkType{Overlaps: a.Name != ""}
-			}
-		}
 	}
 	_, err := m.laptop.Edit(patch)
 	m.engine.Touch(m.name)
