@@ -45,6 +45,7 @@ paths:
                         name: { type: string }
                         level: { $ref: "#/components/schemas/Level" }
                         stored_bytes: { type: integer, description: In its file; the last moments' edits are not counted. }
+                        version_bytes: { type: integer, description: What its versions take besides. }
                   next: { type: string, description: Absent on the last page. }
         default: { $ref: "#/components/responses/Error" }
 
@@ -67,7 +68,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: delete
-      summary: Delete a manuscript and its comments
+      summary: Delete a manuscript, its comments and its versions
       description: Laptops stop syncing it, and keep their copies with any unsent edits.
       x-level: admin
       responses:
@@ -149,6 +150,145 @@ paths:
                   inserted: { type: integer }
                   deleted: { type: integer }
                   formatted: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/versions:
+    parameters: [$ref: "#/components/parameters/Name"]
+    get:
+      operationId: listVersions
+      summary: List the versions, newest first
+      description: It includes the version from before any large deletion that has been saved. See versions.md.
+      x-level: read
+      responses:
+        "200":
+          description: The versions.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  versions: { type: array, items: { $ref: "#/components/schemas/Version" } }
+                  stored_bytes: { type: integer, description: Of all of them together. }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: saveVersion
+      summary: Keep the present text as a named version
+      description: Answers 409 if there are 500 named versions already, or they take 64 MiB.
+      x-level: write
+      requestBody: &naming
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: { type: string, description: Up to 200 bytes. }
+      responses:
+        "201": { $ref: "#/components/responses/Version" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: eraseVersions
+      summary: Erase every version of a manuscript and of its comments
+      x-level: admin
+      responses:
+        "204": { description: They are erased. Their text leaves the disks within the erase time. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/versions/{id}:
+    parameters: &version
+      - $ref: "#/components/parameters/Name"
+      - { name: id, in: path, required: true, description: "A version's `id`.", schema: { type: string } }
+    patch:
+      operationId: nameVersion
+      summary: Name or rename a version; an automatic one then no longer expires
+      x-level: write
+      requestBody: *naming
+      responses:
+        "200": { $ref: "#/components/responses/Version" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: eraseVersion
+      summary: Erase one version
+      x-level: admin
+      responses:
+        "204": { description: It is erased. Text that no other version has leaves the disks within the erase time. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/versions/{id}/content:
+    parameters: *version
+    get:
+      operationId: exportVersion
+      summary: Export a version
+      x-level: read
+      parameters:
+        - { name: format, in: query, description: As for an export., schema: { enum: [markdown, html, delta] } }
+      responses:
+        "200": { description: Its text., content: *formats }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/versions/{id}/changes:
+    parameters: *version
+    get:
+      operationId: compareVersions
+      summary: Compare a version with another, or with the present
+      x-level: read
+      parameters:
+        - { name: with, in: query, description: "Another version's `id`.", schema: { type: string, default: present } }
+      responses:
+        "200":
+          description: The passages that differ, in order. Each is one or more whole paragraphs.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  changes:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        from: { type: integer, description: "Where it starts in this version, in characters." }
+                        to: { type: integer }
+                        parts:
+                          type: array
+                          items:
+                            type: object
+                            properties:
+                              kind: { enum: [same, formatted, removed, added], description: "`removed` text is only in this version." }
+                              text: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/versions/{id}/restore:
+    parameters: *version
+    post:
+      operationId: restoreVersion
+      summary: Make the manuscript, or one passage, read as it does in a version
+      description: It makes ordinary edits, which merge with what others are writing, and has the limits of an import.
+      x-level: write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: "`{}` restores the whole version."
+              properties:
+                from: { type: integer, description: "Where the passage starts in the version, in characters." }
+                to: { type: integer, description: "Text added since then between the two, or right at either, is removed." }
+      responses:
+        "200":
+          description: The edits are saved.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  length: { type: integer, description: Characters in the manuscript now. }
+                  inserted: { type: integer }
+                  deleted: { type: integer }
+                  formatted: { type: integer }
+                  before: { type: integer, description: A version from just before. Restoring that takes this back. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/manuscripts/{name}/cut:
@@ -333,6 +473,11 @@ components:
       content:
         application/json:
           schema: { $ref: "#/components/schemas/Manuscript" }
+    Version:
+      description: The version.
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/Version" }
     Error:
       description: "400 malformed, 401 no valid token, 403 too low a level, 404, 409, 413 too large, 503 try again."
       content:
@@ -352,6 +497,8 @@ components:
         name: { type: string }
         cut: { type: integer, description: The newest. }
         stored_bytes: { type: integer, description: Of one copy. }
+        versions: { type: integer, description: "How many are stored. One from a deletion of the last few minutes may not be yet." }
+        version_bytes: { type: integer, description: What they take besides stored_bytes. }
         edits_since_cut: { type: integer }
         connected: { type: integer, description: Laptops. }
         pins:
@@ -372,6 +519,17 @@ components:
               time: { type: string, format: date-time }
               stored_bytes: { type: integer }
               uncompacted_bytes: { type: integer }
+    Version:
+      type: object
+      properties:
+        id: { type: integer }
+        reason: { enum: [named, deletion, import, restore, fallback, export] }
+        name: { type: string, description: Only if it is named. }
+        author: { type: string, description: "Who named it, or whose change it precedes." }
+        time: { type: string, format: date-time, description: When it was stored. }
+        expires: { type: string, format: date-time, description: Absent if it is named. }
+        length: { type: integer, description: Characters. }
+        stored_bytes: { type: integer, description: Of its difference from an earlier version. }
     Revocation:
       type: object
       description: Give either `id` or `subject`.

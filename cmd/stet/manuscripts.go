@@ -35,7 +35,7 @@ func init() {
 	remoteCommand(&cobra.Command{
 		Use:   "delete NAME",
 		Short: "Delete a manuscript and its comments",
-		Long: "Delete a manuscript and its comments from the cluster, for good. Laptops stop syncing it and keep their\n" +
+		Long: "Delete a manuscript, its comments and its versions, for good. Laptops stop syncing it and keep their\n" +
 			"copies. If it is created again, the edits that they had not yet sent come back in it.",
 		Args: cobra.ExactArgs(1),
 	}, func(r *remote, args []string) error {
@@ -105,9 +105,9 @@ func list(r *remote, args []string) error {
 	}
 	stop()
 	return r.print(all, func(w io.Writer) {
-		fmt.Fprintln(w, "NAME\tACCESS\tSTORED")
+		fmt.Fprintln(w, "NAME\tACCESS\tSTORED\tVERSIONS")
 		for _, m := range all.Manuscripts {
-			fmt.Fprintf(w, "%s\t%v\t%s\n", plain(m.Name), m.Level, byteSize(int64(m.Stored)))
+			fmt.Fprintf(w, "%s\t%v\t%s\t%s\n", plain(m.Name), m.Level, byteSize(int64(m.Stored)), byteSize(int64(m.VersionBytes)))
 		}
 	})
 }
@@ -122,6 +122,7 @@ func (r *remote) describe(method, path string) error {
 	}
 	return r.print(m, func(w io.Writer) {
 		fmt.Fprintf(w, "Manuscript\t%s\nStored\t%s\n", plain(m.Name), byteSize(int64(m.Stored)))
+		fmt.Fprintf(w, "Versions\t%d, taking %s more\n", m.Versions, byteSize(int64(m.VersionBytes)))
 		if n := len(m.Samples); n > 0 {
 			last := m.Samples[n-1]
 			fmt.Fprintf(w, "At the last cut\t%s, of a history of %s\n", byteSize(int64(last.Stored)), byteSize(int64(last.Uncompacted)))

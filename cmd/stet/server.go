@@ -23,6 +23,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/versions"
 	"github.com/stetsync/stet/text"
 	"github.com/stetsync/stet/web"
 )
@@ -42,6 +43,7 @@ func (o *serverOptions) register(f *pflag.FlagSet) {
 	f.IntVar(&o.Partitions, "partitions", 0, "the same on every server, for the cluster's life (default: 16 for each store)")
 	f.StringVar(&o.policy, "compaction", "pinned", "which old cuts to honour: pinned, settled or off")
 	f.DurationVar(&o.EraseWithin, "erase-within", server.DefaultEraseWithin, "how long deleted text may stay stored; stores must --sweep in a quarter of it")
+	f.DurationVar(&o.KeepVersions, "keep-versions", versions.DefaultLifetime, "how long to keep automatic versions, and the deleted text in them; 0 makes none")
 	f.DurationVar(&o.Settle, "settle", server.DefaultSettle, "cut a manuscript that has been quiet this long, if that frees anything")
 	f.Float64Var(&o.CutShare, "cut-share", server.DefaultCutShare, "cut a busy manuscript when that frees this share of its snapshot")
 	f.IntVar(&o.CutMin, "cut-min", server.DefaultCutMin, "and at least this many bytes")

@@ -36,13 +36,14 @@ type API struct {
 	log                      *slog.Logger
 	converting, transferring places
 	names                    nameCache
+	keepVersions             time.Duration
 }
 
 // Mount adds the API to a mux. The config is the one that the server was started with. It works until ctx ends.
 func Mount(ctx context.Context, mux *http.ServeMux, s *server.Server, cfg server.Config, access *Access) {
 	a := &API{
 		server: s, stores: cfg.Stores, partitions: cfg.Partitions, access: access, log: cfg.Logger,
-		converting: make(places, conversions), transferring: make(places, transfers),
+		converting: make(places, conversions), transferring: make(places, transfers), keepVersions: cfg.KeepVersions,
 	}
 	go access.watch(ctx, s.Recheck, a.log)
 	context.AfterFunc(ctx, a.stores[0].Listen(topicRollCall, a.answerRollCall))
@@ -65,6 +66,14 @@ var routes = []route{
 	{"DELETE /v1/manuscripts/{name}", auth.Admin, (*API).delete},
 	{"GET /v1/manuscripts/{name}/content", auth.Read, transfer((*API).export)},
 	{"PUT /v1/manuscripts/{name}/content", auth.Write, transfer((*API).importText)},
+	{"GET /v1/manuscripts/{name}/versions", auth.Read, converting((*API).listVersions)},
+	{"POST /v1/manuscripts/{name}/versions", auth.Write, (*API).saveVersion},
+	{"DELETE /v1/manuscripts/{name}/versions", auth.Admin, converting((*API).eraseVersions)},
+	{"PATCH /v1/manuscripts/{name}/versions/{id}", auth.Write, (*API).nameVersion},
+	{"DELETE /v1/manuscripts/{name}/versions/{id}", auth.Admin, converting((*API).eraseVersion)},
+	{"GET /v1/manuscripts/{name}/versions/{id}/content", auth.Read, transfer((*API).exportVersion)},
+	{"GET /v1/manuscripts/{name}/versions/{id}/changes", auth.Read, transfer((*API).compareVersions)},
+	{"POST /v1/manuscripts/{name}/versions/{id}/restore", auth.Write, (*API).restoreVersion},
 	{"POST /v1/manuscripts/{name}/cut", auth.Admin, (*API).cut},
 	{"POST /v1/manuscripts/{name}/share", auth.Read, (*API).share},
 	{"DELETE /v1/manuscripts/{name}/laptops/{id}", auth.Admin, (*API).retire},

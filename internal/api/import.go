@@ -10,6 +10,7 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/internal/versions"
 	"github.com/stetsync/stet/protocol"
 	"github.com/stetsync/stet/text"
 )
@@ -116,17 +117,15 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 		return result, err
 	}
 	result = Imported{Created: report.Done, Merged: p.merged, Version: p.body.Digest()}
-	for _, op := range p.patch {
-		result.Deleted += op.Delete
-		if op.Insert != "" {
-			result.Inserted += op.Len()
-		} else if len(op.Attributes) > 0 {
-			result.Formatted += op.Retain
-		}
-	}
+	result.Inserted, result.Deleted, result.Formatted = measurePatch(p.patch)
 	if length := current.Len(); 2*result.Deleted > length && !isBlank(current) && !u.force {
 		return result, fail(http.StatusUnprocessableEntity,
 			"the import would delete %d of the manuscript's %d characters; if it should, "+withForce, result.Deleted, length)
+	}
+	if len(p.patch) > 0 {
+		if _, err := a.keepVersion(ctx, r, versions.Import, current, v.Ledger()); err != nil {
+			return result, err
+		}
 	}
 	maps.Copy(types, typesIn(p.patch))
 	if err := v.edit(ctx, p.patch); err != nil {
@@ -172,9 +171,17 @@ func (a *API) plan(ctx context.Context, name string, u upload, current delta.Del
 	return plan{patch: patch, body: mine, merged: true}, nil
 }
 
-// findVersion returns the stored version of a manuscript that has a digest.
-func (a *API) findVersion(ctx context.Context, name, digest string) (_ delta.Delta, found bool, err error) {
-	return nil, false, nil
+// measurePatch counts the characters that a patch changes.
+func measurePatch(patch delta.Delta) (inserted, deleted, formatted int) {
+	for _, op := range patch {
+		deleted += op.Delete
+		if op.Insert != "" {
+			inserted += op.Len()
+		} else if len(op.Attributes) > 0 {
+			formatted += op.Retain
+		}
+	}
+	return inserted, deleted, formatted
 }
 
 // edit applies a patch one change at a time, so that it can give up: text that is put under many marks takes an edit

@@ -37,9 +37,10 @@ type Page struct {
 
 // Listed is a manuscript in a list.
 type Listed struct {
-	Name   string     `json:"name"`
-	Level  auth.Level `json:"level"`
-	Stored int        `json:"stored_bytes"`
+	Name         string     `json:"name"`
+	Level        auth.Level `json:"level"`
+	Stored       int        `json:"stored_bytes"`
+	VersionBytes int        `json:"version_bytes"`
 }
 
 // A nameCache holds the names of all files, so that a large cluster is not listed again for every page.
@@ -105,6 +106,11 @@ func (a *API) list(r *request) (err error) {
 		exists := make([]bool, len(batch))
 		err := parallel(r.ctx, len(batch), func(ctx context.Context, i int) (err error) {
 			exists[i], batch[i].Stored, err = a.server.Peek(ctx, batch[i].Name)
+			if err != nil || !exists[i] {
+				return err
+			}
+			summary, err := a.server.Versions(batch[i].Name).Summary(ctx)
+			batch[i].VersionBytes = summary.Bytes
 			return err
 		})
 		if err != nil {
@@ -133,13 +139,15 @@ func parallel(ctx context.Context, n int, f func(ctx context.Context, i int) err
 
 // A Manuscript is one manuscript's storage and pins.
 type Manuscript struct {
-	Name      string   `json:"name"`
-	Cut       uint32   `json:"cut"`
-	Stored    int      `json:"stored_bytes"`
-	Edits     uint64   `json:"edits_since_cut"`
-	Connected int      `json:"connected"`
-	Pins      []Pin    `json:"pins"`
-	Samples   []Sample `json:"samples"`
+	Name         string   `json:"name"`
+	Cut          uint32   `json:"cut"`
+	Stored       int      `json:"stored_bytes"`
+	Versions     int      `json:"versions"`
+	VersionBytes int      `json:"version_bytes"` // besides Stored
+	Edits        uint64   `json:"edits_since_cut"`
+	Connected    int      `json:"connected"`
+	Pins         []Pin    `json:"pins"`
+	Samples      []Sample `json:"samples"`
 }
 
 // A Pin is a laptop that may edit, and the oldest cut that it holds.
@@ -163,7 +171,7 @@ func (r *request) missing() error {
 	return fail(http.StatusNotFound, "there is no manuscript %q; `stet list` shows those there are", r.name)
 }
 
-func (r *request) describe(status int, report server.Report, err error) error {
+func (a *API) describe(r *request, status int, report server.Report, err error) error {
 	if err != nil {
 		return err
 	}
@@ -171,7 +179,14 @@ func (r *request) describe(status int, report server.Report, err error) error {
 	if !exists(l) {
 		return r.missing()
 	}
-	m := Manuscript{r.name, l.Newest().Cut, report.Stored, l.Window.Edits, report.Connected, []Pin{}, []Sample{}}
+	versions, err := a.server.Versions(r.name).Summary(r.ctx)
+	if err != nil {
+		return err
+	}
+	m := Manuscript{
+		Name: r.name, Cut: l.Newest().Cut, Stored: report.Stored, Versions: versions.Count, VersionBytes: versions.Bytes,
+		Edits: l.Window.Edits, Connected: report.Connected, Pins: []Pin{}, Samples: []Sample{},
+	}
 	for _, member := range l.Members {
 		if !member.Gone() {
 			m.Pins = append(m.Pins, Pin{strconv.FormatUint(member.ID, 16), member.Name, min(member.Held, member.Granted), unix(member.Seen)})
@@ -187,12 +202,12 @@ func unix(seconds uint64) time.Time { return time.Unix(int64(seconds), 0).UTC() 
 
 func (a *API) stat(r *request) error {
 	report, err := a.server.Call(r.ctx, r.name, server.Stat, 0)
-	return r.describe(http.StatusOK, report, err)
+	return a.describe(r, http.StatusOK, report, err)
 }
 
 func (a *API) cut(r *request) error {
 	report, err := a.server.Call(r.ctx, r.name, server.Cut, 0)
-	return r.describe(http.StatusOK, report, err)
+	return a.describe(r, http.StatusOK, report, err)
 }
 
 func (a *API) create(r *request) error {
@@ -200,7 +215,7 @@ func (a *API) create(r *request) error {
 	if err == nil && !report.Done {
 		return fail(http.StatusConflict, "%q exists already; choose another name, or import into it", r.name)
 	}
-	return r.describe(http.StatusCreated, report, err)
+	return a.describe(r, http.StatusCreated, report, err)
 }
 
 // ensure creates a manuscript if there is none, and then waits a little for its file, so that lists show it.
@@ -245,7 +260,7 @@ func (a *API) retire(r *request) error {
 	if err == nil && exists(report.Ledger) && report.Ledger.Find(id) < 0 {
 		return fail(http.StatusNotFound, "%q knows no laptop %x; `stet stat` shows those that hold pins", r.name, id)
 	}
-	return r.describe(http.StatusOK, report, err)
+	return a.describe(r, http.StatusOK, report, err)
 }
 
 // Retiring is one line of the progress of retiring a laptop everywhere.

@@ -86,15 +86,20 @@ func TestTheOpenAPIFileHasExactlyTheFields(t *testing.T) {
 		}
 	}
 	for where, body := range map[string]any{
-		"/v1/manuscripts get responses 200":                Page{},
-		"/v1/manuscripts get responses default":            Error{},
-		"/v1/manuscripts/{name} get responses 200":         Manuscript{},
-		"/v1/manuscripts/{name}/content put responses 200": Imported{},
-		"/v1/manuscripts/{name}/share post requestBody":    Sharing{},
-		"/v1/manuscripts/{name}/share post responses 200":  Shared{},
-		"/v1/laptops/{laptop} delete responses 200":        Retiring{},
-		"/v1/revocations get responses 200":                Revocations{},
-		"/v1/cluster get responses 200":                    Cluster{},
+		"/v1/manuscripts get responses 200":                               Page{},
+		"/v1/manuscripts get responses default":                           Error{},
+		"/v1/manuscripts/{name} get responses 200":                        Manuscript{},
+		"/v1/manuscripts/{name}/content put responses 200":                Imported{},
+		"/v1/manuscripts/{name}/share post requestBody":                   Sharing{},
+		"/v1/manuscripts/{name}/share post responses 200":                 Shared{},
+		"/v1/laptops/{laptop} delete responses 200":                       Retiring{},
+		"/v1/revocations get responses 200":                               Revocations{},
+		"/v1/manuscripts/{name}/versions get responses 200":               Versions{},
+		"/v1/manuscripts/{name}/versions post requestBody":                Naming{},
+		"/v1/manuscripts/{name}/versions/{id}/changes get responses 200":  Comparison{},
+		"/v1/manuscripts/{name}/versions/{id}/restore post requestBody":   Restoring{},
+		"/v1/manuscripts/{name}/versions/{id}/restore post responses 200": Restored{},
+		"/v1/cluster get responses 200":                                   Cluster{},
 	} {
 		content := at(spec, at(spec, spec, "paths"), append(strings.Fields(where), "content")...)
 		if len(content) != 1 {

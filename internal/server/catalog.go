@@ -31,18 +31,8 @@ func OpenCatalog(ctx context.Context, stores []store.Store) (*Catalog, error) {
 			return nil, err
 		}
 		for _, partition := range partitions {
-			records, err := s.Read(ctx, store.Log{Kind: store.Partition, Name: partition}, 0)
-			if err != nil {
+			if err := c.readPartition(ctx, s, partition); err != nil {
 				return nil, err
-			}
-			found, err := recoverLog(records)
-			if err != nil {
-				return nil, fmt.Errorf("partition %s: %w", partition, err)
-			}
-			for _, r := range found {
-				if r.ledger != nil && r.ledger.Index > 0 { // or it was only asked about
-					c.recent[r.name], c.files[r.name] = r, fileOf(s, r.name)
-				}
 			}
 		}
 		names, err := s.List(ctx, store.Manuscript)
@@ -55,6 +45,34 @@ func OpenCatalog(ctx context.Context, stores []store.Store) (*Catalog, error) {
 	}
 	c.Names = slices.Sorted(maps.Keys(c.files))
 	return c, nil
+}
+
+func (c *Catalog) readPartition(ctx context.Context, s store.Store, partition string) error {
+	records, err := s.Read(ctx, store.Log{Kind: store.Partition, Name: partition}, 0)
+	if err != nil {
+		return err
+	}
+	found, err := recoverLog(records)
+	if err != nil {
+		return fmt.Errorf("partition %s: %w", partition, err)
+	}
+	for _, r := range found {
+		if r.ledger != nil && r.ledger.Index > 0 { // or it was only asked about
+			c.recent[r.name], c.files[r.name] = r, fileOf(s, r.name)
+		}
+	}
+	return nil
+}
+
+// Read returns one manuscript as a Catalog would, with every entry that was saved before the call.
+func (s *Server) Read(ctx context.Context, name string) (Copy, error) {
+	partition := PartitionOf(name, s.cfg.Partitions)
+	st := s.storeOf(partition)
+	c := &Catalog{files: map[string]file{name: fileOf(st, name)}, recent: map[string]*recent{}}
+	if err := c.readPartition(ctx, st, partitionLog(partition).Name); err != nil {
+		return Copy{}, err
+	}
+	return c.Read(ctx, name)
 }
 
 // ahead returns what the partition's log has of a manuscript, if that goes on from its file's head. Where the two

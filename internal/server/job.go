@@ -61,6 +61,9 @@ func (j *job) run() (err error) {
 	before := h.stored
 	if j.cut > 0 {
 		a.Segments = append(slices.Clip(a.Segments), fresh)
+		if err := j.keepVersions(a); err != nil {
+			return err
+		}
 		h, err = j.compact(h, a)
 		j.written, j.reclaimed = h.stored, max(0, before-h.stored)
 	} else if fresh.After < fresh.Last {

@@ -80,6 +80,8 @@ type Config struct {
 	Cutters     int           // cuts at a time
 	CutCores    int           // how many of those may compute at once; 0 for all
 	Linger      time.Duration // the least time between a partition's commits
+
+	KeepVersions time.Duration // how long automatic versions last; with 0, none is made
 }
 
 // Defaults for a Config.
@@ -134,6 +136,7 @@ func New(env Env, cfg Config) *Server {
 	}
 	s.startElection()
 	s.every(tick, s.tickRoutes)
+	s.sweepVersionsAfter(firstSweep)
 	return s
 }
 

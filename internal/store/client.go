@@ -147,7 +147,7 @@ func (c *Client) do(ctx context.Context, req *request, check func(*reply) error)
 		return err
 	}
 	links, favourite := c.urgent, &c.favourite[req.Log.Kind]
-	if req.Log.Kind == Manuscript {
+	if req.Log.Kind == Manuscript || req.Log.Kind > Setting {
 		links = c.bulk
 	}
 	damaged := make([]bool, len(links))

@@ -70,9 +70,9 @@ func decode(seq uint64, b []byte) (header, []byte, error) {
 	return header{}, nil, fmt.Errorf("%w: message %d fails its checksum", ErrDamaged, seq)
 }
 
-const kinds = int(Setting) + 1
+const kinds = int(Kinds)
 
-var kindNames = [kinds]string{"partition", "manuscript", "setting"}
+var kindNames = [kinds]string{"partition", "manuscript", "setting", "version"}
 
 func (k Kind) String() string {
 	if int(k) >= kinds {

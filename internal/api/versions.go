@@ -1,0 +1,425 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/versions"
+	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/text"
+)
+
+// A Version is a stored reading of a manuscript.
+type Version struct {
+	ID      int             `json:"id"`
+	Reason  versions.Reason `json:"reason"`
+	Name    string          `json:"name,omitempty"`
+	Author  string          `json:"author"`
+	Time    time.Time       `json:"time"`
+	Expires time.Time       `json:"expires,omitzero"`
+	Length  int             `json:"length"`
+	Stored  int             `json:"stored_bytes"`
+}
+
+func describeVersion(v versions.Version) Version {
+	return Version{v.ID, v.Reason, v.Name, v.Author, v.Time, v.Expires, v.Length, v.Bytes()}
+}
+
+// Versions lists a manuscript's versions, newest first.
+type Versions struct {
+	Versions []Version `json:"versions"`
+	Stored   int       `json:"stored_bytes"`
+}
+
+// Naming is a request to name the present text, or a version.
+type Naming struct {
+	Name string `json:"name"`
+}
+
+// A Comparison is how one reading differs from another.
+type Comparison struct {
+	Changes []versions.Change `json:"changes"`
+}
+
+// Restoring is a request to restore a version, or only the passage between two positions in it.
+type Restoring struct {
+	From *int `json:"from,omitempty"`
+	To   *int `json:"to,omitempty"`
+}
+
+// Restored says what restoring did, in characters.
+type Restored struct {
+	Length    int `json:"length"`
+	Inserted  int `json:"inserted"`
+	Deleted   int `json:"deleted"`
+	Formatted int `json:"formatted"`
+	// Before is the ID of a version from just before. Restoring that one takes this back.
+	Before int `json:"before,omitempty"`
+}
+
+// Present stands for the manuscript's current text where a version's ID is expected.
+const Present = "present"
+
+// converting wraps a handler that holds whole texts while it works.
+func converting(handle func(*API, *request) error) func(*API, *request) error {
+	return func(a *API, r *request) error {
+		return a.converting.do(r.ctx, func() error { return handle(a, r) })
+	}
+}
+
+// catchUp returns a manuscript as it is stored now. It first keeps the versions that the next cut would, so that they
+// can be listed a moment after a deletion, and are numbered before any version that is added next.
+func (a *API) catchUp(ctx context.Context, name string) (server.Copy, error) {
+	c, err := a.server.Read(ctx, name)
+	if err != nil || !exists(c.Ledger) || a.keepVersions == 0 {
+		return c, err
+	}
+	return c, a.server.Versions(name).KeepMoments(ctx, c.Archive, now(), a.keepVersions)
+}
+
+// now is the time as a version stores it.
+func now() time.Time { return unix(uint64(time.Now().Unix())) }
+
+// keepVersion keeps an automatic version of a reading, unless those are turned off or it is empty.
+// The ledger is the manuscript's, from when it was read.
+func (a *API) keepVersion(ctx context.Context, r *request, reason versions.Reason, reading delta.Delta, l *protocol.Ledger) (kept versions.Version, err error) {
+	if a.keepVersions == 0 || len(reading) == 0 {
+		return kept, nil
+	}
+	if reason != versions.Export { // which is too frequent to be worth a search
+		if _, err := a.catchUp(ctx, r.name); err != nil {
+			return kept, err
+		}
+	}
+	v := versions.Version{Reason: reason, Author: r.claims.Subject, Time: now(), Origin: l.Origin}
+	v.Expires = v.Time.Add(a.keepVersions)
+	err = a.server.Versions(r.name).Update(ctx, func(s *versions.Set) (err error) {
+		kept, err = s.Add(v, reading)
+		return err
+	})
+	return kept, err
+}
+
+// findVersion returns the stored version of a manuscript that has a digest.
+func (a *API) findVersion(ctx context.Context, name, digest string) (_ delta.Delta, found bool, err error) {
+	set, err := a.server.Versions(name).Load(ctx)
+	if err != nil {
+		return nil, false, err
+	}
+	v, found := set.Find(digest)
+	if !found {
+		return nil, false, nil
+	}
+	reading, err := set.Read(v.ID)
+	return reading, err == nil, err
+}
+
+// A history is a manuscript and its versions, as one request found them.
+type history struct {
+	stored server.Copy
+	set    *versions.Set
+}
+
+func (a *API) history(r *request) (h history, err error) {
+	if h.stored, err = a.catchUp(r.ctx, r.name); err != nil {
+		return h, err
+	}
+	if !exists(h.stored.Ledger) {
+		return h, r.missing()
+	}
+	h.set, err = a.server.Versions(r.name).Load(r.ctx)
+	return h, err
+}
+
+// version returns the one whose ID is in a path or a query.
+func (h history) version(id string) (versions.Version, error) {
+	number, _ := strconv.Atoi(id)
+	v, ok := h.set.Get(number)
+	if !ok || v.Stale(time.Now(), h.stored.Ledger.Origin) {
+		return v, noVersion(id)
+	}
+	return v, nil
+}
+
+func noVersion(id string) error {
+	return fail(http.StatusNotFound, "there is no version %.20q; it may have expired, and `stet versions list` shows those there are", id)
+}
+
+// reading returns the text of a version, or of the Present.
+func (h history) reading(id string, p purpose) (delta.Delta, error) {
+	if id == Present {
+		state, err := h.stored.Archive.At(h.stored.Archive.Last())
+		if err != nil {
+			return nil, err
+		}
+		return read(state.Doc, p)
+	}
+	v, err := h.version(id)
+	if err != nil {
+		return nil, err
+	}
+	reading, err := h.set.Read(v.ID)
+	if err != nil {
+		return nil, err
+	}
+	if err := affordable(piecesOf(reading), p); err != nil {
+		return nil, fail(http.StatusConflict, "the version is too heavily marked for a server to convert: %v", err)
+	}
+	return reading, nil
+}
+
+func (a *API) listVersions(r *request) error {
+	h, err := a.history(r)
+	if err != nil {
+		return err
+	}
+	summary, err := a.server.Versions(r.name).Summary(r.ctx)
+	if err != nil {
+		return err
+	}
+	list := Versions{Versions: []Version{}, Stored: summary.Bytes}
+	for _, v := range slices.Backward(h.set.List()) {
+		if !v.Stale(time.Now(), h.stored.Ledger.Origin) {
+			list.Versions = append(list.Versions, describeVersion(v))
+		}
+	}
+	return r.reply(http.StatusOK, list)
+}
+
+func (r *request) versionName() (string, error) {
+	var body Naming
+	if err := r.decode(&body); err != nil {
+		return "", err
+	}
+	name := strings.TrimSpace(body.Name)
+	if name == "" || len(name) > versions.MaxName || strings.ContainsFunc(name, unicode.IsControl) {
+		return "", fail(http.StatusBadRequest, "a version's name must be 1 to %d bytes, without control characters", versions.MaxName)
+	}
+	return name, nil
+}
+
+// changeVersions makes a change that yields one version, and answers with that.
+func (a *API) changeVersions(r *request, status int, change func(*versions.Set) (versions.Version, error)) error {
+	var v versions.Version
+	err := a.server.Versions(r.name).Update(r.ctx, func(s *versions.Set) (err error) {
+		v, err = change(s)
+		return err
+	})
+	switch {
+	case errors.Is(err, versions.ErrFull):
+		return fail(http.StatusConflict, "%v; erase some first", err)
+	case errors.Is(err, versions.ErrNotFound):
+		return noVersion(r.PathValue("id"))
+	case err != nil:
+		return err
+	}
+	return r.reply(status, describeVersion(v))
+}
+
+func (a *API) saveVersion(r *request) error {
+	name, err := r.versionName()
+	if err != nil {
+		return err
+	}
+	return a.converting.do(r.ctx, func() error {
+		h, err := a.history(r)
+		if err != nil {
+			return err
+		}
+		reading, err := h.reading(Present, toCompare)
+		if err != nil {
+			return err
+		}
+		v := versions.Version{Reason: versions.Named, Name: name, Author: r.claims.Subject, Time: now(), Origin: h.stored.Ledger.Origin}
+		return a.changeVersions(r, http.StatusCreated, func(s *versions.Set) (versions.Version, error) { return s.Add(v, reading) })
+	})
+}
+
+func (a *API) nameVersion(r *request) error {
+	name, err := r.versionName()
+	if err != nil {
+		return err
+	}
+	return a.converting.do(r.ctx, func() error {
+		h, err := a.history(r)
+		if err != nil {
+			return err
+		}
+		v, err := h.version(r.PathValue("id"))
+		if err != nil {
+			return err
+		}
+		return a.changeVersions(r, http.StatusOK, func(s *versions.Set) (versions.Version, error) { return s.SetName(v.ID, name) })
+	})
+}
+
+func (a *API) exportVersion(r *request) error {
+	format, err := r.format("Accept")
+	if err != nil {
+		return err
+	}
+	var body []byte
+	err = a.converting.do(r.ctx, func() error {
+		h, err := a.history(r)
+		if err != nil {
+			return err
+		}
+		reading, err := h.reading(r.PathValue("id"), toRender)
+		if err == nil {
+			body = format.Render(reading)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	r.w.Header().Set("Content-Type", format.MediaType+"; charset=utf-8")
+	(&stream{w: r.w}).Write(body)
+	return nil
+}
+
+func (a *API) compareVersions(r *request) error {
+	other := r.URL.Query().Get("with")
+	if other == "" {
+		other = Present
+	}
+	var comparison Comparison
+	err := a.converting.do(r.ctx, func() error {
+		h, err := a.history(r)
+		if err != nil {
+			return err
+		}
+		first, err := h.reading(r.PathValue("id"), toCompare)
+		if err != nil {
+			return err
+		}
+		second, err := h.reading(other, toCompare)
+		if err != nil {
+			return err
+		}
+		comparison.Changes = versions.Compare(first, second)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return r.reply(http.StatusOK, comparison)
+}
+
+func (a *API) restoreVersion(r *request) error {
+	var body Restoring
+	if err := r.decode(&body); err != nil {
+		return err
+	}
+	// Like an import, it goes on if the caller hangs up.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), importTimeout)
+	defer cancel()
+	var result Restored
+	err := a.converting.do(ctx, func() error {
+		h, err := a.history(r)
+		if err != nil {
+			return err
+		}
+		version, err := h.reading(r.PathValue("id"), toCompare)
+		if err != nil {
+			return err
+		}
+		patchTo := func(present delta.Delta) delta.Delta { return delta.Diff(present, version) }
+		if from, to := body.From, body.To; from != nil || to != nil {
+			if from == nil || to == nil || *from < 0 || *from > *to || *to > version.Len() {
+				return fail(http.StatusBadRequest, "a passage needs from and to, in order and within the version's %d characters", version.Len())
+			}
+			patchTo = func(present delta.Delta) delta.Delta { return versions.RestorePassage(version, present, *from, *to) }
+		}
+		result, err = a.restore(ctx, r, patchTo)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return r.reply(http.StatusOK, result)
+}
+
+// restore edits the manuscript as an import does, so it merges with whatever others are writing.
+func (a *API) restore(ctx context.Context, r *request, patchTo func(present delta.Delta) delta.Delta) (result Restored, err error) {
+	types := text.Types{}
+	v, err := a.visitInTurn(ctx, r, types)
+	if err != nil {
+		return result, err
+	}
+	defer v.quit()
+	present, err := read(v.Doc(), toCompare)
+	if err != nil {
+		return result, err
+	}
+	patch := patchTo(present)
+	if len(patch) > 0 {
+		before, err := a.keepVersion(ctx, r, versions.Restore, present, v.Ledger())
+		if err != nil {
+			return result, err
+		}
+		result.Before = before.ID
+	}
+	maps.Copy(types, typesIn(patch))
+	if err := v.edit(ctx, patch); err != nil {
+		return result, err
+	}
+	result.Length = v.Doc().Len()
+	result.Inserted, result.Deleted, result.Formatted = measurePatch(patch)
+	v.Leave()
+	return result, v.until(ctx, func(s protocol.Status) bool { return s.Left })
+}
+
+func (a *API) eraseVersion(r *request) error {
+	h, err := a.history(r)
+	if err != nil {
+		return err
+	}
+	gone, err := h.version(r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	err = a.server.Versions(r.name).Update(r.ctx, func(s *versions.Set) error {
+		return s.Remove(func(v versions.Version) bool { return v.ID == gone.ID })
+	})
+	if err == nil {
+		r.w.WriteHeader(http.StatusNoContent)
+	}
+	return err
+}
+
+// eraseVersions erases those of the manuscript's comments too.
+func (a *API) eraseVersions(r *request) error {
+	for _, name := range []string{r.name, r.name + comments} {
+		if protocol.CheckName(name) != nil {
+			continue
+		}
+		// The first pass clears a log that cannot be decoded. The second takes the versions that the next cut would
+		// have kept of deletions made so far.
+		log := a.server.Versions(name)
+		if err := log.EraseAll(r.ctx); err != nil {
+			return err
+		}
+		c, err := a.catchUp(r.ctx, name)
+		if err != nil {
+			return err
+		}
+		if name == r.name && !exists(c.Ledger) {
+			return r.missing()
+		}
+		if err := log.EraseAll(r.ctx); err != nil {
+			return err
+		}
+	}
+	r.w.WriteHeader(http.StatusNoContent)
+	return nil
+}

@@ -1,0 +1,86 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/versions"
+	"github.com/stetsync/stet/protocol"
+)
+
+// This file is what an owner does for package versions.
+
+// keepVersions runs before a cut discards an archive's log. If it fails, so does the cut, which is tried again.
+func (j *job) keepVersions(a protocol.Archive) error {
+	s := j.server
+	ctx, cancel := s.env.Timeout(jobTimeout)
+	defer cancel()
+	log := versions.Of(j.file.store, j.file.log.Name)
+	switch {
+	case j.cut == j.ledger.Origin: // the manuscript was deleted
+		return log.Sweep(ctx, s.env.Wall(), j.ledger.Origin)
+	case s.cfg.KeepVersions > 0:
+		return caught(func() error { return log.KeepMoments(ctx, a, s.env.Wall(), s.cfg.KeepVersions) })
+	}
+	return nil
+}
+
+// Versions returns the log of a manuscript's versions.
+func (s *Server) Versions(name string) versions.Log {
+	return versions.Of(s.storeOf(PartitionOf(name, s.cfg.Partitions)), name)
+}
+
+// When expired versions are looked for: soon after a start, in case the server never stays up for long, and then hourly.
+const (
+	firstSweep    = 5 * time.Minute
+	sweepInterval = time.Hour
+)
+
+func (s *Server) sweepVersionsAfter(wait time.Duration) {
+	s.env.After(wait, func() {
+		if s.stopped.Load() {
+			return
+		}
+		s.env.Go(func() {
+			s.SweepVersions()
+			s.sweepVersionsAfter(sweepInterval)
+		})
+	})
+}
+
+// SweepVersions erases the expired versions of the manuscripts that this server owns, though nobody may have them open.
+func (s *Server) SweepVersions() {
+	owned := s.State().Epochs
+	if len(owned) == 0 {
+		return
+	}
+	try := func(manuscript string, step func(context.Context) error) {
+		ctx, cancel := s.env.Timeout(jobTimeout)
+		defer cancel()
+		if err := step(ctx); err != nil {
+			s.metrics.failures.Inc()
+			s.log.Warn("cannot erase expired versions", "manuscript", manuscript, "error", err)
+		}
+	}
+	for _, st := range s.cfg.Stores {
+		var names []string
+		try("*", func(ctx context.Context) (err error) {
+			names, err = st.List(ctx, store.Version)
+			return err
+		})
+		for _, name := range names {
+			if _, mine := owned[PartitionOf(name, s.cfg.Partitions)]; !mine || s.stopped.Load() {
+				continue
+			}
+			try(name, func(ctx context.Context) error {
+				// A version that was being saved while its manuscript was deleted is caught here.
+				h, err := fileOf(st, name).head(ctx)
+				if err != nil {
+					return err
+				}
+				return versions.Of(st, name).Sweep(ctx, s.env.Wall(), h.ledger.Origin)
+			})
+		}
+	}
+}

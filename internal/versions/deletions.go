@@ -1,0 +1,171 @@
+package versions
+
+import (
+	"cmp"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/stetsync/stet/text"
+)
+
+// This file decides which deletions are large, and what "just before" one means. It sees only the log's edits, so it
+// treats every client alike.
+//
+// One deletion can take many edits: a key is held down, or a script rewrites the text word by word. So a writer's
+// deletions are gathered into runs, and a run is large when they add up to enough. Each run has a point in the log at
+// which all that it deletes was still in the text. That is where its version is read. A new run starts when
+//
+//   - the writer has typed since the last deletion, or else a day of ordinary revising would be one run;
+//   - a deletion takes text that was inserted after the run began, which a version from its point would lack; or
+//   - a deletion is large by itself and others have written since the run began, so the point is no longer just before.
+
+const (
+	largeDeletion = 2000 // characters, about a page
+	// A run is also large if it takes half of the text, and at least this many characters.
+	leastDeletion = 20
+	// So many inserts of one character count as typing. A single one may be the "x" of "select all, type x".
+	typing = 2
+)
+
+// A point lies between two edits of a log.
+type point struct {
+	entry uint64 // the index of the entry that it is in
+	edit  int    // how many of that entry's edits are before it
+}
+
+func (p point) compare(q point) int {
+	return cmp.Or(cmp.Compare(p.entry, q.entry), cmp.Compare(p.edit, q.edit))
+}
+
+func (p point) next() point { return point{p.entry, p.edit + 1} }
+
+func later(p, q point) point {
+	if p.compare(q) < 0 {
+		return q
+	}
+	return p
+}
+
+// A run is a writer's deletions that count as one.
+type run struct {
+	point   point      // where its version is read
+	first   point      // just before its first deletion
+	stamp   text.Stamp // of that deletion
+	member  int        // the writer's place in the ledger
+	growth  int        // characters inserted less characters deleted, from the start of the search up to first
+	deleted int
+
+	keys         int // that the writer has typed since its last deletion
+	otherInserts int // how many inserts others had made when it began
+}
+
+// A clock is the source of stamps that differ only in their tick.
+type clock struct {
+	cut     uint32
+	replica uint64
+}
+
+type insertion struct {
+	tick  uint32 // of its first character
+	after point
+}
+
+// A finder gathers the runs in one window of a log. It is given the entries in order.
+type finder struct {
+	runs       []*run                // in the order in which they began
+	open       map[uint64]*run       // by replica: the run that its next deletion may join
+	insertions map[clock][]insertion // by tick
+	inserts    int
+	insertsBy  map[uint64]int // by replica
+	growth     int
+}
+
+func newFinder() *finder {
+	return &finder{open: map[uint64]*run{}, insertions: map[clock][]insertion{}, insertsBy: map[uint64]int{}}
+}
+
+// entry takes the edits of one entry, which are all by one writer.
+func (f *finder) entry(index uint64, member int, edits []text.Edit) {
+	// One action may insert and format before it deletes, and the version should show none of that. An entry usually
+	// holds one action. In a backlog, which holds many, the action is taken to start after the last typing.
+	actionStart, afterLastKey := point{index, 0}, point{index, 0}
+	for i := range edits {
+		e, here := &edits[i], point{index, i}
+		switch e.Kind {
+		case text.Insert:
+			if f.insert(e, here) == 1 {
+				actionStart, afterLastKey = afterLastKey, here.next()
+			}
+		case text.Delete:
+			f.delete(e, here, actionStart, member)
+		}
+	}
+}
+
+// insert returns the number of characters inserted.
+func (f *finder) insert(e *text.Edit, here point) int {
+	writer, n := e.Stamp.Replica, utf8.RuneCountInString(e.Text)
+	c := clock{e.Stamp.Cut, writer}
+	f.insertions[c] = append(f.insertions[c], insertion{e.Stamp.Tick, here.next()})
+	f.inserts++
+	f.insertsBy[writer]++
+	f.growth += n
+	if r := f.open[writer]; r != nil && n == 1 {
+		r.keys++
+	}
+	return n
+}
+
+func (f *finder) delete(e *text.Edit, here, actionStart point, member int) {
+	var whole point // from here on, all that the edit deletes is in the text
+	size := 0
+	for _, span := range e.Spans {
+		whole = later(whole, f.insertedBy(span))
+		size += int(span.Len)
+	}
+
+	writer := e.Stamp.Replica
+	otherInserts := f.inserts - f.insertsBy[writer]
+	r := f.open[writer]
+	joins := r != nil && r.keys < typing && whole.compare(r.first) <= 0 &&
+		(size < largeDeletion || otherInserts == r.otherInserts)
+	if !joins {
+		r = &run{point: actionStart, first: here, stamp: e.Stamp, member: member, growth: f.growth, otherInserts: otherInserts}
+		f.forgetIfTiny(f.open[writer])
+		f.open[writer] = r
+		f.runs = append(f.runs, r)
+	}
+	r.point = later(r.point, whole)
+	r.deleted += size
+	r.keys = 0
+	f.growth -= size
+}
+
+// forgetIfTiny keeps ordinary typing, in which every correction is a run, from filling the list.
+func (f *finder) forgetIfTiny(ended *run) {
+	if last := len(f.runs) - 1; last >= 0 && f.runs[last] == ended && ended.deleted < leastDeletion {
+		f.runs = f.runs[:last]
+	}
+}
+
+// insertedBy returns the point after the insert of a span's last character, or zero if that was before the window.
+func (f *finder) insertedBy(span text.Span) point {
+	stamp := span.From.Stamp
+	if stamp.Tick == 0 {
+		return point{} // it is named by its number in a cut
+	}
+	list := f.insertions[clock{stamp.Cut, stamp.Replica}]
+	later, _ := slices.BinarySearchFunc(list, stamp.Tick+span.Len, func(in insertion, tick uint32) int {
+		return cmp.Compare(in.tick, tick)
+	})
+	if later == 0 {
+		return point{}
+	}
+	return list[later-1].after
+}
+
+// large reports whether a run deserves a version, given the length of the text at the start of the search.
+// Characters that two writers both delete count twice, which errs towards keeping a version.
+func (r *run) large(startLength int) bool {
+	return r.deleted >= largeDeletion || r.deleted >= leastDeletion && 2*r.deleted >= startLength+r.growth
+}

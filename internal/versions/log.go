@@ -1,0 +1,338 @@
+package versions
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// A Log is where a manuscript's versions are stored. Any number of servers may use it at once.
+//
+// It is a sequence of writes. A write adds some versions, or replaces all that came before it. It consists of any
+// number of part records and then one commit record, and counts only if that is there. Appends are conditional, so two
+// writes never interleave: the loser leaves at most some parts, which no commit claims. Nothing refers to a record by
+// its number, so a backup can copy the records into a new log.
+type Log struct {
+	store store.Store
+	log   store.Log
+}
+
+// Of returns the log of a manuscript's versions, given the store that holds the manuscript.
+func Of(s store.Store, manuscript string) Log {
+	return Log{s, store.Log{Kind: store.Version, Name: manuscript}}
+}
+
+// A record starts with the format, and then with one of these.
+const (
+	format = 1
+
+	recordPart   = 0
+	recordCommit = 1
+)
+
+const (
+	inlineBytes = 4 << 10 // a larger write goes in parts, so that reading the last record stays cheap
+	partBytes   = 256 << 10
+	keptHandled = 1024 // moments that a rewrite remembers; see Set.handled
+)
+
+// A Summary describes a whole log. Each commit carries one.
+type Summary struct {
+	Count int
+	Bytes int // of the log's records
+
+	expires time.Time // the earliest of any version; zero if none expires
+	origin  uint64    // the lowest of any version
+}
+
+type commit struct {
+	Summary       // of the log with this write; in the record, Bytes leaves out the record itself
+	replaces bool // all earlier writes
+	parts    int  // records just before this one, which hold the start of the write
+	inline   []byte
+}
+
+func (c commit) encode() []byte {
+	w := wire.Writer{format, recordCommit}
+	w.Int(c.Count)
+	w.Int(c.Bytes)
+	writeTime(&w, c.expires)
+	w.Uint(c.origin)
+	w.Bool(c.replaces)
+	w.Int(c.parts)
+	w.Raw(c.inline)
+	return w
+}
+
+// decodeRecord returns a commit, or nil for a part.
+func decodeRecord(record []byte) (*commit, error) {
+	r := &wire.Reader{Rest: record}
+	if got := r.Byte(); r.Err == nil && got != format {
+		return nil, fmt.Errorf("%w: versions are in format %d, and this one reads format %d", wire.ErrVersion, got, format)
+	}
+	if r.Upto(recordCommit) == recordPart {
+		return nil, r.Err
+	}
+	var c commit
+	c.Count = r.Int()
+	c.Bytes = r.Int() + len(record)
+	c.expires = readTime(r)
+	c.origin = r.Uint()
+	c.replaces = r.Bool()
+	c.parts = r.Int()
+	c.inline = r.Rest
+	return &c, r.Err
+}
+
+func writeTime(w *wire.Writer, t time.Time) { w.Uint(uint64(max(0, t.Unix()))) }
+
+func readTime(r *wire.Reader) time.Time {
+	if seconds := r.Upto(1 << 40); seconds > 0 {
+		return time.Unix(int64(seconds), 0).UTC()
+	}
+	return time.Time{}
+}
+
+// encodeFrom returns the body of a write that adds all that the set holds beyond an extent.
+func (s *Set) encodeFrom(from extent) []byte {
+	var w wire.Writer
+	w.Int(s.lastID)
+	w.Int(len(s.handled) - from.handled)
+	for _, moment := range s.handled[from.handled:] {
+		w.Fixed(moment)
+	}
+	w.Int(len(s.versions) - from.versions)
+	for _, v := range s.versions[from.versions:] {
+		w.Int(v.ID)
+		w.Int(v.parent)
+		w.Text(string(v.Reason))
+		w.Text(v.Name)
+		w.Text(v.Author)
+		writeTime(&w, v.Time)
+		writeTime(&w, v.Expires)
+		w.Int(v.Length)
+		w.Text(v.Digest)
+		w.Uint(v.Origin)
+		w.Bytes(v.patch)
+	}
+	return w.Sum()
+}
+
+// decodeWrite adds to the set what encodeFrom returned.
+func (s *Set) decodeWrite(body []byte) error {
+	checked := wire.Checked(body)
+	r := &checked
+	s.lastID = r.Int()
+	s.handled = append(s.handled, wire.List(r, r.Fixed)...)
+	s.versions = append(s.versions, wire.List(r, func() (v Version) {
+		v.ID = r.Int()
+		v.parent = r.Int()
+		v.Reason = Reason(r.Text())
+		v.Name = r.Text()
+		v.Author = r.Text()
+		v.Time = readTime(r)
+		v.Expires = readTime(r)
+		v.Length = r.Int()
+		v.Digest = r.Text()
+		v.Origin = r.Uint()
+		v.patch = r.Bytes()
+		r.Require(v.parent < v.ID)
+		return v
+	})...)
+	return r.Done()
+}
+
+// decodeLog returns the set that a log's records hold. It also reports whether any record is left over from a write
+// that was abandoned, or replaced and not trimmed. Those may hold text that is in no version.
+func decodeLog(records []store.Record) (s *Set, leftovers bool, err error) {
+	s = new(Set)
+	used := 0
+	for i, record := range records {
+		c, err := decodeRecord(record.Data)
+		if err == nil && c != nil && c.parts > i {
+			err = errors.New("its parts are missing")
+		}
+		if err != nil {
+			return nil, false, fmt.Errorf("record %d of the versions: %w", record.Number, err)
+		}
+		if c == nil {
+			continue
+		}
+		if c.replaces {
+			s, used = new(Set), 0
+		}
+		var body []byte
+		for _, part := range records[i-c.parts : i] {
+			body = append(body, part.Data[2:]...)
+		}
+		if err := s.decodeWrite(append(body, c.inline...)); err != nil {
+			return nil, false, fmt.Errorf("record %d of the versions: %w", record.Number, err)
+		}
+		used += c.parts + 1
+	}
+	s.stored = extent{len(s.versions), len(s.handled)}
+	return s, used < len(records), nil
+}
+
+// Load returns the versions. Some may be Stale.
+func (l Log) Load(ctx context.Context) (*Set, error) {
+	records, err := l.store.Read(ctx, l.log, 0)
+	if err != nil {
+		return nil, err
+	}
+	s, _, err := decodeLog(records)
+	return s, err
+}
+
+// Update changes the versions, and returns once the change is saved. If another server changes them first, it calls
+// change again. If nothing changes, it writes nothing.
+func (l Log) Update(ctx context.Context, change func(*Set) error) error {
+	for {
+		records, err := l.store.Read(ctx, l.log, 0)
+		if err != nil {
+			return err
+		}
+		s, leftovers, err := decodeLog(records)
+		if err != nil {
+			return err
+		}
+		if err := change(s); err != nil {
+			return err
+		}
+		changed := s.rewrite || s.stored != extent{len(s.versions), len(s.handled)}
+		// Parts at the end may be those of a write in progress. Overtaking it for nothing could starve it.
+		if !changed && (!leftovers || isPart(records[len(records)-1])) {
+			return nil
+		}
+		s.rewrite = s.rewrite || leftovers || len(s.handled) > 2*keptHandled
+		if err := l.write(ctx, records, s); !errors.Is(err, store.ErrConflict) {
+			return err
+		}
+	}
+}
+
+func isPart(record store.Record) bool {
+	c, err := decodeRecord(record.Data)
+	return c == nil && err == nil
+}
+
+// write saves a set, provided that the log still ends with the records from which it was decoded.
+func (l Log) write(ctx context.Context, records []store.Record, s *Set) (err error) {
+	var end store.Pos
+	c := commit{Summary: s.summary(), replaces: s.rewrite}
+	for _, record := range records {
+		end = record.Pos
+		c.Bytes += len(record.Data)
+	}
+	if c.replaces {
+		c.Bytes = 0
+		s.stored = extent{handled: max(0, len(s.handled)-keptHandled)}
+	}
+	first := end.Number + 1
+
+	if c.inline = s.encodeFrom(s.stored); len(c.inline) > inlineBytes {
+		for chunk := range slices.Chunk(c.inline, partBytes) {
+			part := append([]byte{format, recordPart}, chunk...)
+			if end, err = l.store.Append(ctx, l.log, end, part); err != nil {
+				return err
+			}
+			c.parts++
+			c.Bytes += len(part)
+		}
+		c.inline = nil
+	}
+	if end, err = l.store.Append(ctx, l.log, end, c.encode()); err != nil || !c.replaces {
+		return err
+	}
+	return l.store.Trim(ctx, l.log, first, end)
+}
+
+func (s *Set) summary() Summary {
+	sum := Summary{Count: len(s.versions)}
+	for i, v := range s.versions {
+		if i == 0 || v.Origin < sum.origin {
+			sum.origin = v.Origin
+		}
+		if v.Reason != Named && (sum.expires.IsZero() || v.Expires.Before(sum.expires)) {
+			sum.expires = v.Expires
+		}
+	}
+	return sum
+}
+
+// Summary returns the number of versions and the bytes that they take. It usually reads only the last record.
+func (l Log) Summary(ctx context.Context) (Summary, error) {
+	last, err := l.store.Last(ctx, l.log)
+	if err != nil || last.Number == 0 {
+		return Summary{}, err
+	}
+	if c, err := decodeRecord(last.Data); err != nil {
+		return Summary{}, err
+	} else if c != nil {
+		return c.Summary, nil
+	}
+	records, err := l.store.Read(ctx, l.log, 0)
+	if err != nil {
+		return Summary{}, err
+	}
+	s, _, err := decodeLog(records)
+	if err != nil {
+		return Summary{}, err
+	}
+	sum := s.summary()
+	for _, record := range records {
+		sum.Bytes += len(record.Data)
+	}
+	return sum, nil
+}
+
+// Sweep erases the versions that are Stale, and whatever a server that died in the middle of a write has left.
+// It usually reads only the last record.
+func (l Log) Sweep(ctx context.Context, now time.Time, origin uint64) error {
+	last, err := l.store.Last(ctx, l.log)
+	if err != nil || last.Number == 0 {
+		return err
+	}
+	c, err := decodeRecord(last.Data)
+	if err != nil {
+		return err
+	}
+	abandoned := c == nil
+	if !abandoned && !c.anyStale(now, origin) {
+		if !c.replaces {
+			return nil
+		}
+		return l.store.Trim(ctx, l.log, last.Number-uint64(c.parts), last.Pos) // it writes nothing if that was done
+	}
+	return l.Update(ctx, func(s *Set) error {
+		s.rewrite = abandoned
+		return s.Remove(func(v Version) bool { return v.Stale(now, origin) })
+	})
+}
+
+func (s Summary) anyStale(now time.Time, origin uint64) bool {
+	return s.Count > 0 && s.origin < origin || !s.expires.IsZero() && !now.Before(s.expires)
+}
+
+// EraseAll erases every version. It works even if they cannot be decoded.
+func (l Log) EraseAll(ctx context.Context) error {
+	for {
+		records, err := l.store.Read(ctx, l.log, 0)
+		if err != nil || len(records) == 0 {
+			return err
+		}
+		s, _, err := decodeLog(records)
+		if err != nil {
+			s = new(Set)
+		}
+		s.versions, s.rewrite = nil, true
+		if err := l.write(ctx, records, s); !errors.Is(err, store.ErrConflict) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,328 @@
+// Package versions keeps the past readings of a manuscript that people want back. docs/versions.md is the user's guide.
+//
+// A version is only formatted text. It holds no pin and names no character, so it has no effect on what a cut keeps.
+// Each version is stored as a patch to an earlier one, its parent, or to the empty text.
+//
+//	versions.go   a manuscript's Set of versions, and its limits
+//	log.go        how a Set is stored, and changed safely by several servers
+//	patch.go      the bytes of one patch
+//	deletions.go  finding the moments in a manuscript's log that deserve a version
+//	automatic.go  keeping versions of those moments
+//	compare.go    comparing two readings, and restoring a passage
+package versions
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/delta"
+)
+
+// A Reason says why a version was kept. All but Named are automatic, and expire.
+type Reason string
+
+const (
+	Named    Reason = "named"    // a person asked for it
+	Deletion Reason = "deletion" // from just before a large deletion
+	Import   Reason = "import"   // from just before an import
+	Restore  Reason = "restore"  // from just before another version was restored
+	Fallback Reason = "fallback" // from just before a laptop's edits were merged by paragraphs
+	Export   Reason = "export"   // what an export read, so that the edited file can be merged when it comes back
+)
+
+// DefaultLifetime is how long an automatic version is kept.
+const DefaultLifetime = 30 * 24 * time.Hour
+
+// Limits for one manuscript. Beyond them, a new named version is refused, and old automatic versions are dropped.
+const (
+	MaxName = 200 // bytes in a version's name
+
+	maxNamed      = 500
+	maxNamedBytes = 64 << 20
+
+	maxAutomatic = 100
+	// Automatic versions may take this many times the bytes of the largest version, or minAutomaticBytes if that is more.
+	automaticShare    = 4
+	minAutomaticBytes = 256 << 10
+)
+
+var (
+	// ErrNotFound means that a version never existed, or has expired or been erased.
+	ErrNotFound = errors.New("there is no such version")
+	// ErrFull means that a manuscript cannot take another named version.
+	ErrFull = fmt.Errorf("a manuscript can have %d named versions, of %d MiB in all", maxNamed, maxNamedBytes>>20)
+)
+
+// A Version describes one stored reading.
+type Version struct {
+	ID      int // 1, 2, 3 and so on in each manuscript
+	Reason  Reason
+	Name    string    // only if it is Named
+	Author  string    // who named it, or whose change it precedes
+	Time    time.Time // when it was stored, to the second
+	Expires time.Time // zero if it is Named
+	Length  int       // in characters
+	Digest  string    // the reading's
+	// Origin is the manuscript's Ledger.Origin at the time. It tells the versions of a deleted manuscript from those
+	// of a new one with the same name.
+	Origin uint64
+
+	parent int    // the ID of an earlier version, or 0 for the empty text
+	patch  []byte // from the parent
+}
+
+// Bytes returns the stored size of the version's difference from its parent.
+func (v Version) Bytes() int { return len(v.patch) }
+
+// Stale reports whether the version has expired, or belongs to a manuscript that was deleted before the given origin.
+func (v Version) Stale(now time.Time, origin uint64) bool {
+	return v.Origin < origin || v.Reason != Named && !now.Before(v.Expires)
+}
+
+// A Set is all the versions of one manuscript. Changes to it last only if they are made within Log.Update.
+type Set struct {
+	versions []Version // by ID
+	lastID   int
+	// handled identifies the moments in the manuscript's log that have already been given a version. The same
+	// window is searched many times, and a version that has been erased must not come back.
+	handled []uint64
+
+	stored  extent // how much of the above is in the store
+	rewrite bool   // something that is stored has changed, so adding to it is not enough
+}
+
+type extent struct{ versions, handled int }
+
+// List returns the versions, oldest first.
+func (s *Set) List() []Version { return slices.Clone(s.versions) }
+
+// Get returns the version with an ID.
+func (s *Set) Get(id int) (Version, bool) {
+	if i := s.index(id); i >= 0 {
+		return s.versions[i], true
+	}
+	return Version{}, false
+}
+
+func (s *Set) index(id int) int {
+	return slices.IndexFunc(s.versions, func(v Version) bool { return v.ID == id })
+}
+
+// Find returns the newest version whose reading has a digest.
+func (s *Set) Find(digest string) (Version, bool) {
+	for _, v := range slices.Backward(s.versions) {
+		if v.Digest == digest {
+			return v, true
+		}
+	}
+	return Version{}, false
+}
+
+// Read returns a version's formatted text.
+func (s *Set) Read(id int) (delta.Delta, error) {
+	wanted, ok := s.Get(id)
+	if !ok {
+		return nil, ErrNotFound
+	}
+	var patches []delta.Delta
+	for v := wanted; ok; v, ok = s.Get(v.parent) {
+		patch, err := decodePatch(v.patch)
+		if err != nil {
+			return nil, fmt.Errorf("version %d: %w", v.ID, err)
+		}
+		patches = append(patches, patch)
+	}
+	slices.Reverse(patches)
+	reading := composeAll(patches)
+	if reading.Digest() != wanted.Digest {
+		return nil, fmt.Errorf("version %d does not read as it did when it was stored", id)
+	}
+	return reading, nil
+}
+
+// composeAll works by halves, so that the whole text is passed over only a few times however long the chain is.
+func composeAll(patches []delta.Delta) delta.Delta {
+	if len(patches) == 1 {
+		return patches[0]
+	}
+	half := len(patches) / 2
+	return delta.Compose(composeAll(patches[:half]), composeAll(patches[half:]))
+}
+
+// EachAttribute calls f at least once with every mark that occurs in any version, such as the reference to an image.
+// It is much cheaper than reading them all.
+func (s *Set) EachAttribute(f func(delta.Attribute)) error {
+	for _, v := range s.versions {
+		patch, err := decodePatch(v.patch)
+		if err != nil {
+			return fmt.Errorf("version %d: %w", v.ID, err)
+		}
+		for _, op := range patch {
+			for _, a := range op.Attributes {
+				f(a)
+			}
+		}
+	}
+	return nil
+}
+
+// Add stores a reading. The caller gives the version's Reason, Name, Author, Time, Expires and Origin, and gets it back
+// complete. If an existing version already serves the purpose, Add returns that one instead.
+func (s *Set) Add(v Version, reading delta.Delta) (Version, error) {
+	if err := s.Remove(func(old Version) bool { return old.Stale(v.Time, v.Origin) }); err != nil {
+		return Version{}, err
+	}
+	v.Length, v.Digest = reading.Len(), reading.Digest()
+	if same, ok := s.equivalent(v); ok {
+		return same, nil
+	}
+	if v.Reason == Named && s.fullOfNamed() {
+		return Version{}, ErrFull
+	}
+	v.ID = s.lastID + 1
+	if err := s.encode(&v, reading, s.versions); err != nil {
+		return Version{}, err
+	}
+	s.lastID = v.ID
+	s.versions = append(s.versions, v)
+	return v, s.dropExcess()
+}
+
+// equivalent finds a version that makes a new one needless. For example, an import that deletes a chapter is preceded
+// by its own version, so the search for large deletions need not add another.
+func (s *Set) equivalent(v Version) (Version, bool) {
+	old, ok := s.Find(v.Digest)
+	switch {
+	case !ok:
+		return old, false
+	case v.Reason == Named:
+		return old, old.ID == s.lastID && old.Name == v.Name
+	case v.Reason == Export:
+		return old, old.Reason == Named || v.Time.Sub(old.Time) < 24*time.Hour
+	}
+	return old, old.Reason != Named && old.Reason != Export && v.Time.Sub(old.Time) < time.Hour
+}
+
+// encode chooses a version's parent among some earlier versions, and makes its patch.
+//
+// The newest is nearly always the best parent. But after a book has been wiped and then restored, the newest is the
+// wiped text, and the best is the version that is closest in length.
+func (s *Set) encode(v *Version, reading delta.Delta, earlier []Version) error {
+	parents := []int{0}
+	if len(earlier) > 0 {
+		distance := func(other Version) int { return max(other.Length-v.Length, v.Length-other.Length) }
+		closest := slices.MinFunc(earlier, func(a, b Version) int { return distance(a) - distance(b) })
+		parents = slices.Compact([]int{earlier[len(earlier)-1].ID, closest.ID, 0})
+	}
+	v.patch = nil
+	for _, parent := range parents {
+		patch, err := s.patchFrom(parent, reading, v.Digest)
+		if err != nil {
+			return err
+		}
+		if v.patch == nil || len(patch) < len(v.patch) {
+			v.parent, v.patch = parent, patch
+		}
+		if len(v.patch) < v.Length/20 { // far less than the text alone could be packed into
+			break
+		}
+	}
+	return nil
+}
+
+// patchFrom returns the stored form of a reading, given its parent. This may be the only copy, so it is read back.
+func (s *Set) patchFrom(parent int, reading delta.Delta, digest string) (_ []byte, err error) {
+	var base delta.Delta
+	patch := reading
+	if parent != 0 {
+		if base, err = s.Read(parent); err != nil {
+			return nil, err
+		}
+		patch = delta.Diff(base, reading)
+	}
+	encoded := encodePatch(patch)
+	if back, err := decodePatch(encoded); err != nil || delta.Compose(base, back).Digest() != digest {
+		return nil, errors.Join(errors.New("a new version does not read back as it was written"), err)
+	}
+	return encoded, nil
+}
+
+// SetName names a version. An automatic version that is given a name no longer expires.
+func (s *Set) SetName(id int, name string) (Version, error) {
+	i := s.index(id)
+	if i < 0 {
+		return Version{}, ErrNotFound
+	}
+	v := &s.versions[i]
+	if v.Reason != Named && s.fullOfNamed() {
+		return Version{}, ErrFull
+	}
+	v.Reason, v.Name, v.Expires = Named, name, time.Time{}
+	s.rewrite = true
+	return *v, nil
+}
+
+// Remove erases the versions that match. A version whose parent goes is given another, so no text that was only in
+// the erased versions remains.
+func (s *Set) Remove(match func(Version) bool) error {
+	var kept []Version
+	gone := map[int]bool{}
+	for _, v := range s.versions {
+		if match(v) {
+			gone[v.ID] = true
+			continue
+		}
+		if gone[v.parent] {
+			reading, err := s.Read(v.ID)
+			if err != nil {
+				return err
+			}
+			if err := s.encode(&v, reading, kept); err != nil {
+				return err
+			}
+		}
+		kept = append(kept, v)
+	}
+	if len(gone) > 0 {
+		s.versions, s.rewrite = kept, true
+	}
+	return nil
+}
+
+// measure returns the number and the bytes of the named versions, or of the automatic ones.
+func (s *Set) measure(named bool) (count, bytes int) {
+	for _, v := range s.versions {
+		if (v.Reason == Named) == named {
+			count++
+			bytes += v.Bytes()
+		}
+	}
+	return count, bytes
+}
+
+func (s *Set) fullOfNamed() bool {
+	count, bytes := s.measure(true)
+	return count >= maxNamed || bytes >= maxNamedBytes
+}
+
+// dropExcess drops automatic versions until the rest are within their limits: first those of exports, which guard
+// against no loss, and then the oldest. One version alone is always within them.
+func (s *Set) dropExcess() error {
+	for {
+		largest := slices.MaxFunc(s.versions, func(a, b Version) int { return a.Bytes() - b.Bytes() })
+		count, bytes := s.measure(false)
+		if count <= maxAutomatic && bytes <= max(minAutomaticBytes, automaticShare*largest.Bytes()) {
+			return nil
+		}
+		i := slices.IndexFunc(s.versions, func(v Version) bool { return v.Reason == Export })
+		if i < 0 {
+			i = slices.IndexFunc(s.versions, func(v Version) bool { return v.Reason != Named })
+		}
+		victim := s.versions[i].ID
+		if err := s.Remove(func(v Version) bool { return v.ID == victim }); err != nil {
+			return err
+		}
+	}
+}
