@@ -70,6 +70,10 @@ func (m *Manuscript) Text() string { return get(m, m.core.Doc().Text) }
 // Delta returns the text with its formatting.
 func (m *Manuscript) Delta() delta.Delta { return get(m, m.core.Doc().Delta) }
 
+// Marks lists each mark once, with the stretch that it covers. It includes those that Delta and Watch leave out where
+// more than text.UsualMarkLimit overlap.
+func (m *Manuscript) Marks() []text.Marked { return get(m, m.core.Doc().Marks) }
+
 // Do calls f with the manuscript's state machine, while nothing else can change it, and then stores and sends what
 // f did. Use it to read and edit in one step. Undo treats such edits as somebody else's.
 func (m *Manuscript) Do(f func(*protocol.Laptop) error) error {

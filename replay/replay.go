@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sort"
 	"unicode/utf8"
 )
@@ -139,11 +138,14 @@ func (d *Doc) insert(l *Line, index int32) error {
 	if i < len(typed) && d.edits[typed[i]].id.tick() < l.ID.tick()+uint64(length) {
 		return nil // a repeat
 	}
+	if i < len(typed) || i > 0 && d.edits[typed[i-1]].id.era() > l.ID.era() {
+		return errors.New("it does not come after the other inserts of its replica")
+	}
 	parent, err := d.findOrEdge(l.After, l.ID)
 	if err != nil {
 		return err
 	}
-	d.typed[who] = slices.Insert(typed, i, index)
+	d.typed[who] = append(typed, index)
 	d.edits[index].first, d.edits[index].len = char(len(d.tree.nodes)), length
 	d.tree.add(parent, l.Text, index, func(sibling char) bool { return d.stamp(sibling).compare(l.ID) > 0 })
 	return nil

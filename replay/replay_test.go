@@ -60,6 +60,16 @@ func TestAnInvalidEditDoesNothing(t *testing.T) {
 	}
 }
 
+func TestAReplicaInsertsInOrder(t *testing.T) {
+	doc := load(t, `
+{"op":"insert","by":"a","id":[0,2,1,5],"after":null,"text":"a"}
+{"op":"insert","by":"a","id":[0,2,1,3],"after":null,"text":"b"}
+{"op":"insert","by":"a","id":[0,1,1,6],"after":null,"text":"c"}`).Doc("")
+	if got := doc.Read().Text(); got != "a" || len(doc.Invalid()) != 2 {
+		t.Errorf("it reads %q, and finds invalid %v", got, doc.Invalid())
+	}
+}
+
 func TestALineThatNoHistoryCouldHoldIsAnError(t *testing.T) {
 	for _, line := range []string{`{"op":"cut","cut":3}`, `{"op":"move"}`, `{"op":"insert","id":[1,2]}`, `[`, "\xff"} {
 		if _, err := Load(strings.NewReader(prelude + line)); err == nil || !strings.HasPrefix(err.Error(), "line 5: ") {

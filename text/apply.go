@@ -1,7 +1,6 @@
 package text
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,7 +11,7 @@ import (
 // ErrReleased is wrapped by the error for an edit whose cut is no longer kept. It wraps ErrInvalid.
 var ErrReleased = fmt.Errorf("%w: its cut has been released", ErrInvalid)
 
-// errClash means that a logged insert takes stamps that an unsent one has.
+// errClash means that a logged insert takes the stamps of an unsent one, or overtakes it.
 var errClash = errors.New("clash with an unsent edit")
 
 // Apply merges an edit that the log holds in the current window. Any causal order gives the same result, and a
@@ -109,22 +108,9 @@ func (d *Doc) insert(e *Edit, logged, echo bool) error {
 	if err != nil {
 		return err
 	}
-	n, ticks := e.Ticks(), d.ticksOf(e.Stamp, true)
-	known := uint32(0)
-	for seg := range ticks.within(e.Stamp.Tick, n) {
-		known += seg.n
-		for s, k := range d.pieces(seg) {
-			if echo {
-				d.tidy(d.settle(d.isolate(s, k)))
-			} else if logged && s.run().born == never {
-				return errClash
-			}
-		}
-	}
-	if known == n {
-		return nil
-	} else if known > 0 {
-		return invalid("some ticks of %v are taken", e.Stamp)
+	n, typed := e.Ticks(), d.typedBy(e.Stamp, true)
+	if known, err := d.recognise(e, typed, logged, echo); known || err != nil {
+		return err
 	}
 
 	at = landing(at, e.Stamp)
@@ -134,7 +120,7 @@ func (d *Doc) insert(e *Edit, logged, echo bool) error {
 	}
 	r.gap = r.on
 	first := d.base + uint32(len(d.home))
-	*ticks = ticks.with(segment{e.Stamp.Tick, first, n})
+	typed.add(e.Stamp, first, n)
 	d.text = append(d.text, e.Text...)
 	for done := uint32(0); ; at = d.find(first + done - 1) {
 		r.n = min(n-done, maxRun)
@@ -153,10 +139,40 @@ func (d *Doc) insert(e *Edit, logged, echo bool) error {
 	if d.watch != nil {
 		var patch delta.Builder
 		patch.Retain(d.position(d.find(first)), nil)
-		patch.Insert(e.Text, (&painter{palette: &d.palette}).attributes(r.on))
+		patch.Insert(e.Text, new(d.painter()).attributes(r.on))
 		d.watch(patch.Delta())
 	}
 	return nil
+}
+
+// recognise compares an insert with what its writer has typed already. It reports whether the document has it, and
+// settles it if this is its echo. A new one must come after all of its writer's others, in era and in tick.
+func (d *Doc) recognise(e *Edit, typed *typed, logged, echo bool) (known bool, err error) {
+	// In the log's order, a writer's logged characters all come before its unsent ones.
+	skipsUnsent := func(x index) bool { return logged && len(x) > 0 && d.find(x.lastID()).run().born == never }
+	n, found := e.Ticks(), uint32(0)
+	if echo && d.outbox.edits[0].Stamp != e.Stamp && skipsUnsent(typed.before(e.Stamp.Tick)) {
+		return false, errClash
+	}
+	for seg := range typed.within(e.Stamp.Tick, n) {
+		found += seg.n
+		for s, k := range d.pieces(seg) {
+			if echo {
+				d.tidy(d.settle(d.isolate(s, k)))
+			} else if logged && s.run().born == never {
+				return false, errClash
+			}
+		}
+	}
+	switch {
+	case found == n:
+		return true, nil
+	case d.outbox.waiting > 0 && skipsUnsent(typed.index):
+		return false, errClash
+	case e.Stamp.Tick < typed.end() || e.Stamp.Era < typed.era:
+		return false, invalid("%v does not come after the other inserts of its replica", e.Stamp)
+	}
+	return false, nil
 }
 
 // settle turns the unsent run at s into a logged one.
@@ -166,15 +182,22 @@ func (d *Doc) insert(e *Edit, logged, echo bool) error {
 // after the last logged run before it, so the run can catch up from there.
 func (d *Doc) settle(s spot) spot {
 	if s.log(d.cut); d.outbox.stale {
-		r := s.run()
-		for _, w := range d.writes(make([]write, 0, 8), s.nearestLogged(-1).run().gap) {
-			if !w.unsent {
-				b := brush{palette: &d.palette, write: w}
-				r.on, r.gap = b.paint(r.on), b.paint(r.gap)
-			}
-		}
+		r, gap := s.run(), s.nearestLogged(-1).run().gap
+		r.on, r.gap = d.withLogged(r.on, gap), d.withLogged(r.gap, gap)
 	}
 	return s
+}
+
+// withLogged returns f with the logged writes of another format painted over it.
+func (p *palette) withLogged(f, other format) format {
+	_, missing := p.differences(nil, nil, f, other)
+	for _, w := range missing {
+		if !w.unsent {
+			b := brush{palette: p, write: w}
+			f = b.paint(f)
+		}
+	}
+	return f
 }
 
 // tidy joins the run at s to its neighbours in the leaf where they are alike, and keeps the tree in balance.
@@ -190,11 +213,21 @@ func (d *Doc) tidy(s spot) {
 	d.balance(s.leaf)
 }
 
-func (d *Doc) delete(e *Edit, logged bool) (err error) {
-	segs := make([]segment, 0, 8)
-	for _, span := range disjoint(e.Spans) {
-		if segs, err = d.resolveSpan(segs, span, e.Stamp.Cut, logged); err != nil {
-			return err
+func (d *Doc) delete(e *Edit, logged bool) error {
+	cut := e.Stamp.Cut
+	for _, span := range e.Spans {
+		if !d.hasSpan(span, cut, logged) {
+			return invalid("no %d characters start at %v under cut %d", span.Len, span.From, cut)
+		}
+	}
+	segs, parts := make([]segment, 0, 8), make([]Span, 0, 2)
+	for _, span := range e.Spans {
+		parts = d.erased.fresh(parts[:0], span, cut, logged)
+		for _, part := range parts {
+			x, first := d.lookup(part.From, part.Len, cut)
+			for seg := range x.within(first, part.Len) {
+				segs = append(segs, seg)
+			}
 		}
 	}
 	var patch delta.Delta
@@ -224,28 +257,6 @@ func (d *Doc) delete(e *Edit, logged bool) (err error) {
 	}
 	d.tell(patch)
 	return nil
-}
-
-// disjoint joins spans that overlap, so that a deletion costs no more than the records it names.
-func disjoint(spans []Span) []Span {
-	if len(spans) <= 8 {
-		return spans
-	}
-	spans = slices.Clone(spans)
-	slices.SortFunc(spans, func(x, y Span) int {
-		return cmp.Or(x.From.Stamp.Compare(y.From.Stamp), cmp.Compare(x.From.Number, y.From.Number))
-	})
-	joined := spans[:1]
-	for _, s := range spans[1:] {
-		last := &joined[len(joined)-1]
-		ahead := s.From.Number + s.From.Stamp.Tick - last.From.Number - last.From.Stamp.Tick
-		if ahead <= last.Len && last.From.Plus(ahead) == s.From {
-			last.Len = max(last.Len, ahead+s.Len)
-		} else {
-			joined = append(joined, s)
-		}
-	}
-	return joined
 }
 
 // deletion returns the patch that deleting the records will amount to.
@@ -297,13 +308,14 @@ func (d *Doc) mark(e *Edit, logged, echo bool) error {
 	if d.showing != nil && len(d.showing) < len(d.attrs) {
 		d.showing = append(d.showing, 0)
 	}
-	if d.hold(heldMark{b.write, first, last, e.Through}) {
+	if logged && !echo && d.hold(heldMark{b.write, first, last, e.Through}) {
 		return nil
 	}
 	d.splitAtEnds(first, to, e.Through)
 	from = d.find(first)
 
 	var patch delta.Builder
+	reader := d.painter()
 	if d.watch != nil {
 		patch.Retain(d.position(from), nil)
 	}
@@ -324,7 +336,7 @@ func (d *Doc) mark(e *Edit, logged, echo bool) error {
 				d.recount(old, r.on, b.attr, int(r.n))
 			}
 			if d.watch != nil {
-				patch.Retain(int(r.n), d.change(old, r.on, d.attrs[b.attr]))
+				patch.Retain(int(r.n), reader.changeOf(old, r.on, b.attr))
 			}
 		}
 		if e.Through && r.id+r.n-1 == last {
@@ -336,10 +348,12 @@ func (d *Doc) mark(e *Edit, logged, echo bool) error {
 			r.gap = b.paint(r.gap)
 		}
 	}
-	if d.held != nil {
+	if d.held.batching {
 		d.held.strokes += max(0, b.strokes-shortMark)
 	}
-	d.sweep()
+	if len(d.held.marks) == 0 { // or it would free their attrs
+		d.sweep()
+	}
 	d.tell(patch.Delta())
 	return nil
 }
@@ -351,12 +365,4 @@ func (d *Doc) splitAtEnds(first uint32, to spot, through bool) {
 	}
 	d.balance(d.split(to).leaf)
 	d.balance(d.split(d.find(first)).leaf)
-}
-
-// change returns what a reader sees change between two formats that differ only for the type and name of a.
-func (p *palette) change(from, to format, a delta.Attribute) delta.Attributes {
-	if a.Value = p.value(to, &a); a.Value == p.value(from, &a) {
-		return nil
-	}
-	return delta.Attributes{a}
 }

@@ -210,12 +210,7 @@ func (p *pen) typed() spot { return p.find(p.base + uint32(len(p.home)) - 1) }
 func (p *pen) delete(at, n int) {
 	var spans []Span
 	for s, k := range p.shown(at, n) {
-		name := p.name(s)
-		if last := len(spans) - 1; last >= 0 && spans[last].From.Plus(spans[last].Len) == name {
-			spans[last].Len += k
-		} else {
-			spans = append(spans, Span{name, k})
-		}
+		spans = appendSpan(spans, Span{p.name(s), k})
 	}
 	for part := range slices.Chunk(spans, MaxSpans) {
 		p.write(Edit{Kind: Delete, Spans: part})
@@ -287,13 +282,21 @@ func (d *Doc) reads(at, n int, a delta.Attribute) bool {
 	return true
 }
 
-// strip removes from text just typed the marks that it took from its surroundings and should not have.
+// strip removes from text just typed the marks that it took from its surroundings and should not have. Marks that the
+// limit hides are left alone, unless removing others would bring them into view.
 func (p *pen) strip(at, n int, want delta.Attributes) {
-	var keys []Key
-	for _, id := range p.winners(nil, p.typed().run().on) {
+	unwanted := func(id uint32) bool {
 		has := p.attrs[id]
 		wanted := func(a delta.Attribute) bool { return a.Value != "" && compareLabels(&a, &has) == 0 }
-		if p.Types.of(has).carrier() != "" || !slices.ContainsFunc(want, wanted) {
+		return p.Types.of(has).carrier() != "" || !slices.ContainsFunc(want, wanted)
+	}
+	on, reader := p.typed().run().on, p.painter()
+	if !slices.ContainsFunc(reader.shown(on), unwanted) {
+		return
+	}
+	var keys []Key
+	for _, id := range p.winners(nil, on) {
+		if unwanted(id) {
 			keys = append(keys, p.key(id))
 		}
 	}
@@ -317,40 +320,4 @@ func (s *state) keys(a delta.Attribute) (keys []Key) {
 	}
 	slices.SortFunc(keys, func(a, b Key) int { return int(a.Since) - int(b.Since) })
 	return slices.Compact(keys)
-}
-
-// shows reports whether an attr wins on any visible character.
-func (s *state) shows(id uint32) bool {
-	if s.showing == nil {
-		s.showing = make([]int, len(s.attrs))
-		for r := range s.all() {
-			if r.visible() {
-				s.count(r.on, int(r.n))
-			}
-		}
-	}
-	return s.showing[id] > 0
-}
-
-// count records that n more visible characters have the format.
-func (s *state) count(f format, n int) {
-	if f == 0 || s.showing == nil {
-		return
-	}
-	for _, id := range s.winners(make([]uint32, 0, 8), f) {
-		s.showing[id] += n
-	}
-}
-
-// recount records that n visible characters have changed format, for an attr's key alone.
-func (s *state) recount(from, to format, attr uint32, n int) {
-	if from == to || s.showing == nil {
-		return
-	}
-	if w := s.winner(from, attr); w != nil && !w.removal {
-		s.showing[w.attr] -= n
-	}
-	if w := s.winner(to, attr); !w.removal {
-		s.showing[w.attr] += n
-	}
 }

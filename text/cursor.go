@@ -117,6 +117,7 @@ func (d *Doc) Replace(next *Doc) {
 		return
 	}
 	d.paintHeld()
+	next.markLimit = d.markLimit
 	var patch delta.Delta
 	exact := d.cut <= next.cut && next.pins.has(d.cut)
 	switch {
@@ -154,7 +155,7 @@ func (d *Doc) become(next *Doc, place func(*Cursor) int) {
 // if it is in order and has the same content, so the patch is right even if next comes from another history.
 func (d *Doc) changesTo(next *Doc) delta.Delta {
 	var patch delta.Builder
-	was, now := painter{palette: &d.palette}, painter{palette: &next.palette}
+	was, now := d.painter(), next.painter()
 	oldDone, newDone := 0, 0
 	skipTo := func(oldPos, newPos int) {
 		for _, op := range next.Range(newDone, newPos-newDone) {
@@ -171,7 +172,7 @@ func (d *Doc) changesTo(next *Doc) delta.Delta {
 				oldPos, newPos := pos+int(old.off), next.position(to)
 				if to.run().visible() && oldPos >= oldDone && newPos >= newDone && bytes.Equal(d.bytes(old, k), next.bytes(to, k)) {
 					skipTo(oldPos, newPos)
-					patch.Retain(int(k), was.attributes(s.run().on).Diff(now.attributes(to.run().on)))
+					patch.Retain(int(k), was.scratch(s.run().on).Diff(now.scratch(to.run().on)))
 					oldDone, newDone = oldPos+int(k), newPos+int(k)
 				}
 				old.off += k

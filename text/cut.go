@@ -20,7 +20,6 @@ func (d *Doc) Compact(keep []uint32) (Digest, error) {
 		return Digest{}, err
 	}
 	d.FinishCut()
-	d.paintHeld()
 	d.swap(d.compacted(p))
 	return d.digest, nil
 }
@@ -75,6 +74,7 @@ func (d *Doc) StartCut(keep []uint32) (*Cut, error) {
 
 // FinishCut completes the cut that has been started, if there is one. It is quick once that is Ready.
 func (d *Doc) FinishCut() {
+	d.paintHeld()
 	if c := d.cutting; c != nil {
 		next := c.result()
 		next.seen.merge(&d.seen)
@@ -183,9 +183,12 @@ func (c *Cut) Work() {
 	edits := c.since
 	c.since = nil
 	c.mu.Unlock()
-	for _, e := range edits {
-		_ = c.next.Apply(e) // an invalid one did nothing to the live document either
-	}
+	_ = c.next.Batch(func() error {
+		for _, e := range edits {
+			_ = c.next.Apply(e) // an invalid one did nothing to the live document either
+		}
+		return nil
+	})
 	c.ready.Store(true)
 }
 

@@ -12,8 +12,9 @@
 //
 // Package protocol keeps the log and the pins. Package replay is the specification of what a log reads as.
 //
-// An insert costs O(log n) in the size of the document, under any pin. A deletion or a mark also costs in proportion
-// to the runs that it covers, tombstones included, and a mark to the other marks on them; but see [Doc.Batch].
+// An insert costs O(log n) in the size of the document, under any pin. A deletion also costs in proportion to the runs
+// that it kills, and a mark to the runs that it covers. Within a [Doc.Batch], any number of marks cost at most a few
+// passes over the document. [Doc.LimitMarks] bounds the cost of reading marks that overlap.
 package text
 
 import (
@@ -29,7 +30,9 @@ type Doc struct {
 	state
 	watch   func(delta.Delta)
 	cursors []*Cursor
-	held    *held // only within a Batch
+	held    held
+
+	markLimit int
 }
 
 // A state is all of a Doc that is replaced at a cut.
@@ -99,6 +102,7 @@ func (d *Doc) Watch(f func(patch delta.Delta)) { d.watch = f }
 
 // Clone returns an independent copy, with the unsent edits but without the watcher or cursors.
 func (d *Doc) Clone() *Doc {
+	d.paintHeld()
 	if d.cutting != nil {
 		c := d.Logged()
 		c.seen = d.seen.clone()
@@ -109,7 +113,7 @@ func (d *Doc) Clone() *Doc {
 	for r := range d.all() {
 		b.add(r)
 	}
-	c := &Doc{state: newState(d.history, b, d.share())}
+	c := &Doc{state: newState(d.history, b, d.share()), markLimit: d.markLimit}
 	c.seen = d.seen.clone()
 	c.outbox = outbox{edits: slices.Clone(d.outbox.edits), waiting: d.outbox.waiting, stale: d.outbox.stale}
 	c.sweptNodes, c.sweptAttrs = d.sweptNodes, d.sweptAttrs
@@ -118,8 +122,11 @@ func (d *Doc) Clone() *Doc {
 
 // Logged returns an independent copy without the unsent edits.
 func (d *Doc) Logged() *Doc {
+	d.paintHeld()
 	if d.cutting != nil {
-		return d.cutting.result().Clone()
+		c := d.cutting.result().Clone()
+		c.markLimit = d.markLimit
+		return c
 	}
 	c := d.recolour(d.share().attrTable, func(w write) (write, bool) { return w, !w.unsent })
 	b := newBuilder(d.countRuns(), slices.Clip(d.text))
@@ -133,11 +140,12 @@ func (d *Doc) Logged() *Doc {
 		}
 		b.add(&r)
 	}
-	return &Doc{state: newState(d.history, b, c.to)}
+	return &Doc{state: newState(d.history, b, c.to), markLimit: d.markLimit}
 }
 
 // logged returns the state without unsent edits, for reading only.
 func (d *Doc) logged() *state {
+	d.paintHeld()
 	if d.cutting != nil {
 		return &d.cutting.result().state
 	}

@@ -62,11 +62,16 @@ func TestAnInvalidEditChangesNothing(t *testing.T) {
 }
 
 func TestTheLogOverrulesUnsentEdits(t *testing.T) {
+	firstLetter := []text.Span{{From: text.Name{Number: 1}, Len: 1}}
 	for name, c := range map[string]struct {
 		logged func(unsent []text.Edit) text.Edit
 		want   string
 	}{
-		"another edit with the same stamp": {func(u []text.Edit) text.Edit { return text.Edit{Stamp: u[1].Stamp, Text: "!"} }, "!abXY"},
+		"another edit with the same stamp": {func(u []text.Edit) text.Edit {
+			return text.Edit{Stamp: u[2].Stamp, Kind: text.Delete, Spans: firstLetter}
+		}, "ZbXY"},
+		"an insert with the same stamp":      {func(u []text.Edit) text.Edit { return text.Edit{Stamp: u[1].Stamp, Text: "!"} }, "!ab"},
+		"an echo ahead of an earlier insert": {func(u []text.Edit) text.Edit { return u[1] }, "Zab"},
 		"an insert that takes its ticks": {func(u []text.Edit) text.Edit {
 			u[0].Stamp.Tick++
 			return text.Edit{Stamp: u[0].Stamp, Text: "!"}

@@ -39,6 +39,8 @@ type palette struct {
 	nodes  []formatNode // by format
 	recent [64]format   // by hash, so that a node just made is not made again
 	attrTable
+
+	censuses []census // by format, as far as they have been needed
 }
 
 func newPalette(attrs attrTable, nodes int) palette {
@@ -280,35 +282,6 @@ func (p *palette) drop(f format, w write, m *memo) format {
 		n.right = p.drop(n.right, w, m)
 	}
 	return m.note(f, p.node(n.write, n.left, n.right))
-}
-
-// A painter turns formats into what a reader sees. What it returns shares a few large arrays.
-type painter struct {
-	*palette
-	ids   []uint32
-	block delta.Attributes
-}
-
-func (p *painter) attributes(f format) delta.Attributes {
-	p.ids = p.winners(p.ids[:0], f)
-	switch len(p.ids) {
-	case 0:
-		return nil
-	case 1:
-		id := p.ids[0]
-		return p.attrs[id : id+1 : id+1]
-	}
-	if cap(p.block)-len(p.block) < len(p.ids) {
-		p.block = make(delta.Attributes, 0, max(len(p.ids), min(2*cap(p.block), 1024)))
-	}
-	from := len(p.block)
-	for i, id := range p.ids {
-		// Of keys that differ only in Since, the last gives the value.
-		if i+1 == len(p.ids) || compareLabels(&p.attrs[id], &p.attrs[p.ids[i+1]]) != 0 {
-			p.block = append(p.block, p.attrs[id])
-		}
-	}
-	return slices.Clip(p.block[from:])
 }
 
 // A recolouring copies the formats in use to a new palette, passing each write through a filter.

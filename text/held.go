@@ -4,26 +4,30 @@ import (
 	"container/heap"
 	"slices"
 	"sort"
+
+	"github.com/stetsync/stet/delta"
 )
 
-// Batch calls f, which is to apply a long stretch of the log. Marks that cover the same text over and over then cost
-// about as much as short ones, for they are held back and painted in one pass. So until f returns, formats must not be
-// read or saved, nor unsent edits made: f may call only Apply, Compact, Replace and Digest.
+// Batch calls f, which is to apply several of the log's edits. Marks that cover the same text over and over then cost
+// about as much as short ones: they are held back, painted in one pass, and reach the watcher as one patch.
+//
+// That is just another order of delivery. Until f returns, the document may read as if those marks had not arrived.
 func (d *Doc) Batch(f func() error) error {
-	if d.held != nil || d.watch != nil || d.cutting != nil || d.outbox.waiting > 0 {
+	if d.held.batching {
 		return f()
 	}
-	d.held = new(held)
+	d.held.batching = true
 	err := f()
 	d.paintHeld()
-	d.held = nil
+	d.held.batching = false
 	return err
 }
 
-// held is the marks that a Batch has yet to paint.
+// held is the marks that a Batch has yet to paint. They are logged, and are not echoes.
 type held struct {
-	strokes int // what those that it has painted took, beyond a short mark's share
-	marks   []heldMark
+	batching bool
+	strokes  int // what those that it has painted took, beyond a short mark's share
+	marks    []heldMark
 }
 
 type heldMark struct {
@@ -35,11 +39,11 @@ type heldMark struct {
 // shortMark is how many formats a mark may paint for nothing. Tests lower it.
 var shortMark = 32
 
-// hold keeps a mark for later, once painting them one by one has cost a few passes over the document. From then on it
+// hold keeps a mark for later, once painting them one by one has cost about a pass over the document. From then on it
 // keeps them all, since of two with one stamp the earlier must win.
 func (d *Doc) hold(m heldMark) bool {
-	h := d.held
-	if h == nil || len(h.marks) == 0 && h.strokes < 4*shortMark*len(d.leaves) {
+	h := &d.held
+	if !h.batching || len(h.marks) == 0 && h.strokes < shortMark*len(d.leaves) {
 		return false
 	}
 	h.marks = append(h.marks, m)
@@ -48,11 +52,9 @@ func (d *Doc) hold(m heldMark) bool {
 
 // paintHeld gives each character and gap the format that it would have had from the held marks one by one.
 func (d *Doc) paintHeld() {
-	if d.held == nil {
-		return
-	}
 	marks := d.held.marks
-	if *d.held = (held{}); len(marks) == 0 {
+	d.held.marks, d.held.strokes = nil, 0
+	if len(marks) == 0 {
 		return
 	}
 	slices.SortStableFunc(marks, func(a, b heldMark) int { return b.stamp.Compare(a.stamp) })
@@ -70,15 +72,22 @@ func (d *Doc) paintHeld() {
 	for _, leaf := range d.leaves {
 		leaf.own()
 	}
+	var patch delta.Builder
+	reader := d.painter()
 	for r := range d.all() {
 		w.end(before[r.id])
 		w.begin(starts[r.id])
-		r.on = w.over(r.on)
+		old := r.on
+		r.on = w.over(old)
+		if d.watch != nil && r.visible() {
+			patch.Retain(int(r.n), reader.change(old, r.on))
+		}
 		w.end(after[r.id+r.n-1])
 		r.gap = w.over(r.gap)
 	}
 	d.showing = nil
 	d.sweep()
+	d.tell(patch.Delta())
 }
 
 // A wash lays many marks over formats in reading order. It makes each from the one before, by what has changed.
@@ -125,23 +134,41 @@ func (w *wash) over(f format) format {
 		return f
 	}
 	changed, come := w.differences(w.changed, nil, w.under, f)
-	for _, c := range append(changed, come...) {
-		best := w.winner(f, c.attr)
-		if r := w.rivals[w.key(c.attr)]; r != nil {
-			for r.Len() > 0 && w.ended[r.IntSlice[0]] {
-				heap.Pop(r)
-			}
-			if r.Len() > 0 && (best == nil || best.stamp.less(w.marks[r.IntSlice[0]].stamp)) {
-				best = &w.marks[r.IntSlice[0]].write
+	changed = append(changed, come...)
+	for _, c := range changed {
+		logged, unsent := w.written(f, c.attr)
+		if strongest := w.strongest(w.key(c.attr)); strongest != nil && (logged == nil || logged.stamp.less(strongest.stamp)) {
+			logged = strongest
+			if unsent != nil && !logged.stamp.less(unsent.stamp) {
+				unsent = nil
 			}
 		}
-		switch old := w.winner(w.result, c.attr); {
-		case best == nil && old != nil:
-			w.result = w.drop(w.result, *old, nil)
-		case best != nil && (old == nil || *old != *best):
-			w.result = w.put(w.result, *best, nil)
-		}
+		hadLogged, hadUnsent := w.written(w.result, c.attr)
+		w.replace(hadLogged, logged)
+		w.replace(hadUnsent, unsent)
 	}
 	w.under, w.changed = f, changed[:0]
 	return w.result
+}
+
+// strongest returns the highest of the open marks on a key, or nil.
+func (w *wash) strongest(key Key) *write {
+	r := w.rivals[key]
+	for r != nil && r.Len() > 0 {
+		if top := r.IntSlice[0]; !w.ended[top] {
+			return &w.marks[top].write
+		}
+		heap.Pop(r)
+	}
+	return nil
+}
+
+// replace swaps one write of the result for another of the same key. Either may be nil.
+func (w *wash) replace(old, next *write) {
+	switch {
+	case next == nil && old != nil:
+		w.result = w.drop(w.result, *old, nil)
+	case next != nil && (old == nil || *old != *next):
+		w.result = w.put(w.result, *next, nil)
+	}
 }

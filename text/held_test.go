@@ -14,7 +14,7 @@ import (
 
 var batches = flag.Int("batches", 120, "random logs to apply with and without a Batch")
 
-// HoldMarks makes a Batch hold back marks from now until its next cut, however little they have cost.
+// HoldMarks makes a Batch hold back marks from now until it next paints them, however little they have cost.
 func (d *Doc) HoldMarks() { d.held.strokes = math.MaxInt32 }
 
 // crossed writes a log in which laptops mark long stretches without seeing each other's latest edits. Some are under

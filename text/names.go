@@ -41,26 +41,64 @@ func (x index) within(first, n uint32) iter.Seq[segment] {
 	}
 }
 
-func (x index) with(s segment) index {
-	i := x.after(s.first)
-	if i > 0 && x[i-1].first+x[i-1].n == s.first && x[i-1].id+x[i-1].n == s.id {
-		x[i-1].n += s.n
-		return x
+// end returns the number or tick that follows the last.
+func (x index) end() uint32 {
+	if len(x) == 0 {
+		return 1
 	}
-	return slices.Insert(x, i, s)
+	return x[len(x)-1].first + x[len(x)-1].n
+}
+
+// lastID returns the id of the last record. There must be one.
+func (x index) lastID() uint32 { return x[len(x)-1].id + x[len(x)-1].n - 1 }
+
+// typed is the index of one writer's characters.
+type typed struct {
+	index
+	starts []uint32 // the first tick of each stretch of consecutive ticks in one era, ascending
+	era    uint32   // of the last
+}
+
+// add appends n characters with consecutive ticks and ids.
+func (t *typed) add(first Stamp, id, n uint32) {
+	if first.Era != t.era || first.Tick != t.end() {
+		t.starts = append(t.starts, first.Tick)
+	} else if id == t.lastID()+1 {
+		t.index[len(t.index)-1].n += n
+		return
+	}
+	t.index, t.era = append(t.index, segment{first.Tick, id, n}), first.Era
+}
+
+// before returns an index of the last character whose tick is below the given one, or an empty one.
+func (t *typed) before(tick uint32) index {
+	i := t.after(tick)
+	if i < len(t.index) && t.index[i].first < tick {
+		return index{{tick - 1, t.index[i].id + tick - 1 - t.index[i].first, 1}}
+	}
+	return t.index[:i]
+}
+
+// unbroken reports whether two of its ticks are in one stretch.
+func (t *typed) unbroken(first, last uint32) bool {
+	next, _ := slices.BinarySearch(t.starts, first+1)
+	return next == len(t.starts) || t.starts[next] > last
 }
 
 // names holds the indexes that edits have needed since the tree was built. Each takes one pass over the runs to make.
 type names struct {
-	numberings map[uint32]index             // by cut; a numbering cannot change between cuts
-	segments   int                          // in all numberings
-	ticks      map[uint32]map[uint64]*index // by cut and replica
+	numberings map[uint32]index // by cut; a numbering cannot change between cuts
+	segments   int              // in all numberings
+	writers    map[writer]*typed
+	indexed    []uint32 // the cuts whose writers those are, unless
+	allIndexed bool
+	erased     erasures
 
 	// The last used, as one writer's edits tend to come together:
-	numbered     index
-	numberedCut  uint32
-	ticked       *index
-	tickedWriter writer
+	numbered    index
+	numberedCut uint32
+	lastTyped   *typed
+	lastWriter  writer
 }
 
 // maxSegments bounds the memory in numberings, should very many absent laptops return in one window.
@@ -97,50 +135,47 @@ func (s *state) number(cut uint32) (x index) {
 	return x
 }
 
-// writers returns the index of ticks for each replica that has inserted under a cut.
-func (s *state) writers(cut uint32) map[uint64]*index {
-	writers, ok := s.ticks[cut]
-	if ok {
-		return writers
+// indexWriters makes sure that the writers under a cut are indexed. Edits seldom name more than two cuts, and once they
+// do it indexes them all, so that naming one after another does not take a pass each.
+func (s *state) indexWriters(cut uint32) {
+	if s.writers == nil {
+		s.writers = map[writer]*typed{}
 	}
-	writers = map[uint64]*index{}
+	if cut > s.newest || s.allIndexed || slices.Contains(s.indexed, cut) {
+		return // any insert since the tree was built has been indexed as it came
+	}
+	s.allIndexed = len(s.indexed) == 2
+	type entry struct{ era, tick, id, n uint32 }
+	found := map[writer][]entry{}
 	for r := range s.all() {
-		if cut > s.newest {
-			break // any later insert under it would have made the index
-		}
-		if r.stamp.Cut == cut && r.stamp.Tick != 0 {
-			x := indexOf(writers, r.stamp.Replica)
-			*x = append(*x, segment{r.stamp.Tick, r.id, r.n})
+		c := r.stamp.Cut
+		if r.stamp.Tick != 0 && (c == cut || s.allIndexed && c <= s.newest && !slices.Contains(s.indexed, c)) {
+			w := writer{c, r.stamp.Replica}
+			found[w] = append(found[w], entry{r.stamp.Era, r.stamp.Tick, r.id, r.n})
 		}
 	}
-	for _, x := range writers {
-		slices.SortFunc(*x, func(a, b segment) int { return cmp.Compare(a.first, b.first) })
+	for w, entries := range found {
+		slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.tick, b.tick) })
+		t := &typed{index: make(index, 0, len(entries))}
+		for _, e := range entries {
+			t.add(Stamp{Era: e.era, Tick: e.tick}, e.id, e.n)
+		}
+		s.writers[w] = t
 	}
-	if s.ticks == nil {
-		s.ticks = map[uint32]map[uint64]*index{}
-	}
-	s.ticks[cut] = writers
-	return writers
+	s.indexed = append(s.indexed, cut)
 }
 
-// ticksOf returns the index for a stamp's cut and replica. If there is none it returns nil, or else makes one.
-func (s *state) ticksOf(stamp Stamp, create bool) *index {
-	if w := (writer{stamp.Cut, stamp.Replica}); s.ticked == nil || s.tickedWriter != w {
-		writers := s.writers(w.cut)
-		if s.ticked, s.tickedWriter = writers[w.replica], w; s.ticked == nil && create {
-			s.ticked = indexOf(writers, w.replica)
+// typedBy returns the index for a stamp's cut and replica. If there is none it returns nil, or else makes one.
+func (s *state) typedBy(stamp Stamp, create bool) *typed {
+	if w := (writer{stamp.Cut, stamp.Replica}); s.lastTyped == nil || s.lastWriter != w {
+		s.indexWriters(w.cut)
+		s.lastTyped, s.lastWriter = s.writers[w], w
+		if s.lastTyped == nil && create {
+			s.lastTyped = new(typed)
+			s.writers[w] = s.lastTyped
 		}
 	}
-	return s.ticked
-}
-
-func indexOf(writers map[uint64]*index, replica uint64) *index {
-	x := writers[replica]
-	if x == nil {
-		x = new(index)
-		writers[replica] = x
-	}
-	return x
+	return s.lastTyped
 }
 
 // lookup returns an index that has n names issued under a cut, from the given one on, and what to look for there.
@@ -151,8 +186,8 @@ func (s *state) lookup(name Name, n, cut uint32) (x index, first uint32) {
 	if name.Number != 0 {
 		return s.numbering(cut), name.Number
 	}
-	if x := s.ticksOf(name.Stamp, false); x != nil {
-		return *x, name.Stamp.Tick
+	if t := s.typedBy(name.Stamp, false); t != nil {
+		return t.index, name.Stamp.Tick
 	}
 	return nil, 0
 }
@@ -178,37 +213,40 @@ func (r *run) mayStamp(era, cut uint32, logged bool) bool {
 
 // resolve finds the character that an edit under the given cut names. The edge of the text is start.
 func (s *state) resolve(name Name, cut uint32, logged bool) (spot, error) {
-	if name == (Name{}) {
-		return spot{leaf: s.leaves[0]}, nil
-	}
-	x, first := s.lookup(name, 1, cut)
-	for seg := range x.within(first, 1) {
-		if at := s.find(seg.id); name.Number != 0 || at.run().mayStamp(name.Stamp.Era, cut, logged) {
-			return at, nil
-		}
+	if at, ok := s.named(name, cut, logged); ok {
+		return at, nil
 	}
 	return spot{}, invalid("no character is %v under cut %d", name, cut)
 }
 
-// resolveSpan appends the records of a span to segs.
-func (s *state) resolveSpan(segs []segment, span Span, cut uint32, logged bool) ([]segment, error) {
-	x, first := s.lookup(span.From, span.Len, cut)
-	found := uint32(0)
-	for seg := range x.within(first, span.Len) {
-		segs, found = append(segs, seg), found+seg.n
-		if span.From.Number != 0 {
-			continue
-		}
-		for at := range s.pieces(seg) {
-			if !at.run().mayStamp(span.From.Stamp.Era, cut, logged) {
-				return nil, invalid("cut %d cannot name %v by its stamp", cut, at.run().stampAt(at.off))
-			}
+func (s *state) named(name Name, cut uint32, logged bool) (_ spot, ok bool) {
+	if name == (Name{}) {
+		return spot{leaf: s.leaves[0]}, true
+	}
+	x, first := s.lookup(name, 1, cut)
+	for seg := range x.within(first, 1) {
+		if at := s.find(seg.id); name.Number != 0 || at.run().mayStamp(name.Stamp.Era, cut, logged) {
+			return at, true
 		}
 	}
-	if found != span.Len {
-		return nil, invalid("no %d characters start at %v under cut %d", span.Len, span.From, cut)
+	return spot{}, false
+}
+
+// hasSpan reports whether an edit under the given cut may name all of a span. It looks only at the two ends, since a
+// numbering has no gaps, and a writer's characters reach the log in the order of their ticks.
+func (s *state) hasSpan(span Span, cut uint32, logged bool) bool {
+	first, last := span.From, span.From.Plus(span.Len-1)
+	switch {
+	case first.Number != 0 && s.cutting != nil && cut == s.cut:
+		return last.Number <= s.cutting.numbered
+	case first.Number != 0:
+		return last.Number < s.numbering(cut).end()
 	}
-	return segs, nil
+	if _, ok := s.named(first, cut, logged); !ok || span.Len == 1 {
+		return ok
+	}
+	_, ok := s.named(last, cut, logged)
+	return ok && s.typedBy(first.Stamp, false).unbroken(first.Stamp.Tick, last.Stamp.Tick)
 }
 
 // name returns what an edit under the current cut calls a record.

@@ -48,7 +48,7 @@ func playRandomly(seed int, slow bool) (err error) {
 	if seed%50 == 49 { // a deeper tree, with long runs
 		h.length, h.burst, steps, cutEvery = 4000, 5, 1500, 200
 	}
-	h.slow = slow
+	h.slow, h.batched, h.limit = slow, seed%2 == 1, []int{0, 0, 0, 0, 0, 1, 3}[seed%7]
 	h.join()
 	h.join()
 	for step := range steps {
@@ -144,7 +144,7 @@ func (h *randomHistory) patch(l *laptop, at int) {
 	patch := b.Delete(h.IntN(min(l.Len()-at-n, 6) + 1)).Delta()
 	want := delta.Compose(l.Delta(), patch)
 	l.wrote(l.Edit(l.author, patch))
-	require(l.Delta().Equal(want), "the patch %v gave %v, not %v", patch, l.Delta(), want)
+	require(h.limit > 0 || l.Delta().Equal(want), "the patch %v gave %v, not %v", patch, l.Delta(), want)
 }
 
 // attack logs an edit that names characters at random, under any cut that is held.
@@ -152,6 +152,9 @@ func (h *randomHistory) attack() {
 	held := h.laptops[h.IntN(len(h.laptops))].held
 	h.attacks += 4
 	e := text.Edit{Stamp: text.Stamp{Cut: held[h.IntN(len(held))], Era: uint32(1 + h.IntN(30)), Tick: uint32(1 + h.IntN(30)), Replica: 1000 + h.attacks}}
+	if h.IntN(2) == 0 { // one replica's stamps in any order
+		e.Stamp.Era, e.Stamp.Replica = uint32(1+h.IntN(3)), 999
+	}
 	name := func() text.Name {
 		if h.IntN(2) == 0 || len(h.log) == 0 {
 			return text.Name{Number: uint32(h.IntN(h.length + 2))}
@@ -162,13 +165,15 @@ func (h *randomHistory) attack() {
 	case text.Insert:
 		e.At, e.Text = name(), h.words()
 	case text.Delete:
-		span := text.Span{From: name(), Len: uint32(1 + h.IntN(3))}
+		span := text.Span{From: name(), Len: uint32(1 + h.IntN([]int{3, 3, 100}[h.IntN(3)]))}
 		e.Spans = append(slices.Repeat([]text.Span{span}, h.IntN(12)), text.Span{From: name(), Len: 1})
 	default:
 		a := h.attribute()
 		e.At, e.End, e.Through, e.Key, e.Value = name(), name(), h.IntN(2) == 0, text.Key{Type: a.Type, Name: a.Name}, a.Value
 	}
-	if e.Check() == nil {
+	// Which of two marks with one stamp wins is not specified, as no owner would log both.
+	sameStamp := func(logged entry) bool { return logged.edit.Kind == text.Mark && logged.edit.Stamp == e.Stamp }
+	if e.Check() == nil && !slices.ContainsFunc(h.log, sameStamp) {
 		_ = h.append("attacker", e)
 	}
 }
@@ -186,6 +191,8 @@ func (h *randomHistory) inspect(l *laptop) {
 	must(loaded.Verify())
 	require(bytes.Equal(loaded.Snapshot(), l.Snapshot()) && loaded.Stats() == l.Stats(), "loading changed the state")
 
+	checkMarks(l)
+
 	runes := []rune(l.Text())
 	at := h.IntN(len(runes) + 1)
 	n, units := h.IntN(len(runes)-at+1), len(utf16.Encode(runes[:at]))
@@ -193,6 +200,41 @@ func (h *randomHistory) inspect(l *laptop) {
 	require(l.UTF16(at) == units && l.FromUTF16(units) == at, "position %d is not %d in UTF-16", at, units)
 	pos, ok := l.Clone().Locate(l.Anchor(at))
 	require(ok && pos == at, "the anchor of %d leads to %d", at, pos)
+}
+
+// checkMarks compares the list of marks, and the limited reading, with the whole reading.
+func checkMarks(l *laptop) {
+	listed, twice := make([]map[delta.Attribute]bool, l.Len()), false
+	for _, m := range l.Marks() {
+		for i := m.At; i < m.At+m.Len; i++ {
+			if listed[i] == nil {
+				listed[i] = map[delta.Attribute]bool{}
+			}
+			twice = twice || listed[i][m.Attribute]
+			listed[i][m.Attribute] = true
+		}
+	}
+	var limited delta.Builder
+	pos := 0
+	for _, op := range l.unlimited() {
+		for range op.Len() {
+			shown := map[delta.Attribute]bool{}
+			for a := range listed[pos] { // two comments may have one name, and then only one of them shows
+				shown[delta.Attribute{Type: a.Type, Name: a.Name, Value: op.Attributes.Get(a.Type, a.Name)}] = true
+			}
+			unlisted := func(a delta.Attribute) bool { return !listed[pos][a] }
+			require(len(shown) == len(op.Attributes) && !slices.ContainsFunc(op.Attributes, unlisted), "%v are listed at %d, which has %v", listed[pos], pos, op)
+			twice = twice || len(shown) < len(listed[pos])
+			pos++
+		}
+		count := map[bool]int{}
+		limited.Insert(op.Insert, slices.DeleteFunc(slices.Clone(op.Attributes), func(a delta.Attribute) bool {
+			count[a.Name != ""]++
+			return l.world.limit > 0 && count[a.Name != ""] > l.world.limit
+		}))
+	}
+	want := limited.Delta()
+	require(twice || l.Delta().Equal(want), "with a limit of %d it reads %v, not %v", l.world.limit, l.Delta(), want)
 }
 
 // reread applies the log again in Batches that hold back most marks, now and then from a snapshot.

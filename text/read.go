@@ -134,13 +134,15 @@ func (d *Doc) Range(at, n int) delta.Delta {
 	}
 	text, runs := d.slice(at, n)
 	ops := make(delta.Delta, 0, runs)
-	p := painter{palette: &d.palette}
+	p := d.painter()
 	from, to, last := 0, 0, format(0)
 	for s, k := range d.shown(at, n) {
 		if on := s.run().on; on != last || len(ops) == 0 {
 			attrs := p.attributes(on)
 			if last = on; len(ops) == 0 || !slices.Equal(attrs, ops[len(ops)-1].Attributes) {
 				ops, from = append(ops, delta.Op{Attributes: attrs}), to
+			} else {
+				p.takeBack(attrs)
 			}
 		}
 		to += len(d.bytes(s, k))

@@ -22,6 +22,8 @@ type world struct {
 	laptops []*laptop
 	attacks uint64
 	slow    bool // laptops leave the work of cuts for later
+	batched bool // laptops pull in Batches that hold back marks
+	limit   int  // on the marks that laptops show
 }
 
 // An entry is an edit, or else a cut.
@@ -78,6 +80,7 @@ func (w *world) join() *laptop {
 	id := len(w.laptops) + 1
 	l := &laptop{Doc: reload(w.doc), world: w, name: fmt.Sprint("laptop ", id), author: text.Author{Replica: uint64(id)},
 		held: []uint32{w.doc.Cut()}, seen: len(w.log)}
+	l.LimitMarks(w.limit)
 	l.mirror = l.Delta()
 	l.Watch(func(patch delta.Delta) { l.mirror = delta.Compose(l.mirror, patch) })
 	w.laptops = append(w.laptops, l)
@@ -153,6 +156,17 @@ func (l *laptop) push(n int) {
 // pull takes up to n entries of the current window. A laptop that has missed cuts is granted the newest, and gets
 // there by log or by snapshot in turn.
 func (l *laptop) pull(n int) {
+	if !l.world.batched {
+		l.take(n)
+		return
+	}
+	must(l.Batch(func() error {
+		l.take(n)
+		return nil
+	}))
+}
+
+func (l *laptop) take(n int) {
 	w := l.world
 	if l.Cut() < w.doc.Cut() {
 		if l.held = append(l.held, w.doc.Cut()); len(w.log)%2 == 0 {
@@ -170,6 +184,9 @@ func (l *laptop) pull(n int) {
 			must(err)
 			require(digest == e.digest, "the digests of cut %d differ", l.Cut())
 			continue
+		}
+		if w.batched && l.seen%3 == 0 {
+			l.HoldMarks()
 		}
 		for range 1 + l.seen%5/4 { // now and then, twice
 			err := l.Apply(e.edit)
@@ -218,6 +235,13 @@ func (l *laptop) unsent() []text.Edit {
 	return l.edits[echoed:]
 }
 
+// unlimited returns the laptop's reading with all of its marks.
+func (l *laptop) unlimited() delta.Delta {
+	l.LimitMarks(0)
+	defer l.LimitMarks(l.world.limit)
+	return l.Delta()
+}
+
 // check compares the laptop's reading with the replay of exactly the edits that it has.
 func (l *laptop) check() {
 	r, cuts := replay.New(), uint32(0)
@@ -233,7 +257,7 @@ func (l *laptop) check() {
 	for _, e := range l.unsent() {
 		add(script.EditLine("doc", l.name, &e))
 	}
-	if got, want := l.Delta(), r.Read(); !got.Equal(want) {
+	if got, want := l.unlimited(), r.Read(); !got.Equal(want) {
 		must(fmt.Errorf("%w: %s reads\n%v, and the replay\n%v", errMisread, l.name, got, want))
 	}
 }
