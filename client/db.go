@@ -11,8 +11,8 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/wire"
-	"github.com/stetsync/stet/protocol"
 )
 
 // ErrLocked means that another process, or another part of this one, has the directory open.
@@ -263,14 +263,14 @@ func (d *db) read(id int64) (writes [][]byte, p place, err error) {
 		err = errors.New("a write is missing")
 	}
 	if err != nil {
-		err = fmt.Errorf("%w: %w", protocol.ErrDamagedDisk, err)
+		err = fmt.Errorf("%w: %w", replica.ErrDamagedDisk, err)
 	}
 	return writes, p, err
 }
 
 // append adds a write to a manuscript's log, within a transaction. It goes in the journal if it leaves the tail
 // shorter than room.
-func (d *db) append(laptop, name string, p *place, w *protocol.Write, room int) (err error) {
+func (d *db) append(laptop, name string, p *place, w *replica.Write, room int) (err error) {
 	switch {
 	case p.row == 0:
 		// The name is taken only if Recover is replacing a damaged copy, which is kept.

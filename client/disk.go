@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/replica"
 )
 
 const (
@@ -60,7 +60,7 @@ type log struct {
 // A job is a write or the removal of a manuscript. With neither, it is only a place in the queue.
 type job struct {
 	m      *Manuscript
-	write  protocol.Write
+	write  replica.Write
 	remove bool
 	done   chan error // if somebody waits for it
 	active bool       // it is part of the commit under way

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/text"
 )
 
@@ -123,7 +123,7 @@ func testPowerLoss(t *testing.T) {
 		check(t, m.Insert(len(typed), word))
 		typed += word
 		if i%10 == 9 {
-			check(t, m.Do(func(c *protocol.Laptop) error { c.Tidy(); return nil }))
+			check(t, m.Do(func(c *replica.Manuscript) error { c.Tidy(); return nil }))
 		}
 		if i%7 == 6 {
 			check(t, l.disk.use(func(db *db) error {
@@ -208,7 +208,7 @@ func TestDamageStaysInItsManuscript(t *testing.T) {
 	l = must(Open(dir, Options{}))
 	shows(t, l, "a", "early later in a")
 	shows(t, l, "c", "early later in c")
-	if _, err := l.Manuscript("b"); !errors.Is(err, protocol.ErrDamagedDisk) {
+	if _, err := l.Manuscript("b"); !errors.Is(err, replica.ErrDamagedDisk) {
 		t.Fatalf("the damaged manuscript gave %v", err)
 	}
 	check(t, must(l.Recover("b")).Insert(6, "again"), l.Close())
@@ -222,7 +222,7 @@ func TestUndoWatchAndCursors(t *testing.T) {
 	defer l.Close()
 	m := must(l.Manuscript("doc"))
 	other := func(at int, s string) error {
-		return m.Do(func(c *protocol.Laptop) error { _, err := c.Insert(at, s); return err })
+		return m.Do(func(c *replica.Manuscript) error { _, err := c.Insert(at, s); return err })
 	}
 	check(t, other(0, "one two"))
 	var mirror delta.Delta

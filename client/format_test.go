@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/wire"
 	"github.com/stetsync/stet/internal/wire/golden"
-	"github.com/stetsync/stet/protocol"
 )
 
 // sampleDir returns a directory with the sample of a database in it.
@@ -50,7 +50,7 @@ func TestAnotherVersionIsRefused(t *testing.T) {
 		t.Error("a database of another version was written to")
 	}
 	for what, err := range map[string]error{"a write": opening, "recovering from it": recovering, "a database": err} {
-		if !errors.Is(err, protocol.ErrVersion) {
+		if !errors.Is(err, replica.ErrVersion) {
 			t.Errorf("%s: %v", what, err)
 		}
 	}

@@ -23,7 +23,9 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/text"
 )
 
@@ -61,12 +63,12 @@ type Options struct {
 // Hooks report what happens to a manuscript. Any may be nil.
 type Hooks struct {
 	Status   func(Status)            // it has changed
-	Notice   func(protocol.Notice)   // something that the user should be told, such as a salvage
+	Notice   func(replica.Notice)    // something that the user should be told, such as a fallback
 	Presence func(protocol.Presence) // a co-editor has announced something, or gone
 
-	// For tools that study the log; see protocol.Options. What Opened is given may be read within any hook.
-	Opened func(*protocol.Laptop)
-	Entry  func(index uint64, e *protocol.Entry)
+	// For tools that study the log; see replica.Options. What Opened is given may be read within any hook.
+	Opened func(*replica.Manuscript)
+	Entry  func(index uint64, e *manuscriptlog.Entry)
 	Logged func(e *text.Edit, window uint32)
 }
 
@@ -81,7 +83,7 @@ type Laptop struct {
 	stop     context.CancelFunc
 
 	mu          sync.Mutex
-	replica     *protocol.Replica
+	replica     *replica.Laptop
 	manuscripts map[string]*Manuscript
 	damaged     map[string]damage
 	link        *link
@@ -153,7 +155,7 @@ func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.ctx, l.stop = context.WithCancel(context.Background())
-	if l.replica = protocol.NewReplica(len(l.servers), o.Token, random); o.InOrder {
+	if l.replica = replica.NewLaptop(len(l.servers), o.Token, random); o.InOrder {
 		l.replica.InOrder()
 	}
 	l.replica.SetOffline(o.Offline, clock())
@@ -181,7 +183,7 @@ func (l *Laptop) open(name string, writes [][]byte, at place) (_ *Manuscript, er
 	if l.options.Hooks != nil {
 		m.hooks = l.options.Hooks(name)
 	}
-	m.core, err = l.replica.Open(name, writes, protocol.Options{
+	m.core, err = l.replica.Open(name, writes, replica.Options{
 		Name: l.options.Name, Types: l.options.Types, ReadOnly: l.options.ReadOnly != nil && l.options.ReadOnly(name),
 		OnNotice: m.hooks.Notice, OnPresence: m.hooks.Presence, OnEntry: m.hooks.Entry, OnLogged: m.hooks.Logged,
 		Cutting: m.cutting,
@@ -198,7 +200,7 @@ func (l *Laptop) open(name string, writes [][]byte, at place) (_ *Manuscript, er
 // Manuscript returns the named manuscript, at once. One that the laptop does not hold yet is empty until it has
 // synced, and edits to it meanwhile are merged with whatever the service has under that name.
 //
-// If the laptop's copy cannot be read the error wraps protocol.ErrDamagedDisk (see Recover) or protocol.ErrVersion.
+// If the laptop's copy cannot be read the error wraps replica.ErrDamagedDisk (see Recover) or replica.ErrVersion.
 func (l *Laptop) Manuscript(name string) (*Manuscript, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -232,11 +234,11 @@ func (l *Laptop) Recover(name string) (*Manuscript, error) {
 	if !ok || l.closed {
 		return nil, fmt.Errorf("%s is not a damaged manuscript of an open laptop", name)
 	}
-	if errors.Is(d.err, protocol.ErrVersion) { // it is not damaged, and that version can still send its edits
+	if errors.Is(d.err, replica.ErrVersion) { // it is not damaged, and that version can still send its edits
 		return nil, d.err
 	}
 	sound := sort.Search(len(d.writes), func(i int) bool {
-		_, err := protocol.OpenLaptop(d.writes[:i+1], protocol.Options{Random: random})
+		_, err := replica.Open(d.writes[:i+1], replica.Options{Random: random})
 		return err != nil
 	})
 	m, err := l.open(name, d.writes[:sound], place{})

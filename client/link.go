@@ -11,7 +11,7 @@ import (
 
 	"github.com/gorilla/websocket"
 
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/protocol"
 )
 
 // maxMessage bounds what a server can make a laptop hold.

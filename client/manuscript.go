@@ -9,7 +9,8 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/text"
 )
 
@@ -23,7 +24,7 @@ type Manuscript struct {
 	hooks  Hooks
 	log    log // the disk's
 
-	core      *protocol.Laptop
+	core      *replica.Manuscript
 	diskErr   error
 	failedAt  uint64            // the last write that failed
 	writtenAt uint64            // the last that was synced
@@ -39,7 +40,7 @@ type Manuscript struct {
 
 // Status says where a manuscript's work is. A laptop that is Online but not yet Following is catching up.
 type Status struct {
-	protocol.Status
+	replica.Status
 	Online    bool
 	LinkError error // why the laptop could not connect, or lost its connection; it keeps trying
 	DiskError error // wraps ErrDisk while edits cannot be acknowledged
@@ -76,7 +77,7 @@ func (m *Manuscript) Marks() []text.Marked { return get(m, m.core.Doc().Marks) }
 
 // Do calls f with the manuscript's state machine, while nothing else can change it, and then stores and sends what
 // f did. Use it to read and edit in one step. Undo treats such edits as somebody else's.
-func (m *Manuscript) Do(f func(*protocol.Laptop) error) error {
+func (m *Manuscript) Do(f func(*replica.Manuscript) error) error {
 	l := m.laptop
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -112,7 +113,7 @@ func (m *Manuscript) Edit(patch delta.Delta) error {
 
 // edit calls apply, which touches the characters that patch does, and notes how to take it back.
 func (m *Manuscript) edit(patch delta.Delta, apply func() ([]text.Edit, error)) error {
-	return m.Do(func(c *protocol.Laptop) error {
+	return m.Do(func(c *replica.Manuscript) error {
 		inverse := delta.Invert(patch, c.Doc())
 		made, err := m.asOwn(apply)
 		if made {
@@ -148,7 +149,7 @@ func (m *Manuscript) Undo() (bool, error) { return m.step(m.undo.Undo) }
 func (m *Manuscript) Redo() (bool, error) { return m.step(m.undo.Redo) }
 
 func (m *Manuscript) step(take func(delta.Source) delta.Delta) (done bool, err error) {
-	err = m.Do(func(c *protocol.Laptop) error {
+	err = m.Do(func(c *replica.Manuscript) error {
 		patch := take(c.Doc())
 		if done = patch != nil; !done {
 			return nil
@@ -213,7 +214,7 @@ func (m *Manuscript) Announce(data []byte) error {
 	if len(data) > protocol.MaxPresence {
 		return fmt.Errorf("an announcement may have at most %d bytes", protocol.MaxPresence)
 	}
-	return m.Do(func(*protocol.Laptop) error { m.laptop.replica.Announce(m.name, slices.Clone(data)); return nil })
+	return m.Do(func(*replica.Manuscript) error { m.laptop.replica.Announce(m.name, slices.Clone(data)); return nil })
 }
 
 // WaitAcknowledged waits until every edit made so far is on the laptop's disk. It fails if the disk does.
@@ -238,7 +239,7 @@ func (m *Manuscript) WaitSynced(ctx context.Context) error {
 // Leave waits until every edit is saved, tells the service to keep nothing more for this laptop's sake, and deletes
 // the manuscript from the disk. If ctx ends first it goes on all the same, even after a restart.
 func (m *Manuscript) Leave(ctx context.Context) error {
-	if err := m.Do(func(c *protocol.Laptop) error { c.Leave(); return nil }); err != nil {
+	if err := m.Do(func(c *replica.Manuscript) error { c.Leave(); return nil }); err != nil {
 		return err
 	}
 	if err := m.wait(ctx, true, func(Status) bool { return m.gone != nil }); err != nil {

@@ -12,8 +12,10 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/lab/book"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
-	"github.com/stetsync/stet/protocol"
 )
 
 func check(t *testing.T, errs ...error) {
@@ -30,8 +32,8 @@ func open(t *testing.T, s *apitest.Site, dir string, o client.Options) *client.L
 	return l
 }
 
-func ledger(t *testing.T, m *client.Manuscript) (l *protocol.Ledger) {
-	check(t, m.Do(func(c *protocol.Laptop) error { l = c.Ledger().Clone(); return nil }))
+func ledger(t *testing.T, m *client.Manuscript) (l *manuscriptlog.Ledger) {
+	check(t, m.Do(func(c *replica.Manuscript) error { l = c.Ledger().Clone(); return nil }))
 	return l
 }
 
@@ -44,27 +46,27 @@ func TestEveryManuscriptOnTheDiskIsSynced(t *testing.T) {
 	s.Eventually("it arrives", func() bool { return other.Text() == "made offline" })
 }
 
-func TestRestoredBackupIsSalvagedOnceAndKeepsACopy(t *testing.T) {
+func TestRestoredBackupFallsBackOnceAndKeepsACopy(t *testing.T) {
 	s, dir, backup := apitest.New(t, 1).Start(server.Config{}), t.TempDir(), t.TempDir()
 	l := open(t, s, dir, client.Options{})
-	check(t, s.Synced(l, "doc").Insert(0, "One. Two."), l.Close(), os.CopyFS(backup, os.DirFS(dir)))
+	check(t, s.Synced(l, "doc").Insert(0, "One.\nTwo.\n"), l.Close(), os.CopyFS(backup, os.DirFS(dir)))
 	l = open(t, s, dir, client.Options{})
 	m := s.Synced(l, "doc")
 	check(t, m.Insert(0, "Zero. "), m.WaitSaved(s.Ctx), l.Close())
 
 	var notices atomic.Int32
 	o := client.Options{Offline: true, Hooks: func(string) client.Hooks {
-		return client.Hooks{Notice: func(n protocol.Notice) { notices.Add(int32(n.Kind)) }}
+		return client.Hooks{Notice: func(n replica.Notice) { notices.Add(int32(n.Kind)) }}
 	}}
 	l = open(t, s, backup, o)
-	check(t, apitest.Must(l.Manuscript("doc")).Insert(9, " Three."))
+	check(t, apitest.Must(l.Manuscript("doc")).Insert(10, "Three."))
 	l.SetOffline(false)
 	s.Synced(l, "doc")
 	check(t, l.Close())
 	o.Offline = false
 	l = open(t, s, backup, o)
 	copies := apitest.Must(l.Copies())
-	if got := s.Synced(l, "doc").Text(); got != "Zero. One. Two. Three." || notices.Load() != int32(protocol.Salvaged) || len(copies) != 1 || copies[0].Delta.Text() != "One. Two. Three." {
+	if got := s.Synced(l, "doc").Text(); got != "Zero. One.\nTwo.\nThree." || notices.Load() != int32(replica.FellBack) || len(copies) != 1 || copies[0].Delta.Text() != "One.\nTwo.\nThree." {
 		t.Fatalf("it shows %q, with notices %d and copies %v", got, notices.Load(), copies)
 	}
 	if check(t, l.DeleteCopy(copies[0].ID)); len(apitest.Must(l.Copies())) != 0 {
@@ -88,7 +90,7 @@ func TestDiskShrinksAfterACutAndAfterLeaving(t *testing.T) {
 	check(t, m.Delete(0, m.Len()-10), m.WaitSynced(s.Ctx))
 	s.Do(200, s.Admin, "POST", "manuscripts/doc/cut", "")
 	s.Eventually("the laptop has tidied up", func() (tidy bool) {
-		check(t, m.Do(func(c *protocol.Laptop) error { tidy = c.Doc().Cut() > 0 && !c.Untidy(); return nil }))
+		check(t, m.Do(func(c *replica.Manuscript) error { tidy = c.Doc().Cut() > 0 && !c.Untidy(); return nil }))
 		return tidy
 	})
 	if check(t, l.Close()); len(file()) > 20_000 || bytes.Contains(file(), []byte("A secret")) {

@@ -8,9 +8,21 @@ import (
 // Diff returns a patch that turns the document a into b, formatting included. It compares words and then the letters of
 // those that differ. The patch is small rather than the smallest, and takes close to linear time to find.
 func Diff(a, b Delta) Delta {
-	var out Builder
 	x, y := flatten(a), flatten(b)
-	around(gap{0, len(x.text), 0, len(y.text)}, refine(x.text, y.text, matchWords(x.text, y.text), 1), func(g gap, m match) {
+	return patchFor(x, y, refine(x.text, y.text, matchWords(x.text, y.text), 1))
+}
+
+// DiffWords is Diff that replaces words whole. Use it for a patch that will be merged with other people's edits:
+// where Diff makes "Vote" of "Vase" by keeping the V, somebody who deletes "Vase" meanwhile leaves only "ot".
+func DiffWords(a, b Delta) Delta {
+	x, y := flatten(a), flatten(b)
+	return patchFor(x, y, matchWords(x.text, y.text))
+}
+
+// patchFor returns the patch from x to y that keeps the matches.
+func patchFor(x, y flat, matches []match) Delta {
+	var out Builder
+	around(gap{0, len(x.text), 0, len(y.text)}, matches, func(g gap, m match) {
 		y.slice(g.b0, g.b1).insert(&out)
 		out.Delete(g.a1 - g.a0)
 		for i := range m.n {

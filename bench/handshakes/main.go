@@ -24,7 +24,8 @@ import (
 
 	"github.com/gorilla/websocket"
 
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/replica"
 )
 
 var (
@@ -128,7 +129,7 @@ func crowd() {
 
 // laptop runs a Replica with no manuscripts, for its timers.
 func laptop(origin time.Time, online *atomic.Int64) {
-	r, events := protocol.NewReplica(1, *token, rand.Uint64), make(chan func(now time.Duration))
+	r, events := replica.NewLaptop(1, *token, rand.Uint64), make(chan func(now time.Duration))
 	var conn *websocket.Conn
 	hangup := func() {}
 	for was := false; ; {
@@ -154,7 +155,7 @@ func laptop(origin time.Time, online *atomic.Int64) {
 	}
 }
 
-func connect(r *protocol.Replica, conn **websocket.Conn, events chan<- func(time.Duration)) (hangup func()) {
+func connect(r *replica.Laptop, conn **websocket.Conn, events chan<- func(time.Duration)) (hangup func()) {
 	ctx, hangup := context.WithCancel(context.Background())
 	report := func(f func(time.Duration)) {
 		events <- func(now time.Duration) {

@@ -8,16 +8,16 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/text"
 )
 
 // An inspection explains a snapshot: the service's, which is a ledger and a text, or a text's alone.
 type inspection struct {
-	Bytes       int              `json:"bytes"`
-	LedgerBytes int              `json:"ledger_bytes"` // with the outer version and checksum
-	Ledger      *protocol.Ledger `json:"ledger,omitempty"`
-	Text        text.Report      `json:"text"`
+	Bytes       int                   `json:"bytes"`
+	LedgerBytes int                   `json:"ledger_bytes"` // with the outer version and checksum
+	Ledger      *manuscriptlog.Ledger `json:"ledger,omitempty"`
+	Text        text.Report           `json:"text"`
 }
 
 func init() {
@@ -56,7 +56,7 @@ func inspect(snapshot []byte) (in inspection, err error) {
 	if in.Text, err = text.Inspect(snapshot); err == nil {
 		return in, nil
 	}
-	if in.Ledger, snapshot, err = protocol.SplitSnapshot(snapshot); err != nil {
+	if in.Ledger, snapshot, err = manuscriptlog.SplitSnapshot(snapshot); err != nil {
 		return in, err
 	}
 	in.LedgerBytes = in.Bytes - len(snapshot)
@@ -82,7 +82,7 @@ func (in inspection) print(out io.Writer) error {
 	if in.Ledger != nil {
 		row("ledger", in.LedgerBytes, in.LedgerBytes)
 		cut := func(cut uint32) any {
-			if cut == protocol.NoCut {
+			if cut == manuscriptlog.NoCut {
 				return "-"
 			}
 			return cut

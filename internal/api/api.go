@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
-	"github.com/stetsync/stet/protocol"
 )
 
 // Bounds on a request.

@@ -13,9 +13,10 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
-	"github.com/stetsync/stet/protocol"
 )
 
 type grants = map[string]auth.Level
@@ -140,7 +141,7 @@ func TestALargeImportSurvivesCutsAndANewOwner(t *testing.T) {
 		return s.Servers[0].State().Epochs[server.PartitionOf(name, 4)] > 0
 	})
 	go func() {
-		for report, err := (server.Report{}), error(nil); err == nil && (report.Ledger == nil || report.Ledger.Edited == protocol.NoCut); {
+		for report, err := (server.Report{}), error(nil); err == nil && (report.Ledger == nil || report.Ledger.Edited == manuscriptlog.NoCut); {
 			report, err = s.Servers[1].Call(s.Ctx, name, server.Stat, 0)
 		}
 		s.Servers[0].Stop()

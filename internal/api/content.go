@@ -8,7 +8,7 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/text"
 )
 
@@ -56,12 +56,12 @@ func (a *API) export(r *request) error {
 	}
 	var body []byte
 	err = a.converting.do(r.ctx, func() error {
-		v, err := a.visit(r, protocol.Options{ReadOnly: true})
+		v, err := a.visit(r, replica.Options{ReadOnly: true})
 		if err != nil {
 			return err
 		}
 		defer v.hangUp()
-		if err := v.until(r.ctx, func(s protocol.Status) bool { return s.Following }); err != nil {
+		if err := v.until(r.ctx, func(s replica.Status) bool { return s.Following }); err != nil {
 			return err
 		} else if !exists(v.Ledger()) {
 			return r.missing()

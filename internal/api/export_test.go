@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
-	"github.com/stetsync/stet/protocol"
 )
 
 func init() { turn = 2 * time.Second }
@@ -14,13 +14,13 @@ func init() { turn = 2 * time.Second }
 type Import struct{ *visitor }
 
 func NewImport(s *server.Server, token, name string) (Import, error) {
-	v, err := (&API{server: s}).visit(&request{token: token, name: name}, protocol.Options{Name: importer, NoSalvage: true})
+	v, err := (&API{server: s}).visit(&request{token: token, name: name}, replica.Options{Name: importer, NoFallback: true})
 	return Import{v}, err
 }
 
 func (i Import) TakeTurn(ctx context.Context) error { return i.takeTurn(ctx) }
 
-func (i Import) Until(ctx context.Context, done func(protocol.Status) bool) error {
+func (i Import) Until(ctx context.Context, done func(replica.Status) bool) error {
 	return i.until(ctx, done)
 }
 
@@ -38,5 +38,5 @@ func (i Import) Finish(ctx context.Context, text string) error {
 		}
 	}
 	i.Leave()
-	return i.until(ctx, func(s protocol.Status) bool { return s.Left })
+	return i.until(ctx, func(s replica.Status) bool { return s.Left })
 }

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/versions"
-	"github.com/stetsync/stet/protocol"
 	"github.com/stetsync/stet/text"
 )
 
@@ -133,7 +133,7 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 	}
 	result.Length = v.Doc().Len()
 	v.Leave()
-	return result, v.until(ctx, func(s protocol.Status) bool { return s.Left })
+	return result, v.until(ctx, func(s replica.Status) bool { return s.Left })
 }
 
 // A plan is what an import will do.

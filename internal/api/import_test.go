@@ -10,7 +10,7 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api/apitest"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/replica"
 )
 
 // exportBook returns the Markdown and its ETag.
@@ -86,7 +86,7 @@ func TestRacingImportsAndTypingLoseNothing(t *testing.T) {
 	}
 	for i := range 40 {
 		word := fmt.Sprintf("t%02d", i)
-		m.Do(func(p *protocol.Laptop) error {
+		m.Do(func(p *replica.Manuscript) error {
 			_, err := p.Insert(strings.LastIndex(p.Doc().Text(), "end."), word+" ")
 			return err
 		})

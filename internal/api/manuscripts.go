@@ -15,9 +15,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
-	"github.com/stetsync/stet/protocol"
 )
 
 // comments ends the name of the manuscript that holds another's comment threads.
@@ -165,7 +166,7 @@ type Sample struct {
 	Uncompacted uint64    `json:"uncompacted_bytes"`
 }
 
-func exists(l *protocol.Ledger) bool { return l.Index > 0 && !l.Erased }
+func exists(l *manuscriptlog.Ledger) bool { return l.Index > 0 && !l.Erased }
 
 func (r *request) missing() error {
 	return fail(http.StatusNotFound, "there is no manuscript %q; `stet list` shows those there are", r.name)

@@ -6,8 +6,8 @@ import (
 	"path"
 	"time"
 
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
-	"github.com/stetsync/stet/protocol"
 	"github.com/stetsync/stet/text"
 )
 
@@ -23,7 +23,7 @@ var errOvertaken = errors.New("a later import may have begun")
 // visitInTurn returns an import whose turn has come. One that is overtaken starts again, as the last.
 func (a *API) visitInTurn(ctx context.Context, r *request, types text.Types) (*visitor, error) {
 	for {
-		v, err := a.visit(r, protocol.Options{Name: importer, Types: types, NoSalvage: true})
+		v, err := a.visit(r, replica.Options{Name: importer, Types: types, NoFallback: true})
 		if err != nil {
 			return nil, err
 		}
@@ -50,7 +50,7 @@ func (v *visitor) quit() {
 // A turn starts only once the pin is confirmed in the log, so that no edit made in it fits after a retirement.
 func (v *visitor) takeTurn(ctx context.Context) error {
 	for seen := uint64(0); ; {
-		err := v.until(ctx, func(s protocol.Status) bool { return s.Settled && v.Ledger().Index >= seen })
+		err := v.until(ctx, func(s replica.Status) bool { return s.Settled && v.Ledger().Index >= seen })
 		if err != nil {
 			return err
 		}
@@ -63,7 +63,7 @@ func (v *visitor) takeTurn(ctx context.Context) error {
 			return nil
 		}
 		wait, cancel := context.WithTimeout(ctx, turn)
-		err = v.until(wait, func(protocol.Status) bool { return v.imports()[0] != first })
+		err = v.until(wait, func(replica.Status) bool { return v.imports()[0] != first })
 		if cancel(); err == nil {
 			continue
 		} else if ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {

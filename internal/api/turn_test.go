@@ -11,7 +11,7 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/replica"
 )
 
 func TestAnImportThatIsRepeatedBeforeItsAnswerAddsItsTextOnce(t *testing.T) {
@@ -51,7 +51,7 @@ func TestAnImportThatWakesAsTheNextComparesAddsNothing(t *testing.T) {
 	s := start(t, 1)
 	slow := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
 	next := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
-	if err := slow.Until(s.Ctx, func(s protocol.Status) bool { return s.Following }); err != nil {
+	if err := slow.Until(s.Ctx, func(s replica.Status) bool { return s.Following }); err != nil {
 		t.Fatal(err)
 	}
 	if err := next.TakeTurn(s.Ctx); err != nil {

@@ -12,9 +12,11 @@ import (
 	"unicode"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/versions"
-	"github.com/stetsync/stet/protocol"
 	"github.com/stetsync/stet/text"
 )
 
@@ -91,7 +93,7 @@ func now() time.Time { return unix(uint64(time.Now().Unix())) }
 
 // keepVersion keeps an automatic version of a reading, unless those are turned off or it is empty.
 // The ledger is the manuscript's, from when it was read.
-func (a *API) keepVersion(ctx context.Context, r *request, reason versions.Reason, reading delta.Delta, l *protocol.Ledger) (kept versions.Version, err error) {
+func (a *API) keepVersion(ctx context.Context, r *request, reason versions.Reason, reading delta.Delta, l *manuscriptlog.Ledger) (kept versions.Version, err error) {
 	if a.keepVersions == 0 || len(reading) == 0 {
 		return kept, nil
 	}
@@ -376,7 +378,7 @@ func (a *API) restore(ctx context.Context, r *request, patchTo func(present delt
 	result.Length = v.Doc().Len()
 	result.Inserted, result.Deleted, result.Formatted = measurePatch(patch)
 	v.Leave()
-	return result, v.until(ctx, func(s protocol.Status) bool { return s.Left })
+	return result, v.until(ctx, func(s replica.Status) bool { return s.Left })
 }
 
 func (a *API) eraseVersion(r *request) error {

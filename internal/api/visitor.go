@@ -8,30 +8,31 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
-	"github.com/stetsync/stet/protocol"
 )
 
 // A visitor is a laptop without a disk, which lives for one request and connects to its own server with the
 // caller's token. So imports and exports pass the same checks, and survive the same failovers, as any other sync.
 type visitor struct {
-	*protocol.Laptop
+	*replica.Manuscript
 	request *request
 	server  *server.Server
-	replica *protocol.Replica
+	replica *replica.Laptop
 	born    time.Time
 	wire    *wire // nil while it is not connected
 	relay   server.Handler
 }
 
-func (a *API) visit(r *request, o protocol.Options) (_ *visitor, err error) {
-	v := &visitor{request: r, server: a.server, replica: protocol.NewReplica(1, r.token, rand.Uint64), born: time.Now()}
-	v.Laptop, err = v.replica.Open(r.name, nil, o)
+func (a *API) visit(r *request, o replica.Options) (_ *visitor, err error) {
+	v := &visitor{request: r, server: a.server, replica: replica.NewLaptop(1, r.token, rand.Uint64), born: time.Now()}
+	v.Manuscript, err = v.replica.Open(r.name, nil, o)
 	return v, err
 }
 
 // until syncs until the laptop's status is as wanted.
-func (v *visitor) until(ctx context.Context, done func(protocol.Status) bool) error {
+func (v *visitor) until(ctx context.Context, done func(replica.Status) bool) error {
 	for v.replica.Touch(v.request.name); ; {
 		ready := v.replica.Poll(time.Since(v.born))
 		v.do(ready)
@@ -57,7 +58,7 @@ func (v *visitor) until(ctx context.Context, done func(protocol.Status) bool) er
 	}
 }
 
-func (v *visitor) do(ready protocol.Ready) {
+func (v *visitor) do(ready replica.Ready) {
 	for _, w := range ready.Writes {
 		v.replica.Durable(w.Name, w.Number)
 	}

@@ -10,10 +10,11 @@ import (
 	"io"
 	"sync"
 
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
-	"github.com/stetsync/stet/protocol"
 )
 
 // A backup is the magic and then frames:
@@ -139,8 +140,8 @@ func encodeManuscript(c server.Copy) []byte {
 func decodeManuscript(payload []byte) (c server.Copy, err error) {
 	r := wire.Reader{Rest: payload}
 	c.Name = r.Text()
-	if c.Ledger, err = protocol.DecodeLedger(r.Bytes()); err == nil {
-		c.Archive, err = protocol.DecodeArchive(r.Rest)
+	if c.Ledger, err = manuscriptlog.DecodeLedger(r.Bytes()); err == nil {
+		c.Archive, err = manuscriptlog.DecodeArchive(r.Rest)
 	}
 	if err = errors.Join(err, protocol.CheckName(c.Name)); err != nil {
 		return c, fmt.Errorf("%w: %w", ErrDamaged, err)

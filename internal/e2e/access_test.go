@@ -12,7 +12,7 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/lab/book"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/protocol"
 )
 
 func mint(s auth.Secret, level auth.Level, life time.Duration) string {

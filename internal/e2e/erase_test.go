@@ -15,9 +15,10 @@ import (
 
 	"github.com/stetsync/stet/internal/cluster"
 	"github.com/stetsync/stet/internal/lab/book"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
-	"github.com/stetsync/stet/protocol"
 )
 
 var strict = flag.Bool("strict", false, "also hold the cluster to its time limits, which a busy machine can miss")
@@ -33,8 +34,8 @@ func (c *testCluster) stored() (records [][]byte, text string) {
 	ctx := patient(c.t)
 	s := must(store.Dial(ctx, peers, c.secret(), slog.New(slog.DiscardHandler)))
 	defer s.Close()
-	typed := func(segment protocol.Segment) error {
-		return segment.Each(0, func(_ uint64, e *protocol.Entry) error {
+	typed := func(segment manuscriptlog.Segment) error {
+		return segment.Each(0, func(_ uint64, e *manuscriptlog.Entry) error {
 			for _, edit := range e.Edits {
 				text += edit.Text
 			}
@@ -89,7 +90,7 @@ func TestDeletedSentenceLeavesTheStores(t *testing.T) {
 	_, m := c.synced("doc")
 	check(t, m.Insert(0, first+book.Prose(1, 5000)), m.Insert(m.Len(), book.Prose(2, 100_000)), m.Delete(5000, m.Len()-5000))
 	eventually(t, "a snapshot holds the first sentence", func() (sealed bool) {
-		check(t, m.Do(func(l *protocol.Laptop) error { sealed = l.Ledger().Sealed > 0; return nil }))
+		check(t, m.Do(func(l *replica.Manuscript) error { sealed = l.Ledger().Sealed > 0; return nil }))
 		return sealed
 	})
 	check(t, m.Insert(0, second), m.WaitSaved(ctx))

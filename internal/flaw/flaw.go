@@ -25,6 +25,13 @@ const (
 	EarlyTrim    Flaw = "truncates a file before its snapshot is saved"
 )
 
+// Flaws of recovery.
+const (
+	CutInRecovery    Flaw = "takes cuts while a laptop may still be ahead"
+	AdoptAnything    Flaw = "adopts a state that does not keep the cuts written under since the restore"
+	ForgetNewerEdits Flaw = "adopts a state without logging again what was saved since the restore"
+)
+
 // All lists the engine's flaws.
 var All = []Flaw{NoRoots, WrongSiblings, LateArrivals, ForgetRemovals, ForgetAPin}
 

@@ -119,7 +119,7 @@ func (p *patcher) replace(old, wanted []paragraph) {
 	}
 	before := join(old)
 	untouched := before.Len()
-	for _, op := range delta.Diff(before, join(wanted)) {
+	for _, op := range delta.DiffWords(before, join(wanted)) {
 		p.patch.Push(op)
 		untouched -= op.Retain + op.Delete
 	}

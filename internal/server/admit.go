@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/protocol"
 )
 
 // A laptop that returns with a backlog makes work for the owner, the store and every co-editor. One does no harm, but

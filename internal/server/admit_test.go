@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/store"
-	"github.com/stetsync/stet/protocol"
 )
 
 func TestTurnsAreShortenedToBoundTheWait(t *testing.T) {
@@ -52,7 +52,7 @@ func TestBacklogsThatWaitAreAllMerged(t *testing.T) {
 	var copies []*client.Manuscript
 	for range laptops {
 		l, m := g.open(true)
-		g.ok(m.Do(func(c *protocol.Laptop) (err error) {
+		g.ok(m.Do(func(c *replica.Manuscript) (err error) {
 			for i := 0; i < edits && err == nil; i++ {
 				_, err = c.Insert(i, "x")
 			}

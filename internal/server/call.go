@@ -5,8 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/wire"
-	"github.com/stetsync/stet/protocol"
 )
 
 // An Op is something that an operator asks of a manuscript's owner.
@@ -18,12 +19,16 @@ const (
 	Cut       // take a cut now, and answer when its snapshot is saved
 	Retire    // release a laptop's pins
 	Erase     // delete it, and answer when its file is gone
+
+	BackupBegin // pin its newest cut for a backup that is about to read it
+	BackupEnd   // the backup that pinned the given cut is complete, so release the pin of the one before
+	EndRecovery // adopt no more states for this manuscript, and cut it again
 )
 
 // A Report is the owner's answer, once what was asked is saved.
 type Report struct {
-	Done      bool // false if there was nothing to do: it exists already, is not there, or the laptop holds no pin
-	Ledger    *protocol.Ledger
+	Done      bool // false if there was nothing to do: it exists already, is not there, the laptop or backup holds no pin, or a recovery forbids cuts
+	Ledger    *manuscriptlog.Ledger
 	Stored    int // bytes in its file, and in the partition's log beyond that
 	Connected int // laptops
 }
@@ -37,7 +42,7 @@ type call struct {
 	seal   uint64 // it waits until a cut at this index or later is sealed
 }
 
-// Ask sends a request to a manuscript's owner. The id is a laptop's, for Retire. It calls reply once.
+// Ask sends a request to a manuscript's owner. The id is a laptop's for Retire, and a cut for BackupEnd. It calls reply once.
 func (s *Server) Ask(name string, op Op, id uint64, reply func(Report, error)) {
 	w := wire.Writer{byte(op)}
 	w.Uint(id)
@@ -50,7 +55,7 @@ func (s *Server) Ask(name string, op Op, id uint64, reply func(Report, error)) {
 		r := &wire.Reader{Rest: data}
 		report := Report{Done: r.Bool(), Stored: int(r.Uint()), Connected: r.Int()}
 		var err error
-		report.Ledger, err = protocol.DecodeLedger(r.Rest)
+		report.Ledger, err = manuscriptlog.DecodeLedger(r.Rest)
 		reply(report, err)
 	}}
 	c.route.open(c, linkCall, w)
@@ -95,7 +100,15 @@ func (m *manuscript) call(c call) {
 	switch exists := l.Index > 0 && !l.Erased; {
 	case c.op == Create:
 		c.done = m.owner.Create()
+	case c.op == EndRecovery:
+		c.done = m.owner.EndRecovery()
 	case !exists:
+	case c.op == BackupBegin:
+		m.owner.BeginBackup(uint64(m.partition.server.env.Wall().Unix()))
+		c.done = true
+	case c.op == BackupEnd:
+		c.done = m.owner.EndBackup(uint32(c.id))
+	case c.op == Cut && m.owner.Recovering():
 	case c.op == Cut:
 		c.done, c.seal, m.cutNow, m.clean = true, l.Index+1, true, false
 	case c.op == Retire:

@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/store"
-	"github.com/stetsync/stet/protocol"
 )
 
 // A Catalog reads manuscripts straight from the stores while their owners work. What it returns has every entry that
@@ -86,7 +86,7 @@ func (c *Catalog) ahead(name string, h head) *recent {
 }
 
 // Ledger returns the ledger of one of the Names. Do not change it.
-func (c *Catalog) Ledger(ctx context.Context, name string) (*protocol.Ledger, error) {
+func (c *Catalog) Ledger(ctx context.Context, name string) (*manuscriptlog.Ledger, error) {
 	h, err := c.files[name].head(ctx)
 	if err != nil {
 		return nil, err
@@ -100,8 +100,8 @@ func (c *Catalog) Ledger(ctx context.Context, name string) (*protocol.Ledger, er
 // A Copy is all that is stored of a manuscript.
 type Copy struct {
 	Name    string
-	Ledger  *protocol.Ledger // where the archive ends
-	Archive protocol.Archive
+	Ledger  *manuscriptlog.Ledger // where the archive ends
+	Archive manuscriptlog.Archive
 }
 
 // Read returns one of the Names.

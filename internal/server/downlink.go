@@ -5,8 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stetsync/stet/internal/owner"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/wire"
-	"github.com/stetsync/stet/protocol"
 )
 
 // A downlink is the owner's end of a link.
@@ -24,7 +25,7 @@ type downlink struct {
 
 // A session is the owner's end of a channel.
 type session struct {
-	protocol.Session
+	owner.Session
 	link       *downlink
 	number     uint64
 	manuscript *manuscript // nil once it is closed
@@ -183,7 +184,7 @@ func (l *downlink) list() {
 }
 
 // send is every owner's Send. Each link carries a message once, however many of its laptops are to have it.
-func (p *partition) send(to []*protocol.Session, msg []byte, bulk bool) {
+func (p *partition) send(to []*owner.Session, msg []byte, bulk bool) {
 	for _, t := range to {
 		s := t.Peer.(*session)
 		if l := s.link; bulk {

@@ -8,12 +8,12 @@ import (
 	"slices"
 
 	"github.com/stetsync/stet/internal/flaw"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
-	"github.com/stetsync/stet/protocol"
 )
 
-// A manuscript's file is a log in the store. Each write to it is a protocol.Archive: the entries since the write
+// A manuscript's file is a log in the store. Each write to it is a manuscriptlog.Archive: the entries since the write
 // before, or else a snapshot and all since, which makes the earlier writes needless. A write ends with a head, and
 // counts only if that is there; if it is large, chunks come first. Only saved entries are ever written, so even
 // a stale owner writes nothing wrong, and the conditional append keeps the writes in one line.
@@ -36,7 +36,7 @@ type head struct {
 	start  uint64    // the first record that is needed
 	stored int       // bytes from there on
 	base   uint64    // the index of its snapshot
-	ledger *protocol.Ledger
+	ledger *manuscriptlog.Ledger
 
 	chunks int // before it, that hold its write
 	inline []byte
@@ -50,7 +50,7 @@ func decodeHead(b []byte) (h head, err error) {
 	r := wire.Reader{Rest: b}
 	r.Require(r.Byte() == kindHead)
 	h.start, h.base, h.stored, h.chunks = r.Uint(), r.Uint(), int(r.Upto(1<<50))+len(b), r.Int()
-	h.ledger, err = protocol.DecodeLedger(r.Bytes())
+	h.ledger, err = manuscriptlog.DecodeLedger(r.Bytes())
 	h.inline = r.Rest
 	return h, err
 }
@@ -61,7 +61,7 @@ func isHead(r store.Record) bool { return len(r.Data) > 0 && r.Data[0] == kindHe
 func (f file) head(ctx context.Context) (head, error) {
 	last, err := f.store.Last(ctx, f.log)
 	if err != nil || last.Number == 0 {
-		return head{ledger: protocol.NewLedger()}, err
+		return head{ledger: manuscriptlog.NewLedger()}, err
 	}
 	if !isHead(last) {
 		h, _, err := f.read(ctx)
@@ -73,22 +73,22 @@ func (f file) head(ctx context.Context) (head, error) {
 }
 
 // read returns the whole manuscript.
-func (f file) read(ctx context.Context) (head, protocol.Archive, error) {
+func (f file) read(ctx context.Context) (head, manuscriptlog.Archive, error) {
 	records, err := f.store.Read(ctx, f.log, 0)
 	if err != nil {
-		return head{}, protocol.Archive{}, err
+		return head{}, manuscriptlog.Archive{}, err
 	}
 	return decodeFile(records)
 }
 
 // ReadFile returns the manuscript that the records of its file hold.
-func ReadFile(records []store.Record) (protocol.Archive, error) {
+func ReadFile(records []store.Record) (manuscriptlog.Archive, error) {
 	_, a, err := decodeFile(records)
 	return a, err
 }
 
-func decodeFile(records []store.Record) (h head, a protocol.Archive, err error) {
-	h.ledger = protocol.NewLedger()
+func decodeFile(records []store.Record) (h head, a manuscriptlog.Archive, err error) {
+	h.ledger = manuscriptlog.NewLedger()
 	if len(records) == 0 {
 		return h, a, nil
 	}
@@ -125,20 +125,20 @@ func decodeFile(records []store.Record) (h head, a protocol.Archive, err error) 
 }
 
 // assemble returns the write whose head is the last record.
-func assemble(records []store.Record) (protocol.Archive, error) {
+func assemble(records []store.Record) (manuscriptlog.Archive, error) {
 	last := len(records) - 1
 	h, err := decodeHead(records[last].Data)
 	if err != nil || h.chunks > last {
-		return protocol.Archive{}, wire.ErrMalformed
+		return manuscriptlog.Archive{}, wire.ErrMalformed
 	}
 	for _, chunk := range records[last-h.chunks : last] {
 		h.inline = append(slices.Clip(h.inline), chunk.Data[min(1, len(chunk.Data)):]...)
 	}
-	return protocol.DecodeArchive(h.inline)
+	return manuscriptlog.DecodeArchive(h.inline)
 }
 
 // write adds an archive that ends where the ledger does.
-func (f file) write(ctx context.Context, h head, a protocol.Archive, ledger *protocol.Ledger) (_ head, err error) {
+func (f file) write(ctx context.Context, h head, a manuscriptlog.Archive, ledger *manuscriptlog.Ledger) (_ head, err error) {
 	if len(a.Snapshot) > 0 {
 		h.start, h.base, h.stored = h.end.Number+1, a.Base, 0
 	}
@@ -167,7 +167,7 @@ func (f file) write(ctx context.Context, h head, a protocol.Archive, ledger *pro
 }
 
 // replace writes a snapshot, reads it back, and only then discards what came before.
-func (f file) replace(ctx context.Context, old head, a protocol.Archive, ledger *protocol.Ledger) (head, error) {
+func (f file) replace(ctx context.Context, old head, a manuscriptlog.Archive, ledger *manuscriptlog.Ledger) (head, error) {
 	if flaw.Planted(flaw.EarlyTrim) {
 		_ = f.store.Trim(ctx, f.log, old.end.Number, old.end)
 	}

@@ -6,16 +6,16 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 	"github.com/stetsync/stet/internal/wire/golden"
-	"github.com/stetsync/stet/protocol"
 )
 
 func TestFormatOfAPartition(t *testing.T) {
 	var notes wire.Writer
-	Note{Name: "a", Entries: protocol.Segment{After: 1, Last: 4, Data: []byte("rows")}, Ledger: []byte("ledger"), eraseIn: 5}.write(&notes)
-	Note{Name: "b", Entries: protocol.Segment{After: 6, Last: 6}}.write(&notes)
+	Note{Name: "a", Entries: manuscriptlog.Segment{After: 1, Last: 4, Data: []byte("rows")}, Ledger: []byte("ledger"), eraseIn: 5}.write(&notes)
+	Note{Name: "b", Entries: manuscriptlog.Segment{After: 6, Last: 6}}.write(&notes)
 	golden.Same(t, "record", record{addr: "host:1", epoch: 7, nonce: 8, more: true, data: notes}.encode())
 
 	var names []string
@@ -27,8 +27,8 @@ func TestFormatOfAPartition(t *testing.T) {
 
 func TestFormatOfAFile(t *testing.T) {
 	f := fileOf(new(store.Memory), "a")
-	h, err := f.write(t.Context(), head{}, protocol.Archive{Base: 3, Snapshot: make([]byte, inlineBytes)}, protocol.NewLedger())
-	_, err2 := f.write(t.Context(), h, protocol.Archive{Segments: []protocol.Segment{{After: 3, Last: 5, Data: []byte("rows")}}}, h.ledger)
+	h, err := f.write(t.Context(), head{}, manuscriptlog.Archive{Base: 3, Snapshot: make([]byte, inlineBytes)}, manuscriptlog.NewLedger())
+	_, err2 := f.write(t.Context(), h, manuscriptlog.Archive{Segments: []manuscriptlog.Segment{{After: 3, Last: 5, Data: []byte("rows")}}}, h.ledger)
 	records, err3 := f.store.Read(t.Context(), f.log, 0)
 	if err := errors.Join(err, err2, err3); err != nil {
 		t.Fatal(err)

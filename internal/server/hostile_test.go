@@ -19,9 +19,10 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
-	"github.com/stetsync/stet/protocol"
 )
 
 // These tests are attacks. Each asserts an upper bound on what the server does, so a slow machine cannot fail one.
@@ -105,9 +106,7 @@ func hello(key byte) []byte       { return append(append([]byte{1, key}, make([]
 func presence(s string) []byte    { return append([]byte{5}, s...) }
 
 func askToRead(number int) []byte {
-	w := wire.Writer{2}
-	w.Int(number)
-	return append(w, 0, 0, 0, 0, 0)
+	return protocol.Ask{Number: uint64(number), Holds: manuscriptlog.NoCut}.Encode()
 }
 
 // follow connects a reader, and returns once it has been answered.
@@ -256,13 +255,13 @@ func TestWhatWaitsForAManuscriptToLoadIsBounded(t *testing.T) {
 
 func TestAManuscriptThatCannotBeCutHoldsUpNoOtherAndCanBeDeleted(t *testing.T) {
 	s, ctx := new(store.Memory), t.Context()
-	ledger := protocol.NewLedger()
+	ledger := manuscriptlog.NewLedger()
 	ledger.Index = 1
 	snapshot := append(wire.Writer("stet"), wire.Version)
 	snapshot.Bytes(ledger.Encode())
 	snapshot.Bytes(nil) // no aliases
 	snapshot.Text("not a text")
-	_, err := fileOf(s, "book").write(ctx, head{}, protocol.Archive{Base: 1, Snapshot: snapshot.Sum()}, ledger)
+	_, err := fileOf(s, "book").write(ctx, head{}, manuscriptlog.Archive{Base: 1, Snapshot: snapshot.Sum()}, ledger)
 	g := newTarget(t, s)
 	g.ok(err)
 	g.Ask("book", Cut, 0, func(Report, error) {})

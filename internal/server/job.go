@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/text"
 )
 
@@ -14,11 +14,11 @@ type job struct {
 	server *Server
 	file   file
 	head   *head // the file's, if known; the job leaves the new one here
-	ledger *protocol.Ledger
-	tail   protocol.Segment // ends where the ledger does
-	cut    uint64           // the index of a cut to compact at; or 0
+	ledger *manuscriptlog.Ledger
+	tail   manuscriptlog.Segment // ends where the ledger does
+	cut    uint64                // the index of a cut to compact at; or 0
 
-	seal               protocol.Entry
+	seal               manuscriptlog.Entry
 	stats              text.Stats
 	written, reclaimed int
 	rest               time.Duration // before the manuscript's next cut, if this one failed or was very slow
@@ -31,7 +31,7 @@ func (j *job) run() (err error) {
 	ctx, cancel := j.server.env.Timeout(jobTimeout)
 	defer cancel()
 	var h head
-	var a protocol.Archive
+	var a manuscriptlog.Archive
 	switch {
 	case j.cut > 0:
 		h, a, err = j.file.read(ctx)
@@ -68,7 +68,7 @@ func (j *job) run() (err error) {
 		j.written, j.reclaimed = h.stored, max(0, before-h.stored)
 	} else if fresh.After < fresh.Last {
 		if fresh, err = fresh.Pack(); err == nil {
-			h, err = j.file.write(ctx, h, protocol.Archive{Segments: []protocol.Segment{fresh}}, j.ledger)
+			h, err = j.file.write(ctx, h, manuscriptlog.Archive{Segments: []manuscriptlog.Segment{fresh}}, j.ledger)
 		}
 		j.written = h.stored - before
 	}
@@ -77,7 +77,7 @@ func (j *job) run() (err error) {
 }
 
 // compact does the cut's work on the whole archive, and replaces the file with the result.
-func (j *job) compact(h head, a protocol.Archive) (head, error) {
+func (j *job) compact(h head, a manuscriptlog.Archive) (head, error) {
 	compact := a.Compact
 	if j.cut == j.ledger.Origin {
 		compact = a.CompactErased

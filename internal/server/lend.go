@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 )
 
 const (
@@ -35,7 +35,7 @@ func (m *manuscript) lend() {
 			switch {
 			case err != nil:
 				m.fail("read", err)
-			case h.ledger.Index < base || h.ledger.Index > m.index || m.owner.Ledger().Lacks(h.ledger.Position()):
+			case m.fileDiverged(h, base):
 				m.restart(errDiverged)
 			case m.wantsShortcut(a) && s.shortcutting.CompareAndSwap(false, true):
 				m.makeShortcut(a)
@@ -46,14 +46,19 @@ func (m *manuscript) lend() {
 	})
 }
 
-func (m *manuscript) lendOut(a protocol.Archive) {
+// fileDiverged reports whether a file is of another history than the owner's log. It had reached base when it was read.
+func (m *manuscript) fileDiverged(h head, base uint64) bool {
+	return h.ledger.Index < base || h.ledger.Index > m.index || m.owner.Ledger().Lacks(h.ledger.Position())
+}
+
+func (m *manuscript) lendOut(a manuscriptlog.Archive) {
 	m.lendAt = m.partition.server.env.Now() + time.Duration(a.Size())*time.Second/lendRate
 	m.owner.Lend(a)
 	m.lend()
 }
 
 // wantsShortcut counts the new laptops that wait, with those of the last moment.
-func (m *manuscript) wantsShortcut(a protocol.Archive) bool {
+func (m *manuscript) wantsShortcut(a manuscriptlog.Archive) bool {
 	l, now := m.owner.Ledger(), m.partition.server.env.Now()
 	if now > m.lendAt+tick {
 		m.newcomers = 0
@@ -64,17 +69,17 @@ func (m *manuscript) wantsShortcut(a protocol.Archive) bool {
 }
 
 // makeShortcut holds the server's one place for this work. If it fails, the laptops get the archive as it is.
-func (m *manuscript) makeShortcut(a protocol.Archive) {
+func (m *manuscript) makeShortcut(a manuscriptlog.Archive) {
 	s, whole := m.partition.server, a
 	whole.Segments = append(slices.Clip(a.Segments), m.owner.Tail(a.Last()))
 	m.lending, m.newcomers = true, 0
 	m.background(func() func() {
 		defer s.shortcutting.Store(false)
-		var shortcut protocol.Archive
+		var shortcut manuscriptlog.Archive
 		err := caught(func() error {
 			state, err := whole.At(whole.Last())
 			if err == nil {
-				shortcut = protocol.Archive{Base: whole.Last(), Snapshot: state.Snapshot()}
+				shortcut = manuscriptlog.Archive{Base: whole.Last(), Snapshot: state.Snapshot()}
 			}
 			return err
 		})

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/owner"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/wire"
-	"github.com/stetsync/stet/protocol"
 )
 
 // A manuscript is what a partition holds of one: its ledger and its last entries, but never its text.
@@ -14,7 +16,7 @@ type manuscript struct {
 	partition *partition
 	name      string
 	file      file
-	owner     *protocol.Owner // nil until the ledger is read, and once discarded
+	owner     *owner.Owner // nil until the ledger is read, and once discarded
 	loading   bool
 	sessions  []*session
 	early     []func() // what came before the ledger
@@ -31,6 +33,7 @@ type manuscript struct {
 	dirty       bool          // it is in partition.dirty
 	working     bool          // on the file
 	lending     bool          // the file is being read for laptops
+	adopting    bool          // a laptop's offer is being prepared
 	cutter      bool          // it holds one of the server's places for a cut
 	notBefore   time.Duration // after a failure
 	cutAt       time.Duration // no cut's work starts before, but flushes go on
@@ -132,7 +135,7 @@ func (m *manuscript) load() {
 		return func() {
 			m.loading = false
 			if err == nil {
-				err = m.start(h.ledger.Clone(), protocol.Segment{}, 0) // anything deleted in it is overdue
+				err = m.start(h.ledger.Clone(), manuscriptlog.Segment{}, 0) // anything deleted in it is overdue
 			}
 			if err != nil {
 				m.fail("read", err)
@@ -166,14 +169,16 @@ func (m *manuscript) recover(r *recent) error {
 	return m.start(r.ledger, r.tail, max(1, left-2*m.partition.roundLength()))
 }
 
-func (m *manuscript) start(ledger *protocol.Ledger, tail protocol.Segment, eraseIn time.Duration) error {
+func (m *manuscript) start(ledger *manuscriptlog.Ledger, tail manuscriptlog.Segment, eraseIn time.Duration) error {
 	env := m.partition.server.env
-	owner, err := protocol.NewOwner(ledger, tail, env.Random()>>29|1)
+	o, err := owner.New(ledger, tail, env.Random()>>29|1)
 	if err != nil {
 		return err
 	}
-	owner.Send = m.partition.send
-	m.owner = owner
+	o.Send = m.partition.send
+	o.Attester = protocol.NewAttester(m.partition.recovery.Key, m.name)
+	o.LastRestore = m.partition.lastRestore()
+	m.owner = o
 	m.index, m.taken = ledger.Index, ledger.Index
 	m.edits, m.changed = ledger.Window.Edits, env.Now()
 	if erasable(ledger) {
@@ -183,7 +188,7 @@ func (m *manuscript) start(ledger *protocol.Ledger, tail protocol.Segment, erase
 }
 
 // erasable reports whether the log since the cut may hold words that no longer show.
-func erasable(l *protocol.Ledger) bool { return l.Window.Deleted+l.Window.Marks > 0 }
+func erasable(l *manuscriptlog.Ledger) bool { return l.Window.Deleted+l.Window.Marks > 0 }
 
 // evict sends everybody away, to open the manuscript again.
 func (m *manuscript) evict(why *protocol.Refusal) {
@@ -243,6 +248,7 @@ func (m *manuscript) saved() {
 	m.index, m.notedSafe = m.taken, m.noted
 	m.answer()
 	m.lend()
+	m.adopt()
 	m.tend(m.partition.server.env.Now())
 	if m.owner.Waiting() {
 		m.partition.commitSoon(m)
@@ -258,7 +264,7 @@ func (m *manuscript) startRound() (idle bool) {
 	m.owner.Forget(m.forgettable)
 	m.owed, m.forgettable = m.taken, m.flushed
 	m.flushAt = p.nextTick(p.roundStarted + time.Duration(p.server.env.Random()%uint64(p.roundLength()*3/4+1)))
-	idle = !m.used && len(m.sessions) == 0 && m.clean && !m.working && !m.lending && !m.dirty &&
+	idle = !m.used && len(m.sessions) == 0 && m.clean && !m.working && !m.lending && !m.adopting && !m.dirty &&
 		m.flushed == m.owner.Ledger().Index && len(m.calls)+len(m.answering) == 0
 	m.used = false
 	switch {

@@ -49,6 +49,9 @@ type partition struct {
 	toRead, toPush line // laptops with a backlog
 	held           int  // bytes that wait in those
 
+	recovery     Recovery      // the cluster's setting
+	recoveryRead time.Duration // when that was last read again
+
 	end        store.Pos
 	committing time.Duration // since when the current append has been out; or 0
 	checked    time.Duration // when it last appended, or looked at the end
@@ -92,12 +95,17 @@ func (p *partition) takeOver() {
 	if err == nil && (len(records) == 0 || records[len(records)-1].Pos != end) {
 		err = errDeposed
 	}
+	var recovery Recovery
+	if err == nil {
+		recovery, err = s.readOrInitRecovery(ctx)
+	}
 	var found []*recent
 	if err == nil {
 		found, err = recoverLog(records)
 	}
 
 	p.mu.Lock()
+	p.recovery = recovery
 	for _, r := range found {
 		if err == nil && r.ledger != nil {
 			err = p.manuscript(r.name).recover(r)
@@ -332,6 +340,7 @@ func (p *partition) tick() {
 	}
 	now, done := p.server.env.Now(), true
 	p.server.env.After(p.nextTick(now)-now, p.tick)
+	p.watchRecovery(now)
 	for _, m := range p.list {
 		m.tend(now)
 		done = done && m.doneWithRound()

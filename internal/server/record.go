@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
-	"github.com/stetsync/stet/protocol"
 )
 
 // A record is one append to a partition's log. A new owner's first is empty, and fences the old owner.
@@ -50,7 +50,7 @@ func checkVersion(data []byte) error {
 // go on ordering edits after reading only the partition's log.
 type Note struct {
 	Name    string
-	Entries protocol.Segment
+	Entries manuscriptlog.Segment
 	Ledger  []byte        // after the entries
 	eraseIn time.Duration // with a ledger: how long its deleted text may still stay; or 0
 }
@@ -65,7 +65,7 @@ func (n Note) write(w *wire.Writer) {
 }
 
 func readNote(r *wire.Reader) Note {
-	n := Note{Name: r.Text(), Entries: protocol.ReadSegment(r), Ledger: r.Bytes()}
+	n := Note{Name: r.Text(), Entries: manuscriptlog.ReadSegment(r), Ledger: r.Bytes()}
 	if len(n.Ledger) > 0 {
 		n.eraseIn = time.Duration(r.Upto(1 << 62))
 	}
@@ -75,8 +75,8 @@ func readNote(r *wire.Reader) Note {
 // A recent manuscript is one that a partition's log tells of.
 type recent struct {
 	name    string
-	ledger  *protocol.Ledger // nil if its first note has been trimmed; then its file has all of it
-	tail    protocol.Segment
+	ledger  *manuscriptlog.Ledger // nil if its first note has been trimmed; then its file has all of it
+	tail    manuscriptlog.Segment
 	eraseIn time.Duration
 }
 
@@ -123,7 +123,7 @@ func (m *recent) add(n Note) (err error) {
 	continues := n.Entries.After == m.tail.Last
 	if len(n.Ledger) > 0 {
 		before := m.ledger
-		if m.ledger, err = protocol.DecodeLedger(n.Ledger); err != nil {
+		if m.ledger, err = manuscriptlog.DecodeLedger(n.Ledger); err != nil {
 			return err
 		}
 		m.eraseIn, continues = n.eraseIn, continues && (before == nil || m.ledger.Has(before.Position()))
@@ -131,10 +131,10 @@ func (m *recent) add(n Note) (err error) {
 		if !continues {
 			return fmt.Errorf("entry %d is missing", m.tail.Last+1)
 		}
-		err = n.Entries.Each(0, func(_ uint64, e *protocol.Entry) error { return m.ledger.Apply(e) })
+		err = n.Entries.Each(0, func(_ uint64, e *manuscriptlog.Entry) error { return m.ledger.Apply(e) })
 	}
 	if !continues {
-		m.tail = protocol.Segment{After: n.Entries.After}
+		m.tail = manuscriptlog.Segment{After: n.Entries.After}
 	}
 	m.tail.Last = n.Entries.Last
 	m.tail.Data = append(m.tail.Data, n.Entries.Data...)

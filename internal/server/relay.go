@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/wire"
-	"github.com/stetsync/stet/protocol"
 )
 
 // What one laptop may ask of a server.

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
-	"github.com/stetsync/stet/protocol"
 )
 
 // A Restore fills empty stores. It takes each store's layout log first, with a record that no server accepts, and
@@ -26,7 +26,7 @@ type Restore struct {
 	claims     []store.Pos
 
 	mu  sync.Mutex
-	due map[string]*protocol.Ledger // manuscripts that have a cut coming
+	due map[string]*manuscriptlog.Ledger // manuscripts that have a cut coming
 }
 
 const restoring = "being restored from backup "
@@ -39,7 +39,7 @@ func BeginRestore(ctx context.Context, stores []store.Store, partitions int, id 
 	if err := checkPartitions(len(stores), partitions); err != nil {
 		return nil, err
 	}
-	r := &Restore{stores: stores, partitions: partitions, due: map[string]*protocol.Ledger{}}
+	r := &Restore{stores: stores, partitions: partitions, due: map[string]*manuscriptlog.Ledger{}}
 	claim := func(i int) string { return restoring + id + " as " + layout(i, len(stores), partitions) }
 	for i, s := range stores {
 		records, err := s.Read(ctx, layoutLog, 0)
@@ -77,8 +77,7 @@ func BeginRestore(ctx context.Context, stores []store.Store, partitions int, id 
 
 // Put writes a manuscript's file. It may be called from many goroutines.
 func (r *Restore) Put(ctx context.Context, c Copy) error {
-	c.Archive, c.Ledger = c.Archive.Restored(c.Ledger)
-	if l := c.Ledger; erasable(l) || l.Sealed < l.Newest().Index {
+	if l := c.Ledger; erasable(l) || l.Sealed < l.Checkpoint {
 		r.mu.Lock()
 		r.due[c.Name] = l
 		r.mu.Unlock()
@@ -124,7 +123,7 @@ func (r *Restore) Finish(ctx context.Context) error {
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.due)) {
 		l, p := r.due[name], PartitionOf(name, r.partitions)
-		Note{Name: name, Entries: protocol.Segment{After: l.Index, Last: l.Index}, Ledger: l.Encode()}.write(&notes[p])
+		Note{Name: name, Entries: manuscriptlog.Segment{After: l.Index, Last: l.Index}, Ledger: l.Encode()}.write(&notes[p])
 		if len(notes[p]) > commitBudget {
 			if err := flush(p); err != nil {
 				return err

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/wire"
-	"github.com/stetsync/stet/protocol"
 )
 
 // How a relay watches an owner.

@@ -6,6 +6,7 @@
 //	                               admit.go                 laptops that return with a backlog take turns
 //	                               tend.go, file.go         flushes and cuts
 //	                               lend.go                  reading files for laptops that are behind
+//	                               recovery.go              adopting laptops' states after a restore
 //	                               election.go              who should own what
 //
 // All of that reaches the world only through an Env and a store.Store, so it runs unchanged in the simulator.
@@ -74,6 +75,7 @@ type Config struct {
 
 	Policy      text.Policy
 	EraseWithin time.Duration // deleted text leaves the store within this time, if it sweeps in a quarter of it
+	PinLimit    time.Duration // any laptop's pin expires after this long a silence; 0 for never
 	Settle      time.Duration // a manuscript this long unedited is cut if that frees anything worth having
 	CutShare    float64       // a busy manuscript is cut when that frees this share of its snapshot,
 	CutMin      int           // and at least this many bytes

@@ -12,9 +12,9 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
-	"github.com/stetsync/stet/protocol"
 )
 
 // A fleet is real servers and laptops on real sockets, over a store in memory.

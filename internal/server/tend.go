@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 )
 
 // This file is the work on a manuscript that edits never wait for: cuts, and writing its file.
@@ -33,16 +33,18 @@ func (m *manuscript) tend(now time.Duration) {
 	if now >= m.stalledAt {
 		m.stalledAt = now + stalledAfter
 		m.owner.DropStalled()
+		m.refreshPins()
 	}
 	if now >= m.shortcutEnds {
-		m.owner.Shortcut = protocol.Archive{}
+		m.owner.Shortcut = manuscriptlog.Archive{}
 	}
 	m.lend()
+	m.adopt()
 	if m.working || now < m.notBefore || m.owner.Ledger().Index != m.index {
 		return // the file's head needs a ledger with nothing unsaved in it
 	}
 	unsealed := m.owner.Unsealed()
-	if l := m.owner.Ledger(); m.head != nil && m.head.base < l.Sealed && l.Sealed == l.Newest().Index {
+	if l := m.owner.Ledger(); m.head != nil && m.head.base < l.Sealed && l.Sealed == l.Checkpoint {
 		unsealed = l.Sealed // the file has gone back to before that cut's snapshot
 	}
 	rested := now >= m.cutAt || unsealed > 0 && unsealed == m.owner.Ledger().Origin // erasing is always cheap
@@ -91,6 +93,10 @@ const crowdSize = 64
 // If no cut will be worth it until there are more entries, it marks the manuscript clean.
 func (m *manuscript) worthCutting(now time.Duration) bool {
 	cfg, l := &m.partition.server.cfg, m.owner.Ledger()
+	if m.owner.Recovering() {
+		m.clean = false // it must still be in memory when the recovery ends, or its deleted text would stay
+		return false
+	}
 	if m.cutNow || m.clean {
 		return m.cutNow
 	}
@@ -100,8 +106,8 @@ func (m *manuscript) worthCutting(now time.Duration) bool {
 	}
 	// Prose packs to about a third, and an entry or an edit to about three bytes besides.
 	stays := float64(l.Window.Typed)/3 - float64(l.Window.Deleted)/3
-	log := float64(l.Window.Typed)/3 + 3*float64(l.Window.Edits+l.Index-l.Newest().Index)
-	if m.head != nil && l.Sealed == l.Newest().Index {
+	log := float64(l.Window.Typed)/3 + 3*float64(l.Window.Edits+l.Index-l.Checkpoint)
+	if m.head != nil && l.Sealed == l.Checkpoint {
 		log = max(log, float64(m.head.stored)-snapshot)
 	}
 	frees := log - stays
@@ -125,12 +131,23 @@ func (m *manuscript) worthCutting(now time.Duration) bool {
 func (m *manuscript) cut() {
 	s := m.partition.server
 	m.cutNow = false
-	if !m.owner.Cut(s.cfg.Policy, uint64(s.env.Wall().Unix())) {
+	now := uint64(s.env.Wall().Unix())
+	m.owner.ExpirePins(now, uint64(s.cfg.PinLimit.Seconds()))
+	if !m.owner.Cut(s.cfg.Policy, now) {
 		m.freeCutter()
 		return
 	}
 	m.edits, m.eraseAt, m.changed = 0, 0, s.env.Now()
 	m.partition.commitSoon(m)
+}
+
+// refreshPins keeps the pins of connected laptops from expiring.
+func (m *manuscript) refreshPins() {
+	s := m.partition.server
+	m.owner.RefreshPins(uint64(s.env.Wall().Unix()), uint64(s.cfg.PinLimit.Seconds()))
+	if m.owner.Waiting() {
+		m.partition.commitSoon(m)
+	}
 }
 
 // errDiverged means that a manuscript's file and its owner's log are not the same history.
@@ -198,7 +215,7 @@ func (m *manuscript) fail(doing string, err error) {
 }
 
 // restart believes the file. Either this owner is stale, and its next commit fails, or part of the store has gone
-// back in time; then laptops that are ahead of the file notice by their positions, and salvage what they hold.
+// back in time; then laptops that are ahead of the file notice by their positions, and fall back on what they hold.
 func (m *manuscript) restart(err error) {
 	p := m.partition
 	p.server.metrics.diverged.Inc()

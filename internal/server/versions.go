@@ -4,15 +4,15 @@ import (
 	"context"
 	"time"
 
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/versions"
-	"github.com/stetsync/stet/protocol"
 )
 
 // This file is what an owner does for package versions.
 
 // keepVersions runs before a cut discards an archive's log. If it fails, so does the cut, which is tried again.
-func (j *job) keepVersions(a protocol.Archive) error {
+func (j *job) keepVersions(a manuscriptlog.Archive) error {
 	s := j.server
 	ctx, cancel := s.env.Timeout(jobTimeout)
 	defer cancel()

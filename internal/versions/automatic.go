@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/wire"
-	"github.com/stetsync/stet/protocol"
 	"github.com/stetsync/stet/text"
 )
 
@@ -30,7 +30,7 @@ const maxMoments = 16
 // KeepMoments stores a version from just before each large deletion and each fallback in a manuscript's archive, unless
 // that has been done. A cut calls it before it discards the log, so no crash can come between the two. So does anybody
 // who lists the versions, so that a writer who has just lost a chapter need not wait for the cut.
-func (l Log) KeepMoments(ctx context.Context, a protocol.Archive, now time.Time, lifetime time.Duration) error {
+func (l Log) KeepMoments(ctx context.Context, a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
 	moments, err := findMoments(a)
 	if err != nil || len(moments) == 0 {
 		return err
@@ -72,7 +72,7 @@ func (l Log) KeepMoments(ctx context.Context, a protocol.Archive, now time.Time,
 }
 
 // findMoments searches an archive's entries. It usually has no need to load the text.
-func findMoments(a protocol.Archive) ([]moment, error) {
+func findMoments(a manuscriptlog.Archive) ([]moment, error) {
 	var moments []moment
 	var runs []*run
 	start, err := newStartLength(a)
@@ -80,20 +80,20 @@ func findMoments(a protocol.Archive) ([]moment, error) {
 		return nil, err
 	}
 	f := newFinder()
-	err = eachEntry(a, a.Base, func(index uint64, e *protocol.Entry) error {
+	err = eachEntry(a, a.Base, func(index uint64, e *manuscriptlog.Entry) error {
 		switch e.Kind {
-		case protocol.Edits:
+		case manuscriptlog.Edits:
 			start.observe(e.Edits)
 			f.entry(index, e.Member, e.Edits)
-		case protocol.Salvage:
+		case manuscriptlog.Fallback:
 			id := momentID(e.Replica, index, 0)
 			moments = append(moments, moment{id, point{index, 0}, Fallback, e.Member, largeDeletion})
-		case protocol.Cut: // the next cut's search starts here, and must find the same runs
+		case manuscriptlog.Cut: // the next cut's search starts here, and must find the same runs
 			runs = append(runs, f.runs...)
 			growth := f.growth
 			f = newFinder()
 			f.growth = growth
-		case protocol.Erase:
+		case manuscriptlog.Erase:
 			moments, runs, f = nil, nil, newFinder()
 			*start = startLength{exact: true}
 		}
@@ -136,11 +136,11 @@ type startLength struct {
 	cut    uint32 // whose numbering that is
 }
 
-func newStartLength(a protocol.Archive) (*startLength, error) {
+func newStartLength(a manuscriptlog.Archive) (*startLength, error) {
 	if len(a.Snapshot) == 0 {
 		return &startLength{exact: true}, nil
 	}
-	ledger, _, err := protocol.SplitSnapshot(a.Snapshot)
+	ledger, _, err := manuscriptlog.SplitSnapshot(a.Snapshot)
 	if err != nil {
 		return nil, err
 	}
@@ -155,7 +155,7 @@ func (s *startLength) observe(edits []text.Edit) {
 	}
 }
 
-func (s *startLength) makeExact(a protocol.Archive) error {
+func (s *startLength) makeExact(a manuscriptlog.Archive) error {
 	if s.exact {
 		return nil
 	}
@@ -167,7 +167,7 @@ func (s *startLength) makeExact(a protocol.Archive) error {
 }
 
 // eachEntry calls f on an archive's entries after an index, until it fails.
-func eachEntry(a protocol.Archive, after uint64, f func(index uint64, e *protocol.Entry) error) error {
+func eachEntry(a manuscriptlog.Archive, after uint64, f func(index uint64, e *manuscriptlog.Entry) error) error {
 	for _, segment := range a.Segments {
 		if err := segment.Each(after, f); err != nil {
 			return err
@@ -180,12 +180,12 @@ func eachEntry(a protocol.Archive, after uint64, f func(index uint64, e *protoco
 var errFound = errors.New("found")
 
 // stateAt replays an archive up to a point. The ledger stops short of the entry that the point is in.
-func stateAt(a protocol.Archive, p point) (protocol.State, error) {
+func stateAt(a manuscriptlog.Archive, p point) (manuscriptlog.State, error) {
 	state, err := a.At(p.entry - 1)
 	if err != nil || p.edit == 0 {
 		return state, err
 	}
-	err = eachEntry(a, p.entry-1, func(_ uint64, e *protocol.Entry) error {
+	err = eachEntry(a, p.entry-1, func(_ uint64, e *manuscriptlog.Entry) error {
 		return state.Doc.Batch(func() error {
 			for _, edit := range e.Edits[:p.edit] {
 				if err := state.Doc.Apply(edit); err != nil && !errors.Is(err, text.ErrInvalid) {

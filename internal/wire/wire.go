@@ -13,7 +13,7 @@ import (
 var ErrMalformed = errors.New("malformed or damaged bytes")
 
 // Version is that of all that is stored. There is only one, because entries and ledgers are inside nearly everything.
-const Version = 2
+const Version = 3
 
 // ErrVersion means that stored data is sound, but not for this version to read.
 var ErrVersion = errors.New("it was written by another version of Stet")

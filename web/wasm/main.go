@@ -12,7 +12,7 @@ import (
 	"syscall/js"
 	"time"
 
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/web/internal/engine"
 )
 
@@ -24,7 +24,7 @@ func (h host) Remove(name string)              { h.Call("remove", name) }
 func (h host) Dial()                           { h.Call("dial") }
 func (h host) Hangup()                         { h.Call("hangup") }
 func (h host) Send(message []byte)             { h.Call("send", toJS(message)) }
-func (h host) Write(w protocol.DocWrite) {
+func (h host) Write(w replica.DocWrite) {
 	h.Call("write", w.Name, w.Number, toJS(w.Data), w.Replace, string(w.Copy))
 }
 

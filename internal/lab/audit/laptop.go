@@ -16,7 +16,7 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/text"
 )
 
@@ -79,19 +79,19 @@ func runLaptop(j job) {
 						say(Event{What: map[bool]string{true: "disk error", false: "disk mended"}[is]})
 					}
 				},
-				Notice: func(n protocol.Notice) {
-					kind := map[bool]string{true: "salvaged: ", false: fmt.Sprint("notice ", n.Kind, ": ")}[n.Kind == protocol.Salvaged]
+				Notice: func(n replica.Notice) {
+					kind := map[bool]string{true: "salvaged: ", false: fmt.Sprint("notice ", n.Kind, ": ")}[n.Kind == replica.FellBack]
 					say(Event{What: "notice", Doc: doc, Text: kind + n.Reason, Edits: editsOf(n.Edits), Shows: piecesOf(n.Copy)})
 				},
 			}
 		}}))
-	do := func(doc string, f func(*protocol.Laptop) error) {
+	do := func(doc string, f func(*replica.Manuscript) error) {
 		if err := must(laptop.Manuscript(doc)).Do(f); err != nil {
 			say(Event{What: "error", Doc: doc, Text: err.Error()})
 		}
 	}
 	read := func(doc string) (e Event) {
-		do(doc, func(l *protocol.Laptop) error {
+		do(doc, func(l *replica.Manuscript) error {
 			stats := l.Doc().Stats()
 			e = Event{What: "read", Doc: doc, N: l.Ledger().Index, Term: l.Ledger().Position().Term,
 				Shows: piecesOf(l.Doc().Delta()), Dead: stats.Tombstones + stats.Roots}
@@ -122,8 +122,8 @@ func runLaptop(j job) {
 	}
 	t := typist{Rand: rand.New(rand.NewPCG(j.Seed, uint64(j.Run))), next: firstMarked + rune(j.Run*markedPerRun), paste: j.Paste, longer: j.Longer}
 	typing, reading := time.Tick(time.Second/time.Duration(max(j.Rate, 1))), time.Tick(700*time.Millisecond)
-	edit := func(doc string, act func(*protocol.Laptop) (Event, error)) {
-		do(doc, func(l *protocol.Laptop) error {
+	edit := func(doc string, act func(*replica.Manuscript) (Event, error)) {
+		do(doc, func(l *replica.Manuscript) error {
 			e, err := act(l)
 			if e.Doc, e.N = doc, l.Status().Made; len(e.Edits) > 0 {
 				say(e)
@@ -176,7 +176,7 @@ type typist struct {
 	paste, longer int
 }
 
-func (t *typist) act(l *protocol.Laptop) (Event, error) {
+func (t *typist) act(l *replica.Manuscript) (Event, error) {
 	var (
 		e      = Event{What: "made"}
 		before = []rune(l.Doc().Delta().Text())
@@ -215,8 +215,8 @@ func (t *typist) act(l *protocol.Laptop) (Event, error) {
 }
 
 // tag puts a comment of its own, which nobody removes, on some marked character and the two after it.
-func tag(name string, pick int) func(*protocol.Laptop) (Event, error) {
-	return func(l *protocol.Laptop) (Event, error) {
+func tag(name string, pick int) func(*replica.Manuscript) (Event, error) {
+	return func(l *replica.Manuscript) (Event, error) {
 		text := []rune(l.Doc().Delta().Text())
 		for i := range text {
 			if at := (pick + i) % len(text); marked(text[at]) {

@@ -27,7 +27,7 @@ import (
 	"github.com/gorilla/websocket"
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/lab/rig"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/protocol"
 )
 
 // serve returns a lone node with the cluster's secret, filled from a backup if one is given.

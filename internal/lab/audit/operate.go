@@ -20,7 +20,7 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/lab/rig"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/replica"
 )
 
 const stocked = 100 // manuscripts that nobody has open, so that a backup and a restore take a while
@@ -203,7 +203,7 @@ func (g *auditor) deletion() {
 	saved, path, told := secretWords(0), "/v1/manuscripts/doomed", atomic.Bool{}
 	o := client.Options{Servers: []string{g.Servers[0].HTTP, g.Servers[1].HTTP}, Token: g.token("dora", "--write", "doomed"),
 		Hooks: func(string) client.Hooks {
-			return client.Hooks{Notice: func(n protocol.Notice) { told.CompareAndSwap(false, n.Kind == protocol.Salvaged) }}
+			return client.Hooks{Notice: func(n replica.Notice) { told.CompareAndSwap(false, n.Kind == replica.FellBack) }}
 		}}
 	l := must(client.Open(g.Dir+"/dora", o))
 	m := must(l.Manuscript("doomed"))

@@ -124,7 +124,7 @@ func (g *auditor) access() {
 	hello, push := g.strand("victim", write, "vault", "private", "FORGED")
 	session := func(token string, messages ...[]byte) []byte { return opening(token, "vault", messages...) }
 	other := slices.Concat([]byte{msgHello}, bytes.Repeat([]byte{7}, 16), []byte{0})
-	look, askToWrite := []byte{msgAsk, 99, 0, 0, 0, 0, 0}, []byte{msgAsk, 99, 0, 0, 0, 1, 0}
+	look, askToWrite := []byte{msgAsk, 99, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}, []byte{msgAsk, 99, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0}
 	g.command("secret", g.Dir+"/other-secret")
 	revoke := func(subject string) func() {
 		return sync.OnceFunc(func() { g.api("POST", "/v1/revocations", `{"subject":"`+subject+`"}`) })

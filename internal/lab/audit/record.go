@@ -71,7 +71,12 @@ const (
 	kindSeal
 	kindRetire
 	kindTerm
-	kindRestore = 11
+	kindErase
+	kindRevive
+	kindBackupBegin
+	kindBackupEnd
+	kindRestore
+	kindAdopt
 )
 
 // An Event is one line of the record. What says which fields it has:

@@ -25,7 +25,7 @@ import (
 
 var (
 	anyHello = slices.Concat([]byte{msgHello}, bytes.Repeat([]byte{9}, 16), []byte{0})
-	anyLook  = []byte{msgAsk, 99, 0, 0, 0, 0, 0}
+	anyLook  = []byte{msgAsk, 99, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}
 )
 
 // security needs the manuscript and the second secret that access made.
@@ -161,7 +161,7 @@ func (g *auditor) presence() {
 func (g *auditor) logs() {
 	const path = "/v1/manuscripts/ledgerbook"
 	var stat struct{ Pins []struct{ Laptop string } }
-	speak(g.Servers[0].HTTP, opening(g.admin, "pinbook", anyHello, []byte{msgAsk, 99, 0, 0, 0, 1, 0}), nil) // which asks for a pin
+	speak(g.Servers[0].HTTP, opening(g.admin, "pinbook", anyHello, []byte{msgAsk, 99, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0}), nil) // which asks for a pin
 	sure(json.Unmarshal(g.api("GET", "/v1/manuscripts/pinbook", ""), &stat))
 	for i, c := range [][4]string{{"PUT", path, "", "ledgerbook"}, {"PUT", path + "/content", "text", "ledgerbook"},
 		{"POST", path + "/cut", "", "ledgerbook"}, {"POST", path + "/share", `{"level":"read"}`, "ledgerbook"},

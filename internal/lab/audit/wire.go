@@ -93,22 +93,24 @@ func (r *reader) entry(edits func(writer, count uint64) []Edit) *Entry {
 		e.Member, e.Writer = r.uint(), r.uint()
 	}
 	switch e.Kind {
-	case kindSalvage:
-		skip(4 * r.uint())
-		e.Aliases = r.bytes().b
-		skip(1)
-		fallthrough
 	case kindEdits:
 		e.Edits = edits(e.Writer, r.uint())
-	case kindConfirm:
-		e.Cut = r.uint()
-	case kindLeave, kindTerm, kindRestore:
+	case kindConfirm, kindBackupEnd:
+		e.Cut = r.uint() - 1
+	case kindBackupBegin:
+		e.Cut = r.uint() - 1
 		skip(1)
+	case kindLeave, kindTerm:
+		skip(1)
+	case kindRestore:
+		skip(2)
+	case kindAdopt:
+		r.bytes()
 	case kindGrant:
 		e.Laptop = r.fixed()
 		skip(1)
 		r.text()
-		skip(1)
+		skip(3)
 	case kindCut:
 		e.Rest = []uint64{uint64(r.byte()), r.uint()}
 		for range r.uint() {
@@ -240,6 +242,8 @@ const (
 	msgRefusal  = 9
 )
 
+const macBytes = 6
+
 func frame(channel, kind uint64, b []byte) []byte {
 	return append(binary.AppendUvarint(binary.AppendUvarint(nil, channel<<3|kind), uint64(len(b))), b...)
 }
@@ -253,7 +257,11 @@ func frames(message []byte, each func(channel, kind uint64, r *reader)) {
 
 // pushHead reads what comes before a push's entry, and returns the number of its first item.
 func (r *reader) pushHead() uint64 {
-	_, _, item, flags := r.uint(), r.uint(), r.uint(), r.uint()
+	flags, _, _ := r.uint(), r.uint(), r.uint()
+	if flags&2 != 0 {
+		_, _ = r.uint(), r.uint()
+	}
+	item := r.uint()
 	if flags&1 != 0 {
 		_, _ = r.uint(), r.uint()
 	}
@@ -283,6 +291,7 @@ func (c *channel) message(r *reader, add func(Event)) {
 		add(Event{What: "push", Doc: c.doc, Entry: e})
 	case msgEntries:
 		r.uint()
+		r.take(macBytes)
 		r.segment(logged)
 		r.end()
 	case msgPart:
@@ -294,7 +303,7 @@ func (c *channel) message(r *reader, add func(Event)) {
 			return
 		}
 		if c.answer = append(c.answer, r.b...); uint64(len(c.answer)) == total {
-			r = &reader{c.answer[1:]}
+			r = &reader{c.answer[1+macBytes:]}
 			if index := r.uint(); len(r.bytes().b) > 0 {
 				add(Event{What: "snapshot", Doc: c.doc, N: index})
 			}

@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"github.com/stetsync/stet/client"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/replica"
 )
 
 // Strangers are laptops that type in one manuscript before they have ever synced it. Such text may be given new stamps,
@@ -71,7 +71,7 @@ func (s *strangers) check(ctx context.Context) error {
 }
 
 func cutOf(m *client.Manuscript) (cut uint32) {
-	m.Do(func(l *protocol.Laptop) error {
+	m.Do(func(l *replica.Manuscript) error {
 		cut = l.Doc().Cut()
 		return nil
 	})

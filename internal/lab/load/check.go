@@ -14,8 +14,9 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/lab/script"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/wire"
-	"github.com/stetsync/stet/protocol"
 	"github.com/stetsync/stet/replay"
 	"github.com/stetsync/stet/text"
 )
@@ -42,7 +43,7 @@ type view struct {
 }
 
 func look(m *client.Manuscript) (v view, err error) {
-	err = m.Do(func(c *protocol.Laptop) error {
+	err = m.Do(func(c *replica.Manuscript) error {
 		v = view{c.Doc().Delta(), c.Doc().Cut(), c.Status().Settled, map[uint64]text.Stamp{}}
 		for _, member := range c.Ledger().Members {
 			v.last[member.ID] = member.Last
@@ -179,7 +180,7 @@ func (d *doc) check(stored *view, history, reads io.Writer) error {
 
 // look also counts the wait of an edit that was never saved.
 func (s *seat) look() (view, error) {
-	_ = s.m.Do(func(*protocol.Laptop) error { // look reports the error
+	_ = s.m.Do(func(*replica.Manuscript) error { // look reports the error
 		if len(s.actions) > 0 && s.actions[0].start != unmeasured {
 			ms := float64((s.run.now() - s.actions[0].start).Milliseconds())
 			s.run.report(func(s *Summary) { s.Highest["unsaved_ms"] = max(s.Highest["unsaved_ms"], ms) })

@@ -13,7 +13,8 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/lab/script"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/text"
 )
 
@@ -44,7 +45,7 @@ type seat struct {
 	typist typist
 
 	// The client's lock guards these.
-	core      *protocol.Laptop
+	core      *replica.Manuscript
 	edits     int      // made
 	actions   []action // that are not yet saved
 	acked     int      // how many of those are acknowledged
@@ -256,7 +257,7 @@ func (l *laptop) setOffline(offline bool, at time.Duration) {
 		l.client.SetOffline(true)
 	}
 	for _, s := range l.seats {
-		_ = s.m.Do(func(*protocol.Laptop) error { // the client is open
+		_ = s.m.Do(func(*replica.Manuscript) error { // the client is open
 			if s.returning, s.since = 0, at; !offline && at != unmeasured {
 				s.returning = waitCatchUp
 			}
@@ -276,7 +277,7 @@ func (s *seat) edit(e event) {
 	if e.at != unmeasured {
 		s.stripe.waits[waitLag].observe(s.run.now() - e.at)
 	}
-	err := s.m.Do(func(c *protocol.Laptop) error {
+	err := s.m.Do(func(c *replica.Manuscript) error {
 		var edits []text.Edit
 		var err error
 		if e.step != nil {
@@ -315,10 +316,10 @@ func (s *seat) leave() error {
 
 func (s *seat) hooks() client.Hooks {
 	return client.Hooks{
-		Opened: func(c *protocol.Laptop) { s.core, s.typist.cursor = c, nil; s.doc.reached(s, false, false) },
+		Opened: func(c *replica.Manuscript) { s.core, s.typist.cursor = c, nil; s.doc.reached(s, false, false) },
 		Status: s.changed,
 		Notice: s.noticed,
-		Entry:  func(index uint64, e *protocol.Entry) { s.doc.received(s, index, e) },
+		Entry:  func(index uint64, e *manuscriptlog.Entry) { s.doc.received(s, index, e) },
 		Logged: func(e *text.Edit, window uint32) { s.doc.logged(e, window) },
 	}
 }
@@ -349,18 +350,18 @@ func (s *seat) changed(status client.Status) {
 	s.doc.reached(s, status.Following, status.Settled)
 }
 
-func (s *seat) noticed(n protocol.Notice) {
+func (s *seat) noticed(n replica.Notice) {
 	switch n.Kind {
-	case protocol.Salvaged:
+	case replica.FellBack:
 		s.run.problem("salvaged", 1, "%s by %s: %s", s.doc.name, s.name, n.Reason)
 		s.edits += len(n.Edits)
 		for i := range s.actions {
 			s.actions[i].edits = s.edits
 		}
 		s.doc.salvaged(s, n.Edits)
-	case protocol.Alarm:
+	case replica.Alarm:
 		s.run.problem("alarms", 1, "%s by %s: %s", s.doc.name, s.name, n.Reason)
-	case protocol.Refused:
+	case replica.Refused:
 		s.run.problem("refused", 1, "%s by %s: %s", s.doc.name, s.name, n.Reason)
 	}
 }

@@ -13,8 +13,8 @@ import (
 
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/cluster"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
-	"github.com/stetsync/stet/protocol"
 	"github.com/stetsync/stet/text"
 )
 
@@ -94,7 +94,7 @@ func TestTheCheckCatchesEachBrokenPromise(t *testing.T) {
 		},
 		"doubled entry": func(_ *testing.T, _ *run, d *doc) {
 			id := d.replicas[0].id
-			d.received(d.seats[0], 1000, &protocol.Entry{Replica: id, Edits: []text.Edit{{Stamp: text.Stamp{Era: 1, Tick: 1, Replica: id}}}})
+			d.received(d.seats[0], 1000, &manuscriptlog.Entry{Replica: id, Edits: []text.Edit{{Stamp: text.Stamp{Era: 1, Tick: 1, Replica: id}}}})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -9,8 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/wire"
-	"github.com/stetsync/stet/protocol"
 	"github.com/stetsync/stet/text"
 )
 
@@ -175,7 +176,7 @@ func (d *doc) writeEdits(s *seat, edits []text.Edit) {
 	for some := range slices.Chunk(edits, 1024) {
 		id := some[0].Stamp.Replica
 		d.knows(id, s)
-		push := protocol.Push{Number: 1, Entry: protocol.Entry{Edits: some, Replica: id}}
+		push := protocol.Push{Number: 1, Entry: manuscriptlog.Entry{Edits: some, Replica: id}}
 		d.note(recordMade, s.number)
 		d.tape.Bytes(push.Encode())
 	}
@@ -215,7 +216,7 @@ func (d *doc) logged(e *text.Edit, window uint32) {
 }
 
 // received notes that a seat has applied an entry.
-func (d *doc) received(s *seat, index uint64, e *protocol.Entry) {
+func (d *doc) received(s *seat, index uint64, e *manuscriptlog.Entry) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.first(index) && len(e.Edits) > 0 {
@@ -320,7 +321,7 @@ func (d *doc) reached(s *seat, following, isSettled bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	s.id = s.core.ID()
-	d.foreign = d.foreign || len(d.replicas) == 0 && ledger.Edited != protocol.NoCut
+	d.foreign = d.foreign || len(d.replicas) == 0 && ledger.Edited != manuscriptlog.NoCut
 	if following {
 		d.cut = max(d.cut, ledger.Newest().Cut)
 		d.skipTo(ledger.Index)

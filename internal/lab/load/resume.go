@@ -11,8 +11,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/wire"
-	"github.com/stetsync/stet/protocol"
 )
 
 // A diary is what a run needs to go on after its process has died: every manuscript's records, written through, and

@@ -9,7 +9,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/lab/book"
 	"github.com/stetsync/stet/internal/lab/script"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/text"
 )
 
@@ -40,7 +40,7 @@ type typist struct {
 }
 
 // edit takes the typist's next step.
-func (t *typist) edit(l *protocol.Laptop) ([]text.Edit, error) {
+func (t *typist) edit(l *replica.Manuscript) ([]text.Edit, error) {
 	if t.retype {
 		return l.Edit(t.retyping(l.Doc()))
 	}

@@ -10,12 +10,16 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/lab/script"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/replay"
 	"github.com/stetsync/stet/text"
 )
 
-var errMisread = errors.New("silently misread")
+var (
+	errMisread = errors.New("silently misread")
+	errLost    = errors.New("an edit is lost")
+)
 
 // coverage counts how often each rare thing happened, so that a test can fail if it never did.
 type coverage map[string]int
@@ -32,7 +36,12 @@ const (
 	forgedRefused   = "forged edits refused"
 	forgedInvalid   = "forged edits logged that did nothing"
 	forgedValid     = "forged edits logged that were valid"
-	salvages        = "salvages"
+	fallbacks       = "fallbacks"
+	adoptions       = "states adopted"
+	laterAdoptions  = "states adopted over another"
+	loggedAgain     = "edits logged again after an adoption"
+	voidedGrants    = "grants voided by an adoption"
+	lateLeavers     = "laptops that fell back because they had sent their Leave to the lost log"
 )
 
 func (c coverage) note(what string, happened bool) {
@@ -52,22 +61,84 @@ func (w *world) checkLogged(index uint64, l replay.Line) {
 		w.fail(fmt.Errorf("the log has %+v as %s's edit %d, but it made %+v", l, d.name, d.logged, d.wrote))
 	}
 	d.logged++
+	w.seen.note(loggedAgain, w.service.Ledger().Adopted > 0 && d.logged <= d.peak)
+	d.peak = max(d.peak, d.logged)
 	w.seen.note(lateEdits, l.ID[0]+2 <= uint64(w.service.Ledger().Newest().Cut))
+}
+
+// noteEntry remembers the history that leads to each position. An adopted state brings its own.
+func (w *world) noteEntry(index uint64, e *manuscriptlog.Entry) {
+	ledger := w.service.Ledger()
+	if e.Kind == manuscriptlog.Adopt {
+		w.seen.note(adoptions, true)
+		w.seen.note(laterAdoptions, ledger.Recovery.Adoptions > 1)
+		w.tell("the service adopts a laptop's state")
+		w.owed = editsIn(w.log)
+		w.setLog(w.logs[ledger.Recovery.Reached.Position])
+	}
+	w.seen.note(voidedGrants, e.Kind == manuscriptlog.Grant && e.Cut == manuscriptlog.NoCut)
+	w.logs[ledger.PositionAt(index)] = w.log
+}
+
+func (w *world) setLog(log []loggedLine) {
+	w.log = slices.Clip(log)
+	counts := editsIn(log)
+	for name, d := range w.devices {
+		d.logged = counts[name]
+	}
+}
+
+// editsIn counts each laptop's edits.
+func editsIn(log []loggedLine) map[string]int {
+	counts := map[string]int{}
+	for i := range log {
+		if by := log[i].By; by != "" {
+			counts[by]++
+		}
+	}
+	return counts
+}
+
+// loggedFor returns how many of its own edits a laptop has read in the log.
+func (w *world) loggedFor(d *device) int { return editsIn(w.logs[d.Ledger().Position()])[d.name] }
+
+// checkProgress checks that no adoption has lost an edit that was saved, and that a restore has cost no writer any
+// edit that it had read, whoever made it.
+func (w *world) checkProgress() {
+	for by, n := range w.owed {
+		if now := editsIn(w.log)[by]; now < n && !w.forked {
+			w.fail(fmt.Errorf("%w: the log had %d of %s's edits before an adoption, and has %d", errLost, n, by, now))
+		}
+	}
+	w.owed = nil
+	if w.disaster || len(w.backups) == 0 {
+		return
+	}
+	for _, d := range w.devices {
+		has := editsIn(w.logs[d.Ledger().Position()])
+		for by, n := range d.has {
+			if has[by] < n && !d.options.ReadOnly && !d.leaving {
+				w.fail(fmt.Errorf("%w: %s had %d of %s's edits, and has %d", errLost, d.name, n, by, has[by]))
+			}
+		}
+		d.has = has
+	}
 }
 
 // checkPatch follows a laptop's patches, and checks that no letter goes unless somebody deleted it.
 func (w *world) checkPatch(d *device, patch delta.Delta) {
 	before := d.patched
 	d.patched = delta.Compose(before, patch)
-	if w.forged || d.options.ReadOnly && w.disaster || !slices.ContainsFunc(patch, func(op delta.Op) bool { return op.Delete > 0 }) {
+	goesBack := (d.options.ReadOnly || d.leaving) && (w.disaster || w.restore.ID != 0) // what only it has seen is lost with the log
+	if w.forged || goesBack || !slices.ContainsFunc(patch, func(op delta.Op) bool { return op.Delete > 0 }) {
 		return
 	}
 	after := d.patched.Text()
 	for _, letter := range before.Text() {
-		if w.deleted[letter] || strings.ContainsRune(after, letter) {
+		if w.deleted[letter] || letter == '\n' || strings.ContainsRune(after, letter) {
 			continue
 		}
-		// A salvage may move a letter, by deleting it and typing it again, so then it need only be back after the step.
+		// A fallback may move a letter, by deleting it and typing it again, so then it need only be back after the step.
 		if d.missing = append(d.missing, letter); !w.disaster {
 			w.fail(fmt.Errorf("%s has dropped %q, which nobody deleted: %q became %q", d.name, letter, before.Text(), after))
 		}
@@ -86,28 +157,40 @@ func (w *world) checkMoves() {
 	}
 }
 
-// checkNotices allows a salvage only after a disaster, and an alarm never.
+// checkNotices allows a fallback only after a disaster, and an alarm never.
 func (w *world) checkNotices() {
 	for _, l := range w.order {
 		for _, n := range l.notices {
-			if n.Kind != protocol.Salvaged || !w.disaster {
-				w.fail(fmt.Errorf("%s tells its user, for no good reason: %s", l.name, n.Reason))
-			}
-			w.seen.note(salvages, true)
-			w.tell("%s salvages, because %s; it keeps a copy of %s", l.name, n.Reason, markUp(n.Copy))
+			w.checkNotice(w.devices[l.name], n)
 		}
 		l.notices = nil
 	}
 }
 
-// replayAt returns the never-compacted replay of the log up to a position.
-func (w *world) replayAt(at protocol.Position) *replay.Doc {
-	log, ended := w.logs[at.Term]
-	if !ended {
-		log = w.log
+func (w *world) checkNotice(d *device, n replica.Notice) {
+	switch {
+	case n.Kind == replica.Refused && d.leaving && w.restore.Recovering:
+		d.released = true
+		w.tell("%s waits: %s", d.name, n.Reason)
+	case n.Kind == replica.FellBack && d.released && !w.disaster:
+		// It could not offer its state, and nobody else had read its last edits.
+		w.seen.note(lateLeavers, true)
+		w.disaster = true
+		fallthrough
+	case n.Kind == replica.FellBack && w.disaster:
+		w.seen.note(fallbacks, true)
+		w.tell("%s falls back, because %s; it keeps a copy of %s", d.name, n.Reason, markUp(n.Copy))
+	case n.Kind == replica.Reinserted && w.disaster:
+		w.tell("%s inserts its text anew", d.name)
+	default:
+		w.fail(fmt.Errorf("%s tells its user, for no good reason: %s", d.name, n.Reason))
 	}
-	doc := replay.New()
-	for i := 0; i < len(log) && log[i].index <= at.Index; i++ {
+}
+
+// replayAt returns the never-compacted replay of the log up to a position.
+func (w *world) replayAt(at manuscriptlog.Position) *replay.Doc {
+	doc, log := replay.New(), w.logs[at]
+	for i := range log {
 		w.fail(doc.Add(&log[i].Line))
 	}
 	return doc
@@ -126,13 +209,13 @@ func (w *world) compare(who string, doc *text.Doc, spec *replay.Doc) error {
 func (w *world) checkLaptop(d *device) error {
 	spec := w.replayAt(d.Ledger().Position())
 	var unlogged []replay.Line
-	if w.disaster { // salvage rewrites the outbox, so only the laptop knows what is in it
+	if w.disaster { // a fallback rewrites the outbox, so only the laptop knows what is in it
 		for _, e := range d.Unsent() {
 			unlogged = append(unlogged, script.EditLine(w.name, d.name, &e))
 		}
 	} else {
-		unlogged = d.wrote[d.loggedBy(d.Ledger().Index):]
-		if saved := d.Status().Saved; saved > 0 && d.actions[saved] > d.logged {
+		unlogged = d.wrote[w.loggedFor(d):]
+		if saved := d.Status().Saved; saved > 0 && d.actions[saved] > d.peak {
 			return fmt.Errorf("%s believes that %d edits are saved, but the log has %d", d.name, d.actions[saved], d.logged)
 		}
 	}
@@ -171,6 +254,28 @@ func (w *world) checkService() (text.Stats, error) {
 	return s, w.compare("the service", state.Doc, w.replayAt(state.Ledger.Position()))
 }
 
+// finishRecovery has every laptop come back, and then ends any recovery. It releases the pins of the backups, and of
+// the laptops whose leaving was lost with the log.
+func (w *world) finishRecovery(honest []*device) error {
+	for _, d := range honest {
+		if d.save(); w.restore.Recovering {
+			if err := w.sync(d.laptop); err != nil {
+				return err
+			}
+			w.checkNotices()
+			w.checkProgress()
+		}
+	}
+	w.endRecovery()
+	w.service.Retire(manuscriptlog.BackupID)
+	for _, d := range honest {
+		if d.leftBehind = w.restore.ID != 0 && d.Status().Left; d.leftBehind {
+			w.service.Retire(d.ID())
+		}
+	}
+	return nil
+}
+
 // settle ends all faults. Every edit must then reach every laptop, and all dead text must go.
 func (w *world) settle() error {
 	say := w.say
@@ -187,6 +292,9 @@ func (w *world) settle() error {
 			honest = append(honest, d)
 		}
 	}
+	if err := w.finishRecovery(honest); err != nil {
+		return err
+	}
 	for round := range 3 {
 		for _, d := range honest {
 			if d.save(); round == 2 && d.Status().Left {
@@ -196,7 +304,9 @@ func (w *world) settle() error {
 				return err
 			}
 		}
-		if w.checkNotices(); round > 0 {
+		w.checkNotices()
+		w.checkProgress()
+		if round > 0 {
 			w.fail(w.service.Cut())
 		}
 	}
@@ -211,7 +321,7 @@ func (w *world) settle() error {
 		if !left && !d.patched.Equal(spec.Read()) {
 			err = errors.Join(err, fmt.Errorf("%s ends with %s, but the log with %s", d.name, markUp(d.patched), markUp(spec.Read())))
 		}
-		if !w.disaster && d.logged != len(d.wrote) {
+		if !w.disaster && d.logged != len(d.wrote) && !d.leftBehind {
 			err = errors.Join(err, fmt.Errorf("%s made %d edits, but the log has %d", d.name, len(d.wrote), d.logged))
 		}
 	}

@@ -7,7 +7,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/text"
 )
 
@@ -72,7 +73,7 @@ func (w *world) forge(d *device, s step) error {
 	defer link.Close()
 	d.Reset()
 	hello := d.Ask()[0]
-	push := protocol.Push{At: ledger.Position(), Number: member.Count + 1, Entry: protocol.Entry{Replica: e.Stamp.Replica, Edits: []text.Edit{e}}}
+	push := protocol.Push{At: ledger.Place(), Number: member.Count + 1, Entry: manuscriptlog.Entry{Replica: e.Stamp.Replica, Edits: []text.Edit{e}}}
 	logged := len(w.log)
 	link.Send(hello, push.Encode())
 	w.seen.note(forgedRefused, len(w.log) == logged)

@@ -6,7 +6,10 @@ import (
 	"sort"
 
 	"github.com/stetsync/stet/internal/lab/script"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/lab/service"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/replay"
 	"github.com/stetsync/stet/text"
 )
@@ -14,32 +17,38 @@ import (
 // A manuscript is one log's service, and the laptops that have opened it.
 type manuscript struct {
 	name    string
-	service *protocol.Service
+	service *service.Service
 	random  func() uint64
 	laptops map[string]*laptop
 	order   []*laptop
 	members map[uint64]*laptop // by id
 
-	onLine    func(index uint64, l replay.Line)      // if set, is told the history as it is logged
-	onMessage func(l *laptop, msg []byte, sent bool) // if set, is told what laptops send and receive
+	onLine    func(index uint64, l replay.Line)          // if set, is told the history as it is logged
+	onEntry   func(index uint64, e *manuscriptlog.Entry) // if set, is told each entry after its lines
+	onMessage func(l *laptop, msg []byte, sent bool)     // if set, is told what laptops send and receive
 }
 
 func newManuscript(name string, policy text.Policy, random func() uint64) (*manuscript, error) {
 	m := &manuscript{name: name, random: random, laptops: map[string]*laptop{}, members: map[uint64]*laptop{}}
-	return m, m.serve(policy, protocol.Archive{})
+	return m, m.serve(policy, manuscriptlog.Archive{})
 }
 
 // serve starts the service from what it has stored.
-func (m *manuscript) serve(policy text.Policy, stored protocol.Archive) (err error) {
-	if m.service, err = protocol.NewService(policy, stored, m.random()|1); err == nil {
-		m.service.OnEntry = m.logged
+func (m *manuscript) serve(policy text.Policy, stored manuscriptlog.Archive) (err error) {
+	if m.service, err = service.New(policy, stored, m.random()|1); err == nil {
+		m.service.OnEntry = func(index uint64, e *manuscriptlog.Entry) {
+			m.logged(index, e)
+			if m.onEntry != nil {
+				m.onEntry(index, e)
+			}
+		}
 	}
 	return err
 }
 
-func (m *manuscript) logged(index uint64, e *protocol.Entry) {
+func (m *manuscript) logged(index uint64, e *manuscriptlog.Entry) {
 	ledger := m.service.Ledger()
-	if e.Kind == protocol.Cut && m.onLine != nil {
+	if e.Kind == manuscriptlog.Cut && m.onLine != nil {
 		m.onLine(index, script.CutLine(m.name, ledger.Newest().Cut))
 	}
 	if len(e.Edits) == 0 {
@@ -53,10 +62,10 @@ func (m *manuscript) logged(index uint64, e *protocol.Entry) {
 }
 
 // state returns what the service's stored bytes amount to.
-func (m *manuscript) state() (protocol.State, error) {
+func (m *manuscript) state() (manuscriptlog.State, error) {
 	archive, err := m.service.Archive()
 	if err != nil {
-		return protocol.State{}, err
+		return manuscriptlog.State{}, err
 	}
 	return archive.At(archive.Last())
 }
@@ -78,14 +87,14 @@ func (m *manuscript) has(reader *laptop) map[string]int {
 
 // A laptop is the protocol's laptop with its disk.
 type laptop struct {
-	*protocol.Laptop
+	*replica.Manuscript
 	name    string
-	options protocol.Options
+	options replica.Options
 	disk    [][]byte
 
 	made     int // edits
 	progress []progress
-	notices  []protocol.Notice
+	notices  []replica.Notice
 	refusals int
 }
 
@@ -98,7 +107,7 @@ type progress struct {
 // add makes a laptop that has not yet been online.
 func (m *manuscript) add(name string) (*laptop, error) {
 	l := &laptop{name: name}
-	l.options = protocol.Options{Name: name, Random: m.random, OnNotice: func(n protocol.Notice) { l.notices = append(l.notices, n) }}
+	l.options = replica.Options{Name: name, Random: m.random, OnNotice: func(n replica.Notice) { l.notices = append(l.notices, n) }}
 	m.laptops[name], m.order = l, append(m.order, l)
 	return l, l.start()
 }
@@ -113,7 +122,7 @@ func (m *manuscript) open(name string) (*laptop, error) {
 
 // start loads the laptop from its disk.
 func (l *laptop) start() (err error) {
-	l.Laptop, err = protocol.OpenLaptop(l.disk, l.options)
+	l.Manuscript, err = replica.Open(l.disk, l.options)
 	return err
 }
 
@@ -124,7 +133,7 @@ func (l *laptop) save() {
 	}
 }
 
-func (l *laptop) store(w protocol.Write) {
+func (l *laptop) store(w replica.Write) {
 	if w.Replace {
 		l.disk = nil
 	}
@@ -141,7 +150,7 @@ func (l *laptop) loggedBy(index uint64) int {
 }
 
 func (l *laptop) edit(s script.Step) (edits []text.Edit, err error) {
-	edits, err = s.Edit(l.Laptop)
+	edits, err = s.Edit(l.Manuscript)
 	l.made += len(edits)
 	return edits, err
 }
@@ -173,7 +182,9 @@ func (m *manuscript) sync(l *laptop) error {
 	if err := m.converse(l, l.Poll); err != nil {
 		return err
 	}
-	if s := l.Status(); !s.Settled && !s.Left {
+	s := l.Status()
+	waitsForRecovery := s.Refusal != nil && s.Refusal.Code == protocol.OfferFirst
+	if !s.Settled && !s.Left && !waitsForRecovery {
 		return fmt.Errorf("%s cannot finish syncing: %+v", l.name, s)
 	}
 	return nil
@@ -204,7 +215,7 @@ func (m *manuscript) converse(l *laptop, say func() [][]byte) error {
 	return fmt.Errorf("%s and the service never stop talking", l.name)
 }
 
-func (m *manuscript) send(from *laptop, link *protocol.Link, msgs ...[]byte) {
+func (m *manuscript) send(from *laptop, link *service.Link, msgs ...[]byte) {
 	m.members[from.ID()] = from
 	for _, msg := range msgs {
 		if m.onMessage != nil {

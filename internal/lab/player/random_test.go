@@ -42,14 +42,25 @@ type author struct {
 	flaky, crashes, failovers, hostile, leaving, disastrous bool
 	prompt                                                  bool // laptops that are not away confirm each cut at once, so that pins are far apart
 	types                                                   []string
+	onlyLooks                                               func(*device) bool // if set, says who makes no edit just now
 }
 
-func randomHistory(seed int, disastrous bool) (*world, []step) {
+// newAuthor draws the kinds of trouble that one history will have.
+func newAuthor(seed int, disastrous bool) *author {
 	a := &author{Rand: rand.New(rand.NewPCG(uint64(seed), 7)), w: newWorld(text.Pinned), away: map[string]int{}, online: map[string]bool{}}
 	a.length, a.cutEvery, a.absence = 2+a.IntN(10), 2+a.IntN(6), 5+a.IntN(40)
 	a.flaky, a.crashes, a.failovers, a.leaving = a.oneIn(2), a.oneIn(2), a.oneIn(4), a.oneIn(4)
 	a.prompt, a.hostile, a.disastrous = a.oneIn(2), a.oneIn(4) && !disastrous, disastrous
 	a.types = pick(a, []string{"bold"}, []string{"link"}, []string{"comment"}, []string{"bold", "italic", "link", "comment"})
+	return a
+}
+
+func ordinaryHistory(seed int) (*world, []step) { return randomHistory(seed, false) }
+
+func disastrousHistory(seed int) (*world, []step) { return randomHistory(seed, true) }
+
+func randomHistory(seed int, disastrous bool) (*world, []step) {
+	a := newAuthor(seed, disastrous)
 	a.join()
 	a.join()
 	if a.oneIn(2) {
@@ -70,10 +81,12 @@ func pick[T any](a *author, from ...T) T { return from[a.IntN(len(from))] }
 
 func (a *author) oneIn(n int) bool { return a.IntN(n) == 0 }
 
-func (a *author) do(by, op string, args ...any) {
+func (a *author) do(by, op string, args ...any) { a.take(do(by, op, args...)) }
+
+func (a *author) take(s step) {
 	if a.w.err == nil {
-		a.steps = append(a.steps, do(by, op, args...))
-		_ = a.w.take(a.steps[len(a.steps)-1]) // the world remembers it
+		a.steps = append(a.steps, s)
+		_ = a.w.take(s) // the world remembers it
 	}
 }
 
@@ -127,12 +140,8 @@ func (a *author) turn(turn int) {
 	case a.failovers && a.oneIn(15):
 		a.do("", "failover")
 	case a.disastrous && a.oneIn(10):
-		s := pick(a, do(by, "backup"), do(by, "restore"), do("", "retire", by), do("", "backup"), do("", "rollback"))
-		if s.op == "retire" {
-			a.do("", s.op, by)
-		} else {
-			a.do(s.by, s.op)
-		}
+		a.take(pick(a, do(by, "backup"), do(by, "restore"), do("", "retire", by), do("", "backup"), do("", "backup"),
+			do("", "rollback"), do("", "restore"), do("", "restore", 2), do("", "end-recovery")))
 	}
 }
 
@@ -147,13 +156,17 @@ func (a *author) text() string {
 		}
 	}
 	if a.disastrous && a.oneIn(2) {
-		letters = append(letters, ' ') // salvage compares words
+		letters = append(letters, '\n') // the fallback compares paragraphs
 	}
 	return string(letters)
 }
 
 func (a *author) edit(by string) {
-	n := a.w.devices[by].Doc().Len()
+	d := a.w.devices[by]
+	if a.onlyLooks != nil && a.onlyLooks(d) {
+		return
+	}
+	n := d.Doc().Len()
 	switch k := a.IntN(10); {
 	case n == 0 || k < 4 && n < a.length:
 		a.do(by, "insert", a.IntN(n+1), a.text())
@@ -275,7 +288,8 @@ func underEveryPolicy(steps []step, first *world) error {
 		if err := w.take(steps...); err != nil {
 			return fmt.Errorf("under the %v policy: %w", policy, err)
 		}
-		if !w.disaster && !reflect.DeepEqual(w.log, first.log) {
+		// A laptop whose grant is voided starts a new writer, and a policy that keeps more cuts voids fewer.
+		if !w.disaster && !first.disaster && first.seen[voidedGrants] == 0 && !reflect.DeepEqual(w.log, first.log) {
 			return fmt.Errorf("the same steps make other edits under the %v policy than under %v", policy, first.policy)
 		}
 	}
@@ -338,7 +352,7 @@ func inParallel(t *testing.T, n int, f func(i int)) {
 }
 
 // playRandom plays n random histories under every policy, and fails unless each of the wanted things happened.
-func playRandom(t *testing.T, n int, disastrous bool, wanted ...string) {
+func playRandom(t *testing.T, n int, history func(seed int) (*world, []step), wanted ...string) {
 	if testing.Short() {
 		n /= 10
 	}
@@ -348,14 +362,9 @@ func playRandom(t *testing.T, n int, disastrous bool, wanted ...string) {
 	var mu sync.Mutex
 	seen := coverage{}
 	inParallel(t, n, func(i int) {
-		w, steps := randomHistory(*firstSeed+i, disastrous)
+		w, steps := history(*firstSeed + i)
 		if err := underEveryPolicy(steps, w); err != nil {
 			report(t, fmt.Sprint("seed ", *firstSeed+i), steps, err)
-		}
-		if restored := asRestores(steps); restored != nil {
-			if err := newWorld(text.Pinned).take(restored...); err != nil {
-				report(t, fmt.Sprint("seed ", *firstSeed+i, " with restores"), restored, err)
-			}
 		}
 		mu.Lock()
 		defer mu.Unlock()
@@ -375,28 +384,15 @@ func playRandom(t *testing.T, n int, disastrous bool, wanted ...string) {
 	}
 }
 
-// asRestores returns the same steps with a restore for each rollback, or nil if there is none.
-func asRestores(steps []step) (restored []step) {
-	for i, s := range steps {
-		if s.op == "rollback" {
-			if restored == nil {
-				restored = slices.Clone(steps)
-			}
-			restored[i].op = "restore"
-		}
-	}
-	return restored
-}
-
 func TestRandomHistoriesReadAsTheReplay(t *testing.T) {
-	playRandom(t, 1000, false, droppedAtEnd, droppedUnderPin, rootsKept, lateEdits, cutWithUnsent, crashLostEdits,
+	playRandom(t, 1000, ordinaryHistory, droppedAtEnd, droppedUnderPin, rootsKept, lateEdits, cutWithUnsent, crashLostEdits,
 		laptopsLeft, forgedRefused, forgedInvalid, forgedValid)
 }
 
-// After retirements, restored backups, clones and rollbacks, edits cannot always be placed exactly. But no text may
+// After retirements, restored backups, clones, rollbacks, older backups and second restores, edits cannot always be placed exactly. But no text may
 // be dropped, every laptop must read as the replay of what it has, and all must come to agree.
 func TestRandomDisastersDropNoText(t *testing.T) {
-	playRandom(t, 300, true, salvages)
+	playRandom(t, 300, disastrousHistory, fallbacks, adoptions)
 }
 
 func TestEveryFlawIsCaught(t *testing.T) {

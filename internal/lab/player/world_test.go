@@ -13,7 +13,11 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/lab/script"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/lab/service"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/owner"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/replay"
 	"github.com/stetsync/stet/text"
 )
@@ -61,16 +65,21 @@ type world struct {
 	err     error // the first broken promise
 
 	log     []loggedLine
-	logs    map[uint64][]loggedLine // as each earlier term left it
-	typed   []text.Stamp            // every character, logged or not
-	deleted map[rune]bool           // letters that somebody meant to delete
-	forged  bool                    // a hostile laptop may have deleted any
+	logs    map[manuscriptlog.Position][]loggedLine // at every position that any log has had
+	typed   []text.Stamp                            // every character, logged or not
+	deleted map[rune]bool                           // letters that somebody meant to delete
+	forged  bool                                    // a hostile laptop may have deleted any
 
-	disaster bool // something has happened that calls for salvage
-	backup   struct {
-		archive protocol.Archive
-		log     []loggedLine
-	}
+	disaster bool     // something has happened after which a laptop may have to fall back
+	backups  []backup // the newest last
+	restore  owner.Restore
+	owed     map[string]int // each laptop's edits in the log before an adoption in this step
+	forked   bool           // a laptop's disk has been copied or restored, so one edit may be logged under two names
+}
+
+type backup struct {
+	archive manuscriptlog.Archive
+	log     []loggedLine
 }
 
 type loggedLine struct {
@@ -81,29 +90,33 @@ type loggedLine struct {
 // A device is a laptop with its wire and its unsynced writes.
 type device struct {
 	*laptop
-	link        *protocol.Link
-	zombies     []*protocol.Link // sessions that the service believes are still open
-	wire        [][]byte         // on the way to the service
+	link        *service.Link
+	zombies     []*service.Link // sessions that the service believes are still open
+	wire        [][]byte        // on the way to the service
 	sent, heard [][]byte
-	unsynced    []protocol.Write
+	unsynced    []replica.Write
 	backup      [][]byte
 
-	wrote   []replay.Line // every edit that it made and has not lost in a crash
-	actions []int         // len(wrote) after each action of this run, from action 0
-	logged  int           // how many of them the log has
-	patched delta.Delta   // the sum of the patches that it gave
-	missing []rune        // letters that they have taken away in this step
-	leaving bool
-	hostile bool // it forges edits, and takes no other step
+	wrote      []replay.Line  // every edit that it made and has not lost in a crash
+	actions    []int          // len(wrote) after each action of this run, from action 0
+	logged     int            // how many of them the log has
+	peak       int            // the most that any log has had
+	has        map[string]int // of each laptop's logged edits, after its last step
+	patched    delta.Delta    // the sum of the patches that it gave
+	missing    []rune         // letters that they have taken away in this step
+	leaving    bool
+	released   bool // it has sent its Leave to a log that was then lost
+	leftBehind bool // it has left, and its last edits may have been lost with the log
+	hostile    bool // it forges edits, and takes no other step
 }
 
 func newWorld(policy text.Policy) *world {
 	m, err := newManuscript(script.DefaultDoc, policy, rand.New(rand.NewPCG(1, 2)).Uint64)
 	w := &world{
 		manuscript: m, policy: policy, err: err, devices: map[string]*device{}, seen: coverage{},
-		logs: map[uint64][]loggedLine{}, deleted: map[rune]bool{},
+		logs: map[manuscriptlog.Position][]loggedLine{}, deleted: map[rune]bool{},
 	}
-	m.onLine, m.onMessage = w.checkLogged, w.overhear
+	m.onLine, m.onEntry, m.onMessage = w.checkLogged, w.noteEntry, w.overhear
 	return w
 }
 
@@ -144,6 +157,7 @@ func (w *world) take(steps ...step) (err error) {
 		}
 		w.checkNotices()
 		w.checkMoves()
+		w.checkProgress()
 	}
 	return w.err
 }
@@ -162,18 +176,24 @@ func (w *world) serviceStep(s step) (err error) {
 		archive, err := w.service.Archive()
 		return cmp.Or(err, w.restartService(archive, w.log))
 	case "backup":
-		w.backup.archive, err = w.service.Archive()
-		w.backup.log = w.log
+		return w.backUp()
+	case "begin-backup":
+		w.service.Owner().BeginBackup(0)
+		w.service.Commit()
 	case "rollback":
 		w.disaster = true
-		return w.restartService(w.backup.archive, w.backup.log)
+		return w.goBack(1)
 	case "restore":
-		restored := w.backup.archive
-		state, err := restored.At(restored.Last())
-		if w.disaster = true; err == nil {
-			restored, _ = restored.Restored(state.Ledger)
+		back := 1
+		if s.word(0) != "" {
+			back = s.number(0)
 		}
-		return cmp.Or(err, w.restartService(restored, w.backup.log))
+		w.disaster = w.disaster || back > 1 || w.restore.ID != 0
+		w.restore = owner.Restore{ID: uint32(w.random()) | 1, Recovering: true}
+		return w.goBack(back)
+	case "end-recovery":
+		w.disaster = w.disaster || slices.ContainsFunc(w.order, w.stillAway)
+		w.endRecovery()
 	case "retire":
 		if d := w.devices[s.word(0)]; d != nil {
 			w.disaster = w.disaster || !d.hostile
@@ -185,16 +205,51 @@ func (w *world) serviceStep(s step) (err error) {
 	return err
 }
 
-func (w *world) restartService(stored protocol.Archive, log []loggedLine) error {
-	term := w.service.Ledger().Position().Term
-	if _, ended := w.logs[term]; !ended {
-		w.logs[term] = w.log
+// backUp pins, reads and then releases the last backup's pin. A manuscript that does not exist is not in the backup.
+func (w *world) backUp() error {
+	if w.service.Ledger().Index == 0 {
+		w.backups = append(w.backups, backup{})
+		return nil
 	}
-	w.log = slices.Clip(log)
+	w.service.Owner().BeginBackup(0)
+	w.service.Commit()
+	archive, err := w.service.Archive()
+	w.backups = append(w.backups, backup{archive, w.log})
+	w.service.Owner().EndBackup(w.service.Ledger().Newest().Cut)
+	w.service.Commit()
+	return err
+}
+
+// goBack starts the service from the nth newest backup, or from nothing if there are not so many.
+func (w *world) goBack(n int) error {
+	var from backup
+	if n <= len(w.backups) {
+		from = w.backups[len(w.backups)-n]
+	}
+	return w.restartService(from.archive, from.log)
+}
+
+func (w *world) restartService(stored manuscriptlog.Archive, log []loggedLine) error {
+	w.setLog(log)
 	for _, d := range w.devices {
 		d.link, d.zombies, d.wire = nil, nil, nil
 	}
-	return w.serve(w.policy, stored)
+	if err := w.serve(w.policy, stored); err != nil {
+		return err
+	}
+	w.service.Owner().LastRestore = w.restore
+	return nil
+}
+
+func (w *world) endRecovery() {
+	w.restore.Recovering = false
+	w.service.Owner().LastRestore = w.restore
+}
+
+// stillAway reports whether a laptop has something of the lost log that the service lacks.
+func (w *world) stillAway(l *laptop) bool {
+	d := w.devices[l.name]
+	return !d.options.ReadOnly && !d.hostile && !d.leaving && !w.service.Ledger().Descends(d.Ledger().Place())
 }
 
 // device returns a step's laptop. A new one opens the manuscript online, unless its first step says otherwise.
@@ -206,8 +261,8 @@ func (w *world) device(s step) *device {
 	d := &device{laptop: l}
 	w.devices[s.by] = d
 	l.options.ReadOnly = s.op == "watch"
-	l.options.OnEntry = func(_ uint64, e *protocol.Entry) {
-		w.seen.note(cutWithUnsent, e.Kind == protocol.Cut && d.Status().Following && d.Doc().Unsent() > 0)
+	l.options.OnEntry = func(_ uint64, e *manuscriptlog.Entry) {
+		w.seen.note(cutWithUnsent, e.Kind == manuscriptlog.Cut && d.Status().Following && d.Doc().Unsent() > 0)
 	}
 	w.fail(cmp.Or(err, w.boot(d)))
 	if s.op == "create" {
@@ -225,7 +280,7 @@ func (w *world) boot(d *device) error {
 	if err := d.start(); err != nil {
 		return err
 	}
-	d.actions, d.patched = []int{0}, d.Doc().Delta()
+	d.actions, d.patched, d.has = []int{0}, d.Doc().Delta(), nil
 	d.Doc().Watch(func(patch delta.Delta) { w.checkPatch(d, patch) })
 	return nil
 }
@@ -268,7 +323,7 @@ func (w *world) laptopStep(d *device, s step) error {
 		switch {
 		case s.op == "push":
 			return w.push(d.laptop)
-		case s.op == "pull" && !d.leaving: // asking would take a new pin
+		case s.op == "pull":
 			return w.pull(d.laptop)
 		}
 		return w.sync(d.laptop)
@@ -300,13 +355,13 @@ func (w *world) diskStep(d *device, s step) error {
 		d.backup = slices.Clone(d.disk)
 	case "restore":
 		if d.backup != nil {
-			w.disaster, d.disk = true, slices.Clone(d.backup)
+			w.disaster, w.forked, d.disk = true, true, slices.Clone(d.backup)
 			return w.boot(d)
 		}
 	case "clone":
 		if original := w.devices[s.word(0)]; original != nil && !original.hostile {
 			original.save()
-			w.disaster, d.disk, d.leaving = true, slices.Clone(original.disk), original.leaving
+			w.disaster, w.forked, d.disk, d.leaving = true, true, slices.Clone(original.disk), original.leaving
 			return w.boot(d)
 		}
 		return w.sync(d.laptop)
@@ -322,8 +377,8 @@ func (w *world) crash(d *device, surviving int) error {
 	if err := w.boot(d); err != nil || w.disaster {
 		return err
 	}
-	kept := d.loggedBy(d.Ledger().Index) + len(d.Unsent())
-	if kept < max(acknowledged, d.logged) || kept > len(d.wrote) {
+	kept := w.loggedFor(d) + len(d.Unsent())
+	if kept < max(acknowledged, d.peak) || kept > len(d.wrote) {
 		return fmt.Errorf("%s has %d edits after a crash; it made %d, acknowledged %d and sent %d", d.name, kept, len(d.wrote), acknowledged, d.logged)
 	}
 	w.seen.note(crashLostEdits, kept < len(d.wrote))
@@ -433,7 +488,7 @@ func (w *world) edit(d *device, s step) error {
 		}
 	}
 	edits, err := d.laptop.edit(e)
-	if errors.Is(err, protocol.ErrLeft) && d.leaving || errors.Is(err, protocol.ErrReadOnly) && d.options.ReadOnly {
+	if errors.Is(err, replica.ErrLeft) && d.leaving || errors.Is(err, replica.ErrReadOnly) && d.options.ReadOnly {
 		return nil
 	} else if err != nil {
 		return fmt.Errorf("%s's edit is refused: %w", d.name, err)
@@ -465,10 +520,10 @@ func (w *world) edit(d *device, s step) error {
 func (w *world) tellLedger() {
 	for _, m := range w.service.Ledger().Members {
 		pins := []string{}
-		if m.Held != protocol.NoCut {
+		if m.Held != manuscriptlog.NoCut {
 			pins = append(pins, fmt.Sprint("holds cut ", m.Held))
 		}
-		if m.Granted != protocol.NoCut {
+		if m.Granted != manuscriptlog.NoCut {
 			pins = append(pins, fmt.Sprint("is granted cut ", m.Granted))
 		}
 		w.tell("%s %s; %d items logged", m.Name, cmp.Or(strings.Join(pins, " and "), "has no pin"), m.Count)

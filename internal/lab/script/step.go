@@ -15,7 +15,7 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/jsonl"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/text"
 )
 
@@ -70,7 +70,7 @@ func (s *Step) Clamp(length int) bool {
 }
 
 // Edit clamps an edit and makes it on a laptop.
-func (s *Step) Edit(l *protocol.Laptop) ([]text.Edit, error) {
+func (s *Step) Edit(l *replica.Manuscript) ([]text.Edit, error) {
 	switch {
 	case !s.Clamp(l.Doc().Len()):
 		return nil, nil

@@ -79,6 +79,10 @@ func (w *world) misbehave(d time.Duration) {
 	for at := w.between(0, gap); at < d && len(chosen) > 0; at += w.between(0, gap) {
 		w.after(at, nil, func() { oneOf(w, chosen...)(w, oneOf(w, w.servers...), oneOf(w, w.laptops...)) })
 	}
+	if w.disaster == Restore && w.chance(0.2) {
+		w.backups = []backup{{}} // from before any manuscript was made
+		w.after(w.between(time.Second, d), nil, w.restore)
+	}
 	for range oneOf(w, 1, 1, 2, 3) {
 		at := w.between(time.Second, d)
 		w.after(at, nil, func() { w.strike(w.between(0, min(d-at, 8*time.Second))) })
@@ -90,7 +94,7 @@ func (w *world) misbehave(d time.Duration) {
 	w.pass(d)
 }
 
-// thicken adds restores, absences and cuts, so that laptops hold many branches and must compare texts to join them.
+// thicken adds restores, absences and cuts, so that laptops hold many branches.
 func (w *world) thicken(d time.Duration) {
 	for range 2 + w.IntN(5) {
 		at := w.between(time.Second, d)
@@ -175,7 +179,7 @@ func (w *world) strike(d time.Duration) {
 	l, h := oneOf(w, w.laptops...), oneOf(w, w.histories...)
 	switch w.disaster {
 	case Retirement:
-		if c := l.book(h.name); c.Laptop != nil {
+		if c := l.book(h.name); c.Manuscript != nil {
 			w.operate(h.name, server.Retire, c.ID(), func(server.Report) {})
 		}
 	case OldDisk:
@@ -196,7 +200,9 @@ func (w *world) strike(d time.Duration) {
 	case Deletion:
 		w.operate(h.name, server.Erase, 0, func(server.Report) {})
 		w.after(d/2, nil, func() { w.operate(h.name, server.Create, 0, func(server.Report) {}) })
-	case Restore:
+	case Restore, Restores:
+		w.backUp(func() { w.after(d, nil, w.restore) })
+	case Rollback:
 		backup := maps.Clone(w.store.logs)
 		w.after(d, nil, func() {
 			if w.chance(0.7) {
@@ -204,7 +210,7 @@ func (w *world) strike(d time.Duration) {
 					h.crash()
 				}
 			}
-			w.count(nil, "the store is restored from a backup")
+			w.count(nil, "the store goes back in time")
 			w.store.logs = backup
 			w.wentBack()
 		})

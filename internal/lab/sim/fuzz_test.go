@@ -7,9 +7,10 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
-	"github.com/stetsync/stet/protocol"
 )
 
 // Each fuzz target here feeds its bytes to a running cluster, so they reach all that lies behind the decoder too.
@@ -48,8 +49,8 @@ func (w *world) stranger(accept func(*server.Server, server.Conn) server.Handler
 
 // honestFrames returns what a laptop sends when it makes a manuscript.
 func honestFrames(name string) (hello, edits []byte) {
-	r := protocol.NewReplica(1, "guest", rand.New(rand.NewPCG(1, 1)).Uint64)
-	l, _ := r.Open(name, nil, protocol.Options{})
+	r := replica.NewLaptop(1, "guest", rand.New(rand.NewPCG(1, 1)).Uint64)
+	l, _ := r.Open(name, nil, replica.Options{})
 	_, _ = l.Insert(0, "one two")
 	_, _ = l.Delete(1, 3)
 	r.Durable(name, r.Poll(1).Writes[0].Number)

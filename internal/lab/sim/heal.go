@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
-	"github.com/stetsync/stet/protocol"
 	"github.com/stetsync/stet/text"
 )
 
@@ -28,12 +28,13 @@ func (w *world) heal() {
 		l.start()
 		l.setOffline(false)
 	}
+	w.finishRecovery()
 	w.within(settleWithin, w.disagreement)
 	w.pass(max(0, w.lastFault-w.now)) // a request that was held up may still arrive
 	for _, l := range w.laptops {
 		l.do(func() {
 			for _, c := range l.books {
-				if c.Laptop == nil {
+				if c.Manuscript == nil {
 					c.open()
 				}
 			}
@@ -44,7 +45,7 @@ func (w *world) heal() {
 
 	// An idle owner may only now notice that its file has gone back, to before some laptop left. The operator retires
 	// those that the log had seen go, in an entry that it has lost since, and no others.
-	ledgers, tips := map[*history]*protocol.Ledger{}, map[*history]*entry{}
+	ledgers, tips := map[*history]*manuscriptlog.Ledger{}, map[*history]*entry{}
 	for _, h := range w.histories {
 		ledgers[h], tips[h] = h.ledger.Clone(), h.tip
 	}
@@ -117,7 +118,7 @@ func (w *world) within(limit time.Duration, wrong func() error) {
 
 func (w *world) books(h *history) (open []*book) {
 	for _, l := range w.laptops {
-		if c := l.book(h.name); c.Laptop != nil {
+		if c := l.book(h.name); c.Manuscript != nil {
 			open = append(open, c)
 		}
 	}
@@ -154,7 +155,7 @@ func (w *world) ghost() error {
 			if m.Gone() || slices.ContainsFunc(w.books(h), func(c *book) bool { return c.ID() == m.ID }) {
 				continue
 			}
-			if w.disaster == OldDisk || w.disaster == Clone || h.rewound {
+			if w.disaster == OldDisk || w.disaster == Clone || h.rewound || m.ID == manuscriptlog.BackupID {
 				w.operate(h.name, server.Retire, m.ID, func(server.Report) {})
 			}
 			return fmt.Errorf("%s keeps a pin for a copy of %s's that is gone", h.name, m.Name)
@@ -197,7 +198,7 @@ func (h *history) untidiness(records []store.Record) error {
 		}
 	}
 	for e := h.tip; e.at.Index > a.Base; e = e.parent {
-		if e.Kind == protocol.Erase || slices.ContainsFunc(e.Edits, func(e text.Edit) bool { return e.Kind == text.Delete }) {
+		if e.Kind == manuscriptlog.Erase || slices.ContainsFunc(e.Edits, func(e text.Edit) bool { return e.Kind == text.Delete }) {
 			return fmt.Errorf("still has the words that entry %d deleted", e.at.Index)
 		}
 	}
@@ -227,7 +228,7 @@ func (h *history) checkEnd() {
 	end, times := h.read(h.tip, nil).Text(), map[string]int{}
 	w.say(nil, "%s ends as %.2000q", h.name, end)
 	for _, s := range wordsIn(end) {
-		if times[s]++; times[s] > 1 {
+		if times[s]++; times[s] > 1 && !h.copied {
 			w.fail("%s has a word twice: %s", h.name, s)
 		}
 	}

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/lab/script"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
-	"github.com/stetsync/stet/protocol"
 	"github.com/stetsync/stet/replay"
 	"github.com/stetsync/stet/text"
 )
@@ -22,11 +22,14 @@ type history struct {
 	name            string
 	file, partition store.Log
 
-	entries map[protocol.Position]*entry // a tree, if the store has gone back in time
-	tip     *entry
-	ledger  *protocol.Ledger     // at the tip
-	tips    map[store.Pos]*entry // after each record of the partition's log
-	rewound bool                 // the store has gone back in time, so the tip may not be there any more
+	entries        map[manuscriptlog.Position]*entry // a tree, if the store has gone back in time
+	tip            *entry
+	ledger         *manuscriptlog.Ledger // at the tip
+	tips           map[store.Pos]*entry  // after each record of the partition's log
+	rewound        bool                  // the store has gone back in time, so the tip may not be there any more
+	inexact        bool                  // so much has gone wrong that any laptop may have to fall back
+	copied         bool                  // a fallback has made edits, so words may be there twice
+	beforeAdoption *entry                // the tip, while the commit that adopts a state is being read
 
 	edits map[text.Stamp]*edit
 	words map[string]*word
@@ -34,9 +37,11 @@ type history struct {
 
 // An entry knows the log that leads to it.
 type entry struct {
-	protocol.Entry
-	at      protocol.Position
-	parent  *entry
+	manuscriptlog.Entry
+	at      manuscriptlog.Position
+	parent  *entry        // the entry before it
+	source  *entry        // the entry whose state it continues: its parent, or for an Adopt the one that was adopted
+	depth   int           // how many sources it has
 	lines   []replay.Line // of the whole log since it was last erased
 	reading delta.Delta   // of those lines, once it has been asked for
 }
@@ -57,7 +62,7 @@ func newHistory(w *world, name string) *history {
 	return &history{
 		w: w, name: name, file: store.Log{Kind: store.Manuscript, Name: name},
 		partition: store.Log{Kind: store.Partition, Name: strconv.Itoa(server.PartitionOf(name, w.config.Partitions))},
-		entries:   map[protocol.Position]*entry{{}: root}, tip: root, ledger: protocol.NewLedger(),
+		entries:   map[manuscriptlog.Position]*entry{{}: root}, tip: root, ledger: manuscriptlog.NewLedger(),
 		tips: map[store.Pos]*entry{}, edits: map[text.Stamp]*edit{}, words: map[string]*word{},
 	}
 }
@@ -94,23 +99,36 @@ func (h *history) add(n server.Note, previous *entry) error {
 	if n.Entries.After != h.tip.at.Index {
 		h.w.fail("%s has %d entries saved, and then one numbered %d", h.name, h.tip.at.Index, n.Entries.After+1)
 	}
-	err := n.Entries.Each(0, func(_ uint64, e *protocol.Entry) error {
+	err := n.Entries.Each(0, func(_ uint64, e *manuscriptlog.Entry) error {
 		if err := h.ledger.Apply(e); err != nil {
 			return err
 		}
 		h.grow(e)
 		return nil
 	})
+	h.checkAdoption()
 	if err == nil && len(n.Ledger) > 0 && !slices.Equal(n.Ledger, h.ledger.Encode()) {
 		h.w.fail("the owner's ledger of %s is not what its log amounts to", h.name)
 	}
 	return err
 }
 
+// checkAdoption checks that a commit which has adopted a state has kept every edit that was saved before it.
+func (h *history) checkAdoption() {
+	for e := h.beforeAdoption; e != nil; e = e.source {
+		for i := range e.Edits {
+			if !h.edits[e.Edits[i].Stamp].in(h.tip) && h.w.disaster == Restore {
+				h.w.fail("an adoption has lost a saved edit of %s:%s", h.name, describeEdits(e.Edits[i:i+1]))
+			}
+		}
+	}
+	h.beforeAdoption = nil
+}
+
 // branch moves the tip to the entry that a note continues.
 func (h *history) branch(n server.Note, e *entry) error {
 	if len(n.Ledger) > 0 {
-		ledger, err := protocol.DecodeLedger(n.Ledger)
+		ledger, err := manuscriptlog.DecodeLedger(n.Ledger)
 		if err != nil {
 			return err
 		}
@@ -127,9 +145,9 @@ func (h *history) branch(n server.Note, e *entry) error {
 	return nil
 }
 
-func (e *entry) ledger() *protocol.Ledger {
+func (e *entry) ledger() *manuscriptlog.Ledger {
 	if e.parent == nil {
-		return protocol.NewLedger()
+		return manuscriptlog.NewLedger()
 	}
 	l := e.parent.ledger()
 	_ = l.Apply(&e.Entry) // it has been applied before
@@ -147,17 +165,21 @@ func (e *entry) release(id uint64) *entry {
 	return e
 }
 
-// follows reports whether an entry's log includes another entry.
+// follows reports whether the state at an entry has grown from that at another.
 func (e *entry) follows(other *entry) bool {
-	for e.at.Index > other.at.Index {
-		e = e.parent
+	for e.depth > other.depth {
+		e = e.source
 	}
 	return e == other
 }
 
 // grow adds the entry that the ledger has just taken.
-func (h *history) grow(next *protocol.Entry) {
-	w, e := h.w, &entry{Entry: *next, at: h.ledger.Position(), parent: h.tip, lines: h.tip.lines}
+func (h *history) grow(next *manuscriptlog.Entry) {
+	w, e := h.w, &entry{Entry: *next, at: h.ledger.Position(), parent: h.tip, source: h.tip}
+	if e.Kind == manuscriptlog.Adopt {
+		h.beforeAdoption, e.source = h.tip, h.entries[h.ledger.Recovery.Reached.Position]
+	}
+	e.depth, e.lines = e.source.depth+1, e.source.lines
 	if e.Edits = slices.Clone(e.Edits); h.rewound {
 		e.lines = slices.Clone(e.lines)
 	}
@@ -165,7 +187,7 @@ func (h *history) grow(next *protocol.Entry) {
 	w.paths["entry: "+entryNames[e.Kind]]++
 	if w.Trace != nil {
 		by := ""
-		if e.Kind <= protocol.Salvage || e.Kind == protocol.Retire {
+		if e.Kind.InStream() || e.Kind == manuscriptlog.Retire {
 			by = " (" + h.ledger.Members[e.Member].Name + ")"
 		}
 		w.say(nil, "%s entry %d: %s%s", h.name, e.at.Index, describeEntry(next), by)
@@ -185,13 +207,13 @@ func (h *history) grow(next *protocol.Entry) {
 		made.logged, e.lines = append(made.logged, e), append(e.lines, script.EditLine("", "", logged))
 	}
 	switch e.Kind {
-	case protocol.Cut:
+	case manuscriptlog.Cut:
 		e.lines = append(e.lines, script.CutLine("", h.ledger.Newest().Cut))
-	case protocol.Erase:
+	case manuscriptlog.Erase:
 		h.erase(e)
 	}
-	if len(e.Edits) == 0 && e.Kind != protocol.Erase {
-		e.reading = e.parent.reading
+	if len(e.Edits) == 0 && e.Kind != manuscriptlog.Erase {
+		e.reading = e.source.reading
 	}
 }
 
@@ -243,6 +265,7 @@ func (h *history) read(log *entry, unsent []text.Edit) delta.Delta {
 func (w *world) wentBack() {
 	for _, h := range w.histories {
 		h.rewound = true
+		h.inexact = w.disaster != Restore
 	}
 }
 
@@ -258,7 +281,7 @@ func (w *world) trimmed(log store.Log) {
 }
 
 // stored returns the manuscript as far as it could be recovered from the store.
-func (h *history) stored() protocol.Archive {
+func (h *history) stored() manuscriptlog.Archive {
 	logs := h.w.store.logs
 	a, err := server.ReadFile(logs[h.file])
 	if err == nil {

@@ -4,7 +4,8 @@ import (
 	"slices"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/text"
 )
 
@@ -13,10 +14,10 @@ type account struct {
 	actions             []action // of this run
 	acknowledged, saved int      // how many of them
 	owed                []*edit  // acknowledged, in any run
-	excused             bool     // it has a reason to salvage
-	salvaged            bool     // since it was last judged
+	excused             bool     // it has a reason to fall back
+	fellBack            bool     // since it was last judged
 
-	at        protocol.Position
+	at        manuscriptlog.Position
 	following bool
 	shown     delta.Delta // when it was last judged, if it was not following
 }
@@ -58,22 +59,26 @@ func (c *book) made(edits []text.Edit, deleted []string) {
 	}
 }
 
-func (c *book) notice(n protocol.Notice) {
+func (c *book) notice(n replica.Notice) {
 	w := c.laptop.w
 	switch n.Kind {
-	case protocol.Salvaged:
-		w.count(c.laptop.machine, "salvage: "+n.Reason)
+	case replica.FellBack, replica.Reinserted:
+		c.history.copied = c.history.copied || n.Kind == replica.FellBack
+		w.count(c.laptop.machine, "fallback: "+n.Reason)
 		if w.Trace != nil {
 			w.say(c.laptop.machine, "showed %.2000q\nand now %.2000q, by%s", n.Copy.Text(), c.Doc().Text(), describeEdits(n.Edits))
 		}
-		if !c.maySalvage() {
-			w.fail("%v salvages without cause: %s", c, n.Reason)
+		if !c.mayFallBack() {
+			w.fail("%v falls back without cause: %s", c, n.Reason)
 		}
 		c.register(n.Edits)
-		c.salvaged = true
+		c.fellBack = true
 		c.forgive()
-	case protocol.Refused:
-		if w.disaster != Deletion && c.laptop.replica.Refusal() == nil {
+	case replica.Refused:
+		if c.leaving && w.recovery.ID != 0 {
+			w.count(c.laptop.machine, "a laptop that has sent its Leave waits for the recovery")
+			c.excuse()
+		} else if w.disaster != Deletion && c.laptop.replica.Refusal() == nil {
 			w.fail("%v is refused: %s", c, n.Reason)
 		}
 	default:
@@ -81,9 +86,9 @@ func (c *book) notice(n protocol.Notice) {
 	}
 }
 
-// maySalvage reports whether anything has happened after which the copy's edits may not fit the log.
-func (c *book) maySalvage() bool {
-	if c.excused || c.history.rewound {
+// mayFallBack reports whether anything has happened after which the copy's edits may not fit the log.
+func (c *book) mayFallBack() bool {
+	if c.excused || c.history.inexact {
 		return true
 	}
 	if w := c.laptop.w; w.disaster != Retirement && w.disaster != Deletion {
@@ -91,7 +96,7 @@ func (c *book) maySalvage() bool {
 	}
 	me := c.history.ledger.Find(c.ID())
 	for e := c.history.tip; e != nil; e = e.parent {
-		if e.Kind == protocol.Erase || e.Kind == protocol.Retire && e.Member == me {
+		if e.Kind == manuscriptlog.Erase || e.Kind == manuscriptlog.Retire && e.Member == me {
 			return true
 		}
 	}
@@ -110,7 +115,7 @@ func (c *book) forgive() {
 func (c *book) disown(stays func(word string) bool) {
 	w := c.laptop.w
 	for s, word := range c.history.words {
-		if w.disaster == Restore || w.disaster == OldLog || !stays(s) {
+		if w.disaster == Restore || w.disaster == Restores || w.disaster == Rollback || w.disaster == OldLog || !stays(s) {
 			word.keepers = slices.DeleteFunc(word.keepers, func(other *book) bool { return other == c })
 		}
 	}
@@ -119,6 +124,7 @@ func (c *book) disown(stays func(word string) bool) {
 // opened checks that a restart has lost nothing that was acknowledged.
 func (c *book) opened() {
 	c.actions, c.acknowledged, c.saved = nil, 0, 0
+	c.at = c.Ledger().Position()
 	if e := c.missing(); e != nil {
 		c.laptop.w.fail("%v has lost an acknowledged edit:%s", c, describeEdits([]text.Edit{e.Edit}))
 	}
@@ -142,7 +148,7 @@ func (c *book) missing() *edit {
 // checkArrived checks that the log holds each edit that the copy has acknowledged.
 func (c *book) checkArrived() {
 	for _, e := range c.owed {
-		if !e.in(c.history.tip) && !c.history.rewound {
+		if !e.in(c.history.tip) && !c.history.inexact && !(c.history.rewound && c.Status().Left) {
 			c.laptop.w.fail("an acknowledged edit of %v never arrived:%s", c, describeEdits([]text.Edit{e.Edit}))
 		}
 	}
@@ -161,7 +167,7 @@ func (c *book) log() *entry {
 // judge follows every step of the laptop's.
 func (c *book) judge() {
 	w, h, status := c.laptop.w, c.history, c.Status()
-	c.checkSilentSalvage(status.Following)
+	c.checkSilentFallback(status.Following)
 	for ; c.acknowledged < int(status.Acknowledged); c.acknowledged++ {
 		a := c.actions[c.acknowledged]
 		c.owed = append(c.owed, a.edits...)
@@ -176,11 +182,12 @@ func (c *book) judge() {
 			}
 		}
 	}
-	if at := c.Ledger().Position(); at != c.at || status.Following != c.following || c.salvaged {
-		if c.log(); status.Following && !c.following || c.salvaged || w.chance(0.02) {
+	if at := c.Ledger().Position(); at != c.at || status.Following != c.following || c.fellBack {
+		c.checkProgress()
+		if c.log(); status.Following && !c.following || c.fellBack || w.chance(0.02) {
 			c.checkReading()
 		}
-		c.at, c.following, c.salvaged = at, status.Following, false
+		c.at, c.following, c.fellBack = at, status.Following, false
 		c.checkPins()
 	}
 	if status.Left {
@@ -188,15 +195,30 @@ func (c *book) judge() {
 	}
 }
 
-// checkSilentSalvage lets edits go without a notice only if the log has come to read just as the laptop did.
-func (c *book) checkSilentSalvage(following bool) {
-	if !c.following && (following || c.Ledger().Position() != c.at) && c.maySalvage() && c.missing() != nil {
+// checkProgress checks that a restore has cost a writer nothing that it had read, whoever wrote it.
+func (c *book) checkProgress() {
+	h, now := c.history, c.log()
+	if !h.rewound || c.laptop.reader || c.mayFallBack() || h.entries[c.at] == nil {
+		return
+	}
+	for e := h.entries[c.at]; !now.follows(e); e = e.source {
+		for i := range e.Edits {
+			if !h.edits[e.Edits[i].Stamp].in(now) {
+				h.w.fail("%v has lost an edit that it had read:%s", c, describeEdits(e.Edits[i:i+1]))
+			}
+		}
+	}
+}
+
+// checkSilentFallback lets edits go without a notice only if the log has come to read just as the laptop did.
+func (c *book) checkSilentFallback(following bool) {
+	if !c.following && (following || c.Ledger().Position() != c.at) && c.mayFallBack() && c.missing() != nil {
 		for e := c.log(); !c.history.read(e, nil).Equal(c.shown); {
-			if e = e.parent; e == nil {
+			if e = e.source; e == nil {
 				c.laptop.w.fail("%v has dropped an edit in silence:%s", c, describeEdits([]text.Edit{c.missing().Edit}))
 			}
 		}
-		c.laptop.w.count(c.laptop.machine, "a salvage changes nothing")
+		c.laptop.w.count(c.laptop.machine, "a fallback changes nothing")
 		c.forgive()
 	}
 	if c.shown = nil; !following {
@@ -217,7 +239,7 @@ func (c *book) checkReading() {
 // two, so this also shows that the laptop never relies on more than one unconfirmed grant.
 func (c *book) checkPins() {
 	h := c.history
-	if c.laptop.reader || c.Ledger().Index == 0 || c.maySalvage() {
+	if c.laptop.reader || c.Ledger().Index == 0 || c.mayFallBack() || h.rewound {
 		return
 	}
 	m := h.ledger.Members[h.ledger.Find(c.ID())]

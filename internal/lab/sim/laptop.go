@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
-	"github.com/stetsync/stet/protocol"
 	"github.com/stetsync/stet/text"
 )
 
-// A laptop hosts a protocol.Replica.
+// A laptop hosts a replica.Laptop.
 type laptop struct {
 	*machine
 	w       *world
@@ -21,22 +22,22 @@ type laptop struct {
 	full    time.Duration // its disk fails until then
 
 	// These last for one run of its program.
-	replica *protocol.Replica
+	replica *replica.Laptop
 	conn    *connection
 	timer   *event
-	writes  []protocol.DocWrite // that wait for the disk
+	writes  []replica.DocWrite // that wait for the disk
 	renewal *event
 }
 
 // A book is one manuscript on one laptop.
 type book struct {
-	*protocol.Laptop // nil while it is not open
-	laptop           *laptop
-	history          *history
+	*replica.Manuscript // nil while it is not open
+	laptop              *laptop
+	history             *history
 
 	synced   [][]byte
-	unsynced []protocol.Write // written, but a power cut may keep only the first few
-	broken   bool             // a write has failed, and none has replaced everything since
+	unsynced []replica.Write // written, but a power cut may keep only the first few
+	broken   bool            // a write has failed, and none has replaced everything since
 	leaving  bool
 	account
 }
@@ -66,10 +67,10 @@ func (l *laptop) start() {
 	}
 	l.w.say(l.machine, "starts")
 	l.process, l.conn, l.timer, l.writes, l.renewal = &process{machine: l.machine}, nil, nil, nil, nil
-	l.replica = protocol.NewReplica(len(l.w.servers), l.token(), l.w.Uint64)
+	l.replica = replica.NewLaptop(len(l.w.servers), l.token(), l.w.Uint64)
 	l.replica.SetOffline(l.offline, l.now())
 	for _, c := range l.books {
-		if c.Laptop, c.broken = nil, false; len(c.stored()) > 0 || l.w.chance(0.8) {
+		if c.Manuscript, c.broken = nil, false; len(c.stored()) > 0 || l.w.chance(0.8) {
 			c.open()
 		}
 	}
@@ -78,13 +79,13 @@ func (l *laptop) start() {
 
 func (c *book) open() {
 	l := c.laptop
-	core, err := l.replica.Open(c.history.name, c.stored(), protocol.Options{
+	core, err := l.replica.Open(c.history.name, c.stored(), replica.Options{
 		Name: l.name, ReadOnly: l.reader, OnNotice: c.notice, Cutting: c.cutting,
 	})
 	if err != nil {
 		l.w.fail("%v cannot be opened: %v", c, err)
 	}
-	c.Laptop, c.leaving = core, false
+	c.Manuscript, c.leaving = core, false
 	c.opened()
 }
 
@@ -174,7 +175,7 @@ func (l *laptop) poll() {
 		})
 	}
 	for _, c := range l.books {
-		if c.Laptop != nil {
+		if c.Manuscript != nil {
 			c.judge()
 		}
 	}
@@ -205,7 +206,7 @@ func (l *laptop) write() {
 		l.poll()
 	}
 	switch {
-	case c.Laptop == nil || c.broken && !write.Replace:
+	case c.Manuscript == nil || c.broken && !write.Replace:
 	case w.now < l.full:
 		w.count(l.machine, "a laptop's write fails")
 		c.broken = true

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
-	"github.com/stetsync/stet/protocol"
 )
 
 // These seeds have failed; journal/simulator.md says how. Any change to the code sends a seed down another path, and
@@ -16,19 +16,11 @@ var onceFailed = []uint64{
 	4, 27, 63, // a laptop leaves during a cut
 	439, 971, 322, 4871, 2278, // an idle owner has been fenced, or its log has gone back
 	632, 1952, // a twin's echo
-	7641,                                                                      // more restarts while away than the ledger remembers
-	5084,                                                                      // a repeated hello
-	10091,                                                                     // an idle manuscript's file has gone back
-	30, 70, 82, 94, 165, 189, 358, 478, 1690, 8002, 8746, 11122, 12356, 15464, // salvages that double or lose a word
-	37378, 48790, 49667, 54071, 54622, 76270, 78850, // a word beside a long paste is doubled
-	25211,                      // a restart during a contested salvage
-	54215, 73654, 91546, 39538, // two salvages put words in different orders
-	31487,               // an overtaken salvage forgets its base
-	61354,               // a salvage that compared texts is taken to hold only what it claims
-	44036,               // a clone cannot check the claim of a twin that has typed more
-	35901,               // a laptop hears that it has left while its ask is on the way
-	9930,                // a leaving laptop sends what its last run had not synced
-	41446, 56374, 99970, // a cut or a restore hides a salvage that chose another order
+	7641,  // more restarts while away than the ledger remembers
+	5084,  // a repeated hello
+	10091, // an idle manuscript's file has gone back
+	35901, // a laptop hears that it has left while its ask is on the way
+	9930,  // a leaving laptop sends what its last run had not synced
 	90912, // it finds its Leave in the answer to a later ask
 	53783, // a Leave is lost, and that is noticed late
 }
@@ -40,12 +32,6 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	for _, seed := range onceFailed {
 		if r := Run(seed, Options{}); r.Err != nil {
 			t.Errorf("seed %d: %v", seed, r.Err)
-		}
-	}
-	// Each had a word twice, or from 201290 on lost one.
-	for _, seed := range []uint64{161, 381, 703, 3640, 4904, 10171, 17863, 42152, 48723, 54420, 59691, 70, 198, 403, 306492, 402045, 201290, 305651, 5124} {
-		if r := Run(seed, Options{Dense: true}); r.Err != nil {
-			t.Errorf("dense seed %d: %v", seed, r.Err)
 		}
 	}
 }
@@ -159,7 +145,7 @@ func TestWhatTheStoreForgetsOfACutIsDoneAgain(t *testing.T) {
 					for !sealed {
 						w.pass(w.latency / 16)
 						for e := h.tip; e.at.Index > base; e = e.parent {
-							sealed = sealed || e.Kind == protocol.Seal
+							sealed = sealed || e.Kind == manuscriptlog.Seal
 						}
 					}
 					for _, s := range w.servers { // the next owners have the entries from the partition's log

@@ -5,6 +5,7 @@
 //	clock.go, network.go, store.go   the world
 //	server.go, laptop.go             hosts for the real code
 //	writer.go, faults.go             what people do, and what goes wrong
+//	backup.go                        backups, restores and recoveries
 //	history.go, judge.go             what must hold throughout
 //	heal.go                          what must hold once the faults stop
 package sim
@@ -23,7 +24,7 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
-// A Disaster is an event after which edits may have to be salvaged, and so can only be judged word by word.
+// A Disaster is an event after which edits may have to take the fallback, and so can only be judged word by word.
 type Disaster string
 
 const (
@@ -32,11 +33,18 @@ const (
 	OldDisk    Disaster = "old disk"    // laptops are restored from backups
 	Clone      Disaster = "clone"       // laptops' disks are copied, and both books are used
 	Deletion   Disaster = "deletion"    // manuscripts are deleted and made again
-	Restore    Disaster = "restore"     // the whole store goes back in time
+	Restores   Disaster = "restores"    // backups of any age are restored, and recoveries end at any time
+	Rollback   Disaster = "rollback"    // the whole store goes back in time, and nobody says so
 	OldLog     Disaster = "one old log" // one of its logs does
+
+	// After this one all is judged as strictly as if nothing had happened. The newest backup is restored, once, and the
+	// recovery ends only when every laptop has been back.
+	Restore Disaster = "restore"
 )
 
-var disasters = []Disaster{None, None, None, None, None, None, Retirement, OldDisk, Clone, Deletion, Restore, OldLog}
+var disasters = []Disaster{
+	None, None, None, None, None, None, Retirement, OldDisk, Clone, Deletion, Rollback, OldLog, Restore, Restore, Restore, Restores,
+}
 
 func disasterOf(seed uint64) Disaster { return disasters[seed%uint64(len(disasters))] }
 
@@ -51,9 +59,10 @@ const (
 
 // Options are what a seed does not decide.
 type Options struct {
-	Trace io.Writer // if set, it is told all that happens
-	Plant Plant
-	Dense bool // the store goes back in time again and again, among more laptops and more cuts
+	Trace    io.Writer // if set, it is told all that happens
+	Plant    Plant
+	Disaster Disaster // if set, in place of the seed's
+	Dense    bool     // backups are restored again and again, among more laptops and more cuts
 }
 
 // A Result is what came of one seed.
@@ -82,6 +91,9 @@ type world struct {
 	typed     int           // words so far
 	lastFault time.Duration // when the last of those drawn so far is over
 	healed    bool
+	backups   []backup // those that are complete, the newest last
+	backingUp bool
+	recovery  server.Recovery // as the last restore set it
 	network   network
 	store     *cellar
 	servers   []*host
@@ -106,7 +118,10 @@ func newWorld(seed uint64, o Options) *world {
 		disaster: disasterOf(seed), cuts: rand.New(rand.NewPCG(seed, 0xc07)),
 	}
 	if o.Dense {
-		w.disaster = Restore
+		w.disaster = Restores
+	}
+	if o.Disaster != "" {
+		w.disaster = o.Disaster
 	}
 	return w
 }
@@ -130,7 +145,7 @@ func (w *world) run(story func()) (err error) {
 // build draws the cluster. Its settings are small, so that cuts, rounds and evictions are frequent.
 func (w *world) build(verify func(token string, now time.Time) (auth.Claims, error)) {
 	w.latency = oneOf(w, time.Millisecond, 5*time.Millisecond, 30*time.Millisecond)
-	w.words = w.disaster != None || w.chance(0.5)
+	w.words = w.disaster != None && w.disaster != Restore || w.chance(0.5)
 	w.config = server.Config{
 		Partitions:  1 + w.IntN(3),
 		Policy:      oneOf(w, text.Pinned, text.Pinned, text.Pinned, text.Settled),

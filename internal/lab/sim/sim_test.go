@@ -19,7 +19,8 @@ var (
 	seeds = flag.Uint64("seeds", 600, "how many seeds to run")
 	from  = flag.Uint64("from", 1, "the first of them")
 	back  = flag.Bool("rollbacks", false, "run only those of them in which the store goes back in time")
-	dense = flag.Bool("dense", false, "have the store go back in time many times in every seed")
+	only  = flag.String("disaster", "", "the disaster of every seed, such as restore")
+	dense = flag.Bool("dense", false, "restore backups many times in every seed")
 	seed  = flag.Uint64("seed", 0, "the seed that TestSeed traces")
 )
 
@@ -29,10 +30,11 @@ var rare = []string{
 	"a laptop renews its token", "a week has passed", "a large paste", "an edit arrives under an old cut",
 	"an append to a partition is fenced", "an append to a file is fenced",
 	"the store carries out an operation that has failed", "entry: retire", "entry: erase",
-	"refusal: adrift", "refusal: ask again", "refusal: confirm first", "refusal: gap", "refusal: stale ask",
-	"salvage: another laptop has brought back some of its edits", "salvage: the manuscript was deleted and made again",
-	"salvage: the service has gone back to an earlier state", "salvage: this laptop's disk is an old or second copy",
-	"salvage: this laptop's pin was released", "server: reloading a manuscript from its file",
+	"refusal: cannot follow", "refusal: offer first", "refusal: not adopted", "entry: adopt",
+	"entry: end-backup", "refusal: ask again", "refusal: confirm first", "refusal: gap", "refusal: stale ask",
+	"fallback: the manuscript was deleted and made again",
+	"fallback: the service has gone back to an earlier state", "fallback: this laptop's disk is an old or second copy",
+	"fallback: this laptop's pin was released", "server: reloading a manuscript from its file",
 }
 
 func TestSeeds(t *testing.T) {
@@ -50,10 +52,10 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < n; i = next.Add(1) - 1 {
-				if d := disasterOf(*from + i); *back && d != Restore && d != OldLog {
+				if d := disasterOf(*from + i); *back && d != Rollback && d != OldLog {
 					continue
 				}
-				r := Run(*from+i, Options{Dense: *dense})
+				r := Run(*from+i, Options{Dense: *dense, Disaster: Disaster(*only)})
 				if r.Err != nil {
 					t.Errorf("seed %d (%s): %v", *from+i, r.Disaster, r.Err)
 				}
@@ -72,7 +74,7 @@ func TestSeeds(t *testing.T) {
 		t.Logf("%10d %s", paths[path], path)
 	}
 	for _, path := range rare {
-		if paths[path] == 0 && n >= 600 && !*back && !*dense {
+		if paths[path] == 0 && n >= 600 && !*back && !*dense && *only == "" {
 			t.Errorf("this never happened: %s", path)
 		}
 	}
@@ -82,7 +84,7 @@ func TestSeed(t *testing.T) {
 	if *seed == 0 {
 		t.Skip("give -seed")
 	}
-	if r := Run(*seed, Options{Trace: os.Stdout, Dense: *dense}); r.Err != nil {
+	if r := Run(*seed, Options{Trace: os.Stdout, Dense: *dense, Disaster: Disaster(*only)}); r.Err != nil {
 		t.Fatal(r.Err)
 	}
 }

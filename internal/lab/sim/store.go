@@ -10,9 +10,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
-	"github.com/stetsync/stet/protocol"
 )
 
 // logs is what a store holds. Its slices are never changed in place, so a shallow copy is a backup.
@@ -38,6 +38,7 @@ type cellar struct {
 	*machine
 	w         *world
 	logs      logs
+	restores  int // a request that was sent before one never arrives
 	listeners []*listener
 }
 
@@ -49,6 +50,18 @@ type listener struct {
 
 func newCellar(w *world) *cellar {
 	return &cellar{machine: &machine{name: "store"}, w: w, logs: logs{}}
+}
+
+// restore replaces the store by a new one with the given logs.
+func (c *cellar) restore(from logs) {
+	c.logs = logs{}
+	maps.Copy(c.logs, from)
+	c.restores++
+}
+
+// put appends a record for an operator.
+func (c *cellar) put(log store.Log, data []byte) {
+	_, _ = c.append(c.machine, log, c.logs.last(log).Pos, data)
 }
 
 func next(after store.Pos, data []byte) store.Pos {
@@ -112,7 +125,11 @@ func call[T any](ctx context.Context, c storeClient, op func() (T, error)) (resu
 	}
 	giveUp := func() { finish(result, errUnknown) }
 	timeout := w.after(ctx.Value(deadlineKey{}).(time.Duration)-w.now, c.process, giveUp)
+	restores := w.store.restores
 	arrive := func() {
+		if w.store.restores != restores {
+			return
+		}
 		r, e := op()
 		if w.chance(w.luck.crash) && !c.process.ended() {
 			c.host.crash()
@@ -150,8 +167,8 @@ func (c storeClient) Append(ctx context.Context, log store.Log, after store.Pos,
 
 func grants(record []byte) (found bool) {
 	_ = server.EachNote([]store.Record{{Data: record}}, func(_ uint64, n server.Note) error {
-		return n.Entries.Each(0, func(_ uint64, e *protocol.Entry) error {
-			found = found || e.Kind == protocol.Grant
+		return n.Entries.Each(0, func(_ uint64, e *manuscriptlog.Entry) error {
+			found = found || e.Kind == manuscriptlog.Grant
 			return nil
 		})
 	})

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/stetsync/stet/internal/wire"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/text"
 )
 
@@ -14,10 +14,11 @@ var (
 		protocol.Malformed: "malformed", protocol.TooLarge: "too large", protocol.Unauthorized: "unauthorized",
 		protocol.Expired: "expired", protocol.Denied: "denied", protocol.Deleted: "deleted", protocol.Moved: "moved",
 		protocol.Unavailable: "unavailable", protocol.AskAgain: "ask again", protocol.StaleAsk: "stale ask",
-		protocol.ConfirmFirst: "confirm first", protocol.Gap: "gap", protocol.Adrift: "adrift", protocol.Invalid: "invalid",
+		protocol.ConfirmFirst: "confirm first", protocol.Gap: "gap", protocol.CannotFollow: "cannot follow", protocol.Invalid: "invalid",
+		protocol.OfferFirst: "offer first", protocol.NotAdopted: "not adopted",
 	}
-	entryNames   = strings.Fields("edits confirm leave salvage grant cut seal retire term erase revive")
-	messageNames = strings.Fields("? hello ask push more presence part entries saved refusal")
+	entryNames   = strings.Fields("edits confirm leave fallback grant cut seal retire term erase revive begin-backup end-backup restore adopt end-recovery")
+	messageNames = strings.Fields("? hello ask push more presence part entries saved refusal offer")
 )
 
 func frames(msg []byte) (list []protocol.Frame) {
@@ -51,22 +52,20 @@ func describeMessage(msg []byte) string {
 	if p, err := protocol.DecodePush(msg); err == nil {
 		return fmt.Sprintf("push of item %d at entry %d: %s", p.Number, p.At.Index, describeEntry(&p.Entry))
 	}
-	r := wire.Reader{Rest: msg[1:]}
-	r.Uint32() // the term that entries follow
-	if s, err := protocol.DecodeSegment(r.Rest); err == nil && messageNames[msg[0]] == "entries" {
-		return fmt.Sprintf("entries %d to %d", s.After+1, s.Last)
+	if e, err := protocol.DecodeEntries(msg); err == nil {
+		return fmt.Sprintf("entries %d to %d", e.Segment.After+1, e.Segment.Last)
 	}
 	return fmt.Sprintf("%s, %d bytes", messageNames[msg[0]], len(msg))
 }
 
-func describeEntry(e *protocol.Entry) string {
+func describeEntry(e *manuscriptlog.Entry) string {
 	s := entryNames[e.Kind]
 	switch e.Kind {
-	case protocol.Confirm:
+	case manuscriptlog.Confirm:
 		s += fmt.Sprint(" ", e.Cut)
-	case protocol.Grant:
+	case manuscriptlog.Grant:
 		s += fmt.Sprintf(" to %s (%x) for ask %x", e.Name, e.ID>>48, e.Number)
-	case protocol.Cut:
+	case manuscriptlog.Cut:
 		s += fmt.Sprint(" granted to members ", e.Granted)
 	}
 	return s + describeEdits(e.Edits)

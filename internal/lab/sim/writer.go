@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/text"
 )
 
@@ -44,7 +44,7 @@ func wordsIn(s string) (words []string) {
 func (l *laptop) work() {
 	c := oneOf(l.w, l.books...)
 	switch w := l.w; {
-	case c.Laptop == nil:
+	case c.Manuscript == nil:
 		if len(l.writes) == 0 {
 			c.open()
 		}
@@ -55,6 +55,7 @@ func (l *laptop) work() {
 	case c.leaving:
 	case c.Ledger().Index == 0 && !w.luck.create && c.Unsent() == nil:
 		// This writer waits to see the manuscript first.
+	case w.disaster == Restore && c.seesOnlyTheName():
 	case w.chance(w.luck.leave):
 		w.count(l.machine, "a laptop leaves")
 		c.leaving = true
@@ -83,7 +84,7 @@ func (c *book) edit() {
 	default:
 		edits, err = c.Mark(at, n, w.pickMark())
 	}
-	if errors.Is(err, protocol.ErrLeft) {
+	if errors.Is(err, replica.ErrLeft) {
 		c.leaving = true // as it was told before a restart
 	} else if err != nil {
 		w.fail("%v refuses an edit: %v", c, err)
@@ -117,7 +118,7 @@ func (w *world) pickText() string {
 	}
 	var b strings.Builder
 	for range n {
-		b.WriteString(w.newWord() + " ")
+		b.WriteString(oneOf(w, "", "", "\n") + w.newWord() + " ")
 	}
 	return b.String()
 }

@@ -1,4 +1,4 @@
-// Package engine is what runs in the JavaScript client's worker: a protocol.Replica, and a session for each manuscript
+// Package engine is what runs in the JavaScript client's worker: a replica.Laptop, and a session for each manuscript
 // that a page has open. It does no I/O. Its messages are described in web/src/messages.ts.
 package engine
 
@@ -12,7 +12,8 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/text"
 )
 
@@ -20,7 +21,7 @@ import (
 type Host interface {
 	Post(tab string, message []byte)
 	Read(name string) // answered by Loaded
-	Write(protocol.DocWrite)
+	Write(replica.DocWrite)
 	Keep(name string, number uint64, sessions []byte) // in one commit with the writes just before it; answered by Kept
 	Copy(name string, doc []byte)                     // to be kept aside, likewise
 	Remove(name string)
@@ -43,7 +44,7 @@ const backgroundPause = 2 * time.Second
 
 // An Engine is one laptop. After any call, its host calls Poll.
 type Engine struct {
-	*protocol.Replica
+	*replica.Laptop
 	host     Host
 	config   Config
 	now      time.Duration
@@ -70,7 +71,7 @@ func New(host Host, c Config, random func() uint64) *Engine {
 	maps.Copy(types, c.Types)
 	c.Types = types
 	return &Engine{
-		Replica: protocol.NewReplica(1, c.Token, random), host: host, config: c,
+		Laptop: replica.NewLaptop(1, c.Token, random), host: host, config: c,
 		docs: map[string]*manuscript{}, sessions: map[[2]string]*session{}, nextLoad: backgroundPause,
 	}
 }
@@ -188,7 +189,7 @@ func (e *Engine) list() []map[string]any {
 type manuscript struct {
 	engine   *Engine
 	name     string
-	laptop   *protocol.Laptop
+	laptop   *replica.Manuscript
 	err      error // why there is no laptop
 	readOnly bool
 	ready    bool
@@ -226,7 +227,7 @@ func (e *Engine) manuscript(name string) *manuscript {
 func (e *Engine) Loaded(name string, writes [][]byte, sessions []byte, readOnly bool, err error) {
 	m := e.docs[name]
 	if m.readOnly, m.err = readOnly, err; err == nil {
-		m.laptop, m.err = e.Open(name, writes, protocol.Options{
+		m.laptop, m.err = e.Open(name, writes, replica.Options{
 			Name: e.config.Name, ReadOnly: readOnly, Types: e.config.Types, OnNotice: m.notice, OnPresence: m.hear,
 			Cutting: func(c *text.Cut) { e.cuts = append(e.cuts, cut{c, name}) },
 		})
@@ -271,9 +272,9 @@ func (m *manuscript) leave(done func(error)) {
 	}
 }
 
-func (m *manuscript) notice(n protocol.Notice) {
+func (m *manuscript) notice(n replica.Notice) {
 	// A refusal is part of the status.
-	if kind, ok := map[protocol.NoticeKind]string{protocol.Salvaged: "fallback", protocol.Alarm: "alarm"}[n.Kind]; ok {
+	if kind, ok := map[replica.NoticeKind]string{replica.FellBack: "fallback", replica.Alarm: "alarm"}[n.Kind]; ok {
 		for _, s := range m.attached {
 			s.queue(noticeOf(kind, n.Reason))
 		}
@@ -327,13 +328,13 @@ func laptopID(id uint64) string { return strconv.FormatUint(id, 16) }
 // Connected reports that dialing has succeeded.
 func (e *Engine) Connected(now time.Duration) {
 	e.cutOff = false
-	e.Replica.Connected(now)
+	e.Laptop.Connected(now)
 }
 
 // Disconnected reports that dialing has failed or the connection has broken.
 func (e *Engine) Disconnected(now time.Duration) {
 	e.cutOff = true
-	e.Replica.Disconnected(now)
+	e.Laptop.Disconnected(now)
 }
 
 // Poll has the host do all that is due, and returns when to call it again at the latest.
@@ -348,7 +349,7 @@ func (e *Engine) Poll(now time.Duration) (wake time.Duration) {
 	for _, m := range e.docs {
 		m.tend()
 	}
-	ready := e.Replica.Poll(now)
+	ready := e.Laptop.Poll(now)
 	for _, w := range ready.Writes {
 		if e.docs[w.Name] != nil {
 			e.host.Write(w)
@@ -356,7 +357,7 @@ func (e *Engine) Poll(now time.Duration) (wake time.Duration) {
 	}
 	for name, m := range e.docs {
 		if m.laptop != nil {
-			m.keep(slices.ContainsFunc(ready.Writes, func(w protocol.DocWrite) bool { return w.Name == name }))
+			m.keep(slices.ContainsFunc(ready.Writes, func(w replica.DocWrite) bool { return w.Name == name }))
 		}
 	}
 	if ready.Hangup {
@@ -426,7 +427,7 @@ func (m *manuscript) tend() {
 	case m.laptop == nil:
 	case m.gone():
 		for _, s := range slices.Clone(m.attached) {
-			s.fail(protocol.ErrLeft)
+			s.fail(replica.ErrLeft)
 		}
 		e.Close(m.name)
 		e.host.Remove(m.name)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/recovered"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/replica"
 )
 
 // A page in another tab outlives this engine. So its session is stored with every write, and it hears of nothing that is
@@ -51,7 +51,7 @@ func (m *manuscript) keep(wrote bool) {
 		return
 	}
 	if w, ok := m.laptop.Flush(); ok {
-		m.engine.host.Write(protocol.DocWrite{Name: m.name, Write: w})
+		m.engine.host.Write(replica.DocWrite{Name: m.name, Write: w})
 	}
 	m.issued, m.wanted, m.any = m.issued+1, false, len(threads) > 0
 	m.engine.host.Keep(m.name, m.issued, marshal(threads))

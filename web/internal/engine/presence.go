@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/text"
 )
 

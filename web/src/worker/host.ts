@@ -196,7 +196,7 @@ export class Host {
   }
 
   #dial() {
-    const socket = (this.#socket = new this.#platform.WebSocket(this.#setup.url, "stet.v2"));
+    const socket = (this.#socket = new this.#platform.WebSocket(this.#setup.url, "stet.v3"));
     socket.binaryType = "arraybuffer";
     socket.onerror = () => {}; // a close follows
     socket.onopen = () => this.#call((engine) => engine.connected());

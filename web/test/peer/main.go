@@ -16,7 +16,8 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/lab/script"
-	"github.com/stetsync/stet/protocol"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/replay"
 	"github.com/stetsync/stet/text"
 )
@@ -73,11 +74,11 @@ func main() {
 	}
 }
 
-func (p *peer) record(index uint64, e *protocol.Entry) {
+func (p *peer) record(index uint64, e *manuscriptlog.Entry) {
 	if index != p.last+1 {
 		p.err = fmt.Errorf("the history skips from entry %d to %d", p.last, index)
 	}
-	if p.last = index; e.Kind == protocol.Cut {
+	if p.last = index; e.Kind == manuscriptlog.Cut {
 		p.cuts++
 		p.err = errors.Join(p.err, p.history.Add(new(script.CutLine("doc", p.cuts))))
 	}
@@ -94,14 +95,14 @@ func (p *peer) obey(c command) (a answer, err error) {
 	case "edit":
 		return a, p.Edit(c.Patch)
 	case "scribble":
-		return a, p.Do(func(l *protocol.Laptop) error { return scribble(l, rand.New(rand.NewPCG(c.Seed, 0))) })
+		return a, p.Do(func(l *replica.Manuscript) error { return scribble(l, rand.New(rand.NewPCG(c.Seed, 0))) })
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 	if err := p.WaitSynced(ctx); err != nil || c.Op == "saved" {
 		return a, err
 	}
-	err = p.Do(func(l *protocol.Laptop) error {
+	err = p.Do(func(l *replica.Manuscript) error {
 		a = answer{Delta: l.Doc().Delta(), Replay: p.history.Read(), Marks: p.marks, Stats: l.Doc().Stats()}
 		a.Snapshot = len(l.Doc().Snapshot())
 		return cmp.Or(p.err, errors.Join(p.history.Invalid()...))
@@ -117,7 +118,7 @@ var marks = []delta.Attribute{
 }
 
 // scribble makes one random edit, with no regard for what an editor can show.
-func scribble(l *protocol.Laptop, r *rand.Rand) (err error) {
+func scribble(l *replica.Manuscript, r *rand.Rand) (err error) {
 	at := r.IntN(l.Doc().Len() + 1)
 	n := min(1+r.IntN(12), l.Doc().Len()-at)
 	switch mark := marks[r.IntN(len(marks))]; r.IntN(7) {

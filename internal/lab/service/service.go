@@ -1,0 +1,154 @@
+// Package service is one manuscript's owner and archive in memory. It saves whatever it is sent at once, in the real
+// encodings, so that scripts and tests can drive the protocol step by step.
+package service
+
+import (
+	"math"
+	"slices"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/owner"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/text"
+)
+
+// A Service hosts one owner.
+type Service struct {
+	// OnEntry, if set, is told each entry as it is saved.
+	OnEntry func(index uint64, e *manuscriptlog.Entry)
+
+	// Now is the time in Unix seconds, and PinLimit the operator's limit on every pin, in seconds or 0.
+	Now, PinLimit uint64
+
+	policy  text.Policy
+	owner   *owner.Owner
+	archive manuscriptlog.Archive // the snapshot, and the packed log that the owner has forgotten
+}
+
+// A Link is one session with a Service.
+type Link struct {
+	// Inbox collects the owner's messages, for the caller to deliver, drop or repeat.
+	Inbox [][]byte
+
+	service *Service
+	session owner.Session
+}
+
+// New starts a service from an archive, which may be empty. Each one needs its own term, other than 0.
+func New(policy text.Policy, a manuscriptlog.Archive, term uint64) (*Service, error) {
+	state, err := a.At(a.Last())
+	if err != nil {
+		return nil, err
+	}
+	s := &Service{policy: policy, archive: a}
+	if s.owner, err = owner.New(state.Ledger, manuscriptlog.Segment{}, term); err != nil {
+		return nil, err
+	}
+	s.owner.Attester = protocol.NewAttester([]byte("the key of every service in memory"), "")
+	s.owner.Send = func(to []*owner.Session, msg []byte, _ bool) {
+		for _, session := range to {
+			link := session.Peer.(*Link)
+			link.Inbox = append(link.Inbox, msg)
+		}
+	}
+	return s, nil
+}
+
+// Connect opens a session.
+func (s *Service) Connect(write bool) *Link {
+	link := &Link{service: s}
+	link.session = owner.Session{Write: write, Peer: link}
+	return link
+}
+
+// Send hands the owner a laptop's messages, and saves the result.
+func (k *Link) Send(msgs ...[]byte) {
+	for _, msg := range msgs {
+		k.service.owner.Receive(&k.session, msg)
+		k.service.Commit()
+	}
+}
+
+// Queue hands the owner a message, and saves nothing.
+func (k *Link) Queue(msg []byte) { k.service.owner.Receive(&k.session, msg) }
+
+// Close ends the session.
+func (k *Link) Close() { k.service.owner.Close(&k.session) }
+
+// Owner returns the owner. After ordering anything through it, call Commit.
+func (s *Service) Owner() *owner.Owner { return s.owner }
+
+// Commit saves all that the owner has ordered or has waiting, and adopts any state that has been offered.
+func (s *Service) Commit() {
+	s.save()
+	for offer := s.owner.NextOffer(); offer != nil; offer = s.owner.NextOffer() {
+		offer.Prepare(s.archive)
+		s.owner.Adopt(offer)
+		s.save()
+	}
+}
+
+func (s *Service) save() {
+	for s.owner.Waiting() {
+		taken := s.owner.Take(math.MaxInt32, s.Now)
+		if s.OnEntry != nil {
+			_ = taken.Each(0, func(index uint64, e *manuscriptlog.Entry) error { s.OnEntry(index, e); return nil })
+		}
+		s.owner.Saved()
+	}
+	if s.owner.NeedsArchive() {
+		s.owner.Lend(s.archive)
+	}
+}
+
+// Cut takes a cut and compacts. During a recovery it only replaces the archive by the last adopted state.
+func (s *Service) Cut() error {
+	if err := s.seal(); err != nil {
+		return err
+	}
+	s.owner.ExpirePins(s.Now, s.PinLimit)
+	s.owner.Cut(s.policy, s.Now)
+	s.Commit()
+	return s.seal()
+}
+
+// seal does the work of the newest checkpoint, if that is still to be done.
+func (s *Service) seal() error {
+	if s.owner.Unsealed() == 0 {
+		return nil
+	}
+	a := s.archive
+	a.Segments = append(slices.Clip(a.Segments), s.owner.Tail(a.Last()))
+	next, seal, _, err := a.Compact(s.owner.Ledger().Checkpoint)
+	if err != nil {
+		return err
+	}
+	s.owner.Forget(s.archive.Base) // as on a server, a laptop that has only just missed a cut catches up by the log
+	s.archive = next
+	s.owner.Seal(seal)
+	s.Commit()
+	return nil
+}
+
+// Retire releases a laptop's pins.
+func (s *Service) Retire(id uint64) {
+	s.owner.Retire(id)
+	s.Commit()
+}
+
+// Ledger returns the ledger. Do not change it.
+func (s *Service) Ledger() *manuscriptlog.Ledger { return s.owner.Ledger() }
+
+// Archive returns all that the service stores, packed as for disk.
+func (s *Service) Archive() (manuscriptlog.Archive, error) {
+	a := s.archive
+	tail, err := s.owner.Tail(a.Last()).Pack()
+	a.Segments = append(slices.Clip(a.Segments), tail)
+	return a, err
+}
+
+// StoredBytes returns the size of the archive as it is encoded, with the current ledger beside it.
+func (s *Service) StoredBytes() (int, error) {
+	a, err := s.Archive()
+	return len(a.Encode()) + len(s.Ledger().Encode()), err
+}

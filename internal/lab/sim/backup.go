@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/server"
+)
+
+// A backup is all of the store's logs at one moment.
+type backup struct{ logs logs }
+
+// retryEvery is how often an operator's program repeats a request that may have been lost.
+const retryEvery = 300 * time.Millisecond
+
+// backUp does as stet backup does: it pins, reads once every newest cut is pinned, and then releases the pins of the
+// backup before. It calls done once all that is over. Only one is made at a time.
+func (w *world) backUp(done func()) {
+	if w.backingUp || w.disaster == Restore && w.recovery.ID != 0 {
+		return
+	}
+	w.backingUp = true
+	var read map[*history]uint32 // the cut that it has of each manuscript
+	var try func()
+	try = func() {
+		if read == nil && w.pinAll() {
+			w.count(nil, "a backup is made")
+			w.backups = append(w.backups, backup{maps.Clone(w.store.logs)})
+			read = w.newestCuts()
+		}
+		released, pinLost := w.releaseOlderPins(read)
+		switch {
+		case w.healed:
+		case read != nil && released:
+			w.backingUp = false
+			done()
+		case pinLost: // to a request to begin that was held up
+			read = nil
+			fallthrough
+		default:
+			w.after(retryEvery, nil, try)
+		}
+	}
+	try()
+}
+
+func (w *world) newestCuts() map[*history]uint32 {
+	cuts := map[*history]uint32{}
+	for _, h := range w.histories {
+		if h.ledger.Index > 0 {
+			cuts[h] = h.ledger.Newest().Cut
+		}
+	}
+	return cuts
+}
+
+// releaseOlderPins asks to end a backup wherever that is still to be done.
+func (w *world) releaseOlderPins(read map[*history]uint32) (released, pinLost bool) {
+	released = true
+	for _, h := range w.histories {
+		held, pending := h.ledger.Backup()
+		if cut, has := read[h]; has && held != cut {
+			w.operate(h.name, server.BackupEnd, uint64(cut), func(server.Report) {})
+			released, pinLost = false, pinLost || pending != cut
+		}
+	}
+	return released, pinLost
+}
+
+// pinAll asks for the pins that a backup lacks, and reports whether there were none.
+func (w *world) pinAll() bool {
+	pinned := true
+	for _, h := range w.histories {
+		if l := h.ledger; l.Index > 0 && !l.Member(manuscriptlog.BackupID).Pins(l.Newest().Cut) {
+			w.operate(h.name, server.BackupBegin, 0, func(server.Report) {})
+			pinned = false
+		}
+	}
+	return pinned
+}
+
+// restore loses the cluster, and starts it again from a backup, in recovery.
+func (w *world) restore() {
+	if w.healed || w.disaster == Restore && w.recovery.ID != 0 {
+		return
+	}
+	if w.backingUp {
+		w.after(retryEvery, nil, w.restore)
+		return
+	}
+	from := w.backups[len(w.backups)-1]
+	if w.disaster == Restores {
+		from = oneOf(w, w.backups...)
+	}
+	w.count(nil, "a backup is restored")
+	for _, h := range w.servers {
+		h.crash()
+	}
+	setting := w.store.logs[server.RecoveryLog] // its key is older than any backup
+	w.store.restore(from.logs)
+	w.store.logs[server.RecoveryLog] = setting
+	w.recovery = server.Recovery{ID: w.Uint32() | 1, Until: epoch.Add(1000 * week)}
+	w.writeRecovery()
+	w.wentBack()
+	for _, h := range w.histories {
+		h.tip = h.storedTip()
+		h.ledger = h.tip.ledger()
+	}
+	if w.disaster == Restores {
+		w.after(w.between(0, 20*time.Second), nil, w.endRecovery)
+	}
+}
+
+// storedTip returns the last entry that the store has of a manuscript.
+func (h *history) storedTip() *entry {
+	stored := h.stored()
+	ledger, err := stored.LedgerAt(stored.Last())
+	if err != nil {
+		h.w.fail("the backup of %s cannot be read: %v", h.name, err)
+	}
+	return h.entries[ledger.Position()]
+}
+
+func (w *world) endRecovery() {
+	w.count(nil, "a recovery ends")
+	w.recovery.Until = time.Time{}
+	w.writeRecovery()
+}
+
+// writeRecovery writes the setting as an operator's program would, keeping the cluster's key.
+func (w *world) writeRecovery() {
+	records := w.store.logs[server.RecoveryLog]
+	if n := len(records); n > 0 {
+		old, _ := server.DecodeRecovery(records[n-1].Data)
+		w.recovery.Key = old.Key
+	}
+	w.store.put(server.RecoveryLog, w.recovery.Encode())
+}
+
+// finishRecovery waits until every laptop that can has been back, and then ends the recovery.
+func (w *world) finishRecovery() {
+	if w.recovery.ID == 0 {
+		return
+	}
+	w.within(settleWithin, func() error {
+		for _, h := range w.histories {
+			for _, c := range w.books(h) {
+				if status := c.Status(); !status.Following && !(c.leaving && status.Refusal != nil) {
+					return fmt.Errorf("%v has not been back since the restore: %+v", c, status)
+				}
+			}
+		}
+		return nil
+	})
+	w.endRecovery()
+}
+
+// seesOnlyTheName reports whether a laptop has opened a manuscript that the backup lacked, before any state of it was
+// adopted. Writing there would be writing afresh under a lost manuscript's name.
+func (c *book) seesOnlyTheName() bool {
+	l := c.Ledger()
+	return l.Branch != 0 && l.Recovery.Reached.Index == 0 || l.Index == 0
+}

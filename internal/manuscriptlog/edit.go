@@ -1,0 +1,127 @@
+package manuscriptlog
+
+import (
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/stetsync/stet/internal/wire"
+	"github.com/stetsync/stet/text"
+)
+
+// Flags beside an edit's kind.
+const (
+	flagThrough = 4
+	flagNext    = 8 // its stamp follows the previous edit's
+)
+
+// writeEdit writes an edit without its replica, and returns the stamp that would follow it.
+func writeEdit(w *wire.Writer, e *text.Edit, next text.Stamp) text.Stamp {
+	flags := byte(e.Kind & 3)
+	if e.Through {
+		flags |= flagThrough
+	}
+	if e.Stamp == next {
+		w.Byte(flags | flagNext)
+	} else {
+		w.Byte(flags)
+		w.Uint32(e.Stamp.Cut)
+		w.Uint32(e.Stamp.Era)
+		w.Uint32(e.Stamp.Tick)
+	}
+	switch e.Kind {
+	case text.Insert:
+		writeName(w, e.At, e.Stamp)
+		w.Text(e.Text)
+	case text.Delete:
+		w.Int(len(e.Spans))
+		for _, s := range e.Spans {
+			writeName(w, s.From, e.Stamp)
+			w.Uint32(s.Len)
+		}
+	case text.Mark:
+		writeName(w, e.At, e.Stamp)
+		writeName(w, e.End, e.Stamp)
+		w.Text(e.Key.Type)
+		w.Text(e.Key.Name)
+		w.Uint32(e.Key.Since)
+		w.Text(e.Value)
+	}
+	next = e.Stamp
+	next.Tick += e.Ticks()
+	return next
+}
+
+func readEdit(r *wire.Reader, e *text.Edit, next text.Stamp) text.Stamp {
+	flags := r.Upto(15)
+	*e = text.Edit{Stamp: next, Kind: text.Kind(flags & 3)}
+	if flags&flagNext == 0 {
+		e.Stamp.Cut, e.Stamp.Era, e.Stamp.Tick = r.Uint32(), r.Uint32(), r.Uint32()
+	}
+	switch e.Kind {
+	case text.Insert:
+		e.At, e.Text = readName(r, e.Stamp), r.Text()
+	case text.Delete:
+		e.Spans = wire.List(r, func() text.Span { return text.Span{From: readName(r, e.Stamp), Len: r.Uint32()} })
+	case text.Mark:
+		e.At, e.End, e.Through = readName(r, e.Stamp), readName(r, e.Stamp), flags&flagThrough != 0
+		e.Key, e.Value = text.Key{Type: r.Text(), Name: r.Text(), Since: r.Uint32()}, r.Text()
+	}
+	next = e.Stamp
+	next.Tick += e.Ticks()
+	return next
+}
+
+// A name starts with a number whose low two bits give its form.
+const (
+	byNumber     = iota // 0 is the edge
+	byOwn               // so many ticks before the edit, with the same cut, era and replica
+	byStamp             // a tick, followed by a cut, an era and a replica
+	byOwnEarlier        // as byOwn, followed by how many eras before
+)
+
+func writeName(w *wire.Writer, n text.Name, in text.Stamp) {
+	switch s := n.Stamp; {
+	case s == (text.Stamp{}):
+		w.Uint(uint64(n.Number)<<2 + byNumber)
+	case s.Cut == in.Cut && s.Replica == in.Replica && s.Era == in.Era:
+		w.Uint(uint64(in.Tick-s.Tick)<<2 | byOwn)
+	case s.Cut == in.Cut && s.Replica == in.Replica:
+		w.Uint(uint64(in.Tick-s.Tick)<<2 | byOwnEarlier)
+		w.Uint32(in.Era - s.Era)
+	default:
+		w.Uint(uint64(s.Tick)<<2 | byStamp)
+		w.Uint32(s.Cut)
+		w.Uint32(s.Era)
+		w.Uint(s.Replica)
+	}
+}
+
+func readName(r *wire.Reader, in text.Stamp) text.Name {
+	v := r.Upto(math.MaxUint32<<2 | 3)
+	switch n := uint32(v >> 2); v & 3 {
+	case byNumber:
+		return text.Name{Number: n}
+	case byOwn:
+		in.Tick -= n
+		return text.Name{Stamp: in}
+	case byOwnEarlier:
+		in.Tick -= n
+		in.Era -= r.Uint32()
+		return text.Name{Stamp: in}
+	default:
+		return text.Name{Stamp: text.Stamp{Tick: n, Cut: r.Uint32(), Era: r.Uint32(), Replica: r.Uint()}}
+	}
+}
+
+// addToSum continues the checksum of a writer's edits, which starts at 0.
+func addToSum(sum uint32, edits ...text.Edit) uint32 {
+	w := make(wire.Writer, 0, 64)
+	for i := range edits {
+		w = w[:0]
+		w.Uint(uint64(sum))
+		writeEdit(&w, &edits[i], text.Stamp{})
+		sum = uint32(xxhash.Sum64(w))
+	}
+	return sum
+}

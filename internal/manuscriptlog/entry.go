@@ -1,0 +1,191 @@
+package manuscriptlog
+
+import (
+	"github.com/stetsync/stet/internal/wire"
+	"github.com/stetsync/stet/text"
+)
+
+// Kind says what an entry records.
+type Kind uint8
+
+// These kinds make up a laptop's stream, whose items are numbered without gaps.
+const (
+	Edits    Kind = iota // Member's writer Replica made Edits
+	Confirm              // Member now writes under Cut, and releases its earlier pin
+	Leave                // Member releases its pins, and voids its asks up to Number
+	Fallback             // Member's next edits were made by comparing paragraphs; this changes nothing itself
+)
+
+// The owner writes these kinds.
+const (
+	Grant  Kind = iota + Fallback + 1 // the laptop ID, in its ask Number, is granted Cut
+	Cut                               // everybody compacts under Policy; the Granted members get the new cut
+	Seal                              // the checkpoint at index Number has Digest, and its snapshot of Size bytes replaces Dropped
+	Retire                            // Member's pins are released, by an operator or because they have expired
+	Term                              // the entries from here on were ordered in term Number
+	Erase                             // the manuscript is deleted
+	Revive                            // a deleted manuscript is made again, empty
+
+	BackupBegin // a backup that is being made pins Cut
+	BackupEnd   // that backup is complete, so the pin of the one before is released
+	Restore     // the log up to index Number is from a backup; branch ID and a recovery begin
+	Adopt       // the state becomes Snapshot, which a laptop had from the lost log
+	EndRecovery // no more states are adopted, and cuts go on
+
+	kinds
+)
+
+// InStream reports whether entries of this kind are part of a laptop's stream.
+func (k Kind) InStream() bool { return k <= Fallback }
+
+// An Entry is one record of a manuscript's log. Its kind says which fields it uses.
+type Entry struct {
+	Kind    Kind
+	Policy  text.Policy
+	Cut     uint32 // NoCut in a Grant or a Confirm that an adoption has voided
+	Member  int    // a place in Ledger.Members
+	Replica uint64
+	Edits   []text.Edit
+	Granted []int
+
+	ID, Number    uint64
+	Name          string
+	Time          uint64 // Unix seconds
+	Expiry        uint32 // of a Grant: see Member.Expiry
+	Digest        text.Digest
+	Size, Dropped uint64
+	Weight        uint64 // of a Seal: the text's, at its checkpoint
+	Snapshot      []byte // shares the bytes that the entry was read from
+}
+
+// Items returns how many numbers of its laptop's stream the entry takes.
+func (e *Entry) Items() int {
+	switch {
+	case e.Kind == Edits:
+		return len(e.Edits)
+	case e.Kind.InStream():
+		return 1
+	}
+	return 0
+}
+
+// maxEdits bounds the edits in one entry.
+const maxEdits = 1 << 16
+
+// Write appends the entry to w.
+func (e *Entry) Write(w *wire.Writer) {
+	e.writeHead(w)
+	var next text.Stamp
+	for i := range e.Edits {
+		next = writeEdit(w, &e.Edits[i], next)
+	}
+}
+
+// Read overwrites e with the next entry in r, reusing the space of its edits.
+func (e *Entry) Read(r *wire.Reader) {
+	edits := e.Edits[:0]
+	next := text.Stamp{}
+	for n := e.readHead(r); n > 0 && r.Err == nil; n-- {
+		next.Replica = e.Replica
+		edits = append(edits, text.Edit{})
+		next = readEdit(r, &edits[len(edits)-1], next)
+	}
+	e.Edits = edits
+}
+
+// writeHead writes all but the edits themselves. A cut is written plus one, so that NoCut is 0.
+func (e *Entry) writeHead(w *wire.Writer) {
+	w.Byte(byte(e.Kind))
+	if e.Kind.InStream() {
+		w.Int(e.Member)
+		w.Uint(e.Replica)
+	}
+	switch e.Kind {
+	case Edits:
+		w.Int(len(e.Edits))
+	case Confirm, BackupEnd:
+		w.Uint32(e.Cut + 1)
+	case Leave, Term:
+		w.Uint(e.Number)
+	case Grant:
+		w.Fixed(e.ID)
+		w.Uint(e.Number)
+		w.Text(e.Name)
+		w.Uint(e.Time)
+		w.Uint32(e.Cut + 1)
+		w.Uint32(e.Expiry)
+	case Cut:
+		w.Byte(byte(e.Policy))
+		w.Uint(e.Time)
+		w.Int(len(e.Granted))
+		for _, m := range e.Granted {
+			w.Int(m)
+		}
+	case Seal:
+		w.Uint(e.Number)
+		w.Raw(e.Digest[:])
+		w.Uint(e.Size)
+		w.Uint(e.Dropped)
+		w.Uint(e.Weight)
+	case Retire:
+		w.Int(e.Member)
+	case BackupBegin:
+		w.Uint32(e.Cut + 1)
+		w.Uint(e.Time)
+	case Restore:
+		w.Uint(e.ID)
+		w.Uint(e.Number)
+	case Adopt:
+		w.Bytes(e.Snapshot)
+	}
+}
+
+// readHead is the inverse of writeHead. It returns how many edits follow.
+func (e *Entry) readHead(r *wire.Reader) (edits int) {
+	*e = Entry{Kind: Kind(r.Upto(uint64(kinds - 1)))}
+	if e.Kind.InStream() {
+		e.Member = r.Int()
+		e.Replica = r.Uint()
+	}
+	switch e.Kind {
+	case Edits:
+		return int(r.Upto(maxEdits))
+	case Confirm, BackupEnd:
+		e.Cut = r.Uint32() - 1
+	case Leave:
+		e.Number = r.Upto(MaxNumber)
+	case Term:
+		e.Number = r.Uint()
+	case Grant:
+		e.ID = r.Fixed()
+		e.Number = r.Uint()
+		e.Name = r.Text()
+		e.Time = r.Uint()
+		e.Cut = r.Uint32() - 1
+		e.Expiry = r.Uint32()
+	case Cut:
+		e.Policy = text.Policy(r.Upto(uint64(text.Off)))
+		e.Time = r.Uint()
+		e.Granted = wire.List(r, r.Int)
+	case Seal:
+		e.Number = r.Uint()
+		copy(e.Digest[:], r.Raw(len(e.Digest)))
+		e.Size = r.Uint()
+		e.Dropped = r.Uint()
+		e.Weight = r.Uint()
+	case Retire:
+		e.Member = r.Int()
+	case BackupBegin:
+		e.Cut = r.Uint32() - 1
+		e.Time = r.Uint()
+	case Restore:
+		e.ID = r.Uint()
+		e.Number = r.Uint()
+	case Adopt:
+		e.Snapshot = r.Bytes()
+	}
+	return 0
+}
+
+// MaxNumber bounds indexes and the numbers of asks and items, so that adding to one cannot overflow.
+const MaxNumber = 1 << 62

@@ -1,0 +1,305 @@
+package manuscriptlog
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/stetsync/stet/text"
+)
+
+// NoCut stands for a pin that is not held.
+const NoCut = math.MaxUint32
+
+// Limits on one manuscript.
+const (
+	MaxMembers = 5000 // laptops that hold a pin
+	MaxName    = 100  // bytes of a laptop's name
+
+	// MaxWeight is about how many bytes of text and marks it may hold, uncompressed. A cut loads all of it, so beyond
+	// this it takes only deletions; other edits wait on their laptops.
+	MaxWeight = 64 << 20
+)
+
+// How much of the past a ledger remembers.
+const (
+	KeptWriters  = 8   // of each member
+	keptTallies  = 16  // of each member
+	keptGone     = 128 // members that hold no pin
+	keptTerms    = 16  // that no pin needs
+	keptBranches = 64
+	keptSamples  = 32
+)
+
+// A Ledger is all that a manuscript's log amounts to, apart from the text. It is a pure function of the log.
+type Ledger struct {
+	Index   uint64   // of the last entry; the first is 1
+	Pins    []Pin    // the cuts that the text keeps, oldest first; the last is the newest cut
+	Members []Member // the laptops that may edit, and some that used to
+	Window  Window   // what has happened since the newest cut
+	Weight  uint64   // of the text at that cut, or more until it is sealed; see MaxWeight
+	Edited  uint32   // the last window with an edit in it, or NoCut
+	Samples []Sample // storage at some of the cuts, the newest last
+
+	// A checkpoint is an entry at which the stored log starts again from a snapshot: a Cut, an Erase or an Adopt.
+	// Sealed <= Checkpoint <= Index.
+	Checkpoint uint64 // the index of the newest
+	Sealed     uint64 // that of the newest whose snapshot is saved
+
+	Erased   bool
+	Erasures uint32 // how often the manuscript has been deleted
+	Origin   uint64 // the index of the last Erase; nothing from before it means anything now
+
+	Branch   uint32 // 0 at first; each restore starts a branch with a random id
+	Recovery Recovery
+	Adopted  uint64 // the index of the last Adopt; a laptop from before it must load a snapshot
+
+	terms []Position // where each term starts; term 0 is a stretch that is forgotten
+	ended []branch   // the branches before this one
+}
+
+// A Pin is a cut under which some laptop may still write.
+type Pin struct {
+	Cut        uint32
+	ID         uint32 // tells it from cuts with the same number in other histories
+	Era        uint32 // the highest logged under it
+	Index, End uint64 // where its window starts and ends in this log; End is 0 for the newest
+	Time       uint64
+}
+
+// A Window counts what a cut would have to work on.
+type Window struct {
+	Edits, Typed, Deleted, Marks uint64
+	Weight                       uint64 // about what its edits add to the text's
+}
+
+// editWeight is what an edit weighs besides its strings.
+const editWeight = 4
+
+// A Sample compares a cut's snapshot with all the log that had been stored by then, in bytes.
+type Sample struct{ Time, Stored, Uncompacted uint64 }
+
+// NewLedger returns the ledger of an empty log.
+func NewLedger() *Ledger { return &Ledger{Pins: []Pin{{}}, Edited: NoCut} }
+
+// Newest returns the newest cut.
+func (l *Ledger) Newest() *Pin { return &l.Pins[len(l.Pins)-1] }
+
+// Pin returns a cut that the text keeps, or nil.
+func (l *Ledger) Pin(cut uint32) *Pin {
+	for i := len(l.Pins) - 1; i >= 0 && l.Pins[i].Cut >= cut; i-- {
+		if l.Pins[i].Cut == cut {
+			return &l.Pins[i]
+		}
+	}
+	return nil
+}
+
+// Held returns the cuts that some laptop holds, confirmed or not, in order.
+func (l *Ledger) Held() (cuts []uint32) {
+	for i := range l.Members {
+		cuts = append(cuts, l.Members[i].Held, l.Members[i].Granted)
+	}
+	slices.Sort(cuts)
+	return slices.DeleteFunc(slices.Compact(cuts), func(cut uint32) bool { return cut == NoCut })
+}
+
+// Kept returns the cuts that the text keeps, in order.
+func (l *Ledger) Kept() (cuts []uint32) {
+	for _, p := range l.Pins {
+		cuts = append(cuts, p.Cut)
+	}
+	return cuts
+}
+
+// Older is Kept without the newest cut.
+func (l *Ledger) Older() []uint32 { return l.Kept()[:len(l.Pins)-1] }
+
+// Full reports whether the manuscript has reached MaxWeight.
+func (l *Ledger) Full() bool { return l.Weight+l.Window.Weight >= MaxWeight }
+
+// Stale reports whether the text still keeps something for a pin that has since been released.
+func (l *Ledger) Stale(policy text.Policy) bool {
+	keep := policy.Pins(l.Kept(), l.Held())
+	return slices.ContainsFunc(l.Older(), func(cut uint32) bool {
+		_, kept := slices.BinarySearch(keep, cut)
+		return !kept && l.Edited != NoCut && cut <= l.Edited
+	})
+}
+
+// Seals reports whether an entry is the Seal of the newest checkpoint.
+func (l *Ledger) Seals(e *Entry) bool { return e.Kind == Seal && e.Number == l.Checkpoint }
+
+var errBrokenLog = errors.New("the log contradicts itself")
+
+// Apply folds in the log's next entry. It fails, changing nothing, only on one that no owner would have logged.
+func (l *Ledger) Apply(e *Entry) error {
+	if !l.fits(e) {
+		return errBrokenLog
+	}
+	if e.Kind == Adopt {
+		adopted, _, err := SplitSnapshot(e.Snapshot)
+		if err != nil {
+			return err
+		}
+		l.Index++
+		l.adopt(adopted)
+		return nil
+	}
+	l.Index++
+	switch e.Kind {
+	case Edits, Confirm, Leave, Fallback:
+		l.stream(e)
+	case Grant:
+		m := l.join(e.ID)
+		m.Ask, m.Name, m.Expiry = max(m.Ask, e.Number), e.Name, e.Expiry
+		m.grant(e.Cut, e.Time)
+	case Cut:
+		l.cut(e)
+	case Seal:
+		l.seal(e)
+	case Retire:
+		l.release(&l.Members[e.Member])
+	case Term:
+		l.terms = append(l.terms, Position{l.Index, e.Number})
+	case Erase:
+		l.erase()
+	case Revive:
+		l.Erased = false
+	case BackupBegin:
+		m := l.join(BackupID)
+		m.Name = "backup"
+		m.grant(e.Cut, e.Time)
+	case BackupEnd:
+		l.join(BackupID).confirm(e.Cut)
+	case Restore:
+		l.restore(e)
+	case EndRecovery:
+		l.Recovery.Open = false
+	}
+	return nil
+}
+
+// fits reports whether all the members and cuts that an entry names exist.
+func (l *Ledger) fits(e *Entry) bool {
+	stranger := func(member int) bool { return member >= len(l.Members) }
+	if (e.Kind.InStream() || e.Kind == Retire) && stranger(e.Member) || slices.ContainsFunc(e.Granted, stranger) {
+		return false
+	}
+	for i := range e.Edits {
+		if l.Pin(e.Edits[i].Stamp.Cut) == nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *Ledger) stream(e *Entry) {
+	m := &l.Members[e.Member]
+	m.Extend(e)
+	switch e.Kind {
+	case Edits:
+		m.Expiry = 0
+	case Confirm:
+		m.confirm(e.Cut)
+	case Leave:
+		m.Ask = max(m.Ask, e.Number)
+		l.release(m)
+	}
+	for i := range e.Edits {
+		l.count(&e.Edits[i])
+	}
+}
+
+// count adds an edit to its pin and to the window.
+func (l *Ledger) count(edit *text.Edit) {
+	pin := l.Pin(edit.Stamp.Cut)
+	pin.Era = max(pin.Era, edit.Stamp.Era)
+	l.Edited = l.Newest().Cut
+	l.Window.Edits++
+	l.Window.Weight += uint64(editWeight + len(edit.Text) + len(edit.Key.Type) + len(edit.Key.Name) + len(edit.Value))
+	l.Window.Typed += uint64(len(edit.Text) + len(edit.Value))
+	for _, s := range edit.Spans {
+		l.Window.Deleted += uint64(s.Len)
+	}
+	if edit.Kind == text.Mark {
+		l.Window.Marks++
+	}
+}
+
+func (l *Ledger) cut(e *Entry) {
+	l.Newest().End = l.Index
+	next := Pin{Cut: l.Newest().Cut + 1, ID: l.Position().hash(), Index: l.Index, Time: e.Time}
+	keep := e.Policy.Pins(l.Kept(), l.Held())
+	l.Pins = slices.DeleteFunc(l.Pins, func(p Pin) bool {
+		_, kept := slices.BinarySearch(keep, p.Cut)
+		return !kept
+	})
+	l.Pins = append(l.Pins, next)
+	l.Checkpoint = l.Index
+	l.Weight += l.Window.Weight
+	l.Window = Window{}
+
+	for _, i := range e.Granted {
+		l.Members[i].grant(next.Cut, e.Time)
+	}
+	for i := range l.Members {
+		m := &l.Members[i]
+		if n := len(m.tallies); n == 0 || m.tallies[n-1].count != m.Count {
+			m.tallies = lastOf(append(m.tallies, tally{next.Cut, m.Count}), keptTallies)
+		}
+	}
+	l.forgetGoneMembers()
+	l.forgetTerms()
+}
+
+// erase starts the cuts' numbers again from 0. It ends any recovery, since no lost state may undo a deletion.
+func (l *Ledger) erase() {
+	l.Pins = []Pin{{ID: l.Position().hash(), Index: l.Index}}
+	for i := range l.Members {
+		m := &l.Members[i]
+		l.release(m)
+		m.Last, m.tallies = text.Stamp{}, nil
+	}
+	l.Window, l.Weight, l.Edited, l.Samples = Window{}, 0, NoCut, nil
+	l.Checkpoint, l.Origin = l.Index, l.Index
+	l.Erased = true
+	l.Erasures++
+	l.Recovery.Open = false
+}
+
+func (l *Ledger) seal(e *Entry) {
+	l.Sealed, l.Weight = e.Number, e.Weight
+	s := Sample{l.Newest().Time, e.Size, e.Dropped}
+	if n := len(l.Samples); n > 0 {
+		s.Uncompacted += l.Samples[n-1].Uncompacted
+	}
+	l.Samples = append(l.Samples, s)
+	if len(l.Samples) > keptSamples {
+		// Drop the sample whose neighbours are closest.
+		span := func(i int) uint64 { return l.Samples[i+1].Uncompacted - l.Samples[i-1].Uncompacted }
+		least := 1
+		for i := 2; i < len(l.Samples)-1; i++ {
+			if span(i) < span(least) {
+				least = i
+			}
+		}
+		l.Samples = slices.Delete(l.Samples, least, least+1)
+	}
+}
+
+func lastOf[T any](list []T, n int) []T { return slices.Delete(list, 0, max(0, len(list)-n)) }
+
+// Clone returns a copy that shares nothing.
+func (l *Ledger) Clone() *Ledger {
+	c := *l
+	c.Pins = slices.Clone(l.Pins)
+	c.Samples = slices.Clone(l.Samples)
+	c.terms = slices.Clone(l.terms)
+	c.ended = slices.Clone(l.ended)
+	c.Members = slices.Clone(l.Members)
+	for i := range c.Members {
+		c.Members[i] = *c.Members[i].Clone()
+	}
+	return &c
+}

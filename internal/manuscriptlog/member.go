@@ -1,0 +1,181 @@
+package manuscriptlog
+
+import (
+	"slices"
+
+	"github.com/stetsync/stet/text"
+)
+
+// BackupID is the id of the member that holds the backups' pins. Its Held cut is that of the newest complete backup,
+// and its Granted cut that of one which is being made.
+const BackupID = 1
+
+// A Member is a laptop that may edit.
+type Member struct {
+	ID      uint64
+	Name    string
+	Held    uint32     // the cut that it has confirmed, or NoCut
+	Granted uint32     // a newer one that it has not yet confirmed, or NoCut
+	Seen    uint64     // when it was last granted a cut, in Unix seconds
+	Expiry  uint32     // its pins may be released so many seconds after Seen; 0 for never. An edit sets it to 0.
+	Count   uint64     // how many items of its stream are logged
+	Last    text.Stamp // the last that it used
+	Ask     uint64     // the number of its last ask
+
+	releasedUnder uint32   // the newest cut when its pins were last released
+	writers       []writer // the last few, oldest first
+	tallies       []tally  // its count at each cut since the one that it holds, where that had changed
+}
+
+// A writer is one run of a laptop's program. It starts only once all that its predecessor wrote is logged.
+type writer struct {
+	replica, first uint64 // its id, and the first number in the stream that it wrote
+	sum            uint32 // of its edits; see addToSum
+}
+
+type tally struct {
+	cut   uint32
+	count uint64
+}
+
+// Gone reports whether the member holds no pin.
+func (m *Member) Gone() bool { return m.Held == NoCut && m.Granted == NoCut }
+
+// Pins reports whether the member holds a cut, confirmed or not.
+func (m *Member) Pins(cut uint32) bool { return cut != NoCut && (m.Held == cut || m.Granted == cut) }
+
+// Writer returns the replica that wrote the given item of the stream, or 0 if that is not logged or not remembered.
+func (m *Member) Writer(number uint64) uint64 {
+	for _, w := range slices.Backward(m.writers) {
+		if w.first <= number && number <= m.Count {
+			return w.replica
+		}
+	}
+	return 0
+}
+
+// LastWriter returns the replica that wrote the stream's last item, or 0 if there is none.
+func (m *Member) LastWriter() uint64 { return m.Writer(m.Count) }
+
+// OldestWriter returns the oldest writer that is remembered and the number of its first item, or zeros.
+func (m *Member) OldestWriter() (replica, first uint64) {
+	if len(m.writers) == 0 {
+		return 0, 0
+	}
+	return m.writers[0].replica, m.writers[0].first
+}
+
+// Extend counts an entry of the member's stream.
+func (m *Member) Extend(e *Entry) {
+	if len(m.writers) == 0 || m.LastWriter() != e.Replica {
+		m.writers = lastOf(append(m.writers, writer{replica: e.Replica, first: m.Count + 1}), KeptWriters)
+	}
+	m.Count += uint64(e.Items())
+	if len(e.Edits) > 0 {
+		w := &m.writers[len(m.writers)-1]
+		w.sum = addToSum(w.sum, e.Edits...)
+		m.Last = e.Edits[len(e.Edits)-1].LastStamp()
+	}
+}
+
+// Vouches reports whether this member's stream certainly starts with another version of it. That can be told only if
+// the other's last writer is remembered here, and has made no edit since. Since a writer starts only after its
+// predecessor, that one writer vouches for all the earlier ones.
+func (m *Member) Vouches(earlier *Member) bool {
+	if len(earlier.writers) == 0 {
+		return true
+	}
+	last := earlier.writers[len(earlier.writers)-1]
+	return slices.Contains(m.writers, last) && m.Writer(earlier.Count) == last.replica
+}
+
+// Clone returns a copy that shares nothing.
+func (m *Member) Clone() *Member {
+	c := *m
+	c.writers = slices.Clone(m.writers)
+	c.tallies = slices.Clone(m.tallies)
+	return &c
+}
+
+// Find returns a laptop's place among the members, or -1.
+func (l *Ledger) Find(id uint64) int {
+	for i := range l.Members {
+		if l.Members[i].ID == id {
+			return i
+		}
+	}
+	return -1
+}
+
+// Member returns a laptop's row, or an empty one if it has none.
+func (l *Ledger) Member(id uint64) *Member {
+	if i := l.Find(id); i >= 0 {
+		return &l.Members[i]
+	}
+	return &Member{Held: NoCut, Granted: NoCut}
+}
+
+// Backup returns the cuts that the newest complete backup and an unfinished one have pinned. Either may be NoCut.
+func (l *Ledger) Backup() (held, pending uint32) {
+	m := l.Member(BackupID)
+	return m.Held, m.Granted
+}
+
+// WindowOf returns the window in which an item of a member's stream was logged.
+func (l *Ledger) WindowOf(m *Member, number uint64) uint32 {
+	for _, t := range m.tallies {
+		if number <= t.count {
+			return t.cut - 1
+		}
+	}
+	return l.Newest().Cut
+}
+
+// join returns a laptop's row, and adds one if need be.
+func (l *Ledger) join(id uint64) *Member {
+	if l.Find(id) < 0 {
+		l.Members = append(l.Members, Member{ID: id, Held: NoCut, Granted: NoCut})
+	}
+	return l.Member(id)
+}
+
+// grant gives the member a cut, in place of any grant that it has not confirmed.
+func (m *Member) grant(cut uint32, time uint64) {
+	m.Seen = time
+	if m.Held != cut || cut == NoCut {
+		m.Granted = cut
+	}
+}
+
+func (m *Member) confirm(cut uint32) {
+	m.Held = cut
+	if m.Granted == cut {
+		m.Granted = NoCut
+	}
+	m.tallies = slices.DeleteFunc(m.tallies, func(t tally) bool { return t.cut <= cut })
+}
+
+func (l *Ledger) release(m *Member) {
+	m.Held, m.Granted = NoCut, NoCut
+	m.releasedUnder = l.Newest().Cut
+}
+
+// forgetGoneMembers drops the rows of all but the last few members that hold no pin.
+//
+// It keeps those that have gone since the backup was made. After a restore they are members again and may send their
+// edits again, and only their counts in an adopted state tell which of those that state already has.
+func (l *Ledger) forgetGoneMembers() {
+	backup := min(l.Backup())
+	gone := 0
+	for i := len(l.Members) - 1; i >= 0; i-- {
+		m := &l.Members[i]
+		if !m.Gone() {
+			continue
+		}
+		gone++
+		sinceBackup := backup != NoCut && m.releasedUnder >= backup
+		if gone > keptGone && !sinceBackup || gone > MaxMembers {
+			l.Members = slices.Delete(l.Members, i, i+1)
+		}
+	}
+}

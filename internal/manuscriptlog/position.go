@@ -1,0 +1,144 @@
+package manuscriptlog
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// A Position is a point in a log. An owner draws a new term whenever it takes a manuscript up, so the same
+// position means the same history, even if the store has gone back in time and reused an index or a cut's number.
+type Position struct{ Index, Term uint64 }
+
+// Write appends the position to w.
+func (p Position) Write(w *wire.Writer) {
+	w.Uint(p.Index)
+	w.Uint(p.Term)
+}
+
+// ReadPosition reads what Write wrote.
+func ReadPosition(r *wire.Reader) Position { return Position{r.Upto(MaxNumber), r.Uint()} }
+
+// hash makes a short identity for what was logged at the position.
+func (p Position) hash() uint32 {
+	var w wire.Writer
+	p.Write(&w)
+	return uint32(xxhash.Sum64(w))
+}
+
+// A Place is a position, with what is needed to compare it with a log that has since been restored or erased.
+type Place struct {
+	Position
+	Branch   uint32 // see Ledger.Branch
+	Erasures uint32 // how often the manuscript had been deleted by then
+}
+
+// Write appends the place to w.
+func (p Place) Write(w *wire.Writer) {
+	p.Position.Write(w)
+	w.Uint32(p.Branch)
+	w.Uint32(p.Erasures)
+}
+
+// ReadPlace reads what Write wrote.
+func ReadPlace(r *wire.Reader) Place { return Place{ReadPosition(r), r.Uint32(), r.Uint32()} }
+
+// A branch is the part of a manuscript's history between two restores. This is one that has ended.
+//
+// Here a backup made at index 5 was restored, and a laptop that had read the lost log up to index 9 was then adopted:
+//
+//	branch 0:  1 2 3 4 5 6 7 8 9 10 11     the lost log
+//	branch X:  1 2 3 4 5 6'7'8'            this log; entry 8' is the Adopt, which holds the state at 9
+//
+// The ledger of branch X then lists branch 0 with shared 5 and last 9.
+type branch struct {
+	id     uint32
+	shared uint64 // up to this index, its entries are this log's own
+	last   uint64 // up to this one, their effect is in this log's state
+}
+
+// Position returns where the log ends.
+func (l *Ledger) Position() Position { return l.PositionAt(l.Index) }
+
+// PositionAt returns the position of one of the log's recent entries.
+func (l *Ledger) PositionAt(index uint64) Position {
+	term, _ := l.termAt(index)
+	return Position{index, term}
+}
+
+// Place returns where the log ends.
+func (l *Ledger) Place() Place { return Place{l.Position(), l.Branch, l.Erasures} }
+
+func (l *Ledger) termAt(index uint64) (term uint64, known bool) {
+	for _, t := range slices.Backward(l.terms) {
+		if t.Index <= index {
+			return t.Term, t.Term != 0
+		}
+	}
+	return 0, true
+}
+
+// Has reports whether a position is certainly one of this log's own entries.
+func (l *Ledger) Has(p Position) bool {
+	term, known := l.termAt(p.Index)
+	return p.Index <= l.Index && known && term == p.Term
+}
+
+// Lacks reports whether a position is certainly not one of this log's own entries.
+// Where the ledger has forgotten the term, it neither Has nor Lacks the position.
+func (l *Ledger) Lacks(p Position) bool {
+	term, known := l.termAt(p.Index)
+	return p.Index > l.Index || known && term != p.Term
+}
+
+// Includes reports whether this log's state certainly holds all that was logged up to a place, either by its own
+// entries or through an adopted state. Edits that were written at such a place mean the same here.
+func (l *Ledger) Includes(p Place) bool {
+	own, adopted := l.locate(p)
+	return p.Erasures == l.Erasures && (adopted || own && l.Has(p.Position))
+}
+
+// Descends reports whether this log's state has grown from the one at a place, as far as can be told.
+// Unlike Includes, it is true where the term is forgotten, and where the manuscript has been deleted since.
+func (l *Ledger) Descends(p Place) bool {
+	own, adopted := l.locate(p)
+	return adopted || own && !l.Lacks(p.Position)
+}
+
+// locate says, by branch and index alone, whether a place is among this log's own entries or in an adopted state.
+func (l *Ledger) locate(p Place) (own, adopted bool) {
+	if p.Index == 0 || p.Branch == l.Branch {
+		return true, false
+	}
+	b := l.endedBranch(p.Branch)
+	if b == nil || p.Index > b.last {
+		return false, false
+	}
+	return p.Index <= b.shared, p.Index > b.shared
+}
+
+// endedBranch returns nil if the ledger knows of no such branch.
+func (l *Ledger) endedBranch(id uint32) *branch {
+	for i := range l.ended {
+		if l.ended[i].id == id {
+			return &l.ended[i]
+		}
+	}
+	return nil
+}
+
+// HasBranch reports whether the log is on a branch, or has been.
+func (l *Ledger) HasBranch(id uint32) bool { return l.Branch == id || l.endedBranch(id) != nil }
+
+// forgetTerms keeps the last few terms, and those of the windows in which a laptop with a pin may have stopped.
+func (l *Ledger) forgetTerms() {
+	for i := range len(l.terms) - keptTerms {
+		from, to := l.terms[i].Index, l.terms[i+1].Index
+		if !slices.ContainsFunc(l.Pins, func(p Pin) bool { return p.Index < to && from < p.End }) {
+			l.terms[i].Term = 0
+		}
+	}
+	l.terms = slices.CompactFunc(l.terms, func(a, b Position) bool { return a.Term == b.Term })
+}

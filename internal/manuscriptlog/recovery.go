@@ -1,0 +1,110 @@
+package manuscriptlog
+
+import (
+	"errors"
+	"slices"
+)
+
+// A Recovery is the time after a restore in which a manuscript takes no cut, and adopts the state of any laptop that
+// has read further in the lost log. Package owner decides what is adopted.
+type Recovery struct {
+	Open      bool
+	Reached   Place  // how far the state has the lost log: the backup's end, or the last adopted laptop's place
+	Start     uint64 // the index of the Restore, or of the last Adopt; all that follows was saved on top of Reached
+	Adoptions uint32
+}
+
+// restore begins a branch and its recovery.
+func (l *Ledger) restore(e *Entry) {
+	reached := Place{l.PositionAt(e.Number), l.Branch, l.Erasures}
+	l.Recovery = Recovery{Open: true, Reached: reached, Start: l.Index}
+	l.ended = lastOf(append(l.ended, branch{id: l.Branch, shared: e.Number, last: e.Number}), keptBranches)
+	l.Branch = uint32(e.ID)
+}
+
+// highestAdoptedAsk is far above any honest ask's number, and far below MaxNumber. Without it a forged state could lock
+// a laptop out, by giving it a last ask that it cannot beat.
+const highestAdoptedAsk = 1 << 52
+
+// adopt takes the pins and the members from the ledger of an adopted state. The log's own indexes and terms go on.
+func (l *Ledger) adopt(from *Ledger) {
+	for i := range from.Pins {
+		l.placePin(&from.Pins[i], i == len(from.Pins)-1)
+	}
+	for i := range from.Members {
+		if m := &from.Members[i]; m.Ask > highestAdoptedAsk {
+			m.Ask = 0
+		}
+	}
+	l.Pins, l.Members = from.Pins, from.Members
+	l.Window, l.Weight, l.Edited = from.Window, from.Weight, from.Edited
+	l.Erased, l.Erasures = from.Erased, from.Erasures
+	l.Checkpoint, l.Adopted = l.Index, l.Index
+
+	for _, b := range append(from.ended, branch{id: from.Branch, last: from.Index}) {
+		if !l.HasBranch(b.id) {
+			l.ended = append(l.ended, branch{id: b.id})
+		}
+		if known := l.endedBranch(b.id); known != nil {
+			// The service has attested only the state's own index, so it is believed no further for any branch.
+			known.last = max(known.last, min(b.last, from.Index))
+		}
+	}
+	l.ended = lastOf(l.ended, keptBranches)
+
+	l.Recovery.Reached = from.Place()
+	l.Recovery.Start = l.Index
+	l.Recovery.Adoptions++
+}
+
+// placePin says which of this log's own entries make up the window of an adopted cut: none, unless it had that cut too.
+func (l *Ledger) placePin(p *Pin, newest bool) {
+	p.Index, p.End = l.Index, l.Index
+	if own := l.Pin(p.Cut); own != nil && own.ID == p.ID {
+		p.Index = own.Index
+		if own.End != 0 {
+			p.End = own.End
+		}
+	}
+	if newest {
+		p.End = 0
+	}
+}
+
+// SharesCut reports whether both ledgers keep a cut, and mean the same by its number. Numbers are used again after an
+// erasure or a restore.
+func (l *Ledger) SharesCut(other *Ledger, cut uint32) bool {
+	mine, theirs := l.Pin(cut), other.Pin(cut)
+	return mine != nil && theirs != nil && mine.ID == theirs.ID
+}
+
+// Check reports whether a ledger that comes from a laptop is one that no log could have led to.
+func (l *Ledger) Check() error {
+	if len(l.Members) > 2*MaxMembers || len(l.ended) > keptBranches {
+		return errors.New("the ledger is too long")
+	}
+	if l.Window.Weight > 2*MaxWeight || l.Weight > 2*MaxWeight {
+		return errors.New("the ledger's weight is over the limit")
+	}
+	kept := l.Kept()
+	keeps := func(cut uint32) bool {
+		_, found := slices.BinarySearch(kept, cut)
+		return found || cut == NoCut
+	}
+	ids := map[uint64]bool{0: true}
+	for i := range l.Members {
+		m := &l.Members[i]
+		switch {
+		case ids[m.ID]:
+			return errors.New("the ledger lists a laptop twice")
+		case !keeps(m.Held) || !keeps(m.Granted):
+			return errors.New("a laptop holds a cut that is not kept")
+		case len(m.Name) > MaxName || len(m.writers) > KeptWriters || len(m.tallies) > keptTallies:
+			return errors.New("a laptop's row is too long")
+		case m.Count > MaxNumber/2:
+			return errors.New("a laptop's count is too high")
+		}
+		ids[m.ID] = true
+	}
+	return nil
+}

@@ -1,0 +1,264 @@
+package owner
+
+import (
+	"strings"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/text"
+)
+
+// This file is the part of an Owner that decides what enters the log. It trusts nothing that a laptop sends.
+
+// handle orders one queued message, or says why not.
+func (o *Owner) handle(s *Session, msg []byte, now uint64) *protocol.Refusal {
+	switch kind := protocol.KindOf(msg); {
+	case kind == protocol.MsgHello:
+		if hello, err := protocol.DecodeHello(msg); err == nil {
+			o.handleHello(s, hello)
+			return nil
+		}
+	case s.id == 0:
+		return protocol.Refuse(protocol.AskAgain, "the laptop has not said hello")
+	case kind == protocol.MsgAsk:
+		if ask, err := protocol.DecodeAsk(msg); err == nil {
+			return answering(ask.Number, o.handleAsk(s, ask, now))
+		}
+	case kind == protocol.MsgPush:
+		if o.push.Decode(msg) == nil {
+			return o.handlePush(s, &o.push)
+		}
+	case kind == protocol.MsgOffer:
+		if offer, err := protocol.DecodeOffer(msg); err == nil {
+			return answering(offer.Ask, o.handleOffer(s, offer))
+		}
+	}
+	return protocol.Refuse(protocol.Malformed, "malformed message")
+}
+
+// answering ties a refusal, if there is one, to an ask, so that the laptop ignores it once it has asked again.
+func answering(ask uint64, refusal *protocol.Refusal) *protocol.Refusal {
+	if refusal != nil {
+		refusal.Ask = ask
+	}
+	return refusal
+}
+
+func (o *Owner) handleHello(s *Session, hello protocol.Hello) {
+	name := hello.Name
+	if s.Subject != "" && name != s.Subject {
+		name = underSubject(s.Subject, name)
+	}
+	id := hello.Key.ID()
+	if id != s.id {
+		o.unfollow(s)
+	}
+	s.id = id
+	s.name = strings.ToValidUTF8(name[:min(len(name), manuscriptlog.MaxName)], "")
+}
+
+// underSubject puts a token's subject before a laptop's name. A long one is cut, so that a short name stays whole.
+func underSubject(subject, name string) string {
+	const shortName, cut = 12, "…"
+	name = strings.TrimSuffix("/"+name, "/")
+	if room := manuscriptlog.MaxName - min(len(name), shortName); len(subject) > room {
+		subject = subject[:room-len(cut)] + cut
+	}
+	return subject + name
+}
+
+func refuseDeleted() *protocol.Refusal {
+	return protocol.Refuse(protocol.Deleted, "the manuscript has been deleted")
+}
+
+func refuseReadOnly() *protocol.Refusal {
+	return protocol.Refuse(protocol.Denied, "the token may read this manuscript but not write to it")
+}
+
+func refuseFull() *protocol.Refusal {
+	return protocol.Refuse(protocol.TooLarge,
+		"the manuscript holds %d MiB and is full; these edits stay on the laptop until another deletes some", manuscriptlog.MaxWeight>>20)
+}
+
+func refuseFork() *protocol.Refusal {
+	return protocol.Refuse(protocol.CannotFollow, "another copy of the laptop has continued its stream")
+}
+
+// handleAsk logs a grant if the laptop writes. The answer waits until that is saved.
+func (o *Owner) handleAsk(s *Session, a protocol.Ask, now uint64) *protocol.Refusal {
+	l := o.ledger
+	m := l.Member(s.id)
+	mustOffer := a.Write && a.CanOffer && o.Recovering() && !l.Descends(a.At)
+	switch {
+	case a.Number <= s.ask.Number && s.id != s.asker:
+		o.tell(s, protocol.Refuse(protocol.AskAgain, "the laptop has gone back to an earlier key").Encode())
+		return nil
+	case a.Number <= s.ask.Number:
+		return nil // a repeat, whose answer the laptop would ignore
+	case l.Erased && !mustOffer: // the lost log may have made it again
+		return refuseDeleted()
+	case a.Write && !s.Write:
+		return refuseReadOnly()
+	case a.Write && a.Number <= m.Ask:
+		return &protocol.Refusal{Code: protocol.StaleAsk, Reason: "a later ask has been answered", Number: m.Ask}
+	case a.Write && m.Gone() && o.crowdedOut():
+		return protocol.Refuse(protocol.TooLarge, "%d laptops already edit this manuscript; retire some", manuscriptlog.MaxMembers)
+	}
+	o.unfollow(s)
+	o.dropAnswer(s)
+	s.ask, s.asker = a, s.id
+	switch {
+	case mustOffer:
+		return protocol.Refuse(protocol.OfferFirst, "the service has been restored from a backup, and this laptop has read further")
+	case a.Write && o.owesConfirmation(m, a):
+		return protocol.Refuse(protocol.ConfirmFirst, "cut %d is granted and not confirmed", m.Granted)
+	case a.Write:
+		o.log(&manuscriptlog.Entry{
+			Kind: manuscriptlog.Grant, ID: s.id, Number: a.Number, Name: s.name, Time: now, Cut: l.Newest().Cut, Expiry: a.Expiry,
+		})
+	}
+	s.owed = true
+	o.replies = append(o.replies, reply{to: s})
+	return nil
+}
+
+// crowdedOut reports whether the ledger has no room for another laptop with a pin.
+func (o *Owner) crowdedOut() bool {
+	members := o.ledger.Members
+	if len(members) < manuscriptlog.MaxMembers {
+		return false
+	}
+	pinned := 0
+	for i := range members {
+		if !members[i].Gone() {
+			pinned++
+		}
+	}
+	return pinned >= manuscriptlog.MaxMembers || len(members) >= 2*manuscriptlog.MaxMembers
+}
+
+// owesConfirmation reports whether a laptop has taken a grant of an older cut, and has yet to push its confirmation.
+// A new grant would release that cut, though the laptop may have written under it.
+func (o *Owner) owesConfirmation(m *manuscriptlog.Member, a protocol.Ask) bool {
+	taken := a.Holds == m.Granted && a.Count <= m.Count && m.Count < a.Confirms && o.ledger.Includes(a.At)
+	return taken && m.Granted != manuscriptlog.NoCut && m.Granted != o.ledger.Newest().Cut
+}
+
+// handlePush logs whatever part of a push continues its laptop's stream.
+func (o *Owner) handlePush(s *Session, p *protocol.Push) *protocol.Refusal {
+	l, e := o.ledger, &p.Entry
+	e.Member = l.Find(s.id)
+	switch {
+	case !s.Write:
+		return refuseReadOnly()
+	case l.Erased:
+		return refuseDeleted()
+	case !o.continues(p):
+		return protocol.Refuse(protocol.AskAgain, "the laptop has read a log that this one does not continue")
+	case e.Member < 0:
+		return protocol.Refuse(protocol.CannotFollow, "the laptop holds no pin")
+	}
+	m := &l.Members[e.Member]
+	last := p.Number + uint64(e.Items()) - 1
+	if p.Number > m.Count+1 {
+		return protocol.Refuse(protocol.Gap, "expected item %d of the stream, not %d", m.Count+1, p.Number)
+	}
+	if p.Number <= m.Count {
+		if refusal := o.checkRepeat(s, m, p, last); refusal != nil {
+			return refusal
+		}
+	}
+	if last > m.Count {
+		if e.Kind == manuscriptlog.Edits {
+			e.Edits = e.Edits[m.Count+1-p.Number:]
+		}
+		if refusal := o.check(m, p); refusal != nil {
+			return refusal
+		}
+		o.log(e)
+		if s.following && !p.Detached {
+			return nil // the echo says as much
+		}
+	}
+	o.replies = append(o.replies, reply{s, protocol.Saved{Number: last, Replica: e.Replica}.Encode()})
+	return nil
+}
+
+// continues reports whether the log holds all that the laptop had read when it made a push.
+func (o *Owner) continues(p *protocol.Push) bool {
+	if p.Detached {
+		return o.ledger.Includes(p.At)
+	}
+	return o.ledger.Has(p.At.Position) && p.At.Index >= o.ledger.Origin
+}
+
+// checkRepeat checks that the items of a push which the log already has, up to the last, came from the same writer.
+func (o *Owner) checkRepeat(s *Session, m *manuscriptlog.Member, p *protocol.Push, last uint64) *protocol.Refusal {
+	switch m.Writer(min(last, m.Count)) {
+	case p.Entry.Replica:
+		return nil
+	case 0:
+		// Their writer is forgotten. If the oldest that is not is the laptop's own too, it knows that all is well.
+		replica, first := m.OldestWriter()
+		o.replies = append(o.replies, reply{s, protocol.Saved{Number: first, Replica: replica}.Encode()})
+		return &protocol.Refusal{Code: protocol.CannotFollow, Reason: "the laptop's stream has gone on without it", Number: last}
+	default:
+		return refuseFork()
+	}
+}
+
+// check decides whether a push may continue a member's stream. It looks only at the ledger.
+func (o *Owner) check(m *manuscriptlog.Member, p *protocol.Push) *protocol.Refusal {
+	e := &p.Entry
+	if writer := m.LastWriter(); e.Replica != writer {
+		if !p.Starts || p.After != writer {
+			return refuseFork()
+		}
+		if e.Replica != protocol.ReplicaID(m.ID, p.Nonce) {
+			return protocol.Refuse(protocol.Invalid, "replica id %d does not belong to this laptop", e.Replica)
+		}
+	}
+	if e.Kind == manuscriptlog.Confirm && !m.Pins(e.Cut) {
+		return protocol.Refuse(protocol.CannotFollow, "cut %d is not granted to this laptop", e.Cut)
+	}
+	return o.checkEdits(m, e.Edits)
+}
+
+func (o *Owner) checkEdits(m *manuscriptlog.Member, edits []text.Edit) *protocol.Refusal {
+	last, highest := m.Last, uint32(0)
+	for i := range edits {
+		edit := &edits[i]
+		pin := o.ledger.Pin(edit.Stamp.Cut)
+		if pin == nil || pin.Cut != m.Held {
+			return protocol.Refuse(protocol.CannotFollow, "cut %d is not pinned by this laptop", edit.Stamp.Cut)
+		}
+		if err := edit.Check(); err != nil {
+			return protocol.Refuse(protocol.Invalid, "%v", err)
+		}
+		if o.ledger.Full() && edit.Kind != text.Delete {
+			return refuseFull()
+		}
+		highest = max(highest, pin.Era)
+		if refusal := checkStamp(edit.Stamp, last, highest); refusal != nil {
+			return refusal
+		}
+		last = edit.LastStamp()
+		highest = max(highest, last.Era)
+	}
+	return nil
+}
+
+// checkStamp decides whether a laptop may use a stamp, given the last that it used and the highest era that is logged
+// under the stamp's cut. A laptop that restarts writes as a new replica, whose ticks start again.
+func checkStamp(s, last text.Stamp, highestEra uint32) *protocol.Refusal {
+	tick := text.NextStamp(s.Cut, s.Replica, last, last).Tick
+	switch {
+	case s.Tick != tick:
+		return protocol.Refuse(protocol.Invalid, "tick %d must be %d", s.Tick, tick)
+	case s.Cut == last.Cut && s.Era < last.Era:
+		return protocol.Refuse(protocol.Invalid, "era %d falls below %d", s.Era, last.Era)
+	case s.Era > highestEra+1:
+		return protocol.Refuse(protocol.Invalid, "era %d must be at most %d", s.Era, highestEra+1)
+	}
+	return nil
+}

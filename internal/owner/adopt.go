@@ -1,0 +1,255 @@
+package owner
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/stetsync/stet/internal/flaw"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+)
+
+// An adoption only appends to the log: one Adopt entry that holds the laptop's state, and then, again, all that has
+// been saved since the restore and that the state lacks. Those are now ordinary late edits. One commit saves all of
+// it or none, and positions since the restore stay valid.
+//
+//	the lost log:  ... cut 4, ann#7 | ann#8, cut 5, ben#3          the backup ends at |, and Ben has read it all
+//	this log:      ... cut 4, ann#7 | Restore, ann#8, ann#9, Adopt(Ben's state), ann#9
+//
+// Ann had not seen her item 8 saved, so she sent it again, and went on under cut 4. Ben's state counts 8 items of hers,
+// so only item 9 is logged again. It can be placed because that state keeps cut 4: Ann never released it in the lost
+// log, and had she joined after the restore, the backup's own pin would have kept it.
+
+// Prepare does the slow part of an adoption: it loads the offered state, and reads what has been saved since the
+// restore from the manuscript's archive. It does not touch the owner, so the host need not hold its lock.
+func (f *Offer) Prepare(stored manuscriptlog.Archive) {
+	f.unsound = errors.New("it could not be loaded") // should that panic
+	f.ledger, f.unsound = loadOffered(f.snapshot)
+	if f.unsound == nil {
+		f.since = readSavedSince(stored)
+	}
+}
+
+func loadOffered(snapshot []byte) (*manuscriptlog.Ledger, error) {
+	state, err := manuscriptlog.LoadSnapshot(snapshot)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(state.Ledger.Check(), state.Doc.Verify()); err != nil {
+		return nil, err
+	}
+	if state.Ledger.Erased || state.Doc.Weight() > 2*manuscriptlog.MaxWeight {
+		return nil, errors.New("it is deleted, or over the limit of size")
+	}
+	return state.Ledger, nil
+}
+
+// Adopt orders the adoption of an offer that has been prepared, or turns it down and changes nothing.
+// It reports which. The laptop hears of it after the next commit.
+func (o *Owner) Adopt(f *Offer) bool {
+	if !slices.Contains(o.offers, f) {
+		return false // the laptop has gone, or has begun another
+	}
+	o.dropOffer(f.from)
+	entries, refusal := o.planAdoption(f)
+	if refusal != nil {
+		o.replies = append(o.replies, reply{f.from, answering(f.ask, refusal).Encode()})
+		return false
+	}
+	for i := range entries {
+		o.log(&entries[i])
+	}
+	reload := protocol.Refuse(protocol.AskAgain, "a laptop's state has been adopted").Encode()
+	for _, s := range append(slices.Clone(o.followers), f.from) {
+		o.unfollow(s)
+		o.replies = append(o.replies, reply{s, reload})
+	}
+	return true
+}
+
+// planAdoption returns the entries that adopt an offer.
+func (o *Owner) planAdoption(f *Offer) ([]manuscriptlog.Entry, *protocol.Refusal) {
+	if f.unsound != nil {
+		return nil, notAdopted("the offered state is damaged: " + f.unsound.Error())
+	}
+	if err := o.checkFurther(f); err != nil {
+		return nil, notAdopted(err.Error())
+	}
+	if f.since == nil || !o.catchUp(f.since) {
+		return nil, protocol.Refuse(protocol.AskAgain, "the manuscript cannot be read just now")
+	}
+	plan := adoption{before: o.ledger, after: o.ledger.Clone()}
+	err := plan.add(manuscriptlog.Entry{Kind: manuscriptlog.Adopt, Snapshot: f.snapshot})
+	if !o.ledger.HasBranch(o.LastRestore.ID) || flaw.Planted(flaw.ForgetNewerEdits) {
+		f.since.entries = nil // nothing has been logged since this restore, not even its start
+	}
+	for i := 0; i < len(f.since.entries) && err == nil; i++ {
+		err = plan.carry(f.since.entries[i])
+	}
+	if err != nil {
+		return nil, notAdopted(err.Error())
+	}
+	return plan.entries, nil
+}
+
+// checkFurther checks that an offered state is of the lost log, and has all that this log has of that and more.
+func (o *Owner) checkFurther(f *Offer) error {
+	own, offered := o.ledger, f.ledger
+	reached := own.Place()
+	if own.HasBranch(o.LastRestore.ID) {
+		reached = own.Recovery.Reached
+	}
+	switch {
+	case !o.Recovering():
+		return errors.New("the manuscript is not in recovery")
+	case !f.attestation.Covers(offered.Position()):
+		return errors.New("the service has not attested the offer's position")
+	case offered.HasBranch(o.LastRestore.ID):
+		return errors.New("the offered state is from after the restore")
+	case own.Descends(offered.Place()) || own.Has(f.attestation.Position):
+		return errors.New("the service has that state already")
+	case !offered.Descends(reached):
+		return errors.New("the offered state lacks some of what the service has")
+	}
+	return nil
+}
+
+// savedSince follows a log, and collects what has been saved since the restore or the last adoption. That is enough
+// for the next one: whatever the last did not log again was in its state, and so is in any that is further.
+type savedSince struct {
+	ledger  *manuscriptlog.Ledger
+	entries []savedEntry
+}
+
+// A savedEntry names its laptop and its items in ways that mean the same in any ledger.
+type savedEntry struct {
+	manuscriptlog.Entry
+	laptop uint64
+	first  uint64 // the number of its first item
+}
+
+// readSavedSince returns nil if the archive is not sound.
+func readSavedSince(stored manuscriptlog.Archive) *savedSince {
+	ledger, err := stored.LedgerAt(stored.Base)
+	if err != nil {
+		return nil
+	}
+	since := &savedSince{ledger: ledger}
+	if stored.Each(stored.Base, stored.Last(), since.add) != nil {
+		return nil
+	}
+	return since
+}
+
+func (s *savedSince) add(e *manuscriptlog.Entry) error {
+	if err := s.ledger.Apply(e); err != nil {
+		return err
+	}
+	if recovery := s.ledger.Recovery; !recovery.Open || s.ledger.Index <= recovery.Start {
+		s.entries = nil
+		return nil
+	}
+	saved := savedEntry{Entry: *e}
+	saved.Edits = slices.Clone(e.Edits)
+	if e.Kind.InStream() || e.Kind == manuscriptlog.Retire {
+		m := &s.ledger.Members[e.Member]
+		saved.laptop = m.ID
+		saved.first = m.Count + 1 - uint64(e.Items())
+	}
+	s.entries = append(s.entries, saved)
+	return nil
+}
+
+// catchUp adds the entries that the archive lacked, saved or not. It fails if they are no longer all in memory.
+func (o *Owner) catchUp(s *savedSince) bool {
+	at := s.ledger.Position()
+	if at.Index < o.base || o.ledger.Lacks(at) {
+		return false
+	}
+	rest := o.between(at.Index, o.ledger.Index)
+	return rest.Each(0, func(_ uint64, e *manuscriptlog.Entry) error { return s.add(e) }) == nil
+}
+
+// An adoption is tried out on a copy of the ledger, so that one which cannot be done changes nothing.
+type adoption struct {
+	before, after *manuscriptlog.Ledger
+	entries       []manuscriptlog.Entry
+}
+
+func (a *adoption) add(e manuscriptlog.Entry) error {
+	a.entries = append(a.entries, e)
+	return a.after.Apply(&e)
+}
+
+// keeps reports whether the adopted state has a cut that the log had before.
+func (a *adoption) keeps(cut uint32) bool {
+	return a.after.SharesCut(a.before, cut)
+}
+
+// carry logs an entry again on top of the adopted state, as far as that lacks it.
+func (a *adoption) carry(saved savedEntry) error {
+	e := saved.Entry
+	switch e.Kind {
+	case manuscriptlog.Edits, manuscriptlog.Confirm, manuscriptlog.Leave, manuscriptlog.Fallback:
+		return a.carryItems(saved)
+	case manuscriptlog.Grant:
+		// A grant that no edit has used is voided, not an obstacle. Otherwise whoever merely opened the name of a
+		// manuscript that was made after the backup, and was granted its empty cut 0, would keep the real one out.
+		if !a.keeps(e.Cut) {
+			e.Cut = manuscriptlog.NoCut
+		}
+		return a.add(e)
+	case manuscriptlog.Retire:
+		return a.retire(saved.laptop)
+	case manuscriptlog.BackupBegin, manuscriptlog.BackupEnd:
+		if a.keeps(e.Cut) {
+			return a.add(e)
+		}
+	}
+	return nil
+}
+
+func (a *adoption) retire(laptop uint64) error {
+	if a.after.Member(laptop).Gone() {
+		return nil
+	}
+	return a.add(manuscriptlog.Entry{Kind: manuscriptlog.Retire, Member: a.after.Find(laptop)})
+}
+
+// carryItems is carry for an entry of a laptop's stream. A stream is numbered alike in both logs, so the laptop's count
+// in the adopted state tells which items that has.
+func (a *adoption) carryItems(saved savedEntry) error {
+	e, m := saved.Entry, a.after.Member(saved.laptop)
+	e.Member = a.after.Find(saved.laptop)
+	last := saved.first + uint64(e.Items()) - 1
+	if e.Member < 0 || saved.first > m.Count+1 {
+		return errors.New("the offered state lacks the start of a laptop's edits")
+	}
+	if saved.first <= m.Count {
+		if writer := m.Writer(min(last, m.Count)); writer != e.Replica && writer != 0 {
+			return fmt.Errorf("%s has written one thing in the lost log and another since", m.Name)
+		}
+	}
+	switch {
+	case last <= m.Count && e.Kind == manuscriptlog.Leave:
+		return a.retire(saved.laptop) // the grant before it has been logged again
+	case last <= m.Count:
+		return nil
+	case e.Kind == manuscriptlog.Confirm && !(a.keeps(e.Cut) && m.Pins(e.Cut)):
+		e.Cut = manuscriptlog.NoCut // it still takes its number in the stream
+	case e.Kind == manuscriptlog.Edits:
+		e.Edits = e.Edits[m.Count+1-saved.first:]
+		cut := e.Edits[0].Stamp.Cut // an entry's edits are all under one cut
+		if cut == m.Held && a.keeps(cut) {
+			break
+		}
+		if !flaw.Planted(flaw.AdoptAnything) {
+			return fmt.Errorf("the offered state does not keep cut %d, under which edits have been saved since the restore", cut)
+		}
+		for i := range e.Edits {
+			e.Edits[i].Stamp.Cut = a.after.Newest().Cut
+		}
+	}
+	return a.add(e)
+}

@@ -1,0 +1,145 @@
+package owner
+
+import (
+	"slices"
+
+	"github.com/stetsync/stet/internal/flaw"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/text"
+)
+
+// This file is the part of an Owner that orders the service's own entries. Times are in Unix seconds.
+
+// MayCut reports whether a cut can be taken: the last checkpoint is sealed, and no recovery is under way.
+func (o *Owner) MayCut() bool {
+	recovering := o.Recovering() && !flaw.Planted(flaw.CutInRecovery)
+	return o.ledger.Sealed == o.ledger.Checkpoint && !o.ledger.Erased && !recovering
+}
+
+// Cut orders a cut if it may, and grants it to each following laptop that has confirmed its last grant.
+func (o *Owner) Cut(policy text.Policy, now uint64) bool {
+	if !o.MayCut() {
+		return false
+	}
+	e := manuscriptlog.Entry{Kind: manuscriptlog.Cut, Policy: policy, Time: now}
+	for _, s := range o.followers {
+		i := o.ledger.Find(s.id)
+		if !s.ask.Write || i < 0 {
+			continue
+		}
+		if m := &o.ledger.Members[i]; m.Granted == manuscriptlog.NoCut && !m.Gone() {
+			e.Granted = append(e.Granted, i)
+		}
+	}
+	slices.Sort(e.Granted)
+	e.Granted = slices.Compact(e.Granted) // a laptop's old connection may not have closed yet
+	o.log(&e)
+	return true
+}
+
+// Unsealed returns the index of a saved checkpoint whose snapshot is still to be made, or 0.
+func (o *Owner) Unsealed() uint64 {
+	if index := o.ledger.Checkpoint; o.ledger.Sealed < index && index <= o.saved {
+		return index
+	}
+	return 0
+}
+
+// Seal orders the entry that Archive.Compact returned, once its archive is saved.
+func (o *Owner) Seal(seal manuscriptlog.Entry) {
+	if seal.Number == o.Unsealed() {
+		o.log(&seal)
+	}
+}
+
+// Retire releases a laptop's pins, and reports whether it held any.
+func (o *Owner) Retire(id uint64) bool {
+	i := o.ledger.Find(id)
+	if i < 0 || o.ledger.Members[i].Gone() {
+		return false
+	}
+	o.log(&manuscriptlog.Entry{Kind: manuscriptlog.Retire, Member: i})
+	return true
+}
+
+// seenWithin is how far a member's Seen may lag while it follows the log; see RefreshPins.
+const seenWithin = 12 * 60 * 60
+
+// ExpirePins retires the laptops that have been silent for longer than they asked their pins to last, or than the
+// operator's limit, unless that is 0. The host calls it before a cut, since only a cut can profit. It returns how many.
+func (o *Owner) ExpirePins(now, limit uint64) (retired int) {
+	if !o.MayCut() {
+		return 0
+	}
+	following := map[uint64]bool{}
+	for _, s := range o.followers {
+		following[s.id] = true
+	}
+	for i := range o.ledger.Members {
+		m := &o.ledger.Members[i]
+		lasts := pinLifetime(m, limit)
+		if lasts > 0 && !following[m.ID] && now > m.Seen+lasts+min(lasts, seenWithin) && o.Retire(m.ID) {
+			retired++
+		}
+	}
+	return retired
+}
+
+// RefreshPins keeps the silence of laptops whose pins can expire from being counted while they are connected. It logs
+// their last grant again, which changes nothing but its time. The host calls it now and then.
+func (o *Owner) RefreshPins(now, limit uint64) {
+	for _, s := range o.followers {
+		m := o.ledger.Member(s.id)
+		lasts, newest := pinLifetime(m, limit), o.ledger.Newest().Cut
+		if lasts > 0 && s.ask.Write && m.Pins(newest) && now > m.Seen+min(lasts, seenWithin)/2 {
+			o.log(&manuscriptlog.Entry{
+				Kind: manuscriptlog.Grant, ID: m.ID, Number: m.Ask, Name: m.Name, Time: now, Cut: newest, Expiry: m.Expiry,
+			})
+		}
+	}
+}
+
+// pinLifetime returns the seconds of silence that a member's pins last, or 0 for ever.
+func pinLifetime(m *manuscriptlog.Member, limit uint64) uint64 {
+	switch asked := uint64(m.Expiry); {
+	case m.ID == manuscriptlog.BackupID:
+		return 0
+	case asked == 0 || limit == 0:
+		return max(asked, limit)
+	default:
+		return min(asked, limit)
+	}
+}
+
+// BeginBackup pins the newest cut for a backup that is about to read the manuscript. It takes the place of any pin of a
+// backup that has not ended.
+func (o *Owner) BeginBackup(now uint64) {
+	if cut := o.ledger.Newest().Cut; !o.ledger.Member(manuscriptlog.BackupID).Pins(cut) {
+		o.log(&manuscriptlog.Entry{Kind: manuscriptlog.BackupBegin, Cut: cut, Time: now})
+	}
+}
+
+// EndBackup releases the pin of the backup before the one that has pinned the given cut. It reports whether that cut is
+// still pinned; it is not if another backup has begun since.
+func (o *Owner) EndBackup(cut uint32) bool {
+	held, pending := o.ledger.Backup()
+	if cut == manuscriptlog.NoCut || cut != held && cut != pending {
+		return false
+	}
+	if cut != held {
+		o.log(&manuscriptlog.Entry{Kind: manuscriptlog.BackupEnd, Cut: cut})
+	}
+	return true
+}
+
+// Erase deletes the manuscript. Like a cut, it has to be sealed.
+func (o *Owner) Erase() { o.log(&manuscriptlog.Entry{Kind: manuscriptlog.Erase}) }
+
+// Create makes the manuscript, empty, and reports whether it did not exist.
+func (o *Owner) Create() bool {
+	if o.ledger.Index > 0 && !o.ledger.Erased {
+		return false
+	}
+	o.log(&manuscriptlog.Entry{Kind: manuscriptlog.Revive})
+	return true
+}

@@ -1,0 +1,295 @@
+// Package owner is the service's end of sync: it checks and orders one manuscript's edits. It does no I/O, has no
+// clock, and needs only the ledger, never the text.
+//
+//	owner.go     the cycle of Receive, Take and Saved
+//	accept.go    what a laptop may add to the log
+//	answer.go    bringing a laptop up to date
+//	operate.go   what the service itself adds: cuts, retirements, backups' pins
+//	recovery.go  receiving laptops' states after a restore
+//	adopt.go     adopting one, and logging again what was saved since
+package owner
+
+import (
+	"slices"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// What one manuscript's laptops may ask of its owner.
+const (
+	maxHeld   = 64 << 20 // bytes of long answers under way; then more readers wait, and at twice this writers too
+	maxTaken  = 256      // messages of one session in one Take
+	smallPush = 2 << 10  // bytes that each session may add to a Take, even when the budget is spent
+)
+
+// A Session is one laptop's conversation with an owner. The host fills in the exported fields.
+type Session struct {
+	Write   bool   // the laptop may edit
+	Subject string // who the laptop's token says that it is
+	Peer    any    // the host's own
+
+	id   uint64
+	name string
+
+	inbox  [][]byte // messages that wait for the next Take
+	queued int      // their bytes
+	turn   int      // how many more of them the current Take may handle
+
+	following bool // it is sent each entry as soon as that is saved
+	present   bool // its co-editors have been told of it
+	closed    bool
+	ask       protocol.Ask // its latest
+	asker     uint64       // the id under which it made that
+	answer    []byte       // to that ask, while parts of it are still unacknowledged
+	sent      int          // bytes of the answer
+	through   uint64       // the index at which the answer ends
+	owed      bool         // an answer to its ask is among the owner's replies
+	stalled   bool         // no part has been sent since the last DropStalled
+	offered   uint64       // the number of the last ask for which it has begun an offer
+}
+
+// An Owner orders one manuscript's log. Its host feeds it messages, and repeats one cycle: Take what is waiting,
+// store that, and call Saved. Nobody hears of an entry before then. If storing fails, the host discards the owner.
+type Owner struct {
+	// Send carries a message to laptops, in order. Bulk messages may be overtaken. It must not keep the list.
+	Send func(to []*Session, msg []byte, bulk bool)
+	// Shortcut, if the host sets it, is a recent snapshot of the saved log, without segments. Laptops that hold nothing
+	// get it in place of the archive, until the next cut or until the entries after it are forgotten.
+	Shortcut manuscriptlog.Archive
+	// Attester makes the MACs that laptops get with their entries. Without one, no offer is accepted.
+	Attester *protocol.Attester
+	// LastRestore is the cluster's. The host keeps it current, from before the first Take.
+	LastRestore Restore
+
+	ledger  *manuscriptlog.Ledger // includes what is not yet saved
+	term    uint64
+	rows    wire.Writer // the log's tail, from after base
+	starts  []int       // where each of its entries begins
+	base    uint64
+	saved   uint64 // base <= saved <= taken <= ledger.Index
+	taken   uint64
+	archive *manuscriptlog.Archive // older log, only while the host lends it
+
+	busy      []*Session // those with an inbox
+	queued    int        // the bytes in them
+	followers []*Session
+	replies   []reply       // to be sent once the next Take is saved
+	pending   []reply       // to be sent once the last one is
+	waiting   []*Session    // for the archive
+	crowded   []*Session    // for others' long answers to end
+	answering []*Session    // those with a long answer under way
+	held      int           // the bytes of those answers
+	offers    []*Offer      // being received, or waiting to be adopted
+	push      protocol.Push // scratch
+}
+
+// A reply is held back until a commit has shown that this owner is still the owner.
+type reply struct {
+	to  *Session
+	msg []byte // nil to answer its ask
+}
+
+// New takes up a manuscript whose saved log has the given ledger. The tail is the end of that log in rows, and
+// may be empty. The term must be random, and not 0.
+func New(ledger *manuscriptlog.Ledger, tail manuscriptlog.Segment, term uint64) (*Owner, error) {
+	o := &Owner{ledger: ledger, term: term, rows: slices.Clone(tail.Data), saved: ledger.Index, taken: ledger.Index}
+	var e manuscriptlog.Entry
+	r := wire.Reader{Rest: tail.Data}
+	for r.More() {
+		o.starts = append(o.starts, len(tail.Data)-len(r.Rest))
+		e.Read(&r)
+	}
+	r.Require(!tail.Packed && (len(o.starts) == 0 || tail.Last == ledger.Index && tail.Last-tail.After == uint64(len(o.starts))))
+	o.base = ledger.Index - uint64(len(o.starts))
+	return o, r.Err
+}
+
+// Ledger returns the ledger, with all that has been ordered, saved or not. Do not change it.
+func (o *Owner) Ledger() *manuscriptlog.Ledger { return o.ledger }
+
+// Receive queues a laptop's message, which it keeps.
+func (o *Owner) Receive(s *Session, msg []byte) {
+	switch kind := protocol.KindOf(msg); {
+	case s.closed:
+	case kind == protocol.MsgMore:
+		more, err := protocol.DecodeMore(msg)
+		if err == nil && more.Ask == s.ask.Number && s.answer != nil && more.Received <= s.sent {
+			o.sendParts(s, more.Received)
+		}
+	case kind == protocol.MsgPresence:
+		o.presence(s, msg[1:])
+	case s.queued+len(msg) > protocol.MaxQueued:
+		o.tell(s, protocol.Refuse(protocol.AskAgain, "too much was sent at once").Encode())
+	default:
+		if len(s.inbox) == 0 {
+			o.busy = append(o.busy, s)
+		}
+		s.inbox = append(s.inbox, msg)
+		o.queue(s, len(msg)+protocol.QueueOverhead)
+	}
+}
+
+func (o *Owner) queue(s *Session, bytes int) {
+	s.queued += bytes
+	o.queued += bytes
+}
+
+// Queued returns the bytes of the messages that wait for a Take.
+func (o *Owner) Queued() int { return o.queued }
+
+// Close ends a session.
+func (o *Owner) Close(s *Session) {
+	o.presence(s, nil)
+	o.unfollow(s)
+	o.queue(s, -s.queued)
+	o.dropAnswer(s)
+	o.dropOffer(s)
+	s.closed, s.inbox = true, nil
+}
+
+// presence tells the followers what one of them has announced, or with nil that it has gone.
+func (o *Owner) presence(from *Session, data []byte) {
+	if !from.following || len(data) > protocol.MaxPresence || len(o.followers) < 2 || data == nil && !from.present {
+		return
+	}
+	from.present = len(data) > 0
+	o.Send(o.followers, protocol.Presence{Laptop: from.id, Name: from.name, Data: data}.Encode(), false)
+}
+
+// Waiting reports whether there is anything to Take.
+func (o *Owner) Waiting() bool {
+	return len(o.busy) > 0 || len(o.replies) > 0 || o.taken < o.ledger.Index
+}
+
+// Take orders the queued messages, as far as about budget bytes, and returns the entries to be stored. The host must
+// commit even if there are none. The time is in Unix seconds.
+func (o *Owner) Take(budget int, now uint64) manuscriptlog.Segment {
+	var served, skipped []*Session
+	for _, s := range o.busy {
+		n, small := 0, smallPush
+		for s.turn = maxTaken; n < len(s.inbox) && s.turn > 0 && (budget > 0 || len(s.inbox[n]) <= small); n++ {
+			msg := s.inbox[n]
+			budget -= len(msg)
+			small -= len(msg)
+			s.turn--
+			o.queue(s, -len(msg)-protocol.QueueOverhead)
+			if refusal := o.handle(s, msg, now); refusal != nil {
+				o.replies = append(o.replies, reply{s, refusal.Encode()})
+			}
+		}
+		s.inbox = slices.Delete(s.inbox, 0, n)
+		switch {
+		case len(s.inbox) == 0:
+		case n == 0:
+			skipped = append(skipped, s)
+		default:
+			served = append(served, s)
+		}
+	}
+	o.busy = append(append(o.busy[:0], skipped...), served...)
+	o.pending = append(o.pending, o.replies...)
+	o.replies = o.replies[:0]
+	after := o.taken
+	o.taken = o.ledger.Index
+	return o.between(after, o.taken)
+}
+
+// Saved reports that all that was taken is stored, and lets the laptops know.
+func (o *Owner) Saved() {
+	if o.saved < o.taken && len(o.followers) > 0 {
+		o.Send(o.followers, o.entriesMessage(o.between(o.saved, o.taken)), false)
+	}
+	o.saved = o.taken
+	for _, r := range o.pending {
+		if r.msg == nil {
+			r.to.owed = false
+			o.answer(r.to)
+		} else {
+			o.tell(r.to, r.msg)
+		}
+	}
+	clear(o.pending)
+	o.pending = o.pending[:0]
+}
+
+func (o *Owner) entriesMessage(s manuscriptlog.Segment) []byte {
+	follows := o.ledger.PositionAt(s.After)
+	return protocol.Entries{Follows: uint32(follows.Term), MAC: o.mac(s.Last), Segment: s}.Encode()
+}
+
+// mac attests that the log has reached an index.
+func (o *Owner) mac(index uint64) protocol.MAC {
+	if o.Attester == nil {
+		return protocol.MAC{}
+	}
+	return o.Attester.MAC(o.ledger.PositionAt(index))
+}
+
+// Tail returns the saved entries after an index, or after the oldest that is still in memory. The data is shared.
+func (o *Owner) Tail(after uint64) manuscriptlog.Segment {
+	return o.between(min(max(after, o.base), o.saved), o.saved)
+}
+
+// Forget drops the entries up to an index from memory. The archive must hold them.
+func (o *Owner) Forget(index uint64) {
+	index = min(index, o.saved)
+	if index > o.base {
+		offset := o.offset(index)
+		o.rows = slices.Clone(o.rows[offset:])
+		o.starts = slices.Clone(o.starts[index-o.base:])
+		o.base = index
+		for i := range o.starts {
+			o.starts[i] -= offset
+		}
+	}
+}
+
+func (o *Owner) between(after, last uint64) manuscriptlog.Segment {
+	from, to := o.offset(after), o.offset(last)
+	return manuscriptlog.Segment{After: after, Last: last, Data: o.rows[from:to:to]}
+}
+
+// offset returns where the entry after the given one begins.
+func (o *Owner) offset(index uint64) int {
+	if i := int(index - o.base); i < len(o.starts) {
+		return o.starts[i]
+	}
+	return len(o.rows)
+}
+
+// log orders an entry that has been checked.
+func (o *Owner) log(e *manuscriptlog.Entry) {
+	o.prepareLog()
+	o.append(e)
+}
+
+// prepareLog orders what must come before any other entry: the owner's term, and the start or end of a recovery.
+// So a manuscript that nobody touches costs a restore nothing.
+func (o *Owner) prepareLog() {
+	end := o.ledger.Position()
+	if end.Term != o.term {
+		o.append(&manuscriptlog.Entry{Kind: manuscriptlog.Term, Number: o.term})
+	}
+	if !o.ledger.HasBranch(o.LastRestore.ID) && o.LastRestore.ID != 0 {
+		o.append(&manuscriptlog.Entry{Kind: manuscriptlog.Restore, ID: uint64(o.LastRestore.ID), Number: end.Index})
+	}
+	if o.ledger.Recovery.Open && !o.Recovering() {
+		o.append(&manuscriptlog.Entry{Kind: manuscriptlog.EndRecovery})
+	}
+}
+
+func (o *Owner) append(e *manuscriptlog.Entry) {
+	if err := o.ledger.Apply(e); err != nil {
+		panic(err) // it refuses only strangers and unpinned cuts, which no message gets past handlePush
+	}
+	o.starts = append(o.starts, len(o.rows))
+	e.Write(&o.rows)
+}
+
+func (o *Owner) tell(s *Session, msg []byte) {
+	if !s.closed {
+		o.Send([]*Session{s}, msg, false)
+	}
+}

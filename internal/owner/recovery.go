@@ -1,0 +1,144 @@
+package owner
+
+import (
+	"slices"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+)
+
+// A laptop holds what the service held at the last point that it read: the text, the ledger and everybody's pins. So
+// after a restore, the laptop that has read furthest is simply a newer backup.
+//
+//	laptop                           owner
+//	Ask, at a place in the lost log  →
+//	                                 ←  OfferFirst
+//	Offer, Offer...                  →  checks the MAC, and collects the parts
+//	                                    NextOffer, Offer.Prepare, Adopt: see adopt.go
+//	                                 ←  AskAgain once that is saved, or else NotAdopted
+//	Ask                              →  as after any missed cut
+//
+// The manuscript takes no cut meanwhile, so every cut that anybody knows is one of the lost log's.
+
+// A Restore says that the cluster has been restored from a backup, or has otherwise given up saved edits.
+type Restore struct {
+	ID         uint32 // random; 0 if that has never happened
+	Recovering bool   // its time has not run out, and no operator has ended it
+}
+
+// maxOffered bounds the bytes of all the offers that one owner holds.
+const maxOffered = 2 * protocol.MaxOffer
+
+// Recovering reports whether the manuscript adopts states and takes no cut. One that is full ends its own recovery,
+// since only a cut can make room.
+func (o *Owner) Recovering() bool {
+	l := o.ledger
+	begun := l.HasBranch(o.LastRestore.ID)
+	return o.LastRestore.Recovering && !l.Full() && (!begun || l.Recovery.Open)
+}
+
+// EndRecovery ends this manuscript's recovery, and reports whether there was one.
+func (o *Owner) EndRecovery() bool {
+	if !o.Recovering() {
+		return false
+	}
+	o.log(&manuscriptlog.Entry{Kind: manuscriptlog.EndRecovery})
+	return true
+}
+
+// An Offer is a state that a laptop is sending, or has sent.
+type Offer struct {
+	from        *Session
+	ask         uint64
+	attestation protocol.Attestation
+	snapshot    []byte // so far
+	total       int
+	stalled     bool // no part has come since the last DropStalled
+
+	// Prepare sets these.
+	ledger  *manuscriptlog.Ledger // the snapshot's
+	unsound error                 // what is wrong with the snapshot
+	since   *savedSince           // nil if the archive could not be read
+}
+
+func (f *Offer) complete() bool { return len(f.snapshot) == f.total }
+
+func notAdopted(reason string) *protocol.Refusal {
+	return protocol.Refuse(protocol.NotAdopted, "%s", reason)
+}
+
+// handleOffer takes the next part of a laptop's state. Repeated and stray parts are ignored.
+func (o *Owner) handleOffer(s *Session, part protocol.Offer) *protocol.Refusal {
+	if part.Offset == 0 && part.Ask > s.offered {
+		s.offered = part.Ask
+		if refusal := o.beginOffer(s, part); refusal != nil {
+			return refusal
+		}
+	}
+	i := slices.IndexFunc(o.offers, func(f *Offer) bool { return f.from == s })
+	if i < 0 {
+		return nil
+	}
+	f := o.offers[i]
+	if part.Ask != f.ask || part.Offset != len(f.snapshot) || f.complete() {
+		return nil
+	}
+	if len(part.Data) > f.total-len(f.snapshot) {
+		o.dropOffer(s)
+		return notAdopted("the offer is longer than it says")
+	}
+	f.snapshot = append(f.snapshot, part.Data...)
+	f.stalled = false
+	if !f.complete() {
+		o.replies = append(o.replies, reply{s, protocol.More{Ask: f.ask, Received: len(f.snapshot)}.Encode()})
+	}
+	return nil
+}
+
+// beginOffer checks all that can be checked before the state has arrived, and makes room for it.
+func (o *Owner) beginOffer(s *Session, first protocol.Offer) *protocol.Refusal {
+	o.dropOffer(s)
+	held := first.Total
+	for _, f := range o.offers {
+		held += f.total
+	}
+	switch {
+	case !s.Write:
+		return refuseReadOnly()
+	case !o.Recovering():
+		return notAdopted("the manuscript is not in recovery")
+	case o.Attester == nil || !o.Attester.Verify(first.Attestation):
+		return notAdopted("the service has not attested the offer's position")
+	case first.Total == 0 || first.Total > protocol.MaxOffer:
+		return notAdopted("the offer is empty or too large")
+	case held > maxOffered:
+		return protocol.Refuse(protocol.AskAgain, "too many states are being offered at once")
+	}
+	o.offers = append(o.offers, &Offer{from: s, ask: first.Ask, attestation: first.Attestation, total: first.Total})
+	return nil
+}
+
+func (o *Owner) dropOffer(s *Session) {
+	o.offers = slices.DeleteFunc(o.offers, func(f *Offer) bool { return f.from == s })
+}
+
+func (o *Owner) dropStalledOffers() {
+	for _, f := range slices.Clone(o.offers) {
+		if f.stalled && !f.complete() {
+			o.dropOffer(f.from)
+			o.tell(f.from, protocol.Refuse(protocol.AskAgain, "the rest of the offer did not come").Encode())
+		}
+		f.stalled = true
+	}
+}
+
+// NextOffer returns the furthest of the offers that have arrived whole, or nil. The host calls its Prepare, and then
+// Adopt. Until then this may return the same offer again.
+func (o *Owner) NextOffer() (furthest *Offer) {
+	for _, f := range o.offers {
+		if f.complete() && (furthest == nil || f.attestation.Index > furthest.attestation.Index) {
+			furthest = f
+		}
+	}
+	return furthest
+}

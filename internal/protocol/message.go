@@ -1,0 +1,365 @@
+// Package protocol defines what a laptop and the service say to each other: the frames on a connection, and the
+// messages about one manuscript inside them. Packages replica and owner are the two ends. docs/protocol.md describes
+// the conversation.
+//
+// Each message has a type with an Encode method and a Decode function. A decoded message shares the bytes given.
+package protocol
+
+import (
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// A message's first byte says what it is.
+const (
+	MsgHello    = iota + 1 // from a laptop
+	MsgAsk                 // from a laptop
+	MsgPush                // from a laptop
+	MsgMore                // from either
+	MsgPresence            // from either
+	MsgPart                // from the owner
+	MsgEntries             // from the owner
+	MsgSaved               // from the owner
+	MsgRefusal             // from the owner
+	MsgOffer               // from a laptop
+)
+
+// Sizes that bound every queue.
+const (
+	MaxMessage  = 1 << 20   // any message from a laptop
+	MaxPresence = 1 << 10   // what a laptop tells its co-editors
+	PushBytes   = 32 << 10  // a push stops growing here
+	PushWindow  = 256 << 10 // pushed or offered, and not yet answered
+	PartBytes   = 64 << 10  // of an answer or an offer, in one message
+	MaxParts    = 8         // of an answer, sent and not yet acknowledged
+	PartWindow  = MaxParts * PartBytes
+	MaxAnswer   = 1 << 30
+	MaxOffer    = manuscriptlog.MaxWeight
+
+	MaxQueued     = MaxMessage + 2*PushWindow // one laptop's messages that wait for the owner
+	QueueOverhead = 32                        // counted for each of those, so that tiny ones are bounded too
+)
+
+// KindOf returns a message's first byte, or 0 if it is empty.
+func KindOf(msg []byte) byte {
+	if len(msg) == 0 {
+		return 0
+	}
+	return msg[0]
+}
+
+// IsPresence reports whether a laptop's message is only for its co-editors, so that a later one can take its place.
+func IsPresence(msg []byte) bool { return KindOf(msg) == MsgPresence }
+
+// IsPush reports whether a laptop's message is part of its stream.
+func IsPush(msg []byte) bool { return KindOf(msg) == MsgPush }
+
+// open returns a reader of a message's fields, which has failed if the message is of another kind.
+func open(msg []byte, kind byte) wire.Reader {
+	r := wire.Reader{Rest: msg}
+	r.Require(r.Byte() == kind)
+	return r
+}
+
+// A Hello says which laptop is speaking.
+type Hello struct {
+	Key  Key
+	Name string
+}
+
+// Encode returns the message.
+func (h Hello) Encode() []byte {
+	w := wire.Writer{MsgHello}
+	w.Raw(h.Key[:])
+	w.Text(h.Name)
+	return w
+}
+
+// DecodeHello is the inverse of Encode.
+func DecodeHello(msg []byte) (h Hello, err error) {
+	r := open(msg, MsgHello)
+	copy(h.Key[:], r.Raw(len(h.Key)))
+	h.Name = r.Text()
+	return h, r.Done()
+}
+
+// An Ask is for the current state and, if the laptop writes, a grant of the newest cut.
+type Ask struct {
+	Number   uint64              // rises with every ask, also across restarts
+	At       manuscriptlog.Place // how far the laptop has read
+	Write    bool
+	Reload   bool   // it wants a snapshot, even if the log would do
+	CanOffer bool   // it would offer its state, if the service lacked that
+	Expiry   uint32 // seconds of silence after which its pin may be released; 0 for never
+	Backlog  int    // edits that it will push once it has caught up; only a hint
+
+	// Holds is the cut that the laptop writes under, or NoCut. If the laptop has yet to see its confirmation of that
+	// cut in the log, Confirms is the number of that item, and Count that of the last item which it has seen there.
+	Holds           uint32
+	Count, Confirms uint64
+}
+
+// Encode returns the message.
+func (a Ask) Encode() []byte {
+	w := wire.Writer{MsgAsk}
+	w.Uint(a.Number)
+	a.At.Write(&w)
+	w.Flags(a.Write, a.Reload, a.CanOffer)
+	w.Uint32(a.Expiry)
+	w.Int(a.Backlog)
+	w.Uint32(a.Holds + 1)
+	w.Uint(a.Count)
+	w.Uint(a.Confirms)
+	return w
+}
+
+// DecodeAsk is the inverse of Encode.
+func DecodeAsk(msg []byte) (a Ask, err error) {
+	r := open(msg, MsgAsk)
+	a.Number = r.Upto(manuscriptlog.MaxNumber)
+	a.At = manuscriptlog.ReadPlace(&r)
+	r.Flags(&a.Write, &a.Reload, &a.CanOffer)
+	a.Expiry = r.Uint32()
+	a.Backlog = r.Int()
+	a.Holds = r.Uint32() - 1
+	a.Count = r.Uint()
+	a.Confirms = r.Uint()
+	return a, r.Done()
+}
+
+// Backlog returns how many edits a laptop says that it brings, if the message is an ask.
+func Backlog(msg []byte) (edits int, isAsk bool) {
+	if KindOf(msg) != MsgAsk {
+		return 0, false
+	}
+	a, err := DecodeAsk(msg)
+	if err != nil {
+		return 0, false
+	}
+	return a.Backlog, true
+}
+
+// A Push is the next part of a laptop's stream.
+type Push struct {
+	// At is how far the laptop has read the log; all that the entry names lies before it. Unless the push is Detached,
+	// only the position is sent, since a laptop that follows the log is on the log's own branch.
+	At       manuscriptlog.Place
+	Number   uint64              // of the entry's first item in the stream
+	Detached bool                // the laptop is not following the log, so it will not see the echo
+	Starts   bool                // the entry is its writer's first; only then are the next two sent
+	Nonce    uint64              // from which the writer's replica id derives
+	After    uint64              // the replica id of the writer before, or 0
+	Entry    manuscriptlog.Entry // its Member is ignored
+}
+
+// Encode returns the message.
+func (p *Push) Encode() []byte {
+	w := append(make(wire.Writer, 0, 64), MsgPush)
+	w.Flags(p.Starts, p.Detached)
+	if p.Detached {
+		p.At.Write(&w)
+	} else {
+		p.At.Position.Write(&w)
+	}
+	w.Uint(p.Number)
+	if p.Starts {
+		w.Uint(p.Nonce)
+		w.Uint(p.After)
+	}
+	p.Entry.Write(&w)
+	return w
+}
+
+// DecodePush is the inverse of Encode.
+func DecodePush(msg []byte) (*Push, error) {
+	p := new(Push)
+	return p, p.Decode(msg)
+}
+
+// Decode is DecodePush into p, reusing the space of its edits.
+func (p *Push) Decode(msg []byte) error {
+	r := open(msg, MsgPush)
+	r.Flags(&p.Starts, &p.Detached)
+	if p.Detached {
+		p.At = manuscriptlog.ReadPlace(&r)
+	} else {
+		p.At = manuscriptlog.Place{Position: manuscriptlog.ReadPosition(&r)}
+	}
+	p.Number = r.Upto(manuscriptlog.MaxNumber)
+	p.Nonce, p.After = 0, 0
+	if p.Starts {
+		p.Nonce, p.After = r.Uint(), r.Uint()
+	}
+	p.Entry.Read(&r)
+	r.Require(p.Entry.Items() > 0 && p.Number > 0 && p.Entry.Replica != 0)
+	return r.Done()
+}
+
+// A Part is a piece of something long: the answer to an ask, or an offer.
+type Part struct {
+	Ask           uint64 // the number of the ask that it belongs to
+	Offset, Total int
+	Data          []byte
+}
+
+// Encode returns the message, as part of an answer.
+func (p Part) Encode() []byte {
+	w := append(make(wire.Writer, 0, len(p.Data)+24), MsgPart)
+	p.write(&w)
+	return w
+}
+
+// DecodePart is the inverse of Encode.
+func DecodePart(msg []byte) (Part, error) {
+	r := open(msg, MsgPart)
+	p := readPart(&r, MaxAnswer)
+	return p, r.Err
+}
+
+func (p Part) write(w *wire.Writer) {
+	w.Uint(p.Ask)
+	w.Int(p.Offset)
+	w.Int(p.Total)
+	w.Raw(p.Data)
+}
+
+func readPart(r *wire.Reader, most uint64) Part {
+	p := Part{Ask: r.Uint(), Offset: r.Int(), Total: int(r.Upto(most))}
+	p.Data = r.Rest
+	return p
+}
+
+// An Answer is what the parts from the owner make when they are joined.
+type Answer struct {
+	ByLog   bool // the archive has no snapshot, and continues the laptop's own log
+	MAC     MAC  // of the position at which the archive ends
+	Archive manuscriptlog.Archive
+}
+
+// Encode returns the bytes to be sent in parts.
+func (a Answer) Encode() []byte {
+	w := make(wire.Writer, 0, a.Archive.Size()+32*(len(a.Archive.Segments)+2))
+	w.Bool(a.ByLog)
+	w.Raw(a.MAC[:])
+	a.Archive.Write(&w)
+	return w
+}
+
+// DecodeAnswer is the inverse of Encode.
+func DecodeAnswer(b []byte) (Answer, error) {
+	r := &wire.Reader{Rest: b}
+	a := Answer{ByLog: r.Bool(), MAC: readMAC(r), Archive: manuscriptlog.ReadArchive(r)}
+	return a, r.Done()
+}
+
+// An Offer is a part of a snapshot of the laptop's logged state, for a recovering service to adopt.
+type Offer struct {
+	Attestation Attestation // it covers the snapshot's position
+	Part
+}
+
+// Encode returns the message.
+func (o Offer) Encode() []byte {
+	w := append(make(wire.Writer, 0, len(o.Data)+48), MsgOffer)
+	o.Attestation.Write(&w)
+	o.Part.write(&w)
+	return w
+}
+
+// DecodeOffer is the inverse of Encode.
+func DecodeOffer(msg []byte) (Offer, error) {
+	r := open(msg, MsgOffer)
+	o := Offer{ReadAttestation(&r), readPart(&r, MaxAnswer)}
+	return o, r.Err
+}
+
+// A More acknowledges the first bytes of a long answer or offer, and so asks for the next.
+type More struct {
+	Ask      uint64
+	Received int
+}
+
+// Encode returns the message.
+func (m More) Encode() []byte {
+	w := wire.Writer{MsgMore}
+	w.Uint(m.Ask)
+	w.Int(m.Received)
+	return w
+}
+
+// DecodeMore is the inverse of Encode.
+func DecodeMore(msg []byte) (More, error) {
+	r := open(msg, MsgMore)
+	m := More{r.Uint(), r.Int()}
+	return m, r.Done()
+}
+
+// Entries are newly saved. A laptop's own among them are its receipt.
+type Entries struct {
+	Follows uint32 // the low bits of the term of the entry before them, so that they can continue no other log
+	MAC     MAC    // of the position of the last
+	Segment manuscriptlog.Segment
+}
+
+// Encode returns the message.
+func (e Entries) Encode() []byte {
+	w := append(make(wire.Writer, 0, len(e.Segment.Data)+32), MsgEntries)
+	w.Uint32(e.Follows)
+	w.Raw(e.MAC[:])
+	return e.Segment.Append(w)
+}
+
+// DecodeEntries is the inverse of Encode.
+func DecodeEntries(msg []byte) (Entries, error) {
+	r := open(msg, MsgEntries)
+	e := Entries{r.Uint32(), readMAC(&r), manuscriptlog.ReadSegment(&r)}
+	return e, r.Done()
+}
+
+// Saved is the receipt for a laptop that is not following the log, or for a repeated push.
+type Saved struct {
+	Number  uint64 // the stream is saved up to this item,
+	Replica uint64 // which this writer wrote
+}
+
+// Encode returns the message.
+func (s Saved) Encode() []byte {
+	w := wire.Writer{MsgSaved}
+	w.Uint(s.Number)
+	w.Uint(s.Replica)
+	return w
+}
+
+// DecodeSaved is the inverse of Encode.
+func DecodeSaved(msg []byte) (Saved, error) {
+	r := open(msg, MsgSaved)
+	s := Saved{r.Uint(), r.Uint()}
+	return s, r.Done()
+}
+
+// EncodeAnnouncement returns the message by which a laptop tells its co-editors something that is never stored.
+func EncodeAnnouncement(data []byte) []byte { return append([]byte{MsgPresence}, data...) }
+
+// A Presence is an announcement as the owner passes it on. The laptop has gone if Data is empty.
+type Presence struct {
+	Laptop uint64
+	Name   string
+	Data   []byte
+}
+
+// Encode returns the message.
+func (p Presence) Encode() []byte {
+	w := wire.Writer{MsgPresence}
+	w.Fixed(p.Laptop)
+	w.Text(p.Name)
+	w.Raw(p.Data)
+	return w
+}
+
+// DecodePresence is the inverse of Encode.
+func DecodePresence(msg []byte) (Presence, error) {
+	r := open(msg, MsgPresence)
+	p := Presence{Laptop: r.Fixed(), Name: r.Text()}
+	p.Data = r.Rest
+	return p, r.Err
+}

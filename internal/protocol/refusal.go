@@ -1,0 +1,67 @@
+package protocol
+
+import (
+	"fmt"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// A Code says why something was refused.
+type Code uint8
+
+const (
+	Malformed    Code = iota + 1 // the bytes made no sense
+	TooLarge                     // a message, or a number of things, was over its limit
+	Unauthorized                 // the token is missing, forged or revoked
+	Expired                      // the token has expired
+	Denied                       // the token does not allow it
+	Deleted                      // the manuscript has been deleted
+	Moved                        // the manuscript has a new owner: open it again
+	Unavailable                  // this server cannot reach the manuscript: try another
+	AskAgain                     // the laptop fell behind or sent too much at once, or the log has moved on
+	StaleAsk                     // a later ask has been logged
+	ConfirmFirst                 // the laptop must confirm the grant that it took before it gets another
+	Gap                          // an earlier push is missing
+	CannotFollow                 // the push cannot continue the laptop's stream: its pin is gone, or a copy has gone on
+	Invalid                      // an edit breaks the rules
+	OfferFirst                   // the service is recovering, and the laptop has read further: it must offer its state
+	NotAdopted                   // the laptop's offer is turned down
+)
+
+// A Refusal is the service's error.
+type Refusal struct {
+	Code   Code
+	Reason string
+	Ask    uint64 // the number of the ask or offer that it answers, if any
+	Number uint64 // with StaleAsk, the number to beat; with CannotFollow, an item that is no cause for alarm if it is saved
+}
+
+func (e *Refusal) Error() string { return e.Reason }
+
+// Refuse returns a refusal with a formatted reason.
+func Refuse(code Code, format string, args ...any) *Refusal {
+	return &Refusal{Code: code, Reason: fmt.Sprintf(format, args...)}
+}
+
+// Encode returns the refusal as a message.
+func (e *Refusal) Encode() []byte {
+	w := wire.Writer{MsgRefusal, byte(e.Code)}
+	w.Uint(e.Ask)
+	w.Uint(e.Number)
+	w.Text(e.Reason)
+	return w
+}
+
+// DecodeRefusal returns the refusal that a message holds, or nil if it is anything else.
+func DecodeRefusal(msg []byte) *Refusal {
+	if KindOf(msg) != MsgRefusal {
+		return nil
+	}
+	r := open(msg, MsgRefusal)
+	e := &Refusal{Code: Code(r.Byte()), Ask: r.Uint(), Number: r.Upto(manuscriptlog.MaxNumber), Reason: r.Text()}
+	if r.Done() != nil {
+		return nil
+	}
+	return e
+}

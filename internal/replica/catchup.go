@@ -1,0 +1,229 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+)
+
+// errMustAsk means that the laptop cannot go on without asking again. Nothing is wrong with it.
+var errMustAsk = errors.New("the laptop must ask again")
+
+// fail makes the laptop ask again after an error, and reload if the error may be in its own state.
+func (m *Manuscript) fail(err error) error {
+	if err == nil {
+		return nil
+	}
+	m.enter(mustAsk)
+	if err == errMustAsk {
+		return nil
+	}
+	m.condition = max(m.condition, suspect)
+	m.notify(Notice{Kind: Alarm, Reason: err.Error()})
+	return err
+}
+
+// follow applies newly saved entries, up to any that the laptop cannot pass without asking.
+func (m *Manuscript) follow(entries protocol.Entries) error {
+	at, segment := m.state.Ledger.Position(), entries.Segment
+	if m.phase != following || segment.Last <= at.Index {
+		return nil
+	}
+	if segment.After != at.Index || entries.Follows != uint32(at.Term) {
+		return m.fail(errMustAsk)
+	}
+	err := segment.Each(at.Index, func(_ uint64, e *manuscriptlog.Entry) error {
+		if !m.mayPass(e) {
+			return errMustAsk
+		}
+		return m.apply(e)
+	})
+	if m.state.Ledger.Index > at.Index {
+		m.attest(segment.Last, entries.MAC)
+	}
+	return m.fail(err)
+}
+
+// attest keeps the MAC of an index that the laptop has reached, or has stopped short of within one commit. A term can
+// start only with a commit's first entry, so either way the index is in the laptop's present term.
+func (m *Manuscript) attest(index uint64, mac protocol.MAC) {
+	m.attestation = protocol.Attestation{Position: m.state.Ledger.Position(), MAC: mac}
+	m.attestation.Index = index
+}
+
+// mayPass reports whether the laptop can apply an entry and go on following.
+func (m *Manuscript) mayPass(e *manuscriptlog.Entry) bool {
+	switch {
+	case m.phase == left || e.Kind == manuscriptlog.Erase || e.Kind == manuscriptlog.Adopt:
+		return false
+	case !m.writes():
+		return true
+	case e.Kind == manuscriptlog.Cut: // it would have no pin on what it shows, which matters unless it writes no more
+		return slices.ContainsFunc(e.Granted, m.isMine) || m.leaveQueued()
+	case e.Kind == manuscriptlog.Retire:
+		return !m.isMine(e.Member)
+	case e.Kind.InStream() && m.isMine(e.Member):
+		// A copy of the laptop may have gone on with the writer that was running when the disk was copied.
+		n, items := e.Items(), m.outbox.items
+		return n > 0 && n <= len(items) && items[0].replica == e.Replica && items[n-1].replica == e.Replica
+	}
+	return true
+}
+
+func (m *Manuscript) isMine(member int) bool {
+	members := m.state.Ledger.Members
+	return member < len(members) && members[member].ID == m.id
+}
+
+// apply folds the log's next entry into the laptop's own state.
+func (m *Manuscript) apply(e *manuscriptlog.Entry) error {
+	echo := e.Kind.InStream() && m.isMine(e.Member)
+	if err := m.fold(e); err != nil {
+		return err
+	}
+	m.record(e)
+	if echo {
+		m.dropLogged(min(e.Items(), len(m.outbox.items)), func(int) uint32 { return m.state.Doc.Cut() })
+	}
+	switch {
+	case e.Kind == manuscriptlog.Cut && m.writes():
+		m.confirm()
+	case e.Kind == manuscriptlog.Leave && echo && m.phase == following:
+		m.enter(left)
+	}
+	return nil
+}
+
+func (m *Manuscript) record(e *manuscriptlog.Entry) {
+	m.disk.rows.Add(e)
+	if m.options.OnEntry != nil {
+		m.options.OnEntry(m.disk.rows.Last, e)
+	}
+}
+
+func (m *Manuscript) receivePart(part protocol.Part) error {
+	if m.phase != asking || part.Ask != m.asks || part.Offset != len(m.answer) {
+		return nil
+	}
+	m.answer = append(m.answer, part.Data...)
+	if part.Total > protocol.PartBytes {
+		m.out = append(m.out, protocol.More{Ask: part.Ask, Received: len(m.answer)}.Encode())
+	}
+	if len(m.answer) < part.Total {
+		return nil
+	}
+	answer, err := protocol.DecodeAnswer(m.answer)
+	if err == nil {
+		err = m.catchUp(answer)
+	}
+	return m.fail(err)
+}
+
+// catchUp takes an answer whole, or not at all. It lays the outbox over the new state if it still fits there.
+func (m *Manuscript) catchUp(answer protocol.Answer) error {
+	old, archive := m.state.Ledger, answer.Archive
+	next, err := m.preview(answer)
+	if err != nil {
+		return err
+	}
+	if next.Ledger.Erased || m.writes() && !next.Ledger.Member(m.id).Pins(next.Ledger.Newest().Cut) {
+		return errMustAsk // a cut came between the grant and the answer
+	}
+	v := m.judge(next.Ledger)
+	if v.misfit == forked && m.forked && m.former == 0 {
+		// Once may be a disk that was restored. Twice is a copy that is still in use, so the two part ways.
+		m.former = m.id
+		m.newKey()
+		m.disk.identity = true
+		return errMustAsk
+	}
+
+	if answer.ByLog && v.misfit == fits && next.Ledger.Checkpoint <= old.Index {
+		err = m.state.Doc.Batch(func() error { return archive.Each(old.Index, archive.Last(), m.apply) })
+	} else {
+		err = m.replace(next, answer, v)
+	}
+	if err != nil {
+		return err
+	}
+	if m.writes() {
+		m.confirm()
+	}
+	m.attest(archive.Last(), answer.MAC)
+	m.condition, m.refusal = sound, nil
+	m.outbox.forgetReceipts()
+	m.enter(following)
+	return nil
+}
+
+// preview returns the state that an answer leads to. If the answer is by the log, that has only its ledger so far.
+func (m *Manuscript) preview(answer protocol.Answer) (manuscriptlog.State, error) {
+	old, archive := m.state.Ledger, answer.Archive
+	if !answer.ByLog {
+		return archive.At(archive.Last())
+	}
+	if archive.Base > old.Index {
+		return manuscriptlog.State{}, errMustAsk // it is for an ask with this number from before the disk was restored
+	}
+	next := manuscriptlog.State{Ledger: old.Clone()}
+	return next, archive.Each(old.Index, archive.Last(), next.Ledger.Apply)
+}
+
+// replace builds the new state aside, and then swaps it in.
+func (m *Manuscript) replace(next manuscriptlog.State, answer protocol.Answer, v verdict) error {
+	if err := m.finishCut(); err != nil {
+		return err
+	}
+	old, archive := m.state.Ledger, answer.Archive
+	if answer.ByLog {
+		next = manuscriptlog.State{Ledger: old.Clone(), Doc: m.state.Doc.Logged()}
+		if err := next.Doc.Batch(func() error { return archive.Each(old.Index, archive.Last(), next.Apply) }); err != nil {
+			return err
+		}
+	}
+	if v.misfit == fits && overlay(next.Doc, m.outbox.items[v.logged:]) != nil {
+		next.Doc = next.Doc.Logged()
+		v.misfit = damaged
+	}
+	var remade remake
+	if v.misfit != fits {
+		var err error
+		if remade, err = m.fallBack(next, v); err != nil {
+			return err
+		}
+	}
+
+	first, row := m.logged()+1, m.row(next.Ledger)
+	m.dropLogged(v.logged, func(i int) uint32 { return next.Ledger.WindowOf(row, first+uint64(i)) })
+	m.recordAnswer(answer)
+	m.state.Ledger = next.Ledger
+	m.state.Doc.Replace(next.Doc)
+	if v.misfit != fits {
+		m.swapOutbox(remade, v)
+	}
+	return nil
+}
+
+// recordAnswer adds an answer to the local log, or starts that again from its snapshot.
+// The entries have been read once already, so reading them cannot fail.
+func (m *Manuscript) recordAnswer(answer protocol.Answer) {
+	archive, index := answer.Archive, m.state.Ledger.Index
+	if answer.ByLog {
+		_ = archive.Each(index, archive.Last(), func(e *manuscriptlog.Entry) error {
+			m.record(e)
+			return nil
+		})
+		return
+	}
+	m.disk.rebase(archive)
+	if m.options.OnEntry != nil {
+		index = min(max(index, archive.Base), archive.Last())
+		_ = archive.Each(index, archive.Last(), func(e *manuscriptlog.Entry) error {
+			index++
+			m.options.OnEntry(index, e)
+			return nil
+		})
+	}
+}

@@ -1,0 +1,253 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// phase is where the conversation with the owner stands. Every change of phase goes through enter.
+//
+//	from         when                                          to
+//	any          the connection is new, or AskAgain            mustAsk
+//	mustAsk      its identity is durable, and it has asked     asking
+//	mustAskAnew  the same                                      asking
+//	asking       the answer has come                           following
+//	asking       ConfirmFirst                                  confirming
+//	asking       OfferFirst                                    offering
+//	confirming   the confirmation is saved                     mustAsk
+//	confirming   it is refused                                 mustAskAnew
+//	offering     the state is adopted, or is not               mustAsk
+//	following    an entry is missed, or a push is refused      mustAsk
+//	following    its Leave comes back in the log               left
+//	any          a refusal that asking again will not change   stopped
+type phase uint8
+
+const (
+	mustAsk     phase = iota // it is behind, or has just connected
+	mustAskAnew              // the same, but it gives up the grant that it cannot confirm
+	asking                   // nothing but the answer counts
+	confirming               // it pushes without reading, since the owner waits for a confirmation in its outbox
+	offering                 // it sends its state to a service that is recovering
+	following                // it gets each entry as that is saved, and pushes freely
+	stopped                  // until the host resets it
+	left                     // for good
+)
+
+// A conversation is the state of one manuscript's exchange with its owner. None of it is stored.
+type conversation struct {
+	phase   phase
+	greeted bool              // the owner has had its hello in this session
+	asks    uint64            // the number of the latest ask
+	out     [][]byte          // messages for the host to take
+	refusal *protocol.Refusal // why it last stopped, until it has caught up again
+
+	answer   []byte              // while asking: the parts so far
+	offer    offer               // while offering
+	declined manuscriptlog.Place // where the laptop stood when its offer was last turned down
+}
+
+const asksPerStart = 1 << 24
+
+// enter changes the phase, and drops what belonged to the last one.
+func (c *conversation) enter(next phase) {
+	if c.phase != left {
+		c.phase = next
+	}
+	c.answer = nil
+	c.offer = offer{}
+}
+
+// Reset starts a new session with the owner: whatever was in flight may have been lost.
+func (m *Manuscript) Reset() {
+	m.enter(mustAsk)
+	m.greeted = false
+	m.out = nil
+	m.outbox.rewind()
+}
+
+// Waiting reports whether the laptop expects to hear from the owner.
+func (m *Manuscript) Waiting() bool {
+	return m.phase == asking || m.phase == offering || m.outbox.sent > m.outbox.saved
+}
+
+// Asks returns how often the laptop has asked for a grant since it was opened, unless a copy of it has asked too.
+func (m *Manuscript) Asks() uint64 { return m.asks % asksPerStart }
+
+// Announce tells the co-editors who are online now something that is never stored, such as where the cursor is.
+func (m *Manuscript) Announce(data []byte) {
+	if m.phase == following && len(data) <= protocol.MaxPresence {
+		m.out = append(m.out, protocol.EncodeAnnouncement(data))
+	}
+}
+
+// Poll returns the messages to send now.
+func (m *Manuscript) Poll() [][]byte {
+	if m.phase == confirming && m.outbox.last(manuscriptlog.Confirm) < m.outbox.saved {
+		m.enter(mustAsk)
+	}
+	switch m.phase {
+	case mustAsk, mustAskAnew:
+		return m.Ask()
+	case offering:
+		m.sendOffer()
+	case following:
+		m.releaseIfFinished()
+		fallthrough
+	case confirming:
+		return m.Push(len(m.outbox.items))
+	}
+	return m.takeMessages()
+}
+
+// releaseIfFinished queues a leaving laptop's Leave, once it has seen all else of its own in the log. Until then it
+// certainly holds its pins, so it can still offer its state if the service is restored.
+func (m *Manuscript) releaseIfFinished() {
+	if m.membership != staying && len(m.outbox.items) == 0 {
+		m.membership = releasing
+		m.disk.identity = true
+		m.queue(item{kind: manuscriptlog.Leave})
+	}
+}
+
+func (m *Manuscript) takeMessages() [][]byte {
+	out := m.out
+	m.out = nil
+	return out
+}
+
+func (m *Manuscript) hello() {
+	m.out = append(m.out, protocol.Hello{Key: m.key, Name: m.options.Name}.Encode())
+	m.greeted = true
+}
+
+// Ask returns the messages that ask for a grant and the current state. Poll calls it when that is due.
+func (m *Manuscript) Ask() [][]byte {
+	if start := (m.asks + 1) / asksPerStart; start > m.starts {
+		m.starts = start
+		m.disk.identity = true
+	}
+	if !m.disk.identityDurable() || m.phase == left {
+		return m.takeMessages()
+	}
+	m.asks++
+	ask := protocol.Ask{
+		Number: m.asks, At: m.state.Ledger.Place(), Write: m.writes(), Reload: m.condition != sound, CanOffer: m.canOffer(),
+		Expiry: m.pinExpiry(), Backlog: m.outbox.edits, Holds: m.holds,
+	}
+	if i := m.outbox.last(manuscriptlog.Confirm); i >= 0 && m.phase != mustAskAnew && m.former == 0 {
+		ask.Count = m.logged()
+		ask.Confirms = ask.Count + uint64(i) + 1
+	}
+	m.enter(asking)
+	m.hello()
+	return append(m.takeMessages(), ask.Encode())
+}
+
+// Receive takes a message from the owner. Lost, doubled and stale ones do no harm.
+func (m *Manuscript) Receive(msg []byte) error {
+	switch protocol.KindOf(msg) {
+	case protocol.MsgEntries:
+		if entries, err := protocol.DecodeEntries(msg); err == nil {
+			return m.follow(entries)
+		}
+	case protocol.MsgPart:
+		if part, err := protocol.DecodePart(msg); err == nil {
+			return m.receivePart(part)
+		}
+	case protocol.MsgSaved:
+		if saved, err := protocol.DecodeSaved(msg); err == nil {
+			m.receiveSaved(saved)
+			return nil
+		}
+	case protocol.MsgMore:
+		if more, err := protocol.DecodeMore(msg); err == nil {
+			m.receiveMore(more)
+			return nil
+		}
+	case protocol.MsgPresence:
+		if presence, err := protocol.DecodePresence(msg); err == nil {
+			m.receivePresence(presence)
+			return nil
+		}
+	case protocol.MsgRefusal:
+		if refusal := protocol.DecodeRefusal(msg); refusal != nil {
+			m.receiveRefusal(refusal)
+			return nil
+		}
+	}
+	return wire.ErrMalformed
+}
+
+func (m *Manuscript) receiveSaved(saved protocol.Saved) {
+	items := m.outbox.items
+	if i := saved.Number - m.logged() - 1; i < uint64(len(items)) && items[i].replica == saved.Replica {
+		m.outbox.markSaved(int(i) + 1)
+	}
+}
+
+func (m *Manuscript) receivePresence(p protocol.Presence) {
+	if p.Laptop != m.id && m.options.OnPresence != nil {
+		p.Data = slices.Clone(p.Data)
+		m.options.OnPresence(p)
+	}
+}
+
+func (m *Manuscript) receiveRefusal(e *protocol.Refusal) {
+	current := e.Ask == m.asks && (m.phase == asking || m.phase == offering)
+	if e.Ask != 0 && !current || m.phase == left {
+		return
+	}
+	switch e.Code {
+	case protocol.StaleAsk:
+		m.asks = max(m.asks, e.Number)
+		m.enter(mustAsk)
+	case protocol.ConfirmFirst:
+		m.outbox.forgetReceipts()
+		m.enter(confirming)
+	case protocol.OfferFirst:
+		m.beginOffer(e)
+	case protocol.NotAdopted:
+		m.declined = m.state.Ledger.Place()
+		m.enter(mustAsk)
+	case protocol.Gap: // it starts again from its hello, since the same push might only get the same answer
+		m.outbox.rewind()
+		if m.phase == confirming || m.phase == following {
+			m.enter(mustAsk)
+		}
+	case protocol.CannotFollow, protocol.Invalid:
+		m.pushRefused(e)
+	case protocol.AskAgain, protocol.Moved, protocol.Unavailable:
+		m.Reset()
+	default:
+		m.stop(e)
+	}
+}
+
+// pushRefused makes the laptop ask. The answer will show whether its outbox still fits the log.
+func (m *Manuscript) pushRefused(e *protocol.Refusal) {
+	knownSaved := e.Number != 0 && e.Number <= m.logged()+uint64(m.outbox.saved)
+	if knownSaved || m.phase == asking || m.phase == offering {
+		return
+	}
+	if e.Code == protocol.Invalid {
+		m.notify(Notice{Kind: Alarm, Reason: "the service refused an edit: " + e.Reason})
+		m.condition = rejected
+	}
+	if m.phase == confirming || m.phase == mustAskAnew {
+		m.enter(mustAskAnew)
+	} else {
+		m.enter(mustAsk)
+	}
+}
+
+func (m *Manuscript) stop(e *protocol.Refusal) {
+	if m.refusal == nil || m.refusal.Code != e.Code {
+		m.notify(Notice{Kind: Refused, Reason: e.Reason})
+	}
+	m.Reset()
+	m.refusal = e
+	m.enter(stopped)
+}

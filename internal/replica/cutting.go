@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/text"
+)
+
+// A cutting is a cut that a laptop has taken, and whose work it has left to its host.
+type cutting struct {
+	*text.Cut
+	seal *text.Digest // the service's, if that has come
+}
+
+// fold applies an entry to the laptop's state, without waiting for the work of a cut.
+func (m *Manuscript) fold(e *manuscriptlog.Entry) error {
+	ledger := m.state.Ledger
+	if ledger.Seals(e) && m.cutting != nil && m.cutting.seal == nil {
+		m.cutting.seal = new(e.Digest)
+		return ledger.Apply(e)
+	}
+	if ledger.Seals(e) || e.Kind == manuscriptlog.Cut {
+		if err := m.finishCut(); err != nil {
+			return err
+		}
+	}
+	if e.Kind != manuscriptlog.Cut || m.options.Cutting == nil {
+		return m.state.Apply(e)
+	}
+	if err := ledger.Apply(e); err != nil {
+		return err
+	}
+	cut, err := m.state.Doc.StartCut(ledger.Older())
+	if err == nil {
+		m.cutting = &cutting{Cut: cut}
+		m.options.Cutting(cut)
+	}
+	return err
+}
+
+// FinishCut takes the result of the work that Options.Cutting was last given, if that is done, and checks its digest.
+func (m *Manuscript) FinishCut() {
+	if m.cutting != nil && m.cutting.Ready() {
+		_ = m.fail(m.finishCut()) // it has raised an alarm, and will ask again
+	}
+}
+
+// finishCut does the work itself if need be.
+func (m *Manuscript) finishCut() error {
+	c := m.cutting
+	if c == nil {
+		return nil
+	}
+	m.cutting = nil
+	m.state.Doc.FinishCut()
+	if c.seal != nil && *c.seal != m.state.Doc.Digest() {
+		return manuscriptlog.ErrDigest
+	}
+	return nil
+}
+
+// loadState sets the state from the laptop's disk. That may hold a Seal which was stored before the laptop's own digest
+// was known, and differs from it. The disk is sound all the same, so the laptop keeps its edits and reloads.
+func (m *Manuscript) loadState(a manuscriptlog.Archive) (err error) {
+	m.state, err = a.At(a.Last())
+	if !errors.Is(err, manuscriptlog.ErrDigest) {
+		return err
+	}
+	m.condition = suspect
+	return a.Each(m.state.Ledger.Index, a.Last(), func(e *manuscriptlog.Entry) error {
+		if e.Kind == manuscriptlog.Seal {
+			return m.state.Ledger.Apply(e)
+		}
+		return m.state.Apply(e)
+	})
+}

@@ -1,0 +1,217 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/recovered"
+	"github.com/stetsync/stet/text"
+)
+
+// A misfit is why a laptop's outbox cannot follow a log unchanged.
+type misfit uint8
+
+const (
+	fits     misfit = iota
+	erased          // the manuscript was deleted and made again
+	diverged        // the log lacks entries that the laptop has read, so the two have no known version in common
+	forked          // the log has other items in the laptop's stream than those in its outbox
+	released        // the pin under which it wrote is gone
+	damaged         // its own state was wrong
+)
+
+func (why misfit) String() string {
+	return [...]string{
+		fits:     "its edits fit the log",
+		erased:   "the manuscript was deleted and made again",
+		diverged: "the service has gone back to an earlier state",
+		forked:   "this laptop's disk is an old or second copy",
+		released: "this laptop's pin was released",
+		damaged:  "its own state was damaged",
+	}[why]
+}
+
+// A verdict compares the outbox with a newer ledger.
+type verdict struct {
+	logged int // how many of its items the log certainly holds
+	misfit misfit
+}
+
+func (m *Manuscript) judge(next *manuscriptlog.Ledger) (v verdict) {
+	if !m.writes() {
+		return verdict{}
+	}
+	old := m.state.Ledger
+	was, row := m.row(old), m.row(next)
+	var whole bool
+	v.logged, whole = m.countLogged(was, row)
+
+	switch {
+	case next.Erasures > old.Erasures && m.holds != manuscriptlog.NoCut:
+		v.misfit = erased
+	case !next.Descends(old.Place()) || m.lostByLog(next):
+		v.misfit = diverged
+	case row.Count < was.Count:
+		v.misfit = released // so long ago that the ledger has forgotten the laptop
+	case !whole || m.former != 0:
+		v.misfit = forked
+	case !m.pinsSuffice(row, m.outbox.items[v.logged:]):
+		v.misfit = released
+	case m.condition == rejected:
+		v.misfit = damaged
+	}
+	return v
+}
+
+// countLogged returns how many items of the outbox a newer row of the laptop's vouches for, and whether they are the
+// whole of what that row has gained. The row's checksums tell, so edits that come back different do not count.
+func (m *Manuscript) countLogged(was, row *manuscriptlog.Member) (logged int, whole bool) {
+	expected := was.Clone()
+	for i := 0; i < len(m.outbox.items) && expected.Count < row.Count; i++ {
+		e := m.outbox.items[i].entry()
+		expected.Extend(&e)
+		if row.Vouches(expected) {
+			logged = i + 1
+		}
+	}
+	return logged, row.Count == was.Count+uint64(logged) && row.Vouches(expected)
+}
+
+// lostByLog reports whether a log means another cut by the number of the laptop's newest. That shows a store which has
+// gone back in time unannounced, even if the terms that would have shown it are forgotten.
+func (m *Manuscript) lostByLog(next *manuscriptlog.Ledger) bool {
+	old := m.state.Ledger
+	cut := old.Newest().Cut
+	return next.Erasures == old.Erasures && next.Pin(cut) != nil && !next.SharesCut(old, cut)
+}
+
+// pinsSuffice reports whether the laptop holds every cut that the unlogged items of its outbox need.
+// Edits before the first confirmation are under the cut that is held, and all others follow their confirmation.
+func (m *Manuscript) pinsSuffice(row *manuscriptlog.Member, rest []item) bool {
+	confirms := false
+	for i := range rest {
+		switch it := &rest[i]; {
+		case it.kind == manuscriptlog.Confirm && !row.Pins(it.cut):
+			return false
+		case it.kind == manuscriptlog.Confirm:
+			confirms = true
+		case it.kind == manuscriptlog.Edits && !confirms && it.edit.Stamp.Cut != row.Held:
+			return false
+		}
+	}
+	return confirms || row.Held != manuscriptlog.NoCut || m.holds == manuscriptlog.NoCut
+}
+
+// A remake is what takes the place of an outbox that no longer fits the log.
+type remake struct {
+	nonce  uint64  // of the writer that makes it
+	notice *Notice // nil if the laptop had nothing that the log lacks
+}
+
+// fallBack makes again, as new edits on next, what the laptop shows and the log lacks. It changes nothing else.
+func (m *Manuscript) fallBack(next manuscriptlog.State, v verdict) (remake, error) {
+	r := remake{nonce: m.options.Random()}
+	unsent := slices.ContainsFunc(m.outbox.items[v.logged:], func(it item) bool { return it.kind == manuscriptlog.Edits })
+	if !unsent && (v.misfit != diverged || m.ownsNothingLost(next.Ledger)) {
+		return r, nil
+	}
+	if m.options.NoFallback {
+		m.refusal = protocol.Refuse(protocol.Unavailable, "%v", v.misfit)
+		return r, errMustAsk
+	}
+
+	mine, current := m.state.Doc.Delta(), next.Doc.Delta()
+	notice := Notice{Kind: FellBack, Reason: v.misfit.String(), Copy: mine}
+	var patch delta.Delta
+	switch {
+	case m.state.Ledger.Index == 0 && m.row(next.Ledger).Count == 0:
+		notice = Notice{Kind: Reinserted, Reason: "the text was written before the manuscript's first sync"}
+		patch = appendTo(current, mine)
+	case v.misfit == diverged:
+		patch = recovered.AddMissing(mine, current)
+	default:
+		patch = recovered.Merge(m.base(v.logged), mine, current)
+	}
+	if !unsent && mine.Equal(current) {
+		return r, nil
+	}
+
+	var err error
+	author := text.Author{Replica: protocol.ReplicaID(m.id, r.nonce), Types: withTypesOf(patch, m.options.Types)}
+	if notice.Edits, err = next.Doc.Edit(author, patch); err != nil {
+		return r, fmt.Errorf("merging by paragraphs: %w", err)
+	}
+	r.notice = &notice
+	return r, nil
+}
+
+// ownsNothingLost reports whether the laptop has already tried to leave, and the log has its last edit. Others' edits
+// that it has seen are then lost with the log, like those that only a reader has seen.
+func (m *Manuscript) ownsNothingLost(next *manuscriptlog.Ledger) bool {
+	return m.membership == releasing && m.row(next).Last == m.row(m.state.Ledger).Last
+}
+
+// base returns the laptop's version without its unsent edits. The first few items of the outbox have been logged.
+func (m *Manuscript) base(logged int) delta.Delta {
+	doc := m.state.Doc.Logged()
+	_ = overlay(doc, m.outbox.items[:logged]) // one that fails is then among the laptop's changes, and so is not lost
+	return doc.Delta()
+}
+
+// appendTo returns the patch that inserts one document at the end of another.
+func appendTo(doc, more delta.Delta) delta.Delta {
+	var patch delta.Builder
+	patch.Retain(doc.Len(), nil)
+	for _, op := range more {
+		patch.Push(op)
+	}
+	return patch.Delta()
+}
+
+// withTypesOf declares the mark types that a patch uses and the application does not know.
+func withTypesOf(patch delta.Delta, declared text.Types) text.Types {
+	if declared == nil {
+		declared = text.DefaultTypes
+	}
+	types := text.Types{}
+	for _, op := range patch {
+		for _, a := range op.Attributes {
+			t := declared[a.Type]
+			t.Overlaps = a.Name != ""
+			types[a.Type] = t
+		}
+	}
+	for name, t := range declared {
+		if _, used := types[name]; !used {
+			types[name] = t
+		}
+	}
+	return types
+}
+
+// swapOutbox starts a new writer at the end of the logged stream. One write replaces the whole disk, so a crash
+// leaves either the old outbox, to fall back again, or the new one.
+func (m *Manuscript) swapOutbox(r remake, v verdict) {
+	action := min(m.Status().Saved+1, m.made)
+	m.forked = (m.forked || v.misfit == forked) && m.former == 0
+	m.former = 0
+	m.useWriter(r.nonce)
+	m.outbox = outbox{}
+	m.holds = manuscriptlog.NoCut
+	m.disk.replace = true
+	m.confirm()
+	if r.notice == nil {
+		return
+	}
+	if r.notice.Kind == FellBack {
+		m.disk.keep(r.notice.Copy)
+	}
+	if r.notice.Kind == FellBack && len(r.notice.Edits) > 0 {
+		m.queue(item{kind: manuscriptlog.Fallback})
+	}
+	m.queueEdits(r.notice.Edits, action)
+	m.notify(*r.notice)
+}

@@ -1,0 +1,282 @@
+// Package replica is the laptop's end of sync, as state machines that do no I/O and have no clock. Bytes go in, and
+// bytes to store or send come out.
+//
+// A [Manuscript] is one manuscript on one laptop, and a [Laptop] is many of them over a connection that comes and goes.
+//
+//	manuscript.go    editing, and what the host can ask
+//	outbox.go        the items that the log does not have yet
+//	conversation.go  the phases of talking to the owner
+//	catchup.go       taking entries and answers
+//	offer.go         giving the state back to a service that has been restored
+//	fallback.go      what happens when the outbox no longer fits the log
+//	cutting.go       taking a cut without making edits wait
+//	disk.go          the local log
+//	laptop.go        the connection, and when to write and to retry
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/text"
+)
+
+// Options configure a Manuscript. Only Random is required. The hooks must not call back into the manuscript.
+type Options struct {
+	Random   func() uint64 // never the same sequence twice, not even from a restored backup
+	Name     string        // shown to operators and co-editors
+	ReadOnly bool          // take no pin; ignored while one is already held
+	Types    text.Types
+
+	// PinExpiry, if set, lets the service release the laptop's pin after so long a silence. It applies only until the
+	// first edit on this laptop, or a call of KeepOffline.
+	PinExpiry time.Duration
+
+	// NoFallback is for a host that can make its edits again. Edits that no longer fit the log then stay unsent, and
+	// Status has a Refusal.
+	NoFallback bool
+
+	// Cutting, if set, is given the work of each cut, so that edits need not wait for it. The host does it when it likes,
+	// on any goroutine and without its lock, and then calls FinishCut, or Touch on a Laptop.
+	Cutting func(*text.Cut)
+
+	OnNotice   func(Notice)
+	OnPresence func(protocol.Presence)
+	OnEntry    func(index uint64, e *manuscriptlog.Entry) // each entry received; a snapshot skips some
+	OnLogged   func(e *text.Edit, window uint32)          // each of the laptop's own edits, when it learns where the log has it
+}
+
+// A Notice is something that the laptop's user should be told.
+type Notice struct {
+	Kind   NoticeKind
+	Reason string
+	Copy   delta.Delta // with FellBack, what the laptop showed before
+	Edits  []text.Edit // with FellBack and Reinserted, the edits that replace all that were unsent
+}
+
+// NoticeKind says what a notice is about.
+type NoticeKind uint8
+
+const (
+	FellBack   NoticeKind = iota + 1 // edits could not be placed exactly, and were merged paragraph by paragraph
+	Alarm                            // the laptop's state was wrong; it keeps its edits and reloads
+	Refused                          // the service will not sync this manuscript; the edits stay on the laptop
+	Reinserted                       // text from before the first sync was added as one insertion; there is nothing to review
+)
+
+// Status says where a laptop's work is. Actions are the calls that made edits, counted from 1 since it was opened.
+type Status struct {
+	Made         uint64            // the last action
+	Acknowledged uint64            // the last action on the laptop's own disk
+	Saved        uint64            // the last action that the service has saved
+	Unsaved      int               // edits that the service has not saved, those of earlier runs included
+	Following    bool              // it has caught up, and receives each edit as it is saved
+	Settled      bool              // following, and the log holds all that the laptop has to say
+	Left         bool              // it has released its pins, and its disk may be deleted
+	PinExpires   bool              // see Options.PinExpiry
+	Refusal      *protocol.Refusal // why it cannot sync, if it cannot
+}
+
+// Errors from editing.
+var (
+	ErrReadOnly = errors.New("the manuscript is open for reading only")
+	ErrNoGrant  = errors.New("the manuscript was only read so far: it must sync once before it can be edited")
+	ErrLeft     = errors.New("the laptop has left the manuscript")
+)
+
+// A Manuscript is one manuscript on one laptop. After any call, its host stores what Flush returns and reports that
+// with Durable, and sends what Poll returns. Nothing is sent before all that it depends on is durable.
+type Manuscript struct {
+	identity
+	options Options
+	id      uint64 // derives from the key
+	nonce   uint64 // of this run's writer,
+	replica uint64 // whose id derives from it
+
+	state       manuscriptlog.State  // the log as far as it has been read; the text also shows the outbox
+	attestation protocol.Attestation // the service's word for how far that is
+	condition   condition
+	holds       uint32 // the cut that it writes under, or NoCut; it has a confirmation in the log or the outbox
+	made        uint64 // actions
+	cutting     *cutting
+
+	outbox outbox
+	disk   disk
+	conversation
+}
+
+// identity is what a laptop remembers about itself.
+type identity struct {
+	key        protocol.Key
+	former     uint64 // the id under which the outbox was written, if the key has changed since
+	starts     uint64 // rises at every start, so that asks do
+	forked     bool   // it has found its stream continued by somebody else before
+	keepsPin   bool   // its pin must not expire
+	membership membership
+}
+
+// membership is how far a laptop has got in leaving a manuscript. It only moves forwards.
+type membership uint8
+
+const (
+	staying   membership = iota
+	finishing            // it takes no more edits, and syncs as usual until all of its own are logged
+	releasing            // it has queued a Leave, so the service may have released its pins
+)
+
+// condition says how far a laptop can trust its own state.
+type condition uint8
+
+const (
+	sound    condition = iota
+	suspect            // its text may be wrong, so it must load a snapshot
+	rejected           // its edits were refused as invalid too, so it must make them again by the fallback
+)
+
+func (m *Manuscript) newKey() {
+	binary.LittleEndian.PutUint64(m.key[:], m.options.Random())
+	binary.LittleEndian.PutUint64(m.key[8:], m.options.Random())
+	m.id = m.key.ID()
+}
+
+func (m *Manuscript) useWriter(nonce uint64) {
+	m.nonce = nonce
+	m.replica = protocol.ReplicaID(m.id, nonce)
+}
+
+// row returns the member whose stream the outbox continues.
+func (m *Manuscript) row(ledger *manuscriptlog.Ledger) *manuscriptlog.Member {
+	if m.former != 0 {
+		return ledger.Member(m.former)
+	}
+	return ledger.Member(m.id)
+}
+
+// logged returns how many items of its stream the laptop has seen in the log. The outbox starts with the next.
+func (m *Manuscript) logged() uint64 { return m.row(m.state.Ledger).Count }
+
+func (m *Manuscript) writes() bool { return !m.options.ReadOnly || m.holds != manuscriptlog.NoCut }
+
+// ID returns the laptop's id among the ledger's members.
+func (m *Manuscript) ID() uint64 { return m.id }
+
+// Doc returns the text, to read and watch. It stays the same until the manuscript is closed. Never edit it directly.
+func (m *Manuscript) Doc() *text.Doc { return m.state.Doc }
+
+// Ledger returns the ledger as far as the laptop has read the log. Do not change or keep it.
+func (m *Manuscript) Ledger() *manuscriptlog.Ledger { return m.state.Ledger }
+
+// Unsent returns the edits that the laptop shows but has not seen in the log.
+func (m *Manuscript) Unsent() (edits []text.Edit) {
+	for i := range m.outbox.items {
+		if it := &m.outbox.items[i]; it.kind == manuscriptlog.Edits {
+			edits = append(edits, it.edit)
+		}
+	}
+	return edits
+}
+
+// Insert types s before a position. Like the other ways to edit, it returns the edits that it made.
+func (m *Manuscript) Insert(at int, s string) ([]text.Edit, error) {
+	return m.act(func(by text.Author) ([]text.Edit, error) { return m.state.Doc.Insert(by, at, s) })
+}
+
+// Delete deletes n characters.
+func (m *Manuscript) Delete(at, n int) ([]text.Edit, error) {
+	return m.act(func(by text.Author) ([]text.Edit, error) { return m.state.Doc.Delete(by, at, n) })
+}
+
+// Mark sets an attribute on n characters, or removes it if its value is empty.
+func (m *Manuscript) Mark(at, n int, a delta.Attribute) ([]text.Edit, error) {
+	return m.act(func(by text.Author) ([]text.Edit, error) { return m.state.Doc.Mark(by, at, n, a) })
+}
+
+// Edit applies a patch.
+func (m *Manuscript) Edit(patch delta.Delta) ([]text.Edit, error) {
+	return m.act(func(by text.Author) ([]text.Edit, error) { return m.state.Doc.Edit(by, patch) })
+}
+
+func (m *Manuscript) act(edit func(text.Author) ([]text.Edit, error)) ([]text.Edit, error) {
+	switch {
+	case m.membership != staying:
+		return nil, ErrLeft
+	case !m.writes():
+		return nil, ErrReadOnly
+	case m.holds == manuscriptlog.NoCut && m.state.Ledger.Index > 0:
+		return nil, ErrNoGrant
+	}
+	edits, err := edit(text.Author{Replica: m.replica, Types: m.options.Types})
+	if len(edits) > 0 {
+		m.keepPin() // the owner does the same when it logs the edit
+		m.confirm() // a manuscript that was never synced is being created, under cut 0
+		m.made++
+		m.queueEdits(edits, m.made)
+	}
+	return edits, err
+}
+
+// KeepOffline makes the laptop's pin permanent. The service hears of it as soon as it can be reached.
+func (m *Manuscript) KeepOffline() {
+	if m.pinExpiry() > 0 && (m.phase == following || m.phase == asking) {
+		m.enter(mustAsk)
+	}
+	m.keepPin()
+}
+
+func (m *Manuscript) keepPin() {
+	if !m.keepsPin {
+		m.keepsPin = true
+		m.disk.identity = true
+	}
+}
+
+// pinExpiry returns the seconds for which the laptop asks its pin to last, or 0 for ever.
+func (m *Manuscript) pinExpiry() uint32 {
+	if m.keepsPin {
+		return 0
+	}
+	return uint32(m.options.PinExpiry / time.Second)
+}
+
+// Leave releases the laptop's pins, once all of its edits are saved. It takes no more edits.
+func (m *Manuscript) Leave() {
+	if m.membership == staying {
+		m.membership = finishing
+		m.disk.identity = true
+	}
+	if !m.writes() {
+		m.enter(left) // it has no pin to release
+	}
+}
+
+// Status returns where the laptop's work is.
+func (m *Manuscript) Status() Status {
+	s := Status{
+		Made: m.made, Acknowledged: m.disk.acknowledged, Saved: m.made, Unsaved: m.outbox.edits,
+		Following: m.phase == following, Left: m.phase == left, Refusal: m.refusal,
+	}
+	s.Settled = s.Following && len(m.outbox.items) == 0 && m.membership == staying
+	s.PinExpires = m.writes() && (m.pinExpiry() > 0 || m.options.PinExpiry > 0 && m.row(m.state.Ledger).Expiry > 0)
+	for i := range m.outbox.items {
+		it := &m.outbox.items[i]
+		if it.kind != manuscriptlog.Edits {
+			continue
+		}
+		if i >= m.outbox.saved {
+			s.Saved = max(it.action, 1) - 1
+			break
+		}
+		s.Unsaved--
+	}
+	return s
+}
+
+func (m *Manuscript) notify(n Notice) {
+	if m.options.OnNotice != nil {
+		m.options.OnNotice(n)
+	}
+}

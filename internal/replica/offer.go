@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"github.com/stetsync/stet/internal/protocol"
+)
+
+// An offer is the laptop's logged state on its way to a service that has been restored from an older one.
+// recovery.go in package owner is the other end.
+type offer struct {
+	snapshot       []byte
+	sent, received int // bytes
+}
+
+// canOffer reports whether the laptop's state is worth offering, should the service lack it.
+func (m *Manuscript) canOffer() bool {
+	at := m.state.Ledger.Place()
+	return m.condition == sound && m.attestation.Covers(at.Position) && at != m.declined
+}
+
+// beginOffer answers the refusal that asks for the laptop's state.
+//
+// A laptop that has sent its Leave must not offer: the lost log may have dropped its cut, and if that cut were granted
+// to others now, no further state could be adopted. It waits for one that includes its own, or for the recovery to end.
+func (m *Manuscript) beginOffer(why *protocol.Refusal) {
+	switch {
+	case m.phase != asking:
+	case m.membership == releasing:
+		m.stop(protocol.Refuse(why.Code, "the service is recovering from a backup; the laptop can leave once that has got further"))
+	case m.fail(m.finishCut()) == nil:
+		m.enter(offering)
+		m.offer.snapshot = m.state.Snapshot()
+	}
+}
+
+// sendOffer sends what fits in the window beyond the acknowledged bytes.
+func (m *Manuscript) sendOffer() {
+	o := &m.offer
+	total := len(o.snapshot)
+	for o.sent < min(total, o.received+protocol.PushWindow) {
+		data := o.snapshot[o.sent:min(total, o.sent+protocol.PartBytes)]
+		part := protocol.Part{Ask: m.asks, Offset: o.sent, Total: total, Data: data}
+		m.out = append(m.out, protocol.Offer{Attestation: m.attestation, Part: part}.Encode())
+		o.sent += len(data)
+	}
+}
+
+func (m *Manuscript) receiveMore(more protocol.More) {
+	if m.phase == offering && more.Ask == m.asks {
+		m.offer.received = max(m.offer.received, min(more.Received, m.offer.sent))
+	}
+}

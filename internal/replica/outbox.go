@@ -1,0 +1,229 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/stetsync/stet/internal/flaw"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/text"
+)
+
+// An item is one numbered element of the laptop's stream.
+type item struct {
+	kind           manuscriptlog.Kind
+	cut            uint32 // of a Confirm
+	replica, nonce uint64
+	edit           text.Edit // of Edits
+	action         uint64    // that made it, or 0
+	write          uint64    // that holds it
+}
+
+// entry returns the entry that logs just this item.
+func (it *item) entry() manuscriptlog.Entry {
+	e := manuscriptlog.Entry{Kind: it.kind, Replica: it.replica, Cut: it.cut}
+	if it.kind == manuscriptlog.Edits {
+		e.Edits = []text.Edit{it.edit}
+	}
+	return e
+}
+
+// An outbox is the laptop's stream beyond what it has seen in the log. saved <= sent <= len(items).
+type outbox struct {
+	items   []item
+	saved   int      // so many have a receipt
+	sent    int      // so many have been pushed in this session
+	edits   int      // how many of the items are edits
+	flights []flight // oldest first
+}
+
+// A flight is a push that is not yet saved.
+type flight struct{ items, bytes int }
+
+func (o *outbox) add(it item) {
+	o.items = append(o.items, it)
+	if it.kind == manuscriptlog.Edits {
+		o.edits++
+	}
+}
+
+// last returns the place of the last item of a kind other than Edits, or -1.
+func (o *outbox) last(kind manuscriptlog.Kind) int {
+	if o.edits == len(o.items) {
+		return -1
+	}
+	for i := len(o.items) - 1; i >= 0; i-- {
+		if o.items[i].kind == kind {
+			return i
+		}
+	}
+	return -1
+}
+
+// markSaved notes that the service has the first n items.
+func (o *outbox) markSaved(n int) {
+	for more := n - o.saved; more > 0 && len(o.flights) > 0; {
+		oldest := &o.flights[0]
+		landed := min(more, oldest.items)
+		more -= landed
+		oldest.items -= landed
+		if oldest.items == 0 {
+			o.flights = slices.Delete(o.flights, 0, 1)
+		}
+	}
+	o.saved = max(o.saved, n)
+	o.sent = max(o.sent, n)
+}
+
+// remove drops the first n items, which the log holds.
+func (o *outbox) remove(n int) {
+	o.markSaved(n)
+	for i := range o.items[:n] {
+		if o.items[i].kind == manuscriptlog.Edits {
+			o.edits--
+		}
+	}
+	clear(o.items[:n])
+	switch {
+	case n < len(o.items):
+		o.items = o.items[n:]
+	case cap(o.items) > 8:
+		o.items = nil
+	default:
+		o.items = o.items[:0]
+	}
+	o.saved -= n
+	o.sent -= n
+}
+
+// rewind has all that is not known to be saved sent again.
+func (o *outbox) rewind() {
+	o.sent = o.saved
+	o.flights = o.flights[:0]
+}
+
+// forgetReceipts has everything sent again. A receipt may be from a log that has since been lost.
+func (o *outbox) forgetReceipts() {
+	o.saved = 0
+	o.rewind()
+}
+
+func (m *Manuscript) queue(it item) {
+	it.replica, it.nonce = m.replica, m.nonce
+	it.write = m.disk.next()
+	m.outbox.add(it)
+}
+
+func (m *Manuscript) queueEdits(edits []text.Edit, action uint64) {
+	for _, e := range edits {
+		m.queue(item{kind: manuscriptlog.Edits, edit: e, action: action})
+	}
+}
+
+// confirm takes the text's newest cut, if the laptop does not hold it yet. Nothing may follow a Leave.
+func (m *Manuscript) confirm() {
+	cut := m.state.Doc.Cut()
+	if m.holds == cut || m.leaveQueued() {
+		return
+	}
+	m.holds = cut
+	m.queue(item{kind: manuscriptlog.Confirm, cut: cut})
+	if flaw.Planted(flaw.EarlyConfirm) {
+		items, last := m.outbox.items, len(m.outbox.items)-1
+		m.outbox.items = slices.Insert(items[:last], m.outbox.sent, items[last])
+	}
+}
+
+func (m *Manuscript) leaveQueued() bool {
+	return m.membership == releasing && m.outbox.last(manuscriptlog.Leave) >= 0
+}
+
+// dropLogged removes the first n items, and tells the host in which window the log has each edit among them.
+func (m *Manuscript) dropLogged(n int, window func(i int) uint32) {
+	for i := 0; i < n && m.options.OnLogged != nil; i++ {
+		if it := &m.outbox.items[i]; it.kind == manuscriptlog.Edits {
+			m.options.OnLogged(&it.edit, window(i))
+		}
+	}
+	m.outbox.remove(n)
+}
+
+// overlay lays the edits among some items over a text.
+func overlay(doc *text.Doc, items []item) error {
+	for i := range items {
+		if items[i].kind != manuscriptlog.Edits {
+			continue
+		}
+		if err := doc.Overlay(items[i].edit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Push returns the messages that send up to n more items of the outbox: those that are durable, as far as the
+// window allows. Poll calls it when that is due.
+func (m *Manuscript) Push(n int) [][]byte {
+	o := &m.outbox
+	// What was read from the disk may not have been synced by the last run. It is once this run's first write is.
+	if m.former != 0 || m.disk.durable == 0 {
+		return m.takeMessages()
+	}
+	flying := 0
+	for _, f := range o.flights {
+		flying += f.bytes
+	}
+	end := o.sent + min(n, len(o.items)-o.sent)
+	for o.sent < end && flying < protocol.PushWindow && o.items[o.sent].write <= m.disk.durable {
+		if !m.greeted {
+			m.hello()
+		}
+		p := m.nextPush(end)
+		msg := p.Encode()
+		f := flight{items: p.Entry.Items(), bytes: len(msg) + protocol.QueueOverhead}
+		m.out = append(m.out, msg)
+		o.flights = append(o.flights, f)
+		o.sent += f.items
+		flying += f.bytes
+	}
+	return m.takeMessages()
+}
+
+// nextPush joins the next items, before end, into one entry.
+func (m *Manuscript) nextPush(end int) protocol.Push {
+	o, row := &m.outbox, m.row(m.state.Ledger)
+	first := &o.items[o.sent]
+	p := protocol.Push{
+		At: m.state.Ledger.Place(), Number: row.Count + uint64(o.sent) + 1, Detached: m.phase != following,
+		Nonce: first.nonce, After: row.LastWriter(), Entry: first.entry(),
+	}
+	if o.sent > 0 {
+		p.After = o.items[o.sent-1].replica
+	}
+	p.Starts = p.After != first.replica
+
+	switch first.kind {
+	case manuscriptlog.Leave:
+		p.Entry.Number = m.asks // one that is still on its way would take a pin that nobody releases
+	case manuscriptlog.Edits:
+		room := protocol.PushBytes - pushSize(&first.edit)
+		for i := o.sent + 1; i < end && room > 0; i++ {
+			it := &o.items[i]
+			if it.kind != manuscriptlog.Edits || it.replica != first.replica || it.write > m.disk.durable {
+				break
+			}
+			p.Entry.Edits = append(p.Entry.Edits, it.edit)
+			room -= pushSize(&it.edit)
+		}
+	}
+	return p
+}
+
+// pushSize is at least the bytes that an edit takes in a push.
+func pushSize(e *text.Edit) int {
+	size := 24 + len(e.Text) + 24*len(e.Spans)
+	if e.Kind == text.Mark {
+		size += 32 + len(e.Key.Type) + len(e.Key.Name) + len(e.Value)
+	}
+	return size
+}

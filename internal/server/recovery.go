@@ -1,0 +1,159 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/stetsync/stet/internal/owner"
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// Recovery is the cluster's setting for recovering from a restore. Each owner puts a manuscript into recovery when it
+// first logs anything for it, so a restore writes the manuscripts themselves unchanged.
+//
+// Owners read it when they take a partition over, and again every second only while a recovery lasts.
+// So a recovery must be begun before they start.
+type Recovery struct {
+	Key          []byte // from which the MACs of positions derive; a backup carries it through a restore
+	ID           uint32 // random and not 0, for each restore; 0 if there has been none
+	Began, Until time.Time
+}
+
+// Open reports whether the recovery is under way.
+func (r Recovery) Open(now time.Time) bool { return r.ID != 0 && now.Before(r.Until) }
+
+// RecoveryLog holds the setting in its last record. It is in the first store.
+var RecoveryLog = store.Log{Kind: store.Setting, Name: "recovery"}
+
+// Encode returns the setting as a record.
+func (r Recovery) Encode() []byte {
+	w := wire.Writer{wire.Version}
+	w.Bytes(r.Key)
+	w.Uint32(r.ID)
+	w.Uint(uint64(max(0, r.Began.Unix())))
+	w.Uint(uint64(max(0, r.Until.Unix())))
+	return w
+}
+
+// ReadRecovery returns the setting, and where its log ends. Its Key is nil if no owner has ever started.
+func ReadRecovery(ctx context.Context, s store.Store) (Recovery, store.Pos, error) {
+	last, err := s.Last(ctx, RecoveryLog)
+	if err != nil || last.Number == 0 {
+		return Recovery{}, last.Pos, err
+	}
+	setting, err := DecodeRecovery(last.Data)
+	return setting, last.Pos, err
+}
+
+// DecodeRecovery is the inverse of Encode.
+func DecodeRecovery(record []byte) (Recovery, error) {
+	r := wire.Reader{Rest: record}
+	if err := r.Version(); err != nil {
+		return Recovery{}, err
+	}
+	seconds := func() time.Time { return time.Unix(int64(r.Upto(1<<40)), 0) }
+	setting := Recovery{Key: r.Bytes(), ID: r.Uint32(), Began: seconds(), Until: seconds()}
+	return setting, r.Done()
+}
+
+// ChangeRecovery changes the setting, and tries again if somebody else does so meanwhile.
+// To begin a recovery, set all of its fields; to end one, set Until to now.
+func ChangeRecovery(ctx context.Context, s store.Store, change func(*Recovery)) (Recovery, error) {
+	for {
+		setting, end, err := ReadRecovery(ctx, s)
+		if err != nil {
+			return setting, err
+		}
+		before := string(setting.Encode())
+		if change(&setting); string(setting.Encode()) == before {
+			return setting, nil
+		}
+		if _, err = s.Append(ctx, RecoveryLog, end, setting.Encode()); !errors.Is(err, store.ErrConflict) {
+			return setting, err
+		}
+	}
+}
+
+// readOrInitRecovery makes the cluster's key if there is none yet.
+func (s *Server) readOrInitRecovery(ctx context.Context) (Recovery, error) {
+	return ChangeRecovery(ctx, s.cfg.Stores[0], func(r *Recovery) {
+		if len(r.Key) > 0 {
+			return
+		}
+		var key wire.Writer
+		for range 4 {
+			key.Fixed(s.env.Random())
+		}
+		r.Key = key
+	})
+}
+
+// recoveryEvery is how often owners look whether a recovery has ended.
+const recoveryEvery = time.Second
+
+func (p *partition) lastRestore() owner.Restore {
+	return owner.Restore{ID: p.recovery.ID, Recovering: p.recovery.Open(p.server.env.Wall())}
+}
+
+// watchRecovery tells the manuscripts when the cluster's recovery is over.
+func (p *partition) watchRecovery(now time.Duration) {
+	if p.recovery.ID == 0 || now-p.recoveryRead < recoveryEvery {
+		return
+	}
+	p.recoveryRead = now
+	restore, s := p.lastRestore(), p.server
+	for _, m := range p.list {
+		if m.owner != nil {
+			m.owner.LastRestore = restore
+		}
+	}
+	if !restore.Recovering {
+		return
+	}
+	s.env.Go(func() {
+		ctx, cancel := s.env.Timeout(storeTimeout)
+		defer cancel()
+		setting, _, err := ReadRecovery(ctx, s.cfg.Stores[0])
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if err == nil && setting.ID == p.recovery.ID {
+			p.recovery.Until = setting.Until
+		}
+	})
+}
+
+// adopt takes up the furthest state that a laptop has offered, if there is one. The slow part is done without the lock,
+// and the adoption itself is one commit.
+func (m *manuscript) adopt() {
+	s, offer := m.partition.server, m.owner.NextOffer()
+	if offer == nil || m.adopting || s.env.Now() < m.notBefore {
+		return
+	}
+	m.adopting = true
+	base := m.owner.Tail(0).After
+	m.background(func() func() {
+		ctx, cancel := s.env.Timeout(storeTimeout)
+		defer cancel()
+		h, archive, err := m.file.read(ctx)
+		if err == nil {
+			// An offer that makes this panic stays marked as unsound, and is turned down.
+			_, _ = s.compute(func() error { offer.Prepare(archive); return nil })
+		}
+		return func() {
+			m.adopting = false
+			switch {
+			case err != nil:
+				m.fail("read", err)
+			case m.fileDiverged(h, base):
+				m.restart(errDiverged)
+			default:
+				if m.owner.Adopt(offer) {
+					s.log.Info("adopted a laptop's state", "manuscript", m.name, "reached", m.owner.Ledger().Recovery.Reached.Index)
+				}
+				m.partition.commitSoon(m)
+			}
+		}
+	})
+}
