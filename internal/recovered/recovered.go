@@ -15,6 +15,7 @@
 package recovered
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/stetsync/stet/delta"
@@ -73,6 +74,18 @@ func AddMissing(mine, current delta.Delta) (patch delta.Delta) {
 	}
 	out.keep(currentPars[c:])
 	out.addRecovered(minePars[m:], elsewhere)
+	return out.finish()
+}
+
+// AddChanged is for a manuscript that has been deleted and made again. It returns a patch that adds at the end of
+// current, as recovered, the paragraphs of mine that base lacks. Merge would take the deletion for one great conflict,
+// and bring the whole manuscript back.
+func AddChanged(base, mine, current delta.Delta) (patch delta.Delta) {
+	var table numbering
+	basePars, minePars, currentPars := table.split(base), table.split(mine), table.split(current)
+	var out patcher
+	out.keep(currentPars)
+	out.addRecovered(minePars, stockOf(slices.Concat(basePars, currentPars)))
 	return out.finish()
 }
 

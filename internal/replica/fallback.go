@@ -130,6 +130,8 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, v verdict) (remake, erro
 	case m.state.Ledger.Index == 0 && m.row(next.Ledger).Count == 0:
 		notice = Notice{Kind: Reinserted, Reason: "the text was written before the manuscript's first sync"}
 		patch = appendTo(current, mine)
+	case v.misfit == erased:
+		patch = recovered.AddChanged(m.base(v.logged), mine, current)
 	case v.misfit == diverged:
 		patch = recovered.AddMissing(mine, current)
 	default:

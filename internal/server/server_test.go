@@ -123,16 +123,16 @@ func TestAnErasedManuscriptLeavesTheStoreButNotTheLaptop(t *testing.T) {
 	f := startFleet(t, 1)
 	l := f.laptop()
 	m := must(l.Manuscript("book"))
-	m.Insert(0, "saved ")
+	m.Insert(0, "saved")
 	if err := m.WaitSaved(f.ctx); err != nil {
 		t.Fatal(err)
 	}
 	l.SetOffline(true)
-	m.Insert(6, "unsent")
+	m.Insert(5, "\nunsent")
 	must(f.servers[0].Call(f.ctx, "book", server.Erase, 0))
 	l.SetOffline(false)
 	f.eventually("the laptop is told", func() bool { return m.Status().Refusal != nil })
-	if got := m.Text(); got != "saved unsent" {
+	if got := m.Text(); got != "saved\nunsent" {
 		t.Errorf("the laptop shows %q", got)
 	}
 
@@ -140,7 +140,7 @@ func TestAnErasedManuscriptLeavesTheStoreButNotTheLaptop(t *testing.T) {
 	l.SetOffline(true)
 	l.SetOffline(false)
 	other := must(f.laptop().Manuscript("book"))
-	f.eventually("only the unsent edit comes back", func() bool { return other.Text() == "unsent" })
+	f.eventually("only the paragraph that it changed comes back", func() bool { return other.Text() == "\nunsent" })
 }
 
 // A mute is a laptop's connection that only counts its closing.
