@@ -3,15 +3,21 @@
 import json
 import sys
 
+WAITS = "local saved seen seen_live seen_stayed seen_others seen_full lag open catch_up dial"
+FIGURES = """valid saved_per_s cuts lost wrong doubled refused unsynced alarms server_cores store_cores load_cores server_mb
+    store_mb store_disk_mb deliveries_per_s writes_per_edit connections stage_s drain_s check_s
+    stolen_percent resent_percent machine_cores"""
+
 for line in sys.stdin:
     if not line.startswith("{"):
         continue
-    r = json.loads(line)
+    result = json.loads(line)
     words = []
-    for key in "local saved seen seen_live seen_others seen_busiest lag open catch_up".split():
-        if w := r.get(key + "_ms"):
-            words.append(f"{key} {w['p50']:.0f}/{w['p99']:.0f}/{w['p999']:.0f}/{w['max']:.0f}")
-    for key in """saved_per_s cuts lost wrong doubled refused unsynced server_cores store_cores load_cores server_mb
-            store_disk_mb deliveries_per_s connections stage_s drain_s""".split():
-        words.append(f"{key}={r.get(key)}")
+    for name in WAITS.split():
+        wait = result.get(name + "_ms")
+        if wait and wait["count"]:
+            words.append(f"{name} {wait['p50']:.1f}/{wait['p99']:.1f}/{wait['p999']:.0f}/{wait['max']:.0f}")
+    for name in FIGURES.split():
+        if name in result:
+            words.append(f"{name}={result[name]}")
     print("p50/p99/p99.9/max ms:", ", ".join(words))
