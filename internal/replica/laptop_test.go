@@ -202,7 +202,7 @@ func TestADialThatOutlastsAnOutageLeavesTheLaptopNoSlower(t *testing.T) {
 		h.now = ready.Wake
 	}
 	h.now += 2500 * time.Millisecond
-	h.at, h.session = h.server, h.service.Connect(true)
+	h.at, h.session = h.conn.server, h.service.Connect(true)
 	h.Connected(h.now)
 	h.save()
 	h.silent = h.at

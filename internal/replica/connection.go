@@ -1,0 +1,299 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/stetsync/stet/internal/protocol"
+)
+
+// How long a connection may be silent before it is pinged.
+const (
+	pingBusy     = 200 * time.Millisecond // while the laptop expects something
+	pingLively   = time.Second            // after news from co-editors
+	pingWatching = 2 * time.Second        // after a pong, if there has been such news within watchFor
+	watchFor     = time.Minute
+	pingIdle     = 10 * time.Second // otherwise
+)
+
+// How long a laptop waits for a pong or for a dial. See pongWithin.
+const (
+	patience     = 600 * time.Millisecond // on a good link
+	mostPatience = 20 * time.Second
+	mostDial     = 5 * time.Second  // by then TCP knocks so seldom that a mended network would go unnoticed
+	longDials    = 13               // one unanswered dial in so many has mostPatience, for links that are that slow
+	healthy      = 30 * time.Second // on one connection restores the patience, as does having all its answers
+)
+
+// How long a laptop waits before it dials again.
+const (
+	backoff      = 50 * time.Millisecond
+	earlyBackoff = time.Second // bounds the pause as an outage begins; a quarter of its length is added
+	mostBackoff  = 5 * time.Second
+	mostPause    = 2700 * time.Millisecond // between dials; they average half of the bound all the same
+	mostStagger  = 500 * time.Millisecond  // after a dial that was longer than the pause
+)
+
+// A Connection decides which server a laptop dials, when it pings, and when it gives a silent server up. It knows
+// nothing of manuscripts and does no I/O. Times are from any fixed origin, and never go back.
+type Connection struct {
+	servers int
+	random  func() uint64
+	token   string
+	offline bool
+
+	state  linkState
+	since  time.Duration // when the state last changed; or, while it is down, when to dial
+	server int
+	stride int // between servers, so that all are tried before any is tried again
+
+	failures        int           // since the laptop last caught up
+	firstFailure    time.Duration // when the first of them was
+	unansweredDials int           // since the last connection
+
+	patience time.Duration // as lost pongs have doubled it
+	usual    time.Duration // the patience that this connection's round trip calls for
+
+	heard    time.Duration // when the silence began
+	pinged   time.Duration // or 0
+	lively   bool          // the last thing heard was about a manuscript
+	watching time.Duration // until when more of that is likely
+	expects  bool          // the laptop waits for an answer
+
+	wake   time.Duration // when the host was asked to call again
+	orders Orders
+}
+
+type linkState uint8
+
+const (
+	down linkState = iota
+	dialing
+	up
+)
+
+// Orders are what the host must do with its socket, in the order of the fields.
+type Orders struct {
+	Hangup bool // close the connection, or give up dialing, and report nothing more about it
+	Dial   bool // connect to Server, and report Connected or Disconnected
+	Server int
+	Send   [][]byte      // WebSocket messages, which the host may keep
+	Wake   time.Duration // call again then, at the latest
+}
+
+// NewConnection returns a connection to any of so many servers. With none it stays offline.
+func NewConnection(servers int, token string, random func() uint64) *Connection {
+	c := &Connection{servers: servers, token: token, random: random, patience: patience}
+	if servers > 0 {
+		c.server, c.stride = int(random()%uint64(servers)), int(random()%uint64(servers))
+		for gcd(c.stride, servers) > 1 {
+			c.stride++
+		}
+	}
+	return c
+}
+
+func gcd(a, b int) int {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}
+
+// InOrder makes a new connection try the servers from the first on, in place of a random order.
+func (c *Connection) InOrder() { c.server, c.stride = 0, 1 }
+
+// Online reports whether the connection is up.
+func (c *Connection) Online() bool { return c.state == up }
+
+// SetToken replaces the token, and ends any wait before the next dial.
+func (c *Connection) SetToken(token string) {
+	c.token = token
+	switch c.state {
+	case up:
+		c.Send(protocol.Frame{Kind: protocol.FrameAuth, Data: []byte(token)})
+	case down:
+		c.since = 0
+	}
+}
+
+// SetOffline stops or resumes all use of the network, and reports whether it has hung up. Resuming also ends any wait
+// before the next dial.
+func (c *Connection) SetOffline(offline bool, now time.Duration) (hungUp bool) {
+	c.offline = offline
+	hungUp = offline && c.state != down
+	if hungUp {
+		c.Hangup(now)
+	}
+	if c.state == down {
+		c.since, c.failures = now, 0
+	}
+	return hungUp
+}
+
+// Connected reports that dialing has succeeded.
+func (c *Connection) Connected(now time.Duration) {
+	c.usual = min(max(patience, now-c.since), mostPatience)
+	c.state, c.since, c.unansweredDials = up, now, 0
+	c.heard, c.pinged = now, 0
+	c.Send(protocol.Frame{Kind: protocol.FrameAuth, Data: []byte(c.token)})
+}
+
+// Disconnected reports that dialing has failed or the connection has broken. The next server is tried: at once after
+// a first failure, and after a growing, random pause from then on.
+func (c *Connection) Disconnected(now time.Duration) {
+	if c.state == up && now-c.since > healthy {
+		c.patience = patience
+	}
+	if c.failures == 0 {
+		c.firstFailure = now
+	}
+	c.since = now + c.pause(now)
+	c.state, c.orders.Send = down, nil
+	c.failures++
+	if c.servers > 1 {
+		c.server = (c.server + c.stride) % c.servers
+	}
+}
+
+// Hangup ends the connection from this side.
+func (c *Connection) Hangup(now time.Duration) {
+	c.orders.Hangup = true
+	c.Disconnected(now)
+}
+
+// DialAt sets when a connection that is down dials again.
+func (c *Connection) DialAt(t time.Duration) { c.since = t }
+
+// pause returns the wait before the next dial. Its mean sets the load on the servers, and its longest how late a
+// laptop returns, so it is drawn from near the middle of its bound. The bound goes by the outage's length too, since
+// refused dials fail so fast that counting them alone would make a long wait of a short outage.
+func (c *Connection) pause(now time.Duration) time.Duration {
+	bound := min(backoff<<min(c.failures, 10), earlyBackoff+(now-c.firstFailure)/4, mostBackoff)
+	least := max(bound/4, bound-mostPause)
+	pause := least + c.jitter(bound-2*least)
+	if c.state == dialing {
+		pause -= now - c.since // a dial that went unanswered was a wait already
+	}
+	if pause <= 0 {
+		return c.jitter(min(bound, mostStagger))
+	}
+	return pause
+}
+
+func (c *Connection) jitter(most time.Duration) time.Duration {
+	return 1 + time.Duration(c.random()%uint64(most))
+}
+
+// Heard reports a message from the server.
+func (c *Connection) Heard(now time.Duration) {
+	c.heard, c.pinged, c.lively = now, 0, false
+	c.usual = min(c.usual, max(patience, 3*(now-c.since))) // a slow dial may have waited for an outage to end
+}
+
+// HeardNews reports that the message was about a manuscript, so that more are likely.
+func (c *Connection) HeardNews(now time.Duration) { c.lively, c.watching = true, now+watchFor }
+
+// CaughtUp reports that the server has brought a manuscript up to date, so the outage is over.
+func (c *Connection) CaughtUp() { c.failures = 0 }
+
+// Expect reports whether the laptop waits for an answer.
+func (c *Connection) Expect(expects bool, now time.Duration) {
+	if expects && !c.expects && c.pinged == 0 {
+		c.heard = now
+	}
+	if c.expects && !expects && c.state == up && c.failures == 0 {
+		c.patience = patience // the last server was lost, not slow
+	}
+	c.expects = expects
+}
+
+// Send queues a frame. Those that are queued together leave as one message.
+func (c *Connection) Send(f protocol.Frame) {
+	out := c.orders.Send
+	if n := len(out); n > 0 && len(out[n-1])+len(f.Data) < 2*protocol.PushBytes {
+		out[n-1] = f.Append(out[n-1])
+	} else {
+		c.orders.Send = append(out, f.Append(make([]byte, 0, len(f.Data)+16)))
+	}
+}
+
+// Tend dials, pings or hangs up if it is time to, and reports whether it has hung up.
+func (c *Connection) Tend(now time.Duration) (hungUp bool) {
+	c.excuseLateness(now)
+	due, active := c.due()
+	switch {
+	case !active || now < due:
+		return false
+	case c.state == down:
+		c.state, c.since = dialing, now
+		c.orders.Dial, c.orders.Server = true, c.server
+		return false
+	case c.state == dialing:
+		c.Hangup(now)
+		c.unansweredDials++
+		return true
+	case c.pinged == 0:
+		c.pinged = max(now, 1)
+		c.Send(protocol.Frame{Kind: protocol.FramePing})
+		return false
+	}
+	c.Hangup(now)
+	c.patience = min(2*c.pongWithin(), mostPatience)
+	return true
+}
+
+// excuseLateness does not count against the server any time for which the host was asleep or busy.
+func (c *Connection) excuseLateness(now time.Duration) {
+	late := now - c.wake
+	if c.wake == 0 || late <= 0 || c.state == down {
+		return
+	}
+	c.since = min(c.since+late, now)
+	c.heard = min(c.heard+late, now)
+	if c.pinged > 0 {
+		c.pinged = min(c.pinged+late, now)
+	}
+}
+
+// Take returns what the host must do now. It must call Tend again by the given time, or sooner if the orders say so.
+func (c *Connection) Take(wakeBy time.Duration) Orders {
+	c.wake = wakeBy
+	if due, active := c.due(); active {
+		c.wake = min(wakeBy, due)
+	}
+	orders := c.orders
+	orders.Wake, c.orders = c.wake, Orders{}
+	return orders
+}
+
+// due returns when the connection next needs attention, if it ever does.
+func (c *Connection) due() (_ time.Duration, active bool) {
+	switch {
+	case c.offline || c.servers == 0:
+		return 0, false
+	case c.state == down:
+		return c.since, true
+	case c.state == dialing:
+		return c.since + c.dialWithin(), true
+	case c.pinged > 0:
+		return c.pinged + c.pongWithin(), true
+	case c.expects:
+		return c.heard + pingBusy, true
+	case c.lively:
+		return c.heard + pingLively, true
+	case c.heard < c.watching:
+		return c.heard + pingWatching, true
+	}
+	return c.heard + pingIdle, true
+}
+
+// pongWithin returns how long to wait for a pong.
+func (c *Connection) pongWithin() time.Duration { return max(c.patience, c.usual) }
+
+// dialWithin returns how long to wait for a dial.
+func (c *Connection) dialWithin() time.Duration {
+	if c.unansweredDials%longDials == longDials-1 {
+		return mostPatience
+	}
+	return min(c.pongWithin()<<min(c.unansweredDials, 4), max(mostDial, 2*c.usual), mostPatience)
+}
