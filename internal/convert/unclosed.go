@@ -16,7 +16,7 @@ var (
 	errUnclosed = errors.New("its formatting tags are left open or overlap, in too long a page; close each within the element that it starts in")
 
 	formatting = setOf("a b big code em font i nobr s small strike strong tt u")
-	harmless   = setOf("span o:p sub sup br img") // within those
+	harmless   = setOf("span o:p sub sup ins del br img") // within those
 )
 
 // checkUnclosed counts a formatting element as open for ever, unless it surely closes with only inline ones in it.

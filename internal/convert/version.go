@@ -11,33 +11,38 @@ import (
 // An exported file can say which version of the manuscript it is, so that importing it later undoes nobody's work.
 
 // In Markdown and HTML that is a comment on the last line. A file that was cut short has therefore lost it.
-var versionComment = regexp.MustCompile(`(?m)^\n?<!-- stet version ([0-9a-f]{32}) -->\r?$\n?`)
+var versionComment = regexp.MustCompile(`(?m)^<!-- stet version ([0-9a-f]{32}) -->\r?$\n?`)
 
-// WithVersion adds a version to what Render returned.
-func (f *Format) WithVersion(body []byte, version string) []byte {
-	if f == Delta {
-		return fmt.Appendf(nil, `{"stetVersion":%q,"ops":%s}`+"\n", version, bytes.TrimSpace(body))
+func appendVersionComment(file []byte, version string) []byte {
+	if version == "" {
+		return file
 	}
-	return fmt.Appendf(body, "\n<!-- stet version %s -->\n", version)
+	return fmt.Appendf(file, "\n<!-- stet version %s -->\n", version)
 }
 
-// CutVersion returns a file without its version, and that version, or "" if it has none.
-func (f *Format) CutVersion(body []byte) (rest []byte, version string) {
-	if f == Delta {
-		var wrapper struct {
-			Version string `json:"stetVersion"`
-		}
-		json.Unmarshal(body, &wrapper) // a bare array has none, and Parse reports any real error
-		return body, wrapper.Version
-	}
-	last := bytes.LastIndex(body, []byte("<!-- stet version "))
+// cutVersionComment returns a file without its last such comment, and the version in that.
+func cutVersionComment(file []byte) (rest []byte, version string) {
+	last := bytes.LastIndex(file, []byte("<!-- stet version "))
 	if last < 0 {
-		return body, ""
+		return file, ""
 	}
-	from := max(last-len("\n\n"), 0)
-	found := versionComment.FindSubmatchIndex(body[from:])
+	before, tail := file[:max(last-1, 0)], file[max(last-1, 0):]
+	found := versionComment.FindSubmatchIndex(tail)
 	if found == nil {
-		return body, ""
+		return file, ""
 	}
-	return slices.Concat(body[:from+found[0]], body[from+found[1]:]), string(body[from+found[2] : from+found[3]])
+	return slices.Concat(before, tail[:found[0]], tail[found[1]:]), string(tail[found[2]:found[3]])
+}
+
+func versionInComment(file []byte) string {
+	_, version := cutVersionComment(file)
+	return version
+}
+
+func versionInJSON(file []byte) string {
+	var wrapper struct {
+		Version string `json:"stetVersion"`
+	}
+	json.Unmarshal(file, &wrapper) // a bare array has none, and Parse reports any real error
+	return wrapper.Version
 }

@@ -1,0 +1,474 @@
+package convert
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/base64"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/net/html"
+
+	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/internal/convert/document"
+)
+
+func parseHTML(file []byte, d *document.Document) error { return readHTML(file, anySpace, d) }
+
+// What counts as one space: in HTML, and in HTML that was made from Markdown, where only line wrapping does.
+var (
+	anySpace     = regexp.MustCompile("[ \t\n\r\f]+")
+	wrappedSpace = regexp.MustCompile("(?:\n[ \t]*)+")
+)
+
+func readHTML(page []byte, space *regexp.Regexp, d *document.Document) error {
+	root, err := parseTree(page)
+	if err != nil {
+		return err
+	}
+	return readTree(root, space, d)
+}
+
+func parseTree(page []byte) (*html.Node, error) {
+	if checkUnclosed(page) != nil {
+		return parseClosed(page)
+	}
+	return html.Parse(bytes.NewReader(page)) // it refuses very deep nesting
+}
+
+func readTree(root *html.Node, space *regexp.Regexp, d *document.Document) error {
+	r := htmlReader{Document: d, noteTargets: map[string]bool{}}
+	for element := range root.Descendants() {
+		if target := noteTarget(element); target != "" {
+			r.noteTargets[target] = true
+		}
+	}
+	d.Tree = blocks.New("doc")
+	r.walk(root, scope{parent: d.Tree, space: space})
+	r.endBlock()
+	document.PlaceNotes(d.Tree, r.notes)
+	if r.copied > maxCopiedMarks {
+		return blocks.ErrTooLarge
+	}
+	return nil
+}
+
+// A scope is what the enclosing elements mean for a piece of text.
+type scope struct {
+	parent *blocks.Node // the container
+	depth  int
+	block  *blocks.Node // the type and attributes of the block that text would start; nil for a plain paragraph
+	align  string       // of such a paragraph
+	marks  []blocks.Mark
+	space  *regexp.Regexp // nil if spaces are kept
+	inCode bool
+	inEnd  bool // within the list of footnotes
+}
+
+// An htmlReader turns a tree of HTML into a document.
+type htmlReader struct {
+	*document.Document
+	notes       []*blocks.Node
+	noteTargets map[string]bool // the ids that footnotes' references link to
+
+	open   *blocks.Node // the block that is taking text
+	held   *blocks.Node // a space or break that counts only if more follows in that block
+	blocks int          // started so far
+	copied int          // marks and attributes that have been copied from one scope or block to another
+}
+
+// maxCopiedMarks stops a page in which one element with many marks holds many others.
+const maxCopiedMarks = 16 << 20
+
+// maxHTMLDepth leaves room for the items and cells that a list or table may lack.
+const maxHTMLDepth = blocks.MaxDepth / 2
+
+var (
+	skipped = setOf("head title template noscript noembed noframes style colgroup")
+	leftOut = map[string]string{
+		"script": "scripts", "iframe": "frames", "object": "embedded objects", "embed": "embedded objects", "applet": "embedded objects",
+		"svg": "drawings", "canvas": "drawings", "math": "formulas", "audio": "sounds", "video": "videos",
+		"select": "form controls", "textarea": "form controls", "button": "form controls",
+	}
+	// divisions only end the paragraph before them.
+	divisions = setOf("div section article header footer main aside nav address figure figcaption details summary " +
+		"dl dt dd center form fieldset li")
+	headings       = setOf("h1 h2 h3 h4 h5 h6")
+	containerTypes = map[string]string{"blockquote": "blockquote", "table": "table", "tr": "tableRow", "td": "tableCell", "th": "tableHeader"}
+)
+
+func (r *htmlReader) walk(n *html.Node, in scope) {
+	switch {
+	case r.copied > maxCopiedMarks, n.Type == html.CommentNode, n.Type == html.DoctypeNode:
+	case n.Type == html.TextNode:
+		r.text(n.Data, in)
+	case skipped[n.Data], isBacklink(n), n.Data == "hr" && in.inEnd:
+	case leftOut[n.Data] != "":
+		r.Lost.Add(leftOut[n.Data] + " were left out")
+	default:
+		in = r.styled(n, in)
+		if !r.inlineNode(n, in) && !r.structure(n, in) {
+			r.walkChildren(n, r.marked(n, in))
+		}
+	}
+}
+
+func (r *htmlReader) walkChildren(n *html.Node, in scope) {
+	for child := range n.ChildNodes() {
+		r.walk(child, in)
+	}
+}
+
+func hasClass(n *html.Node, class string) bool {
+	return slices.Contains(strings.Fields(attribute(n, "class")), class)
+}
+
+// noteTarget returns the id of the footnote that a link refers to, in the HTML of Pandoc, GitHub or Word.
+func noteTarget(n *html.Node) string {
+	if n.Data != "a" {
+		return ""
+	}
+	target, local := strings.CutPrefix(attribute(n, "href"), "#")
+	_, github := lookUp(n, "data-footnote-ref")
+	if local && (github || attribute(n, "role") == "doc-noteref" || hasClass(n, "footnote-ref")) {
+		return target
+	}
+	return ""
+}
+
+func isBacklink(n *html.Node) bool {
+	_, github := lookUp(n, "data-footnote-backref")
+	return github || attribute(n, "role") == "doc-backlink" || hasClass(n, "footnote-back")
+}
+
+// inlineNode reads an element that is a break, an image or the like, and reports whether it was.
+func (r *htmlReader) inlineNode(n *html.Node, in scope) bool {
+	node := &blocks.Node{Marks: in.marks, Inline: true}
+	switch {
+	case attribute(n, dataInline) != "":
+		node.Type, node.Attrs = attribute(n, dataInline), readAttrs(n, "")
+		node.Content = decodeAttribute[[]*blocks.Node](n, dataContent)
+	case n.Data == "br" && in.inCode:
+		node = blocks.Text("\n", in.marks...)
+	case n.Data == "br":
+		if r.startBlock(in); r.held != nil && r.held.Type == "hardBreak" {
+			r.open.Content = append(r.open.Content, r.held)
+		}
+		r.held = &blocks.Node{Type: "hardBreak", Marks: in.marks}
+		return true
+	case n.Data == "img" && attribute(n, dataBlock) == "":
+		node.Type, node.Attrs = "image", r.imageAttrs(n)
+		if node.Attrs.String("src") == "" && attribute(n, "src") != "" {
+			r.text(attribute(n, "alt"), in)
+			return true
+		}
+	case attribute(n, "data-type") == "mention":
+		node.Type, node.Attrs = "mention", readAttrs(n, "mention")
+	case attribute(n, dataReference) != "":
+		node.Type, node.Attrs = "footnoteReference", readAttrs(n, "footnoteReference")
+	case noteTarget(n) != "":
+		node.Type, node.Attrs = "footnoteReference", blocks.Attrs{"id": noteTarget(n)}
+		node.Marks = withoutMark(in.marks, "superscript")
+	default:
+		return false
+	}
+	r.add(node, in)
+	return true
+}
+
+// imageAttrs stores an embedded image, and drops a source that cannot be used.
+func (r *htmlReader) imageAttrs(n *html.Node) blocks.Attrs {
+	attrs := readAttrs(n, "image")
+	src := strings.TrimSpace(attrs.String("src"))
+	if src == "" {
+		return attrs
+	}
+	if _, encoded, ok := strings.Cut(src, ";base64,"); ok && strings.HasPrefix(src, "data:") {
+		data, _ := base64.StdEncoding.DecodeString(strings.ReplaceAll(encoded, " ", ""))
+		src = r.AddImage(data)
+	} else if !safeSource(src) {
+		r.Lost.Add("images with unsafe addresses were left out")
+		src = ""
+	}
+	if attrs["src"] = src; src == "" {
+		delete(attrs, "src")
+	}
+	return attrs
+}
+
+// structure reads an element that is a block or a container, and reports whether it was.
+func (r *htmlReader) structure(n *html.Node, in scope) bool {
+	node := func(typ, known string) *blocks.Node {
+		return &blocks.Node{Type: typ, Attrs: readAttrs(n, known), Marks: decodeAttribute[[]blocks.Mark](n, dataMarks)}
+	}
+	switch tag := n.Data; {
+	case attribute(n, dataNote) != "":
+		r.footnote(n, node("footnote", "footnote"), in)
+	case r.noteTargets[attribute(n, "id")] && divisions[tag]:
+		r.footnote(n, blocks.New("footnote").Set("id", attribute(n, "id")), in)
+	case attribute(n, dataContainer) != "":
+		r.container(n, node(attribute(n, dataContainer), ""), in)
+	case attribute(n, dataBlock) != "":
+		block := node(attribute(n, dataBlock), "")
+		if tag == "img" {
+			block.Attrs = r.imageAttrs(n)
+		}
+		r.block(n, block, in)
+	case tag == "p":
+		r.block(n, aligned(node("paragraph", "paragraph"), in.align), in)
+	case headings[tag]:
+		heading := aligned(node("heading", "heading"), in.align)
+		if tag != "h1" {
+			heading.Set("level", float64(tag[1]-'0'))
+		}
+		r.block(n, heading, in)
+	case tag == "pre":
+		r.codeBlock(n, node("codeBlock", ""), in)
+	case tag == "hr":
+		r.block(n, node("horizontalRule", ""), in)
+	case (tag == "ul" || tag == "ol") && !in.inEnd:
+		r.list(n, in)
+	case tag == "li" && in.block == nil && listTypes[in.parent.Type]:
+		r.item(n, in)
+	case tag == "caption":
+		// The table has read it.
+	case containerTypes[tag] != "":
+		if tag == "table" {
+			r.caption(n, in)
+		}
+		r.container(n, node(containerTypes[tag], containerTypes[tag]), in)
+	case divisions[tag]:
+		_, github := lookUp(n, "data-footnotes")
+		in.inEnd = in.inEnd || github || attribute(n, "role") == "doc-endnotes"
+		in.align = cmp.Or(alignmentOf(n), map[string]string{"center": "center"}[tag], in.align)
+		r.endBlock()
+		r.walkChildren(n, in)
+		r.endBlock()
+	default:
+		return false
+	}
+	return true
+}
+
+func aligned(block *blocks.Node, side string) *blocks.Node {
+	if side != "" && block.Attrs["textAlign"] == nil {
+		block.Set("textAlign", side)
+	}
+	return block
+}
+
+// caption puts a table's caption before it.
+func (r *htmlReader) caption(table *html.Node, in scope) {
+	for child := range table.ChildNodes() {
+		if child.Type == html.ElementNode && child.Data == "caption" {
+			r.endBlock()
+			r.walkChildren(child, in)
+		}
+	}
+}
+
+func (r *htmlReader) block(n *html.Node, block *blocks.Node, in scope) {
+	r.endBlock()
+	in.block = block
+	before := r.blocks
+	r.walkChildren(n, in)
+	if r.blocks == before {
+		r.startBlock(in)
+	}
+	if r.open != nil && r.open.Type == "codeBlock" && len(r.open.Content) > 0 {
+		last := r.open.Content[len(r.open.Content)-1]
+		last.Text = strings.TrimSuffix(last.Text, "\n")
+	}
+	r.endBlock()
+}
+
+func (r *htmlReader) codeBlock(n *html.Node, block *blocks.Node, in scope) {
+	for code := range n.ChildNodes() {
+		for class := range strings.FieldsSeq(attribute(code, "class")) {
+			if language, ok := strings.CutPrefix(class, "language-"); ok {
+				block.Set("language", language)
+			}
+		}
+	}
+	in.inCode, in.marks = true, nil
+	r.block(n, block, in)
+}
+
+func (r *htmlReader) container(n *html.Node, container *blocks.Node, in scope) {
+	r.endBlock()
+	if in.depth >= maxHTMLDepth {
+		r.Lost.Add("lists, quotes and tables that nest very deeply were flattened")
+		r.walkChildren(n, in)
+		r.endBlock()
+		return
+	}
+	parent := in.parent
+	r.fill(n, container, in)
+	switch {
+	case len(container.Content) > 0:
+	case container.Type == "table" || container.Type == "tableRow" && !hasRowspans(parent):
+		return
+	case container.Type != "tableRow":
+		container.Content = []*blocks.Node{blocks.New("paragraph")}
+	}
+	parent.Content = append(parent.Content, container)
+}
+
+// hasRowspans reports whether the last row of a table reaches into the next, which may then have no cells.
+func hasRowspans(table *blocks.Node) bool {
+	return len(table.Content) > 0 && slices.ContainsFunc(table.Content[len(table.Content)-1].Content, func(cell *blocks.Node) bool {
+		return cell.Attrs.Int("rowspan", 1) > 1
+	})
+}
+
+// fill reads an element's children into a container.
+func (r *htmlReader) fill(n *html.Node, container *blocks.Node, in scope) {
+	r.endBlock()
+	in.parent, in.depth, in.block, in.align, in.inEnd = container, in.depth+1, nil, "", false
+	r.walkChildren(n, in)
+	r.endBlock()
+}
+
+func (r *htmlReader) footnote(n *html.Node, note *blocks.Node, in scope) {
+	in.depth = 0
+	before := len(r.notes)
+	r.fill(n, note, in)
+	if len(note.Content) == 0 && len(r.notes) > before {
+		return // in Markdown, it only wraps one that had to be written as HTML
+	}
+	if len(note.Content) == 0 {
+		note.Content = []*blocks.Node{blocks.New("paragraph")}
+	}
+	r.notes = append(r.notes, note)
+}
+
+var listTypes = setOf("bulletList orderedList taskList")
+
+func (r *htmlReader) list(n *html.Node, in scope) {
+	list := &blocks.Node{Type: "bulletList", Marks: decodeAttribute[[]blocks.Mark](n, dataMarks)}
+	if n.Data == "ol" {
+		list.Type = "orderedList"
+	} else if attribute(n, "data-type") == "taskList" {
+		list.Type = "taskList"
+	}
+	list.Attrs = readAttrs(n, list.Type)
+	if items := in.parent.Content; listTypes[in.parent.Type] && len(items) > 0 && items[len(items)-1].IsContainer() {
+		in.parent = items[len(items)-1] // a list directly in a list belongs to the item before it
+	}
+	if in.depth >= maxHTMLDepth {
+		r.container(n, list, in)
+		return
+	}
+	r.fill(n, list, in)
+
+	// Tasks and other items cannot share a list, so each run of one kind gets its own.
+	var run *blocks.Node
+	for i, item := range list.Content {
+		typ := list.Type
+		if item.Type == "taskItem" {
+			typ = "taskList"
+		}
+		if run == nil || run.Type != typ {
+			run = blocks.New(typ)
+			if typ == list.Type && i == 0 {
+				run.Attrs, run.Marks = list.Attrs, list.Marks
+			} else if typ == "orderedList" {
+				run.Set("start", float64(list.Attrs.Int("start", 1)+i))
+			}
+			in.parent.Content = append(in.parent.Content, run)
+		}
+		run.Content = append(run.Content, item)
+	}
+}
+
+func (r *htmlReader) item(n *html.Node, in scope) {
+	item := &blocks.Node{Type: "listItem", Marks: decodeAttribute[[]blocks.Mark](n, dataMarks)}
+	box := checkbox(n)
+	if box != nil || in.parent.Type == "taskList" {
+		item.Type = "taskItem"
+	}
+	item.Attrs = readAttrs(n, item.Type)
+	if box != nil {
+		if _, checked := lookUp(box, "checked"); checked {
+			item.Set("checked", true)
+		}
+		if next := box.NextSibling; next != nil && next.Type == html.TextNode {
+			next.Data = strings.TrimPrefix(next.Data, " ")
+		}
+	}
+	r.container(n, item, in)
+}
+
+// checkbox returns the one that an item starts with, if it does.
+func checkbox(item *html.Node) *html.Node {
+	for n := range item.Descendants() {
+		switch {
+		case n.Type == html.TextNode && strings.TrimSpace(n.Data) == "":
+		case n.Data == "input" && attribute(n, "type") == "checkbox":
+			return n
+		case n.Type != html.ElementNode || n.Data != "p" && n.Data != "label":
+			return nil
+		}
+	}
+	return nil
+}
+
+func (r *htmlReader) text(s string, in scope) {
+	switch {
+	case in.inCode:
+		r.add(blocks.Text(s, in.marks...), in)
+	case r.open == nil && in.block == nil && strings.Trim(s, " \t\n\r\f") == "": // between blocks
+	case in.space == nil:
+		r.add(blocks.Text(s, in.marks...), in)
+	default:
+		for i, words := range in.space.Split(s, -1) {
+			if i > 0 && r.open != nil && r.held == nil {
+				r.held = blocks.Text(" ", in.marks...)
+			}
+			if words != "" {
+				r.add(blocks.Text(words, in.marks...), in)
+			}
+		}
+	}
+}
+
+// startBlock opens a block for text, unless one is open.
+func (r *htmlReader) startBlock(in scope) {
+	if r.open != nil {
+		return
+	}
+	r.open = aligned(blocks.New("paragraph"), in.align)
+	if in.block != nil {
+		r.open = &blocks.Node{Type: in.block.Type, Attrs: maps.Clone(in.block.Attrs), Marks: in.block.Marks}
+		r.copied += len(in.block.Attrs)
+	}
+	in.parent.Content = append(in.parent.Content, r.open)
+	r.blocks++
+}
+
+// add appends an inline node to the open block.
+func (r *htmlReader) add(n *blocks.Node, in scope) {
+	r.startBlock(in)
+	if r.held != nil {
+		r.join(r.held)
+	}
+	r.join(n)
+	r.held = nil
+}
+
+// join keeps down the number of nodes, by adding words to a short text that came from the same scope.
+func (r *htmlReader) join(n *blocks.Node) {
+	if count := len(r.open.Content); count > 0 && n.Type == "text" {
+		last := r.open.Content[count-1]
+		sameMarks := len(last.Marks) == len(n.Marks) && (len(n.Marks) == 0 || &last.Marks[0] == &n.Marks[0])
+		if last.Type == "text" && sameMarks && len(last.Text) < 256 {
+			last.Text += n.Text
+			return
+		}
+	}
+	r.open.Content = append(r.open.Content, n)
+}
+
+func (r *htmlReader) endBlock() { r.open, r.held = nil, nil }

@@ -1,0 +1,117 @@
+package convert
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/yuin/goldmark"
+	"github.com/yuin/goldmark/ast"
+	"github.com/yuin/goldmark/extension"
+	"github.com/yuin/goldmark/parser"
+	"github.com/yuin/goldmark/renderer/html"
+	"github.com/yuin/goldmark/text"
+	"github.com/yuin/goldmark/util"
+
+	"github.com/stetsync/stet/internal/convert/document"
+)
+
+// Markdown is read by way of HTML, which lets its raw HTML through to the one place where that is made harmless.
+var commonMark = goldmark.New(
+	goldmark.WithExtensions(extension.Strikethrough, extension.Table, extension.TaskList, footnotes{}),
+	goldmark.WithRendererOptions(html.WithUnsafe()),
+	goldmark.WithParserOptions(
+		parser.WithInlineParsers(util.Prioritized(meter{}, 0)),
+		parser.WithParagraphTransformers(util.Prioritized(meter{}, 0)),
+	),
+)
+
+// A meter stops the parser before hostile input can keep it busy for long. Its time is quadratic within a paragraph:
+// 100 kB of "_a* " takes seconds. So each marker is charged its paragraph's length, and so is each line.
+type meter struct{}
+
+const budget = 1 << 32 // some seconds at worst, and several times what a book with a mark on every word needs
+
+const maxFilled = 1 << 20 // cells that the tables' rows leave out
+
+var (
+	spentKey   = parser.NewContextKey()
+	filledKey  = parser.NewContextKey()
+	errSwollen = errors.New("its links or tables would make it many times as long; import HTML")
+	errTangled = errors.New("its paragraphs are too long for so many marks; break them up, or import HTML")
+)
+
+func (meter) charge(block ast.Node, times int, pc parser.Context) {
+	if lines := block.Lines(); lines.Len() > 0 {
+		spent := pc.ComputeIfAbsent(spentKey, func() any { return new(int64) }).(*int64)
+		if *spent += int64(times) * int64(lines.At(lines.Len()-1).Stop-lines.At(0).Start); *spent > budget {
+			panic(errTangled) // goldmark has no other way out
+		}
+	}
+}
+
+func (meter) Trigger() []byte { return []byte("*_~[]") }
+
+func (m meter) Parse(block ast.Node, _ text.Reader, pc parser.Context) ast.Node {
+	m.charge(block, 1, pc)
+	return nil
+}
+
+func (m meter) Transform(p *ast.Paragraph, r text.Reader, pc parser.Context) {
+	m.charge(p, p.Lines().Len(), pc)
+	// If it is a table, each short row will be filled up with cells.
+	widest, written := 0, 0
+	for i := range p.Lines().Len() {
+		line := p.Lines().At(i)
+		bars := bytes.Count(line.Value(r.Source()), []byte("|"))
+		widest, written = max(widest, bars), written+bars
+	}
+	filled := pc.ComputeIfAbsent(filledKey, func() any { return new(int) }).(*int)
+	if *filled += widest*p.Lines().Len() - written; *filled > maxFilled {
+		panic(errSwollen)
+	}
+}
+
+// A boundedBuffer stops the renderer, which repeats a link's address wherever the text refers to it.
+type boundedBuffer struct {
+	data []byte
+	most int
+}
+
+func (b *boundedBuffer) Write(p []byte) (int, error) {
+	if b.data = append(b.data, p...); len(b.data) > b.most {
+		panic(errSwollen)
+	}
+	return len(p), nil
+}
+
+// maxPrefix bounds the markers at the start of a line, and with them how deep quotes and lists can nest.
+const maxPrefix = 200
+
+func parseMarkdown(file []byte, d *document.Document) error {
+	file, _ = cutVersionComment(file)
+	return readMarkdown(file, definedNotes(file), d)
+}
+
+// readMarkdown reads Markdown in which some footnotes are defined.
+func readMarkdown(b []byte, notes map[string]int, d *document.Document) (err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("%v", p)
+		}
+	}()
+	b = bytes.ReplaceAll(b, []byte("\r\n"), []byte("\n"))
+	for l := range bytes.Lines(b) {
+		prefix := l[:len(l)-len(bytes.TrimLeft(l, ">-+*0123456789.) \t"))]
+		if bytes.Count(prefix, []byte(">"))+len(bytes.Fields(prefix)) > maxPrefix {
+			return fmt.Errorf("quotes or lists nest more than %d deep", maxPrefix/2)
+		}
+	}
+	out := boundedBuffer{most: 16<<20 + 16*len(b)}
+	context := parser.NewContext()
+	context.Set(notesKey, notes)
+	if err := commonMark.Convert(b, &out, parser.WithContext(context)); err != nil {
+		return err
+	}
+	return readHTML(out.data, wrappedSpace, d)
+}
