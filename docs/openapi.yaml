@@ -81,12 +81,13 @@ paths:
       - name: format
         in: query
         description: If absent, it follows from Accept or Content-Type, and is otherwise markdown.
-        schema: { enum: [markdown, html, delta] }
+        schema: { enum: [markdown, html, prosemirror, delta] }
     get:
       operationId: export
       summary: Export the text
       description: |
-        Links other than http, https, mailto, tel and relative ones are dropped. Only a Delta has the comments' anchors.
+        Links other than http, https, mailto, tel and relative ones are dropped. blocks.md has the structure, and files.md
+        what each format keeps.
 
         A manuscript whose marks would take over 256 MiB, written out on each piece and line of text that they cover,
         is refused with 409 in every format. Each counts as its type, name and value and 32 bytes. About 2,400 comments
@@ -95,16 +96,18 @@ paths:
       parameters:
         - name: with_version
           in: query
-          description: Write the ETag into the body too, so that importing that file needs no If-Match.
+          description: Write the ETag into the body too. For a writer, also keep this version, so that the file can be merged later.
           schema: { type: boolean }
       responses:
         "200":
           description: The text, with every edit saved before the request.
           headers:
             ETag: { description: "The version, a digest of the text and its formatting.", schema: { type: string } }
+            Stet-Lost: { description: Once for each kind of thing that the file lacks., schema: { type: string } }
           content: &formats
             text/markdown: { schema: { type: string } }
             text/html: { schema: { type: string } }
+            application/vnd.prosemirror+json: { schema: { type: object, description: "What ProseMirror's `doc.toJSON()` returns." } }
             application/json: { schema: { $ref: "#/components/schemas/Delta" } }
         default: { $ref: "#/components/responses/Error" }
     put:
@@ -112,7 +115,7 @@ paths:
       summary: Make the text read like the body, creating the manuscript if need be
       description: |
         Only what differs is edited, so co-editors' cursors, comments and offline edits keep their places. Scripts,
-        styles and unsafe links are dropped. The body may be up to 16 MiB. Repeating an import is safe.
+        styles and unsafe links are dropped. The body may be up to 16 MiB, or 128 MiB with its images. Repeating an import is safe.
 
         An import never undoes newer work. It names the version that it started from, in If-Match or in the body. If the
         manuscript has changed since, changes to different words are merged. It gets 412 if both have changed the same
@@ -133,6 +136,7 @@ paths:
           in: header
           description: An export's ETag, the `version` of the last import of this file, or * to replace whatever is there.
           schema: { type: string }
+        - { name: with_version, in: query, description: "Keep the answer's `version`, so that the file can be merged again.", schema: { type: boolean } }
         - { name: force, in: query, description: "Go ahead despite 422 and 428, but not 412.", schema: { type: boolean } }
       requestBody: { required: true, content: *formats }
       responses:
@@ -144,6 +148,7 @@ paths:
                 type: object
                 properties:
                   created: { type: boolean }
+                  lost: { type: array, items: { type: string }, description: What the body had that could not be kept. }
                   merged: { type: boolean, description: With changes made since the body's version. }
                   version: { type: string, description: What the body now stands for; send it with the next import of that file. }
                   length: { type: integer, description: Characters in the manuscript now. }
@@ -222,7 +227,7 @@ paths:
       summary: Export a version
       x-level: read
       parameters:
-        - { name: format, in: query, description: As for an export., schema: { enum: [markdown, html, delta] } }
+        - { name: format, in: query, description: As for an export., schema: { enum: [markdown, html, prosemirror, delta] } }
       responses:
         "200": { description: Its text., content: *formats }
         default: { $ref: "#/components/responses/Error" }
@@ -289,6 +294,56 @@ paths:
                   deleted: { type: integer }
                   formatted: { type: integer }
                   before: { type: integer, description: A version from just before. Restoring that takes this back. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/images:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: claimImages
+      summary: Say which images the text refers to, and learn which of them to upload
+      description: The others are then kept for at least 7 days. See images.md.
+      x-level: write
+      requestBody:
+        required: true
+        content: &imageList
+          application/json:
+            schema:
+              type: object
+              properties:
+                images: { type: array, items: { type: string, pattern: "^stet:sha256:[0-9a-f]{64}$" } }
+      responses:
+        "200": { description: Those that the service lacks., content: *imageList }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/images/{hash}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - { name: hash, in: path, required: true, description: "The image's SHA-256, in hexadecimal.", schema: { type: string } }
+    get:
+      operationId: getImage
+      summary: An image that the text calls `stet:sha256:HASH`
+      x-level: read
+      responses:
+        "200":
+          description: Its bytes.
+          content: &images { image/png: {}, image/jpeg: {}, image/gif: {}, image/webp: {}, image/avif: {} }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: putImage
+      summary: Store an image of up to 10 MiB
+      description: Its type is taken from its bytes; any other gets 415. A manuscript can have 10,000 images and 1 GiB (409).
+      x-level: write
+      requestBody: { required: true, content: *images }
+      responses:
+        "204": { description: It is saved. }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: removeImage
+      summary: Erase an image now
+      description: Remove it from the text first, or a laptop that has it will upload it again.
+      x-level: admin
+      responses:
+        "204": { description: It is gone. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/manuscripts/{name}/cut:
@@ -499,6 +554,8 @@ components:
         stored_bytes: { type: integer, description: Of one copy. }
         versions: { type: integer, description: "How many are stored. One from a deletion of the last few minutes may not be yet." }
         version_bytes: { type: integer, description: What they take besides stored_bytes. }
+        images: { type: integer }
+        image_bytes: { type: integer }
         edits_since_cut: { type: integer }
         connected: { type: integer, description: Laptops. }
         pins:

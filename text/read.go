@@ -58,6 +58,13 @@ func (d *Doc) Pieces(weigh func(delta.Attribute) int64) iter.Seq[Piece] {
 	}
 }
 
+// EachAttribute calls f with every mark that the document keeps, whether or not it is on visible text.
+func (d *Doc) EachAttribute(f func(delta.Attribute)) {
+	for _, a := range d.attrs {
+		f(a)
+	}
+}
+
 // A Run is some neighbouring characters, shown or not, that have the same history.
 type Run struct {
 	Stamp   Stamp // of the first; where a cut has forgotten it, all but its Cut is 0

@@ -17,13 +17,13 @@ import (
 	"github.com/stetsync/stet/internal/convert"
 )
 
-const formatUsage = "markdown, html or delta (default: by the file's extension, or markdown)"
+const formatUsage = convert.Names + " (default: by the file's extension, or markdown)"
 
 func init() {
 	var o importOptions
 	flags := remoteCommand(&cobra.Command{
 		Use:   "import NAME FILE",
-		Short: "Make a manuscript read like a Markdown, HTML or Quill Delta file",
+		Short: "Make a manuscript read like a Markdown, HTML or JSON file",
 		Long: `Make a manuscript read like a file, or with - like the standard input. It is created if need be. Only what
 differs is edited, so comments and offline edits keep their places. Scripts and unsafe links are dropped.
 
@@ -40,7 +40,7 @@ for, so that you can go on editing and importing it.`,
 	var format string
 	remoteCommand(&cobra.Command{
 		Use:   "export NAME [FILE]",
-		Short: "Write a manuscript as Markdown, HTML or a Quill Delta",
+		Short: "Write a manuscript as Markdown, HTML or JSON",
 		Long: "Write a manuscript to a file, or to the standard output. It names the version that it is of, for `stet import`.\n" +
 			"--json is short for --format delta.",
 		Example: "  stet export novel novel.html",
@@ -84,15 +84,14 @@ func (o importOptions) run(r *remote, name, file string) error {
 		return err
 	}
 	defer in.Close()
-	body, err := io.ReadAll(io.LimitReader(in, api.MaxImport+1))
+	body, err := io.ReadAll(io.LimitReader(in, api.MaxImportWithImages+1))
 	if err != nil {
 		return err
-	} else if len(body) > api.MaxImport {
-		return errors.New("a file of over 16 MiB cannot be imported; split it into several manuscripts")
+	} else if len(body) > api.MaxImportWithImages {
+		return errors.New("a file of over 128 MiB cannot be imported; split it into several manuscripts")
 	}
 
-	_, exported := format.CutVersion(body)
-	record := importRecord{Manuscript: name, Exported: exported}
+	record := importRecord{Manuscript: name, Exported: format.Version(body)}
 	switch base := cmp.Or(o.base, record.lastVersion(file)); base {
 	case "":
 		r.header = nil
@@ -103,7 +102,7 @@ func (o importOptions) run(r *remote, name, file string) error {
 	}
 	var result api.Imported
 	_, stop := showProgress(r.Command, "importing")
-	err = r.call(http.MethodPut, fmt.Sprintf("%s&force=%t", contentPath(name, format), o.force), body, &result)
+	err = r.call(http.MethodPut, fmt.Sprintf("%s&with_version=true&force=%t", contentPath(name, format), o.force), body, &result)
 	stop()
 	if err != nil {
 		return err
@@ -117,6 +116,9 @@ func (o importOptions) run(r *remote, name, file string) error {
 			name, result.Length, result.Inserted, result.Deleted, result.Formatted)
 		if result.Merged {
 			fmt.Fprintln(w, "It was merged with newer changes, which the file lacks.")
+		}
+		for _, line := range result.Lost {
+			fmt.Fprintln(w, "Not kept:", line)
 		}
 	})
 }
@@ -156,7 +158,7 @@ func formatOf(name, file string) (*convert.Format, error) {
 	choice := cmp.Or(name, strings.ToLower(filepath.Ext(file)), convert.Markdown.Name)
 	f := convert.Find(choice)
 	if f == nil {
-		return nil, fmt.Errorf("%q is not a known format; give --format markdown, html or delta", choice)
+		return nil, fmt.Errorf("%q is not a known format; give --format %s", choice, convert.Names)
 	}
 	return f, nil
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api/apitest"
@@ -18,7 +19,7 @@ type desk struct {
 }
 
 func newDesk(t *testing.T) desk {
-	s := apitest.New(t, 1).Start(server.Config{})
+	s := apitest.New(t, 1).Start(server.Config{KeepVersions: time.Hour})
 	t.Chdir(t.TempDir())
 	t.Setenv("STET_SERVER", s.URLs[0])
 	t.Setenv("STET_TOKEN", s.Admin)
@@ -46,12 +47,16 @@ func (d desk) coEdit(before, words string) {
 }
 
 func TestAnImportKeepsWhatACoEditorSavedAfterTheExport(t *testing.T) {
-	for _, format := range []string{"markdown", "html", "delta"} {
+	for _, format := range []string{"markdown", "html", "prosemirror", "delta"} {
 		d := newDesk(t)
 		os.WriteFile("f", []byte(operate("export book --format "+format)), 0o600)
 		d.coEdit("worst", "very ")
 		d.editFile("f", "teh", "the")
-		d.expect("import book f --format "+format, "error: has changed since")
+		d.expect("import book f --format "+format, "merged")
+		d.expect("import book f --format "+format, "0 inserted, 0 deleted")
+		d.expect("export book", "It was the best of times.\n\nIt was the very worst of times.\n")
+		d.editFile("f", "the best", "teh best")
+		d.expect("import book f --format "+format, "merged")
 		d.expect("export book", "It was teh best of times.\n\nIt was the very worst of times.\n")
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/server"
 )
 
@@ -86,7 +87,7 @@ func extract(cmd *cobra.Command, path, name, file, formatName string) error {
 		return err
 	}
 	return writeOutput(cmd, file, func(w io.Writer) error {
-		_, err := w.Write(format.Render(state.Doc.Delta()))
+		_, err := w.Write(format.Render(&document.Document{Text: state.Doc.Delta()}))
 		return err
 	})
 }

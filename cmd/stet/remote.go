@@ -79,6 +79,9 @@ func (r *remote) open(ctx context.Context, method, path string, body []byte) (io
 		return nil, fmt.Errorf("%w; start `stet serve`, or name a running server with --server", err)
 	}
 	if resp.StatusCode < 300 {
+		for _, line := range resp.Header.Values(api.LostHeader) {
+			fmt.Fprintln(r.ErrOrStderr(), "Not kept:", line)
+		}
 		return resp.Body, nil
 	}
 	defer resp.Body.Close()

@@ -61,7 +61,7 @@ func init() {
 		Args:  cobra.RangeArgs(2, 3),
 	}, func(r *remote, args []string) error {
 		return exportVersion(r, versionPath(args[0], args[1], "content"), format, append(args, "-")[2])
-	}).Flags().StringVar(&format, "format", "", "markdown, html or delta (default: by the file's extension, or markdown)")
+	}).Flags().StringVar(&format, "format", "", formatUsage)
 
 	add(&cobra.Command{
 		Use:   "diff NAME VERSION [OTHER]",

@@ -19,12 +19,13 @@ import (
 
 // Bounds on a request.
 const (
-	MaxImport   = 16 << 20
-	maxJSON     = 16 << 10
-	patience    = 30 * time.Second // for one step in the cluster
-	bodyTimeout = 5 * time.Minute
-	conversions = 2  // imports and exports at a time, since each holds a whole text
-	transfers   = 16 // those whose bodies are in memory, on their way in or out
+	MaxImport           = 16 << 20
+	MaxImportWithImages = 128 << 20
+	maxJSON             = 16 << 10
+	patience            = 30 * time.Second // for one step in the cluster
+	bodyTimeout         = 5 * time.Minute
+	conversions         = 2  // imports and exports at a time, since each holds a whole text
+	transfers           = 16 // those whose bodies are in memory, on their way in or out
 )
 
 // An API answers requests on behalf of one server.
@@ -35,6 +36,7 @@ type API struct {
 	access                   *Access
 	log                      *slog.Logger
 	converting, transferring places
+	holdingLarge, imaging    places
 	names                    nameCache
 	keepVersions             time.Duration
 }
@@ -44,6 +46,7 @@ func Mount(ctx context.Context, mux *http.ServeMux, s *server.Server, cfg server
 	a := &API{
 		server: s, stores: cfg.Stores, partitions: cfg.Partitions, access: access, log: cfg.Logger,
 		converting: make(places, conversions), transferring: make(places, transfers), keepVersions: cfg.KeepVersions,
+		holdingLarge: make(places, conversions), imaging: make(places, imageTransfers),
 	}
 	go access.watch(ctx, s.Recheck, a.log)
 	context.AfterFunc(ctx, a.stores[0].Listen(topicRollCall, a.answerRollCall))
@@ -74,6 +77,10 @@ var routes = []route{
 	{"GET /v1/manuscripts/{name}/versions/{id}/content", auth.Read, transfer((*API).exportVersion)},
 	{"GET /v1/manuscripts/{name}/versions/{id}/changes", auth.Read, transfer((*API).compareVersions)},
 	{"POST /v1/manuscripts/{name}/versions/{id}/restore", auth.Write, (*API).restoreVersion},
+	{"POST /v1/manuscripts/{name}/images", auth.Write, (*API).claimImages},
+	{"GET /v1/manuscripts/{name}/images/{hash}", auth.Read, imageTransfer((*API).getImage)},
+	{"PUT /v1/manuscripts/{name}/images/{hash}", auth.Write, imageTransfer((*API).putImage)},
+	{"DELETE /v1/manuscripts/{name}/images/{hash}", auth.Admin, imageTransfer((*API).removeImage)},
 	{"POST /v1/manuscripts/{name}/cut", auth.Admin, (*API).cut},
 	{"POST /v1/manuscripts/{name}/share", auth.Read, (*API).share},
 	{"DELETE /v1/manuscripts/{name}/laptops/{id}", auth.Admin, (*API).retire},

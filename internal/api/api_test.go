@@ -23,7 +23,7 @@ type grants = map[string]auth.Level
 
 func start(t *testing.T, servers int) *apitest.Site {
 	t.Parallel()
-	return apitest.New(t, servers).Start(server.Config{})
+	return apitest.New(t, servers).Start(server.Config{KeepVersions: time.Hour})
 }
 
 func list(s *apitest.Site, token, query string) (names []string) {
@@ -106,10 +106,10 @@ func TestAnImportMergesWithOfflineEditsAndLeavesNoPin(t *testing.T) {
 	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "# Title\n\nThe old man slept. The sea was calm.\n")
 	l := s.Laptop(client.Options{})
 	m := s.Synced(l, "book")
-	m.Mark(10, 7, delta.Attribute{Type: "comment", Name: "c1", Value: "true"})
+	m.Mark(11, 7, delta.Attribute{Type: "comment", Name: "c1", Value: "true"})
 	s.Synced(l, "book")
 	l.SetOffline(true)
-	m.Insert(37, "very ")
+	m.Insert(38, "very ")
 
 	edited := strings.Replace(s.Do(200, s.Admin, "GET", "manuscripts/book/content?with_version=true", ""), "slept", "**woke**", 1)
 	if got := apitest.JSON[api.Imported](s.Do(200, s.Admin, "PUT", "manuscripts/book/content", edited)); got.Length != 42 || got.Inserted != 4 || got.Deleted != 5 {
@@ -118,8 +118,8 @@ func TestAnImportMergesWithOfflineEditsAndLeavesNoPin(t *testing.T) {
 	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
 	l.SetOffline(false)
 	s.Synced(l, "book")
-	want := `[{"insert":"Title"},{"insert":"\n","attributes":{"header":1}},{"insert":"The "},{"insert":"old man","attributes":{"comment":["c1"]}},` +
-		`{"insert":" "},{"insert":"woke","attributes":{"bold":true}},{"insert":". The sea was very calm.\n"}]` + "\n"
+	want := `[{"insert":"\n","attributes":{"block":"heading"}},{"insert":"Title\nThe "},{"insert":"old man","attributes":{"comment":["c1"]}},` +
+		`{"insert":" "},{"insert":"woke","attributes":{"bold":true}},{"insert":". The sea was very calm."}]` + "\n"
 	if got := s.Do(200, s.Admin, "GET", "manuscripts/book/content?format=delta", ""); got != want {
 		t.Errorf("got %s", got)
 	}
@@ -162,12 +162,12 @@ func TestDeletingTakesTheCommentsButNoUnsentEdit(t *testing.T) {
 	l := s.Laptop(client.Options{})
 	m := s.Synced(l, "book")
 	l.SetOffline(true)
-	m.Insert(5, " unsent")
+	m.Insert(6, " unsent")
 	s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
 	s.Do(404, s.Admin, "GET", "manuscripts/book%2Fcomments", "")
 	l.SetOffline(false)
 	s.Eventually("the laptop is told", func() bool { return m.Status().Refusal != nil })
-	if m.Text() != "saved unsent\n" || m.Status().Unsaved == 0 {
+	if m.Text() != "\nsaved unsent" || m.Status().Unsaved == 0 {
 		t.Errorf("the laptop shows %q, and %+v", m.Text(), m.Status())
 	}
 	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "new")

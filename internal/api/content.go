@@ -2,13 +2,20 @@ package api
 
 import (
 	"context"
+	"errors"
 	"mime"
 	"net/http"
 	"strings"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/images"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
+	"github.com/stetsync/stet/internal/versions"
 	"github.com/stetsync/stet/text"
 )
 
@@ -18,7 +25,7 @@ func (r *request) format(header string) (*convert.Format, error) {
 		if f := convert.Find(name); f != nil {
 			return f, nil
 		}
-		return nil, fail(http.StatusBadRequest, "there is no format %q; use markdown, html or delta", name)
+		return nil, fail(http.StatusBadRequest, "there is no format %q; use %s", name, convert.Names)
 	}
 	for choice := range strings.SplitSeq(r.Header.Get(header), ",") {
 		if media, _, _ := mime.ParseMediaType(choice); convert.Find(media) != nil {
@@ -70,15 +77,17 @@ func (a *API) export(r *request) error {
 		if err != nil {
 			return err
 		}
-		r.w.Header().Set("Content-Type", format.MediaType+"; charset=utf-8")
-		version := current.Digest()
-		r.w.Header().Set("ETag", `"`+version+`"`)
-		body = format.Render(current)
+		v.hangUp()
+		file := &document.Document{Text: current}
+		r.w.Header().Set("ETag", `"`+current.Digest()+`"`)
 		if r.flag("with_version") {
-			body = format.WithVersion(body, version)
+			file.Version = current.Digest()
+			a.keepBase(r.ctx, r, current, v.Ledger())
+		}
+		if body, err = a.render(r, format, file); err != nil {
+			return err
 		}
 		if len(body) > largeExport {
-			v.hangUp()
 			(&stream{w: r.w}).Write(body)
 			body = nil
 		}
@@ -88,6 +97,57 @@ func (a *API) export(r *request) error {
 		(&stream{w: r.w}).Write(body)
 	}
 	return err
+}
+
+// keepBase keeps a reading as a version, so that a file which names it can be merged when it comes back. Only a writer
+// can make the service store anything. A failure only means that the file cannot be merged.
+func (a *API) keepBase(ctx context.Context, r *request, reading delta.Delta, l *manuscriptlog.Ledger) {
+	if r.claims.Level(r.name) < auth.Write {
+		return
+	}
+	if _, err := a.keepVersion(ctx, r, versions.Export, reading, l); err != nil {
+		a.log.Warn("cannot keep the version of an export", "manuscript", r.name, "error", err)
+	}
+}
+
+// LostHeader is on an export once for each kind of thing that its format could not keep.
+const LostHeader = "Stet-Lost"
+
+// maxExportedImages bounds the bytes of the images in one export.
+const maxExportedImages = 256 << 20
+
+// render writes a manuscript's text as a file, with its images, and sets the answer's headers.
+func (a *API) render(r *request, format *convert.Format, file *document.Document) ([]byte, error) {
+	if format.HoldsImages {
+		if err := a.loadImages(r, file); err != nil {
+			return nil, err
+		}
+	}
+	body := format.Render(file)
+	r.w.Header().Set("Content-Type", format.MediaType+"; charset=utf-8")
+	for _, line := range file.Lost.Lines() {
+		r.w.Header().Add(LostHeader, line)
+	}
+	return body, nil
+}
+
+func (a *API) loadImages(r *request, file *document.Document) error {
+	file.Images = map[string][]byte{}
+	loaded := 0
+	for _, src := range blocks.Images(file.Text) {
+		if loaded > maxExportedImages {
+			file.Lost.Add("images beyond 256 MiB are only referred to")
+			continue
+		}
+		data, err := a.server.Images(r.name).Get(r.ctx, src)
+		if errors.Is(err, images.ErrNotFound) {
+			file.Lost.Add("images that have not reached the service yet are only referred to")
+		} else if err != nil {
+			return err
+		}
+		file.Images[src], loaded = data, loaded+len(data)
+	}
+	return nil
 }
 
 // largeExport is the size from which an export keeps its place among the conversions until it is sent, so that few are held.

@@ -1,15 +1,18 @@
 package api
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"io"
-	"maps"
 	"net/http"
 	"strings"
 	"time"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/versions"
 	"github.com/stetsync/stet/text"
@@ -26,6 +29,9 @@ type Imported struct {
 
 	// Version is the one that the body now stands for. Unless it was merged, that is the manuscript's.
 	Version string `json:"version"`
+
+	// Lost says what the body had that could not be kept.
+	Lost []string `json:"lost"`
 }
 
 // importTimeout bounds an import from when its body has arrived.
@@ -36,10 +42,9 @@ const anyVersion = "*"
 
 // An upload is the parsed body of an import, with what the request says about it.
 type upload struct {
-	format *convert.Format
-	wanted delta.Delta
-	base   string // the version that it started from, anyVersion, or "" if it does not say
-	force  bool
+	*document.Document // its Version is the one that it started from, anyVersion, or "" if it does not say
+	format             *convert.Format
+	force              bool
 }
 
 func (a *API) importText(r *request) error {
@@ -47,15 +52,35 @@ func (a *API) importText(r *request) error {
 	if err != nil {
 		return err
 	}
-	body, err := io.ReadAll(http.MaxBytesReader(r.w, r.Body, MaxImport))
+	limit := int64(MaxImport)
+	if format.HoldsImages {
+		limit = MaxImportWithImages
+	}
+	in := http.MaxBytesReader(r.w, r.Body, limit)
+	body, err := io.ReadAll(io.LimitReader(in, MaxImport+1))
 	if err != nil {
 		return err
 	}
+	if len(body) <= MaxImport {
+		return a.importBody(r, format, body)
+	}
+	waiting, cancel := context.WithTimeout(r.Context(), patience)
+	defer cancel()
+	return a.holdingLarge.do(waiting, func() error {
+		whole := bytes.NewBuffer(body)
+		if _, err := whole.ReadFrom(in); err != nil {
+			return err
+		}
+		return a.importBody(r, format, whole.Bytes())
+	})
+}
+
+func (a *API) importBody(r *request, format *convert.Format, body []byte) error {
 	// It goes on if the caller hangs up, so as to leave neither half a text nor a pin.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), importTimeout)
 	defer cancel()
 	var result Imported
-	err = a.converting.do(ctx, func() error {
+	err := a.converting.do(ctx, func() error {
 		u, err := r.parseUpload(format, body)
 		if err != nil {
 			return err
@@ -72,20 +97,22 @@ func (a *API) importText(r *request) error {
 // parseUpload makes every check that does not need the manuscript, so that a bad body creates nothing.
 func (r *request) parseUpload(format *convert.Format, body []byte) (u upload, err error) {
 	u = upload{format: format, force: r.flag("force")}
-	body, u.base = format.CutVersion(body)
-	if tag := r.Header.Get("If-Match"); tag != "" {
-		u.base = strings.Trim(strings.TrimPrefix(tag, "W/"), `"`) // a proxy that compresses makes a tag weak
-	}
-	if u.wanted, err = format.Parse(body); err != nil {
+	u.Document, err = format.Parse(body)
+	if errors.Is(err, blocks.ErrTooLarge) || errors.Is(err, convert.ErrTooLong) {
+		return u, fail(http.StatusRequestEntityTooLarge, "the body is too large: %v", err)
+	} else if err != nil {
 		return u, fail(http.StatusBadRequest, "the body cannot be imported as %s: %v", format.Name, err)
 	}
-	if err := affordable(piecesOf(u.wanted), toPaste); err != nil {
+	if tag := r.Header.Get("If-Match"); tag != "" {
+		u.Version = strings.Trim(strings.TrimPrefix(tag, "W/"), `"`) // a proxy that compresses makes a tag weak
+	}
+	if err := affordable(piecesOf(u.Text), toPaste); err != nil {
 		return u, fail(http.StatusRequestEntityTooLarge, "the body is too heavily marked: %v", err)
 	}
-	if _, err := text.New().Edit(text.Author{Replica: 1, Types: typesIn(u.wanted)}, u.wanted); err != nil {
+	if _, err := text.New().Edit(text.Author{Replica: 1}, u.Text); err != nil {
 		return u, fail(http.StatusBadRequest, "the body cannot be imported as %s: %v", format.Name, err)
 	}
-	if isBlank(u.wanted) && !u.force {
+	if convert.IsBlank(u.Tree) && !u.force {
 		return u, fail(http.StatusUnprocessableEntity, "there is no text to import; if the manuscript should be empty, "+withForce)
 	}
 	return u, nil
@@ -93,7 +120,10 @@ func (r *request) parseUpload(format *convert.Format, body []byte) (u upload, er
 
 const withForce = "repeat this with --force (force=true in the API)"
 
-func isBlank(d delta.Delta) bool { return strings.TrimSpace(d.Text()) == "" }
+// isBlank reports whether a manuscript has only white space, so that replacing it loses nothing.
+func isBlank(d delta.Delta) bool {
+	return strings.TrimSpace(d.Text()) == "" && convert.IsBlank(blocks.Read(d))
+}
 
 // rewrite edits a manuscript as any laptop would, and then leaves it. So whatever co-editors save after it has read
 // the text is concurrent with its edits, and is kept: an edit deletes only characters that its author has seen.
@@ -102,8 +132,7 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 	if err != nil {
 		return result, err
 	}
-	types := text.Types{}
-	v, err := a.visitInTurn(ctx, r, types)
+	v, err := a.visitInTurn(ctx, r)
 	if err != nil {
 		return result, err
 	}
@@ -127,7 +156,13 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 			return result, err
 		}
 	}
-	maps.Copy(types, typesIn(p.patch))
+	if r.flag("with_version") {
+		a.keepBase(ctx, r, p.body, v.Ledger())
+	}
+	if err := a.storeImages(ctx, r.name, u.Document); err != nil {
+		return result, imageError(err)
+	}
+	result.Lost = u.Lost.Lines()
 	if err := v.edit(ctx, p.patch); err != nil {
 		return result, err
 	}
@@ -145,30 +180,60 @@ type plan struct {
 
 // plan refuses an upload that might undo changes which its author has not seen.
 func (a *API) plan(ctx context.Context, name string, u upload, current delta.Delta) (plan, error) {
-	patch := u.format.Patch(current, u.wanted)
+	patch, err := u.patchTo(current)
+	if err != nil {
+		return plan{}, err
+	}
 	replace := plan{patch: patch, body: delta.Compose(current, patch)}
 	switch {
-	case len(patch) == 0, u.base == anyVersion, u.base == current.Digest(), u.base == "" && u.force:
+	case len(patch) == 0, u.Version == anyVersion, u.Version == current.Digest(), u.Version == "" && u.force:
 		return replace, nil
 	case isBlank(current): // there is nothing to lose
 		return replace, nil
-	case u.base == "":
+	case u.Version == "":
 		return plan{}, fail(http.StatusPreconditionRequired, "the import does not say which version of %q it started from, "+
 			"so it might undo somebody's work; edit a fresh export instead, or to replace the text as it is now, "+withForce, name)
 	}
 	const advice = "nothing was changed: export it again and redo your changes there, or to discard the newer work use --base '*' (If-Match: *)"
-	base, found, err := a.findVersion(ctx, name, u.base)
+	base, found, err := a.findVersion(ctx, name, u.Version)
 	if err != nil {
 		return plan{}, err
 	}
 	if !found {
-		return plan{}, fail(http.StatusPreconditionFailed, "%q has changed since version %.32s, which is not kept; "+advice, name, u.base)
+		return plan{}, fail(http.StatusPreconditionFailed, "%q has changed since version %.32s, which is not kept; "+advice, name, u.Version)
 	}
-	mine := delta.Compose(base, u.format.Patch(base, u.wanted))
+	if patch, err = u.patchTo(base); err != nil {
+		return plan{}, err
+	}
+	mine := delta.Compose(base, patch)
 	if patch, err = convert.Merge(base, mine, current); err != nil {
 		return plan{}, fail(http.StatusPreconditionFailed, "%q has changed since this was exported, and %v; "+advice, name, err)
 	}
 	return plan{patch: patch, body: mine, merged: true}, nil
+}
+
+func (u upload) patchTo(text delta.Delta) (delta.Delta, error) {
+	patch, err := u.format.Patch(text, u.Document)
+	if err != nil {
+		return nil, fail(http.StatusConflict, "%v; export and import it as a Delta instead", err)
+	}
+	return patch, nil
+}
+
+// storeImages stores the images that came in a file, before any edit refers to them, and claims those that it only names.
+func (a *API) storeImages(ctx context.Context, name string, file *document.Document) error {
+	missing, err := a.claim(ctx, name, blocks.Images(file.Text))
+	if err != nil {
+		return err
+	}
+	for _, src := range missing {
+		if data := file.Images[src]; data == nil {
+			file.Lost.Add("images that neither the file nor this manuscript holds cannot be shown")
+		} else if err := a.server.Images(name).Put(ctx, data); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // measurePatch counts the characters that a patch changes.
@@ -207,17 +272,4 @@ func (v *visitor) edit(ctx context.Context, patch delta.Delta) error {
 		patch, made = patch[n:], made+len(edits)
 	}
 	return nil
-}
-
-// typesIn declares the usual marks, and whatever others a delta uses.
-func typesIn(d delta.Delta) text.Types {
-	types := maps.Clone(text.DefaultTypes)
-	for _, op := range d {
-		for _, a := range op.Attributes {
-			if _, known := types[a.Type]; !known {
-				types[a.Type] = text.MarkType{Overlaps: a.Name != ""}
-			}
-		}
-	}
-	return types
 }

@@ -145,6 +145,8 @@ type Manuscript struct {
 	Stored       int      `json:"stored_bytes"`
 	Versions     int      `json:"versions"`
 	VersionBytes int      `json:"version_bytes"` // besides Stored
+	Images       int      `json:"images"`
+	ImageBytes   int      `json:"image_bytes"` // likewise
 	Edits        uint64   `json:"edits_since_cut"`
 	Connected    int      `json:"connected"`
 	Pins         []Pin    `json:"pins"`
@@ -184,8 +186,13 @@ func (a *API) describe(r *request, status int, report server.Report, err error) 
 	if err != nil {
 		return err
 	}
+	images, err := a.server.Images(r.name).Usage(r.ctx)
+	if err != nil {
+		return err
+	}
 	m := Manuscript{
 		Name: r.name, Cut: l.Newest().Cut, Stored: report.Stored, Versions: versions.Count, VersionBytes: versions.Bytes,
+		Images: images.Count, ImageBytes: images.Bytes,
 		Edits: l.Window.Edits, Connected: report.Connected, Pins: []Pin{}, Samples: []Sample{},
 	}
 	for _, member := range l.Members {
@@ -247,6 +254,9 @@ func (a *API) delete(r *request) error {
 		return err
 	} else if !report.Done && !report.Ledger.Erased {
 		return r.missing()
+	}
+	if err := a.server.Images(r.name).RemoveAll(r.ctx); err != nil {
+		return err
 	}
 	r.w.WriteHeader(http.StatusNoContent)
 	return nil

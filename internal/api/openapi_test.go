@@ -90,6 +90,7 @@ func TestTheOpenAPIFileHasExactlyTheFields(t *testing.T) {
 		"/v1/manuscripts get responses default":                           Error{},
 		"/v1/manuscripts/{name} get responses 200":                        Manuscript{},
 		"/v1/manuscripts/{name}/content put responses 200":                Imported{},
+		"/v1/manuscripts/{name}/images post requestBody":                  ImageList{},
 		"/v1/manuscripts/{name}/share post requestBody":                   Sharing{},
 		"/v1/manuscripts/{name}/share post responses 200":                 Shared{},
 		"/v1/laptops/{laptop} delete responses 200":                       Retiring{},

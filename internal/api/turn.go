@@ -8,7 +8,6 @@ import (
 
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
-	"github.com/stetsync/stet/text"
 )
 
 // importer is the name of each laptop that makes an import, after its token's subject.
@@ -21,9 +20,9 @@ var turn = 10 * time.Second
 var errOvertaken = errors.New("a later import may have begun")
 
 // visitInTurn returns an import whose turn has come. One that is overtaken starts again, as the last.
-func (a *API) visitInTurn(ctx context.Context, r *request, types text.Types) (*visitor, error) {
+func (a *API) visitInTurn(ctx context.Context, r *request) (*visitor, error) {
 	for {
-		v, err := a.visit(r, replica.Options{Name: importer, Types: types, NoFallback: true})
+		v, err := a.visit(r, replica.Options{Name: importer, NoFallback: true})
 		if err != nil {
 			return nil, err
 		}

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -12,12 +11,12 @@ import (
 	"unicode"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/versions"
-	"github.com/stetsync/stet/text"
 )
 
 // A Version is a stored reading of a manuscript.
@@ -277,14 +276,13 @@ func (a *API) exportVersion(r *request) error {
 		}
 		reading, err := h.reading(r.PathValue("id"), toRender)
 		if err == nil {
-			body = format.Render(reading)
+			body, err = a.render(r, format, &document.Document{Text: reading})
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	r.w.Header().Set("Content-Type", format.MediaType+"; charset=utf-8")
 	(&stream{w: r.w}).Write(body)
 	return nil
 }
@@ -353,8 +351,7 @@ func (a *API) restoreVersion(r *request) error {
 
 // restore edits the manuscript as an import does, so it merges with whatever others are writing.
 func (a *API) restore(ctx context.Context, r *request, patchTo func(present delta.Delta) delta.Delta) (result Restored, err error) {
-	types := text.Types{}
-	v, err := a.visitInTurn(ctx, r, types)
+	v, err := a.visitInTurn(ctx, r)
 	if err != nil {
 		return result, err
 	}
@@ -371,7 +368,6 @@ func (a *API) restore(ctx context.Context, r *request, patchTo func(present delt
 		}
 		result.Before = before.ID
 	}
-	maps.Copy(types, typesIn(patch))
 	if err := v.edit(ctx, patch); err != nil {
 		return result, err
 	}

@@ -11,7 +11,18 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/net/html"
+
+	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/convert/document"
 )
+
+func textOf(root *html.Node) delta.Delta {
+	var d document.Document
+	readTree(root, anySpace, &d)
+	text, _ := blocks.Write(d.Tree)
+	return text
+}
 
 func TestLongPagesWhoseTagsAreClosedAreRead(t *testing.T) {
 	for _, paragraph := range []string{
@@ -25,7 +36,7 @@ func TestLongPagesWhoseTagsAreClosedAreRead(t *testing.T) {
 			fmt.Fprintf(&page, paragraph, i%30)
 		}
 		root, _ := html.Parse(bytes.NewReader(page.Bytes()))
-		if got, err := HTML.Parse(page.Bytes()); err != nil || !got.Equal(readTree(root, anySpace)) {
+		if got, err := HTML.Parse(page.Bytes()); err != nil || !got.Text.Equal(textOf(root)) {
 			t.Errorf("%s is misread: %v", paragraph, err)
 		}
 	}
@@ -76,7 +87,7 @@ func readsAsWithoutDisguise(t *testing.T, page string) {
 	// A frameset discards a body that has no text yet, and a sign is text.
 	if root, err := parseClosed([]byte(page)); err == nil && utf8.ValidString(page) && !strings.Contains(strings.ToLower(page), "<frameset") {
 		plain, _ := html.Parse(strings.NewReader(page))
-		if got, want := readTree(root, anySpace), readTree(plain, anySpace); !got.Equal(want) {
+		if got, want := textOf(root), textOf(plain); !got.Equal(want) {
 			t.Fatalf("%q reads %v, not %v", page, got, want)
 		}
 	}

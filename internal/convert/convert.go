@@ -65,12 +65,33 @@ func Find(s string) *Format {
 // Version returns the version of the manuscript that a file was exported from, or "" if it does not say.
 func (f *Format) Version(file []byte) string { return f.version(file) }
 
+// maxText bounds a file, apart from the images in it.
+const maxText = 16 << 20
+
+// ErrTooLong means that a file is too long to be read.
+var ErrTooLong = errors.New("apart from its images, a file may have 16 MiB; split it into several manuscripts")
+
+// embeddedBytes counts the base64 in a file, which costs little to parse.
+func embeddedBytes(file []byte) (n int) {
+	for _, rest, found := bytes.Cut(file, []byte(";base64,")); found; _, rest, found = bytes.Cut(rest, []byte(";base64,")) {
+		after := bytes.TrimLeft(rest, "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/=")
+		n, rest = n+len(rest)-len(after), after
+	}
+	return n
+}
+
 // Parse reads a file.
-func (f *Format) Parse(file []byte) (_ *document.Document, err error) {
+func (f *Format) Parse(file []byte) (*document.Document, error) {
 	if !utf8.Valid(file) {
 		return nil, errors.New("it is not UTF-8")
 	}
-	file = bytes.TrimPrefix(file, []byte("\ufeff"))
+	if len(file) > maxText && len(file)-embeddedBytes(file) > maxText {
+		return nil, ErrTooLong
+	}
+	return f.read(bytes.TrimPrefix(file, []byte("\ufeff")))
+}
+
+func (f *Format) read(file []byte) (_ *document.Document, err error) {
 	d := &document.Document{Version: f.version(file)}
 	if err := f.parse(file, d); err != nil {
 		return nil, err

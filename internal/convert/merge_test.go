@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/convert/document"
 )
 
 func TestMerging(t *testing.T) {
@@ -83,15 +84,14 @@ func TestAMergeKeepsBothSidesWordsOnceEvenIfRepeated(t *testing.T) {
 
 func TestAFileCarriesItsVersion(t *testing.T) {
 	d := parse(t, Markdown, chapter)
-	for _, f := range []*Format{Markdown, HTML, Delta} {
-		file := f.WithVersion(f.Render(d), d.Digest())
+	for _, f := range formats {
+		file := f.Render(&document.Document{Text: d, Version: d.Digest()})
 		for _, file := range []string{string(file), strings.ReplaceAll(string(file), "\n", "\r\n")} {
-			rest, version := f.CutVersion([]byte(file))
-			if version != d.Digest() || !parse(t, f, string(rest)).Equal(d) {
-				t.Errorf("%s: got version %q of\n%s", f.Name, version, rest)
+			if got := must(f.Parse([]byte(file))); got.Version != d.Digest() || treeOf(got.Text) != treeOf(d) {
+				t.Errorf("%s: got version %q of\n%v", f.Name, got.Version, got.Text)
 			}
 		}
-		if _, version := f.CutVersion(file[:len(file)/2]); version != "" {
+		if f.Version(file[:len(file)/2]) != "" {
 			t.Errorf("%s: half a file has a version", f.Name)
 		}
 	}

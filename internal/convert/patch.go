@@ -27,7 +27,7 @@ func (f *Format) Patch(current delta.Delta, file *document.Document) (delta.Delt
 	if err != nil {
 		return nil, err
 	}
-	export, err := f.Parse(f.Render(&document.Document{Text: repaired}))
+	export, err := f.read(f.Render(&document.Document{Text: repaired}))
 	if err != nil {
 		return nil, fmt.Errorf("the manuscript cannot be compared as %s: %w", f.Name, err)
 	}

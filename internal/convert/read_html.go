@@ -417,6 +417,7 @@ func checkbox(item *html.Node) *html.Node {
 
 func (r *htmlReader) text(s string, in scope) {
 	switch {
+	case s == "":
 	case in.inCode:
 		r.add(blocks.Text(s, in.marks...), in)
 	case r.open == nil && in.block == nil && strings.Trim(s, " \t\n\r\f") == "": // between blocks

@@ -32,7 +32,7 @@ func renderMarkdown(d *document.Document) []byte {
 	var parts []string
 	alternate := false
 	for i, n := range body.Content {
-		alternate = i > 0 && listTypes[body.Content[i-1].Type] && !alternate
+		alternate = i > 0 && wouldJoin(body.Content[i-1], n) && !alternate
 		parts = append(parts, w.checked(n, func() string { return w.node(n, alternate) }))
 	}
 	for _, note := range notes {
@@ -145,7 +145,7 @@ func (w markdownWriter) children(parent *blocks.Node) string {
 	for i, n := range parent.Content {
 		if i > 0 {
 			before := parent.Content[i-1]
-			alternate = listTypes[before.Type] && !alternate
+			alternate = wouldJoin(before, n) && !alternate
 			out.WriteString("\n")
 			tight := strings.HasSuffix(parent.Type, "Item") && listTypes[n.Type] && len(n.Attrs) == 0 && isPlainParagraph(before)
 			if !tight {
@@ -155,6 +155,11 @@ func (w markdownWriter) children(parent *blocks.Node) string {
 		out.WriteString(w.node(n, alternate))
 	}
 	return out.String()
+}
+
+// wouldJoin reports whether two nodes are lists that have the same kind of marker.
+func wouldJoin(a, b *blocks.Node) bool {
+	return listTypes[a.Type] && listTypes[b.Type] && (a.Type == "orderedList") == (b.Type == "orderedList")
 }
 
 func isPlainParagraph(n *blocks.Node) bool {

@@ -44,6 +44,7 @@ func (s *Server) sweepVersionsAfter(wait time.Duration) {
 		}
 		s.env.Go(func() {
 			s.SweepVersions()
+			s.sweepSomeImages()
 			s.sweepVersionsAfter(sweepInterval)
 		})
 	})

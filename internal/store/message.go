@@ -72,7 +72,7 @@ func decode(seq uint64, b []byte) (header, []byte, error) {
 
 const kinds = int(Kinds)
 
-var kindNames = [kinds]string{"partition", "manuscript", "setting", "version"}
+var kindNames = [kinds]string{"partition", "manuscript", "setting", "version", "image"}
 
 func (k Kind) String() string {
 	if int(k) >= kinds {

@@ -1,0 +1,123 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/internal/images"
+	"github.com/stetsync/stet/internal/server"
+)
+
+// imageTransfers is how many images a server holds in memory at once, on their way in or out.
+const imageTransfers = 32
+
+// imageTransfer wraps a handler of one image, which it is given the src of.
+func imageTransfer(handle func(a *API, r *request, src string) error) func(*API, *request) error {
+	return func(a *API, r *request) error {
+		src := blocks.ImagePrefix + r.PathValue("hash")
+		if !blocks.IsStoredImage(src) {
+			return fail(http.StatusBadRequest, "an image is named by its SHA-256, in 64 lower-case hexadecimal digits")
+		}
+		return imageError(a.imaging.do(r.ctx, func() error { return handle(a, r, src) }))
+	}
+}
+
+func imageError(err error) error {
+	switch {
+	case errors.Is(err, images.ErrNotFound):
+		return fail(http.StatusNotFound, "%v; the laptop that added it may not have sent it yet", err)
+	case errors.Is(err, images.ErrFull):
+		return fail(http.StatusConflict, "%v; remove some, or split the manuscript", err)
+	case errors.Is(err, blocks.ErrImageType):
+		return fail(http.StatusUnsupportedMediaType, "%v", err)
+	}
+	return err
+}
+
+func (a *API) getImage(r *request, src string) error {
+	data, err := a.server.Images(r.name).Get(r.ctx, src)
+	if err != nil {
+		return err
+	}
+	mediaType, _ := blocks.ImageType(data)
+	r.w.Header().Set("Content-Type", mediaType)
+	r.w.Header().Set("Content-Length", strconv.Itoa(len(data)))
+	(&stream{w: r.w}).Write(data)
+	return nil
+}
+
+func (a *API) putImage(r *request, src string) error {
+	data, err := io.ReadAll(http.MaxBytesReader(r.w, r.Body, blocks.MaxImage))
+	if err != nil {
+		return err
+	}
+	if blocks.ImageSource(data) != src {
+		return fail(http.StatusBadRequest, "the body does not have the SHA-256 that the path gives")
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), patience) // a slow upload has used up the request's
+	defer cancel()
+	if err := a.mustExist(ctx, r); err != nil {
+		return err
+	}
+	if err := a.server.Images(r.name).Put(ctx, data); err != nil {
+		return err
+	}
+	r.w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (a *API) mustExist(ctx context.Context, r *request) error {
+	report, err := a.server.Call(ctx, r.name, server.Stat, 0)
+	if err == nil && !exists(report.Ledger) {
+		return r.missing()
+	}
+	return err
+}
+
+func (a *API) removeImage(r *request, src string) error {
+	if err := a.server.Images(r.name).Remove(r.ctx, src); err != nil {
+		return err
+	}
+	r.w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+// ImageList names some images by their src.
+type ImageList struct {
+	Images []string `json:"images"`
+}
+
+// claimImages answers with those of the images that the service lacks.
+func (a *API) claimImages(r *request) error {
+	var claimed ImageList
+	err := json.NewDecoder(http.MaxBytesReader(r.w, r.Body, 100*images.MaxCount)).Decode(&claimed)
+	if err != nil || slices.ContainsFunc(claimed.Images, func(src string) bool { return !blocks.IsStoredImage(src) }) {
+		return fail(http.StatusBadRequest, `want {"images": [...]}, with up to %d sources that start with %s`, images.MaxCount, blocks.ImagePrefix)
+	}
+	missing, err := a.claim(r.ctx, r.name, claimed.Images)
+	if err != nil {
+		return err
+	}
+	return r.reply(http.StatusOK, ImageList{missing})
+}
+
+func (a *API) claim(ctx context.Context, name string, sources []string) (missing []string, err error) {
+	present := make([]bool, len(sources))
+	err = parallel(ctx, len(sources), func(ctx context.Context, i int) (err error) {
+		present[i], err = a.server.Images(name).Claim(ctx, sources[i])
+		return err
+	})
+	missing = []string{}
+	for i, src := range sources {
+		if !present[i] {
+			missing = append(missing, src)
+		}
+	}
+	return missing, err
+}

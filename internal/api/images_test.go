@@ -1,0 +1,168 @@
+package api_test
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/api"
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/images"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
+)
+
+const pngMagic = "\x89PNG\r\n\x1a\n"
+
+func sourceOf(image string) string { return blocks.ImageSource([]byte(image)) }
+
+func imagePath(name, image string) string {
+	return "manuscripts/" + name + "/images/" + strings.TrimPrefix(sourceOf(image), blocks.ImagePrefix)
+}
+
+func TestImagesBelongToTheirManuscript(t *testing.T) {
+	s := start(t, 2)
+	large := pngMagic + strings.Repeat("0123456789", 300_000)
+	s.Do(404, s.Admin, "PUT", imagePath("book", large), large)
+	s.Do(201, s.Admin, "PUT", "manuscripts/book", "")
+	s.Do(201, s.Admin, "PUT", "manuscripts/other", "")
+	var uploads sync.WaitGroup
+	for range 4 {
+		uploads.Go(func() { s.Do(204, s.Admin, "PUT", imagePath("book", large), large) })
+	}
+	uploads.Wait()
+
+	reader := s.Token("ann", grants{"book": auth.Read})
+	if s.Do(200, reader, "GET", imagePath("book", large), "") != large {
+		t.Error("it has changed")
+	}
+	s.Do(403, reader, "PUT", imagePath("book", large), large)
+	stranger := s.Token("ben", grants{"other": auth.Admin})
+	s.Do(403, stranger, "GET", imagePath("book", large), "")
+	s.Do(404, stranger, "GET", imagePath("other", large), "")
+
+	svg, huge := `<svg onload="alert(1)"/>`, pngMagic+strings.Repeat("x", blocks.MaxImage)
+	s.Do(415, s.Admin, "PUT", imagePath("book", svg), svg)
+	s.Do(413, s.Admin, "PUT", imagePath("book", huge), huge)
+	s.Do(400, s.Admin, "PUT", imagePath("book", large), pngMagic+"another")
+
+	s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
+	s.Do(201, s.Admin, "PUT", "manuscripts/book", "")
+	s.Do(404, s.Admin, "GET", imagePath("book", large), "")
+	if got := apitest.JSON[api.Manuscript](s.Do(200, s.Admin, "GET", "manuscripts/book", "")); got.ImageBytes != 0 {
+		t.Errorf("%d bytes of images are left", got.ImageBytes)
+	}
+}
+
+// A gallery is a book with one image in its text.
+type gallery struct {
+	*apitest.Site
+	t     *testing.T
+	store *store.Memory
+	now   time.Time
+}
+
+const picture = pngMagic + "a swordfish"
+
+func newGallery(t *testing.T) *gallery {
+	t.Parallel()
+	g := &gallery{t: t, store: new(store.Memory), now: time.Now()}
+	g.Site = apitest.New(t, 1).Start(server.Config{Stores: []store.Store{g.store}, Partitions: 1})
+	g.setText("")
+	g.Do(204, g.Admin, "PUT", imagePath("book", picture), picture)
+	g.setText("![](" + sourceOf(picture) + ")")
+	return g
+}
+
+func (g *gallery) setText(more string) {
+	g.Do(200, g.Admin, "PUT", "manuscripts/book/content?force=true", "Some text. "+more)
+	g.Do(200, g.Admin, "POST", "manuscripts/book/cut", "")
+}
+
+// expectAfterWeeks sweeps once a week, and then looks for the image on the store's disks.
+func (g *gallery) expectAfterWeeks(weeks int, kept bool, why string) {
+	g.t.Helper()
+	for range weeks {
+		g.now = g.now.Add(images.Grace)
+		g.Servers[0].SweepImages(g.now, func(string) bool { return true })
+	}
+	held := ""
+	for _, log := range apitest.Must(images.List(g.Ctx, g.store))["book"] {
+		for _, record := range apitest.Must(g.store.Read(g.Ctx, log, 0)) {
+			held += string(record.Data)
+		}
+	}
+	if strings.Contains(held, picture) != kept {
+		g.t.Fatalf("kept should be %v, since %s", kept, why)
+	}
+}
+
+func TestAnImageIsRemovedOnceNothingRefersToIt(t *testing.T) {
+	g := newGallery(t)
+	g.expectAfterWeeks(3, true, "the text shows it")
+	g.Do(201, g.Admin, "POST", "manuscripts/book/versions", `{"name":"with the picture"}`)
+	g.setText("")
+	g.expectAfterWeeks(3, true, "a version shows it")
+	g.Do(204, g.Admin, "DELETE", "manuscripts/book/versions/1", "")
+	g.expectAfterWeeks(1, true, "it has only just been found unused")
+	g.Do(200, g.Admin, "POST", "manuscripts/book/images", fmt.Sprintf(`{"images":[%q]}`, sourceOf(picture)))
+	g.expectAfterWeeks(1, true, "somebody has claimed it since")
+	g.expectAfterWeeks(1, false, "nothing can refer to it")
+
+	g.Do(404, g.Admin, "GET", imagePath("book", picture), "")
+	g.Do(204, g.Admin, "PUT", imagePath("book", picture), picture)
+	g.Do(200, g.Admin, "GET", imagePath("book", picture), "")
+}
+
+func TestAnAbsentLaptopKeepsTheImagesThatItHasSeen(t *testing.T) {
+	g := newGallery(t)
+	l := g.Laptop(client.Options{})
+	m := g.Synced(l, "book")
+	l.SetOffline(true)
+	copied := m.Delta()
+	g.setText("")
+	g.expectAfterWeeks(50, true, "a laptop that saw it is away")
+
+	m.Edit(copied)
+	l.SetOffline(false)
+	g.Synced(l, "book")
+	g.expectAfterWeeks(3, true, "that laptop has pasted it")
+
+	m.Delete(0, m.Len())
+	g.Eventually("the laptop's pins have moved on", func() bool {
+		g.Synced(l, "book")
+		g.Do(200, g.Admin, "POST", "manuscripts/book/cut", "")
+		g.now = g.now.Add(images.Grace)
+		g.Servers[0].SweepImages(g.now, func(string) bool { return true })
+		_, err := g.Servers[0].Images("book").Get(g.Ctx, sourceOf(picture))
+		return err == images.ErrNotFound
+	})
+}
+
+func TestNoImageIsRemovedDuringARecovery(t *testing.T) {
+	g := newGallery(t)
+	g.setText("")
+	recoverUntil := func(until time.Time) {
+		apitest.Must(server.ChangeRecovery(g.Ctx, g.store, func(r *server.Recovery) { r.ID, r.Until = 7, until }))
+	}
+	recoverUntil(time.Now().Add(time.Hour))
+	g.expectAfterWeeks(3, true, "a laptop may bring back a text that shows it")
+	recoverUntil(time.Now())
+	g.expectAfterWeeks(2, false, "the recovery is over")
+}
+
+func TestAnHTMLExportTakesItsImagesToAnotherManuscript(t *testing.T) {
+	g := newGallery(t)
+	g.Do(200, g.Admin, "PUT", "manuscripts/copy/content?format=html", g.Do(200, g.Admin, "GET", content+"html", ""))
+	g.Do(200, g.Admin, "GET", imagePath("copy", picture), "")
+
+	answer := g.Do(200, g.Admin, "PUT", "manuscripts/bare/content", g.Do(200, g.Admin, "GET", content+"markdown", ""))
+	if lost := apitest.JSON[api.Imported](answer).Lost; len(lost) != 1 || !strings.Contains(lost[0], "images") {
+		t.Errorf("lost: %q", lost)
+	}
+}

@@ -1,0 +1,300 @@
+// Package images stores each manuscript's images beside its text, by their hash, and removes those that nothing can
+// refer to any more. docs/images.md explains the rule.
+package images
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/internal/store"
+)
+
+// Limits for one manuscript.
+const (
+	MaxCount = 10_000
+	MaxBytes = 1 << 30
+)
+
+var (
+	// ErrNotFound means that an image has not been uploaded yet, or has been removed.
+	ErrNotFound = errors.New("there is no such image")
+	// ErrFull means that a manuscript cannot take another image.
+	ErrFull = fmt.Errorf("a manuscript can have %d images, of %d GiB in all", MaxCount, MaxBytes>>30)
+)
+
+// A Set is where one manuscript's images are stored. Any number of servers may use it at once.
+//
+// Each image has a log of its own, whose last record says what state it is in:
+//
+//	(nothing) ─▶ chunk 0 ─▶ chunk 1 … ─▶ stored ⇄ unused ─▶ removed ─▶ chunk 0 …
+//
+// Every step is a conditional append, so a removal cannot overtake an upload or a claim that came after it was decided.
+// All who upload an image have the same chunks, so each simply adds whichever comes next.
+type Set struct {
+	store      store.Store
+	manuscript string
+}
+
+// Of returns a manuscript's images, given the store that holds the manuscript.
+func Of(s store.Store, manuscript string) Set { return Set{s, manuscript} }
+
+const chunkBytes = 512 << 10
+
+// A header starts each record of an image's log. It is one line of JSON; a chunk's bytes follow it.
+type header struct {
+	State state `json:"state"`
+	Chunk int   `json:"chunk,omitempty"` // its number
+	Size  int   `json:"size,omitempty"`  // of the image
+
+	// When it was first found unused, in Unix seconds, and the manuscript's newest cut then.
+	Since int64  `json:"since,omitempty"`
+	Cut   uint32 `json:"cut,omitempty"`
+}
+
+type state string
+
+const (
+	absent  state = ""
+	chunk   state = "chunk"
+	stored  state = "stored"
+	unused  state = "unused"
+	removed state = "removed"
+)
+
+func (h header) whole() bool { return h.State == stored || h.State == unused }
+
+func parseRecord(data []byte) (h header, rest []byte, err error) {
+	if len(data) == 0 {
+		return h, nil, nil
+	}
+	line, rest, _ := bytes.Cut(data, []byte("\n"))
+	if err := json.Unmarshal(line, &h); err != nil {
+		return h, nil, fmt.Errorf("%w: an image's record: %w", store.ErrDamaged, err)
+	}
+	return h, rest, nil
+}
+
+// An image is one log, as it was when its last record was read.
+type image struct {
+	header
+	log store.Log
+	end store.Pos
+}
+
+// logOf names an image's log by 48 digits of its hash, since a log's name is short. Get checks the whole hash.
+func (s Set) logOf(src string) store.Log {
+	return store.Log{Kind: store.Image, Name: s.manuscript + "\x00" + shortHash(src)}
+}
+
+func shortHash(src string) string { return strings.TrimPrefix(src, blocks.ImagePrefix)[:48] }
+
+func (s Set) look(ctx context.Context, log store.Log) (*image, error) {
+	last, err := s.store.Last(ctx, log)
+	if err != nil {
+		return nil, err
+	}
+	h, _, err := parseRecord(last.Data)
+	return &image{header: h, log: log, end: last.Pos}, err
+}
+
+// advance appends a record, or returns store.ErrConflict if somebody else has since the image was looked at.
+func (s Set) advance(ctx context.Context, im *image, h header, data []byte) error {
+	line, _ := json.Marshal(h)
+	end, err := s.store.Append(ctx, im.log, im.end, append(append(line, '\n'), data...))
+	if err == nil {
+		im.header, im.end = h, end
+	}
+	return err
+}
+
+// retrying calls f again whenever it loses a race.
+func retrying(f func() error) error {
+	for {
+		if err := f(); !errors.Is(err, store.ErrConflict) {
+			return err
+		}
+	}
+}
+
+// Put stores an image, and returns once a quorum has it. Repeating it is safe.
+func (s Set) Put(ctx context.Context, data []byte) error {
+	if _, err := blocks.ImageType(data); err != nil {
+		return err
+	}
+	log, charged := s.logOf(blocks.ImageSource(data)), false
+	return retrying(func() error {
+		im, err := s.look(ctx, log)
+		if err == nil && !charged && (im.State == absent || im.State == removed) {
+			charged, err = true, s.charge(ctx, len(data))
+		}
+		for err == nil && !im.whole() {
+			next := 0
+			if im.State == chunk {
+				next = im.Chunk + 1
+			}
+			if next*chunkBytes >= len(data) {
+				break
+			}
+			part := data[next*chunkBytes : min((next+1)*chunkBytes, len(data))]
+			err = s.advance(ctx, im, header{State: chunk, Chunk: next}, part)
+		}
+		if err != nil || im.State == stored {
+			return err
+		}
+		return s.advance(ctx, im, header{State: stored, Size: len(data)}, nil)
+	})
+}
+
+// Get returns an image's bytes.
+func (s Set) Get(ctx context.Context, src string) ([]byte, error) {
+	records, err := s.store.Read(ctx, s.logOf(src), 0)
+	if err != nil {
+		return nil, err
+	}
+	var data []byte
+	var h header
+	for _, r := range records {
+		var part []byte
+		if h, part, err = parseRecord(r.Data); err != nil {
+			return nil, err
+		}
+		if h.State == chunk && h.Chunk == 0 {
+			data = nil
+		}
+		data = append(data, part...)
+	}
+	if !h.whole() || blocks.ImageSource(data) != src {
+		return nil, ErrNotFound
+	}
+	return data, nil
+}
+
+// Claim says that the text refers to an image, or soon will, so that it is kept for at least Grace from now. It reports
+// whether the image is there.
+func (s Set) Claim(ctx context.Context, src string) (present bool, err error) {
+	err = retrying(func() error {
+		im, err := s.look(ctx, s.logOf(src))
+		if err != nil {
+			return err
+		}
+		if present = im.whole(); im.State == unused {
+			return s.advance(ctx, im, header{State: stored, Size: im.Size}, nil)
+		}
+		return nil
+	})
+	return present, err
+}
+
+// Remove erases an image at once, whatever refers to it.
+func (s Set) Remove(ctx context.Context, src string) error { return s.removeLog(ctx, s.logOf(src)) }
+
+func (s Set) removeLog(ctx context.Context, log store.Log) error {
+	return retrying(func() error {
+		im, err := s.look(ctx, log)
+		if err != nil || im.State == absent {
+			return err
+		}
+		return s.remove(ctx, im)
+	})
+}
+
+// remove also finishes a removal that a crash interrupted.
+func (s Set) remove(ctx context.Context, im *image) error {
+	if im.State != removed {
+		if err := s.advance(ctx, im, header{State: removed}, nil); err != nil {
+			return err
+		}
+	} else if records, err := s.store.Read(ctx, im.log, 0); err != nil || len(records) == 1 {
+		return err
+	}
+	return s.store.Trim(ctx, im.log, im.end.Number, im.end)
+}
+
+// RemoveAll erases every image.
+func (s Set) RemoveAll(ctx context.Context) error {
+	if _, end, err := s.usage(ctx); err != nil || end.Number == 0 {
+		return err
+	}
+	all, err := List(ctx, s.store)
+	if err != nil {
+		return err
+	}
+	for _, log := range all[s.manuscript] {
+		if err := s.removeLog(ctx, log); err != nil {
+			return err
+		}
+	}
+	return retrying(func() error {
+		_, end, err := s.usage(ctx)
+		if err != nil {
+			return err
+		}
+		return s.setUsage(ctx, end, Usage{})
+	})
+}
+
+// List returns the logs of all the images in a store, by manuscript.
+func List(ctx context.Context, s store.Store) (map[string][]store.Log, error) {
+	names, err := s.List(ctx, store.Image)
+	logs := map[string][]store.Log{}
+	for _, name := range names {
+		if manuscript, _, isImage := strings.Cut(name, "\x00"); isImage {
+			logs[manuscript] = append(logs[manuscript], store.Log{Kind: store.Image, Name: name})
+		}
+	}
+	return logs, err
+}
+
+// Usage is how much a manuscript's images take. An upload adds to it before it starts, and a sweep counts afresh.
+type Usage struct {
+	Count int `json:"count"`
+	Bytes int `json:"bytes"`
+}
+
+func (s Set) usageLog() store.Log { return store.Log{Kind: store.Image, Name: s.manuscript} }
+
+// Usage returns how much the images take.
+func (s Set) Usage(ctx context.Context) (Usage, error) {
+	u, _, err := s.usage(ctx)
+	return u, err
+}
+
+func (s Set) usage(ctx context.Context) (u Usage, end store.Pos, err error) {
+	last, err := s.store.Last(ctx, s.usageLog())
+	if err == nil && last.Number > 0 {
+		err = json.Unmarshal(last.Data, &u)
+	}
+	return u, last.Pos, err
+}
+
+func (s Set) setUsage(ctx context.Context, after store.Pos, u Usage) error {
+	// The time keeps two uploads of one size from being taken for the same append.
+	data, _ := json.Marshal(struct {
+		Usage
+		Time int64 `json:"time"`
+	}{u, time.Now().UnixNano()})
+	end, err := s.store.Append(ctx, s.usageLog(), after, data)
+	if err == nil && end.Number%64 == 0 {
+		return s.store.Trim(ctx, s.usageLog(), end.Number, end)
+	}
+	return err
+}
+
+func (s Set) charge(ctx context.Context, size int) error {
+	return retrying(func() error {
+		u, end, err := s.usage(ctx)
+		if err != nil {
+			return err
+		}
+		if u.Count >= MaxCount || u.Bytes+size > MaxBytes {
+			return ErrFull
+		}
+		return s.setUsage(ctx, end, Usage{u.Count + 1, u.Bytes + size})
+	})
+}

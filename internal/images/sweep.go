@@ -1,0 +1,92 @@
+package images
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/internal/store"
+)
+
+// Grace is how long an image must have been unused before it is removed. It covers what no pin does: a clipboard, or
+// a program that uploads an image some time before the text that shows it.
+const Grace = 7 * 24 * time.Hour
+
+// Uses is what may refer to a manuscript's images.
+type Uses struct {
+	Deleted    bool     // the manuscript is, so nothing may
+	Recovering bool     // a laptop may still bring back a text that nobody else has seen
+	Sources    []string // in the text, or in any version
+	Newest     uint32   // its newest cut
+	Held       []uint32 // the cuts that laptops and backups hold
+}
+
+// Sweep takes one step for each of the given images. One that nothing refers to becomes unused. It is removed once
+//
+//   - it has been unused for Grace, and
+//   - every pin is later than the cut in which it became unused.
+//
+// A laptop confirms a cut only behind all its earlier edits. So by then, whatever any laptop wrote while it could still
+// see the image is in the text. Sweep reports whether a cut is needed for the pins to move on.
+//
+// It calls uses after it has looked at the images, so an upload or a claim in between makes its step fail harmlessly.
+func (s Set) Sweep(ctx context.Context, logs []store.Log, now time.Time, uses func() (Uses, error)) (needsCut bool, err error) {
+	usage, usageEnd, err := s.usage(ctx)
+	if err != nil {
+		return false, err
+	}
+	var all []*image
+	for _, log := range logs {
+		im, err := s.look(ctx, log)
+		if err != nil {
+			return false, err
+		}
+		all = append(all, im)
+	}
+	u := Uses{}
+	if slices.ContainsFunc(all, func(im *image) bool { return im.whole() }) {
+		if u, err = uses(); err != nil || u.Recovering {
+			return false, err
+		}
+	}
+	used := map[store.Log]bool{}
+	for _, src := range u.Sources {
+		used[s.logOf(src)] = true
+	}
+
+	var left Usage
+	for _, im := range all {
+		if err := s.step(ctx, im, used[im.log], u, now); err != nil && !errors.Is(err, store.ErrConflict) {
+			return false, err
+		}
+		if im.whole() {
+			left = Usage{left.Count + 1, left.Bytes + im.Size}
+		}
+		needsCut = needsCut || im.State == unused && im.Cut == u.Newest
+	}
+	if left != usage {
+		if err := s.setUsage(ctx, usageEnd, left); !errors.Is(err, store.ErrConflict) {
+			return needsCut, err
+		}
+	}
+	return needsCut, nil
+}
+
+func (s Set) step(ctx context.Context, im *image, used bool, u Uses, now time.Time) error {
+	switch {
+	case !im.whole() || u.Deleted: // an upload that is still going on starts again
+		return s.remove(ctx, im)
+	case used && im.State == unused:
+		return s.advance(ctx, im, header{State: stored, Size: im.Size}, nil)
+	case used:
+		return nil
+	case im.State == stored:
+		return s.advance(ctx, im, header{State: unused, Size: im.Size, Since: now.Unix(), Cut: u.Newest}, nil)
+	}
+	pinned := slices.ContainsFunc(u.Held, func(cut uint32) bool { return cut <= im.Cut })
+	if pinned || now.Sub(time.Unix(im.Since, 0)) < Grace {
+		return nil
+	}
+	return s.remove(ctx, im)
+}

@@ -1,0 +1,88 @@
+package server
+
+import (
+	"context"
+	"hash/crc32"
+	"time"
+
+	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/images"
+	"github.com/stetsync/stet/internal/store"
+)
+
+// This file is what an owner does for package images.
+
+// Images returns a manuscript's images.
+func (s *Server) Images(name string) images.Set {
+	return images.Of(s.storeOf(PartitionOf(name, s.cfg.Partitions)), name)
+}
+
+// sweepSomeImages is called hourly. A sweep reads the whole text, so each manuscript has its turn once a day.
+func (s *Server) sweepSomeImages() {
+	now := s.env.Wall()
+	s.SweepImages(now, func(name string) bool { return int(crc32.ChecksumIEEE([]byte(name))%24) == now.UTC().Hour() })
+}
+
+// SweepImages takes a step towards removing the unused images of those manuscripts that this server owns and are due.
+func (s *Server) SweepImages(now time.Time, due func(manuscript string) bool) {
+	owned := s.State().Epochs
+	if len(owned) == 0 {
+		return
+	}
+	for _, st := range s.cfg.Stores {
+		ctx, cancel := s.env.Timeout(jobTimeout)
+		all, err := images.List(ctx, st)
+		if cancel(); err != nil {
+			s.log.Warn("cannot list the images", "error", err)
+		}
+		for name, logs := range all {
+			if _, mine := owned[PartitionOf(name, s.cfg.Partitions)]; !mine || !due(name) || s.stopped.Load() {
+				continue
+			}
+			if err := s.sweepImagesOf(name, logs, now); err != nil {
+				s.metrics.failures.Inc()
+				s.log.Warn("cannot remove unused images", "manuscript", name, "error", err)
+			}
+		}
+	}
+}
+
+func (s *Server) sweepImagesOf(name string, logs []store.Log, now time.Time) error {
+	ctx, cancel := s.env.Timeout(10 * time.Minute)
+	defer cancel()
+	needsCut, err := s.Images(name).Sweep(ctx, logs, now, func() (images.Uses, error) { return s.imageUses(ctx, name) })
+	if err == nil && needsCut {
+		_, err = s.Call(ctx, name, Cut, 0)
+	}
+	return err
+}
+
+// imageUses reads the text before the versions, since a cut moves references from the one to the other.
+func (s *Server) imageUses(ctx context.Context, name string) (u images.Uses, err error) {
+	recovery, _, err := ReadRecovery(ctx, s.cfg.Stores[0])
+	if err != nil || recovery.Open(s.env.Wall()) {
+		return images.Uses{Recovering: true}, err
+	}
+	c, err := s.Read(ctx, name)
+	if err != nil {
+		return u, err
+	}
+	if c.Ledger.Erased {
+		return images.Uses{Deleted: true}, nil
+	}
+	state, err := c.Archive.At(c.Ledger.Index)
+	if err != nil {
+		return u, err
+	}
+	u = images.Uses{Newest: c.Ledger.Newest().Cut, Held: c.Ledger.Held()}
+	collect := func(a delta.Attribute) {
+		u.Sources = append(u.Sources, blocks.Images(delta.Delta{{Attributes: delta.Attributes{a}}})...)
+	}
+	state.Doc.EachAttribute(collect)
+	versions, err := s.Versions(name).Load(ctx)
+	if err != nil {
+		return u, err
+	}
+	return u, versions.EachAttribute(collect)
+}
