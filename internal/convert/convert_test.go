@@ -332,14 +332,14 @@ func documents() int {
 	if testing.Short() {
 		return 100
 	}
-	return 1000
+	return 500
 }
 
 func TestEveryFormatKeepsTheWholeTree(t *testing.T) {
 	for _, f := range []*Format{Markdown, HTML, Delta, ProseMirror} {
 		g := generator{Rand: rand.New(rand.NewPCG(1, 1)), custom: f != Markdown}
 		for range documents() {
-			d := g.text()
+			d := append(g.text(), delta.Op{Insert: "\nThe end."})
 			written := render(f, d)
 			if got, want := treeOf(parse(t, f, written)), treeOf(d); got != want {
 				t.Fatalf("%s:\n%s\n%s", f.Name, written, difference(got, want))

@@ -55,7 +55,7 @@ func TestAMergeKeepsBothSidesWordsOnceEvenIfRepeated(t *testing.T) {
 		return edited, added
 	}
 	merged := 0
-	for range documents() {
+	for range 10 * documents() {
 		var base []string
 		for range 60 {
 			base = append(base, strings.Fields("ha ho the a cat sat on mat and. it\n")[r.IntN(10)])
@@ -77,8 +77,8 @@ func TestAMergeKeepsBothSidesWordsOnceEvenIfRepeated(t *testing.T) {
 			}
 		}
 	}
-	if merged < documents() {
-		t.Errorf("only %d of %d merges succeeded", merged, 2*documents())
+	if merged < 10*documents() {
+		t.Errorf("only %d of %d merges succeeded", merged, 20*documents())
 	}
 }
 

@@ -18,7 +18,10 @@ import (
 // written as HTML instead if it has changed.
 
 func renderMarkdown(d *document.Document) []byte {
-	if isEmpty(d.Tree) {
+	if last := len(d.Tree.Content) - 1; isEmpty(blocks.New("doc", d.Tree.Content[last])) {
+		d.Tree.Content = d.Tree.Content[:last] // plain text ends with a line break, and so with an empty paragraph
+	}
+	if len(d.Tree.Content) == 0 {
 		return appendVersionComment(nil, d.Version)
 	}
 	dropClutter(d)
