@@ -158,7 +158,7 @@ func (t troublemaker) imports(done func() bool) {
 			words[i].text, words[i].typed = want[2*i].Insert, ""
 		}
 	}
-	t.probe("salvages and alarms after imports", l.notices.Load(), "0")
+	t.probe("fallbacks and alarms after imports", l.notices.Load(), "0")
 	sure(l.Close())
 }
 

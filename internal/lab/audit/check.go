@@ -23,7 +23,7 @@ func (v *verdict) fail(rule, format string, args ...any) {
 	v.broken[rule] = append(v.broken[rule], fmt.Sprintf(format, args...))
 }
 
-// rough manuscripts are those on laptops that may have to salvage.
+// rough manuscripts are those on laptops that may have to take the paragraph fallback.
 func rough(doc string) bool { return strings.HasPrefix(doc, "rough") }
 
 // plan says which run a record is of.
@@ -83,10 +83,10 @@ func check(events []Event) *verdict {
 	}
 	v.tested["faults"], v.tested["repeated or late messages"] = len(shared["fault"]), len(shared["garbled"])
 	needed := []string{"acknowledged edits", "edits 3 or more cuts late", "edits acknowledged in an outage",
-		"confirmations", "readings with unsent edits", "final readings", "salvages", "live text found on disk", "probes", "tagged letters"}
+		"confirmations", "readings with unsent edits", "final readings", "fallbacks", "live text found on disk", "probes", "tagged letters"}
 	if slices.ContainsFunc(shared["start"], func(e Event) bool { return e.Browser != "" }) {
 		for _, what := range []string{"writes", "acknowledged actions", "actions acknowledged in an outage", "actions on a failing disk",
-			"alarms about a failing disk", "edits 3 or more cuts late", "links", "readings with unsent edits", "final readings", "salvages"} {
+			"alarms about a failing disk", "edits 3 or more cuts late", "links", "readings with unsent edits", "final readings", "fallbacks"} {
 			needed = append(needed, "browsers' "+what)
 		}
 	}
@@ -95,7 +95,7 @@ func check(events []Event) *verdict {
 		needed = append(needed, "manuscripts in backups", "edits on a full disk", "snapshots that are not of a cut", "copies", "repeated or late messages")
 	case "restores":
 		needed = []string{"acknowledged letters", "letters of a destroyed laptop that another had", "readings at the same position",
-			"final readings", "salvages", "copies", "tagged letters", "probes"}
+			"final readings", "fallbacks", "copies", "tagged letters", "probes"}
 	}
 	for _, what := range needed {
 		if v.tested[what] == 0 {
@@ -221,7 +221,7 @@ func (m *manuscript) grants() {
 		laptopOf[p.Entry.Writer] = p.Entry.Laptop
 	}
 	held, granted, cut := map[uint64]uint64{}, map[uint64]uint64{}, uint64(0)
-	released, regranted := map[uint64]bool{}, map[uint64]bool{} // the second: granted the cut that it holds
+	released := map[uint64]bool{}
 	for _, event := range m.log {
 		e := event.Entry
 		if event.Text != "" {
@@ -229,7 +229,7 @@ func (m *manuscript) grants() {
 			clear(granted)
 		}
 		laptop := laptopOf[e.Writer]
-		if e.Kind <= kindSalvage {
+		if e.Kind <= kindFallback {
 			if placed[e.Member] = cmp.Or(placed[e.Member], laptop); placed[e.Member] != laptop || laptop == 0 {
 				m.fail("grants", "%s: entry %d was not pushed by its member", m.name, event.N)
 			}
@@ -237,7 +237,6 @@ func (m *manuscript) grants() {
 		switch e.Kind {
 		case kindGrant:
 			granted[e.Laptop] = cut // which voids the one before
-			regranted[e.Laptop] = held[e.Laptop] == cut
 		case kindCut:
 			cut++
 			for _, member := range e.Members {
@@ -249,14 +248,10 @@ func (m *manuscript) grants() {
 			}
 		case kindConfirm:
 			m.tested["confirmations"]++
-			h, holds := held[laptop]
-			// A restored laptop confirms anew the cut that the log says it holds.
-			again := holds && h == e.Cut && !released[laptop] && rough(m.name) &&
-				(m.salvageFollows(event) || regranted[laptop] && m.salvagedNothing(event))
-			if g, known := granted[laptop]; known && g != e.Cut && !again {
+			if g, known := granted[laptop]; known && g != e.Cut {
 				m.fail("grants", "%s: %x confirms cut %d at %d, but its one grant is of %d", m.name, laptop, e.Cut, event.N, g)
 			}
-			held[laptop], released[laptop], regranted[laptop] = e.Cut, false, false
+			held[laptop], released[laptop] = e.Cut, false
 		case kindLeave, kindRetire:
 			released[placed[e.Member]], granted[placed[e.Member]] = true, never
 		case kindEdits:
@@ -265,25 +260,6 @@ func (m *manuscript) grants() {
 			}
 		}
 	}
-}
-
-// salvageFollows reports whether the writer of a confirmation logs no edits before its next salvage.
-func (m *manuscript) salvageFollows(confirm Event) bool {
-	for _, next := range m.log[confirm.N+1:] {
-		if e := next.Entry; e.Writer == confirm.Entry.Writer && e.Kind != kindConfirm {
-			return e.Kind == kindSalvage
-		}
-	}
-	return true
-}
-
-// salvagedNothing reports whether the writer of a confirmation had announced a salvage with no edits, which logs none.
-func (m *manuscript) salvagedNothing(confirm Event) bool {
-	return slices.ContainsFunc(m.events["notice"], func(n Event) bool {
-		return len(n.Edits) == 0 && n.T < confirm.T && slices.ContainsFunc(m.events["made"], func(e Event) bool {
-			return e.Run == n.Run && len(e.Edits) > 0 && e.Edits[0].Stamp.Replica == confirm.Entry.Writer
-		})
-	})
 }
 
 func (m *manuscript) readings() {
@@ -319,8 +295,11 @@ func (m *manuscript) readings() {
 // survival follows each action from the API to the final text: by its stamps, and apart from them by its characters.
 func (m *manuscript) survival() {
 	for _, e := range m.events["notice"] {
-		if m.tested["salvages"]++; !rough(m.name) || !strings.HasPrefix(e.Text, "salvaged") {
-			m.fail("exact", "%s: run %d: %s", m.name, e.Run, e.Text)
+		if e.Got == fellBack {
+			m.tested["fallbacks"]++
+		}
+		if !rough(m.name) || e.Got != fellBack && e.Got != reinserted {
+			m.fail("exact", "%s: run %d: %s: %s", m.name, e.Run, e.Got, e.Text)
 		}
 	}
 	told, wiped, shown, deleted := m.told(), map[int]bool{}, map[rune]int{}, map[rune]bool{}
@@ -328,7 +307,7 @@ func (m *manuscript) survival() {
 		wiped[e.Run] = true
 	}
 	for _, c := range m.replay.visible(func(b birth) bool { return b.index != never }) {
-		if shown[c.r]++; shown[c.r] == 2 && marked(c.r) {
+		if shown[c.r]++; shown[c.r] == 2 && marked(c.r) && !rough(m.name) { // a fallback shows a conflict twice
 			m.fail("once", "%s: %U is in the final text twice", m.name, c.r)
 		}
 	}
@@ -365,7 +344,7 @@ func (m *manuscript) survival() {
 		}
 		for _, r := range e.Deleted {
 			if marked(r) && shown[r] > 0 && rough(m.name) {
-				m.tested["deleted characters that a salvage kept"]++
+				m.tested["deleted characters that a fallback kept"]++
 			} else if marked(r) && shown[r] > 0 {
 				m.fail("lost", "%s: run %d deleted %U, but it is there", m.name, e.Run, r)
 			}

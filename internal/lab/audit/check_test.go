@@ -7,12 +7,12 @@ import "testing"
 // Each story goes on from a laptop that holds cut 1 and has been granted cut 2.
 func TestGrants(t *testing.T) {
 	var (
-		confirm = func(cut uint64) *Entry { return &Entry{Kind: kindConfirm, Writer: 7, Cut: cut} }
-		edit    = func(cut uint64) *Entry { return &Entry{Writer: 7, Edits: []Edit{{Stamp: Stamp{Cut: cut}}}} }
-		salvage = &Entry{Kind: kindSalvage, Writer: 7}
-		grant   = &Entry{Kind: kindGrant, Laptop: 9}
-		cut     = &Entry{Kind: kindCut, Members: []uint64{0}}
-		retire  = &Entry{Kind: kindRetire}
+		confirm  = func(cut uint64) *Entry { return &Entry{Kind: kindConfirm, Writer: 7, Cut: cut} }
+		edit     = func(cut uint64) *Entry { return &Entry{Writer: 7, Edits: []Edit{{Stamp: Stamp{Cut: cut}}}} }
+		fallback = &Entry{Kind: kindFallback, Writer: 7}
+		grant    = &Entry{Kind: kindGrant, Laptop: 9}
+		cut      = &Entry{Kind: kindCut, Members: []uint64{0}}
+		retire   = &Entry{Kind: kindRetire}
 	)
 	for _, c := range []struct {
 		what, doc string
@@ -20,30 +20,17 @@ func TestGrants(t *testing.T) {
 		story     []*Entry
 	}{
 		{"it confirms its grant", "one", true, []*Entry{edit(1), confirm(2), edit(2)}},
-		{"the held cut, before a salvage", "rough", true, []*Entry{confirm(1), salvage, edit(1)}},
-		{"the held cut, and then it is never heard of", "rough", true, []*Entry{confirm(1)}},
-		{"retired, and granted anew", "rough", true, []*Entry{retire, grant, confirm(2), salvage, edit(2)}},
-		{"the held cut, where nobody salvages", "one", false, []*Entry{confirm(1), salvage}},
-		{"the held cut, and then plain edits", "rough", false, []*Entry{confirm(1), edit(1)}},
-		{"the held cut, and then another's salvage", "rough", false, []*Entry{confirm(1), {Kind: kindSalvage, Member: 1, Writer: 8}, edit(1)}},
-		{"the held cut, once retired", "rough", false, []*Entry{retire, confirm(1), salvage}},
-		{"a cut granted anew, after an empty salvage", "rough, told", true, []*Entry{confirm(2), grant, cut, confirm(2), edit(2)}},
-		{"the same with no salvage", "rough", false, []*Entry{confirm(2), grant, cut, confirm(2), edit(2)}},
-		{"the same if that salvage had edits", "rough, with edits", false, []*Entry{confirm(2), grant, cut, confirm(2), edit(2)}},
-		{"the same if it came later", "rough, later", false, []*Entry{confirm(2), grant, cut, confirm(2), edit(2)}},
-		{"the same if it was another run's", "rough, another", false, []*Entry{confirm(2), grant, cut, confirm(2), edit(2)}},
-		{"the same with no grant", "rough, told", false, []*Entry{confirm(2), cut, confirm(2), edit(2)}},
-		{"the same twice", "rough, told", false, []*Entry{confirm(2), grant, cut, confirm(2), confirm(2), edit(2)}},
-		{"an older cut", "rough", false, []*Entry{confirm(0), salvage}},
-		{"a grant that its retirement released", "rough", false, []*Entry{retire, confirm(2), salvage}},
+		{"retired, and granted anew", "rough", true, []*Entry{retire, grant, confirm(2), fallback, edit(2)}},
+		{"the held cut", "one", false, []*Entry{confirm(1)}},
+		{"the held cut, before a fallback", "rough", false, []*Entry{confirm(1), fallback}},
+		{"a cut after one that it has not confirmed", "one", false, []*Entry{cut}},
+		{"a grant that a cut has replaced", "rough", false, []*Entry{confirm(2), grant, cut, confirm(2), edit(2)}},
+		{"an older cut", "rough", false, []*Entry{confirm(0), fallback}},
+		{"a grant that its retirement released", "rough", false, []*Entry{retire, confirm(2), fallback}},
 		{"edits, once retired", "rough", false, []*Entry{retire, edit(1)}},
 	} {
 		m := &manuscript{verdict: &verdict{map[string][]string{}, map[string]int{}}, name: c.doc,
 			events: map[string][]Event{"push": {{Entry: &Entry{Writer: 7, Laptop: 9}}, {Entry: &Entry{Writer: 8, Laptop: 10}}}}}
-		if notice, ok := map[string]Event{"rough, told": {T: -1}, "rough, with edits": {T: -1, Edits: []Edit{{}}},
-			"rough, later": {T: 1}, "rough, another": {T: -1, Run: 1}}[c.doc]; ok {
-			m.events["notice"], m.events["made"] = []Event{notice}, []Event{{Edits: []Edit{{Stamp: Stamp{Replica: 7}}}}}
-		}
 		for i, e := range append([]*Entry{grant, confirm(0), cut, confirm(1), cut}, c.story...) {
 			m.log = append(m.log, Event{N: uint64(i), Entry: e})
 		}

@@ -141,7 +141,7 @@ func (g *auditor) wrongReplica() {
 	sure(errors.Join(l.Close(), author.Close()))
 }
 
-const storedVersion = 2 // as docs/formats.md has it
+const storedVersion = 3 // as docs/formats.md has it
 
 // refusedData has a lone node, a laptop and a restore meet data of another version, and the node a damaged disk.
 func (t troublemaker) refusedData() {
@@ -211,7 +211,7 @@ func (t troublemaker) fullManuscript() {
 	m := l.synced("brim")
 	deaf := must(dial(p.HTTP))
 	defer deaf.Close()
-	deaf.WriteMessage(websocket.BinaryMessage, opening(t.admin, "brim", anyHello, anyLook))
+	deaf.WriteMessage(websocket.BinaryMessage, opening(t.admin, "brim", anyHello, askToRead))
 	deaf.SetReadDeadline(time.Now().Add(patience))
 	deaf.ReadMessage()
 
@@ -250,6 +250,6 @@ func (t troublemaker) fullManuscript() {
 	l = t.guest("filler", o)
 	want := "waiting " + typed.String()[60*(mib/3)*3:]
 	t.probe("the edits that waited, once there is room", []bool{l.synced("brim").Text() == want, eventually(func() bool { return pruned.Text() == want })}, `\[true true\]`)
-	t.probe("salvages and alarms in a full manuscript", l.notices.Load()+other.notices.Load(), "0")
+	t.probe("fallbacks and alarms in a full manuscript", l.notices.Load()+other.notices.Load(), "0")
 	sure(errors.Join(l.Close(), other.Close()))
 }

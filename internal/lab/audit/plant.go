@@ -23,7 +23,7 @@ func when(ok bool, change func(), e *Event) []Event {
 	return []Event{*e}
 }
 
-var lostFormat = plant{"comments that a salvage does not bring back", "format", "rough export", func(e Event) []Event {
+var lostFormat = plant{"comments that a fallback does not bring back", "format", "rough export", func(e Event) []Event {
 	return when(strings.Contains(asJSON(e), `"tag`), func() { e.Shows = []Piece{{Insert: textOf(e.Shows)}} }, &e)
 }}
 
@@ -59,7 +59,7 @@ var plants = []plant{
 		more := e.Doc != "crowd" // which may have no later cut
 		return when(more && e.Entry.Kind == kindConfirm && e.Entry.Cut == 5, func() { e.Entry = &Entry{Kind: kindTerm} }, &e)
 	}},
-	{"a salvaging laptop confirms a cut that it has released", "grants", "rough entry", func(e Event) []Event {
+	{"a laptop that falls back confirms a cut that it has released", "grants", "rough entry", func(e Event) []Event {
 		return when(e.Entry.Kind == kindConfirm && e.Entry.Cut > 5, func() { e.Entry.Cut = 1 }, &e)
 	}},
 	{"deleted text on a disk", "erased", "made", func(e Event) []Event {
@@ -103,7 +103,7 @@ var browserPlants = []plant{
 		return when(e.Browser == "browser2", func() { e.Until = int64(never >> 1) }, &e) // which writes in "one"
 	}},
 	{"a write that is not strict", "durable", "tab write", func(e Event) []Event { return when(true, func() { e.Got = "default" }, &e) }},
-	{"a tab salvages for no reason", "exact", "tab told", func(e Event) []Event { return when(true, func() { e.Got = "salvage" }, &e) }},
+	{"a tab falls back for no reason", "exact", "tab told", func(e Event) []Event { return when(true, func() { e.Got = fellBack }, &e) }},
 }
 
 var operatingPlants = []plant{
@@ -123,20 +123,10 @@ var restorePlants = []plant{
 	{"an acknowledged letter that no restore brings back", "lost", "rough made", func(e Event) []Event {
 		return when(e.Typed != "", func() { e.Typed, e.N = "\U0010FFFD", 1 }, &e)
 	}},
-	{"a passage that a restore doubles", "once", "rough export", func(e Event) []Event {
-		return when(true, func() { e.Shows = append(e.Shows, e.Shows...) }, &e)
-	}},
-	{"one word that a restore doubles", "once", "rough read", func(e Event) []Event {
-		word := string([]rune{firstMarked, firstMarked + 1, firstMarked + 2, ' '})
-		return when(len(e.Unsent) == 0, func() { e.Shows = append(e.Shows, Piece{Insert: "<" + word + "|" + word + ">"}) }, &e)
-	}},
-	{"a salvage of what another has brought back", "once", "rough entry", func(e Event) []Event {
-		return when(e.Entry.Kind == kindSalvage, func() { e.Entry.Rest = make([]uint64, 4+1) }, &e)
-	}},
 	{"a laptop that ends with another text", "reading", "rough read", func(e Event) []Event {
 		return when(e.Final, func() { e.Shows = e.Shows[1:] }, &e)
 	}},
-	{"a salvage that is not announced", "exact", "rough notice", func(e Event) []Event {
+	{"a fallback that is not announced", "exact", "rough notice", func(e Event) []Event {
 		return when(len(e.Edits) > 0, func() { e.What = "nothing" }, &e)
 	}},
 	{"a copy that is not on the disk", "copy", "rough notice", func(e Event) []Event {

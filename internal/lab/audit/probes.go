@@ -5,7 +5,6 @@ package audit
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -90,32 +89,6 @@ func (g *auditor) strand(name, token, doc, saved, unsent string) (hello, push []
 	return hello, push
 }
 
-// falseClaim has one laptop log that it has salvaged another's unsent edit, which it has never seen.
-func (g *auditor) falseClaim() {
-	ctx, cancel := context.WithTimeout(context.Background(), 5*patience)
-	defer cancel()
-	split := func(push []byte) (head []byte, item uint64, e *Entry) {
-		r := &reader{push[1:]}
-		item = r.pushHead()
-		head = slices.Clone(push[:len(push)-len(r.b)])
-		return head, item, r.entry(r.edits)
-	}
-	server, token := g.Servers[0].HTTP, g.token("ida", "--write", "claimed")
-	_, stranded := g.strand("claimed", token, "claimed", "one ", "UNSENT ")
-	hello, push := g.strand("liar", token, "claimed", "two ", "LIE")
-	_, item, victim := split(stranded)
-	claim, _, liar := split(push)
-	for _, n := range []uint64{kindSalvage, liar.Member, liar.Writer, 1, victim.Writer, item - 1, item, 0, 0, 0, 0} {
-		claim = binary.AppendUvarint(claim, n)
-	}
-	g.probe("a false claim is logged", speak(server, opening(token, "claimed", hello, claim), nil), "saved")
-	l := must(client.Open(g.Dir+"/claimed", client.Options{Servers: []string{server}, Token: token}))
-	sure(errors.Join(must(l.Manuscript("claimed")).WaitSynced(ctx), l.Close()))
-	words := strings.Fields(g.export("claimed")[0].Insert)
-	slices.Sort(words) // they were typed concurrently
-	g.probe("the words after a false claim", strings.Join(words, " "), "UNSENT one two")
-}
-
 // access takes a real push from an honest laptop, and tries to have it saved by every means that must fail.
 func (g *auditor) access() {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*patience)
@@ -124,14 +97,13 @@ func (g *auditor) access() {
 	hello, push := g.strand("victim", write, "vault", "private", "FORGED")
 	session := func(token string, messages ...[]byte) []byte { return opening(token, "vault", messages...) }
 	other := slices.Concat([]byte{msgHello}, bytes.Repeat([]byte{7}, 16), []byte{0})
-	look, askToWrite := []byte{msgAsk, 99, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}, []byte{msgAsk, 99, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0}
 	g.command("secret", g.Dir+"/other-secret")
 	revoke := func(subject string) func() {
 		return sync.OnceFunc(func() { g.api("POST", "/v1/revocations", `{"subject":"`+subject+`"}`) })
 	}
 	revoked, expired := g.token("eve", "--write", "vault"), g.token("old", "--write", "vault", "--ttl", "1s")
-	g.probe("revoked while connected", speak(server, session(revoked, other, look), revoke("eve")), "refusal [345]")
-	g.probe("expires while connected", speak(server, session(g.token("tim", "--read", "vault", "--ttl", "4s"), other, look), func() {}), "refusal 4")
+	g.probe("revoked while connected", speak(server, session(revoked, other, askToRead), revoke("eve")), "refusal [345]")
+	g.probe("expires while connected", speak(server, session(g.token("tim", "--read", "vault", "--ttl", "4s"), other, askToRead), func() {}), "refusal 4")
 	for what, token := range map[string]string{
 		"no token":             "",
 		"another secret":       g.command("token", "--secret-file", g.Dir+"/other-secret", "--subject", "x", "--admin", "*"),
@@ -140,12 +112,12 @@ func (g *auditor) access() {
 		"revoked token":        revoked,
 		"token for other text": g.token("cy", "--admin", "vaul", "--admin", "vault/*"),
 	} {
-		g.probe(what+" reads", speak(server, session(token, other, look), nil), "refusal [345]")
+		g.probe(what+" reads", speak(server, session(token, other, askToRead), nil), "refusal [345]")
 		g.probe(what+" writes", speak(server, session(token, hello, push), nil), "refusal [345]")
 		status, _ := call("GET", server, "/v1/manuscripts/vault/content", token, "")
 		g.probe(what+" exports", status, "40[13]")
 	}
-	g.probe("reader reads", speak(server, session(read, other, look), nil), "the text")
+	g.probe("reader reads", speak(server, session(read, other, askToRead), nil), "the text")
 	g.probe("reader asks for a pin", speak(server, session(read, other, askToWrite), nil), "refusal 5")
 	g.probe("reader writes", speak(server, session(read, hello, push), nil), "refusal 5")
 	g.probe("writer acts as another laptop", speak(server, session(write, other, push), nil), `refusal \d+`)

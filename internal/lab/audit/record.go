@@ -57,15 +57,14 @@ type Entry struct {
 	Member, Writer, Laptop, Cut uint64   `json:",omitzero"`
 	Members                     []uint64 `json:",omitzero"`
 	Edits                       []Edit   `json:",omitzero"`
-	Rest                        []uint64 `json:",omitzero"`  // the fields that are only compared
-	Aliases                     []byte   `json:",omitempty"` // likewise
+	Rest                        []uint64 `json:",omitzero"` // the fields that are only compared
 }
 
 const (
 	kindEdits = iota
 	kindConfirm
 	kindLeave
-	kindSalvage
+	kindFallback // the last of those that a laptop pushes
 	kindGrant
 	kindCut
 	kindSeal
@@ -77,6 +76,13 @@ const (
 	kindBackupEnd
 	kindRestore
 	kindAdopt
+	kindEndRecovery
+)
+
+// The kinds of notice that a laptop may give when its edits could not be placed exactly.
+const (
+	fellBack   = "fallback"
+	reinserted = "reinserted" // text from before its first sync
 )
 
 // An Event is one line of the record. What says which fields it has:
@@ -85,7 +91,7 @@ const (
 //	  made     Run, Doc, N (the action), Edits, Typed, Deleted, or Text, a comment on Linked; written before the laptop can store it
 //	  status   Run, Doc, N (acknowledged), Saved
 //	  read     Run, Doc, N (its log's index), Term, Unsent, Shows, Dead (tombstones and roots), Final
-//	  notice   Run, Doc, Text, and a salvage's Edits and Shows (its copy)
+//	  notice   Run, Doc, Got (its kind), Text, and a fallback's Edits and Shows (its copy)
 //	  copy     Run, Doc, Shows; one for each that is on its disk, when it obeys an order
 //	  error    Run, Doc, Text
 //	from a tab, each with its Browser

@@ -65,7 +65,7 @@ func runRestores(g *auditor, rate, rounds int) {
 	for round := range rounds {
 		doomed := writer(fmt.Sprint("doomed", round), round)
 		g.startSynced(doomed)
-		awayReturns := goOffline(away) // it is behind the backup, so it has nothing to salvage
+		awayReturns := goOffline(away) // it is behind the backup, so it has nothing to bring back
 		trouble(1000)
 		back, behind, catchUp := Event{What: "rollback", T: now()}, g.Stores[t.IntN(3)], func() {}
 		twoDisks := round%3 == 1
@@ -174,39 +174,17 @@ func count(pieces []Piece) map[rune]int {
 	return n
 }
 
-// alike returns the length of the passage that is the same around two places in a text, the earlier first.
-func alike(text []rune, i, j int) (n int) {
-	for i > 0 && text[i-1] == text[j-1] {
-		i, j = i-1, j-1
-	}
-	for j+n < len(text) && text[i+n] == text[j+n] {
-		n++
-	}
-	return n
-}
-
 func (m *manuscript) rollbacks() {
 	names, deleted, told, final := m.laptopsOf(), m.deleted(), m.told(), m.events["export"][0]
 	steady := func(run int) bool { return strings.HasPrefix(names[run], "steady") } // never killed
 	doomed := func(run int) bool { return strings.HasPrefix(names[run], "doomed") }
 
-	// Every replica ends with one text, and on the way equal positions read alike. No word or passage is there twice.
-	at, had, doubled := map[[2]uint64]Event{}, map[rune]bool{}, map[rune]bool{}
+	// Every replica ends with one text, and on the way equal positions read alike.
+	at, had := map[[2]uint64]Event{}, map[rune]bool{}
 	for _, e := range slices.Concat(m.events["read"], m.events["export"]) {
-		text, where, other := []rune(textOf(e.Shows)), map[rune]int{}, at[[2]uint64{e.Term, e.N}]
-		for i, r := range text {
-			if !marked(r) {
-				continue
-			}
-			if before, again := where[r]; again && len(e.Unsent) == 0 {
-				if doubled[r] = true; alike(text, before, i) >= 16 {
-					m.fail("once", "%s: the passage at %U is there twice, as %s reads index %d", m.name, r, names[e.Run], e.N)
-				}
-				if (r-firstMarked)%markedPerRun%3 == 0 && strings.Count(textOf(e.Shows), string([]rune{r, r + 1, r + 2, ' '})) > 1 {
-					m.fail("once", "%s: the word at %U is there twice, as %s reads index %d", m.name, r, names[e.Run], e.N)
-				}
-			}
-			where[r], had[r] = i, had[r] || steady(e.Run)
+		other := at[[2]uint64{e.Term, e.N}]
+		for r := range count(e.Shows) {
+			had[r] = had[r] || steady(e.Run)
 		}
 		if e.Final {
 			m.tested["final readings"]++
@@ -220,8 +198,6 @@ func (m *manuscript) rollbacks() {
 			}
 		}
 	}
-
-	m.tested["doubled letters"] += len(doubled)
 
 	// What a surviving laptop acknowledged, or had been sent, stays unless somebody deleted it.
 	shown, first := count(final.Shows), m.events["rollback"][0]
@@ -259,7 +235,7 @@ func (m *manuscript) rollbacks() {
 		}
 	}
 
-	// Whoever salvages says so. Those that are ahead must, and those that are not, or only read, must not.
+	// Whoever falls back says so. One that is behind every backup, or only reads, must not.
 	reported := map[Stamp]bool{}
 	for _, e := range slices.Concat(m.events["made"], m.events["notice"]) {
 		for _, edit := range e.Edits {
@@ -270,21 +246,10 @@ func (m *manuscript) rollbacks() {
 		if slices.ContainsFunc(e.Entry.Edits, func(x Edit) bool { return !reported[x.Stamp] }) {
 			m.fail("exact", "%s: entry %d has edits that were neither typed nor announced", m.name, e.N)
 		}
-		// Nobody lies here, so nobody has cause to remake what another has claimed. Term 0 is no stretch of history.
-		if stretches := e.Entry.Rest; e.Entry.Kind == kindSalvage && len(stretches) == 4+1 && stretches[0] == 0 {
-			m.fail("once", "%s: the salvage at %d remakes only what was already brought back", m.name, e.N)
-		}
 	}
 	for _, e := range m.events["notice"] {
-		if m.tested["salvages"]++; !strings.HasPrefix(e.Text, "salvaged") || names[e.Run] == "away" || names[e.Run] == "reader" && len(e.Edits) > 0 {
-			m.fail("exact", "%s: %s: %s", m.name, names[e.Run], e.Text)
-		}
-	}
-	for _, e := range m.events["read"] {
-		for _, back := range m.events["rollback"] {
-			if e.Final && steady(e.Run) && !slices.ContainsFunc(m.events["notice"], func(n Event) bool { return n.Run == e.Run && n.T > back.Until }) {
-				m.fail("exact", "%s: %s was ahead of a backup, and was not told", m.name, names[e.Run])
-			}
+		if m.tested["fallbacks"]++; e.Got != fellBack || names[e.Run] == "away" || names[e.Run] == "reader" {
+			m.fail("exact", "%s: %s: %s: %s", m.name, names[e.Run], e.Got, e.Text)
 		}
 	}
 }
@@ -328,13 +293,13 @@ func (m *manuscript) tags() {
 	}
 }
 
-// copies demands that a salvage's copy is on the laptop's disk at the end, if that run of it acknowledged anything
-// later or lasted, and holds all that the run had typed since its salvage before, unless somebody deleted it.
+// copies demands that a fallback's copy is on the laptop's disk at the end, if that run of it acknowledged anything
+// later or lasted, and holds all that the run had typed since its fallback before, unless somebody deleted it.
 func (m *manuscript) copies() {
 	names, deleted, told, since := m.laptopsOf(), m.deleted(), m.told(), map[int]int64{}
 	for _, n := range m.events["notice"] {
 		copied, lasted := count(n.Shows), slices.ContainsFunc(m.events["read"], func(e Event) bool { return e.Final && e.Run == n.Run })
-		if !strings.HasPrefix(n.Text, "salvaged") {
+		if n.Got != fellBack {
 			continue
 		}
 		for _, e := range m.events["made"] {
@@ -353,7 +318,7 @@ func (m *manuscript) copies() {
 		if m.tested["copies"]++; !slices.ContainsFunc(m.events["copy"], func(c Event) bool {
 			return names[c.Run] == names[n.Run] && asJSON(c.Shows) == asJSON(n.Shows)
 		}) {
-			m.fail("copy", "%s: run %d of %s salvaged, but its copy is not on the disk", m.name, n.Run, names[n.Run])
+			m.fail("copy", "%s: run %d of %s fell back, but its copy is not on the disk", m.name, n.Run, names[n.Run])
 		}
 	}
 }

@@ -55,7 +55,6 @@ func run(g *auditor, rate int, web string, operate bool) {
 	g.progress("entry", 2000)
 	log.Print("probing access")
 	g.access()
-	g.falseClaim()
 	bs.start()
 
 	var done atomic.Bool

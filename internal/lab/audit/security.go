@@ -23,10 +23,7 @@ import (
 	"github.com/stetsync/stet/internal/lab/rig"
 )
 
-var (
-	anyHello = slices.Concat([]byte{msgHello}, bytes.Repeat([]byte{9}, 16), []byte{0})
-	anyLook  = []byte{msgAsk, 99, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}
-)
+var anyHello = slices.Concat([]byte{msgHello}, bytes.Repeat([]byte{9}, 16), []byte{0})
 
 // security needs the manuscript and the second secret that access made.
 func (g *auditor) security() {
@@ -75,7 +72,7 @@ func (g *auditor) refused(what, token string) {
 		var status int
 		eventually(func() bool { status, _ = call("GET", s.HTTP, contentPath("vault"), token, ""); return status == 401 })
 		g.probe(what+" exports", status, "401")
-		g.probe(what+" reads", speak(s.HTTP, opening(token, "vault", anyHello, anyLook), nil), "refusal [345]")
+		g.probe(what+" reads", speak(s.HTTP, opening(token, "vault", anyHello, askToRead), nil), "refusal [345]")
 	}
 }
 
@@ -87,11 +84,11 @@ func (g *auditor) revocations() {
 		return l
 	}
 	works := func(what, token string) {
-		g.probe(what+" reads", speak(g.Servers[1].HTTP, opening(token, "vault", anyHello, anyLook), nil), "the text")
+		g.probe(what+" reads", speak(g.Servers[1].HTTP, opening(token, "vault", anyHello, askToRead), nil), "the text")
 	}
 	ends := func(what, token, revocation string) {
 		revoke := sync.OnceFunc(func() { g.api("POST", "/v1/revocations", revocation) })
-		g.probe(what+" is connected", speak(g.Servers[2].HTTP, opening(token, "vault", anyHello, anyLook), revoke), "refusal [345]")
+		g.probe(what+" is connected", speak(g.Servers[2].HTTP, opening(token, "vault", anyHello, askToRead), revoke), "refusal [345]")
 		g.refused(what, token)
 	}
 	sam := g.token("sam", "--write", "vault")
@@ -111,16 +108,16 @@ func (g *auditor) revocations() {
 func (g *auditor) wireLimits() {
 	server := g.Servers[1].HTTP
 	g.probe("a connection that sends no token", speak(server, nil, nil), `refusal \d+`)
-	g.probe("a manuscript before a token", speak(server, opening("", "vault", anyHello, anyLook)[2:], nil), "refusal [13]")
+	g.probe("a manuscript before a token", speak(server, opening("", "vault", anyHello, askToRead)[2:], nil), "refusal [13]")
 	for _, name := range []string{"", strings.Repeat("x", 201), "a\nb", "\xff"} {
-		g.probe(fmt.Sprintf("the name %.9q", name), speak(server, opening(g.admin, name, anyHello, anyLook), nil), "refusal [12]")
+		g.probe(fmt.Sprintf("the name %.9q", name), speak(server, opening(g.admin, name, anyHello, askToRead), nil), "refusal [12]")
 	}
 	for channels, want := range map[uint64]string{4096: "the text", 4097: "refusal [12]"} {
 		b := frame(0, frameAuth, []byte(g.admin))
 		for i := uint64(1); i < channels; i++ {
 			b = append(b, frame(i, frameOpen, fmt.Append(nil, "channel", i))...)
 		}
-		b = slices.Concat(b, frame(channels, frameOpen, []byte("paste")), frame(channels, frameData, anyHello), frame(channels, frameData, anyLook))
+		b = slices.Concat(b, frame(channels, frameOpen, []byte("paste")), frame(channels, frameData, anyHello), frame(channels, frameData, askToRead))
 		g.probe(fmt.Sprint(channels, " channels"), speak(server, b, nil), want)
 	}
 }
@@ -135,7 +132,7 @@ func (g *auditor) presence() {
 		c, hello := must(dial(g.Servers[key].HTTP)), slices.Clone(anyHello)
 		hello[1] = key
 		c.SetReadDeadline(time.Now().Add(patience))
-		c.WriteMessage(websocket.BinaryMessage, opening(g.admin, "stock0", hello, anyLook))
+		c.WriteMessage(websocket.BinaryMessage, opening(g.admin, "stock0", hello, askToRead))
 		c.ReadMessage()
 		return c
 	}
@@ -161,7 +158,7 @@ func (g *auditor) presence() {
 func (g *auditor) logs() {
 	const path = "/v1/manuscripts/ledgerbook"
 	var stat struct{ Pins []struct{ Laptop string } }
-	speak(g.Servers[0].HTTP, opening(g.admin, "pinbook", anyHello, []byte{msgAsk, 99, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0}), nil) // which asks for a pin
+	speak(g.Servers[0].HTTP, opening(g.admin, "pinbook", anyHello, askToWrite), nil)
 	sure(json.Unmarshal(g.api("GET", "/v1/manuscripts/pinbook", ""), &stat))
 	for i, c := range [][4]string{{"PUT", path, "", "ledgerbook"}, {"PUT", path + "/content", "text", "ledgerbook"},
 		{"POST", path + "/cut", "", "ledgerbook"}, {"POST", path + "/share", `{"level":"read"}`, "ledgerbook"},

@@ -104,14 +104,14 @@ func (t *tabbed) failf(rule string, e Event, format string, args ...any) {
 	t.fail(rule, "%s: %s, run %d, action %d: "+format, append([]any{t.name, t.browser, e.Run, e.N}, args...)...)
 }
 
-// notices allows a salvage only where one may be needed, and an alarm only about a disk that has failed.
+// notices allows a fallback only where one may be needed, and an alarm only about a disk that has failed.
 func (t *tabbed) notices() {
 	for _, e := range t.events["told"] {
 		failed := slices.ContainsFunc(t.events["failing"], func(f Event) bool { return f.Browser == t.browser && f.T < e.T })
 		switch {
 		case e.Browser != t.browser:
-		case e.Got == "fallback" && rough(t.name):
-			t.tested["browsers' salvages"]++
+		case e.Got == fellBack && rough(t.name):
+			t.tested["browsers' fallbacks"]++
 		case e.Got == "alarm" && failed && strings.Contains(strings.ToLower(e.Text), "disk"):
 			t.tested["browsers' alarms about a failing disk"]++
 		default:
@@ -246,7 +246,7 @@ func (t *tabbed) showing() {
 				t.failf("reading", e, "its last reading is not the whole log's")
 			}
 		}
-		if e.Final || rough(t.name) { // edits that were salvaged never reach the wire
+		if e.Final || rough(t.name) { // edits that a fallback replaced never reach the wire
 			continue
 		}
 		shown, index, own := map[rune]bool{}, uint64(0), 0

@@ -14,7 +14,7 @@ import (
 )
 
 func dial(server string) (*websocket.Conn, error) {
-	d := websocket.Dialer{Subprotocols: []string{"stet.v3"}, HandshakeTimeout: patience}
+	d := websocket.Dialer{Subprotocols: []string{subprotocol}, HandshakeTimeout: patience}
 	c, _, err := d.Dial("ws://"+server+"/v1/sync", nil)
 	return c, err
 }
@@ -46,7 +46,7 @@ func (g *auditor) tap(laptop string, servers ...string) string {
 		if err != nil {
 			panic(http.ErrAbortHandler)
 		}
-		in, err := (&websocket.Upgrader{Subprotocols: []string{"stet.v3"}, CheckOrigin: func(*http.Request) bool { return true }}).Upgrade(w, r, nil)
+		in, err := (&websocket.Upgrader{Subprotocols: []string{subprotocol}, CheckOrigin: func(*http.Request) bool { return true }}).Upgrade(w, r, nil)
 		if err != nil {
 			out.Close()
 			return

@@ -89,23 +89,16 @@ func (r *reader) entry(edits func(writer, count uint64) []Edit) *Entry {
 			e.Rest = append(e.Rest, r.uint())
 		}
 	}
-	if e.Kind <= kindSalvage {
+	if e.Kind <= kindFallback {
 		e.Member, e.Writer = r.uint(), r.uint()
 	}
 	switch e.Kind {
 	case kindEdits:
 		e.Edits = edits(e.Writer, r.uint())
-	case kindConfirm, kindBackupEnd:
+	case kindConfirm:
 		e.Cut = r.uint() - 1
-	case kindBackupBegin:
-		e.Cut = r.uint() - 1
+	case kindLeave, kindTerm, kindBackupEnd:
 		skip(1)
-	case kindLeave, kindTerm:
-		skip(1)
-	case kindRestore:
-		skip(2)
-	case kindAdopt:
-		r.bytes()
 	case kindGrant:
 		e.Laptop = r.fixed()
 		skip(1)
@@ -120,6 +113,13 @@ func (r *reader) entry(edits func(writer, count uint64) []Edit) *Entry {
 		e.Rest = []uint64{r.uint(), r.fixed(), r.fixed(), r.uint(), r.uint(), r.uint()}
 	case kindRetire:
 		e.Member = r.uint()
+	case kindBackupBegin, kindRestore:
+		skip(2)
+	case kindAdopt:
+		e.Rest = []uint64{uint64(crc32.ChecksumIEEE(r.bytes().b))}
+	case kindFallback, kindErase, kindRevive, kindEndRecovery:
+	default:
+		panic(fmt.Sprint("an entry of kind ", e.Kind))
 	}
 	return e
 }
@@ -242,8 +242,6 @@ const (
 	msgRefusal  = 9
 )
 
-const macBytes = 6
-
 func frame(channel, kind uint64, b []byte) []byte {
 	return append(binary.AppendUvarint(binary.AppendUvarint(nil, channel<<3|kind), uint64(len(b))), b...)
 }
@@ -255,15 +253,28 @@ func frames(message []byte, each func(channel, kind uint64, r *reader)) {
 	}
 }
 
+const (
+	subprotocol = "stet.v3"
+	macSize     = 6
+)
+
+// askToRead and askToWrite are the 99th asks of a laptop that holds nothing. The second is for a pin.
+var (
+	askToRead  = []byte{msgAsk, 99, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}
+	askToWrite = []byte{msgAsk, 99, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0}
+)
+
 // pushHead reads what comes before a push's entry, and returns the number of its first item.
-func (r *reader) pushHead() uint64 {
-	flags, _, _ := r.uint(), r.uint(), r.uint()
-	if flags&2 != 0 {
-		_, _ = r.uint(), r.uint()
+func (r *reader) pushHead() (item uint64) {
+	const starts, detached = 1, 2
+	flags := r.byte()
+	_, _ = r.uint(), r.uint() // the position
+	if flags&detached != 0 {
+		_, _ = r.uint(), r.uint() // the branch and the erasures
 	}
-	item := r.uint()
-	if flags&1 != 0 {
-		_, _ = r.uint(), r.uint()
+	item = r.uint()
+	if flags&starts != 0 {
+		_, _ = r.uint(), r.uint() // the nonce and the writer before
 	}
 	return item
 }
@@ -291,7 +302,7 @@ func (c *channel) message(r *reader, add func(Event)) {
 		add(Event{What: "push", Doc: c.doc, Entry: e})
 	case msgEntries:
 		r.uint()
-		r.take(macBytes)
+		r.take(macSize)
 		r.segment(logged)
 		r.end()
 	case msgPart:
@@ -303,7 +314,7 @@ func (c *channel) message(r *reader, add func(Event)) {
 			return
 		}
 		if c.answer = append(c.answer, r.b...); uint64(len(c.answer)) == total {
-			r = &reader{c.answer[1+macBytes:]}
+			r = &reader{c.answer[1+macSize:]}
 			if index := r.uint(); len(r.bytes().b) > 0 {
 				add(Event{What: "snapshot", Doc: c.doc, N: index})
 			}

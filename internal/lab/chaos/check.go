@@ -30,7 +30,7 @@ type verdict struct {
 	Lost     int `json:"lost"`    // promises 1 and 5
 	Wrong    int `json:"wrong"`   // promises 2 and 3
 	Doubled  int `json:"doubled"` //
-	Refused  int `json:"refused"` // promise 4; a salvage or an alarm counts too
+	Refused  int `json:"refused"` // promise 4; a fallback or an alarm counts too
 
 	examples []error
 }

@@ -109,7 +109,7 @@ export async function probes({ ask, sleep, files }, probe) {
     "12> Ben: Let stand.\n",
   );
   probe("and its edits arrive", text("tried"), "12 ?Ben: do Let stand.\n"); // a salvage may keep words apart
-  const salvaged = text("tried");
+  const merged = text("tried");
 
   const tim = laptop("tim", token("tim", "--write", "tried", "--ttl", "5s"));
   const t = await tim.open("tried");
@@ -118,7 +118,7 @@ export async function probes({ ask, sleep, files }, probe) {
   probe("and saved() fails", await outcome(() => t.saved()), "an error");
   tim.setToken(token("tim", "--write", "tried"));
   await eventually(() => t.status.state === "saved");
-  same("a new token sends what waited", text("tried"), "late " + salvaged);
+  same("a new token sends what waited", text("tried"), "late " + merged);
 
   offline("tim", true);
   await t.insert(0, "last ");
@@ -128,7 +128,7 @@ export async function probes({ ask, sleep, files }, probe) {
   offline("tim", false);
   await left;
   await eventually(async () => (await tim.list()).length === 0);
-  same("leaving sends what waited", text("tried"), "last late " + salvaged);
+  same("leaving sends what waited", text("tried"), "last late " + merged);
   probe("and removes the copy", (await tim.list()).length, "0");
   const pins = async () =>
     (await b.storage()).pins
@@ -151,7 +151,7 @@ export async function probes({ ask, sleep, files }, probe) {
   a = await ann.open("tried");
   a.on("notice", (n) => notices.push(n.kind));
   await a.saved();
-  probe("and its salvage is announced when it is opened", notices, "fallback,fallback");
+  probe("and its fallback is announced when it is opened", notices, "fallback,fallback");
 
   offline("ann", true);
   await a.insert(0, "UNSENT ");
