@@ -123,7 +123,7 @@ func testPowerLoss(t *testing.T) {
 		check(t, m.Insert(len(typed), word))
 		typed += word
 		if i%10 == 9 {
-			check(t, m.Do(func(c *replica.Manuscript) error { c.Tidy(); return nil }))
+			check(t, m.do(func(c *replica.Manuscript) error { c.Tidy(); return nil }))
 		}
 		if i%7 == 6 {
 			check(t, l.disk.use(func(db *db) error {
@@ -222,7 +222,7 @@ func TestUndoWatchAndCursors(t *testing.T) {
 	defer l.Close()
 	m := must(l.Manuscript("doc"))
 	other := func(at int, s string) error {
-		return m.Do(func(c *replica.Manuscript) error { _, err := c.Insert(at, s); return err })
+		return m.do(func(c *replica.Manuscript) error { _, err := c.Insert(at, s); return err })
 	}
 	check(t, other(0, "one two"))
 	var mirror delta.Delta

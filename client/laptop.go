@@ -23,18 +23,8 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/manuscriptlog"
-	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/text"
-)
-
-var (
-	// ErrClosed means that the laptop has been closed, or has left the manuscript.
-	ErrClosed = errors.New("closed")
-	// ErrDisk is wrapped by the error of a disk that is full or failing. Edits still show, but are not acknowledged
-	// or sent until it works again, which the laptop finds out by itself.
-	ErrDisk = errors.New("cannot write to the laptop's disk")
 )
 
 // Options configure a laptop. With none it works offline.
@@ -58,18 +48,6 @@ type Options struct {
 
 	// Dial, if set, makes the connections.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
-}
-
-// Hooks report what happens to a manuscript. Any may be nil.
-type Hooks struct {
-	Status   func(Status)            // it has changed
-	Notice   func(replica.Notice)    // something that the user should be told, such as a fallback
-	Presence func(protocol.Presence) // a co-editor has announced something, or gone
-
-	// For tools that study the log; see replica.Options. What Opened is given may be read within any hook.
-	Opened func(*replica.Manuscript)
-	Entry  func(index uint64, e *manuscriptlog.Entry)
-	Logged func(e *text.Edit, window uint32)
 }
 
 // A Laptop holds any number of manuscripts, and syncs them over one connection.
@@ -185,14 +163,14 @@ func (l *Laptop) open(name string, writes [][]byte, at place) (_ *Manuscript, er
 	}
 	m.core, err = l.replica.Open(name, writes, replica.Options{
 		Name: l.options.Name, Types: l.options.Types, ReadOnly: l.options.ReadOnly != nil && l.options.ReadOnly(name),
-		OnNotice: m.hooks.Notice, OnPresence: m.hooks.Presence, OnEntry: m.hooks.Entry, OnLogged: m.hooks.Logged,
+		OnNotice: m.hooks.notice, OnPresence: m.hooks.presence, OnEntry: m.hooks.inside.Entry, OnLogged: m.hooks.inside.Logged,
 		Cutting: m.cutting,
 	})
 	if err != nil {
 		return nil, err
 	}
-	if l.manuscripts[name] = m; m.hooks.Opened != nil {
-		m.hooks.Opened(m.core)
+	if l.manuscripts[name] = m; m.hooks.inside.Opened != nil {
+		m.hooks.inside.Opened(m.core)
 	}
 	return m, nil
 }
@@ -200,7 +178,7 @@ func (l *Laptop) open(name string, writes [][]byte, at place) (_ *Manuscript, er
 // Manuscript returns the named manuscript, at once. One that the laptop does not hold yet is empty until it has
 // synced, and edits to it meanwhile are merged with whatever the service has under that name.
 //
-// If the laptop's copy cannot be read the error wraps replica.ErrDamagedDisk (see Recover) or replica.ErrVersion.
+// If the laptop's copy cannot be read the error wraps ErrDamaged or ErrVersion.
 func (l *Laptop) Manuscript(name string) (*Manuscript, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -234,7 +212,7 @@ func (l *Laptop) Recover(name string) (*Manuscript, error) {
 	if !ok || l.closed {
 		return nil, fmt.Errorf("%s is not a damaged manuscript of an open laptop", name)
 	}
-	if errors.Is(d.err, replica.ErrVersion) { // it is not damaged, and that version can still send its edits
+	if errors.Is(d.err, ErrVersion) { // it is not damaged, and that version can still send its edits
 		return nil, d.err
 	}
 	sound := sort.Search(len(d.writes), func(i int) bool {

@@ -38,23 +38,11 @@ type Manuscript struct {
 	edited   time.Duration
 }
 
-// Status says where a manuscript's work is. A laptop that is Online but not yet Following is catching up.
-type Status struct {
-	replica.Status
-	Online    bool
-	LinkError error // why the laptop could not connect, or lost its connection; it keeps trying
-	DiskError error // wraps ErrDisk while edits cannot be acknowledged
-}
-
 // Name returns the manuscript's name.
 func (m *Manuscript) Name() string { return m.name }
 
 // Status returns where the manuscript's work is.
 func (m *Manuscript) Status() Status { return get(m, m.status) }
-
-func (m *Manuscript) status() Status {
-	return Status{m.core.Status(), m.laptop.online, m.laptop.linkErr, m.diskErr}
-}
 
 func get[T any](m *Manuscript, f func() T) T {
 	m.laptop.mu.Lock()
@@ -75,9 +63,8 @@ func (m *Manuscript) Delta() delta.Delta { return get(m, m.core.Doc().Delta) }
 // more than text.UsualMarkLimit overlap.
 func (m *Manuscript) Marks() []text.Marked { return get(m, m.core.Doc().Marks) }
 
-// Do calls f with the manuscript's state machine, while nothing else can change it, and then stores and sends what
-// f did. Use it to read and edit in one step. Undo treats such edits as somebody else's.
-func (m *Manuscript) Do(f func(*replica.Manuscript) error) error {
+// do calls f with the state machine, while nothing else can change it, and then stores and sends what f did.
+func (m *Manuscript) do(f func(*replica.Manuscript) error) error {
 	l := m.laptop
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -111,18 +98,29 @@ func (m *Manuscript) Edit(patch delta.Delta) error {
 	return m.edit(patch, func() ([]text.Edit, error) { return m.core.Edit(patch) })
 }
 
-// edit calls apply, which touches the characters that patch does, and notes how to take it back.
-func (m *Manuscript) edit(patch delta.Delta, apply func() ([]text.Edit, error)) error {
-	return m.Do(func(c *replica.Manuscript) error {
-		inverse := delta.Invert(patch, c.Doc())
-		made, err := m.asOwn(apply)
-		if made {
-			now := clock()
-			m.undo.Record(inverse, now-m.edited < undoGroup)
-			m.edited = now
-		}
-		return err
+// Update reads and edits in one step, so that no co-editor's edit can move the text in between. It calls f with the
+// whole text, and applies the patch that f returns. Like a hook, f must not call the laptop's methods.
+func (m *Manuscript) Update(f func(current delta.Delta) (patch delta.Delta)) error {
+	return m.do(func(c *replica.Manuscript) error {
+		patch := f(c.Doc().Delta())
+		return m.undoable(patch, func() ([]text.Edit, error) { return c.Edit(patch) })
 	})
+}
+
+func (m *Manuscript) edit(patch delta.Delta, apply func() ([]text.Edit, error)) error {
+	return m.do(func(*replica.Manuscript) error { return m.undoable(patch, apply) })
+}
+
+// undoable calls apply, which touches the characters that patch does, and notes how to take it back.
+func (m *Manuscript) undoable(patch delta.Delta, apply func() ([]text.Edit, error)) error {
+	inverse := delta.Invert(patch, m.core.Doc())
+	made, err := m.asOwn(apply)
+	if made {
+		now := clock()
+		m.undo.Record(inverse, now-m.edited < undoGroup)
+		m.edited = now
+	}
+	return err
 }
 
 func (m *Manuscript) asOwn(apply func() ([]text.Edit, error)) (made bool, err error) {
@@ -149,7 +147,7 @@ func (m *Manuscript) Undo() (bool, error) { return m.step(m.undo.Undo) }
 func (m *Manuscript) Redo() (bool, error) { return m.step(m.undo.Redo) }
 
 func (m *Manuscript) step(take func(delta.Source) delta.Delta) (done bool, err error) {
-	err = m.Do(func(c *replica.Manuscript) error {
+	err = m.do(func(c *replica.Manuscript) error {
 		patch := take(c.Doc())
 		if done = patch != nil; !done {
 			return nil
@@ -214,7 +212,7 @@ func (m *Manuscript) Announce(data []byte) error {
 	if len(data) > protocol.MaxPresence {
 		return fmt.Errorf("an announcement may have at most %d bytes", protocol.MaxPresence)
 	}
-	return m.Do(func(*replica.Manuscript) error { m.laptop.replica.Announce(m.name, slices.Clone(data)); return nil })
+	return m.do(func(*replica.Manuscript) error { m.laptop.replica.Announce(m.name, slices.Clone(data)); return nil })
 }
 
 // WaitAcknowledged waits until every edit made so far is on the laptop's disk. It fails if the disk does.
@@ -224,7 +222,7 @@ func (m *Manuscript) WaitAcknowledged(ctx context.Context) error {
 }
 
 // WaitSaved waits until the cluster has every edit made so far, those of earlier runs included. It fails if the
-// disk does, or with a *protocol.Refusal if the service will not sync the manuscript.
+// disk does, or with a *Refusal if the service will not sync the manuscript.
 func (m *Manuscript) WaitSaved(ctx context.Context) error {
 	made := m.Status().Made
 	return m.wait(ctx, true, func(s Status) bool { return s.Unsaved == 0 || made > 0 && s.Saved >= made })
@@ -239,7 +237,7 @@ func (m *Manuscript) WaitSynced(ctx context.Context) error {
 // Leave waits until every edit is saved, tells the service to keep nothing more for this laptop's sake, and deletes
 // the manuscript from the disk. If ctx ends first it goes on all the same, even after a restart.
 func (m *Manuscript) Leave(ctx context.Context) error {
-	if err := m.Do(func(c *replica.Manuscript) error { c.Leave(); return nil }); err != nil {
+	if err := m.do(func(c *replica.Manuscript) error { c.Leave(); return nil }); err != nil {
 		return err
 	}
 	if err := m.wait(ctx, true, func(Status) bool { return m.gone != nil }); err != nil {
@@ -263,7 +261,7 @@ func (m *Manuscript) wait(ctx context.Context, network bool, done func(Status) b
 			return s.DiskError
 		case l.closed || m.gone != nil:
 			return ErrClosed
-		case network && s.Refusal != nil && !m.retrying(s.Refusal):
+		case network && s.Refusal != nil && !m.retrying(m.core.Status().Refusal):
 			return s.Refusal
 		case ctx.Err() != nil && network:
 			return errors.Join(ctx.Err(), s.LinkError)

@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,10 +11,11 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/lab/book"
 	"github.com/stetsync/stet/internal/manuscriptlog"
-	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
 )
@@ -33,7 +35,7 @@ func open(t *testing.T, s *apitest.Site, dir string, o client.Options) *client.L
 }
 
 func ledger(t *testing.T, m *client.Manuscript) (l *manuscriptlog.Ledger) {
-	check(t, m.Do(func(c *replica.Manuscript) error { l = c.Ledger().Clone(); return nil }))
+	check(t, inside.Do(m, func(c *replica.Manuscript) error { l = c.Ledger().Clone(); return nil }))
 	return l
 }
 
@@ -54,9 +56,9 @@ func TestRestoredBackupFallsBackOnceAndKeepsACopy(t *testing.T) {
 	m := s.Synced(l, "doc")
 	check(t, m.Insert(0, "Zero. "), m.WaitSaved(s.Ctx), l.Close())
 
-	var notices atomic.Int32
+	var notices atomic.Value
 	o := client.Options{Offline: true, Hooks: func(string) client.Hooks {
-		return client.Hooks{Notice: func(n replica.Notice) { notices.Add(int32(n.Kind)) }}
+		return client.Hooks{Notice: func(n client.Notice) { notices.Store(fmt.Sprint(notices.Load(), " ", n.Kind)) }}
 	}}
 	l = open(t, s, backup, o)
 	check(t, apitest.Must(l.Manuscript("doc")).Insert(10, "Three."))
@@ -66,7 +68,7 @@ func TestRestoredBackupFallsBackOnceAndKeepsACopy(t *testing.T) {
 	o.Offline = false
 	l = open(t, s, backup, o)
 	copies := apitest.Must(l.Copies())
-	if got := s.Synced(l, "doc").Text(); got != "Zero. One.\nTwo.\nThree." || notices.Load() != int32(replica.FellBack) || len(copies) != 1 || copies[0].Delta.Text() != "One.\nTwo.\nThree." {
+	if got := s.Synced(l, "doc").Text(); got != "Zero. One.\nTwo.\nThree." || notices.Load() != "<nil> fallback" || len(copies) != 1 || copies[0].Delta.Text() != "One.\nTwo.\nThree." {
 		t.Fatalf("it shows %q, with notices %d and copies %v", got, notices.Load(), copies)
 	}
 	if check(t, l.DeleteCopy(copies[0].ID)); len(apitest.Must(l.Copies())) != 0 {
@@ -90,7 +92,7 @@ func TestDiskShrinksAfterACutAndAfterLeaving(t *testing.T) {
 	check(t, m.Delete(0, m.Len()-10), m.WaitSynced(s.Ctx))
 	s.Do(200, s.Admin, "POST", "manuscripts/doc/cut", "")
 	s.Eventually("the laptop has tidied up", func() (tidy bool) {
-		check(t, m.Do(func(c *replica.Manuscript) error { tidy = c.Doc().Cut() > 0 && !c.Untidy(); return nil }))
+		check(t, inside.Do(m, func(c *replica.Manuscript) error { tidy = c.Doc().Cut() > 0 && !c.Untidy(); return nil }))
 		return tidy
 	})
 	if check(t, l.Close()); len(file()) > 20_000 || bytes.Contains(file(), []byte("A secret")) {
@@ -111,11 +113,30 @@ func TestPresence(t *testing.T) {
 	var heard atomic.Value
 	heard.Store("")
 	s.Synced(s.Laptop(client.Options{Hooks: func(string) client.Hooks {
-		return client.Hooks{Presence: func(p protocol.Presence) { heard.Store(p.Name + ":" + string(p.Data)) }}
+		return client.Hooks{Presence: func(p client.Presence) { heard.Store(p.Name + ":" + string(p.Data)) }}
 	}}), "doc")
 	ann := s.Laptop(client.Options{Name: "ann"})
 	check(t, s.Synced(ann, "doc").Announce([]byte("here")))
 	s.Eventually("it is heard", func() bool { return strings.HasSuffix(heard.Load().(string), ":here") })
 	ann.SetOffline(true)
 	s.Eventually("she has gone", func() bool { return strings.HasSuffix(heard.Load().(string), ":") })
+}
+
+func TestUpdateReadsAndEditsInOneUndoableStep(t *testing.T) {
+	l, err := client.Open(t.TempDir(), client.Options{})
+	check(t, err)
+	defer l.Close()
+	m, err := l.Manuscript("doc")
+	check(t, err)
+	for _, word := range []string{"Let it", " stand"} {
+		check(t, m.Update(func(current delta.Delta) delta.Delta {
+			return new(delta.Builder).Retain(current.Len(), nil).Insert(word, nil).Delta()
+		}))
+	}
+	if got := m.Text(); got != "Let it stand" {
+		t.Errorf("it reads %q", got)
+	}
+	if undone, err := m.Undo(); !undone || err != nil || m.Text() == "Let it stand" {
+		t.Errorf("undo gave %v, %v and %q", undone, err, m.Text())
+	}
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/manuscriptlog"
-	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -240,7 +239,7 @@ func TestRevokingClosesConnectionsOnEveryServerAndLasts(t *testing.T) {
 
 			s.Do(201, s.Admin, "POST", "revocations", `{"subject":"ann"}`)
 			for _, m := range open {
-				s.Eventually("it is turned away", func() bool { r := m.Status().Refusal; return r != nil && r.Code == protocol.Unauthorized })
+				s.Eventually("it is turned away", func() bool { r := m.Status().Refusal; return r != nil && r.Code == client.Unauthorized })
 			}
 			open[0].Insert(0, "kept")
 			s.Stop()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/replica"
 )
 
@@ -86,7 +87,7 @@ func TestRacingImportsAndTypingLoseNothing(t *testing.T) {
 	}
 	for i := range 40 {
 		word := fmt.Sprintf("t%02d", i)
-		m.Do(func(p *replica.Manuscript) error {
+		inside.Do(m, func(p *replica.Manuscript) error {
 			_, err := p.Insert(strings.LastIndex(p.Doc().Text(), "end."), word+" ")
 			return err
 		})

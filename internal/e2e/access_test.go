@@ -19,10 +19,10 @@ func mint(s auth.Secret, level auth.Level, life time.Duration) string {
 	return s.Mint(auth.Claims{Subject: "test", Expires: time.Now().Add(life), Grants: map[string]auth.Level{"doc*": level}})
 }
 
-func refused(t *testing.T, err error, code protocol.Code, words string) {
+func refused(t *testing.T, err error, code client.RefusalCode, words string) {
 	t.Helper()
-	if r, ok := errors.AsType[*protocol.Refusal](err); !ok || r == nil || r.Code != code || !strings.Contains(r.Reason, words) {
-		t.Fatalf("got %#v, want refusal %d with %q", err, code, words)
+	if r, ok := errors.AsType[*client.Refusal](err); !ok || r == nil || r.Code != code || !strings.Contains(r.Reason, words) {
+		t.Fatalf("got %#v, want refusal %q with %q", err, code, words)
 	}
 }
 
@@ -43,13 +43,13 @@ func TestBadClientsGetClearErrorsAndHarmNobody(t *testing.T) {
 
 	for _, bad := range []struct {
 		token, words string
-		code         protocol.Code
+		code         client.RefusalCode
 	}{
-		{"nonsense", "not valid", protocol.Unauthorized},
-		{mint(auth.NewSecret(), auth.Admin, time.Hour), "not valid", protocol.Unauthorized},
-		{mint(secret, auth.Write, -time.Hour), "expired", protocol.Expired},
-		{mint(secret, auth.Read, time.Hour), "read", protocol.Denied},
-		{secret.Mint(auth.Claims{Subject: "test", Expires: time.Now().Add(time.Hour), Grants: map[string]auth.Level{"other": auth.Admin}}), "no access", protocol.Denied},
+		{"nonsense", "not valid", client.Unauthorized},
+		{mint(auth.NewSecret(), auth.Admin, time.Hour), "not valid", client.Unauthorized},
+		{mint(secret, auth.Write, -time.Hour), "expired", client.Expired},
+		{mint(secret, auth.Read, time.Hour), "read", client.Denied},
+		{secret.Mint(auth.Claims{Subject: "test", Expires: time.Now().Add(time.Hour), Grants: map[string]auth.Level{"other": auth.Admin}}), "no access", client.Denied},
 	} {
 		l, m := c.open("doc", client.Options{Token: bad.token})
 		check(t, m.Insert(0, "refused"), m.WaitAcknowledged(ctx))
@@ -84,7 +84,9 @@ func TestBadClientsGetClearErrorsAndHarmNobody(t *testing.T) {
 		check(t, err)
 		f, _, err := protocol.NextFrame(answer)
 		check(t, err)
-		refused(t, protocol.DecodeRefusal(f.Data), bad.code, bad.words)
+		if r := protocol.DecodeRefusal(f.Data); r == nil || r.Code != bad.code || !strings.Contains(r.Reason, bad.words) {
+			t.Fatalf("got %#v, want refusal %d with %q", r, bad.code, bad.words)
+		}
 		stop()
 		ws.Close()
 		unharmed()
@@ -94,7 +96,7 @@ func TestBadClientsGetClearErrorsAndHarmNobody(t *testing.T) {
 	l, m := c.open("doc2", client.Options{Token: mint(secret, auth.Write, 2*time.Second)})
 	eventually(t, "the token expires", func() bool { return m.Status().Refusal != nil })
 	check(t, m.Insert(0, "late"))
-	refused(t, m.WaitSaved(ctx), protocol.Expired, "expired")
+	refused(t, m.WaitSaved(ctx), client.Expired, "expired")
 	l.SetToken(mint(secret, auth.Write, time.Hour))
 	check(t, m.WaitSaved(ctx))
 	tokens := []string{mint(secret, auth.Write, -time.Hour), mint(secret, auth.Write, time.Hour)}

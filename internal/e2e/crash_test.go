@@ -151,7 +151,7 @@ func TestKilledNodesLoseNothing(t *testing.T) {
 	c.start()
 
 	r := result()
-	if r["edits"].(float64) < 1000 || r["cuts"] == 0.0 || r["salvaged"] != 0.0 || r["unreplayed"] != 0.0 || r["reads"] != 27.0 {
+	if r["edits"].(float64) < 1000 || r["cuts"] == 0.0 || r["fallbacks"] != 0.0 || r["unreplayed"] != 0.0 || r["reads"] != 27.0 {
 		t.Errorf("result: %v", r)
 	}
 	if out, err := exec.Command(stetlab, "verify", "--history", history, reads).CombinedOutput(); err != nil || !strings.Contains(string(out), "readings: 24") {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/cluster"
+	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/lab/book"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
@@ -90,7 +91,7 @@ func TestDeletedSentenceLeavesTheStores(t *testing.T) {
 	_, m := c.synced("doc")
 	check(t, m.Insert(0, first+book.Prose(1, 5000)), m.Insert(m.Len(), book.Prose(2, 100_000)), m.Delete(5000, m.Len()-5000))
 	eventually(t, "a snapshot holds the first sentence", func() (sealed bool) {
-		check(t, m.Do(func(l *replica.Manuscript) error { sealed = l.Ledger().Sealed > 0; return nil }))
+		check(t, inside.Do(m, func(l *replica.Manuscript) error { sealed = l.Ledger().Sealed > 0; return nil }))
 		return sealed
 	})
 	check(t, m.Insert(0, second), m.WaitSaved(ctx))
@@ -134,6 +135,6 @@ func TestDeletedSentenceLeavesTheStores(t *testing.T) {
 	laptop.SetOffline(false)
 	check(t, away.WaitSynced(ctx))
 	if copies := must(laptop.Copies()); !strings.HasPrefix(away.Text(), "[late]") || strings.Contains(away.Text(), "Zyxwv") || len(copies) > 0 {
-		t.Fatalf("the laptop that was away shows %.60q, after %d salvages", away.Text(), len(copies))
+		t.Fatalf("the laptop that was away shows %.60q, after %d fallbacks", away.Text(), len(copies))
 	}
 }

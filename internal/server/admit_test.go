@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -52,7 +53,7 @@ func TestBacklogsThatWaitAreAllMerged(t *testing.T) {
 	var copies []*client.Manuscript
 	for range laptops {
 		l, m := g.open(true)
-		g.ok(m.Do(func(c *replica.Manuscript) (err error) {
+		g.ok(inside.Do(m, func(c *replica.Manuscript) (err error) {
 			for i := 0; i < edits && err == nil; i++ {
 				_, err = c.Insert(i, "x")
 			}

@@ -23,7 +23,6 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/lab/rig"
-	"github.com/stetsync/stet/internal/replica"
 )
 
 // as calls one server after another until the answer is not "try again".
@@ -49,7 +48,7 @@ func (g *auditor) guest(name string, o client.Options) *guest {
 	if o.Name = name; o.Servers == nil {
 		o.Servers = []string{g.Servers[0].HTTP, g.Servers[1].HTTP, g.Servers[2].HTTP}
 	}
-	o.Hooks = func(string) client.Hooks { return client.Hooks{Notice: func(replica.Notice) { l.notices.Add(1) }} }
+	o.Hooks = func(string) client.Hooks { return client.Hooks{Notice: func(client.Notice) { l.notices.Add(1) }} }
 	l.Laptop = must(client.Open(g.Dir+"/"+name, o))
 	return l
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/text"
 )
@@ -79,14 +80,13 @@ func runLaptop(j job) {
 						say(Event{What: map[bool]string{true: "disk error", false: "disk mended"}[is]})
 					}
 				},
-				Notice: func(n replica.Notice) {
-					kind := map[bool]string{true: "salvaged: ", false: fmt.Sprint("notice ", n.Kind, ": ")}[n.Kind == replica.FellBack]
-					say(Event{What: "notice", Doc: doc, Text: kind + n.Reason, Edits: editsOf(n.Edits), Shows: piecesOf(n.Copy)})
+				Notice: func(n client.Notice) {
+					say(Event{What: "notice", Doc: doc, Got: string(n.Kind), Text: n.Reason, Edits: editsOf(n.Edits), Shows: piecesOf(n.Copy)})
 				},
 			}
 		}}))
 	do := func(doc string, f func(*replica.Manuscript) error) {
-		if err := must(laptop.Manuscript(doc)).Do(f); err != nil {
+		if err := inside.Do(must(laptop.Manuscript(doc)), f); err != nil {
 			say(Event{What: "error", Doc: doc, Text: err.Error()})
 		}
 	}

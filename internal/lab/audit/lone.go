@@ -27,7 +27,6 @@ import (
 	"github.com/gorilla/websocket"
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/lab/rig"
-	"github.com/stetsync/stet/internal/protocol"
 )
 
 // serve returns a lone node with the cluster's secret, filled from a backup if one is given.
@@ -216,7 +215,7 @@ func (t troublemaker) fullManuscript() {
 	deaf.ReadMessage()
 
 	var typed strings.Builder
-	var refusal *protocol.Refusal
+	var refusal *client.Refusal
 	for refusal == nil && typed.Len() < 80*mib {
 		paste := noise(t.Rand, mib/3)
 		typed.WriteString(paste)
@@ -226,7 +225,7 @@ func (t troublemaker) fullManuscript() {
 		}
 		cancel()
 	}
-	t.probe("the MiB at which a manuscript is full, and the refusal", fmt.Sprint(typed.Len()/mib, " ", refusal != nil && refusal.Code == 2), "6[2-6] true")
+	t.probe("the MiB at which a manuscript is full, and the refusal", fmt.Sprint(typed.Len()/mib, " ", refusal != nil && refusal.Code == client.TooLarge), "6[2-6] true")
 	heard := 0
 	deaf.SetReadDeadline(time.Now().Add(10 * time.Second))
 	var err error

@@ -20,7 +20,6 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/lab/rig"
-	"github.com/stetsync/stet/internal/replica"
 )
 
 const stocked = 100 // manuscripts that nobody has open, so that a backup and a restore take a while
@@ -203,7 +202,7 @@ func (g *auditor) deletion() {
 	saved, path, told := secretWords(0), "/v1/manuscripts/doomed", atomic.Bool{}
 	o := client.Options{Servers: []string{g.Servers[0].HTTP, g.Servers[1].HTTP}, Token: g.token("dora", "--write", "doomed"),
 		Hooks: func(string) client.Hooks {
-			return client.Hooks{Notice: func(n replica.Notice) { told.CompareAndSwap(false, n.Kind == replica.FellBack) }}
+			return client.Hooks{Notice: func(n client.Notice) { told.CompareAndSwap(false, n.Kind == client.FellBack) }}
 		}}
 	l := must(client.Open(g.Dir+"/dora", o))
 	m := must(l.Manuscript("doomed"))
@@ -213,7 +212,7 @@ func (g *auditor) deletion() {
 	sure(m.Insert(0, "unsent "))
 	g.api("DELETE", path, "")
 	l.SetOffline(false)
-	g.expect("a deleted manuscript to be refused", func() bool { r := m.Status().Refusal; return r != nil && r.Code == 6 })
+	g.expect("a deleted manuscript to be refused", func() bool { r := m.Status().Refusal; return r != nil && r.Code == client.Deleted })
 	g.expect("a deleted manuscript to be missing", func() bool {
 		status, _ := call("GET", g.Servers[2].HTTP, contentPath("doomed"), g.admin, "")
 		return status == 404
@@ -230,7 +229,7 @@ func (g *auditor) deletion() {
 	words := strings.Fields(textOf(g.export("doomed")))
 	slices.Sort(words)
 	g.probe("a deleted manuscript, made again", words, `\[anew unsent\]`)
-	g.probe("its laptop tells of a salvage", told.Load(), "true")
+	g.probe("its laptop tells of a fallback", told.Load(), "true")
 	l = must(client.Open(g.Dir+"/dora", o))
 	copies := must(l.Copies())
 	g.probe("and keeps a copy", len(copies) == 1 && copies[0].Delta.Text() == "unsent "+saved, "true")

@@ -20,6 +20,7 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/lab/rig"
 	"github.com/stetsync/stet/internal/lab/script"
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -164,15 +165,17 @@ func (d *docCopy) note(e event) {
 func (d *docCopy) hooks() client.Hooks {
 	h := client.Hooks{
 		Status: d.changed,
-		Notice: func(n replica.Notice) {
+		Notice: func(n client.Notice) {
 			d.note(event{Is: trouble, Reason: fmt.Sprint("notice ", n.Kind, ": ", n.Reason)})
 		},
+	}
+	log := inside.Hooks{
 		Logged: func(e *text.Edit, window uint32) {
 			d.note(event{Is: logged, IDs: []replay.Stamp{stampOf(e.Stamp)}, Window: window})
 		},
 	}
 	if d.by == "w0" { // one witness of the log is enough
-		h.Entry = func(index uint64, e *manuscriptlog.Entry) {
+		log.Entry = func(index uint64, e *manuscriptlog.Entry) {
 			got := event{Is: received, Index: index}
 			for i := range e.Edits {
 				got.IDs = append(got.IDs, stampOf(e.Edits[i].Stamp))
@@ -180,6 +183,7 @@ func (d *docCopy) hooks() client.Hooks {
 			d.note(got)
 		}
 	}
+	inside.Attach(&h, log)
 	return h
 }
 
@@ -207,7 +211,7 @@ func (d *docCopy) changed(s client.Status) {
 
 // giveUp reports a wait that has not ended. The check finds out whether the edit is lost.
 func (d *docCopy) giveUp() {
-	d.Do(func(*replica.Manuscript) error {
+	inside.Do(d.Manuscript, func(*replica.Manuscript) error {
 		d.crowd.mu.Lock()
 		defer d.crowd.mu.Unlock()
 		if p := &d.crowd.pulse; len(d.due) > 0 && !d.wanders {
@@ -220,7 +224,7 @@ func (d *docCopy) giveUp() {
 // edit makes one random edit. Most are keystrokes, and deletions keep the text near textSize.
 func (d *docCopy) edit(random *rand.Rand, due time.Time) {
 	const keys = "etaoin shrdlu é漢😀"
-	err := d.Do(func(l *replica.Manuscript) (err error) {
+	err := inside.Do(d.Manuscript, func(l *replica.Manuscript) (err error) {
 		size := l.Doc().Len()
 		if random.IntN(12) == 0 {
 			d.cursor = random.IntN(size + 1)
@@ -263,7 +267,7 @@ func (d *docCopy) edit(random *rand.Rand, due time.Time) {
 
 // show records what the laptop shows, and which edits it holds.
 func (d *docCopy) show(as string) error {
-	return d.Do(func(l *replica.Manuscript) error {
+	return inside.Do(d.Manuscript, func(l *replica.Manuscript) error {
 		upto := map[string]replay.Stamp{}
 		for _, m := range l.Ledger().Members {
 			if m.Last.Tick > 0 {
@@ -408,7 +412,7 @@ func (f *fleet) settle(ctx context.Context) (size int, err error) {
 func settled(copies []*docCopy) error {
 	ends := map[string]uint64{}
 	for _, d := range copies {
-		err := d.Do(func(l *replica.Manuscript) error {
+		err := inside.Do(d.Manuscript, func(l *replica.Manuscript) error {
 			end, known := ends[d.doc]
 			ends[d.doc] = l.Ledger().Index
 			if s := l.Status(); !s.Settled || known && end != l.Ledger().Index {

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/replica"
 )
 
@@ -71,7 +72,7 @@ func (s *strangers) check(ctx context.Context) error {
 }
 
 func cutOf(m *client.Manuscript) (cut uint32) {
-	m.Do(func(l *replica.Manuscript) error {
+	inside.Do(m, func(l *replica.Manuscript) error {
 		cut = l.Doc().Cut()
 		return nil
 	})

@@ -78,7 +78,7 @@ func TestOneBadMachineFailsTheRun(t *testing.T) {
 		"unfinished": func(m []*Summary) []*Summary { m[1].Load = nil; return m },
 		"crashed":    func(m []*Summary) []*Summary { m[1].Errors = []string{"a relay exited"}; return m },
 		"lost":       func(m []*Summary) []*Summary { m[1].Load.Counts["lost"] = 1; return m },
-		"salvaged":   func(m []*Summary) []*Summary { m[1].Load.Counts["salvaged"] = 1; return m },
+		"fallbacks":  func(m []*Summary) []*Summary { m[1].Load.Counts["fallbacks"] = 1; return m },
 	} {
 		if merged(t, spoil(pair())).Verdict() == nil {
 			t.Errorf("%s: it passed", name)

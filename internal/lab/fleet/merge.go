@@ -99,8 +99,8 @@ func (r *Result) Verdict() error {
 	if want := r.machines[0].Machines; len(hosts) != want || len(r.machines) != want {
 		errs = append(errs, fmt.Errorf("there are %d summaries from %d of %d machines", len(r.machines), len(hosts), want))
 	}
-	if n := r.load.Counts["salvaged"] + r.load.Counts["unreplayed"]; n > 0 {
-		errs = append(errs, fmt.Errorf("%.0f salvages or unreplayed manuscripts, and no disk or pin was taken away", n))
+	if n := r.load.Counts["fallbacks"] + r.load.Counts["unreplayed"]; n > 0 {
+		errs = append(errs, fmt.Errorf("%.0f fallbacks or unreplayed manuscripts, and no disk or pin was taken away", n))
 	}
 	for _, problem := range r.load.Problems {
 		errs = append(errs, errors.New(problem))

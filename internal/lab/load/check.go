@@ -13,6 +13,7 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/lab/script"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
@@ -24,12 +25,12 @@ import (
 // A recorded edit is one as its author made it, with what became of it.
 type recorded struct {
 	text.Edit
-	by       *seat
-	index    uint64 // of its entry, if any laptop read that
-	window   uint32
-	logged   bool // its author knows so
-	salvaged bool // its author gave it up, and made another
-	mortal   bool // its process died before it was acknowledged
+	by     *seat
+	index  uint64 // of its entry, if any laptop read that
+	window uint32
+	logged bool // its author knows so
+	remade bool // its author gave it up, and made another
+	mortal bool // its process died before it was acknowledged
 }
 
 func (e *recorded) inLog() bool { return e.logged || e.index != 0 }
@@ -43,7 +44,7 @@ type view struct {
 }
 
 func look(m *client.Manuscript) (v view, err error) {
-	err = m.Do(func(c *replica.Manuscript) error {
+	err = inside.Do(m, func(c *replica.Manuscript) error {
 		v = view{c.Doc().Delta(), c.Doc().Cut(), c.Status().Settled, map[uint64]text.Stamp{}}
 		for _, member := range c.Ledger().Members {
 			v.last[member.ID] = member.Last
@@ -131,7 +132,7 @@ func (d *doc) check(stored *view, history, reads io.Writer) error {
 		}
 		if i >= logged && e.mortal {
 			r.count("died_unacknowledged", 1)
-		} else if i >= logged && !e.salvaged || i < logged && stored.lacks(e) {
+		} else if i >= logged && !e.remade || i < logged && stored.lacks(e) {
 			lost++
 		}
 	}
@@ -180,7 +181,7 @@ func (d *doc) check(stored *view, history, reads io.Writer) error {
 
 // look also counts the wait of an edit that was never saved.
 func (s *seat) look() (view, error) {
-	_ = s.m.Do(func(*replica.Manuscript) error { // look reports the error
+	_ = inside.Do(s.m, func(*replica.Manuscript) error { // look reports the error
 		if len(s.actions) > 0 && s.actions[0].start != unmeasured {
 			ms := float64((s.run.now() - s.actions[0].start).Milliseconds())
 			s.run.report(func(s *Summary) { s.Highest["unsaved_ms"] = max(s.Highest["unsaved_ms"], ms) })
@@ -248,9 +249,9 @@ func (d *doc) recall() (edits []recorded, cuts uint32, err error) {
 				living[seat], acknowledged[seat] = nil, 0
 			}
 			continue
-		case recordSalvaged:
+		case recordRemade:
 			for i := range edits {
-				edits[i].salvaged = edits[i].salvaged || edits[i].by == d.seats[n]
+				edits[i].remade = edits[i].remade || edits[i].by == d.seats[n]
 			}
 			continue
 		}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/lab/script"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
@@ -257,7 +258,7 @@ func (l *laptop) setOffline(offline bool, at time.Duration) {
 		l.client.SetOffline(true)
 	}
 	for _, s := range l.seats {
-		_ = s.m.Do(func(*replica.Manuscript) error { // the client is open
+		_ = inside.Do(s.m, func(*replica.Manuscript) error { // the client is open
 			if s.returning, s.since = 0, at; !offline && at != unmeasured {
 				s.returning = waitCatchUp
 			}
@@ -277,7 +278,7 @@ func (s *seat) edit(e event) {
 	if e.at != unmeasured {
 		s.stripe.waits[waitLag].observe(s.run.now() - e.at)
 	}
-	err := s.m.Do(func(c *replica.Manuscript) error {
+	err := inside.Do(s.m, func(c *replica.Manuscript) error {
 		var edits []text.Edit
 		var err error
 		if e.step != nil {
@@ -315,13 +316,13 @@ func (s *seat) leave() error {
 }
 
 func (s *seat) hooks() client.Hooks {
-	return client.Hooks{
+	h := client.Hooks{Status: s.changed, Notice: s.noticed}
+	inside.Attach(&h, inside.Hooks{
 		Opened: func(c *replica.Manuscript) { s.core, s.typist.cursor = c, nil; s.doc.reached(s, false, false) },
-		Status: s.changed,
-		Notice: s.noticed,
 		Entry:  func(index uint64, e *manuscriptlog.Entry) { s.doc.received(s, index, e) },
 		Logged: func(e *text.Edit, window uint32) { s.doc.logged(e, window) },
-	}
+	})
+	return h
 }
 
 // changed ends the waits that a new status ends.
@@ -350,18 +351,18 @@ func (s *seat) changed(status client.Status) {
 	s.doc.reached(s, status.Following, status.Settled)
 }
 
-func (s *seat) noticed(n replica.Notice) {
+func (s *seat) noticed(n client.Notice) {
 	switch n.Kind {
-	case replica.FellBack:
-		s.run.problem("salvaged", 1, "%s by %s: %s", s.doc.name, s.name, n.Reason)
+	case client.FellBack, client.Reinserted:
+		s.run.problem("fallbacks", 1, "%s by %s: %s", s.doc.name, s.name, n.Reason)
 		s.edits += len(n.Edits)
 		for i := range s.actions {
 			s.actions[i].edits = s.edits
 		}
-		s.doc.salvaged(s, n.Edits)
-	case replica.Alarm:
+		s.doc.remade(s, n.Edits)
+	case client.Alarm:
 		s.run.problem("alarms", 1, "%s by %s: %s", s.doc.name, s.name, n.Reason)
-	case replica.Refused:
+	case client.Refused:
 		s.run.problem("refused", 1, "%s by %s: %s", s.doc.name, s.name, n.Reason)
 	}
 }

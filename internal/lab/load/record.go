@@ -55,10 +55,10 @@ type flight struct {
 
 // The kinds of record.
 const (
-	recordMade     = iota // the seat, and its edits
-	recordSalvaged        // the seat: what it has made and not logged is given up
-	recordEntry           // the index, and a stamp
-	recordLogged          // the window, and a stamp
+	recordMade   = iota // the seat, and its edits
+	recordRemade        // the seat: what it has made and not logged is given up
+	recordEntry         // the index, and a stamp
+	recordLogged        // the window, and a stamp
 
 	// These are only for a run that can resume.
 	recordSeat         // the seat, and its laptop's name
@@ -164,11 +164,11 @@ func (d *doc) made(s *seat, edits []text.Edit, at time.Duration) {
 	d.writeEdits(s, edits)
 }
 
-func (d *doc) salvaged(s *seat, edits []text.Edit) {
+func (d *doc) remade(s *seat, edits []text.Edit) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	s.unlogged = nil
-	d.note(recordSalvaged, s.number)
+	d.note(recordRemade, s.number)
 	d.writeEdits(s, edits)
 }
 

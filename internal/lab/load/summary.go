@@ -183,7 +183,7 @@ func (s *Summary) WriteResult(w io.Writer, more ...Field) error {
 	l.add("saved_per_s", math.Round(rate))
 	counts("cuts")
 	counts(failures...)
-	counts("salvaged")
+	counts("fallbacks")
 	l.add("longest_stall_ms", max(saved.Max, s.Highest["unsaved_ms"]))
 	for _, name := range waitNames {
 		l.add(name+"_ms", s.Waits[name].Waits())

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/lab/script"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
@@ -52,7 +53,10 @@ func main() {
 	p := &peer{history: replay.New()}
 	laptop, err := client.Open(os.Args[4], client.Options{
 		Servers: []string{os.Args[1]}, Token: os.Args[2], Name: "Gopher",
-		Hooks: func(string) client.Hooks { return client.Hooks{Entry: p.record} },
+		Hooks: func(string) (h client.Hooks) {
+			inside.Attach(&h, inside.Hooks{Entry: p.record})
+			return h
+		},
 	})
 	if err == nil {
 		p.Manuscript, err = laptop.Manuscript(os.Args[3])
@@ -95,14 +99,14 @@ func (p *peer) obey(c command) (a answer, err error) {
 	case "edit":
 		return a, p.Edit(c.Patch)
 	case "scribble":
-		return a, p.Do(func(l *replica.Manuscript) error { return scribble(l, rand.New(rand.NewPCG(c.Seed, 0))) })
+		return a, inside.Do(p.Manuscript, func(l *replica.Manuscript) error { return scribble(l, rand.New(rand.NewPCG(c.Seed, 0))) })
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 	if err := p.WaitSynced(ctx); err != nil || c.Op == "saved" {
 		return a, err
 	}
-	err = p.Do(func(l *replica.Manuscript) error {
+	err = inside.Do(p.Manuscript, func(l *replica.Manuscript) error {
 		a = answer{Delta: l.Doc().Delta(), Replay: p.history.Read(), Marks: p.marks, Stats: l.Doc().Stats()}
 		a.Snapshot = len(l.Doc().Snapshot())
 		return cmp.Or(p.err, errors.Join(p.history.Invalid()...))

@@ -1,0 +1,154 @@
+package client
+
+import (
+	"errors"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/inside"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/replica"
+	"github.com/stetsync/stet/text"
+)
+
+var (
+	// ErrClosed means that the laptop has been closed, or has left the manuscript.
+	ErrClosed = errors.New("closed")
+	// ErrDisk is wrapped by the error of a disk that is full or failing. Edits still show, but are not acknowledged
+	// or sent until it works again, which the laptop finds out by itself.
+	ErrDisk = errors.New("cannot write to the laptop's disk")
+	// ErrDamaged is wrapped by the error of a manuscript whose copy on the laptop cannot be read; see [Laptop.Recover].
+	ErrDamaged error = replica.ErrDamagedDisk
+	// ErrVersion is wrapped by the error of data that another version of Stet wrote. The data is left as it is.
+	ErrVersion error = replica.ErrVersion
+
+	// ErrReadOnly is the error of an edit to a manuscript that Options.ReadOnly names.
+	ErrReadOnly error = replica.ErrReadOnly
+	// ErrNotSynced is the error of an edit to a manuscript that the laptop has only read so far. It must sync once first.
+	ErrNotSynced error = replica.ErrNoGrant
+	// ErrLeft is the error of an edit after [Manuscript.Leave].
+	ErrLeft error = replica.ErrLeft
+)
+
+// Hooks report what happens to a manuscript. Any may be nil.
+type Hooks struct {
+	Status   func(Status)   // it has changed
+	Notice   func(Notice)   // something that the user should be told
+	Presence func(Presence) // a co-editor has announced something, or gone
+
+	inside inside.Hooks
+}
+
+func init() {
+	inside.Attach = func(hooks any, more inside.Hooks) { hooks.(*Hooks).inside = more }
+	inside.Do = func(m any, f func(*replica.Manuscript) error) error { return m.(*Manuscript).do(f) }
+}
+
+// Status says where a manuscript's work is. An action is one call that made edits. They are counted from 1 since the
+// laptop was opened.
+type Status struct {
+	Made         uint64 // the last action
+	Acknowledged uint64 // the last action that is on the laptop's own disk
+	Saved        uint64 // the last action that the service has saved
+	Unsaved      int    // edits that the service has not saved, those of earlier runs included
+
+	Online    bool // the laptop is connected; until it is Following too, it is catching up
+	Following bool // it receives each edit as it is saved
+	Settled   bool // it is following, and has nothing left to send
+	Left      bool // the service keeps nothing more for its sake; see [Manuscript.Leave]
+
+	Refusal   *Refusal // why the service will not sync the manuscript, if it will not
+	LinkError error    // why the laptop could not connect, or lost its connection; it keeps trying
+	DiskError error    // wraps ErrDisk while edits cannot be acknowledged
+}
+
+func (m *Manuscript) status() Status {
+	s := m.core.Status()
+	return Status{
+		Made: s.Made, Acknowledged: s.Acknowledged, Saved: s.Saved, Unsaved: s.Unsaved,
+		Online: m.laptop.online, Following: s.Following, Settled: s.Settled, Left: s.Left,
+		Refusal: refusalOf(s.Refusal), LinkError: m.laptop.linkErr, DiskError: m.diskErr,
+	}
+}
+
+// A Refusal is why the service will not sync a manuscript. Edits stay on the laptop meanwhile.
+type Refusal struct {
+	Code   RefusalCode
+	Reason string // for a person to read
+}
+
+func (r *Refusal) Error() string { return r.Reason }
+
+// A RefusalCode tells a program what to do about a refusal.
+type RefusalCode string
+
+const (
+	Unauthorized RefusalCode = "unauthorized" // the token is missing, forged or revoked
+	Expired      RefusalCode = "expired"      // the token has expired
+	Denied       RefusalCode = "denied"       // the token does not allow this
+	Deleted      RefusalCode = "deleted"      // the manuscript has been deleted
+	TooLarge     RefusalCode = "too large"    // the manuscript is full, or something else is over its limit
+	Invalid      RefusalCode = "invalid"      // anything else, such as a name that is not allowed
+)
+
+var refusalCodes = map[protocol.Code]RefusalCode{
+	protocol.Unauthorized: Unauthorized,
+	protocol.Expired:      Expired,
+	protocol.Denied:       Denied,
+	protocol.Deleted:      Deleted,
+	protocol.TooLarge:     TooLarge,
+}
+
+func refusalOf(r *protocol.Refusal) *Refusal {
+	if r == nil {
+		return nil
+	}
+	code, known := refusalCodes[r.Code]
+	if !known {
+		code = Invalid
+	}
+	return &Refusal{Code: code, Reason: r.Reason}
+}
+
+// A Notice is something that the laptop's user should be told.
+type Notice struct {
+	Kind   NoticeKind
+	Reason string      // for a person to read
+	Copy   delta.Delta // with FellBack, what the laptop showed before; [Laptop.Copies] has it too
+	Edits  []text.Edit // with FellBack and Reinserted, the edits that took the place of all that were unsent
+}
+
+// A NoticeKind says what a notice is about.
+type NoticeKind string
+
+const (
+	FellBack   NoticeKind = "fallback"   // edits could not be placed exactly, and were merged paragraph by paragraph
+	Reinserted NoticeKind = "reinserted" // text from before the first sync was added as one insertion; nothing needs review
+	Alarm      NoticeKind = "alarm"      // the laptop's state was wrong; it keeps its edits and loads the text afresh
+	Refused    NoticeKind = "refused"    // Status has a new Refusal
+)
+
+var noticeKinds = map[replica.NoticeKind]NoticeKind{
+	replica.FellBack:   FellBack,
+	replica.Reinserted: Reinserted,
+	replica.Alarm:      Alarm,
+	replica.Refused:    Refused,
+}
+
+func (h *Hooks) notice(n replica.Notice) {
+	if h.Notice != nil {
+		h.Notice(Notice{Kind: noticeKinds[n.Kind], Reason: n.Reason, Copy: n.Copy, Edits: n.Edits})
+	}
+}
+
+// A Presence is what a co-editor last passed to [Manuscript.Announce].
+type Presence struct {
+	Laptop uint64 // tells co-editors apart
+	Name   string
+	Data   []byte // empty if the co-editor has gone
+}
+
+func (h *Hooks) presence(p protocol.Presence) {
+	if h.Presence != nil {
+		h.Presence(Presence{Laptop: p.Laptop, Name: p.Name, Data: p.Data})
+	}
+}
