@@ -27,7 +27,8 @@ const schema = `
 	CREATE TABLE IF NOT EXISTS manuscripts (id INTEGER PRIMARY KEY AUTOINCREMENT, laptop TEXT NOT NULL, name TEXT, UNIQUE (laptop, name));
 	CREATE TABLE IF NOT EXISTS writes (row INTEGER PRIMARY KEY, data BLOB NOT NULL);
 	CREATE TABLE IF NOT EXISTS journal (id INTEGER PRIMARY KEY, row INTEGER NOT NULL, data BLOB NOT NULL);
-	CREATE TABLE IF NOT EXISTS copies (id INTEGER PRIMARY KEY, laptop TEXT NOT NULL, name TEXT NOT NULL, time INTEGER NOT NULL, delta BLOB NOT NULL);`
+	CREATE TABLE IF NOT EXISTS copies (id INTEGER PRIMARY KEY, laptop TEXT NOT NULL, name TEXT NOT NULL, time INTEGER NOT NULL, delta BLOB NOT NULL);
+	CREATE TABLE IF NOT EXISTS images (laptop TEXT, name TEXT, src TEXT, unsent INTEGER, shown INTEGER, data BLOB NOT NULL, UNIQUE (laptop, src, name));`
 
 // After a crash, each manuscript takes from the journal what lies beyond its last row.
 const recovery = `

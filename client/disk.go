@@ -234,7 +234,7 @@ func (j *job) stage(db *db, kept map[*log][][]byte, room int) error {
 	}
 	if j.remove {
 		l.staged.tail = nil
-		return db.remove(l.staged)
+		return errors.Join(db.remove(l.staged), imageTable{db, laptop, j.m.name}.removeAll())
 	}
 	return db.append(laptop, j.m.name, &l.staged, &j.write, room)
 }

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"net/http"
 	"slices"
 	"sort"
 	"sync"
@@ -60,12 +61,16 @@ type Laptop struct {
 	ctx      context.Context // ends at Close
 	stop     context.CancelFunc
 
+	imageMu sync.Mutex // orders changes to the images on the disk; it is taken before the others
+
 	mu          sync.Mutex
 	replica     *replica.Laptop
 	manuscripts map[string]*Manuscript
 	damaged     map[string]damage
 	link        *link
 	linkErr     error
+	server      string       // the address that was dialled last
+	http        *http.Client // for images, once there are any
 	online      bool
 	renewing    bool
 	timer       *time.Timer
@@ -114,12 +119,16 @@ func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 		l.servers = append(l.servers, address)
 	}
 	var ids map[string]int64
+	var images map[string]imageCount
 	err := d.use(func(db *db) (err error) {
 		if d.laptops[prefix] {
 			return ErrLocked
 		}
 		if ids, err = db.list(prefix); err == nil {
 			err = errors.Join(d.adopt(db, ids), db.size(len(d.laptops)+1))
+		}
+		if err == nil {
+			images, err = db.countImages(prefix)
 		}
 		if err == nil {
 			d.laptops[prefix] = true
@@ -150,6 +159,15 @@ func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 				l.damaged = map[string]damage{}
 			}
 			l.damaged[name] = damage{fmt.Errorf("%s: %w", name, err), writes}
+		}
+	}
+	for name, count := range images {
+		m := l.manuscripts[name]
+		if m == nil && l.damaged[name].err == nil && count.unsent > 0 { // the image was its first write
+			m, _ = l.open(name, nil, place{})
+		}
+		if m != nil {
+			m.images.held, m.images.unsent = true, count.unsent
 		}
 	}
 	l.poll()

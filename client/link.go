@@ -52,7 +52,7 @@ type link struct {
 
 func (l *Laptop) dial(server int) {
 	ctx, cancel := context.WithCancel(context.Background())
-	l.link = &link{cancel: cancel}
+	l.link, l.server = &link{cancel: cancel}, l.servers[server]
 	go l.connect(ctx, l.link, l.servers[server])
 }
 

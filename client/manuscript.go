@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
@@ -31,6 +32,8 @@ type Manuscript struct {
 	stale     *protocol.Refusal // one that was for an earlier token
 	change    chan struct{}     // closed at the next change of status, if anybody waits
 	gone      chan error        // once it has been left: the outcome of deleting it
+
+	images imageState
 
 	watchers []*func(delta.Delta)
 	undo     delta.Undo
@@ -134,6 +137,8 @@ func (m *Manuscript) asOwn(apply func() ([]text.Edit, error)) (made bool, err er
 func (m *Manuscript) patched(patch delta.Delta) {
 	if !m.own {
 		m.undo.Rebase(patch)
+	} else if blocks.Images(patch) != nil {
+		m.imagesDue()
 	}
 	for _, f := range m.watchers {
 		(*f)(patch)
@@ -221,11 +226,13 @@ func (m *Manuscript) WaitAcknowledged(ctx context.Context) error {
 	return m.wait(ctx, false, func(s Status) bool { return s.Acknowledged >= made })
 }
 
-// WaitSaved waits until the cluster has every edit made so far, those of earlier runs included. It fails if the
-// disk does, or with a *Refusal if the service will not sync the manuscript.
+// WaitSaved waits until the cluster has every edit and image made so far, those of earlier runs included. It fails if
+// the disk does, or with a *Refusal if the service will not sync the manuscript.
 func (m *Manuscript) WaitSaved(ctx context.Context) error {
 	made := m.Status().Made
-	return m.wait(ctx, true, func(s Status) bool { return s.Unsaved == 0 || made > 0 && s.Saved >= made })
+	return m.wait(ctx, true, func(s Status) bool {
+		return s.UnsentImages == 0 && (s.Unsaved == 0 || made > 0 && s.Saved >= made)
+	})
 }
 
 // WaitSynced waits until the laptop has caught up, gets each new edit as it is saved, and has nothing left to send.
@@ -263,6 +270,8 @@ func (m *Manuscript) wait(ctx context.Context, network bool, done func(Status) b
 			return ErrClosed
 		case network && s.Refusal != nil && !m.retrying(m.core.Status().Refusal):
 			return s.Refusal
+		case network && s.ImageError != nil && s.UnsentImages > 0:
+			return s.ImageError
 		case ctx.Err() != nil && network:
 			return errors.Join(ctx.Err(), s.LinkError)
 		case ctx.Err() != nil:
@@ -289,7 +298,8 @@ func (m *Manuscript) retrying(r *protocol.Refusal) bool {
 // changed tells all who want to know that the status has changed.
 func (m *Manuscript) changed() {
 	l, s := m.laptop, m.status()
-	if s.Left && m.gone == nil && !l.closed {
+	m.checkImages(s)
+	if s.Left && s.UnsentImages == 0 && m.gone == nil && !l.closed {
 		l.replica.Close(m.name)
 		delete(l.manuscripts, m.name)
 		m.gone = make(chan error, 1)

@@ -50,23 +50,25 @@ type Status struct {
 	Acknowledged uint64 // the last action that is on the laptop's own disk
 	Saved        uint64 // the last action that the service has saved
 	Unsaved      int    // edits that the service has not saved, those of earlier runs included
+	UnsentImages int    // images that the service has not saved
 
 	Online    bool // the laptop is connected; until it is Following too, it is catching up
 	Following bool // it receives each edit as it is saved
 	Settled   bool // it is following, and has nothing left to send
 	Left      bool // the service keeps nothing more for its sake; see [Manuscript.Leave]
 
-	Refusal   *Refusal // why the service will not sync the manuscript, if it will not
-	LinkError error    // why the laptop could not connect, or lost its connection; it keeps trying
-	DiskError error    // wraps ErrDisk while edits cannot be acknowledged
+	Refusal    *Refusal // why the service will not sync the manuscript, if it will not
+	LinkError  error    // why the laptop could not connect, or lost its connection; it keeps trying
+	DiskError  error    // wraps ErrDisk while edits cannot be acknowledged
+	ImageError error    // why the service will not take an image; the laptop keeps trying
 }
 
 func (m *Manuscript) status() Status {
 	s := m.core.Status()
 	return Status{
-		Made: s.Made, Acknowledged: s.Acknowledged, Saved: s.Saved, Unsaved: s.Unsaved,
-		Online: m.laptop.online, Following: s.Following, Settled: s.Settled, Left: s.Left,
-		Refusal: refusalOf(s.Refusal), LinkError: m.laptop.linkErr, DiskError: m.diskErr,
+		Made: s.Made, Acknowledged: s.Acknowledged, Saved: s.Saved, Unsaved: s.Unsaved, UnsentImages: m.images.unsent,
+		Online: m.laptop.online, Following: s.Following, Settled: s.Settled && m.images.unsent == 0, Left: s.Left,
+		Refusal: refusalOf(s.Refusal), LinkError: m.laptop.linkErr, DiskError: m.diskErr, ImageError: m.images.err,
 	}
 }
 

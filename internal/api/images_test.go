@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -154,6 +155,49 @@ func TestNoImageIsRemovedDuringARecovery(t *testing.T) {
 	g.expectAfterWeeks(3, true, "a laptop may bring back a text that shows it")
 	recoverUntil(time.Now())
 	g.expectAfterWeeks(2, false, "the recovery is over")
+}
+
+func TestALaptopSendsItsImagesAfterARestartAndAgainIfTheServiceLosesThem(t *testing.T) {
+	s := start(t, 1)
+	dir, options := t.TempDir(), client.Options{Servers: s.URLs, Token: s.Admin, Offline: true}
+	l := apitest.Must(client.Open(dir, options))
+	m := apitest.Must(l.Manuscript("book"))
+	src := apitest.Must(m.AddImage([]byte(picture)))
+	err := m.EditTree(func(doc *blocks.Node) error {
+		doc.Content = append(doc.Content, blocks.New("paragraph", blocks.New("image").Set("src", src)))
+		return nil
+	})
+	if err := errors.Join(err, l.Close()); err != nil {
+		t.Fatal(err)
+	}
+
+	l = apitest.Must(client.Open(dir, options))
+	defer l.Close()
+	m = apitest.Must(l.Manuscript("book"))
+	if got := apitest.Must(m.Image(s.Ctx, src)); string(got) != picture || m.Status().UnsentImages != 1 {
+		t.Fatalf("offline, it has %q and %+v", got, m.Status())
+	}
+	l.SetOffline(false)
+	if err := m.WaitSaved(s.Ctx); err != nil {
+		t.Fatal(err)
+	}
+	other := s.Laptop(client.Options{})
+	theirs := s.Synced(other, "book")
+	if err := theirs.FetchImages(s.Ctx); err != nil {
+		t.Fatal(err)
+	}
+	other.SetOffline(true)
+	apitest.Must(theirs.Image(s.Ctx, src))
+
+	stored := func(name string) func() bool {
+		return func() bool { _, err := s.Servers[0].Images(name).Get(s.Ctx, src); return err == nil }
+	}
+	s.Synced(l, "copy").Edit(m.Delta())
+	s.Eventually("it has followed a paste into another manuscript", stored("copy"))
+	l.SetOffline(true)
+	s.Do(204, s.Admin, "DELETE", imagePath("book", picture), "")
+	other.SetOffline(false)
+	s.Eventually("a co-editor has given it back", stored("book"))
 }
 
 func TestAnHTMLExportTakesItsImagesToAnotherManuscript(t *testing.T) {

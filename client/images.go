@@ -1,0 +1,256 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stetsync/stet/blocks"
+)
+
+// Images travel by the HTTP API, beside the edits. The rule is that whoever has an image which the text refers to gives
+// it to a service that lacks it. So one comes back after an undo, a paste into another manuscript, or a restore.
+
+// ErrNoImage means that neither this laptop nor the service has an image. The laptop that added it may not have sent it yet.
+var ErrNoImage = errors.New("the image has not reached the service")
+
+// imageState is a manuscript's part in that. The laptop's lock guards it.
+type imageState struct {
+	held      bool  // the disk has some
+	unsent    int   // of those
+	following bool  // at the last change of status
+	due       bool  // the service must be asked what it lacks
+	running   bool  // sendImages is
+	err       error // why the service will not take one
+}
+
+// AddImage keeps an image on the laptop's disk, and returns the src by which the text can refer to it. It is sent
+// whenever the laptop is online, and until then counts in Status.UnsentImages.
+func (m *Manuscript) AddImage(data []byte) (src string, err error) {
+	if _, err := blocks.ImageType(data); err != nil {
+		return "", err
+	}
+	src = blocks.ImageSource(data)
+	if err := m.useImages(func(t imageTable) error { return t.put(src, data, true) }); err != nil {
+		return "", fmt.Errorf("%w: %w", ErrDisk, err)
+	}
+	m.laptop.do(m.imagesDue)
+	return src, nil
+}
+
+// Image returns an image from the laptop's disk, or else fetches it and keeps it there.
+func (m *Manuscript) Image(ctx context.Context, src string) (data []byte, err error) {
+	if !blocks.IsStoredImage(src) {
+		return nil, fmt.Errorf("%q is not a stored image", src)
+	}
+	if data, err = m.heldImage(src); data != nil || err != nil {
+		return data, err
+	}
+	data, err = m.callImages(ctx, http.MethodGet, src, nil)
+	if refusal, ok := errors.AsType[*httpError](err); ok && refusal.status == http.StatusNotFound {
+		return nil, ErrNoImage
+	} else if err != nil {
+		return nil, err
+	} else if blocks.ImageSource(data) != src {
+		return nil, errors.New("the service sent another image")
+	}
+	return data, m.useImages(func(t imageTable) error { return t.put(src, data, false) })
+}
+
+// FetchImages puts every image that the text shows on the laptop's disk, for use offline.
+func (m *Manuscript) FetchImages(ctx context.Context) (err error) {
+	for _, src := range blocks.Images(m.Delta()) {
+		_, failure := m.Image(ctx, src)
+		err = errors.Join(err, failure)
+	}
+	return err
+}
+
+// heldImage returns an image from the disk, or nil.
+func (m *Manuscript) heldImage(src string) (data []byte, err error) {
+	err = m.laptop.disk.use(func(db *db) error {
+		data, err = imageTable{db, m.laptop.prefix, m.name}.get(src)
+		return err
+	})
+	return data, err
+}
+
+// useImages runs f on the disk, and then updates the status.
+func (m *Manuscript) useImages(f func(imageTable) error) error {
+	l := m.laptop
+	l.imageMu.Lock()
+	defer l.imageMu.Unlock()
+	var counts map[string]imageCount
+	err := l.disk.use(func(db *db) error {
+		err := f(imageTable{db, l.prefix, m.name})
+		if err == nil {
+			counts, err = db.countImages(l.prefix)
+		}
+		return err
+	})
+	if err == nil {
+		l.do(func() {
+			m.images.held, m.images.unsent = counts[m.name].held > 0, counts[m.name].unsent
+			m.changed()
+		})
+	}
+	return err
+}
+
+// imagesDue starts sendImages, or has it go round again. The laptop is locked.
+func (m *Manuscript) imagesDue() {
+	m.images.due = true
+	if !m.images.running && m.laptop.online && !m.laptop.closed {
+		m.images.running = true
+		go m.sendImages()
+	}
+}
+
+// checkImages is called at each change of status. A service that the laptop has just caught up with may be a restored one.
+func (m *Manuscript) checkImages(s Status) {
+	caughtUp := s.Following && !m.images.following
+	m.images.following = s.Following
+	if caughtUp && m.images.held || !m.images.running && (m.images.due || m.images.unsent > 0) {
+		m.imagesDue()
+	}
+}
+
+// sendImages works until nothing is due, or the laptop is offline.
+func (m *Manuscript) sendImages() {
+	l := m.laptop
+	const firstPause, longestPause = 100 * time.Millisecond, 30 * time.Second
+	for pause := firstPause; ; {
+		proceed := get(m, func() bool {
+			m.images.running = m.images.due && l.online && !l.closed
+			m.images.due = m.images.due && !m.images.running
+			return m.images.running
+		})
+		if !proceed {
+			return
+		}
+		err := m.supplyImages()
+		l.do(func() {
+			m.images.err = nil
+			if refusal, ok := errors.AsType[*httpError](err); ok && refusal.lasting() {
+				m.images.err = err
+			}
+			m.images.due = m.images.due || err != nil && m.images.err == nil || m.images.unsent > 0
+			m.changed()
+		})
+		if err == nil {
+			pause = firstPause
+			continue
+		}
+		select {
+		case <-time.After(pause):
+			pause = min(2*pause, longestPause)
+		case <-l.ctx.Done():
+		}
+	}
+}
+
+// supplyImages tells the service which images the text needs, and uploads those that it lacks and the laptop has.
+func (m *Manuscript) supplyImages() error {
+	ctx, cancel := context.WithTimeout(m.laptop.ctx, 10*time.Minute)
+	defer cancel()
+	shown := blocks.Images(m.Delta())
+	var unsent []string
+	err := m.useImages(func(t imageTable) (err error) {
+		if unsent, err = t.unsent(); err != nil {
+			return err
+		}
+		return t.keepOnly(shown)
+	})
+	if readOnly := m.laptop.options.ReadOnly; err != nil || len(shown)+len(unsent) == 0 || readOnly != nil && readOnly(m.name) {
+		return err
+	}
+	var list struct {
+		Images []string `json:"images"`
+	}
+	list.Images = slices.Concat(shown, unsent)
+	body, _ := json.Marshal(list)
+	if body, err = m.callImages(ctx, http.MethodPost, "", body); err == nil {
+		err = json.Unmarshal(body, &list)
+	}
+	if err != nil {
+		return err
+	}
+	for _, src := range slices.Compact(slices.Sorted(slices.Values(list.Images))) {
+		data, err := m.heldImage(src)
+		if err == nil && data != nil {
+			_, err = m.callImages(ctx, http.MethodPut, src, data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return m.useImages(func(t imageTable) error { return t.markSent(unsent) })
+}
+
+// An httpError is an answer of the HTTP API.
+type httpError struct {
+	status  int
+	Message string `json:"error"`
+}
+
+func (e *httpError) Error() string {
+	return fmt.Sprintf("the service answered %d: %s", e.status, e.Message)
+}
+
+// lasting is false for a token that may be renewed, and a manuscript that the next edit creates.
+func (e *httpError) lasting() bool {
+	return e.status < 500 && e.status != http.StatusUnauthorized && e.status != http.StatusNotFound
+}
+
+// callImages calls the API for one image, or for all if src is "". It uses the server that the laptop is connected to.
+func (m *Manuscript) callImages(ctx context.Context, method, src string, body []byte) ([]byte, error) {
+	l := m.laptop
+	l.mu.Lock()
+	server, token, online := l.server, l.options.Token, l.online
+	l.mu.Unlock()
+	if !online {
+		return nil, errors.New("the laptop is offline")
+	}
+	name := strings.ReplaceAll(url.PathEscape(m.name), ".", "%2E")
+	address := "http" + strings.TrimPrefix(strings.TrimSuffix(server, "sync"), "ws") + "manuscripts/" + name + "/images"
+	if src != "" {
+		address += "/" + strings.TrimPrefix(src, blocks.ImagePrefix)
+	}
+	req, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("Authorization", "Bearer "+token)
+	resp, err := l.httpClient().Do(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	answer, err := io.ReadAll(io.LimitReader(resp.Body, blocks.MaxImage))
+	if err == nil && resp.StatusCode >= 300 {
+		refusal := &httpError{status: resp.StatusCode}
+		json.Unmarshal(answer, refusal)
+		return nil, refusal
+	}
+	return answer, err
+}
+
+func (l *Laptop) httpClient() *http.Client {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.http == nil {
+		l.http = &http.Client{Transport: &http.Transport{
+			DialContext: l.options.Dial, TLSClientConfig: l.options.TLS,
+			IdleConnTimeout: 10 * time.Second, ResponseHeaderTimeout: time.Minute,
+		}}
+	}
+	return l.http
+}
