@@ -34,6 +34,7 @@ type loadFlags struct {
 	startAt                       int64
 	processes                     int
 	quiet, child, piped           bool
+	meets                         bool // it waits for the other shards
 }
 
 var loadCmd = &cobra.Command{
@@ -57,7 +58,7 @@ func init() {
 	f.StringVar(&o.reads, "reads", "", "write every laptop's final reading to this file")
 	o.resultFlags(f)
 	f.Var(&o.Shard, "shard", "play only this share of the manuscripts; stetlab load merge joins the shards' summaries")
-	f.Int64Var(&o.startAt, "start-at", 0, "the Unix time at which all shards start (default: once the stage is set)")
+	f.Int64Var(&o.startAt, "start-at", 0, "the Unix time at which all shards start (default: once the stage is set, on every shard if they share a --prefix)")
 	f.IntVar(&o.processes, "processes", 0, "spread the laptops over so many processes (default: as few as the limit on files allows)")
 	f.IntVar(&o.LaptopsPerDisk, "laptops-per-disk", 0, "laptops that share one database, and so its syncs (default: 1, or 1000 above 1000 edits/s)")
 	f.DurationVar(&o.CommitEvery, "commit-every", 0, "the least time between a shared database's commits (default: so that the machine's disk gets about 5,000 a second, up to 20ms)")
@@ -97,6 +98,7 @@ func builtinFlags(f *pflag.FlagSet, b *load.Builtin) {
 	f.Float64Var(&b.FullShare, "full", 0.01, "the share of the open manuscripts that are full-size and aged")
 	f.IntVar(&b.FullSize, "full-size", 600_000, "characters in a full-size manuscript")
 	f.IntVar(&b.FullMarks, "full-marks", 5_000, "marks in a full-size manuscript")
+	f.Float64Var(&b.LightShare, "light", 0, "the share of the manuscripts whose laptops are light; crowds are too, unless it is 0 (default: so that full laptops make 800 edits/s)")
 	f.BoolVar(&b.Retype, "retype", false, "keep all those marks visible; in place of ageing and typing, each step there replaces a few characters and lays their marks again")
 	f.IntVar(&b.AgeCuts, "age", 3, "rounds of rewriting that a full-size manuscript has been through, each worth a cut")
 	f.Float64Var(&b.Scatter, "scatter", 0, "the share of the keystrokes that are made somewhere else than the last, as in revising")
@@ -161,8 +163,11 @@ func (o *loadFlags) findCluster(cmd *cobra.Command) (err error) {
 	return nil
 }
 
-// workload also returns its edits a second.
-func (o *loadFlags) workload() (load.Workload, float64, error) {
+// fullRate is about how many edits a second full laptops can make, each with a disk of its own, on one machine.
+const fullRate = 800
+
+// workload also returns the edits a second that its full laptops make.
+func (o *loadFlags) workload(cmd *cobra.Command) (load.Workload, float64, error) {
 	if o.script != "" {
 		f, err := jsonl.Open(o.script)
 		if err != nil {
@@ -172,10 +177,14 @@ func (o *loadFlags) workload() (load.Workload, float64, error) {
 		s, err := load.ReadScript(f)
 		return s, s.Rate(), err
 	}
+	if !cmd.Flags().Changed("light") && o.builtin.Rate > fullRate {
+		o.builtin.LightShare = 1 - fullRate/o.builtin.Rate
+	}
+	o.meets = o.builtin.Prefix != "" && o.Shard.Of > 1
 	if o.builtin.Prefix == "" {
 		o.builtin.Prefix = "load-" + strconv.FormatInt(time.Now().UnixMilli(), 36) + "/"
 	}
-	return &o.builtin, max(o.builtin.Rate, o.builtin.BurstRate), o.builtin.Plan()
+	return &o.builtin, o.builtin.Rate * (1 - o.builtin.LightShare), o.builtin.Plan()
 }
 
 func (o *loadFlags) start(ctx context.Context) (time.Time, error) {
@@ -194,6 +203,8 @@ func (o *loadFlags) start(ctx context.Context) (time.Time, error) {
 		return load.AskParent(ctx)
 	case o.startAt != 0:
 		return time.Unix(o.startAt, 0), nil
+	case o.meets:
+		return load.Meet(ctx, o.Cluster, o.TLS, o.builtin.Prefix+"shards", o.Shard)
 	}
 	return time.Now().Add(100 * time.Millisecond), nil
 }
@@ -202,7 +213,7 @@ func (o *loadFlags) run(cmd *cobra.Command) error {
 	if o.LaptopsPerDisk < 0 || o.processes < 0 {
 		return errors.New("--laptops-per-disk and --processes must be positive")
 	}
-	w, rate, err := o.workload()
+	w, rate, err := o.workload(cmd)
 	if err != nil {
 		return err
 	}
@@ -277,6 +288,9 @@ func (o *loadFlags) print(cmd *cobra.Command, s *load.Summary) (err error) {
 	}
 	for _, problem := range s.Problems {
 		cmd.PrintErrln(problem)
+	}
+	if why := s.Invalid(); why != "" {
+		cmd.PrintErrln("this run is invalid:", why)
 	}
 	return errors.Join(err, s.WriteResult(cmd.OutOrStdout()), s.Verdict())
 }

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sort"
 	"time"
-	"unicode/utf8"
 
 	"github.com/stetsync/stet/internal/lab/script"
 )
@@ -32,6 +31,7 @@ type Builtin struct {
 	Scatter       float64 // of the keystrokes: those made somewhere else than the last, as in revising
 	RevisedShare  float64 // of the other open manuscripts: those that are short, and have every keystroke scattered
 	AgeCuts       int     // that a full-size manuscript has been through
+	LightShare    float64 // of the open manuscripts: those whose laptops are light, as are nearly all in a crowd
 
 	AwayShare   float64       // of the open manuscripts: those with one more laptop, which is away for the whole run
 	AbsentShare float64       // of the writers: those that are offline for a few seconds, at any time
@@ -46,7 +46,8 @@ type Builtin struct {
 	ReconnectShare     float64 // of the laptops: those that lose and regain their connection
 	Openers            int     // new laptops that open the same full-size manuscript
 
-	docs []docPlan
+	docs   []docPlan
+	opened int // the manuscript that the Openers open
 }
 
 // A crowd is on one manuscript for each so many laptops, or on one at least.
@@ -54,6 +55,7 @@ const (
 	crowdSize    = 300 // a third of them write
 	crowdLaptops = 6000
 	mostWriters  = 5 // elsewhere, unless there are more laptops than that leaves room for
+	fullWatchers = 2 // in a crowd of light laptops
 	awayEdits    = 200
 	revisedSize  = 300
 	draftSize    = 48_000 // the most that has been written and thrown away since a small manuscript's last cut
@@ -62,7 +64,7 @@ const (
 // A docPlan is an open manuscript. The first are the crowded ones, and then come the other full-size ones.
 type docPlan struct {
 	size                      int
-	full, retype              bool
+	full, retype, light       bool
 	scatter                   float64
 	writers                   []float64 // how much each types
 	watchers, away, returners int
@@ -78,7 +80,15 @@ func (p *docPlan) weight() (sum float64) {
 }
 
 func (p *docPlan) typist(rng *rand.Rand) typist {
-	return typist{rng: rng, size: p.size, jumps: p.scatter, retype: p.retype}
+	return typist{rng: rng, size: p.size / p.sections(), jumps: p.scatter, retype: p.retype}
+}
+
+// sections returns how many parts the text is edited in. Each light writer keeps to its own.
+func (p *docPlan) sections() int {
+	if p.light {
+		return len(p.writers)
+	}
+	return 1
 }
 
 // Plan checks the options and draws the manuscripts. Every shard draws the same ones.
@@ -134,8 +144,11 @@ func (b *Builtin) Plan() error {
 	for i := range b.Returners {
 		b.docs[crowds+i%(b.Docs-crowds)].returners++
 	}
-	for range b.Openers {
-		b.docs[crowds].opens = append(b.docs[crowds].opens, b.EventAt)
+	b.opened = crowds
+	sample := rand.New(rand.NewPCG(b.Seed, math.MaxUint64/2)) // of its own, so that the share changes nothing else
+	for i := range b.docs {
+		p := &b.docs[i]
+		p.light = !p.retype && (sample.Float64() < b.LightShare || i < crowds && b.LightShare > 0)
 	}
 	for t := after(rng, b.OpenRate); t < b.Duration; t += after(rng, b.OpenRate) {
 		p := &b.docs[rng.IntN(max(full, 1))]
@@ -158,13 +171,25 @@ func after(rng *rand.Rand, rate float64) time.Duration {
 }
 
 // Size returns how many laptops a shard has.
-func (b *Builtin) Size(shard Shard) (n int) {
+func (b *Builtin) Size(shard Shard) int {
+	n := len(b.openings(shard))
 	for i, p := range b.docs {
 		if shard.has(i) {
 			n += len(p.writers) + p.watchers + p.away + p.returners + len(p.opens)
 		}
 	}
 	return n
+}
+
+// openings returns when a shard's share of the Openers come. They only read, so they can be spread over all the shards,
+// and one machine need not do the work of them all at once.
+func (b *Builtin) openings(shard Shard) (times []time.Duration) {
+	for i := range b.Openers {
+		if shard.has(i) {
+			times = append(times, b.EventAt)
+		}
+	}
+	return times
 }
 
 // A cast is the laptops at one open manuscript.
@@ -184,21 +209,18 @@ func (b *Builtin) stage(ctx context.Context, r *run) (iter.Seq[event], time.Dura
 	var casts []*cast
 	var weight float64
 	for i := range b.docs {
-		p := &b.docs[i]
-		if weight += p.weight(); !r.Shard.has(i) {
-			continue
+		p, name := b.docs[i], fmt.Sprint(b.Prefix, i)
+		weight += p.weight()
+		var openings []time.Duration
+		if i == b.opened {
+			openings = b.openings(r.Shard)
 		}
-		c := &cast{docPlan: p, doc: r.newDoc(fmt.Sprint(b.Prefix, i), p.busy), rng: rand.New(rand.NewPCG(b.Seed, uint64(i)+1))}
-		hire := func(role string, n int) (laptops []*laptop) {
-			for j := range n { // on a shared disk, one laptop's snapshot would hold up keystrokes that no real one does
-				laptops = append(laptops, r.newLaptop(fmt.Sprintf("%s-%d-%d", role, i, j), fmt.Sprint(role, p.full)))
-			}
-			return laptops
+		if r.Shard.has(i) {
+			p.opens = slices.Concat(p.opens, openings)
+			casts = append(casts, b.hire(r, i, &p, r.newDoc(name, p.busy)))
+		} else if len(openings) > 0 { // the shard that writes the manuscript checks it
+			casts = append(casts, b.hire(r, i, &docPlan{opens: openings}, &doc{run: r, name: name}))
 		}
-		c.writing, c.watching, c.opening = hire("writer", len(p.writers)), hire("watcher", p.watchers), hire("opener", len(p.opens))
-		c.absent, c.coming = hire("away", p.away), hire("returner", p.returners)
-		casts = append(casts, c)
-		r.count("laptops_away", p.away)
 	}
 	if r.diary.resumes() {
 		err := b.resume(r, casts)
@@ -213,112 +235,6 @@ func (b *Builtin) stage(ctx context.Context, r *run) (iter.Seq[event], time.Dura
 		return nil, 0, errStuck
 	}
 	return b.events(r.Shard, casts, weight), b.Duration, nil
-}
-
-// stockShelves makes the manuscripts that are stored but not open. A few laptops write them, and leave each.
-func (b *Builtin) stockShelves(ctx context.Context, r *run) error {
-	var numbers []int
-	for i := b.Docs; i < b.Stored; i++ {
-		if r.Shard.has(i) {
-			numbers = append(numbers, i)
-		}
-	}
-	disk, workers := r.newDisk(), r.workers(stageWorkers)
-	parallel(ctx, workers, slices.Collect(slices.Chunk(numbers, 1+len(numbers)/workers)), func(numbers []int) {
-		l := &laptop{run: r, name: fmt.Sprint("librarian-", numbers[0]), stripe: &r.stripes[0], disk: disk, seats: map[string]*seat{}}
-		for _, i := range numbers {
-			d, rng := r.newDoc(fmt.Sprint(b.Prefix, i), false), rand.New(rand.NewPCG(b.Seed, uint64(i)+1))
-			if write(l, d, rng, int(200*math.Pow(25, rng.Float64())), 3); ctx.Err() != nil {
-				break
-			}
-			if !r.settle([]*doc{d}) { // one that is leaving does not read the log, so the record would lack what it holds
-				r.fail(errStuck)
-			} else if err := l.seats[d.name].leave(); err != nil {
-				r.fail(err)
-			}
-			delete(l.seats, d.name)
-			d.shelve()
-		}
-		if l.client != nil {
-			l.client.Close()
-		}
-	})
-	return ctx.Err()
-}
-
-// write pastes a manuscript's text and formats it.
-func write(l *laptop, d *doc, rng *rand.Rand, size, marks int) {
-	l.do(event{unmeasured, l, d, &script.Step{Op: script.Insert, Text: excerpt(rng, size)}})
-	for i := 0; i < marks && l.run.ctx.Err() == nil; i++ {
-		l.do(event{unmeasured, l, d, new(markStep(rng, size))})
-	}
-}
-
-// setUp writes a manuscript, lets those who will be away take it with them, ages it, and brings the others in.
-func (b *Builtin) setUp(r *run, c *cast) {
-	author, marks := c.writing[0], c.size/1000
-	if c.full {
-		marks = b.FullMarks
-	}
-	if c.retype {
-		author.do(event{unmeasured, author, c.doc, &script.Step{Op: script.Insert, Text: string([]rune(prose())[c.rng.IntN(100_000):][:c.size])}})
-		for i := 0; i < marks && r.ctx.Err() == nil; i++ {
-			author.do(event{unmeasured, author, c.doc, new(separateMark(c.rng, i, marks, c.size))})
-		}
-	} else {
-		write(author, c.doc, c.rng, c.size, marks)
-	}
-	r.settle([]*doc{c.doc})
-	sit := func(l *laptop, seed uint64) {
-		if l.do(event{unmeasured, l, c.doc, online}); r.ctx.Err() == nil {
-			l.seats[c.doc.name].typist = c.typist(rand.New(rand.NewPCG(seed, 0)))
-		}
-	}
-	for i, l := range slices.Concat(c.absent, c.coming) {
-		sit(l, c.rng.Uint64())
-		l.do(event{unmeasured, l, c.doc, offline})
-		for n := map[bool]int{true: awayEdits, false: b.Backlog}[i < len(c.absent)]; n > 0 && r.ctx.Err() == nil; n-- {
-			l.do(event{at: unmeasured, doc: c.doc})
-		}
-	}
-	if c.full && !c.retype {
-		b.age(r, c)
-	}
-	// Each starts at a random point on the way to its next cut, so that even a short run has its share of them.
-	draft := excerpt(c.rng, 1+c.rng.IntN(max(draftSize, c.size/6)))
-	author.do(event{unmeasured, author, c.doc, &script.Step{Op: script.Insert, Text: draft}})
-	author.do(event{unmeasured, author, c.doc, &script.Step{Op: script.Delete, Len: utf8.RuneCountInString(draft)}})
-	for _, l := range slices.Concat(c.watching, c.opening) {
-		l.readOnly = true
-	}
-	seed := c.rng.Uint64()
-	present := slices.Concat(c.writing, c.watching)
-	parallel(r.ctx, 8, present, func(l *laptop) { sit(l, seed+uint64(slices.Index(present, l))) })
-	for _, l := range c.opening { // it is the opening of the manuscript that is timed, not that of a database
-		if _, err := l.disk.open(); err != nil {
-			r.fail(err)
-		}
-	}
-}
-
-// age rewrites passages all over a manuscript, in rounds that are each large enough for a cut to be worth while.
-func (b *Builtin) age(r *run, c *cast) {
-	const passages, share, wait = 300, 0.35, 2 * time.Second
-	author, length := c.writing[0], int(share*float64(c.size)/passages)+1
-	for round := 0; round < b.AgeCuts && r.ctx.Err() == nil; round++ {
-		cut := c.doc.newestCut()
-		for range passages {
-			at := c.rng.IntN(c.size - length)
-			author.do(event{unmeasured, author, c.doc, &script.Step{Op: script.Delete, At: at, Len: length}})
-			author.do(event{unmeasured, author, c.doc, &script.Step{Op: script.Insert, At: at, Text: excerpt(c.rng, length)}})
-		}
-		for range int(share * float64(b.FullMarks)) {
-			author.do(event{unmeasured, author, c.doc, new(markStep(c.rng, c.size))})
-		}
-		r.settle([]*doc{c.doc})
-		for deadline := r.now() + wait; c.doc.newestCut() == cut && r.now() < deadline && r.sleep(20*time.Millisecond); {
-		}
-	}
 }
 
 // events merges the keystrokes, which are drawn as they are needed, with all else that happens.

@@ -15,6 +15,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/lab/script"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/wire"
@@ -40,12 +41,13 @@ type view struct {
 	delta   delta.Delta
 	cut     uint32
 	settled bool
+	ledger  *manuscriptlog.Ledger
 	last    map[uint64]text.Stamp // each member's last edit
 }
 
 func look(m *client.Manuscript) (v view, err error) {
 	err = inside.Do(m, func(c *replica.Manuscript) error {
-		v = view{c.Doc().Delta(), c.Doc().Cut(), c.Status().Settled, map[uint64]text.Stamp{}}
+		v = view{c.Doc().Delta(), c.Doc().Cut(), c.Status().Settled, c.Ledger().Clone(), map[uint64]text.Stamp{}}
 		for _, member := range c.Ledger().Members {
 			v.last[member.ID] = member.Last
 		}
@@ -150,6 +152,9 @@ func (d *doc) check(stored *view, history, reads io.Writer) error {
 	}
 
 	for _, s := range d.seats {
+		if s.light != nil {
+			d.checkLight(s, stored)
+		}
 		if s.m == nil {
 			continue
 		}
@@ -179,16 +184,20 @@ func (d *doc) check(stored *view, history, reads io.Writer) error {
 	return nil
 }
 
-// look also counts the wait of an edit that was never saved.
 func (s *seat) look() (view, error) {
-	_ = inside.Do(s.m, func(*replica.Manuscript) error { // look reports the error
+	s.noteUnsaved()
+	return look(s.m)
+}
+
+// noteUnsaved counts the wait of an edit that was never saved.
+func (s *seat) noteUnsaved() {
+	_ = s.locked(func() error { // look reports the error
 		if len(s.actions) > 0 && s.actions[0].start != unmeasured {
 			ms := float64((s.run.now() - s.actions[0].start).Milliseconds())
 			s.run.report(func(s *Summary) { s.Highest["unsaved_ms"] = max(s.Highest["unsaved_ms"], ms) })
 		}
 		return nil
 	})
-	return look(s.m)
 }
 
 // lacks reports whether the view's ledger shows that its log stops short of an edit.
@@ -197,7 +206,7 @@ func (v *view) lacks(e *recorded) bool {
 		return false
 	}
 	last, known := v.last[e.by.id]
-	return (known || e.by.m != nil) && later(e.Stamp, last) // a ledger may forget those who have left
+	return (known || e.by.core != nil) && later(e.Stamp, last) // a ledger may forget those who have left
 }
 
 func (d *doc) judge(reader string, got, want delta.Delta) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/inside"
+	"github.com/stetsync/stet/internal/lab/light"
 	"github.com/stetsync/stet/internal/lab/script"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
@@ -25,7 +26,8 @@ type laptop struct {
 	name     string
 	number   int
 	stripe   *stripe
-	disk     *disk
+	disk     *disk // nil if it is light
+	part     *part // nil unless it is
 	readOnly bool
 	offline  atomic.Bool
 
@@ -33,7 +35,8 @@ type laptop struct {
 	queue []event
 	busy  bool
 
-	client *client.Laptop
+	client *client.Laptop // one of these two, once it has started
+	light  *light.Laptop
 	seats  map[string]*seat // by manuscript
 }
 
@@ -46,7 +49,7 @@ type seat struct {
 	typist typist
 
 	// The client's lock guards these.
-	core      *replica.Manuscript
+	core      core
 	edits     int      // made
 	actions   []action // that are not yet saved
 	acked     int      // how many of those are acknowledged
@@ -60,6 +63,31 @@ type seat struct {
 	present  time.Duration // since when it should be getting edits as they are made
 	caughtUp time.Duration // when it first did, after that; or never
 	unlogged []flight      // its actions that nobody has seen in the log yet
+}
+
+// A core is a manuscript on either kind of laptop.
+type core interface {
+	script.Editor
+	ID() uint64
+	Ledger() *manuscriptlog.Ledger
+	Status() replica.Status
+}
+
+// lengthOf returns the length of the text that a laptop edits.
+func lengthOf(c core) int {
+	if m, isLight := c.(*light.Manuscript); isLight {
+		return m.Len()
+	}
+	return c.(*replica.Manuscript).Doc().Len()
+}
+
+// locked calls f with the laptop's lock.
+func (s *seat) locked(f func() error) (err error) {
+	if s.light == nil {
+		return inside.Do(s.m, func(*replica.Manuscript) error { return f() })
+	}
+	s.light.Do(func(*light.Manuscript) { err = f() })
+	return err
 }
 
 type seatState uint8
@@ -83,7 +111,13 @@ func (r *run) newLaptop(name, group string) *laptop {
 		r.filling[group] = r.newDisk()
 	}
 	r.filling[group].laptops++
-	l := &laptop{run: r, name: name, number: len(r.laptops), stripe: &r.stripes[len(r.laptops)%len(r.stripes)], disk: r.filling[group], seats: map[string]*seat{}}
+	l := r.addLaptop(name)
+	l.disk = r.filling[group]
+	return l
+}
+
+func (r *run) addLaptop(name string) *laptop {
+	l := &laptop{run: r, name: name, number: len(r.laptops), stripe: &r.stripes[len(r.laptops)%len(r.stripes)], seats: map[string]*seat{}}
 	r.laptops = append(r.laptops, l)
 	r.count("laptops", 1)
 	return l
@@ -129,22 +163,36 @@ func (d *disk) close() {
 	}
 }
 
+// servers returns the servers in the order in which the laptop would try them.
+func (l *laptop) servers() []string {
+	servers := l.run.Cluster.Servers
+	if home := l.run.Home; home > 1 {
+		first := l.number % home
+		return slices.Concat(servers[first:home], servers[:first], servers[home:])
+	}
+	return servers
+}
+
+func (l *laptop) close() {
+	if l.client != nil {
+		l.client.Close()
+	}
+	if l.light != nil {
+		l.light.Close()
+	}
+}
+
 // start opens the laptop from its disk.
 func (l *laptop) start() error {
 	disk, err := l.disk.open()
 	if err != nil {
 		return err
 	}
-	servers := l.run.Cluster.Servers
-	if home := l.run.Home; home > 1 {
-		first := l.number % home
-		servers = slices.Concat(servers[first:home], servers[:first], servers[home:])
-	}
 	if l.run.start.Load() != 0 {
 		disk.SetPace(l.run.CommitEvery)
 	}
 	l.client, err = disk.Open(l.name, client.Options{
-		Servers: servers, InOrder: l.run.Home > 0, Token: l.run.Cluster.Token, TLS: l.run.TLS, Name: l.name, Dial: l.stripe.dial,
+		Servers: l.servers(), InOrder: l.run.Home > 0, Token: l.run.Cluster.Token, TLS: l.run.TLS, Name: l.name, Dial: l.stripe.dial,
 		Offline: l.offline.Load(), ReadOnly: func(string) bool { return l.readOnly },
 		Hooks: func(name string) client.Hooks { return l.seats[name].hooks() },
 	})
@@ -234,7 +282,11 @@ func (l *laptop) open(d *doc, at time.Duration) (s *seat, err error) {
 		s.returning = waitOpen
 	}
 	l.seats[d.name] = s
-	if d.join(s, at); l.client == nil {
+	d.join(s, at)
+	if l.part != nil {
+		return s, s.startLight()
+	}
+	if l.client == nil {
 		err = l.start()
 	} else {
 		s.m, err = l.client.Manuscript(d.name)
@@ -251,14 +303,18 @@ func (l *laptop) open(d *doc, at time.Duration) (s *seat, err error) {
 }
 
 func (l *laptop) setOffline(offline bool, at time.Duration) {
-	if l.offline.Swap(offline) == offline || l.client == nil {
+	var network interface{ SetOffline(bool) } = l.client
+	if l.light != nil {
+		network = l.light
+	}
+	if l.offline.Swap(offline) == offline || l.client == nil && l.light == nil {
 		return
 	}
 	if offline {
-		l.client.SetOffline(true)
+		network.SetOffline(true)
 	}
 	for _, s := range l.seats {
-		_ = inside.Do(s.m, func(*replica.Manuscript) error { // the client is open
+		_ = s.locked(func() error { // the client is open
 			if s.returning, s.since = 0, at; !offline && at != unmeasured {
 				s.returning = waitCatchUp
 			}
@@ -270,7 +326,7 @@ func (l *laptop) setOffline(offline bool, at time.Duration) {
 		})
 	}
 	if !offline {
-		l.client.SetOffline(false)
+		network.SetOffline(false)
 	}
 }
 
@@ -278,12 +334,13 @@ func (s *seat) edit(e event) {
 	if e.at != unmeasured {
 		s.stripe.waits[waitLag].observe(s.run.now() - e.at)
 	}
-	err := inside.Do(s.m, func(c *replica.Manuscript) error {
+	err := s.locked(func() error {
+		c := s.core
 		var edits []text.Edit
 		var err error
 		if e.step != nil {
 			step := *e.step
-			edits, err = step.Edit(c)
+			edits, err = step.EditIn(c, lengthOf(c))
 		} else {
 			edits, err = s.typist.edit(c)
 		}
@@ -316,7 +373,7 @@ func (s *seat) leave() error {
 }
 
 func (s *seat) hooks() client.Hooks {
-	h := client.Hooks{Status: s.changed, Notice: s.noticed}
+	h := client.Hooks{Status: func(client.Status) { s.changed(s.core.Status()) }, Notice: s.noticed}
 	inside.Attach(&h, inside.Hooks{
 		Opened: func(c *replica.Manuscript) { s.core, s.typist.cursor = c, nil; s.doc.reached(s, false, false) },
 		Entry:  func(index uint64, e *manuscriptlog.Entry) { s.doc.received(s, index, e) },
@@ -326,10 +383,12 @@ func (s *seat) hooks() client.Hooks {
 }
 
 // changed ends the waits that a new status ends.
-func (s *seat) changed(status client.Status) {
+func (s *seat) changed(status replica.Status) {
 	now, acked := s.run.now(), s.acked
 	for ; s.acked < len(s.actions) && s.actions[s.acked].number <= status.Acknowledged; s.acked++ {
-		s.stripe.waits[waitLocal].observe(now - s.actions[s.acked].made)
+		if s.part == nil {
+			s.stripe.waits[waitLocal].observe(now - s.actions[s.acked].made)
+		}
 	}
 	if s.acked > acked && s.run.diary != nil {
 		s.doc.acknowledged(s, s.actions[s.acked-1].edits)

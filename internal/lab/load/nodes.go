@@ -23,15 +23,18 @@ type watched struct {
 	role, url    string
 	last         map[string]float64 // the latest reading
 	cpu, written float64            // seconds and bytes, since the first
+	writes       float64            // to laptops, likewise
 	restarts     int
 }
 
 const (
-	metricCPU     = "process_cpu_seconds_total"
-	metricStarted = "process_start_time_seconds"
-	metricMemory  = "process_resident_memory_bytes"
-	metricWritten = "stet_store_written_bytes_total"
-	metricDisk    = "stet_store_disk_bytes"
+	metricCPU      = "process_cpu_seconds_total"
+	metricStarted  = "process_start_time_seconds"
+	metricMemory   = "process_resident_memory_bytes"
+	metricWritten  = "stet_store_written_bytes_total"
+	metricWrites   = "stet_laptop_writes_total"
+	metricInterval = "stet_write_interval_seconds"
+	metricDisk     = "stet_store_disk_bytes"
 )
 
 func newMonitor(nodes []cluster.Node, config *tls.Config) *monitor {
@@ -63,10 +66,12 @@ func (m *monitor) sample(ctx context.Context) map[string]float64 {
 			case now[metricCPU] < n.last[metricCPU] || now[metricStarted] > n.last[metricStarted]+1:
 				n.cpu += now[metricCPU] // less what the old process used after its last reading
 				n.written += now[metricWritten]
+				n.writes += now[metricWrites]
 				n.restarts++
 			default:
 				n.cpu += now[metricCPU] - n.last[metricCPU]
 				n.written += now[metricWritten] - n.last[metricWritten]
+				n.writes += now[metricWrites] - n.last[metricWrites]
 			}
 			n.last = now
 		})
@@ -78,6 +83,8 @@ func (m *monitor) sample(ctx context.Context) map[string]float64 {
 		totals[n.role+"_mb"] += n.last[metricMemory] / 1e6
 		totals["store_disk_mb"] += n.last[metricDisk] / 1e6
 		totals["store_written_mb"] += n.written / 1e6
+		totals["laptop_writes"] += n.writes
+		totals["write_interval_ms"] = max(totals["write_interval_ms"], 1000*n.last[metricInterval])
 		totals["node_restarts"] += float64(n.restarts)
 	}
 	return totals

@@ -310,6 +310,9 @@ func (d *doc) advance(s *seat, index uint64) {
 			if f.start >= s.caughtUp {
 				waits[waitSeenStayed].observe(took)
 			}
+			if s.part == nil {
+				waits[waitSeenFull].observe(took)
+			}
 		}
 	}
 	s.index = index
@@ -320,8 +323,13 @@ func (d *doc) reached(s *seat, following, isSettled bool) {
 	ledger := s.core.Ledger()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	s.id = s.core.ID()
-	d.foreign = d.foreign || len(d.replicas) == 0 && ledger.Edited != manuscriptlog.NoCut
+	// The check reads these two without the lock, and a late cut may still bring a new status then.
+	if id := s.core.ID(); s.id != id {
+		s.id = id
+	}
+	if !d.foreign && len(d.replicas) == 0 && ledger.Edited != manuscriptlog.NoCut {
+		d.foreign = true
+	}
 	if following {
 		d.cut = max(d.cut, ledger.Newest().Cut)
 		d.skipTo(ledger.Index)

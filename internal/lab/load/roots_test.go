@@ -97,12 +97,13 @@ func TestRootsLevelOffOnceTheAbsentLaptopsTextIsGone(t *testing.T) {
 		}
 		apitest.Must(d.Compact(nil))
 		away, seen, typist := []uint32{d.Cut()}, d.Len(), p.typist(rng)
+		typist.cursor = d.Cursor(rng.IntN(seen+1), text.Left)
 		for stop, n := 0, 0; stop < doublings; stop++ {
 			for ; n < int(editsAt(stop)*p.weight()/weight); n++ {
 				if n%cutEvery == 0 {
 					apitest.Must(d.Compact(away))
 				}
-				s := typist.next(d.Doc)
+				s := typist.next(d.Len())
 				if d.do(s); s.Op == script.Insert {
 					typist.cursor.Move(s.At + utf8.RuneCountInString(s.Text))
 				}

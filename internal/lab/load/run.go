@@ -109,7 +109,9 @@ func Run(ctx context.Context, cfg Config, w Workload) (*Summary, error) {
 	r.diary.stop()
 	if err == nil {
 		r.say("checking %d manuscripts", len(r.docs))
+		started := time.Now()
 		r.check()
+		r.summary.Highest["check_s"] = time.Since(started).Seconds()
 	}
 	if r.ctx.Err() != nil {
 		err = context.Cause(r.ctx)
@@ -139,11 +141,7 @@ func newRun(ctx context.Context, cfg Config) (r *run, err error) {
 func (r *run) close() {
 	r.fail(nil)
 	r.stepping.Wait()
-	parallel(context.Background(), 32, r.laptops, func(l *laptop) {
-		if l.client != nil {
-			l.client.Close()
-		}
-	})
+	parallel(context.Background(), 32, r.laptops, (*laptop).close)
 	parallel(context.Background(), 32, r.disks, (*disk).close)
 	if r.spill.close(); r.diary == nil {
 		os.RemoveAll(r.dir)
@@ -240,6 +238,7 @@ func (r *run) play(events iter.Seq[event], length time.Duration) error {
 	} else {
 		r.report(func(s *Summary) {
 			s.Highest["stage_s"], s.Highest["seconds"] = staged.Seconds(), length.Seconds()
+			s.Highest["start_unix_s"] = float64(start.UnixMilli()) / 1000
 			s.Highest["late_start_ms"] = float64(max(0, r.now().Milliseconds()))
 		})
 		for _, d := range r.docs {
@@ -397,10 +396,12 @@ type countedConn struct {
 }
 
 func (s *stripe) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	started := time.Now()
 	conn, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
+	s.waits[waitDial].observe(time.Since(started))
 	s.dials.Add(1)
 	return countedConn{conn, s}, nil
 }

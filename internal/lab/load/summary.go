@@ -22,13 +22,15 @@ const (
 	waitSeenLive   // of edits that were made online
 	waitSeenStayed // the same, at co-editors that had caught up by then
 	waitSeenOthers // those, outside the busiest manuscripts
+	waitSeenFull   // those, at full laptops
 	waitCatchUp
 	waitOpen
 	waitLag
+	waitDial
 	waitKinds
 )
 
-var waitNames = [waitKinds]string{"local", "saved", "seen", "seen_live", "seen_stayed", "seen_others", "catch_up", "open", "lag"}
+var waitNames = [waitKinds]string{"local", "saved", "seen", "seen_live", "seen_stayed", "seen_others", "seen_full", "catch_up", "open", "lag", "dial"}
 
 // A Summary is all that one shard of a run has to report. Summaries merge into that of the whole run.
 type Summary struct {
@@ -144,6 +146,17 @@ func (s *Summary) Verdict() (err error) {
 	return err
 }
 
+// mostLag is how late the generator may take its steps at p99, in milliseconds. Beyond it, the waits are partly its own.
+const mostLag = 5
+
+// Invalid returns why the run's waits say little about the cluster, or "".
+func (s *Summary) Invalid() string {
+	if lag := s.Waits["lag"].Waits().P99; lag > mostLag {
+		return fmt.Sprintf("the load took its steps %.1f ms late at p99, and may take %d: give it more machines", lag, mostLag)
+	}
+	return ""
+}
+
 // A line is a JSON object that keeps its order.
 type line []byte
 
@@ -184,6 +197,7 @@ func (s *Summary) WriteResult(w io.Writer, more ...Field) error {
 	counts("cuts")
 	counts(failures...)
 	counts("fallbacks")
+	l.add("valid", s.Invalid() == "")
 	l.add("longest_stall_ms", max(saved.Max, s.Highest["unsaved_ms"]))
 	for _, name := range waitNames {
 		l.add(name+"_ms", s.Waits[name].Waits())
@@ -204,17 +218,18 @@ func (s *Summary) WriteResult(w io.Writer, more ...Field) error {
 	l.add("busiest", busiest)
 
 	cores := s.Highest["server_cores"] + s.Highest["store_cores"]
-	for _, name := range []string{"server_cores", "store_cores", "server_mb", "store_mb", "store_disk_mb", "seconds", "late_start_ms", "stage_s", "drain_s", "laptops_per_disk", "commit_every_ms"} {
+	for _, name := range []string{"server_cores", "store_cores", "server_mb", "store_mb", "store_disk_mb", "seconds", "late_start_ms", "stage_s", "drain_s", "check_s", "laptops_per_disk", "commit_every_ms"} {
 		l.add(name, s.Highest[name])
 	}
 	l.add("edits_per_core_s", math.Round(rate/cores))
 	l.add("deliveries_per_s", math.Round(deliveries))
 	l.add("deliveries_per_core_s", math.Round(deliveries/cores))
+	l.add("writes_per_edit", s.Highest["laptop_writes"]/s.Counts["edits"])
 	l.add("sent_bytes_per_edit", s.Counts["sent_bytes"]/s.Counts["edits"])
 	l.add("received_bytes_per_edit", s.Counts["received_bytes"]/s.Counts["edits"])
 	l.add("store_disk_bytes_per_edit", 1e6*s.Highest["store_written_mb"]/s.Counts["edits"])
 	l.add("laptop_disk_bytes_per_edit", s.Counts["load_written_bytes"]/s.Counts["edits"])
-	counts("load_cores", "laptops", "manuscripts", "reads", "logged", "late_merges", "stage_cuts", "unreplayed", "connections", "node_restarts")
+	counts("load_cores", "laptops", "light_laptops", "manuscripts", "reads", "digests", "logged", "late_merges", "stage_cuts", "unreplayed", "connections", "node_restarts")
 	l.add("shards", len(s.Shards))
 	for _, f := range more {
 		l.add(f.Name, f.Value)

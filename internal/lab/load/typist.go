@@ -8,6 +8,7 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/lab/book"
+	"github.com/stetsync/stet/internal/lab/light"
 	"github.com/stetsync/stet/internal/lab/script"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/text"
@@ -35,28 +36,39 @@ type typist struct {
 	size   int     // that the manuscript stays near
 	jumps  float64 // the share of its steps before which it moves on
 	retype bool    // it does nothing but replace passages, marks and all
-	cursor *text.Cursor
+	cursor cursor
 	ahead  string // what is still to be typed at this place
 }
 
+// A cursor is a position that moves with the text around it.
+type cursor interface {
+	Pos() int
+	Move(pos int)
+}
+
 // edit takes the typist's next step.
-func (t *typist) edit(l *replica.Manuscript) ([]text.Edit, error) {
-	if t.retype {
-		return l.Edit(t.retyping(l.Doc()))
+func (t *typist) edit(c core) ([]text.Edit, error) {
+	switch m := c.(type) {
+	case *light.Manuscript:
+		t.cursor = m
+	case *replica.Manuscript:
+		if t.retype {
+			return m.Edit(t.retyping(m.Doc()))
+		}
+		if t.cursor == nil {
+			t.cursor = m.Doc().Cursor(t.rng.IntN(m.Doc().Len()+1), text.Left)
+		}
 	}
-	s := t.next(l.Doc())
-	edits, err := s.Edit(l)
+	length := lengthOf(c)
+	s := t.next(length)
+	edits, err := s.EditIn(c, length)
 	if len(edits) > 0 && s.Op == script.Insert {
 		t.cursor.Move(s.At + utf8.RuneCountInString(s.Text))
 	}
 	return edits, err
 }
 
-func (t *typist) next(doc *text.Doc) script.Step {
-	length := doc.Len()
-	if t.cursor == nil {
-		t.cursor = doc.Cursor(t.rng.IntN(length+1), text.Left)
-	}
+func (t *typist) next(length int) script.Step {
 	if t.ahead == "" || t.jumps > 0 && t.rng.Float64() < t.jumps {
 		t.ahead = excerpt(t.rng, 10+t.rng.IntN(150))
 		t.cursor.Move(t.rng.IntN(length + 1))

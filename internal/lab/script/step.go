@@ -70,9 +70,19 @@ func (s *Step) Clamp(length int) bool {
 }
 
 // Edit clamps an edit and makes it on a laptop.
-func (s *Step) Edit(l *replica.Manuscript) ([]text.Edit, error) {
+func (s *Step) Edit(m *replica.Manuscript) ([]text.Edit, error) { return s.EditIn(m, m.Doc().Len()) }
+
+// An Editor makes edits at positions in a text.
+type Editor interface {
+	Insert(at int, s string) ([]text.Edit, error)
+	Delete(at, n int) ([]text.Edit, error)
+	Mark(at, n int, a delta.Attribute) ([]text.Edit, error)
+}
+
+// EditIn is Edit for any editor, whose text has the given length.
+func (s *Step) EditIn(l Editor, length int) ([]text.Edit, error) {
 	switch {
-	case !s.Clamp(l.Doc().Len()):
+	case !s.Clamp(length):
 		return nil, nil
 	case s.Op == Insert:
 		return l.Insert(s.At, s.Text)
