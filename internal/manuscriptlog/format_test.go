@@ -77,7 +77,7 @@ func sampleLedger() *Ledger {
 	return &Ledger{
 		Index: 1, Checkpoint: 5, Sealed: 2, Origin: 3, Edited: 4, Weight: 11, Erased: true, Erasures: 38,
 		Window: Window{Edits: 6, Typed: 7, Deleted: 8, Marks: 9, Weight: 10},
-		Branch: 39, Adopted: 40, ended: []branch{{id: 41, shared: 42, last: 43}},
+		Branch: 39, Adopted: 40, ended: []branch{{id: 41, shared: 42, last: 43, cut: 51, terms: timeline{{52, 53}}}},
 		Recovery: Recovery{Open: true, Reached: Place{Position{44, 45}, 46, 47}, Start: 48, Adoptions: 49},
 		terms:    []Position{{Index: 12, Term: 13}},
 		Pins:     []Pin{{Cut: 14, Era: 15, Index: 16, End: 17, Time: 18, ID: 36}},

@@ -54,8 +54,8 @@ type Ledger struct {
 	Recovery Recovery
 	Adopted  uint64 // the index of the last Adopt; a laptop from before it must load a snapshot
 
-	terms []Position // where each term starts; term 0 is a stretch that is forgotten
-	ended []branch   // the branches before this one
+	terms timeline
+	ended []branch // the branches before this one
 }
 
 // A Pin is a cut under which some laptop may still write.

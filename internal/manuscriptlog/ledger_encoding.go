@@ -18,16 +18,14 @@ func (l *Ledger) Encode() []byte {
 	w.Flags(l.Erased, l.Recovery.Open)
 	w.Int(len(l.ended))
 	for _, b := range l.ended {
-		put(uint64(b.id), b.shared, b.last)
+		put(uint64(b.id), b.shared, b.last, uint64(b.cut))
+		b.terms.write(&w)
 	}
 	if len(l.ended) > 0 {
 		put(uint64(l.Branch), l.Adopted, l.Recovery.Start, uint64(l.Recovery.Adoptions))
 		l.Recovery.Reached.Write(&w)
 	}
-	w.Int(len(l.terms))
-	for _, t := range l.terms {
-		t.Write(&w)
-	}
+	l.terms.write(&w)
 	w.Int(len(l.Pins))
 	for _, p := range l.Pins {
 		put(uint64(p.Cut), uint64(p.ID), uint64(p.Era), p.Index, p.End, p.Time)
@@ -65,12 +63,14 @@ func DecodeLedger(b []byte) (*Ledger, error) {
 		Window: Window{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()},
 	}
 	r.Flags(&l.Erased, &l.Recovery.Open)
-	l.ended = wire.List(r, func() branch { return branch{r.Uint32(), r.Uint(), r.Uint()} })
+	l.ended = wire.List(r, func() branch {
+		return branch{id: r.Uint32(), shared: r.Uint(), last: r.Uint(), cut: r.Uint32(), terms: readTimeline(r)}
+	})
 	if len(l.ended) > 0 {
 		l.Branch, l.Adopted, l.Recovery.Start, l.Recovery.Adoptions = r.Uint32(), r.Uint(), r.Uint(), r.Uint32()
 		l.Recovery.Reached = ReadPlace(r)
 	}
-	l.terms = wire.List(r, func() Position { return ReadPosition(r) })
+	l.terms = readTimeline(r)
 	l.Pins = wire.List(r, func() Pin { return Pin{r.Uint32(), r.Uint32(), r.Uint32(), r.Uint(), r.Uint(), r.Uint()} })
 	var last Sample
 	l.Samples = wire.List(r, func() Sample {
@@ -90,4 +90,15 @@ func DecodeLedger(b []byte) (*Ledger, error) {
 		return nil, err
 	}
 	return l, nil
+}
+
+func (t timeline) write(w *wire.Writer) {
+	w.Int(len(t))
+	for _, start := range t {
+		start.Write(w)
+	}
+}
+
+func readTimeline(r *wire.Reader) timeline {
+	return wire.List(r, func() Position { return ReadPosition(r) })
 }

@@ -55,8 +55,42 @@ func ReadPlace(r *wire.Reader) Place { return Place{ReadPosition(r), r.Uint32(),
 // The ledger of branch X then lists branch 0 with shared 5 and last 9.
 type branch struct {
 	id     uint32
-	shared uint64 // up to this index, its entries are this log's own
-	last   uint64 // up to this one, their effect is in this log's state
+	shared uint64   // up to this index, its entries are this log's own
+	last   uint64   // up to this one, their effect is in this log's state
+	terms  timeline // of the entries in between; nil once no laptop that stopped among them has a pin
+	cut    uint32   // the newest cut of the adopted state
+}
+
+// A timeline lists where each term of a log starts. Term 0 is a stretch that is forgotten.
+type timeline []Position
+
+func (t timeline) termAt(index uint64) (term uint64, known bool) {
+	for _, start := range slices.Backward(t) {
+		if start.Index <= index {
+			return start.Term, start.Term != 0
+		}
+	}
+	return 0, index == 0
+}
+
+// presence is what a ledger can say about whether its log has had a position.
+type presence uint8
+
+const (
+	absent  presence = iota
+	unknown          // the term at that index is forgotten
+	present
+)
+
+// find looks for a position in a log that ends at the given index.
+func (t timeline) find(p Position, last uint64) presence {
+	switch term, known := t.termAt(p.Index); {
+	case p.Index > last || known && term != p.Term:
+		return absent
+	case !known:
+		return unknown
+	}
+	return present
 }
 
 // Position returns where the log ends.
@@ -64,59 +98,40 @@ func (l *Ledger) Position() Position { return l.PositionAt(l.Index) }
 
 // PositionAt returns the position of one of the log's recent entries.
 func (l *Ledger) PositionAt(index uint64) Position {
-	term, _ := l.termAt(index)
+	term, _ := l.terms.termAt(index)
 	return Position{index, term}
 }
 
 // Place returns where the log ends.
 func (l *Ledger) Place() Place { return Place{l.Position(), l.Branch, l.Erasures} }
 
-func (l *Ledger) termAt(index uint64) (term uint64, known bool) {
-	for _, t := range slices.Backward(l.terms) {
-		if t.Index <= index {
-			return t.Term, t.Term != 0
-		}
-	}
-	return 0, true
-}
-
 // Has reports whether a position is certainly one of this log's own entries.
-func (l *Ledger) Has(p Position) bool {
-	term, known := l.termAt(p.Index)
-	return p.Index <= l.Index && known && term == p.Term
-}
+func (l *Ledger) Has(p Position) bool { return l.terms.find(p, l.Index) == present }
 
 // Lacks reports whether a position is certainly not one of this log's own entries.
 // Where the ledger has forgotten the term, it neither Has nor Lacks the position.
-func (l *Ledger) Lacks(p Position) bool {
-	term, known := l.termAt(p.Index)
-	return p.Index > l.Index || known && term != p.Term
-}
+func (l *Ledger) Lacks(p Position) bool { return l.terms.find(p, l.Index) == absent }
 
 // Includes reports whether this log's state certainly holds all that was logged up to a place, either by its own
 // entries or through an adopted state. Edits that were written at such a place mean the same here.
-func (l *Ledger) Includes(p Place) bool {
-	own, adopted := l.locate(p)
-	return p.Erasures == l.Erasures && (adopted || own && l.Has(p.Position))
-}
+func (l *Ledger) Includes(p Place) bool { return p.Erasures == l.Erasures && l.find(p) == present }
 
 // Descends reports whether this log's state has grown from the one at a place, as far as can be told.
 // Unlike Includes, it is true where the term is forgotten, and where the manuscript has been deleted since.
-func (l *Ledger) Descends(p Place) bool {
-	own, adopted := l.locate(p)
-	return adopted || own && !l.Lacks(p.Position)
-}
+func (l *Ledger) Descends(p Place) bool { return l.find(p) != absent }
 
-// locate says, by branch and index alone, whether a place is among this log's own entries or in an adopted state.
-func (l *Ledger) locate(p Place) (own, adopted bool) {
-	if p.Index == 0 || p.Branch == l.Branch {
-		return true, false
-	}
+// find looks for a place among this log's own entries and in the states that it has adopted.
+func (l *Ledger) find(p Place) presence {
 	b := l.endedBranch(p.Branch)
-	if b == nil || p.Index > b.last {
-		return false, false
+	switch {
+	case p.Index == 0 || p.Branch == l.Branch:
+		return l.terms.find(p.Position, l.Index)
+	case b == nil:
+		return absent
+	case p.Index <= b.shared:
+		return l.terms.find(p.Position, b.shared)
 	}
-	return p.Index <= b.shared, p.Index > b.shared
+	return b.terms.find(p.Position, b.last)
 }
 
 // endedBranch returns nil if the ledger knows of no such branch.
@@ -134,6 +149,11 @@ func (l *Ledger) HasBranch(id uint32) bool { return l.Branch == id || l.endedBra
 
 // forgetTerms keeps the last few terms, and those of the windows in which a laptop with a pin may have stopped.
 func (l *Ledger) forgetTerms() {
+	for i := range l.ended {
+		if b := &l.ended[i]; b.cut < l.Pins[0].Cut {
+			b.terms = nil
+		}
+	}
 	for i := range len(l.terms) - keptTerms {
 		from, to := l.terms[i].Index, l.terms[i+1].Index
 		if !slices.ContainsFunc(l.Pins, func(p Pin) bool { return p.Index < to && from < p.End }) {

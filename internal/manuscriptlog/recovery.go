@@ -41,13 +41,12 @@ func (l *Ledger) adopt(from *Ledger) {
 	l.Erased, l.Erasures = from.Erased, from.Erasures
 	l.Checkpoint, l.Adopted = l.Index, l.Index
 
-	for _, b := range append(from.ended, branch{id: from.Branch, last: from.Index}) {
+	for _, b := range append(from.ended, branch{id: from.Branch, shared: from.Index, last: from.Index}) {
 		if !l.HasBranch(b.id) {
 			l.ended = append(l.ended, branch{id: b.id})
 		}
 		if known := l.endedBranch(b.id); known != nil {
-			// The service has attested only the state's own index, so it is believed no further for any branch.
-			known.last = max(known.last, min(b.last, from.Index))
+			known.extend(b, from)
 		}
 	}
 	l.ended = lastOf(l.ended, keptBranches)
@@ -55,6 +54,18 @@ func (l *Ledger) adopt(from *Ledger) {
 	l.Recovery.Reached = from.Place()
 	l.Recovery.Start = l.Index
 	l.Recovery.Adoptions++
+}
+
+// extend notes that an adopted state has more of the branch. Only the state's own index has been attested, so it is
+// believed no further than that about any branch.
+func (b *branch) extend(theirs branch, from *Ledger) {
+	if last := min(theirs.last, from.Index); last > b.last {
+		b.last, b.terms = last, theirs.terms
+		if theirs.shared == theirs.last {
+			b.terms = from.terms
+		}
+	}
+	b.cut = from.Newest().Cut
 }
 
 // placePin says which of this log's own entries make up the window of an adopted cut: none, unless it had that cut too.
@@ -78,13 +89,23 @@ func (l *Ledger) SharesCut(other *Ledger, cut uint32) bool {
 	return mine != nil && theirs != nil && mine.ID == theirs.ID
 }
 
-// Check reports whether a ledger that comes from a laptop is one that no log could have led to.
+// maxTerms bounds those of an offered ledger, which are stored with every later one for a while.
+const maxTerms = 20 * MaxMembers
+
+// Check returns an error if a ledger that comes from a laptop is one that no log could have led to.
 func (l *Ledger) Check() error {
 	if len(l.Members) > 2*MaxMembers || len(l.ended) > keptBranches {
 		return errors.New("the ledger is too long")
 	}
 	if l.Window.Weight > 2*MaxWeight || l.Weight > 2*MaxWeight {
 		return errors.New("the ledger's weight is over the limit")
+	}
+	terms := len(l.terms)
+	for _, b := range l.ended {
+		terms += len(b.terms)
+	}
+	if terms > maxTerms {
+		return errors.New("the ledger has too many terms")
 	}
 	kept := l.Kept()
 	keeps := func(cut uint32) bool {

@@ -54,6 +54,8 @@ func (m *Manuscript) judge(next *manuscriptlog.Ledger) (v verdict) {
 		v.misfit = erased
 	case !next.Descends(old.Place()) || m.lostByLog(next):
 		v.misfit = diverged
+	case row.Count < was.Count && row.Count > 0:
+		v.misfit = diverged
 	case row.Count < was.Count:
 		v.misfit = released // so long ago that the ledger has forgotten the laptop
 	case !whole || m.former != 0:

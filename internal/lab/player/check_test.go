@@ -53,6 +53,7 @@ func (c coverage) note(what string, happened bool) {
 // checkLogged checks that the log gets each laptop's edits unchanged, in order and once.
 func (w *world) checkLogged(index uint64, l replay.Line) {
 	w.log = append(w.log, loggedLine{index, l})
+	w.checkNotices() // a fallback may just have made this edit
 	d := w.devices[l.By]
 	if d == nil || d.hostile || w.disaster {
 		return

@@ -42,7 +42,7 @@ func restoredHistory(seed, back int) (*world, []step) {
 	}
 	if madeAfterBackup {
 		// Newcomers may open the lost manuscript's name, but not write afresh under it.
-		a.onlyLooks = func(d *device) bool { return d.Ledger().Branch != 0 && d.Ledger().Recovery.Adoptions == 0 }
+		a.onlyLooks = (*device).seesOnlyTheName
 		a.join()
 	}
 	write(a.IntN(60))

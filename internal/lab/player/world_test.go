@@ -285,6 +285,12 @@ func (w *world) boot(d *device) error {
 	return nil
 }
 
+// seesOnlyTheName reports whether the laptop has opened a manuscript that the backup lacked, before any state of it was
+// adopted. To write there is to write afresh under a lost manuscript's name.
+func (d *device) seesOnlyTheName() bool {
+	return d.Ledger().Branch != 0 && d.Ledger().Recovery.Reached.Index == 0
+}
+
 func (d *device) hangUp() {
 	if d.link != nil {
 		d.link.Close()
@@ -502,6 +508,7 @@ func (w *world) edit(d *device, s step) error {
 		}
 	}
 	if len(edits) > 0 {
+		w.disaster = w.disaster || d.seesOnlyTheName()
 		d.actions = append(d.actions, len(d.wrote))
 	}
 	if got := d.Doc().Text(); got != want {

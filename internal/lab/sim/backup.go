@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/server"
 )
 
@@ -147,7 +148,7 @@ func (w *world) finishRecovery() {
 	w.within(settleWithin, func() error {
 		for _, h := range w.histories {
 			for _, c := range w.books(h) {
-				if status := c.Status(); !status.Following && !(c.leaving && status.Refusal != nil) {
+				if status := c.Status(); !status.Following && (status.Refusal == nil || status.Refusal.Code != protocol.OfferFirst) {
 					return fmt.Errorf("%v has not been back since the restore: %+v", c, status)
 				}
 			}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -75,7 +76,7 @@ func (c *book) notice(n replica.Notice) {
 		c.fellBack = true
 		c.forgive()
 	case replica.Refused:
-		if c.leaving && w.recovery.ID != 0 {
+		if w.recovery.ID != 0 && strings.Contains(n.Reason, "can leave once") {
 			w.count(c.laptop.machine, "a laptop that has sent its Leave waits for the recovery")
 			c.excuse()
 		} else if w.disaster != Deletion && c.laptop.replica.Refusal() == nil {
