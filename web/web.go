@@ -4,6 +4,7 @@ package web
 import (
 	"compress/gzip"
 	"embed"
+	"fmt"
 	"io"
 	"io/fs"
 	"mime"
@@ -50,10 +51,24 @@ func handler(files fs.FS) http.Handler {
 			return
 		}
 		defer file.Close()
+
+		// On a first visit both the page and its service worker ask for every file. The tag lets the browser download
+		// each once.
+		tag, err := tagOf(file.(io.ReadSeeker))
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		h.Set("ETag", tag)
+		if r.Header.Get("If-None-Match") == tag {
+			w.WriteHeader(http.StatusNotModified)
+			return
+		}
+
 		var body io.Reader = file
 		if strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
 			h.Set("Content-Encoding", "gzip")
-		} else if body, err = gzip.NewReader(file); err != nil {
+		} else if body, err = gzip.NewReader(body); err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 			return
 		}
@@ -64,4 +79,17 @@ func handler(files fs.FS) http.Handler {
 		}
 		io.Copy(w, body)
 	})
+}
+
+// tagOf returns an ETag for a gzip file, which ends with its content's checksum and length.
+func tagOf(file io.ReadSeeker) (string, error) {
+	var trailer [8]byte
+	if _, err := file.Seek(-int64(len(trailer)), io.SeekEnd); err != nil {
+		return "", err
+	}
+	if _, err := io.ReadFull(file, trailer[:]); err != nil {
+		return "", err
+	}
+	_, err := file.Seek(0, io.SeekStart)
+	return fmt.Sprintf(`W/"%x"`, trailer), err
 }

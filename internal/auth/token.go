@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -103,4 +104,47 @@ func (s Secret) Verify(token string, now time.Time) (Claims, error) {
 		c.IssuedAt = j.IssuedAt.Time
 	}
 	return c, nil
+}
+
+// MaxTokens is how many tokens one connection may present.
+const MaxTokens = 32
+
+// VerifyAll verifies one person's tokens, which are separated by spaces, and returns what they allow together. A person
+// may have one link to each of several books, and one connection carries all of their manuscripts.
+//
+// The first valid token says who the person is. Tokens that are invalid or somebody else's are ignored, and if none is
+// valid the error is the first one's. The claims expire with the first token that does; verify them again then.
+func VerifyAll(tokens string, now time.Time, verify func(string, time.Time) (Claims, error)) (Claims, error) {
+	list := strings.SplitN(tokens, " ", MaxTokens+1)
+	if len(list) == 1 {
+		return verify(tokens, now)
+	}
+	if len(list) > MaxTokens {
+		return Claims{}, fmt.Errorf("%w: there are more than %d", ErrInvalid, MaxTokens)
+	}
+	var all Claims
+	var firstErr error
+	for _, token := range list {
+		c, err := verify(token, now)
+		if err != nil {
+			firstErr = cmp.Or(firstErr, err)
+			continue
+		}
+		if all.Grants == nil {
+			all = Claims{Subject: c.Subject, Expires: c.Expires, Grants: map[string]Level{}}
+		}
+		if c.Subject != all.Subject {
+			continue
+		}
+		for pattern, level := range c.Grants {
+			all.Grants[pattern] = max(all.Grants[pattern], level)
+		}
+		if c.Expires.Before(all.Expires) {
+			all.Expires = c.Expires
+		}
+	}
+	if all.Grants == nil {
+		return Claims{}, firstErr
+	}
+	return all, nil
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"slices"
@@ -124,7 +125,8 @@ func (l *laptop) handle(f protocol.Frame) *protocol.Refusal {
 	l.debt += costOfData
 	switch c := l.channels[f.Channel]; {
 	case f.Kind == protocol.FrameAuth:
-		l.debt += costOfOpen + time.Duration(len(l.channels))*costOfLook
+		tokens := 1 + min(bytes.Count(f.Data, []byte(" ")), auth.MaxTokens)
+		l.debt += time.Duration(tokens)*costOfOpen + time.Duration(len(l.channels))*costOfLook
 		return l.authenticate(string(f.Data))
 	case l.token == "":
 		return protocol.Refuse(protocol.Unauthorized, "the first frame must carry a token")
@@ -153,7 +155,7 @@ var TooLarge = protocol.Refuse(protocol.TooLarge, "a message may be at most %d b
 
 func (l *laptop) authenticate(token string) *protocol.Refusal {
 	env := l.server.env
-	claims, err := l.server.cfg.Verify(token, env.Wall())
+	claims, err := auth.VerifyAll(token, env.Wall(), l.server.cfg.Verify)
 	if errors.Is(err, auth.ErrExpired) {
 		return protocol.Refuse(protocol.Expired, "%v; unsent edits stay on the laptop until it has a new one", err)
 	} else if err != nil {

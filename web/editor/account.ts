@@ -1,11 +1,19 @@
 // Who is signed in. A link brings a token in its fragment, which never reaches a server or its logs.
 
-import { readToken, type Claims } from "../src/token.js";
+import { fewTokens, hasExpired, higher, readToken, tokenFor, type Level } from "../src/token.js";
 
-/** A browser may hold several tokens, such as its owner's and that of a shared link. Each is a laptop of its own. */
-export interface Account extends Claims {
-  id: string;
+/**
+ * A person, as the subject of their tokens. Each is one laptop, whatever their tokens grant today. A browser may hold
+ * several, such as its owner and the guest of a shared link.
+ */
+export interface Account {
+  subject: string;
+  /** One for each link that they have opened, the newest first. */
+  tokens: string[];
+  /** The best of those for the manuscript in the address. */
   token: string;
+  /** What they allow together. */
+  grants: Record<string, Level>;
 }
 
 export interface Route {
@@ -15,52 +23,78 @@ export interface Route {
   broken?: boolean;
 }
 
-function parse(token: string): Account | undefined {
-  const claims = readToken(token);
-  if (!claims) return undefined;
-  // A renewed token must find the unsent edits of the one before, so the id depends only on who, where and whether it writes.
-  const key = JSON.stringify([
-    claims.subject,
-    Object.keys(claims.grants).sort(),
-    Object.values(claims.grants).every((level) => level === "read"),
-  ]);
-  const id = [...key]
-    .reduce((h, c) => BigInt.asUintN(48, (h ^ BigInt(c.codePointAt(0)!)) * 0x100000001b3n), 0n)
-    .toString(36);
-  return { ...claims, id, token };
-}
+export const serviceUrl = new URL(".", location.href).href;
+
+/** The key in localStorage of the accounts' tokens. */
+export const tokensKey = "stet.tokens";
 
 /** The accounts in this browser, the last used first. */
-export function accounts(): Account[] {
-  return (JSON.parse(localStorage.getItem("stet.tokens") ?? "[]") as string[]).flatMap((token) => parse(token) ?? []);
+export function accounts(doc = ""): Account[] {
+  const stored: string[] = JSON.parse(localStorage.getItem(tokensKey) ?? "[]");
+  const subjects = new Set(stored.flatMap((token) => readToken(token)?.subject ?? []));
+  return [...subjects].map((subject) =>
+    accountOf(
+      subject,
+      stored.filter((token) => readToken(token)?.subject === subject),
+      doc,
+    ),
+  );
 }
 
-export const linkTo = (account: Account, doc?: string) =>
-  `#${new URLSearchParams({ as: account.id, ...(doc && { doc }) })}`;
+function accountOf(subject: string, tokens: string[], doc: string): Account {
+  // With only expired tokens, the writer can still work offline on what those allowed.
+  const fresh = tokens.filter((token) => !hasExpired(token));
+  const grants: Record<string, Level> = Object.create(null);
+  for (const token of fresh.length > 0 ? fresh : tokens)
+    for (const [pattern, level] of Object.entries(readToken(token)!.grants))
+      grants[pattern] = higher(grants[pattern] ?? "none", level);
+  return { subject, tokens, token: tokenFor(tokens, doc), grants };
+}
+
+export const linkTo = (account: Pick<Account, "subject">, doc?: string) =>
+  `#${new URLSearchParams({ as: account.subject, ...(doc && { doc }) })}`;
 
 /** Reads the address. A token in it is stored, and taken out so that it is not passed on by mistake. */
 export function route(): Route {
   const params = new URLSearchParams(location.hash.slice(1));
   const [token, doc, known] = [params.get("token"), params.get("doc") || undefined, accounts()];
-  const account = token ? parse(token) : (known.find(({ id }) => id === params.get("as")) ?? known[0]);
-  if (!account) return { broken: !!token };
-  localStorage.setItem(
-    "stet.tokens",
-    JSON.stringify([account, ...known.filter(({ id }) => id !== account.id)].map((a) => a.token)),
-  );
-  history.replaceState(null, "", linkTo(account, doc));
-  return { account, doc };
+  const subject = token
+    ? readToken(token)?.subject
+    : (known.find(({ subject }) => subject === params.get("as")) ?? known[0])?.subject;
+  if (subject === undefined) return { broken: !!token };
+
+  const theirs = known.find((account) => account.subject === subject)?.tokens ?? [];
+  const tokens = fewTokens(token ? [token, ...theirs] : theirs);
+  const others = known.filter((account) => account.subject !== subject).flatMap((account) => account.tokens);
+  localStorage.setItem(tokensKey, JSON.stringify([...tokens, ...others]));
+  history.replaceState(null, "", linkTo({ subject }, doc));
+  return { account: accountOf(subject, tokens, doc ?? ""), doc };
 }
 
 export const writerName = (account: Account) => localStorage.getItem("stet.name") || account.subject || "Anonymous";
 export const setWriterName = (name: string) => localStorage.setItem("stet.name", name);
 
+const newKey = (account: Account, doc: string) => `stet.new.${JSON.stringify([account.subject, doc])}`;
+
+/** A manuscript that the writer has just made is blank, not missing, even before the server has heard of it. */
+export const isNew = (account: Account, doc: string) => localStorage.getItem(newKey(account, doc)) !== null;
+
+export function setNew(account: Account, doc: string, isNew: boolean) {
+  if (isNew) localStorage.setItem(newKey(account, doc), "");
+  else localStorage.removeItem(newKey(account, doc));
+}
+
 /** The HTTP API's path for something about a manuscript. */
 export const pathOf = (doc: string, rest = "") => `manuscripts/${encodeURIComponent(doc)}${rest}`;
 
 /** Calls the HTTP API. */
-export async function api(account: Account, method: string, path: string, body?: unknown): Promise<Response> {
-  const headers = { Authorization: `Bearer ${account.token}`, "Content-Type": "application/json" };
+export async function api(
+  { token }: Pick<Account, "token">,
+  method: string,
+  path: string,
+  body?: unknown,
+): Promise<Response> {
+  const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
   const response = await fetch(`v1/${path}`, { method, headers, body: JSON.stringify(body) }).catch(() => {
     throw new Error("The server cannot be reached. Try again when you are online.");
   });
@@ -68,12 +102,22 @@ export async function api(account: Account, method: string, path: string, body?:
   throw new Error((await response.json().catch(() => ({}))).error ?? `The server answered ${response.status}.`);
 }
 
-/** The names that the server lists, up to about a thousand. */
+/** The names that the server lists for a person. Tokens that grant the same are asked about once. */
 export async function listOnServer(account: Account): Promise<string[]> {
+  const byGrants = new Map<string, string>();
+  for (const token of account.tokens.toReversed())
+    if (!hasExpired(token) || token === account.tokens[0])
+      byGrants.set(JSON.stringify(readToken(token)!.grants), token);
+  const lists = await Promise.allSettled([...byGrants.values()].map(listWith));
+  return lists.flatMap((list) => (list.status === "fulfilled" ? list.value : []));
+}
+
+/** Up to about a thousand names. */
+async function listWith(token: string): Promise<string[]> {
   const names: string[] = [];
   for (let after = ""; ;) {
     const { manuscripts, next } = await (
-      await api(account, "GET", `manuscripts?${new URLSearchParams({ after })}`)
+      await api({ token }, "GET", `manuscripts?${new URLSearchParams({ after })}`)
     ).json();
     for (const { name } of manuscripts) names.push(name);
     if (!(after = next) || names.length >= 1000) return names;

@@ -6,15 +6,22 @@ import { Menu } from "lucide";
 import { render } from "preact";
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { connect } from "../src/browser.js";
-import { route, writerName, type Account } from "./account.js";
+import { accounts, route, serviceUrl, tokensKey, writerName, type Account } from "./account.js";
 import { Sidebar } from "./sidebar.js";
 import { listen, Tool } from "./ui.js";
+import { UnsentBanners, useUnsent } from "./unsent.js";
 import { Workspace } from "./workspace.js";
 
 function App() {
   const [{ account, doc, broken }, setRoute] = useState(route);
   useEffect(() => listen(window, "hashchange", () => setRoute(route())), []);
-  if (account && navigator.locks) return <Desk key={account.id} account={account} doc={doc} />;
+  useEffect(() => {
+    // A link that is opened in another tab renews this one too.
+    const renew = () =>
+      setRoute({ doc, account: accounts(doc).find(({ subject }) => subject === account?.subject) ?? account });
+    return listen(window, "storage", (event: StorageEvent) => event.key === tokensKey && account && renew());
+  }, [account, doc]);
+  if (account && navigator.locks) return <Desk key={account.subject} account={account} doc={doc} />;
   return (
     <main class="blank">
       <img src="icon.svg" alt="" width="44" />
@@ -34,16 +41,11 @@ function App() {
 }
 
 function Desk({ account, doc }: { account: Account; doc?: string }) {
-  const options = {
-    url: new URL(".", location.href).href,
-    token: account.token,
-    name: writerName(account),
-    database: `stet-${account.id}`,
-  };
-  const stet = useMemo(() => connect(options), []);
+  const stet = useMemo(() => connect({ url: serviceUrl, token: account.tokens, name: writerName(account) }), []);
+  const unsent = useUnsent(stet, account);
   const [listed, setListed] = useState(!doc);
   useEffect(() => () => void stet.close(), []);
-  useEffect(() => stet.setToken(account.token), [account.token]);
+  useMemo(() => stet.setToken(account.tokens), [account.tokens]); // before the manuscript that they are for is opened
   useEffect(() => {
     document.title = doc ? `${doc} · Stet` : "Stet";
     setListed(!doc);
@@ -51,14 +53,15 @@ function Desk({ account, doc }: { account: Account; doc?: string }) {
   const menu = <Tool icon={Menu} label="Manuscripts" class="menu" onClick={() => setListed(true)} />;
   return (
     <div class={listed ? "desk listed" : "desk"}>
-      <Sidebar stet={stet} account={account} current={doc} onChoose={() => setListed(false)} />
+      <Sidebar stet={stet} account={account} unsent={unsent} current={doc} onChoose={() => setListed(false)} />
       <div class="scrim" onClick={() => setListed(!doc)} />
       {doc ? (
-        <Workspace key={doc} stet={stet} account={account} name={doc} menu={menu} />
+        <Workspace key={doc} stet={stet} account={account} name={doc} menu={menu} unsent={unsent} />
       ) : (
         <main class="blank">
           <h1>Choose a manuscript</h1>
           <p>Any that you open is kept on this laptop, so you can go on with it offline.</p>
+          <UnsentBanners account={account} unsent={unsent} />
         </main>
       )}
     </div>

@@ -2,18 +2,21 @@ import { Cloud, Plus } from "lucide";
 import { useEffect, useState } from "preact/hooks";
 import type { Stet, Summary } from "../src/browser.js";
 import { levelOn } from "../src/token.js";
-import { accounts, linkTo, listOnServer, setWriterName, writerName, type Account } from "./account.js";
+import { accounts, linkTo, listOnServer, setNew, setWriterName, writerName, type Account } from "./account.js";
 import { isComments } from "./threads.js";
 import { Avatar, Icon, listen, plural, Prompt, Tool } from "./ui.js";
+import type { Unsent } from "./unsent.js";
 
 export function Sidebar({
   stet,
   account,
+  unsent = [],
   current,
   onChoose,
 }: {
   stet: Stet;
   account: Account;
+  unsent?: Unsent[];
   current?: string;
   onChoose(): void;
 }) {
@@ -28,7 +31,7 @@ export function Sidebar({
     const stop = listen(window, "focus", ask); // the writer may be back from importing one
     ask();
     return () => (clearInterval(timer), stop());
-  }, [current]);
+  }, [current, account.tokens[0]]);
 
   const named = (a: Account) => Object.keys(a.grants).filter((name) => !name.endsWith("*") && !isComments(name));
   const names = [
@@ -37,12 +40,29 @@ export function Sidebar({
   const prefix = Object.entries(account.grants)
     .find(([name, level]) => name.endsWith("*") && level !== "read")?.[0]
     .slice(0, -1);
-  const others = accounts().filter(({ id }) => id !== account.id);
+  const others = accounts().filter(({ subject }) => subject !== account.subject);
+  const badge = (subject: string, name: string) => {
+    const waiting = unsent.find((entry) => entry.subject === subject && entry.name === name)?.waiting;
+    return (
+      waiting && (
+        <i class="waiting" title={`${plural(waiting, "edit")} waiting`}>
+          {waiting}
+        </i>
+      )
+    );
+  };
+  /** Another account's manuscripts, as far as they are known without starting its laptop. */
+  const namesOf = (other: Account) => {
+    const waiting = unsent.filter(({ subject }) => subject === other.subject).map(({ name }) => name);
+    const all = [...new Set([...named(other), ...waiting])];
+    return all.length > 0 ? all : [""];
+  };
 
   const create = (name: string) => {
     if (!name || isComments(name)) return "Give it a name that does not end in “/comments”.";
     if (!["write", "admin"].includes(levelOn(account, name)))
       return `Your link lets you make only names that start with “${prefix}”.`;
+    if (!names.includes(name)) setNew(account, name, true);
     location.hash = linkTo(account, name);
   };
   const rename = (name: string) => {
@@ -64,7 +84,7 @@ export function Sidebar({
           .filter((name) => !isComments(name))
           .sort((a, b) => a.localeCompare(b))
           .map((name) => {
-            const local = held.find((summary) => summary.name === name);
+            const local = held.find((summary) => summary.name === name && !summary.missing);
             return (
               <li key={name}>
                 <a href={linkTo(account, name)} aria-current={name === current} onClick={onChoose}>
@@ -74,9 +94,7 @@ export function Sidebar({
                       <Icon of={Cloud} />
                     </i>
                   )}
-                  {name !== current && !!local?.waiting && (
-                    <i title={`${plural(local.waiting, "edit")} waiting`}>{local.waiting}</i>
-                  )}
+                  {name !== current && badge(account.subject, name)}
                 </a>
               </li>
             );
@@ -84,14 +102,16 @@ export function Sidebar({
       </ul>
       {others.length > 0 && <h2>Through other links</h2>}
       <ul>
-        {others.map((other) => (
-          <li key={other.id}>
-            <a href={linkTo(other, named(other)[0])}>
-              <span>{named(other)[0] ?? `${other.subject}’s manuscripts`}</span>
-              {levelOn(other, named(other)[0] ?? "") === "read" && <i>read</i>}
-            </a>
-          </li>
-        ))}
+        {others.flatMap((other) =>
+          namesOf(other).map((name) => (
+            <li key={`${other.subject} ${name}`}>
+              <a href={linkTo(other, name)} title={`As ${other.subject}`}>
+                <span>{name || `${other.subject}’s manuscripts`}</span>
+                {badge(other.subject, name) || (levelOn(other, name) === "read" && <i>read</i>)}
+              </a>
+            </li>
+          )),
+        )}
       </ul>
       <button class="writer" title="Change your name" onClick={() => setAsking("name")}>
         <Avatar name={writerName(account)} /> <span>{writerName(account)}</span>

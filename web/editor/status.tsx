@@ -1,24 +1,34 @@
 import { Check, CloudOff, Eye, Laptop, RefreshCw, TriangleAlert, X, type IconNode } from "lucide";
 import type { ComponentChildren } from "preact";
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import type { Copy, Manuscript, Notice } from "../src/browser.js";
 import { textOf, type Delta } from "../src/delta.js";
 import { download, Icon, plural, Tool, useRefresh } from "./ui.js";
+import type { Unsent } from "./unsent.js";
 
-/** Says where the work is. Comments count as work too. */
-export function StatusPill({ doc, notes }: { doc: Manuscript; notes: Manuscript }) {
-  const [[state, icon, text, detail], show] = useState(() => describe(doc, notes));
+interface Work {
+  doc: Manuscript;
+  notes: Manuscript;
+  /** The unsent edits in all other manuscripts on this device; undefined until that is known. */
+  elsewhere?: Unsent[];
+}
+
+/** Says where the work is. Comments count as work too. It says "Saved" only if nothing on the device is unsent. */
+export function StatusPill(work: Work) {
+  const latest = useRef(work);
+  latest.current = work;
+  const [[state, icon, text, detail], show] = useState(() => describe(work));
   useEffect(() => {
     // Every keystroke passes through "writing" and "syncing", so those are shown only if they last.
     let passing = false;
     const timer = setInterval(() => {
-      const now = describe(doc, notes);
+      const now = describe(latest.current);
       const wasPassing = passing;
       passing = now[0] === "writing" || now[0] === "syncing";
       if (!passing || wasPassing) show(now);
     }, 200);
     return () => clearInterval(timer);
-  }, [doc]);
+  }, [work.doc]);
   return (
     <div class="status" role="status" data-state={state} title={detail}>
       <Icon of={icon} /> <span>{text}</span>
@@ -26,18 +36,30 @@ export function StatusPill({ doc, notes }: { doc: Manuscript; notes: Manuscript 
   );
 }
 
-function describe(doc: Manuscript, notes: Manuscript): [state: string, icon: IconNode, text: string, detail: string] {
+function describe({ doc, notes, elsewhere }: Work): [state: string, icon: IconNode, text: string, detail: string] {
   const { connected, caughtUp, readOnly, error } = doc.status;
   const waiting = doc.status.waiting + notes.status.waiting;
-  const queue = waiting > 0 ? ` · ${plural(waiting, "edit")} waiting` : "";
+  const others = elsewhere?.reduce((sum, entry) => sum + entry.waiting, 0) ?? 0;
+  const where = elsewhere?.length === 1 ? `“${elsewhere[0].name}”` : `${elsewhere?.length} other manuscripts`;
+  const counts = [
+    waiting > 0 && `${plural(waiting, "edit")} waiting`,
+    others > 0 && (waiting > 0 ? `${others} more in ${where}` : `${plural(others, "edit")} waiting in ${where}`),
+  ]
+    .filter(Boolean)
+    .join(", ");
+  const queue = counts && ` · ${counts}`;
   const safe = "Your work is on this laptop’s disk";
   if (doc.status.state === "writing" || notes.status.state === "writing")
     return ["writing", Laptop, "Saving…", "Writing to this laptop’s disk."];
   if (error) return ["error", TriangleAlert, `Not syncing${queue}`, error];
   if (!connected)
     return ["offline", CloudOff, `Offline${queue}`, `${safe}, and will be sent when the server can be reached.`];
-  if (!caughtUp)
+  if (!caughtUp || !elsewhere)
     return ["syncing", RefreshCw, `Catching up${queue}`, "Fetching what was written while this laptop was away."];
+  if (others > 0) {
+    const stuck = elsewhere.some(({ obstacle }) => obstacle);
+    return [stuck ? "offline" : "syncing", Laptop, counts, `${safe}, but the server does not have all of it yet.`];
+  }
   if (readOnly) return ["saved", Eye, "Read only", "Your link lets you read this manuscript."];
   if (waiting > 0) return ["syncing", Laptop, "On this laptop", `${safe}, and is on its way to the server.`];
   return ["saved", Check, "Saved", "The server has everything."];

@@ -3,12 +3,7 @@ import type { Manuscript, Stet, Storage } from "../src/browser.js";
 import { levelOn } from "../src/token.js";
 import { api, linkTo, pathOf, type Account } from "./account.js";
 import { commentsOf } from "./threads.js";
-import { ago, Avatar, Panel, plural } from "./ui.js";
-
-function bytes(n: number): string {
-  const unit = Math.min(3, Math.floor(Math.log10(Math.max(n, 1)) / 3));
-  return `${Number((n / 1000 ** unit).toPrecision(3))} ${["B", "kB", "MB", "GB"][unit]}`;
-}
+import { ago, Avatar, bytes, Panel, plural } from "./ui.js";
 
 interface Props {
   stet: Stet;
@@ -32,6 +27,12 @@ export function StoragePanel({ stet, account, doc, notes, onClose }: Props) {
     refresh();
     return () => clearInterval(timer);
   }, [doc]);
+  const [kept, setKept] = useState<{ versions: number; version_bytes: number }>();
+  useEffect(() => {
+    api(account, "GET", pathOf(doc.name))
+      .then((response) => response.json())
+      .then(setKept, () => {}); // offline
+  }, [storage?.samples.length, storage?.cut]);
   const cut = () =>
     api(account, "POST", pathOf(doc.name, "/cut"))
       .then(
@@ -64,6 +65,12 @@ export function StoragePanel({ stet, account, doc, notes, onClose }: Props) {
         <p class="hint">
           No <i>cut</i> has been taken yet. At a cut the server discards deleted text for good, and this panel plots
           what that saves.
+        </p>
+      )}
+      {!!kept?.versions && (
+        <p class="hint">
+          Besides that, {plural(kept.versions, "version")} {kept.versions === 1 ? "takes" : "take"}{" "}
+          {bytes(kept.version_bytes)}. Deleted text stays on the server while a version has it.
         </p>
       )}
       {levelOn(account, doc.name) === "admin" && <button onClick={cut}>Cut now</button>}

@@ -135,6 +135,11 @@ const numbers = new Intl.NumberFormat("en");
 
 export const plural = (n: number, thing: string) => `${numbers.format(n)} ${thing}${n === 1 ? "" : "s"}`;
 
+export function bytes(n: number): string {
+  const unit = Math.min(3, Math.floor(Math.log10(Math.max(n, 1)) / 3));
+  return `${Number((n / 1000 ** unit).toPrecision(3))} ${["B", "kB", "MB", "GB"][unit]}`;
+}
+
 export function ago(milliseconds: number): string {
   const minutes = Math.floor((Date.now() - milliseconds) / 60_000);
   if (minutes < 1) return "just now";

@@ -3,14 +3,14 @@
 import { Editor } from "@tiptap/core";
 import { Code } from "@tiptap/extension-code";
 import { StarterKit } from "@tiptap/starter-kit";
-import { ChartLine, MessagesSquare } from "lucide";
+import { ChartLine, CloudOff, History, MessagesSquare } from "lucide";
 import type { ComponentChildren } from "preact";
 import { useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { Manuscript, Stet } from "../src/browser.js";
 import { isSafeLink } from "../src/prosemirror/index.js";
 import { LongText, starterKit, StetExtension } from "../src/tiptap.js";
 
-import { writerName, type Account } from "./account.js";
+import { isNew, setNew, writerName, type Account } from "./account.js";
 import { CommentsPanel, Margin, useComments } from "./comments.js";
 import { RecoveredBanner, RecoveredPanel, useRecovered } from "./recovered.js";
 import { fillSample, sampleName } from "./sample.js";
@@ -19,17 +19,20 @@ import { Notices, StatusPill } from "./status.js";
 import { StoragePanel } from "./storage.js";
 import { commentsOf } from "./threads.js";
 import { Toolbar } from "./toolbar.js";
-import { Avatar, listen, Tool, useRefresh } from "./ui.js";
+import { Avatar, Icon, listen, Tool, useRefresh } from "./ui.js";
+import { UnsentBanners, type Unsent } from "./unsent.js";
+import { Versions } from "./versions.js";
 
 interface Props {
   stet: Stet;
   account: Account;
   name: string;
   menu: ComponentChildren;
+  unsent?: Unsent[];
 }
 
 export function Workspace(props: Props) {
-  const { stet, name } = props;
+  const { stet, account, name } = props;
   const opening = useMemo(() => Promise.all([stet.open(name), stet.open(commentsOf(name))]), []);
   const [opened, setOpened] = useState<[Manuscript, Manuscript] | Error>();
   useLayoutEffect(() => {
@@ -37,15 +40,53 @@ export function Workspace(props: Props) {
     if (name === sampleName) fillSample(stet).catch(() => {});
     return () => void opening.then((both) => both.forEach((manuscript) => manuscript.close())).catch(() => {});
   }, []);
-  if (Array.isArray(opened)) return <Open {...props} doc={opened[0]} notes={opened[1]} />;
+  const [doc, notes] = Array.isArray(opened) ? opened : [];
+  // Once the text has been shown it stays, so that a blank page does not vanish when the connection does.
+  const shown = useRef(false);
+  shown.current ||= !!doc && (!doc.status.missing || isNew(account, name));
+  useRefresh((refresh) => (doc && !shown.current ? [doc.on("status", refresh)] : []), [doc, shown.current], 0);
+  useEffect(
+    () =>
+      void doc?.saved().then(
+        () => setNew(account, name, false),
+        () => {},
+      ),
+    [doc],
+  );
+  if (doc && notes && shown.current) return <Open {...props} doc={doc} notes={notes} />;
   return (
     <main class="workspace">
       <header class="bar">
         {props.menu}
         <h1>{name}</h1>
       </header>
-      <div class="blank">{opened ? <p class="problem">{opened.message}</p> : <p class="later">Opening…</p>}</div>
+      <div class="notices">
+        <UnsentBanners account={account} unsent={props.unsent} />
+      </div>
+      <div class="blank">
+        {!opened && <p class="later">Opening…</p>}
+        {opened instanceof Error && <p class="problem">{opened.message}</p>}
+        {doc && <Missing doc={doc} />}
+      </div>
     </main>
+  );
+}
+
+/** Stands in for a manuscript that this laptop has never been able to fetch. */
+function Missing({ doc }: { doc: Manuscript }) {
+  const { error, connected } = doc.status;
+  return (
+    <>
+      <Icon of={CloudOff} />
+      <h1>“{doc.name}” is not on this laptop</h1>
+      {error ? (
+        <p class="problem">The server will not send it: {error}.</p>
+      ) : connected ? (
+        <p>Fetching it…</p>
+      ) : (
+        <p>It has not been opened here before, and the server cannot be reached. It will appear once you are online.</p>
+      )}
+    </>
   );
 }
 
@@ -67,10 +108,10 @@ function makeEditor(manuscript: Manuscript): Editor {
   });
 }
 
-function Open({ stet, account, name, menu, doc, notes }: Props & { doc: Manuscript; notes: Manuscript }) {
+function Open({ stet, account, name, menu, unsent, doc, notes }: Props & { doc: Manuscript; notes: Manuscript }) {
   const editor = useMemo(() => makeEditor(doc), []);
   const page = useRef<HTMLDivElement>(null);
-  const [panel, setPanel] = useState<"comments" | "storage" | "share" | "recovered">();
+  const [panel, setPanel] = useState<"comments" | "storage" | "share" | "versions" | "recovered">();
   const comments = useComments(editor, notes, () => writerName(account));
   const recovered = useRecovered(doc);
   useLayoutEffect(() => {
@@ -84,6 +125,7 @@ function Open({ stet, account, name, menu, doc, notes }: Props & { doc: Manuscri
   }, []);
 
   const toggle = (which: typeof panel) => () => setPanel(panel === which ? undefined : which);
+  const elsewhere = unsent?.filter((entry) => entry.subject !== account.subject || entry.name !== name);
   const close = () => setPanel(undefined);
   return (
     <main class={`workspace ${panel && panel !== "share" ? "with-panel" : ""}`}>
@@ -91,10 +133,11 @@ function Open({ stet, account, name, menu, doc, notes }: Props & { doc: Manuscri
         {menu}
         <div class="title">
           <h1>{name}</h1>
-          <StatusPill doc={doc} notes={notes} />
+          <StatusPill doc={doc} notes={notes} elsewhere={elsewhere} />
         </div>
         <Peers doc={doc} />
         <Tool icon={MessagesSquare} label="Comments" on={panel === "comments"} onClick={toggle("comments")} />
+        <Tool icon={History} label="Versions" on={panel === "versions"} onClick={toggle("versions")} />
         <Tool icon={ChartLine} label="Storage" on={panel === "storage"} onClick={toggle("storage")} />
         <button class="primary" onClick={toggle("share")}>
           Share
@@ -102,6 +145,7 @@ function Open({ stet, account, name, menu, doc, notes }: Props & { doc: Manuscri
       </header>
       <Toolbar editor={editor} doc={doc} onComment={comments.start} />
       <Notices doc={doc} notes={notes}>
+        <UnsentBanners account={account} unsent={elsewhere} />
         <RecoveredBanner paragraphs={recovered} onReview={toggle("recovered")} />
       </Notices>
       <div class="scroller">
@@ -113,6 +157,7 @@ function Open({ stet, account, name, menu, doc, notes }: Props & { doc: Manuscri
       {panel === "comments" && <CommentsPanel comments={comments} onClose={close} />}
       {panel === "storage" && <StoragePanel doc={doc} account={account} stet={stet} notes={notes} onClose={close} />}
       {panel === "recovered" && <RecoveredPanel doc={doc} paragraphs={recovered} editor={editor} onClose={close} />}
+      {panel === "versions" && <Versions doc={doc} account={account} onClose={close} />}
       {panel === "share" && <Share doc={doc} account={account} onClose={close} />}
     </main>
   );

@@ -9,9 +9,11 @@
  */
 
 import { setupFor, Stet, type Options } from "./client.js";
+import { databasePrefix } from "./device.js";
 import { channelName, type FromTab, type ToTabs } from "./tabs.js";
 
 export * from "./client.js";
+export { laptopsOnDevice, type StoredLaptop } from "./device.js";
 
 export interface BrowserOptions extends Options {
   /** Where the package's `worker.js` and `stet.wasm` are served, if your bundler does not find them by itself. */
@@ -19,12 +21,12 @@ export interface BrowserOptions extends Options {
   wasmUrl?: string;
 }
 
-/** Starts a laptop. All tabs that use the same database are one laptop, also offline. */
+/** Starts a laptop. All tabs of one person at one service are one laptop, also offline. */
 export function connect(options: BrowserOptions): Stet {
   if (!navigator.locks) throw new Error("stet: this page must be served over HTTPS or from localhost");
   const wasm = new URL(options.wasmUrl ?? new URL("./stet.wasm", import.meta.url), location.href);
-  const setup = setupFor(options, "stet", wasm.href);
-  return new Stet(options.token, (listener) => {
+  const setup = setupFor(options, databasePrefix(options.url), wasm.href);
+  return new Stet(options, (listener) => {
     const worker = options.workerUrl
       ? new Worker(options.workerUrl, { type: "module" })
       : new Worker(new URL("./worker.js", import.meta.url), { type: "module" });

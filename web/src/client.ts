@@ -1,5 +1,6 @@
 import { Manuscript } from "./manuscript.js";
 import type { MarkType, Reply, Request, Setup, Summary } from "./messages.js";
+import { Renewal } from "./renewal.js";
 import { readToken } from "./token.js";
 
 export type { Attributes, Delta, Op } from "./delta.js";
@@ -10,11 +11,22 @@ export { dropRecovered, findRecovered, keepRecovered, type RecoveredParagraph } 
 export interface Options {
   /** The server, such as `https://stet.example.org`. */
   url: string;
-  /** An access token, from `stet token` or your own backend. */
-  token: string;
+  /**
+   * An access token, from `stet token` or your own backend. Its subject says whose laptop this is. It may have expired,
+   * as when the application starts offline. Several tokens for the same subject allow what any of them does.
+   */
+  token: string | string[];
+  /**
+   * Fetches a new token for the same subject. It is called shortly before the last one expires, and when the service
+   * refuses that one. If it fails, as it will offline, it is called again after a pause.
+   */
+  getToken?: () => string | Promise<string>;
   /** What co-editors see beside this writer's cursor. */
   name?: string;
-  /** Where this laptop keeps its manuscripts: an IndexedDB name in a browser, a directory under Node. One for each user. */
+  /**
+   * Where this laptop keeps its manuscripts: an IndexedDB name in a browser, a directory under Node. By default there is
+   * one for each subject at each `url`. Never let two people share one, or name it after anything that can change.
+   */
   database?: string;
   /** Types of mark besides the usual ones. */
   types?: Record<string, MarkType>;
@@ -34,14 +46,20 @@ export interface Listener {
   fail(error: string): void;
 }
 
-/** @internal */
-export function setupFor(options: Options, database: string, wasm: string): Setup {
+const subjectOf = (tokens: string[]) => tokens.map((token) => readToken(token)?.subject).find((s) => s !== undefined);
+
+/** @internal The default database's name is the prefix, and then the subject. */
+export function setupFor(options: Options, databasePrefix: string, wasm: string): Setup {
+  const tokens = [options.token].flat();
+  const subject = subjectOf(tokens);
+  if (subject === undefined && options.database === undefined)
+    throw new Error("stet: the token cannot be read, so there is no telling whose laptop this is");
   const url = new URL("v1/sync", options.url.replace(/\/?$/, "/").replace(/^http/, "ws"));
   return {
-    database: options.database ?? database,
+    database: options.database ?? databasePrefix + encodeURIComponent(subject!),
     url: url.href,
-    token: options.token,
-    name: options.name ?? readToken(options.token)?.subject ?? "",
+    tokens,
+    name: options.name ?? subject ?? "",
     types: options.types,
     wasm,
   };
@@ -53,17 +71,22 @@ export class Stet {
   readonly #manuscripts = new Set<Manuscript>();
   readonly #calls = new Map<number, { request: Request; resolve(value: never): void; reject(error: Error): void }>();
   #serial = 0;
-  #token: string;
+  readonly #renewal?: Renewal;
+  readonly #unsentListeners = new Set<(unsent: Summary[]) => void>();
+  #unsent?: Summary[];
+  #tokens: string[];
   #ready = false;
   #error?: string;
 
   /** @internal Use `connect`. */
-  constructor(token: string, start: (listener: Listener) => Transport) {
-    this.#token = token;
+  constructor({ token, getToken }: Options, start: (listener: Listener) => Transport) {
+    this.#tokens = [token].flat();
+    this.#renewal = getToken && new Renewal(getToken, (token) => this.setToken(token));
+    this.#renewal?.watch(this.#tokens[0]);
     this.#transport = start({
       ready: () => {
         this.#ready = true;
-        this.setToken(this.#token);
+        this.#send({ op: "tokens", tokens: this.#tokens });
         for (const manuscript of this.#manuscripts) manuscript.attach(String(++this.#serial));
         this.#send({ op: "resumed" });
         for (const { request } of this.#calls.values()) this.#send(request);
@@ -73,7 +96,10 @@ export class Stet {
     });
   }
 
-  /** Opens a manuscript from this laptop's disk. One that is not there is fetched first, if online. A new name makes an empty one. */
+  /**
+   * Opens a manuscript from this laptop's disk. One that is not there is fetched first if that is possible, and otherwise
+   * has `status.missing`. A new name makes an empty one.
+   */
   open(name: string): Promise<Manuscript> {
     return new Promise((resolve, reject) => {
       if (this.#error) throw new Error(`stet: ${this.#error}`);
@@ -97,15 +123,36 @@ export class Stet {
     return this.#call({ op: "list", call: ++this.#serial });
   }
 
+  /**
+   * The manuscripts on this laptop with edits that the service has not saved, open or not. It is undefined until the
+   * laptop has started. Tell a writer that all is saved only while this is empty.
+   */
+  get unsent(): Summary[] | undefined {
+    return this.#unsent;
+  }
+
+  /** Adds a listener for changes to `unsent`, which come at most a few times a second. Returns a function that removes it. */
+  on(_type: "unsent", listener: (unsent: Summary[]) => void): () => void {
+    this.#unsentListeners.add(listener);
+    return () => void this.#unsentListeners.delete(listener);
+  }
+
   /** Gives up a manuscript: once its edits are saved, this laptop releases its pin and removes its copy. Close it in every tab first. */
   leave(name: string): Promise<void> {
     return this.#call({ op: "leave", call: ++this.#serial, name });
   }
 
-  /** Replaces the token, as before it expires. No edit is lost in between. */
-  setToken(token: string): void {
-    if (token !== this.#token) for (const manuscript of this.#manuscripts) manuscript.clearError();
-    this.#send({ op: "token", token: (this.#token = token) });
+  /** Replaces the token with one for the same subject, whatever it grants. No edit is lost in between. */
+  setToken(token: string | string[]): void {
+    const tokens = [token].flat();
+    if (tokens.join() === this.#tokens.join()) return;
+    const [owner, subject] = [subjectOf(this.#tokens), subjectOf(tokens)];
+    if (owner !== undefined && subject !== owner)
+      throw new Error(`stet: this laptop is ${owner}'s, and the token is not; connect again to change users`);
+    this.#tokens = tokens;
+    for (const manuscript of this.#manuscripts) manuscript.clearError();
+    this.#renewal?.watch(tokens[0]);
+    this.#send({ op: "tokens", tokens });
   }
 
   /** Changes what co-editors see beside this writer's cursor. */
@@ -133,6 +180,12 @@ export class Stet {
   }
 
   #receive(reply: Reply) {
+    if ("unsent" in reply) {
+      this.#renewal?.setRefused(reply.needsToken);
+      if (JSON.stringify(reply.unsent) === JSON.stringify(this.#unsent)) return;
+      this.#unsent = reply.unsent;
+      return [...this.#unsentListeners].forEach((listener) => listener(reply.unsent));
+    }
     if ("session" in reply) {
       return [...this.#manuscripts]
         .find((manuscript) => manuscript.session === reply.session)
@@ -146,6 +199,7 @@ export class Stet {
 
   #fail(error: string) {
     [this.#ready, this.#error] = [false, this.#error ?? error];
+    this.#renewal?.stop();
     for (const manuscript of [...this.#manuscripts]) manuscript.fail(error);
     for (const call of this.#calls.values()) call.reject(new Error(`stet: ${error}`));
     this.#calls.clear();

@@ -62,6 +62,7 @@ export class Manuscript {
     caughtUp: false,
     waiting: 0,
     readOnly: false,
+    missing: false,
     canUndo: false,
     canRedo: false,
     cut: 0,
@@ -111,7 +112,10 @@ export class Manuscript {
    * With `group` set, it is undone together with the edit before it. `types` declares types of mark, as the option
    * of `connect` does.
    */
-  edit(patch: Delta, { group = false, types }: { group?: boolean; types?: Record<string, MarkType> } = {}): Promise<void> {
+  edit(
+    patch: Delta,
+    { group = false, types }: { group?: boolean; types?: Record<string, MarkType> } = {},
+  ): Promise<void> {
     patch = normalize(patch, this.length);
     if (patch.length === 0) return Promise.resolve();
     return this.#submit({ op: "edit", ...this.#header(), patch, group, types }, patch);

@@ -13,7 +13,7 @@ export type Request =
   | { op: "storage" | "leave" | "copies"; call: number; name: string }
   | { op: "list"; call: number }
   | { op: "resumed" }
-  | { op: "token"; token: string }
+  | { op: "tokens"; tokens: string[] }
   | { op: "name"; name: string };
 
 /** Where a page stands after a change of engine. `page` is the id of its first session. */
@@ -37,7 +37,9 @@ export type Event =
   | { type: "failed"; error: string };
 
 export type Reply =
-  { session: string; events: Event[]; status: EngineStatus } | { call: number; value?: unknown; error?: string };
+  | { session: string; events: Event[]; status: EngineStatus }
+  | { call: number; value?: unknown; error?: string }
+  | { unsent: Summary[]; needsToken: boolean };
 
 export interface EngineStatus {
   /** Whether the service is reachable, and has accepted the token for this manuscript. */
@@ -47,6 +49,11 @@ export interface EngineStatus {
   /** Edits on this laptop's disk that the service has not yet saved. */
   waiting: number;
   readOnly: boolean;
+  /**
+   * Whether the manuscript is empty only because this laptop has never been able to fetch it. Say so, and do not show a
+   * blank page, unless the writer means to make a new one. What is written now is added to whatever the service has.
+   */
+  missing: boolean;
   canUndo: boolean;
   canRedo: boolean;
   /** The newest cut that this laptop has. */
@@ -101,8 +108,12 @@ export interface Storage {
 /** A manuscript that this laptop holds. */
 export interface Summary {
   name: string;
-  /** Unsent edits. It is missing until the manuscript has been read from the disk, which is done one by one. */
-  waiting?: number;
+  /** Edits that the service has not saved. */
+  waiting: number;
+  /** Set if it has been opened, but never fetched or written. */
+  missing?: boolean;
+  /** Why it is not syncing, if the service gave a reason. */
+  error?: string;
 }
 
 /** The first message to a worker. */
@@ -110,7 +121,7 @@ export interface Setup {
   /** The database's name, or its directory. */
   database: string;
   url: string;
-  token: string;
+  tokens: string[];
   name: string;
   types?: Record<string, MarkType>;
   wasm: string;

@@ -12,8 +12,9 @@ export * from "./client.js";
 
 /** Starts a laptop. Only one process at a time can use its database. It keeps the process alive until it is closed. */
 export function connect(options: Options): Stet {
-  const workerData = setupFor(options, "stet-data", fileURLToPath(new URL("./stet.wasm", import.meta.url)));
-  return new Stet(options.token, (listener) => {
+  const prefix = `stet-data/${encodeURIComponent(new URL(options.url).host)}/`;
+  const workerData = setupFor(options, prefix, fileURLToPath(new URL("./stet.wasm", import.meta.url)));
+  return new Stet(options, (listener) => {
     const worker = new Worker(new URL("./worker-node.js", import.meta.url), { workerData, execArgv: [] });
     const exited = new Promise((resolve) => worker.once("exit", resolve));
     worker.on("message", (message: string | null) => (message === null ? listener.ready() : listener.message(message)));

@@ -6,6 +6,9 @@ export interface Claims {
   subject: string;
   /** By manuscript name, or by a prefix followed by "*". */
   grants: Record<string, Level>;
+  /** Unix milliseconds, by the clock of whoever minted the token. */
+  issued?: number;
+  expires: number;
 }
 
 export function readToken(token: string): Claims | undefined {
@@ -13,16 +16,53 @@ export function readToken(token: string): Claims | undefined {
     const bytes = Uint8Array.from(atob(token.split(".")[1].replace(/-/g, "+").replace(/_/g, "/")), (c) =>
       c.charCodeAt(0),
     );
-    const { sub = "", grants } = JSON.parse(new TextDecoder().decode(bytes));
-    return { subject: String(sub), grants: { ...grants } };
+    const { sub = "", grants, iat, exp } = JSON.parse(new TextDecoder().decode(bytes));
+    return { subject: String(sub), grants: { ...grants }, issued: iat && iat * 1000, expires: exp * 1000 };
   } catch {
     return undefined;
   }
 }
 
-export function levelOn({ grants }: Claims, doc: string): Level {
+const levels: Level[] = ["none", "read", "write", "admin"];
+
+export const higher = (a: Level, b: Level) => (levels.indexOf(b) > levels.indexOf(a) ? b : a);
+
+export function levelOn({ grants }: Pick<Claims, "grants">, doc: string): Level {
   const matches = (pattern: string) =>
     pattern === doc || (pattern.endsWith("*") && doc.startsWith(pattern.slice(0, -1)));
-  const levels = Object.entries(grants).flatMap(([pattern, level]) => (matches(pattern) ? level : []));
-  return (["admin", "write", "read"] as const).find((level) => levels.includes(level)) ?? "none";
+  return Object.entries(grants).reduce<Level>(
+    (best, [pattern, level]) => (matches(pattern) ? higher(best, level) : best),
+    "none",
+  );
+}
+
+export const hasExpired = (token: string) => (readToken(token)?.expires ?? Infinity) <= Date.now();
+
+/** What one token allows on a manuscript, expired or not. */
+export function levelWith(token: string, doc: string): Level {
+  const claims = readToken(token);
+  return claims ? levelOn(claims, doc) : "none";
+}
+
+/**
+ * Chooses which of a person's tokens, newest first, to use for a manuscript: the one that allows most. An expired one
+ * is chosen only if no other gives access, since it still says what its holder may do offline.
+ */
+export function tokenFor(tokens: string[], doc: string): string {
+  const granting = tokens.filter((token) => levelWith(token, doc) !== "none");
+  const fresh = granting.filter((token) => !hasExpired(token));
+  const candidates = fresh.length > 0 ? fresh : granting;
+  const best = candidates.map((token) => levelWith(token, doc)).reduce(higher, "none");
+  return candidates.find((token) => levelWith(token, doc) === best) ?? tokens[0];
+}
+
+/** The most tokens that the service takes on one connection. */
+const mostTokens = 32;
+
+/** Drops repeats from a list of tokens, newest first. If it is still too long it drops expired ones, and then the oldest. */
+export function fewTokens(tokens: string[]): string[] {
+  const distinct = [...new Set(tokens)];
+  const expired = distinct.filter(hasExpired);
+  const dropped = expired.reverse().slice(0, Math.max(0, distinct.length - mostTokens));
+  return distinct.filter((token) => !dropped.includes(token)).slice(0, mostTokens);
 }

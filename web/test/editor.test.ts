@@ -472,6 +472,12 @@ test("a read-only link cannot write, even with the page's checks removed", async
     const page = await vandal.newPage();
     const [worker] = await Promise.all([page.waitForEvent("worker"), page.goto(vandal.link(""))]);
     await worker.evaluate(() => void (globalThis.atob = () => ""));
+    await page.evaluate(
+      () =>
+        void (Storage.prototype.getItem = new Proxy(Storage.prototype.getItem, {
+          apply: (get, storage, [key]) => (key.startsWith("stet.new.") ? "" : get.call(storage, key)), // so it shows a page
+        })),
+    );
     await page.goto(vandal.link("shared"));
     await page.waitForSelector(".ProseMirror");
     await page.evaluate(() => doc.insert(0, "graffiti").catch(() => {}));

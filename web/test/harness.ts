@@ -91,11 +91,19 @@ export class Server {
 
   token(subject: string, level: "read" | "write" | "admin" = "write", ...names: string[]): string {
     const grants = (names.length > 0 ? names : ["*"]).flatMap((name) => [`--${level}`, name]);
-    return execFileSync(
-      bin("stet"),
-      ["token", "--secret-file", join(this.#dir, "secret"), "--subject", subject, ...grants],
-      { encoding: "utf8" },
-    ).trim();
+    return this.mint(subject, ...grants);
+  }
+
+  /** Runs `stet token` with any flags. */
+  mint(subject: string, ...flags: string[]): string {
+    const args = ["token", "--secret-file", join(this.#dir, "secret"), "--subject", subject, ...flags];
+    return execFileSync(bin("stet"), args, { encoding: "utf8" }).trim();
+  }
+
+  async revoke(token: string) {
+    const body = JSON.stringify({ id: JSON.parse(Buffer.from(token.split(".")[1], "base64url").toString()).jti });
+    const headers = { Authorization: `Bearer ${this.admin}` };
+    assert.ok((await fetch(`${this.url}/v1/revocations`, { method: "POST", headers, body })).ok);
   }
 
   async api(method: string, name: string, action: string, body?: string, type = "application/json") {
@@ -116,6 +124,8 @@ export class Server {
 /** A laptop's way to the server, which can be cut. */
 export class Network {
   url = "";
+  /** Bytes from the server. */
+  received = 0;
   #up = true;
   readonly #sockets = new Set<net.Socket>();
 
@@ -124,6 +134,7 @@ export class Network {
     const proxy = net.createServer({ noDelay: true }, (near) => {
       if (!network.#up || !server.url) return void near.destroy();
       const far = net.connect({ port: Number(new URL(server.url).port), host: "127.0.0.1", noDelay: true });
+      far.on("data", (data) => (network.received += data.length));
       for (const [a, b] of [
         [near, far],
         [far, near],

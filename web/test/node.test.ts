@@ -124,3 +124,35 @@ test("a closed manuscript's waiting edits are not denied, and its fallback is an
   await again.saved();
   assert.deepEqual(notices, ["fallback"]);
 });
+
+test("a token is renewed by the callback, before it expires and after the service has refused it", async () => {
+  const mint = () => server.mint("kim", "--write", "*", "--ttl", "3s");
+  let [calls, reachable] = [0, true];
+  const first = server.mint("kim", "--write", "*");
+  const getToken = async () => (calls++, reachable ? mint() : assert.fail("the application's backend is down"));
+  const stet = laptop({ token: first, getToken });
+  const doc = await stet.open("renewed");
+  const untilSaved = () => eventually(() => assert.deepEqual([doc.status.state, stet.unsent], ["saved", []]));
+  await untilSaved();
+  assert.equal(calls, 0);
+
+  reachable = false;
+  await server.revoke(first);
+  await eventually(() => assert.ok(calls > 0));
+  await doc.insert(0, "waited");
+  await eventually(() =>
+    assert.deepEqual(
+      stet.unsent!.map(({ name, waiting }) => [name, waiting]),
+      [["renewed", 1]],
+    ),
+  );
+  reachable = true;
+  await untilSaved();
+
+  const before = calls;
+  await eventually(() => assert.ok(calls >= before + 2));
+  await doc.insert(6, " and went on");
+  await untilSaved();
+  assert.throws(() => stet.setToken(server.token("somebody else")), /this laptop is kim's/);
+  await stet.close();
+});

@@ -32,6 +32,8 @@ func (h host) Keep(name string, number uint64, sessions []byte) {
 	h.Call("keep", name, number, string(sessions))
 }
 
+func (h host) Describe(name string, summary []byte) { h.Call("describe", name, string(summary)) }
+
 func (h host) Copy(name string, doc []byte) { h.Call("copy", name, string(doc)) }
 
 func toJS(b []byte) js.Value {

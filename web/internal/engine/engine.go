@@ -24,6 +24,7 @@ type Host interface {
 	Write(replica.DocWrite)
 	Keep(name string, number uint64, sessions []byte) // in one commit with the writes just before it; answered by Kept
 	Copy(name string, doc []byte)                     // to be kept aside, likewise
+	Describe(name string, summary []byte)             // to be stored for the next engine's Config, likewise
 	Remove(name string)
 	Dial()
 	Hangup()
@@ -36,7 +37,7 @@ type Config struct {
 	Tab         string     // the one that ends with this engine
 	Awaited     []string   // the tabs that are open now, and may have had sessions with the engine before
 	Types       text.Types // those that do not behave as an undeclared type would
-	Stored      []string   // the manuscripts on the disk
+	Stored      []Summary  // the manuscripts on the disk
 }
 
 // Manuscripts that no page asks for are loaded this far apart, so that they do not hold up those that one does.
@@ -53,6 +54,7 @@ type Engine struct {
 	cuts     []cut                  // whose work is not done
 	nextLoad time.Duration
 	cutOff   bool // the last connection, or attempt at one, has ended
+	reporter
 }
 
 type cut struct {
@@ -107,6 +109,7 @@ func (e *Engine) Request(tab string, message []byte) error {
 		}
 	case "resumed":
 		e.resumed(tab)
+		e.reportNow(tab)
 	case "name":
 		e.config.Name = r.Name
 		for _, m := range e.docs {
@@ -130,6 +133,7 @@ func (e *Engine) Request(tab string, message []byte) error {
 		s := &session{manuscript: e.manuscript(r.Name), thread: thread{Tab: tab, Page: r.Page}, id: r.Session}
 		e.sessions[[2]string{tab, r.Session}] = s
 		s.whenLoaded(func() { s.open(r) })
+		e.reportNow(tab) // the page may just have left a manuscript with unsent edits
 	default:
 		if s := e.sessions[[2]string{tab, r.Session}]; s != nil {
 			s.whenLoaded(func() { s.handle(r) })
@@ -149,6 +153,7 @@ func (e *Engine) declare(types text.Types) {
 
 // Drop ends the sessions of a tab that has gone.
 func (e *Engine) Drop(tab string) {
+	e.tabs = slices.DeleteFunc(e.tabs, func(other string) bool { return other == tab })
 	e.resumed(tab)
 	for _, s := range e.sessions {
 		if s.Tab == tab {
@@ -173,18 +178,6 @@ func marshal(v any) []byte {
 	return b
 }
 
-func (e *Engine) list() []map[string]any {
-	list := []map[string]any{}
-	for _, name := range e.config.Stored {
-		summary := map[string]any{"name": name}
-		if m := e.docs[name]; m != nil && m.laptop != nil {
-			summary["waiting"] = m.laptop.Status().Unsaved
-		}
-		list = append(list, summary)
-	}
-	return list
-}
-
 // A manuscript is one that the laptop holds, whether or not any page has it open.
 type manuscript struct {
 	engine   *Engine
@@ -196,6 +189,9 @@ type manuscript struct {
 	waiting  []func() // until it is ready
 	onLeft   []func(error)
 	outdated *protocol.Refusal // of the token before this one
+
+	described  Summary       // as it is on the disk
+	describeAt time.Duration // or 0
 
 	following bool
 	cut       uint32        // when it was loaded, or last following
@@ -236,8 +232,11 @@ func (e *Engine) Loaded(name string, writes [][]byte, sessions []byte, readOnly 
 		return
 	}
 	m.restore(sessions)
-	if m.cut = m.laptop.Doc().Cut(); !slices.Contains(e.config.Stored, name) {
-		e.config.Stored = append(e.config.Stored, name)
+	m.cut = m.laptop.Doc().Cut()
+	if i := slices.IndexFunc(e.config.Stored, func(s Summary) bool { return s.Name == name }); i >= 0 {
+		m.described = e.config.Stored[i]
+	} else {
+		e.config.Stored = append(e.config.Stored, m.summary())
 	}
 }
 
@@ -341,10 +340,7 @@ func (e *Engine) Disconnected(now time.Duration) {
 func (e *Engine) Poll(now time.Duration) (wake time.Duration) {
 	e.now = now
 	if now >= e.nextLoad {
-		e.nextLoad = now + backgroundPause
-		if i := slices.IndexFunc(e.config.Stored, func(name string) bool { return e.docs[name] == nil }); i >= 0 {
-			e.manuscript(e.config.Stored[i])
-		}
+		e.loadNext()
 	}
 	for _, m := range e.docs {
 		m.tend()
@@ -355,9 +351,12 @@ func (e *Engine) Poll(now time.Duration) (wake time.Duration) {
 			e.host.Write(w)
 		}
 	}
+	wake = min(ready.Wake, e.nextLoad)
 	for name, m := range e.docs {
 		if m.laptop != nil {
-			m.keep(slices.ContainsFunc(ready.Writes, func(w replica.DocWrite) bool { return w.Name == name }))
+			wrote := slices.ContainsFunc(ready.Writes, func(w replica.DocWrite) bool { return w.Name == name })
+			m.keep(wrote)
+			wake = min(wake, m.describe(wrote))
 		}
 	}
 	if ready.Hangup {
@@ -370,13 +369,14 @@ func (e *Engine) Poll(now time.Duration) (wake time.Duration) {
 	for _, message := range ready.Send {
 		e.host.Send(message)
 	}
+	wake = min(wake, e.report())
 	for _, s := range e.sessions {
 		s.deliver()
 	}
 	if cutting := e.stepCut(); cutting || ready.Hangup {
 		return now
 	}
-	return min(ready.Wake, e.nextLoad)
+	return wake
 }
 
 // stepCut does a little of the oldest cut's work, and reports whether there was any.
@@ -432,7 +432,7 @@ func (m *manuscript) tend() {
 		e.Close(m.name)
 		e.host.Remove(m.name)
 		delete(e.docs, m.name)
-		e.config.Stored = slices.DeleteFunc(e.config.Stored, func(name string) bool { return name == m.name })
+		e.config.Stored = slices.DeleteFunc(e.config.Stored, func(s Summary) bool { return s.Name == m.name })
 		for _, done := range m.onLeft {
 			done(nil)
 		}

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -23,6 +22,7 @@ type session struct {
 	events     []event
 	lastStatus status
 	followed   bool
+	blank      bool   // the page was given an empty text for want of the real one
 	caughtUpAt uint64 // the keep after which the page has all that the laptop had to catch up on
 }
 
@@ -38,6 +38,7 @@ type status struct {
 	CaughtUp  bool   `json:"caughtUp"`
 	Waiting   int    `json:"waiting"`
 	ReadOnly  bool   `json:"readOnly"`
+	Missing   bool   `json:"missing"`
 	CanUndo   bool   `json:"canUndo"`
 	CanRedo   bool   `json:"canRedo"`
 	Cut       uint32 `json:"cut"`
@@ -308,11 +309,13 @@ func (s *session) deliver() {
 		s.caughtUpAt = max(s.caughtUpAt, s.lastKeep())
 	}
 	s.followed = now.Following
+	s.blank = s.missing() || s.blank && len(s.events) > 0
 	status := status{
 		Connected: s.engine.Online() && now.Refusal == nil, CaughtUp: now.Following && s.kept >= s.caughtUpAt && !s.withheld,
-		Waiting: now.Unsaved, ReadOnly: s.readOnly, CanUndo: s.undo.CanUndo(), CanRedo: s.undo.CanRedo(), Cut: s.laptop.Doc().Cut(),
+		Waiting: now.Unsaved, ReadOnly: s.readOnly, Missing: s.blank,
+		CanUndo: s.undo.CanUndo(), CanRedo: s.undo.CanRedo(), Cut: s.laptop.Doc().Cut(),
 	}
-	if why := cmp.Or(s.engine.Refusal(), now.Refusal); why != nil && why != s.outdated {
+	if why := s.refusal(); why != nil {
 		status.Error = why.Reason
 	}
 	if len(events) > 0 || status != s.lastStatus {

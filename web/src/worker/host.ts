@@ -1,8 +1,8 @@
 // Runs the Go engine (../../wasm), and does its I/O.
 
 import "go:wasm_exec";
-import type { Copy, Setup } from "../messages.js";
-import { levelOn, readToken } from "../token.js";
+import type { Copy, Setup, Summary } from "../messages.js";
+import { fewTokens, levelWith, tokenFor } from "../token.js";
 
 /** The next piece of a manuscript's local log. */
 export interface Write {
@@ -16,10 +16,13 @@ export interface Write {
   copy?: string;
   /** In place of data: the open sessions, for the next engine. They are numbered apart, and replace the last. */
   sessions?: string;
+  /** In place of data: a Summary, as JSON. It replaces the last. */
+  summary?: string;
 }
 
 export interface Disk {
-  names(): Promise<string[]>;
+  /** One for each manuscript. */
+  summaries(): Promise<Summary[]>;
   read(name: string): Promise<Uint8Array[]>;
   copies(name: string): Promise<Copy[]>;
   /** Only where a page can outlive its engine. */
@@ -75,6 +78,8 @@ export class Host {
   #idle: Promise<unknown> = Promise.resolve();
   /** Manuscripts whose log has a hole: nothing more may be written to it until it is replaced. With each, any copy that was lost. */
   readonly #broken = new Map<string, string | undefined>();
+  /** Each tab's tokens, the tab that spoke last at the end. Those of a closed tab stay, for the edits that it left. */
+  readonly #tokensByTab = new Map<string, string[]>();
   #stopped = false;
 
   static async start(setup: Setup, platform: Platform): Promise<Host> {
@@ -82,7 +87,7 @@ export class Host {
     const go = new Go();
     const [instance, stored] = await Promise.all([
       WebAssembly.instantiate(await platform.wasm, go.importObject),
-      platform.disk.names(),
+      platform.disk.summaries(),
     ]);
     Object.assign(globalThis, { stetHost: host.#imports(stored) });
     void go.run(instance).then(() => platform.fail("the engine has stopped; all acknowledged edits are on disk"));
@@ -92,10 +97,26 @@ export class Host {
 
   private constructor(setup: Setup, platform: Platform) {
     [this.#setup, this.#platform] = [setup, platform];
+    this.#tokensByTab.set(setup.tab ?? "", setup.tokens);
+  }
+
+  /** All that the laptop has, newest first. Tabs may have different ones, as from links to different books. */
+  get #tokens(): string[] {
+    return fewTokens([...this.#tokensByTab.values()].reverse().flat());
+  }
+
+  #setTokens(tab: string, tokens: string[]) {
+    this.#tokensByTab.delete(tab);
+    this.#tokensByTab.set(tab, tokens);
+    this.#call((engine) => engine.request(tab, JSON.stringify({ op: "token", token: this.#tokens.join(" ") })));
+  }
+
+  #mayOnlyRead(name: string): boolean {
+    return levelWith(tokenFor(this.#tokens, name), name) === "read";
   }
 
   request(tab: string, message: string) {
-    if (message.startsWith('{"op":"token"')) this.#setup.token = JSON.parse(message).token;
+    if (message.startsWith('{"op":"tokens"')) return this.#setTokens(tab, JSON.parse(message).tokens);
     if (!message.startsWith('{"op":"copies"')) return this.#call((engine) => engine.request(tab, message));
     const { call, name } = JSON.parse(message);
     const answer = (reply: object) => this.#platform.post(tab, JSON.stringify({ call, ...reply }));
@@ -128,8 +149,9 @@ export class Host {
     this.#timer = setTimeout(() => this.#call(() => {}), this.#engine.poll());
   }
 
-  #imports(stored: string[]) {
-    const { token, name, types, tab } = this.#setup;
+  #imports(stored: Summary[]) {
+    const { name, types, tab } = this.#setup;
+    const token = this.#tokens.join(" ");
     const { post, fail } = this.#platform;
     return {
       config: JSON.stringify({ token, name, types, tab, awaited: this.#platform.tabs, stored }),
@@ -146,6 +168,7 @@ export class Host {
         this.#write({ name, number, data, replace, copy }),
       keep: (name: string, number: number, sessions: string) => this.#write({ name, number, sessions, replace: false }),
       copy: (name: string, copy: string) => this.#write({ name, number: 0, copy, replace: false }),
+      describe: (name: string, summary: string) => this.#write({ name, number: 0, summary, replace: false }),
       remove: (name: string) => this.#write({ name, number: 0, replace: true }),
       dial: () => this.#dial(),
       hangup: () => this.#hangup(),
@@ -160,10 +183,10 @@ export class Host {
   }
 
   #read(name: string) {
-    const claims = readToken(this.#setup.token);
-    const [{ disk }, readOnly] = [this.#platform, !!claims && levelOn(claims, name) === "read"];
+    const { disk } = this.#platform;
     this.#inTurn(() => Promise.all([disk.read(name), disk.sessions?.(name)])).then(
-      ([writes, sessions = ""]) => this.#call((engine) => engine.loaded(name, writes, sessions, readOnly)),
+      ([writes, sessions = ""]) =>
+        this.#call((engine) => engine.loaded(name, writes, sessions, this.#mayOnlyRead(name))),
       (error) => this.#call((engine) => engine.unreadable(name, describe(error))),
     );
   }

@@ -6,14 +6,16 @@ interface Schema extends DBSchema {
   writes: { key: [string, number]; value: Uint8Array };
   copies: { key: [string, number]; value: string };
   sessions: { key: string; value: string };
+  /** Pages read these too: see ../device.ts. */
+  summaries: { key: string; value: string };
 }
 
-const stores = ["writes", "copies", "sessions"] as const;
+const stores = ["writes", "copies", "sessions", "summaries"] as const;
 
 const allOf = (name: string) => IDBKeyRange.bound([name, 0], [name, Infinity]);
 
 export async function openIndexedDB(database: string): Promise<Disk> {
-  const db = await openDB<Schema>(database, 2, {
+  const db = await openDB<Schema>(database, 3, {
     upgrade(db) {
       for (const store of stores) if (!db.objectStoreNames.contains(store)) db.createObjectStore(store);
     },
@@ -21,16 +23,7 @@ export async function openIndexedDB(database: string): Promise<Disk> {
   const last = new Map<string, number>();
   let copied = 0;
   return {
-    async names() {
-      const names = [];
-      for (
-        let at = await db.transaction("writes").store.openKeyCursor();
-        at;
-        at = await at.continue([at.key[0], Infinity])
-      )
-        names.push(at.key[0]);
-      return names;
-    },
+    summaries: async () => (await db.getAll("summaries")).map((json) => JSON.parse(json)),
     async read(name) {
       const { store } = db.transaction("writes");
       const [writes, end] = await Promise.all([store.getAll(allOf(name)), store.openKeyCursor(allOf(name), "prev")]);
@@ -48,10 +41,12 @@ export async function openIndexedDB(database: string): Promise<Disk> {
       const tx = db.transaction(stores, "readwrite", { durability: "strict" });
       const requests: Promise<unknown>[] = [tx.done];
       try {
-        for (const { name, data, replace, copy, sessions } of writes) {
+        for (const { name, data, replace, copy, sessions, summary } of writes) {
           last.set(name, last.get(name)! + 1);
           if (replace)
             requests.push(tx.objectStore("writes").delete(allOf(name)), tx.objectStore("sessions").delete(name));
+          if (replace && !data) requests.push(tx.objectStore("summaries").delete(name));
+          if (summary) requests.push(tx.objectStore("summaries").put(summary, name));
           if (sessions) requests.push(tx.objectStore("sessions").put(sessions, name));
           if (data) requests.push(tx.objectStore("writes").add(data, [name, last.get(name)!]));
           if (copy)

@@ -2,6 +2,7 @@ import { ClassicLevel } from "classic-level";
 import type { Disk } from "./host.js";
 
 // A key is "w" for a write or "c" for a copy, a manuscript's name, "\0", and a number that rises.
+// A manuscript's summary is under "s" and its name.
 const keyOf = (kind: string, name: string, n: number) => `${kind}${name}\0${String(n).padStart(16, "0")}`;
 const allOf = (kind: string, name: string) => ({ gt: `${kind}${name}\0`, lt: `${kind}${name}\x01` });
 const numberIn = (key: string) => Number(key.slice(-16));
@@ -19,9 +20,9 @@ export async function openLevel(directory: string): Promise<Disk & { close(): Pr
   const logs = new Map<string, { first: number; next: number }>();
   return {
     close: () => db.close(),
-    async names() {
-      const keys = await db.keys({ gt: "w", lt: "x" }).all();
-      return [...new Set(keys.map((key) => key.slice(1, -17)))];
+    async summaries() {
+      const values = await db.values({ gt: "s", lt: "t" }).all();
+      return values.map((json) => JSON.parse(new TextDecoder().decode(json)));
     },
     async read(name) {
       const entries = await db.iterator(allOf("w", name)).all();
@@ -36,12 +37,14 @@ export async function openLevel(directory: string): Promise<Disk & { close(): Pr
     async commit(writes) {
       const batch = db.batch();
       const starts = new Map<string, number>();
-      for (const { name, data, replace, copy } of writes) {
+      for (const { name, data, replace, copy, summary } of writes) {
         const log = logs.get(name)!;
         if (replace) {
           for (let n = log.first; n < log.next; n++) batch.del(keyOf("w", name, n));
           starts.set(name, log.next);
         }
+        if (replace && !data) batch.del(`s${name}`);
+        if (summary) batch.put(`s${name}`, new TextEncoder().encode(summary));
         if (data) batch.put(keyOf("w", name, log.next++), data);
         if (copy) batch.put(keyOf("c", name, Date.now()), new TextEncoder().encode(copy));
       }

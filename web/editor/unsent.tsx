@@ -1,0 +1,114 @@
+// Edits anywhere on this device that the server has not saved: in any manuscript, under any account.
+
+import { useEffect, useState } from "preact/hooks";
+import { connect, laptopsOnDevice, type Stet, type StoredLaptop, type Summary } from "../src/browser.js";
+import { hasExpired, levelWith, tokenFor } from "../src/token.js";
+import { accounts, linkTo, serviceUrl, writerName, type Account } from "./account.js";
+import { commentsOf, isComments } from "./threads.js";
+import { plural } from "./ui.js";
+
+/** A manuscript with unsent edits. Those of its comments count as its own. */
+export interface Unsent {
+  subject: string;
+  name: string;
+  waiting: number;
+  /** Why they cannot be sent even online, if that is known. */
+  obstacle?: string;
+}
+
+const lookEvery = 1000;
+
+/** Returns undefined until the whole device has been looked at. */
+export function useUnsent(stet: Stet, account: Account): Unsent[] | undefined {
+  const [mine, setMine] = useState(stet.unsent);
+  const [others, setOthers] = useState<StoredLaptop[]>();
+  useEffect(() => {
+    setMine(stet.unsent);
+    return stet.on("unsent", setMine);
+  }, [stet]);
+  useEffect(() => watchOthers(account.subject, setOthers), [account.subject]);
+  if (!mine || !others) return undefined;
+  return [{ subject: account.subject, unsent: mine }, ...others].flatMap(({ subject, unsent }) =>
+    gather(subject, unsent),
+  );
+}
+
+/** Reports the other accounts' laptops when they change. One with edits to send is run until it has sent them. */
+function watchOthers(except: string, report: (laptops: StoredLaptop[]) => void): () => void {
+  const senders = new Map<string, Stet>();
+  let reported = "";
+  let stopped = false;
+  const look = async () => {
+    const laptops = (await laptopsOnDevice(serviceUrl)).filter(({ subject }) => subject !== except);
+    if (stopped) return;
+    for (const { subject, unsent, running } of laptops) {
+      const account = accounts().find((account) => account.subject === subject);
+      const sender = senders.get(subject);
+      if (sender && unsent.length === 0) {
+        senders.delete(subject);
+        void sender.close();
+      } else if (sender && account) sender.setToken(account.tokens);
+      else if (account && unsent.length > 0 && !running)
+        senders.set(subject, connect({ url: serviceUrl, token: account.tokens, name: writerName(account) }));
+    }
+    // Only a laptop that is running knows what the service has refused.
+    const told = laptops.map((laptop) => ({ ...laptop, unsent: senders.get(laptop.subject)?.unsent ?? laptop.unsent }));
+    if (JSON.stringify(told) !== reported) report(told);
+    reported = JSON.stringify(told);
+  };
+  const tryLook = () => void look().catch((error) => console.warn("Other accounts could not be checked:", error));
+  const timer = setInterval(tryLook, lookEvery);
+  tryLook();
+  return () => {
+    stopped = true;
+    clearInterval(timer);
+    for (const sender of senders.values()) void sender.close();
+  };
+}
+
+function gather(subject: string, summaries: Summary[]): Unsent[] {
+  const byName = new Map<string, Unsent>();
+  for (const summary of summaries) {
+    const name = isComments(summary.name) ? summary.name.slice(0, -commentsOf("").length) : summary.name;
+    const entry = byName.get(name) ?? { subject, name, waiting: 0 };
+    entry.waiting += summary.waiting;
+    entry.obstacle ??= obstacleTo(subject, summary);
+    byName.set(name, entry);
+  }
+  return [...byName.values()];
+}
+
+function obstacleTo(subject: string, { name, error }: Summary): string | undefined {
+  const tokens = accounts().find((account) => account.subject === subject)?.tokens ?? [];
+  if (tokens.length === 0) return "This browser has no link for that account. Open one to send them.";
+  if (!error) return undefined;
+  const token = tokenFor(tokens, name);
+  if (hasExpired(token)) return "The link that you had for it has expired. Open a new one to send them.";
+  if (["none", "read"].includes(levelWith(token, name))) return "Open a link that lets you edit it, to send them.";
+  return `The server says: ${error}.`;
+}
+
+/** Banners for unsent edits that will stay unsent until the writer does something. */
+export function UnsentBanners({ account, unsent = [] }: { account: Account; unsent?: Unsent[] }) {
+  const known = accounts().map(({ subject }) => subject);
+  return (
+    <>
+      {unsent
+        .filter(({ obstacle }) => obstacle)
+        .map(({ subject, name, waiting, obstacle }) => (
+          <div class="notice unsent" role="alert" key={`${subject} ${name}`}>
+            <p>
+              <b>
+                {plural(waiting, "edit")} to “{name}”{subject !== account.subject && `, made as ${subject},`}{" "}
+                {waiting === 1 ? "is" : "are"} only on this laptop.
+              </b>{" "}
+              {obstacle}
+            </p>
+            {known.includes(subject) && (
+              <button onClick={() => (location.hash = linkTo({ subject }, name))}>Show</button>
+            )}
+          </div>
+        ))}
+    </>
+  );
+}

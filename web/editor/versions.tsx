@@ -1,0 +1,308 @@
+// A manuscript's versions: the list, and the comparison that takes the page's place while one is chosen.
+// The server holds them, compares them and makes the edits that restore them, so all of this needs a connection.
+
+import { useEffect, useRef, useState } from "preact/hooks";
+import type { Manuscript } from "../src/browser.js";
+import { count } from "../src/delta.js";
+import { levelOn } from "../src/token.js";
+import { api, pathOf, type Account } from "./account.js";
+import { ago, bytes, Dialog, download, listen, Panel, plural, Prompt } from "./ui.js";
+
+/** These are described in docs/openapi.yaml. */
+interface Version {
+  id: number;
+  reason: keyof typeof reasons;
+  name?: string;
+  author: string;
+  time: string;
+  expires?: string;
+  length: number;
+}
+
+interface Change {
+  from: number;
+  to: number;
+  parts: { kind: "same" | "formatted" | "removed" | "added"; text: string }[];
+}
+
+type Passage = Pick<Change, "from" | "to">;
+
+const reasons = {
+  named: "Named",
+  deletion: "Before a large deletion",
+  import: "Before an import",
+  restore: "Before a restore",
+  fallback: "Before offline edits were merged",
+  export: "As exported",
+};
+
+const titleOf = (version: Version) => version.name ?? reasons[version.reason];
+const dateOf = (time: string) => new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+
+interface Props {
+  doc: Manuscript;
+  account: Account;
+  onClose(): void;
+}
+
+/** Calls the API about versions. What was just typed is sent first, if it can be, so that the answer includes it. */
+async function call({ doc, account }: Props, method: string, rest = "", body?: unknown): Promise<Response> {
+  if (doc.status.connected)
+    await Promise.race([doc.saved().catch(() => {}), new Promise((resolve) => setTimeout(resolve, 10_000))]);
+  if (method === "POST" && doc.status.waiting > 0)
+    throw new Error("Some of your edits have not reached the server yet. Try again when they have.");
+  return api(account, method, pathOf(doc.name, `/versions${rest}`), body);
+}
+
+export function Versions(props: Props) {
+  const { doc, account, onClose } = props;
+  const [list, setList] = useState<{ versions: Version[]; stored_bytes: number }>();
+  const [chosenId, choose] = useState<number>();
+  const [name, setName] = useState("");
+  const [message, setMessage] = useState<{ text: string; problem?: boolean }>();
+  /** How many actions have finished. Each may have changed the list, and the present text. */
+  const [finished, setFinished] = useState(0);
+  const complain = (error: Error) => setMessage({ text: error.message, problem: true });
+  useEffect(() => {
+    call(props, "GET")
+      .then((response) => response.json())
+      .then(setList, complain);
+  }, [finished]);
+
+  const act = async (action: Promise<unknown>, success?: string) => {
+    setMessage(undefined);
+    await action.then(() => success && setMessage({ text: success }), complain);
+    setFinished((n) => n + 1);
+  };
+  const save = (event: Event) => {
+    event.preventDefault();
+    void act(call(props, "POST", "", { name }).then(() => setName("")));
+  };
+  const chosen = list?.versions.find(({ id }) => id === chosenId);
+  return (
+    <>
+      <Panel title="Versions" onClose={onClose}>
+        {["write", "admin"].includes(levelOn(account, doc.name)) && (
+          <form class="naming" onSubmit={save}>
+            <input
+              aria-label="Name for the present text"
+              placeholder="Name the present text"
+              value={name}
+              onInput={(event) => setName(event.currentTarget.value)}
+            />
+            <button disabled={!name.trim()}>Keep</button>
+          </form>
+        )}
+        {message && (
+          <p class={message.problem ? "problem" : "done"} role="alert">
+            {message.text}
+          </p>
+        )}
+        <ul class="versions">
+          {list?.versions.map((version) => (
+            <li key={version.id}>
+              <button aria-current={version === chosen} onClick={() => choose(version.id)}>
+                <b class={version.reason}>{titleOf(version)}</b>
+                <small title={dateOf(version.time)}>
+                  {[
+                    ago(Date.parse(version.time)),
+                    version.author.split("/").at(-1),
+                    plural(version.length, "character"),
+                  ]
+                    .filter(Boolean)
+                    .join(" · ")}
+                </small>
+              </button>
+            </li>
+          ))}
+        </ul>
+        {list && (
+          <p class="hint">
+            {list.versions.length > 0 ? `They take ${bytes(list.stored_bytes)} on the server.` : "There are none yet."}{" "}
+            A named version is kept until it is erased. The server also keeps one for a time from just before each large
+            deletion, import or restore. Everybody who can read the manuscript can read its versions.
+          </p>
+        )}
+      </Panel>
+      {chosen && (
+        <Comparison
+          key={chosen.id}
+          {...props}
+          version={chosen}
+          others={list!.versions.filter((version) => version !== chosen)}
+          finished={finished}
+          act={act}
+          onBack={() => choose(undefined)}
+        />
+      )}
+    </>
+  );
+}
+
+interface ComparisonProps extends Props {
+  version: Version;
+  others: Version[];
+  finished: number;
+  act(action: Promise<unknown>, success?: string): Promise<void>;
+  onBack(): void;
+}
+
+function Comparison(props: ComparisonProps) {
+  const { doc, account, version, others, finished, act, onBack } = props;
+  const [against, setAgainst] = useState("present");
+  const [changes, setChanges] = useState<Change[] | Error>();
+  const [asking, setAsking] = useState<"name" | "erase">();
+  const [selected, setSelected] = useState<Passage>();
+  const [busy, setBusy] = useState(false);
+  const root = useRef<HTMLElement>(null);
+  useEffect(() => root.current!.focus(), []); // or keys would still go to the manuscript underneath
+  useEffect(() => listen(document, "selectionchange", () => setSelected(selectedPassage())), []);
+  useEffect(() => {
+    let current = true;
+    call(props, "GET", `/${version.id}/changes?with=${against}`)
+      .then(async (response) => (await response.json()).changes)
+      .catch((error) => error)
+      .then((answer) => current && setChanges(answer));
+    return () => void (current = false);
+  }, [against, finished]);
+
+  const restore = async (passage?: Passage) => {
+    setBusy(true);
+    const restoring = call(props, "POST", `/${version.id}/restore`, passage ?? {});
+    const what = passage ? "The passage" : `“${titleOf(version)}”`;
+    await act(passage ? restoring : restoring.then(onBack), `${what} has been restored.`);
+    setBusy(false);
+  };
+  const save = () =>
+    call(props, "GET", `/${version.id}/content?format=html`).then(async (response) =>
+      download(`${doc.name} (${titleOf(version)}).html`, await response.text()),
+    );
+  const level = levelOn(account, doc.name);
+  const mayWrite = level === "write" || level === "admin";
+  const other = others.find(({ id }) => String(id) === against);
+  return (
+    <section class="comparison" aria-label="Comparison" tabIndex={-1} ref={root}>
+      <header>
+        <h2>{titleOf(version)}</h2>
+        <p class="hint">
+          Stored {dateOf(version.time)}.
+          {version.expires && ` Kept until ${dateOf(version.expires)}, unless it is named.`}
+        </p>
+        <div class="actions">
+          {mayWrite && (
+            <button
+              class="primary"
+              disabled={busy}
+              onMouseDown={(event) => event.preventDefault()}
+              onClick={() => restore(selected)}
+            >
+              {selected ? "Restore the selection" : "Restore this version"}
+            </button>
+          )}
+          {mayWrite && <button onClick={() => setAsking("name")}>{version.name ? "Rename" : "Name it"}</button>}
+          <button onClick={() => act(save())}>Download</button>
+          {level === "admin" && <button onClick={() => setAsking("erase")}>Erase</button>}
+          <button class="back" onClick={onBack}>
+            Back to the manuscript
+          </button>
+        </div>
+        <div class="legend">
+          <label>
+            Compared with{" "}
+            <select
+              value={against}
+              onChange={(event) => (setChanges(undefined), setAgainst(event.currentTarget.value))}
+            >
+              <option value="present">the present text</option>
+              {others.map((other) => (
+                <option key={other.id} value={other.id}>
+                  {titleOf(other)}, {dateOf(other.time)}
+                </option>
+              ))}
+            </select>
+          </label>
+          <span class="removed">Only in this version</span>
+          <span class="added">Only in {other ? "the other" : "the present text"}</span>
+          <span class="formatted">Formatted differently</span>
+        </div>
+      </header>
+      <div class="changes">
+        {!changes && <p class="hint later">Comparing…</p>}
+        {changes instanceof Error && <p class="problem">{changes.message}</p>}
+        {Array.isArray(changes) && changes.length === 0 && <p class="hint">They read the same.</p>}
+        {Array.isArray(changes) &&
+          changes.map((change) => (
+            <article key={change.from}>
+              <ChangedText change={change} />
+              {mayWrite && (
+                <button disabled={busy} onClick={() => restore({ from: change.from, to: change.to })}>
+                  Restore this passage
+                </button>
+              )}
+            </article>
+          ))}
+      </div>
+      {asking === "name" && (
+        <Prompt
+          title="Name this version"
+          label="A named version is kept until it is erased"
+          value={version.name}
+          action="Save"
+          onSubmit={(name) => (name ? void act(call(props, "PATCH", `/${version.id}`, { name })) : "Give it a name.")}
+          onClose={() => setAsking(undefined)}
+        />
+      )}
+      {asking === "erase" && (
+        <Dialog title={`Erase “${titleOf(version)}”?`} onClose={() => setAsking(undefined)}>
+          <p>Text that is only in this version will be gone for good.</p>
+          <footer>
+            <button class="primary" onClick={() => setAsking(undefined)}>
+              Keep it
+            </button>
+            <button onClick={() => (setAsking(undefined), act(call(props, "DELETE", `/${version.id}`)))}>
+              Erase for good
+            </button>
+          </footer>
+        </Dialog>
+      )}
+    </section>
+  );
+}
+
+/** Each part records its position in the version, so that a selection can be restored. */
+function ChangedText({ change }: { change: Change }) {
+  let at = change.from;
+  return (
+    <p>
+      {change.parts.map(({ kind, text }) => {
+        const from = at;
+        if (kind !== "added") at += count(text);
+        // Each replacement is one character for one, so positions hold. A block's marker alone would not show.
+        const shown = text === "\n" && kind !== "same" ? "¶" : text.replace(/\u2028/g, "\n").replace(/\ufffc/g, "▣");
+        return (
+          <span class={kind} data-from={from}>
+            {shown}
+          </span>
+        );
+      })}
+    </p>
+  );
+}
+
+/** The part of the version that is selected in the comparison, if any is. */
+function selectedPassage(): Passage | undefined {
+  const selection = getSelection();
+  if (!selection || selection.isCollapsed) return undefined;
+  const range = selection.getRangeAt(0);
+  const parts = [...document.querySelectorAll<HTMLElement>(".changes [data-from]")].filter((part) =>
+    range.intersectsNode(part),
+  );
+  if (parts.length === 0) return undefined;
+  const positionIn = (part: HTMLElement, units: number) =>
+    Number(part.dataset.from) + (part.className === "added" ? 0 : count(part.textContent.slice(0, units)));
+  const [first, last] = [parts[0], parts.at(-1)!];
+  return {
+    from: positionIn(first, range.startContainer.parentElement === first ? range.startOffset : 0),
+    to: positionIn(last, range.endContainer.parentElement === last ? range.endOffset : Infinity),
+  };
+}

@@ -1,0 +1,151 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/replica"
+)
+
+// This file keeps track of unsent edits in all of a laptop's manuscripts, whether or not any page has them open.
+
+// A Summary is what can be known of a manuscript without loading it. It is stored in the same commit as the edits that
+// it counts, so it may overstate them after a crash but never understates them.
+type Summary struct {
+	Name    string `json:"name"`
+	Waiting int    `json:"waiting"`           // edits that the service has not saved
+	Missing bool   `json:"missing,omitempty"` // it was opened, but never fetched or written
+	Error   string `json:"error,omitempty"`   // why the service refuses it; this is not stored
+}
+
+const (
+	// describeAfter is how long a summary that has fallen waits for some other write to share a commit with.
+	describeAfter = 500 * time.Millisecond
+	// reportEvery spaces the reports to tabs, which would otherwise be two for each keystroke.
+	reportEvery = 250 * time.Millisecond
+)
+
+// missing reports whether the laptop has no idea what the manuscript says.
+func (m *manuscript) missing() bool {
+	s := m.laptop.Status()
+	return m.laptop.Ledger().Index == 0 && !s.Following && s.Unsaved == 0 && s.Made == 0
+}
+
+// refusal returns why the service does not sync the manuscript under the present token, if it has said.
+func (m *manuscript) refusal() *protocol.Refusal {
+	if why := cmp.Or(m.engine.Refusal(), m.laptop.Status().Refusal); why != m.outdated {
+		return why
+	}
+	return nil
+}
+
+func (m *manuscript) summary() Summary {
+	return Summary{Name: m.name, Waiting: m.laptop.Status().Unsaved, Missing: m.missing()}
+}
+
+// describe stores the summary if it has changed: at once if the manuscript is being written anyway, and otherwise soon.
+// It returns when to call it again.
+func (m *manuscript) describe(wrote bool) (wake time.Duration) {
+	e, current := m.engine, m.summary()
+	wrote = wrote || current.Waiting > m.described.Waiting // a keep may have written the edits
+	switch {
+	case current == m.described && !wrote, m.failing:
+		m.describeAt = 0
+		return e.nextLoad
+	case !wrote && m.describeAt == 0:
+		m.describeAt = e.now + describeAfter
+		return m.describeAt
+	case !wrote && e.now < m.describeAt:
+		return m.describeAt
+	}
+	if !wrote {
+		// The echoes of the saved edits go with it, so that the disk agrees with the summary.
+		if w, ok := m.laptop.Flush(); ok {
+			e.host.Write(replica.DocWrite{Name: m.name, Write: w})
+			m.keep(true)
+		}
+	}
+	e.host.Describe(m.name, marshal(current))
+	m.described, m.describeAt = current, 0
+	return e.nextLoad
+}
+
+// list returns every manuscript on the laptop.
+func (e *Engine) list() []Summary {
+	list := slices.Clone(e.config.Stored)
+	for i := range list {
+		switch m := e.docs[list[i].Name]; {
+		case m != nil && m.laptop != nil:
+			list[i] = m.summary()
+			if why := m.refusal(); why != nil {
+				list[i].Error = why.Reason
+			}
+		case m != nil:
+			list[i].Error = reason(m.err)
+		}
+	}
+	return append([]Summary{}, list...)
+}
+
+// loadNext starts to load a manuscript that no page has asked for. Those with unsent edits come first, and sooner.
+func (e *Engine) loadNext() {
+	unloaded := slices.DeleteFunc(slices.Clone(e.config.Stored), func(s Summary) bool { return e.docs[s.Name] != nil })
+	e.nextLoad = e.now + backgroundPause
+	if len(unloaded) == 0 {
+		return
+	}
+	next := slices.MaxFunc(unloaded, func(a, b Summary) int { return a.Waiting - b.Waiting })
+	e.manuscript(next.Name)
+	if next.Waiting > 0 {
+		e.nextLoad = e.now + backgroundPause/8
+	}
+}
+
+// needsToken reports whether the service refuses something that a page is waiting for, and a new token might allow.
+func (e *Engine) needsToken() bool {
+	for _, m := range e.docs {
+		if m.laptop == nil || len(m.attached) == 0 && m.laptop.Status().Unsaved == 0 {
+			continue
+		}
+		if why := m.refusal(); why != nil && slices.Contains(tokenRefusals, why.Code) {
+			return true
+		}
+	}
+	return false
+}
+
+var tokenRefusals = []protocol.Code{protocol.Unauthorized, protocol.Expired, protocol.Denied}
+
+// A reporter tells every tab which manuscripts have unsent edits.
+type reporter struct {
+	tabs     []string
+	reported []byte
+	reportAt time.Duration // the earliest time for the next report
+}
+
+// report posts the laptop's status if it has changed, and returns when to call it again.
+func (e *Engine) report() (wake time.Duration) {
+	if e.now < e.reportAt {
+		return e.reportAt
+	}
+	unsent := slices.DeleteFunc(e.list(), func(s Summary) bool { return s.Waiting == 0 })
+	status := marshal(map[string]any{"unsent": unsent, "needsToken": e.needsToken()})
+	if !bytes.Equal(status, e.reported) {
+		e.reported, e.reportAt = status, e.now+reportEvery
+		for _, tab := range e.tabs {
+			e.host.Post(tab, status)
+		}
+	}
+	return e.nextLoad
+}
+
+// reportNow makes the next report go out at once, and to a tab that may be new.
+func (e *Engine) reportNow(tab string) {
+	if !slices.Contains(e.tabs, tab) {
+		e.tabs = append(e.tabs, tab)
+	}
+	e.reported, e.reportAt = nil, 0
+}

@@ -1,0 +1,75 @@
+// Decides when to ask the application for a new token.
+
+import { readToken } from "./token.js";
+
+/** A token is renewed when this share of its life has passed. */
+const renewAt = 0.8;
+/** Milliseconds between attempts that do not help. The pause doubles each time. */
+const [firstPause, longestPause] = [1000, 60_000];
+/** A longer timeout overflows, and fires at once. */
+const longestTimeout = 2 ** 31 - 1;
+
+export class Renewal {
+  readonly #getToken: () => string | Promise<string>;
+  readonly #use: (token: string) => void;
+  #timer?: ReturnType<typeof setTimeout>;
+  #asking = false;
+  #stopped = false;
+  /** Whether the service refuses something that a new token might allow. */
+  #refused = false;
+  /** When the present token should be renewed, and the earliest time for the next attempt. Unix milliseconds. */
+  #due = Infinity;
+  #notBefore = 0;
+  #pause = firstPause;
+
+  constructor(getToken: () => string | Promise<string>, use: (token: string) => void) {
+    this.#getToken = getToken;
+    this.#use = use;
+  }
+
+  /** Notes the token that is in use. If this device's clock is slow, the service's refusal prompts the renewal. */
+  watch(token: string): void {
+    const claims = readToken(token);
+    const life = claims ? claims.expires - (claims.issued ?? Date.now()) : 0;
+    this.#due = claims ? claims.expires - (1 - renewAt) * life : Infinity;
+    this.#schedule();
+  }
+
+  setRefused(refused: boolean): void {
+    this.#refused = refused;
+    this.#schedule();
+  }
+
+  stop(): void {
+    this.#stopped = true;
+    clearTimeout(this.#timer);
+  }
+
+  #schedule() {
+    if (this.#asking || this.#stopped) return;
+    clearTimeout(this.#timer);
+    const wait = Math.max(this.#refused ? 0 : this.#due, this.#notBefore) - Date.now();
+    if (wait > longestTimeout) this.#timer = setTimeout(() => this.#schedule(), longestTimeout);
+    else this.#timer = setTimeout(() => void this.#ask(), wait);
+  }
+
+  async #ask() {
+    // An attempt that was followed by a long rest has helped.
+    const rested = Date.now() > this.#notBefore + 2 * this.#pause;
+    this.#pause = rested ? firstPause : Math.min(2 * this.#pause, longestPause);
+    this.#asking = true;
+    const giveUp = new Promise<never>((_, reject) => {
+      this.#timer = setTimeout(() => reject(new Error("it did not answer within a minute")), longestPause);
+    });
+    try {
+      const token = await Promise.race([this.#getToken(), giveUp]);
+      if (!this.#stopped) this.#use(token);
+    } catch (error) {
+      console.warn("stet: getToken failed, and will be called again:", error);
+    }
+    clearTimeout(this.#timer);
+    this.#asking = false;
+    this.#notBefore = Date.now() + this.#pause;
+    this.#schedule();
+  }
+}
