@@ -161,6 +161,31 @@ func (m *Manuscript) logged() uint64 { return m.row(m.state.Ledger).Count }
 
 func (m *Manuscript) writes() bool { return !m.options.ReadOnly || m.holds != manuscriptlog.NoCut }
 
+// CanEdit reports whether an edit would be taken now.
+func (m *Manuscript) CanEdit() bool { return m.refuseEdit() == nil }
+
+// SetReadOnly follows a change in what the laptop's token allows, and reports whether it has changed roles.
+//
+// A reader that may now write asks for a grant, and can edit once it has one. A writer that may now only read cannot
+// release its pin, since that takes a write. So it leaves the pin behind and reads on under a new key, unless it has
+// unsent edits: those keep it a writer, which the service refuses until it has a better token.
+func (m *Manuscript) SetReadOnly(readOnly bool) (changed bool) {
+	wrote := m.writes()
+	m.options.ReadOnly = readOnly
+	if readOnly && m.holds != manuscriptlog.NoCut && m.outbox.edits == 0 && m.membership == staying {
+		m.newKey()
+		m.useWriter(m.options.Random())
+		m.former, m.forked, m.keepsPin = 0, false, false
+		m.holds, m.outbox = manuscriptlog.NoCut, outbox{}
+		m.disk.identity, m.disk.replace = true, true
+	}
+	if m.writes() == wrote {
+		return false
+	}
+	m.Reset()
+	return true
+}
+
 // ID returns the laptop's id among the ledger's members.
 func (m *Manuscript) ID() uint64 { return m.id }
 
@@ -200,14 +225,21 @@ func (m *Manuscript) Edit(patch delta.Delta) ([]text.Edit, error) {
 	return m.act(func(by text.Author) ([]text.Edit, error) { return m.state.Doc.Edit(by, patch) })
 }
 
-func (m *Manuscript) act(edit func(text.Author) ([]text.Edit, error)) ([]text.Edit, error) {
+func (m *Manuscript) refuseEdit() error {
 	switch {
 	case m.membership != staying:
-		return nil, ErrLeft
+		return ErrLeft
 	case !m.writes():
-		return nil, ErrReadOnly
+		return ErrReadOnly
 	case m.holds == manuscriptlog.NoCut && m.state.Ledger.Index > 0:
-		return nil, ErrNoGrant
+		return ErrNoGrant
+	}
+	return nil
+}
+
+func (m *Manuscript) act(edit func(text.Author) ([]text.Edit, error)) ([]text.Edit, error) {
+	if err := m.refuseEdit(); err != nil {
+		return nil, err
 	}
 	edits, err := edit(text.Author{Replica: m.replica, Types: m.options.Types})
 	if len(edits) > 0 {

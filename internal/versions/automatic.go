@@ -19,9 +19,11 @@ type moment struct {
 	id     uint64 // the same whenever the log is searched
 	point  point
 	reason Reason
-	member int // whose change follows
+	member int // whose change follows, or nobody
 	size   int // characters that the change deletes
 }
+
+const nobody = -1
 
 // maxMoments bounds the work that one search can cause. Beyond it, the smallest deletions are left to the next search,
 // and get no version if a cut comes first.
@@ -50,7 +52,7 @@ func (l Log) KeepMoments(ctx context.Context, a manuscriptlog.Archive, now time.
 			return err
 		}
 		v := Version{Reason: m.reason, Time: now, Expires: now.Add(lifetime), Origin: state.Ledger.Origin}
-		if m.member < len(state.Ledger.Members) {
+		if m.member != nobody && m.member < len(state.Ledger.Members) {
 			v.Author = state.Ledger.Members[m.member].Name
 		}
 		reading := readingOf(state.Doc)
@@ -79,7 +81,7 @@ func findMoments(a manuscriptlog.Archive) ([]moment, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := newFinder()
+	f := newFinder(0)
 	err = eachEntry(a, a.Base, func(index uint64, e *manuscriptlog.Entry) error {
 		switch e.Kind {
 		case manuscriptlog.Edits:
@@ -90,11 +92,23 @@ func findMoments(a manuscriptlog.Archive) ([]moment, error) {
 			moments = append(moments, moment{id, point{index, 0}, Fallback, e.Member, largeDeletion})
 		case manuscriptlog.Cut: // the next cut's search starts here, and must find the same runs
 			runs = append(runs, f.runs...)
-			growth := f.growth
-			f = newFinder()
-			f.growth = growth
+			f = newFinder(f.growth)
+		case manuscriptlog.Adopt:
+			// The state may come from after a large deletion whose version was lost together with the log.
+			adopted, err := manuscriptlog.LoadSnapshot(e.Snapshot)
+			if err = cmp.Or(err, start.makeExact(a)); err != nil {
+				return err
+			}
+			growth := adopted.Doc.Len() - start.length
+			loss := run{growth: f.growth, deleted: f.growth - growth}
+			if loss.large(start.length) {
+				id := momentID(adopted.Ledger.Index, adopted.Ledger.Position().Term, index)
+				moments = append(moments, moment{id, point{index, 0}, Deletion, nobody, loss.deleted})
+			}
+			runs = append(runs, f.runs...)
+			f = newFinder(growth)
 		case manuscriptlog.Erase:
-			moments, runs, f = nil, nil, newFinder()
+			moments, runs, f = nil, nil, newFinder(0)
 			*start = startLength{exact: true}
 		}
 		return nil

@@ -80,8 +80,8 @@ type finder struct {
 	growth     int
 }
 
-func newFinder() *finder {
-	return &finder{open: map[uint64]*run{}, insertions: map[clock][]insertion{}, insertsBy: map[uint64]int{}}
+func newFinder(growth int) *finder {
+	return &finder{growth: growth, open: map[uint64]*run{}, insertions: map[clock][]insertion{}, insertsBy: map[uint64]int{}}
 }
 
 // entry takes the edits of one entry, which are all by one writer.

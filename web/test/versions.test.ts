@@ -31,7 +31,7 @@ test("select all, type x, reload: the book can be brought back, even after a cut
 });
 
 test("versions are named, compared, restored a passage at a time, and erased", async () => {
-  const [a] = await begin("drafts", "The cat sat.\nA 😀 line that stays.\nOne, two, three, four.\nThe end.", ann);
+  const [a] = await begin("drafts", "The cat sat.\nA 😀 line that stays.\nOne, two, three, four.\nThe end.\n", ann);
   const text = () => a.evaluate(() => doc.text().trim());
   const keep = async (name: string) => {
     await a.getByLabel("Name for the present text").fill(name);

@@ -48,6 +48,10 @@ func fromJS(v js.Value) []byte {
 	return b
 }
 
+func accessOf(v js.Value) engine.Access {
+	return engine.Access{ReadOnly: v.Get("readOnly").Bool(), HasReader: v.Get("hasReader").Bool()}
+}
+
 func random() uint64 {
 	var b [8]byte
 	rand.Read(b[:])
@@ -93,9 +97,10 @@ func main() {
 			for i := range writes {
 				writes[i] = fromJS(a[1].Index(i))
 			}
-			e.Loaded(a[0].String(), writes, []byte(a[2].String()), a[3].Bool(), nil)
+			e.Loaded(a[0].String(), writes, []byte(a[2].String()), accessOf(a[3]), nil)
 		},
-		"unreadable":   func(a []js.Value) { e.Loaded(a[0].String(), nil, nil, false, errors.New(a[1].String())) },
+		"setAccess":    func(a []js.Value) { e.SetAccess(a[0].String(), accessOf(a[1])) },
+		"unreadable":   func(a []js.Value) { e.Loaded(a[0].String(), nil, nil, engine.Access{}, errors.New(a[1].String())) },
 		"durable":      func(a []js.Value) { e.Durable(a[0].String(), uint64(a[1].Float())) },
 		"kept":         func(a []js.Value) { e.Kept(a[0].String(), uint64(a[1].Float())) },
 		"diskFailed":   func(a []js.Value) { e.DiskFailed(a[0].String(), a[1].String(), now()) },

@@ -184,7 +184,7 @@ type manuscript struct {
 	name     string
 	laptop   *replica.Manuscript
 	err      error // why there is no laptop
-	readOnly bool
+	access   Access
 	ready    bool
 	waiting  []func() // until it is ready
 	onLeft   []func(error)
@@ -220,11 +220,11 @@ func (e *Engine) manuscript(name string) *manuscript {
 }
 
 // Loaded answers Host.Read.
-func (e *Engine) Loaded(name string, writes [][]byte, sessions []byte, readOnly bool, err error) {
+func (e *Engine) Loaded(name string, writes [][]byte, sessions []byte, access Access, err error) {
 	m := e.docs[name]
-	if m.readOnly, m.err = readOnly, err; err == nil {
+	if m.access, m.err = access, err; err == nil {
 		m.laptop, m.err = e.Open(name, writes, replica.Options{
-			Name: e.config.Name, ReadOnly: readOnly, Types: e.config.Types, OnNotice: m.notice, OnPresence: m.hear,
+			Name: e.config.Name, ReadOnly: access.ReadOnly, Types: e.config.Types, OnNotice: m.notice, OnPresence: m.hear,
 			Cutting: func(c *text.Cut) { e.cuts = append(e.cuts, cut{c, name}) },
 		})
 	}
@@ -438,6 +438,7 @@ func (m *manuscript) tend() {
 		}
 	default:
 		m.giveUp()
+		m.tendAccess()
 		m.publish(nil)
 		m.tendPresence()
 		m.tendSnapshot()

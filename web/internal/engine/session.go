@@ -312,7 +312,7 @@ func (s *session) deliver() {
 	s.blank = s.missing() || s.blank && len(s.events) > 0
 	status := status{
 		Connected: s.engine.Online() && now.Refusal == nil, CaughtUp: now.Following && s.kept >= s.caughtUpAt && !s.withheld,
-		Waiting: now.Unsaved, ReadOnly: s.readOnly, Missing: s.blank,
+		Waiting: now.Unsaved, ReadOnly: s.access.ReadOnly || !s.laptop.CanEdit(), Missing: s.blank,
 		CanUndo: s.undo.CanUndo(), CanRedo: s.undo.CanRedo(), Cut: s.laptop.Doc().Cut(),
 	}
 	if why := s.refusal(); why != nil {

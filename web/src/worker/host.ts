@@ -2,7 +2,7 @@
 
 import "go:wasm_exec";
 import type { Copy, Setup, Summary } from "../messages.js";
-import { fewTokens, levelWith, tokenFor } from "../token.js";
+import { fewTokens, hasExpired, levelWith, tokenFor } from "../token.js";
 
 /** The next piece of a manuscript's local log. */
 export interface Write {
@@ -42,12 +42,19 @@ export interface Platform {
   fail(error: string): void;
 }
 
+/** See ../../internal/engine/access.go. */
+interface Access {
+  readOnly: boolean;
+  hasReader: boolean;
+}
+
 interface Engine {
   /** Returns the milliseconds until it must be called again. */
   poll(): number;
   request(tab: string, message: string): void;
   drop(tab: string): void;
-  loaded(name: string, writes: Uint8Array[], sessions: string, readOnly: boolean): void;
+  loaded(name: string, writes: Uint8Array[], sessions: string, access: Access): void;
+  setAccess(name: string, access: Access): void;
   unreadable(name: string, error: string): void;
   durable(name: string, number: number): void;
   kept(name: string, number: number): void;
@@ -80,6 +87,7 @@ export class Host {
   readonly #broken = new Map<string, string | undefined>();
   /** Each tab's tokens, the tab that spoke last at the end. Those of a closed tab stay, for the edits that it left. */
   readonly #tokensByTab = new Map<string, string[]>();
+  readonly #loaded = new Set<string>();
   #stopped = false;
 
   static async start(setup: Setup, platform: Platform): Promise<Host> {
@@ -108,11 +116,18 @@ export class Host {
   #setTokens(tab: string, tokens: string[]) {
     this.#tokensByTab.delete(tab);
     this.#tokensByTab.set(tab, tokens);
-    this.#call((engine) => engine.request(tab, JSON.stringify({ op: "token", token: this.#tokens.join(" ") })));
+    this.#call((engine) => {
+      engine.request(tab, JSON.stringify({ op: "token", token: this.#tokens.join(" ") }));
+      for (const name of this.#loaded) engine.setAccess(name, this.#accessTo(name));
+    });
   }
 
-  #mayOnlyRead(name: string): boolean {
-    return levelWith(tokenFor(this.#tokens, name), name) === "read";
+  #accessTo(name: string): Access {
+    const [tokens, onlyReads] = [this.#tokens, (token: string) => levelWith(token, name) === "read"];
+    return {
+      readOnly: onlyReads(tokenFor(tokens, name)),
+      hasReader: tokens.some((token) => onlyReads(token) && !hasExpired(token)),
+    };
   }
 
   request(tab: string, message: string) {
@@ -184,9 +199,9 @@ export class Host {
 
   #read(name: string) {
     const { disk } = this.#platform;
+    this.#loaded.add(name);
     this.#inTurn(() => Promise.all([disk.read(name), disk.sessions?.(name)])).then(
-      ([writes, sessions = ""]) =>
-        this.#call((engine) => engine.loaded(name, writes, sessions, this.#mayOnlyRead(name))),
+      ([writes, sessions = ""]) => this.#call((engine) => engine.loaded(name, writes, sessions, this.#accessTo(name))),
       (error) => this.#call((engine) => engine.unreadable(name, describe(error))),
     );
   }

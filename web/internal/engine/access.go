@@ -1,0 +1,35 @@
+package engine
+
+import "github.com/stetsync/stet/internal/protocol"
+
+// Access is what a laptop's tokens say of one manuscript. The service has the last word: it may have revoked one.
+type Access struct {
+	ReadOnly  bool // the best of them allows only reading
+	HasReader bool // one of them allows only reading, so there is something to fall back on
+}
+
+// SetAccess follows a change of tokens. A reader that may now write asks for a grant.
+func (e *Engine) SetAccess(name string, access Access) {
+	m := e.docs[name]
+	if m == nil || m.laptop == nil {
+		return
+	}
+	m.access = access
+	if !access.ReadOnly {
+		m.laptop.SetReadOnly(false)
+		e.Touch(name)
+	}
+}
+
+// tendAccess turns a writer into a reader once the service has refused to let it write. It does not go by the tokens
+// alone, because this cannot be undone offline, and they may seem to have expired only by this device's clock.
+func (m *manuscript) tendAccess() {
+	why := m.refusal()
+	if why == nil || why.Code != protocol.Denied || !m.access.HasReader || m.laptop.Status().Unsaved > 0 {
+		return
+	}
+	if m.laptop.SetReadOnly(true) {
+		m.outdated = why
+		m.engine.Touch(m.name)
+	}
+}
