@@ -3,10 +3,12 @@ package auth
 import (
 	"crypto/tls"
 	"errors"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -106,5 +108,30 @@ func TestTokens(t *testing.T) {
 	}
 	if _, err := (Secret{}).Verify(Secret{}.Mint(claims), now); err == nil {
 		t.Error("the zero secret accepted a token")
+	}
+}
+
+func TestSeveralTokensAllowWhatAnyValidOneOfThatPersonDoes(t *testing.T) {
+	secret, now := NewSecret(), time.Unix(1_000_000, 0)
+	mint := func(subject string, lasts time.Duration, doc string, level Level) string {
+		return secret.Mint(Claims{Subject: subject, Expires: now.Add(lasts), Grants: map[string]Level{doc: level}})
+	}
+	expired := mint("ann", -time.Minute, "old", Write)
+	tokens := []string{
+		expired, mint("ann", time.Hour, "novel", Read), mint("ann", time.Minute, "novel", Write), mint("ann", time.Hour, "poems", Read),
+		mint("ben", time.Second, "diary", Admin), NewSecret().Mint(Claims{Subject: "ann", Expires: now.Add(time.Hour), Grants: map[string]Level{"*": Admin}}),
+	}
+	c, err := VerifyAll(strings.Join(tokens, " "), now, secret.Verify)
+	if err != nil || c.Subject != "ann" || !maps.Equal(c.Grants, map[string]Level{"novel": Write, "poems": Read}) || !c.Expires.Equal(now.Add(time.Minute)) {
+		t.Errorf("got %+v, %v", c, err)
+	}
+	if c, _ := VerifyAll(strings.Join(tokens, " "), c.Expires, secret.Verify); c.Level("novel") != Read {
+		t.Errorf("after the writing token has expired, got %+v", c)
+	}
+	if _, err := VerifyAll(expired+" nonsense", now, secret.Verify); !errors.Is(err, ErrExpired) {
+		t.Errorf("with no valid token, got %v", err)
+	}
+	if _, err := VerifyAll(strings.Repeat(tokens[1]+" ", MaxTokens)+tokens[1], now, secret.Verify); !errors.Is(err, ErrInvalid) {
+		t.Errorf("with too many, got %v", err)
 	}
 }

@@ -82,7 +82,7 @@ test("edits that the present token does not grant are shown, also after a restar
   const page = await (await laptop.boot()).open("other", tokenOf("Ann", 3600, "other"));
   await neverSaysSaved(page);
   await shows(page, ".status", /\d+ edits waiting in “lapsed”/);
-  await shows(page, ".notice", /\d+ edits to “lapsed” are only on this laptop.*expired/);
+  await shows(page, ".notice", /\d+ edits to “lapsed” are only on this laptop.* Open a /);
 
   // A link for that book alone, in another tab. Both tabs go on syncing, each under its own token.
   await laptop.open("lapsed", tokenOf("Ann", 3600, "lapsed"));
