@@ -7,44 +7,30 @@ export const sampleName = "Welcome";
 
 const t = (insert: string, attributes?: Attributes) => ({ insert, attributes });
 
+const heading = (level: number) => t("\n", { block: "heading", ...(level > 1 && { "block.level": level }) });
+const item = (id: string) => t("\n", { in: `bulletList:tips/listItem:${id}` });
+
 const sample: Delta = [
-  [t("Let it stand"), t("\n", { header: 1 })],
+  [heading(1), t("Let it stand")],
   [
-    t("A proofreader who has struck out a word and thinks better of it puts a row of dots beneath, and writes "),
+    t("\nA proofreader who has struck out a word and thinks better of it puts a row of dots beneath, and writes "),
     t("stet", { italic: true }),
   ],
   [t(" in the margin. This page keeps the same promise: "), t("what you write here stands", { comment: ["welcome"] })],
-  [t(", whether you write it at your desk or in a tunnel.\n")],
-  [t("Things to try"), t("\n", { header: 2 })],
-  [
-    t("Go offline.", { bold: true }),
-    t(" Stop the server, keep typing, and reload. The top of the page says where your work is."),
-  ],
-  [t("\n", { list: "bullet" })],
-  [
-    t("Write together.", { bold: true }),
-    t(" Use "),
-    t("Share", { italic: true }),
-    t(" and open the link in a private window."),
-  ],
-  [t("\n", { list: "bullet" })],
-  [
-    t("Cut a chapter.", { bold: true }),
-    t(" Then open "),
-    t("Storage", { italic: true }),
-    t(": deleted text is really gone, and still merges."),
-  ],
-  [t("\n", { list: "bullet" })],
-  [t("The night train"), t("\n", { header: 2 })],
-  [
-    t(
-      "The signal gave out somewhere past the last of the allotments, and Marian did not notice. She had the compartment to herself, ",
-    ),
-  ],
-  [t("a flask of tea gone lukewarm", { comment: ["tea"] })],
-  [t(", and a lighthouse keeper who for three chapters had refused to say why he came ashore.\n")],
-  [t("Four hundred miles to the south her editor was striking out the second of those chapters, and enjoying it.\n")],
-  [t("By morning they would both be right."), t("\n", { blockquote: true })],
+  [t(", whether you write it at your desk or in a tunnel.")],
+  [heading(2), t("Things to try")],
+  [item("a"), t("Go offline.", { bold: true })],
+  [t(" Stop the server, keep typing, and reload. The top of the page says where your work is.")],
+  [item("b"), t("Write together.", { bold: true })],
+  [t(" Use "), t("Share", { italic: true }), t(" and open the link in a private window.")],
+  [item("c"), t("Cut a chapter.", { bold: true })],
+  [t(" Then open "), t("Storage", { italic: true }), t(": deleted text is really gone, and still merges.")],
+  [heading(2), t("The night train")],
+  [t("\nThe signal gave out somewhere past the last of the allotments, and Marian did not notice.")],
+  [t(" She had the compartment to herself, "), t("a flask of tea gone lukewarm", { comment: ["tea"] })],
+  [t(", and a lighthouse keeper who for three chapters had refused to say why he came ashore.")],
+  [t("\nFour hundred miles to the south her editor was striking out the second of those chapters, and enjoying it.")],
+  [t("\n", { in: "blockquote:q" }), t("By morning they would both be right.")],
 ].flat();
 
 /** It has sessions of its own, so that the writer's first undo does not take the sample away. */

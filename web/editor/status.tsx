@@ -124,6 +124,8 @@ export function Notices({
         .filter(({ message }) => message !== error)
         .map((notice) => {
           const dismiss = () => setNotices(notices.filter((other) => other !== notice));
+          if (notice.kind === "dropped")
+            return banner("refused", "Not everything came through.", notice.message, undefined, dismiss);
           if (notice.kind === "refused")
             return banner("refused", "An edit was taken back.", notice.message, undefined, dismiss);
           return banner("alarm", "Something went wrong.", notice.message, current, dismiss);

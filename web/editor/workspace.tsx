@@ -1,17 +1,15 @@
 // One open manuscript: its bar, page and panels.
 
 import { Editor } from "@tiptap/core";
-import { Code } from "@tiptap/extension-code";
-import { StarterKit } from "@tiptap/starter-kit";
 import { ChartLine, CloudOff, History, MessagesSquare } from "lucide";
 import type { ComponentChildren } from "preact";
 import { useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { Manuscript, Stet } from "../src/browser.js";
-import { isSafeLink } from "../src/prosemirror/index.js";
-import { LongText, starterKit, StetExtension } from "../src/tiptap.js";
+import { LongText, StetExtension } from "../src/tiptap.js";
 
 import { isNew, setNew, writerName, type Account } from "./account.js";
 import { CommentsPanel, Margin, useComments } from "./comments.js";
+import { content, rules } from "./content.js";
 import { RecoveredBanner, RecoveredPanel, useRecovered } from "./recovered.js";
 import { fillSample, sampleName } from "./sample.js";
 import { Share } from "./share.js";
@@ -91,14 +89,9 @@ function Missing({ doc }: { doc: Manuscript }) {
 }
 
 function makeEditor(manuscript: Manuscript): Editor {
-  const link = { openOnClick: false, isAllowedUri: isSafeLink, defaultProtocol: "https", linkOnPaste: true };
   return new Editor({
-    extensions: [
-      StarterKit.configure({ ...starterKit, link, code: false }),
-      Code.extend({ excludes: "" }),
-      StetExtension.configure({ manuscript }),
-      LongText,
-    ],
+    extensions: [...content(manuscript), StetExtension.configure({ manuscript }), LongText],
+    ...rules,
     injectCSS: false,
     editorProps: {
       attributes: { "aria-label": "Manuscript", "aria-multiline": "true" },

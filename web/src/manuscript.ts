@@ -236,6 +236,11 @@ export class Manuscript {
     this.#announce();
   }
 
+  /** Tells this manuscript's listeners, in a notice, of something that the writer did and that could not be kept. */
+  report(message: string): void {
+    this.#notify({ kind: "dropped", message });
+  }
+
   /** @internal What the service said of the last token does not hold for a new one. */
   clearError(): void {
     if (!this.#failed) this.#engine = { ...this.#engine, error: undefined };

@@ -74,8 +74,9 @@ export interface Notice {
   /**
    * `fallback`: edits could not be placed exactly, and were merged by paragraphs. `findRecovered` lists the conflicts.
    * `alarm`: this laptop and the service disagreed, or the disk failed. `refused`: an edit was taken back.
+   * `dropped`: some of an edit or a paste could not be kept.
    */
-  kind: "fallback" | "alarm" | "refused";
+  kind: "fallback" | "alarm" | "refused" | "dropped";
   message: string;
 }
 

@@ -87,7 +87,7 @@ test("a laptop edits offline, is killed, and returns after cuts have dropped the
 
   ben.network.online = true;
   const { Replay } = await agree(go, a, b);
-  assert.equal(await textOf(a), "The Keeper\nThe quick jumps high 🦊 lazy dog.\n but brave\nThe end.\n\n");
+  assert.equal(await textOf(a), "\nThe Keeper\nThe quick jumps high 🦊 lazy dog.\n but brave\nThe end.\n\n");
   assert.ok(Replay.some((op) => op.insert === "jumps high 🦊" && op.attributes?.bold));
   assert.ok(Replay.some((op) => op.insert === " lazy" && op.attributes?.link === "https://example.org/lazy"));
   await shows(a, ".margin", /Keep this\?/);
@@ -229,7 +229,7 @@ test("a long manuscript draws its marks wherever one goes, and takes typing ther
   await a.evaluate(() => {
     const fold = [...editor.view.dom.children].find((block) => block.textContent.includes("part 200."))!;
     if (fold.getAttribute("hidden") !== "until-found") throw new Error("the browser's find would not search it");
-    fold.scrollIntoView();
+    fold.scrollIntoView({ block: "center" });
   });
   await a.locator("strong", { hasText: "part 200." }).click();
   await a.keyboard.press("Home");
@@ -279,7 +279,7 @@ test("a long manuscript draws its marks wherever one goes, and takes typing ther
   await select(a, "part 1.");
   await a.keyboard.press("Control+Shift+End");
   await a.keyboard.type("x");
-  assert.equal(await textOf(a), `part 0.${filler}\nx\n`);
+  assert.equal(await textOf(a), `part 0.${filler}\nx`);
   await a.keyboard.press("Control+z");
   await eventually(async () => assert.ok((await textOf(a)) === whole));
 
@@ -407,7 +407,7 @@ test("a hostile link, comment, name or piece of HTML runs no script", async () =
   await go.edit([
     ...links.map((link) => ({ insert: "click ", attributes: { link } })),
     { insert: attack, attributes: { comment: [attack] } },
-    { insert: "\n", attributes: { header: attack } },
+    { insert: "\n", attributes: { block: "heading", "block.level": attack, "block.textAlign": attack } },
   ]);
   const notes = new GoLaptop(server, "hostile/comments");
   const note = { id: attack, thread: attack, by: attack, at: 1, text: attack, quote: attack };

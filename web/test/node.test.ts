@@ -59,7 +59,7 @@ test("edits that cross on the way to the worker converge", async (t) => {
       { link: `u${i}` },
       { comment: { c: true } },
       { comment: { c: null } },
-      { header: 1 },
+      { block: "heading" },
       { mine: i },
     ];
     const actions = [

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import type { Page } from "playwright-core";
-import type { Delta } from "../src/delta.js";
+import type { Attributes, Delta } from "../src/delta.js";
 import { eventually, type GoLaptop } from "./harness.js";
 
 /** What a paragraph looks like: its style, and each character followed by its marks. */
@@ -18,63 +18,61 @@ export const onScreen = (page: Page): Promise<Look[]> =>
     const markOf = (e: HTMLElement) =>
       names[e.tagName] ??
       (e.tagName === "A" ? `link=${e.getAttribute("href")}` : e.dataset.comment ? `comment=${e.dataset.comment}` : []);
-    return [...root.querySelectorAll("p, h1, h2, h3, h4, h5, h6, pre, hr")].flatMap((block) => {
+    return [...root.querySelectorAll("p, h1, h2, h3, h4, h5, h6, pre, hr")].map((block) => {
       const outer = around(block)
         .reverse()
         .map((e) => e.tagName.toLowerCase())
-        .filter((tag) => tag !== "li");
-      const lines: string[][] = [[]];
+        .filter((tag) => /^(blockquote|ul|ol|table|aside)$/.test(tag));
+      const text: string[] = [];
       const walker = document.createTreeWalker(block);
       for (let node; (node = walker.nextNode());) {
-        if (node.parentElement!.closest(".stet-caret")) continue;
+        if (node.parentElement!.closest(".stet-caret, [contenteditable=false]:not(.ProseMirror)")) continue;
         const isBreak = node.nodeName === "BR" && !(node as Element).classList.contains("ProseMirror-trailingBreak");
         const marks = block.tagName === "PRE" ? [] : around(node).flatMap(markOf).sort();
         for (const char of isBreak ? "\u2028" : (node.nodeValue ?? "")) {
-          if (char === "\n") lines.push([]);
-          else lines.at(-1)!.push([char, ...marks].join(" "));
+          text.push([char === "\n" ? "\u2028" : char, ...marks].join(" "));
         }
       }
-      return lines.map((text) => ({ style: [...outer, block.tagName.toLowerCase()].join(" "), text }));
+      return { style: [...outer, block.tagName.toLowerCase()].join(" "), text };
     });
   });
 
-/** How a manuscript should look, by the rules in docs/integrating.md. */
+const containerTags: Record<string, string[]> = {
+  blockquote: ["blockquote"],
+  bulletList: ["ul"],
+  orderedList: ["ol"],
+  taskList: ["ul"],
+  table: ["table"],
+  footnote: ["aside"],
+};
+
+/** How a manuscript should look, by the rules in docs/blocks.md. It does not know how tables are repaired. */
 export function lookOf(delta: Delta): Look[] {
-  const looks: Look[] = [];
-  let text: string[][] = [];
-  let lists: string[] = [];
-  let quoted = false;
-  const ended = delta.at(-1)?.insert!.endsWith("\n") ? delta : [...delta, { insert: "\n" }];
-  for (const { insert, attributes: a = {} } of ended) {
+  const blocks: { marker?: Attributes; text: string[][] }[] = [{ text: [] }];
+  for (const { insert, attributes: a = {} } of delta) {
+    const flags = ["bold", "italic", "underline", "strike", "code"].filter((type) => a[type]);
+    const link = /^https:/.test(String(a.link)) ? [`link=${a.link}`] : [];
+    const marks = [...flags, ...link, ...((a.comment as string[]) ?? []).map((id) => `comment=${id}`)].sort();
     for (const char of insert!) {
-      if (char !== "\n") {
-        const flags = ["bold", "italic", "underline", "strike", "code"].filter((type) => a[type]);
-        const link = /^https:/.test(String(a.link)) ? [`link=${a.link}`] : [];
-        text.push([
-          char,
-          ...[...flags, ...link, ...((a.comment as string[]) ?? []).map((id) => `comment=${id}`)].sort(),
-        ]);
-        continue;
-      }
-      if (quoted !== !!a.blockquote) [quoted, lists] = [!quoted, []];
-      lists = a.list ? [...lists.slice(0, Math.min(Number(a.indent ?? 0), 8)), a.list === "ordered" ? "ol" : "ul"] : [];
-      const tag = a.list
-        ? "p"
-        : a["code-block"]
-          ? "pre"
-          : a.divider && text.length === 0
-            ? "hr"
-            : a.header
-              ? `h${a.header}`
-              : "p";
-      looks.push({
-        style: [...(quoted ? ["blockquote"] : []), ...lists, tag].join(" "),
-        text: text.map((c) => (tag === "pre" ? c[0] : c.join(" "))),
-      });
-      text = [];
+      if (char === "\n") blocks.push({ marker: a, text: [] });
+      else if (!a.atom) blocks.at(-1)!.text.push([char, ...marks]);
     }
   }
-  return looks;
+  if (blocks.length > 1 && blocks[0].text.length === 0) blocks.shift();
+  return blocks.flatMap(({ marker = {}, text }) => {
+    const steps = String(marker.in ?? "").split("/");
+    const outer = steps
+      .slice(0, marker.end ? -1 : undefined)
+      .flatMap((step) => containerTags[step.split(":")[0]] ?? []);
+    const look = (tag: string, text: string[][]): Look => ({
+      style: [...outer, tag].join(" "),
+      text: text.map((char) => (tag === "pre" ? char[0] : char.join(" "))),
+    });
+    const after = text.length > 0 ? [look("p", text)] : [];
+    if (marker.end) return after;
+    if (marker.block === "horizontalRule") return [look("hr", []), ...after];
+    return look(marker.block === "heading" ? `h${marker["block.level"] ?? 1}` : marker.block ? "pre" : "p", text);
+  });
 }
 
 /** Waits until the Go laptop, and every page's manuscript and DOM, are exactly the never-compacted replay. */

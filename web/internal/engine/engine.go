@@ -65,11 +65,6 @@ type cut struct {
 // New returns an engine whose clock starts at 0.
 func New(host Host, c Config, random func() uint64) *Engine {
 	types := text.Types{"comment": {Overlaps: true}}
-	for name, t := range text.DefaultTypes {
-		if t.Line {
-			types[name] = t
-		}
-	}
 	maps.Copy(types, c.Types)
 	c.Types = types
 	return &Engine{

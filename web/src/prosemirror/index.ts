@@ -7,9 +7,8 @@
  * @module
  */
 
-import type { MarkSpec, Node } from "prosemirror-model";
+import type { MarkSpec } from "prosemirror-model";
 import {
-  AllSelection,
   Plugin,
   PluginKey,
   Selection,
@@ -18,16 +17,20 @@ import {
   type EditorState,
   type Transaction,
 } from "prosemirror-state";
-import { Decoration, DecorationSet, type EditorView } from "prosemirror-view";
-import { compose, opLength, transformPosition, type Delta } from "../delta.js";
+import { DecorationSet, type EditorView } from "prosemirror-view";
+import { opLength, transformPosition, type Delta } from "../delta.js";
 import type { Change, Manuscript } from "../manuscript.js";
-import type { Peer } from "../messages.js";
-import { Format } from "./format.js";
-import { fit, missingEnd, patchFor } from "./local.js";
+import { Codec } from "./codec.js";
+import { drawCursors } from "./cursors.js";
+import { Layout } from "./layout.js";
 import { readSelection } from "./long-text.js";
+import { lostInPaste } from "./paste.js";
+import { TreeReader } from "./read.js";
 import { reconcile } from "./remote.js";
+import { patchFor, type Edit } from "./write.js";
 
-export { isSafeLink } from "./format.js";
+export { colorOf } from "./cursors.js";
+export { isSafeLink } from "./links.js";
 export { longTextPlugin } from "./long-text.js";
 
 /** Add this to a schema as `comment` to show comments. They may overlap, and do not grow at their edges. */
@@ -49,6 +52,8 @@ interface State {
   manuscript: Manuscript;
   trail?: Trail;
   cursors: DecorationSet;
+  /** The last change that came from the manuscript, and whether the view has it yet. */
+  arriving?: { isShown: boolean };
 }
 
 const key = new PluginKey<State>("stet");
@@ -79,12 +84,20 @@ export function stetPlugin(manuscript: Manuscript): Plugin {
         manuscript,
         trail: tr.docChanged ? { tr, previous: state.trail } : state.trail,
         cursors: tr.getMeta(key)?.cursors ?? state.cursors.map(tr.mapping, tr.doc),
+        arriving: isRemote(tr) ? { isShown: false } : state.arriving,
       }),
     },
-    filterTransaction: (tr) => !tr.docChanged || isRemote(tr) || !manuscript.readOnly,
+    // Another plugin may not answer a co-editor's change with one of its own: every replica would make that edit.
+    filterTransaction: (tr, state) =>
+      !tr.docChanged || isRemote(tr) || (!manuscript.readOnly && key.getState(state)!.arriving?.isShown !== false),
     props: {
       editable: () => !manuscript.readOnly,
       decorations: (state) => key.getState(state)!.cursors,
+      transformPastedHTML(html, view) {
+        const lost = lostInPaste(view.state.schema, html);
+        if (lost.length > 0) manuscript.report(`what you pasted has lost: ${lost.join(", ")}`);
+        return html;
+      },
       handleKeyDown(view, event) {
         const letter = event.key.toLowerCase();
         if (!(event.ctrlKey || event.metaKey) || event.altKey || (letter !== "z" && letter !== "y")) return false;
@@ -110,25 +123,29 @@ export const load = (view: EditorView): void => bindings.get(view)?.load();
 class Binding {
   readonly #view: EditorView;
   readonly #manuscript: Manuscript;
-  readonly #format: Format;
+  readonly #codec: Codec;
+  readonly #reader: TreeReader;
   readonly #stops: (() => void)[];
-  /** The editor's document when it last had the manuscript's text; unset until it has been loaded. */
-  #doc?: Node;
+  /** The editor's document when it last showed the manuscript; unset until it has been loaded. */
+  #layout?: Layout;
   #trail?: Trail;
   #sending = false;
   #destroyed = false;
   #lastEdit = { time: 0, end: -1 };
 
   constructor(view: EditorView, manuscript: Manuscript) {
-    [this.#view, this.#manuscript, this.#format] = [view, manuscript, new Format(view.state.schema)];
+    this.#view = view;
+    this.#manuscript = manuscript;
+    this.#codec = new Codec(view.state.schema);
+    this.#reader = new TreeReader(this.#codec);
     let readOnly = manuscript.readOnly;
     this.#stops = [
       manuscript.on("incoming", () => readSelection(view)),
       manuscript.on("change", (change) => this.#sending || this.#show(change)),
-      manuscript.on(
-        "peers",
-        () => this.#doc && view.dispatch(view.state.tr.setMeta(key, { cursors: this.#cursors(view.state.doc) })),
-      ),
+      manuscript.on("peers", () => {
+        if (!this.#layout) return;
+        view.dispatch(view.state.tr.setMeta(key, { cursors: drawCursors(this.#layout, manuscript.peers) }));
+      }),
       manuscript.on("status", () => {
         if (readOnly !== (readOnly = manuscript.readOnly)) view.setProps({});
       }),
@@ -138,7 +155,7 @@ class Binding {
   }
 
   load() {
-    if (!this.#doc) this.#show();
+    if (!this.#layout) this.#show();
   }
 
   destroy() {
@@ -148,55 +165,56 @@ class Binding {
 
   update(view: EditorView, previous: EditorState) {
     const { state } = view;
-    const transactions: Transaction[] = [];
-    const newest = key.getState(state)!.trail;
-    for (let t = newest; t && t !== this.#trail; t = t.previous) transactions.unshift(t.tr);
-    if ((this.#trail = newest)) newest.previous = undefined;
-
-    let patch: Delta = [];
-    for (const tr of transactions) {
-      if (isRemote(tr)) [this.#doc, patch] = [tr.doc, []];
-      else if (this.#doc === tr.before) {
-        tr.steps.forEach(
-          (step, i) =>
-            (patch = compose(patch, patchFor(this.#format, tr.docs[i], tr.docs[i + 1] ?? tr.doc, step.getMap()))),
-        );
-        this.#doc = tr.doc;
-      }
+    const transactions = this.#newTransactions(key.getState(state)!);
+    const layout = this.#layout;
+    if (!layout) return;
+    const isEdited = state.doc !== layout.doc;
+    if (isEdited) {
+      // If the transactions do not lead here from that document, the application has swapped the state.
+      const first = transactions.findLastIndex((tr) => tr.before === layout.doc);
+      const maps = first < 0 ? undefined : transactions.slice(first).flatMap((tr) => tr.mapping.maps);
+      this.#store({ lines: this.#manuscript.lines, before: layout, after: state.doc, maps });
     }
-    if (!this.#doc) return;
-    if (this.#doc !== state.doc) patch = compose(patch, patchFor(this.#format, this.#doc, state.doc)); // the state was swapped
-    this.#doc = state.doc;
-    if (patch.length > 0) this.#send(patch);
-    // The edit may have made something that a manuscript cannot hold, such as two paragraphs in one list item.
-    if (patch.length > 0 || transactions.some((tr) => !isRemote(tr) && !tr.getMeta("appendedTransaction")))
-      queueMicrotask(() => this.#show());
-    if (patch.length > 0 || (!state.selection.eq(previous.selection) && !transactions.some(isRemote))) {
-      this.#manuscript.select(...this.#selection());
+    if (isEdited || (!state.selection.eq(previous.selection) && !transactions.some(isRemote))) {
+      const { anchor, head } = view.state.selection;
+      this.#manuscript.select(this.#layout!.toOffset(anchor), this.#layout!.toOffset(head));
     }
   }
 
-  #selection(): [anchor: number, head: number] {
-    const { doc, selection } = this.#view.state;
-    return [this.#format.toOffset(doc.content, selection.anchor), this.#format.toOffset(doc.content, selection.head)];
+  #newTransactions({ trail, arriving }: State): Transaction[] {
+    const transactions: Transaction[] = [];
+    for (let t = trail; t && t !== this.#trail; t = t.previous) transactions.unshift(t.tr);
+    this.#trail = trail;
+    if (trail) trail.previous = undefined;
+    if (arriving) arriving.isShown = true;
+    return transactions;
+  }
+
+  /** Writes an edit to the manuscript. */
+  #store(edit: Edit) {
+    const manuscript = this.#manuscript;
+    if (!manuscript.readOnly) {
+      const { patch, refused } = patchFor(this.#codec, this.#reader, edit);
+      if (patch.length > 0) this.#send(patch);
+      for (const loss of this.#codec.losses) manuscript.report(`${loss} could not be kept`);
+      this.#codec.losses.clear();
+      if (refused) manuscript.report("this editor cannot show all that is there, so it has left that as it was");
+    }
+    // Nearly always this finds nothing to change. The next edit needs a document that is a reading, so it cannot wait.
+    this.#show();
   }
 
   #send(patch: Delta) {
-    const manuscript = this.#manuscript;
-    if (manuscript.readOnly) return;
     // Typing or erasing in one place, without a pause, is one step to undo.
     const [start, end] = extent(patch);
     const typing = patch.every((op) => !(op.retain && op.attributes) && !op.insert?.includes("\n"));
-    const last = this.#lastEdit;
-    const adjoins =
-      transformPosition(patch, last.end, true) >= start && transformPosition(patch, last.end, true) <= end;
-    const group = typing && adjoins && (this.#view.composing || Date.now() - last.time < 750);
+    const lastEnd = transformPosition(patch, this.#lastEdit.end, true);
+    const adjoins = start <= lastEnd && lastEnd <= end;
+    const group = typing && adjoins && (this.#view.composing || Date.now() - this.#lastEdit.time < 750);
     this.#lastEdit = { time: typing ? Date.now() : 0, end };
     this.#sending = true;
     try {
-      void manuscript.edit(compose(missingEnd(manuscript.lines), fit(this.#format, manuscript.lines, patch)), {
-        group,
-      });
+      void this.#manuscript.edit(patch, { group, types: this.#codec.behaviours });
     } finally {
       this.#sending = false;
     }
@@ -206,72 +224,55 @@ class Binding {
   #show(change?: Change) {
     if (this.#destroyed) return;
     const view = this.#view;
-    const { selection, storedMarks } = view.state;
-    let ends = this.#selection();
-    const tr = view.state.tr;
-    reconcile(tr, this.#format.render(this.#manuscript.lines.all));
-    if (!tr.docChanged && this.#doc) return;
-
-    if (change?.source === "undo") ends.fill(extent(change.patch)[1]);
-    else if (change) {
-      const first = Math.min(...ends);
-      ends = ends.map((at) => transformPosition(change.patch, at, selection.empty || at > first)) as typeof ends;
-      this.#lastEdit.end = transformPosition(change.patch, this.#lastEdit.end, true);
-    }
-    const [anchor, head] = ends.map((at) => tr.doc.resolve(this.#format.toPosition(tr.doc.content, at)));
-    if (!this.#doc) tr.setSelection(Selection.atStart(tr.doc));
-    else if (change?.source === "undo") tr.setSelection(Selection.near(head, -1)).scrollIntoView();
-    else if (selection instanceof TextSelection) tr.setSelection(TextSelection.between(anchor, head));
-    else if (selection instanceof AllSelection) tr.setSelection(new AllSelection(tr.doc));
-    if (storedMarks) tr.setStoredMarks(storedMarks);
-    if (!tr.docChanged) this.#doc = tr.doc;
-    view.dispatch(
-      tr
-        .setMeta(key, { cursors: this.#cursors(tr.doc) })
-        .setMeta("addToHistory", false)
-        .setMeta("preventAutolink", true),
+    const { tr, storedMarks } = view.state;
+    const before = this.#layout;
+    const reading = this.#reader.read(this.#manuscript.lines.all);
+    reconcile(
+      tr,
+      reading.top.map((shown) => shown.node),
     );
-  }
-
-  #cursors(doc: Node): DecorationSet {
-    const decorations = this.#manuscript.peers.flatMap((peer) => {
-      if (!peer.selection) return [];
-      const [anchor, head] = peer.selection.map(
-        (at) => Selection.near(doc.resolve(this.#format.toPosition(doc.content, at)), -1).head,
+    const layout = (this.#layout = new Layout(tr.doc, reading));
+    if (reading.overflows && !before?.reading.overflows) {
+      this.#manuscript.report(
+        "this editor has no room for the end of the manuscript, which it keeps but does not show",
       );
-      const caret = Decoration.widget(head, () => drawCaret(peer), {
-        key: `${peer.id} ${peer.name}`,
-        side: 1,
-        ignoreSelection: true,
-      });
-      const style = `background: color-mix(in srgb, ${colorOf(peer)} 18%, transparent)`;
-      return anchor === head
-        ? [caret]
-        : [caret, Decoration.inline(Math.min(anchor, head), Math.max(anchor, head), { style })];
-    });
-    return DecorationSet.create(doc, decorations);
+    }
+    if (change) this.#lastEdit.end = transformPosition(change.patch, this.#lastEdit.end, true);
+    if (before && !tr.docChanged) return;
+
+    if (!before && tr.docChanged) tr.setSelection(Selection.atStart(tr.doc));
+    if (before && change) moveSelection(tr, view.state.selection, change, before, layout);
+    if (storedMarks) tr.setStoredMarks(storedMarks);
+    tr.setMeta(key, { cursors: drawCursors(layout, this.#manuscript.peers) });
+    view.dispatch(tr.setMeta("addToHistory", false).setMeta("preventAutolink", true));
   }
+}
+
+/** Carries the selection over a change. The patch tells more exactly where it belongs than the transaction's steps do. */
+function moveSelection(
+  tr: Transaction,
+  selection: Selection,
+  { patch, source }: Change,
+  before: Layout,
+  after: Layout,
+) {
+  const resolve = (offset: number) => tr.doc.resolve(after.toPosition(offset));
+  if (source === "undo") {
+    tr.setSelection(Selection.near(resolve(extent(patch)[1]), -1)).scrollIntoView();
+    return;
+  }
+  const ends = [selection.anchor, selection.head];
+  // A block that only a repair has added has no place in the manuscript.
+  if (!(selection instanceof TextSelection) || !ends.every((pos) => before.leafAt(pos)?.shown.block)) return;
+  const [anchor, head] = ends.map((pos) => {
+    const stays = selection.empty || pos > selection.from;
+    return resolve(transformPosition(patch, before.toOffset(pos), stays));
+  });
+  tr.setSelection(TextSelection.between(anchor, head));
 }
 
 /** Where a patch's changes start and end, in the text after it. */
 function extent(patch: Delta): [start: number, end: number] {
   const start = patch[0]?.retain && !patch[0].attributes ? patch[0].retain : 0;
   return [start, patch.reduce((n, op) => n + (op.delete ? 0 : opLength(op)), 0)];
-}
-
-/** The colour of a co-editor's cursor. It follows from the name, so it is the same for everybody. */
-export function colorOf(peer: { name: string }): string {
-  const hue = [...peer.name].reduce((h, c) => (h * 131 + c.codePointAt(0)!) % 360, 7);
-  return `oklch(0.55 0.13 ${hue})`;
-}
-
-function drawCaret(peer: Peer): HTMLElement {
-  const [caret, label] = [document.createElement("span"), document.createElement("span")];
-  caret.className = "stet-caret";
-  caret.style.cssText = `position:relative;margin:0 -1px;border-left:2px solid ${colorOf(peer)};pointer-events:none`;
-  label.style.cssText = `position:absolute;left:-2px;bottom:100%;padding:0 4px;border-radius:3px 3px 3px 0;color:#fff;
-    background:${colorOf(peer)};font:500 11px/15px system-ui,sans-serif;white-space:nowrap;user-select:none`;
-  label.textContent = peer.name.slice(0, 40);
-  caret.append("\u2060", label);
-  return caret;
 }

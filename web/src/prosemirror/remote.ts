@@ -3,21 +3,18 @@
 import { Fragment, type Node } from "prosemirror-model";
 import { ReplaceStep, type Transform } from "prosemirror-transform";
 
-// For a text block in the editor, the rendered one that it was last found to equal.
+// For a block in the editor, the rendered one that it was last found to equal.
 const twins = new WeakMap<Node, Node>();
 
 function same(shown: Node, wanted: Node): boolean {
   if (shown === wanted || twins.get(shown) === wanted) return true;
-  if (!shown.isTextblock) {
-    return (
-      shown.sameMarkup(wanted) &&
+  const isSame = shown.isTextblock
+    ? shown.eq(wanted)
+    : shown.sameMarkup(wanted) &&
       shown.childCount === wanted.childCount &&
-      shown.children.every((c, i) => same(c, wanted.child(i)))
-    );
-  }
-  if (!shown.eq(wanted)) return false;
-  twins.set(shown, wanted);
-  return true;
+      shown.children.every((child, i) => same(child, wanted.child(i)));
+  if (isSame) twins.set(shown, wanted);
+  return isSame;
 }
 
 /** Adds the steps that make the document's content these nodes, and leaves alone as much as it can. */

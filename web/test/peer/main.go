@@ -117,8 +117,8 @@ func (p *peer) obey(c command) (a answer, err error) {
 var marks = []delta.Attribute{
 	{Type: "bold", Value: "true"}, {Type: "italic", Value: "true"}, {Type: "code", Value: "true"},
 	{Type: "link", Value: `"https://example.org/go"`}, {Type: "comment", Name: "g1", Value: "true"}, {Type: "comment", Name: "g2", Value: "true"},
-	{Type: "header", Value: "2"}, {Type: "blockquote", Value: "true"}, {Type: "indent", Value: "1"},
-	{Type: "list", Value: `"bullet"`}, {Type: "list", Value: `"ordered"`},
+	{Type: "block", Value: `"heading"`}, {Type: "block.level", Value: "2"}, {Type: "in", Value: `"blockquote:q"`},
+	{Type: "in", Value: `"bulletList:l/listItem:a"`}, {Type: "in", Value: `"bulletList:l/listItem:a/orderedList:m/listItem:b"`},
 }
 
 // scribble makes one random edit, with no regard for what an editor can show.

@@ -1,0 +1,361 @@
+// How one schema's types, attributes and marks are spelled as a manuscript's marks. See docs/blocks.md.
+
+import { Fragment, Mark, type Attrs, type MarkType, type Node, type NodeType, type Schema } from "prosemirror-model";
+import { applyFormat, Builder, type Attributes, type Delta, type Value } from "../delta.js";
+import type { MarkType as Behaviour } from "../messages.js";
+import { mayRunScript } from "./links.js";
+
+/** A line break within a block. */
+export const lineSeparator = "\u2028";
+
+/** The character that stands for an inline node. */
+export const placeholder = "\ufffc";
+
+// ProseMirror's own schemas and Tiptap's name the same things differently. Manuscripts use Tiptap's names.
+const storedNames = new Map([
+  ["strong", "bold"],
+  ["em", "italic"],
+  ["bullet_list", "bulletList"],
+  ["ordered_list", "orderedList"],
+  ["list_item", "listItem"],
+  ["code_block", "codeBlock"],
+  ["horizontal_rule", "horizontalRule"],
+  ["hard_break", "hardBreak"],
+  ["table_row", "tableRow"],
+  ["table_cell", "tableCell"],
+  ["table_header", "tableHeader"],
+]);
+
+const storedAttribute = (type: NodeType | MarkType, name: string) =>
+  type.name === "ordered_list" && name === "order" ? "start" : name;
+
+const maxValueBytes = 16 << 10;
+const maxNameBytes = 200;
+const bytes = (s: string) => new TextEncoder().encode(s).length;
+
+/** JSON with the keys in order, so that equal values are spelled alike. */
+const canonical = (value: unknown): string =>
+  JSON.stringify(value, (_, each) =>
+    each && typeof each === "object" && !Array.isArray(each)
+      ? Object.fromEntries(Object.entries(each).sort(([a], [b]) => (a < b ? -1 : 1)))
+      : each,
+  );
+
+function encodeValue(value: unknown): Value {
+  if (typeof value === "boolean" || Number.isFinite(value)) return value as Value;
+  if (typeof value === "string" && !value.startsWith("json:") && value.isWellFormed()) return value;
+  return `json:${canonical(value)}`;
+}
+
+function decodeValue(value: unknown): unknown {
+  if (typeof value === "object") return undefined;
+  return typeof value === "string" && value.startsWith("json:") ? parseJSON(value.slice(5)) : value;
+}
+
+function parseJSON(json: string): unknown {
+  try {
+    return JSON.parse(json);
+  } catch {
+    return undefined;
+  }
+}
+
+/** Two rounds of FNV-1a. It only keeps apart the marks of one type that cover the same text. */
+function hash(s: string): string {
+  return [0x811c9dc5, 0x1b873593]
+    .map((seed) => [...s].reduce((h, c) => Math.imul(h ^ c.codePointAt(0)!, 0x01000193), seed))
+    .map((h) => (h >>> 0).toString(36))
+    .join("");
+}
+
+/** Returns the attributes of a node or mark that do not have their default values. */
+function explicitAttributes({ type, attrs }: Node | Mark): [name: string, value: unknown][] {
+  return Object.entries(attrs).filter(([name, value]) => value !== undefined && !isEqual(value, defaultOf(type, name)));
+}
+
+const isEqual = (a: unknown, b: unknown) => a === b || (typeof a === "object" && canonical(a) === canonical(b));
+
+const defaultOf = (type: NodeType | MarkType, name: string) => type.spec.attrs?.[name]?.default ?? null;
+
+/** Returns a type's attributes. A value that is missing, or that the schema rejects, gives way to the default. */
+function completeAttributes(type: NodeType | MarkType, valueOf: (name: string) => unknown): Attrs {
+  const attrs: Record<string, unknown> = {};
+  for (const [name, spec] of Object.entries(type.spec.attrs ?? {})) {
+    const value = valueOf(name);
+    attrs[name] =
+      value !== undefined && isValid(value, spec.validate) ? value : "default" in spec ? spec.default : null;
+  }
+  return attrs;
+}
+
+function isValid(value: unknown, validate?: string | ((value: unknown) => void)): boolean {
+  if (typeof validate === "string") return validate.split("|").includes(value === null ? "null" : typeof value);
+  try {
+    validate?.(value);
+    return true;
+  } catch {
+    return false;
+  }
+}
+
+/** Reports whether a node or mark has all that its schema requires of its attributes. */
+const hasValidAttributes = ({ type, attrs }: Node | Mark) =>
+  Object.entries(type.spec.attrs ?? {}).every(([name, spec]) => isValid(attrs[name], spec.validate));
+
+const overlaps = (type: MarkType) => !type.excludes(type) && Object.keys(type.spec.attrs ?? {}).length > 0;
+
+/** A text block's content as ProseMirror shows it. */
+export interface InlineContent {
+  content: Fragment;
+  /** The inline nodes that are shown only as the placeholder, by the marks on them. */
+  hiddenAtoms?: Set<Attributes>;
+}
+
+export class Codec {
+  /** The type of a block that has no other. */
+  readonly paragraph: NodeType;
+  /** What the engine must be told of the marks that do not behave as it would assume. */
+  readonly behaviours: Record<string, Behaviour> = {};
+  /** What could not be stored since the caller last emptied this, in words for the writer. */
+  readonly losses = new Set<string>();
+
+  readonly #nodes = new Map<string, NodeType>();
+  readonly #marks = new Map<string, MarkType>();
+  readonly #names = new Map<NodeType | MarkType, string>();
+  readonly #plainMarks = new Map<string, readonly Mark[]>();
+  readonly #texts = new WeakMap<Node, Delta>();
+
+  constructor(readonly schema: Schema) {
+    const storedName = (name: string, siblings: object) => {
+      const alias = storedNames.get(name);
+      return alias && !(alias in siblings) ? alias : name;
+    };
+    for (const type of Object.values(schema.nodes)) {
+      const name = storedName(type.name, schema.nodes);
+      this.#names.set(type, name);
+      if (!type.isText && type !== schema.topNodeType) this.#nodes.set(name, type);
+    }
+    for (const type of Object.values(schema.marks)) {
+      let name = storedName(type.name, schema.marks);
+      if (/^(block|in|end|atom)$|\./.test(name)) name = `mark:${name.replaceAll(".", "%2E")}`;
+      this.#names.set(type, name);
+      this.#marks.set(name, type);
+      if (type.spec.inclusive === false && !overlaps(type) && name !== "link") this.behaviours[name] = { grows: false };
+    }
+    const textblocks = [...this.#nodes.values()].filter((type) => type.isTextblock && !type.hasRequiredAttrs());
+    const paragraph = textblocks.find((type) => type.name === "paragraph") ?? textblocks[0];
+    if (!paragraph || schema.topNodeType.inlineContent) throw new Error("stet: the document must hold blocks of text");
+    this.paragraph = paragraph;
+  }
+
+  nameOf(type: NodeType): string {
+    return this.#names.get(type)!;
+  }
+
+  /** The type that a marker asks for, if the schema has it. */
+  blockType(marker: Attributes): NodeType | undefined {
+    if (typeof marker.block !== "string" || marker.block === "paragraph") return this.paragraph;
+    const type = this.#nodes.get(marker.block);
+    return type?.isBlock ? type : undefined;
+  }
+
+  containerType(name: string): NodeType | undefined {
+    const type = this.#nodes.get(name);
+    return type?.isBlock && !type.isLeaf && !type.isTextblock ? type : undefined;
+  }
+
+  /** Reports whether the schema can show a stored type of inline mark, or attribute of one. */
+  showsMark(stored: string): boolean {
+    const [name, attribute] = stored.split(".", 2);
+    const type = this.#marks.get(name);
+    return !!type && (!attribute || attribute.startsWith("#") || attribute in (type.spec.attrs ?? {}));
+  }
+
+  // Attributes. A prefix is "block.", "in.ID.", "atom." or a mark's name and a dot.
+
+  /** The stored marks that the attributes of a type of node can take up. */
+  attributeKeys(type: NodeType, prefix: string): string[] {
+    return [...Object.keys(type.spec.attrs ?? {}), "$marks"].map((name) => prefix + storedAttribute(type, name));
+  }
+
+  writeAttributes(owner: Node | Mark, prefix: string): Attributes {
+    const out: Attributes = {};
+    for (const [name, value] of explicitAttributes(owner)) {
+      this.#put(out, prefix + storedAttribute(owner.type, name), value, `the ${owner.type.name}'s ${name}`);
+    }
+    if (!(owner instanceof Mark) && owner.isBlock && owner.marks.length > 0) {
+      this.#put(out, `${prefix}$marks`, owner.marks, `the ${owner.type.name}'s marks`);
+    }
+    return out;
+  }
+
+  #put(out: Attributes, key: string, value: unknown, what: string) {
+    const encoded = encodeValue(value);
+    const mayBeTooLong = typeof encoded === "string" && encoded.length > maxValueBytes / 8;
+    // The engine spells a control character in up to six bytes, as JSON.stringify does.
+    if (mayBeTooLong && bytes(JSON.stringify(encoded)) > maxValueBytes - 100) this.losses.add(`${what} (over 16 kB)`);
+    else out[key] = encoded;
+  }
+
+  #readAttributes(type: NodeType | MarkType, stored: Attributes, prefix: string): Attrs {
+    return completeAttributes(type, (name) => decodeValue(stored[prefix + storedAttribute(type, name)]));
+  }
+
+  /** Makes a block or container. It returns nothing if an attribute that the schema insists on is missing. */
+  readNode(type: NodeType, stored: Attributes, prefix: string, content?: Fragment): Node | undefined {
+    const listed = decodeValue(stored[`${prefix}$marks`]);
+    let marks = Mark.none;
+    for (const json of Array.isArray(listed) ? listed : []) {
+      const markType = this.schema.marks[json?.type];
+      const mark = markType?.create(completeAttributes(markType, (name) => json.attrs?.[name]));
+      if (mark && hasValidAttributes(mark)) marks = mark.addToSet(marks);
+    }
+    const node = type.create(this.#readAttributes(type, stored, prefix), content, marks);
+    return hasValidAttributes(node) ? node : undefined;
+  }
+
+  /** The marks that give a marker a block's type and attributes. */
+  writeBlock(node: Node): Attributes {
+    const name = this.nameOf(node.type);
+    const attributes = this.writeAttributes(node, "block.");
+    return name === "paragraph" ? attributes : { block: name, ...attributes };
+  }
+
+  // Text.
+
+  /** Returns a block's content as text. */
+  writeText(block: Node): Delta {
+    let text = this.#texts.get(block);
+    if (text) return text;
+    const out = new Builder();
+    for (const child of block.children) {
+      const attributes = this.#writeMarks(child.marks);
+      if (child.isText) out.push({ insert: child.text!.toWellFormed().replaceAll("\n", lineSeparator), attributes });
+      else if (child.type === this.#lineBreakIn(block.type) && explicitAttributes(child).length === 0) {
+        out.push({ insert: lineSeparator, attributes });
+      } else out.push({ insert: placeholder, attributes: applyFormat(attributes, this.#writeAtom(child), "insert") });
+    }
+    this.#texts.set(block, (text = out.done()));
+    return text;
+  }
+
+  #lineBreakIn(parent: NodeType): NodeType | undefined {
+    const type = this.#nodes.get("hardBreak");
+    return type?.isInline && !type.hasRequiredAttrs() && parent.whitespace !== "pre" ? type : undefined;
+  }
+
+  #writeAtom(node: Node): Attributes {
+    const out = { atom: this.nameOf(node.type), ...this.writeAttributes(node, "atom.") };
+    if (node.childCount > 0) this.#put(out, "atom.$content", node.content, `the ${node.type.name}'s content`);
+    return out;
+  }
+
+  #writeMarks(marks: readonly Mark[]): Attributes | undefined {
+    if (marks.length === 0) return undefined;
+    const out: Attributes = {};
+    for (const mark of marks) {
+      const name = this.#names.get(mark.type)!;
+      if (overlaps(mark.type)) {
+        out[name] = [...((out[name] as string[]) ?? []), this.#writeName(mark, name, out)].sort();
+      } else if (name !== "link" || !("href" in mark.attrs)) {
+        Object.assign(out, { [name]: true }, mark.type.spec.attrs && this.writeAttributes(mark, `${name}.`));
+      } else if (!mayRunScript(mark.attrs.href)) {
+        const { "link.href": href, ...others } = this.writeAttributes(mark, "link.");
+        if (href !== undefined) Object.assign(out, { link: href }, others);
+      } else this.losses.add("a link that could run a script");
+    }
+    return out;
+  }
+
+  /** Returns the name that tells an overlapping mark from others of its type. */
+  #writeName(mark: Mark, type: string, out: Attributes): string {
+    const attrs = Object.fromEntries(explicitAttributes(mark));
+    const { id, ...others } = attrs;
+    const isPlainId = typeof id === "string" && /^[^{#]/.test(id) && id.isWellFormed();
+    const json = canonical(attrs);
+    if (bytes(json) <= maxNameBytes) return isPlainId && Object.keys(others).length === 0 ? id : json;
+    const name = `#${hash(json)}`;
+    this.#put(out, `${type}.${name}`, json, `the ${mark.type.name}'s attributes`);
+    return name;
+  }
+
+  /** Returns text as the content of a type of block, or nothing if that type cannot hold it. */
+  readText(parent: NodeType, text: Delta): InlineContent | undefined {
+    const nodes: Node[] = [];
+    const lineBreak = this.#lineBreakIn(parent);
+    let hiddenAtoms: Set<Attributes> | undefined;
+    let match = parent.contentMatch;
+    const add = (node: Node | undefined) => {
+      const next = node && match.matchType(node.type);
+      if (!next) return false;
+      nodes.push(node);
+      match = next;
+      return true;
+    };
+    for (const { insert, attributes } of text) {
+      const marks = this.#readMarks(parent, attributes);
+      const isSpecial = insert!.includes(lineSeparator) || attributes?.atom !== undefined;
+      for (const part of isSpecial ? insert!.split(/([\u2028\ufffc])/) : [insert!]) {
+        if (part === "") continue;
+        if (part === lineSeparator && add(lineBreak?.create(null, null, marks))) continue;
+        if (part === placeholder && attributes?.atom !== undefined) {
+          if (add(this.#readAtom(attributes, marks))) continue;
+          (hiddenAtoms ??= new Set()).add(attributes);
+        }
+        const shown = part === lineSeparator && parent.whitespace === "pre" ? "\n" : part;
+        if (!add(this.schema.text(shown, marks))) return undefined;
+      }
+    }
+    return match.validEnd ? { content: Fragment.fromArray(nodes), hiddenAtoms } : undefined;
+  }
+
+  #readAtom(stored: Attributes, marks: readonly Mark[]): Node | undefined {
+    const type = this.#nodes.get(stored.atom as string);
+    if (!type?.isInline) return undefined;
+    try {
+      const content = Fragment.fromJSON(this.schema, decodeValue(stored["atom.$content"]));
+      const node = type.create(this.#readAttributes(type, stored, "atom."), content, marks);
+      node.check();
+      return node;
+    } catch {
+      return undefined; // its content or attributes are not this schema's
+    }
+  }
+
+  /** A book has many runs but few combinations of bold, italic and the like, so those are made once. */
+  #readMarks(parent: NodeType, stored?: Attributes): readonly Mark[] {
+    if (!stored) return Mark.none;
+    let key = parent.name;
+    for (const type in stored) {
+      if (stored[type] !== true) return this.#makeMarks(parent, stored);
+      key += ` ${type}`;
+    }
+    let marks = this.#plainMarks.get(key);
+    if (!marks) this.#plainMarks.set(key, (marks = this.#makeMarks(parent, stored)));
+    return marks;
+  }
+
+  #makeMarks(parent: NodeType, stored: Attributes): readonly Mark[] {
+    const marks: Mark[] = [];
+    for (const name in stored) {
+      const type = this.#marks.get(name);
+      const value = stored[name];
+      if (!type || !value || !parent.allowsMarkType(type) || overlaps(type) !== Array.isArray(value)) continue;
+      if (Array.isArray(value)) {
+        for (const each of value) marks.push(this.#readName(type, each, stored[`${name}.${each}`]));
+      } else if (name !== "link" || !type.spec.attrs?.href) {
+        marks.push(type.create(this.#readAttributes(type, stored, `${name}.`)));
+      } else if (!mayRunScript(decodeValue(value))) {
+        marks.push(type.create(this.#readAttributes(type, { ...stored, "link.href": value }, "link.")));
+      }
+    }
+    // Where marks exclude one another, as code may all others, the schema decides which is shown.
+    const sorted = Mark.setFrom(marks.filter(hasValidAttributes));
+    return sorted.length < 2 ? sorted : sorted.reduce((set, mark) => mark.addToSet(set), Mark.none);
+  }
+
+  #readName(type: MarkType, name: string, spilled: unknown): Mark {
+    const attrs = /^[{#]/.test(name) ? parseJSON(name[0] === "#" ? String(spilled) : name) : { id: name };
+    return type.create(completeAttributes(type, (key) => (attrs as Attrs | undefined)?.[key]));
+  }
+}

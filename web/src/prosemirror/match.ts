@@ -1,0 +1,219 @@
+// Finds which blocks and characters of a document were already there before an edit.
+
+import type { StepMap } from "prosemirror-transform";
+import { compose, textOf, type Delta } from "../delta.js";
+import type { Codec } from "./codec.js";
+import { charactersBefore, lastWhere, type Leaf, type PlacedLeaf } from "./layout.js";
+
+/** Something of some length that was at one place and is now at another. */
+export interface Span {
+  was: number;
+  now: number;
+  length: number;
+}
+
+/** Characters that a leaf has from one of the old ones. `was` and `now` count from the start of each leaf's text. */
+export interface KeptText extends Span {
+  from: PlacedLeaf;
+}
+
+/** How one leaf of the new document came about. */
+export interface Match {
+  readonly leaf: Leaf;
+  /** The old leaf that it continues, and whose marker it keeps. */
+  old?: PlacedLeaf;
+  /** The text that it keeps, or "all" if the leaf is untouched. */
+  text: KeptText[] | "all";
+}
+
+/** Returns the ranges of positions that survive some steps. */
+export function survivors(maps: readonly StepMap[], size: number): Span[] {
+  const spans: Span[] = [];
+  let [was, now] = [0, 0];
+  for (const op of composeMaps(maps)) {
+    if (op.retain) spans.push({ was, now, length: op.retain });
+    was += op.retain ?? op.delete ?? 0;
+    now += op.retain ?? op.insert?.length ?? 0;
+  }
+  return [...spans, { was, now, length: size - was }];
+}
+
+/** Treats each map as a patch to a text of positions. It works by halves, since one command can take thousands of steps. */
+function composeMaps(maps: readonly StepMap[]): Delta {
+  if (maps.length > 1) {
+    const half = maps.length >> 1;
+    return compose(composeMaps(maps.slice(0, half)), composeMaps(maps.slice(half)));
+  }
+  const patch: Delta = [];
+  let at = 0;
+  maps[0]?.forEach((oldStart, oldEnd, newStart, newEnd) => {
+    patch.push({ retain: oldStart - at }, { insert: "x".repeat(newEnd - newStart) }, { delete: oldEnd - oldStart });
+    at = oldEnd;
+  });
+  return compose([], patch);
+}
+
+/** Matches the leaves of a part of the document before and after an edit. */
+export function matchLeaves(codec: Codec, before: PlacedLeaf[], after: Leaf[], surviving: Span[]): Match[] {
+  const [head, tail] = untouched(before, after, surviving);
+  const unchanged = (leaf: Leaf, old: PlacedLeaf): Match => ({ leaf, old, text: "all" });
+  const was = new Side(codec, before.slice(head, before.length - tail));
+  const now = new Side(codec, after.slice(head, after.length - tail));
+  return [
+    ...after.slice(0, head).map((leaf, i) => unchanged(leaf, before[i])),
+    ...assign(was, now, commonCharacters(was, now, surviving)),
+    ...after.slice(after.length - tail).map((leaf, i) => unchanged(leaf, before[before.length - tail + i])),
+  ];
+}
+
+/** Counts the nodes at the start and at the end that no step has touched. */
+export function untouched(
+  before: readonly Pick<Leaf, "node" | "pos">[],
+  after: readonly Pick<Leaf, "node" | "pos">[],
+  surviving: Span[],
+): [head: number, tail: number] {
+  const isSame = (i: number, j: number) => {
+    const { node, pos } = before[i];
+    if (node !== after[j].node) return false;
+    // One node object can stand in several places, as an empty paragraph often does.
+    const span = surviving[lastWhere(surviving, (span) => span.was <= pos)];
+    return span !== undefined && pos < span.was + span.length && pos - span.was === after[j].pos - span.now;
+  };
+  const shorter = Math.min(before.length, after.length);
+  let [head, tail] = [0, 0];
+  while (head < shorter && isSame(head, head)) head++;
+  while (head + tail < shorter && isSame(before.length - 1 - tail, after.length - 1 - tail)) tail++;
+  return [head, tail];
+}
+
+const marker = 10; // "\n"
+
+/** Some leaves as one sequence of code points, in which each starts with a marker. */
+class Side<L extends Leaf> {
+  readonly codes: number[] = [];
+  readonly starts: number[] = [];
+
+  constructor(
+    codec: Codec,
+    readonly leaves: L[],
+  ) {
+    for (const { node } of leaves) {
+      this.starts.push(this.codes.length);
+      this.codes.push(marker);
+      for (const char of textOf(codec.writeText(node))) this.codes.push(char.codePointAt(0)!);
+    }
+  }
+
+  /** The number of code points before a position in the document. */
+  indexOf(pos: number): number {
+    const i = lastWhere(this.leaves, (leaf) => leaf.pos < pos);
+    return i < 0 ? 0 : this.starts[i] + 1 + charactersBefore(this.leaves[i].node, pos - this.leaves[i].pos - 1);
+  }
+
+  /** The index of the leaf that has a code point. */
+  leafOf(index: number): number {
+    return lastWhere(this.starts, (start) => start <= index);
+  }
+}
+
+type Range = [from: number, to: number];
+
+/** The steps say what has survived. What they replaced is compared, as commands often replace more than they change. */
+function commonCharacters(was: Side<Leaf>, now: Side<Leaf>, surviving: Span[]): Span[] {
+  const out: Span[] = [];
+  let [i, j] = [0, 0];
+  const compareUpTo = (endI: number, endJ: number) => {
+    compare(was.codes, [i, endI], now.codes, [j, endJ], out);
+    [i, j] = [endI, endJ];
+  };
+  for (const span of surviving) {
+    const [startI, endI] = [was.indexOf(span.was), was.indexOf(span.was + span.length)];
+    const [startJ, endJ] = [now.indexOf(span.now), now.indexOf(span.now + span.length)];
+    if (startI === endI || startJ === endJ) continue;
+    compareUpTo(startI, startJ);
+    compareUpTo(endI, endJ);
+  }
+  compareUpTo(was.codes.length, now.codes.length);
+  return out;
+}
+
+/** Adds what two ranges share: their common start and end, and between those the blocks that each has exactly once. */
+function compare(a: number[], [i, endI]: Range, b: number[], [j, endJ]: Range, out: Span[], byBlocks = true) {
+  const shorter = Math.min(endI - i, endJ - j);
+  let [head, tail] = [0, 0];
+  while (head < shorter && a[i + head] === b[j + head]) head++;
+  while (head + tail < shorter && a[endI - 1 - tail] === b[endJ - 1 - tail]) tail++;
+  if (head > 0) out.push({ was: i, now: j, length: head });
+  [i, j, endI, endJ] = [i + head, j + head, endI - tail, endJ - tail];
+  if (byBlocks && i < endI && j < endJ) {
+    const anchors = commonBlocks(uniqueBlocks(a, [i, endI]), uniqueBlocks(b, [j, endJ]));
+    for (const [nextI, nextJ] of [...anchors, [endI, endJ]]) {
+      compare(a, [i, nextI], b, [j, nextJ], out, false);
+      [i, j] = [nextI, nextJ];
+    }
+  }
+  if (tail > 0) out.push({ was: endI, now: endJ, length: tail });
+}
+
+/** Returns where each block in a range starts, by a hash of its text, or -1 if several have that hash. */
+function uniqueBlocks(codes: number[], [from, to]: Range): Map<number, number> {
+  const starts = new Map<number, number>();
+  for (let start = codes.indexOf(marker, from); start >= 0 && start < to;) {
+    let [end, hash] = [start + 1, 0];
+    for (; end < to && codes[end] !== marker; end++) hash = (Math.imul(hash, 31) + codes[end]) | 0;
+    starts.set(hash, starts.has(hash) ? -1 : start);
+    start = end;
+  }
+  return starts;
+}
+
+/** Returns the longest series of blocks that both sides have, in the same order. */
+function commonBlocks(a: Map<number, number>, b: Map<number, number>): [number, number][] {
+  type Link = { was: number; now: number; previous?: Link };
+  const best: Link[] = []; // for each length, the series that ends earliest in b
+  for (const [hash, was] of a) {
+    const now = b.get(hash) ?? -1;
+    if (was < 0 || now < 0) continue;
+    const longest = lastWhere(best, (link) => link.now < now);
+    best[longest + 1] = { was, now, previous: best[longest] };
+  }
+  const series: [number, number][] = [];
+  for (let link = best.at(-1); link; link = link.previous) series.push([link.was, link.now]);
+  return series.reverse();
+}
+
+/**
+ * Shares out the common characters among the new leaves, and decides which old leaf each continues.
+ *
+ * A marker goes with its text. Enter at the start of a heading is, to ProseMirror, a break inserted after the heading's
+ * start. But it is the empty block that is new, and a co-editor who restyles the heading means the one with the words.
+ */
+function assign(was: Side<PlacedLeaf>, now: Side<Leaf>, common: Span[]): Match[] {
+  const texts = now.leaves.map((): KeptText[] => []);
+  const byMarker: PlacedLeaf[] = [];
+  const byText: PlacedLeaf[] = [];
+  const withKeptText = new Set<PlacedLeaf>();
+  for (const span of common) {
+    for (let done = 0; done < span.length;) {
+      const [i, j] = [was.leafOf(span.was + done), now.leafOf(span.now + done)];
+      const from = was.leaves[i];
+      const [oldIndex, newIndex] = [span.was + done - was.starts[i], span.now + done - now.starts[j]];
+      if (oldIndex === 0) {
+        byMarker[j] = from;
+        done++;
+        continue;
+      }
+      const length = Math.min(span.length - done, (was.starts[i + 1] ?? Infinity) - (span.was + done));
+      if (texts[j].length === 0 && !withKeptText.has(from)) byText[j] = from;
+      withKeptText.add(from);
+      texts[j].push({ from, was: oldIndex - 1, now: newIndex - 1, length });
+      done += length;
+    }
+  }
+  const claimed = new Set(byText);
+  return now.leaves.map((leaf, j) => ({
+    leaf,
+    old: byText[j] ?? (claimed.has(byMarker[j]) ? undefined : byMarker[j]),
+    text: texts[j],
+  }));
+}

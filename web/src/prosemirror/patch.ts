@@ -1,0 +1,176 @@
+// Builds a patch by going through the manuscript once, and saying what to keep and what to insert. What is passed over
+// is deleted, unless the editor could not show it.
+
+import { applyFormat, Builder, commonFormat, count, Reader, sameFormat } from "../delta.js";
+import type { Attributes, Delta, Op } from "../delta.js";
+import { formatPath, isEndMarker, isMarkerMark } from "./blocks.js";
+import { placeholder, type Codec } from "./codec.js";
+import { lastWhere, type Layout, type PlacedBlock, type PlacedLeaf } from "./layout.js";
+
+/** An op, and whether it keeps only markers. */
+interface Piece extends Op {
+  markers?: boolean;
+}
+
+export class PatchBuilder {
+  /** The offset in the old text up to which the patch is written. */
+  at: number;
+  /** Whether any marker is added, changed or deleted. */
+  changesBlocks = false;
+  /** Whether something was kept that the edit deleted. */
+  refused = false;
+
+  readonly #codec: Codec;
+  readonly #blocks: readonly PlacedBlock[];
+  readonly #pieces: Piece[];
+  #surroundings?: { at: number; marks: Attributes };
+
+  constructor(codec: Codec, layout: Layout, start: number) {
+    this.#codec = codec;
+    this.#blocks = layout.blocks;
+    this.#pieces = [{ retain: start }];
+    this.at = start;
+  }
+
+  keepText(offset: number, length: number, change?: Attributes) {
+    this.passTo(offset);
+    this.#pieces.push({ retain: length, attributes: change });
+    this.at += length;
+  }
+
+  keepMarker(offset: number, change?: Attributes) {
+    this.passTo(offset);
+    this.#pieces.push({ retain: 1, attributes: change, markers: true });
+    this.changesBlocks ||= change !== undefined;
+    this.at++;
+  }
+
+  // New characters must not punch holes in marks that the editor does not show on them. Each hole would cost a mark, and
+  // keep a co-editor's text out of the range.
+
+  insertText(text: Delta) {
+    if (text.length === 0) return;
+    const hidden = this.#marksAround((type) => !this.#codec.showsMark(type));
+    for (const { insert, attributes } of text) {
+      this.#pieces.push({ insert, attributes: applyFormat(attributes, hidden, "insert") });
+    }
+  }
+
+  insertMarker(marks: Attributes) {
+    const attributes = applyFormat(
+      this.#marksAround(() => true),
+      marks,
+      "insert",
+    );
+    this.#pieces.push({ insert: "\n", attributes });
+    this.changesBlocks = true;
+  }
+
+  /** The inline marks, of some types, that the characters on both sides have. */
+  #marksAround(isWanted: (type: string) => boolean): Attributes | undefined {
+    if (this.#surroundings?.at !== this.at) {
+      const marks = commonFormat(this.#marksAt(this.at - 1), this.#marksAt(this.at)) ?? {};
+      this.#surroundings = { at: this.at, marks };
+    }
+    const isInline = (type: string) => !isMarkerMark(type) && !/^atom(\.|$)/.test(type);
+    const marks = Object.entries(this.#surroundings.marks).filter(([type]) => isInline(type) && isWanted(type));
+    return marks.length > 0 ? Object.fromEntries(marks) : undefined;
+  }
+
+  #marksAt(offset: number): Attributes | undefined {
+    const placed = this.#blocks[this.#indexAt(offset)];
+    if (!placed) return undefined;
+    if (offset < placed.textStart) return placed.block.marker;
+    const reader = new Reader(placed.block.text);
+    reader.read(offset - placed.textStart);
+    return reader.op.attributes;
+  }
+
+  #indexAt(offset: number): number {
+    return lastWhere(this.#blocks, (placed) => placed.start <= offset);
+  }
+
+  /** The end markers that have not been passed, up to an offset. */
+  *endMarkersBefore(limit: number): Iterable<PlacedBlock> {
+    for (let i = Math.max(0, this.#indexAt(this.at)); this.#blocks[i]?.start < limit; i++) {
+      if (this.#blocks[i].start >= this.at && isEndMarker(this.#blocks[i].block)) yield this.#blocks[i];
+    }
+  }
+
+  /** Deletes up to a leaf that stays. If its text hangs on an end marker, so does that. */
+  passToLeaf(leaf: PlacedLeaf) {
+    const { block } = leaf.shown;
+    if (block && isEndMarker(block) && this.at <= leaf.start) this.keepMarker(leaf.start);
+    else this.passTo(leaf.start);
+  }
+
+  /** Deletes up to an offset. */
+  passTo(offset: number) {
+    if (offset <= this.at) return;
+    const first = this.#indexAt(this.at);
+    const passed = this.#blocks.slice(first, this.#indexAt(offset - 1) + 1);
+    const deleted = passed.map(
+      (placed, i) => this.at < placed.textStart && this.#mayDeleteMarker(placed, this.#blocks[first + i - 1]),
+    );
+    const deletesBlocks = deleted.includes(true);
+    this.changesBlocks ||= deletesBlocks;
+    passed.forEach((placed, i) => {
+      if (this.at < placed.textStart) {
+        // End markers go with the blocks around them.
+        const goes = deleted[i] || (deletesBlocks && isEndMarker(placed.block) && this.#knowsAll(placed));
+        this.#pieces.push(goes ? { delete: 1 } : { retain: 1, markers: true });
+        this.at++;
+      }
+      this.#deleteText(placed, Math.min(offset, placed.end));
+    });
+  }
+
+  #knowsAll({ block }: PlacedBlock): boolean {
+    return block.path.every((step) => this.#codec.containerType(step.type));
+  }
+
+  /** A marker stays if its type is not shown, or if it is the first in a container that is not. */
+  #mayDeleteMarker(placed: PlacedBlock, previous: PlacedBlock | undefined): boolean {
+    if (!placed.leaf) return false;
+    if (isEndMarker(placed.block)) return this.#knowsAll(placed);
+    const { path } = placed.block;
+    const depth = path.findLastIndex((step) => !this.#codec.containerType(step.type)) + 1;
+    const opensHidden = formatPath(path.slice(0, depth)) !== formatPath(previous?.block.path.slice(0, depth) ?? []);
+    const stays = opensHidden || !!placed.leaf.shown.standsIn;
+    this.refused ||= stays;
+    return !stays;
+  }
+
+  #deleteText({ block, leaf, textStart }: PlacedBlock, end: number) {
+    const hiddenAtoms = leaf?.shown.hiddenAtoms;
+    if (!hiddenAtoms) this.#pieces.push(leaf ? { delete: end - this.at } : { retain: end - this.at });
+    else {
+      const reader = new Reader(block.text);
+      reader.read(this.at - textStart);
+      for (const { insert, attributes } of reader.read(end - this.at)) {
+        for (const part of insert!.split(/(\ufffc)/)) {
+          const stays = part === placeholder && hiddenAtoms.has(attributes!);
+          this.#pieces.push(stays ? { retain: 1 } : { delete: count(part) });
+          this.refused ||= stays;
+        }
+      }
+    }
+    this.at = end;
+  }
+
+  /** Returns the patch. Formatting that spans several blocks covers the markers between them, and so takes one mark. */
+  done(): Delta {
+    const pieces = this.#pieces.filter((piece) => piece.insert || piece.retain || piece.delete);
+    const isPlainMarker = (piece?: Piece) => piece?.markers && !piece.attributes;
+    const changeOfText = (piece?: Piece) => (piece?.retain && !piece.markers ? piece.attributes : undefined);
+    for (let i = 0; i < pieces.length; i++) {
+      const change = changeOfText(pieces[i]);
+      let next = i + 1;
+      while (change && isPlainMarker(pieces[next])) next++;
+      if (!change || !sameFormat(change, changeOfText(pieces[next]))) continue;
+      if (Object.keys(change).some((type) => type.startsWith("atom"))) continue;
+      while (i + 1 < next) pieces[++i].attributes = change;
+    }
+    return new Builder().concat(pieces).done();
+  }
+}

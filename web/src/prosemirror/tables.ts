@@ -1,0 +1,82 @@
+// Makes a table rectangular. It is not when, say, one writer has added a row while another added a column.
+
+import { Fragment, type Node } from "prosemirror-model";
+import { filler, lendMarker, type Shown } from "./shown.js";
+
+/** HTML allows no more. */
+const maxSpan = 1000;
+
+/** A table that would gain more cells than this for each that it has is left ragged. Only an attacker writes one. */
+const maxGrowth = 64;
+
+const spanOf = (value: unknown) => (Number.isInteger(value) ? Math.min(Math.max(value as number, 1), maxSpan) : 1);
+
+/** Reports whether end markers close a node of this type. */
+export const isTablePart = (node: { type: Node["type"] }): boolean => node.type.spec.tableRole !== undefined;
+
+export const isCell = (node: { type: Node["type"] }): boolean =>
+  node.type.spec.tableRole === "cell" || node.type.spec.tableRole === "header_cell";
+
+/** Returns a table's children, with empty cells in the rows that are short. */
+export function repairTable(children: readonly Shown[]): readonly Shown[] {
+  const rows = children.filter((child) => child.node.type.spec.tableRole === "row");
+  const { cells, widths, hasSpans } = layOut(rows);
+  const width = widths.reduce((a, b) => Math.max(a, b), 1);
+  const missing = widths.reduce((n, each) => n + width - each, 0);
+  if (missing > maxGrowth * cells.reduce((n, row) => n + Math.max(row.length, 1), 0)) return children;
+  const pattern = hasSpans ? [] : (cells[widths.indexOf(width)] ?? []).map((cell) => cell.step?.id);
+  const repaired = new Map(rows.map((row, i) => [row, withCells(row, pad(row, cells[i], width - widths[i], pattern))]));
+  return children.map((child) => repaired.get(child) ?? child);
+}
+
+/** Cuts short the spans that overlap or overhang, and counts the columns that are covered in each row. */
+function layOut(rows: Shown[]) {
+  const coveredUntil: number[] = []; // for each column, the first row that no cell above reaches
+  const widths: number[] = [];
+  let hasSpans = false;
+  const cells = rows.map((row, y) => {
+    const isCovered = (x: number) => coveredUntil[x] > y;
+    let x = 0;
+    const fitted = row.children.map((cell) => {
+      const { attrs } = cell.node;
+      while (isCovered(x)) x++;
+      const rowspan = Math.min(spanOf(attrs.rowspan), rows.length - y);
+      let colspan = 0;
+      for (; colspan < spanOf(attrs.colspan) && !isCovered(x); colspan++) coveredUntil[x++] = y + rowspan;
+      hasSpans ||= colspan > 1 || rowspan > 1;
+      if (colspan === (attrs.colspan ?? 1) && rowspan === (attrs.rowspan ?? 1)) return cell;
+      return {
+        ...cell,
+        node: cell.node.type.create({ ...attrs, colspan, rowspan }, cell.node.content, cell.node.marks),
+      };
+    });
+    widths.push(coveredUntil.filter((until) => until > y).length);
+    return fitted;
+  });
+  return { cells, widths, hasSpans };
+}
+
+/** Adds so many empty cells, in those columns of the pattern that the row lacks if their ids tell which. */
+function pad(row: Shown, cells: Shown[], missing: number, pattern: (string | undefined)[]): Shown[] {
+  const type = Object.values(row.node.type.schema.nodes).find((type) => type.spec.tableRole === "cell");
+  if (missing === 0 || !type) return cells;
+  const out: Shown[] = [];
+  const addEmpty = () => {
+    const id = pattern[out.length];
+    out.push({ ...filler(type.createAndFill()!), step: id ? { type: type.name, id } : undefined });
+    missing--;
+  };
+  for (const cell of cells) {
+    const column = cell.step ? pattern.indexOf(cell.step.id) : -1;
+    while (missing > 0 && out.length < column) addEmpty();
+    out.push(cell);
+  }
+  while (missing > 0) addEmpty();
+  return out;
+}
+
+function withCells(row: Shown, cells: Shown[]): Shown {
+  if (cells.length === row.children.length && cells.every((cell, i) => cell === row.children[i])) return row;
+  const repaired = { ...row, node: row.node.copy(Fragment.fromArray(cells.map((cell) => cell.node))), children: cells };
+  return row.block ? lendMarker(repaired, row.block) : repaired;
+}
