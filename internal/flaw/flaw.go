@@ -32,6 +32,16 @@ const (
 	ForgetNewerEdits Flaw = "adopts a state without logging again what was saved since the restore"
 )
 
+// Flaws of the store, for the simulator.
+const (
+	NoGuard        Flaw = "believes its disk at a start"
+	NoFloor        Flaw = "votes for a log that lacks what it may have forgotten"
+	GuardByQuorum  Flaw = "ends the guard when most of the members have answered"
+	AckUnsynced    Flaw = "acknowledges entries before they are synced"
+	StaleReads     Flaw = "reads without asking whether it still leads"
+	BelieveCommits Flaw = "commits what its leader thinks that it acknowledged before a restart"
+)
+
 // All lists the engine's flaws.
 var All = []Flaw{NoRoots, WrongSiblings, LateArrivals, ForgetRemovals, ForgetAPin}
 

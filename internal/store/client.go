@@ -143,7 +143,7 @@ func pick(links []*link, at int) int {
 
 // do tries one node after another until one gives a reply that passes check, or an answer that is final.
 func (c *Client) do(ctx context.Context, req *request, check func(*reply) error) error {
-	if err := req.Log.check(); err != nil {
+	if err := req.Log.Check(); err != nil {
 		return err
 	}
 	links, favourite := c.urgent, &c.favourite[req.Log.Kind]
@@ -263,7 +263,7 @@ func (c *Client) read(ctx context.Context, req *request) (records []Record, err 
 // Trim implements Store.
 func (c *Client) Trim(ctx context.Context, log Log, keep uint64, end Pos) error {
 	if keep == 0 {
-		return log.check()
+		return log.Check()
 	}
 	return c.do(ctx, &request{Op: opTrim, Log: log, Keep: keep, Pos: end}, func(*reply) error { return nil })
 }

@@ -56,7 +56,7 @@ func (m *Memory) Append(ctx context.Context, log Log, after Pos, data []byte) (P
 
 // Last implements Store.
 func (m *Memory) Last(ctx context.Context, log Log) (Record, error) {
-	if err := cmp.Or(log.check(), ctx.Err()); err != nil {
+	if err := cmp.Or(log.Check(), ctx.Err()); err != nil {
 		return Record{}, err
 	}
 	m.mu.Lock()
@@ -73,7 +73,7 @@ func (m *Memory) Peek(ctx context.Context, log Log) ([]byte, error) {
 
 // Read implements Store.
 func (m *Memory) Read(ctx context.Context, log Log, from uint64) (records []Record, err error) {
-	if err := cmp.Or(log.check(), ctx.Err()); err != nil {
+	if err := cmp.Or(log.Check(), ctx.Err()); err != nil {
 		return nil, err
 	}
 	m.mu.Lock()
@@ -86,7 +86,7 @@ func (m *Memory) Read(ctx context.Context, log Log, from uint64) (records []Reco
 
 // Trim implements Store.
 func (m *Memory) Trim(ctx context.Context, log Log, keep uint64, end Pos) error {
-	if err := cmp.Or(log.check(), ctx.Err()); err != nil || keep == 0 {
+	if err := cmp.Or(log.Check(), ctx.Err()); err != nil || keep == 0 {
 		return err
 	}
 	m.mu.Lock()
@@ -100,7 +100,7 @@ func (m *Memory) Trim(ctx context.Context, log Log, keep uint64, end Pos) error 
 
 // List implements Store.
 func (m *Memory) List(ctx context.Context, kind Kind) (names []string, err error) {
-	if err := cmp.Or(Log{Kind: kind}.check(), ctx.Err()); err != nil {
+	if err := cmp.Or(Log{Kind: kind}.Check(), ctx.Err()); err != nil {
 		return nil, err
 	}
 	m.mu.Lock()

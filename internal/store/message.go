@@ -81,7 +81,8 @@ func (k Kind) String() string {
 	return kindNames[k]
 }
 
-func (l Log) check() error {
+// Check returns an error if no log can have this address.
+func (l Log) Check() error {
 	if int(l.Kind) >= kinds || len(l.Name) > 255 || !utf8.ValidString(l.Name) {
 		return fmt.Errorf("store: no log can be called %v %q", l.Kind, l.Name)
 	}
@@ -93,7 +94,7 @@ func encodeAppend(log Log, after Pos, data []byte) ([]byte, error) {
 	if len(data) > MaxRecord {
 		return nil, fmt.Errorf("store: a record of %d bytes is over the limit of %d", len(data), MaxRecord)
 	}
-	if err := log.check(); err != nil {
+	if err := log.Check(); err != nil {
 		return nil, err
 	}
 	return encode(verbAppend, log.Name, after.Number+1, after.Sum, data), nil

@@ -131,7 +131,7 @@ func (n *Node) handle(ctx context.Context, req *request, rep *reply) {
 		rep.Status = *n.status.Load()
 		rep.Survey, err = n.answerSurvey()
 	default:
-		if err = req.Log.check(); err == nil {
+		if err = req.Log.Check(); err == nil {
 			err = n.handleLog(ctx, req, rep)
 			rep.Leader = n.reigns[req.Log.Kind].Load().leader
 		}

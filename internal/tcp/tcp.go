@@ -14,12 +14,21 @@ const leastTimeout = 20 * time.Millisecond
 // Hurry shortens a connection's retransmission timer, as far as the system allows. Do so at both ends, since it also
 // bounds how long each delays its acknowledgements.
 func Hurry(conn net.Conn) {
+	withSocket(conn, func(raw syscall.RawConn) { hurry(raw, leastTimeout) })
+}
+
+// GiveUpAfter breaks a connection once something sent on it has gone unacknowledged for d, where the system allows.
+func GiveUpAfter(conn net.Conn, d time.Duration) {
+	withSocket(conn, func(raw syscall.RawConn) { giveUpAfter(raw, d) })
+}
+
+func withSocket(conn net.Conn, f func(syscall.RawConn)) {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}
 	if socket, ok := conn.(syscall.Conn); ok {
 		if raw, err := socket.SyscallConn(); err == nil {
-			hurry(raw, leastTimeout)
+			f(raw)
 		}
 	}
 }

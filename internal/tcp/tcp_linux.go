@@ -15,3 +15,9 @@ func hurry(c syscall.RawConn, least time.Duration) {
 		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, optRTOMin, int(least.Microseconds()))
 	})
 }
+
+func giveUpAfter(c syscall.RawConn, d time.Duration) {
+	c.Control(func(fd uintptr) {
+		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(d.Milliseconds()))
+	})
+}

@@ -8,3 +8,5 @@ import (
 )
 
 func hurry(syscall.RawConn, time.Duration) {}
+
+func giveUpAfter(syscall.RawConn, time.Duration) {}

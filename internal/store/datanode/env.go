@@ -1,0 +1,131 @@
+package datanode
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/store/raftstore"
+	"github.com/stetsync/stet/internal/transport"
+)
+
+// env is the real raftstore.Env.
+type env struct {
+	tls     *tls.Config
+	failed  func(addr string, err error) // to dial
+	reroute map[string]string            // tests lead connections through proxies
+	local   *Node                        // is reached without a socket, if set
+}
+
+var origin = time.Now().Add(-time.Minute)
+
+func (*env) Now() time.Duration          { return time.Since(origin) }
+func (*env) Random() uint64              { return rand.Uint64() }
+func (*env) Go(f func())                 { go f() }
+func (*env) NewSignal() raftstore.Signal { return make(signal, 1) }
+
+func (*env) After(d time.Duration, f func()) func() {
+	t := time.AfterFunc(d, f)
+	return func() { t.Stop() }
+}
+
+func (e *env) DialStore(addr string, h transport.Handler) transport.Conn {
+	if e.local != nil && addr == e.local.addr {
+		return &localConn{node: e.local, client: h}
+	}
+	via, rerouted := e.reroute[addr]
+	if !rerouted {
+		via = addr
+	}
+	return transport.Dial(via, e.tls, h, func(err error) {
+		if e.failed != nil {
+			e.failed(addr, err)
+		}
+	})
+}
+
+type signal chan struct{}
+
+func (s signal) Wake() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (s signal) Wait(ctx context.Context, d time.Duration) error {
+	if d > 0 {
+		timer := time.NewTimer(d)
+		defer timer.Stop()
+		select {
+		case <-s:
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+func sleep(ctx context.Context, d time.Duration) bool { return signal(nil).Wait(ctx, d) == nil }
+
+// A localConn joins a client to the node in its own process. Each side's Send calls the other's handler, so a commit
+// wakes no goroutine on the way. That is safe because the client holds no lock while it sends.
+type localConn struct {
+	node   *Node
+	client transport.Handler
+	accept sync.Once
+	server transport.Handler
+	closed atomic.Bool
+}
+
+func (c *localConn) handler() transport.Handler {
+	c.accept.Do(func() { c.server = c.node.accept(localReplies{c}) })
+	return c.server
+}
+
+func (c *localConn) Queued() int { return 0 }
+
+func (c *localConn) Send(msg []byte) {
+	if !c.closed.Load() {
+		c.handler().Receive(bytes.Clone(msg))
+	}
+}
+
+func (c *localConn) Close() {
+	if !c.closed.Swap(true) {
+		go func() {
+			c.handler().Closed()
+			c.client.Closed()
+		}()
+	}
+}
+
+type localReplies struct{ *localConn }
+
+func (c localReplies) Send(msg []byte) { c.client.Receive(bytes.Clone(msg)) }
+
+// Dial returns a client of the cluster that has a node at any of the addresses, once one of them has answered.
+func Dial(ctx context.Context, addrs []string, secret auth.Secret) (*raftstore.Client, error) {
+	ctx, refuse := context.WithCancelCause(ctx)
+	defer refuse(nil)
+	client := raftstore.NewClient(&env{tls: secret.NodeTLS(), failed: func(addr string, err error) {
+		if bad := new(tls.CertificateVerificationError); errors.As(err, &bad) {
+			refuse(fmt.Errorf("the store node at %s has another secret: %w", addr, err))
+		} else if bad := new(net.AddrError); errors.As(err, &bad) {
+			refuse(err)
+		}
+	}}, addrs, "")
+	if _, err := client.Layout(ctx); err != nil {
+		client.Close()
+		return nil, fmt.Errorf("no store node answers at %v: %w", addrs, context.Cause(ctx))
+	}
+	return client, nil
+}

@@ -1,0 +1,386 @@
+// Package datanode runs a node of the replicated store on a real machine: package raftstore on Pebble, TCP and the
+// clock. It also looks after the files. It sweeps deleted data out of them, scrubs them for damage, and sets them aside
+// if they have any, so that the node copies the others' instead.
+package datanode
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/store/raftstore"
+	"github.com/stetsync/stet/internal/transport"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// DefaultSweep is how long trimmed data may stay in the files.
+const DefaultSweep = 5 * time.Minute
+
+// Config is a node's settings. With neither Peers nor Join it is alone, and takes no connections.
+type Config struct {
+	Dir    string
+	Secret auth.Secret
+
+	// The nodes that found a cluster all have the same Peers, Replicas and Partitions, for as long as they use Peers.
+	Peers      []string
+	Index      int // this node's place in Peers
+	Replicas   int // 0 for 5 if there are five Peers, else 3 if there are enough, else 1
+	Partitions int // 0 for four for each of the Peers
+
+	// Any node can instead find the cluster through some of its nodes. It waits until Addr has been added to it.
+	Join []string
+	Addr string
+
+	Listen       string // a host, or host:port; by default the node's own address
+	Sweep        time.Duration
+	TrustDisk    bool
+	Logger       *slog.Logger
+	OnLeadership func() // is called whenever Leads may have changed
+	FS           vfs.FS // nil for the real one
+
+	reroute map[string]string
+}
+
+// In a node's directory.
+const (
+	liveDir    = "pebble"
+	damagedDir = "damaged" // the files that a repair replaces, until it is complete
+	oldDir     = "replica" // what earlier versions kept
+)
+
+// A Node is a running node.
+type Node struct {
+	cfg      Config
+	addr     string
+	core     raftstore.Config
+	client   *raftstore.Client
+	lock     io.Closer
+	listener net.Listener
+	running  atomic.Pointer[raftstore.Node]
+	stop     context.CancelFunc
+	stopped  chan struct{}
+
+	damage          atomic.Pointer[error] // that awaits repair
+	repairs, scrubs atomic.Uint64
+}
+
+// A run is the node on one set of files.
+type run struct {
+	core    *raftstore.Node
+	disks   []*disk
+	damaged chan error
+}
+
+// Start starts a node. It is not Ready until it has heard from the others.
+func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
+	cfg.Sweep, cfg.FS = cmp.Or(cfg.Sweep, DefaultSweep), cmp.Or(cfg.FS, vfs.Default)
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	n := &Node{cfg: cfg, stopped: make(chan struct{})}
+	if err := cfg.FS.MkdirAll(cfg.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	if n.exists(oldDir) {
+		return nil, fmt.Errorf("%s: %w; back it up with that version, and restore with this one", cfg.Dir, wire.ErrVersion)
+	}
+	if n.lock, err = cfg.FS.Lock(n.path("lock")); err != nil {
+		return nil, fmt.Errorf("another node may be using %s: %w", cfg.Dir, err)
+	}
+	defer func() {
+		if err != nil {
+			n.release()
+		}
+	}()
+	if err := n.identify(ctx); err != nil {
+		return nil, err
+	}
+	if len(cfg.Peers)+len(cfg.Join) > 0 {
+		if n.listener, err = net.Listen("tcp", ListenAddr(n.addr, cfg.Listen)); err != nil {
+			return nil, err
+		}
+	}
+	r, err := n.open()
+	if errors.Is(err, store.ErrDamaged) {
+		r, err = n.repair(err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if n.listener != nil {
+		go transport.Serve(n.listener, cfg.Secret.NodeTLS(), n.accept)
+	}
+	n.client = raftstore.NewClient(n.env(), []string{n.addr}, n.addr)
+	ctx, n.stop = context.WithCancel(context.Background())
+	go n.tend(ctx, r)
+	return n, nil
+}
+
+// ListenAddr returns where a node listens, given its address and Config.Listen.
+func ListenAddr(addr, listen string) string {
+	if _, _, err := net.SplitHostPort(listen); err == nil || listen == "" {
+		return cmp.Or(listen, addr)
+	}
+	_, port, _ := net.SplitHostPort(addr)
+	return net.JoinHostPort(listen, port)
+}
+
+func (n *Node) path(name string) string { return n.cfg.FS.PathJoin(n.cfg.Dir, name) }
+
+func (n *Node) exists(name string) bool {
+	_, err := n.cfg.FS.Stat(n.path(name))
+	return err == nil
+}
+
+func (n *Node) env() *env {
+	e := &env{reroute: n.cfg.reroute, local: n}
+	if n.listener != nil {
+		e.tls = n.cfg.Secret.NodeTLS()
+	}
+	return e
+}
+
+// identify works out the node's id, its address and its first layout.
+func (n *Node) identify(ctx context.Context) (err error) {
+	cfg := &n.cfg
+	n.core = raftstore.Config{TrustDisk: cfg.TrustDisk, Retain: cfg.Sweep / 4, Logger: cfg.Logger, OnLeadership: cfg.OnLeadership}
+	if len(cfg.Join) > 0 {
+		return n.join(ctx)
+	}
+	founders := cfg.Peers
+	if len(founders) == 0 {
+		founders = []string{"local"}
+	}
+	if cfg.Index < 0 || cfg.Index >= len(founders) || len(slices.Compact(slices.Sorted(slices.Values(founders)))) < len(founders) {
+		return fmt.Errorf("the peers must all differ, and the index must be from 0 to %d", len(founders)-1)
+	}
+	replicas := 3
+	if len(founders) == 1 || len(founders) == 5 {
+		replicas = len(founders)
+	}
+	n.addr, n.core.ID, n.core.Founders = founders[cfg.Index], uint64(cfg.Index+1), founders
+	n.core.Layout, err = raftstore.NewLayout(founders, cmp.Or(cfg.Replicas, replicas), cmp.Or(cfg.Partitions, 4*len(founders)))
+	return err
+}
+
+func (n *Node) join(ctx context.Context) error {
+	n.addr = n.cfg.Addr
+	for told := false; ; told = true {
+		client, err := Dial(ctx, n.cfg.Join, n.cfg.Secret)
+		if err != nil {
+			return err
+		}
+		layout, err := client.Layout(ctx)
+		client.Close()
+		if err != nil {
+			return err
+		}
+		if n.core.ID, n.core.Layout = layout.Find(n.addr), layout; n.core.ID != 0 {
+			return nil
+		}
+		if !told {
+			n.cfg.Logger.Info("waiting to be added to the cluster; run: stet nodes add " + n.addr)
+		}
+		sleep(ctx, 200*time.Millisecond)
+	}
+}
+
+// open starts the node on the files that it has.
+func (n *Node) open() (_ *run, err error) {
+	r := &run{damaged: make(chan error, 1)}
+	cfg := n.core
+	cfg.Repairing = n.exists(damagedDir)
+	cfg.OnDamage = func(err error) {
+		select {
+		case r.damaged <- err:
+		default:
+		}
+	}
+	defer func() {
+		if err != nil {
+			r.close()
+		}
+	}()
+	var disks [raftstore.Lanes]raftstore.Disk
+	for lane, name := range []string{"urgent", "bulk"} {
+		d, err := openDisk(n.cfg.FS, n.cfg.FS.PathJoin(n.path(liveDir), name), n.cfg.Logger, cfg.OnDamage)
+		if err != nil {
+			return nil, err
+		}
+		r.disks, disks[lane] = append(r.disks, d), d
+	}
+	if r.core, err = raftstore.Open(n.env(), disks, cfg); err != nil {
+		return nil, err
+	}
+	if layout := r.core.Status().Layout; n.cfg.Partitions != 0 && n.cfg.Partitions != len(layout.Homes) || n.cfg.Replicas != 0 && n.cfg.Replicas != layout.Replicas() {
+		return nil, fmt.Errorf("the cluster was founded with %s; to change that, back up and restore", layout.Shape())
+	}
+	n.running.Store(r.core)
+	return r, nil
+}
+
+func (r *run) close() {
+	if r.core != nil {
+		r.core.Stop()
+	}
+	for _, d := range r.disks {
+		d.close()
+	}
+}
+
+// repair sets the files aside and starts with none. That is safe, as the guard allows for an empty disk.
+func (n *Node) repair(damage error) (*run, error) {
+	n.damage.Store(&damage)
+	if n.core.Layout.Replicas() == 1 {
+		return nil, fmt.Errorf("%w; there is no other replica, so restore a backup", damage)
+	}
+	n.cfg.Logger.Error("the disk is damaged; copying the other replicas", "error", damage)
+	var err error
+	if n.exists(damagedDir) {
+		err = n.cfg.FS.RemoveAll(n.path(liveDir)) // only what an unfinished repair had copied
+	} else {
+		err = n.cfg.FS.Rename(n.path(liveDir), n.path(damagedDir))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return n.open()
+}
+
+// tend looks after the files until the node is closed, and replaces them if they are damaged.
+func (n *Node) tend(ctx context.Context, r *run) {
+	defer close(n.stopped)
+	for {
+		working, stopWork := context.WithCancel(ctx)
+		var work sync.WaitGroup
+		work.Go(func() { n.finishRepair(working) })
+		work.Go(func() { n.scrub(working, r) })
+		for _, d := range r.disks {
+			work.Go(func() {
+				for sleep(working, n.cfg.Sweep/3) {
+					if err := d.sweep(working); err != nil && working.Err() == nil {
+						n.cfg.Logger.Warn("a sweep failed", "error", err)
+					}
+				}
+			})
+		}
+		var err error
+		select {
+		case <-ctx.Done():
+		case err = <-r.damaged:
+		}
+		r.core.Stop()
+		stopWork()
+		work.Wait()
+		r.close()
+		if err == nil {
+			return
+		}
+		if r, err = n.repair(classify(err)); err != nil {
+			n.damage.Store(&err)
+			n.cfg.Logger.Error("the node has stopped", "error", err)
+			return
+		}
+	}
+}
+
+func (n *Node) finishRepair(ctx context.Context) {
+	if n.exists(damagedDir) && n.Ready(ctx) == nil && n.cfg.FS.RemoveAll(n.path(damagedDir)) == nil {
+		n.damage.Store(nil)
+		n.repairs.Add(1)
+		n.cfg.Logger.Info("repaired")
+	}
+}
+
+func (n *Node) scrub(ctx context.Context, r *run) {
+	for sleep(ctx, n.cfg.Sweep) {
+		for _, d := range r.disks {
+			if err := d.scrub(ctx); errors.Is(err, store.ErrDamaged) {
+				select {
+				case r.damaged <- err:
+				default:
+				}
+				return
+			}
+		}
+		n.scrubs.Add(1)
+	}
+}
+
+func (n *Node) accept(conn transport.Conn) transport.Handler { return n.running.Load().Accept(conn) }
+
+// Client returns a client of the whole cluster, which asks this node first.
+func (n *Node) Client() *raftstore.Client { return n.client }
+
+// Addr returns the node's address in the cluster.
+func (n *Node) Addr() string { return n.addr }
+
+// Leads reports whether the node leads a partition.
+func (n *Node) Leads(partition int) bool { return n.running.Load().Leads(partition) }
+
+// Health returns nil if the node is a full, current member of all of its groups.
+func (n *Node) Health() error {
+	problem := n.running.Load().Status().Problem
+	if damage := n.damage.Load(); problem != "" && damage != nil {
+		return fmt.Errorf("%s, after %w", problem, *damage)
+	} else if problem != "" {
+		return errors.New(problem)
+	}
+	return nil
+}
+
+// Ready waits until Health returns nil.
+func (n *Node) Ready(ctx context.Context) error {
+	for n.Health() != nil {
+		if !sleep(ctx, 10*time.Millisecond) {
+			return errors.Join(ctx.Err(), n.Health())
+		}
+	}
+	return nil
+}
+
+// closeWithin bounds each step of closing. To exit without them loses nothing.
+const closeWithin = 2 * time.Second
+
+// Drain hands all that the node leads to other nodes, if it soon can.
+func (n *Node) Drain() {
+	core := n.running.Load()
+	core.Drain()
+	ctx, cancel := context.WithTimeout(context.Background(), closeWithin)
+	defer cancel()
+	for n.core.Layout.Replicas() > 1 && core.Status().Leads != [raftstore.Lanes]int{} && sleep(ctx, 10*time.Millisecond) {
+	}
+}
+
+// Close stops the node.
+func (n *Node) Close() error {
+	n.stop()
+	n.client.Close()
+	select {
+	case <-n.stopped:
+		n.release()
+		return nil
+	case <-time.After(5 * closeWithin):
+		return errors.New("the store's disk is full or stalled")
+	}
+}
+
+func (n *Node) release() {
+	if n.listener != nil {
+		n.listener.Close()
+	}
+	if n.lock != nil {
+		n.lock.Close()
+		n.lock = nil
+	}
+}

@@ -1,0 +1,277 @@
+package datanode
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/store/raftstore"
+)
+
+const (
+	memTableBytes = 8 << 20
+	memTables     = 4        // that may wait to be flushed; Pebble keeps one more write-ahead log than this for reuse
+	scrubRate     = 16 << 20 // bytes a second
+)
+
+// A disk is a raftstore.Disk in a Pebble database.
+type disk struct {
+	db      *pebble.DB
+	dir     string
+	options *pebble.Options
+	files   *files
+	writes  chan func()
+	users   sync.WaitGroup // the writer, and the open views
+	dirty   atomic.Bool    // it has been written since the last sweep
+}
+
+// openDisk returns store.ErrDamaged if Pebble cannot make sense of its files. It calls damaged if it finds that later.
+func openDisk(base vfs.FS, dir string, log *slog.Logger, damaged func(error)) (d *disk, err error) {
+	d = &disk{dir: dir, files: &files{FS: base}, writes: make(chan func(), 1)}
+	d.options = &pebble.Options{
+		FS: d.files, Logger: pebbleLog{log}, FormatMajorVersion: pebble.FormatWALSyncChunks,
+		MemTableSize: memTableBytes, MemTableStopWritesThreshold: memTables, L0StopWritesThreshold: 100,
+		MaxManifestFileSize: 64 << 10,
+		EventListener: &pebble.EventListener{
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { damaged(info.Details) },
+			BackgroundError: func(err error) { log.Warn("a flush or compaction failed", "error", err) },
+		},
+	}
+	d.options.Levels[0].BlockSize = 16 << 10
+	// What Stet stores for long is compressed already.
+	d.options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	d.options.EnsureDefaults()
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("%v", p)
+		}
+		err = classify(err)
+	}()
+	if d.db, err = pebble.Open(dir, d.options); err != nil {
+		return nil, err
+	}
+	d.dirty.Store(true)
+	d.users.Go(func() {
+		for write := range d.writes {
+			write()
+		}
+	})
+	return d, nil
+}
+
+// classify calls an error damage, unless the system has refused for a reason that says nothing about the files.
+func classify(err error) error {
+	var refusal syscall.Errno
+	if err == nil || errors.As(err, &refusal) && refusal != syscall.ENOENT && refusal != syscall.EIO {
+		return err
+	}
+	return fmt.Errorf("%w: %v", store.ErrDamaged, err)
+}
+
+// close waits for the write and the reads that are under way. No more may be started.
+func (d *disk) close() error {
+	close(d.writes)
+	d.users.Wait()
+	return d.db.Close()
+}
+
+func (d *disk) Write(changes []raftstore.Change, done func()) {
+	d.writes <- func() {
+		batch := d.db.NewBatch()
+		var err error
+		for _, c := range changes {
+			switch {
+			case c.End != nil:
+				err = errors.Join(err, batch.DeleteRange(c.Key, c.End, nil))
+			case c.Value == nil:
+				err = errors.Join(err, batch.Delete(c.Key, nil))
+			default:
+				err = errors.Join(err, batch.Set(c.Key, c.Value, nil))
+			}
+		}
+		// Nothing is known about a disk after a failed sync, so the process ends. The guard covers the restart.
+		if err = errors.Join(err, batch.Commit(pebble.Sync), batch.Close()); err != nil {
+			panic(err)
+		}
+		d.dirty.Store(true)
+		done()
+	}
+}
+
+// A view is an iterator. Pebble's snapshots would serve too, but compactions keep deleted data for them in new files.
+type view struct {
+	disk *disk
+	iter *pebble.Iterator
+}
+
+func (d *disk) View() raftstore.View {
+	iter, err := d.db.NewIter(nil)
+	if err != nil {
+		panic(err) // it fails only for bad options
+	}
+	d.users.Add(1)
+	return view{d, iter}
+}
+
+func (v view) Get(key []byte) (value []byte, err error) {
+	if v.iter.SeekGE(key) && bytes.Equal(v.iter.Key(), key) {
+		value, err = v.iter.ValueAndErr()
+	}
+	return bytes.Clone(value), classify(errors.Join(err, v.iter.Error()))
+}
+
+func (v view) Scan(start, end []byte, f func(key, value []byte) bool) error {
+	for ok := v.iter.SeekGE(start); ok && bytes.Compare(v.iter.Key(), end) < 0; ok = v.iter.Next() {
+		value, err := v.iter.ValueAndErr()
+		if err != nil || !f(bytes.Clone(v.iter.Key()), bytes.Clone(value)) {
+			return classify(err)
+		}
+	}
+	return classify(v.iter.Error())
+}
+
+func (v view) Close() {
+	v.iter.Close()
+	v.disk.users.Done()
+}
+
+// sweep removes the bytes of all that has been deleted from the files. They can be in a write-ahead log, even one that
+// only waits to be reused, or in a table that has not yet met the deletion.
+func (d *disk) sweep(ctx context.Context) error {
+	if !d.dirty.Swap(false) {
+		return nil
+	}
+	var err error
+	d.files.noReuse.Store(true)
+	for range memTables + 3 {
+		err = errors.Join(err, d.db.Flush()) // each takes the oldest log that waits
+	}
+	d.files.noReuse.Store(false)
+	if err = errors.Join(err, d.db.Compact(ctx, []byte{0}, []byte{0xff, 0xff, 0xff}, false)); err != nil {
+		d.dirty.Store(true)
+	}
+	return err
+}
+
+// scrub checks every table's checksums, reading from the file and not from Pebble's cache.
+func (d *disk) scrub(ctx context.Context) error {
+	levels, err := d.db.SSTables()
+	if err != nil {
+		return err
+	}
+	for _, tables := range levels {
+		for _, table := range tables {
+			if err := d.checkTable(ctx, table); err != nil && !d.compactedAway(table) {
+				return classify(err)
+			}
+			if !sleep(ctx, time.Duration(table.Size)*time.Second/scrubRate) {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+func (d *disk) compactedAway(table pebble.SSTableInfo) bool {
+	levels, _ := d.db.SSTables()
+	for _, tables := range levels {
+		for _, other := range tables {
+			if other.FileNum == table.FileNum {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (d *disk) checkTable(ctx context.Context, table pebble.SSTableInfo) error {
+	file, err := d.files.Open(d.files.PathJoin(d.dir, table.BackingSSTNum.String()+".sst"))
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(context.WithoutCancel(ctx), readable, d.options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	defer reader.Close()
+	return reader.ValidateBlockChecksums()
+}
+
+// files is the file system as Pebble sees it. Pebble cannot go on after a failed write, so on a full disk a write
+// waits for room instead. To the rest of the node, the disk has only stalled.
+type files struct {
+	vfs.FS
+	noReuse atomic.Bool
+}
+
+func waitForRoom(try func() error) error {
+	for {
+		err := try()
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) && !errors.Is(err, syscall.EFBIG) {
+			return err
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func (f *files) Unwrap() vfs.FS { return f.FS }
+
+func (f *files) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
+	err = waitForRoom(func() error {
+		file, err = f.FS.Create(name, category)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return patientFile{file}, nil
+}
+
+// ReuseForWrite overwrites an old write-ahead log, which halves the time of a sync, but leaves old data in its tail.
+func (f *files) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if !f.noReuse.Load() {
+		if file, err := f.FS.ReuseForWrite(old, name, category); err == nil {
+			return patientFile{file}, nil
+		}
+	}
+	if err := f.Remove(old); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return f.Create(name, category)
+}
+
+type patientFile struct{ vfs.File }
+
+func (f patientFile) Write(b []byte) (written int, err error) {
+	err = waitForRoom(func() error {
+		n, err := f.File.Write(b[written:])
+		written += n
+		return err
+	})
+	return written, err
+}
+
+// Preallocate does nothing, or an idle node would take up a hundred megabytes.
+func (patientFile) Preallocate(int64, int64) error { return nil }
+
+type pebbleLog struct{ *slog.Logger }
+
+func (l pebbleLog) Infof(format string, args ...any)  { l.Debug(fmt.Sprintf(format, args...)) }
+func (l pebbleLog) Errorf(format string, args ...any) { l.Warn(fmt.Sprintf(format, args...)) }
+func (l pebbleLog) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

@@ -1,0 +1,142 @@
+package raftstore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// Announcements bypass Raft. A client sends each to a few nodes, the hubs, and listens at all of them.
+const (
+	hubs           = 3
+	relistenEvery  = time.Second
+	maxBroadcasts  = 5000 // that a node passes on in one tick; it drops the rest
+	maxAnnouncers  = 10_000
+	maxListenQueue = 1 << 20
+)
+
+// hearing is a client's part in announcements.
+type hearing struct {
+	self      uint64            // a random id
+	said      uint64            // announcements so far
+	heard     map[uint64]uint64 // the last from each announcer, since each comes through every hub
+	listeners []*listener
+	listening bool     // a timer will repeat the topics
+	news      []func() // for the listeners, in order
+}
+
+type listener struct {
+	topic string
+	hear  func(data []byte)
+}
+
+func (n *Node) broadcast(announcement []byte) {
+	r := wire.Reader{Rest: announcement}
+	topic, msg := r.Text(), frame(frameAnnounce, announcement)
+	for _, c := range n.conns {
+		if n.broadcasts < maxBroadcasts && slices.Contains(c.topics, topic) && c.conn.Queued() < maxListenQueue {
+			n.broadcasts++
+			c.conn.Send(msg)
+		}
+	}
+}
+
+// tellHubs sends a frame to each hub. It releases the lock.
+func (c *Client) tellHubs(msg []byte) {
+	addrs := c.seeds
+	if c.layout != nil {
+		addrs = nil
+		for _, id := range c.layout.Active() {
+			addrs = append(addrs, c.layout.Addr(id))
+		}
+	}
+	var links []*link
+	for _, addr := range addrs[:min(len(addrs), hubs)] {
+		if l := c.link(addr, Urgent); l != nil && l.conn.Queued() < maxListenQueue {
+			links = append(links, l)
+		}
+	}
+	c.mu.Unlock()
+	for _, l := range links {
+		l.conn.Send(msg)
+	}
+}
+
+// Announce implements store.Store.
+func (c *Client) Announce(topic string, data []byte) {
+	c.mu.Lock()
+	c.said++
+	var w wire.Writer
+	w.Text(topic)
+	w.Fixed(c.self)
+	w.Uint(c.said)
+	w.Raw(data)
+	c.tellHubs(frame(frameAnnounce, w))
+}
+
+// Listen implements store.Store.
+func (c *Client) Listen(topic string, hear func(data []byte)) (stop func()) {
+	l := &listener{topic, hear}
+	c.mu.Lock()
+	c.listeners = append(c.listeners, l)
+	c.sendTopics()
+	return func() {
+		c.mu.Lock()
+		c.listeners = slices.DeleteFunc(c.listeners, func(other *listener) bool { return other == l })
+		c.sendTopics()
+	}
+}
+
+// sendTopics tells the hubs what the client listens to, now and from time to time. It releases the lock.
+func (c *Client) sendTopics() {
+	if !c.listening && !c.closed && len(c.listeners) > 0 {
+		c.listening = true
+		c.env.After(relistenEvery, func() {
+			c.mu.Lock()
+			c.listening = false
+			c.sendTopics()
+		})
+	}
+	var w wire.Writer
+	w.Uint(c.layoutVersion())
+	w.Int(len(c.listeners))
+	for _, l := range c.listeners {
+		w.Text(l.topic)
+	}
+	c.tellHubs(frame(frameListen, w))
+}
+
+func (c *Client) hear(r *wire.Reader) {
+	topic, announcer, number := r.Text(), r.Fixed(), r.Uint()
+	if number <= c.heard[announcer] {
+		return
+	}
+	if c.heard == nil || len(c.heard) > maxAnnouncers {
+		c.heard = map[uint64]uint64{}
+	}
+	c.heard[announcer] = number
+	for _, l := range c.listeners {
+		if l.topic != topic {
+			continue
+		}
+		if len(c.news) == 0 {
+			c.env.Go(c.tellListeners)
+		}
+		data := r.Rest
+		c.news = append(c.news, func() { l.hear(data) })
+	}
+}
+
+// tellListeners runs without the lock, so that a listener may use the client.
+func (c *Client) tellListeners() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.news) > 0 {
+		tell := c.news[0]
+		c.mu.Unlock()
+		tell()
+		c.mu.Lock()
+		c.news = c.news[1:]
+	}
+}

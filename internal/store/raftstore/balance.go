@@ -1,0 +1,158 @@
+package raftstore
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	maxRaftLog     = 8 << 20 // bytes of applied entries that a group keeps for a member that is behind
+	truncateEvery  = 10      // ticks
+	steadyFor      = 20      // ticks for which a node must have been fit before it is handed a group for balance's sake
+	handOverEvery  = 3       // ticks; the laptops of one partition reopen their manuscripts before the next one's do
+	handOverAgain  = 30      // ticks; proposals wait while a transfer is tried, so one that failed is not soon repeated
+	membershipWait = 2       // ticks between proposals to change the members
+)
+
+// leading is what a replica knows only while it leads.
+type leading struct {
+	proofs       map[uint64]proof
+	committed    uint64 // at the last tick; a member that has as much is keeping up
+	forwarded    int    // the tick at which a follower last passed a request on
+	nextChange   int    // the tick before which it does not change the members
+	nextHandOver int    // or try again to hand the group over
+	keepFrom     uint64 // the Raft log is kept from here for a member that is taking a copy,
+	keepUntil    int    // until this tick
+}
+
+// lead does a leader's chores at a tick.
+func (g *replica) lead() {
+	if g.raft.BasicStatus().Lead != g.n.ID || g.applied.term != g.term {
+		return
+	}
+	progress := g.progress()
+	keepsUp := func(id uint64) bool {
+		return progress[id].Match >= g.committed && progress[id].State == tracker.StateReplicate
+	}
+	if every := min(truncateEvery, 1+int(g.n.Retain/tick)/2); (g.n.ticks+g.group)%every == 0 {
+		g.truncate(g.needless(progress))
+	}
+	if g.committed > 0 && !g.handOver(keepsUp) && g.n.ticks >= g.nextChange {
+		g.changeMembers(keepsUp)
+	}
+	g.committed = g.applied.index
+}
+
+// needless returns how far the Raft log can go: what every member has, and what is too old or too much to keep.
+// The followers truncate as far as the leader does.
+func (g *replica) needless(progress map[uint64]tracker.Progress) uint64 {
+	shared := g.applied.index
+	for _, p := range progress {
+		shared = min(shared, p.Match)
+	}
+	index, size := g.applied.index, 0
+	for _, s := range slices.Backward(g.steps) {
+		size += s.size
+		if index <= shared || size > maxRaftLog || g.n.ticks-s.tick > int(g.n.Retain/tick) {
+			break
+		}
+		index--
+	}
+	if g.n.ticks < g.keepUntil {
+		return min(index, g.keepFrom)
+	}
+	return index
+}
+
+// handOver gives the group to a member that is before this node in the layout, or to any if this node is unfit.
+func (g *replica) handOver(keepsUp func(id uint64) bool) (started bool) {
+	n := g.n
+	urgent := !n.fit()
+	if n.ticks < g.nextHandOver || !urgent && n.ticks-n.handedOver < handOverEvery {
+		return false
+	}
+	for _, id := range n.layout.homesOf(g.group) {
+		if id == n.ID && !urgent {
+			break
+		}
+		if id == n.ID || !g.members.votes(id) || !keepsUp(id) {
+			continue
+		}
+		if p := n.peer(id); p.alive() && p.fitSince > 0 && (urgent || n.ticks-p.fitSince >= steadyFor) {
+			g.nextHandOver = n.ticks + handOverAgain
+			if g.lane == &n.lanes[Urgent] {
+				n.handedOver = n.ticks
+			}
+			g.touch().TransferLeader(id)
+			return true
+		}
+	}
+	return false
+}
+
+// changeMembers takes one step towards the layout. A new member joins as a learner and votes once it keeps up, and
+// only then does an old one leave, so a group never has fewer voters than it should.
+func (g *replica) changeMembers(keepsUp func(id uint64) bool) {
+	n, homes := g.n, g.n.layout.homesOf(g.group)
+	working := func(id uint64) bool { return id == n.ID || n.peer(id).alive() && keepsUp(id) }
+	for _, id := range g.members.learners {
+		if !slices.Contains(homes, id) {
+			g.proposeChange(pb.ConfChangeRemoveNode, id)
+			return
+		}
+	}
+	if len(g.members.voters) > len(homes) {
+		leaving := slices.DeleteFunc(slices.Clone(g.members.voters), func(id uint64) bool { return id == n.ID || slices.Contains(homes, id) })
+		if len(leaving) == 0 {
+			return // this node is the one, and the next leader will remove it
+		}
+		id := leaving[max(0, slices.IndexFunc(leaving, func(id uint64) bool { return !working(id) }))]
+		left := slices.DeleteFunc(slices.Clone(g.members.voters), func(other uint64) bool { return other == id || !working(other) })
+		if len(left) > (len(g.members.voters)-1)/2 {
+			g.proposeChange(pb.ConfChangeRemoveNode, id)
+		}
+		return
+	}
+	for _, id := range homes {
+		if !g.members.has(id) && n.peer(id).alive() {
+			g.proposeChange(pb.ConfChangeAddLearnerNode, id)
+			return
+		}
+		if g.members.has(id) && !g.members.votes(id) && working(id) {
+			g.proposeChange(pb.ConfChangeAddNode, id)
+			return
+		}
+	}
+}
+
+// proposeChange offers a change of members. The library ignores it while an earlier one has yet to be applied.
+func (g *replica) proposeChange(kind pb.ConfChangeType, id uint64) {
+	g.nextChange = g.n.ticks + membershipWait
+	_ = g.touch().ProposeConfChange(&pb.ConfChange{Type: &kind, NodeId: &id})
+}
+
+func (g *replica) applyMembership(e *pb.Entry) {
+	change := new(pb.ConfChange)
+	must(proto.Unmarshal(e.GetData(), change))
+	id := change.GetNodeId()
+	without := func(ids []uint64) []uint64 {
+		return slices.DeleteFunc(slices.Clone(ids), func(other uint64) bool { return other == id })
+	}
+	g.members = members{e.GetIndex(), without(g.members.voters), without(g.members.learners)}
+	switch change.GetType() {
+	case pb.ConfChangeAddNode:
+		g.members.voters = append(g.members.voters, id)
+	case pb.ConfChangeAddLearnerNode:
+		g.members.learners = append(g.members.learners, id)
+	}
+	if g.raft != nil {
+		g.raft.ApplyConfChange(change)
+		g.saveHardState(e.GetIndex())
+	}
+	if g.leader == g.n.ID {
+		g.n.Logger.Info("changed a group's members", "group", g.group, "voters", g.members.voters, "learners", g.members.learners)
+	}
+}

@@ -1,0 +1,396 @@
+package raftstore
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/transport"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+const (
+	firstPatience = 300 * time.Millisecond // without an answer, a request goes to another node too
+	lastPatience  = 3 * time.Second        // the wait doubles up to this
+	shunFor       = 2 * time.Second        // a node that was silent is asked last, for so long or until it speaks
+	redialAfter   = 100 * time.Millisecond
+	firstPause    = 2 * time.Millisecond // after a refusal; it doubles too
+	lastPause     = 50 * time.Millisecond
+)
+
+// A Client is a store.Store. Every request can safely be repeated, so it simply asks one node after another.
+type Client struct {
+	env   Env
+	seeds []string
+
+	mu      sync.Mutex
+	closed  bool
+	near    string  // a node in this process, which is asked first
+	layout  *Layout // nil until a node has answered
+	leaders map[int]string
+	nodes   map[string]*contact
+	calls   map[uint64]*call
+	lastID  uint64
+	hearing
+}
+
+var _ store.Store = (*Client)(nil)
+
+// ErrClosed is what a client returns after Close.
+var ErrClosed = errors.New("store: the client is closed")
+
+// A contact is the client's way to one node.
+type contact struct {
+	addr    string
+	links   [Lanes]*link
+	shunned time.Duration // until when
+	broke   time.Duration // when a link last did
+}
+
+type link struct {
+	client *Client
+	node   *contact
+	conn   transport.Conn
+}
+
+// A call is a request that waits for its first answer.
+type call struct {
+	signal  Signal
+	via     *link // the last that it was sent on
+	replied bool
+	outcome byte
+	leader  uint64
+	result  []byte
+}
+
+// NewClient returns a client that finds the cluster through any of the seeds. If one of them is in this process, give
+// it as near too.
+func NewClient(env Env, seeds []string, near string) *Client {
+	return &Client{
+		env: env, seeds: seeds, near: near, leaders: map[int]string{}, nodes: map[string]*contact{}, calls: map[uint64]*call{},
+		hearing: hearing{self: env.Random()},
+	}
+}
+
+// Close ends the client's connections.
+func (c *Client) Close() {
+	c.mu.Lock()
+	c.closed = true
+	var links []*link
+	for _, addr := range c.everyAddr() {
+		links = append(links, c.contact(addr).links[:]...)
+	}
+	c.mu.Unlock()
+	for _, l := range links {
+		if l != nil {
+			l.conn.Close()
+		}
+	}
+}
+
+func (c *Client) everyAddr() []string {
+	addrs := slices.Clone(c.seeds)
+	if c.layout != nil {
+		for _, m := range c.layout.Nodes {
+			addrs = append(addrs, m.Addr)
+		}
+	}
+	return addrs
+}
+
+func (c *Client) contact(addr string) *contact {
+	if c.nodes[addr] == nil {
+		c.nodes[addr] = &contact{addr: addr}
+	}
+	return c.nodes[addr]
+}
+
+// link returns a connection to a node, or nil if the last one has only just broken.
+func (c *Client) link(addr string, lane int) *link {
+	node := c.contact(addr)
+	if node.links[lane] == nil && !c.closed && (node.broke == 0 || c.env.Now()-node.broke >= redialAfter) {
+		l := &link{client: c, node: node}
+		l.conn = c.env.DialStore(addr, l)
+		node.links[lane] = l
+	}
+	return node.links[lane]
+}
+
+func (c *Client) layoutVersion() uint64 {
+	if c.layout == nil {
+		return 0
+	}
+	return c.layout.Version
+}
+
+// choose returns the node to ask next, or "" if all have been tried.
+func (c *Client) choose(group int, tried []string) string {
+	addrs := []string{c.near, c.leaders[group]}
+	if c.layout != nil {
+		for _, id := range slices.Concat(c.layout.homesOf(group), c.layout.Active()) {
+			addrs = append(addrs, c.layout.Addr(id))
+		}
+	}
+	addrs = slices.DeleteFunc(append(addrs, c.everyAddr()...), func(addr string) bool { return addr == "" || slices.Contains(tried, addr) })
+	now := c.env.Now()
+	for _, addr := range addrs {
+		if addr == c.near || now >= c.contact(addr).shunned {
+			return addr
+		}
+	}
+	if len(addrs) > 0 && len(tried) == 0 {
+		return addrs[c.env.Random()%uint64(len(addrs))]
+	}
+	return ""
+}
+
+// ask carries out a command, at one node if only is set. It goes on until it has an answer or the context ends.
+func (c *Client) ask(ctx context.Context, cmd command, only string) (result []byte, err error) {
+	call := &call{signal: c.env.NewSignal()}
+	if err := call.signal.Wait(ctx, 0); err != nil {
+		return nil, err
+	}
+	body := cmd.encode()
+	c.mu.Lock()
+	c.lastID++
+	id := c.lastID
+	c.calls[id] = call
+	defer func() {
+		delete(c.calls, id)
+		c.mu.Unlock()
+	}()
+	// wait lets go of the lock while it sends and waits. An answer to an earlier try counts as well as any.
+	wait := func(to *link, msg []byte, d time.Duration) {
+		c.mu.Unlock()
+		defer c.mu.Lock()
+		if to != nil {
+			to.conn.Send(msg)
+		}
+		err = call.signal.Wait(ctx, d)
+	}
+
+	var tried []string
+	patience, pause := firstPatience, firstPause
+	for err == nil && !c.closed {
+		group, lane := 0, Urgent
+		if c.layout != nil && cmd.op != opStatus {
+			group = c.layout.groupFor(cmd)
+			lane = c.layout.laneOf(group)
+		}
+		addr := cmp.Or(only, c.choose(group, tried))
+		call.replied = false
+		if addr == "" || slices.Contains(tried, addr) {
+			call.via, tried = nil, nil
+			wait(nil, nil, pause)
+			pause = min(2*pause, lastPause)
+		} else if call.via, tried = c.link(addr, lane), append(tried, addr); call.via != nil {
+			w := make(wire.Writer, 0, len(body)+16)
+			w.Uint(id)
+			w.Uint(c.layoutVersion())
+			w.Raw(body)
+			sent := c.env.Now()
+			wait(call.via, frame(frameRequest, w), patience)
+			if now := c.env.Now(); !call.replied && now-sent >= patience {
+				c.contact(addr).shunned = now + shunFor
+				patience = min(2*patience, lastPatience)
+			}
+		}
+		if !call.replied {
+			continue
+		}
+		if call.leader != 0 && c.layout != nil {
+			c.leaders[group] = c.layout.Addr(call.leader)
+		}
+		switch call.outcome {
+		case done:
+			return call.result, nil
+		case conflict:
+			return nil, store.ErrConflict
+		}
+	}
+	return nil, cmp.Or(err, ErrClosed)
+}
+
+func (l *link) Receive(msg []byte) time.Duration {
+	c := l.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l.node.shunned = 0
+	eachFrame(msg, func(kind byte, r *wire.Reader) {
+		switch kind {
+		case frameLayout:
+			if layout := readLayout(r); r.Err == nil && layout.Version > c.layoutVersion() {
+				c.layout = layout
+			}
+		case frameAnnounce:
+			c.hear(r)
+		case frameReply:
+			outcome, call := r.Byte(), c.calls[r.Uint()]
+			if call == nil || call.replied && call.outcome != elsewhere || outcome == elsewhere && call.via != l {
+				return
+			}
+			call.replied, call.outcome, call.leader = true, outcome, r.Uint()
+			call.result = r.Rest
+			call.signal.Wake()
+		}
+	})
+	return 0
+}
+
+func (l *link) Closed() {
+	c := l.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l.node.links[slices.Index(l.node.links[:], l)] = nil
+	l.node.broke = c.env.Now()
+	l.node.shunned = l.node.broke + redialAfter
+	var ids []uint64
+	for id, call := range c.calls {
+		if call.via == l {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	for _, id := range ids {
+		c.calls[id].signal.Wake()
+	}
+}
+
+// Append implements store.Store.
+func (c *Client) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	if len(data) > store.MaxRecord {
+		return store.Pos{}, fmt.Errorf("store: a record of %d bytes is over the limit of %d", len(data), store.MaxRecord)
+	}
+	if err := log.Check(); err != nil {
+		return store.Pos{}, err
+	}
+	return c.append(ctx, log, after, data)
+}
+
+func (c *Client) append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	result, err := c.ask(ctx, command{op: opAppend, log: log, pos: after, data: data}, "")
+	if err != nil {
+		return store.Pos{}, err
+	}
+	r := wire.Reader{Rest: result}
+	return store.Pos{Number: after.Number + 1, Sum: r.Fixed()}, r.Err
+}
+
+// Trim implements store.Store.
+func (c *Client) Trim(ctx context.Context, log store.Log, keep uint64, end store.Pos) error {
+	if err := log.Check(); err != nil || keep == 0 {
+		return err
+	}
+	_, err := c.ask(ctx, command{op: opTrim, log: log, pos: end, number: keep}, "")
+	return err
+}
+
+// Read implements store.Store.
+func (c *Client) Read(ctx context.Context, log store.Log, from uint64) ([]store.Record, error) {
+	return c.records(ctx, command{op: opRead, log: log, number: from})
+}
+
+// Last implements store.Store.
+func (c *Client) Last(ctx context.Context, log store.Log) (store.Record, error) {
+	return c.last(ctx, opLast, log)
+}
+
+// Peek implements store.Store.
+func (c *Client) Peek(ctx context.Context, log store.Log) ([]byte, error) {
+	last, err := c.last(ctx, opPeek, log)
+	return last.Data, err
+}
+
+func (c *Client) last(ctx context.Context, op byte, log store.Log) (store.Record, error) {
+	records, err := c.records(ctx, command{op: op, log: log})
+	if len(records) == 0 {
+		return store.Record{}, err
+	}
+	return records[0], err
+}
+
+func (c *Client) records(ctx context.Context, cmd command) (records []store.Record, err error) {
+	if err := cmd.log.Check(); err != nil && cmd.log != layoutLog {
+		return nil, err
+	}
+	result, err := c.ask(ctx, cmd, "")
+	r := wire.Reader{Rest: result}
+	for r.More() {
+		records = append(records, store.Record{Pos: store.Pos{Number: r.Uint(), Sum: r.Fixed()}, Data: r.Bytes()})
+	}
+	return records, cmp.Or(err, r.Err)
+}
+
+// List implements store.Store. It asks one group after another.
+func (c *Client) List(ctx context.Context, kind store.Kind) (names []string, err error) {
+	log := store.Log{Kind: kind}
+	if err := log.Check(); err != nil {
+		return nil, err
+	}
+	layout, err := c.Layout(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for group := range layout.groups() {
+		if layout.laneOf(group) != layout.laneOf(layout.groupOf(log)) {
+			continue
+		}
+		result, err := c.ask(ctx, command{op: opList, log: log, number: uint64(group)}, "")
+		if err != nil {
+			return nil, err
+		}
+		for r := (wire.Reader{Rest: result}); r.More(); {
+			names = append(names, r.Text())
+		}
+	}
+	slices.Sort(names)
+	return names, nil
+}
+
+// Layout returns the layout of some node that answers. Do not change it.
+func (c *Client) Layout(ctx context.Context) (*Layout, error) {
+	_, err := c.ask(ctx, command{op: opStatus}, "")
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.layout, err
+}
+
+// Status asks one node about itself.
+func (c *Client) Status(ctx context.Context, addr string) (s Status, err error) {
+	result, err := c.ask(ctx, command{op: opStatus}, addr)
+	if err == nil {
+		err = json.Unmarshal(result, &s)
+	}
+	return s, err
+}
+
+// ChangeNodes adds nodes to the layout and removes others. The groups then move by themselves.
+func (c *Client) ChangeNodes(ctx context.Context, add, remove []string) (*Layout, error) {
+	for {
+		last, err := c.last(ctx, opLast, layoutLog)
+		if err != nil {
+			return nil, err
+		}
+		c.mu.Lock()
+		current := c.layout
+		c.mu.Unlock()
+		if r := (&wire.Reader{Rest: last.Data}); r.More() {
+			if logged := readLayout(r); logged.Version > current.Version {
+				current = logged
+			}
+		}
+		next, err := current.changed(add, remove)
+		if err != nil || slices.Equal(next.Nodes, current.Nodes) {
+			return current, err
+		}
+		if _, err := c.append(ctx, layoutLog, last.Pos, next.encode()); !errors.Is(err, store.ErrConflict) {
+			return next, err
+		}
+	}
+}

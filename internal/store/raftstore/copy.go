@@ -1,0 +1,231 @@
+package raftstore
+
+import (
+	"errors"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/stetsync/stet/internal/transport"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// A group's snapshot can be gigabytes, so Raft's own message carries none of it. The follower opens a connection of its
+// own, and pulls the entries below the leader's base, one chunk at a time. It writes them beside its old ones, under the
+// next generation. Only when it has them all does it show the library the snapshot, and switch in one write.
+const (
+	chunkBytes   = 256 << 10
+	copiesAtOnce = 2   // that a node takes
+	copyPatience = 100 // ticks without a chunk, or a request for one
+)
+
+// A copyIn is the follower's side.
+type copyIn struct {
+	g     *replica
+	conn  transport.Conn
+	offer *pb.Message // the latest that told it to copy
+	heard int         // the tick
+	base  base
+	logs  *logs
+}
+
+// needsCopy reports whether a snapshot has anything that the replica lacks. If so, it sees that a copy is under way.
+func (g *replica) needsCopy(m *pb.Message) bool {
+	at := m.GetSnapshot().GetMetadata()
+	term, err := g.log.Term(at.GetIndex())
+	if m.GetTerm() < g.term || at.GetIndex() <= g.applied.index || err == nil && term == at.GetTerm() {
+		return false
+	}
+	copies := 0
+	for _, other := range g.n.replicas {
+		if other != nil && other.copy != nil {
+			copies++
+		}
+	}
+	if g.copy == nil && copies < copiesAtOnce && g.n.layout.Addr(m.GetFrom()) != "" {
+		g.copy = &copyIn{g: g, heard: g.n.ticks, logs: newLogs()}
+		g.copy.conn = g.n.dial(m.GetFrom(), g.copy)
+		g.copy.pull()
+	}
+	if g.copy != nil {
+		g.copy.offer = m
+	}
+	return true
+}
+
+func (c *copyIn) pull() {
+	var w wire.Writer
+	w.Int(c.g.group)
+	c.conn.Send(frame(framePull, w))
+}
+
+// do runs f with the node's lock, if the copy is still wanted.
+func (c *copyIn) do(f func()) {
+	c.g.n.do(func() {
+		if c.g.copy == c {
+			f()
+		}
+	})
+}
+
+func (c *copyIn) Closed() { c.do(c.g.endCopy) }
+
+func (c *copyIn) Receive(msg []byte) time.Duration {
+	c.do(func() {
+		if !eachFrame(msg, func(_ byte, r *wire.Reader) { c.takeChunk(r) }) {
+			c.g.endCopy()
+		}
+	})
+	return 0
+}
+
+// takeChunk reads the base, and some entries. The last chunk has none.
+func (c *copyIn) takeChunk(r *wire.Reader) {
+	g := c.g
+	c.heard, c.base = g.n.ticks, readBase(r)
+	c.base.generation = g.base.generation + 1
+	if r.Err == nil && !r.More() {
+		c.finish()
+		return
+	}
+	for r.More() {
+		index, stored := r.Uint(), r.Bytes()
+		r.Require(c.logs.restore(index, stored) == nil)
+		g.lane.put(Change{Key: entryKey(g.group, c.base.generation, index), Value: stored})
+	}
+	g.lane.whenDurable(c.pull)
+}
+
+func (c *copyIn) finish() {
+	g := c.g
+	if c.logs.digest == c.base.digest {
+		c.offer.Snapshot = c.base.snapshot()
+		_ = g.touch().Step(c.offer)
+		g.handleReady() // which calls installCopy, unless the snapshot is no longer needed
+	}
+	g.endCopy()
+}
+
+func (g *replica) installCopy() {
+	c := g.copy
+	g.n.Logger.Info("copied a group", "group", g.group, "from", c.offer.GetFrom(), "logs", len(c.logs.byName))
+	g.lane.put(deleteGeneration(g.group, g.base.generation))
+	g.startAt(c.base, c.logs)
+	g.saveBase()
+	g.saveHardState(c.base.index)
+}
+
+// endCopy gives up what has been copied and not installed.
+func (g *replica) endCopy() {
+	if g.copy != nil {
+		g.copy.conn.Close()
+		g.copy = nil
+		g.lane.put(deleteGeneration(g.group, g.base.generation+1))
+	}
+}
+
+// A copyOut is the leader's side.
+type copyOut struct {
+	base   base
+	view   View   // nil until the base is on the disk, while a chunk is being read, and once it is closed
+	next   uint64 // the index to go on from
+	digest uint64 // of the records so far
+	heard  int    // the tick
+	closed bool
+}
+
+func (c *inbound) pull(g *replica) {
+	n := c.n
+	if g != nil && g.leader == n.ID && c.copy == nil && !g.base.members.has(c.peer.id) && n.ticks >= g.keepUntil {
+		g.truncate(g.members.index) // the library takes only a snapshot that has the follower as a member
+	}
+	if g == nil || c.copy == nil && !g.base.members.has(c.peer.id) {
+		c.copy = &copyOut{closed: true}
+		c.conn.Close()
+		return
+	}
+	if c.copy == nil {
+		c.copy = new(copyOut)
+	}
+	c.copy.heard = n.ticks
+	if n.ticks >= g.keepUntil {
+		g.keepFrom = g.base.index
+	}
+	g.keepUntil = n.ticks + copyPatience/4
+	if c.copy.view != nil {
+		c.sendChunk(g.group)
+		return
+	}
+	g.lane.whenDurable(func() {
+		if !c.copy.closed {
+			c.copy.view = g.lane.disk.View()
+			c.sendChunk(g.group)
+		}
+	})
+}
+
+// sendChunk reads and sends the next chunk, without the lock.
+func (c *inbound) sendChunk(group int) {
+	out, view := c.copy, c.copy.view
+	out.view = nil
+	c.n.env.Go(func() {
+		chunk, err := out.read(view, group)
+		kept := false
+		c.n.do(func() {
+			if errors.Is(err, errDropped) {
+				c.conn.Close()
+			} else if err != nil {
+				c.n.damaged(err)
+			} else if kept = !out.closed; kept {
+				out.view = view
+				c.conn.Send(frame(frameChunk, chunk))
+			}
+		})
+		if !kept {
+			view.Close()
+		}
+	})
+}
+
+var errDropped = errors.New("the replica has been dropped")
+
+func (out *copyOut) read(v View, group int) ([]byte, error) {
+	stored, err := v.Get(key(group, tagBase))
+	if err != nil {
+		return nil, err
+	} else if stored == nil {
+		return nil, errDropped
+	}
+	out.base = readBase(&wire.Reader{Rest: stored})
+	chunk := wire.Writer(stored)
+	generation := out.base.generation
+	err = v.Scan(entryKey(group, generation, out.next), entryKey(group, generation, out.base.index+1), func(key, entry []byte) bool {
+		index := indexOf(key)
+		_, sum, _ := readRecord(entry)
+		out.next, out.digest = index+1, out.digest+(sum^index)
+		chunk.Uint(index)
+		chunk.Bytes(entry)
+		return len(chunk) < chunkBytes
+	})
+	if last := len(chunk) == len(stored); err == nil && last && out.digest != out.base.digest {
+		err = errors.New("a snapshot does not match its digest")
+	}
+	return chunk, err
+}
+
+func (c *inbound) expireCopy() {
+	if c.copy != nil && !c.copy.closed && c.n.ticks-c.copy.heard > copyPatience {
+		c.conn.Close()
+		c.closeView()
+	}
+}
+
+func (c *inbound) closeView() {
+	if c.copy == nil {
+		return
+	}
+	if c.copy.view != nil {
+		c.copy.view.Close()
+	}
+	c.copy.view, c.copy.closed = nil, true
+}

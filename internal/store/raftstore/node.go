@@ -1,0 +1,277 @@
+package raftstore
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// A node counts time in ticks, so one that has been paused does not think that the others have been silent.
+const (
+	tick        = 100 * time.Millisecond
+	stalledDisk = 20 // ticks in one write, after which a node hands over what it leads
+)
+
+// Config is a node's settings.
+type Config struct {
+	ID uint64
+	// Layout is the first one for a founder, and the current one for a node that joins. Any newer one on the disk wins.
+	Layout *Layout
+	// Founders, if set, are the founders' addresses now. They take the place of those in any layout.
+	Founders []string
+	// Repairing means that the disks are empty because they were damaged, so this is certainly no new cluster.
+	Repairing bool
+	// TrustDisk ends the guard without the members that do not answer. It loses writes if the disk has lost any.
+	TrustDisk bool
+	// Retain is how long the Raft log keeps entries for a member that is behind. Trimmed data stays as long.
+	Retain time.Duration
+	Logger *slog.Logger
+
+	OnLeadership func()      // if set, it is started through Env.Go whenever Leads may have changed
+	OnDamage     func(error) // started through Env.Go, after the node has stopped because its disk is damaged
+	// OnApply, if set, is told of each entry that is applied: a record that was added, or a log that was trimmed up to
+	// a record, which has no data. The simulator compares the replicas by it. It must not call the node.
+	OnApply func(group int, index uint64, log store.Log, r store.Record)
+}
+
+// A Node holds replicas of some of the groups.
+type Node struct {
+	Config
+	env Env
+
+	mu         sync.Mutex
+	stopped    bool
+	draining   bool
+	ticks      int
+	layout     *Layout
+	lanes      [Lanes]lane
+	replicas   []*replica // by group; nil where it has none
+	tombstones []members  // by group
+	touched    []*replica // those that may have work for the Ready loop
+	peers      []*peer    // in the order in which they were met
+	conns      []*inbound
+	tickets    uint64 // the last that a request was given
+	handedOver int    // the tick of the last transfer of leadership
+	elections  int    // won
+	broadcasts int    // announcements passed on in this tick
+}
+
+// Open reads the disks, and starts a node. It returns store.ErrDamaged if they do not hold what they should.
+func Open(env Env, disks [Lanes]Disk, cfg Config) (*Node, error) {
+	n := &Node{Config: cfg, env: env, tickets: env.Random()}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	var views [Lanes]View
+	for i, disk := range disks {
+		n.lanes[i].disk, views[i] = disk, disk.View()
+		defer views[i].Close()
+	}
+	if err := n.loadLayout(views[Urgent]); err != nil {
+		return nil, err
+	}
+	n.replicas, n.tombstones = make([]*replica, n.layout.groups()), make([]members, n.layout.groups())
+	for group := range n.replicas {
+		if err := n.loadGroup(group, views[n.layout.laneOf(group)]); err != nil {
+			return nil, err
+		}
+	}
+	env.After(0, n.tick)
+	return n, nil
+}
+
+func (n *Node) loadLayout(v View) error {
+	stored, err := v.Get(nodeKey)
+	if err != nil || stored == nil {
+		n.adopt(n.Layout)
+		return err
+	}
+	r := &wire.Reader{Rest: stored}
+	if format := r.Byte(); format != diskFormat {
+		return fmt.Errorf("%w: the store is in format %d, and this one reads format %d", wire.ErrVersion, format, diskFormat)
+	}
+	id, layout := r.Uint(), readLayout(r)
+	if r.Done() != nil {
+		return fmt.Errorf("%w: the layout cannot be read", store.ErrDamaged)
+	}
+	if id != n.ID || layout.Founders != n.Layout.Founders {
+		return fmt.Errorf("the disk belongs to node %d of a cluster with %s, but this would be node %d of one with %s", id, layout.Shape(), n.ID, n.Layout.Shape())
+	}
+	n.adopt(layout)
+	n.adopt(n.Layout)
+	return nil
+}
+
+func (n *Node) loadGroup(group int, v View) error {
+	storedBase, err := v.Get(key(group, tagBase))
+	tombstone, err2 := v.Get(key(group, tagTombstone))
+	if err := cmp.Or(err, err2); err != nil {
+		return err
+	}
+	if tombstone != nil {
+		n.tombstones[group] = readMembers(&wire.Reader{Rest: tombstone})
+	}
+	if storedBase != nil {
+		return n.newReplica(group).load(v, storedBase)
+	}
+	// A founder starts each of its groups in the same state as the others do. If the cluster is not new after all, this
+	// is just the oldest disk that there can be, and the guard deals with it.
+	founding := n.Layout.Version == 1 && n.Layout.Shape() == n.layout.Shape() && !n.Repairing
+	if founding && tombstone == nil && slices.Contains(n.Layout.homesOf(group), n.ID) {
+		n.createReplica(group, base{position: position{1, 1}, members: members{index: 1, voters: n.Layout.homesOf(group)}})
+	}
+	return nil
+}
+
+// adopt takes a layout if it is newer than the node's.
+func (n *Node) adopt(l *Layout) {
+	if n.layout != nil && (l.Version <= n.layout.Version || l.Shape() != n.layout.Shape()) {
+		return
+	}
+	n.layout = &Layout{l.Version, l.Founders, slices.Clone(l.Nodes), l.Homes}
+	for i, addr := range n.Founders {
+		n.layout.Nodes[i].Addr = addr
+	}
+	w := wire.Writer{diskFormat}
+	w.Uint(n.ID)
+	w.Raw(n.layout.encode())
+	n.lanes[Urgent].put(Change{Key: nodeKey, Value: w})
+}
+
+// do runs f with the lock, unless the node has stopped. Then it starts all the sending and writing that f has caused.
+func (n *Node) do(f func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.stopped {
+		return
+	}
+	f()
+	for i := 0; i < len(n.touched) && !n.stopped; i++ {
+		n.touched[i].handleReady()
+	}
+	n.touched = n.touched[:0]
+	if n.stopped {
+		return
+	}
+	for _, p := range n.peers {
+		p.flush()
+	}
+	for i := range n.lanes {
+		n.write(&n.lanes[i])
+	}
+}
+
+func (n *Node) tick() {
+	n.do(func() {
+		n.env.After(tick, n.tick)
+		n.ticks++
+		n.broadcasts = 0
+		n.sendStatus()
+		for _, g := range n.replicas {
+			if g != nil {
+				g.tick()
+			}
+		}
+		for _, c := range n.conns {
+			c.expireCopy()
+		}
+	})
+}
+
+// fit reports whether the node should lead anything.
+func (n *Node) fit() bool { return !n.draining && !n.stalled() }
+
+func (n *Node) stalled() bool {
+	return slices.ContainsFunc(n.lanes[:], func(l lane) bool { return l.writing && n.ticks-l.since > stalledDisk })
+}
+
+// Leads reports whether the node leads a partition.
+func (n *Node) Leads(partition int) (leads bool) {
+	n.do(func() {
+		g := n.replicas[partition%len(n.layout.Homes)]
+		leads = g != nil && g.leader == n.ID
+	})
+	return leads
+}
+
+// Drain makes the node hand over all that it leads, as soon as it can.
+func (n *Node) Drain() { n.do(func() { n.draining = true }) }
+
+// Stop ends the node's work and closes its connections.
+func (n *Node) Stop() { n.do(n.stop) }
+
+func (n *Node) stop() {
+	n.stopped = true
+	for _, g := range n.replicas {
+		if g != nil {
+			g.endCopy()
+		}
+	}
+	for _, p := range n.peers {
+		p.disconnect()
+	}
+	for _, c := range n.conns {
+		c.conn.Close()
+		c.closeView()
+	}
+	n.leadershipChanged()
+}
+
+func (n *Node) leadershipChanged() {
+	if n.OnLeadership != nil {
+		n.env.Go(n.OnLeadership)
+	}
+}
+
+// damaged stops the node, so that it neither answers nor votes from a disk that cannot be believed.
+func (n *Node) damaged(err error) {
+	n.stop()
+	n.env.Go(func() { n.OnDamage(err) })
+}
+
+// A Status is what a node says about itself.
+type Status struct {
+	Problem   string // why it is not ready, if it is not
+	Replicas  int    // groups that it holds
+	Leads     [Lanes]int
+	Elections int // won
+	LiveBytes map[store.Kind]int
+	Layout    *Layout `json:"-"`
+}
+
+// Status returns the node's state.
+func (n *Node) Status() Status {
+	s := Status{Problem: "it has stopped"}
+	n.do(func() { s = n.status() })
+	return s
+}
+
+func (n *Node) status() Status {
+	s := Status{Elections: n.elections, LiveBytes: map[store.Kind]int{}, Layout: n.layout}
+	if n.stalled() {
+		s.Problem = "its disk is full or stalled"
+	}
+	for group, g := range n.replicas {
+		if s.Problem == "" && slices.Contains(n.layout.homesOf(group), n.ID) {
+			if problem := g.problem(); problem != "" {
+				s.Problem = fmt.Sprintf("group %d %s", group, problem)
+			}
+		}
+		if g == nil {
+			continue
+		}
+		s.Replicas++
+		if g.leader == n.ID {
+			s.Leads[n.layout.laneOf(group)]++
+		}
+		for kind, bytes := range g.logs.bytes {
+			s.LiveBytes[kind] += bytes
+		}
+	}
+	return s
+}

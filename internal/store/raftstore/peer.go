@@ -1,0 +1,235 @@
+package raftstore
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/stetsync/stet/internal/transport"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+const (
+	maxQueued   = 256 << 20 // bytes that a connection may hold back before it is given up
+	aliveWithin = 5         // ticks since a peer was heard
+)
+
+// A peer is another node. Each node sends on connections that it dials itself, one for each lane.
+// What cannot be sent is dropped, and Raft sends it again.
+type peer struct {
+	n        *Node
+	id       uint64
+	lanes    [Lanes]outbound
+	heard    int // the tick of its last status
+	fitSince int // the tick since which it has been alive and fit; or 0
+}
+
+type outbound struct {
+	conn   transport.Conn
+	dialed int // the tick
+	out    wire.Writer
+	due    bool // out holds something that must not wait for more
+}
+
+func (n *Node) peer(id uint64) *peer {
+	i := slices.IndexFunc(n.peers, func(p *peer) bool { return p.id == id })
+	if i < 0 {
+		i = len(n.peers)
+		n.peers = append(n.peers, &peer{n: n, id: id})
+	}
+	return n.peers[i]
+}
+
+func (p *peer) alive() bool { return p.heard > 0 && p.n.ticks-p.heard <= aliveWithin }
+
+// queue adds a frame, which leaves with the next one that is sent.
+func (p *peer) queue(lane int, kind byte, body []byte) {
+	p.lanes[lane].out.Byte(kind)
+	p.lanes[lane].out.Bytes(body)
+}
+
+func (p *peer) send(lane int, kind byte, body []byte) {
+	p.queue(lane, kind, body)
+	p.lanes[lane].due = true
+}
+
+func (p *peer) flush() {
+	for i := range p.lanes {
+		o := &p.lanes[i]
+		if !o.due {
+			continue
+		}
+		if o.conn == nil && o.dialed < p.n.ticks && p.n.layout.Addr(p.id) != "" {
+			o.dialed = p.n.ticks
+			o.conn = p.n.dial(p.id, onClose(func() { p.n.do(func() { o.conn = nil }) }))
+		}
+		if o.conn != nil {
+			o.conn.Send(o.out)
+			if o.conn.Queued() > maxQueued {
+				o.conn.Close()
+			}
+		}
+		o.out, o.due = o.out[:0], false
+		if cap(o.out) > 1<<20 {
+			o.out = nil
+		}
+	}
+}
+
+func (p *peer) disconnect() {
+	for _, o := range p.lanes {
+		if o.conn != nil {
+			o.conn.Close()
+		}
+	}
+}
+
+func (n *Node) dial(id uint64, h transport.Handler) transport.Conn {
+	conn := n.env.DialStore(n.layout.Addr(id), h)
+	var w wire.Writer
+	w.Uint(n.ID)
+	w.Uint(id)
+	w.Text(n.layout.Shape())
+	conn.Send(frame(frameHello, w))
+	return conn
+}
+
+// onClose is the handler of a connection on which nothing comes back.
+type onClose func()
+
+func (f onClose) Receive([]byte) time.Duration { return 0 }
+func (f onClose) Closed()                      { f() }
+
+func (n *Node) sendStatus() {
+	var w wire.Writer
+	w.Uint(n.layout.Version)
+	w.Bool(n.fit())
+	for _, id := range n.layout.Active() {
+		if id != n.ID {
+			n.peer(id).send(Urgent, frameStatus, w)
+		}
+	}
+}
+
+func (p *peer) hearStatus(r *wire.Reader) {
+	version, fit := r.Uint(), r.Bool()
+	if !fit {
+		p.fitSince = 0
+	} else if p.fitSince == 0 || !p.alive() {
+		p.fitSince = p.n.ticks
+	}
+	p.heard = p.n.ticks
+	if version < p.n.layout.Version {
+		p.send(Urgent, frameLayout, p.n.layout.encode())
+	}
+}
+
+// An inbound is a connection that a peer or a client has opened.
+type inbound struct {
+	n      *Node
+	conn   transport.Conn
+	peer   *peer    // nil for a client
+	topics []string // that a client listens to
+	copy   *copyOut // what a peer is copying
+}
+
+// Accept takes a new connection.
+func (n *Node) Accept(conn transport.Conn) transport.Handler {
+	c, accepted := &inbound{n: n, conn: conn}, false
+	n.do(func() { n.conns, accepted = append(n.conns, c), true })
+	if !accepted {
+		conn.Close()
+	}
+	return c
+}
+
+func (c *inbound) Receive(msg []byte) time.Duration {
+	c.n.do(func() {
+		if !eachFrame(msg, c.handle) {
+			c.conn.Close()
+		}
+	})
+	return 0
+}
+
+func (c *inbound) Closed() {
+	n := c.n
+	n.do(func() {
+		n.conns = slices.DeleteFunc(n.conns, func(other *inbound) bool { return other == c })
+		c.closeView()
+		if c.peer == nil || c.copy != nil {
+			return
+		}
+		// Its process has probably exited. If not, the other members will refuse to replace it.
+		for _, g := range n.replicas {
+			if g != nil {
+				g.doubt(c.peer.id)
+			}
+		}
+	})
+}
+
+func (c *inbound) handle(kind byte, r *wire.Reader) {
+	n := c.n
+	switch {
+	case kind == frameRequest:
+		c.serve(r)
+	case kind == frameListen:
+		c.updateLayout(r.Uint())
+		c.topics = wire.List(r, r.Text)
+	case kind == frameAnnounce:
+		n.broadcast(r.Rest)
+	case kind == frameHello:
+		c.hello(r)
+	case c.peer == nil:
+		r.Require(false)
+	case kind == frameStatus:
+		c.peer.hearStatus(r)
+	case kind == frameLayout:
+		if l := readLayout(r); r.Err == nil {
+			n.adopt(l)
+		}
+	default:
+		if group := int(r.Upto(uint64(len(n.replicas) - 1))); r.Err == nil {
+			c.handleGroup(kind, group, r)
+		}
+	}
+}
+
+func (c *inbound) hello(r *wire.Reader) {
+	from, to, shape := r.Uint(), r.Uint(), r.Text()
+	if to != c.n.ID || shape != c.n.layout.Shape() {
+		c.n.Logger.Error("refusing a node that disagrees about the cluster; check --peers, --index, --replicas and --partitions",
+			"node", from, "it expects node", to, "it has", shape, "this is node", c.n.ID, "this has", c.n.layout.Shape())
+		r.Require(false)
+		return
+	}
+	c.peer = c.n.peer(from)
+}
+
+func (c *inbound) handleGroup(kind byte, group int, r *wire.Reader) {
+	n, g := c.n, c.n.replicas[group]
+	switch kind {
+	case frameAsk:
+		n.answerAsk(c.peer, group, r)
+	case frameReport:
+		if g != nil {
+			g.hearReport(c.peer.id, r)
+		}
+	case framePull:
+		c.pull(g)
+	case frameRaft:
+		senderBase, senderCommit, m := r.Uint(), r.Uint(), new(pb.Message)
+		if r.Require(proto.Unmarshal(r.Rest, m) == nil); r.Err != nil {
+			return
+		}
+		if g == nil && (m.GetType() == pb.MsgHeartbeat || m.GetType() == pb.MsgPreVote) {
+			g = n.createReplica(group, base{})
+		}
+		if g != nil && g.raft != nil {
+			g.receive(m, senderBase, senderCommit)
+		}
+	}
+}

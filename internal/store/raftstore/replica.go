@@ -1,0 +1,349 @@
+package raftstore
+
+import (
+	"io"
+	"log"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/stetsync/stet/internal/flaw"
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// Elections, in ticks. The library's own timers are random in a way that cannot be replayed, so only leaders are
+// ticked, and followers are told when to stand.
+const (
+	forgetLeader = 5  // of silence, a follower will vote for another; a leader without a quorum steps down
+	standAfter   = 6  // and the first in line stands
+	standApart   = 2  // and the next
+	countVotes   = 10 // a candidate waits so long for the voters' disks
+	behindAfter  = 10 // a follower that takes longer to apply what is committed is not ready
+)
+
+// A replica is one node's part in one group.
+type replica struct {
+	n     *Node
+	group int
+	lane  *lane
+
+	// What the disk holds, or soon will. base.index <= applied.index <= end().index.
+	term, vote uint64
+	log        raftStorage
+	base       base
+
+	// The state at the last entry applied.
+	applied position
+	members members
+	logs    *logs
+	steps   []step // one for each entry after the base
+
+	raft    *raft.RawNode // nil until the guard has ended
+	touched bool          // it is in Node.touched
+	guard
+	requests
+	leading
+
+	leader     uint64   // or 0
+	lastLeader uint64   // even if it has been forgotten
+	silence    int      // ticks since it heard from a leader, or voted
+	nextStand  int      // the tick before which it does not stand again
+	acked      position // the last that it has acknowledged since this start, and the term in which it did
+	aim        uint64   // what the leader had committed a moment ago
+	caughtUp   int      // the tick at which it last reached its aim
+	copy       *copyIn
+}
+
+func (n *Node) newReplica(group int) *replica {
+	g := &replica{n: n, group: group, lane: &n.lanes[n.layout.laneOf(group)]}
+	g.log.g = g
+	n.replicas[group] = g
+	return g
+}
+
+func (n *Node) createReplica(group int, b base) *replica {
+	g := n.newReplica(group)
+	g.startAt(b, newLogs())
+	g.term = b.term
+	g.saveBase()
+	g.saveHardState(b.index)
+	return g
+}
+
+// drop deletes a replica that its group no longer has. The tombstone tells where the group went.
+func (g *replica) drop(now members) {
+	g.n.Logger.Info("dropping a replica", "group", g.group)
+	g.endCopy()
+	g.setLeader(0)
+	var w wire.Writer
+	now.write(&w)
+	g.lane.put(Change{Key: key(g.group, 0), End: key(g.group+1, 0)}, Change{Key: key(g.group, tagTombstone), Value: w})
+	g.raft, g.n.replicas[g.group], g.n.tombstones[g.group] = nil, nil, now
+}
+
+var quiet = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+func (g *replica) startRaft() {
+	var err error
+	g.raft, err = raft.NewRawNode(&raft.Config{
+		ID: g.n.ID, Storage: g.log, Applied: g.applied.index, Logger: quiet,
+		HeartbeatTick: 1, ElectionTick: forgetLeader,
+		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: 256 << 10, MaxInflightMsgs: 256, MaxInflightBytes: 4 << 20, MaxUncommittedEntriesSize: 64 << 20,
+	})
+	must(err)
+	g.silence, g.nextStand = 0, 0
+	if len(g.members.voters) == 1 {
+		g.silence = standAfter
+		g.stand()
+	}
+}
+
+// touch returns the library's node, and has its Ready handled before the lock is released.
+func (g *replica) touch() *raft.RawNode {
+	if !g.touched {
+		g.touched = true
+		g.n.touched = append(g.n.touched, g)
+	}
+	return g.raft
+}
+
+func (g *replica) tick() {
+	g.expireRequests()
+	g.silence++
+	switch {
+	case g.raft == nil:
+	case g.leader == g.n.ID:
+		g.silence = 0
+		g.touch().Tick()
+		g.lead()
+	case g.silence >= forgetLeader:
+		_ = g.touch().ForgetLeader()
+		g.stand()
+	}
+	g.inquire()
+	if g.copy != nil && g.n.ticks-g.copy.heard > copyPatience {
+		g.endCopy()
+	}
+}
+
+// doubt treats a node as silent already, if it is the leader.
+func (g *replica) doubt(id uint64) {
+	if g.leader == id {
+		g.silence = max(g.silence, forgetLeader)
+		_ = g.touch().ForgetLeader()
+	}
+}
+
+// stand starts an election, if it is this node's turn. The members stand in the order of the layout.
+func (g *replica) stand() {
+	line := slices.DeleteFunc(slices.Clone(g.n.layout.homesOf(g.group)), func(id uint64) bool {
+		return id != g.n.ID && (id == g.lastLeader || !g.members.votes(id))
+	})
+	place := slices.Index(line, g.n.ID)
+	if place < 0 || !g.n.fit() {
+		place = len(line)
+	}
+	if g.silence < standAfter+place*standApart || g.n.ticks < g.nextStand || !g.mayElect(g.end()) {
+		return
+	}
+	g.nextStand = g.n.ticks + 1 + int(g.n.env.Random()%3)
+	_ = g.touch().Campaign()
+}
+
+// receive takes a message from another member.
+func (g *replica) receive(m *pb.Message, senderBase, senderCommit uint64) {
+	switch m.GetType() {
+	case pb.MsgPreVote, pb.MsgVote:
+		g.doubt(m.GetFrom())
+		if !g.mayElect(position{m.GetLogTerm(), m.GetIndex()}) {
+			return
+		}
+	case pb.MsgTimeoutNow:
+		if !g.mayElect(g.end()) {
+			return
+		}
+	case pb.MsgHeartbeat:
+		g.checkHeartbeat(m)
+	case pb.MsgAppResp:
+		if m.GetReject() && m.GetTerm() == g.term && g.forgetAcks(m.GetFrom(), m.GetIndex()) {
+			return
+		}
+	case pb.MsgProp, pb.MsgReadIndex:
+		g.forwarded = g.n.ticks
+	case pb.MsgSnap:
+		if g.needsCopy(m) {
+			return
+		}
+	}
+	_ = g.touch().Step(m)
+
+	if s := g.raft.BasicStatus(); s.Lead != m.GetFrom() || s.GetTerm() != m.GetTerm() {
+		return
+	}
+	g.silence, g.inquiry = 0, nil
+	if m.GetType() == pb.MsgHeartbeat {
+		g.truncate(min(senderBase, g.applied.index))
+		if g.aim > 0 && g.applied.index >= g.aim {
+			g.caughtUp = g.n.ticks
+		}
+		if g.applied.index >= g.aim {
+			g.aim = senderCommit
+		}
+	}
+}
+
+func (g *replica) send(m *pb.Message) {
+	if m.GetTo() == g.n.ID {
+		_ = g.touch().Step(m)
+		return
+	}
+	var w wire.Writer
+	w.Int(g.group)
+	w.Uint(g.base.index)
+	w.Uint(g.applied.index)
+	w, err := proto.MarshalOptions{}.MarshalAppend(w, m)
+	must(err)
+	to, lane := g.n.peer(m.GetTo()), g.n.layout.laneOf(g.group)
+	// Mere news of a commit can ride with the next message, unless a follower has a client that waits for it.
+	if m.GetType() == pb.MsgApp && len(m.GetEntries()) == 0 && g.n.ticks-g.forwarded > countVotes {
+		to.queue(lane, frameRaft, w)
+	} else {
+		to.send(lane, frameRaft, w)
+	}
+}
+
+// handleReady does all that the library asks for.
+func (g *replica) handleReady() {
+	for g.raft != nil && g.raft.HasReady() {
+		ready := g.raft.Ready()
+		for _, m := range ready.Messages {
+			switch m.GetTo() {
+			case raft.LocalAppendThread:
+				g.save(m)
+			case raft.LocalApplyThread:
+				g.apply(m.GetEntries())
+				g.send(m.GetResponses()[0])
+			default:
+				g.send(m)
+				if m.GetType() == pb.MsgSnap {
+					// It only tells the follower to fetch a copy. Calling it failed has it repeated until that is done.
+					g.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+				}
+			}
+		}
+		if s := ready.SoftState; s != nil {
+			if s.RaftState == raft.StateCandidate {
+				g.nextStand = g.n.ticks + countVotes + int(g.n.env.Random()%countVotes)
+			}
+			g.setLeader(s.Lead)
+		}
+		g.answerReads(ready.ReadStates)
+	}
+	g.touched = false
+}
+
+func (g *replica) setLeader(id uint64) {
+	self := g.n.ID
+	if id == g.leader {
+		return
+	}
+	if id == self || g.leader == self {
+		g.n.leadershipChanged()
+		g.leading = leading{}
+	}
+	if id == self {
+		g.n.elections++
+		g.inquiry = nil
+	} else if g.leader == self && id == 0 && g.term == g.applied.term {
+		// It has lost its quorum, yet they may still hear it. Standing at once tells them that it no longer leads.
+		g.silence = standAfter
+	}
+	if g.leader = id; id != 0 {
+		g.lastLeader, g.nextStand = id, 0
+	}
+	g.refuseRequests()
+}
+
+// save handles the library's request to write, and holds its promises to others back until that is synced.
+func (g *replica) save(m *pb.Message) {
+	term, vote := g.term, g.vote
+	if m.Term != nil {
+		g.term, g.vote = m.GetTerm(), m.GetVote()
+	}
+	if g.vote != vote && g.vote != 0 && g.vote != g.n.ID {
+		g.silence = 0
+	}
+	if m.GetSnapshot() != nil {
+		g.installCopy()
+	}
+	g.saveEntries(m.GetEntries())
+	if g.term != term || g.vote != vote || len(m.GetEntries()) > 0 {
+		g.saveHardState(max(m.GetCommit(), g.applied.index))
+	}
+	for _, response := range m.GetResponses() {
+		if response.GetType() == pb.MsgAppResp && !response.GetReject() {
+			if acked := (position{response.GetTerm(), response.GetIndex()}); g.acked.before(acked) {
+				g.acked = acked
+			}
+		}
+		if response.GetType() == pb.MsgStorageAppendResp || flaw.Planted(flaw.AckUnsynced) {
+			g.send(response) // it only says that raftStorage has the entries
+			continue
+		}
+		g.lane.whenDurable(func() {
+			if g.raft != nil {
+				g.send(response)
+			}
+		})
+	}
+}
+
+// apply runs committed entries through the state machine.
+func (g *replica) apply(entries []*pb.Entry) {
+	for _, e := range entries {
+		g.applied = position{e.GetTerm(), e.GetIndex()}
+		garbage := []uint64{e.GetIndex()}
+		if e.GetType() == pb.EntryConfChange {
+			g.applyMembership(e)
+		} else if len(e.GetData()) > 0 {
+			garbage = g.applyCommand(e)
+		}
+		g.steps = append(g.steps, step{garbage, g.logs.digest, g.members, len(e.GetData()), g.n.ticks})
+	}
+}
+
+func (g *replica) applyCommand(e *pb.Entry) (garbage []uint64) {
+	ticket, c, sum, err := readProposal(e.GetData())
+	must(err)
+	ok, garbage := g.logs.apply(e.GetIndex(), c, sum)
+	if added := len(garbage) == 0; added && c.log == layoutLog {
+		g.n.adopt(readLayout(&wire.Reader{Rest: c.data}))
+	} else if added && g.n.OnApply != nil {
+		g.n.OnApply(g.group, e.GetIndex(), c.log, store.Record{Pos: store.Pos{Number: c.pos.Number + 1, Sum: sum}, Data: c.data})
+	} else if len(garbage) > 1 && g.n.OnApply != nil {
+		g.n.OnApply(g.group, e.GetIndex(), c.log, store.Record{Pos: store.Pos{Number: c.number}})
+	}
+	g.answerWrite(ticket, ok, sum)
+	return garbage
+}
+
+// problem says why the node cannot be relied on for a group that it should hold, or returns "".
+func (g *replica) problem() string {
+	switch {
+	case g == nil:
+		return "has not reached this node yet"
+	case g.raft == nil:
+		return g.guardProblem()
+	case g.leader == 0:
+		return "has no leader"
+	case !g.members.votes(g.n.ID) || !g.mayElect(g.end()) || g.applied.term != g.term:
+		return "is catching up"
+	case g.leader != g.n.ID && (g.caughtUp == 0 || g.n.ticks-g.caughtUp > behindAfter):
+		return "is behind"
+	}
+	return ""
+}

@@ -1,0 +1,231 @@
+package raftstore
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/stetsync/stet/internal/flaw"
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// Outcomes of a request.
+const (
+	done      = iota
+	conflict  // the log has moved
+	elsewhere // ask again, perhaps another node; it may or may not have taken effect
+)
+
+// requestPatience is how many ticks a request may wait. Its client has asked again long before.
+const requestPatience = 50
+
+// A request is a command that waits for Raft. Any replica takes one: a follower passes it to the leader, and answers
+// when it has applied the result itself. So a client that cannot reach the leader is still served.
+type request struct {
+	from    *inbound
+	id      uint64 // the client's
+	command command
+	arrived int    // the tick
+	index   uint64 // what a read must see, once the leader has said
+}
+
+// requests are those of one replica.
+type requests struct {
+	waiting map[uint64]*request // by ticket
+	reads   []*request          // that know their index
+}
+
+func (q *request) reply(outcome byte, leader uint64, result []byte) {
+	w := append(make(wire.Writer, 0, len(result)+16), outcome)
+	w.Uint(q.id)
+	w.Uint(leader)
+	w.Raw(result)
+	q.from.conn.Send(frame(frameReply, w))
+}
+
+func (c *inbound) updateLayout(version uint64) {
+	if version < c.n.layout.Version {
+		c.conn.Send(frame(frameLayout, c.n.layout.encode()))
+	}
+}
+
+func (c *inbound) serve(r *wire.Reader) {
+	n := c.n
+	q := &request{from: c, id: r.Uint(), arrived: n.ticks}
+	c.updateLayout(r.Uint())
+	var err error
+	q.command, err = readCommand(r.Rest)
+	if r.Require(err == nil && q.command.op <= opStatus); r.Err != nil {
+		return
+	}
+	if q.command.op == opStatus {
+		status, _ := json.Marshal(n.status())
+		q.reply(done, 0, status)
+		return
+	}
+	g := n.replicas[n.layout.groupFor(q.command)]
+	if g == nil || g.leader == 0 {
+		q.reply(elsewhere, 0, nil)
+		return
+	}
+	write := q.command.op == opAppend || q.command.op == opTrim
+	if g.leader != n.ID && g.problem() != "" || !write && n.stalled() {
+		q.reply(elsewhere, g.leader, nil)
+		return
+	}
+
+	n.tickets++
+	ticket := binary.LittleEndian.AppendUint64(nil, n.tickets)
+	if !write && flaw.Planted(flaw.StaleReads) {
+		g.read(q)
+		return
+	} else if !write {
+		g.touch().ReadIndex(ticket)
+	} else if g.touch().Propose(append(ticket, r.Rest...)) != nil {
+		q.reply(elsewhere, g.leader, nil)
+		return
+	}
+	if g.waiting == nil {
+		g.waiting = map[uint64]*request{}
+	}
+	g.waiting[n.tickets] = q
+}
+
+func (l *Layout) groupFor(c command) int {
+	if c.op == opList {
+		return int(c.number % uint64(l.groups()))
+	}
+	return l.groupOf(c.log)
+}
+
+func (g *replica) answerWrite(ticket uint64, ok bool, sum uint64) {
+	q := g.waiting[ticket]
+	if q == nil {
+		return
+	}
+	delete(g.waiting, ticket)
+	if ok {
+		q.reply(done, g.leader, binary.LittleEndian.AppendUint64(nil, sum))
+	} else {
+		q.reply(conflict, g.leader, nil)
+	}
+}
+
+// answerReads notes what the leader has confirmed, and starts the reads that can now see it all.
+func (g *replica) answerReads(confirmed []raft.ReadState) {
+	for _, s := range confirmed {
+		ticket := binary.LittleEndian.Uint64(s.RequestCtx)
+		if q := g.waiting[ticket]; q != nil {
+			delete(g.waiting, ticket)
+			q.index = s.Index
+			g.reads = append(g.reads, q)
+		}
+	}
+	// A lone leader confirms a read at once, even before it knows what was committed in earlier terms.
+	if g.applied.term != g.term {
+		return
+	}
+	g.reads = slices.DeleteFunc(g.reads, func(q *request) bool {
+		due := q.index <= g.applied.index
+		if due {
+			g.read(q)
+		}
+		return due
+	})
+}
+
+// refuseRequests sends the clients away when the leader changes, since Raft may have dropped what they asked.
+func (g *replica) refuseRequests() {
+	for _, ticket := range slices.Sorted(maps.Keys(g.waiting)) {
+		g.waiting[ticket].reply(elsewhere, g.leader, nil)
+	}
+	for _, q := range g.reads {
+		q.reply(elsewhere, g.leader, nil)
+	}
+	g.requests = requests{}
+}
+
+func (g *replica) expireRequests() {
+	expired := func(q *request) bool { return g.n.ticks-q.arrived > requestPatience }
+	maps.DeleteFunc(g.waiting, func(_ uint64, q *request) bool { return expired(q) })
+	g.reads = slices.DeleteFunc(g.reads, expired)
+}
+
+// read answers from the state as it is now. It fetches the data from the disk, without the lock.
+func (g *replica) read(q *request) {
+	c, leader := q.command, g.leader
+	if c.op == opList {
+		var names []string
+		for log := range g.logs.byName {
+			if log.Kind == c.log.Kind {
+				names = append(names, log.Name)
+			}
+		}
+		g.n.env.Go(func() {
+			slices.Sort(names)
+			var w wire.Writer
+			for _, name := range names {
+				w.Text(name)
+			}
+			q.reply(done, leader, w)
+		})
+		return
+	}
+	held := g.logs.byName[c.log]
+	if c.op != opRead {
+		c.number = held.end().Number
+	}
+	first, records := held.from(c.number)
+	if len(records) == 0 {
+		q.reply(done, leader, nil)
+		return
+	}
+	generation := g.base.generation
+	g.lane.whenDurable(func() {
+		view := g.lane.disk.View()
+		g.n.env.Go(func() {
+			defer view.Close()
+			var w wire.Writer
+			for i, r := range records {
+				number := first + uint64(i)
+				data, err := fetch(view, entryKey(g.group, generation, r.index), r.sum)
+				if err != nil {
+					g.n.do(func() { g.failRead(q, generation, number, err) })
+					return
+				}
+				if c.op == opPeek {
+					data = data[:min(len(data), store.PeekBytes)]
+				}
+				w.Uint(number)
+				w.Fixed(r.sum)
+				w.Bytes(data)
+			}
+			q.reply(done, leader, w)
+		})
+	})
+}
+
+func fetch(v View, key []byte, want uint64) ([]byte, error) {
+	stored, err := v.Get(key)
+	if err != nil {
+		return nil, err
+	}
+	c, sum, err := readRecord(stored)
+	if err != nil || sum != want {
+		return nil, fmt.Errorf("%w: entry %d is missing or changed", store.ErrDamaged, indexOf(key))
+	}
+	return c.data, nil
+}
+
+// failRead handles a record that could not be fetched. That is damage, unless it has been trimmed since the read began.
+func (g *replica) failRead(q *request, generation uint32, number uint64, err error) {
+	q.reply(elsewhere, 0, nil)
+	if g.n.replicas[g.group] == g && g.base.generation == generation && g.logs.byName[q.command.log].first <= number {
+		g.n.damaged(fmt.Errorf("group %d: %w", g.group, err))
+	}
+}

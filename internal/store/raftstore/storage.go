@@ -1,0 +1,292 @@
+package raftstore
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// A group's keys are its number, one of these tags, and for an entry its generation and index.
+//
+// Above the base, the entries are an ordinary Raft log. At and below it, only those remain that were live records at
+// the base, and they are the group's snapshot. Here x has been trimmed, and moving the base to 6 deletes 2, 5 and 6:
+//
+//	index    2          3          | 5        6              7
+//	entry    append x   append y   | no-op    trim x         append z
+//	                             base = 4
+const (
+	tagBase      = 'b'
+	tagEntry     = 'e'
+	tagHardState = 'h'
+	tagTombstone = 't' // the members that were last heard of, when this node dropped its replica
+)
+
+// nodeKey holds the format, the node's id and the layout, on the urgent disk.
+var nodeKey = []byte{0xff, 0xff}
+
+const diskFormat = 1
+
+func key(group int, tag byte) []byte { return []byte{byte(group >> 8), byte(group), tag} }
+
+func entryKey(group int, generation uint32, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(key(group, tagEntry), generation), index)
+}
+
+func indexOf(entryKey []byte) uint64 { return binary.BigEndian.Uint64(entryKey[len(entryKey)-8:]) }
+
+func deleteGeneration(group int, generation uint32) Change {
+	return Change{Key: entryKey(group, generation, 0), End: entryKey(group, generation+1, 0)}
+}
+
+func encodeEntry(e *pb.Entry) []byte {
+	w := append(make(wire.Writer, 0, len(e.GetData())+6), byte(e.GetType()))
+	w.Uint(e.GetTerm())
+	w.Raw(e.GetData())
+	return w
+}
+
+func readEntry(index uint64, stored []byte) (*pb.Entry, error) {
+	r := wire.Reader{Rest: stored}
+	e := &pb.Entry{Index: &index, Type: pb.EntryType(r.Byte()).Enum(), Term: new(r.Uint())}
+	e.Data = r.Rest
+	return e, r.Err
+}
+
+// A position is a place in a Raft log.
+type position struct{ term, index uint64 }
+
+// before is Raft's order: a log that ends before another is less up to date.
+func (p position) before(q position) bool {
+	return p.term < q.term || p.term == q.term && p.index < q.index
+}
+
+func (p position) write(w *wire.Writer) {
+	w.Uint(p.term)
+	w.Uint(p.index)
+}
+
+func readPosition(r *wire.Reader) position { return position{r.Uint(), r.Uint()} }
+
+// members is a group's configuration. Its slices are never changed in place.
+type members struct {
+	index            uint64 // of the entry that made it; 0 if none is known
+	voters, learners []uint64
+}
+
+func (m members) all() []uint64        { return slices.Concat(m.voters, m.learners) }
+func (m members) votes(id uint64) bool { return slices.Contains(m.voters, id) }
+func (m members) has(id uint64) bool   { return m.votes(id) || slices.Contains(m.learners, id) }
+
+func (m members) confState() *pb.ConfState {
+	return &pb.ConfState{Voters: m.voters, Learners: m.learners, AutoLeave: new(false)}
+}
+
+func (m members) write(w *wire.Writer) {
+	w.Uint(m.index)
+	writeIDs(w, m.voters)
+	writeIDs(w, m.learners)
+}
+
+func readMembers(r *wire.Reader) members { return members{r.Uint(), readIDs(r), readIDs(r)} }
+
+// A base describes a group's state at the point where its Raft log starts.
+type base struct {
+	position
+	generation uint32 // of the entries' keys; a copy from another node is written under the next
+	members    members
+	digest     uint64
+}
+
+func (b base) encode() []byte {
+	var w wire.Writer
+	b.position.write(&w)
+	w.Uint32(b.generation)
+	b.members.write(&w)
+	w.Fixed(b.digest)
+	return w
+}
+
+func readBase(r *wire.Reader) base {
+	return base{readPosition(r), r.Uint32(), readMembers(r), r.Fixed()}
+}
+
+func (b base) snapshot() *pb.Snapshot {
+	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: &b.index, Term: &b.term, ConfState: b.members.confState()}}
+}
+
+// A lane gathers all the groups' changes while one write is under way, and makes them the next.
+type lane struct {
+	disk    Disk
+	changes []Change
+	waiting []func() // for those changes
+	writing bool
+	since   int      // the tick at which that write began
+	written []func() // waiting for that write
+}
+
+func (l *lane) put(changes ...Change) { l.changes = append(l.changes, changes...) }
+
+// whenDurable calls f, with the node's lock, once all the changes so far are synced.
+func (l *lane) whenDurable(f func()) {
+	switch {
+	case len(l.changes) > 0:
+		l.waiting = append(l.waiting, f)
+	case l.writing:
+		l.written = append(l.written, f)
+	default:
+		f()
+	}
+}
+
+// write starts the next write, if it can.
+func (n *Node) write(l *lane) {
+	if l.writing || len(l.changes) == 0 {
+		return
+	}
+	changes := l.changes
+	l.writing, l.since, l.written = true, n.ticks, l.waiting
+	l.changes, l.waiting = nil, nil
+	l.disk.Write(changes, func() {
+		n.do(func() {
+			written := l.written
+			l.writing, l.written = false, nil
+			for _, f := range written {
+				f()
+			}
+		})
+	})
+}
+
+// raftStorage is what the library reads. Entries go there before they are synced, so a leader with a slow disk can
+// apply what its followers have synced. Only acknowledgements and votes wait for the disk.
+type raftStorage struct {
+	*raft.MemoryStorage
+	g *replica
+}
+
+func (s raftStorage) Snapshot() (*pb.Snapshot, error) { return s.g.base.snapshot(), nil }
+
+func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	g := s.g
+	return &pb.HardState{Term: new(g.term), Vote: new(g.vote), Commit: new(g.applied.index)}, g.members.confState(), nil
+}
+
+// end returns where the replica's Raft log ends.
+func (g *replica) end() position {
+	index, _ := g.log.LastIndex()
+	term, _ := g.log.Term(index)
+	return position{term, index}
+}
+
+// startAt empties the Raft log, and makes a snapshot the replica's state.
+func (g *replica) startAt(b base, state *logs) {
+	g.base, g.applied, g.members, g.logs, g.steps = b, b.position, b.members, state, nil
+	g.log.MemoryStorage = raft.NewMemoryStorage()
+	if b.index > 0 {
+		must(g.log.ApplySnapshot(b.snapshot()))
+	}
+}
+
+func (g *replica) saveBase() { g.lane.put(Change{Key: key(g.group, tagBase), Value: g.base.encode()}) }
+
+func (g *replica) saveHardState(commit uint64) {
+	var w wire.Writer
+	w.Uint(g.term)
+	w.Uint(g.vote)
+	w.Uint(commit)
+	g.lane.put(Change{Key: key(g.group, tagHardState), Value: w})
+}
+
+// saveEntries adds entries to the Raft log, in place of any at or after their indexes.
+func (g *replica) saveEntries(entries []*pb.Entry) {
+	before := g.end().index
+	must(g.log.Append(entries))
+	for _, e := range entries {
+		g.lane.put(Change{Key: entryKey(g.group, g.base.generation, e.GetIndex()), Value: encodeEntry(e)})
+	}
+	for index := g.end().index + 1; index <= before; index++ {
+		g.lane.put(Change{Key: entryKey(g.group, g.base.generation, index)})
+	}
+}
+
+// A step is what must be remembered of an applied entry until the base passes it.
+type step struct {
+	garbage []uint64
+	digest  uint64
+	members members
+	size    int
+	tick    int
+}
+
+// truncate moves the base forward to an applied entry, and deletes what was garbage by then.
+func (g *replica) truncate(index uint64) {
+	if index <= g.base.index {
+		return
+	}
+	passed := g.steps[:index-g.base.index]
+	for _, s := range passed {
+		for _, needless := range s.garbage {
+			g.lane.put(Change{Key: entryKey(g.group, g.base.generation, needless)})
+		}
+	}
+	last := passed[len(passed)-1]
+	term, _ := g.log.Term(index)
+	g.base = base{position{term, index}, g.base.generation, last.members, last.digest}
+	g.steps = slices.Delete(g.steps, 0, len(passed))
+	must(g.log.Compact(index))
+	g.saveBase()
+}
+
+// load reads a replica from the disk, and checks that nothing is missing.
+func (g *replica) load(v View, storedBase []byte) error {
+	hardState, err := v.Get(key(g.group, tagHardState))
+	if err != nil {
+		return err
+	}
+	r, h := &wire.Reader{Rest: storedBase}, &wire.Reader{Rest: hardState}
+	g.startAt(readBase(r), newLogs())
+	g.term, g.vote = h.Uint(), h.Uint()
+	commit := h.Uint()
+
+	generation, damage := g.base.generation, cmp.Or(r.Done(), h.Done())
+	err = v.Scan(entryKey(g.group, generation, 0), entryKey(g.group, generation+1, 0), func(key, stored []byte) bool {
+		index := indexOf(key)
+		if index <= g.base.index {
+			damage = cmp.Or(damage, g.logs.restore(index, stored))
+		} else if e, err := readEntry(index, stored); err != nil || index != g.end().index+1 || e.GetTerm() < g.end().term {
+			damage = fmt.Errorf("entry %d is out of place", index)
+		} else {
+			must(g.log.Append([]*pb.Entry{e}))
+		}
+		return damage == nil
+	})
+	switch {
+	case err != nil:
+		return err
+	case damage != nil:
+		return fmt.Errorf("%w: group %d: %v", store.ErrDamaged, g.group, damage)
+	case g.logs.digest != g.base.digest || commit > g.end().index:
+		return fmt.Errorf("%w: group %d lacks some of its entries", store.ErrDamaged, g.group)
+	}
+	if commit > g.base.index {
+		entries, err := g.log.Entries(g.base.index+1, commit+1, 1<<62)
+		must(err)
+		g.apply(entries)
+	}
+	g.lane.put(deleteGeneration(g.group, generation+1)) // a copy may have been cut short
+	return nil
+}
+
+// must is for calls into the library that fail only if this package has a bug.
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

@@ -1,0 +1,181 @@
+// Package transport carries messages between the nodes of a cluster, over mutual TLS.
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/stetsync/stet/internal/tcp"
+)
+
+// A Conn carries whole messages in order, until it breaks. Its methods neither block nor call its handler.
+// Messages that wait together may arrive joined into one, so each must consist of whole frames.
+type Conn interface {
+	Send(msg []byte) // it does not keep msg
+	Queued() int     // bytes that have not left yet
+	Close()          // after what was sent, if that leaves promptly
+}
+
+// A Handler is told what happens on a Conn, one call at a time.
+type Handler interface {
+	// Receive takes a message, and says how long to wait before the next. Only a node's handler keeps msg.
+	Receive(msg []byte) (pause time.Duration)
+	Closed()
+}
+
+const (
+	connectWithin   = time.Second
+	handshakeWithin = 10 * time.Second
+	deliverWithin   = 3 * time.Second // or the connection is given up, as a new one is quicker than TCP's back-off
+	maxMessage      = 1 << 30
+)
+
+// Dial opens a connection. What is sent meanwhile waits. If it fails, it calls failed and then h.Closed.
+func Dial(addr string, config *tls.Config, h Handler, failed func(error)) Conn {
+	p := newPipe()
+	go func() {
+		conn, err := net.DialTimeout("tcp", addr, connectWithin)
+		if err == nil {
+			conn, err = handshake(tls.Client(conn, config))
+		}
+		if err != nil {
+			p.Close()
+			failed(err)
+			h.Closed()
+			return
+		}
+		p.run(conn, h)
+	}()
+	return p
+}
+
+// Serve gives each connection to accept, until the listener is closed.
+func Serve(l net.Listener, config *tls.Config, accept func(Conn) Handler) {
+	for {
+		conn, err := l.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			time.Sleep(100 * time.Millisecond)
+			continue
+		}
+		go func() {
+			if secure, err := handshake(tls.Server(conn, config)); err == nil {
+				p := newPipe()
+				p.run(secure, accept(p))
+			}
+		}()
+	}
+}
+
+func handshake(conn *tls.Conn) (net.Conn, error) {
+	tcp.Hurry(conn)
+	tcp.GiveUpAfter(conn, deliverWithin)
+	ctx, cancel := context.WithTimeout(context.Background(), handshakeWithin)
+	defer cancel()
+	if err := conn.HandshakeContext(ctx); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+// A pipe is the sending half of a connection: a queue that one goroutine empties.
+type pipe struct {
+	queued atomic.Int64
+
+	mu     sync.Mutex
+	wake   sync.Cond
+	buf    []byte
+	closed bool
+	conn   net.Conn
+}
+
+func newPipe() *pipe {
+	p := &pipe{}
+	p.wake.L = &p.mu
+	return p
+}
+
+func (p *pipe) Queued() int { return int(p.queued.Load()) }
+
+func (p *pipe) Send(msg []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed {
+		return
+	}
+	if len(p.buf) == 0 {
+		p.buf = append(p.buf, 0, 0, 0, 0) // room for the length
+		p.wake.Signal()
+	}
+	p.buf = append(p.buf, msg...)
+	p.queued.Add(int64(len(msg)))
+}
+
+func (p *pipe) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.closed && p.conn != nil {
+		p.conn.SetDeadline(time.Now().Add(time.Second))
+	}
+	p.closed = true
+	p.wake.Signal()
+}
+
+// run joins the pipe and a handler to a socket, until it breaks.
+func (p *pipe) run(conn net.Conn, h Handler) {
+	p.mu.Lock()
+	p.conn = conn
+	p.mu.Unlock()
+	go p.write(conn)
+	defer h.Closed()
+	defer p.Close()
+	r := bufio.NewReaderSize(conn, 4<<10)
+	for size := make([]byte, 4); ; {
+		if _, err := io.ReadFull(r, size); err != nil || binary.LittleEndian.Uint32(size) > maxMessage {
+			return
+		}
+		msg := make([]byte, binary.LittleEndian.Uint32(size))
+		if _, err := io.ReadFull(r, msg); err != nil {
+			return
+		}
+		time.Sleep(h.Receive(msg))
+	}
+}
+
+// write sends each batch with its length in front, until that fails or the pipe is closed and empty.
+func (p *pipe) write(conn net.Conn) {
+	defer conn.Close()
+	defer p.Close()
+	var spare []byte
+	for {
+		p.mu.Lock()
+		for len(p.buf) == 0 && !p.closed {
+			p.wake.Wait()
+		}
+		batch := p.buf
+		p.buf = spare[:0]
+		p.mu.Unlock()
+		if len(batch) == 0 {
+			return
+		}
+		binary.LittleEndian.PutUint32(batch, uint32(len(batch)-4))
+		if _, err := conn.Write(batch); err != nil {
+			return
+		}
+		p.queued.Add(int64(4 - len(batch)))
+		spare = batch
+		if cap(spare) > 256<<10 {
+			spare = nil
+		}
+	}
+}
