@@ -29,6 +29,7 @@ import (
 
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/transport"
 	"github.com/stetsync/stet/text"
 )
 
@@ -46,19 +47,11 @@ type Env interface {
 	Dial(addr string, h Handler) Conn
 }
 
-// A Conn carries whole messages in order, until it breaks. Its methods neither block nor call its handler.
-type Conn interface {
-	Send(msg []byte) // it does not keep msg
-	Queued() int     // bytes that have not left yet
-	Close()          // after what was sent, if that leaves promptly
-}
+// A Conn is a link to another server, or a laptop's socket.
+type Conn = transport.Conn
 
-// A Handler is told what happens on a Conn, one call at a time.
-type Handler interface {
-	// Receive takes a message, and says how long to wait before the next. Only a link's handler keeps msg.
-	Receive(msg []byte) (pause time.Duration)
-	Closed()
-}
+// A Handler is told what happens on a Conn.
+type Handler = transport.Handler
 
 // Config is a server's settings. Zero values mean the defaults.
 type Config struct {

@@ -107,7 +107,14 @@ func (w *world) thicken(d time.Duration) {
 }
 
 func (w *world) machines() []*machine {
-	all := []*machine{w.store.machine}
+	all := slices.Clone(w.others)
+	if w.cluster == nil {
+		all = append(all, w.store.machine)
+	} else {
+		for _, h := range w.cluster.nodes {
+			all = append(all, h.machine)
+		}
+	}
 	for _, h := range w.servers {
 		all = append(all, h.machine)
 	}

@@ -18,6 +18,10 @@ type host struct {
 	w        *world
 	server   *server.Server
 	draining bool
+
+	data    *dataNode // nil unless it holds replicas
+	damaged bool      // its disk is, and it may not have noticed yet
+	retired bool
 }
 
 func (w *world) addServer() {
@@ -27,11 +31,16 @@ func (w *world) addServer() {
 }
 
 func (h *host) start() {
-	if h.process != nil {
+	if h.process != nil || h.retired || h.data != nil && h.data.id == 0 {
 		return
 	}
 	h.process, h.draining = &process{machine: h.machine}, false
 	e := &env{h.w, h, h.process}
+	if h.data != nil {
+		h.w.say(h.machine, "starts")
+		h.w.cluster.open(e, nil)
+		return
+	}
 	cfg := h.w.config
 	cfg.Addr, cfg.Stores, cfg.Logger = h.name, []store.Store{storeClient{e}}, slog.New(e)
 	h.w.say(h.machine, "starts")

@@ -96,6 +96,8 @@ type world struct {
 	recovery  server.Recovery // as the last restore set it
 	network   network
 	store     *cellar
+	cluster   *cluster // nil if the cellar itself is the store
+	others    []*machine
 	servers   []*host
 	laptops   []*laptop
 	histories []*history

@@ -31,6 +31,7 @@ type copyIn struct {
 
 // needsCopy reports whether a snapshot has anything that the replica lacks. If so, it sees that a copy is under way.
 func (g *replica) needsCopy(m *pb.Message) bool {
+	g.handleReady() // so that the log is as the library sees it
 	at := m.GetSnapshot().GetMetadata()
 	term, err := g.log.Term(at.GetIndex())
 	if m.GetTerm() < g.term || at.GetIndex() <= g.applied.index || err == nil && term == at.GetTerm() {

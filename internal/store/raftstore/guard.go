@@ -83,11 +83,8 @@ func (g *replica) inquire() {
 	w.Fixed(g.inquiry.nonce)
 	w.Bool(g.raft == nil)
 	// Nodes that are not members are asked too, since this disk's idea of the members may be old.
-	everybody := slices.Concat(n.layout.Active(), g.newestMembers().all())
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(everybody))) {
-		if id != n.ID {
-			n.peer(id).send(Urgent, frameAsk, w)
-		}
+	for _, id := range n.others(g.newestMembers().all()...) {
+		n.peer(id).send(Urgent, frameAsk, w)
 	}
 	g.conclude()
 }
@@ -233,32 +230,23 @@ func (g *replica) checkHeartbeat(m *pb.Message) {
 	if m.GetCommit() <= acked || flaw.Planted(flaw.BelieveCommits) {
 		return
 	}
-	g.send(&pb.Message{
-		Type: pb.MsgAppResp.Enum(), From: m.To, To: m.From, Term: m.Term,
-		Reject: new(true), Index: m.Commit, RejectHint: new(g.end().index),
-	})
+	if m.GetCommit() > g.applied.index {
+		_ = g.touch().Propose(nil) // so that the leader sends an entry, and with it compares their logs
+	}
 	m.Commit = &acked
 }
 
-// forgetAcks is the leader's side of that. If a follower rejects an index that it has acknowledged, the leader starts
-// afresh with it. Removing and adding a member in one change does so, and leaves the group as it was.
-func (g *replica) forgetAcks(id, rejected uint64) (forgot bool) {
-	if g.raft.BasicStatus().Lead != g.n.ID {
-		return false
+// checkRejection is the leader's side of that. Within a term, the library never goes back below what a follower has
+// acknowledged. So if a follower turns out to lack that, the leader starts a new term.
+func (g *replica) checkRejection(m *pb.Message) {
+	s := g.raft.BasicStatus()
+	if s.Lead != g.n.ID || s.GetTerm() != m.GetTerm() || m.GetIndex() > g.progress()[m.GetFrom()].Match {
+		return
 	}
-	progress, known := g.progress()[id]
-	if !known || rejected > progress.Match {
-		return false
-	}
-	add := pb.ConfChangeAddNode
-	if progress.IsLearner {
-		add = pb.ConfChangeAddLearnerNode
-	}
-	g.touch().ApplyConfChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{
-		{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: &id},
-		{Type: &add, NodeId: &id},
-	}})
-	return true
+	g.n.Logger.Warn("a member has lost entries that it had acknowledged", "group", g.group, "node", m.GetFrom())
+	_ = g.touch().Step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: m.From, To: m.To, Term: new(m.GetTerm() + 1)})
+	g.silence = standAfter
+	_ = g.raft.Campaign()
 }
 
 func (g *replica) progress() map[uint64]tracker.Progress {

@@ -14,6 +14,8 @@ import (
 const (
 	maxQueued   = 256 << 20 // bytes that a connection may hold back before it is given up
 	aliveWithin = 5         // ticks since a peer was heard
+
+	callRemovedEvery = 50 // ticks
 )
 
 // A peer is another node. Each node sends on connections that it dials itself, one for each lane.
@@ -102,14 +104,31 @@ type onClose func()
 func (f onClose) Receive([]byte) time.Duration { return 0 }
 func (f onClose) Closed()                      { f() }
 
+// others returns the other nodes, in order. Those that have been removed count while they run, as they may still hold
+// or even lead a group.
+func (n *Node) others(more ...uint64) []uint64 {
+	ids := append(n.layout.Active(), more...)
+	for _, p := range n.peers {
+		if p.alive() {
+			ids = append(ids, p.id)
+		}
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool { return id == n.ID })
+}
+
 func (n *Node) sendStatus() {
 	var w wire.Writer
 	w.Uint(n.layout.Version)
 	w.Bool(n.fit())
-	for _, id := range n.layout.Active() {
-		if id != n.ID {
-			n.peer(id).send(Urgent, frameStatus, w)
+	var removed []uint64 // one may have missed all the news, and know none of the present nodes
+	for i, m := range n.layout.Nodes {
+		if n.ticks%callRemovedEvery == 0 && n.layout.Find(m.Addr) == 0 {
+			removed = append(removed, uint64(i+1))
 		}
+	}
+	for _, id := range n.others(removed...) {
+		n.peer(id).send(Urgent, frameStatus, w)
 	}
 }
 

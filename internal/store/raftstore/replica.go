@@ -68,6 +68,7 @@ func (n *Node) createReplica(group int, b base) *replica {
 	g := n.newReplica(group)
 	g.startAt(b, newLogs())
 	g.term = b.term
+	g.lane.put(Change{Key: key(group, tagEntry), End: key(group, tagEntry+1)})
 	g.saveBase()
 	g.saveHardState(b.index)
 	return g
@@ -89,7 +90,7 @@ var quiet = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 func (g *replica) startRaft() {
 	var err error
 	g.raft, err = raft.NewRawNode(&raft.Config{
-		ID: g.n.ID, Storage: g.log, Applied: g.applied.index, Logger: quiet,
+		ID: g.n.ID, Storage: &g.log, Applied: g.applied.index, Logger: quiet,
 		HeartbeatTick: 1, ElectionTick: forgetLeader,
 		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: 256 << 10, MaxInflightMsgs: 256, MaxInflightBytes: 4 << 20, MaxUncommittedEntriesSize: 64 << 20,
@@ -169,8 +170,8 @@ func (g *replica) receive(m *pb.Message, senderBase, senderCommit uint64) {
 	case pb.MsgHeartbeat:
 		g.checkHeartbeat(m)
 	case pb.MsgAppResp:
-		if m.GetReject() && m.GetTerm() == g.term && g.forgetAcks(m.GetFrom(), m.GetIndex()) {
-			return
+		if m.GetReject() {
+			g.checkRejection(m)
 		}
 	case pb.MsgProp, pb.MsgReadIndex:
 		g.forwarded = g.n.ticks
