@@ -11,7 +11,7 @@ import (
 const (
 	hubs           = 3
 	relistenEvery  = time.Second
-	maxBroadcasts  = 5000 // that a node passes on in one tick; it drops the rest
+	maxBroadcasts  = 2000 // messages of one topic that a node sends in one tick; it drops the rest
 	maxAnnouncers  = 10_000
 	maxListenQueue = 1 << 20
 )
@@ -31,12 +31,47 @@ type listener struct {
 	hear  func(data []byte)
 }
 
+// A topic is a hub's record of who listens.
+type topic struct {
+	listeners  []*inbound
+	tick, sent int
+}
+
+func (c *inbound) listen(names []string) {
+	topics := c.n.topics
+	if slices.Equal(names, c.topics) {
+		return
+	}
+	for _, name := range c.topics {
+		if t := topics[name]; t != nil {
+			t.listeners = slices.DeleteFunc(t.listeners, func(other *inbound) bool { return other == c })
+			if len(t.listeners) == 0 {
+				delete(topics, name)
+			}
+		}
+	}
+	c.topics = names
+	for _, name := range names {
+		if topics[name] == nil {
+			topics[name] = new(topic)
+		}
+		topics[name].listeners = append(topics[name].listeners, c)
+	}
+}
+
 func (n *Node) broadcast(announcement []byte) {
 	r := wire.Reader{Rest: announcement}
-	topic, msg := r.Text(), frame(frameAnnounce, announcement)
-	for _, c := range n.conns {
-		if n.broadcasts < maxBroadcasts && slices.Contains(c.topics, topic) && c.conn.Queued() < maxListenQueue {
-			n.broadcasts++
+	t := n.topics[r.Text()]
+	if t == nil || t.tick == n.ticks && t.sent >= maxBroadcasts {
+		return
+	}
+	if t.tick != n.ticks {
+		t.tick, t.sent = n.ticks, 0
+	}
+	t.sent += len(t.listeners)
+	msg := frame(frameAnnounce, announcement)
+	for _, c := range t.listeners {
+		if c.conn.Queued() < maxListenQueue {
 			c.conn.Send(msg)
 		}
 	}

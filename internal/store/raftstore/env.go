@@ -76,7 +76,7 @@ const (
 // A message is a series of frames, each a kind and some bytes.
 const (
 	// Between nodes.
-	frameHello  = iota // the first on a connection: the sender and its cluster
+	frameHello  = iota // the first on a connection: the sender and its layout
 	frameStatus        // at every tick
 	frameRaft
 	frameAsk // see guard.go

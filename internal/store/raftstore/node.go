@@ -59,12 +59,12 @@ type Node struct {
 	tickets    uint64 // the last that a request was given
 	handedOver int    // the tick of the last transfer of leadership
 	elections  int    // won
-	broadcasts int    // announcements passed on in this tick
+	topics     map[string]*topic
 }
 
 // Open reads the disks, and starts a node. It returns store.ErrDamaged if they do not hold what they should.
 func Open(env Env, disks [Lanes]Disk, cfg Config) (*Node, error) {
-	n := &Node{Config: cfg, env: env, tickets: env.Random()}
+	n := &Node{Config: cfg, env: env, tickets: env.Random(), topics: map[string]*topic{}}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	var views [Lanes]View
@@ -170,7 +170,6 @@ func (n *Node) tick() {
 	n.do(func() {
 		n.env.After(tick, n.tick)
 		n.ticks++
-		n.broadcasts = 0
 		n.sendStatus()
 		for _, g := range n.replicas {
 			if g != nil {

@@ -93,7 +93,7 @@ func (n *Node) dial(id uint64, h transport.Handler) transport.Conn {
 	var w wire.Writer
 	w.Uint(n.ID)
 	w.Uint(id)
-	w.Text(n.layout.Shape())
+	w.Raw(n.layout.encode())
 	conn.Send(frame(frameHello, w))
 	return conn
 }
@@ -178,6 +178,7 @@ func (c *inbound) Closed() {
 	n.do(func() {
 		n.conns = slices.DeleteFunc(n.conns, func(other *inbound) bool { return other == c })
 		c.closeView()
+		c.listen(nil)
 		if c.peer == nil || c.copy != nil {
 			return
 		}
@@ -197,7 +198,7 @@ func (c *inbound) handle(kind byte, r *wire.Reader) {
 		c.serve(r)
 	case kind == frameListen:
 		c.updateLayout(r.Uint())
-		c.topics = wire.List(r, r.Text)
+		c.listen(wire.List(r, r.Text))
 	case kind == frameAnnounce:
 		n.broadcast(r.Rest)
 	case kind == frameHello:
@@ -218,13 +219,17 @@ func (c *inbound) handle(kind byte, r *wire.Reader) {
 }
 
 func (c *inbound) hello(r *wire.Reader) {
-	from, to, shape := r.Uint(), r.Uint(), r.Text()
-	if to != c.n.ID || shape != c.n.layout.Shape() {
+	from, to, layout := r.Uint(), r.Uint(), readLayout(r)
+	if r.Err != nil {
+		return
+	}
+	if shape := layout.Shape(); to != c.n.ID || shape != c.n.layout.Shape() {
 		c.n.Logger.Error("refusing a node that disagrees about the cluster; check --peers, --index, --replicas and --partitions",
 			"node", from, "it expects node", to, "it has", shape, "this is node", c.n.ID, "this has", c.n.layout.Shape())
 		r.Require(false)
 		return
 	}
+	c.n.adopt(layout) // this node may not even know the sender's address
 	c.peer = c.n.peer(from)
 }
 
