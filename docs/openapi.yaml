@@ -507,8 +507,8 @@ paths:
   /v1/backup:
     get:
       operationId: backup
-      summary: A backup of the whole cluster, for `stet restore`
-      description: It holds every edit saved before the request. Prefer `stet backup`, which also checks that it is whole.
+      summary: A copy of the whole cluster that takes no pins
+      description: Like a backup, but it changes nothing, and recovery after restoring it need not be exact.
       x-level: operator
       responses:
         "200":
@@ -517,12 +517,101 @@ paths:
             application/octet-stream: {}
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/backups:
+    post:
+      operationId: beginBackup
+      summary: A backup of the whole cluster, for `stet restore`
+      description: |
+        It holds every edit saved before the request, and pins the cut that it has of each manuscript. Confirm it once it is
+        stored. A backup that is still under way fails. Prefer `stet backup`, which also checks that it is whole.
+      x-level: operator
+      responses:
+        "200":
+          description: One checksummed stream. `stet restore --check --json` prints its id.
+          content:
+            application/octet-stream: {}
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/backups/{id}/confirm:
+    parameters:
+      - { name: id, in: path, required: true, schema: { type: string } }
+    post:
+      operationId: confirmBackup
+      summary: Say that a backup is durably stored, and release the pins of the one before
+      description: It may be repeated. It is 409 if another backup has begun since.
+      x-level: operator
+      responses:
+        "204": { description: It is now the newest backup. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/recovery:
+    get:
+      operationId: recovery
+      summary: How far recovery from the last restore has got
+      description: While one is open this reads every manuscript's ledger, which takes time in a large cluster.
+      x-level: operator
+      responses:
+        "200": { $ref: "#/components/responses/Recovery" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: endRecovery
+      summary: End the recovery, for good
+      description: Cuts begin again. A laptop that returns later, ahead of the cluster, takes the paragraph fallback.
+      x-level: operator
+      responses:
+        "200": { $ref: "#/components/responses/Recovery" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/recovery:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: manuscriptRecovery
+      summary: How far one manuscript's recovery has got
+      x-level: admin
+      responses:
+        "200": { $ref: "#/components/responses/Recovery" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: endManuscriptRecovery
+      summary: End the recovery of one manuscript and its comments, for good
+      x-level: admin
+      responses:
+        "200": { $ref: "#/components/responses/Recovery" }
+        default: { $ref: "#/components/responses/Error" }
+
 components:
   securitySchemes:
     token: { type: http, scheme: bearer, bearerFormat: JWT }
   parameters:
     Name: { name: name, in: path, required: true, description: Up to 200 bytes of UTF-8., schema: { type: string } }
   responses:
+    Recovery:
+      description: The state of recovery, in the cluster or in one manuscript.
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              open: { type: boolean }
+              began: { type: string, format: date-time, description: Absent if there has been no restore. }
+              until: { type: string, format: date-time }
+              newest_backup: { type: string, format: date-time, description: When the newest confirmed backup began. }
+              manuscripts: { type: integer, description: Those that are in recovery. The fields below count only these. }
+              adopted: { type: integer, description: Manuscripts that have adopted a laptop's state. }
+              waiting: { type: integer, description: Manuscripts with a laptop that is not yet back. }
+              laptops_back: { type: integer }
+              laptops_away:
+                type: array
+                description: Laptops that hold a pin and have not synced since the restore, most recently seen first.
+                items:
+                  type: object
+                  properties:
+                    laptop: { type: string }
+                    name: { type: string }
+                    last_seen: { type: string, format: date-time }
+                    manuscripts: { type: integer }
+                    example: { type: string, description: One of those manuscripts. }
     Manuscript:
       description: The manuscript's storage and pins.
       content:

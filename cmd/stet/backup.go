@@ -1,21 +1,21 @@
 package main
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
-	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/backup/repository"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -40,145 +40,215 @@ func warnings(cmd *cobra.Command) *slog.Logger {
 	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 }
 
-func printSummary(out io.Writer, asJSON bool, did string, s backup.Summary) error {
-	return printResult(out, asJSON, s, func(w io.Writer) {
-		fmt.Fprintf(w, "%s %d manuscripts and %d revocations (%s), as of %s.\n",
-			did, s.Manuscripts, s.Revocations, byteSize(s.Bytes), s.Time.Local().Format(time.DateTime))
+func printSummary(out io.Writer, asJSON bool, did, location string, s backup.Summary) error {
+	result := struct {
+		backup.Summary
+		Location string `json:"location"`
+	}{s, location}
+	return printResult(out, asJSON, result, func(w io.Writer) {
+		fmt.Fprintf(w, "%s %d manuscripts and %d revocations (%s), as of %s: %s\n",
+			did, s.Manuscripts, s.Revocations, byteSize(s.Bytes), s.Time.Local().Format(time.DateTime), location)
+		if !s.Pinned {
+			fmt.Fprintln(w, "This backup holds no pins, so laptops that are ahead of it may have to merge by paragraphs.")
+		}
 	})
 }
 
-func init() {
-	var stores storeFlags
-	stores.register(remoteCommand(&cobra.Command{
-		Use:   "backup FILE",
-		Short: "Back up a running cluster",
-		Long: "Write every manuscript and revocation to a file, or with - to the standard output. The backup holds every\n" +
-			"edit saved before it began. Each manuscript in it is replayed as a check, and the file appears only if all is\n" +
-			"well. It comes through a server, or with --stores straight from the stores, which needs no server.\n" +
-			"It is not encrypted, and does not hold the cluster's secret: keep that too.",
-		Example: "  stet backup monday.stet\n  stet backup monday.stet --stores a:7400,b:7400,c:7400 --secret-file secret",
-		Args:    cobra.ExactArgs(1),
-	}, func(r *remote, args []string) error {
-		update, stop := showProgress(r.Command, "backing up")
-		defer stop()
-		in, err := openBackup(r, &stores)
-		if err != nil {
-			return err
-		}
-		defer in.Close()
-		var s backup.Summary
-		err = writeOutput(r.Command, args[0], func(w io.Writer) (err error) {
-			s, err = backup.Check(r.Context(), io.TeeReader(in, w), true, update)
-			return err
-		})
-		if stop(); err != nil {
-			return err
-		}
-		if args[0] == "-" {
-			return printSummary(r.ErrOrStderr(), r.json, "Backed up", s)
-		}
-		return printSummary(r.OutOrStdout(), r.json, "Backed up", s)
-	}))
-}
-
-func openBackup(r *remote, flags *storeFlags) (io.ReadCloser, error) {
-	if flags.list == "" {
-		return r.open(r.Context(), http.MethodGet, "backup", nil)
-	}
-	stores, err := flags.dial(r.Command)
-	if err != nil {
-		return nil, err
-	}
-	in, out := io.Pipe()
-	go func() { out.CloseWithError(backup.Write(r.Context(), out, stores)) }()
-	return in, nil
-}
-
-type restoreOptions struct {
-	stores      storeFlags
-	dir         string
-	partitions  int
-	check, json bool
+type backupOptions struct {
+	stores     storeFlags
+	noPins     bool
+	confirm    string
+	publicKeys []string
+	every      time.Duration
+	keep       repository.Retention
 }
 
 func init() {
-	var o restoreOptions
-	cmd := &cobra.Command{
-		Use:   "restore FILE (--stores STORES | --data DIR | --check)",
-		Short: "Restore a backup into empty stores",
-		Long: "Fill new, empty stores from a backup, or with - from the standard input. They may be more or fewer than\n" +
-			"before, with another number of partitions: that is how a cluster grows. Servers refuse to start on them until\n" +
-			"it has finished. If it is interrupted, run it again. Use the old secret, so that tokens stay valid.\n" +
-			"Laptops that are ahead of the backup bring back what they hold when they reconnect.",
-		Example: "  stet restore monday.stet --stores d:7400,e:7400,f:7400 --secret-file secret\n  stet restore monday.stet --data data",
-		Args:    cobra.ExactArgs(1),
-		RunE:    func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
-	}
+	var o backupOptions
+	cmd := remoteCommand(&cobra.Command{
+		Use:   "backup (FILE | DIRECTORY/ | s3://BUCKET/PREFIX | -)",
+		Short: "Back up a running cluster, once or on a schedule",
+		Long: "Write all that the cluster holds to a file, a directory, S3-compatible storage or the standard output. The backup\n" +
+			"has every edit saved before it began. Each manuscript in it is replayed as a check, and the file appears only if\n" +
+			"all is well. It does not hold the cluster's secret: keep that too.\n\n" +
+			"The newest backup pins the cut that it has of each manuscript, so that recovery after a restore is exact. A\n" +
+			"backup takes those pins over once it is stored. For a copy that you would not restore from, give --no-pins.\n\n" +
+			"S3 is configured by AWS_ENDPOINT_URL, AWS_REGION and AWS's usual sources of credentials.",
+		Example: "  stet backup monday.stet\n" +
+			"  stet backup s3://books/nightly --every 24h --keep 7 --keep-weekly 8 --encrypt-to age1...",
+		Args: cobra.MaximumNArgs(1),
+	}, o.run)
 	o.stores.register(cmd)
 	f := cmd.Flags()
-	f.StringVar(&o.dir, "data", "", "a new directory for \"stet serve\"")
-	f.IntVar(&o.partitions, "partitions", 0, "as the servers will be started with (default: the same as theirs)")
-	f.BoolVar(&o.check, "check", false, "restore nothing: only verify the backup and replay each manuscript")
-	f.BoolVar(&o.json, "json", false, "print JSON")
-	cmd.MarkFlagsOneRequired("stores", "data", "check")
-	cmd.MarkFlagsMutuallyExclusive("stores", "data", "check")
-	root.AddCommand(cmd)
+	f.Lookup("stores").Usage = "read these stores directly, which needs no server but takes no pins"
+	f.BoolVar(&o.noPins, "no-pins", false, "leave the pins with the newest backup")
+	f.StringVar(&o.confirm, "confirm", "", "make no backup: say that the one with this id, which was written to -, is now stored")
+	f.StringSliceVar(&o.publicKeys, "encrypt-to", nil, "public keys from \"stet backup-key\" or age-keygen")
+	f.DurationVar(&o.every, "every", 0, "keep running, and make a backup whenever the newest is this old")
+	f.IntVar(&o.keep.Last, "keep", 0, "delete all but so many of the newest backups (default: delete none)")
+	f.IntVar(&o.keep.Weekly, "keep-weekly", 0, "also keep the last backup of each of so many weeks")
+
+	root.AddCommand(&cobra.Command{
+		Use:   "backup-key FILE",
+		Short: "Make a key for encrypted backups",
+		Long: "Write a new private key to a file, and print its public key. Backups are made with the public key alone.\n" +
+			"Keep the file away from the cluster: without it they cannot be restored.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return writeBackupKey(cmd.OutOrStdout(), args[0]) },
+	})
 }
 
-func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
-	read := func(doing string, f func(io.Reader, backup.Progress) (backup.Summary, error)) (backup.Summary, error) {
-		in, err := openInput(cmd, path)
-		if err != nil {
-			return backup.Summary{}, err
-		}
-		defer in.Close()
-		update, stop := showProgress(cmd, doing)
-		defer stop()
-		return f(in, update)
-	}
-	// A file is verified first, so that a damaged one leaves the stores empty and fit for another.
-	if info, err := os.Stat(path); o.check || path != "-" && (err != nil || info.Mode().IsRegular()) {
-		s, err := read("verifying", func(in io.Reader, update backup.Progress) (backup.Summary, error) {
-			return backup.Check(cmd.Context(), in, o.check, update)
-		})
-		if err != nil {
-			return err
-		} else if o.check {
-			return printSummary(cmd.OutOrStdout(), o.json, "Verified", s)
-		}
-	}
-	ctx := cmd.Context()
-	var stores []store.Store
-	if o.dir == "" {
-		var err error
-		if stores, err = o.stores.dial(cmd); err != nil {
-			return err
-		}
-		o.partitions = cmp.Or(o.partitions, server.PartitionsPerStore*len(stores))
-	} else {
-		if err := os.MkdirAll(o.dir, 0o700); err != nil {
-			return err
-		}
-		node, err := store.Start(ctx, store.NodeConfig{Dir: filepath.Join(o.dir, "store"), Logger: warnings(cmd)})
-		if err != nil {
-			return err
-		}
-		defer node.Close()
-		if err := node.Ready(ctx); err != nil {
-			return err
-		}
-		stores, o.partitions = []store.Store{node.Client()}, cmp.Or(o.partitions, servePartitions)
-	}
-	s, err := read("restoring", func(in io.Reader, update backup.Progress) (backup.Summary, error) {
-		return backup.Restore(ctx, in, stores, o.partitions, update)
-	})
-	switch {
-	case errors.Is(err, server.ErrNotEmpty):
+func writeBackupKey(out io.Writer, path string) error {
+	private, public, err := repository.NewKey()
+	if err != nil {
 		return err
-	case err != nil:
-		return fmt.Errorf("%w; run the same command again to finish, or empty the stores to use another backup", err)
-	case s.Repeated:
-		return printSummary(cmd.OutOrStdout(), o.json, "Changed nothing: the stores were already restored, with", s)
 	}
-	return printSummary(cmd.OutOrStdout(), o.json, "Restored", s)
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteString(private)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(out, public)
+	return err
+}
+
+func (o *backupOptions) run(r *remote, args []string) error {
+	if (o.confirm == "") != (len(args) == 1) {
+		return errors.New("say where the backup should go, or else give --confirm")
+	}
+	if o.confirm != "" {
+		return confirmBackup(r, o.confirm)
+	}
+	job := backupJob{remote: r, backupOptions: o, destination: args[0]}
+	var err error
+	if job.recipients, err = repository.ParseRecipients(o.publicKeys); err != nil {
+		return err
+	}
+	if repository.Is(job.destination) {
+		job.repository, err = repository.At(job.destination)
+	} else if o.every != 0 || o.keep != (repository.Retention{}) {
+		err = errors.New("a schedule or a retention needs a directory, written with / at its end, or s3://BUCKET/PREFIX")
+	}
+	if err == nil && o.stores.list != "" {
+		job.direct, err = o.stores.dial(r.Command)
+	}
+	if err != nil {
+		return err
+	}
+	if o.every > 0 {
+		return job.repeat()
+	}
+	return job.once()
+}
+
+func confirmBackup(r *remote, id string) error {
+	_, stop := showProgress(r.Command, "releasing the last backup's pins")
+	defer stop()
+	return r.call(http.MethodPost, "backups/"+url.PathEscape(id)+"/confirm", nil, nil)
+}
+
+// A backupJob makes backups to one destination.
+type backupJob struct {
+	*remote
+	*backupOptions
+	destination string
+	repository  *repository.Repository // nil if the destination is one file
+	recipients  repository.Recipients
+	direct      []store.Store // nil to go through a server
+}
+
+// repeat goes by the newest backup in the repository, so a restart neither skips a backup nor makes one too soon.
+func (j *backupJob) repeat() error {
+	log := slog.New(slog.NewTextHandler(j.ErrOrStderr(), nil))
+	ctx := j.Context()
+	var failed bool
+	for ctx.Err() == nil {
+		entries, err := j.repository.List(ctx)
+		var wait time.Duration
+		if n := len(entries); n > 0 && !failed {
+			wait = min(j.every, time.Until(entries[n-1].Time.Add(j.every)))
+		}
+		if err == nil && sleep(ctx, wait) {
+			err = j.once()
+		}
+		if failed = err != nil; failed && ctx.Err() == nil {
+			wait = min(j.every, time.Minute)
+			log.Error("the backup failed", "error", err, "next try in", wait)
+			sleep(ctx, wait)
+		}
+	}
+	return nil
+}
+
+// sleep reports whether ctx is still alive afterwards.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
+
+// once stores a backup. Only then does it release the older pins, and only after that does it delete older backups.
+func (j *backupJob) once() error {
+	var summary backup.Summary
+	write := func(out io.Writer) error {
+		return j.recipients.Encrypt(out, func(plain io.Writer) (err error) {
+			summary, err = j.copyChecked(plain)
+			return err
+		})
+	}
+	var err error
+	location := j.destination
+	if j.repository != nil {
+		location, err = j.repository.Add(j.Context(), len(j.recipients) > 0, write)
+	} else {
+		err = writeOutput(j.Command, location, write)
+	}
+	if err != nil {
+		return err
+	}
+	if location == "-" {
+		if summary.Pinned {
+			fmt.Fprintf(j.ErrOrStderr(), "Once it is safely stored, run: stet backup --confirm %s\n", summary.ID)
+		}
+		return printSummary(j.ErrOrStderr(), j.json, "Backed up", location, summary)
+	}
+	if summary.Pinned {
+		if err := confirmBackup(j.remote, summary.ID); err != nil {
+			return fmt.Errorf("%s is whole, but `stet backup --confirm %s` has still to succeed: %w", location, summary.ID, err)
+		}
+	}
+	if j.repository != nil {
+		if _, err := j.repository.Prune(j.Context(), j.keep); err != nil {
+			return fmt.Errorf("%s is whole, but older backups could not be deleted: %w", location, err)
+		}
+	}
+	return printSummary(j.OutOrStdout(), j.json, "Backed up", location, summary)
+}
+
+func (j *backupJob) copyChecked(to io.Writer) (backup.Summary, error) {
+	update, stop := showProgress(j.Command, "backing up")
+	defer stop()
+	in, err := j.openSource()
+	if err != nil {
+		return backup.Summary{}, err
+	}
+	defer in.Close()
+	return backup.Check(j.Context(), io.TeeReader(in, to), true, update)
+}
+
+func (j *backupJob) openSource() (io.ReadCloser, error) {
+	switch {
+	case j.direct != nil:
+		in, out := io.Pipe()
+		go func() { out.CloseWithError(backup.Write(j.Context(), out, j.direct, nil)) }()
+		return in, nil
+	case j.noPins:
+		return j.open(j.Context(), http.MethodGet, "backup", nil)
+	}
+	return j.open(j.Context(), http.MethodPost, "backups", nil)
 }

@@ -18,6 +18,7 @@ import (
 )
 
 func init() {
+	var source backupSource
 	var format string
 	cmd := &cobra.Command{
 		Use:   "extract BACKUP [NAME [FILE]]",
@@ -27,31 +28,30 @@ func init() {
 		Example: "  stet extract monday.stet\n  stet extract monday.stet novel novel.html",
 		Args:    cobra.RangeArgs(1, 3),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if len(args) == 1 {
-				return listBackup(cmd, args[0])
+			if err := source.find(cmd, args[0]); err != nil {
+				return err
 			}
-			return extract(cmd, args[0], args[1], append(args, "-")[2], format)
+			if len(args) == 1 {
+				return listBackup(cmd, &source)
+			}
+			return extract(cmd, &source, args[1], append(args, "-")[2], format)
 		},
 	}
+	source.register(cmd)
 	cmd.Flags().StringVar(&format, "format", "", "as for \"stet export\"")
 	root.AddCommand(cmd)
 }
 
-func eachInBackup(cmd *cobra.Command, path string, f func(server.Copy)) error {
-	in, err := openInput(cmd, path)
-	if err != nil {
-		return err
-	}
-	defer in.Close()
-	update, stop := showProgress(cmd, "reading")
-	defer stop()
-	_, err = backup.Each(cmd.Context(), in, update, f)
+func (s *backupSource) each(cmd *cobra.Command, f func(server.Copy)) error {
+	_, err := s.read(cmd, "reading", func(in io.Reader, update backup.Progress) (backup.Summary, error) {
+		return backup.Each(cmd.Context(), in, update, f)
+	})
 	return err
 }
 
-func listBackup(cmd *cobra.Command, path string) error {
+func listBackup(cmd *cobra.Command, source *backupSource) error {
 	sizes := map[string]int{}
-	if err := eachInBackup(cmd, path, func(c server.Copy) { sizes[c.Name] = len(c.Archive.Encode()) }); err != nil {
+	if err := source.each(cmd, func(c server.Copy) { sizes[c.Name] = len(c.Archive.Encode()) }); err != nil {
 		return err
 	}
 	return printResult(cmd.OutOrStdout(), false, nil, func(w io.Writer) {
@@ -62,14 +62,14 @@ func listBackup(cmd *cobra.Command, path string) error {
 	})
 }
 
-func extract(cmd *cobra.Command, path, name, file, formatName string) error {
+func extract(cmd *cobra.Command, source *backupSource, name, file, formatName string) error {
 	formatName = cmp.Or(formatName, strings.ToLower(filepath.Ext(file)), convert.Markdown.Name)
 	format := convert.Find(formatName)
 	if format == nil {
 		return fmt.Errorf("%q is not a known format; `stet export --help` lists them", formatName)
 	}
 	var found *server.Copy
-	err := eachInBackup(cmd, path, func(c server.Copy) {
+	err := source.each(cmd, func(c server.Copy) {
 		if c.Name == name {
 			found = &c
 		}
@@ -78,7 +78,7 @@ func extract(cmd *cobra.Command, path, name, file, formatName string) error {
 	case found == nil && err != nil:
 		return err
 	case found == nil:
-		return fmt.Errorf("the backup has no manuscript %q; `stet extract %s` lists those that it has", name, path)
+		return fmt.Errorf("the backup has no manuscript %q; `stet extract %s` lists those that it has", name, source.location)
 	case err != nil:
 		fmt.Fprintf(cmd.ErrOrStderr(), "stet: this manuscript is sound, but further on: %v\n", err)
 	}

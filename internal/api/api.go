@@ -88,7 +88,13 @@ var routes = []route{
 	{"GET /v1/revocations", auth.Admin, (*API).revocations},
 	{"POST /v1/revocations", auth.Admin, (*API).revoke},
 	{"GET /v1/cluster", auth.Admin, (*API).cluster},
-	{"GET /v1/backup", auth.Admin, (*API).backup},
+	{"GET /v1/backup", auth.Admin, (*API).unpinnedBackup},
+	{"POST /v1/backups", auth.Admin, (*API).pinnedBackup},
+	{"POST /v1/backups/{id}/confirm", auth.Admin, (*API).confirmBackup},
+	{"GET /v1/recovery", auth.Admin, (*API).recovery},
+	{"DELETE /v1/recovery", auth.Admin, (*API).endRecovery},
+	{"GET /v1/manuscripts/{name}/recovery", auth.Admin, (*API).manuscriptRecovery},
+	{"DELETE /v1/manuscripts/{name}/recovery", auth.Admin, (*API).endManuscriptRecovery},
 }
 
 // A request has passed its route's checks.

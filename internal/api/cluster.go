@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -129,15 +128,4 @@ func probe(ctx context.Context, number int, s store.Store) Store {
 	}
 	state.Read = float64(time.Since(started).Microseconds()) / 1000
 	return state
-}
-
-func (a *API) backup(r *request) error {
-	r.w.Header().Set("Content-Type", "application/octet-stream")
-	out := &stream{w: r.w}
-	err := backup.Write(r.Context(), out, a.stores)
-	a.log.Info("backup", "subject", r.claims.Subject, "token", r.claims.ID, "error", err)
-	if out.started {
-		return nil // the stream says why it failed, if it did
-	}
-	return err
 }

@@ -215,6 +215,9 @@ func (a *API) stat(r *request) error {
 
 func (a *API) cut(r *request) error {
 	report, err := a.server.Call(r.ctx, r.name, server.Cut, 0)
+	if err == nil && !report.Done && exists(report.Ledger) {
+		return fail(http.StatusConflict, "%q takes no cut while it recovers from a restore; `stet recovery` shows and ends that", r.name)
+	}
 	return a.describe(r, http.StatusOK, report, err)
 }
 

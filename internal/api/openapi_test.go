@@ -100,6 +100,7 @@ func TestTheOpenAPIFileHasExactlyTheFields(t *testing.T) {
 		"/v1/manuscripts/{name}/versions/{id}/changes get responses 200":  Comparison{},
 		"/v1/manuscripts/{name}/versions/{id}/restore post requestBody":   Restoring{},
 		"/v1/manuscripts/{name}/versions/{id}/restore post responses 200": Restored{},
+		"/v1/recovery get responses 200":                                  Recovery{},
 		"/v1/cluster get responses 200":                                   Cluster{},
 	} {
 		content := at(spec, at(spec, spec, "paths"), append(strings.Fields(where), "content")...)

@@ -19,12 +19,12 @@ const (
 
 // A Summary describes a backup.
 type Summary struct {
-	ID          string    `json:"id"`
-	Time        time.Time `json:"time"`        // when it began
-	Manuscripts int       `json:"manuscripts"` // those of comments, and the traces of deleted ones, included
-	Revocations int       `json:"revocations"`
-	Bytes       int64     `json:"bytes,omitempty"`
-	Repeated    bool      `json:"repeated,omitempty"` // the stores had been restored from it already
+	Label
+	Pinned      bool  `json:"pinned"`      // it took pins, which recovery needs to be exact
+	Manuscripts int   `json:"manuscripts"` // those of comments, and the traces of deleted ones, included
+	Revocations int   `json:"revocations"`
+	Bytes       int64 `json:"bytes,omitempty"`
+	Repeated    bool  `json:"repeated,omitempty"` // the stores had been restored from it already
 }
 
 // Progress is told how many manuscripts are done, from any goroutine.

@@ -3,24 +3,43 @@ package backup
 import (
 	"context"
 	"io"
+	"math"
+	"math/rand/v2"
+	"time"
 
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
 
-// Restore fills empty stores from a backup. They need not be as many as it was made from, nor have as many
-// partitions. No server will use them until it has succeeded. After a failure, call it again with the same arguments.
-func Restore(ctx context.Context, from io.Reader, stores []store.Store, partitions int, progress Progress) (Summary, error) {
+// DefaultRecovery is how long a restored cluster waits for laptops that are ahead of its backup.
+const DefaultRecovery = 14 * 24 * time.Hour
+
+// A Target is where a backup is restored to. There need not be as many stores or partitions as it was made from.
+type Target struct {
+	Stores     []store.Store // new and empty
+	Partitions int
+	Recovery   time.Duration // for so long no manuscript is cut, and laptops' states are adopted
+}
+
+// Restore fills empty stores from a backup, and begins a recovery. No server will use the stores until it has
+// succeeded. After a failure, call it again with the same backup and stores.
+func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) (Summary, error) {
 	var restore *server.Restore
+	var key []byte // under which the lost cluster attested laptops' positions
 	summary, err := visitor{
 		workers: writers,
 		begin: func(ctx context.Context, summary Summary) (err error) {
-			restore, err = server.BeginRestore(ctx, stores, partitions, summary.ID)
+			restore, err = server.BeginRestore(ctx, to.Stores, to.Partitions, summary.ID)
 			return err
 		},
 		log: func(ctx context.Context, log Log) error {
-			if restore.Filled {
+			switch {
+			case restore.Filled || len(log.Records) == 0:
 				return nil
+			case log.Log == server.RecoveryLog:
+				old, err := server.DecodeRecovery(log.Records[len(log.Records)-1])
+				key = old.Key
+				return err
 			}
 			return restore.PutLog(ctx, log.Log, log.Records)
 		},
@@ -35,5 +54,30 @@ func Restore(ctx context.Context, from io.Reader, stores []store.Store, partitio
 		return summary, err
 	}
 	summary.Repeated = restore.Filled
-	return summary, step(ctx, restore.Finish)
+	return summary, step(ctx, func(ctx context.Context) error {
+		if !restore.Filled {
+			if err := beginRecovery(ctx, to, summary, key); err != nil {
+				return err
+			}
+		}
+		return restore.Finish(ctx)
+	})
+}
+
+// beginRecovery may be repeated, since no server has seen what an interrupted restore wrote.
+func beginRecovery(ctx context.Context, to Target, summary Summary, key []byte) error {
+	s, err := readSeries(ctx, to.Stores[0])
+	if err != nil {
+		return err
+	}
+	if summary.Pinned { // its pins are in the restored manuscripts, still pending
+		s.Newest, s.Releasing = summary.Label, true
+		if err := s.save(ctx, to.Stores[0]); err != nil {
+			return err
+		}
+	}
+	now := time.Now()
+	recovery := server.Recovery{Key: key, ID: 1 + rand.Uint32N(math.MaxUint32), Began: now, Until: now.Add(to.Recovery)}
+	_, err = server.ChangeRecovery(ctx, to.Stores[0], func(r *server.Recovery) { *r = recovery })
+	return err
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,20 +19,27 @@ import (
 
 // Write writes a backup that holds every edit saved before the call. The cluster may be at work. If it fails
 // half-way, it ends the stream with the reason.
-func Write(ctx context.Context, to io.Writer, stores []store.Store) error {
-	summary := Summary{ID: rand.Text(), Time: time.Now().UTC().Truncate(time.Second)}
-	var catalog *server.Catalog
+//
+// It pins what it reads; call Confirm once the backup is stored. With nil for owners it pins nothing and changes nothing.
+func Write(ctx context.Context, to io.Writer, stores []store.Store, owners Owners) error {
+	summary := Summary{Label: Label{rand.Text(), time.Now().UTC().Truncate(time.Second)}, Pinned: owners != nil}
 	var settings []Log
 	err := step(ctx, func(ctx context.Context) (err error) {
-		if err = server.CheckWhole(ctx, stores); err != nil {
-			return err
+		if err = server.CheckWhole(ctx, stores); err == nil {
+			settings, err = readSettings(ctx, stores[0])
 		}
-		if catalog, err = server.OpenCatalog(ctx, stores); err != nil {
-			return err
-		}
-		settings, err = readSettings(ctx, stores[0])
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	var pins *pinner
+	if summary.Pinned {
+		if pins, err = beginPinning(ctx, stores, owners, summary.Label); err != nil {
+			return err
+		}
+	}
+	catalog, err := openCatalog(ctx, stores)
 	if err != nil {
 		return err
 	}
@@ -50,8 +58,11 @@ func Write(ctx context.Context, to io.Writer, stores []store.Store) error {
 		w.frame(frameLog, setting.encode())
 	}
 	// Attached logs come last, so that the backup has every image that its manuscripts show.
-	if err = w.manuscripts(ctx, catalog); err == nil {
+	if err = w.manuscripts(ctx, catalog, pins); err == nil {
 		err = w.attachedLogs(ctx, stores)
+	}
+	if err == nil && pins != nil {
+		err = pins.finish(ctx)
 	}
 	if err != nil {
 		w.frame(frameFailure, []byte(err.Error()))
@@ -61,14 +72,55 @@ func Write(ctx context.Context, to io.Writer, stores []store.Store) error {
 	return errors.Join(err, w.out.Flush())
 }
 
-func (w *writer) manuscripts(ctx context.Context, catalog *server.Catalog) error {
-	return forEach(ctx, catalog.Names, func(ctx context.Context, name string) error {
-		c, err := catalog.Read(ctx, name)
-		if err != nil {
+func openCatalog(ctx context.Context, stores []store.Store) (catalog *server.Catalog, err error) {
+	err = step(ctx, func(ctx context.Context) (err error) {
+		catalog, err = server.OpenCatalog(ctx, stores)
+		return err
+	})
+	return catalog, err
+}
+
+// maxPasses is far more than a backup needs unless a manuscript is cut faster than it can be read.
+const maxPasses = 50
+
+// manuscripts writes each manuscript in a state whose newest cut is pinned. A pass writes those that are so, and pins the
+// others. The next pass reads those afresh, and finds them pinned unless a cut has come between.
+func (w *writer) manuscripts(ctx context.Context, catalog *server.Catalog, pins *pinner) error {
+	names := catalog.Names
+	for range maxPasses {
+		var mu sync.Mutex
+		var again []string
+		err := forEach(ctx, names, func(ctx context.Context, name string) error {
+			written, err := w.manuscript(ctx, catalog, name, pins != nil)
+			if written || err != nil {
+				return err
+			}
+			mu.Lock()
+			again = append(again, name)
+			mu.Unlock()
+			return pins.pin(ctx, name)
+		})
+		if names = again; err != nil || len(names) == 0 {
 			return err
 		}
-		return w.frame(frameManuscript, encodeManuscript(c))
-	})
+		if catalog, err = openCatalog(ctx, pins.stores); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%q is cut again every time before it can be read", names[0])
+}
+
+func (w *writer) manuscript(ctx context.Context, catalog *server.Catalog, name string, needsPin bool) (written bool, err error) {
+	if needsPin { // the ledger alone is cheap to read
+		if ledger, err := catalog.Ledger(ctx, name); err != nil || !isPinned(ledger) {
+			return false, err
+		}
+	}
+	c, err := catalog.Read(ctx, name)
+	if err != nil || needsPin && !isPinned(c.Ledger) {
+		return false, err
+	}
+	return true, w.frame(frameManuscript, encodeManuscript(c))
 }
 
 func (w *writer) attachedLogs(ctx context.Context, stores []store.Store) error {
@@ -104,7 +156,7 @@ func readSettings(ctx context.Context, first store.Store) (settings []Log, err e
 	}
 	for _, name := range names {
 		address := store.Log{Kind: store.Setting, Name: name}
-		if !server.IsPortable(address) {
+		if !server.IsPortable(address) || address == seriesLog {
 			continue
 		}
 		setting, err := readLog(ctx, first, address)

@@ -1,0 +1,144 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/backup/repository"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
+)
+
+// A backupSource is a backup that a command reads.
+type backupSource struct{ location, keyFile string }
+
+func (s *backupSource) register(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&s.keyFile, "key-file", "", "the private key, for an encrypted backup")
+}
+
+// find takes a file, an S3 object or -, or else the newest backup in a directory or under an S3 prefix.
+func (s *backupSource) find(cmd *cobra.Command, given string) (err error) {
+	s.location, err = repository.Resolve(cmd.Context(), given)
+	return err
+}
+
+// readOnce reports whether the backup comes through a pipe.
+func (s *backupSource) readOnce() bool {
+	info, err := os.Stat(s.location)
+	return s.location == "-" || err == nil && !info.Mode().IsRegular()
+}
+
+func (s *backupSource) read(cmd *cobra.Command, doing string, f func(io.Reader, backup.Progress) (backup.Summary, error)) (backup.Summary, error) {
+	in := cmd.InOrStdin()
+	if s.location != "-" {
+		file, err := repository.Open(cmd.Context(), s.location)
+		if err != nil {
+			return backup.Summary{}, err
+		}
+		defer file.Close()
+		in = file
+	}
+	in, err := repository.Decrypt(in, s.keyFile)
+	if err != nil {
+		return backup.Summary{}, err
+	}
+	update, stop := showProgress(cmd, doing)
+	defer stop()
+	return f(in, update)
+}
+
+type restoreOptions struct {
+	source      backupSource
+	stores      storeFlags
+	recovery    time.Duration
+	dir         string
+	partitions  int
+	check, json bool
+}
+
+func init() {
+	var o restoreOptions
+	cmd := &cobra.Command{
+		Use:   "restore BACKUP (--stores STORES | --data DIR | --check)",
+		Short: "Restore a backup into empty stores",
+		Long: "Fill new, empty stores from a backup: a file, the newest in a directory or at s3://BUCKET/PREFIX, or - for the\n" +
+			"standard input. Servers refuse to start on them until it has finished. If it is interrupted, run it again.\n" +
+			"Use the old secret, so that tokens stay valid.\n\n" +
+			"A recovery then begins, in which laptops that are ahead of the backup bring back what they hold, and no dead\n" +
+			"text is discarded. \"stet recovery\" shows how far it has got, and ends it.",
+		Example: "  stet restore monday.stet --stores d:7400,e:7400,f:7400 --secret-file secret\n" +
+			"  stet restore s3://books/nightly --key-file backup.key --data data",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
+	}
+	o.stores.register(cmd)
+	o.source.register(cmd)
+	f := cmd.Flags()
+	f.DurationVar(&o.recovery, "recovery", backup.DefaultRecovery, "how long to wait for laptops; 0 if the backup lacks nothing")
+	f.StringVar(&o.dir, "data", "", "a new directory for \"stet serve\"")
+	f.IntVar(&o.partitions, "partitions", 0, "as the servers will be started with (default: the same as theirs)")
+	f.BoolVar(&o.check, "check", false, "restore nothing: only verify the backup and replay each manuscript")
+	f.BoolVar(&o.json, "json", false, "print JSON")
+	cmd.MarkFlagsOneRequired("stores", "data", "check")
+	cmd.MarkFlagsMutuallyExclusive("stores", "data", "check")
+	root.AddCommand(cmd)
+}
+
+func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
+	if err := o.source.find(cmd, path); err != nil {
+		return err
+	}
+	// A file is verified first, so that a damaged one leaves the stores empty and fit for another.
+	if o.check || !o.source.readOnce() {
+		s, err := o.source.read(cmd, "verifying", func(in io.Reader, update backup.Progress) (backup.Summary, error) {
+			return backup.Check(cmd.Context(), in, o.check, update)
+		})
+		if err != nil {
+			return err
+		} else if o.check {
+			return printSummary(cmd.OutOrStdout(), o.json, "Verified", o.source.location, s)
+		}
+	}
+	ctx := cmd.Context()
+	var stores []store.Store
+	if o.dir == "" {
+		var err error
+		if stores, err = o.stores.dial(cmd); err != nil {
+			return err
+		}
+		o.partitions = cmp.Or(o.partitions, server.PartitionsPerStore*len(stores))
+	} else {
+		if err := os.MkdirAll(o.dir, 0o700); err != nil {
+			return err
+		}
+		node, err := store.Start(ctx, store.NodeConfig{Dir: filepath.Join(o.dir, "store"), Logger: warnings(cmd)})
+		if err != nil {
+			return err
+		}
+		defer node.Close()
+		if err := node.Ready(ctx); err != nil {
+			return err
+		}
+		stores, o.partitions = []store.Store{node.Client()}, cmp.Or(o.partitions, servePartitions)
+	}
+	s, err := o.source.read(cmd, "restoring", func(in io.Reader, update backup.Progress) (backup.Summary, error) {
+		return backup.Restore(ctx, in, backup.Target{Stores: stores, Partitions: o.partitions, Recovery: o.recovery}, update)
+	})
+	switch {
+	case errors.Is(err, server.ErrNotEmpty):
+		return err
+	case err != nil:
+		return fmt.Errorf("%w; run the same command again to finish, or empty the stores to use another backup", err)
+	case s.Repeated:
+		return printSummary(cmd.OutOrStdout(), o.json, "Changed nothing: the stores were already restored, with", o.source.location, s)
+	}
+	return printSummary(cmd.OutOrStdout(), o.json, "Restored", o.source.location, s)
+}

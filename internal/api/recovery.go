@@ -1,0 +1,215 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/server"
+)
+
+func (a *API) pinnedBackup(r *request) error   { return a.backup(r, a.server) }
+func (a *API) unpinnedBackup(r *request) error { return a.backup(r, nil) }
+
+func (a *API) backup(r *request, owners backup.Owners) error {
+	r.w.Header().Set("Content-Type", "application/octet-stream")
+	out := &stream{w: r.w}
+	err := backup.Write(r.Context(), out, a.stores, owners)
+	a.log.Info("backup", "subject", r.claims.Subject, "token", r.claims.ID, "error", err)
+	if out.started {
+		return nil // the stream says why it failed, if it did
+	}
+	return err
+}
+
+func (a *API) confirmBackup(r *request) error {
+	err := backup.Confirm(r.Context(), a.stores, a.server, r.PathValue("id"))
+	if errors.Is(err, backup.ErrSuperseded) {
+		return fail(http.StatusConflict, "%v", err)
+	} else if err != nil {
+		return err
+	}
+	r.w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+// Recovery says how far recovery from the last restore has got, in the cluster or in one manuscript.
+type Recovery struct {
+	Open         bool      `json:"open"`
+	Began        time.Time `json:"began,omitzero"`
+	Until        time.Time `json:"until,omitzero"`
+	NewestBackup time.Time `json:"newest_backup,omitzero"`
+
+	Manuscripts int          `json:"manuscripts"` // in recovery; the rest count only these
+	Adopted     int          `json:"adopted"`     // manuscripts that have adopted a laptop's state
+	Waiting     int          `json:"waiting"`     // manuscripts with a laptop that is away
+	LaptopsBack int          `json:"laptops_back"`
+	LaptopsAway []AwayLaptop `json:"laptops_away"`
+}
+
+// An AwayLaptop holds a pin on a manuscript that it has not synced since the restore, so it may hold lost edits.
+type AwayLaptop struct {
+	Laptop      string    `json:"laptop"`
+	Name        string    `json:"name"`
+	LastSeen    time.Time `json:"last_seen"`
+	Manuscripts int       `json:"manuscripts"`
+	Example     string    `json:"example"`
+}
+
+// A recoveryTally adds up manuscripts' ledgers.
+type recoveryTally struct {
+	setting server.Recovery
+
+	mu      sync.Mutex
+	total   Recovery
+	laptops map[uint64]*AwayLaptop // with no manuscripts if it is back in all
+}
+
+func (a *API) newRecoveryTally(ctx context.Context) (*recoveryTally, error) {
+	setting, _, err := server.ReadRecovery(ctx, a.stores[0])
+	if err != nil {
+		return nil, err
+	}
+	newest, err := backup.Newest(ctx, a.stores)
+	t := &recoveryTally{setting: setting, laptops: map[uint64]*AwayLaptop{}}
+	t.total = Recovery{Open: setting.Open(time.Now()), NewestBackup: newest.Time, LaptopsAway: []AwayLaptop{}}
+	if setting.ID != 0 {
+		t.total.Began, t.total.Until = setting.Began.UTC(), setting.Until.UTC()
+	}
+	return t, err
+}
+
+func (t *recoveryTally) add(name string, l *manuscriptlog.Ledger) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	// A manuscript logs the start of its recovery only when it next logs anything.
+	begun := l.HasBranch(t.setting.ID)
+	if !t.total.Open || !exists(l) || l.Full() || begun && !l.Recovery.Open {
+		return
+	}
+	t.total.Manuscripts++
+	if begun && l.Recovery.Adoptions > 0 {
+		t.total.Adopted++
+	}
+	waiting := false
+	for _, m := range l.Members {
+		if m.Gone() || m.ID == manuscriptlog.BackupID {
+			continue
+		}
+		laptop := t.laptops[m.ID]
+		if laptop == nil {
+			laptop = &AwayLaptop{Laptop: strconv.FormatUint(m.ID, 16), Name: m.Name}
+			t.laptops[m.ID] = laptop
+		}
+		seen := unix(m.Seen)
+		if seen.After(laptop.LastSeen) {
+			laptop.LastSeen = seen
+		}
+		if !begun || seen.Before(t.setting.Began) {
+			waiting = true
+			laptop.Manuscripts++
+			laptop.Example = min(cmp.Or(laptop.Example, name), name)
+		}
+	}
+	if waiting {
+		t.total.Waiting++
+	}
+}
+
+func (t *recoveryTally) result() Recovery {
+	total := t.total
+	for _, laptop := range t.laptops {
+		if laptop.Manuscripts == 0 {
+			total.LaptopsBack++
+		} else {
+			total.LaptopsAway = append(total.LaptopsAway, *laptop)
+		}
+	}
+	slices.SortFunc(total.LaptopsAway, func(a, b AwayLaptop) int {
+		return cmp.Or(b.LastSeen.Compare(a.LastSeen), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Laptop, b.Laptop))
+	})
+	return total
+}
+
+// recovery reads the ledgers from the stores, so that no owner has to load a manuscript.
+func (a *API) recovery(r *request) error {
+	tally, err := a.newRecoveryTally(r.ctx)
+	if err != nil {
+		return err
+	}
+	if !tally.total.Open {
+		return r.reply(http.StatusOK, tally.result())
+	}
+	catalog, err := server.OpenCatalog(r.ctx, a.stores)
+	if err != nil {
+		return err
+	}
+	err = parallel(r.Context(), len(catalog.Names), func(ctx context.Context, i int) error {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		ledger, err := catalog.Ledger(ctx, catalog.Names[i])
+		if err == nil {
+			tally.add(catalog.Names[i], ledger)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return r.reply(http.StatusOK, tally.result())
+}
+
+func (a *API) endRecovery(r *request) error {
+	_, err := server.ChangeRecovery(r.ctx, a.stores[0], func(setting *server.Recovery) {
+		if setting.Open(time.Now()) {
+			setting.Until = setting.Began // in the past on every node's clock, which the time on this one need not be
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return a.recovery(r)
+}
+
+// endManuscriptRecovery takes the comments first, so that asking again after a failure finishes the job.
+func (a *API) endManuscriptRecovery(r *request) error {
+	for _, name := range []string{r.name + comments, r.name} {
+		if protocol.CheckName(name) != nil {
+			continue
+		}
+		// Ending the recovery of a name that has no manuscript would create one.
+		report, err := a.server.Call(r.ctx, name, server.Stat, 0)
+		if err == nil && exists(report.Ledger) {
+			_, err = a.server.Call(r.ctx, name, server.EndRecovery, 0)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return a.manuscriptRecovery(r)
+}
+
+func (a *API) manuscriptRecovery(r *request) error {
+	report, err := a.server.Call(r.ctx, r.name, server.Stat, 0)
+	if err != nil {
+		return err
+	} else if !exists(report.Ledger) {
+		return r.missing()
+	}
+	tally, err := a.newRecoveryTally(r.ctx)
+	if err != nil {
+		return err
+	}
+	tally.add(r.name, report.Ledger)
+	result := tally.result()
+	result.Open = result.Manuscripts > 0
+	return r.reply(http.StatusOK, result)
+}
