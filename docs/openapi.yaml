@@ -394,7 +394,7 @@ paths:
     delete:
       operationId: retire
       summary: Release a lost laptop's pins
-      description: If it returns after all, it salvages its edits by comparing texts. Its token stays valid.
+      description: If it returns after all, its unsent edits are merged by paragraphs. Its token stays valid.
       x-level: admin
       responses:
         "200": { $ref: "#/components/responses/Manuscript" }

@@ -67,7 +67,7 @@ func init() {
 		Use:   "retire (NAME LAPTOP-ID | --everywhere LAPTOP-NAME)",
 		Short: "Release the pins of a lost laptop",
 		Long: "Release the pins of a laptop that will not return, so that cuts can drop what was kept for it. \"stet stat\"\n" +
-			"shows ids and names. If it returns after all, its edits are merged by comparing texts, which is less exact.\n" +
+			"shows ids and names. If it returns after all, its edits are merged by paragraphs, which is less exact.\n" +
 			"Its token still works: for a stolen laptop, \"stet revoke\" first.",
 		Example: "  stet retire novel 9f2c41d07be3a865\n  stet retire --everywhere ann/thinkpad",
 	}, func(r *remote, args []string) error {
