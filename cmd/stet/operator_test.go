@@ -26,7 +26,14 @@ func operate(line string) string {
 	defer root.SetOut(nil)
 	root.SetArgs(strings.Fields(line))
 	cmd, err := root.ExecuteC()
-	cmd.Flags().VisitAll(func(f *pflag.Flag) { f.Value.Set(f.DefValue); f.Changed = false })
+	cmd.Flags().VisitAll(func(f *pflag.Flag) {
+		if list, ok := f.Value.(pflag.SliceValue); ok {
+			list.Replace(nil)
+		} else {
+			f.Value.Set(f.DefValue)
+		}
+		f.Changed = false
+	})
 	if err != nil {
 		return "error: " + err.Error()
 	}
@@ -81,6 +88,18 @@ func TestTheOperatorsCommands(t *testing.T) {
 	expect("restore draft.md --data new", "error: the backup is damaged")
 	expect("restore all.stet --data new", "Restored 2")
 	expect("restore all.stet --data new", "Changed nothing")
+	expect("recovery", "none under way")
+	publicKey := strings.TrimSpace(expect("backup-key key", "age1"))
+	for range 3 {
+		expect("backup nightly/ --keep 2 --encrypt-to "+publicKey, ".backup.age")
+	}
+	if kept := apitest.Must(os.ReadDir("nightly")); len(kept) != 2 {
+		t.Errorf("the directory has %v", kept)
+	}
+	expect("restore nightly --check", "error: the backup is encrypted")
+	expect("restore nightly --check --key-file key", "Verified 2")
+	expect("backup copy.stet --no-pins", "holds no pins")
+	expect("backup --confirm unknown", "error: this backup is not the last")
 	expect("backup later.stet", "Backed up")
 	expect("restore later.stet --data new", "error: store 1 is already")
 }

@@ -29,12 +29,16 @@ func memory(n int) (stores []store.Store) {
 	return stores
 }
 
-func take(s *apitest.Site) []byte { return []byte(s.Do(200, s.Admin, "GET", "backup", "")) }
+func take(s *apitest.Site) []byte { return []byte(s.Do(200, s.Admin, "POST", "backups", "")) }
+
+func into(stores []store.Store, partitions int) backup.Target {
+	return backup.Target{Stores: stores, Partitions: partitions, Recovery: time.Hour}
+}
 
 func restore(t *testing.T, b []byte, stores []store.Store, partitions int) backup.Summary {
 	t.Helper()
 	apitest.Must(backup.Check(t.Context(), bytes.NewReader(b), true, quiet))
-	return apitest.Must(backup.Restore(t.Context(), bytes.NewReader(b), stores, partitions, quiet))
+	return apitest.Must(backup.Restore(t.Context(), bytes.NewReader(b), into(stores, partitions), quiet))
 }
 
 // texts reads every manuscript straight from the stores.
@@ -119,7 +123,7 @@ func TestABackupHoldsEveryEditSavedBeforeIt(t *testing.T) {
 		before := map[string]string{}
 		saved.Range(func(name, text any) bool { before[name.(string)] = text.(string); return true })
 		var b bytes.Buffer
-		if err := backup.Write(s.Ctx, &b, slow); err != nil {
+		if err := backup.Write(s.Ctx, &b, slow, nil); err != nil {
 			t.Fatal(err)
 		}
 		restored := memory(1)
@@ -165,7 +169,7 @@ func TestRestoreIntoRealStoresWithAnotherLayout(t *testing.T) {
 		}
 		stores = append(stores, node.Client())
 	}
-	if _, err := backup.Restore(s.Ctx, bytes.NewReader(b[:len(b)-1]), stores, 5, quiet); !errors.Is(err, backup.ErrDamaged) {
+	if _, err := backup.Restore(s.Ctx, bytes.NewReader(b[:len(b)-1]), into(stores, 5), quiet); !errors.Is(err, backup.ErrDamaged) {
 		t.Fatalf("restoring a short backup: %v", err)
 	}
 	restore(t, b, stores, 5)
@@ -181,15 +185,15 @@ func TestRestoreIntoRealStoresWithAnotherLayout(t *testing.T) {
 		t.Error("restoring again did something")
 	}
 	for what, err := range map[string]error{
-		"another backup": second(backup.Restore(s.Ctx, bytes.NewReader(take(s)), stores, 5, quiet)),
-		"another layout": second(backup.Restore(s.Ctx, bytes.NewReader(b), stores, 6, quiet)),
-		"an empty store": second(backup.Restore(s.Ctx, bytes.NewReader(b), append(memory(1), stores[1]), 5, quiet)),
+		"another backup": second(backup.Restore(s.Ctx, bytes.NewReader(take(s)), into(stores, 5), quiet)),
+		"another layout": second(backup.Restore(s.Ctx, bytes.NewReader(b), into(stores, 6), quiet)),
+		"an empty store": second(backup.Restore(s.Ctx, bytes.NewReader(b), into(append(memory(1), stores[1]), 5), quiet)),
 	} {
 		if !errors.Is(err, server.ErrNotEmpty) {
 			t.Errorf("%s: %v", what, err)
 		}
 	}
-	if err := backup.Write(s.Ctx, new(bytes.Buffer), stores[:1]); err == nil {
+	if err := backup.Write(s.Ctx, new(bytes.Buffer), stores[:1], nil); err == nil {
 		t.Error("half of the cluster was backed up")
 	}
 }
@@ -217,7 +221,7 @@ func TestSettingsAndAttachedLogsAreRestoredToTheRightStore(t *testing.T) {
 		}
 	}
 	var b bytes.Buffer
-	if err := backup.Write(ctx, &b, old); err != nil {
+	if err := backup.Write(ctx, &b, old, nil); err != nil {
 		t.Fatal(err)
 	}
 	restore(t, b.Bytes(), restored, 7)
@@ -246,7 +250,7 @@ func TestARestoreThatFailsAtAnyStepIsNotServedAndCanBeRepeated(t *testing.T) {
 			return nil
 		}
 		stores := memory(2)
-		if second(backup.Restore(s.Ctx, bytes.NewReader(b), []store.Store{hooked{stores[0], fail}, hooked{stores[1], fail}}, 4, quiet)) == nil {
+		if second(backup.Restore(s.Ctx, bytes.NewReader(b), into([]store.Store{hooked{stores[0], fail}, hooked{stores[1], fail}}, 4), quiet)) == nil {
 			return
 		}
 		touched := len(apitest.Must(stores[0].List(s.Ctx, store.Setting))) > 0
@@ -282,7 +286,7 @@ func TestABackupThatFailsSaysSo(t *testing.T) {
 	var reads atomic.Int64
 	var out bytes.Buffer
 	failing := hooked{stores[0], func() error { return map[bool]error{true: store.ErrDamaged}[reads.Add(1) == 5] }}
-	if err := backup.Write(s.Ctx, &out, []store.Store{failing}); !errors.Is(err, store.ErrDamaged) {
+	if err := backup.Write(s.Ctx, &out, []store.Store{failing}, nil); !errors.Is(err, store.ErrDamaged) {
 		t.Errorf("writing: %v", err)
 	}
 	if _, err := backup.Check(s.Ctx, &out, false, quiet); err == nil || !strings.Contains(err.Error(), "damaged record") {
@@ -290,11 +294,13 @@ func TestABackupThatFailsSaysSo(t *testing.T) {
 	}
 }
 
-func TestDeletedTextLeavesRestoredManuscriptsThatNobodyOpens(t *testing.T) {
+func TestOnceARecoveryEndsDeletedTextLeavesManuscriptsThatNobodyOpens(t *testing.T) {
 	s, b, _ := small(t)
 	stores := memory(1)
 	restore(t, b, stores, 2)
 	s.Start(server.Config{Stores: stores, Partitions: 2, EraseWithin: time.Second})
+	time.Sleep(2 * time.Second) // owners may lose interest in a manuscript that they cannot cut
+	s.Do(200, s.Admin, "DELETE", "recovery", "")
 	s.Eventually("each has been cut since its deletion", func() bool {
 		catalog := apitest.Must(server.OpenCatalog(s.Ctx, stores))
 		return !slices.ContainsFunc(catalog.Names, func(name string) bool {

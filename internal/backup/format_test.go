@@ -34,7 +34,7 @@ func TestABackupOfAnotherVersionIsRefusedAndNothingIsWritten(t *testing.T) {
 	later := fmt.Appendf(nil, "stet backup %d\n", wire.Version+1)
 	for _, b := range [][]byte{apitest.Must(os.ReadFile("testdata/v1.backup")), later} {
 		stores := memory(1)
-		if _, err := backup.Restore(t.Context(), bytes.NewReader(b), stores, 1, quiet); !errors.Is(err, wire.ErrVersion) {
+		if _, err := backup.Restore(t.Context(), bytes.NewReader(b), into(stores, 1), quiet); !errors.Is(err, wire.ErrVersion) {
 			t.Errorf("%.14q: %v", b, err)
 		}
 		if names := apitest.Must(stores[0].List(t.Context(), store.Setting)); len(names) > 0 {

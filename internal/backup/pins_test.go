@@ -1,0 +1,250 @@
+package backup_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/api"
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
+)
+
+// hookedOwners calls a function before each request that it passes on.
+type hookedOwners struct {
+	backup.Owners
+	before func() error
+}
+
+func (h hookedOwners) Call(ctx context.Context, name string, op server.Op, id uint64) (server.Report, error) {
+	if err := h.before(); err != nil {
+		return server.Report{}, err
+	}
+	return h.Owners.Call(ctx, name, op, id)
+}
+
+// A library is a cluster with three manuscripts, which are cut only on request.
+type library struct {
+	*apitest.Site
+	t      *testing.T
+	stores []store.Store
+}
+
+var books = []string{"a", "b", "c"}
+
+func newLibrary(t *testing.T) *library {
+	t.Parallel()
+	l := &library{t: t, stores: memory(1)}
+	l.Site = apitest.New(t, 1).Start(server.Config{Stores: l.stores, Partitions: 2})
+	for _, name := range books {
+		l.Do(201, l.Admin, "PUT", "manuscripts/"+name, "")
+	}
+	return l
+}
+
+func (l *library) cut(names ...string) {
+	for _, name := range names {
+		l.Do(200, l.Admin, "POST", "manuscripts/"+name+"/cut", "")
+	}
+}
+
+func (l *library) write(owners backup.Owners) (id string, b []byte) {
+	var out bytes.Buffer
+	if err := backup.Write(l.Ctx, &out, l.stores, owners); err != nil {
+		l.t.Fatal(err)
+	}
+	return apitest.Must(backup.Check(l.Ctx, bytes.NewReader(out.Bytes()), true, quiet)).ID, out.Bytes()
+}
+
+// expectPins takes each manuscript's held and pending cuts, as in "0/- 0/1 -/-".
+func (l *library) expectPins(want string) {
+	l.t.Helper()
+	show := func(cut uint32) any {
+		if cut == manuscriptlog.NoCut {
+			return "-"
+		}
+		return cut
+	}
+	got := ""
+	for _, name := range books {
+		held, pending := apitest.Must(l.Servers[0].Call(l.Ctx, name, server.Stat, 0)).Ledger.Backup()
+		got += fmt.Sprintf(" %v/%v", show(held), show(pending))
+	}
+	if got[1:] != want {
+		l.t.Fatalf("the pins are %s, not %s", got[1:], want)
+	}
+}
+
+func (l *library) confirm(status int, id string) {
+	l.t.Helper()
+	l.Do(status, l.Admin, "POST", "backups/"+id+"/confirm", "")
+}
+
+func TestABackupReleasesThePinsOfTheLastOnlyOnceItIsConfirmed(t *testing.T) {
+	l := newLibrary(t)
+	l.write(nil)
+	l.expectPins("-/- -/- -/-")
+	monday, _ := l.write(l.Servers[0])
+	l.expectPins("-/0 -/0 -/0")
+	l.confirm(204, monday)
+	l.expectPins("0/- 0/- 0/-")
+
+	l.cut("a", "b")
+	abandoned, _ := l.write(l.Servers[0])
+	l.expectPins("0/1 0/1 0/-")
+	l.cut("a")
+	var calls atomic.Int32
+	tuesday, _ := l.write(hookedOwners{l.Servers[0], func() error { calls.Add(1); return nil }})
+	if calls.Load() != 1 {
+		t.Errorf("%d manuscripts were pinned, though only one has a new cut", calls.Load())
+	}
+	l.confirm(409, abandoned)
+	l.confirm(204, monday)
+	l.expectPins("0/2 0/1 0/-")
+	l.confirm(204, tuesday)
+	l.confirm(204, tuesday)
+	l.confirm(409, monday)
+	l.expectPins("2/- 1/- 0/-")
+}
+
+func TestAnInterruptedConfirmationIsFinishedByTheNextBackup(t *testing.T) {
+	l := newLibrary(t)
+	id, _ := l.write(l.Servers[0])
+	if backup.Confirm(l.Ctx, l.stores, hookedOwners{l.Servers[0], func() error { return io.EOF }}, id) == nil {
+		t.Fatal("the failure was not reported")
+	}
+	l.cut(books...)
+	l.write(l.Servers[0])
+	l.expectPins("0/1 0/1 0/1")
+}
+
+func TestAManuscriptThatIsCutAfterItsPinIsPinnedAgain(t *testing.T) {
+	l := newLibrary(t)
+	l.cut("b", "c")
+	l.write(l.Servers[0])
+	l.cut("a")
+	var cuts atomic.Int32
+	_, b := l.write(afterCall{l.Servers[0], func() {
+		if cuts.Add(1) <= 3 {
+			l.cut("a")
+		}
+	}})
+	l.expectPins("-/4 -/1 -/1")
+	expectPinned(t, b)
+}
+
+type afterCall struct {
+	backup.Owners
+	after func()
+}
+
+func (a afterCall) Call(ctx context.Context, name string, op server.Op, id uint64) (server.Report, error) {
+	defer a.after()
+	return a.Owners.Call(ctx, name, op, id)
+}
+
+func expectPinned(t *testing.T, b []byte) {
+	t.Helper()
+	apitest.Must(backup.Each(t.Context(), bytes.NewReader(b), quiet, func(c server.Copy) {
+		if newest := c.Ledger.Newest().Cut; !c.Ledger.Member(manuscriptlog.BackupID).Pins(newest) {
+			t.Errorf("the backup has cut %d of %s, but no pin on it", newest, c.Name)
+		}
+	}))
+}
+
+func TestOfTwoBackupsAtOnceTheEarlierFails(t *testing.T) {
+	l := newLibrary(t)
+	var later atomic.Value
+	var started atomic.Bool
+	err := backup.Write(l.Ctx, io.Discard, l.stores, afterCall{l.Servers[0], func() {
+		if !started.Swap(true) {
+			id, _ := l.write(l.Servers[0])
+			later.Store(id)
+		}
+	}})
+	if !errors.Is(err, backup.ErrSuperseded) {
+		t.Fatal(err)
+	}
+	l.confirm(204, later.Load().(string))
+	l.expectPins("0/- 0/- 0/-")
+}
+
+func TestAnOperatorFollowsAndEndsARecovery(t *testing.T) {
+	l := newLibrary(t)
+	expect := func(method, path, want string) {
+		t.Helper()
+		r := apitest.JSON[api.Recovery](l.Do(200, l.Admin, method, path, ""))
+		got := fmt.Sprintf("open %v, %d manuscripts, %d adopted, %d waiting, %d back", r.Open, r.Manuscripts, r.Adopted, r.Waiting, r.LaptopsBack)
+		for _, away := range r.LaptopsAway {
+			got += fmt.Sprintf(", %s away from %d", away.Name, away.Manuscripts)
+		}
+		if got != want {
+			t.Fatalf("%s %s\ngot  %s\nwant %s", method, path, got, want)
+		}
+	}
+	expect("GET", "recovery", "open false, 0 manuscripts, 0 adopted, 0 waiting, 0 back")
+	ann, ben := l.Laptop(client.Options{Name: "ann"}), l.Laptop(client.Options{Name: "ben"})
+	annsA := l.Synced(ann, "a")
+	l.Synced(ben, "b")
+	l.Synced(ben, "c")
+	_, b := l.write(l.Servers[0])
+	annsA.Insert(0, "Lost, and found.")
+	l.cut("a")
+	l.Synced(ann, "a")
+	ann.SetOffline(true)
+	ben.SetOffline(true)
+	l.Stop()
+
+	time.Sleep(time.Second) // the ledger's times are whole seconds
+	l.stores = memory(1)
+	restore(t, b, l.stores, 3)
+	l.Start(server.Config{Stores: l.stores, Partitions: 3})
+	l.Do(409, l.Admin, "POST", "manuscripts/a/cut", "")
+	expect("GET", "manuscripts/a/recovery", "open true, 1 manuscripts, 0 adopted, 1 waiting, 0 back, root/ann away from 1")
+	ann.SetOffline(false)
+	l.Synced(ann, "a")
+	expect("GET", "recovery", "open true, 3 manuscripts, 1 adopted, 2 waiting, 1 back, root/ben away from 2")
+	if got := l.Do(200, l.Admin, "GET", "manuscripts/a/content", ""); got != "Lost, and found.\n" {
+		t.Errorf("got %q", got)
+	}
+
+	expect("DELETE", "manuscripts/b/recovery", "open false, 0 manuscripts, 0 adopted, 0 waiting, 0 back")
+	l.Do(404, l.Admin, "DELETE", "manuscripts/nothing/recovery", "")
+	l.cut("b")
+	expect("GET", "recovery", "open true, 2 manuscripts, 1 adopted, 1 waiting, 1 back, root/ben away from 1")
+	ben.SetOffline(false) // he has nothing that the backup lacks
+	l.Synced(ben, "c")
+	expect("GET", "recovery", "open true, 2 manuscripts, 1 adopted, 0 waiting, 2 back")
+
+	expect("DELETE", "recovery", "open false, 0 manuscripts, 0 adopted, 0 waiting, 0 back")
+	l.Eventually("cuts begin again", func() bool { return apitest.Must(l.Servers[0].Call(l.Ctx, "a", server.Cut, 0)).Done })
+}
+
+func TestEachRestoreBeginsItsOwnRecoveryUnderTheOldKey(t *testing.T) {
+	l := newLibrary(t)
+	_, b := l.write(l.Servers[0])
+	setting := func(stores []store.Store) server.Recovery {
+		r, _, err := server.ReadRecovery(l.Ctx, stores[0])
+		return apitest.Must(r, err)
+	}
+	one, other := memory(1), memory(1)
+	restore(t, b, one, 1)
+	restore(t, b, other, 1)
+	first := setting(one)
+	restore(t, b, one, 1)
+	if first.ID == 0 || first.ID == setting(other).ID || first.ID != setting(one).ID {
+		t.Errorf("the ids are %d, then %d; and elsewhere %d", first.ID, setting(one).ID, setting(other).ID)
+	}
+	if len(first.Key) == 0 || !bytes.Equal(first.Key, setting(l.stores).Key) {
+		t.Error("the key was not carried over")
+	}
+}
