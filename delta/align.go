@@ -19,14 +19,6 @@ func addMatch(ms []match, m match) []match {
 	return append(ms, m)
 }
 
-// flipped turns matches of a and b into those of b and a, in place.
-func flipped(ms []match) []match {
-	for i, m := range ms {
-		ms[i] = match{m.b, m.a, m.n}
-	}
-	return ms
-}
-
 // A gap is a stretch that differs: a[a0:a1] became b[b0:b1].
 type gap struct{ a0, a1, b0, b1 int }
 

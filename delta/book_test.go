@@ -39,7 +39,6 @@ func BenchmarkBook(b *testing.B) {
 		"diff":            func() { Diff(x, y) },
 		"diff repetitive": func() { Diff(same, other) },
 		"diff unrelated":  func() { Diff(x, other) },
-		"restore":         func() { restore(x, y, x) },
 		"marshal":         func() { x.AppendJSON(nil) },
 		"unmarshal":       func() { new(Delta).UnmarshalJSON(data) },
 	} {

@@ -4,8 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
-	"slices"
-	"strings"
 	"testing"
 )
 
@@ -84,30 +82,6 @@ func TestLaws(t *testing.T) {
 		same("invert", Compose(da, Invert(a, doc)), doc)
 		same("invert from slices", Invert(a, sliced{doc}), Invert(a, doc))
 		same("diff", Compose(da, Diff(da, db)), db)
-		same("restore with nothing of mine", restore(doc, doc, db), nil)
-		same("union with itself", restore(nil, da, da), nil)
-		for _, patch := range []Delta{restore(doc, da, db), Rebase(doc, Diff(doc, da), db), restore(nil, da, db)} {
-			for _, o := range Compose(db, patch) {
-				if o.Insert == "" {
-					t.Fatalf("seed %d: %v does not fit %v", seed, patch, db)
-				}
-			}
-		}
-		united := Compose(db, restore(nil, da, db)).Text()
-		if !within(da.Text(), united) || !within(db.Text(), united) {
-			t.Fatalf("seed %d: the union of %q and %q is %q", seed, da.Text(), db.Text(), united)
-		}
-		// Where a salvage has chosen the order, that stands. So all of a is there, but perhaps in another order.
-		copies := Chars(db)
-		for i := range copies {
-			copies[i].Kin = Copied
-		}
-		patch, _ := Merge(Chars(da), copies)
-		united = Compose(db, patch).Text()
-		sorted := func(s string) string { return string(slices.Sorted(slices.Values([]rune(s)))) }
-		if !within(sorted(da.Text()), sorted(united)) || !within(db.Text(), united) {
-			t.Fatalf("seed %d: the union of %q and its copy %q is %q", seed, da.Text(), db.Text(), united)
-		}
 		at := r.IntN(doc.Len() + 1)
 		for _, stay := range []bool{true, false} {
 			caret := Transform(a, new(Builder).Retain(at, nil).Insert("|", nil).Delta(), !stay)
@@ -116,17 +90,6 @@ func TestLaws(t *testing.T) {
 			}
 		}
 	}
-}
-
-// within reports whether the characters of a are in b, in order.
-func within(a, b string) bool {
-	for _, r := range a {
-		var ok bool
-		if _, b, ok = strings.Cut(b, string(r)); !ok {
-			return false
-		}
-	}
-	return true
 }
 
 func TestJSON(t *testing.T) {

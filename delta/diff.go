@@ -9,7 +9,7 @@ import (
 // those that differ. The patch is small rather than the smallest, and takes close to linear time to find.
 func Diff(a, b Delta) Delta {
 	x, y := flatten(a), flatten(b)
-	return patchFor(x, y, refine(x.text, y.text, matchWords(x.text, y.text), 1))
+	return patchFor(x, y, refine(x.text, y.text, matchWords(x.text, y.text)))
 }
 
 // DiffWords is Diff that replaces words whole. Use it for a patch that will be merged with other people's edits:
@@ -69,16 +69,6 @@ func isLetter(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) ||
 
 // splitsWord reports whether position i is inside a word.
 func splitsWord(s []rune, i int) bool { return i > 0 && i < len(s) && inWord(s[i-1]) && inWord(s[i]) }
-
-// eachWord calls f with the range of each word, and of each character between words.
-func eachWord(s []rune, f func(i, j int)) {
-	for i, j := 0, 0; i < len(s); i = j {
-		for j++; splitsWord(s, j); {
-			j++
-		}
-		f(i, j)
-	}
-}
 
 // matchWords returns the matches of a and b that are made of whole words and the characters between them.
 func matchWords(a, b []rune) []match {
@@ -211,14 +201,14 @@ func breakAt(s []int32, i int) int {
 	return 1
 }
 
-// refine adds, to matches by word, the matches of at least so many letters within the gaps.
-func refine(a, b []rune, words []match, least int) (ms []match) {
+// refine adds, to matches by word, the matches of letters within the gaps.
+func refine(a, b []rune, words []match) (ms []match) {
 	around(gap{0, len(a), 0, len(b)}, words, func(g gap, word match) {
-		if min(g.a1-g.a0, g.b1-g.b0) >= least {
+		if min(g.a1-g.a0, g.b1-g.b0) > 0 {
 			for _, m := range align(nil, a, b, g, 0) {
 				// A letter or two in the middle of new words is chance, and would only shred the patch.
 				atEdge := m.a == g.a0 && m.b == g.b0 || m.a+m.n == g.a1 && m.b+m.n == g.b1
-				if m.n >= least && (atEdge || m.n > 3) {
+				if atEdge || m.n > 3 {
 					ms = addMatch(ms, m)
 				}
 			}

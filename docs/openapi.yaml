@@ -607,8 +607,7 @@ components:
                 items:
                   type: object
                   properties:
-                    laptop: { type: string }
-                    name: { type: string }
+                    name: { type: string, description: Laptops with one name count as one. }
                     last_seen: { type: string, format: date-time }
                     manuscripts: { type: integer }
                     example: { type: string, description: One of those manuscripts. }

@@ -111,28 +111,6 @@ func (d *Doc) Names() iter.Seq[Name] {
 	}
 }
 
-// MarkedSince returns a patch that retains the visible text, and sets to true each key that was last set or removed under
-// the given cut, which is one of Pins or follows one, or under a later one.
-func (d *Doc) MarkedSince(cut uint32) delta.Delta {
-	var b delta.Builder
-	var writes []write
-	for r := range d.all() {
-		if !r.visible() {
-			continue
-		}
-		var keys delta.Attributes
-		writes = d.writes(writes[:0], r.on)
-		for _, w := range writes {
-			if a := d.attrs[w.attr]; w.stamp.Cut >= cut {
-				keys = append(keys, delta.Attribute{Type: a.Type, Name: a.Name, Value: "true"})
-			}
-		}
-		slices.SortFunc(keys, func(a, b delta.Attribute) int { return compareLabels(&a, &b) })
-		b.Retain(int(r.n), slices.Compact(keys))
-	}
-	return b.Delta()
-}
-
 // Range is Delta for the n characters from position at, or as many of them as there are.
 func (d *Doc) Range(at, n int) delta.Delta {
 	at = d.clamp(at)

@@ -56,7 +56,7 @@ func printRecovery(w io.Writer, r api.Recovery) {
 	fmt.Fprintf(w, "Manuscripts\t%d in recovery, %d adopted from a laptop, %d waiting for one\n", r.Manuscripts, r.Adopted, r.Waiting)
 	fmt.Fprintf(w, "Laptops\t%d back, %d not yet back\n", r.LaptopsBack, len(r.LaptopsAway))
 	if len(r.LaptopsAway) > 0 {
-		fmt.Fprintln(w, "\nLAPTOP\tNAME\tLAST SEEN\tMANUSCRIPTS\tSUCH AS")
+		fmt.Fprintln(w, "\nLAPTOP\tLAST SEEN\tMANUSCRIPTS\tSUCH AS")
 	}
 	const mostShown = 50
 	for i, l := range r.LaptopsAway {
@@ -64,6 +64,6 @@ func printRecovery(w io.Writer, r api.Recovery) {
 			fmt.Fprintln(w, "--json lists the rest.")
 			break
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\n", l.Laptop, plain(l.Name), when(l.LastSeen), l.Manuscripts, plain(l.Example))
+		fmt.Fprintf(w, "%s\t%s\t%d\t%s\n", plain(l.Name), when(l.LastSeen), l.Manuscripts, plain(l.Example))
 	}
 }

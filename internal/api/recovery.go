@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -56,8 +55,8 @@ type Recovery struct {
 }
 
 // An AwayLaptop holds a pin on a manuscript that it has not synced since the restore, so it may hold lost edits.
+// A laptop has another id in each manuscript, so laptops are told apart by their names.
 type AwayLaptop struct {
-	Laptop      string    `json:"laptop"`
 	Name        string    `json:"name"`
 	LastSeen    time.Time `json:"last_seen"`
 	Manuscripts int       `json:"manuscripts"`
@@ -70,7 +69,7 @@ type recoveryTally struct {
 
 	mu      sync.Mutex
 	total   Recovery
-	laptops map[uint64]*AwayLaptop // with no manuscripts if it is back in all
+	laptops map[string]*AwayLaptop // with no manuscripts if it is back in all
 }
 
 func (a *API) newRecoveryTally(ctx context.Context) (*recoveryTally, error) {
@@ -79,7 +78,7 @@ func (a *API) newRecoveryTally(ctx context.Context) (*recoveryTally, error) {
 		return nil, err
 	}
 	newest, err := backup.Newest(ctx, a.stores)
-	t := &recoveryTally{setting: setting, laptops: map[uint64]*AwayLaptop{}}
+	t := &recoveryTally{setting: setting, laptops: map[string]*AwayLaptop{}}
 	t.total = Recovery{Open: setting.Open(time.Now()), NewestBackup: newest.Time, LaptopsAway: []AwayLaptop{}}
 	if setting.ID != 0 {
 		t.total.Began, t.total.Until = setting.Began.UTC(), setting.Until.UTC()
@@ -104,10 +103,10 @@ func (t *recoveryTally) add(name string, l *manuscriptlog.Ledger) {
 		if m.Gone() || m.ID == manuscriptlog.BackupID {
 			continue
 		}
-		laptop := t.laptops[m.ID]
+		laptop := t.laptops[m.Name]
 		if laptop == nil {
-			laptop = &AwayLaptop{Laptop: strconv.FormatUint(m.ID, 16), Name: m.Name}
-			t.laptops[m.ID] = laptop
+			laptop = &AwayLaptop{Name: m.Name}
+			t.laptops[m.Name] = laptop
 		}
 		seen := unix(m.Seen)
 		if seen.After(laptop.LastSeen) {
@@ -134,7 +133,7 @@ func (t *recoveryTally) result() Recovery {
 		}
 	}
 	slices.SortFunc(total.LaptopsAway, func(a, b AwayLaptop) int {
-		return cmp.Or(b.LastSeen.Compare(a.LastSeen), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Laptop, b.Laptop))
+		return cmp.Or(b.LastSeen.Compare(a.LastSeen), cmp.Compare(a.Name, b.Name))
 	})
 	return total
 }

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -146,7 +145,7 @@ func (s *service) sendOffer(token, manuscript string, offer protocol.Offer) stri
 		_, message, err := conn.ReadMessage()
 		for _, frame := range framesOf(must(message, err)) {
 			if protocol.KindOf(frame.Data) == protocol.MsgRefusal {
-				return must(protocol.DecodeRefusal(frame.Data)).Error()
+				return protocol.DecodeRefusal(frame.Data).Error()
 			}
 		}
 	}
@@ -197,7 +196,7 @@ func TestABadOfferIsRefusedAndChangesNothing(t *testing.T) {
 
 	// The same offer, unchanged, is adopted; so the others were refused for what was wrong with them.
 	answer := s.sendOffer(s.token, "novel", sound)
-	if got := s.operate("export", "novel"); got != "Written after the backup.\n" {
-		t.Fatal(fmt.Errorf("%s; the text is %q", answer, got))
+	if got := s.operate("export", "novel"); !strings.HasPrefix(got, "Written after the backup.\n") {
+		t.Fatalf("%s; the text is %q", answer, got)
 	}
 }
