@@ -68,7 +68,7 @@ func TestCheckNoticesBrokenPromises(t *testing.T) {
 			if err := os.WriteFile(filepath.Join(dir, "run-1.jsonl"), []byte(record), 0o600); err != nil {
 				t.Fatal(err)
 			}
-			v, err := check(dir)
+			v, err := check(dir, nil)
 			if v.Lost != c.lost || v.Wrong != c.wrong || v.Doubled != c.doubled || v.Refused != c.refused || (err == nil) != (c.line == "") {
 				t.Errorf("%+v, %v", v, err)
 			}

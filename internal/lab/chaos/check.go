@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"sort"
+	"strings"
 	"sync"
 
 	"github.com/go-json-experiment/json"
@@ -57,7 +58,8 @@ type runLine struct {
 }
 
 // check judges the record in a directory. It uses the never-compacted replay, and nothing of the engine.
-func check(dir string) (total verdict, err error) {
+// The disaster is nil unless the cluster was restored.
+func check(dir string, d *disaster) (total verdict, err error) {
 	files, err := recordFiles(dir)
 	if err != nil {
 		return total, err
@@ -84,7 +86,7 @@ func check(dir string) (total verdict, err error) {
 	for _, lines := range docs {
 		places <- true
 		all.Go(func() {
-			v, failed := checkManuscript(lines)
+			v, failed := checkManuscript(lines, d)
 			mu.Lock()
 			defer mu.Unlock()
 			total.add(v)
@@ -102,6 +104,7 @@ type fate struct {
 	acked, logged bool
 	window        uint32
 	index         uint64 // of its entry, if the witness saw it
+	inLostLog     bool   // somebody heard of it before a restore
 }
 
 // A story is one manuscript's record.
@@ -110,10 +113,14 @@ type story struct {
 	doc      string
 	fates    map[replay.Stamp]*fate
 	readings []event
+
+	disaster   *disaster
+	typedWords []string        // that a browser acknowledged
+	pushedText strings.Builder // all that it sent
 }
 
-func checkManuscript(lines []runLine) (verdict, error) {
-	s := story{fates: map[replay.Stamp]*fate{}}
+func checkManuscript(lines []runLine, d *disaster) (verdict, error) {
+	s := story{fates: map[replay.Stamp]*fate{}, disaster: d}
 	if err := s.read(lines); err != nil {
 		return s.verdict, err
 	}
@@ -152,6 +159,9 @@ func checkManuscript(lines []runLine) (verdict, error) {
 	for _, why := range history.Doc(s.doc).Invalid() {
 		s.blame(&s.Lost, s.doc, "a logged edit did nothing: %v", why)
 	}
+	if d != nil {
+		s.checkRecovery(log)
+	}
 	err := s.compare(history, streams)
 	return s.verdict, err
 }
@@ -175,7 +185,15 @@ func (s *story) read(lines []runLine) error {
 			return err
 		}
 		w := writer{l.run, e.By}
-		switch s.doc = e.Doc; e.Is {
+		if s.doc = e.Doc; s.disaster != nil && (e.Is == logged || e.Is == received) {
+			s.place(e)
+			continue
+		}
+		switch e.Is {
+		case pushed:
+			s.takePushed(e)
+		case typed:
+			s.typedWords = append(s.typedWords, e.Reason)
 		case made:
 			if s.fate(e.Edit.ID).line != nil {
 				s.blame(&s.Doubled, s.doc, "two edits have the stamp %v", e.Edit.ID)
@@ -236,7 +254,11 @@ func (s *story) compare(history replay.History, streams map[string][]replay.Stam
 		}
 		lines.WriteByte('\n')
 	}
-	if len(finals) != writers+1 {
+	readers := writers + 1
+	if s.disaster != nil {
+		readers = s.disaster.recovered[s.doc].readers
+	}
+	if len(finals) != readers {
 		s.blame(&s.Wrong, s.doc, "only %v have a final reading", slices.Sorted(maps.Keys(finals)))
 	}
 	report, err := history.Verify(&lines)

@@ -47,7 +47,7 @@ func (c *cluster) start(o *options) (err error) {
 		return err
 	}
 	for i := range f.processes {
-		c.addLaptops(f, i)
+		c.laptops = append(c.laptops, c.newLaptops(f, i, f.servers))
 	}
 	c.Start(c.Stores...)
 	if err := c.Ready(c.Stores...); err != nil {
@@ -57,11 +57,11 @@ func (c *cluster) start(o *options) (err error) {
 	return c.Ready(c.Servers...)
 }
 
-func (c *cluster) addLaptops(f *fleet, process int) {
-	n := &node{Name: fmt.Sprint("laptops", process), Command: []string{
-		c.self, "chaos", "laptops", fmt.Sprint(process), "--servers", strings.Join(f.servers, ","), "--secret-file", f.secretFile,
+func (c *cluster) newLaptops(f *fleet, process int, servers []string) *node {
+	n := &node{Name: fmt.Sprint(f.prefix, "-laptops", process), Command: []string{
+		c.self, "chaos", "laptops", fmt.Sprint(process), "--servers", strings.Join(servers, ","), "--secret-file", f.secretFile,
 		"--data", f.data, "--record", f.record, "--manuscripts", fmt.Sprint(f.manuscripts), "--processes", fmt.Sprint(f.processes),
-		"--rate", fmt.Sprint(f.rate), "--away", f.away.String(), "--seed", fmt.Sprint(f.seed),
+		"--rate", fmt.Sprint(f.rate), "--away", f.away.String(), "--seed", fmt.Sprint(f.seed), "--prefix", f.prefix, "--filled", fmt.Sprint(f.filled),
 	}}
 	n.OnLine = func(line []byte) {
 		var p pulse
@@ -71,7 +71,7 @@ func (c *cluster) addLaptops(f *fleet, process int) {
 		c.pulses = append(c.pulses, p)
 		c.acked[n] += p.Acked
 	}
-	c.laptops = append(c.laptops, n)
+	return n
 }
 
 // leader returns the store node that leads the partitions' logs, and the others.

@@ -22,7 +22,7 @@ func Command(stet string) *cobra.Command {
 		Use:   "chaos",
 		Short: "Run a cluster under load and faults, and check what its laptops saw against the promises",
 		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return o.run(cmd.Context(), cmd.OutOrStdout()) },
+		RunE:  func(cmd *cobra.Command, _ []string) error { return o.run(cmd.Context(), cmd.OutOrStdout(), o.torment) },
 	}
 	flags := root.Flags()
 	o.registerSize(flags)
@@ -46,7 +46,7 @@ func Command(stet string) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			process, err := strconv.Atoi(args[0])
-			if err != nil || process < 0 || process >= f.processes || f.manuscripts < shelf*f.processes || f.rate <= 0 || f.away <= 0 {
+			if err != nil || process < 0 || process > f.processes || f.manuscripts < shelf*(f.processes-writers+1) || f.rate <= 0 || f.away <= 0 {
 				return errors.New("PROCESS counts from 0; each needs two manuscripts, and --rate and --away must be above 0")
 			}
 			return f.runLaptops(cmd.Context(), process)
@@ -63,7 +63,7 @@ func Command(stet string) *cobra.Command {
 	}
 	f.register(laptops.Flags())
 	f.register(judge.Flags())
-	root.AddCommand(laptops, judge, &cobra.Command{
+	root.AddCommand(restoreCommand(stet), laptops, judge, &cobra.Command{
 		Use:   "stalls TRIALS PULSES",
 		Short: "Report the stalls of faults that something else injected",
 		Long:  "Both files are JSON lines. A trial has fault, nodes, limit_ms, outage, and struck, mended and until in Unix milliseconds.",
@@ -78,6 +78,29 @@ func Command(stet string) *cobra.Command {
 		},
 	})
 	return root
+}
+
+func restoreCommand(stet string) *cobra.Command {
+	o := restoreOptions{options: options{serverCount: 3}}
+	cmd := &cobra.Command{
+		Use:   "restore",
+		Short: "Lose a cluster under load, restore its backup, and check that recovery is exact",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			o.eraseWithin = o.stage // so that every stage has a cut or two
+			return o.run(cmd.Context(), cmd.OutOrStdout(), o.torment)
+		},
+	}
+	flags := cmd.Flags()
+	o.registerSize(flags)
+	flags.StringVar(&o.stet, "stet", stet, "the program to test")
+	flags.StringVar(&o.dir, "dir", "", "where to make the run's directory (default: the system's temporary one)")
+	flags.StringVar(&o.web, "web", "", "the directory of the built JavaScript package, to have Chromium among the laptops")
+	flags.IntVar(&o.bookSize, "book-size", 600_000, "characters in each of two large manuscripts")
+	flags.DurationVar(&o.stage, "stage", 5*time.Second, "between the steps of the story")
+	flags.IntVar(&o.crashes, "crashes", 4, "at most, while each group of laptops offers its states")
+	flags.BoolVar(&o.keep, "keep", false, "leave the logs, the disks and the record even if the run passes")
+	return cmd
 }
 
 func readLines[T any](name string) (all []T, err error) {

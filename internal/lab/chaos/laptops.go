@@ -45,6 +45,9 @@ type fleet struct {
 	rate                     float64
 	away                     time.Duration
 	seed                     uint64
+
+	filled int  // if not 0, each manuscript starts with so many characters, and keeps about that size
+	joined bool // one more process, numbered after the others, has a further writer for each manuscript
 }
 
 func (f *fleet) register(flags *pflag.FlagSet) {
@@ -52,6 +55,7 @@ func (f *fleet) register(flags *pflag.FlagSet) {
 	flags.StringVar(&f.secretFile, "secret-file", "", "the cluster's secret")
 	flags.StringVar(&f.data, "data", "", "the directory for the laptops' disks")
 	flags.StringVar(&f.record, "record", "", "the directory for the record")
+	flags.IntVar(&f.filled, "filled", 0, "characters that each manuscript starts with")
 	flags.StringVar(&f.prefix, "prefix", "chaos", "of the manuscripts' names; another on each machine")
 	f.registerSize(flags)
 }
@@ -93,6 +97,7 @@ type docCopy struct {
 	crowd        *crowd
 	doc, by      string
 	wanders      bool
+	size         int // that deletions keep the text near
 	cursor       int
 	acked, saved uint64
 	due          []time.Time // of each action after saved
@@ -102,9 +107,13 @@ type docCopy struct {
 func (f *fleet) open(process int, r recorder) (*crowd, error) {
 	c, err := newCrowd(filepath.Join(f.data, strconv.Itoa(process)), r)
 	for group := 0; group*shelf < f.manuscripts; group++ {
+		first := group * shelf
+		if process == f.processes && err == nil {
+			err = c.add(f, fmt.Sprint("w", writers), first, min(first+shelf, f.manuscripts), false)
+		}
 		for w := range writers {
 			if (group+w)%f.processes == process && err == nil {
-				first, wanders := group*shelf, w > 0 && (group*writers+w)%10 < 3
+				wanders := w > 0 && (group*writers+w)%10 < 3
 				err = c.add(f, fmt.Sprint("w", w), first, min(first+shelf, f.manuscripts), wanders)
 			}
 		}
@@ -117,8 +126,11 @@ func newCrowd(dir string, r recorder) (*crowd, error) {
 	return &crowd{recorder: r, disk: disk}, err
 }
 
-// newcomer is the laptop that only reads, and has nothing but what the cluster sends it.
-const newcomer = "newcomer"
+// Two laptops only read.
+const (
+	newcomer = "newcomer" // it comes last, and has nothing but what the cluster sends it
+	witness  = "witness"  // it follows the log throughout a restore test
+)
 
 func (c *crowd) add(f *fleet, by string, from, to int, wanders bool) error {
 	token, err := f.token()
@@ -127,11 +139,11 @@ func (c *crowd) add(f *fleet, by string, from, to int, wanders bool) error {
 	}
 	copies := map[string]*docCopy{}
 	for i := from; i < to; i++ {
-		copies[f.name(i)] = &docCopy{crowd: c, doc: f.name(i), by: by, wanders: wanders}
+		copies[f.name(i)] = &docCopy{crowd: c, doc: f.name(i), by: by, wanders: wanders, size: max(textSize, f.filled)}
 	}
-	l, err := c.disk.Open(fmt.Sprint(by, "-", from), client.Options{
+	l, err := c.disk.Open(fmt.Sprint(f.prefix, "-", by, "-", from), client.Options{
 		Servers: f.servers, Token: token, Name: by,
-		ReadOnly: func(string) bool { return by == newcomer },
+		ReadOnly: func(string) bool { return by == newcomer || by == witness },
 		Hooks:    func(name string) client.Hooks { return copies[name].hooks() },
 	})
 	if err != nil {
@@ -171,12 +183,17 @@ func (d *docCopy) hooks() client.Hooks {
 	}
 	log := inside.Hooks{
 		Logged: func(e *text.Edit, window uint32) {
-			d.note(event{Is: logged, IDs: []replay.Stamp{stampOf(e.Stamp)}, Window: window})
+			d.note(event{Is: logged, Time: time.Now().UnixMilli(), IDs: []replay.Stamp{stampOf(e.Stamp)}, Window: window})
 		},
 	}
-	if d.by == "w0" { // one witness of the log is enough
+	if d.by == "w0" || d.by == witness { // not every laptop need record the log
+		var state *replica.Manuscript
+		log.Opened = func(m *replica.Manuscript) { state = m }
 		log.Entry = func(index uint64, e *manuscriptlog.Entry) {
 			got := event{Is: received, Index: index}
+			if state.Status().Following { // while it catches up, the ledger is not that of the entry
+				got.Time, got.Window = time.Now().UnixMilli(), state.Ledger().Newest().Cut
+			}
 			for i := range e.Edits {
 				got.IDs = append(got.IDs, stampOf(e.Edits[i].Stamp))
 			}
@@ -221,7 +238,7 @@ func (d *docCopy) giveUp() {
 	})
 }
 
-// edit makes one random edit. Most are keystrokes, and deletions keep the text near textSize.
+// edit makes one random edit. Most are keystrokes, and deletions keep the text near its size.
 func (d *docCopy) edit(random *rand.Rand, due time.Time) {
 	const keys = "etaoin shrdlu é漢😀"
 	err := inside.Do(d.Manuscript, func(l *replica.Manuscript) (err error) {
@@ -237,7 +254,7 @@ func (d *docCopy) edit(random *rand.Rand, due time.Time) {
 			marks := []delta.Attribute{{Type: "bold", Value: "true"}, {Type: "bold"}, {Type: "italic", Value: "true"}, {Type: "italic"},
 				{Type: "link", Value: `"https://example.org"`}, {Type: "link"}, {Type: "comment", Name: "c", Value: "true"}, {Type: "comment", Name: "c"}}
 			edits, err = l.Mark(at, span, marks[random.IntN(len(marks))])
-		case span > 0 && dice < 6+8*size/textSize:
+		case span > 0 && dice < 6+8*size/d.size:
 			edits, err = l.Delete(at, span)
 		case at > 0 && dice < 25:
 			edits, err = l.Delete(at-1, 1)
@@ -251,18 +268,47 @@ func (d *docCopy) edit(random *rand.Rand, due time.Time) {
 			edits, err = l.Insert(at, string(typed))
 			d.cursor = at + len(typed)
 		}
-		if len(edits) > 0 {
-			d.due = append(d.due, due)
-		}
-		for i := range edits {
-			line := script.EditLine(d.doc, d.by, &edits[i])
-			d.note(event{Is: made, Action: d.saved + uint64(len(d.due)), Edit: &line})
-		}
+		d.noteAction(edits, due)
 		return err
 	})
 	if err != nil {
 		d.note(event{Is: trouble, Reason: "an edit was refused: " + err.Error()})
 	}
+}
+
+func (d *docCopy) noteAction(edits []text.Edit, due time.Time) {
+	if len(edits) > 0 {
+		d.due = append(d.due, due)
+	}
+	for i := range edits {
+		line := script.EditLine(d.doc, d.by, &edits[i])
+		d.note(event{Is: made, Action: d.saved + uint64(len(d.due)), Edit: &line})
+	}
+}
+
+// fill pastes made-up words into the manuscript, about one in twelve of them in italics.
+func (d *docCopy) fill(random *rand.Rand) error {
+	var book delta.Builder
+	for size := 0; size < d.size; {
+		word := []byte{' '}
+		if random.IntN(40) == 0 {
+			word[0] = '\n'
+		}
+		for range 1 + random.IntN(8) {
+			word = append(word, byte('a'+random.IntN(26)))
+		}
+		var format delta.Attributes
+		if random.IntN(12) == 0 {
+			format = delta.Attributes{{Type: "italic", Value: "true"}}
+		}
+		book.Insert(string(word), format)
+		size += len(word)
+	}
+	return inside.Do(d.Manuscript, func(l *replica.Manuscript) error {
+		edits, err := l.Edit(book.Delta())
+		d.noteAction(edits, time.Now())
+		return err
+	})
 }
 
 // show records what the laptop shows, and which edits it holds.
@@ -316,6 +362,13 @@ func (f *fleet) runLaptops(ctx context.Context, process int) error {
 	if err := c.syncOnce(ctx, filepath.Join(f.data, fmt.Sprint("synced-", process))); err != nil {
 		return err
 	}
+	for _, d := range c.copies {
+		if f.filled > 0 && d.by == "w0" && d.Len() < f.filled/2 {
+			if err := d.fill(rand.New(rand.NewPCG(f.seed, 0))); err != nil {
+				return err
+			}
+		}
+	}
 	go func() {
 		for out := json.NewEncoder(os.Stdout); ; time.Sleep(pulseTime) {
 			c.mu.Lock()
@@ -344,7 +397,7 @@ func (f *fleet) runLaptops(ctx context.Context, process int) error {
 		})
 	}
 	spawn(func(random *rand.Rand) {
-		for rig.Sleep(ctx, pulseTime) {
+		for rig.Sleep(ctx, pulseTime*time.Duration(1+f.filled/10_000)) { // a book's reading is a megabyte
 			c.copies[random.IntN(len(c.copies))].show(read)
 		}
 	})
@@ -368,6 +421,43 @@ func (f *fleet) runLaptops(ctx context.Context, process int) error {
 	return c.close()
 }
 
+// openAll starts every laptop from its disk, in this process.
+func (f *fleet) openAll(r recorder) (copies []*docCopy, closeAll func(), err error) {
+	var crowds []*crowd
+	closeAll = func() {
+		for _, c := range crowds {
+			c.close()
+		}
+	}
+	for process := 0; process < f.processes || process == f.processes && f.joined; process++ {
+		c, err := f.open(process, r)
+		if err != nil {
+			return nil, closeAll, err
+		}
+		crowds, copies = append(crowds, c), append(copies, c.copies...)
+	}
+	return copies, closeAll, nil
+}
+
+// saveAll restarts every laptop from its disk, and waits until all have synced.
+func (f *fleet) saveAll(ctx context.Context) error {
+	r, err := newRecorder(f.record)
+	if err != nil {
+		return err
+	}
+	defer r.file.Close()
+	copies, closeAll, err := f.openAll(r)
+	defer closeAll()
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for _, d := range copies {
+		if err := d.WaitSynced(ctx); err != nil {
+			return fmt.Errorf("%s on %s has not synced: %w", d.doc, d.by, err)
+		}
+	}
+	return err
+}
+
 // settle restarts every laptop from its disk, adds a newcomer, and waits until all have synced and the dead text is
 // gone. It records what each then shows, and returns the size of the newcomer's readings.
 func (f *fleet) settle(ctx context.Context) (size int, err error) {
@@ -380,14 +470,10 @@ func (f *fleet) settle(ctx context.Context) (size int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	var copies []*docCopy
-	for process := range f.processes {
-		c, err := f.open(process, r)
-		if err != nil {
-			return 0, err
-		}
-		defer c.close()
-		copies = append(copies, c.copies...)
+	copies, closeAll, err := f.openAll(r)
+	defer closeAll()
+	if err != nil {
+		return 0, err
 	}
 	unsettled := eventually(ctx, func() error { return settled(copies) })
 	c, err := newCrowd(dir, r)

@@ -24,12 +24,15 @@ const (
 	read     = "read"     // it showed Delta, holding each laptop's edits Upto a stamp
 	final    = "final"    // the same, once everything had synced
 	trouble  = "trouble"  // it refused an edit, or raised a notice
+	pushed   = "pushed"   // a browser sent Edit
+	typed    = "typed"    // a browser acknowledged typing the word in Reason
 )
 
 // An event is one line of the record of what laptops did and were told.
 type event struct {
 	Doc    string                  `json:"doc"`
 	By     string                  `json:"by"`
+	Time   int64                   `json:"t,omitzero"` // Unix milliseconds, if the event says in which Window the log has edits
 	Is     string                  `json:"is"`
 	Action uint64                  `json:"action,omitzero"`
 	Edit   *replay.Line            `json:"edit,omitzero"`

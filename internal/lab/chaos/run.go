@@ -51,8 +51,8 @@ func (o *options) plan(random *rand.Rand) (plan []fault, err error) {
 	return append(plan, slices.Repeat(outages, o.rounds)...), nil
 }
 
-// run injects the faults, mends everything, and checks the record. If that fails it leaves the directory.
-func (o *options) run(ctx context.Context, w io.Writer) (err error) {
+// run starts a cluster and calls torment. If that fails it leaves the directory.
+func (o *options) run(ctx context.Context, w io.Writer, torment func(*cluster, io.Writer) error) (err error) {
 	if o.dir, err = os.MkdirTemp(o.dir, "stet-chaos-"); err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func (o *options) run(ctx context.Context, w io.Writer) (err error) {
 	}
 	c := &cluster{Rig: r, ctx: ctx, acked: map[*node]int{}}
 	if err = c.start(o); err == nil {
-		err = o.torment(c, w)
+		err = torment(c, w)
 	}
 	err = errors.Join(context.Cause(ctx), err)
 	c.Close()
@@ -79,6 +79,7 @@ func (o *options) run(ctx context.Context, w io.Writer) (err error) {
 	return os.RemoveAll(o.dir)
 }
 
+// torment injects the faults, mends everything, and checks the record.
 func (o *options) torment(c *cluster, w io.Writer) (err error) {
 	plan, err := o.plan(rand.New(rand.NewPCG(o.seed, 0)))
 	if err != nil {
@@ -178,7 +179,7 @@ func (c *cluster) acknowledge(laptops []*node) {
 // judge lets the fleet settle, checks the record and prints the verdict. It returns the size of all the readings.
 func (f *fleet) judge(ctx context.Context, w io.Writer) (int, error) {
 	size, unsettled := f.settle(ctx)
-	v, err := check(f.record)
+	v, err := check(f.record, nil)
 	if v.Cuts == 0 || v.Late == 0 {
 		err = errors.Join(err, errors.New("no edit missed a cut, so the run shows too little"))
 	}
