@@ -94,6 +94,14 @@ chaos: build
 trials: build
 	bin/stetlab chaos --trials --seed $(SEED) $(CHAOS)
 
+# The whole cluster is lost under load and restored; Go laptops and Chromium must bring every edit back exactly.
+.PHONY: restores fallback
+restores: browser-tools
+	bin/stetlab chaos restore --web web --away 10s --seed $(SEED) $(CHAOS)
+
+fallback:
+	go test ./internal/recovered -v -cases 100000
+
 # The independent audit: real processes under faults, judged by a checker written from the documents alone.
 .PHONY: audit
 audit: build

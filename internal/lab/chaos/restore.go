@@ -385,7 +385,8 @@ func (r *restoreRun) endRecovery() error {
 func (r *restoreRun) judge() error {
 	err := r.operate(nil, "retire", "--everywhere", "backup") // or its pin would keep some dead text
 	for _, f := range r.fleets() {
-		_, unsettled := f.settle(r.ctx)
+		size, unsettled := f.settle(r.ctx)
+		r.say("%d %s manuscripts read as %d bytes of JSON", f.manuscripts, f.prefix, size)
 		err = errors.Join(err, unsettled)
 	}
 	err = errors.Join(err, r.tellBrowser(final))
