@@ -182,7 +182,7 @@ func (l *Laptop) open(name string, writes [][]byte, at place) (_ *Manuscript, er
 	m.core, err = l.replica.Open(name, writes, replica.Options{
 		Name: l.options.Name, Types: l.options.Types, ReadOnly: l.options.ReadOnly != nil && l.options.ReadOnly(name),
 		OnNotice: m.hooks.notice, OnPresence: m.hooks.presence, OnEntry: m.hooks.inside.Entry, OnLogged: m.hooks.inside.Logged,
-		Cutting: m.cutting,
+		Cutting: m.cutting, MarkLimit: text.UsualMarkLimit,
 	})
 	if err != nil {
 		return nil, err

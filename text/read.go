@@ -65,52 +65,6 @@ func (d *Doc) EachAttribute(f func(delta.Attribute)) {
 	}
 }
 
-// A Run is some neighbouring characters, shown or not, that have the same history.
-type Run struct {
-	Stamp   Stamp // of the first; where a cut has forgotten it, all but its Cut is 0
-	Len     uint32
-	Text    []byte // empty once the log has deleted it; do not change it
-	Visible bool
-	Unsent  bool // the log lacks its insert
-
-	born, died int32
-}
-
-// NumberedIn reports whether the run is in the visible text of the given cut, which is one of Pins.
-func (r *Run) NumberedIn(cut uint32) bool { return r.born < int32(cut) && int32(cut) <= r.died }
-
-// KnownTo reports whether an edit under the given cut may name the run, by numbers or by stamps.
-func (r *Run) KnownTo(cut uint32) bool { return r.Stamp.Cut <= cut && int32(cut) <= r.died }
-
-// Runs yields all the characters that the document keeps, in order.
-func (d *Doc) Runs() iter.Seq[Run] {
-	return func(yield func(Run) bool) {
-		for r := range d.all() {
-			if !yield(Run{r.stamp, r.n, d.content(r), r.visible(), r.born == never, r.born, r.died}) {
-				return
-			}
-		}
-	}
-}
-
-// Names yields what an edit would now call each visible character.
-func (d *Doc) Names() iter.Seq[Name] {
-	return func(yield func(Name) bool) {
-		number := uint32(1)
-		for r := range d.all() {
-			name := Name{Stamp: r.stamp}
-			if r.numberedIn(d.cut) {
-				name, number = Name{Number: number}, number+r.n
-			}
-			for i := uint32(0); i < r.n && r.visible(); i++ {
-				if !yield(name.Plus(i)) {
-					return
-				}
-			}
-		}
-	}
-}
-
 // Range is Delta for the n characters from position at, or as many of them as there are.
 func (d *Doc) Range(at, n int) delta.Delta {
 	at = d.clamp(at)

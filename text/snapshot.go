@@ -73,16 +73,6 @@ func (d *Doc) snapshot(pack compress.Func) []byte {
 	return d.logged().encode(work, false).seal(snapshotV2, pack)
 }
 
-// Weight returns the size of a snapshot before compression, which is a measure of what it takes to load.
-func (d *Doc) Weight() (bytes int) {
-	work := workspaces.Get().(*workspace)
-	defer workspaces.Put(work)
-	for _, c := range d.logged().encode(work, false).columns {
-		bytes += len(c)
-	}
-	return bytes
-}
-
 // hash digests the uncompressed columns, which depend on nothing but the logged state.
 func (s *state) hash() Digest {
 	work := workspaces.Get().(*workspace)

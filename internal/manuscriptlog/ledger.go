@@ -16,8 +16,8 @@ const (
 	MaxMembers = 5000 // laptops that hold a pin
 	MaxName    = 100  // bytes of a laptop's name
 
-	// MaxWeight is about how many bytes of text and marks it may hold, uncompressed. A cut loads all of it, so beyond
-	// this it takes only deletions; other edits wait on their laptops.
+	// MaxWeight is 64 MiB of plain text, or four million runs, or a million marks; see text.Weight. A cut loads all of
+	// it, so beyond this it takes only deletions; other edits wait on their laptops.
 	MaxWeight = 64 << 20
 )
 
@@ -73,9 +73,6 @@ type Window struct {
 	Weight                       uint64 // about what its edits add to the text's
 }
 
-// editWeight is what an edit weighs besides its strings.
-const editWeight = 4
-
 // A Sample compares a cut's snapshot with all the log that had been stored by then, in bytes.
 type Sample struct{ Time, Stored, Uncompacted uint64 }
 
@@ -117,6 +114,9 @@ func (l *Ledger) Older() []uint32 { return l.Kept()[:len(l.Pins)-1] }
 
 // Full reports whether the manuscript has reached MaxWeight.
 func (l *Ledger) Full() bool { return l.Weight+l.Window.Weight >= MaxWeight }
+
+// Overfull reports whether deletions, which split runs, have taken it so far beyond that it takes no more until a cut.
+func (l *Ledger) Overfull() bool { return l.Weight+l.Window.Weight >= MaxWeight+MaxWeight/2 }
 
 // Stale reports whether the text still keeps something for a pin that has since been released.
 func (l *Ledger) Stale(policy text.Policy) bool {
@@ -209,6 +209,7 @@ func (l *Ledger) stream(e *Entry) {
 	for i := range e.Edits {
 		l.count(&e.Edits[i])
 	}
+	l.Window.Weight += uint64(text.Weight(e.Edits))
 }
 
 // count adds an edit to its pin and to the window.
@@ -217,7 +218,6 @@ func (l *Ledger) count(edit *text.Edit) {
 	pin.Era = max(pin.Era, edit.Stamp.Era)
 	l.Edited = l.Newest().Cut
 	l.Window.Edits++
-	l.Window.Weight += uint64(editWeight + len(edit.Text) + len(edit.Key.Type) + len(edit.Key.Name) + len(edit.Value))
 	l.Window.Typed += uint64(len(edit.Text) + len(edit.Value))
 	for _, s := range edit.Spans {
 		l.Window.Deleted += uint64(s.Len)

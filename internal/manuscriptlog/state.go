@@ -29,12 +29,9 @@ func (s State) Apply(e *Entry) error {
 	if err := s.Ledger.Apply(e); err != nil {
 		return err
 	}
-	for i := range e.Edits {
-		if err := s.Doc.Apply(e.Edits[i]); err != nil && !errors.Is(err, text.ErrInvalid) {
-			return err
-		}
-	}
 	switch e.Kind {
+	case Edits:
+		return s.Doc.Batch(func() error { return s.applyEdits(e.Edits) })
 	case Cut:
 		_, err := s.Doc.Compact(s.Ledger.Older())
 		return err
@@ -46,6 +43,15 @@ func (s State) Apply(e *Entry) error {
 			return err
 		}
 		s.Doc.Replace(adopted.Doc)
+	}
+	return nil
+}
+
+func (s State) applyEdits(edits []text.Edit) error {
+	for i := range edits {
+		if err := s.Doc.Apply(edits[i]); err != nil && !errors.Is(err, text.ErrInvalid) {
+			return err
+		}
 	}
 	return nil
 }

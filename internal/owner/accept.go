@@ -235,7 +235,7 @@ func (o *Owner) checkEdits(m *manuscriptlog.Member, edits []text.Edit) *protocol
 		if err := edit.Check(); err != nil {
 			return protocol.Refuse(protocol.Invalid, "%v", err)
 		}
-		if o.ledger.Full() && edit.Kind != text.Delete {
+		if o.ledger.Full() && (edit.Kind != text.Delete || o.ledger.Overfull()) {
 			return refuseFull()
 		}
 		highest = max(highest, pin.Era)

@@ -34,16 +34,18 @@ func (m *Manuscript) follow(entries protocol.Entries) error {
 	if segment.After != at.Index || entries.Follows != uint32(at.Term) {
 		return m.fail(errMustAsk)
 	}
-	err := segment.Each(at.Index, func(_ uint64, e *manuscriptlog.Entry) error {
-		if !m.mayPass(e) {
-			return errMustAsk
-		}
-		return m.apply(e)
-	})
+	err := m.state.Doc.Batch(func() error { return segment.Each(at.Index, m.pass) })
 	if m.state.Ledger.Index > at.Index {
 		m.attest(segment.Last, entries.MAC)
 	}
 	return m.fail(err)
+}
+
+func (m *Manuscript) pass(_ uint64, e *manuscriptlog.Entry) error {
+	if !m.mayPass(e) {
+		return errMustAsk
+	}
+	return m.apply(e)
 }
 
 // attest keeps the MAC of an index that the laptop has reached, or has stopped short of within one commit. A term can

@@ -224,6 +224,7 @@ func Open(writes [][]byte, o Options) (*Manuscript, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamagedDisk, err)
 	}
+	m.state.Doc.LimitMarks(o.MarkLimit)
 	m.useWriter(o.Random())
 	m.starts++
 	m.asks = m.starts * asksPerStart

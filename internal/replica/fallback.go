@@ -125,6 +125,7 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, v verdict) (remake, erro
 		return r, errMustAsk
 	}
 
+	next.Doc.LimitMarks(m.options.MarkLimit)
 	mine, current := m.state.Doc.Delta(), next.Doc.Delta()
 	notice := Notice{Kind: FellBack, Reason: v.misfit.String(), Copy: mine}
 	var patch delta.Delta

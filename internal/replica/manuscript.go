@@ -32,6 +32,10 @@ type Options struct {
 	ReadOnly bool          // take no pin; ignored while one is already held
 	Types    text.Types
 
+	// MarkLimit bounds the marks shown on one character; see text.Doc.LimitMarks. Without one, a co-editor can make
+	// reading the text take gigabytes.
+	MarkLimit int
+
 	// PinExpiry, if set, lets the service release the laptop's pin after so long a silence. It applies only until the
 	// first edit on this laptop, or a call of KeepOffline.
 	PinExpiry time.Duration

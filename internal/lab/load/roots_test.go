@@ -4,7 +4,6 @@ import (
 	"flag"
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -57,8 +56,13 @@ func TestRetypingReplacesTheTextAndKeepsEveryMark(t *testing.T) {
 	for range 2000 {
 		d.log(apitest.Must(d.Edit(text.Author{Replica: 1}, typist.retyping(d.Doc))))
 	}
-	if slices.ContainsFunc(slices.Collect(d.Names()), func(n text.Name) bool { return n.Number != 0 }) || !d.Delta().Equal(want) {
-		t.Errorf("some of the first characters are left, or it reads %v and not %v", d.Delta(), want)
+	for pos := range d.Len() + 1 {
+		if d.Anchor(pos).Name.Number != 0 {
+			t.Fatalf("character %d was there from the start", pos)
+		}
+	}
+	if !d.Delta().Equal(want) {
+		t.Errorf("it reads %v and not %v", d.Delta(), want)
 	}
 }
 

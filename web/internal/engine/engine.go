@@ -220,7 +220,7 @@ func (e *Engine) Loaded(name string, writes [][]byte, sessions []byte, access Ac
 	if m.access, m.err = access, err; err == nil {
 		m.laptop, m.err = e.Open(name, writes, replica.Options{
 			Name: e.config.Name, ReadOnly: access.ReadOnly, Types: e.config.Types, OnNotice: m.notice, OnPresence: m.hear,
-			Cutting: func(c *text.Cut) { e.cuts = append(e.cuts, cut{c, name}) },
+			MarkLimit: text.UsualMarkLimit, Cutting: func(c *text.Cut) { e.cuts = append(e.cuts, cut{c, name}) },
 		})
 	}
 	if m.err != nil {
@@ -421,9 +421,7 @@ func (m *manuscript) tend() {
 	switch {
 	case m.laptop == nil:
 	case m.gone():
-		for _, s := range slices.Clone(m.attached) {
-			s.fail(replica.ErrLeft)
-		}
+		m.failSessions(replica.ErrLeft)
 		e.Close(m.name)
 		e.host.Remove(m.name)
 		delete(e.docs, m.name)

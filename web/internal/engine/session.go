@@ -51,6 +51,11 @@ func (s *session) open(r request) {
 		return
 	}
 	s.publish(nil)
+	reading := s.laptop.Doc().Delta()
+	if tooBulky(reading) {
+		s.fail(errTooBulky)
+		return
+	}
 	var old *session
 	if i := slices.IndexFunc(s.attached, func(o *session) bool { return o.Tab == s.Tab && o.Page == s.Page }); i >= 0 {
 		old = s.attached[i]
@@ -60,7 +65,7 @@ func (s *session) open(r request) {
 	}
 	if r.Shown != nil {
 		s.resume(r, old)
-	} else if loaded := append(s.laptop.Doc().Delta().AppendJSON([]byte(`{"type":"loaded","doc":`)), '}'); old == nil && s.failing {
+	} else if loaded := append(reading.AppendJSON([]byte(`{"type":"loaded","doc":`)), '}'); old == nil && s.failing {
 		s.queue(loaded)
 	} else {
 		s.hold(0, loaded)
@@ -99,10 +104,12 @@ func (s *session) close() {
 }
 
 func (s *session) handle(r request) {
+	if s.opened {
+		s.publish(nil) // which may end the session
+	}
 	if !s.opened {
 		return
 	}
-	s.publish(nil)
 	s.release()
 	n := min(max(r.Seen-s.Seen, 0), len(s.Unseen))
 	s.Unseen, s.Seen = slices.Delete(s.Unseen, 0, n), s.Seen+n
@@ -194,6 +201,10 @@ func (m *manuscript) edit(patch delta.Delta) error {
 func (m *manuscript) publish(author *session) delta.Delta {
 	patch := composeAll(m.changes)
 	if m.changes = nil; len(patch) == 0 {
+		return nil
+	}
+	if author == nil && tooBulky(patch) {
+		m.failSessions(errTooBulky)
 		return nil
 	}
 	for _, s := range m.attached {

@@ -1,0 +1,56 @@
+package manuscriptlog
+
+import (
+	"time"
+
+	"github.com/stetsync/stet/text"
+)
+
+// What the parts of an entry may cost a replica. docs/results/costs.md has the measurements behind them.
+const (
+	entryCost   = 2 * time.Microsecond
+	editCost    = 3 * time.Microsecond
+	spanCost    = 3 * time.Microsecond
+	markCost    = 20 * time.Microsecond
+	byteCost    = 20 * time.Nanosecond
+	deletedCost = 200 * time.Nanosecond // for a character: it may be a run of its own, and it brings on a cut
+	runCost     = 200 * time.Nanosecond // in one pass over the text
+)
+
+// Cost returns about the most processor time that an entry can cost each replica, if it is logged next.
+//
+// Most of that is in proportion to the entry's bytes. But three things of a few bytes can make a replica go through the
+// whole text: a long mark, a long deletion, and an edit under an old cut, whose numbering has to be worked out again.
+// The ledger cannot tell how far a mark reaches, so it assumes the worst. An entry pays for each of the three only
+// once, however many edits it has, so a laptop that sends a backlog in large entries pays little.
+func (l *Ledger) Cost(e *Entry) time.Duration {
+	var (
+		cost           = entryCost
+		deleted        uint64
+		longMark, late bool
+	)
+	for i := range e.Edits {
+		edit := &e.Edits[i]
+		cost += editCost + byteCost*time.Duration(len(edit.Text)+len(edit.Value))
+		for _, span := range edit.Spans {
+			cost += spanCost
+			deleted += uint64(span.Len)
+		}
+		if edit.Kind == text.Mark {
+			cost += markCost
+			longMark = longMark || edit.At != edit.End
+		}
+		late = late || edit.Stamp.Cut != l.Newest().Cut
+	}
+
+	weight := l.Weight + l.Window.Weight + uint64(text.Weight(e.Edits))
+	cost += deletedCost * time.Duration(min(deleted, weight))
+	pass := runCost * time.Duration(weight/text.RunWeight)
+	if longMark {
+		cost += pass
+	}
+	if late {
+		cost += pass
+	}
+	return cost
+}

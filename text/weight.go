@@ -1,0 +1,51 @@
+package text
+
+// A manuscript's weight says how much it takes to hold in memory, and so to cut. A byte of text weighs 1, and takes
+// about 5 bytes while it is being edited. A run or a mark takes far more than the few bytes that it is stored in.
+const (
+	RunWeight  = 16
+	markWeight = 4 * RunWeight // with the two runs that it splits
+)
+
+// Weight returns the weight of the logged state.
+func (d *Doc) Weight() (weight int) {
+	s := d.logged()
+	var last *run
+	for r := range s.all() {
+		if last == nil || !last.precedes(r) {
+			weight += RunWeight
+		}
+		last = r
+		weight += int(r.size)
+	}
+	spans, _ := s.markSpans(nil)
+	counted := make([]bool, len(s.attrs))
+	for _, span := range spans {
+		if a := &s.attrs[span.attr]; !counted[span.attr] {
+			weight += len(a.Type) + len(a.Name) + len(a.Value)
+		}
+		counted[span.attr] = true
+		weight += markWeight
+	}
+	return weight
+}
+
+// Weight returns about the most that some edits add to a manuscript's weight, if the log has them in a row.
+func Weight(edits []Edit) (weight int) {
+	var typing Stamp // the character that the edit before has typed last
+	for i := range edits {
+		switch e := &edits[i]; e.Kind {
+		case Insert:
+			weight += len(e.Text)
+			if (Name{Stamp: typing}) != e.At || e.At.Plus(1).Stamp != e.Stamp || i == 0 {
+				weight += 2 * RunWeight // its own, and the rest of one that it splits
+			}
+			typing = e.LastStamp()
+		case Delete:
+			weight += 2 * RunWeight * len(e.Spans)
+		case Mark:
+			weight += markWeight + len(e.Key.Type) + len(e.Key.Name) + len(e.Value)
+		}
+	}
+	return weight
+}
