@@ -34,6 +34,10 @@ func TestMain(m *testing.M) {
 	if dir := os.Getenv(typistEnv); dir != "" {
 		typist(dir)
 	}
+	if dir := os.Getenv(returnerEnv); dir != "" {
+		returner(dir)
+		return
+	}
 	dir := must(os.MkdirTemp("", "stet-e2e-"))
 	defer os.RemoveAll(dir)
 	var err error
