@@ -16,19 +16,22 @@ func (j *job) keepVersions(a manuscriptlog.Archive) error {
 	s := j.server
 	ctx, cancel := s.env.Timeout(jobTimeout)
 	defer cancel()
-	log := versions.Of(j.file.store, j.file.log.Name)
+	log := s.Versions(j.file.log.Name)
 	switch {
 	case j.cut == j.ledger.Origin: // the manuscript was deleted
 		return log.Sweep(ctx, s.env.Wall(), j.ledger.Origin)
 	case s.cfg.KeepVersions > 0:
-		return caught(func() error { return log.KeepMoments(ctx, a, s.env.Wall(), s.cfg.KeepVersions) })
+		return log.KeepMoments(ctx, a, s.env.Wall(), s.cfg.KeepVersions)
 	}
 	return nil
 }
 
-// Versions returns the log of a manuscript's versions.
+// Versions returns the log of a manuscript's versions. Its heavy work shares the cores that cuts may use.
 func (s *Server) Versions(name string) versions.Log {
-	return versions.Of(s.storeOf(PartitionOf(name, s.cfg.Partitions)), name)
+	return versions.Of(s.storeOf(PartitionOf(name, s.cfg.Partitions)), name).Computing(func(work func() error) error {
+		_, err := s.compute(work)
+		return err
+	})
 }
 
 // When expired versions are looked for: soon after a start, in case the server never stays up for long, and then hourly.
@@ -80,7 +83,7 @@ func (s *Server) SweepVersions() {
 				if err != nil {
 					return err
 				}
-				return versions.Of(st, name).Sweep(ctx, s.env.Wall(), h.ledger.Origin)
+				return s.Versions(name).Sweep(ctx, s.env.Wall(), h.ledger.Origin)
 			})
 		}
 	}

@@ -33,7 +33,11 @@ const maxMoments = 16
 // that has been done. A cut calls it before it discards the log, so no crash can come between the two. So does anybody
 // who lists the versions, so that a writer who has just lost a chapter need not wait for the cut.
 func (l Log) KeepMoments(ctx context.Context, a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
-	moments, err := findMoments(a)
+	var moments []moment
+	err := l.compute(func() (err error) {
+		moments, err = findMoments(a)
+		return err
+	})
 	if err != nil || len(moments) == 0 {
 		return err
 	}
@@ -47,30 +51,29 @@ func (l Log) KeepMoments(ctx context.Context, a manuscriptlog.Archive, now time.
 	slices.SortStableFunc(moments, func(a, b moment) int { return a.point.compare(b.point) })
 
 	for _, m := range moments {
-		state, err := stateAt(a, m.point)
-		if err != nil {
-			return err
-		}
-		v := Version{Reason: m.reason, Time: now, Expires: now.Add(lifetime), Origin: state.Ledger.Origin}
-		if m.member != nobody && m.member < len(state.Ledger.Members) {
-			v.Author = state.Ledger.Members[m.member].Name
-		}
-		reading := readingOf(state.Doc)
-		err = l.Update(ctx, func(s *Set) (err error) {
-			if slices.Contains(s.handled, m.id) {
-				return nil
-			}
-			s.handled = append(s.handled, m.id)
-			if len(reading) > 0 {
-				_, err = s.Add(v, reading)
-			}
-			return err
-		})
-		if err != nil {
+		v := Version{Reason: m.reason, Time: now, Expires: now.Add(lifetime)}
+		if err := l.Update(ctx, func(s *Set) error { return s.addMoment(a, m, v) }); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *Set) addMoment(a manuscriptlog.Archive, m moment, v Version) error {
+	if slices.Contains(s.handled, m.id) {
+		return nil // another server was quicker
+	}
+	s.handled = append(s.handled, m.id)
+	state, err := stateAt(a, m.point)
+	if err != nil || state.Doc.Len() == 0 {
+		return err
+	}
+	v.Origin = state.Ledger.Origin
+	if m.member != nobody && m.member < len(state.Ledger.Members) {
+		v.Author = state.Ledger.Members[m.member].Name
+	}
+	_, err = s.Add(v, readingOf(state.Doc))
+	return err
 }
 
 // findMoments searches an archive's entries. It usually has no need to load the text.

@@ -18,13 +18,21 @@ import (
 // writes never interleave: the loser leaves at most some parts, which no commit claims. Nothing refers to a record by
 // its number, so a backup can copy the records into a new log.
 type Log struct {
-	store store.Store
-	log   store.Log
+	store   store.Store
+	log     store.Log
+	compute func(work func() error) error
 }
 
 // Of returns the log of a manuscript's versions, given the store that holds the manuscript.
 func Of(s store.Store, manuscript string) Log {
-	return Log{s, store.Log{Kind: store.Version, Name: manuscript}}
+	return Log{s, store.Log{Kind: store.Version, Name: manuscript}, func(work func() error) error { return work() }}
+}
+
+// Computing returns the same log, but has it pass its heavy work, which never waits for the store, to a function that
+// runs it. A server uses that to keep such work to a few cores.
+func (l Log) Computing(compute func(work func() error) error) Log {
+	l.compute = compute
+	return l
 }
 
 // A record starts with the format, and then with one of these.
@@ -201,7 +209,7 @@ func (l Log) Update(ctx context.Context, change func(*Set) error) error {
 		if err != nil {
 			return err
 		}
-		if err := change(s); err != nil {
+		if err := l.compute(func() error { return change(s) }); err != nil {
 			return err
 		}
 		changed := s.rewrite || s.stored != extent{len(s.versions), len(s.handled)}

@@ -225,7 +225,7 @@ func (s *Set) encode(v *Version, reading delta.Delta, earlier []Version) error {
 		if v.patch == nil || len(patch) < len(v.patch) {
 			v.parent, v.patch = parent, patch
 		}
-		if len(v.patch) < v.Length/20 { // far less than the text alone could be packed into
+		if len(v.patch) < v.Length/8 { // half of what prose alone packs into
 			break
 		}
 	}

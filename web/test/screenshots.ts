@@ -7,6 +7,7 @@ import { GoLaptop, Laptop, Server, sleep } from "./harness.js";
 import { select, shows } from "./page.js";
 
 async function shoot(page: Page, name: string) {
+  await page.bringToFront();
   for (const [size, width, height] of [
     ["narrow", 390, 780],
     ["wide", 1360, 850],
