@@ -195,6 +195,21 @@ func TestAShortTextIsKeptTooButOrdinaryRevisingIsNot(t *testing.T) {
 	n.expect(poem)
 }
 
+func TestAFallbackIsPrecededByAVersion(t *testing.T) {
+	n, book := newNovel(t, new(store.Memory), time.Hour), chapters(0, 5)
+	n.edit(book...)
+	n.laptop.SetOffline(true)
+	n.apply(n.doc, delta.Delta{{Insert: "Offline. "}})
+	n.call(200, "DELETE", "/laptops/"+pins(n.Site, "novel")[0].Laptop, "")
+	n.call(200, "POST", "/cut", "")
+	n.laptop.SetOffline(false)
+	n.sync()
+	n.call(200, "POST", "/cut", "")
+	if n.expect(book); n.versions()[0].Reason != versions.Fallback {
+		t.Errorf("the version is %+v", n.versions()[0])
+	}
+}
+
 func TestAnImportLeavesOneVersion(t *testing.T) {
 	n, book := newNovel(t, new(store.Memory), time.Hour), chapters(0, 100)
 	n.edit(book...)

@@ -5,7 +5,7 @@ import { connect, laptopsOnDevice, type Stet, type StoredLaptop, type Summary } 
 import { hasExpired, levelWith, tokenFor } from "../src/token.js";
 import { accounts, linkTo, serviceUrl, writerName, type Account } from "./account.js";
 import { commentsOf, isComments } from "./threads.js";
-import { plural } from "./ui.js";
+import { Dialog, plural } from "./ui.js";
 
 /** A manuscript with unsent edits. Those of its comments count as its own. */
 export interface Unsent {
@@ -88,27 +88,60 @@ function obstacleTo(subject: string, { name, error }: Summary): string | undefin
   return `The server says: ${error}.`;
 }
 
+/** Destroys a manuscript's unsent edits, under any account. That needs no token. */
+async function discard({ subject, name }: Unsent) {
+  const { database } = (await laptopsOnDevice(serviceUrl)).find((laptop) => laptop.subject === subject)!;
+  const token = accounts().find((account) => account.subject === subject)?.tokens ?? "";
+  const stet = connect({ url: serviceUrl, token, database });
+  try {
+    await stet.discard(name);
+    await stet.discard(commentsOf(name));
+  } finally {
+    await stet.close();
+  }
+}
+
 /** Banners for unsent edits that will stay unsent until the writer does something. */
 export function UnsentBanners({ account, unsent = [] }: { account: Account; unsent?: Unsent[] }) {
+  const [doomed, setDoomed] = useState<Unsent>();
   const known = accounts().map(({ subject }) => subject);
+  const banner = (entry: Unsent) => {
+    const { subject, name, waiting, obstacle } = entry;
+    return (
+      <div class="notice unsent" role="alert" key={`${subject} ${name}`}>
+        <p>
+          <b>
+            {plural(waiting, "edit")} to “{name}”{subject !== account.subject && `, made as ${subject},`}{" "}
+            {waiting === 1 ? "is" : "are"} only on this laptop.
+          </b>{" "}
+          {obstacle}
+        </p>
+        {known.includes(subject) && <button onClick={() => (location.hash = linkTo({ subject }, name))}>Show</button>}
+        <button onClick={() => setDoomed(entry)}>Discard…</button>
+      </div>
+    );
+  };
+  const confirm = () => {
+    setDoomed(undefined);
+    discard(doomed!).catch((error) => alert(error.message));
+  };
   return (
     <>
-      {unsent
-        .filter(({ obstacle }) => obstacle)
-        .map(({ subject, name, waiting, obstacle }) => (
-          <div class="notice unsent" role="alert" key={`${subject} ${name}`}>
-            <p>
-              <b>
-                {plural(waiting, "edit")} to “{name}”{subject !== account.subject && `, made as ${subject},`}{" "}
-                {waiting === 1 ? "is" : "are"} only on this laptop.
-              </b>{" "}
-              {obstacle}
-            </p>
-            {known.includes(subject) && (
-              <button onClick={() => (location.hash = linkTo({ subject }, name))}>Show</button>
-            )}
-          </div>
-        ))}
+      {unsent.filter(({ obstacle }) => obstacle).map(banner)}
+      {doomed && (
+        <Dialog title={`Discard ${plural(doomed.waiting, "edit")}?`} onClose={() => setDoomed(undefined)}>
+          <p>
+            “{doomed.name}” will be removed from this laptop, and what the server does not have will be gone for good.
+            To keep a copy, show the manuscript and download it first.
+          </p>
+          <footer>
+            <button class="primary" onClick={() => setDoomed(undefined)}>
+              Keep them
+            </button>
+            <button onClick={confirm}>Discard for good</button>
+          </footer>
+        </Dialog>
+      )}
     </>
   );
 }

@@ -132,6 +132,7 @@ export function Versions(props: Props) {
           others={list!.versions.filter((version) => version !== chosen)}
           finished={finished}
           act={act}
+          problem={message?.problem ? message.text : undefined}
           onBack={() => choose(undefined)}
         />
       )}
@@ -143,6 +144,8 @@ interface ComparisonProps extends Props {
   version: Version;
   others: Version[];
   finished: number;
+  /** For a narrow screen, on which the comparison hides the panel. */
+  problem?: string;
   act(action: Promise<unknown>, success?: string): Promise<void>;
   onBack(): void;
 }
@@ -203,9 +206,10 @@ function Comparison(props: ComparisonProps) {
           <button onClick={() => act(save())}>Download</button>
           {level === "admin" && <button onClick={() => setAsking("erase")}>Erase</button>}
           <button class="back" onClick={onBack}>
-            Back to the manuscript
+            Back
           </button>
         </div>
+        {props.problem && <p class="problem">{props.problem}</p>}
         <div class="legend">
           <label>
             Compared with{" "}

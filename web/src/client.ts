@@ -139,7 +139,15 @@ export class Stet {
 
   /** Gives up a manuscript: once its edits are saved, this laptop releases its pin and removes its copy. Close it in every tab first. */
   leave(name: string): Promise<void> {
-    return this.#call({ op: "leave", call: ++this.#serial, name });
+    return this.#call({ op: "leave", call: ++this.#serial, name, discard: false });
+  }
+
+  /**
+   * Removes a manuscript from this laptop at once, and **destroys its unsent edits**. It is for those that the service
+   * will never take. The laptop's pin stays until it expires or is retired. Close it in every tab first.
+   */
+  discard(name: string): Promise<void> {
+    return this.#call({ op: "leave", call: ++this.#serial, name, discard: true });
   }
 
   /** Replaces the token with one for the same subject, whatever it grants. No edit is lost in between. */

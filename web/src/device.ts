@@ -12,6 +12,8 @@ export function databasePrefix(url: string): string {
 /** One person's laptop in this browser. */
 export interface StoredLaptop {
   subject: string;
+  /** For the option of that name. */
+  database: string;
   /** The manuscripts with edits that the service has not saved. */
   unsent: Summary[];
   /** Whether some tab is connected as this person, and so will send them when it can. */
@@ -29,6 +31,7 @@ export async function laptopsOnDevice(url: string): Promise<StoredLaptop[]> {
   return Promise.all(
     names.map(async (database) => ({
       subject: decodeURIComponent(database.slice(prefix.length)),
+      database,
       unsent: (await readSummaries(database)).filter(({ waiting }) => waiting > 0),
       running: held.some(({ name }) => name === channelName(database, "engine")),
     })),

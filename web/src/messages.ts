@@ -10,7 +10,8 @@ export type Request =
   | { op: "edit"; session: string; seen: number; patch: Delta; group: boolean; types?: Record<string, MarkType> }
   | { op: "select"; session: string; seen: number; selection: [number, number] }
   | { op: "seen" | "undo" | "redo" | "close"; session: string; seen: number }
-  | { op: "storage" | "leave" | "copies"; call: number; name: string }
+  | { op: "storage" | "copies"; call: number; name: string }
+  | { op: "leave"; call: number; name: string; discard: boolean }
   | { op: "list"; call: number }
   | { op: "resumed" }
   | { op: "tokens"; tokens: string[] }

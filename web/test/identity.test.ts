@@ -109,6 +109,11 @@ test("another account's edits are shown, and are sent though nobody switches to 
   await arrives("theirs", /The start by Ben/);
   await shows(page, ".status", /\d+ edits waiting in “lost”/);
   await shows(page, ".notice", /\d+ edits to “lost”, made as Cho, are only on this laptop/);
+
+  await page.getByRole("button", { name: "Discard…" }).click();
+  await page.getByRole("button", { name: "Discard for good" }).click();
+  await shows(page, ".status", /Saved/);
+  assert.doesNotMatch(await server.api("GET", "lost", "/content"), /stuck/);
 });
 
 test("the same laptop reads, then writes, then only reads, as its tokens change", async () => {

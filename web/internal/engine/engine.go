@@ -80,6 +80,7 @@ type request struct {
 	Patch                          delta.Delta
 	Pending                        []delta.Delta
 	Shown, Base                    *delta.Delta
+	Discard                        bool
 	Group                          bool
 	Types                          text.Types
 	Selection                      [2]int
@@ -123,7 +124,7 @@ func (e *Engine) Request(tab string, message []byte) error {
 		})
 	case "leave":
 		m := e.manuscript(r.Name)
-		m.whenLoaded(func() { m.leave(func(err error) { e.answer(tab, r.Call, nil, err) }) })
+		m.whenLoaded(func() { m.leave(r.Discard, func(err error) { e.answer(tab, r.Call, nil, err) }) })
 	case "open":
 		s := &session{manuscript: e.manuscript(r.Name), thread: thread{Tab: tab, Page: r.Page}, id: r.Session}
 		e.sessions[[2]string{tab, r.Session}] = s
@@ -175,15 +176,16 @@ func marshal(v any) []byte {
 
 // A manuscript is one that the laptop holds, whether or not any page has it open.
 type manuscript struct {
-	engine   *Engine
-	name     string
-	laptop   *replica.Manuscript
-	err      error // why there is no laptop
-	access   Access
-	ready    bool
-	waiting  []func() // until it is ready
-	onLeft   []func(error)
-	outdated *protocol.Refusal // of the token before this one
+	engine    *Engine
+	name      string
+	laptop    *replica.Manuscript
+	err       error // why there is no laptop
+	access    Access
+	ready     bool
+	waiting   []func() // until it is ready
+	discarded bool     // it is to be removed at once, with any unsent edits
+	onLeft    []func(error)
+	outdated  *protocol.Refusal // of the token before this one
 
 	described  Summary       // as it is on the disk
 	describeAt time.Duration // or 0
@@ -253,13 +255,14 @@ func (m *manuscript) loaded() bool {
 	return m.laptop.Ledger().Index > 0 || s.Unsaved > 0 || s.Following || s.Refusal != nil || m.engine.cutOff
 }
 
-func (m *manuscript) leave(done func(error)) {
+func (m *manuscript) leave(discard bool, done func(error)) {
 	switch m.giveUp(); {
 	case m.err != nil:
 		done(m.err)
 	case len(m.attached) > 0:
 		done(errors.New("close the manuscript, in every tab, before leaving it"))
 	default:
+		m.discarded = m.discarded || discard
 		m.laptop.Leave()
 		m.engine.Touch(m.name)
 		m.onLeft = append(m.onLeft, done)
@@ -406,7 +409,7 @@ func (m *manuscript) tendSnapshot() {
 // gone reports whether the laptop's copy can be removed. A deleted manuscript has no pin to release.
 func (m *manuscript) gone() bool {
 	s := m.laptop.Status()
-	return s.Left || len(m.onLeft) > 0 && s.Unsaved == 0 && s.Refusal != nil && s.Refusal.Code == protocol.Deleted
+	return s.Left || m.discarded || len(m.onLeft) > 0 && s.Unsaved == 0 && s.Refusal != nil && s.Refusal.Code == protocol.Deleted
 }
 
 func (m *manuscript) tend() {
