@@ -35,10 +35,8 @@ func (l Log) Computing(compute func(work func() error) error) Log {
 	return l
 }
 
-// A record starts with the format, and then with one of these.
+// A record starts with wire.Version, and then with one of these.
 const (
-	format = 1
-
 	recordPart   = 0
 	recordCommit = 1
 )
@@ -66,7 +64,7 @@ type commit struct {
 }
 
 func (c commit) encode() []byte {
-	w := wire.Writer{format, recordCommit}
+	w := wire.Writer{wire.Version, recordCommit}
 	w.Int(c.Count)
 	w.Int(c.Bytes)
 	writeTime(&w, c.expires)
@@ -80,8 +78,8 @@ func (c commit) encode() []byte {
 // decodeRecord returns a commit, or nil for a part.
 func decodeRecord(record []byte) (*commit, error) {
 	r := &wire.Reader{Rest: record}
-	if got := r.Byte(); r.Err == nil && got != format {
-		return nil, fmt.Errorf("%w: versions are in format %d, and this one reads format %d", wire.ErrVersion, got, format)
+	if err := r.Version(); err != nil {
+		return nil, err
 	}
 	if r.Upto(recordCommit) == recordPart {
 		return nil, r.Err
@@ -245,7 +243,7 @@ func (l Log) write(ctx context.Context, records []store.Record, s *Set) (err err
 
 	if c.inline = s.encodeFrom(s.stored); len(c.inline) > inlineBytes {
 		for chunk := range slices.Chunk(c.inline, partBytes) {
-			part := append([]byte{format, recordPart}, chunk...)
+			part := append([]byte{wire.Version, recordPart}, chunk...)
 			if end, err = l.store.Append(ctx, l.log, end, part); err != nil {
 				return err
 			}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/wire/golden"
 )
 
 var noon = time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
@@ -239,6 +240,17 @@ func TestAComparisonAccountsForBothReadingsAndEachChangeCanBeRestored(t *testing
 		if all := RestorePassage(version, present, 0, version.Len()); !delta.Compose(present, all).Equal(version) {
 			t.Fatalf("seed %d: restoring the whole as a passage does not give the version", seed)
 		}
+	}
+}
+
+func TestFormatOfARecord(t *testing.T) {
+	ctx, disk := t.Context(), new(store.Memory)
+	log, reading := Of(disk, "novel"), revise(rand.New(rand.NewPCG(1, 0)), nil, 40)
+	must(add(ctx, log, Deletion, reading))
+	sample := golden.Sample(t, "record", must(disk.Last(ctx, log.log)).Data)
+	set, _, err := decodeLog([]store.Record{{Data: sample}})
+	if err != nil || !must(set.Read(1)).Equal(reading) || !set.List()[0].Expires.Equal(noon.Add(time.Hour)) {
+		t.Errorf("the sample no longer reads as it did: %v", err)
 	}
 }
 
