@@ -22,7 +22,7 @@ func Diff(current delta.Delta, doc *Node) (delta.Delta, error) {
 	if err != nil {
 		return nil, err
 	}
-	change := delta.Diff(before, after)
+	change := DiffTexts(before, after)
 	if len(change) == 0 {
 		return nil, nil
 	}
@@ -34,7 +34,7 @@ func Diff(current delta.Delta, doc *Node) (delta.Delta, error) {
 func Repairs(text, repaired delta.Delta) delta.Delta {
 	var out delta.Builder
 	rest := []rune(text.Text())
-	for _, op := range delta.Diff(text, repaired) {
+	for _, op := range DiffTexts(text, repaired) {
 		if op.Retain > 0 && op.Attributes != nil {
 			onMarkers := slices.DeleteFunc(slices.Clone(op.Attributes), func(a delta.Attribute) bool { return !isStructure(a.Type) })
 			for _, r := range rest[:op.Retain] {
@@ -104,7 +104,7 @@ func pairBlocks(earlier, later *Node) (pairs []blockPair, err error) {
 	}
 	was, is := a.blocks, b.blocks
 	atA, atB := 0, 0
-	for _, op := range append(delta.Diff(outline(a), outline(b)), delta.Op{Retain: a.length}) {
+	for _, op := range append(DiffTexts(a.out.Delta(), b.out.Delta()), delta.Op{Retain: a.length}) {
 		for ; len(was) > 0 && was[0].at < atA+op.Retain+op.Delete; was = was[1:] {
 			if op.Retain == 0 {
 				continue
@@ -123,14 +123,23 @@ func pairBlocks(earlier, later *Node) (pairs []blockPair, err error) {
 	return pairs, nil
 }
 
-// outline returns what was written as plain text, in which end markers differ from the others.
-func outline(w *writer) delta.Delta {
-	var text strings.Builder
-	for _, op := range w.out.Delta() {
-		if op.Attributes.Get("end", "") != "" {
-			op.Insert = strings.ReplaceAll(op.Insert, Marker, "\x03")
-		}
-		text.WriteString(op.Insert)
+// endMark stands for an end marker while two texts are compared. Unicode reserves it for such uses.
+const endMark = "\ufdd0"
+
+// DiffTexts is delta.Diff, except that it never takes an end marker for one that opens a block.
+func DiffTexts(a, b delta.Delta) delta.Delta {
+	hasEndMark := func(op delta.Op) bool { return strings.Contains(op.Insert, endMark) }
+	if slices.ContainsFunc(a, hasEndMark) || slices.ContainsFunc(b, hasEndMark) {
+		return delta.Diff(a, b)
 	}
-	return delta.Delta{{Insert: text.String()}}
+	replace := func(d delta.Delta, old, new string) delta.Delta {
+		d = slices.Clone(d)
+		for i, op := range d {
+			if op.Attributes.Get("end", "") != "" {
+				d[i].Insert = strings.ReplaceAll(op.Insert, old, new)
+			}
+		}
+		return d
+	}
+	return replace(delta.Diff(replace(a, Marker, endMark), replace(b, Marker, endMark)), endMark, Marker)
 }

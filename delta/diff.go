@@ -172,10 +172,10 @@ func tidy(a, b []int32, ms []match) []match {
 		if i+1 < len(gaps) {
 			limit = gaps[i+1].a0
 		}
-		if s, from, _ := side(g); s != nil {
+		if s, from, to := side(g); s != nil {
 			best := -left(g, g.a0-done.a1)
 			for n, last := best, right(g, limit-g.a1); n <= last; n++ {
-				if breakAt(s, from+n) >= breakAt(s, from+best) {
+				if breakAt(s, from+n, to+n) >= breakAt(s, from+best, to+best) {
 					best = n
 				}
 			}
@@ -186,10 +186,10 @@ func tidy(a, b []int32, ms []match) []match {
 	return addMatch(out, match{done.a1, done.b1, len(a) - done.a1})
 }
 
-// breakAt rates position i: a paragraph's start is best, then a sentence's, then a word's.
-func breakAt(s []int32, i int) int {
+// breakAt rates a change from i to end: whole blocks are best, then a line's start, then a sentence's, then a word's.
+func breakAt(s []int32, i, end int) int {
 	switch {
-	case i < len(s) && s[i] == '\n': // a block opens with its marker, and should move with it
+	case i < end && s[i] == '\n' && (end == len(s) || s[end] == '\n'): // a block opens with its marker, and should move with it
 		return 4
 	case i == 0 || s[i-1] == '\n':
 		return 3

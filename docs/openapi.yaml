@@ -81,7 +81,7 @@ paths:
       - name: format
         in: query
         description: If absent, it follows from Accept or Content-Type, and is otherwise markdown.
-        schema: { enum: [markdown, html, prosemirror, delta] }
+        schema: { enum: [markdown, html, docx, prosemirror, delta] }
     get:
       operationId: export
       summary: Export the text
@@ -107,6 +107,7 @@ paths:
           content: &formats
             text/markdown: { schema: { type: string } }
             text/html: { schema: { type: string } }
+            application/vnd.openxmlformats-officedocument.wordprocessingml.document: {}
             application/vnd.prosemirror+json: { schema: { type: object, description: "What ProseMirror's `doc.toJSON()` returns." } }
             application/json: { schema: { $ref: "#/components/schemas/Delta" } }
         default: { $ref: "#/components/responses/Error" }
@@ -227,7 +228,7 @@ paths:
       summary: Export a version
       x-level: read
       parameters:
-        - { name: format, in: query, description: As for an export., schema: { enum: [markdown, html, prosemirror, delta] } }
+        - { name: format, in: query, description: As for an export., schema: { enum: [markdown, html, docx, prosemirror, delta] } }
       responses:
         "200": { description: Its text., content: *formats }
         default: { $ref: "#/components/responses/Error" }

@@ -23,7 +23,7 @@ func init() {
 	var o importOptions
 	flags := remoteCommand(&cobra.Command{
 		Use:   "import NAME FILE",
-		Short: "Make a manuscript read like a Markdown, HTML or JSON file",
+		Short: "Make a manuscript read like a Markdown, HTML, Word or JSON file",
 		Long: `Make a manuscript read like a file, or with - like the standard input. It is created if need be. Only what
 differs is edited, so comments and offline edits keep their places. Scripts and unsafe links are dropped.
 
@@ -40,7 +40,7 @@ for, so that you can go on editing and importing it.`,
 	var format string
 	remoteCommand(&cobra.Command{
 		Use:   "export NAME [FILE]",
-		Short: "Write a manuscript as Markdown, HTML or JSON",
+		Short: "Write a manuscript as Markdown, HTML, Word or JSON",
 		Long: "Write a manuscript to a file, or to the standard output. It names the version that it is of, for `stet import`.\n" +
 			"--json is short for --format delta.",
 		Example: "  stet export novel novel.html",

@@ -123,8 +123,16 @@ func (a *API) render(r *request, format *convert.Format, file *document.Document
 			return nil, err
 		}
 	}
+	if format.HoldsThreads {
+		var err error
+		if file.Threads, err = a.readThreads(r.ctx, r); err != nil {
+			return nil, err
+		}
+	}
 	body := format.Render(file)
-	r.w.Header().Set("Content-Type", format.MediaType+"; charset=utf-8")
+	if r.w.Header().Set("Content-Type", format.MediaType); !format.Binary {
+		r.w.Header().Set("Content-Type", format.MediaType+"; charset=utf-8")
+	}
 	for _, line := range file.Lost.Lines() {
 		r.w.Header().Add(LostHeader, line)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/convert/docx"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/versions"
 	"github.com/stetsync/stet/text"
@@ -45,6 +46,7 @@ type upload struct {
 	*document.Document // its Version is the one that it started from, anyVersion, or "" if it does not say
 	format             *convert.Format
 	force              bool
+	threads            []document.Thread // the manuscript's, if the format holds threads
 }
 
 func (a *API) importText(r *request) error {
@@ -98,7 +100,7 @@ func (a *API) importBody(r *request, format *convert.Format, body []byte) error 
 func (r *request) parseUpload(format *convert.Format, body []byte) (u upload, err error) {
 	u = upload{format: format, force: r.flag("force")}
 	u.Document, err = format.Parse(body)
-	if errors.Is(err, blocks.ErrTooLarge) || errors.Is(err, convert.ErrTooLong) {
+	if errors.Is(err, blocks.ErrTooLarge) || errors.Is(err, convert.ErrTooLong) || errors.Is(err, docx.ErrTooLarge) {
 		return u, fail(http.StatusRequestEntityTooLarge, "the body is too large: %v", err)
 	} else if err != nil {
 		return u, fail(http.StatusBadRequest, "the body cannot be imported as %s: %v", format.Name, err)
@@ -141,6 +143,14 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 	if err != nil {
 		return result, err
 	}
+	if u.format.HoldsThreads {
+		if u.threads, err = a.readThreads(ctx, r); err != nil {
+			return result, err
+		}
+		if err := convert.MatchThreads(u.Document, current, u.threads); err != nil {
+			return result, err
+		}
+	}
 	p, err := a.plan(ctx, r.name, u, current)
 	if err != nil {
 		return result, err
@@ -161,6 +171,9 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 	}
 	if err := a.storeImages(ctx, r.name, u.Document); err != nil {
 		return result, imageError(err)
+	}
+	if err := a.storeThreads(ctx, r, u.Document); err != nil {
+		return result, err
 	}
 	result.Lost = u.Lost.Lines()
 	if err := v.edit(ctx, p.patch); err != nil {
@@ -213,7 +226,7 @@ func (a *API) plan(ctx context.Context, name string, u upload, current delta.Del
 }
 
 func (u upload) patchTo(text delta.Delta) (delta.Delta, error) {
-	patch, err := u.format.Patch(text, u.Document)
+	patch, err := u.format.Patch(text, u.threads, u.Document)
 	if err != nil {
 		return nil, fail(http.StatusConflict, "%v; export and import it as a Delta instead", err)
 	}

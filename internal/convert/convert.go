@@ -1,4 +1,4 @@
-// Package convert reads and writes manuscripts as files: Markdown, HTML, ProseMirror's JSON and Quill Deltas.
+// Package convert reads and writes manuscripts as files: Markdown, HTML, Word, ProseMirror's JSON and Quill Deltas.
 //
 // Nothing is copied through. Input is reduced to a tree of blocks, and output is written afresh from one, so no script,
 // style or unsafe link survives in either direction. What cannot be kept is counted in the document's Lost.
@@ -13,6 +13,7 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/convert/docx"
 )
 
 // A Format is one way to write a manuscript down.
@@ -20,6 +21,8 @@ type Format struct {
 	Name, MediaType string
 	Extensions      []string
 	HoldsImages     bool // their bytes, and not only their addresses
+	HoldsThreads    bool // what comments say, and not only their anchors
+	Binary          bool
 
 	parse     func(file []byte, into *document.Document) error // sets the Tree, or else the Text
 	render    func(*document.Document) []byte
@@ -45,12 +48,16 @@ var (
 		Name: "prosemirror", MediaType: "application/vnd.prosemirror+json",
 		parse: parseProseMirror, render: renderProseMirror, version: versionInJSON,
 	}
+	Word = &Format{
+		Name: "docx", MediaType: docx.MediaType, Extensions: []string{".docx"}, HoldsImages: true, HoldsThreads: true, Binary: true,
+		parse: docx.Read, render: docx.Write, version: docx.Version, endsNotes: true,
+	}
 
-	formats = []*Format{Markdown, HTML, Delta, ProseMirror}
+	formats = []*Format{Markdown, HTML, Delta, ProseMirror, Word}
 )
 
 // Names lists the formats, for a message.
-const Names = "markdown, html, prosemirror or delta"
+const Names = "markdown, html, docx, prosemirror or delta"
 
 // Find returns the format with a name, media type or file extension, or nil.
 func Find(s string) *Format {
@@ -82,6 +89,9 @@ func embeddedBytes(file []byte) (n int) {
 
 // Parse reads a file.
 func (f *Format) Parse(file []byte) (*document.Document, error) {
+	if f.Binary {
+		return f.read(file)
+	}
 	if !utf8.Valid(file) {
 		return nil, errors.New("it is not UTF-8")
 	}

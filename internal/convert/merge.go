@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 )
 
@@ -30,7 +31,7 @@ func (c *Conflict) Error() string { return fmt.Sprintf("both have changed the te
 //	The man slept.        The *old* man slept.   a conflict, since mine deletes what the other has formatted
 func Merge(base, mine, current delta.Delta) (delta.Delta, error) {
 	m := merger{base: []rune(base.Text())}
-	myPatch, theirPatch := delta.Diff(base, mine), delta.Diff(base, current)
+	myPatch, theirPatch := blocks.DiffTexts(base, mine), blocks.DiffTexts(base, current)
 	myChanges, theirChanges := changesIn(myPatch, true), changesIn(theirPatch, false)
 	if err := m.checkFormats(myChanges, theirChanges); err != nil {
 		return nil, err

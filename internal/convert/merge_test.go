@@ -84,7 +84,7 @@ func TestAMergeKeepsBothSidesWordsOnceEvenIfRepeated(t *testing.T) {
 
 func TestAFileCarriesItsVersion(t *testing.T) {
 	d := parse(t, Markdown, chapter)
-	for _, f := range formats {
+	for _, f := range []*Format{Markdown, HTML, Delta, ProseMirror} {
 		file := f.Render(&document.Document{Text: d, Version: d.Digest()})
 		for _, file := range []string{string(file), strings.ReplaceAll(string(file), "\n", "\r\n")} {
 			if got := must(f.Parse([]byte(file))); got.Version != d.Digest() || treeOf(got.Text) != treeOf(d) {

@@ -10,14 +10,15 @@ import (
 )
 
 // Patch returns the change that makes a manuscript read like a file. It leaves alone what the format cannot say.
+// The threads are the manuscript's, and matter only if the format holds threads; call MatchThreads first.
 //
 // For that it exports the manuscript and reads it back. What the file has changed is the difference between the two
 // files, so an export that nobody has touched changes nothing, however much it lacks:
 //
 //	current ──repairs──▶ repaired ◀──unsaid── exported ──change──▶ file
-func (f *Format) Patch(current delta.Delta, file *document.Document) (delta.Delta, error) {
+func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *document.Document) (delta.Delta, error) {
 	if f == Delta {
-		return delta.Diff(withSafeAddresses(current, new(document.Losses)), file.Text), nil
+		return blocks.DiffTexts(withSafeAddresses(current, new(document.Losses)), file.Text), nil
 	}
 	tree := blocks.Read(current)
 	if isEmpty(file.Tree) && !isEmpty(tree) {
@@ -27,9 +28,20 @@ func (f *Format) Patch(current delta.Delta, file *document.Document) (delta.Delt
 	if err != nil {
 		return nil, err
 	}
-	export, err := f.read(f.Render(&document.Document{Text: repaired}))
+	export := &document.Document{Text: repaired}
+	if f == Word {
+		export.Threads, export.Images = anchored(threads, tree), file.Images // an image's size depends on its bytes
+	}
+	known := export.Threads
+	export, err = f.read(f.Render(export))
 	if err != nil {
 		return nil, fmt.Errorf("the manuscript cannot be compared as %s: %w", f.Name, err)
+	}
+	wantedTree := blocks.Read(file.Text)
+	if f == Word {
+		export.MatchThreads(known)
+		document.MatchNotes(export.Tree, tree)
+		document.MatchNotes(wantedTree, export.Tree)
 	}
 	// A file with no anchors at all, such as one that another program has made, says nothing about comments.
 	keepComments := f != ProseMirror && !hasComments(file.Text)
@@ -40,20 +52,51 @@ func (f *Format) Patch(current delta.Delta, file *document.Document) (delta.Delt
 	if err != nil {
 		return nil, err
 	}
-	_, wanted, err := f.writeLike(blocks.Read(file.Text), exportedTree)
+	_, wanted, err := f.writeLike(wantedTree, exportedTree)
 	if err != nil {
 		return nil, err
 	}
-	change := delta.Diff(exported, wanted)
+	change := blocks.DiffTexts(exported, wanted)
 	if len(change) == 0 {
 		return nil, nil
 	}
-	unsaid := delta.Diff(exported, repaired)
+	unsaid := blocks.DiffTexts(exported, repaired)
 	change = delta.Transform(unsaid, change, false)
 	if keepComments && hasComments(repaired) {
 		change = extendComments(repaired, change)
 	}
 	return delta.Compose(blocks.Repairs(current, repaired), change), nil
+}
+
+// MatchThreads gives a file's threads, and their anchors, the ids of those that a manuscript has already.
+func MatchThreads(file *document.Document, current delta.Delta, threads []document.Thread) (err error) {
+	// Of several that start alike, those that the manuscript shows are the ones that an export had.
+	shown := anchored(threads, blocks.Read(current))
+	ids := map[string]bool{}
+	for _, thread := range shown {
+		ids[thread.ID] = true
+	}
+	others := slices.DeleteFunc(slices.Clone(threads), func(t document.Thread) bool { return ids[t.ID] })
+	file.MatchThreads(append(shown, others...))
+	file.Text, err = blocks.Write(file.Tree)
+	return err
+}
+
+// anchored returns the threads that some text is marked with, in the order of the text.
+func anchored(threads []document.Thread, tree *blocks.Node) (found []document.Thread) {
+	byID := map[string]document.Thread{}
+	for _, thread := range threads {
+		byID[thread.ID] = thread
+	}
+	for n := range tree.All() {
+		for _, m := range n.Marks {
+			if thread, ok := byID[m.Attrs.String("id")]; ok && m.Type == "comment" {
+				found = append(found, thread)
+				delete(byID, thread.ID)
+			}
+		}
+	}
+	return found
 }
 
 // writeLike writes a tree with the containers' ids and the footnotes' places that an earlier one has.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/convert/docx"
 )
 
 // Markdown cannot say everything, nor put every mark everywhere. So whatever is not trivial is read back, and is
@@ -51,6 +52,7 @@ func dropClutter(d *document.Document) {
 	})
 	for n := range d.Tree.All() {
 		delete(n.Attrs, "colwidth")
+		delete(n.Attrs, docx.StyleAttr)
 		for _, m := range n.Marks {
 			if m.Type == "link" {
 				maps.DeleteFunc(m.Attrs, func(name string, _ any) bool { return name != "href" && name != "title" })

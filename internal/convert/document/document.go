@@ -16,6 +16,7 @@ type Document struct {
 	Tree    *blocks.Node      // of the text
 	Version string            // of the manuscript, if the file says
 	Images  map[string][]byte // by src; an image that is not here is only referred to
+	Threads []Thread          // of the comments
 	Lost    Losses            // in reading or writing the file
 }
 

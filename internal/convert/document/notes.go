@@ -153,3 +153,38 @@ func insertNotes(n *blocks.Node, depth int, pending []Note, following map[*block
 	n.Content = content
 	return pending
 }
+
+// MatchNotes gives the footnotes of a tree the ids of those in an earlier one, for a format that does not keep ids.
+// Two match if they have the same text, or else if they follow two that match.
+func MatchNotes(tree, earlier *blocks.Node) {
+	_, notes := SplitNotes(tree)
+	_, old := SplitNotes(earlier)
+	byText, oldIDs := map[string][]int{}, map[string]bool{}
+	for i, note := range old {
+		oldIDs[note.ID] = true
+		byText[note.PlainText()] = append(byText[note.PlainText()], i)
+	}
+	match, taken := map[int]int{}, map[int]bool{}
+	for i, note := range notes {
+		if same := byText[note.PlainText()]; len(same) > 0 {
+			match[i], taken[same[0]] = same[0], true
+			byText[note.PlainText()] = same[1:]
+		}
+	}
+	renamed, next := map[string]string{}, 0
+	for i, note := range notes {
+		if j, matched := match[i]; matched {
+			renamed[note.ID], next = old[j].ID, j+1
+		} else if next < len(old) && !taken[next] {
+			renamed[note.ID], taken[next] = old[next].ID, true
+			next++
+		} else if oldIDs[note.ID] {
+			renamed[note.ID] = NewID(note.ID, len(old))
+		}
+	}
+	for n := range tree.All() {
+		if id := renamed[n.Attrs.String("id")]; id != "" && (n.Type == "footnote" || n.Type == "footnoteReference") {
+			n.Set("id", id)
+		}
+	}
+}

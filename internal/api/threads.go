@@ -1,0 +1,66 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/replica"
+)
+
+// A Word file holds what comments say, which Stet keeps in a second manuscript, NAME/comments.
+
+// mayUseThreads reports whether the token has a level on the comments of the request's manuscript.
+func (r *request) mayUseThreads(level auth.Level) bool {
+	return protocol.CheckName(r.name+comments) == nil && r.claims.Level(r.name+comments) >= level
+}
+
+// readThreads returns the comments of the request's manuscript, or none if the token may not read them.
+func (a *API) readThreads(ctx context.Context, r *request) ([]document.Thread, error) {
+	if !r.mayUseThreads(auth.Read) {
+		return nil, nil
+	}
+	stored, err := a.server.Read(ctx, r.name+comments)
+	if err != nil || !exists(stored.Ledger) {
+		return nil, err
+	}
+	state, err := stored.Archive.At(stored.Ledger.Index)
+	if err != nil {
+		return nil, err
+	}
+	return document.ReadThreads(state.Doc.Text()), nil
+}
+
+// storeThreads adds the remarks in a file that the manuscript's comments lack.
+func (a *API) storeThreads(ctx context.Context, r *request, file *document.Document) error {
+	if len(file.Threads) == 0 {
+		return nil
+	}
+	if !r.mayUseThreads(auth.Write) {
+		file.Lost.Add("what the comments say was left out, since the token may not write " + comments[1:])
+		return nil
+	}
+	onComments := *r
+	onComments.name += comments
+	if _, err := a.ensure(ctx, onComments.name); err != nil {
+		return err
+	}
+	v, err := a.visitInTurn(ctx, &onComments)
+	if err != nil {
+		return err
+	}
+	defer v.quit()
+	text := v.Doc().Text()
+	lines := document.NewLines(document.ReadThreads(text), file.Threads, r.claims.Subject, time.Now())
+	if lines != "" && text != "" && text[len(text)-1] != '\n' {
+		lines = "\n" + lines
+	}
+	if err := v.edit(ctx, new(delta.Builder).Retain(v.Doc().Len(), nil).Insert(lines, nil).Delta()); err != nil {
+		return err
+	}
+	v.Leave()
+	return v.until(ctx, func(s replica.Status) bool { return s.Left })
+}

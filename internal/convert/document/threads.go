@@ -1,0 +1,143 @@
+package document
+
+import (
+	"encoding/json"
+	"fmt"
+	"hash/fnv"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stetsync/stet/blocks"
+)
+
+// A Thread is what people have said about some text. The text has a comment mark with its ID.
+type Thread struct {
+	ID       string
+	Quote    string // the text, in case it is deleted
+	Remarks  []Remark
+	Resolved bool
+}
+
+// A Remark starts a thread, or replies in it.
+type Remark struct {
+	By, Text string
+	At       time.Time
+}
+
+// A line is one of the manuscript NAME/comments: a remark, or the resolving of a thread. The editor writes the same.
+type line struct {
+	Thread   string  `json:"thread"`
+	ID       string  `json:"id"`
+	At       float64 `json:"at"` // Unix milliseconds
+	By       string  `json:"by"`
+	Text     string  `json:"text,omitempty"`
+	Quote    string  `json:"quote,omitempty"`
+	Resolved bool    `json:"resolved,omitempty"`
+}
+
+// ReadThreads reads the text of a manuscript of comments. A reply reopens its thread.
+func ReadThreads(text string) (threads []Thread) {
+	index := map[string]int{}
+	for written := range strings.Lines(text) {
+		var l line
+		if json.Unmarshal([]byte(written), &l) != nil || l.Thread == "" {
+			continue
+		}
+		if _, known := index[l.Thread]; !known {
+			index[l.Thread] = len(threads)
+			threads = append(threads, Thread{ID: l.Thread, Quote: l.Quote})
+		}
+		thread := &threads[index[l.Thread]]
+		if thread.Resolved = l.Resolved; l.Text != "" {
+			thread.Remarks = append(thread.Remarks, Remark{l.By, l.Text, time.UnixMilli(int64(l.At)).UTC()})
+		}
+	}
+	return slices.DeleteFunc(threads, func(t Thread) bool { return len(t.Remarks) == 0 })
+}
+
+// key is what a word processor keeps of a remark.
+func (r Remark) key() string { return r.By + "\x00" + strings.Join(strings.Fields(r.Text), " ") }
+
+// NewLines returns the lines to add to a manuscript of comments, so that it has all that some threads from a file say.
+// It takes nothing away, and does not resolve a thread that has a reply which the file lacks.
+func NewLines(known, threads []Thread, importer string, now time.Time) string {
+	byID := map[string]Thread{}
+	for _, thread := range known {
+		byID[thread.ID] = thread
+	}
+	var out strings.Builder
+	encoder := json.NewEncoder(&out)
+	for _, thread := range threads {
+		had := byID[thread.ID]
+		unmatched := map[string]int{}
+		for _, remark := range had.Remarks {
+			unmatched[remark.key()]++
+		}
+		matched, resolved, quote := 0, had.Resolved, thread.Quote
+		for i, remark := range thread.Remarks {
+			if unmatched[remark.key()] > 0 {
+				unmatched[remark.key()]--
+				matched, quote = matched+1, ""
+				continue
+			}
+			if remark.At.IsZero() {
+				remark.At = now
+			}
+			encoder.Encode(line{thread.ID, NewID(thread.ID, remark.key(), i), float64(remark.At.UnixMilli()), remark.By, remark.Text, quote, false})
+			resolved, quote = false, ""
+		}
+		if thread.Resolved && !resolved && matched == len(had.Remarks) {
+			encoder.Encode(line{Thread: thread.ID, ID: NewID(thread.ID, now), At: float64(now.UnixMilli()), By: importer, Resolved: true})
+		}
+	}
+	return out.String()
+}
+
+// NewID returns an id that follows from some values, so that importing a file twice gives the same ones.
+func NewID(values ...any) string {
+	hash := fnv.New64a()
+	fmt.Fprintln(hash, values...)
+	return fmt.Sprintf("%012x", hash.Sum64()>>16)
+}
+
+// MatchThreads gives the threads of a file the ids of the known ones that start with the same remark. A word processor
+// does not keep ids. Threads that start alike are matched in the order given. It changes the file's Threads and its Tree.
+func (d *Document) MatchThreads(known []Thread) {
+	renamed, taken := map[string]string{}, map[string]bool{}
+	for _, sameTime := range []bool{true, false} {
+		key := func(t Thread) string {
+			if sameTime {
+				return t.Remarks[0].key() + t.Remarks[0].At.Format("2006-01-02 15:04")
+			}
+			return t.Remarks[0].key()
+		}
+		candidates := map[string][]string{}
+		for _, thread := range known {
+			if !taken[thread.ID] {
+				candidates[key(thread)] = append(candidates[key(thread)], thread.ID)
+			}
+		}
+		for _, thread := range d.Threads {
+			if ids := candidates[key(thread)]; len(ids) > 0 && renamed[thread.ID] == "" {
+				renamed[thread.ID], taken[ids[0]] = ids[0], true
+				candidates[key(thread)] = ids[1:]
+			}
+		}
+	}
+	for i, thread := range d.Threads {
+		if id := renamed[thread.ID]; id != "" {
+			d.Threads[i].ID = id
+		}
+	}
+	for n := range d.Tree.All() {
+		if Has(n, "comment") {
+			n.Marks = slices.Clone(n.Marks)
+			for i, m := range n.Marks {
+				if id := renamed[m.Attrs.String("id")]; id != "" && m.Type == "comment" {
+					n.Marks[i] = blocks.Mark{Type: m.Type, Attrs: blocks.Attrs{"id": id}}
+				}
+			}
+		}
+	}
+}

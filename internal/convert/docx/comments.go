@@ -1,0 +1,190 @@
+package docx
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/internal/convert/document"
+)
+
+// In Word each remark is a comment with a range of its own. A further part says which are replies, and which are
+// resolved; it names a comment by the id of its last paragraph.
+
+// A comment is a thread that is being read.
+type comment struct {
+	document.Thread
+	mark     blocks.Mark
+	anchored bool // some text has its mark
+	quote    strings.Builder
+}
+
+type comments struct {
+	byID    map[string]*comment // without the replies
+	inOrder []*comment
+}
+
+func readComments(root, extended *element) *comments {
+	extras := map[string]*element{}
+	for _, e := range extended.all() {
+		extras[e.attr("paraId")] = e
+	}
+	all := &comments{byID: map[string]*comment{}}
+	byParagraph := map[string]*comment{}
+	for _, e := range root.all() {
+		paragraph := ""
+		for _, p := range e.children {
+			paragraph = cmp.Or(p.attr("paraId"), paragraph)
+		}
+		remark := document.Remark{By: cmp.Or(e.attr("author"), "Unknown"), Text: cmp.Or(e.plainText(), "(empty)"), At: parseTime(e.attr("date"))}
+		c := byParagraph[extras[paragraph].attr("paraIdParent")]
+		if c == nil {
+			c = &comment{}
+			c.ID = document.NewID(remark.By, remark.Text, e.attr("date"), len(all.inOrder))
+			c.mark = blocks.Mark{Type: "comment", Attrs: blocks.Attrs{"id": c.ID}}
+			c.Resolved = extras[paragraph].attr("done") == "1" || extras[paragraph].attr("done") == "true"
+			all.byID[e.attr("id")] = c
+			all.inOrder = append(all.inOrder, c)
+		}
+		if c.Remarks = append(c.Remarks, remark); paragraph != "" {
+			byParagraph[paragraph] = c
+		}
+	}
+	return all
+}
+
+func parseTime(s string) time.Time {
+	t, err := time.Parse(time.RFC3339, s)
+	if err != nil {
+		t, _ = time.Parse("2006-01-02T15:04:05", s)
+	}
+	return t.UTC()
+}
+
+func (all *comments) threads() (threads []document.Thread) {
+	for _, c := range all.inOrder {
+		c.Quote = c.quote.String()
+		threads = append(threads, c.Thread)
+	}
+	return threads
+}
+
+// commentMark reads the start, the end or the reference of a comment, and reports whether an element was one of those.
+func (s *story) commentMark(e *element) bool {
+	if e.name != "commentRangeStart" && e.name != "commentRangeEnd" && e.name != "commentReference" {
+		return false
+	}
+	c := s.comments.byID[e.attr("id")]
+	if c == nil {
+		return true
+	}
+	if s.copied += len(s.open); s.copied > maxCopied {
+		s.fail(ErrTooLarge)
+	}
+	s.open = slices.DeleteFunc(s.open, func(other *comment) bool { return other == c })
+	switch {
+	case e.name == "commentRangeStart":
+		s.open = append(s.open, c)
+	case c.anchored:
+	case s.last != nil: // it is at a point, but a mark needs some text
+		c.coverNode(s.last)
+	default:
+		s.awaiting = append(s.awaiting, c)
+	}
+	return true
+}
+
+// cover gives a new inline node the marks of the comments on it.
+func (s *story) cover(n *blocks.Node) {
+	for _, c := range s.open {
+		c.coverNode(n)
+	}
+	for _, c := range s.awaiting {
+		if !c.anchored {
+			c.coverNode(n)
+		}
+	}
+	s.awaiting = nil
+}
+
+func (c *comment) coverNode(n *blocks.Node) {
+	const longestQuote = 200
+	n.Marks, c.anchored = append(n.Marks, c.mark), true
+	if c.quote.Len() < longestQuote {
+		fmt.Fprintf(&c.quote, "%.*s", longestQuote, n.Text)
+	}
+}
+
+// ranges says at which inline nodes the comments start and end. A thread's numbers are those of its remarks.
+type ranges struct {
+	starts, ends map[*blocks.Node][]int
+	xml, extras  strings.Builder // the two parts
+}
+
+// findRanges numbers the threads that have an anchor in some stories. Each range lies within one story, and has no gaps.
+func findRanges(stories []*blocks.Node, d *document.Document) *ranges {
+	type extent struct{ story, first, last *blocks.Node }
+	extents := map[string]*extent{}
+	var inOrder []string
+	for _, story := range stories {
+		for n := range story.All() {
+			for _, m := range n.Marks {
+				if id := m.Attrs.String("id"); m.Type != "comment" || n.IsContainer() {
+					continue
+				} else if extents[id] == nil {
+					extents[id] = &extent{story, n, n}
+					inOrder = append(inOrder, id)
+				} else if extents[id].story == story {
+					extents[id].last = n
+				}
+			}
+		}
+	}
+	r := &ranges{starts: map[*blocks.Node][]int{}, ends: map[*blocks.Node][]int{}}
+	threads := map[string]document.Thread{}
+	for _, thread := range d.Threads {
+		if threads[thread.ID] = thread; extents[thread.ID] == nil {
+			d.Lost.Add("comments on text that has been deleted were left out")
+		}
+	}
+	number := 0
+	for _, id := range inOrder {
+		e, thread := extents[id], threads[id]
+		for i := range thread.Remarks {
+			r.starts[e.first] = append(r.starts[e.first], number+i)
+			r.ends[e.last] = append(r.ends[e.last], number+i)
+			r.writeRemark(thread, number, i)
+		}
+		number += len(thread.Remarks)
+	}
+	return r
+}
+
+func (r *ranges) writeRemark(thread document.Thread, first, i int) {
+	paragraphID := func(number int) string { return fmt.Sprintf("%08X", number+1) }
+	remark := thread.Remarks[i]
+	fmt.Fprintf(&r.xml, `<w:comment w:id="%d" w:author="%s" w:date="%s">`, first+i, escape(remark.By), remark.At.UTC().Format(time.RFC3339))
+	lines := strings.Split(remark.Text, "\n")
+	for j, line := range lines {
+		if j < len(lines)-1 {
+			r.xml.WriteString(`<w:p>`)
+		} else {
+			fmt.Fprintf(&r.xml, `<w:p w14:paraId="%s">`, paragraphID(first+i))
+		}
+		r.xml.WriteString(`<w:r>` + textXML(line, "w:t") + `</w:r></w:p>`)
+	}
+	r.xml.WriteString(`</w:comment>`)
+
+	fmt.Fprintf(&r.extras, `<w15:commentEx w15:paraId="%s"`, paragraphID(first+i))
+	if i > 0 {
+		fmt.Fprintf(&r.extras, ` w15:paraIdParent="%s"`, paragraphID(first))
+	}
+	if thread.Resolved {
+		r.extras.WriteString(` w15:done="1"/>`)
+	} else {
+		r.extras.WriteString(` w15:done="0"/>`)
+	}
+}

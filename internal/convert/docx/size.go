@@ -1,0 +1,50 @@
+package docx
+
+import (
+	"bytes"
+	"image"
+	_ "image/gif" // for their sizes only; no image is ever decoded
+	_ "image/jpeg"
+	_ "image/png"
+
+	"github.com/stetsync/stet/blocks"
+)
+
+// Word must be told each image's size, in these units. A manuscript gives one only where somebody has chosen it.
+const (
+	unitsPerPixel = 9525
+	textWidth     = 600 // in pixels, between a page's margins
+	largestSide   = 10_000
+)
+
+// sizeOf returns the size in pixels at which an image is shown, given the sides that are set, or 0 for those that are not.
+func sizeOf(data []byte, width, height int) (int, int) {
+	own, _, err := image.DecodeConfig(bytes.NewReader(data))
+	if err != nil || own.Width == 0 || own.Height == 0 {
+		own.Width, own.Height = 400, 300
+	}
+	switch width, height = min(width, largestSide), min(height, largestSide); {
+	case width > 0 && height > 0:
+		return width, height
+	case height > 0:
+		return min(max(height*own.Width/own.Height, 1), largestSide), height
+	case width <= 0:
+		width = min(own.Width, textWidth)
+	}
+	return width, min(max(width*own.Height/own.Width, 1), largestSide)
+}
+
+// setSize sets as few of an image's sides as give it the size that it has in Word.
+func setSize(n *blocks.Node, data []byte, widthUnits, heightUnits int) {
+	width, height := (widthUnits+unitsPerPixel/2)/unitsPerPixel, (heightUnits+unitsPerPixel/2)/unitsPerPixel
+	gives := func(setWidth int) bool {
+		w, h := sizeOf(data, setWidth, 0)
+		return w == width && height-1 <= h && h <= height+1
+	}
+	if width <= 0 || height <= 0 || gives(0) {
+		return
+	}
+	if n.Set("width", float64(width)); !gives(width) {
+		n.Set("height", float64(height))
+	}
+}
