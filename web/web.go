@@ -18,7 +18,7 @@ var static embed.FS
 
 // The page holds access tokens and shows text written by others, so it may run no script but its own.
 const policy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self' 'unsafe-inline'; " +
-	"object-src 'none'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+	"img-src 'self' blob:; object-src 'none'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
 // Handler serves the editor, or a page that says how to build it if this binary was made without it.
 func Handler() http.Handler { return handler(static) }

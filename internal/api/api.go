@@ -53,6 +53,8 @@ func Mount(ctx context.Context, mux *http.ServeMux, s *server.Server, cfg server
 	for _, r := range routes {
 		mux.HandleFunc(r.pattern, func(w http.ResponseWriter, req *http.Request) { a.serve(r, w, req) })
 	}
+	mux.HandleFunc("OPTIONS /v1/manuscripts/{name}/images", allowAnyPage)
+	mux.HandleFunc("OPTIONS /v1/manuscripts/{name}/images/{hash}", allowAnyPage)
 }
 
 // A route needs a level on the manuscript in its path. If it has none, that is the level on all manuscripts.
@@ -128,6 +130,9 @@ func (a *API) serve(route route, w http.ResponseWriter, req *http.Request) {
 	w.Header().Set("Content-Security-Policy", "default-src 'none'; sandbox")
 	if req.ContentLength != 0 {
 		http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
+	}
+	if strings.Contains(route.pattern, "/images") {
+		w.Header().Set("Access-Control-Allow-Origin", "*") // see allowAnyPage
 	}
 	err := a.admit(route, r)
 	if err == nil {

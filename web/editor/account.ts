@@ -95,11 +95,13 @@ export async function api(
   body?: unknown,
 ): Promise<Response> {
   const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
-  const response = await fetch(`v1/${path}`, { method, headers, body: JSON.stringify(body) }).catch(() => {
+  const sent = body instanceof Blob ? body : JSON.stringify(body);
+  const response = await fetch(`v1/${path}`, { method, headers, body: sent }).catch(() => {
     throw new Error("The server cannot be reached. Try again when you are online.");
   });
   if (response.ok) return response;
-  throw new Error((await response.json().catch(() => ({}))).error ?? `The server answered ${response.status}.`);
+  const { error = `The server answered ${response.status}.` } = await response.json().catch(() => ({}));
+  throw new Error(error, { cause: response.status });
 }
 
 /** The names that the server lists for a person. Tokens that grant the same are asked about once. */

@@ -1,9 +1,8 @@
-import { Download } from "lucide";
 import { useEffect, useState } from "preact/hooks";
 import type { Manuscript } from "../src/browser.js";
 import { levelOn } from "../src/token.js";
 import { api, pathOf, type Account } from "./account.js";
-import { Dialog, download, Icon } from "./ui.js";
+import { Dialog } from "./ui.js";
 
 export function Share({ doc, account, onClose }: { doc: Manuscript; account: Account; onClose(): void }) {
   const levels = levelOn(account, doc.name) === "read" ? ["read"] : ["read", "write"];
@@ -22,10 +21,6 @@ export function Share({ doc, account, onClose }: { doc: Manuscript; account: Acc
       .then((answer) => current && setResult(answer));
     return () => void (current = false);
   }, [level]);
-  const save = (format: string, ending: string) =>
-    api(account, "GET", pathOf(doc.name, `/content?format=${format}&with_version=true`))
-      .then(async (response) => download(`${doc.name}.${ending}`, await response.text()))
-      .catch((error) => setResult({ ...result, problem: error.message }));
   const copy = () => navigator.clipboard.writeText(result.link!).then(() => setResult({ ...result, copied: true }));
   return (
     <Dialog title={`Share “${doc.name}”`} onClose={onClose}>
@@ -46,12 +41,6 @@ export function Share({ doc, account, onClose }: { doc: Manuscript; account: Acc
         </p>
       )}
       <footer>
-        <button onClick={() => save("markdown", "md")}>
-          <Icon of={Download} /> Markdown
-        </button>
-        <button class="last" onClick={() => save("html", "html")}>
-          <Icon of={Download} /> HTML
-        </button>
         <button class="primary" disabled={!result.link} onClick={copy}>
           {result.copied ? "Copied" : "Copy link"}
         </button>

@@ -147,8 +147,8 @@ export function ago(milliseconds: number): string {
   return `${minutes < 1440 ? plural(Math.floor(minutes / 60), "hour") : plural(Math.floor(minutes / 1440), "day")} ago`;
 }
 
-export function download(name: string, text: string) {
-  const href = URL.createObjectURL(new Blob([text]));
+export function download(name: string, content: string | Blob) {
+  const href = URL.createObjectURL(new Blob([content]));
   Object.assign(document.createElement("a"), { href, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }

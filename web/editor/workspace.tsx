@@ -1,7 +1,7 @@
 // One open manuscript: its bar, page and panels.
 
 import { Editor } from "@tiptap/core";
-import { ChartLine, CloudOff, History, MessagesSquare } from "lucide";
+import { ChartLine, CloudOff, FileUp, History, MessagesSquare } from "lucide";
 import type { ComponentChildren } from "preact";
 import { useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { Manuscript, Stet } from "../src/browser.js";
@@ -10,6 +10,7 @@ import { LongText, StetExtension } from "../src/tiptap.js";
 import { isNew, setNew, writerName, type Account } from "./account.js";
 import { CommentsPanel, Margin, useComments } from "./comments.js";
 import { content, rules } from "./content.js";
+import { Files } from "./files.js";
 import { RecoveredBanner, RecoveredPanel, useRecovered } from "./recovered.js";
 import { fillSample, sampleName } from "./sample.js";
 import { Share } from "./share.js";
@@ -104,7 +105,7 @@ function makeEditor(manuscript: Manuscript): Editor {
 function Open({ stet, account, name, menu, unsent, doc, notes }: Props & { doc: Manuscript; notes: Manuscript }) {
   const editor = useMemo(() => makeEditor(doc), []);
   const page = useRef<HTMLDivElement>(null);
-  const [panel, setPanel] = useState<"comments" | "storage" | "share" | "versions" | "recovered">();
+  const [panel, setPanel] = useState<"comments" | "storage" | "share" | "files" | "versions" | "recovered">();
   const comments = useComments(editor, notes, () => writerName(account));
   const recovered = useRecovered(doc);
   useLayoutEffect(() => {
@@ -121,7 +122,7 @@ function Open({ stet, account, name, menu, unsent, doc, notes }: Props & { doc: 
   const elsewhere = unsent?.filter((entry) => entry.subject !== account.subject || entry.name !== name);
   const close = () => setPanel(undefined);
   return (
-    <main class={`workspace ${panel && panel !== "share" ? "with-panel" : ""}`}>
+    <main class={`workspace ${panel && panel !== "share" && panel !== "files" ? "with-panel" : ""}`}>
       <header class="bar">
         {menu}
         <div class="title">
@@ -131,6 +132,7 @@ function Open({ stet, account, name, menu, unsent, doc, notes }: Props & { doc: 
         <Peers doc={doc} />
         <Tool icon={MessagesSquare} label="Comments" on={panel === "comments"} onClick={toggle("comments")} />
         <Tool icon={History} label="Versions" on={panel === "versions"} onClick={toggle("versions")} />
+        <Tool icon={FileUp} label="Export and import" onClick={toggle("files")} />
         <Tool icon={ChartLine} label="Storage" on={panel === "storage"} onClick={toggle("storage")} />
         <button class="primary" onClick={toggle("share")}>
           Share
@@ -151,6 +153,7 @@ function Open({ stet, account, name, menu, unsent, doc, notes }: Props & { doc: 
       {panel === "storage" && <StoragePanel doc={doc} account={account} stet={stet} notes={notes} onClose={close} />}
       {panel === "recovered" && <RecoveredPanel doc={doc} paragraphs={recovered} editor={editor} onClose={close} />}
       {panel === "versions" && <Versions doc={doc} account={account} onClose={close} />}
+      {panel === "files" && <Files doc={doc} notes={notes} account={account} onClose={close} />}
       {panel === "share" && <Share doc={doc} account={account} onClose={close} />}
     </main>
   );

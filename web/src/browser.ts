@@ -10,6 +10,7 @@
 
 import { setupFor, Stet, type Options } from "./client.js";
 import { databasePrefix } from "./device.js";
+import { openImageStore } from "./images/indexeddb.js";
 import { channelName, type FromTab, type ToTabs } from "./tabs.js";
 
 export * from "./client.js";
@@ -26,7 +27,7 @@ export function connect(options: BrowserOptions): Stet {
   if (!navigator.locks) throw new Error("stet: this page must be served over HTTPS or from localhost");
   const wasm = new URL(options.wasmUrl ?? new URL("./stet.wasm", import.meta.url), location.href);
   const setup = setupFor(options, databasePrefix(options.url), wasm.href);
-  return new Stet(options, (listener) => {
+  return new Stet(options, openImageStore(setup.database), (listener) => {
     const worker = options.workerUrl
       ? new Worker(options.workerUrl, { type: "module" })
       : new Worker(new URL("./worker.js", import.meta.url), { type: "module" });

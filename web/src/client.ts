@@ -1,11 +1,14 @@
+import { Images, withImages } from "./images/index.js";
+import type { ImageStore } from "./images/store.js";
 import { Manuscript } from "./manuscript.js";
 import type { MarkType, Reply, Request, Setup, Summary } from "./messages.js";
 import { Renewal } from "./renewal.js";
-import { readToken } from "./token.js";
+import { readToken, tokenFor } from "./token.js";
 
 export type { Attributes, Delta, Op } from "./delta.js";
 export type { Change, Manuscript, Status } from "./manuscript.js";
 export type { Copy, MarkType, Notice, Peer, Storage, Summary } from "./messages.js";
+export { isStoredImage } from "./images/source.js";
 export { dropRecovered, findRecovered, keepRecovered, type RecoveredParagraph } from "./recovered.js";
 
 export interface Options {
@@ -73,14 +76,24 @@ export class Stet {
   #serial = 0;
   readonly #renewal?: Renewal;
   readonly #unsentListeners = new Set<(unsent: Summary[]) => void>();
+  readonly #images: Images;
+  #unsentEdits?: Summary[];
   #unsent?: Summary[];
   #tokens: string[];
   #ready = false;
   #error?: string;
 
   /** @internal Use `connect`. */
-  constructor({ token, getToken }: Options, start: (listener: Listener) => Transport) {
+  constructor(
+    { url, token, getToken }: Options,
+    images: Promise<ImageStore>,
+    start: (listener: Listener) => Transport,
+  ) {
     this.#tokens = [token].flat();
+    this.#images = new Images(images, { url, tokenFor: (name) => tokenFor(this.#tokens, name) }, () => {
+      for (const manuscript of this.#manuscripts) manuscript.announce();
+      this.#announceUnsent();
+    });
     this.#renewal = getToken && new Renewal(getToken, (token) => this.setToken(token));
     this.#renewal?.watch(this.#tokens[0]);
     this.#transport = start({
@@ -104,12 +117,13 @@ export class Stet {
     return new Promise((resolve, reject) => {
       if (this.#error) throw new Error(`stet: ${this.#error}`);
       const owner = {
+        images: this.#images,
         send: (request: Request) => this.#send(request),
         call: <T>(op: "storage" | "copies") => this.#call<T>({ op, call: ++this.#serial, name }),
         forget: (manuscript: Manuscript) => void this.#manuscripts.delete(manuscript),
       };
       const manuscript: Manuscript = new Manuscript(name, owner, (error) => {
-        if (!error) return resolve(manuscript);
+        if (!error) return void this.#images.ready.then(() => resolve(manuscript));
         owner.forget(manuscript);
         reject(new Error(`stet: cannot open ${name}: ${error}`));
       });
@@ -119,12 +133,12 @@ export class Stet {
   }
 
   /** The manuscripts on this laptop. */
-  list(): Promise<Summary[]> {
-    return this.#call({ op: "list", call: ++this.#serial });
+  async list(): Promise<Summary[]> {
+    return withImages(await this.#call({ op: "list", call: ++this.#serial }), this.#images.unsent);
   }
 
   /**
-   * The manuscripts on this laptop with edits that the service has not saved, open or not. It is undefined until the
+   * The manuscripts on this laptop with edits or images that the service has not saved, open or not. It is undefined until the
    * laptop has started. Tell a writer that all is saved only while this is empty.
    */
   get unsent(): Summary[] | undefined {
@@ -138,16 +152,18 @@ export class Stet {
   }
 
   /** Gives up a manuscript: once its edits are saved, this laptop releases its pin and removes its copy. Close it in every tab first. */
-  leave(name: string): Promise<void> {
-    return this.#call({ op: "leave", call: ++this.#serial, name, discard: false });
+  async leave(name: string): Promise<void> {
+    await this.#call({ op: "leave", call: ++this.#serial, name, discard: false });
+    await this.#images.forget(name, { evenUnsent: false });
   }
 
   /**
    * Removes a manuscript from this laptop at once, and **destroys its unsent edits**. It is for those that the service
    * will never take. The laptop's pin stays until it expires or is retired. Close it in every tab first.
    */
-  discard(name: string): Promise<void> {
-    return this.#call({ op: "leave", call: ++this.#serial, name, discard: true });
+  async discard(name: string): Promise<void> {
+    await this.#call({ op: "leave", call: ++this.#serial, name, discard: true });
+    await this.#images.forget(name, { evenUnsent: true });
   }
 
   /** Replaces the token with one for the same subject, whatever it grants. No edit is lost in between. */
@@ -160,6 +176,7 @@ export class Stet {
     this.#tokens = tokens;
     for (const manuscript of this.#manuscripts) manuscript.clearError();
     this.#renewal?.watch(tokens[0]);
+    this.#images.retry();
     this.#send({ op: "tokens", tokens });
   }
 
@@ -172,7 +189,7 @@ export class Stet {
   async close(): Promise<void> {
     await Promise.all([...this.#manuscripts].map((manuscript) => manuscript.close()));
     this.#fail("the client is closed");
-    await this.#transport.close();
+    await Promise.all([this.#transport.close(), this.#images.close()]);
   }
 
   #call<T>(request: Request & { call: number }): Promise<T> {
@@ -190,9 +207,8 @@ export class Stet {
   #receive(reply: Reply) {
     if ("unsent" in reply) {
       this.#renewal?.setRefused(reply.needsToken);
-      if (JSON.stringify(reply.unsent) === JSON.stringify(this.#unsent)) return;
-      this.#unsent = reply.unsent;
-      return [...this.#unsentListeners].forEach((listener) => listener(reply.unsent));
+      this.#unsentEdits = reply.unsent;
+      return void this.#images.ready.then(() => this.#announceUnsent());
     }
     if ("session" in reply) {
       return [...this.#manuscripts]
@@ -203,6 +219,13 @@ export class Stet {
     this.#calls.delete(reply.call);
     if (reply.error) call?.reject(new Error(`stet: ${reply.error}`));
     else call?.resolve(reply.value as never);
+  }
+
+  #announceUnsent() {
+    const unsent = this.#unsentEdits && withImages(this.#unsentEdits, this.#images.unsent);
+    if (!unsent || JSON.stringify(unsent) === JSON.stringify(this.#unsent)) return;
+    this.#unsent = unsent;
+    for (const listener of [...this.#unsentListeners]) listener(unsent);
   }
 
   #fail(error: string) {

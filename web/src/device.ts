@@ -1,5 +1,7 @@
 // Which laptops a browser holds, and what they have not sent. This reads their databases, and starts no engine.
 
+import { countUnsent, withImages } from "./images/index.js";
+import { openImageStore, resultOf } from "./images/indexeddb.js";
 import type { Summary } from "./messages.js";
 import { channelName } from "./tabs.js";
 
@@ -32,17 +34,22 @@ export async function laptopsOnDevice(url: string): Promise<StoredLaptop[]> {
     names.map(async (database) => ({
       subject: decodeURIComponent(database.slice(prefix.length)),
       database,
-      unsent: (await readSummaries(database)).filter(({ waiting }) => waiting > 0),
+      unsent: withImages(await readSummaries(database), await readUnsentImages(database)).filter(
+        ({ waiting }) => waiting > 0,
+      ),
       running: held.some(({ name }) => name === channelName(database, "engine")),
     })),
   );
 }
 
-const resultOf = <T>(request: IDBRequest<T>) =>
-  new Promise<T>((resolve, reject) => {
-    request.onsuccess = () => resolve(request.result);
-    request.onerror = () => reject(request.error);
-  });
+async function readUnsentImages(database: string): Promise<Map<string, number>> {
+  const store = await openImageStore(database);
+  try {
+    return countUnsent(await store.list());
+  } finally {
+    await store.close();
+  }
+}
 
 async function readSummaries(database: string): Promise<Summary[]> {
   const db = await resultOf(indexedDB.open(database));

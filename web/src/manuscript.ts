@@ -1,4 +1,6 @@
 import { normalize, textOf, transform, transformPosition, type Attributes, type Delta } from "./delta.js";
+import type { Images } from "./images/index.js";
+import { imagesIn, isStoredImage } from "./images/source.js";
 import { Lines } from "./lines.js";
 import type { Copy, EngineStatus, Event, MarkType, Notice, Peer, Request, Storage } from "./messages.js";
 
@@ -17,6 +19,8 @@ export interface Status extends EngineStatus {
    * - `saved`: the service has everything.
    */
   state: "writing" | "offline" | "syncing" | "saved";
+  /** How many of those `waiting` are images. */
+  images: number;
 }
 
 interface Events {
@@ -30,6 +34,7 @@ interface Events {
 
 /** @internal What a manuscript needs from its client. */
 export interface Owner {
+  images: Images;
   send(request: Request): void;
   call<T>(op: "storage" | "copies"): Promise<T>;
   forget(manuscript: Manuscript): void;
@@ -50,6 +55,7 @@ export class Manuscript {
   peers: Peer[] = [];
 
   readonly #owner: Owner;
+  readonly #unfollowImages: () => void;
   readonly #listeners = new Map<keyof Events, Set<(value: never) => void>>();
   #durable = this.lines;
   #pending: Pending[] = [];
@@ -81,6 +87,7 @@ export class Manuscript {
   ) {
     this.#owner = owner;
     this.#loading = loaded;
+    this.#unfollowImages = owner.images.follow({ name, images: () => imagesIn(this.delta()) });
   }
 
   get length(): number {
@@ -92,10 +99,13 @@ export class Manuscript {
   }
 
   get status(): Status {
-    const { connected, caughtUp, waiting } = this.#engine;
+    const { connected, caughtUp } = this.#engine;
+    const images = this.#owner.images.unsent.get(this.name) ?? 0;
+    const waiting = this.#engine.waiting + images;
+    const error = this.#engine.error ?? (images > 0 ? this.#owner.images.refusal(this.name) : undefined);
     const state =
       this.#pending.length > 0 ? "writing" : !connected ? "offline" : waiting > 0 || !caughtUp ? "syncing" : "saved";
-    return { ...this.#engine, state };
+    return { ...this.#engine, state, waiting, images, error };
   }
 
   /** Returns the manuscript, or a part of it, as a Quill Delta. */
@@ -133,6 +143,21 @@ export class Manuscript {
   /** Sets marks, such as `{bold: true}` or `{comment: {c1: true}}`, or removes them with null. */
   format(at: number, length: number, attributes: Attributes): Promise<void> {
     return this.edit([{ retain: at }, { retain: length, attributes }]);
+  }
+
+  /**
+   * Keeps an image on this laptop's disk, and resolves with the `src` by which the text can refer to it. It is sent when
+   * that is possible. It rejects, with a message for the writer, if the image is too large or of the wrong type.
+   */
+  async addImage(file: Blob): Promise<string> {
+    if (this.readOnly) throw new Error(`stet: ${this.name} is ${this.#closed ? "closed" : "open for reading only"}`);
+    return this.#owner.images.add(this.name, file);
+  }
+
+  /** Resolves with a stored image, from this laptop's disk or else as soon as the service has it. */
+  image(src: string, signal?: AbortSignal): Promise<Blob> {
+    if (!isStoredImage(src)) return Promise.reject(new Error("stet: that is not a stored image"));
+    return this.#owner.images.get(this.name, src, signal);
   }
 
   /** Takes back the last edit made through this object. The result arrives as a change. */
@@ -190,6 +215,7 @@ export class Manuscript {
       await new Promise<void>((resolve) => this.on("status", () => this.#pending.length > 0 || resolve()));
     this.#owner.send({ op: "close", ...this.#header() });
     this.#owner.forget(this);
+    this.#unfollowImages();
     this.#listeners.clear();
   }
 
@@ -213,6 +239,9 @@ export class Manuscript {
   receive(events: Event[], status: EngineStatus): void {
     if (this.#failed) return;
     if (events.some(({ type }) => type === "patch" || type === "peers")) this.#emit("incoming", undefined);
+    // A service that this laptop has just caught up with may be a restored one, which lacks some images.
+    if (status.connected && status.caughtUp && !(this.#engine.connected && this.#engine.caughtUp))
+      this.#owner.images.sync(this.name);
     this.#engine = status;
     for (const event of events) {
       if (event.type === "loaded") {
@@ -233,7 +262,7 @@ export class Manuscript {
       else this.fail(event.error);
     }
     if (events.some(({ type }) => type === "patch")) this.#owner.send({ op: "seen", ...this.#header() });
-    this.#announce();
+    this.announce();
   }
 
   /** Tells this manuscript's listeners, in a notice, of something that the writer did and that could not be kept. */
@@ -249,11 +278,12 @@ export class Manuscript {
   /** @internal The engine cannot go on with this manuscript. */
   fail(error: string): void {
     this.#failed = true;
+    this.#unfollowImages();
     this.#loading?.(error);
     this.#engine = { ...this.#engine, connected: false, readOnly: true, error };
     for (const { settle } of this.#pending.splice(0)) settle(error);
     this.#notify({ kind: "alarm", message: error });
-    this.#announce();
+    this.announce();
   }
 
   #submit(request: Request, patch: Delta): Promise<void> {
@@ -268,7 +298,7 @@ export class Manuscript {
     durable.catch(() => {}); // a refusal is also a notice, so the caller need not wait
     this.#owner.send(request);
     this.#apply({ patch, source: "local" });
-    this.#announce();
+    this.announce();
     return durable;
   }
 
@@ -285,6 +315,7 @@ export class Manuscript {
     this.lines = this.lines.apply(change.patch);
     if (this.#pending.length === 0) this.#durable = this.lines;
     this.peers = movePeers(this.peers, change.patch);
+    if (imagesIn(change.patch).size > 0) this.#owner.images.sync(this.name);
     if (change.patch.length > 0) this.#emit("change", change);
   }
 
@@ -297,7 +328,8 @@ export class Manuscript {
     else this.#unheard = [...this.#unheard.slice(-9), notice];
   }
 
-  #announce() {
+  /** @internal Tells the listeners if the status has changed. */
+  announce(): void {
     const status = this.status;
     if (this.#announced !== (this.#announced = JSON.stringify(status))) this.#emit("status", status);
   }

@@ -7,6 +7,7 @@
 import { fileURLToPath } from "node:url";
 import { Worker } from "node:worker_threads";
 import { setupFor, Stet, type Options } from "./client.js";
+import { openImageStore } from "./images/level.js";
 
 export * from "./client.js";
 
@@ -14,7 +15,7 @@ export * from "./client.js";
 export function connect(options: Options): Stet {
   const prefix = `stet-data/${encodeURIComponent(new URL(options.url).host)}/`;
   const workerData = setupFor(options, prefix, fileURLToPath(new URL("./stet.wasm", import.meta.url)));
-  return new Stet(options, (listener) => {
+  return new Stet(options, openImageStore(workerData.database), (listener) => {
     const worker = new Worker(new URL("./worker-node.js", import.meta.url), { workerData, execArgv: [] });
     const exited = new Promise((resolve) => worker.once("exit", resolve));
     worker.on("message", (message: string | null) => (message === null ? listener.ready() : listener.message(message)));

@@ -3,6 +3,7 @@
 // The rule is that whoever has an image which the text refers to gives it to a service that lacks it. So one comes back
 // after an undo, a paste into another manuscript, or a restore.
 
+import type { Summary } from "../messages.js";
 import { levelWith } from "../token.js";
 import { maxImageBytes, prefix, sourceOf, typeOf } from "./source.js";
 import { keyOf, type Held, type ImageStore } from "./store.js";
@@ -19,8 +20,29 @@ interface Service {
   tokenFor(manuscript: string): string;
 }
 
+/** An open manuscript, and the images that its text shows. */
+interface Shown {
+  name: string;
+  images(): Set<string>;
+}
+
 /** An answer that trying again at once will not change. */
 class Refusal extends Error {}
+
+/** Counts unsent images among the manuscripts' waiting edits. */
+export function withImages(summaries: Summary[], unsent: Map<string, number>): Summary[] {
+  const others = [...unsent.keys()].filter((name) => !summaries.some((summary) => summary.name === name));
+  return [...summaries, ...others.map((name) => ({ name, waiting: 0 }))].map((summary) => ({
+    ...summary,
+    waiting: summary.waiting + (unsent.get(summary.name) ?? 0),
+  }));
+}
+
+export function countUnsent(images: Iterable<Held>): Map<string, number> {
+  const counts = new Map<string, number>();
+  for (const { name, unsent } of images) if (unsent) counts.set(name, (counts.get(name) ?? 0) + 1);
+  return counts;
+}
 
 export class Images {
   /** Resolves once `unsent` can be believed. */
@@ -30,10 +52,11 @@ export class Images {
   readonly #service: Service;
   readonly #changed: () => void;
   #held = new Map<string, Held>();
+  /** What `unsent` returned last. Every keystroke asks for it. */
+  #unsent?: Map<string, number>;
   /** Images on their way to the disk, by manuscript. */
   readonly #adding = new Map<string, number>();
-  /** For each open manuscript, the images that its text shows. */
-  readonly #shown = new Map<string, () => Set<string>>();
+  readonly #open = new Set<Shown>();
   /** The manuscripts that `#work` is running for, and whether it must go round again. */
   readonly #due = new Map<string, boolean>();
   readonly #refusals = new Map<string, string>();
@@ -44,7 +67,10 @@ export class Images {
   constructor(store: Promise<ImageStore>, service: Service, changed: () => void) {
     this.#store = store;
     this.#service = service;
-    this.#changed = changed;
+    this.#changed = () => {
+      this.#unsent = undefined;
+      changed();
+    };
     // If the store cannot be opened, the text still works, and `add` says why.
     this.ready = this.#reload().catch(() => {});
     store.then(
@@ -55,9 +81,11 @@ export class Images {
 
   /** How many images the service has not saved, by manuscript. */
   get unsent(): Map<string, number> {
-    const counts = new Map([...this.#adding].filter(([, count]) => count > 0));
-    for (const { name, unsent } of this.#held.values()) if (unsent) counts.set(name, (counts.get(name) ?? 0) + 1);
-    return counts;
+    if (this.#unsent) return this.#unsent;
+    this.#unsent = countUnsent(this.#held.values());
+    for (const [name, count] of this.#adding)
+      if (count > 0) this.#unsent.set(name, (this.#unsent.get(name) ?? 0) + count);
+    return this.#unsent;
   }
 
   /** Why the service will not take a manuscript's images, if it has said. */
@@ -93,17 +121,17 @@ export class Images {
   }
 
   /** Keeps on this laptop, and on the service, the images that a manuscript shows. Returns a function that stops it. */
-  follow(name: string, shown: () => Set<string>): () => void {
-    this.#shown.set(name, shown);
-    this.sync(name);
-    return () => void (this.#shown.get(name) === shown && this.#shown.delete(name));
+  follow(manuscript: Shown): () => void {
+    this.#open.add(manuscript);
+    return () => void this.#open.delete(manuscript);
   }
 
   /** Says that a manuscript may have images to send or fetch. */
   sync(name: string): void {
     const running = this.#due.has(name);
     this.#due.set(name, true);
-    if (!running) void this.#work(name);
+    if (running) this.retry();
+    else void this.#work(name);
   }
 
   /** The network may be back, or there is a new token. */
@@ -111,9 +139,10 @@ export class Images {
     for (const wake of [...this.#sleepers]) wake();
   }
 
-  /** Removes a manuscript's images, apart from those that are still to be sent. */
-  async forget(name: string): Promise<void> {
-    for (const image of this.#heldFor(name)) if (!image.unsent) await this.#remove(image);
+  /** Removes a manuscript's images from this laptop. */
+  async forget(name: string, { evenUnsent }: { evenUnsent: boolean }): Promise<void> {
+    for (const image of this.#heldFor(name)) if (evenUnsent || !image.unsent) await this.#remove(image);
+    this.#changed();
   }
 
   async close(): Promise<void> {
@@ -124,11 +153,13 @@ export class Images {
 
   async #work(name: string) {
     await this.ready;
-    for (let pause = firstPause; this.#due.get(name) && !this.#closing.signal.aborted; ) {
+    await this.#sleep(firstPause); // it looks at the whole text, which should first be on the screen
+    for (let pause = firstPause; this.#due.get(name) && !this.#closing.signal.aborted;) {
       this.#due.set(name, false);
-      const shown = this.#shown.get(name)?.();
+      const shown = [...this.#open].find((manuscript) => manuscript.name === name)?.images();
       const [sending, fetching] = await Promise.allSettled([this.#supply(name, shown), this.#fetchAll(name, shown)]);
-      if (sending.status === "rejected" && sending.reason instanceof Refusal) this.#refusals.set(name, sending.reason.message);
+      if (sending.status === "rejected" && sending.reason instanceof Refusal)
+        this.#refusals.set(name, sending.reason.message);
       else this.#refusals.delete(name);
       this.#changed();
       if (sending.status === "fulfilled" && fetching.status === "fulfilled") {
@@ -184,7 +215,8 @@ export class Images {
       const bytes = new Uint8Array(await response.arrayBuffer());
       if ((await sourceOf(bytes)) !== src) throw new Error("the service sent another image");
       // A full disk must not hide an image.
-      if (!this.#held.has(key)) await this.#write({ name, src, unsent: false, shown: Date.now() }, bytes).catch(() => {});
+      if (!this.#held.has(key))
+        await this.#write({ name, src, unsent: false, shown: Date.now() }, bytes).catch(() => {});
       return bytes;
     };
     const download = this.#downloads.get(key) ?? fetchAndKeep().finally(() => this.#downloads.delete(key));
@@ -235,8 +267,8 @@ export class Images {
   async #reload() {
     const all = await (await this.#store).list();
     this.#held = new Map(all.map((image) => [keyOf(image), image]));
-    for (const name of this.unsent.keys()) this.sync(name);
     this.#changed();
+    for (const name of this.unsent.keys()) if (!this.#due.has(name)) this.sync(name);
   }
 
   #countAdding(name: string, by: number) {

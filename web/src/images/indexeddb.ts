@@ -1,6 +1,6 @@
 import { keyOf, type Held, type ImageStore } from "./store.js";
 
-const resultOf = <T>(request: IDBRequest<T>) =>
+export const resultOf = <T>(request: IDBRequest<T>) =>
   new Promise<T>((resolve, reject) => {
     request.onsuccess = () => resolve(request.result);
     request.onerror = () => reject(request.error);
