@@ -328,7 +328,7 @@ func (d *db) remove(p place) error {
 	return d.query(nil, `DELETE FROM manuscripts WHERE id = ?`, p.id())
 }
 
-// keep stores a salvage's copy, within a transaction.
+// keep stores a fallback's copy, within a transaction.
 func (d *db) keep(laptop, name string, delta []byte) error {
 	return d.query(nil, `INSERT INTO copies (laptop, name, time, delta) VALUES (?, ?, ?, ?)`, laptop, name, time.Now().Unix(), delta)
 }

@@ -246,7 +246,7 @@ func (l *Laptop) Recover(name string) (*Manuscript, error) {
 	return m, err
 }
 
-// A Copy is what a manuscript showed just before its edits were salvaged.
+// A Copy is what a manuscript showed just before its edits took the fallback.
 type Copy struct {
 	ID         int64
 	Manuscript string
@@ -254,7 +254,7 @@ type Copy struct {
 	Delta      delta.Delta
 }
 
-// Copies returns the copies that salvages have left, oldest first. They stay until they are deleted.
+// Copies returns the copies that fallbacks have left, oldest first. They stay until they are deleted.
 func (l *Laptop) Copies() (copies []Copy, err error) {
 	err = l.disk.use(func(db *db) error { copies, err = db.copies(l.prefix); return err })
 	return copies, err

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"maps"
@@ -11,9 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/images"
 	"github.com/stetsync/stet/internal/server"
 )
 
@@ -42,16 +45,12 @@ func init() {
 	root.AddCommand(cmd)
 }
 
-func (s *backupSource) each(cmd *cobra.Command, f func(server.Copy)) error {
-	_, err := s.read(cmd, "reading", func(in io.Reader, update backup.Progress) (backup.Summary, error) {
-		return backup.Each(cmd.Context(), in, update, f)
-	})
-	return err
-}
-
 func listBackup(cmd *cobra.Command, source *backupSource) error {
 	sizes := map[string]int{}
-	if err := source.each(cmd, func(c server.Copy) { sizes[c.Name] = len(c.Archive.Encode()) }); err != nil {
+	_, err := source.read(cmd, "reading", func(in io.Reader, update backup.Progress) (backup.Summary, error) {
+		return backup.Each(cmd.Context(), in, update, func(c server.Copy) { sizes[c.Name] = len(c.Archive.Encode()) })
+	})
+	if err != nil {
 		return err
 	}
 	return printResult(cmd.OutOrStdout(), false, nil, func(w io.Writer) {
@@ -68,26 +67,50 @@ func extract(cmd *cobra.Command, source *backupSource, name, file, formatName st
 	if format == nil {
 		return fmt.Errorf("%q is not a known format; `stet export --help` lists them", formatName)
 	}
-	var found *server.Copy
-	err := source.each(cmd, func(c server.Copy) {
-		if c.Name == name {
-			found = &c
-		}
+	var excerpt backup.Excerpt
+	_, err := source.read(cmd, "reading", func(in io.Reader, update backup.Progress) (_ backup.Summary, err error) {
+		excerpt, err = backup.Extract(cmd.Context(), in, name, update)
+		return backup.Summary{}, err
 	})
 	switch {
-	case found == nil && err != nil:
+	case excerpt.Manuscript == nil && err != nil:
 		return err
-	case found == nil:
+	case excerpt.Manuscript == nil:
 		return fmt.Errorf("the backup has no manuscript %q; `stet extract %s` lists those that it has", name, source.location)
 	case err != nil:
-		fmt.Fprintf(cmd.ErrOrStderr(), "stet: this manuscript is sound, but further on: %v\n", err)
+		fmt.Fprintf(cmd.ErrOrStderr(), "stet: the text is sound, but images and comments may be missing: %v\n", err)
 	}
-	state, err := found.Archive.At(found.Ledger.Index)
+	doc, err := documentOf(cmd.Context(), excerpt)
 	if err != nil {
 		return err
 	}
+	body := format.Render(doc)
+	for _, line := range doc.Lost.Lines() {
+		fmt.Fprintln(cmd.ErrOrStderr(), "stet:", line)
+	}
 	return writeOutput(cmd, file, func(w io.Writer) error {
-		_, err := w.Write(format.Render(&document.Document{Text: state.Doc.Delta()}))
+		_, err := w.Write(body)
 		return err
 	})
+}
+
+func documentOf(ctx context.Context, excerpt backup.Excerpt) (*document.Document, error) {
+	manuscript := excerpt.Manuscript
+	state, err := manuscript.Archive.At(manuscript.Ledger.Index)
+	if err != nil {
+		return nil, err
+	}
+	doc := &document.Document{Text: state.Doc.Delta(), Images: map[string][]byte{}}
+	for _, src := range blocks.Images(doc.Text) {
+		if doc.Images[src], err = images.Of(excerpt.Attached, manuscript.Name).Get(ctx, src); err != nil {
+			doc.Lost.Add("images that the backup lacks are only referred to")
+		}
+	}
+	if comments := excerpt.Comments; comments != nil {
+		if state, err = comments.Archive.At(comments.Ledger.Index); err != nil {
+			return nil, err
+		}
+		doc.Threads = document.ReadThreads(state.Doc.Text())
+	}
+	return doc, nil
 }

@@ -10,11 +10,13 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 )
 
@@ -121,8 +123,7 @@ func Check(ctx context.Context, from io.Reader, deep bool, progress Progress) (S
 	return v.visit(ctx, from, progress)
 }
 
-// Each calls f, from one goroutine, with every manuscript in a backup except the deleted ones. What f was given has
-// passed its checksum, even if damage is found further on.
+// Each calls f, from one goroutine, with every manuscript in a backup except the deleted ones.
 func Each(ctx context.Context, from io.Reader, progress Progress, f func(server.Copy)) (Summary, error) {
 	return visitor{
 		workers: 1,
@@ -133,4 +134,40 @@ func Each(ctx context.Context, from io.Reader, progress Progress, f func(server.
 			return nil
 		},
 	}.visit(ctx, from, progress)
+}
+
+// An Excerpt is one manuscript out of a backup.
+type Excerpt struct {
+	Manuscript *server.Copy // nil if the backup lacks it
+	Comments   *server.Copy // the manuscript with its comment threads, or nil
+	Attached   store.Store  // in memory, with its images and versions
+}
+
+// Extract reads one manuscript out of a backup. If there is damage, it also returns what it found before that.
+func Extract(ctx context.Context, from io.Reader, name string, progress Progress) (Excerpt, error) {
+	excerpt := Excerpt{Attached: new(store.Memory)}
+	_, err := visitor{
+		workers: 1,
+		manuscript: func(_ context.Context, c server.Copy) error {
+			switch {
+			case c.Ledger.Index == 0 || c.Ledger.Erased:
+			case c.Name == name:
+				excerpt.Manuscript = &c
+			case c.Name == name+"/comments":
+				excerpt.Comments = &c
+			}
+			return nil
+		},
+		log: func(ctx context.Context, log Log) (err error) {
+			if manuscript, _, _ := strings.Cut(log.Name, "\x00"); manuscript != name || log.Kind == store.Setting {
+				return nil
+			}
+			var end store.Pos
+			for i := 0; i < len(log.Records) && err == nil; i++ {
+				end, err = excerpt.Attached.Append(ctx, log.Log, end, log.Records[i])
+			}
+			return err
+		},
+	}.visit(ctx, from, progress)
+	return excerpt, err
 }
