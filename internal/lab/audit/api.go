@@ -81,18 +81,18 @@ type word struct {
 // write spells words out, ten to a paragraph, as a body in some format and as what that must read as.
 func write(words []word, format string) (body string, pieces []Piece) {
 	for i, w := range words {
-		marks, after := map[string]any{}, " "
+		marks, before := map[string]any{}, " "
 		if w.bold {
 			marks["bold"] = true
 		}
 		if w.comment {
 			marks["comment"] = []any{"c"}
 		}
-		if i%10 == 9 {
-			after = "\n"
+		if i%10 == 0 {
+			before = "\n" // a paragraph opens with its marker
 		}
-		pieces = append(pieces, Piece{w.text[:3] + w.typed + w.text[3:], marks}, Piece{Insert: after})
-		body += fmt.Sprintf(map[bool]string{false: "%s", true: "**%s**"}[w.bold], pieces[2*i].Insert) + strings.Repeat(after, 1+i%10/9)
+		pieces = append(pieces, Piece{Insert: before}, Piece{w.text[:3] + w.typed + w.text[3:], marks})
+		body += strings.ReplaceAll(before, "\n", "\n\n") + fmt.Sprintf(map[bool]string{false: "%s", true: "**%s**"}[w.bold], pieces[2*i+1].Insert)
 	}
 	switch format {
 	case "html":
@@ -154,7 +154,7 @@ func (t troublemaker) imports(done func() bool) {
 		cursor.Close()
 		t.same("the export after that", t.export("imported"), want)
 		for _, i := range picks[1:6] {
-			words[i].text, words[i].typed = want[2*i].Insert, ""
+			words[i].text, words[i].typed = want[2*i+1].Insert, ""
 		}
 	}
 	t.probe("fallbacks and alarms after imports", l.notices.Load(), "0")
@@ -240,7 +240,7 @@ func (g *auditor) hostileText() {
 		{"that is not of inserts", "delta", `[{"insert":"new"},{"delete":2}]`, "400"},
 	} {
 		for _, doc := range []string{"typed", "never-made"} {
-			status, _ := g.as(g.admin, "PUT", pathOf(doc)+"/content?format="+c[1], c[2])
+			status, _ := g.as(g.admin, "PUT", pathOf(doc)+"/content?force=true&format="+c[1], c[2])
 			g.probe("an import "+c[0], status, c[3])
 		}
 	}
@@ -255,7 +255,7 @@ func (g *auditor) hostileText() {
 	}
 	l.synced("overlaps")
 	for _, c := range [][2]string{{"GET", "delta"}, {"GET", "html"}, {"GET", "markdown"}, {"PUT", "markdown"}} {
-		status, _ := g.as(g.admin, c[0], pathOf("overlaps")+"/content?format="+c[1], "new")
+		status, _ := g.as(g.admin, c[0], pathOf("overlaps")+"/content?force=true&format="+c[1], "new")
 		g.probe(c[0]+" of 900 comments on 10,000 lines, as "+c[1], status, "409")
 	}
 	sure(l.synced("overlaps").Delete(1, m.Len()-1))
