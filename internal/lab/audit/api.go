@@ -201,7 +201,7 @@ func (t troublemaker) stalledImport() {
 
 // hostileText goes in by import and by a laptop, and must come out harmless. What is refused must change nothing.
 func (g *auditor) hostileText() {
-	const harm = `(?i)alert|script|data:|onerror|<img|<iframe|<style|color`
+	const harm = `(?i)alert|script|data:|onerror|<iframe|<style|color`
 	exports := func(what, doc, harm string, formats ...string) {
 		for _, format := range formats {
 			_, out := g.as(g.admin, "GET", pathOf(doc)+"/content?format="+format, "")

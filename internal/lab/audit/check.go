@@ -221,7 +221,8 @@ func (m *manuscript) grants() {
 		laptopOf[p.Entry.Writer] = p.Entry.Laptop
 	}
 	held, granted, cut := map[uint64]uint64{}, map[uint64]uint64{}, uint64(0)
-	released := map[uint64]bool{}
+	released, regranted := map[uint64]bool{}, map[uint64]bool{} // the second: granted the cut that it holds
+	heard := map[uint64]bool{}                                  // the writers that have logged anything
 	for _, event := range m.log {
 		e := event.Entry
 		if event.Text != "" {
@@ -237,6 +238,7 @@ func (m *manuscript) grants() {
 		switch e.Kind {
 		case kindGrant:
 			granted[e.Laptop] = cut // which voids the one before
+			regranted[e.Laptop] = held[e.Laptop] == cut
 		case kindCut:
 			cut++
 			for _, member := range e.Members {
@@ -248,10 +250,13 @@ func (m *manuscript) grants() {
 			}
 		case kindConfirm:
 			m.tested["confirmations"]++
-			if g, known := granted[laptop]; known && g != e.Cut {
+			// A restored laptop starts a new writer, which confirms anew the cut that the log says the laptop holds.
+			h, holds := held[laptop]
+			again := holds && h == e.Cut && rough(m.name) && !heard[e.Writer] && regranted[laptop] && !released[laptop]
+			if g, known := granted[laptop]; known && g != e.Cut && !again {
 				m.fail("grants", "%s: %x confirms cut %d at %d, but its one grant is of %d", m.name, laptop, e.Cut, event.N, g)
 			}
-			held[laptop], released[laptop] = e.Cut, false
+			held[laptop], released[laptop], regranted[laptop] = e.Cut, false, false
 		case kindLeave, kindRetire:
 			released[placed[e.Member]], granted[placed[e.Member]] = true, never
 		case kindEdits:
@@ -259,6 +264,7 @@ func (m *manuscript) grants() {
 				m.fail("grants", "%s: entry %d is not under cut %d, which its laptop holds", m.name, event.N, h)
 			}
 		}
+		heard[e.Writer] = true
 	}
 }
 

@@ -10,6 +10,7 @@ func TestGrants(t *testing.T) {
 		confirm  = func(cut uint64) *Entry { return &Entry{Kind: kindConfirm, Writer: 7, Cut: cut} }
 		edit     = func(cut uint64) *Entry { return &Entry{Writer: 7, Edits: []Edit{{Stamp: Stamp{Cut: cut}}}} }
 		fallback = &Entry{Kind: kindFallback, Writer: 7}
+		anew     = &Entry{Kind: kindConfirm, Writer: 8, Cut: 2}
 		grant    = &Entry{Kind: kindGrant, Laptop: 9}
 		cut      = &Entry{Kind: kindCut, Members: []uint64{0}}
 		retire   = &Entry{Kind: kindRetire}
@@ -25,12 +26,17 @@ func TestGrants(t *testing.T) {
 		{"the held cut, before a fallback", "rough", false, []*Entry{confirm(1), fallback}},
 		{"a cut after one that it has not confirmed", "one", false, []*Entry{cut}},
 		{"a grant that a cut has replaced", "rough", false, []*Entry{confirm(2), grant, cut, confirm(2), edit(2)}},
+		{"the same by a new writer", "rough", true, []*Entry{confirm(2), grant, cut, anew}},
+		{"the same where nobody falls back", "one", false, []*Entry{confirm(2), grant, cut, anew}},
+		{"the same with no grant", "rough", false, []*Entry{confirm(2), cut, anew}},
+		{"the same twice", "rough", false, []*Entry{confirm(2), grant, cut, anew, anew}},
+		{"the same once retired", "rough", false, []*Entry{confirm(2), grant, cut, retire, anew}},
 		{"an older cut", "rough", false, []*Entry{confirm(0), fallback}},
 		{"a grant that its retirement released", "rough", false, []*Entry{retire, confirm(2), fallback}},
 		{"edits, once retired", "rough", false, []*Entry{retire, edit(1)}},
 	} {
 		m := &manuscript{verdict: &verdict{map[string][]string{}, map[string]int{}}, name: c.doc,
-			events: map[string][]Event{"push": {{Entry: &Entry{Writer: 7, Laptop: 9}}, {Entry: &Entry{Writer: 8, Laptop: 10}}}}}
+			events: map[string][]Event{"push": {{Entry: &Entry{Writer: 7, Laptop: 9}}, {Entry: &Entry{Writer: 8, Laptop: 9}}}}}
 		for i, e := range append([]*Entry{grant, confirm(0), cut, confirm(1), cut}, c.story...) {
 			m.log = append(m.log, Event{N: uint64(i), Entry: e})
 		}

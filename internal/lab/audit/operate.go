@@ -102,7 +102,9 @@ func (t troublemaker) grow() {
 	damaged := slices.Clone(whole)
 	damaged[t.IntN(len(whole))] ^= 1 << t.IntN(8)
 	t.emptyStores(second...)
-	restore := func(file string) []string { return t.Direct(stores, "restore", file, "--partitions", "10") }
+	restore := func(file string) []string {
+		return t.Direct(stores, "restore", file, "--partitions", "10", "--recovery", "0")
+	}
 	for what, b := range map[string][]byte{"damaged": damaged, "short": whole[:len(whole)-1-t.IntN(len(whole)-1)]} {
 		sure(os.WriteFile(file+".bad", b, 0o600))
 		t.probe("a restore of a "+what+" file", t.try(patience, restore(file+".bad")...), "failed: .*")

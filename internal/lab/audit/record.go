@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/json"
+	"log"
 	"os"
 	"slices"
 	"strings"
@@ -152,10 +153,14 @@ func textOf(pieces []Piece) string {
 
 func now() int64 { return time.Now().UnixNano() }
 
+// maxRecord keeps a run from filling the machine. Fallbacks can multiply a manuscript, and every reading is recorded.
+const maxRecord = 4 << 30
+
 // A recorder appends events to a file, and keeps the tallies that the run waits on.
 type recorder struct {
 	sync.Mutex
 	file  *os.File
+	size  int
 	seen  map[string]bool
 	count map[string]int    // by What
 	head  map[string]uint64 // each manuscript's highest index
@@ -173,7 +178,9 @@ func (r *recorder) add(e Event) {
 	}
 	e.T = cmp.Or(e.T, now())
 	r.count[e.What]++
-	must(r.file.WriteString(asJSON(e) + "\n"))
+	if r.size += must(r.file.WriteString(asJSON(e) + "\n")); r.size > maxRecord {
+		log.Fatal("FAILED: the record has grown too large to check: ", r.file.Name())
+	}
 }
 
 func (r *recorder) tally(what string) int {

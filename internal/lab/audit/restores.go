@@ -107,6 +107,7 @@ func runRestores(g *auditor, rate, rounds int) {
 		awayReturns()
 		lateReturns()
 		trouble(2000)
+		g.endRecovery()
 		g.progress("entry", 1000)
 	}
 	beside.Wait()
@@ -126,6 +127,7 @@ func runRestores(g *auditor, rate, rounds int) {
 	awayReturns()
 	t.hit("kill", lone)
 	g.progress("entry", 2000)
+	g.endRecovery()
 
 	all = append(all, g.laptop("newcomer", job{Token: read, Docs: docs, ReadOnly: true}))
 	g.Start(all[len(all)-1])
@@ -143,6 +145,11 @@ func runRestores(g *auditor, rate, rounds int) {
 	}
 	rig.Kill(slices.Concat(all, g.Servers, g.Stores)...)
 	g.rec.Lock() // for good: the record is complete
+}
+
+// endRecovery lets cuts go on after a restore, once every laptop is back.
+func (g *auditor) endRecovery() {
+	g.expect("the recovery to end", func() bool { return strings.HasPrefix(g.try(patience, "recovery", "--end"), "ok: ") })
 }
 
 // laptopsOf names the laptop of each run.

@@ -105,6 +105,7 @@ func run(g *auditor, rate int, web string, operate bool) {
 	rig.Kill(away[0])
 	bs.rest()
 	g.tell(all[1:], false)
+	g.releaseDeletedText(docs)
 	quiet := time.Now()
 	for _, wait := range []time.Duration{0, eraseWithin, 3 * eraseWithin} { // a busy machine gets a second chance
 		if wait > eraseWithin && erased(g.rec.file.Name()) {
@@ -135,6 +136,14 @@ func run(g *auditor, rate int, web string, operate bool) {
 	}
 	rig.Kill(g.Nodes()...)
 	g.rec.Lock() // for good: the record is complete
+}
+
+// releaseDeletedText does what an operator must do to be rid of deleted text, which versions and a backup's pin keep.
+func (g *auditor) releaseDeletedText(docs []string) {
+	g.probe("retiring the backup", g.try(patience, "retire", "--everywhere", "backup"), "ok: .*")
+	for _, doc := range docs {
+		g.probe("erasing the versions of "+doc, g.try(patience, "versions", "erase", doc, "--all"), "ok: .*")
+	}
 }
 
 // erased reports whether the last scan in a record found no deleted text.

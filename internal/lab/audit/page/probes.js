@@ -108,7 +108,7 @@ export async function probes({ ask, sleep, files }, probe) {
     (await a.copies()).map((c) => c.delta.map((op) => op.insert).join("")),
     "12> Ben: Let stand.\n",
   );
-  probe("and its edits arrive", text("tried"), "12 ?Ben: do Let stand.\n"); // a salvage may keep words apart
+  same("and its paragraph follows the current one", text("tried"), "Ben: do Let stand.\n12> Ben: Let stand.\n");
   const merged = text("tried");
 
   const tim = laptop("tim", token("tim", "--write", "tried", "--ttl", "5s"));
