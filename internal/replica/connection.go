@@ -22,6 +22,8 @@ const (
 	mostDial     = 5 * time.Second  // by then TCP knocks so seldom that a mended network would go unnoticed
 	longDials    = 13               // one unanswered dial in so many has mostPatience, for links that are that slow
 	healthy      = 30 * time.Second // on one connection restores the patience, as does having all its answers
+	slowFactor   = 4                // times the slowest recent pong
+	slowHalfLife = time.Minute      // after which that counts half
 )
 
 // How long a laptop waits before it dials again.
@@ -50,8 +52,10 @@ type Connection struct {
 	firstFailure    time.Duration // when the first of them was
 	unansweredDials int           // since the last connection
 
-	patience time.Duration // as lost pongs have doubled it
-	usual    time.Duration // the patience that this connection's round trip calls for
+	patience   time.Duration // as lost pongs have doubled it
+	usual      time.Duration // the patience that this connection's round trip calls for
+	slowPong   time.Duration // the longest that one has lately taken,
+	slowPongAt time.Duration // and when
 
 	heard    time.Duration // when the silence began
 	pinged   time.Duration // or 0
@@ -186,6 +190,9 @@ func (c *Connection) jitter(most time.Duration) time.Duration {
 
 // Heard reports a message from the server.
 func (c *Connection) Heard(now time.Duration) {
+	if took := now - c.pinged; c.pinged > 0 && took > c.slowestPong(now) {
+		c.slowPong, c.slowPongAt = took, now
+	}
 	c.heard, c.pinged, c.lively = now, 0, false
 	c.usual = min(c.usual, max(patience, 3*(now-c.since))) // a slow dial may have waited for an outage to end
 }
@@ -288,7 +295,17 @@ func (c *Connection) due() (_ time.Duration, active bool) {
 }
 
 // pongWithin returns how long to wait for a pong.
-func (c *Connection) pongWithin() time.Duration { return max(c.patience, c.usual) }
+//
+// One silence cannot tell a dead server from a link that is losing packets, but the past can. TCP doubles its wait each
+// time that the same packet is lost, so a link on which a pong has taken 250 ms will now and then take 600 or 1,400.
+// A server that dies gives no such warning. So only a pong that was late, and did come, makes the laptop wait longer.
+func (c *Connection) pongWithin() time.Duration {
+	return min(max(c.patience, c.usual, slowFactor*c.slowestPong(c.heard)), mostPatience)
+}
+
+func (c *Connection) slowestPong(now time.Duration) time.Duration {
+	return c.slowPong >> (max(now-c.slowPongAt, 0) / slowHalfLife)
+}
 
 // dialWithin returns how long to wait for a dial.
 func (c *Connection) dialWithin() time.Duration {
