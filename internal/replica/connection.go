@@ -285,7 +285,7 @@ func (c *Connection) due() (_ time.Duration, active bool) {
 	case c.pinged > 0:
 		return c.pinged + c.pongWithin(), true
 	case c.expects:
-		return c.heard + pingBusy, true
+		return c.heard + max(pingBusy, 2*c.slowestPong(c.heard)), true // or a slow link would carry a ping for each edit
 	case c.lively:
 		return c.heard + pingLively, true
 	case c.heard < c.watching:

@@ -13,9 +13,9 @@ import (
 //     sends more with each write, and so catches up.
 //   - It keeps one laptop's writes an interval apart on average. The first few after a lull go at once, so a laptop in
 //     an ordinary manuscript is not delayed, while one in a crowd gets many keystrokes with each write.
-//   - It lengthens the interval while the network drops packets. See lossControl.
+//   - It lengthens the interval while the network is congested. See congestion.
 type courier struct {
-	loss lossControl
+	congestion congestion
 
 	mu      sync.Mutex
 	waiting []delayedWrite
@@ -44,7 +44,7 @@ var clockOrigin = time.Now()
 func realNow() time.Duration { return time.Since(clockOrigin) }
 
 func newCourier(interval time.Duration) *courier {
-	return &courier{loss: lossControl{least: interval, interval: interval}}
+	return &courier{congestion: congestion{least: interval, interval: interval, queueDelay: func() time.Duration { return 0 }}}
 }
 
 // call asks for a socket to be flushed, at the given time or soon after.
@@ -77,7 +77,7 @@ func (k *courier) run() {
 		if len(round) == 0 {
 			return
 		}
-		writeRound(round, now, k.loss.currentInterval(now))
+		writeRound(round, now, k.congestion.currentInterval(now))
 	}
 }
 
@@ -132,53 +132,4 @@ func writeRound(round []*socket, now, interval time.Duration) {
 	}
 	write()
 	helpers.Wait()
-}
-
-// lossControl sets the interval between a laptop's writes from the packets that the server's network loses.
-//
-// TCP's own congestion control cannot do this. It acts on each connection, and each sends far less than its least
-// window allows: only their sum is too much. So the server counts retransmissions on a sample of its sockets, doubles
-// the interval while there are many, and lets it shrink slowly once there are few.
-type lossControl struct {
-	least          time.Duration
-	writes, losses atomic.Int64 // on the sampled sockets, since the last adjustment
-
-	// These are only for the running round.
-	interval time.Duration
-	adjusted time.Duration
-
-	reported atomic.Int64 // the interval, for the metrics
-}
-
-const (
-	sampleOneIn     = 8 // sockets
-	adjustEvery     = 100 * time.Millisecond
-	lossyOneIn      = 50 // writes; laptops' own links lose some at the best of times
-	leastLosses     = 5  // in one adjustment, or a few bad links would slow a small server
-	longestInterval = 100 * time.Millisecond
-	recoverWithin   = 5 * time.Second // from the longest interval to none
-)
-
-// observe counts a write to a sampled socket, and whether TCP has had to resend anything since the one before.
-func (l *lossControl) observe(lost bool) {
-	l.writes.Add(1)
-	if lost {
-		l.losses.Add(1)
-	}
-}
-
-func (l *lossControl) currentInterval(now time.Duration) time.Duration {
-	elapsed := now - l.adjusted
-	if elapsed < adjustEvery {
-		return l.interval
-	}
-	writes, losses := l.writes.Swap(0), l.losses.Swap(0)
-	if losses >= leastLosses && losses*lossyOneIn >= writes {
-		l.interval = min(2*l.interval, longestInterval)
-	} else {
-		l.interval -= elapsed / (recoverWithin / longestInterval)
-	}
-	l.interval, l.adjusted = max(l.interval, l.least), now
-	l.reported.Store(int64(l.interval))
-	return l.interval
 }

@@ -5,9 +5,10 @@ import (
 	"time"
 )
 
-func TestTheWriteIntervalFollowsPacketLoss(t *testing.T) {
-	control, now := &newCourier(DefaultWriteInterval).loss, time.Duration(0)
-	run := func(length time.Duration, writes, losses int) (interval time.Duration) {
+func TestTheWriteIntervalFollowsCongestion(t *testing.T) {
+	control, now := &newCourier(DefaultWriteInterval).congestion, time.Duration(0)
+	run := func(length time.Duration, writes, losses int, queued time.Duration) (interval time.Duration) {
+		control.queueDelay = func() time.Duration { return queued }
 		for end := now + length; now < end; {
 			for i := range writes {
 				control.observe(i < losses)
@@ -21,14 +22,15 @@ func TestTheWriteIntervalFollowsPacketLoss(t *testing.T) {
 		what           string
 		length         time.Duration
 		writes, losses int
-		want           time.Duration
+		queued, want   time.Duration
 	}{
-		{"the usual losses of laptops' own links", time.Minute, 1000, 10, DefaultWriteInterval},
-		{"one bad link on a small server", time.Minute, 4, 4, DefaultWriteInterval},
-		{"a network that drops 5%", 500 * time.Millisecond, 1000, 50, longestInterval},
-		{"a network that has recovered", recoverWithin, 1000, 0, DefaultWriteInterval},
+		{"the usual losses of laptops' own links", time.Minute, 1000, 10, 0, DefaultWriteInterval},
+		{"one bad link on a small server", time.Minute, 4, 4, 0, DefaultWriteInterval},
+		{"a network that drops 5%", 500 * time.Millisecond, 1000, 50, 0, lossyInterval},
+		{"a queue at the server", 500 * time.Millisecond, 1000, 0, 30 * time.Millisecond, queuedInterval},
+		{"a network that has recovered", recoverWithin, 1000, 0, time.Millisecond, DefaultWriteInterval},
 	} {
-		if got := run(step.length, step.writes, step.losses); got != step.want {
+		if got := run(step.length, step.writes, step.losses, step.queued); got != step.want {
 			t.Errorf("after %s the interval is %v, want %v", step.what, got, step.want)
 		}
 	}

@@ -50,8 +50,8 @@ func newMetrics(s *Server) *metrics {
 		cutSeconds:    wait("cut", "How long a cut's work takes."),
 	}
 	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "stet_write_interval_seconds", Help: "The time between writes to a busy laptop. It rises while packets are lost.",
-	}, func() float64 { return time.Duration(s.courier.loss.reported.Load()).Seconds() })
+		Name: "stet_write_interval_seconds", Help: "The time between writes to a busy laptop. It rises while the network is congested.",
+	}, func() float64 { return time.Duration(s.courier.congestion.reported.Load()).Seconds() })
 	registry.MustRegister(m)
 	return m
 }

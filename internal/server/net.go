@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,7 @@ type Net struct {
 func Start(cfg Config, links net.Listener, nodeTLS *tls.Config) *Server {
 	n := &Net{addr: cfg.Addr, tls: nodeTLS, origin: time.Now().Add(-time.Minute), ready: make(chan struct{}), trunks: map[string]*trunk{}}
 	n.server = New(n, cfg)
+	n.server.courier.congestion.queueDelay = n.queueDelay
 	close(n.ready)
 	if links != nil {
 		go n.accept(links)
@@ -90,6 +92,23 @@ func (n *Net) connect(addr string, near *trunk) {
 		return
 	}
 	near.out.run(conn, near)
+}
+
+// queueDelay returns how long packets are queued at this server's own end of the network. Whatever all its trunks to
+// other servers have in common is put down to that.
+func (n *Net) queueDelay() time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	var delays []time.Duration
+	for addr, t := range n.trunks {
+		if delay, known := t.queueDelay(); known && addr != n.addr {
+			delays = append(delays, delay)
+		}
+	}
+	if len(delays) == 0 {
+		return 0
+	}
+	return slices.Min(delays)
 }
 
 func (n *Net) forget(addr string, t *trunk) {

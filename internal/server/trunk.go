@@ -15,6 +15,7 @@ const (
 	trunkOpen = iota // only from the side that dialed
 	trunkData
 	trunkClose
+	trunkProbe // from the side that dialed, and echoed by the other
 )
 
 // staleAfter is how long a trunk may leave something unanswered and still be given new links. Beyond that TCP may be
@@ -31,6 +32,41 @@ type trunk struct {
 	closed     bool
 	unanswered time.Time // when it first sent something after it last heard; or zero
 	frame      wire.Writer
+	probes     probes
+}
+
+// probes time a trunk's round trip while it is in use.
+type probes struct {
+	sent        time.Time // the last
+	outstanding bool
+	recent      [2]time.Duration // the last round trips
+	least       time.Duration    // of all
+}
+
+const (
+	probeEvery = 50 * time.Millisecond
+	probeLasts = time.Second // a trunk that has not been probed for this long says nothing about the present
+)
+
+func (p *probes) echoed() {
+	took := time.Since(p.sent)
+	p.outstanding, p.recent = false, [2]time.Duration{p.recent[1], took}
+	if p.least == 0 || took < p.least {
+		p.least = took
+	}
+}
+
+// queueDelay returns how much longer than its best the trunk's round trip now takes, if that is known. One slow probe
+// is not enough, since any machine pauses now and then.
+func (t *trunk) queueDelay() (delay time.Duration, known bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := &t.probes
+	age, standing := time.Since(p.sent), min(p.recent[0], p.recent[1])
+	if p.outstanding && age > 2*probeEvery {
+		standing = age
+	}
+	return standing - p.least, p.least > 0 && (p.outstanding || age < probeLasts)
 }
 
 // A trunkLink is the Conn of one link.
@@ -66,6 +102,10 @@ func (t *trunk) put(kind byte, number uint64, data []byte) {
 		t.unanswered = time.Now()
 	}
 	putFrame(&t.frame, kind, number, data)
+	if p := &t.probes; t.accept == nil && !p.outstanding && time.Since(p.sent) >= probeEvery {
+		p.sent, p.outstanding = time.Now(), true
+		putFrame(&t.frame, trunkProbe, 0, nil)
+	}
 	flush(t.out, &t.frame)
 }
 
@@ -93,8 +133,13 @@ func (t *trunk) Receive(msg []byte) time.Duration {
 func (t *trunk) handle(kind byte, number uint64, data []byte) {
 	t.mu.Lock()
 	link := t.links[number]
-	if link != nil && kind == trunkClose {
+	switch {
+	case kind == trunkClose && link != nil:
 		t.remove(link)
+	case kind == trunkProbe && t.accept != nil:
+		t.put(trunkProbe, 0, nil)
+	case kind == trunkProbe:
+		t.probes.echoed()
 	}
 	t.mu.Unlock()
 

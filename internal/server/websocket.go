@@ -85,7 +85,7 @@ func (c *socket) flushPaced(now, interval time.Duration) {
 	c.flush()
 	if c.sampled {
 		resent := c.conn.raw.resent()
-		c.server.courier.loss.observe(resent != c.resent)
+		c.server.courier.congestion.observe(resent != c.resent)
 		c.resent = resent
 	}
 }
