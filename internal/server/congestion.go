@@ -8,11 +8,11 @@ import (
 // congestion sets the interval between a laptop's writes from the state of the server's network.
 //
 // TCP's own congestion control cannot do this. It acts on each connection, and each sends far less than its least
-// window allows: only their sum is too much. So the server doubles the interval while it sees either sign of trouble,
+// window allows: only their sum is too much. So the server lengthens the interval while it sees either sign of trouble,
 // and lets it shrink slowly once it sees neither:
 //
 //   - Its round trips to all other servers have grown, so packets are queueing at its own end. This comes before any
-//     is dropped, and sending less is sure to help.
+//     is dropped, and sending less is sure to help. The longer the queue, the larger the step.
 //   - A sample of laptops' sockets are retransmitting. That may be the fault of their own links, and then a long
 //     interval only adds to their wait. So it takes the interval less far.
 type congestion struct {
@@ -58,8 +58,8 @@ func (c *congestion) currentInterval(now time.Duration) time.Duration {
 	if losses >= leastLosses && losses*lossyOneIn >= writes {
 		next = max(next, min(2*c.interval, lossyInterval))
 	}
-	if c.queueDelay() > queuedFrom {
-		next = max(next, min(2*c.interval, queuedInterval))
+	if excess := c.queueDelay() - queuedFrom; excess > 0 {
+		next = max(next, min(c.interval+2*excess, queuedInterval))
 	}
 	c.interval, c.adjusted = next, now
 	c.reported.Store(int64(next))

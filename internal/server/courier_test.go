@@ -27,7 +27,7 @@ func TestTheWriteIntervalFollowsCongestion(t *testing.T) {
 		{"the usual losses of laptops' own links", time.Minute, 1000, 10, 0, DefaultWriteInterval},
 		{"one bad link on a small server", time.Minute, 4, 4, 0, DefaultWriteInterval},
 		{"a network that drops 5%", 500 * time.Millisecond, 1000, 50, 0, lossyInterval},
-		{"a queue at the server", 500 * time.Millisecond, 1000, 0, 30 * time.Millisecond, queuedInterval},
+		{"a queue at the server", 500 * time.Millisecond, 1000, 0, 50 * time.Millisecond, queuedInterval},
 		{"a network that has recovered", recoverWithin, 1000, 0, time.Millisecond, DefaultWriteInterval},
 	} {
 		if got := run(step.length, step.writes, step.losses, step.queued); got != step.want {
