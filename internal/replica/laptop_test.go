@@ -237,3 +237,56 @@ func TestAWatcherSoonLeavesAPausedServerAndAnIdleOneSeldomPings(t *testing.T) {
 		}
 	}
 }
+
+// hangups counts how often a laptop gives its server up in ten minutes of typing, if each packet is lost at random
+// and sent again as TCP would: after 200 ms, and after twice as long each further time.
+func hangups(seed uint64, loss float64) (n int) {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	oneWay := func() (took time.Duration) {
+		for timeout := 200 * time.Millisecond; rng.Float64() < loss; timeout *= 2 {
+			took += timeout
+		}
+		return took + 10*time.Millisecond
+	}
+	c, now := NewConnection(2, "", rng.Uint64), time.Second
+	// await runs the connection until a reply comes, and reports whether it has lasted.
+	await := func(reply time.Duration) bool {
+		for {
+			hungUp := c.Tend(now)
+			orders := c.Take(reply)
+			if orders.Dial {
+				c.Connected(now)
+			}
+			if hungUp || now >= reply {
+				return !hungUp
+			}
+			now = max(orders.Wake, now+1)
+		}
+	}
+	for now < 10*time.Minute {
+		for !c.Online() {
+			await(now + 10*time.Millisecond)
+		}
+		c.Expect(true, now)
+		if !await(now + oneWay() + oneWay()) {
+			n++
+			continue
+		}
+		c.Heard(now)
+		c.CaughtUp()
+		c.Expect(false, now)
+		await(now + 300*time.Millisecond)
+	}
+	return n
+}
+
+func TestALossyLinkIsSeldomTakenForADeadOne(t *testing.T) {
+	const laptops = 200
+	total := 0
+	for seed := range uint64(laptops) {
+		total += hangups(seed, 0.05)
+	}
+	if t.Logf("each laptop hung up %.2f times", float64(total)/laptops); total >= laptops*2/3 {
+		t.Error("it should do better than with a fixed patience")
+	}
+}
