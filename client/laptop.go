@@ -44,6 +44,11 @@ type Options struct {
 	// ReadOnly says which manuscripts are only read. The service keeps no history for a reader's sake.
 	ReadOnly func(manuscript string) bool
 
+	// PinExpiry, if set, lets the service stop keeping history for this laptop's sake after so long a silence, in a
+	// manuscript that it has only looked at. The first edit, or [Manuscript.KeepOffline], makes its pin permanent.
+	// Edits that are made after a pin has expired are merged by paragraphs, which is less exact.
+	PinExpiry time.Duration
+
 	// Hooks is called as each manuscript is opened.
 	Hooks func(manuscript string) Hooks
 
@@ -182,7 +187,7 @@ func (l *Laptop) open(name string, writes [][]byte, at place) (_ *Manuscript, er
 	m.core, err = l.replica.Open(name, writes, replica.Options{
 		Name: l.options.Name, Types: l.options.Types, ReadOnly: l.options.ReadOnly != nil && l.options.ReadOnly(name),
 		OnNotice: m.hooks.notice, OnPresence: m.hooks.presence, OnEntry: m.hooks.inside.Entry, OnLogged: m.hooks.inside.Logged,
-		Cutting: m.cutting, MarkLimit: text.UsualMarkLimit,
+		Cutting: m.cutting, PinExpiry: l.options.PinExpiry, MarkLimit: text.UsualMarkLimit,
 	})
 	if err != nil {
 		return nil, err

@@ -241,6 +241,11 @@ func (m *Manuscript) WaitSynced(ctx context.Context) error {
 	return m.wait(ctx, true, func(s Status) bool { return s.Settled })
 }
 
+// KeepOffline makes the laptop's pin permanent, as an edit would; see [Options.PinExpiry].
+func (m *Manuscript) KeepOffline() error {
+	return m.do(func(c *replica.Manuscript) error { c.KeepOffline(); return nil })
+}
+
 // Leave waits until every edit is saved, tells the service to keep nothing more for this laptop's sake, and deletes
 // the manuscript from the disk. If ctx ends first it goes on all the same, even after a restart.
 func (m *Manuscript) Leave(ctx context.Context) error {

@@ -52,10 +52,11 @@ type Status struct {
 	Unsaved      int    // edits that the service has not saved, those of earlier runs included
 	UnsentImages int    // images that the service has not saved
 
-	Online    bool // the laptop is connected; until it is Following too, it is catching up
-	Following bool // it receives each edit as it is saved
-	Settled   bool // it is following, and has nothing left to send
-	Left      bool // the service keeps nothing more for its sake; see [Manuscript.Leave]
+	Online     bool // the laptop is connected; until it is Following too, it is catching up
+	Following  bool // it receives each edit as it is saved
+	Settled    bool // it is following, and has nothing left to send
+	Left       bool // the service keeps nothing more for its sake; see [Manuscript.Leave]
+	PinExpires bool // see [Options.PinExpiry]; it stays true until the service has heard otherwise
 
 	Refusal    *Refusal // why the service will not sync the manuscript, if it will not
 	LinkError  error    // why the laptop could not connect, or lost its connection; it keeps trying
@@ -67,7 +68,7 @@ func (m *Manuscript) status() Status {
 	s := m.core.Status()
 	return Status{
 		Made: s.Made, Acknowledged: s.Acknowledged, Saved: s.Saved, Unsaved: s.Unsaved, UnsentImages: m.images.unsent,
-		Online: m.laptop.online, Following: s.Following, Settled: s.Settled && m.images.unsent == 0, Left: s.Left,
+		Online: m.laptop.online, Following: s.Following, Settled: s.Settled && m.images.unsent == 0, Left: s.Left, PinExpires: s.PinExpires,
 		Refusal: refusalOf(s.Refusal), LinkError: m.laptop.linkErr, DiskError: m.diskErr, ImageError: m.images.err,
 	}
 }

@@ -401,6 +401,48 @@ paths:
         "200": { $ref: "#/components/responses/Manuscript" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/pins:
+    parameters:
+      - { name: subject, in: query, description: Only the laptops of this token subject., schema: { type: string } }
+      - name: silent_days
+        in: query
+        description: Only laptops that have missed a cut, and have been silent for so many days.
+        schema: { type: number }
+    get:
+      operationId: costlyPins
+      summary: List the manuscripts on which absent laptops cost the most, among those on which the token has admin
+      x-level: any
+      parameters:
+        - { name: limit, in: query, schema: { type: integer, default: 20, maximum: 200 } }
+      responses:
+        "200":
+          description: The costliest first. Only the 200 largest manuscripts with such pins are measured.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  unmeasured: { type: integer }
+                  manuscripts:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: { type: string }
+                        snapshot_bytes: { type: integer }
+                        pin_bytes: { type: integer, description: How much smaller the snapshot would be without these pins. }
+                        pins: { type: array, items: { type: object }, description: As in a manuscript's description. }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: retirePins
+      summary: Release those pins, in every manuscript on which the token has admin
+      description: It needs `subject` or `silent_days`, and leaves the backups' pin alone.
+      x-level: any
+      responses:
+        "200":
+          description: Lines of progress, as from `retireEverywhere`.
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/laptops/{laptop}:
     parameters:
       - { name: laptop, in: path, required: true, description: "A pin's `name`.", schema: { type: string } }

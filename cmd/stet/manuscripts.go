@@ -2,8 +2,6 @@ package main
 
 import (
 	"cmp"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -61,24 +59,6 @@ func init() {
 	}, func(r *remote, args []string) error {
 		return r.describe(http.MethodPost, manuscriptPath(args[0])+"/cut")
 	})
-
-	var everywhere string
-	remoteCommand(&cobra.Command{
-		Use:   "retire (NAME LAPTOP-ID | --everywhere LAPTOP-NAME)",
-		Short: "Release the pins of a lost laptop",
-		Long: "Release the pins of a laptop that will not return, so that cuts can drop what was kept for it. \"stet stat\"\n" +
-			"shows ids and names. If it returns after all, its edits are merged by paragraphs, which is less exact.\n" +
-			"Its token still works: for a stolen laptop, \"stet revoke\" first.",
-		Example: "  stet retire novel 9f2c41d07be3a865\n  stet retire --everywhere ann/thinkpad",
-	}, func(r *remote, args []string) error {
-		switch {
-		case everywhere != "" && len(args) == 0:
-			return retireEverywhere(r, everywhere)
-		case everywhere == "" && len(args) == 2:
-			return r.describe(http.MethodDelete, manuscriptPath(args[0])+"/laptops/"+url.PathEscape(args[1]))
-		}
-		return errors.New("give a manuscript and a laptop's id, or else --everywhere and a laptop's name")
-	}).Flags().StringVar(&everywhere, "everywhere", "", "retire all laptops with this name, in every manuscript")
 }
 
 // plain makes a name that somebody else chose safe for a terminal.
@@ -134,33 +114,5 @@ func (r *remote) describe(method, path string) error {
 		for _, p := range m.Pins {
 			fmt.Fprintf(w, "%s\t%s\t%d\t%s\n", p.Laptop, plain(p.Name), p.Cut, p.Since.Local().Format(time.DateTime))
 		}
-	})
-}
-
-func retireEverywhere(r *remote, laptop string) error {
-	update, stop := showProgress(r.Command, "searching")
-	defer stop()
-	in, err := r.open(r.Context(), http.MethodDelete, "laptops/"+url.PathEscape(laptop), nil)
-	if err != nil {
-		return err
-	}
-	defer in.Close()
-	var line api.Retiring
-	var retired []string
-	for lines := json.NewDecoder(in); !line.Finished; {
-		line = api.Retiring{}
-		if err := lines.Decode(&line); err != nil || line.Error != "" {
-			return fmt.Errorf("stopped after retiring it in %d manuscripts (%s); run this again", len(retired), cmp.Or(line.Error, fmt.Sprint(err)))
-		}
-		retired = append(retired, line.Retired...)
-		update(line.Checked, line.Total)
-	}
-	stop()
-	line.Retired = retired
-	return r.print(line, func(w io.Writer) {
-		for _, name := range retired {
-			fmt.Fprintln(w, plain(name))
-		}
-		fmt.Fprintf(w, "Retired %q in %d of %d manuscripts.\n", laptop, len(retired), line.Total)
 	})
 }

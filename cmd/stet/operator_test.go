@@ -71,6 +71,8 @@ func TestTheOperatorsCommands(t *testing.T) {
 	}
 	expect("cut novel/1", "root/b")
 	expect("retire novel/1 "+apitest.JSON[api.Manuscript](expect("stat novel/1 --json", "pins")).Pins[0].Laptop, "LAPTOP")
+	expect("pins --silent-days 90", "FOR PINS")
+	expect("retire --subject nobody", "in 0 of 2 manuscripts")
 	expect("retire --everywhere root/b", "in 1 of 2 manuscripts")
 	expect("versions list novel/1", "has no versions")
 	expect("versions save novel/1 Draft", `Version 1 is "Draft"`)

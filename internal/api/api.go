@@ -86,6 +86,8 @@ var routes = []route{
 	{"POST /v1/manuscripts/{name}/cut", auth.Admin, (*API).cut},
 	{"POST /v1/manuscripts/{name}/share", auth.Read, (*API).share},
 	{"DELETE /v1/manuscripts/{name}/laptops/{id}", auth.Admin, (*API).retire},
+	{"GET /v1/pins", auth.None, (*API).costlyPins},
+	{"DELETE /v1/pins", auth.None, (*API).retireEverywhere},
 	{"DELETE /v1/laptops/{laptop}", auth.None, (*API).retireEverywhere},
 	{"GET /v1/revocations", auth.Admin, (*API).revocations},
 	{"POST /v1/revocations", auth.Admin, (*API).revoke},

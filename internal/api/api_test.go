@@ -1,7 +1,9 @@
 package api_test
 
 import (
+	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/url"
 	"slices"
 	"strings"
@@ -260,4 +262,49 @@ func TestTheClusterStateFollowsAStoppedServer(t *testing.T) {
 		c := state()
 		return c.Healthy && !slices.ContainsFunc(c.Partitions, func(p api.Partition) bool { return p.Owner == s.Servers[0].State().Addr })
 	})
+}
+
+func TestListingAndRetiringCostlyPins(t *testing.T) {
+	s := start(t, 1)
+	writer := s.Laptop(client.Options{Name: "writer"})
+	visitor := s.Laptop(client.Options{Name: "thinkpad", Token: s.Token("vic", grants{"*": auth.Write})})
+	for name, words := range map[string]int{"long": 3000, "short": 300, "untouched": 0} {
+		m := s.Synced(writer, name)
+		check(t, m.Insert(0, strings.Repeat("word ", words+1)), m.WaitSaved(s.Ctx))
+		s.Synced(visitor, name)
+	}
+	visitor.SetOffline(true)
+	for _, name := range []string{"long", "short"} {
+		m := s.Synced(writer, name)
+		for range m.Len() / 10 {
+			check(t, m.Delete(rand.N(m.Len()), 1))
+		}
+		check(t, m.WaitSaved(s.Ctx))
+		s.Do(200, s.Admin, "POST", "manuscripts/"+name+"/cut", "")
+		check(t, m.WaitSynced(s.Ctx))
+	}
+	list := func(query string) (costly api.CostlyPins) {
+		check(t, json.Unmarshal([]byte(s.Do(200, s.Admin, "GET", "pins?"+query, "")), &costly))
+		return costly
+	}
+	got := list("subject=vic").Manuscripts
+	if len(got) != 2 || got[0].Name != "long" || got[0].Cost <= got[1].Cost || got[1].Cost == 0 || got[0].Pins[0].Name != "vic/thinkpad" {
+		t.Fatalf("the costliest are %+v", got)
+	}
+	if got := list("subject=vic&limit=1").Manuscripts; len(got) != 1 || got[0].Name != "long" {
+		t.Errorf("the one costliest is %+v", got)
+	}
+	if got := append(list("silent_days=1").Manuscripts, list("subject=vi").Manuscripts...); len(got) > 0 {
+		t.Errorf("these should not match: %+v", got)
+	}
+
+	s.Do(400, s.Admin, "DELETE", "pins", "")
+	s.Do(200, s.Admin, "DELETE", "pins?subject=vic&silent_days=0", "")
+	if len(pins(s, "long")) != 1 || len(pins(s, "untouched")) != 2 {
+		t.Error("retiring by age has not taken just the pins that are behind")
+	}
+	s.Do(200, s.Admin, "DELETE", "pins?subject=vic", "")
+	if got := pins(s, "untouched"); len(got) != 1 || got[0].Name != "root/writer" {
+		t.Errorf("after retiring the subject there are %+v", got)
+	}
 }

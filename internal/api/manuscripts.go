@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"maps"
 	"net/http"
 	"slices"
@@ -153,14 +152,6 @@ type Manuscript struct {
 	Samples      []Sample `json:"samples"`
 }
 
-// A Pin is a laptop that may edit, and the oldest cut that it holds.
-type Pin struct {
-	Laptop string    `json:"laptop"`
-	Name   string    `json:"name"`
-	Cut    uint32    `json:"cut"`
-	Since  time.Time `json:"since"`
-}
-
 // A Sample is the storage at a cut.
 type Sample struct {
 	Time        time.Time `json:"time"`
@@ -197,7 +188,7 @@ func (a *API) describe(r *request, status int, report server.Report, err error) 
 	}
 	for _, member := range l.Members {
 		if !member.Gone() {
-			m.Pins = append(m.Pins, Pin{strconv.FormatUint(member.ID, 16), member.Name, min(member.Held, member.Granted), unix(member.Seen)})
+			m.Pins = append(m.Pins, pinOf(&member))
 		}
 	}
 	for _, s := range l.Samples {
@@ -275,56 +266,4 @@ func (a *API) retire(r *request) error {
 		return fail(http.StatusNotFound, "%q knows no laptop %x; `stet stat` shows those that hold pins", r.name, id)
 	}
 	return a.describe(r, http.StatusOK, report, err)
-}
-
-// Retiring is one line of the progress of retiring a laptop everywhere.
-type Retiring struct {
-	Checked  int      `json:"checked"`
-	Total    int      `json:"total"`
-	Retired  []string `json:"retired,omitempty"`
-	Finished bool     `json:"finished,omitempty"`
-	Error    string   `json:"error,omitempty"`
-}
-
-func (a *API) retireEverywhere(r *request) error {
-	if !slices.Contains(slices.Collect(maps.Values(r.claims.Grants)), auth.Admin) {
-		return fail(http.StatusForbidden, "this needs admin access; use a token from `stet token --admin '*'`")
-	}
-	catalog, err := server.OpenCatalog(r.ctx, a.stores)
-	if err != nil {
-		return err
-	}
-	names := slices.DeleteFunc(slices.Clone(catalog.Names), func(name string) bool { return r.claims.Level(name) < auth.Admin })
-	r.w.Header().Set("Content-Type", "application/x-ndjson")
-	out, line := json.NewEncoder(&stream{w: r.w}), Retiring{Total: len(names)}
-	for batch := range slices.Chunk(names, maxPage) {
-		retired := make([]string, len(batch))
-		err := parallel(r.Context(), len(batch), func(ctx context.Context, i int) error {
-			ctx, cancel := context.WithTimeout(ctx, patience)
-			defer cancel()
-			ledger, err := catalog.Ledger(ctx, batch[i])
-			if err != nil {
-				return err
-			}
-			for _, m := range ledger.Members {
-				if m.Name == r.PathValue("laptop") && !m.Gone() {
-					if _, err := a.server.Call(ctx, batch[i], server.Retire, m.ID); err != nil {
-						return err
-					}
-					retired[i] = batch[i]
-				}
-			}
-			return nil
-		})
-		if line.Retired = slices.DeleteFunc(retired, func(name string) bool { return name == "" }); err != nil {
-			line.Error = err.Error()
-			out.Encode(line)
-			return nil
-		}
-		line.Checked += len(batch)
-		out.Encode(line)
-	}
-	line.Retired, line.Finished = nil, true
-	out.Encode(line)
-	return nil
 }

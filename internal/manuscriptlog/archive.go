@@ -104,7 +104,7 @@ func (a Archive) CompactErased(index uint64) (next Archive, seal Entry, stats te
 // restartFrom replaces the archive, up to where a state stands, with that state's snapshot.
 func (a Archive) restartFrom(s State) (next Archive, seal Entry, stats text.Stats, err error) {
 	index := s.Ledger.Index
-	next = Archive{Base: index, Snapshot: s.wrap(s.Doc.SnapshotSmall())}
+	next = Archive{Base: index, Snapshot: s.SnapshotSmall()}
 	again, err := next.At(index)
 	if err != nil || again.Doc.Digest() != s.Doc.Digest() || again.Doc.Text() != s.Doc.Text() {
 		return a, seal, stats, errors.Join(errors.New("the new snapshot does not load as it was written"), err)

@@ -61,6 +61,9 @@ const snapshotMagic = "stet"
 // Snapshot returns the logged state as bytes.
 func (s State) Snapshot() []byte { return s.wrap(s.Doc.Snapshot()) }
 
+// SnapshotSmall is Snapshot for what is stored for long. It is smaller, and slower to write and to load.
+func (s State) SnapshotSmall() []byte { return s.wrap(s.Doc.SnapshotSmall()) }
+
 func (s State) wrap(doc []byte) []byte {
 	w := append(wire.Writer(snapshotMagic), wire.Version)
 	w.Bytes(s.Ledger.Encode())

@@ -125,3 +125,6 @@ async function listWith(token: string): Promise<string[]> {
     if (!(after = next) || names.length >= 1000) return names;
   }
 }
+
+/** For how long the service keeps history for a laptop that has only looked at a manuscript, and is silent. */
+export const pinExpiryDays = 30;

@@ -3,6 +3,7 @@ import type { ComponentChildren } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
 import type { Copy, Manuscript, Notice } from "../src/browser.js";
 import { textOf, type Delta } from "../src/delta.js";
+import { pinExpiryDays } from "./account.js";
 import { download, Icon, plural, Tool, useRefresh } from "./ui.js";
 import type { Unsent } from "./unsent.js";
 
@@ -63,6 +64,20 @@ function describe({ doc, notes, elsewhere }: Work): [state: string, icon: IconNo
   if (readOnly) return ["saved", Eye, "Read only", "Your link lets you read this manuscript."];
   if (waiting > 0) return ["syncing", Laptop, "On this laptop", `${safe}, and is on its way to the server.`];
   return ["saved", Check, "Saved", "The server has everything."];
+}
+
+/** Shown while this laptop has only looked at the manuscript, so that its pin can expire. */
+export function KeepOffline({ doc, notes }: Work) {
+  useRefresh((refresh) => [doc.on("status", refresh)], [doc], 300);
+  if (!doc.status.pinExpires) return null;
+  const why =
+    `You have only looked at this manuscript here. If this laptop stays offline for over ${pinExpiryDays} days, ` +
+    "edits made on it are merged paragraph by paragraph, not exactly. Editing it, or pressing this, lifts that limit.";
+  return (
+    <button class="keep-offline" title={why} onClick={() => void Promise.all([doc.keepOffline(), notes.keepOffline()])}>
+      Kept for {pinExpiryDays} days · Keep offline
+    </button>
+  );
 }
 
 /** What the writer must not miss. A fallback is shown until it is dismissed, even if it happened with no page open. */

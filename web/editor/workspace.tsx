@@ -14,7 +14,7 @@ import { Files } from "./files.js";
 import { RecoveredBanner, RecoveredPanel, useRecovered } from "./recovered.js";
 import { fillSample, sampleName } from "./sample.js";
 import { Share } from "./share.js";
-import { Notices, StatusPill } from "./status.js";
+import { KeepOffline, Notices, StatusPill } from "./status.js";
 import { StoragePanel } from "./storage.js";
 import { commentsOf } from "./threads.js";
 import { Toolbar } from "./toolbar.js";
@@ -128,6 +128,7 @@ function Open({ stet, account, name, menu, unsent, doc, notes }: Props & { doc: 
         <div class="title">
           <h1>{name}</h1>
           <StatusPill doc={doc} notes={notes} elsewhere={elsewhere} />
+          <KeepOffline doc={doc} notes={notes} />
         </div>
         <Peers doc={doc} />
         <Tool icon={MessagesSquare} label="Comments" on={panel === "comments"} onClick={toggle("comments")} />

@@ -31,6 +31,11 @@ export interface Options {
    * one for each subject at each `url`. Never let two people share one, or name it after anything that can change.
    */
   database?: string;
+  /**
+   * Lets the service stop keeping history for this laptop's sake after so many silent days, in a manuscript that was only
+   * looked at. The first edit, or `keepOffline()`, makes that pin permanent. By default no pin expires.
+   */
+  pinExpiryDays?: number;
   /** Types of mark besides the usual ones. */
   types?: Record<string, MarkType>;
 }
@@ -64,6 +69,7 @@ export function setupFor(options: Options, databasePrefix: string, wasm: string)
     tokens,
     name: options.name ?? subject ?? "",
     types: options.types,
+    pinExpiryDays: options.pinExpiryDays,
     wasm,
   };
 }
@@ -119,7 +125,7 @@ export class Stet {
       const owner = {
         images: this.#images,
         send: (request: Request) => this.#send(request),
-        call: <T>(op: "storage" | "copies") => this.#call<T>({ op, call: ++this.#serial, name }),
+        call: <T>(op: "storage" | "copies" | "keepOffline") => this.#call<T>({ op, call: ++this.#serial, name }),
         forget: (manuscript: Manuscript) => void this.#manuscripts.delete(manuscript),
       };
       const manuscript: Manuscript = new Manuscript(name, owner, (error) => {

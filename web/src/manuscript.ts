@@ -36,7 +36,7 @@ interface Events {
 export interface Owner {
   images: Images;
   send(request: Request): void;
-  call<T>(op: "storage" | "copies"): Promise<T>;
+  call<T>(op: "storage" | "copies" | "keepOffline"): Promise<T>;
   forget(manuscript: Manuscript): void;
 }
 
@@ -69,6 +69,7 @@ export class Manuscript {
     waiting: 0,
     readOnly: false,
     missing: false,
+    pinExpires: false,
     canUndo: false,
     canRedo: false,
     cut: 0,
@@ -193,6 +194,11 @@ export class Manuscript {
 
   storage(): Promise<Storage> {
     return this.#owner.call("storage");
+  }
+
+  /** Makes this laptop's pin permanent, as an edit would. `status.pinExpires` is false once the service has heard. */
+  keepOffline(): Promise<void> {
+    return this.#owner.call("keepOffline");
   }
 
   /** The versions that this laptop kept aside before each fallback, oldest first. */

@@ -10,7 +10,7 @@ export type Request =
   | { op: "edit"; session: string; seen: number; patch: Delta; group: boolean; types?: Record<string, MarkType> }
   | { op: "select"; session: string; seen: number; selection: [number, number] }
   | { op: "seen" | "undo" | "redo" | "close"; session: string; seen: number }
-  | { op: "storage" | "copies"; call: number; name: string }
+  | { op: "storage" | "copies" | "keepOffline"; call: number; name: string }
   | { op: "leave"; call: number; name: string; discard: boolean }
   | { op: "list"; call: number }
   | { op: "resumed" }
@@ -55,6 +55,8 @@ export interface EngineStatus {
    * blank page, unless the writer means to make a new one. What is written now is added to whatever the service has.
    */
   missing: boolean;
+  /** Whether the service may stop keeping history for this laptop's sake; see `pinExpiryDays` in the options. */
+  pinExpires: boolean;
   canUndo: boolean;
   canRedo: boolean;
   /** The newest cut that this laptop has. */
@@ -126,6 +128,7 @@ export interface Setup {
   tokens: string[];
   name: string;
   types?: Record<string, MarkType>;
+  pinExpiryDays?: number;
   wasm: string;
   /** In a browser, the id of the worker's own tab. */
   tab?: string;

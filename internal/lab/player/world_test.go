@@ -249,7 +249,7 @@ func (w *world) endRecovery() {
 // stillAway reports whether a laptop has something of the lost log that the service lacks.
 func (w *world) stillAway(l *laptop) bool {
 	d := w.devices[l.name]
-	return !d.options.ReadOnly && !d.hostile && !d.leaving && !w.service.Ledger().Descends(d.Ledger().Place())
+	return !d.options.ReadOnly && !d.hostile && !d.released && !d.Status().Left && !w.service.Ledger().Descends(d.Ledger().Place())
 }
 
 // device returns a step's laptop. A new one opens the manuscript online, unless its first step says otherwise.

@@ -130,13 +130,13 @@ func (e *env) Handle(_ context.Context, r slog.Record) error {
 
 // A simulated token is a level, and the Unix time at which it expires.
 func token(level auth.Level, expires time.Time) string {
-	return fmt.Sprint(uint8(level), expires.Unix())
+	return fmt.Sprintf("%d:%d", uint8(level), expires.Unix())
 }
 
 func verify(token string, now time.Time) (auth.Claims, error) {
 	var level uint8
 	var expires int64
-	if _, err := fmt.Sscan(token, &level, &expires); err != nil {
+	if _, err := fmt.Sscanf(token, "%d:%d", &level, &expires); err != nil {
 		return auth.Claims{}, auth.ErrInvalid
 	} else if now.Unix() >= expires {
 		return auth.Claims{}, auth.ErrExpired

@@ -33,11 +33,12 @@ type Host interface {
 
 // Config is what an engine starts with.
 type Config struct {
-	Token, Name string
-	Tab         string     // the one that ends with this engine
-	Awaited     []string   // the tabs that are open now, and may have had sessions with the engine before
-	Types       text.Types // those that do not behave as an undeclared type would
-	Stored      []Summary  // the manuscripts on the disk
+	Token, Name   string
+	Tab           string     // the one that ends with this engine
+	Awaited       []string   // the tabs that are open now, and may have had sessions with the engine before
+	Types         text.Types // those that do not behave as an undeclared type would
+	PinExpiryDays float64    // for manuscripts that are only looked at; 0 for never
+	Stored        []Summary  // the manuscripts on the disk
 }
 
 // Manuscripts that no page asks for are loaded this far apart, so that they do not hold up those that one does.
@@ -121,6 +122,15 @@ func (e *Engine) Request(tab string, message []byte) error {
 			} else {
 				e.answer(tab, r.Call, m.storage(), nil)
 			}
+		})
+	case "keepOffline":
+		m := e.manuscript(r.Name)
+		m.whenLoaded(func() {
+			if m.err == nil {
+				m.laptop.KeepOffline()
+				e.Touch(m.name)
+			}
+			e.answer(tab, r.Call, nil, m.err)
 		})
 	case "leave":
 		m := e.manuscript(r.Name)
@@ -222,6 +232,7 @@ func (e *Engine) Loaded(name string, writes [][]byte, sessions []byte, access Ac
 	if m.access, m.err = access, err; err == nil {
 		m.laptop, m.err = e.Open(name, writes, replica.Options{
 			Name: e.config.Name, ReadOnly: access.ReadOnly, Types: e.config.Types, OnNotice: m.notice, OnPresence: m.hear,
+			PinExpiry: time.Duration(e.config.PinExpiryDays * 24 * float64(time.Hour)),
 			MarkLimit: text.UsualMarkLimit, Cutting: func(c *text.Cut) { e.cuts = append(e.cuts, cut{c, name}) },
 		})
 	}

@@ -1,0 +1,252 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/server"
+)
+
+// A Pin is a laptop that may edit, and the oldest cut that it holds.
+type Pin struct {
+	Laptop  string    `json:"laptop"`
+	Name    string    `json:"name"`
+	Cut     uint32    `json:"cut"`
+	Since   time.Time `json:"since"`
+	Expires time.Time `json:"expires,omitzero"` // as the laptop has asked, if it stays silent
+}
+
+func pinOf(m *manuscriptlog.Member) Pin {
+	p := Pin{Laptop: strconv.FormatUint(m.ID, 16), Name: m.Name, Cut: min(m.Held, m.Granted), Since: unix(m.Seen)}
+	if m.Expiry > 0 {
+		p.Expires = unix(m.Seen + uint64(m.Expiry))
+	}
+	return p
+}
+
+// isBehind reports whether a laptop holds a cut older than the newest. Only such a pin costs anything.
+func isBehind(l *manuscriptlog.Ledger, m *manuscriptlog.Member) bool {
+	return min(m.Held, m.Granted) < l.Newest().Cut
+}
+
+// A pinFilter chooses pins. Every field that is set must match.
+type pinFilter struct {
+	name        string
+	subject     string
+	silentSince time.Time
+}
+
+func readPinFilter(r *request) (f pinFilter, err error) {
+	query := r.URL.Query()
+	f.name, f.subject = r.PathValue("laptop"), query.Get("subject")
+	if query.Has("silent_days") {
+		days, err := strconv.ParseFloat(query.Get("silent_days"), 64)
+		if err != nil || !(days >= 0 && days < 100_000) {
+			return f, fail(http.StatusBadRequest, "silent_days must be a number of days")
+		}
+		f.silentSince = time.Now().Add(-time.Duration(days * 24 * float64(time.Hour)))
+	}
+	return f, nil
+}
+
+func (f pinFilter) matches(l *manuscriptlog.Ledger, m *manuscriptlog.Member) bool {
+	// A laptop that is connected is granted each cut, so one that is behind has really been silent since it was last seen.
+	silent := isBehind(l, m) && !unix(m.Seen).After(f.silentSince)
+	ofSubject := m.Name == f.subject || strings.HasPrefix(m.Name, f.subject+"/")
+	switch {
+	case m.Gone():
+		return false
+	case m.ID == manuscriptlog.BackupID && f != pinFilter{}:
+		return m.Name == f.name // only by its name, so that nobody spoils the newest backup by accident
+	}
+	return (f.name == "" || m.Name == f.name) && (f.subject == "" || ofSubject) && (f.silentSince.IsZero() || silent)
+}
+
+// administered opens the catalog, and lists the manuscripts on which the token has admin.
+func (a *API) administered(r *request) (*server.Catalog, []string, error) {
+	if !slices.Contains(slices.Collect(maps.Values(r.claims.Grants)), auth.Admin) {
+		return nil, nil, fail(http.StatusForbidden, "this needs admin access; use a token from `stet token --admin '*'`")
+	}
+	catalog, err := server.OpenCatalog(r.ctx, a.stores)
+	if err != nil {
+		return nil, nil, err
+	}
+	names := slices.DeleteFunc(slices.Clone(catalog.Names), func(name string) bool { return r.claims.Level(name) < auth.Admin })
+	return catalog, names, nil
+}
+
+// CostlyPins are the manuscripts on which absent laptops cost the most.
+type CostlyPins struct {
+	Manuscripts []PinnedManuscript `json:"manuscripts"`
+	Unmeasured  int                `json:"unmeasured"` // smaller ones that might have been among them
+}
+
+// A PinnedManuscript says what is stored for laptops that are behind. Pins share that, so it has no figure for each.
+type PinnedManuscript struct {
+	Name     string `json:"name"`
+	Snapshot int    `json:"snapshot_bytes"`
+	Cost     int    `json:"pin_bytes"` // how much smaller the snapshot would be without these pins
+	Pins     []Pin  `json:"pins"`      // the oldest first
+}
+
+const (
+	defaultCostly = 20
+	maxMeasured   = 200 // manuscripts for one request; each takes about as long as a cut
+)
+
+// costlyPins measures the largest manuscripts that have matching pins, until the rest are too small to matter.
+func (a *API) costlyPins(r *request) error {
+	filter, err := readPinFilter(r)
+	if err != nil {
+		return err
+	}
+	limit, err := strconv.Atoi(cmp.Or(r.URL.Query().Get("limit"), strconv.Itoa(defaultCostly)))
+	if err != nil || limit < 1 || limit > maxMeasured {
+		return fail(http.StatusBadRequest, "limit must be from 1 to %d", maxMeasured)
+	}
+	catalog, names, err := a.administered(r)
+	if err != nil {
+		return err
+	}
+	candidates := make([]PinnedManuscript, len(names))
+	err = parallel(r.Context(), len(names), func(ctx context.Context, i int) error {
+		ledger, err := catalog.Ledger(ctx, names[i])
+		if err == nil {
+			candidates[i] = pinnedManuscript(names[i], ledger, filter)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	candidates = slices.DeleteFunc(candidates, func(m PinnedManuscript) bool { return len(m.Pins) == 0 })
+	slices.SortStableFunc(candidates, func(x, y PinnedManuscript) int { return y.Snapshot - x.Snapshot })
+
+	costliest := CostlyPins{Manuscripts: []PinnedManuscript{}}
+	for i, m := range candidates {
+		found := costliest.Manuscripts
+		if len(found) == limit && m.Snapshot <= found[limit-1].Cost {
+			break
+		}
+		if i >= maxMeasured {
+			costliest.Unmeasured++
+			continue
+		}
+		if m.Cost, err = a.measurePins(r.Context(), catalog, m.Name, filter); err != nil {
+			return err
+		}
+		found = append(found, m)
+		slices.SortStableFunc(found, func(x, y PinnedManuscript) int { return y.Cost - x.Cost })
+		costliest.Manuscripts = found[:min(len(found), limit)]
+	}
+	return r.reply(http.StatusOK, costliest)
+}
+
+func pinnedManuscript(name string, l *manuscriptlog.Ledger, filter pinFilter) PinnedManuscript {
+	m := PinnedManuscript{Name: name}
+	if n := len(l.Samples); n > 0 {
+		m.Snapshot = int(l.Samples[n-1].Stored)
+	}
+	for i := range l.Members {
+		if member := &l.Members[i]; isBehind(l, member) && filter.matches(l, member) {
+			m.Pins = append(m.Pins, pinOf(member))
+		}
+	}
+	slices.SortStableFunc(m.Pins, func(x, y Pin) int { return cmp.Compare(x.Cut, y.Cut) })
+	return m
+}
+
+func (a *API) measurePins(ctx context.Context, catalog *server.Catalog, name string, filter pinFilter) (int, error) {
+	stored, err := catalog.Read(ctx, name)
+	if err != nil {
+		return 0, err
+	}
+	return a.server.PinCost(stored.Archive, func(m *manuscriptlog.Member) bool {
+		now := stored.Ledger.Member(m.ID)
+		return isBehind(stored.Ledger, now) && filter.matches(stored.Ledger, now)
+	})
+}
+
+// Retiring is one line of the progress of retiring laptops everywhere.
+type Retiring struct {
+	Checked  int      `json:"checked"`
+	Total    int      `json:"total"`
+	Retired  []string `json:"retired,omitempty"` // manuscripts
+	Finished bool     `json:"finished,omitempty"`
+	Error    string   `json:"error,omitempty"`
+}
+
+func (a *API) retireEverywhere(r *request) error {
+	filter, err := readPinFilter(r)
+	if err != nil {
+		return err
+	}
+	catalog, names, err := a.administered(r)
+	if err != nil {
+		return err
+	}
+	if filter == (pinFilter{}) {
+		return fail(http.StatusBadRequest, "give a subject or silent_days, or this would retire every laptop")
+	}
+	r.w.Header().Set("Content-Type", "application/x-ndjson")
+	out, line := json.NewEncoder(&stream{w: r.w}), Retiring{Total: len(names)}
+	for batch := range slices.Chunk(names, maxPage) {
+		retired := make([]string, len(batch))
+		err := parallel(r.Context(), len(batch), func(ctx context.Context, i int) error {
+			found, err := a.retireMatching(ctx, catalog, batch[i], filter)
+			if found {
+				retired[i] = batch[i]
+			}
+			return err
+		})
+		line.Retired = slices.DeleteFunc(retired, func(name string) bool { return name == "" })
+		if err != nil {
+			line.Error = err.Error()
+			out.Encode(line)
+			return nil
+		}
+		line.Checked += len(batch)
+		out.Encode(line)
+	}
+	line.Retired, line.Finished = nil, true
+	out.Encode(line)
+	return nil
+}
+
+// retireMatching retires laptops in one manuscript, and reports whether there were any.
+func (a *API) retireMatching(ctx context.Context, catalog *server.Catalog, name string, filter pinFilter) (found bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	ledger, err := catalog.Ledger(ctx, name)
+	if err != nil {
+		return false, err
+	}
+	var ids []uint64
+	for i := range ledger.Members {
+		if m := &ledger.Members[i]; filter.matches(ledger, m) {
+			ids = append(ids, m.ID)
+		}
+	}
+	if len(ids) == 0 {
+		return false, nil
+	}
+	// The catalog may be minutes old by now, and a laptop may have come back since.
+	report, err := a.server.Call(ctx, name, server.Stat, 0)
+	if err != nil {
+		return false, err
+	}
+	ids = slices.DeleteFunc(ids, func(id uint64) bool { return !filter.matches(report.Ledger, report.Ledger.Member(id)) })
+	return len(ids) > 0, parallel(ctx, len(ids), func(ctx context.Context, i int) error {
+		_, err := a.server.Call(ctx, name, server.Retire, ids[i])
+		return err
+	})
+}

@@ -1,0 +1,30 @@
+package server
+
+import (
+	"github.com/stetsync/stet/internal/manuscriptlog"
+)
+
+// PinCost returns how many bytes a cut of a manuscript would save if some laptops were retired first, beyond what it
+// would save anyway. It takes both cuts on copies, so it costs as much as they would.
+func (s *Server) PinCost(stored manuscriptlog.Archive, retire func(*manuscriptlog.Member) bool) (saved int, err error) {
+	_, err = s.compute(func() error {
+		with, err := stored.At(stored.Last())
+		if err != nil {
+			return err
+		}
+		without := manuscriptlog.State{Ledger: with.Ledger.Clone(), Doc: with.Doc.Clone()}
+		for i := range without.Ledger.Members {
+			if retire(&without.Ledger.Members[i]) {
+				_ = without.Apply(&manuscriptlog.Entry{Kind: manuscriptlog.Retire, Member: i}) // it names a member, so it fits
+			}
+		}
+		for _, state := range []manuscriptlog.State{with, without} {
+			if err := state.Apply(&manuscriptlog.Entry{Kind: manuscriptlog.Cut, Policy: s.cfg.Policy}); err != nil {
+				return err
+			}
+		}
+		saved = max(0, len(with.SnapshotSmall())-len(without.SnapshotSmall()))
+		return nil
+	})
+	return saved, err
+}
