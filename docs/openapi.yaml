@@ -698,6 +698,7 @@ components:
               name: { type: string }
               cut: { type: integer, description: The oldest that it holds. }
               since: { type: string, format: date-time, description: When it was last granted a cut. }
+              expires: { type: string, format: date-time, description: When it may be released if the laptop stays silent. Absent if it asked for no expiry. }
         samples:
           type: array
           description: Storage at some of the cuts, the newest last.

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/url"
@@ -281,7 +282,7 @@ func TestListingAndRetiringCostlyPins(t *testing.T) {
 		}
 		check(t, m.WaitSaved(s.Ctx))
 		s.Do(200, s.Admin, "POST", "manuscripts/"+name+"/cut", "")
-		check(t, m.WaitSynced(s.Ctx))
+		s.Eventually("the writer has confirmed the cut", func() bool { return pins(s, name)[0].Cut > 0 })
 	}
 	list := func(query string) (costly api.CostlyPins) {
 		check(t, json.Unmarshal([]byte(s.Do(200, s.Admin, "GET", "pins?"+query, "")), &costly))
@@ -306,5 +307,12 @@ func TestListingAndRetiringCostlyPins(t *testing.T) {
 	s.Do(200, s.Admin, "DELETE", "pins?subject=vic", "")
 	if got := pins(s, "untouched"); len(got) != 1 || got[0].Name != "root/writer" {
 		t.Errorf("after retiring the subject there are %+v", got)
+	}
+}
+
+func check(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -6,7 +6,7 @@ import { Menu } from "lucide";
 import { render } from "preact";
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { connect } from "../src/browser.js";
-import { accounts, route, serviceUrl, tokensKey, writerName, type Account , pinExpiryDays } from "./account.js";
+import { accounts, route, serviceUrl, tokensKey, writerName, type Account, pinExpiryDays } from "./account.js";
 import { Sidebar } from "./sidebar.js";
 import { listen, Tool } from "./ui.js";
 import { UnsentBanners, useUnsent } from "./unsent.js";
@@ -41,7 +41,10 @@ function App() {
 }
 
 function Desk({ account, doc }: { account: Account; doc?: string }) {
-  const stet = useMemo(() => connect({ url: serviceUrl, token: account.tokens, name: writerName(account), pinExpiryDays }), []);
+  const stet = useMemo(
+    () => connect({ url: serviceUrl, token: account.tokens, name: writerName(account), pinExpiryDays }),
+    [],
+  );
   const unsent = useUnsent(stet, account);
   const [listed, setListed] = useState(!doc);
   useEffect(() => () => void stet.close(), []);

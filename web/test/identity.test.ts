@@ -173,3 +173,25 @@ test("a first visit downloads the engine once", async () => {
   const { received } = laptop.network;
   assert.ok(received > engine && received < 2 * engine, `${received} bytes came, and the engine is ${engine}`);
 });
+
+test("a book that was only looked at has a pin that expires, until it is edited or kept", async () => {
+  await begin("glanced", "kept", "edited");
+  const token = tokenOf("Vic", 3600, "glanced", "kept", "edited");
+  const expires = async (name: string) => {
+    const pins: { name: string; expires?: string }[] = JSON.parse(await server.api("GET", name, "")).pins;
+    return pins.find((pin) => pin.name.startsWith("Vic"))!.expires !== undefined;
+  };
+  const acts: Record<string, (page: Page) => Promise<void>> = {
+    glanced: async () => {},
+    kept: (page) => page.locator(".keep-offline").click(),
+    edited: (page) => type(page, "!"),
+  };
+  for (const [name, act] of Object.entries(acts)) {
+    const page = await laptop.open(name, token);
+    await shows(page, ".keep-offline", /30 days/);
+    await eventually(async () => assert.ok(await expires(name)));
+    await act(page);
+    if (name !== "glanced") await page.locator(".keep-offline").waitFor({ state: "detached" });
+    assert.equal(await expires(name), name === "glanced");
+  }
+});

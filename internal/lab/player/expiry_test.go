@@ -13,7 +13,10 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
-const day = 24 * 60 * 60
+const (
+	day        = 24 * 60 * 60
+	bookLength = 10_000
+)
 
 // A calendar is one manuscript whose service has a clock, with the never-compacted replay of its log.
 type calendar struct {
@@ -56,6 +59,15 @@ func (c *calendar) pass(days uint64) {
 
 func (c *calendar) pinned(l *laptop) bool { return !c.service.Ledger().Member(l.ID()).Gone() }
 
+// floor returns the bytes of the visible text and formatting alone.
+func (c *calendar) floor() int {
+	state, err := c.state()
+	c.ok(err)
+	_, err = state.Doc.Compact(nil)
+	c.ok(err)
+	return len(state.Doc.SnapshotSmall())
+}
+
 func (c *calendar) words(n int) string {
 	letters := make([]byte, n)
 	for i := range letters {
@@ -71,6 +83,9 @@ func (c *calendar) revise(l *laptop, passages int) {
 		at := c.IntN(l.Doc().Len() - n)
 		_, err := l.Delete(at, n)
 		c.ok(err)
+		if l.Doc().Len() > bookLength { // two writers have replaced one passage
+			continue
+		}
 		_, err = l.Insert(at, c.words(n))
 		c.ok(err)
 		if c.IntN(4) == 0 {
@@ -88,7 +103,7 @@ func TestAYearOfVisitorsLevelsOff(t *testing.T) {
 	for _, name := range []string{"ann", "ben", "cyd"} {
 		writers = append(writers, c.visit(name))
 	}
-	_, err := writers[0].Insert(0, c.words(10_000))
+	_, err := writers[0].Insert(0, c.words(bookLength))
 	c.ok(err)
 	for _, l := range writers {
 		c.ok(c.sync(l))
@@ -107,6 +122,9 @@ func TestAYearOfVisitorsLevelsOff(t *testing.T) {
 		bytes, err := c.service.StoredBytes()
 		c.ok(err)
 		stored = append(stored, bytes)
+		if today%70 == 0 {
+			t.Logf("day %d: %d bytes, of which the ledger is %d, and the floor %d", today, bytes, len(c.service.Ledger().Encode()), c.floor())
+		}
 	}
 
 	// The ledger remembers 128 laptops that have gone, so it is full only after 160 days.
