@@ -52,6 +52,9 @@ a version without the chapter that a co-editor then wrote; now a deletion of tex
 
 ## Cost
 
+In Chromium, after wiping a book of 557,823 characters, the version was listed in 0.5 s, compared in 0.9 s and restored
+exactly in 3.7 s (one run, on a busy machine).
+
 The first hook ran outside the server's bound on computing. In a load run that made many large deletions it took 60% of
 the servers' processor time, 16 versions at once on the cores that keystrokes need. It now shares the cuts' cores
 (74e49b4). A version of a full-size book costs up to a second there, and delays that manuscript's cut by as much.

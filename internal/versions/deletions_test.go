@@ -11,6 +11,9 @@ import (
 // In a book's history 93% of what is typed is deleted again. A version for every 2,000 characters of that would be
 // thousands of versions, so only deletions that come together may count.
 func TestFewOfABooksDeletionsAreLarge(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays a book's history")
+	}
 	doc, f := text.New(), newFinder(0)
 	deleted, index := 0, uint64(0)
 	for s := range must(book.Steps(book.Options{Seed: 1, Scale: *scale, Cuts: 1})) {

@@ -22,6 +22,9 @@ var (
 // TestTwentyVersions stores twenty readings of a book, each 1% from the one before, and compares their bytes with the
 // floor: the last reading alone, as the engine would store it.
 func TestTwentyVersions(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays a book's history")
+	}
 	written := lastReadings(t, 20)
 	last := written[len(written)-1]
 	for _, c := range []struct {
