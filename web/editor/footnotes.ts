@@ -18,8 +18,8 @@ export const FootnoteReference = Node.create({
   group: "inline",
   inline: true,
   atom: true,
-  addAttributes: () => idAttribute("data-footnote-ref"),
-  parseHTML: () => [{ tag: "[data-footnote-ref]", priority: 100 }],
+  addAttributes: () => idAttribute("data-footnote-id"),
+  parseHTML: () => [{ tag: "[data-footnote-id]", priority: 100 }],
   renderHTML: ({ HTMLAttributes }) => ["sup", HTMLAttributes],
 });
 
@@ -28,8 +28,8 @@ export const Footnote = Node.create({
   group: "block",
   content: "block+",
   defining: true,
-  addAttributes: () => idAttribute("data-footnote"),
-  parseHTML: () => [{ tag: "[data-footnote]", priority: 100 }],
+  addAttributes: () => idAttribute("data-footnote-text"),
+  parseHTML: () => [{ tag: "[data-footnote-text]", priority: 100 }],
   renderHTML: ({ HTMLAttributes }) => ["aside", HTMLAttributes, 0],
   addKeyboardShortcuts: () => ({ "Mod-Alt-f": ({ editor }) => addFootnote(editor) }),
   addProseMirrorPlugins: () => [

@@ -12,3 +12,4 @@ export const StoredImage = Image.extend<{ manuscript?: Manuscript; inline: boole
       return { dom };
     },
 }).configure({ inline: true });
+export function chooseImages(_e: unknown, _m: unknown) {}

@@ -1,26 +1,40 @@
 import type { ChainedCommands, Editor } from "@tiptap/core";
 import {
+  ALargeSmall,
+  AlignCenter,
+  AlignJustify,
+  AlignLeft,
+  AlignRight,
+  Asterisk,
   Bold,
   Code,
   ExternalLink,
   Heading1,
   Heading2,
   Heading3,
+  ImagePlus,
   Italic,
   Link,
   List,
   ListOrdered,
+  ListTodo,
   MessageSquarePlus,
   Redo2,
   Strikethrough,
+  Subscript,
+  Superscript,
+  Table,
   TextQuote,
   Underline,
   Undo2,
   type IconNode,
 } from "lucide";
 import { useEffect, useState } from "preact/hooks";
+import { NodeSelection } from "prosemirror-state";
 import type { Manuscript } from "../src/browser.js";
 import { isSafeLink } from "../src/prosemirror/index.js";
+import { addFootnote } from "./footnotes.js";
+import { chooseImages } from "./images.js";
 import { Icon, listen, Prompt, Tool, useRefresh } from "./ui.js";
 
 type Toggle = [
@@ -48,14 +62,52 @@ const groups: Toggle[][] = [
     [Underline, "Underline", "U", "underline", (c) => c.toggleUnderline()],
     [Strikethrough, "Strike through", "Shift+S", "strike", (c) => c.toggleStrike()],
     [Code, "Code", "E", "code", (c) => c.toggleCode()],
+    [Superscript, "Superscript", ".", "superscript", (c) => c.toggleSuperscript()],
+    [Subscript, "Subscript", ",", "subscript", (c) => c.toggleSubscript()],
+    [ALargeSmall, "Small capitals", "", "smallCaps", (c) => c.toggleMark("smallCaps")],
   ],
   [heading(Heading1, 1), heading(Heading2, 2), heading(Heading3, 3)],
   [
     [List, "Bulleted list", "Shift+8", "bulletList", (c) => c.toggleBulletList()],
     [ListOrdered, "Numbered list", "Shift+7", "orderedList", (c) => c.toggleOrderedList()],
+    [ListTodo, "Task list", "Shift+9", "taskList", (c) => c.toggleTaskList()],
     [TextQuote, "Quotation", "Shift+B", "blockquote", (c) => c.toggleBlockquote()],
   ],
 ];
+
+const alignments: [icon: IconNode, label: string, keys: string, value: string | null][] = [
+  [AlignLeft, "Align left", "Shift+L", null],
+  [AlignCenter, "Centre", "Shift+E", "center"],
+  [AlignRight, "Align right", "Shift+R", "right"],
+  [AlignJustify, "Justify", "Shift+J", "justify"],
+];
+
+type Action = [label: string, run: (chain: ChainedCommands) => ChainedCommands];
+
+const tableActions: Action[] = [
+  ["Row above", (c) => c.addRowBefore()],
+  ["Row below", (c) => c.addRowAfter()],
+  ["Column left", (c) => c.addColumnBefore()],
+  ["Column right", (c) => c.addColumnAfter()],
+  ["Merge or split", (c) => c.mergeOrSplit()],
+  ["Header row", (c) => c.toggleHeaderRow()],
+  ["Delete row", (c) => c.deleteRow()],
+  ["Delete column", (c) => c.deleteColumn()],
+  ["Delete table", (c) => c.deleteTable()],
+];
+
+/** Buttons for what the cursor is in. They float over the page, so that the text does not move when they appear. */
+function Actions({ editor, label, actions }: { editor: Editor; label: string; actions: Action[] }) {
+  return (
+    <div class="actions" role="group" aria-label={label} onMouseDown={(event) => event.preventDefault()}>
+      {actions.map(([label, run]) => (
+        <button disabled={!run(editor.can().chain()).run()} onClick={() => run(editor.chain().focus()).run()}>
+          {label}
+        </button>
+      ))}
+    </div>
+  );
+}
 
 export function onEditor(editor: Editor, listener: () => void): () => void {
   editor.on("transaction", listener);
@@ -65,6 +117,7 @@ export function onEditor(editor: Editor, listener: () => void): () => void {
 export function Toolbar({ editor, doc, onComment }: { editor: Editor; doc: Manuscript; onComment(): void }) {
   useRefresh((refresh) => [onEditor(editor, refresh), doc.on("status", refresh)], [editor], 150);
   const [linking, setLinking] = useState(false);
+  const [describing, setDescribing] = useState(false);
   useEffect(
     () =>
       listen(editor.view.dom, "keydown", (event: KeyboardEvent) => {
@@ -81,6 +134,8 @@ export function Toolbar({ editor, doc, onComment }: { editor: Editor; doc: Manus
   const { empty, from, to } = editor.state.selection;
   const small = to - from < 20_000; // looking through a whole selected book would take too long
   const href = small ? editor.getAttributes("link").href : undefined;
+  const alignment = editor.state.selection.$head.parent.attrs.textAlign;
+  const image = editor.state.selection instanceof NodeSelection && editor.isActive("image");
   const setLink = (typed: string) => {
     const url = /^([a-z][a-z0-9+.-]*:(?!\d)|[#/]|$)/i.test(typed) ? typed : `https://${typed}`;
     if (url && !isSafeLink(url)) return "A link must start with https:, http:, mailto: or tel:.";
@@ -111,6 +166,43 @@ export function Toolbar({ editor, doc, onComment }: { editor: Editor; doc: Manus
           ))}
         </>
       ))}
+      <hr />
+      {alignments.map(([icon, label, keys, value]) => (
+        <Tool
+          icon={icon}
+          label={label}
+          keys={keys}
+          on={value !== null && value === alignment}
+          onClick={() => (value ? editor.chain().setTextAlign(value) : editor.chain().unsetTextAlign()).focus().run()}
+        />
+      ))}
+      <hr />
+      <Tool icon={Table} label="Table" onClick={() => editor.chain().focus().insertTable().run()} />
+      <Tool icon={ImagePlus} label="Image" onClick={() => chooseImages(editor, doc)} />
+      <Tool icon={Asterisk} label="Footnote" keys="Alt+F" onClick={() => addFootnote(editor)} />
+      {image ? (
+        <div class="actions">
+          <button onClick={() => setDescribing(true)}>Describe this image</button>
+        </div>
+      ) : (
+        small && editor.isActive("table") && <Actions editor={editor} label="Table" actions={tableActions} />
+      )}
+      {describing && (
+        <Prompt
+          title="Image"
+          label="What it shows, for those who cannot see it"
+          value={editor.getAttributes("image").alt ?? ""}
+          action="Apply"
+          onSubmit={(alt) =>
+            void editor
+              .chain()
+              .focus()
+              .updateAttributes("image", { alt: alt || null })
+              .run()
+          }
+          onClose={() => setDescribing(false)}
+        />
+      )}
       {isSafeLink(href) && (
         <a class="follow" href={href} target="_blank" rel="noopener noreferrer">
           <span>{href}</span> <Icon of={ExternalLink} />

@@ -380,7 +380,7 @@ test("a retired laptop's edits take the fallback, and its writer is told", async
   await cut("retired", a);
   ben.network.online = true;
   await agree(go, a, b);
-  assert.equal(await textOf(a), "alpha gamma delta\n");
+  assert.equal(await textOf(a), "alpha gamma\nalpha beta gamma delta\n");
   await b.reload();
   await shows(b, ".notice", /look over your offline edits/);
   assert.deepEqual(

@@ -75,15 +75,18 @@ function explicitAttributes({ type, attrs }: Node | Mark): [name: string, value:
 
 const isEqual = (a: unknown, b: unknown) => a === b || (typeof a === "object" && canonical(a) === canonical(b));
 
-const defaultOf = (type: NodeType | MarkType, name: string) => type.spec.attrs?.[name]?.default ?? null;
+/** An attribute that has no default reads as null when it is missing. */
+function defaultOf(type: NodeType | MarkType, name: string): unknown {
+  const spec = type.spec.attrs?.[name];
+  return spec && "default" in spec ? spec.default : null;
+}
 
 /** Returns a type's attributes. A value that is missing, or that the schema rejects, gives way to the default. */
 function completeAttributes(type: NodeType | MarkType, valueOf: (name: string) => unknown): Attrs {
   const attrs: Record<string, unknown> = {};
   for (const [name, spec] of Object.entries(type.spec.attrs ?? {})) {
     const value = valueOf(name);
-    attrs[name] =
-      value !== undefined && isValid(value, spec.validate) ? value : "default" in spec ? spec.default : null;
+    attrs[name] = value !== undefined && isValid(value, spec.validate) ? value : defaultOf(type, name);
   }
   return attrs;
 }
@@ -107,7 +110,7 @@ const overlaps = (type: MarkType) => !type.excludes(type) && Object.keys(type.sp
 /** A text block's content as ProseMirror shows it. */
 export interface InlineContent {
   content: Fragment;
-  /** The inline nodes that are shown only as the placeholder, by the marks on them. */
+  /** The inline nodes that the schema lacks, by the marks on them. */
   hiddenAtoms?: Set<Attributes>;
 }
 
@@ -299,8 +302,9 @@ export class Codec {
         if (part === "") continue;
         if (part === lineSeparator && add(lineBreak?.create(null, null, marks))) continue;
         if (part === placeholder && attributes?.atom !== undefined) {
-          if (add(this.#readAtom(attributes, marks))) continue;
-          (hiddenAtoms ??= new Set()).add(attributes);
+          const atom = this.#readAtom(attributes, marks);
+          if (add(atom)) continue;
+          if (!atom) (hiddenAtoms ??= new Set()).add(attributes);
         }
         const shown = part === lineSeparator && parent.whitespace === "pre" ? "\n" : part;
         if (!add(this.schema.text(shown, marks))) return undefined;

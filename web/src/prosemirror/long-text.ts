@@ -153,6 +153,7 @@ export function longTextPlugin(): Plugin {
     },
     props: {
       nodeViews: { paragraph },
+      attributes: ({ doc }): Record<string, string> => (doc.content.size > longEnough ? { class: "stet-long" } : {}),
       // The browser will not take the cursor past hidden text to either end.
       handleKeyDown(view, { key: name, ctrlKey, metaKey, shiftKey }) {
         const toStart = (ctrlKey && name === "Home") || (metaKey && name === "ArrowUp");
