@@ -48,6 +48,13 @@ sim:
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 100000
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 10000 -dense -run 'TestSeeds$$'
 
+# The binding on 100,000 random documents, and on many more random edits than `make test` has time for.
+.PHONY: schemas
+schemas: browser-tools
+	cd web && STET_SCALE=500 node --import tsx --test --test-reporter=spec --test-name-pattern='come back' test/replicas.test.ts
+	cd web && STET_SCALE=100 node --import tsx --test --test-reporter=spec --test-name-pattern='concurrent|smaller' test/replicas.test.ts
+	cd web && STET_SCALE=100 node --import tsx --test --test-reporter=spec test/binding.test.ts
+
 sizes: build
 	bench/sizes.sh
 
@@ -75,6 +82,13 @@ PEERS ?= loro
 bench-engine:
 	npm install --prefix bench/peers --no-package-lock --silent
 	go run ./bench/engine -peers '$(PEERS)' speed
+
+# The ProseMirror binding beside three others; see bench/bindings/README.md. The package is copied, so that all four use
+# one copy of ProseMirror.
+.PHONY: bench-bindings
+bench-bindings: web build
+	cd bench/bindings && npm ci --ignore-scripts --no-audit --no-fund && rm -rf stet && cp -r ../../web/lib stet
+	cd bench/bindings && npx tsx compare.mjs $(BINDINGS)
 
 # Stet beside Yjs on Hocuspocus, on the same cores; see bench/hocuspocus/README.md.
 .PHONY: bench-peer
