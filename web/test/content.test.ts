@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { eventually } from "./harness.js";
-import { paste, select, shows } from "./page.js";
+import { acknowledged, paste, select, shows } from "./page.js";
 import { ann, begin, ben, typeAfter } from "./stage.js";
 
 /** The text of each element on the page that a selector matches, without co-editors' names. */
@@ -129,4 +129,40 @@ test("footnotes are numbered in the order of their references", async () => {
   }
   await has(b, "aside", ["Earlier", "Later"]);
   await has(b, "aside[data-number='2']", ["Later"]);
+});
+
+const dot = "iVBORw0KGgoAAAANSUhEUgAAAAEAAAABCAYAAAAfFcSJAAAADUlEQVR42mNk+M9QDwADhgGAWjR9awAAAABJRU5ErkJggg==";
+
+/** Waits until so many pictures are drawn. */
+const draws = (page: Page, pictures: number) =>
+  eventually(async () => {
+    const images = page.locator(".ProseMirror .image img");
+    const widths = await images.evaluateAll((all) => all.map((img) => (img as HTMLImageElement).naturalWidth));
+    assert.deepEqual(widths, new Array(pictures).fill(1));
+  }, 20_000);
+
+test("a pasted image is stored by its hash, and one on the web is reported", async () => {
+  const html = `<p>See <img alt="A dot" src="data:image/png;base64,${dot}"> and <img src="https://example.org/a.png"></p>`;
+  const [a, b] = await pasteAtEnd("pasted image", html);
+  await draws(b, 1);
+  assert.match(JSON.stringify(await b.evaluate(() => doc.delta())), /"A dot".*"stet:sha256:[0-9a-f]{64}"/);
+  await has(b, ".image.absent", ["Image at https://example.org/a.png"]);
+  await shows(a, ".notice", /kept only as its address/);
+});
+
+test("an image that is added offline survives a reload, and reaches a co-editor later", async () => {
+  const [a, b] = await begin("offline image", "Start", ann, ben);
+  ann.network.online = false;
+  const [chooser] = await Promise.all([a.waitForEvent("filechooser"), press(a, "Image")]);
+  await chooser.setFiles([
+    { name: "notes.txt", mimeType: "text/plain", buffer: Buffer.from("not a picture") },
+    { name: "dot.png", mimeType: "image/png", buffer: Buffer.from(dot, "base64") },
+  ]);
+  await draws(a, 1);
+  await shows(a, ".notice", /notes.txt was left out/i);
+  await acknowledged(a);
+  await a.reload();
+  await draws(a, 1);
+  ann.network.online = true;
+  await draws(b, 1);
 });
