@@ -349,7 +349,7 @@ func (d *Doc) mark(e *Edit, logged, echo bool) error {
 		}
 	}
 	if d.held.batching {
-		d.held.strokes += max(0, b.strokes-shortMark)
+		d.held.strokes += max(0, b.strokes+reader.effort-shortMark)
 	}
 	if len(d.held.marks) == 0 { // or it would free their attrs
 		d.sweep()

@@ -113,11 +113,19 @@ func (p *palette) first(f format) *write {
 // A painter turns formats into what a reader sees. What it returns shares a few large arrays.
 type painter struct {
 	*palette
-	limit           int
-	named, unnamed  int // how many more of each there is room for
-	ids             []uint32
-	block           delta.Attributes
-	spelled, before delta.Attributes // scratch space
+	limit          int
+	named, unnamed int // how many more of each there is room for
+	block          delta.Attributes
+	effort         int // that changes have taken, counted as a brush counts strokes
+
+	lastChange struct {
+		from, to format
+		change   delta.Attributes
+	}
+
+	// Scratch space:
+	ids, idsBefore         []uint32
+	spelled, spelledBefore delta.Attributes
 }
 
 func (d *Doc) painter() painter { return painter{palette: &d.palette, limit: d.markLimit} }
@@ -195,18 +203,48 @@ func (p *painter) change(from, to format) delta.Attributes {
 	if from == to {
 		return nil
 	}
-	p.before = p.spell(p.before[:0], p.shown(from))
-	return p.before.Diff(p.scratch(to))
+	if last := &p.lastChange; from != last.from || to != last.to {
+		p.idsBefore = append(p.idsBefore[:0], p.shown(from)...)
+		was, now := p.trim(p.idsBefore, p.shown(to))
+		p.effort += len(p.idsBefore) / 8
+		p.spelledBefore, p.spelled = p.spell(p.spelledBefore[:0], was), p.spell(p.spelled[:0], now)
+		last.from, last.to, last.change = from, to, p.spelledBefore.Diff(p.spelled)
+	}
+	return p.lastChange.change
+}
+
+// trim takes off what two lists of attrs have in common at each end, without parting attrs of one type and name.
+func (p *painter) trim(a, b []uint32) (_, _ []uint32) {
+	parts := func(ids []uint32, i int) bool {
+		return i > 0 && i < len(ids) && compareLabels(&p.attrs[ids[i-1]], &p.attrs[ids[i]]) == 0
+	}
+	n := 0
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	for parts(a, n) || parts(b, n) {
+		n--
+	}
+	a, b, n = a[n:], b[n:], 0
+	for n < min(len(a), len(b)) && a[len(a)-1-n] == b[len(b)-1-n] {
+		n++
+	}
+	for n > 0 && (parts(a, len(a)-n) || parts(b, len(b)-n)) {
+		n--
+	}
+	return a[:len(a)-n], b[:len(b)-n]
 }
 
 // changeOf is change for formats that differ only in the key of one attr.
 func (p *painter) changeOf(from, to format, attr uint32) delta.Attributes {
-	if from == to || p.crowded(from) || p.crowded(to) {
+	if from == to || from == p.lastChange.from && to == p.lastChange.to || p.crowded(from) || p.crowded(to) {
 		return p.change(from, to)
 	}
 	a := p.attrs[attr]
-	if a.Value = p.value(to, &a); a.Value == p.value(from, &a) {
-		return nil
+	last := &p.lastChange
+	last.from, last.to, last.change = from, to, nil
+	if a.Value = p.value(to, &a); a.Value != p.value(from, &a) {
+		last.change = delta.Attributes{a}
 	}
-	return delta.Attributes{a}
+	return last.change
 }
