@@ -244,26 +244,39 @@ type dictionary[T comparable] struct {
 	ids    map[T]int // only once there are too many values to scan
 }
 
-// put writes the value's number and returns its index, and whether the caller must now spell it out.
-func (d *dictionary[T]) put(c *column, v T) (index int, fresh bool) {
-	const few = 8
+// few is how many of a dictionary's values are found by scanning.
+const few = 8
+
+// index returns a value's index, or for a new one the index that it would get.
+func (d *dictionary[T]) index(v T) int {
 	for i := range min(len(d.values), few) {
 		if d.values[i] == v {
-			c.uint(uint64(i + 1))
-			return i, false
+			return i
 		}
 	}
 	if i, ok := d.ids[v]; ok {
-		c.uint(uint64(i + 1))
-		return i, false
+		return i
 	}
-	if index = len(d.values); index >= few {
+	return len(d.values)
+}
+
+func (d *dictionary[T]) add(v T) {
+	if len(d.values) >= few {
 		if d.ids == nil {
 			d.ids = map[T]int{}
 		}
-		d.ids[v] = index
+		d.ids[v] = len(d.values)
 	}
 	d.values = append(d.values, v)
+}
+
+// put writes the value's number and returns its index, and whether the caller must now spell it out.
+func (d *dictionary[T]) put(c *column, v T) (index int, fresh bool) {
+	if index = d.index(v); index < len(d.values) {
+		c.uint(uint64(index + 1))
+		return index, false
+	}
+	d.add(v)
 	c.uint(0)
 	return index, true
 }

@@ -16,7 +16,18 @@ func (p pins) has(cut uint32) bool { return p.within(int32(cut), int32(cut)) }
 func (p pins) within(lo, hi int32) bool { return p.floor(hi) >= lo }
 
 // floor returns the newest pin at or before a window, or -1. It is all that any pin can tell about that window.
-func (p pins) floor(window int32) int32 {
+func (p pins) floor(window int32) int32 { return p.at(p.place(window)) }
+
+// at is the inverse of place.
+func (p pins) at(place int) int32 {
+	if place == 0 {
+		return -1
+	}
+	return int32(p[place-1])
+}
+
+// place returns how many pins are at or before a window.
+func (p pins) place(window int32) int {
 	lo, hi := 0, len(p)
 	for lo < hi {
 		if mid := (lo + hi) / 2; int32(p[mid]) <= window {
@@ -25,10 +36,7 @@ func (p pins) floor(window int32) int32 {
 			hi = mid
 		}
 	}
-	if lo == 0 {
-		return -1
-	}
-	return int32(p[lo-1])
+	return lo
 }
 
 // blur forgets a stamp from an unpinned cut, keeping only how it ranks against the pins.

@@ -166,8 +166,7 @@ type Stats struct {
 // Stats takes one pass over the document.
 func (d *Doc) Stats() Stats {
 	s := d.logged()
-	spans, _ := s.markSpans(nil)
-	stats := Stats{Live: int(s.root.visible), MarkRuns: len(spans)}
+	stats := Stats{Live: int(s.root.visible), MarkRuns: s.counts().marks}
 	for r := range s.all() {
 		switch {
 		case r.visible():

@@ -2,7 +2,6 @@ package text
 
 import (
 	"bytes"
-	"container/heap"
 	"math"
 	"unicode/utf8"
 
@@ -19,31 +18,56 @@ func Load(snapshot []byte) (*Doc, error) {
 	return (&loader{reader: r}).load()
 }
 
+// A loader reads what an encoder wrote.
 type loader struct {
 	*reader
+	snapshotContext
 	history
 	palette
-	who   replicas
-	kinds dictionary[string]
+	runs *builder
 
-	// The sweep through the cells that turns spans into formats:
-	spans      []markSpan // not yet reached
-	open       byEnd      // covering the current cell
-	current    format
-	writesLeft int
-	until      uint32 // the next cell at which a span starts or ends
+	unread  counts // what the counts still promise
+	format  format // the marks in force
+	died    int32  // of the current run
+	records uint32
+	ascii   bool
+	shelves [][]shelved
 }
 
-// byEnd is a heap.
-type byEnd []markSpan
-
-func (h byEnd) Len() int           { return len(h) }
-func (h byEnd) Less(i, j int) bool { return h[i].to < h[j].to }
-func (h byEnd) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *byEnd) Push(span any)     { *h = append(*h, span.(markSpan)) }
-func (h *byEnd) Pop() any          { *h = (*h)[:len(*h)-1]; return nil }
+// shelved is what it takes to set an attr again.
+type shelved struct {
+	attr   uint32
+	weight uint16
+}
 
 func (l *loader) load() (*Doc, error) {
+	l.unread.pieces = l.count(colCounts, pieceMemory)
+	l.unread.marks = l.count(colCounts, markMemory)
+	attrs := int(l.at(colCounts).uint(uint64(l.unread.marks)))
+	l.unread.text = int(l.at(colCounts).uint(math.MaxInt32))
+	l.readHeader()
+	text := bytes.Clone(l.at(colText).bytes(l.unread.text))
+	if !utf8.Valid(text) {
+		l.fail("the text is not UTF-8")
+	}
+	if l.err != nil {
+		return nil, l.err
+	}
+	l.ascii = utf8.RuneCount(text) == len(text)
+	l.runs = newBuilder(l.unread.pieces+len(text)/maxRun, text)
+	l.palette = newPalette(attrTable{attrs: make([]delta.Attribute, 0, attrs), since: make([]uint32, 0, attrs)}, 2*l.unread.marks)
+	l.lastDied = -1
+	l.readEvents()
+	if l.unread != (counts{}) {
+		l.fail("it holds less than it claims")
+	}
+	if err := l.close(); err != nil {
+		return nil, err
+	}
+	return &Doc{state: newState(l.history, l.runs, l.palette)}, nil
+}
+
+func (l *loader) readHeader() {
 	header := l.at(colHeader)
 	l.pins = make(pins, l.count(colHeader, pinMemory))
 	for i := range l.pins {
@@ -61,27 +85,9 @@ func (l *loader) load() (*Doc, error) {
 	if l.cut > 0 {
 		copy(l.digest[:], header.bytes(len(l.digest)))
 	}
-	runs, spans, writes := l.count(colHeader, runMemory), l.count(colHeader, markMemory), int(header.uint(math.MaxInt))
-	l.charge(writesMemory(writes, spans))
-	attrs := int(header.uint(uint64(spans)))
-	text := bytes.Clone(l.at(colText).bytes(int(header.uint(math.MaxInt32))))
-	if !utf8.Valid(text) {
-		l.fail("the text is not UTF-8")
-	}
-	if l.err != nil {
-		return nil, l.err
-	}
-	l.palette = newPalette(attrTable{attrs: make([]delta.Attribute, 0, attrs), since: make([]uint32, 0, attrs)}, 2*spans)
-	l.writesLeft = writes
-	l.readMarks(spans)
-	b := l.readRuns(runs, text)
-	if err := l.close(); err != nil {
-		return nil, err
-	}
-	return &Doc{state: newState(l.history, b, l.palette)}, nil
 }
 
-// readClock leaves the highest stamp with its replica's last tick, which is what it has in any log that an owner accepts.
+// readClock gives the highest stamp its replica's last tick, which is what it has in any log that an owner accepts.
 func (l *loader) readClock() {
 	header, n := l.at(colHeader), l.count(colHeader, tickMemory)
 	for i := 0; i < n && l.err == nil; i++ {
@@ -95,228 +101,245 @@ func (l *loader) readClock() {
 	}
 }
 
-// readStamp reads the first of n stamps with consecutive ticks.
-func (l *loader) readStamp(c *stampColumns, cut, n uint32) Stamp {
-	replica, index := l.who.read(l.at(c.replica), l.at(colHeader))
-	next := c.expected(index)
-	era := int64(next.Era) + l.at(c.era).int()
-	tick := int64(next.Tick) + l.at(c.tick).int()
-	if era < 1 || era > MaxEra || tick < 1 || tick > MaxTick-int64(n) {
+func (l *loader) readEvents() {
+	for events := l.at(colEvents); ; {
+		event := int(events.uint(uint64(eventSet + len(l.styles.values))))
+		switch {
+		case l.err != nil || event == eventEnd:
+			return
+		case event >= eventSet:
+			l.set(event - eventSet)
+		case event >= eventRun:
+			l.run((event-eventRun)/deaths, (event-eventRun)%deaths)
+		case event >= eventUnsetRecent && event-eventUnsetRecent < len(l.latest):
+			l.unset(l.latest[len(l.latest)-1-(event-eventUnsetRecent)])
+		case event == eventUnset && len(l.shelves) > 0:
+			l.unsetOther(uint32(events.uint(uint64(len(l.shelves) - 1))))
+		case event == eventGap && len(l.open) > 0:
+			l.runs.last.gap = l.format
+		case event == eventMore && len(l.open) > 0:
+			l.piece()
+		default:
+			l.fail("event %d is out of place", event)
+		}
+	}
+}
+
+// run starts a run, and reads its first piece.
+func (l *loader) run(origin, death int) {
+	stamp, born := l.readOrigin(origin)
+	switch death {
+	case deathNone:
+		l.died = never
+	case deathAtBirth:
+		l.died = born
+	case deathGiven:
+		l.lastDied = l.readWindow(colDied, max(born, l.lastDied))
+		fallthrough
+	case deathAsLast:
+		l.died = l.lastDied
+	}
+	if l.died < born || stamp.Tick == 0 && born == int32(l.cut) {
+		l.fail("a run has an impossible history")
+	}
+	if l.err == nil {
+		l.begin(stamp, born, origin)
+		l.piece()
+	}
+}
+
+func (l *loader) readOrigin(origin int) (stamp Stamp, born int32) {
+	if origin < originNear {
+		born = l.readWindow(colBorn, l.previousBirth())
+		cut := int64(born) + int64(originFar-origin) - l.at(colLag).int()
+		if cut < 0 || cut > int64(l.cut) {
+			l.fail("a run is typed under cut %d", cut)
+		}
+		if stamp.Cut = uint32(cut); origin == originFar {
+			stamp = l.readStamp(colRunReplica, stamp.Cut)
+		}
+		return stamp, born
+	}
+	back := max(0, origin-originResumed)
+	if back >= len(l.open) || origin == originNear && l.current().next.Tick == 0 {
+		l.fail("a run follows one that is not there")
+		return Stamp{}, 0
+	}
+	from := l.open[len(l.open)-1-back]
+	switch {
+	case origin == originNear:
+		return l.step(from.next, l.at(colNearEra).int(), l.at(colNearTick).int()), from.born
+	case from.next.Tick != 0:
+		return l.step(from.next, l.at(colNearEra).int(), 0), from.born
+	}
+	return from.next, from.born
+}
+
+// readWindow reads a pin, or -1, as a number of pins from another.
+func (l *loader) readWindow(column int, from int32) int32 {
+	place := int64(l.pins.place(from)) + l.at(column).int()
+	if place < 0 || place > int64(len(l.pins)) {
+		l.fail("a window is out of range")
+		return 0
+	}
+	return l.pins.at(int(place))
+}
+
+// readStamp reads a stamp's replica, era and tick from three columns.
+func (l *loader) readStamp(first int, cut uint32) Stamp {
+	replica, _ := l.who.read(l.at(first), l.at(colHeader))
+	from := l.expected(writer{cut, replica})
+	from.Cut, from.Replica = cut, replica
+	return l.step(from, l.at(first+1).int(), l.at(first+2).int())
+}
+
+func (l *loader) step(from Stamp, eras, ticks int64) Stamp {
+	era, tick := int64(from.Era)+eras, int64(from.Tick)+ticks
+	if era < 1 || era > MaxEra || tick < 1 || tick >= MaxTick {
 		l.fail("era %d or tick %d is out of range", era, tick)
 	}
-	next.Era, next.Tick = uint32(era), uint32(tick)+n
-	if last := (Stamp{cut, next.Era, replica, next.Tick - 1}); cut == l.cut && !l.clock.covers(last) {
-		l.fail("stamp %v is ahead of the clock", last)
-	}
-	return Stamp{cut, uint32(era), replica, uint32(tick)}
+	return Stamp{from.Cut, uint32(era), from.Replica, uint32(tick)}
 }
 
-func (l *loader) readRank(s *source) (cut uint32, stamped bool) {
-	v := s.uint(uint64(l.cut)<<1 | 1)
-	return uint32(v >> 1), v&1 == 1
-}
-
-func (l *loader) readMarks(n int) {
-	var (
-		byKind [][]uint32 // by type: the first span with each of its attrs
-		stamps = markStamps(&l.who)
-		from   uint32
-	)
-	l.spans = make([]markSpan, n)
-	for i := 0; i < n && l.err == nil; i++ {
-		name, kind := l.kinds.get(l.at(colMarkType), l.at(colHeader).string)
-		if kind == len(byKind) {
-			byKind = append(byKind, nil)
-		}
-		g, span := group(kind), &l.spans[i]
-		from += uint32(l.at(colMarkStart).uint(uint64(2*maxRecords - from)))
-		span.from, span.to = from, from+uint32(l.at(g+colLength).uint(uint64(2*maxRecords-from)))
-		if span.to == from {
-			l.fail("a mark is empty")
-		}
-		cut, stamped := l.readRank(l.at(g + colRank))
-		stamp := Stamp{Cut: cut}
-		if stamped {
-			stamp = l.readStamp(&stamps, cut, 1)
-		}
-		known := byKind[kind]
-		if back := int(l.at(g + colAttr).uint(uint64(len(known)))); back > 0 {
-			span.write = l.spans[known[len(known)-back]].write
-		} else {
-			span.write, byKind[kind] = l.readAttr(name, g), append(known, uint32(i))
-		}
-		span.stamp = stamp
+// checkClock makes sure that no edit made on the document can take a stamp that it holds.
+func (l *loader) checkClock(s Stamp) {
+	if s.Cut == l.cut && s.Tick != 0 && !l.clock.covers(s) {
+		l.fail("stamp %v is ahead of the clock", s)
 	}
 }
 
-func (l *loader) readAttr(kind string, group int) write {
-	a := attr{key: Key{Type: kind, Name: l.at(group + colName).string()}}
+// piece reads more records of the current run.
+func (l *loader) piece() {
+	r := run{stamp: l.current().next, born: l.current().born, died: l.died, on: l.format, gap: l.format}
+	lengths := l.at(colLiveLength)
+	if !r.visible() {
+		lengths = l.at(colDeadLength)
+	}
+	left := uint32(lengths.uint(maxRecords))
+	l.unread.pieces--
+	if left == 0 || left > maxRecords-l.records || left > MaxTick-r.stamp.Tick || l.unread.pieces < 0 {
+		l.fail("a run is empty, too long, or one too many")
+		return
+	}
+	l.records += left
+	l.advance(left)
+	l.checkClock(r.stampAt(left - 1))
+	for ; left > 0 && l.err == nil; left -= r.n {
+		if r.n = left; r.visible() {
+			r.n = min(left, maxRun)
+			l.takeText(&r)
+		}
+		l.runs.add(&r)
+		r.stamp = r.stampAt(r.n)
+	}
+}
+
+func (l *loader) takeText(r *run) {
+	used := len(l.runs.text) - l.unread.text
+	size, wide := int(r.n), 0
+	if !l.ascii {
+		size, wide = measure(l.runs.text[used:], r.n)
+	}
+	if size < 0 || size > l.unread.text {
+		l.fail("the text is too short")
+		return
+	}
+	r.text, r.size, r.wide = uint32(used), uint16(size), uint16(wide)
+	l.unread.text -= size
+}
+
+func (l *loader) unset(attr uint32) {
+	l.charge(changeMemory(l.inForce))
+	l.format = l.drop(l.format, write{attr: attr}, nil)
+	l.ended(attr)
+}
+
+func (l *loader) unsetOther(shelf uint32) {
+	known, ok := l.readShelved(shelf)
+	if !ok {
+		return
+	}
+	if w := l.winner(l.format, known.attr); w == nil || w.attr != known.attr {
+		l.fail("a mark ends that is not in force")
+		return
+	}
+	l.unset(known.attr)
+}
+
+func (l *loader) readShelved(shelf uint32) (_ shelved, ok bool) {
+	attrs := l.shelves[shelf]
+	back := l.at(group(shelf) + colAttr).uint(math.MaxInt32)
+	if back >= uint64(len(attrs)) {
+		l.fail("a mark has a key and value that are not there")
+		return shelved{}, false
+	}
+	return attrs[len(attrs)-1-int(back)], true
+}
+
+// set starts a mark of the style with the given number.
+func (l *loader) set(number int) {
+	if number == 0 {
+		l.readStyle()
+		number = len(l.styles.values)
+	}
+	if l.unread.marks--; l.unread.marks < 0 {
+		l.fail("there are more marks than it claims")
+	}
+	if l.err != nil {
+		return
+	}
+	style := l.styles.values[number-1]
+	var known shelved
+	if style.fresh {
+		known = l.readAttr(style.shelf)
+	} else {
+		known, _ = l.readShelved(style.shelf)
+	}
+	w := write{attr: known.attr, weight: known.weight, removal: style.shelf%2 == 1}
+	if w.stamp.Cut = style.cut - 1; style.cut == 0 {
+		w.stamp.Cut = uint32(l.at(group(style.shelf) + colCut).uint(uint64(l.cut)))
+	}
+	if style.stamped {
+		w.stamp = l.readStamp(colMarkReplica, w.stamp.Cut)
+		l.checkClock(w.stamp)
+	}
+	if l.err != nil {
+		return
+	}
+	if replaced := l.winner(l.format, w.attr); replaced != nil {
+		l.ended(replaced.attr)
+	}
+	l.charge(changeMemory(l.inForce))
+	l.started(w.attr)
+	l.format = l.put(l.format, w, nil)
+}
+
+func (l *loader) readStyle() {
+	header := l.at(colHeader)
+	n := header.uint(style{shelf: uint32(len(l.shelves) + 1), fresh: true, stamped: true}.number())
+	s := style{shelf: uint32(n >> 2), fresh: n&2 != 0, stamped: n&1 != 0, cut: uint32(header.uint(uint64(l.cut) + 1))}
+	l.styles.values = append(l.styles.values, s)
+	if int(s.shelf) >= len(l.shelves) {
+		l.kinds.values = append(l.kinds.values, header.string())
+		l.shelves = append(l.shelves, nil, nil)
+	}
+}
+
+func (l *loader) readAttr(shelf uint32) shelved {
+	g := group(shelf)
+	a := attr{key: Key{Type: l.kinds.values[shelf/2], Name: l.at(g + colName).string()}}
 	if a.key.Name != "" {
-		a.key.Since = uint32(l.at(group + colSince).uint(uint64(l.cut)))
+		a.key.Since = uint32(l.at(g + colSince).uint(uint64(l.cut)))
 	}
-	a.value = l.at(group + colValue).string()
+	if shelf%2 == 0 {
+		if a.value = l.at(g + colValue).string(); a.value == "" {
+			l.fail("a mark has no value")
+		}
+	}
 	if err := checkAttr(a); err != nil {
 		l.fail("%v", err)
 	}
-	return newWrite(l.add(a), a)
-}
-
-// formatAt returns the format of a cell. Cells must be asked for in order, none skipped at which it changes.
-func (l *loader) formatAt(cell uint32) format {
-	if cell < l.until {
-		return l.current
-	}
-	for len(l.open) > 0 && l.open[0].to <= cell {
-		l.current = l.drop(l.current, l.open[0].write, nil)
-		heap.Pop(&l.open)
-	}
-	for ; len(l.spans) > 0 && l.spans[0].from <= cell; l.spans = l.spans[1:] {
-		span := l.spans[0]
-		if l.winner(l.current, span.attr) != nil {
-			l.fail("two marks win for one key")
-		}
-		l.current = l.put(l.current, span.write, nil)
-		l.open = append(l.open, span)
-		heap.Fix(&l.open, len(l.open)-1)
-	}
-	if l.until = math.MaxUint32; len(l.open) > 0 {
-		l.until = l.open[0].to
-	}
-	if len(l.spans) > 0 {
-		l.until = min(l.until, l.spans[0].from)
-	}
-	if l.writesLeft -= len(l.open); l.writesLeft < 0 {
-		l.fail("there are more formats than it claims")
-	}
-	return l.current
-}
-
-func (l *loader) readClass() (c class) {
-	spelled := l.at(colClasses)
-	c.cut, c.stamped = l.readRank(spelled)
-	born := int64(c.cut) + spelled.int()
-	if born < -1 || born > int64(l.cut) {
-		l.fail("a run is born in window %d", born)
-	}
-	c.born, c.died = int32(born), never
-	if age := spelled.uint(uint64(l.cut) + 2); age > 0 {
-		c.died = int32(int64(l.cut) + 1 - int64(age))
-	}
-	if c.died < c.born || !c.stamped && c.born == int32(l.cut) {
-		l.fail("a run has an impossible history")
-	}
-	return c
-}
-
-func (l *loader) readRuns(n int, text []byte) *builder {
-	var (
-		classes      dictionary[class]
-		stamps       = runStamps(&l.who)
-		record, used uint32
-	)
-	ascii := utf8.RuneCount(text) == len(text)
-	b := newBuilder(n+2*len(l.spans)+len(text)/maxRun, text)
-	for ; n > 0 && l.err == nil; n-- {
-		c, _ := classes.get(l.at(colRunClass), l.readClass)
-		r := run{stamp: Stamp{Cut: c.cut}, born: c.born, died: c.died}
-		lengths := l.at(colDeadLength)
-		if r.visible() {
-			lengths = l.at(colLiveLength)
-		}
-		left := uint32(lengths.uint(uint64(maxRecords - record)))
-		if c.stamped {
-			r.stamp = l.readStamp(&stamps, c.cut, left)
-		}
-		for left > 0 {
-			if r.on = l.formatAt(2 * record); l.err != nil {
-				return nil
-			}
-			if r.n = min(left, l.until/2+l.until%2-record); r.visible() {
-				r.n = min(r.n, maxRun)
-				size, wide := int(r.n), 0
-				if !ascii {
-					size, wide = measure(text[used:], r.n)
-				}
-				if size < 0 || size > len(text)-int(used) {
-					l.fail("the text is too short")
-					return nil
-				}
-				r.text, r.size, r.wide = used, uint16(size), uint16(wide)
-				used += uint32(size)
-			}
-			record, left = record+r.n, left-r.n
-			r.gap = l.formatAt(2*record - 1)
-			b.add(&r)
-			r.stamp = r.stampAt(r.n)
-		}
-	}
-	if l.formatAt(2 * record); int(used) != len(text) || len(l.open)+len(l.spans) > 0 {
-		l.fail("the text or a mark is too long")
-	}
-	return b
-}
-
-// A Report explains a snapshot's bytes.
-type Report struct {
-	Version    int            `json:"version"`
-	Bytes      int            `json:"bytes"`
-	Framing    int            `json:"framing"` // bytes outside the columns: version, checksum and any padding
-	Cut        uint32         `json:"cut"`
-	Pins       []uint32       `json:"pins"`
-	Era        uint32         `json:"era"`
-	Digest     string         `json:"digest"`
-	Live       int            `json:"live"`
-	Tombstones int            `json:"tombstones"`
-	Roots      int            `json:"roots"`
-	MarkRuns   int            `json:"mark_runs"`
-	Columns    []ColumnReport `json:"columns"` // those that are not empty
-}
-
-// A ColumnReport gives one column's size before and after compression.
-type ColumnReport struct {
-	Name   string `json:"name"`
-	Raw    int    `json:"raw"`
-	Stored int    `json:"stored"`
-}
-
-var (
-	columnNames = [colGroups]string{"header", "text", "run class", "classes", "live length", "dead length", "run replica",
-		"run era", "run tick", "mark type", "mark start", "mark replica", "mark era", "mark tick"}
-	groupNames = [groupColumns]string{"length", "rank", "attr", "name", "since", "value"}
-)
-
-// Inspect loads a snapshot and says what its bytes are spent on.
-func Inspect(snapshot []byte) (Report, error) {
-	r, err := unseal(snapshot, snapshotV2, snapshotColumns)
-	if err != nil {
-		return Report{}, err
-	}
-	l := loader{reader: r}
-	d, err := l.load()
-	if err != nil {
-		return Report{}, err
-	}
-	s := d.Stats()
-	report := Report{Version: 2, Bytes: len(snapshot), Framing: len(snapshot), Cut: d.cut, Pins: d.Pins(), Era: d.Era(),
-		Digest: d.digest.String(), Live: s.Live, Tombstones: s.Tombstones, Roots: s.Roots, MarkRuns: s.MarkRuns}
-	for i, c := range r.columns {
-		if c.raw > 0 {
-			report.Columns = append(report.Columns, ColumnReport{l.columnName(i), c.raw, c.stored})
-			report.Framing -= c.stored
-		}
-	}
-	return report, nil
-}
-
-func (l *loader) columnName(i int) string {
-	if len(l.columns) == 1 {
-		return "all"
-	} else if i < colGroups {
-		return columnNames[i]
-	}
-	kind, name := (i-colGroups)/groupColumns, groupNames[(i-colGroups)%groupColumns]
-	if kind == groups-1 && len(l.kinds.values) > groups {
-		return "other marks' " + name
-	}
-	return l.kinds.values[kind] + " " + name
+	w := newWrite(l.add(a), a)
+	l.shelves[shelf] = append(l.shelves[shelf], shelved{w.attr, w.weight})
+	return shelved{w.attr, w.weight}
 }

@@ -8,26 +8,9 @@ const (
 )
 
 // Weight returns the weight of the logged state.
-func (d *Doc) Weight() (weight int) {
-	s := d.logged()
-	var last *run
-	for r := range s.all() {
-		if last == nil || !last.precedes(r) {
-			weight += RunWeight
-		}
-		last = r
-		weight += int(r.size)
-	}
-	spans, _ := s.markSpans(nil)
-	counted := make([]bool, len(s.attrs))
-	for _, span := range spans {
-		if a := &s.attrs[span.attr]; !counted[span.attr] {
-			weight += len(a.Type) + len(a.Name) + len(a.Value)
-		}
-		counted[span.attr] = true
-		weight += markWeight
-	}
-	return weight
+func (d *Doc) Weight() int {
+	c := d.logged().counts()
+	return c.text + c.labels + RunWeight*c.runs + markWeight*c.marks
 }
 
 // Weight returns about the most that some edits add to a manuscript's weight, if the log has them in a row.

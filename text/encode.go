@@ -1,0 +1,304 @@
+package text
+
+import "slices"
+
+// An encoder writes the events of a snapshot.
+type encoder struct {
+	*table
+	snapshotContext
+	counts
+	from *state
+
+	format  format       // the marks in force
+	last    *run         // the last that has been written, or nil
+	length  uint32       // of the piece that is not finished
+	numbers []attrNumber // by attr
+	shelves []uint32     // by shelf: its attrs so far
+
+	// Scratch space:
+	gone, come []write
+	unsets     []uint32
+	sets       []setting
+}
+
+// A setting is a mark that starts, perhaps in place of another with its key.
+type setting struct {
+	*write
+	replaces *write
+}
+
+type attrNumber struct {
+	shelf uint32
+	place uint32 // on its shelf, from 1; 0 if it has not appeared
+}
+
+// encodeBody writes all but the counts, which it returns.
+func (s *state) encodeBody(t *table, withDigest bool) counts {
+	e := encoder{table: t, from: s, numbers: make([]attrNumber, len(s.attrs))}
+	e.lastDied = -1
+	e.header(withDigest)
+	text := t.at(colText)
+	*text = slices.Grow(*text, int(s.root.visible))
+	for r := range s.all() {
+		*text = append(*text, s.content(r)...)
+		e.text += int(r.size)
+	}
+	for r := range s.all() {
+		switch {
+		case r.on == r.gap:
+			e.records(r, 0, r.n, r.on)
+		case r.erased(): // a deleted character never shows, so it is stored with the marks of the gap after it
+			e.records(r, 0, r.n-1, r.on)
+			e.records(r, r.n-1, 1, r.gap)
+		default:
+			e.records(r, 0, r.n, r.on)
+			if e.moveTo(r.gap) {
+				e.event(eventGap)
+			}
+		}
+	}
+	e.event(eventEnd)
+	return e.counts
+}
+
+func (e *encoder) header(withDigest bool) {
+	s, header := e.from, e.at(colHeader)
+	e.count(colHeader, len(s.pins), pinMemory)
+	previous := uint32(0)
+	for _, pin := range s.pins {
+		header.uint(uint64(pin - previous))
+		previous = pin
+	}
+	ticks := s.clock.ticks()
+	e.count(colHeader, len(ticks), tickMemory)
+	for _, last := range ticks {
+		e.who.write(header, header, last.replica)
+		header.uint(uint64(last.tick))
+	}
+	if len(ticks) > 0 {
+		header.uint(uint64(s.clock.highest.Era))
+		e.who.write(header, header, s.clock.highest.Replica)
+	}
+	if s.cut > 0 && withDigest {
+		*header = append(*header, s.digest[:]...)
+	}
+}
+
+// event finishes the current piece, if there is one, and writes an event.
+func (e *encoder) event(event int) {
+	e.finishPiece()
+	e.at(colEvents).uint(uint64(event))
+}
+
+func (e *encoder) finishPiece() {
+	switch {
+	case e.length == 0:
+		return
+	case e.last.visible():
+		e.at(colLiveLength).uint(uint64(e.length))
+	default:
+		e.at(colDeadLength).uint(uint64(e.length))
+	}
+	e.advance(e.length)
+	e.length = 0
+	e.pieces++
+}
+
+// records writes n records of a run, from the given offset on, with a format.
+func (e *encoder) records(r *run, offset, n uint32, f format) {
+	if n == 0 {
+		return
+	}
+	e.moveTo(f)
+	if offset == 0 && (e.last == nil || !e.last.precedes(r)) {
+		e.run(r)
+	} else if e.length == 0 {
+		e.event(eventMore)
+	}
+	e.last = r
+	e.length += n
+}
+
+// run starts a run.
+func (e *encoder) run(r *run) {
+	e.finishPiece()
+	origin, death, pins := e.origin(r), e.death(r), e.from.pins
+	e.event(eventRun + origin*deaths + death)
+	switch {
+	case origin < originNear:
+		e.at(colBorn).int(int64(pins.place(r.born) - pins.place(e.previousBirth())))
+		e.at(colLag).int(int64(r.born) - int64(r.stamp.Cut) + int64(originFar-origin))
+		if origin == originFar {
+			e.stamp(colRunReplica, r.stamp)
+		}
+	case origin == originNear:
+		e.at(colNearEra).int(int64(r.stamp.Era) - int64(e.current().next.Era))
+		e.at(colNearTick).int(int64(r.stamp.Tick) - int64(e.current().next.Tick))
+	case r.stamp.Tick != 0:
+		e.at(colNearEra).int(int64(r.stamp.Era) - int64(e.open[len(e.open)-1-(origin-originResumed)].next.Era))
+	}
+	if death == deathGiven {
+		e.at(colDied).int(int64(pins.place(r.died) - pins.place(max(r.born, e.lastDied))))
+		e.lastDied = r.died
+	}
+	e.begin(r.stamp, r.born, origin)
+	e.runs++
+}
+
+func (e *encoder) origin(r *run) int {
+	sameWriter := func(o *openRun) bool {
+		return o.born == r.born && o.next.Cut == r.stamp.Cut && o.next.Replica == r.stamp.Replica
+	}
+	for i := len(e.open) - 1; i >= 0; i-- {
+		if o := &e.open[i]; o.next.Tick == r.stamp.Tick && sameWriter(o) {
+			return originResumed + len(e.open) - 1 - i
+		}
+	}
+	switch {
+	case r.stamp.Tick == 0:
+		return originBlurred
+	case len(e.open) > 0 && e.current().next.Tick != 0 && sameWriter(e.current()):
+		return originNear
+	}
+	return originFar
+}
+
+func (e *encoder) death(r *run) int {
+	switch r.died {
+	case never:
+		return deathNone
+	case r.born:
+		return deathAtBirth
+	case e.lastDied:
+		return deathAsLast
+	}
+	return deathGiven
+}
+
+// stamp writes a stamp's replica, era and tick to three columns.
+func (e *encoder) stamp(first int, s Stamp) {
+	e.who.write(e.at(first), e.at(colHeader), s.Replica)
+	expected := e.expected(writer{s.Cut, s.Replica})
+	e.at(first + 1).int(int64(s.Era) - int64(expected.Era))
+	e.at(first + 2).int(int64(s.Tick) - int64(expected.Tick))
+}
+
+// moveTo writes the events that bring another format into force, and reports whether it took any.
+func (e *encoder) moveTo(f format) bool {
+	if f == e.format {
+		return false
+	}
+	e.gone, e.come = e.from.differences(e.gone[:0], e.come[:0], e.format, f)
+	e.format, e.unsets, e.sets = f, e.unsets[:0], e.sets[:0]
+
+	// Both are in order of key. A write that is in both has not changed, and one that is replaced needs no event.
+	for gone, come := e.gone, e.come; len(gone) > 0 || len(come) > 0; {
+		order := len(come) - len(gone)
+		if len(gone) > 0 && len(come) > 0 {
+			order = e.from.compareKeys(gone[0].attr, come[0].attr)
+		}
+		switch {
+		case order < 0:
+			e.unsets, gone = append(e.unsets, gone[0].attr), gone[1:]
+		case order > 0:
+			e.sets, come = append(e.sets, setting{write: &come[0]}), come[1:]
+		default:
+			if gone[0] != come[0] {
+				e.sets = append(e.sets, setting{&come[0], &gone[0]})
+			}
+			gone, come = gone[1:], come[1:]
+		}
+	}
+	changed := len(e.unsets)+len(e.sets) > 0
+	e.unset(e.unsets)
+	for _, s := range e.sets {
+		e.set(s)
+	}
+	return changed
+}
+
+// unset ends some marks, the most recent first.
+func (e *encoder) unset(attrs []uint32) {
+	for i := len(e.latest) - 1; i >= 0 && len(attrs) > 0; i-- {
+		if j := slices.Index(attrs, e.latest[i]); j >= 0 {
+			e.event(eventUnsetRecent + len(e.latest) - 1 - i)
+			e.memory += changeMemory(e.inForce)
+			e.ended(attrs[j])
+			attrs = slices.Delete(attrs, j, j+1)
+		}
+	}
+	for _, attr := range attrs {
+		number := e.numbers[attr]
+		e.event(eventUnset)
+		e.at(colEvents).uint(uint64(number.shelf))
+		e.at(group(number.shelf) + colAttr).uint(uint64(e.shelves[number.shelf] - number.place))
+		e.memory += changeMemory(e.inForce)
+		e.ended(attr)
+	}
+}
+
+// set starts a mark.
+func (e *encoder) set(s setting) {
+	a, number := &e.from.attrs[s.attr], &e.numbers[s.attr]
+	fresh := number.place == 0
+	if fresh {
+		number.shelf = shelf(e.kinds.index(a.Type), s.removal)
+	}
+	style := style{shelf: number.shelf, fresh: fresh, stamped: s.stamp.Tick != 0}
+	if len(e.from.pins) <= fewPins {
+		style.cut = s.stamp.Cut + 1
+	}
+	if i := e.styles.index(style); i < len(e.styles.values) {
+		e.event(eventSet + 1 + i)
+	} else {
+		e.event(eventSet)
+		e.spellStyle(style, a.Type)
+	}
+
+	g := group(style.shelf)
+	if fresh {
+		e.shelves[style.shelf]++
+		number.place = e.shelves[style.shelf]
+		e.spellAttr(g, s.write)
+	} else {
+		e.at(g + colAttr).uint(uint64(e.shelves[style.shelf] - number.place))
+	}
+	if style.cut == 0 {
+		e.at(g + colCut).uint(uint64(s.stamp.Cut))
+	}
+	if style.stamped {
+		e.stamp(colMarkReplica, s.stamp)
+	}
+
+	if s.replaces != nil {
+		e.ended(s.replaces.attr)
+	}
+	e.memory += changeMemory(e.inForce)
+	e.started(s.attr)
+	e.marks++
+}
+
+func (e *encoder) spellStyle(s style, kind string) {
+	e.styles.add(s)
+	header := e.at(colHeader)
+	header.uint(s.number())
+	header.uint(uint64(s.cut))
+	if int(s.shelf)/2 == len(e.kinds.values) {
+		e.kinds.add(kind)
+		header.string(kind)
+		e.shelves = append(e.shelves, 0, 0)
+	}
+}
+
+func (e *encoder) spellAttr(group int, w *write) {
+	a := &e.from.attrs[w.attr]
+	e.at(group + colName).string(a.Name)
+	if a.Name != "" {
+		e.at(group + colSince).uint(uint64(e.from.since[w.attr]))
+	}
+	if !w.removal {
+		e.at(group + colValue).string(a.Value)
+	}
+	e.attrs++
+	e.labels += len(a.Type) + len(a.Name) + len(a.Value)
+}
