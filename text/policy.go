@@ -29,12 +29,14 @@ func ParsePolicy(name string) (Policy, error) {
 
 // Pins returns the cuts, in order, to keep among those kept so far, given the ones that laptops hold.
 func (p Policy) Pins(kept, held []uint32) []uint32 {
+	held = slices.Sorted(slices.Values(held))
 	return slices.DeleteFunc(slices.Clone(kept), func(cut uint32) bool {
 		switch p {
 		case Pinned:
-			return !slices.Contains(held, cut)
+			_, found := slices.BinarySearch(held, cut)
+			return !found
 		case Settled:
-			return len(held) == 0 || cut < slices.Min(held)
+			return len(held) == 0 || cut < held[0]
 		}
 		return false
 	})

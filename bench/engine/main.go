@@ -4,6 +4,8 @@
 //	go run ./bench/engine [flags] speed   # applying, opening, cutting and merging a backlog; beside -peers, if any
 //	go run ./bench/engine [flags] size    # snapshots over the history, with and without a laptop away
 //	go run ./bench/engine [flags] pins    # many laptops, each away since a different cut
+//	go run ./bench/engine [flags] away    # all that the service stores, over the floor, with a laptop away or a backup
+//	go run ./bench/engine visitors        # the same for a real paper, with up to 1,000 laptops that never return
 package main
 
 import (
@@ -26,9 +28,13 @@ var (
 func main() {
 	log.SetFlags(0)
 	flag.Parse()
-	measure := map[string]func(book.Options){"speed": speed, "size": size, "pins": pins}[flag.Arg(0)]
+	if flag.Arg(0) == "visitors" {
+		visitors()
+		return
+	}
+	measure := map[string]func(book.Options){"speed": speed, "size": size, "pins": pins, "away": away}[flag.Arg(0)]
 	if measure == nil {
-		log.Fatal("usage: engine [flags] speed|size|pins")
+		log.Fatal("usage: engine [flags] speed|size|pins|away|visitors")
 	}
 	for _, mode := range []string{"history", "visible"} {
 		if *marks == "" || *marks == mode {

@@ -17,7 +17,8 @@ const (
 	runCost     = 200 * time.Nanosecond // in one pass over the text
 )
 
-// Cost returns about the most processor time that an entry can cost each replica, if it is logged next.
+// Cost estimates the processor time that an entry can cost each replica, if it is logged next. Honest entries cost less.
+// The worst found so far cost about ten times as much, on text that is under hundreds of marks at once.
 //
 // Most of that is in proportion to the entry's bytes. But three things of a few bytes can make a replica go through the
 // whole text: a long mark, a long deletion, and an edit under an old cut, whose numbering has to be worked out again.

@@ -99,6 +99,29 @@ func TestFormatOfALedger(t *testing.T) {
 	}
 }
 
+// largeLedger has a thousand laptops that each looked once, after a cut of their own.
+func largeLedger() *Ledger {
+	l := NewLedger()
+	_ = l.Apply(&Entry{Kind: Term, Number: 7})
+	for i := range 1000 {
+		id, now := uint64(i+1)*0x9E3779B97F4A7C15, uint64(1_800_000_000+3600*i)
+		_ = l.Apply(&Entry{Kind: Grant, ID: id, Number: 1<<24 + 1, Name: "visitor", Cut: uint32(i), Time: now})
+		_ = l.Apply(&Entry{Kind: Confirm, Member: i, Replica: id>>11 | 1, Cut: uint32(i)})
+		_ = l.Apply(&Entry{Kind: Cut, Time: now + 3600})
+	}
+	return l
+}
+
+func TestALargeLedgerTakesLittleMoreThanItsIDs(t *testing.T) {
+	l := largeLedger()
+	l.Members = append(l.Members, sampleLedger().Members...)
+	for _, b := range [][]byte{l.Encode(), golden.Sample(t, "large-ledger", l.Encode())} {
+		if read, err := DecodeLedger(b); err != nil || !reflect.DeepEqual(read, l) || len(b) > 16*len(l.Members) {
+			t.Errorf("%d bytes read differently, or: %v", len(b), err)
+		}
+	}
+}
+
 func TestASnapshotOfAnotherVersionIsRefused(t *testing.T) {
 	snapshot := NewState().Snapshot()
 	snapshot[len(snapshotMagic)]++

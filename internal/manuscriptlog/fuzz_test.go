@@ -35,6 +35,7 @@ func FuzzSegment(f *testing.F) {
 
 func FuzzLedger(f *testing.F) {
 	f.Add(sampleLedger().Encode())
+	f.Add(largeLedger().Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		_, _, _ = SplitSnapshot(append(wire.Writer(snapshotMagic), b...).Sum())
 		l, err := DecodeLedger(b)

@@ -1,104 +1,161 @@
 package manuscriptlog
 
 import (
+	"cmp"
+
+	"github.com/stetsync/stet/internal/compress"
 	"github.com/stetsync/stet/internal/wire"
-	"github.com/stetsync/stet/text"
 )
 
-// Encode returns the ledger as bytes. A cut that may be NoCut is written plus one, so that NoCut is 0.
+// A ledger is stored with every write to a manuscript's file, and has a row for each pin and each laptop. Most fields
+// differ little from the row before. So a large ledger is stored field by field, as differences, and compressed.
+
+// Each kind of row has its own columns, one for each field in turn.
+const (
+	headColumn    = 0
+	pinColumns    = 1
+	memberColumns = pinColumns + 6
+	writerColumns = memberColumns + 14
+	tallyColumns  = writerColumns + 3
+	ledgerColumns = tallyColumns + 2
+)
+
+const (
+	fewRows        = 32       // a ledger with no more pins and members has one column, and is not compressed
+	maxLedgerBytes = 16 << 20 // before compression; MaxMembers keeps it well below
+)
+
+// Encode returns the ledger as bytes.
 func (l *Ledger) Encode() []byte {
-	var w wire.Writer
-	put := func(values ...uint64) {
-		for _, v := range values {
-			w.Uint(v)
-		}
+	c := ledgerCodec{out: make([]wire.Writer, 1)}
+	if len(l.Pins)+len(l.Members) > fewRows {
+		c.out = make([]wire.Writer, ledgerColumns)
 	}
-	put(l.Index, l.Checkpoint, l.Sealed, l.Origin, uint64(l.Erasures), uint64(l.Edited+1), l.Weight)
-	put(l.Window.Edits, l.Window.Typed, l.Window.Deleted, l.Window.Marks, l.Window.Weight)
-	w.Flags(l.Erased, l.Recovery.Open)
-	w.Int(len(l.ended))
-	for _, b := range l.ended {
-		put(uint64(b.id), b.shared, b.last, uint64(b.cut))
-		b.terms.write(&w)
+	c.out[headColumn] = make(wire.Writer, 0, 256)
+	c.ledger(l)
+
+	w := make(wire.Writer, 0, 8+len(c.randomOut)+len(c.out[headColumn]))
+	w.Bytes(c.randomOut)
+	if len(c.out) == 1 {
+		w.Int(0)
+		w.Raw(c.out[0])
+		return w
 	}
-	if len(l.ended) > 0 {
-		put(uint64(l.Branch), l.Adopted, l.Recovery.Start, uint64(l.Recovery.Adoptions))
-		l.Recovery.Reached.Write(&w)
+	var columns wire.Writer
+	for _, column := range c.out {
+		columns.Bytes(column)
 	}
-	l.terms.write(&w)
-	w.Int(len(l.Pins))
-	for _, p := range l.Pins {
-		put(uint64(p.Cut), uint64(p.ID), uint64(p.Era), p.Index, p.End, p.Time)
-	}
-	w.Int(len(l.Samples))
-	var last Sample
-	for _, s := range l.Samples {
-		put(uint64(uint32(s.Time-last.Time)), s.Stored, s.Uncompacted-last.Uncompacted)
-		last = s
-	}
-	w.Int(len(l.Members))
-	for _, m := range l.Members {
-		w.Fixed(m.ID)
-		w.Text(m.Name)
-		put(uint64(m.Held+1), uint64(m.Granted+1), m.Seen, uint64(m.Expiry), m.Count)
-		put(uint64(m.Last.Cut), uint64(m.Last.Era), m.Last.Replica, uint64(m.Last.Tick), m.Ask, uint64(m.releasedUnder))
-		w.Int(len(m.writers))
-		for _, writer := range m.writers {
-			put(writer.replica, writer.first, uint64(writer.sum))
-		}
-		w.Int(len(m.tallies))
-		for _, t := range m.tallies {
-			put(uint64(t.cut), t.count)
-		}
-	}
+	packed, _ := compress.Quickly(nil, columns)
+	w.Int(len(columns))
+	w.Raw(packed)
 	return w
 }
 
 // DecodeLedger is the inverse of Encode.
 func DecodeLedger(b []byte) (*Ledger, error) {
-	r := &wire.Reader{Rest: b}
-	l := &Ledger{
-		Index: r.Uint(), Checkpoint: r.Uint(), Sealed: r.Uint(), Origin: r.Uint(), Erasures: r.Uint32(),
-		Edited: r.Uint32() - 1, Weight: r.Uint(),
-		Window: Window{r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()},
-	}
-	r.Flags(&l.Erased, &l.Recovery.Open)
-	l.ended = wire.List(r, func() branch {
-		return branch{id: r.Uint32(), shared: r.Uint(), last: r.Uint(), cut: r.Uint32(), terms: readTimeline(r)}
-	})
-	if len(l.ended) > 0 {
-		l.Branch, l.Adopted, l.Recovery.Start, l.Recovery.Adoptions = r.Uint32(), r.Uint(), r.Uint(), r.Uint32()
-		l.Recovery.Reached = ReadPlace(r)
-	}
-	l.terms = readTimeline(r)
-	l.Pins = wire.List(r, func() Pin { return Pin{r.Uint32(), r.Uint32(), r.Uint32(), r.Uint(), r.Uint(), r.Uint()} })
-	var last Sample
-	l.Samples = wire.List(r, func() Sample {
-		last = Sample{uint64(uint32(last.Time) + r.Uint32()), r.Uint(), last.Uncompacted + r.Uint()}
-		return last
-	})
-	l.Members = wire.List(r, func() Member {
-		return Member{
-			ID: r.Fixed(), Name: r.Text(), Held: r.Uint32() - 1, Granted: r.Uint32() - 1, Seen: r.Uint(), Expiry: r.Uint32(), Count: r.Uint(),
-			Last: text.Stamp{Cut: r.Uint32(), Era: r.Uint32(), Replica: r.Uint(), Tick: r.Uint32()}, Ask: r.Uint(), releasedUnder: r.Uint32(),
-			writers: wire.List(r, func() writer { return writer{r.Uint(), r.Uint(), r.Uint32()} }),
-			tallies: wire.List(r, func() tally { return tally{r.Uint32(), r.Uint()} }),
+	r := wire.Reader{Rest: b}
+	c := ledgerCodec{randomIn: wire.Reader{Rest: r.Bytes()}}
+	if size := int(r.Upto(maxLedgerBytes)); size == 0 {
+		c.in = []wire.Reader{r}
+	} else {
+		columns, err := compress.Expand(r.Rest, compress.Zstandard, size)
+		r = wire.Reader{Rest: columns}
+		r.Require(err == nil && len(columns) == size)
+		for range ledgerColumns {
+			c.in = append(c.in, wire.Reader{Rest: r.Bytes()})
 		}
-	})
-	r.Require(len(l.Pins) > 0)
-	if err := r.Done(); err != nil {
+		c.err = r.Done()
+	}
+	l := new(Ledger)
+	c.ledger(l)
+	c.randomIn.Require(len(l.Pins) > 0)
+	err := cmp.Or(c.err, c.randomIn.Done())
+	for i := range c.in {
+		err = cmp.Or(err, c.in[i].Done())
+	}
+	if err != nil {
 		return nil, err
 	}
 	return l, nil
 }
 
-func (t timeline) write(w *wire.Writer) {
-	w.Int(len(t))
-	for _, start := range t {
-		start.Write(w)
+// ledger describes the format. It writes l or reads into it, as the codec does.
+func (c *ledgerCodec) ledger(l *Ledger) {
+	c.head()
+	plain(c, &l.Index, &l.Checkpoint, &l.Sealed, &l.Origin, &l.Weight)
+	plain(c, &l.Erasures)
+	offset(c, &l.Edited, NoCut)
+	plain(c, &l.Window.Edits, &l.Window.Typed, &l.Window.Deleted, &l.Window.Marks, &l.Window.Weight)
+	c.flags(&l.Erased, &l.Recovery.Open)
+	rows(c, &l.ended, maxRows, func(b, _ *branch) {
+		plain(c, &b.id, &b.cut)
+		plain(c, &b.shared, &b.last)
+		c.timeline(&b.terms)
+	})
+	if len(l.ended) > 0 {
+		reached := &l.Recovery.Reached
+		plain(c, &l.Branch, &l.Recovery.Adoptions, &reached.Branch, &reached.Erasures)
+		plain(c, &l.Adopted, &l.Recovery.Start)
+		c.position(&reached.Position)
 	}
+	c.timeline(&l.terms)
+	rows(c, &l.Samples, maxRows, func(s, before *Sample) {
+		offset(c, &s.Time, before.Time)
+		offset(c, &s.Stored, before.Stored)
+		offset(c, &s.Uncompacted, before.Uncompacted)
+	})
+	rows(c, &l.Pins, maxRows, func(p, before *Pin) { c.pin(l, p, before) })
+	c.head()
+	rows(c, &l.Members, 20*MaxMembers, c.member)
 }
 
-func readTimeline(r *wire.Reader) timeline {
-	return wire.List(r, func() Position { return ReadPosition(r) })
+func (c *ledgerCodec) position(p *Position) {
+	plain(c, &p.Index, &p.Term)
+	c.require(p.Index <= MaxNumber)
+}
+
+func (c *ledgerCodec) timeline(t *timeline) {
+	rows(c, (*[]Position)(t), maxRows, func(start, _ *Position) { c.position(start) })
+}
+
+func (c *ledgerCodec) pin(l *Ledger, p, before *Pin) {
+	c.startRow(pinColumns)
+	offset(c, &p.Cut, before.Cut)
+	plain(c, &p.Era)
+	offset(c, &p.Index, before.End)
+	offset(c, &p.End, p.Index)
+	offset(c, &p.Time, before.Time)
+	offset(c, &p.ID, l.PositionAt(p.Index).hash()) // they are equal unless the cut was adopted from another log
+}
+
+func (c *ledgerCodec) member(m, before *Member) {
+	c.startRow(memberColumns)
+	c.random(&m.ID, 8)
+	c.text(&m.Name)
+	offset(c, &m.Held, before.Held)
+	offset(c, &m.Granted, NoCut)
+	offset(c, &m.Seen, before.Seen)
+	offset(c, &m.Ask, before.Ask)
+	plain(c, &m.Count)
+	plain(c, &m.Expiry, &m.releasedUnder, &m.Last.Cut, &m.Last.Era, &m.Last.Tick)
+
+	next := c.next
+	rows(c, &m.writers, KeptWriters, func(w, before *writer) {
+		c.startRow(writerColumns)
+		c.random(&w.replica, 6)
+		offset(c, &w.first, before.first)
+		plain(c, &w.sum)
+	})
+	c.startRow(next + 1)
+	rows(c, &m.tallies, keptTallies, func(t, _ *tally) {
+		c.startRow(tallyColumns)
+		offset(c, &t.cut, m.Held)
+		offset(c, &t.count, m.Count)
+	})
+	c.startRow(next + 2)
+	var likely uint64
+	if m.Last.Tick > 0 && len(m.writers) > 0 {
+		likely = m.writers[len(m.writers)-1].replica
+	}
+	offset(c, &m.Last.Replica, likely)
 }

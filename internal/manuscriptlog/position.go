@@ -2,6 +2,7 @@ package manuscriptlog
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -65,10 +66,8 @@ type branch struct {
 type timeline []Position
 
 func (t timeline) termAt(index uint64) (term uint64, known bool) {
-	for _, start := range slices.Backward(t) {
-		if start.Index <= index {
-			return start.Term, start.Term != 0
-		}
+	if after := sort.Search(len(t), func(i int) bool { return t[i].Index > index }); after > 0 {
+		return t[after-1].Term, t[after-1].Term != 0
 	}
 	return 0, index == 0
 }

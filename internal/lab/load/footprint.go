@@ -2,24 +2,18 @@ package load
 
 import (
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"iter"
-	"maps"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-
-	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/cluster"
 	"github.com/stetsync/stet/internal/lab/book"
 	"github.com/stetsync/stet/internal/lab/script"
@@ -163,7 +157,7 @@ func (r *run) measure(books []*playedBook, phase string) Sample {
 			s.Writer += dirSize(b.laptops[name].disk.dir)
 		}
 		if phase == "rested" || phase == "quiet" {
-			s.Floor += int64(floor(b.laptops[book.Writers[0]].seats[b.doc.name].m.Delta()))
+			s.Floor += int64(book.Floor(b.laptops[book.Writers[0]].seats[b.doc.name].m.Delta()))
 		}
 	}
 	n := int64(len(books))
@@ -181,38 +175,4 @@ func dirSize(dir string) (size int64) {
 		return nil
 	})
 	return size
-}
-
-// floor returns the size of a text and its visible formatting alone: for each mark its runs, compressed.
-func floor(doc delta.Delta) int {
-	type run struct {
-		delta.Attribute
-		start, end int
-	}
-	byType, latest, at := map[string][]*run{}, map[delta.Attribute]*run{}, 0
-	for _, op := range doc {
-		for _, a := range op.Attributes {
-			if r := latest[a]; r == nil || r.end != at {
-				latest[a] = &run{a, at, at}
-				byType[a.Type] = append(byType[a.Type], latest[a])
-			}
-			latest[a].end += op.Len()
-		}
-		at += op.Len()
-	}
-	data := []byte(doc.Text())
-	for _, typ := range slices.Sorted(maps.Keys(byType)) {
-		var starts, lengths, values []byte
-		last := 0
-		for _, r := range byType[typ] {
-			starts, last = binary.AppendUvarint(starts, uint64(r.start-last)), r.start
-			lengths = binary.AppendUvarint(lengths, uint64(r.end-r.start))
-			if value := r.Name + strings.Trim(strings.TrimPrefix(r.Value, "true"), `"`); value != "" {
-				values = append(append(values, value...), '\n')
-			}
-		}
-		data = slices.Concat(data, starts, lengths, values)
-	}
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1)) // the default level is zstd's 3
-	return len(encoder.EncodeAll(data, nil))
 }
