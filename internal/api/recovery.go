@@ -30,7 +30,8 @@ func (a *API) backup(r *request, owners backup.Owners) error {
 }
 
 func (a *API) confirmBackup(r *request) error {
-	err := backup.Confirm(r.Context(), a.stores, a.server, r.PathValue("id"))
+	// It goes on if the caller hangs up, as a proxy may during the minutes that a large cluster takes.
+	err := backup.Confirm(context.WithoutCancel(r.Context()), a.stores, a.server, r.PathValue("id"))
 	if errors.Is(err, backup.ErrSuperseded) {
 		return fail(http.StatusConflict, "%v", err)
 	} else if err != nil {

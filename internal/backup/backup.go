@@ -15,6 +15,7 @@ var Revocations = store.Log{Kind: store.Setting, Name: "revocations"}
 const (
 	readers = 32
 	writers = 64
+	callers = 512 // pins are tiny, and an owner saves all that are waiting in one commit
 )
 
 // A Summary describes a backup.

@@ -165,7 +165,7 @@ func (s *series) release(ctx context.Context, stores []store.Store, owners Owner
 	if err != nil {
 		return err
 	}
-	err = forEach(ctx, catalog.Names, func(ctx context.Context, name string) error {
+	err = forEach(ctx, callers, catalog.Names, func(ctx context.Context, name string) error {
 		ledger, err := catalog.Ledger(ctx, name)
 		if err != nil {
 			return err

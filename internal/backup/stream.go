@@ -32,6 +32,7 @@ const (
 	frameManuscript            // a name, a ledger and an archive
 	frameFailure               // why the backup could not be finished
 	frameEnd                   // last
+	framePadding               // means nothing
 )
 
 const maxFrame = 1 << 31

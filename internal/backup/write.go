@@ -57,6 +57,7 @@ func Write(ctx context.Context, to io.Writer, stores []store.Store, owners Owner
 	for _, setting := range settings {
 		w.frame(frameLog, setting.encode())
 	}
+	stopPadding := w.pad()
 	// Attached logs come last, so that the backup has every image that its manuscripts show.
 	if err = w.manuscripts(ctx, catalog, pins); err == nil {
 		err = w.attachedLogs(ctx, stores)
@@ -64,12 +65,36 @@ func Write(ctx context.Context, to io.Writer, stores []store.Store, owners Owner
 	if err == nil && pins != nil {
 		err = pins.finish(ctx)
 	}
+	stopPadding()
 	if err != nil {
 		w.frame(frameFailure, []byte(err.Error()))
 	} else {
 		w.frame(frameEnd, nil)
 	}
 	return errors.Join(err, w.out.Flush())
+}
+
+// pad sends something every few seconds. Pinning can take minutes, and a proxy would give up on a silent stream.
+func (w *writer) pad() (stop func()) {
+	done := make(chan struct{})
+	var padder sync.WaitGroup
+	padder.Go(func() {
+		for {
+			select {
+			case <-done:
+				return
+			case <-time.After(10 * time.Second):
+			}
+			w.frame(framePadding, nil)
+			w.mu.Lock()
+			w.out.Flush()
+			w.mu.Unlock()
+		}
+	})
+	return func() {
+		close(done)
+		padder.Wait()
+	}
 }
 
 func openCatalog(ctx context.Context, stores []store.Store) (catalog *server.Catalog, err error) {
@@ -90,17 +115,20 @@ func (w *writer) manuscripts(ctx context.Context, catalog *server.Catalog, pins 
 	for range maxPasses {
 		var mu sync.Mutex
 		var again []string
-		err := forEach(ctx, names, func(ctx context.Context, name string) error {
+		err := forEach(ctx, readers, names, func(ctx context.Context, name string) error {
 			written, err := w.manuscript(ctx, catalog, name, pins != nil)
 			if written || err != nil {
 				return err
 			}
 			mu.Lock()
+			defer mu.Unlock()
 			again = append(again, name)
-			mu.Unlock()
-			return pins.pin(ctx, name)
+			return nil
 		})
 		if names = again; err != nil || len(names) == 0 {
+			return err
+		}
+		if err := forEach(ctx, callers, names, pins.pin); err != nil {
 			return err
 		}
 		if catalog, err = openCatalog(ctx, pins.stores); err != nil {
@@ -134,7 +162,7 @@ func (w *writer) attachedLogs(ctx context.Context, stores []store.Store) error {
 			if err != nil {
 				return err
 			}
-			err = forEach(ctx, names, func(ctx context.Context, name string) error {
+			err = forEach(ctx, readers, names, func(ctx context.Context, name string) error {
 				log, err := readLog(ctx, s, store.Log{Kind: kind, Name: name})
 				if err != nil {
 					return err
@@ -178,9 +206,9 @@ func readLog(ctx context.Context, from store.Store, address store.Log) (Log, err
 }
 
 // forEach does one step for each name, several at a time, and stops at the first error.
-func forEach(ctx context.Context, names []string, work func(ctx context.Context, name string) error) error {
+func forEach(ctx context.Context, atOnce int, names []string, work func(ctx context.Context, name string) error) error {
 	group, working := errgroup.WithContext(ctx)
-	group.SetLimit(readers)
+	group.SetLimit(atOnce)
 	for _, name := range names {
 		if working.Err() != nil {
 			break
