@@ -1,5 +1,8 @@
 # Salvage by name
 
+Salvage is gone: ef7d407 is the last commit that has it. [Adoption](recovery-by-adoption.md) and
+[the paragraph fallback](paragraph-fallback.md) took its place.
+
 **The problem.** After a restore, [salvage by comparing texts](backup.md) lost a character now and then. Three rounds of
 rules had brought that to one in several million, and each rule was added for a history or two that had failed. The first 100
 new seeds of the next day lost another (700008). A new test, in which a newcomer rewrites the restored text before anybody
