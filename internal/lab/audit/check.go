@@ -223,9 +223,11 @@ func (m *manuscript) grants() {
 	held, granted, cut := map[uint64]uint64{}, map[uint64]uint64{}, uint64(0)
 	released, regranted := map[uint64]bool{}, map[uint64]bool{} // the second: granted the cut that it holds
 	heard := map[uint64]bool{}                                  // the writers that have logged anything
+	unseen := uint64(0)                                         // the newest cut that can have been confirmed in a gap
 	for _, event := range m.log {
 		e := event.Entry
 		if event.Text != "" {
+			unseen = cut + 1
 			clear(held)
 			clear(granted)
 		}
@@ -243,7 +245,11 @@ func (m *manuscript) grants() {
 			cut++
 			for _, member := range e.Members {
 				l := placed[member]
-				if h, known := held[l]; known && granted[l] > h {
+				h, known := held[l]
+				if !known {
+					h = unseen
+				}
+				if (known || l != 0) && granted[l] > h {
 					m.fail("grants", "%s: cut %d is granted to %x, which has not confirmed %d", m.name, cut, l, granted[l])
 				}
 				granted[l] = cut

@@ -46,6 +46,17 @@ func TestGrants(t *testing.T) {
 	}
 }
 
+func TestAFirstGrantMustBeConfirmedBeforeTheNext(t *testing.T) {
+	m := &manuscript{verdict: &verdict{map[string][]string{}, map[string]int{}},
+		events: map[string][]Event{"push": {{Entry: &Entry{Writer: 7, Laptop: 9}}}}}
+	for _, e := range []*Entry{{Kind: kindCut}, {Kind: kindGrant, Laptop: 9}, {Writer: 7}, {Kind: kindCut, Members: []uint64{0}}} {
+		m.log = append(m.log, Event{Entry: e})
+	}
+	if m.grants(); len(m.broken["grants"]) != 1 {
+		t.Errorf("the verdict is %v", m.broken)
+	}
+}
+
 // Nobody was sent entry 2, but somebody was sent a snapshot of it.
 func TestASnapshotIsOfACutOnlyIfThatIsSealed(t *testing.T) {
 	for cuts, last := range []*Entry{{Kind: kindGrant}, {Kind: kindSeal, Rest: []uint64{2}}} {
