@@ -125,7 +125,7 @@ func (t troublemaker) grow() {
 		p.Command[slices.Index(p.Command, t.peers)] = stores
 	}
 	t.probe("a server on an unfinished restore", t.try(patience, t.Servers[0].Command[1:]...), "failed: .*restore.*")
-	t.probe("the restore, repeated", t.try(patience, restore(file)...), "ok: Restored.*")
+	t.probe("the restore, repeated", t.try(patience, restore(file)...), "ok: (restoring: .*)?Restored.*")
 	t.Start(t.Servers...)
 	t.ready()
 	t.progress("entry", 2000)

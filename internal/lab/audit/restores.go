@@ -53,7 +53,7 @@ func runRestores(g *auditor, rate, rounds int) {
 	restore := func() {
 		rig.Kill(g.Servers...)
 		g.emptyStores()
-		g.probe("a restore", g.try(patience, g.Direct(g.peers, "restore", g.Dir+"/backup")...), "ok: Restored.*")
+		g.probe("a restore", g.try(patience, g.Direct(g.peers, "restore", g.Dir+"/backup")...), "ok: (restoring: .*)?Restored.*")
 	}
 	var beside sync.WaitGroup
 	beside.Go(func() {
