@@ -23,7 +23,11 @@ export function useRecovered(doc: Manuscript): RecoveredParagraph[] {
     [doc],
     200,
   );
-  const paragraphs = useMemo(() => findRecovered(doc.delta()), [doc, version]);
+  const paragraphs = useMemo(() => {
+    // Nearly every manuscript has none, and copying a whole book would hold up its opening.
+    const hasAny = doc.lines.all.some((line) => line.ops.some((op) => op.attributes?.recovered));
+    return hasAny ? findRecovered(doc.delta()) : [];
+  }, [doc, version]);
   seen.any = paragraphs.length > 0;
   return paragraphs;
 }

@@ -244,7 +244,12 @@ test("a block keeps its marker, and an edit writes only what it changes", () => 
     [
       "bold across blocks",
       (tr) => tr.addMark(2, 10, fullSchema.mark("bold")),
-      [{ retain: 2 }, { retain: 7, attributes: { bold: true } }],
+      [
+        { retain: 2 },
+        { retain: 4, attributes: { bold: true } },
+        { retain: 1 },
+        { retain: 2, attributes: { bold: true } },
+      ],
     ],
   ];
   for (const [name, change, want] of cases) assert.deepEqual(new Page(fullSchema, start).edit(change), want, name);

@@ -2,6 +2,7 @@
 
 import { sameFormat, type Attributes, type Delta } from "../delta.js";
 import type { Line } from "../lines.js";
+import { remember } from "./remember.js";
 
 /** One container in a marker's path. */
 export interface Step {
@@ -99,52 +100,44 @@ function makeBlock(marker: Attributes | undefined, line: Line): Block {
 }
 
 const entries = new WeakMap<Block, Entry>();
-const groups = new WeakMap<Block, { blocks: Block[]; group: Group }>();
 
-/** The containers that a block is shown in. The text after an end marker is outside the container that it ends. */
-const shownPath = (block: Block) => (isEndMarker(block) ? block.path.slice(0, -1) : block.path);
+/** For each depth, the last group that began with a block. */
+const groups = new WeakMap<Block, { blocks: readonly Block[]; group: Group }[]>();
 
-/** Returns the top-level items. One whose blocks have not changed is the very same object as last time. */
-export function itemsOf(all: readonly Block[]): Item[] {
-  const blocks = all.filter((block) => block.textLength > 0 || !isEndMarker(block));
+/** A block's container at some depth. The text after an end marker is outside the container that it ends. */
+const stepAt = (block: Block, depth: number): Step | undefined =>
+  isEndMarker(block) && depth === block.path.length - 1 ? undefined : block.path[depth];
+
+/** Returns the top-level items. Any item whose blocks have not changed is the very same object as last time. */
+export function itemsOf(blocks: readonly Block[]): Item[] {
+  const shown = blocks.filter((block) => block.textLength > 0 || !isEndMarker(block));
+  return itemsAt(shown, 0);
+}
+
+/** Nests blocks that have the same containers down to some depth. */
+function itemsAt(blocks: readonly Block[], depth: number): Item[] {
   const items: Item[] = [];
   for (let from = 0, to = 1; from < blocks.length; from = to++) {
-    const outermost = shownPath(blocks[from])[0];
-    if (!outermost) {
-      items.push(entryFor(blocks[from]));
+    const block = blocks[from];
+    const step = stepAt(block, depth);
+    if (!step) {
+      items.push(remember(entries, block, () => ({ block, textOnly: isEndMarker(block) || !block.marker })));
       continue;
     }
-    while (to < blocks.length && sameStep(shownPath(blocks[to])[0], outermost)) to++;
-    items.push(groupFor(blocks.slice(from, to)));
+    while (to < blocks.length && sameStep(stepAt(blocks[to], depth), step)) to++;
+    items.push(groupOf(blocks.slice(from, to), depth));
   }
   return items;
 }
 
-function entryFor(block: Block): Entry {
-  let entry = entries.get(block);
-  if (!entry) entries.set(block, (entry = { block, textOnly: isEndMarker(block) || !block.marker }));
-  return entry;
-}
-
-/** Nests blocks that all have the same outermost container. */
-function groupFor(blocks: Block[]): Group {
-  const known = groups.get(blocks[0]);
+function groupOf(blocks: readonly Block[], depth: number): Group {
+  const [first] = blocks;
+  const byDepth = remember(groups, first, () => []);
+  const known = byDepth[depth];
   if (known?.blocks.length === blocks.length && known.blocks.every((block, i) => block === blocks[i])) {
     return known.group;
   }
-  const open: Group[] = [];
-  for (const block of blocks) {
-    const path = shownPath(block);
-    let shared = 0;
-    while (shared < open.length && sameStep(open[shared].step, path[shared])) shared++;
-    open.length = shared;
-    for (const step of path.slice(shared)) {
-      const group: Group = { step, marker: block.marker!, children: [] };
-      open.at(-1)?.children.push(group);
-      open.push(group);
-    }
-    open.at(-1)!.children.push(entryFor(block));
-  }
-  groups.set(blocks[0], { blocks, group: open[0] });
-  return open[0];
+  const group = { step: first.path[depth], marker: first.marker!, children: itemsAt(blocks, depth + 1) };
+  byDepth[depth] = { blocks, group };
+  return group;
 }

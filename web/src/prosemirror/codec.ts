@@ -4,6 +4,7 @@ import { Fragment, Mark, type Attrs, type MarkType, type Node, type NodeType, ty
 import { applyFormat, Builder, type Attributes, type Delta, type Value } from "../delta.js";
 import type { MarkType as Behaviour } from "../messages.js";
 import { mayRunScript } from "./links.js";
+import { remember } from "./remember.js";
 
 /** A line break within a block. */
 export const lineSeparator = "\u2028";
@@ -126,6 +127,8 @@ export class Codec {
   readonly #marks = new Map<string, MarkType>();
   readonly #names = new Map<NodeType | MarkType, string>();
   readonly #plainMarks = new Map<string, readonly Mark[]>();
+  readonly #recentMarks = new Map<string, Mark>();
+  readonly #writtenMarks = new WeakMap<Mark, Attributes>();
   readonly #texts = new WeakMap<Node, Delta>();
 
   constructor(readonly schema: Schema) {
@@ -257,17 +260,30 @@ export class Codec {
     if (marks.length === 0) return undefined;
     const out: Attributes = {};
     for (const mark of marks) {
-      const name = this.#names.get(mark.type)!;
-      if (overlaps(mark.type)) {
-        out[name] = [...((out[name] as string[]) ?? []), this.#writeName(mark, name, out)].sort();
-      } else if (name !== "link" || !("href" in mark.attrs)) {
-        Object.assign(out, { [name]: true }, mark.type.spec.attrs && this.writeAttributes(mark, `${name}.`));
-      } else if (!mayRunScript(mark.attrs.href)) {
-        const { "link.href": href, ...others } = this.writeAttributes(mark, "link.");
-        if (href !== undefined) Object.assign(out, { link: href }, others);
-      } else this.losses.add("a link that could run a script");
+      const stored = remember(this.#writtenMarks, mark, () => this.#writeMark(mark));
+      for (const type in stored) {
+        const others = out[type];
+        out[type] = Array.isArray(others) ? [...others, ...(stored[type] as string[])].sort() : stored[type];
+      }
     }
     return out;
+  }
+
+  #writeMark(mark: Mark): Attributes {
+    const name = this.#names.get(mark.type)!;
+    if (overlaps(mark.type)) {
+      const out: Attributes = {};
+      out[name] = [this.#writeName(mark, name, out)];
+      return out;
+    }
+    const attributes = this.writeAttributes(mark, `${name}.`);
+    if (name !== "link" || !("href" in mark.attrs)) return { [name]: true, ...attributes };
+    if (mayRunScript(mark.attrs.href)) {
+      this.losses.add("a link that could run a script");
+      return {};
+    }
+    const { "link.href": href, ...others } = attributes;
+    return href === undefined ? {} : { link: href, ...others };
   }
 
   /** Returns the name that tells an overlapping mark from others of its type. */
@@ -276,7 +292,8 @@ export class Codec {
     const { id, ...others } = attrs;
     const isPlainId = typeof id === "string" && /^[^{#]/.test(id) && id.isWellFormed();
     const json = canonical(attrs);
-    if (bytes(json) <= maxNameBytes) return isPlainId && Object.keys(others).length === 0 ? id : json;
+    if (json.length <= maxNameBytes / 3 || bytes(json) <= maxNameBytes)
+      return isPlainId && Object.keys(others).length === 0 ? id : json;
     const name = `#${hash(json)}`;
     this.#put(out, `${type}.${name}`, json, `the ${mark.type.name}'s attributes`);
     return name;
@@ -297,8 +314,11 @@ export class Codec {
     };
     for (const { insert, attributes } of text) {
       const marks = this.#readMarks(parent, attributes);
-      const isSpecial = insert!.includes(lineSeparator) || attributes?.atom !== undefined;
-      for (const part of isSpecial ? insert!.split(/([\u2028\ufffc])/) : [insert!]) {
+      if (attributes?.atom === undefined && !insert!.includes(lineSeparator)) {
+        if (!add(this.schema.text(insert!, marks))) return undefined;
+        continue;
+      }
+      for (const part of insert!.split(/([\u2028\ufffc])/)) {
         if (part === "") continue;
         if (part === lineSeparator && add(lineBreak?.create(null, null, marks))) continue;
         if (part === placeholder && attributes?.atom !== undefined) {
@@ -329,37 +349,50 @@ export class Codec {
   /** A book has many runs but few combinations of bold, italic and the like, so those are made once. */
   #readMarks(parent: NodeType, stored?: Attributes): readonly Mark[] {
     if (!stored) return Mark.none;
-    let key = parent.name;
-    for (const type in stored) {
-      if (stored[type] !== true) return this.#makeMarks(parent, stored);
-      key += ` ${type}`;
-    }
+    for (const type in stored) if (stored[type] !== true) return this.#makeMarks(parent, stored);
+    const key = `${parent.name} ${Object.keys(stored)}`;
     let marks = this.#plainMarks.get(key);
     if (!marks) this.#plainMarks.set(key, (marks = this.#makeMarks(parent, stored)));
     return marks;
   }
 
   #makeMarks(parent: NodeType, stored: Attributes): readonly Mark[] {
-    const marks: Mark[] = [];
+    const marks: (Mark | undefined)[] = [];
     for (const name in stored) {
       const type = this.#marks.get(name);
       const value = stored[name];
-      if (!type || !value || !parent.allowsMarkType(type) || overlaps(type) !== Array.isArray(value)) continue;
-      if (Array.isArray(value)) {
-        for (const each of value) marks.push(this.#readName(type, each, stored[`${name}.${each}`]));
-      } else if (name !== "link" || !type.spec.attrs?.href) {
-        marks.push(type.create(this.#readAttributes(type, stored, `${name}.`)));
-      } else if (!mayRunScript(decodeValue(value))) {
-        marks.push(type.create(this.#readAttributes(type, { ...stored, "link.href": value }, "link.")));
-      }
+      if (!type || !value || !parent.allowsMarkType(type)) continue;
+      if (!Array.isArray(value)) marks.push(this.#readMark(type, name, stored));
+      else for (const each of value) marks.push(this.#readOverlapping(type, name, each, stored));
     }
     // Where marks exclude one another, as code may all others, the schema decides which is shown.
-    const sorted = Mark.setFrom(marks.filter(hasValidAttributes));
-    return sorted.length < 2 ? sorted : sorted.reduce((set, mark) => mark.addToSet(set), Mark.none);
+    const sorted = Mark.setFrom(marks.filter((mark) => mark !== undefined));
+    const clash = sorted.some((a) => sorted.some((b) => a.type !== b.type && a.type.excludes(b.type)));
+    return clash ? sorted.reduce((set, mark) => mark.addToSet(set), Mark.none) : sorted;
   }
 
-  #readName(type: MarkType, name: string, spilled: unknown): Mark {
-    const attrs = /^[{#]/.test(name) ? parseJSON(name[0] === "#" ? String(spilled) : name) : { id: name };
-    return type.create(completeAttributes(type, (key) => (attrs as Attrs | undefined)?.[key]));
+  #readMark(type: MarkType, name: string, stored: Attributes): Mark | undefined {
+    if (!type.spec.attrs) return type.create();
+    if (overlaps(type)) return undefined;
+    if (name === "link" && type.spec.attrs.href) {
+      if (mayRunScript(decodeValue(stored.link))) return undefined;
+      stored = { ...stored, "link.href": stored.link };
+    }
+    const mark = type.create(this.#readAttributes(type, stored, `${name}.`));
+    return hasValidAttributes(mark) ? mark : undefined;
+  }
+
+  /** One comment covers many runs of text, so the last few that were read are kept. */
+  #readOverlapping(type: MarkType, typeName: string, name: string, stored: Attributes): Mark | undefined {
+    const known = this.#recentMarks.get(name);
+    if (known?.type === type) return known;
+    if (!overlaps(type)) return undefined;
+    const json = name[0] === "#" ? String(stored[`${typeName}.${name}`]) : name;
+    const attrs = /^[{#]/.test(name) ? (parseJSON(json) as Attrs | undefined) : { id: name };
+    const mark = type.create(completeAttributes(type, (key) => attrs?.[key]));
+    if (!hasValidAttributes(mark)) return undefined;
+    if (this.#recentMarks.size > 1000) this.#recentMarks.clear();
+    if (name[0] !== "#") this.#recentMarks.set(name, mark);
+    return mark;
   }
 }

@@ -1,16 +1,11 @@
 // Builds a patch by going through the manuscript once, and saying what to keep and what to insert. What is passed over
 // is deleted, unless the editor could not show it.
 
-import { applyFormat, Builder, commonFormat, count, Reader, sameFormat } from "../delta.js";
-import type { Attributes, Delta, Op } from "../delta.js";
+import { applyFormat, Builder, commonFormat, count, Reader } from "../delta.js";
+import type { Attributes, Delta } from "../delta.js";
 import { formatPath, isEndMarker, isMarkerMark } from "./blocks.js";
 import { placeholder, type Codec } from "./codec.js";
 import { lastWhere, type Layout, type PlacedBlock, type PlacedLeaf } from "./layout.js";
-
-/** An op, and whether it keeps only markers. */
-interface Piece extends Op {
-  markers?: boolean;
-}
 
 export class PatchBuilder {
   /** The offset in the old text up to which the patch is written. */
@@ -22,25 +17,29 @@ export class PatchBuilder {
 
   readonly #codec: Codec;
   readonly #blocks: readonly PlacedBlock[];
-  readonly #pieces: Piece[];
+  readonly #out = new Builder();
   #surroundings?: { at: number; marks: Attributes };
 
   constructor(codec: Codec, layout: Layout, start: number) {
     this.#codec = codec;
     this.#blocks = layout.blocks;
-    this.#pieces = [{ retain: start }];
+    this.#out.push({ retain: start });
     this.at = start;
   }
 
   keepText(offset: number, length: number, change?: Attributes) {
     this.passTo(offset);
-    this.#pieces.push({ retain: length, attributes: change });
+    this.#out.push({ retain: length, attributes: change });
     this.at += length;
   }
 
+  /**
+   * Formatting that spans several blocks leaves out the markers between them, and so takes a mark for each block. One mark
+   * would be smaller, but would also cover a paragraph that a co-editor is adding there.
+   */
   keepMarker(offset: number, change?: Attributes) {
     this.passTo(offset);
-    this.#pieces.push({ retain: 1, attributes: change, markers: true });
+    this.#out.push({ retain: 1, attributes: change });
     this.changesBlocks ||= change !== undefined;
     this.at++;
   }
@@ -52,7 +51,7 @@ export class PatchBuilder {
     if (text.length === 0) return;
     const hidden = this.#marksAround((type) => !this.#codec.showsMark(type));
     for (const { insert, attributes } of text) {
-      this.#pieces.push({ insert, attributes: applyFormat(attributes, hidden, "insert") });
+      this.#out.push({ insert, attributes: applyFormat(attributes, hidden, "insert") });
     }
   }
 
@@ -62,7 +61,7 @@ export class PatchBuilder {
       marks,
       "insert",
     );
-    this.#pieces.push({ insert: "\n", attributes });
+    this.#out.push({ insert: "\n", attributes });
     this.changesBlocks = true;
   }
 
@@ -118,7 +117,7 @@ export class PatchBuilder {
       if (this.at < placed.textStart) {
         // End markers go with the blocks around them.
         const goes = deleted[i] || (deletesBlocks && isEndMarker(placed.block) && this.#knowsAll(placed));
-        this.#pieces.push(goes ? { delete: 1 } : { retain: 1, markers: true });
+        this.#out.push(goes ? { delete: 1 } : { retain: 1 });
         this.at++;
       }
       this.#deleteText(placed, Math.min(offset, placed.end));
@@ -143,14 +142,14 @@ export class PatchBuilder {
 
   #deleteText({ block, leaf, textStart }: PlacedBlock, end: number) {
     const hiddenAtoms = leaf?.shown.hiddenAtoms;
-    if (!hiddenAtoms) this.#pieces.push(leaf ? { delete: end - this.at } : { retain: end - this.at });
+    if (!hiddenAtoms) this.#out.push(leaf ? { delete: end - this.at } : { retain: end - this.at });
     else {
       const reader = new Reader(block.text);
       reader.read(this.at - textStart);
       for (const { insert, attributes } of reader.read(end - this.at)) {
         for (const part of insert!.split(/(\ufffc)/)) {
           const stays = part === placeholder && hiddenAtoms.has(attributes!);
-          this.#pieces.push(stays ? { retain: 1 } : { delete: count(part) });
+          this.#out.push(stays ? { retain: 1 } : { delete: count(part) });
           this.refused ||= stays;
         }
       }
@@ -158,19 +157,7 @@ export class PatchBuilder {
     this.at = end;
   }
 
-  /** Returns the patch. Formatting that spans several blocks covers the markers between them, and so takes one mark. */
   done(): Delta {
-    const pieces = this.#pieces.filter((piece) => piece.insert || piece.retain || piece.delete);
-    const isPlainMarker = (piece?: Piece) => piece?.markers && !piece.attributes;
-    const changeOfText = (piece?: Piece) => (piece?.retain && !piece.markers ? piece.attributes : undefined);
-    for (let i = 0; i < pieces.length; i++) {
-      const change = changeOfText(pieces[i]);
-      let next = i + 1;
-      while (change && isPlainMarker(pieces[next])) next++;
-      if (!change || !sameFormat(change, changeOfText(pieces[next]))) continue;
-      if (Object.keys(change).some((type) => type.startsWith("atom"))) continue;
-      while (i + 1 < next) pieces[++i].attributes = change;
-    }
-    return new Builder().concat(pieces).done();
+    return this.#out.done();
   }
 }

@@ -5,6 +5,7 @@ import type { Attributes } from "../delta.js";
 import type { Line } from "../lines.js";
 import { blocksOf, isGroup, itemsOf, type Block, type Entry, type Group, type Item } from "./blocks.js";
 import type { Codec } from "./codec.js";
+import { remember } from "./remember.js";
 import { filler, lendMarker, type Shown } from "./shown.js";
 import { repairTable } from "./tables.js";
 
@@ -164,11 +165,3 @@ function absorbAfter(items: Item[], last: Shown | undefined): Item[] {
 }
 
 const withoutContainers = (item: Item): Entry[] => (isGroup(item) ? item.children.flatMap(withoutContainers) : [item]);
-
-function remember<K extends object, V>(cache: WeakMap<K, V>, key: K, make: () => V): V {
-  const known = cache.get(key);
-  if (known !== undefined || cache.has(key)) return known as V;
-  const made = make();
-  cache.set(key, made);
-  return made;
-}

@@ -26,7 +26,9 @@ export interface Edit {
 
 /** Returns the patch for an edit, and whether it keeps something that the edit deleted or changed but could not show. */
 export function patchFor(codec: Codec, reader: TreeReader, edit: Edit): { patch: Delta; refused: boolean } {
-  const region = changedRegion(codec, edit);
+  const size = edit.before.doc.content.size;
+  const surviving = survivors(edit.maps ?? [new StepMap([0, size, edit.after.content.size])], size);
+  const region = changedTextblock(codec, edit, surviving) ?? changedRegion(codec, edit, surviving);
   const least = new Writer(codec, edit.before, region, false).write();
   const readsAsEdited = (patch: Delta) => {
     const { top } = reader.read(edit.lines.apply(patch).all);
@@ -50,7 +52,7 @@ function sameBlocks(codec: Codec, a: Node, b: Node): boolean {
   return a.childCount === b.childCount && a.children.every((child, i) => sameBlocks(codec, child, b.child(i)));
 }
 
-/** The top-level nodes that an edit has changed. */
+/** The leaves that an edit may have changed: those of one text block, or else of whole top-level nodes. */
 interface Region {
   before: PlacedLeaf[];
   matches: Match[];
@@ -60,9 +62,25 @@ interface Region {
   end: number;
 }
 
-function changedRegion(codec: Codec, { lines, before: layout, after, maps }: Edit): Region {
-  const size = layout.doc.content.size;
-  const surviving = survivors(maps ?? [new StepMap([0, size, after.content.size])], size);
+/** Most edits change only the text of one block. Then its containers need no looking at, however large they are. */
+function changedTextblock(codec: Codec, { before: layout, after }: Edit, surviving: Span[]): Region | undefined {
+  let [was, now, pos] = [layout.doc, after, -1];
+  while (!was.isTextblock) {
+    const differs = (child: Node, i: number) => child !== now.child(i);
+    const index = was.childCount === now.childCount ? was.children.findIndex(differs) : -1;
+    if (index < 0 || index !== was.children.findLastIndex(differs)) return undefined;
+    pos += 1;
+    for (let i = 0; i < index; i++) pos += was.child(i).nodeSize;
+    [was, now] = [was.child(index), now.child(index)];
+    if (!was.sameMarkup(now)) return undefined;
+  }
+  const old = { ...layout.leafAt(pos + 1)!, parent: undefined };
+  if (!old.shown.hasMarker || old.shown.borrowsMarker) return undefined;
+  const matches = matchLeaves(codec, [old], [{ node: now, pos, top: old.top }], surviving);
+  return matches[0].old ? { before: [old], matches, surviving, start: old.start, end: old.end } : undefined;
+}
+
+function changedRegion(codec: Codec, { lines, before: layout, after }: Edit, surviving: Span[]): Region {
   const [was, now] = [layout.doc, after].map((doc) => {
     const children: { node: Node; pos: number }[] = [];
     doc.forEach((node, pos) => children.push({ node, pos }));
