@@ -136,3 +136,8 @@ audit-restore: build
 .PHONY: audit-browser
 audit-browser: browser-tools
 	bin/stetlab audit --web web --seed $(SEED) $(AUDIT)
+
+# A whole book goes through Word files, and Pandoc and LibreOffice (pandoc, soffice) must read the same from both.
+.PHONY: word
+word:
+	go test ./cmd/stet -v -run PandocAndLibreOffice -office

@@ -30,16 +30,15 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 	}
 	export := &document.Document{Text: repaired}
 	if f == Word {
-		export.Threads, export.Images = anchored(threads, tree), file.Images // an image's size depends on its bytes
+		export.Threads, export.Images = threads, file.Images // an image's size depends on its bytes
 	}
-	known := export.Threads
 	export, err = f.read(f.Render(export))
 	if err != nil {
 		return nil, fmt.Errorf("the manuscript cannot be compared as %s: %w", f.Name, err)
 	}
 	wantedTree := blocks.Read(file.Text)
 	if f == Word {
-		export.MatchThreads(known)
+		export.MatchThreads(threads, tree)
 		document.MatchNotes(export.Tree, tree)
 		document.MatchNotes(wantedTree, export.Tree)
 	}
@@ -70,33 +69,9 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 
 // MatchThreads gives a file's threads, and their anchors, the ids of those that a manuscript has already.
 func MatchThreads(file *document.Document, current delta.Delta, threads []document.Thread) (err error) {
-	// Of several that start alike, those that the manuscript shows are the ones that an export had.
-	shown := anchored(threads, blocks.Read(current))
-	ids := map[string]bool{}
-	for _, thread := range shown {
-		ids[thread.ID] = true
-	}
-	others := slices.DeleteFunc(slices.Clone(threads), func(t document.Thread) bool { return ids[t.ID] })
-	file.MatchThreads(append(shown, others...))
+	file.MatchThreads(threads, blocks.Read(current))
 	file.Text, err = blocks.Write(file.Tree)
 	return err
-}
-
-// anchored returns the threads that some text is marked with, in the order of the text.
-func anchored(threads []document.Thread, tree *blocks.Node) (found []document.Thread) {
-	byID := map[string]document.Thread{}
-	for _, thread := range threads {
-		byID[thread.ID] = thread
-	}
-	for n := range tree.All() {
-		for _, m := range n.Marks {
-			if thread, ok := byID[m.Attrs.String("id")]; ok && m.Type == "comment" {
-				found = append(found, thread)
-				delete(byID, thread.ID)
-			}
-		}
-	}
-	return found
 }
 
 // writeLike writes a tree with the containers' ids and the footnotes' places that an earlier one has.

@@ -1,9 +1,11 @@
 package document
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"hash/fnv"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -101,30 +103,58 @@ func NewID(values ...any) string {
 	return fmt.Sprintf("%012x", hash.Sum64()>>16)
 }
 
-// MatchThreads gives the threads of a file the ids of the known ones that start with the same remark. A word processor
-// does not keep ids. Threads that start alike are matched in the order given. It changes the file's Threads and its Tree.
-func (d *Document) MatchThreads(known []Thread) {
-	renamed, taken := map[string]string{}, map[string]bool{}
-	for _, sameTime := range []bool{true, false} {
-		key := func(t Thread) string {
-			if sameTime {
-				return t.Remarks[0].key() + t.Remarks[0].At.Format("2006-01-02 15:04")
-			}
-			return t.Remarks[0].key()
-		}
-		candidates := map[string][]string{}
-		for _, thread := range known {
-			if !taken[thread.ID] {
-				candidates[key(thread)] = append(candidates[key(thread)], thread.ID)
-			}
-		}
-		for _, thread := range d.Threads {
-			if ids := candidates[key(thread)]; len(ids) > 0 && renamed[thread.ID] == "" {
-				renamed[thread.ID], taken[ids[0]] = ids[0], true
-				candidates[key(thread)] = ids[1:]
+// inOrderOfText returns threads as their anchors come in the body and then the footnotes. Those with none come last.
+func inOrderOfText(threads []Thread, tree *blocks.Node) []Thread {
+	body, notes := SplitNotes(tree)
+	stories := blocks.New("doc", body)
+	for _, note := range notes {
+		stories.Content = append(stories.Content, note.Node)
+	}
+	rank, seen := map[string]int{}, 0
+	for n := range stories.All() {
+		seen++
+		for _, m := range n.Marks {
+			if id := m.Attrs.String("id"); m.Type == "comment" && rank[id] == 0 {
+				rank[id] = seen
 			}
 		}
 	}
+	return slices.SortedStableFunc(slices.Values(threads), func(a, b Thread) int {
+		return cmp.Compare(cmp.Or(rank[a.ID], math.MaxInt), cmp.Or(rank[b.ID], math.MaxInt))
+	})
+}
+
+// MatchThreads gives the threads of a file the ids of those in a manuscript that start with the same remark, since a
+// word processor does not keep ids. Several that start alike are matched in order. It changes the Threads and the Tree.
+func (d *Document) MatchThreads(known []Thread, manuscript *blocks.Node) {
+	known, found := inOrderOfText(known, manuscript), inOrderOfText(d.Threads, d.Tree)
+	renamed, taken := map[string]string{}, map[string]bool{}
+	match := func(key func(Remark) string, remarksOf func(Thread) []Remark) {
+		candidates := map[string][]string{}
+		for _, thread := range known {
+			for _, remark := range remarksOf(thread) {
+				candidates[key(remark)] = append(candidates[key(remark)], thread.ID)
+			}
+		}
+		for _, thread := range found {
+			k := key(thread.Remarks[0])
+			if ids := candidates[k]; len(ids) > 0 && renamed[thread.ID] == "" {
+				renamed[thread.ID], taken[ids[0]] = ids[0], true
+				candidates[k] = ids[1:]
+			}
+		}
+	}
+	withMinute := func(r Remark) string { return r.key() + r.At.Format("2006-01-02 15:04") }
+	first := func(t Thread) []Remark {
+		if taken[t.ID] {
+			return nil
+		}
+		return t.Remarks[:1]
+	}
+	match(withMinute, first)
+	match(withMinute, func(t Thread) []Remark { return t.Remarks[1:] }) // some programs make each reply a comment of its own
+	match(Remark.key, first)
+
 	for i, thread := range d.Threads {
 		if id := renamed[thread.ID]; id != "" {
 			d.Threads[i].ID = id

@@ -126,17 +126,20 @@ type ranges struct {
 
 // findRanges numbers the threads that have an anchor in some stories. Each range lies within one story, and has no gaps.
 func findRanges(stories []*blocks.Node, d *document.Document) *ranges {
-	type extent struct{ story, first, last *blocks.Node }
+	type extent struct {
+		story, first, last *blocks.Node
+		order              int
+	}
 	extents := map[string]*extent{}
-	var inOrder []string
+	seen := 0
 	for _, story := range stories {
 		for n := range story.All() {
+			seen++
 			for _, m := range n.Marks {
 				if id := m.Attrs.String("id"); m.Type != "comment" || n.IsContainer() {
 					continue
 				} else if extents[id] == nil {
-					extents[id] = &extent{story, n, n}
-					inOrder = append(inOrder, id)
+					extents[id] = &extent{story, n, n, seen}
 				} else if extents[id].story == story {
 					extents[id].last = n
 				}
@@ -144,15 +147,14 @@ func findRanges(stories []*blocks.Node, d *document.Document) *ranges {
 		}
 	}
 	r := &ranges{starts: map[*blocks.Node][]int{}, ends: map[*blocks.Node][]int{}}
-	threads := map[string]document.Thread{}
-	for _, thread := range d.Threads {
-		if threads[thread.ID] = thread; extents[thread.ID] == nil {
-			d.Lost.Add("comments on text that has been deleted were left out")
-		}
+	threads := slices.DeleteFunc(slices.Clone(d.Threads), func(t document.Thread) bool { return extents[t.ID] == nil })
+	for range len(d.Threads) - len(threads) {
+		d.Lost.Add("comments on text that has been deleted were left out")
 	}
+	slices.SortStableFunc(threads, func(a, b document.Thread) int { return extents[a.ID].order - extents[b.ID].order })
 	number := 0
-	for _, id := range inOrder {
-		e, thread := extents[id], threads[id]
+	for _, thread := range threads {
+		e := extents[thread.ID]
 		for i := range thread.Remarks {
 			r.starts[e.first] = append(r.starts[e.first], number+i)
 			r.ends[e.last] = append(r.ends[e.last], number+i)
