@@ -135,10 +135,22 @@ var kinds = map[string]kind{
 // overlapping are the well-known marks of which several can cover the same text.
 var overlapping = map[string]bool{"comment": true, "insertion": true, "deletion": true}
 
-// defaults are the values, in JSON, that well-known attributes have when they are left out. For the rest it is null.
-var defaults = map[string]string{
-	"heading.level": "1", "orderedList.start": "1", "taskItem.checked": "false",
-	"tableCell.colspan": "1", "tableCell.rowspan": "1", "tableHeader.colspan": "1", "tableHeader.rowspan": "1",
-}
+// defaults are the values that well-known attributes have when they are left out, as they would be stored.
+var defaults = func() map[string]string {
+	all := map[string]string{
+		"heading.level": "1", "orderedList.start": "1", "taskItem.checked": "false",
+		"tableCell.colspan": "1", "tableCell.rowspan": "1", "tableHeader.colspan": "1", "tableHeader.rowspan": "1",
+	}
+	for typ, names := range map[string]string{
+		"paragraph": "textAlign", "heading": "textAlign", "codeBlock": "language", "orderedList": "type",
+		"tableCell": "colwidth align", "tableHeader": "colwidth align", "footnote": "id", "footnoteReference": "id",
+		"image": "src alt title width height", "mention": "id label", "link": "href title class",
+	} {
+		for name := range strings.FieldsSeq(names) {
+			all[typ+"."+name] = `"` + jsonPrefix + `null"`
+		}
+	}
+	return all
+}()
 
 func isCell(n *Node) bool { return n.Type == "tableCell" || n.Type == "tableHeader" }

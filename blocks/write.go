@@ -164,8 +164,7 @@ func (w *writer) appendAttrs(marks delta.Attributes, prefix, typ string, attrs A
 	for name, v := range attrs {
 		value, err := encodeValue(v)
 		w.fail(err)
-		wellKnown := kinds[typ] != unknown || typ == "link"
-		if !(wellKnown && v == nil) && value != defaults[typ+"."+name] {
+		if value != defaults[typ+"."+name] {
 			marks = append(marks, delta.Attribute{Type: prefix + name, Value: value})
 		}
 	}

@@ -171,6 +171,7 @@ func readWithPandoc(t *testing.T, file string) reading {
 	json.Unmarshal(runProgram(t, "pandoc", "--track-changes=all", "-t", "json", file), &tree)
 	r := reading{}
 	r.pandoc(tree.Blocks)
+	slices.Sort(r["comments"]) // those of one paragraph start at the same place, in no particular order
 	return r
 }
 
@@ -227,7 +228,7 @@ func (r reading) pandocSpan(attributes []any, text string) string {
 	who := slices.DeleteFunc(attributes[2].([]any), func(pair any) bool { return pair.([]any)[0] == "id" })
 	switch {
 	case class == "[comment-start]":
-		r.add("comments", fmt.Sprint(who, text))
+		r.add("comments", fmt.Sprintf("in paragraph %05d %v %s", len(r["paragraphs"]), who, text))
 		return "{"
 	case class == "[comment-end]":
 		return text + "}"
@@ -244,7 +245,7 @@ func readWithLibreOffice(t *testing.T, file string) reading {
 	r := reading{}
 	for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {
 		if start, ok := token.(xml.StartElement); ok && start.Name.Local == "body" {
-			r.openDocument(decoder)
+			r.openDocument(decoder, 0)
 		}
 	}
 	return r
@@ -252,7 +253,7 @@ func readWithLibreOffice(t *testing.T, file string) reading {
 
 var (
 	openDocumentKinds = map[string]string{
-		"p": "paragraphs", "h": "headings", "list-item": "items", "table-cell": "cells", "frame": "images",
+		"p": "paragraphs", "h": "headings", "table-cell": "cells", "frame": "images",
 		"note": "notes", "annotation": "comments", "insertion": "changes", "deletion": "changes",
 	}
 	openDocumentSigns = map[string]string{
@@ -262,7 +263,7 @@ var (
 )
 
 // openDocument reads up to the end of an element, and returns the text in it, with signs for what is anchored there.
-func (r reading) openDocument(decoder *xml.Decoder) string {
+func (r reading) openDocument(decoder *xml.Decoder, listDepth int) string {
 	var text strings.Builder
 	for {
 		switch token := apitest.Must(decoder.Token()).(type) {
@@ -273,7 +274,14 @@ func (r reading) openDocument(decoder *xml.Decoder) string {
 		case xml.EndElement:
 			return text.String()
 		case xml.StartElement:
-			name, inner := token.Name.Local, r.openDocument(decoder)
+			name, depth := token.Name.Local, listDepth
+			if name == "list" {
+				depth++
+			}
+			inner := r.openDocument(decoder, depth)
+			if name == "p" && depth > 0 {
+				r.add("items", fmt.Sprint(depth, " ", inner))
+			}
 			if kind := openDocumentKinds[name]; kind != "" && strings.TrimSpace(inner) != "" {
 				r.add(kind, name+" "+inner)
 			}
