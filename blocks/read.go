@@ -29,7 +29,8 @@ func Read(d delta.Delta) *Node {
 	if len(doc.Content) == 0 {
 		doc.Content = []*Node{New("paragraph")}
 	}
-	repair(doc)
+	cellsLeft := maxFilled
+	repair(doc, &cellsLeft)
 	return doc
 }
 

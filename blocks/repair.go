@@ -7,8 +7,8 @@ var wrappers = map[string]string{
 	"bulletList": "listItem", "orderedList": "listItem", "taskList": "taskItem", "table": "tableRow", "tableRow": "tableCell",
 }
 
-// repair completes the lists and tables in a container.
-func repair(n *Node) {
+// repair completes the lists and tables in a container. It may add so many cells.
+func repair(n *Node, cellsLeft *int) {
 	if !n.IsContainer() {
 		return
 	}
@@ -17,17 +17,18 @@ func repair(n *Node) {
 		if wrapper != "" && child.Type != wrapper && !(n.Type == "tableRow" && isCell(child)) {
 			n.Content[i] = New(wrapper, child)
 		}
-		repair(n.Content[i])
+		repair(n.Content[i], cellsLeft)
 	}
 	if n.Type == "table" {
-		squareUp(n)
+		squareUp(n, cellsLeft)
 	}
 }
 
 // A few characters could otherwise describe a table with billions of cells.
 const (
 	maxSpan      = 1000
-	maxFillRatio = 64 // the cells that a table may gain, for each that it has
+	maxFillRatio = 64      // the cells that a table may gain, or its cells may reach down into, for each that it has
+	maxFilled    = 1 << 18 // the cells that all of a document's tables may gain
 )
 
 func span(cell *Node, name string) int { return min(max(cell.Attrs.Int(name, 1), 1), maxSpan) }
@@ -50,6 +51,10 @@ type Cell struct {
 // or reach beyond the last row, which they do not in a table from Read.
 func Grid(table *Node) (rows [][]Cell, width int) {
 	var reachingDown []Cell // sorted by column; Rows counts down
+	reachLeft := 0
+	for _, row := range table.Content {
+		reachLeft += maxFillRatio * len(row.Content)
+	}
 	for i, row := range table.Content {
 		var placed []Cell
 		column, above := 0, reachingDown
@@ -58,7 +63,8 @@ func Grid(table *Node) (rows [][]Cell, width int) {
 				column = above[0].Column + above[0].Columns
 				above = above[1:]
 			}
-			cell := Cell{n, column, span(n, "colspan"), min(span(n, "rowspan"), len(table.Content)-i)}
+			cell := Cell{n, column, span(n, "colspan"), min(span(n, "rowspan"), len(table.Content)-i, 1+reachLeft)}
+			reachLeft -= cell.Rows - 1
 			if len(above) > 0 {
 				cell.Columns = min(cell.Columns, above[0].Column-column)
 			}
@@ -78,7 +84,7 @@ func Grid(table *Node) (rows [][]Cell, width int) {
 }
 
 // squareUp makes a table rectangular.
-func squareUp(table *Node) {
+func squareUp(table *Node, cellsLeft *int) {
 	rows, width := Grid(table)
 	covered := make([]int, len(rows))
 	cells, missing, spans := 0, width*len(rows), false
@@ -94,9 +100,10 @@ func squareUp(table *Node) {
 			spans = spans || cell.Columns > 1 || cell.Rows > 1
 		}
 	}
-	if missing == 0 || missing > maxFillRatio*cells {
+	if missing == 0 || missing > min(maxFillRatio*cells, *cellsLeft) {
 		return
 	}
+	*cellsLeft -= missing
 	var pattern []*Node
 	if !spans {
 		pattern = table.Content[slices.Index(covered, width)].Content

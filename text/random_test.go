@@ -108,7 +108,7 @@ func (h *randomHistory) words() string {
 }
 
 func (h *randomHistory) attribute() delta.Attribute {
-	a := delta.Attribute{Type: []string{"bold", "bold", "link", "link", "comment", "comment", "header"}[h.IntN(7)]}
+	a := delta.Attribute{Type: []string{"bold", "bold", "link", "link", "comment", "comment", "block"}[h.IntN(7)]}
 	if a.Value = []string{"", "true", `"y"`}[h.IntN(3)]; a.Type == "comment" {
 		a.Name = fmt.Sprint("c", h.IntN(h.comments))
 	}
@@ -133,7 +133,7 @@ func (h *randomHistory) edit(l *laptop) {
 // patch checks that Edit does exactly what its patch says.
 func (h *randomHistory) patch(l *laptop, at int) {
 	format := func() delta.Attributes {
-		if a := h.attribute(); a.Type != "header" {
+		if a := h.attribute(); a.Type != "block" {
 			return delta.Attributes{a}
 		}
 		return nil

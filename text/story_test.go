@@ -137,7 +137,7 @@ func TestPeritextExamples(t *testing.T) {
 
 func TestAParagraphStyleSitsOnItsLineBreak(t *testing.T) {
 	w, ann, bob := begin("One\nTwo\n")
-	ann.mark(0, 8, delta.Attribute{Type: "header", Value: "1"})
+	ann.mark(0, 8, delta.Attribute{Type: "block", Value: "1"})
 	bob.typeAfter("One\n", "New\n")
 	w.passTime(ann)
 	w.expect(t, "One[1|\n]New\nTwo[1|\n]")

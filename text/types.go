@@ -27,8 +27,6 @@ type MarkType struct {
 var DefaultTypes = Types{
 	"bold": {Grows: true}, "italic": {Grows: true}, "underline": {Grows: true}, "strike": {Grows: true}, "code": {Grows: true},
 	"link": {}, "comment": {Overlaps: true}, "recovered": {},
-	"header": {Line: true}, "blockquote": {Line: true}, "list": {Line: true}, "indent": {Line: true},
-	"code-block": {Line: true}, "divider": {Line: true},
 }
 
 // of returns how a mark behaves.

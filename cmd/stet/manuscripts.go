@@ -103,6 +103,7 @@ func (r *remote) describe(method, path string) error {
 	return r.print(m, func(w io.Writer) {
 		fmt.Fprintf(w, "Manuscript\t%s\nStored\t%s\n", plain(m.Name), byteSize(int64(m.Stored)))
 		fmt.Fprintf(w, "Versions\t%d, taking %s more\n", m.Versions, byteSize(int64(m.VersionBytes)))
+		fmt.Fprintf(w, "Images\t%d, taking %s more\n", m.Images, byteSize(int64(m.ImageBytes)))
 		if n := len(m.Samples); n > 0 {
 			last := m.Samples[n-1]
 			fmt.Fprintf(w, "At the last cut\t%s, of a history of %s\n", byteSize(int64(last.Stored)), byteSize(int64(last.Uncompacted)))

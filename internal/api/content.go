@@ -118,6 +118,9 @@ const maxExportedImages = 256 << 20
 
 // render writes a manuscript's text as a file, with its images, and sets the answer's headers.
 func (a *API) render(r *request, format *convert.Format, file *document.Document) ([]byte, error) {
+	if err := convert.CheckSize(file.Text); err != nil && format != convert.Delta {
+		return nil, fail(http.StatusConflict, "the manuscript can be exported only as a Delta, since %v", err)
+	}
 	if format.HoldsImages {
 		if err := a.loadImages(r, file); err != nil {
 			return nil, err

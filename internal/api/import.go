@@ -124,7 +124,7 @@ const withForce = "repeat this with --force (force=true in the API)"
 
 // isBlank reports whether a manuscript has only white space, so that replacing it loses nothing.
 func isBlank(d delta.Delta) bool {
-	return strings.TrimSpace(d.Text()) == "" && convert.IsBlank(blocks.Read(d))
+	return strings.TrimSpace(d.Text()) == "" && convert.CheckSize(d) == nil && convert.IsBlank(blocks.Read(d))
 }
 
 // rewrite edits a manuscript as any laptop would, and then leaves it. So whatever co-editors save after it has read

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
@@ -308,4 +309,20 @@ func TestOnceARecoveryEndsDeletedTextLeavesManuscriptsThatNobodyOpens(t *testing
 			return l.Window.Deleted > 0 || l.Sealed < l.Newest().Index
 		})
 	})
+}
+
+func TestImagesAreRestored(t *testing.T) {
+	s := apitest.New(t, 1).Start(server.Config{})
+	image := "GIF89a" + strings.Repeat("several chunks ", 100_000)
+	path := "manuscripts/book/images/" + strings.TrimPrefix(blocks.ImageSource([]byte(image)), blocks.ImagePrefix)
+	s.Do(201, s.Admin, "PUT", "manuscripts/book", "")
+	s.Do(204, s.Admin, "PUT", path, image)
+	s.Do(204, s.Admin, "DELETE", path, "") // so that its log does not start at 1
+	s.Do(204, s.Admin, "PUT", path, image)
+	b, stores := take(s), memory(1)
+	s.Stop()
+	restore(t, b, stores, 4)
+	if s.Start(server.Config{Stores: stores, Partitions: 4}).Do(200, s.Admin, "GET", path, "") != image {
+		t.Error("the image has changed")
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/convert/docx"
 )
@@ -111,9 +112,36 @@ func (f *Format) read(file []byte) (_ *document.Document, err error) {
 			return nil, err
 		}
 	}
+	if err := CheckSize(d.Text); err != nil {
+		return nil, err
+	}
 	d.Text = withSafeAddresses(d.Text, &d.Lost)
 	d.Tree = blocks.Read(d.Text)
+	for n := range d.Tree.All() {
+		if src := n.Attrs.String("src"); n.Type == "image" && !blocks.IsStoredImage(src) && f != Delta && f != ProseMirror {
+			d.Lost.Add("images that are not within the file were kept only as addresses")
+		}
+	}
 	return d, nil
+}
+
+const maxNodes = 2 << 20
+
+// ErrTooManyNodes means that a text's tree would take too much memory.
+var ErrTooManyNodes = errors.New("it has over two million blocks, containers and inline nodes")
+
+// CheckSize reports whether a text from a stranger can be made into a tree.
+func CheckSize(text delta.Delta) error {
+	nodes := 0
+	for _, op := range text {
+		containers := strings.Count(op.Attributes.Get("in", ""), ":")
+		nodes += (1 + containers) * strings.Count(op.Insert, blocks.Marker)
+		nodes += strings.Count(op.Insert, blocks.LineBreak) + strings.Count(op.Insert, blocks.Placeholder)
+	}
+	if nodes > maxNodes {
+		return ErrTooManyNodes
+	}
+	return nil
 }
 
 // Render writes the Text of a document as a file, with its Version and Images if it has them. It adds to its Lost.

@@ -107,7 +107,8 @@ func TestOtherPeoplesHTML(t *testing.T) {
 	if written := render(Markdown, got.Text); written != want {
 		t.Errorf("got\n%s", written)
 	}
-	if lost := fmt.Sprint(got.Lost.Lines()); lost != "[colours, fonts and sizes were left out (1) videos were left out (1)]" {
+	if lost := fmt.Sprint(got.Lost.Lines()); lost != "[colours, fonts and sizes were left out (1) "+
+		"images that are not within the file were kept only as addresses (1) videos were left out (1)]" {
 		t.Errorf("lost %s", lost)
 	}
 }
@@ -166,7 +167,7 @@ func TestBadInputIsAnError(t *testing.T) {
 	for f, inputs := range map[*Format][]string{
 		Markdown:    {"\xff", strings.Repeat(">", 1<<20), strings.Repeat("- ", 1<<19) + "x", strings.Repeat("_a* ", 1<<18), strings.Repeat("[a]: b\n", 1<<16)},
 		HTML:        {strings.Repeat("<div>", 1<<16), manyMarks + strings.Repeat("<u>x</u>", 10_000), strings.Repeat("x", maxText+1)},
-		Delta:       {`{`, `[{"retain":1}]`, `[{"insert":{"image":"x"}}]`},
+		Delta:       {`{`, `[{"retain":1}]`, `[{"insert":"` + strings.Repeat(`\n`, maxNodes+1) + `"}]`, `[{"insert":{"image":"x"}}]`},
 		ProseMirror: {`null`, `{"type":"doc","content":[null]}`, `{"type":"doc","content":[{"type":"text","text":"x"}]}`},
 	} {
 		for _, input := range inputs {

@@ -20,6 +20,9 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 	if f == Delta {
 		return blocks.DiffTexts(withSafeAddresses(current, new(document.Losses)), file.Text), nil
 	}
+	if err := CheckSize(current); err != nil {
+		return nil, err
+	}
 	tree := blocks.Read(current)
 	if isEmpty(file.Tree) && !isEmpty(tree) {
 		return delta.Delta{{Delete: current.Len()}}, nil
@@ -69,6 +72,9 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 
 // MatchThreads gives a file's threads, and their anchors, the ids of those that a manuscript has already.
 func MatchThreads(file *document.Document, current delta.Delta, threads []document.Thread) (err error) {
+	if err := CheckSize(current); err != nil {
+		return err
+	}
 	file.MatchThreads(threads, blocks.Read(current))
 	file.Text, err = blocks.Write(file.Tree)
 	return err

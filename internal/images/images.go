@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -225,10 +227,13 @@ func (s Set) RemoveAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var group errgroup.Group
+	group.SetLimit(64)
 	for _, log := range all[s.manuscript] {
-		if err := s.removeLog(ctx, log); err != nil {
-			return err
-		}
+		group.Go(func() error { return s.removeLog(ctx, log) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
 	}
 	return retrying(func() error {
 		_, end, err := s.usage(ctx)
