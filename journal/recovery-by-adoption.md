@@ -55,6 +55,8 @@ So manuscripts made after the backup need no special case: an empty log gets its
   the new one lost its V (simulator seed 118). It now replaces words whole.
 - **diff3 undoes an erasure.** To diff3, a manuscript that was deleted and made again is one great conflict, so one changed
   paragraph brought the whole book back. After an erasure only the paragraphs that the laptop changed return (e15a03b).
+- **An ask that was held up across the restore** was granted, and that grant was logged again over a later one which the
+  laptop had taken (restore seed 4233). Grants for asks that the adopted state has answered are now left out.
 - **A fallback that added nothing told nobody,** though the laptop's own saved deletion had been undone (seed 95).
 
 ## What remains

@@ -194,6 +194,9 @@ func (a *adoption) carry(saved savedEntry) error {
 	case manuscriptlog.Edits, manuscriptlog.Confirm, manuscriptlog.Leave, manuscriptlog.Fallback:
 		return a.carryItems(saved)
 	case manuscriptlog.Grant:
+		if e.Number <= a.after.Member(e.ID).Ask {
+			return nil // the ask was held up since before the restore, and the lost log has answered it or a later one
+		}
 		// A grant that no edit has used is voided, not an obstacle. Otherwise whoever merely opened the name of a
 		// manuscript that was made after the backup, and was granted its empty cut 0, would keep the real one out.
 		if !a.keeps(e.Cut) {

@@ -295,3 +295,29 @@ func TestAFullManuscriptEndsItsOwnRecovery(t *testing.T) {
 		t.Error("it is still in recovery")
 	}
 }
+
+// The simulator found this. Cyd's very first ask is held up until the service has been restored from a backup that has
+// never heard of her. Its grant must not be logged again over the one that she has taken since.
+func TestAnAskFromBeforeTheRestoreVoidsNoLaterGrant(t *testing.T) {
+	s := &restored{scene: newScene(t)}
+	s.up = nil
+	cyd := s.open(3, nil)
+	cyd.options.OnNotice = func(n Notice) { t.Errorf("cyd is told: %s", n.Reason) }
+	s.ok(s.sync(cyd))
+	stale := s.up[:2]
+	s.ok(s.service.Cut())
+	cyd.deliver()
+	_, err := cyd.Insert(0, "unsent ")
+	s.ok(err)
+	s.ok(s.service.Cut())
+	s.ok(s.sync(s.ann))
+
+	s.restart(manuscriptlog.Archive{}, 2)
+	s.service.Connect(true).Send(stale...)
+	s.ok(s.sync(s.ann))
+	cyd.link = s.service.Connect(true)
+	cyd.Reset()
+	if s.ok(s.sync(cyd)); !cyd.Status().Settled {
+		t.Errorf("cyd has %+v", cyd.Status())
+	}
+}
