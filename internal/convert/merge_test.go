@@ -2,6 +2,7 @@ package convert
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/lab/book"
 )
 
 func TestMerging(t *testing.T) {
@@ -94,5 +96,43 @@ func TestAFileCarriesItsVersion(t *testing.T) {
 		if f.Version(file[:len(file)/2]) != "" {
 			t.Errorf("%s: half a file has a version", f.Name)
 		}
+	}
+}
+
+var refusals = flag.Bool("refusals", false, "measure how often merging a book is refused, by words and by paragraphs")
+
+func TestHowOftenAMergeIsRefused(t *testing.T) {
+	if !*refusals {
+		t.Skip("it is a measurement; use -refusals")
+	}
+	const trials = 50
+	r := rand.New(rand.NewPCG(6, 6))
+	words := strings.SplitAfter(book.Prose(1, 600_000), " ")
+	base := delta.Delta{{Insert: strings.Join(words, "")}}
+	// revise replaces some words, and returns the result with the numbers of the paragraphs that have changed.
+	revise := func(changes int, with string) (delta.Delta, []int) {
+		revised := slices.Clone(words)
+		var paragraphs []int
+		for range changes {
+			if at := r.IntN(len(words)); !strings.Contains(words[at], "\n") {
+				revised[at] = with
+				paragraphs = append(paragraphs, strings.Count(strings.Join(words[:at], ""), "\n"))
+			}
+		}
+		return delta.Delta{{Insert: strings.Join(revised, "")}}, paragraphs
+	}
+	for _, changes := range []int{10, 30, 100, 300} {
+		byWords, byParagraphs := 0, 0
+		for range trials {
+			mine, myParagraphs := revise(changes, "qqq ")
+			theirs, theirParagraphs := revise(changes, "zzz ")
+			if _, err := Merge(base, mine, theirs); err != nil {
+				byWords++
+			}
+			if slices.ContainsFunc(myParagraphs, func(p int) bool { return slices.Contains(theirParagraphs, p) }) {
+				byParagraphs++
+			}
+		}
+		t.Logf("%d changes on each side: of %d merges, %d refused by words and %d by paragraphs", changes, trials, byWords, byParagraphs)
 	}
 }
