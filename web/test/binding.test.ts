@@ -265,6 +265,18 @@ test("a block keeps its marker, and an edit writes only what it changes", () => 
   assert.deepEqual(replaced, [{ retain: 1 }, t("c"), { delete: 1 }, { retain: 11 }, t("d"), { delete: 1 }]);
 });
 
+test("text that is moved, or typed into, keeps the marks and attributes that the editor does not know", () => {
+  const glow = { glow: true, "glow.colour": "red" };
+  const page = new Page(basicSchema, [t("\n", { "block.indent": 2 }), t("one", glow), t(" two\nthree")]);
+  page.edit((tr) => tr.insert(2, basicSchema.text("h")).setBlockType(1, 1, basicSchema.nodes.heading));
+  page.edit((tr) => tr.insert(16, tr.doc.slice(1, 5).content).delete(1, 5));
+  assert.deepEqual(page.lines.slice(), [
+    t("\n", { block: "heading", "block.indent": 2 }),
+    t(" two\nthree"),
+    t("ohne", glow),
+  ]);
+});
+
 test("ProseMirror's own schema and Tiptap's share a manuscript", () => {
   const page = new Page(basicSchema);
   const item = basicSchema.node("list_item", null, [

@@ -31,7 +31,9 @@ writeFileSync("index.html", '<div id="editor"></div><script type="module" src="m
 writeFileSync("main.js", inBrowser);
 writeFileSync("example.js", inNode);
 run(`npm pack --silent ${JSON.stringify(join(import.meta.dirname, ".."))}`);
-run("npm install --silent --ignore-scripts ./stetsync-stet-*.tgz vite @tiptap/core @tiptap/pm @tiptap/starter-kit");
+run(
+  "npm install --silent --ignore-scripts ./stetsync-stet-*.tgz vite @tiptap/core @tiptap/pm @tiptap/starter-kit @tiptap/extension-table",
+);
 
 assert.equal(run("node example.js").trim(), "Let it stand.");
 console.log("the Node example works");

@@ -7,6 +7,13 @@ import { formatPath, isEndMarker, isMarkerMark } from "./blocks.js";
 import { placeholder, type Codec } from "./codec.js";
 import { lastWhere, type Layout, type PlacedBlock, type PlacedLeaf } from "./layout.js";
 
+/** The marks of some types, less those that describe a block or an inline node. */
+function inlineMarks(marks: Attributes = {}, isWanted: (type: string) => boolean): Attributes | undefined {
+  const isInline = (type: string) => !isMarkerMark(type) && !/^atom(\.|$)/.test(type);
+  const wanted = Object.entries(marks).filter(([type]) => isInline(type) && isWanted(type));
+  return wanted.length > 0 ? Object.fromEntries(wanted) : undefined;
+}
+
 export class PatchBuilder {
   /** The offset in the old text up to which the patch is written. */
   at: number;
@@ -18,7 +25,7 @@ export class PatchBuilder {
   readonly #codec: Codec;
   readonly #blocks: readonly PlacedBlock[];
   readonly #out = new Builder();
-  #surroundings?: { at: number; marks: Attributes };
+  #surroundings?: { at: number; marks?: Attributes };
 
   constructor(codec: Codec, layout: Layout, start: number) {
     this.#codec = codec;
@@ -47,33 +54,31 @@ export class PatchBuilder {
   // New characters must not punch holes in marks that the editor does not show on them. Each hole would cost a mark, and
   // keep a co-editor's text out of the range.
 
-  insertText(text: Delta) {
-    if (text.length === 0) return;
-    const hidden = this.#marksAround((type) => !this.#codec.showsMark(type));
-    for (const { insert, attributes } of text) {
+  /** With `original`, the text has been moved from there, and keeps the hidden marks that it had instead. */
+  insertText(text: Delta, original?: Delta) {
+    const reader = new Reader(text);
+    const source = new Reader(original ?? []);
+    while (!reader.done) {
+      const n = Math.min(reader.left, source.left);
+      const { insert, attributes } = reader.take(n);
+      const inherited = original ? source.take(n).attributes : this.#marksAround();
+      const hidden = inlineMarks(inherited, (type) => !this.#codec.showsMark(type));
       this.#out.push({ insert, attributes: applyFormat(attributes, hidden, "insert") });
     }
   }
 
   insertMarker(marks: Attributes) {
-    const attributes = applyFormat(
-      this.#marksAround(() => true),
-      marks,
-      "insert",
-    );
-    this.#out.push({ insert: "\n", attributes });
+    const inherited = inlineMarks(this.#marksAround(), () => true);
+    this.#out.push({ insert: "\n", attributes: applyFormat(inherited, marks, "insert") });
     this.changesBlocks = true;
   }
 
-  /** The inline marks, of some types, that the characters on both sides have. */
-  #marksAround(isWanted: (type: string) => boolean): Attributes | undefined {
+  /** The marks that the characters on both sides have. */
+  #marksAround(): Attributes | undefined {
     if (this.#surroundings?.at !== this.at) {
-      const marks = commonFormat(this.#marksAt(this.at - 1), this.#marksAt(this.at)) ?? {};
-      this.#surroundings = { at: this.at, marks };
+      this.#surroundings = { at: this.at, marks: commonFormat(this.#marksAt(this.at - 1), this.#marksAt(this.at)) };
     }
-    const isInline = (type: string) => !isMarkerMark(type) && !/^atom(\.|$)/.test(type);
-    const marks = Object.entries(this.#surroundings.marks).filter(([type]) => isInline(type) && isWanted(type));
-    return marks.length > 0 ? Object.fromEntries(marks) : undefined;
+    return this.#surroundings.marks;
   }
 
   #marksAt(offset: number): Attributes | undefined {

@@ -12,6 +12,7 @@ import type { Codec } from "./codec.js";
 import { Containers } from "./containers.js";
 import { ancestorsOf, lastWhere, leavesOf, type Frame, type Layout, type Leaf, type PlacedLeaf } from "./layout.js";
 import { matchLeaves, survivors, untouched, type KeptText, type Match, type Span } from "./match.js";
+import { removedStretches } from "./moved.js";
 import { PatchBuilder } from "./patch.js";
 import type { TreeReader } from "./read.js";
 import { isCell, isTablePart } from "./tables.js";
@@ -116,6 +117,7 @@ class Writer {
   readonly #nextKept: number[];
   /** The containers in which a marker has been added or moved, and their paths. They need end markers. */
   readonly #rewritten = new Map<Frame, readonly Step[]>();
+  #removed?: Map<string, Delta>;
 
   constructor(codec: Codec, layout: Layout, region: Region, settle: boolean) {
     this.#codec = codec;
@@ -264,11 +266,17 @@ class Writer {
     const now = new Reader(this.#codec.writeText(leaf.node));
     let done = 0;
     for (const span of kept) {
-      this.#out.insertText(now.read(span.now - done));
+      this.#insertText(now.read(span.now - done));
       this.#keepText(span, now);
       done = span.now + span.length;
     }
-    this.#out.insertText(now.read(Infinity));
+    this.#insertText(now.read(Infinity));
+  }
+
+  #insertText(text: Delta) {
+    if (text.length === 0) return;
+    this.#removed ??= removedStretches(this.#region.before, this.#region.matches);
+    this.#out.insertText(text, this.#removed.get(textOf(text)));
   }
 
   /** Keeps some characters, with the changes that the edit has made to their marks. */
