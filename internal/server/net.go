@@ -56,9 +56,6 @@ func (n *Net) Timeout(d time.Duration) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.Background(), d)
 }
 
-// linkLinger is how long a relay's trunk waits after a write, so that a busy one sends several keystrokes at a time.
-const linkLinger = 2 * time.Millisecond
-
 // Dial opens a link on the trunk to a server, and first the trunk if there is no sound one.
 func (n *Net) Dial(addr string, h Handler) Conn {
 	n.mu.Lock()
@@ -68,7 +65,7 @@ func (n *Net) Dial(addr string, h Handler) Conn {
 			return link
 		}
 	}
-	t := newTrunk(newPipe(linkLinger), nil)
+	t := newTrunk(newPipe(), nil)
 	n.trunks[addr] = t
 	link := t.open(h)
 	go n.connect(addr, t)
@@ -80,7 +77,7 @@ func (n *Net) connect(addr string, near *trunk) {
 	defer n.forget(addr, near)
 	<-n.ready
 	if addr == n.addr {
-		far := newTrunk(newPipe(0), n.server.AcceptLink)
+		far := newTrunk(newPipe(), n.server.AcceptLink)
 		go far.out.handTo(near, near.out)
 		near.out.handTo(far, far.out)
 		return
@@ -136,15 +133,51 @@ func (n *Net) accept(links net.Listener) {
 				conn.Close()
 				return
 			}
-			t := newTrunk(newPipe(0), n.server.AcceptLink)
+			t := newTrunk(newPipe(), n.server.AcceptLink)
 			t.out.run(secure, t)
 		}()
 	}
 }
 
+// readRounds keeps the pipes waiting while laptops' sockets are being read in a round. Then all the keystrokes of one
+// round leave in one write to each owner, and none waits longer than the round.
+var readRounds rounds
+
+type rounds struct {
+	mu      sync.Mutex
+	running int
+	waiting []*pipe
+}
+
+func (r *rounds) begin() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.running++
+}
+
+func (r *rounds) end() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.running--
+	for _, p := range r.waiting {
+		p.wake.Signal()
+	}
+	r.waiting = slices.Delete(r.waiting, 0, len(r.waiting))
+}
+
+// wakeAfter wakes a pipe's writer when the next round ends, or at once if there is none under way.
+func (r *rounds) wakeAfter(p *pipe) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.running > 0 {
+		r.waiting = append(r.waiting, p)
+	} else {
+		p.wake.Signal()
+	}
+}
+
 // A pipe is the sending half of a trunk: a queue that one goroutine empties.
 type pipe struct {
-	linger time.Duration
 	queued atomic.Int64
 
 	mu     sync.Mutex
@@ -154,8 +187,8 @@ type pipe struct {
 	conn   net.Conn
 }
 
-func newPipe(linger time.Duration) *pipe {
-	p := &pipe{linger: linger}
+func newPipe() *pipe {
+	p := new(pipe)
 	p.wake.L = &p.mu
 	return p
 }
@@ -170,8 +203,8 @@ func (p *pipe) Send(msg []byte) {
 		return
 	}
 	if len(p.buf) == 0 {
-		p.buf = append(p.buf, 0, 0, 0, 0)
-		p.wake.Signal()
+		p.buf = append(p.buf, 0, 0, 0, 0) // room for the length
+		readRounds.wakeAfter(p)
 	}
 	p.buf = append(p.buf, msg...)
 	p.queued.Add(int64(len(msg)))
@@ -211,7 +244,6 @@ func (p *pipe) drain(write func(batch []byte) error) {
 		if cap(spare) > 256<<10 {
 			spare = nil
 		}
-		time.Sleep(p.linger)
 	}
 }
 

@@ -44,21 +44,27 @@ func (p *poller) run() {
 	for empty := 0; ; {
 		started := time.Now()
 		n, _ := unix.EpollWait(p.fd, events, 0)
-		for _, e := range events[:max(n, 0)] {
-			p.mu.Lock()
-			c := p.conns[e.Fd]
-			p.mu.Unlock()
-			if c != nil {
-				c.turn = turnBytes
-				c.resume()
-			}
-		}
 		empty++
 		if n > 0 {
+			p.visit(events[:n])
 			empty = 0
 		}
 		if empty < idleAfter || !p.sleep() {
 			time.Sleep(pollEvery - time.Since(started))
+		}
+	}
+}
+
+func (p *poller) visit(events []unix.EpollEvent) {
+	readRounds.begin()
+	defer readRounds.end()
+	for _, e := range events {
+		p.mu.Lock()
+		c := p.conns[e.Fd]
+		p.mu.Unlock()
+		if c != nil {
+			c.turn = turnBytes
+			c.resume()
 		}
 	}
 }

@@ -31,8 +31,8 @@ func TestLinksOnATrunkAreIndependent(t *testing.T) {
 		recorder
 	}
 	accepted := make(chan end, 2)
-	near := newTrunk(newPipe(0), nil)
-	far := newTrunk(newPipe(0), func(c Conn) Handler {
+	near := newTrunk(newPipe(), nil)
+	far := newTrunk(newPipe(), func(c Conn) Handler {
 		e := end{c, make(recorder, 8)}
 		accepted <- e
 		return e.recorder
@@ -64,7 +64,7 @@ func TestLinksOnATrunkAreIndependent(t *testing.T) {
 }
 
 func TestATrunkThatDoesNotAnswerTakesNoNewLinks(t *testing.T) {
-	trunk := newTrunk(newPipe(0), nil)
+	trunk := newTrunk(newPipe(), nil)
 	trunk.open(make(recorder, 1))
 	trunk.unanswered = time.Now().Add(-2 * staleAfter)
 	if trunk.open(make(recorder, 1)) != nil {
