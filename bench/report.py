@@ -24,6 +24,8 @@ def used(log, start, end):
     """Returns what one machine's counters rose by between two times."""
     lines = log.read_text().splitlines()
     samples = [lines[i:i + 3] for i in range(0, len(lines) - 2, 3) if start <= float(lines[i]) <= end]
+    if len(samples) < 2:
+        return None
     first, last = samples[0], samples[-1]
 
     def rise(line):
@@ -45,6 +47,7 @@ merged = subprocess.run(merge, stdout=subprocess.PIPE, text=True)
 result = json.loads(merged.stdout)
 start = json.loads(summaries[0].read_text())["highest"]["start_unix_s"]
 machines = [used(log, start, start + result["seconds"]) for log in files("*.counters.log")]
+machines = [machine for machine in machines if machine]  # one may have been down
 for name in machines[0]:
     values = [machine[name] for machine in machines]
     result[name] = {"median": round(statistics.median(values), 2), "max": round(max(values), 2)}

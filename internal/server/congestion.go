@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 )
@@ -9,7 +10,7 @@ import (
 //
 // TCP's own congestion control cannot do this. It acts on each connection, and each sends far less than its least
 // window allows: only their sum is too much. So the server lengthens the interval while it sees either sign of trouble,
-// and lets it shrink slowly once it sees neither:
+// and lets it shrink once it sees neither:
 //
 //   - Its round trips to all other servers have grown, so packets are queueing at its own end. This comes before any
 //     is dropped, and sending less is sure to help. The longer the queue, the larger the step.
@@ -25,11 +26,12 @@ type congestion struct {
 	// These are only for the running round.
 	interval time.Duration
 	adjusted time.Duration
+	troubled time.Duration // when it last saw either sign
 }
 
 const (
 	adjustEvery   = 100 * time.Millisecond
-	recoverWithin = 10 * time.Second // from the longest interval to none
+	recoverWithin = 4 * time.Second // from the longest interval to none
 
 	queuedFrom     = 20 * time.Millisecond
 	queuedInterval = 250 * time.Millisecond // the longest
@@ -53,13 +55,17 @@ func (c *congestion) currentInterval(now time.Duration) time.Duration {
 	if elapsed < adjustEvery {
 		return c.interval
 	}
-	next := max(c.least, c.interval-elapsed/(recoverWithin/queuedInterval))
+	// Near an interval that was too short it goes gently, and after that faster and faster.
+	shrink := 2 * queuedInterval.Seconds() * (now - c.troubled).Seconds() / math.Pow(recoverWithin.Seconds(), 2)
+	next := max(c.least, c.interval-time.Duration(shrink*float64(elapsed)))
 	writes, losses := c.writes.Swap(0), c.losses.Swap(0)
 	if losses >= leastLosses && losses*lossyOneIn >= writes {
 		next = max(next, min(2*c.interval, lossyInterval))
+		c.troubled = now
 	}
 	if excess := c.queueDelay() - queuedFrom; excess > 0 {
 		next = max(next, min(c.interval+2*excess, queuedInterval))
+		c.troubled = now
 	}
 	c.interval, c.adjusted = next, now
 	c.reported.Store(int64(next))

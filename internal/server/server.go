@@ -88,7 +88,7 @@ const (
 	DefaultCutMin      = 16 << 10
 	DefaultLinger      = 8 * time.Millisecond
 
-	DefaultWriteInterval = 12 * time.Millisecond
+	DefaultWriteInterval = 8 * time.Millisecond
 )
 
 // storeTimeout bounds one piece of work on the store. It outlasts a failover.
