@@ -42,11 +42,13 @@ lint:
 histories:
 	GOGC=1000 go test ./internal/lab/player -v -timeout 0 -run RandomHistories -histories 1000000
 	GOGC=1000 go test ./internal/lab/player -v -timeout 0 -run RandomDisasters -histories 100000
+	GOGC=1000 go test ./internal/lab/player -v -timeout 0 -run RandomRestores -histories 100000
 	GOGC=1000 go test ./internal/lab/player -v -timeout 0 -run EverySmallHistory -deep
 
 sim:
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 100000
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 10000 -dense -run 'TestSeeds$$'
+	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 20000 -disaster restore -run 'TestSeeds$$'
 
 # The binding on 100,000 random documents, and on many more random edits than `make test` has time for.
 .PHONY: schemas
