@@ -5,7 +5,8 @@
 // saved when the cluster has it. [Manuscript.Status] tells which, and the Wait methods wait for each.
 //
 // All methods are safe for concurrent use. Callbacks run one at a time and in order, with the laptop locked: they
-// must return soon, and must not call its methods or those of its manuscripts.
+// must return soon, and must not call its methods or those of its manuscripts. Slow work on one manuscript, such as
+// catching up, holds up only the calls on that manuscript.
 package client
 
 import (
@@ -69,6 +70,7 @@ type Laptop struct {
 	imageMu sync.Mutex // orders changes to the images on the disk; it is taken before the others
 
 	mu          sync.Mutex
+	turns       sync.Cond // with mu; signals that a task has ended, or that a call which waited for that has begun
 	replica     *replica.Laptop
 	manuscripts map[string]*Manuscript
 	damaged     map[string]damage
@@ -150,6 +152,8 @@ func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 	if l.replica = replica.NewLaptop(len(l.servers), o.Token, random); o.InOrder {
 		l.replica.InOrder()
 	}
+	l.turns.L = &l.mu
+	l.replica.UseTasks()
 	l.replica.SetOffline(o.Offline, clock())
 	l.timer = time.AfterFunc(time.Hour, func() { l.do(func() { l.timerAt = 0 }) })
 	for _, name := range slices.Sorted(maps.Keys(ids)) {
@@ -184,14 +188,16 @@ func (l *Laptop) open(name string, writes [][]byte, at place) (_ *Manuscript, er
 	if l.options.Hooks != nil {
 		m.hooks = l.options.Hooks(name)
 	}
-	m.core, err = l.replica.Open(name, writes, replica.Options{
+	options := replica.Options{
 		Name: l.options.Name, Types: l.options.Types, ReadOnly: l.options.ReadOnly != nil && l.options.ReadOnly(name),
-		OnNotice: m.hooks.notice, OnPresence: m.hooks.presence, OnEntry: m.hooks.inside.Entry, OnLogged: m.hooks.inside.Logged,
 		Cutting: m.cutting, PinExpiry: l.options.PinExpiry, MarkLimit: text.UsualMarkLimit,
-	})
+	}
+	m.attachHooks(&options)
+	m.core, err = l.replica.Open(name, writes, options)
 	if err != nil {
 		return nil, err
 	}
+	m.doc = m.core.Doc()
 	if l.manuscripts[name] = m; m.hooks.inside.Opened != nil {
 		m.hooks.inside.Opened(m.core)
 	}
@@ -279,7 +285,7 @@ func (l *Laptop) SetOffline(offline bool) {
 func (l *Laptop) SetToken(token string) {
 	l.do(func() {
 		for _, m := range l.manuscripts {
-			m.stale = m.core.Status().Refusal
+			m.stale = m.refusal
 		}
 		l.options.Token = token
 		l.replica.SetToken(token)
@@ -299,6 +305,9 @@ func (l *Laptop) Close() error {
 	l.closed = true
 	l.stop()
 	l.timer.Stop()
+	for _, m := range slices.Collect(maps.Values(l.manuscripts)) {
+		m.awaitTask() // no other will start
+	}
 	l.mu.Unlock()
 
 	err := l.flush()
@@ -394,6 +403,11 @@ func (l *Laptop) poll() {
 	for _, name := range ready.Changed {
 		if m := l.manuscripts[name]; m != nil {
 			m.changed()
+		}
+	}
+	for _, task := range ready.Tasks {
+		if m := l.manuscripts[task.Name]; m != nil {
+			go m.run(task)
 		}
 	}
 	if l.options.Renew != nil && !l.renewing && (l.options.Token == "" || l.replica.Refusal() != nil) {

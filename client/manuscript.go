@@ -26,14 +26,17 @@ type Manuscript struct {
 	log    log // the disk's
 
 	core      *replica.Manuscript
+	doc       *text.Doc // the core's
 	diskErr   error
 	failedAt  uint64            // the last write that failed
 	writtenAt uint64            // the last that was synced
+	refusal   *protocol.Refusal // at the last change of status
 	stale     *protocol.Refusal // one that was for an earlier token
 	change    chan struct{}     // closed at the next change of status, if anybody waits
 	gone      chan error        // once it has been left: the outcome of deleting it
 
 	images imageState
+	task   taskState
 
 	watchers []*func(delta.Delta)
 	undo     delta.Undo
@@ -48,28 +51,28 @@ func (m *Manuscript) Name() string { return m.name }
 func (m *Manuscript) Status() Status { return get(m, m.status) }
 
 func get[T any](m *Manuscript, f func() T) T {
-	m.laptop.mu.Lock()
+	m.lock()
 	defer m.laptop.mu.Unlock()
 	return f()
 }
 
 // Len returns the number of characters.
-func (m *Manuscript) Len() int { return get(m, m.core.Doc().Len) }
+func (m *Manuscript) Len() int { return get(m, m.doc.Len) }
 
 // Text returns the text without its formatting.
-func (m *Manuscript) Text() string { return get(m, m.core.Doc().Text) }
+func (m *Manuscript) Text() string { return get(m, m.doc.Text) }
 
 // Delta returns the text with its formatting.
-func (m *Manuscript) Delta() delta.Delta { return get(m, m.core.Doc().Delta) }
+func (m *Manuscript) Delta() delta.Delta { return get(m, m.doc.Delta) }
 
 // Marks lists each mark once, with the stretch that it covers. It includes those that Delta and Watch leave out where
 // more than text.UsualMarkLimit overlap.
-func (m *Manuscript) Marks() []text.Marked { return get(m, m.core.Doc().Marks) }
+func (m *Manuscript) Marks() []text.Marked { return get(m, m.doc.Marks) }
 
 // do calls f with the state machine, while nothing else can change it, and then stores and sends what f did.
 func (m *Manuscript) do(f func(*replica.Manuscript) error) error {
 	l := m.laptop
-	l.mu.Lock()
+	m.lock()
 	defer l.mu.Unlock()
 	if l.closed || m.gone != nil {
 		return ErrClosed
@@ -140,9 +143,11 @@ func (m *Manuscript) patched(patch delta.Delta) {
 	} else if blocks.Images(patch) != nil {
 		m.imagesDue()
 	}
-	for _, f := range m.watchers {
-		(*f)(patch)
-	}
+	m.callback(func() {
+		for _, f := range m.watchers {
+			(*f)(patch)
+		}
+	})
 }
 
 // Undo takes back this laptop's last burst of edits, and nobody else's. It reports whether there was one.
@@ -168,7 +173,7 @@ func (m *Manuscript) step(take func(delta.Source) delta.Delta) (done bool, err e
 // Watch calls f with the whole text, and then with a patch for each change, local or remote, until stop is called.
 func (m *Manuscript) Watch(f func(patch delta.Delta)) (stop func()) {
 	mu := &m.laptop.mu
-	mu.Lock()
+	m.lock()
 	defer mu.Unlock()
 	m.core.Doc().Watch(m.patched)
 	m.watchers = append(m.watchers, &f)
@@ -207,7 +212,7 @@ func (m *Manuscript) Anchor(pos int) text.Anchor {
 
 // Locate returns where a co-editor's anchor is, if this laptop can tell.
 func (m *Manuscript) Locate(a text.Anchor) (pos int, ok bool) {
-	m.laptop.mu.Lock()
+	m.lock()
 	defer m.laptop.mu.Unlock()
 	return m.core.Doc().Locate(a)
 }
@@ -265,6 +270,7 @@ func (m *Manuscript) wait(ctx context.Context, network bool, done func(Status) b
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for {
+		m.awaitTask()
 		s := m.status()
 		switch {
 		case done(s):
@@ -302,7 +308,12 @@ func (m *Manuscript) retrying(r *protocol.Refusal) bool {
 
 // changed tells all who want to know that the status has changed.
 func (m *Manuscript) changed() {
+	if m.task.running {
+		m.task.statusIsNews = true
+		return
+	}
 	l, s := m.laptop, m.status()
+	m.refusal = m.core.Status().Refusal
 	m.checkImages(s)
 	if s.Left && s.UnsentImages == 0 && m.gone == nil && !l.closed {
 		l.replica.Close(m.name)

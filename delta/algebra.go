@@ -1,9 +1,14 @@
 package delta
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/stetsync/stet/internal/timeslice"
+)
 
 // Compose returns the one delta that does a and then b. If a is a document, so is the result, provided that b fits it.
 func Compose(a, b Delta) Delta {
+	timeslice.Check()
 	x, y := iterator{rest: a}, iterator{rest: b}
 	var out Builder
 	for x.more() || y.more() {

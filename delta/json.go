@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/stetsync/stet/internal/timeslice"
 )
 
 // MarshalJSON writes d as an array of Quill ops. On an insert, the marks of a named type are a sorted list of names,
@@ -31,6 +33,7 @@ func (d Delta) AppendJSON(b []byte) []byte {
 	}
 	b = append(slices.Grow(b, size), '[')
 	for i, o := range d {
+		timeslice.Check()
 		if i > 0 {
 			b = append(b, ',')
 		}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/stetsync/stet/internal/timeslice"
 )
 
 // Len is the number of characters that the op inserts, keeps or deletes.
@@ -181,6 +183,7 @@ func (b *Builder) Delta() Delta {
 }
 
 func (b *Builder) add(o Op) {
+	timeslice.Check()
 	b.flushText()
 	if len(o.Attributes) == 0 {
 		o.Attributes = nil

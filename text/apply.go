@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/timeslice"
 )
 
 // ErrReleased is wrapped by the error for an edit whose cut is no longer kept. It wraps ErrInvalid.
@@ -20,6 +21,7 @@ var errClash = errors.New("clash with an unsent edit")
 // An invalid edit returns an error that wraps ErrInvalid, and changes nothing but the clock. Whether an edit is valid
 // depends only on the log and the edit's own cut, so it is the same on every replica, however that has compacted.
 func (d *Doc) Apply(e Edit) error {
+	timeslice.Check()
 	echo := d.outbox.find(e.Stamp)
 	if echo == nil {
 		if err := e.Check(); err != nil {
@@ -240,6 +242,7 @@ func (d *Doc) delete(e *Edit, logged bool) error {
 	}
 	for _, seg := range segs {
 		for s, n := range d.pieces(seg) {
+			timeslice.Check()
 			if s.run().died <= died {
 				continue
 			}
@@ -328,6 +331,7 @@ func (d *Doc) mark(e *Edit, logged, echo bool) error {
 		return after
 	}
 	for s := from; s.leaf != nil && (e.Through || s.run().id != last); s = next(s) {
+		timeslice.Check()
 		s.leaf.own()
 		r := s.run()
 		old := r.on

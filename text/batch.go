@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/stetsync/stet/internal/compress"
+	"github.com/stetsync/stet/internal/timeslice"
 )
 
 // The columns of a batch. docs/formats.md describes them.
@@ -243,6 +244,7 @@ func DecodeBatch(batch []byte) ([]Edit, error) {
 }
 
 func (b *batchDecoder) edit(e *Edit) {
+	timeslice.Check()
 	head := b.at(batchShape).uint(2*shapeAny + 1)
 	if head%2 == 1 {
 		b.stamp()

@@ -6,6 +6,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/timeslice"
 )
 
 // Load returns the document that a snapshot holds. It behaves exactly as the one that wrote the snapshot, less its
@@ -103,6 +104,7 @@ func (l *loader) readClock() {
 
 func (l *loader) readEvents() {
 	for events := l.at(colEvents); ; {
+		timeslice.Check()
 		event := int(events.uint(uint64(eventSet + len(l.styles.values))))
 		switch {
 		case l.err != nil || event == eventEnd:

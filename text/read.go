@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/timeslice"
 )
 
 // Text returns the visible text.
@@ -76,6 +77,7 @@ func (d *Doc) Range(at, n int) delta.Delta {
 	p := d.painter()
 	from, to, last := 0, 0, format(0)
 	for s, k := range d.shown(at, n) {
+		timeslice.Check()
 		if on := s.run().on; on != last || len(ops) == 0 {
 			attrs := p.attributes(on)
 			if last = on; len(ops) == 0 || !slices.Equal(attrs, ops[len(ops)-1].Attributes) {

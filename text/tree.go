@@ -3,6 +3,8 @@ package text
 import (
 	"iter"
 	"slices"
+
+	"github.com/stetsync/stet/internal/timeslice"
 )
 
 // A node starts with up to fill children or runs, and is halved when it reaches twice that.
@@ -91,6 +93,7 @@ func newBuilder(expect int, text []byte) *builder {
 }
 
 func (b *builder) add(r *run) {
+	timeslice.Check()
 	n := len(b.blocks) - 1
 	if n < 0 || len(b.blocks[n]) == cap(b.blocks[n]) {
 		b.blocks = append(b.blocks, make([]run, 0, max(1, min(b.expect, 32*fill))))
@@ -174,6 +177,7 @@ func (t *tree) all() iter.Seq[*run] {
 	return func(yield func(*run) bool) {
 		for leaf, i := t.leaves[0], 1; leaf != nil; leaf, i = leaf.next, 0 {
 			for t.breathe(leaf.index); i < len(leaf.runs); i++ {
+				timeslice.Check()
 				if !yield(&leaf.runs[i]) {
 					return
 				}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/stetsync/stet/internal/timeslice"
 	"github.com/stetsync/stet/text"
 )
 
@@ -214,6 +215,7 @@ func (l *Ledger) stream(e *Entry) {
 
 // count adds an edit to its pin and to the window.
 func (l *Ledger) count(edit *text.Edit) {
+	timeslice.Check()
 	pin := l.Pin(edit.Stamp.Cut)
 	pin.Era = max(pin.Era, edit.Stamp.Era)
 	l.Edited = l.Newest().Cut

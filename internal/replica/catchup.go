@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
@@ -26,26 +27,37 @@ func (m *Manuscript) fail(err error) error {
 }
 
 // follow applies newly saved entries, up to any that the laptop cannot pass without asking.
-func (m *Manuscript) follow(entries protocol.Entries) error {
-	at, segment := m.state.Ledger.Position(), entries.Segment
+// If it is given a time to add to, it stops with errSlow once that would reach quickTime.
+func (m *Manuscript) follow(entries protocol.Entries, spent *time.Duration) error {
+	at, segment, resumed := m.state.Ledger.Position(), entries.Segment, m.midway
+	m.midway = false
 	if m.phase != following || segment.Last <= at.Index {
 		return nil
 	}
-	if segment.After != at.Index || entries.Follows != uint32(at.Term) {
+	if !resumed && (segment.After != at.Index || entries.Follows != uint32(at.Term)) {
 		return m.fail(errMustAsk)
 	}
-	err := m.state.Doc.Batch(func() error { return segment.Each(at.Index, m.pass) })
+	pass := func(_ uint64, e *manuscriptlog.Entry) error {
+		if spent != nil {
+			*spent += m.cost(e)
+			if *spent >= quickTime {
+				return errSlow
+			}
+		}
+		if !m.mayPass(e) {
+			return errMustAsk
+		}
+		return m.apply(e)
+	}
+	err := m.state.Doc.Batch(func() error { return segment.Each(at.Index, pass) })
 	if m.state.Ledger.Index > at.Index {
 		m.attest(segment.Last, entries.MAC)
 	}
-	return m.fail(err)
-}
-
-func (m *Manuscript) pass(_ uint64, e *manuscriptlog.Entry) error {
-	if !m.mayPass(e) {
-		return errMustAsk
+	if err == errSlow {
+		m.midway = true
+		return err
 	}
-	return m.apply(e)
+	return m.fail(err)
 }
 
 // attest keeps the MAC of an index that the laptop has reached, or has stopped short of within one commit. A term can

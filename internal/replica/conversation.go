@@ -44,6 +44,7 @@ type conversation struct {
 	out     [][]byte          // messages for the host to take
 	refusal *protocol.Refusal // why it last stopped, until it has caught up again
 
+	midway   bool                // while following: it has stopped within a delivery, which it will be given again
 	answer   []byte              // while asking: the parts so far
 	offer    offer               // while offering
 	declined manuscriptlog.Place // where the laptop stood when its offer was last turned down
@@ -56,6 +57,7 @@ func (c *conversation) enter(next phase) {
 	if c.phase != left {
 		c.phase = next
 	}
+	c.midway = false
 	c.answer = nil
 	c.offer = offer{}
 }
@@ -151,7 +153,7 @@ func (m *Manuscript) Receive(msg []byte) error {
 	switch protocol.KindOf(msg) {
 	case protocol.MsgEntries:
 		if entries, err := protocol.DecodeEntries(msg); err == nil {
-			return m.follow(entries)
+			return m.follow(entries, nil)
 		}
 	case protocol.MsgPart:
 		if part, err := protocol.DecodePart(msg); err == nil {

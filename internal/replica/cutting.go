@@ -41,10 +41,12 @@ func (m *Manuscript) fold(e *manuscriptlog.Entry) error {
 
 // FinishCut takes the result of the work that Options.Cutting was last given, if that is done, and checks its digest.
 func (m *Manuscript) FinishCut() {
-	if m.cutting != nil && m.cutting.Ready() {
+	if m.cutIsReady() {
 		_ = m.fail(m.finishCut()) // it has raised an alarm, and will ask again
 	}
 }
+
+func (m *Manuscript) cutIsReady() bool { return m.cutting != nil && m.cutting.Ready() }
 
 // finishCut does the work itself if need be.
 func (m *Manuscript) finishCut() error {

@@ -30,6 +30,8 @@ type Laptop struct {
 	opened  map[uint32]*open
 	channel uint32 // the last that was opened
 
+	usesTasks bool
+
 	due     time.Duration // no manuscript needs attention before
 	refusal *protocol.Refusal
 	ready   Ready
@@ -47,6 +49,8 @@ type open struct {
 	lastStatus             Status
 	presence               []byte
 	announced, diskFailing bool
+	expecting              bool // it was Waiting when it was last tended
+	backlog
 }
 
 // Ready is what the host must do, in the order of its fields. It is valid until the next Poll.
@@ -54,6 +58,7 @@ type Ready struct {
 	Writes []DocWrite
 	Orders
 	Changed []string // manuscripts whose Status is new
+	Tasks   []Task
 }
 
 // A DocWrite is a write to one manuscript's local log.
@@ -76,15 +81,19 @@ func (r *Laptop) Open(name string, writes [][]byte, o Options) (*Manuscript, err
 		return nil, fmt.Errorf("%s is already open", name)
 	}
 	o.Random = r.random
-	l, err := Open(writes, o)
-	if err != nil {
-		return nil, err
+	m, err := Open(writes, o)
+	if err == nil {
+		r.Add(name, m)
 	}
-	d := &open{Manuscript: l, name: name}
+	return m, err
+}
+
+// Add starts syncing a manuscript that the host has opened itself. Its name must be sound, and not in use.
+func (r *Laptop) Add(name string, m *Manuscript) {
+	d := &open{Manuscript: m, name: name}
 	r.docs[name] = d
 	r.order = append(r.order, d)
 	r.touch(d)
-	return l, nil
 }
 
 // Close stops syncing a manuscript. Its last write, if any, is in the next Ready.
@@ -135,7 +144,11 @@ func (r *Laptop) Announce(name string, data []byte) {
 
 // Durable reports that a manuscript's writes up to the given number are synced.
 func (r *Laptop) Durable(name string, number uint64) {
-	if d := r.docs[name]; d != nil {
+	switch d := r.docs[name]; {
+	case d == nil:
+	case d.busy:
+		d.whenIdle(func() { d.Durable(number) })
+	default:
 		d.Durable(number)
 		r.touch(d)
 	}
@@ -145,7 +158,7 @@ func (r *Laptop) Durable(name string, number uint64) {
 // replaces everything, which comes after a pause. Editing goes on meanwhile, unacknowledged.
 func (r *Laptop) WriteFailed(name string, now time.Duration) {
 	if d := r.docs[name]; d != nil {
-		d.Rewrite()
+		d.whenIdle(d.Rewrite)
 		d.diskFailing, d.flush = true, now+retryDisk
 		r.touch(d)
 	}
@@ -156,10 +169,12 @@ func (r *Laptop) SetToken(token string) {
 	r.conn.SetToken(token)
 	r.refusal = nil
 	for _, d := range r.order {
-		if d.phase == stopped {
-			d.retry = 1
-			r.touch(d)
-		}
+		d.whenIdle(func() {
+			if d.phase == stopped {
+				d.retry = 1
+				r.touch(d)
+			}
+		})
 	}
 }
 
@@ -185,9 +200,11 @@ func (r *Laptop) Connected(now time.Duration) {
 	r.channel = 0
 	for _, d := range r.order {
 		d.retry, d.asks = 0, 0
-		if d.phase == stopped {
-			d.Reset() // it has waited already, or has a new token
-		}
+		d.whenIdle(func() {
+			if d.phase == stopped {
+				d.Reset() // it has waited already, or has a new token
+			}
+		})
 		r.touch(d)
 	}
 }
@@ -199,11 +216,8 @@ func (r *Laptop) Disconnected(now time.Duration) {
 }
 
 func (r *Laptop) endSessions() {
-	clear(r.opened)
 	for _, d := range r.order {
-		d.channel = 0
-		d.Reset()
-		r.touch(d)
+		r.endSession(d)
 	}
 }
 
@@ -228,8 +242,7 @@ func (r *Laptop) Receive(msg []byte, now time.Duration) {
 			r.closed(d, protocol.DecodeRefusal(f.Data), now)
 		case f.Kind == protocol.FrameData && d != nil:
 			r.conn.HeardNews(now)
-			_ = d.Receive(f.Data) // it has raised an alarm, and will ask again
-			r.touch(d)
+			r.deliver(d, f.Data)
 		}
 	}
 }
@@ -242,16 +255,13 @@ func (r *Laptop) closed(d *open, why *protocol.Refusal, now time.Duration) {
 			r.refusal = why
 			r.conn.DialAt(now + retryRefused)
 			for _, d := range r.order {
-				d.receiveRefusal(why)
+				d.whenIdle(func() { d.receiveRefusal(why) })
 			}
 		}
 		return
 	}
-	delete(r.opened, d.channel)
-	d.channel = 0
-	d.Reset()
-	d.receiveRefusal(why)
-	r.touch(d)
+	r.endSession(d)
+	d.whenIdle(func() { d.receiveRefusal(why) })
 }
 
 // Poll returns what the host must do now.
@@ -270,7 +280,7 @@ func (r *Laptop) Poll(now time.Duration) Ready {
 			r.tend(d, now)
 		}
 		r.touched = r.touched[:0]
-		r.conn.Expect(slices.ContainsFunc(r.order, func(d *open) bool { return d.Waiting() }), now)
+		r.conn.Expect(slices.ContainsFunc(r.order, func(d *open) bool { return d.expecting }), now)
 	}
 	ready := r.ready
 	ready.Orders, r.ready = r.conn.Take(r.due), Ready{}
@@ -279,7 +289,12 @@ func (r *Laptop) Poll(now time.Duration) Ready {
 
 func (r *Laptop) tend(d *open, now time.Duration) {
 	d.touched = false
-	d.FinishCut()
+	if d.busy {
+		return // Finish will touch it
+	}
+	if !r.usesTasks {
+		d.FinishCut()
+	}
 	if r.conn.Online() {
 		r.converse(d, now)
 	}
@@ -291,8 +306,10 @@ func (r *Laptop) tend(d *open, now time.Duration) {
 		d.tidy = now + r.conn.jitter(min(tidyWithin+time.Duration(d.disk.size)*tidyPerByte, mostTidy))
 	case d.cutting != nil: // the host will touch it
 	case now >= d.tidy || d.disk.grown > 1<<20+4*d.disk.size:
-		d.Tidy()
-		d.tidy = 0
+		d.tidy, d.tidyDue = 0, r.usesTasks
+		if !r.usesTasks {
+			d.Tidy()
+		}
 	}
 	if d.Urgent() && !d.diskFailing || d.flush != 0 && now >= d.flush {
 		if w, ok := d.Flush(); ok {
@@ -315,6 +332,10 @@ func (r *Laptop) tend(d *open, now time.Duration) {
 		}
 		d.lastStatus = status
 		r.ready.Changed = append(r.ready.Changed, d.name)
+	}
+	d.expecting = d.Waiting()
+	if r.usesTasks {
+		r.handOutTask(d)
 	}
 }
 

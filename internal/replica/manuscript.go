@@ -12,6 +12,7 @@
 //	cutting.go       taking a cut without making edits wait
 //	disk.go          the local log
 //	laptop.go        the connection, and when to write and to retry
+//	tasks.go         slow work, which must not hold up other manuscripts
 package replica
 
 import (

@@ -76,7 +76,7 @@ func main() {
 	methods := map[string]any{
 		"poll": js.FuncOf(func(js.Value, []js.Value) any {
 			wake := e.Poll(now())
-			if opening {
+			if opening && !e.Loading() {
 				opening = false
 				debug.SetGCPercent(gcPercent)
 			}

@@ -11,6 +11,10 @@ type Access struct {
 // SetAccess follows a change of tokens. A reader that may now write asks for a grant.
 func (e *Engine) SetAccess(name string, access Access) {
 	m := e.docs[name]
+	if m != nil && m.busy {
+		m.whenIdle(func() { e.SetAccess(name, access) })
+		return
+	}
 	if m == nil || m.laptop == nil {
 		return
 	}

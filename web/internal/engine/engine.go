@@ -53,14 +53,11 @@ type Engine struct {
 	docs     map[string]*manuscript
 	sessions map[[2]string]*session // by tab and id
 	cuts     []cut                  // whose work is not done
+	tasks    []task                 // that have not ended, the next to run first
+	random   func() uint64
 	nextLoad time.Duration
 	cutOff   bool // the last connection, or attempt at one, has ended
 	reporter
-}
-
-type cut struct {
-	*text.Cut
-	name string
 }
 
 // New returns an engine whose clock starts at 0.
@@ -68,10 +65,12 @@ func New(host Host, c Config, random func() uint64) *Engine {
 	types := text.Types{"comment": {Overlaps: true}}
 	maps.Copy(types, c.Types)
 	c.Types = types
-	return &Engine{
-		Laptop: replica.NewLaptop(1, c.Token, random), host: host, config: c,
+	e := &Engine{
+		Laptop: replica.NewLaptop(1, c.Token, random), host: host, config: c, random: random,
 		docs: map[string]*manuscript{}, sessions: map[[2]string]*session{}, nextLoad: backgroundPause,
 	}
+	e.UseTasks()
+	return e
 }
 
 type request struct {
@@ -138,10 +137,11 @@ func (e *Engine) Request(tab string, message []byte) error {
 	case "open":
 		s := &session{manuscript: e.manuscript(r.Name), thread: thread{Tab: tab, Page: r.Page}, id: r.Session}
 		e.sessions[[2]string{tab, r.Session}] = s
-		s.whenLoaded(func() { s.open(r) })
+		s.whenLoaded(func() { s.startOpening(r) })
 		e.reportNow(tab) // the page may just have left a manuscript with unsent edits
 	default:
 		if s := e.sessions[[2]string{tab, r.Session}]; s != nil {
+			s.typingUntil = e.now + typingPause
 			s.whenLoaded(func() { s.handle(r) })
 		}
 	}
@@ -192,10 +192,15 @@ type manuscript struct {
 	err       error // why there is no laptop
 	access    Access
 	ready     bool
-	waiting   []func() // until it is ready
+	waiting   []func() // until it is ready and not busy
 	discarded bool     // it is to be removed at once, with any unsent edits
 	onLeft    []func(error)
 	outdated  *protocol.Refusal // of the token before this one
+
+	busy         bool // it has a task, and must be left alone
+	afterTask    []func()
+	slowSinceCut bool // a task has needed more than one slice
+	typingUntil  time.Duration
 
 	described  Summary       // as it is on the disk
 	describeAt time.Duration // or 0
@@ -229,16 +234,29 @@ func (e *Engine) manuscript(name string) *manuscript {
 // Loaded answers Host.Read.
 func (e *Engine) Loaded(name string, writes [][]byte, sessions []byte, access Access, err error) {
 	m := e.docs[name]
-	if m.access, m.err = access, err; err == nil {
-		m.laptop, m.err = e.Open(name, writes, replica.Options{
-			Name: e.config.Name, ReadOnly: access.ReadOnly, Types: e.config.Types, OnNotice: m.notice, OnPresence: m.hear,
-			PinExpiry: time.Duration(e.config.PinExpiryDays * 24 * float64(time.Hour)),
-			MarkLimit: text.UsualMarkLimit, Cutting: func(c *text.Cut) { e.cuts = append(e.cuts, cut{c, name}) },
-		})
-	}
-	if m.err != nil {
+	m.access, m.err = access, err
+	if err != nil {
 		return
 	}
+	var opened *replica.Manuscript
+	m.startTask(func() {
+		opened, err = replica.Open(writes, replica.Options{
+			Name: e.config.Name, ReadOnly: access.ReadOnly, Types: e.config.Types, OnNotice: m.notice, OnPresence: m.hear,
+			PinExpiry: time.Duration(e.config.PinExpiryDays * 24 * float64(time.Hour)),
+			MarkLimit: text.UsualMarkLimit, Cutting: m.cutting, Random: e.random,
+		})
+	})
+	m.whenIdle(func() {
+		m.laptop, m.err = opened, err
+		if err == nil {
+			m.startSyncing(sessions)
+		}
+	})
+}
+
+func (m *manuscript) startSyncing(sessions []byte) {
+	e, name := m.engine, m.name
+	e.Add(name, m.laptop)
 	m.restore(sessions)
 	m.cut = m.laptop.Doc().Cut()
 	if i := slices.IndexFunc(e.config.Stored, func(s Summary) bool { return s.Name == name }); i >= 0 {
@@ -249,7 +267,7 @@ func (e *Engine) Loaded(name string, writes [][]byte, sessions []byte, access Ac
 }
 
 func (m *manuscript) whenLoaded(f func()) {
-	if m.ready {
+	if m.ready && !m.busy && len(m.waiting) == 0 {
 		f()
 	} else {
 		m.waiting = append(m.waiting, f)
@@ -298,6 +316,10 @@ func noticeOf(kind, message string) []byte {
 
 // DiskFailed is Replica.WriteFailed, and tells the pages.
 func (e *Engine) DiskFailed(name, why string, now time.Duration) {
+	if m := e.docs[name]; m != nil && m.busy {
+		m.whenIdle(func() { e.DiskFailed(name, why, now) })
+		return
+	}
 	e.WriteFailed(name, now)
 	if m := e.docs[name]; m != nil {
 		m.failing, m.wanted = true, m.issued > m.kept || m.wanted
@@ -348,6 +370,21 @@ func (e *Engine) Disconnected(now time.Duration) {
 // Poll has the host do all that is due, and returns when to call it again at the latest.
 func (e *Engine) Poll(now time.Duration) (wake time.Duration) {
 	e.now = now
+	wake = e.poll(now)
+	// Most tasks end within their first slice, and what follows from one need not wait for the host to call again.
+	for started := time.Now(); e.stepTask(); {
+		wake = e.poll(now)
+		if time.Since(started) >= typingSlice {
+			break
+		}
+	}
+	if e.stepCut() || len(e.tasks) > 0 {
+		return now
+	}
+	return wake
+}
+
+func (e *Engine) poll(now time.Duration) (wake time.Duration) {
 	if now >= e.nextLoad {
 		e.loadNext()
 	}
@@ -362,7 +399,7 @@ func (e *Engine) Poll(now time.Duration) (wake time.Duration) {
 	}
 	wake = min(ready.Wake, e.nextLoad)
 	for name, m := range e.docs {
-		if m.laptop != nil {
+		if m.laptop != nil && !m.busy {
 			wrote := slices.ContainsFunc(ready.Writes, func(w replica.DocWrite) bool { return w.Name == name })
 			m.keep(wrote)
 			wake = min(wake, m.describe(wrote))
@@ -380,24 +417,17 @@ func (e *Engine) Poll(now time.Duration) (wake time.Duration) {
 	}
 	wake = min(wake, e.report())
 	for _, s := range e.sessions {
-		s.deliver()
+		if !s.busy {
+			s.deliver()
+		}
 	}
-	if cutting := e.stepCut(); cutting || ready.Hangup {
+	for _, t := range ready.Tasks {
+		e.docs[t.Name].addTask(t)
+	}
+	if ready.Hangup {
 		return now
 	}
 	return wake
-}
-
-// stepCut does a little of the oldest cut's work, and reports whether there was any.
-func (e *Engine) stepCut() bool {
-	if len(e.cuts) == 0 {
-		return false
-	}
-	if c := e.cuts[0]; c.Step() {
-		e.Touch(c.name)
-		e.cuts = slices.Delete(e.cuts, 0, 1)
-	}
-	return true
 }
 
 // tendSnapshot replaces, soon after catching up, a snapshot from the service. That is packed for size, and takes twice
@@ -412,8 +442,7 @@ func (m *manuscript) tendSnapshot() {
 	}
 	if m.tidyAt > 0 && e.now >= m.tidyAt {
 		m.tidyAt = 0
-		m.laptop.Tidy()
-		e.Touch(m.name)
+		m.startTask(m.laptop.Tidy)
 	}
 }
 
@@ -425,15 +454,14 @@ func (m *manuscript) gone() bool {
 
 func (m *manuscript) tend() {
 	e := m.engine
-	if !m.ready && m.loaded() {
-		m.ready = true
-		for _, f := range m.waiting {
-			f()
-		}
-		m.waiting = nil
+	m.ready = m.ready || !m.busy && m.loaded()
+	for m.ready && !m.busy && len(m.waiting) > 0 {
+		f := m.waiting[0]
+		m.waiting = m.waiting[1:]
+		f()
 	}
 	switch {
-	case m.laptop == nil:
+	case m.laptop == nil || m.busy:
 	case m.gone():
 		m.failSessions(replica.ErrLeft)
 		e.Close(m.name)

@@ -46,11 +46,15 @@ type status struct {
 	Error      string `json:"error,omitempty"`
 }
 
-func (s *session) open(r request) {
+func (s *session) startOpening(r request) {
 	if s.err != nil {
 		s.fail(s.err)
-		return
+	} else {
+		s.startTask(func() { s.open(r) })
 	}
+}
+
+func (s *session) open(r request) {
 	s.publish(nil)
 	reading := s.laptop.Doc().Delta()
 	if tooBulky(reading) {

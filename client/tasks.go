@@ -1,0 +1,84 @@
+package client
+
+import (
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/replica"
+	"github.com/stetsync/stet/text"
+)
+
+// A laptop has one lock, which is held only for quick work. A manuscript's slow work, such as catching up or applying a
+// long delivery, is a task that runs without it. Only calls on that one manuscript wait meanwhile.
+
+// taskState is a manuscript's part in that. The laptop's lock guards it.
+type taskState struct {
+	running      bool // a task is using the manuscript; only that task changes this
+	callers      int  // that wait for it to end; they go before the next
+	statusIsNews bool // changed was called meanwhile
+}
+
+// lock takes the laptop's lock, once no task is using the manuscript.
+func (m *Manuscript) lock() {
+	m.laptop.mu.Lock()
+	m.awaitTask()
+}
+
+// awaitTask needs the lock, and releases it while it waits.
+func (m *Manuscript) awaitTask() {
+	if !m.task.running {
+		return
+	}
+	m.task.callers++
+	for m.task.running {
+		m.laptop.turns.Wait()
+	}
+	m.task.callers--
+	m.laptop.turns.Broadcast()
+}
+
+func (m *Manuscript) run(task replica.Task) {
+	l := m.laptop
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for m.task.callers > 0 {
+		l.turns.Wait()
+	}
+	if !l.closed && m.gone == nil {
+		m.task.running = true
+		l.mu.Unlock()
+		task.Run()
+		l.mu.Lock()
+		m.task.running = false
+		l.turns.Broadcast()
+	}
+	l.replica.Finish(task)
+	if m.task.statusIsNews {
+		m.task.statusIsNews = false
+		m.changed()
+	}
+	if !l.closed {
+		l.poll()
+	}
+}
+
+// callback runs one of the application's, which are promised the laptop's lock. A task does not hold that.
+func (m *Manuscript) callback(f func()) {
+	if m.task.running {
+		m.laptop.mu.Lock()
+		defer m.laptop.mu.Unlock()
+	}
+	f()
+}
+
+// attachHooks passes what the state machine reports on to the application.
+func (m *Manuscript) attachHooks(o *replica.Options) {
+	h := &m.hooks
+	o.OnNotice = func(n replica.Notice) { m.callback(func() { h.notice(n) }) }
+	o.OnPresence = func(p protocol.Presence) { m.callback(func() { h.presence(p) }) }
+	if h.inside.Entry != nil {
+		o.OnEntry = func(index uint64, e *manuscriptlog.Entry) { m.callback(func() { h.inside.Entry(index, e) }) }
+	}
+	if h.inside.Logged != nil {
+		o.OnLogged = func(e *text.Edit, window uint32) { m.callback(func() { h.inside.Logged(e, window) }) }
+	}
+}
