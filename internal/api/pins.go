@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
@@ -61,7 +60,7 @@ func readPinFilter(r *request) (f pinFilter, err error) {
 func (f pinFilter) matches(l *manuscriptlog.Ledger, m *manuscriptlog.Member) bool {
 	// A laptop that is connected is granted each cut, so one that is behind has really been silent since it was last seen.
 	silent := isBehind(l, m) && !unix(m.Seen).After(f.silentSince)
-	ofSubject := m.Name == f.subject || strings.HasPrefix(m.Name, f.subject+"/")
+	ofSubject := m.Subject() == manuscriptlog.SubjectOf(manuscriptlog.MemberName(f.subject, ""))
 	switch {
 	case m.Gone():
 		return false

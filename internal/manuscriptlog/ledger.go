@@ -24,12 +24,14 @@ const (
 
 // How much of the past a ledger remembers.
 const (
-	KeptWriters  = 8   // of each member
-	keptTallies  = 16  // of each member
-	keptGone     = 128 // members that hold no pin
-	keptTerms    = 16  // that no pin needs
-	keptBranches = 64
-	keptSamples  = 32
+	KeptWriters = 8   // of each member
+	keptTallies = 16  // of each member
+	keptGone    = 128 // members that hold no pin
+	// KeptGoneOfSubject bounds one subject's share of those that are kept for a backup's sake.
+	KeptGoneOfSubject = 1000
+	keptTerms         = 16 // that no pin needs
+	keptBranches      = 64
+	keptSamples       = 32
 )
 
 // A Ledger is all that a manuscript's log amounts to, apart from the text. It is a pure function of the log.

@@ -2,6 +2,7 @@ package manuscriptlog
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/stetsync/stet/text"
 )
@@ -37,6 +38,33 @@ type tally struct {
 	cut   uint32
 	count uint64
 }
+
+// MemberName returns "ann/desk" for a token's subject and a laptop's own name, or just "ann" if the laptop adds nothing.
+// The last slash always ends the subject, so no laptop can name itself into another. A long subject is cut short.
+func MemberName(subject, laptop string) string {
+	const longestSubject, cut = MaxName - 12, "…"
+	if laptop == subject {
+		laptop = ""
+	}
+	if len(subject) > longestSubject {
+		subject = strings.ToValidUTF8(subject[:longestSubject-len(cut)], "") + cut
+	}
+	if laptop == "" && !strings.Contains(subject, "/") {
+		return subject
+	}
+	return subject + "/" + strings.ReplaceAll(laptop, "/", "-")
+}
+
+// SubjectOf returns the subject in what MemberName has returned.
+func SubjectOf(name string) string {
+	if i := strings.LastIndexByte(name, '/'); i >= 0 {
+		return name[:i]
+	}
+	return name
+}
+
+// Subject returns whose laptop the member is.
+func (m *Member) Subject() string { return SubjectOf(m.Name) }
 
 // Gone reports whether the member holds no pin.
 func (m *Member) Gone() bool { return m.Held == NoCut && m.Granted == NoCut }
@@ -164,14 +192,20 @@ func (l *Ledger) release(m *Member) {
 //
 // It keeps those that have gone since the backup was made. After a restore they are members again and may send their
 // edits again, and only their counts in an adopted state tell which of those that state already has.
+// A subject whose laptops come and go by the thousand pushes out only its own.
 func (l *Ledger) forgetGoneMembers() {
 	backup := min(l.Backup())
-	gone := 0
+	gone, goneOf := 0, map[string]int{}
 	for i := len(l.Members) - 1; i >= 0; i-- {
 		m := &l.Members[i]
 		if !m.Gone() {
 			continue
 		}
+		if goneOf[m.Subject()] == KeptGoneOfSubject {
+			l.Members = slices.Delete(l.Members, i, i+1)
+			continue
+		}
+		goneOf[m.Subject()]++
 		gone++
 		sinceBackup := backup != NoCut && m.releasedUnder >= backup
 		if gone > keptGone && !sinceBackup || gone > MaxMembers {

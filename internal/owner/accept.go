@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -46,8 +47,8 @@ func answering(ask uint64, refusal *protocol.Refusal) *protocol.Refusal {
 
 func (o *Owner) handleHello(s *Session, hello protocol.Hello) {
 	name := hello.Name
-	if s.Subject != "" && name != s.Subject {
-		name = underSubject(s.Subject, name)
+	if s.Subject != "" {
+		name = manuscriptlog.MemberName(s.Subject, name)
 	}
 	id := hello.Key.ID()
 	if id != s.id {
@@ -55,16 +56,6 @@ func (o *Owner) handleHello(s *Session, hello protocol.Hello) {
 	}
 	s.id = id
 	s.name = strings.ToValidUTF8(name[:min(len(name), manuscriptlog.MaxName)], "")
-}
-
-// underSubject puts a token's subject before a laptop's name. A long one is cut, so that a short name stays whole.
-func underSubject(subject, name string) string {
-	const shortName, cut = 12, "…"
-	name = strings.TrimSuffix("/"+name, "/")
-	if room := manuscriptlog.MaxName - min(len(name), shortName); len(subject) > room {
-		subject = subject[:room-len(cut)] + cut
-	}
-	return subject + name
 }
 
 func refuseDeleted() *protocol.Refusal {
@@ -88,6 +79,7 @@ func refuseFork() *protocol.Refusal {
 func (o *Owner) handleAsk(s *Session, a protocol.Ask, now uint64) *protocol.Refusal {
 	l := o.ledger
 	m := l.Member(s.id)
+	s.Meter.Charge(askCost)
 	mustOffer := a.Write && a.CanOffer && o.Recovering() && !l.Descends(a.At)
 	switch {
 	case a.Number <= s.ask.Number && s.id != s.asker:
@@ -101,8 +93,10 @@ func (o *Owner) handleAsk(s *Session, a protocol.Ask, now uint64) *protocol.Refu
 		return refuseReadOnly()
 	case a.Write && a.Number <= m.Ask:
 		return &protocol.Refusal{Code: protocol.StaleAsk, Reason: "a later ask has been answered", Number: m.Ask}
-	case a.Write && m.Gone() && o.crowdedOut():
-		return protocol.Refuse(protocol.TooLarge, "%d laptops already edit this manuscript; retire some", manuscriptlog.MaxMembers)
+	case a.Write && !mustOffer && (m.Gone() || m.Subject() != manuscriptlog.SubjectOf(s.name)):
+		if refusal := o.admitLaptop(s, m); refusal != nil {
+			return refusal
+		}
 	}
 	o.unfollow(s)
 	o.dropAnswer(s)
@@ -120,21 +114,6 @@ func (o *Owner) handleAsk(s *Session, a protocol.Ask, now uint64) *protocol.Refu
 	s.owed = true
 	o.replies = append(o.replies, reply{to: s})
 	return nil
-}
-
-// crowdedOut reports whether the ledger has no room for another laptop with a pin.
-func (o *Owner) crowdedOut() bool {
-	members := o.ledger.Members
-	if len(members) < manuscriptlog.MaxMembers {
-		return false
-	}
-	pinned := 0
-	for i := range members {
-		if !members[i].Gone() {
-			pinned++
-		}
-	}
-	return pinned >= manuscriptlog.MaxMembers || len(members) >= 2*manuscriptlog.MaxMembers
 }
 
 // owesConfirmation reports whether a laptop has taken a grant of an older cut, and has yet to push its confirmation.
@@ -172,10 +151,13 @@ func (o *Owner) handlePush(s *Session, p *protocol.Push) *protocol.Refusal {
 		if e.Kind == manuscriptlog.Edits {
 			e.Edits = e.Edits[m.Count+1-p.Number:]
 		}
-		if refusal := o.check(m, p); refusal != nil {
+		if refusal := o.check(s, m, p); refusal != nil {
 			return refusal
 		}
+		s.Meter.Charge(l.Cost(e))
+		before := len(o.rows)
 		o.log(e)
+		s.Meter.Store(len(o.rows) - before)
 		if s.following && !p.Detached {
 			return nil // the echo says as much
 		}
@@ -208,7 +190,7 @@ func (o *Owner) checkRepeat(s *Session, m *manuscriptlog.Member, p *protocol.Pus
 }
 
 // check decides whether a push may continue a member's stream. It looks only at the ledger.
-func (o *Owner) check(m *manuscriptlog.Member, p *protocol.Push) *protocol.Refusal {
+func (o *Owner) check(s *Session, m *manuscriptlog.Member, p *protocol.Push) *protocol.Refusal {
 	e := &p.Entry
 	if writer := m.LastWriter(); e.Replica != writer {
 		if !p.Starts || p.After != writer {
@@ -220,6 +202,11 @@ func (o *Owner) check(m *manuscriptlog.Member, p *protocol.Push) *protocol.Refus
 	}
 	if e.Kind == manuscriptlog.Confirm && !m.Pins(e.Cut) {
 		return protocol.Refuse(protocol.CannotFollow, "cut %d is not granted to this laptop", e.Cut)
+	}
+	if slices.ContainsFunc(e.Edits, func(edit text.Edit) bool { return edit.Kind != text.Delete }) {
+		if err := s.Meter.MayStore(); err != nil {
+			return refuseLimit(err)
+		}
 	}
 	return o.checkEdits(m, e.Edits)
 }

@@ -2,7 +2,9 @@ package owner
 
 import (
 	"slices"
+	"time"
 
+	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 )
@@ -75,6 +77,14 @@ func (o *Owner) answer(s *Session) {
 		o.crowded = append(o.crowded, s)
 		return
 	}
+	if a.Size() > protocol.PartBytes {
+		if err := s.Meter.Hold(limits.Answers, a.Size()); err != nil {
+			o.tell(s, answering(s.ask.Number, refuseBusy(err)).Encode())
+			return
+		}
+		s.heldForAnswer = a.Size()
+	}
+	s.Meter.Charge(byteCost * time.Duration(a.Size()))
 	s.answer = protocol.Answer{ByLog: byLog, MAC: o.mac(o.saved), Archive: a}.Encode()
 	s.sent, s.through = 0, o.saved
 	o.answering = append(o.answering, s)
@@ -102,7 +112,8 @@ func (o *Owner) dropAnswer(s *Session) {
 	}
 	o.answering = slices.DeleteFunc(o.answering, func(other *Session) bool { return other == s })
 	o.held -= len(s.answer)
-	s.answer = nil
+	s.Meter.Release(limits.Answers, s.heldForAnswer)
+	s.answer, s.heldForAnswer = nil, 0
 }
 
 // DropStalled gives up the answers and offers that have got no further since its last call. The host calls it now and then.

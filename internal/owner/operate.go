@@ -34,6 +34,7 @@ func (o *Owner) Cut(policy text.Policy, now uint64) bool {
 	slices.Sort(e.Granted)
 	e.Granted = slices.Compact(e.Granted) // a laptop's old connection may not have closed yet
 	o.log(&e)
+	o.needsCut = false
 	return true
 }
 

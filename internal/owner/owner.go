@@ -3,6 +3,7 @@
 //
 //	owner.go     the cycle of Receive, Take and Saved
 //	accept.go    what a laptop may add to the log
+//	limits.go    slowing a subject down, and sharing out the places for laptops
 //	answer.go    bringing a laptop up to date
 //	operate.go   what the service itself adds: cuts, retirements, backups' pins
 //	recovery.go  receiving laptops' states after a restore
@@ -11,7 +12,9 @@ package owner
 
 import (
 	"slices"
+	"time"
 
+	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/wire"
@@ -26,9 +29,10 @@ const (
 
 // A Session is one laptop's conversation with an owner. The host fills in the exported fields.
 type Session struct {
-	Write   bool   // the laptop may edit
-	Subject string // who the laptop's token says that it is
-	Peer    any    // the host's own
+	Write   bool          // the laptop may edit
+	Subject string        // who the laptop's token says that it is
+	Meter   *limits.Meter // what its work is charged to; nil for no limits
+	Peer    any           // the host's own
 
 	id   uint64
 	name string
@@ -37,17 +41,18 @@ type Session struct {
 	queued int      // their bytes
 	turn   int      // how many more of them the current Take may handle
 
-	following bool // it is sent each entry as soon as that is saved
-	present   bool // its co-editors have been told of it
-	closed    bool
-	ask       protocol.Ask // its latest
-	asker     uint64       // the id under which it made that
-	answer    []byte       // to that ask, while parts of it are still unacknowledged
-	sent      int          // bytes of the answer
-	through   uint64       // the index at which the answer ends
-	owed      bool         // an answer to its ask is among the owner's replies
-	stalled   bool         // no part has been sent since the last DropStalled
-	offered   uint64       // the number of the last ask for which it has begun an offer
+	following     bool // it is sent each entry as soon as that is saved
+	present       bool // its co-editors have been told of it
+	closed        bool
+	ask           protocol.Ask // its latest
+	asker         uint64       // the id under which it made that
+	answer        []byte       // to that ask, while parts of it are still unacknowledged
+	sent          int          // bytes of the answer
+	heldForAnswer int          // bytes that its meter counts for that
+	through       uint64       // the index at which the answer ends
+	owed          bool         // an answer to its ask is among the owner's replies
+	stalled       bool         // no part has been sent since the last DropStalled
+	offered       uint64       // the number of the last ask for which it has begun an offer
 }
 
 // An Owner orders one manuscript's log. Its host feeds it messages, and repeats one cycle: Take what is waiting,
@@ -73,7 +78,9 @@ type Owner struct {
 	archive *manuscriptlog.Archive // older log, only while the host lends it
 
 	busy      []*Session // those with an inbox
-	queued    int        // the bytes in them
+	slowed    []*Session // the same, but their subjects are in debt
+	queued    int        // the bytes in both
+	needsCut  bool
 	followers []*Session
 	replies   []reply       // to be sent once the next Take is saved
 	pending   []reply       // to be sent once the last one is
@@ -123,17 +130,28 @@ func (o *Owner) Receive(s *Session, msg []byte) {
 	case s.queued+len(msg) > protocol.MaxQueued:
 		o.tell(s, protocol.Refuse(protocol.AskAgain, "too much was sent at once").Encode())
 	default:
-		if len(s.inbox) == 0 {
-			o.busy = append(o.busy, s)
-		}
-		s.inbox = append(s.inbox, msg)
-		o.queue(s, len(msg)+protocol.QueueOverhead)
+		o.enqueue(s, msg)
 	}
 }
 
-func (o *Owner) queue(s *Session, bytes int) {
+func (o *Owner) enqueue(s *Session, msg []byte) {
+	bytes := len(msg) + protocol.QueueOverhead
+	if err := s.Meter.Hold(limits.Pushes, bytes); err != nil {
+		o.tell(s, refuseBusy(err).Encode())
+		return
+	}
+	if len(s.inbox) == 0 {
+		o.busy = append(o.busy, s)
+	}
+	s.inbox = append(s.inbox, msg)
 	s.queued += bytes
 	o.queued += bytes
+}
+
+func (o *Owner) dequeue(s *Session, bytes int) {
+	s.Meter.Release(limits.Pushes, bytes)
+	s.queued -= bytes
+	o.queued -= bytes
 }
 
 // Queued returns the bytes of the messages that wait for a Take.
@@ -143,7 +161,7 @@ func (o *Owner) Queued() int { return o.queued }
 func (o *Owner) Close(s *Session) {
 	o.presence(s, nil)
 	o.unfollow(s)
-	o.queue(s, -s.queued)
+	o.dequeue(s, s.queued)
 	o.dropAnswer(s)
 	o.dropOffer(s)
 	s.closed, s.inbox = true, nil
@@ -168,20 +186,24 @@ func (o *Owner) Waiting() bool {
 func (o *Owner) Take(budget int, now uint64) manuscriptlog.Segment {
 	var served, skipped []*Session
 	for _, s := range o.busy {
-		n, small := 0, smallPush
+		n, small, slowed := 0, smallPush, false
 		for s.turn = maxTaken; n < len(s.inbox) && s.turn > 0 && (budget > 0 || len(s.inbox[n]) <= small); n++ {
+			if slowed = o.slowDown(s); slowed {
+				break
+			}
 			msg := s.inbox[n]
+			s.Meter.Charge(byteCost * time.Duration(len(msg)))
 			budget -= len(msg)
 			small -= len(msg)
 			s.turn--
-			o.queue(s, -len(msg)-protocol.QueueOverhead)
+			o.dequeue(s, len(msg)+protocol.QueueOverhead)
 			if refusal := o.handle(s, msg, now); refusal != nil {
 				o.replies = append(o.replies, reply{s, refusal.Encode()})
 			}
 		}
 		s.inbox = slices.Delete(s.inbox, 0, n)
 		switch {
-		case len(s.inbox) == 0:
+		case len(s.inbox) == 0 || slowed:
 		case n == 0:
 			skipped = append(skipped, s)
 		default:

@@ -2,7 +2,9 @@ package owner
 
 import (
 	"slices"
+	"time"
 
+	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 )
@@ -89,7 +91,9 @@ func (o *Owner) handleOffer(s *Session, part protocol.Offer) *protocol.Refusal {
 	}
 	f.snapshot = append(f.snapshot, part.Data...)
 	f.stalled = false
-	if !f.complete() {
+	if f.complete() {
+		s.Meter.Charge(offeredCost * time.Duration(f.total))
+	} else {
 		o.replies = append(o.replies, reply{s, protocol.More{Ask: f.ask, Received: len(f.snapshot)}.Encode()})
 	}
 	return nil
@@ -114,12 +118,18 @@ func (o *Owner) beginOffer(s *Session, first protocol.Offer) *protocol.Refusal {
 	case held > maxOffered:
 		return protocol.Refuse(protocol.AskAgain, "too many states are being offered at once")
 	}
+	if err := s.Meter.Hold(limits.Offers, first.Total); err != nil {
+		return refuseBusy(err)
+	}
 	o.offers = append(o.offers, &Offer{from: s, ask: first.Ask, attestation: first.Attestation, total: first.Total})
 	return nil
 }
 
 func (o *Owner) dropOffer(s *Session) {
-	o.offers = slices.DeleteFunc(o.offers, func(f *Offer) bool { return f.from == s })
+	if i := slices.IndexFunc(o.offers, func(f *Offer) bool { return f.from == s }); i >= 0 {
+		s.Meter.Release(limits.Offers, o.offers[i].total)
+		o.offers = slices.Delete(o.offers, i, i+1)
+	}
 }
 
 func (o *Owner) dropStalledOffers() {

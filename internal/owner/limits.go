@@ -1,0 +1,101 @@
+package owner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+)
+
+// This file is the part of an Owner that keeps one subject from costing the others their time or their places.
+//
+// Each message is charged to its session's Meter once it has been handled. While the meter is in debt, that session's
+// messages stay in its inbox. The laptop's window then fills, and it sends no more. So nothing is refused or lost: the
+// edits are saved later.
+
+// What a subject is charged, besides Ledger.Cost for each entry.
+const (
+	byteCost    = 20 * time.Nanosecond  // of a message or an answer
+	offeredCost = 200 * time.Nanosecond // for a byte of an offer, which has to be loaded
+	askCost     = time.Millisecond
+	joinCost    = 10 * time.Millisecond // a new row in the ledger, which every later cut copies
+	createCost  = 25 * time.Millisecond // a new file
+)
+
+// slowDown sets a session aside if its subject is in debt, and reports whether it has.
+func (o *Owner) slowDown(s *Session) bool {
+	if !s.Meter.Slowed() {
+		return false
+	}
+	s.Meter.Delayed()
+	o.slowed = append(o.slowed, s)
+	return true
+}
+
+// Resume takes up the sessions whose subjects are out of debt again. The host calls it several times a second, and
+// then looks at Waiting.
+func (o *Owner) Resume() {
+	o.slowed = slices.DeleteFunc(o.slowed, func(s *Session) bool {
+		if !s.closed && s.Meter.Slowed() {
+			return false
+		}
+		if !s.closed {
+			o.busy = append(o.busy, s)
+		}
+		return true
+	})
+}
+
+// NeedsCut reports whether a subject waits for a cut, since only that forgets the laptops that have gone.
+func (o *Owner) NeedsCut() bool { return o.needsCut }
+
+// mostGone is how many of one subject's laptops may have left since the ledger last forgot some.
+const mostGone = manuscriptlog.KeptGoneOfSubject * 3 / 2
+
+// admitLaptop decides whether a laptop that holds no pin for its subject may have one, and charges for it.
+func (o *Owner) admitLaptop(s *Session, row *manuscriptlog.Member) *protocol.Refusal {
+	subject := manuscriptlog.SubjectOf(s.name)
+	pinned, ownPinned, ownGone := 0, 0, 0
+	for i := range o.ledger.Members {
+		m := &o.ledger.Members[i]
+		own := m.Subject() == subject && m.ID != manuscriptlog.BackupID
+		switch {
+		case own && m.Gone():
+			ownGone++
+		case own:
+			ownPinned++
+			pinned++
+		case !m.Gone():
+			pinned++
+		}
+	}
+	if err := s.Meter.MayJoin(ownPinned); err != nil {
+		return refuseLimit(err)
+	}
+	if row.Gone() && pinned >= manuscriptlog.MaxMembers {
+		return protocol.Refuse(protocol.TooLarge, "%d laptops already edit this manuscript; retire some", manuscriptlog.MaxMembers)
+	}
+	needsRow := o.ledger.Find(s.id) < 0
+	if needsRow && (ownGone >= mostGone || len(o.ledger.Members) >= 2*manuscriptlog.MaxMembers) {
+		if o.Recovering() {
+			return protocol.Refuse(protocol.TooLarge, "too many laptops have come and gone; more must wait until the recovery ends")
+		}
+		o.needsCut = true
+		return protocol.Refuse(protocol.AskAgain, "too many laptops have come and gone since the last cut")
+	}
+	if o.ledger.Index == 0 {
+		if err := s.Meter.Create(); err != nil {
+			return refuseLimit(err)
+		}
+		s.Meter.Charge(createCost)
+	}
+	s.Meter.Charge(joinCost)
+	return nil
+}
+
+// refuseLimit is for a limit that will not pass soon. The laptop tells its user, keeps its edits, and tries again later.
+func refuseLimit(err error) *protocol.Refusal { return protocol.Refuse(protocol.TooLarge, "%v", err) }
+
+// refuseBusy is for one that will.
+func refuseBusy(err error) *protocol.Refusal { return protocol.Refuse(protocol.AskAgain, "%v", err) }
