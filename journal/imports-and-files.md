@@ -39,10 +39,15 @@ The last row is the weakness: one conflict refuses a whole copy edit. Bringing c
 The old code needed an export to have the manuscript's positions. Footnotes, end markers and containers' ids ended
 that. A list of what each format loses would always have been incomplete. So an import exports the manuscript, reads that
 back, and applies only the difference between the two files. An untouched export changes nothing, by construction. It
-makes an import of a book cost 0.6 to 1.5 s, against 0.1 to 0.3 s for a Delta (`-bench ABook`, on a busy machine).
+makes each comparison of a book cost 0.6 to 1.5 s, against 0.1 to 0.3 s for a Delta (`-bench ABook`, on a busy machine).
 
 Files keep no ids, so containers, footnotes and threads are matched by their content first. The random test found one wrong
 guess: I let the diff treat all markers alike, and a word typed after a table landed in a row of its own. End markers are now compared apart.
+
+My second wrong guess was that carrying a change over the unsaid parts is always exact. Of 500 random edits to Word exports of awkward
+documents, 106 differed afterwards (some only in their footnotes' ids): a mention is exported as "@Ann", and deleting that left the mention. Deleting a whole stand-in
+now deletes the original, which leaves 19, and 1 in Markdown and HTML, where two footnotes had one id. The 19 cut through a stand-in, or change
+a table that was within a list. Rather than a third rule, an import now compares its result with the file once more, and reports any difference.
 
 Markdown is written, read back, and replaced by HTML where it would be misread. goldmark's footnotes drop their labels and any
 note that only HTML refers to, so we use just its parser of definitions.

@@ -166,6 +166,9 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 			return result, err
 		}
 	}
+	if len(p.patch) > 0 && !isBlank(current) {
+		u.format.Check(p.body, u.threads, u.Document)
+	}
 	if r.flag("with_version") {
 		a.keepBase(ctx, r, p.body, v.Ledger())
 	}

@@ -397,6 +397,44 @@ func TestImportingAnExportChangesOnlyWhatWasEdited(t *testing.T) {
 	}
 }
 
+// The file has lost a stretch of the manuscript, and gained one of another.
+func TestAnImportMakesEveryChangeOrSaysThatItCouldNot(t *testing.T) {
+	for _, f := range formats {
+		g := generator{Rand: rand.New(rand.NewPCG(7, 7))}
+		cases, inexact := documents()/2, 0
+		for range cases {
+			d, other := g.text(), g.text()
+			from, at := g.IntN(d.Len()), g.IntN(other.Len())
+			edited := slices.Concat(d.Slice(0, from), other.Slice(at, at+g.IntN(30)), d.Slice(from+g.IntN(30), d.Len()))
+			written := render(f, append(edited, delta.Op{Insert: "\nThe end."}))
+			after := imported(f, append(d, delta.Op{Insert: "\nThe end."}), written)
+			exported, file := must(f.Parse([]byte(render(f, after)))), must(f.Parse([]byte(written)))
+			if f == Word {
+				document.MatchNotes(exported.Tree, file.Tree)
+			}
+			got, want := withNotesInOrder(exported.Tree), withNotesInOrder(file.Tree)
+			if got == want {
+				continue
+			}
+			inexact++
+			file.Lost = nil
+			if f.Check(after, nil, file); len(file.Lost) == 0 {
+				t.Errorf("%s:\n%s", f.Name, difference(got, want))
+			}
+		}
+		if t.Logf("%s: %d of %d were inexact", f.Name, inexact, cases); inexact > cases/10 {
+			t.Fail()
+		}
+	}
+}
+
+// withNotesInOrder hides the order of footnotes that nothing refers to, which an import leaves as it is.
+func withNotesInOrder(tree *blocks.Node) string {
+	body, notes := document.SplitNotes(tree)
+	slices.SortFunc(notes, func(a, b document.Note) int { return strings.Compare(a.ID, b.ID) })
+	return string(marshal([]any{body, notes}))
+}
+
 func TestAnImportKeepsWhatItsFormatCannotSay(t *testing.T) {
 	current := doc(`[{"insert":"The "},{"insert":"old man","attributes":{"comment":["c1"]}},{"insert":" slept.","attributes":{"glow":true}}]`)
 	got := imported(Markdown, current, "# The old grey *man* slept.\n\nLater.")
@@ -416,4 +454,27 @@ func TestAFootnoteIsEditedWhereItStands(t *testing.T) {
 			t.Errorf("%s: got %v", f.Name, patch)
 		}
 	}
+}
+
+// Whatever can be read can be written in every format, and importing that changes nothing.
+func FuzzEveryFormat(f *testing.F) {
+	for i, format := range formats[:4] {
+		f.Add(uint8(i), render(format, parse(f, Markdown, chapter)))
+		f.Add(uint8(i), render(format, everythingInWord().Text))
+	}
+	f.Fuzz(func(t *testing.T, format uint8, file string) {
+		d, err := formats[format%4].Parse([]byte(file))
+		if err != nil {
+			return
+		}
+		for _, format := range formats {
+			exported, err := format.Parse([]byte(render(format, d.Text)))
+			if err != nil {
+				t.Fatalf("%s: %v", format.Name, err)
+			}
+			if patch, err := format.Patch(d.Text, nil, exported); err != nil || len(patch) > 0 {
+				t.Fatalf("%s: %v, %v", format.Name, patch, err)
+			}
+		}
+	})
 }

@@ -104,10 +104,12 @@ func patchOf(changes []*change) delta.Delta {
 
 type merger struct{ base []rune }
 
-func (m merger) conflict(at int) error {
+func (m merger) conflict(at int) error { return &Conflict{Near: excerpt(m.base, at)} }
+
+// excerpt returns the text around a position, on one line.
+func excerpt(text []rune, at int) string {
 	const context = 30
-	near := string(m.base[max(at-context, 0):min(at+context, len(m.base))])
-	return &Conflict{Near: strings.Join(strings.Fields(near), " ")}
+	return strings.Join(strings.Fields(string(text[max(at-context, 0):min(at+context, len(text))])), " ")
 }
 
 // checkFormats refuses to delete what they have formatted, or to give a mark another value than they have.

@@ -20,24 +20,52 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 	if f == Delta {
 		return blocks.DiffTexts(withSafeAddresses(current, new(document.Losses)), file.Text), nil
 	}
-	if err := CheckSize(current); err != nil {
+	c, err := f.compare(current, threads, file)
+	if err != nil || len(c.change) == 0 {
 		return nil, err
 	}
-	tree := blocks.Read(current)
-	if isEmpty(file.Tree) && !isEmpty(tree) {
+	if isEmpty(file.Tree) {
 		return delta.Delta{{Delete: current.Len()}}, nil
 	}
-	repaired, err := blocks.Write(tree)
-	if err != nil {
-		return nil, err
+	patch := carryOver(blocks.DiffTexts(c.exported, c.repaired), c.change)
+	if c.ignoresComments && hasComments(c.repaired) {
+		patch = extendComments(c.repaired, patch)
 	}
-	export := &document.Document{Text: repaired}
+	return delta.Compose(blocks.Repairs(current, c.repaired), patch), nil
+}
+
+// Check adds to a file's Lost if a manuscript, after its Patch, still differs from it. That can happen where the file has
+// changed part of something that it only stands in for, such as half of a mention, or a table that was within a list.
+func (f *Format) Check(patched delta.Delta, threads []document.Thread, file *document.Document) {
+	if f == Delta {
+		return
+	}
+	if c, err := f.compare(patched, threads, file); err == nil && len(c.change) > 0 {
+		near := excerpt([]rune(c.exported.Text()), changesIn(c.change, true)[0].from)
+		file.Lost.Add(fmt.Sprintf("a change near %q, next to something that the file cannot hold, was not made exactly", near))
+	}
+}
+
+// A comparison is how a file differs from a manuscript's export. Patch has a picture.
+type comparison struct {
+	repaired, exported, change delta.Delta
+	ignoresComments            bool
+}
+
+func (f *Format) compare(current delta.Delta, threads []document.Thread, file *document.Document) (c comparison, err error) {
+	if err := CheckSize(current); err != nil {
+		return c, err
+	}
+	tree := blocks.Read(current)
+	if c.repaired, err = blocks.Write(tree); err != nil {
+		return c, err
+	}
+	export := &document.Document{Text: c.repaired}
 	if f == Word {
 		export.Threads, export.Images = threads, file.Images // an image's size depends on its bytes
 	}
-	export, err = f.read(f.Render(export))
-	if err != nil {
-		return nil, fmt.Errorf("the manuscript cannot be compared as %s: %w", f.Name, err)
+	if export, err = f.read(f.Render(export)); err != nil {
+		return c, fmt.Errorf("the manuscript cannot be compared as %s: %w", f.Name, err)
 	}
 	wantedTree := blocks.Read(file.Text)
 	if f == Word {
@@ -46,28 +74,41 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 		document.MatchNotes(wantedTree, export.Tree)
 	}
 	// A file with no anchors at all, such as one that another program has made, says nothing about comments.
-	keepComments := f != ProseMirror && !hasComments(file.Text)
-	if keepComments {
+	c.ignoresComments = f != ProseMirror && !hasComments(file.Text)
+	if c.ignoresComments {
 		document.DropMarks(export.Tree, func(m blocks.Mark) bool { return m.Type == "comment" })
 	}
-	exportedTree, exported, err := f.writeLike(export.Tree, tree)
-	if err != nil {
-		return nil, err
+	if export.Tree, c.exported, err = f.writeLike(export.Tree, tree); err != nil {
+		return c, err
 	}
-	_, wanted, err := f.writeLike(wantedTree, exportedTree)
-	if err != nil {
-		return nil, err
+	_, wanted, err := f.writeLike(wantedTree, export.Tree)
+	c.change = blocks.DiffTexts(c.exported, wanted)
+	return c, err
+}
+
+// carryOver turns a change to an export into one to the manuscript, given the patch from the one to the other.
+//
+// Some things are exported as others, as a mention is as "@Ann". Deleting all of such a stand-in deletes the thing.
+func carryOver(unsaid, patch delta.Delta) delta.Delta {
+	deletions := slices.DeleteFunc(changesIn(patch, true), func(c *change) bool { return c.format != nil })
+	var originals delta.Builder // deletes those from the manuscript
+	done, shift := 0, 0         // a position in the manuscript, and how far that is ahead of the export's
+	for _, c := range changesIn(unsaid, false) {
+		if c.format != nil {
+			continue
+		}
+		for len(deletions) > 0 && deletions[0].to < c.to {
+			deletions = deletions[1:]
+		}
+		at, length := c.from+shift, c.insert.Len()
+		if c.from < c.to && len(deletions) > 0 && deletions[0].from <= c.from {
+			originals.Retain(at-done, nil).Delete(length)
+			done = at + length
+		}
+		shift += length - (c.to - c.from)
 	}
-	change := blocks.DiffTexts(exported, wanted)
-	if len(change) == 0 {
-		return nil, nil
-	}
-	unsaid := blocks.DiffTexts(exported, repaired)
-	change = delta.Transform(unsaid, change, false)
-	if keepComments && hasComments(repaired) {
-		change = extendComments(repaired, change)
-	}
-	return delta.Compose(blocks.Repairs(current, repaired), change), nil
+	carried := delta.Transform(unsaid, patch, false)
+	return delta.Compose(carried, delta.Transform(carried, originals.Delta(), true))
 }
 
 // MatchThreads gives a file's threads, and their anchors, the ids of those that a manuscript has already.

@@ -122,8 +122,8 @@ func TestWhatWordHasBesidesIsReadOrReported(t *testing.T) {
 		field(`HYPERLINK "javascript:alert(1)"`, ", page ") + field("PAGE", "7") + `<w:r><w:commentReference w:id="0"/></w:r></w:p></w:sdtContent></w:sdt>` +
 		`<w:p><w:r><w:br w:type="page"/></w:r><w:moveTo w:author="Ann">` + run("Moved") + `</w:moveTo>` +
 		`<w:r><w:rPr><w:b w:val="0"/><w:color w:val="FF0000"/></w:rPr><w:t>.</w:t></w:r>` +
-		`<w:r><w:drawing><w:txbxContent><w:p>` + run("Boxed.") + `</w:p></w:txbxContent></w:drawing><w:drawing/></w:r></w:p>`)))
-	want := "In a control, [a link](https://example.com/), page 7\n\n" + `<ins data-author="Ann">Moved</ins>.` + "\n\nBoxed.\n"
+		`<w:r><w:drawing><w:txbxContent><w:p>` + run("Boxed.") + `</w:p></w:txbxContent><w:txbxContent><w:p>` + run("Too.") + `</w:p></w:txbxContent></w:drawing><w:drawing/></w:r></w:p>`)))
+	want := "In a control, [a link](https://example.com/), page 7\n\n" + `<ins data-author="Ann">Moved</ins>.` + "\n\nBoxed.\n\nToo.\n"
 	if written := render(Markdown, got.Text); written != want {
 		t.Errorf("got %s", written)
 	}

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -158,6 +159,18 @@ func (e *element) find(name string) *element {
 		}
 	}
 	return nil
+}
+
+// outermost returns the elements with one of some names, at any depth, but not those within them.
+func (e *element) outermost(names ...string) (found []*element) {
+	for _, c := range e.all() {
+		if slices.Contains(names, c.name) {
+			found = append(found, c)
+		} else if c.name != "Fallback" { // which repeats its Choice
+			found = append(found, c.outermost(names...)...)
+		}
+	}
+	return found
 }
 
 func (e *element) attr(name string) string {

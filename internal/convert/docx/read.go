@@ -108,7 +108,7 @@ type story struct {
 // A flow turns a sequence of paragraphs, each of which only says how deep in a list it is, into nested containers.
 type flow struct {
 	root   *blocks.Node
-	depth  int          // of the tables and text boxes around it
+	depth  int          // of the tables around it
 	quote  *blocks.Node // the one that is open, outside any list
 	lists  []openList
 	change blocks.Attrs // tracked, of the break after the last paragraph
@@ -120,7 +120,7 @@ type openList struct {
 }
 
 // maxTableDepth leaves room for lists within the deepest cell.
-const maxTableDepth = 2
+const maxTableDepth = 8
 
 // flow reads the blocks in an element.
 func (s *story) flow(parent *element, depth int) []*blocks.Node {

@@ -224,19 +224,30 @@ func (s *story) note(reference *element, in *inline) {
 	s.add(blocks.New("footnoteReference").Set("id", id), in, nil)
 }
 
+// drawing reads the text boxes and pictures in one, which may be a group.
 func (s *story) drawing(e *element, in *inline) {
-	if box := e.find("txbxContent"); box != nil {
-		s.boxes = append(s.boxes, box)
-		return
+	parts := e.outermost("txbxContent", "blip", "imagedata")
+	if len(parts) == 0 && e.find("rect").attr("hr") != "t" {
+		s.Lost.Add("charts, shapes and embedded objects were left out")
 	}
-	picture := cmp.Or(e.find("blip"), e.find("imagedata"))
-	related, ok := s.relations[cmp.Or(picture.attr("embed"), picture.attr("link"), picture.attr("id"))]
-	if !ok {
-		if e.find("rect").attr("hr") != "t" {
-			s.Lost.Add("charts, shapes and embedded objects were left out")
+	for _, part := range parts {
+		switch {
+		case part.name == "txbxContent":
+			s.boxes = append(s.boxes, part)
+		case e.name == "object":
+			s.Lost.Add("embedded objects became pictures, or were left out")
+			s.picture(part, nil, in)
+		case len(parts) == 1:
+			s.picture(part, e, in)
+		default:
+			s.picture(part, nil, in)
 		}
-		return
 	}
+}
+
+// picture reads one. The frame, if it has one of its own, gives its size and description.
+func (s *story) picture(e, frame *element, in *inline) {
+	related := s.relations[cmp.Or(e.attr("embed"), e.attr("link"), e.attr("id"))]
 	src := related.target
 	if !related.external {
 		src = s.image(related.target)
@@ -246,11 +257,11 @@ func (s *story) drawing(e *element, in *inline) {
 	}
 	image := blocks.New("image").Set("src", src)
 	for attr, word := range map[string]string{"alt": "descr", "title": "title"} {
-		if value := e.find("docPr").attr(word); value != "" {
+		if value := frame.find("docPr").attr(word); value != "" {
 			image.Set(attr, value)
 		}
 	}
-	if extent := e.find("extent"); extent != nil {
+	if extent := frame.find("extent"); extent != nil {
 		setSize(image, s.Images[src], extent.number("cx", 0), extent.number("cy", 0))
 	}
 	s.add(image, in, nil)
