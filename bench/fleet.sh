@@ -11,11 +11,11 @@ declare -A pid
 trap 'for p in "${pid[@]}"; do pkill -CONT -s "$p"; done; kill "${pid[@]}"; wait; [ -n "${KEEP:-}" ] || rm -rf "$dir"' EXIT
 "$stet" secret "$dir/secret" >&2
 hosts() { seq -s "${3:-,}" -f 127.0.1.%g "$1" "$2"; }
-options=(--stores "$(hosts 1 3)" --owners "$(hosts 4 6)" --large "$(hosts 7 7)" --small "$(hosts 8 $((7 + small)))"
-	--servers $((5 + small * 6 / 5)) --port "${PORT:-7380}" --secret-file "$dir/secret" --start-at "$start" --ramp 2s
+options=(--stores "$(hosts 1 3)" --large "$(hosts 7 7)" --small "$(hosts 8 $((7 + small)))"
+	--servers $((2 + small * 6 / 5)) --port "${PORT:-7380}" --secret-file "$dir/secret" --start-at "$start" --ramp 2s
 	--duration "${lasts}s" --laptops $((10 * small)) --docs $((3 * small)) --stored $((10 * small)) --rate $((25 * small))
 	--full-size 50000 --full-marks 500 --away 0.5 --absent 0.1 --absent-for 20s
-	--store-args '--sweep 4s' --server-args '--erase-within 16s' "$@")
+	--store-args '--erase-within 16s' "$@")
 up() {
 	setsid "${stet}lab" fleet --self "$1" --data "$dir/$1/data" --record "$dir/$1/record" --summary "$dir/$1.json.gz" "${options[@]}" 2>>"$dir/$1.log" &
 	pid[$1]=$!

@@ -46,7 +46,7 @@ if index=$(place "$STORES"); then
 		--peers "$(addresses "$STORES" 7400)" --index "$index" ${STORE_FLAGS:-}
 elif place "$SERVERS" >/dev/null; then
 	background "$BIN/stet" server --secret-file "$BIN/secret" --stores "$(addresses "$STORES" 7400)" --profile \
-		--listen :7380 --link :7390 --advertise "$HOST:7390" ${SERVER_FLAGS:-}
+		--listen :7380 ${SERVER_FLAGS:-}
 else
 	sleep 2
 	for server in $SERVERS; do

@@ -1,6 +1,6 @@
 #!/bin/bash
 # How soon saving resumes after a partition that drops packets, which the proxies of make chaos cannot do. Each host is
-# a network namespace: 1 to 3 are stores, 4 and 5 owners, 6 has a relay and laptops, and 7 only laptops.
+# a network namespace: 1 to 3 are stores, 4 and 5 relays, 6 has a relay and laptops, and 7 only laptops.
 #     bench/partition.sh "6 7" 20 23 26     # cuts those hosts off from all others, for so many seconds in turn
 # It needs Linux with user namespaces, ip and jq. KEEP names a directory that is not removed.
 set -eu
@@ -24,11 +24,10 @@ done
 "$stet" secret "$dir/secret" >/dev/null
 stores=10.0.1.2:7400,10.0.2.2:7400,10.0.3.2:7400
 for h in 1 2 3; do
-	on "$h" "$stet" store --secret-file "$dir/secret" --data "$dir/store$h" --peers $stores --index $((h - 1)) --sweep 5s 2>"$dir/$h.log" &
+	on "$h" "$stet" store --secret-file "$dir/secret" --data "$dir/store$h" --peers $stores --index $((h - 1)) --erase-within 20s --settle 1s 2>"$dir/$h.log" &
 done
 for h in 4 5 6; do
-	on "$h" "$stet" server --secret-file "$dir/secret" --stores $stores --listen :7380 --link "10.0.$h.2:7390" \
-		--relay-only="$([ "$h" = 6 ] && echo true || echo false)" --erase-within 20s --settle 1s 2>"$dir/$h.log" &
+	on "$h" "$stet" server --secret-file "$dir/secret" --stores $stores --listen :7380 2>"$dir/$h.log" &
 done
 
 # Each crowd is 150 laptops on one host. The last knows only one server, as a browser does.

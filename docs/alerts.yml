@@ -10,7 +10,7 @@ groups:
           summary: "{{ $labels.instance }} does not answer. Start it again; if its disk is lost, start it on an empty one."
 
       - alert: StetPartitionUnowned
-        expr: sum(stet_partitions) < 16 or absent(stet_partitions) # put your --partitions here
+        expr: sum(stet_partitions) < 12 or absent(stet_partitions) # put your --partitions here
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -29,14 +29,8 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found damage on its disk. It copies from its peers, but check the hardware."
 
-      - alert: StetStoreRestarting
-        expr: increase(stet_store_engine_restarts_total[15m]) > 2
-        labels: { severity: critical }
-        annotations:
-          summary: "The engine of {{ $labels.instance }} keeps stopping. Is its disk full?"
-
       - alert: StetStoreElections
-        expr: sum(increase(stet_store_elections_won_total[15m])) > 20
+        expr: sum(increase(stet_store_elections_won_total[15m])) > 200
         labels: { severity: warning }
         annotations:
           summary: "The store keeps changing its leader. Look for a slow disk, a starved CPU or a lossy network."

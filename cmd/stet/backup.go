@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,6 +18,8 @@ import (
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/backup/repository"
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/store/datanode"
+	"github.com/stetsync/stet/internal/store/raftstore"
 )
 
 // storeFlags name stores to use without a server.
@@ -29,11 +32,21 @@ func (s *storeFlags) register(cmd *cobra.Command) {
 }
 
 func (s *storeFlags) dial(cmd *cobra.Command) ([]store.Store, error) {
+	client, err := s.dialClient(cmd)
+	return []store.Store{client}, err
+}
+
+// dialPatience is how long a command waits for the first of the store's nodes to answer.
+const dialPatience = 30 * time.Second
+
+func (s *storeFlags) dialClient(cmd *cobra.Command) (*raftstore.Client, error) {
 	secret, err := auth.LoadSecret(s.secretFile)
 	if err != nil {
 		return nil, err
 	}
-	return dialStores(cmd.Context(), s.list, secret, warnings(cmd))
+	ctx, cancel := context.WithTimeout(cmd.Context(), dialPatience)
+	defer cancel()
+	return datanode.Dial(ctx, strings.Split(s.list, ","), secret)
 }
 
 func warnings(cmd *cobra.Command) *slog.Logger {

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"runtime"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,29 +15,22 @@ import (
 func init() {
 	var cfg cluster.Config
 	// These are passed on as they are, so the nodes' own defaults and checks apply.
-	passed := []struct {
-		to    *[]string
-		names []string
-		role  string
-	}{
-		{&cfg.ServerArgs, []string{"partitions", "compaction", "erase-within", "settle", "cut-share", "cut-min"}, cluster.Server},
-		{&cfg.StoreArgs, []string{"sweep"}, cluster.Store},
-	}
+	passed := []string{"replicas", "partitions", "compaction", "erase-within", "settle", "cut-share", "cut-min", "sweep"}
 	cmd := &cobra.Command{
-		Use:   "cluster --data DIR [-- more options for the servers]",
+		Use:   "cluster --data DIR [-- more options for the nodes]",
 		Short: "Run a cluster on this machine, each node as its own process",
 		Long: "Run a cluster on loopback until interrupted. Once it is ready, DIR/cluster.json holds its addresses, a token and\n" +
 			"its processes. A node that dies is restarted, and the nodes' logs are in DIR/logs.",
 		Example: "  stet cluster --stores 3 --servers 4 --data /tmp/stet",
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			for _, p := range passed {
-				for _, name := range p.names {
-					if f := cmd.Flag(name); f.Changed {
-						*p.to = append(*p.to, "--"+name+"="+f.Value.String())
-					}
+			for _, name := range passed {
+				if f := cmd.Flag(name); f.Changed {
+					args = append(args, "--"+name+"="+f.Value.String())
 				}
 			}
-			cfg.ServerArgs = append(cfg.ServerArgs, args...)
+			if cfg.StoreArgs, cfg.ServerArgs, err = optionsByRole(args); err != nil {
+				return err
+			}
 			cfg.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			if cfg.Executable, err = os.Executable(); err != nil {
 				return err
@@ -45,14 +40,36 @@ func init() {
 	}
 	f := cmd.Flags()
 	f.StringVar(&cfg.Dir, "data", "", "the directory for all of the cluster's data")
-	f.IntVar(&cfg.Stores, "stores", 3, "store nodes: 1, or three for each store")
+	f.IntVar(&cfg.Stores, "stores", 3, "store nodes: 1, or 3 or more")
 	f.IntVar(&cfg.Cores, "cores", min(4, runtime.GOMAXPROCS(0)), "cores that each node may use")
 	f.IntVar(&cfg.Servers, "servers", 4, "editing servers")
-	for _, p := range passed {
-		for _, name := range p.names {
-			f.String(name, "", "see stet "+p.role+" --help")
-		}
+	for _, name := range passed {
+		f.String(name, "", "see stet store --help")
 	}
 	cmd.MarkFlagRequired("data")
 	root.AddCommand(cmd)
+}
+
+// optionsByRole gives each option, with its value, to the kinds of node that have it.
+func optionsByRole(args []string) (stores, servers []string, err error) {
+	has := func(role, option string) bool {
+		cmd, _, _ := root.Find([]string{role})
+		name, _, _ := strings.Cut(strings.TrimPrefix(option, "--"), "=")
+		return cmd.Flag(name) != nil
+	}
+	option := ""
+	for _, arg := range args {
+		if strings.HasPrefix(arg, "--") {
+			option = arg
+		}
+		if has(cluster.Store, option) {
+			stores = append(stores, arg)
+		}
+		if has(cluster.Server, option) {
+			servers = append(servers, arg)
+		} else if !has(cluster.Store, option) {
+			return nil, nil, fmt.Errorf("neither stet store nor stet server takes %s", arg)
+		}
+	}
+	return stores, servers, nil
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/server"
-	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/store/datanode"
 )
 
 // operate runs a command line, and returns what it prints or its error.
@@ -127,10 +127,10 @@ func readDoc(name string) string {
 
 func TestTheDashboardAndAlertsUseOnlyMetricsThatExist(t *testing.T) {
 	s := apitest.New(t, 1).Start(server.Config{})
-	node := apitest.Must(store.Start(s.Ctx, store.NodeConfig{Dir: t.TempDir()}))
+	node := apitest.Must(datanode.Start(s.Ctx, datanode.Config{Dir: t.TempDir()}))
 	defer node.Close()
 	others := prometheus.NewRegistry()
-	others.MustRegister(append(node.Metrics(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))...)
+	others.MustRegister(node, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	exists := map[string]bool{}
 	for _, family := range apitest.Must(prometheus.Gatherers{s.Servers[0].Metrics(), others}.Gather()) {
 		if family.Metric[0].Histogram != nil {

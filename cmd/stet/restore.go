@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +14,8 @@ import (
 	"github.com/stetsync/stet/internal/backup/repository"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/store/datanode"
+	"github.com/stetsync/stet/internal/store/raftstore"
 )
 
 // A backupSource is a backup that a command reads.
@@ -84,11 +85,12 @@ func init() {
 	f := cmd.Flags()
 	f.DurationVar(&o.recovery, "recovery", backup.DefaultRecovery, "how long to wait for laptops; 0 if the backup lacks nothing")
 	f.StringVar(&o.dir, "data", "", "a new directory for \"stet serve\"")
-	f.IntVar(&o.partitions, "partitions", 0, "as the servers will be started with (default: the same as theirs)")
+	f.IntVar(&o.partitions, "partitions", 0, "with --data, how many it is to have (default: 4)")
 	f.BoolVar(&o.check, "check", false, "restore nothing: only verify the backup and replay each manuscript")
 	f.BoolVar(&o.json, "json", false, "print JSON")
 	cmd.MarkFlagsOneRequired("stores", "data", "check")
 	cmd.MarkFlagsMutuallyExclusive("stores", "data", "check")
+	cmd.MarkFlagsMutuallyExclusive("stores", "partitions")
 	root.AddCommand(cmd)
 }
 
@@ -108,18 +110,17 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 		}
 	}
 	ctx := cmd.Context()
-	var stores []store.Store
+	var client *raftstore.Client
 	if o.dir == "" {
 		var err error
-		if stores, err = o.stores.dial(cmd); err != nil {
+		if client, err = o.stores.dialClient(cmd); err != nil {
 			return err
 		}
-		o.partitions = cmp.Or(o.partitions, server.PartitionsPerStore*len(stores))
 	} else {
 		if err := os.MkdirAll(o.dir, 0o700); err != nil {
 			return err
 		}
-		node, err := store.Start(ctx, store.NodeConfig{Dir: filepath.Join(o.dir, "store"), Logger: warnings(cmd)})
+		node, err := datanode.Start(ctx, datanode.Config{Dir: filepath.Join(o.dir, "store"), Partitions: o.partitions, Logger: warnings(cmd)})
 		if err != nil {
 			return err
 		}
@@ -127,10 +128,15 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 		if err := node.Ready(ctx); err != nil {
 			return err
 		}
-		stores, o.partitions = []store.Store{node.Client()}, cmp.Or(o.partitions, servePartitions)
+		client = node.Client()
 	}
+	layout, err := client.Layout(ctx)
+	if err != nil {
+		return err
+	}
+	stores := []store.Store{client}
 	s, err := o.source.read(cmd, "restoring", func(in io.Reader, update backup.Progress) (backup.Summary, error) {
-		return backup.Restore(ctx, in, backup.Target{Stores: stores, Partitions: o.partitions, Recovery: o.recovery}, update)
+		return backup.Restore(ctx, in, backup.Target{Stores: stores, Partitions: len(layout.Homes), Recovery: o.recovery}, update)
 	})
 	switch {
 	case errors.Is(err, server.ErrNotEmpty):

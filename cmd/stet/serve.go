@@ -12,11 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/store/datanode"
 )
-
-// servePartitions is few: one node syncs each append by itself, so fewer, larger commits are quicker.
-const servePartitions = 4
 
 func init() {
 	var o serverOptions
@@ -35,8 +32,11 @@ func init() {
 				return err
 			}
 			o.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-			node, err := store.Start(cmd.Context(), store.NodeConfig{
-				Dir: filepath.Join(dir, "store"), Secret: o.secret, Sweep: min(store.DefaultSweep, o.EraseWithin/4), Logger: o.Logger,
+			if err := o.prepareOwner(); err != nil {
+				return err
+			}
+			node, err := datanode.Start(cmd.Context(), datanode.Config{
+				Dir: filepath.Join(dir, "store"), Partitions: o.Partitions, Sweep: o.sweep(), Logger: o.Logger,
 			})
 			if err != nil {
 				return err
@@ -53,13 +53,18 @@ func init() {
 			if err := os.WriteFile(filepath.Join(dir, "token"), []byte(token), 0o600); err != nil {
 				return err
 			}
-			o.Addr, o.Alone, o.Stores, o.Partitions = "local", true, []store.Store{node.Client()}, cmp.Or(o.Partitions, servePartitions)
-			return o.run(cmd.Context(), nil, func(url string) {
+			if err := o.useStore(cmd.Context(), node.Client()); err != nil {
+				return err
+			}
+			o.Addr, o.Alone = "local", true
+			return o.run(cmd.Context(), func(url string) {
 				fmt.Fprintf(cmd.OutOrStdout(), "\nStet is running. Open\n\n  %s/#token=%s&doc=Welcome\n\n", url, token)
 			})
 		},
 	}
-	o.register(cmd.Flags())
+	o.registerRelay(cmd.Flags())
+	o.registerOwner(cmd.Flags())
+	o.registerShared(cmd.Flags())
 	cmd.Flags().StringVar(&dir, "data", "data", "the directory for the store and the secret")
 	root.AddCommand(cmd)
 }

@@ -10,8 +10,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"os"
 	"runtime"
-	"strings"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -23,12 +24,15 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/store/datanode"
+	"github.com/stetsync/stet/internal/store/raftstore"
 	"github.com/stetsync/stet/internal/versions"
 	"github.com/stetsync/stet/text"
 	"github.com/stetsync/stet/web"
 )
 
-// serverOptions are what `stet server` and `stet serve` share.
+// serverOptions are those of a relay and of an owner. `stet server` has the first, `stet store` the second, and
+// `stet serve` both.
 type serverOptions struct {
 	server.Config
 	listen, cert, key, policy string
@@ -36,86 +40,103 @@ type serverOptions struct {
 	secret                    auth.Secret
 }
 
-func (o *serverOptions) register(f *pflag.FlagSet) {
+func (o *serverOptions) registerRelay(f *pflag.FlagSet) {
 	f.StringVar(&o.listen, "listen", "127.0.0.1:7380", "host:port for laptops, the editor, the API and the metrics")
 	f.StringVar(&o.cert, "tls-cert", "", "a PEM certificate, to serve with TLS")
 	f.StringVar(&o.key, "tls-key", "", "its PEM key")
-	f.IntVar(&o.Partitions, "partitions", 0, "the same on every server, for the cluster's life (default: 16 for each store)")
+	f.DurationVar(&o.WriteInterval, "write-interval", server.DefaultWriteInterval, "the time between writes to a laptop that gets many edits; longer costs less")
+}
+
+func (o *serverOptions) registerOwner(f *pflag.FlagSet) {
+	f.IntVar(&o.Partitions, "partitions", 0, "for the cluster's life; each node should lead at least one (default: 4 for each founding node)")
 	f.StringVar(&o.policy, "compaction", "pinned", "which old cuts to honour: pinned, settled or off")
-	f.DurationVar(&o.EraseWithin, "erase-within", server.DefaultEraseWithin, "how long deleted text may stay stored; stores must --sweep in a quarter of it")
-	f.DurationVar(&o.KeepVersions, "keep-versions", versions.DefaultLifetime, "how long to keep automatic versions, and the deleted text in them; 0 makes none")
+	f.DurationVar(&o.EraseWithin, "erase-within", server.DefaultEraseWithin, "how long deleted text may stay stored")
 	f.DurationVar(&o.Settle, "settle", server.DefaultSettle, "cut a manuscript that has been quiet this long, if that frees anything")
 	f.Float64Var(&o.CutShare, "cut-share", server.DefaultCutShare, "cut a busy manuscript when that frees this share of its snapshot")
 	f.IntVar(&o.CutMin, "cut-min", server.DefaultCutMin, "and at least this many bytes")
 	f.DurationVar(&o.Linger, "linger", server.DefaultLinger, "the least time between a partition's commits")
-	f.DurationVar(&o.WriteInterval, "write-interval", server.DefaultWriteInterval, "the time between writes to a laptop that gets many edits; longer costs less")
 	f.BoolVar(&o.LogCuts, "log-cuts", false, "log what each cut keeps")
+}
+
+func (o *serverOptions) registerShared(f *pflag.FlagSet) {
+	f.DurationVar(&o.KeepVersions, "keep-versions", versions.DefaultLifetime, "how long to keep automatic versions, and the deleted text in them; 0 makes none")
 	f.BoolVar(&o.profile, "profile", false, "serve /debug/pprof, to anybody")
+}
+
+// prepareOwner completes the settings that registerOwner has read.
+func (o *serverOptions) prepareOwner() (err error) {
+	o.CutCores = max(1, runtime.GOMAXPROCS(0)/4)
+	o.Cutters = 4 * o.CutCores
+	o.Policy, err = text.ParsePolicy(o.policy)
+	return err
+}
+
+// sweep is how long the store may keep what has been trimmed.
+func (o *serverOptions) sweep() time.Duration { return min(datanode.DefaultSweep, o.EraseWithin/4) }
+
+// useStore makes a store the server's, with as many partitions as it has.
+func (o *serverOptions) useStore(ctx context.Context, client *raftstore.Client) error {
+	layout, err := client.Layout(ctx)
+	if err == nil {
+		o.Stores, o.Partitions = []store.Store{client}, len(layout.Homes)
+	}
+	return err
 }
 
 func init() {
 	var o serverOptions
-	var stores, link, secretFile string
+	var stores []string
+	var secretFile string
 	cmd := &cobra.Command{
 		Use:   "server",
 		Short: "Run one editing server",
-		Long: "Run one editing server. It keeps nothing on disk, takes any laptop, and shares the partitions with the\n" +
-			"other servers that use the same stores. On SIGTERM it hands its work over before it exits.",
-		Example: "  stet server --secret-file secret --stores a:7400,b:7400,c:7400 --listen :7380 --link :7390 --advertise d:7390",
+		Long: "Run one editing server. It keeps nothing on disk, takes any laptop, and relays it to the store nodes that own\n" +
+			"its manuscripts. On SIGTERM it sends its laptops to other servers before it exits.",
+		Example: "  stet server --secret-file secret --stores a:7400,b:7400,c:7400 --listen :7380",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			ctx := cmd.Context()
 			if o.secret, err = auth.LoadSecret(secretFile); err != nil {
 				return err
 			}
-			links, err := net.Listen("tcp", link)
-			if err != nil {
+			o.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			client, err := datanode.Dial(ctx, stores, o.secret)
+			if err == nil {
+				err = o.useStore(ctx, client)
+			}
+			if ctx.Err() != nil {
+				return nil // told to stop while it waited for the store
+			} else if err != nil {
 				return err
 			}
-			defer links.Close()
-			if o.Addr == "" && links.Addr().(*net.TCPAddr).IP.IsUnspecified() {
-				return errors.New("--link listens on every address: say with --advertise which one the other servers should dial")
-			}
-			o.Addr = cmp.Or(o.Addr, links.Addr().String())
-			o.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)).With("server", o.Addr)
-			if o.Stores, err = dialStores(cmd.Context(), stores, o.secret, o.Logger); err != nil {
-				return err
-			}
-			return o.run(cmd.Context(), links, func(string) {})
+			return o.run(ctx, func(string) {})
 		},
 	}
-	o.register(cmd.Flags())
-	cmd.Flags().StringVar(&stores, "stores", "127.0.0.1:7400", "each store's nodes, with commas between nodes and a slash between stores")
-	cmd.Flags().StringVar(&link, "link", "127.0.0.1:7390", "host:port for the other servers")
-	cmd.Flags().StringVar(&o.Addr, "advertise", "", "host:port at which the other servers reach --link")
-	cmd.Flags().BoolVar(&o.RelayOnly, "relay-only", false, "never own a partition; for a small machine, while others can")
+	o.registerRelay(cmd.Flags())
+	o.registerShared(cmd.Flags())
+	cmd.Flags().StringSliceVar(&stores, "stores", []string{"127.0.0.1:7400"}, "host:port of some of the store nodes; it learns of the others")
 	cmd.Flags().StringVar(&secretFile, "secret-file", "", "the cluster's secret")
 	cmd.MarkFlagRequired("secret-file")
 	root.AddCommand(cmd)
 }
 
-// dialStores connects to the stores in a --stores flag, for the rest of the process's life.
-func dialStores(ctx context.Context, list string, secret auth.Secret, log *slog.Logger) (stores []store.Store, err error) {
-	for group := range strings.SplitSeq(list, "/") {
-		client, err := store.Dial(ctx, strings.Split(group, ","), secret, log)
-		if err != nil {
-			return nil, err
-		}
-		stores = append(stores, client)
+// nameOf returns what a server is called in the cluster's status.
+func nameOf(l net.Listener) string {
+	addr := l.Addr().(*net.TCPAddr)
+	if host, err := os.Hostname(); err == nil && addr.IP.IsUnspecified() {
+		return net.JoinHostPort(host, strconv.Itoa(addr.Port))
 	}
-	return stores, nil
+	return addr.String()
 }
 
 // run serves until the context ends, and then drains. It calls ready with its URL once laptops can sync.
-func (o *serverOptions) run(ctx context.Context, links net.Listener, ready func(url string)) (err error) {
-	if o.Policy, err = text.ParsePolicy(o.policy); err != nil {
-		return err
-	}
+func (o *serverOptions) run(ctx context.Context, ready func(url string)) (err error) {
 	listener, url, err := o.listener()
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
-	o.Partitions = cmp.Or(o.Partitions, server.PartitionsPerStore*len(o.Stores))
+	o.Addr = cmp.Or(o.Addr, nameOf(listener))
 	var access *api.Access
 	if err = server.CheckLayout(ctx, o.Stores, o.Partitions); err == nil {
 		access, err = api.LoadAccess(ctx, o.secret, o.Stores[0])
@@ -125,9 +146,8 @@ func (o *serverOptions) run(ctx context.Context, links net.Listener, ready func(
 	} else if err != nil {
 		return err
 	}
-	o.Verify, o.CutCores = access.Verify, max(1, runtime.GOMAXPROCS(0)/4)
-	o.Cutters = 4 * o.CutCores
-	s := server.Start(o.Config, links, o.secret.NodeTLS())
+	o.Verify = access.Verify
+	s := server.Start(o.Config, nil, o.secret.NodeTLS())
 
 	// No connection stays for ever without a token. The API extends these for its long transfers.
 	site := &http.Server{
@@ -175,7 +195,7 @@ func (o *serverOptions) routes(ctx context.Context, s *server.Server, access *ap
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if !s.Ready() {
-			http.Error(w, "draining, cut off from the store, or a partition has no owner", http.StatusServiceUnavailable)
+			http.Error(w, "starting, draining, or cut off from the store", http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(w, "ready")

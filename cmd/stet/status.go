@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -37,12 +39,13 @@ func printCluster(w io.Writer, c api.Cluster) {
 	for _, p := range c.Partitions {
 		owned[p.Owner] = append(owned[p.Owner], p.Number)
 	}
-	fmt.Fprintln(w, "SERVER\tSTATE\tLAPTOPS\tPARTITIONS")
+	fmt.Fprintln(w, "SERVER\tSTATE\tLAPTOPS")
 	for _, s := range c.Servers {
-		fmt.Fprintf(w, "%s\t%s\t%d\t%v\n", s.Address, map[bool]string{false: "up", true: "draining"}[s.Draining], s.Laptops, owned[s.Address])
+		fmt.Fprintf(w, "%s\t%s\t%d\n", s.Address, map[bool]string{false: "up", true: "draining"}[s.Draining], s.Laptops)
 	}
-	if len(owned[""]) > 0 {
-		fmt.Fprintf(w, "nobody\t\t\t%v\n", owned[""])
+	fmt.Fprintln(w, "\nOWNER\tPARTITIONS")
+	for _, owner := range slices.Sorted(maps.Keys(owned)) {
+		fmt.Fprintf(w, "%s\t%v\n", cmp.Or(owner, "nobody"), owned[owner])
 	}
 	fmt.Fprintln(w, "\nSTORE\tSTATE")
 	for _, s := range c.Stores {

@@ -1,82 +1,174 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"strconv"
+	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 
+	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store/datanode"
 )
 
+type storeOptions struct {
+	serverOptions
+	node             datanode.Config
+	secretFile, http string
+	verbose          bool
+
+	owner atomic.Pointer[server.Server] // nil until a server has put the store to use
+}
+
 func init() {
-	var (
-		cfg                  store.NodeConfig
-		secretFile, httpAddr string
-		verbose, profile     bool
-	)
+	var o storeOptions
 	cmd := &cobra.Command{
 		Use:   "store",
-		Short: "Run one node of a store",
-		Long: "Run one node of a store of one or three. Each of three nodes uses its port and the next one up.\n" +
-			"A node joins once it has heard from both others, whatever the state of its disk. See docs/store.md.",
-		Example: "  stet store --data /var/lib/stet --secret-file secret --peers a:7400,b:7400,c:7400 --index 0 --listen 0.0.0.0",
-		Args:    cobra.NoArgs,
+		Short: "Run one store node",
+		Long: "Run one store node. It holds replicas of some of the partitions, and owns those that it leads: it orders their\n" +
+			"edits and takes their cuts. It uses its port and the next one up.\n\n" +
+			"The nodes that found a cluster all have the same --peers. A later one has --join and --advertise instead, and\n" +
+			"waits for \"stet nodes add\". On SIGTERM a node hands its work over before it exits. See docs/store.md.",
+		Example: "  stet store --data /var/lib/stet --secret-file secret --peers a:7400,b:7400,c:7400 --index 0\n" +
+			"  stet store --data /var/lib/stet --secret-file secret --join a:7400,b:7400,c:7400 --advertise d:7400",
+		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if cfg.Secret, err = auth.LoadSecret(secretFile); err != nil {
+			if o.secret, err = auth.LoadSecret(o.secretFile); err != nil {
 				return err
 			}
 			level := slog.LevelInfo
-			if verbose {
+			if o.verbose {
 				level = slog.LevelDebug
 			}
-			cfg.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level})).With("store", cfg.Index)
-			return runStore(cmd.Context(), cfg, httpAddr, profile)
+			o.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+			if err := o.run(cmd.Context()); !errors.Is(err, context.Canceled) {
+				return err
+			}
+			return nil
 		},
 	}
 	f := cmd.Flags()
-	f.StringVar(&cfg.Dir, "data", "", "the directory for this node's data")
-	f.StringSliceVar(&cfg.Peers, "peers", []string{"127.0.0.1:7400"}, "host:port of every node, in the same order everywhere")
-	f.IntVar(&cfg.Index, "index", 0, "this node's place in --peers, from 0")
-	f.StringVar(&cfg.Listen, "listen", "", "host or host:port to listen on (default: this node's entry in --peers)")
-	f.StringVar(&secretFile, "secret-file", "", "the cluster's secret")
-	f.DurationVar(&cfg.Sweep, "sweep", store.DefaultSweep, "how long discarded data may stay on the disk")
-	f.StringVar(&httpAddr, "http", "", "host:port for /healthz, /readyz and /metrics (default: none)")
-	f.BoolVar(&cfg.TrustDisk, "trust-disk", false, "start though a peer is unreachable; loses saved edits if this disk is old or empty")
-	f.BoolVar(&verbose, "verbose", false, "log the engine's messages too")
-	f.BoolVar(&profile, "profile", false, "serve /debug/pprof on --http, to anybody")
+	o.registerOwner(f)
+	o.registerShared(f)
+	f.StringVar(&o.node.Dir, "data", "", "the directory for this node's data")
+	f.StringSliceVar(&o.node.Peers, "peers", []string{"127.0.0.1:7400"}, "host:port of every founding node, in the same order everywhere")
+	f.IntVar(&o.node.Index, "index", 0, "this node's place in --peers, from 0")
+	f.IntVar(&o.node.Replicas, "replicas", 0, "copies of everything: 1, 3 or 5, for the cluster's life (default: 3, or 1 or 5 with so many --peers)")
+	f.StringSliceVar(&o.node.Join, "join", nil, "host:port of some nodes of a running cluster")
+	f.StringVar(&o.node.Addr, "advertise", "", "with --join, this node's own host:port")
+	f.StringVar(&o.node.Listen, "listen", "", "host or host:port to listen on (default: this node's own)")
+	f.StringVar(&o.secretFile, "secret-file", "", "the cluster's secret")
+	f.DurationVar(&o.node.Sweep, "sweep", 0, "how long discarded data may stay on the disk (default: a quarter of --erase-within, at most 5m)")
+	f.StringVar(&o.http, "http", "", "host:port for /healthz, /readyz and /metrics (default: none)")
+	f.BoolVar(&o.node.TrustDisk, "trust-disk", false, "start though a peer is unreachable; loses saved edits if this disk is old or empty")
+	f.BoolVar(&o.verbose, "verbose", false, "log Pebble's messages too")
 	cmd.MarkFlagRequired("data")
 	cmd.MarkFlagRequired("secret-file")
+	cmd.MarkFlagsRequiredTogether("join", "advertise")
+	cmd.MarkFlagsMutuallyExclusive("join", "peers")
 	root.AddCommand(cmd)
 }
 
-func runStore(ctx context.Context, cfg store.NodeConfig, httpAddr string, profile bool) error {
-	node, err := store.Start(ctx, cfg)
+func (o *storeOptions) run(ctx context.Context) error {
+	if err := o.prepareOwner(); err != nil {
+		return err
+	}
+	o.node.Secret, o.node.Logger, o.node.Partitions = o.secret, o.Logger, o.Partitions
+	o.node.Sweep = cmp.Or(o.node.Sweep, o.sweep())
+	o.node.OnLeadership = func() {
+		if s := o.owner.Load(); s != nil {
+			s.FollowLeadership()
+		}
+	}
+	node, err := datanode.Start(ctx, o.node)
 	if err != nil {
 		return err
 	}
-	if httpAddr != "" {
-		l, err := net.Listen("tcp", httpAddr)
+	defer node.Close()
+	if o.Addr, err = nextPort(node.Addr()); err != nil {
+		return err
+	}
+	linkAddr, err := nextPort(datanode.ListenAddr(node.Addr(), o.node.Listen))
+	if err != nil {
+		return err
+	}
+	links, err := net.Listen("tcp", linkAddr)
+	if err != nil {
+		return err
+	}
+	defer links.Close()
+	if o.http != "" {
+		l, err := net.Listen("tcp", o.http)
 		if err != nil {
-			return errors.Join(err, node.Close())
+			return err
 		}
-		mux := http.NewServeMux()
-		mux.Handle("/", node.Handler())
-		if profile {
-			serveProfiles(mux)
+		site := &http.Server{Handler: o.routes(node), ReadHeaderTimeout: 10 * time.Second}
+		defer site.Close()
+		go site.Serve(l)
+	}
+	go func() {
+		if node.Ready(ctx) == nil {
+			o.Logger.Info("ready")
 		}
-		server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
-		defer server.Close()
-		go server.Serve(l)
+	}()
+
+	if err := o.useStore(ctx, node.Client()); err != nil {
+		return err
 	}
-	if node.Ready(ctx) == nil {
-		cfg.Logger.Info("ready")
+	if err := server.AwaitLayout(ctx, node.Client(), o.Partitions); err != nil {
+		return err
 	}
+	o.Leads, o.OwnerOnly = node.Leads, true
+	s := server.Start(o.Config, links, o.secret.NodeTLS())
+	defer s.Stop()
+	o.owner.Store(s)
+	defer api.AnswerRollCalls(s, node.Client())()
 	<-ctx.Done()
-	return node.Close()
+	o.Logger.Info("draining")
+	node.Drain()
+	return nil
+}
+
+// nextPort returns the address of a store node's owners, given that of the node.
+func nextPort(addr string) (string, error) {
+	host, port, err := net.SplitHostPort(addr)
+	number, err2 := strconv.Atoi(port)
+	return net.JoinHostPort(host, strconv.Itoa(number+1)), cmp.Or(err, err2)
+}
+
+func (o *storeOptions) routes(node *datanode.Node) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(node, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
+		all := prometheus.Gatherers{registry}
+		if s := o.owner.Load(); s != nil {
+			all = append(all, s.Metrics())
+		}
+		promhttp.HandlerFor(all, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+	})
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := node.Health(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	})
+	if o.profile {
+		serveProfiles(mux)
+	}
+	return mux
 }

@@ -40,7 +40,7 @@ func init() {
 	f.StringVar(&cfg.Executable, "stet", stetBeside(), "the stet binary that runs the nodes")
 	f.StringVar(&cfg.Self, "self", "", "this host, as the lists name it")
 	f.StringSliceVar(&cfg.Stores, "stores", nil, "the hosts of the store nodes: one, or three for each store")
-	f.StringSliceVar(&cfg.Owners, "owners", nil, "the hosts whose servers own the partitions")
+
 	f.StringSliceVar(&cfg.Large, "large", nil, "the hosts of the crowds, with two relays each")
 	f.StringSliceVar(&cfg.Small, "small", nil, "the hosts of the other laptops and relays")
 	f.IntVar(&cfg.Servers, "servers", 0, "editing servers in all")

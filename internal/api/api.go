@@ -49,7 +49,7 @@ func Mount(ctx context.Context, mux *http.ServeMux, s *server.Server, cfg server
 		holdingLarge: make(places, conversions), imaging: make(places, imageTransfers),
 	}
 	go access.watch(ctx, s.Recheck, a.log)
-	context.AfterFunc(ctx, a.stores[0].Listen(topicRollCall, a.answerRollCall))
+	context.AfterFunc(ctx, AnswerRollCalls(s, a.stores[0]))
 	for _, r := range routes {
 		mux.HandleFunc(r.pattern, func(w http.ResponseWriter, req *http.Request) { a.serve(r, w, req) })
 	}

@@ -147,6 +147,7 @@ func TestALargeImportSurvivesCutsAndANewOwner(t *testing.T) {
 			report, err = s.Servers[1].Call(s.Ctx, name, server.Stat, 0)
 		}
 		s.Servers[0].Stop()
+		s.Idle.Store(1)
 	}()
 	s.Do(200, s.Admin, "PUT", "manuscripts/"+name+"/content", book.String())
 	if got := s.Do(200, s.Admin, "GET", "manuscripts/"+name+"/content", ""); got+"\n" != book.String() {
@@ -259,6 +260,8 @@ func TestTheClusterStateFollowsAStoppedServer(t *testing.T) {
 	state := func() api.Cluster { return apitest.JSON[api.Cluster](s.Do(200, s.Admin, "GET", "cluster", "")) }
 	s.Eventually("all three answer", func() bool { c := state(); return c.Healthy && len(c.Servers) == 3 && len(c.Partitions) == 4 })
 	s.Servers[0].Stop()
+	s.Eventually("its partitions have no owner", func() bool { return !state().Healthy })
+	s.Idle.Store(1)
 	s.Eventually("the others own all", func() bool {
 		c := state()
 		return c.Healthy && !slices.ContainsFunc(c.Partitions, func(p api.Partition) bool { return p.Owner == s.Servers[0].State().Addr })

@@ -13,20 +13,24 @@ import (
 
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/store/raftstore"
 )
 
 // Servers keep no list of each other, so the one that is asked calls the roll. The call names a topic for the
-// answers, which are spread out so that those of a thousand servers do not crowd out the election's beacons.
+// answers, which are spread out so that those of a thousand servers do not all come at once.
 const (
 	topicRollCall = "roll call"
 	rollCallFor   = time.Second
 	storePatience = 3 * time.Second
 )
 
-func (a *API) answerRollCall(topic []byte) {
-	time.AfterFunc(mathrand.N(rollCallFor/2), func() {
-		state, _ := json.Marshal(a.server.State())
-		a.stores[0].Announce(string(topic), state)
+// AnswerRollCalls has a server say what it is doing whenever another asks, until stop is called.
+func AnswerRollCalls(s *server.Server, through store.Store) (stop func()) {
+	return through.Listen(topicRollCall, func(topic []byte) {
+		time.AfterFunc(mathrand.N(rollCallFor/2), func() {
+			state, _ := json.Marshal(s.State())
+			through.Announce(string(topic), state)
+		})
 	})
 }
 
@@ -97,8 +101,9 @@ func (a *API) cluster(r *request) error {
 		c.Healthy = c.Healthy && s.Error == "" && !slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Error != "" })
 	}
 	for _, addr := range slices.Sorted(maps.Keys(heard)) {
-		s := heard[addr]
-		c.Servers = append(c.Servers, Server{addr, s.Laptops, len(s.Epochs), s.Draining})
+		if s := heard[addr]; !s.OwnerOnly {
+			c.Servers = append(c.Servers, Server{addr, s.Laptops, len(s.Epochs), s.Draining})
+		}
 	}
 	for n := range a.partitions {
 		p := Partition{Number: n, Store: n%len(a.stores) + 1}
@@ -116,10 +121,11 @@ func probe(ctx context.Context, number int, s store.Store) Store {
 	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
 	state := Store{Number: number, Nodes: []Node{}}
-	if client, ok := s.(*store.Client); ok {
-		problems := client.Probe(ctx)
-		for _, addr := range slices.Sorted(maps.Keys(problems)) {
-			state.Nodes = append(state.Nodes, Node{addr, problems[addr]})
+	if client, ok := s.(*raftstore.Client); ok {
+		if layout, err := client.Layout(ctx); err == nil {
+			for _, n := range client.Survey(ctx, layout) {
+				state.Nodes = append(state.Nodes, Node{n.Addr, n.Problem})
+			}
 		}
 	}
 	started := time.Now()

@@ -19,6 +19,7 @@ import (
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/store/datanode"
 )
 
 func quiet(done, total int) {}
@@ -163,7 +164,7 @@ func TestRestoreIntoRealStoresWithAnotherLayout(t *testing.T) {
 	s, b, revoked := small(t)
 	var stores []store.Store
 	for range 2 {
-		node := apitest.Must(store.Start(s.Ctx, store.NodeConfig{Dir: t.TempDir()}))
+		node := apitest.Must(datanode.Start(s.Ctx, datanode.Config{Dir: t.TempDir()}))
 		t.Cleanup(func() { node.Close() })
 		if err := node.Ready(s.Ctx); err != nil {
 			t.Fatal(err)

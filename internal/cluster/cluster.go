@@ -29,7 +29,7 @@ import (
 type Config struct {
 	Executable            string // stet
 	Dir                   string
-	Stores, Servers       int // nodes; the stores' are one, or groups of three
+	Stores, Servers       int // nodes
 	Cores                 int // for each node, if not 0
 	StoreArgs, ServerArgs []string
 	Logger                *slog.Logger
@@ -53,8 +53,8 @@ type cluster struct {
 // Run runs a cluster until ctx ends. Once every node is ready it writes InfoFile, and from then on it restarts any
 // node that dies.
 func Run(ctx context.Context, cfg Config) (err error) {
-	if cfg.Servers < 1 || cfg.Stores != 1 && (cfg.Stores < 3 || cfg.Stores%3 != 0) {
-		return errors.New("a cluster needs a server or more, and 1 store node or a multiple of 3")
+	if cfg.Servers < 1 || cfg.Stores != 1 && cfg.Stores < 3 {
+		return errors.New("a cluster needs a server or more, and 1 store node or at least 3")
 	}
 	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
 		return err
@@ -160,9 +160,9 @@ func (c *cluster) plan(ctx context.Context) error {
 			}
 		}
 		c.reserved = append(c.reserved, b)
-		n, name := Node{Role: Server, HTTP: b.Address(0), Link: b.Address(1)}, fmt.Sprint(Server, i-c.Stores)
+		n, name := Node{Role: Server, HTTP: b.Address(0)}, fmt.Sprint(Server, i-c.Stores)
 		if i < c.Stores {
-			name = fmt.Sprint(Store, i)
+			name, n.Link = fmt.Sprint(Store, i), b.Address(1)
 			n.Role, n.Data, layout.Stores = Store, c.path(name), append(layout.Stores, b.First)
 		} else {
 			c.info.Servers, layout.Servers = append(c.info.Servers, n.HTTP), append(layout.Servers, b.First)
@@ -182,18 +182,15 @@ func (c *cluster) release() {
 func (c *cluster) args(i int) []string {
 	nodes := c.nodes()
 	var stores []string
-	for group := range slices.Chunk(nodes[:c.Stores], 3) {
-		var peers []string
-		for _, n := range group {
-			peers = append(peers, n.Link)
-		}
-		stores = append(stores, strings.Join(peers, ","))
+	for _, n := range nodes[:c.Stores] {
+		stores = append(stores, n.Link)
 	}
+	peers := strings.Join(stores, ",")
 	n := nodes[i]
 	if n.Role == Store {
-		return append([]string{Store, "--secret-file", c.info.SecretFile, "--data", n.Data, "--peers", stores[i/3], "--index", strconv.Itoa(i % 3), "--http", n.HTTP}, c.StoreArgs...)
+		return append([]string{Store, "--secret-file", c.info.SecretFile, "--data", n.Data, "--peers", peers, "--index", strconv.Itoa(i), "--http", n.HTTP}, c.StoreArgs...)
 	}
-	return append([]string{Server, "--secret-file", c.info.SecretFile, "--stores", strings.Join(stores, "/"), "--listen", n.HTTP, "--link", n.Link}, c.ServerArgs...)
+	return append([]string{Server, "--secret-file", c.info.SecretFile, "--stores", peers, "--listen", n.HTTP}, c.ServerArgs...)
 }
 
 // supervise keeps a node running until ctx ends. It fails if the node exits before the cluster is ready.

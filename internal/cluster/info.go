@@ -30,8 +30,8 @@ type Info struct {
 type Node struct {
 	Role     string `json:"role"`
 	PID      int    `json:"pid"`
-	HTTP     string `json:"http"` // for /healthz, /readyz and /metrics; on a server, for laptops too
-	Link     string `json:"link"` // for other nodes
+	HTTP     string `json:"http"`           // for /healthz, /readyz and /metrics; on a server, for laptops too
+	Link     string `json:"link,omitempty"` // a store node's address in the cluster
 	Data     string `json:"data,omitempty"`
 	Log      string `json:"log,omitempty"`
 	Restarts int    `json:"restarts"`

@@ -179,9 +179,9 @@ func listens(address string) bool {
 	return err == nil
 }
 
-func TestBuiltinWorkloadInSeveralProcessesOnTwoStores(t *testing.T) {
+func TestBuiltinWorkloadInSeveralProcessesOnSixStoreNodes(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, "--stores", "6", "--servers", "2", "--partitions", "4", "--cut-min", "2000")
+	c := startCluster(t, "--stores", "6", "--servers", "2", "--partitions", "6", "--cut-min", "2000")
 	summary := filepath.Join(t.TempDir(), "summary")
 	r := c.load(strings.Fields("--laptops 70 --docs 12 --stored 30 --rate 200 --duration 3s --full-size 30000 --full-marks 200 --age 2 " +
 		"--returners 3 --backlog 100 --reconnect 0.3 --openers 2 --burst 600 --burst-for 1s --processes 2 --laptops-per-disk 10 --summary " + summary)...)()

@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,6 +19,7 @@ import (
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/store/datanode"
 )
 
 var strict = flag.Bool("strict", false, "also hold the cluster to its time limits, which a busy machine can miss")
@@ -33,7 +33,7 @@ func (c *testCluster) stored() (records [][]byte, text string) {
 		}
 	}
 	ctx := patient(c.t)
-	s := must(store.Dial(ctx, peers, c.secret(), slog.New(slog.DiscardHandler)))
+	s := must(datanode.Dial(ctx, peers, c.secret()))
 	defer s.Close()
 	typed := func(segment manuscriptlog.Segment) error {
 		return segment.Each(0, func(_ uint64, e *manuscriptlog.Entry) error {

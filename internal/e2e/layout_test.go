@@ -1,44 +1,42 @@
 package e2e
 
 import (
-	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
-	"github.com/stetsync/stet/internal/cluster"
 	"github.com/stetsync/stet/internal/lab/rig"
 )
 
-// A server that dealt manuscripts out differently from the others would give some of them two owners.
-func TestAServerWithAnotherLayoutRefusesToStart(t *testing.T) {
+// A node that dealt manuscripts out differently from the others would give some of them two owners.
+func TestAStoreNodeWithAnotherLayoutTakesNoPart(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, "--stores", "6", "--servers", "1", "--partitions", "4")
-	var nodes []string
-	for _, n := range c.info().Nodes {
-		if n.Role == cluster.Store {
-			nodes = append(nodes, n.Link)
-		}
-	}
-	a, b := strings.Join(nodes[:3], ","), strings.Join(nodes[3:], ",")
-	server := func(stores, partitions string) *exec.Cmd {
-		return exec.CommandContext(patient(t), stet, "server", "--secret-file", c.info().SecretFile,
-			"--listen", "127.0.0.1:0", "--link", "127.0.0.1:0", "--stores", stores, "--partitions", partitions)
-	}
-	for name, cmd := range map[string]*exec.Cmd{
-		"more partitions":        server(a+"/"+b, "8"),
-		"the default partitions": server(a+"/"+b, "0"),
-		"a store left out":       server(a, "4"),
-		"a store twice":          server(a+"/"+a, "4"),
-		"the stores swapped":     server(b+"/"+a, "4"),
-	} {
-		out, _ := cmd.CombinedOutput()
-		if said := string(out); cmd.ProcessState.ExitCode() != 1 || !strings.Contains(said, "fix --stores or --partitions") || strings.Contains(said, "took over") {
-			t.Errorf("with %s: %v\n%s", name, cmd.ProcessState, said)
+	r := newRig(t)
+	r.Stores = r.NewStore(3)
+	r.Start(r.Stores...)
+	check(t, r.Ready(r.Stores...))
+	p := r.Stores[2]
+	right := p.Command
+	rig.Kill(p)
+	for _, flags := range [][]string{{"--partitions", "8"}, {"--replicas", "1"}, {"--index", "1"}} {
+		if said, err := r.Run(patience, nil, slices.Concat(right[1:], flags)...); err == nil || !strings.Contains(said, "3 replicas and 12 partitions") {
+			t.Errorf("with %v: %v\n%s", flags, err, said)
 		}
 	}
 
-	// They changed nothing: a server with the right layout still joins.
-	right := &rig.Process{Name: "right", Command: server(a+"/"+b, "4").Args}
-	c.Start(right)
-	awaitLog(t, c.Rig, right, "msg=ready")
+	// With an empty disk it cannot know better, but the others do.
+	check(t, p.SwapDisk(""))
+	p.Command = slices.Concat(right, []string{"--partitions", "8"})
+	r.Start(p)
+	awaitLog(t, r, r.Stores[0], "refusing a node that disagrees")
+	if p.Metric("stet_store_ready") == 1 || p.Leads() {
+		t.Error("it took part")
+	}
+
+	// It changed nothing: with the right layout it joins.
+	rig.Kill(p)
+	check(t, p.SwapDisk(""))
+	p.Command = right
+	r.Start(p)
+	check(t, r.Ready(r.Stores...))
 }

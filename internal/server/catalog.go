@@ -130,20 +130,21 @@ func (s *Server) Peek(ctx context.Context, name string) (exists bool, stored int
 
 // A State is what a server is doing.
 type State struct {
-	Addr     string
-	Laptops  int
-	Draining bool
-	Epochs   map[int]uint64 // of the partitions that it owns; of two claims, the higher is the newer
+	Addr      string
+	Laptops   int
+	Draining  bool
+	OwnerOnly bool
+	Epochs    map[int]uint64 // of the partitions that it owns; of two claims, the higher is the newer
 }
 
 // State returns what the server is doing.
 func (s *Server) State() State {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	state := State{Addr: s.cfg.Addr, Laptops: len(s.laptops), Draining: s.draining, Epochs: map[int]uint64{}}
-	for _, c := range s.beacon().claims {
-		if c.epoch > 0 {
-			state.Epochs[c.partition] = c.epoch
+	state := State{Addr: s.cfg.Addr, Laptops: len(s.laptops), Draining: s.draining, OwnerOnly: s.cfg.OwnerOnly, Epochs: map[int]uint64{}}
+	for _, p := range s.owned {
+		if p != nil && p.epoch.Load() > 0 {
+			state.Epochs[p.number] = p.epoch.Load()
 		}
 	}
 	return state

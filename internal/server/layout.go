@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/stetsync/stet/internal/store"
 )
@@ -55,6 +56,21 @@ func CheckLayout(ctx context.Context, stores []store.Store, partitions int) erro
 		}
 	}
 	return nil
+}
+
+// AwaitLayout waits until a server has put a store to use. Until then it must stay empty, as a restore may be meant
+// for it, so its nodes own nothing.
+func AwaitLayout(ctx context.Context, s store.Store, partitions int) error {
+	for {
+		last, err := s.Last(ctx, layoutLog)
+		if err != nil {
+			return err
+		}
+		if last.Number > 0 && !strings.HasPrefix(string(last.Data), restoring) {
+			return CheckLayout(ctx, []store.Store{s}, partitions)
+		}
+		time.Sleep(tick)
+	}
 }
 
 // CheckWhole checks that the stores are all those of one cluster, in order. It writes nothing.

@@ -316,11 +316,9 @@ func (p *partition) startRound() {
 	})
 }
 
-// share is how many of the usual partitions this one stands for. Its limits grow with that, or fewer
+// share is how many sixteenths of the cluster's work this partition has. Its limits grow with that, or fewer
 // partitions would write files more often and fewer at a time. Its log grows less, since a takeover reads it alone.
-func (p *partition) share() int {
-	return max(1, PartitionsPerStore*len(p.server.cfg.Stores)/p.server.cfg.Partitions)
-}
+func (p *partition) share() int { return max(1, 16/p.server.cfg.Partitions) }
 
 func (p *partition) hurried() bool  { return p.roundWritten > roundBytes*min(p.share(), 4) }
 func (p *partition) mayFlush() bool { return p.flushing < flushers*p.share() }
@@ -354,7 +352,7 @@ func (p *partition) tick() {
 }
 
 // checkEnd stops an idle partition whose log has moved or gone back. Relays follow the log, so they would never bring
-// it the edit whose append would find that out, and other servers leave a partition alone while it is claimed.
+// it the edit whose append would find that out, and no other server takes it while this one leads.
 func (p *partition) checkEnd() {
 	end, env := p.end, p.server.env
 	p.checked = env.Now()

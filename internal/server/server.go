@@ -1,5 +1,6 @@
-// Package server is the editing server. It relays laptops to the owners of their manuscripts, and owns a share of the
-// partitions itself: it orders their edits, commits them to the store in groups, and takes their cuts.
+// Package server has the two halves of serving laptops. A relay passes them on to the owners of their manuscripts. An
+// owner orders a partition's edits, commits them to the store in groups, and takes its cuts. An editing server only
+// relays, a store node only owns, and stet serve does both.
 //
 //	laptop ⇄ relay.go ⇄ route.go ⇄ downlink.go, partition.go ⇄ store
 //	                               manuscript.go            one ledger and its sessions
@@ -7,7 +8,8 @@
 //	                               tend.go, file.go         flushes and cuts
 //	                               lend.go                  reading files for laptops that are behind
 //	                               recovery.go              adopting laptops' states after a restore
-//	                               election.go              who should own what
+//	                               ownership.go             following the store's leadership
+//	         share.go                                       sending laptops to other relays
 //
 // All of that reaches the world only through an Env and a store.Store, so it runs unchanged in the simulator.
 // net.go and websocket.go are the real Env.
@@ -55,11 +57,12 @@ type Handler = transport.Handler
 
 // Config is a server's settings. Zero values mean the defaults.
 type Config struct {
-	Addr       string        // where other servers dial this one
-	Stores     []store.Store // partitions are dealt out among them
-	Partitions int           // the same on every server, for the cluster's life
-	Alone      bool          // there are no other servers
-	RelayOnly  bool          // it never owns a partition, and takes no part in choosing who does
+	Addr       string                   // where other servers dial this one
+	Stores     []store.Store            // partitions are dealt out among them
+	Partitions int                      // the same on every server, for the cluster's life
+	Leads      func(partition int) bool // whether this server should own a partition now; nil if it only relays
+	OwnerOnly  bool                     // it takes no laptops
+	Alone      bool                     // there are no other servers, so it owns every partition
 	Verify     func(token string, now time.Time) (auth.Claims, error)
 	Logger     *slog.Logger
 	LogCuts    bool // say what each cut keeps
@@ -81,7 +84,6 @@ type Config struct {
 
 // Defaults for a Config.
 const (
-	PartitionsPerStore = 16
 	DefaultEraseWithin = 20 * time.Minute
 	DefaultSettle      = 2 * time.Minute
 	DefaultCutShare    = 0.2
@@ -114,12 +116,15 @@ type Server struct {
 	mu       sync.Mutex
 	laptops  []*laptop
 	draining bool
-	election
+	ownership
+	sharing
 }
 
 // New starts a server.
 func New(env Env, cfg Config) *Server {
-	cfg.Partitions = cmp.Or(cfg.Partitions, PartitionsPerStore*len(cfg.Stores))
+	if cfg.Alone {
+		cfg.Leads = func(int) bool { return true }
+	}
 	cfg.EraseWithin, cfg.Settle = cmp.Or(cfg.EraseWithin, DefaultEraseWithin), cmp.Or(cfg.Settle, DefaultSettle)
 	cfg.CutShare, cfg.CutMin = cmp.Or(cfg.CutShare, DefaultCutShare), cmp.Or(cfg.CutMin, DefaultCutMin)
 	cfg.Cutters = cmp.Or(cfg.Cutters, 4)
@@ -129,7 +134,10 @@ func New(env Env, cfg Config) *Server {
 	for n := range cfg.Partitions {
 		s.routes = append(s.routes, &route{server: s, partition: n, channels: map[uint64]*channel{}})
 	}
-	s.startElection()
+	s.startOwning()
+	if !cfg.Alone && !cfg.OwnerOnly {
+		s.startSharing()
+	}
 	s.every(tick, s.tickRoutes)
 	s.sweepVersionsAfter(firstSweep)
 	return s
@@ -180,7 +188,7 @@ func (s *Server) storeOf(partition int) store.Store { return s.cfg.Stores[partit
 
 func partitionLog(n int) store.Log { return store.Log{Kind: store.Partition, Name: strconv.Itoa(n)} }
 
-// Drain hands the server's partitions to others, sends its laptops elsewhere, and stops it. It blocks.
+// Drain lets the server's partitions finish their commits, sends its laptops elsewhere, and stops it. It blocks.
 func (s *Server) Drain() {
 	s.mu.Lock()
 	s.draining = true
@@ -216,5 +224,5 @@ func (s *Server) Stop() {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.stopListening()
+	s.stopSharing()
 }

@@ -25,7 +25,7 @@ type fleet struct {
 	store   *store.Memory
 	servers []*server.Server
 	urls    []string
-	relay   bool // the next server only relays
+	leader  atomic.Int32 // the server that should own everything
 }
 
 func must[T any](v T, err error) T {
@@ -47,8 +47,10 @@ func startFleet(t *testing.T, servers int) *fleet {
 
 func (f *fleet) addServer() {
 	links, laptops := must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))
+	number := int32(len(f.servers))
 	s := server.Start(server.Config{
-		Addr: links.Addr().String(), Stores: []store.Store{f.store}, Partitions: 4, RelayOnly: f.relay, Verify: f.secret.Verify,
+		Addr: links.Addr().String(), Stores: []store.Store{f.store}, Partitions: 4, Verify: f.secret.Verify,
+		Leads:       func(int) bool { return f.leader.Load() == number },
 		EraseWithin: 2 * time.Second, Settle: 200 * time.Millisecond, CutMin: 200,
 	}, links, f.secret.NodeTLS())
 	web := &http.Server{Handler: http.HandlerFunc(s.ServeSync)}
@@ -96,7 +98,9 @@ func TestEditsSurviveCutsAStopAndADrain(t *testing.T) {
 		switch time.Sleep(5 * time.Millisecond); step {
 		case typed / 3:
 			f.servers[0].Stop()
+			f.leader.Store(1)
 		case typed * 2 / 3:
+			f.leader.Store(2)
 			f.servers[1].Drain()
 		}
 	}
@@ -162,17 +166,15 @@ func TestAServerThatJoinsIsSentLaptops(t *testing.T) {
 	f.eventually("some laptops are sent elsewhere", func() bool { return sent.Load() > 30 })
 }
 
-func TestARelayOwnsNothingEvenIfNobodyElseCan(t *testing.T) {
+func TestAServerOwnsNothingThatItDoesNotLead(t *testing.T) {
 	f := startFleet(t, 0)
-	f.relay = true
+	f.leader.Store(1)
 	f.addServer()
-	f.eventually("the relay is ready", f.servers[0].Ready)
 	m := must(f.laptop().Manuscript("book"))
 	m.Insert(0, "waiting")
-	if time.Sleep(2 * time.Second); m.Status().Saved > 0 || !f.servers[0].Ready() {
+	if time.Sleep(2 * time.Second); m.Status().Saved > 0 || f.servers[0].Ready() {
 		t.Fatalf("with only a relay: %+v", m.Status())
 	}
-	f.relay = false
 	f.addServer() // which the laptop does not know
 	if err := m.WaitSaved(f.ctx); err != nil {
 		t.Fatal(err)

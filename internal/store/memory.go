@@ -6,14 +6,15 @@ import (
 	"context"
 	"slices"
 	"sync"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // Memory is a Store for tests that keeps everything in memory. The zero Memory is empty and ready to use.
 type Memory struct {
-	mu       sync.Mutex
-	logs     map[Log][]Record
-	seq      uint64
-	audience audience
+	mu        sync.Mutex
+	logs      map[Log][]Record
+	listeners []*listener
 }
 
 var _ Store = (*Memory)(nil)
@@ -33,13 +34,13 @@ func (m *Memory) last(log Log) Record {
 
 // Append implements Store.
 func (m *Memory) Append(ctx context.Context, log Log, after Pos, data []byte) (Pos, error) {
-	message, err := encodeAppend(log, after, data)
-	if err := cmp.Or(err, ctx.Err()); err != nil {
+	if err := cmp.Or(CheckAppend(log, data), ctx.Err()); err != nil {
 		return Pos{}, err
 	}
+	pos := Pos{after.Number + 1, xxhash.Sum64(data) + 31*after.Sum + 1}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if held := m.from(log, after.Number+1); len(held) > 0 && held[0].Sum == sumOf(message) {
+	if held := m.from(log, after.Number+1); len(held) > 0 && held[0].Pos == pos {
 		return held[0].Pos, nil
 	}
 	if last := m.last(log); last.Number != after.Number || last.Sum != after.Sum {
@@ -48,8 +49,6 @@ func (m *Memory) Append(ctx context.Context, log Log, after Pos, data []byte) (P
 	if m.logs == nil {
 		m.logs = map[Log][]Record{}
 	}
-	m.seq++
-	pos := Pos{after.Number + 1, sumOf(message), m.seq}
 	m.logs[log] = append(m.logs[log], Record{pos, bytes.Clone(data)})
 	return pos, nil
 }
@@ -114,10 +113,37 @@ func (m *Memory) List(ctx context.Context, kind Kind) (names []string, err error
 	return names, nil
 }
 
+type listener struct {
+	topic string
+	news  chan []byte
+}
+
 // Announce implements Store.
-func (m *Memory) Announce(topic string, data []byte) { m.audience.tell(topic, data) }
+func (m *Memory) Announce(topic string, data []byte) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, l := range m.listeners {
+		if l.topic == topic && len(l.news) < cap(l.news) {
+			l.news <- bytes.Clone(data)
+		}
+	}
+}
 
 // Listen implements Store.
 func (m *Memory) Listen(topic string, hear func(data []byte)) (stop func()) {
-	return m.audience.join(context.Background(), topic, hear)
+	l := &listener{topic, make(chan []byte, 1024)}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.listeners = append(m.listeners, l)
+	go func() {
+		for data := range l.news {
+			hear(data)
+		}
+	}()
+	return sync.OnceFunc(func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.listeners = slices.DeleteFunc(m.listeners, func(other *listener) bool { return other == l })
+		close(l.news)
+	})
 }

@@ -1,10 +1,13 @@
-// Package store keeps Stet's replicated logs in NATS JetStream, behind a narrow interface.
+// Package store is the narrow interface to Stet's replicated logs. Package raftstore implements it, and package datanode
+// runs that on a real machine.
 package store
 
 import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"unicode/utf8"
 )
 
 // A Store holds named logs of records. Every operation is linearizable, and may be called from any goroutine.
@@ -24,7 +27,7 @@ type Store interface {
 	// every disk within the store's sweep interval. It returns ErrConflict if the log has not reached end, or holds
 	// another record there, as it may when a late call meets a store that has gone back in time.
 	Trim(ctx context.Context, log Log, keep uint64, end Pos) error
-	// List returns the names of the logs of one kind, sorted.
+	// List returns the names of the logs of one kind, sorted. It has all that existed when it was called, but is not atomic.
 	List(ctx context.Context, kind Kind) ([]string, error)
 
 	// Announce tells those who listen to a topic something, at most once and without storing it. It does not block.
@@ -54,11 +57,35 @@ const (
 	Kinds
 )
 
+var kindNames = [Kinds]string{"partition", "manuscript", "setting", "version", "image"}
+
+func (k Kind) String() string {
+	if k >= Kinds {
+		return fmt.Sprintf("kind(%d)", uint8(k))
+	}
+	return kindNames[k]
+}
+
+// Check returns an error if no log can have this address.
+func (l Log) Check() error {
+	if l.Kind >= Kinds || len(l.Name) > 255 || !utf8.ValidString(l.Name) {
+		return fmt.Errorf("store: no log can be called %v %q", l.Kind, l.Name)
+	}
+	return nil
+}
+
+// CheckAppend returns an error if the log's address is wrong, or the data too long.
+func CheckAppend(log Log, data []byte) error {
+	if len(data) > MaxRecord {
+		return fmt.Errorf("store: a record of %d bytes is over the limit of %d", len(data), MaxRecord)
+	}
+	return log.Check()
+}
+
 // A Pos is a record's place in its log.
 type Pos struct {
-	Number uint64 // ours: 1, 2, 3 and so on in each log
-	Sum    uint64 // ours: a checksum of the record, chained to the one before
-	Seq    uint64 // the engine's
+	Number uint64 // 1, 2, 3 and so on in each log
+	Sum    uint64 // a checksum of the record, chained to the one before
 }
 
 // A Record is what one Append wrote.

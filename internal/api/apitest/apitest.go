@@ -32,6 +32,7 @@ func Must[T any](v T, err error) T {
 
 // A Site is a few addresses, behind which a cluster can be started, stopped and replaced.
 type Site struct {
+	Idle    atomic.Int32 // so many of the first servers lead nothing, and the others share the partitions
 	Ctx     context.Context
 	Secret  auth.Secret
 	URLs    []string
@@ -74,6 +75,10 @@ func (s *Site) Start(cfg server.Config) *Site {
 		links, access := Must(net.Listen("tcp", "127.0.0.1:0")), Must(api.LoadAccess(ctx, s.Secret, cfg.Stores[0]))
 		context.AfterFunc(ctx, func() { links.Close() })
 		cfg.Addr, cfg.Alone, cfg.Verify, cfg.Logger = links.Addr().String(), len(s.muxes) == 1, access.Verify, slog.New(slog.DiscardHandler)
+		cfg.Leads = func(partition int) bool {
+			idle := int(s.Idle.Load())
+			return idle+partition%(len(s.muxes)-idle) == i
+		}
 		one, mux := server.Start(cfg, links, s.Secret.NodeTLS()), http.NewServeMux()
 		mux.HandleFunc("GET /v1/sync", one.ServeSync)
 		api.Mount(ctx, mux, one, cfg, access)

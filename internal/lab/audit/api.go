@@ -176,7 +176,7 @@ func (t troublemaker) impatientImports() {
 
 // stalledImport pauses a server in the middle of a long import, repeats that elsewhere, and lets the first go on.
 func (t troublemaker) stalledImport() {
-	p := t.NewServer("stalled", t.peers, "--relay-only")
+	p := t.NewServer("stalled", t.peers)
 	t.Start(p)
 	defer rig.Kill(p)
 	t.await(p)

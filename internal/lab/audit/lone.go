@@ -169,8 +169,10 @@ func (t troublemaker) refusedData() {
 		sure(os.WriteFile(path, old, 0o600))
 	}
 	start := func() string { return t.try(20*time.Second, p.Command[1:]...) }
-	sure(os.WriteFile(p.Dir+"/"+rig.StoreVersionFile, []byte("1\n"), 0o600))
-	altered("a store", p.Dir+"/"+rig.StoreVersionFile, func([]byte) []byte { return []byte("2\n") }, start) // it has a version of its own
+	marker := p.Dir + "/" + rig.OldStoreFile
+	sure(os.WriteFile(marker, nil, 0o600))
+	altered("a store", marker, func([]byte) []byte { return []byte("1\n") }, start)
+	sure(os.Remove(marker))
 	for _, other := range []uint32{storedVersion - 1, storedVersion + 1} {
 		altered("a laptop's database", t.Dir+"/vera/stet.db",
 			func(b []byte) []byte { binary.BigEndian.PutUint32(b[60:], other); return b }, // SQLite's user_version

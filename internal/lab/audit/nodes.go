@@ -14,7 +14,7 @@ import (
 )
 
 func (t troublemaker) nodes() {
-	for _, change := range []func(){t.rename, t.trustDisk, t.fullStore, t.rot, t.relayOnly} {
+	for _, change := range []func(){t.rename, t.trustDisk, t.fullStore, t.rot, t.health} {
 		change()
 		t.ready()
 		t.progress("entry", 1000)
@@ -87,9 +87,9 @@ func (t troublemaker) rot() {
 	t.expect("a repair", func() bool { return p.Repairs() > before })
 }
 
-// relayOnly leaves a server that may not own anything alone with the stores, and then with one that may.
-func (t troublemaker) relayOnly() {
-	relay, owner := t.Servers[2], t.Servers[0]
+// health takes the store's quorum away, and gives it back a node at a time. The cluster's state must follow.
+func (t troublemaker) health() {
+	relay, s := t.Servers[2], t.leaderFirst()
 	state := func() string {
 		var c struct {
 			Healthy    bool
@@ -97,29 +97,60 @@ func (t troublemaker) relayOnly() {
 		}
 		_, answer := call("GET", relay.HTTP, "/v1/cluster", t.admin, "")
 		json.Unmarshal(answer, &c)
-		return fmt.Sprint(c.Healthy, slices.Compact(c.Partitions))
+		owners := map[string]bool{}
+		for _, p := range c.Partitions {
+			owners[p.Owner] = true
+		}
+		unowned := owners[""]
+		delete(owners, "")
+		return fmt.Sprintf("healthy %v, %d owners, unowned %v", c.Healthy, len(owners), unowned)
 	}
 	status := func() string { return t.try(patience, "status", "--server", "http://"+relay.HTTP) }
-	t.note("only a server with --relay-only is left")
-	rig.Terminate(t.Servers...)
-	relay.Command = append(relay.Command, "--relay-only")
-	t.Start(relay)
-	t.await(relay)
+	t.note("pause " + s[0].Name + " and " + s[1].Name)
+	rig.Pause(s[:2]...)
 	from := now()
 	time.Sleep(4 * time.Second)
-	t.probe("the cluster's health and owners with a relay alone", state(), `false \[{}\]`)
+	t.probe("the cluster's state without a quorum", state(), "healthy false, 0 owners, unowned true")
 	t.probe("its status", status(), "failed: .*")
 	t.rec.add(Event{What: "outage", T: from, Until: now()})
-	t.Start(owner)
-	t.expect("one server to own everything", func() bool { return state() == "true [{"+owner.Link+"}]" })
+	rig.Resume(s[1])
+	t.expect("two nodes to own everything", func() bool { return state() == "healthy false, 2 owners, unowned false" })
+	t.probe("its status with a node down", status(), "failed: .*")
+	rig.Resume(s[0])
+	t.expect("all three to own a share", func() bool { return state() == "healthy true, 3 owners, unowned false" })
 	t.probe("its status", status(), "ok: .*")
-	t.Start(t.Servers[1])
 }
 
-// layouts starts servers that disagree with a cluster of two stores and 10 partitions, and one that agrees.
-func (g *auditor) layouts(first, second string) {
-	for _, c := range [][3]string{{first + "/" + second, "11"}, {first + "/" + second, "32"}, {first, "10"}, {second, "10"}, {second + "/" + first, "10"}} {
-		outcome := g.try(20*time.Second, g.NewServer("misfit", c[0], "--partitions", c[1]).Command[1:]...)
-		g.probe("a server with "+c[0]+" and "+c[1]+" partitions", outcome, "failed: .*--(stores|partitions).*")
+// misfits restarts a store node with settings that disagree with its disk's. It must refuse, and rejoin with the right ones.
+func (t troublemaker) misfits() {
+	p := t.Stores[0]
+	rig.Kill(p)
+	for _, flags := range [][]string{{"--partitions", "11"}, {"--replicas", "1"}, {"--index", "1"}, {"--peers", "a:1,b:1"}} {
+		outcome := t.try(20*time.Second, slices.Concat(p.Command[1:], flags)...)
+		t.probe(fmt.Sprint("a store node with ", flags), outcome, "failed: .*10 partitions.*")
 	}
+	t.Start(p)
+	t.ready()
+}
+
+// changeNodes grows the store from three nodes to six while the laptops type, and then shrinks it by two: one that is
+// running, and one that is dead.
+func (t troublemaker) changeNodes() {
+	t.note("add three store nodes")
+	added := []*process{t.AddStoreNode(), t.AddStoreNode(), t.AddStoreNode()}
+	t.Start(added...)
+	nodes := func(args ...string) string {
+		return t.try(2*patience, t.Direct(t.peers, append([]string{"nodes"}, args...)...)...)
+	}
+	t.probe("adding nodes", nodes("add", "--wait", added[0].Link, added[1].Link, added[2].Link), `ok: .* STATE( \S+ 10 of 10 \d ready){6}`)
+	t.expect("the new nodes to lead", func() bool { return added[0].Leads() && added[1].Leads() && added[2].Leads() })
+	t.progress("entry", 2000)
+
+	living, dead := added[2], added[1]
+	t.note("remove " + living.Name + ", and " + dead.Name + " after it has died")
+	rig.Kill(dead)
+	t.probe("removing nodes", nodes("remove", "--wait", living.Link, dead.Link), `ok: .* STATE( \S+ (\d+) of \d+ \d ready){4}`)
+	rig.Kill(living)
+	t.Stores = t.Stores[:4]
+	t.progress("entry", 2000)
 }

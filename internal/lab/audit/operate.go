@@ -78,22 +78,22 @@ func (t troublemaker) backups(docs []string, done func() bool) {
 	}
 }
 
-// emptyStores replaces every store node by an empty one.
-func (g *auditor) emptyStores(more ...*process) {
+// emptyStores replaces every store node by an empty one, with more flags.
+func (g *auditor) emptyStores(flags ...string) {
 	rig.Kill(g.Stores...)
-	g.Stores = append(g.Stores, more...)
 	for _, p := range g.Stores {
 		sure(p.SwapDisk(""))
+		p.Command = append(p.Command, flags...)
 	}
 	g.Start(g.Stores...)
 	g.await(g.Stores...)
 }
 
-// grow moves the cluster to two stores and other partitions, while the laptops type. The first restore is killed.
+// grow restores the cluster with other partitions, and then changes its nodes, while the laptops type. The first
+// restore is killed.
 func (t troublemaker) grow() {
 	t.note("grow the cluster")
-	second := t.NewStore(3)
-	file, stores, revoked := t.Dir+"/grown", rig.List(t.Stores, second), t.token("gone", "--read", "*")
+	file, revoked := t.Dir+"/grown", t.token("gone", "--read", "*")
 	t.api("POST", "/v1/revocations", `{"subject":"gone"}`)
 	rig.Kill(t.Servers...)
 	t.probe("a backup with no server", t.try(patience, t.Direct(t.peers, "backup", file)...), "ok: .*")
@@ -101,10 +101,8 @@ func (t troublemaker) grow() {
 	whole := must(os.ReadFile(file))
 	damaged := slices.Clone(whole)
 	damaged[t.IntN(len(whole))] ^= 1 << t.IntN(8)
-	t.emptyStores(second...)
-	restore := func(file string) []string {
-		return t.Direct(stores, "restore", file, "--partitions", "10", "--recovery", "0")
-	}
+	t.emptyStores("--partitions", "10")
+	restore := func(file string) []string { return t.Direct(t.peers, "restore", file, "--recovery", "0") }
 	for what, b := range map[string][]byte{"damaged": damaged, "short": whole[:len(whole)-1-t.IntN(len(whole)-1)]} {
 		sure(os.WriteFile(file+".bad", b, 0o600))
 		t.probe("a restore of a "+what+" file", t.try(patience, restore(file+".bad")...), "failed: .*")
@@ -120,21 +118,18 @@ func (t troublemaker) grow() {
 	must(unfinished.Stdin().Write(whole[:len(whole)/2+t.IntN(len(whole)/2)])) // which is more than a pipe holds
 	t.linger()
 	rig.Kill(unfinished)
-	for _, p := range t.Servers {
-		p.Command = append(p.Command, "--partitions", "10")
-		p.Command[slices.Index(p.Command, t.peers)] = stores
-	}
 	t.probe("a server on an unfinished restore", t.try(patience, t.Servers[0].Command[1:]...), "failed: .*restore.*")
 	t.probe("the restore, repeated", t.try(patience, restore(file)...), "ok: (restoring: .*)?Restored.*")
 	t.Start(t.Servers...)
 	t.ready()
 	t.progress("entry", 2000)
 	t.probe("the restore, once more while in use", t.try(patience, restore(file)...), "ok: Changed nothing.*")
-	t.layouts(t.peers, rig.List(second))
+	t.misfits()
+	t.changeNodes()
 	t.probeStock("after growing", t.Servers[0].HTTP)
 	status, _ := call("GET", t.Servers[1].HTTP, contentPath("one"), revoked, "")
 	t.probe("a revocation after growing", status, "401")
-	for _, p := range []*process{t.Servers[t.IntN(3)], t.Stores[3+t.IntN(3)]} {
+	for _, p := range []*process{t.Servers[t.IntN(3)], t.Stores[3]} {
 		t.hit("kill", p)
 		t.ready()
 		t.progress("entry", 1000)

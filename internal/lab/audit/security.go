@@ -43,7 +43,7 @@ func (g *auditor) nodePorts() {
 	public, private, _ := ed25519.GenerateKey(nil)
 	own := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 	stranger := tls.Certificate{Certificate: [][]byte{must(x509.CreateCertificate(rand.Reader, own, own, public, private))}, PrivateKey: private}
-	for _, port := range slices.Concat(g.Stores[0].NodePorts, g.Servers[0].NodePorts) {
+	for _, port := range g.Stores[0].NodePorts {
 		dial := func() net.Conn {
 			c := must(net.Dial("tcp", port))
 			c.SetDeadline(time.Now().Add(patience))

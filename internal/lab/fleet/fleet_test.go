@@ -9,8 +9,8 @@ import (
 )
 
 func TestEveryServerHasAMachine(t *testing.T) {
-	l := Layout{Owners: make([]string, 20), Large: make([]string, 5), Small: make([]string, 972), Servers: 1200}
-	servers := len(l.Owners) + largeRelays*len(l.Large)
+	l := Layout{Large: make([]string, 5), Small: make([]string, 972), Servers: 1200}
+	servers := largeRelays * len(l.Large)
 	for i := range l.Small {
 		if servers += l.relays(i); l.relays(i) < 1 || l.relays(i) > 2 {
 			t.Errorf("machine %d has %d", i, l.relays(i))

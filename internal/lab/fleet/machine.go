@@ -29,8 +29,7 @@ import (
 
 // A Layout says what each host does. It is the same on all of them.
 type Layout struct {
-	Stores  []string // one, or groups of three
-	Owners  []string // each runs one server that may own partitions
+	Stores  []string // one, or three or more; they own the partitions too
 	Large   []string // these play the first shards, which hold the crowds, and run two relays for their own laptops
 	Small   []string // these play the other shards, and run one relay or more
 	Servers int      // in all
@@ -40,20 +39,19 @@ type Layout struct {
 // The roles of processes. A machine's role is that of its only process, or else large or small.
 const (
 	roleStore   = "store"
-	roleOwner   = "owner"
 	roleRelay   = "relay"
 	roleLaptops = "laptops"
 )
 
 const largeRelays = 2
 
-func (l Layout) hosts() []string { return slices.Concat(l.Stores, l.Owners, l.Large, l.Small) }
+func (l Layout) hosts() []string { return slices.Concat(l.Stores, l.Large, l.Small) }
 
 func (l Layout) check() error {
 	hosts := slices.Sorted(slices.Values(l.hosts()))
 	switch {
-	case len(l.Stores) != 1 && (len(l.Stores) == 0 || len(l.Stores)%3 != 0) || len(l.Owners) == 0 || len(l.Small) == 0:
-		return errors.New("a fleet needs 1 store node or a multiple of 3, an owner and a small machine")
+	case len(l.Stores) != 1 && len(l.Stores) < 3 || len(l.Small) == 0:
+		return errors.New("a fleet needs 1 store node or at least 3, and a small machine")
 	case len(slices.Compact(slices.Clone(hosts))) != len(hosts):
 		return errors.New("a host is named twice")
 	case l.smallRelays() < len(l.Small):
@@ -62,7 +60,7 @@ func (l Layout) check() error {
 	return nil
 }
 
-func (l Layout) smallRelays() int { return l.Servers - len(l.Owners) - largeRelays*len(l.Large) }
+func (l Layout) smallRelays() int { return l.Servers - largeRelays*len(l.Large) }
 
 // relays returns how many a small machine runs. Those that run one more are spread evenly.
 func (l Layout) relays(i int) int {
@@ -73,18 +71,15 @@ func (l Layout) address(host string, offset int) string {
 	return net.JoinHostPort(host, strconv.Itoa(l.Port+offset))
 }
 
-// A host's nth server takes laptops at offset 2n, and links at the next. A store node has its metrics at 0.
+// A host's nth server takes laptops at offset 2n. A store node has its metrics at 0.
 const storeOffset = 1
 
-func (l Layout) storeGroups() (groups []string) {
-	for hosts := range slices.Chunk(l.Stores, 3) {
-		var peers []string
-		for _, host := range hosts {
-			peers = append(peers, l.address(host, storeOffset))
-		}
-		groups = append(groups, strings.Join(peers, ","))
+func (l Layout) storeList() string {
+	var peers []string
+	for _, host := range l.Stores {
+		peers = append(peers, l.address(host, storeOffset))
 	}
-	return groups
+	return strings.Join(peers, ",")
 }
 
 // Config is one machine's part in a run. Only Self and the paths differ between machines.
@@ -186,12 +181,11 @@ func (m *machine) readStart() int64 {
 func (m *machine) plan() error {
 	m.summary = Summary{Host: m.Self, Commit: commit(), Cores: runtime.NumCPU(), Machines: len(m.hosts())}
 	bind := cmp.Or(m.Bind, m.Self)
-	serve := func(role string, count int) {
+	serve := func(count int) {
 		for i := range count {
-			n := &node{role: role, http: m.address(m.Self, 2*i)}
+			n := &node{role: roleRelay, http: m.address(m.Self, 2*i)}
 			n.args = slices.Concat([]string{
-				"server", "--secret-file", m.SecretFile, "--stores", strings.Join(m.storeGroups(), "/"), fmt.Sprint("--relay-only=", role == roleRelay),
-				"--listen", m.address(bind, 2*i), "--link", m.address(bind, 2*i+1), "--advertise", m.address(m.Self, 2*i+1),
+				"server", "--secret-file", m.SecretFile, "--stores", m.storeList(), "--listen", m.address(bind, 2*i),
 			}, m.ServerArgs)
 			m.nodes, m.servers = append(m.nodes, n), append(m.servers, n.http)
 		}
@@ -201,18 +195,15 @@ func (m *machine) plan() error {
 	if i := slices.Index(m.Stores, m.Self); i >= 0 {
 		m.summary.Role, m.summary.Hosts = roleStore, m.hosts()
 		m.nodes = []*node{{role: roleStore, http: m.address(m.Self, 0), args: slices.Concat([]string{
-			"store", "--secret-file", m.SecretFile, "--data", filepath.Join(m.Data, "store"), "--peers", m.storeGroups()[i/3],
-			"--index", strconv.Itoa(i % 3), "--listen", bind, "--http", m.address(bind, 0),
+			"store", "--secret-file", m.SecretFile, "--data", filepath.Join(m.Data, "store"), "--peers", m.storeList(),
+			"--index", strconv.Itoa(i), "--listen", bind, "--http", m.address(bind, 0),
 		}, m.StoreArgs)}}
-	} else if slices.Contains(m.Owners, m.Self) {
-		m.summary.Role = roleOwner
-		serve(roleOwner, 1)
 	} else if i := slices.Index(m.Large, m.Self); i >= 0 {
 		m.summary.Role, m.shard = "large", load.Shard{Index: i, Of: shards}
-		serve(roleRelay, largeRelays)
+		serve(largeRelays)
 	} else if i := slices.Index(m.Small, m.Self); i >= 0 {
 		m.summary.Role, m.shard = "small", load.Shard{Index: len(m.Large) + i, Of: shards}
-		serve(roleRelay, m.relays(i))
+		serve(m.relays(i))
 		for _, other := range []int{i + len(m.Small)/2, i + 1} { // the first is far enough to miss a fault that hits a rack
 			if address := m.address(m.Small[other%len(m.Small)], 0); !slices.Contains(m.servers, address) {
 				m.servers = append(m.servers, address)

@@ -79,7 +79,7 @@ func (r *Result) unchecked() []string {
 	done := map[string]bool{}
 	for _, m := range r.machines {
 		all = append(append(all, m.Host), m.Hosts...)
-		done[m.Host] = m.Load != nil || m.Role == roleStore || m.Role == roleOwner
+		done[m.Host] = m.Load != nil || m.Role == roleStore
 	}
 	slices.Sort(all)
 	return slices.DeleteFunc(slices.Compact(all), func(host string) bool { return done[host] })
@@ -185,7 +185,7 @@ func (r *Result) use(role, kind string) use {
 }
 
 func (r *Result) uses() (all []use) {
-	for _, role := range []string{roleStore, roleOwner} {
+	for _, role := range []string{roleStore} {
 		all = append(all, r.use(role, ""), r.use("machine", role))
 	}
 	for _, kind := range []string{"large", "small"} {
@@ -219,9 +219,9 @@ func (r *Result) sample(i int) Sample {
 
 // WriteResult writes the result line of stetlab load, and what is known of the fleet.
 func (r *Result) WriteResult(w io.Writer) error {
-	owners, relays, stores := r.use(roleOwner, ""), r.use(roleRelay, ""), r.use(roleStore, "")
+	relays, stores := r.use(roleRelay, ""), r.use(roleStore, "")
 	h := r.load.Highest
-	h["server_cores"], h["server_mb"], h["store_cores"], h["store_mb"] = owners.Cores+relays.Cores, owners.MB+relays.MB, stores.Cores, stores.MB
+	h["server_cores"], h["server_mb"], h["store_cores"], h["store_mb"] = relays.Cores, relays.MB, stores.Cores, stores.MB
 	for i := range r.slices {
 		h["store_disk_mb"] = max(h["store_disk_mb"], r.sample(i)["disk_mb"]*float64(min(stores.Machines, 3)))
 	}

@@ -155,7 +155,7 @@ func (r *Rig) dialer(conn net.Conn) string {
 	}
 	name := Outside
 	r.started.Range(func(key, _ any) bool {
-		if p := key.(*Process); p.Link != "" && p.holds(inode) {
+		if p := key.(*Process); p.Public != "" && p.holds(inode) {
 			name = p.Name
 		}
 		return name == Outside

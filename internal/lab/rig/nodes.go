@@ -14,16 +14,13 @@ import (
 
 // Every node has two hosts of its own, so the ports are the same on all. It listens on the private host. Other nodes
 // are given the public one, where the rig's proxies listen.
-const (
-	webPort  = "27380"
-	linkPort = "27390"
-)
+const webPort = "27380"
 
 var storePorts = []string{"27400", "27401"} // a store node is given the first, and uses the next too
 
 const (
-	TrustDisk        = "--trust-disk"  // lets a store node start while a peer is down
-	StoreVersionFile = "store/version" // in a lone node's directory
+	TrustDisk    = "--trust-disk"  // lets a store node start while a peer is down
+	OldStoreFile = "store/version" // in a lone node's directory, it marks an earlier version's store
 )
 
 // A Policy says how soon the nodes discard things.
@@ -36,14 +33,17 @@ type Policy struct {
 type Addresses struct {
 	HTTP      string   // for /readyz and /metrics, and a server's API. No cut affects it
 	Public    string   // a server's HTTP again, behind a proxy
-	Link      string   // what other nodes dial, behind a proxy
+	Link      string   // a store node's address in the cluster, behind a proxy
 	NodePorts []string // all that it listens on for other nodes
 }
 
 // place gives a node new addresses.
 func (r *Rig) place(p *Process, ports ...string) {
 	private, public := r.newHost(), r.newHost()
-	p.Addresses = Addresses{HTTP: private + webPort, Public: public + webPort, Link: public + ports[0]}
+	p.Addresses = Addresses{HTTP: private + webPort, Public: public + webPort}
+	if len(ports) > 0 {
+		p.Link = public + ports[0]
+	}
 	r.proxy(p.Public, p.HTTP, p.Name, func(net.Conn) string { return Outside })
 	for _, port := range ports {
 		p.NodePorts = append(p.NodePorts, private+port)
@@ -51,32 +51,41 @@ func (r *Rig) place(p *Process, ports ...string) {
 	}
 }
 
-// NewStore returns the nodes of one more store, not yet started. Their names go on from those in r.Stores.
+// NewStore returns the nodes that found a store, not yet started.
 func (r *Rig) NewStore(size int) (nodes []*Process) {
 	for i := range size {
-		name := fmt.Sprint("store", len(r.Stores)+i)
-		p := &Process{Name: name, Dir: r.Path(name)}
-		r.place(p, storePorts...)
-		nodes = append(nodes, p)
+		nodes = append(nodes, r.newStoreNode(i))
 	}
 	for i, p := range nodes {
-		p.Command = []string{r.Stet, "store", "--secret-file", r.SecretFile(), "--data", p.Dir, "--peers", List(nodes),
-			"--index", fmt.Sprint(i), "--listen", p.NodePorts[0], "--http", p.HTTP, "--sweep", (r.EraseWithin / 4).String()}
+		p.Command = append(p.Command, "--peers", List(nodes), "--index", fmt.Sprint(i))
 	}
 	return nodes
 }
 
-// List returns the value of --stores for some stores.
-func List(stores ...[]*Process) string {
-	var lists []string
-	for _, nodes := range stores {
-		var links []string
-		for _, p := range nodes {
-			links = append(links, p.Link)
-		}
-		lists = append(lists, strings.Join(links, ","))
+// AddStoreNode puts one more node in r.Stores, not yet started. It joins once stet nodes add has been given its Link.
+func (r *Rig) AddStoreNode() *Process {
+	p := r.newStoreNode(len(r.Stores))
+	p.Command = append(p.Command, "--join", List(r.Stores), "--advertise", p.Link)
+	r.Stores = append(r.Stores, p)
+	return p
+}
+
+func (r *Rig) newStoreNode(number int) *Process {
+	name := fmt.Sprint("store", number)
+	p := &Process{Name: name, Dir: r.Path(name)}
+	r.place(p, storePorts...)
+	p.Command = []string{r.Stet, "store", "--secret-file", r.SecretFile(), "--data", p.Dir, "--listen", p.NodePorts[0], "--http", p.HTTP,
+		"--erase-within", r.EraseWithin.String(), "--settle", r.Settle.String(), "--cut-min", fmt.Sprint(r.CutMin)}
+	return p
+}
+
+// List returns the value of --stores for some store nodes.
+func List(nodes []*Process) string {
+	var links []string
+	for _, p := range nodes {
+		links = append(links, p.Link)
 	}
-	return strings.Join(lists, "/")
+	return strings.Join(links, ",")
 }
 
 // Direct adds to a command the flags with which it uses a List of stores.
@@ -87,9 +96,8 @@ func (r *Rig) Direct(stores string, args ...string) []string {
 // NewServer returns an editing server for a List of stores, not yet started.
 func (r *Rig) NewServer(name, stores string, flags ...string) *Process {
 	p := &Process{Name: name}
-	r.place(p, linkPort)
-	p.Command = r.Direct(stores, r.Stet, "server", "--listen", p.HTTP, "--link", p.NodePorts[0], "--advertise", p.Link,
-		"--erase-within", r.EraseWithin.String(), "--settle", r.Settle.String(), "--cut-min", fmt.Sprint(r.CutMin))
+	r.place(p)
+	p.Command = r.Direct(stores, r.Stet, "server", "--listen", p.HTTP)
 	p.Command = append(p.Command, flags...)
 	return p
 }
@@ -116,8 +124,8 @@ func (r *Rig) Move(store *Process) {
 	}
 }
 
-// Leads reports whether a store node leads the partitions' logs.
-func (p *Process) Leads() bool { return p.Metric(`stet_store_leader{kind="partition"}`) == 1 }
+// Leads reports whether a store node leads any partition.
+func (p *Process) Leads() bool { return p.Metric(`stet_store_leader{kind="partition"}`) >= 1 }
 
 // LiveBytes returns the size of the manuscripts and logs that a store node holds. It is negative if the node is silent.
 func (p *Process) LiveBytes() float64 {

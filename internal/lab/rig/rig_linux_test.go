@@ -29,7 +29,7 @@ func bare(t *testing.T) (*Rig, chan error) {
 
 // connect returns both ends of a connection from this process, as a node named caller, to one named callee.
 func connect(t *testing.T, r *Rig) (caller, callee net.Conn) {
-	self := &Process{Name: "caller", Addresses: Addresses{Link: "any"}}
+	self := &Process{Name: "caller", Addresses: Addresses{Public: "any"}}
 	self.current.Store(&run{Cmd: &exec.Cmd{Process: must(os.FindProcess(os.Getpid()))}})
 	r.started.Store(self, true)
 	defer r.started.Delete(self)

@@ -59,6 +59,9 @@ func (w *world) newCluster(nodes, replicas, partitions int) *cluster {
 
 func (c *cluster) addHost() *host {
 	h := &host{machine: c.w.newMachine(fmt.Sprint("store", len(c.nodes))), w: c.w}
+	if len(c.nodes) > 0 {
+		h.skew = c.nodes[0].skew // it has missed no week
+	}
 	h.data = &dataNode{sync: oneOf(c.w, time.Millisecond, time.Millisecond, 10*time.Millisecond, 40*time.Millisecond)}
 	c.nodes = append(c.nodes, h)
 	return h

@@ -30,11 +30,15 @@ var faults = []func(w *world, h *host, l *laptop){
 	func(w *world, _ *host, l *laptop) { l.crash(w.chance(0.7)) },
 	func(w *world, h *host, l *laptop) { w.pause(oneOf(w, h.machine, h.machine, l.machine)) },
 	func(w *world, _ *host, _ *laptop) { w.partition(w.anyMachine(), w.anyMachine()) },
-	func(w *world, h *host, _ *laptop) { w.partition(h.machine, w.store.machine) },
+	func(w *world, h *host, _ *laptop) { w.cutFromStore(h) },
 	func(w *world, _ *host, _ *laptop) { w.isolate(w.anyMachine()) },
 	func(w *world, h *host, _ *laptop) {
-		w.count(h.machine, "a server's announcements are lost") // so another takes over while it still runs
-		w.cut(h.machine, nil, w.while())
+		if w.cluster != nil {
+			oneOf(w, w.cluster.nodes...).drain()
+			return
+		}
+		w.count(h.machine, "a partition is given to another server while its owner runs")
+		w.store.appoint(w.IntN(w.config.Partitions), h)
 	},
 	func(w *world, _ *host, _ *laptop) {
 		if m := w.anyMachine(); m.process != nil && len(m.process.pipes) > 0 {
@@ -53,11 +57,11 @@ var faults = []func(w *world, h *host, l *laptop){
 	func(w *world, _ *host, _ *laptop) {
 		w.operate(oneOf(w, w.histories...).name, server.Cut, 0, func(server.Report) { w.count(nil, "an operator's cut is taken") })
 	},
-	func(w *world, h *host, _ *laptop) { h.skew += w.between(-time.Hour, time.Hour) },
+	func(w *world, _ *host, _ *laptop) { oneOf(w, w.hosts()...).skew += w.between(-time.Hour, time.Hour) },
 	func(w *world, _ *host, _ *laptop) {
 		if w.chance(0.2) {
 			w.count(nil, "everything loses power")
-			for _, h := range w.servers {
+			for _, h := range w.hosts() {
 				h.crash()
 			}
 			for _, l := range w.laptops {
@@ -86,6 +90,9 @@ func (w *world) misbehave(d time.Duration) {
 	for range oneOf(w, 1, 1, 2, 3) {
 		at := w.between(time.Second, d)
 		w.after(at, nil, func() { w.strike(w.between(0, min(d-at, 8*time.Second))) })
+	}
+	if w.cluster != nil {
+		w.cluster.misbehave(d, oneOf(w, 2*time.Second, 5*time.Second, 15*time.Second))
 	}
 	if w.Dense {
 		w.thicken(d)
@@ -143,6 +150,16 @@ func (w *world) partition(a, b *machine) {
 	}
 }
 
+func (w *world) cutFromStore(h *host) {
+	if w.cluster == nil {
+		w.partition(h.machine, w.store.machine)
+		return
+	}
+	for _, node := range w.cluster.nodes {
+		w.partition(h.machine, node.machine)
+	}
+}
+
 // isolate stops all that a machine says, or all that it hears, or both.
 func (w *world) isolate(m *machine) {
 	d, ways := w.while(), 1+w.IntN(3)
@@ -158,7 +175,7 @@ func (w *world) isolate(m *machine) {
 	}
 }
 
-// goAway takes a laptop offline while its writer goes on. Simulating every beacon of a week would only be slow, so
+// goAway takes a laptop offline while its writer goes on. Simulating every heartbeat of a week would only be slow, so
 // the clocks skip ahead instead: all the calendars, and the laptop's own.
 func (l *laptop) goAway(d, skip time.Duration) {
 	w := l.w
@@ -173,7 +190,7 @@ func (l *laptop) goAway(d, skip time.Duration) {
 		if skip > 0 {
 			w.count(l.machine, "a week has passed")
 			l.ahead += skip
-			for _, h := range w.servers {
+			for _, h := range w.hosts() {
 				h.skew += skip
 			}
 		}

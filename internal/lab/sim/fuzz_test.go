@@ -74,8 +74,8 @@ func FuzzFramesFromALaptop(f *testing.F) {
 
 // Servers trust each other with the manuscripts, so this only shows that they survive.
 func FuzzFramesFromARelay(f *testing.F) {
-	f.Add([]byte("\x09\x06\x01\x00\x03own\x0c\x01\x01\x12\x06\x02\x00\x03own\x03\x00\x0d\x00"), []byte("\x07server1\x00\x01\x00\x09"))
-	f.Fuzz(func(t *testing.T, frames, beacon []byte) {
+	f.Add([]byte("\x09\x06\x01\x00\x03own\x0c\x01\x01\x12\x06\x02\x00\x03own\x03\x00\x0d\x00"), []byte("some id!\x09"))
+	f.Fuzz(func(t *testing.T, frames, announcement []byte) {
 		if bytes.Contains(frames, []byte("book")) {
 			t.Skip()
 		}
@@ -84,7 +84,7 @@ func FuzzFramesFromARelay(f *testing.F) {
 				w.stranger((*server.Server).AcceptLink, append([]byte{byte(partition << 3), 12}, "stet.link.v2"...), frames)
 			}
 			h := w.servers[0]
-			storeClient{&env{w, h, h.process}}.Announce("servers", beacon)
+			storeClient{&env{w, h, h.process}}.Announce("joined", announcement)
 		})
 	})
 }

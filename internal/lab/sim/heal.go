@@ -20,7 +20,7 @@ const settleWithin = 60 * time.Second
 func (w *world) heal() {
 	w.count(nil, "the faults stop")
 	w.healed, w.luck, w.network = true, luck{}, nil
-	for _, h := range w.servers {
+	for _, h := range w.hosts() {
 		h.start()
 	}
 	for _, l := range w.laptops {
@@ -86,7 +86,7 @@ func (w *world) heal() {
 		l.setOffline(true)
 	}
 	w.within(tidyWithin+settleWithin/2, func() error {
-		for _, h := range w.servers {
+		for _, h := range w.hosts() {
 			if h.process != nil && h.inMemory() > 0 {
 				return fmt.Errorf("%s still has idle manuscripts in memory", h.name)
 			}

@@ -10,14 +10,16 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/store/raftstore"
 )
 
-// A host is an editing server's machine.
+// A host is the machine of an editing server or a store node.
 type host struct {
 	*machine
 	w        *world
 	server   *server.Server
 	draining bool
+	leads    map[int]bool // the partitions that the cellar has given it
 
 	data    *dataNode // nil unless it holds replicas
 	damaged bool      // its disk is, and it may not have noticed yet
@@ -36,15 +38,31 @@ func (h *host) start() {
 	}
 	h.process, h.draining = &process{machine: h.machine}, false
 	e := &env{h.w, h, h.process}
-	if h.data != nil {
-		h.w.say(h.machine, "starts")
-		h.w.cluster.open(e, nil)
+	w, cfg := h.w, h.w.config
+	cfg.Addr, cfg.Logger = h.name, slog.New(e)
+	w.say(h.machine, "starts")
+	switch {
+	case w.cluster == nil:
+		h.leads = map[int]bool{}
+		cfg.Stores, cfg.Leads = []store.Store{storeClient{e}}, func(partition int) bool { return h.leads[partition] }
+	case h.data == nil:
+		cfg.Stores = []store.Store{raftstore.NewClient(e, w.cluster.addrs(), "")}
+	case w.store == nil: // the store runs alone
+		w.cluster.open(e, nil)
 		return
+	default:
+		w.cluster.open(e, func() { h.server.FollowLeadership() })
+		cfg.Stores, cfg.Leads, cfg.OwnerOnly = []store.Store{raftstore.NewClient(e, []string{h.name}, h.name)}, h.data.node.Leads, true
 	}
-	cfg := h.w.config
-	cfg.Addr, cfg.Stores, cfg.Logger = h.name, []store.Store{storeClient{e}}, slog.New(e)
-	h.w.say(h.machine, "starts")
 	h.server = server.New(e, cfg)
+}
+
+// hosts returns the servers and the store nodes.
+func (w *world) hosts() []*host {
+	if w.cluster == nil {
+		return w.servers
+	}
+	return slices.Concat(w.servers, w.cluster.nodes)
 }
 
 // crash stops the server wherever it is, and starts another later.
@@ -65,6 +83,10 @@ func (h *host) drain() {
 	w.after(0, p, func() {
 		w.count(h.machine, "a server drains")
 		w.spawn(func() {
+			if h.data != nil {
+				h.data.node.Drain()
+				w.sleep(w.between(0, 2*time.Second), p)
+			}
 			s.Drain()
 			w.after(w.between(0, time.Second), p, func() {
 				w.kill(h.machine, false)
@@ -110,7 +132,8 @@ func (e *env) Timeout(d time.Duration) (context.Context, context.CancelFunc) {
 }
 
 func (e *env) Dial(addr string, h server.Handler) server.Conn {
-	to := e.w.servers[slices.IndexFunc(e.w.servers, func(h *host) bool { return h.name == addr })]
+	hosts := e.w.hosts()
+	to := hosts[slices.IndexFunc(hosts, func(h *host) bool { return h.name == addr })]
 	return e.w.connect(e.process, h, to.machine, func(c *pipe) server.Handler { return to.server.AcceptLink(c) })
 }
 

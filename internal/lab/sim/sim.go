@@ -1,9 +1,10 @@
-// Package sim is a deterministic simulator of a whole cluster. The real laptop, relay, owner, election and compaction
-// code run in one thread, on a simulated network, disk, store and clock. A seed decides everything, so it replays a
+// Package sim is a deterministic simulator of a whole cluster. The real laptop, relay, owner, compaction and store
+// code run in one thread, on a simulated network, disk and clock. A seed decides everything, so it replays a
 // failure exactly.
 //
 //	clock.go, network.go, store.go   the world
 //	server.go, laptop.go             hosts for the real code
+//	datanode.go                      the same for the replicated store, and its own faults
 //	writer.go, faults.go             what people do, and what goes wrong
 //	backup.go                        backups, restores and recoveries
 //	history.go, judge.go             what must hold throughout
@@ -46,6 +47,10 @@ var disasters = []Disaster{
 	None, None, None, None, None, None, Retirement, OldDisk, Clone, Deletion, Rollback, OldLog, Restore, Restore, Restore, Restores,
 }
 
+func (d Disaster) goesBack() bool {
+	return d == Restore || d == Restores || d == Rollback || d == OldLog
+}
+
 func disasterOf(seed uint64) Disaster { return disasters[seed%uint64(len(disasters))] }
 
 // A Plant is a bug in a simulated host, for showing that the checks would notice it.
@@ -62,6 +67,7 @@ type Options struct {
 	Trace    io.Writer // if set, it is told all that happens
 	Plant    Plant
 	Disaster Disaster // if set, in place of the seed's
+	Raft     bool     // the real store runs, with its own faults, in place of the ideal one; then no disaster goes back in time
 	Dense    bool     // backups are restored again and again, among more laptops and more cuts
 }
 
@@ -119,6 +125,9 @@ func newWorld(seed uint64, o Options) *world {
 		Options: o, Rand: rand.New(rand.NewPCG(seed, 0x57e7)), hash: xxhash.New(), paths: map[string]int{},
 		disaster: disasterOf(seed), cuts: rand.New(rand.NewPCG(seed, 0xc07)),
 	}
+	if o.Raft && w.disaster.goesBack() {
+		w.disaster = None
+	}
 	if o.Dense {
 		w.disaster = Restores
 	}
@@ -162,11 +171,18 @@ func (w *world) build(verify func(token string, now time.Time) (auth.Claims, err
 		w.config.CutMin, w.config.Settle = 40, w.between(200*time.Millisecond, time.Second)
 	}
 	servers := oneOf(w, 1, 2, 2, 2, 3, 3, 4)
-	if w.chance(0.01) {
-		servers, w.config.Partitions = 7, 1 // more than the election has use for
-	}
-	w.config.Alone = servers == 1 && w.chance(0.5)
 	w.store = newCellar(w)
+	if w.Raft {
+		replicas := oneOf(w, 1, 3, 3, 3, 3, 5)
+		w.cluster = w.newCluster(replicas+oneOf(w, 0, 0, 0, 1), replicas, w.config.Partitions)
+		w.cluster.onCommit = w.store.record
+		for _, h := range w.cluster.nodes {
+			h.start()
+		}
+	} else {
+		w.config.Alone = servers == 1 && w.chance(0.5)
+		w.after(0, nil, w.store.replaceLostLeaders)
+	}
 	books := oneOf(w, 1, 1, 2, 3)
 	if w.Dense {
 		books = 1

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -21,6 +22,7 @@ var (
 	back  = flag.Bool("rollbacks", false, "run only those of them in which the store goes back in time")
 	only  = flag.String("disaster", "", "the disaster of every seed, such as restore")
 	dense = flag.Bool("dense", false, "restore backups many times in every seed")
+	raft  = flag.Bool("raft", false, "run the real store in them")
 	seed  = flag.Uint64("seed", 0, "the seed that TestSeed traces")
 )
 
@@ -55,7 +57,7 @@ func TestSeeds(t *testing.T) {
 				if d := disasterOf(*from + i); *back && d != Rollback && d != OldLog {
 					continue
 				}
-				r := Run(*from+i, Options{Dense: *dense, Disaster: Disaster(*only)})
+				r := Run(*from+i, Options{Raft: *raft, Dense: *dense, Disaster: Disaster(*only)})
 				if r.Err != nil {
 					t.Errorf("seed %d (%s): %v", *from+i, r.Disaster, r.Err)
 				}
@@ -74,9 +76,26 @@ func TestSeeds(t *testing.T) {
 		t.Logf("%10d %s", paths[path], path)
 	}
 	for _, path := range rare {
-		if paths[path] == 0 && n >= 600 && !*back && !*dense && *only == "" {
+		if paths[path] == 0 && n >= 600 && !*back && !*dense && !*raft && *only == "" {
 			t.Errorf("this never happened: %s", path)
 		}
+	}
+}
+
+func TestSomeSeedsWithRaft(t *testing.T) {
+	for seed := range uint64(40) {
+		if testing.Short() && seed > 3 {
+			break
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r := Run(seed, Options{Raft: true})
+			if r.Err != nil {
+				t.Errorf("%v; to trace it, give TestSeed -raft -seed %d", r.Err, seed)
+			} else if seed < 4 && Run(seed, Options{Raft: true, Trace: io.Discard}).Hash != r.Hash {
+				t.Error("it ran in two ways")
+			}
+		})
 	}
 }
 
@@ -84,7 +103,7 @@ func TestSeed(t *testing.T) {
 	if *seed == 0 {
 		t.Skip("give -seed")
 	}
-	if r := Run(*seed, Options{Trace: os.Stdout, Dense: *dense, Disaster: Disaster(*only)}); r.Err != nil {
+	if r := Run(*seed, Options{Trace: os.Stdout, Raft: *raft, Dense: *dense, Disaster: Disaster(*only)}); r.Err != nil {
 		t.Fatal(r.Err)
 	}
 }

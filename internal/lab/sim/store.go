@@ -33,13 +33,15 @@ func (l logs) last(log store.Log) store.Record {
 	return store.Record{}
 }
 
-// The cellar is the store itself. Each operation takes effect at one instant.
+// The cellar is an ideal store: each operation takes effect at one instant, and its logs can be set back in time.
+// In a world with a real cluster, it only mirrors what that has committed, for the checks to read.
 type cellar struct {
 	*machine
 	w         *world
 	logs      logs
 	restores  int // a request that was sent before one never arrives
 	listeners []*listener
+	leaders   map[int]*host // by partition
 }
 
 type listener struct {
@@ -49,7 +51,7 @@ type listener struct {
 }
 
 func newCellar(w *world) *cellar {
-	return &cellar{machine: &machine{name: "store"}, w: w, logs: logs{}}
+	return &cellar{machine: &machine{name: "store"}, w: w, logs: logs{}, leaders: map[int]*host{}}
 }
 
 // restore replaces the store by a new one with the given logs.
@@ -59,13 +61,37 @@ func (c *cellar) restore(from logs) {
 	c.restores++
 }
 
+// appoint stands in for an election. The last leader goes on believing in itself for a while.
+func (c *cellar) appoint(partition int, h *host) {
+	old := c.leaders[partition]
+	if h.process == nil || h.draining {
+		return
+	}
+	c.leaders[partition], h.leads[partition] = h, true
+	if old != nil {
+		c.w.after(c.w.between(0, time.Second), nil, func() { old.leads[partition] = c.leaders[partition] == old && old.leads[partition] })
+	}
+}
+
+// replaceLostLeaders gives away the partitions whose leaders cannot work, now and from time to time.
+func (c *cellar) replaceLostLeaders() {
+	w := c.w
+	for partition := range w.config.Partitions {
+		h := c.leaders[partition]
+		if h == nil || h.process == nil || !h.leads[partition] || h.draining || h.resumes > w.now || w.isCut(h.machine, c.machine) || w.isCut(c.machine, h.machine) {
+			c.appoint(partition, oneOf(w, w.servers...))
+		}
+	}
+	w.after(w.between(100*time.Millisecond, time.Second), nil, c.replaceLostLeaders)
+}
+
 // put appends a record for an operator.
 func (c *cellar) put(log store.Log, data []byte) {
 	_, _ = c.append(c.machine, log, c.logs.last(log).Pos, data)
 }
 
 func next(after store.Pos, data []byte) store.Pos {
-	return store.Pos{Number: after.Number + 1, Sum: xxhash.Sum64(data) + 31*after.Sum, Seq: after.Number + 1}
+	return store.Pos{Number: after.Number + 1, Sum: xxhash.Sum64(data) + 31*after.Sum}
 }
 
 func (c *cellar) append(by *machine, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
@@ -79,14 +105,25 @@ func (c *cellar) append(by *machine, log store.Log, after store.Pos, data []byte
 		c.w.count(by, "an append to a "+kindName(log)+" is fenced")
 		return store.Pos{}, store.ErrConflict
 	}
-	c.logs[log] = append(slices.Clip(c.logs[log]), store.Record{Pos: pos, Data: data})
-	c.w.say(by, "appends record %d to %s %s: %d bytes", pos.Number, kindName(log), log.Name, len(data))
+	c.record(by, log, store.Record{Pos: pos, Data: data})
+	return pos, nil
+}
+
+// record notes what has happened to a log: a record was appended, or, if it has no data, those before it were trimmed.
+func (c *cellar) record(by *machine, log store.Log, r store.Record) {
+	if r.Data == nil {
+		c.logs[log] = c.logs.from(log, r.Number)
+		c.w.say(by, "trims %s %s to record %d", kindName(log), log.Name, r.Number)
+		c.w.trimmed(log)
+		return
+	}
+	c.logs[log] = append(slices.Clip(c.logs[log]), r)
+	c.w.say(by, "appends record %d to %s %s: %d bytes", r.Number, kindName(log), log.Name, len(r.Data))
 	for _, h := range c.w.histories {
 		if log == h.partition {
 			h.committed(c.logs[log])
 		}
 	}
-	return pos, nil
 }
 
 func (c *cellar) trim(by *machine, log store.Log, keep uint64, end store.Pos) error {
@@ -94,9 +131,7 @@ func (c *cellar) trim(by *machine, log store.Log, keep uint64, end store.Pos) er
 		return store.ErrConflict
 	}
 	if held := c.logs.from(log, keep); len(held) < len(c.logs[log]) {
-		c.logs[log] = held
-		c.w.say(by, "trims %s %s to record %d", kindName(log), log.Name, keep)
-		c.w.trimmed(log)
+		c.record(by, log, store.Record{Pos: store.Pos{Number: keep}})
 	}
 	return nil
 }
@@ -205,10 +240,10 @@ func (c storeClient) List(ctx context.Context, kind store.Kind) ([]string, error
 	})
 }
 
-// Announce loses what meets a cut, and whatever a server says while it is muted.
+// Announce loses what meets a cut.
 func (c storeClient) Announce(topic string, data []byte) {
 	w, s := c.w, c.w.store
-	if w.isCut(c.host.machine, s.machine) || w.isCut(c.host.machine, nil) {
+	if w.isCut(c.host.machine, s.machine) {
 		return
 	}
 	data = bytes.Clone(data)
@@ -227,8 +262,5 @@ func (c storeClient) Announce(topic string, data []byte) {
 func (c storeClient) Listen(topic string, hear func([]byte)) (stop func()) {
 	l := &listener{c.env, topic, hear}
 	c.w.store.listeners = append(c.w.store.listeners, l)
-	return func() {
-		c.w.count(c.host.machine, "a server stops listening")
-		l.hear = nil
-	}
+	return func() { l.hear = nil }
 }

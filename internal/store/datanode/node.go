@@ -57,7 +57,7 @@ type Config struct {
 const (
 	liveDir    = "pebble"
 	damagedDir = "damaged" // the files that a repair replaces, until it is complete
-	oldDir     = "replica" // what earlier versions kept
+	oldFile    = "version" // only the store that ran on NATS had it
 )
 
 // A Node is a running node.
@@ -88,10 +88,10 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	cfg.Sweep, cfg.FS = cmp.Or(cfg.Sweep, DefaultSweep), cmp.Or(cfg.FS, vfs.Default)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	n := &Node{cfg: cfg, stopped: make(chan struct{})}
-	if err := cfg.FS.MkdirAll(cfg.Dir, 0o700); err != nil {
+	if err := makeDir(cfg.FS, cfg.Dir); err != nil {
 		return nil, err
 	}
-	if n.exists(oldDir) {
+	if n.exists(oldFile) {
 		return nil, fmt.Errorf("%s: %w; back it up with that version, and restore with this one", cfg.Dir, wire.ErrVersion)
 	}
 	if n.lock, err = cfg.FS.Lock(n.path("lock")); err != nil {
@@ -124,6 +124,26 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	ctx, n.stop = context.WithCancel(context.Background())
 	go n.tend(ctx, r)
 	return n, nil
+}
+
+// makeDir makes a directory and its parents so that they survive a power cut.
+func makeDir(files vfs.FS, dir string) error {
+	parent := files.PathDir(dir)
+	if _, err := files.Stat(dir); err == nil || parent == dir {
+		return err
+	}
+	if err := makeDir(files, parent); err != nil {
+		return err
+	}
+	return cmp.Or(files.MkdirAll(dir, 0o700), syncDir(files, parent))
+}
+
+func syncDir(files vfs.FS, dir string) error {
+	f, err := files.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
 }
 
 // ListenAddr returns where a node listens, given its address and Config.Listen.
@@ -251,7 +271,7 @@ func (n *Node) repair(damage error) (*run, error) {
 	} else {
 		err = n.cfg.FS.Rename(n.path(liveDir), n.path(damagedDir))
 	}
-	if err != nil {
+	if err := cmp.Or(err, syncDir(n.cfg.FS, n.cfg.Dir)); err != nil {
 		return nil, err
 	}
 	return n.open()

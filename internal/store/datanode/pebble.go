@@ -84,7 +84,8 @@ func classify(err error) error {
 func (d *disk) close() error {
 	close(d.writes)
 	d.users.Wait()
-	return d.db.Close()
+	// Pebble takes damage near the end of a write-ahead log for a torn write. In a table it is always noticed.
+	return errors.Join(d.db.Flush(), d.db.Close())
 }
 
 func (d *disk) Write(changes []raftstore.Change, done func()) {

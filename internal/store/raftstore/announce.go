@@ -134,7 +134,7 @@ func (c *Client) sendTopics() {
 		})
 	}
 	var w wire.Writer
-	w.Uint(c.layoutVersion())
+	c.writeLayout(&w)
 	w.Int(len(c.listeners))
 	for _, l := range c.listeners {
 		w.Text(l.topic)

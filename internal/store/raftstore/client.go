@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -122,11 +121,14 @@ func (c *Client) link(addr string, lane int) *link {
 	return node.links[lane]
 }
 
-func (c *Client) layoutVersion() uint64 {
+// writeLayout says which layout the client has.
+func (c *Client) writeLayout(w *wire.Writer) {
 	if c.layout == nil {
-		return 0
+		w.Raw([]byte{0, 0})
+		return
 	}
-	return c.layout.Version
+	w.Uint(c.layout.Version)
+	w.Uint(c.layout.shape())
 }
 
 // choose returns the node to ask next, or "" if all have been tried.
@@ -192,7 +194,7 @@ func (c *Client) ask(ctx context.Context, cmd command, only string) (result []by
 		} else if call.via, tried = c.link(addr, lane), append(tried, addr); call.via != nil {
 			w := make(wire.Writer, 0, len(body)+16)
 			w.Uint(id)
-			w.Uint(c.layoutVersion())
+			c.writeLayout(&w)
 			w.Raw(body)
 			sent := c.env.Now()
 			wait(call.via, frame(frameRequest, w), patience)
@@ -225,7 +227,7 @@ func (l *link) Receive(msg []byte) time.Duration {
 	eachFrame(msg, func(kind byte, r *wire.Reader) {
 		switch kind {
 		case frameLayout:
-			if layout := readLayout(r); r.Err == nil && layout.Version > c.layoutVersion() {
+			if layout := readLayout(r); r.Err == nil && (c.layout == nil || layout.Version > c.layout.Version && layout.shape() == c.layout.shape()) {
 				c.layout = layout
 			}
 		case frameAnnounce:
@@ -264,10 +266,7 @@ func (l *link) Closed() {
 
 // Append implements store.Store.
 func (c *Client) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
-	if len(data) > store.MaxRecord {
-		return store.Pos{}, fmt.Errorf("store: a record of %d bytes is over the limit of %d", len(data), store.MaxRecord)
-	}
-	if err := log.Check(); err != nil {
+	if err := store.CheckAppend(log, data); err != nil {
 		return store.Pos{}, err
 	}
 	return c.append(ctx, log, after, data)

@@ -57,6 +57,9 @@ func (l *Layout) Shape() string {
 	return fmt.Sprintf("%d founding nodes, %d replicas and %d partitions", l.Founders, l.Replicas(), len(l.Homes))
 }
 
+// shape is the same as a number.
+func (l *Layout) shape() uint64 { return uint64(l.Founders<<20 | l.Replicas()<<16 | len(l.Homes)) }
+
 // Active returns the ids of the nodes that have not been removed.
 func (l *Layout) Active() (ids []uint64) {
 	for i, m := range l.Nodes {

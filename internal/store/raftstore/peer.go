@@ -197,7 +197,7 @@ func (c *inbound) handle(kind byte, r *wire.Reader) {
 	case kind == frameRequest:
 		c.serve(r)
 	case kind == frameListen:
-		c.updateLayout(r.Uint())
+		c.checkLayout(r)
 		c.listen(wire.List(r, r.Text))
 	case kind == frameAnnounce:
 		n.broadcast(r.Rest)

@@ -48,8 +48,11 @@ func (q *request) reply(outcome byte, leader uint64, result []byte) {
 	q.from.conn.Send(frame(frameReply, w))
 }
 
-func (c *inbound) updateLayout(version uint64) {
-	if version < c.n.layout.Version {
+// checkLayout sends a client the layout if it has an older one, and fails the reader if it has another cluster's.
+func (c *inbound) checkLayout(r *wire.Reader) {
+	version, shape := r.Uint(), r.Uint()
+	r.Require(version == 0 || shape == c.n.layout.shape())
+	if r.Err == nil && version < c.n.layout.Version {
 		c.conn.Send(frame(frameLayout, c.n.layout.encode()))
 	}
 }
@@ -57,7 +60,7 @@ func (c *inbound) updateLayout(version uint64) {
 func (c *inbound) serve(r *wire.Reader) {
 	n := c.n
 	q := &request{from: c, id: r.Uint(), arrived: n.ticks}
-	c.updateLayout(r.Uint())
+	c.checkLayout(r)
 	var err error
 	q.command, err = readCommand(r.Rest)
 	if r.Require(err == nil && q.command.op <= opStatus); r.Err != nil {

@@ -1,6 +1,6 @@
 //go:build linux
 
-package store
+package datanode
 
 import (
 	"context"
@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/stetsync/stet/internal/store"
 )
 
 var (
@@ -50,16 +52,16 @@ func startLoad(c *cluster, manuscripts int, pause time.Duration) *load {
 		}
 		l.note(what, time.Since(start))
 	}
-	write := func(s Store, m *model, size int) {
+	write := func(s store.Store, m *model, size int) {
 		data := noise(size)
 		timed(m.log.Kind.String()+" append", func(ctx context.Context) error { return m.append(ctx, s, data) })
 	}
-	trim := func(s Store, m *model, keep int) {
+	trim := func(s store.Store, m *model, keep int) {
 		timed("trim", func(ctx context.Context) error { return m.trim(ctx, s, keep) })
 	}
-	stores := []Store{c.client, c.dial(c.addrs...), c.dial(c.addrs...), c.dial(c.addrs...)}
+	stores := []store.Store{c.client, c.dial(c.addrs...), c.dial(c.addrs...), c.dial(c.addrs...)}
 	for i := range 16 {
-		s, m := stores[i%len(stores)], &model{log: Log{Partition, fmt.Sprint(i)}}
+		s, m := stores[i%len(stores)], &model{log: logOf(store.Partition, fmt.Sprint(i))}
 		l.models = append(l.models, m)
 		wg.Go(func() {
 			for due := time.Now().Add(rand.N(10 * time.Second)); sleep(ctx, pause); {
@@ -71,7 +73,7 @@ func startLoad(c *cluster, manuscripts int, pause time.Duration) *load {
 		})
 	}
 	for i := range manuscripts {
-		l.models = append(l.models, &model{log: Log{Manuscript, fmt.Sprint("manuscript ", i)}})
+		l.models = append(l.models, &model{log: logOf(store.Manuscript, fmt.Sprint("manuscript ", i))})
 	}
 	for i, group := range slices.Collect(slices.Chunk(l.models[16:], 100)) {
 		s := stores[i%len(stores)]
@@ -153,7 +155,7 @@ func quantile(sorted []time.Duration, q float64) time.Duration {
 	return sorted[int(q*float64(len(sorted)-1))].Round(10 * time.Microsecond)
 }
 
-// Each fault hits the node that leads the partitions, under load. Appends must go on while it lasts.
+// Each fault hits a node that leads partitions, under load. Appends must go on while it lasts.
 func TestFaults(t *testing.T) {
 	if *trials == 0 {
 		t.Parallel()
@@ -179,16 +181,14 @@ func TestFaults(t *testing.T) {
 		{"cannot hear", func(i int) { c.isolate(i, false, true) }, mend},
 		{"cut from its peers", func(i int) {
 			c.isolate(i, true, true)
-			c.cuts[i][clients][0].Store(false)
-			c.cuts[clients][i][0].Store(false)
+			c.cuts[i][clients].Store(false)
+			c.cuts[clients][i].Store(false)
 		}, mend},
 		{"cut from one peer", func(i int) {
-			for port := range 2 {
-				c.cuts[i][(i+1)%3][port].Store(true)
-				c.cuts[(i+1)%3][i][port].Store(true)
-			}
+			c.cuts[i][(i+1)%3].Store(true)
+			c.cuts[(i+1)%3][i].Store(true)
 		}, mend},
-		{"cut from clients", func(i int) { c.cuts[i][clients][0].Store(true) }, mend},
+		{"cut from clients", func(i int) { c.cuts[i][clients].Store(true) }, mend},
 		{"killed, one behind", func(i int) {
 			signal(syscall.SIGSTOP)((i + 1) % 3)
 			time.Sleep(lasts)
@@ -214,7 +214,7 @@ func TestFaults(t *testing.T) {
 	var deafest time.Duration
 	for range max(1, *trials) {
 		for f, fault := range faults {
-			victim := c.leader(Partition)
+			victim := c.leader(store.Partition)
 			time.Sleep(rand.N(lasts/3 + 1))
 			t.Logf("%s: node %d %s", time.Now().Format(time.StampMilli), victim, fault.name)
 			l.take()
@@ -240,7 +240,7 @@ func TestFaults(t *testing.T) {
 	var checks sync.WaitGroup // at once, to share barriers
 	for _, s := range c.everyNode() {
 		for models := range slices.Chunk(l.models, 100) {
-			checks.Go(func() { checkAll(t, []Store{s}, models...) })
+			checks.Go(func() { checkAll(t, []store.Store{s}, models...) })
 		}
 	}
 	checks.Wait()
@@ -256,7 +256,7 @@ func TestMeasure(t *testing.T) {
 		t.Skip("needs -measure")
 	}
 	c := startCluster(t, *sweepFor, false)
-	t.Log("profiles are at", c.specs[c.leader(Partition)].HTTP)
+	t.Log("profiles are at", c.specs[c.leader(store.Partition)].HTTP)
 	each := func(metric string) [3]float64 {
 		return [3]float64{c.metric(0, metric), c.metric(1, metric), c.metric(2, metric)}
 	}
@@ -296,22 +296,7 @@ func TestMeasure(t *testing.T) {
 	}
 	c.start(0, 1, 2)
 	c.awaitReady(0, 1, 2)
-	checkAll(t, []Store{c.client}, l.models...)
-}
-
-func TestAppendsAreHeldBackOnlyWhileANodeLags(t *testing.T) {
-	c := startCluster(t, time.Minute, true)
-	startLoad(c, 10, 20*time.Millisecond)
-	leader := c.leader(Partition)
-	slow := (leader + 1) % 3
-	braking := func() bool { return c.metric(leader, "stet_store_brake") > 0 }
-	eventually(c, "the leader holds appends back", func() bool {
-		c.cuts[leader][slow][1].Store(true)
-		time.Sleep(700 * time.Millisecond)
-		defer c.cuts[leader][slow][1].Store(false)
-		return braking()
-	})
-	eventually(c, "it stops", func() bool { return !braking() })
+	checkAll(t, []store.Store{c.client}, l.models...)
 }
 
 // Each log gets two records of about 10 kB, and loses the first. So every block must be rewritten.
@@ -319,25 +304,25 @@ func TestManyLogs(t *testing.T) {
 	if *manyLogs == 0 {
 		t.Skip("needs -logs")
 	}
-	c, ends := startCluster(t, *sweepFor, false), make([]Pos, *manyLogs)
+	c, ends := startCluster(t, *sweepFor, false), make([]store.Pos, *manyLogs)
 	timed := func(what string, f func()) {
 		start := time.Now()
 		f()
 		t.Log(what, "took", time.Since(start).Round(time.Millisecond))
 	}
-	each := func(logs []int, workers int, f func(Log, *Pos)) {
+	each := func(logs []int, workers int, f func(store.Log, *store.Pos)) {
 		var wg sync.WaitGroup
 		for some := range slices.Chunk(logs, max(1, len(logs)/workers)) {
 			wg.Go(func() {
 				for _, i := range some {
-					f(Log{Manuscript, fmt.Sprint("manuscript ", i)}, &ends[i])
+					f(logOf(store.Manuscript, fmt.Sprint("manuscript ", i)), &ends[i])
 				}
 			})
 		}
 		wg.Wait()
 	}
 	timed("writing", func() {
-		each(rand.Perm(len(ends)), 64, func(log Log, end *Pos) {
+		each(rand.Perm(len(ends)), 64, func(log store.Log, end *store.Pos) {
 			for _, size := range []int{rand.N(10_000), rand.N(20_000)} {
 				*end = must(c.client.Append(c.ctx, log, *end, noise(size)))
 			}
@@ -349,7 +334,7 @@ func TestManyLogs(t *testing.T) {
 		c.metric(0, "stet_store_live_bytes")/1e6, c.metric(0, "process_resident_memory_bytes")/1e6)
 	c.kill(0, 1, 2)
 	timed("a cold start", func() { c.start(0, 1, 2); c.awaitReady(0, 1, 2) })
-	check := func(log Log, end *Pos) {
+	check := func(log store.Log, end *store.Pos) {
 		if last := must(c.client.Last(c.ctx, log)); last.Pos != *end {
 			t.Errorf("%v ends at %v, not %v", log, last.Pos, *end)
 		}

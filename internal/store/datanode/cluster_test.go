@@ -1,6 +1,6 @@
 //go:build linux
 
-package store
+package datanode
 
 import (
 	"context"
@@ -10,12 +10,15 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	_ "net/http/pprof"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -23,16 +26,25 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sys/unix"
 
 	"github.com/stetsync/stet/internal/auth"
+
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/store/raftstore"
 )
 
 // nodeSpec makes the test binary run one node.
 type nodeSpec struct {
-	Config           NodeConfig
-	SecretFile, HTTP string
-	LogLevel         slog.Level
+	Dir, Listen, SecretFile, HTTP string
+	Peers                         []string
+	Index                         int
+	Sweep                         time.Duration
+	TrustDisk                     bool
+	Reroute                       map[string]string
+	LogLevel                      slog.Level
 }
 
 func TestMain(m *testing.M) {
@@ -42,23 +54,28 @@ func TestMain(m *testing.M) {
 	}
 	var spec nodeSpec
 	must(0, json.Unmarshal([]byte(env), &spec))
-	spec.Config.Secret = must(auth.LoadSecret(spec.SecretFile))
-	spec.Config.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: spec.LogLevel})).With("store", spec.Config.Index)
-	http.Handle("/", must(Start(context.Background(), spec.Config)).Handler())
+	prometheus.MustRegister(must(Start(context.Background(), Config{
+		Dir: spec.Dir, Listen: spec.Listen, Peers: spec.Peers, Index: spec.Index, Sweep: spec.Sweep, TrustDisk: spec.TrustDisk,
+		Secret: must(auth.LoadSecret(spec.SecretFile)), reroute: spec.Reroute,
+		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: spec.LogLevel})).With("store", spec.Index),
+	})))
+	http.Handle("/metrics", promhttp.Handler())
 	panic(http.ListenAndServe(spec.HTTP, nil))
 }
 
 // A cluster is three nodes, each a process of its own.
 type cluster struct {
 	*testing.T
-	ctx    context.Context
-	specs  [3]nodeSpec
-	procs  [3]*exec.Cmd
-	addrs  []string // for clients
-	secret auth.Secret
-	client *Client
-	// cuts[from][to][port] holds up what one party sends to another. Party 3 is the clients; port 1 carries Raft.
-	cuts [4][4][2]atomic.Bool
+	ctx     context.Context
+	specs   [3]nodeSpec
+	procs   [3]*exec.Cmd
+	addrs   []string
+	reroute map[string]string // for clients
+	secret  auth.Secret
+	client  *raftstore.Client
+	// cuts[from][to] holds up what one party sends to another. Party 3 is the clients.
+	cuts   [4][4]atomic.Bool
+	losses atomic.Int32 // adding to it loses all that the cuts are holding up
 }
 
 const clients = 3
@@ -68,25 +85,24 @@ func newCluster(t *testing.T, sweep time.Duration, proxies bool) *cluster {
 	if testing.Short() && t.Name() != "TestSweep" {
 		t.Skip("starts processes")
 	}
-	c := &cluster{T: t, ctx: t.Context(), secret: auth.NewSecret()}
+	c := &cluster{T: t, ctx: t.Context(), secret: auth.NewSecret(), addrs: []string{freeAddr(t), freeAddr(t), freeAddr(t)}}
 	dir := t.TempDir()
 	must(0, c.secret.Save(filepath.Join(dir, "secret")))
-	real := []string{freeAddr(t), freeAddr(t), freeAddr(t)}
-	seenFrom := func(from int) (addrs []string) {
-		if !proxies {
-			return real
-		}
-		for to := range real {
-			addrs = append(addrs, freeAddr(t)) // a node's own address leads nowhere, or NATS would find it by gossip
-			for port := 0; port < 2 && to != from; port++ {
-				c.proxy(offset(addrs[to], port), offset(real[to], port), &c.cuts[from][to][port], &c.cuts[to][from][port])
+	routesFrom := func(from int) map[string]string {
+		routes := map[string]string{}
+		for to, addr := range c.addrs {
+			if proxies && to != from {
+				routes[addr] = freeAddr(t)
+				c.proxy(routes[addr], addr, &c.cuts[from][to], &c.cuts[to][from])
 			}
 		}
-		return addrs
+		return routes
 	}
 	for i := range c.specs {
-		config := NodeConfig{Dir: filepath.Join(dir, fmt.Sprint(i), "data"), Peers: seenFrom(i), Index: i, Listen: real[i], Sweep: sweep}
-		c.specs[i] = nodeSpec{config, filepath.Join(dir, "secret"), offset(real[i], 2), slog.Level(*logLevel)}
+		c.specs[i] = nodeSpec{
+			Dir: filepath.Join(dir, fmt.Sprint(i), "data"), Peers: c.addrs, Index: i, Sweep: sweep, Reroute: routesFrom(i),
+			SecretFile: filepath.Join(dir, "secret"), HTTP: freeAddr(t), LogLevel: slog.Level(*logLevel),
+		}
 		if *ownDisks {
 			c.run("mkdir", c.mountPoint(i))
 			c.run("mkfs.ext4", "-q", c.mountPoint(i)+".img", "4G")
@@ -94,7 +110,7 @@ func newCluster(t *testing.T, sweep time.Duration, proxies bool) *cluster {
 			t.Cleanup(func() { c.run("umount", c.mountPoint(i)) })
 		}
 	}
-	c.addrs = seenFrom(clients)
+	c.reroute = routesFrom(clients)
 	c.client = c.dial(c.addrs...)
 	t.Cleanup(func() { c.kill(0, 1, 2) })
 	return c
@@ -107,14 +123,16 @@ func startCluster(t *testing.T, sweep time.Duration, proxies bool) *cluster {
 	return c
 }
 
-func offset(addr string, by int) string {
-	host, next, _ := raftAddr(addr)
-	return fmt.Sprint(host, ":", next-1+by)
-}
-
-func (c *cluster) dial(addrs ...string) *Client {
-	client := newClient(addrs, c.secret, slog.New(slog.DiscardHandler))
-	c.Cleanup(func() { client.Close() })
+// dial returns a client that can reach only some of the nodes.
+func (c *cluster) dial(addrs ...string) *raftstore.Client {
+	routes := maps.Clone(c.reroute)
+	for _, addr := range c.addrs {
+		if !slices.Contains(addrs, addr) {
+			routes[addr] = "127.0.0.1:1"
+		}
+	}
+	client := raftstore.NewClient(&env{tls: c.secret.NodeTLS(), reroute: routes}, addrs, "")
+	c.Cleanup(client.Close)
 	return client
 }
 
@@ -129,9 +147,14 @@ func (c *cluster) proxy(listen, target string, there, back *atomic.Bool) {
 	}
 	pump := func(to, from net.Conn, cut *atomic.Bool) {
 		defer to.Close()
+		defer from.Close()
 		for buf := make([]byte, 64<<10); ; {
 			n, err := from.Read(buf)
+			losses := c.losses.Load()
 			pass(cut)
+			if c.losses.Load() != losses {
+				return
+			}
 			if _, failed := to.Write(buf[:n]); err != nil || failed != nil {
 				return
 			}
@@ -160,10 +183,8 @@ func (c *cluster) proxy(listen, target string, there, back *atomic.Bool) {
 // isolate cuts what a node sends, what it receives, or both. With neither, it mends them.
 func (c *cluster) isolate(node int, sent, received bool) {
 	for other := range c.cuts {
-		for port := range 2 {
-			c.cuts[node][other][port].Store(sent)
-			c.cuts[other][node][port].Store(received)
-		}
+		c.cuts[node][other].Store(sent)
+		c.cuts[other][node].Store(received)
 	}
 }
 
@@ -222,8 +243,7 @@ func (c *cluster) cutPower(node int) {
 	c.mount(node)
 }
 
-func (c *cluster) dir(node int) string { return c.specs[node].Config.Dir }
-func (c *cluster) disk(node int) disk  { return disk(filepath.Join(c.dir(node), "replica")) }
+func (c *cluster) dir(node int) string { return c.specs[node].Dir }
 
 // metric returns the sum of a node's metrics that begin with prefix, or 0 if it does not answer.
 func (c *cluster) metric(node int, prefix string) (sum float64) {
@@ -248,24 +268,25 @@ func (c *cluster) awaitReady(nodes ...int) {
 	}
 }
 
-func (c *cluster) leader(k Kind) (node int) {
+// leader returns a node that leads some groups of a kind.
+func (c *cluster) leader(k store.Kind) (node int) {
 	c.Helper()
+	node = rand.N(3)
 	eventually(c, "there is a leader", func() bool {
 		node = (node + 1) % 3
-		return c.procs[node] != nil && c.metric(node, fmt.Sprintf("stet_store_leader{kind=%q}", k)) == 1
+		return c.procs[node] != nil && c.metric(node, fmt.Sprintf("stet_store_leader{kind=%q}", k)) >= 1
 	})
 	return node
 }
 
 // everyNode returns a client of each node alone.
-func (c *cluster) everyNode() []Store {
-	return []Store{c.dial(c.addrs[0]), c.dial(c.addrs[1]), c.dial(c.addrs[2])}
+func (c *cluster) everyNode() []store.Store {
+	return []store.Store{c.dial(c.addrs[0]), c.dial(c.addrs[1]), c.dial(c.addrs[2])}
 }
 
-// Or a server with one broken link would seem dead to some, who would take its partitions, and alive to others.
 func TestAnAnnouncerThatReachesOneNodeIsHeardByAll(t *testing.T) {
 	c := startCluster(t, time.Minute, false)
-	lame := c.dial(c.addrs[0], freeAddr(t), freeAddr(t))
+	lame := c.dial(c.addrs[0])
 	var heard [12]atomic.Bool
 	for i := range heard {
 		defer c.dial(c.addrs...).Listen("beacons", func(data []byte) { heard[i].CompareAndSwap(false, string(data) == "lame") })()

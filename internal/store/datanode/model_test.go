@@ -1,4 +1,4 @@
-package store
+package datanode
 
 import (
 	"context"
@@ -6,18 +6,20 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+
+	"github.com/stetsync/stet/internal/store"
 )
 
 // A model is one log, with what its only writer has been told of it.
 type model struct {
-	log Log
+	log store.Log
 
 	mu      sync.Mutex
-	records []Record // confirmed, and not yet confirmed trimmed
-	keep    uint64   // the furthest trim asked for
+	records []store.Record // confirmed, and not yet confirmed trimmed
+	keep    uint64         // the furthest trim asked for
 }
 
-// noise returns bytes that do not compress, so that NATS's files hold them as they are.
+// noise returns bytes that do not compress, so that files hold them as they are.
 func noise(n int) []byte {
 	var seed [32]byte
 	copy(seed[:], fmt.Sprint(rand.Uint64()))
@@ -26,26 +28,26 @@ func noise(n int) []byte {
 	return b
 }
 
-func (m *model) end() Pos {
+func (m *model) end() store.Pos {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if len(m.records) == 0 {
-		return Pos{}
+		return store.Pos{}
 	}
 	return m.records[len(m.records)-1].Pos
 }
 
-func (m *model) append(ctx context.Context, s Store, data []byte) error {
+func (m *model) append(ctx context.Context, s store.Store, data []byte) error {
 	pos, err := s.Append(ctx, m.log, m.end(), data)
 	if err == nil {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		m.records = append(m.records, Record{pos, data})
+		m.records = append(m.records, store.Record{Pos: pos, Data: data})
 	}
 	return err
 }
 
-func (m *model) fill(t testing.TB, s Store, records, size int) {
+func (m *model) fill(t testing.TB, s store.Store, records, size int) {
 	t.Helper()
 	ctx := patient(t)
 	for range records {
@@ -56,7 +58,7 @@ func (m *model) fill(t testing.TB, s Store, records, size int) {
 }
 
 // trim keeps the last n records.
-func (m *model) trim(ctx context.Context, s Store, n int) error {
+func (m *model) trim(ctx context.Context, s store.Store, n int) error {
 	m.mu.Lock()
 	rest := m.records[max(0, len(m.records)-n):]
 	m.keep = rest[0].Number
@@ -65,13 +67,13 @@ func (m *model) trim(ctx context.Context, s Store, n int) error {
 	if err == nil {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		m.records = append([]Record(nil), rest...)
+		m.records = append([]store.Record(nil), rest...)
 	}
 	return err
 }
 
 // check reads the log while the writer may be at work, and demands all that was confirmed before it began.
-func (m *model) check(ctx context.Context, s Store) error {
+func (m *model) check(ctx context.Context, s store.Store) error {
 	m.mu.Lock()
 	want := m.records
 	m.mu.Unlock()
@@ -93,7 +95,7 @@ func (m *model) check(ctx context.Context, s Store) error {
 }
 
 // checkAll demands that each store has exactly what was confirmed.
-func checkAll(t testing.TB, stores []Store, models ...*model) {
+func checkAll(t testing.TB, stores []store.Store, models ...*model) {
 	t.Helper()
 	for i, s := range stores {
 		ctx := patient(t)

@@ -1,30 +1,65 @@
 //go:build linux
 
-package store
+package datanode
 
 import (
 	"bytes"
 	"context"
 	"errors"
 	"flag"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/stetsync/stet/internal/auth"
+
+	"github.com/stetsync/stet/internal/store"
 )
 
-// locate returns a file under dir that holds data, and where.
-func locate(dir string, data []byte) (path string, at int) {
-	disk(dir).walk(func(p string, _ int64) {
-		b, _ := os.ReadFile(p)
-		if i := bytes.Index(b, data); i >= 0 {
-			path, at = p, i
+func walk(dir string, f func(path string, size int64)) {
+	filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return nil
 		}
+		if info, err := entry.Info(); err == nil {
+			f(path, info.Size())
+		}
+		return nil
+	})
+}
+
+// locate returns a file under dir that holds data, and where.
+func locate(dir string, data []byte) (path string, at int) { return locateIn(dir, "", data) }
+
+// Pebble's files, by the ends of their names.
+const (
+	table         = ".sst"
+	writeAheadLog = ".log"
+)
+
+func locateIn(dir, suffix string, data []byte) (path string, at int) {
+	walk(dir, func(p string, _ int64) {
+		if b, _ := os.ReadFile(p); strings.HasSuffix(p, suffix) && bytes.Contains(b, data) {
+			path, at = p, bytes.Index(b, data)
+		}
+	})
+	return path, at
+}
+
+// awaitTable waits until a node's tables hold some data intact and are at rest, and returns where.
+func awaitTable(t testing.TB, dir string, data []byte) (path string, at int) {
+	t.Helper()
+	eventually(t, "the record is in a table", func() bool {
+		path, at = locateIn(filepath.Join(dir, liveDir), table, data)
+		time.Sleep(500 * time.Millisecond)
+		again, _ := locateIn(filepath.Join(dir, liveDir), table, data)
+		return path != "" && path == again
 	})
 	return path, at
 }
@@ -37,9 +72,9 @@ func flip(path string, at int) {
 	must(f.WriteAt([]byte{b[0] ^ 1<<rand.N(8)}, int64(at)))
 }
 
-// A tenth of every block is trimmed, which NATS by itself would leave.
-func testSweep(t *testing.T, s Store, dirs ...string) []*model {
-	models := []*model{{log: Log{Manuscript, "kept"}}, {log: Log{Manuscript, "trimmed"}}, {log: Log{Partition, "trimmed"}}}
+// A tenth of every table is trimmed, which Pebble by itself would leave.
+func testSweep(t *testing.T, s store.Store, dirs ...string) []*model {
+	models := []*model{{log: logOf(store.Manuscript, "kept")}, {log: logOf(store.Manuscript, "trimmed")}, {log: logOf(store.Partition, "trimmed")}}
 	for range 100 {
 		models[0].fill(t, s, 1, 90_000)
 		models[1].fill(t, s, 1, 10_000)
@@ -58,7 +93,7 @@ func testSweep(t *testing.T, s Store, dirs ...string) []*model {
 	for _, dir := range dirs {
 		eventually(t, "the files have shrunk and forgotten", func() bool {
 			var size int64
-			if disk(dir).walk(func(_ string, n int64) { size += n }); size > 9_020_000*101/100 {
+			if walk(dir, func(_ string, n int64) { size += n }); size > 9_020_000*101/100 {
 				return false
 			}
 			for _, data := range gone {
@@ -77,7 +112,7 @@ func TestSweep(t *testing.T) {
 	c := startCluster(t, time.Second, false)
 	c.kill(nodeC)
 	models := testSweep(t, c.client, c.dir(nodeA), c.dir(nodeB))
-	c.start(nodeC) // it copies a stream that is full of holes
+	c.start(nodeC) // it copies logs that are full of holes
 	checkAll(t, c.everyNode(), models...)
 	c.kill(0, 1, 2)
 	c.start(0, 1, 2)
@@ -91,49 +126,54 @@ func TestSweep(t *testing.T) {
 
 func TestLoneNode(t *testing.T) {
 	t.Parallel()
-	cfg := NodeConfig{Dir: t.TempDir(), Sweep: time.Second, Logger: testLogger(t)}
+	cfg := Config{Dir: t.TempDir(), Sweep: time.Second, Logger: testLogger(t)}
 	n := startNode(t, cfg)
 	if _, err := Start(patient(t), cfg); err == nil {
 		t.Error("two nodes opened one directory")
 	}
 	models := testSweep(t, n.Client(), cfg.Dir)
 	models[0].fill(t, n.Client(), 2, 100)
+	awaitTable(t, cfg.Dir, models[0].records[100].Data)
 	n.Close()
-	if _, err := Start(patient(t), NodeConfig{Dir: cfg.Dir, Peers: []string{"a:1", "b:1", "c:1"}, Listen: freeAddr(t), Secret: auth.NewSecret()}); err == nil {
+	if _, err := Start(patient(t), Config{Dir: cfg.Dir, Peers: []string{"a:1", "b:1", "c:1"}, Listen: freeAddr(t), Secret: auth.NewSecret()}); err == nil {
 		t.Error("a lone node's directory was taken for a replica's")
 	}
 
-	// With no other copy, damage is an error, and the files are left as they are.
-	for _, r := range []Record{models[0].records[40], models[0].records[100]} {
-		path, at := locate(cfg.Dir, r.Data[:16])
+	// With no other copy, damage is an error, and the data is left as it is.
+	for _, r := range []store.Record{models[0].records[40], models[0].records[100]} {
+		path, at := locateIn(cfg.Dir, table, r.Data[:16])
 		sound := must(os.ReadFile(path))
 		flip(path, at)
-		if _, err := Start(patient(t), cfg); !errors.Is(err, ErrDamaged) {
+		if _, err := Start(patient(t), cfg); !errors.Is(err, store.ErrDamaged) {
 			t.Fatalf("starting with a flipped bit: %v", err)
 		}
 		os.Remove(path)
-		if r.Number == 41 {
-			if _, err := Start(patient(t), cfg); !errors.Is(err, ErrDamaged) {
-				t.Fatalf("starting without a block: %v", err)
-			}
+		if _, err := Start(patient(t), cfg); !errors.Is(err, store.ErrDamaged) {
+			t.Fatalf("starting without a table: %v", err)
 		}
 		must(0, os.WriteFile(path, sound, 0o600))
 	}
 
 	// A torn write is not damage.
-	blocks := must(blockFiles(n.disk.streamDir(Manuscript)))
-	f := must(os.OpenFile(blocks[len(blocks)-1].path, os.O_APPEND|os.O_WRONLY, 0))
+	cfg.Sweep = time.Hour
+	n = startNode(t, cfg)
+	models[0].fill(t, n.Client(), 1, 100)
+	crashed := t.TempDir()
+	must(0, os.CopyFS(crashed, os.DirFS(cfg.Dir)))
+	cfg.Dir = crashed
+	path, _ := locateIn(cfg.Dir, writeAheadLog, models[0].records[102].Data)
+	f := must(os.OpenFile(path, os.O_APPEND|os.O_WRONLY, 0))
 	f.Write(noise(100))
 	f.Close()
 	n = startNode(t, cfg)
 	models[0].fill(t, n.Client(), 1, 100)
-	checkAll(t, []Store{n.Client()}, models...)
+	checkAll(t, []store.Store{n.Client()}, models...)
 }
 
 func TestDamage(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, time.Second, false)
-	m, single := &model{log: Log{Manuscript, "novel"}}, &model{log: Log{Manuscript, "note"}}
+	m, single := &model{log: logOf(store.Manuscript, "novel")}, &model{log: logOf(store.Manuscript, "note")}
 	m.fill(t, c.client, 20, 50_000)
 	single.fill(t, c.client, 1, 100)
 	m.fill(t, c.client, 20, 50_000)
@@ -144,26 +184,23 @@ func TestDamage(t *testing.T) {
 		data            []byte
 	}{
 		{"a bit flips", false, false, m.records[5].Data},
-		{"a bit flips in the stream's last message", false, false, nil},
+		{"a bit flips in the newest record", false, false, nil},
 		{"a bit flips in a log's only record while the node is down", true, false, single.records[0].Data},
-		{"a block is lost while the node is down", true, true, m.records[12].Data},
+		{"a table is lost while the node is down", true, true, m.records[12].Data},
 	} {
-		victim := c.leader(Manuscript)
-		// Let the sweeps finish, as one could mend the block by writing it out again from memory.
-		scrubs := c.metric(victim, "stet_store_scrubs_total")
-		eventually(t, "all is quiet", func() bool { return c.metric(victim, "stet_store_scrubs_total") > scrubs+1 })
+		victim := c.leader(store.Manuscript)
 		if harm.data == nil {
 			m.fill(t, c.client, 1, 100)
 			harm.data = m.records[len(m.records)-1].Data
-			c.awaitOnDisk(victim, harm.data)
 		}
+		path, at := c.awaitOnDisk(victim, harm.data)
 		t.Log(harm.name, "on node", victim)
 		repairs := c.metric(victim, "stet_store_repairs_total")
 		if harm.stopped {
 			c.kill(victim)
 			repairs = 0
 		}
-		if path, at := locate(c.disk(victim).streamDir(Manuscript), harm.data); harm.remove {
+		if harm.remove {
 			os.Remove(path)
 		} else {
 			flip(path, at+rand.N(len(harm.data)))
@@ -174,7 +211,7 @@ func TestDamage(t *testing.T) {
 		eventually(t, "the damage is repaired", func() bool {
 			if harm.stopped { // otherwise, the scrub must find it
 				checkIfItAnswers(t, nodes[victim], m, single)
-				checkAll(t, []Store{c.client}, m, single)
+				checkAll(t, []store.Store{c.client}, m, single)
 			}
 			return c.metric(victim, "stet_store_repairs_total") > repairs
 		})
@@ -184,18 +221,18 @@ func TestDamage(t *testing.T) {
 	}
 }
 
-// A sweep may mend a block from memory before the scrub sees it, or else the node is repaired. Either will do.
+// The sweep's compaction may meet the damage before the scrub does.
 func TestDamageDuringSweep(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, time.Second, false)
-	m, trimmed := &model{log: Log{Manuscript, "novel"}}, &model{log: Log{Manuscript, "trimmed"}}
+	m, trimmed := &model{log: logOf(store.Manuscript, "novel")}, &model{log: logOf(store.Manuscript, "trimmed")}
 	for range 5 {
 		m.fill(t, c.client, 1, 50_000)
 		trimmed.fill(t, c.client, 1, 100)
 	}
-	victim, data, nodes := c.leader(Manuscript), m.records[2].Data, c.everyNode()
-	must(0, trimmed.trim(patient(t), c.client, 1))
+	victim, data, nodes := c.leader(store.Manuscript), m.records[2].Data, c.everyNode()
 	flip(c.awaitOnDisk(victim, data))
+	must(0, trimmed.trim(patient(t), c.client, 1))
 	c.awaitOnDisk(victim, data)
 	c.awaitReady(victim)
 	checkAll(t, nodes, m, trimmed)
@@ -205,18 +242,13 @@ func TestDamageDuringSweep(t *testing.T) {
 	checkAll(t, nodes, m, trimmed)
 }
 
-// awaitOnDisk waits until a node's files hold a manuscript's record intact, and returns where.
 func (c *cluster) awaitOnDisk(node int, data []byte) (path string, at int) {
 	c.Helper()
-	eventually(c, "the record is on the disk", func() bool {
-		path, at = locate(c.disk(node).streamDir(Manuscript), data)
-		return path != ""
-	})
-	return path, at
+	return awaitTable(c, c.dir(node), data)
 }
 
 // checkIfItAnswers lets a damaged node refuse or stay silent, but not answer wrongly.
-func checkIfItAnswers(t *testing.T, s Store, models ...*model) {
+func checkIfItAnswers(t *testing.T, s store.Store, models ...*model) {
 	t.Helper()
 	for _, m := range models {
 		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
@@ -230,26 +262,22 @@ func checkIfItAnswers(t *testing.T, s Store, models ...*model) {
 // Two replicas are damaged at once, in different records.
 func TestTwoDamaged(t *testing.T) {
 	t.Parallel()
-	c, m := startCluster(t, time.Hour, false), &model{log: Log{Manuscript, "novel"}}
-	m.fill(t, c.client, 200, 50_000) // enough for the Raft log to let go of the first
-	for i := range 2 {
-		eventually(t, "the Raft log is cut", func() bool {
-			m.fill(t, c.client, 1, 50_000)
-			path, _ := locate(c.disk(i).groupDir(""), m.records[30].Data)
-			return path == ""
-		})
-	}
+	c, m := startCluster(t, time.Second, false), &model{log: logOf(store.Manuscript, "novel")}
+	m.fill(t, c.client, 200, 50_000)
 	nodes := c.everyNode()
 	checkAll(t, nodes, m)
+	for i := range 2 {
+		c.awaitOnDisk(i, m.records[199].Data)
+	}
 	c.kill(0, 1, 2)
 	for i := range 2 {
-		flip(locate(c.disk(i).streamDir(Manuscript), m.records[30*i].Data))
+		flip(locateIn(c.dir(i), table, m.records[30*i].Data))
 	}
 	c.start(0, 1, 2)
 	eventually(t, "both are repaired", func() bool {
 		checkIfItAnswers(t, nodes[0], m)
 		checkIfItAnswers(t, nodes[1], m)
-		checkAll(t, []Store{c.client}, m)
+		checkAll(t, []store.Store{c.client}, m)
 		return c.metric(0, "stet_store_repairs_total") > 0 && c.metric(1, "stet_store_repairs_total") > 0
 	})
 	c.awaitReady(0, 1, 2)
@@ -259,12 +287,12 @@ func TestTwoDamaged(t *testing.T) {
 	}
 }
 
-var everyFile = flag.Int("every-file", 0, "damage each of a node's files this many times, not only its Raft log")
+var everyFile = flag.Int("every-file", 0, "damage each of a node's files this many times, not only its write-ahead log")
 
 // Everything stops at once, and one node comes back with a flipped bit.
 func TestDamageInPowerCut(t *testing.T) {
 	t.Parallel()
-	c, m := startCluster(t, time.Hour, false), &model{log: Log{Partition, "p"}}
+	c, m := startCluster(t, time.Hour, false), &model{log: logOf(store.Partition, "p")}
 	nodes := c.everyNode()
 	harm := func(node int, where func() (string, int)) {
 		m.fill(t, c.client, 20, 100)
@@ -277,14 +305,11 @@ func TestDamageInPowerCut(t *testing.T) {
 		c.awaitReady(0, 1, 2)
 		checkAll(t, nodes, m)
 	}
-	victim := c.leader(Partition)
-	harm(victim, func() (string, int) { return locate(c.disk(victim).groupDir(""), m.records[10].Data) })
-	if c.metric(victim, "stet_store_repairs_total") != 1 {
-		t.Error("the damage in the Raft log was not found")
-	}
+	victim := c.leader(store.Partition)
+	harm(victim, func() (string, int) { return locateIn(c.dir(victim), writeAheadLog, m.records[10].Data) })
 	for range *everyFile {
 		var paths []string
-		c.disk(victim).walk(func(path string, _ int64) { paths = append(paths, path) })
+		walk(c.dir(victim), func(path string, _ int64) { paths = append(paths, path) })
 		for _, path := range paths {
 			harm(victim, func() (string, int) {
 				if b, _ := os.ReadFile(path); len(b) > 0 {
@@ -299,7 +324,7 @@ func TestDamageInPowerCut(t *testing.T) {
 // Without -own-disks, a limit on the size of files stands in for a full disk.
 func TestFullDisk(t *testing.T) {
 	t.Parallel()
-	c, m := newCluster(t, time.Second, false), &model{log: Log{Manuscript, "novel"}}
+	c, m := newCluster(t, time.Second, false), &model{log: logOf(store.Manuscript, "novel")}
 	limit := func(size uint64) {
 		must(0, unix.Prlimit(c.procs[nodeA].Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: unix.RLIM_INFINITY}, nil))
 	}

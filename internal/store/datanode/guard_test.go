@@ -1,6 +1,6 @@
 //go:build linux
 
-package store
+package datanode
 
 import (
 	"context"
@@ -8,6 +8,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/stetsync/stet/internal/store"
 )
 
 const nodeA, nodeB, nodeC = 0, 1, 2
@@ -15,7 +17,7 @@ const nodeA, nodeB, nodeC = 0, 1, 2
 // forget brings a cluster to where A and B are dead, B's disk has lost writes that only they had, and C, which never
 // saw them, is running. B's disk is rolled back by no more than those writes take.
 func forget(t *testing.T, empty bool) (*cluster, *model) {
-	c, m := startCluster(t, time.Minute, true), &model{log: Log{Partition, "p"}}
+	c, m := startCluster(t, time.Minute, true), &model{log: logOf(store.Partition, "p")}
 	m.fill(t, c.client, 100, 50)
 	old := t.TempDir()
 	c.kill(nodeB)
@@ -27,7 +29,7 @@ func forget(t *testing.T, empty bool) (*cluster, *model) {
 	c.isolate(nodeC, true, true)
 	m.fill(t, c.client, 100, 50)
 	c.kill(nodeA, nodeB)
-	time.Sleep(redialAfter + time.Second) // until what was sent to C has been given up
+	c.losses.Add(1)
 	must(0, errors.Join(os.RemoveAll(c.dir(nodeB)), os.CopyFS(c.dir(nodeB), os.DirFS(old))))
 	c.isolate(nodeC, false, false)
 	return c, m
@@ -59,10 +61,8 @@ func TestOldDisk(t *testing.T) {
 			c.start(nodeB)
 			c.refusesAll(m)
 
-			// With A in touch, B starts. But A's Raft traffic is lost, so B and C would be free to elect each other.
-			for other := range 3 {
-				c.cuts[nodeA][other][1].Store(true)
-			}
+			// With A running but unheard, B and C must still not elect each other.
+			c.isolate(nodeA, true, false)
 			c.start(nodeA)
 			c.refusesAll(m)
 			c.kill(nodeB, nodeC) // and the same from a cold start
@@ -74,7 +74,7 @@ func TestOldDisk(t *testing.T) {
 			c.awaitReady(nodeA, nodeB, nodeC)
 			c.kill(nodeA)
 			m.fill(t, c.client, 1, 50)
-			checkAll(t, []Store{c.client}, m)
+			checkAll(t, []store.Store{c.client}, m)
 		})
 	}
 }
@@ -83,7 +83,7 @@ func TestOldDisk(t *testing.T) {
 func TestTrustDisk(t *testing.T) {
 	t.Parallel()
 	c, m := forget(t, false)
-	c.specs[nodeB].Config.TrustDisk = true
+	c.specs[nodeB].TrustDisk = true
 	c.start(nodeB)
 	if last := must(c.client.Last(patient(t), m.log)); last.Number >= m.end().Number {
 		t.Errorf("B and C have %d records: the test no longer makes them forget", last.Number)

@@ -1,0 +1,91 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/stetsync/stet/internal/store/raftstore"
+)
+
+func init() {
+	nodes := nodesCommand(&cobra.Command{
+		Use:   "nodes",
+		Short: "Show, add and remove store nodes while the cluster serves",
+		Long: "Show the store nodes, and how many of its share of the replicas each has. After a change the replicas and their\n" +
+			"leaders move by themselves. To replace a node, add the new one and remove the old. See docs/store.md.",
+		Args: cobra.NoArgs,
+	}, nil)
+	nodes.AddCommand(nodesCommand(&cobra.Command{
+		Use:     "add HOST:PORT...",
+		Short:   "Add store nodes",
+		Long:    "Add store nodes. Start each, before or after, with \"stet store --join\" and the same address as --advertise.",
+		Example: "  stet nodes add d:7400 e:7400 f:7400 --stores a:7400 --secret-file secret --wait",
+		Args:    cobra.MinimumNArgs(1),
+	}, func(ctx context.Context, c *raftstore.Client, addrs []string) (*raftstore.Layout, error) {
+		for _, addr := range addrs {
+			if _, _, err := net.SplitHostPort(addr); err != nil {
+				return nil, err
+			}
+		}
+		return c.ChangeNodes(ctx, addrs, nil)
+	}))
+	nodes.AddCommand(nodesCommand(&cobra.Command{
+		Use:     "remove HOST:PORT...",
+		Short:   "Remove store nodes, living or dead",
+		Long:    "Remove store nodes, living or dead. Leave a living one running until it has no replicas; --wait waits for that.",
+		Example: "  stet nodes remove a:7400 --stores b:7400 --secret-file secret --wait",
+		Args:    cobra.MinimumNArgs(1),
+	}, func(ctx context.Context, c *raftstore.Client, addrs []string) (*raftstore.Layout, error) {
+		return c.ChangeNodes(ctx, nil, addrs)
+	}))
+	root.AddCommand(nodes)
+}
+
+func nodesCommand(cmd *cobra.Command, change func(context.Context, *raftstore.Client, []string) (*raftstore.Layout, error)) *cobra.Command {
+	var stores storeFlags
+	var wait, asJSON bool
+	stores.register(cmd)
+	cmd.MarkFlagRequired("stores")
+	cmd.Flags().BoolVar(&wait, "wait", false, "wait until every node is ready and has exactly its share")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx := cmd.Context()
+		client, err := stores.dialClient(cmd)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		layout, err := client.Layout(ctx)
+		if err == nil && change != nil {
+			layout, err = change(ctx, client, args)
+		}
+		if err != nil {
+			return err
+		}
+		nodes := client.Survey(ctx, layout)
+		for wait && slices.ContainsFunc(nodes, func(n raftstore.NodeState) bool { return !n.Settled() }) {
+			if time.Sleep(200 * time.Millisecond); ctx.Err() != nil {
+				return ctx.Err()
+			}
+			nodes = client.Survey(ctx, layout)
+		}
+		return printResult(cmd.OutOrStdout(), asJSON, nodes, func(w io.Writer) {
+			fmt.Fprintln(w, "NODE\tREPLICAS\tLEADS\tSTATE")
+			for _, n := range nodes {
+				state := cmp.Or(n.Problem, "ready")
+				if n.Removed {
+					state = "being removed"
+				}
+				fmt.Fprintf(w, "%s\t%d of %d\t%d\t%s\n", n.Addr, n.Replicas, n.Share, n.Leads, state)
+			}
+		})
+	}
+	return cmd
+}

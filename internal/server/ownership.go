@@ -1,0 +1,96 @@
+package server
+
+import (
+	"slices"
+	"time"
+)
+
+// A partition's owner runs on the store node that leads its Raft group, so a commit never crosses the network twice.
+// Leading only decides who tries. An owner that has yet to hear that it no longer leads is fenced by the conditional
+// append to the partition's log.
+
+// retryTakeover is how long a server leaves a partition alone after it has failed there.
+const retryTakeover = 300 * time.Millisecond
+
+// ownership is guarded by the server's lock.
+type ownership struct {
+	owned     []*partition // by number; nil if not this server's
+	notBefore []time.Duration
+	started   bool // every partition has had an owner
+}
+
+func (s *Server) startOwning() {
+	s.owned, s.notBefore = make([]*partition, s.cfg.Partitions), make([]time.Duration, s.cfg.Partitions)
+	if s.cfg.Leads != nil {
+		s.FollowLeadership()
+		s.every(tick, s.FollowLeadership)
+	}
+	s.env.Go(s.awaitOwners)
+}
+
+// FollowLeadership takes the partitions that Config.Leads gives this server, and gives up the others.
+// It is called at every tick anyway.
+func (s *Server) FollowLeadership() {
+	for n := range s.owned {
+		s.mu.Lock()
+		leads, p := s.cfg.Leads(n), s.owned[n]
+		if leads && p == nil && s.env.Now() >= s.notBefore[n] && !s.draining && !s.stopped.Load() {
+			s.owned[n] = newPartition(s, n)
+			s.env.Go(s.owned[n].takeOver)
+		}
+		s.mu.Unlock()
+		if !leads && p != nil {
+			p.stop(nil)
+		}
+	}
+}
+
+// lost notes that a partition has stopped.
+func (s *Server) lost(p *partition, failed bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.owned[p.number] = nil
+	if failed {
+		s.notBefore[p.number] = s.env.Now() + retryTakeover
+	}
+}
+
+func (s *Server) partitions() []*partition {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(s.owned), func(p *partition) bool { return p == nil })
+}
+
+// handOff asks each partition to stop after its current commit, and reports whether any is left.
+func (s *Server) handOff() bool {
+	owned := s.partitions()
+	for _, p := range owned {
+		p.release()
+	}
+	return len(owned) > 0
+}
+
+// awaitOwners returns once each partition's log names an owner, which in a new cluster takes a moment.
+func (s *Server) awaitOwners() {
+	for n := 0; n < s.cfg.Partitions && !s.stopped.Load(); {
+		ctx, cancel := s.env.Timeout(storeTimeout)
+		head, _ := s.storeOf(n).Peek(ctx, partitionLog(n))
+		cancel()
+		if owner, _ := readRecord(head); owner.addr != "" {
+			n++
+		} else {
+			s.env.Sleep(tick / 2)
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.started = true
+}
+
+// Ready reports whether the server can take laptops.
+func (s *Server) Ready() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	takingOver := slices.ContainsFunc(s.owned, func(p *partition) bool { return p != nil && p.epoch.Load() == 0 })
+	return s.started && !takingOver && !s.draining && !s.isolated
+}
