@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"strconv"
@@ -19,7 +20,9 @@ import (
 
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"
 )
 
@@ -72,7 +75,7 @@ func init() {
 	f.StringVar(&o.secretFile, "secret-file", "", "the cluster's secret")
 	f.DurationVar(&o.node.Sweep, "sweep", 0, "how long discarded data may stay on the disk (default: a quarter of --erase-within, at most 5m)")
 	f.StringVar(&o.http, "http", "", "host:port for /healthz, /readyz and /metrics (default: none)")
-	f.BoolVar(&o.node.TrustDisk, "trust-disk", false, "start though a peer is unreachable; loses saved edits if this disk is old or empty")
+	f.BoolVar(&o.node.TrustDisk, "trust-disk", false, "start though a peer is unreachable, and begin a recovery, as saved edits are lost if this disk is old or empty")
 	f.BoolVar(&o.verbose, "verbose", false, "log Pebble's messages too")
 	cmd.MarkFlagRequired("data")
 	cmd.MarkFlagRequired("secret-file")
@@ -124,13 +127,20 @@ func (o *storeOptions) run(ctx context.Context) error {
 		}
 	}()
 
+	if o.node.TrustDisk {
+		if err := beginRecovery(ctx, node.Client()); err != nil {
+			return err
+		}
+		o.Logger.Warn("saved edits may have been lost, so a recovery has begun; see stet recovery, and start without --trust-disk next time")
+		node.TrustPartitions()
+	}
 	if err := o.useStore(ctx, node.Client()); err != nil {
 		return err
 	}
 	if err := server.AwaitLayout(ctx, node.Client(), o.Partitions); err != nil {
 		return err
 	}
-	o.Leads, o.OwnerOnly = node.Leads, true
+	o.Leads, o.StepAside, o.OwnerOnly = node.Leads, node.StepAside, true
 	s := server.Start(o.Config, links, o.secret.NodeTLS())
 	defer s.Stop()
 	o.owner.Store(s)
@@ -139,6 +149,15 @@ func (o *storeOptions) run(ctx context.Context) error {
 	o.Logger.Info("draining")
 	node.Drain()
 	return nil
+}
+
+// beginRecovery lets laptops bring back what the store may have lost.
+func beginRecovery(ctx context.Context, s store.Store) error {
+	id, now := rand.Uint32()|1, time.Now()
+	_, err := server.ChangeRecovery(ctx, s, func(r *server.Recovery) {
+		r.ID, r.Began, r.Until = id, now, now.Add(backup.DefaultRecovery)
+	})
+	return err
 }
 
 // nextPort returns the address of a store node's owners, given that of the node.

@@ -53,6 +53,7 @@ func (s *Server) AcceptLink(c Conn) Handler {
 }
 
 func (l *downlink) Receive(msg []byte) time.Duration {
+	l.server.linkHeard.Store(int64(l.server.env.Now()))
 	if l.partition == nil {
 		l.hello(msg)
 		return 0

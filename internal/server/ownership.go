@@ -17,6 +17,10 @@ type ownership struct {
 	owned     []*partition // by number; nil if not this server's
 	notBefore []time.Duration
 	started   bool // every partition has had an owner
+
+	stopHearing    func()
+	firstComplaint time.Duration // of those that have come in a row, with nothing from any relay meanwhile
+	lastComplaint  time.Duration
 }
 
 func (s *Server) startOwning() {
@@ -25,7 +29,30 @@ func (s *Server) startOwning() {
 		s.FollowLeadership()
 		s.every(tick, s.FollowLeadership)
 	}
+	if s.cfg.StepAside != nil {
+		s.stopHearing = s.cfg.Stores[0].Listen(unreachableTopic+s.cfg.Addr, s.hearComplaint)
+	}
 	s.env.Go(s.awaitOwners)
+}
+
+// A node that its peers can reach goes on leading, even if no relay can. So relays complain through the store.
+const (
+	unreachableTopic = "unreachable "
+	complaintsFor    = 400 * time.Millisecond
+	stepAsideFor     = time.Minute
+)
+
+func (s *Server) hearComplaint([]byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.env.Now()
+	if now-s.lastComplaint > giveUpAfter || time.Duration(s.linkHeard.Load()) >= s.firstComplaint {
+		s.firstComplaint = now
+	}
+	if s.lastComplaint = now; now-s.firstComplaint >= complaintsFor && slices.ContainsFunc(s.owned, func(p *partition) bool { return p != nil }) {
+		s.log.Warn("no relay can reach this node, so others should lead")
+		s.cfg.StepAside(stepAsideFor)
+	}
 }
 
 // FollowLeadership takes the partitions that Config.Leads gives this server, and gives up the others.

@@ -194,6 +194,9 @@ func (r *route) look() {
 			}
 			r.epoch = owner.epoch
 		}
+		if owner.addr != "" && r.expecting != 0 && env.Now()-r.expecting >= 2*suspectAfter {
+			r.server.cfg.Stores[0].Announce(unreachableTopic+owner.addr, nil)
+		}
 		switch {
 		case owner.addr == "" || r.link != nil && r.link.epoch == owner.epoch || r.server.stopped.Load():
 		case r.accepted:

@@ -25,6 +25,8 @@ func (o *orphanage) Timeout(time.Duration) (context.Context, context.CancelFunc)
 	return context.WithCancel(context.Background())
 }
 
+func (o *orphanage) Announce(string, []byte) {}
+
 func (o *orphanage) Peek(_ context.Context, log store.Log) ([]byte, error) {
 	o.looks = append(o.looks, log)
 	return nil, nil

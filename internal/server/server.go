@@ -61,6 +61,7 @@ type Config struct {
 	Stores     []store.Store            // partitions are dealt out among them
 	Partitions int                      // the same on every server, for the cluster's life
 	Leads      func(partition int) bool // whether this server should own a partition now; nil if it only relays
+	StepAside  func(time.Duration)      // if set, it has other servers lead in its place for so long
 	OwnerOnly  bool                     // it takes no laptops
 	Alone      bool                     // there are no other servers, so it owns every partition
 	Verify     func(token string, now time.Time) (auth.Claims, error)
@@ -98,18 +99,19 @@ const storeTimeout = 10 * time.Second
 
 // A Server is one editing server.
 type Server struct {
-	cfg      Config
-	env      Env
-	log      *slog.Logger
-	metrics  *metrics
-	routes   []*route
-	courier  *courier
-	beat     beat
-	turn     int          // the route that may look for its owner next
-	newOwner atomic.Int64 // when one last found another
-	cutting  atomic.Int32
-	cores    chan struct{} // holds one for each cut that is computing
-	stopped  atomic.Bool
+	cfg       Config
+	env       Env
+	log       *slog.Logger
+	metrics   *metrics
+	routes    []*route
+	courier   *courier
+	beat      beat
+	turn      int          // the route that may look for its owner next
+	newOwner  atomic.Int64 // when one last found another
+	linkHeard atomic.Int64 // when an owner here last heard from any relay
+	cutting   atomic.Int32
+	cores     chan struct{} // holds one for each cut that is computing
+	stopped   atomic.Bool
 
 	shortcutting atomic.Bool // a snapshot is being made for a crowd of new laptops
 
@@ -225,4 +227,7 @@ func (s *Server) Stop() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.stopSharing()
+	if s.stopHearing != nil {
+		s.env.Go(s.stopHearing)
+	}
 }

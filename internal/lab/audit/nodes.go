@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/stetsync/stet/internal/lab/rig"
@@ -51,6 +52,8 @@ func (t troublemaker) trustDisk() {
 	t.await(s[1])
 	t.progress("entry", 2000)
 	t.Start(s[0])
+	t.probe("the recovery that --trust-disk has begun", t.try(patience, "recovery"), "ok: .*Recovery until.*")
+	t.expect("that recovery to end", func() bool { return strings.HasPrefix(t.try(patience, "recovery", "--end"), "ok: ") })
 }
 
 // fullStore makes the leader's writes fail, and then a follower's too. Both must rejoin by themselves.

@@ -19,6 +19,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"github.com/stetsync/stet/internal/flaw"
+	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/raftstore"
 )
@@ -313,5 +314,35 @@ func TestPlantedStoreBugsAreCaught(t *testing.T) {
 			}
 			t.Error("it went unnoticed")
 		})
+	}
+}
+
+func TestANodeThatNoRelayCanReachHandsItsPartitionsOver(t *testing.T) {
+	for seed := range uint64(5) {
+		w := newWorld(seed, Options{Raft: true, Disaster: None})
+		err := w.run(func() {
+			if w.build(verify); w.cluster.layout.Replicas() == 1 {
+				return
+			}
+			w.keepWorking(100 * time.Millisecond)
+			w.pass(5 * time.Second)
+			h := w.histories[0]
+			partition := server.PartitionOf(h.name, w.config.Partitions)
+			owner := w.cluster.host(w.cluster.layout.Addr(w.cluster.layout.Homes[partition][0]))
+			for _, relay := range w.servers {
+				w.cut(relay.machine, owner.machine, time.Hour)
+				w.cut(owner.machine, relay.machine, time.Hour)
+			}
+			w.healed = true
+			w.pass(2 * time.Second)
+			w.operate(h.name, server.Cut, 0, func(server.Report) {})
+			w.within(10*time.Second, w.disagreement)
+			if owner.data.node.Leads(partition) {
+				w.fail("%s still leads", owner.name)
+			}
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
 	}
 }

@@ -53,6 +53,7 @@ func (h *host) start() {
 	default:
 		w.cluster.open(e, func() { h.server.FollowLeadership() })
 		cfg.Stores, cfg.Leads, cfg.OwnerOnly = []store.Store{raftstore.NewClient(e, []string{h.name}, h.name)}, h.data.node.Leads, true
+		cfg.StepAside = h.data.node.StepAside
 	}
 	h.server = server.New(e, cfg)
 }
@@ -84,7 +85,7 @@ func (h *host) drain() {
 		w.count(h.machine, "a server drains")
 		w.spawn(func() {
 			if h.data != nil {
-				h.data.node.Drain()
+				h.data.node.StepAside(time.Hour)
 				w.sleep(w.between(0, 2*time.Second), p)
 			}
 			s.Drain()

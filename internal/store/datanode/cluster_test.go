@@ -54,11 +54,13 @@ func TestMain(m *testing.M) {
 	}
 	var spec nodeSpec
 	must(0, json.Unmarshal([]byte(env), &spec))
-	prometheus.MustRegister(must(Start(context.Background(), Config{
+	n := must(Start(context.Background(), Config{
 		Dir: spec.Dir, Listen: spec.Listen, Peers: spec.Peers, Index: spec.Index, Sweep: spec.Sweep, TrustDisk: spec.TrustDisk,
 		Secret: must(auth.LoadSecret(spec.SecretFile)), reroute: spec.Reroute,
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: spec.LogLevel})).With("store", spec.Index),
-	})))
+	}))
+	n.TrustPartitions()
+	prometheus.MustRegister(n)
 	http.Handle("/metrics", promhttp.Handler())
 	panic(http.ListenAndServe(spec.HTTP, nil))
 }

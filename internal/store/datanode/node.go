@@ -102,7 +102,7 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 			n.release()
 		}
 	}()
-	if err := n.identify(ctx); err != nil {
+	if err := n.identify(); err != nil {
 		return nil, err
 	}
 	if len(cfg.Peers)+len(cfg.Join) > 0 {
@@ -111,6 +111,11 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 		}
 	}
 	r, err := n.open()
+	if n.core.Layout == nil && (errors.Is(err, raftstore.ErrEmpty) || errors.Is(err, store.ErrDamaged)) {
+		if err = n.join(ctx); err == nil {
+			r, err = n.open()
+		}
+	}
 	if errors.Is(err, store.ErrDamaged) {
 		r, err = n.repair(err)
 	}
@@ -171,11 +176,12 @@ func (n *Node) env() *env {
 }
 
 // identify works out the node's id, its address and its first layout.
-func (n *Node) identify(ctx context.Context) (err error) {
+func (n *Node) identify() (err error) {
 	cfg := &n.cfg
 	n.core = raftstore.Config{TrustDisk: cfg.TrustDisk, Retain: cfg.Sweep / 4, Logger: cfg.Logger, OnLeadership: cfg.OnLeadership}
 	if len(cfg.Join) > 0 {
-		return n.join(ctx)
+		n.addr = cfg.Addr
+		return nil // the disk or the cluster will tell the rest
 	}
 	founders := cfg.Peers
 	if len(founders) == 0 {
@@ -193,8 +199,8 @@ func (n *Node) identify(ctx context.Context) (err error) {
 	return err
 }
 
+// join asks the cluster which node this is.
 func (n *Node) join(ctx context.Context) error {
-	n.addr = n.cfg.Addr
 	for told := false; ; told = true {
 		client, err := Dial(ctx, n.cfg.Join, n.cfg.Secret)
 		if err != nil {
@@ -220,6 +226,7 @@ func (n *Node) open() (_ *run, err error) {
 	r := &run{damaged: make(chan error, 1)}
 	cfg := n.core
 	cfg.Repairing = n.exists(damagedDir)
+	cfg.TrustDisk = cfg.TrustDisk && !cfg.Repairing
 	cfg.OnDamage = func(err error) {
 		select {
 		case r.damaged <- err:
@@ -246,6 +253,9 @@ func (n *Node) open() (_ *run, err error) {
 		return nil, fmt.Errorf("the cluster was founded with %s; to change that, back up and restore", layout.Shape())
 	}
 	n.running.Store(r.core)
+	if n.core.Layout == nil {
+		n.core.ID, n.core.Layout = r.core.ID, r.core.Layout
+	}
 	return r, nil
 }
 
@@ -348,6 +358,12 @@ func (n *Node) Addr() string { return n.addr }
 // Leads reports whether the node leads a partition.
 func (n *Node) Leads(partition int) bool { return n.running.Load().Leads(partition) }
 
+// StepAside hands all that the node leads to others, for so long.
+func (n *Node) StepAside(d time.Duration) { n.running.Load().StepAside(d) }
+
+// TrustPartitions ends the wait that Config.TrustDisk begins; see raftstore.Config.
+func (n *Node) TrustPartitions() { n.running.Load().TrustPartitions() }
+
 // Health returns nil if the node is a full, current member of all of its groups.
 func (n *Node) Health() error {
 	problem := n.running.Load().Status().Problem
@@ -375,7 +391,7 @@ const closeWithin = 2 * time.Second
 // Drain hands all that the node leads to other nodes, if it soon can.
 func (n *Node) Drain() {
 	core := n.running.Load()
-	core.Drain()
+	core.StepAside(time.Hour)
 	ctx, cancel := context.WithTimeout(context.Background(), closeWithin)
 	defer cancel()
 	for n.core.Layout.Replicas() > 1 && core.Status().Leads != [raftstore.Lanes]int{} && sleep(ctx, 10*time.Millisecond) {

@@ -186,6 +186,7 @@ func (g *replica) conclude() {
 		if missing == 0 && floor.before(g.floor) {
 			g.floor = floor
 		}
+	case g.n.TrustDisk && !g.n.trusted && g.n.layout.laneOf(g.group) == Urgent:
 	case flaw.Planted(flaw.NoGuard):
 		g.endGuard(0, position{})
 	case missing == 0 || excused:

@@ -2,6 +2,7 @@ package raftstore
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -22,12 +23,14 @@ const (
 type Config struct {
 	ID uint64
 	// Layout is the first one for a founder, and the current one for a node that joins. Any newer one on the disk wins.
+	// If it is nil, both it and the id are taken from the disk.
 	Layout *Layout
 	// Founders, if set, are the founders' addresses now. They take the place of those in any layout.
 	Founders []string
 	// Repairing means that the disks are empty because they were damaged, so this is certainly no new cluster.
 	Repairing bool
-	// TrustDisk ends the guard without the members that do not answer. It loses writes if the disk has lost any.
+	// TrustDisk ends the guard without the members that do not answer. It loses writes if the disk has lost any, so
+	// the node takes no part in the partitions' groups until its user has allowed for that, and called TrustPartitions.
 	TrustDisk bool
 	// Retain is how long the Raft log keeps entries for a member that is behind. Trimmed data stays as long.
 	Retain time.Duration
@@ -47,7 +50,8 @@ type Node struct {
 
 	mu         sync.Mutex
 	stopped    bool
-	draining   bool
+	trusted    bool // TrustPartitions has been called
+	asideUntil int  // the tick before which it should lead nothing
 	ticks      int
 	layout     *Layout
 	lanes      [Lanes]lane
@@ -61,6 +65,9 @@ type Node struct {
 	elections  int    // won
 	topics     map[string]*topic
 }
+
+// ErrEmpty means that neither the disk nor the Config says which node this is.
+var ErrEmpty = errors.New("the disk is empty")
 
 // Open reads the disks, and starts a node. It returns store.ErrDamaged if they do not hold what they should.
 func Open(env Env, disks [Lanes]Disk, cfg Config) (*Node, error) {
@@ -87,7 +94,9 @@ func Open(env Env, disks [Lanes]Disk, cfg Config) (*Node, error) {
 
 func (n *Node) loadLayout(v View) error {
 	stored, err := v.Get(nodeKey)
-	if err != nil || stored == nil {
+	if stored == nil && n.Layout == nil {
+		return cmp.Or(err, ErrEmpty)
+	} else if stored == nil {
 		n.adopt(n.Layout)
 		return err
 	}
@@ -99,7 +108,9 @@ func (n *Node) loadLayout(v View) error {
 	if r.Done() != nil {
 		return fmt.Errorf("%w: the layout cannot be read", store.ErrDamaged)
 	}
-	if id != n.ID || layout.Founders != n.Layout.Founders {
+	if n.Layout == nil {
+		n.ID, n.Layout = id, layout
+	} else if id != n.ID || layout.Founders != n.Layout.Founders {
 		return fmt.Errorf("the disk belongs to node %d of a cluster with %s, but this would be node %d of one with %s", id, layout.Shape(), n.ID, n.Layout.Shape())
 	}
 	n.adopt(layout)
@@ -183,7 +194,7 @@ func (n *Node) tick() {
 }
 
 // fit reports whether the node should lead anything.
-func (n *Node) fit() bool { return !n.draining && !n.stalled() }
+func (n *Node) fit() bool { return n.ticks >= n.asideUntil && !n.stalled() }
 
 func (n *Node) stalled() bool {
 	return slices.ContainsFunc(n.lanes[:], func(l lane) bool { return l.writing && n.ticks-l.since > stalledDisk })
@@ -198,8 +209,13 @@ func (n *Node) Leads(partition int) (leads bool) {
 	return leads
 }
 
-// Drain makes the node hand over all that it leads, as soon as it can.
-func (n *Node) Drain() { n.do(func() { n.draining = true }) }
+// StepAside makes the node hand over all that it leads as soon as it can, and take nothing back for so long.
+func (n *Node) StepAside(d time.Duration) {
+	n.do(func() { n.asideUntil = max(n.asideUntil, n.ticks+int(d/tick)) })
+}
+
+// TrustPartitions lets a node with Config.TrustDisk into the partitions' groups.
+func (n *Node) TrustPartitions() { n.do(func() { n.trusted = true }) }
 
 // Stop ends the node's work and closes its connections.
 func (n *Node) Stop() { n.do(n.stop) }

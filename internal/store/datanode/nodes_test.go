@@ -1,0 +1,77 @@
+package datanode
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/store/raftstore"
+)
+
+// All the founders are replaced while a client writes. Then the new nodes must start cold, with nobody to join.
+func TestEveryNodeIsReplaced(t *testing.T) {
+	t.Parallel()
+	secret, ctx := auth.NewSecret(), patient(t)
+	old, fresh := []string{freeAddr(t), freeAddr(t), freeAddr(t)}, []string{freeAddr(t), freeAddr(t), freeAddr(t)}
+	var nodes []*Node
+	for i := range old {
+		nodes = append(nodes, startNode(t, Config{Dir: t.TempDir(), Peers: old, Index: i, Secret: secret, Partitions: 3}))
+	}
+	client := must(Dial(ctx, old, secret))
+	defer client.Close()
+	models := []*model{{log: logOf(store.Manuscript, "novel")}, {log: logOf(store.Partition, "1")}}
+	models[0].fill(t, client, 30, 50_000)
+
+	if _, err := client.ChangeNodes(ctx, nil, old[:1]); err == nil {
+		t.Error("it was left with fewer nodes than replicas")
+	}
+	layout := must(client.ChangeNodes(ctx, fresh, old))
+	var configs []Config
+	for _, addr := range fresh {
+		configs = append(configs, Config{Dir: t.TempDir(), Join: old, Addr: addr, Secret: secret})
+		nodes = append(nodes, startNode(t, configs[len(configs)-1]))
+	}
+	eventually(t, "the replicas have moved", func() bool {
+		for _, m := range models {
+			m.fill(t, client, 1, 100)
+		}
+		return !slices.ContainsFunc(client.Survey(ctx, layout), func(n raftstore.NodeState) bool { return !n.Settled() })
+	})
+
+	for _, n := range nodes {
+		n.Close()
+	}
+	for _, cfg := range configs {
+		startNode(t, cfg)
+	}
+	checkAll(t, []store.Store{client}, models...)
+}
+
+func TestFiveNodesTakeOneBackWhileAnotherIsDead(t *testing.T) {
+	t.Parallel()
+	cfg, ctx := Config{Secret: auth.NewSecret(), Partitions: 2, Sweep: time.Minute}, patient(t)
+	for range 5 {
+		cfg.Peers = append(cfg.Peers, freeAddr(t))
+	}
+	var nodes []*Node
+	for cfg.Index = range cfg.Peers {
+		cfg.Dir = t.TempDir()
+		nodes = append(nodes, startNode(t, cfg))
+	}
+	for _, n := range nodes {
+		must(0, n.Ready(ctx))
+	}
+	m := &model{log: logOf(store.Partition, "0")}
+	m.fill(t, nodes[2].Client(), 10, 100)
+	nodes[0].Close()
+	nodes[4].Close()
+	m.fill(t, nodes[2].Client(), 10, 100)
+
+	cfg.Dir = t.TempDir() // and it has lost its disk
+	must(0, startNode(t, cfg).Ready(ctx))
+	nodes[1].Close() // so the quorum now needs it
+	m.fill(t, nodes[2].Client(), 10, 100)
+	checkAll(t, []store.Store{nodes[3].Client()}, m)
+}
