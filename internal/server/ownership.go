@@ -10,7 +10,7 @@ import (
 // append to the partition's log.
 
 // retryTakeover is how long a server leaves a partition alone after it has failed there.
-const retryTakeover = 300 * time.Millisecond
+const retryTakeover = tick
 
 // ownership is guarded by the server's lock.
 type ownership struct {

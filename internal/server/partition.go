@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -80,13 +81,9 @@ func (p *partition) takeOver() {
 	started := s.env.Now()
 	ctx, cancel := s.env.Timeout(storeTimeout)
 	defer cancel()
-	last, err := p.store.Last(ctx, log)
-	if err == nil {
-		err = checkVersion(last.Data) // before its owner is fenced
-	}
-	var end store.Pos
-	if err == nil {
-		end, err = p.store.Append(ctx, log, last.Pos, record{addr: s.cfg.Addr, epoch: last.Number + 1, nonce: s.env.Random()}.encode())
+	end, err := p.fence(ctx)
+	if errors.Is(err, store.ErrConflict) {
+		end, err = p.fence(ctx) // the last owner's last commit was still on its way
 	}
 	var records []store.Record
 	if err == nil {
@@ -126,6 +123,19 @@ func (p *partition) takeOver() {
 	if err != nil {
 		p.stop(err)
 	}
+}
+
+// fence appends an empty record that names this server as the owner.
+func (p *partition) fence(ctx context.Context) (store.Pos, error) {
+	s, log := p.server, partitionLog(p.number)
+	last, err := p.store.Last(ctx, log)
+	if err == nil {
+		err = checkVersion(last.Data) // before its owner is fenced
+	}
+	if err != nil {
+		return store.Pos{}, err
+	}
+	return p.store.Append(ctx, log, last.Pos, record{addr: s.cfg.Addr, epoch: last.Number + 1, nonce: s.env.Random()}.encode())
 }
 
 // unlock sends what has been said while the lock was held, and releases it.

@@ -12,10 +12,11 @@ import (
 
 // How a relay watches an owner.
 const (
-	suspectAfter = 300 * time.Millisecond  // of silence, it pings; after as long again, it looks for a new owner
-	pingIdle     = 2 * time.Second         // of silence when nothing was sent
-	cutOffAfter  = 1300 * time.Millisecond // without the owner or the store, its laptops had better go elsewhere
-	giveUpAfter  = 4 * time.Second         // without the owner
+	suspectAfter  = 300 * time.Millisecond  // of silence, it pings; after as long again, it looks for a new owner
+	pingIdle      = 2 * time.Second         // of silence when nothing was sent
+	cutOffAfter   = 1300 * time.Millisecond // without the owner or the store, its laptops had better go elsewhere
+	giveUpAfter   = 4 * time.Second         // without the owner
+	handOverTakes = 20 * time.Millisecond
 )
 
 var refuseMoved = protocol.Refuse(protocol.Moved, "open the manuscript again")
@@ -209,6 +210,15 @@ func (r *route) look() {
 	})
 }
 
+// lookAgain does not wait for a tick. The log named an owner that has only just given up, so the next is about to write.
+func (r *route) lookAgain() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.link == nil && len(r.channels) > 0 {
+		r.look()
+	}
+}
+
 func (r *route) dial(owner record) {
 	if r.link != nil {
 		r.link.conn.Close()
@@ -229,6 +239,9 @@ func (u *uplink) Closed() {
 	}
 	if r.link == u {
 		r.link = nil // nothing was sent yet, so it can wait for the next
+		if env := r.server.env; r.expecting != 0 && env.Now()-r.expecting < suspectAfter {
+			env.After(handOverTakes, r.lookAgain)
+		}
 	}
 	r.mu.Unlock()
 }

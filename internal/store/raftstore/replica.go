@@ -19,7 +19,7 @@ import (
 const (
 	forgetLeader = 5  // of silence, a follower will vote for another; a leader without a quorum steps down
 	standAfter   = 6  // and the first in line stands
-	standApart   = 2  // and the next
+	standApart   = 1  // and the next
 	countVotes   = 10 // a candidate waits so long for the voters' disks
 	behindAfter  = 10 // a follower that takes longer to apply what is committed is not ready
 )
