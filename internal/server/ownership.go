@@ -18,7 +18,6 @@ type ownership struct {
 	notBefore []time.Duration
 	started   bool // every partition has had an owner
 
-	stopHearing    func()
 	firstComplaint time.Duration // of those that have come in a row, with nothing from any relay meanwhile
 	lastComplaint  time.Duration
 }
@@ -30,7 +29,7 @@ func (s *Server) startOwning() {
 		s.every(tick, s.FollowLeadership)
 	}
 	if s.cfg.StepAside != nil {
-		s.stopHearing = s.cfg.Stores[0].Listen(unreachableTopic+s.cfg.Addr, s.hearComplaint)
+		s.listen(unreachableTopic+s.cfg.Addr, s.hearComplaint)
 	}
 	s.env.Go(s.awaitOwners)
 }
@@ -43,8 +42,6 @@ const (
 )
 
 func (s *Server) hearComplaint([]byte) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	now := s.env.Now()
 	if now-s.lastComplaint > giveUpAfter || time.Duration(s.linkHeard.Load()) >= s.firstComplaint {
 		s.firstComplaint = now

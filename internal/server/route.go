@@ -12,7 +12,7 @@ import (
 
 // How a relay watches an owner.
 const (
-	suspectAfter  = 300 * time.Millisecond  // of silence, it pings; after as long again, it looks for a new owner
+	suspectAfter  = 300 * time.Millisecond  // of silence, it pings; a tick later, it looks for a new owner
 	pingIdle      = 2 * time.Second         // of silence when nothing was sent
 	cutOffAfter   = 1300 * time.Millisecond // without the owner or the store, its laptops had better go elsewhere
 	giveUpAfter   = 4 * time.Second         // without the owner
@@ -143,7 +143,7 @@ func (r *route) tick(mayLook bool) (inDoubt bool) {
 			r.pinged = now
 			r.put(linkPing, 0, nil)
 		}
-		inDoubt = r.link == nil || r.stuck || silence >= 2*suspectAfter
+		inDoubt = r.link == nil || r.stuck || silence >= suspectAfter+tick
 		if inDoubt && (mayLook || !r.stuck && r.looked < r.expecting) {
 			r.look()
 		}

@@ -115,9 +115,10 @@ type Server struct {
 
 	shortcutting atomic.Bool // a snapshot is being made for a crowd of new laptops
 
-	mu       sync.Mutex
-	laptops  []*laptop
-	draining bool
+	mu        sync.Mutex
+	laptops   []*laptop
+	draining  bool
+	listening []func() // each stops one listener
 	ownership
 	sharing
 }
@@ -226,8 +227,7 @@ func (s *Server) Stop() {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.stopSharing()
-	if s.stopHearing != nil {
-		s.env.Go(s.stopHearing)
+	for _, stop := range s.listening {
+		s.env.Go(stop)
 	}
 }

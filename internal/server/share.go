@@ -2,59 +2,60 @@ package server
 
 import (
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/stetsync/stet/internal/wire"
 )
 
-// A relay sends laptops to other relays in two cases: when it cannot hear the store, and when a relay has joined that
-// has fewer laptops. It learns of both through the store's announcements.
+// A relay sends laptops to other relays in two cases: when it cannot hear the store, and when another relay has joined
+// and it has more than its share. It learns of both through the store's announcements.
 const (
-	joinedTopic   = "joined"
+	relaysTopic   = "relays"
 	announceEvery = 2 * tick
-	deafAfter     = 900 * time.Millisecond // without hearing its own announcements
+	deadAfter     = 700 * time.Millisecond // without another relay's announcements
+	deafAfter     = 900 * time.Millisecond // without its own
 	shareFor      = 30 * time.Second       // after a relay joins, the others may send it laptops
 	shareAfter    = time.Second            // but only those that have been served for so long
-	newsFor       = 700 * time.Millisecond // a relay that has not been heard for longer may be dead
-	fewLaptops    = 10                     // a difference that is not worth a reconnection
+	maxSharers    = 32                     // a relay that hears more takes no part, as each would hear all the others
 )
 
 // sharing is guarded by the server's lock.
 type sharing struct {
-	id         uint64
-	echoed     time.Duration // when it last heard itself
-	announced  time.Duration
-	isolated   bool
-	joined     time.Duration // when it started, or was last isolated
-	stopEcho   func()
-	stopJoined func() // nil while it has too few laptops to share
+	id        uint64
+	echoed    time.Duration // when it last heard itself
+	announced time.Duration
+	isolated  bool
+	relays    map[uint64]otherRelay // nil if it takes no part
+	joined    time.Duration         // when another last did
+	movable   int                   // laptops that may still be sent away on its account
 
-	newcomer      uint64 // the relay with the fewest laptops, of those that have joined
-	newcomerHas   int
-	newcomerHeard time.Duration
-	movable       int // laptops that may still be sent away on its account
+	stopRelays func()
+}
+
+type otherRelay struct {
+	laptops int
+	heard   time.Duration
 }
 
 func (s *Server) echoTopic() string { return fmt.Sprintf("echo %x", s.sharing.id) }
 
 func (s *Server) startSharing() {
-	s.sharing.id, s.echoed, s.joined = s.env.Random(), s.env.Now(), s.env.Now()
-	s.stopEcho = s.cfg.Stores[0].Listen(s.echoTopic(), func([]byte) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.echoed = s.env.Now()
-	})
+	s.sharing.id, s.echoed, s.relays = s.env.Random(), s.env.Now(), map[uint64]otherRelay{}
+	s.stopRelays = s.listen(relaysTopic, s.hearRelay)
+	s.listen(s.echoTopic(), func([]byte) { s.echoed = s.env.Now() })
 	s.every(tick, s.share)
 }
 
-// stopSharing is called with the lock.
-func (s *Server) stopSharing() {
-	for _, stop := range []func(){s.stopEcho, s.stopJoined} {
-		if stop != nil {
-			s.env.Go(stop)
-		}
-	}
-	s.stopEcho, s.stopJoined = nil, nil
+// listen calls hear, with the server's lock, until the server stops or the function that it returns is called.
+func (s *Server) listen(topic string, hear func(data []byte)) (stop func()) {
+	stop = s.cfg.Stores[0].Listen(topic, func(data []byte) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		hear(data)
+	})
+	s.listening = append(s.listening, stop)
+	return stop
 }
 
 func (s *Server) share() {
@@ -64,12 +65,7 @@ func (s *Server) share() {
 		s.announce(now)
 	}
 	wasIsolated := s.isolated
-	if s.isolated = now-s.echoed > deafAfter; s.isolated {
-		s.joined = now
-	}
-	if s.stopJoined == nil && len(s.laptops) > fewLaptops && !s.stopped.Load() {
-		s.stopJoined = s.cfg.Stores[0].Listen(joinedTopic, s.hearJoined)
-	}
+	s.isolated = now-s.echoed > deafAfter
 	cutOff, surplus := s.isolated && !wasIsolated, s.surplus(now)
 	s.mu.Unlock()
 
@@ -91,36 +87,45 @@ func (s *Server) share() {
 func (s *Server) announce(now time.Duration) {
 	s.announced = now
 	s.cfg.Stores[0].Announce(s.echoTopic(), nil)
-	if now-s.joined < shareFor && !s.draining && !s.isolated {
+	if s.relays != nil && !s.draining && !s.isolated {
 		var w wire.Writer
 		w.Fixed(s.sharing.id)
 		w.Int(len(s.laptops))
-		s.cfg.Stores[0].Announce(joinedTopic, w)
+		s.cfg.Stores[0].Announce(relaysTopic, w)
 	}
 }
 
-func (s *Server) hearJoined(data []byte) {
+func (s *Server) hearRelay(data []byte) {
 	r := &wire.Reader{Rest: data}
-	id, laptops := r.Fixed(), r.Int()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	now := s.env.Now()
-	stale := now-s.newcomerHeard > newsFor
-	if r.Done() != nil || id == s.sharing.id || id != s.newcomer && laptops >= s.newcomerHas && !stale {
+	id, laptops, now := r.Fixed(), r.Int(), s.env.Now()
+	if r.Done() != nil || id == s.sharing.id || s.relays == nil {
 		return
 	}
-	if stale {
-		s.movable = len(s.laptops)
+	if _, known := s.relays[id]; !known {
+		s.joined, s.movable = now, len(s.laptops)
 	}
-	s.newcomer, s.newcomerHas, s.newcomerHeard = id, laptops, now
+	if s.relays[id] = (otherRelay{laptops, now}); len(s.relays) > maxSharers {
+		s.relays, s.movable = nil, 0
+		s.env.Go(s.stopRelays)
+	}
 }
 
-// surplus returns a few laptops to send elsewhere, if a relay has joined that has fewer. Otherwise each restart would
-// leave the laptops on fewer relays. It gives up in the end, since they may know no other. A laptop that has yet to catch
-// up after an outage stays: it would take this for more of the outage, and pause again.
+// surplus returns a few laptops to send elsewhere, if a relay has joined and this one has more than its share.
+// Otherwise each restart would leave the laptops on fewer relays. It gives up in the end, since they may know no other.
+// A laptop that has yet to catch up after an outage stays: it would take this for more of the outage, and pause again.
 func (s *Server) surplus(now time.Duration) (laptops []*laptop) {
-	own := len(s.laptops)
-	if s.movable <= 0 || now-s.newcomerHeard > newsFor || s.isolated || own <= s.newcomerHas+own/5+2*fewLaptops {
+	own, known := len(s.laptops), len(s.relays)
+	maps.DeleteFunc(s.relays, func(_ uint64, r otherRelay) bool { return now-r.heard > deadAfter })
+	if len(s.relays) < known {
+		s.movable = 0 // laptops that are sent away might try the dead one
+	}
+	all, allHeard := own, true
+	for _, r := range s.relays {
+		all += r.laptops
+		allHeard = allHeard && now-r.heard <= announceEvery+tick
+	}
+	share := all / (1 + len(s.relays))
+	if s.movable <= 0 || now-s.joined > shareFor || !allHeard || own <= share+share/10+10 {
 		return nil
 	}
 	for range 1 + own/100 {

@@ -15,7 +15,7 @@ func (o *orphanage) After(time.Duration, func()) func() { return func() {} }
 func TestLaptopsAreSharedOutOnlyOnceTheyAreServed(t *testing.T) {
 	o := &orphanage{now: time.Hour}
 	s := &Server{env: o}
-	s.metrics = newMetrics(s)
+	s.metrics, s.relays = newMetrics(s), map[uint64]otherRelay{}
 	r := &route{server: s, channels: map[uint64]*channel{}}
 	r.link = &uplink{route: r, conn: new(wiretap)}
 	s.routes = []*route{r}
@@ -31,7 +31,7 @@ func TestLaptopsAreSharedOutOnlyOnceTheyAreServed(t *testing.T) {
 	}
 	sentAway := func(during time.Duration) (all []*laptop) {
 		for end := o.now + during; o.now < end; o.now += tick {
-			s.hearJoined([]byte{1, 0, 0, 0, 0, 0, 0, 0, 0}) // a server without laptops
+			s.hearRelay([]byte{1, 0, 0, 0, 0, 0, 0, 0, 0}) // a server without laptops
 			all = append(all, s.surplus(o.now)...)
 		}
 		return all

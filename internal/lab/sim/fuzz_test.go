@@ -84,7 +84,7 @@ func FuzzFramesFromARelay(f *testing.F) {
 				w.stranger((*server.Server).AcceptLink, append([]byte{byte(partition << 3), 12}, "stet.link.v2"...), frames)
 			}
 			h := w.servers[0]
-			storeClient{&env{w, h, h.process}}.Announce("joined", announcement)
+			storeClient{&env{w, h, h.process}}.Announce("relays", announcement)
 		})
 	})
 }

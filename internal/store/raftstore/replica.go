@@ -119,8 +119,7 @@ func (g *replica) tick() {
 	case g.raft == nil:
 	case g.leader == g.n.ID:
 		g.silence = 0
-		g.touch().Tick()
-		g.lead()
+		g.tickLeader()
 	case g.silence >= forgetLeader:
 		_ = g.touch().ForgetLeader()
 		g.stand()
@@ -129,6 +128,17 @@ func (g *replica) tick() {
 	if g.copy != nil && g.n.ticks-g.copy.heard > copyPatience {
 		g.endCopy()
 	}
+}
+
+func (g *replica) tickLeader() {
+	silent := slices.DeleteFunc(slices.Clone(g.members.voters), func(id uint64) bool { return id == g.n.ID || g.n.peer(id).alive() })
+	g.touch().Tick()
+	if len(silent) > (len(g.members.voters)-1)/2 {
+		for range forgetLeader {
+			g.raft.Tick() // or the library could take twice as long to notice that it has no quorum
+		}
+	}
+	g.lead()
 }
 
 // doubt treats a node as silent already, if it is the leader.
