@@ -44,6 +44,7 @@ type manuscript struct {
 	shortcutEnds time.Duration
 
 	noted     int           // the round in which the partition's log last got its ledger
+	noteAfter int           // bytes of entries after which it gets the ledger again
 	notedSafe int           // the same, once that commit is saved
 	owed      uint64        // what must be in the file before this round ends
 	flushAt   time.Duration // its turn in the round
@@ -208,6 +209,10 @@ func (m *manuscript) discard() {
 	m.count()
 }
 
+// ledgerSpacing is how many times its own size of entries lie between two notes of a ledger. So ledgers add at most a
+// quarter to a partition's log, and a takeover need apply only a few seconds of it.
+const ledgerSpacing = 4
+
 // take adds the manuscript's note to a commit.
 func (m *manuscript) take(notes *wire.Writer, budget int, now uint64) {
 	p := m.partition
@@ -227,8 +232,10 @@ func (m *manuscript) take(notes *wire.Writer, budget int, now uint64) {
 		m.eraseAt = clock + p.server.cfg.EraseWithin/2
 	}
 	m.clean = m.clean && len(n.Entries.Data) == 0
-	if m.noted != p.round && !m.clean {
-		m.noted, n.Ledger = p.round, ledger.Encode()
+	m.noteAfter -= len(n.Entries.Data)
+	if (m.noted != p.round || m.noteAfter < 0) && !m.clean {
+		n.Ledger, n.repeats = ledger.Encode(), m.noted >= 0
+		m.noted, m.noteAfter = p.round, ledgerSpacing*len(n.Ledger)
 		if m.eraseAt > 0 {
 			n.eraseIn = max(1, m.eraseAt-clock)
 		}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -47,12 +48,14 @@ func checkVersion(data []byte) error {
 }
 
 // A Note is one manuscript's part of a commit. Its first note in each round also has its ledger, so a new owner can
-// go on ordering edits after reading only the partition's log.
+// go on ordering edits after reading only the partition's log. A busy manuscript repeats its ledger every few seconds,
+// as a new owner must apply the entries after the last one.
 type Note struct {
 	Name    string
 	Entries manuscriptlog.Segment
 	Ledger  []byte        // after the entries
 	eraseIn time.Duration // with a ledger: how long its deleted text may still stay; or 0
+	repeats bool          // with a ledger: the same owner wrote the one before, so it is certainly the same history
 }
 
 func (n Note) write(w *wire.Writer) {
@@ -61,13 +64,14 @@ func (n Note) write(w *wire.Writer) {
 	w.Bytes(n.Ledger)
 	if len(n.Ledger) > 0 {
 		w.Uint(uint64(n.eraseIn))
+		w.Bool(n.repeats)
 	}
 }
 
 func readNote(r *wire.Reader) Note {
 	n := Note{Name: r.Text(), Entries: manuscriptlog.ReadSegment(r), Ledger: r.Bytes()}
 	if len(n.Ledger) > 0 {
-		n.eraseIn = time.Duration(r.Upto(1 << 62))
+		n.eraseIn, n.repeats = time.Duration(r.Upto(1<<62)), r.Bool()
 	}
 	return n
 }
@@ -78,6 +82,10 @@ type recent struct {
 	ledger  *manuscriptlog.Ledger // nil if its first note has been trimmed; then its file has all of it
 	tail    manuscriptlog.Segment
 	eraseIn time.Duration
+
+	noted      []byte // its last ledger in the log so far
+	notedUpTo  uint64 // the last entry that that has
+	notedBytes int    // where the entries after it start in the tail
 }
 
 // EachNote calls f on the notes of each whole commit in a partition's log, until it fails. The number is that of the
@@ -116,27 +124,51 @@ func recoverLog(records []store.Record) (list []*recent, err error) {
 		}
 		return byName[n.Name].add(n)
 	})
+	for _, m := range list {
+		if err != nil {
+			break
+		}
+		if m.ledger, err = m.fold(); err != nil {
+			err = fmt.Errorf("manuscript %q: %w", m.name, err)
+		}
+	}
 	return list, err
 }
 
-func (m *recent) add(n Note) (err error) {
+func (m *recent) add(n Note) error {
 	continues := n.Entries.After == m.tail.Last
-	if len(n.Ledger) > 0 {
-		before := m.ledger
-		if m.ledger, err = manuscriptlog.DecodeLedger(n.Ledger); err != nil {
+	switch {
+	case m.noted == nil:
+	case len(n.Ledger) == 0 && !continues:
+		return fmt.Errorf("entry %d is missing", m.tail.Last+1)
+	case len(n.Ledger) > 0 && continues && !n.repeats:
+		before, err := m.fold()
+		after, err2 := manuscriptlog.DecodeLedger(n.Ledger)
+		if err := cmp.Or(err, err2); err != nil {
 			return err
 		}
-		m.eraseIn, continues = n.eraseIn, continues && (before == nil || m.ledger.Has(before.Position()))
-	} else if m.ledger != nil {
-		if !continues {
-			return fmt.Errorf("entry %d is missing", m.tail.Last+1)
-		}
-		err = n.Entries.Each(0, func(_ uint64, e *manuscriptlog.Entry) error { return m.ledger.Apply(e) })
+		continues = after.Has(before.Position())
 	}
 	if !continues {
 		m.tail = manuscriptlog.Segment{After: n.Entries.After}
 	}
 	m.tail.Last = n.Entries.Last
 	m.tail.Data = append(m.tail.Data, n.Entries.Data...)
-	return err
+	if len(n.Ledger) > 0 {
+		m.noted, m.notedUpTo, m.notedBytes, m.eraseIn = n.Ledger, m.tail.Last, len(m.tail.Data), n.eraseIn
+	}
+	return nil
+}
+
+// fold returns the ledger at the end of the tail, or nil if none has been noted.
+func (m *recent) fold() (*manuscriptlog.Ledger, error) {
+	if m.noted == nil {
+		return nil, nil
+	}
+	ledger, err := manuscriptlog.DecodeLedger(m.noted)
+	if err != nil {
+		return nil, err
+	}
+	since := manuscriptlog.Segment{After: m.notedUpTo, Last: m.tail.Last, Data: m.tail.Data[m.notedBytes:]}
+	return ledger, since.Each(0, func(_ uint64, e *manuscriptlog.Entry) error { return ledger.Apply(e) })
 }

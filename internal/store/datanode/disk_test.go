@@ -158,10 +158,18 @@ func TestLoneNode(t *testing.T) {
 	cfg.Sweep = time.Hour
 	n = startNode(t, cfg)
 	models[0].fill(t, n.Client(), 1, 100)
+	must(n.Client().Last(patient(t), models[0].log))
+	time.Sleep(1500 * time.Millisecond) // until it has nothing more to write
 	crashed := t.TempDir()
 	must(0, os.CopyFS(crashed, os.DirFS(cfg.Dir)))
 	cfg.Dir = crashed
 	path, _ := locateIn(cfg.Dir, writeAheadLog, models[0].records[102].Data)
+	flipped := t.TempDir()
+	must(0, os.CopyFS(flipped, os.DirFS(crashed)))
+	flip(locateIn(flipped, writeAheadLog, models[0].records[102].Data))
+	if _, err := Start(patient(t), Config{Dir: flipped}); !errors.Is(err, store.ErrDamaged) {
+		t.Fatalf("starting with a flipped bit in the last write: %v", err)
+	}
 	f := must(os.OpenFile(path, os.O_APPEND|os.O_WRONLY, 0))
 	f.Write(noise(100))
 	f.Close()
@@ -307,6 +315,7 @@ func TestDamageInPowerCut(t *testing.T) {
 	}
 	victim := c.leader(store.Partition)
 	harm(victim, func() (string, int) { return locateIn(c.dir(victim), writeAheadLog, m.records[10].Data) })
+	eventually(t, "the damage in the write-ahead log is found", func() bool { return c.metric(victim, "stet_store_repairs_total") == 1 })
 	for range *everyFile {
 		var paths []string
 		walk(c.dir(victim), func(path string, _ int64) { paths = append(paths, path) })

@@ -3,6 +3,7 @@ package datanode
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/raftstore"
+	"github.com/stetsync/stet/internal/wire"
 )
 
 const (
@@ -33,6 +35,8 @@ type disk struct {
 	options *pebble.Options
 	files   *files
 	writes  chan func()
+	count   uint64 // of all the writes ever made
+	mark    vfs.File
 	users   sync.WaitGroup // the writer, and the open views
 	dirty   atomic.Bool    // it has been written since the last sweep
 }
@@ -62,6 +66,9 @@ func openDisk(base vfs.FS, dir string, log *slog.Logger, damaged func(error)) (d
 	if d.db, err = pebble.Open(dir, d.options); err != nil {
 		return nil, err
 	}
+	if err := d.checkMark(); err != nil {
+		return nil, errors.Join(err, d.db.Close())
+	}
 	d.dirty.Store(true)
 	d.users.Go(func() {
 		for write := range d.writes {
@@ -69,6 +76,35 @@ func openDisk(base vfs.FS, dir string, log *slog.Logger, damaged func(error)) (d
 		}
 	})
 	return d, nil
+}
+
+// Pebble takes damage near the end of its write-ahead log for a torn write, and drops the rest in silence. So the writes
+// are counted twice: in the database, and after each sync in a file of our own. That is never synced, and may lag.
+var countKey = []byte{0xff, 0xfe}
+
+func encodeCount(count uint64) []byte {
+	return wire.Writer(binary.LittleEndian.AppendUint64(nil, count)).Sum()
+}
+
+func (d *disk) checkMark() error {
+	v := d.View()
+	stored, err := v.Get(countKey)
+	v.Close()
+	if err != nil {
+		return err
+	}
+	if d.mark, err = d.files.OpenReadWrite(d.dir+".count", vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	marked := encodeCount(0)
+	d.mark.ReadAt(marked, 0) // if it is missing or damaged, it counts as 0
+	inDatabase, inFile := wire.Checked(stored), wire.Checked(marked)
+	d.count = inDatabase.Fixed()
+	if synced := inFile.Fixed(); d.count < synced {
+		d.mark.Close()
+		return fmt.Errorf("%s has %d of the %d writes that were synced", d.dir, d.count, synced)
+	}
+	return nil
 }
 
 // classify calls an error damage, unless the system has refused for a reason that says nothing about the files.
@@ -84,14 +120,15 @@ func classify(err error) error {
 func (d *disk) close() error {
 	close(d.writes)
 	d.users.Wait()
-	// Pebble takes damage near the end of a write-ahead log for a torn write. In a table it is always noticed.
-	return errors.Join(d.db.Flush(), d.db.Close())
+	return errors.Join(d.mark.Close(), d.db.Close())
 }
 
 func (d *disk) Write(changes []raftstore.Change, done func()) {
 	d.writes <- func() {
 		batch := d.db.NewBatch()
-		var err error
+		d.count++
+		count := encodeCount(d.count)
+		err := batch.Set(countKey, count, nil)
 		for _, c := range changes {
 			switch {
 			case c.End != nil:
@@ -108,6 +145,7 @@ func (d *disk) Write(changes []raftstore.Change, done func()) {
 		}
 		d.dirty.Store(true)
 		done()
+		d.mark.WriteAt(count, 0)
 	}
 }
 
