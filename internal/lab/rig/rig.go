@@ -125,7 +125,7 @@ func (r *Rig) Run(limit time.Duration, env []string, args ...string) (string, er
 	ctx, cancel := context.WithTimeout(r.ctx, limit)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, r.Stet, args...)
-	cmd.Env = append(cmd.Environ(), env...)
+	cmd.Dir, cmd.Env = r.Dir, append(cmd.Environ(), env...)
 	cluster.Adopt(cmd)
 	said, err := cmd.CombinedOutput()
 	return string(said), errors.Join(ctx.Err(), err)
