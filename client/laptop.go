@@ -34,7 +34,7 @@ type Options struct {
 	Servers []string    // as HOST:PORT or URLs; any of a cluster's will do, and the laptop moves between them
 	InOrder bool        // try them from the first on; otherwise the order is random, so that laptops spread out
 	TLS     *tls.Config // if set, HOST:PORT is reached over TLS too
-	Name    string      // shown to co-editors and operators
+	Name    string      // shown to operators
 	Offline bool        // start as after SetOffline(true)
 	Types   text.Types  // the marks that may be used; nil means text.DefaultTypes
 

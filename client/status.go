@@ -23,6 +23,8 @@ var (
 
 	// ErrReadOnly is the error of an edit to a manuscript that Options.ReadOnly names.
 	ErrReadOnly error = replica.ErrReadOnly
+	// ErrCommentOnly is the error of an edit that is not a comment's anchor, while Status.CommentOnly is set.
+	ErrCommentOnly error = replica.ErrCommentOnly
 	// ErrNotSynced is the error of an edit to a manuscript that the laptop has only read so far. It must sync once first.
 	ErrNotSynced error = replica.ErrNoGrant
 	// ErrLeft is the error of an edit after [Manuscript.Leave].
@@ -52,11 +54,12 @@ type Status struct {
 	Unsaved      int    // edits that the service has not saved, those of earlier runs included
 	UnsentImages int    // images that the service has not saved
 
-	Online     bool // the laptop is connected; until it is Following too, it is catching up
-	Following  bool // it receives each edit as it is saved
-	Settled    bool // it is following, and has nothing left to send
-	Left       bool // the service keeps nothing more for its sake; see [Manuscript.Leave]
-	PinExpires bool // see [Options.PinExpiry]; it stays true until the service has heard otherwise
+	Online      bool // the laptop is connected; until it is Following too, it is catching up
+	Following   bool // it receives each edit as it is saved
+	Settled     bool // it is following, and has nothing left to send
+	Left        bool // the service keeps nothing more for its sake; see [Manuscript.Leave]
+	PinExpires  bool // see [Options.PinExpiry]; it stays true until the service has heard otherwise
+	CommentOnly bool // the service has said that the token may only comment
 
 	Refusal    *Refusal // why the service will not sync the manuscript, if it will not
 	LinkError  error    // why the laptop could not connect, or lost its connection; it keeps trying
@@ -69,7 +72,8 @@ func (m *Manuscript) status() Status {
 	return Status{
 		Made: s.Made, Acknowledged: s.Acknowledged, Saved: s.Saved, Unsaved: s.Unsaved, UnsentImages: m.images.unsent,
 		Online: m.laptop.online, Following: s.Following, Settled: s.Settled && m.images.unsent == 0, Left: s.Left, PinExpires: s.PinExpires,
-		Refusal: refusalOf(s.Refusal), LinkError: m.laptop.linkErr, DiskError: m.diskErr, ImageError: m.images.err,
+		CommentOnly: s.CommentOnly,
+		Refusal:     refusalOf(s.Refusal), LinkError: m.laptop.linkErr, DiskError: m.diskErr, ImageError: m.images.err,
 	}
 }
 
@@ -145,13 +149,13 @@ func (h *Hooks) notice(n replica.Notice) {
 
 // A Presence is what a co-editor last passed to [Manuscript.Announce].
 type Presence struct {
-	Laptop uint64 // tells co-editors apart
-	Name   string
-	Data   []byte // empty if the co-editor has gone
+	Laptop        uint64 // tells co-editors apart
+	Subject, Name string // from their token, so the service vouches for both
+	Data          []byte // empty if the co-editor has gone
 }
 
 func (h *Hooks) presence(p protocol.Presence) {
 	if h.Presence != nil {
-		h.Presence(Presence{Laptop: p.Laptop, Name: p.Name, Data: p.Data})
+		h.Presence(Presence{Laptop: p.Laptop, Subject: p.Subject, Name: p.Name, Data: p.Data})
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/lab/book"
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -115,9 +116,9 @@ func TestPresence(t *testing.T) {
 	s.Synced(s.Laptop(client.Options{Hooks: func(string) client.Hooks {
 		return client.Hooks{Presence: func(p client.Presence) { heard.Store(p.Name + ":" + string(p.Data)) }}
 	}}), "doc")
-	ann := s.Laptop(client.Options{Name: "ann"})
+	ann := s.Laptop(client.Options{Name: "Chief Editor", Token: s.Token("ann", map[string]auth.Level{"doc": auth.Read}), ReadOnly: func(string) bool { return true }})
 	check(t, s.Synced(ann, "doc").Announce([]byte("here")))
-	s.Eventually("it is heard", func() bool { return strings.HasSuffix(heard.Load().(string), ":here") })
+	s.Eventually("it is heard, under the token's name", func() bool { return heard.Load() == "ann:here" })
 	ann.SetOffline(true)
 	s.Eventually("she has gone", func() bool { return strings.HasSuffix(heard.Load().(string), ":") })
 }

@@ -357,6 +357,31 @@ paths:
         "200": { $ref: "#/components/responses/Manuscript" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/certificates:
+    post:
+      operationId: certify
+      summary: Certify the key with which a laptop signs its comments
+      x-level: any
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [key]
+              properties:
+                key: { type: string, description: "An Ed25519 public key, in base64url without padding." }
+      responses:
+        "200":
+          description: The key is now known as the caller's.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  certificate: { type: string, description: "A JWT (EdDSA) with `sub`, `name`, `key` and `iat`. It never expires." }
+                  service_key: { type: string, description: The Ed25519 public key that checks every certificate. }
+        default: { $ref: "#/components/responses/Error" }
   /v1/manuscripts/{name}/share:
     parameters: [$ref: "#/components/parameters/Name"]
     post:
@@ -372,7 +397,7 @@ paths:
               type: object
               required: [level]
               properties:
-                level: { enum: [read, write] }
+                level: { enum: [read, comment, write] }
                 seconds: { type: integer, minimum: 1, default: 2592000, description: How long it should last. }
       responses:
         "200":
@@ -673,7 +698,7 @@ components:
             properties:
               error: { type: string, description: What went wrong and what to do next. }
   schemas:
-    Level: { enum: [read, write, admin] }
+    Level: { enum: [read, comment, write, admin] }
     Delta:
       description: A Quill Delta of inserts, as an array or as an object with `ops`.
       type: [array, object]

@@ -16,7 +16,7 @@ import (
 )
 
 func init() {
-	var write bool
+	var comment, write bool
 	var ttl time.Duration
 	share := remoteCommand(&cobra.Command{
 		Use:   "share NAME",
@@ -30,6 +30,9 @@ func init() {
 			return errors.New("--ttl must be at least 1s")
 		}
 		ask := api.Sharing{Level: auth.Read, Seconds: int64(ttl.Seconds())}
+		if comment {
+			ask.Level = auth.Comment
+		}
 		if write {
 			ask.Level = auth.Write
 		}
@@ -42,6 +45,7 @@ func init() {
 				r.base(), s.Token, url.QueryEscape(args[0]), s.Level, s.Expires.Local().Format(time.DateTime), s.ID)
 		})
 	})
+	share.Flags().BoolVar(&comment, "comment", false, "allow commenting, not only reading")
 	share.Flags().BoolVar(&write, "write", false, "allow editing, not only reading")
 	share.Flags().DurationVar(&ttl, "ttl", 30*24*time.Hour, "how long the link lasts")
 

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,9 +14,9 @@ import (
 
 func init() {
 	var (
-		secretFile, subject string
-		ttl                 time.Duration
-		patterns            [auth.Admin + 1][]string
+		secretFile, subject, name string
+		ttl                       time.Duration
+		patterns                  [auth.Admin + 1][]string
 	)
 	cmd := &cobra.Command{
 		Use:     "token",
@@ -34,14 +35,19 @@ func init() {
 					grants[name] = auth.Level(level)
 				}
 			}
+			for _, book := range patterns[auth.Comment] {
+				if !strings.HasSuffix(book, "*") && !strings.HasSuffix(book, auth.CommentsSuffix) {
+					grants[book+auth.CommentsSuffix] = max(grants[book+auth.CommentsSuffix], auth.Comment)
+				}
+			}
 			if len(grants) == 0 {
-				return errors.New("the token would grant nothing: give --read, --write or --admin")
+				return errors.New("the token would grant nothing: give --read, --comment, --write or --admin")
 			}
 			if ttl <= 0 {
 				return errors.New("--ttl must be positive")
 			}
 			now := time.Now()
-			claims := auth.Claims{Subject: subject, ID: rand.Text(), IssuedAt: now, Expires: now.Add(ttl), Grants: grants}
+			claims := auth.Claims{Subject: subject, Name: name, ID: rand.Text(), IssuedAt: now, Expires: now.Add(ttl), Grants: grants}
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), secret.Mint(claims))
 			return err
 		},
@@ -49,6 +55,7 @@ func init() {
 	f := cmd.Flags()
 	f.StringVar(&secretFile, "secret-file", "", "the cluster's secret")
 	f.StringVar(&subject, "subject", "", "who the token is for")
+	f.StringVar(&name, "name", "", "the name on their cursor and comments (default: the subject)")
 	f.DurationVar(&ttl, "ttl", 24*time.Hour, "how long the token lasts")
 	for level := auth.Read; level <= auth.Admin; level++ {
 		f.StringArrayVar(&patterns[level], level.String(), nil, "grant "+level.String()+" access to a manuscript or prefix* (repeatable)")

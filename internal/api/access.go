@@ -179,8 +179,8 @@ func (a *API) share(r *request) error {
 	}
 	lineage := r.claims.Lineage()
 	switch has := r.claims.Level(r.name); {
-	case body.Level != auth.Read && body.Level != auth.Write || body.Seconds < 0:
-		return fail(http.StatusBadRequest, "level must be read or write, and seconds must be positive")
+	case body.Level < auth.Read || body.Level > auth.Write || body.Seconds < 0:
+		return fail(http.StatusBadRequest, "level must be read, comment or write, and seconds must be positive")
 	case body.Level > has:
 		return fail(http.StatusForbidden, "the token has only %v access to %q, so share it at that level", has, r.name)
 	case strings.HasSuffix(r.name, "*"):
@@ -196,6 +196,11 @@ func (a *API) share(r *request) error {
 		Subject: "guest of " + lineage[0].Subject, ID: rand.Text(), IssuedAt: now, Origins: lineage,
 		Expires: time.Unix(min(now.Add(lasts).Unix(), r.claims.Expires.Unix()), 0).UTC(),
 		Grants:  map[string]auth.Level{r.name: body.Level},
+	}
+	// The sharer does not choose the name, or anybody could make themselves a link as the chief editor.
+	c.Name = r.claims.Name
+	if len(r.claims.Origins) == 0 {
+		c.Name = "guest of " + r.claims.DisplayName()
 	}
 	if level := min(body.Level, r.claims.Level(r.name+comments)); level > auth.None {
 		c.Grants[r.name+comments] = level

@@ -53,8 +53,21 @@ func Mount(ctx context.Context, mux *http.ServeMux, s *server.Server, cfg server
 	for _, r := range routes {
 		mux.HandleFunc(r.pattern, func(w http.ResponseWriter, req *http.Request) { a.serve(r, w, req) })
 	}
-	mux.HandleFunc("OPTIONS /v1/manuscripts/{name}/images", allowAnyPage)
-	mux.HandleFunc("OPTIONS /v1/manuscripts/{name}/images/{hash}", allowAnyPage)
+	mux.HandleFunc("OPTIONS /v1/", answerPreflight)
+}
+
+// allowAnyPage lets a page of any origin read an answer. No cookie is ever used, so one without a token can do nothing.
+func allowAnyPage(w http.ResponseWriter) {
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	w.Header().Set("Access-Control-Expose-Headers", "*")
+}
+
+func answerPreflight(w http.ResponseWriter, _ *http.Request) {
+	allowAnyPage(w)
+	w.Header().Set("Access-Control-Allow-Methods", "GET, PUT, POST, PATCH, DELETE")
+	w.Header().Set("Access-Control-Allow-Headers", "Authorization, *") // the * does not cover Authorization
+	w.Header().Set("Access-Control-Max-Age", "7200")
+	w.WriteHeader(http.StatusNoContent)
 }
 
 // A route needs a level on the manuscript in its path. If it has none, that is the level on all manuscripts.
@@ -86,6 +99,7 @@ var routes = []route{
 	{"POST /v1/manuscripts/{name}/cut", auth.Admin, (*API).cut},
 	{"POST /v1/manuscripts/{name}/share", auth.Read, (*API).share},
 	{"DELETE /v1/manuscripts/{name}/laptops/{id}", auth.Admin, (*API).retire},
+	{"POST /v1/certificates", auth.None, (*API).certify},
 	{"GET /v1/pins", auth.None, (*API).costlyPins},
 	{"DELETE /v1/pins", auth.None, (*API).retireEverywhere},
 	{"DELETE /v1/laptops/{laptop}", auth.None, (*API).retireEverywhere},
@@ -133,9 +147,7 @@ func (a *API) serve(route route, w http.ResponseWriter, req *http.Request) {
 	if req.ContentLength != 0 {
 		http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
 	}
-	if strings.Contains(route.pattern, "/images") {
-		w.Header().Set("Access-Control-Allow-Origin", "*") // see allowAnyPage
-	}
+	allowAnyPage(w)
 	err := a.admit(route, r)
 	if err == nil {
 		err = route.handle(a, r)

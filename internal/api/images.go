@@ -28,16 +28,6 @@ func imageTransfer(handle func(a *API, r *request, src string) error) func(*API,
 	}
 }
 
-// allowAnyPage answers a browser's CORS preflight. Images are part of syncing, and like the WebSocket are open to a page
-// of any origin that has a token. No cookie is ever used, so a page without one can do nothing.
-func allowAnyPage(w http.ResponseWriter, _ *http.Request) {
-	w.Header().Set("Access-Control-Allow-Origin", "*")
-	w.Header().Set("Access-Control-Allow-Methods", "GET, PUT, POST")
-	w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
-	w.Header().Set("Access-Control-Max-Age", "7200")
-	w.WriteHeader(http.StatusNoContent)
-}
-
 func imageError(err error) error {
 	switch {
 	case errors.Is(err, images.ErrNotFound):

@@ -17,11 +17,12 @@ type Level uint8
 const (
 	None Level = iota
 	Read
+	Comment // anchors comments in the text, and changes nothing else there
 	Write
 	Admin
 )
 
-var levelNames = []string{"none", "read", "write", "admin"}
+var levelNames = []string{"none", "read", "comment", "write", "admin"}
 
 func (l Level) String() string {
 	if int(l) >= len(levelNames) {
@@ -37,7 +38,7 @@ func (l Level) MarshalText() ([]byte, error) { return []byte(l.String()), nil }
 func (l *Level) UnmarshalText(name []byte) error {
 	i := slices.Index(levelNames, string(name))
 	if i < 0 {
-		return fmt.Errorf("unknown level %q: want none, read, write or admin", name)
+		return fmt.Errorf("unknown level %q: want none, read, comment, write or admin", name)
 	}
 	*l = Level(i)
 	return nil
@@ -46,6 +47,7 @@ func (l *Level) UnmarshalText(name []byte) error {
 // Claims are what a token says. Times are kept to the second.
 type Claims struct {
 	Subject  string // who holds the token
+	Name     string // what co-editors see them as; the subject if it is empty
 	ID       string // tells this token from the subject's others
 	IssuedAt time.Time
 	Expires  time.Time
@@ -53,8 +55,28 @@ type Claims struct {
 	Origins  []Origin         // the tokens that it was shared from, the first one first
 }
 
-// Level returns the highest level that any grant gives on a manuscript.
+// maxName bounds a display name, in bytes.
+const maxName = 100
+
+// DisplayName returns the name for the holder's cursor and comments.
+func (c Claims) DisplayName() string {
+	name := cmp.Or(c.Name, c.Subject)
+	return strings.ToValidUTF8(name[:min(len(name), maxName)], "")
+}
+
+// CommentsSuffix makes the name of the manuscript that holds what people have said about another.
+const CommentsSuffix = "/comments"
+
+// Level returns the highest level that any grant gives on a manuscript. On NAME/comments, to comment is to write.
 func (c Claims) Level(doc string) Level {
+	level := c.granted(doc)
+	if level == Comment && strings.HasSuffix(doc, CommentsSuffix) {
+		return Write
+	}
+	return level
+}
+
+func (c Claims) granted(doc string) Level {
 	level := c.Grants[doc]
 	for pattern, l := range c.Grants {
 		if prefix, ok := strings.CutSuffix(pattern, "*"); ok && strings.HasPrefix(doc, prefix) {
@@ -73,13 +95,14 @@ var (
 
 type jwtClaims struct {
 	jwt.RegisteredClaims
+	Name    string           `json:"name,omitempty"`
 	Grants  map[string]Level `json:"grants"`
 	Origins []Origin         `json:"from,omitempty"`
 }
 
 // Mint returns a signed token (a JWT) that carries c.
 func (s Secret) Mint(c Claims) string {
-	j := jwtClaims{jwt.RegisteredClaims{Subject: c.Subject, ID: c.ID, ExpiresAt: jwt.NewNumericDate(c.Expires)}, c.Grants, c.Origins}
+	j := jwtClaims{jwt.RegisteredClaims{Subject: c.Subject, ID: c.ID, ExpiresAt: jwt.NewNumericDate(c.Expires)}, c.Name, c.Grants, c.Origins}
 	if !c.IssuedAt.IsZero() {
 		j.IssuedAt = jwt.NewNumericDate(c.IssuedAt)
 	}
@@ -99,7 +122,7 @@ func (s Secret) Verify(token string, now time.Time) (Claims, error) {
 	} else if err != nil {
 		return Claims{}, fmt.Errorf("%w: %v", ErrInvalid, err)
 	}
-	c := Claims{Subject: j.Subject, ID: j.ID, Expires: j.ExpiresAt.Time, Grants: j.Grants, Origins: j.Origins}
+	c := Claims{Subject: j.Subject, Name: j.Name, ID: j.ID, Expires: j.ExpiresAt.Time, Grants: j.Grants, Origins: j.Origins}
 	if j.IssuedAt != nil {
 		c.IssuedAt = j.IssuedAt.Time
 	}
@@ -131,7 +154,7 @@ func VerifyAll(tokens string, now time.Time, verify func(string, time.Time) (Cla
 			continue
 		}
 		if all.Grants == nil {
-			all = Claims{Subject: c.Subject, Expires: c.Expires, Grants: map[string]Level{}}
+			all = Claims{Subject: c.Subject, Name: c.Name, Expires: c.Expires, Grants: map[string]Level{}}
 		}
 		if c.Subject != all.Subject {
 			continue

@@ -66,6 +66,10 @@ func refuseReadOnly() *protocol.Refusal {
 	return protocol.Refuse(protocol.Denied, "the token may read this manuscript but not write to it")
 }
 
+func refuseCommentOnly() *protocol.Refusal {
+	return protocol.Refuse(protocol.Denied, "the token may comment on this manuscript but not edit it")
+}
+
 func refuseFull() *protocol.Refusal {
 	return protocol.Refuse(protocol.TooLarge,
 		"the manuscript holds %d MiB and is full; these edits stay on the laptop until another deletes some", manuscriptlog.MaxWeight>>20)
@@ -80,7 +84,7 @@ func (o *Owner) handleAsk(s *Session, a protocol.Ask, now uint64) *protocol.Refu
 	l := o.ledger
 	m := l.Member(s.id)
 	s.Meter.Charge(askCost)
-	mustOffer := a.Write && a.CanOffer && o.Recovering() && !l.Descends(a.At)
+	mustOffer := a.Write && a.CanOffer && !s.CommentOnly && o.Recovering() && !l.Descends(a.At)
 	switch {
 	case a.Number <= s.ask.Number && s.id != s.asker:
 		o.tell(s, protocol.Refuse(protocol.AskAgain, "the laptop has gone back to an earlier key").Encode())
@@ -151,6 +155,9 @@ func (o *Owner) handlePush(s *Session, p *protocol.Push) *protocol.Refusal {
 		if e.Kind == manuscriptlog.Edits {
 			e.Edits = e.Edits[m.Count+1-p.Number:]
 		}
+		if s.CommentOnly && !mayComeFromCommenter(e) {
+			return refuseCommentOnly()
+		}
 		if refusal := o.check(s, m, p); refusal != nil {
 			return refusal
 		}
@@ -164,6 +171,16 @@ func (o *Owner) handlePush(s *Session, p *protocol.Push) *protocol.Refusal {
 	}
 	o.replies = append(o.replies, reply{s, protocol.Saved{Number: last, Replica: e.Replica}.Encode()})
 	return nil
+}
+
+// mayComeFromCommenter reports whether an entry changes nothing but anchors. A Fallback would store a version.
+func mayComeFromCommenter(e *manuscriptlog.Entry) bool {
+	for i := range e.Edits {
+		if !protocol.ChangesAnchor(&e.Edits[i]) {
+			return false
+		}
+	}
+	return e.Kind != manuscriptlog.Fallback
 }
 
 // continues reports whether the log holds all that the laptop had read when it made a push.

@@ -85,7 +85,7 @@ func (o *Owner) answer(s *Session) {
 		s.heldForAnswer = a.Size()
 	}
 	s.Meter.Charge(byteCost * time.Duration(a.Size()))
-	s.answer = protocol.Answer{ByLog: byLog, MAC: o.mac(o.saved), Archive: a}.Encode()
+	s.answer = protocol.Answer{ByLog: byLog, CommentOnly: s.CommentOnly, MAC: o.mac(o.saved), Archive: a}.Encode()
 	s.sent, s.through = 0, o.saved
 	o.answering = append(o.answering, s)
 	o.held += len(s.answer)

@@ -29,10 +29,12 @@ const (
 
 // A Session is one laptop's conversation with an owner. The host fills in the exported fields.
 type Session struct {
-	Write   bool          // the laptop may edit
-	Subject string        // who the laptop's token says that it is
-	Meter   *limits.Meter // what its work is charged to; nil for no limits
-	Peer    any           // the host's own
+	Write       bool          // the laptop may edit
+	CommentOnly bool          // but only by anchoring comments
+	Subject     string        // who the laptop's token says that it is
+	Person      string        // and the name that it gives them
+	Meter       *limits.Meter // what its work is charged to; nil for no limits
+	Peer        any           // the host's own
 
 	id   uint64
 	name string
@@ -173,7 +175,7 @@ func (o *Owner) presence(from *Session, data []byte) {
 		return
 	}
 	from.present = len(data) > 0
-	o.Send(o.followers, protocol.Presence{Laptop: from.id, Name: from.name, Data: data}.Encode(), false)
+	o.Send(o.followers, protocol.Presence{Laptop: from.id, Subject: from.Subject, Name: from.Person, Data: data}.Encode(), false)
 }
 
 // Waiting reports whether there is anything to Take.

@@ -109,6 +109,8 @@ func (o *Owner) beginOffer(s *Session, first protocol.Offer) *protocol.Refusal {
 	switch {
 	case !s.Write:
 		return refuseReadOnly()
+	case s.CommentOnly: // a state could hold any text
+		return refuseCommentOnly()
 	case !o.Recovering():
 		return notAdopted("the manuscript is not in recovery")
 	case o.Attester == nil || !o.Attester.Verify(first.Attestation):

@@ -231,15 +231,16 @@ func readPart(r *wire.Reader, most uint64) Part {
 
 // An Answer is what the parts from the owner make when they are joined.
 type Answer struct {
-	ByLog   bool // the archive has no snapshot, and continues the laptop's own log
-	MAC     MAC  // of the position at which the archive ends
-	Archive manuscriptlog.Archive
+	ByLog       bool // the archive has no snapshot, and continues the laptop's own log
+	CommentOnly bool // the laptop's token may only comment
+	MAC         MAC  // of the position at which the archive ends
+	Archive     manuscriptlog.Archive
 }
 
 // Encode returns the bytes to be sent in parts.
 func (a Answer) Encode() []byte {
 	w := make(wire.Writer, 0, a.Archive.Size()+32*(len(a.Archive.Segments)+2))
-	w.Bool(a.ByLog)
+	w.Flags(a.ByLog, a.CommentOnly)
 	w.Raw(a.MAC[:])
 	a.Archive.Write(&w)
 	return w
@@ -248,7 +249,9 @@ func (a Answer) Encode() []byte {
 // DecodeAnswer is the inverse of Encode.
 func DecodeAnswer(b []byte) (Answer, error) {
 	r := &wire.Reader{Rest: b}
-	a := Answer{ByLog: r.Bool(), MAC: readMAC(r), Archive: manuscriptlog.ReadArchive(r)}
+	var a Answer
+	r.Flags(&a.ByLog, &a.CommentOnly)
+	a.MAC, a.Archive = readMAC(r), manuscriptlog.ReadArchive(r)
 	return a, r.Done()
 }
 
@@ -342,15 +345,16 @@ func EncodeAnnouncement(data []byte) []byte { return append([]byte{MsgPresence},
 
 // A Presence is an announcement as the owner passes it on. The laptop has gone if Data is empty.
 type Presence struct {
-	Laptop uint64
-	Name   string
-	Data   []byte
+	Laptop        uint64
+	Subject, Name string // from the laptop's token
+	Data          []byte
 }
 
 // Encode returns the message.
 func (p Presence) Encode() []byte {
 	w := wire.Writer{MsgPresence}
 	w.Fixed(p.Laptop)
+	w.Text(p.Subject)
 	w.Text(p.Name)
 	w.Raw(p.Data)
 	return w
@@ -359,7 +363,7 @@ func (p Presence) Encode() []byte {
 // DecodePresence is the inverse of Encode.
 func DecodePresence(msg []byte) (Presence, error) {
 	r := open(msg, MsgPresence)
-	p := Presence{Laptop: r.Fixed(), Name: r.Text()}
+	p := Presence{Laptop: r.Fixed(), Subject: r.Text(), Name: r.Text()}
 	p.Data = r.Rest
 	return p, r.Err
 }

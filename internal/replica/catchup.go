@@ -145,9 +145,14 @@ func (m *Manuscript) catchUp(answer protocol.Answer) error {
 	if next.Ledger.Erased || m.writes() && !next.Ledger.Member(m.id).Pins(next.Ledger.Newest().Cut) {
 		return errMustAsk // a cut came between the grant and the answer
 	}
+	m.setCommentOnly(answer.CommentOnly)
 	v := m.judge(next.Ledger)
-	if v.misfit == forked && m.forked && m.former == 0 {
-		// Once may be a disk that was restored. Twice is a copy that is still in use, so the two part ways.
+	// Once may be a disk that was restored. Twice is a copy that is still in use, so the two part ways.
+	hasTwin := v.misfit == forked && m.forked
+	// A commenter may not offer its state. Its stream in the lost log may yet come back in a writer's, which could not
+	// be adopted if the stream had gone on differently here.
+	mayBeAdopted := v.misfit == diverged && m.commentOnly && next.Ledger.Recovery.Open
+	if (hasTwin || mayBeAdopted) && m.former == 0 {
 		m.former = m.id
 		m.newKey()
 		m.disk.identity = true

@@ -123,7 +123,7 @@ func (id *identity) write(w *wire.Writer) {
 	w.Raw(id.key[:])
 	w.Uint(id.former)
 	w.Uint(id.starts)
-	w.Flags(id.forked, id.keepsPin)
+	w.Flags(id.forked, id.keepsPin, id.commentOnly)
 	w.Byte(byte(id.membership))
 }
 
@@ -131,7 +131,7 @@ func (id *identity) read(r *wire.Reader) {
 	copy(id.key[:], r.Raw(len(id.key)))
 	id.former = r.Uint()
 	id.starts = r.Upto(1 << 36)
-	r.Flags(&id.forked, &id.keepsPin)
+	r.Flags(&id.forked, &id.keepsPin, &id.commentOnly)
 	id.membership = membership(r.Upto(uint64(releasing)))
 }
 

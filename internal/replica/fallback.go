@@ -129,7 +129,12 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, v verdict) (remake, erro
 	mine, current := m.state.Doc.Delta(), next.Doc.Delta()
 	notice := Notice{Kind: FellBack, Reason: v.misfit.String(), Copy: mine}
 	var patch delta.Delta
+	commenter := m.commentOnly && hasOnlyAnchors(m.outbox.items[v.logged:])
 	switch {
+	case commenter && v.misfit == diverged:
+		patch = moveAnchors(withoutLostAnchors(m.base(v.logged), current), mine, current)
+	case commenter:
+		patch = moveAnchors(m.base(v.logged), mine, current)
 	case m.state.Ledger.Index == 0 && m.row(next.Ledger).Count == 0:
 		notice = Notice{Kind: Reinserted, Reason: "the text was written before the manuscript's first sync"}
 		patch = appendTo(current, mine)
@@ -214,7 +219,7 @@ func (m *Manuscript) swapOutbox(r remake, v verdict) {
 	if r.notice.Kind == FellBack {
 		m.disk.keep(r.notice.Copy)
 	}
-	if r.notice.Kind == FellBack && len(r.notice.Edits) > 0 {
+	if r.notice.Kind == FellBack && len(r.notice.Edits) > 0 && !m.commentOnly {
 		m.queue(item{kind: manuscriptlog.Fallback})
 	}
 	m.queueEdits(r.notice.Edits, action)

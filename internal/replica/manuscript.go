@@ -9,6 +9,7 @@
 //	catchup.go       taking entries and answers
 //	offer.go         giving the state back to a service that has been restored
 //	fallback.go      what happens when the outbox no longer fits the log
+//	commenter.go     a laptop that may only comment
 //	cutting.go       taking a cut without making edits wait
 //	disk.go          the local log
 //	laptop.go        the connection, and when to write and to retry
@@ -29,7 +30,7 @@ import (
 // Options configure a Manuscript. Only Random is required. The hooks must not call back into the manuscript.
 type Options struct {
 	Random   func() uint64 // never the same sequence twice, not even from a restored backup
-	Name     string        // shown to operators and co-editors
+	Name     string        // shown to operators
 	ReadOnly bool          // take no pin; ignored while one is already held
 	Types    text.Types
 
@@ -83,6 +84,7 @@ type Status struct {
 	Settled      bool              // following, and the log holds all that the laptop has to say
 	Left         bool              // it has released its pins, and its disk may be deleted
 	PinExpires   bool              // see Options.PinExpiry
+	CommentOnly  bool              // it can anchor comments, and make no other edit
 	Refusal      *protocol.Refusal // why it cannot sync, if it cannot
 }
 
@@ -116,12 +118,13 @@ type Manuscript struct {
 
 // identity is what a laptop remembers about itself.
 type identity struct {
-	key        protocol.Key
-	former     uint64 // the id under which the outbox was written, if the key has changed since
-	starts     uint64 // rises at every start, so that asks do
-	forked     bool   // it has found its stream continued by somebody else before
-	keepsPin   bool   // its pin must not expire
-	membership membership
+	key         protocol.Key
+	former      uint64 // the id under which the outbox was written, if the key has changed since
+	starts      uint64 // rises at every start, so that asks do
+	forked      bool   // it has found its stream continued by somebody else before
+	keepsPin    bool   // its pin must not expire
+	commentOnly bool   // the service has said that its token may only comment
+	membership  membership
 }
 
 // membership is how far a laptop has got in leaving a manuscript. It only moves forwards.
@@ -180,7 +183,7 @@ func (m *Manuscript) SetReadOnly(readOnly bool) (changed bool) {
 	if readOnly && m.holds != manuscriptlog.NoCut && m.outbox.edits == 0 && m.membership == staying {
 		m.newKey()
 		m.useWriter(m.options.Random())
-		m.former, m.forked, m.keepsPin = 0, false, false
+		m.former, m.forked, m.keepsPin, m.commentOnly = 0, false, false, false
 		m.holds, m.outbox = manuscriptlog.NoCut, outbox{}
 		m.disk.identity, m.disk.replace = true, true
 	}
@@ -212,22 +215,22 @@ func (m *Manuscript) Unsent() (edits []text.Edit) {
 
 // Insert types s before a position. Like the other ways to edit, it returns the edits that it made.
 func (m *Manuscript) Insert(at int, s string) ([]text.Edit, error) {
-	return m.act(func(by text.Author) ([]text.Edit, error) { return m.state.Doc.Insert(by, at, s) })
+	return m.act(false, func(by text.Author) ([]text.Edit, error) { return m.state.Doc.Insert(by, at, s) })
 }
 
 // Delete deletes n characters.
 func (m *Manuscript) Delete(at, n int) ([]text.Edit, error) {
-	return m.act(func(by text.Author) ([]text.Edit, error) { return m.state.Doc.Delete(by, at, n) })
+	return m.act(false, func(by text.Author) ([]text.Edit, error) { return m.state.Doc.Delete(by, at, n) })
 }
 
 // Mark sets an attribute on n characters, or removes it if its value is empty.
 func (m *Manuscript) Mark(at, n int, a delta.Attribute) ([]text.Edit, error) {
-	return m.act(func(by text.Author) ([]text.Edit, error) { return m.state.Doc.Mark(by, at, n, a) })
+	return m.act(protocol.IsAnchor(a), func(by text.Author) ([]text.Edit, error) { return m.state.Doc.Mark(by, at, n, a) })
 }
 
 // Edit applies a patch.
 func (m *Manuscript) Edit(patch delta.Delta) ([]text.Edit, error) {
-	return m.act(func(by text.Author) ([]text.Edit, error) { return m.state.Doc.Edit(by, patch) })
+	return m.act(onlyAnchors(patch), func(by text.Author) ([]text.Edit, error) { return m.state.Doc.Edit(by, patch) })
 }
 
 func (m *Manuscript) refuseEdit() error {
@@ -242,9 +245,12 @@ func (m *Manuscript) refuseEdit() error {
 	return nil
 }
 
-func (m *Manuscript) act(edit func(text.Author) ([]text.Edit, error)) ([]text.Edit, error) {
+func (m *Manuscript) act(isComment bool, edit func(text.Author) ([]text.Edit, error)) ([]text.Edit, error) {
 	if err := m.refuseEdit(); err != nil {
 		return nil, err
+	}
+	if m.commentOnly && !isComment {
+		return nil, ErrCommentOnly
 	}
 	edits, err := edit(text.Author{Replica: m.replica, Types: m.options.Types})
 	if len(edits) > 0 {
@@ -294,7 +300,7 @@ func (m *Manuscript) Leave() {
 func (m *Manuscript) Status() Status {
 	s := Status{
 		Made: m.made, Acknowledged: m.disk.acknowledged, Saved: m.made, Unsaved: m.outbox.edits,
-		Following: m.phase == following, Left: m.phase == left, Refusal: m.refusal,
+		Following: m.phase == following, Left: m.phase == left, Refusal: m.refusal, CommentOnly: m.commentOnly,
 	}
 	s.Settled = s.Following && len(m.outbox.items) == 0 && m.membership == staying
 	s.PinExpires = m.writes() && (m.pinExpiry() > 0 || m.options.PinExpiry > 0 && m.row(m.state.Ledger).Expiry > 0)

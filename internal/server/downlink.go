@@ -98,7 +98,8 @@ func (l *downlink) handle(kind byte, number uint64, data []byte) {
 		l.pong()
 	case kind == linkOpen && s == nil:
 		s = &session{link: l, number: number}
-		s.Write, s.Subject, s.Peer = r.Bool(), r.Text(), s
+		r.Flags(&s.Write, &s.CommentOnly)
+		s.Subject, s.Person, s.Peer = r.Text(), r.Text(), s
 		l.sessions[number] = s
 		p.manuscript(r.Text()).join(s)
 	case kind == linkCall:

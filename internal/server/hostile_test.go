@@ -126,7 +126,7 @@ func (g *target) link(c Conn, name string) (send func(msg []byte)) {
 		putFrame(&w, kind, number, data)
 		h.Receive(w)
 	}
-	open := wire.Writer{0, 0}
+	open := wire.Writer{0, 0, 0}
 	open.Text(name)
 	put(linkHello, 0, []byte(linkVersion))
 	put(linkOpen, 1, open)

@@ -161,12 +161,13 @@ func (l *laptop) authenticate(token string) *protocol.Refusal {
 	} else if err != nil {
 		return protocol.Refuse(protocol.Unauthorized, "%v", err)
 	}
+	renamed := claims.Subject != l.claims.Subject || claims.Name != l.claims.Name
 	l.token, l.claims = token, claims
 	l.cancel()
 	// Look again at least hourly, in case the clock is set meanwhile.
 	l.cancel = env.After(min(max(claims.Expires.Sub(env.Wall()), tick), time.Hour), l.recheck)
 	for _, c := range l.sorted() {
-		if claims.Level(c.name) != c.level {
+		if renamed || claims.Level(c.name) != c.level {
 			l.close(c)
 			l.refuse(c.number, refuseMoved)
 		}
@@ -193,8 +194,9 @@ func (l *laptop) open(number uint32, name string) *protocol.Refusal {
 	}
 	c := &channel{laptop: l, number: number, name: name, level: level, route: l.server.routeOf(name)}
 	var w wire.Writer
-	w.Bool(level >= auth.Write)
+	w.Flags(level >= auth.Comment, level == auth.Comment)
 	w.Text(l.claims.Subject)
+	w.Text(l.claims.DisplayName())
 	w.Text(name)
 	l.channels[number], l.named[name] = c, c
 	l.served.Store(0)

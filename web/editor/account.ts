@@ -71,8 +71,7 @@ export function route(): Route {
   return { account: accountOf(subject, tokens, doc ?? ""), doc };
 }
 
-export const writerName = (account: Account) => localStorage.getItem("stet.name") || account.subject || "Anonymous";
-export const setWriterName = (name: string) => localStorage.setItem("stet.name", name);
+export const writerName = (account: Account) => readToken(account.token)?.name || "Anonymous";
 
 const newKey = (account: Account, doc: string) => `stet.new.${JSON.stringify([account.subject, doc])}`;
 

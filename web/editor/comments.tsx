@@ -1,16 +1,16 @@
 import type { Editor } from "@tiptap/core";
 import { Check, RotateCcw, Trash2 } from "lucide";
 import { useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
-import type { Manuscript } from "../src/browser.js";
+import type { Manuscript, Signatures, Signer } from "../src/browser.js";
 import { visibleBlocks } from "../src/prosemirror/long-text.js";
-import { addNote, deleteThread, newId, readThreads, type Note, type Thread } from "./threads.js";
+import { addNote, authorOf, deleteThread, newId, readThreads, signNote, type Note, type Thread } from "./threads.js";
 import { onEditor } from "./toolbar.js";
 import { ago, Avatar, listen, Panel, Tool, useRefresh } from "./ui.js";
 
 type Comments = ReturnType<typeof useComments>;
 
 /** The threads of a manuscript, and all that can be done to them. */
-export function useComments(editor: Editor, notes: Manuscript, writer: () => string) {
+export function useComments(editor: Editor, notes: Manuscript, signatures: Signatures, writer: () => string) {
   const version = useRefresh((refresh) => [notes.on("change", refresh)], [notes], 0);
   const threads = useMemo(() => readThreads(notes), [version]);
   const [chosen, choose] = useState<string>();
@@ -55,6 +55,8 @@ export function useComments(editor: Editor, notes: Manuscript, writer: () => str
     bare: draft ?? bare,
     active,
     choose,
+    notes,
+    signatures,
     readOnly: notes.readOnly,
     start() {
       const { from, to, empty } = editor.state.selection;
@@ -69,13 +71,14 @@ export function useComments(editor: Editor, notes: Manuscript, writer: () => str
       });
       editor.view.dispatch(editor.state.tr.addMark(from, to, type.create({ id })));
     },
-    add(thread: Thread, note: Pick<Note, "text" | "resolved">) {
-      void addNote(notes, {
+    async add(thread: Thread, note: Pick<Note, "text" | "resolved">) {
+      const signed = await signNote(notes, signatures, {
         thread: thread.id,
         by: writer(),
         ...note,
         quote: thread === draft ? thread.quote : undefined,
       });
+      void addNote(notes, signed);
       setDraft(undefined);
       choose(note.resolved ? undefined : thread.id);
     },
@@ -179,6 +182,28 @@ export function CommentsPanel({ comments, onClose }: { comments: Comments; onClo
   );
 }
 
+/** Who wrote a note. A name that the service does not vouch for never looks like one that it does. */
+function Author({ note, comments: { notes, signatures } }: { note: Note; comments: Comments }) {
+  const [author, setAuthor] = useState<Signer | "checking" | undefined>("checking");
+  useLayoutEffect(() => {
+    const check = () => void authorOf(notes, signatures, note).then(setAuthor);
+    check();
+    return signatures.onChange(check);
+  }, []);
+  if (author === "checking") return <span class="author" />;
+  if (!author)
+    return (
+      <span class="author unverified" title="This was imported, or changed since, or written under another’s name.">
+        <small>Unverified</small> <i>{note.by}</i>
+      </span>
+    );
+  return (
+    <span class="author verified" title={`Signed by ${author.subject}`}>
+      <Avatar name={author.name} /> <b>{author.name}</b>
+    </span>
+  );
+}
+
 function Card({
   thread,
   comments,
@@ -217,7 +242,7 @@ function Card({
       {thread.remarks.map((note, i) => (
         <div class="remark" key={note.id}>
           <header>
-            <Avatar name={note.by} /> <b>{note.by}</b> <time>{ago(note.at)}</time>
+            <Author key={JSON.stringify(note)} note={note} comments={comments} /> <time>{ago(note.at)}</time>
             {i === 0 && !comments.readOnly && !thread.resolved && (
               <Tool icon={Check} label="Resolve" onClick={() => comments.add(thread, { resolved: true })} />
             )}

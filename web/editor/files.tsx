@@ -107,7 +107,7 @@ export function Files(props: { doc: Manuscript; notes: Manuscript; account: Acco
             Import anyway
           </button>
         ) : (
-          <button disabled={busy || doc.readOnly} onClick={() => picker.current!.click()}>
+          <button disabled={busy || !doc.editable} onClick={() => picker.current!.click()}>
             <Icon of={Upload} /> Import…
           </button>
         )}

@@ -4,9 +4,9 @@ import "./style.css";
 
 import { Menu } from "lucide";
 import { render } from "preact";
-import { useEffect, useMemo, useState } from "preact/hooks";
-import { connect } from "../src/browser.js";
-import { accounts, route, serviceUrl, tokensKey, writerName, type Account, pinExpiryDays } from "./account.js";
+import { useEffect, useMemo, useRef, useState } from "preact/hooks";
+import { connect, Signatures } from "../src/browser.js";
+import { accounts, route, serviceUrl, tokensKey, type Account, pinExpiryDays } from "./account.js";
 import { Sidebar } from "./sidebar.js";
 import { listen, Tool } from "./ui.js";
 import { UnsentBanners, useUnsent } from "./unsent.js";
@@ -41,10 +41,14 @@ function App() {
 }
 
 function Desk({ account, doc }: { account: Account; doc?: string }) {
-  const stet = useMemo(
-    () => connect({ url: serviceUrl, token: account.tokens, name: writerName(account), pinExpiryDays }),
+  const stet = useMemo(() => connect({ url: serviceUrl, token: account.tokens, pinExpiryDays }), []);
+  const latest = useRef(account);
+  latest.current = account;
+  const signatures = useMemo(
+    () => new Signatures({ url: serviceUrl, token: () => latest.current.token, storage: localStorage }),
     [],
   );
+  useEffect(() => () => signatures.close(), []);
   const unsent = useUnsent(stet, account);
   const [listed, setListed] = useState(!doc);
   useEffect(() => () => void stet.close(), []);
@@ -59,7 +63,15 @@ function Desk({ account, doc }: { account: Account; doc?: string }) {
       <Sidebar stet={stet} account={account} unsent={unsent} current={doc} onChoose={() => setListed(false)} />
       <div class="scrim" onClick={() => setListed(!doc)} />
       {doc ? (
-        <Workspace key={doc} stet={stet} account={account} name={doc} menu={menu} unsent={unsent} />
+        <Workspace
+          key={doc}
+          stet={stet}
+          signatures={signatures}
+          account={account}
+          name={doc}
+          menu={menu}
+          unsent={unsent}
+        />
       ) : (
         <main class="blank">
           <h1>Choose a manuscript</h1>

@@ -67,7 +67,7 @@ export function RecoveredPanel({ doc, paragraphs, editor, onClose }: Props & { e
   return (
     <Panel title="Recovered paragraphs" onClose={onClose}>
       <p class="hint">Keeping one leaves the other version in place too. You can undo either choice.</p>
-      {!doc.readOnly && (
+      {doc.editable && (
         <p class="choices">
           <button onClick={() => settleAll(doc, keepRecovered)}>Keep all</button>
           <button onClick={() => settleAll(doc, dropRecovered)}>Drop all</button>
@@ -78,7 +78,7 @@ export function RecoveredPanel({ doc, paragraphs, editor, onClose }: Props & { e
           <blockquote title="Show in the text" onClick={() => reveal(editor, withText.indexOf(paragraph))}>
             {paragraph.text.replaceAll("\ufffc", "▣") || "(A block with no text.)"}
           </blockquote>
-          {!doc.readOnly && (
+          {doc.editable && (
             <p class="choices">
               <button onClick={() => settleOne(doc, keepRecovered, paragraph)}>Keep</button>
               <button onClick={() => settleOne(doc, dropRecovered, paragraph)}>Drop</button>

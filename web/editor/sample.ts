@@ -43,7 +43,7 @@ const sample: Delta = [
 export async function fillSample(stet: Stet) {
   const [doc, comments] = await Promise.all([stet.open(sampleName), stet.open(commentsOf(sampleName))]);
   await Promise.all([doc.saved(), comments.saved()]);
-  if (!doc.readOnly && doc.length + comments.length === 0) {
+  if (doc.editable && doc.length + comments.length === 0) {
     void doc.edit(sample);
     const text =
       "Select some words and press the speech bubble to start a thread like this one. Replies work offline too.";

@@ -1,11 +1,16 @@
 import { useEffect, useState } from "preact/hooks";
 import type { Manuscript } from "../src/browser.js";
-import { levelOn } from "../src/token.js";
 import { api, pathOf, type Account } from "./account.js";
 import { Dialog } from "./ui.js";
 
+const allowed: Record<string, string> = {
+  read: "read the manuscript and its comments",
+  comment: "comment on the manuscript but not edit it",
+  write: "edit and comment",
+};
+
 export function Share({ doc, account, onClose }: { doc: Manuscript; account: Account; onClose(): void }) {
-  const levels = levelOn(account, doc.name) === "read" ? ["read"] : ["read", "write"];
+  const levels = doc.readOnly ? ["read"] : doc.editable ? ["read", "comment", "write"] : ["read", "comment"];
   const [level, setLevel] = useState("read");
   const [result, setResult] = useState<{ link?: string; expires?: string; problem?: string; copied?: boolean }>({});
   useEffect(() => {
@@ -27,7 +32,7 @@ export function Share({ doc, account, onClose }: { doc: Manuscript; account: Acc
       <div class="choices" role="radiogroup">
         {levels.map((choice) => (
           <button role="radio" aria-checked={choice === level} onClick={() => setLevel(choice)}>
-            {choice === "read" ? "Can read" : "Can write"}
+            Can {choice}
           </button>
         ))}
       </div>
@@ -36,7 +41,7 @@ export function Share({ doc, account, onClose }: { doc: Manuscript; account: Acc
         <p class="problem">{result.problem}</p>
       ) : (
         <p class="hint">
-          Anyone with this link can {level === "read" ? "read the manuscript and its comments" : "edit and comment"}
+          Anyone with this link can {allowed[level]}
           {result.expires && ` until ${new Date(result.expires).toLocaleDateString([], { dateStyle: "long" })}`}.
         </p>
       )}

@@ -2,7 +2,7 @@ import { Cloud, Plus } from "lucide";
 import { useEffect, useState } from "preact/hooks";
 import type { Stet, Summary } from "../src/browser.js";
 import { levelOn } from "../src/token.js";
-import { accounts, linkTo, listOnServer, setNew, setWriterName, writerName, type Account } from "./account.js";
+import { accounts, linkTo, listOnServer, setNew, writerName, type Account } from "./account.js";
 import { isComments } from "./threads.js";
 import { Avatar, Icon, listen, plural, Prompt, Tool } from "./ui.js";
 import type { Unsent } from "./unsent.js";
@@ -22,7 +22,7 @@ export function Sidebar({
 }) {
   const [held, setHeld] = useState<Summary[]>([]);
   const [remote, setRemote] = useState<string[]>([]);
-  const [asking, setAsking] = useState<"new" | "name">();
+  const [asking, setAsking] = useState<"new">();
   useEffect(() => {
     const refresh = () => void stet.list().then(setHeld, () => {});
     const timer = setInterval(refresh, 2000);
@@ -38,7 +38,7 @@ export function Sidebar({
     ...new Set([...held.map(({ name }) => name), ...remote, ...named(account), ...(current ? [current] : [])]),
   ];
   const prefix = Object.entries(account.grants)
-    .find(([name, level]) => name.endsWith("*") && level !== "read")?.[0]
+    .find(([name, level]) => name.endsWith("*") && ["write", "admin"].includes(level))?.[0]
     .slice(0, -1);
   const others = accounts().filter(({ subject }) => subject !== account.subject);
   const badge = (subject: string, name: string) => {
@@ -64,10 +64,6 @@ export function Sidebar({
       return `Your link lets you make only names that start with “${prefix}”.`;
     if (!names.includes(name)) setNew(account, name, true);
     location.hash = linkTo(account, name);
-  };
-  const rename = (name: string) => {
-    setWriterName(name);
-    stet.setName(writerName(account));
   };
 
   return (
@@ -113,9 +109,9 @@ export function Sidebar({
           )),
         )}
       </ul>
-      <button class="writer" title="Change your name" onClick={() => setAsking("name")}>
+      <div class="writer" title={`Signed in as ${account.subject}`}>
         <Avatar name={writerName(account)} /> <span>{writerName(account)}</span>
-      </button>
+      </div>
       {asking === "new" && (
         <Prompt
           title="New manuscript"
@@ -123,16 +119,6 @@ export function Sidebar({
           value={prefix}
           action="Create"
           onSubmit={create}
-          onClose={() => setAsking(undefined)}
-        />
-      )}
-      {asking === "name" && (
-        <Prompt
-          title="Your name"
-          label="Shown with your cursor and your comments"
-          value={writerName(account)}
-          action="Save"
-          onSubmit={rename}
           onClose={() => setAsking(undefined)}
         />
       )}

@@ -63,6 +63,7 @@ function describe({ doc, notes, elsewhere }: Work): [state: string, icon: IconNo
   }
   if (readOnly) return ["saved", Eye, "Read only", "Your link lets you read this manuscript."];
   if (waiting > 0) return ["syncing", Laptop, "On this laptop", `${safe}, and is on its way to the server.`];
+  if (!doc.editable) return ["saved", Check, "Comments only", "The server has all of your comments. You may not edit."];
   return ["saved", Check, "Saved", "The server has everything."];
 }
 
@@ -131,7 +132,9 @@ export function Notices({
         banner(
           "fallback",
           "Please look over your offline edits.",
-          "They could not be placed exactly, so they were merged paragraph by paragraph. Nothing that you typed was dropped.",
+          doc.status.commentOnly
+            ? "Your comments could not be placed exactly, so they were put on the same words where those remain."
+            : "They could not be placed exactly, so they were merged paragraph by paragraph. Nothing that you typed was dropped.",
           () => copy.delta,
           dismissCopy,
         )}

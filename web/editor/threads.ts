@@ -1,7 +1,8 @@
 // Comment threads. A thread's anchor is a comment mark in the manuscript. What people said is in a second manuscript,
 // NAME/comments, one line of JSON for each note, so it is stored, synced and merged like any other text.
+// Any writer can change such a line, so its `by` counts only if its signature holds.
 
-import type { Manuscript } from "../src/browser.js";
+import type { Manuscript, Signatures, Signer } from "../src/browser.js";
 import { count, textOf } from "../src/delta.js";
 
 export const commentsOf = (doc: string) => `${doc}/comments`;
@@ -18,6 +19,8 @@ export interface Note {
   resolved?: boolean;
   /** The text that was commented on, kept in case it is deleted. */
   quote?: string;
+  /** The author's, of all the above. Imported notes have none. */
+  signature?: string;
 }
 
 export interface Thread {
@@ -32,7 +35,7 @@ export const newId = () => crypto.randomUUID().slice(-12);
 function parse(line: string): Note | undefined {
   try {
     const note = JSON.parse(line);
-    const texts = [note.thread, note.by, note.text ?? "", note.quote ?? ""];
+    const texts = [note.thread, note.by, note.text ?? "", note.quote ?? "", note.signature ?? ""];
     return texts.every((field) => typeof field === "string") && typeof note.at === "number" ? note : undefined;
   } catch {
     return undefined;
@@ -42,9 +45,16 @@ function parse(line: string): Note | undefined {
 /** Notes count in the order of their lines, which is the same for everybody. A reply reopens its thread. */
 export function readThreads(comments: Manuscript): Map<string, Thread> {
   const threads = new Map<string, Thread>();
+  const signed = new Set<string>();
   for (const line of comments.lines.all) {
     const note = parse(textOf(line.ops));
     if (!note) continue;
+    if (note.signature) {
+      // A copy of a signed "Yes" must not pass as the answer to a later question.
+      const identity = JSON.stringify([note.thread, note.id]);
+      if (signed.has(identity)) continue;
+      signed.add(identity);
+    }
     const thread = threads.get(note.thread) ?? { id: note.thread, quote: "", remarks: [], resolved: false };
     threads.set(thread.id, thread);
     thread.quote ||= note.quote ?? "";
@@ -54,8 +64,27 @@ export function readThreads(comments: Manuscript): Map<string, Thread> {
   return new Map([...threads].filter(([, thread]) => thread.remarks.length > 0));
 }
 
-export function addNote(comments: Manuscript, { thread, ...rest }: Omit<Note, "id" | "at">): Promise<void> {
+type NewNote = Omit<Note, "id" | "at"> & Partial<Note>;
+
+export function addNote(comments: Manuscript, { thread, ...rest }: NewNote): Promise<void> {
   return comments.insert(comments.length, `${JSON.stringify({ thread, id: newId(), at: Date.now(), ...rest })}\n`);
+}
+
+/** What a note's signature covers. It names the manuscript and the thread, so that the note cannot be moved. */
+const messageOf = (comments: Manuscript, { thread, id, at, by, text, quote, resolved }: Note) =>
+  JSON.stringify(["stet note", comments.name, thread, id, at, by, text, quote, resolved]);
+
+/** Returns a note with its signature, or without if this laptop cannot sign. It is better unverified than lost. */
+export async function signNote(comments: Manuscript, signatures: Signatures, unsigned: NewNote): Promise<Note> {
+  const note = { id: newId(), at: Date.now(), ...unsigned };
+  const signed = await signatures.sign(({ name }) => messageOf(comments, { ...note, by: name })).catch(() => {});
+  return signed ? { ...note, by: signed.signer.name, signature: signed.signature } : note;
+}
+
+/** Returns the author of a note, if the service vouches that they wrote exactly this. */
+export async function authorOf(comments: Manuscript, signatures: Signatures, note: Note): Promise<Signer | undefined> {
+  const signer = await signatures.verify(messageOf(comments, note), note.signature ?? "");
+  return signer?.name === note.by ? signer : undefined;
 }
 
 export function deleteThread(comments: Manuscript, id: string): Promise<void> {

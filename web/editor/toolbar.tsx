@@ -130,6 +130,21 @@ export function Toolbar({ editor, doc, onComment }: { editor: Editor; doc: Manus
     [editor],
   );
   if (doc.readOnly) return null;
+  const commentTool = (
+    <Tool
+      icon={MessageSquarePlus}
+      label="Comment"
+      keys="Alt+M"
+      disabled={editor.state.selection.empty}
+      onClick={onComment}
+    />
+  );
+  if (!doc.editable)
+    return (
+      <div class="toolbar" role="toolbar" aria-label="Commenting">
+        {commentTool}
+      </div>
+    );
 
   const { empty, from, to } = editor.state.selection;
   const small = to - from < 20_000; // looking through a whole selected book would take too long
@@ -151,7 +166,7 @@ export function Toolbar({ editor, doc, onComment }: { editor: Editor; doc: Manus
       <Tool icon={Redo2} label="Redo" keys="Shift+Z" disabled={!doc.status.canRedo} onClick={() => doc.redo()} />
       <hr />
       <Tool icon={Link} label="Link" keys="K" on={!!href} onClick={() => setLinking(true)} />
-      <Tool icon={MessageSquarePlus} label="Comment" keys="Alt+M" disabled={empty} onClick={onComment} />
+      {commentTool}
       {groups.map((group) => (
         <>
           <hr />

@@ -55,7 +55,7 @@ async function call({ doc, account }: Props, method: string, rest = "", body?: u
 }
 
 export function Versions(props: Props) {
-  const { doc, account, onClose } = props;
+  const { doc, onClose } = props;
   const [list, setList] = useState<{ versions: Version[]; stored_bytes: number }>();
   const [chosenId, choose] = useState<number>();
   const [name, setName] = useState("");
@@ -82,7 +82,7 @@ export function Versions(props: Props) {
   return (
     <>
       <Panel title="Versions" onClose={onClose}>
-        {["write", "admin"].includes(levelOn(account, doc.name)) && (
+        {doc.editable && (
           <form class="naming" onSubmit={save}>
             <input
               aria-label="Name for the present text"
@@ -181,7 +181,7 @@ function Comparison(props: ComparisonProps) {
       download(`${doc.name} (${titleOf(version)}).html`, await response.text()),
     );
   const level = levelOn(account, doc.name);
-  const mayWrite = level === "write" || level === "admin";
+  const mayWrite = doc.editable;
   const other = others.find(({ id }) => String(id) === against);
   return (
     <section class="comparison" aria-label="Comparison" tabIndex={-1} ref={root}>

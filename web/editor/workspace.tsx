@@ -4,7 +4,7 @@ import { Editor } from "@tiptap/core";
 import { ChartLine, CloudOff, FileUp, History, MessagesSquare } from "lucide";
 import type { ComponentChildren } from "preact";
 import { useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
-import type { Manuscript, Stet } from "../src/browser.js";
+import type { Manuscript, Signatures, Stet } from "../src/browser.js";
 import { LongText, StetExtension } from "../src/tiptap.js";
 
 import { isNew, setNew, writerName, type Account } from "./account.js";
@@ -24,6 +24,7 @@ import { Versions } from "./versions.js";
 
 interface Props {
   stet: Stet;
+  signatures: Signatures;
   account: Account;
   name: string;
   menu: ComponentChildren;
@@ -102,11 +103,20 @@ function makeEditor(manuscript: Manuscript): Editor {
   });
 }
 
-function Open({ stet, account, name, menu, unsent, doc, notes }: Props & { doc: Manuscript; notes: Manuscript }) {
+function Open({
+  stet,
+  signatures,
+  account,
+  name,
+  menu,
+  unsent,
+  doc,
+  notes,
+}: Props & { doc: Manuscript; notes: Manuscript }) {
   const editor = useMemo(() => makeEditor(doc), []);
   const page = useRef<HTMLDivElement>(null);
   const [panel, setPanel] = useState<"comments" | "storage" | "share" | "files" | "versions" | "recovered">();
-  const comments = useComments(editor, notes, () => writerName(account));
+  const comments = useComments(editor, notes, signatures, () => writerName(account));
   const recovered = useRecovered(doc);
   useLayoutEffect(() => {
     page.current!.append(editor.view.dom);

@@ -9,6 +9,7 @@ export type { Attributes, Delta, Op } from "./delta.js";
 export type { Change, Manuscript, Status } from "./manuscript.js";
 export type { Copy, MarkType, Notice, Peer, Storage, Summary } from "./messages.js";
 export { isStoredImage } from "./images/source.js";
+export { Signatures, type SignatureOptions, type Signer } from "./signatures.js";
 export { dropRecovered, findRecovered, keepRecovered, type RecoveredParagraph } from "./recovered.js";
 
 export interface Options {
@@ -24,7 +25,7 @@ export interface Options {
    * refuses that one. If it fails, as it will offline, it is called again after a pause.
    */
   getToken?: () => string | Promise<string>;
-  /** What co-editors see beside this writer's cursor. */
+  /** What operators see this laptop as. Co-editors see the name in the token. */
   name?: string;
   /**
    * Where this laptop keeps its manuscripts: an IndexedDB name in a browser, a directory under Node. By default there is
@@ -184,11 +185,6 @@ export class Stet {
     this.#renewal?.watch(tokens[0]);
     this.#images.retry();
     this.#send({ op: "tokens", tokens });
-  }
-
-  /** Changes what co-editors see beside this writer's cursor. */
-  setName(name: string): void {
-    this.#send({ op: "name", name });
   }
 
   /** Waits for the disk, and stops. Edits that the service lacks are sent the next time. */

@@ -68,6 +68,7 @@ export class Manuscript {
     caughtUp: false,
     waiting: 0,
     readOnly: false,
+    commentOnly: false,
     missing: false,
     pinExpires: false,
     canUndo: false,
@@ -97,6 +98,11 @@ export class Manuscript {
 
   get readOnly(): boolean {
     return this.#engine.readOnly || this.#closed;
+  }
+
+  /** Whether the text can be changed, and not only read or commented on. */
+  get editable(): boolean {
+    return !this.readOnly && !this.#engine.commentOnly;
   }
 
   get status(): Status {

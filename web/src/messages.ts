@@ -14,8 +14,7 @@ export type Request =
   | { op: "leave"; call: number; name: string; discard: boolean }
   | { op: "list"; call: number }
   | { op: "resumed" }
-  | { op: "tokens"; tokens: string[] }
-  | { op: "name"; name: string };
+  | { op: "tokens"; tokens: string[] };
 
 /** Where a page stands after a change of engine. `page` is the id of its first session. */
 export interface Resumption {
@@ -50,6 +49,8 @@ export interface EngineStatus {
   /** Edits on this laptop's disk that the service has not yet saved. */
   waiting: number;
   readOnly: boolean;
+  /** Whether the service takes only the marks that anchor comments, such as `{comment: {c1: true}}`. */
+  commentOnly: boolean;
   /**
    * Whether the manuscript is empty only because this laptop has never been able to fetch it. Say so, and do not show a
    * blank page, unless the writer means to make a new one. What is written now is added to whatever the service has.
@@ -68,6 +69,8 @@ export interface EngineStatus {
 /** Somebody else who has the manuscript open. */
 export interface Peer {
   id: string;
+  /** Both are from their token, so the service vouches for them. Only the subject is certain to be unique. */
+  subject: string;
   name: string;
   selection?: [anchor: number, head: number];
 }

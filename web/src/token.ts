@@ -1,29 +1,44 @@
 // What a token says about itself. This only shapes the interface: the service checks every token for itself.
 
-export type Level = "none" | "read" | "write" | "admin";
+export type Level = "none" | "read" | "comment" | "write" | "admin";
 
 export interface Claims {
   subject: string;
+  /** What co-editors see them as. */
+  name: string;
   /** By manuscript name, or by a prefix followed by "*". */
   grants: Record<string, Level>;
+  /** The token has no grants, so the service asks its access hook. Until it refuses, all writing is taken as allowed. */
+  isOpen: boolean;
   /** Unix milliseconds, by the clock of whoever minted the token. */
   issued?: number;
   expires: number;
 }
 
+/** Reads base64url. */
+export const decodeBase64 = (text: string) =>
+  Uint8Array.from(atob(text.replace(/-/g, "+").replace(/_/g, "/")), (c) => c.charCodeAt(0));
+
+/** A JWT's claims, unchecked. */
+export const payloadOf = (jwt: string) => JSON.parse(new TextDecoder().decode(decodeBase64(jwt.split(".")[1])));
+
 export function readToken(token: string): Claims | undefined {
   try {
-    const bytes = Uint8Array.from(atob(token.split(".")[1].replace(/-/g, "+").replace(/_/g, "/")), (c) =>
-      c.charCodeAt(0),
-    );
-    const { sub = "", grants, iat, exp } = JSON.parse(new TextDecoder().decode(bytes));
-    return { subject: String(sub), grants: { ...grants }, issued: iat && iat * 1000, expires: exp * 1000 };
+    const { sub = "", name, preferred_username, email, grants, iat, exp } = payloadOf(token);
+    return {
+      subject: String(sub),
+      name: String(name || preferred_username || email || sub),
+      grants: { ...(grants ?? { "*": "write" }) },
+      isOpen: !grants,
+      issued: iat && iat * 1000,
+      expires: exp * 1000,
+    };
   } catch {
     return undefined;
   }
 }
 
-const levels: Level[] = ["none", "read", "write", "admin"];
+const levels: Level[] = ["none", "read", "comment", "write", "admin"];
 
 export const higher = (a: Level, b: Level) => (levels.indexOf(b) > levels.indexOf(a) ? b : a);
 

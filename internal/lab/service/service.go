@@ -61,6 +61,13 @@ func (s *Service) Connect(write bool) *Link {
 	return link
 }
 
+// ConnectCommenter opens a session whose token may only comment.
+func (s *Service) ConnectCommenter() *Link {
+	link := s.Connect(true)
+	link.session.CommentOnly = true
+	return link
+}
+
 // Send hands the owner a laptop's messages, and saves the result.
 func (k *Link) Send(msgs ...[]byte) {
 	for _, msg := range msgs {

@@ -5,7 +5,7 @@ import "github.com/stetsync/stet/internal/protocol"
 // Access is what a laptop's tokens say of one manuscript. The service has the last word: it may have revoked one.
 type Access struct {
 	ReadOnly  bool // the best of them allows only reading
-	HasReader bool // one of them allows only reading, so there is something to fall back on
+	HasReader bool // one of them allows only reading, or may, so there is something to fall back on
 }
 
 // SetAccess follows a change of tokens. A reader that may now write asks for a grant.

@@ -106,11 +106,6 @@ func (e *Engine) Request(tab string, message []byte) error {
 	case "resumed":
 		e.resumed(tab)
 		e.reportNow(tab)
-	case "name":
-		e.config.Name = r.Name
-		for _, m := range e.docs {
-			m.announceAt = 0
-		}
 	case "list":
 		e.answer(tab, r.Call, e.list(), nil)
 	case "storage":

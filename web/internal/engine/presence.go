@@ -17,14 +17,14 @@ const (
 	forgetAfter = 3 * repeatEvery
 )
 
-// A greeting is what a laptop tells its co-editors.
+// A greeting is what a laptop tells its co-editors. It has no name: the service adds the one in the laptop's token.
 type greeting struct {
-	Name      string          `json:"name"`
 	Selection *[2]text.Anchor `json:"selection,omitempty"`
 }
 
 type peer struct {
 	ID        string  `json:"id"`
+	Subject   string  `json:"subject"`
 	Name      string  `json:"name"`
 	Selection *[2]int `json:"selection,omitempty"`
 
@@ -70,9 +70,10 @@ func (m *manuscript) hear(p protocol.Presence) {
 		other = &peer{ID: laptopID(p.Laptop)}
 		m.peers[p.Laptop], m.announceAt = other, 0 // the newcomer has not heard of us
 	}
-	g := greeting{Name: p.Name}
+	var g greeting
 	_ = json.Unmarshal(p.Data, &g) // other applications may say other things, and are shown without a cursor
-	other.Name, other.unplaced, other.heard = g.Name, g.Selection, m.engine.now
+	other.Subject, other.Name = p.Subject, p.Name
+	other.unplaced, other.heard = g.Selection, m.engine.now
 }
 
 func (m *manuscript) tendPresence() {
@@ -83,7 +84,7 @@ func (m *manuscript) tendPresence() {
 	if !following {
 		m.announceAt = 0
 	} else if e.now >= m.announceAt {
-		g := greeting{Name: e.config.Name}
+		var g greeting
 		if m.selection != nil {
 			g.Selection = &[2]text.Anchor{doc.Anchor(m.selection[0]), doc.Anchor(m.selection[1])}
 		}

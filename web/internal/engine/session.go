@@ -34,16 +34,17 @@ type event struct {
 }
 
 type status struct {
-	Connected  bool   `json:"connected"`
-	CaughtUp   bool   `json:"caughtUp"`
-	Waiting    int    `json:"waiting"`
-	ReadOnly   bool   `json:"readOnly"`
-	Missing    bool   `json:"missing"`
-	PinExpires bool   `json:"pinExpires"`
-	CanUndo    bool   `json:"canUndo"`
-	CanRedo    bool   `json:"canRedo"`
-	Cut        uint32 `json:"cut"`
-	Error      string `json:"error,omitempty"`
+	Connected   bool   `json:"connected"`
+	CaughtUp    bool   `json:"caughtUp"`
+	Waiting     int    `json:"waiting"`
+	ReadOnly    bool   `json:"readOnly"`
+	CommentOnly bool   `json:"commentOnly"`
+	Missing     bool   `json:"missing"`
+	PinExpires  bool   `json:"pinExpires"`
+	CanUndo     bool   `json:"canUndo"`
+	CanRedo     bool   `json:"canRedo"`
+	Cut         uint32 `json:"cut"`
+	Error       string `json:"error,omitempty"`
 }
 
 func (s *session) startOpening(r request) {
@@ -329,8 +330,8 @@ func (s *session) deliver() {
 	status := status{
 		Connected: s.engine.Online() && now.Refusal == nil, CaughtUp: now.Following && s.kept >= s.caughtUpAt && !s.withheld,
 		Waiting: now.Unsaved, ReadOnly: s.access.ReadOnly || !s.laptop.CanEdit(), Missing: s.blank,
-		PinExpires: s.laptop.Status().PinExpires,
-		CanUndo:    s.undo.CanUndo(), CanRedo: s.undo.CanRedo(), Cut: s.laptop.Doc().Cut(),
+		PinExpires: now.PinExpires, CommentOnly: now.CommentOnly,
+		CanUndo: s.undo.CanUndo(), CanRedo: s.undo.CanRedo(), Cut: s.laptop.Doc().Cut(),
 	}
 	if why := s.refusal(); why != nil {
 		status.Error = why.Reason

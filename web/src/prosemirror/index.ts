@@ -17,6 +17,7 @@ import {
   type EditorState,
   type Transaction,
 } from "prosemirror-state";
+import { AddMarkStep, RemoveMarkStep, type Step } from "prosemirror-transform";
 import { DecorationSet, type EditorView } from "prosemirror-view";
 import { opLength, transformPosition, type Delta } from "../delta.js";
 import type { Change, Manuscript } from "../manuscript.js";
@@ -74,6 +75,12 @@ function travel(state: EditorState, way: "undo" | "redo", really: boolean): bool
   return really || manuscript.status[way === "undo" ? "canUndo" : "canRedo"];
 }
 
+function allows(manuscript: Manuscript, tr: Transaction): boolean {
+  const anchors = (step: Step) =>
+    (step instanceof AddMarkStep || step instanceof RemoveMarkStep) && step.mark.type.name === "comment";
+  return manuscript.editable || (!manuscript.readOnly && tr.steps.every(anchors));
+}
+
 /** The plugin replaces the editor's content with the manuscript's. It has its own undo: use no history plugin with it. */
 export function stetPlugin(manuscript: Manuscript): Plugin {
   return new Plugin<State>({
@@ -89,9 +96,9 @@ export function stetPlugin(manuscript: Manuscript): Plugin {
     },
     // Another plugin may not answer a co-editor's change with one of its own: every replica would make that edit.
     filterTransaction: (tr, state) =>
-      !tr.docChanged || isRemote(tr) || (!manuscript.readOnly && key.getState(state)!.arriving?.isShown !== false),
+      !tr.docChanged || isRemote(tr) || (allows(manuscript, tr) && key.getState(state)!.arriving?.isShown !== false),
     props: {
-      editable: () => !manuscript.readOnly,
+      editable: () => manuscript.editable,
       decorations: (state) => key.getState(state)!.cursors,
       transformPastedHTML(html, view) {
         const lost = lostInPaste(view.state.schema, html);
@@ -138,7 +145,7 @@ class Binding {
     this.#manuscript = manuscript;
     this.#codec = new Codec(view.state.schema);
     this.#reader = new TreeReader(this.#codec);
-    let readOnly = manuscript.readOnly;
+    let editable = manuscript.editable;
     this.#stops = [
       manuscript.on("incoming", () => readSelection(view)),
       manuscript.on("change", (change) => this.#sending || this.#show(change)),
@@ -147,7 +154,7 @@ class Binding {
         view.dispatch(view.state.tr.setMeta(key, { cursors: drawCursors(this.#layout, manuscript.peers) }));
       }),
       manuscript.on("status", () => {
-        if (readOnly !== (readOnly = manuscript.readOnly)) view.setProps({});
+        if (editable !== (editable = manuscript.editable)) view.setProps({});
       }),
     ];
     bindings.set(view, this);

@@ -2,7 +2,7 @@
 
 import "go:wasm_exec";
 import type { Copy, Setup, Summary } from "../messages.js";
-import { fewTokens, hasExpired, levelWith, tokenFor } from "../token.js";
+import { fewTokens, hasExpired, levelWith, readToken, tokenFor } from "../token.js";
 
 /** The next piece of a manuscript's local log. */
 export interface Write {
@@ -126,7 +126,7 @@ export class Host {
     const [tokens, onlyReads] = [this.#tokens, (token: string) => levelWith(token, name) === "read"];
     return {
       readOnly: onlyReads(tokenFor(tokens, name)),
-      hasReader: tokens.some((token) => onlyReads(token) && !hasExpired(token)),
+      hasReader: tokens.some((token) => (onlyReads(token) || readToken(token)?.isOpen) && !hasExpired(token)),
     };
   }
 

@@ -61,7 +61,7 @@ export async function probes({ ask, sleep, files }, probe) {
 
   a.select(2, 5);
   await eventually(() => b.peers[0]?.selection);
-  same("a co-editor's cursor", `${b.peers[0]?.name} ${b.peers[0]?.selection}`, "ann 2,5");
+  same("a co-editor's cursor, under the name in its token", `${b.peers[0]?.name} ${b.peers[0]?.selection}`, "pia 2,5");
 
   const r = await laptop("rex", token("rex", "--read", "tried")).open("tried");
   probe("a reader edits", await outcome(() => r.insert(0, "READER")), "an error");
