@@ -23,6 +23,8 @@ const remarks = (page: Page, want: string[]) =>
 
 test("nobody can pass as the chief editor, by a cursor or by a comment", async () => {
   const [a] = await begin("names", "Alpha beta gamma.\n", ann);
+  const notes = new GoLaptop(server, "names/comments");
+  await notes.read();
   const chief = await ben.open("names", server.mint("u17", "--name", "Chief Editor", "--write", "*"));
   ben.network.online = false;
   await comment(chief, "Alpha", "Do not print this.");
@@ -53,7 +55,6 @@ test("nobody can pass as the chief editor, by a cursor or by a comment", async (
   await eventually(async () => assert.deepEqual(await a.locator(".stet-caret span").allTextContents(), ["Mallory"]));
 
   // She also writes lines by hand.
-  const notes = new GoLaptop(server, "names/comments");
   const [real, hers] = await eventually(async () => {
     const text = (await notes.read()).Delta.map((op) => op.insert).join("");
     const lines = text.trim().split("\n");
@@ -119,7 +120,7 @@ test("a link to comment anchors comments, also offline and after its pin is reti
   ben.network.online = false;
   await commentOnFirstWord("Which one");
   const { pins } = JSON.parse(await server.api("GET", "proofs", ""));
-  await server.api("DELETE", "proofs", `/laptops/${pins.find((pin: any) => pin.name.startsWith("guest")).id}`);
+  await server.api("DELETE", "proofs", `/laptops/${pins.find((pin: any) => pin.name.startsWith("guest")).laptop}`);
   await typeAfter(a, "three", " four");
   await a.evaluate(() => doc.saved());
   await server.cut("proofs");
