@@ -54,7 +54,7 @@ func (o *serverOptions) registerOwner(f *pflag.FlagSet) {
 	f.DurationVar(&o.Settle, "settle", server.DefaultSettle, "cut a manuscript that has been quiet this long, if that frees anything")
 	f.Float64Var(&o.CutShare, "cut-share", server.DefaultCutShare, "cut a busy manuscript when that frees this share of its snapshot")
 	f.IntVar(&o.CutMin, "cut-min", server.DefaultCutMin, "and at least this many bytes")
-	f.DurationVar(&o.Linger, "linger", server.DefaultLinger, "the least time between a partition's commits")
+	f.DurationVar(&o.Linger, "linger", server.DefaultLinger, "the least time between a partition's commits; up to four times that while they are small")
 	f.BoolVar(&o.LogCuts, "log-cuts", false, "log what each cut keeps")
 }
 

@@ -225,7 +225,9 @@ func (m *manuscript) take(notes *wire.Writer, budget int, now uint64) {
 	m.calls = nil
 	ledger, clock := m.owner.Ledger(), p.server.env.Now()
 	if edits := ledger.Window.Edits; edits != m.edits {
-		p.server.metrics.edits.Add(float64(edits - min(edits, m.edits)))
+		added := edits - min(edits, m.edits)
+		p.server.metrics.edits.Add(float64(added))
+		p.server.lingering.count(added)
 		m.edits, m.changed = edits, clock
 	}
 	if m.eraseAt == 0 && erasable(ledger) {

@@ -209,7 +209,8 @@ func (p *partition) commitLoop() {
 	var taken []*manuscript
 	var notes wire.Writer
 	for late := false; ; {
-		if wait := s.beat.next(s.env.Now(), s.cfg.Linger, &p.beat, late); wait > 0 {
+		linger := s.lingering.linger(s.env.Now(), s.cfg.Linger)
+		if wait := s.beat.next(s.env.Now(), linger, &p.beat, late); wait > 0 {
 			s.env.Sleep(wait)
 		}
 		if p.mu.Lock(); p.stopped || p.releasing {
@@ -238,7 +239,7 @@ func (p *partition) commitLoop() {
 		took := s.env.Now() - started
 		s.metrics.commitSeconds.Observe(took.Seconds())
 		s.metrics.logBytes.Add(float64(len(notes)))
-		if late = took >= s.cfg.Linger; len(p.dirty) == 0 {
+		if late = took >= linger; len(p.dirty) == 0 {
 			break
 		}
 		p.unlock()

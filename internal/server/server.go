@@ -78,7 +78,7 @@ type Config struct {
 	CutMin      int           // and at least this many bytes
 	Cutters     int           // cuts at a time
 	CutCores    int           // how many of those may compute at once; 0 for all
-	Linger      time.Duration // the least time between a partition's commits
+	Linger      time.Duration // the least time between a partition's commits; see lingering
 
 	KeepVersions time.Duration // how long automatic versions last; with 0, none is made
 }
@@ -89,7 +89,7 @@ const (
 	DefaultSettle      = 2 * time.Minute
 	DefaultCutShare    = 0.2
 	DefaultCutMin      = 16 << 10
-	DefaultLinger      = 8 * time.Millisecond
+	DefaultLinger      = 4 * time.Millisecond
 
 	DefaultWriteInterval = 8 * time.Millisecond
 )
@@ -104,6 +104,7 @@ type Server struct {
 	log       *slog.Logger
 	metrics   *metrics
 	routes    []*route
+	lingering lingering
 	courier   *courier
 	beat      beat
 	turn      int          // the route that may look for its owner next
