@@ -30,7 +30,7 @@ func TestBeat(t *testing.T) {
 
 func TestTheLingerFollowsTheRateOfEdits(t *testing.T) {
 	for rate, want := range map[uint64]time.Duration{0: 4, 200: 4, 300: 16, 4000: 16, 8000: 8, 16_000: 4, 100_000: 4} {
-		var l lingering
+		l := lingering{worth: worthCommitting}
 		l.count(rate)
 		if got := l.linger(time.Second, DefaultLinger); got != want*time.Millisecond {
 			t.Errorf("at %d edits/s it is %v, want %d ms", rate, got, want)

@@ -17,9 +17,9 @@ import (
 // the runtime, and a poller visits those with input every so often. Each reader is a coroutine of the poller, so the
 // TLS and WebSocket libraries still see an ordinary blocking connection.
 const (
-	pollEvery = 2 * time.Millisecond
-	idleAfter = 10       // empty rounds; then the poller sleeps until there is input
-	turnBytes = 64 << 10 // read from one laptop in one round
+	pollEvery = 2 * time.Millisecond // at least; see lingering
+	idleAfter = 10                   // empty rounds; then the poller sleeps until there is input
+	turnBytes = 64 << 10             // read from one laptop in one round
 )
 
 type poller struct {
@@ -41,16 +41,18 @@ var pollers = sync.OnceValue(func() (list []*poller) {
 
 func (p *poller) run() {
 	events := make([]unix.EpollEvent, 4096)
+	pace := lingering{worth: worthPolling}
 	for empty := 0; ; {
-		started := time.Now()
+		started := realNow()
 		n, _ := unix.EpollWait(p.fd, events, 0)
 		empty++
 		if n > 0 {
 			p.visit(events[:n])
+			pace.count(uint64(n))
 			empty = 0
 		}
 		if empty < idleAfter || !p.sleep() {
-			time.Sleep(pollEvery - time.Since(started))
+			time.Sleep(started + pace.linger(started, pollEvery) - realNow())
 		}
 	}
 }

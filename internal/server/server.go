@@ -133,6 +133,7 @@ func New(env Env, cfg Config) *Server {
 	cfg.CutShare, cfg.CutMin = cmp.Or(cfg.CutShare, DefaultCutShare), cmp.Or(cfg.CutMin, DefaultCutMin)
 	cfg.Cutters = cmp.Or(cfg.Cutters, 4)
 	s := &Server{cfg: cfg, env: env, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))}
+	s.lingering.worth = worthCommitting
 	s.courier = newCourier(cmp.Or(cfg.WriteInterval, DefaultWriteInterval))
 	s.metrics, s.cores = newMetrics(s), make(chan struct{}, cmp.Or(cfg.CutCores, 1<<20))
 	for n := range cfg.Partitions {
