@@ -72,14 +72,17 @@ func init() {
 	}, compareVersions)
 
 	var passage string
-	add(&cobra.Command{
+	var discard bool
+	restore := add(&cobra.Command{
 		Use:   "restore NAME VERSION",
 		Short: "Make the manuscript, or one passage, read as it did in a version",
 		Long:  "Restore by ordinary edits, which merge with what others are writing. A version from just before is kept.",
 		Args:  cobra.ExactArgs(2),
 	}, func(r *remote, args []string) error {
-		return restoreVersion(r, args[0], args[1], passage)
-	}).Flags().StringVar(&passage, "passage", "", "only the characters FROM-TO of the version, as \"stet versions diff\" shows them")
+		return restoreVersion(r, args[0], args[1], passage, discard)
+	})
+	restore.Flags().StringVar(&passage, "passage", "", "only the characters FROM-TO of the version, as \"stet versions diff\" shows them")
+	restore.Flags().BoolVar(&discard, "discard", false, "for a stuck manuscript: throw the present text away unread, keeping no version of it")
 
 	var all bool
 	add(&cobra.Command{
@@ -202,8 +205,8 @@ func compareVersions(r *remote, args []string) error {
 	})
 }
 
-func restoreVersion(r *remote, name, version, passage string) error {
-	var body api.Restoring
+func restoreVersion(r *remote, name, version, passage string, discard bool) error {
+	body := api.Restoring{Discard: discard}
 	if passage != "" {
 		body.From, body.To = new(int), new(int)
 		if _, err := fmt.Sscanf(passage+"\n", "%d-%d\n", body.From, body.To); err != nil {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -35,8 +36,8 @@ type API struct {
 	partitions               int
 	access                   *Access
 	log                      *slog.Logger
-	converting, transferring places
-	holdingLarge, imaging    places
+	converting, transferring *places
+	holdingLarge, imaging    *places
 	names                    nameCache
 	keepVersions             time.Duration
 }
@@ -45,8 +46,8 @@ type API struct {
 func Mount(ctx context.Context, mux *http.ServeMux, s *server.Server, cfg server.Config, access *Access) {
 	a := &API{
 		server: s, stores: cfg.Stores, partitions: cfg.Partitions, access: access, log: cfg.Logger,
-		converting: make(places, conversions), transferring: make(places, transfers), keepVersions: cfg.KeepVersions,
-		holdingLarge: make(places, conversions), imaging: make(places, imageTransfers),
+		converting: newPlaces(conversions), transferring: newPlaces(transfers), keepVersions: cfg.KeepVersions,
+		holdingLarge: newPlaces(conversions), imaging: newPlaces(imageTransfers),
 	}
 	go access.watch(ctx, s.Recheck, a.log)
 	context.AfterFunc(ctx, AnswerRollCalls(s, a.stores[0]))
@@ -150,7 +151,7 @@ func (a *API) serve(route route, w http.ResponseWriter, req *http.Request) {
 	allowAnyPage(w)
 	err := a.admit(route, r)
 	if err == nil {
-		err = route.handle(a, r)
+		err = a.handleWithinLimits(route, r)
 	}
 	if err == nil {
 		if r.Method != http.MethodGet && r.Method != http.MethodHead {
@@ -161,6 +162,8 @@ func (a *API) serve(route route, w http.ResponseWriter, req *http.Request) {
 	e, ours := errors.AsType[*Error](err)
 	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		e = &Error{http.StatusRequestEntityTooLarge, fmt.Sprintf("the body may be at most %d bytes; send less", tooLarge.Limit)}
+	} else if limit, ok := errors.AsType[*limits.Error](err); ok {
+		e = &Error{http.StatusTooManyRequests, limit.Error()}
 	} else if !ours {
 		a.log.Warn("api", "method", r.Method, "path", r.URL.Path, "error", err)
 		e = &Error{http.StatusServiceUnavailable, fmt.Sprintf("the cluster did not finish this (%v); it is safe to try again, and `stet status` shows what is down", err)}

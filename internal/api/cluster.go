@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/raftstore"
@@ -58,6 +59,9 @@ type Cluster struct {
 	Servers    []Server    `json:"servers"`
 	Partitions []Partition `json:"partitions"`
 	Stores     []Store     `json:"stores"`
+
+	Stuck   []server.Stuck     `json:"stuck"`   // manuscripts; up to ten of each node
+	Limited []limits.Encounter `json:"limited"` // subjects that have met a limit within the last minute, likewise
 }
 
 // A Server is one that answered the roll call.
@@ -105,6 +109,7 @@ func (a *API) cluster(r *request) error {
 			c.Servers = append(c.Servers, Server{addr, s.Laptops, len(s.Epochs), s.Draining})
 		}
 	}
+	c.addTroubles(heard)
 	for n := range a.partitions {
 		p := Partition{Number: n, Store: n%len(a.stores) + 1}
 		for addr, s := range heard {
@@ -115,6 +120,19 @@ func (a *API) cluster(r *request) error {
 		c.Partitions, c.Healthy = append(c.Partitions, p), c.Healthy && p.Owner != ""
 	}
 	return r.reply(http.StatusOK, c)
+}
+
+func (c *Cluster) addTroubles(heard map[string]server.State) {
+	c.Stuck, c.Limited = []server.Stuck{}, []limits.Encounter{}
+	for _, addr := range slices.Sorted(maps.Keys(heard)) {
+		c.Stuck = append(c.Stuck, heard[addr].Stuck...)
+		for _, e := range heard[addr].Limited {
+			if e = (limits.Encounter{Subject: e.Subject, Limit: e.Limit}); !slices.Contains(c.Limited, e) {
+				c.Limited = append(c.Limited, e)
+			}
+		}
+	}
+	c.Healthy = c.Healthy && len(c.Stuck) == 0
 }
 
 func probe(ctx context.Context, number int, s store.Store) Store {

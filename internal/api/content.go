@@ -35,20 +35,6 @@ func (r *request) format(header string) (*convert.Format, error) {
 	return convert.Markdown, nil
 }
 
-// places bounds how many requests do something at once.
-type places chan struct{}
-
-// do runs f once a place is free.
-func (p places) do(ctx context.Context, f func() error) error {
-	select {
-	case p <- struct{}{}:
-		defer func() { <-p }()
-		return f()
-	case <-ctx.Done():
-		return fail(http.StatusServiceUnavailable, "this server is busy with other imports and exports; try again, or another server")
-	}
-}
-
 // transfer wraps a handler that holds a whole text while its client takes its time.
 func transfer(handle func(*API, *request) error) func(*API, *request) error {
 	return func(a *API, r *request) error {

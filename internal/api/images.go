@@ -65,7 +65,7 @@ func (a *API) putImage(r *request, src string) error {
 	if err := a.mustExist(ctx, r); err != nil {
 		return err
 	}
-	if err := a.server.Images(r.name).Put(ctx, data); err != nil {
+	if err := a.storeImage(ctx, r.name, data); err != nil {
 		return err
 	}
 	r.w.WriteHeader(http.StatusNoContent)

@@ -245,7 +245,7 @@ func (a *API) storeImages(ctx context.Context, name string, file *document.Docum
 	for _, src := range missing {
 		if data := file.Images[src]; data == nil {
 			file.Lost.Add("images that neither the file nor this manuscript holds cannot be shown")
-		} else if err := a.server.Images(name).Put(ctx, data); err != nil {
+		} else if err := a.storeImage(ctx, name, data); err != nil {
 			return err
 		}
 	}

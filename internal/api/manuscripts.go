@@ -222,10 +222,20 @@ func (a *API) create(r *request) error {
 
 // ensure creates a manuscript if there is none, and then waits a little for its file, so that lists show it.
 func (a *API) ensure(ctx context.Context, name string) (server.Report, error) {
+	account := accountOf(ctx)
+	if full := account.MayCreate(); full != nil {
+		report, err := a.server.Call(ctx, name, server.Stat, 0)
+		if err == nil && !exists(report.Ledger) {
+			err = full
+		}
+		report.Done = false
+		return report, err
+	}
 	report, err := a.server.Call(ctx, name, server.Create, 0)
 	if err != nil || !report.Done {
 		return report, err
 	}
+	account.Create()
 	defer a.names.forget()
 	for pause := time.Millisecond; pause < time.Second; pause *= 2 {
 		if listed, _, err := a.server.Peek(ctx, name); listed || err != nil {
@@ -250,6 +260,9 @@ func (a *API) delete(r *request) error {
 		return r.missing()
 	}
 	if err := a.server.Images(r.name).RemoveAll(r.ctx); err != nil {
+		return err
+	}
+	if err := a.server.Versions(r.name).DropCarried(r.ctx); err != nil {
 		return err
 	}
 	r.w.WriteHeader(http.StatusNoContent)

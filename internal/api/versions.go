@@ -11,6 +11,7 @@ import (
 	"unicode"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
@@ -55,6 +56,9 @@ type Comparison struct {
 type Restoring struct {
 	From *int `json:"from,omitempty"`
 	To   *int `json:"to,omitempty"`
+
+	// Discard throws the present text away unread, for a manuscript that is stuck. It needs admin access.
+	Discard bool `json:"discard,omitempty"`
 }
 
 // Restored says what restoring did, in characters.
@@ -210,6 +214,10 @@ func (r *request) versionName() (string, error) {
 
 // changeVersions makes a change that yields one version, and answers with that.
 func (a *API) changeVersions(r *request, status int, change func(*versions.Set) (versions.Version, error)) error {
+	account := accountOf(r.ctx)
+	if err := account.MayStore(); err != nil {
+		return err
+	}
 	var v versions.Version
 	err := a.server.Versions(r.name).Update(r.ctx, func(s *versions.Set) (err error) {
 		v, err = change(s)
@@ -223,6 +231,7 @@ func (a *API) changeVersions(r *request, status int, change func(*versions.Set) 
 	case err != nil:
 		return err
 	}
+	account.Store(v.Bytes())
 	return r.reply(status, describeVersion(v))
 }
 
@@ -324,7 +333,11 @@ func (a *API) restoreVersion(r *request) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), importTimeout)
 	defer cancel()
 	var result Restored
-	err := a.converting.do(ctx, func() error {
+	err := a.converting.do(ctx, func() (err error) {
+		if body.Discard {
+			result, err = a.restoreByDiscarding(ctx, r, body)
+			return err
+		}
 		h, err := a.history(r)
 		if err != nil {
 			return err
@@ -347,6 +360,50 @@ func (a *API) restoreVersion(r *request) error {
 		return err
 	}
 	return r.reply(http.StatusOK, result)
+}
+
+// restoreByDiscarding never loads the present text. It deletes the manuscript, makes it again, and inserts the version.
+// Its versions, images and comment threads stay. If it fails part of the way, doing it again finishes the job.
+func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restoring) (_ Restored, err error) {
+	if r.claims.Level(r.name) < auth.Admin {
+		return Restored{}, fail(http.StatusForbidden, "discarding the present text needs admin access to %q", r.name)
+	}
+	if body.From != nil || body.To != nil {
+		return Restored{}, fail(http.StatusBadRequest, "only a whole version can take the place of a discarded text")
+	}
+	var h history
+	log := a.server.Versions(r.name)
+	if h.stored, err = a.server.Read(ctx, r.name); err != nil {
+		return Restored{}, err
+	}
+	if !exists(h.stored.Ledger) {
+		return Restored{}, r.missing()
+	}
+	if h.set, err = log.Load(ctx); err != nil {
+		return Restored{}, err
+	}
+	if _, err := h.version(r.PathValue("id")); err != nil {
+		return Restored{}, err
+	}
+	version, err := h.reading(r.PathValue("id"), toCompare)
+	if err != nil {
+		return Restored{}, err
+	}
+	err = log.CarryOver(ctx, now(), h.stored.Ledger.Origin, func() (origin uint64, err error) {
+		report, err := a.server.Call(ctx, r.name, server.Reset, 0)
+		if err != nil {
+			return 0, err
+		}
+		if !report.Done {
+			return 0, r.missing()
+		}
+		return report.Ledger.Origin, nil
+	})
+	if err != nil {
+		return Restored{}, err
+	}
+	// Whatever co-editors have sent meanwhile stays, after the version.
+	return a.restore(ctx, r, func(delta.Delta) delta.Delta { return version })
 }
 
 // restore edits the manuscript as an import does, so it merges with whatever others are writing.

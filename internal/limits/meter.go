@@ -10,10 +10,22 @@ const workBurst = 10 * time.Second
 // as much as the first. So a guest who abuses one shared link does not slow down those who have the same person's link to
 // another book, though they are all one subject.
 //
-// A nil Meter has no limits.
+// A nil Meter has no limits. A Meter is not for concurrent use.
 type Meter struct {
 	Account    *Account
 	Manuscript *Bucket // shared by the subject's sessions in the manuscript
+
+	held   [pools]int
+	closed bool
+}
+
+// Close releases all that the session still holds, and closes the account.
+func (m *Meter) Close() {
+	for pool, bytes := range m.held {
+		m.Release(Pool(pool), bytes)
+	}
+	m.closed = true
+	m.Account.Close()
 }
 
 // Charge adds processor time that the session causes, here or on each of its co-editors' laptops.
@@ -80,12 +92,17 @@ func (m *Meter) Hold(pool Pool, bytes int) error {
 	if m == nil {
 		return nil
 	}
-	return m.Account.Hold(pool, bytes)
+	err := m.Account.Hold(pool, bytes)
+	if err == nil {
+		m.held[pool] += bytes
+	}
+	return err
 }
 
 // Release gives back bytes that were held.
 func (m *Meter) Release(pool Pool, bytes int) {
-	if m != nil {
+	if m != nil && !m.closed {
+		m.held[pool] -= bytes
 		m.Account.Count(pool, -bytes)
 	}
 }

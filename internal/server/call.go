@@ -23,6 +23,7 @@ const (
 	BackupBegin // pin its newest cut for a backup that is about to read it
 	BackupEnd   // the backup that pinned the given cut is complete, so release the pin of the one before
 	EndRecovery // adopt no more states for this manuscript, and cut it again
+	Reset       // erase it and make it again, empty, in one commit
 )
 
 // A Report is the owner's answer, once what was asked is saved.
@@ -113,9 +114,13 @@ func (m *manuscript) call(c call) {
 		c.done, c.seal, m.cutNow, m.clean = true, l.Index+1, true, false
 	case c.op == Retire:
 		c.done = m.owner.Retire(c.id)
-	case c.op == Erase:
+	case c.op == Erase || c.op == Reset:
+		m.abandonJob() // a cut may take any time
 		m.owner.Erase()
 		c.done, c.seal, m.eraseAt, m.cutNow = true, l.Index, 0, false
+		if c.op == Reset {
+			m.owner.Create()
+		}
 	default:
 		c.done = true
 	}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -135,10 +136,23 @@ type State struct {
 	Draining  bool
 	OwnerOnly bool
 	Epochs    map[int]uint64 // of the partitions that it owns; of two claims, the higher is the newer
+
+	Stuck   []Stuck            // the first few
+	Limited []limits.Encounter // the latest few
 }
+
+// listedInState keeps a State short enough to announce.
+const listedInState = 10
 
 // State returns what the server is doing.
 func (s *Server) State() State {
+	state, stuck := s.basicState(), s.Stuck()
+	state.Stuck = stuck[:min(len(stuck), listedInState)]
+	state.Limited = s.accounts.Encounters(listedInState)
+	return state
+}
+
+func (s *Server) basicState() State {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	state := State{Addr: s.cfg.Addr, Laptops: len(s.laptops), Draining: s.draining, OwnerOnly: s.cfg.OwnerOnly, Epochs: map[int]uint64{}}

@@ -101,7 +101,9 @@ func (l *downlink) handle(kind byte, number uint64, data []byte) {
 		r.Flags(&s.Write, &s.CommentOnly)
 		s.Subject, s.Person, s.Peer = r.Text(), r.Text(), s
 		l.sessions[number] = s
-		p.manuscript(r.Text()).join(s)
+		m := p.manuscript(r.Text())
+		s.Meter = m.meter(p.server.accounts.Open(s.Subject, r.More() && r.Bool()))
+		m.join(s)
 	case kind == linkCall:
 		c := call{link: l, number: number, op: Op(r.Byte()), id: r.Uint()}
 		p.manuscript(r.Text()).call(c)
@@ -167,6 +169,7 @@ func (s *session) close(why *protocol.Refusal) {
 	delete(s.link.sessions, s.number)
 	s.manuscript.leave(s)
 	s.unhold()
+	s.Meter.Close()
 	s.parts = nil
 	if why != nil {
 		s.link.put(linkClose, s.number, why.Encode())

@@ -1,7 +1,9 @@
 package server
 
 import (
+	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -12,6 +14,7 @@ import (
 // any step and begun again by any owner.
 type job struct {
 	server *Server
+	lane   *lane
 	file   file
 	head   *head // the file's, if known; the job leaves the new one here
 	ledger *manuscriptlog.Ledger
@@ -21,7 +24,43 @@ type job struct {
 	seal               manuscriptlog.Entry
 	stats              text.Stats
 	written, reclaimed int
-	rest               time.Duration // before the manuscript's next cut, if this one failed or was very slow
+	failed             bool // in computing, so the store is not to blame
+
+	// The manuscript uses these while the job runs.
+	computed  atomic.Int64 // the time that its finished pieces of work took
+	computing atomic.Int64 // since when it has been at the present one; or 0
+	abandoned atomic.Bool
+}
+
+var errAbandoned = errors.New("the job has been given up")
+
+// compute does a piece of the job's heavy work.
+func (j *job) compute(work func() error) error {
+	if j.cut == j.ledger.Origin {
+		return caught(work) // erasing waits for no core
+	}
+	took, err := j.server.computeIn(j.lane, func() error {
+		if j.abandoned.Load() {
+			return nil
+		}
+		j.computing.Store(int64(j.server.env.Now()))
+		return work()
+	})
+	j.computing.Store(0)
+	j.computed.Add(int64(took))
+	j.failed = err != nil
+	if j.abandoned.Load() {
+		return errAbandoned
+	}
+	return err
+}
+
+func (j *job) computingFor(now time.Duration) time.Duration {
+	total := time.Duration(j.computed.Load())
+	if since := time.Duration(j.computing.Load()); since > 0 {
+		total += now - since
+	}
+	return total
 }
 
 // jobTimeout bounds a job's reading, and again its writing.
@@ -82,13 +121,10 @@ func (j *job) compact(h head, a manuscriptlog.Archive) (head, error) {
 	if j.cut == j.ledger.Origin {
 		compact = a.CompactErased
 	}
-	took, err := j.server.compute(func() (err error) {
+	err := j.compute(func() (err error) {
 		a, j.seal, j.stats, err = compact(j.cut)
 		return err
 	})
-	if err != nil || took > storeTimeout {
-		j.rest = storeTimeout + 4*took
-	}
 	if err != nil {
 		return h, err
 	}

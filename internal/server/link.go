@@ -6,7 +6,7 @@ import "github.com/stetsync/stet/internal/wire"
 const (
 	// From the relay. The number is a session's, except in the first.
 	linkHello = iota // the number is the partition, and the bytes the link's version
-	linkOpen         // what the laptop may do, its token's subject and name, and the manuscript
+	linkOpen         // what the laptop may do, its token's subject and name, the manuscript, and whether it has no limits
 	linkCall         // an operator's request, answered by one linkData
 	linkPing
 

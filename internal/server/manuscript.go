@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/internal/protocol"
@@ -31,14 +32,19 @@ type manuscript struct {
 	forgettable uint64        // the last that has been there for a round
 	head        *head         // the file's, if known
 	dirty       bool          // it is in partition.dirty
-	working     bool          // on the file
+	job         *job          // that is working on the file, if any
 	lending     bool          // the file is being read for laptops
 	adopting    bool          // a laptop's offer is being prepared
-	cutter      bool          // it holds one of the server's places for a cut
+	cutter      *lane         // in which it holds a place for a cut, if any
 	notBefore   time.Duration // after a failure
 	cutAt       time.Duration // no cut's work starts before, but flushes go on
 	lendAt      time.Duration // the file is not read for laptops again before
 	stalledAt   time.Duration // when to look for answers that have stalled
+
+	slow      bool   // its last cut was
+	abandoned int    // cuts in a row that were given up
+	trouble   string // why its last cut failed, if that was not the store's fault
+	charges   map[*limits.Account]*limits.Bucket
 
 	newcomers    int // new laptops that have lately been lent the file
 	shortcutEnds time.Duration
@@ -77,7 +83,7 @@ func (m *manuscript) leave(s *session) {
 func (m *manuscript) receive(s *session, msg []byte) {
 	if m.owner == nil {
 		size := len(msg) + protocol.QueueOverhead
-		if s.early+size > protocol.MaxQueued {
+		if s.early+size > protocol.MaxQueued || s.Meter.Hold(limits.Pushes, size) != nil {
 			s.close(protocol.Refuse(protocol.AskAgain, "too much was sent at once"))
 			return
 		}
@@ -85,6 +91,7 @@ func (m *manuscript) receive(s *session, msg []byte) {
 		m.queued += size
 		m.partition.backlog += size
 		m.early = append(m.early, func() {
+			s.Meter.Release(limits.Pushes, size)
 			if s.manuscript == m {
 				m.receive(s, msg)
 			}
@@ -270,10 +277,11 @@ func (m *manuscript) startRound() (idle bool) {
 	if m.owner == nil {
 		return !m.loading
 	}
+	m.forgetCharges(p.roundStarted)
 	m.owner.Forget(m.forgettable)
 	m.owed, m.forgettable = m.taken, m.flushed
 	m.flushAt = p.nextTick(p.roundStarted + time.Duration(p.server.env.Random()%uint64(p.roundLength()*3/4+1)))
-	idle = !m.used && len(m.sessions) == 0 && m.clean && !m.working && !m.lending && !m.adopting && !m.dirty &&
+	idle = !m.used && len(m.sessions) == 0 && m.clean && m.job == nil && !m.lending && !m.adopting && !m.dirty &&
 		m.flushed == m.owner.Ledger().Index && len(m.calls)+len(m.answering) == 0
 	m.used = false
 	switch {

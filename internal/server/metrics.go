@@ -5,6 +5,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/stetsync/stet/internal/limits"
 )
 
 type metrics struct {
@@ -16,7 +18,10 @@ type metrics struct {
 	takeovers, failures, diverged              prometheus.Counter
 	writes                                     prometheus.Counter
 	commitSeconds, cutSeconds                  prometheus.Histogram
+	limited                                    map[limits.Limit]prometheus.Counter
 }
+
+func (m *metrics) met(limit limits.Limit) { m.limited[limit].Inc() }
 
 // Metrics returns the server's registry.
 func (s *Server) Metrics() *prometheus.Registry { return s.metrics.registry }
@@ -52,6 +57,16 @@ func newMetrics(s *Server) *metrics {
 	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "stet_write_interval_seconds", Help: "The time between writes to a busy laptop. It rises while the network is congested.",
 	}, func() float64 { return time.Duration(s.courier.congestion.reported.Load()).Seconds() })
+	limited := promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+		Name: "stet_limited_total", Help: "Times that a limit has delayed or refused something.",
+	}, []string{"limit"})
+	m.limited = map[limits.Limit]prometheus.Counter{}
+	for _, limit := range limits.All {
+		m.limited[limit] = limited.WithLabelValues(string(limit))
+	}
+	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "stet_stuck_manuscripts", Help: "Manuscripts whose cut fails, or has been computing for more than 30 s.",
+	}, func() float64 { return float64(len(s.Stuck())) })
 	registry.MustRegister(m)
 	return m
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/wire"
 )
@@ -32,10 +33,12 @@ var refuseElsewhere = protocol.Refuse(protocol.Unavailable, "this server cannot 
 
 // A laptop is one connection to the relay.
 type laptop struct {
-	server *Server
-	conn   Conn
-	place  int          // in server.laptops, under the server's lock; -1 once removed
-	served atomic.Int64 // since when it has waited for no owner; 0 from opening a manuscript until one answers
+	server  *Server
+	conn    Conn
+	place   int                            // in server.laptops, under the server's lock; -1 once removed
+	served  atomic.Int64                   // since when it has waited for no owner; 0 from opening a manuscript until one answers
+	account atomic.Pointer[limits.Account] // its subject's, once it has shown a token; it changes under the lock
+	unread  unread
 
 	mu       sync.Mutex
 	token    string
@@ -104,7 +107,8 @@ func (l *laptop) Receive(msg []byte) time.Duration {
 	defer l.mu.Unlock()
 	l.server.metrics.bytesIn.Add(float64(len(msg)))
 	now := l.server.env.Now()
-	l.debt = max(l.debt, now-allowance) + time.Duration(len(msg))*costOfByte + costOfData
+	paid := max(l.debt, now-allowance)
+	l.debt = paid + time.Duration(len(msg))*costOfByte + costOfData
 	for len(msg) > 0 && !l.gone {
 		f, rest, err := protocol.NextFrame(msg)
 		msg = rest
@@ -117,7 +121,11 @@ func (l *laptop) Receive(msg []byte) time.Duration {
 			l.end(l.handle(f))
 		}
 	}
-	return max(0, l.debt-now)
+	wait := max(0, l.debt-now)
+	if account := l.account.Load(); account != nil {
+		wait = max(wait, account.Receive(int((l.debt-paid)/costOfByte), now))
+	}
+	return wait
 }
 
 // handle returns a refusal if the frame ends the connection.
@@ -161,18 +169,43 @@ func (l *laptop) authenticate(token string) *protocol.Refusal {
 	} else if err != nil {
 		return protocol.Refuse(protocol.Unauthorized, "%v", err)
 	}
+	switched, err := l.useAccount(claims)
+	if err != nil {
+		return protocol.Refuse(protocol.TooLarge, "%v", err)
+	}
 	renamed := claims.Subject != l.claims.Subject || claims.Name != l.claims.Name
 	l.token, l.claims = token, claims
 	l.cancel()
 	// Look again at least hourly, in case the clock is set meanwhile.
 	l.cancel = env.After(min(max(claims.Expires.Sub(env.Wall()), tick), time.Hour), l.recheck)
 	for _, c := range l.sorted() {
-		if renamed || claims.Level(c.name) != c.level {
+		if switched || renamed || claims.Level(c.name) != c.level {
 			l.close(c)
 			l.refuse(c.number, refuseMoved)
 		}
 	}
 	return nil
+}
+
+// useAccount counts the connection against a token's subject, and reports whether that is another account than before.
+func (l *laptop) useAccount(claims auth.Claims) (switched bool, err error) {
+	if old := l.account.Load(); old != nil && old.Subject == claims.Subject && old.Exempt() == exempt(claims) {
+		return false, nil
+	}
+	account := l.server.Account(claims)
+	if err := account.Connect(); err != nil {
+		account.Close()
+		return false, err
+	}
+	l.setAccount(account)
+	return true, nil
+}
+
+func (l *laptop) setAccount(account *limits.Account) {
+	if old := l.account.Swap(account); old != nil {
+		old.Disconnect()
+		old.Close()
+	}
 }
 
 func (l *laptop) sorted() []*channel {
@@ -198,6 +231,7 @@ func (l *laptop) open(number uint32, name string) *protocol.Refusal {
 	w.Text(l.claims.Subject)
 	w.Text(l.claims.DisplayName())
 	w.Text(name)
+	w.Bool(exempt(l.claims))
 	l.channels[number], l.named[name] = c, c
 	l.served.Store(0)
 	c.route.open(c, linkOpen, w)
@@ -239,7 +273,7 @@ func (l *laptop) send(f protocol.Frame) { l.deliver(f.Append(nil)) }
 // deliver needs no lock.
 func (l *laptop) deliver(frames []byte) {
 	l.conn.Send(frames)
-	if l.conn.Queued() > maxLaptopQueue {
+	if queued := l.conn.Queued(); queued > maxLaptopQueue || !l.unread.update(l.account.Load(), queued) {
 		l.server.metrics.shed.Inc()
 		l.conn.Close()
 	}
@@ -269,6 +303,8 @@ func (l *laptop) Closed() {
 
 func (l *laptop) release() {
 	l.gone = true
+	l.setAccount(nil)
+	l.unread.end()
 	l.cancel()
 	l.conn.Close()
 	for _, c := range l.sorted() {

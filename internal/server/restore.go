@@ -107,7 +107,7 @@ func (r *Restore) storeOf(manuscript string) store.Store {
 }
 
 // IsPortable reports whether a setting belongs in a backup. The others describe one set of stores.
-func IsPortable(setting store.Log) bool { return setting != layoutLog }
+func IsPortable(setting store.Log) bool { return setting != layoutLog && !isUsage(setting) }
 
 // Finish lets servers use the stores.
 func (r *Restore) Finish(ctx context.Context) error {

@@ -6,10 +6,13 @@
 //	                               manuscript.go            one ledger and its sessions
 //	                               admit.go                 laptops that return with a backlog take turns
 //	                               tend.go, file.go         flushes and cuts
+//	                               lanes.go                 slow cuts do not hold up quick ones
 //	                               lend.go                  reading files for laptops that are behind
 //	                               recovery.go              adopting laptops' states after a restore
 //	                               ownership.go             following the store's leadership
 //	         share.go                                       sending laptops to other relays
+//
+// accounts.go and buffers.go apply the limits on each subject, and on connections without a token.
 //
 // All of that reaches the world only through an Env and a store.Store, so it runs unchanged in the simulator.
 // net.go and websocket.go are the real Env.
@@ -30,6 +33,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/transport"
 	"github.com/stetsync/stet/text"
@@ -81,6 +85,8 @@ type Config struct {
 	Linger      time.Duration // the least time between a partition's commits; see lingering
 
 	KeepVersions time.Duration // how long automatic versions last; with 0, none is made
+
+	Limits limits.Config
 }
 
 // Defaults for a Config.
@@ -110,9 +116,11 @@ type Server struct {
 	turn      int          // the route that may look for its owner next
 	newOwner  atomic.Int64 // when one last found another
 	linkHeard atomic.Int64 // when an owner here last heard from any relay
-	cutting   atomic.Int32
-	cores     chan struct{} // holds one for each cut that is computing
 	stopped   atomic.Bool
+
+	quick, slow *lane // for cuts
+	accounts    *limits.Accounts
+	lobby       lobby
 
 	shortcutting atomic.Bool // a snapshot is being made for a crowd of new laptops
 
@@ -132,10 +140,13 @@ func New(env Env, cfg Config) *Server {
 	cfg.EraseWithin, cfg.Settle = cmp.Or(cfg.EraseWithin, DefaultEraseWithin), cmp.Or(cfg.Settle, DefaultSettle)
 	cfg.CutShare, cfg.CutMin = cmp.Or(cfg.CutShare, DefaultCutShare), cmp.Or(cfg.CutMin, DefaultCutMin)
 	cfg.Cutters = cmp.Or(cfg.Cutters, 4)
+	cfg.Limits = cfg.Limits.WithDefaults()
 	s := &Server{cfg: cfg, env: env, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))}
 	s.lingering.worth = worthCommitting
 	s.courier = newCourier(cmp.Or(cfg.WriteInterval, DefaultWriteInterval))
-	s.metrics, s.cores = newMetrics(s), make(chan struct{}, cmp.Or(cfg.CutCores, 1<<20))
+	s.metrics = newMetrics(s)
+	s.accounts = newAccounts(s)
+	s.makeLanes()
 	for n := range cfg.Partitions {
 		s.routes = append(s.routes, &route{server: s, partition: n, channels: map[uint64]*channel{}})
 	}
@@ -143,18 +154,12 @@ func New(env Env, cfg Config) *Server {
 	if !cfg.Alone && !cfg.OwnerOnly {
 		s.startSharing()
 	}
-	s.every(tick, s.tickRoutes)
+	s.every(tick, func() {
+		s.tickRoutes()
+		s.accounts.Tend()
+	})
 	s.sweepVersionsAfter(firstSweep)
 	return s
-}
-
-// compute keeps heavy work to a few cores, so that keystrokes always find one free.
-func (s *Server) compute(f func() error) (took time.Duration, err error) {
-	s.cores <- struct{}{}
-	started := s.env.Now()
-	err = caught(f)
-	<-s.cores
-	return s.env.Now() - started, err
 }
 
 // caught makes an error of a panic, or one manuscript could bring down each of its owners in turn.

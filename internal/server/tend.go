@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -38,17 +39,23 @@ func (m *manuscript) tend(now time.Duration) {
 	if now >= m.shortcutEnds {
 		m.owner.Shortcut = manuscriptlog.Archive{}
 	}
+	if m.owner.Resume(); m.owner.Waiting() {
+		p.commitSoon(m)
+	}
 	m.lend()
 	m.adopt()
-	if m.working || now < m.notBefore || m.owner.Ledger().Index != m.index {
+	m.watchJob(now)
+	if m.job != nil || now < m.notBefore || m.owner.Ledger().Index != m.index {
 		return // the file's head needs a ledger with nothing unsaved in it
 	}
 	unsealed := m.owner.Unsealed()
 	if l := m.owner.Ledger(); m.head != nil && m.head.base < l.Sealed && l.Sealed == l.Checkpoint {
 		unsealed = l.Sealed // the file has gone back to before that cut's snapshot
 	}
-	rested := now >= m.cutAt || unsealed > 0 && unsealed == m.owner.Ledger().Origin // erasing is always cheap
+	rested := now >= m.cutAt
 	switch {
+	case unsealed > 0 && unsealed == m.owner.Ledger().Origin: // erasing is always cheap, so it waits for nothing
+		m.work(unsealed)
 	case unsealed > 0 && rested && m.getCutter():
 		m.work(unsealed)
 	case unsealed == 0 && rested && m.worthCutting(now) && m.getCutter():
@@ -67,25 +74,6 @@ func (m *manuscript) unlisted() bool {
 	return m.flushed == 0 || m.head != nil && m.head.ledger.Erased && !m.owner.Ledger().Erased
 }
 
-// getCutter takes one of the server's places for a cut, and reports whether the manuscript holds one.
-func (m *manuscript) getCutter() bool {
-	s := m.partition.server
-	if !m.cutter {
-		m.cutter = true
-		if int(s.cutting.Add(1)) > s.cfg.Cutters {
-			m.freeCutter()
-		}
-	}
-	return m.cutter
-}
-
-func (m *manuscript) freeCutter() {
-	if m.cutter {
-		m.cutter = false
-		m.partition.server.cutting.Add(-1)
-	}
-}
-
 // crowdSize is how many laptops make a cut cost so much more that it should wait for more to free.
 const crowdSize = 64
 
@@ -97,8 +85,8 @@ func (m *manuscript) worthCutting(now time.Duration) bool {
 		m.clean = false // it must still be in memory when the recovery ends, or its deleted text would stay
 		return false
 	}
-	if m.cutNow || m.clean {
-		return m.cutNow
+	if wanted := m.cutNow || m.owner.NeedsCut(); wanted || m.clean {
+		return wanted
 	}
 	var snapshot float64
 	if n := len(l.Samples); n > 0 {
@@ -156,8 +144,8 @@ var errDiverged = errors.New("the manuscript's file does not match its log")
 // work moves the saved entries to the file. If cut is the index of one, it does that cut's work on the way.
 func (m *manuscript) work(cut uint64) {
 	p, s := m.partition, m.partition.server
-	job := job{server: s, file: m.file, head: m.head, ledger: m.owner.Ledger().Clone(), tail: m.owner.Tail(m.flushed), cut: cut}
-	m.working = true
+	job := &job{server: s, lane: cmp.Or(m.cutter, s.quick), file: m.file, head: m.head, ledger: m.owner.Ledger().Clone(), tail: m.owner.Tail(m.flushed), cut: cut}
+	m.job = job
 	p.flushing++
 	m.background(func() func() {
 		started := s.env.Now()
@@ -166,9 +154,14 @@ func (m *manuscript) work(cut uint64) {
 		p.flushing--
 		p.mu.Unlock()
 		return func() {
-			m.working, m.head = false, nil
-			m.cutAt = max(m.cutAt, s.env.Now()+job.rest)
+			if m.job != job {
+				return // it has been given up
+			}
+			m.job, m.head = nil, nil
 			m.freeCutter()
+			if cut > 0 {
+				m.judgeCut(job, err)
+			}
 			if errors.Is(err, errDiverged) {
 				m.restart(err)
 				return
@@ -196,6 +189,25 @@ func (m *manuscript) work(cut uint64) {
 			p.tendNext()
 		}
 	})
+}
+
+// judgeCut makes a manuscript whose cut was slow, or failed by its own fault, rest before the next.
+func (m *manuscript) judgeCut(j *job, err error) {
+	took := time.Duration(j.computed.Load())
+	m.slow = took > quickPatience
+	rest := time.Duration(0)
+	switch {
+	case j.failed || took > storeTimeout:
+		rest = storeTimeout + 4*took
+	case m.slow:
+		rest = took
+	}
+	m.cutAt = m.partition.server.env.Now() + rest
+	if err == nil {
+		m.trouble, m.abandoned = "", 0
+	} else if j.failed {
+		m.trouble = "its cut fails: " + firstLine(err)
+	}
 }
 
 // tendNext gives the place that a job has left to a manuscript that waits for one, when there are many.

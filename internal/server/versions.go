@@ -16,7 +16,7 @@ func (j *job) keepVersions(a manuscriptlog.Archive) error {
 	s := j.server
 	ctx, cancel := s.env.Timeout(jobTimeout)
 	defer cancel()
-	log := s.Versions(j.file.log.Name)
+	log := s.Versions(j.file.log.Name).Computing(j.compute)
 	switch {
 	case j.cut == j.ledger.Origin: // the manuscript was deleted
 		return log.Sweep(ctx, s.env.Wall(), j.ledger.Origin)

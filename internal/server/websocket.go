@@ -39,6 +39,7 @@ func (s *Server) ServeSync(w http.ResponseWriter, r *http.Request) {
 	}
 	c := &socket{ws: ws, conn: conn.(*eagerConn), server: s, sampled: s.env.Random()%sampleOneIn == 0}
 	c.conn.takeOver()
+	s.enterLobby(c, c.conn.raw.shut)
 	l := s.AcceptLaptop(c).(*laptop)
 	c.conn.raw.serve(func() { c.read(l) })
 }
@@ -48,6 +49,7 @@ type socket struct {
 	ws     *websocket.Conn
 	conn   *eagerConn
 	server *Server
+	known  bool // it has shown a token; only for its reader
 
 	mu      sync.Mutex
 	out     []byte        // frames that wait for the courier
@@ -120,11 +122,12 @@ func (c *socket) Queued() int { return int(c.conn.queued.Load()) }
 
 func (c *socket) read(l *laptop) {
 	defer l.Closed()
+	defer c.leaveLobby()
 	// The library answers pings by itself. They must be paid for like any message, and their answers read.
 	pong := c.ws.PingHandler()
 	c.ws.SetPingHandler(func(data string) error {
 		c.conn.raw.pause(l.Receive(nil))
-		if c.Queued() > maxLaptopQueue {
+		if queued := c.Queued(); queued > maxLaptopQueue || !l.unread.update(l.account.Load(), queued) {
 			return io.ErrShortWrite
 		}
 		return pong(data)
@@ -134,19 +137,26 @@ func (c *socket) read(l *laptop) {
 	for {
 		kind, r, err := c.ws.NextReader()
 		buf.Reset()
+		var why *protocol.Refusal
 		if err == nil {
-			limited.R, limited.N = r, protocol.MaxFrames+1
-			_, err = buf.ReadFrom(limited)
+			limited.R = r
+			why, err = c.readMessage(l, limited, &buf)
 		}
 		switch {
 		case err != nil:
 			return
-		case buf.Len() > protocol.MaxFrames:
-			l.dismiss(TooLarge)
+		case why == refuseLongToken:
+			l.dismiss(why)
+			c.conn.raw.pause(time.Second) // by then it is shut, and the rest need not be read
+		case why != nil:
+			l.dismiss(why)
 		case kind != websocket.BinaryMessage:
 			l.dismiss(protocol.Refuse(protocol.Malformed, "messages must be binary"))
 		default:
 			c.conn.raw.pause(l.Receive(buf.Bytes()))
+		}
+		if !c.known && l.account.Load() != nil {
+			c.leaveLobby()
 		}
 		if buf.Cap() > 4<<10 {
 			buf = bytes.Buffer{}

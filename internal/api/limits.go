@@ -1,0 +1,101 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"sync"
+
+	"github.com/stetsync/stet/internal/limits"
+)
+
+type accountKey struct{}
+
+// accountOf returns the account of the request that a context derives from.
+func accountOf(ctx context.Context) *limits.Account { return ctx.Value(accountKey{}).(*limits.Account) }
+
+// handleWithinLimits counts a request against its subject while it is handled.
+func (a *API) handleWithinLimits(route route, r *request) error {
+	account := a.server.Account(r.claims)
+	defer account.Close()
+	if err := account.Connect(); err != nil {
+		return err
+	}
+	defer account.Disconnect()
+	if err := a.server.PaceRequest(r.ctx, account, r.ContentLength); err != nil {
+		return err
+	}
+	r.Request = r.WithContext(context.WithValue(r.Context(), accountKey{}, account))
+	r.ctx = context.WithValue(r.ctx, accountKey{}, account)
+	return route.handle(a, r)
+}
+
+// places bounds how many requests do something at once. One subject gets at most half of them, so that its slow
+// uploads or heavy manuscripts leave room for everybody else's.
+type places struct {
+	all chan struct{}
+
+	mu     sync.Mutex
+	shares map[*limits.Account]*share
+}
+
+type share struct {
+	places chan struct{}
+	users  int // requests that have one, or wait for one
+}
+
+func newPlaces(n int) *places {
+	return &places{all: make(chan struct{}, n), shares: map[*limits.Account]*share{}}
+}
+
+// do runs f once a place is free.
+func (p *places) do(ctx context.Context, f func() error) error {
+	account := accountOf(ctx)
+	if account.Exempt() {
+		return inPlace(ctx, p.all, f)
+	}
+	own := p.join(account)
+	defer p.leave(account)
+	return inPlace(ctx, own, func() error { return inPlace(ctx, p.all, f) })
+}
+
+func (p *places) join(account *limits.Account) chan struct{} {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.shares[account] == nil {
+		p.shares[account] = &share{places: make(chan struct{}, cap(p.all)/2)}
+	}
+	p.shares[account].users++
+	return p.shares[account].places
+}
+
+func (p *places) leave(account *limits.Account) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.shares[account].users--
+	if p.shares[account].users == 0 {
+		delete(p.shares, account)
+	}
+}
+
+func inPlace(ctx context.Context, places chan struct{}, f func() error) error {
+	select {
+	case places <- struct{}{}:
+		defer func() { <-places }()
+		return f()
+	case <-ctx.Done():
+		return fail(http.StatusServiceUnavailable, "this server is busy with other imports and exports; try again, or another server")
+	}
+}
+
+// storeImage stores an image, within the subject's quota.
+func (a *API) storeImage(ctx context.Context, name string, data []byte) error {
+	account := accountOf(ctx)
+	if err := account.MayStore(); err != nil {
+		return err
+	}
+	err := a.server.Images(name).Put(ctx, data)
+	if err == nil {
+		account.Store(len(data))
+	}
+	return err
+}

@@ -1,0 +1,150 @@
+package server
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Cuts are kept to a few cores, so that keystrokes always find one free. But then a few manuscripts that take minutes
+// could hold up all the others. So there are two lanes. The quick one is for ordinary books. The slow one is for those
+// that are very heavy, or whose last cut was slow. Work that overstays in either goes on, but gives up its place.
+const (
+	slowWeight    = 8 << 20 // about a second's work; a full-size book weighs a tenth of this
+	quickPatience = 2 * time.Second
+	slowPatience  = 30 * time.Second
+
+	// A cut that has taken this long is given up, so that the manuscript's file can be written again and the partition's
+	// log trimmed. The next try has twice as long.
+	abandonAfter = 5 * time.Minute
+)
+
+type lane struct {
+	patience time.Duration
+	places   int32 // cuts at a time, which mostly wait for the store
+	taken    atomic.Int32
+	cores    chan struct{} // holds one for each piece of work that is computing; nil for no limit
+}
+
+func newLane(patience time.Duration, places, cores int) *lane {
+	l := &lane{patience: patience, places: int32(places)}
+	if cores > 0 {
+		l.cores = make(chan struct{}, cores)
+	}
+	return l
+}
+
+func (s *Server) makeLanes() {
+	slowCores := (s.cfg.CutCores + 3) / 4
+	s.quick = newLane(quickPatience, s.cfg.Cutters, s.cfg.CutCores)
+	s.slow = newLane(slowPatience, max(1, slowCores), slowCores)
+}
+
+// compute does heavy work that is not a cut's.
+func (s *Server) compute(f func() error) (took time.Duration, err error) {
+	return s.computeIn(s.quick, f)
+}
+
+func (s *Server) computeIn(l *lane, f func() error) (took time.Duration, err error) {
+	if l.cores != nil {
+		l.cores <- struct{}{}
+		free := sync.OnceFunc(func() { <-l.cores })
+		defer free()
+		cancel := s.env.After(l.patience, free)
+		defer cancel()
+	}
+	started := s.env.Now()
+	err = caught(f)
+	return s.env.Now() - started, err
+}
+
+// getCutter takes one of the server's places for a cut, and reports whether the manuscript holds one.
+func (m *manuscript) getCutter() bool {
+	if m.cutter != nil {
+		return true
+	}
+	s, ledger := m.partition.server, m.owner.Ledger()
+	m.cutter = s.quick
+	if m.slow || ledger.Weight+ledger.Window.Weight > slowWeight {
+		m.cutter = s.slow
+	}
+	if m.cutter.taken.Add(1) > m.cutter.places {
+		m.freeCutter()
+	}
+	return m.cutter != nil
+}
+
+func (m *manuscript) freeCutter() {
+	if m.cutter != nil {
+		m.cutter.taken.Add(-1)
+		m.cutter = nil
+	}
+}
+
+// watchJob takes its place from a cut that computes for too long, and in the end gives it up.
+func (m *manuscript) watchJob(now time.Duration) {
+	j := m.job
+	if j == nil || j.cut == 0 {
+		return
+	}
+	computing := j.computingFor(now)
+	if m.cutter != nil && computing > m.cutter.patience {
+		m.freeCutter()
+	}
+	if limit := abandonAfter << m.abandoned; computing > limit {
+		m.abandonJob()
+		m.abandoned++
+		m.slow, m.cutAt = true, now+limit
+		m.trouble = fmt.Sprintf("its cut was given up after %v", limit)
+	}
+}
+
+// abandonJob stops waiting for the job. It may still write, but that is as harmless as a stale owner's doing so.
+func (m *manuscript) abandonJob() {
+	if m.job != nil && m.job.cut > 0 {
+		m.job.abandoned.Store(true)
+		m.job, m.head = nil, nil
+		m.freeCutter()
+	}
+}
+
+// A Stuck manuscript is one that cannot be cut, so that its deleted text stays stored.
+type Stuck struct {
+	Name   string `json:"name"`
+	Reason string `json:"reason"`
+}
+
+// whyStuck returns "" for a manuscript that is not.
+func (m *manuscript) whyStuck(now time.Duration) string {
+	if m.job != nil && m.trouble == "" {
+		if computing := m.job.computingFor(now); computing > slowPatience {
+			return fmt.Sprintf("its cut has been computing for %v", computing.Round(time.Second))
+		}
+	}
+	return m.trouble
+}
+
+// Stuck returns the stuck manuscripts of this server's partitions, by name.
+func (s *Server) Stuck() (stuck []Stuck) {
+	for _, p := range s.partitions() {
+		p.mu.Lock()
+		now := s.env.Now()
+		for _, m := range p.list {
+			if why := m.whyStuck(now); why != "" {
+				stuck = append(stuck, Stuck{m.name, why})
+			}
+		}
+		p.mu.Unlock()
+	}
+	slices.SortFunc(stuck, func(a, b Stuck) int { return cmp.Compare(a.Name, b.Name) })
+	return stuck
+}
+
+func firstLine(err error) string {
+	line, _, _ := strings.Cut(err.Error(), "\n")
+	return line
+}
