@@ -53,7 +53,7 @@ else
 		timeout 60 sh -c "until curl -sf http://$server:7380/readyz >/dev/null; do sleep 0.3; done"
 	done
 	"$BIN/stetlab" load --servers "$(addresses "$SERVERS" 7380)" --store-http "$(addresses "$STORES" 7402)" \
-		--token "$("$BIN/stet" token --secret-file "$BIN/secret" --subject load --admin '*')" --data "$WORK" --prefix run/ \
+		--token "$("$BIN/stet" token --secret-file "$BIN/secret" --subject load --admin '*')" --secret-file "$BIN/secret" --data "$WORK" --prefix run/ \
 		--shard "$(place "$LOADS")/$(wc -w <<<"$LOADS")" --summary "$RESULTS/$HOST.summary.json" "$@" \
 		>"$RESULTS/$HOST.load.log" 2>&1
 fi

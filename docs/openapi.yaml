@@ -10,6 +10,8 @@ info:
     (`novel/ch 1` is `novel%2Fch%201`). The comment threads of NAME live in the manuscript NAME/comments, which is
     shared and deleted with it and left out of lists.
 
+    Any operation may answer 429 if the token's subject has met a limit: see operating.md.
+
     Laptops do not sync through this API, but through the WebSocket at `/v1/sync`: see protocol.md.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:
@@ -282,6 +284,7 @@ paths:
               properties:
                 from: { type: integer, description: "Where the passage starts in the version, in characters." }
                 to: { type: integer, description: "Text added since then between the two, or right at either, is removed." }
+                discard: { type: boolean, description: "For a stuck manuscript: throw the present text away unread, keeping no version of it. Needs admin." }
       responses:
         "200":
           description: The edits are saved.
@@ -539,7 +542,19 @@ paths:
               schema:
                 type: object
                 properties:
-                  healthy: { type: boolean, description: Every store node answers and every partition has an owner. }
+                  healthy: { type: boolean, description: "Every store node answers, every partition has an owner, and nothing is stuck." }
+                  stuck:
+                    type: array
+                    description: Manuscripts that cannot be cut; up to ten of each node.
+                    items:
+                      type: object
+                      properties: { name: { type: string }, reason: { type: string } }
+                  limited:
+                    type: array
+                    description: Subjects that have met a limit within the last minute; up to ten of each node.
+                    items:
+                      type: object
+                      properties: { subject: { type: string }, limit: { type: string } }
                   servers:
                     type: array
                     items:

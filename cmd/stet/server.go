@@ -52,6 +52,7 @@ func (o *serverOptions) registerOwner(f *pflag.FlagSet) {
 	f.StringVar(&o.policy, "compaction", "pinned", "which old cuts to honour: pinned, settled or off")
 	f.DurationVar(&o.EraseWithin, "erase-within", server.DefaultEraseWithin, "how long deleted text may stay stored")
 	f.DurationVar(&o.Settle, "settle", server.DefaultSettle, "cut a manuscript that has been quiet this long, if that frees anything")
+	f.DurationVar(&o.PinLimit, "pin-limit", 0, "release any laptop's pin after this long a silence, so that its edits take the fallback (default: never)")
 	f.Float64Var(&o.CutShare, "cut-share", server.DefaultCutShare, "cut a busy manuscript when that frees this share of its snapshot")
 	f.IntVar(&o.CutMin, "cut-min", server.DefaultCutMin, "and at least this many bytes")
 	f.DurationVar(&o.Linger, "linger", server.DefaultLinger, "the least time between a partition's commits; up to four times that while they are small")
@@ -60,6 +61,7 @@ func (o *serverOptions) registerOwner(f *pflag.FlagSet) {
 
 func (o *serverOptions) registerShared(f *pflag.FlagSet) {
 	f.DurationVar(&o.KeepVersions, "keep-versions", versions.DefaultLifetime, "how long to keep automatic versions, and the deleted text in them; 0 makes none")
+	registerLimits(f, &o.Limits)
 	f.BoolVar(&o.profile, "profile", false, "serve /debug/pprof, to anybody")
 }
 
@@ -153,7 +155,7 @@ func (o *serverOptions) run(ctx context.Context, ready func(url string)) (err er
 	site := &http.Server{
 		Handler: o.routes(ctx, s, access), ErrorLog: slog.NewLogLogger(o.Logger.Handler(), slog.LevelDebug),
 		ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
-		ConnState: server.ConnState,
+		ConnState: s.ConnState,
 	}
 	defer site.Close()
 	go site.Serve(listener)

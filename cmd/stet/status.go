@@ -19,7 +19,8 @@ func init() {
 		Use:   "status",
 		Short: "Show the cluster's servers, partitions and stores",
 		Long: "Show the servers that answer a roll call, who owns each partition, and how the stores answer. It fails unless\n" +
-			"every partition has an owner and every store node is ready, so a rolling restart can wait on it.",
+			"every partition has an owner, every store node is ready and no manuscript is stuck, so a rolling restart can wait\n" +
+			"on it. It also lists the subjects that have lately met a limit.",
 		Args: cobra.NoArgs,
 	}, func(r *remote, _ []string) error {
 		var c api.Cluster
@@ -34,6 +35,22 @@ func init() {
 	})
 }
 
+func printTroubles(w io.Writer, c api.Cluster) {
+	if len(c.Stuck) > 0 {
+		fmt.Fprintln(w, "\nSTUCK MANUSCRIPT\tWHY")
+		for _, m := range c.Stuck {
+			fmt.Fprintf(w, "%q\t%s\n", m.Name, m.Reason)
+		}
+		fmt.Fprintln(w, `Put one right with "stet versions restore NAME VERSION --discard", or "stet delete NAME".`)
+	}
+	if len(c.Limited) > 0 {
+		fmt.Fprintln(w, "\nLIMITED SUBJECT\tBY")
+		for _, e := range c.Limited {
+			fmt.Fprintf(w, "%q\t--limit-%s\n", e.Subject, e.Limit)
+		}
+	}
+}
+
 func printCluster(w io.Writer, c api.Cluster) {
 	owned := map[string][]int{}
 	for _, p := range c.Partitions {
@@ -43,6 +60,7 @@ func printCluster(w io.Writer, c api.Cluster) {
 	for _, s := range c.Servers {
 		fmt.Fprintf(w, "%s\t%s\t%d\n", s.Address, map[bool]string{false: "up", true: "draining"}[s.Draining], s.Laptops)
 	}
+	printTroubles(w, c)
 	fmt.Fprintln(w, "\nOWNER\tPARTITIONS")
 	for _, owner := range slices.Sorted(maps.Keys(owned)) {
 		fmt.Fprintf(w, "%s\t%v\n", cmp.Or(owner, "nobody"), owned[owner])

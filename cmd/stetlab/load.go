@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/cluster"
 	"github.com/stetsync/stet/internal/jsonl"
 	"github.com/stetsync/stet/internal/lab/load"
@@ -120,6 +121,7 @@ func (o *loadFlags) clusterFlags(f *pflag.FlagSet) {
 	f.StringVar(&o.clusterFile, "cluster", "", "the cluster.json of stet cluster; or else give the next three")
 	f.StringSliceVar(&o.Cluster.Servers, "servers", nil, "host:port or URL of each editing server")
 	f.StringVar(&o.Cluster.Token, "token", "", "a token that may write every manuscript (default: $STET_TOKEN)")
+	f.StringVar(&o.Cluster.SecretFile, "secret-file", "", "the cluster's secret, to give each laptop a subject of its own; without it, use an operator's token")
 	f.StringSliceVar(&o.storeMetrics, "store-http", nil, "host:port of each store node's metrics")
 	f.StringVar(&o.caFile, "tls-ca", "", "use TLS, and trust the certificates in this file")
 	f.StringVar(&o.Dir, "data", "", "where the laptops' disks go, until the run ends (default: the temporary directory)")
@@ -146,8 +148,10 @@ func (o *loadFlags) findCluster(cmd *cobra.Command) (err error) {
 	if o.clusterFile != "" {
 		ctx, cancel := context.WithTimeout(cmd.Context(), 30*time.Second) // it may still be starting
 		defer cancel()
-		o.Cluster, err = cluster.ReadInfo(ctx, o.clusterFile)
-		return err
+		if o.Cluster, err = cluster.ReadInfo(ctx, o.clusterFile); err != nil {
+			return err
+		}
+		return o.loadSecret()
 	}
 	if o.Cluster.Token == "" {
 		o.Cluster.Token = os.Getenv("STET_TOKEN")
@@ -160,7 +164,16 @@ func (o *loadFlags) findCluster(cmd *cobra.Command) (err error) {
 			o.Cluster.Nodes = append(o.Cluster.Nodes, cluster.Node{Role: role, HTTP: address})
 		}
 	}
-	return nil
+	return o.loadSecret()
+}
+
+func (o *loadFlags) loadSecret() error {
+	if o.Cluster.SecretFile == "" {
+		return nil
+	}
+	secret, err := auth.LoadSecret(o.Cluster.SecretFile)
+	o.Secret = &secret
+	return err
 }
 
 // fullRate is about how many edits a second full laptops can make, each with a disk of its own, on one machine.

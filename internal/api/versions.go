@@ -182,8 +182,25 @@ func (h history) reading(id string, p purpose) (delta.Delta, error) {
 	return reading, nil
 }
 
-func (a *API) listVersions(r *request) error {
-	h, err := a.history(r)
+// storedHistory is history without the versions that the next cut would keep. It never loads the text.
+func (a *API) storedHistory(ctx context.Context, r *request) (h history, err error) {
+	if h.stored, err = a.server.Read(ctx, r.name); err != nil {
+		return h, err
+	}
+	if !exists(h.stored.Ledger) {
+		return h, r.missing()
+	}
+	h.set, err = a.server.Versions(r.name).Load(ctx)
+	return h, err
+}
+
+func (a *API) listVersions(r *request) (err error) {
+	var h history
+	if r.flag("stored_only") {
+		h, err = a.storedHistory(r.ctx, r)
+	} else {
+		h, err = a.history(r)
+	}
 	if err != nil {
 		return err
 	}
@@ -364,22 +381,15 @@ func (a *API) restoreVersion(r *request) error {
 
 // restoreByDiscarding never loads the present text. It deletes the manuscript, makes it again, and inserts the version.
 // Its versions, images and comment threads stay. If it fails part of the way, doing it again finishes the job.
-func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restoring) (_ Restored, err error) {
+func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restoring) (Restored, error) {
 	if r.claims.Level(r.name) < auth.Admin {
 		return Restored{}, fail(http.StatusForbidden, "discarding the present text needs admin access to %q", r.name)
 	}
 	if body.From != nil || body.To != nil {
 		return Restored{}, fail(http.StatusBadRequest, "only a whole version can take the place of a discarded text")
 	}
-	var h history
-	log := a.server.Versions(r.name)
-	if h.stored, err = a.server.Read(ctx, r.name); err != nil {
-		return Restored{}, err
-	}
-	if !exists(h.stored.Ledger) {
-		return Restored{}, r.missing()
-	}
-	if h.set, err = log.Load(ctx); err != nil {
+	h, err := a.storedHistory(ctx, r)
+	if err != nil {
 		return Restored{}, err
 	}
 	if _, err := h.version(r.PathValue("id")); err != nil {
@@ -389,7 +399,7 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	if err != nil {
 		return Restored{}, err
 	}
-	err = log.CarryOver(ctx, now(), h.stored.Ledger.Origin, func() (origin uint64, err error) {
+	err = a.server.Versions(r.name).CarryOver(ctx, now(), h.stored.Ledger.Origin, func() (origin uint64, err error) {
 		report, err := a.server.Call(ctx, r.name, server.Reset, 0)
 		if err != nil {
 			return 0, err

@@ -26,7 +26,7 @@ func (s *Server) sweepSomeImages() {
 
 // SweepImages takes a step towards removing the unused images of those manuscripts that this server owns and are due.
 func (s *Server) SweepImages(now time.Time, due func(manuscript string) bool) {
-	owned := s.State().Epochs
+	owned := s.basicState().Epochs
 	if len(owned) == 0 {
 		return
 	}

@@ -55,7 +55,7 @@ func (s *Server) sweepVersionsAfter(wait time.Duration) {
 
 // SweepVersions erases the expired versions of the manuscripts that this server owns, though nobody may have them open.
 func (s *Server) SweepVersions() {
-	owned := s.State().Epochs
+	owned := s.basicState().Epochs
 	if len(owned) == 0 {
 		return
 	}

@@ -71,12 +71,14 @@ func (f *fleet) registerSize(flags *pflag.FlagSet) {
 func (f *fleet) name(manuscript int) string { return fmt.Sprint(f.prefix, "/", manuscript) }
 
 // token outlasts any run, and any clock that is wrong.
-func (f *fleet) token() (string, error) {
+func (f *fleet) token() (string, error) { return f.tokenOf("chaos") }
+
+func (f *fleet) tokenOf(subject string) (string, error) {
 	secret, err := auth.LoadSecret(f.secretFile)
 	if err != nil {
 		return "", err
 	}
-	return secret.Mint(auth.Claims{Subject: "chaos", Expires: time.Now().Add(48 * time.Hour), Grants: map[string]auth.Level{"*": auth.Write}}), nil
+	return secret.Mint(auth.Claims{Subject: subject, Expires: time.Now().Add(48 * time.Hour), Grants: map[string]auth.Level{"*": auth.Write}}), nil
 }
 
 // A crowd is laptops on one disk.
@@ -133,7 +135,7 @@ const (
 )
 
 func (c *crowd) add(f *fleet, by string, from, to int, wanders bool) error {
-	token, err := f.token()
+	token, err := f.tokenOf(fmt.Sprint(by, "-", from))
 	if err != nil {
 		return err
 	}

@@ -234,13 +234,13 @@ func (m *machine) play(ctx context.Context) (*load.Summary, error) {
 		return nil, err
 	}
 	now := time.Now()
-	token := secret.Mint(auth.Claims{Subject: "fleet", ID: rand.Text(), IssuedAt: now, Expires: now.Add(48 * time.Hour), Grants: map[string]auth.Level{"*": auth.Write}})
+	token := secret.Mint(auth.Claims{Subject: "fleet", ID: rand.Text(), IssuedAt: now, Expires: now.Add(48 * time.Hour), Grants: map[string]auth.Level{"*": auth.Admin}})
 	for _, n := range m.nodes { // so that the laptops start at home, unless that is cut off
 		for time.Since(now) < 10*time.Second && scrape(ctx, n) == nil && sleep(ctx, 100*time.Millisecond) {
 		}
 	}
 	return load.Run(ctx, load.Config{
-		Cluster: cluster.Info{Servers: m.servers, Token: token}, Home: len(m.nodes), Shard: m.shard,
+		Cluster: cluster.Info{Servers: m.servers, Token: token}, Secret: &secret, Home: len(m.nodes), Shard: m.shard,
 		Dir: filepath.Join(m.Data, "laptops"), Record: m.Record, LaptopsPerDisk: 1, Slice: slice, Patience: m.Patience,
 		Start: func(context.Context) (time.Time, error) {
 			m.Logger.Info("staged", "in", time.Since(now).Round(time.Second))

@@ -192,7 +192,7 @@ func (l *laptop) start() error {
 		disk.SetPace(l.run.CommitEvery)
 	}
 	l.client, err = disk.Open(l.name, client.Options{
-		Servers: l.servers(), InOrder: l.run.Home > 0, Token: l.run.Cluster.Token, TLS: l.run.TLS, Name: l.name, Dial: l.stripe.dial,
+		Servers: l.servers(), InOrder: l.run.Home > 0, Token: l.run.tokenOf(l.name), TLS: l.run.TLS, Name: l.name, Dial: l.stripe.dial,
 		Offline: l.offline.Load(), ReadOnly: func(string) bool { return l.readOnly },
 		Hooks: func(name string) client.Hooks { return l.seats[name].hooks() },
 	})

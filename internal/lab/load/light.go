@@ -49,7 +49,7 @@ func (s *seat) startLight() error {
 	}
 	caughtUp := make(chan struct{}, 1)
 	s.light = light.New(light.Options{
-		URLs: urls, InOrder: r.Home > 0, Token: r.Cluster.Token, TLS: r.TLS, Dial: s.stripe.dial,
+		URLs: urls, InOrder: r.Home > 0, Token: r.tokenOf(s.name), TLS: r.TLS, Dial: s.stripe.dial,
 		Name: s.name, Manuscript: s.doc.name, ReadOnly: s.readOnly,
 		Book: s.part.book, Writer: s.part.writer, Writers: s.part.writers,
 		OnEntry:   func(index uint64, e *manuscriptlog.Entry) { s.doc.received(s, index, e) },

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/cluster"
 	"github.com/stetsync/stet/internal/lab/script"
 )
@@ -22,6 +23,7 @@ import (
 // Config says where and how a workload is played.
 type Config struct {
 	Cluster cluster.Info // of its nodes, only the roles and HTTP addresses are used
+	Secret  *auth.Secret // the cluster's, if it is known; see tokenOf
 	TLS     *tls.Config
 	Shard   Shard
 

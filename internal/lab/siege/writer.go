@@ -50,7 +50,9 @@ func (c *connection) write(frames ...protocol.Frame) error {
 	return c.ws.WriteMessage(websocket.BinaryMessage, msg)
 }
 
-func (c *connection) data(msg []byte) protocol.Frame { return protocol.Frame{Channel: c.channel, Data: msg} }
+func (c *connection) data(msg []byte) protocol.Frame {
+	return protocol.Frame{Channel: c.channel, Data: msg}
+}
 
 // await returns the channel's next message of a kind, or a refusal.
 func (c *connection) await(kind byte) (msg []byte, err error) {
