@@ -73,6 +73,9 @@ func TestTheOpenAPIFileHasExactlyTheFields(t *testing.T) {
 		} else if typ.Kind() == reflect.Struct && !typ.Implements(reflect.TypeFor[json.Marshaler]()) {
 			left := maps.Clone(at(spec, schema, "properties"))
 			for field := range typ.Fields() {
+				if !field.IsExported() {
+					continue
+				}
 				if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "-" && left[name] == nil {
 					t.Errorf("%v: %s is not documented", typ, name)
 				} else {
