@@ -570,21 +570,17 @@ paths:
                       type: object
                       properties:
                         number: { type: integer }
-                        store: { type: integer }
-                        owner: { type: string, description: Empty if no live server claims it. }
-                  stores:
-                    type: array
-                    items:
-                      type: object
-                      properties:
-                        number: { type: integer }
-                        nodes:
-                          type: array
-                          items:
-                            type: object
-                            properties: { address: { type: string }, error: { type: string } }
-                        read_ms: { type: number }
-                        error: { type: string }
+                        owner: { type: string, description: Empty if no live node claims it. }
+                  store:
+                    type: object
+                    properties:
+                      nodes:
+                        type: array
+                        items:
+                          type: object
+                          properties: { address: { type: string }, error: { type: string } }
+                      read_ms: { type: number }
+                      error: { type: string }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/backup:

@@ -31,15 +31,10 @@ func (s *storeFlags) register(cmd *cobra.Command) {
 	cmd.MarkFlagsRequiredTogether("stores", "secret-file")
 }
 
-func (s *storeFlags) dial(cmd *cobra.Command) ([]store.Store, error) {
-	client, err := s.dialClient(cmd)
-	return []store.Store{client}, err
-}
-
 // dialPatience is how long a command waits for the first of the store's nodes to answer.
 const dialPatience = 30 * time.Second
 
-func (s *storeFlags) dialClient(cmd *cobra.Command) (*raftstore.Client, error) {
+func (s *storeFlags) dial(cmd *cobra.Command) (*raftstore.Client, error) {
 	secret, err := auth.LoadSecret(s.secretFile)
 	if err != nil {
 		return nil, err
@@ -170,7 +165,7 @@ type backupJob struct {
 	destination string
 	repository  *repository.Repository // nil if the destination is one file
 	recipients  repository.Recipients
-	direct      []store.Store // nil to go through a server
+	direct      store.Store // nil to go through a server
 }
 
 // repeat goes by the newest backup in the repository, so a restart neither skips a backup nor makes one too soon.

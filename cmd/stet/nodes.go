@@ -57,7 +57,7 @@ func nodesCommand(cmd *cobra.Command, change func(context.Context, *raftstore.Cl
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		ctx := cmd.Context()
-		client, err := stores.dialClient(cmd)
+		client, err := stores.dial(cmd)
 		if err != nil {
 			return err
 		}

@@ -13,7 +13,6 @@ import (
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/backup/repository"
 	"github.com/stetsync/stet/internal/server"
-	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"
 	"github.com/stetsync/stet/internal/store/raftstore"
 )
@@ -113,7 +112,7 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 	var client *raftstore.Client
 	if o.dir == "" {
 		var err error
-		if client, err = o.stores.dialClient(cmd); err != nil {
+		if client, err = o.stores.dial(cmd); err != nil {
 			return err
 		}
 	} else {
@@ -134,9 +133,8 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 	if err != nil {
 		return err
 	}
-	stores := []store.Store{client}
 	s, err := o.source.read(cmd, "restoring", func(in io.Reader, update backup.Progress) (backup.Summary, error) {
-		return backup.Restore(ctx, in, backup.Target{Stores: stores, Partitions: len(layout.Homes), Recovery: o.recovery}, update)
+		return backup.Restore(ctx, in, backup.Target{Store: client, Partitions: len(layout.Homes), Recovery: o.recovery}, update)
 	})
 	switch {
 	case errors.Is(err, server.ErrNotEmpty):

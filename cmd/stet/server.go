@@ -23,7 +23,6 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/server"
-	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"
 	"github.com/stetsync/stet/internal/store/raftstore"
 	"github.com/stetsync/stet/internal/versions"
@@ -80,7 +79,7 @@ func (o *serverOptions) sweep() time.Duration { return min(datanode.DefaultSweep
 func (o *serverOptions) useStore(ctx context.Context, client *raftstore.Client) error {
 	layout, err := client.Layout(ctx)
 	if err == nil {
-		o.Stores, o.Partitions = []store.Store{client}, len(layout.Homes)
+		o.Store, o.Partitions = client, len(layout.Homes)
 	}
 	return err
 }
@@ -140,8 +139,8 @@ func (o *serverOptions) run(ctx context.Context, ready func(url string)) (err er
 	defer listener.Close()
 	o.Addr = cmp.Or(o.Addr, nameOf(listener))
 	var access *api.Access
-	if err = server.CheckLayout(ctx, o.Stores, o.Partitions); err == nil {
-		access, err = api.LoadAccess(ctx, o.secret, o.Stores[0])
+	if err = server.CheckLayout(ctx, o.Store, o.Partitions); err == nil {
+		access, err = api.LoadAccess(ctx, o.secret, o.Store)
 	}
 	if ctx.Err() != nil {
 		return nil // told to stop while it waited for the store

@@ -66,10 +66,8 @@ func printCluster(w io.Writer, c api.Cluster) {
 		fmt.Fprintf(w, "%s\t%v\n", cmp.Or(owner, "nobody"), owned[owner])
 	}
 	fmt.Fprintln(w, "\nSTORE\tSTATE")
-	for _, s := range c.Stores {
-		fmt.Fprintf(w, "%d\t%s\n", s.Number, cmp.Or(s.Error, fmt.Sprintf("read in %.1f ms", s.Read)))
-		for _, n := range s.Nodes {
-			fmt.Fprintf(w, "  %s\t%s\n", n.Address, cmp.Or(n.Error, "ready"))
-		}
+	fmt.Fprintf(w, "as a whole\t%s\n", cmp.Or(c.Store.Error, fmt.Sprintf("read in %.1f ms", c.Store.Read)))
+	for _, n := range c.Store.Nodes {
+		fmt.Fprintf(w, "%s\t%s\n", n.Address, cmp.Or(n.Error, "ready"))
 	}
 }

@@ -32,7 +32,7 @@ const (
 // An API answers requests on behalf of one server.
 type API struct {
 	server                   *server.Server
-	stores                   []store.Store
+	store                    store.Store
 	partitions               int
 	access                   *Access
 	log                      *slog.Logger
@@ -45,12 +45,12 @@ type API struct {
 // Mount adds the API to a mux. The config is the one that the server was started with. It works until ctx ends.
 func Mount(ctx context.Context, mux *http.ServeMux, s *server.Server, cfg server.Config, access *Access) {
 	a := &API{
-		server: s, stores: cfg.Stores, partitions: cfg.Partitions, access: access, log: cfg.Logger,
+		server: s, store: cfg.Store, partitions: cfg.Partitions, access: access, log: cfg.Logger,
 		converting: newPlaces(conversions), transferring: newPlaces(transfers), keepVersions: cfg.KeepVersions,
 		holdingLarge: newPlaces(conversions), imaging: newPlaces(imageTransfers),
 	}
 	go access.watch(ctx, s.Recheck, a.log)
-	context.AfterFunc(ctx, AnswerRollCalls(s, a.stores[0]))
+	context.AfterFunc(ctx, AnswerRollCalls(s, a.store))
 	for _, r := range routes {
 		mux.HandleFunc(r.pattern, func(w http.ResponseWriter, req *http.Request) { a.serve(r, w, req) })
 	}

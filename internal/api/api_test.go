@@ -233,7 +233,7 @@ func TestRevokingClosesConnectionsOnEveryServerAndLasts(t *testing.T) {
 	for name, st := range map[string]store.Store{"announced": new(store.Memory), "polled": mute{new(store.Memory)}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cfg := server.Config{Stores: []store.Store{st}, Partitions: 4}
+			cfg := server.Config{Store: st, Partitions: 4}
 			s := apitest.New(t, 2).Start(cfg)
 			ann := s.Token("ann", grants{"*": auth.Write})
 			guest := apitest.JSON[api.Shared](s.Do(200, ann, "POST", "manuscripts/book/share", `{"level":"write"}`)).Token

@@ -39,26 +39,26 @@ func (a *API) callRoll() map[string]server.State {
 	var mu sync.Mutex
 	own, topic := a.server.State(), "present "+rand.Text()
 	heard := map[string]server.State{own.Addr: own}
-	defer a.stores[0].Listen(topic, func(data []byte) {
+	defer a.store.Listen(topic, func(data []byte) {
 		mu.Lock()
 		defer mu.Unlock()
 		if s := (server.State{}); json.Unmarshal(data, &s) == nil {
 			heard[s.Addr] = s
 		}
 	})()
-	a.stores[0].Announce(topicRollCall, []byte(topic))
+	a.store.Announce(topicRollCall, []byte(topic))
 	time.Sleep(rollCallFor)
 	mu.Lock()
 	defer mu.Unlock()
 	return maps.Clone(heard)
 }
 
-// A Cluster is the state of the servers and the stores.
+// A Cluster is the state of the servers and the store.
 type Cluster struct {
 	Healthy    bool        `json:"healthy"`
 	Servers    []Server    `json:"servers"`
 	Partitions []Partition `json:"partitions"`
-	Stores     []Store     `json:"stores"`
+	Store      Store       `json:"store"`
 
 	Stuck   []server.Stuck     `json:"stuck"`   // manuscripts; up to ten of each node
 	Limited []limits.Encounter `json:"limited"` // subjects that have met a limit within the last minute, likewise
@@ -75,16 +75,14 @@ type Server struct {
 // A Partition says who owns one.
 type Partition struct {
 	Number int    `json:"number"`
-	Store  int    `json:"store"`
 	Owner  string `json:"owner"`
 }
 
-// A Store says how one answered.
+// A Store says how the store answered.
 type Store struct {
-	Number int     `json:"number"`
-	Nodes  []Node  `json:"nodes"`
-	Read   float64 `json:"read_ms"`
-	Error  string  `json:"error,omitempty"`
+	Nodes []Node  `json:"nodes"`
+	Read  float64 `json:"read_ms"`
+	Error string  `json:"error,omitempty"`
 }
 
 // A Node says whether one of a store's nodes answered.
@@ -94,16 +92,12 @@ type Node struct {
 }
 
 func (a *API) cluster(r *request) error {
-	c := Cluster{Healthy: true, Stores: make([]Store, len(a.stores))}
-	var probes sync.WaitGroup
-	for i, s := range a.stores {
-		probes.Go(func() { c.Stores[i] = probe(r.ctx, i+1, s) })
-	}
+	var c Cluster
+	var probing sync.WaitGroup
+	probing.Go(func() { c.Store = probe(r.ctx, a.store) })
 	heard := a.callRoll()
-	probes.Wait()
-	for _, s := range c.Stores {
-		c.Healthy = c.Healthy && s.Error == "" && !slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Error != "" })
-	}
+	probing.Wait()
+	c.Healthy = c.Store.Error == "" && !slices.ContainsFunc(c.Store.Nodes, func(n Node) bool { return n.Error != "" })
 	for _, addr := range slices.Sorted(maps.Keys(heard)) {
 		if s := heard[addr]; !s.OwnerOnly {
 			c.Servers = append(c.Servers, Server{addr, s.Laptops, len(s.Epochs), s.Draining})
@@ -111,7 +105,7 @@ func (a *API) cluster(r *request) error {
 	}
 	c.addTroubles(heard)
 	for n := range a.partitions {
-		p := Partition{Number: n, Store: n%len(a.stores) + 1}
+		p := Partition{Number: n}
 		for addr, s := range heard {
 			if s.Epochs[n] > heard[p.Owner].Epochs[n] {
 				p.Owner = addr
@@ -135,10 +129,10 @@ func (c *Cluster) addTroubles(heard map[string]server.State) {
 	c.Healthy = c.Healthy && len(c.Stuck) == 0
 }
 
-func probe(ctx context.Context, number int, s store.Store) Store {
+func probe(ctx context.Context, s store.Store) Store {
 	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
-	state := Store{Number: number, Nodes: []Node{}}
+	state := Store{Nodes: []Node{}}
 	if client, ok := s.(*raftstore.Client); ok {
 		if layout, err := client.Layout(ctx); err == nil {
 			for _, n := range client.Survey(ctx, layout) {

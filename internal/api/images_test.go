@@ -73,7 +73,7 @@ const picture = pngMagic + "a swordfish"
 func newGallery(t *testing.T) *gallery {
 	t.Parallel()
 	g := &gallery{t: t, store: new(store.Memory), now: time.Now()}
-	g.Site = apitest.New(t, 1).Start(server.Config{Stores: []store.Store{g.store}, Partitions: 1})
+	g.Site = apitest.New(t, 1).Start(server.Config{Store: g.store, Partitions: 1})
 	g.setText("")
 	g.Do(204, g.Admin, "PUT", imagePath("book", picture), picture)
 	g.setText("![](" + sourceOf(picture) + ")")

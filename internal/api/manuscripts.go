@@ -50,21 +50,16 @@ type nameCache struct {
 	expires time.Time
 }
 
-func (c *nameCache) get(ctx context.Context, stores []store.Store) ([]string, error) {
+func (c *nameCache) get(ctx context.Context, s store.Store) ([]string, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if time.Now().Before(c.expires) {
 		return c.names, nil
 	}
-	var all []string
-	for _, s := range stores {
-		names, err := s.List(ctx, store.Manuscript)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, names...)
+	all, err := s.List(ctx, store.Manuscript)
+	if err != nil {
+		return nil, err
 	}
-	slices.Sort(all)
 	// A short list is always fresh, and one of 100,000 is at most 5 seconds old.
 	c.names, c.expires = all, time.Now().Add(min(time.Duration(len(all)/1000)*50*time.Millisecond, 5*time.Second))
 	return all, nil
@@ -85,7 +80,7 @@ func (a *API) list(r *request) (err error) {
 	}
 	names := slices.Sorted(maps.Keys(r.claims.Grants))
 	if slices.ContainsFunc(names, func(grant string) bool { return strings.HasSuffix(grant, "*") }) {
-		if names, err = a.names.get(r.ctx, a.stores); err != nil {
+		if names, err = a.names.get(r.ctx, a.store); err != nil {
 			return err
 		}
 	}

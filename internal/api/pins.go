@@ -75,7 +75,7 @@ func (a *API) administered(r *request) (*server.Catalog, []string, error) {
 	if !slices.Contains(slices.Collect(maps.Values(r.claims.Grants)), auth.Admin) {
 		return nil, nil, fail(http.StatusForbidden, "this needs admin access; use a token from `stet token --admin '*'`")
 	}
-	catalog, err := server.OpenCatalog(r.ctx, a.stores)
+	catalog, err := server.OpenCatalog(r.ctx, a.store)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -21,7 +21,7 @@ func (a *API) unpinnedBackup(r *request) error { return a.backup(r, nil) }
 func (a *API) backup(r *request, owners backup.Owners) error {
 	r.w.Header().Set("Content-Type", "application/octet-stream")
 	out := &stream{w: r.w}
-	err := backup.Write(r.Context(), out, a.stores, owners)
+	err := backup.Write(r.Context(), out, a.store, owners)
 	a.log.Info("backup", "subject", r.claims.Subject, "token", r.claims.ID, "error", err)
 	if out.started {
 		return nil // the stream says why it failed, if it did
@@ -31,7 +31,7 @@ func (a *API) backup(r *request, owners backup.Owners) error {
 
 func (a *API) confirmBackup(r *request) error {
 	// It goes on if the caller hangs up, as a proxy may during the minutes that a large cluster takes.
-	err := backup.Confirm(context.WithoutCancel(r.Context()), a.stores, a.server, r.PathValue("id"))
+	err := backup.Confirm(context.WithoutCancel(r.Context()), a.store, a.server, r.PathValue("id"))
 	if errors.Is(err, backup.ErrSuperseded) {
 		return fail(http.StatusConflict, "%v", err)
 	} else if err != nil {
@@ -74,11 +74,11 @@ type recoveryTally struct {
 }
 
 func (a *API) newRecoveryTally(ctx context.Context) (*recoveryTally, error) {
-	setting, _, err := server.ReadRecovery(ctx, a.stores[0])
+	setting, _, err := server.ReadRecovery(ctx, a.store)
 	if err != nil {
 		return nil, err
 	}
-	newest, err := backup.Newest(ctx, a.stores)
+	newest, err := backup.Newest(ctx, a.store)
 	t := &recoveryTally{setting: setting, laptops: map[string]*AwayLaptop{}}
 	t.total = Recovery{Open: setting.Open(time.Now()), NewestBackup: newest.Time, LaptopsAway: []AwayLaptop{}}
 	if setting.ID != 0 {
@@ -148,7 +148,7 @@ func (a *API) recovery(r *request) error {
 	if !tally.total.Open {
 		return r.reply(http.StatusOK, tally.result())
 	}
-	catalog, err := server.OpenCatalog(r.ctx, a.stores)
+	catalog, err := server.OpenCatalog(r.ctx, a.store)
 	if err != nil {
 		return err
 	}
@@ -168,7 +168,7 @@ func (a *API) recovery(r *request) error {
 }
 
 func (a *API) endRecovery(r *request) error {
-	_, err := server.ChangeRecovery(r.ctx, a.stores[0], func(setting *server.Recovery) {
+	_, err := server.ChangeRecovery(r.ctx, a.store, func(setting *server.Recovery) {
 		if setting.Open(time.Now()) {
 			setting.Until = setting.Began // in the past on every node's clock, which the time on this one need not be
 		}

@@ -29,7 +29,7 @@ type novel struct {
 
 func newNovel(t *testing.T, st store.Store, lifetime time.Duration) *novel {
 	t.Parallel()
-	s := apitest.New(t, 1).Start(server.Config{Stores: []store.Store{st}, Partitions: 1, KeepVersions: lifetime})
+	s := apitest.New(t, 1).Start(server.Config{Store: st, Partitions: 1, KeepVersions: lifetime})
 	n := &novel{Site: s, t: t, laptop: s.Laptop(client.Options{Name: "ann"})}
 	n.doc = s.Synced(n.laptop, "novel")
 	return n
@@ -339,7 +339,7 @@ func TestACutWaitsForItsVersionEvenAcrossACrash(t *testing.T) {
 	n.Stop()
 
 	st.refusals.Store(0)
-	n.Start(server.Config{Stores: []store.Store{st}, Partitions: 1, KeepVersions: time.Hour})
+	n.Start(server.Config{Store: st, Partitions: 1, KeepVersions: time.Hour})
 	n.call(200, "POST", "/cut", "")
 	n.expect(book)
 }

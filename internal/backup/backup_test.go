@@ -24,28 +24,23 @@ import (
 
 func quiet(done, total int) {}
 
-func memory(n int) (stores []store.Store) {
-	for range n {
-		stores = append(stores, new(store.Memory))
-	}
-	return stores
-}
+func memory() store.Store { return new(store.Memory) }
 
 func take(s *apitest.Site) []byte { return []byte(s.Do(200, s.Admin, "POST", "backups", "")) }
 
-func into(stores []store.Store, partitions int) backup.Target {
-	return backup.Target{Stores: stores, Partitions: partitions, Recovery: time.Hour}
+func into(st store.Store, partitions int) backup.Target {
+	return backup.Target{Store: st, Partitions: partitions, Recovery: time.Hour}
 }
 
-func restore(t *testing.T, b []byte, stores []store.Store, partitions int) backup.Summary {
+func restore(t *testing.T, b []byte, st store.Store, partitions int) backup.Summary {
 	t.Helper()
 	apitest.Must(backup.Check(t.Context(), bytes.NewReader(b), true, quiet))
-	return apitest.Must(backup.Restore(t.Context(), bytes.NewReader(b), into(stores, partitions), quiet))
+	return apitest.Must(backup.Restore(t.Context(), bytes.NewReader(b), into(st, partitions), quiet))
 }
 
 // texts reads every manuscript straight from the stores.
-func texts(ctx context.Context, stores []store.Store) map[string]string {
-	all, catalog := map[string]string{}, apitest.Must(server.OpenCatalog(ctx, stores))
+func texts(ctx context.Context, st store.Store) map[string]string {
+	all, catalog := map[string]string{}, apitest.Must(server.OpenCatalog(ctx, st))
 	for _, name := range catalog.Names {
 		c := apitest.Must(catalog.Read(ctx, name))
 		all[name] = apitest.Must(c.Archive.At(c.Ledger.Index)).Doc.Text()
@@ -88,8 +83,8 @@ func (l lingering) Read(ctx context.Context, log store.Log, from uint64) ([]stor
 // the backup's reads is held up for a different time, so flushes, cuts and trims fall between any two of them.
 func TestABackupHoldsEveryEditSavedBeforeIt(t *testing.T) {
 	t.Parallel()
-	stores := memory(2)
-	s := apitest.New(t, 2).Start(server.Config{Stores: stores, Partitions: 2, EraseWithin: 400 * time.Millisecond, CutMin: 100})
+	st := memory()
+	s := apitest.New(t, 2).Start(server.Config{Store: st, Partitions: 2, EraseWithin: 400 * time.Millisecond, CutMin: 100})
 	var saved sync.Map
 	var writers sync.WaitGroup
 	writing, stop := context.WithCancel(s.Ctx)
@@ -110,17 +105,13 @@ func TestABackupHoldsEveryEditSavedBeforeIt(t *testing.T) {
 		})
 	}
 	for round := range 60 {
-		var slow []store.Store
+		var slow store.Store = lingering{st}
 		var reads atomic.Int64
-		for _, st := range stores {
-			if round < 20 {
-				slow = append(slow, lingering{st})
-				continue
-			}
-			slow = append(slow, hooked{st, func() error {
+		if round >= 20 {
+			slow = hooked{st, func() error {
 				time.Sleep(time.Duration(round%4) * time.Duration(reads.Add(1)%3) * 12 * time.Millisecond)
 				return nil
-			}})
+			}}
 		}
 		before := map[string]string{}
 		saved.Range(func(name, text any) bool { before[name.(string)] = text.(string); return true })
@@ -128,7 +119,7 @@ func TestABackupHoldsEveryEditSavedBeforeIt(t *testing.T) {
 		if err := backup.Write(s.Ctx, &b, slow, nil); err != nil {
 			t.Fatal(err)
 		}
-		restored := memory(1)
+		restored := memory()
 		restore(t, b.Bytes(), restored, 3)
 		got := texts(s.Ctx, restored)
 		for name, want := range before {
@@ -160,22 +151,16 @@ func small(t *testing.T) (s *apitest.Site, b []byte, revoked string) {
 	return s, b, s.Token("ann", map[string]auth.Level{"*": auth.Read})
 }
 
-func TestRestoreIntoRealStoresWithAnotherLayout(t *testing.T) {
+func TestRestoreIntoARealStoreWithAnotherLayout(t *testing.T) {
 	s, b, revoked := small(t)
-	var stores []store.Store
-	for range 2 {
-		node := apitest.Must(datanode.Start(s.Ctx, datanode.Config{Dir: t.TempDir()}))
-		t.Cleanup(func() { node.Close() })
-		if err := node.Ready(s.Ctx); err != nil {
-			t.Fatal(err)
-		}
-		stores = append(stores, node.Client())
-	}
-	if _, err := backup.Restore(s.Ctx, bytes.NewReader(b[:len(b)-1]), into(stores, 5), quiet); !errors.Is(err, backup.ErrDamaged) {
+	node := apitest.Must(datanode.Start(s.Ctx, datanode.Config{Dir: t.TempDir(), Partitions: 5}))
+	t.Cleanup(func() { node.Close() })
+	st := node.Client()
+	if _, err := backup.Restore(s.Ctx, bytes.NewReader(b[:len(b)-1]), into(st, 5), quiet); !errors.Is(err, backup.ErrDamaged) {
 		t.Fatalf("restoring a short backup: %v", err)
 	}
-	restore(t, b, stores, 5)
-	s.Start(server.Config{Stores: stores, Partitions: 5})
+	restore(t, b, st, 5)
+	s.Start(server.Config{Store: st, Partitions: 5})
 	if got := s.Do(200, s.Admin, "GET", "manuscripts/book0/content", ""); got != "A **first** draft.\n" {
 		t.Errorf("got %q", got)
 	}
@@ -183,42 +168,34 @@ func TestRestoreIntoRealStoresWithAnotherLayout(t *testing.T) {
 	s.Do(401, revoked, "GET", "manuscripts", "")
 
 	s.Do(200, s.Admin, "PUT", "manuscripts/book0/content?force=true", "Newer.")
-	if !restore(t, b, stores, 5).Repeated || s.Do(200, s.Admin, "GET", "manuscripts/book0/content", "") != "Newer.\n" {
+	if !restore(t, b, st, 5).Repeated || s.Do(200, s.Admin, "GET", "manuscripts/book0/content", "") != "Newer.\n" {
 		t.Error("restoring again did something")
 	}
 	for what, err := range map[string]error{
-		"another backup": second(backup.Restore(s.Ctx, bytes.NewReader(take(s)), into(stores, 5), quiet)),
-		"another layout": second(backup.Restore(s.Ctx, bytes.NewReader(b), into(stores, 6), quiet)),
-		"an empty store": second(backup.Restore(s.Ctx, bytes.NewReader(b), into(append(memory(1), stores[1]), 5), quiet)),
+		"another backup": second(backup.Restore(s.Ctx, bytes.NewReader(take(s)), into(st, 5), quiet)),
+		"another layout": second(backup.Restore(s.Ctx, bytes.NewReader(b), into(st, 6), quiet)),
 	} {
 		if !errors.Is(err, server.ErrNotEmpty) {
 			t.Errorf("%s: %v", what, err)
 		}
 	}
-	if err := backup.Write(s.Ctx, new(bytes.Buffer), stores[:1], nil); err == nil {
-		t.Error("half of the cluster was backed up")
+	if err := backup.Write(s.Ctx, new(bytes.Buffer), memory(), nil); err == nil {
+		t.Error("a store that no server has used was backed up")
 	}
 }
 
-func TestSettingsAndAttachedLogsAreRestoredToTheRightStore(t *testing.T) {
+func TestSettingsAndAttachedLogsAreRestored(t *testing.T) {
 	t.Parallel()
-	ctx, old, restored := t.Context(), memory(2), memory(3)
+	ctx, old, restored := t.Context(), memory(), memory()
 	if err := server.CheckLayout(ctx, old, 2); err != nil {
 		t.Fatal(err)
-	}
-	home := func(log store.Log, stores []store.Store, partitions int) store.Store {
-		if log.Kind == store.Setting {
-			return stores[0]
-		}
-		manuscript, _, _ := strings.Cut(log.Name, "\x00")
-		return stores[server.PartitionOf(manuscript, partitions)%len(stores)]
 	}
 	var logs []store.Log
 	for kind := store.Setting; kind < store.Kinds; kind++ {
 		for i := range 10 {
 			log := store.Log{Kind: kind, Name: fmt.Sprint("book", i/2, []string{"", "\x00more"}[i%2])}
-			first := apitest.Must(home(log, old, 2).Append(ctx, log, store.Pos{}, []byte(log.Name)))
-			apitest.Must(home(log, old, 2).Append(ctx, log, first, []byte("second")))
+			first := apitest.Must(old.Append(ctx, log, store.Pos{}, []byte(log.Name)))
+			apitest.Must(old.Append(ctx, log, first, []byte("second")))
 			logs = append(logs, log)
 		}
 	}
@@ -228,7 +205,7 @@ func TestSettingsAndAttachedLogsAreRestoredToTheRightStore(t *testing.T) {
 	}
 	restore(t, b.Bytes(), restored, 7)
 	for _, log := range logs {
-		got := apitest.Must(home(log, restored, 7).Read(ctx, log, 0))
+		got := apitest.Must(restored.Read(ctx, log, 0))
 		if len(got) != 2 || string(got[0].Data) != log.Name || string(got[1].Data) != "second" {
 			t.Errorf("%+v has %v", log, got)
 		}
@@ -239,7 +216,7 @@ func second[T any](_ T, err error) error { return err }
 
 func TestARestoreThatFailsAtAnyStepIsNotServedAndCanBeRepeated(t *testing.T) {
 	s, b, _ := small(t)
-	whole := memory(2)
+	whole := memory()
 	restore(t, b, whole, 4)
 	want := fmt.Sprint(texts(s.Ctx, whole))
 	for steps := int64(0); ; steps++ {
@@ -251,17 +228,17 @@ func TestARestoreThatFailsAtAnyStepIsNotServedAndCanBeRepeated(t *testing.T) {
 			}
 			return nil
 		}
-		stores := memory(2)
-		if second(backup.Restore(s.Ctx, bytes.NewReader(b), into([]store.Store{hooked{stores[0], fail}, hooked{stores[1], fail}}, 4), quiet)) == nil {
+		st := memory()
+		if second(backup.Restore(s.Ctx, bytes.NewReader(b), into(hooked{st, fail}, 4), quiet)) == nil {
 			return
 		}
-		touched := len(apitest.Must(stores[0].List(s.Ctx, store.Setting))) > 0
-		if touched && server.CheckLayout(s.Ctx, stores, 4) == nil && fmt.Sprint(texts(s.Ctx, stores)) != want {
+		touched := len(apitest.Must(st.List(s.Ctx, store.Setting))) > 0
+		if touched && server.CheckLayout(s.Ctx, st, 4) == nil && fmt.Sprint(texts(s.Ctx, st)) != want {
 			t.Fatalf("after %d steps a server would start on half of it", steps)
 		}
-		restore(t, b, stores, 4)
-		if err := server.CheckLayout(s.Ctx, stores, 4); err != nil || fmt.Sprint(texts(s.Ctx, stores)) != want {
-			t.Fatalf("after %d steps and a second run: %v, %v", steps, err, texts(s.Ctx, stores))
+		restore(t, b, st, 4)
+		if err := server.CheckLayout(s.Ctx, st, 4); err != nil || fmt.Sprint(texts(s.Ctx, st)) != want {
+			t.Fatalf("after %d steps and a second run: %v, %v", steps, err, texts(s.Ctx, st))
 		}
 	}
 }
@@ -283,12 +260,12 @@ func TestAnyDamageIsFound(t *testing.T) {
 
 func TestABackupThatFailsSaysSo(t *testing.T) {
 	s, b, _ := small(t)
-	stores := memory(1)
-	restore(t, b, stores, 1)
+	st := memory()
+	restore(t, b, st, 1)
 	var reads atomic.Int64
 	var out bytes.Buffer
-	failing := hooked{stores[0], func() error { return map[bool]error{true: store.ErrDamaged}[reads.Add(1) == 5] }}
-	if err := backup.Write(s.Ctx, &out, []store.Store{failing}, nil); !errors.Is(err, store.ErrDamaged) {
+	failing := hooked{st, func() error { return map[bool]error{true: store.ErrDamaged}[reads.Add(1) == 5] }}
+	if err := backup.Write(s.Ctx, &out, failing, nil); !errors.Is(err, store.ErrDamaged) {
 		t.Errorf("writing: %v", err)
 	}
 	if _, err := backup.Check(s.Ctx, &out, false, quiet); err == nil || !strings.Contains(err.Error(), "damaged record") {
@@ -298,13 +275,13 @@ func TestABackupThatFailsSaysSo(t *testing.T) {
 
 func TestOnceARecoveryEndsDeletedTextLeavesManuscriptsThatNobodyOpens(t *testing.T) {
 	s, b, _ := small(t)
-	stores := memory(1)
-	restore(t, b, stores, 2)
-	s.Start(server.Config{Stores: stores, Partitions: 2, EraseWithin: time.Second})
+	st := memory()
+	restore(t, b, st, 2)
+	s.Start(server.Config{Store: st, Partitions: 2, EraseWithin: time.Second})
 	time.Sleep(2 * time.Second) // owners may lose interest in a manuscript that they cannot cut
 	s.Do(200, s.Admin, "DELETE", "recovery", "")
 	s.Eventually("each has been cut since its deletion", func() bool {
-		catalog := apitest.Must(server.OpenCatalog(s.Ctx, stores))
+		catalog := apitest.Must(server.OpenCatalog(s.Ctx, st))
 		return !slices.ContainsFunc(catalog.Names, func(name string) bool {
 			l := apitest.Must(catalog.Ledger(s.Ctx, name))
 			return l.Window.Deleted > 0 || l.Sealed < l.Newest().Index
@@ -320,10 +297,10 @@ func TestImagesAreRestored(t *testing.T) {
 	s.Do(204, s.Admin, "PUT", path, image)
 	s.Do(204, s.Admin, "DELETE", path, "") // so that its log does not start at 1
 	s.Do(204, s.Admin, "PUT", path, image)
-	b, stores := take(s), memory(1)
+	b, st := take(s), memory()
 	s.Stop()
-	restore(t, b, stores, 4)
-	if s.Start(server.Config{Stores: stores, Partitions: 4}).Do(200, s.Admin, "GET", path, "") != image {
+	restore(t, b, st, 4)
+	if s.Start(server.Config{Store: st, Partitions: 4}).Do(200, s.Admin, "GET", path, "") != image {
 		t.Error("the image has changed")
 	}
 }

@@ -18,9 +18,9 @@ import (
 // A backup has random ids and the time in it, so the sample is only read.
 func TestFormatOfABackup(t *testing.T) {
 	s, fresh, _ := small(t)
-	b, stores := golden.Sample(t, "backup", fresh), memory(1)
-	restore(t, b, stores, 2)
-	s.Start(server.Config{Stores: stores, Partitions: 2})
+	b, st := golden.Sample(t, "backup", fresh), memory()
+	restore(t, b, st, 2)
+	s.Start(server.Config{Store: st, Partitions: 2})
 	if got := s.Do(200, s.Admin, "GET", "manuscripts/book0/content", ""); got != "A **first** draft.\n" {
 		t.Errorf("got %q", got)
 	}
@@ -33,11 +33,11 @@ func TestFormatOfABackup(t *testing.T) {
 func TestABackupOfAnotherVersionIsRefusedAndNothingIsWritten(t *testing.T) {
 	later := fmt.Appendf(nil, "stet backup %d\n", wire.Version+1)
 	for _, b := range [][]byte{apitest.Must(os.ReadFile("testdata/v1.backup")), later} {
-		stores := memory(1)
-		if _, err := backup.Restore(t.Context(), bytes.NewReader(b), into(stores, 1), quiet); !errors.Is(err, wire.ErrVersion) {
+		st := memory()
+		if _, err := backup.Restore(t.Context(), bytes.NewReader(b), into(st, 1), quiet); !errors.Is(err, wire.ErrVersion) {
 			t.Errorf("%.14q: %v", b, err)
 		}
-		if names := apitest.Must(stores[0].List(t.Context(), store.Setting)); len(names) > 0 {
+		if names := apitest.Must(st.List(t.Context(), store.Setting)); len(names) > 0 {
 			t.Errorf("%.14q: the store now has %v", b, names)
 		}
 	}

@@ -83,30 +83,30 @@ func (s *series) checkCurrent(ctx context.Context, first store.Store) error {
 }
 
 // Newest returns the newest backup that has been confirmed, or the zero Label.
-func Newest(ctx context.Context, stores []store.Store) (Label, error) {
-	s, err := readSeries(ctx, stores[0])
+func Newest(ctx context.Context, st store.Store) (Label, error) {
+	s, err := readSeries(ctx, st)
 	return s.Newest, err
 }
 
 // A pinner takes the pins of one backup.
 type pinner struct {
-	stores []store.Store
+	store  store.Store
 	owners Owners
 	series series
 }
 
-func beginPinning(ctx context.Context, stores []store.Store, owners Owners, backup Label) (*pinner, error) {
+func beginPinning(ctx context.Context, st store.Store, owners Owners, backup Label) (*pinner, error) {
 	for {
-		s, err := readSeries(ctx, stores[0])
+		s, err := readSeries(ctx, st)
 		if err == nil && s.Releasing {
-			err = s.release(ctx, stores, owners)
+			err = s.release(ctx, st, owners)
 		}
 		if err == nil {
 			s.Begun, s.Written = backup, false
-			err = s.save(ctx, stores[0])
+			err = s.save(ctx, st)
 		}
 		if !errors.Is(err, store.ErrConflict) {
-			return &pinner{stores, owners, s}, err
+			return &pinner{st, owners, s}, err
 		}
 	}
 }
@@ -119,7 +119,7 @@ func isPinned(l *manuscriptlog.Ledger) bool {
 }
 
 func (p *pinner) pin(ctx context.Context, name string) error {
-	if err := p.series.checkCurrent(ctx, p.stores[0]); err != nil {
+	if err := p.series.checkCurrent(ctx, p.store); err != nil {
 		return superseded(err) // this would move the other backup's pin
 	}
 	_, err := p.owners.Call(ctx, name, server.BackupBegin, 0)
@@ -128,7 +128,7 @@ func (p *pinner) pin(ctx context.Context, name string) error {
 
 func (p *pinner) finish(ctx context.Context) error {
 	p.series.Written = true
-	return superseded(p.series.save(ctx, p.stores[0]))
+	return superseded(p.series.save(ctx, p.store))
 }
 
 func superseded(err error) error {
@@ -139,19 +139,19 @@ func superseded(err error) error {
 }
 
 // Confirm says that a backup is durably stored, and releases the pins of the one before. It may be repeated.
-func Confirm(ctx context.Context, stores []store.Store, owners Owners, id string) error {
+func Confirm(ctx context.Context, st store.Store, owners Owners, id string) error {
 	for {
-		s, err := readSeries(ctx, stores[0])
+		s, err := readSeries(ctx, st)
 		switch {
 		case err != nil:
 		case s.Begun.ID == id && s.Written:
 			s = series{Newest: s.Begun, Releasing: true, end: s.end}
-			err = s.save(ctx, stores[0])
+			err = s.save(ctx, st)
 		case s.Newest.ID != id || id == "":
 			err = ErrSuperseded
 		}
 		if err == nil && s.Releasing {
-			err = s.release(ctx, stores, owners)
+			err = s.release(ctx, st, owners)
 		}
 		if !errors.Is(err, store.ErrConflict) {
 			return err
@@ -160,8 +160,8 @@ func Confirm(ctx context.Context, stores []store.Store, owners Owners, id string
 }
 
 // release makes each pending pin the held one.
-func (s *series) release(ctx context.Context, stores []store.Store, owners Owners) error {
-	catalog, err := openCatalog(ctx, stores)
+func (s *series) release(ctx context.Context, st store.Store, owners Owners) error {
+	catalog, err := openCatalog(ctx, st)
 	if err != nil {
 		return err
 	}
@@ -175,7 +175,7 @@ func (s *series) release(ctx context.Context, stores []store.Store, owners Owner
 			return nil
 		}
 		// Only if no other backup has begun even now is the pin that was just read certainly this one's.
-		if err := s.checkCurrent(ctx, stores[0]); err != nil {
+		if err := s.checkCurrent(ctx, st); err != nil {
 			return err
 		}
 		_, err = owners.Call(ctx, name, server.BackupEnd, uint64(pending))
@@ -185,5 +185,5 @@ func (s *series) release(ctx context.Context, stores []store.Store, owners Owner
 		return fmt.Errorf("releasing the pins of an earlier backup: %w", err)
 	}
 	s.Releasing = false
-	return s.save(ctx, stores[0])
+	return s.save(ctx, st)
 }

@@ -35,16 +35,16 @@ func (h hookedOwners) Call(ctx context.Context, name string, op server.Op, id ui
 // A library is a cluster with three manuscripts, which are cut only on request.
 type library struct {
 	*apitest.Site
-	t      *testing.T
-	stores []store.Store
+	t     *testing.T
+	store store.Store
 }
 
 var books = []string{"a", "b", "c"}
 
 func newLibrary(t *testing.T) *library {
 	t.Parallel()
-	l := &library{t: t, stores: memory(1)}
-	l.Site = apitest.New(t, 1).Start(server.Config{Stores: l.stores, Partitions: 2})
+	l := &library{t: t, store: memory()}
+	l.Site = apitest.New(t, 1).Start(server.Config{Store: l.store, Partitions: 2})
 	for _, name := range books {
 		l.Do(201, l.Admin, "PUT", "manuscripts/"+name, "")
 	}
@@ -59,7 +59,7 @@ func (l *library) cut(names ...string) {
 
 func (l *library) write(owners backup.Owners) (id string, b []byte) {
 	var out bytes.Buffer
-	if err := backup.Write(l.Ctx, &out, l.stores, owners); err != nil {
+	if err := backup.Write(l.Ctx, &out, l.store, owners); err != nil {
 		l.t.Fatal(err)
 	}
 	return apitest.Must(backup.Check(l.Ctx, bytes.NewReader(out.Bytes()), true, quiet)).ID, out.Bytes()
@@ -119,7 +119,7 @@ func TestABackupReleasesThePinsOfTheLastOnlyOnceItIsConfirmed(t *testing.T) {
 func TestAnInterruptedConfirmationIsFinishedByTheNextBackup(t *testing.T) {
 	l := newLibrary(t)
 	id, _ := l.write(l.Servers[0])
-	if backup.Confirm(l.Ctx, l.stores, hookedOwners{l.Servers[0], func() error { return io.EOF }}, id) == nil {
+	if backup.Confirm(l.Ctx, l.store, hookedOwners{l.Servers[0], func() error { return io.EOF }}, id) == nil {
 		t.Fatal("the failure was not reported")
 	}
 	l.cut(books...)
@@ -165,7 +165,7 @@ func TestOfTwoBackupsAtOnceTheEarlierFails(t *testing.T) {
 	l := newLibrary(t)
 	var later atomic.Value
 	var started atomic.Bool
-	err := backup.Write(l.Ctx, io.Discard, l.stores, afterCall{l.Servers[0], func() {
+	err := backup.Write(l.Ctx, io.Discard, l.store, afterCall{l.Servers[0], func() {
 		if !started.Swap(true) {
 			id, _ := l.write(l.Servers[0])
 			later.Store(id)
@@ -205,9 +205,9 @@ func TestAnOperatorFollowsAndEndsARecovery(t *testing.T) {
 	l.Stop()
 
 	time.Sleep(time.Second) // the ledger's times are whole seconds
-	l.stores = memory(1)
-	restore(t, b, l.stores, 3)
-	l.Start(server.Config{Stores: l.stores, Partitions: 3})
+	l.store = memory()
+	restore(t, b, l.store, 3)
+	l.Start(server.Config{Store: l.store, Partitions: 3})
 	l.Do(409, l.Admin, "POST", "manuscripts/a/cut", "")
 	expect("GET", "manuscripts/a/recovery", "open true, 1 manuscripts, 0 adopted, 1 waiting, 0 back, root/ann away from 1")
 	ann.SetOffline(false)
@@ -232,11 +232,11 @@ func TestAnOperatorFollowsAndEndsARecovery(t *testing.T) {
 func TestEachRestoreBeginsItsOwnRecoveryUnderTheOldKey(t *testing.T) {
 	l := newLibrary(t)
 	_, b := l.write(l.Servers[0])
-	setting := func(stores []store.Store) server.Recovery {
-		r, _, err := server.ReadRecovery(l.Ctx, stores[0])
+	setting := func(st store.Store) server.Recovery {
+		r, _, err := server.ReadRecovery(l.Ctx, st)
 		return apitest.Must(r, err)
 	}
-	one, other := memory(1), memory(1)
+	one, other := memory(), memory()
 	restore(t, b, one, 1)
 	restore(t, b, other, 1)
 	first := setting(one)
@@ -244,7 +244,7 @@ func TestEachRestoreBeginsItsOwnRecoveryUnderTheOldKey(t *testing.T) {
 	if first.ID == 0 || first.ID == setting(other).ID || first.ID != setting(one).ID {
 		t.Errorf("the ids are %d, then %d; and elsewhere %d", first.ID, setting(one).ID, setting(other).ID)
 	}
-	if len(first.Key) == 0 || !bytes.Equal(first.Key, setting(l.stores).Key) {
+	if len(first.Key) == 0 || !bytes.Equal(first.Key, setting(l.store).Key) {
 		t.Error("the key was not carried over")
 	}
 }

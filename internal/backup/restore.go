@@ -16,7 +16,7 @@ const DefaultRecovery = 14 * 24 * time.Hour
 
 // A Target is where a backup is restored to. There need not be as many stores or partitions as it was made from.
 type Target struct {
-	Stores     []store.Store // new and empty
+	Store      store.Store // new and empty
 	Partitions int
 	Recovery   time.Duration // for so long no manuscript is cut, and laptops' states are adopted
 }
@@ -29,7 +29,7 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 	summary, err := visitor{
 		workers: writers,
 		begin: func(ctx context.Context, summary Summary) (err error) {
-			restore, err = server.BeginRestore(ctx, to.Stores, to.Partitions, summary.ID)
+			restore, err = server.BeginRestore(ctx, to.Store, to.Partitions, summary.ID)
 			return err
 		},
 		log: func(ctx context.Context, log Log) error {
@@ -66,18 +66,18 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 
 // beginRecovery may be repeated, since no server has seen what an interrupted restore wrote.
 func beginRecovery(ctx context.Context, to Target, summary Summary, key []byte) error {
-	s, err := readSeries(ctx, to.Stores[0])
+	s, err := readSeries(ctx, to.Store)
 	if err != nil {
 		return err
 	}
 	if summary.Pinned { // its pins are in the restored manuscripts, still pending
 		s.Newest, s.Releasing = summary.Label, true
-		if err := s.save(ctx, to.Stores[0]); err != nil {
+		if err := s.save(ctx, to.Store); err != nil {
 			return err
 		}
 	}
 	now := time.Now()
 	recovery := server.Recovery{Key: key, ID: 1 + rand.Uint32N(math.MaxUint32), Began: now, Until: now.Add(to.Recovery)}
-	_, err = server.ChangeRecovery(ctx, to.Stores[0], func(r *server.Recovery) { *r = recovery })
+	_, err = server.ChangeRecovery(ctx, to.Store, func(r *server.Recovery) { *r = recovery })
 	return err
 }

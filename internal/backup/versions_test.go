@@ -31,9 +31,9 @@ func TestARestoreKeepsVersionsAndABookThatAnAdoptedStateHasLost(t *testing.T) {
 	s.Do(200, s.Admin, "POST", "manuscripts/novel/cut", "")
 	s.Stop()
 
-	stores := memory(1)
-	restore(t, b, stores, 4)
-	s.Start(server.Config{Stores: stores, Partitions: 4, KeepVersions: time.Hour})
+	st := memory()
+	restore(t, b, st, 4)
+	s.Start(server.Config{Store: st, Partitions: 4, KeepVersions: time.Hour})
 	s.Eventually("the laptop's state is adopted and stored", func() bool {
 		l := apitest.Must(s.Servers[0].Call(s.Ctx, "novel", server.Stat, 0)).Ledger
 		return l.Adopted > 0 && l.Sealed >= l.Adopted

@@ -21,12 +21,12 @@ import (
 // half-way, it ends the stream with the reason.
 //
 // It pins what it reads; call Confirm once the backup is stored. With nil for owners it pins nothing and changes nothing.
-func Write(ctx context.Context, to io.Writer, stores []store.Store, owners Owners) error {
+func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) error {
 	summary := Summary{Label: Label{rand.Text(), time.Now().UTC().Truncate(time.Second)}, Pinned: owners != nil}
 	var settings []Log
 	err := step(ctx, func(ctx context.Context) (err error) {
-		if err = server.CheckWhole(ctx, stores); err == nil {
-			settings, err = readSettings(ctx, stores[0])
+		if err = server.CheckUsed(ctx, st); err == nil {
+			settings, err = readSettings(ctx, st)
 		}
 		return err
 	})
@@ -35,11 +35,11 @@ func Write(ctx context.Context, to io.Writer, stores []store.Store, owners Owner
 	}
 	var pins *pinner
 	if summary.Pinned {
-		if pins, err = beginPinning(ctx, stores, owners, summary.Label); err != nil {
+		if pins, err = beginPinning(ctx, st, owners, summary.Label); err != nil {
 			return err
 		}
 	}
-	catalog, err := openCatalog(ctx, stores)
+	catalog, err := openCatalog(ctx, st)
 	if err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func Write(ctx context.Context, to io.Writer, stores []store.Store, owners Owner
 	stopPadding := w.pad()
 	// Attached logs come last, so that the backup has every image that its manuscripts show.
 	if err = w.manuscripts(ctx, catalog, pins); err == nil {
-		err = w.attachedLogs(ctx, stores)
+		err = w.attachedLogs(ctx, st)
 	}
 	if err == nil && pins != nil {
 		err = pins.finish(ctx)
@@ -97,9 +97,9 @@ func (w *writer) pad() (stop func()) {
 	}
 }
 
-func openCatalog(ctx context.Context, stores []store.Store) (catalog *server.Catalog, err error) {
+func openCatalog(ctx context.Context, st store.Store) (catalog *server.Catalog, err error) {
 	err = step(ctx, func(ctx context.Context) (err error) {
-		catalog, err = server.OpenCatalog(ctx, stores)
+		catalog, err = server.OpenCatalog(ctx, st)
 		return err
 	})
 	return catalog, err
@@ -131,7 +131,7 @@ func (w *writer) manuscripts(ctx context.Context, catalog *server.Catalog, pins 
 		if err := forEach(ctx, callers, names, pins.pin); err != nil {
 			return err
 		}
-		if catalog, err = openCatalog(ctx, pins.stores); err != nil {
+		if catalog, err = openCatalog(ctx, pins.store); err != nil {
 			return err
 		}
 	}
@@ -151,34 +151,32 @@ func (w *writer) manuscript(ctx context.Context, catalog *server.Catalog, name s
 	return true, w.frame(frameManuscript, encodeManuscript(c))
 }
 
-func (w *writer) attachedLogs(ctx context.Context, stores []store.Store) error {
-	for _, s := range stores {
-		for kind := store.Setting + 1; kind < store.Kinds; kind++ {
-			var names []string
-			err := step(ctx, func(ctx context.Context) (err error) {
-				names, err = s.List(ctx, kind)
-				return err
-			})
+func (w *writer) attachedLogs(ctx context.Context, s store.Store) error {
+	for kind := store.Setting + 1; kind < store.Kinds; kind++ {
+		var names []string
+		err := step(ctx, func(ctx context.Context) (err error) {
+			names, err = s.List(ctx, kind)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		err = forEach(ctx, readers, names, func(ctx context.Context, name string) error {
+			log, err := readLog(ctx, s, store.Log{Kind: kind, Name: name})
 			if err != nil {
 				return err
 			}
-			err = forEach(ctx, readers, names, func(ctx context.Context, name string) error {
-				log, err := readLog(ctx, s, store.Log{Kind: kind, Name: name})
-				if err != nil {
-					return err
-				}
-				return w.frame(frameLog, log.encode())
-			})
-			if err != nil {
-				return err
-			}
+			return w.frame(frameLog, log.encode())
+		})
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func readSettings(ctx context.Context, first store.Store) (settings []Log, err error) {
-	names, err := first.List(ctx, store.Setting)
+func readSettings(ctx context.Context, s store.Store) (settings []Log, err error) {
+	names, err := s.List(ctx, store.Setting)
 	if err != nil {
 		return nil, err
 	}
@@ -187,7 +185,7 @@ func readSettings(ctx context.Context, first store.Store) (settings []Log, err e
 		if !server.IsPortable(address) || address == seriesLog {
 			continue
 		}
-		setting, err := readLog(ctx, first, address)
+		setting, err := readLog(ctx, s, address)
 		if err != nil {
 			return nil, err
 		}

@@ -74,7 +74,7 @@ func (s *Server) reportUsage(subject string, added limits.Usage, done func(limit
 }
 
 func (s *Server) addUsage(ctx context.Context, log store.Log, added limits.Usage) (limits.Usage, error) {
-	st, now := s.cfg.Stores[0], s.env.Wall()
+	st, now := s.cfg.Store, s.env.Wall()
 	last, err := st.Last(ctx, log)
 	if err != nil {
 		return added, err

@@ -11,7 +11,7 @@ import (
 	"github.com/stetsync/stet/internal/store"
 )
 
-// A Catalog reads manuscripts straight from the stores while their owners work. What it returns has every entry that
+// A Catalog reads manuscripts straight from the store while their owners work. What it returns has every entry that
 // was saved before it was opened.
 //
 // That rests on the order of its reads: first the partitions' logs, and only then the files. An entry leaves a log
@@ -24,25 +24,23 @@ type Catalog struct {
 }
 
 // OpenCatalog reads the partitions' logs, and lists the manuscripts.
-func OpenCatalog(ctx context.Context, stores []store.Store) (*Catalog, error) {
+func OpenCatalog(ctx context.Context, s store.Store) (*Catalog, error) {
 	c := &Catalog{files: map[string]file{}, recent: map[string]*recent{}}
-	for _, s := range stores {
-		partitions, err := s.List(ctx, store.Partition)
-		if err != nil {
+	partitions, err := s.List(ctx, store.Partition)
+	if err != nil {
+		return nil, err
+	}
+	for _, partition := range partitions {
+		if err := c.readPartition(ctx, s, partition); err != nil {
 			return nil, err
 		}
-		for _, partition := range partitions {
-			if err := c.readPartition(ctx, s, partition); err != nil {
-				return nil, err
-			}
-		}
-		names, err := s.List(ctx, store.Manuscript)
-		if err != nil {
-			return nil, err
-		}
-		for _, name := range names {
-			c.files[name] = fileOf(s, name)
-		}
+	}
+	names, err := s.List(ctx, store.Manuscript)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		c.files[name] = fileOf(s, name)
 	}
 	c.Names = slices.Sorted(maps.Keys(c.files))
 	return c, nil
@@ -68,7 +66,7 @@ func (c *Catalog) readPartition(ctx context.Context, s store.Store, partition st
 // Read returns one manuscript as a Catalog would, with every entry that was saved before the call.
 func (s *Server) Read(ctx context.Context, name string) (Copy, error) {
 	partition := PartitionOf(name, s.cfg.Partitions)
-	st := s.storeOf(partition)
+	st := s.cfg.Store
 	c := &Catalog{files: map[string]file{name: fileOf(st, name)}, recent: map[string]*recent{}}
 	if err := c.readPartition(ctx, st, partitionLog(partition).Name); err != nil {
 		return Copy{}, err
@@ -122,7 +120,7 @@ func (c *Catalog) Read(ctx context.Context, name string) (Copy, error) {
 
 // Peek reads only the head of a manuscript's file, which may lag its log by some seconds.
 func (s *Server) Peek(ctx context.Context, name string) (exists bool, stored int, err error) {
-	h, err := fileOf(s.storeOf(PartitionOf(name, s.cfg.Partitions)), name).head(ctx)
+	h, err := fileOf(s.cfg.Store, name).head(ctx)
 	if err != nil {
 		return false, 0, err
 	}

@@ -22,7 +22,7 @@ func TestFormatOfAPartition(t *testing.T) {
 	for _, name := range []string{"", "a", "book/1", "é😀"} { // where a manuscript is kept is part of the format too
 		names = append(names, fmt.Sprint(name, " is in ", partitionLog(PartitionOf(name, 48)).Name, "\n"))
 	}
-	golden.Same(t, "layout", []byte(layout(0, 3, 48)+"\n"+strings.Join(names, "")))
+	golden.Same(t, "layout", []byte(layout(48)+"\n"+strings.Join(names, "")))
 }
 
 func TestFormatOfAFile(t *testing.T) {
@@ -52,7 +52,7 @@ func TestAnotherVersionIsRefused(t *testing.T) {
 	_, errHead := f.head(ctx)
 	_, _, errFile := f.read(ctx)
 	_, errLog := recoverLog([]store.Record{{Data: newer}})
-	for what, err := range map[string]error{"a head": errHead, "a file": errFile, "a log": errLog, "a store": CheckLayout(ctx, []store.Store{s}, 1)} {
+	for what, err := range map[string]error{"a head": errHead, "a file": errFile, "a log": errLog, "a store": CheckLayout(ctx, s, 1)} {
 		if !errors.Is(err, wire.ErrVersion) {
 			t.Errorf("%s: %v", what, err)
 		}

@@ -36,7 +36,7 @@ type target struct {
 
 func newTarget(t *testing.T, s store.Store) *target {
 	g := &target{T: t}
-	g.Server = Start(Config{Addr: "self", Stores: []store.Store{s}, Partitions: 1, Alone: true, EraseWithin: 16 * time.Second, Verify: func(string, time.Time) (auth.Claims, error) {
+	g.Server = Start(Config{Addr: "self", Store: s, Partitions: 1, Alone: true, EraseWithin: 16 * time.Second, Verify: func(string, time.Time) (auth.Claims, error) {
 		return auth.Claims{Expires: time.Now().Add(time.Hour), Grants: map[string]auth.Level{"*": auth.Write}}, nil
 	}}, nil, nil)
 	web := httptest.NewUnstartedServer(http.HandlerFunc(g.ServeSync))

@@ -15,7 +15,7 @@ import (
 
 // Images returns a manuscript's images.
 func (s *Server) Images(name string) images.Set {
-	return images.Of(s.storeOf(PartitionOf(name, s.cfg.Partitions)), name)
+	return images.Of(s.cfg.Store, name)
 }
 
 // sweepSomeImages is called hourly. A sweep reads the whole text, so each manuscript has its turn once a day.
@@ -30,20 +30,19 @@ func (s *Server) SweepImages(now time.Time, due func(manuscript string) bool) {
 	if len(owned) == 0 {
 		return
 	}
-	for _, st := range s.cfg.Stores {
-		ctx, cancel := s.env.Timeout(jobTimeout)
-		all, err := images.List(ctx, st)
-		if cancel(); err != nil {
-			s.log.Warn("cannot list the images", "error", err)
+	st := s.cfg.Store
+	ctx, cancel := s.env.Timeout(jobTimeout)
+	all, err := images.List(ctx, st)
+	if cancel(); err != nil {
+		s.log.Warn("cannot list the images", "error", err)
+	}
+	for name, logs := range all {
+		if _, mine := owned[PartitionOf(name, s.cfg.Partitions)]; !mine || !due(name) || s.stopped.Load() {
+			continue
 		}
-		for name, logs := range all {
-			if _, mine := owned[PartitionOf(name, s.cfg.Partitions)]; !mine || !due(name) || s.stopped.Load() {
-				continue
-			}
-			if err := s.sweepImagesOf(name, logs, now); err != nil {
-				s.metrics.failures.Inc()
-				s.log.Warn("cannot remove unused images", "manuscript", name, "error", err)
-			}
+		if err := s.sweepImagesOf(name, logs, now); err != nil {
+			s.metrics.failures.Inc()
+			s.log.Warn("cannot remove unused images", "manuscript", name, "error", err)
 		}
 	}
 }
@@ -60,7 +59,7 @@ func (s *Server) sweepImagesOf(name string, logs []store.Log, now time.Time) err
 
 // imageUses reads the text before the versions, since a cut moves references from the one to the other.
 func (s *Server) imageUses(ctx context.Context, name string) (u images.Uses, err error) {
-	recovery, _, err := ReadRecovery(ctx, s.cfg.Stores[0])
+	recovery, _, err := ReadRecovery(ctx, s.cfg.Store)
 	if err != nil || recovery.Open(s.env.Wall()) {
 		return images.Uses{Recovering: true}, err
 	}

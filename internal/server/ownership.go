@@ -98,7 +98,7 @@ func (s *Server) handOff() bool {
 func (s *Server) awaitOwners() {
 	for n := 0; n < s.cfg.Partitions && !s.stopped.Load(); {
 		ctx, cancel := s.env.Timeout(storeTimeout)
-		head, _ := s.storeOf(n).Peek(ctx, partitionLog(n))
+		head, _ := s.cfg.Store.Peek(ctx, partitionLog(n))
 		cancel()
 		if owner, _ := readRecord(head); owner.addr != "" {
 			n++

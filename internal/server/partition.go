@@ -71,7 +71,7 @@ type partition struct {
 }
 
 func newPartition(s *Server, number int) *partition {
-	return &partition{server: s, number: number, store: s.storeOf(number), manuscripts: map[string]*manuscript{},
+	return &partition{server: s, number: number, store: s.cfg.Store, manuscripts: map[string]*manuscript{},
 		toRead: line{within: readWithin}, toPush: line{within: pushWithin}}
 }
 

@@ -24,7 +24,7 @@ type Recovery struct {
 // Open reports whether the recovery is under way.
 func (r Recovery) Open(now time.Time) bool { return r.ID != 0 && now.Before(r.Until) }
 
-// RecoveryLog holds the setting in its last record. It is in the first store.
+// RecoveryLog holds the setting in its last record.
 var RecoveryLog = store.Log{Kind: store.Setting, Name: "recovery"}
 
 // Encode returns the setting as a record.
@@ -78,7 +78,7 @@ func ChangeRecovery(ctx context.Context, s store.Store, change func(*Recovery)) 
 
 // readOrInitRecovery makes the cluster's key if there is none yet.
 func (s *Server) readOrInitRecovery(ctx context.Context) (Recovery, error) {
-	return ChangeRecovery(ctx, s.cfg.Stores[0], func(r *Recovery) {
+	return ChangeRecovery(ctx, s.cfg.Store, func(r *Recovery) {
 		if len(r.Key) > 0 {
 			return
 		}
@@ -115,7 +115,7 @@ func (p *partition) watchRecovery(now time.Duration) {
 	s.env.Go(func() {
 		ctx, cancel := s.env.Timeout(storeTimeout)
 		defer cancel()
-		setting, _, err := ReadRecovery(ctx, s.cfg.Stores[0])
+		setting, _, err := ReadRecovery(ctx, s.cfg.Store)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if err == nil && setting.ID == p.recovery.ID {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -14,16 +13,16 @@ import (
 	"github.com/stetsync/stet/internal/wire"
 )
 
-// A Restore fills empty stores. It takes each store's layout log first, with a record that no server accepts, and
+// A Restore fills an empty store. It takes its layout log first, with a record that no server accepts, and
 // writes the real layout only when all else is there. All that it appends depends only on the backup and the layout,
 // and a repeated append is the same append, so after any failure it can simply be run again.
 type Restore struct {
 	// Filled means that an earlier run got as far as Finish. Servers may be at work, so nothing more may be put.
 	Filled bool
 
-	stores     []store.Store
+	store      store.Store
 	partitions int
-	claims     []store.Pos
+	claim      store.Pos
 
 	mu  sync.Mutex
 	due map[string]*manuscriptlog.Ledger // manuscripts that have a cut coming
@@ -34,45 +33,29 @@ const restoring = "being restored from backup "
 // ErrNotEmpty means that a store already holds something else.
 var ErrNotEmpty = errors.New("restore only into new, empty stores, before any server has used them")
 
-// BeginRestore claims the stores for the backup with the given id.
-func BeginRestore(ctx context.Context, stores []store.Store, partitions int, id string) (*Restore, error) {
-	if err := checkPartitions(len(stores), partitions); err != nil {
+// BeginRestore claims the store for the backup with the given id.
+func BeginRestore(ctx context.Context, s store.Store, partitions int, id string) (*Restore, error) {
+	claim := restoring + id + " as " + layout(partitions)
+	records, err := s.Read(ctx, layoutLog, 0)
+	if err != nil {
 		return nil, err
 	}
-	r := &Restore{stores: stores, partitions: partitions, due: map[string]*manuscriptlog.Ledger{}}
-	claim := func(i int) string { return restoring + id + " as " + layout(i, len(stores), partitions) }
-	for i, s := range stores {
-		records, err := s.Read(ctx, layoutLog, 0)
-		if err != nil {
+	if len(records) > 0 && string(records[0].Data) != claim {
+		return nil, fmt.Errorf("the store is already %s: %w", records[len(records)-1].Data, ErrNotEmpty)
+	}
+	for kind := store.Partition; kind < store.Kinds && len(records) == 0; kind++ {
+		if names, err := s.List(ctx, kind); err != nil {
 			return nil, err
-		}
-		if len(records) > 0 && string(records[0].Data) != claim(i) {
-			return nil, fmt.Errorf("store %d is already %s: %w", i+1, records[len(records)-1].Data, ErrNotEmpty)
-		}
-		r.Filled = r.Filled || len(records) > 1
-		for kind := store.Partition; kind < store.Kinds && len(records) == 0; kind++ {
-			if names, err := s.List(ctx, kind); err != nil {
-				return nil, err
-			} else if len(names) > 0 {
-				return nil, fmt.Errorf("store %d has data in it: %w", i+1, ErrNotEmpty)
-			}
+		} else if len(names) > 0 {
+			return nil, fmt.Errorf("the store has data in it: %w", ErrNotEmpty)
 		}
 	}
-	for i, s := range stores {
-		if last, err := s.Last(ctx, layoutLog); err != nil {
-			return nil, err
-		} else if r.Filled && last.Number == 0 {
-			return nil, fmt.Errorf("store %d is empty, but another has been restored already: %w", i+1, ErrNotEmpty)
-		}
-		pos, err := s.Append(ctx, layoutLog, store.Pos{}, []byte(claim(i)))
-		if errors.Is(err, store.ErrConflict) {
-			return nil, fmt.Errorf("store %d has just been taken, or is listed twice: %w", i+1, ErrNotEmpty)
-		} else if err != nil {
-			return nil, err
-		}
-		r.claims = append(r.claims, pos)
+	r := &Restore{Filled: len(records) > 1, store: s, partitions: partitions, due: map[string]*manuscriptlog.Ledger{}}
+	r.claim, err = s.Append(ctx, layoutLog, store.Pos{}, []byte(claim))
+	if errors.Is(err, store.ErrConflict) {
+		return nil, fmt.Errorf("the store has just been taken: %w", ErrNotEmpty)
 	}
-	return r, nil
+	return r, err
 }
 
 // Put writes a manuscript's file. It may be called from many goroutines.
@@ -82,41 +65,32 @@ func (r *Restore) Put(ctx context.Context, c Copy) error {
 		r.due[c.Name] = l
 		r.mu.Unlock()
 	}
-	_, err := fileOf(r.storeOf(c.Name), c.Name).write(ctx, head{}, c.Archive, c.Ledger)
+	_, err := fileOf(r.store, c.Name).write(ctx, head{}, c.Archive, c.Ledger)
 	return err
 }
 
 // PutLog writes a setting, or a log that is attached to a manuscript. It may be called from many goroutines.
 func (r *Restore) PutLog(ctx context.Context, log store.Log, records [][]byte) (err error) {
-	to := r.stores[0]
-	if log.Kind != store.Setting {
-		manuscript, _, _ := strings.Cut(log.Name, "\x00")
-		to = r.storeOf(manuscript)
-	}
 	var end store.Pos
 	for _, data := range records {
-		if end, err = to.Append(ctx, log, end, data); err != nil {
+		if end, err = r.store.Append(ctx, log, end, data); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *Restore) storeOf(manuscript string) store.Store {
-	return r.stores[PartitionOf(manuscript, r.partitions)%len(r.stores)]
-}
-
-// IsPortable reports whether a setting belongs in a backup. The others describe one set of stores.
+// IsPortable reports whether a setting belongs in a backup. The others describe one store.
 func IsPortable(setting store.Log) bool { return setting != layoutLog && !isUsage(setting) }
 
-// Finish lets servers use the stores.
+// Finish lets servers use the store.
 func (r *Restore) Finish(ctx context.Context) error {
 	// An owner tends only the manuscripts that its log mentions, and deleted text must go though nobody opens them.
 	ends := make([]store.Pos, r.partitions)
 	notes := make([]wire.Writer, r.partitions)
 	flush := func(p int) (err error) {
 		if len(notes[p]) > 0 {
-			ends[p], err = r.stores[p%len(r.stores)].Append(ctx, partitionLog(p), ends[p], record{epoch: 1, data: notes[p]}.encode())
+			ends[p], err = r.store.Append(ctx, partitionLog(p), ends[p], record{epoch: 1, data: notes[p]}.encode())
 		}
 		notes[p] = nil
 		return err
@@ -135,10 +109,6 @@ func (r *Restore) Finish(ctx context.Context) error {
 			return err
 		}
 	}
-	for i, s := range r.stores {
-		if _, err := s.Append(ctx, layoutLog, r.claims[i], []byte(layout(i, len(r.stores), r.partitions))); err != nil {
-			return err
-		}
-	}
-	return nil
+	_, err := r.store.Append(ctx, layoutLog, r.claim, []byte(layout(r.partitions)))
+	return err
 }

@@ -14,8 +14,8 @@ import (
 const (
 	suspectAfter  = 300 * time.Millisecond  // of silence, it pings; a tick later, it looks for a new owner
 	pingIdle      = 2 * time.Second         // of silence when nothing was sent
-	cutOffAfter   = 1300 * time.Millisecond // without the owner or the store, its laptops had better go elsewhere
-	giveUpAfter   = 4 * time.Second         // without the owner
+	cutOffAfter   = 1300 * time.Millisecond // without an answer, TCP may be backing off
+	giveUpAfter   = 4 * time.Second         // without the owner, its laptops had better go elsewhere
 	handOverTakes = 20 * time.Millisecond
 )
 
@@ -134,7 +134,7 @@ func (r *route) tick(mayLook bool) (inDoubt bool) {
 		r.reset(refuseElsewhere)
 		return false
 	case r.expecting == 0 && !r.stuck:
-	case r.expecting != 0 && (silence > giveUpAfter || silence > cutOffAfter && r.looked < r.expecting):
+	case r.expecting != 0 && silence > giveUpAfter:
 		r.server.log.Warn("cannot reach a partition's owner", "partition", r.partition, "for", silence)
 		r.reset(refuseElsewhere)
 		return false
@@ -184,7 +184,7 @@ func (r *route) look() {
 	env.Go(func() {
 		ctx, cancel := env.Timeout(storeTimeout)
 		defer cancel()
-		head, err := r.server.storeOf(r.partition).Peek(ctx, partitionLog(r.partition))
+		head, err := r.server.cfg.Store.Peek(ctx, partitionLog(r.partition))
 		owner, _ := readRecord(head)
 
 		r.mu.Lock()
@@ -196,7 +196,7 @@ func (r *route) look() {
 			r.epoch = owner.epoch
 		}
 		if owner.addr != "" && r.expecting != 0 && env.Now()-r.expecting >= 2*suspectAfter {
-			r.server.cfg.Stores[0].Announce(unreachableTopic+owner.addr, nil)
+			r.server.cfg.Store.Announce(unreachableTopic+owner.addr, nil)
 		}
 		switch {
 		case owner.addr == "" || r.link != nil && r.link.epoch == owner.epoch || r.server.stopped.Load():

@@ -35,7 +35,7 @@ func (o *orphanage) Peek(_ context.Context, log store.Log) ([]byte, error) {
 // Routes that lose their owner together must not look together, and then all wait: a new one would go unseen meanwhile.
 func TestOneRouteInDoubtLooksAtEveryTick(t *testing.T) {
 	o := &orphanage{now: time.Hour}
-	s := &Server{env: o, cfg: Config{Stores: []store.Store{o}}}
+	s := &Server{env: o, cfg: Config{Store: o}}
 	for n := range 16 {
 		s.routes = append(s.routes, &route{server: s, partition: n, channels: map[uint64]*channel{}})
 	}

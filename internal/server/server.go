@@ -61,8 +61,8 @@ type Handler = transport.Handler
 
 // Config is a server's settings. Zero values mean the defaults.
 type Config struct {
-	Addr       string                   // where other servers dial this one
-	Stores     []store.Store            // partitions are dealt out among them
+	Addr       string // where other servers dial this one
+	Store      store.Store
 	Partitions int                      // the same on every server, for the cluster's life
 	Leads      func(partition int) bool // whether this server should own a partition now; nil if it only relays
 	StepAside  func(time.Duration)      // if set, it has other servers lead in its place for so long
@@ -193,8 +193,6 @@ func PartitionOf(name string, partitions int) int {
 	h.Write([]byte(name))
 	return int(h.Sum64()*0x9e3779b97f4a7c15>>32) % slots % partitions
 }
-
-func (s *Server) storeOf(partition int) store.Store { return s.cfg.Stores[partition%len(s.cfg.Stores)] }
 
 func partitionLog(n int) store.Log { return store.Log{Kind: store.Partition, Name: strconv.Itoa(n)} }
 

@@ -49,7 +49,7 @@ func (f *fleet) addServer() {
 	links, laptops := must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))
 	number := int32(len(f.servers))
 	s := server.Start(server.Config{
-		Addr: links.Addr().String(), Stores: []store.Store{f.store}, Partitions: 4, Verify: f.secret.Verify,
+		Addr: links.Addr().String(), Store: f.store, Partitions: 4, Verify: f.secret.Verify,
 		Leads:       func(int) bool { return f.leader.Load() == number },
 		EraseWithin: 2 * time.Second, Settle: 200 * time.Millisecond, CutMin: 200,
 	}, links, f.secret.NodeTLS())

@@ -49,7 +49,7 @@ func (s *Server) startSharing() {
 
 // listen calls hear, with the server's lock, until the server stops or the function that it returns is called.
 func (s *Server) listen(topic string, hear func(data []byte)) (stop func()) {
-	stop = s.cfg.Stores[0].Listen(topic, func(data []byte) {
+	stop = s.cfg.Store.Listen(topic, func(data []byte) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		hear(data)
@@ -86,12 +86,12 @@ func (s *Server) share() {
 
 func (s *Server) announce(now time.Duration) {
 	s.announced = now
-	s.cfg.Stores[0].Announce(s.echoTopic(), nil)
+	s.cfg.Store.Announce(s.echoTopic(), nil)
 	if s.relays != nil && !s.draining && !s.isolated {
 		var w wire.Writer
 		w.Fixed(s.sharing.id)
 		w.Int(len(s.laptops))
-		s.cfg.Stores[0].Announce(relaysTopic, w)
+		s.cfg.Store.Announce(relaysTopic, w)
 	}
 }
 

@@ -28,7 +28,7 @@ func (j *job) keepVersions(a manuscriptlog.Archive) error {
 
 // Versions returns the log of a manuscript's versions. Its heavy work shares the cores that cuts may use.
 func (s *Server) Versions(name string) versions.Log {
-	return versions.Of(s.storeOf(PartitionOf(name, s.cfg.Partitions)), name).Computing(func(work func() error) error {
+	return versions.Of(s.cfg.Store, name).Computing(func(work func() error) error {
 		_, err := s.compute(work)
 		return err
 	})
@@ -67,24 +67,23 @@ func (s *Server) SweepVersions() {
 			s.log.Warn("cannot erase expired versions", "manuscript", manuscript, "error", err)
 		}
 	}
-	for _, st := range s.cfg.Stores {
-		var names []string
-		try("*", func(ctx context.Context) (err error) {
-			names, err = st.List(ctx, store.Version)
-			return err
-		})
-		for _, name := range names {
-			if _, mine := owned[PartitionOf(name, s.cfg.Partitions)]; !mine || s.stopped.Load() {
-				continue
-			}
-			try(name, func(ctx context.Context) error {
-				// A version that was being saved while its manuscript was deleted is caught here.
-				h, err := fileOf(st, name).head(ctx)
-				if err != nil {
-					return err
-				}
-				return s.Versions(name).Sweep(ctx, s.env.Wall(), h.ledger.Origin)
-			})
+	st := s.cfg.Store
+	var names []string
+	try("*", func(ctx context.Context) (err error) {
+		names, err = st.List(ctx, store.Version)
+		return err
+	})
+	for _, name := range names {
+		if _, mine := owned[PartitionOf(name, s.cfg.Partitions)]; !mine || s.stopped.Load() {
+			continue
 		}
+		try(name, func(ctx context.Context) error {
+			// A version that was being saved while its manuscript was deleted is caught here.
+			h, err := fileOf(st, name).head(ctx)
+			if err != nil {
+				return err
+			}
+			return s.Versions(name).Sweep(ctx, s.env.Wall(), h.ledger.Origin)
+		})
 	}
 }

@@ -52,8 +52,8 @@ const (
 	Version                // one for each manuscript that has versions; as large as a manuscript's, and seldom written
 	Image                  // one for each image of each manuscript; written once, in large records
 
-	// Kinds is how many there are. A kind after Setting holds logs that are attached to a manuscript. Such a log is in
-	// the manuscript's store, and has its name, perhaps followed by a NUL and more. A backup copies its records in order.
+	// Kinds is how many there are. A kind after Setting holds logs that are attached to a manuscript. Such a log has
+	// the manuscript's name, perhaps followed by a NUL and more. A backup copies its records in order.
 	Kinds
 )
 

@@ -63,16 +63,16 @@ func New(t *testing.T, servers int) *Site {
 
 // Start starts the servers, and waits until they are ready. With no stores in the config it uses one in memory.
 func (s *Site) Start(cfg server.Config) *Site {
-	if cfg.Stores == nil {
-		cfg.Stores, cfg.Partitions = []store.Store{new(store.Memory)}, 4
+	if cfg.Store == nil {
+		cfg.Store, cfg.Partitions = new(store.Memory), 4
 	}
-	if err := server.CheckLayout(s.Ctx, cfg.Stores, cfg.Partitions); err != nil {
+	if err := server.CheckLayout(s.Ctx, cfg.Store, cfg.Partitions); err != nil {
 		s.t.Fatal(err)
 	}
 	ctx, cancel := context.WithCancel(s.Ctx)
 	var servers []*server.Server
 	for i := range s.muxes {
-		links, access := Must(net.Listen("tcp", "127.0.0.1:0")), Must(api.LoadAccess(ctx, s.Secret, cfg.Stores[0]))
+		links, access := Must(net.Listen("tcp", "127.0.0.1:0")), Must(api.LoadAccess(ctx, s.Secret, cfg.Store))
 		context.AfterFunc(ctx, func() { links.Close() })
 		cfg.Addr, cfg.Alone, cfg.Verify, cfg.Logger = links.Addr().String(), len(s.muxes) == 1, access.Verify, slog.New(slog.DiscardHandler)
 		cfg.Leads = func(partition int) bool {

@@ -108,7 +108,7 @@ func catalog(t *testing.T, log store.Log, first, second []byte) {
 	s := new(store.Memory)
 	end, _ := s.Append(t.Context(), log, store.Pos{}, first)
 	_, _ = s.Append(t.Context(), log, end, second)
-	c, err := server.OpenCatalog(t.Context(), []store.Store{s})
+	c, err := server.OpenCatalog(t.Context(), s)
 	for i := 0; err == nil && i < len(c.Names); i++ {
 		if found, err := c.Read(t.Context(), c.Names[i]); err == nil {
 			_, _ = found.Archive.At(found.Archive.Last())

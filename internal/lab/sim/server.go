@@ -9,7 +9,6 @@ import (
 
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/server"
-	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/raftstore"
 )
 
@@ -44,15 +43,15 @@ func (h *host) start() {
 	switch {
 	case w.cluster == nil:
 		h.leads = map[int]bool{}
-		cfg.Stores, cfg.Leads = []store.Store{storeClient{e}}, func(partition int) bool { return h.leads[partition] }
+		cfg.Store, cfg.Leads = storeClient{e}, func(partition int) bool { return h.leads[partition] }
 	case h.data == nil:
-		cfg.Stores = []store.Store{raftstore.NewClient(e, w.cluster.addrs(), "")}
+		cfg.Store = raftstore.NewClient(e, w.cluster.addrs(), "")
 	case w.store == nil: // the store runs alone
 		w.cluster.open(e, nil)
 		return
 	default:
 		w.cluster.open(e, func() { h.server.FollowLeadership() })
-		cfg.Stores, cfg.Leads, cfg.OwnerOnly = []store.Store{raftstore.NewClient(e, []string{h.name}, h.name)}, h.data.node.Leads, true
+		cfg.Store, cfg.Leads, cfg.OwnerOnly = raftstore.NewClient(e, []string{h.name}, h.name), h.data.node.Leads, true
 		cfg.StepAside = h.data.node.StepAside
 	}
 	h.server = server.New(e, cfg)
