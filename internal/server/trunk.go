@@ -23,7 +23,7 @@ const (
 const staleAfter = 500 * time.Millisecond
 
 type trunk struct {
-	out    *pipe
+	out    Conn
 	accept func(Conn) Handler // takes the links that the other side opens; nil on the side that dialed
 
 	mu         sync.Mutex
@@ -78,7 +78,7 @@ type trunkLink struct {
 	handler  Handler    // nil once it has been told that the link is closed
 }
 
-func newTrunk(out *pipe, accept func(Conn) Handler) *trunk {
+func newTrunk(out Conn, accept func(Conn) Handler) *trunk {
 	return &trunk{out: out, accept: accept, links: map[uint64]*trunkLink{}}
 }
 

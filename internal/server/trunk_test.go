@@ -3,6 +3,8 @@ package server
 import (
 	"testing"
 	"time"
+
+	"github.com/stetsync/stet/internal/transport"
 )
 
 // A recorder is a link's handler. It reports each message, and then "closed".
@@ -31,14 +33,15 @@ func TestLinksOnATrunkAreIndependent(t *testing.T) {
 		recorder
 	}
 	accepted := make(chan end, 2)
-	near := newTrunk(newPipe(), nil)
-	far := newTrunk(newPipe(), func(c Conn) Handler {
+	there, back := transport.NewPipe(nil), transport.NewPipe(nil)
+	near := newTrunk(there, nil)
+	far := newTrunk(back, func(c Conn) Handler {
 		e := end{c, make(recorder, 8)}
 		accepted <- e
 		return e.recorder
 	})
-	go far.out.handTo(near, near.out)
-	go near.out.handTo(far, far.out)
+	go back.HandTo(near, there)
+	go there.HandTo(far, back)
 
 	first, second := make(recorder, 8), make(recorder, 8)
 	firstLink, secondLink := near.open(first), near.open(second)
@@ -64,7 +67,7 @@ func TestLinksOnATrunkAreIndependent(t *testing.T) {
 }
 
 func TestATrunkThatDoesNotAnswerTakesNoNewLinks(t *testing.T) {
-	trunk := newTrunk(newPipe(), nil)
+	trunk := newTrunk(transport.NewPipe(nil), nil)
 	trunk.open(make(recorder, 1))
 	trunk.unanswered = time.Now().Add(-2 * staleAfter)
 	if trunk.open(make(recorder, 1)) != nil {

@@ -3,6 +3,7 @@ package transport
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -38,23 +39,19 @@ const (
 	maxMessage      = 1 << 30
 )
 
-// Dial opens a connection. What is sent meanwhile waits. If it fails, it calls failed and then h.Closed.
-func Dial(addr string, config *tls.Config, h Handler, failed func(error)) Conn {
-	p := newPipe()
-	go func() {
-		conn, err := net.DialTimeout("tcp", addr, connectWithin)
-		if err == nil {
-			conn, err = handshake(tls.Client(conn, config))
-		}
-		if err != nil {
-			p.Close()
-			failed(err)
-			h.Closed()
-			return
-		}
-		p.run(conn, h)
-	}()
-	return p
+// Dial connects the pipe and a handler to a node, and returns once the connection is over. What was sent before waits.
+func (p *Pipe) Dial(addr string, config *tls.Config, h Handler) error {
+	conn, err := net.DialTimeout("tcp", addr, connectWithin)
+	if err == nil {
+		conn, err = handshake(tls.Client(conn, config))
+	}
+	if err != nil {
+		p.Close()
+		h.Closed()
+		return err
+	}
+	p.run(conn, h)
+	return nil
 }
 
 // Serve gives each connection to accept, until the listener is closed.
@@ -69,7 +66,7 @@ func Serve(l net.Listener, config *tls.Config, accept func(Conn) Handler) {
 		}
 		go func() {
 			if secure, err := handshake(tls.Server(conn, config)); err == nil {
-				p := newPipe()
+				p := NewPipe(nil)
 				p.run(secure, accept(p))
 			}
 		}()
@@ -88,8 +85,9 @@ func handshake(conn *tls.Conn) (net.Conn, error) {
 	return conn, nil
 }
 
-// A pipe is the sending half of a connection: a queue that one goroutine empties.
-type pipe struct {
+// A Pipe is a Conn: a queue that one goroutine empties.
+type Pipe struct {
+	hold   func(wake func())
 	queued atomic.Int64
 
 	mu     sync.Mutex
@@ -99,15 +97,17 @@ type pipe struct {
 	conn   net.Conn
 }
 
-func newPipe() *pipe {
-	p := &pipe{}
+// NewPipe returns a pipe that leads nowhere yet. If hold is set, it may put off each waking of the writer, so that more
+// messages leave together.
+func NewPipe(hold func(wake func())) *Pipe {
+	p := &Pipe{hold: hold}
 	p.wake.L = &p.mu
 	return p
 }
 
-func (p *pipe) Queued() int { return int(p.queued.Load()) }
+func (p *Pipe) Queued() int { return int(p.queued.Load()) }
 
-func (p *pipe) Send(msg []byte) {
+func (p *Pipe) Send(msg []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.closed {
@@ -115,13 +115,17 @@ func (p *pipe) Send(msg []byte) {
 	}
 	if len(p.buf) == 0 {
 		p.buf = append(p.buf, 0, 0, 0, 0) // room for the length
-		p.wake.Signal()
+		if p.hold != nil {
+			p.hold(p.wake.Signal)
+		} else {
+			p.wake.Signal()
+		}
 	}
 	p.buf = append(p.buf, msg...)
 	p.queued.Add(int64(len(msg)))
 }
 
-func (p *pipe) Close() {
+func (p *Pipe) Close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.closed && p.conn != nil {
@@ -132,14 +136,17 @@ func (p *pipe) Close() {
 }
 
 // run joins the pipe and a handler to a socket, until it breaks.
-func (p *pipe) run(conn net.Conn, h Handler) {
+func (p *Pipe) run(conn net.Conn, h Handler) {
 	p.mu.Lock()
 	p.conn = conn
 	p.mu.Unlock()
-	go p.write(conn)
+	go func() {
+		p.drain(func(batch []byte) error { _, err := conn.Write(batch); return err })
+		conn.Close()
+	}()
 	defer h.Closed()
 	defer p.Close()
-	r := bufio.NewReaderSize(conn, 4<<10)
+	r := bufio.NewReaderSize(conn, 16<<10)
 	for size := make([]byte, 4); ; {
 		if _, err := io.ReadFull(r, size); err != nil || binary.LittleEndian.Uint32(size) > maxMessage {
 			return
@@ -152,9 +159,18 @@ func (p *pipe) run(conn net.Conn, h Handler) {
 	}
 }
 
-// write sends each batch with its length in front, until that fails or the pipe is closed and empty.
-func (p *pipe) write(conn net.Conn) {
-	defer conn.Close()
+// HandTo connects the pipe to a handler in this process, until it is closed. Then it closes the pipe that leads back.
+func (p *Pipe) HandTo(h Handler, back *Pipe) {
+	p.drain(func(batch []byte) error {
+		h.Receive(bytes.Clone(batch[4:]))
+		return nil
+	})
+	back.Close()
+	h.Closed()
+}
+
+// drain passes each batch, with its length in front, to write, until that fails or the pipe is closed and empty.
+func (p *Pipe) drain(write func(batch []byte) error) {
 	defer p.Close()
 	var spare []byte
 	for {
@@ -169,7 +185,7 @@ func (p *pipe) write(conn net.Conn) {
 			return
 		}
 		binary.LittleEndian.PutUint32(batch, uint32(len(batch)-4))
-		if _, err := conn.Write(batch); err != nil {
+		if write(batch) != nil {
 			return
 		}
 		p.queued.Add(int64(4 - len(batch)))

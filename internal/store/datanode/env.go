@@ -45,11 +45,13 @@ func (e *env) DialStore(addr string, h transport.Handler) transport.Conn {
 	if !rerouted {
 		via = addr
 	}
-	return transport.Dial(via, e.tls, h, func(err error) {
-		if e.failed != nil {
+	pipe := transport.NewPipe(nil)
+	go func() {
+		if err := pipe.Dial(via, e.tls, h); err != nil && e.failed != nil {
 			e.failed(addr, err)
 		}
-	})
+	}()
+	return pipe
 }
 
 type signal chan struct{}
