@@ -26,7 +26,7 @@ import (
 type storeFlags struct{ list, secretFile string }
 
 func (s *storeFlags) register(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&s.list, "stores", "", "the stores, as for \"stet server\"")
+	cmd.Flags().StringVar(&s.list, "stores", "", "some of the store's nodes, as for \"stet server\"")
 	cmd.Flags().StringVar(&s.secretFile, "secret-file", "", "their secret")
 	cmd.MarkFlagsRequiredTogether("stores", "secret-file")
 }
@@ -88,7 +88,7 @@ func init() {
 	}, o.run)
 	o.stores.register(cmd)
 	f := cmd.Flags()
-	f.Lookup("stores").Usage = "read these stores directly, which needs no server but takes no pins"
+	f.Lookup("stores").Usage = "read the store directly, at these nodes, which needs no server but takes no pins"
 	f.BoolVar(&o.noPins, "no-pins", false, "leave the pins with the newest backup")
 	f.StringVar(&o.confirm, "confirm", "", "make no backup: say that the one with this id, which was written to -, is now stored")
 	f.StringSliceVar(&o.publicKeys, "encrypt-to", nil, "public keys from \"stet backup-key\" or age-keygen")

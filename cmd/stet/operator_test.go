@@ -118,7 +118,7 @@ func TestTheOperatorsCommands(t *testing.T) {
 	expect("backup copy.stet --no-pins", "holds no pins")
 	expect("backup --confirm unknown", "error: this backup is not the last")
 	expect("backup later.stet", "Backed up")
-	expect("restore later.stet --data new", "error: store 1 is already")
+	expect("restore later.stet --data new", "error: the store is already")
 }
 
 func readDoc(name string) string {

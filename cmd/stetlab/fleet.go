@@ -39,7 +39,7 @@ func init() {
 	f.SortFlags = false
 	f.StringVar(&cfg.Executable, "stet", stetBeside(), "the stet binary that runs the nodes")
 	f.StringVar(&cfg.Self, "self", "", "this host, as the lists name it")
-	f.StringSliceVar(&cfg.Stores, "stores", nil, "the hosts of the store nodes: one, or three for each store")
+	f.StringSliceVar(&cfg.Stores, "stores", nil, "the hosts of the store nodes")
 
 	f.StringSliceVar(&cfg.Large, "large", nil, "the hosts of the crowds, with two relays each")
 	f.StringSliceVar(&cfg.Small, "small", nil, "the hosts of the other laptops and relays")
