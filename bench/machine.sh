@@ -51,6 +51,7 @@ else
 	sleep 2
 	for server in $SERVERS; do
 		timeout 60 sh -c "until curl -sf http://$server:7380/readyz >/dev/null; do sleep 0.3; done"
+		for _ in 1 2 3; do curl -so /dev/null -w '%{time_connect}\n' "http://$server:7380/readyz"; done >>"$RESULTS/$HOST.trips.log"
 	done
 	"$BIN/stetlab" load --servers "$(addresses "$SERVERS" 7380)" --store-http "$(addresses "$STORES" 7402)" \
 		--token "$("$BIN/stet" token --secret-file "$BIN/secret" --subject load --admin '*')" --secret-file "$BIN/secret" --data "$WORK" --prefix run/ \

@@ -5,6 +5,7 @@ Usage: report.py STETLAB DIRECTORY...     the directories hold the machines' RES
 
 stolen_percent is the time for which a host kept a virtual machine waiting, as a share of the time that it ran.
 machine_cores is all that a machine used, its kernel and network included.
+round_trip_ms is the time to connect from the load's machines to the servers, before the run.
 """
 import json
 import os
@@ -51,5 +52,8 @@ machines = [machine for machine in machines if machine]  # one may have been dow
 for name in machines[0]:
     values = [machine[name] for machine in machines]
     result[name] = {"median": round(statistics.median(values), 2), "max": round(max(values), 2)}
+trips = [1000 * float(trip) for log in files("*.trips.log") for trip in log.read_text().split()]
+if trips:
+    result["round_trip_ms"] = round(statistics.median(trips), 1)
 print(json.dumps(result, separators=(",", ":")))
 sys.exit(merged.returncode)
