@@ -19,7 +19,7 @@ const { values: flags } = parseArgs({
     "from-peer": { type: "string", default: "1000" }, // the first rate for each core
     "from-stet": { type: "string", default: "4000" },
     seed: { type: "string", default: "1" },
-    "stet-flags": { type: "string", default: "--partitions 1" }, // for its editing server, sized to 2 cores
+    "stet-flags": { type: "string", default: "" }, // for its nodes
   },
 });
 const gate = 50;

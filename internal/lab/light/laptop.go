@@ -100,6 +100,11 @@ func (l *Laptop) SetOffline(offline bool) {
 	})
 }
 
+// SetToken replaces the token.
+func (l *Laptop) SetToken(token string) {
+	l.step(func(time.Duration) { l.connection.SetToken(token) })
+}
+
 // Close ends the laptop. Its unsaved edits are lost.
 func (l *Laptop) Close() {
 	l.SetOffline(true)

@@ -85,6 +85,7 @@ type run struct {
 	diary    *diary // nil without a Record
 	origin   time.Time
 	start    atomic.Int64 // since the origin
+	limited  atomic.Bool  // see tokenOf
 	stripes  [8]stripe
 	stepping sync.WaitGroup // the laptops that have steps to take
 
@@ -106,6 +107,7 @@ func Run(ctx context.Context, cfg Config, w Workload) (*Summary, error) {
 	r.say("setting the stage for %d laptops", w.Size(cfg.Shard))
 	events, length, err := w.stage(r.ctx, r)
 	if err == nil {
+		r.applyLimits()
 		err = r.play(events, length)
 	}
 	r.diary.stop()

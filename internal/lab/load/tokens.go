@@ -6,13 +6,36 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 )
 
-// tokenOf returns a laptop's token. Given the secret, each laptop is another person's, and has a writer's usual limits.
-// Otherwise all share one, which had better be an operator's, since that has none.
-func (c *Config) tokenOf(laptop string) string {
-	if c.Secret == nil {
-		return c.Cluster.Token
+// tokenOf returns a laptop's token. Without the secret all share one, which had better be an operator's.
+//
+// With it, each laptop is another person's, and has a writer's usual limits once the stage is set. Until then it has
+// none, since the stage writes in seconds what takes a person months.
+func (r *run) tokenOf(laptop string) string {
+	if r.Secret == nil {
+		return r.Cluster.Token
 	}
-	return c.Secret.Mint(auth.Claims{
-		Subject: laptop + "@load", Expires: time.Now().Add(48 * time.Hour), Grants: map[string]auth.Level{"*": auth.Write},
+	level := auth.Admin
+	if r.limited.Load() || r.diary.resumes() {
+		level = auth.Write
+	}
+	return r.Secret.Mint(auth.Claims{
+		Subject: laptop + "@load", Expires: time.Now().Add(48 * time.Hour), Grants: map[string]auth.Level{"*": level},
 	})
+}
+
+// applyLimits gives each laptop a writer's token. The servers then close its channels, and it opens them again.
+func (r *run) applyLimits() {
+	if r.Secret == nil || r.diary.resumes() {
+		return
+	}
+	r.limited.Store(true)
+	parallel(r.ctx, 32, r.laptops, func(l *laptop) {
+		if l.client != nil {
+			l.client.SetToken(r.tokenOf(l.name))
+		} else if l.light != nil {
+			l.light.SetToken(r.tokenOf(l.name))
+		}
+	})
+	r.sleep(500 * time.Millisecond) // until they have heard of that, they seem settled
+	r.settle(r.docs)
 }
