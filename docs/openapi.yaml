@@ -167,6 +167,8 @@ paths:
       summary: List the versions, newest first
       description: It includes the version from before any large deletion that has been saved. See versions.md.
       x-level: read
+      parameters:
+        - { name: stored_only, in: query, description: "For a stuck manuscript: do not read the edits since its last cut.", schema: { type: boolean } }
       responses:
         "200":
           description: The versions.

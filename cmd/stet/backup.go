@@ -62,6 +62,20 @@ func printSummary(out io.Writer, asJSON bool, did, location string, s backup.Sum
 	})
 }
 
+// errUnreadable does not mean that a backup has failed: it holds all the other manuscripts.
+var errUnreadable = errors.New("the backup is whole, but some manuscripts in it cannot be replayed; see `stet status`")
+
+// reportFindings returns errUnreadable if that is the case.
+func reportFindings(out io.Writer, found backup.Findings) error {
+	for _, name := range found.Unpinned {
+		fmt.Fprintf(out, "%q was cut too often to be pinned, so after a restore its laptops may have to merge by paragraphs.\n", name)
+	}
+	if len(found.Unreadable) > 0 {
+		return fmt.Errorf("%w:\n%s", errUnreadable, strings.Join(found.Unreadable, "\n"))
+	}
+	return nil
+}
+
 type backupOptions struct {
 	stores     storeFlags
 	noPins     bool
@@ -77,8 +91,9 @@ func init() {
 		Use:   "backup (FILE | DIRECTORY/ | s3://BUCKET/PREFIX | -)",
 		Short: "Back up a running cluster, once or on a schedule",
 		Long: "Write all that the cluster holds to a file, a directory, S3-compatible storage or the standard output. The backup\n" +
-			"has every edit saved before it began. Each manuscript in it is replayed as a check, and the file appears only if\n" +
-			"all is well. It does not hold the cluster's secret: keep that too.\n\n" +
+			"has every edit saved before it began. Each manuscript in it is replayed as a check. If one fails that, the backup\n" +
+			"is stored all the same, no older one is deleted, and the command fails.\n" +
+			"It does not hold the cluster's secret: keep that too.\n\n" +
 			"The newest backup pins the cut that it has of each manuscript, so that recovery after a restore is exact. A\n" +
 			"backup takes those pins over once it is stored. For a copy that you would not restore from, give --no-pins.\n\n" +
 			"S3 is configured by AWS_ENDPOINT_URL, AWS_REGION and AWS's usual sources of credentials.",
@@ -182,6 +197,10 @@ func (j *backupJob) repeat() error {
 		if err == nil && sleep(ctx, wait) {
 			err = j.once()
 		}
+		if errors.Is(err, errUnreadable) {
+			log.Error("older backups are being kept", "error", err)
+			err = nil
+		}
 		if failed = err != nil; failed && ctx.Err() == nil {
 			wait = min(j.every, time.Minute)
 			log.Error("the backup failed", "error", err, "next try in", wait)
@@ -203,9 +222,10 @@ func sleep(ctx context.Context, d time.Duration) bool {
 // once stores a backup. Only then does it release the older pins, and only after that does it delete older backups.
 func (j *backupJob) once() error {
 	var summary backup.Summary
+	var found backup.Findings
 	write := func(out io.Writer) error {
 		return j.recipients.Encrypt(out, func(plain io.Writer) (err error) {
-			summary, err = j.copyChecked(plain)
+			summary, found, err = j.copyChecked(plain)
 			return err
 		})
 	}
@@ -219,31 +239,32 @@ func (j *backupJob) once() error {
 	if err != nil {
 		return err
 	}
+	unreadable := reportFindings(j.ErrOrStderr(), found)
 	if location == "-" {
 		if summary.Pinned {
 			fmt.Fprintf(j.ErrOrStderr(), "Once it is safely stored, run: stet backup --confirm %s\n", summary.ID)
 		}
-		return printSummary(j.ErrOrStderr(), j.json, "Backed up", location, summary)
+		return errors.Join(printSummary(j.ErrOrStderr(), j.json, "Backed up", location, summary), unreadable)
 	}
 	if summary.Pinned {
 		if err := confirmBackup(j.remote, summary.ID); err != nil {
 			return fmt.Errorf("%s is whole, but `stet backup --confirm %s` has still to succeed: %w", location, summary.ID, err)
 		}
 	}
-	if j.repository != nil {
+	if j.repository != nil && unreadable == nil { // an older backup may have the last good copy
 		if _, err := j.repository.Prune(j.Context(), j.keep); err != nil {
 			return fmt.Errorf("%s is whole, but older backups could not be deleted: %w", location, err)
 		}
 	}
-	return printSummary(j.OutOrStdout(), j.json, "Backed up", location, summary)
+	return errors.Join(printSummary(j.OutOrStdout(), j.json, "Backed up", location, summary), unreadable)
 }
 
-func (j *backupJob) copyChecked(to io.Writer) (backup.Summary, error) {
+func (j *backupJob) copyChecked(to io.Writer) (backup.Summary, backup.Findings, error) {
 	update, stop := showProgress(j.Command, "backing up")
 	defer stop()
 	in, err := j.openSource()
 	if err != nil {
-		return backup.Summary{}, err
+		return backup.Summary{}, backup.Findings{}, err
 	}
 	defer in.Close()
 	return backup.Check(j.Context(), io.TeeReader(in, to), true, update)

@@ -97,7 +97,7 @@ func listPins(r *remote, query url.Values) error {
 				len(m.Pins), plain(oldest.Name), oldest.Since.Local().Format(time.DateOnly))
 		}
 		if costly.Unmeasured > 0 {
-			fmt.Fprintf(w, "\n%d smaller manuscripts with such pins were not measured.\n", costly.Unmeasured)
+			fmt.Fprintf(w, "\n%d smaller or stuck manuscripts with such pins were not measured.\n", costly.Unmeasured)
 		}
 	})
 }

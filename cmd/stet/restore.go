@@ -99,9 +99,14 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 	}
 	// A file is verified first, so that a damaged one leaves the stores empty and fit for another.
 	if o.check || !o.source.readOnce() {
-		s, err := o.source.read(cmd, "verifying", func(in io.Reader, update backup.Progress) (backup.Summary, error) {
-			return backup.Check(cmd.Context(), in, o.check, update)
+		var found backup.Findings
+		s, err := o.source.read(cmd, "verifying", func(in io.Reader, update backup.Progress) (s backup.Summary, err error) {
+			s, found, err = backup.Check(cmd.Context(), in, o.check, update)
+			return s, err
 		})
+		if err == nil {
+			err = reportFindings(cmd.ErrOrStderr(), found)
+		}
 		if err != nil {
 			return err
 		} else if o.check {

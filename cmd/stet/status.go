@@ -42,6 +42,7 @@ func printTroubles(w io.Writer, c api.Cluster) {
 			fmt.Fprintf(w, "%q\t%s\n", m.Name, m.Reason)
 		}
 		fmt.Fprintln(w, `Put one right with "stet versions restore NAME VERSION --discard", or "stet delete NAME".`)
+		fmt.Fprintln(w, `"stet versions list NAME --stored-only" shows its versions.`)
 	}
 	if len(c.Limited) > 0 {
 		fmt.Fprintln(w, "\nLIMITED SUBJECT\tBY")

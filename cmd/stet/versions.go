@@ -32,11 +32,14 @@ func init() {
 		return cmd
 	}
 
+	var storedOnly bool
 	add(&cobra.Command{
 		Use:   "list NAME",
 		Short: "List the versions, newest first",
 		Args:  cobra.ExactArgs(1),
-	}, listVersions)
+	}, func(r *remote, args []string) error {
+		return listVersions(r, args, storedOnly)
+	}).Flags().BoolVar(&storedOnly, "stored-only", false, "for a stuck manuscript: do not read the edits since its last cut, nor list versions of those")
 
 	add(&cobra.Command{
 		Use:   "save NAME LABEL",
@@ -122,9 +125,9 @@ var reasonLabels = map[versions.Reason]string{
 	versions.Export:   "(as exported)",
 }
 
-func listVersions(r *remote, args []string) error {
+func listVersions(r *remote, args []string, storedOnly bool) error {
 	var list api.Versions
-	if err := r.call(http.MethodGet, versionPath(args[0]), nil, &list); err != nil {
+	if err := r.call(http.MethodGet, fmt.Sprint(versionPath(args[0]), "?stored_only=", storedOnly), nil, &list); err != nil {
 		return err
 	}
 	return r.print(list, func(w io.Writer) {

@@ -86,7 +86,7 @@ func (a *API) administered(r *request) (*server.Catalog, []string, error) {
 // CostlyPins are the manuscripts on which absent laptops cost the most.
 type CostlyPins struct {
 	Manuscripts []PinnedManuscript `json:"manuscripts"`
-	Unmeasured  int                `json:"unmeasured"` // smaller ones that might have been among them
+	Unmeasured  int                `json:"unmeasured"` // smaller or stuck ones that might have been among them
 }
 
 // A PinnedManuscript says what is stored for laptops that are behind. Pins share that, so it has no figure for each.
@@ -136,12 +136,14 @@ func (a *API) costlyPins(r *request) error {
 		if len(found) == limit && m.Snapshot <= found[limit-1].Cost {
 			break
 		}
-		if i >= maxMeasured {
+		if i >= maxMeasured || r.Context().Err() != nil {
 			costliest.Unmeasured++
 			continue
 		}
 		if m.Cost, err = a.measurePins(r.Context(), catalog, m.Name, filter); err != nil {
-			return err
+			a.log.Warn("cannot measure a manuscript's pins", "manuscript", m.Name, "error", err)
+			costliest.Unmeasured++
+			continue
 		}
 		found = append(found, m)
 		slices.SortStableFunc(found, func(x, y PinnedManuscript) int { return y.Cost - x.Cost })

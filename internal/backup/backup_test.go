@@ -34,7 +34,7 @@ func into(st store.Store, partitions int) backup.Target {
 
 func restore(t *testing.T, b []byte, st store.Store, partitions int) backup.Summary {
 	t.Helper()
-	apitest.Must(backup.Check(t.Context(), bytes.NewReader(b), true, quiet))
+	verify(t, b)
 	return apitest.Must(backup.Restore(t.Context(), bytes.NewReader(b), into(st, partitions), quiet))
 }
 
@@ -252,7 +252,7 @@ func TestAnyDamageIsFound(t *testing.T) {
 		damaged = append(damaged, flipped, b[:i])
 	}
 	for i, d := range damaged {
-		if _, err := backup.Check(s.Ctx, bytes.NewReader(d), false, quiet); !errors.Is(err, backup.ErrDamaged) {
+		if _, _, err := backup.Check(s.Ctx, bytes.NewReader(d), false, quiet); !errors.Is(err, backup.ErrDamaged) {
 			t.Fatalf("damage %d: %v", i, err)
 		}
 	}
@@ -268,7 +268,7 @@ func TestABackupThatFailsSaysSo(t *testing.T) {
 	if err := backup.Write(s.Ctx, &out, failing, nil); !errors.Is(err, store.ErrDamaged) {
 		t.Errorf("writing: %v", err)
 	}
-	if _, err := backup.Check(s.Ctx, &out, false, quiet); err == nil || !strings.Contains(err.Error(), "damaged record") {
+	if _, _, err := backup.Check(s.Ctx, &out, false, quiet); err == nil || !strings.Contains(err.Error(), "damaged record") {
 		t.Errorf("checking: %v", err)
 	}
 }
@@ -303,4 +303,14 @@ func TestImagesAreRestored(t *testing.T) {
 	if s.Start(server.Config{Store: st, Partitions: 4}).Do(200, s.Admin, "GET", path, "") != image {
 		t.Error("the image has changed")
 	}
+}
+
+// verify fails the test if anything at all is wrong with a backup.
+func verify(t *testing.T, b []byte) backup.Summary {
+	t.Helper()
+	summary, found, err := backup.Check(t.Context(), bytes.NewReader(b), true, quiet)
+	if err != nil || len(found.Unreadable)+len(found.Unpinned) > 0 {
+		t.Fatal(found, err)
+	}
+	return summary
 }

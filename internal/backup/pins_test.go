@@ -62,7 +62,7 @@ func (l *library) write(owners backup.Owners) (id string, b []byte) {
 	if err := backup.Write(l.Ctx, &out, l.store, owners); err != nil {
 		l.t.Fatal(err)
 	}
-	return apitest.Must(backup.Check(l.Ctx, bytes.NewReader(out.Bytes()), true, quiet)).ID, out.Bytes()
+	return verify(l.t, out.Bytes()).ID, out.Bytes()
 }
 
 // expectPins takes each manuscript's held and pending cuts, as in "0/- 0/1 -/-".
@@ -159,6 +159,33 @@ func expectPinned(t *testing.T, b []byte) {
 			t.Errorf("the backup has cut %d of %s, but no pin on it", newest, c.Name)
 		}
 	}))
+}
+
+// cuttingOwners cut one manuscript right after each time that it is pinned.
+type cuttingOwners struct {
+	backup.Owners
+	restless string
+}
+
+func (c cuttingOwners) Call(ctx context.Context, name string, op server.Op, id uint64) (server.Report, error) {
+	report, err := c.Owners.Call(ctx, name, op, id)
+	if err == nil && name == c.restless {
+		_, err = c.Owners.Call(ctx, name, server.Cut, 0)
+	}
+	return report, err
+}
+
+func TestAManuscriptThatIsCutWithoutPauseStopsNoBackup(t *testing.T) {
+	l := newLibrary(t)
+	var out bytes.Buffer
+	if err := backup.Write(l.Ctx, &out, l.store, cuttingOwners{l.Servers[0], "b"}); err != nil {
+		t.Fatal(err)
+	}
+	summary, found, err := backup.Check(l.Ctx, &out, true, quiet)
+	if err != nil || summary.Manuscripts != len(books) || fmt.Sprint(found.Unpinned) != "[b]" {
+		t.Fatal(summary, found, err)
+	}
+	l.confirm(204, summary.ID)
 }
 
 func TestOfTwoBackupsAtOnceTheEarlierFails(t *testing.T) {

@@ -2,14 +2,12 @@ package backup
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"strings"
 	"sync/atomic"
 
@@ -106,21 +104,6 @@ func (r *reader) header() (summary Summary, err error) {
 		err = ErrDamaged
 	}
 	return summary, err
-}
-
-// Check reads a whole backup and verifies its checksums. If deep, it also replays each manuscript, as a laptop would.
-func Check(ctx context.Context, from io.Reader, deep bool, progress Progress) (Summary, error) {
-	v := visitor{workers: runtime.GOMAXPROCS(0)}
-	if deep {
-		v.manuscript = func(_ context.Context, c server.Copy) error {
-			state, err := c.Archive.At(c.Ledger.Index)
-			if err == nil && !bytes.Equal(state.Ledger.Encode(), c.Ledger.Encode()) {
-				err = errors.New("its log and its ledger disagree")
-			}
-			return err
-		}
-	}
-	return v.visit(ctx, from, progress)
 }
 
 // Each calls f, from one goroutine, with every manuscript in a backup except the deleted ones.

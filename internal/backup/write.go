@@ -109,14 +109,15 @@ func openCatalog(ctx context.Context, st store.Store) (catalog *server.Catalog, 
 const maxPasses = 50
 
 // manuscripts writes each manuscript in a state whose newest cut is pinned. A pass writes those that are so, and pins the
-// others. The next pass reads those afresh, and finds them pinned unless a cut has come between.
+// others. The next pass reads those afresh, and finds them pinned unless a cut has come between. The last pass writes
+// whatever is left as it is, and Check reports those.
 func (w *writer) manuscripts(ctx context.Context, catalog *server.Catalog, pins *pinner) error {
 	names := catalog.Names
-	for range maxPasses {
+	for pass := 1; ; pass++ {
 		var mu sync.Mutex
 		var again []string
 		err := forEach(ctx, readers, names, func(ctx context.Context, name string) error {
-			written, err := w.manuscript(ctx, catalog, name, pins != nil)
+			written, err := w.manuscript(ctx, catalog, name, pins != nil && pass < maxPasses)
 			if written || err != nil {
 				return err
 			}
@@ -135,7 +136,6 @@ func (w *writer) manuscripts(ctx context.Context, catalog *server.Catalog, pins 
 			return err
 		}
 	}
-	return fmt.Errorf("%q is cut again every time before it can be read", names[0])
 }
 
 func (w *writer) manuscript(ctx context.Context, catalog *server.Catalog, name string, needsPin bool) (written bool, err error) {

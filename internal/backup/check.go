@@ -1,0 +1,75 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/stetsync/stet/internal/server"
+)
+
+// Findings are the single manuscripts with which something is wrong. They do not spoil the rest of a backup: if they
+// did, one writer could leave a whole cluster without any.
+type Findings struct {
+	Unreadable []string `json:"unreadable,omitempty"` // replaying them fails, or takes over a minute; each with the reason
+	Unpinned   []string `json:"unpinned,omitempty"`   // they were cut too often to be pinned, so their recovery may not be exact
+}
+
+// Check reads a whole backup and verifies its checksums. If deep, it also replays each manuscript, as a laptop would.
+func Check(ctx context.Context, from io.Reader, deep bool, progress Progress) (Summary, Findings, error) {
+	var mu sync.Mutex
+	var found Findings
+	v := visitor{workers: runtime.GOMAXPROCS(0)}
+	v.manuscript = func(ctx context.Context, c server.Copy) error {
+		var unreadable error
+		if deep {
+			unreadable = replayWithin(ctx, c)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if unreadable != nil {
+			found.Unreadable = append(found.Unreadable, fmt.Sprintf("%q: %v", c.Name, unreadable))
+		}
+		if !isPinned(c.Ledger) {
+			found.Unpinned = append(found.Unpinned, c.Name)
+		}
+		return nil
+	}
+	summary, err := v.visit(ctx, from, progress)
+	if !summary.Pinned {
+		found.Unpinned = nil // none was meant to be
+	}
+	slices.Sort(found.Unreadable)
+	slices.Sort(found.Unpinned)
+	return summary, found, err
+}
+
+// replayWithin stops waiting when its context ends. The replay itself cannot be stopped.
+func replayWithin(ctx context.Context, c server.Copy) error {
+	done := make(chan error, 1)
+	go func() { done <- replay(c) }()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return errors.New("replaying it takes too long")
+	}
+}
+
+func replay(c server.Copy) (err error) {
+	defer func() {
+		if panicked := recover(); panicked != nil {
+			err = fmt.Errorf("replaying it panics: %v", panicked)
+		}
+	}()
+	state, err := c.Archive.At(c.Ledger.Index)
+	if err == nil && !bytes.Equal(state.Ledger.Encode(), c.Ledger.Encode()) {
+		return errors.New("its log and its ledger disagree")
+	}
+	return err
+}
