@@ -580,9 +580,32 @@ paths:
                         type: array
                         items:
                           type: object
-                          properties: { address: { type: string }, error: { type: string } }
+                          properties:
+                            address: { type: string }
+                            removed: { type: boolean }
+                            replicas: { type: integer }
+                            share: { type: integer, description: The replicas that it should have. }
+                            leads: { type: integer, description: Partitions. }
+                            behind: { type: integer, description: Raft entries that others have applied and it has not. }
+                            bytes: { type: integer }
+                            error: { type: string }
+                      stored_bytes:
+                        type: object
+                        description: In one copy.
+                        properties:
+                          manuscripts: { type: integer }
+                          versions: { type: integer }
+                          images: { type: integer }
+                          logs: { type: integer }
                       read_ms: { type: number }
                       error: { type: string }
+                  saving:
+                    type: object
+                    description: Measured while this was asked.
+                    properties:
+                      edits_per_second: { type: integer }
+                      commit_ms: { type: number, description: The slowest node's mean. }
+                      backlog_bytes: { type: integer }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/backup:

@@ -1,4 +1,5 @@
-// Package web serves the browser editor. Its source is in this directory, and `make web` builds it into static/app.
+// Package web serves the browser editor and the operator's page. The editor's source is in this directory, and
+// `make web` builds it into static/app. The operator's page, in static/operator, needs no building.
 package web
 
 import (
@@ -20,7 +21,8 @@ var static embed.FS
 const policy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; style-src 'self' 'unsafe-inline'; " +
 	"img-src 'self' blob:; object-src 'none'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
-// Handler serves the editor, or a page that says how to build it if this binary was made without it.
+// Handler serves the operator's page at /operator/. Elsewhere it serves the editor, or a page that says how to build it
+// if this binary was made without it.
 func Handler() http.Handler { return handler(static) }
 
 func handler(files fs.FS) http.Handler {
@@ -39,6 +41,11 @@ func handler(files fs.FS) http.Handler {
 		h.Set("Referrer-Policy", "no-referrer")
 		h.Set("Cache-Control", "no-cache") // the service worker is the cache
 		h.Set("Vary", "Accept-Encoding")
+
+		if name == "/operator" || path.Dir(name) == "/operator" {
+			http.ServeFileFS(w, r, files, "static"+name)
+			return
+		}
 
 		// The build leaves every file gzipped.
 		file, err := files.Open("static/app" + name + ".gz")

@@ -77,13 +77,13 @@ func nodesCommand(cmd *cobra.Command, change func(context.Context, *raftstore.Cl
 			nodes = client.Survey(ctx, layout)
 		}
 		return printResult(cmd.OutOrStdout(), asJSON, nodes, func(w io.Writer) {
-			fmt.Fprintln(w, "NODE\tREPLICAS\tLEADS\tSTATE")
+			fmt.Fprintln(w, "NODE\tREPLICAS\tLEADS\tBEHIND\tSTORED\tSTATE")
 			for _, n := range nodes {
 				state := cmp.Or(n.Problem, "ready")
 				if n.Removed {
 					state = "being removed"
 				}
-				fmt.Fprintf(w, "%s\t%d of %d\t%d\t%s\n", n.Addr, n.Replicas, n.Share, n.Leads, state)
+				fmt.Fprintf(w, "%s\t%d of %d\t%d\t%d\t%s\t%s\n", n.Addr, n.Replicas, n.Share, n.Leads, n.Behind, byteSize(int64(n.Bytes)), state)
 			}
 		})
 	}

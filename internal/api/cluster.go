@@ -25,31 +25,50 @@ const (
 	storePatience = 3 * time.Second
 )
 
+// A presence is a server's answer to the roll call.
+type presence struct {
+	server.State
+	Saving Saving
+}
+
+// observe watches a server for a while, and then says what it is doing.
+func observe(s *server.Server, period time.Duration) presence {
+	before, started := s.Work(), time.Now()
+	time.Sleep(period)
+	after := s.Work()
+	saving := Saving{Edits: int(float64(after.Edits-before.Edits) / time.Since(started).Seconds()), Backlog: after.BacklogBytes}
+	if commits := after.Commits - before.Commits; commits > 0 {
+		saving.Commit = 1000 * (after.CommitSeconds - before.CommitSeconds) / float64(commits)
+	}
+	return presence{s.State(), saving}
+}
+
 // AnswerRollCalls has a server say what it is doing whenever another asks, until stop is called.
 func AnswerRollCalls(s *server.Server, through store.Store) (stop func()) {
 	return through.Listen(topicRollCall, func(topic []byte) {
-		time.AfterFunc(mathrand.N(rollCallFor/2), func() {
-			state, _ := json.Marshal(s.State())
-			through.Announce(string(topic), state)
-		})
+		replyTo := string(topic)
+		go func() {
+			answer, _ := json.Marshal(observe(s, rollCallFor/4+mathrand.N(rollCallFor/4)))
+			through.Announce(replyTo, answer)
+		}()
 	})
 }
 
-func (a *API) callRoll() map[string]server.State {
+func (a *API) callRoll() map[string]presence {
 	var mu sync.Mutex
-	own, topic := a.server.State(), "present "+rand.Text()
-	heard := map[string]server.State{own.Addr: own}
+	heard, topic := map[string]presence{}, "present "+rand.Text()
 	defer a.store.Listen(topic, func(data []byte) {
 		mu.Lock()
 		defer mu.Unlock()
-		if s := (server.State{}); json.Unmarshal(data, &s) == nil {
-			heard[s.Addr] = s
+		if p := (presence{}); json.Unmarshal(data, &p) == nil {
+			heard[p.Addr] = p
 		}
 	})()
 	a.store.Announce(topicRollCall, []byte(topic))
-	time.Sleep(rollCallFor)
+	own := observe(a.server, rollCallFor)
 	mu.Lock()
 	defer mu.Unlock()
+	heard[own.Addr] = own
 	return maps.Clone(heard)
 }
 
@@ -59,9 +78,17 @@ type Cluster struct {
 	Servers    []Server    `json:"servers"`
 	Partitions []Partition `json:"partitions"`
 	Store      Store       `json:"store"`
+	Saving     Saving      `json:"saving"`
 
 	Stuck   []server.Stuck     `json:"stuck"`   // manuscripts; up to ten of each node
 	Limited []limits.Encounter `json:"limited"` // subjects that have met a limit within the last minute, likewise
+}
+
+// Saving says how the owners kept up with the edits during the roll call.
+type Saving struct {
+	Edits   int     `json:"edits_per_second"`
+	Commit  float64 `json:"commit_ms"` // the mean, on the slowest node; 0 if nothing was committed
+	Backlog int     `json:"backlog_bytes"`
 }
 
 // A Server is one that answered the roll call.
@@ -80,15 +107,30 @@ type Partition struct {
 
 // A Store says how the store answered.
 type Store struct {
-	Nodes []Node  `json:"nodes"`
-	Read  float64 `json:"read_ms"`
-	Error string  `json:"error,omitempty"`
+	Nodes  []Node  `json:"nodes"`
+	Stored Stored  `json:"stored_bytes"`
+	Read   float64 `json:"read_ms"`
+	Error  string  `json:"error,omitempty"`
 }
 
-// A Node says whether one of a store's nodes answered.
+// Stored counts the live bytes in one copy of a store's data.
+type Stored struct {
+	Manuscripts int `json:"manuscripts"`
+	Versions    int `json:"versions"`
+	Images      int `json:"images"`
+	Logs        int `json:"logs"` // the partitions' recent edits, and the settings
+}
+
+// A Node is what one of a store's nodes says of itself. See raftstore.NodeState.
 type Node struct {
-	Address string `json:"address"`
-	Error   string `json:"error,omitempty"`
+	Address  string `json:"address"`
+	Removed  bool   `json:"removed"`
+	Replicas int    `json:"replicas"`
+	Share    int    `json:"share"`
+	Leads    int    `json:"leads"`
+	Behind   int    `json:"behind"`
+	Bytes    int    `json:"bytes"`
+	Error    string `json:"error,omitempty"`
 }
 
 func (a *API) cluster(r *request) error {
@@ -99,9 +141,13 @@ func (a *API) cluster(r *request) error {
 	probing.Wait()
 	c.Healthy = c.Store.Error == "" && !slices.ContainsFunc(c.Store.Nodes, func(n Node) bool { return n.Error != "" })
 	for _, addr := range slices.Sorted(maps.Keys(heard)) {
-		if s := heard[addr]; !s.OwnerOnly {
+		s := heard[addr]
+		if !s.OwnerOnly {
 			c.Servers = append(c.Servers, Server{addr, s.Laptops, len(s.Epochs), s.Draining})
 		}
+		c.Saving.Edits += s.Saving.Edits
+		c.Saving.Backlog += s.Saving.Backlog
+		c.Saving.Commit = max(c.Saving.Commit, s.Saving.Commit)
 	}
 	c.addTroubles(heard)
 	for n := range a.partitions {
@@ -116,7 +162,7 @@ func (a *API) cluster(r *request) error {
 	return r.reply(http.StatusOK, c)
 }
 
-func (c *Cluster) addTroubles(heard map[string]server.State) {
+func (c *Cluster) addTroubles(heard map[string]presence) {
 	c.Stuck, c.Limited = []server.Stuck{}, []limits.Encounter{}
 	for _, addr := range slices.Sorted(maps.Keys(heard)) {
 		c.Stuck = append(c.Stuck, heard[addr].Stuck...)
@@ -135,8 +181,17 @@ func probe(ctx context.Context, s store.Store) Store {
 	state := Store{Nodes: []Node{}}
 	if client, ok := s.(*raftstore.Client); ok {
 		if layout, err := client.Layout(ctx); err == nil {
-			for _, n := range client.Survey(ctx, layout) {
-				state.Nodes = append(state.Nodes, Node{n.Addr, n.Problem})
+			nodes := client.Survey(ctx, layout)
+			for _, n := range nodes {
+				state.Nodes = append(state.Nodes, Node{
+					Address: n.Addr, Removed: n.Removed, Replicas: n.Replicas, Share: n.Share, Leads: n.Leads,
+					Behind: n.Behind, Bytes: n.Bytes, Error: n.Problem,
+				})
+			}
+			bytes := raftstore.StoredBytes(nodes)
+			state.Stored = Stored{
+				Manuscripts: bytes[store.Manuscript], Versions: bytes[store.Version], Images: bytes[store.Image],
+				Logs: bytes[store.Partition] + bytes[store.Setting],
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/stetsync/stet/internal/limits"
 )
@@ -25,6 +26,31 @@ func (m *metrics) met(limit limits.Limit) { m.limited[limit].Inc() }
 
 // Metrics returns the server's registry.
 func (s *Server) Metrics() *prometheus.Registry { return s.metrics.registry }
+
+// Work is what a server's partitions have done since it started, and what waits for them.
+type Work struct {
+	Edits, Commits int
+	CommitSeconds  float64 // in all
+	BacklogBytes   int
+}
+
+// Work is far cheaper than gathering the metrics, which visits every open manuscript.
+func (s *Server) Work() Work {
+	var edits, commits dto.Metric
+	s.metrics.edits.Write(&edits)
+	s.metrics.commitSeconds.Write(&commits)
+	w := Work{
+		Edits:         int(edits.GetCounter().GetValue()),
+		Commits:       int(commits.GetHistogram().GetSampleCount()),
+		CommitSeconds: commits.GetHistogram().GetSampleSum(),
+	}
+	for _, p := range s.partitions() {
+		p.mu.Lock()
+		w.BacklogBytes += p.backlog
+		p.mu.Unlock()
+	}
+	return w
+}
 
 func newMetrics(s *Server) *metrics {
 	registry := prometheus.NewRegistry()

@@ -73,8 +73,12 @@ export async function eventually<T>(check: () => T | Promise<T>, limit = 60_000)
 export class Server {
   url = "";
   admin = "";
-  readonly #dir = newDir();
+  readonly #dir: string;
   #process!: ChildProcess;
+
+  constructor(dir = newDir()) {
+    this.#dir = dir;
+  }
 
   async start(...flags: string[]): Promise<this> {
     // A restart takes a new port, since the old one may be another's by then. Each Network follows it.

@@ -256,7 +256,15 @@ type Status struct {
 	Leads     [Lanes]int
 	Elections int // won
 	LiveBytes map[store.Kind]int
-	Layout    *Layout `json:"-"`
+	Groups    []GroupStatus // those that it holds
+	Layout    *Layout       `json:"-"`
+}
+
+// A GroupStatus says how far one replica has got.
+type GroupStatus struct {
+	Group     int
+	Applied   uint64
+	LiveBytes [store.Kinds]int
 }
 
 // Status returns the node's state.
@@ -284,9 +292,12 @@ func (n *Node) status() Status {
 		if g.leader == n.ID {
 			s.Leads[n.layout.laneOf(group)]++
 		}
+		held := GroupStatus{Group: group, Applied: g.applied.index}
 		for kind, bytes := range g.logs.bytes {
 			s.LiveBytes[kind] += bytes
+			held.LiveBytes[kind] = bytes
 		}
+		s.Groups = append(s.Groups, held)
 	}
 	return s
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/stetsync/stet/internal/store"
 )
 
 // A NodeState is what an operator is told of a node.
@@ -12,9 +14,13 @@ type NodeState struct {
 	Addr     string `json:"address"`
 	Removed  bool   `json:"removed"`
 	Replicas int    `json:"replicas"`
-	Share    int    `json:"share"` // the replicas that it should have
-	Leads    int    `json:"leads"` // partitions
+	Share    int    `json:"share"`  // the replicas that it should have
+	Leads    int    `json:"leads"`  // partitions
+	Behind   int    `json:"behind"` // Raft entries that other nodes have applied to its groups, and it has not
+	Bytes    int    `json:"bytes"`  // live, in all of its replicas
 	Problem  string `json:"problem,omitempty"`
+
+	groups []GroupStatus
 }
 
 // Settled reports whether the node is ready, and has just the replicas that it should.
@@ -37,11 +43,44 @@ func (c *Client) Survey(ctx context.Context, l *Layout) []NodeState {
 		asking.Go(func() {
 			s, err := c.Status(ctx, m.Addr)
 			nodes[i].Replicas, nodes[i].Leads, nodes[i].Problem = s.Replicas, s.Leads[Urgent], s.Problem
+			nodes[i].groups = s.Groups
 			if err != nil {
 				nodes[i].Problem = "it does not answer"
 			}
 		})
 	}
 	asking.Wait()
+	furthest := furthestReplicas(nodes)
+	for i := range nodes {
+		for _, g := range nodes[i].groups {
+			nodes[i].Behind += int(furthest[g.Group].Applied - g.Applied)
+			for _, bytes := range g.LiveBytes {
+				nodes[i].Bytes += bytes
+			}
+		}
+	}
 	return slices.DeleteFunc(nodes, func(n NodeState) bool { return n.Removed && n.Replicas == 0 })
+}
+
+// furthestReplicas returns, for each group, the replica that has applied the most.
+func furthestReplicas(nodes []NodeState) map[int]GroupStatus {
+	furthest := map[int]GroupStatus{}
+	for _, n := range nodes {
+		for _, g := range n.groups {
+			if g.Applied >= furthest[g.Group].Applied {
+				furthest[g.Group] = g
+			}
+		}
+	}
+	return furthest
+}
+
+// StoredBytes returns the live bytes of each kind in one copy of what the surveyed nodes hold.
+func StoredBytes(nodes []NodeState) (total [store.Kinds]int) {
+	for _, g := range furthestReplicas(nodes) {
+		for kind, bytes := range g.LiveBytes {
+			total[kind] += bytes
+		}
+	}
+	return total
 }
