@@ -80,6 +80,12 @@ bench: build
 	@bench/cluster.sh --rate $(RATE) --laptops $(LAPTOPS) --docs $(DOCS) --stored $$(($(DOCS) * 10)) \
 		--duration $(SECONDS)s --seed $(SEED) --laptops-per-disk 100 $(LOAD)
 
+# What each attack costs an honest laptop, on a fresh cluster for each. "stetlab siege --help" explains the lines.
+ATTACKS ?= dead-text nested-comments long-marks one-letter-runs laptops manuscripts unfinished
+.PHONY: bench-siege
+bench-siege: build
+	@for attack in $(ATTACKS); do bench/siege.sh $$attack $(SIEGE) || exit; done
+
 # The text engine beside Loro, on the same scripts. Needs Node 20 and zstd, and takes about ten minutes.
 .PHONY: bench-engine
 PEERS ?= loro

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -44,7 +45,10 @@ func init() {
 		Use:   "siege [ATTACK...]",
 		Short: "Measure what attacks cost an honest laptop",
 		Long: "Time an honest laptop's edits and cuts, first in peace and then during each attack, which another process makes\n" +
-			"over and over through the same server. The laptop has the attacked book open too.",
+			"over and over through the same server. The laptop has the attacked book open too.\n\n" +
+			"Each line has, in ms, in peace and under attack: the p99 until an edit is acknowledged, and until it is saved, and\n" +
+			"the longest cut. Then come the time that a new laptop takes to open the attacked book, the most memory that any\n" +
+			"node has had (on Linux), and how far the attack got.",
 		RunE: func(cmd *cobra.Command, names []string) error {
 			info, err := cluster.ReadInfo(cmd.Context(), file)
 			if len(names) == 0 {
@@ -52,7 +56,6 @@ func init() {
 					names = append(names, a.Name)
 				}
 			}
-			fmt.Fprintln(cmd.OutOrStdout(), "p99 in ms, in peace and under attack: acknowledged | saved | the longest cut | what the attack achieved")
 			for i := 0; i < len(names) && err == nil; i++ {
 				err = measureSiege(cmd, info, names[i], each)
 			}
@@ -83,7 +86,7 @@ func runAttack(cmd *cobra.Command, name string, target siege.Target, lasts time.
 		}
 		accepted += outcome.Accepted
 		if outcome.Refusal != nil {
-			refusal = fmt.Sprintf(", then: %.45s", outcome.Refusal)
+			refusal = ", then refused"
 		}
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "%d%s\n", accepted, refusal)
@@ -104,7 +107,7 @@ func measureSiege(cmd *cobra.Command, info cluster.Info, name string, lasts time
 		return err
 	}
 	defer os.RemoveAll(dir)
-	laptop, err := client.Open(dir, client.Options{Servers: info.Servers[:1], Token: token("ann")})
+	laptop, err := client.Open(filepath.Join(dir, "ann"), client.Options{Servers: info.Servers[:1], Token: token("ann")})
 	if err != nil {
 		return err
 	}
@@ -139,10 +142,44 @@ func measureSiege(cmd *cobra.Command, info cluster.Info, name string, lasts time
 			"--token", token("eve"), "--book", attacked.Name(), "--for", lasts.String()).CombinedOutput()
 	}()
 	during, err := bystander.Work(ctx, ended)
-	pair := func(a, b []time.Duration, share float64) string {
-		return fmt.Sprintf("%5.1f %6.1f", siege.Percentile(a, share).Seconds()*1000, siege.Percentile(b, share).Seconds()*1000)
+	if err := errors.Join(err, errAttack); err != nil {
+		return err
 	}
-	fmt.Fprintf(cmd.OutOrStdout(), "%-16s %s | %s | %s | %s", name, pair(before.Acknowledged, during.Acknowledged, 0.99),
-		pair(before.Saved, during.Saved, 0.99), pair(before.Cut, during.Cut, 1), achieved)
-	return errors.Join(err, errAttack)
+	opens, err := timeOpening(ctx, filepath.Join(dir, "ben"), client.Options{Servers: info.Servers, Token: token("ben")}, attacked.Name())
+	pair := func(a, b []time.Duration, share float64) string {
+		return fmt.Sprintf("%4.1f %5.1f", siege.Percentile(a, share).Seconds()*1000, siege.Percentile(b, share).Seconds()*1000)
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "%-15s ack %s | saved %s | cut %s | opens %.1f s | %4d MB | %s", name,
+		pair(before.Acknowledged, during.Acknowledged, 0.99), pair(before.Saved, during.Saved, 0.99), pair(before.Cut, during.Cut, 1),
+		opens.Seconds(), peakMegabytes(info.Nodes), achieved)
+	return err
+}
+
+func timeOpening(ctx context.Context, dir string, options client.Options, name string) (time.Duration, error) {
+	started := time.Now()
+	laptop, err := client.Open(dir, options)
+	if err != nil {
+		return 0, err
+	}
+	defer laptop.Close()
+	m, err := laptop.Manuscript(name)
+	if err == nil {
+		err = m.WaitSynced(ctx)
+	}
+	if err == nil {
+		m.Delta()
+	}
+	return time.Since(started), err
+}
+
+// peakMegabytes returns the most memory that any of some nodes has had, or 0 if the system does not say.
+func peakMegabytes(nodes []cluster.Node) (most int) {
+	for _, node := range nodes {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID))
+		_, peak, _ := strings.Cut(string(status), "VmHWM:")
+		var kilobytes int
+		fmt.Sscan(peak, &kilobytes)
+		most = max(most, kilobytes>>10)
+	}
+	return most
 }

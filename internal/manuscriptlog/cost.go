@@ -25,6 +25,13 @@ const (
 // The ledger cannot tell how far a mark reaches, so it assumes the worst. An entry pays for each of the three only
 // once, however many edits it has, so a laptop that sends a backlog in large entries pays little.
 func (l *Ledger) Cost(e *Entry) time.Duration {
+	own, passes := l.CostInParts(e)
+	return own + passes
+}
+
+// CostInParts is Cost, with the passes for long marks and old cuts set apart. A replica applies the entries of one commit
+// as one batch, so those share their passes.
+func (l *Ledger) CostInParts(e *Entry) (own, passes time.Duration) {
 	var (
 		cost           = entryCost
 		deleted        uint64
@@ -48,10 +55,10 @@ func (l *Ledger) Cost(e *Entry) time.Duration {
 	cost += deletedCost * time.Duration(min(deleted, weight))
 	pass := runCost * time.Duration(weight/text.RunWeight)
 	if longMark {
-		cost += pass
+		passes += pass
 	}
 	if late {
-		cost += pass
+		passes += pass
 	}
-	return cost
+	return cost, passes
 }

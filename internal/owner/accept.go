@@ -161,7 +161,7 @@ func (o *Owner) handlePush(s *Session, p *protocol.Push) *protocol.Refusal {
 		if refusal := o.check(s, m, p); refusal != nil {
 			return refusal
 		}
-		s.Meter.Charge(l.Cost(e))
+		s.chargeEntry(l, e)
 		before := len(o.rows)
 		o.log(e)
 		s.Meter.Store(len(o.rows) - before)

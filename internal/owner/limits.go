@@ -23,6 +23,23 @@ const (
 	createCost  = 25 * time.Millisecond // a new file
 )
 
+// chargeEntry charges for an entry at once, except for its passes over the text, which wait for chargePasses.
+func (s *Session) chargeEntry(l *manuscriptlog.Ledger, e *manuscriptlog.Entry) {
+	own, passes := l.CostInParts(e)
+	s.Meter.Charge(own)
+	s.passes = max(s.passes, passes)
+}
+
+// chargePasses ends a session's turn in a commit. All its entries there pay for one pass together, so the marks that
+// pile up while it is slowed down go through at once. Were each to pay, somebody who formats a very heavy book would
+// fall further behind with every mark.
+func (s *Session) chargePasses() {
+	if s.passes > 0 {
+		s.Meter.Charge(s.passes)
+		s.passes = 0
+	}
+}
+
 // slowDown sets a session aside if its subject is in debt, and reports whether it has.
 func (o *Owner) slowDown(s *Session) bool {
 	if !s.Meter.Slowed() {

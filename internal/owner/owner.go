@@ -39,9 +39,10 @@ type Session struct {
 	id   uint64
 	name string
 
-	inbox  [][]byte // messages that wait for the next Take
-	queued int      // their bytes
-	turn   int      // how many more of them the current Take may handle
+	inbox  [][]byte      // messages that wait for the next Take
+	queued int           // their bytes
+	turn   int           // how many more of them the current Take may handle
+	passes time.Duration // what its entries in the current Take have yet to be charged
 
 	following     bool // it is sent each entry as soon as that is saved
 	present       bool // its co-editors have been told of it
@@ -203,6 +204,7 @@ func (o *Owner) Take(budget int, now uint64) manuscriptlog.Segment {
 				o.replies = append(o.replies, reply{s, refusal.Encode()})
 			}
 		}
+		s.chargePasses()
 		s.inbox = slices.Delete(s.inbox, 0, n)
 		switch {
 		case len(s.inbox) == 0 || slowed:
