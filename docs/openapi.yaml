@@ -362,6 +362,20 @@ paths:
         "200": { $ref: "#/components/responses/Manuscript" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/sign-in:
+    get:
+      operationId: signIn
+      summary: How the editor signs in with the publisher's identity provider
+      x-level: public
+      security: []
+      responses:
+        "200":
+          description: The `--oidc` settings, and the endpoints that the provider has published.
+          content:
+            application/json:
+              schema: { type: object }
+        "204": { description: There is no provider to sign in with. }
+        default: { $ref: "#/components/responses/Error" }
   /v1/certificates:
     post:
       operationId: certify

@@ -22,10 +22,10 @@ const policy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; style-
 	"img-src 'self' blob:; object-src 'none'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
 // Handler serves the operator's page at /operator/. Elsewhere it serves the editor, or a page that says how to build it
-// if this binary was made without it.
-func Handler() http.Handler { return handler(static) }
+// if this binary was made without it. To sign in, the editor may also connect to the origin that provider returns.
+func Handler(provider func() string) http.Handler { return handler(static, provider) }
 
-func handler(files fs.FS) http.Handler {
+func handler(files fs.FS, provider func() string) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodGet && r.Method != http.MethodHead {
 			http.Error(w, "method not allowed", http.StatusMethodNotAllowed)
@@ -36,7 +36,7 @@ func handler(files fs.FS) http.Handler {
 			name = "/index.html"
 		}
 		h := w.Header()
-		h.Set("Content-Security-Policy", policy)
+		h.Set("Content-Security-Policy", strings.TrimSpace(policy+"; connect-src 'self' "+provider()))
 		h.Set("X-Content-Type-Options", "nosniff")
 		h.Set("Referrer-Policy", "no-referrer")
 		h.Set("Cache-Control", "no-cache") // the service worker is the cache

@@ -20,7 +20,7 @@ func TestHandler(t *testing.T) {
 		t.Helper()
 		r, w := httptest.NewRequest("GET", path, nil), httptest.NewRecorder()
 		r.Header.Set("Accept-Encoding", encoding)
-		handler(files).ServeHTTP(w, r)
+		handler(files, func() string { return "" }).ServeHTTP(w, r)
 		if w.Code != code || !strings.Contains(w.Body.String(), body) || w.Header().Get("Content-Security-Policy") == "" {
 			t.Errorf("%s: got %d %q, want %d %q", path, w.Code, w.Body, code, body)
 		}

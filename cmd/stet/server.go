@@ -37,6 +37,7 @@ type serverOptions struct {
 	listen, cert, key, policy string
 	profile                   bool
 	secret                    auth.Secret
+	publisher                 publisherOptions
 }
 
 func (o *serverOptions) registerRelay(f *pflag.FlagSet) {
@@ -44,6 +45,7 @@ func (o *serverOptions) registerRelay(f *pflag.FlagSet) {
 	f.StringVar(&o.cert, "tls-cert", "", "a PEM certificate, to serve with TLS")
 	f.StringVar(&o.key, "tls-key", "", "its PEM key")
 	f.DurationVar(&o.WriteInterval, "write-interval", server.DefaultWriteInterval, "the time between writes to a laptop that gets many edits; longer costs less")
+	o.publisher.registerRelay(f)
 }
 
 func (o *serverOptions) registerOwner(f *pflag.FlagSet) {
@@ -56,10 +58,12 @@ func (o *serverOptions) registerOwner(f *pflag.FlagSet) {
 	f.IntVar(&o.CutMin, "cut-min", server.DefaultCutMin, "and at least this many bytes")
 	f.DurationVar(&o.Linger, "linger", server.DefaultLinger, "the least time between a partition's commits; up to four times that while they are small")
 	f.BoolVar(&o.LogCuts, "log-cuts", false, "log what each cut keeps")
+	o.publisher.registerOwner(f)
 }
 
 func (o *serverOptions) registerShared(f *pflag.FlagSet) {
 	f.DurationVar(&o.KeepVersions, "keep-versions", versions.DefaultLifetime, "how long to keep automatic versions, and the deleted text in them; 0 makes none")
+	o.publisher.registerShared(f)
 	registerLimits(f, &o.Limits)
 	f.BoolVar(&o.profile, "profile", false, "serve /debug/pprof, to anybody")
 }
@@ -68,8 +72,10 @@ func (o *serverOptions) registerShared(f *pflag.FlagSet) {
 func (o *serverOptions) prepareOwner() (err error) {
 	o.CutCores = max(1, runtime.GOMAXPROCS(0)/4)
 	o.Cutters = 4 * o.CutCores
-	o.Policy, err = text.ParsePolicy(o.policy)
-	return err
+	if o.Policy, err = text.ParsePolicy(o.policy); err != nil {
+		return err
+	}
+	return o.publisher.prepareWebhooks(&o.Config)
 }
 
 // sweep is how long the store may keep what has been trimmed.
@@ -147,6 +153,9 @@ func (o *serverOptions) run(ctx context.Context, ready func(url string)) (err er
 	} else if err != nil {
 		return err
 	}
+	if err := o.publisher.prepareAccess(ctx, &o.Config, access); err != nil {
+		return err
+	}
 	o.Verify = access.Verify
 	s := server.Start(o.Config, nil, o.secret.NodeTLS())
 
@@ -188,8 +197,9 @@ func (o *serverOptions) listener() (net.Listener, string, error) {
 
 func (o *serverOptions) routes(ctx context.Context, s *server.Server, access *api.Access) http.Handler {
 	s.Metrics().MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	s.Metrics().MustRegister(o.publisher.metrics...)
 	mux := http.NewServeMux()
-	mux.Handle("/", web.Handler())
+	mux.Handle("/", web.Handler(func() string { return tokenOrigin(access.Provider) }))
 	mux.HandleFunc("GET /v1/sync", s.ServeSync)
 	api.Mount(ctx, mux, s, o.Config, access)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.Metrics(), promhttp.HandlerOpts{}))

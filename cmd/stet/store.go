@@ -170,6 +170,7 @@ func nextPort(addr string) (string, error) {
 func (o *storeOptions) routes(node *datanode.Node) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(node, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	registry.MustRegister(o.publisher.metrics...)
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
 		all := prometheus.Gatherers{registry}

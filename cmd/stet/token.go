@@ -17,6 +17,7 @@ func init() {
 		secretFile, subject, name string
 		ttl                       time.Duration
 		patterns                  [auth.Admin + 1][]string
+		askHook                   bool
 	)
 	cmd := &cobra.Command{
 		Use:     "token",
@@ -40,8 +41,10 @@ func init() {
 					grants[book+auth.CommentsSuffix] = max(grants[book+auth.CommentsSuffix], auth.Comment)
 				}
 			}
-			if len(grants) == 0 {
-				return errors.New("the token would grant nothing: give --read, --comment, --write or --admin")
+			if askHook == (len(grants) > 0) {
+				return errors.New("give either --ask-hook, or some of --read, --comment, --write and --admin")
+			} else if askHook {
+				grants = nil
 			}
 			if ttl <= 0 {
 				return errors.New("--ttl must be positive")
@@ -56,6 +59,7 @@ func init() {
 	f.StringVar(&secretFile, "secret-file", "", "the cluster's secret")
 	f.StringVar(&subject, "subject", "", "who the token is for")
 	f.StringVar(&name, "name", "", "the name on their cursor and comments (default: the subject)")
+	f.BoolVar(&askHook, "ask-hook", false, "grant nothing, and have the servers' --access-hook decide")
 	f.DurationVar(&ttl, "ttl", 24*time.Hour, "how long the token lasts")
 	for level := auth.Read; level <= auth.Admin; level++ {
 		f.StringArrayVar(&patterns[level], level.String(), nil, "grant "+level.String()+" access to a manuscript or prefix* (repeatable)")

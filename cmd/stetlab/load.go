@@ -122,6 +122,7 @@ func (o *loadFlags) clusterFlags(f *pflag.FlagSet) {
 	f.StringSliceVar(&o.Cluster.Servers, "servers", nil, "host:port or URL of each editing server")
 	f.StringVar(&o.Cluster.Token, "token", "", "a token that may write every manuscript (default: $STET_TOKEN)")
 	f.StringVar(&o.Cluster.SecretFile, "secret-file", "", "the cluster's secret, to give each laptop a subject of its own; without it, use an operator's token")
+	f.BoolVar(&o.AskHook, "ask-hook", false, "with the secret, give the laptops tokens without grants; see stetlab backend")
 	f.StringSliceVar(&o.storeMetrics, "store-http", nil, "host:port of each store node's metrics")
 	f.StringVar(&o.caFile, "tls-ca", "", "use TLS, and trust the certificates in this file")
 	f.StringVar(&o.Dir, "data", "", "where the laptops' disks go, until the run ends (default: the temporary directory)")
@@ -168,7 +169,9 @@ func (o *loadFlags) findCluster(cmd *cobra.Command) (err error) {
 }
 
 func (o *loadFlags) loadSecret() error {
-	if o.Cluster.SecretFile == "" {
+	if o.Cluster.SecretFile == "" && o.AskHook {
+		return errors.New("--ask-hook needs --secret-file")
+	} else if o.Cluster.SecretFile == "" {
 		return nil
 	}
 	secret, err := auth.LoadSecret(o.Cluster.SecretFile)

@@ -14,6 +14,8 @@ import (
 
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/hooks"
+	"github.com/stetsync/stet/internal/provider"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -26,6 +28,10 @@ const (
 
 // Access verifies tokens against the secret and the revocations, which it follows in the first store.
 type Access struct {
+	// The publisher's own systems, or nil. Set them before the first use.
+	Provider *provider.Provider
+	Hook     *hooks.Access
+
 	secret  auth.Secret
 	store   store.Store
 	changed chan struct{}
@@ -44,7 +50,11 @@ func LoadAccess(ctx context.Context, secret auth.Secret, first store.Store) (*Ac
 
 // Verify is for server.Config.
 func (a *Access) Verify(token string, now time.Time) (auth.Claims, error) {
-	claims, err := a.secret.Verify(token, now)
+	verify := a.secret.Verify
+	if a.Provider != nil && provider.MayHaveSigned(token) {
+		verify = a.Provider.Verify
+	}
+	claims, err := verify(token, now)
 	a.mu.RLock()
 	defer a.mu.RUnlock()
 	if err == nil && a.revoked.Cover(claims) {
@@ -71,6 +81,8 @@ func (a *Access) refresh(ctx context.Context) (end store.Pos, err error) {
 	if rewound {
 		a.end = store.Pos{}
 	}
+	before := len(a.revoked.All)
+	defer func() { a.forgetAnswers(a.revoked.All[before:]) }()
 	for _, r := range records {
 		if r.Number > a.end.Number {
 			if err := a.revoked.Add(r.Data); err != nil {
@@ -81,6 +93,18 @@ func (a *Access) refresh(ctx context.Context) (end store.Pos, err error) {
 		}
 	}
 	return a.end, nil
+}
+
+// forgetAnswers has the hook asked afresh about subjects that have been revoked. They may have a new token at once.
+func (a *Access) forgetAnswers(revocations []auth.Revocation) {
+	if a.Hook == nil || len(revocations) == 0 {
+		return
+	}
+	subjects := map[string]bool{}
+	for _, r := range revocations {
+		subjects[r.Subject] = true
+	}
+	a.Hook.Forget(subjects)
 }
 
 func poke(c chan struct{}) {
@@ -204,6 +228,12 @@ func (a *API) share(r *request) error {
 	}
 	if level := min(body.Level, r.claims.Level(r.name+comments)); level > auth.None {
 		c.Grants[r.name+comments] = level
+	}
+	if r.claims.Hook.Most != nil {
+		c.Hook, c.Grants = auth.Hook{Subject: r.claims.Hook.Subject, Most: c.Grants}, nil
+	}
+	if r.claims.Hook.IsUnbounded() { // a provider's token lasts minutes; what ends this link is the backend's word
+		c.Expires = now.Add(min(lasts, defaultShare)).UTC().Truncate(time.Second)
 	}
 	return r.reply(http.StatusOK, Shared{a.access.secret.Mint(c), c.ID, body.Level, c.Expires})
 }

@@ -54,6 +54,7 @@ func Mount(ctx context.Context, mux *http.ServeMux, s *server.Server, cfg server
 	for _, r := range routes {
 		mux.HandleFunc(r.pattern, func(w http.ResponseWriter, req *http.Request) { a.serve(r, w, req) })
 	}
+	mux.HandleFunc("GET /v1/sign-in", a.serveSignIn)
 	mux.HandleFunc("OPTIONS /v1/", answerPreflight)
 }
 
@@ -180,7 +181,9 @@ func (a *API) admit(route route, r *request) (err error) {
 		return fail(http.StatusUnauthorized, "send a token from `stet token` in the header Authorization: Bearer TOKEN")
 	}
 	r.token = token
-	if r.claims, err = a.access.Verify(token, time.Now()); err != nil {
+	if r.claims, err = a.access.awaitVerify(r.ctx, token); errors.Is(err, auth.ErrUnknownKey) {
+		return fail(http.StatusServiceUnavailable, "%v; try again", err)
+	} else if err != nil {
 		return fail(http.StatusUnauthorized, "%v; ask for a new link, or mint a token with `stet token`", err)
 	}
 	// Not Level("*"), which the grant "**" would satisfy.
@@ -188,6 +191,9 @@ func (a *API) admit(route route, r *request) (err error) {
 	if strings.Contains(route.pattern, "{name}") {
 		if err := protocol.CheckName(r.name); err != nil {
 			return fail(http.StatusBadRequest, "%v", err)
+		}
+		if err := a.askHook(r); err != nil {
+			return err
 		}
 		what, level = r.name, r.claims.Level(r.name)
 	}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
+
+	"github.com/stetsync/stet/internal/auth"
 )
 
 func init() { turn = 2 * time.Second }
@@ -39,4 +41,13 @@ func (i Import) Finish(ctx context.Context, text string) error {
 	}
 	i.Leave()
 	return i.until(ctx, func(s replica.Status) bool { return s.Left })
+}
+
+// RouteLevels returns the level that each route needs.
+func RouteLevels() map[string]auth.Level {
+	levels := map[string]auth.Level{}
+	for _, r := range routes {
+		levels[r.pattern] = r.level
+	}
+	return levels
 }

@@ -78,7 +78,11 @@ func (a *API) list(r *request) (err error) {
 	if err != nil || limit < 1 || limit > maxPage {
 		return fail(http.StatusBadRequest, "limit must be from 1 to %d", maxPage)
 	}
-	names := slices.Sorted(maps.Keys(r.claims.Grants))
+	claims, err := a.listing(r)
+	if err != nil {
+		return err
+	}
+	names := slices.Sorted(maps.Keys(claims.Grants))
 	if slices.ContainsFunc(names, func(grant string) bool { return strings.HasSuffix(grant, "*") }) {
 		if names, err = a.names.get(r.ctx, a.store); err != nil {
 			return err
@@ -93,7 +97,7 @@ func (a *API) list(r *request) (err error) {
 		var batch []Listed
 		for ; more() && len(batch) < limit-len(page.Manuscripts); at++ {
 			name := names[at]
-			if level := r.claims.Level(name); level >= auth.Read && !strings.HasSuffix(name, comments) && protocol.CheckName(name) == nil {
+			if level := claims.Level(name); level >= auth.Read && !strings.HasSuffix(name, comments) && protocol.CheckName(name) == nil {
 				batch, page.Next = append(batch, Listed{Name: name, Level: level}), name
 			}
 		}

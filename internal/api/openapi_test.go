@@ -43,7 +43,8 @@ func at(spec, n node, keys ...string) node {
 
 func TestTheOpenAPIFileHasExactlyTheRoutesAndTheirLevels(t *testing.T) {
 	spec := readSpec(t)
-	var documented, served []string
+	var documented []string
+	served := []string{"GET /v1/sign-in public"}
 	for path := range at(spec, spec, "paths") {
 		for method := range at(spec, spec, "paths", path) {
 			if method != "parameters" {

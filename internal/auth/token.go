@@ -53,6 +53,7 @@ type Claims struct {
 	Expires  time.Time
 	Grants   map[string]Level // by manuscript name, or by a prefix followed by *
 	Origins  []Origin         // the tokens that it was shared from, the first one first
+	Hook     Hook             // what the publisher's backend may add to the grants
 }
 
 // maxName bounds a display name, in bytes.
@@ -67,18 +68,20 @@ func (c Claims) DisplayName() string {
 // CommentsSuffix makes the name of the manuscript that holds what people have said about another.
 const CommentsSuffix = "/comments"
 
-// Level returns the highest level that any grant gives on a manuscript. On NAME/comments, to comment is to write.
-func (c Claims) Level(doc string) Level {
-	level := c.granted(doc)
+// Level returns the highest level that any grant, or an answer of the hook, gives on a manuscript.
+func (c Claims) Level(doc string) Level { return c.LevelGiven(doc, c.Hook.Answers[doc]) }
+
+// onComments applies the rule that on NAME/comments, to comment is to write.
+func onComments(doc string, level Level) Level {
 	if level == Comment && strings.HasSuffix(doc, CommentsSuffix) {
 		return Write
 	}
 	return level
 }
 
-func (c Claims) granted(doc string) Level {
-	level := c.Grants[doc]
-	for pattern, l := range c.Grants {
+func highest(grants map[string]Level, doc string) Level {
+	level := grants[doc]
+	for pattern, l := range grants {
 		if prefix, ok := strings.CutSuffix(pattern, "*"); ok && strings.HasPrefix(doc, prefix) {
 			level = max(level, l)
 		}
@@ -91,6 +94,8 @@ var (
 	ErrExpired = errors.New("the token has expired")
 	// ErrInvalid means that a token is malformed, or was not signed with this cluster's secret.
 	ErrInvalid = errors.New("the token is not valid")
+	// ErrUnknownKey means that a token cannot be judged until the identity provider's keys have been fetched again.
+	ErrUnknownKey = errors.New("the identity provider's key for this token has not been fetched yet")
 )
 
 type jwtClaims struct {
@@ -98,11 +103,15 @@ type jwtClaims struct {
 	Name    string           `json:"name,omitempty"`
 	Grants  map[string]Level `json:"grants"`
 	Origins []Origin         `json:"from,omitempty"`
+	Hook    string           `json:"hook,omitempty"` // the grants hold only as far as the hook allows this subject
 }
 
-// Mint returns a signed token (a JWT) that carries c.
+// Mint returns a signed token (a JWT) that carries c. If c has no grants, the hook decides: within c.Hook, if that is set.
 func (s Secret) Mint(c Claims) string {
-	j := jwtClaims{jwt.RegisteredClaims{Subject: c.Subject, ID: c.ID, ExpiresAt: jwt.NewNumericDate(c.Expires)}, c.Name, c.Grants, c.Origins}
+	j := jwtClaims{jwt.RegisteredClaims{Subject: c.Subject, ID: c.ID, ExpiresAt: jwt.NewNumericDate(c.Expires)}, c.Name, c.Grants, c.Origins, ""}
+	if c.Grants == nil && !c.Hook.IsUnbounded() {
+		j.Grants, j.Hook = c.Hook.Most, c.Hook.Subject
+	}
 	if !c.IssuedAt.IsZero() {
 		j.IssuedAt = jwt.NewNumericDate(c.IssuedAt)
 	}
@@ -125,6 +134,11 @@ func (s Secret) Verify(token string, now time.Time) (Claims, error) {
 	c := Claims{Subject: j.Subject, Name: j.Name, ID: j.ID, Expires: j.ExpiresAt.Time, Grants: j.Grants, Origins: j.Origins}
 	if j.IssuedAt != nil {
 		c.IssuedAt = j.IssuedAt.Time
+	}
+	if j.Grants == nil {
+		c.Hook = LeaveToHook(c.Subject)
+	} else if j.Hook != "" {
+		c.Grants, c.Hook = nil, Hook{Subject: j.Hook, Most: j.Grants}
 	}
 	return c, nil
 }
@@ -149,7 +163,9 @@ func VerifyAll(tokens string, now time.Time, verify func(string, time.Time) (Cla
 	var firstErr error
 	for _, token := range list {
 		c, err := verify(token, now)
-		if err != nil {
+		if errors.Is(err, ErrUnknownKey) {
+			return Claims{}, err // or a renewed token would be ignored for as long as the connection lasts
+		} else if err != nil {
 			firstErr = cmp.Or(firstErr, err)
 			continue
 		}
@@ -159,9 +175,8 @@ func VerifyAll(tokens string, now time.Time, verify func(string, time.Time) (Cla
 		if c.Subject != all.Subject {
 			continue
 		}
-		for pattern, level := range c.Grants {
-			all.Grants[pattern] = max(all.Grants[pattern], level)
-		}
+		raise(all.Grants, c.Grants)
+		all.Hook.add(c.Hook)
 		if c.Expires.Before(all.Expires) {
 			all.Expires = c.Expires
 		}

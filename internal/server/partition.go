@@ -36,6 +36,7 @@ type partition struct {
 	server *Server
 	number int
 	store  store.Store
+	outbox Outbox        // or nil
 	epoch  atomic.Uint64 // 0 until it has taken over
 
 	mu             sync.Mutex
@@ -71,8 +72,12 @@ type partition struct {
 }
 
 func newPartition(s *Server, number int) *partition {
-	return &partition{server: s, number: number, store: s.cfg.Store, manuscripts: map[string]*manuscript{},
+	p := &partition{server: s, number: number, store: s.cfg.Store, manuscripts: map[string]*manuscript{},
 		toRead: line{within: readWithin}, toPush: line{within: pushWithin}}
+	if s.cfg.Outbox != nil {
+		p.outbox = s.cfg.Outbox(outboxLog(number))
+	}
+	return p
 }
 
 // takeOver fences the last owner and reads what it left.
@@ -112,6 +117,7 @@ func (p *partition) takeOver() {
 		p.end = end
 		p.epoch.Store(end.Number)
 		p.startRound()
+		p.startOutbox(records)
 		for _, l := range p.links {
 			l.pong()
 		}
@@ -178,6 +184,9 @@ func (p *partition) stop(err error) {
 		m.discard()
 	}
 	p.mu.Unlock()
+	if p.outbox != nil {
+		p.outbox.Stop()
+	}
 	p.server.log.Info("gave up", "partition", p.number, "error", err)
 	p.server.lost(p, err != nil)
 }
@@ -226,6 +235,7 @@ func (p *partition) commitLoop() {
 			p.stop(err)
 			return
 		}
+		p.reportCommit(notes) // before the round can end
 
 		p.mu.Lock()
 		p.end, p.committing = end, 0
@@ -397,7 +407,10 @@ func (p *partition) endRound() {
 	env.Go(func() {
 		ctx, cancel := env.Timeout(storeTimeout)
 		defer cancel()
-		err := p.store.Trim(ctx, partitionLog(p.number), keep.Number, end)
+		err := p.saveOutbox(ctx)
+		if err == nil {
+			err = p.store.Trim(ctx, partitionLog(p.number), keep.Number, end)
+		}
 		p.mu.Lock()
 		defer p.unlock()
 		p.trimming = false

@@ -45,6 +45,7 @@ type laptop struct {
 	claims   auth.Claims
 	channels map[uint32]*channel
 	named    map[string]*channel // the same
+	permits  map[uint32]*permit  // of the channels, open or not yet, that the access hook decides
 	debt     time.Duration       // the time until which its traffic so far is paid for
 	cancel   func()              // the timer that ends its access
 	gone     bool
@@ -131,7 +132,7 @@ func (l *laptop) Receive(msg []byte) time.Duration {
 // handle returns a refusal if the frame ends the connection.
 func (l *laptop) handle(f protocol.Frame) *protocol.Refusal {
 	l.debt += costOfData
-	switch c := l.channels[f.Channel]; {
+	switch c, p := l.channels[f.Channel], l.permits[f.Channel]; {
 	case f.Kind == protocol.FrameAuth:
 		tokens := 1 + min(bytes.Count(f.Data, []byte(" ")), auth.MaxTokens)
 		l.debt += time.Duration(tokens)*costOfOpen + time.Duration(len(l.channels))*costOfLook
@@ -140,13 +141,15 @@ func (l *laptop) handle(f protocol.Frame) *protocol.Refusal {
 		return protocol.Refuse(protocol.Unauthorized, "the first frame must carry a token")
 	case f.Kind == protocol.FramePing:
 		l.send(protocol.Frame{Kind: protocol.FramePong})
-	case f.Kind == protocol.FrameOpen && (c != nil || f.Channel == 0):
+	case f.Kind == protocol.FrameOpen && (c != nil || p != nil || f.Channel == 0):
 		return protocol.Refuse(protocol.Malformed, "channel %d cannot be opened", f.Channel)
 	case f.Kind == protocol.FrameOpen:
 		l.debt += costOfOpen
 		if why := l.open(f.Channel, string(f.Data)); why != nil {
 			l.refuse(f.Channel, why)
 		}
+	case c == nil && p != nil:
+		l.handleEarly(p, f)
 	case c == nil: // the channel was closed while this was on its way
 	case f.Kind == protocol.FrameClose:
 		l.close(c)
@@ -166,6 +169,8 @@ func (l *laptop) authenticate(token string) *protocol.Refusal {
 	claims, err := auth.VerifyAll(token, env.Wall(), l.server.cfg.Verify)
 	if errors.Is(err, auth.ErrExpired) {
 		return protocol.Refuse(protocol.Expired, "%v; unsent edits stay on the laptop until it has a new one", err)
+	} else if errors.Is(err, auth.ErrUnknownKey) {
+		return protocol.Refuse(protocol.Unavailable, "%v", err)
 	} else if err != nil {
 		return protocol.Refuse(protocol.Unauthorized, "%v", err)
 	}
@@ -178,8 +183,9 @@ func (l *laptop) authenticate(token string) *protocol.Refusal {
 	l.cancel()
 	// Look again at least hourly, in case the clock is set meanwhile.
 	l.cancel = env.After(min(max(claims.Expires.Sub(env.Wall()), tick), time.Hour), l.recheck)
+	l.withdrawOthersPermits()
 	for _, c := range l.sorted() {
-		if switched || renamed || claims.Level(c.name) != c.level {
+		if switched || renamed || l.levelOf(c) != c.level {
 			l.close(c)
 			l.refuse(c.number, refuseMoved)
 		}
@@ -213,13 +219,22 @@ func (l *laptop) sorted() []*channel {
 }
 
 func (l *laptop) open(number uint32, name string) *protocol.Refusal {
-	level := l.claims.Level(name)
 	if err := protocol.CheckName(name); err != nil {
 		return protocol.Refuse(protocol.Malformed, "%v", err)
-	} else if level == auth.None {
-		return protocol.Refuse(protocol.Denied, "the token gives no access to %q", name)
-	} else if len(l.channels) >= maxChannels {
+	} else if max(len(l.channels), len(l.permits)) >= maxChannels {
 		return protocol.Refuse(protocol.TooLarge, "one connection may open at most %d manuscripts", maxChannels)
+	}
+	if l.asksHook(name) {
+		l.awaitPermit(number, name)
+		return nil
+	}
+	return l.connect(number, name, l.claims.Level(name))
+}
+
+// connect opens a channel whose level is known.
+func (l *laptop) connect(number uint32, name string, level auth.Level) *protocol.Refusal {
+	if level == auth.None {
+		return protocol.Refuse(protocol.Denied, "the token gives no access to %q", name)
 	}
 	if old := l.named[name]; old != nil { // or one connection could have each entry sent thousands of times
 		l.close(old)
@@ -246,6 +261,7 @@ func (l *laptop) close(c *channel) {
 func (l *laptop) forget(c *channel) {
 	delete(l.channels, c.number)
 	delete(l.named, c.name)
+	l.dropPermit(c.number)
 }
 
 // ended tells the laptop that the owner's side of a channel is gone.
@@ -309,6 +325,9 @@ func (l *laptop) release() {
 	l.conn.Close()
 	for _, c := range l.sorted() {
 		l.close(c)
+	}
+	for number := range l.permits {
+		l.dropPermit(number)
 	}
 	s := l.server
 	s.mu.Lock()

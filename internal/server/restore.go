@@ -81,7 +81,9 @@ func (r *Restore) PutLog(ctx context.Context, log store.Log, records [][]byte) (
 }
 
 // IsPortable reports whether a setting belongs in a backup. The others describe one store.
-func IsPortable(setting store.Log) bool { return setting != layoutLog && !isUsage(setting) }
+func IsPortable(setting store.Log) bool {
+	return setting != layoutLog && !isUsage(setting) && !isOutbox(setting)
+}
 
 // Finish lets servers use the store.
 func (r *Restore) Finish(ctx context.Context) error {

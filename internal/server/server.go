@@ -69,6 +69,8 @@ type Config struct {
 	OwnerOnly  bool                     // it takes no laptops
 	Alone      bool                     // there are no other servers, so it owns every partition
 	Verify     func(token string, now time.Time) (auth.Claims, error)
+	AskHook    func(subject, name string) (_ auth.Level, goodFor time.Duration, _ error) // blocks; nil if there is no access hook
+	Outbox     func(savedIn store.Log) Outbox                                            // makes one for each takeover; nil if there are no webhooks
 	Logger     *slog.Logger
 	LogCuts    bool // say what each cut keeps
 

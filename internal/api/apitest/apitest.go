@@ -39,6 +39,7 @@ type Site struct {
 	Admin   string // a token for everything
 	Servers []*server.Server
 	Stop    func()
+	Prepare func(*server.Config, *api.Access) // if set, it is called before each server starts
 
 	t     *testing.T
 	muxes []atomic.Pointer[http.ServeMux]
@@ -78,6 +79,9 @@ func (s *Site) Start(cfg server.Config) *Site {
 		cfg.Leads = func(partition int) bool {
 			idle := int(s.Idle.Load())
 			return idle+partition%(len(s.muxes)-idle) == i
+		}
+		if s.Prepare != nil {
+			s.Prepare(&cfg, access)
 		}
 		one, mux := server.Start(cfg, links, s.Secret.NodeTLS()), http.NewServeMux()
 		mux.HandleFunc("GET /v1/sync", one.ServeSync)

@@ -24,6 +24,7 @@ import (
 type Config struct {
 	Cluster cluster.Info // of its nodes, only the roles and HTTP addresses are used
 	Secret  *auth.Secret // the cluster's, if it is known; see tokenOf
+	AskHook bool         // the tokens made with that have no grants, so the access hook decides
 	TLS     *tls.Config
 	Shard   Shard
 

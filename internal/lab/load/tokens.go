@@ -14,13 +14,13 @@ func (r *run) tokenOf(laptop string) string {
 	if r.Secret == nil {
 		return r.Cluster.Token
 	}
-	level := auth.Admin
-	if r.limited.Load() || r.diary.resumes() {
-		level = auth.Write
+	claims := auth.Claims{Subject: laptop + "@load", Expires: time.Now().Add(48 * time.Hour)}
+	if !r.limited.Load() && !r.diary.resumes() {
+		claims.Grants = map[string]auth.Level{"*": auth.Admin}
+	} else if !r.AskHook {
+		claims.Grants = map[string]auth.Level{"*": auth.Write}
 	}
-	return r.Secret.Mint(auth.Claims{
-		Subject: laptop + "@load", Expires: time.Now().Add(48 * time.Hour), Grants: map[string]auth.Level{"*": level},
-	})
+	return r.Secret.Mint(claims)
 }
 
 // applyLimits gives each laptop a writer's token. The servers then close its channels, and it opens them again.

@@ -1,0 +1,183 @@
+package api_test
+
+import (
+	"encoding/base64"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/api"
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/hooks"
+	"github.com/stetsync/stet/internal/lab/backend"
+	"github.com/stetsync/stet/internal/server"
+)
+
+// startWithHook starts a site whose access hook allows nothing until the test says so.
+func startWithHook(t *testing.T, ttl time.Duration) (*apitest.Site, *backend.Backend) {
+	t.Parallel()
+	secretFile := filepath.Join(t.TempDir(), "secret")
+	if err := os.WriteFile(secretFile, []byte("whsec_"+base64.StdEncoding.EncodeToString(make([]byte, 32))), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	b := backend.New(apitest.Must(hooks.LoadSecrets(secretFile))[0], auth.None)
+	web := httptest.NewServer(b)
+	t.Cleanup(web.Close)
+	s := apitest.New(t, 1)
+	s.Prepare = func(cfg *server.Config, access *api.Access) {
+		access.Hook = hooks.NewAccess(apitest.Must(hooks.NewEndpoint(web.URL, secretFile)), ttl, cfg.Logger)
+		cfg.AskHook = access.Hook.Level
+	}
+	return s.Start(server.Config{KeepVersions: time.Hour}), b
+}
+
+func awaitDenial(s *apitest.Site, m *client.Manuscript) {
+	s.Eventually("the laptop is refused", func() bool {
+		why := m.Status().Refusal
+		return why != nil && why.Code == client.Denied
+	})
+}
+
+func TestNoRouteGetsPastTheHook(t *testing.T) {
+	s, b := startWithHook(t, time.Hour)
+	s.Do(201, s.Admin, "PUT", "manuscripts/book", "")
+	for has := auth.None; has <= auth.Admin; has++ {
+		b.Allow(has.String(), grants{"*": has})
+		token := s.Token(has.String(), nil)
+		for pattern, needs := range api.RouteLevels() {
+			// The hook decides about single manuscripts, so whatever it says, nobody becomes an operator.
+			if needs <= has && strings.Contains(pattern, "{name}") || needs == auth.None {
+				continue
+			}
+			method, path, _ := strings.Cut(pattern, " /v1/")
+			s.Do(403, token, method, strings.ReplaceAll(path, "{name}", "book"), "")
+		}
+		s.Do(403, token, "GET", "pins", "")
+		s.Do(403, token, "DELETE", "pins?subject=root", "")
+	}
+	s.Do(200, s.Token("read", nil), "GET", "manuscripts/book/content", "")
+	if forged := b.Counts().Forged; forged > 0 {
+		t.Errorf("%d questions had a bad signature", forged)
+	}
+}
+
+func TestListsShowWhatTheBackendLists(t *testing.T) {
+	s, b := startWithHook(t, time.Hour)
+	for _, name := range []string{"a", "b/1", "b/2", "c"} {
+		s.Do(201, s.Admin, "PUT", "manuscripts/"+url.PathEscape(name), "")
+	}
+	b.Allow("ann", grants{"a": auth.Write, "b/*": auth.Read})
+	if got := strings.Join(list(s, s.Token("ann", nil), "limit=1"), ","); got != "a,b/1,b/2" {
+		t.Errorf("ann sees %s", got)
+	}
+	if got := list(s, s.Token("stranger", nil), ""); len(got) > 0 {
+		t.Errorf("a stranger sees %v", got)
+	}
+	b.Down.Store(true)
+	s.Do(503, s.Token("ann", nil), "GET", "manuscripts", "")
+	s.Do(503, s.Token("ann", nil), "GET", "manuscripts/c", "")
+}
+
+func TestKeystrokesDoNotAskTheHook(t *testing.T) {
+	s, b := startWithHook(t, time.Hour)
+	b.Allow("ann", grants{"book": auth.Write})
+	laptop := s.Laptop(client.Options{Token: s.Token("ann", nil)})
+	book := s.Synced(laptop, "book")
+	s.Synced(laptop, "book/comments")
+	for range 20 {
+		apitest.Must(0, book.Insert(0, "a"))
+		apitest.Must(0, book.WaitSaved(s.Ctx))
+	}
+	if n := b.Counts().Questions; n != 1 {
+		t.Errorf("the backend was asked %d times", n)
+	}
+}
+
+func TestABackendThatIsDownOrSaysNoDelaysEditsAndLosesNone(t *testing.T) {
+	s, b := startWithHook(t, time.Second)
+	b.Allow("ann", grants{"book": auth.Write})
+	laptop := s.Laptop(client.Options{Token: s.Token("ann", nil)})
+	book := s.Synced(laptop, "book")
+	wantSaved := func(text string) {
+		t.Helper()
+		if got := s.Synced(s.Laptop(client.Options{}), "book").Text(); got != text {
+			t.Fatalf("the service has %q, not %q", got, text)
+		}
+	}
+
+	b.Down.Store(true)
+	s.Eventually("the last answer lapses", func() bool { return !book.Status().Following })
+	apitest.Must(0, book.Insert(0, "one"))
+	refused := b.Counts().Refused
+	s.Eventually("the backend is tried again", func() bool { return b.Counts().Refused > refused+1 })
+	wantSaved("")
+	b.Down.Store(false)
+	s.Eventually("the edit is saved", func() bool { return book.Status().Settled })
+	wantSaved("one")
+
+	b.Allow("ann", grants{})
+	awaitDenial(s, book)
+	apitest.Must(0, book.Insert(3, " two"))
+	wantSaved("one")
+	b.Allow("ann", grants{"book": auth.Write})
+	s.Eventually("the edit is saved", func() bool {
+		if book.Status().Refusal != nil {
+			laptop.SetToken(s.Token("ann", nil)) // or it would wait half a minute before it tried again
+			time.Sleep(100 * time.Millisecond)
+		}
+		return book.Status().Settled
+	})
+	wantSaved("one two")
+}
+
+func TestALinkAllowsNoMoreThanItsSharerStillMay(t *testing.T) {
+	s, b := startWithHook(t, time.Second)
+	for _, name := range []string{"book", "other"} {
+		s.Do(201, s.Admin, "PUT", "manuscripts/"+name, "")
+	}
+	b.Allow("ann", grants{"*": auth.Admin})
+	share := func(token string) api.Shared {
+		return apitest.JSON[api.Shared](s.Do(200, token, "POST", "manuscripts/book/share", `{"level":"read"}`))
+	}
+	link := share(s.Token("ann", nil))
+	passedOn := share(link.Token)
+	if time.Until(link.Expires) < 24*time.Hour || passedOn.Expires.After(link.Expires) {
+		t.Errorf("the links last until %v and %v", link.Expires, passedOn.Expires)
+	}
+	s.Do(403, link.Token, "GET", "manuscripts/other", "")
+	s.Do(403, link.Token, "PUT", "manuscripts/book/content", "")
+	if got := strings.Join(list(s, link.Token, ""), ","); got != "book" {
+		t.Errorf("the guest sees %s", got)
+	}
+	guest := s.Laptop(client.Options{Token: link.Token + " " + passedOn.Token, ReadOnly: func(string) bool { return true }})
+	book := s.Synced(guest, "book")
+
+	b.Allow("ann", grants{})
+	awaitDenial(s, book)
+	s.Do(403, passedOn.Token, "GET", "manuscripts/book", "")
+}
+
+func TestRevokingASubjectDropsTheHooksAnswers(t *testing.T) {
+	s, b := startWithHook(t, time.Hour)
+	b.Allow("ann", grants{"book": auth.Write})
+	s.Do(201, s.Token("ann", nil), "PUT", "manuscripts/book", "")
+	b.Allow("ann", grants{})
+	s.Do(201, s.Admin, "POST", "revocations", `{"subject":"ann"}`)
+	renewed := s.Secret.Mint(auth.Claims{Subject: "ann", IssuedAt: time.Now().Add(time.Minute), Expires: time.Now().Add(time.Hour)})
+	s.Do(403, renewed, "GET", "manuscripts/book", "")
+}
+
+func TestChangingTokensKeepsNoAnswerAboutTheLastPerson(t *testing.T) {
+	s, b := startWithHook(t, time.Hour)
+	b.Allow("ann", grants{"book": auth.Write})
+	laptop := s.Laptop(client.Options{Token: s.Token("ann", nil)})
+	book := s.Synced(laptop, "book")
+	laptop.SetToken(s.Token("ben", nil))
+	awaitDenial(s, book)
+}
