@@ -30,12 +30,13 @@ func (d *Doc) Apply(e Edit) error {
 	} else if !echo.equal(&e) {
 		return d.applyBeneath(&e)
 	}
+	last := e.LastStamp()
 	if e.Stamp.Cut == d.cut {
-		last := e.LastStamp()
 		d.clock.see(last)
 		d.seen.see(last)
 	}
-	err := d.merge(&e, true, echo != nil)
+	a := arrival{Edit: &e, ticks: last.Tick - e.Stamp.Tick + 1, logged: true, echo: echo != nil, oldest: d.outbox.isOldest(echo)}
+	err := d.merge(a)
 	if err == errClash || err != nil && echo != nil {
 		return d.applyBeneath(&e)
 	}
@@ -79,39 +80,50 @@ func (d *Doc) Overlay(e Edit) error {
 }
 
 func (d *Doc) overlay(e *Edit) error {
+	last := e.LastStamp()
 	if e.Stamp.Cut == d.cut {
-		d.seen.see(e.LastStamp())
+		d.seen.see(last)
 	}
 	records := len(d.home)
-	err := d.merge(e, false, false)
+	err := d.merge(arrival{Edit: e, ticks: last.Tick - e.Stamp.Tick + 1})
 	if err == nil && (e.Kind != Insert || len(d.home) > records) {
 		d.outbox.add(e)
 	}
 	return err
 }
 
-// merge applies an edit that has passed Check.
-func (d *Doc) merge(e *Edit, logged, echo bool) error {
+// An arrival is an edit that has passed Check, and how it has come.
+type arrival struct {
+	*Edit
+	ticks  uint32
+	logged bool // or else it is unsent
+	echo   bool // it is logged, and shows already as an unsent edit
+	oldest bool // it is the echo of the oldest unsent edit, so all that it names is there and is logged
+}
+
+func (d *Doc) merge(e arrival) error {
 	switch cut := e.Stamp.Cut; {
 	case cut > d.cut:
 		return invalid("cut %d has not been taken", cut)
 	case cut < d.cut && !d.pins.has(cut):
 		return fmt.Errorf("%w: %v", ErrReleased, e.Stamp)
 	case e.Kind == Insert:
-		return d.insert(e, logged, echo)
+		return d.insert(e)
 	case e.Kind == Delete:
-		return d.delete(e, logged)
+		return d.delete(e)
 	}
-	return d.mark(e, logged, echo)
+	return d.mark(e)
 }
 
-func (d *Doc) insert(e *Edit, logged, echo bool) error {
-	at, err := d.resolve(e.At, e.Stamp.Cut, logged)
-	if err != nil {
-		return err
+func (d *Doc) insert(e arrival) (err error) {
+	var at spot
+	if !e.oldest {
+		if at, err = d.resolve(e.At, e.Stamp.Cut, e.logged); err != nil {
+			return err
+		}
 	}
-	n, typed := e.Ticks(), d.typedBy(e.Stamp, true)
-	if known, err := d.recognise(e, typed, logged, echo); known || err != nil {
+	n, typed := e.ticks, d.typedBy(e.Stamp, true)
+	if known, err := d.recognise(e, typed); known || err != nil {
 		return err
 	}
 
@@ -128,7 +140,7 @@ func (d *Doc) insert(e *Edit, logged, echo bool) error {
 		r.n = min(n-done, maxRun)
 		size, wide := measure(d.text[r.text:], r.n)
 		r.size, r.wide = uint16(size), uint16(wide)
-		if at = d.place(at, r); logged {
+		if at = d.place(at, r); e.logged {
 			d.settle(at)
 		}
 		d.tidy(at)
@@ -149,19 +161,19 @@ func (d *Doc) insert(e *Edit, logged, echo bool) error {
 
 // recognise compares an insert with what its writer has typed already. It reports whether the document has it, and
 // settles it if this is its echo. A new one must come after all of its writer's others, in era and in tick.
-func (d *Doc) recognise(e *Edit, typed *typed, logged, echo bool) (known bool, err error) {
+func (d *Doc) recognise(e arrival, typed *typed) (known bool, err error) {
 	// In the log's order, a writer's logged characters all come before its unsent ones.
-	skipsUnsent := func(x index) bool { return logged && len(x) > 0 && d.find(x.lastID()).run().born == never }
-	n, found := e.Ticks(), uint32(0)
-	if echo && d.outbox.edits[0].Stamp != e.Stamp && skipsUnsent(typed.before(e.Stamp.Tick)) {
+	skipsUnsent := func(x index) bool { return e.logged && len(x) > 0 && d.find(x.lastID()).run().born == never }
+	n, found := e.ticks, uint32(0)
+	if e.echo && !e.oldest && skipsUnsent(typed.before(e.Stamp.Tick)) {
 		return false, errClash
 	}
 	for seg := range typed.within(e.Stamp.Tick, n) {
 		found += seg.n
 		for s, k := range d.pieces(seg) {
-			if echo {
+			if e.echo {
 				d.tidy(d.settle(d.isolate(s, k)))
-			} else if logged && s.run().born == never {
+			} else if e.logged && s.run().born == never {
 				return false, errClash
 			}
 		}
@@ -215,10 +227,10 @@ func (d *Doc) tidy(s spot) {
 	d.balance(s.leaf)
 }
 
-func (d *Doc) delete(e *Edit, logged bool) error {
-	cut := e.Stamp.Cut
+func (d *Doc) delete(e arrival) error {
+	cut, logged := e.Stamp.Cut, e.logged
 	for _, span := range e.Spans {
-		if !d.hasSpan(span, cut, logged) {
+		if !e.oldest && !d.hasSpan(span, cut, logged) {
 			return invalid("no %d characters start at %v under cut %d", span.Len, span.From, cut)
 		}
 	}
@@ -233,7 +245,7 @@ func (d *Doc) delete(e *Edit, logged bool) error {
 		}
 	}
 	var patch delta.Delta
-	if d.watch != nil {
+	if d.watch != nil && !e.echo {
 		patch = d.deletion(segs)
 	}
 	died := int32(unsent)
@@ -292,7 +304,8 @@ func (d *Doc) tell(patch delta.Delta) {
 	}
 }
 
-func (d *Doc) mark(e *Edit, logged, echo bool) error {
+func (d *Doc) mark(e arrival) error {
+	logged, echo := e.logged, e.echo
 	from, err := d.resolve(e.At, e.Stamp.Cut, logged)
 	if err != nil {
 		return err

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/stetsync/stet/delta"
 )
 
@@ -16,6 +18,7 @@ type attrTable struct {
 	ids   map[attr]uint32
 	kinds map[string]string  // one copy of each type, since equal pointers compare fastest
 	named map[label][]uint32 // the attrs with a name and a value
+	sums  []uint64           // see checksums
 }
 
 type attr struct {
@@ -32,6 +35,19 @@ func (t *attrTable) add(a attr) uint32 {
 	t.attrs = append(t.attrs, delta.Attribute{Type: a.key.Type, Name: a.key.Name, Value: a.value})
 	t.since = append(t.since, a.key.Since)
 	return uint32(len(t.attrs) - 1)
+}
+
+// checksums returns a hash of each attr. A digest takes these in place of the strings, which are slow to fetch.
+func (t *attrTable) checksums() []uint64 {
+	var c column
+	for id := len(t.sums); id < len(t.attrs); id++ {
+		c = c[:0]
+		c.string(t.attrs[id].Name)
+		c.uint(uint64(t.since[id]))
+		c.string(t.attrs[id].Value)
+		t.sums = append(t.sums, xxhash.Sum64(c))
+	}
+	return t.sums
 }
 
 func (t *attrTable) indexAttrs() {

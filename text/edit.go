@@ -83,7 +83,8 @@ func (e *Edit) LastStamp() Stamp {
 
 // Check reports what is wrong with the edit, as far as that can be told without a document.
 func (e *Edit) Check() error {
-	if e.Stamp.Tick == 0 || uint64(e.Stamp.Tick)+uint64(e.Ticks()) > MaxTick {
+	room := MaxTick - int64(e.Stamp.Tick)
+	if e.Stamp.Tick == 0 || room <= int64(len(e.Text)) && room < int64(e.Ticks()) {
 		return invalid("tick %d is out of range", e.Stamp.Tick)
 	}
 	if e.Stamp.Era == 0 || e.Stamp.Era > MaxEra {

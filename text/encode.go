@@ -1,6 +1,9 @@
 package text
 
-import "slices"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // An encoder writes the events of a snapshot.
 type encoder struct {
@@ -8,12 +11,17 @@ type encoder struct {
 	snapshotContext
 	counts
 	from *state
+	why  purpose
 
 	format  format       // the marks in force
 	last    *run         // the last that has been written, or nil
 	length  uint32       // of the piece that is not finished
 	numbers []attrNumber // by attr
 	shelves []uint32     // by shelf: its attrs so far
+
+	types        dictionary[string] // of all the attrs, used or not
+	kindOf       []int              // by those: its index among the kinds that have appeared, plus 1
+	styleNumbers [][]int            // by style.number: those of the few styles that differ only in their cuts
 
 	// Scratch space:
 	gone, come []write
@@ -27,16 +35,25 @@ type setting struct {
 	replaces *write
 }
 
+// An attrNumber says where an attr is on the shelves.
 type attrNumber struct {
-	shelf uint32
-	place uint32 // on its shelf, from 1; 0 if it has not appeared
+	shelf uint32 // until it has appeared, its type's index in encoder.types
+	place uint32 // from 1; 0 until it has appeared
 }
 
 // encodeBody writes all but the counts, which it returns.
-func (s *state) encodeBody(t *table, withDigest bool) counts {
-	e := encoder{table: t, from: s, numbers: make([]attrNumber, len(s.attrs))}
+func (s *state) encodeBody(t *table, why purpose) counts {
+	e := encoder{table: t, from: s, why: why, numbers: make([]attrNumber, len(s.attrs))}
+	for id := range s.attrs {
+		i := e.types.index(s.attrs[id].Type)
+		if i == len(e.types.values) {
+			e.types.add(s.attrs[id].Type)
+		}
+		e.numbers[id].shelf = uint32(i)
+	}
+	e.kindOf = make([]int, len(e.types.values))
 	e.lastDied = -1
-	e.header(withDigest)
+	e.header()
 	text := t.at(colText)
 	*text = slices.Grow(*text, int(s.root.visible))
 	for r := range s.all() {
@@ -61,7 +78,7 @@ func (s *state) encodeBody(t *table, withDigest bool) counts {
 	return e.counts
 }
 
-func (e *encoder) header(withDigest bool) {
+func (e *encoder) header() {
 	s, header := e.from, e.at(colHeader)
 	e.count(colHeader, len(s.pins), pinMemory)
 	previous := uint32(0)
@@ -79,7 +96,7 @@ func (e *encoder) header(withDigest bool) {
 		header.uint(uint64(s.clock.highest.Era))
 		e.who.write(header, header, s.clock.highest.Replica)
 	}
-	if s.cut > 0 && withDigest {
+	if s.cut > 0 && e.why == toStore {
 		*header = append(*header, s.digest[:]...)
 	}
 }
@@ -239,27 +256,29 @@ func (e *encoder) unset(attrs []uint32) {
 
 // set starts a mark.
 func (e *encoder) set(s setting) {
-	a, number := &e.from.attrs[s.attr], &e.numbers[s.attr]
+	number := &e.numbers[s.attr]
 	fresh := number.place == 0
 	if fresh {
-		number.shelf = shelf(e.kinds.index(a.Type), s.removal)
+		kind := &e.kindOf[number.shelf]
+		if *kind == 0 {
+			*kind = len(e.shelves)/2 + 1
+		}
+		number.shelf = shelf(*kind-1, s.removal)
 	}
 	style := style{shelf: number.shelf, fresh: fresh, stamped: s.stamp.Tick != 0}
 	if len(e.from.pins) <= fewPins {
 		style.cut = s.stamp.Cut + 1
 	}
-	if i := e.styles.index(style); i < len(e.styles.values) {
-		e.event(eventSet + 1 + i)
-	} else {
-		e.event(eventSet)
-		e.spellStyle(style, a.Type)
+	styleNumber := e.styleNumber(style)
+	if e.event(eventSet + styleNumber); styleNumber == 0 {
+		e.spellStyle(style, e.from.attrs[s.attr].Type)
 	}
 
 	g := group(style.shelf)
 	if fresh {
 		e.shelves[style.shelf]++
 		number.place = e.shelves[style.shelf]
-		e.spellAttr(g, s.write)
+		e.spellAttr(g, s.attr)
 	} else {
 		e.at(g + colAttr).uint(uint64(e.shelves[style.shelf] - number.place))
 	}
@@ -278,27 +297,47 @@ func (e *encoder) set(s setting) {
 	e.marks++
 }
 
+// styleNumber returns a style's number, from 1, or 0 if it has not appeared.
+func (e *encoder) styleNumber(s style) int {
+	if n := s.number(); n < uint64(len(e.styleNumbers)) {
+		for _, number := range e.styleNumbers[n] {
+			if e.styles[number-1].cut == s.cut {
+				return number
+			}
+		}
+	}
+	return 0
+}
+
 func (e *encoder) spellStyle(s style, kind string) {
-	e.styles.add(s)
+	e.styles = append(e.styles, s)
+	for uint64(len(e.styleNumbers)) <= s.number() {
+		e.styleNumbers = append(e.styleNumbers, nil)
+	}
+	e.styleNumbers[s.number()] = append(e.styleNumbers[s.number()], len(e.styles))
 	header := e.at(colHeader)
 	header.uint(s.number())
 	header.uint(uint64(s.cut))
-	if int(s.shelf)/2 == len(e.kinds.values) {
-		e.kinds.add(kind)
+	if int(s.shelf) >= len(e.shelves) {
 		header.string(kind)
 		e.shelves = append(e.shelves, 0, 0)
 	}
 }
 
-func (e *encoder) spellAttr(group int, w *write) {
-	a := &e.from.attrs[w.attr]
+func (e *encoder) spellAttr(group int, id uint32) {
+	e.attrs++
+	if e.why == toDigest {
+		values := e.at(group + colValue)
+		*values = binary.LittleEndian.AppendUint64(*values, e.from.checksums()[id])
+		return
+	}
+	a := &e.from.attrs[id]
 	e.at(group + colName).string(a.Name)
 	if a.Name != "" {
-		e.at(group + colSince).uint(uint64(e.from.since[w.attr]))
+		e.at(group + colSince).uint(uint64(e.from.since[id]))
 	}
-	if !w.removal {
+	if a.Value != "" {
 		e.at(group + colValue).string(a.Value)
 	}
-	e.attrs++
 	e.labels += len(a.Type) + len(a.Name) + len(a.Value)
 }

@@ -49,7 +49,8 @@ func newPalette(attrs attrTable, nodes int) palette {
 
 // share returns a palette that starts with the same formats and can grow separately.
 func (p *palette) share() palette {
-	return palette{nodes: slices.Clip(p.nodes), attrTable: attrTable{attrs: slices.Clip(p.attrs), since: slices.Clip(p.since)}}
+	attrs := attrTable{attrs: slices.Clip(p.attrs), since: slices.Clip(p.since), sums: slices.Clip(p.sums)}
+	return palette{nodes: slices.Clip(p.nodes), attrTable: attrs}
 }
 
 func (p *palette) node(w write, left, right format) format {

@@ -61,8 +61,8 @@ func (l *loader) columnName(i int) string {
 		return columnNames[i]
 	}
 	kind, name := (i-colGroups)/groupColumns, groupNames[(i-colGroups)%groupColumns]
-	if kind == groups-1 && len(l.kinds.values) > groups {
+	if kind == groups-1 && len(l.kinds) > groups {
 		return "other marks' " + name
 	}
-	return l.kinds.values[kind] + " " + name
+	return l.kinds[kind] + " " + name
 }

@@ -32,6 +32,7 @@ type loader struct {
 	died    int32  // of the current run
 	records uint32
 	ascii   bool
+	kinds   []string // the types of marks
 	shelves [][]shelved
 }
 
@@ -105,7 +106,7 @@ func (l *loader) readClock() {
 func (l *loader) readEvents() {
 	for events := l.at(colEvents); ; {
 		timeslice.Check()
-		event := int(events.uint(uint64(eventSet + len(l.styles.values))))
+		event := int(events.uint(uint64(eventSet + len(l.styles))))
 		switch {
 		case l.err != nil || event == eventEnd:
 			return
@@ -282,7 +283,7 @@ func (l *loader) readShelved(shelf uint32) (_ shelved, ok bool) {
 func (l *loader) set(number int) {
 	if number == 0 {
 		l.readStyle()
-		number = len(l.styles.values)
+		number = len(l.styles)
 	}
 	if l.unread.marks--; l.unread.marks < 0 {
 		l.fail("there are more marks than it claims")
@@ -290,7 +291,7 @@ func (l *loader) set(number int) {
 	if l.err != nil {
 		return
 	}
-	style := l.styles.values[number-1]
+	style := l.styles[number-1]
 	var known shelved
 	if style.fresh {
 		known = l.readAttr(style.shelf)
@@ -320,16 +321,16 @@ func (l *loader) readStyle() {
 	header := l.at(colHeader)
 	n := header.uint(style{shelf: uint32(len(l.shelves) + 1), fresh: true, stamped: true}.number())
 	s := style{shelf: uint32(n >> 2), fresh: n&2 != 0, stamped: n&1 != 0, cut: uint32(header.uint(uint64(l.cut) + 1))}
-	l.styles.values = append(l.styles.values, s)
+	l.styles = append(l.styles, s)
 	if int(s.shelf) >= len(l.shelves) {
-		l.kinds.values = append(l.kinds.values, header.string())
+		l.kinds = append(l.kinds, header.string())
 		l.shelves = append(l.shelves, nil, nil)
 	}
 }
 
 func (l *loader) readAttr(shelf uint32) shelved {
 	g := group(shelf)
-	a := attr{key: Key{Type: l.kinds.values[shelf/2], Name: l.at(g + colName).string()}}
+	a := attr{key: Key{Type: l.kinds[shelf/2], Name: l.at(g + colName).string()}}
 	if a.key.Name != "" {
 		a.key.Since = uint32(l.at(g + colSince).uint(uint64(l.cut)))
 	}

@@ -16,7 +16,9 @@ type index []segment
 // after returns the first segment that ends after the given number or tick.
 func (x index) after(first uint32) int {
 	lo, hi := 0, len(x)
-	if hi > 8 && x[hi-8].first <= first { // an edit mostly names what was just typed
+	if hi > 0 && x[hi-1].first <= first { // an edit mostly names what was just typed
+		lo = hi - 1
+	} else if hi > 8 && x[hi-8].first <= first {
 		lo = hi - 8
 	}
 	for lo < hi {
@@ -55,19 +57,25 @@ func (x index) lastID() uint32 { return x[len(x)-1].id + x[len(x)-1].n - 1 }
 // typed is the index of one writer's characters.
 type typed struct {
 	index
-	starts []uint32 // the first tick of each stretch of consecutive ticks in one era, ascending
-	era    uint32   // of the last
+	stretches []uint32 // by segment: how many gaps in the ticks, and changes of era, come before it
+	era       uint32   // of the last
 }
 
 // add appends n characters with consecutive ticks and ids.
 func (t *typed) add(first Stamp, id, n uint32) {
-	if first.Era != t.era || first.Tick != t.end() {
-		t.starts = append(t.starts, first.Tick)
-	} else if id == t.lastID()+1 {
-		t.index[len(t.index)-1].n += n
-		return
+	stretch := uint32(0)
+	if last := len(t.index) - 1; last >= 0 {
+		stretch = t.stretches[last]
+		if first.Era != t.era || first.Tick != t.end() {
+			stretch++
+		} else if id == t.lastID()+1 {
+			t.index[last].n += n
+			return
+		}
 	}
-	t.index, t.era = append(t.index, segment{first.Tick, id, n}), first.Era
+	t.index = append(t.index, segment{first.Tick, id, n})
+	t.stretches = append(t.stretches, stretch)
+	t.era = first.Era
 }
 
 // before returns an index of the last character whose tick is below the given one, or an empty one.
@@ -79,10 +87,10 @@ func (t *typed) before(tick uint32) index {
 	return t.index[:i]
 }
 
-// unbroken reports whether two of its ticks are in one stretch.
+// unbroken reports whether it has every tick from one that it has up to another, all in one era.
 func (t *typed) unbroken(first, last uint32) bool {
-	next, _ := slices.BinarySearch(t.starts, first+1)
-	return next == len(t.starts) || t.starts[next] > last
+	from, to := t.after(first), t.after(last)
+	return to < len(t.index) && t.index[to].first <= last && t.stretches[from] == t.stretches[to]
 }
 
 // names holds the indexes that edits have needed since the tree was built. Each takes one pass over the runs to make.
@@ -156,7 +164,7 @@ func (s *state) indexWriters(cut uint32) {
 	}
 	for w, entries := range found {
 		slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.tick, b.tick) })
-		t := &typed{index: make(index, 0, len(entries))}
+		t := &typed{index: make(index, 0, len(entries)), stretches: make([]uint32, 0, len(entries))}
 		for _, e := range entries {
 			t.add(Stamp{Era: e.era, Tick: e.tick}, e.id, e.n)
 		}
@@ -245,8 +253,14 @@ func (s *state) hasSpan(span Span, cut uint32, logged bool) bool {
 	if _, ok := s.named(first, cut, logged); !ok || span.Len == 1 {
 		return ok
 	}
-	_, ok := s.named(last, cut, logged)
-	return ok && s.typedBy(first.Stamp, false).unbroken(first.Stamp.Tick, last.Stamp.Tick)
+	if !s.typedBy(first.Stamp, false).unbroken(first.Stamp.Tick, last.Stamp.Tick) {
+		return false
+	}
+	if logged && s.outbox.waiting > 0 { // the last may be unsent
+		_, ok := s.named(last, cut, logged)
+		return ok
+	}
+	return true
 }
 
 // name returns what an edit under the current cut calls a record.

@@ -36,6 +36,8 @@ func (o *outbox) find(stamp Stamp) *outgoing {
 	return nil
 }
 
+func (o *outbox) isOldest(e *outgoing) bool { return e != nil && e == &o.edits[0] }
+
 func (o *outbox) add(e *Edit) {
 	i, _ := o.search(e.Stamp)
 	grows := len(o.edits) == cap(o.edits)

@@ -139,8 +139,7 @@ func (s style) number() uint64 {
 // A snapshotContext is what both the encoder and the loader know from the events so far.
 type snapshotContext struct {
 	who    replicas
-	kinds  dictionary[string]
-	styles dictionary[style]
+	styles []style
 
 	latest  []uint32 // the attrs of the last few marks to be set that are still in force, the latest last
 	inForce int
@@ -234,11 +233,11 @@ func (d *Doc) snapshot(pack compress.Func) []byte {
 	work := workspaces.Get().(*workspace)
 	defer workspaces.Put(work)
 	s := d.logged()
-	t, counts := s.encode(work, true)
+	t, counts := s.encode(work, toStore)
 	if counts.pieces+counts.marks < 100 && counts.text < 2000 {
 		t = &table{columns: []column{t.columns[colText][:0]}}
 		counts.encode(t)
-		s.encodeBody(t, true)
+		s.encodeBody(t, toStore)
 	}
 	return t.seal(snapshotV2, pack)
 }
@@ -247,7 +246,7 @@ func (d *Doc) snapshot(pack compress.Func) []byte {
 func (s *state) hash() Digest {
 	work := workspaces.Get().(*workspace)
 	defer workspaces.Put(work)
-	t, _ := s.encode(work, false)
+	t, _ := s.encode(work, toDigest)
 	h := sha256.New()
 	var lengths []byte
 	for _, c := range t.columns {
@@ -261,6 +260,11 @@ func (s *state) hash() Digest {
 	h.Write(lengths)
 	return Digest(h.Sum(nil))
 }
+
+// A purpose says what an encoding is for. A digest leaves out itself, and has a checksum for each attr.
+type purpose bool
+
+const toStore, toDigest purpose = false, true
 
 // A workspace is memory that one encoding leaves for the next.
 type workspace [snapshotColumns]column
@@ -285,17 +289,17 @@ func (c *counts) encode(t *table) {
 func (s *state) counts() counts {
 	work := workspaces.Get().(*workspace)
 	defer workspaces.Put(work)
-	_, c := s.encode(work, false)
+	_, c := s.encode(work, toStore)
 	return c
 }
 
 // encode writes a state that has no unsent edits. The values depend on neither its tree's shape nor its palette's.
-func (s *state) encode(work *workspace, withDigest bool) (*table, counts) {
+func (s *state) encode(work *workspace, why purpose) (*table, counts) {
 	t := &table{columns: work[:]}
 	for i := range t.columns {
 		t.columns[i] = t.columns[i][:0]
 	}
-	c := s.encodeBody(t, withDigest)
+	c := s.encodeBody(t, why)
 	c.encode(t)
 	return t, c
 }
