@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/delta"
 )
 
 // Images travel by the HTTP API, beside the edits. The rule is that whoever has an image which the text refers to gives
@@ -67,11 +68,20 @@ func (m *Manuscript) Image(ctx context.Context, src string) (data []byte, err er
 
 // FetchImages puts every image that the text shows on the laptop's disk, for use offline.
 func (m *Manuscript) FetchImages(ctx context.Context) (err error) {
-	for _, src := range blocks.Images(m.Delta()) {
+	for _, src := range m.shownImages() {
 		_, failure := m.Image(ctx, src)
 		err = errors.Join(err, failure)
 	}
 	return err
+}
+
+// shownImages returns the stored images that the text shows.
+func (m *Manuscript) shownImages() []string {
+	var marks delta.Attributes
+	for _, mark := range m.Marks() {
+		marks = append(marks, mark.Attribute)
+	}
+	return blocks.Images(delta.Delta{{Attributes: marks}})
 }
 
 // heldImage returns an image from the disk, or nil.
@@ -161,7 +171,7 @@ func (m *Manuscript) sendImages() {
 func (m *Manuscript) supplyImages() error {
 	ctx, cancel := context.WithTimeout(m.laptop.ctx, 10*time.Minute)
 	defer cancel()
-	shown := blocks.Images(m.Delta())
+	shown := m.shownImages()
 	var unsent []string
 	err := m.useImages(func(t imageTable) (err error) {
 		if unsent, err = t.unsent(); err != nil {

@@ -50,6 +50,11 @@ type Options struct {
 	// Edits that are made after a pin has expired are merged by paragraphs, which is less exact.
 	PinExpiry time.Duration
 
+	// MarkLimit, if set, is the most comments that Delta and Watch show on one character, and the most other marks.
+	// [text.UsualMarkLimit] suits a display. Without it they are exact, so a co-editor who nests 12,000 comments can make
+	// them take gigabytes. Syncing, Text and Marks are cheap either way.
+	MarkLimit int
+
 	// Hooks is called as each manuscript is opened.
 	Hooks func(manuscript string) Hooks
 
@@ -190,7 +195,7 @@ func (l *Laptop) open(name string, writes [][]byte, at place) (_ *Manuscript, er
 	}
 	options := replica.Options{
 		Name: l.options.Name, Types: l.options.Types, ReadOnly: l.options.ReadOnly != nil && l.options.ReadOnly(name),
-		Cutting: m.cutting, PinExpiry: l.options.PinExpiry, MarkLimit: text.UsualMarkLimit,
+		Cutting: m.cutting, PinExpiry: l.options.PinExpiry, MarkLimit: l.options.MarkLimit,
 	}
 	m.attachHooks(&options)
 	m.core, err = l.replica.Open(name, writes, options)

@@ -65,8 +65,8 @@ func (m *Manuscript) Text() string { return get(m, m.doc.Text) }
 // Delta returns the text with its formatting.
 func (m *Manuscript) Delta() delta.Delta { return get(m, m.doc.Delta) }
 
-// Marks lists each mark once, with the stretch that it covers. It includes those that Delta and Watch leave out where
-// more than text.UsualMarkLimit overlap.
+// Marks lists each mark once, with the stretch that it covers. Unlike Delta, it stays small however the marks overlap,
+// and [Options.MarkLimit] does not apply.
 func (m *Manuscript) Marks() []text.Marked { return get(m, m.doc.Marks) }
 
 // do calls f with the state machine, while nothing else can change it, and then stores and sends what f did.
@@ -119,9 +119,12 @@ func (m *Manuscript) edit(patch delta.Delta, apply func() ([]text.Edit, error)) 
 
 // undoable calls apply, which touches the characters that patch does, and notes how to take it back.
 func (m *Manuscript) undoable(patch delta.Delta, apply func() ([]text.Edit, error)) error {
-	inverse := delta.Invert(patch, m.core.Doc())
+	before := m.core.Doc().Exact()
+	inverse := delta.Invert(patch, before)
 	made, err := m.asOwn(apply)
-	if made {
+	if made && before.GaveUp() {
+		m.undo = delta.Undo{} // it could bring back only some of the marks
+	} else if made {
 		now := clock()
 		m.undo.Record(inverse, now-m.edited < undoGroup)
 		m.edited = now
@@ -130,7 +133,9 @@ func (m *Manuscript) undoable(patch delta.Delta, apply func() ([]text.Edit, erro
 }
 
 func (m *Manuscript) asOwn(apply func() ([]text.Edit, error)) (made bool, err error) {
-	m.core.Doc().Watch(m.patched)
+	if len(m.watchers) == 0 { // undo has to follow the text, but need not know every mark
+		m.core.Doc().WatchLimited(text.UsualMarkLimit, m.patched)
+	}
 	m.own = true
 	edits, err := apply()
 	m.own = false
@@ -158,12 +163,15 @@ func (m *Manuscript) Redo() (bool, error) { return m.step(m.undo.Redo) }
 
 func (m *Manuscript) step(take func(delta.Source) delta.Delta) (done bool, err error) {
 	err = m.do(func(c *replica.Manuscript) error {
-		patch := take(c.Doc())
+		before := c.Doc().Exact()
+		patch := take(before)
 		if done = patch != nil; !done {
 			return nil
 		}
 		if _, err = m.asOwn(func() ([]text.Edit, error) { return c.Edit(patch) }); err != nil {
 			done, m.undo = false, delta.Undo{} // its steps no longer fit the text
+		} else if before.GaveUp() {
+			m.undo = delta.Undo{}
 		}
 		return err
 	})

@@ -153,7 +153,7 @@ func (d *Doc) insert(e arrival) (err error) {
 	if d.watch != nil {
 		var patch delta.Builder
 		patch.Retain(d.position(d.find(first)), nil)
-		patch.Insert(e.Text, new(d.painter()).attributes(r.on))
+		patch.Insert(e.Text, new(d.patchPainter()).attributes(r.on))
 		d.watch(patch.Delta())
 	}
 	return nil
@@ -331,7 +331,7 @@ func (d *Doc) mark(e arrival) error {
 	from = d.find(first)
 
 	var patch delta.Builder
-	reader := d.painter()
+	reader := d.patchPainter()
 	if d.watch != nil {
 		patch.Retain(d.position(from), nil)
 	}

@@ -118,7 +118,7 @@ func (p *pen) paste(at int, passage delta.Delta) int {
 	n := p.insert(at, passage.Text())
 	throughout := passage[0].Attributes
 	for _, op := range passage[1:] {
-		throughout = slices.DeleteFunc(slices.Clone(throughout), func(a delta.Attribute) bool { return !slices.Contains(op.Attributes, a) })
+		throughout = slices.DeleteFunc(slices.Clone(throughout), func(a delta.Attribute) bool { return !holds(op.Attributes, a) })
 	}
 	p.strip(at, n, throughout)
 
@@ -130,7 +130,7 @@ func (p *pen) paste(at int, passage delta.Delta) int {
 			if !open {
 				from = at
 			}
-			if starts[a] = from; i+1 == len(passage) || !slices.Contains(passage[i+1].Attributes, a) {
+			if starts[a] = from; i+1 == len(passage) || !holds(passage[i+1].Attributes, a) {
 				p.ensure(from, end-from, a)
 				delete(starts, a)
 			}
@@ -282,27 +282,39 @@ func (d *Doc) reads(at, n int, a delta.Attribute) bool {
 	return true
 }
 
-// strip removes from text just typed the marks that it took from its surroundings and should not have. Marks that the
-// limit hides are left alone, unless removing others would bring them into view.
+// strip removes from text just typed the marks that it took from its surroundings and should not have.
+//
+// An author who sees only some of the marks cannot ask for the others. So hidden comments stay if it asks for any comment
+// at all, and likewise for hidden marks without a name.
 func (p *pen) strip(at, n int, want delta.Attributes) {
-	unwanted := func(id uint32) bool {
-		has := p.attrs[id]
-		wanted := func(a delta.Attribute) bool { return a.Value != "" && compareLabels(&a, &has) == 0 }
-		return p.Types.of(has).carrier() != "" || !slices.ContainsFunc(want, wanted)
-	}
 	on, reader := p.typed().run().on, p.painter()
-	if !slices.ContainsFunc(reader.shown(on), unwanted) {
+	if on == 0 {
 		return
 	}
+	var wantsNamed, wantsUnnamed bool
+	for _, a := range want {
+		wantsNamed, wantsUnnamed = wantsNamed || a.Name != "", wantsUnnamed || a.Name == ""
+	}
 	var keys []Key
+	shown := reader.shown(on)
 	for _, id := range p.winners(nil, on) {
-		if unwanted(id) {
+		has, hidden := p.attrs[id], len(shown) == 0 || shown[0] != id
+		if !hidden {
+			shown = shown[1:]
+		}
+		stays := want.Get(has.Type, has.Name) != "" || hidden && (has.Name != "" && wantsNamed || has.Name == "" && wantsUnnamed)
+		if !stays || p.Types.of(has).carrier() != "" {
 			keys = append(keys, p.key(id))
 		}
 	}
 	for _, key := range keys {
 		p.mark(at, n, key, "", false)
 	}
+}
+
+// holds reports whether a format has an attribute. Looking it up, and not scanning, matters under thousands of comments.
+func holds(format delta.Attributes, a delta.Attribute) bool {
+	return a.Value != "" && format.Get(a.Type, a.Name) == a.Value
 }
 
 // keys returns the keys that setting an attribute acts on, in order.

@@ -10,13 +10,49 @@ import (
 // A Delta lists every mark on every stretch of text. So if 3,000 comments are nested, which takes 74 kB to say, it
 // lists nine million. This file has the two ways to read such a text: show only some of the marks, or list each once.
 
-// UsualMarkLimit is the limit that Stet's own laptops set.
+// UsualMarkLimit is a limit that honest texts stay well below, and that keeps reading in proportion.
 const UsualMarkLimit = 64
 
-// LimitMarks bounds what Delta, Range and patches show on any one character: the first n marks that have a name, such
-// as comments, and the first n that have none, in order of type and name. The others stay in the document, and show
-// when there is room. Set it before reading or watching. It may be at most 254, and 0 means no limit.
-func (d *Doc) LimitMarks(n int) { d.markLimit = max(0, min(n, 254)) }
+// LimitMarks is for display. It bounds what Delta, Range and patches show on any one character: the first n marks that
+// have a name, such as comments, and the first n that have none, in order of type and name. The others stay in the
+// document, and show when there is room. Set it before reading or watching. It may be at most 254; 0 means no limit.
+func (d *Doc) LimitMarks(n int) { d.markLimit = clampLimit(n) }
+
+func clampLimit(n int) int { return max(0, min(n, 254)) }
+
+// WatchLimited is Watch with a limit on the patches alone, for a watcher that cares little about formats.
+func (d *Doc) WatchLimited(n int, f func(patch delta.Delta)) {
+	d.watch, d.patchLimit = f, clampLimit(n)
+}
+
+// MarksHidden reports whether LimitMarks has ever kept a mark from showing.
+func (d *Doc) MarksHidden() bool { return d.marksHidden }
+
+// An ExactReader reads all marks whatever the limit, for a caller that will write back what it reads. It gives up once it
+// has listed ten million marks, which take half a gigabyte. It is a delta.Source.
+type ExactReader struct {
+	doc    *Doc
+	reader painter
+}
+
+// mostListed is when an ExactReader gives up. Tests lower it.
+var mostListed = 10_000_000
+
+// Exact returns a reader of the document as it is now.
+func (d *Doc) Exact() *ExactReader {
+	return &ExactReader{d, painter{palette: &d.palette, giveUpAt: mostListed}}
+}
+
+// Slice returns the text from one position up to another.
+func (r *ExactReader) Slice(from, to int) delta.Delta {
+	return r.doc.read(&r.reader, from, r.doc.clamp(to)-r.doc.clamp(from))
+}
+
+// Delta returns the whole text.
+func (r *ExactReader) Delta() delta.Delta { return r.Slice(0, r.doc.Len()) }
+
+// GaveUp reports whether some of what it has returned may lack marks.
+func (r *ExactReader) GaveUp() bool { return r.reader.limit > 0 }
 
 // A Marked is a stretch of the visible text that has one mark.
 type Marked struct {
@@ -118,6 +154,9 @@ type painter struct {
 	block          delta.Attributes
 	effort         int // that changes have taken, counted as a brush counts strokes
 
+	hid              *bool // if not nil, is set when the limit hides a mark
+	listed, giveUpAt int   // marks in all attributes so far; and if not 0, after how many it takes the usual limit
+
 	lastChange struct {
 		from, to format
 		change   delta.Attributes
@@ -128,7 +167,18 @@ type painter struct {
 	spelled, spelledBefore delta.Attributes
 }
 
-func (d *Doc) painter() painter { return painter{palette: &d.palette, limit: d.markLimit} }
+// painter returns one for readings.
+func (d *Doc) painter() painter {
+	return painter{palette: &d.palette, limit: d.markLimit, hid: &d.marksHidden}
+}
+
+// patchPainter returns one for the watcher's patches.
+func (d *Doc) patchPainter() painter {
+	if d.patchLimit > 0 {
+		return painter{palette: &d.palette, limit: d.patchLimit}
+	}
+	return d.painter()
+}
 
 // crowded reports whether the limit might hide some of a format's marks.
 func (p *painter) crowded(f format) bool { return p.limit > 0 && int(p.census(f).writes) > p.limit }
@@ -141,6 +191,9 @@ func (p *painter) shown(f format) []uint32 {
 	}
 	p.ids, p.named, p.unnamed = p.ids[:0], p.limit, p.limit
 	p.gather(f)
+	if c := p.censuses[f]; p.hid != nil && int(max(c.named, c.unnamed)) > p.limit {
+		*p.hid = true
+	}
 	return p.ids
 }
 
@@ -170,7 +223,11 @@ func (p *painter) spell(to delta.Attributes, ids []uint32) delta.Attributes {
 }
 
 func (p *painter) attributes(f format) delta.Attributes {
+	if p.giveUpAt > 0 && p.listed > p.giveUpAt {
+		p.limit = UsualMarkLimit
+	}
 	ids := p.shown(f)
+	p.listed += len(ids)
 	switch len(ids) {
 	case 0:
 		return nil

@@ -117,15 +117,18 @@ func (d *Doc) Replace(next *Doc) {
 		return
 	}
 	d.paintHeld()
-	next.markLimit = d.markLimit
+	was, now := d.patchPainter(), d.patchPainter()
+	if now.palette = &next.palette; d.watch == nil { // only the cursors need the patch
+		was.limit, now.limit, was.hid, now.hid = UsualMarkLimit, UsualMarkLimit, nil, nil
+	}
 	var patch delta.Delta
 	exact := d.cut <= next.cut && next.pins.has(d.cut)
 	switch {
 	case d.watch == nil && len(d.cursors) == 0:
 	case exact:
-		patch = d.changesTo(next)
+		patch = d.changesTo(next, &was, &now)
 	default:
-		patch = delta.Diff(d.Delta(), next.Delta())
+		patch = delta.Diff(d.read(&was, 0, d.Len()), next.read(&now, 0, next.Len()))
 	}
 	d.become(next, func(c *Cursor) int {
 		if exact {
@@ -153,12 +156,11 @@ func (d *Doc) become(next *Doc, place func(*Cursor) int) {
 
 // changesTo returns the patch from d to next, matching characters by their names under d's cut. A match counts only
 // if it is in order and has the same content, so the patch is right even if next comes from another history.
-func (d *Doc) changesTo(next *Doc) delta.Delta {
+func (d *Doc) changesTo(next *Doc, was, now *painter) delta.Delta {
 	var patch delta.Builder
-	was, now := d.painter(), next.painter()
 	oldDone, newDone := 0, 0
 	skipTo := func(oldPos, newPos int) {
-		for _, op := range next.Range(newDone, newPos-newDone) {
+		for _, op := range next.read(now, newDone, newPos-newDone) {
 			patch.Insert(op.Insert, op.Attributes)
 		}
 		patch.Delete(oldPos - oldDone)

@@ -32,7 +32,8 @@ type Doc struct {
 	cursors []*Cursor
 	held    held
 
-	markLimit int
+	markLimit, patchLimit int
+	marksHidden           bool
 }
 
 // A state is all of a Doc that is replaced at a cut.
@@ -98,7 +99,7 @@ func (d *Doc) Unsent() int { return d.outbox.waiting }
 
 // Watch has f called with a patch after each visible change, local or remote. It may read the document but must not
 // change it. A nil f stops the calls.
-func (d *Doc) Watch(f func(patch delta.Delta)) { d.watch = f }
+func (d *Doc) Watch(f func(patch delta.Delta)) { d.WatchLimited(0, f) }
 
 // Clone returns an independent copy, with the unsent edits but without the watcher or cursors.
 func (d *Doc) Clone() *Doc {

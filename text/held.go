@@ -73,7 +73,7 @@ func (d *Doc) paintHeld() {
 		leaf.own()
 	}
 	var patch delta.Builder
-	reader := d.painter()
+	reader := d.patchPainter()
 	for r := range d.all() {
 		w.end(before[r.id])
 		w.begin(starts[r.id])

@@ -68,13 +68,17 @@ func (d *Doc) EachAttribute(f func(delta.Attribute)) {
 
 // Range is Delta for the n characters from position at, or as many of them as there are.
 func (d *Doc) Range(at, n int) delta.Delta {
+	p := d.painter()
+	return d.read(&p, at, n)
+}
+
+func (d *Doc) read(p *painter, at, n int) delta.Delta {
 	at = d.clamp(at)
 	if n = min(n, d.Len()-at); n <= 0 {
 		return nil
 	}
 	text, runs := d.slice(at, n)
 	ops := make(delta.Delta, 0, runs)
-	p := d.painter()
 	from, to, last := 0, 0, format(0)
 	for s, k := range d.shown(at, n) {
 		timeslice.Check()

@@ -125,8 +125,10 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, v verdict) (remake, erro
 		return r, errMustAsk
 	}
 
-	next.Doc.LimitMarks(m.options.MarkLimit)
-	mine, current := m.state.Doc.Delta(), next.Doc.Delta()
+	mine, current, err := m.readBoth(next.Doc)
+	if err != nil {
+		return r, err
+	}
 	notice := Notice{Kind: FellBack, Reason: v.misfit.String(), Copy: mine}
 	var patch delta.Delta
 	commenter := m.commentOnly && hasOnlyAnchors(m.outbox.items[v.logged:])
@@ -149,13 +151,27 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, v verdict) (remake, erro
 		return r, nil
 	}
 
-	var err error
 	author := text.Author{Replica: protocol.ReplicaID(m.id, r.nonce), Types: withTypesOf(patch, m.options.Types)}
 	if notice.Edits, err = next.Doc.Edit(author, patch); err != nil {
 		return r, fmt.Errorf("merging by paragraphs: %w", err)
 	}
 	r.notice = &notice
 	return r, nil
+}
+
+// readBoth returns the laptop's text and another with all their marks, since the fallback writes those back. A laptop
+// that limits the marks it shows cannot afford very many, and then keeps its edits to itself.
+func (m *Manuscript) readBoth(other *text.Doc) (mine, theirs delta.Delta, err error) {
+	if m.options.MarkLimit == 0 {
+		return m.state.Doc.Delta(), other.Delta(), nil
+	}
+	own, others := m.state.Doc.Exact(), other.Exact()
+	mine, theirs = own.Delta(), others.Delta()
+	if own.GaveUp() || others.GaveUp() {
+		m.refusal = protocol.Refuse(protocol.TooLarge, "too many marks overlap for this laptop to merge its edits by paragraphs")
+		return nil, nil, errMustAsk
+	}
+	return mine, theirs, nil
 }
 
 // ownsNothingLost reports whether the laptop has already tried to leave, and the log has its last edit. Others' edits
@@ -167,6 +183,7 @@ func (m *Manuscript) ownsNothingLost(next *manuscriptlog.Ledger) bool {
 // base returns the laptop's version without its unsent edits. The first few items of the outbox have been logged.
 func (m *Manuscript) base(logged int) delta.Delta {
 	doc := m.state.Doc.Logged()
+	doc.LimitMarks(0)
 	_ = overlay(doc, m.outbox.items[:logged]) // one that fails is then among the laptop's changes, and so is not lost
 	return doc.Delta()
 }

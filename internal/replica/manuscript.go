@@ -34,8 +34,7 @@ type Options struct {
 	ReadOnly bool          // take no pin; ignored while one is already held
 	Types    text.Types
 
-	// MarkLimit bounds the marks shown on one character; see text.Doc.LimitMarks. Without one, a co-editor can make
-	// reading the text take gigabytes.
+	// MarkLimit, if set, bounds the marks shown on one character; see text.Doc.LimitMarks.
 	MarkLimit int
 
 	// PinExpiry, if set, lets the service release the laptop's pin after so long a silence. It applies only until the

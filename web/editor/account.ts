@@ -127,3 +127,6 @@ async function listWith(token: string): Promise<string[]> {
 
 /** For how long the service keeps history for a laptop that has only looked at a manuscript, and is silent. */
 export const pinExpiryDays = 30;
+
+/** The most comments that are shown on one character. Thousands of them would hang the page. */
+export const markLimit = 64;

@@ -6,7 +6,7 @@ import { Menu } from "lucide";
 import { render } from "preact";
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import { connect, Signatures } from "../src/browser.js";
-import { accounts, route, serviceUrl, tokensKey, type Account, pinExpiryDays } from "./account.js";
+import { accounts, route, serviceUrl, tokensKey, type Account, pinExpiryDays, markLimit } from "./account.js";
 import { Sidebar } from "./sidebar.js";
 import { listen, Tool } from "./ui.js";
 import { UnsentBanners, useUnsent } from "./unsent.js";
@@ -41,7 +41,7 @@ function App() {
 }
 
 function Desk({ account, doc }: { account: Account; doc?: string }) {
-  const stet = useMemo(() => connect({ url: serviceUrl, token: account.tokens, pinExpiryDays }), []);
+  const stet = useMemo(() => connect({ url: serviceUrl, token: account.tokens, pinExpiryDays, markLimit }), []);
   const latest = useRef(account);
   latest.current = account;
   const signatures = useMemo(

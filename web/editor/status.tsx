@@ -3,7 +3,7 @@ import type { ComponentChildren } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
 import type { Copy, Manuscript, Notice } from "../src/browser.js";
 import { textOf, type Delta } from "../src/delta.js";
-import { pinExpiryDays } from "./account.js";
+import { markLimit, pinExpiryDays } from "./account.js";
 import { download, Icon, plural, Tool, useRefresh } from "./ui.js";
 import type { Unsent } from "./unsent.js";
 
@@ -128,6 +128,12 @@ export function Notices({
   return (
     <div class="notices">
       {error && banner("alarm", "This manuscript is not syncing; your work stays on this laptop.", error, current)}
+      {doc.status.marksHidden &&
+        banner(
+          "refused",
+          "Some comments or formats are not shown.",
+          `More than ${markLimit} of them overlap in places. They are all kept, and exports have them.`,
+        )}
       {copy &&
         banner(
           "fallback",

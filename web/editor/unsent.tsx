@@ -3,7 +3,7 @@
 import { useEffect, useState } from "preact/hooks";
 import { connect, laptopsOnDevice, type Stet, type StoredLaptop, type Summary } from "../src/browser.js";
 import { hasExpired, levelWith, tokenFor } from "../src/token.js";
-import { accounts, linkTo, serviceUrl, type Account, pinExpiryDays } from "./account.js";
+import { accounts, linkTo, serviceUrl, type Account, pinExpiryDays, markLimit } from "./account.js";
 import { commentsOf, isComments } from "./threads.js";
 import { Dialog, plural } from "./ui.js";
 
@@ -49,7 +49,7 @@ function watchOthers(except: string, report: (laptops: StoredLaptop[]) => void):
         void sender.close();
       } else if (sender && account) sender.setToken(account.tokens);
       else if (account && unsent.length > 0 && !running)
-        senders.set(subject, connect({ url: serviceUrl, token: account.tokens, pinExpiryDays }));
+        senders.set(subject, connect({ url: serviceUrl, token: account.tokens, pinExpiryDays, markLimit }));
     }
     // Only a laptop that is running knows what the service has refused.
     const told = laptops.map((laptop) => ({ ...laptop, unsent: senders.get(laptop.subject)?.unsent ?? laptop.unsent }));

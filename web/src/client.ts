@@ -37,6 +37,12 @@ export interface Options {
    * looked at. The first edit, or `keepOffline()`, makes that pin permanent. By default no pin expires.
    */
   pinExpiryDays?: number;
+  /**
+   * For an editor: the most comments to show on one character, and the most other marks; 64 suits. The rest stay in the
+   * manuscript, and `status.marksHidden` says so. Without it the text is exact, and a co-editor who nests thousands of
+   * comments can make it too large to open. All tabs of one laptop should give the same limit, which is at most 254.
+   */
+  markLimit?: number;
   /** Types of mark besides the usual ones. */
   types?: Record<string, MarkType>;
 }
@@ -71,6 +77,7 @@ export function setupFor(options: Options, databasePrefix: string, wasm: string)
     name: options.name ?? subject ?? "",
     types: options.types,
     pinExpiryDays: options.pinExpiryDays,
+    markLimit: options.markLimit,
     wasm,
   };
 }

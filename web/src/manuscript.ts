@@ -71,6 +71,7 @@ export class Manuscript {
     commentOnly: false,
     missing: false,
     pinExpires: false,
+    marksHidden: false,
     canUndo: false,
     canRedo: false,
     cut: 0,

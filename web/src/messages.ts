@@ -58,6 +58,8 @@ export interface EngineStatus {
   missing: boolean;
   /** Whether the service may stop keeping history for this laptop's sake; see `pinExpiryDays` in the options. */
   pinExpires: boolean;
+  /** Whether `markLimit` in the options has kept some marks from showing. Tell the writer. */
+  marksHidden: boolean;
   canUndo: boolean;
   canRedo: boolean;
   /** The newest cut that this laptop has. */
@@ -132,6 +134,7 @@ export interface Setup {
   name: string;
   types?: Record<string, MarkType>;
   pinExpiryDays?: number;
+  markLimit?: number;
   wasm: string;
   /** In a browser, the id of the worker's own tab. */
   tab?: string;

@@ -109,6 +109,15 @@ func TestCommentsThatAllOverlap(t *testing.T) {
 	}
 }
 
+func TestALaptopWithNoLimitSyncsInProportion(t *testing.T) {
+	const n = 6000
+	nested := Phase{Kind: text.Mark, Count: n, Place: Outwards, Keys: Comments, CutAfter: true}
+	r, err := Play(Plan{{Count: 1, Size: 2*n - 1}, nested}, Options{Exact: true})
+	if err != nil || r.Marks != n || r.Allocated > 10_000*uint64(r.Bytes) {
+		t.Errorf("it lists %d marks, and %d bytes made it allocate %d: %v", r.Marks, r.Bytes, r.Allocated, err)
+	}
+}
+
 func TestInsertsThatPassManySiblings(t *testing.T) {
 	playAll(t, Plan{{Count: 100_000, Rises: true}, {Count: 100_000, Writer: 1}}, 1000)
 }

@@ -19,6 +19,7 @@ import (
 type Options struct {
 	Clock     func() time.Duration // by default nothing is timed
 	MostBytes int                  // of pushes; 0 for no limit
+	Exact     bool                 // the laptop has no limit on marks. It then watches as the Go client does for undo, and reads only the text.
 	MostTime  time.Duration        // that the laptop spends following; 0 for no limit
 }
 
@@ -125,11 +126,15 @@ func (g *game) begin() (err error) {
 	if g.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1); err != nil {
 		return err
 	}
-	if g.laptop, err = replica.Open(nil, replica.Options{Random: g.random.Uint64, MarkLimit: text.UsualMarkLimit}); err != nil {
+	options := replica.Options{Random: g.random.Uint64}
+	if !g.Exact {
+		options.MarkLimit = text.UsualMarkLimit
+	}
+	if g.laptop, err = replica.Open(nil, options); err != nil {
 		return err
 	}
 	g.link = g.service.Connect(true)
-	g.laptop.Doc().Watch(func(delta.Delta) {})
+	g.laptop.Doc().WatchLimited(text.UsualMarkLimit, func(delta.Delta) {})
 	for i := range g.writers {
 		w := &writer{key: protocol.Key{byte(i + 1)}}
 		w.replica = protocol.ReplicaID(w.key.ID(), 0)
@@ -141,7 +146,11 @@ func (g *game) begin() (err error) {
 
 // use does what the laptop's user might.
 func (g *game) use() error {
-	g.Shown = g.laptop.Doc().Delta()
+	if g.Exact {
+		g.Shown = delta.Delta{{Insert: g.laptop.Doc().Text()}}
+	} else {
+		g.Shown = g.laptop.Doc().Delta()
+	}
 	middle := g.laptop.Doc().Len() / 2
 	_, errTyping := g.laptop.Insert(middle, "y")
 	_, errMarking := g.laptop.Mark(middle, 1, delta.Attribute{Type: "comment", Name: "mine", Value: "true"})

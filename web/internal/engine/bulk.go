@@ -13,6 +13,20 @@ const mostMarkBytes = 128 << 20
 
 var errTooBulky = errors.New("the manuscript is too heavily marked to show; restore an earlier version of it")
 
+// reading returns what a page is to show.
+func (m *manuscript) reading() (delta.Delta, error) {
+	doc := m.laptop.Doc()
+	exact := doc.Exact()
+	read := exact.Delta
+	if m.engine.config.MarkLimit > 0 {
+		read = doc.Delta
+	}
+	if reading := read(); !exact.GaveUp() && !tooBulky(reading) {
+		return reading, nil
+	}
+	return nil, errTooBulky
+}
+
 func tooBulky(d delta.Delta) bool {
 	bytes := 0
 	for _, op := range d {

@@ -37,6 +37,7 @@ type Config struct {
 	Tab           string     // the one that ends with this engine
 	Awaited       []string   // the tabs that are open now, and may have had sessions with the engine before
 	Types         text.Types // those that do not behave as an undeclared type would
+	MarkLimit     int        // on the marks that pages are shown on one character; 0 for none
 	PinExpiryDays float64    // for manuscripts that are only looked at; 0 for never
 	Stored        []Summary  // the manuscripts on the disk
 }
@@ -238,7 +239,7 @@ func (e *Engine) Loaded(name string, writes [][]byte, sessions []byte, access Ac
 		opened, err = replica.Open(writes, replica.Options{
 			Name: e.config.Name, ReadOnly: access.ReadOnly, Types: e.config.Types, OnNotice: m.notice, OnPresence: m.hear,
 			PinExpiry: time.Duration(e.config.PinExpiryDays * 24 * float64(time.Hour)),
-			MarkLimit: text.UsualMarkLimit, Cutting: m.cutting, Random: e.random,
+			MarkLimit: e.config.MarkLimit, Cutting: m.cutting, Random: e.random,
 		})
 	})
 	m.whenIdle(func() {

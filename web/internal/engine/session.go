@@ -41,6 +41,7 @@ type status struct {
 	CommentOnly bool   `json:"commentOnly"`
 	Missing     bool   `json:"missing"`
 	PinExpires  bool   `json:"pinExpires"`
+	MarksHidden bool   `json:"marksHidden"`
 	CanUndo     bool   `json:"canUndo"`
 	CanRedo     bool   `json:"canRedo"`
 	Cut         uint32 `json:"cut"`
@@ -57,9 +58,9 @@ func (s *session) startOpening(r request) {
 
 func (s *session) open(r request) {
 	s.publish(nil)
-	reading := s.laptop.Doc().Delta()
-	if tooBulky(reading) {
-		s.fail(errTooBulky)
+	reading, err := s.reading()
+	if err != nil {
+		s.fail(err)
 		return
 	}
 	var old *session
@@ -119,14 +120,14 @@ func (s *session) handle(r request) {
 	s.release()
 	n := min(max(r.Seen-s.Seen, 0), len(s.Unseen))
 	s.Unseen, s.Seen = slices.Delete(s.Unseen, 0, n), s.Seen+n
-	switch doc := s.laptop.Doc(); r.Op {
+	switch r.Op {
 	case "edit":
 		s.engine.declare(r.Types)
 		s.receive(r.Patch, r.Group)
 	case "undo":
-		s.travel(s.undo.Undo(doc))
+		s.travel(s.undo.Undo)
 	case "redo":
-		s.travel(s.undo.Redo(doc))
+		s.travel(s.undo.Redo)
 	case "select":
 		for _, patch := range s.Unseen {
 			r.Selection = moved(r.Selection, patch)
@@ -142,15 +143,19 @@ func (s *session) receive(patch delta.Delta, group bool) {
 		s.Unseen[i], patch = delta.Transform(patch, theirs, true), delta.Transform(theirs, patch, false)
 	}
 	doc := s.laptop.Doc()
-	inverse, expected := delta.Invert(patch, doc), formatted(patch, doc)
+	before := doc.Exact()
+	inverse, expected := delta.Invert(patch, before), formatted(patch, doc)
 	err := s.edit(patch)
 	s.publish(s)
 	s.acknowledge(err)
 	if err != nil {
-		s.send(inverse, false)
+		s.send(delta.Invert(patch, doc), false)
 		return
 	}
 	s.undo.Record(inverse, group)
+	if before.GaveUp() {
+		s.undo = delta.Undo{} // it could bring back only some of the marks
+	}
 
 	// The text may take a mark differently from the page, as with a paragraph's style on a letter.
 	var fix delta.Delta
@@ -182,13 +187,14 @@ func formatted(patch delta.Delta, doc *text.Doc) (parts []passage) {
 	return parts
 }
 
-// travel applies the result of an undo or redo, which the page has yet to see.
-func (s *session) travel(patch delta.Delta) {
-	err := s.edit(patch)
+// travel takes a step of undo or redo, which the page has yet to see.
+func (s *session) travel(step func(delta.Source) delta.Delta) {
+	before := s.laptop.Doc().Exact()
+	err := s.edit(step(before))
 	if made := s.publish(s); len(made) > 0 {
 		s.send(made, true)
 	}
-	if err != nil {
+	if err != nil || before.GaveUp() {
 		s.undo = delta.Undo{}
 	}
 	s.acknowledge(err)
@@ -330,7 +336,7 @@ func (s *session) deliver() {
 	status := status{
 		Connected: s.engine.Online() && now.Refusal == nil, CaughtUp: now.Following && s.kept >= s.caughtUpAt && !s.withheld,
 		Waiting: now.Unsaved, ReadOnly: s.access.ReadOnly || !s.laptop.CanEdit(), Missing: s.blank,
-		PinExpires: now.PinExpires, CommentOnly: now.CommentOnly,
+		PinExpires: now.PinExpires, CommentOnly: now.CommentOnly, MarksHidden: s.laptop.Doc().MarksHidden(),
 		CanUndo: s.undo.CanUndo(), CanRedo: s.undo.CanRedo(), Cut: s.laptop.Doc().Cut(),
 	}
 	if why := s.refusal(); why != nil {

@@ -1,0 +1,73 @@
+package text
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stetsync/stet/delta"
+)
+
+// crowded returns "abc" under five comments and in bold, in a document that shows two comments.
+func crowded(t *testing.T) (d *Doc, edit func(delta.Delta)) {
+	d = New()
+	d.LimitMarks(2)
+	edit = func(patch delta.Delta) {
+		t.Helper()
+		if _, err := d.Edit(Author{Replica: 1}, patch); err != nil {
+			t.Fatal(err)
+		}
+	}
+	format := delta.Attributes{{Type: "bold", Value: "true"}}
+	for i := range 5 {
+		format = append(format, delta.Attribute{Type: "comment", Name: fmt.Sprint(i), Value: "true"})
+	}
+	edit(delta.Delta{{Insert: "abc", Attributes: format}})
+	return d, edit
+}
+
+func expectReading(t *testing.T, got delta.Delta, want string) {
+	t.Helper()
+	if got.String() != want {
+		t.Errorf("got %v, want %s", got, want)
+	}
+}
+
+func TestALimitHidesMarksAndSaysSo(t *testing.T) {
+	d, edit := crowded(t)
+	expectReading(t, d.Delta(), `[{"insert":"abc","attributes":{"bold":true,"comment":["0","1"]}}]`)
+	if !d.MarksHidden() || New().MarksHidden() || len(d.Marks()) != 6 {
+		t.Errorf("it says %v, and lists %v", d.MarksHidden(), d.Marks())
+	}
+	edit(delta.Delta{{Retain: 3, Attributes: delta.Attributes{{Type: "comment", Name: "0"}}}})
+	expectReading(t, d.Delta(), `[{"insert":"abc","attributes":{"bold":true,"comment":["1","2"]}}]`)
+}
+
+func TestTypingKeepsTheMarksThatAreHidden(t *testing.T) {
+	d, edit := crowded(t)
+	withoutBold := d.Delta()[0].Attributes[1:]
+	edit(delta.Delta{{Retain: 1}, {Insert: "X", Attributes: withoutBold}})
+	expectReading(t, d.Exact().Slice(1, 2), `[{"insert":"X","attributes":{"comment":["0","1","2","3","4"]}}]`)
+	edit(delta.Delta{{Retain: 3}, {Insert: "plain"}})
+	expectReading(t, d.Exact().Slice(3, 8), `[{"insert":"plain"}]`)
+}
+
+func TestUndoingFromAnExactReaderBringsBackEveryMark(t *testing.T) {
+	d, edit := crowded(t)
+	want, deletion, before := d.Exact().Delta().String(), delta.Delta{{Delete: 3}}, d.Exact()
+	inverse := delta.Invert(deletion, before)
+	edit(deletion)
+	edit(inverse)
+	if expectReading(t, d.Exact().Delta(), want); before.GaveUp() {
+		t.Error("the reader gave up")
+	}
+}
+
+func TestAnExactReaderGivesUp(t *testing.T) {
+	defer func(was int) { mostListed = was }(mostListed)
+	mostListed = 5
+	d, edit := crowded(t)
+	edit(delta.Delta{{Retain: 1, Attributes: delta.Attributes{{Type: "bold"}}}, {Retain: 1}, {Retain: 1, Attributes: delta.Attributes{{Type: "bold"}}}})
+	if reader := d.Exact(); reader.Delta().Text() != "abc" || !reader.GaveUp() {
+		t.Error("it went on")
+	}
+}
