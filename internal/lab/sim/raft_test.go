@@ -296,7 +296,8 @@ func TestStoreSeed(t *testing.T) {
 
 func TestAStoreSeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(10) {
-		if runStore(seed, Options{}).Hash != runStore(seed, Options{}).Hash {
+		first, second := runStore(seed, Options{}), runStore(seed, Options{})
+		if first.Hash != second.Hash {
 			t.Errorf("seed %d ran in two ways", seed)
 		}
 	}
