@@ -89,6 +89,11 @@ type Source interface {
 	Slice(from, to int) Delta
 }
 
+// A narrowSource can read a part with only the marks that have given keys, which is cheaper where many overlap.
+type narrowSource interface {
+	SliceOfKeys(from, to int, keys Attributes) Delta
+}
+
 // Invert returns the patch that undoes a patch to base. It reads only what the patch deletes or reformats.
 func Invert(patch Delta, base Source) Delta {
 	var out Builder
@@ -104,7 +109,9 @@ func Invert(patch Delta, base Source) Delta {
 			it.each(n, func(Op, int) {})
 			out.Retain(n, nil)
 		} else {
-			if !isDelta { // a Delta is read in one pass instead, as slicing it takes linear time
+			if narrow, ok := base.(narrowSource); ok && o.Delete == 0 {
+				it = iterator{rest: narrow.SliceOfKeys(at, at+n, o.Attributes)}
+			} else if !isDelta { // a Delta is read in one pass instead, as slicing it takes linear time
 				it = iterator{rest: base.Slice(at, at+n)}
 			}
 			it.each(n, func(old Op, k int) {

@@ -48,6 +48,16 @@ func (r *ExactReader) Slice(from, to int) delta.Delta {
 	return r.doc.read(&r.reader, from, r.doc.clamp(to)-r.doc.clamp(from))
 }
 
+// SliceOfKeys is Slice, but may leave out every mark that does not have the type and name of one of keys.
+func (r *ExactReader) SliceOfKeys(from, to int, keys delta.Attributes) delta.Delta {
+	if len(keys) > UsualMarkLimit {
+		return r.Slice(from, to)
+	}
+	r.reader.only = keys
+	defer func() { r.reader.only = nil }()
+	return r.Slice(from, to)
+}
+
 // Delta returns the whole text.
 func (r *ExactReader) Delta() delta.Delta { return r.Slice(0, r.doc.Len()) }
 
@@ -157,6 +167,8 @@ type painter struct {
 	hid              *bool // if not nil, is set when the limit hides a mark
 	listed, giveUpAt int   // marks in all attributes so far; and if not 0, after how many it takes the usual limit
 
+	only delta.Attributes // if not nil, the keys that matter to the caller
+
 	lastChange struct {
 		from, to format
 		change   delta.Attributes
@@ -223,6 +235,9 @@ func (p *painter) spell(to delta.Attributes, ids []uint32) delta.Attributes {
 }
 
 func (p *painter) attributes(f format) delta.Attributes {
+	if p.only != nil && p.census(f).writes > UsualMarkLimit {
+		return p.lookUp(f, p.only)
+	}
 	if p.giveUpAt > 0 && p.listed > p.giveUpAt {
 		p.limit = UsualMarkLimit
 	}
@@ -240,6 +255,16 @@ func (p *painter) attributes(f format) delta.Attributes {
 	from := len(p.block)
 	p.block = p.spell(p.block, ids)
 	return slices.Clip(p.block[from:])
+}
+
+// lookUp returns the marks that a format has for some keys.
+func (p *painter) lookUp(f format, keys delta.Attributes) (found delta.Attributes) {
+	for _, a := range keys {
+		if a.Value = p.value(f, &a); a.Value != "" {
+			found = append(found, a)
+		}
+	}
+	return found
 }
 
 // takeBack frees what attributes has just returned, if the caller has no use for it.

@@ -62,6 +62,21 @@ func TestUndoingFromAnExactReaderBringsBackEveryMark(t *testing.T) {
 	}
 }
 
+func TestUndoingAFormatUnderManyMarksReadsOnlyItsKeys(t *testing.T) {
+	d, edit := crowded(t)
+	for i := range 2 * UsualMarkLimit {
+		edit(delta.Delta{{Retain: 2, Attributes: delta.Attributes{{Type: "comment", Name: fmt.Sprint("more", i), Value: "true"}}}})
+	}
+	want, before := d.Exact().Delta().String(), d.Exact()
+	format := delta.Delta{{Retain: 3, Attributes: delta.Attributes{{Type: "bold"}, {Type: "comment", Name: "more99"}, {Type: "italic", Value: "true"}}}}
+	inverse := delta.Invert(format, before)
+	edit(format)
+	edit(inverse)
+	if expectReading(t, d.Exact().Delta(), want); before.reader.listed > UsualMarkLimit {
+		t.Errorf("it listed %d marks", before.reader.listed)
+	}
+}
+
 func TestAnExactReaderGivesUp(t *testing.T) {
 	defer func(was int) { mostListed = was }(mostListed)
 	mostListed = 5
