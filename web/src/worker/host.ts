@@ -165,11 +165,20 @@ export class Host {
   }
 
   #imports(stored: Summary[]) {
-    const { name, types, pinExpiryDays, tab } = this.#setup;
+    const { name, types, pinExpiryDays, markLimit, tab } = this.#setup;
     const token = this.#tokens.join(" ");
     const { post, fail } = this.#platform;
     return {
-      config: JSON.stringify({ token, name, types, pinExpiryDays, tab, awaited: this.#platform.tabs, stored }),
+      config: JSON.stringify({
+        token,
+        name,
+        types,
+        pinExpiryDays,
+        markLimit,
+        tab,
+        awaited: this.#platform.tabs,
+        stored,
+      }),
       started: (engine: Engine) => (this.#engine = engine),
       fail,
       post: (tab: string, message: Uint8Array) => post(tab, decoder.decode(message)),
