@@ -102,9 +102,9 @@ type reply struct {
 }
 
 // New takes up a manuscript whose saved log has the given ledger. The tail is the end of that log in rows, and
-// may be empty. The term must be random, and not 0.
+// may be empty. It is kept, but not changed. The term must be random, and not 0.
 func New(ledger *manuscriptlog.Ledger, tail manuscriptlog.Segment, term uint64) (*Owner, error) {
-	o := &Owner{ledger: ledger, term: term, rows: slices.Clone(tail.Data), saved: ledger.Index, taken: ledger.Index}
+	o := &Owner{ledger: ledger, term: term, rows: slices.Clip(tail.Data), saved: ledger.Index, taken: ledger.Index}
 	var e manuscriptlog.Entry
 	r := wire.Reader{Rest: tail.Data}
 	for r.More() {

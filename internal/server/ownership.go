@@ -47,6 +47,7 @@ func (s *Server) hearComplaint([]byte) {
 		s.firstComplaint = now
 	}
 	if s.lastComplaint = now; now-s.firstComplaint >= complaintsFor && slices.ContainsFunc(s.owned, func(p *partition) bool { return p != nil }) {
+		s.firstComplaint = now
 		s.log.Warn("no relay can reach this node, so others should lead")
 		s.cfg.StepAside(stepAsideFor)
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -83,9 +84,11 @@ type recent struct {
 	tail    manuscriptlog.Segment
 	eraseIn time.Duration
 
-	noted      []byte // its last ledger in the log so far
-	notedUpTo  uint64 // the last entry that that has
-	notedBytes int    // where the entries after it start in the tail
+	pieces     [][]byte // entries that have yet to be joined to the tail; one copy at the end is far quicker than many
+	tailBytes  int      // with those
+	noted      []byte   // its last ledger in the log so far
+	notedUpTo  uint64   // the last entry that that has
+	notedBytes int      // where the entries after it start in the tail
 }
 
 // EachNote calls f on the notes of each whole commit in a partition's log, until it fails. The number is that of the
@@ -118,11 +121,12 @@ func EachNote(records []store.Record, f func(number uint64, n Note) error) error
 func recoverLog(records []store.Record) (list []*recent, err error) {
 	byName := map[string]*recent{}
 	err = EachNote(records, func(_ uint64, n Note) error {
-		if byName[n.Name] == nil {
-			byName[n.Name] = &recent{name: n.Name}
-			list = append(list, byName[n.Name])
+		m := byName[n.Name]
+		if m == nil {
+			m = &recent{name: n.Name}
+			byName[n.Name], list = m, append(list, m)
 		}
-		return byName[n.Name].add(n)
+		return m.add(n)
 	})
 	for _, m := range list {
 		if err != nil {
@@ -150,12 +154,13 @@ func (m *recent) add(n Note) error {
 		continues = after.Has(before.Position())
 	}
 	if !continues {
-		m.tail = manuscriptlog.Segment{After: n.Entries.After}
+		m.tail, m.pieces, m.tailBytes = manuscriptlog.Segment{After: n.Entries.After}, nil, 0
 	}
 	m.tail.Last = n.Entries.Last
-	m.tail.Data = append(m.tail.Data, n.Entries.Data...)
+	m.pieces = append(m.pieces, n.Entries.Data)
+	m.tailBytes += len(n.Entries.Data)
 	if len(n.Ledger) > 0 {
-		m.noted, m.notedUpTo, m.notedBytes, m.eraseIn = n.Ledger, m.tail.Last, len(m.tail.Data), n.eraseIn
+		m.noted, m.notedUpTo, m.notedBytes, m.eraseIn = n.Ledger, m.tail.Last, m.tailBytes, n.eraseIn
 	}
 	return nil
 }
@@ -165,6 +170,11 @@ func (m *recent) fold() (*manuscriptlog.Ledger, error) {
 	if m.noted == nil {
 		return nil, nil
 	}
+	m.tail.Data = slices.Grow(m.tail.Data, m.tailBytes-len(m.tail.Data))
+	for _, piece := range m.pieces {
+		m.tail.Data = append(m.tail.Data, piece...)
+	}
+	m.pieces = nil
 	ledger, err := manuscriptlog.DecodeLedger(m.noted)
 	if err != nil {
 		return nil, err

@@ -210,6 +210,13 @@ func (r *route) look() {
 	})
 }
 
+// search is look, for a caller without the lock.
+func (r *route) search() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.look()
+}
+
 // lookAgain does not wait for a tick. The log named an owner that has only just given up, so the next is about to write.
 func (r *route) lookAgain() {
 	r.mu.Lock()

@@ -67,8 +67,12 @@ func (s *Server) share() {
 	wasIsolated := s.isolated
 	s.isolated = now-s.echoed > deafAfter
 	cutOff, surplus := s.isolated && !wasIsolated, s.surplus(now)
+	isolated := s.isolated
 	s.mu.Unlock()
 
+	if isolated {
+		s.routes[0].search() // the nodes that carry announcements may all have been replaced, and any request finds that out
+	}
 	if cutOff {
 		s.log.Warn("cut off from the store; sending laptops elsewhere")
 		surplus = s.connected()

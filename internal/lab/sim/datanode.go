@@ -21,6 +21,7 @@ type cluster struct {
 	layout  *raftstore.Layout // the newest that the operator has heard of
 	retain  time.Duration
 	nodes   []*host
+	clients []remoteClient
 	applied map[[2]uint64]string // what each entry of each group did, on the first replica to apply it
 	reached map[int]uint64       // the last of those, by group
 
@@ -258,13 +259,34 @@ func (c *cluster) changeNodes() {
 	})
 }
 
-// retire switches off for good the nodes that have been removed, once they hold nothing.
+// A remoteClient is a client of the store on another machine.
+type remoteClient struct {
+	*raftstore.Client
+	process *process
+}
+
+func (c *cluster) newClient(e *env, near string) *raftstore.Client {
+	client := raftstore.NewClient(e, c.addrs(), near)
+	c.clients = append(c.clients, remoteClient{client, e.process})
+	return client
+}
+
+// isLastAddress reports whether some running client knows of no living node but this one.
+func (c *cluster) isLastAddress(h *host) bool {
+	return slices.ContainsFunc(c.clients, func(client remoteClient) bool {
+		other := func(o *host) bool { return o != h && !o.retired && o.data.id != 0 && client.Knows(o.name) }
+		return !client.process.ended() && !slices.ContainsFunc(c.nodes, other)
+	})
+}
+
+// retire switches off for good the nodes that have been removed, once they hold nothing. As docs/store.md asks of an
+// operator, it leaves every client one living address.
 func (c *cluster) retire() {
 	if c.changing || c.unsettled() != nil {
 		return
 	}
 	for _, h := range c.nodes {
-		if !h.retired && c.layout.Nodes[h.data.id-1].Removed {
+		if !h.retired && c.layout.Nodes[h.data.id-1].Removed && !c.isLastAddress(h) {
 			h.crash()
 			h.retired = true
 			c.w.count(h.machine, "a removed node is switched off")

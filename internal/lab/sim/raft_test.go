@@ -21,7 +21,6 @@ import (
 	"github.com/stetsync/stet/internal/flaw"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
-	"github.com/stetsync/stet/internal/store/raftstore"
 )
 
 // These tests run the replicated store alone, with more faults than the whole system could make progress under.
@@ -151,7 +150,7 @@ func (s *storeClients) do(e *env, client store.Store, call storeCall, end store.
 func (s *storeClients) start(name string, pause time.Duration) {
 	w, e := s.w, s.w.newClientMachine(name)
 	// Some ask a certain node first, as an owner does, so that followers and deposed leaders are asked too.
-	client := raftstore.NewClient(e, w.cluster.addrs(), oneOf(w, "", oneOf(w, w.cluster.addrs()...)))
+	client := w.cluster.newClient(e, oneOf(w, "", oneOf(w, w.cluster.addrs()...)))
 	ends := map[store.Log]store.Record{}
 	s.working++
 	e.Go(func() {

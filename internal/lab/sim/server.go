@@ -45,7 +45,7 @@ func (h *host) start() {
 		h.leads = map[int]bool{}
 		cfg.Store, cfg.Leads = storeClient{e}, func(partition int) bool { return h.leads[partition] }
 	case h.data == nil:
-		cfg.Store = raftstore.NewClient(e, w.cluster.addrs(), "")
+		cfg.Store = w.cluster.newClient(e, "")
 	case w.store == nil: // the store runs alone
 		w.cluster.open(e, nil)
 		return

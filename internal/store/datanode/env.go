@@ -1,7 +1,6 @@
 package datanode
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -79,7 +78,8 @@ func (s signal) Wait(ctx context.Context, d time.Duration) error {
 func sleep(ctx context.Context, d time.Duration) bool { return signal(nil).Wait(ctx, d) == nil }
 
 // A localConn joins a client to the node in its own process. Each side's Send calls the other's handler, so a commit
-// wakes no goroutine on the way. That is safe because the client holds no lock while it sends.
+// wakes no goroutine on the way. That is safe because the client holds no lock while it sends. Neither side uses a
+// message again once it has sent it, so nothing is copied.
 type localConn struct {
 	node   *Node
 	client transport.Handler
@@ -97,7 +97,7 @@ func (c *localConn) Queued() int { return 0 }
 
 func (c *localConn) Send(msg []byte) {
 	if !c.closed.Load() {
-		c.handler().Receive(bytes.Clone(msg))
+		c.handler().Receive(msg)
 	}
 }
 
@@ -112,7 +112,7 @@ func (c *localConn) Close() {
 
 type localReplies struct{ *localConn }
 
-func (c localReplies) Send(msg []byte) { c.client.Receive(bytes.Clone(msg)) }
+func (c localReplies) Send(msg []byte) { c.client.Receive(msg) }
 
 // Dial returns a client of the cluster that has a node at any of the addresses, once one of them has answered.
 func Dial(ctx context.Context, addrs []string, secret auth.Secret) (*raftstore.Client, error) {

@@ -6,6 +6,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/stetsync/stet/internal/store"
 )
 
 const (
@@ -13,6 +15,7 @@ const (
 	truncateEvery  = 10      // ticks
 	steadyFor      = 20      // ticks for which a node must have been fit before it is handed a group for balance's sake
 	handOverEvery  = 3       // ticks; the laptops of one partition reopen their manuscripts before the next one's do
+	takeOverRate   = 2 << 20 // bytes of a partition's log for which that takes one tick more
 	handOverAgain  = 30      // ticks; proposals wait while a transfer is tried, so one that failed is not soon repeated
 	membershipWait = 2       // ticks between proposals to change the members
 )
@@ -71,7 +74,7 @@ func (g *replica) needless(progress map[uint64]tracker.Progress) uint64 {
 func (g *replica) handOver(keepsUp func(id uint64) bool) (started bool) {
 	n := g.n
 	urgent := !n.fit()
-	if n.ticks < g.nextHandOver || !urgent && n.ticks-n.handedOver < handOverEvery {
+	if n.ticks < g.nextHandOver || !urgent && n.ticks < n.nextHandOver {
 		return false
 	}
 	for _, id := range n.layout.homesOf(g.group) {
@@ -84,7 +87,7 @@ func (g *replica) handOver(keepsUp func(id uint64) bool) (started bool) {
 		if p := n.peer(id); p.alive() && p.fitSince > 0 && (urgent || n.ticks-p.fitSince >= steadyFor) {
 			g.nextHandOver = n.ticks + handOverAgain
 			if g.lane == &n.lanes[Urgent] {
-				n.handedOver = n.ticks
+				n.nextHandOver = n.ticks + handOverEvery + g.logs.bytes[store.Partition]/takeOverRate
 			}
 			g.touch().TransferLeader(id)
 			return true

@@ -93,6 +93,13 @@ func (c *Client) Close() {
 	}
 }
 
+// Knows reports whether the client would ever try an address.
+func (c *Client) Knows(addr string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Contains(c.everyAddr(), addr)
+}
+
 func (c *Client) everyAddr() []string {
 	addrs := slices.Clone(c.seeds)
 	if c.layout != nil {
@@ -192,12 +199,11 @@ func (c *Client) ask(ctx context.Context, cmd command, only string) (result []by
 			wait(nil, nil, pause)
 			pause = min(2*pause, lastPause)
 		} else if call.via, tried = c.link(addr, lane), append(tried, addr); call.via != nil {
-			w := make(wire.Writer, 0, len(body)+16)
+			var w wire.Writer
 			w.Uint(id)
 			c.writeLayout(&w)
-			w.Raw(body)
 			sent := c.env.Now()
-			wait(call.via, frame(frameRequest, w), patience)
+			wait(call.via, frame(frameRequest, w, body), patience)
 			if now := c.env.Now(); !call.replied && now-sent >= patience {
 				c.contact(addr).shunned = now + shunFor
 				patience = min(2*patience, lastPatience)

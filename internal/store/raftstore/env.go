@@ -20,6 +20,7 @@
 package raftstore
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -93,10 +94,14 @@ const (
 	frameLayout // to a node or a client that has an older one
 )
 
-func frame(kind byte, body []byte) []byte {
-	w := append(make(wire.Writer, 0, len(body)+6), kind)
-	w.Bytes(body)
-	return w
+func frame(kind byte, parts ...[]byte) []byte {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	head := wire.Writer{kind}
+	head.Int(size)
+	return bytes.Join(append([][]byte{head}, parts...), nil)
 }
 
 // eachFrame calls f on each frame of a message, and reports whether they were all sound.

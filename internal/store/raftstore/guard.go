@@ -48,6 +48,7 @@ const (
 type report struct {
 	term    uint64
 	end     position
+	applied position
 	members members
 	proof   position // from a leader: an entry that it has proposed and committed since the inquiry began
 }
@@ -61,7 +62,7 @@ type proof struct {
 func (n *Node) report(group int) report {
 	r := report{members: n.tombstones[group]}
 	if g := n.replicas[group]; g != nil {
-		r.term, r.end = g.term, g.end()
+		r.term, r.end, r.applied = g.term, g.end(), g.applied
 		if g.members.index > r.members.index {
 			r.members = g.members
 		}
@@ -105,6 +106,7 @@ func (n *Node) answerAsk(from *peer, group int, r *wire.Reader) {
 	w.Fixed(nonce)
 	w.Uint(report.term)
 	report.end.write(&w)
+	report.applied.write(&w)
 	report.members.write(&w)
 	report.proof.write(&w)
 	from.send(Urgent, frameReport, w)
@@ -130,11 +132,25 @@ func (g *replica) prove(asker, nonce uint64) position {
 
 func (g *replica) hearReport(from uint64, r *wire.Reader) {
 	nonce := r.Fixed()
-	heard := report{r.Uint(), readPosition(r), readMembers(r), readPosition(r)}
-	if r.Err == nil && g.inquiry != nil && g.inquiry.nonce == nonce {
-		g.inquiry.reports[from] = heard
-		g.conclude()
+	heard := report{r.Uint(), readPosition(r), readPosition(r), readMembers(r), readPosition(r)}
+	if r.Err != nil || g.inquiry == nil || g.inquiry.nonce != nonce {
+		return
 	}
+	if g.raft != nil && heard.members.index > g.members.index {
+		g.learnCommit(from, heard.applied)
+	}
+	g.inquiry.reports[from] = heard
+	g.conclude()
+}
+
+// learnCommit applies the log up to an entry that another node has applied, if this log has that entry.
+//
+// Say that A removes B from the group {A, B}, and crashes before it has written down that this is committed. Then A
+// needs B's vote, which B refuses if its log is longer, and B knows that it may not stand itself.
+func (g *replica) learnCommit(from uint64, at position) {
+	_ = g.touch().Step(&pb.Message{
+		Type: pb.MsgApp.Enum(), From: &from, To: new(g.n.ID), Term: new(g.term), LogTerm: &at.term, Index: &at.index, Commit: &at.index,
+	})
 }
 
 func (g *replica) newestMembers() members {

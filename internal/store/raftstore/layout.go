@@ -131,7 +131,7 @@ func (l *Layout) place(replicas int) {
 	active := l.Active()
 	for p := range l.Homes {
 		l.Homes[p] = slices.DeleteFunc(l.Homes[p], func(id uint64) bool { return l.Nodes[id-1].Removed })
-		// Ties fall differently for each partition, so that a dead node's partitions pass to several others.
+		// Ties fall differently for each partition, so that the same nodes are not always together.
 		turn := (p + p/len(active)) % len(active)
 		for len(l.Homes[p]) < replicas {
 			others := slices.DeleteFunc(slices.Concat(active[turn:], active[:turn]), func(id uint64) bool { return slices.Contains(l.Homes[p], id) })
@@ -142,6 +142,16 @@ func (l *Layout) place(replicas int) {
 	for l.moveLeader(active) {
 	}
 	for l.moveFollower(active) {
+	}
+	// A dead node's partitions should pass to different nodes, which then take them over side by side.
+	led := map[uint64]int{}
+	for _, homes := range l.Homes {
+		if followers := homes[1:]; len(followers) > 0 {
+			slices.Sort(followers)
+			first := led[homes[0]] % len(followers)
+			followers[0], followers[first] = followers[first], followers[0]
+			led[homes[0]]++
+		}
 	}
 }
 

@@ -48,22 +48,22 @@ type Node struct {
 	Config
 	env Env
 
-	mu         sync.Mutex
-	stopped    bool
-	trusted    bool // TrustPartitions has been called
-	asideUntil int  // the tick before which it should lead nothing
-	ticks      int
-	layout     *Layout
-	lanes      [Lanes]lane
-	replicas   []*replica // by group; nil where it has none
-	tombstones []members  // by group
-	touched    []*replica // those that may have work for the Ready loop
-	peers      []*peer    // in the order in which they were met
-	conns      []*inbound
-	tickets    uint64 // the last that a request was given
-	handedOver int    // the tick of the last transfer of leadership
-	elections  int    // won
-	topics     map[string]*topic
+	mu           sync.Mutex
+	stopped      bool
+	trusted      bool // TrustPartitions has been called
+	asideUntil   int  // the tick before which it should lead nothing
+	ticks        int
+	layout       *Layout
+	lanes        [Lanes]lane
+	replicas     []*replica // by group; nil where it has none
+	tombstones   []members  // by group
+	touched      []*replica // those that may have work for the Ready loop
+	peers        []*peer    // in the order in which they were met
+	conns        []*inbound
+	tickets      uint64 // the last that a request was given
+	nextHandOver int    // the tick before which it hands over no other partition for balance's sake
+	elections    int    // won
+	topics       map[string]*topic
 }
 
 // ErrEmpty means that neither the disk nor the Config says which node this is.
@@ -129,6 +129,12 @@ func (n *Node) loadGroup(group int, v View) error {
 	}
 	if storedBase != nil {
 		return n.newReplica(group).load(v, storedBase)
+	}
+	var orphans bool
+	if err := v.Scan(key(group, tagEntry), key(group, tagHardState+1), func(_, _ []byte) bool { orphans = true; return false }); err != nil {
+		return err
+	} else if orphans {
+		return fmt.Errorf("%w: group %d has lost its base", store.ErrDamaged, group)
 	}
 	// A founder starts each of its groups in the same state as the others do. If the cluster is not new after all, this
 	// is just the oldest disk that there can be, and the guard deals with it.

@@ -93,7 +93,7 @@ func (g *replica) startRaft() {
 		ID: g.n.ID, Storage: &g.log, Applied: g.applied.index, Logger: quiet,
 		HeartbeatTick: 1, ElectionTick: forgetLeader,
 		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true, StepDownOnRemoval: true,
-		MaxSizePerMsg: 256 << 10, MaxInflightMsgs: 256, MaxInflightBytes: 4 << 20, MaxUncommittedEntriesSize: 64 << 20,
+		MaxSizePerMsg: 256 << 10, MaxInflightMsgs: 256, MaxInflightBytes: 1 << 20, MaxUncommittedEntriesSize: 64 << 20,
 	})
 	must(err)
 	g.silence, g.nextStand = 0, 0

@@ -40,12 +40,11 @@ type requests struct {
 	reads   []*request          // that know their index
 }
 
-func (q *request) reply(outcome byte, leader uint64, result []byte) {
-	w := append(make(wire.Writer, 0, len(result)+16), outcome)
+func (q *request) reply(outcome byte, leader uint64, result ...[]byte) {
+	w := wire.Writer{outcome}
 	w.Uint(q.id)
 	w.Uint(leader)
-	w.Raw(result)
-	q.from.conn.Send(frame(frameReply, w))
+	q.from.conn.Send(frame(frameReply, append([][]byte{w}, result...)...))
 }
 
 // checkLayout sends a client the layout if it has an older one, and fails the reader if it has another cluster's.
@@ -73,12 +72,12 @@ func (c *inbound) serve(r *wire.Reader) {
 	}
 	g := n.replicas[n.layout.groupFor(q.command)]
 	if g == nil || g.leader == 0 {
-		q.reply(elsewhere, 0, nil)
+		q.reply(elsewhere, 0)
 		return
 	}
 	write := q.command.op == opAppend || q.command.op == opTrim
 	if g.leader != n.ID && g.problem() != "" || !write && n.stalled() {
-		q.reply(elsewhere, g.leader, nil)
+		q.reply(elsewhere, g.leader)
 		return
 	}
 
@@ -90,7 +89,7 @@ func (c *inbound) serve(r *wire.Reader) {
 	} else if !write {
 		g.touch().ReadIndex(ticket)
 	} else if g.touch().Propose(append(ticket, r.Rest...)) != nil {
-		q.reply(elsewhere, g.leader, nil)
+		q.reply(elsewhere, g.leader)
 		return
 	}
 	if g.waiting == nil {
@@ -115,7 +114,7 @@ func (g *replica) answerWrite(ticket uint64, ok bool, sum uint64) {
 	if ok {
 		q.reply(done, g.leader, binary.LittleEndian.AppendUint64(nil, sum))
 	} else {
-		q.reply(conflict, g.leader, nil)
+		q.reply(conflict, g.leader)
 	}
 }
 
@@ -145,10 +144,10 @@ func (g *replica) answerReads(confirmed []raft.ReadState) {
 // refuseRequests sends the clients away when the leader changes, since Raft may have dropped what they asked.
 func (g *replica) refuseRequests() {
 	for _, ticket := range slices.Sorted(maps.Keys(g.waiting)) {
-		g.waiting[ticket].reply(elsewhere, g.leader, nil)
+		g.waiting[ticket].reply(elsewhere, g.leader)
 	}
 	for _, q := range g.reads {
-		q.reply(elsewhere, g.leader, nil)
+		q.reply(elsewhere, g.leader)
 	}
 	g.requests = requests{}
 }
@@ -185,7 +184,7 @@ func (g *replica) read(q *request) {
 	}
 	first, records := held.from(c.number)
 	if len(records) == 0 {
-		q.reply(done, leader, nil)
+		q.reply(done, leader)
 		return
 	}
 	generation := g.base.generation
@@ -193,7 +192,7 @@ func (g *replica) read(q *request) {
 		view := g.lane.disk.View()
 		g.n.env.Go(func() {
 			defer view.Close()
-			var w wire.Writer
+			var parts [][]byte // a partition's log can be tens of megabytes, so they are joined only once
 			for i, r := range records {
 				number := first + uint64(i)
 				data, err := fetch(view, entryKey(g.group, generation, r.index), r.sum)
@@ -204,11 +203,13 @@ func (g *replica) read(q *request) {
 				if c.op == opPeek {
 					data = data[:min(len(data), store.PeekBytes)]
 				}
+				var w wire.Writer
 				w.Uint(number)
 				w.Fixed(r.sum)
-				w.Bytes(data)
+				w.Int(len(data))
+				parts = append(parts, w, data)
 			}
-			q.reply(done, leader, w)
+			q.reply(done, leader, parts...)
 		})
 	})
 }
@@ -227,7 +228,7 @@ func fetch(v View, key []byte, want uint64) ([]byte, error) {
 
 // failRead handles a record that could not be fetched. That is damage, unless it has been trimmed since the read began.
 func (g *replica) failRead(q *request, generation uint32, number uint64, err error) {
-	q.reply(elsewhere, 0, nil)
+	q.reply(elsewhere, 0)
 	if g.n.replicas[g.group] == g && g.base.generation == generation && g.logs.byName[q.command.log].first <= number {
 		g.n.damaged(fmt.Errorf("group %d: %w", g.group, err))
 	}
