@@ -301,7 +301,9 @@ func (n *Node) status() Status {
 		held := GroupStatus{Group: group, Applied: g.applied.index}
 		for kind, bytes := range g.logs.bytes {
 			s.LiveBytes[kind] += bytes
-			held.LiveBytes[kind] = bytes
+			if kind != layoutLog.Kind {
+				held.LiveBytes[kind] = bytes
+			}
 		}
 		s.Groups = append(s.Groups, held)
 	}
