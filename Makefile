@@ -23,6 +23,11 @@ test:
 test-browser: browser-tools
 	cd web && npm run --silent lint && npm test
 
+# docs/integrating.md is followed in an empty project. It needs the npm registry.
+.PHONY: test-guide
+test-guide: browser-tools
+	cd web && npm run --silent test-guide
+
 bench-browser: browser-tools
 	cd web && npm run --silent bench
 

@@ -2,7 +2,7 @@
 
 import { execFileSync } from "node:child_process";
 import { createHash } from "node:crypto";
-import { cpSync, mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, mkdirSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { basename } from "node:path";
 import { gzipSync } from "node:zlib";
 import { build } from "esbuild";
@@ -20,6 +20,25 @@ const common = {
   target: "es2022",
   alias: { "go:wasm_exec": `${run("go", ["env", "GOROOT"]).trim()}/lib/wasm/wasm_exec.js` },
 };
+
+/** The licences of what is compiled into the package: Go's runtime, the engine's Go modules, and the worker's `idb`. */
+function thirdPartyLicenses() {
+  const format = "{{with .Module}}{{if not .Main}}{{.Path}}\t{{.Dir}}{{end}}{{end}}";
+  const modules = run("go", ["list", "-deps", "-f", format, "./wasm"], { GOOS: "js", GOARCH: "wasm" });
+  const directories = new Map([
+    ["Go", run("go", ["env", "GOROOT"]).trim()],
+    ["idb", "node_modules/idb"],
+    ...modules
+      .split("\n")
+      .filter(Boolean)
+      .map((line) => line.split("\t")),
+  ]);
+  const sections = [...directories].map(([name, directory]) => {
+    const files = readdirSync(directory).filter((file) => /^(LICEN[CS]E|NOTICE)/.test(file));
+    return [`# ${name}\n`, ...files.map((file) => readFileSync(`${directory}/${file}`, "utf8"))].join("\n");
+  });
+  return sections.join("\n");
+}
 
 rmSync("lib", { recursive: true, force: true });
 run(
@@ -47,7 +66,8 @@ await build({
   platform: "node",
   external: ["ws", "classic-level"],
 });
-cpSync("../LICENSE", "lib/LICENSE");
+cpSync("../LICENSE", "LICENSE");
+writeFileSync("lib/THIRD-PARTY-LICENSES", thirdPartyLicenses());
 
 const inMemory = { ...common, outdir: "static/app", write: false, minify: !process.env.STET_DEBUG };
 const editor = await build({ ...inMemory, entryPoints: ["editor/main.tsx"], loader: { ".woff2": "file" } });

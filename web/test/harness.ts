@@ -41,7 +41,7 @@ export function start(command: string, args: string[]) {
   return child;
 }
 
-async function kill(child: ChildProcess) {
+export async function kill(child: ChildProcess) {
   if (killGroup(child)) await once(child, "exit");
 }
 

@@ -4,6 +4,7 @@ import { Fragment, Mark, type Attrs, type MarkType, type Node, type NodeType, ty
 import { applyFormat, Builder, type Attributes, type Delta, type Value } from "../delta.js";
 import type { MarkType as Behaviour } from "../messages.js";
 import { mayRunScript } from "./links.js";
+import { storedNames } from "./names.js";
 import { remember } from "./remember.js";
 
 /** A line break within a block. */
@@ -11,21 +12,6 @@ export const lineSeparator = "\u2028";
 
 /** The character that stands for an inline node. */
 export const placeholder = "\ufffc";
-
-// ProseMirror's own schemas and Tiptap's name the same things differently. Manuscripts use Tiptap's names.
-const storedNames = new Map([
-  ["strong", "bold"],
-  ["em", "italic"],
-  ["bullet_list", "bulletList"],
-  ["ordered_list", "orderedList"],
-  ["list_item", "listItem"],
-  ["code_block", "codeBlock"],
-  ["horizontal_rule", "horizontalRule"],
-  ["hard_break", "hardBreak"],
-  ["table_row", "tableRow"],
-  ["table_cell", "tableCell"],
-  ["table_header", "tableHeader"],
-]);
 
 const storedAttribute = (type: NodeType | MarkType, name: string) =>
   type.name === "ordered_list" && name === "order" ? "start" : name;

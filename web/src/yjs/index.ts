@@ -1,0 +1,100 @@
+/**
+ * Brings a Yjs document into Stet, with its structure and formatting but not its history.
+ *
+ *     const { lost } = await importYjs(ydoc.getXmlFragment("default"), { url, token, name: "novel" });
+ *
+ * @module
+ */
+
+import * as Y from "yjs";
+import { maxImageBytes, prefix, sourceOf, typeOf } from "../images/source.js";
+import { readText } from "./text.js";
+import { descendants, Losses, type TreeNode } from "./tree.js";
+import { readFragment } from "./xml.js";
+
+export interface ImportOptions {
+  /** The server, such as `https://stet.example.org`. */
+  url: string;
+  /** An access token that may write the manuscript. */
+  token: string;
+  /** The manuscript, which is created if there is none. */
+  name: string;
+  /** Replace the manuscript's text if it has some already, and accept a document that has none. */
+  force?: boolean;
+}
+
+export interface Imported {
+  /** The manuscript's characters now. */
+  length: number;
+  /** What the document had that could not be kept. Show it to somebody. */
+  lost: string[];
+}
+
+/** Imports the XML fragment of y-prosemirror or Tiptap, or a Y.Text that is plain or Quill's. Repeating it is safe. */
+export async function importYjs(source: Y.XmlFragment | Y.Text, options: ImportOptions): Promise<Imported> {
+  if (!(source instanceof Y.AbstractType))
+    throw new Error("stet: give a Y.XmlFragment or Y.Text, from one copy of Yjs");
+  const store = source.doc?.store;
+  if (store?.pendingStructs || store?.pendingDs)
+    throw new Error("stet: the Yjs document has updates that depend on missing ones, so some of its text is unknown");
+
+  const lost = new Losses();
+  const doc = source instanceof Y.Text ? readText(source, lost) : readFragment(source, lost);
+  const images = await takeOutImages(doc);
+  dropOversizedAttributes(doc, lost);
+
+  if (images.size > 0) await put(options, "", undefined, [alreadyExists]);
+  for (const [src, bytes] of images) await put(options, `/images/${src.slice(prefix.length)}`, bytes);
+  const response = await put(options, `/content?format=prosemirror&force=${!!options.force}`, JSON.stringify(doc));
+  const result: Imported = await response.json();
+  return { length: result.length, lost: [...lost.lines(), ...result.lost] };
+}
+
+const alreadyExists = 409;
+const hasOtherText = 428;
+
+async function put({ url, token, name }: ImportOptions, path: string, body?: BodyInit, harmless: number[] = []) {
+  const manuscript = `${url.replace(/\/$/, "")}/v1/manuscripts/${encodeURIComponent(name)}`;
+  const headers = { Authorization: `Bearer ${token.trim()}` };
+  const response = await fetch(manuscript + path, { method: "PUT", headers, body });
+  if (response.ok || harmless.includes(response.status)) return response;
+  if (response.status === hasOtherText)
+    throw new Error(`stet: ${name} has other text already; use force to replace it`);
+  const answer = await response.json().catch(() => ({ error: `${url} answered HTTP ${response.status}` }));
+  throw new Error(`stet: ${answer.error}`);
+}
+
+/** Replaces each `data:` URL of an image that can be stored by a reference, and returns the images. */
+async function takeOutImages(doc: TreeNode) {
+  const images = new Map<string, Uint8Array<ArrayBuffer>>();
+  for (const { attrs } of descendants(doc)) {
+    if (typeof attrs?.src !== "string" || !attrs.src.startsWith("data:")) continue;
+    const decoded = await fetch(attrs.src).then(
+      (response) => response.arrayBuffer(),
+      () => new ArrayBuffer(0),
+    );
+    const bytes = new Uint8Array(decoded);
+    if (!typeOf(bytes) || bytes.length > maxImageBytes) continue;
+    const src = await sourceOf(bytes);
+    images.set(src, bytes);
+    attrs.src = src;
+  }
+  return images;
+}
+
+/** A little under what a mark can hold. Any value but a string is stored as a string of JSON. */
+const maxValueBytes = 16_000;
+const isOversized = (value: unknown) =>
+  new Blob([JSON.stringify(typeof value === "string" ? value : (JSON.stringify(value) ?? ""))]).size > maxValueBytes;
+
+function dropOversizedAttributes(doc: TreeNode, lost: Losses) {
+  for (const node of descendants(doc)) {
+    for (const { type, attrs = {} } of [node, ...(node.marks ?? [])]) {
+      for (const name in attrs) {
+        if (!isOversized(attrs[name])) continue;
+        lost.add(`the attribute "${name}" of ${type} was left out, as it is over 16 kB`);
+        delete attrs[name];
+      }
+    }
+  }
+}

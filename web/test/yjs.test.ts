@@ -1,0 +1,177 @@
+// Documents made by real Yjs and y-prosemirror go into a real server, and are read back by the binding.
+
+import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { Fragment, Schema, type Node } from "prosemirror-model";
+import { schema as basic } from "prosemirror-schema-basic";
+import { addListNodes } from "prosemirror-schema-list";
+import { prosemirrorToYDoc, yXmlFragmentToProseMirrorRootNode } from "y-prosemirror";
+import * as Y from "yjs";
+import type * as Package from "../src/node.js";
+import { Codec } from "../src/prosemirror/codec.js";
+import { TreeReader } from "../src/prosemirror/read.js";
+import { importYjs } from "../src/yjs/index.js";
+import { newDir, seeded, Server } from "./harness.js";
+import { Generator, seeds } from "./random.js";
+import { fullSchema } from "./schemas.js";
+
+const { connect }: typeof Package = await import(new URL("../lib/node.js", import.meta.url).href);
+
+let server: Server;
+let stet: Package.Stet;
+
+before(async () => {
+  server = await new Server().start();
+  stet = connect({ url: server.url, token: server.admin, database: newDir() });
+});
+after(async () => {
+  await stet.close();
+  await server.kill();
+});
+
+const into = (name: string) => ({ url: server.url, token: server.admin, name });
+const exported = async (name: string, format: string) =>
+  (await server.api("GET", name, `/content?format=${format}`)).trim();
+
+async function shownWith(schema: Schema, name: string): Promise<Node> {
+  const manuscript = await stet.open(name);
+  const { top } = new TreeReader(new Codec(schema)).read(manuscript.lines.all);
+  await manuscript.close();
+  return schema.topNodeType.create(null, Fragment.from(top.map(({ node }) => node)));
+}
+
+function runCommand(name: string, updates: Uint8Array[], ...flags: string[]) {
+  const files = updates.map((update) => {
+    const file = join(newDir(), "update");
+    writeFileSync(file, update);
+    return file;
+  });
+  const env = { ...process.env, STET_SERVER: server.url, STET_TOKEN: server.admin };
+  const command = join(import.meta.dirname, "../lib/yjs/command.js");
+  return spawnSync(process.execPath, [command, name, ...files, ...flags], { env, encoding: "utf8" });
+}
+
+test("random documents with every Tiptap extension read as y-prosemirror reads them, or the loss is reported", async (t) => {
+  let exact = 0;
+  const todo = seeds(60);
+  for (const seed of todo) {
+    const fragment = prosemirrorToYDoc(new Generator(fullSchema, seeded(seed)).doc(), "default").getXmlFragment(
+      "default",
+    );
+    const { lost } = await importYjs(fragment, { ...into(`random ${seed}`), force: true });
+    const want = yXmlFragmentToProseMirrorRootNode(fragment, fullSchema);
+    const got = await shownWith(fullSchema, `random ${seed}`);
+    // Like every import, this keeps only links to the web, mail and telephones.
+    if (lost.length > 0 && JSON.stringify(want).includes("ftp://")) {
+      assert.match(lost.join(), /^addresses that are unsafe/, `seed ${seed}`);
+      assert.equal(got.textContent, want.textContent, `seed ${seed}`);
+      continue;
+    }
+    assert.deepEqual(lost, [], `seed ${seed}`);
+    if (!got.eq(want)) assert.deepEqual(got.toJSON(), want.toJSON(), `seed ${seed}`);
+    exact++;
+  }
+  t.diagnostic(`${exact} of ${todo.length} were exact`);
+  assert.ok(exact > todo.length / 2);
+});
+
+test("the command takes ProseMirror's own schema, stores images, and says what it leaves out", async () => {
+  const schema = new Schema({
+    nodes: addListNodes(basic.spec.nodes, "paragraph block*", "block"),
+    marks: basic.spec.marks,
+  });
+  const gif = `data:image/gif;base64,${btoa("GIF89a" + "x".repeat(50_000))}`;
+  const paragraph = (...content: Node[]) => schema.node("paragraph", null, content);
+  const ydoc = prosemirrorToYDoc(
+    schema.node("doc", null, [
+      schema.node(
+        "ordered_list",
+        { order: 7 },
+        schema.node("list_item", null, paragraph(schema.text("Tea", [schema.mark("strong")]))),
+      ),
+      paragraph(schema.node("image", { src: gif, title: "long ".repeat(4000) })),
+      paragraph(schema.text("Run", [schema.mark("link", { href: "javascript:alert(1)" })])),
+    ]),
+  );
+  ydoc.getMap("settings").set("font", "serif");
+
+  const { status, stderr } = runCommand("basic", [Y.encodeStateAsUpdate(ydoc)]);
+  assert.equal(status, 0, stderr);
+  assert.match(stderr, /^Not kept: .*"title" of image.*\nNot kept: .*unsafe.*\nNot kept: .*"settings".*\n$/);
+  const html = await exported("basic", "html");
+  assert.match(html, /<ol start="7">\s*<li>\s*(<p>)?<strong>Tea</);
+  assert.ok(html.includes(gif) && !html.includes("javascript"));
+  assert.match(String(await shownWith(schema, "basic")), /ordered_list\(list_item\(paragraph\(strong\("Tea"/);
+});
+
+test("Quill's lines become headings, lists, quotations, code and tables", async () => {
+  const text = new Y.Doc().getText("quill");
+  const line = (insert: string, attributes: object) => [{ insert }, { insert: "\n", attributes }];
+  text.applyDelta([
+    ...line("Stores", { header: 2 }),
+    { insert: "Plain 😀\n" },
+    { insert: "Bold", attributes: { bold: true, link: "https://example.org/" } },
+    { insert: "2", attributes: { script: "super" } },
+    { insert: { image: "https://example.org/map.png" } },
+    { insert: new Y.Map() },
+    { insert: "\n", attributes: { align: "center" } },
+    ...line("Tea", { list: "bullet" }),
+    ...line("Green", { list: "ordered", indent: 1 }),
+    ...line("Maps", { list: "bullet" }),
+    ...line("Pack", { list: "checked" }),
+    ...line("Said", { blockquote: true }),
+    ...["a = 1", "", "b = 2"].flatMap((code) => line(code, { "code-block": "python" })),
+    ...["r1", "r1", "r2", "r2"].flatMap((row, i) => line(`${i}`, { table: row })),
+    { insert: "End\n" },
+  ]);
+  const { lost } = await importYjs(text, into("quill"));
+  assert.deepEqual(lost, ["shared types embedded in the text were left out"]);
+  const inlineImages = new Schema({
+    ...fullSchema.spec,
+    nodes: fullSchema.spec.nodes.update("image", { ...fullSchema.nodes.image.spec, inline: true, group: "inline" }),
+  });
+  const doc = await shownWith(inlineImages, "quill");
+  assert.deepEqual(doc.children.map(String), [
+    'heading("Stores")',
+    'paragraph("Plain 😀")',
+    'paragraph(link(bold("Bold")), superscript("2"), image)',
+    'bulletList(listItem(paragraph("Tea"), orderedList(listItem(paragraph("Green")))), listItem(paragraph("Maps")))',
+    'taskList(taskItem(paragraph("Pack")))',
+    'blockquote(paragraph("Said"))',
+    'codeBlock("a = 1\\n\\nb = 2")',
+    'table(tableRow(tableCell(paragraph("0")), tableCell(paragraph("1"))), tableRow(tableCell(paragraph("2")), tableCell(paragraph("3"))))',
+    'paragraph("End")',
+  ]);
+  const attributes = [doc.child(0).attrs.level, doc.child(2).attrs.textAlign, doc.child(4).child(0).attrs.checked];
+  assert.deepEqual(attributes, [2, "center", true]);
+});
+
+test("the command reads a series of updates in either encoding, and refuses what would lose text", async () => {
+  const ydoc = new Y.Doc();
+  const [first, second]: Uint8Array[][] = [[], []];
+  ydoc.on("update", (update) => first.push(update));
+  ydoc.on("updateV2", (update) => second.push(update));
+  ydoc.getText("notes").insert(0, "Let it go");
+  ydoc.getText("notes").delete(7, 2);
+  ydoc.getText("notes").insert(7, "stand");
+  ydoc.getText("title").insert(0, "Other");
+
+  const refused = (result: ReturnType<typeof runCommand>, reason: RegExp) => {
+    assert.equal(result.status, 1);
+    assert.match(result.stderr, reason);
+  };
+  refused(runCommand("notes", first), /choose one of \["notes","title"\] with --field/);
+  refused(runCommand("notes", [first[0], first[3]], "--field", "notes"), /depend on missing ones/);
+  refused(runCommand("notes", [first[0].subarray(0, 15)]), /is not a Yjs update/);
+
+  for (const updates of [first, second]) {
+    assert.equal(runCommand("notes", updates, "--field", "notes").status, 0);
+    assert.equal(await exported("notes", "markdown"), "Let it stand");
+  }
+  refused(runCommand("notes", first, "--field", "title"), /has other text already/);
+  assert.equal(runCommand("notes", first, "--field", "title", "--force").status, 0);
+  assert.equal(await exported("notes", "markdown"), "Other");
+});
