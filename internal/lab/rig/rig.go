@@ -116,8 +116,11 @@ func (r *Rig) Must(err error) {
 	}
 }
 
-// newHost returns a loopback address that nothing uses, with a colon after it.
-func (r *Rig) newHost() string { return fmt.Sprint(r.subnet, r.hosts.Add(1), ":") }
+// NewAddress returns a loopback address that nothing uses.
+func (r *Rig) NewAddress() string { return fmt.Sprint(r.subnet, r.hosts.Add(1)) }
+
+// newHost returns such an address with a colon after it.
+func (r *Rig) newHost() string { return r.NewAddress() + ":" }
 
 // Run runs a stet command to its end, and returns all that it printed. If that takes longer than limit, the command
 // is killed and the error is context.DeadlineExceeded.
