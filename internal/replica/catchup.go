@@ -159,6 +159,9 @@ func (m *Manuscript) catchUp(answer protocol.Answer) error {
 		return errMustAsk
 	}
 
+	if m.options.CatchingUp != nil && (v.misfit != fits || m.bringsEdits(answer)) {
+		defer m.options.CatchingUp(v.misfit == fits)()
+	}
 	if answer.ByLog && v.misfit == fits && next.Ledger.Checkpoint <= old.Index {
 		err = m.state.Doc.Batch(func() error { return archive.Each(old.Index, archive.Last(), m.apply) })
 	} else {
@@ -175,6 +178,19 @@ func (m *Manuscript) catchUp(answer protocol.Answer) error {
 	m.outbox.forgetReceipts()
 	m.enter(following)
 	return nil
+}
+
+// bringsEdits reports whether an answer may change the text. Its entries have been read once already.
+func (m *Manuscript) bringsEdits(answer protocol.Answer) bool {
+	if !answer.ByLog {
+		return true
+	}
+	found := false
+	_ = answer.Archive.Each(m.state.Ledger.Index, answer.Archive.Last(), func(e *manuscriptlog.Entry) error {
+		found = found || e.Kind == manuscriptlog.Edits
+		return nil
+	})
+	return found
 }
 
 // preview returns the state that an answer leads to. If the answer is by the log, that has only its ledger so far.

@@ -49,6 +49,10 @@ type Options struct {
 	// on any goroutine and without its lock, and then calls FinishCut, or Touch on a Laptop.
 	Cutting func(*text.Cut)
 
+	// CatchingUp, if set, is called before the laptop takes in the edits that it has missed, and done afterwards. Its own
+	// unsent edits are merged with those exactly, or else by the fallback.
+	CatchingUp func(exactly bool) (done func())
+
 	OnNotice   func(Notice)
 	OnPresence func(protocol.Presence)
 	OnEntry    func(index uint64, e *manuscriptlog.Entry) // each entry received; a snapshot skips some

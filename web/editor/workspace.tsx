@@ -8,6 +8,7 @@ import type { Manuscript, Signatures, Stet } from "../src/browser.js";
 import { LongText, StetExtension } from "../src/tiptap.js";
 
 import { isNew, setNew, writerName, type Account } from "./account.js";
+import { AwayBanner, AwayPanel, useAwayReport } from "./away.js";
 import { CommentsPanel, Margin, useComments } from "./comments.js";
 import { content, rules } from "./content.js";
 import { Files } from "./files.js";
@@ -115,9 +116,10 @@ function Open({
 }: Props & { doc: Manuscript; notes: Manuscript }) {
   const editor = useMemo(() => makeEditor(doc), []);
   const page = useRef<HTMLDivElement>(null);
-  const [panel, setPanel] = useState<"comments" | "storage" | "share" | "files" | "versions" | "recovered">();
+  const [panel, setPanel] = useState<"comments" | "storage" | "share" | "files" | "versions" | "recovered" | "away">();
   const comments = useComments(editor, notes, signatures, () => writerName(account));
   const recovered = useRecovered(doc);
+  const missed = useAwayReport(doc);
   useLayoutEffect(() => {
     page.current!.append(editor.view.dom);
     if (!matchMedia("(pointer: coarse)").matches) editor.view.focus();
@@ -153,6 +155,7 @@ function Open({
       <Notices doc={doc} notes={notes}>
         <UnsentBanners account={account} unsent={elsewhere} />
         <RecoveredBanner paragraphs={recovered} onReview={toggle("recovered")} />
+        {panel !== "away" && <AwayBanner doc={doc} report={missed} onReview={toggle("away")} />}
       </Notices>
       <div class="scroller">
         <div class="sheet">
@@ -163,6 +166,7 @@ function Open({
       {panel === "comments" && <CommentsPanel comments={comments} onClose={close} />}
       {panel === "storage" && <StoragePanel doc={doc} account={account} stet={stet} notes={notes} onClose={close} />}
       {panel === "recovered" && <RecoveredPanel doc={doc} paragraphs={recovered} editor={editor} onClose={close} />}
+      {panel === "away" && <AwayPanel doc={doc} editor={editor} report={missed} onClose={close} />}
       {panel === "versions" && <Versions doc={doc} account={account} onClose={close} />}
       {panel === "files" && <Files doc={doc} notes={notes} account={account} onClose={close} />}
       {panel === "share" && <Share doc={doc} account={account} onClose={close} />}

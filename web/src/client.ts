@@ -5,6 +5,7 @@ import type { MarkType, Reply, Request, Setup, Summary } from "./messages.js";
 import { Renewal } from "./renewal.js";
 import { readToken, tokenFor } from "./token.js";
 
+export type { AwayReport, Part, Passage, Stray } from "./away.js";
 export type { Attributes, Delta, Op } from "./delta.js";
 export type { Change, Manuscript, Status } from "./manuscript.js";
 export type { Copy, MarkType, Notice, Peer, Storage, Summary } from "./messages.js";
@@ -133,7 +134,8 @@ export class Stet {
       const owner = {
         images: this.#images,
         send: (request: Request) => this.#send(request),
-        call: <T>(op: "storage" | "copies" | "keepOffline") => this.#call<T>({ op, call: ++this.#serial, name }),
+        call: <T>(op: "storage" | "copies" | "keepOffline" | "away") =>
+          this.#call<T>({ op, call: ++this.#serial, name }),
         forget: (manuscript: Manuscript) => void this.#manuscripts.delete(manuscript),
       };
       const manuscript: Manuscript = new Manuscript(name, owner, (error) => {

@@ -1,3 +1,4 @@
+import type { AwayReport } from "./away.js";
 import { normalize, textOf, transform, transformPosition, type Attributes, type Delta } from "./delta.js";
 import type { Images } from "./images/index.js";
 import { imagesIn, isStoredImage } from "./images/source.js";
@@ -6,7 +7,7 @@ import type { Copy, EngineStatus, Event, MarkType, Notice, Peer, Request, Storag
 
 export interface Change {
   patch: Delta;
-  /** `undo` is for a redo too. `remote` includes other tabs. */
+  /** `undo` is for a redo and a `carry` too. `remote` includes other tabs. */
   source: "local" | "undo" | "remote";
 }
 
@@ -36,7 +37,7 @@ interface Events {
 export interface Owner {
   images: Images;
   send(request: Request): void;
-  call<T>(op: "storage" | "copies" | "keepOffline"): Promise<T>;
+  call<T>(op: "storage" | "copies" | "keepOffline" | "away"): Promise<T>;
   forget(manuscript: Manuscript): void;
 }
 
@@ -75,6 +76,7 @@ export class Manuscript {
     canUndo: false,
     canRedo: false,
     cut: 0,
+    away: 0,
   };
   #announced = "";
   #unheard: Notice[] = [];
@@ -211,6 +213,24 @@ export class Manuscript {
   /** The versions that this laptop kept aside before each fallback, oldest first. */
   copies(): Promise<Copy[]> {
     return this.#owner.call("copies");
+  }
+
+  /**
+   * What the writer has missed, and has not dismissed. The laptop keeps track of this once it has been asked for the
+   * first time. Ask again when `status.away` changes.
+   */
+  away(): Promise<AwayReport> {
+    return this.#owner.call("away");
+  }
+
+  /** Makes a stray's edits in the moved passage, or else moves what it typed to a position. The result arrives as a change. */
+  carry(stray: number, to?: number): Promise<void> {
+    return this.#submit({ op: "carry", ...this.#header(), stray, to }, []);
+  }
+
+  /** Takes others' changes, or some strays, out of the report. The text stays as it is. */
+  dismiss({ changes = false, strays = [] }: { changes?: boolean; strays?: number[] }): void {
+    this.#owner.send({ op: "dismiss", ...this.#header(), changes, strays });
   }
 
   /** Adds a listener, and returns a function that removes it. */

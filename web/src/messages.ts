@@ -10,7 +10,9 @@ export type Request =
   | { op: "edit"; session: string; seen: number; patch: Delta; group: boolean; types?: Record<string, MarkType> }
   | { op: "select"; session: string; seen: number; selection: [number, number] }
   | { op: "seen" | "undo" | "redo" | "close"; session: string; seen: number }
-  | { op: "storage" | "copies" | "keepOffline"; call: number; name: string }
+  | { op: "carry"; session: string; seen: number; stray: number; to?: number }
+  | { op: "dismiss"; session: string; seen: number; changes: boolean; strays: number[] }
+  | { op: "storage" | "copies" | "keepOffline" | "away"; call: number; name: string }
   | { op: "leave"; call: number; name: string; discard: boolean }
   | { op: "list"; call: number }
   | { op: "resumed" }
@@ -64,6 +66,8 @@ export interface EngineStatus {
   canRedo: boolean;
   /** The newest cut that this laptop has. */
   cut: number;
+  /** A number that changes whenever `away()` has more or less to tell. */
+  away: number;
   /** Why the manuscript is not syncing, if the service gave a reason. */
   error?: string;
 }

@@ -85,6 +85,10 @@ type request struct {
 	Group                          bool
 	Types                          text.Types
 	Selection                      [2]int
+	Changes                        bool
+	Stray                          int
+	Strays                         []int
+	To                             *int
 }
 
 // Request takes a message from a tab.
@@ -116,6 +120,15 @@ func (e *Engine) Request(tab string, message []byte) error {
 				e.answer(tab, r.Call, nil, m.err)
 			} else {
 				e.answer(tab, r.Call, m.storage(), nil)
+			}
+		})
+	case "away":
+		m := e.manuscript(r.Name)
+		m.whenLoaded(func() {
+			if m.err != nil {
+				e.answer(tab, r.Call, nil, m.err)
+			} else {
+				e.answer(tab, r.Call, m.viewReport(), nil)
 			}
 		})
 	case "keepOffline":
@@ -209,6 +222,7 @@ type manuscript struct {
 	changes  []delta.Delta // that no session has been given yet
 	unheard  [][]byte      // notices for the next page that opens it
 	presence
+	absence
 	keeper
 }
 
@@ -239,7 +253,7 @@ func (e *Engine) Loaded(name string, writes [][]byte, sessions []byte, access Ac
 		opened, err = replica.Open(writes, replica.Options{
 			Name: e.config.Name, ReadOnly: access.ReadOnly, Types: e.config.Types, OnNotice: m.notice, OnPresence: m.hear,
 			PinExpiry: time.Duration(e.config.PinExpiryDays * 24 * float64(time.Hour)),
-			MarkLimit: e.config.MarkLimit, Cutting: m.cutting, Random: e.random,
+			MarkLimit: e.config.MarkLimit, Cutting: m.cutting, CatchingUp: m.catchingUp, Random: e.random,
 		})
 	})
 	m.whenIdle(func() {
@@ -300,7 +314,7 @@ func (m *manuscript) notice(n replica.Notice) {
 		for _, s := range m.attached {
 			s.queue(noticeOf(kind, n.Reason))
 		}
-		if !slices.ContainsFunc(m.attached, func(s *session) bool { return !s.dormant }) {
+		if !m.hasPage() {
 			m.unheard = append(m.unheard[max(0, len(m.unheard)-9):], noticeOf(kind, n.Reason))
 		}
 	}
@@ -471,6 +485,7 @@ func (m *manuscript) tend() {
 		m.giveUp()
 		m.tendAccess()
 		m.publish(nil)
+		m.tendAbsence()
 		m.tendPresence()
 		m.tendSnapshot()
 	}

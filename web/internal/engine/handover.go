@@ -7,6 +7,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/recovered"
 	"github.com/stetsync/stet/internal/replica"
+	"github.com/stetsync/stet/web/internal/away"
 )
 
 // A page in another tab outlives this engine. So its session is stored with every write, and it hears of nothing that is
@@ -25,7 +26,13 @@ type thread struct {
 	Compared  int            // the last that was merged by paragraphs
 }
 
-// A keeper stores a manuscript's sessions, in keeps that are numbered from 1.
+// kept is what one keep holds.
+type kept struct {
+	Threads []thread     `json:",omitempty"`
+	Report  *away.Report `json:",omitempty"`
+}
+
+// A keeper stores a manuscript's sessions and its report, in keeps that are numbered from 1.
 type keeper struct {
 	issued, kept uint64
 	wanted       bool // an event waits for the next
@@ -47,14 +54,14 @@ func (m *manuscript) keep(wrote bool) {
 			threads = append(threads, s.thread)
 		}
 	}
-	if len(threads) == 0 && !m.any && !m.wanted {
+	if len(threads) == 0 && !m.any && !m.wanted && m.report == nil {
 		return
 	}
 	if w, ok := m.laptop.Flush(); ok {
 		m.engine.host.Write(replica.DocWrite{Name: m.name, Write: w})
 	}
 	m.issued, m.wanted, m.any = m.issued+1, false, len(threads) > 0
-	m.engine.host.Keep(m.name, m.issued, marshal(threads))
+	m.engine.host.Keep(m.name, m.issued, marshal(kept{threads, m.report}))
 }
 
 // Kept reports that what Host.Keep was given is on disk.
@@ -66,14 +73,16 @@ func (e *Engine) Kept(name string, number uint64) {
 
 // restore takes up the sessions of the engine before this one.
 func (m *manuscript) restore(stored []byte) {
-	var threads []thread
-	if json.Unmarshal(stored, &threads) != nil {
+	var k kept
+	if json.Unmarshal(stored, &k) != nil {
 		return
 	}
-	for _, t := range threads {
+	m.report = k.Report
+	m.watch()
+	for _, t := range k.Threads {
 		(&session{manuscript: m, thread: t, dormant: true}).attach()
 	}
-	m.any = len(threads) > 0
+	m.any = len(k.Threads) > 0
 }
 
 // resumed notes that a tab has asked for all the sessions that it wants from this engine, or has gone.

@@ -45,6 +45,7 @@ type status struct {
 	CanUndo     bool   `json:"canUndo"`
 	CanRedo     bool   `json:"canRedo"`
 	Cut         uint32 `json:"cut"`
+	Away        int    `json:"away"`
 	Error       string `json:"error,omitempty"`
 }
 
@@ -88,7 +89,7 @@ func (s *session) open(r request) {
 func (s *session) attach() {
 	m := s.manuscript
 	s.opened, m.attached = true, append(m.attached, s)
-	m.laptop.Doc().Watch(func(patch delta.Delta) { m.changes = append(m.changes, patch) })
+	m.watch()
 }
 
 func (s *session) fail(err error) {
@@ -102,8 +103,9 @@ func (s *session) close() {
 	delete(s.engine.sessions, [2]string{s.Tab, s.id})
 	s.attached = slices.DeleteFunc(s.attached, func(other *session) bool { return other == s })
 	if s.opened && len(s.attached) == 0 {
-		s.laptop.Doc().Watch(nil)
-		s.changes, s.presence = nil, presence{}
+		s.publish(nil)
+		s.watch()
+		s.presence = presence{}
 		s.engine.Announce(s.name, []byte{})
 	}
 	s.wanted = s.wanted || s.opened && s.any && s.outlivesEngine()
@@ -128,6 +130,10 @@ func (s *session) handle(r request) {
 		s.travel(s.undo.Undo)
 	case "redo":
 		s.travel(s.undo.Redo)
+	case "carry":
+		s.carryStray(r)
+	case "dismiss":
+		s.dismiss(r)
 	case "select":
 		for _, patch := range s.Unseen {
 			r.Selection = moved(r.Selection, patch)
@@ -187,8 +193,8 @@ func formatted(patch delta.Delta, doc *text.Doc) (parts []passage) {
 	return parts
 }
 
-// travel takes a step of undo or redo, which the page has yet to see.
-func (s *session) travel(step func(delta.Source) delta.Delta) {
+// travel takes a step that the page has yet to see, such as an undo, and reports whether it could.
+func (s *session) travel(step func(delta.Source) delta.Delta) bool {
 	before := s.laptop.Doc().Exact()
 	err := s.edit(step(before))
 	if made := s.publish(s); len(made) > 0 {
@@ -198,6 +204,7 @@ func (s *session) travel(step func(delta.Source) delta.Delta) {
 		s.undo = delta.Undo{}
 	}
 	s.acknowledge(err)
+	return err == nil
 }
 
 func (m *manuscript) edit(patch delta.Delta) error {
@@ -215,6 +222,7 @@ func (m *manuscript) publish(author *session) delta.Delta {
 	if m.changes = nil; len(patch) == 0 {
 		return nil
 	}
+	m.noteChange(patch, author == nil)
 	if author == nil && tooBulky(patch) {
 		m.failSessions(errTooBulky)
 		return nil
@@ -337,7 +345,7 @@ func (s *session) deliver() {
 		Connected: s.engine.Online() && now.Refusal == nil, CaughtUp: now.Following && s.kept >= s.caughtUpAt && !s.withheld,
 		Waiting: now.Unsaved, ReadOnly: s.access.ReadOnly || !s.laptop.CanEdit(), Missing: s.blank,
 		PinExpires: now.PinExpires, CommentOnly: now.CommentOnly, MarksHidden: s.laptop.Doc().MarksHidden(),
-		CanUndo: s.undo.CanUndo(), CanRedo: s.undo.CanRedo(), Cut: s.laptop.Doc().Cut(),
+		CanUndo: s.undo.CanUndo(), CanRedo: s.undo.CanRedo(), Cut: s.laptop.Doc().Cut(), Away: s.reportRevision(),
 	}
 	if why := s.refusal(); why != nil {
 		status.Error = why.Reason

@@ -127,6 +127,14 @@ const bindings = new WeakMap<EditorView, Binding>();
 /** Fills a new view now. Otherwise that happens in a microtask, and replaces whatever was put in the view before then. */
 export const load = (view: EditorView): void => bindings.get(view)?.load();
 
+/** Turns an offset in the manuscript, such as `Manuscript.away` gives, into a position in a view's document. */
+export const positionAt = (view: EditorView, offset: number): number =>
+  bindings.get(view)?.layout?.toPosition(offset) ?? 0;
+
+/** Turns a position in a view's document into an offset in the manuscript. */
+export const offsetAt = (view: EditorView, position: number): number =>
+  bindings.get(view)?.layout?.toOffset(position) ?? 0;
+
 class Binding {
   readonly #view: EditorView;
   readonly #manuscript: Manuscript;
@@ -159,6 +167,10 @@ class Binding {
     ];
     bindings.set(view, this);
     queueMicrotask(() => this.load()); // a view cannot dispatch while it is being made
+  }
+
+  get layout() {
+    return this.#layout;
   }
 
   load() {

@@ -14,7 +14,7 @@ export interface Write {
   replace: boolean;
   /** A Delta, as JSON, to be kept aside. */
   copy?: string;
-  /** In place of data: the open sessions, for the next engine. They are numbered apart, and replace the last. */
+  /** In place of data: the open sessions and the report of absences, for the next engine. They are numbered apart, and replace the last. */
   sessions?: string;
   /** In place of data: a Summary, as JSON. It replaces the last. */
   summary?: string;
@@ -25,8 +25,7 @@ export interface Disk {
   summaries(): Promise<Summary[]>;
   read(name: string): Promise<Uint8Array[]>;
   copies(name: string): Promise<Copy[]>;
-  /** Only where a page can outlive its engine. */
-  sessions?(name: string): Promise<string | undefined>;
+  sessions(name: string): Promise<string | undefined>;
   /** Makes all of the writes or none, and resolves only when they would survive a loss of power. */
   commit(writes: Write[]): Promise<void>;
 }
@@ -209,7 +208,7 @@ export class Host {
   #read(name: string) {
     const { disk } = this.#platform;
     this.#loaded.add(name);
-    this.#inTurn(() => Promise.all([disk.read(name), disk.sessions?.(name)])).then(
+    this.#inTurn(() => Promise.all([disk.read(name), disk.sessions(name)])).then(
       ([writes, sessions = ""]) => this.#call((engine) => engine.loaded(name, writes, sessions, this.#accessTo(name))),
       (error) => this.#call((engine) => engine.unreadable(name, describe(error))),
     );

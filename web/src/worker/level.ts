@@ -2,7 +2,7 @@ import { ClassicLevel } from "classic-level";
 import type { Disk } from "./host.js";
 
 // A key is "w" for a write or "c" for a copy, a manuscript's name, "\0", and a number that rises.
-// A manuscript's summary is under "s" and its name.
+// A manuscript's summary is under "s" and its name, and its sessions under "k" and its name.
 const keyOf = (kind: string, name: string, n: number) => `${kind}${name}\0${String(n).padStart(16, "0")}`;
 const allOf = (kind: string, name: string) => ({ gt: `${kind}${name}\0`, lt: `${kind}${name}\x01` });
 const numberIn = (key: string) => Number(key.slice(-16));
@@ -34,17 +34,20 @@ export async function openLevel(directory: string): Promise<Disk & { close(): Pr
       const entries = await db.iterator(allOf("c", name)).all();
       return entries.map(([key, json]) => ({ time: numberIn(key), delta: JSON.parse(new TextDecoder().decode(json)) }));
     },
+    sessions: (name) => db.get<string, string>(`k${name}`, { valueEncoding: "utf8" }),
     async commit(writes) {
       const batch = db.batch();
       const starts = new Map<string, number>();
-      for (const { name, data, replace, copy, summary } of writes) {
+      for (const { name, data, replace, copy, sessions, summary } of writes) {
         const log = logs.get(name)!;
         if (replace) {
           for (let n = log.first; n < log.next; n++) batch.del(keyOf("w", name, n));
           starts.set(name, log.next);
+          batch.del(`k${name}`);
         }
         if (replace && !data) batch.del(`s${name}`);
         if (summary) batch.put(`s${name}`, new TextEncoder().encode(summary));
+        if (sessions) batch.put(`k${name}`, new TextEncoder().encode(sessions));
         if (data) batch.put(keyOf("w", name, log.next++), data);
         if (copy) batch.put(keyOf("c", name, Date.now()), new TextEncoder().encode(copy));
       }

@@ -1,0 +1,166 @@
+// "While you were away": a banner while the laptop has something to tell, and a panel in which to go through it.
+
+import type { Editor } from "@tiptap/core";
+import { ArrowDown, X } from "lucide";
+import { useEffect, useState } from "preact/hooks";
+import type { AwayReport, Manuscript, Part, Stray } from "../src/browser.js";
+import { offsetAt, positionAt } from "../src/prosemirror/index.js";
+import { reveal } from "./reveal.js";
+import { Icon, Panel, plural, Tool } from "./ui.js";
+
+/** The manuscript's report, or undefined while there is nothing to tell. */
+export function useAwayReport(doc: Manuscript): AwayReport | undefined {
+  const [report, setReport] = useState<AwayReport>();
+  useEffect(() => {
+    let revision = doc.status.away;
+    const ask = () => void doc.away().then(setReport, () => {});
+    ask();
+    return doc.on("status", ({ away }) => {
+      if (away !== revision) ask();
+      revision = away;
+    });
+  }, [doc]);
+  return report && report.changes.length + report.strays.length > 0 ? report : undefined;
+}
+
+const dismissAll = (doc: Manuscript, { strays }: AwayReport) =>
+  doc.dismiss({ changes: true, strays: strays.map(({ id }) => id) });
+
+const howMany = (n: number, more: boolean, thing: string) => (more ? "over " : "") + plural(n, thing);
+
+function summaryOf({ changes, strays, moreChanges, moreStrays }: AwayReport): string {
+  const changed = `others changed ${howMany(changes.length, moreChanges, "passage")}`;
+  const landed = `${howMany(strays.length, moreStrays, "edit")} landed in text that was moved or deleted`;
+  if (strays.length === 0) return `${changed}.`;
+  return changes.length === 0 ? `${landed}.` : `${changed}, and ${landed}.`;
+}
+
+export function AwayBanner({ doc, report, onReview }: { doc: Manuscript; report?: AwayReport; onReview(): void }) {
+  if (!report) return null;
+  return (
+    <div class={report.strays.length > 0 ? "away-banner strays" : "away-banner"} role="status">
+      <p>
+        <b>While you were away,</b> {summaryOf(report)}
+      </p>
+      <button onClick={onReview}>See what changed</button>
+      <Tool icon={X} label="Dismiss what changed" onClick={() => dismissAll(doc, report)} />
+    </div>
+  );
+}
+
+interface Props {
+  doc: Manuscript;
+  editor: Editor;
+}
+
+type Range = { from: number; to: number };
+
+/** The text may have changed since the report was fetched, so a place is picked from a fresh one. */
+async function show({ doc, editor }: Props, pick: (report: AwayReport) => Range | undefined) {
+  const range = pick(await doc.away());
+  if (!range) return;
+  reveal(editor, positionAt(editor.view, range.from), positionAt(editor.view, range.to));
+  editor.view.focus();
+}
+
+export function AwayPanel({ report, onClose, ...props }: Props & { report?: AwayReport; onClose(): void }) {
+  useEffect(() => void (report || onClose()), [report]);
+  if (!report) return null;
+  const { changes, strays } = report;
+  const showChange = (i: number) =>
+    show(props, (fresh) => {
+      const alike = fresh.changes.find(({ parts }) => JSON.stringify(parts) === JSON.stringify(changes[i].parts));
+      return fresh.changes.length === changes.length ? fresh.changes[i] : (alike ?? fresh.changes[i]);
+    });
+  return (
+    <Panel title="While you were away" onClose={onClose}>
+      {strays.length > 0 && (
+        <>
+          <h3>Edits that were left behind</h3>
+          <p class="hint">Nothing is lost: the words are where their passage used to be.</p>
+          {strays.map((stray) => (
+            <StrayCard key={stray.id} stray={stray} {...props} />
+          ))}
+          {report.moreStrays && <p class="hint">There were more than can be listed.</p>}
+        </>
+      )}
+      {changes.length > 0 && (
+        <>
+          <h3>What others changed</h3>
+          {changes.map(({ parts }, i) => (
+            <Quote class="card change" parts={parts} onClick={() => showChange(i)} />
+          ))}
+          {report.moreChanges && <p class="hint">There were more, further on. Versions can compare the whole text.</p>}
+        </>
+      )}
+      <footer>
+        <button onClick={() => dismissAll(props.doc, report)}>Dismiss all</button>
+      </footer>
+    </Panel>
+  );
+}
+
+function headlineOf({ mine, moved }: Stray): string {
+  const fate = moved ? "moved" : "deleted or rewritten";
+  return mine ? `You edited a passage that has been ${fate}` : `Somebody edited a passage that you have ${fate}`;
+}
+
+function StrayCard({ stray, ...props }: Props & { stray: Stray }) {
+  const { doc, editor } = props;
+  const same = (report: AwayReport) => report.strays.find(({ id }) => id === stray.id);
+  const carry = (to?: number) =>
+    doc.carry(stray.id, to).then(
+      () => editor.view.focus(),
+      () => {}, // a refusal is also a notice
+    );
+  return (
+    <article class="card stray">
+      <header>
+        <b>{headlineOf(stray)}</b>
+        <Tool icon={X} label="Leave it as it is" onClick={() => doc.dismiss({ strays: [stray.id] })} />
+      </header>
+      <Quote parts={stray.was} onClick={() => show(props, (report) => same(report)?.left ?? same(report)?.moved)} />
+      {stray.moved && (
+        <>
+          <small>
+            <Icon of={ArrowDown} /> In its new place it would read
+          </small>
+          <Quote
+            parts={stray.moved.parts.filter(({ kind }) => kind !== "removed")}
+            onClick={() => show(props, (report) => same(report)?.moved)}
+          />
+        </>
+      )}
+      <p class="choices">
+        {doc.editable && stray.moved && (
+          <button class="primary" onClick={() => carry()}>
+            Carry it there
+          </button>
+        )}
+        {doc.editable && stray.left && (
+          <button
+            title="Moves the words to where the cursor is in the text"
+            onClick={() => carry(offsetAt(editor.view, editor.state.selection.head))}
+          >
+            Move to cursor
+          </button>
+        )}
+      </p>
+    </article>
+  );
+}
+
+const readable = (text: string) => text.replace(/[\n\u2028]/g, " ¶ ").replaceAll("\ufffc", "▣");
+
+const tags = { same: "span", added: "ins", removed: "del", formatted: "mark" } as const;
+
+function Quote({ parts, onClick, class: extra = "" }: { parts: Part[]; class?: string; onClick(): void }) {
+  return (
+    <button class={`quote ${extra}`} title="Show in the text" onClick={onClick}>
+      {parts.map(({ kind, text }) => {
+        const Tag = tags[kind];
+        return <Tag>{readable(text)}</Tag>;
+      })}
+    </button>
+  );
+}

@@ -1,0 +1,21 @@
+import type { Editor } from "@tiptap/core";
+import { TextSelection } from "prosemirror-state";
+
+/**
+ * Selects a range and scrolls to it. ProseMirror would scroll only if it had the focus, and only just far enough.
+ * `height` is where on the screen the range should be, from 0 at the top to 1 at the bottom.
+ */
+export function reveal(editor: Editor, from: number, to = from, height = 0.35) {
+  const { view, state } = editor;
+  const selection = TextSelection.between(state.doc.resolve(from), state.doc.resolve(to));
+  view.dispatch(state.tr.setSelection(selection));
+  const scroller = view.dom.closest(".scroller")!;
+  // In a long text the heights of far paragraphs are guesses, which are corrected over the next few frames.
+  const scroll = (framesLeft: number) => {
+    if (editor.isDestroyed || !editor.state.selection.eq(selection)) return;
+    const screen = scroller.getBoundingClientRect();
+    scroller.scrollTop += view.coordsAtPos(selection.from).top - screen.top - height * screen.height;
+    if (framesLeft > 0) requestAnimationFrame(() => scroll(framesLeft - 1));
+  };
+  scroll(4);
+}

@@ -1,0 +1,181 @@
+package engine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/text"
+	"github.com/stetsync/stet/web/internal/away"
+)
+
+// This file keeps a manuscript's "While you were away" report. It is the engine's job and not the page's, because a
+// laptop also catches up on manuscripts that no page has open. The report is stored with the sessions, so in the same
+// commit as the text that its positions are in.
+
+// briefBreak is how long an open manuscript can be out of touch before its writer counts as having been away.
+const briefBreak = 10 * time.Second
+
+type absence struct {
+	report   *away.Report  // nil until a page has asked for one
+	unseen   bool          // others' changes are going unseen,
+	plain    []rune        // and this is the text before the next of them
+	merging  bool          // the laptop is in the middle of catching up
+	seenTill time.Duration // the last time that a page showed the manuscript live; 0 for never
+}
+
+// hasPage reports whether the writer has the manuscript open.
+func (m *manuscript) hasPage() bool {
+	return slices.ContainsFunc(m.attached, func(s *session) bool { return !s.dormant })
+}
+
+// watch has the text report its changes, for as long as a session or the report needs them.
+func (m *manuscript) watch() {
+	if len(m.attached) > 0 || m.unseen || m.merging || m.report != nil && !m.report.Empty() {
+		m.laptop.Doc().Watch(func(patch delta.Delta) { m.changes = append(m.changes, patch) })
+	} else {
+		m.laptop.Doc().Watch(nil)
+	}
+}
+
+// setUnseen says whether the changes from now on are ones that the writer misses.
+func (m *manuscript) setUnseen(unseen bool) {
+	if unseen == m.unseen {
+		return
+	}
+	m.publish(nil)
+	m.unseen, m.plain = unseen, nil
+	if unseen {
+		m.plain = []rune(m.laptop.Doc().Text())
+	}
+	m.watch()
+}
+
+// tendAbsence follows others' changes while the laptop is online and no page has the manuscript open.
+func (m *manuscript) tendAbsence() {
+	following := m.laptop.Status().Following
+	if following && m.hasPage() {
+		m.seenTill = m.engine.now
+	}
+	m.setUnseen(m.report != nil && following && !m.hasPage())
+}
+
+// noteChange keeps the report in step with the text.
+func (m *manuscript) noteChange(patch delta.Delta, byOthers bool) {
+	if m.report == nil {
+		return
+	}
+	if m.unseen && byOthers {
+		m.report.Unseen(m.plain, patch)
+	} else {
+		m.report.Seen(patch)
+	}
+	if m.unseen {
+		m.plain = away.Apply(m.plain, patch)
+	}
+}
+
+// catchingUp is replica.Options.CatchingUp.
+func (m *manuscript) catchingUp(exactly bool) (done func()) {
+	if m.report == nil || m.laptop.Ledger().Index == 0 {
+		return func() {}
+	}
+	m.publish(nil)
+	doc := m.laptop.Doc()
+	var mine *text.Doc
+	if exactly && doc.Unsent() > 0 {
+		mine = doc.Clone()
+	}
+	m.merging = true
+	m.setUnseen(m.seenTill == 0 || m.engine.now-m.seenTill > briefBreak || !m.hasPage() || mine != nil)
+	m.watch()
+	return func() {
+		if theirs := m.publish(nil); mine != nil && len(theirs) > 0 {
+			m.findStrays(mine, theirs)
+		}
+		m.merging = false
+		m.setUnseen(false)
+		m.watch()
+	}
+}
+
+// findStrays looks at a merge from both sides. The writer had the text mine, and the patch theirs has been applied to it.
+func (m *manuscript) findStrays(mine *text.Doc, theirs delta.Delta) {
+	shared, merged := mine.Logged(), m.laptop.Doc()
+	plain := []rune(shared.Text())
+	// If the log turned out to have some of the writer's own edits, they would pass for somebody else's.
+	onlyOthers := merged.Unsent() == mine.Unsent()
+	made := patchBetween(shared.Clone(), mine)
+	m.report.FindStrays(plain, away.Side{Mine: true, Made: made, Then: theirs})
+	if onlyOthers && slices.ContainsFunc(made, func(op delta.Op) bool { return op.Delete > 0 }) {
+		logged := merged.Logged()
+		then := patchBetween(logged.Clone(), merged.Clone())
+		m.report.FindStrays(plain, away.Side{Made: patchBetween(shared, logged), Then: then})
+	}
+}
+
+// patchBetween follows each character from one state of a text to a later one. It uses up both.
+func patchBetween(from, to *text.Doc) (patch delta.Delta) {
+	from.Watch(func(p delta.Delta) { patch = p })
+	from.Replace(to)
+	return patch
+}
+
+// viewReport answers a page's call. The first call starts the reports on this manuscript.
+func (m *manuscript) viewReport() away.View {
+	m.publish(nil)
+	if m.report == nil {
+		m.report, m.wanted = &away.Report{}, true
+	}
+	return m.report.View(m.laptop.Doc())
+}
+
+func (m *manuscript) dismiss(r request) {
+	if m.report == nil {
+		return
+	}
+	if r.Changes {
+		m.report.DismissChanges()
+	}
+	for _, id := range r.Strays {
+		m.report.DismissStray(id)
+	}
+	m.wanted = true
+}
+
+// carryStray edits the text on the page's behalf, as one step to undo.
+func (s *session) carryStray(r request) {
+	var inverse delta.Delta
+	carried := s.travel(func(now delta.Source) delta.Delta {
+		patch := s.carryingPatch(r, now)
+		inverse = delta.Invert(patch, now)
+		return patch
+	})
+	if carried && len(inverse) > 0 {
+		s.undo.Record(inverse, false)
+	}
+	if carried {
+		s.dismiss(request{Strays: []int{r.Stray}})
+	}
+}
+
+func (s *session) carryingPatch(r request, now delta.Source) delta.Delta {
+	if s.report == nil {
+		return nil
+	}
+	if r.To == nil {
+		return s.report.Carry(r.Stray, now)
+	}
+	position := *r.To
+	for _, unseen := range s.Unseen {
+		position = delta.TransformPosition(unseen, position, true)
+	}
+	return s.report.CarryTo(r.Stray, position, now)
+}
+
+func (m *manuscript) reportRevision() int {
+	if m.report == nil {
+		return 0
+	}
+	return m.report.Revision
+}
