@@ -131,7 +131,7 @@ export function listen(target: EventTarget, type: string, listener: (event: neve
   return () => target.removeEventListener(type, listener as EventListener);
 }
 
-const numbers = new Intl.NumberFormat("en");
+export const numbers = new Intl.NumberFormat("en");
 
 export const plural = (n: number, thing: string) => `${numbers.format(n)} ${thing}${n === 1 ? "" : "s"}`;
 

@@ -12,6 +12,8 @@ import { AwayBanner, AwayPanel, useAwayReport } from "./away.js";
 import { CommentsPanel, Margin, useComments } from "./comments.js";
 import { content, rules } from "./content.js";
 import { Files } from "./files.js";
+import { FindBar } from "./find.js";
+import { Foot, OutlinePanel } from "./outline.js";
 import { RecoveredBanner, RecoveredPanel, useRecovered } from "./recovered.js";
 import { fillSample, sampleName } from "./sample.js";
 import { Share } from "./share.js";
@@ -116,9 +118,12 @@ function Open({
 }: Props & { doc: Manuscript; notes: Manuscript }) {
   const editor = useMemo(() => makeEditor(doc), []);
   const page = useRef<HTMLDivElement>(null);
-  const [panel, setPanel] = useState<"comments" | "storage" | "share" | "files" | "versions" | "recovered" | "away">();
+  const [panel, setPanel] = useState<
+    "comments" | "storage" | "share" | "files" | "versions" | "recovered" | "away" | "outline"
+  >();
   const comments = useComments(editor, notes, signatures, () => writerName(account));
   const recovered = useRecovered(doc);
+  const [finding, setFinding] = useState(0);
   const missed = useAwayReport(doc);
   useLayoutEffect(() => {
     page.current!.append(editor.view.dom);
@@ -156,6 +161,7 @@ function Open({
         <UnsentBanners account={account} unsent={elsewhere} />
         <RecoveredBanner paragraphs={recovered} onReview={toggle("recovered")} />
         {panel !== "away" && <AwayBanner doc={doc} report={missed} onReview={toggle("away")} />}
+        {finding > 0 && <FindBar editor={editor} doc={doc} summons={finding} onClose={() => setFinding(0)} />}
       </Notices>
       <div class="scroller">
         <div class="sheet">
@@ -166,6 +172,8 @@ function Open({
       {panel === "comments" && <CommentsPanel comments={comments} onClose={close} />}
       {panel === "storage" && <StoragePanel doc={doc} account={account} stet={stet} notes={notes} onClose={close} />}
       {panel === "recovered" && <RecoveredPanel doc={doc} paragraphs={recovered} editor={editor} onClose={close} />}
+      <Foot editor={editor} onOutline={toggle("outline")} onFind={() => setFinding((n) => n + 1)} />
+      {panel === "outline" && <OutlinePanel editor={editor} onClose={close} />}
       {panel === "away" && <AwayPanel doc={doc} editor={editor} report={missed} onClose={close} />}
       {panel === "versions" && <Versions doc={doc} account={account} onClose={close} />}
       {panel === "files" && <Files doc={doc} notes={notes} account={account} onClose={close} />}
