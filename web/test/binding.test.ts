@@ -209,10 +209,10 @@ const exactly = (codec: Codec, node: Node): string =>
     ? JSON.stringify(normalize(codec.writeText(node), 0))
     : `(${node.children.map((child) => exactly(codec, child))})`);
 
-/** A document's blocks and letters. */
+/** A document's blocks and letters. Those inside an inline node do not count, as a code block hides them. */
 const outline = (node: Node): string =>
   node.isTextblock
-    ? `${node.type.name}(${lettersOf(node.textBetween(0, node.content.size, "", ""))})`
+    ? `${node.type.name}(${lettersOf(node.children.map((child) => child.text ?? "").join(""))})`
     : `${node.type.name}${JSON.stringify(node.attrs)}(${node.children.map(outline).join()})`;
 
 /** Some of Tiptap's commands make a document that its own rules forbid. */
