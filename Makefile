@@ -142,6 +142,17 @@ audit: build
 audit-operate: build
 	bin/stetlab audit --operate --seed $(SEED) $(AUDIT)
 
+# The same, while every store node is replaced under faults.
+REPLICAS ?= 5
+.PHONY: audit-members
+audit-members: build
+	bin/stetlab audit --members $(REPLICAS) --seed $(SEED) $(AUDIT)
+
+# The cluster is lost once and restored. Go laptops and browsers must bring everything back exactly.
+.PHONY: audit-recovery
+audit-recovery: browser-tools
+	bin/stetlab audit --recovery --web web --seed $(SEED) $(AUDIT)
+
 # The cluster is restored from older backups, and loses two store disks, while laptops type.
 .PHONY: audit-restore
 audit-restore: build

@@ -40,7 +40,7 @@ func eventually(ok func() bool) bool {
 
 type process = rig.Process
 
-// An auditor has three stores, three servers and the laptops in a rig, and records what they do.
+// An auditor has some stores, three servers and the laptops in a rig, and records what they do.
 type auditor struct {
 	*rig.Rig
 	rec   *recorder
@@ -50,11 +50,13 @@ type auditor struct {
 	runs  atomic.Int32 // of laptops' programs
 	jobs  sync.Map     // the *job of each *process that is a laptop
 
+	restored atomic.Bool // in the run of --recovery, once the cluster has been
+
 	intercept sync.Map // a laptop's name, and a func(message []byte) bool that may swallow what it sends
 	garbled   sync.Map // names of laptops whose messages are lost, repeated and reordered
 }
 
-func newAuditor(stet, dir string, seed uint64) *auditor {
+func newAuditor(stet, dir string, seed uint64, stores int) *auditor {
 	rec := &recorder{file: must(os.Create(dir + "/record.jsonl")),
 		seen: map[string]bool{}, count: map[string]int{}, head: map[string]uint64{}}
 	g := &auditor{rec: rec, seed: seed}
@@ -67,7 +69,7 @@ func newAuditor(stet, dir string, seed uint64) *auditor {
 		},
 	}))
 	g.admin = g.token("auditor", "--admin", "*")
-	g.Stores = g.NewStore(3)
+	g.Stores = g.NewStore(stores)
 	g.peers = rig.List(g.Stores)
 	for i := range 3 {
 		g.Servers = append(g.Servers, g.NewServer(fmt.Sprint("server", i), g.peers))

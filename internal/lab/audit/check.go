@@ -62,47 +62,53 @@ func check(events []Event) *verdict {
 	}
 	for name, own := range docs {
 		maps.Copy(own, shared)
-		m := &manuscript{verdict: v, name: name, events: own, replay: newReplay(), logged: map[Stamp]Event{}}
-		if plan(shared["plan"]) == "restores" {
+		m := newManuscript(v, name, own)
+		switch plan(shared["plan"]) {
+		case "restores":
 			m.rollbacks()
 			m.copies()
 			m.tags()
-			continue
+		case "recovery":
+			m.recovery()
+		default:
+			m.oneHistory()
 		}
-		m.assemble()
-		m.play()
-		m.grants()
-		m.readings()
-		m.survival()
-		m.erasure()
-		m.backups()
-		m.fullDisks()
-		m.copies()
-		m.tags()
-		m.browsers()
 	}
 	v.tested["faults"], v.tested["repeated or late messages"] = len(shared["fault"]), len(shared["garbled"])
-	needed := []string{"acknowledged edits", "edits 3 or more cuts late", "edits acknowledged in an outage",
-		"confirmations", "readings with unsent edits", "final readings", "fallbacks", "live text found on disk", "probes", "tagged letters"}
-	if slices.ContainsFunc(shared["start"], func(e Event) bool { return e.Browser != "" }) {
-		for _, what := range []string{"writes", "acknowledged actions", "actions acknowledged in an outage", "actions on a failing disk",
-			"alarms about a failing disk", "edits 3 or more cuts late", "links", "readings with unsent edits", "final readings", "fallbacks"} {
-			needed = append(needed, "browsers' "+what)
-		}
-	}
-	switch plan(shared["plan"]) {
-	case "operate":
-		needed = append(needed, "manuscripts in backups", "edits on a full disk", "snapshots that are not of a cut", "copies", "repeated or late messages")
-	case "restores":
-		needed = []string{"acknowledged letters", "letters of a destroyed laptop that another had", "readings at the same position",
-			"final readings", "fallbacks", "copies", "tagged letters", "probes"}
-	}
-	for _, what := range needed {
+	browsers := slices.ContainsFunc(shared["start"], func(e Event) bool { return e.Browser != "" })
+	for _, what := range neededCases(plan(shared["plan"]), browsers) {
 		if v.tested[what] == 0 {
 			v.fail("coverage", "the run had no %s", what)
 		}
 	}
 	return v
+}
+
+// neededCases lists what a run must have met, or it has shown nothing.
+func neededCases(plan string, browsers bool) []string {
+	needed := []string{"acknowledged edits", "edits 3 or more cuts late", "edits acknowledged in an outage", "manuscripts in versions",
+		"confirmations", "readings with unsent edits", "final readings", "fallbacks", "live text found on disk", "probes", "tagged letters"}
+	if browsers {
+		for _, what := range []string{"writes", "acknowledged actions", "actions acknowledged in an outage", "actions on a failing disk",
+			"alarms about a failing disk", "edits 3 or more cuts late", "links", "readings with unsent edits", "final readings", "fallbacks"} {
+			needed = append(needed, "browsers' "+what)
+		}
+	}
+	switch plan {
+	case "operate":
+		needed = append(needed, "manuscripts in backups", "edits on a full disk", "snapshots that are not of a cut", "copies", "repeated or late messages")
+	case "restores":
+		needed = []string{"acknowledged letters", "letters of a destroyed laptop that another had", "readings at the same position",
+			"final readings", "fallbacks", "copies", "tagged letters", "probes"}
+	case "recovery":
+		needed = []string{"acknowledged edits", "adoptions", "adoptions over an earlier one", "edits logged again",
+			"cuts that no writer had", "edits of a destroyed laptop that another had", "readings during the recovery",
+			"readings of a writer's disk", "final readings", "manuscripts in versions", "probes"}
+		if browsers {
+			needed = append(needed, "browsers' acknowledged actions", "browsers' readings with unsent edits", "browsers' final readings", "browsers' offers")
+		}
+	}
+	return needed
 }
 
 type manuscript struct {
@@ -114,6 +120,26 @@ type manuscript struct {
 	logged map[Stamp]Event
 	last   uint64 // the index of the last edit
 	replay *replay
+}
+
+func newManuscript(v *verdict, name string, events map[string][]Event) *manuscript {
+	return &manuscript{verdict: v, name: name, events: events, replay: newReplay(), logged: map[Stamp]Event{}}
+}
+
+// oneHistory applies every rule to a log that never went back in time.
+func (m *manuscript) oneHistory() {
+	m.assemble()
+	m.play()
+	m.playUnlogged()
+	m.grants()
+	m.readings()
+	m.survival()
+	m.erasure()
+	m.backups()
+	m.fullDisks()
+	m.copies()
+	m.tags()
+	m.browsers()
 }
 
 // assemble makes one log of all that anybody was sent.
@@ -165,7 +191,7 @@ func (m *manuscript) assemble() {
 	}
 }
 
-// play feeds the replay with the log, and then with the edits that never reached it.
+// play feeds the replay with the log.
 func (m *manuscript) play() {
 	m.made = map[Stamp]Edit{}
 	for _, e := range slices.Concat(m.events["made"], m.events["notice"]) {
@@ -207,6 +233,10 @@ func (m *manuscript) play() {
 			m.tested["cuts"]++
 		}
 	}
+}
+
+// playUnlogged adds the edits that never reached the log, as their laptops showed them.
+func (m *manuscript) playUnlogged() {
 	for _, s := range slices.SortedFunc(maps.Keys(m.made), Stamp.compare) {
 		if _, ok := m.logged[s]; !ok {
 			m.replay.add(m.made[s], never)

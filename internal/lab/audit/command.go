@@ -5,6 +5,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,8 +18,8 @@ import (
 type options struct {
 	stet, record, web, laptop string
 	seed                      uint64
-	rate, restores            int
-	keep, operate             bool
+	rate, restores, replicas  int
+	keep, operate, recovery   bool
 }
 
 // Command returns the command stetlab audit. By default it audits the binary stet.
@@ -42,6 +43,8 @@ func Command(stet string) *cobra.Command {
 	f.BoolVar(&o.keep, "keep", false, "keep the record, logs and disks even if all is well")
 	f.StringVar(&o.web, "web", "", "the JavaScript package's directory, built; with it, browsers write too")
 	f.BoolVar(&o.operate, "operate", false, "also back up, grow, leave and delete manuscripts, fill a laptop's disk, and probe security")
+	f.IntVar(&o.replicas, "members", 0, "have so many replicas (3 or 5), and replace every store node while nodes fail")
+	f.BoolVar(&o.recovery, "recovery", false, "instead, lose the cluster once and restore it; all must come back exactly")
 	f.IntVar(&o.restores, "restores", 0, "instead, take the cluster back in time so many times")
 	f.StringVar(&o.laptop, "laptop", "", "run as one laptop (used by the audit itself)")
 	return cmd
@@ -58,11 +61,14 @@ func (o options) audit() error {
 	if o.record == "" {
 		dir = must(os.MkdirTemp("", "stet-audit-"))
 		log.Print("seed ", o.seed, " in ", dir)
-		g := newAuditor(o.stet, dir, o.seed)
-		if o.restores > 0 {
+		g := newAuditor(o.stet, dir, o.seed, cmp.Or(o.replicas, 3))
+		switch {
+		case o.recovery:
+			runRecovery(g, o.rate, o.web)
+		case o.restores > 0:
 			runRestores(g, o.rate, o.restores)
-		} else {
-			run(g, o.rate, o.web, o.operate)
+		default:
+			run(g, o)
 		}
 		o.record = dir + "/record.jsonl"
 	}

@@ -6,6 +6,9 @@ import (
 	"log"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stetsync/stet/internal/lab/rig"
@@ -63,7 +66,7 @@ func (t troublemaker) hit(way string, p *process) {
 // leaderFirst returns the stores in a random order, but for one that leads.
 func (t troublemaker) leaderFirst() []*process {
 	s := slices.Clone(t.Stores)
-	t.Shuffle(3, func(i, j int) { s[i], s[j] = s[j], s[i] })
+	t.Shuffle(len(s), func(i, j int) { s[i], s[j] = s[j], s[i] })
 	for i, p := range s {
 		if p.Leads() {
 			s[0], s[i] = s[i], s[0]
@@ -72,23 +75,39 @@ func (t troublemaker) leaderFirst() []*process {
 	return s
 }
 
-// badDisk has edits saved on two nodes only, kills both, and brings back first the one that has forgotten them.
+// badDisk has edits saved on a bare majority, kills all of that, and brings back first one that has forgotten them.
+// With the nodes that are behind it would make a majority again.
 func (t troublemaker) badDisk(kind string) {
 	s := slices.Clone(t.Stores)
-	t.Shuffle(3, func(i, j int) { s[i], s[j] = s[j], s[i] })
-	t.note(kind + " disk in " + s[0].Name + ", while " + s[2].Name + " is behind")
-	heal, disk := t.Isolate(s[2].Name, offline), ""
+	t.Shuffle(len(s), func(i, j int) { s[i], s[j] = s[j], s[i] })
+	majority, behind := s[:len(s)/2+1], s[len(s)/2+1:]
+	t.note(kind + " disk in " + s[0].Name + ", while " + names(behind) + " is behind")
+	var heals []func()
+	for _, p := range behind {
+		heals = append(heals, t.Isolate(p.Name, offline))
+	}
+	disk := ""
 	if kind == "old" {
 		disk = s[0].Dir + ".old"
 		image(s[0], disk)
 	}
 	t.progress("entry", 500)
-	rig.Kill(s[0], s[1])
+	rig.Kill(majority...)
 	sure(s[0].SwapDisk(disk))
-	heal()
+	for _, heal := range heals {
+		heal()
+	}
 	t.Start(s[0])
 	t.outage()
-	t.Start(s[1])
+	t.Start(majority...)
+}
+
+func names(ps []*process) string {
+	var all []string
+	for _, p := range ps {
+		all = append(all, p.Name)
+	}
+	return strings.Join(all, " and ")
 }
 
 // damage kills a store node and flips a bit in each of its larger files.
@@ -143,6 +162,23 @@ func (t troublemaker) laptops(ps []*process, done func() bool) {
 		}
 		t.hit(way, ps[t.IntN(len(ps))])
 	}
+}
+
+// amidFaults calls f while some laptops, the servers and the store's leaders meet one fault after another.
+func (t troublemaker) amidFaults(ps []*process, f func()) {
+	var done atomic.Bool
+	var others sync.WaitGroup
+	laptops, nodes := t.draw(2+t.Uint64N(1<<30)), t.draw(2+t.Uint64N(1<<30))
+	others.Go(func() { laptops.laptops(ps, done.Load) })
+	others.Go(func() {
+		for !done.Load() {
+			nodes.hit(ways[nodes.IntN(len(ways))], []*process{t.Servers[nodes.IntN(3)], nodes.leaderFirst()[0]}[nodes.IntN(2)])
+			t.ready()
+		}
+	})
+	f()
+	done.Store(true)
+	others.Wait()
 }
 
 // disks restores one laptop from a backup that holds unsent edits, and clones another likewise.

@@ -17,6 +17,7 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/inside"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/text"
 )
@@ -59,6 +60,13 @@ func piecesOf(d delta.Delta) (pieces []Piece) {
 	return pieces
 }
 
+// locate repeats what a snapshot's ledger says. Like a reading's index, it is a claim that the replay must bear out.
+func locate(snapshot []byte) location {
+	ledger, _, err := manuscriptlog.SplitSnapshot(snapshot)
+	sure(err)
+	return location{ledger.Index, ledger.Recovery.Start, ledger.Recovery.Reached.Index}
+}
+
 func runLaptop(j job) {
 	say := func(e Event) { // unbuffered, so that it outlives kill -9
 		e.T, e.Run = now(), j.Run
@@ -93,7 +101,7 @@ func runLaptop(j job) {
 	read := func(doc string) (e Event) {
 		do(doc, func(l *replica.Manuscript) error {
 			stats := l.Doc().Stats()
-			e = Event{What: "read", Doc: doc, N: l.Ledger().Index, Term: l.Ledger().Position().Term,
+			e = Event{What: "read", Doc: doc, N: l.Ledger().Index, Term: l.Ledger().Position().Term, Restored: l.Ledger().Branch != 0,
 				Shows: piecesOf(l.Doc().Delta()), Dead: stats.Tombstones + stats.Roots}
 			for _, edit := range editsOf(l.Unsent()) {
 				e.Unsent = append(e.Unsent, edit.Stamp)
@@ -150,6 +158,12 @@ func runLaptop(j job) {
 					ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 					must(laptop.Manuscript(doc)).Leave(ctx) // it goes on if that ends first
 					cancel()
+					go func() {
+						for slices.Contains(laptop.Manuscripts(), doc) {
+							time.Sleep(50 * time.Millisecond)
+						}
+						say(Event{What: "left"})
+					}()
 					continue
 				}
 				var e Event

@@ -264,9 +264,11 @@ func (t troublemaker) crowd(token string) (ps []*process) {
 	return ps
 }
 
-// backups demands that each is the replay of a prefix of the log, with all that anybody had been sent when it began.
+// backups demands that each backup and each named version is the replay of a prefix of the log, with all that anybody
+// had been sent when it was asked for.
 func (m *manuscript) backups() {
-	if len(m.events["backup"]) == 0 {
+	copies := slices.Concat(m.events["backup"], m.events["version"])
+	if len(copies) == 0 {
 		return
 	}
 	madeAt := map[Stamp]int64{}
@@ -290,8 +292,8 @@ func (m *manuscript) backups() {
 	for i := 1; i < len(length); i++ {
 		length[i] += length[i-1]
 	}
-	for _, b := range m.events["backup"] {
-		m.tested["manuscripts in backups"]++
+	for _, b := range copies {
+		m.tested["manuscripts in "+b.What+"s"]++
 		from, got, found := 0, glyphsOf(b.Shows), false
 		for i, e := range m.log {
 			if e.Text == "" && e.T < b.T {
@@ -305,7 +307,7 @@ func (m *manuscript) backups() {
 			found = length[e.N] == len(got) && slices.Equal(got, m.replay.read(e.N, nil))
 		}
 		if !found {
-			m.fail("backup", "%s: the backup begun at %v is of no index from %d on", m.name, time.Unix(0, b.T), from)
+			m.fail(b.What, "%s: the %s begun at %v is of no index from %d on", m.name, b.What, time.Unix(0, b.T), from)
 		}
 	}
 }

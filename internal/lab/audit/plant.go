@@ -53,7 +53,7 @@ var plants = []plant{
 		return when(len(e.Shows) > 1, func() { e.Shows[0], e.Shows[1] = e.Shows[1], e.Shows[0] }, &e)
 	}},
 	{"an edit relayed with the stores down", "saved", "outage", func(e Event) []Event {
-		return when(true, func() { e.Until = int64(never >> 1) }, &e)
+		return when(true, func() { e.Until = forever }, &e)
 	}},
 	{"a grant that is never confirmed, and then another", "grants", "entry", func(e Event) []Event {
 		more := e.Doc != "crowd" // which may have no later cut
@@ -66,7 +66,10 @@ var plants = []plant{
 		if !slices.ContainsFunc([]rune(e.Deleted), marked) {
 			return nil
 		}
-		return []Event{e, {What: "scan", T: int64(never >> 1), Typed: e.Deleted}}
+		return []Event{e, {What: "scan", T: forever, Typed: e.Deleted}}
+	}},
+	{"a version of a text that never was", "version", "version", func(e Event) []Event {
+		return when(len(e.Shows) > 1, func() { e.Shows[0], e.Shows[1] = e.Shows[1], e.Shows[0] }, &e)
 	}},
 	{"a tombstone at the end", "small", "read", func(e Event) []Event { return when(e.Final, func() { e.Dead++ }, &e) }},
 	{"a forgery accepted", "probe", "probe", func(e Event) []Event { return when(true, func() { e.Got = "saved" }, &e) }},
@@ -97,10 +100,10 @@ var browserPlants = []plant{
 	}},
 	{"a tab says saved before it has sent", "saved", "tab push", func(e Event) []Event {
 		told := e.Browser != "browser-away" // whose tabs end before anything is saved
-		return when(told && len(e.Entry.Edits) > 0 && marked(first(e.Entry.Edits[0].Text)), func() { e.T = int64(never >> 1) }, &e)
+		return when(told && len(e.Entry.Edits) > 0 && marked(first(e.Entry.Edits[0].Text)), func() { e.T = forever }, &e)
 	}},
 	{"a tab acknowledges while its disk fails", "durable", "tab failing", func(e Event) []Event {
-		return when(e.Browser == "browser2", func() { e.Until = int64(never >> 1) }, &e) // which writes in "one"
+		return when(e.Browser == "browser2", func() { e.Until = forever }, &e) // which writes in "one"
 	}},
 	{"a write that is not strict", "durable", "tab write", func(e Event) []Event { return when(true, func() { e.Got = "default" }, &e) }},
 	{"a tab falls back for no reason", "exact", "tab told", func(e Event) []Event { return when(true, func() { e.Got = fellBack }, &e) }},
@@ -114,7 +117,7 @@ var operatingPlants = []plant{
 		return when(len(e.Shows) > 1, func() { e.Shows[0], e.Shows[1] = e.Shows[1], e.Shows[0] }, &e)
 	}},
 	{"a laptop acknowledges while its disk is full", "durable", "full", func(e Event) []Event {
-		return when(true, func() { e.Until = int64(never >> 1) }, &e)
+		return when(true, func() { e.Until = forever }, &e)
 	}},
 }
 
@@ -132,6 +135,28 @@ var restorePlants = []plant{
 	{"a copy that is not on the disk", "copy", "rough notice", func(e Event) []Event {
 		return when(true, func() { e.Shows = append(e.Shows, Piece{Insert: "!"}) }, &e)
 	}},
+}
+
+var recoveryPlants = []plant{
+	{"an edit logged twice", "once", "entry", func(e Event) []Event {
+		return when(len(e.Entry.Edits) > 0, func() { e.Entry.Edits = append(e.Entry.Edits, e.Entry.Edits[0]) }, &e)
+	}},
+	{"an adopted state that lacks its last edits", "reading", "history", func(e Event) []Event {
+		return when(e.N != e.Reached+1 && e.Reached > 50, func() { e.Reached -= 50 }, &e)
+	}},
+	{"a laptop whose disk is further than what was adopted", "lost", "read", func(e Event) []Event {
+		return when(e.Final, func() { e.Restored, e.N = false, never>>1 }, &e)
+	}},
+	{"an acknowledged edit dropped from the log", "lost", "entry", func(e Event) []Event {
+		return when(len(e.Entry.Edits) > 0, func() { e.Entry.Edits = nil }, &e)
+	}},
+	{"a format that is wrong during the recovery", "reading", "read", func(e Event) []Event {
+		return when(e.Restored && len(e.Unsent) > 0 && len(e.Shows) > 0, func() { e.Shows[0].Attributes = map[string]any{"code": true} }, &e)
+	}},
+	{"a laptop that falls back", "exact", "read", func(e Event) []Event {
+		return []Event{{What: "notice", Doc: e.Doc, Got: fellBack}}
+	}},
+	{"a cut during the recovery", "recovery", "ending", func(e Event) []Event { return when(true, func() { e.T = forever }, &e) }},
 }
 
 // caught plants the violation late in a record, and reports whether the checker finds it. A tab's action may have had no

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"log"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -59,6 +60,7 @@ type Entry struct {
 	Members                     []uint64 `json:",omitzero"`
 	Edits                       []Edit   `json:",omitzero"`
 	Rest                        []uint64 `json:",omitzero"` // the fields that are only compared
+	state                       []byte   // an Adopt's snapshot
 }
 
 const (
@@ -91,9 +93,10 @@ const (
 //	from a laptop's API
 //	  made     Run, Doc, N (the action), Edits, Typed, Deleted, or Text, a comment on Linked; written before the laptop can store it
 //	  status   Run, Doc, N (acknowledged), Saved
-//	  read     Run, Doc, N (its log's index), Term, Unsent, Shows, Dead (tombstones and roots), Final
+//	  read     Run, Doc, N (its log's index), Term, Restored, Unsent, Shows, Dead (tombstones and roots), Final
 //	  notice   Run, Doc, Got (its kind), Text, and a fallback's Edits and Shows (its copy)
 //	  copy     Run, Doc, Shows; one for each that is on its disk, when it obeys an order
+//	  left     Run, once it has left a manuscript and deleted its copy
 //	  error    Run, Doc, Text
 //	from a tab, each with its Browser
 //	  made     as above without Edits, but with the marked characters Left and Right of it; or Text, a link on Linked
@@ -104,7 +107,9 @@ const (
 //	from the wire
 //	  push     Doc, Entry (with the Laptop that said hello), Browser if it is one, the first time that it is sent
 //	  entry    Doc, N (index), Entry, the first time that anybody is sent this at that index
-//	  snapshot Doc, N (index), likewise
+//	  snapshot Doc, N (index), likewise; these two are Restored if the cluster that sent them has been
+//	  history  Doc; after a restore, the log from index N on follows the lost log's state at index Reached
+//	  offer    Doc, N (the attested index), when a laptop begins one
 //	from the auditor
 //	  plan     Text, the flag that chose the run, if any did
 //	  fault    Text
@@ -113,6 +118,8 @@ const (
 //	  failing  from T Until when a Browser's disk took no write
 //	  full     likewise for the disk of a Run
 //	  backup   Doc, Shows, as restored from a backup that was taken from T Until
+//	  version  Doc, Shows, as read from a version that was saved from T Until
+//	  ending   the operator is about to end the recovery
 //	  rollback the cluster goes back to its state at T, which every steady laptop is ahead of, and is up again after Until
 //	  wiped    Run, whose disk was destroyed
 //	  scan     N (nanoseconds since the last deletion), Typed (runs of marked characters in the stores' files)
@@ -131,6 +138,8 @@ type Event struct {
 	Shows          []Piece `json:",omitzero"`
 	Dead           int     `json:",omitzero"`
 	Final          bool    `json:",omitzero"`
+	Restored       bool    `json:",omitzero"` // of the log since the restore, and not the lost one
+	Reached        uint64  `json:",omitzero"`
 	Browser        string  `json:",omitzero"`
 	Left, Right    string  `json:",omitzero"`
 	Linked         string  `json:",omitzero"`
@@ -151,6 +160,8 @@ func textOf(pieces []Piece) string {
 	return text.String()
 }
 
+const forever = int64(math.MaxInt64) // a time
+
 func now() int64 { return time.Now().UnixNano() }
 
 // maxRecord keeps a run from filling the machine. Fallbacks can multiply a manuscript, and every reading is recorded.
@@ -169,7 +180,7 @@ type recorder struct {
 func (r *recorder) add(e Event) {
 	r.Lock()
 	defer r.Unlock()
-	if e.What == "push" || e.What == "entry" || e.What == "snapshot" {
+	if e.What == "push" || e.What == "entry" || e.What == "snapshot" || e.What == "history" {
 		key := asJSON(e)
 		if r.seen[key] {
 			return

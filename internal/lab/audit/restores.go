@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/stetsync/stet/internal/lab/rig"
 )
@@ -35,26 +34,7 @@ func runRestores(g *auditor, rate, rounds int) {
 		defer g.Start(p)
 		return g.Isolate(p.Name, offline)
 	}
-	trouble := func(entries int) {
-		var done atomic.Bool
-		var others sync.WaitGroup
-		laptops, nodes := g.draw(2+t.Uint64N(1<<30)), g.draw(2+t.Uint64N(1<<30))
-		others.Go(func() { laptops.laptops(troubled, done.Load) })
-		others.Go(func() {
-			for !done.Load() {
-				nodes.hit(ways[nodes.IntN(len(ways))], []*process{g.Servers[nodes.IntN(3)], nodes.leaderFirst()[0]}[nodes.IntN(2)])
-				g.ready()
-			}
-		})
-		g.progress("entry", entries)
-		done.Store(true)
-		others.Wait()
-	}
-	restore := func() {
-		rig.Kill(g.Servers...)
-		g.emptyStores()
-		g.probe("a restore", g.try(patience, g.Direct(g.peers, "restore", g.Dir+"/backup")...), "ok: (restoring: .*)?Restored.*")
-	}
+	trouble := func(entries int) { t.amidFaults(troubled, func() { g.progress("entry", entries) }) }
 	var beside sync.WaitGroup
 	beside.Go(func() {
 		g.laptopTLS()
@@ -91,7 +71,7 @@ func runRestores(g *auditor, rate, rounds int) {
 			g.Start(lost...)
 		} else {
 			t.note("restore the cluster")
-			restore()
+			g.restore()
 			back.Until = now()
 			g.Start(g.Servers...)
 		}
@@ -99,7 +79,7 @@ func runRestores(g *auditor, rate, rounds int) {
 		if g.ready(); round%3 == 2 {
 			g.progress("entry", 50+t.IntN(500))
 			t.note("restore the same backup again")
-			restore()
+			g.restore()
 			g.Start(g.Servers...)
 		}
 		trouble(3000)
@@ -140,11 +120,16 @@ func runRestores(g *auditor, rate, rounds int) {
 		}
 		g.tell(all, i == 2)
 	}
-	for _, doc := range docs {
-		g.rec.add(Event{What: "export", Doc: doc, Shows: g.export(doc)})
-	}
+	g.exportAll(docs)
 	rig.Kill(slices.Concat(all, g.Servers, g.Stores)...)
 	g.rec.Lock() // for good: the record is complete
+}
+
+// restore destroys the cluster, and fills empty stores from the backup. It leaves the servers down.
+func (g *auditor) restore() {
+	rig.Kill(g.Nodes()...)
+	g.emptyStores()
+	g.probe("a restore", g.try(patience, g.Direct(g.peers, "restore", g.Dir+"/backup")...), "ok: (restoring: .*)?Restored.*")
 }
 
 // endRecovery lets cuts go on after a restore, once every laptop is back.

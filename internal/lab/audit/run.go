@@ -14,7 +14,9 @@ import (
 	"github.com/stetsync/stet/internal/lab/rig"
 )
 
-func run(g *auditor, rate int, web string, operate bool) {
+// run is the audit in which the log keeps one history: laptops type while they and the nodes fail, and then all heals.
+func run(g *auditor, o options) {
+	rate, web, operate := o.rate, o.web, o.operate
 	exact, docs := []string{"one", "two", "three", "four"}, []string{"one", "two", "three", "four", "rough1", "rough2"}
 	write, read := g.token("writers", "--write", "*"), g.token("readers", "--read", "*")
 	var all []*process
@@ -70,6 +72,8 @@ func run(g *auditor, rate int, web string, operate bool) {
 		others.Go(func() { draw(27).imports(done.Load) })
 		others.Go(func() { g.sharing(); g.hostileText(); g.undo(); draw(28).impatientImports() })
 	}
+	kept := &keepsakes{troublemaker: draw(7)}
+	others.Go(func() { kept.collect(exact, done.Load) })
 	others.Go(func() { draw(1).laptops(troubled, done.Load) })
 	others.Go(func() { draw(2).disks(restored, original, clone) })
 	others.Go(func() { draw(6).unpinned(retired, stranger) })
@@ -88,7 +92,11 @@ func run(g *auditor, rate int, web string, operate bool) {
 		others.Go(func() { draw(10+uint64(i)).trouble(b, i == 0, done.Load) })
 	}
 	comeBack := g.Isolate(away[0].Name, offline) // for all of the faults, and of the erasing
-	draw(5).cluster()
+	if o.replicas > 0 {
+		draw(5).members()
+	} else {
+		draw(5).cluster()
+	}
 	done.Store(true)
 	g.garbled.Clear()
 	others.Wait()
@@ -101,11 +109,13 @@ func run(g *auditor, rate int, web string, operate bool) {
 		draw(26).grow()
 	}
 
+	kept.verify()
+
 	log.Print("waiting for deleted text to leave the disks")
 	rig.Kill(away[0])
 	bs.rest()
 	g.tell(all[1:], false)
-	g.releaseDeletedText(docs)
+	g.eraseVersions(docs)
 	quiet := time.Now()
 	for _, wait := range []time.Duration{0, eraseWithin, 3 * eraseWithin} { // a busy machine gets a second chance
 		if wait > eraseWithin && erased(g.rec.file.Name()) {
@@ -116,6 +126,8 @@ func run(g *auditor, rate int, web string, operate bool) {
 		log.Print("scanned the stores' files after ", wait)
 	}
 
+	g.retireBackup() // only now: its pin keeps tombstones, but must keep no deleted text
+
 	log.Print("the last laptop returns")
 	comeBack()
 	g.job(away[0]).Rate = 0
@@ -123,13 +135,7 @@ func run(g *auditor, rate int, web string, operate bool) {
 	bs.reunite()
 	g.tell(all, false)
 	g.tell(all, true)
-	texts := map[string]string{}
-	for _, doc := range docs {
-		shows := g.export(doc)
-		g.rec.add(Event{What: "export", Doc: doc, Shows: shows})
-		texts[doc] = textOf(shows)
-	}
-	bs.finish(texts)
+	bs.finish(g.exportAll(docs))
 	rig.Kill(all...)
 	if operate {
 		g.replaceSecret()
@@ -138,9 +144,23 @@ func run(g *auditor, rate int, web string, operate bool) {
 	g.rec.Lock() // for good: the record is complete
 }
 
-// releaseDeletedText does what an operator must do to be rid of deleted text, which versions and a backup's pin keep.
-func (g *auditor) releaseDeletedText(docs []string) {
+// exportAll records how the service reads each manuscript at the end, and returns the texts.
+func (g *auditor) exportAll(docs []string) map[string]string {
+	texts := map[string]string{}
+	for _, doc := range docs {
+		shows := g.export(doc)
+		g.rec.add(Event{What: "export", Doc: doc, Shows: shows})
+		texts[doc] = textOf(shows)
+	}
+	return texts
+}
+
+func (g *auditor) retireBackup() {
 	g.probe("retiring the backup", g.try(patience, "retire", "--everywhere", "backup"), "ok: .*")
+}
+
+// eraseVersions does what an operator must do to be rid of deleted text, as versions keep it.
+func (g *auditor) eraseVersions(docs []string) {
 	for _, doc := range docs {
 		g.probe("erasing the versions of "+doc, g.try(patience, "versions", "erase", doc, "--all"), "ok: .*")
 	}
@@ -172,6 +192,8 @@ func report(events []Event) (ok bool) {
 			plants = append(plants, operatingPlants...)
 		case "restores":
 			plants = restorePlants
+		case "recovery":
+			plants = recoveryPlants
 		}
 		for _, p := range plants {
 			caught := p.caught(events)

@@ -23,6 +23,7 @@ type tabbed struct {
 	doomed  map[rune]int64 // when anybody first asked to delete each
 	started map[int]int64  // by run
 	actions []action
+	pushed  map[Stamp]Event // the first push of each edit
 }
 
 // An action is a "made" event, with when its tab was first told that it was acknowledged, and saved; or 0.
@@ -49,7 +50,31 @@ func (m *manuscript) told() func(made Event) action {
 	}
 }
 
-func (m *manuscript) browsers() {
+// browsers judges each browser's part. After a restore, a tab may also show any of the earlier histories.
+func (m *manuscript) browsers(earlier ...*manuscript) {
+	parts := []map[string]*tabbed{m.tabbed()}
+	for _, h := range slices.Backward(earlier) {
+		parts = append(parts, h.tabbed())
+	}
+	for browser, t := range parts[0] {
+		t.notices()
+		if !rough(m.name) {
+			t.typing()
+			t.links()
+			t.claims()
+		}
+		t.showing(func(e Event) bool {
+			return slices.ContainsFunc(parts, func(part map[string]*tabbed) bool { return part[browser].fits(e) })
+		})
+	}
+}
+
+// tabbed returns each browser's part, by its name.
+func (m *manuscript) tabbed() map[string]*tabbed {
+	started := map[int]int64{}
+	for _, e := range m.events["start"] {
+		started[e.Run] = e.T
+	}
 	letters, doomed, pushed, told := map[rune]*char{}, map[rune]int64{}, map[Stamp]Event{}, m.told()
 	for _, c := range m.replay.chars {
 		if first := letters[c.r]; marked(c.r) && (first == nil || c.born.index < first.born.index) {
@@ -68,7 +93,8 @@ func (m *manuscript) browsers() {
 		}
 		if e.Browser != "" {
 			if all[e.Browser] == nil {
-				all[e.Browser] = &tabbed{manuscript: m, browser: e.Browser, place: map[Stamp]int{}, letters: letters, doomed: doomed}
+				all[e.Browser] = &tabbed{manuscript: m, browser: e.Browser, place: map[Stamp]int{},
+					letters: letters, doomed: doomed, started: started, pushed: pushed}
 			}
 			all[e.Browser].actions = append(all[e.Browser].actions, told(e))
 		}
@@ -89,15 +115,7 @@ func (m *manuscript) browsers() {
 		}
 	}
 	m.replay.visible(func(birth) bool { return false }) // which numbers the places
-	for _, t := range all {
-		t.notices()
-		if !rough(m.name) {
-			t.typing()
-			t.links()
-			t.claims(pushed)
-		}
-		t.showing()
-	}
+	return all
 }
 
 func (t *tabbed) failf(rule string, e Event, format string, args ...any) {
@@ -159,7 +177,7 @@ func (t *tabbed) typing() {
 		}
 	}
 	for _, r := range slices.Sorted(maps.Keys(logged)) {
-		if logged[r] > typed[r] && r != '\n' { // an editor ends the last paragraph by itself
+		if logged[r] > typed[r] && r != '\n' { // an editor gives the first paragraph its marker by itself
 			t.fail("once", "%s: %s typed %U %d times, but logged it %d times", t.name, t.browser, r, typed[r], logged[r])
 		}
 	}
@@ -200,13 +218,13 @@ func (t *tabbed) links() {
 }
 
 // claims demands that nothing was acknowledged while the disk failed, or called saved before it could be.
-func (t *tabbed) claims(pushed map[Stamp]Event) {
+func (t *tabbed) claims() {
 	for _, a := range t.actions {
 		c := t.letters[first(a.Typed)]
 		if c == nil || c.born.index == never {
 			continue
 		}
-		if a.saved != 0 && a.saved < pushed[c.born.stamp].T {
+		if a.saved != 0 && a.saved < t.pushed[c.born.stamp].T {
 			t.failf("saved", a.Event, "called saved before it was sent")
 		}
 		for _, o := range t.events["outage"] {
@@ -220,7 +238,7 @@ func (t *tabbed) claims(pushed map[Stamp]Event) {
 		for _, f := range t.events["failing"] {
 			if f.Browser == t.browser && a.T > f.T && a.T < f.Until {
 				t.tested["browsers' actions on a failing disk"]++
-				if a.acknowledged != 0 && a.acknowledged < f.Until || pushed[c.born.stamp].T < f.Until {
+				if a.acknowledged != 0 && a.acknowledged < f.Until || t.pushed[c.born.stamp].T < f.Until {
 					t.failf("durable", a.Event, "acknowledged or sent while the disk took no write")
 				}
 			}
@@ -230,57 +248,73 @@ func (t *tabbed) claims(pushed map[Stamp]Event) {
 
 // showing demands that each reading is the replay of a prefix of the log and a prefix of the browser's own stream, and
 // that it has all that was acknowledged to its tab, or to any tab before this one was opened.
-func (t *tabbed) showing() {
-	t.started = map[int]int64{}
-	for _, e := range t.events["start"] {
-		t.started[e.Run] = e.T
-	}
+func (t *tabbed) showing(fits func(Event) bool) {
 	for _, e := range t.events["shown"] {
 		if e.Browser != t.browser || len(t.broken["reading"]) > 20 { // a search that fails is slow
 			continue
 		}
-		got := glyphsOf(e.Shows)
 		if e.Final {
 			t.tested["browsers' final readings"]++
-			if !slices.Equal(got, t.replay.read(t.last, nil)) {
+			if !slices.Equal(glyphsOf(e.Shows), t.replay.read(t.last, nil)) {
 				t.failf("reading", e, "its last reading is not the whole log's")
 			}
 		}
 		if e.Final || rough(t.name) { // edits that a fallback replaced never reach the wire
 			continue
 		}
-		shown, index, own := map[rune]bool{}, uint64(0), 0
-		for _, glyph := range got {
-			shown[first(glyph)] = true
-			if c := t.letters[first(glyph)]; c != nil && t.place[c.born.stamp] > 0 {
-				own = max(own, t.place[c.born.stamp])
-			} else if c != nil {
-				index = max(index, c.born.index)
-			}
-		}
-		for _, a := range t.actions {
-			if a.acknowledged == 0 || !(a.Run == e.Run && a.N <= e.N || a.acknowledged < t.started[e.Run]) {
-				continue
-			}
-			if c := t.letters[first(a.Typed)]; c != nil {
-				own = max(own, t.place[c.born.stamp])
-			}
+		shown := count(e.Shows)
+		for _, a := range t.heldBy(e) {
 			for _, r := range a.Deleted {
-				if marked(r) && shown[r] {
+				if shown[r] > 0 {
 					t.failf("lost", e, "shows %U, whose deletion was acknowledged", r)
 				}
 			}
 		}
 		t.tested["browsers' readings"]++
-		if t.explains(e, got, shown, index, own) {
-			continue
-		}
-		if t.doubtful(e) {
+		switch {
+		case fits(e):
+		case t.doubtful(e):
 			t.tested["browsers' readings that may hold an edit that died unacknowledged"]++
-		} else {
-			t.failf("reading", e, "no edits that it can have held read as it does, from index %d and its own edit %d on", index, own)
+		default:
+			t.failf("reading", e, "no edits that it can have held read as it does")
 		}
 	}
+}
+
+// heldBy returns the actions that a reading must hold.
+func (t *tabbed) heldBy(e Event) (held []action) {
+	for _, a := range t.actions {
+		if a.acknowledged != 0 && (a.Run == e.Run && a.N <= e.N || a.acknowledged < t.started[e.Run]) {
+			held = append(held, a)
+		}
+	}
+	return held
+}
+
+// fits reports whether a reading is of this log. It first works out how much of the log, and of the browser's own
+// stream, the reading must hold.
+func (t *tabbed) fits(e Event) bool {
+	got, shown := glyphsOf(e.Shows), map[rune]bool{}
+	index, own := uint64(0), 0
+	for _, glyph := range got {
+		r := first(glyph)
+		shown[r] = true
+		switch c := t.letters[r]; {
+		case c == nil && marked(r):
+			return false
+		case c == nil:
+		case t.place[c.born.stamp] > 0:
+			own = max(own, t.place[c.born.stamp])
+		default:
+			index = max(index, c.born.index)
+		}
+	}
+	for _, a := range t.heldBy(e) {
+		if c := t.letters[first(a.Typed)]; c != nil {
+			own = max(own, t.place[c.born.stamp])
+		}
+	}
+	return index < uint64(len(t.log)) && t.log[index].T != forever && t.explains(e, got, shown, index, own)
 }
 
 // doubtful reports whether a tab may have been showing another's edit that never reached the disk: that edit was in

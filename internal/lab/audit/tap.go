@@ -51,8 +51,10 @@ func (g *auditor) tap(laptop string, servers ...string) string {
 			out.Close()
 			return
 		}
+		restored := g.restored.Load() // no server lives through a restore, so no connection does
 		add := func(e Event) {
-			if e.What == "push" && r.Header.Get("Origin") != "" {
+			e.Restored = restored && e.What != "push"
+			if (e.What == "push" || e.What == "offer") && r.Header.Get("Origin") != "" {
 				e.Browser = laptop
 			}
 			g.rec.add(e)
@@ -69,7 +71,7 @@ func (g *auditor) tap(laptop string, servers ...string) string {
 			}()
 			frames(message, func(number, kind uint64, r *reader) {
 				if kind == frameOpen {
-					channels[number] = &channel{doc: string(r.b)}
+					channels[number] = &channel{doc: string(r.b), locate: locate}
 				} else if kind == frameData {
 					channels[number].message(r, add)
 				}

@@ -116,7 +116,8 @@ func (r *reader) entry(edits func(writer, count uint64) []Edit) *Entry {
 	case kindBackupBegin, kindRestore:
 		skip(2)
 	case kindAdopt:
-		e.Rest = []uint64{uint64(crc32.ChecksumIEEE(r.bytes().b))}
+		e.state = r.bytes().b
+		e.Rest = []uint64{uint64(crc32.ChecksumIEEE(e.state))}
 	case kindFallback, kindErase, kindRevive, kindEndRecovery:
 	default:
 		panic(fmt.Sprint("an entry of kind ", e.Kind))
@@ -240,6 +241,7 @@ const (
 	msgEntries  = 7
 	msgSaved    = 8
 	msgRefusal  = 9
+	msgOffer    = 10
 )
 
 func frame(channel, kind uint64, b []byte) []byte {
@@ -279,17 +281,39 @@ func (r *reader) pushHead() (item uint64) {
 	return item
 }
 
+// offerHead reads what comes before a part of an offered snapshot.
+func (r *reader) offerHead() (index, offset uint64) {
+	index, _ = r.uint(), r.uint() // the position
+	r.take(macSize)
+	_, offset, _ = r.uint(), r.uint(), r.uint() // between the ask's number and the total
+	return index, offset
+}
+
 // A channel is one manuscript on one connection.
 type channel struct {
 	doc    string
 	laptop uint64
 	ask    uint64
 	answer []byte
+
+	// locate says where a snapshot claims to be. The documents do not lay out a ledger's bytes, so Stet reads them.
+	locate func(snapshot []byte) location
 }
+
+// A location is a snapshot's index. After a restore, its log follows from index start on the lost log's state at reached.
+type location struct{ index, start, reached uint64 }
 
 // message records what one message on the channel says.
 func (c *channel) message(r *reader, add func(Event)) {
-	logged := func(index uint64, e *Entry) { add(Event{What: "entry", Doc: c.doc, N: index, Entry: e}) }
+	logged := func(index uint64, e *Entry) {
+		add(Event{What: "entry", Doc: c.doc, N: index, Entry: e})
+		switch e.Kind {
+		case kindRestore:
+			add(Event{What: "history", Doc: c.doc, N: index, Reached: e.Rest[1]})
+		case kindAdopt:
+			add(Event{What: "history", Doc: c.doc, N: index, Reached: c.locate(e.state).index})
+		}
+	}
 	switch r.byte() {
 	case msgHello:
 		id := sha256.Sum256(r.take(16))
@@ -300,6 +324,10 @@ func (c *channel) message(r *reader, add func(Event)) {
 		r.end()
 		e.Laptop, e.Rest = c.laptop, []uint64{item}
 		add(Event{What: "push", Doc: c.doc, Entry: e})
+	case msgOffer:
+		if index, offset := r.offerHead(); offset == 0 {
+			add(Event{What: "offer", Doc: c.doc, N: index})
+		}
 	case msgEntries:
 		r.uint()
 		r.take(macSize)
@@ -315,8 +343,11 @@ func (c *channel) message(r *reader, add func(Event)) {
 		}
 		if c.answer = append(c.answer, r.b...); uint64(len(c.answer)) == total {
 			r = &reader{c.answer[1+macSize:]}
-			if index := r.uint(); len(r.bytes().b) > 0 {
+			if index, snapshot := r.uint(), r.bytes().b; len(snapshot) > 0 {
 				add(Event{What: "snapshot", Doc: c.doc, N: index})
+				if at := c.locate(snapshot); at.start > 0 {
+					add(Event{What: "history", Doc: c.doc, N: at.start, Reached: at.reached})
+				}
 			}
 			for range r.uint() {
 				r.segment(logged)

@@ -124,6 +124,18 @@ func (r *Rig) Move(store *Process) {
 	}
 }
 
+// Repoint gives servers and joining store nodes the addresses of r.Stores, for their next start.
+func (r *Rig) Repoint(nodes ...*Process) {
+	for _, p := range nodes {
+		others := slices.DeleteFunc(slices.Clone(r.Stores), func(s *Process) bool { return s == p })
+		for i, arg := range p.Command {
+			if arg == "--stores" || arg == "--join" {
+				p.Command[i+1] = List(others)
+			}
+		}
+	}
+}
+
 // Leads reports whether a store node leads any partition.
 func (p *Process) Leads() bool { return p.Metric(`stet_store_leader{kind="partition"}`) >= 1 }
 

@@ -53,35 +53,37 @@ function tiptap(doc) {
     StetExtension.configure({ manuscript: doc }),
   ];
   const editor = new Editor({ element: document.body, extensions });
-  // Each character of the editor's own document, with its position. A paragraph's end is a "\n".
+  // A paragraph opens with a "\n", which the first may lack (docs/blocks.md). No caret can go before that one.
+  const start = () => (doc.text().startsWith("\n") ? 1 : 0);
+  // Each character of the editor's own document, with the position before it.
   function glyphs() {
     const all = [];
-    editor.state.doc.forEach((paragraph, start) => {
+    editor.state.doc.forEach((paragraph, opens) => {
+      if (opens > 0 || start() > 0) all.push({ insert: "\n", pos: opens - 1 });
       paragraph.forEach((node, offset) => {
         const attributes = {};
         for (const { type, attrs } of node.marks) {
           if (type.name === "comment") (attributes.comment ??= []).push(attrs.id);
           else attributes[type.name] = attrs.href ?? true;
         }
-        let pos = start + 1 + offset;
+        let pos = opens + 1 + offset;
         for (const insert of node.text) (all.push({ insert, attributes, pos }), (pos += insert.length));
       });
-      all.push({ insert: "\n", pos: start + paragraph.nodeSize - 1 });
     });
     return all;
   }
   const change = (at, n, f) => {
-    const all = glyphs();
+    const all = [...glyphs(), { pos: editor.state.doc.content.size - 1 }];
     editor.view.dispatch(f(editor.state.tr, all[at].pos, all[at + n].pos));
   };
   return {
-    end: () => glyphs().length - 1,
-    // An editor cannot show marks on a "\n", nor whether the manuscript ends with one.
+    start,
+    // An editor cannot show marks on a "\n".
     shows: () =>
-      glyphs().flatMap(({ insert, attributes }, i) => {
-        if (insert !== "\n") return [{ insert, attributes }];
-        return i === doc.length ? [] : [{ insert, attributes: doc.delta(i, i + 1)[0]?.attributes }];
-      }),
+      glyphs().map(({ insert, attributes }, i) => ({
+        insert,
+        attributes: insert === "\n" ? doc.delta(i, i + 1)[0]?.attributes : attributes,
+      })),
     insert: (at, text) => change(at, 0, (tr, pos) => (text === "\n" ? tr.split(pos) : tr.insertText(text, pos))),
     delete: (at, n) => change(at, n, (tr, from, to) => tr.delete(from, to)),
     format(at, n, type, value, on) {
@@ -131,8 +133,8 @@ async function write() {
   let caret = 0;
   function act() {
     const before = text();
-    const end = view.end?.() ?? before.length;
-    const at = draw(3) ? Math.min(caret, end) : draw(end + 1);
+    const [end, hadMarker] = [before.length, before[0] === "\n"];
+    const at = Math.max(view.start?.() ?? 0, draw(3) ? Math.min(caret, end) : draw(end + 1));
     const roll = draw(100);
     let n = Math.min(1 + draw(1 + draw(12)), end - at);
     const chosen = before.slice(at, at + n).join("");
@@ -156,8 +158,9 @@ async function write() {
     made++;
     caret = at + [...e.Typed].length;
     before.splice(at, [...e.Deleted].length, ...e.Typed);
-    const ends = (s) => (job.Editor ? s.replace(/\n+$/, "") : s);
-    if (ends(doc.text()) !== ends(before.join(""))) fail(`action ${e.N} does not show as it was made`);
+    const want = before.join("");
+    const opened = job.Editor && !hadMarker ? "\n" + want : want; // an editor may give the first paragraph its marker
+    if (doc.text() !== want && doc.text() !== opened) fail(`action ${e.N} does not show as it was made`);
   }
 
   read();
