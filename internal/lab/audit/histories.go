@@ -30,7 +30,8 @@ func (m *manuscript) recovery() {
 		m.fail("recovery", "%s: nobody was told of the restore", m.name)
 		return
 	}
-	histories := []*manuscript{m.lostLog(starts[0].N)}
+	shared := min(starts[0].N-1, starts[0].Reached) // the backup ends here, or before if nobody was sent its Restore
+	histories := []*manuscript{m.lostLog(shared)}
 	for i, start := range starts {
 		end := never
 		if i+1 < len(starts) {
@@ -50,7 +51,7 @@ func (m *manuscript) recovery() {
 	for i, h := range earlier {
 		h.addLaterEditsOfBrowsers(final)
 		if i > 0 {
-			h.carriedInto(histories[i+1], starts[i].Reached)
+			h.carriedInto(histories[i+1], starts[i-1].Reached)
 		}
 	}
 	for _, h := range histories {
@@ -62,7 +63,7 @@ func (m *manuscript) recovery() {
 	final.survival()
 	final.browsers(earlier...)
 	m.disks(lost, starts[len(starts)-1].Reached)
-	m.noCuts(starts[0].N)
+	m.noCuts(shared)
 	m.countAdoptions(lost, starts)
 }
 
@@ -81,18 +82,18 @@ func (m *manuscript) part(choose func(e Event) (index uint64, ok bool)) *manuscr
 	return h
 }
 
-// lostLog is history 0. The restored cluster sends it too, up to the index of its Restore.
-func (m *manuscript) lostLog(restore uint64) *manuscript {
+// lostLog is history 0. The restored cluster sends it too, as far as the two logs share it.
+func (m *manuscript) lostLog(shared uint64) *manuscript {
 	seen := map[string]bool{}
 	h := m.part(func(e Event) (uint64, bool) {
-		if e.What == "entry" && e.N < restore {
+		if e.What == "entry" && e.N <= shared {
 			key := asJSON([]any{e.N, e.Entry})
 			if seen[key] {
 				return 0, false
 			}
 			seen[key] = true
 		}
-		return e.N, !e.Restored || e.N < restore
+		return e.N, !e.Restored || e.N <= shared
 	})
 	h.events["export"] = nil
 	h.assemble()
@@ -206,10 +207,10 @@ func (m *manuscript) disks(lost *manuscript, reached uint64) {
 }
 
 // noCuts demands that the new log has no cut until the operator ends the recovery.
-func (m *manuscript) noCuts(restore uint64) {
+func (m *manuscript) noCuts(shared uint64) {
 	ending := m.events["ending"][0].T
 	for _, e := range m.events["entry"] {
-		if e.Restored && e.N > restore && e.Entry.Kind == kindCut && e.T < ending {
+		if e.Restored && e.N > shared && e.Entry.Kind == kindCut && e.T < ending {
 			m.fail("recovery", "%s: entry %d is a cut during the recovery", m.name, e.N)
 		}
 	}
@@ -221,11 +222,9 @@ func (m *manuscript) noCuts(restore uint64) {
 }
 
 func (m *manuscript) countAdoptions(lost *manuscript, starts []Event) {
-	adoptions := 0
-	for _, start := range starts {
-		if start.N != start.Reached+1 {
-			adoptions++
-		}
+	adoptions := len(starts)
+	if slices.ContainsFunc(m.events["entry"], func(e Event) bool { return e.Entry.Kind == kindRestore }) {
+		adoptions--
 	}
 	m.tested["adoptions"] += adoptions
 	m.tested["adoptions over an earlier one"] += max(0, adoptions-1)

@@ -131,6 +131,7 @@ func (f *forgery) attempt() {
 }
 
 func (f *forgery) attemptLate() {
+	f.api("POST", pathOf("late")+"/cut", "") // which shows that its owner has heard of the end
 	hello, _, offer := f.overheard("late")
 	f.probe("an offer after the recovery", f.offer(f.token, "late", hello, nil, offer), notAdopted)
 	f.probe("the text after that", textOf(f.export("late")), "kept")

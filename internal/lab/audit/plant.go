@@ -27,8 +27,13 @@ var lostFormat = plant{"comments that a fallback does not bring back", "format",
 	return when(strings.Contains(asJSON(e), `"tag`), func() { e.Shows = []Piece{{Insert: textOf(e.Shows)}} }, &e)
 }}
 
+var doubledByFallback = plant{"a fallback that adds its paragraphs twice", "once", "rough notice", func(e Event) []Event {
+	return when(e.Got == fellBack && len(count(e.Shows)) > 0, func() { e.Edits = append(e.Edits, Edit{Text: strings.Repeat(textOf(e.Shows), 2)}) }, &e)
+}}
+
 var plants = []plant{
 	lostFormat,
+	doubledByFallback,
 	{"an acknowledged edit dropped from the log", "lost", "entry", func(e Event) []Event {
 		return when(len(e.Entry.Edits) > 0, func() { e.Entry.Edits = nil }, &e)
 	}},
@@ -123,6 +128,7 @@ var operatingPlants = []plant{
 
 var restorePlants = []plant{
 	lostFormat,
+	doubledByFallback,
 	{"an acknowledged letter that no restore brings back", "lost", "rough made", func(e Event) []Event {
 		return when(e.Typed != "", func() { e.Typed, e.N = "\U0010FFFD", 1 }, &e)
 	}},
@@ -142,7 +148,7 @@ var recoveryPlants = []plant{
 		return when(len(e.Entry.Edits) > 0, func() { e.Entry.Edits = append(e.Entry.Edits, e.Entry.Edits[0]) }, &e)
 	}},
 	{"an adopted state that lacks its last edits", "reading", "history", func(e Event) []Event {
-		return when(e.N != e.Reached+1 && e.Reached > 50, func() { e.Reached -= 50 }, &e)
+		return when(e.Reached > 50, func() { e.Reached -= 50 }, &e)
 	}},
 	{"a laptop whose disk is further than what was adopted", "lost", "read", func(e Event) []Event {
 		return when(e.Final, func() { e.Restored, e.N = false, never>>1 }, &e)

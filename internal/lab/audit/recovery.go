@@ -229,8 +229,9 @@ func (d *disaster) awaitLeaving(p *process, nth int) {
 	rig.Kill(p)
 }
 
-// awaitEverybody waits as an operator would, until only the destroyed laptop is listed as away.
+// awaitEverybody waits as an operator would, until only those that will not return are listed as away.
 func (d *disaster) awaitEverybody() {
+	const want = "auditor/shredder fay writers/doomed"
 	var away []string
 	eventually(func() bool {
 		var state struct {
@@ -241,9 +242,10 @@ func (d *disaster) awaitEverybody() {
 		for _, laptop := range state.Away {
 			away = append(away, laptop.Name)
 		}
-		return len(away) <= 1
+		slices.Sort(away)
+		return strings.Join(away, " ") == want
 	})
-	d.probe("the laptops that are not back", away, `\[writers/doomed\]`)
+	d.probe("the laptops that are not back", strings.Join(away, " "), want)
 }
 
 func (d *disaster) finish(docs []string) {

@@ -294,6 +294,7 @@ func (m *manuscript) copies() {
 		if n.Got != fellBack {
 			continue
 		}
+		m.addsOnlyItsOwn(n)
 		for _, e := range m.events["made"] {
 			if e.Run != n.Run {
 				continue
@@ -311,6 +312,19 @@ func (m *manuscript) copies() {
 			return names[c.Run] == names[n.Run] && asJSON(c.Shows) == asJSON(n.Shows)
 		}) {
 			m.fail("copy", "%s: run %d of %s fell back, but its copy is not on the disk", m.name, n.Run, names[n.Run])
+		}
+	}
+}
+
+// addsOnlyItsOwn demands that a fallback inserts no letter more often than its laptop showed it. So a letter can be
+// there twice only as the two sides of a conflict.
+func (m *manuscript) addsOnlyItsOwn(notice Event) {
+	left := count(notice.Shows)
+	for _, edit := range notice.Edits {
+		for _, r := range edit.Text {
+			if left[r]--; marked(r) && left[r] == -1 {
+				m.fail("once", "%s: run %d's fallback adds %U more often than it had it", m.name, notice.Run, r)
+			}
 		}
 	}
 }

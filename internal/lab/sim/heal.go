@@ -228,8 +228,8 @@ func (h *history) checkEnd() {
 	end, times := h.read(h.tip, nil).Text(), map[string]int{}
 	w.say(nil, "%s ends as %.2000q", h.name, end)
 	for _, s := range wordsIn(end) {
-		if times[s]++; times[s] > 1 && !h.copied {
-			w.fail("%s has a word twice: %s", h.name, s)
+		if times[s]++; times[s] > 1+h.copies[s] {
+			w.fail("%s has a word %d times, which no fallback explains: %s", h.name, times[s], s)
 		}
 	}
 	for _, s := range slices.Sorted(maps.Keys(h.words)) {

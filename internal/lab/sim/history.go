@@ -28,7 +28,7 @@ type history struct {
 	tips           map[store.Pos]*entry  // after each record of the partition's log
 	rewound        bool                  // the store has gone back in time, so the tip may not be there any more
 	inexact        bool                  // so much has gone wrong that any laptop may have to fall back
-	copied         bool                  // a fallback has made edits, so words may be there twice
+	copies         map[string]int        // how often laptops that fell back had each word, and so may have added it
 	beforeAdoption *entry                // the tip, while the commit that adopts a state is being read
 
 	edits map[text.Stamp]*edit
@@ -63,7 +63,7 @@ func newHistory(w *world, name string) *history {
 		w: w, name: name, file: store.Log{Kind: store.Manuscript, Name: name},
 		partition: store.Log{Kind: store.Partition, Name: strconv.Itoa(server.PartitionOf(name, w.config.Partitions))},
 		entries:   map[manuscriptlog.Position]*entry{{}: root}, tip: root, ledger: manuscriptlog.NewLedger(),
-		tips: map[store.Pos]*entry{}, edits: map[text.Stamp]*edit{}, words: map[string]*word{},
+		tips: map[store.Pos]*entry{}, edits: map[text.Stamp]*edit{}, words: map[string]*word{}, copies: map[string]int{},
 	}
 }
 

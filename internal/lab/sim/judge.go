@@ -64,7 +64,11 @@ func (c *book) notice(n replica.Notice) {
 	w := c.laptop.w
 	switch n.Kind {
 	case replica.FellBack, replica.Reinserted:
-		c.history.copied = c.history.copied || n.Kind == replica.FellBack
+		if n.Kind == replica.FellBack {
+			for _, word := range wordsIn(n.Copy.Text()) {
+				c.history.copies[word]++
+			}
+		}
 		w.count(c.laptop.machine, "fallback: "+n.Reason)
 		if w.Trace != nil {
 			w.say(c.laptop.machine, "showed %.2000q\nand now %.2000q, by%s", n.Copy.Text(), c.Doc().Text(), describeEdits(n.Edits))
