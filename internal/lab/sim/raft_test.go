@@ -336,10 +336,12 @@ func TestANodeThatNoRelayCanReachHandsItsPartitionsOver(t *testing.T) {
 			w.healed = true
 			w.pass(2 * time.Second)
 			w.operate(h.name, server.Cut, 0, func(server.Report) {})
-			w.within(10*time.Second, w.disagreement)
-			if owner.data.node.Leads(partition) {
-				w.fail("%s still leads", owner.name)
-			}
+			w.within(10*time.Second, func() error {
+				if owner.data.node.Leads(partition) {
+					return fmt.Errorf("%s still leads", owner.name)
+				}
+				return w.disagreement()
+			})
 		})
 		if err != nil {
 			t.Errorf("seed %d: %v", seed, err)

@@ -134,8 +134,9 @@ func (g *replica) tickLeader() {
 	silent := slices.DeleteFunc(slices.Clone(g.members.voters), func(id uint64) bool { return id == g.n.ID || g.n.peer(id).alive() })
 	g.touch().Tick()
 	if len(silent) > (len(g.members.voters)-1)/2 {
-		for range forgetLeader {
-			g.raft.Tick() // or the library could take twice as long to notice that it has no quorum
+		// Otherwise the library could take twice as long to notice that it has no quorum.
+		for i := 0; i < forgetLeader && g.raft.BasicStatus().RaftState == raft.StateLeader; i++ {
+			g.raft.Tick()
 		}
 	}
 	g.lead()
