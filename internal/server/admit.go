@@ -105,7 +105,7 @@ func (p *partition) serve(l *line) {
 		p.server.env.After(l.next-now, func() {
 			p.mu.Lock()
 			defer p.unlock()
-			if !p.stopped {
+			if p.phase != stopped {
 				p.serve(l)
 			}
 		})

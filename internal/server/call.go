@@ -111,13 +111,15 @@ func (m *manuscript) call(c call) {
 		c.done = m.owner.EndBackup(uint32(c.id))
 	case c.op == Cut && m.owner.Recovering():
 	case c.op == Cut:
-		c.done, c.seal, m.cutNow, m.clean = true, l.Index+1, true, false
+		c.done, c.seal = true, l.Index+1
+		m.cuts.requested, m.clean = true, false
 	case c.op == Retire:
 		c.done = m.owner.Retire(c.id)
 	case c.op == Erase || c.op == Reset:
 		m.abandonJob() // a cut may take any time
 		m.owner.Erase()
-		c.done, c.seal, m.eraseAt, m.cutNow = true, l.Index, 0, false
+		c.done, c.seal = true, l.Index
+		m.cuts.eraseBy, m.cuts.requested = 0, false
 		if c.op == Reset {
 			m.owner.Create()
 		}
@@ -136,7 +138,7 @@ func (m *manuscript) answer() {
 			m.calls = append(m.calls, c)
 			continue
 		}
-		stored := len(m.owner.Tail(m.flushed).Data)
+		stored := m.unflushedBytes()
 		if m.head != nil {
 			stored += m.head.stored
 		} else if n := len(l.Samples); n > 0 {

@@ -37,7 +37,7 @@ func (p *partition) startOutbox(records []store.Record) {
 	if p.outbox == nil {
 		return
 	}
-	p.trimming = true
+	p.round.ending = true
 	p.server.env.Go(func() {
 		var notes []Note
 		EachNote(records, func(_ uint64, n Note) error { // the takeover has read these without an error
@@ -51,7 +51,7 @@ func (p *partition) startOutbox(records []store.Record) {
 		p.outbox.Start()
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.trimming = false
+		p.round.ending = false
 	})
 }
 

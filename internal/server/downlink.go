@@ -61,7 +61,7 @@ func (l *downlink) Receive(msg []byte) time.Duration {
 	p := l.partition
 	p.mu.Lock()
 	defer p.unlock()
-	if p.stopped || p.epoch.Load() == 0 || !eachFrame(msg, l.handle) {
+	if p.phase == takingOver || p.phase == stopped || !eachFrame(msg, l.handle) {
 		l.conn.Close()
 	}
 	return 0
@@ -83,7 +83,7 @@ func (l *downlink) hello(msg []byte) {
 	p.mu.Lock()
 	defer p.unlock()
 	p.links = append(p.links, l)
-	if p.stopped {
+	if p.phase == stopped {
 		l.conn.Close()
 	} else if p.epoch.Load() > 0 {
 		l.pong()
@@ -237,7 +237,7 @@ func (l *downlink) pace() {
 			p.mu.Lock()
 			defer p.unlock()
 			l.pacing = false
-			if !p.stopped {
+			if p.phase != stopped {
 				l.list()
 			}
 		})

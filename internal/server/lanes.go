@@ -62,26 +62,26 @@ func (s *Server) computeIn(l *lane, f func() error) (took time.Duration, err err
 	return s.env.Now() - started, err
 }
 
-// getCutter takes one of the server's places for a cut, and reports whether the manuscript holds one.
-func (m *manuscript) getCutter() bool {
-	if m.cutter != nil {
+// enterLane takes one of the server's places for a cut, and reports whether the manuscript holds one.
+func (m *manuscript) enterLane() bool {
+	if m.cuts.lane != nil {
 		return true
 	}
 	s, ledger := m.partition.server, m.owner.Ledger()
-	m.cutter = s.quick
-	if m.slow || ledger.Weight+ledger.Window.Weight > slowWeight {
-		m.cutter = s.slow
+	m.cuts.lane = s.quick
+	if m.cuts.slow || ledger.Weight+ledger.Window.Weight > slowWeight {
+		m.cuts.lane = s.slow
 	}
-	if m.cutter.taken.Add(1) > m.cutter.places {
-		m.freeCutter()
+	if m.cuts.lane.taken.Add(1) > m.cuts.lane.places {
+		m.leaveLane()
 	}
-	return m.cutter != nil
+	return m.cuts.lane != nil
 }
 
-func (m *manuscript) freeCutter() {
-	if m.cutter != nil {
-		m.cutter.taken.Add(-1)
-		m.cutter = nil
+func (m *manuscript) leaveLane() {
+	if m.cuts.lane != nil {
+		m.cuts.lane.taken.Add(-1)
+		m.cuts.lane = nil
 	}
 }
 
@@ -92,14 +92,14 @@ func (m *manuscript) watchJob(now time.Duration) {
 		return
 	}
 	computing := j.computingFor(now)
-	if m.cutter != nil && computing > m.cutter.patience {
-		m.freeCutter()
+	if m.cuts.lane != nil && computing > m.cuts.lane.patience {
+		m.leaveLane()
 	}
-	if limit := abandonAfter << m.abandoned; computing > limit {
+	if limit := abandonAfter << m.cuts.abandoned; computing > limit {
 		m.abandonJob()
-		m.abandoned++
-		m.slow, m.cutAt = true, now+limit
-		m.trouble = fmt.Sprintf("its cut was given up after %v", limit)
+		m.cuts.abandoned++
+		m.cuts.slow, m.cuts.notBefore = true, now+limit
+		m.cuts.trouble = fmt.Sprintf("its cut was given up after %v", limit)
 	}
 }
 
@@ -108,7 +108,7 @@ func (m *manuscript) abandonJob() {
 	if m.job != nil && m.job.cut > 0 {
 		m.job.abandoned.Store(true)
 		m.job, m.head = nil, nil
-		m.freeCutter()
+		m.leaveLane()
 	}
 }
 
@@ -120,12 +120,12 @@ type Stuck struct {
 
 // whyStuck returns "" for a manuscript that is not.
 func (m *manuscript) whyStuck(now time.Duration) string {
-	if m.job != nil && m.trouble == "" {
+	if m.job != nil && m.cuts.trouble == "" {
 		if computing := m.job.computingFor(now); computing > slowPatience {
 			return fmt.Sprintf("its cut has been computing for %v", computing.Round(time.Second))
 		}
 	}
-	return m.trouble
+	return m.cuts.trouble
 }
 
 // Stuck returns the stuck manuscripts of this server's partitions, by name.

@@ -18,51 +18,34 @@ type manuscript struct {
 	name      string
 	file      file
 	owner     *owner.Owner // nil until the ledger is read, and once discarded
-	loading   bool
-	sessions  []*session
-	early     []func() // what came before the ledger
-	queued    int      // bytes counted in the partition's backlog
-	calls     []call   // to be answered after the next commit
-	answering []call   // after this one
+	loading   bool         // the ledger is being read; only while owner is nil
+	early     []func()     // what came meanwhile
 
-	// forgettable <= flushed <= index <= taken <= the ledger's index
-	taken       uint64        // the last entry that has gone into a commit
-	index       uint64        // the last entry that is saved
-	flushed     uint64        // the last that is known to be in the file
-	forgettable uint64        // the last that has been there for a round
-	head        *head         // the file's, if known
-	dirty       bool          // it is in partition.dirty
-	job         *job          // that is working on the file, if any
-	lending     bool          // the file is being read for laptops
-	adopting    bool          // a laptop's offer is being prepared
-	cutter      *lane         // in which it holds a place for a cut, if any
-	notBefore   time.Duration // after a failure
-	cutAt       time.Duration // no cut's work starts before, but flushes go on
-	lendAt      time.Duration // the file is not read for laptops again before
-	stalledAt   time.Duration // when to look for answers that have stalled
+	sessions         []*session
+	nextSessionCheck time.Duration // for stalled answers and for pins that would expire
+	queued           int           // bytes counted in the partition's backlog
+	charges          map[*limits.Account]*limits.Bucket
+	calls            []call // to be answered after the next commit
+	answering        []call // after the one that is under way
 
-	slow      bool   // its last cut was
-	abandoned int    // cuts in a row that were given up
-	trouble   string // why its last cut failed, if that was not the store's fault
-	charges   map[*limits.Account]*limits.Bucket
+	// An entry passes these from right to left: forgettable <= flushed <= saved <= taken <= the ledger's index.
+	// Laptops hear of none beyond saved. The owner has all beyond flushed in memory.
+	taken       uint64 // the last that has gone into a commit
+	saved       uint64 // the last whose commit has succeeded
+	flushed     uint64 // the last that is known to be in the file
+	forgettable uint64 // the last that has been there for a round, so that few laptops still need it
 
-	newcomers    int // new laptops that have lately been lent the file
-	shortcutEnds time.Duration
+	dirty bool // it is in partition.dirty
+	clean bool // all is in the file, and no cut will be due until there are more entries
 
-	noted     int           // the round in which the partition's log last got its ledger
-	noteAfter int           // bytes of entries after which it gets the ledger again
-	notedSafe int           // the same, once that commit is saved
-	owed      uint64        // what must be in the file before this round ends
-	flushAt   time.Duration // its turn in the round
-	quiet     int           // rounds for which it has been clean, since its file was last looked at
-	used      bool          // in this round
+	head     *head         // the file's, if known
+	job      *job          // that is writing the file, if any
+	adopting bool          // a laptop's offer is being prepared
+	retryAt  time.Duration // the file is left alone until then, after a failure
 
-	edits   uint64        // in the window, when last looked at
-	changed time.Duration // when it last had an edit or a cut
-	eraseAt time.Duration // when its deleted text must go; or 0
-	clean   bool          // no cut would be worth taking unless there are more entries
-	cutNow  bool          // an operator has asked
-	roots   int           // at its last cut here, for the metrics
+	round   roundState
+	cuts    cutState
+	catchUp catchUpState
 }
 
 func (m *manuscript) join(s *session) {
@@ -100,6 +83,10 @@ func (m *manuscript) receive(s *session, msg []byte) {
 	}
 	m.owner.Receive(&s.Session, msg)
 	m.count()
+	m.commitIfWaiting()
+}
+
+func (m *manuscript) commitIfWaiting() {
 	if m.owner.Waiting() {
 		m.partition.commitSoon(m)
 	}
@@ -123,7 +110,7 @@ func (m *manuscript) background(work func() func()) {
 		finish := work()
 		p.mu.Lock()
 		defer p.unlock()
-		if m.owner == owner && !p.stopped {
+		if m.owner == owner && p.phase != stopped {
 			finish()
 		}
 	})
@@ -131,7 +118,7 @@ func (m *manuscript) background(work func() func()) {
 
 // load reads the ledger of a manuscript that the partition's log does not mention, so its file is whole.
 func (m *manuscript) load() {
-	m.used = true
+	m.round.used = true
 	if m.owner != nil || m.loading {
 		return
 	}
@@ -146,11 +133,11 @@ func (m *manuscript) load() {
 				err = m.start(h.ledger.Clone(), manuscriptlog.Segment{}, 0) // anything deleted in it is overdue
 			}
 			if err != nil {
-				m.fail("read", err)
+				m.fileFailed("read", err)
 				m.evict(protocol.Refuse(protocol.AskAgain, "the manuscript cannot be read just now"))
 				return
 			}
-			m.head, m.flushed = &h, m.index
+			m.head, m.flushed = &h, m.saved
 			m.resume()
 		}
 	})
@@ -173,7 +160,7 @@ func (m *manuscript) recover(r *recent) error {
 	if r.eraseIn > 0 {
 		left = r.eraseIn
 	}
-	m.flushed, m.used = r.tail.After, true
+	m.flushed, m.round.used = r.tail.After, true
 	return m.start(r.ledger, r.tail, max(1, left-2*m.partition.roundLength()))
 }
 
@@ -187,16 +174,13 @@ func (m *manuscript) start(ledger *manuscriptlog.Ledger, tail manuscriptlog.Segm
 	o.Attester = protocol.NewAttester(m.partition.recovery.Key, m.name)
 	o.LastRestore = m.partition.lastRestore()
 	m.owner = o
-	m.index, m.taken = ledger.Index, ledger.Index
-	m.edits, m.changed = ledger.Window.Edits, env.Now()
+	m.saved, m.taken = ledger.Index, ledger.Index
+	m.cuts.windowEdits, m.cuts.lastChange = ledger.Window.Edits, env.Now()
 	if erasable(ledger) {
-		m.eraseAt = env.Now() + eraseIn
+		m.cuts.eraseBy = env.Now() + eraseIn
 	}
 	return nil
 }
-
-// erasable reports whether the log since the cut may hold words that no longer show.
-func erasable(l *manuscriptlog.Ledger) bool { return l.Window.Deleted+l.Window.Marks > 0 }
 
 // evict sends everybody away, to open the manuscript again.
 func (m *manuscript) evict(why *protocol.Refusal) {
@@ -212,7 +196,7 @@ func (m *manuscript) evict(why *protocol.Refusal) {
 
 func (m *manuscript) discard() {
 	m.owner = nil
-	m.freeCutter()
+	m.leaveLane()
 	m.count()
 }
 
@@ -223,7 +207,7 @@ const ledgerSpacing = 4
 // take adds the manuscript's note to a commit.
 func (m *manuscript) take(notes *wire.Writer, budget int, now uint64) {
 	p := m.partition
-	if len(m.owner.Tail(m.flushed).Data) > maxUnflushed {
+	if m.unflushedBytes() > maxUnflushed {
 		budget = 0
 	}
 	n := Note{Name: m.name, Entries: m.owner.Take(budget, now)}
@@ -231,22 +215,22 @@ func (m *manuscript) take(notes *wire.Writer, budget int, now uint64) {
 	m.answering = append(m.answering, m.calls...)
 	m.calls = nil
 	ledger, clock := m.owner.Ledger(), p.server.env.Now()
-	if edits := ledger.Window.Edits; edits != m.edits {
-		added := edits - min(edits, m.edits)
+	if edits := ledger.Window.Edits; edits != m.cuts.windowEdits {
+		added := edits - min(edits, m.cuts.windowEdits)
 		p.server.metrics.edits.Add(float64(added))
 		p.server.lingering.count(added)
-		m.edits, m.changed = edits, clock
+		m.cuts.windowEdits, m.cuts.lastChange = edits, clock
 	}
-	if m.eraseAt == 0 && erasable(ledger) {
-		m.eraseAt = clock + p.server.cfg.EraseWithin/2
+	if m.cuts.eraseBy == 0 && erasable(ledger) {
+		m.cuts.eraseBy = clock + p.server.cfg.EraseWithin/2
 	}
 	m.clean = m.clean && len(n.Entries.Data) == 0
-	m.noteAfter -= len(n.Entries.Data)
-	if (m.noted != p.round || m.noteAfter < 0) && !m.clean {
-		n.Ledger, n.repeats = ledger.Encode(), m.noted >= 0
-		m.noted, m.noteAfter = p.round, ledgerSpacing*len(n.Ledger)
-		if m.eraseAt > 0 {
-			n.eraseIn = max(1, m.eraseAt-clock)
+	m.round.ledgerAfter -= len(n.Entries.Data)
+	if (m.round.ledgerTaken != p.round.number || m.round.ledgerAfter < 0) && !m.clean {
+		n.Ledger, n.repeats = ledger.Encode(), m.round.ledgerTaken >= 0
+		m.round.ledgerTaken, m.round.ledgerAfter = p.round.number, ledgerSpacing*len(n.Ledger)
+		if m.cuts.eraseBy > 0 {
+			n.eraseIn = max(1, m.cuts.eraseBy-clock)
 		}
 	}
 	if len(n.Entries.Data)+len(n.Ledger) > 0 {
@@ -255,47 +239,16 @@ func (m *manuscript) take(notes *wire.Writer, budget int, now uint64) {
 	m.taken = n.Entries.Last
 }
 
-// saved follows a commit that the manuscript was in.
-func (m *manuscript) saved() {
+// committed follows a commit that the manuscript was in.
+func (m *manuscript) committed() {
 	if m.owner == nil {
 		return
 	}
 	m.owner.Saved()
-	m.index, m.notedSafe = m.taken, m.noted
+	m.saved, m.round.ledgerSaved = m.taken, m.round.ledgerTaken
 	m.answer()
-	m.lend()
+	m.serveArchive()
 	m.adopt()
-	m.tend(m.partition.server.env.Now())
-	if m.owner.Waiting() {
-		m.partition.commitSoon(m)
-	}
-}
-
-// startRound reports whether the manuscript can leave memory.
-func (m *manuscript) startRound() (idle bool) {
-	p := m.partition
-	if m.owner == nil {
-		return !m.loading
-	}
-	m.forgetCharges(p.roundStarted)
-	m.owner.Forget(m.forgettable)
-	m.owed, m.forgettable = m.taken, m.flushed
-	m.flushAt = p.nextTick(p.roundStarted + time.Duration(p.server.env.Random()%uint64(p.roundLength()*3/4+1)))
-	idle = !m.used && len(m.sessions) == 0 && m.clean && m.job == nil && !m.lending && !m.adopting && !m.dirty &&
-		m.flushed == m.owner.Ledger().Index && len(m.calls)+len(m.answering) == 0
-	m.used = false
-	switch {
-	case idle:
-		m.discard()
-	case m.clean:
-		m.quiet++
-	default:
-		m.quiet = 0
-	}
-	return idle
-}
-
-// doneWithRound reports whether the manuscript can do without the records from before the round.
-func (m *manuscript) doneWithRound() bool {
-	return m.owner == nil || m.flushed >= m.owed && (m.clean || m.notedSafe == m.partition.round)
+	m.maintain(m.partition.server.env.Now())
+	m.commitIfWaiting()
 }

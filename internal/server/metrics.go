@@ -125,7 +125,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		manuscripts += len(p.list)
 		backlog += p.backlog
 		for _, d := range p.list {
-			roots += d.roots
+			roots += d.cuts.roots
 			if d.head != nil {
 				stored += d.head.stored
 			}

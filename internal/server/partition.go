@@ -18,57 +18,56 @@ const (
 	maxBacklog   = 64 << 20    // queued in a partition; beyond it, large pushes are told to come again
 	checkEvery   = time.Second // an idle partition looks at its log
 	stuckAfter   = 500 * time.Millisecond
-
-	longestRound = 20 * time.Second
-	roundBytes   = 8 << 20 // a round is hurried once the log has grown by this, so that a takeover stays quick
-	flushers     = 8       // files written at a time
 	bulkQueue    = 128 << 10
 )
 
 var errDeposed = errors.New("another server has taken the partition")
 
+// A phase is where one server's ownership of a partition stands. It only moves down this list. To own the partition
+// again, the server makes a new one.
+type phase int
+
+const (
+	takingOver phase = iota // it fences the last owner and reads the log; relays' links wait
+	owning
+	releasing // the server is draining, so it stops after the commit that is under way
+	stopped
+)
+
 // A partition is owned by one server at a time. It commits all that its manuscripts have ordered in one conditional
 // append, and starts on the next as soon as that returns.
-//
-// Its log is kept short in rounds. In each, every manuscript's older entries are moved to its own file, and any that
-// still has work due is noted afresh. Then the records from before the round are trimmed.
 type partition struct {
 	server *Server
 	number int
 	store  store.Store
 	outbox Outbox        // or nil
-	epoch  atomic.Uint64 // 0 until it has taken over
+	epoch  atomic.Uint64 // the number of its first record; 0 while it is taking over
 
 	mu             sync.Mutex
+	phase          phase
 	manuscripts    map[string]*manuscript
 	list           []*manuscript // the same, in a fixed order
 	dirty          []*manuscript // those with something to commit
 	links          []*downlink
 	unsent         []*downlink // those with frames to send
-	backlog        int
-	flushing       int
-	next           int  // in the list, to be tended when a job ends
-	toRead, toPush line // laptops with a backlog
-	held           int  // bytes that wait in those
+	backlog        int         // bytes that laptops have sent, and that no commit has taken
+	jobs           int         // under way
+	cursor         int         // in the list, for maintainSome
+	toRead, toPush line        // laptops with a backlog
+	held           int         // bytes that wait in those
 
 	recovery     Recovery      // the cluster's setting
 	recoveryRead time.Duration // when that was last read again
 
-	end        store.Pos
+	end        store.Pos     // of the log, after the last commit that succeeded; the next is conditional on it
+	committer  bool          // the commit loop is running; it is whenever a manuscript is dirty, until the partition stops
 	committing time.Duration // since when the current append has been out; or 0
 	checked    time.Duration // when it last appended, or looked at the end
 	beat       time.Duration // that of its last commit; only for the commit loop
-	running    bool          // the commit loop
-	releasing  bool
-	stopped    bool
 
-	round        int // counts up
-	roundStarted time.Duration
-	roundFirst   store.Pos // its first commit's first record, once there is one
-	roundWritten int
-	trimming     bool
-	trimmed      store.Pos // the first record that the last trim kept
-	emptyEnd     bool      // no record from there on held a note
+	round            round
+	trimmed          store.Pos // the first record that the last trim kept
+	onlyEmptyRecords bool      // that trim kept no note
 }
 
 func newPartition(s *Server, number int) *partition {
@@ -113,8 +112,8 @@ func (p *partition) takeOver() {
 			err = p.manuscript(r.name).recover(r)
 		}
 	}
-	if err == nil && !p.stopped {
-		p.end = end
+	if err == nil && p.phase == takingOver {
+		p.phase, p.end = owning, end
 		p.epoch.Store(end.Number)
 		p.startRound()
 		p.startOutbox(records)
@@ -161,8 +160,8 @@ func (p *partition) unlock() {
 // release stops the partition between two commits.
 func (p *partition) release() {
 	p.mu.Lock()
-	p.releasing = true
-	idle := !p.running
+	p.phase = max(p.phase, releasing)
+	idle := !p.committer
 	p.mu.Unlock()
 	if idle {
 		p.stop(nil)
@@ -172,11 +171,11 @@ func (p *partition) release() {
 // stop gives the partition up. Laptops send again whatever they have not seen saved.
 func (p *partition) stop(err error) {
 	p.mu.Lock()
-	if p.stopped {
+	if p.phase == stopped {
 		p.mu.Unlock()
 		return
 	}
-	p.stopped = true
+	p.phase = stopped
 	for _, l := range p.links {
 		l.conn.Close()
 	}
@@ -194,7 +193,7 @@ func (p *partition) stop(err error) {
 func (p *partition) manuscript(name string) *manuscript {
 	m := p.manuscripts[name]
 	if m == nil {
-		m = &manuscript{partition: p, name: name, file: fileOf(p.store, name), noted: -1}
+		m = &manuscript{partition: p, name: name, file: fileOf(p.store, name), round: roundState{ledgerTaken: -1}}
 		p.manuscripts[name] = m
 		p.list = append(p.list, m)
 	}
@@ -207,8 +206,8 @@ func (p *partition) commitSoon(m *manuscript) {
 		m.dirty = true
 		p.dirty = append(p.dirty, m)
 	}
-	if !p.running {
-		p.running = true
+	if !p.committer {
+		p.committer = true
 		p.server.env.Go(p.commitLoop)
 	}
 }
@@ -222,10 +221,11 @@ func (p *partition) commitLoop() {
 		if wait := s.beat.next(s.env.Now(), linger, &p.beat, late); wait > 0 {
 			s.env.Sleep(wait)
 		}
-		if p.mu.Lock(); p.stopped || p.releasing {
+		p.mu.Lock()
+		if p.phase != owning {
 			break
 		}
-		started, round, end := s.env.Now(), p.round, p.end
+		started, round, end := s.env.Now(), p.round.number, p.end
 		taken, notes = p.take(taken[:0], notes[:0])
 		p.committing, p.checked = started, started
 		p.unlock()
@@ -239,12 +239,12 @@ func (p *partition) commitLoop() {
 
 		p.mu.Lock()
 		p.end, p.committing = end, 0
-		p.roundWritten += len(notes)
-		if round == p.round && p.roundFirst.Number == 0 {
-			p.roundFirst = first
+		p.round.written += len(notes)
+		if round == p.round.number && p.round.first.Number == 0 {
+			p.round.first = first
 		}
 		for _, m := range taken {
-			m.saved()
+			m.committed()
 		}
 		took := s.env.Now() - started
 		s.metrics.commitSeconds.Observe(took.Seconds())
@@ -254,10 +254,10 @@ func (p *partition) commitLoop() {
 		}
 		p.unlock()
 	}
-	p.running = false
-	releasing := p.releasing
+	p.committer = false
+	released := p.phase == releasing
 	p.unlock()
-	if releasing {
+	if released {
 		p.stop(nil)
 	}
 }
@@ -321,29 +321,6 @@ func (p *partition) append(end store.Pos, notes []byte) (first, _ store.Pos, err
 	return first, end, err
 }
 
-func (p *partition) roundLength() time.Duration {
-	return min(longestRound, p.server.cfg.EraseWithin/16)
-}
-
-func (p *partition) startRound() {
-	p.round++
-	p.roundStarted, p.roundFirst, p.roundWritten = p.server.env.Now(), store.Pos{}, 0
-	p.list = slices.DeleteFunc(p.list, func(m *manuscript) bool {
-		idle := m.startRound()
-		if idle {
-			delete(p.manuscripts, m.name)
-		}
-		return idle
-	})
-}
-
-// share is how many sixteenths of the cluster's work this partition has. Its limits grow with that, or fewer
-// partitions would write files more often and fewer at a time. Its log grows less, since a takeover reads it alone.
-func (p *partition) share() int { return max(1, 16/p.server.cfg.Partitions) }
-
-func (p *partition) hurried() bool  { return p.roundWritten > roundBytes*min(p.share(), 4) }
-func (p *partition) mayFlush() bool { return p.flushing < flushers*p.share() }
-
 // nextTick returns the first tick after t. All of a server's partitions tick together, so the files that they then
 // write share the store's syncs.
 func (p *partition) nextTick(t time.Duration) time.Duration {
@@ -354,20 +331,20 @@ func (p *partition) nextTick(t time.Duration) time.Duration {
 func (p *partition) tick() {
 	p.mu.Lock()
 	defer p.unlock()
-	if p.stopped {
+	if p.phase == stopped {
 		return
 	}
 	now, done := p.server.env.Now(), true
 	p.server.env.After(p.nextTick(now)-now, p.tick)
 	p.watchRecovery(now)
 	for _, m := range p.list {
-		m.tend(now)
+		m.maintain(now)
 		done = done && m.doneWithRound()
 	}
-	if !p.running && now-p.checked >= checkEvery {
+	if !p.committer && now-p.checked >= checkEvery {
 		p.checkEnd()
 	}
-	if done && !p.trimming && (now-p.roundStarted >= p.roundLength() || p.hurried()) {
+	if done && !p.round.ending && (now-p.round.started >= p.roundLength() || p.hurried()) {
 		p.endRound()
 	}
 }
@@ -382,41 +359,10 @@ func (p *partition) checkEnd() {
 		defer cancel()
 		last, err := p.store.Last(ctx, partitionLog(p.number))
 		p.mu.Lock()
-		moved := err == nil && last.Pos != end && p.end == end && !p.running
+		moved := err == nil && last.Pos != end && p.end == end && !p.committer
 		p.mu.Unlock()
 		if moved {
 			p.stop(errDeposed)
-		}
-	})
-}
-
-// endRound trims the records from before the round.
-func (p *partition) endRound() {
-	keep, end, env := p.roundFirst, p.end, p.server.env
-	switch {
-	case keep.Number == 0 && p.running:
-		return
-	case keep.Number == 0 && p.trimmed.Number == p.end.Number && p.emptyEnd:
-		keep = p.trimmed // nothing has happened, so this writes nothing unless the log has gone back in time
-	case keep.Number == 0:
-		p.commitSoon(&manuscript{}) // an empty record to end the log on
-		return
-	}
-	p.trimming = true
-	empty := p.roundWritten == 0
-	env.Go(func() {
-		ctx, cancel := env.Timeout(storeTimeout)
-		defer cancel()
-		err := p.saveOutbox(ctx)
-		if err == nil {
-			err = p.store.Trim(ctx, partitionLog(p.number), keep.Number, end)
-		}
-		p.mu.Lock()
-		defer p.unlock()
-		p.trimming = false
-		if err == nil && !p.stopped {
-			p.trimmed, p.emptyEnd = keep, empty
-			p.startRound()
 		}
 	})
 }

@@ -128,7 +128,7 @@ func (p *partition) watchRecovery(now time.Duration) {
 // and the adoption itself is one commit.
 func (m *manuscript) adopt() {
 	s, offer := m.partition.server, m.owner.NextOffer()
-	if offer == nil || m.adopting || s.env.Now() < m.notBefore {
+	if offer == nil || m.adopting || s.env.Now() < m.retryAt {
 		return
 	}
 	m.adopting = true
@@ -145,9 +145,9 @@ func (m *manuscript) adopt() {
 			m.adopting = false
 			switch {
 			case err != nil:
-				m.fail("read", err)
+				m.fileFailed("read", err)
 			case m.fileDiverged(h, base):
-				m.restart(errDiverged)
+				m.reload(errDiverged)
 			default:
 				if m.owner.Adopt(offer) {
 					s.log.Info("adopted a laptop's state", "manuscript", m.name, "reached", m.owner.Ledger().Recovery.Reached.Index)

@@ -3,16 +3,21 @@
 // relays, a store node only owns, and stet serve does both.
 //
 //	laptop ⇄ relay.go ⇄ route.go ⇄ downlink.go, partition.go ⇄ store
-//	                               manuscript.go            one ledger and its sessions
-//	                               admit.go                 laptops that return with a backlog take turns
-//	                               tend.go, file.go         flushes and cuts
-//	                               lanes.go                 slow cuts do not hold up quick ones
-//	                               lend.go                  reading files for laptops that are behind
-//	                               recovery.go              adopting laptops' states after a restore
-//	                               ownership.go             following the store's leadership
-//	         share.go                                       sending laptops to other relays
 //
-// accounts.go and buffers.go apply the limits on each subject, and on connections without a token.
+// The relay:
+//
+//	relay.go, route.go        laptops' connections, and finding each partition's owner
+//	share.go                  sending laptops to other relays
+//
+// The owner:
+//
+//	ownership.go              following the store's leadership
+//	partition.go, record.go   taking over, and group commit
+//	manuscript.go             one ledger and its sessions
+//	round.go                  keeping a partition's log short
+//	maintain.go, job.go       flushes and cuts; cuts.go says when, lanes.go how many at once, file.go in what form
+//	catchup.go, admit.go      laptops that are far behind, or that bring a backlog
+//	recovery.go               adopting laptops' states after a restore
 //
 // All of that reaches the world only through an Env and a store.Store, so it runs unchanged in the simulator.
 // net.go and websocket.go are the real Env.

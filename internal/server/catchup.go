@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	lendRate = 64 << 20 // bytes a second, at most, are read from one file for laptops that are behind
+	archiveRate = 64 << 20 // bytes a second, at most, are read from one file for laptops that are behind
 
 	// A stored snapshot is small and slow to load, and the log since must be replayed. When several new laptops open a
 	// long manuscript together, the owner does that once, and they all get a quick snapshot of the present.
@@ -18,29 +18,37 @@ const (
 	shortcutFor   = 5 * time.Second
 )
 
-// lend reads the file for laptops that are further behind than the entries in memory.
-func (m *manuscript) lend() {
+// catchUpState is a manuscript's reading of its file for laptops.
+type catchUpState struct {
+	reading      bool
+	notBefore    time.Duration // for the next reading
+	newcomers    int           // new laptops that have lately been sent the file
+	shortcutEnds time.Duration
+}
+
+// serveArchive reads the file for laptops that are further behind than the entries in memory.
+func (m *manuscript) serveArchive() {
 	s := m.partition.server
-	if !m.owner.NeedsArchive() || m.lending || s.env.Now() < max(m.notBefore, m.lendAt) {
+	if !m.owner.NeedsArchive() || m.catchUp.reading || s.env.Now() < max(m.retryAt, m.catchUp.notBefore) {
 		return
 	}
-	m.lending = true
+	m.catchUp.reading = true
 	base := m.owner.Tail(0).After
 	m.background(func() func() {
 		ctx, cancel := s.env.Timeout(storeTimeout)
 		defer cancel()
 		h, a, err := m.file.read(ctx)
 		return func() {
-			m.lending = false
+			m.catchUp.reading = false
 			switch {
 			case err != nil:
-				m.fail("read", err)
+				m.fileFailed("read", err)
 			case m.fileDiverged(h, base):
-				m.restart(errDiverged)
+				m.reload(errDiverged)
 			case m.wantsShortcut(a) && s.shortcutting.CompareAndSwap(false, true):
 				m.makeShortcut(a)
 			default:
-				m.lendOut(a)
+				m.sendArchive(a)
 			}
 		}
 	})
@@ -48,31 +56,31 @@ func (m *manuscript) lend() {
 
 // fileDiverged reports whether a file is of another history than the owner's log. It had reached base when it was read.
 func (m *manuscript) fileDiverged(h head, base uint64) bool {
-	return h.ledger.Index < base || h.ledger.Index > m.index || m.owner.Ledger().Lacks(h.ledger.Position())
+	return h.ledger.Index < base || h.ledger.Index > m.saved || m.owner.Ledger().Lacks(h.ledger.Position())
 }
 
-func (m *manuscript) lendOut(a manuscriptlog.Archive) {
-	m.lendAt = m.partition.server.env.Now() + time.Duration(a.Size())*time.Second/lendRate
+func (m *manuscript) sendArchive(a manuscriptlog.Archive) {
+	m.catchUp.notBefore = m.partition.server.env.Now() + time.Duration(a.Size())*time.Second/archiveRate
 	m.owner.Lend(a)
-	m.lend()
+	m.serveArchive()
 }
 
 // wantsShortcut counts the new laptops that wait, with those of the last moment.
 func (m *manuscript) wantsShortcut(a manuscriptlog.Archive) bool {
 	l, now := m.owner.Ledger(), m.partition.server.env.Now()
-	if now > m.lendAt+tick {
-		m.newcomers = 0
+	if now > m.catchUp.notBefore+tick {
+		m.catchUp.newcomers = 0
 	}
 	waiting := m.owner.Newcomers()
-	m.newcomers += waiting
-	return waiting > 0 && m.newcomers >= shortcutCrowd && a.Size() >= shortcutFrom && l.Weight+l.Window.Weight <= shortcutUpTo
+	m.catchUp.newcomers += waiting
+	return waiting > 0 && m.catchUp.newcomers >= shortcutCrowd && a.Size() >= shortcutFrom && l.Weight+l.Window.Weight <= shortcutUpTo
 }
 
 // makeShortcut holds the server's one place for this work. If it fails, the laptops get the archive as it is.
 func (m *manuscript) makeShortcut(a manuscriptlog.Archive) {
 	s, whole := m.partition.server, a
 	whole.Segments = append(slices.Clip(a.Segments), m.owner.Tail(a.Last()))
-	m.lending, m.newcomers = true, 0
+	m.catchUp.reading, m.catchUp.newcomers = true, 0
 	m.background(func() func() {
 		defer s.shortcutting.Store(false)
 		var shortcut manuscriptlog.Archive
@@ -84,10 +92,10 @@ func (m *manuscript) makeShortcut(a manuscriptlog.Archive) {
 			return err
 		})
 		return func() {
-			if m.lending = false; err == nil {
-				m.owner.Shortcut, m.shortcutEnds = shortcut, s.env.Now()+shortcutFor
+			if m.catchUp.reading = false; err == nil {
+				m.owner.Shortcut, m.catchUp.shortcutEnds = shortcut, s.env.Now()+shortcutFor
 			}
-			m.lendOut(a)
+			m.sendArchive(a)
 		}
 	})
 }
