@@ -28,6 +28,13 @@ test-browser: browser-tools
 test-guide: browser-tools
 	cd web && npm run --silent test-guide
 
+# The Helm chart's command lines run as plain processes. Helm is built first, unless HELM names one.
+HELM ?= go run helm.sh/helm/v3/cmd/helm@v3.22.2
+.PHONY: test-chart
+test-chart:
+	$(HELM) lint --strict deploy/chart
+	go test ./internal/e2e -run TheHelmChart -helm '$(HELM)'
+
 bench-browser: browser-tools
 	cd web && npm run --silent bench
 

@@ -1,0 +1,98 @@
+{{- if lt (int .Values.store.count) (int .Values.store.founders) }}
+{{- fail "store.count must be at least store.founders" }}
+{{- end }}
+{{- $labels := include "stet.labels" (list . "store") -}}
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .Release.Name }}-store
+  labels: {{- $labels | nindent 4 }}
+spec:
+  clusterIP: None
+  # A node is ready only once it has heard from its peers, so they must be able to find it before that.
+  publishNotReadyAddresses: true
+  selector: {{- $labels | nindent 4 }}
+  ports:
+    - { name: raft, port: 7400 }
+    - { name: owners, port: 7401 }
+    - { name: metrics, port: 7410 }
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ .Release.Name }}-store
+  labels: {{- $labels | nindent 4 }}
+spec:
+  serviceName: {{ .Release.Name }}-store
+  replicas: {{ .Values.store.count }}
+  # For the same reason, all start together. Upgrades still go one at a time, and wait for each to be ready.
+  podManagementPolicy: Parallel
+  minReadySeconds: 10
+  selector:
+    matchLabels: {{- $labels | nindent 6 }}
+  template:
+    metadata:
+      labels: {{- $labels | nindent 8 }}
+      annotations: {{ toJson .Values.store.podAnnotations }}
+    spec:
+      {{- include "stet.pod" (list . .Values.store) | nindent 6 }}
+      {{- if .Values.store.onePerMachine }}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {{- $labels | nindent 18 }}
+      {{- end }}
+      containers:
+        - name: store
+          {{- include "stet.container" (list . .Values.store) | nindent 10 }}
+          command:
+            - sh
+            - -ec
+            - |
+              founders={{ include "stet.founders" . }}
+              index=${HOSTNAME##*-}
+              if [ "$index" -lt {{ .Values.store.founders }} ]; then
+                place="--peers $founders --index $index"
+              else
+                place="--join $founders --advertise $HOSTNAME.{{ include "stet.storeDomain" . }}:7400"
+              fi
+              exec stet store $place --listen 0.0.0.0 --http 0.0.0.0:7410 \
+                --data /var/lib/stet --secret-file /etc/stet/secret "$@"
+            - sh
+          args: {{ include "stet.args" .Values.store.extraArgs }}
+          env: {{ toJson .Values.store.env }}
+          ports:
+            - { name: raft, containerPort: 7400 }
+            - { name: owners, containerPort: 7401 }
+            - { name: metrics, containerPort: 7410 }
+          # There is no liveness probe. A start reads all of the node's data, which can take long, and with three
+          # copies a needless restart while another node is down stops all saving.
+          readinessProbe:
+            httpGet: { path: /readyz, port: 7410 }
+            periodSeconds: 2
+          volumeMounts:
+            - { name: data, mountPath: /var/lib/stet }
+            - { name: secret, mountPath: /etc/stet, readOnly: true }
+      volumes:
+        - {{- include "stet.secretVolume" . | nindent 10 }}
+  volumeClaimTemplates:
+    - metadata: { name: data }
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with .Values.store.storageClass }}
+        storageClassName: {{ quote . }}
+        {{- end }}
+        resources:
+          requests: { storage: {{ quote .Values.store.size }} }
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ .Release.Name }}-store
+  labels: {{- $labels | nindent 4 }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {{- $labels | nindent 6 }}

@@ -1,0 +1,46 @@
+image: stet # what you built from deploy/Dockerfile, as your cluster can pull it, with its tag
+imagePullSecrets: []
+
+# An existing Secret, which is mounted at /etc/stet. Its key `secret` is the file that `stet secret` makes. Add any other
+# files that extraArgs name. The chart does not make it, so that no upgrade or uninstall can replace it.
+secretName: stet
+
+store:
+  founders: 3 # 3, or 5 for five copies of everything; never change it after the install
+  count: 3 # raise it and then run `stet nodes add`; before lowering it, run `stet nodes remove --wait`
+  size: 20Gi
+  storageClass: "" # every save waits for this disk, so prefer local SSDs
+  onePerMachine: true # false only for trying it out
+  extraArgs: []
+  env: []
+  resources: { requests: { cpu: "1", memory: 1Gi } }
+  podAnnotations: {}
+  nodeSelector: {}
+  tolerations: []
+
+server:
+  count: 2 # 0 while restoring a backup
+  extraArgs: []
+  env: []
+  resources: { requests: { cpu: 500m, memory: 512Mi } }
+  podAnnotations: {}
+  nodeSelector: {}
+  tolerations: []
+
+# The servers speak plain HTTP, and the ingress ends TLS. It must pass WebSockets, %2F in paths and bodies of 128 MiB.
+ingress:
+  host: "" # none is made without it
+  className: ""
+  tlsSecretName: ""
+  annotations: {}
+
+backup:
+  to: "" # s3://BUCKET/PREFIX, or /backups/ with a claimName; none are made without it
+  encryptTo: "" # what `stet backup-key` prints
+  schedule: "0 3 * * *"
+  claimName: "" # an existing PersistentVolumeClaim, to mount at /backups
+  extraArgs: [--keep, "7", --keep-weekly, "8"]
+  env: [] # AWS_ENDPOINT_URL, AWS_REGION and the credentials
+  resources: { requests: { cpu: 500m, memory: 512Mi } }
+  nodeSelector: {}
+  tolerations: []
