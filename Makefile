@@ -71,6 +71,12 @@ schemas: browser-tools
 	cd web && STET_SCALE=100 node --import tsx --test --test-reporter=spec --test-name-pattern='concurrent|smaller' test/replicas.test.ts
 	cd web && STET_SCALE=100 node --import tsx --test --test-reporter=spec test/binding.test.ts
 
+# Tracked changes on many more random histories, and a copy edit of the full-size manuscript in two browsers.
+.PHONY: suggestions
+suggestions: browser-tools
+	cd web && STET_SCALE=100 node --import tsx --test --test-reporter=spec test/suggestions.test.ts
+	cd web && npx tsx test/copy-edit.ts --seed $(SEED) $(COPY_EDIT)
+
 sizes: build
 	bench/sizes.sh
 

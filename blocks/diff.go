@@ -10,6 +10,7 @@ import (
 // Diff returns a small patch after which a text reads as a tree. Lists and tables that both have stay the same
 // containers, so what co-editors add to them meanwhile stays in them.
 func Diff(current delta.Delta, doc *Node) (delta.Delta, error) {
+	current, restore := WithoutDropped(current)
 	was := Read(current)
 	before, err := Write(was)
 	if err != nil {
@@ -26,7 +27,7 @@ func Diff(current delta.Delta, doc *Node) (delta.Delta, error) {
 	if len(change) == 0 {
 		return nil, nil
 	}
-	return delta.Compose(Repairs(current, before), change), nil
+	return delta.Transform(restore, delta.Compose(Repairs(current, before), change), false), nil
 }
 
 // Repairs returns the patch that turns a text into repaired, which is Write(Read(text)). A change to a cell that only

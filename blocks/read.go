@@ -12,6 +12,7 @@ import (
 // Read returns a document's tree, whose root has the type "doc". Every text has one: what concurrent edits have left
 // incomplete, such as a table's row that lacks a cell, is repaired in the tree, alike on every replica.
 func Read(d delta.Delta) *Node {
+	d, _ = WithoutDropped(d)
 	r := reader{open: []*Node{New("doc")}}
 	for _, op := range d {
 		marks := marksOf(op.Attributes)

@@ -148,6 +148,7 @@ func CheckSize(text delta.Delta) error {
 func (f *Format) Render(d *document.Document) []byte {
 	d.Text = withSafeAddresses(d.Text, &d.Lost)
 	if f != Delta {
+		d.Text, _ = blocks.WithoutDropped(d.Text)
 		d.Tree = blocks.Read(d.Text)
 		// Paragraphs that a laptop has recovered are for the manuscript's own editors to settle.
 		document.DropMarks(d.Tree, func(m blocks.Mark) bool { return m.Type == "recovered" })

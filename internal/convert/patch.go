@@ -20,18 +20,19 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 	if f == Delta {
 		return blocks.DiffTexts(withSafeAddresses(current, new(document.Losses)), file.Text), nil
 	}
+	current, restore := blocks.WithoutDropped(current)
 	c, err := f.compare(current, threads, file)
 	if err != nil || len(c.change) == 0 {
 		return nil, err
 	}
 	if isEmpty(file.Tree) {
-		return delta.Delta{{Delete: current.Len()}}, nil
+		return delta.Transform(restore, delta.Delta{{Delete: current.Len()}}, false), nil
 	}
 	patch := carryOver(blocks.DiffTexts(c.exported, c.repaired), c.change)
 	if c.ignoresComments && hasComments(c.repaired) {
 		patch = extendComments(c.repaired, patch)
 	}
-	return delta.Compose(blocks.Repairs(current, c.repaired), patch), nil
+	return delta.Transform(restore, delta.Compose(blocks.Repairs(current, c.repaired), patch), false), nil
 }
 
 // Check adds to a file's Lost if a manuscript, after its Patch, still differs from it. That can happen where the file has

@@ -1,7 +1,7 @@
 // One open manuscript: its bar, page and panels.
 
 import { Editor } from "@tiptap/core";
-import { ChartLine, CloudOff, FileUp, History, MessagesSquare } from "lucide";
+import { ChartLine, CloudOff, FileDiff, FileUp, History, MessagesSquare } from "lucide";
 import type { ComponentChildren } from "preact";
 import { useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/hooks";
 import type { Manuscript, Signatures, Stet } from "../src/browser.js";
@@ -19,6 +19,7 @@ import { fillSample, sampleName } from "./sample.js";
 import { Share } from "./share.js";
 import { KeepOffline, Notices, StatusPill } from "./status.js";
 import { StoragePanel } from "./storage.js";
+import { SuggestingSwitch, SuggestionBar, SuggestionsPanel, useSuggestions } from "./suggestions.js";
 import { commentsOf } from "./threads.js";
 import { Toolbar } from "./toolbar.js";
 import { Avatar, Icon, listen, Tool, useRefresh } from "./ui.js";
@@ -119,12 +120,13 @@ function Open({
   const editor = useMemo(() => makeEditor(doc), []);
   const page = useRef<HTMLDivElement>(null);
   const [panel, setPanel] = useState<
-    "comments" | "storage" | "share" | "files" | "versions" | "recovered" | "away" | "outline"
+    "comments" | "storage" | "share" | "files" | "versions" | "recovered" | "away" | "outline" | "suggestions"
   >();
   const comments = useComments(editor, notes, signatures, () => writerName(account));
   const recovered = useRecovered(doc);
   const [finding, setFinding] = useState(0);
   const missed = useAwayReport(doc);
+  const review = useSuggestions(editor, doc, () => writerName(account));
   useLayoutEffect(() => {
     page.current!.append(editor.view.dom);
     if (!matchMedia("(pointer: coarse)").matches) editor.view.focus();
@@ -148,6 +150,11 @@ function Open({
           <KeepOffline doc={doc} notes={notes} />
         </div>
         <Peers doc={doc} />
+        {doc.editable && <SuggestingSwitch review={review} />}
+        <span class="with-count">
+          <Tool icon={FileDiff} label="Suggestions" on={panel === "suggestions"} onClick={toggle("suggestions")} />
+          {review.all.length > 0 && <i>{review.all.length}</i>}
+        </span>
         <Tool icon={MessagesSquare} label="Comments" on={panel === "comments"} onClick={toggle("comments")} />
         <Tool icon={History} label="Versions" on={panel === "versions"} onClick={toggle("versions")} />
         <Tool icon={FileUp} label="Export and import" onClick={toggle("files")} />
@@ -168,7 +175,9 @@ function Open({
           <div class="page" ref={page} />
           {panel !== "comments" && <Margin comments={comments} />}
         </div>
+        {panel !== "suggestions" && <SuggestionBar review={review} />}
       </div>
+      {panel === "suggestions" && <SuggestionsPanel review={review} onClose={close} />}
       {panel === "comments" && <CommentsPanel comments={comments} onClose={close} />}
       {panel === "storage" && <StoragePanel doc={doc} account={account} stet={stet} notes={notes} onClose={close} />}
       {panel === "recovered" && <RecoveredPanel doc={doc} paragraphs={recovered} editor={editor} onClose={close} />}

@@ -129,16 +129,20 @@ export class Manuscript {
 
   /**
    * Applies a patch. It shows at once, and the promise resolves when it is on this laptop's disk.
-   * With `group` set, it is undone together with the edit before it. `types` declares types of mark, as the option
-   * of `connect` does.
+   * With `group` set, it is undone together with the edit before it, and with `undoable: false`, never. `types`
+   * declares types of mark, as the option of `connect` does.
    */
   edit(
     patch: Delta,
-    { group = false, types }: { group?: boolean; types?: Record<string, MarkType> } = {},
+    {
+      group = false,
+      undoable = true,
+      types,
+    }: { group?: boolean; undoable?: boolean; types?: Record<string, MarkType> } = {},
   ): Promise<void> {
     patch = normalize(patch, this.length);
     if (patch.length === 0) return Promise.resolve();
-    return this.#submit({ op: "edit", ...this.#header(), patch, group, types }, patch);
+    return this.#submit({ op: "edit", ...this.#header(), patch, group, irreversible: !undoable, types }, patch);
   }
 
   /** Inserts text with exactly the given format. */

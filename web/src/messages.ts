@@ -7,7 +7,15 @@ import type { Delta } from "./delta.js";
 
 export type Request =
   | ({ op: "open"; session: string; page: string; name: string } & Partial<Resumption>)
-  | { op: "edit"; session: string; seen: number; patch: Delta; group: boolean; types?: Record<string, MarkType> }
+  | {
+      op: "edit";
+      session: string;
+      seen: number;
+      patch: Delta;
+      group: boolean;
+      irreversible: boolean;
+      types?: Record<string, MarkType>;
+    }
   | { op: "select"; session: string; seen: number; selection: [number, number] }
   | { op: "seen" | "undo" | "redo" | "close"; session: string; seen: number }
   | { op: "carry"; session: string; seen: number; stray: number; to?: number }

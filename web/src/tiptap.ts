@@ -10,6 +10,7 @@ import { commands, Extension, getMarkType, Mark } from "@tiptap/core";
 import { AddMarkStep, RemoveMarkStep } from "prosemirror-transform";
 import type { Manuscript } from "./manuscript.js";
 import { load, longTextPlugin, redo, stetPlugin, undo } from "./prosemirror/index.js";
+import { suggestionAttributes, suggestionMarks, suggestAs, suggestingPlugin } from "./prosemirror/suggesting.js";
 
 /** Options for StarterKit. Stet has its own undo, and a trailing paragraph would be added once by every co-editor. */
 export const starterKit = { undoRedo: false, trailingNode: false } as const;
@@ -66,6 +67,43 @@ export const StetExtension = Extension.create<{ manuscript: Manuscript }>({
   },
 });
 
+/**
+ * Shows tracked changes, and provides the command `suggestAs(author)`. With no author it goes back to plain editing.
+ * `types` are the blocks that show a suggested paragraph break.
+ */
+export const Suggestions = Extension.create<{ types: string[] }>({
+  name: "stetSuggestions",
+  addOptions: () => ({ types: ["paragraph", "heading", "codeBlock", "horizontalRule", "tableRow"] }),
+  addExtensions: () =>
+    Object.entries(suggestionMarks).map(([name, spec]) =>
+      Mark.create({
+        name,
+        excludes: "",
+        inclusive: false,
+        addAttributes: () => ({ author: { default: null, rendered: false }, time: { default: null, rendered: false } }),
+        renderHTML: ({ mark }) => spec.toDOM!(mark, true),
+      }),
+    ),
+  addGlobalAttributes() {
+    const attribute = (kind: string) => ({
+      default: null,
+      keepOnSplit: false,
+      parseHTML: () => null,
+      renderHTML: (attrs: Record<string, unknown>) => suggestionAttributes(kind, attrs[kind]),
+    });
+    return [
+      { types: this.options.types, attributes: { insertion: attribute("insertion"), deletion: attribute("deletion") } },
+    ];
+  },
+  addProseMirrorPlugins: () => [suggestingPlugin()],
+  addCommands: () => ({
+    suggestAs:
+      (author) =>
+      ({ state, dispatch }) =>
+        suggestAs(author)(state, dispatch),
+  }),
+});
+
 /** Speeds up very long manuscripts, by not drawing paragraphs that are far from the screen. */
 export const LongText = Extension.create({
   name: "stetLongText",
@@ -94,5 +132,6 @@ const longSelection = 20_000;
 declare module "@tiptap/core" {
   interface Commands<ReturnType> {
     stet: { undo: () => ReturnType; redo: () => ReturnType };
+    stetSuggestions: { suggestAs: (author?: string) => ReturnType };
   }
 }

@@ -3,18 +3,18 @@
 // Opening is from the start of navigation, in a newly started browser, to the end of the first frame that has the text.
 // A keystroke is from the key event's time stamp to the end of the page thread's work on the first frame that has its
 // change. `screen` is the browser's own figure up to presentation (Event Timing), which it rounds to 8 ms and which counts
-// here as at least 16. Keys are sent open-loop.
+// here as at least 16. Keys are sent open-loop, and with --suggest, in suggesting mode.
 // `cpu` is the page thread's processor time for each key, all else that it did meanwhile included.
 
 import assert from "node:assert/strict";
-import { execSync } from "node:child_process";
 import { readdirSync, statSync } from "node:fs";
 import { loadavg } from "node:os";
 import { join } from "node:path";
 import { parseArgs } from "node:util";
 import type { Page } from "playwright-core";
-import { length, type Delta } from "../src/delta.js";
-import { bin, eventually, GoLaptop, Laptop, seeded, Server, sleep } from "./harness.js";
+import { length } from "../src/delta.js";
+import { book, upload } from "./book.js";
+import { bin, eventually, Laptop, seeded, Server, sleep } from "./harness.js";
 
 const { values: flags } = parseArgs({
   options: {
@@ -22,18 +22,11 @@ const { values: flags } = parseArgs({
     marks: { type: "string", default: "history,visible" },
     keys: { type: "string", default: "500" },
     opens: { type: "string", default: "5" },
+    suggest: { type: "boolean", default: false },
     trace: { type: "boolean", default: false },
   },
 });
 const random = seeded(Number(flags.seed));
-
-/** The text at the end of the whole history. That takes a while to play, so it is kept in out/. */
-function book(marks: string): Delta {
-  const file = `out/book-${Number(flags.seed)}-${marks}.json`;
-  const play = `bin/stetlab book --seed ${Number(flags.seed)} --marks ${marks} --cuts 20 | bin/stetlab replay - | grep '"op":"read"' | tail -1`;
-  const command = `mkdir -p out; [ -s ${file} ] || ${play} > ${file}; cat ${file}`;
-  return JSON.parse(execSync(command, { cwd: bin(".."), maxBuffer: 1 << 28, encoding: "utf8" })).delta;
-}
 
 async function open(laptop: Laptop, name: string): Promise<[Page, number]> {
   const page = await laptop.newPage();
@@ -141,16 +134,8 @@ async function type(laptop: Laptop, page: Page) {
 
 const server = await new Server().start();
 for (const marks of flags.marks.split(",")) {
-  const delta = book(marks);
-  const go = new GoLaptop(server, marks);
-  await go.read();
-  // In pieces, or the laptop would fall behind the cuts and skip part of the log that the replay needs.
-  for (let [i, at] = [0, 0]; i < delta.length; i += 2000) {
-    const piece = delta.slice(i, i + 2000);
-    await go.edit([{ retain: at }, ...piece]);
-    await go.saved();
-    at += length(piece);
-  }
+  const delta = book(Number(flags.seed), marks);
+  const go = await upload(server, marks, delta);
   await server.cut(marks);
 
   const laptop = await Laptop.start(server, server.token("Ann"));
@@ -165,6 +150,7 @@ for (const marks of flags.marks.split(",")) {
     [page, opens[i]] = await traced(laptop, `open-${marks}`, () => open(laptop, marks));
   }
   assert.deepEqual(await page.evaluate(() => doc.length), length(delta));
+  if (flags.suggest) await page.getByRole("button", { name: "Suggest", exact: true }).click();
   await sleep(1000);
   const quiet = await traced(laptop, `keys-${marks}`, () => type(laptop, page));
 

@@ -230,6 +230,7 @@ export interface Reading {
   Replay: Delta;
   Marks: number;
   Snapshot: number;
+  Floor: number;
   Stats: { Live: number; Tombstones: number };
 }
 
@@ -254,6 +255,7 @@ export class GoLaptop {
   edit = (patch: Delta) => this.#ask({ op: "edit", patch });
   scribble = (seed: number) => this.#ask({ op: "scribble", seed });
   read = () => this.#ask({ op: "read" });
+  floor = async () => (await this.#ask({ op: "floor" })).Floor;
   saved = () => this.#ask({ op: "saved" });
   kill = () => kill(this.#process);
 }

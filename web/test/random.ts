@@ -34,6 +34,10 @@ const sensibleValues: Record<string, unknown[]> = {
 };
 
 export class Generator {
+  /** The values that attributes may have, and the marks that are not used, if a schema is particular about them. */
+  values = sensibleValues;
+  unusedMarks: string[] = [];
+
   /** With `drawable`, the attributes are only such as an editor's node views can take. */
   constructor(
     readonly schema: Schema,
@@ -45,7 +49,7 @@ export class Generator {
   #attrs(type: NodeType | MarkType) {
     const attrs: Record<string, unknown> = {};
     for (const [name, spec] of Object.entries(type.spec.attrs ?? {})) {
-      const values = sensibleValues[name] ?? (this.drawable ? ["a", "b"] : awkwardValues);
+      const values = this.values[name] ?? (this.drawable ? ["a", "b"] : awkwardValues);
       const isNeeded = name === "href" || name === "src" || !("default" in spec);
       if (isNeeded || this.random(3) === 0) attrs[name] = pick(this.random, values);
     }
@@ -57,7 +61,7 @@ export class Generator {
     let marks = Mark.none;
     for (let n = this.random(2) * this.random(5); n > 0; n--) {
       const type = pick(this.random, Object.values(this.schema.marks));
-      if (!parent.allowsMarkType(type) || type.isInSet(marks)) continue;
+      if (!parent.allowsMarkType(type) || type.isInSet(marks) || this.unusedMarks.includes(type.name)) continue;
       const all = type.name === "comment" ? [{ id: "c1" }, { id: "c2" }].slice(this.random(2)) : [this.#attrs(type)];
       for (const attrs of all) marks = type.create(attrs).addToSet(marks);
     }

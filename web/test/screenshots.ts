@@ -63,6 +63,23 @@ await page.keyboard.press("Escape");
 const reader = await tom.open("Welcome", new URLSearchParams(link.hash.slice(1)).get("token")!);
 await shoot(reader, "read-only");
 
+// Both suggest changes, and Marian takes them back.
+for (const each of [page, other]) await each.getByRole("button", { name: "Suggest", exact: true }).click();
+await select(other, "night train");
+await other.keyboard.type("sleeper");
+await select(other, "tunnel", true);
+await other.keyboard.type(", at last,\nand then");
+await select(page, "gone lukewarm");
+await page.keyboard.press("Backspace");
+await shoot(page, "suggestion");
+await press("Suggestions");
+await shoot(page, "suggestions");
+await page.emulateMedia({ colorScheme: "dark" });
+await shoot(page, "suggestions-dark");
+await page.emulateMedia({ colorScheme: "light" });
+await page.getByRole("button", { name: "Reject all" }).click();
+for (const each of [page, other]) await each.getByRole("button", { name: "Suggest", exact: true }).click();
+
 // Tom goes away, while drafts are written and thrown out.
 tom.network.online = false;
 await select(other, "tunnel", true);

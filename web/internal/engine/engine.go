@@ -82,7 +82,7 @@ type request struct {
 	Pending                        []delta.Delta
 	Shown, Base                    *delta.Delta
 	Discard                        bool
-	Group                          bool
+	Group, Irreversible            bool
 	Types                          text.Types
 	Selection                      [2]int
 	Changes                        bool

@@ -125,7 +125,7 @@ func (s *session) handle(r request) {
 	switch r.Op {
 	case "edit":
 		s.engine.declare(r.Types)
-		s.receive(r.Patch, r.Group)
+		s.receive(r)
 	case "undo":
 		s.travel(s.undo.Undo)
 	case "redo":
@@ -144,7 +144,8 @@ func (s *session) handle(r request) {
 	}
 }
 
-func (s *session) receive(patch delta.Delta, group bool) {
+func (s *session) receive(r request) {
+	patch := r.Patch
 	for i, theirs := range s.Unseen {
 		s.Unseen[i], patch = delta.Transform(patch, theirs, true), delta.Transform(theirs, patch, false)
 	}
@@ -158,7 +159,7 @@ func (s *session) receive(patch delta.Delta, group bool) {
 		s.send(delta.Invert(patch, doc), false)
 		return
 	}
-	s.undo.Record(inverse, group)
+	s.record(patch, inverse, r)
 	if before.GaveUp() {
 		s.undo = delta.Undo{} // it could bring back only some of the marks
 	}

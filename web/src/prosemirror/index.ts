@@ -21,6 +21,8 @@ import { AddMarkStep, RemoveMarkStep, type Step } from "prosemirror-transform";
 import { DecorationSet, type EditorView } from "prosemirror-view";
 import { opLength, transformPosition, type Delta } from "../delta.js";
 import type { Change, Manuscript } from "../manuscript.js";
+import { clearLapsed, keepSwept } from "../suggestions/sweep.js";
+import { tracked, untracked } from "../suggestions/track.js";
 import { Codec } from "./codec.js";
 import { drawCursors } from "./cursors.js";
 import { Layout } from "./layout.js";
@@ -28,11 +30,13 @@ import { readSelection } from "./long-text.js";
 import { lostInPaste } from "./paste.js";
 import { TreeReader } from "./read.js";
 import { reconcile } from "./remote.js";
+import { cursorAfter, suggestingAs } from "./suggesting.js";
 import { patchFor, type Edit } from "./write.js";
 
 export { colorOf } from "./cursors.js";
 export { isSafeLink } from "./links.js";
 export { longTextPlugin } from "./long-text.js";
+export { suggestAs, suggestingAs, suggestingPlugin, withSuggestions } from "./suggesting.js";
 
 /** Add this to a schema as `comment` to show comments. They may overlap, and do not grow at their edges. */
 export const commentMark: MarkSpec = {
@@ -155,6 +159,7 @@ class Binding {
     this.#reader = new TreeReader(this.#codec);
     let editable = manuscript.editable;
     this.#stops = [
+      keepSwept(manuscript),
       manuscript.on("incoming", () => readSelection(view)),
       manuscript.on("change", (change) => this.#sending || this.#show(change)),
       manuscript.on("peers", () => {
@@ -192,7 +197,7 @@ class Binding {
       // If the transactions do not lead here from that document, the application has swapped the state.
       const first = transactions.findLastIndex((tr) => tr.before === layout.doc);
       const maps = first < 0 ? undefined : transactions.slice(first).flatMap((tr) => tr.mapping.maps);
-      this.#store({ lines: this.#manuscript.lines, before: layout, after: state.doc, maps });
+      this.#store({ lines: this.#manuscript.lines, before: layout, after: state.doc, maps }, previous.selection);
     }
     if (isEdited || (!state.selection.eq(previous.selection) && !transactions.some(isRemote))) {
       const { anchor, head } = view.state.selection;
@@ -210,37 +215,43 @@ class Binding {
   }
 
   /** Writes an edit to the manuscript. */
-  #store(edit: Edit) {
+  #store(edit: Edit, selected: Selection) {
     const manuscript = this.#manuscript;
+    let cursor: number | undefined;
     if (!manuscript.readOnly) {
-      const { patch, refused } = patchFor(this.#codec, this.#reader, edit);
-      if (patch.length > 0) this.#send(patch);
+      const { patch: plain, refused } = patchFor(this.#codec, this.#reader, edit);
+      const author = suggestingAs(this.#view.state);
+      const patch = author === undefined ? untracked(edit.lines, plain) : tracked(edit.lines, plain, author);
+      if (author !== undefined) cursor = cursorAfter(plain, patch, edit.before.toOffset(selected.from), selected.empty);
+      if (patch.length > 0) this.#send(patch, author !== undefined ? plain : patch);
       for (const loss of this.#codec.losses) manuscript.report(`${loss} could not be kept`);
       this.#codec.losses.clear();
       if (refused) manuscript.report("this editor cannot show all that is there, so it has left that as it was");
     }
     // Nearly always this finds nothing to change. The next edit needs a document that is a reading, so it cannot wait.
-    this.#show();
+    this.#show(undefined, cursor);
   }
 
-  #send(patch: Delta) {
+  /** `plain` is the edit as the writer made it, which is not the patch if it is a suggestion. */
+  #send(patch: Delta, plain: Delta) {
     // Typing or erasing in one place, without a pause, is one step to undo.
     const [start, end] = extent(patch);
-    const typing = patch.every((op) => !(op.retain && op.attributes) && !op.insert?.includes("\n"));
+    const typing = plain.every((op) => !(op.retain && op.attributes) && !op.insert?.includes("\n"));
     const lastEnd = transformPosition(patch, this.#lastEdit.end, true);
     const adjoins = start <= lastEnd && lastEnd <= end;
     const group = typing && adjoins && (this.#view.composing || Date.now() - this.#lastEdit.time < 750);
     this.#lastEdit = { time: typing ? Date.now() : 0, end };
     this.#sending = true;
     try {
+      if (this.#layout!.reading.hidden.hasLapsed && this.#manuscript.editable) clearLapsed(this.#manuscript);
       void this.#manuscript.edit(patch, { group, types: this.#codec.behaviours });
     } finally {
       this.#sending = false;
     }
   }
 
-  /** Makes the editor show the manuscript. */
-  #show(change?: Change) {
+  /** Makes the editor show the manuscript. `cursor` is an offset for the cursor. */
+  #show(change?: Change, cursor?: number) {
     if (this.#destroyed) return;
     const view = this.#view;
     const { tr, storedMarks } = view.state;
@@ -261,10 +272,19 @@ class Binding {
 
     if (!before && tr.docChanged) tr.setSelection(Selection.atStart(tr.doc));
     if (before && change) moveSelection(tr, view.state.selection, change, before, layout);
+    if (cursor !== undefined) tr.setSelection(Selection.near(tr.doc.resolve(layout.toPosition(cursor)), -1));
+    else if (before && !change) keepSelection(tr, view.state.selection);
     if (storedMarks) tr.setStoredMarks(storedMarks);
     tr.setMeta(key, { cursors: drawCursors(layout, this.#manuscript.peers) });
     view.dispatch(tr.setMeta("addToHistory", false).setMeta("preventAutolink", true));
   }
+}
+
+/** If only marks and attributes have changed, every position holds, however much the steps have replaced. */
+function keepSelection(tr: Transaction, selection: Selection) {
+  const { anchor, head } = selection;
+  if (!(selection instanceof TextSelection) || tr.doc.content.size !== tr.before.content.size) return;
+  tr.setSelection(TextSelection.between(tr.doc.resolve(anchor), tr.doc.resolve(head)));
 }
 
 /** Carries the selection over a change. The patch tells more exactly where it belongs than the transaction's steps do. */

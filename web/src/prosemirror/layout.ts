@@ -108,7 +108,7 @@ export interface PlacedBlock {
   leaf?: PlacedLeaf;
 }
 
-/** A document that equals a reading of a manuscript. */
+/** A document that equals a reading of a manuscript. The offsets of its leaves and blocks do not count hidden text. */
 export class Layout {
   readonly leaves: readonly PlacedLeaf[];
   readonly blocks: readonly PlacedBlock[];
@@ -151,11 +151,12 @@ export class Layout {
   /** Turns a ProseMirror position into an offset in the manuscript. */
   toOffset(pos: number): number {
     const leaf = this.leafAt(pos);
-    return leaf ? leaf.textStart + charactersBefore(leaf.node, pos - leaf.pos - 1) : 0;
+    return leaf ? this.reading.hidden.toStored(leaf.textStart + charactersBefore(leaf.node, pos - leaf.pos - 1)) : 0;
   }
 
   /** Turns an offset in the manuscript into a ProseMirror position. */
-  toPosition(offset: number): number {
+  toPosition(stored: number): number {
+    const offset = this.reading.hidden.toShown(stored);
     let i = lastWhere(this.leaves, (leaf) => leaf.textStart <= offset);
     while (i > 0 && !this.leaves[i].shown.block) i--;
     const leaf = this.leaves[Math.max(i, 0)];

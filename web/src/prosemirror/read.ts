@@ -3,6 +3,7 @@
 import { Fragment, type ContentMatch, type NodeType } from "prosemirror-model";
 import type { Attributes } from "../delta.js";
 import type { Line } from "../lines.js";
+import { hideDropped, type Hidden } from "../suggestions/dropped.js";
 import { blocksOf, isGroup, itemsOf, type Block, type Entry, type Group, type Item } from "./blocks.js";
 import type { Codec } from "./codec.js";
 import { remember } from "./remember.js";
@@ -10,7 +11,9 @@ import { filler, lendMarker, type Shown } from "./shown.js";
 import { repairTable } from "./tables.js";
 
 export interface Reading {
+  /** The blocks, less the text that verdicts on suggestions have hidden. */
   readonly blocks: readonly Block[];
+  readonly hidden: Hidden;
   /** The document's children. */
   readonly top: readonly Shown[];
   /** Whether the schema had no room at all for some blocks, as when it allows only one paragraph. */
@@ -83,13 +86,13 @@ export class TreeReader {
   }
 
   read(lines: readonly Line[]): Reading {
-    const blocks = blocksOf(lines);
+    const { blocks, hidden } = hideDropped(blocksOf(lines));
     const items = itemsOf(blocks);
     const docType = this.#codec.schema.topNodeType;
     let fitted = this.#fit(docType, items);
     if (fitted.rest.length > 0) fitted = this.#fit(docType, absorbAfter(items, fitted.siblings.placed.at(-1)));
     if (fitted.rest.length > 0) fitted = this.#fit(docType, items.flatMap(withoutContainers));
-    return { blocks, top: fitted.siblings.finish(), overflows: fitted.rest.length > 0 };
+    return { blocks, hidden, top: fitted.siblings.finish(), overflows: fitted.rest.length > 0 };
   }
 
   /** Places items in a node of some type, up to the first for which there is no way. */

@@ -101,7 +101,7 @@ function changedRegion(codec: Codec, { lines, before: layout, after }: Edit, sur
     matches: matchLeaves(codec, before, changed, surviving),
     surviving,
     start: layout.leaves[from - 1]?.end ?? 0,
-    end: layout.leaves[to]?.start ?? lines.length,
+    end: layout.leaves[to]?.start ?? layout.reading.hidden.toShown(lines.length),
   };
 }
 
@@ -155,7 +155,11 @@ class Writer {
     });
     const out = this.#out;
     out.passTo(end);
-    return { patch: out.done(), changesBlocks: out.changesBlocks, refused: out.refused };
+    return {
+      patch: this.#layout.reading.hidden.widen(out.done()),
+      changesBlocks: out.changesBlocks,
+      refused: out.refused,
+    };
   }
 
   // Markers.

@@ -16,6 +16,7 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/inside"
+	"github.com/stetsync/stet/internal/lab/book"
 	"github.com/stetsync/stet/internal/lab/script"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
@@ -24,7 +25,7 @@ import (
 )
 
 type command struct {
-	Op    string // edit, scribble, saved or read
+	Op    string // edit, scribble, saved, read or floor
 	Patch delta.Delta
 	Seed  uint64
 }
@@ -34,6 +35,7 @@ type answer struct {
 	Delta, Replay delta.Delta
 	Marks         int // mark edits in the log
 	Snapshot      int // its size in bytes
+	Floor         int // that of the text and its formatting alone; only for the command floor
 	Stats         text.Stats
 }
 
@@ -109,6 +111,9 @@ func (p *peer) obey(c command) (a answer, err error) {
 	err = inside.Do(p.Manuscript, func(l *replica.Manuscript) error {
 		a = answer{Delta: l.Doc().Delta(), Replay: p.history.Read(), Marks: p.marks, Stats: l.Doc().Stats()}
 		a.Snapshot = len(l.Doc().Snapshot())
+		if c.Op == "floor" {
+			a.Floor = book.Floor(a.Delta)
+		}
 		return cmp.Or(p.err, errors.Join(p.history.Invalid()...))
 	})
 	return a, err

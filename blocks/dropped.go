@@ -1,0 +1,109 @@
+package blocks
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/stetsync/stet/delta"
+)
+
+// Dropped is the mark on a rejected insertion or an accepted deletion, until an editor deletes it. Each of its names ends
+// with a fingerprint, and hides the text only while that fits. See docs/blocks.md.
+const Dropped = "dropped"
+
+// WithoutDropped returns a text as it reads, and the patch that puts back what is hidden.
+func WithoutDropped(text delta.Delta) (shown, restore delta.Delta) {
+	isDropped := func(a delta.Attribute) bool { return a.Type == Dropped }
+	if !slices.ContainsFunc(text, func(op delta.Op) bool { return slices.ContainsFunc(op.Attributes, isDropped) }) {
+		return text, nil
+	}
+	var left, back delta.Builder
+	for _, block := range splitBlocks(text) {
+		for i, hidden := range hiddenOps(block) {
+			if op := block[i]; hidden {
+				back.Push(op)
+			} else {
+				left.Insert(op.Insert, slices.DeleteFunc(slices.Clone(op.Attributes), isDropped))
+				back.Retain(op.Len(), nil)
+			}
+		}
+	}
+	return left.Delta(), back.Delta()
+}
+
+// splitBlocks returns the ops of each block, with its marker as an op of its own.
+func splitBlocks(text delta.Delta) []delta.Delta {
+	all := []delta.Delta{nil}
+	for _, op := range text {
+		for i, words := range strings.Split(op.Insert, Marker) {
+			if i > 0 {
+				all = append(all, delta.Delta{{Insert: Marker, Attributes: op.Attributes}})
+			}
+			if last := &all[len(all)-1]; words != "" {
+				*last = append(*last, delta.Op{Insert: words, Attributes: op.Attributes})
+			}
+		}
+	}
+	return all
+}
+
+// hiddenOps reports, for each op of a block, whether it is in a run whose fingerprint fits.
+func hiddenOps(block delta.Delta) []bool {
+	hidden := make([]bool, len(block))
+	has := func(i int, name string) bool {
+		return i >= 0 && i < len(block) && block[i].Attributes.Get(Dropped, name) != ""
+	}
+	for from, op := range block {
+		for _, a := range op.Attributes {
+			if a.Type != Dropped || has(from-1, a.Name) {
+				continue
+			}
+			to := from
+			for has(to, a.Name) {
+				to++
+			}
+			if strings.HasSuffix(a.Name, ":"+fingerprint(block[from:to])) {
+				for i := from; i < to; i++ {
+					hidden[i] = true
+				}
+			}
+		}
+	}
+	return hidden
+}
+
+// fingerprint is two rounds of FNV-1a over the code points of some text, and of its suggestions wherever those change.
+func fingerprint(run delta.Delta) string {
+	a, b := uint32(0x811c9dc5), uint32(0x1b873593)
+	add := func(s string) {
+		for _, r := range s {
+			a = (a ^ uint32(r)) * 0x01000193
+			b = (b ^ uint32(r)) * 0x01000193
+		}
+	}
+	last := ""
+	for _, op := range run {
+		if suggestions := spellSuggestions(op); suggestions != last {
+			add("\x00" + suggestions + "\x00")
+			last = suggestions
+		}
+		add(op.Insert)
+	}
+	return strconv.FormatUint(uint64(a), 36) + strconv.FormatUint(uint64(b), 36)
+}
+
+// spellSuggestions writes out the suggestions on an op, in order.
+func spellSuggestions(op delta.Op) (spelled string) {
+	for _, a := range op.Attributes {
+		if op.Insert == Marker && suggestedBlock.MatchString(a.Type) {
+			spelled += a.Type + stringIn(op.Attributes, a.Type)
+		} else if op.Insert != Marker && a.Name != "" && (a.Type == "insertion" || a.Type == "deletion") {
+			spelled += a.Type + a.Name
+		}
+	}
+	return spelled
+}
+
+var suggestedBlock = regexp.MustCompile(`^(block|in\.\w+)\.(insertion|deletion)$`)

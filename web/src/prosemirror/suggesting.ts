@@ -1,0 +1,132 @@
+// Suggesting mode, and how suggestions are drawn.
+//
+// No command has to know of the mode. The editor makes each edit as usual, and the binding stores it as a suggestion
+// (suggestions/track.ts) and then shows the manuscript, in which the deleted text is back.
+
+import { Schema, type DOMOutputSpec, type MarkSpec, type NodeSpec } from "prosemirror-model";
+import { Plugin, PluginKey, Selection, type Command, type EditorState } from "prosemirror-state";
+import type { EditorView } from "prosemirror-view";
+import { opLength, type Delta } from "../delta.js";
+import { kinds, originNow, type Kind } from "../suggestions/marks.js";
+import { colorOf } from "./cursors.js";
+
+const key = new PluginKey<string | undefined>("stet-suggesting");
+
+/** The author under whose name an editor's edits are suggested, if they are. */
+export const suggestingAs = (state: EditorState): string | undefined => key.getState(state);
+
+/** Starts suggesting under a name, or stops. The editor needs `suggestingPlugin`. */
+export const suggestAs =
+  (author?: string): Command =>
+  (state, dispatch) => {
+    dispatch?.(state.tr.setMeta(key, { author }));
+    return key.get(state) !== undefined;
+  };
+
+export function suggestingPlugin(): Plugin {
+  return new Plugin<string | undefined>({
+    key,
+    state: { init: () => undefined, apply: (tr, author) => (tr.getMeta(key) ?? { author }).author },
+    props: { handleDOMEvents: { compositionstart: prepareComposition } },
+  });
+}
+
+/**
+ * The browser gives up a composition if its text is redrawn. So the selection is deleted before it starts, and it starts
+ * with the marks that the binding would give it.
+ */
+function prepareComposition(view: EditorView) {
+  const author = suggestingAs(view.state);
+  if (view.composing) return;
+  const { from, empty } = view.state.selection;
+  if (author !== undefined && !empty) {
+    view.dispatch(view.state.tr.deleteSelection());
+    // The browser has already worked out where the text will go, which is before what it replaces.
+    const { doc, tr } = view.state;
+    view.dispatch(tr.setSelection(Selection.near(doc.resolve(Math.min(from, doc.content.size)))));
+  }
+
+  const { schema, selection, storedMarks, tr } = view.state;
+  const inherited = storedMarks ?? selection.$from.marks();
+  let marks: typeof inherited = inherited.filter(({ type }) => !kinds.includes(type.name as Kind));
+  const { insertion } = schema.marks;
+  if (author !== undefined && insertion && selection.$from.parent.type.allowsMarkType(insertion)) {
+    const origin = originNow(author);
+    const own = selection.$from.nodeBefore?.marks.find((m) => m.type === insertion && m.attrs.author === origin.author);
+    marks = (own ?? insertion.create(origin)).addToSet(marks);
+  }
+  if (marks.length !== inherited.length || author !== undefined) view.dispatch(tr.setStoredMarks(marks));
+}
+
+/**
+ * Where the cursor belongs after an edit whose deletions are only suggested: before what Backspace has struck out, and
+ * otherwise after the change. It returns nothing if no deleted text has stayed, as the editor's own cursor is then right.
+ */
+export function cursorAfter(plain: Delta, stored: Delta, selected: number, wasEmpty: boolean): number | undefined {
+  const total = (patch: Delta, size: (op: Delta[number]) => number) => patch.reduce((n, op) => n + size(op), 0);
+  const reallyDeleted = total(stored, (op) => op.delete ?? 0);
+  if (reallyDeleted === total(plain, (op) => op.delete ?? 0)) return undefined;
+  const start = total(
+    plain.slice(
+      0,
+      plain.findIndex((op) => !op.retain),
+    ),
+    opLength,
+  );
+  const isBackwards = wasEmpty && start < selected && !plain.some((op) => op.insert);
+  if (isBackwards) return start;
+  return total(plain.slice(0, plain.findLastIndex((op) => !op.retain) + 1), opLength) - reallyDeleted;
+}
+
+// Any writer can put any value in a mark.
+const authorIn = (origin: unknown) => String((origin as { author?: unknown }).author ?? "Unknown");
+
+const markSpec = (tag: string): MarkSpec => ({
+  attrs: { author: { default: null }, time: { default: null } },
+  excludes: "",
+  inclusive: false,
+  toDOM({ attrs }) {
+    const name = authorIn(attrs);
+    return [tag, { "data-author": name, title: name, style: `color: ${colorOf({ name })}` }, 0];
+  },
+});
+
+export const suggestionMarks = { insertion: markSpec("ins"), deletion: markSpec("del") };
+
+/** For a block or row that is suggested: `data-insertion="Ann"`, and her colour as `--insertion`. */
+export function suggestionAttributes(kind: string, origin: unknown): Record<string, string> {
+  if (!origin) return {};
+  const name = authorIn(origin);
+  return { [`data-${kind}`]: name, style: `--${kind}: ${colorOf({ name })}` };
+}
+
+/** Returns a schema that also shows suggestions, as `<ins>` and `<del>`, and as attributes of blocks and rows. */
+export function withSuggestions(schema: Schema): Schema {
+  let { nodes } = schema.spec;
+  for (const type of Object.values(schema.nodes)) {
+    const opensWithMarker = type.isTextblock || (type.isBlock && type.isLeaf);
+    if (opensWithMarker || type.spec.tableRole === "row")
+      nodes = nodes.update(type.name, showingSuggestions(type.spec));
+  }
+  return new Schema({ ...schema.spec, nodes, marks: schema.spec.marks.append(suggestionMarks) });
+}
+
+function showingSuggestions(spec: NodeSpec): NodeSpec {
+  const toDOM: NodeSpec["toDOM"] = (node) => {
+    const drawn = spec.toDOM!(node);
+    if (!Array.isArray(drawn)) return drawn;
+    const [tag, ...rest] = drawn;
+    const attributes = rest[0]?.constructor === Object ? { ...rest.shift() } : {};
+    for (const kind of kinds) {
+      const { style, ...added } = suggestionAttributes(kind, node.attrs[kind]);
+      if (style) Object.assign(attributes, added, { style: `${style}; ${attributes.style ?? ""}` });
+    }
+    return [tag, attributes, ...rest] as DOMOutputSpec;
+  };
+  return {
+    ...spec,
+    attrs: { ...spec.attrs, insertion: { default: null }, deletion: { default: null } },
+    marks: spec.marks === undefined || spec.marks === "_" ? spec.marks : `${spec.marks} insertion deletion`.trim(),
+    toDOM: spec.toDOM && toDOM,
+  };
+}

@@ -1,0 +1,214 @@
+// Text that a verdict has dropped: a rejected insertion, or an accepted deletion.
+//
+// A deletion is final, so a verdict that deleted would beat a concurrent one that keeps. A verdict therefore only marks
+// the text as `dropped`, with a fingerprint of the words and the suggestions on them. The text is hidden for as long as
+// the fingerprint fits:
+//
+//     both see                   a [+very +]good day
+//     Ann rejects                a good day             "very " is hidden
+//     Ben, offline, accepts      a very good day        he takes the suggestion off
+//     merged                     a very good day        her fingerprint no longer fits
+//
+// Text typed in the middle spoils the fingerprint too, so a verdict never takes words that its giver did not see.
+// sweep.ts deletes the text once nobody can disagree. blocks/dropped.go is this file's twin in Go.
+
+import { Builder, count, Reader, type Delta, type Op } from "../delta.js";
+import type { Block } from "../prosemirror/blocks.js";
+import { remember } from "../prosemirror/remember.js";
+import { kinds, markerSuggestion, namesOf } from "./marks.js";
+
+/** A range of offsets. */
+export interface Gap {
+  from: number;
+  to: number;
+}
+
+/** A block's marker, if it has one, and its text. */
+export const opsOf = ({ marker, text }: Block): Delta =>
+  marker ? [{ insert: "\n", attributes: marker }, ...text] : text;
+
+export const lengthOf = (block: Block): number => block.textLength + (block.marker ? 1 : 0);
+
+/** Two rounds of FNV-1a over the code points of some text, and of its suggestions wherever those change. */
+export function fingerprint(ops: Delta): string {
+  let [described, last] = ["", ""];
+  for (const op of ops) {
+    const suggestions = spellSuggestions(op);
+    if (suggestions !== last) described += `\0${suggestions}\0`;
+    described += op.insert;
+    last = suggestions;
+  }
+  let [a, b] = [0x811c9dc5, 0x1b873593];
+  for (const char of described) {
+    a = Math.imul(a ^ char.codePointAt(0)!, 0x01000193);
+    b = Math.imul(b ^ char.codePointAt(0)!, 0x01000193);
+  }
+  return (a >>> 0).toString(36) + (b >>> 0).toString(36);
+}
+
+function spellSuggestions({ insert, attributes = {} }: Op): string {
+  if (insert !== "\n")
+    return kinds
+      .toSorted()
+      .flatMap((kind) =>
+        namesOf(attributes, kind)
+          .toSorted(byCodePoints)
+          .map((name) => kind + name),
+      )
+      .join("");
+  const types = Object.keys(attributes).filter((type) => markerSuggestion.test(type));
+  return types
+    .sort()
+    .map((type) => type + (typeof attributes[type] === "string" ? attributes[type] : ""))
+    .join("");
+}
+
+/** Go's order of strings. JavaScript's own puts an emoji before U+FF21. */
+function byCodePoints(a: string, b: string): number {
+  let i = 0;
+  while (i < a.length && a[i] === b[i]) i++;
+  return (a.codePointAt(i) ?? -1) - (b.codePointAt(i) ?? -1);
+}
+
+/** Neighbouring characters of one block that have the same name in `dropped`. */
+export interface Run extends Gap {
+  name: string;
+  /** Whether the name is `ID:FINGERPRINT` and the fingerprint fits. */
+  hides: boolean;
+}
+
+const runs = new WeakMap<Block, Run[]>();
+
+/** A block's runs in the order of their starts, with offsets from its own start. */
+export function runsIn(block: Block): Run[] {
+  return remember(runs, block, () => {
+    const found: (Gap & { name: string; ops: Delta })[] = [];
+    const ops = opsOf(block);
+    let at = 0;
+    for (const op of ops.some((op) => op.attributes?.dropped) ? ops : []) {
+      const end = at + count(op.insert!);
+      for (const name of namesOf(op.attributes, "dropped")) {
+        let run = found.findLast((run) => run.name === name && run.to === at);
+        if (!run) found.push((run = { name, from: at, to: at, ops: [] }));
+        run.ops.push(op);
+        run.to = end;
+      }
+      at = end;
+    }
+    return found.map(({ ops, ...run }) => ({ ...run, hides: run.name.endsWith(`:${fingerprint(ops)}`) }));
+  });
+}
+
+/** What is left of one block. If its marker is hidden, it has none. */
+interface Remainder {
+  block: Block;
+  gaps: Gap[];
+  /** Whether it has a verdict whose fingerprint no longer fits. */
+  lapsed: boolean;
+}
+
+const remainders = new WeakMap<Block, Remainder>();
+
+export function remainderOf(block: Block): Remainder {
+  return remember(remainders, block, () => {
+    const gaps: Gap[] = [];
+    for (const { from, to, hides } of runsIn(block)) {
+      const last = gaps.at(-1);
+      if (hides && last && from <= last.to) last.to = Math.max(last.to, to);
+      else if (hides) gaps.push({ from, to });
+    }
+    const lapsed = runsIn(block).some(({ name, hides }) => !hides && name.includes(":"));
+    if (gaps.length === 0) return { block, gaps, lapsed };
+
+    const reader = new Reader(opsOf(block));
+    const ops: Delta = [];
+    let [at, left] = [0, lengthOf(block)];
+    for (const { from, to } of gaps) {
+      ops.push(...reader.read(from - at));
+      reader.read(to - from);
+      left -= to - from;
+      at = to;
+    }
+    ops.push(...reader.read(Infinity));
+    const hasMarker = !!block.marker && gaps[0].from > 0;
+    const text = new Builder().concat(ops.slice(hasMarker ? 1 : 0)).done();
+    if (hasMarker) return { block: { ...block, text, textLength: left - 1 }, gaps, lapsed };
+    return { block: { path: [], text, textLength: left }, gaps, lapsed };
+  });
+}
+
+const joins = new WeakMap<Block, { head: Block; joined: Block }>();
+
+function join(head: Block, tail: Block): Block {
+  const known = joins.get(tail);
+  if (known?.head === head) return known.joined;
+  const text = new Builder().concat(head.text).concat(tail.text).done();
+  const joined = { ...head, text, textLength: head.textLength + tail.textLength };
+  joins.set(tail, { head, joined });
+  return joined;
+}
+
+/** Returns the blocks as they read, and what is hidden. A block that reads as it did last time is the same object. */
+export function hideDropped(stored: readonly Block[]): { blocks: Block[]; hidden: Hidden } {
+  const blocks: Block[] = [];
+  const all: Gap[] = [];
+  let [start, hasLapsed] = [0, false];
+  for (const whole of stored) {
+    const { block, gaps, lapsed } = remainderOf(whole);
+    hasLapsed ||= lapsed;
+    for (const { from, to } of gaps) all.push({ from: start + from, to: start + to });
+    start += lengthOf(whole);
+    if (block.marker) blocks.push(block);
+    else if (block.textLength > 0) blocks.push(blocks.length > 0 ? join(blocks.pop()!, block) : block);
+  }
+  return { blocks, hidden: new Hidden(all, hasLapsed) };
+}
+
+/** Translates between offsets in a manuscript, and in what shows of it. */
+export class Hidden {
+  constructor(
+    readonly gaps: readonly Gap[],
+    /** Whether some text shows although it is marked as dropped. */
+    readonly hasLapsed: boolean,
+  ) {}
+
+  toShown(offset: number): number {
+    let shown = offset;
+    for (const { from, to } of this.gaps) {
+      if (from >= offset) break;
+      shown -= Math.min(to, offset) - from;
+    }
+    return shown;
+  }
+
+  /** Where text is hidden, this gives the offset before it. */
+  toStored(shown: number): number {
+    let offset = shown;
+    for (const { from, to } of this.gaps) {
+      if (from >= offset) break;
+      offset += to - from;
+    }
+    return offset;
+  }
+
+  /** Turns a patch to what shows into one to the manuscript, which leaves hidden text alone. */
+  widen(patch: Delta): Delta {
+    if (this.gaps.length === 0) return patch;
+    const [reader, out] = [new Reader(patch), new Builder()];
+    let [at, next] = [0, 0];
+    while (!reader.done) {
+      const gap = this.gaps[next] ?? { from: Infinity };
+      if (reader.op.insert) out.push(reader.take());
+      else if (at === gap.from) {
+        out.push({ retain: gap.to - gap.from });
+        at = gap.to;
+        next++;
+      } else {
+        const n = Math.min(reader.left, gap.from - at);
+        out.push(reader.take(n));
+        at += n;
+      }
+    }
+    return out.done();
+  }
+}

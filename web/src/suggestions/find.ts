@@ -1,0 +1,94 @@
+// Finds the suggestions in a manuscript.
+
+import { count, Reader, type Op } from "../delta.js";
+import type { Lines } from "../lines.js";
+import { blocksOf, type Block } from "../prosemirror/blocks.js";
+import { remember } from "../prosemirror/remember.js";
+import { lengthOf, opsOf, remainderOf } from "./dropped.js";
+import { suggestionsOn, type Origin, type SuggestionMark } from "./marks.js";
+
+/** What one author has suggested in one place: an insertion, a deletion, or both side by side. */
+export interface Suggestion extends Origin {
+  /** Its offsets in the manuscript. */
+  from: number;
+  to: number;
+  /** In both, "\n" is a paragraph break and U+FFFC an inline node. */
+  inserted: string;
+  deleted: string;
+}
+
+/** One suggestion's mark on one op. */
+export interface Piece {
+  mark: SuggestionMark;
+  text: string;
+  from: number;
+  to: number;
+}
+
+const pieces = new WeakMap<Block, (Piece & { shownFrom: number })[]>();
+
+/** The pieces that show in a block, with offsets from its start. */
+function piecesIn(block: Block) {
+  return remember(pieces, block, () => {
+    const found: (Piece & { shownFrom: number })[] = [];
+    let [at, shown] = [0, 0];
+    const add = (op: Op) => {
+      const n = count(op.insert!);
+      for (const mark of suggestionsOn(op))
+        found.push({ mark, text: op.insert!, from: at, to: at + n, shownFrom: shown });
+      at += n;
+      shown += n;
+    };
+    const reader = new Reader(opsOf(block));
+    for (const { from, to } of remainderOf(block).gaps) {
+      reader.read(from - at).forEach(add);
+      reader.read(to - from);
+      at = to;
+    }
+    reader.read(Infinity).forEach(add);
+    return found;
+  });
+}
+
+const cache = new WeakMap<Lines, Map<Suggestion, Piece[]>>();
+
+/** The suggestions in order, each with the pieces that it is made of. */
+export function findSuggestions(lines: Lines): Map<Suggestion, Piece[]> {
+  return remember(cache, lines, () => {
+    const found = new Map<Suggestion, Piece[]>();
+    /** Each author's last suggestion, and where it ends in the text that shows. */
+    const latest = new Map<string, { suggestion: Suggestion; end: number }>();
+    const add = (piece: Piece, shownFrom: number) => {
+      const { author, time, kind } = piece.mark;
+      let last = latest.get(author);
+      if (!last || last.end < shownFrom) {
+        last = { suggestion: { author, time, from: piece.from, to: piece.to, inserted: "", deleted: "" }, end: 0 };
+        latest.set(author, last);
+        found.set(last.suggestion, []);
+      }
+      last.suggestion[kind === "insertion" ? "inserted" : "deleted"] += piece.text;
+      last.suggestion.to = piece.to;
+      last.end = shownFrom + piece.to - piece.from;
+      found.get(last.suggestion)!.push(piece);
+    };
+
+    let [start, shown] = [0, 0];
+    let rows: SuggestionMark[] = [];
+    for (const block of blocksOf(lines.all)) {
+      const own = piecesIn(block);
+      const left = remainderOf(block).block;
+      if (own.length > 0 || rows.length > 0) {
+        // The end markers of a row from a file do not carry its attributes, and are part of it all the same.
+        const ends = left.marker?.end && own[0]?.from !== 0;
+        if (ends) rows = rows.filter(({ row }) => block.path.some(({ id }) => id === row));
+        else rows = own.map(({ mark }) => mark).filter(({ row }) => row);
+        for (const mark of ends ? rows : []) add({ mark, text: "\n", from: start, to: start + 1 }, shown);
+      }
+      for (const piece of own)
+        add({ ...piece, from: start + piece.from, to: start + piece.to }, shown + piece.shownFrom);
+      start += lengthOf(block);
+      shown += lengthOf(left);
+    }
+    return found;
+  });
+}

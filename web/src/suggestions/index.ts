@@ -1,0 +1,83 @@
+/**
+ * Tracked changes, for any program that has a manuscript open. They all work offline.
+ *
+ *     suggest(doc, [{ retain: 2 }, { insert: "very " }], "Ann");
+ *     accept(doc, suggestionsIn(doc));
+ *
+ * If one person keeps some text while another drops it, it is kept.
+ *
+ * @module
+ */
+
+import { normalize, transformPosition, type Delta } from "../delta.js";
+import type { Manuscript } from "../manuscript.js";
+import { remember } from "../prosemirror/remember.js";
+import { findSuggestions, type Suggestion } from "./find.js";
+import { settlement, type Verdict } from "./settle.js";
+import { clearLapsed } from "./sweep.js";
+import { tracked } from "./track.js";
+
+export type { Suggestion };
+export { keepSwept } from "./sweep.js";
+
+/** Makes an edit as a suggestion. Nobody vouches for the author's name. */
+export function suggest(manuscript: Manuscript, patch: Delta, author: string): Promise<void> {
+  return manuscript.edit(tracked(manuscript.lines, normalize(patch, manuscript.length), author));
+}
+
+/** The suggestions that nobody has settled, in order. */
+export function suggestionsIn(manuscript: Manuscript): Suggestion[] {
+  const suggestions = [...findSuggestions(manuscript.lines).keys()];
+  const { now } = clockOf(manuscript);
+  for (const suggestion of suggestions) listedAt.set(suggestion, now);
+  return suggestions;
+}
+
+/** Accepts suggestions, as one step to undo. One that has changed since it was listed is left alone. */
+export function accept(manuscript: Manuscript, suggestions: readonly Suggestion[]): Promise<void> {
+  return settle(manuscript, suggestions, "accept");
+}
+
+/** Rejects suggestions, as `accept` accepts them. */
+export function reject(manuscript: Manuscript, suggestions: readonly Suggestion[]): Promise<void> {
+  return settle(manuscript, suggestions, "reject");
+}
+
+function settle(manuscript: Manuscript, listed: readonly Suggestion[], verdict: Verdict): Promise<void> {
+  clearLapsed(manuscript);
+  const identity = (suggestion: Suggestion, from: number) =>
+    JSON.stringify([from, suggestion.author, suggestion.inserted, suggestion.deleted]);
+  const wanted = new Set(listed.map((suggestion) => identity(suggestion, startNow(suggestion))));
+  const pieces = [...findSuggestions(manuscript.lines)].flatMap(([suggestion, pieces]) =>
+    wanted.has(identity(suggestion, suggestion.from)) ? pieces : [],
+  );
+  return manuscript.edit(settlement(manuscript.lines, pieces, verdict));
+}
+
+// A list is stale by the time that somebody clicks on it, so each suggestion is followed through the changes since.
+
+interface Moment {
+  next?: { patch: Delta; moment: Moment };
+}
+
+const clocks = new WeakMap<Manuscript, { now: Moment }>();
+const listedAt = new WeakMap<Suggestion, Moment>();
+
+function clockOf(manuscript: Manuscript) {
+  return remember(clocks, manuscript, () => {
+    const clock: { now: Moment } = { now: {} };
+    manuscript.on("change", ({ patch }) => {
+      clock.now.next = { patch, moment: {} };
+      clock.now = clock.now.next.moment;
+    });
+    return clock;
+  });
+}
+
+function startNow(suggestion: Suggestion): number {
+  let { from } = suggestion;
+  for (let step = listedAt.get(suggestion)?.next; step; step = step.moment.next) {
+    from = transformPosition(step.patch, from, false);
+  }
+  return from;
+}

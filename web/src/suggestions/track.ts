@@ -1,0 +1,115 @@
+// From an edit to the patch that is stored for it, in suggesting mode and out of it.
+
+import { applyFormat, Builder, length, Reader, type Attributes, type Delta, type Op } from "../delta.js";
+import type { Lines } from "../lines.js";
+import { parsePath } from "../prosemirror/blocks.js";
+import { namesOf, originNow, parseOrigin, spell, splitAtMarkers } from "./marks.js";
+import { suggestionsOn, textSuggestion, without, type Kind, type Origin } from "./marks.js";
+
+/** One step of a patch. For a deletion, `text` is what it deletes. */
+interface Step {
+  op: Op;
+  text: Delta;
+  /** The marks on the characters that are on each side of it. */
+  before?: Attributes;
+  after?: Attributes;
+}
+
+function stepsOf(lines: Lines, patch: Delta): Step[] {
+  const start = Math.max(0, (patch[0]?.retain ?? 0) - 1);
+  const end = length(patch.filter((op) => !op.insert)) + 1;
+  const stored = new Reader(lines.slice(start, end));
+  let before: Attributes | undefined;
+  const steps = patch.map((op, i): Step => {
+    if (op.insert) return { op, text: splitAtMarkers([op]), before };
+    if (op.delete) return { op, text: splitAtMarkers(stored.read(op.delete)), before };
+    const passed = stored.read(op.retain! - (i === 0 ? start : 0));
+    before = passed.at(-1)?.attributes;
+    return { op, text: [], after: passed[0]?.attributes };
+  });
+  let after = stored.op.attributes;
+  for (const step of steps.toReversed()) {
+    if (step.op.retain) after = step.after;
+    else step.after = after;
+  }
+  return steps;
+}
+
+/** Only a verdict takes a suggestion off text that stays. Clearing formats, or making a heading, does not. */
+function keepSuggestions(op: Op): Op {
+  const isSuggestion = (type: string) => textSuggestion.test(type) || /^block\.(insertion|deletion)$/.test(type);
+  return op.attributes ? { ...op, attributes: without(op.attributes, isSuggestion) } : op;
+}
+
+/** An editor copies a block's attributes when it splits it, and marks spread over new markers. */
+const bareMarker = ({ attributes }: Op): Attributes | undefined =>
+  without(attributes, (type) => /^(dropped$|block\.(insertion|deletion)$)/.test(type) || textSuggestion.test(type));
+
+/** Returns the patch for a plain edit. What it types in the middle of a suggestion does not become part of it. */
+export function untracked(lines: Lines, patch: Delta): Delta {
+  const isAboutSuggestions = (type: string) => /(^|\.)(insertion|deletion|dropped)(\.|$)/.test(type);
+  if (!patch.some((op) => Object.keys(op.attributes ?? {}).some(isAboutSuggestions))) return patch;
+  const out = new Builder();
+  for (const { op, text, before, after } of stepsOf(lines, patch)) {
+    if (!op.insert) out.push(keepSuggestions(op));
+    for (const part of op.insert ? text : []) {
+      let attributes = part.insert === "\n" ? bareMarker(part) : without(part.attributes, (type) => type === "dropped");
+      for (const { kind, removal } of suggestionsOn({ ...part, attributes })) {
+        const [name] = Object.keys(removal[kind] ?? {});
+        const isInherited = [before, after].some((marks) => namesOf(marks, kind).includes(name));
+        if (isInherited) attributes = applyFormat(attributes, removal, "insert");
+      }
+      out.push({ ...part, attributes });
+    }
+  }
+  return out.done();
+}
+
+/**
+ * Returns the patch that suggests an edit: what it inserts is marked, and what it deletes stays and is marked. The
+ * author's own insertions are really deleted. Changes of format are made as they are.
+ */
+export function tracked(lines: Lines, patch: Delta, author: string): Delta {
+  const now = originNow(author);
+  const steps = stepsOf(lines, patch);
+  const rows = { insertion: wholeRows(steps, "insert"), deletion: wholeRows(steps, "delete") };
+  const isMine = (op: Op, kind: Kind) => suggestionsOn(op).some((s) => s.kind === kind && s.author === now.author);
+
+  const mark = (kind: Kind, op: Op, { before, after }: Step): Attributes => {
+    if (op.insert !== "\n") return { [kind]: { [continued(kind, now, [op.attributes, before, after])]: true } };
+    const row = parsePath(op.attributes?.in).find((step) => step.type === "tableRow" && rows[kind].has(step.id));
+    return { [row ? `in.${row.id}.${kind}` : `block.${kind}`]: `json:${spell(now)}` };
+  };
+
+  const out = new Builder();
+  // What replaces some text is put after it, which is how people read a correction.
+  const inserted: Delta = [];
+  for (const step of steps) {
+    const { op, text } = step;
+    if (op.retain) out.concat(inserted.splice(0)).push(keepSuggestions(op));
+    for (const part of text) {
+      const n = length([part]);
+      if (op.insert) {
+        const isCopied = (type: string) => type === "dropped" || textSuggestion.test(type);
+        const bare = part.insert === "\n" ? bareMarker(part) : without(part.attributes, isCopied);
+        inserted.push({ ...part, attributes: applyFormat(bare, mark("insertion", part, step), "insert") });
+      } else if (isMine(part, "insertion")) out.push({ delete: n });
+      else if (suggestionsOn(part).some(({ kind }) => kind === "deletion")) out.push({ retain: n });
+      else out.push({ retain: n, attributes: mark("deletion", part, step) });
+    }
+  }
+  return out.concat(inserted).done();
+}
+
+/** The name of the author's own suggestion that is next to a change, so that the two are one; or else a new name. */
+function continued(kind: Kind, now: Origin, neighbours: (Attributes | undefined)[]): string {
+  const names = neighbours.flatMap((attributes) => namesOf(attributes, kind));
+  return names.find((name) => name[0] === "{" && parseOrigin(name).author === now.author) ?? spell(now);
+}
+
+/** The ids of the table rows that a patch inserts or deletes whole, which is when it takes their end markers. */
+function wholeRows(steps: Step[], how: "insert" | "delete"): Set<string> {
+  const ends = steps.flatMap(({ op, text }) => (op[how] ? text.filter((part) => part.attributes?.end) : []));
+  const ended = ends.flatMap((end) => parsePath(end.attributes!.in).slice(-1));
+  return new Set(ended.filter((step) => step.type === "tableRow").map((step) => step.id));
+}

@@ -1,0 +1,412 @@
+// Tracked changes, in editors on real laptops. `make suggestions` runs many more cases.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { Editor } from "@tiptap/core";
+import { joinBackward, splitBlock } from "prosemirror-commands";
+import type { Node } from "prosemirror-model";
+import { schema as basic } from "prosemirror-schema-basic";
+import { EditorState, TextSelection } from "prosemirror-state";
+import { EditorView } from "prosemirror-view";
+import { content } from "../editor/content.js";
+import type * as Package from "../src/node.js";
+import { isRemote, load, stetPlugin, suggestAs, suggestingAs } from "../src/prosemirror/index.js";
+import { suggestingPlugin, withSuggestions } from "../src/prosemirror/index.js";
+import { findSuggestions } from "../src/suggestions/find.js";
+import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index.js";
+import { sweep } from "../src/suggestions/sweep.js";
+import { StetExtension } from "../src/tiptap.js";
+import { Network, newDir, seeded, Server, sleep } from "./harness.js";
+import { editAtRandom, Generator, pick, seeds, type Random } from "./random.js";
+import { installDOM } from "./schemas.js";
+
+const { connect }: typeof Package = await import(new URL("../lib/node.js", import.meta.url).href);
+
+const names = ["Ann", "Ben", "Cy"];
+let server: Server;
+let laptops: { stet: Package.Stet; network: Network }[];
+
+before(async () => {
+  await installDOM();
+  server = await new Server().start();
+  const networks = await Promise.all(names.map(() => Network.to(server)));
+  laptops = networks.map((network) => ({
+    stet: connect({ url: network.url, token: server.admin, database: newDir() }),
+    network,
+  }));
+});
+
+after(async () => {
+  await Promise.all(laptops.map(({ stet }) => stet.close()));
+  await server.kill();
+});
+
+/** Some laptops with one manuscript open, each in Stet's own editor. */
+class Team {
+  private constructor(
+    readonly name: string,
+    readonly docs: Package.Manuscript[],
+    readonly editors: Editor[],
+  ) {}
+
+  static async open(name: string, size: number, text?: string): Promise<Team> {
+    const docs = await Promise.all(laptops.slice(0, size).map(({ stet }) => stet.open(name)));
+    const editors = docs.map(
+      (manuscript) => new Editor({ extensions: [...content(), StetExtension.configure({ manuscript })] }),
+    );
+    const team = new Team(name, docs, editors);
+    if (text) await docs[0].insert(0, text);
+    await team.meet();
+    return team;
+  }
+
+  /** Brings everybody online, and waits until they have the same text. */
+  async meet() {
+    for (const { network } of laptops) network.online = true;
+    const agree = (doc: Package.Manuscript) =>
+      doc.status.state === "saved" && JSON.stringify(doc.delta()) === JSON.stringify(this.docs[0].delta());
+    for (const end = Date.now() + 60_000; !this.docs.every(agree); await sleep(2)) {
+      assert.ok(Date.now() < end, "the laptops disagree");
+    }
+  }
+
+  /** Cuts, and waits until those who are online have confirmed that. Then they sweep. */
+  async cutAndSweep(present = this.docs) {
+    await Promise.all(present.map((doc) => doc.saved()));
+    await server.cut(this.name);
+    const { cut } = JSON.parse(await server.api("GET", this.name, ""));
+    for (const doc of present) {
+      while ((await doc.storage()).pins.find((pin) => pin.mine)!.cut < cut) await sleep(2);
+    }
+    for (const doc of present) await doc.saved().then(() => sweep(doc));
+  }
+
+  /** Sweeps until no trace of a suggestion is left. */
+  async sweepClean() {
+    for (let i = 0; /insertion|deletion|dropped/.test(JSON.stringify(this.docs[0].delta())); i++) {
+      assert.ok(i < 8, `${this.name} still has ${JSON.stringify(this.docs[0].delta())}`);
+      await this.cutAndSweep();
+      await this.meet();
+    }
+  }
+
+  /** What the editors show, which must also be what Go reads. */
+  async reading(): Promise<string> {
+    await this.meet();
+    const { doc } = this.editors[0].state;
+    doc.check();
+    for (const other of this.editors) assert.deepEqual(other.state.doc.toJSON(), doc.toJSON(), this.name);
+    const inGo = doc.type.schema.nodeFromJSON(
+      JSON.parse(await server.api("GET", this.name, "/content?format=prosemirror")),
+    );
+    // An inline node in a code block is a node to Go, and U+FFFC to an editor.
+    const [theirs, ours] = [inGo, doc].map(({ textContent }) => textContent.replaceAll("\ufffc", ""));
+    assert.equal(theirs, ours, this.name);
+    return shown(doc);
+  }
+
+  async close() {
+    for (const editor of this.editors) editor.destroy();
+    await Promise.all(this.docs.map((doc) => doc.close()));
+    await Promise.all(this.docs.map((_, i) => laptops[i].stet.leave(this.name)));
+  }
+}
+
+/** A document as `a [+very +]good[-ish-] day|next`. A suggested break is `|+` or `|-`. */
+function shown(doc: Node): string {
+  let out = "";
+  doc.descendants((node) => {
+    if (node.isTextblock) out += `|${node.attrs.insertion ? "+" : ""}${node.attrs.deletion ? "-" : ""}`;
+    const signs = node.marks.map(({ type }) => ({ insertion: "+", deletion: "-" })[type.name] ?? "").join("");
+    if (node.isText) out += signs ? `[${signs}${node.text}${signs}]` : node.text;
+  });
+  return out.slice(1);
+}
+
+const all = suggestionsIn;
+const offline = (i: number) => (laptops[i].network.online = false);
+
+test("keeping wins over dropping, whichever arrives first and however many cuts lie between", async () => {
+  for (const [first, late] of [
+    [accept, reject],
+    [reject, accept],
+  ]) {
+    const team = await Team.open(`race ${first.name}`, 3, "a good day, all told");
+    const [ann, ben, cy] = team.docs;
+    await suggest(ann, [{ retain: 2 }, { insert: "very " }, { retain: 8 }, { delete: 10 }], "Ann");
+    assert.equal(await team.reading(), "a [+very +]good day[-, all told-]");
+    offline(1);
+    offline(2);
+    await first(ann, all(ann));
+    assert.equal(shown(team.editors[0].state.doc), first === accept ? "a very good day" : "a good day, all told");
+    for (let i = 0; i < 4; i++) await team.cutAndSweep([ann]);
+    for (const doc of [ben, cy]) await late(doc, all(doc));
+    assert.equal(await team.reading(), "a very good day, all told");
+    await team.sweepClean();
+    assert.equal(ann.text(), "a very good day, all told");
+    await team.close();
+  }
+});
+
+test("a verdict takes no words that its giver did not see", async () => {
+  const team = await Team.open("unseen", 2, "Keep. Lose this.\nAnd this.");
+  const [ann, ben] = team.docs;
+  offline(1);
+  await suggest(ann, [{ retain: 5 }, { delete: 21 }], "Ann");
+  await accept(ann, all(ann));
+  await team.cutAndSweep([ann]);
+  await ben.insert(11, "NOT ");
+  assert.equal(await team.reading(), "Keep.[- Lose NOT this.-]");
+
+  // Nor does a click on a list that is out of date.
+  const listed = all(ann);
+  await suggest(ben, [{ retain: 5 }, { retain: 15 }, { insert: "!" }], "Ann");
+  await team.meet();
+  await accept(ann, listed);
+  assert.equal(await team.reading(), "Keep.[- Lose NOT this.-][+!+]");
+  await team.close();
+});
+
+test("a verdict can be undone, also once its text has been deleted", async () => {
+  const team = await Team.open("undo", 2, "one two");
+  const [ann, ben] = team.docs;
+  await ann.insert(7, " three");
+  await suggest(ann, [{ insert: "ONE" }, { delete: 3 }], "Ann");
+  await accept(ann, all(ann));
+  await ann.undo();
+  assert.equal(await team.reading(), "[-one-][+ONE+] two three");
+  await reject(ann, all(ann));
+  await team.sweepClean();
+  assert.equal(ben.text(), "one two three");
+  for (const expected of ["[-one-][+ONE+] two three", "one two three", "one two"]) {
+    await ann.undo();
+    assert.equal(await team.reading(), expected);
+  }
+  await team.close();
+});
+
+test("changes from Word are settled in the editor, and the editor's go out to Word", async () => {
+  const team = await Team.open("from word", 1);
+  const who = (kind: string) => `data-stet-attrs='{"${kind}":{"author":"Eve"}}'`;
+  const html = `<h1><del data-author="Eve">Title</del></h1><p ${who("deletion")}>Text <ins data-author="Eve">new</ins></p>
+    <table><tr><td>stays<tr ${who("deletion")}><td><del data-author="Eve">goes</del></table><p>End</p>`;
+  const throughWord = async (from: string, to: string) => {
+    const url = (name: string) => `${server.url}/v1/manuscripts/${name}/content?format=docx&force=true`;
+    const headers = { Authorization: `Bearer ${server.admin}` };
+    const body = await (await fetch(url(from), { headers })).arrayBuffer();
+    assert.ok((await fetch(url(to), { method: "PUT", headers, body })).ok);
+  };
+  await server.api("PUT", "html", "/content?format=html", html);
+  await throughWord("html", "from word");
+  const [[doc], [editor]] = [team.docs, team.editors];
+  while (all(doc).length === 0) await sleep(5);
+  assert.equal(await team.reading(), "[-Title-]|-Text [+new+]|stays|[-goes-]|End");
+  await accept(doc, all(doc));
+  assert.equal(await team.reading(), "Text new|stays|End");
+  assert.equal(editor.state.doc.firstChild!.type.name, "paragraph");
+
+  editor.commands.suggestAs("Ann");
+  editor.chain().setTextSelection({ from: 6, to: 9 }).insertContent("old").run();
+  editor.commands.splitBlock();
+  editor.commands.insertContent("More");
+  editor
+    .chain()
+    .setTextSelection(editor.state.selection.head + 6)
+    .addRowAfter()
+    .run();
+  assert.equal(await team.reading(), "Text [-new-][+old+]|+[+More+]|stays||End");
+  await throughWord("from word", "back");
+  const back = await Team.open("back", 1);
+  assert.deepEqual(back.editors[0].getJSON(), editor.getJSON());
+  await reject(back.docs[0], all(back.docs[0]));
+  assert.equal(await back.reading(), "Text new|stays|End");
+  await Promise.all([team.close(), back.close()]);
+});
+
+test("an editor without Tiptap suggests too", async () => {
+  const doc = await laptops[0].stet.open("plain");
+  await doc.insert(0, "ab\ncd");
+  const state = EditorState.create({ schema: withSuggestions(basic), plugins: [stetPlugin(doc), suggestingPlugin()] });
+  const view = new EditorView(document.createElement("div"), { state });
+  load(view);
+  const at = (pos: number) => view.dispatch(view.state.tr.setSelection(TextSelection.create(view.state.doc, pos)));
+  suggestAs("Ann")(view.state, view.dispatch);
+  at(5);
+  joinBackward(view.state, view.dispatch);
+  view.dispatch(view.state.tr.delete(view.state.selection.head - 1, view.state.selection.head));
+  splitBlock(view.state, view.dispatch);
+  view.dispatch(view.state.tr.insertText("x"));
+  assert.equal(shown(view.state.doc), "a|+[+x+][-b-]|-cd");
+  assert.equal(view.dom.querySelectorAll("ins, del, p[data-insertion=Ann], p[data-deletion=Ann]").length, 4);
+  await accept(doc, all(doc));
+  assert.equal(shown(view.state.doc), "a|xcd");
+  view.destroy();
+  await doc.close();
+});
+
+/** Every letter that is typed is a different one, so each can be followed. */
+function letterSource() {
+  let next = 0x4e00;
+  return () => String.fromCodePoint(next++, next++, next++);
+}
+
+const lettersOf = (text: string): string[] => text.match(/[\u4e00-\u9fff]/g) ?? [];
+
+/** It makes documents for Stet's own editor, with no suggestions in them. */
+function generatorFor({ schema }: Editor, random: Random, word: () => string): Generator {
+  const generator = new Generator(schema, random, word, true);
+  generator.values = { ...generator.values, textAlign: ["center"], insertion: [null], deletion: [null] };
+  generator.unusedMarks = ["insertion", "deletion"];
+  return generator;
+}
+
+function fill(editor: Editor, generator: Generator) {
+  const { tr, doc } = editor.state;
+  editor.view.dispatch(tr.replaceWith(0, doc.content.size, generator.doc().content.append(generator.doc().content)));
+}
+
+/** Calls back with the letters that each of a writer's own transactions adds and removes. */
+function watch(editor: Editor, listener: (added: string[], removed: string[], before: Node) => void) {
+  editor.on("beforeTransaction", ({ transaction, nextState }) => {
+    if (isRemote(transaction) || !transaction.docChanged) return;
+    const [was, now] = [transaction.before, nextState.doc].map((doc) => lettersOf(doc.textContent));
+    listener(
+      now.filter((letter) => !was.includes(letter)),
+      was.filter((letter) => !now.includes(letter)),
+      transaction.before,
+    );
+  });
+}
+
+test("whatever is suggested, rejecting gives the old text and accepting the new", async () => {
+  for (const seed of seeds(10)) {
+    const team = await Team.open(`alone ${seed}`, 1);
+    const [[doc], [editor]] = [team.docs, team.editors];
+    const generator = generatorFor(editor, seeded(seed), letterSource());
+    fill(editor, generator);
+    const original = lettersOf(editor.state.doc.textContent);
+    const wanted = new Set(original);
+    watch(editor, (added, removed) => {
+      for (const letter of added) wanted.add(letter);
+      for (const letter of removed) wanted.delete(letter);
+    });
+    editor.commands.suggestAs("Ann");
+    for (let i = 0; i < 25; i++) editAtRandom(editor, generator);
+    const pending = editor.state.doc;
+
+    await reject(doc, all(doc));
+    assert.deepEqual(lettersOf(editor.state.doc.textContent), original, `seed ${seed}`);
+    assert.deepEqual(all(doc), [], `seed ${seed}`);
+    if (editor.state.doc !== pending) await doc.undo();
+    assert.deepEqual(editor.state.doc.toJSON(), pending.toJSON(), `seed ${seed}`);
+    await accept(doc, all(doc));
+    assert.deepEqual(new Set(lettersOf(editor.state.doc.textContent)), wanted, `seed ${seed}`);
+    assert.deepEqual(all(doc), [], `seed ${seed}`);
+    await team.reading();
+    await team.close();
+  }
+});
+
+/** Says which letters must be there in the end. A suggestion on a letter is known as "LETTER KIND AUTHOR". */
+class Referee {
+  readonly typed = new Set<string>();
+  readonly erased = new Set<string>();
+  readonly kept = new Set<string>();
+  readonly dropped = new Set<string>();
+  /** A deletion that is suggested a second time may be accepted after the first was rejected. */
+  readonly #timesSuggested = new Map<string, number>();
+
+  follow(editor: Editor, author: string) {
+    watch(editor, (added, removed, before) => {
+      const own = new Set<string>();
+      before.descendants((node) => {
+        const isOwn = node.marks.some(({ type, attrs }) => type.name === "insertion" && attrs.author === author);
+        for (const letter of isOwn ? lettersOf(node.text ?? "") : []) own.add(letter);
+      });
+      for (const letter of added) this.typed.add(letter);
+      for (const letter of removed) {
+        const suggestion = `${letter} deletion ${author}`;
+        if (suggestingAs(editor.state) === undefined || own.has(letter)) this.erased.add(letter);
+        else this.#timesSuggested.set(suggestion, (this.#timesSuggested.get(suggestion) ?? 0) + 1);
+      }
+    });
+  }
+
+  verdict(doc: Package.Manuscript, suggestions: ReturnType<typeof all>, drops: "insertion" | "deletion") {
+    const pieces = suggestions.flatMap((suggestion) => findSuggestions(doc.lines).get(suggestion)!);
+    const goes = new Set(pieces.flatMap(({ mark, text }) => (mark.kind === drops ? lettersOf(text) : [])));
+    for (const { mark, text } of pieces) {
+      for (const letter of lettersOf(text)) {
+        if (mark.kind === drops) this.dropped.add(`${letter} ${mark.kind} ${mark.author}`);
+        else if (!goes.has(letter)) this.kept.add(`${letter} ${mark.kind} ${mark.author}`);
+      }
+    }
+  }
+
+  get overruled(): string[] {
+    return [...this.dropped].filter((each) => this.kept.has(each) && (this.#timesSuggested.get(each) ?? 0) < 2);
+  }
+
+  get mustStay(): string[] {
+    const overruled = new Set(this.overruled);
+    const mayGo = new Set([...this.dropped].filter((each) => !overruled.has(each)).map((each) => each[0]));
+    return [...this.typed].filter((letter) => !this.erased.has(letter) && !mayGo.has(letter));
+  }
+}
+
+test("concurrent suggestions and verdicts, with absences and cuts, lose no text and leave no trace", async (t) => {
+  const counts = { histories: 0, commands: 0, verdicts: 0, offline: 0, cuts: 0, sweptEarly: 0, lettersOverruled: 0 };
+  for (const seed of seeds(2)) {
+    const team = await Team.open(`together ${seed}`, 3);
+    const { docs, editors } = team;
+    const [random, word, referee] = [seeded(seed), letterSource(), new Referee()];
+    const generators = editors.map((editor) => generatorFor(editor, random, word));
+    editors.forEach((editor, i) => referee.follow(editor, names[i]));
+    fill(editors[0], generators[0]);
+    await team.meet();
+
+    const online = [true, true, true];
+    for (let round = 0; round < 12; round++) {
+      const traveller = random(3);
+      laptops[traveller].network.online = online[traveller] = random(2) === 0;
+      for (let n = 0; n < 12; n++) {
+        const i = random(3);
+        const open = all(docs[i]);
+        if (open.length > 0 && random(3) === 0) {
+          const [chosen, accepts] = [random(4) === 0 ? open : [pick(random, open)], random(2) === 0];
+          referee.verdict(docs[i], chosen, accepts ? "deletion" : "insertion");
+          void (accepts ? accept : reject)(docs[i], chosen);
+          counts.verdicts++;
+        } else {
+          editors[i].commands.suggestAs(random(4) > 0 ? names[i] : undefined);
+          editAtRandom(editors[i], generators[i]);
+        }
+        counts.commands++;
+        if (!online[i]) counts.offline++;
+        if (random(4) === 0) await sleep(random(10));
+      }
+      const present = docs.filter((_, i) => online[i]);
+      const countSwept = ({ patch, source }: Package.Change) => {
+        if (source === "local" && patch.some((op) => op.delete)) counts.sweptEarly++;
+      };
+      const stops = docs.map((doc) => doc.on("change", countSwept));
+      for (let n = random(3); n > 0; n--, counts.cuts++) await team.cutAndSweep(present);
+      for (const stop of stops) stop();
+    }
+
+    const text = await team.reading();
+    const letters = lettersOf(text);
+    assert.equal(new Set(letters).size, letters.length, `seed ${seed}: a letter is there twice`);
+    const lost = referee.mustStay.filter((letter) => !text.includes(letter));
+    assert.deepEqual(lost, [], `seed ${seed}`);
+
+    await pick(random, [accept, reject])(docs[0], all(docs[0]));
+    const settled = await team.reading();
+    await team.sweepClean();
+    assert.equal(await team.reading(), settled, `seed ${seed}`);
+    await team.close();
+    counts.lettersOverruled += referee.overruled.length;
+    counts.histories++;
+  }
+  t.diagnostic(JSON.stringify(counts));
+});
