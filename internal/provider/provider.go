@@ -31,8 +31,8 @@ const SubjectPrefix = "oidc:"
 
 const (
 	fetchEvery  = 5 * time.Minute // so a key that the provider has withdrawn stops working within this time
-	freshFor    = 5 * time.Second // keys this new are not fetched again, whatever tokens name
-	retryAfter  = time.Second
+	fetchPause  = 2 * time.Second // between fetches, whatever keys tokens name
+	clockSkew   = time.Minute
 	fetchWithin = 10 * time.Second
 	maxKeySet   = 1 << 20 // bytes
 )
@@ -123,15 +123,12 @@ func (p *Provider) follow(ctx context.Context) {
 				p.log.Warn("cannot fetch the identity provider's keys; still trying", "error", err)
 			}
 			failing = true
-			time.Sleep(retryAfter)
+			time.Sleep(fetchPause)
 			continue
 		}
 		failing = false
 		close(p.latest.Swap(next).replaced)
-		select {
-		case <-p.wanted: // asked for while these were on their way
-		default:
-		}
+		time.Sleep(fetchPause)
 		select {
 		case <-ctx.Done():
 		case <-p.wanted:
@@ -208,7 +205,7 @@ func (p *Provider) Verify(token string, now time.Time) (auth.Claims, error) {
 	}
 	header, latest := signed.Signatures[0].Header, p.latest.Load()
 	keys := latest.keysFor(header)
-	if len(keys) == 0 && time.Since(latest.at) > freshFor {
+	if len(keys) == 0 && mayBeNewer(signed, latest.at) {
 		select {
 		case p.wanted <- struct{}{}:
 		default:
@@ -225,6 +222,16 @@ func (p *Provider) Verify(token string, now time.Time) (auth.Claims, error) {
 		return auth.Claims{}, fmt.Errorf("%w: %v", auth.ErrInvalid, err)
 	}
 	return claimsOf(verified)
+}
+
+// mayBeNewer reports whether a token claims to be so new that keys from the given time may lack its own. A false claim
+// only has a forgery told to try again.
+func mayBeNewer(token *jose.JSONWebSignature, fetched time.Time) bool {
+	var claims struct {
+		IssuedAt float64 `json:"iat"`
+	}
+	json.Unmarshal(token.UnsafePayloadWithoutVerification(), &claims)
+	return claims.IssuedAt > float64(fetched.Add(-clockSkew).Unix())
 }
 
 // keysFor chooses among the published keys. A key or an address in the token's own header counts for nothing.

@@ -107,33 +107,22 @@ func TestForgedAndMisdirectedTokensAreRefused(t *testing.T) {
 }
 
 func TestUnknownKeysAreFetchedButSeldom(t *testing.T) {
-	first, second := newKey(), newKey()
+	first, second, began := newKey(), newKey(), time.Now()
 	i, p := startIssuer(t, first)
 	i.published.Store(&jose.JSONWebKey{Key: second.Public(), KeyID: "second"})
 	token := i.sign(jwt.SigningMethodES256, second, map[string]any{"kid": "second"}, nil)
-	age := func(by time.Duration) {
-		keys := *p.latest.Load()
-		keys.at = time.Now().Add(-by)
-		p.latest.Store(&keys)
-	}
-
-	age(-time.Hour) // so that they stay fresh however slowly this runs
-	for range 100 {
-		p.Verify(token, time.Now())
-	}
-	if n := i.fetches.Load(); n != 1 || len(p.wanted) > 0 {
-		t.Errorf("fresh keys were fetched again: %d times in all", n)
-	}
-
-	age(2 * freshFor)
 	for _, err := p.Verify(token, time.Now()); err != nil; _, err = p.Verify(token, time.Now()) {
 		if !errors.Is(err, auth.ErrUnknownKey) {
 			t.Fatal(err)
 		}
 		time.Sleep(time.Millisecond)
 	}
-	if _, err := p.Verify(i.sign(jwt.SigningMethodES256, first, nil, nil), time.Now()); err == nil {
-		t.Error("a withdrawn key still works")
+	if n := i.fetches.Load(); n > 2+int32(time.Since(began)/fetchPause) {
+		t.Errorf("the keys were fetched %d times", n)
+	}
+	anHourOld := jwt.MapClaims{"iat": began.Add(-time.Hour).Unix()}
+	if _, err := p.Verify(i.sign(jwt.SigningMethodES256, first, nil, anHourOld), time.Now()); !errors.Is(err, auth.ErrInvalid) {
+		t.Errorf("a withdrawn key: got %v", err)
 	}
 }
 

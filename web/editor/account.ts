@@ -71,6 +71,14 @@ export function route(): Route {
   return { account: accountOf(subject, tokens, doc ?? ""), doc };
 }
 
+/** Stores the provider's token in place of its last one for that person, and tells this tab as the browser tells others. */
+export function replaceProviderToken(token: string | undefined, subject = readToken(token!)!.subject) {
+  const isReplaced = (old: string) => readToken(old)?.subject === subject && readToken(old)?.isProviders;
+  const kept = accounts().flatMap(({ tokens }) => tokens.filter((old) => !isReplaced(old)));
+  localStorage.setItem(tokensKey, JSON.stringify(token ? [token, ...kept] : kept));
+  dispatchEvent(new StorageEvent("storage", { key: tokensKey }));
+}
+
 export const writerName = (account: Account) => readToken(account.token)?.name || "Anonymous";
 
 const newKey = (account: Account, doc: string) => `stet.new.${JSON.stringify([account.subject, doc])}`;

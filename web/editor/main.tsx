@@ -8,20 +8,28 @@ import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import { connect, Signatures } from "../src/browser.js";
 import { accounts, route, serviceUrl, tokensKey, type Account, pinExpiryDays, markLimit } from "./account.js";
 import { Sidebar } from "./sidebar.js";
+import { findProvider, finishSignIn, renewerFor, SignInButton } from "./sign-in.js";
 import { listen, Tool } from "./ui.js";
 import { UnsentBanners, useUnsent } from "./unsent.js";
 import { Workspace } from "./workspace.js";
 
-function App() {
+function App({ problem }: { problem?: string }) {
+  const [hasProvider, setHasProvider] = useState<boolean>();
+  useEffect(() => void provider.then((found) => setHasProvider(!!found)), []);
   const [{ account, doc, broken }, setRoute] = useState(route);
   useEffect(() => listen(window, "hashchange", () => setRoute(route())), []);
   useEffect(() => {
     // A link that is opened in another tab renews this one too.
-    const renew = () =>
-      setRoute({ doc, account: accounts(doc).find(({ subject }) => subject === account?.subject) ?? account });
+    const renew = () => {
+      const stored = accounts(doc).find(({ subject }) => subject === account?.subject);
+      const signedOut = !stored && renewerFor(account!);
+      setRoute({ doc, account: signedOut ? undefined : (stored ?? account) });
+    };
     return listen(window, "storage", (event: StorageEvent) => event.key === tokensKey && account && renew());
   }, [account, doc]);
   if (account && navigator.locks) return <Desk key={account.subject} account={account} doc={doc} />;
+  if (hasProvider === undefined) return null;
+  if (hasProvider && navigator.locks && !broken) return <SignInPage problem={problem} />;
   return (
     <main class="blank">
       <img src="icon.svg" alt="" width="44" />
@@ -40,8 +48,20 @@ function App() {
   );
 }
 
+const SignInPage = ({ problem }: { problem?: string }) => (
+  <main class="blank">
+    <img src="icon.svg" alt="" width="44" />
+    <h1>{problem ? "You could not be signed in" : "Welcome to Stet"}</h1>
+    <p>{problem ?? "Sign in with your publisher’s account."}</p>
+    <SignInButton />
+  </main>
+);
+
 function Desk({ account, doc }: { account: Account; doc?: string }) {
-  const stet = useMemo(() => connect({ url: serviceUrl, token: account.tokens, pinExpiryDays, markLimit }), []);
+  const stet = useMemo(
+    () => connect({ url: serviceUrl, token: account.tokens, getToken: renewerFor(account), pinExpiryDays, markLimit }),
+    [],
+  );
   const latest = useRef(account);
   latest.current = account;
   const signatures = useMemo(
@@ -83,8 +103,11 @@ function Desk({ account, doc }: { account: Account; doc?: string }) {
   );
 }
 
-render(<App />, document.body);
-navigator.serviceWorker
-  ?.register("service-worker.js")
+const provider = findProvider().catch(() => undefined);
+void finishSignIn().then((problem) => render(<App problem={problem} />, document.body));
+
+// The kept page's content security policy names the provider. A new address has the worker fetch the page again.
+void provider
+  .then((found) => navigator.serviceWorker?.register(`service-worker.js${found ? `?${found.token_endpoint}` : ""}`))
   .catch((error) => console.warn("The editor will not load offline:", error));
 void navigator.storage?.persist(); // or the browser may clear unsent edits when its disk is full

@@ -3,6 +3,7 @@ import { useEffect, useState } from "preact/hooks";
 import type { Stet, Summary } from "../src/browser.js";
 import { levelOn } from "../src/token.js";
 import { accounts, linkTo, listOnServer, setNew, writerName, type Account } from "./account.js";
+import { SignOut } from "./sign-in.js";
 import { isComments } from "./threads.js";
 import { Avatar, Icon, listen, plural, Prompt, Tool } from "./ui.js";
 import type { Unsent } from "./unsent.js";
@@ -111,6 +112,7 @@ export function Sidebar({
       </ul>
       <div class="writer" title={`Signed in as ${account.subject}`}>
         <Avatar name={writerName(account)} /> <span>{writerName(account)}</span>
+        <SignOut account={account} />
       </div>
       {asking === "new" && (
         <Prompt

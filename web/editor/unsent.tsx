@@ -2,8 +2,9 @@
 
 import { useEffect, useState } from "preact/hooks";
 import { connect, laptopsOnDevice, type Stet, type StoredLaptop, type Summary } from "../src/browser.js";
-import { hasExpired, levelWith, tokenFor } from "../src/token.js";
+import { hasExpired, levelWith, readToken, tokenFor } from "../src/token.js";
 import { accounts, linkTo, serviceUrl, type Account, pinExpiryDays, markLimit } from "./account.js";
+import { renewerFor, SessionBanner } from "./sign-in.js";
 import { commentsOf, isComments } from "./threads.js";
 import { Dialog, plural } from "./ui.js";
 
@@ -49,7 +50,10 @@ function watchOthers(except: string, report: (laptops: StoredLaptop[]) => void):
         void sender.close();
       } else if (sender && account) sender.setToken(account.tokens);
       else if (account && unsent.length > 0 && !running)
-        senders.set(subject, connect({ url: serviceUrl, token: account.tokens, pinExpiryDays, markLimit }));
+        senders.set(
+          subject,
+          connect({ url: serviceUrl, token: account.tokens, getToken: renewerFor(account), pinExpiryDays, markLimit }),
+        );
     }
     // Only a laptop that is running knows what the service has refused.
     const told = laptops.map((laptop) => ({ ...laptop, unsent: senders.get(laptop.subject)?.unsent ?? laptop.unsent }));
@@ -80,9 +84,10 @@ function gather(subject: string, summaries: Summary[]): Unsent[] {
 
 function obstacleTo(subject: string, { name, error }: Summary): string | undefined {
   const tokens = accounts().find((account) => account.subject === subject)?.tokens ?? [];
-  if (tokens.length === 0) return "This browser has no link for that account. Open one to send them.";
+  if (tokens.length === 0) return "This browser has no link for that account. Open one, or sign in, to send them.";
   if (!error) return undefined;
   const token = tokenFor(tokens, name);
+  if (hasExpired(token) && readToken(token)!.isProviders) return "They are sent once your sign-in has been renewed.";
   if (hasExpired(token)) return "The link that you had for it has expired. Open a new one to send them.";
   if (["none", "read"].includes(levelWith(token, name))) return "Open a link that lets you edit it, to send them.";
   return `The server says: ${error}.`;
@@ -127,6 +132,7 @@ export function UnsentBanners({ account, unsent = [] }: { account: Account; unse
   };
   return (
     <>
+      <SessionBanner account={account} />
       {unsent.filter(({ obstacle }) => obstacle).map(banner)}
       {doomed && (
         <Dialog title={`Discard ${plural(doomed.waiting, "edit")}?`} onClose={() => setDoomed(undefined)}>

@@ -48,7 +48,8 @@ export class Renewal {
   #schedule() {
     if (this.#asking || this.#stopped) return;
     clearTimeout(this.#timer);
-    const wait = Math.max(this.#refused ? 0 : this.#due, this.#notBefore) - Date.now();
+    // Never below 0: a browser wraps a very negative timeout around, to as much as 25 days.
+    const wait = Math.max(0, Math.max(this.#refused ? 0 : this.#due, this.#notBefore) - Date.now());
     if (wait > longestTimeout) this.#timer = setTimeout(() => this.#schedule(), longestTimeout);
     else this.#timer = setTimeout(() => void this.#ask(), wait);
   }

@@ -8,8 +8,10 @@ export interface Claims {
   name: string;
   /** By manuscript name, or by a prefix followed by "*". */
   grants: Record<string, Level>;
-  /** The token has no grants, so the service asks its access hook. Until it refuses, all writing is taken as allowed. */
+  /** The service asks its access hook. Until that refuses, the grants are believed; with none, writing is. */
   isOpen: boolean;
+  /** It is from the publisher's identity provider. The service puts "oidc:" before such a subject, and so does this. */
+  isProviders: boolean;
   /** Unix milliseconds, by the clock of whoever minted the token. */
   issued?: number;
   expires: number;
@@ -24,12 +26,13 @@ export const payloadOf = (jwt: string) => JSON.parse(new TextDecoder().decode(de
 
 export function readToken(token: string): Claims | undefined {
   try {
-    const { sub = "", name, preferred_username, email, grants, iat, exp } = payloadOf(token);
+    const { iss, hook, sub = "", name, preferred_username, email, grants, iat, exp } = payloadOf(token);
     return {
-      subject: String(sub),
+      subject: (iss ? "oidc:" : "") + sub,
       name: String(name || preferred_username || email || sub),
       grants: { ...(grants ?? { "*": "write" }) },
-      isOpen: !grants,
+      isOpen: !grants || !!hook,
+      isProviders: !!iss,
       issued: iat && iat * 1000,
       expires: exp * 1000,
     };

@@ -113,11 +113,15 @@ export class Host {
   }
 
   #setTokens(tab: string, tokens: string[]) {
+    const before = new Map([...this.#loaded].map((name) => [name, JSON.stringify(this.#accessTo(name))]));
     this.#tokensByTab.delete(tab);
     this.#tokensByTab.set(tab, tokens);
+    // A renewal says nothing new if the access hook decides, so somebody whom that has made a reader stays one.
+    const isRenewal = (name: string) =>
+      readToken(tokenFor(this.#tokens, name))?.isOpen && before.get(name) === JSON.stringify(this.#accessTo(name));
     this.#call((engine) => {
       engine.request(tab, JSON.stringify({ op: "token", token: this.#tokens.join(" ") }));
-      for (const name of this.#loaded) engine.setAccess(name, this.#accessTo(name));
+      for (const name of this.#loaded) if (!isRenewal(name)) engine.setAccess(name, this.#accessTo(name));
     });
   }
 
