@@ -107,6 +107,20 @@ test("the command takes ProseMirror's own schema, stores images, and says what i
   assert.match(String(await shownWith(schema, "basic")), /ordered_list\(list_item\(paragraph\(strong\("Tea"/);
 });
 
+test("a link that could run a script is not shown, even inside an inline node or on a block", async () => {
+  const link = fullSchema.mark("link", { href: "javascript:alert(1)" });
+  const citation = fullSchema.node("citation", null, fullSchema.text("Run", [link]));
+  const doc = fullSchema.node("doc", null, fullSchema.node("paragraph", null, [fullSchema.text("See "), citation]));
+  await importYjs(prosemirrorToYDoc(doc).getXmlFragment("prosemirror"), into("citation"));
+  for (const format of ["html", "markdown"])
+    assert.doesNotMatch(await exported("citation", format), /(href="|\]\()javascript/);
+  const manuscript = await stet.open("citation");
+  await manuscript.insert(manuscript.length, "\n", { "block.$marks": `json:${JSON.stringify([link])}` });
+  const spec = { ...fullSchema.spec, nodes: fullSchema.spec.nodes.update("doc", { content: "block+", marks: "_" }) };
+  const shown = await shownWith(new Schema(spec), "citation");
+  assert.equal(String(shown), 'doc(paragraph("See ", citation("Run")), paragraph)');
+});
+
 test("Quill's lines become headings, lists, quotations, code and tables", async () => {
   const text = new Y.Doc().getText("quill");
   const line = (insert: string, attributes: object) => [{ insert }, { insert: "\n", attributes }];

@@ -50,6 +50,12 @@ func (c *Client) Survey(ctx context.Context, l *Layout) []NodeState {
 		})
 	}
 	asking.Wait()
+	addUpGroups(nodes)
+	return slices.DeleteFunc(nodes, func(n NodeState) bool { return n.Removed && n.Replicas == 0 })
+}
+
+// addUpGroups sets each node's Behind and Bytes.
+func addUpGroups(nodes []NodeState) {
 	furthest := furthestReplicas(nodes)
 	for i := range nodes {
 		for _, g := range nodes[i].groups {
@@ -59,7 +65,6 @@ func (c *Client) Survey(ctx context.Context, l *Layout) []NodeState {
 			}
 		}
 	}
-	return slices.DeleteFunc(nodes, func(n NodeState) bool { return n.Removed && n.Replicas == 0 })
 }
 
 // furthestReplicas returns, for each group, the replica that has applied the most.

@@ -3,7 +3,7 @@
 import { Fragment, Mark, type Attrs, type MarkType, type Node, type NodeType, type Schema } from "prosemirror-model";
 import { applyFormat, Builder, type Attributes, type Delta, type Value } from "../delta.js";
 import type { MarkType as Behaviour } from "../messages.js";
-import { mayRunScript } from "./links.js";
+import { isScriptLink, mayRunScript, withoutScriptLinks } from "./links.js";
 import { storedNames } from "./names.js";
 import { remember } from "./remember.js";
 
@@ -200,7 +200,7 @@ export class Codec {
     for (const json of Array.isArray(listed) ? listed : []) {
       const markType = this.schema.marks[json?.type];
       const mark = markType?.create(completeAttributes(markType, (name) => json.attrs?.[name]));
-      if (mark && hasValidAttributes(mark)) marks = mark.addToSet(marks);
+      if (mark && hasValidAttributes(mark) && !isScriptLink(mark)) marks = mark.addToSet(marks);
     }
     const node = type.create(this.#readAttributes(type, stored, prefix), content, marks);
     return hasValidAttributes(node) ? node : undefined;
@@ -324,7 +324,7 @@ export class Codec {
     if (!type?.isInline) return undefined;
     try {
       const content = Fragment.fromJSON(this.schema, decodeValue(stored["atom.$content"]));
-      const node = type.create(this.#readAttributes(type, stored, "atom."), content, marks);
+      const node = type.create(this.#readAttributes(type, stored, "atom."), withoutScriptLinks(content), marks);
       node.check();
       return node;
     } catch {

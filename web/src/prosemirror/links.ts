@@ -1,3 +1,5 @@
+import { Fragment, type Mark } from "prosemirror-model";
+
 function schemeOf(href: unknown): string | undefined {
   if (typeof href !== "string") return undefined;
   try {
@@ -13,3 +15,15 @@ export const isSafeLink = (href: unknown): href is string => /^(https?|mailto|te
 /** Reports whether following a link could run a script. The binding neither shows nor stores such a link. */
 export const mayRunScript = (href: unknown): boolean =>
   /^(javascript|vbscript|data|blob):$/.test(schemeOf(href) ?? "javascript:");
+
+export const isScriptLink = ({ type, attrs }: Mark): boolean =>
+  type.name === "link" && "href" in attrs && mayRunScript(attrs.href);
+
+/** Takes such links off an inline node's content, which a co-editor writes as one value that nothing else has checked. */
+export function withoutScriptLinks(content: Fragment): Fragment {
+  const nodes = content.content.map((node) => {
+    const safe = node.mark(node.marks.filter((mark) => !isScriptLink(mark)));
+    return node.isLeaf ? safe : safe.copy(withoutScriptLinks(node.content));
+  });
+  return Fragment.fromArray(nodes);
+}
