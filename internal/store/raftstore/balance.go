@@ -13,7 +13,7 @@ import (
 const (
 	maxRaftLog     = 8 << 20 // bytes of applied entries that a group keeps for a member that is behind
 	truncateEvery  = 10      // ticks
-	steadyFor      = 20      // ticks for which a node must have been fit before it is handed a group for balance's sake
+	steadyFor      = 20      // ticks for which a leader must have led, and the next been fit, before a hand-over for balance's sake
 	handOverEvery  = 3       // ticks; the laptops of one partition reopen their manuscripts before the next one's do
 	takeOverRate   = 2 << 20 // bytes of a partition's log for which that takes one tick more
 	handOverAgain  = 30      // ticks; proposals wait while a transfer is tried, so one that failed is not soon repeated
@@ -22,6 +22,7 @@ const (
 
 // leading is what a replica knows only while it leads.
 type leading struct {
+	elected      int // the tick
 	proofs       map[uint64]proof
 	committed    uint64 // at the last tick; a member that has as much is keeping up
 	forwarded    int    // the tick at which a follower last passed a request on
@@ -74,7 +75,9 @@ func (g *replica) needless(progress map[uint64]tracker.Progress) uint64 {
 func (g *replica) handOver(keepsUp func(id uint64) bool) (started bool) {
 	n := g.n
 	urgent := !n.fit()
-	if n.ticks < g.nextHandOver || !urgent && n.ticks < n.nextHandOver {
+	// Two changes of owner in a row would be one long stall for the laptops.
+	tooSoon := n.ticks < n.nextHandOver || n.ticks-g.elected < steadyFor
+	if n.ticks < g.nextHandOver || tooSoon && !urgent {
 		return false
 	}
 	for _, id := range n.layout.homesOf(g.group) {

@@ -265,7 +265,7 @@ func (g *replica) setLeader(id uint64) {
 	}
 	if id == self || g.leader == self {
 		g.n.leadershipChanged()
-		g.leading = leading{}
+		g.leading = leading{elected: g.n.ticks}
 	}
 	if id == self {
 		g.n.elections++
