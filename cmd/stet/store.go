@@ -90,6 +90,7 @@ func (o *storeOptions) run(ctx context.Context) error {
 	}
 	o.node.Secret, o.node.Logger, o.node.Partitions = o.secret, o.Logger, o.Partitions
 	o.node.Sweep = cmp.Or(o.node.Sweep, o.sweep())
+	o.node.OnLoss = o.beginRecovery
 	o.node.OnLeadership = func() {
 		if s := o.owner.Load(); s != nil {
 			s.FollowLeadership()
@@ -127,13 +128,6 @@ func (o *storeOptions) run(ctx context.Context) error {
 		}
 	}()
 
-	if o.node.TrustDisk {
-		if err := beginRecovery(ctx, node.Client()); err != nil {
-			return err
-		}
-		o.Logger.Warn("saved edits may have been lost, so a recovery has begun; see stet recovery, and start without --trust-disk next time")
-		node.TrustPartitions()
-	}
 	if err := o.useStore(ctx, node.Client()); err != nil {
 		return err
 	}
@@ -151,11 +145,17 @@ func (o *storeOptions) run(ctx context.Context) error {
 	return nil
 }
 
+// sameLoss is how long after one node has begun a recovery another takes it for one of the same loss.
+const sameLoss = time.Minute
+
 // beginRecovery lets laptops bring back what the store may have lost.
-func beginRecovery(ctx context.Context, s store.Store) error {
+func (o *storeOptions) beginRecovery(ctx context.Context, s store.Store) error {
+	o.Logger.Warn("saved edits may have been lost, so a recovery begins; see stet recovery, and do not use --trust-disk for the next start")
 	id, now := rand.Uint32()|1, time.Now()
 	_, err := server.ChangeRecovery(ctx, s, func(r *server.Recovery) {
-		r.ID, r.Began, r.Until = id, now, now.Add(backup.DefaultRecovery)
+		if o.node.TrustDisk || !r.Open(now) || now.Sub(r.Began) > sameLoss {
+			r.ID, r.Began, r.Until = id, now, now.Add(backup.DefaultRecovery)
+		}
 	})
 	return err
 }

@@ -279,6 +279,16 @@ func (c *cluster) isLastAddress(h *host) bool {
 	})
 }
 
+// stranded says which removed node a client still depends on.
+func (c *cluster) stranded() error {
+	for _, h := range c.nodes {
+		if h.data.id != 0 && !h.retired && c.layout.Nodes[h.data.id-1].Removed && c.isLastAddress(h) {
+			return fmt.Errorf("a client knows of no living node but %s, which has been removed", h.name)
+		}
+	}
+	return nil
+}
+
 // retire switches off for good the nodes that have been removed, once they hold nothing. As docs/store.md asks of an
 // operator, it leaves every client one living address.
 func (c *cluster) retire() {

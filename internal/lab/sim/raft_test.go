@@ -213,7 +213,7 @@ func runStore(seed uint64, o Options) Result {
 			if c.changing || s.working > 0 {
 				return errors.New("a client is still waiting")
 			}
-			return first(c.unsettled, c.unevenlyLed, func() error { return s.stillStored(c) })
+			return first(c.unsettled, c.stranded, c.unevenlyLed, func() error { return s.stillStored(c) })
 		})
 		for _, log := range s.logs {
 			if !porcupine.CheckOperations(storeModel, s.history[log]) {

@@ -47,6 +47,8 @@ type nodeSpec struct {
 	LogLevel                      slog.Level
 }
 
+var lossLog = store.Log{Kind: store.Setting, Name: "loss"}
+
 func TestMain(m *testing.M) {
 	env := os.Getenv("STET_TEST_NODE")
 	if env == "" {
@@ -57,9 +59,12 @@ func TestMain(m *testing.M) {
 	n := must(Start(context.Background(), Config{
 		Dir: spec.Dir, Listen: spec.Listen, Peers: spec.Peers, Index: spec.Index, Sweep: spec.Sweep, TrustDisk: spec.TrustDisk,
 		Secret: must(auth.LoadSecret(spec.SecretFile)), reroute: spec.Reroute,
+		OnLoss: func(ctx context.Context, s store.Store) error {
+			_, err := s.Append(ctx, lossLog, store.Pos{}, []byte("suspected")) // the same append on every node
+			return err
+		},
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: spec.LogLevel})).With("store", spec.Index),
 	}))
-	n.TrustPartitions()
 	prometheus.MustRegister(n)
 	http.Handle("/metrics", promhttp.Handler())
 	panic(http.ListenAndServe(spec.HTTP, nil))

@@ -89,3 +89,25 @@ func TestTrustDisk(t *testing.T) {
 		t.Errorf("B and C have %d records: the test no longer makes them forget", last.Number)
 	}
 }
+
+func TestTwoEmptyDisksAreReportedAsALoss(t *testing.T) {
+	t.Parallel()
+	c, m := startCluster(t, time.Minute, false), &model{log: logOf(store.Partition, "p")}
+	m.fill(t, c.client, 10, 50)
+	reportedAfterEmptying := func(nodes ...int) bool {
+		c.awaitReady(nodeA, nodeB, nodeC)
+		c.kill(nodes...)
+		for _, node := range nodes {
+			must(0, os.RemoveAll(c.dir(node)))
+		}
+		c.start(nodes...)
+		must(c.client.Last(patient(t), m.log)) // a partition answers only after the report
+		return must(c.client.Last(patient(t), lossLog)).Number > 0
+	}
+	if reportedAfterEmptying(nodeA) {
+		t.Error("one empty disk was taken for a loss")
+	}
+	if !reportedAfterEmptying(nodeB, nodeC) {
+		t.Error("two empty disks were not")
+	}
+}

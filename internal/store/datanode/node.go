@@ -48,7 +48,9 @@ type Config struct {
 	TrustDisk    bool
 	Logger       *slog.Logger
 	OnLeadership func() // is called whenever Leads may have changed
-	FS           vfs.FS // nil for the real one
+	// OnLoss is called if confirmed writes may be gone, and again if it fails. The node leads no partition meanwhile.
+	OnLoss func(context.Context, store.Store) error
+	FS     vfs.FS // nil for the real one
 
 	reroute map[string]string
 }
@@ -57,7 +59,7 @@ type Config struct {
 const (
 	liveDir    = "pebble"
 	damagedDir = "damaged" // the files that a repair replaces, until it is complete
-	oldFile    = "version" // only the store that ran on NATS had it
+	oldFile    = "version" // only the store of versions before 1.0 had it
 )
 
 // A Node is a running node.
@@ -81,6 +83,7 @@ type run struct {
 	core    *raftstore.Node
 	disks   []*disk
 	damaged chan error
+	loss    chan struct{} // closed if one is suspected
 }
 
 // Start starts a node. It is not Ready until it has heard from the others.
@@ -127,7 +130,7 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 	}
 	n.client = raftstore.NewClient(n.env(), []string{n.addr}, n.addr)
 	ctx, n.stop = context.WithCancel(context.Background())
-	go n.tend(ctx, r)
+	go n.supervise(ctx, r)
 	return n, nil
 }
 
@@ -223,15 +226,13 @@ func (n *Node) join(ctx context.Context) error {
 
 // open starts the node on the files that it has.
 func (n *Node) open() (_ *run, err error) {
-	r := &run{damaged: make(chan error, 1)}
+	r := &run{damaged: make(chan error, 1), loss: make(chan struct{})}
 	cfg := n.core
 	cfg.Repairing = n.exists(damagedDir)
 	cfg.TrustDisk = cfg.TrustDisk && !cfg.Repairing
-	cfg.OnDamage = func(err error) {
-		select {
-		case r.damaged <- err:
-		default:
-		}
+	cfg.OnDamage = r.reportDamage
+	if n.cfg.OnLoss != nil {
+		cfg.OnLoss = func() { close(r.loss) }
 	}
 	defer func() {
 		if err != nil {
@@ -257,6 +258,13 @@ func (n *Node) open() (_ *run, err error) {
 		n.core.ID, n.core.Layout = r.core.ID, r.core.Layout
 	}
 	return r, nil
+}
+
+func (r *run) reportDamage(err error) {
+	select {
+	case r.damaged <- err:
+	default:
+	}
 }
 
 func (r *run) close() {
@@ -287,13 +295,14 @@ func (n *Node) repair(damage error) (*run, error) {
 	return n.open()
 }
 
-// tend looks after the files until the node is closed, and replaces them if they are damaged.
-func (n *Node) tend(ctx context.Context, r *run) {
+// supervise looks after the files until the node is closed, and replaces them if they are damaged.
+func (n *Node) supervise(ctx context.Context, r *run) {
 	defer close(n.stopped)
 	for {
 		working, stopWork := context.WithCancel(ctx)
 		var work sync.WaitGroup
 		work.Go(func() { n.finishRepair(working) })
+		work.Go(func() { n.awaitLoss(working, r) })
 		work.Go(func() { n.scrub(working, r) })
 		for _, d := range r.disks {
 			work.Go(func() {
@@ -324,6 +333,20 @@ func (n *Node) tend(ctx context.Context, r *run) {
 	}
 }
 
+func (n *Node) awaitLoss(ctx context.Context, r *run) {
+	select {
+	case <-ctx.Done():
+		return
+	case <-r.loss:
+	}
+	for n.cfg.OnLoss(ctx, n.client) != nil {
+		if !sleep(ctx, time.Second) {
+			return
+		}
+	}
+	r.core.AcceptLoss()
+}
+
 func (n *Node) finishRepair(ctx context.Context) {
 	if n.exists(damagedDir) && n.Ready(ctx) == nil && n.cfg.FS.RemoveAll(n.path(damagedDir)) == nil {
 		n.damage.Store(nil)
@@ -336,10 +359,7 @@ func (n *Node) scrub(ctx context.Context, r *run) {
 	for sleep(ctx, n.cfg.Sweep) {
 		for _, d := range r.disks {
 			if err := d.scrub(ctx); errors.Is(err, store.ErrDamaged) {
-				select {
-				case r.damaged <- err:
-				default:
-				}
+				r.reportDamage(err)
 				return
 			}
 		}
@@ -360,9 +380,6 @@ func (n *Node) Leads(partition int) bool { return n.running.Load().Leads(partiti
 
 // StepAside hands all that the node leads to others, for so long.
 func (n *Node) StepAside(d time.Duration) { n.running.Load().StepAside(d) }
-
-// TrustPartitions ends the wait that Config.TrustDisk begins; see raftstore.Config.
-func (n *Node) TrustPartitions() { n.running.Load().TrustPartitions() }
 
 // Health returns nil if the node is a full, current member of all of its groups.
 func (n *Node) Health() error {

@@ -50,7 +50,21 @@ type report struct {
 	end     position
 	applied position
 	members members
+	blank   bool     // it has never been through the guard, so its disk is new or has been emptied
 	proof   position // from a leader: an entry that it has proposed and committed since the inquiry began
+}
+
+func (r report) write(w *wire.Writer) {
+	w.Uint(r.term)
+	r.end.write(w)
+	r.applied.write(w)
+	r.members.write(w)
+	w.Bool(r.blank)
+	r.proof.write(w)
+}
+
+func readReport(r *wire.Reader) report {
+	return report{r.Uint(), readPosition(r), readPosition(r), readMembers(r), r.Bool(), readPosition(r)}
 }
 
 // A proof is the entry that a leader has proposed for one inquiry.
@@ -60,9 +74,10 @@ type proof struct {
 }
 
 func (n *Node) report(group int) report {
-	r := report{members: n.tombstones[group]}
+	r := report{members: n.tombstones[group], blank: true}
 	if g := n.replicas[group]; g != nil {
 		r.term, r.end, r.applied = g.term, g.end(), g.applied
+		r.blank = g.term <= 1 && g.vote == 0
 		if g.members.index > r.members.index {
 			r.members = g.members
 		}
@@ -104,11 +119,7 @@ func (n *Node) answerAsk(from *peer, group int, r *wire.Reader) {
 	var w wire.Writer
 	w.Int(group)
 	w.Fixed(nonce)
-	w.Uint(report.term)
-	report.end.write(&w)
-	report.applied.write(&w)
-	report.members.write(&w)
-	report.proof.write(&w)
+	report.write(&w)
 	from.send(Urgent, frameReport, w)
 }
 
@@ -132,7 +143,7 @@ func (g *replica) prove(asker, nonce uint64) position {
 
 func (g *replica) hearReport(from uint64, r *wire.Reader) {
 	nonce := r.Fixed()
-	heard := report{r.Uint(), readPosition(r), readPosition(r), readMembers(r), readPosition(r)}
+	heard := readReport(r)
 	if r.Err != nil || g.inquiry == nil || g.inquiry.nonce != nonce {
 		return
 	}
@@ -194,6 +205,9 @@ func (g *replica) conclude() {
 	}
 	missing := len(g.unheard(newest))
 	excused := g.n.TrustDisk && g.n.ticks-g.inquiry.began >= trustAfter || flaw.Planted(flaw.GuardByQuorum) && missing <= len(newest.voters)/2
+	if g.raft == nil && newest.has(g.n.ID) && g.mostAreBlank(newest) && floor.index > 1 {
+		g.n.suspectLoss()
+	}
 	switch {
 	case newest.index == 0:
 	case !newest.has(g.n.ID) && agreeing > len(newest.voters)/2:
@@ -202,7 +216,7 @@ func (g *replica) conclude() {
 		if missing == 0 && floor.before(g.floor) {
 			g.floor = floor
 		}
-	case g.n.TrustDisk && !g.n.trusted && g.n.layout.laneOf(g.group) == Urgent:
+	case g.n.loss == lossSuspected && g.n.layout.laneOf(g.group) == Urgent:
 	case flaw.Planted(flaw.NoGuard):
 		g.endGuard(0, position{})
 	case missing == 0 || excused:
@@ -211,6 +225,37 @@ func (g *replica) conclude() {
 		g.endGuard(term, proof)
 	}
 }
+
+// mostAreBlank reports whether a majority of the voters have empty disks. In a group that has had entries, they may have
+// been the only ones with the last of those.
+func (g *replica) mostAreBlank(m members) bool {
+	blank := 0
+	for _, id := range m.voters {
+		if g.inquiry.reports[id].blank || id == g.n.ID && g.n.report(g.group).blank {
+			blank++
+		}
+	}
+	return blank > len(m.voters)/2
+}
+
+// A lossState only moves down this list. See Config.OnLoss.
+type lossState int
+
+const (
+	noLoss lossState = iota
+	lossSuspected
+	lossAccepted
+)
+
+func (n *Node) suspectLoss() {
+	if n.loss == noLoss && n.OnLoss != nil {
+		n.loss = lossSuspected
+		n.env.Go(n.OnLoss)
+	}
+}
+
+// AcceptLoss lets the node into the partitions' groups after Config.OnLoss.
+func (n *Node) AcceptLoss() { n.do(func() { n.loss = lossAccepted }) }
 
 func (g *replica) endGuard(term uint64, floor position) {
 	if term > g.term || g.vote == 0 {

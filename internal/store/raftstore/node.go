@@ -29,8 +29,7 @@ type Config struct {
 	Founders []string
 	// Repairing means that the disks are empty because they were damaged, so this is certainly no new cluster.
 	Repairing bool
-	// TrustDisk ends the guard without the members that do not answer. It loses writes if the disk has lost any, so
-	// the node takes no part in the partitions' groups until its user has allowed for that, and called TrustPartitions.
+	// TrustDisk ends the guard without the members that do not answer. It loses writes if the disk has lost any.
 	TrustDisk bool
 	// Retain is how long the Raft log keeps entries for a member that is behind. Trimmed data stays as long.
 	Retain time.Duration
@@ -38,6 +37,9 @@ type Config struct {
 
 	OnLeadership func()      // if set, it is started through Env.Go whenever Leads may have changed
 	OnDamage     func(error) // started through Env.Go, after the node has stopped because its disk is damaged
+	// OnLoss, if set, is started once if confirmed writes may be gone: with TrustDisk, or if most of a group's disks are
+	// empty. The node then stays out of the partitions' groups until its user has allowed for that, and called AcceptLoss.
+	OnLoss func()
 	// OnApply, if set, is told of each entry that is applied: a record that was added, or a log that was trimmed up to
 	// a record, which has no data. The simulator compares the replicas by it. It must not call the node.
 	OnApply func(group int, index uint64, log store.Log, r store.Record)
@@ -50,8 +52,8 @@ type Node struct {
 
 	mu           sync.Mutex
 	stopped      bool
-	trusted      bool // TrustPartitions has been called
-	asideUntil   int  // the tick before which it should lead nothing
+	loss         lossState
+	asideUntil   int // the tick before which it should lead nothing
 	ticks        int
 	layout       *Layout
 	lanes        [Lanes]lane
@@ -87,6 +89,9 @@ func Open(env Env, disks [Lanes]Disk, cfg Config) (*Node, error) {
 		if err := n.loadGroup(group, views[n.layout.laneOf(group)]); err != nil {
 			return nil, err
 		}
+	}
+	if cfg.TrustDisk {
+		n.suspectLoss()
 	}
 	env.After(0, n.tick)
 	return n, nil
@@ -219,9 +224,6 @@ func (n *Node) Leads(partition int) (leads bool) {
 func (n *Node) StepAside(d time.Duration) {
 	n.do(func() { n.asideUntil = max(n.asideUntil, n.ticks+int(d/tick)) })
 }
-
-// TrustPartitions lets a node with Config.TrustDisk into the partitions' groups.
-func (n *Node) TrustPartitions() { n.do(func() { n.trusted = true }) }
 
 // Stop ends the node's work and closes its connections.
 func (n *Node) Stop() { n.do(n.stop) }
