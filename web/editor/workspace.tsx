@@ -99,6 +99,7 @@ function makeEditor(manuscript: Manuscript): Editor {
     extensions: [...content(manuscript), StetExtension.configure({ manuscript }), LongText],
     ...rules,
     injectCSS: false,
+    enableCoreExtensions: { delete: false }, // nothing uses its events, which take half a minute after a large "Replace all"
     editorProps: {
       attributes: { "aria-label": "Manuscript", "aria-multiline": "true" },
       scrollMargin: 80,

@@ -200,6 +200,19 @@ test("an edit reads back as it was made, among any repairs", () => {
   }
 });
 
+test("an edit does not bring back a container that was too broken to show", () => {
+  const page = new Page(fullSchema, [
+    t("Before"),
+    t("\n", { end: true, in: "details:d/detailsContent:e" }),
+    t("one"),
+    t("\n", { in: "details:d/detailsContent:e" }),
+    t("two"),
+  ]);
+  const edited = new Transform(page.doc).split(3, 1, [{ type: fullSchema.nodes.heading }]);
+  page.store(edited.doc, [edited]);
+  assert.equal(outline(page.doc), outline(edited.doc));
+});
+
 const brief = (delta: Delta) => JSON.stringify(delta).replace(/"(insert|attributes)":|"/g, "");
 
 /** All of a document, but for the two things that are not stored: how a line break is spelled, and marks' order. */
@@ -215,11 +228,11 @@ const outline = (node: Node): string =>
     ? `${node.type.name}(${lettersOf(node.children.map((child) => child.text ?? "").join(""))})`
     : `${node.type.name}${JSON.stringify(node.attrs)}(${node.children.map(outline).join()})`;
 
-/** Some of Tiptap's commands make a document that its own rules forbid. */
+/** Some of Tiptap's commands make a document that its own rules forbid, or delete half of an emoji. */
 function isRegular(doc: Node): boolean {
   try {
     doc.check();
-    return !fixTables(EditorState.create({ doc }));
+    return doc.textContent.isWellFormed() && !fixTables(EditorState.create({ doc }));
   } catch {
     return false;
   }

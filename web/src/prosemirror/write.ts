@@ -41,7 +41,7 @@ export function patchFor(codec: Codec, reader: TreeReader, edit: Edit): { patch:
 
   // The edit leans on a repair that would now come out differently, as when it adds a row to a table whose last column
   // was only filled in. The writer has made that repair their own, so it is settled: written as they see it.
-  const settled = new Writer(codec, edit.before, region, true).write();
+  const settled = new Writer(codec, edit.before, changedRegion(codec, edit, surviving, true), true).write();
   return readsAsEdited(settled.patch) ? settled : least;
 }
 
@@ -81,7 +81,12 @@ function changedTextblock(codec: Codec, { before: layout, after }: Edit, survivi
   return matches[0].old ? { before: [old], matches, surviving, start: old.start, end: old.end } : undefined;
 }
 
-function changedRegion(codec: Codec, { lines, before: layout, after }: Edit, surviving: Span[]): Region {
+/**
+ * With `wholeContainers`, the region takes in all of each stored container that it touches. A container that does not fit
+ * the schema is shown as several top-level nodes, and an edit to one of them can make the others fit again.
+ */
+function changedRegion(codec: Codec, edit: Edit, surviving: Span[], wholeContainers = false): Region {
+  const { lines, before: layout, after } = edit;
   const [was, now] = [layout.doc, after].map((doc) => {
     const children: { node: Node; pos: number }[] = [];
     doc.forEach((node, pos) => children.push({ node, pos }));
@@ -89,6 +94,11 @@ function changedRegion(codec: Codec, { lines, before: layout, after }: Edit, sur
   });
   // One more on each side is included, since neighbouring containers must have different ids.
   let [head, tail] = untouched(was, now, surviving).map((n) => Math.max(0, n - 1));
+  if (wholeContainers) {
+    const inside = boundariesInsideContainers(layout);
+    while (inside.has(head)) head--;
+    while (inside.has(was.length - tail)) tail--;
+  }
   const from = lastWhere(layout.leaves, (leaf) => leaf.top < head) + 1;
   const firstAfter = () => lastWhere(layout.leaves, (leaf) => leaf.top < was.length - tail) + 1;
   // A leaf that has no marker of its own depends on the one before it.
@@ -103,6 +113,15 @@ function changedRegion(codec: Codec, { lines, before: layout, after }: Edit, sur
     start: layout.leaves[from - 1]?.end ?? 0,
     end: layout.leaves[to]?.start ?? layout.reading.hidden.toShown(lines.length),
   };
+}
+
+/** The indexes of the top-level nodes that are stored in the same outermost container as the node before. */
+function boundariesInsideContainers({ leaves }: Layout): Set<number> {
+  const stored = leaves.filter((leaf) => leaf.shown.block);
+  const containerOf = (leaf: PlacedLeaf) => formatPath(leaf.shown.block!.path.slice(0, 1));
+  const continues = (leaf: PlacedLeaf, previous?: PlacedLeaf) =>
+    previous && previous.top < leaf.top && containerOf(leaf) !== "" && containerOf(leaf) === containerOf(previous);
+  return new Set(stored.filter((leaf, i) => continues(leaf, stored[i - 1])).map((leaf) => leaf.top));
 }
 
 /** Writes one patch, leaf by leaf. */
