@@ -130,13 +130,14 @@ function fill(editor: Editor, generator: Generator) {
 }
 
 test("concurrent commands, with absences and cuts, leave one valid document with all of its text", async (t) => {
-  const counts = { histories: 0, commands: 0, offline: 0, cuts: 0 };
+  const counts = { histories: 0, commands: 0, offline: 0, cuts: 0, carried: 0 };
   for (const seed of seeds(5)) {
     const [random, letters, name] = [seeded(seed), new Letters(), `concurrent ${seed}`];
     const { docs, editors, notices, close } = await openEditors(name, letters, [everything, everything, everything]);
     const generators = editors.map(({ schema }) => new Generator(schema, random, letters.word, true));
     fill(editors[0], generators[0]);
     await settle(docs);
+    await Promise.all(docs.map((doc) => doc.away()));
 
     const online = [true, true, true];
     for (let round = 0; round < 10; round++) {
@@ -154,12 +155,25 @@ test("concurrent commands, with absences and cuts, leave one valid document with
     for (const { network } of laptops) network.online = true;
     await settle(docs);
 
-    const { doc } = editors[0].state;
-    doc.check();
-    assert.ok(!fixTables(editors[0].state), `seed ${seed}: a table is not rectangular`);
-    for (const other of editors) assert.deepEqual(other.state.doc.toJSON(), doc.toJSON(), `seed ${seed}`);
-    assert.deepEqual(letters.missingFrom(doc), [], `seed ${seed}`);
-    assert.deepEqual(notices, [], `seed ${seed}`);
+    const check = () => {
+      const { doc } = editors[0].state;
+      doc.check();
+      assert.ok(!fixTables(editors[0].state), `seed ${seed}: a table is not rectangular`);
+      for (const other of editors) assert.deepEqual(other.state.doc.toJSON(), doc.toJSON(), `seed ${seed}`);
+      assert.deepEqual(letters.missingFrom(doc), [], `seed ${seed}`);
+      assert.deepEqual(notices, [], `seed ${seed}`);
+    };
+    check();
+
+    // Nor does it lose anything to carry the edits that the absences have left behind.
+    for (const doc of docs) {
+      for (const { id, moved } of (await doc.away()).strays) {
+        await doc.carry(id, moved ? undefined : random(doc.length));
+        counts.carried++;
+      }
+      await settle(docs);
+    }
+    check();
     await close();
     counts.histories++;
   }
