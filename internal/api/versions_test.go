@@ -195,6 +195,22 @@ func TestAShortTextIsKeptTooButOrdinaryRevisingIsNot(t *testing.T) {
 	n.expect(poem)
 }
 
+func TestAShortTextIsKeptWhenALongerOneIsPastedOverIt(t *testing.T) {
+	n, poem := newNovel(t, new(store.Memory), time.Hour), chapters(0, 5)
+	n.edit(poem...)
+	n.edit(append(chapters(500, 520), delta.Op{Delete: poem.Len()})...)
+	n.expect(poem)
+}
+
+func TestTwoPastesOverEverythingLeaveTwoVersions(t *testing.T) {
+	n, book, second := newNovel(t, new(store.Memory), time.Hour), chapters(0, 100), chapters(500, 600)
+	n.edit(book...)
+	n.edit(append(chapters(500, 600), delta.Op{Delete: book.Len()})...)
+	n.edit(delta.Op{Insert: "x"}, delta.Op{Delete: second.Len()})
+	n.edit(delta.Op{Delete: 1})
+	n.expect(book, second)
+}
+
 func TestAFallbackIsPrecededByAVersion(t *testing.T) {
 	n, book := newNovel(t, new(store.Memory), time.Hour), chapters(0, 5)
 	n.edit(book...)

@@ -103,7 +103,7 @@ func findMoments(a manuscriptlog.Archive) ([]moment, error) {
 				return err
 			}
 			growth := adopted.Doc.Len() - start.length
-			loss := run{growth: f.growth, deleted: f.growth - growth}
+			loss := run{state: state{growth: f.growth}, deleted: f.growth - growth}
 			if loss.large(start.length) {
 				id := momentID(adopted.Ledger.Index, adopted.Ledger.Position().Term, index)
 				moments = append(moments, moment{id, point{index, 0}, Deletion, nobody, loss.deleted})

@@ -16,7 +16,7 @@ import (
 // which all that it deletes was still in the text. That is where its version is read. A new run starts when
 //
 //   - the writer has typed since the last deletion, or else a day of ordinary revising would be one run;
-//   - a deletion takes text that was inserted after the run began, which a version from its point would lack; or
+//   - a deletion takes text that was inserted after the run's point, which a version from there would lack; or
 //   - a deletion is large by itself and others have written since the run began, so the point is no longer just before.
 
 const (
@@ -39,8 +39,14 @@ func (p point) compare(q point) int {
 
 func (p point) next() point { return point{p.entry, p.edit + 1} }
 
-func later(p, q point) point {
-	if p.compare(q) < 0 {
+// A state is a point, and the length of the text there.
+type state struct {
+	point
+	growth int // characters inserted less characters deleted, from the start of the search
+}
+
+func later(p, q state) state {
+	if p.compare(q.point) < 0 {
 		return q
 	}
 	return p
@@ -48,11 +54,10 @@ func later(p, q point) point {
 
 // A run is a writer's deletions that count as one.
 type run struct {
-	point   point      // where its version is read
+	state              // where its version is read
 	first   point      // just before its first deletion
 	stamp   text.Stamp // of that deletion
 	member  int        // the writer's place in the ledger
-	growth  int        // characters inserted less characters deleted, from the start of the search up to first
 	deleted int
 
 	keys         int // that the writer has typed since its last deletion
@@ -67,7 +72,7 @@ type clock struct {
 
 type insertion struct {
 	tick  uint32 // of its first character
-	after point
+	after state
 }
 
 // A finder gathers the runs in one window of a log. It is given the entries in order.
@@ -88,13 +93,14 @@ func newFinder(growth int) *finder {
 func (f *finder) entry(index uint64, member int, edits []text.Edit) {
 	// One action may insert and format before it deletes, and the version should show none of that. An entry usually
 	// holds one action. In a backlog, which holds many, the action is taken to start after the last typing.
-	actionStart, afterLastKey := point{index, 0}, point{index, 0}
+	actionStart := state{point{index, 0}, f.growth}
+	afterLastKey := actionStart
 	for i := range edits {
 		e, here := &edits[i], point{index, i}
 		switch e.Kind {
 		case text.Insert:
 			if f.insert(e, here) == 1 {
-				actionStart, afterLastKey = afterLastKey, here.next()
+				actionStart, afterLastKey = afterLastKey, state{here.next(), f.growth}
 			}
 		case text.Delete:
 			f.delete(e, here, actionStart, member)
@@ -106,18 +112,18 @@ func (f *finder) entry(index uint64, member int, edits []text.Edit) {
 func (f *finder) insert(e *text.Edit, here point) int {
 	writer, n := e.Stamp.Replica, utf8.RuneCountInString(e.Text)
 	c := clock{e.Stamp.Cut, writer}
-	f.insertions[c] = append(f.insertions[c], insertion{e.Stamp.Tick, here.next()})
 	f.inserts++
 	f.insertsBy[writer]++
 	f.growth += n
+	f.insertions[c] = append(f.insertions[c], insertion{e.Stamp.Tick, state{here.next(), f.growth}})
 	if r := f.open[writer]; r != nil && n == 1 {
 		r.keys++
 	}
 	return n
 }
 
-func (f *finder) delete(e *text.Edit, here, actionStart point, member int) {
-	var whole point // from here on, all that the edit deletes is in the text
+func (f *finder) delete(e *text.Edit, here point, actionStart state, member int) {
+	var whole state // from here on, all that the edit deletes is in the text
 	size := 0
 	for _, span := range e.Spans {
 		whole = later(whole, f.insertedBy(span))
@@ -127,18 +133,26 @@ func (f *finder) delete(e *text.Edit, here, actionStart point, member int) {
 	writer := e.Stamp.Replica
 	otherInserts := f.inserts - f.insertsBy[writer]
 	r := f.open[writer]
-	joins := r != nil && r.keys < typing && whole.compare(r.first) <= 0 &&
+	joins := r != nil && r.keys < typing && r.reaches(whole.point, here) &&
 		(size < largeDeletion || otherInserts == r.otherInserts)
 	if !joins {
-		r = &run{point: actionStart, first: here, stamp: e.Stamp, member: member, growth: f.growth, otherInserts: otherInserts}
+		r = &run{state: actionStart, first: here, stamp: e.Stamp, member: member, otherInserts: otherInserts}
 		f.forgetIfTiny(f.open[writer])
 		f.open[writer] = r
 		f.runs = append(f.runs, r)
 	}
-	r.point = later(r.point, whole)
+	r.state = later(r.state, whole)
 	r.deleted += size
 	r.keys = 0
 	f.growth -= size
+}
+
+// reaches reports whether the run's version can hold text that was inserted by a point, and is deleted here.
+// Its point may still move up to its first deletion while it is a guess: within one entry, and before the run is large.
+// Any later, and the version of a book that was pasted over twice would be the book joined to the first paste.
+func (r *run) reaches(inserted, here point) bool {
+	isGuess := here.entry == r.first.entry && r.deleted < largeDeletion
+	return inserted.compare(r.point) <= 0 || isGuess && inserted.compare(r.first) <= 0
 }
 
 // forgetIfTiny keeps ordinary typing, in which every correction is a run, from filling the list.
@@ -149,17 +163,17 @@ func (f *finder) forgetIfTiny(ended *run) {
 }
 
 // insertedBy returns the point after the insert of a span's last character, or zero if that was before the window.
-func (f *finder) insertedBy(span text.Span) point {
+func (f *finder) insertedBy(span text.Span) state {
 	stamp := span.From.Stamp
 	if stamp.Tick == 0 {
-		return point{} // it is named by its number in a cut
+		return state{} // it is named by its number in a cut
 	}
 	list := f.insertions[clock{stamp.Cut, stamp.Replica}]
 	later, _ := slices.BinarySearchFunc(list, stamp.Tick+span.Len, func(in insertion, tick uint32) int {
 		return cmp.Compare(in.tick, tick)
 	})
 	if later == 0 {
-		return point{}
+		return state{}
 	}
 	return list[later-1].after
 }
