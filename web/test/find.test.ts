@@ -57,6 +57,21 @@ test("matches are replaced one at a time or all together, keep their format, and
   await agree(go, a, b);
 });
 
+test("in suggesting mode, replacements are suggestions, and what they strike out is neither found nor counted", async () => {
+  const [a, b] = await begin("suggested", "One cat, two cats.", ann, ben);
+  await a
+    .getByRole("button", { name: /Suggest/ })
+    .first()
+    .click();
+  await find(a, "cat", "dog");
+  await a.getByRole("button", { name: "Replace all" }).click();
+  await shows(b, ".ProseMirror ins", /^dog\ndog$/);
+  await shows(b, ".ProseMirror del", /^cat\ncat$/);
+  await find(b, "cat");
+  await shows(b, ".find output", /None found/);
+  await shows(b, ".foot .words", /^4 words$/);
+});
+
 test("in a long book, far matches and chapters are brought to the screen, and words are counted", async () => {
   const [a] = await begin("long", "Preface", ann);
   const paragraph = { insert: `\n${"It's a well-known tale—ten words of it – no more. ".repeat(10)}` };

@@ -157,6 +157,15 @@ func TestChangesAreJoinedAndExcludeTheWritersOwn(t *testing.T) {
 	}
 }
 
+func TestAnAcceptedDeletionReadsAsRemoved(t *testing.T) {
+	r, text := &Report{}, delta.Delta{{Insert: "The old cat sat."}}
+	verdict := delta.Delta{{Retain: 4}, {Retain: 4, Attributes: delta.Attributes{{Type: "dropped", Name: "a", Value: "true"}}}}
+	r.Unseen([]rune(text.Text()), verdict)
+	if got := show(r.View(delta.Compose(text, verdict)).Changes[0].Parts); got != "The [-old ]cat sat." {
+		t.Errorf("the change is %q", got)
+	}
+}
+
 func TestAReportIsBounded(t *testing.T) {
 	mine := strings.Repeat("Some [+typed ]words here.\n"+strings.Repeat("kept ", 20)+"\n", 2000)
 	r, merged := meet(t, mine, strings.Repeat("[-Some words here.]\n"+strings.Repeat("kept ", 20)+"\n", 2000))

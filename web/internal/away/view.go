@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 )
 
@@ -66,7 +67,9 @@ func (r *Report) changedSpots(now delta.Source) (spots []spot) {
 		case op.Insert != "":
 			spots = append(spots, spot{here, []Part{{"removed", op.Insert}}})
 		case op.Delete > 0:
-			spots = append(spots, spot{here, []Part{{"added", shorten([]rune(read(now, here)))}}})
+			spots = append(spots, spot{here, []Part{{"added", shorten([]rune(readShown(now, here)))}}})
+		case len(op.Attributes) > 0 && readShown(now, here) == "":
+			spots = append(spots, spot{here, []Part{{"removed", shorten([]rune(read(now, here)))}}})
 		case len(op.Attributes) > 0:
 			spots = append(spots, spot{here, []Part{{"formatted", shorten([]rune(read(now, here)))}}})
 		}
@@ -110,13 +113,13 @@ func passage(now delta.Source, spots []spot) Passage {
 // quote returns some spots with the text between them, and their surroundings in the same blocks.
 func quote(text delta.Source, spots []spot) []Part {
 	at := spots[0].From
-	parts := []Part{{"same", leadIn(read(text, Range{at - context, at}))}}
+	parts := []Part{{"same", leadIn(readShown(text, Range{at - context, at}))}}
 	for _, s := range spots {
-		parts = append(parts, Part{"same", shorten([]rune(read(text, Range{at, s.From})))})
+		parts = append(parts, Part{"same", shorten([]rune(readShown(text, Range{at, s.From})))})
 		parts = append(parts, s.parts...)
 		at = s.To
 	}
-	parts = append(parts, Part{"same", leadOut(read(text, Range{at, at + context}))})
+	parts = append(parts, Part{"same", leadOut(readShown(text, Range{at, at + context}))})
 	return slices.DeleteFunc(parts, func(p Part) bool { return p.Text == "" })
 }
 
@@ -150,6 +153,14 @@ func shorten(text []rune) string {
 
 func read(text delta.Source, r Range) string {
 	return text.Slice(max(r.From, 0), max(r.From, r.To)).Text()
+}
+
+// readShown leaves out tracked changes that have been dropped, which editors hide until they can be deleted.
+func readShown(text delta.Source, r Range) string {
+	isDropped := func(op delta.Op) bool {
+		return slices.ContainsFunc(op.Attributes, func(a delta.Attribute) bool { return a.Type == blocks.Dropped })
+	}
+	return slices.DeleteFunc(slices.Clone(text.Slice(max(r.From, 0), max(r.From, r.To))), isDropped).Text()
 }
 
 // plainText is a delta.Source without formatting.
