@@ -43,12 +43,13 @@ type process = rig.Process
 // An auditor has some stores, three servers and the laptops in a rig, and records what they do.
 type auditor struct {
 	*rig.Rig
-	rec   *recorder
-	admin string // a token
-	peers string // the first store, for --stores
-	seed  uint64
-	runs  atomic.Int32 // of laptops' programs
-	jobs  sync.Map     // the *job of each *process that is a laptop
+	rec     *recorder
+	backend *backend
+	admin   string // a token
+	peers   string // the first store, for --stores
+	seed    uint64
+	runs    atomic.Int32 // of laptops' programs
+	jobs    sync.Map     // the *job of each *process that is a laptop
 
 	restored atomic.Bool // in the run of --recovery, once the cluster has been
 
@@ -60,8 +61,10 @@ func newAuditor(stet, dir string, seed uint64, stores int) *auditor {
 	rec := &recorder{file: must(os.Create(dir + "/record.jsonl")),
 		seen: map[string]bool{}, count: map[string]int{}, head: map[string]uint64{}}
 	g := &auditor{rec: rec, seed: seed}
+	var storeFlags []string
+	g.backend, storeFlags = startBackend(rec, dir)
 	g.Rig = must(rig.New(context.Background(), rig.Options{
-		Stet: stet, Dir: dir, Env: []string{"GOMAXPROCS=2"}, Patience: patience, LoseLastWords: true,
+		Stet: stet, Dir: dir, Env: []string{"GOMAXPROCS=2"}, Patience: patience, LoseLastWords: true, StoreFlags: storeFlags,
 		Policy: rig.Policy{EraseWithin: eraseWithin, Settle: 2 * time.Second, CutMin: 2000},
 		Fail: func(err error) {
 			log.Print(err)

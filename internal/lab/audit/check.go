@@ -86,7 +86,7 @@ func check(events []Event) *verdict {
 
 // neededCases lists what a run must have met, or it has shown nothing.
 func neededCases(plan string, browsers bool) []string {
-	needed := []string{"acknowledged edits", "edits 3 or more cuts late", "edits acknowledged in an outage", "manuscripts in versions",
+	needed := []string{"acknowledged edits", "edits 3 or more cuts late", "edits acknowledged in an outage", "manuscripts in versions", "webhooks",
 		"confirmations", "readings with unsent edits", "final readings", "fallbacks", "live text found on disk", "probes", "tagged letters"}
 	if browsers {
 		for _, what := range []string{"writes", "acknowledged actions", "actions acknowledged in an outage", "actions on a failing disk",
@@ -139,6 +139,7 @@ func (m *manuscript) oneHistory() {
 	m.fullDisks()
 	m.copies()
 	m.tags()
+	m.webhooks()
 	m.browsers()
 }
 

@@ -46,14 +46,19 @@ func (t troublemaker) trustDisk() {
 	time.Sleep(4 * time.Second)
 	t.rec.add(Event{What: "outage", T: from, Until: now()})
 	rig.Kill(s[1])
-	s[1].Command = append(s[1].Command, rig.TrustDisk)
-	t.Start(s[1])
-	s[1].Command = s[1].Command[:len(s[1].Command)-1]
-	t.await(s[1])
+	t.startTrusting(s[1])
 	t.progress("entry", 2000)
 	t.Start(s[0])
 	t.probe("the recovery that --trust-disk has begun", t.try(patience, "recovery"), "ok: .*Recovery until.*")
 	t.expect("that recovery to end", func() bool { return strings.HasPrefix(t.try(patience, "recovery", "--end"), "ok: ") })
+}
+
+// startTrusting starts a store node once with --trust-disk, and waits until it is ready.
+func (g *auditor) startTrusting(p *process) {
+	p.Command = append(p.Command, rig.TrustDisk)
+	g.Start(p)
+	p.Command = p.Command[:len(p.Command)-1]
+	g.await(p)
 }
 
 // fullStore makes the leader's writes fail, and then a follower's too. Both must rejoin by themselves.

@@ -76,6 +76,9 @@ var plants = []plant{
 	{"a version of a text that never was", "version", "version", func(e Event) []Event {
 		return when(len(e.Shows) > 1, func() { e.Shows[0], e.Shows[1] = e.Shows[1], e.Shows[0] }, &e)
 	}},
+	{"a last edit that the backend never hears of", "webhook", "entry", func(e Event) []Event {
+		return when(len(e.Entry.Edits) > 0, func() { e.N += 1000 }, &e)
+	}},
 	{"a tombstone at the end", "small", "read", func(e Event) []Event { return when(e.Final, func() { e.Dead++ }, &e) }},
 	{"a forgery accepted", "probe", "probe", func(e Event) []Event { return when(true, func() { e.Got = "saved" }, &e) }},
 }
@@ -151,7 +154,7 @@ var recoveryPlants = []plant{
 		return when(e.Reached > 50, func() { e.Reached -= 50 }, &e)
 	}},
 	{"a laptop whose disk is further than what was adopted", "lost", "read", func(e Event) []Event {
-		return when(e.Final, func() { e.Restored, e.N = false, never>>1 }, &e)
+		return when(len(e.Unsent) > 0, func() { e.Restored, e.Final, e.Unsent, e.N = false, true, nil, never>>1 }, &e)
 	}},
 	{"an acknowledged edit dropped from the log", "lost", "entry", func(e Event) []Event {
 		return when(len(e.Entry.Edits) > 0, func() { e.Entry.Edits = nil }, &e)

@@ -119,6 +119,7 @@ const (
 //	  full     likewise for the disk of a Run
 //	  backup   Doc, Shows, as restored from a backup that was taken from T Until
 //	  version  Doc, Shows, as read from a version that was saved from T Until
+//	  webhook  Doc, N (the revision), once the backend has accepted it
 //	  ending   the operator is about to end the recovery
 //	  rollback the cluster goes back to its state at T, which every steady laptop is ahead of, and is up again after Until
 //	  wiped    Run, whose disk was destroyed

@@ -76,6 +76,7 @@ func (r *Rig) newStoreNode(number int) *Process {
 	r.place(p, storePorts...)
 	p.Command = []string{r.Stet, "store", "--secret-file", r.SecretFile(), "--data", p.Dir, "--listen", p.NodePorts[0], "--http", p.HTTP,
 		"--erase-within", r.EraseWithin.String(), "--settle", r.Settle.String(), "--cut-min", fmt.Sprint(r.CutMin)}
+	p.Command = append(p.Command, r.StoreFlags...)
 	return p
 }
 

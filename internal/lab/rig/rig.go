@@ -41,6 +41,7 @@ type Options struct {
 	Patience time.Duration // bounds each wait for what must happen in the end; it is no promise of speed
 	Fail     func(error)   // is told, on any goroutine, if a process exits by itself or the rig cannot do its work
 	Policy
+	StoreFlags []string // added to the command of every store node
 
 	// LoseLastWords decides what becomes of the bytes that a cut holds back, if their sender hangs up or dies meanwhile.
 	// With it they never arrive, as when a machine loses power. Without it they arrive late, as from a slow router.
