@@ -164,7 +164,7 @@ Deleted words that return (`-run Ahead/together -seeds 150`) are at most 2.5%, w
 
 ## Scraps that were doubled
 
-The [fifth audit](../audit/findings.md#the-fifth-audit-backups-and-restores) saw words of three unique Han characters doubled, in
+The [fifth audit](audits.md#the-fifth-audit-backups-and-restores) saw words of three unique Han characters doubled, in
 about one run of several. `go test ./internal/player -run RestoresOf -restores N -v` types in the same way, with no network, and
 doubles one in 1 or 2 histories of 100. It also types made-up Chinese, whose words and characters repeat as a language's do.
 I printed each comparison that doubled something.

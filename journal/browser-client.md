@@ -25,7 +25,7 @@ Three ways were weighed, and only the last was built.
 ## When the engine's tab closes
 
 At first the other tabs' unacknowledged edits were carried across by the three-way merge above. The
-[audit](../audit/findings.md#the-third-audit-browsers) showed that this doubles and deletes characters: two tabs that
+[audit](audits.md#the-third-audit-browsers) showed that this doubles and deletes characters: two tabs that
 change "colour" got "ColouringColordiscolouring". The merge cannot know which edits the dead engine had stored.
 
 Now each write also stores the sessions of the other tabs: how many of their edits it holds, and the patches that they

@@ -2,7 +2,7 @@
 
 An import is a laptop that lives for one request: it reads the text, compares, and edits. Two that read the same text
 both add what it lacks. So a caller who gave up on a slow server, and repeated the import elsewhere, got the new text twice.
-[The audit](../audit/findings.md#the-seventh-audit) showed it: 2,000,002 characters for 1,000,001.
+[The audit](audits.md#the-seventh-audit) showed it: 2,000,002 characters for 1,000,001.
 
 The ledger already lists laptops in the order of their first grant, and every server sees the same one. So an import
 now waits until no earlier import holds a pin. That needs no lock, and no change to the protocol. Imports are known by

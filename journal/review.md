@@ -164,7 +164,7 @@ the store's waves, gathered writes, direct reads and announcements, the routes, 
 
 **One fault was found.** A laptop that stored a Seal, and stopped before its own digest was known, reloaded at its next
 start if the two differed, but raised no alarm. `OpenLaptop` now raises it. Twelve rules were then broken on purpose, one at a
-time, and three of them passed the tests that were run; each now has [a test](../audit/findings.md#a-second-reading-of-the-checks-changed-since-a21731e).
+time, and three of them passed the tests that were run; each now has [a test](audits.md#a-second-reading-of-the-checks-changed-since-a21731e).
 
 Looked for and not found, by reading unless it says otherwise:
 

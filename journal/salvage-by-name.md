@@ -74,7 +74,7 @@ backup. Three runs of each, in turn, on an idle machine, at de23617 and 1597903.
 
 ## What an attack found
 
-A reviewer who had written none of it played [less orderly restores](../audit/findings.md#an-attack-on-salvage-by-names), and found that a
+A reviewer who had written none of it played [less orderly restores](audits.md#an-attack-on-salvage-by-names), and found that a
 character which both sides had deleted could delete a live copy, and that hostile aliases cost far too much. Two writers' equal characters
 were also still kept once, in 10 of 12,000 histories. That is a choice between losing and doubling, and I had it wrong for copies:
 

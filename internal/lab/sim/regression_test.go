@@ -11,7 +11,7 @@ import (
 )
 
 // These seeds have failed; journal/simulator.md says how. Any change to the code sends a seed down another path, and
-// hardly any still meets its bug. audit/findings.md lists the direct tests that do.
+// hardly any still meets its bug. journal/audits.md lists the direct tests that do.
 var onceFailed = []uint64{
 	4, 27, 63, // a laptop leaves during a cut
 	439, 971, 322, 4871, 2278, // an idle owner has been fenced, or its log has gone back

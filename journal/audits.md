@@ -1,8 +1,11 @@
-# Findings
+# The first eight audits
+
+This is history, up to ef7d407, when Stet still had salvage and stored on NATS. The rows that it cites are those of
+`audit/promises.md` at that commit. [The ninth audit](audit-of-recovery.md) follows, and [audit/findings.md](../audit/findings.md) has what is open.
 
 With Go laptops, **no edit was lost or doubled, no reading was wrong, and no forgery that was tried got through.**
 That audit found one small fault in the product, and gaps in the documents. **In browsers, edits were lost and doubled**:
-[the third audit](#the-third-audit-browsers) found six faults there, all since fixed. [promises.md](promises.md) says what it cannot
+[the third audit](#the-third-audit-browsers) found six faults there, all since fixed. [promises.md](../audit/promises.md) says what it cannot
 see: above all, a missing fsync. [The fourth audit](#the-fourth-audit), at 21fa7d2, passed. [The fifth](#the-fifth-audit-backups-and-restores)
 found that text could be doubled after a restore, which is fixed but for single characters and common words.
 [The sixth](#the-sixth-audit) found that a little text could be lost after one, for which salvage was rewritten and then [attacked](#an-attack-on-salvage-by-names).
@@ -58,7 +61,7 @@ reviewed [below](#changed-tests).
 ## What the audit missed
 
 A code review found that a hostile writer could log a Salvage that names another laptop's replica id, and so make that
-laptop drop its unsent edits; [the review](../journal/review.md) has its status. The audit's probes forged only ordinary
+laptop drop its unsent edits; [the review](review.md) has its status. The audit's probes forged only ordinary
 pushes. The second audit added row 23.
 
 # The second audit
@@ -103,7 +106,7 @@ or fewer and no power cut, so they do not repeat [those on separate machines](..
 | 2d0d5dc, 02502c2, fb945f3: the simulator's `-rollbacks` flag and more seeds | Only additions. Without the flag, the same seeds meet the same disasters | reading |
 | d3256a9: the browser's test of an offline laptop | Stricter: the count of tombstones is still exact, and again includes text typed in the pinned window. The snapshots must now shrink, and no assertion is gone | reading; not run here |
 
-The forms of the fault tests that were [replaced before their first commit](../journal/faults.md) could not be compared.
+The forms of the fault tests that were [replaced before their first commit](faults.md) could not be compared.
 
 # The third audit: browsers
 
@@ -140,7 +143,7 @@ violations of `lost` and 165 of `durable`.
 | | finding | evidence | status |
 | --: | --- | --- | --- |
 | 9 | A Tiptap editor was empty until a microtask had run. An edit made before then was dropped, while the status said saved | seed 21, run 1021, action 1 | fixed in bcdedad. With ProseMirror alone, call `load(view)` |
-| 10 | **When the engine's tab closed, the other tabs could double characters, a co-editor's too, and delete some unasked**, since their edits were carried across by comparing texts | seed 21: six doubled and one deleted. Two tabs that changed "colour" got "ColouringColordiscolouring" | fixed in bcdedad; [how](../journal/browser-client.md#when-the-engines-tab-closes). Two rare cases were made exact later; [one](../docs/guarantees.md#where-the-promise-is-weaker) is salvaged with a notice. `web/test` provokes them, and the audit does not |
+| 10 | **When the engine's tab closed, the other tabs could double characters, a co-editor's too, and delete some unasked**, since their edits were carried across by comparing texts | seed 21: six doubled and one deleted. Two tabs that changed "colour" got "ColouringColordiscolouring" | fixed in bcdedad; [how](browser-client.md#when-the-engines-tab-closes). Two rare cases were made exact later; [one](../docs/guarantees.md#where-the-promise-is-weaker) is salvaged with a notice. `web/test` provokes them, and the audit does not |
 | 11 | `list()` said that no edit waits in a manuscript that it had not yet read | probe | fixed in bcdedad: `waiting` is missing until it is known |
 | 12 | `leave()` fails while the manuscript is open, which no document said | probe | document fixed |
 | 13 | A tab with an unacknowledged edit heard that the disk was failing only once it worked again | seed 21, run 1008 | fixed in bcdedad; the audit now waits for the alarm |
@@ -172,7 +175,7 @@ By somebody who wrote none of them. "Caught" means that the code was broken in t
 | `grants`, `salvagedNothing` | Yes | It admits the one honest case, and forbids two more bad ones | Dropping the new grant, the notice or the release: caught. Dropping the notice's time or its emptiness: **not caught**, until `TestGrants` got three more stories |
 | `page/disk.js` | Yes | Yes: a stale answer can only raise a false alarm, and `coverage` demands reported writes and alarms | reading |
 | The false claim's bytes; `wire.go` | Yes: seven numbers to a stretch, proof 0 | Yes: the claim must still be logged, and now has the victim's true stamp | compared with `writeStretches`; the old bytes failed the probe |
-| `internal/backup`: returns after a restore | Yes | Stricter: the same histories and checks, and bounds on revived words | Ignoring `Seen`: caught. But its words are unique; [repeated ones are sometimes lost](../journal/backup.md#words-that-repeat-end-to-end) |
+| `internal/backup`: returns after a restore | Yes | Stricter: the same histories and checks, and bounds on revived words | Ignoring `Seen`: caught. But its words are unique; [repeated ones are sometimes lost](backup.md#words-that-repeat-end-to-end) |
 | `protocol/hostile_test.go` | Yes | Yes: additions, and a renamed literal | Believing a belied claim: caught |
 | `Trim` in the conformance test | Yes | Stricter | Ignoring the record relied on: caught. Keeping beyond it: **not caught**, and the simulator's store allowed it. Both repaired |
 | The simulator's dense mode | Yes | Yes | The traces of seeds 1 to 24 are the same, byte for byte, before and after 05ae9b4 |
@@ -222,10 +225,10 @@ cores, with a load average of up to 80. `make trials` ran afterwards, at 6 to 9.
 | `make trials` | 306,104, and 153,408 of `stet load` | 5,405 | 17 | 5,348 | longest stalls: a server 1,399 ms of 2,000; the leader 1,158 of 3,000; a follower 284 |
 
 `make chaos` sets no limit on stalls, and some of its were longer than the [targets](../docs/guarantees.md) for a calm cluster.
-**A muted server stalled saving for 2,688 ms**, while the machine was overloaded; two more faults had [followed at once](../journal/faults.md#three-delays-that-had-no-explanation). A drained one
+**A muted server stalled saving for 2,688 ms**, while the machine was overloaded; two more faults had [followed at once](faults.md#three-delays-that-had-no-explanation). A drained one
 shows 2,966 ms, but that began 1.4 s after the whole cluster had been restarted. After outages of 1.9 s and 1.2 s, saving
 took 4.2 s and up to 6.2 s more, where "about 3 s" is promised; in both, the next fault had begun. The longest stall was 9,708 ms.
-The causes were [found later](../journal/faults.md#coming-back).
+The causes were [found later](faults.md#coming-back).
 
 None of these runs cuts the power or restores a backup.
 
@@ -253,7 +256,7 @@ None of these runs cuts the power or restores a backup.
 
 # The fifth audit: backups and restores
 
-By somebody who wrote none of the above. It added rows 37 to 49 of the [promises](promises.md), from the documents. The
+By somebody who wrote none of the above. It added rows 37 to 49 of the [promises](../audit/promises.md), from the documents. The
 salvage's code was read only once finding 19 was recorded. This auditor also wrote its fix.
 
 **No edit was lost, no backup was wrong, and nothing that was tried got past the security.**
@@ -296,13 +299,13 @@ Since d85013a all three rules apply.
 
 ## After finding 20
 
-By somebody else, who wrote the fix and its tests. Its record was gone, so a [deterministic test](../journal/backup.md#scraps-that-were-doubled)
+By somebody else, who wrote the fix and its tests. Its record was gone, so a [deterministic test](backup.md#scraps-that-were-doubled)
 types as the audit does. That doubled a word in 34 of 3,000 histories before the fix, and in none after. It also found these:
 
 | | finding | evidence | status |
 | --: | --- | --- | --- |
 | 25 | **A salvage could lose a Han character**, if an earlier one had deleted it and added a copy. Words of an alphabet were guarded against that | seed 196 of `-run RestoresOf/scraps` | fixed in efe3297; `TestRestoreKeepsACopyOfADeletedWord` fails without it |
-| 26 | **Common characters do go missing**, which the documents allowed but no test had shown lately | 17 of 1.6 million in made-up Chinese, before the fix and after; 8 of 7.9 million in the audit's kind of text | fixed by [salvage by name](../journal/salvage-by-name.md); `TestRestoresThatOnceLostACharacter` has those seeds |
+| 26 | **Common characters do go missing**, which the documents allowed but no test had shown lately | 17 of 1.6 million in made-up Chinese, before the fix and after; 8 of 7.9 million in the audit's kind of text | fixed by [salvage by name](salvage-by-name.md); `TestRestoresThatOnceLostACharacter` has those seeds |
 
 Every run of `make audit-restore` under the strict check is here. It passed three times before the fix, so these say less than the test.
 
@@ -336,7 +339,7 @@ By somebody who wrote none of them. It found no lost edit and no wrong reading. 
 
 | | finding | status |
 | --: | --- | --- |
-| 22 | **With the 5 s dials of f36fb73, a server that was short of cores for TLS connected almost nobody** | [fixed](../journal/faults.md#a-crowd-of-handshakes) for a server that ends TLS itself |
+| 22 | **With the 5 s dials of f36fb73, a server that was short of cores for TLS connected almost nobody** | [fixed](faults.md#a-crowd-of-handshakes) for a server that ends TLS itself |
 | 23 | Marks held back in a `Batch` were never tried with invalid edits or several pins in the default tests | every random history of `text` now is: 12,000 new ones give the same bytes, digests and verdicts |
 | 24 | No test had a false claim to a laptop's earlier writers: 21d9be3 could have stopped at the newest unnoticed | *new* `TestAFalseClaimKeepsNoEarlierWritersEditOut`. 21d9be3 is sound: no word is lost or doubled in 3,000 such histories |
 
@@ -386,8 +389,8 @@ checked. It was also the second reader of a96cf81, efe3297 and 864784e. This aud
 | 27 | **A salvage could delete half of a word**, if its laptop had typed a sign inside the word and somebody else had typed just before it. What was hidden in each text matched. So **`make histories` was failing**, and had been at 21fa7d2 too: `make test` plays only the first 300 disasters | seeds 2266, 12152 and 12995 of `-run RandomDisasters`; 2,760 of 60,000 short texts made to provoke it | fixed in c929b90; `TestRestoreKeepsBothHalvesOfAWordThatANewSignSplits` fails without it. Of those texts, 8 still lost letters, where both sides had changed one word; none does since 1f69b07 |
 | 28 | **Two different Chinese passages at one place lost the words that they shared**, and were interleaved, if the laptop had no pin on the restored cluster and both sides had been cut. efe3297 made that four times as common | 117 of 10,774 characters, and 26 before efe3297 | fixed: `stet restore` keeps the backup's names, and `TestTwoPassagesAtOnePlaceSurviveARestore` demands both passages whole. After a store has gone back unawares, what both start or end with can still be kept once |
 | 29 | A laptop that was restored from a backup raised a false alarm if it heard an answer from before. Nothing was lost, and a real connection does not outlive its process | seed 42172 of `-run RandomDisasters`, also at 21fa7d2 | fixed in 926e68c; the story `stale-answer-after-restore` fails without it |
-| 30 | A stranger can use up a server's TLS handshakes, more cheaply than before a96cf81. Laptops dial again, so they are delayed; a command or a page's load is refused | one core, RSA-2048, with 500, 1,000 and 3,000 replayed hellos a second: 49, 23 and 7 of 100 honest dials got in. Before: 100, 100 and 0 | [fixed](../journal/faults.md#a-flood-of-hellos): 100, 100 and 100, from another address or the same (`TestReplayedHellosLeaveHandshakesForTheirOwnAddress`, `TestAFloodOfHellosKeepsNobodyElseOut`). **Not** for hellos that all differ and come from the honest dials' own address: 58, 34 and 5; operating.md says so |
-| 31 | Since 864784e an import refuses some HTML whose tags are all closed. It changes nothing, but the advice is wrong | 3,000 paragraphs, each within one of 30 different `<font>` tags; 1,000 pass. So do 10,000 in the style of Word or Google Docs | [fixed](../journal/review.md#closed-tags-that-were-refused); `TestLongPagesWhoseTagsAreClosedAreRead` fails without it |
+| 30 | A stranger can use up a server's TLS handshakes, more cheaply than before a96cf81. Laptops dial again, so they are delayed; a command or a page's load is refused | one core, RSA-2048, with 500, 1,000 and 3,000 replayed hellos a second: 49, 23 and 7 of 100 honest dials got in. Before: 100, 100 and 0 | [fixed](faults.md#a-flood-of-hellos): 100, 100 and 100, from another address or the same (`TestReplayedHellosLeaveHandshakesForTheirOwnAddress`, `TestAFloodOfHellosKeepsNobodyElseOut`). **Not** for hellos that all differ and come from the honest dials' own address: 58, 34 and 5; operating.md says so |
+| 31 | Since 864784e an import refuses some HTML whose tags are all closed. It changes nothing, but the advice is wrong | 3,000 paragraphs, each within one of 30 different `<font>` tags; 1,000 pass. So do 10,000 in the style of Word or Google Docs | [fixed](review.md#closed-tags-that-were-refused); `TestLongPagesWhoseTagsAreClosedAreRead` fails without it |
 | 32 | A salvage deleted a letter that it took for a word of its own, after two rollbacks under the `off` policy | seed 96029 of `-run RandomDisasters` | fixed in 1f69b07; the story `salvage-after-two-rollbacks` is that seed shrunk, and fails at c929b90 |
 
 Catching up in a `Batch` is sound: with every mark held back, 8,000 random histories, 600 simulated seeds and the tests of
@@ -411,7 +414,7 @@ to go on after a failure.
 | 1f69b07 | `make audit-restore SEED=65` | 3,263 letters | | 214 | passed: 170 salvages; 26 of 17,634 deleted letters returned |
 | 1f69b07 | `make audit-browser SEED=66` | 205,774 edits, and 10,363 actions | 699 | 263 | passed |
 | 1f69b07 | `make trials SEED=67`, alone | 307,488 edits, and 153,639 of `stet load` | 5,400 | 17 | passed: the longest stall was 1,211 ms for a server, and 1,019 for the leader |
-| 1f69b07 | `make chaos SEED=68` | 686,183 edits, and 347,096 of `stet load` | 14,572 | 62 | passed. But an outage of 4.6 s stalled saving for 10.1 s, where about 4 s more is promised; two more faults had [followed at once](../journal/faults.md#three-delays-that-had-no-explanation) |
+| 1f69b07 | `make chaos SEED=68` | 686,183 edits, and 347,096 of `stet load` | 14,572 | 62 | passed. But an outage of 4.6 s stalled saving for 10.1 s, where about 4 s more is promised; two more faults had [followed at once](faults.md#three-delays-that-had-no-explanation) |
 | 1f69b07 | simulated seeds: 20,000 from 7,000,001, 20,000 with rollbacks from 7,100,001, and 4,000 dense from 7,200,001 | | | | passed |
 | **f502a49** | `make audit-operate SEED=69` | 252,548 edits | 722 | 161 | passed |
 | **f502a49** | `make audit-restore SEED=70` | 3,545 letters | | 219 | passed: 169 salvages; 21 of 17,716 deleted letters returned |
@@ -432,14 +435,14 @@ to go on after a failure.
 
 # The seventh audit
 
-By somebody who wrote none of the above. It added rows 50 to 65 of [promises.md](promises.md), and wrote both fixes.
+By somebody who wrote none of the above. It added rows 50 to 65 of [promises.md](../audit/promises.md), and wrote both fixes.
 Of the 38 rows that were not checked, 6 are gone and 8 are narrower. It found no lost edit, and no way past a token.
 
 ## What was found
 
 | | finding | evidence | status |
 | --: | --- | --- | --- |
-| 33 | **An import that was repeated before it had been answered added its text twice**, though repeating is said to be safe. Both compared with the same text | at 92edaf8, a paused server left 2,000,002 characters for 1,000,001; three at once doubled text in 2 of 15 tries | fixed in 2292d58: [imports take turns](../journal/imports-take-turns.md), and `TestAnImportThatIsRepeatedBeforeItsAnswerAddsItsTextOnce` fails without it. Three cases remained, which are finding 45 |
+| 33 | **An import that was repeated before it had been answered added its text twice**, though repeating is said to be safe. Both compared with the same text | at 92edaf8, a paused server left 2,000,002 characters for 1,000,001; three at once doubled text in 2 of 15 tries | fixed in 2292d58: [imports take turns](imports-take-turns.md), and `TestAnImportThatIsRepeatedBeforeItsAnswerAddsItsTextOnce` fails without it. Three cases remained, which are finding 45 |
 | 34 | A Go laptop wrote to a database of another version before it refused it, as it applied its settings first | row 63 | fixed in 6e8fc31; `TestAnotherVersionIsRefused` now fails without it |
 
 ## Runs
@@ -493,7 +496,7 @@ By somebody who wrote none of what is judged here: the tests that changed from 9
 
 | | finding | evidence | status |
 | --: | --- | --- | --- |
-| 45 | **An import could still add its text twice**: if it woke as the next compared; if it was retired and no cut had come yet; or if its subject was long | three tests in `internal/api/turn_test.go`, each of which doubled it. Six imports at once, with cuts and retirements every few milliseconds, also left one hanging for its 2 minutes | [fixed](../journal/imports-take-turns.md) in 19a26cd. The same load then made 4,644 imports in 25 s, all with the right text |
+| 45 | **An import could still add its text twice**: if it woke as the next compared; if it was retired and no cut had come yet; or if its subject was long | three tests in `internal/api/turn_test.go`, each of which doubled it. Six imports at once, with cuts and retirements every few milliseconds, also left one hanging for its 2 minutes | [fixed](imports-take-turns.md) in 19a26cd. The same load then made 4,644 imports in 25 s, all with the right text |
 | 46 | Row 63 took 2 for another version, which it no longer is | seed 801 | the audit was wrong. It now tries 1 and 3 |
 | 47 | **Where texts must be compared, more deleted words return**, and the test only counts them | `TestRestoreLosesNoWordThatNeitherSideDeleted`: 5,142 of 13,770, and 1,886 at 92edaf8 | the price of deleting less. operating.md now has the figure |
 | 48 | Where no name helps, a moved copy leaves scraps ("We sailed. . It rained all day long. We End."), and a passage of 21 characters that one side has twice and the other once comes out three times, against row 48 | `delta/copies_test.go`, on `Merge` alone; no history is known to get there | open |
@@ -556,7 +559,7 @@ No record shows a lost or doubled edit, or a wrong reading. **But at 5d8c1ea `ma
 | 52 | **A running store node hung on flipped bits, and took 38 GB in three minutes.** It never repaired itself. NATS believes a record's sequence number before its checksum | seed 901; a dump of its goroutines | since 23d0ad1 it exits, and needs a supervisor: `TestANodeThatHangsExitsAndIsRepaired`. No later run met it, and row 58 would fail on that exit |
 | 53 | An overtaken salvage was made again though others had brought back all that it claimed, and so added a deleted letter. No reading showed it | seed 902, `rough3`, index 18104 | ec95407 joins that part to the next, so the rule no longer sees it. The letter probably came from 57 |
 | 54, 55 | A word was lost in dense simulator seed 5124, and a run of 16 coins matched by chance in unruly seed 202956 | found by the author of the salvage | fixed in ec95407 and 5d8c1ea; both seeds are kept |
-| 56 | `make chaos` can send a laptop offline before its first sync. It then salvages, as documented, and the check cannot follow that | seed 914 does so 21 ms after the start. Without that laptop's two manuscripts the record checks clean | the test was wrong. Since dc652a2 its laptops sync once before they type, and three others, judged by their words, do not ([journal](../journal/one-rig.md)) |
+| 56 | `make chaos` can send a laptop offline before its first sync. It then salvages, as documented, and the check cannot follow that | seed 914 does so 21 ms after the start. Without that laptop's two manuscripts the record checks clean | the test was wrong. Since dc652a2 its laptops sync once before they type, and three others, judged by their words, do not ([journal](one-rig.md)) |
 | 57 | **A later laptop adds text that others have deleted**, though all its history has been brought back; also after one plain restore. That breaks row 48 | seed 912: 548 characters in six salvages, 434 of them in one. Each unique one had been deleted | **open**, and the cause is not known. Single runs pointed to 8a4edbd, but it depends on timing: `go run ./audit -restores 2 -seed 912` then failed 2 of 3 times at 5d8c1ea, and 1 of 3 with that commit's change switched off. `TestRestoresOf…` passes |
 
 ## Runs
@@ -594,4 +597,4 @@ Each was run once, four at a time on a busy machine of 32 cores, but for the tri
 | 23d0ad1: `hang_test.go` | Yes. It wants the exit, every record back in the node's own files, and right reads | An addition |
 | `protocol` and `delta`, from 9b746bf to 5d8c1ea | Findings 49 to 51; reading missed 57. Also, `newSide` does not note that `resolve` has stopped at `maxWork`, as a cut does, so copies whose aliases it left out could pass for new text. That was not tried | |
 
-The audit's own checks demand more than the documents in places, and less in others: [promises.md](promises.md#checked-after-the-cluster-goes-back) says where.
+The audit's own checks demand more than the documents in places, and less in others: [promises.md](../audit/promises.md) says where.
