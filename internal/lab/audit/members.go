@@ -135,5 +135,10 @@ func (t troublemaker) changeUnderFault(verb string, node, newest *process, worst
 		outcome = nodes("--wait")
 		return strings.HasPrefix(outcome, "ok: ")
 	})
-	t.probe("the nodes after the change", outcome, fmt.Sprintf(`ok: .*STATE( \S+ \d+ of \d+ \d+ ready){%d}`, len(t.Stores)))
+	t.probe("the nodes after the change", outcome, readyNodes(len(t.Stores), `\d+`))
+}
+
+// readyNodes matches what `stet nodes` prints for so many ready nodes, each with a number of replicas that matches share.
+func readyNodes(count int, share string) string {
+	return fmt.Sprintf(`ok: .*STATE( \S+ %s of %s [\d. kMGB]+ ready){%d}`, share, share, count)
 }

@@ -150,14 +150,14 @@ func (t troublemaker) changeNodes() {
 	nodes := func(args ...string) string {
 		return t.try(2*patience, t.Direct(t.peers, append([]string{"nodes"}, args...)...)...)
 	}
-	t.probe("adding nodes", nodes("add", "--wait", added[0].Link, added[1].Link, added[2].Link), `ok: .* STATE( \S+ 10 of 10 \d ready){6}`)
+	t.probe("adding nodes", nodes("add", "--wait", added[0].Link, added[1].Link, added[2].Link), readyNodes(6, "10"))
 	t.expect("the new nodes to lead", func() bool { return added[0].Leads() && added[1].Leads() && added[2].Leads() })
 	t.progress("entry", 2000)
 
 	living, dead := added[2], added[1]
 	t.note("remove " + living.Name + ", and " + dead.Name + " after it has died")
 	rig.Kill(dead)
-	t.probe("removing nodes", nodes("remove", "--wait", living.Link, dead.Link), `ok: .* STATE( \S+ (\d+) of \d+ \d ready){4}`)
+	t.probe("removing nodes", nodes("remove", "--wait", living.Link, dead.Link), readyNodes(4, `\d+`))
 	rig.Kill(living)
 	t.Stores = t.Stores[:4]
 	t.progress("entry", 2000)

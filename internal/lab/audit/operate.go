@@ -58,7 +58,8 @@ func (t troublemaker) backups(docs []string, done func() bool) {
 		}
 		outcome, ended := t.try(patience, args...), now()
 		_, err := os.Stat(file)
-		t.probe("a backup's file appears only if all is well", fmt.Sprint(err == nil, " ", outcome), "true ok: .*|false failed: .*")
+		const unconfirmed = "true failed: .* is whole, but `stet backup --confirm .*" // its server died at the last step
+		t.probe("a backup's file appears only if all is well", fmt.Sprint(err == nil, " ", outcome), "true ok: .*|false failed: .*|"+unconfirmed)
 		if err != nil {
 			continue
 		}
