@@ -104,6 +104,10 @@ ATTACKS ?= dead-text nested-comments long-marks one-letter-runs laptops manuscri
 bench-siege: build
 	@for attack in $(ATTACKS); do bench/siege.sh $$attack $(SIEGE) || exit; done
 
+.PHONY: bench-siege-browser
+bench-siege-browser: browser-tools
+	@cd web && STET_SIEGE=8 node --import tsx --test --test-reporter=spec test/siege.test.ts
+
 # The text engine beside Loro, on the same scripts. Needs Node 20 and zstd, and takes about ten minutes.
 .PHONY: bench-engine
 PEERS ?= loro

@@ -62,6 +62,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} orders edits more slowly than they arrive. Add servers, or stores if commits are slow too."
 
+      - alert: StetStuckManuscript
+        expr: stet_stuck_manuscripts > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A manuscript cannot be cut, so it keeps its deleted text. stet status names it, and says what to do."
+
+      - alert: StetSubjectLimited
+        expr: rate(stet_limited_total[5m]) > 0
+        for: 15m
+        labels: { severity: info }
+        annotations:
+          summary: "Somebody keeps meeting --limit-{{ $labels.limit }}. stet status says who: revoke them, or raise the limit."
+
       - alert: StetOldPin
         expr: max(stet_oldest_pin_seconds) > 30 * 86400
         labels: { severity: info }
