@@ -3,6 +3,7 @@ package text
 import (
 	"cmp"
 	"hash/maphash"
+	"runtime"
 	"slices"
 
 	"github.com/stetsync/stet/delta"
@@ -57,9 +58,25 @@ func (p *palette) node(w write, left, right format) format {
 	n := formatNode{w, left, right}
 	known := &p.recent[(w.attr+w.stamp.Tick*31+uint32(left)*0x85EBCA6B+uint32(right)*0xC2B2AE35)*0x9E3779B1>>26]
 	if *known == 0 || p.nodes[*known] != n {
+		if len(p.nodes) == cap(p.nodes) && len(p.nodes) > nodesAtOnce {
+			p.grow()
+		}
 		*known, p.nodes = format(len(p.nodes)), append(p.nodes, n)
 	}
 	return *known
+}
+
+const nodesAtOnce = 1 << 14
+
+// grow makes room in a large palette. Append would copy it in one step that cannot be interrupted, and a garbage
+// collection that starts meanwhile stops every other goroutine until that ends: 0.3 s under 100,000 nested comments.
+func (p *palette) grow() {
+	grown := make([]formatNode, 0, len(p.nodes)+len(p.nodes)/2)
+	for part := range slices.Chunk(p.nodes, nodesAtOnce) {
+		grown = append(grown, part...)
+		runtime.Gosched()
+	}
+	p.nodes = grown
 }
 
 // join returns the writes of a followed by those of b.

@@ -18,6 +18,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/cluster"
 	"github.com/stetsync/stet/internal/lab/siege"
+	"github.com/stetsync/stet/text"
 )
 
 func init() {
@@ -107,7 +108,7 @@ func measureSiege(cmd *cobra.Command, info cluster.Info, name string, lasts time
 		return err
 	}
 	defer os.RemoveAll(dir)
-	laptop, err := client.Open(filepath.Join(dir, "ann"), client.Options{Servers: info.Servers[:1], Token: token("ann")})
+	laptop, err := client.Open(filepath.Join(dir, "ann"), client.Options{Servers: info.Servers[:1], Token: token("ann"), MarkLimit: text.UsualMarkLimit})
 	if err != nil {
 		return err
 	}
@@ -145,7 +146,7 @@ func measureSiege(cmd *cobra.Command, info cluster.Info, name string, lasts time
 	if err := errors.Join(err, errAttack); err != nil {
 		return err
 	}
-	opens, err := timeOpening(ctx, filepath.Join(dir, "ben"), client.Options{Servers: info.Servers, Token: token("ben")}, attacked.Name())
+	opens, err := timeOpening(ctx, filepath.Join(dir, "ben"), client.Options{Servers: info.Servers, Token: token("ben"), MarkLimit: text.UsualMarkLimit}, attacked.Name())
 	pair := func(a, b []time.Duration, share float64) string {
 		return fmt.Sprintf("%4.1f %5.1f", siege.Percentile(a, share).Seconds()*1000, siege.Percentile(b, share).Seconds()*1000)
 	}

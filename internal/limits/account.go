@@ -48,6 +48,7 @@ type Account struct {
 	users    int // under the accounts' lock
 
 	work, traffic Bucket
+	creations     Bucket
 	connections   atomic.Int64
 	held          [pools]atomic.Int64
 	quota         quota

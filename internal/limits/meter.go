@@ -68,8 +68,22 @@ func (m *Meter) Create() error {
 	err := m.Account.MayCreate()
 	if err == nil {
 		m.Account.Create()
+		a := m.Account
+		a.creations.Spend(a.accounts.host.Now(), time.Duration(float64(creationWork)/a.config.Work))
 	}
 	return err
+}
+
+// A new manuscript costs the store a write of its own, which everybody's commits queue behind. So creating has a much
+// shorter burst than other work: by default ten at once, and then twenty a second.
+const (
+	creationWork  = 10 * time.Millisecond
+	creationBurst = 500 * time.Millisecond
+)
+
+// CreatesTooFast reports whether the session must wait before it creates a manuscript.
+func (m *Meter) CreatesTooFast() bool {
+	return m != nil && m.Account.creations.Wait(m.Account.accounts.host.Now(), creationBurst) > 0
 }
 
 // MayStore is the account's.

@@ -20,7 +20,6 @@ const (
 	offeredCost = 200 * time.Nanosecond // for a byte of an offer, which has to be loaded
 	askCost     = time.Millisecond
 	joinCost    = 10 * time.Millisecond // a new row in the ledger, which every later cut copies
-	createCost  = 25 * time.Millisecond // a new file
 )
 
 // chargeEntry charges for an entry at once, except for its passes over the text, which wait for chargePasses.
@@ -40,9 +39,13 @@ func (s *Session) chargePasses() {
 	}
 }
 
+func (o *Owner) mustWait(s *Session) bool {
+	return s.Meter.Slowed() || o.ledger.Index == 0 && s.Meter.CreatesTooFast()
+}
+
 // slowDown sets a session aside if its subject is in debt, and reports whether it has.
 func (o *Owner) slowDown(s *Session) bool {
-	if !s.Meter.Slowed() {
+	if !o.mustWait(s) {
 		return false
 	}
 	s.Meter.Delayed()
@@ -54,7 +57,7 @@ func (o *Owner) slowDown(s *Session) bool {
 // then looks at Waiting.
 func (o *Owner) Resume() {
 	o.slowed = slices.DeleteFunc(o.slowed, func(s *Session) bool {
-		if !s.closed && s.Meter.Slowed() {
+		if !s.closed && o.mustWait(s) {
 			return false
 		}
 		if !s.closed {
@@ -105,7 +108,6 @@ func (o *Owner) admitLaptop(s *Session, row *manuscriptlog.Member) *protocol.Ref
 		if err := s.Meter.Create(); err != nil {
 			return refuseLimit(err)
 		}
-		s.Meter.Charge(createCost)
 	}
 	s.Meter.Charge(joinCost)
 	return nil

@@ -17,6 +17,7 @@ import (
 	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/text"
 )
 
 // These tests assert what happens and in what order, never how quickly. "make bench-siege" has the times.
@@ -61,7 +62,7 @@ func (w *town) tokenOf(subject string) string {
 }
 
 func (w *town) laptopOf(subject string) *client.Laptop {
-	return w.Laptop(client.Options{Token: w.tokenOf(subject)})
+	return w.Laptop(client.Options{Token: w.tokenOf(subject), MarkLimit: text.UsualMarkLimit})
 }
 
 func (w *town) write(m *client.Manuscript, words string) {
@@ -208,17 +209,48 @@ func TestInventedLaptopsLockNobodyOutAndOneCommandRetiresThem(t *testing.T) {
 	}
 }
 
+func TestCreatingManuscriptsIsSlowedDown(t *testing.T) {
+	w := newTown(t, limits.Config{})
+	w.withstand("manuscripts", 62_000, limits.Work)
+	w.expectLimited()
+	w.write(w.Synced(w.laptopOf("ben"), "new"), opening)
+}
+
 func TestCreatingManuscriptsMeetsAQuota(t *testing.T) {
-	w := newTown(t, limits.Config{Manuscripts: 100})
+	config := limits.Config{Manuscripts: 100, Work: 100}
+	w := newTown(t, config)
 	expectRefusal(t, w.withstand("manuscripts", 1000, ""), 100, limits.Manuscripts)
 	w.expectLimited()
 	w.Do(429, w.tokenOf("eve"), "PUT", "manuscripts/another", "")
 	w.Do(201, w.tokenOf("ben"), "PUT", "manuscripts/another", "")
 
 	w.Stop()
-	w = newSite(t, w.store, limits.Config{Manuscripts: 100})
+	w = newSite(t, w.store, config)
 	if out := w.attackOnce("manuscripts", 1000); out.Accepted > 50 {
 		t.Errorf("a server that had never seen Eve let her create %d more", out.Accepted)
+	}
+}
+
+func TestAtItsQuotaOfBytesALaptopKeepsItsEditsAndSendsThemLater(t *testing.T) {
+	w := newTown(t, limits.Config{StoredMiB: 1})
+	laptop := w.laptopOf("eve")
+	m := w.Synced(laptop, book)
+	var err error
+	for range 12 {
+		w.ok(m.Insert(0, strings.Repeat("x", 100_000)))
+		err = m.WaitSaved(w.Ctx)
+	}
+	if err == nil || !strings.Contains(err.Error(), "--limit-stored-mib") {
+		t.Fatal("the last edit got:", err)
+	}
+	w.write(w.own, "a")
+
+	w.Stop()
+	w.Start(server.Config{Store: w.store, Partitions: 1}) // with the default quota
+	laptop.SetToken(w.tokenOf("eve"))                     // or it would try again only after 30 s
+	w.ok(m.WaitSaved(w.Ctx))
+	if saved := w.Synced(w.laptopOf("ben"), book).Text(); len(saved) != 1_200_000+len(opening) {
+		t.Errorf("%d characters are saved", len(saved))
 	}
 }
 
