@@ -156,7 +156,7 @@ func TestTheDashboardAndAlertsUseOnlyMetricsThatExist(t *testing.T) {
 func TestTheOperatingGuideUsesOnlyFlagsThatExist(t *testing.T) {
 	guide := strings.ReplaceAll(readDoc("operating.md"), "\\\n", "")
 	for _, line := range regexp.MustCompile("[ `(]stet ([a-z]+)([^`\n]*)").FindAllStringSubmatch(guide, -1) {
-		cmd, _, err := root.Find(line[1:2])
+		cmd, _, err := root.Find(strings.Fields(line[1] + line[2]))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/stetsync/stet/internal/limits"
 )
@@ -27,6 +28,18 @@ func (a *API) handleWithinLimits(route route, r *request) error {
 	r.Request = r.WithContext(context.WithValue(r.Context(), accountKey{}, account))
 	r.ctx = context.WithValue(r.ctx, accountKey{}, account)
 	return route.handle(a, r)
+}
+
+// paceCreation waits until the subject may create another manuscript.
+func paceCreation(ctx context.Context, account *limits.Account) error {
+	for wait := account.CreationWait(); wait > 0; wait = account.CreationWait() {
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return &limits.Error{Limit: limits.Work, Reason: "too many manuscripts are being created at once"}
+		}
+	}
+	return nil
 }
 
 // places bounds how many requests do something at once. One subject gets at most half of them, so that its slow

@@ -230,6 +230,9 @@ func (a *API) ensure(ctx context.Context, name string) (server.Report, error) {
 		report.Done = false
 		return report, err
 	}
+	if err := paceCreation(ctx, account); err != nil {
+		return server.Report{}, err
+	}
 	report, err := a.server.Call(ctx, name, server.Create, 0)
 	if err != nil || !report.Done {
 		return report, err

@@ -6,6 +6,11 @@ import "time"
 // week's backlog in a full-size book is charged about two seconds.
 const workBurst = 10 * time.Second
 
+// price returns how long the subject takes to earn some processor time.
+func (a *Account) price(work time.Duration) time.Duration {
+	return time.Duration(float64(work) / a.config.Work)
+}
+
 // A Meter charges one session's work to its subject: in its manuscript, and on the whole node. The second allows twice
 // as much as the first. So a guest who abuses one shared link does not slow down those who have the same person's link to
 // another book, though they are all one subject.
@@ -34,7 +39,7 @@ func (m *Meter) Charge(work time.Duration) {
 		return
 	}
 	a := m.Account
-	now, price := a.accounts.host.Now(), time.Duration(float64(work)/a.config.Work)
+	now, price := a.accounts.host.Now(), a.price(work)
 	m.Manuscript.Spend(now, price)
 	a.work.Spend(now, price/2)
 }
@@ -45,7 +50,7 @@ func (m *Meter) Slowed() bool {
 		return false
 	}
 	a := m.Account
-	now, credit := a.accounts.host.Now(), time.Duration(float64(workBurst)/a.config.Work)
+	now, credit := a.accounts.host.Now(), a.price(workBurst)
 	return m.Manuscript.Wait(now, credit) > 0 || a.work.Wait(now, credit) > 0
 }
 
@@ -68,23 +73,12 @@ func (m *Meter) Create() error {
 	err := m.Account.MayCreate()
 	if err == nil {
 		m.Account.Create()
-		a := m.Account
-		a.creations.Spend(a.accounts.host.Now(), time.Duration(float64(creationWork)/a.config.Work))
 	}
 	return err
 }
 
-// A new manuscript costs the store a write of its own, which everybody's commits queue behind. So creating has a much
-// shorter burst than other work: by default ten at once, and then twenty a second.
-const (
-	creationWork  = 10 * time.Millisecond
-	creationBurst = 500 * time.Millisecond
-)
-
 // CreatesTooFast reports whether the session must wait before it creates a manuscript.
-func (m *Meter) CreatesTooFast() bool {
-	return m != nil && m.Account.creations.Wait(m.Account.accounts.host.Now(), creationBurst) > 0
-}
+func (m *Meter) CreatesTooFast() bool { return m != nil && m.Account.CreationWait() > 0 }
 
 // MayStore is the account's.
 func (m *Meter) MayStore() error {

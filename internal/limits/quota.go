@@ -52,8 +52,23 @@ func (a *Account) Store(bytes int) {
 	}
 }
 
+// A new manuscript costs the store a write of its own, which everybody's commits queue behind. So creating has a much
+// shorter burst than other work: by default ten at once, and then twenty a second.
+const (
+	creationWork  = 10 * time.Millisecond
+	creationBurst = 10 * creationWork
+)
+
 // Create counts a new manuscript.
-func (a *Account) Create() { a.add(Usage{Manuscripts: 1}) }
+func (a *Account) Create() {
+	a.creations.Spend(a.accounts.host.Now(), a.price(creationWork))
+	a.add(Usage{Manuscripts: 1})
+}
+
+// CreationWait returns how long the subject must wait before it creates another manuscript.
+func (a *Account) CreationWait() time.Duration {
+	return a.creations.Wait(a.accounts.host.Now(), a.price(creationBurst))
+}
 
 // MayStore says why the subject may add no more bytes, if it may not.
 func (a *Account) MayStore() error {
