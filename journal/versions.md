@@ -59,3 +59,17 @@ The first hook ran outside the server's bound on computing. In a load run that m
 the servers' processor time, 16 versions at once on the cores that keystrokes need. It now shares the cuts' cores
 (74e49b4). A version of a full-size book costs up to a second there, and delays that manuscript's cut by as much.
 The search alone reads the window's entries once more, and loads the text only if a deletion might be half of it.
+
+## Two bugs that a test of faults found (f481d26)
+
+`TestVersionsSurviveKilledNodes` replaces a text again and again while each node of a cluster is killed, and then all of
+them. It failed at once, but for the same four drafts in every book and every run, so the faults were not the cause.
+
+- **A paste counted as part of the text that it replaced.** "Half of the text" was measured after the action's own insert.
+  Pasting anything longer over a text of under 2,000 characters therefore left no version, and the next cut erased it.
+  The length is now that at the point where the version is read.
+- **Two pastes over everything were one run.** The second deletes what the first inserted, so the run's point moved to
+  after that insert, and the only version was the two texts joined. A point can now move only within the entry in which
+  its run began, and before the run is large.
+
+The test was not changed, and has passed since. The book's history still has 96 large deletions.

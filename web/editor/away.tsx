@@ -5,7 +5,7 @@ import { ArrowDown, X } from "lucide";
 import { useEffect, useState } from "preact/hooks";
 import type { AwayReport, Manuscript, Part, Stray } from "../src/browser.js";
 import { offsetAt, positionAt } from "../src/prosemirror/index.js";
-import { reveal } from "./reveal.js";
+import { panelCoversText, reveal } from "./reveal.js";
 import { Icon, Panel, plural, Tool } from "./ui.js";
 
 /** The manuscript's report, or undefined while there is nothing to tell. */
@@ -51,19 +51,22 @@ export function AwayBanner({ doc, report, onReview }: { doc: Manuscript; report?
 interface Props {
   doc: Manuscript;
   editor: Editor;
+  onClose(): void;
 }
 
 type Range = { from: number; to: number };
 
 /** The text may have changed since the report was fetched, so a place is picked from a fresh one. */
-async function show({ doc, editor }: Props, pick: (report: AwayReport) => Range | undefined) {
+async function show({ doc, editor, onClose }: Props, pick: (report: AwayReport) => Range | undefined) {
   const range = pick(await doc.away());
   if (!range) return;
   reveal(editor, positionAt(editor.view, range.from), positionAt(editor.view, range.to));
-  editor.view.focus();
+  if (panelCoversText()) onClose();
+  else editor.view.focus();
 }
 
-export function AwayPanel({ report, onClose, ...props }: Props & { report?: AwayReport; onClose(): void }) {
+export function AwayPanel({ report, ...props }: Props & { report?: AwayReport }) {
+  const { onClose } = props;
   useEffect(() => void (report || onClose()), [report]);
   if (!report) return null;
   const { changes, strays } = report;

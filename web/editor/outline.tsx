@@ -3,7 +3,7 @@
 import type { Editor } from "@tiptap/core";
 import { ListTree, Search } from "lucide";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
-import { reveal } from "./reveal.js";
+import { panelCoversText, reveal } from "./reveal.js";
 import { onEditor } from "./toolbar.js";
 import { Icon, listen, numbers, Panel, plural, useRefresh } from "./ui.js";
 import { outlineOf, wordsBetween, type Chapter } from "./words.js";
@@ -54,7 +54,7 @@ export function OutlinePanel({ editor, onClose }: { editor: Editor; onClose(): v
     const chapter = outlineOf(editor.state.doc).chapters[i];
     if (!chapter) return;
     reveal(editor, chapter.start + 1, chapter.start + 1, 0.08);
-    if (matchMedia("(width < 720px)").matches) return onClose(); // the panel covers the text
+    if (panelCoversText()) return onClose();
     editor.view.focus();
     redraw({});
   };

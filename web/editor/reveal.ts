@@ -1,6 +1,9 @@
 import type { Editor } from "@tiptap/core";
 import { TextSelection } from "prosemirror-state";
 
+/** On a narrow screen a panel must close before the text can be seen. */
+export const panelCoversText = () => matchMedia("(width < 720px)").matches;
+
 /**
  * Selects a range and scrolls to it. ProseMirror would scroll only if it had the focus, and only just far enough.
  * `height` is where on the screen the range should be, from 0 at the top to 1 at the bottom.
