@@ -21,26 +21,45 @@ const (
 
 var refuseMoved = protocol.Refuse(protocol.Moved, "open the manuscript again")
 
-// A route is a relay's way to one partition. It finds the owner by reading the end of the partition's log.
+// A route is a relay's way to one partition. It finds the owner by reading the end of the partition's log, where every
+// record names its writer. That is called a look.
+//
+//	            a look names an owner             the owner answers
+//	searching  ---------------------->  dialing  ------------------>  connected
+//	    ^                                  |                              |
+//	    +-------- the link closes ---------+                              |
+//	    +-------- reset: the link closes, or a look names a newer owner --+
+//
+// Laptops' frames wait until it is connected, so a failed dial costs them nothing. A reset ends their channels, and they
+// open their manuscripts again. A route never concludes that a silent owner is dead: it looks, and the log decides.
 type route struct {
 	server    *Server
 	partition int
 
 	mu       sync.Mutex
 	channels map[uint64]*channel
-	sessions uint64
-	link     *uplink     // nil while there is no owner to try
-	accepted bool        // the owner has answered on it
-	out      wire.Writer // frames that wait for that
+	sessions uint64 // the last that a channel was given
+	state    routeState
+	link     *uplink     // nil exactly while it is searching
+	out      wire.Writer // frames that wait; empty while it is connected
 
 	heard     time.Duration // from the owner
-	expecting time.Duration // since when it should have said something; or 0
+	expecting time.Duration // since when the owner should have said something; or 0
 	pinged    time.Duration
-	stuck     bool          // the owner says that it cannot commit
-	looking   bool          // for the owner
-	looked    time.Duration // when that last succeeded
-	epoch     uint64        // what it found
+	stuck     bool // the owner says that it cannot commit
+
+	looking bool          // a look is under way, in any state
+	looked  time.Duration // when one last succeeded
+	epoch   uint64        // of the owner that it found
 }
+
+type routeState int
+
+const (
+	searching routeState = iota
+	dialing
+	connected
+)
 
 // An uplink is one attempt to reach one owner.
 type uplink struct {
@@ -66,7 +85,7 @@ func (r *route) open(c *channel, kind byte, data []byte) {
 	r.sessions++
 	c.session, r.channels[r.sessions] = r.sessions, c
 	r.put(kind, c.session, data)
-	if r.link == nil {
+	if r.state == searching {
 		r.look()
 	}
 }
@@ -98,7 +117,7 @@ func (r *route) put(kind byte, session uint64, data []byte) {
 
 // flush sends what waits, if the owner has answered.
 func (r *route) flush() {
-	if r.accepted {
+	if r.state == connected {
 		flush(r.link.conn, &r.out)
 	}
 }
@@ -116,40 +135,58 @@ func (s *Server) tickRoutes() {
 	}
 }
 
+// tick watches the owner, and reports whether it is in doubt.
 func (r *route) tick(mayLook bool) (inDoubt bool) {
 	r.mu.Lock()
 	now := r.server.env.Now()
-	if len(r.channels) == 0 {
-		// A link with something unanswered on it may be in TCP's back-off when it is next needed.
-		if !r.accepted || now-r.heard > time.Minute || r.expecting != 0 && now-r.expecting > cutOffAfter {
-			r.reset(refuseMoved)
-			return false
-		}
-	} else if r.expecting == 0 && now-r.heard > pingIdle {
+	if why := r.reasonToReset(now); why != nil {
+		r.reset(why)
+		return false
+	}
+	defer r.mu.Unlock()
+	if len(r.channels) > 0 && r.expecting == 0 && now-r.heard > pingIdle {
 		r.expecting = now - suspectAfter
 	}
-	silence := now - r.expecting
-	switch {
-	case len(r.out) > maxLinkQueue || r.link != nil && r.link.conn.Queued() > maxLinkQueue:
-		r.reset(refuseElsewhere)
+	silence := r.silence(now)
+	if r.expecting == 0 && !r.stuck {
 		return false
-	case r.expecting == 0 && !r.stuck:
-	case r.expecting != 0 && silence > giveUpAfter:
-		r.server.log.Warn("cannot reach a partition's owner", "partition", r.partition, "for", silence)
-		r.reset(refuseElsewhere)
-		return false
-	default:
-		if r.accepted && (r.stuck || silence >= suspectAfter) && now-r.pinged >= suspectAfter {
-			r.pinged = now
-			r.put(linkPing, 0, nil)
-		}
-		inDoubt = r.link == nil || r.stuck || silence >= suspectAfter+tick
-		if inDoubt && (mayLook || !r.stuck && r.looked < r.expecting) {
-			r.look()
-		}
 	}
-	r.mu.Unlock()
+
+	if r.state == connected && (r.stuck || silence >= suspectAfter) && now-r.pinged >= suspectAfter {
+		r.pinged = now
+		r.put(linkPing, 0, nil)
+	}
+	inDoubt = r.state == searching || r.stuck || silence >= suspectAfter+tick
+	firstLook := !r.stuck && r.looked < r.expecting // in this silence, which waits for no turn
+	if inDoubt && (mayLook || firstLook) {
+		r.look()
+	}
 	return inDoubt
+}
+
+// silence returns for how long the owner has owed an answer.
+func (r *route) silence(now time.Duration) time.Duration {
+	if r.expecting == 0 {
+		return 0
+	}
+	return now - r.expecting
+}
+
+// reasonToReset returns what to tell the laptops if the route should start again, or nil.
+func (r *route) reasonToReset(now time.Duration) *protocol.Refusal {
+	unused := len(r.channels) == 0
+	switch {
+	case unused && (r.state != connected || now-r.heard > time.Minute):
+		return refuseMoved
+	case unused && r.silence(now) > cutOffAfter:
+		return refuseMoved // TCP may still be backing off when the link is next needed
+	case len(r.out) > maxLinkQueue || r.link != nil && r.link.conn.Queued() > maxLinkQueue:
+		return refuseElsewhere
+	case r.silence(now) > giveUpAfter:
+		r.server.log.Warn("cannot reach a partition's owner", "partition", r.partition, "for", r.silence(now))
+		return refuseElsewhere
+	}
+	return nil
 }
 
 // reset drops the link and every channel on it. It releases the lock.
@@ -162,7 +199,8 @@ func (r *route) reset(why *protocol.Refusal) {
 		channels = append(channels, r.channels[session])
 	}
 	clear(r.channels)
-	r.link, r.accepted, r.out, r.expecting, r.stuck = nil, false, nil, 0, false
+	r.state, r.link, r.out = searching, nil, nil
+	r.expecting, r.stuck = 0, false
 	r.mu.Unlock()
 	for _, c := range channels {
 		c.ended(why)
@@ -186,28 +224,35 @@ func (r *route) look() {
 		defer cancel()
 		head, err := r.server.cfg.Store.Peek(ctx, partitionLog(r.partition))
 		owner, _ := readRecord(head)
-
-		r.mu.Lock()
-		r.looking = false
-		if err == nil {
-			if r.looked = env.Now(); r.epoch != 0 && r.epoch != owner.epoch {
-				r.server.newOwner.Store(int64(r.looked))
-			}
-			r.epoch = owner.epoch
-		}
-		if owner.addr != "" && r.expecting != 0 && env.Now()-r.expecting >= 2*suspectAfter {
-			r.server.cfg.Store.Announce(unreachableTopic+owner.addr, nil)
-		}
-		switch {
-		case owner.addr == "" || r.link != nil && r.link.epoch == owner.epoch || r.server.stopped.Load():
-		case r.accepted:
-			r.reset(refuseMoved)
-			return
-		default:
-			r.dial(owner)
-		}
-		r.mu.Unlock()
+		r.found(owner, err)
 	})
+}
+
+// found acts on the outcome of a look. The record is empty if that failed, or the partition has never had an owner.
+func (r *route) found(owner record, err error) {
+	s := r.server
+	r.mu.Lock()
+	r.looking = false
+	if err == nil {
+		r.looked = s.env.Now()
+		if r.epoch != 0 && r.epoch != owner.epoch {
+			s.newOwner.Store(int64(r.looked))
+		}
+		r.epoch = owner.epoch
+	}
+	if owner.addr != "" && r.silence(s.env.Now()) >= 2*suspectAfter {
+		s.cfg.Store.Announce(unreachableTopic+owner.addr, nil)
+	}
+	inUse := r.link != nil && r.link.epoch == owner.epoch
+	switch {
+	case owner.addr == "" || inUse || s.stopped.Load():
+	case r.state == connected:
+		r.reset(refuseMoved)
+		return
+	default:
+		r.dial(owner)
+	}
+	r.mu.Unlock()
 }
 
 // search is look, for a caller without the lock.
@@ -221,7 +266,7 @@ func (r *route) search() {
 func (r *route) lookAgain() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.link == nil && len(r.channels) > 0 {
+	if r.state == searching && len(r.channels) > 0 {
 		r.look()
 	}
 }
@@ -230,6 +275,7 @@ func (r *route) dial(owner record) {
 	if r.link != nil {
 		r.link.conn.Close()
 	}
+	r.state = dialing
 	r.link = &uplink{route: r, epoch: owner.epoch}
 	r.link.conn = r.server.env.Dial(owner.addr, r.link)
 	var hello wire.Writer
@@ -240,12 +286,12 @@ func (r *route) dial(owner record) {
 func (u *uplink) Closed() {
 	r := u.route
 	r.mu.Lock()
-	if r.link == u && r.accepted {
+	if r.link == u && r.state == connected {
 		r.reset(refuseMoved)
 		return
 	}
 	if r.link == u {
-		r.link = nil // nothing was sent yet, so it can wait for the next
+		r.state, r.link = searching, nil // nothing was sent yet, so it can wait for the next
 		if env := r.server.env; r.expecting != 0 && env.Now()-r.expecting < suspectAfter {
 			env.After(handOverTakes, r.lookAgain)
 		}
@@ -261,10 +307,11 @@ func (u *uplink) Receive(msg []byte) time.Duration {
 		return 0
 	}
 	r.heard, r.expecting, r.stuck = r.server.env.Now(), 0, false
-	if !r.accepted {
-		r.accepted, r.expecting = true, r.heard
+	if r.state == dialing {
+		r.state, r.expecting = connected, r.heard
 		r.flush()
 	}
+	// A linkAlso frame only names a further receiver of the next frame, so batch[shared:] still waits for its data.
 	batch, shared := u.batch[:0], 0
 	sound := eachFrame(msg, func(kind byte, number uint64, data []byte) {
 		if kind == linkPong {

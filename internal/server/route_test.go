@@ -78,7 +78,7 @@ func TestARouteThatItsLastLaptopLeavesIsKeptOnlyIfItWorks(t *testing.T) {
 		o, link, c := &orphanage{now: time.Hour}, new(wiretap), new(channel)
 		s := &Server{env: o, log: slog.New(slog.DiscardHandler)}
 		s.metrics = newMetrics(s)
-		r := &route{server: s, channels: map[uint64]*channel{}, accepted: true, heard: o.now}
+		r := &route{server: s, channels: map[uint64]*channel{}, state: connected, heard: o.now}
 		r.link = &uplink{route: r, conn: link}
 		r.open(c, linkOpen, nil)
 		r.link.Receive(nil)

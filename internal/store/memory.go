@@ -10,7 +10,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// Memory is a Store for tests that keeps everything in memory. The zero Memory is empty and ready to use.
+// Memory is a Store that keeps everything in memory, for tests and for a part of a backup.
+// The zero Memory is empty and ready to use.
 type Memory struct {
 	mu        sync.Mutex
 	logs      map[Log][]Record

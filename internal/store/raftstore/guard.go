@@ -186,7 +186,10 @@ func (g *replica) unheard(m members) []uint64 {
 
 // conclude acts on the reports, if there are enough of them.
 func (g *replica) conclude() {
-	newest := g.newestMembers()
+	n, newest := g.n, g.newestMembers()
+	if newest.index == 0 {
+		return // nobody has heard of the group
+	}
 	var term uint64
 	var floor, proof position
 	agreeing := 0
@@ -203,20 +206,24 @@ func (g *replica) conclude() {
 			proof = r.proof
 		}
 	}
-	missing := len(g.unheard(newest))
-	excused := g.n.TrustDisk && g.n.ticks-g.inquiry.began >= trustAfter || flaw.Planted(flaw.GuardByQuorum) && missing <= len(newest.voters)/2
-	if g.raft == nil && newest.has(g.n.ID) && g.mostAreBlank(newest) && floor.index > 1 {
-		g.n.suspectLoss()
+	if !newest.has(n.ID) && agreeing > len(newest.voters)/2 {
+		g.drop(newest) // it has been removed, and the others can do without it
+		return
 	}
-	switch {
-	case newest.index == 0:
-	case !newest.has(g.n.ID) && agreeing > len(newest.voters)/2:
-		g.drop(newest)
-	case g.raft != nil:
+	missing := len(g.unheard(newest))
+	if g.raft != nil {
 		if missing == 0 && floor.before(g.floor) {
-			g.floor = floor
+			g.floor = floor // no log reaches the old one, so that was never committed
 		}
-	case g.n.loss == lossSuspected && g.n.layout.laneOf(g.group) == Urgent:
+		return
+	}
+
+	if newest.has(n.ID) && g.mostAreBlank(newest) && floor.index > 1 {
+		n.suspectLoss()
+	}
+	excused := n.TrustDisk && n.ticks-g.inquiry.began >= trustAfter || flaw.Planted(flaw.GuardByQuorum) && missing <= len(newest.voters)/2
+	switch {
+	case n.loss == lossSuspected && n.layout.laneOf(g.group) == Urgent:
 	case flaw.Planted(flaw.NoGuard):
 		g.endGuard(0, position{})
 	case missing == 0 || excused:

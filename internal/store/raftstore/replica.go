@@ -24,13 +24,15 @@ const (
 	behindAfter  = 10 // a follower that takes longer to apply what is committed is not ready
 )
 
-// A replica is one node's part in one group.
+// A replica is one node's part in one group. It is guarded at first (see guard.go), then runs Raft, and ends when it is
+// dropped. Only in the middle stage is raft set.
 type replica struct {
 	n     *Node
 	group int
 	lane  *lane
 
-	// What the disk holds, or soon will. base.index <= applied.index <= end().index.
+	// What the disk holds, or soon will. base.index <= applied.index <= end().index. An entry is applied as soon as it is
+	// known to be committed, which on a leader may be before its own disk has it.
 	term, vote uint64
 	log        raftStorage
 	base       base
@@ -170,7 +172,7 @@ func (g *replica) stand() {
 func (g *replica) receive(m *pb.Message, senderBase, senderCommit uint64) {
 	switch m.GetType() {
 	case pb.MsgPreVote, pb.MsgVote:
-		g.doubt(m.GetFrom())
+		g.doubt(m.GetFrom()) // a leader that stands again has stopped leading
 		if !g.mayElect(position{m.GetLogTerm(), m.GetIndex()}) {
 			return
 		}
@@ -194,17 +196,18 @@ func (g *replica) receive(m *pb.Message, senderBase, senderCommit uint64) {
 	_ = g.touch().Step(m)
 
 	if s := g.raft.BasicStatus(); s.Lead != m.GetFrom() || s.GetTerm() != m.GetTerm() {
-		return
+		return // it was not from the present leader
 	}
 	g.silence, g.inquiry = 0, nil
-	if m.GetType() == pb.MsgHeartbeat {
-		g.truncate(min(senderBase, g.applied.index))
-		if g.aim > 0 && g.applied.index >= g.aim {
+	if m.GetType() != pb.MsgHeartbeat {
+		return
+	}
+	g.truncate(min(senderBase, g.applied.index))
+	if g.applied.index >= g.aim {
+		if g.aim > 0 {
 			g.caughtUp = g.n.ticks
 		}
-		if g.applied.index >= g.aim {
-			g.aim = senderCommit
-		}
+		g.aim = senderCommit
 	}
 }
 
@@ -274,7 +277,8 @@ func (g *replica) setLeader(id uint64) {
 		// It has lost its quorum, yet they may still hear it. Standing at once tells them that it no longer leads.
 		g.silence = standAfter
 	}
-	if g.leader = id; id != 0 {
+	g.leader = id
+	if id != 0 {
 		g.lastLeader, g.nextStand = id, 0
 	}
 	g.refuseRequests()
