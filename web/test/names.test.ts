@@ -82,10 +82,13 @@ test("nobody can pass as the chief editor, by a cursor or by a comment", async (
   await remarks(a, want);
   await mallory.kill();
 
+  // Others' edits reach a laptop's disk some seconds after its screen, or else with its own next edit.
   ann.network.online = false;
+  await comment(a, "gamma", "Who is who?");
+  await acknowledged(a);
   await a.reload();
   await a.getByLabel("Comments", { exact: true }).click();
-  await remarks(a, want);
+  await remarks(a, [...want, "Ann: Who is who?"]);
 });
 
 test("a link to comment anchors comments, also offline and after its pin is retired, and edits nothing", async () => {
