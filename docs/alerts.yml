@@ -88,3 +88,10 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is running out of sockets. Raise its limit, or add servers."
+
+      - alert: StetBackendFailing
+        expr: rate(stet_access_hook_calls_total{result="failed"}[5m]) > 0 or rate(stet_webhook_calls_total{result="failed"}[5m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} gets no answer from your backend, so edits or webhooks are waiting. Its log says why."

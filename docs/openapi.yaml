@@ -5,7 +5,8 @@ info:
   description: |
     The HTTP API of an editing server. Any server answers for the whole cluster.
 
-    Send a token from `stet token` as `Authorization: Bearer TOKEN`. Each operation's `x-level` is what the token must
+    Send a token from `stet token`, or from your identity provider (access.md), as `Authorization: Bearer TOKEN`.
+    Each operation's `x-level` is what the token must
     grant on the manuscript; `operator` means admin on `*`. A manuscript's name is one path segment, so escape it whole
     (`novel/ch 1` is `novel%2Fch%201`). The comment threads of NAME live in the manuscript NAME/comments, which is
     shared and deleted with it and left out of lists.

@@ -150,7 +150,7 @@ func (a *API) serve(route route, w http.ResponseWriter, req *http.Request) {
 		http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
 	}
 	allowAnyPage(w)
-	err := a.admit(route, r)
+	err := a.authenticate(r)
 	if err == nil {
 		err = a.handleWithinLimits(route, r)
 	}
@@ -175,7 +175,7 @@ func (a *API) serve(route route, w http.ResponseWriter, req *http.Request) {
 	r.reply(e.Status, e)
 }
 
-func (a *API) admit(route route, r *request) (err error) {
+func (a *API) authenticate(r *request) (err error) {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") || token == "" {
 		return fail(http.StatusUnauthorized, "send a token from `stet token` in the header Authorization: Bearer TOKEN")
@@ -186,6 +186,11 @@ func (a *API) admit(route route, r *request) (err error) {
 	} else if err != nil {
 		return fail(http.StatusUnauthorized, "%v; ask for a new link, or mint a token with `stet token`", err)
 	}
+	return nil
+}
+
+// authorize may ask the access hook, so it comes after the subject's limits.
+func (a *API) authorize(route route, r *request) error {
 	// Not Level("*"), which the grant "**" would satisfy.
 	what, level := "*", r.claims.Grants["*"]
 	if strings.Contains(route.pattern, "{name}") {

@@ -25,6 +25,9 @@ func (a *API) handleWithinLimits(route route, r *request) error {
 	if err := a.server.PaceRequest(r.ctx, account, r.ContentLength); err != nil {
 		return err
 	}
+	if err := a.authorize(route, r); err != nil {
+		return err
+	}
 	r.Request = r.WithContext(context.WithValue(r.Context(), accountKey{}, account))
 	r.ctx = context.WithValue(r.ctx, accountKey{}, account)
 	return route.handle(a, r)

@@ -15,6 +15,8 @@ export class Renewal {
   #timer?: ReturnType<typeof setTimeout>;
   #asking = false;
   #stopped = false;
+  /** Whether the last attempt brought no token. */
+  #failed = false;
   /** Whether the service refuses something that a new token might allow. */
   #refused = false;
   /** When the present token should be renewed, and the earliest time for the next attempt. Unix milliseconds. */
@@ -36,6 +38,8 @@ export class Renewal {
   }
 
   setRefused(refused: boolean): void {
+    // A refusal shows that the network is back, so attempts that failed while it was away call for no pause.
+    if (refused && !this.#refused && this.#failed) this.#notBefore = 0;
     this.#refused = refused;
     this.#schedule();
   }
@@ -64,8 +68,10 @@ export class Renewal {
     });
     try {
       const token = await Promise.race([this.#getToken(), giveUp]);
+      this.#failed = false;
       if (!this.#stopped) this.#use(token);
     } catch (error) {
+      this.#failed = true;
       console.warn("stet: getToken failed, and will be called again:", error);
     }
     clearTimeout(this.#timer);
