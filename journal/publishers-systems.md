@@ -60,7 +60,8 @@ undelivered once a round, and a new owner reads the log and then that. The set i
 so it never has to give up. The price is repeated events after a takeover.
 
 `TestAReceiverHearsOfEveryChangeThoughTheOwnersAreKilled` edits 30 manuscripts while the receiver is down. It kills one
-store node or all three, at once or six rounds later. MUTATIONS
+store node or all three, at once or six rounds later. It fails if the outbox is not saved, and if a new owner does
+not read the log.
 
 ## Names and comments (c18659d)
 

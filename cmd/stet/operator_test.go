@@ -15,6 +15,7 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/hooks"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store/datanode"
 )
@@ -131,6 +132,8 @@ func TestTheDashboardAndAlertsUseOnlyMetricsThatExist(t *testing.T) {
 	defer node.Close()
 	others := prometheus.NewRegistry()
 	others.MustRegister(node, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	webhooks := hooks.NewWebhooks(nil, 0, nil)
+	others.MustRegister(webhooks.Calls, webhooks.Waiting, hooks.NewAccess(nil, 0, nil).Calls)
 	exists := map[string]bool{}
 	for _, family := range apitest.Must(prometheus.Gatherers{s.Servers[0].Metrics(), others}.Gather()) {
 		if family.Metric[0].Histogram != nil {

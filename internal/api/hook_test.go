@@ -17,9 +17,10 @@ import (
 	"github.com/stetsync/stet/internal/hooks"
 	"github.com/stetsync/stet/internal/lab/backend"
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
 )
 
-// startWithHook starts a site whose access hook allows nothing until the test says so.
+// startWithHook starts a site with webhooks, whose access hook allows nothing until the test says so.
 func startWithHook(t *testing.T, ttl time.Duration) (*apitest.Site, *backend.Backend) {
 	t.Parallel()
 	secretFile := filepath.Join(t.TempDir(), "secret")
@@ -31,7 +32,10 @@ func startWithHook(t *testing.T, ttl time.Duration) (*apitest.Site, *backend.Bac
 	t.Cleanup(web.Close)
 	s := apitest.New(t, 1)
 	s.Prepare = func(cfg *server.Config, access *api.Access) {
-		access.Hook = hooks.NewAccess(apitest.Must(hooks.NewEndpoint(web.URL, secretFile)), ttl, cfg.Logger)
+		endpoint := apitest.Must(hooks.NewEndpoint(web.URL, secretFile))
+		webhooks := hooks.NewWebhooks(endpoint, 10*time.Millisecond, cfg.Logger)
+		cfg.Outbox = func(savedIn store.Log) server.Outbox { return webhooks.Outbox(cfg.Store, savedIn) }
+		access.Hook = hooks.NewAccess(endpoint, ttl, cfg.Logger)
 		cfg.AskHook = access.Hook.Level
 	}
 	return s.Start(server.Config{KeepVersions: time.Hour}), b
@@ -180,4 +184,25 @@ func TestChangingTokensKeepsNoAnswerAboutTheLastPerson(t *testing.T) {
 	book := s.Synced(laptop, "book")
 	laptop.SetToken(s.Token("ben", nil))
 	awaitDenial(s, book)
+}
+
+func TestWebhooksTellOfCreationsImportsAndDeletions(t *testing.T) {
+	s, b := startWithHook(t, time.Hour)
+	var revision uint64
+	expect := func(kind string) {
+		t.Helper()
+		s.Eventually("there is a webhook "+kind, func() bool {
+			m := b.Latest("book")
+			return m.Type == kind && m.Data.Revision > revision
+		})
+		revision = b.Latest("book").Data.Revision
+	}
+	s.Do(201, s.Admin, "PUT", "manuscripts/book", "")
+	expect(hooks.ManuscriptChanged)
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content?format=markdown", "Words.")
+	expect(hooks.ManuscriptChanged)
+	s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
+	expect(hooks.ManuscriptDeleted)
+	s.Do(201, s.Admin, "PUT", "manuscripts/book", "")
+	expect(hooks.ManuscriptChanged)
 }
