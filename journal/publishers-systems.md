@@ -25,7 +25,7 @@ a wait of up to 25 days.
 
 One rule: no answer is used once the TTL has passed since it was asked for. Serving stale answers while the backend is
 down would keep people typing together, but then nobody could say when a revocation bites. Laptops lose nothing by
-waiting. Answers are renewed from half-time on, so an outage of up to 30 s goes unnoticed at the default of 2 minutes. By
+waiting. Answers are renewed from half-time on, so an outage of 15 to 30 s goes unnoticed at the default of 2 minutes. By
 arithmetic, 30,000 laptops with one book each ask 400 times a second.
 
 The relay holds a channel's first two messages until the answer comes. After that a keystroke passes one more map lookup.
