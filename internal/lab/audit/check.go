@@ -61,6 +61,9 @@ func check(events []Event) *verdict {
 		}
 	}
 	for name, own := range docs {
+		if len(own) == 1 && own["webhook"] != nil {
+			continue // only a probe has written in it
+		}
 		maps.Copy(own, shared)
 		m := newManuscript(v, name, own)
 		switch plan(shared["plan"]) {
