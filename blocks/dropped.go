@@ -15,7 +15,6 @@ const Dropped = "dropped"
 
 // WithoutDropped returns a text as it reads, and the patch that puts back what is hidden.
 func WithoutDropped(text delta.Delta) (shown, restore delta.Delta) {
-	isDropped := func(a delta.Attribute) bool { return a.Type == Dropped }
 	if !slices.ContainsFunc(text, func(op delta.Op) bool { return slices.ContainsFunc(op.Attributes, isDropped) }) {
 		return text, nil
 	}
@@ -32,6 +31,17 @@ func WithoutDropped(text delta.Delta) (shown, restore delta.Delta) {
 	}
 	return left.Delta(), back.Delta()
 }
+
+// Undropped returns a text in which all that is hidden shows again, as the suggestions that it was.
+func Undropped(text delta.Delta) delta.Delta {
+	var out delta.Builder
+	for _, op := range text {
+		out.Insert(op.Insert, slices.DeleteFunc(slices.Clone(op.Attributes), isDropped))
+	}
+	return out.Delta()
+}
+
+func isDropped(a delta.Attribute) bool { return a.Type == Dropped }
 
 // splitBlocks returns the ops of each block, with its marker as an op of its own.
 func splitBlocks(text delta.Delta) []delta.Delta {

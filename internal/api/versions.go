@@ -10,6 +10,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/convert/document"
@@ -166,7 +167,9 @@ func (h history) reading(id string, p purpose) (delta.Delta, error) {
 		if err != nil {
 			return nil, err
 		}
-		return read(state.Doc, p)
+		reading, err := read(state.Doc, p)
+		shown, _ := blocks.WithoutDropped(reading)
+		return shown, err
 	}
 	v, err := h.version(id)
 	if err != nil {
@@ -179,7 +182,12 @@ func (h history) reading(id string, p purpose) (delta.Delta, error) {
 	if err := affordable(piecesOf(reading), p); err != nil {
 		return nil, fail(http.StatusConflict, "the version is too heavily marked for a server to convert: %v", err)
 	}
-	return reading, nil
+	if v.Reason == versions.Deletion {
+		// The deletion may be that of text which verdicts had hidden, and then the version is there to bring it back.
+		return blocks.Undropped(reading), nil
+	}
+	shown, _ := blocks.WithoutDropped(reading)
+	return shown, nil
 }
 
 // storedHistory is history without the versions that the next cut would keep. It never loads the text.
@@ -427,7 +435,8 @@ func (a *API) restore(ctx context.Context, r *request, patchTo func(present delt
 	if err != nil {
 		return result, err
 	}
-	patch := patchTo(present)
+	shown, hidden := blocks.WithoutDropped(present)
+	patch := delta.Transform(hidden, patchTo(shown), false)
 	if len(patch) > 0 {
 		before, err := a.keepVersion(ctx, r, versions.Restore, present, v.Ledger())
 		if err != nil {

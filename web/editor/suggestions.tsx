@@ -6,6 +6,7 @@ import { useEffect, useLayoutEffect, useMemo, useRef, useState } from "preact/ho
 import type { Manuscript } from "../src/browser.js";
 import { colorOf, offsetAt, positionAt } from "../src/prosemirror/index.js";
 import { accept, reject, suggestionsIn, type Suggestion } from "../src/suggestions/index.js";
+import { reveal } from "./reveal.js";
 import { ago, Avatar, Icon, listen, Panel, plural, Tool, useRefresh } from "./ui.js";
 
 export type Review = ReturnType<typeof useSuggestions>;
@@ -21,16 +22,15 @@ export function useSuggestions(editor: Editor, doc: Manuscript, writer: () => st
         const types = patch.flatMap((op) => Object.keys(op.attributes ?? {}));
         if (seen.any || types.some((type) => /insertion|deletion|dropped/.test(type))) refresh();
       });
-      // Hidden text shows again if a co-editor's edit lands in it, whatever that edit is.
-      const remote = doc.on("change", ({ source }) => source !== "local" && refresh());
-      return [changed, remote, () => void editor.off("selectionUpdate", moved)];
+      return [changed, () => void editor.off("selectionUpdate", moved)];
     },
     [doc],
     200,
   );
   const all = useMemo(() => suggestionsIn(doc), [doc, version]);
   seen.any = all.length > 0;
-  const cursor = useMemo(() => offsetAt(editor.view, editor.state.selection.head), [version]);
+  const cursorNow = () => offsetAt(editor.view, editor.state.selection.head);
+  const cursor = useMemo(cursorNow, [version]);
   const current = all.findLast(({ from, to }) => from <= cursor && cursor <= to);
 
   // The mode outlasts a reload, or a copy editor would go on typing into the text without noticing.
@@ -51,8 +51,12 @@ export function useSuggestions(editor: Editor, doc: Manuscript, writer: () => st
     [editor],
   );
 
-  const show = (suggestion?: Suggestion) =>
-    suggestion && editor.chain().setTextSelection(positionAt(editor.view, suggestion.to)).focus().run();
+  const show = (suggestion?: Suggestion) => {
+    if (!suggestion) return;
+    const pos = positionAt(editor.view, suggestion.to);
+    reveal(editor, pos, pos);
+    editor.view.focus();
+  };
   return {
     doc,
     all,
@@ -60,8 +64,14 @@ export function useSuggestions(editor: Editor, doc: Manuscript, writer: () => st
     suggesting,
     toggle: () => setSuggesting(!suggesting),
     show,
-    showNext: () => show(all.find(({ from }) => from > cursor) ?? all[0]),
-    showPrevious: () => show(all.findLast(({ to }) => to < cursor) ?? all.at(-1)),
+    showNext() {
+      const [now, cursor] = [suggestionsIn(doc), cursorNow()];
+      show(now.find(({ from }) => from > cursor) ?? now[0]);
+    },
+    showPrevious() {
+      const [now, cursor] = [suggestionsIn(doc), cursorNow()];
+      show(now.findLast(({ to }) => to < cursor) ?? now.at(-1));
+    },
   };
 }
 
@@ -79,12 +89,16 @@ export function SuggestingSwitch({ review }: { review: Review }) {
   );
 }
 
-function Verdicts({ doc, suggestion }: { doc: Manuscript; suggestion: Suggestion }) {
+function Verdicts({ doc, suggestion, then }: { doc: Manuscript; suggestion: Suggestion; then?(): void }) {
   if (!doc.editable) return null;
+  const give = (verdict: typeof accept) => () => {
+    void verdict(doc, [suggestion]);
+    then?.();
+  };
   return (
     <>
-      <Tool icon={Check} label="Accept" class="accept" onClick={() => void accept(doc, [suggestion])} />
-      <Tool icon={X} label="Reject" class="reject" onClick={() => void reject(doc, [suggestion])} />
+      <Tool icon={Check} label="Accept" class="accept" onClick={give(accept)} />
+      <Tool icon={X} label="Reject" class="reject" onClick={give(reject)} />
     </>
   );
 }
@@ -104,7 +118,7 @@ function Wording({ suggestion: { author, inserted, deleted } }: { suggestion: Su
   );
 }
 
-/** It floats over the foot of the page while the cursor is in a suggestion. */
+/** It floats over the top of the page while the cursor is in a suggestion. */
 export function SuggestionBar({ review }: { review: Review }) {
   const { doc, current, all } = review;
   if (!current) return null;
@@ -112,7 +126,7 @@ export function SuggestionBar({ review }: { review: Review }) {
     <div class="suggestion-bar" role="group" aria-label="Suggestion at the cursor">
       <Avatar name={current.author} /> <b>{current.author}</b>
       <Wording suggestion={current} />
-      <Verdicts doc={doc} suggestion={current} />
+      <Verdicts doc={doc} suggestion={current} then={review.showNext} />
       <hr />
       <small>
         {all.indexOf(current) + 1} of {all.length}

@@ -29,6 +29,7 @@ import {
   Undo2,
   type IconNode,
 } from "lucide";
+import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { NodeSelection } from "prosemirror-state";
 import type { Manuscript } from "../src/browser.js";
@@ -114,7 +115,15 @@ export function onEditor(editor: Editor, listener: () => void): () => void {
   return () => void editor.off("transaction", listener);
 }
 
-export function Toolbar({ editor, doc, onComment }: { editor: Editor; doc: Manuscript; onComment(): void }) {
+interface Props {
+  editor: Editor;
+  doc: Manuscript;
+  onComment(): void;
+  /** They come first, for those who may edit. */
+  children: ComponentChildren;
+}
+
+export function Toolbar({ editor, doc, onComment, children }: Props) {
   useRefresh((refresh) => [onEditor(editor, refresh), doc.on("status", refresh)], [editor], 150);
   const [linking, setLinking] = useState(false);
   const [describing, setDescribing] = useState(false);
@@ -162,6 +171,8 @@ export function Toolbar({ editor, doc, onComment }: { editor: Editor; doc: Manus
   };
   return (
     <div class="toolbar" role="toolbar" aria-label="Formatting">
+      {children}
+      <hr />
       <Tool icon={Undo2} label="Undo" keys="Z" disabled={!doc.status.canUndo} onClick={() => doc.undo()} />
       <Tool icon={Redo2} label="Redo" keys="Shift+Z" disabled={!doc.status.canRedo} onClick={() => doc.redo()} />
       <hr />

@@ -151,7 +151,6 @@ function Open({
           <KeepOffline doc={doc} notes={notes} />
         </div>
         <Peers doc={doc} />
-        {doc.editable && <SuggestingSwitch review={review} />}
         <span class="with-count">
           <Tool icon={FileDiff} label="Suggestions" on={panel === "suggestions"} onClick={toggle("suggestions")} />
           {review.all.length > 0 && <i>{review.all.length}</i>}
@@ -164,7 +163,9 @@ function Open({
           Share
         </button>
       </header>
-      <Toolbar editor={editor} doc={doc} onComment={comments.start} />
+      <Toolbar editor={editor} doc={doc} onComment={comments.start}>
+        <SuggestingSwitch review={review} />
+      </Toolbar>
       <Notices doc={doc} notes={notes}>
         <UnsentBanners account={account} unsent={elsewhere} />
         <RecoveredBanner paragraphs={recovered} onReview={toggle("recovered")} />
@@ -172,11 +173,11 @@ function Open({
         {finding > 0 && <FindBar editor={editor} doc={doc} summons={finding} onClose={() => setFinding(0)} />}
       </Notices>
       <div class="scroller">
+        {panel !== "suggestions" && <SuggestionBar review={review} />}
         <div class="sheet">
           <div class="page" ref={page} />
           {panel !== "comments" && <Margin comments={comments} />}
         </div>
-        {panel !== "suggestions" && <SuggestionBar review={review} />}
       </div>
       {panel === "suggestions" && <SuggestionsPanel review={review} onClose={close} />}
       {panel === "comments" && <CommentsPanel comments={comments} onClose={close} />}

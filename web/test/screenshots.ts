@@ -69,7 +69,7 @@ await select(other, "night train");
 await other.keyboard.type("sleeper");
 await select(other, "tunnel", true);
 await other.keyboard.type(", at last,\nand then");
-await select(page, "gone lukewarm");
+await select(page, "of it");
 await page.keyboard.press("Backspace");
 await shoot(page, "suggestion");
 await press("Suggestions");

@@ -16,7 +16,7 @@ import { findSuggestions } from "../src/suggestions/find.js";
 import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index.js";
 import { sweep } from "../src/suggestions/sweep.js";
 import { StetExtension } from "../src/tiptap.js";
-import { Network, newDir, seeded, Server, sleep } from "./harness.js";
+import { eventually, Network, newDir, seeded, Server, sleep } from "./harness.js";
 import { editAtRandom, Generator, pick, seeds, type Random } from "./random.js";
 import { installDOM } from "./schemas.js";
 
@@ -221,6 +221,29 @@ test("changes from Word are settled in the editor, and the editor's go out to Wo
   await reject(back.docs[0], all(back.docs[0]));
   assert.equal(await back.reading(), "Text new|stays|End");
   await Promise.all([team.close(), back.close()]);
+});
+
+test("hidden text stays hidden through an import, and a version brings it back", async () => {
+  const team = await Team.open("files", 2, "One two.\nThree.");
+  const [ann, ben] = team.docs;
+  await suggest(ann, [{ retain: 3 }, { delete: 4 }], "Ann");
+  await team.meet();
+  const { id } = JSON.parse(await server.api("POST", "files", "/versions", JSON.stringify({ name: "before" })));
+  offline(1);
+  await accept(ann, all(ann));
+  await ann.saved();
+  const file = await server.api("GET", "files", "/content?format=markdown");
+  assert.match(file, /One\.\n\nThree\./);
+  await server.api("PUT", "files", "/content?format=markdown", file.replace("Three", "Four"));
+  await reject(ben, all(ben));
+  await eventually(async () => assert.equal(await team.reading(), "One two.|Four."));
+
+  await suggest(ann, [{ retain: 3 }, { delete: 4 }], "Ann");
+  await accept(ann, all(ann));
+  await team.meet();
+  await server.api("POST", "files", `/versions/${id}/restore`, "{}");
+  await eventually(async () => assert.equal(await team.reading(), "One[- two-].|Three."));
+  await team.close();
 });
 
 test("an editor without Tiptap suggests too", async () => {

@@ -31,6 +31,7 @@ const pieces = new WeakMap<Block, (Piece & { shownFrom: number })[]>();
 function piecesIn(block: Block) {
   return remember(pieces, block, () => {
     const found: (Piece & { shownFrom: number })[] = [];
+    if (!opsOf(block).some((op) => suggestionsOn(op).length > 0)) return found;
     let [at, shown] = [0, 0];
     const add = (op: Op) => {
       const n = count(op.insert!);
