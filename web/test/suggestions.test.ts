@@ -71,14 +71,14 @@ class Team {
   }
 
   /** Cuts, and waits until those who are online have confirmed that. Then they sweep. */
-  async cutAndSweep(present = this.docs) {
+  async cutAndSweep(present = this.docs, sweepers = present) {
     await Promise.all(present.map((doc) => doc.saved()));
     await server.cut(this.name);
     const { cut } = JSON.parse(await server.api("GET", this.name, ""));
     for (const doc of present) {
       while ((await doc.storage()).pins.find((pin) => pin.mine)!.cut < cut) await sleep(2);
     }
-    for (const doc of present) await doc.saved().then(() => sweep(doc));
+    for (const doc of sweepers) await doc.saved().then(() => sweep(doc));
   }
 
   /** Sweeps until no trace of a suggestion is left. */
@@ -167,6 +167,27 @@ test("a verdict takes no words that its giver did not see", async () => {
   await team.close();
 });
 
+test("dropped text that shows again for a moment can be kept in that moment", async () => {
+  const team = await Team.open("moment", 2, "Keep this.");
+  const [ann, ben] = team.docs;
+  for (const editor of team.editors.splice(0)) editor.destroy(); // they would sweep by themselves
+  await suggest(ann, [{ retain: 4 }, { delete: 5 }], "Ann");
+  await accept(ann, all(ann));
+  await team.cutAndSweep([ann]);
+  await team.meet();
+  await team.cutAndSweep(team.docs, []);
+  await ann.insert(6, "x", ann.delta(5, 6)[0].attributes);
+  await team.meet();
+  offline(1);
+  await reject(ben, all(ben));
+  await ann.delete(6, 1);
+  await team.cutAndSweep([ann]);
+  await team.meet();
+  await team.sweepClean();
+  assert.equal(ann.text(), "Keep this.");
+  await team.close();
+});
+
 test("a verdict can be undone, also once its text has been deleted", async () => {
   const team = await Team.open("undo", 2, "one two");
   const [ann, ben] = team.docs;
@@ -232,7 +253,7 @@ test("hidden text stays hidden through an import, and a version brings it back",
   offline(1);
   await accept(ann, all(ann));
   await ann.saved();
-  const file = await server.api("GET", "files", "/content?format=markdown");
+  const file = await server.api("GET", "files", "/content?format=markdown&with_version=true");
   assert.match(file, /One\.\n\nThree\./);
   await server.api("PUT", "files", "/content?format=markdown", file.replace("Three", "Four"));
   await reject(ben, all(ben));

@@ -17,6 +17,8 @@ export interface Block {
   readonly path: readonly Step[];
   readonly text: Delta;
   readonly textLength: number;
+  /** Whether any of it has the mark `dropped`. Few blocks do, and every keystroke asks. */
+  readonly hasDropped?: boolean;
 }
 
 /** The blocks that one container holds. */
@@ -92,11 +94,12 @@ const sameMarker = (a?: Attributes, b?: Attributes) => a === b || (!!a && !!b &&
 
 function makeBlock(marker: Attributes | undefined, line: Line): Block {
   const path = parsePath(marker?.in);
-  if (!line.style) return { marker, path, text: line.ops, textLength: line.length };
+  const hasDropped = !!marker?.dropped || line.ops.some((op) => op.attributes?.dropped);
+  if (!line.style) return { marker, path, text: line.ops, textLength: line.length, hasDropped };
   const text = line.ops.slice(0, -1);
   const last = line.ops.at(-1)!;
   if (last.insert !== "\n") text.push({ ...last, insert: last.insert!.slice(0, -1) });
-  return { marker, path, text, textLength: line.length - 1 };
+  return { marker, path, text, textLength: line.length - 1, hasDropped };
 }
 
 const entries = new WeakMap<Block, Entry>();

@@ -3,8 +3,9 @@
 // No command has to know of the mode. The editor makes each edit as usual, and the binding stores it as a suggestion
 // (suggestions/track.ts) and then shows the manuscript, in which the deleted text is back.
 
-import { Schema, type DOMOutputSpec, type MarkSpec, type NodeSpec } from "prosemirror-model";
-import { Plugin, PluginKey, Selection, type Command, type EditorState } from "prosemirror-state";
+import { Mark, Schema, type DOMOutputSpec, type MarkSpec, type NodeSpec, type ResolvedPos } from "prosemirror-model";
+import { Plugin, PluginKey, Selection, type Command, type EditorState, type Transaction } from "prosemirror-state";
+import { ReplaceStep } from "prosemirror-transform";
 import type { EditorView } from "prosemirror-view";
 import { opLength, type Delta } from "../delta.js";
 import { kinds, originNow, type Kind } from "../suggestions/marks.js";
@@ -27,6 +28,7 @@ export function suggestingPlugin(): Plugin {
   return new Plugin<string | undefined>({
     key,
     state: { init: () => undefined, apply: (tr, author) => (tr.getMeta(key) ?? { author }).author },
+    appendTransaction: markTyping,
     props: { handleDOMEvents: { compositionstart: prepareComposition } },
   });
 }
@@ -46,16 +48,32 @@ function prepareComposition(view: EditorView) {
     view.dispatch(tr.setSelection(Selection.near(doc.resolve(Math.min(from, doc.content.size)))));
   }
 
-  const { schema, selection, storedMarks, tr } = view.state;
+  const { selection, storedMarks, tr } = view.state;
   const inherited = storedMarks ?? selection.$from.marks();
-  let marks: typeof inherited = inherited.filter(({ type }) => !kinds.includes(type.name as Kind));
-  const { insertion } = schema.marks;
-  if (author !== undefined && insertion && selection.$from.parent.type.allowsMarkType(insertion)) {
-    const origin = originNow(author);
-    const own = selection.$from.nodeBefore?.marks.find((m) => m.type === insertion && m.attrs.author === origin.author);
-    marks = (own ?? insertion.create(origin)).addToSet(marks);
-  }
-  if (marks.length !== inherited.length || author !== undefined) view.dispatch(tr.setStoredMarks(marks));
+  const marks = marksForTyping(selection.$from, inherited, author);
+  if (!Mark.sameSet(marks, inherited)) view.dispatch(tr.setStoredMarks(marks));
+}
+
+/** The marks that the binding gives to text that is typed at some place. */
+function marksForTyping($at: ResolvedPos, inherited: readonly Mark[], author?: string): readonly Mark[] {
+  const marks = inherited.filter(({ type }) => !kinds.includes(type.name as Kind));
+  const { insertion } = $at.doc.type.schema.marks;
+  if (author === undefined || !insertion || !$at.parent.type.allowsMarkType(insertion)) return marks;
+  const origin = originNow(author);
+  const own = $at.nodeBefore?.marks.find(({ type, attrs }) => type === insertion && attrs.author === origin.author);
+  return (own ?? insertion.create(origin)).addToSet(marks);
+}
+
+/** Marks typed text at once. The binding would do the same, but the view would be updated twice for each key. */
+function markTyping([tr, ...others]: readonly Transaction[], _: EditorState, state: EditorState) {
+  const [author, [step, ...more]] = [suggestingAs(state), tr.steps];
+  if (author === undefined || others.length + more.length > 0 || tr.getMeta("addToHistory") === false) return null;
+  if (!(step instanceof ReplaceStep) || step.from !== step.to || step.slice.content.childCount !== 1) return null;
+  const typed = step.slice.content.firstChild!;
+  if (!typed.isText) return null;
+  const marks = marksForTyping(state.doc.resolve(step.from), typed.marks, author);
+  const [own] = marks.filter((mark) => !mark.isInSet(typed.marks));
+  return own ? state.tr.addMark(step.from, step.from + typed.nodeSize, own) : null;
 }
 
 /**

@@ -81,11 +81,11 @@ const runs = new WeakMap<Block, Run[]>();
 
 /** A block's runs in the order of their starts, with offsets from its own start. */
 export function runsIn(block: Block): Run[] {
+  if (!block.hasDropped) return [];
   return remember(runs, block, () => {
     const found: (Gap & { name: string; ops: Delta })[] = [];
-    const ops = opsOf(block);
     let at = 0;
-    for (const op of ops.some((op) => op.attributes?.dropped) ? ops : []) {
+    for (const op of opsOf(block)) {
       const end = at + count(op.insert!);
       for (const name of namesOf(op.attributes, "dropped")) {
         let run = found.findLast((run) => run.name === name && run.to === at);
@@ -149,7 +149,8 @@ function join(head: Block, tail: Block): Block {
 }
 
 /** Returns the blocks as they read, and what is hidden. A block that reads as it did last time is the same object. */
-export function hideDropped(stored: readonly Block[]): { blocks: Block[]; hidden: Hidden } {
+export function hideDropped(stored: readonly Block[]): { blocks: readonly Block[]; hidden: Hidden } {
+  if (!stored.some((block) => block.hasDropped)) return { blocks: stored, hidden: new Hidden([], false) };
   const blocks: Block[] = [];
   const all: Gap[] = [];
   let [start, hasLapsed] = [0, false];
