@@ -26,6 +26,11 @@ const (
 	memTableBytes = 8 << 20
 	memTables     = 4        // that may wait to be flushed; Pebble keeps one more write-ahead log than this for reuse
 	scrubRate     = 16 << 20 // bytes a second
+
+	// Each flush has keys of every group, so compacting it rewrites the whole level below. And most of what is written
+	// is trimmed within a minute. So many flushes are left to gather, which costs only the rare reads.
+	flushesPerCompaction = 16
+	baseLevelBytes       = 512 << 20
 )
 
 // A disk is a raftstore.Disk in a Pebble database.
@@ -47,7 +52,7 @@ func openDisk(base vfs.FS, dir string, log *slog.Logger, damaged func(error)) (d
 	d.options = &pebble.Options{
 		FS: d.files, Logger: pebbleLog{log}, FormatMajorVersion: pebble.FormatWALSyncChunks,
 		MemTableSize: memTableBytes, MemTableStopWritesThreshold: memTables, L0StopWritesThreshold: 100,
-		MaxManifestFileSize: 64 << 10,
+		MaxManifestFileSize: 64 << 10, L0CompactionThreshold: 2 * flushesPerCompaction, LBaseMaxBytes: baseLevelBytes,
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { damaged(info.Details) },
 			BackgroundError: func(err error) { log.Warn("a flush or compaction failed", "error", err) },
