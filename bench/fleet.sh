@@ -8,7 +8,7 @@ small=${SMALL:-8} lasts=${LASTS:-60} start=$(($(date +%s) + ${STAGE:-20}))
 dir=${KEEP:-$(mktemp -d "${TMPDIR:-/tmp}/stet-fleet.XXXXXX")}
 mkdir -p "$dir"
 declare -A pid
-trap 'for p in "${pid[@]}"; do pkill -CONT -s "$p"; done; kill "${pid[@]}"; wait; [ -n "${KEEP:-}" ] || rm -rf "$dir"' EXIT
+trap 'set +e; for p in "${pid[@]}"; do pkill -CONT -s "$p"; done; kill "${pid[@]}"; wait; [ -n "${KEEP:-}" ] || rm -rf "$dir"' EXIT
 "$stet" secret "$dir/secret" >&2
 hosts() { seq -s "${3:-,}" -f 127.0.1.%g "$1" "$2"; }
 options=(--stores "$(hosts 1 3)" --large "$(hosts 4 4)" --small "$(hosts 5 $((4 + small)))"

@@ -56,7 +56,7 @@ func (o *serverOptions) registerOwner(f *pflag.FlagSet) {
 	f.DurationVar(&o.PinLimit, "pin-limit", 0, "release any laptop's pin after this long a silence, so that its edits take the fallback (default: never)")
 	f.Float64Var(&o.CutShare, "cut-share", server.DefaultCutShare, "cut a busy manuscript when that frees this share of its snapshot")
 	f.IntVar(&o.CutMin, "cut-min", server.DefaultCutMin, "and at least this many bytes")
-	f.DurationVar(&o.Linger, "linger", server.DefaultLinger, "the least time between a partition's commits; up to four times that while they are small")
+	f.DurationVar(&o.Linger, "linger", server.DefaultLinger, "the least time between a partition's commits; up to three times that while they are small")
 	f.BoolVar(&o.LogCuts, "log-cuts", false, "log what each cut keeps")
 	o.publisher.registerOwner(f)
 }

@@ -29,7 +29,7 @@ func TestBeat(t *testing.T) {
 }
 
 func TestTheLingerFollowsTheRateOfEdits(t *testing.T) {
-	for rate, want := range map[uint64]time.Duration{0: 4, 200: 4, 300: 16, 4000: 16, 8000: 8, 16_000: 4, 100_000: 4} {
+	for rate, want := range map[uint64]time.Duration{0: 6, 200: 6, 300: 18, 3000: 18, 8000: 8, 16_000: 6, 100_000: 6} {
 		l := lingering{worth: worthCommitting}
 		l.count(rate)
 		if got := l.linger(time.Second, DefaultLinger); got != want*time.Millisecond {

@@ -12,17 +12,17 @@ const (
 )
 
 const (
-	lingerFactor  = 4                      // the longest linger, as a multiple of the least
+	lingerFactor  = 3                      // the longest linger, as a multiple of the least
 	measureEvery  = 250 * time.Millisecond // the rate of items
 	worthDelaying = 4                      // items that the longest linger must gather, or it is not worth its wait
 )
 
-// A lingering sets the time between batches from the rate of their items. For commits, with the default of 4 ms:
+// A lingering sets the time between batches from the rate of their items. For commits, with the default of 6 ms:
 //
-//	16,000 edits/s or more     4 ms   each commit is large enough anyway
+//	11,000 edits/s or more     6 ms   each commit is large enough anyway
 //	8,000                      8 ms
-//	from 250 to 4,000         16 ms   or commits would cost several times what their edits do
-//	fewer                      4 ms   there is little to gather, and little to save
+//	from 220 to 3,500         18 ms   or commits would cost several times what their edits do
+//	fewer                      6 ms   there is little to gather, and little to save
 type lingering struct {
 	worth float64 // items in a batch
 

@@ -102,7 +102,7 @@ const (
 	DefaultSettle      = 2 * time.Minute
 	DefaultCutShare    = 0.2
 	DefaultCutMin      = 16 << 10
-	DefaultLinger      = 4 * time.Millisecond
+	DefaultLinger      = 6 * time.Millisecond
 
 	DefaultWriteInterval = 8 * time.Millisecond
 )
