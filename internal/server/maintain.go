@@ -42,6 +42,19 @@ const (
 // errDiverged means that a manuscript's file and its owner's log are not the same history.
 var errDiverged = errors.New("the manuscript's file does not match its log")
 
+// maintainAll is a tick's work, and edits wait for it. A manuscript that everybody has left stays in memory until its
+// next cut, and after an import those are most. Nobody is waiting for them, so they are visited eight times in a round.
+func (p *partition) maintainAll(now time.Duration) {
+	p.ticks++
+	oneIn := max(1, int(p.roundLength()/8/p.tickLength()))
+	for i, m := range p.list {
+		deserted := len(m.sessions) == 0 && m.flushed == m.saved
+		if !deserted || (p.ticks+i)%oneIn == 0 {
+			m.maintain(now)
+		}
+	}
+}
+
 // maintain starts whatever is due. It is called at each tick, and after each commit that the manuscript was in.
 func (m *manuscript) maintain(now time.Duration) {
 	if m.owner == nil {

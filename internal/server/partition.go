@@ -53,6 +53,7 @@ type partition struct {
 	backlog        int         // bytes that laptops have sent, and that no commit has taken
 	jobs           int         // under way
 	cursor         int         // in the list, for maintainSome
+	ticks          int         // so far, for maintainAll
 	toRead, toPush line        // laptops with a backlog
 	held           int         // bytes that wait in those
 
@@ -324,8 +325,12 @@ func (p *partition) append(end store.Pos, notes []byte) (first, _ store.Pos, err
 // nextTick returns the first tick after t. All of a server's partitions tick together, so the files that they then
 // write share the store's syncs.
 func (p *partition) nextTick(t time.Duration) time.Duration {
-	every := max(time.Millisecond, min(2*tick, p.roundLength()/4))
+	every := p.tickLength()
 	return t - t%every + every
+}
+
+func (p *partition) tickLength() time.Duration {
+	return max(time.Millisecond, min(2*tick, p.roundLength()/4))
 }
 
 func (p *partition) tick() {
@@ -334,17 +339,15 @@ func (p *partition) tick() {
 	if p.phase == stopped {
 		return
 	}
-	now, done := p.server.env.Now(), true
+	now := p.server.env.Now()
 	p.server.env.After(p.nextTick(now)-now, p.tick)
 	p.watchRecovery(now)
-	for _, m := range p.list {
-		m.maintain(now)
-		done = done && m.doneWithRound()
-	}
+	p.maintainAll(now)
 	if !p.committer && now-p.checked >= checkEvery {
 		p.checkEnd()
 	}
-	if done && !p.round.ending && (now-p.round.started >= p.roundLength() || p.hurried()) {
+	due := now-p.round.started >= p.roundLength() || p.hurried()
+	if due && !p.round.ending && p.doneWithRound() {
 		p.endRound()
 	}
 }

@@ -61,6 +61,10 @@ func (m *manuscript) hasTurn(now time.Duration) bool {
 	return now >= m.round.turnAt || m.partition.hurried()
 }
 
+func (p *partition) doneWithRound() bool {
+	return !slices.ContainsFunc(p.list, func(m *manuscript) bool { return !m.doneWithRound() })
+}
+
 // doneWithRound reports whether the manuscript can do without the records from before the round.
 func (m *manuscript) doneWithRound() bool {
 	if m.owner == nil {
