@@ -39,6 +39,7 @@ sleep 1
 rm -rf "$WORK/pids" "$WORK/store"
 ulimit -n "$(ulimit -Hn)"
 background counters
+place "$LOADS" >/dev/null || echo 250000 >/proc/$$/timerslack_ns # as the units in deploy/systemd do
 
 # shellcheck disable=SC2086
 if index=$(place "$STORES"); then

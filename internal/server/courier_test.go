@@ -36,6 +36,39 @@ func TestTheWriteIntervalFollowsCongestion(t *testing.T) {
 	}
 }
 
+// A network that overflows at any interval under 100 ms, unless there is little to send.
+func TestAnOverloadedServerStopsTrying(t *testing.T) {
+	control, now := &newCourier(DefaultWriteInterval).congestion, time.Duration(0)
+	run := func(length time.Duration, messages int64) (overflows int) {
+		for end := now + length; now < end; {
+			var queued time.Duration
+			overflowing := messages > 1000 && control.interval < 100*time.Millisecond
+			if overflowing {
+				queued = 200 * time.Millisecond
+				overflows++
+			}
+			control.queueDelay = func() time.Duration { return queued }
+			control.messages.Add(messages)
+			for range leastLosses {
+				control.observe(overflowing)
+			}
+			now += adjustEvery
+			control.currentInterval(now)
+		}
+		return overflows
+	}
+	run(adjustEvery, 3000)
+	if run(recoverWithin, 1000); control.interval != DefaultWriteInterval {
+		t.Errorf("after a single overflow, the interval stays at %v", control.interval)
+	}
+	if overflows := run(time.Minute, 3000); overflows > 2 {
+		t.Errorf("the queue overflowed %d times in a minute", overflows)
+	}
+	if run(3*time.Second, 1000); control.interval != DefaultWriteInterval {
+		t.Errorf("after the overload, the interval stays at %v", control.interval)
+	}
+}
+
 func TestOnlyWritesThatAreDueGoInARound(t *testing.T) {
 	now := realNow()
 	quiet, busy := new(socket), new(socket)

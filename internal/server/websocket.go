@@ -66,6 +66,9 @@ const largeWrite = 16 << 10
 func (c *socket) Send(msg []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.sampled {
+		c.server.courier.congestion.messages.Add(1)
+	}
 	if len(c.out)+len(msg) > largeWrite {
 		c.flush()
 		c.write(msg)
