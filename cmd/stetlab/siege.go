@@ -143,7 +143,9 @@ func measureSiege(cmd *cobra.Command, info cluster.Info, name string, lasts time
 			"--token", token("eve"), "--book", attacked.Name(), "--for", lasts.String()).CombinedOutput()
 	}()
 	during, err := bystander.Work(ctx, ended)
-	if err := errors.Join(err, errAttack); err != nil {
+	if errAttack != nil {
+		return fmt.Errorf("the attack: %w: %s", errAttack, achieved)
+	} else if err != nil {
 		return err
 	}
 	opens, err := timeOpening(ctx, filepath.Join(dir, "ben"), client.Options{Servers: info.Servers, Token: token("ben"), MarkLimit: text.UsualMarkLimit}, attacked.Name())

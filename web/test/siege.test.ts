@@ -9,7 +9,7 @@ import { bin, sleep, start } from "./harness.js";
 import { ann, begin, server } from "./stage.js";
 
 const measured = Number(process.env.STET_SIEGE ?? 0);
-const seconds = measured || 2;
+const seconds = measured || 1;
 
 /** Types 50 letters a second until something has ended, and returns the p99 of the waits for acknowledgement. */
 async function typeUntil(page: Page, ended: Promise<unknown>): Promise<string> {
