@@ -113,6 +113,9 @@ func (m *manuscript) call(c call) {
 	case c.op == Cut:
 		c.done, c.seal = true, l.Index+1
 		m.cuts.requested, m.clean = true, false
+		if m.cuts.trouble == "" {
+			m.cuts.notBefore = 0 // somebody is waiting, so a book that is merely slow does not rest first
+		}
 	case c.op == Retire:
 		c.done = m.owner.Retire(c.id)
 	case c.op == Erase || c.op == Reset:

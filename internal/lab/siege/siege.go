@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/text"
@@ -62,7 +63,8 @@ func (a Attack) Run(ctx context.Context, t Target) (out Outcome, err error) {
 	if refusal, ok := err.(*protocol.Refusal); ok {
 		out.Refusal, err = refusal, nil
 	}
-	if ctx.Err() != nil {
+	// A dial can notice the deadline before its context does.
+	if deadline, ok := ctx.Deadline(); ctx.Err() != nil || ok && time.Now().After(deadline) {
 		err = nil
 	}
 	return out, err
