@@ -5,8 +5,8 @@ numbers only where another project has built them.
 
 **The problem.** At ef7d407 a paragraph's style sat on the line break that *closed* it, as in Quill, and the binding had a
 list of the names that it knew. Enter at the end of a line gives that break to the new paragraph, so Ann's heading landed
-on Ben's prose. Whatever was not on the list was deleted: a table became `YearCopies18152001816`. `web/test/content.test.ts`
-has both cases.
+on Ben's prose. Whatever was not on the list was deleted: a table became `YearCopies18152001816`. The five tests of these
+cases in `web/test/content.test.ts` fail there.
 
 ## Three ways to store a tree
 

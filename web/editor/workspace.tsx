@@ -15,6 +15,7 @@ import { Files } from "./files.js";
 import { FindBar } from "./find.js";
 import { Foot, OutlinePanel } from "./outline.js";
 import { RecoveredBanner, RecoveredPanel, useRecovered } from "./recovered.js";
+import { panelCoversText } from "./reveal.js";
 import { fillSample, sampleName } from "./sample.js";
 import { Share } from "./share.js";
 import { KeepOffline, Notices, StatusPill } from "./status.js";
@@ -141,6 +142,10 @@ function Open({
   const toggle = (which: typeof panel) => () => setPanel(panel === which ? undefined : which);
   const elsewhere = unsent?.filter((entry) => entry.subject !== account.subject || entry.name !== name);
   const close = () => setPanel(undefined);
+  const find = () => {
+    if (panelCoversText()) close();
+    setFinding((n) => n + 1);
+  };
   return (
     <main class={`workspace ${panel && panel !== "share" && panel !== "files" ? "with-panel" : ""}`}>
       <header class="bar">
@@ -183,7 +188,7 @@ function Open({
       {panel === "comments" && <CommentsPanel comments={comments} onClose={close} />}
       {panel === "storage" && <StoragePanel doc={doc} account={account} stet={stet} notes={notes} onClose={close} />}
       {panel === "recovered" && <RecoveredPanel doc={doc} paragraphs={recovered} editor={editor} onClose={close} />}
-      <Foot editor={editor} onOutline={toggle("outline")} onFind={() => setFinding((n) => n + 1)} />
+      <Foot editor={editor} onOutline={toggle("outline")} onFind={find} />
       {panel === "outline" && <OutlinePanel editor={editor} onClose={close} />}
       {panel === "away" && <AwayPanel doc={doc} editor={editor} report={missed} onClose={close} />}
       {panel === "versions" && <Versions doc={doc} account={account} onClose={close} />}

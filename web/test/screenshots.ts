@@ -80,6 +80,28 @@ await page.emulateMedia({ colorScheme: "light" });
 await page.getByRole("button", { name: "Reject all" }).click();
 for (const each of [page, other]) await each.getByRole("button", { name: "Suggest", exact: true }).click();
 
+// Marian moves some words that Tom is changing offline.
+tom.network.online = false;
+await select(other, "lighthouse");
+await other.keyboard.type("bee");
+await select(page, "a lighthouse keeper");
+await page.keyboard.press("Control+x");
+await select(page, "tunnel", true);
+await page.keyboard.press("Control+v");
+await page.evaluate(() => doc.saved());
+tom.network.online = true;
+await other.getByRole("button", { name: "See what changed" }).click();
+await shoot(other, "away");
+await other.getByRole("button", { name: "Dismiss all" }).click();
+await press("Close");
+await press("Find");
+await page.getByPlaceholder("Find").fill("the");
+await shoot(page, "find");
+await press("Close find");
+await press("Outline");
+await shoot(page, "outline");
+await press("Close");
+
 // Tom goes away, while drafts are written and thrown out.
 tom.network.online = false;
 await select(other, "tunnel", true);
