@@ -50,7 +50,7 @@ lint:
 	go tool staticcheck ./...
 	GOOS=js GOARCH=wasm go vet ./web/wasm
 
-# The long runs; docs/testing.md says what each shows and how long it takes.
+# The long runs; CONTRIBUTING.md says what each shows and how long it takes.
 histories:
 	GOGC=1000 go test ./internal/lab/player -v -timeout 0 -run RandomHistories -histories 1000000
 	GOGC=1000 go test ./internal/lab/player -v -timeout 0 -run RandomDisasters -histories 100000
@@ -87,7 +87,7 @@ fuzz:
 	done
 
 # The main job on 3 stores and 4 servers: as much of the standard load as one machine of 32 cores carries.
-# docs/load.md explains it. Change none of these defaults, or results can no longer be compared.
+# bench/load.md explains it. Change none of these defaults, or results can no longer be compared.
 RATE ?= 20000
 LAPTOPS ?= 7500
 DOCS ?= 2500

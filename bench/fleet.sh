@@ -1,7 +1,7 @@
 #!/bin/bash
 # Runs a small fleet on this machine, each host on its own loopback address, while hosts are paused and killed.
 # Options go to stetlab fleet. SMALL, LASTS, STAGE and PORT change its size, its times in seconds and its ports, and KEEP
-# names a directory that is not removed. It needs Linux. docs/fleet.md has the same on many machines.
+# names a directory that is not removed. It needs Linux. bench/fleet.md has the same on many machines.
 set -eu
 stet=${STET:-$(dirname "$0")/../bin/stet}
 small=${SMALL:-8} lasts=${LASTS:-60} start=$(($(date +%s) + ${STAGE:-20}))

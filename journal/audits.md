@@ -88,7 +88,7 @@ ran side by side on one machine of 32 cores, and `make trials` after them, with 
 | `make trials SEED=12` | 17 | 311,431 and 155,835 | 5,592 | a server 1,325 ms of 2,000; the leader 1,227 of 3,000; a follower 372 | passed |
 
 Four edits that were not yet acknowledged died with their laptops in `make chaos`, as they may. These runs had 3,000 edits/s
-or fewer and no power cut, so they do not repeat [those on separate machines](../docs/results/faults.md), which are of older commits.
+or fewer and no power cut, so they do not repeat [those on separate machines](results/faults.md), which are of older commits.
 
 ## Changed tests
 

@@ -4,7 +4,7 @@ The targets are 2 s to open, and 30 ms at p99 from a key to its paint. `make ben
 
 **Every figure here is from a 32-core machine that was shared and overloaded** (the load average is given), with
 Chromium drawing in software. Variants were therefore run side by side, and compared by the page thread's processor time
-for each key (`cpu`) as well as by the waits. [The final figures](../docs/browser-performance.md) are from a calmer hour.
+for each key (`cpu`) as well as by the waits. [The final figures](results/browser-performance.md) are from a calmer hour.
 
 ## Where the time goes
 

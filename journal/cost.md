@@ -56,5 +56,5 @@ all take a message to be one record; and holding back an author's receipt, which
 
 ## What is left
 
-[The target is missed](../docs/results/one-machine.md#against-yjs-on-hocuspocus). An edit costs the server 45 to 60 µs, more than half of it in the kernel,
+[The target is missed](results/one-machine.md#against-yjs-on-hocuspocus). An edit costs the server 45 to 60 µs, more than half of it in the kernel,
 so 28,000 a second would leave the stores almost nothing of two cores. Sixteen partitions still cost about half a core more than one.

@@ -1,7 +1,7 @@
 # What the fault tests found
 
 No run lost, doubled, refused or misread an edit. Every failure was one of time, and most showed only on
-separate machines. [The results](../docs/results/faults.md) describe those machines and list every trial. Runs 2 to 4
+separate machines. [The results](results/faults.md) describe those machines and list every trial. Runs 2 to 4
 each began with the faults of the run before, at the same times, under the same load, on the same machines. Runs 6 to 8
 had servers of 4 cores in place of 2.
 
@@ -107,7 +107,7 @@ Once in run 7, edits waited 1,033 ms just after a server had returned. That was 
 Four reports of slow recovery had their causes in the laptop's timers, which the Go and JavaScript clients share. All that follows was
 measured on one machine, which other work kept at a load average of 50 to 200. "Before" is de8179b.
 
-**After a partition.** On [100 machines](../docs/results/fleet-100.md), laptops took up to 16 s to save once it had healed. The proxies cannot
+**After a partition.** On [100 machines](results/fleet-100.md), laptops took up to 16 s to save once it had healed. The proxies cannot
 show this, so `bench/partition.sh` drops real packets between network namespaces. It showed 7 s, not 16. Three waits add up:
 
 - A dial's patience doubled to 20 s, in which TCP sends its SYN ever more seldom. It now stops at 5 s. One dial in 13 still gets 20 s,

@@ -25,7 +25,7 @@ laptops to one-core neighbours.
 
 ## Five minutes of typing do not tell `pinned` from `settled`
 
-The trials here kept their files in memory, to spare a shared disk; [the result](../docs/results/absent.md) did not.
+The trials here kept their files in memory, to spare a shared disk; [the result](results/absent.md) did not.
 
 We expected the standard workload to. On one machine, with a laptop away from each of 150 manuscripts and 1,200 edits/s for
 200 s, the manuscripts' files came to 1.45 MB under `pinned` and 1.66 under `settled`: a byte for each edit. The stores' disks held
@@ -76,7 +76,7 @@ The start is chosen after the stage, and no longer guessed before it.
 
 ## 100 machines
 
-All [three runs](../docs/results/fleet-100.md) passed, for 41 core-hours.
+All [three runs](results/fleet-100.md) passed, for 41 core-hours.
 
 - **One broken link started a fight.** After a partition was healed, one server still could not reach one store node. Those who polled that
   node took its partitions, and the others gave it more: one server lost 27 in a minute. Nothing was lost, as each takeover is fenced. Listeners now
@@ -87,7 +87,7 @@ All [three runs](../docs/results/fleet-100.md) passed, for 41 core-hours.
 - We had feared the stage and the check. For 100,000 manuscripts they took a minute and 6 s.
 
 We tried a manuscript of 250,000 marks, cut as fast as it would go, to put beside the fleet. Each cut held a server's core for 0.6 s, so 200 of
-them would have starved its other manuscripts. They later had [a fleet of their own](../docs/results/fleet.md#roots-with-250000-marks).
+them would have starved its other manuscripts. They later had [a fleet of their own](results/fleet.md#roots-with-250000-marks).
 
 ## 1,000 machines: refused
 
@@ -103,7 +103,7 @@ Each answer said to try again later, with fewer. Nothing between 250 and 500 was
 ## 250 machines
 
 We kept the 1,200 servers, the 30,000 laptops and the rate, and put four times as many on each small machine. The first run, of ten minutes,
-[passed](../docs/results/fleet.md), so there is no failed run to tell of.
+[passed](results/fleet.md), so there is no failed run to tell of.
 
 - We expected a median of 45 ms, as in the rehearsal with all the manuscripts, and got 25. That had four owners, and this twenty.
 - We feared that a failover would stall for seconds, as a thousand relays dialed the new owner. On machines that were not hit, the longest save beside an owner's failure was 1.5 to 3.6 s.

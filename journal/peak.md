@@ -1,6 +1,6 @@
 # The peak on separate machines
 
-[The results](../docs/performance.md) have the machines and the commands.
+[The results](results/performance.md) have the machines and the commands.
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 In a run of twenty minutes the roots of 100 manuscripts went from 225 to 963, and were still rising. That could have been one of the
 three failures that Stet exists to avoid. It was not, and nothing about what a cut keeps was changed. The figures are in
-[the results](../docs/results/absent.md).
+[the results](results/absent.md).
 
 ## The bound
 

@@ -39,7 +39,7 @@ Huge pages saved 2% of the load's CPU, which is within the noise, so they went. 
 One burst of 150 to 400 ms in each run, on the crowded manuscript alone, which has 65% of the samples. It fits that manuscript's
 cut, and decides whether p99 is 42 or 55. In a profile, 46% of a cut is its digest and the rest the copy, and the indexes that the
 next edits rebuild add a quarter. The digest could be taken off the path of edits, at the price of a second copy of the state. I did
-not build that, and a snapshot is also still taken under the laptop's lock. [The results](../docs/results/one-machine.md).
+not build that, and a snapshot is also still taken under the laptop's lock. [The results](results/one-machine.md).
 Later, [cuts moved to the background](cuts-without-a-pause.md).
 
 ## Fewer, larger commits on two cores

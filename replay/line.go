@@ -14,7 +14,7 @@ import (
 	"github.com/stetsync/stet/internal/jsonl"
 )
 
-// A Line is one line of a history: an edit or a cut. docs/workloads.md describes the format.
+// A Line is one line of a history: an edit or a cut. bench/workloads.md describes the format.
 type Line struct {
 	Doc string `json:"doc"`
 	Op  string `json:"op"` // insert, delete, mark or cut

@@ -1,5 +1,5 @@
 // Command engine measures package text on a made-up manuscript, and checks each reading against the replay.
-// docs/engine-performance.md explains the figures.
+// docs/results.md explains the figures.
 //
 //	go run ./bench/engine [flags] speed   # applying, opening, cutting and merging a backlog; beside -peers, if any
 //	go run ./bench/engine [flags] size    # snapshots over the history, with and without a laptop away

@@ -1,6 +1,6 @@
 // The timed script that both systems play: small and middling manuscripts with one to five writers, who type single
 // keystrokes at 80,000 edits a second for each 30,000 laptops. Its sizes and its mix of edits are those of the standard
-// load in docs/load.md. It leaves out the full-size manuscripts and the crowds, which cost Yjs far more than Stet.
+// load in bench/load.md. It leaves out the full-size manuscripts and the crowds, which cost Yjs far more than Stet.
 const editsPerLaptop = 80_000 / 30_000;
 const words = "the of light and rays which in a by that colours is be to glass as from prism are or it refracted red".split(" ");
 

@@ -23,7 +23,7 @@ func init() {
 		Use:   "fleet",
 		Short: "Run one machine's share of a load test on many machines",
 		Long: "Run one machine's share of a load test: its store node or its servers, and its laptops. Give every machine the same\n" +
-			"options but for --self. It runs until it is stopped; after a power loss, run it again. See docs/fleet.md.",
+			"options but for --self. It runs until it is stopped; after a power loss, run it again. See bench/fleet.md.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if os.Getenv("GOGC") == "" {

@@ -20,7 +20,7 @@ func init() {
 		Use:   "footprint",
 		Short: "Play whole books through a cluster on this machine, and measure its disks",
 		Long: "Play the histories that stetlab book makes, several at once, through a fresh cluster on this machine. Write the\n" +
-			"size of the stores' and the laptops' files each second, and check every manuscript. See docs/load.md.",
+			"size of the stores' and the laptops' files each second, and check every manuscript. See bench/load.md.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := o.findCluster(cmd); err != nil {

@@ -43,7 +43,7 @@ var loadCmd = &cobra.Command{
 	Short: "Drive a cluster with real laptops, time them, and check every manuscript",
 	Long: "Play a timed script, or the built-in workload, with laptops that have real disks and connections. Then check every\n" +
 		"manuscript against the never-compacted replay of what they recorded. The last line printed is the result, and the\n" +
-		"exit status is 1 if a promise was broken. See docs/load.md.",
+		"exit status is 1 if a promise was broken. See bench/load.md.",
 	Example: "  stetlab load --cluster /tmp/stet/cluster.json --laptops 3000 --docs 1000 --rate 8000 --duration 1m",
 	Args:    cobra.NoArgs,
 }

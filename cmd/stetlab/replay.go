@@ -22,7 +22,7 @@ func init() {
 		Use:   "replay SCRIPT",
 		Short: "Play a stepped script through the real protocol and encodings",
 		Long: `Replay plays a stepped script ("-" is standard input) on laptops and a service in one process, and prints a JSON
-line for each read and stats step. The same script always gives the same output. See docs/workloads.md.`,
+line for each read and stats step. The same script always gives the same output. See bench/workloads.md.`,
 		Example: "  stetlab book --scale 0.1 | stetlab replay - --history history.jsonl | stetlab verify --history history.jsonl",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(cmd *cobra.Command, args []string) error { return o.play(cmd, args[0]) },

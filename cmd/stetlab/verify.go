@@ -19,7 +19,7 @@ func init() {
 		Use:   "verify --history FILE [READS]",
 		Short: "Check readings against a never-compacted replay of their history",
 		Long: `Verify replays a history without ever compacting it, and checks each read line that a player printed against
-the replay of the edits that its reader held. READS is a file, or standard input. See docs/workloads.md.`,
+the replay of the edits that its reader held. READS is a file, or standard input. See bench/workloads.md.`,
 		Example: "  stetlab replay script.jsonl --history history.jsonl > reads.jsonl\n  stetlab verify --history history.jsonl reads.jsonl",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

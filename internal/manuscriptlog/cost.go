@@ -6,7 +6,7 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
-// What the parts of an entry may cost a replica. docs/results/costs.md has the measurements behind them.
+// What the parts of an entry may cost a replica. bench/costs measures them.
 const (
 	entryCost   = 2 * time.Microsecond
 	editCost    = 3 * time.Microsecond

@@ -1,4 +1,4 @@
-// Package book makes up the editing history of one book, as a stepped script (see docs/workloads.md).
+// Package book makes up the editing history of one book, as a stepped script (see bench/workloads.md).
 //
 // Five laptops take turns. Each syncs before and after its turn, so every position is exact. The text grows to full
 // length in the first fifth of the history and is then revised at a steady length.

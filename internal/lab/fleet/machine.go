@@ -1,5 +1,5 @@
 // Package fleet plays the built-in workload on many machines. Each runs its own nodes and laptops, and leaves a small
-// summary; those merge into one verdict. docs/fleet.md describes it.
+// summary; those merge into one verdict. bench/fleet.md describes it.
 package fleet
 
 import (

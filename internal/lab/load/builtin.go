@@ -15,7 +15,7 @@ import (
 	"github.com/stetsync/stet/internal/lab/script"
 )
 
-// Builtin is the built-in workload. docs/load.md describes it. The zero value of an option turns it off.
+// Builtin is the built-in workload. bench/load.md describes it. The zero value of an option turns it off.
 type Builtin struct {
 	Prefix   string // of every manuscript's name
 	Seed     uint64

@@ -66,7 +66,7 @@ func TestRetypingReplacesTheTextAndKeepsEveryMark(t *testing.T) {
 	}
 }
 
-// The manuscripts and their shares of the typing are those of the twenty minutes in docs/results/absent.md. The
+// The manuscripts and their shares of the typing are those of the twenty minutes in journal/results/absent.md. The
 // full-size one is not aged, and no writer is ever offline.
 func TestRootsLevelOffOnceTheAbsentLaptopsTextIsGone(t *testing.T) {
 	if *rootEdits == 0 {

@@ -1,5 +1,5 @@
 // Package load drives a cluster with real laptops, times them, and checks every manuscript against the
-// never-compacted replay of what they recorded. docs/load.md describes it.
+// never-compacted replay of what they recorded. bench/load.md describes it.
 package load
 
 import (

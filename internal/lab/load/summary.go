@@ -12,7 +12,7 @@ import (
 	"slices"
 )
 
-// A wait is one of the things that are timed. docs/load.md defines each.
+// A wait is one of the things that are timed. bench/load.md defines each.
 type wait int
 
 const (

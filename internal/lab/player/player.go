@@ -1,8 +1,8 @@
 // Package player plays stepped scripts through the real protocol, with every message and every disk as bytes.
-// docs/workloads.md says what each step does.
+// bench/workloads.md says what each step does.
 //
 // Its tests are the proof that compaction never changes a reading: random and enumerated histories, and the stories
-// in testdata, are played here and judged by package replay. docs/testing.md describes them.
+// in testdata, are played here and judged by package replay. CONTRIBUTING.md describes them.
 package player
 
 import (

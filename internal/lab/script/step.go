@@ -1,5 +1,5 @@
 // Package script reads and writes workload scripts, and the lines that their players print.
-// docs/workloads.md describes the formats.
+// bench/workloads.md describes the formats.
 package script
 
 import (

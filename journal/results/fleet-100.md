@@ -1,6 +1,6 @@
 # A fleet of 100 machines
 
-**In three runs with faults, nothing was lost, wrong, doubled or refused.** Each is one run of [`stetlab fleet`](../fleet.md), at ccfd791, with
+**In three runs with faults, nothing was lost, wrong, doubled or refused.** Each is one run of [`stetlab fleet`](../../bench/fleet.md), at ccfd791, with
 120 servers; [the result lines](fleet-100/results.jsonl) are in the order below. The machines were virtual, 2 ms apart, with 128 cores in all: 3 stores
 and 4 owners of 4, one of 8 for the crowd, and 92 of 1. Their speeds vary, by up to 2 times, and their tunnels take about as much as a server does.
 
@@ -10,7 +10,7 @@ and 4 owners of 4, one of 8 for the crowd, and 92 of 1. Their speeds vary, by up
 | the same, `settled` | 3,000 + 1,000 | 1,000, 10,000 | 8,000 | 240 | 12 | 1,909,929 | 309,023 | 21 |
 | all the manuscripts, `pinned` | 10,400 + 10,000 | 10,000, 100,000 | 20,000 | 100 | 3 | 1,998,785 | 938,697 | 39 |
 
-In the third, each store node wrote about 40 MB/s, and [the cuts fell behind](../../journal/fleet.md#100-machines).
+In the third, each store node wrote about 40 MB/s, and [the cuts fell behind](../fleet.md#100-machines).
 
 ## Stored bytes
 
@@ -76,4 +76,4 @@ The start was announced 1.5 s late, which is the p99 without faults; over the ne
 
 **Laptops that had been cut off took up to 16 s after the healing to save.** Their waits are the 31 s without faults, and the 36 s on machines not
 hit. The machines' network also lost some links after the second partition, and five machines that no fault was aimed at stalled for 4 to 9 s. On the other 74,
-no save took 2 s. Laptops have [since been made](../../journal/faults.md#coming-back) to return within 3.6 s, as measured on one machine.
+no save took 2 s. Laptops have [since been made](../faults.md#coming-back) to return within 3.6 s, as measured on one machine.

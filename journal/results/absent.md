@@ -8,8 +8,8 @@ is gone, roots stop and slowly fall, and bytes stay within a few percent. This t
 
 ## 250,000 marks through 200 cuts, on the service
 
-Four manuscripts of 600,000 characters, each with 250,000 visible marks and a laptop away throughout, on a [fleet](../fleet.md) of 10
-hosts on the one machine, at 3f78f1d. Twelve writers keep [retyping](../load.md#the-built-in-workload) passages and laying their marks again, so
+Four manuscripts of 600,000 characters, each with 250,000 visible marks and a laptop away throughout, on a [fleet](../../bench/fleet.md) of 10
+hosts on the one machine, at 3f78f1d. Twelve writers keep [retyping](../../bench/load.md#the-built-in-workload) passages and laying their marks again, so
 that in 30 minutes each mark loses its anchors about 15 times. Laptops, an owner and a store node were killed, and others paused,
 for three minutes each. The disks were in memory. The check needs some tens of GB.
 
@@ -91,14 +91,14 @@ which is checked against the replay. The floor is 242 kB. `go run ./bench/engine
 
 `settled` stores the same for one such laptop as for 1,000, and `pinned` never stored more. With a pin on every cut the two do
 the same work, so the last two rows' times differ only by noise. The cost was not reduced beyond compressing it better:
-[the journal](../../journal/settled-or-pinned.md) says what remains, and has the first run.
+[the journal](../settled-or-pinned.md) says what remains, and has the first run.
 
 ## The stores' disks, under `pinned` and `settled`
 
-A [fleet](../fleet.md) of 11 hosts on the one machine, at f23895f, with kills of 24 s. (Its pauses stopped only the laptops, by a
+A [fleet](../../bench/fleet.md) of 11 hosts on the one machine, at f23895f, with kills of 24 s. (Its pauses stopped only the laptops, by a
 mistake in the script; [a later pair](fleet-100.md) is on 100 machines.) Its 24 short manuscripts each
 have a laptop away throughout, and are revised all over and cut every 5 s. That is chosen to show in four minutes what ordinary
-typing [takes far longer to](../../journal/fleet.md). Each run made 213,000 edits, and nothing was lost, wrong, doubled or refused.
+typing [takes far longer to](../fleet.md). Each run made 213,000 edits, and nothing was lost, wrong, doubled or refused.
 
     SMALL=4 LASTS=240 KEEP=pinned bench/fleet.sh --laptops 48 --docs 24 --stored 0 --rate 1000 --full 0 --full-size 1000 \
         --scatter 1 --away 1 --absent 0.05 --open-rate 0 --store-args '--sweep 2s' --server-args '--erase-within 10s --compaction pinned'
@@ -110,7 +110,7 @@ manuscript. A run with ten times the edits for each peaked there too, and then f
 
 ### Twenty minutes of the fleet's own workload
 
-The same 11 hosts at 809c733, with the workload of [the large fleet](../fleet.md) but five times the edits for each manuscript. Each run made
+The same 11 hosts at 809c733, with the workload of [the large fleet](../../bench/fleet.md) but five times the edits for each manuscript. Each run made
 4.4 million edits, 10,200 cuts and 275,000 late merges through kills and pauses, and nothing was lost, wrong, doubled or refused. The disks were in memory.
 
     SMALL=4 LASTS=1200 STAGE=40 KEEP=pinned bench/fleet.sh --laptops 300 --docs 100 --stored 100 --rate 4000 --full-size 600000 \
@@ -149,7 +149,7 @@ manuscripts and typists on the engine alone, for 64 times as long. The bound is 
 | kB in all | 488 | 561 | 595 | 630 | 654 | 668 | 657 | 655 |
 
 The service had 963 where this has 1,039. None is a leak: `TestEveryRootIsNeeded` finds, for each root, late edits that would read
-differently without it. It did for all 230,633 in 5,000 random histories. [The journal](../../journal/roots.md) has the rest.
+differently without it. It did for all 230,633 in 5,000 random histories. [The journal](../roots.md) has the rest.
 
 **On the service, roots levelled off after about 18 million edits.** This is that run at 3f78f1d with seven times the rate, and without the
 full-size manuscript, which would need a run at least twice as long. It made 37 million edits, 17,600 cuts and 2 million late merges through kills and

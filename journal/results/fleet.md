@@ -1,8 +1,8 @@
 # A fleet of 250 machines
 
 **In ten minutes at 80,000 edits a second, through 24 faults, nothing was lost, wrong, doubled or refused.** The aim was 1,000 machines.
-Requests for 1,000 and for 500 [were refused](../../journal/fleet.md#1000-machines-refused), so this is 250, with the same servers, laptops and load.
-It is one run of [`stetlab fleet`](../fleet.md), at f36fb73, and the only one made at this size. [fleet.json](fleet.json) is its result line.
+Requests for 1,000 and for 500 [were refused](../fleet.md#1000-machines-refused), so this is 250, with the same servers, laptops and load.
+It is one run of [`stetlab fleet`](../../bench/fleet.md), at f36fb73, and the only one made at this size. [fleet.json](fleet.json) is its result line.
 
 | | |
 | --- | --- |
@@ -43,7 +43,7 @@ and 5 relays shared each small machine's one core. Only 90 s of the run had no f
 **The longest stall was 48 s, on a machine that was paused for 47. On machines that no fault hit it was 3.6 s with faults, and 3.8 s without.** In at least nine of the
 120 five-second slices some such save took over 2 s, which is the limit for a server's failure, and four of those had no fault in force. Those four were each on one to three machines,
 all among the 16 busiest of the 222 small ones, but we did not trace where the time went. The waits of laptops that were cut off outlasted their partition by at most 3.5 s, where the rehearsal had 16. On four such machines, 19 deliveries came up to 20 s after the healing, which is the 39 s above.
-They were [most likely](../../journal/faults.md#three-delays-that-had-no-explanation) of edits whose authors had gone offline meanwhile, and which a closed connection still carried to the owner.
+They were [most likely](../faults.md#three-delays-that-had-no-explanation) of edits whose authors had gone offline meanwhile, and which a closed connection still carried to the owner.
 
 | fault | machines | at, s | lasts, s | longest save meanwhile, ms | on machines not hit |
 | --- | --: | --: | --: | --: | --: |

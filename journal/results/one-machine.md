@@ -2,7 +2,7 @@
 
 Stores, servers and laptops share one virtual machine of 32 AMD EPYC cores and one disk. Its host has other tenants, and
 "stolen" is the time that the cores waited for it over a whole run. Waits are `seen`, in ms. No `make bench` run here had
-a lost, wrong, doubled or refused edit. [journal/tail.md](../../journal/tail.md) says what changed and why.
+a lost, wrong, doubled or refused edit. [journal/tail.md](../tail.md) says what changed and why.
 
 ## Against the baseline
 
@@ -108,7 +108,7 @@ In the same rounds, at `--rate 20000 --laptops 7500 --docs 2500 --laptops-per-di
 | `seen_others` p99, worst second | | 369, 348, 365 | 1,065, 307, 369 |
 
 87b057d meets the limits for opening and for coming back, at a quarter of the standard load. The opens push the other manuscripts
-just past 50 ms in their worst second. `seen_others` counts the returners' own wait to read: see [the journal](../../journal/bulk-work.md).
+just past 50 ms in their worst second. `seen_others` counts the returners' own wait to read: see [the journal](../bulk-work.md).
 
 ## Against Yjs on Hocuspocus
 
@@ -128,7 +128,7 @@ its default 16 partitions (`--stet-flags= --from-stet 5000 --budget 100`). Each 
 **The target of 5 is missed.** A sweep never goes above its first miss, which costs both systems. With one partition, 6,000 had a p99 of 55, 69 and
 24 ms on 1.4, 1.1 and 1.1 cores, so the first two were stalls and not a lack of CPU; 12,000 filled the cores. With 16, Stet used 1.6 to 1.7 cores
 at 5,000. Here 1,000 of the load's laptops share a database, and in the runs below 100 did, whose paced commits counted against Stet. So part of the
-gain is the load's. [journal/cost.md](../../journal/cost.md) says where the time goes.
+gain is the load's. [journal/cost.md](../cost.md) says where the time goes.
 
 ### Earlier, with one partition
 

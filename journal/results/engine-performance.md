@@ -25,7 +25,7 @@ No tombstone or root is left at the end. With the laptop away, the second half s
 marks the most on the way is 864 kB, just before the end.
 
 Under plain zstd, which is what `Snapshot` gives, the four snapshots are 244, 1,230, 264 and 385 kB.
-[settled-or-pinned.md](../journal/settled-or-pinned.md) has the figures for `settled` and for many absent laptops.
+[settled-or-pinned.md](../settled-or-pinned.md) has the figures for `settled` and for many absent laptops.
 
 ## Speed
 
@@ -61,7 +61,7 @@ Where it falls short, or comes close:
   2.5 times the median, and so does the open after it.
 - Marks that each cover most of the others cost the square of their number: 3,000 such comments take 6 s to write,
   or to follow as they arrive. A server's cut, and opening a stored manuscript, take under 0.5 s for 8,000 and 2 to 3 s for 64,000.
-  See [engine-data-structure.md](../journal/engine-data-structure.md).
+  See [engine-data-structure.md](../engine-data-structure.md).
 
 ## Longer checks
 

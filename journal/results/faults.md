@@ -34,7 +34,7 @@ came to 7.4 MB.
 Runs 1 to 5 had servers of half the size, which were saturated with one down. In run 4, 8 of 34 server trials missed their
 2 s, by up to 1.5 s. Runs 6 and 7 repeat its faults on later code and larger servers, so they do not show that servers so
 small would now keep the limit. [Every trial of runs 1 to 6](faults-earlier.md) is listed too, and
-[the journal](../../journal/faults.md) tells what each run taught.
+[the journal](../faults.md) tells what each run taught.
 
 ## The machines and the load
 
@@ -44,7 +44,7 @@ third busy by their own count, and over half by their host's. Such machines diff
 
 Each laptop machine ran `stetlab chaos laptops N --manuscripts 1000 --processes 3 --rate 11000` for N from 0 to 2: in all 3,000
 laptops, and 2,000 manuscripts of about 2,000 characters with three writers each. One laptop in five kept going offline for up
-to 30 s. Servers had `--erase-within 60s --settle 5s`, and stores `--sweep 15s`. [The guarantees](../guarantees.md) give the
+to 30 s. Servers had `--erase-within 60s --settle 5s`, and stores `--sweep 15s`. [The guarantees](../../docs/guarantees.md) give the
 commands and say what is checked. A power loss dropped every unsynced write; the record was on a disk that it spared.
 A full disk was kept full by a process that took whatever was freed. Each run began with empty disks.
 

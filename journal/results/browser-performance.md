@@ -23,7 +23,7 @@ load average at the end of the run. The seeds were not used while tuning.
 
 The download is 2,062 kB gzipped: 1,794 for the engine, 162 for the editor and 106 for fonts.
 
-[The journal](../journal/browser-speed.md) has the same seeds at a load of 21 to 41, and what was tried.
+[The journal](../browser-speed.md) has the same seeds at a load of 21 to 41, and what was tried.
 
 ## What is measured
 
