@@ -95,7 +95,9 @@ func Expand(data []byte, codec, size int) ([]byte, error) {
 // sortStages returns the Burrows-Wheeler transform, then sorted ranks, then runs of zeros.
 func sortStages() *transform.ByteTransformSequence {
 	bwt, _ := transform.NewBWTBlockCodec()
-	stages, _ := transform.NewByteTransformSequence([]kanzi.ByteTransform{bwt})
+	ranks, _ := transform.NewSRT()
+	zeros, _ := transform.NewZRLT()
+	stages, _ := transform.NewByteTransformSequence([]kanzi.ByteTransform{bwt, ranks, zeros})
 	return stages
 }
 
@@ -123,7 +125,7 @@ func sortBlock(raw []byte) (_ []byte, err error) {
 	var out closingBuffer
 	out.Write(binary.AppendUvarint([]byte{stages.SkipFlags()}, uint64(n)))
 	bits, _ := bitstream.NewDefaultOutputBitStream(&out, 4096)
-	coder, _ := entropy.NewEntropyEncoder(bits, map[string]any{"bsVersion": uint(6)}, entropy.CM_TYPE)
+	coder, _ := entropy.NewFPAQEncoder(bits)
 	_, err = coder.Write(mid[:n])
 	coder.Dispose()
 	err = errors.Join(err, bits.Close())
@@ -140,7 +142,7 @@ func unsortBlock(data []byte, size int) (_ []byte, err error) {
 		return nil, errCorrupt
 	}
 	bits, _ := bitstream.NewDefaultInputBitStream(io.NopCloser(bytes.NewReader(data[1+head:])), 4096)
-	coder, _ := entropy.NewEntropyDecoder(bits, map[string]any{"bsVersion": uint(6)}, entropy.CM_TYPE)
+	coder, _ := entropy.NewFPAQDecoder(bits)
 	mid, raw := make([]byte, n, room), make([]byte, room)
 	if _, err := coder.Read(mid); err != nil {
 		return nil, err
