@@ -76,8 +76,9 @@ and all that has piled up goes through at once. Such a writer waits under 3 s (`
 
 Both overloaded the machine, so their waits mean nothing. Only `--limit-anonymous` grows with the number of laptops, and it
 counts those that are between connecting and showing a token. What does meet a limit is a load test's setting of its stage,
-which writes a book in seconds; it uses an operator's token. By arithmetic, not by a test: importing a book with 250,000 marks
-is charged about 16 s, and so waits half a minute; offering a full-size book after a restore is charged 60 ms.
+which writes a book in seconds; it uses an operator's token. With a writer's token, importing 620,000 characters with 5,000 marks
+took 0.4 s and met no limit. With 250,000 marks it was slowed down, and took 21 s. An import several times as heavily marked
+could outlast its two minutes, and needs an operator's token. Offers were not run at scale: one of a full-size book is charged 60 ms.
 
 ## What is still missed
 
