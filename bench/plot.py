@@ -78,7 +78,7 @@ def fleet(runs):
     each = lambda name: named(*((run, gauge(name, rows)) for run, rows in runs.items()))
     least = lambda rows: min((r["live_mb"] for r in rows if "live_mb" in r), default=1)
     growth = lambda rows: [(t, 100 * (mb / least(rows) - 1) + 1e-9) for t, mb in gauge("live_mb", rows)]
-    roles = lambda unit: named(*((role, gauge(f"{role}_{unit}")) for role in ("store", "owner", "relay", "laptops")))
+    roles = lambda unit: named(*((role, gauge(f"{role}_{unit}")) for role in ("store", "relay", "laptops")))
     waits = named(("p99, not hit", wait("bystanders", "p99")), ("p99", wait("seen_live", "p99")), ("p50", wait("seen_live", "p50")), ("longest save", wait("saved", "max")))
     end = max(r["t"] for r in rows if r["typing"])
     label = f"seconds. Shaded: a fault, or the 10 s after one. At {end} the typing ends, and the absent laptops return."
