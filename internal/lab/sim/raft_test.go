@@ -277,7 +277,7 @@ func TestStoreSeeds(t *testing.T) {
 	for _, path := range slices.Sorted(maps.Keys(paths)) {
 		t.Logf("%10d %s", paths[path], path)
 	}
-	for _, path := range []string{"server: copied a group", "server: dropping a replica", "damage is found", "a store's disk goes back in time"} {
+	for _, path := range []string{"server: copied a group", "server: dropping a replica", "server: passing a group on", "damage is found", "a store's disk goes back in time"} {
 		if paths[path] == 0 && n >= 200 {
 			t.Errorf("this never happened: %s", path)
 		}

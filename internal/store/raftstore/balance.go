@@ -22,7 +22,8 @@ const (
 
 // leading is what a replica knows only while it leads.
 type leading struct {
-	elected      int // the tick
+	elected      int  // the tick
+	yielding     bool // it is passing the group on to a rival, and so does not own the partition
 	proofs       map[uint64]proof
 	committed    uint64 // at the last tick; a member that has as much is keeping up
 	forwarded    int    // the tick at which a follower last passed a request on
@@ -34,6 +35,7 @@ type leading struct {
 
 // lead does a leader's chores at a tick.
 func (g *replica) lead() {
+	g.yielding = g.yielding && g.raft.BasicStatus().LeadTransferee != 0
 	if g.raft.BasicStatus().Lead != g.n.ID || g.applied.term != g.term {
 		return
 	}
@@ -97,6 +99,28 @@ func (g *replica) handOver(keepsUp func(id uint64) bool) (started bool) {
 		}
 	}
 	return false
+}
+
+// noteRival remembers a candidate that is before this node in line.
+//
+// A dying leader's last entries often reach only one follower, in all of its groups alike. That one wins every election,
+// and would have to take all the partitions over at once. So it passes each straight on to the member whose turn it was.
+func (g *replica) noteRival(m *pb.Message) {
+	homes, from := g.n.layout.homesOf(g.group), m.GetFrom()
+	place := slices.Index(homes, from)
+	keptUp := m.GetIndex() >= g.base.index && m.GetLogTerm() == g.end().term
+	if from != g.lastLeader && keptUp && place >= 0 && place < slices.Index(homes, g.n.ID) {
+		g.rival = from
+	}
+}
+
+func (g *replica) yieldToRival() {
+	if p := g.rival; p != 0 && g.n.peer(p).alive() && g.n.peer(p).fitSince > 0 {
+		g.n.Logger.Info("passing a group on", "group", g.group, "to", p)
+		g.yielding = true
+		g.touch().TransferLeader(p)
+	}
+	g.rival = 0
 }
 
 // changeMembers takes one step towards the layout. A new member joins as a learner and votes once it keeps up, and

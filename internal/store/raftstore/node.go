@@ -215,7 +215,7 @@ func (n *Node) stalled() bool {
 func (n *Node) Leads(partition int) (leads bool) {
 	n.do(func() {
 		g := n.replicas[partition%len(n.layout.Homes)]
-		leads = g != nil && g.leader == n.ID
+		leads = g != nil && g.leader == n.ID && !g.yielding
 	})
 	return leads
 }

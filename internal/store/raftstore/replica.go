@@ -52,6 +52,7 @@ type replica struct {
 	leader     uint64   // or 0
 	lastLeader uint64   // even if it has been forgotten
 	silence    int      // ticks since it heard from a leader, or voted
+	rival      uint64   // a member that is before this one in line, and has stood since the last leader fell silent; or 0
 	nextStand  int      // the tick before which it does not stand again
 	acked      position // the last that it has acknowledged since this start, and the term in which it did
 	aim        uint64   // what the leader had committed a moment ago
@@ -173,6 +174,7 @@ func (g *replica) receive(m *pb.Message, senderBase, senderCommit uint64) {
 	switch m.GetType() {
 	case pb.MsgPreVote, pb.MsgVote:
 		g.doubt(m.GetFrom()) // a leader that stands again has stopped leading
+		g.noteRival(m)
 		if !g.mayElect(position{m.GetLogTerm(), m.GetIndex()}) {
 			return
 		}
@@ -198,7 +200,7 @@ func (g *replica) receive(m *pb.Message, senderBase, senderCommit uint64) {
 	if s := g.raft.BasicStatus(); s.Lead != m.GetFrom() || s.GetTerm() != m.GetTerm() {
 		return // it was not from the present leader
 	}
-	g.silence, g.inquiry = 0, nil
+	g.silence, g.inquiry, g.rival = 0, nil, 0
 	if m.GetType() != pb.MsgHeartbeat {
 		return
 	}
@@ -278,6 +280,9 @@ func (g *replica) setLeader(id uint64) {
 		g.silence = standAfter
 	}
 	g.leader = id
+	if id == self {
+		g.yieldToRival()
+	}
 	if id != 0 {
 		g.lastLeader, g.nextStand = id, 0
 	}
