@@ -15,7 +15,7 @@ play() { # NAME FLAGS...
 	rm "$name.history.gz"
 }
 
-# The floor is the final text and its visible formatting alone, in varint columns under zstd, for seed 1.
+# The floor is the final text and its visible formatting alone, under our own compressor, for seed 1 (go run ./bench/engine away).
 row() { # NAME FLOOR
 	grep '^{"op":"stats"' "$out/$1.jsonl" | tr -c '0-9\n' ' ' | awk -v name="$1" -v floor="$2" -v seconds="$(cat "$out/$1.seconds")" '
 		{ bytes[NR] = $1; dead = $3 + $4; if ($1 > most) most = $1 }
@@ -37,8 +37,8 @@ for pid in "${pids[@]}"; do wait "$pid"; done
 
 echo "| script | bytes at the end | × floor | dead records left | most on the way | second half | seconds |"
 echo "| --- | --: | --: | --: | --: | --: | --: |"
-row history 242000
-row history-away 242000
-row visible 1137000
-row visible-away 1137000
+row history 165000
+row history-away 165000
+row visible 679000
+row visible-away 679000
 grep '' "$out"/*.verified

@@ -91,7 +91,7 @@ could outlast its two minutes, and needs an operator's token. Offers were not ru
   comments. The cause was not found. Its manuscripts share a heap and a database.
 - **A node with one core for cuts** (it has under 8 in all) can make an honest cut wait 2 s, once for each hostile book, before
   that book is moved to the slow lane.
-- **Nested comments take about 10 kB each** at the owner while they are cut. The burst allows some 150,000, so 1.5 GB. The weight
-  that fills a book does not count their overlap, so it would allow several times as many.
+- **Nested comments take about 10 kB each** at the owner while they are cut. The burst allows some 150,000, so 1.5 GB. From the
+  next cut their overlap counts in the book's weight, which is then full at about 35,000 of them.
 - 10,000 connections without a token can each hold up to 64 kB of headers.
 - Subjects do not share a limit, so four of them can fill a partition's queue for large pushes.

@@ -2,6 +2,7 @@ package text
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stetsync/stet/delta"
@@ -74,6 +75,32 @@ func TestUndoingAFormatUnderManyMarksReadsOnlyItsKeys(t *testing.T) {
 	edit(inverse)
 	if expectReading(t, d.Exact().Delta(), want); before.reader.listed > UsualMarkLimit {
 		t.Errorf("it listed %d marks", before.reader.listed)
+	}
+}
+
+func TestNestedMarksWeighMoreThanMarksSideBySide(t *testing.T) {
+	const n = 1000
+	weigh := func(length func(i int) int) int {
+		d := New()
+		patches := []delta.Delta{{{Insert: strings.Repeat("x", 2*n)}}}
+		for i := range n {
+			comment := delta.Attributes{{Type: "comment", Name: fmt.Sprint(i), Value: "true"}}
+			patches = append(patches, delta.Delta{{Retain: i + 1}, {Retain: length(i), Attributes: comment}})
+		}
+		for _, patch := range patches {
+			edits, err := d.Edit(Author{Replica: 1}, patch)
+			for i := 0; i < len(edits) && err == nil; i++ {
+				err = d.Apply(edits[i])
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		return d.Weight()
+	}
+	apart, nested := weigh(func(int) int { return 1 }), weigh(func(i int) int { return 2*(n-i) - 1 })
+	if nested < 10*apart {
+		t.Errorf("they weigh %d side by side, and only %d nested", apart, nested)
 	}
 }
 

@@ -295,6 +295,7 @@ func (e *encoder) set(s setting) {
 	e.memory += changeMemory(e.inForce)
 	e.started(s.attr)
 	e.marks++
+	e.overlap += overlapWeight(e.inForce)
 }
 
 // styleNumber returns a style's number, from 1, or 0 if it has not appeared.

@@ -275,6 +275,7 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 type counts struct {
 	runs, pieces int // a piece is as much of a run as has the same marks
 	marks, attrs int // a mark is a longest stretch on which one write wins
+	overlap      int // the weight that marks add by lying under many others
 	text, labels int // bytes of visible text, and of the attrs' strings
 }
 

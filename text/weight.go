@@ -1,5 +1,7 @@
 package text
 
+import "math/bits"
+
 // A manuscript's weight says how much it takes to hold in memory, and so to cut. A byte of text weighs 1, and takes
 // about 5 bytes while it is being edited. A run or a mark takes far more than the few bytes that it is stored in.
 const (
@@ -7,13 +9,23 @@ const (
 	markWeight = 4 * RunWeight // with the two runs that it splits
 )
 
+// overlapWeight is what a mark adds when it is one of so many on a character. Each of its ends then copies a path
+// through a tall tree of marks: under 100,000 nested comments, each takes about 10 kB.
+func overlapWeight(marks int) int {
+	if marks <= UsualMarkLimit {
+		return 0
+	}
+	return 2 * markWeight * bits.Len(uint(marks))
+}
+
 // Weight returns the weight of the logged state.
 func (d *Doc) Weight() int {
 	c := d.logged().counts()
-	return c.text + c.labels + RunWeight*c.runs + markWeight*c.marks
+	return c.text + c.labels + RunWeight*c.runs + markWeight*c.marks + c.overlap
 }
 
-// Weight returns about the most that some edits add to a manuscript's weight, if the log has them in a row.
+// Weight returns about the most that some edits add to a manuscript's weight, if the log has them in a row. It cannot
+// tell how marks overlap, so that counts only from the next cut.
 func Weight(edits []Edit) (weight int) {
 	var typing Stamp // the character that the edit before has typed last
 	for i := range edits {

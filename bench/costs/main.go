@@ -1,7 +1,7 @@
 //go:build unix
 
 // Command costs searches for the edits that cost a laptop the most time and memory for each byte that the owner
-// accepts. It breeds plans of attack, and prints the worst for each measure. journal/limits.md has its findings.
+// accepts. It breeds plans of attack, and prints the worst for each measure. journal/work-in-proportion.md has its findings.
 //
 //	go run ./bench/costs -for 5m -seed 1
 package main
