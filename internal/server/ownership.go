@@ -43,14 +43,22 @@ const (
 
 func (s *Server) hearComplaint([]byte) {
 	now := s.env.Now()
-	if now-s.lastComplaint > giveUpAfter || time.Duration(s.linkHeard.Load()) >= s.firstComplaint {
+	heardRelay := time.Duration(s.linkHeard.Load()) >= s.firstComplaint
+	// During a takeover relays get no answer, and say nothing more, though they may well have reached this node.
+	if now-s.lastComplaint > giveUpAfter || heardRelay || s.isTakingOver() {
 		s.firstComplaint = now
 	}
-	if s.lastComplaint = now; now-s.firstComplaint >= complaintsFor && slices.ContainsFunc(s.owned, func(p *partition) bool { return p != nil }) {
+	s.lastComplaint = now
+	ownsAny := slices.ContainsFunc(s.owned, func(p *partition) bool { return p != nil })
+	if ownsAny && now-s.firstComplaint >= complaintsFor {
 		s.firstComplaint = now
 		s.log.Warn("no relay can reach this node, so others should lead")
 		s.cfg.StepAside(stepAsideFor)
 	}
+}
+
+func (s *Server) isTakingOver() bool {
+	return slices.ContainsFunc(s.owned, func(p *partition) bool { return p != nil && p.epoch.Load() == 0 })
 }
 
 // FollowLeadership takes the partitions that Config.Leads gives this server, and gives up the others.
@@ -116,6 +124,5 @@ func (s *Server) awaitOwners() {
 func (s *Server) Ready() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	takingOver := slices.ContainsFunc(s.owned, func(p *partition) bool { return p != nil && p.epoch.Load() == 0 })
-	return s.started && !takingOver && !s.draining && !s.isolated
+	return s.started && !s.isTakingOver() && !s.draining && !s.isolated
 }
