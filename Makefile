@@ -20,8 +20,17 @@ test:
 	go test -tags flaws ./...
 	$(MAKE) test-browser
 
+# web/test/chromium/provide.js puts a browser there, if the machine has none.
+export PATH := $(PATH):$(CURDIR)/bin/browser
+
 test-browser: browser-tools
-	cd web && npm run --silent lint && npm test
+	cd web && npm run --silent lint
+	@if [ -n "$$CHROMIUM$$(command -v chromium || command -v chromium-browser || command -v google-chrome)" ]; then \
+		cd web && npm test; \
+	else \
+		cd web && npm run test-node && \
+		echo "SKIPPED: the tests in a browser. Install Chromium, or set CHROMIUM to the path of it or of Chrome."; \
+	fi
 
 # docs/integrating.md is followed in an empty project. It needs the npm registry.
 .PHONY: test-guide
@@ -41,7 +50,27 @@ bench-browser: browser-tools
 browser-tools: web
 	$(MAKE) build
 	go build -o bin/test-peer ./web/test/peer
-	web/test/install-chromium.sh
+	node web/test/chromium/provide.js
+
+# Binaries for Linux, macOS and Windows, the npm package and their checksums, in out/release.
+.PHONY: release
+release: web
+	deploy/release.sh
+
+# What this release's programs store, and its client, for every later release to be tested with: testdata/releases.
+# Those of a release that has been published must never change, so replacing any needs OVERWRITE=1.
+.PHONY: samples
+samples: browser-tools
+	@set -e; dir="$(CURDIR)/testdata/releases/$$(node -p 'require("./web/package.json").version')"; \
+	if [ -e "$$dir" ] && [ "$(OVERWRITE)" != 1 ]; then \
+		echo "$$dir exists. If that release has not been published, run: make samples OVERWRITE=1" >&2; exit 1; \
+	fi; \
+	rm -rf out/samples; mkdir -p out/samples testdata/releases; \
+	go test ./internal/e2e -count 1 -run TestMakeSamples -samples "$(CURDIR)/out/samples/go"; \
+	(cd web && node --import tsx test/make-samples.ts ../out/samples/web); \
+	rm -rf "$$dir"; mv out/samples "$$dir"
+	go test ./internal/e2e -count 1 -run Sample
+	cd web && node --import tsx --test --test-reporter=spec test/upgrade.test.ts
 
 lint:
 	test -z "$$(gofmt -l .)"

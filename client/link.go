@@ -11,7 +11,7 @@ import (
 
 	"github.com/gorilla/websocket"
 
-	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/release"
 )
 
 // maxMessage bounds what a server can make a laptop hold.
@@ -86,7 +86,7 @@ func (l *Laptop) broke(k *link, err error) {
 
 func (l *Laptop) connect(ctx context.Context, k *link, address string) {
 	dialer := websocket.Dialer{
-		NetDialContext: l.options.Dial, TLSClientConfig: l.options.TLS, Subprotocols: []string{protocol.Subprotocol},
+		NetDialContext: l.options.Dial, TLSClientConfig: l.options.TLS, Subprotocols: release.Sync.Names(),
 		HandshakeTimeout: 30 * time.Second, ReadBufferSize: 512, WriteBufferSize: 32 << 10, WriteBufferPool: &writeBuffers,
 	}
 	conn, response, err := dialer.DialContext(ctx, address, nil)

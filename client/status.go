@@ -94,6 +94,7 @@ const (
 	Denied       RefusalCode = "denied"       // the token does not allow this
 	Deleted      RefusalCode = "deleted"      // the manuscript has been deleted
 	TooLarge     RefusalCode = "too large"    // the manuscript is full, or something else is over its limit
+	Incompatible RefusalCode = "incompatible" // the laptop or the server must be upgraded; Reason says which
 	Invalid      RefusalCode = "invalid"      // anything else, such as a name that is not allowed
 )
 
@@ -103,6 +104,7 @@ var refusalCodes = map[protocol.Code]RefusalCode{
 	protocol.Denied:       Denied,
 	protocol.Deleted:      Deleted,
 	protocol.TooLarge:     TooLarge,
+	protocol.Incompatible: Incompatible,
 }
 
 func refusalOf(r *protocol.Refusal) *Refusal {

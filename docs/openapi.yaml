@@ -621,6 +621,10 @@ paths:
                       edits_per_second: { type: integer }
                       commit_ms: { type: number, description: The slowest node's mean. }
                       backlog_bytes: { type: integer }
+                  releases:
+                    type: object
+                    description: For each release, the addresses of the servers and store nodes that run it.
+                    additionalProperties: { type: array, items: { type: string } }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/backup:

@@ -24,7 +24,7 @@ import (
 
 	"github.com/gorilla/websocket"
 
-	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/release"
 	"github.com/stetsync/stet/internal/replica"
 )
 
@@ -166,7 +166,7 @@ func connect(r *replica.Laptop, conn **websocket.Conn, events chan<- func(time.D
 	}
 	go func() {
 		defer report(r.Disconnected)
-		dialer := websocket.Dialer{TLSClientConfig: trusting, Subprotocols: []string{protocol.Subprotocol}}
+		dialer := websocket.Dialer{TLSClientConfig: trusting, Subprotocols: release.Sync.Names()}
 		ws, _, err := dialer.DialContext(ctx, "wss://"+*server+"/v1/sync", nil)
 		if err != nil {
 			return

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +21,7 @@ func init() {
 		Short: "Show the cluster's servers, partitions and stores",
 		Long: "Show the servers that answer a roll call, who owns each partition, and how the stores answer. It fails unless\n" +
 			"every partition has an owner, every store node is ready and no manuscript is stuck, so a rolling restart can wait\n" +
-			"on it. It also lists the subjects that have lately met a limit.",
+			"on it. It also lists the subjects that have lately met a limit, and the release that each node runs.",
 		Args: cobra.NoArgs,
 	}, func(r *remote, _ []string) error {
 		var c api.Cluster
@@ -71,4 +72,17 @@ func printCluster(w io.Writer, c api.Cluster) {
 	for _, n := range c.Store.Nodes {
 		fmt.Fprintf(w, "%s\t%s\n", n.Address, cmp.Or(n.Error, "ready"))
 	}
+	fmt.Fprintln(w, "\nRELEASE\tNODES")
+	for _, release := range slices.Sorted(maps.Keys(c.Releases)) {
+		fmt.Fprintf(w, "%s\t%s\n", release, abridge(c.Releases[release]))
+	}
+}
+
+// abridge lists the first few of what may be a thousand addresses.
+func abridge(addresses []string) string {
+	const most = 8
+	if len(addresses) <= most {
+		return strings.Join(addresses, " ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(addresses[:most], " "), len(addresses)-most)
 }

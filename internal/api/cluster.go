@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/limits"
+	"github.com/stetsync/stet/internal/release"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/raftstore"
@@ -28,7 +29,8 @@ const (
 // A presence is a server's answer to the roll call.
 type presence struct {
 	server.State
-	Saving Saving
+	Saving  Saving
+	Release string
 }
 
 // observe watches a server for a while, and then says what it is doing.
@@ -40,7 +42,7 @@ func observe(s *server.Server, period time.Duration) presence {
 	if commits := after.Commits - before.Commits; commits > 0 {
 		saving.Commit = 1000 * (after.CommitSeconds - before.CommitSeconds) / float64(commits)
 	}
-	return presence{s.State(), saving}
+	return presence{s.State(), saving, release.Version}
 }
 
 // AnswerRollCalls has a server say what it is doing whenever another asks, until stop is called.
@@ -79,6 +81,8 @@ type Cluster struct {
 	Partitions []Partition `json:"partitions"`
 	Store      Store       `json:"store"`
 	Saving     Saving      `json:"saving"`
+
+	Releases map[string][]string `json:"releases"` // for each, the addresses of the servers and store nodes that run it
 
 	Stuck   []server.Stuck     `json:"stuck"`   // manuscripts; up to ten of each node
 	Limited []limits.Encounter `json:"limited"` // subjects that have met a limit within the last minute, likewise
@@ -134,7 +138,7 @@ type Node struct {
 }
 
 func (a *API) cluster(r *request) error {
-	var c Cluster
+	c := Cluster{Releases: map[string][]string{}}
 	var probing sync.WaitGroup
 	probing.Go(func() { c.Store = probe(r.ctx, a.store) })
 	heard := a.callRoll()
@@ -142,6 +146,7 @@ func (a *API) cluster(r *request) error {
 	c.Healthy = c.Store.Error == "" && !slices.ContainsFunc(c.Store.Nodes, func(n Node) bool { return n.Error != "" })
 	for _, addr := range slices.Sorted(maps.Keys(heard)) {
 		s := heard[addr]
+		c.Releases[s.Release] = append(c.Releases[s.Release], addr)
 		if !s.OwnerOnly {
 			c.Servers = append(c.Servers, Server{addr, s.Laptops, len(s.Epochs), s.Draining})
 		}

@@ -18,6 +18,7 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
 )
 
@@ -82,6 +83,9 @@ func (s Secret) Save(path string) error {
 	}
 	if err := os.Link(f.Name(), path); err != nil {
 		return fmt.Errorf("writing %s: %w", path, errors.Unwrap(err))
+	}
+	if runtime.GOOS == "windows" {
+		return nil // it refuses to sync a directory
 	}
 	d, err := os.Open(dir)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/lab/book"
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/release"
 )
 
 func mint(s auth.Secret, level auth.Level, life time.Duration) string {
@@ -74,7 +75,7 @@ func TestBadClientsGetClearErrorsAndHarmNobody(t *testing.T) {
 		{frame(protocol.FrameData, 1, strings.Repeat("x", protocol.MaxMessage+1)), protocol.TooLarge, "at most"},
 		{make([]byte, 4*protocol.MaxFrames), protocol.TooLarge, "at most"},
 	} {
-		dialer := websocket.Dialer{Subprotocols: []string{protocol.Subprotocol}}
+		dialer := websocket.Dialer{Subprotocols: release.Sync.Names()}
 		ws, _, err := dialer.DialContext(ctx, "ws://"+c.info().Servers[0]+"/v1/sync", nil)
 		check(t, err)
 		stop := context.AfterFunc(ctx, func() { ws.Close() })

@@ -16,6 +16,7 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/lab/rig"
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/release"
 )
 
 // A service is a stet serve that can be backed up, lost, and restored at the same address.
@@ -61,7 +62,7 @@ func (s *service) restore(backup string) {
 }
 
 func dialSync(address string) (*websocket.Conn, error) {
-	conn, _, err := (&websocket.Dialer{Subprotocols: []string{protocol.Subprotocol}}).Dial("ws://"+address+"/v1/sync", nil)
+	conn, _, err := (&websocket.Dialer{Subprotocols: release.Sync.Names()}).Dial("ws://"+address+"/v1/sync", nil)
 	return conn, err
 }
 
@@ -75,7 +76,7 @@ func holdOffers(t *testing.T, server string) (address string, held func() []prot
 			return
 		}
 		defer far.Close()
-		near, err := (&websocket.Upgrader{Subprotocols: []string{protocol.Subprotocol}}).Upgrade(w, r, nil)
+		near, err := (&websocket.Upgrader{Subprotocols: release.Sync.Names()}).Upgrade(w, r, nil)
 		if err != nil {
 			return
 		}

@@ -2,12 +2,6 @@ package protocol
 
 import "github.com/stetsync/stet/internal/wire"
 
-// Version is the protocol's, and Subprotocol its name in the WebSocket handshake.
-const (
-	Version     = 3
-	Subprotocol = "stet.v3"
-)
-
 // MaxFrames bounds one WebSocket message from a laptop.
 const MaxFrames = MaxMessage + 128<<10
 

@@ -27,6 +27,7 @@ const (
 	Invalid                      // an edit breaks the rules
 	OfferFirst                   // the service is recovering, and the laptop has read further: it must offer its state
 	NotAdopted                   // the laptop's offer is turned down
+	Incompatible                 // the two speak no version of the protocol in common; no version may change this refusal
 )
 
 // A Refusal is the service's error.

@@ -290,6 +290,9 @@ func diff3(t *testing.T, dir string, base, mine, current version) (merged versio
 }
 
 func TestMergeAgreesWithDiff3(t *testing.T) {
+	if _, err := exec.LookPath("diff3"); err != nil {
+		t.Skip("it compares with the program diff3, which is not installed")
+	}
 	dir := t.TempDir()
 	conflicts := 0
 	for seed := range *cases / 10 {

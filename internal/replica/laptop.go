@@ -251,7 +251,7 @@ func (r *Laptop) Receive(msg []byte, now time.Duration) {
 func (r *Laptop) closed(d *open, why *protocol.Refusal, now time.Duration) {
 	if why == nil || why.Code == protocol.Unavailable || d == nil {
 		r.hangup(now)
-		if why != nil && why.Code <= protocol.Expired {
+		if why != nil && (why.Code <= protocol.Expired || why.Code == protocol.Incompatible) {
 			r.refusal = why
 			r.conn.DialAt(now + retryRefused)
 			for _, d := range r.order {

@@ -21,6 +21,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/release"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 )
@@ -141,7 +142,7 @@ func TestFloodsOfTinyMessagesAreReadSlowly(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			g, started := newTarget(t, new(store.Memory)), time.Now()
-			ws, _, err := (&websocket.Dialer{Subprotocols: []string{protocol.Subprotocol}}).Dial("ws"+strings.TrimPrefix(g.url, "http"), nil)
+			ws, _, err := (&websocket.Dialer{Subprotocols: release.Sync.Names()}).Dial("ws"+strings.TrimPrefix(g.url, "http"), nil)
 			g.ok(err)
 			defer ws.Close()
 			if name == "pings" {

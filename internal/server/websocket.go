@@ -5,17 +5,16 @@ import (
 	"crypto/tls"
 	"io"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/gorilla/websocket"
 
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/release"
 )
 
 var upgrader = websocket.Upgrader{
-	Subprotocols:    []string{protocol.Subprotocol},
 	ReadBufferSize:  512,
 	WriteBufferSize: 4 << 10,
 	WriteBufferPool: &sync.Pool{},
@@ -25,11 +24,12 @@ var upgrader = websocket.Upgrader{
 
 // ServeSync serves laptops' WebSockets. The request must have come through a Listener.
 func (s *Server) ServeSync(w http.ResponseWriter, r *http.Request) {
-	if !slices.Contains(websocket.Subprotocols(r), protocol.Subprotocol) {
-		http.Error(w, "this is a WebSocket endpoint; ask for the subprotocol "+protocol.Subprotocol, http.StatusBadRequest)
+	subprotocol, incompatible := agree(websocket.Subprotocols(r))
+	if subprotocol == "" {
+		http.Error(w, "this is a WebSocket endpoint; ask for the subprotocol "+release.Sync.Names()[0], http.StatusBadRequest)
 		return
 	}
-	ws, err := upgrader.Upgrade(w, r, nil)
+	ws, err := upgrader.Upgrade(w, r, http.Header{"Sec-Websocket-Protocol": {subprotocol}})
 	if err != nil {
 		return
 	}
@@ -41,7 +41,34 @@ func (s *Server) ServeSync(w http.ResponseWriter, r *http.Request) {
 	c.conn.takeOver()
 	s.enterLobby(c, c.conn.raw.shut)
 	l := s.AcceptLaptop(c).(*laptop)
+	if incompatible != nil {
+		l.dismiss(incompatible)
+	}
 	c.conn.raw.serve(func() { c.read(l) })
+}
+
+// agree chooses among the subprotocols that a laptop offers. It returns "" if none of them is Stet's.
+//
+// A browser hides from its page why a handshake has failed. So if there is no version in common, the handshake succeeds
+// with one of the laptop's own, and all that is then sent is the refusal, which is the same in every version.
+func agree(offered []string) (subprotocol string, incompatible *protocol.Refusal) {
+	if common := release.Sync.Choose(offered); common != "" {
+		return common, nil
+	}
+	for _, name := range offered {
+		version, ok := release.Sync.Parse(name)
+		if !ok {
+			continue
+		}
+		remedy := "update the application (in a browser, reload it, then close all of its tabs and open it again)"
+		if version > release.Sync.Newest() {
+			remedy = "the server must be upgraded"
+		}
+		return name, protocol.Refuse(protocol.Incompatible,
+			"this laptop speaks version %d of the sync protocol, and the server (Stet %s) speaks %v: %s. Unsent edits stay on the laptop",
+			version, release.Version, release.Sync, remedy)
+	}
+	return "", nil
 }
 
 // A socket is a laptop's Conn.

@@ -1,4 +1,5 @@
-// Package transport carries messages between the nodes of a cluster, over mutual TLS.
+// Package transport carries messages between the nodes of a cluster, over mutual TLS. The handshake also agrees on
+// the newest version of release.Node that both ends speak, so that nodes of different releases can work together.
 package transport
 
 import (
@@ -8,12 +9,14 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/stetsync/stet/internal/release"
 	"github.com/stetsync/stet/internal/tcp"
 )
 
@@ -43,7 +46,7 @@ const (
 func (p *Pipe) Dial(addr string, config *tls.Config, h Handler) error {
 	conn, err := net.DialTimeout("tcp", addr, connectWithin)
 	if err == nil {
-		conn, err = handshake(tls.Client(conn, config))
+		conn, err = handshake(tls.Client(conn, offerVersions(config)))
 	}
 	if err != nil {
 		p.Close()
@@ -56,6 +59,7 @@ func (p *Pipe) Dial(addr string, config *tls.Config, h Handler) error {
 
 // Serve gives each connection to accept, until the listener is closed.
 func Serve(l net.Listener, config *tls.Config, accept func(Conn) Handler) {
+	config = offerVersions(config)
 	for {
 		conn, err := l.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -73,16 +77,36 @@ func Serve(l net.Listener, config *tls.Config, accept func(Conn) Handler) {
 	}
 }
 
+// ErrIncompatible is wrapped by the error of a dial to a node that speaks none of this one's versions.
+var ErrIncompatible = errors.New("its release is too far from this one; compare `stet version` on both")
+
+func offerVersions(config *tls.Config) *tls.Config {
+	config = config.Clone()
+	config.NextProtos = release.Node.Names()
+	return config
+}
+
 func handshake(conn *tls.Conn) (net.Conn, error) {
 	tcp.Hurry(conn)
 	tcp.GiveUpAfter(conn, deliverWithin)
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeWithin)
 	defer cancel()
-	if err := conn.HandshakeContext(ctx); err != nil {
+	err := conn.HandshakeContext(ctx)
+	if isNoCommonProtocol(err) || err == nil && conn.ConnectionState().NegotiatedProtocol == "" {
+		err = fmt.Errorf("%w (this is %s, with node protocol %v)", ErrIncompatible, release.Version, release.Node)
+	}
+	if err != nil {
 		conn.Close()
 		return nil, err
 	}
 	return conn, nil
+}
+
+// isNoCommonProtocol recognises the other end's alert, for which package tls exports no type.
+func isNoCommonProtocol(err error) bool {
+	const noApplicationProtocol = tls.AlertError(120)
+	remote, ok := errors.AsType[*net.OpError](err)
+	return ok && remote.Err.Error() == noApplicationProtocol.Error()
 }
 
 // A Pipe is a Conn: a queue that one goroutine empties.

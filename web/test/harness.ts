@@ -73,6 +73,7 @@ export async function eventually<T>(check: () => T | Promise<T>, limit = 60_000)
 export class Server {
   url = "";
   admin = "";
+  binary = bin("stet");
   readonly #dir: string;
   #process!: ChildProcess;
 
@@ -82,7 +83,7 @@ export class Server {
 
   async start(...flags: string[]): Promise<this> {
     // A restart takes a new port, since the old one may be another's by then. Each Network follows it.
-    this.#process = start(bin("stet"), ["serve", "--data", this.#dir, "--listen", "127.0.0.1:0", ...flags]);
+    this.#process = start(this.binary, ["serve", "--data", this.#dir, "--listen", "127.0.0.1:0", ...flags]);
     this.url = (await awaitOutput(this.#process, /(http:\S+)\/#token=/))[1];
     this.admin = readFileSync(join(this.#dir, "token"), "utf8");
     return this;
@@ -160,7 +161,8 @@ export class Network {
 
 function findChromium(): string {
   const names = ["chromium", "chromium-browser", "google-chrome"];
-  const paths = process.env.PATH!.split(delimiter).flatMap((dir) => names.map((name) => join(dir, name)));
+  const dirs = [...process.env.PATH!.split(delimiter), bin("browser")]; // see chromium/provide.js
+  const paths = dirs.flatMap((dir) => names.map((name) => join(dir, name)));
   return process.env.CHROMIUM ?? paths.find(existsSync) ?? assert.fail("install Chromium, or set CHROMIUM to its path");
 }
 

@@ -9,9 +9,11 @@ import (
 	"encoding/json"
 	"errors"
 	"runtime/debug"
+	"strings"
 	"syscall/js"
 	"time"
 
+	"github.com/stetsync/stet/internal/release"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/web/internal/engine"
 )
@@ -21,7 +23,7 @@ type host struct{ js.Value }
 func (h host) Post(tab string, message []byte) { h.Call("post", tab, toJS(message)) }
 func (h host) Read(name string)                { h.Call("read", name) }
 func (h host) Remove(name string)              { h.Call("remove", name) }
-func (h host) Dial()                           { h.Call("dial") }
+func (h host) Dial()                           { h.Call("dial", strings.Join(release.Sync.Names(), " ")) }
 func (h host) Hangup()                         { h.Call("hangup") }
 func (h host) Send(message []byte)             { h.Call("send", toJS(message)) }
 func (h host) Write(w replica.DocWrite) {

@@ -12,6 +12,7 @@ import (
 	"github.com/gorilla/websocket"
 
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/release"
 )
 
 // A gate is the only way to the servers for one group of laptops. It can be shut, and it sees what they send.
@@ -59,7 +60,7 @@ func (g *gate) admit(conn *websocket.Conn) bool {
 }
 
 func (g *gate) relay(w http.ResponseWriter, r *http.Request) {
-	subprotocols := []string{protocol.Subprotocol}
+	subprotocols := release.Sync.Names()
 	dialer := websocket.Dialer{Subprotocols: subprotocols}
 	server, _, err := dialer.Dial("ws://"+g.servers[rand.IntN(len(g.servers))].HTTP+"/v1/sync", nil)
 	if err != nil {

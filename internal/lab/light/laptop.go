@@ -18,6 +18,7 @@ import (
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/release"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/text"
 )
@@ -216,7 +217,7 @@ func (l *Laptop) broke(s *socket) {
 
 func (l *Laptop) connect(ctx context.Context, s *socket, url string) {
 	dialer := websocket.Dialer{
-		NetDialContext: l.options.Dial, TLSClientConfig: l.options.TLS, Subprotocols: []string{protocol.Subprotocol},
+		NetDialContext: l.options.Dial, TLSClientConfig: l.options.TLS, Subprotocols: release.Sync.Names(),
 		ReadBufferSize: 1 << 10, WriteBufferSize: 32 << 10, WriteBufferPool: &writeBuffers,
 	}
 	conn, _, err := dialer.DialContext(ctx, url, nil)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/release"
 	"github.com/stetsync/stet/text"
 )
 
@@ -21,7 +22,7 @@ type connection struct {
 
 // dial returns a connection that lasts until the context ends.
 func dial(ctx context.Context, t Target) (*connection, error) {
-	dialer := websocket.Dialer{Subprotocols: []string{protocol.Subprotocol}}
+	dialer := websocket.Dialer{Subprotocols: release.Sync.Names()}
 	ws, _, err := dialer.DialContext(ctx, "ws://"+t.Server+"/v1/sync", nil)
 	if err != nil {
 		return nil, err

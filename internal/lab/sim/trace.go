@@ -15,7 +15,7 @@ var (
 		protocol.Expired: "expired", protocol.Denied: "denied", protocol.Deleted: "deleted", protocol.Moved: "moved",
 		protocol.Unavailable: "unavailable", protocol.AskAgain: "ask again", protocol.StaleAsk: "stale ask",
 		protocol.ConfirmFirst: "confirm first", protocol.Gap: "gap", protocol.CannotFollow: "cannot follow", protocol.Invalid: "invalid",
-		protocol.OfferFirst: "offer first", protocol.NotAdopted: "not adopted",
+		protocol.OfferFirst: "offer first", protocol.NotAdopted: "not adopted", protocol.Incompatible: "incompatible",
 	}
 	entryNames   = strings.Fields("edits confirm leave fallback grant cut seal retire term erase revive begin-backup end-backup restore adopt end-recovery")
 	messageNames = strings.Fields("? hello ask push more presence part entries saved refusal offer")

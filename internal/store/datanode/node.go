@@ -76,6 +76,7 @@ type Node struct {
 
 	damage          atomic.Pointer[error] // that awaits repair
 	repairs, scrubs atomic.Uint64
+	incompatible    sync.Map // the addresses that dialFailed has logged
 }
 
 // A run is the node on one set of files.
@@ -171,11 +172,21 @@ func (n *Node) exists(name string) bool {
 }
 
 func (n *Node) env() *env {
-	e := &env{reroute: n.cfg.reroute, local: n}
+	e := &env{reroute: n.cfg.reroute, local: n, failed: n.dialFailed}
 	if n.listener != nil {
 		e.tls = n.cfg.Secret.NodeTLS()
 	}
 	return e
+}
+
+// dialFailed logs, once for each address, the one failure that waiting does not mend.
+func (n *Node) dialFailed(addr string, err error) {
+	if !errors.Is(err, transport.ErrIncompatible) {
+		return
+	}
+	if _, logged := n.incompatible.LoadOrStore(addr, true); !logged {
+		n.cfg.Logger.Error("cannot work with a store node", "address", addr, "error", err)
+	}
 }
 
 // identify works out the node's id, its address and its first layout.

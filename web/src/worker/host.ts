@@ -197,7 +197,7 @@ export class Host {
       copy: (name: string, copy: string) => this.#write({ name, number: 0, copy, replace: false }),
       describe: (name: string, summary: string) => this.#write({ name, number: 0, summary, replace: false }),
       remove: (name: string) => this.#write({ name, number: 0, replace: true }),
-      dial: () => this.#dial(),
+      dial: (subprotocols: string) => this.#dial(subprotocols.split(" ")),
       hangup: () => this.#hangup(),
       send: (message: Uint8Array<ArrayBuffer>) => this.#socket?.send(message),
     };
@@ -245,8 +245,8 @@ export class Host {
     });
   }
 
-  #dial() {
-    const socket = (this.#socket = new this.#platform.WebSocket(this.#setup.url, "stet.v3"));
+  #dial(subprotocols: string[]) {
+    const socket = (this.#socket = new this.#platform.WebSocket(this.#setup.url, subprotocols));
     socket.binaryType = "arraybuffer";
     socket.onerror = () => {}; // a close follows
     socket.onopen = () => this.#call((engine) => engine.connected());

@@ -1,0 +1,141 @@
+// This build with what every release has left in testdata/releases, and with a server that it cannot talk to.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { cpSync, readdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { brotliDecompressSync } from "node:zlib";
+import type { Delta } from "../src/delta.js";
+import { imagesIn } from "../src/images/source.js";
+import type * as Package from "../src/node.js";
+import { bin, eventually, Laptop, Network, newDir, Server } from "./harness.js";
+import { acknowledged, shows, textOf } from "./page.js";
+import { clientFiles, type Expected, type Storage } from "./samples.js";
+
+const releases = join(import.meta.dirname, "../../testdata/releases");
+const current: typeof Package = await import(join(import.meta.dirname, "../lib/node.js"));
+
+function copyOf(dir: string) {
+  const copy = newDir();
+  cpSync(dir, copy, { recursive: true });
+  return copy;
+}
+
+async function unpackClient(dir: string): Promise<typeof Package> {
+  const lib = newDir();
+  for (const name of clientFiles)
+    writeFileSync(join(lib, name), brotliDecompressSync(readFileSync(join(dir, `${name}.br`))));
+  writeFileSync(join(lib, "package.json"), '{ "type": "module" }');
+  symlinkSync(join(import.meta.dirname, "../node_modules"), join(lib, "node_modules"));
+  return import(join(lib, "node.js"));
+}
+
+/** Checks what a new laptop of this build is given, images included, and returns its copy. */
+async function checkService(t: TestContext, server: Server, name: string, want: Delta) {
+  const stet = current.connect({ url: server.url, token: server.admin, database: newDir() });
+  t.after(() => stet.close());
+  const doc = await stet.open(name);
+  await doc.saved();
+  assert.deepEqual(doc.delta(), want);
+  for (const src of imagesIn(want)) await doc.image(src, AbortSignal.timeout(60_000));
+  return doc;
+}
+
+for (const release of readdirSync(releases).filter((name) => /^\d/.test(name))) {
+  const dir = join(releases, release, "web");
+  const expected: Expected = JSON.parse(readFileSync(join(dir, "expected.json"), "utf8"));
+
+  async function startServer(t: TestContext, name: string) {
+    const server = await new Server(copyOf(join(dir, "server"))).start();
+    t.after(() => server.kill());
+    await checkService(t, server, name, expected.service);
+    return server;
+  }
+
+  async function returnUnderNode(t: TestContext, { connect }: typeof Package) {
+    const server = await startServer(t, "node");
+    const network = await Network.to(server);
+    network.online = false;
+    const database = join(copyOf(join(dir, "node")), "laptop");
+    const stet = connect({ url: network.url, token: server.token("Nora"), database });
+    t.after(() => stet.close());
+    const doc = await stet.open("node");
+    const notices: Package.Notice[] = [];
+    doc.on("notice", (notice) => notices.push(notice));
+    assert.deepEqual(doc.delta(), expected.laptop);
+
+    network.online = true;
+    await doc.saved();
+    await eventually(() => assert.deepEqual([doc.status.state, doc.delta()], ["saved", expected.merged]));
+    const coEditor = await checkService(t, server, "node", expected.merged);
+
+    // The two go on, through a cut, whose digest they must agree on.
+    await coEditor.insert(0, "1");
+    await coEditor.saved();
+    const { cut } = doc.status;
+    await server.cut("node");
+    await eventually(() => assert.ok(doc.status.cut > cut && doc.text().startsWith("1")));
+    await doc.insert(1, "2");
+    await eventually(() => assert.ok(coEditor.text().startsWith("12")));
+
+    // With no data, a laptop is sent a snapshot.
+    const newcomer = connect({ url: server.url, token: server.token("Newcomer"), database: newDir() });
+    t.after(() => newcomer.close());
+    const fresh = await newcomer.open("node");
+    await fresh.saved();
+    assert.deepEqual([doc.delta(), fresh.delta()], [coEditor.delta(), coEditor.delta()]);
+    assert.deepEqual([notices, await doc.copies()], [[], []]);
+  }
+
+  test(`the package opens a Node database of ${release}, and sends its edits`, (t) => returnUnderNode(t, current));
+
+  test(`the server serves the real client of ${release}`, async (t) =>
+    returnUnderNode(t, await unpackClient(join(dir, "client"))));
+
+  test(`the editor opens an IndexedDB of ${release}, and sends its edits`, async (t) => {
+    const server = await startServer(t, "browser");
+    const ann = await Laptop.start(server, server.token("Ann"));
+    t.after(() => ann.kill());
+    // The databases are named after the server's address.
+    const stored = readFileSync(join(dir, "browser.json"), "utf8");
+    const oldHost = new URL((JSON.parse(stored) as Storage).origins[0].origin).host;
+    await ann.context.setStorageState(JSON.parse(stored.replaceAll(oldHost, new URL(ann.network.url).host)));
+
+    const page = await ann.open("browser");
+    await eventually(async () =>
+      assert.deepEqual(await page.evaluate(() => [doc.status.state, doc.delta()]), ["saved", expected.merged]),
+    );
+    await checkService(t, server, "browser", expected.merged);
+    assert.deepEqual([await page.evaluate(() => doc.copies()), ann.errors], [[], []]);
+  });
+}
+
+test("an editor that its service worker has kept, and the server does not serve, says so and keeps its edits", async (t) => {
+  const distant = join(newDir(), "stet");
+  const versions = "-s -w -X github.com/stetsync/stet/internal/release.syncVersions=90-91";
+  execFileSync("go", ["build", "-ldflags", versions, "-o", distant, "./cmd/stet"], { cwd: bin("..") });
+  const server = await new Server().start();
+  const ann = await Laptop.start(server, server.token("Ann"));
+  t.after(() => Promise.all([ann.kill(), server.kill()]));
+  const page = await ann.open("kept");
+  await page.evaluate(() => doc.insert(0, "saved").then(() => doc.saved()));
+
+  await server.kill();
+  server.binary = distant;
+  await server.start();
+  await page.evaluate(() => doc.insert(5, " and unsent"));
+  await acknowledged(page);
+  assert.ok((await page.reload())!.fromServiceWorker());
+  await shows(page, ".notice", /your work stays on this laptop.*speaks 90 to 91: update the application/s);
+  await shows(page, ".status", /Not syncing · \d+ edits? waiting/);
+  assert.equal(await textOf(page), "saved and unsent");
+
+  await server.kill();
+  server.binary = bin("stet");
+  await server.start();
+  await page.reload();
+  await shows(page, ".status", /Saved/);
+  await checkService(t, server, "kept", [{ insert: "saved and unsent" }]);
+  assert.deepEqual(await page.evaluate(() => doc.copies()), []);
+});
