@@ -315,7 +315,12 @@ func TestDamageInPowerCut(t *testing.T) {
 	}
 	victim := c.leader(store.Partition)
 	harm(victim, func() (string, int) { return locateIn(c.dir(victim), writeAheadLog, m.records[10].Data) })
-	eventually(t, "the damage in the write-ahead log is found", func() bool { return c.metric(victim, "stet_store_repairs_total") == 1 })
+	c.awaitOnDisk(victim, m.records[10].Data)
+	// A real power cut also takes the count of writes, which is not synced. The damage then looks like a torn write, and
+	// is mended as an old disk is, without being counted.
+	if !*ownDisks {
+		eventually(t, "the damage in the write-ahead log is found", func() bool { return c.metric(victim, "stet_store_repairs_total") == 1 })
+	}
 	for range *everyFile {
 		var paths []string
 		walk(c.dir(victim), func(path string, _ int64) { paths = append(paths, path) })
