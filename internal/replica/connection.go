@@ -22,7 +22,7 @@ const (
 	mostDial     = 5 * time.Second  // by then TCP knocks so seldom that a mended network would go unnoticed
 	longDials    = 13               // one unanswered dial in so many has mostPatience, for links that are that slow
 	healthy      = 30 * time.Second // on one connection restores the patience, as does having all its answers
-	slowFactor   = 4                // times the slowest recent pong
+	slowFactor   = 4                // times a slow recent pong
 	slowHalfLife = time.Minute      // after which that counts half
 )
 
@@ -52,10 +52,9 @@ type Connection struct {
 	firstFailure    time.Duration // when the first of them was
 	unansweredDials int           // since the last connection
 
-	patience   time.Duration // as lost pongs have doubled it
-	usual      time.Duration // the patience that this connection's round trip calls for
-	slowPong   time.Duration // the longest that one has lately taken,
-	slowPongAt time.Duration // and when
+	patience  time.Duration // as lost pongs have doubled it
+	usual     time.Duration // the patience that this connection's round trip calls for
+	slowPongs [2]lateness   // the two longest that pongs have lately taken
 
 	heard    time.Duration // when the silence began
 	pinged   time.Duration // or 0
@@ -190,8 +189,8 @@ func (c *Connection) jitter(most time.Duration) time.Duration {
 
 // Heard reports a message from the server.
 func (c *Connection) Heard(now time.Duration) {
-	if took := now - c.pinged; c.pinged > 0 && took > c.slowestPong(now) {
-		c.slowPong, c.slowPongAt = took, now
+	if c.pinged > 0 {
+		c.noteLateness(lateness{took: now - c.pinged, at: now})
 	}
 	c.heard, c.pinged, c.lively = now, 0, false
 	c.usual = min(c.usual, max(patience, 3*(now-c.since))) // a slow dial may have waited for an outage to end
@@ -285,7 +284,7 @@ func (c *Connection) due() (_ time.Duration, active bool) {
 	case c.pinged > 0:
 		return c.pinged + c.pongWithin(), true
 	case c.expects:
-		return c.heard + max(pingBusy, 2*c.slowestPong(c.heard)), true // or a slow link would carry a ping for each edit
+		return c.heard + max(pingBusy, 2*c.slowPong(c.heard)), true // or a slow link would carry a ping for each edit
 	case c.lively:
 		return c.heard + pingLively, true
 	case c.heard < c.watching:
@@ -298,13 +297,33 @@ func (c *Connection) due() (_ time.Duration, active bool) {
 //
 // One silence cannot tell a dead server from a link that is losing packets, but the past can. TCP doubles its wait each
 // time that the same packet is lost, so a link on which a pong has taken 250 ms will now and then take 600 or 1,400.
-// A server that dies gives no such warning. So only a pong that was late, and did come, makes the laptop wait longer.
+// A server that dies gives no such warning. So only pongs that were late, and did come, make the laptop wait longer.
 func (c *Connection) pongWithin() time.Duration {
-	return min(max(c.patience, c.usual, slowFactor*c.slowestPong(c.heard)), mostPatience)
+	return min(max(c.patience, c.usual, slowFactor*c.slowPong(c.heard)), mostPatience)
 }
 
-func (c *Connection) slowestPong(now time.Duration) time.Duration {
-	return c.slowPong >> (max(now-c.slowPongAt, 0) / slowHalfLife)
+// slowPong returns the second longest that a pong has lately taken. The longest alone says nothing about the link: the
+// last words of a failing server are late too, and so are the first of one that has paused.
+func (c *Connection) slowPong(now time.Duration) time.Duration {
+	return min(c.slowPongs[0].faded(now), c.slowPongs[1].faded(now))
+}
+
+// A lateness is how long a pong took, and when it came.
+type lateness struct{ took, at time.Duration }
+
+func (l lateness) faded(now time.Duration) time.Duration {
+	return l.took >> (max(now-l.at, 0) / slowHalfLife)
+}
+
+// noteLateness keeps a pong in place of the quicker of the two, if it was slower.
+func (c *Connection) noteLateness(pong lateness) {
+	quicker := &c.slowPongs[0]
+	if c.slowPongs[1].faded(pong.at) < quicker.faded(pong.at) {
+		quicker = &c.slowPongs[1]
+	}
+	if pong.took > quicker.faded(pong.at) {
+		*quicker = pong
+	}
 }
 
 // dialWithin returns how long to wait for a dial.

@@ -315,7 +315,11 @@ func TestDamageInPowerCut(t *testing.T) {
 	}
 	victim := c.leader(store.Partition)
 	harm(victim, func() (string, int) { return locateIn(c.dir(victim), writeAheadLog, m.records[10].Data) })
-	c.awaitOnDisk(victim, m.records[10].Data)
+	eventually(t, "the damaged record is back on that disk", func() bool {
+		logged, _ := locateIn(filepath.Join(c.dir(victim), liveDir, "urgent"), writeAheadLog, m.records[10].Data)
+		flushed, _ := locateIn(filepath.Join(c.dir(victim), liveDir, "urgent"), table, m.records[10].Data)
+		return logged != "" || flushed != ""
+	})
 	// A real power cut also takes the count of writes, which is not synced. The damage then looks like a torn write, and
 	// is mended as an old disk is, without being counted.
 	if !*ownDisks {
