@@ -75,9 +75,9 @@ for (const release of readdirSync(releases).filter((name) => /^\d/.test(name))) 
     await coEditor.saved();
     const { cut } = doc.status;
     await server.cut("node");
-    await eventually(() => assert.ok(doc.status.cut > cut && doc.text().startsWith("1")));
+    await eventually(() => assert.deepEqual([doc.status.cut > cut, doc.text()[0]], [true, "1"]));
     await doc.insert(1, "2");
-    await eventually(() => assert.ok(coEditor.text().startsWith("12")));
+    await eventually(() => assert.match(coEditor.text(), /^12/));
 
     // With no data, a laptop is sent a snapshot.
     const newcomer = connect({ url: server.url, token: server.token("Newcomer"), database: newDir() });
@@ -126,7 +126,7 @@ test("an editor that its service worker has kept, and the server does not serve,
   await server.start();
   await page.evaluate(() => doc.insert(5, " and unsent"));
   await acknowledged(page);
-  assert.ok((await page.reload())!.fromServiceWorker());
+  assert.ok((await page.reload())!.fromServiceWorker(), "the page is the kept one");
   await shows(page, ".notice", /your work stays on this laptop.*speaks 90 to 91: update the application/s);
   await shows(page, ".status", /Not syncing · \d+ edits? waiting/);
   assert.equal(await textOf(page), "saved and unsent");
