@@ -12,46 +12,53 @@ import (
 // ErrReleased is wrapped by the error for an edit whose cut is no longer kept. It wraps ErrInvalid.
 var ErrReleased = fmt.Errorf("%w: its cut has been released", ErrInvalid)
 
-// errClash means that a logged insert takes the stamps of an unsent one, or overtakes it.
-var errClash = errors.New("clash with an unsent edit")
+// errConflict means that a logged insert takes the stamps of an unsent one, or overtakes it.
+var errConflict = errors.New("clash with an unsent edit")
 
 // Apply merges an edit that the log holds in the current window. Any causal order gives the same result, and a
-// duplicate does nothing. If the edit is the echo of an unsent one, that is now settled.
+// duplicate does nothing. If the edit is the echo of an unsent one, that is no longer unsent.
 //
 // An invalid edit returns an error that wraps ErrInvalid, and changes nothing but the clock. Whether an edit is valid
 // depends only on the log and the edit's own cut, so it is the same on every replica, however that has compacted.
 func (d *Doc) Apply(e Edit) error {
 	timeslice.Check()
-	echo := d.outbox.find(e.Stamp)
-	if echo == nil {
+	own := d.outbox.find(e.Stamp)
+	isEcho := own != nil
+	if isEcho && !own.equal(&e) {
+		return d.applyConflicting(&e)
+	}
+	if !isEcho { // an echo was checked when it was made
 		if err := e.Check(); err != nil {
 			return err
 		}
-	} else if !echo.equal(&e) {
-		return d.applyBeneath(&e)
 	}
 	last := e.LastStamp()
 	if e.Stamp.Cut == d.cut {
 		d.clock.see(last)
 		d.seen.see(last)
 	}
-	a := arrival{Edit: &e, ticks: last.Tick - e.Stamp.Tick + 1, logged: true, echo: echo != nil, oldest: d.outbox.isOldest(echo)}
-	err := d.merge(a)
-	if err == errClash || err != nil && echo != nil {
-		return d.applyBeneath(&e)
+	err := d.merge(arrival{
+		Edit:   &e,
+		ticks:  last.Tick - e.Stamp.Tick + 1,
+		logged: true,
+		echo:   isEcho,
+		oldest: d.outbox.isOldest(own),
+	})
+	if err == errConflict || err != nil && isEcho {
+		return d.applyConflicting(&e)
 	}
-	if echo != nil {
-		d.outbox.remove(echo)
+	if isEcho {
+		d.outbox.remove(own)
 	}
 	if d.cutting != nil {
-		d.cutting.note(e)
+		d.cutting.recordLogged(e)
 	}
 	return err
 }
 
-// applyBeneath applies a logged edit that contradicts an unsent one, which honest replicas never cause. The unsent
+// applyConflicting applies a logged edit that contradicts an unsent one, which honest replicas never cause. The unsent
 // edits are taken off, and those that still make sense are laid over again.
-func (d *Doc) applyBeneath(e *Edit) error {
+func (d *Doc) applyConflicting(e *Edit) error {
 	next := d.Logged()
 	err := next.Apply(*e)
 	for u := range d.outbox.all() {
@@ -79,25 +86,34 @@ func (d *Doc) Overlay(e Edit) error {
 	return d.overlay(&e)
 }
 
+// overlay is Overlay for an edit that has passed Check, and is not in the outbox.
 func (d *Doc) overlay(e *Edit) error {
 	last := e.LastStamp()
 	if e.Stamp.Cut == d.cut {
 		d.seen.see(last)
 	}
-	records := len(d.home)
-	err := d.merge(arrival{Edit: e, ticks: last.Tick - e.Stamp.Tick + 1})
-	if err == nil && (e.Kind != Insert || len(d.home) > records) {
+	idBefore := d.nextID()
+	if err := d.merge(arrival{Edit: e, ticks: last.Tick - e.Stamp.Tick + 1}); err != nil {
+		return err
+	}
+	alreadyLogged := e.Kind == Insert && d.nextID() == idBefore
+	if !alreadyLogged {
 		d.outbox.add(e)
 	}
-	return err
+	return nil
 }
 
-// An arrival is an edit that has passed Check, and how it has come.
+// An arrival is an edit that has passed Check, and how it has come. It is one of three things:
+//
+//	              logged   echo
+//	unsent        no       no      it is to show, but stay out of snapshots
+//	new           yes      no      it is to show, and join the logged state
+//	an echo       yes      yes     it shows already, and only has to join the logged state
 type arrival struct {
 	*Edit
-	ticks  uint32
-	logged bool // or else it is unsent
-	echo   bool // it is logged, and shows already as an unsent edit
+	ticks  uint32 // Edit.Ticks, counted once
+	logged bool
+	echo   bool
 	oldest bool // it is the echo of the oldest unsent edit, so all that it names is there and is logged
 }
 
@@ -115,270 +131,324 @@ func (d *Doc) merge(e arrival) error {
 	return d.mark(e)
 }
 
+// insert is RGA's insert: the text goes after the character that it names, and after all that follows that character
+// and outranks it.
 func (d *Doc) insert(e arrival) (err error) {
-	var at spot
+	var after location
 	if !e.oldest {
-		if at, err = d.resolve(e.At, e.Stamp.Cut, e.logged); err != nil {
+		if after, err = d.resolve(e.At, e.Stamp.Cut, e.logged); err != nil {
 			return err
 		}
 	}
-	n, typed := e.ticks, d.typedBy(e.Stamp, true)
-	if known, err := d.recognise(e, typed); known || err != nil {
+	typed := d.indexOf(e.Stamp, true)
+	if known, err := d.alreadyInserted(e, typed); known || err != nil {
 		return err
 	}
 
-	at = landing(at, e.Stamp)
-	r := run{stamp: e.Stamp, born: never, died: never, text: uint32(len(d.text)), on: at.run().on}
-	if at.off+1 == at.run().n {
-		r.on = at.run().gap
-	}
-	r.gap = r.on
-	first := d.base + uint32(len(d.home))
-	typed.add(e.Stamp, first, n)
+	after = insertionPoint(after, e.Stamp)
+	inherited := after.gapFormat()
+	firstID := d.nextID()
+	typed.add(e.Stamp, firstID, e.ticks)
+	r := run{stamp: e.Stamp, born: never, died: never, text: uint32(len(d.text)), format: inherited, gapFormat: inherited}
 	d.text = append(d.text, e.Text...)
-	for done := uint32(0); ; at = d.find(first + done - 1) {
-		r.n = min(n-done, maxRun)
-		size, wide := measure(d.text[r.text:], r.n)
-		r.size, r.wide = uint16(size), uint16(wide)
-		if at = d.place(at, r); e.logged {
-			d.settle(at)
+
+	// A long text takes several runs, each after the one before.
+	for done := uint32(0); ; after = d.find(firstID + done - 1) {
+		r.length = min(e.ticks-done, maxRun)
+		size, wide := measure(d.text[r.text:], r.length)
+		r.bytes = uint16(size)
+		r.wide = uint16(wide)
+		at := d.insertRun(after, r)
+		if e.logged {
+			d.logRun(at)
 		}
-		d.tidy(at)
-		if done += r.n; done == n {
+		d.joinAndBalance(at)
+		done += r.length
+		if done == e.ticks {
 			break
 		}
-		r.stamp.Tick, r.text = r.stamp.Tick+r.n, r.text+uint32(size)
+		r.stamp.Tick += r.length
+		r.text += uint32(size)
 	}
-	d.count(r.on, int(n))
+	d.addVisible(inherited, int(e.ticks))
+
 	if d.watch != nil {
+		reader := d.patchReader()
 		var patch delta.Builder
-		patch.Retain(d.position(d.find(first)), nil)
-		patch.Insert(e.Text, new(d.patchPainter()).attributes(r.on))
+		patch.Retain(d.position(d.find(firstID)), nil)
+		patch.Insert(e.Text, reader.attributes(inherited))
 		d.watch(patch.Delta())
 	}
 	return nil
 }
 
-// recognise compares an insert with what its writer has typed already. It reports whether the document has it, and
-// settles it if this is its echo. A new one must come after all of its writer's others, in era and in tick.
-func (d *Doc) recognise(e arrival, typed *typed) (known bool, err error) {
-	// In the log's order, a writer's logged characters all come before its unsent ones.
-	skipsUnsent := func(x index) bool { return e.logged && len(x) > 0 && d.find(x.lastID()).run().born == never }
-	n, found := e.ticks, uint32(0)
-	if e.echo && !e.oldest && skipsUnsent(typed.before(e.Stamp.Tick)) {
-		return false, errClash
+// alreadyInserted reports whether the document has all of an insert's characters, given the index of what its writer
+// has typed. If the insert is an echo, it also records that the log holds them. A new insert must come after all of
+// its writer's others, in era and in tick.
+func (d *Doc) alreadyInserted(e arrival, typed *writerIndex) (known bool, err error) {
+	// The log takes a writer's characters in order, so a logged insert cannot follow one that is still unsent.
+	overtakesUnsent := func(before index) bool {
+		return e.logged && len(before) > 0 && d.find(before.lastID()).run().born == never
 	}
-	for seg := range typed.within(e.Stamp.Tick, n) {
+	if e.echo && !e.oldest && overtakesUnsent(typed.before(e.Stamp.Tick)) {
+		return false, errConflict
+	}
+	found := uint32(0)
+	for seg := range typed.within(e.Stamp.Tick, e.ticks) {
 		found += seg.n
-		for s, k := range d.pieces(seg) {
+		for at, n := range d.locations(seg) {
 			if e.echo {
-				d.tidy(d.settle(d.isolate(s, k)))
-			} else if e.logged && s.run().born == never {
-				return false, errClash
+				at = d.isolate(at, n)
+				d.logRun(at)
+				d.joinAndBalance(at)
+			} else if e.logged && at.run().born == never {
+				return false, errConflict
 			}
 		}
 	}
 	switch {
-	case found == n:
+	case found == e.ticks:
 		return true, nil
-	case d.outbox.waiting > 0 && skipsUnsent(typed.index):
-		return false, errClash
+	case d.outbox.count > 0 && overtakesUnsent(typed.index):
+		return false, errConflict
 	case e.Stamp.Tick < typed.end() || e.Stamp.Era < typed.era:
 		return false, invalid("%v does not come after the other inserts of its replica", e.Stamp)
 	}
 	return false, nil
 }
 
-// settle turns the unsent run at s into a logged one.
+// logRun turns an unsent run into a logged one, born in the current window.
 //
-// The echo of a mark passes over unsent runs, of which there may be very many, and leaves their formats stale: they
-// read rightly, but lack that mark among the log's writes. Any logged mark that covers an unsent run also covers the gap
-// after the last logged run before it, so the run can catch up from there.
-func (d *Doc) settle(s spot) spot {
-	if s.log(d.cut); d.outbox.stale {
-		r, gap := s.run(), s.nearestLogged(-1).run().gap
-		r.on, r.gap = d.withLogged(r.on, gap), d.withLogged(r.gap, gap)
+// Its formats may have to catch up. The echo of a mark skips unsent runs, of which there may be very many. They read
+// rightly, because they have the mark as an unsent write, but they lack it as a logged one. Any logged mark that covers
+// an unsent run also covers the gap after the last logged run before it, so the missing writes are found there.
+func (d *Doc) logRun(at location) {
+	at.markLogged(d.cut)
+	if d.outbox.staleFormats {
+		r := at.run()
+		gap := at.nearestLogged(backwards).run().gapFormat
+		r.format = d.withLogged(r.format, gap)
+		r.gapFormat = d.withLogged(r.gapFormat, gap)
 	}
-	return s
 }
 
-// withLogged returns f with the logged writes of another format painted over it.
-func (p *palette) withLogged(f, other format) format {
+// withLogged returns f with the logged writes of another format applied to it.
+func (p *formatTable) withLogged(f, other format) format {
 	_, missing := p.differences(nil, nil, f, other)
 	for _, w := range missing {
 		if !w.unsent {
-			b := brush{palette: p, write: w}
-			f = b.paint(f)
+			writer := markWriter{formatTable: p, write: w}
+			f = writer.apply(f)
 		}
 	}
 	return f
 }
 
-// tidy joins the run at s to its neighbours in the leaf where they are alike, and keeps the tree in balance.
-func (d *Doc) tidy(s spot) {
-	for i := min(s.i+1, len(s.leaf.runs)-1); i >= max(s.i, 1); i-- {
-		a, b := &s.leaf.runs[i-1], &s.leaf.runs[i]
-		if a.id+a.n == b.id && a.precedes(b) && a.id != 0 && b.id != d.base && a.n+b.n <= maxRun &&
-			(a.erased() || a.text+uint32(a.size) == b.text) && d.continues(a, b) {
+// joinAndBalance ends every change to a run. It joins the run to its neighbours in the leaf where they are alike, and
+// keeps the tree in balance.
+func (d *Doc) joinAndBalance(at location) {
+	leaf := at.leaf
+	for i := min(at.runIndex+1, len(leaf.runs)-1); i >= max(at.runIndex, 1); i-- {
+		a, b := &leaf.runs[i-1], &leaf.runs[i]
+		if a.id+a.length == b.id && d.canJoin(a, b) {
 			a.absorb(b)
-			s.leaf.runs = slices.Delete(s.leaf.runs, i, i+1)
+			leaf.runs = slices.Delete(leaf.runs, i, i+1)
 		}
 	}
-	d.balance(s.leaf)
+	d.balance(leaf)
 }
 
+// canJoin reports whether two neighbours with consecutive ids can be one run.
+func (d *Doc) canJoin(a, b *run) bool {
+	if a.id == sentinel.id || b.id == d.base { // ids below base are found in another way than the rest
+		return false
+	}
+	contiguous := a.deletionLogged() || a.text+uint32(a.bytes) == b.text
+	return contiguous && a.continuedBy(b) && a.length+b.length <= maxRun && d.sameFormatAcross(a, b)
+}
+
+// delete turns characters into tombstones. It checks all of the spans first, so an invalid deletion changes nothing.
 func (d *Doc) delete(e arrival) error {
-	cut, logged := e.Stamp.Cut, e.logged
+	cut := e.Stamp.Cut
 	for _, span := range e.Spans {
-		if !e.oldest && !d.hasSpan(span, cut, logged) {
+		if !e.oldest && !d.hasSpan(span, cut, e.logged) {
 			return invalid("no %d characters start at %v under cut %d", span.Len, span.From, cut)
 		}
 	}
-	segs, parts := make([]segment, 0, 8), make([]Span, 0, 2)
+	segments := make([]segment, 0, 8)
+	parts := make([]Span, 0, 2)
 	for _, span := range e.Spans {
-		parts = d.erased.fresh(parts[:0], span, cut, logged)
+		parts = d.deleted.undeleted(parts[:0], span, cut, e.logged)
 		for _, part := range parts {
 			x, first := d.lookup(part.From, part.Len, cut)
 			for seg := range x.within(first, part.Len) {
-				segs = append(segs, seg)
+				segments = append(segments, seg)
 			}
 		}
 	}
 	var patch delta.Delta
 	if d.watch != nil && !e.echo {
-		patch = d.deletion(segs)
+		patch = d.deletionPatch(segments)
 	}
 	died := int32(unsent)
-	if logged {
+	if e.logged {
 		died = int32(d.cut)
 	}
-	for _, seg := range segs {
-		for s, n := range d.pieces(seg) {
+	for _, seg := range segments {
+		for at, n := range d.locations(seg) {
 			timeslice.Check()
-			if s.run().died <= died {
+			if at.run().died <= died { // the first deletion is the one that counts
 				continue
 			}
-			s = d.isolate(s, n)
-			r := s.run()
+			at = d.isolate(at, n)
+			r := at.run()
 			if r.visible() {
-				hide(s)
-				d.count(r.on, -int(n))
+				subtractVisible(at)
+				d.addVisible(r.format, -int(n))
 			}
-			if r.died = died; logged {
-				r.size, r.wide = 0, 0
+			r.died = died
+			if e.logged {
+				r.bytes, r.wide = 0, 0
 			}
-			d.tidy(s)
+			d.joinAndBalance(at)
 		}
 	}
-	d.tell(patch)
+	d.notify(patch)
 	return nil
 }
 
-// deletion returns the patch that deleting the records will amount to.
-func (d *Doc) deletion(segs []segment) delta.Delta {
-	var ranges [][2]int
-	for _, seg := range segs {
-		for s, n := range d.pieces(seg) {
-			if s.run().visible() {
-				pos := d.position(s)
-				ranges = append(ranges, [2]int{pos, pos + int(n)})
+// deletionPatch returns the patch that deleting some records will amount to. They may be out of order, or repeated.
+func (d *Doc) deletionPatch(segments []segment) delta.Delta {
+	type interval struct{ from, to int }
+	var intervals []interval
+	for _, seg := range segments {
+		for at, n := range d.locations(seg) {
+			if at.run().visible() {
+				pos := d.position(at)
+				intervals = append(intervals, interval{pos, pos + int(n)})
 			}
 		}
 	}
-	slices.SortFunc(ranges, func(a, b [2]int) int { return a[0] - b[0] })
+	slices.SortFunc(intervals, func(a, b interval) int { return a.from - b.from })
 	var patch delta.Builder
 	pos := 0
-	for _, r := range ranges {
-		if from := max(r[0], pos); from < r[1] {
+	for _, next := range intervals {
+		if from := max(next.from, pos); from < next.to {
 			patch.Retain(from-pos, nil)
-			patch.Delete(r[1] - from)
-			pos = r[1]
+			patch.Delete(next.to - from)
+			pos = next.to
 		}
 	}
 	return patch.Delta()
 }
 
-func (d *Doc) tell(patch delta.Delta) {
+// notify gives the watcher a patch, unless it is empty.
+func (d *Doc) notify(patch delta.Delta) {
 	if len(patch) > 0 && d.watch != nil {
 		d.watch(patch)
 	}
 }
 
+// mark is Peritext's mark. It applies one write to the format of every character and gap in its range, tombstones
+// included. Marks are not stored in any other way, so one that is outranked everywhere leaves no trace.
 func (d *Doc) mark(e arrival) error {
-	logged, echo := e.logged, e.echo
-	from, err := d.resolve(e.At, e.Stamp.Cut, logged)
+	from, err := d.resolve(e.At, e.Stamp.Cut, e.logged)
 	if err != nil {
 		return err
 	}
-	to, err := d.resolve(e.End, e.Stamp.Cut, logged)
+	to, err := d.resolve(e.End, e.Stamp.Cut, e.logged)
 	if err != nil {
 		return err
 	}
-	first, last := from.id(), to.id()
-	if last != 0 && !earlier(from, to) && !(e.Through && first == last) {
+	firstID, lastID := from.id(), to.id()
+	toEndOfText := lastID == sentinel.id
+	oneCharacter := e.Through && firstID == lastID
+	if !toEndOfText && !oneCharacter && !earlier(from, to) {
 		return invalid("the range of %v does not run forwards", e.Stamp)
 	}
+
 	a := attr{e.Key, e.Value}
-	b := brush{palette: &d.palette, write: newWrite(d.intern(a), a)}
-	b.stamp, b.unsent = e.Stamp, !logged
-	if d.showing != nil && len(d.showing) < len(d.attrs) {
-		d.showing = append(d.showing, 0)
+	w := newWrite(d.intern(a), a)
+	w.stamp = e.Stamp
+	w.unsent = !e.logged
+	if d.visibleCounts != nil && len(d.visibleCounts) < len(d.attrs) {
+		d.visibleCounts = append(d.visibleCounts, 0)
 	}
-	if logged && !echo && d.hold(heldMark{b.write, first, last, e.Through}) {
+	m := rangeMark{w, firstID, lastID, e.Through}
+	if e.logged && !e.echo && d.deferMark(m) {
 		return nil
 	}
-	d.splitAtEnds(first, to, e.Through)
-	from = d.find(first)
 
-	var patch delta.Builder
-	reader := d.patchPainter()
-	if d.watch != nil {
-		patch.Retain(d.position(from), nil)
+	d.splitAtEnds(firstID, to, e.Through)
+	patch := d.formatRuns(&m, e.echo)
+	if len(d.deferred.marks) == 0 { // otherwise it would free the attrs of the deferred marks
+		d.collectGarbage()
 	}
-	next := func(s spot) spot {
-		after := s.following()
-		if echo && after.leaf != nil && after.run().born == never {
-			d.outbox.stale = true
-			return s.nearestLogged(1)
-		}
-		return after
-	}
-	for s := from; s.leaf != nil && (e.Through || s.run().id != last); s = next(s) {
-		timeslice.Check()
-		s.leaf.own()
-		r := s.run()
-		old := r.on
-		if r.on = b.paint(old); r.visible() && !echo {
-			if e.Key.Name != "" {
-				d.recount(old, r.on, b.attr, int(r.n))
-			}
-			if d.watch != nil {
-				patch.Retain(int(r.n), reader.changeOf(old, r.on, b.attr))
-			}
-		}
-		if e.Through && r.id+r.n-1 == last {
-			break
-		}
-		if r.gap == old {
-			r.gap = r.on
-		} else {
-			r.gap = b.paint(r.gap)
-		}
-	}
-	if d.held.batching {
-		d.held.strokes += max(0, b.strokes+reader.effort-shortMark)
-	}
-	if len(d.held.marks) == 0 { // or it would free their attrs
-		d.sweep()
-	}
-	d.tell(patch.Delta())
+	d.notify(patch)
 	return nil
 }
 
+// A rangeMark is a mark whose names have been resolved to ids.
+type rangeMark struct {
+	write
+	first, last uint32
+	through     bool // as Edit.Through
+}
+
+// formatRuns applies a mark that begins and ends between runs, and returns the watcher's patch.
+func (d *Doc) formatRuns(m *rangeMark, echo bool) delta.Delta {
+	writer := markWriter{formatTable: &d.formatTable, write: m.write}
+	reader := d.patchReader()
+	named := d.attrs[m.attr].Name != ""
+	from := d.find(m.first)
+	var patch delta.Builder
+	if d.watch != nil {
+		patch.Retain(d.position(from), nil)
+	}
+	next := func(at location) location {
+		after := at.following()
+		if echo && after.leaf != nil && after.run().born == never {
+			d.outbox.staleFormats = true // see logRun
+			return at.nearestLogged(forwards)
+		}
+		return after
+	}
+	for at := from; at.leaf != nil; at = next(at) {
+		if !m.through && at.run().id == m.last {
+			break // it ends before this run
+		}
+		timeslice.Check()
+		at.leaf.unshare()
+		r := at.run()
+		old := r.format
+		r.format = writer.apply(old)
+		if r.visible() && !echo {
+			if named {
+				d.moveVisible(old, r.format, m.attr, int(r.length))
+			}
+			if d.watch != nil {
+				patch.Retain(int(r.length), reader.changeOf(old, r.format, m.attr))
+			}
+		}
+		if m.through && r.id+r.length-1 == m.last {
+			break // it ends before this run's gap
+		}
+		if r.gapFormat == old {
+			r.gapFormat = r.format
+		} else {
+			r.gapFormat = writer.apply(r.gapFormat)
+		}
+	}
+	if d.deferred.batching {
+		d.deferred.effort += max(0, writer.applied+reader.effort-shortMark)
+	}
+	return patch.Delta()
+}
+
 // splitAtEnds makes a mark begin and end between runs.
-func (d *Doc) splitAtEnds(first uint32, to spot, through bool) {
+func (d *Doc) splitAtEnds(first uint32, to location, through bool) {
 	if through {
-		to.off++
+		to.offset++
 	}
 	d.balance(d.split(to).leaf)
 	d.balance(d.split(d.find(first)).leaf)

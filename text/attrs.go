@@ -11,8 +11,8 @@ import (
 
 // An attrTable holds each distinct key and value once.
 type attrTable struct {
-	attrs []delta.Attribute
-	since []uint32 // the rest of each one's key
+	attrs []delta.Attribute // by id
+	since []uint32          // by id: Key.Since, which an Attribute lacks
 
 	// Built when first needed:
 	ids   map[attr]uint32
@@ -21,6 +21,7 @@ type attrTable struct {
 	sums  []uint64           // see checksums
 }
 
+// An attr is a key with a value. An empty value stands for the key's removal.
 type attr struct {
 	key   Key
 	value string
@@ -51,12 +52,15 @@ func (t *attrTable) checksums() []uint64 {
 }
 
 func (t *attrTable) indexAttrs() {
-	t.ids, t.kinds = make(map[attr]uint32, len(t.attrs)), map[string]string{}
+	t.ids = make(map[attr]uint32, len(t.attrs))
+	t.kinds = map[string]string{}
 	for id, a := range t.attrs {
-		t.ids[attr{t.key(uint32(id)), a.Value}], t.kinds[a.Type] = uint32(id), a.Type
+		t.ids[attr{t.key(uint32(id)), a.Value}] = uint32(id)
+		t.kinds[a.Type] = a.Type
 	}
 }
 
+// intern returns an attr's id, and adds it if it is new.
 func (t *attrTable) intern(a attr) uint32 {
 	if t.ids == nil {
 		t.indexAttrs()
@@ -66,7 +70,8 @@ func (t *attrTable) intern(a attr) uint32 {
 		a.key.Type = cmp.Or(t.kinds[a.key.Type], a.key.Type)
 		t.kinds[a.key.Type] = a.key.Type
 		id = t.add(a)
-		if t.ids[a] = id; t.named != nil {
+		t.ids[a] = id
+		if t.named != nil {
 			t.indexName(id)
 		}
 	}

@@ -19,19 +19,19 @@ type Author struct {
 // ErrRange is wrapped by the error for a position or length that does not fit the text.
 var ErrRange = errors.New("out of range")
 
-// A pen writes one author's edits, applying each as unsent. What it is asked to write has been checked.
-type pen struct {
+// An editWriter turns one action of an author into edits, and applies each as unsent. The action has been checked.
+type editWriter struct {
 	*Doc
 	Author
-	edits []Edit
-	err   error
+	edits []Edit // written so far
+	err   error  // the first; nothing is written after it
 }
 
-func (d *Doc) pen(by Author) pen {
+func (d *Doc) writerFor(by Author) editWriter {
 	if by.Types == nil {
 		by.Types = DefaultTypes
 	}
-	return pen{Doc: d, Author: by}
+	return editWriter{Doc: d, Author: by}
 }
 
 // Insert types s before position at, and returns the unsent edits that do so. The text takes the formatting of where
@@ -43,25 +43,35 @@ func (d *Doc) Insert(by Author, at int, s string) ([]Edit, error) {
 	if err := d.fits(by, at, 0, len(s)); err != nil || s == "" {
 		return nil, err
 	}
-	p := d.pen(by)
+	p := d.writerFor(by)
 	n := p.insert(at, s)
-	// The gap may still have a link whose last character was deleted. Removing it there means no edit names a tombstone.
-	if on := p.typed().run().on; on != 0 && p.err == nil {
-		var keys []Key
-		has := func(pos int, id uint32) bool {
-			w := d.winner(d.seek(pos).run().on, id)
-			return w != nil && w.attr == id
-		}
-		for _, id := range d.winners(make([]uint32, 0, 8), on) {
-			if !p.Types.of(d.attrs[id]).Grows && !(has(at-1, id) && has(at+n, id)) {
-				keys = append(keys, d.key(id))
-			}
-		}
-		for _, key := range keys {
-			p.mark(at, n, key, "", false)
+	p.removeNonGrowing(at, n)
+	return p.edits, p.err
+}
+
+// removeNonGrowing removes, from text just typed, each mark that does not grow and that a neighbour lacks.
+//
+// Suppose that "ab" is a link, and "b" is deleted. The link ends after the tombstone, so text typed after "a" lands inside
+// it. Peritext avoids that by inserting after the tombstone. We add a removal instead, so that no edit names a deleted
+// character, and a cut is free to drop it.
+func (p *editWriter) removeNonGrowing(at, n int) {
+	inherited := p.lastInserted().run().format
+	if inherited == 0 || p.err != nil {
+		return
+	}
+	has := func(pos int, id uint32) bool {
+		w := p.winner(p.seek(pos).run().format, id)
+		return w != nil && w.attr == id
+	}
+	var keys []Key
+	for _, id := range p.winners(make([]uint32, 0, 8), inherited) {
+		if !p.Types.of(p.attrs[id]).Grows && !(has(at-1, id) && has(at+n, id)) {
+			keys = append(keys, p.key(id))
 		}
 	}
-	return p.edits, p.err
+	for _, key := range keys {
+		p.mark(at, n, key, "", false)
+	}
 }
 
 // Delete deletes the n characters from position at, and returns the unsent edits that do so.
@@ -69,7 +79,7 @@ func (d *Doc) Delete(by Author, at, n int) ([]Edit, error) {
 	if err := d.fits(by, at, n, n); err != nil {
 		return nil, err
 	}
-	p := d.pen(by)
+	p := d.writerFor(by)
 	p.delete(at, n)
 	return p.edits, p.err
 }
@@ -77,7 +87,7 @@ func (d *Doc) Delete(by Author, at, n int) ([]Edit, error) {
 // Mark sets an attribute on the n characters from position at, or removes it if its Value is empty, and returns the
 // unsent edits that do so. A Name means the marks of that name that the document shows, or else a new one.
 func (d *Doc) Mark(by Author, at, n int, a delta.Attribute) ([]Edit, error) {
-	p := d.pen(by)
+	p := d.writerFor(by)
 	if err := errors.Join(p.check(a), d.fits(by, at, n, n)); err != nil || n == 0 {
 		return nil, err
 	}
@@ -89,7 +99,7 @@ func (d *Doc) Mark(by Author, at, n int, a delta.Attribute) ([]Edit, error) {
 // exactly the attributes of its op, those of a Line or Atom type on their own characters alone. No mark is written
 // that would change nothing.
 func (d *Doc) Edit(by Author, patch delta.Delta) ([]Edit, error) {
-	p := d.pen(by)
+	p := d.writerFor(by)
 	if err := p.checkPatch(patch); err != nil {
 		return nil, err
 	}
@@ -107,20 +117,21 @@ func (d *Doc) Edit(by Author, patch delta.Delta) ([]Edit, error) {
 				p.ensure(at, n, a)
 			}
 		}
-		at, patch = at+n, patch[ops:]
+		at += n
+		patch = patch[ops:]
 	}
 	return p.edits, p.err
 }
 
-// paste inserts formatted text, and returns its length. All of the text goes in before any mark. Op by op, each mark
-// would reach to the end of the passage, over all that was still to come, and cost every replica that much to apply.
-func (p *pen) paste(at int, passage delta.Delta) int {
+// paste inserts formatted text, and returns its length. All of the text goes in before any mark. If it went op by op,
+// each mark would reach to the end of the passage, over all that was still to come, and cost every replica that much.
+func (p *editWriter) paste(at int, passage delta.Delta) int {
 	n := p.insert(at, passage.Text())
 	throughout := passage[0].Attributes
 	for _, op := range passage[1:] {
 		throughout = slices.DeleteFunc(slices.Clone(throughout), func(a delta.Attribute) bool { return !holds(op.Attributes, a) })
 	}
-	p.strip(at, n, throughout)
+	p.removeInherited(at, n, throughout)
 
 	starts := map[delta.Attribute]int{} // of the marks that are still open
 	for i, op := range passage {
@@ -130,7 +141,8 @@ func (p *pen) paste(at int, passage delta.Delta) int {
 			if !open {
 				from = at
 			}
-			if starts[a] = from; i+1 == len(passage) || !holds(passage[i+1].Attributes, a) {
+			starts[a] = from
+			if i+1 == len(passage) || !holds(passage[i+1].Attributes, a) {
 				p.ensure(from, end-from, a)
 				delete(starts, a)
 			}
@@ -151,14 +163,14 @@ func (d *Doc) fits(by Author, at, n, ticks int) error {
 	return nil
 }
 
-func (p *pen) check(a delta.Attribute) error {
+func (p *editWriter) check(a delta.Attribute) error {
 	if p.Types.of(a).Overlaps != (a.Name != "") {
 		return invalid("a %s mark must have a name if, and only if, its type overlaps", a.Type)
 	}
 	return checkAttr(attr{Key{Type: a.Type, Name: a.Name}, a.Value})
 }
 
-func (p *pen) checkPatch(patch delta.Delta) error {
+func (p *editWriter) checkPatch(patch delta.Delta) error {
 	at, ticks := 0, 0
 	for _, op := range patch {
 		if op.Insert != "" && (op.Retain != 0 || op.Delete != 0) || op.Retain != 0 && op.Delete != 0 || !utf8.ValidString(op.Insert) {
@@ -179,37 +191,42 @@ func (p *pen) checkPatch(patch delta.Delta) error {
 	return nil
 }
 
-func (p *pen) write(e Edit) {
+// write stamps an edit and applies it.
+func (p *editWriter) write(e Edit) {
 	if p.err != nil {
 		return
 	}
 	e.Stamp = p.seen.next(p.cut, p.Replica)
 	if int64(e.Stamp.Tick)+int64(len(e.Text)) >= MaxTick {
 		p.err = fmt.Errorf("%w: no stamps are left under cut %d", ErrRange, p.cut)
-	} else if p.err = p.overlay(&e); p.err == nil {
+		return
+	}
+	p.err = p.overlay(&e)
+	if p.err == nil {
 		p.edits = append(p.edits, e)
 	}
 }
 
 // insert returns the number of characters typed.
-func (p *pen) insert(at int, s string) (n int) {
+func (p *editWriter) insert(at int, s string) (n int) {
 	for s != "" {
 		size := min(len(s), MaxText)
 		for size < len(s) && !utf8.RuneStart(s[size]) {
 			size--
 		}
 		p.write(Edit{Kind: Insert, At: p.name(p.seek(at + n - 1)), Text: s[:size]})
-		n, s = n+utf8.RuneCountInString(s[:size]), s[size:]
+		n = n + utf8.RuneCountInString(s[:size])
+		s = s[size:]
 	}
 	return n
 }
 
-// typed returns the character inserted last.
-func (p *pen) typed() spot { return p.find(p.base + uint32(len(p.home)) - 1) }
+// lastInserted returns the character inserted last.
+func (p *editWriter) lastInserted() location { return p.find(p.nextID() - 1) }
 
-func (p *pen) delete(at, n int) {
+func (p *editWriter) delete(at, n int) {
 	var spans []Span
-	for s, k := range p.shown(at, n) {
+	for s, k := range p.visibleRange(at, n) {
 		spans = appendSpan(spans, Span{p.name(s), k})
 	}
 	for part := range slices.Chunk(spans, MaxSpans) {
@@ -217,7 +234,9 @@ func (p *pen) delete(at, n int) {
 	}
 }
 
-func (p *pen) mark(at, n int, key Key, value string, through bool) {
+// mark writes one mark. It ends just after its last character if through is set, and otherwise just before the next, so
+// that text typed there joins it.
+func (p *editWriter) mark(at, n int, key Key, value string, through bool) {
 	end := at + n
 	if through {
 		end--
@@ -226,7 +245,7 @@ func (p *pen) mark(at, n int, key Key, value string, through bool) {
 }
 
 // set writes the marks for an attribute, as its type asks.
-func (p *pen) set(at, n int, a delta.Attribute) {
+func (p *editWriter) set(at, n int, a delta.Attribute) {
 	t := p.Types.of(a)
 	for _, key := range p.keys(a) {
 		if t.carrier() == "" {
@@ -241,23 +260,24 @@ func (p *pen) set(at, n int, a delta.Attribute) {
 }
 
 // endsBlock reports whether a position is just before a line break or the end of the text.
-func (p *pen) endsBlock(at int) bool {
-	return at == p.Len() || p.bytes(p.seek(at), 1)[0] == '\n'
+func (p *editWriter) endsBlock(at int) bool {
+	return at == p.Len() || p.contentAt(p.seek(at), 1)[0] == '\n'
 }
 
 // positionsOf returns where a character occurs in a range.
-func (p *pen) positionsOf(char string, at, n int) (positions []int) {
+func (p *editWriter) positionsOf(char string, at, n int) (positions []int) {
 	text, _ := p.slice(at, n)
 	for part := range strings.SplitAfterSeq(text, char) {
-		if at += utf8.RuneCountInString(part); strings.HasSuffix(part, char) {
+		at += utf8.RuneCountInString(part)
+		if strings.HasSuffix(part, char) {
 			positions = append(positions, at-1)
 		}
 	}
 	return positions
 }
 
-// ensure is set, except where the text already reads that way.
-func (p *pen) ensure(at, n int, a delta.Attribute) {
+// ensure is set, except that it writes nothing where the text already reads that way.
+func (p *editWriter) ensure(at, n int, a delta.Attribute) {
 	carrier := p.Types.of(a).carrier()
 	if carrier == "" {
 		if !p.reads(at, n, a) {
@@ -274,31 +294,34 @@ func (p *pen) ensure(at, n int, a delta.Attribute) {
 
 // reads reports whether every character of a range shows the attribute's value, or none if that is empty.
 func (d *Doc) reads(at, n int, a delta.Attribute) bool {
-	for s := range d.shown(at, n) {
-		if d.value(s.run().on, &a) != a.Value {
+	for s := range d.visibleRange(at, n) {
+		if d.value(s.run().format, &a) != a.Value {
 			return false
 		}
 	}
 	return true
 }
 
-// strip removes from text just typed the marks that it took from its surroundings and should not have.
+// removeInherited removes from text just typed the marks that it took from its surroundings and should not have.
 //
 // An author who sees only some of the marks cannot ask for the others. So hidden comments stay if it asks for any comment
 // at all, and likewise for hidden marks without a name.
-func (p *pen) strip(at, n int, want delta.Attributes) {
-	on, reader := p.typed().run().on, p.painter()
+func (p *editWriter) removeInherited(at, n int, want delta.Attributes) {
+	on := p.lastInserted().run().format
+	reader := p.displayReader()
 	if on == 0 {
 		return
 	}
 	var wantsNamed, wantsUnnamed bool
 	for _, a := range want {
-		wantsNamed, wantsUnnamed = wantsNamed || a.Name != "", wantsUnnamed || a.Name == ""
+		wantsNamed = wantsNamed || a.Name != ""
+		wantsUnnamed = wantsUnnamed || a.Name == ""
 	}
 	var keys []Key
 	shown := reader.shown(on)
 	for _, id := range p.winners(nil, on) {
-		has, hidden := p.attrs[id], len(shown) == 0 || shown[0] != id
+		has := p.attrs[id]
+		hidden := len(shown) == 0 || shown[0] != id
 		if !hidden {
 			shown = shown[1:]
 		}
@@ -317,7 +340,8 @@ func holds(format delta.Attributes, a delta.Attribute) bool {
 	return a.Value != "" && format.Get(a.Type, a.Name) == a.Value
 }
 
-// keys returns the keys that setting an attribute acts on, in order.
+// keys returns the keys that setting an attribute acts on, in order. A name usually has one. It has several if laptops
+// under different cuts have each made a mark of that name.
 func (s *state) keys(a delta.Attribute) (keys []Key) {
 	if a.Name == "" {
 		return []Key{{Type: a.Type}}

@@ -63,17 +63,17 @@ type writer struct {
 
 // A batchContext is what both ends know from the edits so far. Differences wrap around.
 type batchContext struct {
-	writers dictionary[writer]
-	last    []Stamp // by writer: the last that it has used, which its next edit and names of its text are relative to
-	current int     // the writer of the current edit
-	era     uint32  // of the current edit
-	who     replicas
-	kinds   dictionary[string]
-	number  uint32
+	writers    dictionary[writer]
+	last       []Stamp // by writer: the last that it has used, which its next edit and names of its text are relative to
+	current    int     // the writer of the current edit
+	era        uint32  // of the current edit
+	replicaIDs replicas
+	kinds      dictionary[string]
+	number     uint32
 }
 
-// meet returns the last stamp of the writer with the given index, which may have just been spelled out.
-func (b *batchContext) meet(index int) *Stamp {
+// lastStampOf returns the last stamp of the writer with the given index, which may have just been spelled out.
+func (b *batchContext) lastStampOf(index int) *Stamp {
 	if index == len(b.last) {
 		w := b.writers.values[index]
 		b.last = append(b.last, Stamp{Cut: w.cut, Era: b.era, Replica: w.replica})
@@ -174,7 +174,7 @@ func (b *batchEncoder) writer(s Stamp) (index int) {
 	index, fresh := b.writers.put(b.at(batchWriter), writer{s.Cut, s.Replica})
 	if fresh {
 		b.at(batchHeader).uint(uint64(s.Cut))
-		b.who.write(b.at(batchHeader), b.at(batchHeader), s.Replica)
+		b.replicaIDs.write(b.at(batchHeader), b.at(batchHeader), s.Replica)
 	}
 	return index
 }
@@ -182,7 +182,7 @@ func (b *batchEncoder) writer(s Stamp) (index int) {
 // stamp writes an edit's stamp. Its era is relative to the edit before, and its tick to its own writer's last.
 func (b *batchEncoder) stamp(s Stamp) {
 	b.current = b.writer(s)
-	last := b.meet(b.current)
+	last := b.lastStampOf(b.current)
 	b.at(batchEra).int(int64(int32(s.Era - b.era)))
 	b.era = s.Era
 	b.at(batchTick).int(int64(int32(s.Tick - 1 - last.Tick)))
@@ -190,7 +190,9 @@ func (b *batchEncoder) stamp(s Stamp) {
 }
 
 func (b *batchEncoder) name(name Name) {
-	form, s, last := formBoth, name.Stamp, b.last[b.current]
+	form := formBoth
+	s := name.Stamp
+	last := b.last[b.current]
 	switch {
 	case name == (Name{}):
 		form = formEdge
@@ -210,7 +212,7 @@ func (b *batchEncoder) name(name Name) {
 		b.number = name.Number
 	}
 	if form >= formStamp {
-		last = *b.meet(b.writer(s))
+		last = *b.lastStampOf(b.writer(s))
 	}
 	if form >= formOwn {
 		b.at(batchEraBack).int(int64(int32(last.Era - s.Era)))
@@ -256,10 +258,13 @@ func (b *batchDecoder) edit(e *Edit) {
 	}
 	stamp.Era = b.era
 	shape := head / 2
-	e.Stamp, e.Kind, e.Through = stamp, Kind(min(shape, shapeMark)), shape == shapeThrough
+	e.Stamp = stamp
+	e.Kind = Kind(min(shape, shapeMark))
+	e.Through = shape == shapeThrough
 	if shape == shapeAny {
 		flags := b.at(batchShape).uint(2*math.MaxUint8 + 1)
-		e.Kind, e.Through = Kind(flags>>1), flags&1 == 1
+		e.Kind = Kind(flags >> 1)
+		e.Through = flags&1 == 1
 	}
 	if shape != shapeDelete {
 		e.At = b.name()
@@ -269,7 +274,8 @@ func (b *batchDecoder) edit(e *Edit) {
 	}
 	if shape == shapeDelete || shape == shapeAny {
 		if n := b.at(batchSpans).uint(uint64(len(b.spans))); n > 0 {
-			e.Spans, b.spans = b.spans[:n:n], b.spans[n:]
+			e.Spans = b.spans[:n:n]
+			b.spans = b.spans[n:]
 		}
 		for i := 0; i < len(e.Spans) && b.err == nil; i++ {
 			e.Spans[i] = Span{b.name(), b.at(batchLength).uint32()}
@@ -278,7 +284,9 @@ func (b *batchDecoder) edit(e *Edit) {
 	if shape >= shapeMark {
 		e.End = b.name()
 		e.Key.Type, _ = b.kinds.get(b.at(batchType), b.at(batchHeader).string)
-		e.Key.Name, e.Key.Since, e.Value = b.at(batchName).string(), b.at(batchSince).uint32(), b.at(batchValue).string()
+		e.Key.Name = b.at(batchName).string()
+		e.Key.Since = b.at(batchSince).uint32()
+		e.Value = b.at(batchValue).string()
 	}
 	b.last[b.current] = e.LastStamp()
 }
@@ -287,7 +295,7 @@ func (b *batchDecoder) writer() (index int) {
 	_, index = b.writers.get(b.at(batchWriter), func() writer {
 		header := b.at(batchHeader)
 		cut := header.uint32()
-		replica, _ := b.who.read(header, header)
+		replica, _ := b.replicaIDs.read(header, header)
 		return writer{cut, replica}
 	})
 	return index
@@ -295,7 +303,7 @@ func (b *batchDecoder) writer() (index int) {
 
 func (b *batchDecoder) stamp() {
 	b.current = b.writer()
-	last := b.meet(b.current)
+	last := b.lastStampOf(b.current)
 	b.era += uint32(b.at(batchEra).int())
 	last.Tick += uint32(b.at(batchTick).int())
 }
@@ -307,7 +315,7 @@ func (b *batchDecoder) name() (name Name) {
 		name.Number = b.number
 	}
 	if form >= formStamp {
-		name.Stamp = *b.meet(b.writer())
+		name.Stamp = *b.lastStampOf(b.writer())
 	} else if form >= formPrevious {
 		name.Stamp = b.last[b.current]
 	}

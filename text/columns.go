@@ -123,14 +123,17 @@ func unseal(b []byte, kind byte, columns int) (*reader, error) {
 	r := &reader{columns: make([]source, b[1]), memory: freeMemory + memoryPerByte*int64(len(b))}
 	in := source{rest: b[2 : len(b)-4], reader: r}
 	for i := range r.columns {
-		left, head := len(in.rest), in.uint(math.MaxInt32)
-		size, codec := head/compress.Codecs, int(head%compress.Codecs)
+		left := len(in.rest)
+		head := in.uint(math.MaxInt32)
+		size := head / compress.Codecs
+		codec := int(head % compress.Codecs)
 		if codec != compress.Stored {
 			size = in.uint(math.MaxInt32)
 		}
 		data := in.bytes(int(head / compress.Codecs))
 		r.columns[i] = source{data, int(size), left - len(in.rest), codec, r}
-		if r.charge(int64(size)); codec == compress.BlockSorted && kind != snapshotV2 { // too slow to let any laptop ask for
+		r.charge(int64(size))
+		if codec == compress.BlockSorted && kind != snapshotV2 { // too slow to let any laptop ask for
 			r.fail("column %d has the wrong codec", i)
 		}
 	}
@@ -159,7 +162,8 @@ func unseal(b []byte, kind byte, columns int) (*reader, error) {
 
 func (s *source) expand() {
 	if raw, err := compress.Expand(s.rest, s.codec, s.raw); err == nil {
-		s.rest, s.codec = raw, compress.Stored
+		s.rest = raw
+		s.codec = compress.Stored
 	}
 }
 
@@ -180,14 +184,16 @@ func (r *reader) fail(format string, args ...any) {
 }
 
 func (r *reader) charge(bytes int64) {
-	if r.memory -= bytes; r.memory < 0 {
+	r.memory -= bytes
+	if r.memory < 0 {
 		r.fail("it claims to hold more than its size allows")
 	}
 }
 
 func (r *reader) count(col, size int) int {
 	n := r.at(col).uint(math.MaxInt32)
-	if r.charge(int64(n) * int64(size)); r.err != nil {
+	r.charge(int64(n) * int64(size))
+	if r.err != nil {
 		return 0
 	}
 	return int(n)
@@ -244,12 +250,12 @@ type dictionary[T comparable] struct {
 	ids    map[T]int // only once there are too many values to scan
 }
 
-// few is how many of a dictionary's values are found by scanning.
-const few = 8
+// maxScanned is how many of a dictionary's values are found by scanning.
+const maxScanned = 8
 
 // index returns a value's index, or for a new one the index that it would get.
 func (d *dictionary[T]) index(v T) int {
-	for i := range min(len(d.values), few) {
+	for i := range min(len(d.values), maxScanned) {
 		if d.values[i] == v {
 			return i
 		}
@@ -261,7 +267,7 @@ func (d *dictionary[T]) index(v T) int {
 }
 
 func (d *dictionary[T]) add(v T) {
-	if len(d.values) >= few {
+	if len(d.values) >= maxScanned {
 		if d.ids == nil {
 			d.ids = map[T]int{}
 		}
@@ -272,7 +278,8 @@ func (d *dictionary[T]) add(v T) {
 
 // put writes the value's number and returns its index, and whether the caller must now spell it out.
 func (d *dictionary[T]) put(c *column, v T) (index int, fresh bool) {
-	if index = d.index(v); index < len(d.values) {
+	index = d.index(v)
+	if index < len(d.values) {
 		c.uint(uint64(index + 1))
 		return index, false
 	}
@@ -285,7 +292,8 @@ func (d *dictionary[T]) put(c *column, v T) (index int, fresh bool) {
 func (d *dictionary[T]) get(s *source, spell func() T) (_ T, index int) {
 	index = int(s.uint(uint64(len(d.values)))) - 1
 	if index < 0 {
-		index, d.values = len(d.values), append(d.values, spell())
+		index = len(d.values)
+		d.values = append(d.values, spell())
 	}
 	return d.values[index], index
 }

@@ -10,24 +10,24 @@ import (
 // pins are the cuts under which some replica may still write, ascending.
 type pins []uint32
 
-func (p pins) has(cut uint32) bool { return p.within(int32(cut), int32(cut)) }
+func (p pins) has(cut uint32) bool { return p.anyIn(int32(cut), int32(cut)) }
 
-// within reports whether some pin is in [lo, hi].
-func (p pins) within(lo, hi int32) bool { return p.floor(hi) >= lo }
+// anyIn reports whether some pin is in [lo, hi].
+func (p pins) anyIn(lo, hi int32) bool { return p.floor(hi) >= lo }
 
 // floor returns the newest pin at or before a window, or -1. It is all that any pin can tell about that window.
-func (p pins) floor(window int32) int32 { return p.at(p.place(window)) }
+func (p pins) floor(window int32) int32 { return p.nth(p.countUpTo(window)) }
 
-// at is the inverse of place.
-func (p pins) at(place int) int32 {
-	if place == 0 {
+// nth returns the nth pin, counting from 1, or -1 for n = 0.
+func (p pins) nth(n int) int32 {
+	if n == 0 {
 		return -1
 	}
-	return int32(p[place-1])
+	return int32(p[n-1])
 }
 
-// place returns how many pins are at or before a window.
-func (p pins) place(window int32) int {
+// countUpTo returns how many pins are at or before a window.
+func (p pins) countUpTo(window int32) int {
 	lo, hi := 0, len(p)
 	for lo < hi {
 		if mid := (lo + hi) / 2; int32(p[mid]) <= window {
@@ -39,8 +39,9 @@ func (p pins) place(window int32) int {
 	return lo
 }
 
-// blur forgets a stamp from an unpinned cut, keeping only how it ranks against the pins.
-func (p pins) blur(s Stamp) Stamp {
+// rankOnly forgets a stamp from a cut that is not pinned, and keeps only how it ranks against the pins. With pins 2 and
+// 7, every stamp from cuts 3 to 6 becomes Stamp{Cut: 3}: above all that is written under 2, and below all under 7.
+func (p pins) rankOnly(s Stamp) Stamp {
 	if floor := p.floor(int32(s.Cut)); floor != int32(s.Cut) {
 		return Stamp{Cut: uint32(floor + 1)}
 	}
@@ -72,98 +73,116 @@ func (p pins) blur(s Stamp) Stamp {
 // It may send a mark that a later removal has to beat. So a removal stays while some pin is old enough to lose to it
 // and new enough to know the key.
 type compactor struct {
-	pins    pins
-	colours *recolouring
-	*builder
+	pins     pins          // those to keep, the new cut included
+	formats  *formatCopier // from the old table to the new
+	*builder               // the new tree
 }
 
-// compacted returns the logged state after the next cut, with its digest.
+// compacted returns the logged state after the next cut, with its digest. It does not change s.
 func (s *state) compacted(p pins) *Doc {
 	c := compactor{pins: p}
 	if flaw.Planted(flaw.ForgetAPin) && len(p) > 2 {
 		c.pins = slices.Delete(slices.Clone(p), 1, 2)
 	}
-	c.colours = s.recolour(s.attrTable, c.settle)
+	c.formats = s.newCopier(s.attrTable, c.compactWrite)
 	c.builder = newBuilder(s.countRuns(), make([]byte, 0, min(len(s.text), int(s.root.visible)*5/4)))
 	c.pause = s.pause
 
-	// passed is the last record dropped since one was kept. Every pin below low passes over all of those.
-	var passed *run
-	low := int32(math.MaxInt32)
+	// These describe the runs that have been dropped since one was last kept. An insert under any pin below oldestDropped
+	// is outranked by all of them, so it would have passed over them all.
+	var lastDropped *run
+	oldestDropped := int32(math.MaxInt32) // the lowest cut in their stamps
+
 	for r := range s.all() {
 		if r.born == never {
-			continue
+			continue // it is unsent
 		}
-		cut := int32(r.stamp.Cut)
-		if passed != nil && c.pins.within(cut, low-1) {
-			c.keepRoot(passed) // some pin's insert stops between it and r
+		typedUnder := int32(r.stamp.Cut)
+		if lastDropped != nil && c.pins.anyIn(typedUnder, oldestDropped-1) {
+			c.keepRoot(lastDropped) // some pin's insert stops between it and r
 		}
-		since := cut
+		neededFrom := typedUnder
 		if flaw.Planted(flaw.LateArrivals) {
-			since = r.born
+			neededFrom = r.born
 		}
-		if r.erased() && !c.pins.within(since, r.died) {
-			passed, low = r, min(low, cut)
+		if r.deletionLogged() && !c.pins.anyIn(neededFrom, r.died) {
+			lastDropped = r
+			oldestDropped = min(oldestDropped, typedUnder)
 			continue
 		}
 		c.keep(*r, s.content(r))
-		passed, low = nil, math.MaxInt32
+		lastDropped = nil
+		oldestDropped = math.MaxInt32
 	}
-	if passed != nil && c.pins.within(0, low-1) {
-		c.keepRoot(passed)
+	if lastDropped != nil && c.pins.anyIn(0, oldestDropped-1) {
+		c.keepRoot(lastDropped) // some pin's insert stops at the end of the text
 	}
-	next := &Doc{state: newState(history{cut: s.cut + 1, pins: p}, c.builder, c.colours.to)}
-	next.digest, next.sweptAttrs = next.hash(), s.sweptAttrs
-	next.sweep()
+
+	next := &Doc{state: newState(history{cut: s.cut + 1, pins: p}, c.builder, c.formats.to)}
+	next.digest = next.hash()
+	next.collectedAttrs = s.collectedAttrs
+	next.collectGarbage()
 	return next
 }
 
-// keepRoot keeps the last record of a run, unless text would be formatted the same without it.
+// keepRoot keeps the last record of a run as a retention root, unless text would be formatted the same without it.
 func (c *compactor) keepRoot(r *run) {
-	if flaw.Planted(flaw.NoRoots) || c.colours.to.equal(c.colours.format(r.gap), c.last.gap) {
+	if flaw.Planted(flaw.NoRoots) {
+		return
+	}
+	gap := c.formats.format(r.gapFormat)
+	if c.formats.to.equal(gap, c.last.gapFormat) {
 		return
 	}
 	root := *r
-	root.stamp, root.n = r.stampAt(r.n-1), 1
+	root.stamp = r.stampAt(r.length - 1)
+	root.length = 1
 	c.keep(root, nil)
 }
 
 // keep strips a run of all that no pin can tell, and joins it to the one before if they are then alike.
 func (c *compactor) keep(r run, content []byte) {
-	if born := c.pins.floor(r.born); born < int32(r.stamp.Cut) {
-		// No pin is between its cut and its birth, so born is the newest pin before both.
-		r.stamp, r.born = Stamp{Cut: uint32(born + 1)}, born
+	r.born = c.pins.floor(r.born)
+	if r.born < int32(r.stamp.Cut) {
+		// No pin is between its cut and its birth, so none can name it by stamp or tie with it.
+		r.stamp = Stamp{Cut: uint32(r.born + 1)}
 		if flaw.Planted(flaw.WrongSiblings) {
 			r.stamp = Stamp{}
 		}
+	}
+	if r.deletionLogged() {
+		r.died = c.pins.floor(r.died)
+		if r.length == 1 {
+			r.format = r.gapFormat // a tombstone never shows, so only its gap matters
+		}
 	} else {
-		r.born = born
+		r.died = never // an unsent deletion is no part of the logged state
 	}
-	if !r.erased() {
-		r.died = never
-	} else if r.died = c.pins.floor(r.died); r.n == 1 {
-		r.on = r.gap // it will never show
-	}
-	r.on, r.gap, r.text = c.colours.format(r.on), c.colours.format(r.gap), uint32(len(c.text))
+	r.format = c.formats.format(r.format)
+	r.gapFormat = c.formats.format(r.gapFormat)
+	r.text = uint32(len(c.text))
 	c.text = append(c.text, content...)
 
-	last, p := c.last, &c.colours.to
-	if last.precedes(&r) && !c.empty() && (r.erased() || last.n+r.n <= maxRun) && p.continues(last, &r) {
+	last := c.last
+	fits := r.deletionLogged() || last.length+r.length <= maxRun
+	if last.continuedBy(&r) && !c.empty() && fits && c.formats.to.sameFormatAcross(last, &r) {
 		last.absorb(&r)
 	} else {
 		c.add(&r)
 	}
 }
 
-// settle strips a write of all that no pin can tell, and forgets a removal that has nothing left to beat.
-func (c *compactor) settle(w write) (write, bool) {
+// compactWrite strips a write of all that no pin can tell, and drops a removal that has nothing left to beat.
+func (c *compactor) compactWrite(w write) (_ write, keep bool) {
 	if w.unsent {
 		return w, false
 	}
-	from := c.colours.from
-	if w.removal && (!c.pins.within(int32(from.since[w.attr]), int32(w.stamp.Cut)) || flaw.Planted(flaw.ForgetRemovals)) {
-		return w, false
+	if w.removal {
+		since := c.formats.from.since[w.attr]
+		if !c.pins.anyIn(int32(since), int32(w.stamp.Cut)) || flaw.Planted(flaw.ForgetRemovals) {
+			return w, false
+		}
 	}
-	w.stamp = c.pins.blur(w.stamp)
+	w.stamp = c.pins.rankOnly(w.stamp)
 	return w, true
 }

@@ -33,7 +33,7 @@ func (d *Doc) Cursor(pos int, side Side) *Cursor {
 // Move puts the cursor at a position, which is clamped to the text.
 func (c *Cursor) Move(pos int) { c.id = c.neighbour(c.doc.clamp(pos)).id() }
 
-func (c *Cursor) neighbour(pos int) spot {
+func (c *Cursor) neighbour(pos int) location {
 	if c.side == Left {
 		pos--
 	}
@@ -44,7 +44,7 @@ func (c *Cursor) neighbour(pos int) spot {
 func (c *Cursor) Pos() int {
 	switch s := c.doc.find(c.id); {
 	case c.side == Left:
-		return c.doc.behind(s)
+		return c.doc.positionAfter(s)
 	case c.id == 0:
 		return c.doc.Len()
 	default:
@@ -58,8 +58,8 @@ func (c *Cursor) Close() {
 	*c = Cursor{doc: New()}
 }
 
-// behind returns the position just after a record.
-func (t *tree) behind(s spot) int {
+// positionAfter returns the position just after a record.
+func (t *tree) positionAfter(s location) int {
 	if s.run().visible() {
 		return t.position(s) + 1
 	}
@@ -106,7 +106,7 @@ func (d *Doc) Locate(a Anchor) (pos int, ok bool) {
 	if err != nil {
 		return 0, false
 	}
-	return d.behind(s), true
+	return d.positionAfter(s), true
 }
 
 // Replace makes d into next, a newer state of the same manuscript with any unsent edits already laid over it, and
@@ -116,10 +116,13 @@ func (d *Doc) Replace(next *Doc) {
 	if next == d {
 		return
 	}
-	d.paintHeld()
-	was, now := d.patchPainter(), d.patchPainter()
-	if now.palette = &next.palette; d.watch == nil { // only the cursors need the patch
-		was.limit, now.limit, was.hid, now.hid = UsualMarkLimit, UsualMarkLimit, nil, nil
+	d.applyDeferred()
+	was := d.patchReader()
+	now := d.patchReader()
+	now.formatTable = &next.formatTable
+	if d.watch == nil { // only the cursors need the patch
+		was = formatReader{formatTable: &d.formatTable, limit: UsualMarkLimit}
+		now = formatReader{formatTable: &next.formatTable, limit: UsualMarkLimit}
 	}
 	var patch delta.Delta
 	exact := d.cut <= next.cut && next.pins.has(d.cut)
@@ -130,7 +133,7 @@ func (d *Doc) Replace(next *Doc) {
 	default:
 		patch = delta.Diff(d.read(&was, 0, d.Len()), next.read(&now, 0, next.Len()))
 	}
-	d.become(next, func(c *Cursor) int {
+	d.takeState(next, func(c *Cursor) int {
 		if exact {
 			if s, err := next.resolve(d.name(c.neighbour(c.Pos())), d.cut, false); err == nil {
 				return (&Cursor{next, c.side, s.id()}).Pos()
@@ -138,12 +141,12 @@ func (d *Doc) Replace(next *Doc) {
 		}
 		return delta.TransformPosition(patch, c.Pos(), c.side == Left)
 	})
-	next.become(New(), (*Cursor).Pos)
-	d.tell(patch)
+	next.takeState(New(), (*Cursor).Pos)
+	d.notify(patch)
 }
 
-// become takes over the state of next, and moves each cursor to its place there.
-func (d *Doc) become(next *Doc, place func(*Cursor) int) {
+// takeState takes over the state of next, and moves each cursor to its place there.
+func (d *Doc) takeState(next *Doc, place func(*Cursor) int) {
 	places := make([]int, len(d.cursors))
 	for i, c := range d.cursors {
 		places[i] = place(c)
@@ -156,7 +159,7 @@ func (d *Doc) become(next *Doc, place func(*Cursor) int) {
 
 // changesTo returns the patch from d to next, matching characters by their names under d's cut. A match counts only
 // if it is in order and has the same content, so the patch is right even if next comes from another history.
-func (d *Doc) changesTo(next *Doc, was, now *painter) delta.Delta {
+func (d *Doc) changesTo(next *Doc, was, now *formatReader) delta.Delta {
 	var patch delta.Builder
 	oldDone, newDone := 0, 0
 	skipTo := func(oldPos, newPos int) {
@@ -166,18 +169,20 @@ func (d *Doc) changesTo(next *Doc, was, now *painter) delta.Delta {
 		patch.Delete(oldPos - oldDone)
 	}
 	pos := 0
-	for s, n := range d.shown(0, d.Len()) {
+	for s, n := range d.visibleRange(0, d.Len()) {
 		x, first := next.lookup(d.name(s), n, d.cut)
 		for seg := range x.within(first, n) {
-			old := spot{s.leaf, s.i, seg.first - first}
-			for to, k := range next.pieces(seg) {
-				oldPos, newPos := pos+int(old.off), next.position(to)
-				if to.run().visible() && oldPos >= oldDone && newPos >= newDone && bytes.Equal(d.bytes(old, k), next.bytes(to, k)) {
+			old := location{s.leaf, s.runIndex, seg.first - first}
+			for to, k := range next.locations(seg) {
+				oldPos := pos + int(old.offset)
+				newPos := next.position(to)
+				if to.run().visible() && oldPos >= oldDone && newPos >= newDone && bytes.Equal(d.contentAt(old, k), next.contentAt(to, k)) {
 					skipTo(oldPos, newPos)
-					patch.Retain(int(k), was.scratch(s.run().on).Diff(now.scratch(to.run().on)))
-					oldDone, newDone = oldPos+int(k), newPos+int(k)
+					patch.Retain(int(k), was.temporaryAttributes(s.run().format).Diff(now.temporaryAttributes(to.run().format)))
+					oldDone = oldPos + int(k)
+					newDone = newPos + int(k)
 				}
-				old.off += k
+				old.offset += k
 			}
 		}
 		pos += int(n)

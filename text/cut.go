@@ -20,10 +20,11 @@ func (d *Doc) Compact(keep []uint32) (Digest, error) {
 		return Digest{}, err
 	}
 	d.FinishCut()
-	d.swap(d.compacted(p))
+	d.switchTo(d.compacted(p))
 	return d.digest, nil
 }
 
+// nextPins checks that the next cut may keep the given ones, and returns its pins.
 func (d *Doc) nextPins(keep []uint32) (pins, error) {
 	for i, cut := range keep {
 		if cut > d.cut || !d.pins.has(cut) || i > 0 && cut <= keep[i-1] {
@@ -41,79 +42,93 @@ func (d *Doc) nextPins(keep []uint32) (pins, error) {
 	return append(slices.Clone(keep), d.cut+1), nil
 }
 
-// swap takes over a logged state that reads as d's does, and lays the unsent edits over it.
-func (d *Doc) swap(next *Doc) {
-	d.layOver(next)
-	d.become(next, (*Cursor).Pos)
+// switchTo takes over a logged state that reads as d's does, and lays the unsent edits over it.
+func (d *Doc) switchTo(next *Doc) {
+	d.overlayUnsentOn(next)
+	d.takeState(next, (*Cursor).Pos)
 }
 
-func (d *Doc) layOver(next *Doc) {
+func (d *Doc) overlayUnsentOn(next *Doc) {
 	for e := range d.outbox.all() {
 		_ = next.overlay(e) // cannot fail, for its pin has kept all that it names
 	}
 }
 
-// StartCut is Compact without the wait. It takes the cut at once, in a step for each 16 to 32 runs, but discards
-// nothing yet: a document that keeps too much reads and merges just the same. The discarding and the digest are left to
-// the Cut's Work, and FinishCut takes the result.
+// StartCut is Compact without the wait. It takes the cut at once, but discards nothing yet: a document that keeps too
+// much reads and merges just the same. The discarding and the digest are left to the Cut's Work, and FinishCut takes the
+// result:
+//
+//	cut, err := doc.StartCut(keep)
+//	go cut.Work()
+//	// Edit and apply as usual. Later:
+//	if cut.Ready() {
+//		doc.FinishCut()
+//	}
 //
 // Meanwhile the document can be used in every way. Whatever needs the result, such as Digest, Snapshot or the next
-// cut, waits for the work or does it.
+// cut, waits for the work or does it. StartCut itself takes one step for each 16 to 32 runs.
 func (d *Doc) StartCut(keep []uint32) (*Cut, error) {
 	p, err := d.nextPins(keep)
 	if err != nil {
 		return nil, err
 	}
 	d.FinishCut()
-	c := &Cut{pins: p, marked: d.ids != nil, leaves: make([]frozenLeaf, 0, len(d.leaves))}
-	c.from = state{history: d.history, tree: tree{text: d.text}, palette: d.share(), sweptAttrs: d.sweptAttrs}
-	c.freeze(d.root, d.outbox.waiting > 0)
-	d.history, d.seen, d.cutting = history{cut: d.cut + 1, pins: p}, clock{}, c
+	c := &Cut{pins: p, attrsIndexed: d.ids != nil, leaves: make([]frozenLeaf, 0, len(d.leaves))}
+	c.from = state{history: d.history, tree: tree{text: d.text}, formatTable: d.share(), collectedAttrs: d.collectedAttrs}
+	c.freeze(d.root, d.outbox.count > 0)
+	d.history = history{cut: d.cut + 1, pins: p}
+	d.seen = clock{}
+	d.cutting = c
 	return c, nil
 }
 
 // FinishCut completes the cut that has been started, if there is one. It is quick once that is Ready.
 func (d *Doc) FinishCut() {
-	d.paintHeld()
+	d.applyDeferred()
 	if c := d.cutting; c != nil {
 		next := c.result()
 		next.seen.merge(&d.seen)
-		d.swap(next)
+		d.switchTo(next)
 	}
 }
 
 // A Cut is the work that StartCut has left. Its methods may be called from any goroutine, while its document is in use.
 type Cut struct {
-	// The document at the cut. It shares its runs with the live one, which copies a leaf's before changing them.
-	from     state // without nodes
-	leaves   []frozenLeaf
-	numbered uint32
-	pins     pins
-	marked   bool // the index of attrs was in use
+	// The document at the cut. These do not change after StartCut. The runs are shared with the live document, which
+	// copies a leaf's runs before it changes them.
+	from         state        // its tree has only the text
+	leaves       []frozenLeaf // in reading order
+	numbered     uint32       // how many characters the new cut numbers
+	pins         pins         // ends with the new cut
+	attrsIndexed bool         // the index of attrs was in use, so Work should build the new one
 
-	working sync.Mutex
-	resume  func() (struct{}, bool) // the compaction that Step has begun
-	next    *Doc
-	ready   atomic.Bool
+	// The work has not begun while resume and next are both nil. It is part done, by Step, while only resume is set.
+	working sync.Mutex              // guards resume and next
+	resume  func() (struct{}, bool) // goes on with the compaction that Step has begun
+	next    *Doc                    // the compacted document
+	ready   atomic.Bool             // Work has ended at least once
 
-	mu    sync.Mutex
-	since []Edit // logged after the cut, and not yet applied to next
+	mu          sync.Mutex // guards loggedSince
+	loggedSince []Edit     // logged after the cut, and not yet applied to next
 }
 
+// A frozenLeaf is a leaf of the tree as it was at the cut.
 type frozenLeaf struct {
 	runs  []run
 	first uint32 // the new cut's number for the first of its records that has one
 }
 
-// freeze notes the leaves below n, in order. It need not look at their runs unless some edits are unsent.
+// freeze records the leaves below n, in order, and counts their characters. It need not look at their runs unless some
+// edits are unsent, since otherwise the numbered characters are just the visible ones.
 func (c *Cut) freeze(n *node, unsent bool) {
-	for _, kid := range n.kids {
-		c.freeze(kid, unsent)
+	for _, child := range n.children {
+		c.freeze(child, unsent)
 	}
-	if n.kids != nil {
+	if n.children != nil {
 		return
 	}
-	n.origin, n.shared = uint32(len(c.leaves)), true
+	n.origin = uint32(len(c.leaves))
+	n.shared = true
 	c.leaves = append(c.leaves, frozenLeaf{n.runs, c.numbered + 1})
 	if !unsent {
 		c.numbered += n.visible
@@ -121,7 +136,7 @@ func (c *Cut) freeze(n *node, unsent bool) {
 	}
 	for i := range n.runs {
 		if r := &n.runs[i]; r.numberedIn(c.cut()) {
-			c.numbered += r.n
+			c.numbered += r.length
 		}
 	}
 }
@@ -138,10 +153,10 @@ func (c *Cut) numbering(first, n uint32) (x index) {
 				return x
 			}
 			if r := &leaf.runs[i]; r.numberedIn(c.cut()) {
-				if number+r.n > first {
-					x = append(x, segment{number, r.id, r.n})
+				if number+r.length > first {
+					x = append(x, segment{number, r.id, r.length})
 				}
-				number += r.n
+				number += r.length
 			}
 		}
 	}
@@ -149,24 +164,25 @@ func (c *Cut) numbering(first, n uint32) (x index) {
 }
 
 // number returns the new cut's number for a record that has one.
-func (c *Cut) number(at spot) uint32 {
-	leaf, id := c.leaves[at.leaf.origin], at.id()
+func (c *Cut) number(at location) uint32 {
+	leaf := c.leaves[at.leaf.origin]
+	id := at.id()
 	number := leaf.first
 	for i := 0; ; i++ {
-		if r := &leaf.runs[i]; id-r.id < r.n {
+		if r := &leaf.runs[i]; id-r.id < r.length {
 			return number + id - r.id
 		} else if r.numberedIn(c.cut()) {
-			number += r.n
+			number += r.length
 		}
 	}
 }
 
-// note keeps an edit that the log holds after the cut.
-func (c *Cut) note(e Edit) {
+// recordLogged keeps an edit that the log holds after the cut.
+func (c *Cut) recordLogged(e Edit) {
 	e.Spans = slices.Clone(e.Spans)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.since = append(c.since, e)
+	c.loggedSince = append(c.loggedSince, e)
 }
 
 // Work compacts the document as it was at the cut, digests it, and applies the edits that have been logged since.
@@ -180,8 +196,8 @@ func (c *Cut) Work() {
 		c.resume()
 	}
 	c.mu.Lock()
-	edits := c.since
-	c.since = nil
+	edits := c.loggedSince
+	c.loggedSince = nil
 	c.mu.Unlock()
 	_ = c.next.Batch(func() error {
 		for _, e := range edits {
@@ -202,38 +218,45 @@ func (c *Cut) Step() bool {
 	if more {
 		_, more = c.resume()
 	}
-	if c.working.Unlock(); !more {
+	c.working.Unlock()
+	if !more {
 		c.Work()
 	}
 	return !more
 }
 
+// compact sets c.next. If pause is not nil, it is called now and then.
 func (c *Cut) compact(pause func()) {
 	c.from.pause = pause
 	next := c.thaw().compacted(c.pins)
 	next.numbering(c.cut()) // or the next keystroke would wait for it
-	if c.marked {
+	if c.attrsIndexed {
 		next.indexAttrs()
 	}
-	c.next, next.pause = next, nil
+	c.next = next
+	next.pause = nil
 }
 
 // Ready reports whether Work has been done.
 func (c *Cut) Ready() bool { return c.ready.Load() }
 
-// result returns the document's logged state, compacted. No Work changes it until the document notes another edit.
+// result returns the document's logged state, compacted. No Work changes it until the document applies another edit.
 func (c *Cut) result() *Doc {
 	c.Work()
 	return c.next
 }
 
-// thaw returns as much of the state at the cut as it takes to go through its runs.
+// thaw returns as much of the state at the cut as it takes to go through its runs: the leaves, without the nodes above.
 func (c *Cut) thaw() *state {
-	s, nodes := c.from, make([]node, len(c.leaves))
-	s.root, s.leaves = &node{sum: sum{visible: c.numbered}}, make([]*node, len(nodes))
+	s := c.from
+	s.root = &node{subtreeSum: subtreeSum{visible: c.numbered}}
+	s.leaves = make([]*node, len(c.leaves))
+	nodes := make([]node, len(c.leaves))
 	for i := range nodes {
-		nodes[i].runs, nodes[i].index = c.leaves[i].runs, uint32(i)
-		if s.leaves[i] = &nodes[i]; i > 0 {
+		nodes[i].runs = c.leaves[i].runs
+		nodes[i].index = uint32(i)
+		s.leaves[i] = &nodes[i]
+		if i > 0 {
 			nodes[i-1].next = &nodes[i]
 		}
 	}

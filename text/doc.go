@@ -1,20 +1,54 @@
 // Package text is Stet's engine: formatted text that many replicas edit at once, with compaction that never changes
-// how it reads. It is Peritext over RGA. It does no I/O and reads no clock.
+// how it reads. The merge rules are Peritext's, over the sequence CRDT called RGA. It does no I/O and reads no clock.
+//
+// To edit manuscripts on a Stet service, use package client, which keeps a Doc for you. This package is for those who
+// bring their own log.
+//
+// # Using a Doc
 //
 // A manuscript has one log of edits and cuts, and a [Doc] is one replica of it:
 //
-//   - [Doc.Insert], [Doc.Delete], [Doc.Mark] and [Doc.Edit] change it at once and return the edits to send. Those are
-//     unsent until the log has them.
-//   - [Doc.Apply] takes the log's edits, the replica's own included.
-//   - [Doc.Compact] takes the log's cuts. A cut renumbers the text and discards what is dead, except for what a
-//     replica that still writes under an older cut, a pin, could tell. [Doc.StartCut] does the same in the background.
+//   - [Doc.Insert], [Doc.Delete], [Doc.Mark] and [Doc.Edit] change it at once and return the edits to send. Such an
+//     edit is unsent until the log has it.
+//   - [Doc.Apply] takes the log's edits. The log's copy of the replica's own edit is called its echo.
+//   - [Doc.Compact] takes the log's cuts. [Doc.StartCut] does the same in the background.
+//   - [Doc.Text], [Doc.Delta] and [Doc.Watch] read it.
 //   - [Doc.Snapshot] and [Load] save and restore the logged state, and [Doc.Overlay] puts unsent edits back on it.
 //
-// Package protocol keeps the log and the pins. Package replay is the specification of what a log reads as.
+// # Cuts and pins
 //
-// An insert costs O(log n) in the size of the document, under any pin. A deletion also costs in proportion to the runs
-// that it kills, and a mark to the runs that it covers. Within a [Doc.Batch], any number of marks cost at most a few
-// passes over the document. [Doc.LimitMarks] bounds the cost of reading marks that overlap.
+// A cut is a point in the log at which every replica compacts in the same way. It discards deleted text, and numbers
+// the visible characters afresh. Every edit is written under one cut, and uses that cut's numbers (see [Name]). The log
+// between cut w and cut w+1 is window w.
+//
+// A laptop that is offline goes on writing under an old cut. Such a cut is a pin. Later cuts keep just enough for
+// edits under each pin to land exactly where they would have if nothing had been discarded.
+//
+// # For servers and tools
+//
+// A server or a tool also needs these, and an editor does not: [Policy] chooses the pins to keep, [NextStamp] and
+// [Edit.Check] judge an edit without the document, [Doc.Weight] and [Doc.Pieces] bound what a document will cost, and
+// [Inspect] and [Doc.Verify] examine one.
+//
+// # Cost
+//
+// An insert costs O(log n) in the size of the document, under any pin. A deletion or a mark also costs in proportion to
+// the runs that it covers, where a run is a stretch of text with one history and one format. Within a [Doc.Batch], any
+// number of marks cost at most a few passes over the document. [Doc.LimitMarks] bounds the cost of reading marks that
+// overlap.
+//
+// # Reading the source
+//
+// Package replay states the merge rules without compaction, and is the shortest way to learn them. Then read, in order:
+//
+//   - edit.go and stamp.go: what an edit is, and how edits rank.
+//   - run.go: what is stored for each character.
+//   - apply.go: how an edit is merged. names.go finds the characters that it means.
+//   - compact.go: what a cut keeps, and why. cut.go runs it in the background.
+//   - author.go: how a user's action becomes edits.
+//
+// The rest are data structures (tree.go, format.go), reading (read.go, display.go, cursor.go) and encodings
+// (snapshot.go, batch.go).
 package text
 
 import (
@@ -28,35 +62,44 @@ import (
 // lengths count Unicode code points. A Doc is not safe for concurrent use.
 type Doc struct {
 	state
-	watch   func(delta.Delta)
-	cursors []*Cursor
-	held    held
+	watch    func(delta.Delta) // nil if nobody watches
+	cursors  []*Cursor         // those that are open
+	deferred deferredMarks     // empty outside a Batch
 
-	markLimit, patchLimit int
-	marksHidden           bool
+	markLimit   int  // see LimitMarks
+	patchLimit  int  // see WatchLimited
+	marksHidden bool // see MarksHidden
 }
 
 // A state is all of a Doc that is replaced at a cut.
 type state struct {
 	history
-	tree
-	palette
-	names
-	outbox outbox
-	seen   clock // as history.clock, but with the unsent edits too
+	tree        // the characters, deleted ones included
+	formatTable // the formats that the tree's runs refer to
+	nameIndexes // from the names in edits to the tree's ids
 
-	cutting *Cut // the newest cut, until it is finished
+	outbox outbox // the unsent edits, all of which show in the tree
 
-	showing                []int // by attr, if it has a name: how many visible characters it wins on; built when needed
-	sweptNodes, sweptAttrs int   // the palette's size when it last held nothing unused
+	// seen makes the stamps of local edits. It has seen all that history.clock has, and the unsent edits too.
+	seen clock
+
+	// cutting is set from StartCut until FinishCut. Meanwhile history is already that of the new cut, but the tree is
+	// not compacted yet, and the digest is not known.
+	cutting *Cut
+
+	// visibleCounts says, for each attr that has a name, how many visible characters it wins on. It is nil until needed.
+	visibleCounts []int
+
+	// The size of the formatTable when it last held nothing unused. See collectGarbage.
+	collectedNodes, collectedAttrs int
 }
 
 // A history is what the log says besides the text.
 type history struct {
-	cut    uint32
-	pins   pins  // ends with cut; shared, so never changed in place
-	clock  clock // of the edits logged under cut
-	digest Digest
+	cut    uint32 // the newest
+	pins   pins   // ends with cut; copies of a Doc share it, so it is never changed in place
+	clock  clock  // has seen every logged edit that was written under cut
+	digest Digest // of the logged state at cut
 }
 
 // A Digest is a hash of the logged state at a cut. Replicas with the same log have the same digest.
@@ -64,14 +107,22 @@ type Digest [16]byte
 
 func (d Digest) String() string { return hex.EncodeToString(d[:]) }
 
-func newState(h history, b *builder, p palette) state {
+// newState returns a state without unsent edits.
+func newState(h history, runs *builder, formats formatTable) state {
 	h.clock = h.clock.clone()
-	return state{history: h, tree: b.build(), palette: p, seen: h.clock.clone(), sweptNodes: len(p.nodes), sweptAttrs: len(p.attrs)}
+	return state{
+		history:        h,
+		tree:           runs.build(),
+		formatTable:    formats,
+		seen:           h.clock.clone(),
+		collectedNodes: len(formats.nodes),
+		collectedAttrs: len(formats.attrs),
+	}
 }
 
 // New returns an empty document at cut 0.
 func New() *Doc {
-	return &Doc{state: newState(history{pins: pins{0}}, newBuilder(0, nil), newPalette(attrTable{}, 0))}
+	return &Doc{state: newState(history{pins: pins{0}}, newBuilder(0, nil), newFormatTable(attrTable{}, 0))}
 }
 
 // Cut returns the newest cut, which local edits are written under.
@@ -88,14 +139,11 @@ func (d *Doc) Digest() Digest {
 	return d.digest
 }
 
-// Era returns the highest era that the log holds under the current cut.
-func (d *Doc) Era() uint32 { return d.clock.highest.Era }
-
 // Len returns the number of visible characters.
 func (d *Doc) Len() int { return int(d.root.visible) }
 
 // Unsent returns the number of edits laid over the logged state.
-func (d *Doc) Unsent() int { return d.outbox.waiting }
+func (d *Doc) Unsent() int { return d.outbox.count }
 
 // Watch has f called with a patch after each visible change, local or remote. It may read the document but must not
 // change it. A nil f stops the calls.
@@ -103,11 +151,11 @@ func (d *Doc) Watch(f func(patch delta.Delta)) { d.WatchLimited(0, f) }
 
 // Clone returns an independent copy, with the unsent edits but without the watcher or cursors.
 func (d *Doc) Clone() *Doc {
-	d.paintHeld()
+	d.applyDeferred()
 	if d.cutting != nil {
 		c := d.Logged()
 		c.seen = d.seen.clone()
-		d.layOver(c)
+		d.overlayUnsentOn(c)
 		return c
 	}
 	b := newBuilder(d.countRuns(), slices.Clip(d.text))
@@ -116,27 +164,30 @@ func (d *Doc) Clone() *Doc {
 	}
 	c := &Doc{state: newState(d.history, b, d.share()), markLimit: d.markLimit}
 	c.seen = d.seen.clone()
-	c.outbox = outbox{edits: slices.Clone(d.outbox.edits), waiting: d.outbox.waiting, stale: d.outbox.stale}
-	c.sweptNodes, c.sweptAttrs = d.sweptNodes, d.sweptAttrs
+	c.outbox = outbox{edits: slices.Clone(d.outbox.edits), count: d.outbox.count, staleFormats: d.outbox.staleFormats}
+	c.collectedNodes = d.collectedNodes
+	c.collectedAttrs = d.collectedAttrs
 	return c
 }
 
 // Logged returns an independent copy without the unsent edits.
 func (d *Doc) Logged() *Doc {
-	d.paintHeld()
+	d.applyDeferred()
 	if d.cutting != nil {
 		c := d.cutting.result().Clone()
 		c.markLimit = d.markLimit
 		return c
 	}
-	c := d.recolour(d.share().attrTable, func(w write) (write, bool) { return w, !w.unsent })
+	c := d.newCopier(d.share().attrTable, func(w write) (write, bool) { return w, !w.unsent })
 	b := newBuilder(d.countRuns(), slices.Clip(d.text))
 	for old := range d.all() {
 		if old.born == never {
 			continue
 		}
 		r := *old
-		if r.on, r.gap = c.format(r.on), c.format(r.gap); r.died == unsent {
+		r.format = c.format(r.format)
+		r.gapFormat = c.format(r.gapFormat)
+		if r.died == unsent {
 			r.died = never
 		}
 		b.add(&r)
@@ -144,13 +195,13 @@ func (d *Doc) Logged() *Doc {
 	return &Doc{state: newState(d.history, b, c.to), markLimit: d.markLimit}
 }
 
-// logged returns the state without unsent edits, for reading only.
+// logged returns the state without unsent edits. It may be d's own, so the caller must not change it.
 func (d *Doc) logged() *state {
-	d.paintHeld()
+	d.applyDeferred()
 	if d.cutting != nil {
 		return &d.cutting.result().state
 	}
-	if d.outbox.waiting == 0 {
+	if d.outbox.count == 0 {
 		return &d.state
 	}
 	return &d.Logged().state
@@ -171,10 +222,10 @@ func (d *Doc) Stats() Stats {
 	for r := range s.all() {
 		switch {
 		case r.visible():
-		case s.pins.within(int32(r.stamp.Cut), r.died):
-			stats.Tombstones += int(r.n)
+		case s.pins.anyIn(int32(r.stamp.Cut), r.died):
+			stats.Tombstones += int(r.length)
 		default:
-			stats.Roots += int(r.n)
+			stats.Roots += int(r.length)
 		}
 	}
 	return stats

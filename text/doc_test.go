@@ -245,7 +245,7 @@ func TestASnapshotHoldsNothingDeleted(t *testing.T) {
 	}
 }
 
-// The palette is swept many times here, with edits unsent and with a copy that shares its arrays.
+// Unused formats are collected many times here, with edits unsent and with a copy that shares its arrays.
 func TestMarkingOverAndOver(t *testing.T) {
 	w, ann, _ := begin("abcdef")
 	ann.style("ab", comment("c"))

@@ -9,9 +9,18 @@ import (
 	"unicode/utf8"
 )
 
-// A Name says which character an edit means. The zero Name is the edge of the text.
+// A Name says which character an edit means. It has either a Number or a Stamp. The zero Name is the edge of the text:
+// the start for an insert, and the end for a mark's End.
+//
+// Each cut numbers its visible characters from 1, and edits under that cut use those numbers however the text changes
+// afterwards. Characters that came later have no number, and go by their stamps. Suppose that cut 4 reads "ac", and "b"
+// is then typed in the middle:
+//
+//	                a    b            c
+//	under cut 4     1    its stamp    2
+//	under cut 5     1    2            3
 type Name struct {
-	Number uint32 // the place, from 1, in the visible text of the edit's own cut; or else
+	Number uint32 // the place, from 1, in the visible text of the edit's own cut
 	Stamp  Stamp  // the stamp of a character that was logged after that cut
 }
 
@@ -21,23 +30,27 @@ type Span struct {
 	Len  uint32
 }
 
-// A Key is what a mark sets: bold, link, or one particular comment.
+// A Key is what a mark sets: bold, link, or one particular comment. On each character, the highest mark of a key wins.
 type Key struct {
-	Type  string
-	Name  string // which one, for a type that can overlap itself
-	Since uint32 // the cut under which a named mark was first made
+	Type string
+	Name string // which one, for a type that can overlap itself
+
+	// Since is the cut under which a named mark was first made. A laptop under an older cut cannot know of the key, so its
+	// pin is no reason to keep the key's removals.
+	Since uint32
 }
 
 // Kind says what an edit does.
 type Kind uint8
 
 const (
-	Insert Kind = iota // Text goes after At
-	Delete             // Spans die
-	Mark               // Key is Value from At up to End
+	Insert Kind = iota // inserts Text after At
+	Delete             // deletes Spans
+	Mark               // sets Key to Value, from just before At up to End
 )
 
-// An Edit is one change to a manuscript. It names only characters that its author saw alive.
+// An Edit is one change to a manuscript. Its Kind says which fields it uses. It names only characters that were visible
+// to its author.
 type Edit struct {
 	Stamp   Stamp
 	Kind    Kind
@@ -142,6 +155,7 @@ func checkAttr(a attr) error {
 	return nil
 }
 
+// validValue reports whether v is JSON other than null, with no white space around it.
 func validValue(v string) bool {
 	return v == "true" || len(v) <= MaxValue && v[0] > ' ' && v[0] != 'n' && v[len(v)-1] > ' ' &&
 		utf8.ValidString(v) && (plainString(v) || json.Valid([]byte(v)))
@@ -157,7 +171,7 @@ func plainString(v string) bool {
 	return len(v) >= 2 && v[0] == '"' && v[len(v)-1] == '"'
 }
 
-// checkName checks n characters from the named one on.
+// checkName checks the names of n characters, from the given one on. An edit must outrank all that it names by stamp.
 func (e *Edit) checkName(name Name, n uint32) error {
 	last := name.Stamp
 	switch {
@@ -169,7 +183,8 @@ func (e *Edit) checkName(name Name, n uint32) error {
 	case name.Number != 0 || last.Era == 0 || last.Era > MaxEra || last.Tick == 0 || uint64(last.Tick)+uint64(n) > MaxTick:
 		return invalid("malformed name %v", name)
 	}
-	if last.Tick += n - 1; last.Compare(e.Stamp) >= 0 {
+	last.Tick += n - 1
+	if last.Compare(e.Stamp) >= 0 {
 		return invalid("%v does not outrank %v, which it names", e.Stamp, last)
 	}
 	return nil

@@ -13,15 +13,15 @@ type encoder struct {
 	from *state
 	why  purpose
 
-	format  format       // the marks in force
-	last    *run         // the last that has been written, or nil
-	length  uint32       // of the piece that is not finished
-	numbers []attrNumber // by attr
-	shelves []uint32     // by shelf: its attrs so far
+	format    format       // the marks in force
+	last      *run         // the last that has been written, or nil
+	length    uint32       // of the piece that is not finished
+	numbers   []attrNumber // by attr
+	listSizes []uint32     // by list: its attrs so far
 
 	types        dictionary[string] // of all the attrs, used or not
 	kindOf       []int              // by those: its index among the kinds that have appeared, plus 1
-	styleNumbers [][]int            // by style.number: those of the few styles that differ only in their cuts
+	classNumbers [][]int            // by class.number: those of the few classes that differ only in their cuts
 
 	// Scratch space:
 	gone, come []write
@@ -35,9 +35,9 @@ type setting struct {
 	replaces *write
 }
 
-// An attrNumber says where an attr is on the shelves.
+// An attrNumber says where an attr is in the lists; see attrList.
 type attrNumber struct {
-	shelf uint32 // until it has appeared, its type's index in encoder.types
+	list  uint32 // until it has appeared, its type's index in encoder.types
 	place uint32 // from 1; 0 until it has appeared
 }
 
@@ -49,7 +49,7 @@ func (s *state) encodeBody(t *table, why purpose) counts {
 		if i == len(e.types.values) {
 			e.types.add(s.attrs[id].Type)
 		}
-		e.numbers[id].shelf = uint32(i)
+		e.numbers[id].list = uint32(i)
 	}
 	e.kindOf = make([]int, len(e.types.values))
 	e.lastDied = -1
@@ -58,18 +58,18 @@ func (s *state) encodeBody(t *table, why purpose) counts {
 	*text = slices.Grow(*text, int(s.root.visible))
 	for r := range s.all() {
 		*text = append(*text, s.content(r)...)
-		e.text += int(r.size)
+		e.text += int(r.bytes)
 	}
 	for r := range s.all() {
 		switch {
-		case r.on == r.gap:
-			e.records(r, 0, r.n, r.on)
-		case r.erased(): // a deleted character never shows, so it is stored with the marks of the gap after it
-			e.records(r, 0, r.n-1, r.on)
-			e.records(r, r.n-1, 1, r.gap)
+		case r.format == r.gapFormat:
+			e.records(r, 0, r.length, r.format)
+		case r.deletionLogged(): // a deleted character never shows, so it is stored with the marks of the gap after it
+			e.records(r, 0, r.length-1, r.format)
+			e.records(r, r.length-1, 1, r.gapFormat)
 		default:
-			e.records(r, 0, r.n, r.on)
-			if e.moveTo(r.gap) {
+			e.records(r, 0, r.length, r.format)
+			if e.moveTo(r.gapFormat) {
 				e.event(eventGap)
 			}
 		}
@@ -89,12 +89,12 @@ func (e *encoder) header() {
 	ticks := s.clock.ticks()
 	e.count(colHeader, len(ticks), tickMemory)
 	for _, last := range ticks {
-		e.who.write(header, header, last.replica)
+		e.replicaIDs.write(header, header, last.replica)
 		header.uint(uint64(last.tick))
 	}
 	if len(ticks) > 0 {
 		header.uint(uint64(s.clock.highest.Era))
-		e.who.write(header, header, s.clock.highest.Replica)
+		e.replicaIDs.write(header, header, s.clock.highest.Replica)
 	}
 	if s.cut > 0 && e.why == toStore {
 		*header = append(*header, s.digest[:]...)
@@ -127,7 +127,7 @@ func (e *encoder) records(r *run, offset, n uint32, f format) {
 		return
 	}
 	e.moveTo(f)
-	if offset == 0 && (e.last == nil || !e.last.precedes(r)) {
+	if offset == 0 && (e.last == nil || !e.last.continuedBy(r)) {
 		e.run(r)
 	} else if e.length == 0 {
 		e.event(eventMore)
@@ -139,11 +139,13 @@ func (e *encoder) records(r *run, offset, n uint32, f format) {
 // run starts a run.
 func (e *encoder) run(r *run) {
 	e.finishPiece()
-	origin, death, pins := e.origin(r), e.death(r), e.from.pins
+	origin := e.origin(r)
+	death := e.death(r)
+	pins := e.from.pins
 	e.event(eventRun + origin*deaths + death)
 	switch {
 	case origin < originNear:
-		e.at(colBorn).int(int64(pins.place(r.born) - pins.place(e.previousBirth())))
+		e.at(colBorn).int(int64(pins.countUpTo(r.born) - pins.countUpTo(e.previousBirth())))
 		e.at(colLag).int(int64(r.born) - int64(r.stamp.Cut) + int64(originFar-origin))
 		if origin == originFar {
 			e.stamp(colRunReplica, r.stamp)
@@ -155,7 +157,7 @@ func (e *encoder) run(r *run) {
 		e.at(colNearEra).int(int64(r.stamp.Era) - int64(e.open[len(e.open)-1-(origin-originResumed)].next.Era))
 	}
 	if death == deathGiven {
-		e.at(colDied).int(int64(pins.place(r.died) - pins.place(max(r.born, e.lastDied))))
+		e.at(colDied).int(int64(pins.countUpTo(r.died) - pins.countUpTo(max(r.born, e.lastDied))))
 		e.lastDied = r.died
 	}
 	e.begin(r.stamp, r.born, origin)
@@ -173,7 +175,7 @@ func (e *encoder) origin(r *run) int {
 	}
 	switch {
 	case r.stamp.Tick == 0:
-		return originBlurred
+		return originRankOnly
 	case len(e.open) > 0 && e.current().next.Tick != 0 && sameWriter(e.current()):
 		return originNear
 	}
@@ -194,7 +196,7 @@ func (e *encoder) death(r *run) int {
 
 // stamp writes a stamp's replica, era and tick to three columns.
 func (e *encoder) stamp(first int, s Stamp) {
-	e.who.write(e.at(first), e.at(colHeader), s.Replica)
+	e.replicaIDs.write(e.at(first), e.at(colHeader), s.Replica)
 	expected := e.expected(writer{s.Cut, s.Replica})
 	e.at(first + 1).int(int64(s.Era) - int64(expected.Era))
 	e.at(first + 2).int(int64(s.Tick) - int64(expected.Tick))
@@ -206,7 +208,9 @@ func (e *encoder) moveTo(f format) bool {
 		return false
 	}
 	e.gone, e.come = e.from.differences(e.gone[:0], e.come[:0], e.format, f)
-	e.format, e.unsets, e.sets = f, e.unsets[:0], e.sets[:0]
+	e.format = f
+	e.unsets = e.unsets[:0]
+	e.sets = e.sets[:0]
 
 	// Both are in order of key. A write that is in both has not changed, and one that is replaced needs no event.
 	for gone, come := e.gone, e.come; len(gone) > 0 || len(come) > 0; {
@@ -216,14 +220,17 @@ func (e *encoder) moveTo(f format) bool {
 		}
 		switch {
 		case order < 0:
-			e.unsets, gone = append(e.unsets, gone[0].attr), gone[1:]
+			e.unsets = append(e.unsets, gone[0].attr)
+			gone = gone[1:]
 		case order > 0:
-			e.sets, come = append(e.sets, setting{write: &come[0]}), come[1:]
+			e.sets = append(e.sets, setting{write: &come[0]})
+			come = come[1:]
 		default:
 			if gone[0] != come[0] {
 				e.sets = append(e.sets, setting{&come[0], &gone[0]})
 			}
-			gone, come = gone[1:], come[1:]
+			gone = gone[1:]
+			come = come[1:]
 		}
 	}
 	changed := len(e.unsets)+len(e.sets) > 0
@@ -247,8 +254,8 @@ func (e *encoder) unset(attrs []uint32) {
 	for _, attr := range attrs {
 		number := e.numbers[attr]
 		e.event(eventUnset)
-		e.at(colEvents).uint(uint64(number.shelf))
-		e.at(group(number.shelf) + colAttr).uint(uint64(e.shelves[number.shelf] - number.place))
+		e.at(colEvents).uint(uint64(number.list))
+		e.at(group(number.list) + colAttr).uint(uint64(e.listSizes[number.list] - number.place))
 		e.memory += changeMemory(e.inForce)
 		e.ended(attr)
 	}
@@ -259,33 +266,34 @@ func (e *encoder) set(s setting) {
 	number := &e.numbers[s.attr]
 	fresh := number.place == 0
 	if fresh {
-		kind := &e.kindOf[number.shelf]
+		kind := &e.kindOf[number.list]
 		if *kind == 0 {
-			*kind = len(e.shelves)/2 + 1
+			*kind = len(e.listSizes)/2 + 1
 		}
-		number.shelf = shelf(*kind-1, s.removal)
+		number.list = attrList(*kind-1, s.removal)
 	}
-	style := style{shelf: number.shelf, fresh: fresh, stamped: s.stamp.Tick != 0}
+	class := markClass{list: number.list, fresh: fresh, stamped: s.stamp.Tick != 0}
 	if len(e.from.pins) <= fewPins {
-		style.cut = s.stamp.Cut + 1
+		class.cut = s.stamp.Cut + 1
 	}
-	styleNumber := e.styleNumber(style)
-	if e.event(eventSet + styleNumber); styleNumber == 0 {
-		e.spellStyle(style, e.from.attrs[s.attr].Type)
+	classNumber := e.classNumber(class)
+	e.event(eventSet + classNumber)
+	if classNumber == 0 {
+		e.defineClass(class, e.from.attrs[s.attr].Type)
 	}
 
-	g := group(style.shelf)
+	g := group(class.list)
 	if fresh {
-		e.shelves[style.shelf]++
-		number.place = e.shelves[style.shelf]
-		e.spellAttr(g, s.attr)
+		e.listSizes[class.list]++
+		number.place = e.listSizes[class.list]
+		e.defineAttr(g, s.attr)
 	} else {
-		e.at(g + colAttr).uint(uint64(e.shelves[style.shelf] - number.place))
+		e.at(g + colAttr).uint(uint64(e.listSizes[class.list] - number.place))
 	}
-	if style.cut == 0 {
+	if class.cut == 0 {
 		e.at(g + colCut).uint(uint64(s.stamp.Cut))
 	}
-	if style.stamped {
+	if class.stamped {
 		e.stamp(colMarkReplica, s.stamp)
 	}
 
@@ -298,11 +306,11 @@ func (e *encoder) set(s setting) {
 	e.overlap += overlapWeight(e.inForce)
 }
 
-// styleNumber returns a style's number, from 1, or 0 if it has not appeared.
-func (e *encoder) styleNumber(s style) int {
-	if n := s.number(); n < uint64(len(e.styleNumbers)) {
-		for _, number := range e.styleNumbers[n] {
-			if e.styles[number-1].cut == s.cut {
+// classNumber returns a class's number, from 1, or 0 if it has not appeared.
+func (e *encoder) classNumber(s markClass) int {
+	if n := s.number(); n < uint64(len(e.classNumbers)) {
+		for _, number := range e.classNumbers[n] {
+			if e.classes[number-1].cut == s.cut {
 				return number
 			}
 		}
@@ -310,22 +318,22 @@ func (e *encoder) styleNumber(s style) int {
 	return 0
 }
 
-func (e *encoder) spellStyle(s style, kind string) {
-	e.styles = append(e.styles, s)
-	for uint64(len(e.styleNumbers)) <= s.number() {
-		e.styleNumbers = append(e.styleNumbers, nil)
+func (e *encoder) defineClass(s markClass, kind string) {
+	e.classes = append(e.classes, s)
+	for uint64(len(e.classNumbers)) <= s.number() {
+		e.classNumbers = append(e.classNumbers, nil)
 	}
-	e.styleNumbers[s.number()] = append(e.styleNumbers[s.number()], len(e.styles))
+	e.classNumbers[s.number()] = append(e.classNumbers[s.number()], len(e.classes))
 	header := e.at(colHeader)
 	header.uint(s.number())
 	header.uint(uint64(s.cut))
-	if int(s.shelf) >= len(e.shelves) {
+	if int(s.list) >= len(e.listSizes) {
 		header.string(kind)
-		e.shelves = append(e.shelves, 0, 0)
+		e.listSizes = append(e.listSizes, 0, 0)
 	}
 }
 
-func (e *encoder) spellAttr(group int, id uint32) {
+func (e *encoder) defineAttr(group int, id uint32) {
 	e.attrs++
 	if e.why == toDigest {
 		values := e.at(group + colValue)

@@ -9,25 +9,27 @@ import (
 	"github.com/stetsync/stet/delta"
 )
 
-// A format is the winning write for each key on some character or gap. Where an unsent write beats the log's winner
-// both are kept, the unsent one after it, so that the logged state can always be recovered.
+// A format is the set of marks on some character or gap: for each key, the write with the highest stamp. Where an unsent
+// write beats the log's winner both are kept, the unsent one after it, so that the logged state can always be recovered.
 //
-// It is a treap that never changes, given by the index of its root in a palette, and 0 is plain. Most have a write or
-// two. But under many comments a format shares nearly all its nodes with its neighbour, and a mark copies only a path.
+// It is stored as an immutable treap: a binary search tree by key, which is also a heap by priority. The value of a
+// format is the index of its root in a formatTable, and 0 is plain text. Most formats have a write or two. But under
+// many comments a format shares nearly all its nodes with its neighbour, and adding a mark copies only one path.
 type format uint32
 
+// A write is what one mark leaves in a format: it gives a key a value, or removes it.
 type write struct {
-	stamp   Stamp
-	attr    uint32 // the key and value, as an index into palette.attrs
-	weight  uint16 // a hash of the key; the heaviest write is the root, or the first of those that tie
-	removal bool   // the value is empty
-	unsent  bool
+	stamp    Stamp
+	attr     uint32 // the key and value, as an index into attrTable.attrs
+	priority uint16 // a hash of the key; a treap's root has the highest, and is the first of those that tie
+	removal  bool   // the value is empty
+	unsent   bool   // the log does not hold its edit yet
 }
 
-var weightSeed = maphash.MakeSeed()
+var prioritySeed = maphash.MakeSeed()
 
 func newWrite(id uint32, a attr) write {
-	return write{attr: id, weight: uint16(maphash.Comparable(weightSeed, a.key)), removal: a.value == ""}
+	return write{attr: id, priority: uint16(maphash.Comparable(prioritySeed, a.key)), removal: a.value == ""}
 }
 
 type formatNode struct {
@@ -35,42 +37,45 @@ type formatNode struct {
 	left, right format
 }
 
-// A palette holds a document's formats. Its slices are only appended to, so that copies can share them.
-type palette struct {
+// A formatTable holds a document's formats. Its slices are only appended to, so that copies can share them.
+type formatTable struct {
 	nodes  []formatNode // by format
 	recent [64]format   // by hash, so that a node just made is not made again
 	attrTable
 
-	censuses []census // by format, as far as they have been needed
+	summaries []formatSummary // by format, as far as they have been needed
 }
 
-func newPalette(attrs attrTable, nodes int) palette {
-	return palette{nodes: make([]formatNode, 1, nodes+1), attrTable: attrs}
+func newFormatTable(attrs attrTable, nodes int) formatTable {
+	return formatTable{nodes: make([]formatNode, 1, nodes+1), attrTable: attrs}
 }
 
-// share returns a palette that starts with the same formats and can grow separately.
-func (p *palette) share() palette {
+// share returns a table that starts with the same formats and can grow separately.
+func (p *formatTable) share() formatTable {
 	attrs := attrTable{attrs: slices.Clip(p.attrs), since: slices.Clip(p.since), sums: slices.Clip(p.sums)}
-	return palette{nodes: slices.Clip(p.nodes), attrTable: attrs}
+	return formatTable{nodes: slices.Clip(p.nodes), attrTable: attrs}
 }
 
-func (p *palette) node(w write, left, right format) format {
+// node returns the format with the given root and subtrees.
+func (p *formatTable) node(w write, left, right format) format {
 	n := formatNode{w, left, right}
-	known := &p.recent[(w.attr+w.stamp.Tick*31+uint32(left)*0x85EBCA6B+uint32(right)*0xC2B2AE35)*0x9E3779B1>>26]
+	slot := (w.attr + w.stamp.Tick*31 + uint32(left)*0x85EBCA6B + uint32(right)*0xC2B2AE35) * 0x9E3779B1 >> 26
+	known := &p.recent[slot]
 	if *known == 0 || p.nodes[*known] != n {
 		if len(p.nodes) == cap(p.nodes) && len(p.nodes) > nodesAtOnce {
 			p.grow()
 		}
-		*known, p.nodes = format(len(p.nodes)), append(p.nodes, n)
+		*known = format(len(p.nodes))
+		p.nodes = append(p.nodes, n)
 	}
 	return *known
 }
 
 const nodesAtOnce = 1 << 14
 
-// grow makes room in a large palette. Append would copy it in one step that cannot be interrupted, and a garbage
+// grow makes room in a large table. Append would copy it in one step that cannot be interrupted, and a garbage
 // collection that starts meanwhile stops every other goroutine until that ends: 0.3 s under 100,000 nested comments.
-func (p *palette) grow() {
+func (p *formatTable) grow() {
 	grown := make([]formatNode, 0, len(p.nodes)+len(p.nodes)/2)
 	for part := range slices.Chunk(p.nodes, nodesAtOnce) {
 		grown = append(grown, part...)
@@ -80,19 +85,19 @@ func (p *palette) grow() {
 }
 
 // join returns the writes of a followed by those of b.
-func (p *palette) join(a, b format) format {
+func (p *formatTable) join(a, b format) format {
 	if a == 0 || b == 0 {
 		return a | b
 	}
 	x, y := p.nodes[a], p.nodes[b]
-	if x.weight >= y.weight {
+	if x.priority >= y.priority {
 		return p.node(x.write, x.left, p.join(x.right, b))
 	}
 	return p.node(y.write, p.join(a, y.left), y.right)
 }
 
-// equal relies on the writes deciding a treap's shape.
-func (p *palette) equal(a, b format) bool {
+// equal reports whether two formats have the same writes. Priorities depend only on keys, so then they have one shape.
+func (p *formatTable) equal(a, b format) bool {
 	if a == b || a == 0 || b == 0 {
 		return a == b
 	}
@@ -100,11 +105,13 @@ func (p *palette) equal(a, b format) bool {
 	return x.write == y.write && p.equal(x.left, y.left) && p.equal(x.right, y.right)
 }
 
-// continues reports whether one format covers a, the gap after it and b.
-func (p *palette) continues(a, b *run) bool { return p.equal(a.on, b.on) && p.equal(a.on, a.gap) }
+// sameFormatAcross reports whether one format covers a, the gap after it and b.
+func (p *formatTable) sameFormatAcross(a, b *run) bool {
+	return p.equal(a.format, b.format) && p.equal(a.format, a.gapFormat)
+}
 
 // order sorts writes by key, and then the logged one first.
-func (p *palette) order(a, b *write) int {
+func (p *formatTable) order(a, b *write) int {
 	switch c := p.compareKeys(a.attr, b.attr); {
 	case c != 0 || a.unsent == b.unsent:
 		return c
@@ -114,31 +121,34 @@ func (p *palette) order(a, b *write) int {
 	return -1
 }
 
-// written returns the format's writes for an attr's key. Either may be nil.
-func (p *palette) written(f format, attr uint32) (logged, unsent *write) {
+// writesFor returns the format's writes for an attr's key. Either may be nil.
+func (p *formatTable) writesFor(f format, attr uint32) (logged, unsent *write) {
 	for f != 0 {
 		n := &p.nodes[f]
-		c := p.compareKeys(attr, n.attr)
-		if c == 0 && n.unsent {
-			return logged, &n.write // the two weigh the same, so the logged one is above
-		} else if c == 0 {
-			logged = &n.write
-		}
-		if f = n.right; c < 0 {
+		order := p.compareKeys(attr, n.attr)
+		switch {
+		case order < 0:
 			f = n.left
+		case order > 0:
+			f = n.right
+		case n.unsent:
+			return logged, &n.write // the two have the same priority, so any logged one was above this
+		default:
+			logged = &n.write
+			f = n.right
 		}
 	}
 	return logged, nil
 }
 
 // winner returns the write that decides an attr's key, or nil.
-func (p *palette) winner(f format, attr uint32) *write {
-	logged, unsent := p.written(f, attr)
+func (p *formatTable) winner(f format, attr uint32) *write {
+	logged, unsent := p.writesFor(f, attr)
 	return cmp.Or(unsent, logged)
 }
 
 // writes appends all of a format's writes, in order.
-func (p *palette) writes(all []write, f format) []write {
+func (p *formatTable) writes(all []write, f format) []write {
 	for ; f != 0; f = p.nodes[f].right {
 		if left := p.nodes[f].left; left != 0 {
 			all = p.writes(all, left)
@@ -148,16 +158,19 @@ func (p *palette) writes(all []write, f format) []write {
 	return all
 }
 
-// differences appends, in order, the writes of a to gone and those of b to come, less most that both have. It passes
-// over what they share, so for neighbours it takes time in the logarithm of their size.
-func (p *palette) differences(gone, come []write, a, b format) (_, _ []write) {
+// differences appends to gone the writes that only a has, and to come those that only b has, in order. Where the two
+// treaps differ in shape it lists some common writes on both sides too. It skips the subtrees that they share, so for
+// neighbours it takes time in the logarithm of their size.
+func (p *formatTable) differences(gone, come []write, a, b format) (_, _ []write) {
 	for a != b {
 		x, y := &p.nodes[a], &p.nodes[b]
-		if a == 0 || b == 0 || x.weight != y.weight || p.order(&x.write, &y.write) != 0 {
+		if a == 0 || b == 0 || x.priority != y.priority || p.order(&x.write, &y.write) != 0 {
 			return p.writes(gone, a), p.writes(come, b)
 		}
-		if gone, come = p.differences(gone, come, x.left, y.left); x.write != y.write {
-			gone, come = append(gone, x.write), append(come, y.write)
+		gone, come = p.differences(gone, come, x.left, y.left)
+		if x.write != y.write {
+			gone = append(gone, x.write)
+			come = append(come, y.write)
 		}
 		a, b = x.right, y.right
 	}
@@ -165,7 +178,7 @@ func (p *palette) differences(gone, come []write, a, b format) (_, _ []write) {
 }
 
 // winners appends the attrs that give a key of the format a value, in order.
-func (p *palette) winners(ids []uint32, f format) []uint32 {
+func (p *formatTable) winners(ids []uint32, f format) []uint32 {
 	for ; f != 0; f = p.nodes[f].right {
 		n := &p.nodes[f]
 		if n.left != 0 {
@@ -182,7 +195,7 @@ func (p *palette) winners(ids []uint32, f format) []uint32 {
 }
 
 // value returns what a reader sees for the type and name of a, which is empty if there is no such mark.
-func (p *palette) value(f format, a *delta.Attribute) string {
+func (p *formatTable) value(f format, a *delta.Attribute) string {
 	var last func(format) string // of keys that differ only in Since, the last with a value gives it
 	last = func(g format) string {
 		if g == 0 {
@@ -203,12 +216,12 @@ func (p *palette) value(f format, a *delta.Attribute) string {
 	return last(f)
 }
 
-// A brush adds one write to formats.
-type brush struct {
-	*palette
+// A markWriter applies one write to many formats in turn.
+type markWriter struct {
+	*formatTable
 	write
-	strokes     int
-	puts, drops *memo // only for a long mark
+	applied     int   // to how many formats so far
+	puts, drops *memo // nil until the mark has proved to be a long one
 }
 
 // A memo remembers what one change made of recent subtrees, so that neighbours go on sharing them. It may be nil.
@@ -223,17 +236,21 @@ func (m *memo) recall(from format) format {
 
 func (m *memo) note(from, to format) format {
 	if m != nil {
-		m[int(from)%len(m)].from, m[int(from)%len(m)].to = from, to
+		slot := &m[int(from)%len(m)]
+		slot.from = from
+		slot.to = to
 	}
 	return to
 }
 
-// paint returns the format that f becomes under the write.
-func (b *brush) paint(f format) format {
-	if b.strokes++; b.strokes == 16 {
-		b.puts, b.drops = new(memo), new(memo)
+// apply returns the format that f becomes under the write.
+func (b *markWriter) apply(f format) format {
+	b.applied++
+	if b.applied == 16 {
+		b.puts = new(memo)
+		b.drops = new(memo)
 	}
-	logged, unsent := b.written(f, b.attr)
+	logged, unsent := b.writesFor(f, b.attr)
 	beats := func(w *write) bool { return w == nil || w.stamp.less(b.stamp) }
 	switch {
 	case !beats(logged) || b.unsent && !beats(unsent):
@@ -245,7 +262,7 @@ func (b *brush) paint(f format) format {
 }
 
 // put returns f with w, in place of any write that sorts the same.
-func (p *palette) put(f format, w write, m *memo) format {
+func (p *formatTable) put(f format, w write, m *memo) format {
 	if to := m.recall(f); to != 0 {
 		return to
 	}
@@ -256,8 +273,8 @@ func (p *palette) put(f format, w write, m *memo) format {
 	switch c := p.order(&w, &n.write); {
 	case c == 0:
 		n.write = w
-	case w.weight > n.weight || w.weight == n.weight && c < 0:
-		n.left, n.right = p.divide(f, w)
+	case w.priority > n.priority || w.priority == n.priority && c < 0:
+		n.left, n.right = p.splitAround(f, w)
 		n.write = w
 	case c < 0:
 		n.left = p.put(n.left, w, m)
@@ -267,26 +284,28 @@ func (p *palette) put(f format, w write, m *memo) format {
 	return m.note(f, p.node(n.write, n.left, n.right))
 }
 
-// divide returns the writes of f that sort before w, and those that sort after it.
-func (p *palette) divide(f format, w write) (before, after format) {
+// splitAround returns the writes of f that sort before w, and those that sort after it.
+func (p *formatTable) splitAround(f format, w write) (before, after format) {
 	if f == 0 {
 		return 0, 0
 	}
 	n := p.nodes[f]
 	if p.order(&w, &n.write) < 0 {
-		if before, after = p.divide(n.left, w); before == 0 {
+		before, after = p.splitAround(n.left, w)
+		if before == 0 {
 			return 0, f
 		}
 		return before, p.node(n.write, after, n.right)
 	}
-	if before, after = p.divide(n.right, w); after == 0 {
+	before, after = p.splitAround(n.right, w)
+	if after == 0 {
 		return f, 0
 	}
 	return p.node(n.write, n.left, before), after
 }
 
 // drop returns f without the write that sorts the same as w.
-func (p *palette) drop(f format, w write, m *memo) format {
+func (p *formatTable) drop(f format, w write, m *memo) format {
 	if to := m.recall(f); to != 0 || f == 0 {
 		return to
 	}
@@ -302,19 +321,20 @@ func (p *palette) drop(f format, w write, m *memo) format {
 	return m.note(f, p.node(n.write, n.left, n.right))
 }
 
-// A recolouring copies the formats in use to a new palette, passing each write through a filter.
-type recolouring struct {
-	from   *palette
-	to     palette
+// A formatCopier copies the formats in use to a new table, passing each write through a filter.
+type formatCopier struct {
+	from   *formatTable
+	to     formatTable
 	done   []format // by old format: the new one, plus 1
 	filter func(w write) (_ write, keep bool)
 }
 
-func (p *palette) recolour(attrs attrTable, filter func(write) (write, bool)) *recolouring {
-	return &recolouring{p, newPalette(attrs, len(p.nodes)-1), make([]format, len(p.nodes)), filter}
+func (p *formatTable) newCopier(attrs attrTable, filter func(write) (write, bool)) *formatCopier {
+	return &formatCopier{p, newFormatTable(attrs, len(p.nodes)-1), make([]format, len(p.nodes)), filter}
 }
 
-func (c *recolouring) format(f format) format {
+// format returns the copy of f, which it makes only once.
+func (c *formatCopier) format(f format) format {
 	if f == 0 {
 		return 0
 	}
@@ -324,23 +344,24 @@ func (c *recolouring) format(f format) format {
 	return c.done[f] - 1
 }
 
-func (c *recolouring) copy(n *formatNode) format {
-	left, right := c.format(n.left), c.format(n.right)
+func (c *formatCopier) copy(n *formatNode) format {
+	left := c.format(n.left)
+	right := c.format(n.right)
 	if w, keep := c.filter(n.write); keep {
 		return c.to.node(w, left, right)
 	}
 	return c.to.join(left, right)
 }
 
-// sweep frees unused formats and attrs, once there may be enough of them to pay for a pass over the document.
-func (s *state) sweep() {
-	slack := 256 + fill*len(s.leaves)
-	if len(s.nodes) < 2*s.sweptNodes+4*slack && len(s.attrs) < 2*s.sweptAttrs+slack {
+// collectGarbage frees unused formats and attrs, once there may be enough of them to pay for a pass over the document.
+func (s *state) collectGarbage() {
+	slack := 256 + fanout*len(s.leaves)
+	if len(s.nodes) < 2*s.collectedNodes+4*slack && len(s.attrs) < 2*s.collectedAttrs+slack {
 		return
 	}
 	var attrs attrTable
 	moved := make([]uint32, len(s.attrs))
-	c := s.recolour(attrTable{}, func(w write) (write, bool) {
+	c := s.newCopier(attrTable{}, func(w write) (write, bool) {
 		if moved[w.attr] == 0 {
 			moved[w.attr] = attrs.add(attr{s.key(w.attr), s.attrs[w.attr].Value}) + 1
 		}
@@ -348,12 +369,15 @@ func (s *state) sweep() {
 		return w, true
 	})
 	for _, leaf := range s.leaves {
-		leaf.own()
+		leaf.unshare()
 	}
 	for r := range s.all() {
-		r.on, r.gap = c.format(r.on), c.format(r.gap)
+		r.format = c.format(r.format)
+		r.gapFormat = c.format(r.gapFormat)
 	}
 	c.to.attrTable = attrs
-	s.palette, s.showing = c.to, nil
-	s.sweptNodes, s.sweptAttrs = len(s.nodes), len(s.attrs)
+	s.formatTable = c.to
+	s.visibleCounts = nil
+	s.collectedNodes = len(s.nodes)
+	s.collectedAttrs = len(s.attrs)
 }

@@ -43,8 +43,19 @@ func Inspect(snapshot []byte) (Report, error) {
 		return Report{}, err
 	}
 	s := d.Stats()
-	report := Report{Version: 2, Bytes: len(snapshot), Framing: len(snapshot), Cut: d.cut, Pins: d.Pins(), Era: d.Era(),
-		Digest: d.digest.String(), Live: s.Live, Tombstones: s.Tombstones, Roots: s.Roots, MarkRuns: s.MarkRuns}
+	report := Report{
+		Version:    2,
+		Bytes:      len(snapshot),
+		Framing:    len(snapshot),
+		Cut:        d.cut,
+		Pins:       d.Pins(),
+		Era:        d.clock.highest.Era,
+		Digest:     d.digest.String(),
+		Live:       s.Live,
+		Tombstones: s.Tombstones,
+		Roots:      s.Roots,
+		MarkRuns:   s.MarkRuns,
+	}
 	for i, c := range r.columns {
 		if c.raw > 0 {
 			report.Columns = append(report.Columns, ColumnReport{l.columnName(i), c.raw, c.stored})
@@ -60,7 +71,8 @@ func (l *loader) columnName(i int) string {
 	} else if i < colGroups {
 		return columnNames[i]
 	}
-	kind, name := (i-colGroups)/groupColumns, groupNames[(i-colGroups)%groupColumns]
+	kind := (i - colGroups) / groupColumns
+	name := groupNames[(i-colGroups)%groupColumns]
 	if kind == groups-1 && len(l.kinds) > groups {
 		return "other marks' " + name
 	}

@@ -24,7 +24,7 @@ type loader struct {
 	*reader
 	snapshotContext
 	history
-	palette
+	formatTable
 	runs *builder
 
 	unread  counts // what the counts still promise
@@ -33,13 +33,13 @@ type loader struct {
 	records uint32
 	ascii   bool
 	kinds   []string // the types of marks
-	shelves [][]shelved
+	lists   [][]listedAttr
 }
 
-// shelved is what it takes to set an attr again.
-type shelved struct {
-	attr   uint32
-	weight uint16
+// A listedAttr is what it takes to set an attr again.
+type listedAttr struct {
+	attr     uint32
+	priority uint16
 }
 
 func (l *loader) load() (*Doc, error) {
@@ -57,7 +57,7 @@ func (l *loader) load() (*Doc, error) {
 	}
 	l.ascii = utf8.RuneCount(text) == len(text)
 	l.runs = newBuilder(l.unread.pieces+len(text)/maxRun, text)
-	l.palette = newPalette(attrTable{attrs: make([]delta.Attribute, 0, attrs), since: make([]uint32, 0, attrs)}, 2*l.unread.marks)
+	l.formatTable = newFormatTable(attrTable{attrs: make([]delta.Attribute, 0, attrs), since: make([]uint32, 0, attrs)}, 2*l.unread.marks)
 	l.lastDied = -1
 	l.readEvents()
 	if l.unread != (counts{}) {
@@ -66,7 +66,7 @@ func (l *loader) load() (*Doc, error) {
 	if err := l.close(); err != nil {
 		return nil, err
 	}
-	return &Doc{state: newState(l.history, l.runs, l.palette)}, nil
+	return &Doc{state: newState(l.history, l.runs, l.formatTable)}, nil
 }
 
 func (l *loader) readHeader() {
@@ -91,14 +91,15 @@ func (l *loader) readHeader() {
 
 // readClock gives the highest stamp its replica's last tick, which is what it has in any log that an owner accepts.
 func (l *loader) readClock() {
-	header, n := l.at(colHeader), l.count(colHeader, tickMemory)
+	header := l.at(colHeader)
+	n := l.count(colHeader, tickMemory)
 	for i := 0; i < n && l.err == nil; i++ {
-		replica, _ := l.who.read(header, header)
+		replica, _ := l.replicaIDs.read(header, header)
 		l.clock.see(Stamp{Replica: replica, Tick: uint32(header.uint(MaxTick))})
 	}
 	if n > 0 {
 		era := uint32(header.uint(MaxEra))
-		replica, _ := l.who.read(header, header)
+		replica, _ := l.replicaIDs.read(header, header)
 		l.clock.highest = Stamp{l.cut, era, replica, l.clock.tick(replica)}
 	}
 }
@@ -106,7 +107,7 @@ func (l *loader) readClock() {
 func (l *loader) readEvents() {
 	for events := l.at(colEvents); ; {
 		timeslice.Check()
-		event := int(events.uint(uint64(eventSet + len(l.styles))))
+		event := int(events.uint(uint64(eventSet + len(l.classes))))
 		switch {
 		case l.err != nil || event == eventEnd:
 			return
@@ -116,10 +117,10 @@ func (l *loader) readEvents() {
 			l.run((event-eventRun)/deaths, (event-eventRun)%deaths)
 		case event >= eventUnsetRecent && event-eventUnsetRecent < len(l.latest):
 			l.unset(l.latest[len(l.latest)-1-(event-eventUnsetRecent)])
-		case event == eventUnset && len(l.shelves) > 0:
-			l.unsetOther(uint32(events.uint(uint64(len(l.shelves) - 1))))
+		case event == eventUnset && len(l.lists) > 0:
+			l.unsetOther(uint32(events.uint(uint64(len(l.lists) - 1))))
 		case event == eventGap && len(l.open) > 0:
-			l.runs.last.gap = l.format
+			l.runs.last.gapFormat = l.format
 		case event == eventMore && len(l.open) > 0:
 			l.piece()
 		default:
@@ -158,7 +159,8 @@ func (l *loader) readOrigin(origin int) (stamp Stamp, born int32) {
 		if cut < 0 || cut > int64(l.cut) {
 			l.fail("a run is typed under cut %d", cut)
 		}
-		if stamp.Cut = uint32(cut); origin == originFar {
+		stamp.Cut = uint32(cut)
+		if origin == originFar {
 			stamp = l.readStamp(colRunReplica, stamp.Cut)
 		}
 		return stamp, born
@@ -180,24 +182,26 @@ func (l *loader) readOrigin(origin int) (stamp Stamp, born int32) {
 
 // readWindow reads a pin, or -1, as a number of pins from another.
 func (l *loader) readWindow(column int, from int32) int32 {
-	place := int64(l.pins.place(from)) + l.at(column).int()
+	place := int64(l.pins.countUpTo(from)) + l.at(column).int()
 	if place < 0 || place > int64(len(l.pins)) {
 		l.fail("a window is out of range")
 		return 0
 	}
-	return l.pins.at(int(place))
+	return l.pins.nth(int(place))
 }
 
 // readStamp reads a stamp's replica, era and tick from three columns.
 func (l *loader) readStamp(first int, cut uint32) Stamp {
-	replica, _ := l.who.read(l.at(first), l.at(colHeader))
+	replica, _ := l.replicaIDs.read(l.at(first), l.at(colHeader))
 	from := l.expected(writer{cut, replica})
-	from.Cut, from.Replica = cut, replica
+	from.Cut = cut
+	from.Replica = replica
 	return l.step(from, l.at(first+1).int(), l.at(first+2).int())
 }
 
 func (l *loader) step(from Stamp, eras, ticks int64) Stamp {
-	era, tick := int64(from.Era)+eras, int64(from.Tick)+ticks
+	era := int64(from.Era) + eras
+	tick := int64(from.Tick) + ticks
 	if era < 1 || era > MaxEra || tick < 1 || tick >= MaxTick {
 		l.fail("era %d or tick %d is out of range", era, tick)
 	}
@@ -213,7 +217,7 @@ func (l *loader) checkClock(s Stamp) {
 
 // piece reads more records of the current run.
 func (l *loader) piece() {
-	r := run{stamp: l.current().next, born: l.current().born, died: l.died, on: l.format, gap: l.format}
+	r := run{stamp: l.current().next, born: l.current().born, died: l.died, format: l.format, gapFormat: l.format}
 	lengths := l.at(colLiveLength)
 	if !r.visible() {
 		lengths = l.at(colDeadLength)
@@ -227,27 +231,30 @@ func (l *loader) piece() {
 	l.records += left
 	l.advance(left)
 	l.checkClock(r.stampAt(left - 1))
-	for ; left > 0 && l.err == nil; left -= r.n {
-		if r.n = left; r.visible() {
-			r.n = min(left, maxRun)
+	for ; left > 0 && l.err == nil; left -= r.length {
+		r.length = left
+		if r.visible() {
+			r.length = min(left, maxRun)
 			l.takeText(&r)
 		}
 		l.runs.add(&r)
-		r.stamp = r.stampAt(r.n)
+		r.stamp = r.stampAt(r.length)
 	}
 }
 
 func (l *loader) takeText(r *run) {
 	used := len(l.runs.text) - l.unread.text
-	size, wide := int(r.n), 0
+	size, wide := int(r.length), 0
 	if !l.ascii {
-		size, wide = measure(l.runs.text[used:], r.n)
+		size, wide = measure(l.runs.text[used:], r.length)
 	}
 	if size < 0 || size > l.unread.text {
 		l.fail("the text is too short")
 		return
 	}
-	r.text, r.size, r.wide = uint32(used), uint16(size), uint16(wide)
+	r.text = uint32(used)
+	r.bytes = uint16(size)
+	r.wide = uint16(wide)
 	l.unread.text -= size
 }
 
@@ -257,8 +264,8 @@ func (l *loader) unset(attr uint32) {
 	l.ended(attr)
 }
 
-func (l *loader) unsetOther(shelf uint32) {
-	known, ok := l.readShelved(shelf)
+func (l *loader) unsetOther(list uint32) {
+	known, ok := l.readListed(list)
 	if !ok {
 		return
 	}
@@ -269,40 +276,42 @@ func (l *loader) unsetOther(shelf uint32) {
 	l.unset(known.attr)
 }
 
-func (l *loader) readShelved(shelf uint32) (_ shelved, ok bool) {
-	attrs := l.shelves[shelf]
-	back := l.at(group(shelf) + colAttr).uint(math.MaxInt32)
+func (l *loader) readListed(list uint32) (_ listedAttr, ok bool) {
+	attrs := l.lists[list]
+	back := l.at(group(list) + colAttr).uint(math.MaxInt32)
 	if back >= uint64(len(attrs)) {
 		l.fail("a mark has a key and value that are not there")
-		return shelved{}, false
+		return listedAttr{}, false
 	}
 	return attrs[len(attrs)-1-int(back)], true
 }
 
-// set starts a mark of the style with the given number.
+// set starts a mark of the class with the given number.
 func (l *loader) set(number int) {
 	if number == 0 {
-		l.readStyle()
-		number = len(l.styles)
+		l.readClass()
+		number = len(l.classes)
 	}
-	if l.unread.marks--; l.unread.marks < 0 {
+	l.unread.marks--
+	if l.unread.marks < 0 {
 		l.fail("there are more marks than it claims")
 	}
 	if l.err != nil {
 		return
 	}
-	style := l.styles[number-1]
-	var known shelved
-	if style.fresh {
-		known = l.readAttr(style.shelf)
+	class := l.classes[number-1]
+	var known listedAttr
+	if class.fresh {
+		known = l.readAttr(class.list)
 	} else {
-		known, _ = l.readShelved(style.shelf)
+		known, _ = l.readListed(class.list)
 	}
-	w := write{attr: known.attr, weight: known.weight, removal: style.shelf%2 == 1}
-	if w.stamp.Cut = style.cut - 1; style.cut == 0 {
-		w.stamp.Cut = uint32(l.at(group(style.shelf) + colCut).uint(uint64(l.cut)))
+	w := write{attr: known.attr, priority: known.priority, removal: class.list%2 == 1}
+	w.stamp.Cut = class.cut - 1
+	if class.cut == 0 {
+		w.stamp.Cut = uint32(l.at(group(class.list) + colCut).uint(uint64(l.cut)))
 	}
-	if style.stamped {
+	if class.stamped {
 		w.stamp = l.readStamp(colMarkReplica, w.stamp.Cut)
 		l.checkClock(w.stamp)
 	}
@@ -317,25 +326,26 @@ func (l *loader) set(number int) {
 	l.format = l.put(l.format, w, nil)
 }
 
-func (l *loader) readStyle() {
+func (l *loader) readClass() {
 	header := l.at(colHeader)
-	n := header.uint(style{shelf: uint32(len(l.shelves) + 1), fresh: true, stamped: true}.number())
-	s := style{shelf: uint32(n >> 2), fresh: n&2 != 0, stamped: n&1 != 0, cut: uint32(header.uint(uint64(l.cut) + 1))}
-	l.styles = append(l.styles, s)
-	if int(s.shelf) >= len(l.shelves) {
+	n := header.uint(markClass{list: uint32(len(l.lists) + 1), fresh: true, stamped: true}.number())
+	s := markClass{list: uint32(n >> 2), fresh: n&2 != 0, stamped: n&1 != 0, cut: uint32(header.uint(uint64(l.cut) + 1))}
+	l.classes = append(l.classes, s)
+	if int(s.list) >= len(l.lists) {
 		l.kinds = append(l.kinds, header.string())
-		l.shelves = append(l.shelves, nil, nil)
+		l.lists = append(l.lists, nil, nil)
 	}
 }
 
-func (l *loader) readAttr(shelf uint32) shelved {
-	g := group(shelf)
-	a := attr{key: Key{Type: l.kinds[shelf/2], Name: l.at(g + colName).string()}}
+func (l *loader) readAttr(list uint32) listedAttr {
+	g := group(list)
+	a := attr{key: Key{Type: l.kinds[list/2], Name: l.at(g + colName).string()}}
 	if a.key.Name != "" {
 		a.key.Since = uint32(l.at(g + colSince).uint(uint64(l.cut)))
 	}
-	if shelf%2 == 0 {
-		if a.value = l.at(g + colValue).string(); a.value == "" {
+	if list%2 == 0 {
+		a.value = l.at(g + colValue).string()
+		if a.value == "" {
 			l.fail("a mark has no value")
 		}
 	}
@@ -343,6 +353,6 @@ func (l *loader) readAttr(shelf uint32) shelved {
 		l.fail("%v", err)
 	}
 	w := newWrite(l.add(a), a)
-	l.shelves[shelf] = append(l.shelves[shelf], shelved{w.attr, w.weight})
-	return shelved{w.attr, w.weight}
+	l.lists[list] = append(l.lists[list], listedAttr{w.attr, w.priority})
+	return listedAttr{w.attr, w.priority}
 }

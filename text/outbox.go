@@ -7,10 +7,10 @@ import (
 
 // An outbox holds the unsent edits in order of stamp. That is a causal order, since an edit outranks all that it names.
 type outbox struct {
-	edits   []outgoing
-	array   []outgoing // where edits last began, to be used again once it is empty
-	waiting int
-	stale   bool // some unsent runs may lack logged writes; see Doc.settle
+	edits        []outgoing // the first is never done
+	array        []outgoing // the whole of the array under edits, to be used again once that is empty
+	count        int        // how many of edits are not done
+	staleFormats bool       // some unsent runs may lack logged writes; see Doc.logRun
 }
 
 type outgoing struct {
@@ -41,22 +41,27 @@ func (o *outbox) isOldest(e *outgoing) bool { return e != nil && e == &o.edits[0
 func (o *outbox) add(e *Edit) {
 	i, _ := o.search(e.Stamp)
 	grows := len(o.edits) == cap(o.edits)
-	if o.edits = append(o.edits, outgoing{}); grows {
+	o.edits = append(o.edits, outgoing{})
+	if grows {
 		o.array = o.edits
 	}
 	copy(o.edits[i+1:], o.edits[i:])
-	o.edits[i].Edit, o.edits[i].done = *e, false
+	o.edits[i].Edit = *e
+	o.edits[i].done = false
 	o.edits[i].Spans = slices.Clone(e.Spans)
-	o.waiting++
+	o.count++
 }
 
+// remove takes out an edit whose echo has come.
 func (o *outbox) remove(e *outgoing) {
 	*e = outgoing{Edit{Stamp: e.Stamp}, true}
-	if o.waiting--; o.waiting == 0 {
+	o.count--
+	if o.count == 0 {
 		if cap(o.array) > 2048 {
 			o.array = nil
 		}
-		o.edits, o.stale = o.array[:0], false
+		o.edits = o.array[:0]
+		o.staleFormats = false
 	}
 	for len(o.edits) > 0 && o.edits[0].done {
 		o.edits = o.edits[1:]

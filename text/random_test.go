@@ -250,7 +250,7 @@ func (h *randomHistory) reread() {
 					continue
 				}
 				if h.IntN(4) == 0 {
-					d.HoldMarks()
+					d.DeferMarks()
 				}
 				plain.Apply(e.edit)
 				require((d.Apply(e.edit) == nil) == e.valid, "a Batch disagrees about %+v", e.edit)

@@ -41,18 +41,20 @@ func (d *Doc) Pieces(weigh func(delta.Attribute) int64) iter.Seq[Piece] {
 		totals := make([]total, len(d.nodes))
 		for f := 1; f < len(totals); f++ { // a node is made after its children
 			n := &d.nodes[f]
-			left, right := totals[n.left], totals[n.right]
+			left := totals[n.left]
+			right := totals[n.right]
 			t := total{left.marks + right.marks, left.removals + right.removals, left.weight + right.weight}
 			if n.removal {
 				t.removals++
 			} else {
-				t.marks, t.weight = t.marks+1, t.weight+weights[n.attr]
+				t.marks++
+				t.weight = t.weight + weights[n.attr]
 			}
 			totals[f] = t
 		}
 		for r := range d.all() {
-			t := totals[r.on]
-			if r.visible() && !yield(Piece{int(r.n), bytes.Count(d.content(r), []byte{'\n'}), int(t.marks), int(t.removals), t.weight}) {
+			t := totals[r.format]
+			if r.visible() && !yield(Piece{int(r.length), bytes.Count(d.content(r), []byte{'\n'}), int(t.marks), int(t.removals), t.weight}) {
 				return
 			}
 		}
@@ -68,29 +70,32 @@ func (d *Doc) EachAttribute(f func(delta.Attribute)) {
 
 // Range is Delta for the n characters from position at, or as many of them as there are.
 func (d *Doc) Range(at, n int) delta.Delta {
-	p := d.painter()
+	p := d.displayReader()
 	return d.read(&p, at, n)
 }
 
-func (d *Doc) read(p *painter, at, n int) delta.Delta {
+func (d *Doc) read(p *formatReader, at, n int) delta.Delta {
 	at = d.clamp(at)
-	if n = min(n, d.Len()-at); n <= 0 {
+	n = min(n, d.Len()-at)
+	if n <= 0 {
 		return nil
 	}
 	text, runs := d.slice(at, n)
 	ops := make(delta.Delta, 0, runs)
 	from, to, last := 0, 0, format(0)
-	for s, k := range d.shown(at, n) {
+	for s, k := range d.visibleRange(at, n) {
 		timeslice.Check()
-		if on := s.run().on; on != last || len(ops) == 0 {
+		if on := s.run().format; on != last || len(ops) == 0 {
 			attrs := p.attributes(on)
-			if last = on; len(ops) == 0 || !slices.Equal(attrs, ops[len(ops)-1].Attributes) {
-				ops, from = append(ops, delta.Op{Attributes: attrs}), to
+			last = on
+			if len(ops) == 0 || !slices.Equal(attrs, ops[len(ops)-1].Attributes) {
+				ops = append(ops, delta.Op{Attributes: attrs})
+				from = to
 			} else {
-				p.takeBack(attrs)
+				p.release(attrs)
 			}
 		}
-		to += len(d.bytes(s, k))
+		to += len(d.contentAt(s, k))
 		ops[len(ops)-1].Insert = text[from:to]
 	}
 	return ops
@@ -105,27 +110,28 @@ func (d *Doc) clamp(pos int) int { return max(0, min(pos, d.Len())) }
 func (t *tree) slice(at, n int) (text string, runs int) {
 	var b strings.Builder
 	b.Grow(n)
-	for s, k := range t.shown(at, n) {
-		b.Write(t.bytes(s, k))
+	for s, k := range t.visibleRange(at, n) {
+		b.Write(t.contentAt(s, k))
 		runs++
 	}
 	return b.String(), runs
 }
 
-// bytes returns the content of n records of one run.
-func (t *tree) bytes(s spot, n uint32) []byte {
+// contentAt returns the content of n records of one run.
+func (t *tree) contentAt(s location, n uint32) []byte {
 	r := s.run()
-	if n == r.n {
+	if n == r.length {
 		return t.content(r)
 	}
-	from, _ := t.prefix(r, s.off)
-	to, _ := t.prefix(r, s.off+n)
+	from, _ := t.prefix(r, s.offset)
+	to, _ := t.prefix(r, s.offset+n)
 	return t.content(r)[from:to]
 }
 
 // UTF16 returns the number of UTF-16 code units before a position, which is clamped to the text.
 func (d *Doc) UTF16(pos int) int {
-	if pos = d.clamp(pos); pos == d.Len() || d.root.wide == 0 {
+	pos = d.clamp(pos)
+	if pos == d.Len() || d.root.wide == 0 {
 		return pos + int(d.root.wide)
 	}
 	_, wide := d.before(d.seek(pos))
@@ -138,25 +144,29 @@ func (d *Doc) FromUTF16(units int) int {
 		return d.clamp(units)
 	}
 	n, pos := d.root, 0
-	for n.kids != nil {
+	for n.children != nil {
 		i := 0
-		for ; units >= int(n.kids[i].visible+n.kids[i].wide); i++ {
-			pos, units = pos+int(n.kids[i].visible), units-int(n.kids[i].visible+n.kids[i].wide)
+		for ; units >= int(n.children[i].visible+n.children[i].wide); i++ {
+			pos = pos + int(n.children[i].visible)
+			units = units - int(n.children[i].visible+n.children[i].wide)
 		}
-		n = n.kids[i]
+		n = n.children[i]
 	}
 	for i := 0; ; i++ {
 		r := &n.runs[i]
 		if !r.visible() {
 			continue
 		}
-		if size := int(r.n) + int(r.wide); units >= size {
-			pos, units = pos+int(r.n), units-size
+		if size := int(r.length) + int(r.wide); units >= size {
+			pos += int(r.length)
+			units -= size
 			continue
 		}
 		for text := d.content(r); ; pos++ {
 			size, wide := measure(text, 1)
-			if text, units = text[size:], units-1-wide; units < 0 {
+			text = text[size:]
+			units = units - 1 - wide
+			if units < 0 {
 				return pos
 			}
 		}

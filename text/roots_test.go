@@ -46,7 +46,7 @@ func TestEveryRootIsNeeded(t *testing.T) {
 
 			before, witnessed := []run{}, 0
 			for r := range d.all() {
-				if r.erased() && !d.pins.within(int32(r.stamp.Cut), r.died) && hasWitness(d, before, r) {
+				if r.deletionLogged() && !d.pins.anyIn(int32(r.stamp.Cut), r.died) && hasWitness(d, before, r) {
 					witnessed++
 				}
 				before = append(before, *r)
@@ -103,16 +103,16 @@ func hasWitness(d *Doc, before []run, root *run) bool {
 		number := uint32(0)
 		for _, r := range before { // its parent is the last record that does not outrank it
 			if r.numberedIn(pin) {
-				number += r.n
+				number += r.length
 				insert.At = Name{Number: number}
 			} else if r.stamp.Cut <= pin {
-				insert.At = Name{Stamp: r.stampAt(r.n - 1)}
+				insert.At = Name{Stamp: r.stampAt(r.length - 1)}
 			}
 		}
 		if differ(insert) {
 			return true
 		}
-		for _, w := range d.writes(d.writes(nil, root.gap), before[len(before)-1].gap) {
+		for _, w := range d.writes(d.writes(nil, root.gapFormat), before[len(before)-1].gapFormat) {
 			for _, under := range d.pins {
 				if differ(insert, Edit{Kind: Mark, Stamp: Stamp{under, max(2, w.stamp.Era), 3, 1}, At: Name{Number: 1}, Key: d.key(w.attr), Value: "0"}) {
 					return true

@@ -25,18 +25,18 @@ const (
 	eventUnset              // a mark ends
 	eventUnsetRecent        // plus its place among the most recent marks that are in force
 
-	eventRun = eventUnsetRecent + mostRecent // plus its origin times deaths, plus its death
-	eventSet = eventRun + origins*deaths     // plus its style's number, or 0 for a new style
+	eventRun = eventUnsetRecent + maxRecent // plus its origin times deaths, plus its death
+	eventSet = eventRun + origins*deaths    // plus its class's number, or 0 for a new class
 )
 
 // Where a run's stamp and birth come from.
 const (
-	originBlurred = iota // its birth follows, and it has no stamp but a cut
-	originFar            // they follow in full
-	originNear           // they are those of the run before, apart from the era and the tick
-	originResumed        // plus how many runs back the one is that it carries on from
+	originRankOnly = iota // its birth follows, and it has no stamp but a cut
+	originFar             // they follow in full
+	originNear            // they are those of the run before, apart from the era and the tick
+	originResumed         // plus how many runs back the one is that it carries on from
 
-	origins = originResumed + mostResumable
+	origins = originResumed + maxResumable
 )
 
 // When a run died.
@@ -49,8 +49,8 @@ const (
 )
 
 const (
-	mostRecent    = 8
-	mostResumable = 12
+	maxRecent    = 8
+	maxResumable = 12
 )
 
 // The columns of a snapshot.
@@ -88,7 +88,8 @@ const (
 	snapshotColumns = colGroups + groups*groupColumns
 )
 
-func group(shelf uint32) int { return colGroups + int(min(shelf/2, groups-1))*groupColumns }
+// group returns the first of the columns that hold a list's attrs.
+func group(list uint32) int { return colGroups + int(min(list/2, groups-1))*groupColumns }
 
 // About what loading allocates, in bytes, for each thing that a snapshot counts.
 const (
@@ -105,28 +106,28 @@ func changeMemory(inForce int) int64 { return nodeMemory * int64(min(inForce, 64
 // maxRecords keeps ids, with all that may be inserted later, within 32 bits.
 const maxRecords = 1 << 30
 
-// shelf returns which list an attr is numbered in. Each type has one for its values and one for its removals.
-func shelf(kind int, removal bool) uint32 {
+// attrList returns which list an attr is numbered in. Each type has one for its values and one for its removals.
+func attrList(kind int, removal bool) uint32 {
 	if removal {
 		return uint32(2*kind + 1)
 	}
 	return uint32(2 * kind)
 }
 
-// A style is what many marks have in common.
-type style struct {
-	shelf   uint32
+// A markClass is what many marks have in common. A snapshot defines each class once, and then refers to it by number.
+type markClass struct {
+	list    uint32
 	cut     uint32 // of its stamp, plus 1; or 0 if each mark gives its own
 	fresh   bool   // its key and value have not appeared before
 	stamped bool   // more of its stamp is remembered than the cut
 }
 
-// fewPins is the most with which marks have so few cuts among them that those are best made part of their styles.
+// fewPins is the most with which marks have so few cuts among them that those are best made part of their classes.
 const fewPins = 8
 
 // number packs all but the cut.
-func (s style) number() uint64 {
-	n := uint64(s.shelf) << 2
+func (s markClass) number() uint64 {
+	n := uint64(s.list) << 2
 	if s.fresh {
 		n |= 2
 	}
@@ -138,8 +139,8 @@ func (s style) number() uint64 {
 
 // A snapshotContext is what both the encoder and the loader know from the events so far.
 type snapshotContext struct {
-	who    replicas
-	styles []style
+	replicaIDs replicas
+	classes    []markClass
 
 	latest  []uint32 // the attrs of the last few marks to be set that are still in force, the latest last
 	inForce int
@@ -168,7 +169,7 @@ func (c *snapshotContext) begin(stamp Stamp, born int32, origin int) {
 	if origin >= originResumed {
 		c.open = c.open[:len(c.open)-1-(origin-originResumed)]
 	}
-	if len(c.open) == mostResumable {
+	if len(c.open) == maxResumable {
 		c.open = slices.Delete(c.open, 0, 1)
 	}
 	c.open = append(c.open, openRun{next: stamp, born: born})
@@ -207,7 +208,7 @@ func (c *snapshotContext) previousBirth() int32 {
 }
 
 func (c *snapshotContext) started(attr uint32) {
-	if len(c.latest) == mostRecent {
+	if len(c.latest) == maxRecent {
 		c.latest = slices.Delete(c.latest, 0, 1)
 	}
 	c.latest = append(c.latest, attr)
@@ -251,7 +252,8 @@ func (s *state) hash() Digest {
 	var lengths []byte
 	for _, c := range t.columns {
 		for part := range slices.Chunk(c, 64<<10) {
-			if h.Write(part); s.pause != nil && len(c) > len(part) {
+			h.Write(part)
+			if s.pause != nil && len(c) > len(part) {
 				s.pause()
 			}
 		}
@@ -294,7 +296,7 @@ func (s *state) counts() counts {
 	return c
 }
 
-// encode writes a state that has no unsent edits. The values depend on neither its tree's shape nor its palette's.
+// encode writes a state that has no unsent edits. The values depend on neither its tree's shape nor its formatTable's.
 func (s *state) encode(work *workspace, why purpose) (*table, counts) {
 	t := &table{columns: work[:]}
 	for i := range t.columns {

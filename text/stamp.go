@@ -8,15 +8,20 @@ import (
 	"github.com/stetsync/stet/internal/flaw"
 )
 
-// A Stamp is an edit's unique id and its rank. Stamps compare field by field, in order.
+// A Stamp is an edit's unique id and its rank. Stamps compare field by field, in order, and the higher one outranks the
+// lower. Of two inserts after the same character, the higher comes first in the text. Of two marks with the same key,
+// the higher wins.
 //
 // The cut comes first, so whatever is written under a newer cut outranks all that a laptop under an older one will ever
-// write. The era rises only when a replica has to outrank an edit that it has received. So all that it writes without
-// hearing from anybody ranks together, and two passages written apart at one place never interleave.
+// write. A cut can therefore forget most stamps, and remember only how they rank against each pin.
+//
+// The era comes next, and rises only when a replica has to outrank an edit that it has received. So all that it writes
+// without hearing from anybody ranks together. If replicas 1 and 2 are both offline and insert at one place, all of 2's
+// passage outranks all of 1's, however many ticks each takes, and the two never interleave.
 type Stamp struct {
-	Cut     uint32 // that its author was writing under
-	Era     uint32 // from 1 under each cut
-	Replica uint64
+	Cut     uint32 // the cut that its author was writing under
+	Era     uint32 // starts at 1 under each cut; see NextStamp
+	Replica uint64 // its author
 	Tick    uint32 // counts the replica's own characters, deletions and marks, from 1 under each cut
 }
 
@@ -33,6 +38,7 @@ func (a Stamp) Compare(b Stamp) int {
 	return cmp.Compare(a.Tick, b.Tick)
 }
 
+// less is Compare(b) < 0, written out because every insert calls it many times.
 func (a Stamp) less(b Stamp) bool {
 	switch {
 	case a.Cut != b.Cut:
@@ -78,7 +84,7 @@ type lastTick struct {
 	tick    uint32
 }
 
-// see notes a stamp as used.
+// see records that a stamp has been used.
 func (c *clock) see(s Stamp) {
 	if c.highest.less(s) {
 		c.highest = s
@@ -128,11 +134,13 @@ func (c *clock) ticks() []lastTick {
 	return all
 }
 
+// next returns the stamp for a replica's next edit.
 func (c *clock) next(cut uint32, replica uint64) Stamp {
 	return NextStamp(cut, replica, Stamp{Cut: cut, Replica: replica, Tick: c.tick(replica)}, c.highest)
 }
 
-// covers reports whether every stamp that the clock makes will outrank s, and have another tick.
+// covers reports whether the clock has seen s, in effect: every stamp that it makes will outrank s, and s's replica will
+// not be given that tick again.
 func (c *clock) covers(s Stamp) bool { return !c.highest.less(s) && s.Tick <= c.tick(s.Replica) }
 
 func (c clock) clone() clock {

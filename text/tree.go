@@ -7,75 +7,91 @@ import (
 	"github.com/stetsync/stet/internal/timeslice"
 )
 
-// A node starts with up to fill children or runs, and is halved when it reaches twice that.
-const fill = 16
+// A node starts with up to fanout children or runs, and is halved when it reaches twice that.
+const fanout = 16
 
 // A tree holds the runs in reading order, in a B+tree. It only grows; a cut builds a new one.
 //
-// The records that it was built from have ids below base, in reading order, so counting finds them. Each later record
-// takes the next id, and home remembers its leaf.
+// It finds a record by position (seek) or by id (find). The records that it was built from have the ids below base, in
+// reading order, so counting finds them. Each later record takes the next id, and leafOf remembers where it is.
 type tree struct {
-	root   *node
-	leaves []*node // in order of creation, so the first is the leftmost
-	base   uint32
-	home   []uint32 // by id - base: an index into leaves
-	text   []byte   // only ever appended to, so that copies can share it
-	newest uint32   // the highest cut in the stamps that it was built from
-	finger *node    // the leaf last visited, where the next edit is likely to be
-	pause  func()   // only within Cut.Step
+	root     *node
+	leaves   []*node  // in order of creation, so the first is the leftmost
+	base     uint32   // how many records it was built from, the sentinel included
+	leafOf   []uint32 // by id - base: an index into leaves
+	text     []byte   // the runs' content; only ever appended to, so that copies can share it
+	newest   uint32   // the highest cut in the stamps that it was built from
+	lastLeaf *node    // the leaf last visited, where the next edit is likely to be
+	pause    func()   // set only within Cut.Step
 }
 
-// breathe is called at the i-th leaf of a long pass, and now and then lets Cut.Step return.
-func (t *tree) breathe(i uint32) {
+// nextID returns the id that the next character to be inserted will take.
+func (t *tree) nextID() uint32 { return t.base + uint32(len(t.leafOf)) }
+
+// maybePause is called at the i-th leaf of a long pass, and now and then lets Cut.Step return.
+func (t *tree) maybePause(i uint32) {
 	if t.pause != nil && i%256 == 255 {
 		t.pause()
 	}
 }
 
+// A node is an inner node, which has children, or a leaf, which has runs. Neither is ever empty.
 type node struct {
-	sum
-	parent *node
-	kids   []*node
-	runs   []run  // a leaf has these instead, and never none
-	next   *node  // the following leaf
-	index  uint32 // in tree.leaves
+	subtreeSum
+	parent   *node // nil at the root
+	children []*node
 
-	// While a cut is unfinished:
+	// Only in a leaf:
+	runs  []run
+	next  *node  // the following leaf
+	index uint32 // in tree.leaves
+
+	// Only in a leaf, while a cut is unfinished:
 	origin uint32 // the one of Cut.leaves that this leaf comes from
-	shared bool   // it still has the same runs
+	shared bool   // it still has the same array of runs as that one
 }
 
-// own lets a leaf's runs be changed. Every change starts with this, or with split.
-func (n *node) own() {
+// unshare gives a leaf its own copy of its runs, if a cut is still reading them. Every change to a run starts with this.
+func (n *node) unshare() {
 	if n.shared {
-		n.runs, n.shared = append(make([]run, 0, len(n.runs)+2), n.runs...), false
+		n.runs = append(make([]run, 0, len(n.runs)+2), n.runs...)
+		n.shared = false
 	}
 }
 
-// A sum describes all the records below a node.
-type sum struct {
+// A subtreeSum describes all the records below a node.
+type subtreeSum struct {
 	visible, wide uint32 // characters shown, and those of them that take two UTF-16 units
 	base          uint32 // records with ids below tree.base
 	logged        uint32 // records that are not unsent
-	low           Stamp  // the lowest stamp
+	lowest        Stamp  // the lowest stamp
 }
 
-// A spot is one record. It stays valid until its leaf changes.
-type spot struct {
-	leaf *node
-	i    int
-	off  uint32
+// A location is one record in the tree. It stays valid until its leaf changes.
+type location struct {
+	leaf     *node
+	runIndex int    // in leaf.runs
+	offset   uint32 // within that run
 }
 
-func (s spot) run() *run  { return &s.leaf.runs[s.i] }
-func (s spot) id() uint32 { return s.run().id + s.off }
+// gapFormat returns the format of the gap after the record, which text that lands there takes.
+func (s location) gapFormat() format {
+	r := s.run()
+	if s.offset+1 == r.length {
+		return r.gapFormat
+	}
+	return r.format
+}
+
+func (s location) run() *run  { return &s.leaf.runs[s.runIndex] }
+func (s location) id() uint32 { return s.run().id + s.offset }
 
 // following returns the start of the next run. Its leaf is nil after the last.
-func (s spot) following() spot {
-	if s.i+1 < len(s.leaf.runs) {
-		return spot{s.leaf, s.i + 1, 0}
+func (s location) following() location {
+	if s.runIndex+1 < len(s.leaf.runs) {
+		return location{s.leaf, s.runIndex + 1, 0}
 	}
-	return spot{leaf: s.leaf.next}
+	return location{leaf: s.leaf.next}
 }
 
 // A builder makes a tree from runs in reading order, and gives them new ids.
@@ -88,7 +104,7 @@ type builder struct {
 
 func newBuilder(expect int, text []byte) *builder {
 	b := &builder{tree: tree{text: text}, expect: expect + 1}
-	b.add(&start)
+	b.add(&sentinel)
 	return b
 }
 
@@ -96,14 +112,15 @@ func (b *builder) add(r *run) {
 	timeslice.Check()
 	n := len(b.blocks) - 1
 	if n < 0 || len(b.blocks[n]) == cap(b.blocks[n]) {
-		b.blocks = append(b.blocks, make([]run, 0, max(1, min(b.expect, 32*fill))))
+		b.blocks = append(b.blocks, make([]run, 0, max(1, min(b.expect, 32*fanout))))
 		n++
 	}
 	b.blocks[n] = append(b.blocks[n], *r)
-	b.last, b.expect = &b.blocks[n][len(b.blocks[n])-1], b.expect-1
+	b.last = &b.blocks[n][len(b.blocks[n])-1]
+	b.expect--
 }
 
-// empty reports whether last is still start.
+// empty reports whether nothing but the sentinel has been added.
 func (b *builder) empty() bool { return b.last == &b.blocks[0][0] }
 
 func (b *builder) build() tree {
@@ -111,24 +128,28 @@ func (b *builder) build() tree {
 	for _, block := range b.blocks {
 		for i := range block {
 			r := &block[i]
-			r.id, t.base, t.newest = t.base, t.base+r.n, max(t.newest, r.stamp.Cut)
+			r.id = t.base
+			t.base += r.length
+			t.newest = max(t.newest, r.stamp.Cut)
 		}
-		nodes := make([]node, (len(block)+fill-1)/fill)
+		nodes := make([]node, (len(block)+fanout-1)/fanout)
 		for i := range nodes {
 			leaf := &nodes[i]
-			leaf.runs, leaf.index = slices.Clip(block[i*fill:min((i+1)*fill, len(block))]), uint32(len(t.leaves))
-			if leaf.sum = t.total(leaf); leaf.index > 0 {
+			leaf.runs = slices.Clip(block[i*fanout : min((i+1)*fanout, len(block))])
+			leaf.index = uint32(len(t.leaves))
+			leaf.subtreeSum = t.total(leaf)
+			if leaf.index > 0 {
 				t.leaves[leaf.index-1].next = leaf
 			}
 			t.leaves = append(t.leaves, leaf)
-			t.breathe(leaf.index)
+			t.maybePause(leaf.index)
 		}
 	}
 	level := slices.Clone(t.leaves)
 	for len(level) > 1 {
 		var above []*node
-		for kids := range slices.Chunk(level, fill) {
-			above = append(above, t.adopt(kids))
+		for children := range slices.Chunk(level, fanout) {
+			above = append(above, t.newParent(children))
 		}
 		level = above
 	}
@@ -136,47 +157,50 @@ func (b *builder) build() tree {
 	return t
 }
 
-func (t *tree) adopt(kids []*node) *node {
-	n := &node{kids: kids}
-	for _, kid := range kids {
-		kid.parent = n
+func (t *tree) newParent(children []*node) *node {
+	n := &node{children: children}
+	for _, child := range children {
+		child.parent = n
 	}
-	n.sum = t.total(n)
+	n.subtreeSum = t.total(n)
 	return n
 }
 
 // total works out a node's sum afresh.
-func (t *tree) total(n *node) (s sum) {
-	for i, kid := range n.kids {
-		s.visible, s.wide, s.base = s.visible+kid.visible, s.wide+kid.wide, s.base+kid.base
-		s.logged += kid.logged
-		if i == 0 || kid.low.less(s.low) {
-			s.low = kid.low
+func (t *tree) total(n *node) (s subtreeSum) {
+	for i, child := range n.children {
+		s.visible += child.visible
+		s.wide += child.wide
+		s.base += child.base
+		s.logged += child.logged
+		if i == 0 || child.lowest.less(s.lowest) {
+			s.lowest = child.lowest
 		}
 	}
 	for i := range n.runs {
 		r := &n.runs[i]
 		if r.visible() {
-			s.visible, s.wide = s.visible+r.n, s.wide+uint32(r.wide)
+			s.visible += r.length
+			s.wide += uint32(r.wide)
 		}
 		if r.id < t.base {
-			s.base += r.n
+			s.base += r.length
 		}
 		if r.born != never {
-			s.logged += r.n
+			s.logged += r.length
 		}
-		if i == 0 || r.stamp.less(s.low) {
-			s.low = r.stamp
+		if i == 0 || r.stamp.less(s.lowest) {
+			s.lowest = r.stamp
 		}
 	}
 	return s
 }
 
-// all yields every run but start, in order.
+// all yields every run but the sentinel, in order.
 func (t *tree) all() iter.Seq[*run] {
 	return func(yield func(*run) bool) {
 		for leaf, i := t.leaves[0], 1; leaf != nil; leaf, i = leaf.next, 0 {
-			for t.breathe(leaf.index); i < len(leaf.runs); i++ {
+			for t.maybePause(leaf.index); i < len(leaf.runs); i++ {
 				timeslice.Check()
 				if !yield(&leaf.runs[i]) {
 					return
@@ -195,88 +219,91 @@ func (t *tree) countRuns() int {
 	return n
 }
 
-func (t *tree) content(r *run) []byte { return t.text[r.text : r.text+uint32(r.size)] }
+func (t *tree) content(r *run) []byte { return t.text[r.text : r.text+uint32(r.bytes)] }
 
 // prefix measures the first n characters of a run.
 func (t *tree) prefix(r *run, n uint32) (size, wide int) {
 	switch {
-	case r.size == 0:
+	case r.bytes == 0:
 		return 0, 0
-	case n == r.n:
-		return int(r.size), int(r.wide)
-	case uint32(r.size) == r.n:
+	case n == r.length:
+		return int(r.bytes), int(r.wide)
+	case uint32(r.bytes) == r.length:
 		return int(n), 0
 	}
 	return measure(t.content(r), n)
 }
 
 // find returns the record with the given id, which must exist.
-func (t *tree) find(id uint32) spot {
+func (t *tree) find(id uint32) location {
 	if id >= t.base {
-		return t.leaves[t.home[id-t.base]].find(id)
+		return t.leaves[t.leafOf[id-t.base]].find(id)
 	}
-	if t.finger != nil {
-		if s := t.finger.find(id); s.leaf != nil {
+	if t.lastLeaf != nil {
+		if s := t.lastLeaf.find(id); s.leaf != nil {
 			return s
 		}
 	}
 	n := t.root
-	for rest := id; n.kids != nil; {
+	for rest := id; n.children != nil; {
 		i := 0
-		for ; rest >= n.kids[i].base; i++ {
-			rest -= n.kids[i].base
+		for ; rest >= n.children[i].base; i++ {
+			rest -= n.children[i].base
 		}
-		n = n.kids[i]
+		n = n.children[i]
 	}
-	t.finger = n
+	t.lastLeaf = n
 	return n.find(id)
 }
 
-func (n *node) find(id uint32) spot {
+func (n *node) find(id uint32) location {
 	for i := range n.runs {
-		if r := &n.runs[i]; id-r.id < r.n {
-			return spot{n, i, id - r.id}
+		if r := &n.runs[i]; id-r.id < r.length {
+			return location{n, i, id - r.id}
 		}
 	}
-	return spot{}
+	return location{}
 }
 
-// seek returns the visible character at a position, or start if there is none.
-func (t *tree) seek(pos int) spot {
+// seek returns the visible character at a position, or the sentinel if there is none.
+func (t *tree) seek(pos int) location {
 	if pos < 0 || pos >= int(t.root.visible) {
-		return spot{leaf: t.leaves[0]}
+		return location{leaf: t.leaves[0]}
 	}
 	n, rest := t.root, uint32(pos)
-	for n.kids != nil {
+	for n.children != nil {
 		i := 0
-		for ; rest >= n.kids[i].visible; i++ {
-			rest -= n.kids[i].visible
+		for ; rest >= n.children[i].visible; i++ {
+			rest -= n.children[i].visible
 		}
-		n = n.kids[i]
+		n = n.children[i]
 	}
 	for i := 0; ; i++ {
 		if r := &n.runs[i]; r.visible() {
-			if rest < r.n {
-				return spot{n, i, rest}
+			if rest < r.length {
+				return location{n, i, rest}
 			}
-			rest -= r.n
+			rest -= r.length
 		}
 	}
 }
 
-// shown yields the visible characters from position at to at+n, as the first of each stretch within one run and the
+// visibleRange yields the visible characters from position at to at+n, as the first of each stretch within one run and the
 // stretch's length.
-func (t *tree) shown(at, n int) iter.Seq2[spot, uint32] {
-	return func(yield func(spot, uint32) bool) {
-		pos, end := at, min(at+n, int(t.root.visible))
+func (t *tree) visibleRange(at, n int) iter.Seq2[location, uint32] {
+	return func(yield func(location, uint32) bool) {
+		pos := at
+		end := min(at+n, int(t.root.visible))
 		for s := t.seek(pos); pos < end; {
 			if r := s.run(); r.visible() {
-				k := min(r.n-s.off, uint32(end-pos))
-				if pos += int(k); !yield(s, k) || pos == end {
+				k := min(r.length-s.offset, uint32(end-pos))
+				pos += int(k)
+				if !yield(s, k) || pos == end {
 					return
 				}
 			}
-			if s = s.following(); s.leaf.visible == 0 {
+			s = s.following()
+			if s.leaf.visible == 0 {
 				s = t.seek(pos)
 			}
 		}
@@ -284,180 +311,207 @@ func (t *tree) shown(at, n int) iter.Seq2[spot, uint32] {
 }
 
 // before counts the visible characters before a record, and the wide ones among them.
-func (t *tree) before(s spot) (visible, wide int) {
+func (t *tree) before(s location) (visible, wide int) {
 	if r := s.run(); r.visible() {
-		_, wide = t.prefix(r, s.off)
-		visible = int(s.off)
+		_, wide = t.prefix(r, s.offset)
+		visible = int(s.offset)
 	}
-	for i := range s.i {
+	for i := range s.runIndex {
 		if r := &s.leaf.runs[i]; r.visible() {
-			visible, wide = visible+int(r.n), wide+int(r.wide)
+			visible += int(r.length)
+			wide += int(r.wide)
 		}
 	}
 	for n := s.leaf; n.parent != nil; n = n.parent {
-		for _, kid := range n.parent.kids {
-			if kid == n {
+		for _, child := range n.parent.children {
+			if child == n {
 				break
 			}
-			visible, wide = visible+int(kid.visible), wide+int(kid.wide)
+			visible += int(child.visible)
+			wide += int(child.wide)
 		}
 	}
 	return visible, wide
 }
 
-func (t *tree) position(s spot) int {
+func (t *tree) position(s location) int {
 	pos, _ := t.before(s)
 	return pos
 }
 
 // earlier reports whether a comes before b.
-func earlier(a, b spot) bool {
+func earlier(a, b location) bool {
 	if a.leaf == b.leaf {
-		return a.i < b.i || a.i == b.i && a.off < b.off
+		return a.runIndex < b.runIndex || a.runIndex == b.runIndex && a.offset < b.offset
 	}
 	x, y := a.leaf, b.leaf
 	for x.parent != y.parent {
-		x, y = x.parent, y.parent
+		x = x.parent
+		y = y.parent
 	}
-	return slices.Index(x.parent.kids, x) < slices.Index(x.parent.kids, y)
+	return slices.Index(x.parent.children, x) < slices.Index(x.parent.children, y)
 }
 
-// landing returns the record that an insert goes directly after: the one it names, or the last of those behind it that
-// outrank the insert. Whole subtrees of those are passed at once.
-func landing(s spot, stamp Stamp) spot {
-	if r := s.run(); s.off+1 < r.n && r.stampAt(s.off+1).less(stamp) {
+// insertionPoint returns the record that an insert goes directly after, given the one that it names. This is RGA's rule:
+// it passes over the records that follow and outrank it, dead or alive, and stops before the first that does not.
+//
+//	a 9 7 3    the digits are characters of those ranks. An insert of rank 5 after "a" lands between 7 and 3.
+//
+// A whole subtree is passed at once if its lowest stamp outranks the insert.
+func insertionPoint(s location, stamp Stamp) location {
+	if r := s.run(); s.offset+1 < r.length && r.stampAt(s.offset+1).less(stamp) {
 		return s
 	}
 	for next := s.following(); next.leaf != nil && !next.run().stamp.less(stamp); next = s.following() {
-		if s = next; s.i > 0 || s.leaf.low.less(stamp) {
+		s = next
+		if s.runIndex > 0 || s.leaf.lowest.less(stamp) {
 			continue
 		}
+		// Climb to the largest subtree that starts here and can be passed, and go down to its last run.
 		n := s.leaf
-		for n.parent != nil && n.parent.kids[0] == n && !n.parent.low.less(stamp) {
+		for n.parent != nil && n.parent.children[0] == n && !n.parent.lowest.less(stamp) {
 			n = n.parent
 		}
-		for n.kids != nil {
-			n = n.kids[len(n.kids)-1]
+		for n.children != nil {
+			n = n.children[len(n.children)-1]
 		}
-		s = spot{leaf: n, i: len(n.runs) - 1}
+		s = location{leaf: n, runIndex: len(n.runs) - 1}
 	}
-	s.off = s.run().n - 1
+	s.offset = s.run().length - 1
 	return s
 }
 
 // split makes s, which may be just past the end of its run, the start of a run. Call balance when done with the leaf.
-func (t *tree) split(s spot) spot {
-	s.leaf.own()
+func (t *tree) split(s location) location {
+	s.leaf.unshare()
 	r := s.run()
-	if s.off == 0 {
+	if s.offset == 0 {
 		return s
 	}
-	if s.off < r.n {
-		size, wide := t.prefix(r, s.off)
+	if s.offset < r.length {
+		size, wide := t.prefix(r, s.offset)
 		right := *r
-		right.stamp, right.id, right.n = r.stampAt(s.off), r.id+s.off, r.n-s.off
-		right.text, right.size, right.wide = r.text+uint32(size), r.size-uint16(size), r.wide-uint16(wide)
-		r.n, r.size, r.wide, r.gap = s.off, uint16(size), uint16(wide), r.on
-		s.leaf.runs = slices.Insert(s.leaf.runs, s.i+1, right)
+		right.stamp = r.stampAt(s.offset)
+		right.id = r.id + s.offset
+		right.length = r.length - s.offset
+		right.text = r.text + uint32(size)
+		right.bytes = r.bytes - uint16(size)
+		right.wide = r.wide - uint16(wide)
+		r.length = s.offset
+		r.bytes = uint16(size)
+		r.wide = uint16(wide)
+		r.gapFormat = r.format
+		s.leaf.runs = slices.Insert(s.leaf.runs, s.runIndex+1, right)
 	}
-	return spot{s.leaf, s.i + 1, 0}
+	return location{s.leaf, s.runIndex + 1, 0}
 }
 
 // isolate returns a run that starts with the record at s and has at most n records.
-func (t *tree) isolate(s spot, n uint32) spot {
-	if s = t.split(s); n < s.run().n {
-		t.split(spot{s.leaf, s.i, n})
+func (t *tree) isolate(s location, n uint32) location {
+	s = t.split(s)
+	if n < s.run().length {
+		t.split(location{s.leaf, s.runIndex, n})
 	}
 	return s
 }
 
-// place puts a new, visible, unsent run after the record at s, and gives it the next ids.
-func (t *tree) place(s spot, r run) spot {
-	r.id = t.base + uint32(len(t.home))
-	for range r.n {
-		t.home = append(t.home, s.leaf.index)
+// insertRun puts a new, visible, unsent run after the record at s, and gives it the next ids.
+func (t *tree) insertRun(s location, r run) location {
+	r.id = t.nextID()
+	for range r.length {
+		t.leafOf = append(t.leafOf, s.leaf.index)
 	}
-	s.off++
+	s.offset++
 	s = t.split(s)
-	s.leaf.runs = slices.Insert(s.leaf.runs, s.i, r)
+	s.leaf.runs = slices.Insert(s.leaf.runs, s.runIndex, r)
 	for n := s.leaf; n != nil; n = n.parent {
-		n.visible, n.wide = n.visible+r.n, n.wide+uint32(r.wide)
-		if r.stamp.less(n.low) {
-			n.low = r.stamp
+		n.visible += r.length
+		n.wide += uint32(r.wide)
+		if r.stamp.less(n.lowest) {
+			n.lowest = r.stamp
 		}
 	}
 	return s
 }
 
-// log records that the log holds the insert of the run at s.
-func (s spot) log(window uint32) {
+// markLogged records that the log holds the insert of the run at s.
+func (s location) markLogged(window uint32) {
 	r := s.run()
 	r.born = int32(window)
 	for n := s.leaf; n != nil; n = n.parent {
-		n.logged += r.n
+		n.logged += r.length
 	}
 }
 
-// nearestLogged returns the closest run after s (step 1) or before it (step -1) that is not unsent. Its leaf is nil
-// if there is none.
-func (s spot) nearestLogged(step int) spot {
-	n, i := s.leaf, s.i+step
+// The directions of nearestLogged.
+const forwards, backwards = 1, -1
+
+// nearestLogged returns the closest run after s, or before it, that is not unsent. Its leaf is nil if there is none.
+func (s location) nearestLogged(step int) location {
+	n, i := s.leaf, s.runIndex+step
 	for {
 		switch {
-		case i < 0 || i >= len(n.runs)+len(n.kids):
+		case i < 0 || i >= len(n.runs)+len(n.children):
 			if n.parent == nil {
-				return spot{}
+				return location{}
 			}
-			n, i = n.parent, slices.Index(n.parent.kids, n)+step
-		case n.kids == nil && n.runs[i].born != never:
-			return spot{n, i, 0}
-		case n.kids == nil || n.kids[i].logged == 0:
+			i = slices.Index(n.parent.children, n) + step
+			n = n.parent
+		case n.children == nil && n.runs[i].born != never:
+			return location{n, i, 0}
+		case n.children == nil || n.children[i].logged == 0:
 			i += step
 		default:
-			if n, i = n.kids[i], 0; step < 0 {
-				i = len(n.runs) + len(n.kids) - 1
+			n, i = n.children[i], 0
+			if step < 0 {
+				i = len(n.runs) + len(n.children) - 1
 			}
 		}
 	}
 }
 
-// hide takes the run at s out of the counts of visible characters.
-func hide(s spot) {
+// subtractVisible takes the run at s out of the counts of visible characters.
+func subtractVisible(s location) {
 	r := s.run()
 	for n := s.leaf; n != nil; n = n.parent {
-		n.visible, n.wide = n.visible-r.n, n.wide-uint32(r.wide)
+		n.visible -= r.length
+		n.wide -= uint32(r.wide)
 	}
 }
 
 // balance halves a leaf that is full, and then any ancestor that this fills.
 func (t *tree) balance(n *node) {
-	if len(n.runs) < 2*fill-2 { // one edit may add two runs
+	if len(n.runs) < 2*fanout-2 { // one edit may add two runs
 		return
 	}
 	half := len(n.runs) / 2
-	right := &node{runs: append(make([]run, 0, 2*fill), n.runs[half:]...), next: n.next, index: uint32(len(t.leaves))}
+	right := &node{runs: append(make([]run, 0, 2*fanout), n.runs[half:]...), next: n.next, index: uint32(len(t.leaves))}
 	right.origin = n.origin
-	n.runs, n.next, t.leaves = n.runs[:half], right, append(t.leaves, right)
+	n.runs = n.runs[:half]
+	n.next = right
+	t.leaves = append(t.leaves, right)
 	for i := range right.runs {
 		if r := &right.runs[i]; r.id >= t.base {
-			for id := r.id; id < r.id+r.n; id++ {
-				t.home[id-t.base] = right.index
+			for id := r.id; id < r.id+r.length; id++ {
+				t.leafOf[id-t.base] = right.index
 			}
 		}
 	}
-	right.sum = t.total(right)
+	right.subtreeSum = t.total(right)
 	for {
-		n.sum = t.total(n)
+		n.subtreeSum = t.total(n)
 		p := n.parent
 		if p == nil {
-			t.root = t.adopt([]*node{n, right})
+			t.root = t.newParent([]*node{n, right})
 			return
 		}
-		right.parent, p.kids = p, slices.Insert(p.kids, slices.Index(p.kids, n)+1, right)
-		if len(p.kids) < 2*fill {
+		right.parent = p
+		p.children = slices.Insert(p.children, slices.Index(p.children, n)+1, right)
+		if len(p.children) < 2*fanout {
 			return
 		}
-		n, right = p, t.adopt(slices.Clone(p.kids[fill:]))
-		p.kids = p.kids[:fill]
+		n = p
+		right = t.newParent(slices.Clone(p.children[fanout:]))
+		p.children = p.children[:fanout]
 	}
 }

@@ -2,12 +2,11 @@ package text
 
 import "math/bits"
 
-// A manuscript's weight says how much it takes to hold in memory, and so to cut. A byte of text weighs 1, and takes
-// about 5 bytes while it is being edited. A run or a mark takes far more than the few bytes that it is stored in.
-const (
-	RunWeight  = 16
-	markWeight = 4 * RunWeight // with the two runs that it splits
-)
+// RunWeight is the weight of one run. See [Doc.Weight].
+const RunWeight = 16
+
+// markWeight includes the two runs that a mark splits.
+const markWeight = 4 * RunWeight
 
 // overlapWeight is what a mark adds when it is one of so many on a character. Each of its ends then copies a path
 // through a tall tree of marks: under 100,000 nested comments, each takes about 10 kB.
@@ -18,7 +17,8 @@ func overlapWeight(marks int) int {
 	return 2 * markWeight * bits.Len(uint(marks))
 }
 
-// Weight returns the weight of the logged state.
+// Weight says how much the logged state takes to hold in memory, and so to cut. A byte of text weighs 1, and takes about
+// 5 bytes while it is being edited. A run or a mark takes far more than the few bytes that it is stored in.
 func (d *Doc) Weight() int {
 	c := d.logged().counts()
 	return c.text + c.labels + RunWeight*c.runs + markWeight*c.marks + c.overlap

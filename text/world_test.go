@@ -186,7 +186,7 @@ func (l *laptop) take(n int) {
 			continue
 		}
 		if w.batched && l.seen%3 == 0 {
-			l.HoldMarks()
+			l.DeferMarks()
 		}
 		for range 1 + l.seen%5/4 { // now and then, twice
 			err := l.Apply(e.edit)

@@ -22,7 +22,8 @@ func clampLimit(n int) int { return max(0, min(n, 254)) }
 
 // WatchLimited is Watch with a limit on the patches alone, for a watcher that cares little about formats.
 func (d *Doc) WatchLimited(n int, f func(patch delta.Delta)) {
-	d.watch, d.patchLimit = f, clampLimit(n)
+	d.watch = f
+	d.patchLimit = clampLimit(n)
 }
 
 // MarksHidden reports whether LimitMarks has ever kept a mark from showing.
@@ -32,15 +33,15 @@ func (d *Doc) MarksHidden() bool { return d.marksHidden }
 // has listed ten million marks, which take half a gigabyte. It is a delta.Source.
 type ExactReader struct {
 	doc    *Doc
-	reader painter
+	reader formatReader
 }
 
-// mostListed is when an ExactReader gives up. Tests lower it.
-var mostListed = 10_000_000
+// maxListed is when an ExactReader gives up. Tests lower it.
+var maxListed = 10_000_000
 
 // Exact returns a reader of the document as it is now.
 func (d *Doc) Exact() *ExactReader {
-	return &ExactReader{d, painter{palette: &d.palette, giveUpAt: mostListed}}
+	return &ExactReader{d, formatReader{formatTable: &d.formatTable, giveUpAt: maxListed}}
 }
 
 // Slice returns the text from one position up to another.
@@ -83,7 +84,8 @@ func (d *Doc) Marks() []Marked {
 	moveTo := func(f format) {
 		gone, come = d.differences(gone[:0], come[:0], previous, f)
 		for _, changed := range slices.Concat(gone, come) {
-			key, w := d.key(changed.attr), d.winner(f, changed.attr)
+			key := d.key(changed.attr)
+			w := d.winner(f, changed.attr)
 			shown := w != nil && !w.removal
 			if i, ok := open[key]; ok {
 				if shown && all[i].Attribute == d.attrs[w.attr] {
@@ -101,8 +103,8 @@ func (d *Doc) Marks() []Marked {
 	}
 	for r := range d.all() {
 		if r.visible() {
-			moveTo(r.on)
-			pos += int(r.n)
+			moveTo(r.format)
+			pos += int(r.length)
 		}
 	}
 	moveTo(0)
@@ -112,29 +114,30 @@ func (d *Doc) Marks() []Marked {
 	return all
 }
 
-// A census sums up a format, so that reading can pass over most of a large one. Counts stop at 255.
-type census struct {
+// A formatSummary counts what is in a format, so that reading can skip most of a large one. Counts stop at 255.
+type formatSummary struct {
 	writes         uint8
 	named, unnamed uint8 // writes that show
 	shows          bool  // the write at the root does: it is no removal, and no unsent write beats it
 	startsUnsent   bool  // the first write is unsent
 }
 
-// census returns that of a format, after taking those of all formats made since the last call.
-func (p *palette) census(f format) census {
-	if len(p.censuses) == 0 {
-		p.censuses = make([]census, 1, len(p.nodes))
+// summary returns the summary of a format. It first summarises any earlier formats that have none yet.
+func (p *formatTable) summary(f format) formatSummary {
+	if len(p.summaries) == 0 {
+		p.summaries = make([]formatSummary, 1, len(p.nodes))
 	}
-	for int(f) >= len(p.censuses) { // a node is made after its children
-		p.censuses = append(p.censuses, p.takeCensus(&p.nodes[len(p.censuses)]))
+	for int(f) >= len(p.summaries) { // a node is made after its children
+		p.summaries = append(p.summaries, p.summarise(&p.nodes[len(p.summaries)]))
 	}
-	return p.censuses[f]
+	return p.summaries[f]
 }
 
-func (p *palette) takeCensus(n *formatNode) census {
+func (p *formatTable) summarise(n *formatNode) formatSummary {
 	add := func(a, b uint8) uint8 { return uint8(min(int(a)+int(b), 255)) }
-	left, right := p.censuses[n.left], p.censuses[n.right]
-	c := census{
+	left := p.summaries[n.left]
+	right := p.summaries[n.right]
+	c := formatSummary{
 		writes:       add(1, add(left.writes, right.writes)),
 		named:        add(left.named, right.named),
 		unnamed:      add(left.unnamed, right.unnamed),
@@ -149,83 +152,89 @@ func (p *palette) takeCensus(n *formatNode) census {
 	return c
 }
 
-func (p *palette) first(f format) *write {
+func (p *formatTable) first(f format) *write {
 	for p.nodes[f].left != 0 {
 		f = p.nodes[f].left
 	}
 	return &p.nodes[f].write
 }
 
-// A painter turns formats into what a reader sees. What it returns shares a few large arrays.
-type painter struct {
-	*palette
-	limit          int
-	named, unnamed int // how many more of each there is room for
-	block          delta.Attributes
-	effort         int // that changes have taken, counted as a brush counts strokes
+// A formatReader turns formats into what a reader sees. What it returns shares a few large arrays.
+type formatReader struct {
+	*formatTable
+	limit          int              // as in LimitMarks
+	named, unnamed int              // within collectWithinLimit: how many more marks of each sort there is room for
+	marksHidden    *bool            // if not nil, is set when the limit hides a mark
+	only           delta.Attributes // if not nil, the keys that matter to the caller
 
-	hid              *bool // if not nil, is set when the limit hides a mark
-	listed, giveUpAt int   // marks in all attributes so far; and if not 0, after how many it takes the usual limit
+	arena  delta.Attributes // what attributes returns is cut from this
+	effort int              // what calls of change have cost, in the units of markWriter.applied
 
-	only delta.Attributes // if not nil, the keys that matter to the caller
+	listed   int // how many marks it has returned so far
+	giveUpAt int // if not 0, after how many it takes UsualMarkLimit as its limit
 
-	lastChange struct {
+	lastChange struct { // the last answer of change or changeOf, as neighbours tend to ask the same
 		from, to format
 		change   delta.Attributes
 	}
 
 	// Scratch space:
-	ids, idsBefore         []uint32
-	spelled, spelledBefore delta.Attributes
+	ids, idsBefore                    []uint32
+	attributesBefore, attributesAfter delta.Attributes
 }
 
-// painter returns one for readings.
-func (d *Doc) painter() painter {
-	return painter{palette: &d.palette, limit: d.markLimit, hid: &d.marksHidden}
+// displayReader returns the reader for Delta and Range.
+func (d *Doc) displayReader() formatReader {
+	return formatReader{formatTable: &d.formatTable, limit: d.markLimit, marksHidden: &d.marksHidden}
 }
 
-// patchPainter returns one for the watcher's patches.
-func (d *Doc) patchPainter() painter {
+// patchReader returns the reader for the watcher's patches.
+func (d *Doc) patchReader() formatReader {
 	if d.patchLimit > 0 {
-		return painter{palette: &d.palette, limit: d.patchLimit}
+		return formatReader{formatTable: &d.formatTable, limit: d.patchLimit}
 	}
-	return d.painter()
+	return d.displayReader()
 }
 
-// crowded reports whether the limit might hide some of a format's marks.
-func (p *painter) crowded(f format) bool { return p.limit > 0 && int(p.census(f).writes) > p.limit }
+// mayExceedLimit reports whether the limit might hide some of a format's marks.
+func (p *formatReader) mayExceedLimit(f format) bool {
+	return p.limit > 0 && int(p.summary(f).writes) > p.limit
+}
 
 // shown returns the attrs that a reader sees, in order. They are valid until the next call.
-func (p *painter) shown(f format) []uint32 {
-	if !p.crowded(f) {
+func (p *formatReader) shown(f format) []uint32 {
+	if !p.mayExceedLimit(f) {
 		p.ids = p.winners(p.ids[:0], f)
 		return p.ids
 	}
-	p.ids, p.named, p.unnamed = p.ids[:0], p.limit, p.limit
-	p.gather(f)
-	if c := p.censuses[f]; p.hid != nil && int(max(c.named, c.unnamed)) > p.limit {
-		*p.hid = true
+	p.ids = p.ids[:0]
+	p.named = p.limit
+	p.unnamed = p.limit
+	p.collectWithinLimit(f)
+	if c := p.summaries[f]; p.marksHidden != nil && int(max(c.named, c.unnamed)) > p.limit {
+		*p.marksHidden = true
 	}
 	return p.ids
 }
 
-func (p *painter) gather(f format) {
-	for ; p.named > 0 && p.censuses[f].named > 0 || p.unnamed > 0 && p.censuses[f].unnamed > 0; f = p.nodes[f].right {
+// collectWithinLimit appends to p.ids the attrs that show, in order, for as long as there is room for their sort.
+func (p *formatReader) collectWithinLimit(f format) {
+	for ; p.named > 0 && p.summaries[f].named > 0 || p.unnamed > 0 && p.summaries[f].unnamed > 0; f = p.nodes[f].right {
 		n := &p.nodes[f]
-		p.gather(n.left)
+		p.collectWithinLimit(n.left)
 		room := &p.unnamed
 		if p.attrs[n.attr].Name != "" {
 			room = &p.named
 		}
-		if p.censuses[f].shows && *room > 0 {
+		if p.summaries[f].shows && *room > 0 {
 			p.ids = append(p.ids, n.attr)
 			*room--
 		}
 	}
 }
 
-// spell appends some attrs. Of keys that differ only in Since, the last gives the value.
-func (p *painter) spell(to delta.Attributes, ids []uint32) delta.Attributes {
+// appendAttributes appends the attrs with the given ids. Of keys that differ only in Since, the last gives the value.
+func (p *formatReader) appendAttributes(to delta.Attributes, ids []uint32) delta.Attributes {
 	for i, id := range ids {
 		if i+1 == len(ids) || compareLabels(&p.attrs[id], &p.attrs[ids[i+1]]) != 0 {
 			to = append(to, p.attrs[id])
@@ -234,8 +243,9 @@ func (p *painter) spell(to delta.Attributes, ids []uint32) delta.Attributes {
 	return to
 }
 
-func (p *painter) attributes(f format) delta.Attributes {
-	if p.only != nil && p.census(f).writes > UsualMarkLimit {
+// attributes returns the marks that a reader sees in a format.
+func (p *formatReader) attributes(f format) delta.Attributes {
+	if p.only != nil && p.summary(f).writes > UsualMarkLimit {
 		return p.lookUp(f, p.only)
 	}
 	if p.giveUpAt > 0 && p.listed > p.giveUpAt {
@@ -249,54 +259,58 @@ func (p *painter) attributes(f format) delta.Attributes {
 	case 1:
 		return p.attrs[ids[0] : ids[0]+1 : ids[0]+1]
 	}
-	if cap(p.block)-len(p.block) < len(ids) {
-		p.block = make(delta.Attributes, 0, max(len(ids), min(2*cap(p.block), 1024)))
+	if cap(p.arena)-len(p.arena) < len(ids) {
+		p.arena = make(delta.Attributes, 0, max(len(ids), min(2*cap(p.arena), 1024)))
 	}
-	from := len(p.block)
-	p.block = p.spell(p.block, ids)
-	return slices.Clip(p.block[from:])
+	from := len(p.arena)
+	p.arena = p.appendAttributes(p.arena, ids)
+	return slices.Clip(p.arena[from:])
 }
 
 // lookUp returns the marks that a format has for some keys.
-func (p *painter) lookUp(f format, keys delta.Attributes) (found delta.Attributes) {
+func (p *formatReader) lookUp(f format, keys delta.Attributes) (found delta.Attributes) {
 	for _, a := range keys {
-		if a.Value = p.value(f, &a); a.Value != "" {
+		a.Value = p.value(f, &a)
+		if a.Value != "" {
 			found = append(found, a)
 		}
 	}
 	return found
 }
 
-// takeBack frees what attributes has just returned, if the caller has no use for it.
-func (p *painter) takeBack(a delta.Attributes) {
-	if n := len(p.block) - len(a); len(a) > 0 && n >= 0 && &p.block[n] == &a[0] {
-		p.block = p.block[:n]
+// release frees what attributes has just returned, if the caller has no use for it.
+func (p *formatReader) release(a delta.Attributes) {
+	if n := len(p.arena) - len(a); len(a) > 0 && n >= 0 && &p.arena[n] == &a[0] {
+		p.arena = p.arena[:n]
 	}
 }
 
-// scratch is attributes for a caller that is done with the result before the next call.
-func (p *painter) scratch(f format) delta.Attributes {
-	p.spelled = p.spell(p.spelled[:0], p.shown(f))
-	return p.spelled
+// temporaryAttributes is attributes for a caller that is done with the result before the next call.
+func (p *formatReader) temporaryAttributes(f format) delta.Attributes {
+	p.attributesAfter = p.appendAttributes(p.attributesAfter[:0], p.shown(f))
+	return p.attributesAfter
 }
 
 // change returns what a reader sees change between two formats.
-func (p *painter) change(from, to format) delta.Attributes {
+func (p *formatReader) change(from, to format) delta.Attributes {
 	if from == to {
 		return nil
 	}
 	if last := &p.lastChange; from != last.from || to != last.to {
 		p.idsBefore = append(p.idsBefore[:0], p.shown(from)...)
-		was, now := p.trim(p.idsBefore, p.shown(to))
+		was, now := p.trimCommon(p.idsBefore, p.shown(to))
 		p.effort += len(p.idsBefore) / 8
-		p.spelledBefore, p.spelled = p.spell(p.spelledBefore[:0], was), p.spell(p.spelled[:0], now)
-		last.from, last.to, last.change = from, to, p.spelledBefore.Diff(p.spelled)
+		p.attributesBefore = p.appendAttributes(p.attributesBefore[:0], was)
+		p.attributesAfter = p.appendAttributes(p.attributesAfter[:0], now)
+		last.from = from
+		last.to = to
+		last.change = p.attributesBefore.Diff(p.attributesAfter)
 	}
 	return p.lastChange.change
 }
 
-// trim takes off what two lists of attrs have in common at each end, without parting attrs of one type and name.
-func (p *painter) trim(a, b []uint32) (_, _ []uint32) {
+// trimCommon takes off what two lists of attrs have in common at each end, without parting attrs of one type and name.
+func (p *formatReader) trimCommon(a, b []uint32) (_, _ []uint32) {
 	parts := func(ids []uint32, i int) bool {
 		return i > 0 && i < len(ids) && compareLabels(&p.attrs[ids[i-1]], &p.attrs[ids[i]]) == 0
 	}
@@ -307,7 +321,9 @@ func (p *painter) trim(a, b []uint32) (_, _ []uint32) {
 	for parts(a, n) || parts(b, n) {
 		n--
 	}
-	a, b, n = a[n:], b[n:], 0
+	a = a[n:]
+	b = b[n:]
+	n = 0
 	for n < min(len(a), len(b)) && a[len(a)-1-n] == b[len(b)-1-n] {
 		n++
 	}
@@ -318,14 +334,17 @@ func (p *painter) trim(a, b []uint32) (_, _ []uint32) {
 }
 
 // changeOf is change for formats that differ only in the key of one attr.
-func (p *painter) changeOf(from, to format, attr uint32) delta.Attributes {
-	if from == to || from == p.lastChange.from && to == p.lastChange.to || p.crowded(from) || p.crowded(to) {
+func (p *formatReader) changeOf(from, to format, attr uint32) delta.Attributes {
+	if from == to || from == p.lastChange.from && to == p.lastChange.to || p.mayExceedLimit(from) || p.mayExceedLimit(to) {
 		return p.change(from, to)
 	}
 	a := p.attrs[attr]
 	last := &p.lastChange
-	last.from, last.to, last.change = from, to, nil
-	if a.Value = p.value(to, &a); a.Value != p.value(from, &a) {
+	last.from = from
+	last.to = to
+	last.change = nil
+	a.Value = p.value(to, &a)
+	if a.Value != p.value(from, &a) {
 		last.change = delta.Attributes{a}
 	}
 	return last.change

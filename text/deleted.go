@@ -2,29 +2,29 @@ package text
 
 import "math/bits"
 
-// erasures remembers long stretches of names that the log has deleted, so that deleting them again takes no time.
+// deletedBlocks remembers long stretches of names that the log has deleted, so that deleting them again takes no time.
 // Without it, a deletion of ten bytes could make every replica visit 100,000 tombstones, over and over.
 //
 // It holds blocks of names whose size is a power of two, and whose first name is a multiple of that size. The numbers 10
 // to 99 are the blocks 16 to 31, 32 to 63 and 64 to 95, and a few left over at each end. Any span is so few blocks that
 // looking them up is quick, and any name is in so few blocks that it cannot be visited often.
-type erasures map[block]struct{}
+type deletedBlocks map[nameBlock]struct{}
 
-type block struct {
+type nameBlock struct {
 	cut  uint32 // whose numbering it is in, if it is of numbers
 	span Span
 }
 
 const smallestBlock = 16
 
-// fresh appends the parts of a valid span that may still have something to delete. If the log is deleting them, it
+// undeleted appends the parts of a valid span that may still have something to delete. If the log is deleting them, it
 // remembers that.
-func (x *erasures) fresh(parts []Span, span Span, cut uint32, logged bool) []Span {
+func (x *deletedBlocks) undeleted(parts []Span, span Span, cut uint32, logged bool) []Span {
 	if span.Len < 2*smallestBlock {
 		return append(parts, span)
 	}
 	if *x == nil {
-		*x = erasures{}
+		*x = deletedBlocks{}
 	}
 	if span.From.Number == 0 {
 		cut = 0
@@ -32,11 +32,11 @@ func (x *erasures) fresh(parts []Span, span Span, cut uint32, logged bool) []Spa
 	for span.Len > 0 {
 		part := Span{span.From, firstBlock(span)}
 		span = Span{span.From.Plus(part.Len), span.Len - part.Len}
-		if _, known := (*x)[block{cut, part}]; known {
+		if _, known := (*x)[nameBlock{cut, part}]; known {
 			continue
 		}
 		if logged && part.Len >= smallestBlock {
-			(*x)[block{cut, part}] = struct{}{}
+			(*x)[nameBlock{cut, part}] = struct{}{}
 		}
 		parts = appendSpan(parts, part)
 	}

@@ -14,8 +14,8 @@ import (
 
 var batches = flag.Int("batches", 120, "random logs to apply with and without a Batch")
 
-// HoldMarks makes a Batch hold back marks from now until it next paints them, however little they have cost.
-func (d *Doc) HoldMarks() { d.held.strokes = math.MaxInt32 }
+// DeferMarks makes a Batch defer marks from now until it next applies them, however little they have cost.
+func (d *Doc) DeferMarks() { d.deferred.effort = math.MaxInt32 }
 
 // crossed writes a log in which laptops mark long stretches without seeing each other's latest edits. Some are under
 // an old cut, and a few marks share a stamp. A nil entry is a cut.
@@ -76,7 +76,7 @@ func TestABatchChangesNothingButTheCost(t *testing.T) {
 					t.Fatalf("seed %d: %v, but %v", seed, a, b)
 				}
 			}
-			heldBack += len(batched.held.marks)
+			heldBack += len(batched.deferred.marks)
 			return nil
 		})
 		if err := batched.Verify(); err != nil || !bytes.Equal(plain.Snapshot(), batched.Snapshot()) || !plain.Delta().Equal(batched.Delta()) {

@@ -105,8 +105,8 @@ func TestNestedMarksWeighMoreThanMarksSideBySide(t *testing.T) {
 }
 
 func TestAnExactReaderGivesUp(t *testing.T) {
-	defer func(was int) { mostListed = was }(mostListed)
-	mostListed = 5
+	defer func(was int) { maxListed = was }(maxListed)
+	maxListed = 5
 	d, edit := crowded(t)
 	edit(delta.Delta{{Retain: 1, Attributes: delta.Attributes{{Type: "bold"}}}, {Retain: 1}, {Retain: 1, Attributes: delta.Attributes{{Type: "bold"}}}})
 	if reader := d.Exact(); reader.Delta().Text() != "abc" || !reader.GaveUp() {
