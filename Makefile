@@ -161,7 +161,7 @@ bench/hocuspocus/node_modules: bench/hocuspocus/package-lock.json
 	cd bench/hocuspocus && npm_config_nodedir="$$(node -p 'path.resolve(process.execPath, "../..")')" \
 		npm ci --no-audit --no-fund && touch node_modules
 
-# Real processes under load and faults; docs/guarantees.md explains both.
+# Real processes under load and faults; CONTRIBUTING.md explains both.
 .PHONY: chaos trials
 chaos: build
 	bin/stetlab chaos --rounds 2 --seed $(SEED) $(CHAOS)

@@ -89,7 +89,7 @@ paths:
       operationId: export
       summary: Export the text
       description: |
-        Links other than http, https, mailto, tel and relative ones are dropped. blocks.md has the structure, and files.md
+        Links other than http, https, mailto, tel and relative ones are dropped. blocks.md has the structure, and features.md
         what each format keeps.
 
         A manuscript whose marks would take over 256 MiB, written out on each piece and line of text that they cover,
@@ -166,7 +166,7 @@ paths:
     get:
       operationId: listVersions
       summary: List the versions, newest first
-      description: It includes the version from before any large deletion that has been saved. See versions.md.
+      description: It includes the version from before any large deletion that has been saved. See features.md.
       x-level: read
       parameters:
         - { name: stored_only, in: query, description: "For a stuck manuscript: do not read the edits since its last cut.", schema: { type: boolean } }
@@ -308,7 +308,7 @@ paths:
     post:
       operationId: claimImages
       summary: Say which images the text refers to, and learn which of them to upload
-      description: The others are then kept for at least 7 days. See images.md.
+      description: The others are then kept for at least 7 days. See features.md.
       x-level: write
       requestBody:
         required: true

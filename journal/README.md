@@ -1,3 +1,88 @@
 # The journal
 
+Each entry is one decision: the problem, what was tried, the numbers, and what failed. Entries are history, so their paths,
+commands and terms are those of their day. [The design](../docs/design.md) says what is true now.
+
+To start, read [why each compaction rule is safe](compaction-rules.md), [recovery by adoption](recovery-by-adoption.md) and
+[the Raft store](raft-store.md).
+
+## Text and compaction
+
+| entry | question | replaced by |
+| --- | --- | --- |
+| [Compaction rules](compaction-rules.md) | Why is each rule safe? | |
+| [`settled` or `pinned`](settled-or-pinned.md) | Keep everything since the oldest pin, or only what the pins need? | |
+| [Early rewriting](early-rewriting.md) | Why not move a mark's ends at the cut? | |
+| [Roots](roots.md) | Do retention roots grow without bound? | |
+| [What a pin costs](what-a-pin-costs.md) | Where do an absent laptop's bytes go? | |
+| [Expiring pins](expiring-pins.md) | What about visitors who never return? | |
+| [Eras](eras.md) | How do passages written apart stay whole? | |
+| [The data structure](engine-data-structure.md) | How does the engine find a character? | |
+| [The encoding](engine-encoding.md) | How are snapshots laid out and compressed? | in part, [what a pin costs](what-a-pin-costs.md) |
+| [Cuts without a pause](cuts-without-a-pause.md) | How does typing go on during a cut? | |
+| [Work in proportion](work-in-proportion.md) | Can a few bytes cost a replica seconds? | |
+
+## Sync and recovery
+
+| entry | question | replaced by |
+| --- | --- | --- |
+| [The protocol](protocol.md) | Where do counts and pins live? | in part, [the fallback](paragraph-fallback.md) |
+| [The laptop's database](laptop-database.md) | Why SQLite? | |
+| [Identity](identity.md) | Whose laptop is it? | |
+| [Backup](backup.md) | How is a moving cluster backed up? | in part, [adoption](recovery-by-adoption.md) |
+| [Salvage by name](salvage-by-name.md) | Can lost edits be rebuilt by comparing texts? | [adoption](recovery-by-adoption.md), [the fallback](paragraph-fallback.md) |
+| [Recovery by adoption](recovery-by-adoption.md) | How does a restore become exact? | |
+| [A backup's pins](backup-pins.md) | How does a backup pin what it reads? | |
+| [The paragraph fallback](paragraph-fallback.md) | What if an edit cannot be placed? | |
+
+## The cluster
+
+| entry | question | replaced by |
+| --- | --- | --- |
+| [The Raft store](raft-store.md) | Why does the owner lead its own Raft group? | |
+| [Choosing a store](choosing-a-store.md) | NATS or etcd? | [the Raft store](raft-store.md) |
+| [The store on JetStream](store.md) | How was NATS used? | [the Raft store](raft-store.md) |
+| [The old-disk guard](old-disk-guard.md) | What if a node forgets? | [the Raft store](raft-store.md) |
+| [The commit path](commit-path.md) | Why did saving take 23 ms? | [the Raft store](raft-store.md) |
+| [Tiers](tiers.md) | How does a new owner take over quickly? | |
+| [Trade-offs in the server](server-trade-offs.md) | Relay or redirect? Hold texts in memory? Cut how often? | |
+| [Limits](limits.md) | How is one writer kept from stopping the others? | |
+| [Sockets](sockets.md), [cost](cost.md) | What does a keystroke cost a server? | |
+| [The tail](tail.md), [the peak](peak.md) | Where do the slowest edits wait? | in part, [the Raft store](raft-store.md) |
+| [Bulk work](bulk-work.md) | What if thousands return at once? | |
+
+## The product
+
+| entry | question | replaced by |
+| --- | --- | --- |
+| [The browser client](browser-client.md) | How do a page, a worker and several tabs share one text? | |
+| [Browser speed](browser-speed.md) | How does a whole book open and type quickly? | |
+| [Blocks](blocks.md) | How is a tree stored as text? | |
+| [Images](images.md) | Where are they stored, and when may they go? | |
+| [Versions](versions.md) | How does anybody go back, if history is discarded? | |
+| [Imports and files](imports-and-files.md), [taking turns](imports-take-turns.md) | How does an import avoid undoing or doubling work? | |
+| [While you were away](while-you-were-away.md) | What is a returning writer told? | |
+| [A publisher's systems](publishers-systems.md) | Sign-in, permissions and webhooks | |
+| [The first day](adoption.md) | The operator's page, importing from Yjs, and deploying | |
+
+## Testing
+
+| entry | question | replaced by |
+| --- | --- | --- |
+| [The replay](replay-and-fuzzing.md) | What decides that a reading is right? | |
+| [The simulator](simulator.md) | What did it find? | in part, [adoption](recovery-by-adoption.md) |
+| [Fault tests](faults.md) | What did they find? | in part, [the Raft store](raft-store.md) |
+| [A hostile review](review.md) | What could a laptop do to others? | in part, [limits](limits.md) |
+| [The first eight audits](audits.md) | What did an independent checker find? | |
+| [The load tool](load-tool.md), [the fleet](fleet.md) | How are millions of edits checked? | |
+| [The baseline](baseline.md) | What is speed compared with? | |
+| [One rig](one-rig.md), [ports](ports.md) | How do tests start and break processes? | |
+
 ## Measurements
+
+These are from before 1.0. [The current results](../docs/results.md) replace them.
+
+- Size: [the engine](results/engine-performance.md), [bytes on disk](results/footprint.md), [many absent laptops](results/absent.md).
+- Speed: [the peak](results/performance.md), [one machine](results/one-machine.md), [the editor](results/browser-performance.md).
+- Faults: [on separate machines](results/faults.md), and [earlier runs](results/faults-earlier.md).
+- Fleets: [100 machines](results/fleet-100.md), and [250](results/fleet.md).

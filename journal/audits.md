@@ -143,7 +143,7 @@ violations of `lost` and 165 of `durable`.
 | | finding | evidence | status |
 | --: | --- | --- | --- |
 | 9 | A Tiptap editor was empty until a microtask had run. An edit made before then was dropped, while the status said saved | seed 21, run 1021, action 1 | fixed in bcdedad. With ProseMirror alone, call `load(view)` |
-| 10 | **When the engine's tab closed, the other tabs could double characters, a co-editor's too, and delete some unasked**, since their edits were carried across by comparing texts | seed 21: six doubled and one deleted. Two tabs that changed "colour" got "ColouringColordiscolouring" | fixed in bcdedad; [how](browser-client.md#when-the-engines-tab-closes). Two rare cases were made exact later; [one](../docs/guarantees.md#where-the-promise-is-weaker) is salvaged with a notice. `web/test` provokes them, and the audit does not |
+| 10 | **When the engine's tab closed, the other tabs could double characters, a co-editor's too, and delete some unasked**, since their edits were carried across by comparing texts | seed 21: six doubled and one deleted. Two tabs that changed "colour" got "ColouringColordiscolouring" | fixed in bcdedad; [how](browser-client.md#when-the-engines-tab-closes). Two rare cases were made exact later; [one](../docs/guarantees.md#restores-and-the-fallback) is salvaged with a notice. `web/test` provokes them, and the audit does not |
 | 11 | `list()` said that no edit waits in a manuscript that it had not yet read | probe | fixed in bcdedad: `waiting` is missing until it is known |
 | 12 | `leave()` fails while the manuscript is open, which no document said | probe | document fixed |
 | 13 | A tab with an unacknowledged edit heard that the disk was failing only once it worked again | seed 21, run 1008 | fixed in bcdedad; the audit now waits for the alarm |

@@ -1,5 +1,7 @@
 # Backup and restore
 
+> **Partly replaced.** How a backup is read and restored still holds. Salvage gave way to [adoption](recovery-by-adoption.md) and [the paragraph fallback](paragraph-fallback.md), and backups now [hold pins](backup-pins.md).
+
 **The problem.** A manuscript is in two places that both move: its file, and the end of its partition's log. Flushes,
 cuts and trims go on while a backup reads them.
 

@@ -1,5 +1,7 @@
 # Which engine for durable, replicated storage
 
+> **Replaced.** NATS is gone. The store is now [etcd's Raft on Pebble](raft-store.md).
+
 Spike of 2027-01-04. Code: [experiments/store-spike](../experiments/store-spike/). Versions: nats-server 2.15.3, nats.go 1.56.0, etcd 3.7.4.
 
 This is the comparison as it was written before the store was built. [store.md](store.md) and

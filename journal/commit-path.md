@@ -1,5 +1,7 @@
 # The commit path, the stores' memory, and lost packets
 
+> **Replaced.** This tuned the store on NATS. In [the Raft store](raft-store.md) a commit is one round trip and one sync.
+
 [The peak](peak.md) left three questions: why saving takes 23 ms, whether the stores' memory levels off, and what the stalls of
 250, 450 and 950 ms were. **Only the second was settled.** Saving is hardly quicker, and the stalls have a likely cause but no proof.
 

@@ -1,5 +1,7 @@
 # How snapshots and batches are encoded
 
+> **Partly replaced.** The compressors and the bounds still hold. A snapshot's runs and marks are now [one series of events](what-a-pin-costs.md), and the floor is taken under our own compressor.
+
 Stored bytes are the number that matters most. The floor is the visible text and its formatting alone, under zstd:
 242 kB for the full-size manuscript, or 1,137 kB when all 250,000 marks are visible. `docs/formats.md` has the layout.
 

@@ -1,5 +1,7 @@
 # What the fault tests found
 
+> **Partly replaced.** What this says of the store and of electing owners is from before [the Raft store](raft-store.md).
+
 No run lost, doubled, refused or misread an edit. Every failure was one of time, and most showed only on
 separate machines. [The results](results/faults.md) describe those machines and list every trial. Runs 2 to 4
 each began with the faults of the run before, at the same times, under the same load, on the same machines. Runs 6 to 8

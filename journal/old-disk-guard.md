@@ -1,5 +1,7 @@
 # The old-disk guard
 
+> **Replaced.** This guard was built around NATS. [The Raft store](raft-store.md) keeps its rule for a cold start, and adds a second way in.
+
 ## The problem
 
 Raft assumes that a node remembers what it has synced. One that returns with an old or empty disk has forgotten entries

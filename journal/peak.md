@@ -1,5 +1,7 @@
 # The peak on separate machines
 
+> **Partly replaced.** What this says of the store is of NATS, which [the Raft store](raft-store.md) replaced.
+
 [The results](results/performance.md) have the machines and the commands.
 
 ## The problem

@@ -1,5 +1,7 @@
 # The protocol: one ledger, folded by everybody
 
+> **Partly replaced.** Salvage gave way to [the paragraph fallback](paragraph-fallback.md), and stamps now have [eras](eras.md).
+
 ## The problem
 
 The design gives seven rules for the protocol, each reasoned but none tried. They leave open where the counts and pins

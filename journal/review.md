@@ -1,5 +1,7 @@
 # A review for hostile laptops, lost edits and layout
 
+> **Partly replaced.** Limits are now [for each subject](limits.md), and hostile edits cost [work in proportion to their bytes](work-in-proportion.md).
+
 Somebody who had written none of the code read the relay, the owner, the API, the tokens and the client, and asked what
 a laptop with any token, or none, could do to others. Each attack below was a test first, and failed before its fix.
 They are in `hostile_test.go` in `protocol`, `internal/server` and `internal/api`, and assert only upper bounds.

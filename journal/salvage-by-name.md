@@ -1,7 +1,7 @@
 # Salvage by name
 
-Salvage is gone: ef7d407 is the last commit that has it. [Adoption](recovery-by-adoption.md) and
-[the paragraph fallback](paragraph-fallback.md) took its place.
+> **Replaced.** Salvage is gone: ef7d407 is the last commit that has it. [Adoption](recovery-by-adoption.md) and
+> [the paragraph fallback](paragraph-fallback.md) took its place.
 
 **The problem.** After a restore, [salvage by comparing texts](backup.md) lost a character now and then. Three rounds of
 rules had brought that to one in several million, and each rule was added for a history or two that had failed. The first 100
@@ -99,5 +99,5 @@ left out whatever a claim covered; this one wants a name for each character, and
 **Formats.** They are still merged by the laptop's own log where that reaches, and otherwise mostly added. A salvage, and a Restore, could log
 each format as one more space of aliases, which would give every later laptop its base. That was not built, and for 250,000 marks it would be large.
 
-[operating.md](../docs/operating.md#what-a-restore-can-cost) lists it. Two histories can end in the same texts and deserve different
+[operating.md](../docs/guarantees.md#restores-and-the-fallback) lists it. Two histories can end in the same texts and deserve different
 answers, so without names for life some of it cannot be avoided.

@@ -1,5 +1,7 @@
 # The simulator, and what it found
 
+> **Partly replaced.** The sections on salvage gave way to [adoption](recovery-by-adoption.md) and [the paragraph fallback](paragraph-fallback.md). The simulator now runs [the real store](raft-store.md) too.
+
 ## The problem
 
 The protocol's rules had only been reasoned about, and the server had two tests. Faults of real processes take seconds

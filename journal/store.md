@@ -1,7 +1,9 @@
 # Building the store on JetStream
 
+> **Replaced.** NATS is gone. The store is now [etcd's Raft on Pebble](raft-store.md).
+
 [The comparison](choosing-a-store.md) chose NATS, and used it as it comes: a subject for each log, conditional
-publishes, purges. The product uses it only to order, replicate and hold messages. [docs/store.md](../docs/store.md) says
+publishes, purges. The product uses it only to order, replicate and hold messages. [docs/store.md](../internal/store/README.md) says
 how it works; this says why. The guard has [its own page](old-disk-guard.md).
 
 ## Why not a subject for each log

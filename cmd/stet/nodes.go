@@ -19,7 +19,7 @@ func init() {
 		Use:   "nodes",
 		Short: "Show, add and remove store nodes while the cluster serves",
 		Long: "Show the store nodes, and how many of its share of the replicas each has. After a change the replicas and their\n" +
-			"leaders move by themselves. To replace a node, add the new one and remove the old. See docs/store.md.",
+			"leaders move by themselves. To replace a node, add the new one and remove the old. See docs/operating.md.",
 		Args: cobra.NoArgs,
 	}, nil)
 	nodes.AddCommand(nodesCommand(&cobra.Command{

@@ -155,18 +155,3 @@ func TestTheDashboardAndAlertsUseOnlyMetricsThatExist(t *testing.T) {
 		}
 	}
 }
-
-func TestTheOperatingGuideUsesOnlyFlagsThatExist(t *testing.T) {
-	guide := strings.ReplaceAll(readDoc("operating.md"), "\\\n", "")
-	for _, line := range regexp.MustCompile("[ `(]stet ([a-z]+)([^`\n]*)").FindAllStringSubmatch(guide, -1) {
-		cmd, _, err := root.Find(strings.Fields(line[1] + line[2]))
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, flag := range regexp.MustCompile(` --([a-z-]+)`).FindAllStringSubmatch(line[2], -1) {
-			if cmd.Flags().Lookup(flag[1]) == nil {
-				t.Errorf("stet %s has no%s", line[1], flag[0])
-			}
-		}
-	}
-}

@@ -43,7 +43,7 @@ func init() {
 		Long: "Run one store node. It holds replicas of some of the partitions, and owns those that it leads: it orders their\n" +
 			"edits and takes their cuts. It uses its port and the next one up.\n\n" +
 			"The nodes that found a cluster all have the same --peers. A later one has --join and --advertise instead, and\n" +
-			"waits for \"stet nodes add\". On SIGTERM a node hands its work over before it exits. See docs/store.md.",
+			"waits for \"stet nodes add\". On SIGTERM a node hands its work over before it exits. See docs/operating.md.",
 		Example: "  stet store --data /var/lib/stet --secret-file secret --peers a:7400,b:7400,c:7400 --index 0\n" +
 			"  stet store --data /var/lib/stet --secret-file secret --join a:7400,b:7400,c:7400 --advertise d:7400",
 		Args: cobra.NoArgs,

@@ -1,5 +1,5 @@
 // Package images stores each manuscript's images beside its text, by their hash, and removes those that nothing can
-// refer to any more. docs/images.md explains the rule.
+// refer to any more. docs/features.md explains the rule.
 package images
 
 import (

@@ -1,4 +1,4 @@
-// Package versions keeps the past readings of a manuscript that people want back. docs/versions.md is the user's guide.
+// Package versions keeps the past readings of a manuscript that people want back. docs/features.md is the user's guide.
 //
 // A version is only formatted text. It holds no pin and names no character, so it has no effect on what a cut keeps.
 // Each version is stored as a patch to an earlier one, its parent, or to the empty text.

@@ -1,5 +1,7 @@
 # Roots, and many absent laptops
 
+> These runs were of code from before 1.0. [The current results](../../docs/results.md#size) replace them.
+
 All of this is from one busy 32-core Xeon, so the times are rough. Sizes are of the snapshot that the service stores, unless
 said otherwise.
 

@@ -1,5 +1,7 @@
 # How fast the editor is
 
+> These runs were of code from before 1.0. [The current results](../../docs/results.md#the-editor) replace them.
+
 The targets, on the full-size manuscript of 600,000 characters: it opens within 2 s, and a keystroke is painted within
 30 ms at p99, also during cuts. **With ordinary marks both are met on a calm machine.** On a busy one, one run in three
 missed the second (32.2 ms). With all 250,000 marks visible, one run in three missed it even on the calm machine, and the

@@ -1,5 +1,7 @@
 # Faults on separate machines: earlier runs
 
+> These runs were of code from before 1.0. [The current results](../../docs/results.md#faults) replace them.
+
 [The results](faults.md) have each run's commit and totals, and describe the load and the columns.
 
 ## Run 6

@@ -1,5 +1,7 @@
 # Faults on separate machines
 
+> These runs were of code from before 1.0. [The current results](../../docs/results.md#faults) replace them.
+
 **Through 102 faults at 22,000 edits/s, nothing was lost, wrong, doubled or refused, and no stall was over its limit.**
 That was shown twice, in runs 6 and 7. Run 8 repeats eleven faults after one more change to the servers.
 

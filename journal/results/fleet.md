@@ -1,5 +1,7 @@
 # A fleet of 250 machines
 
+> These runs were of code from before 1.0. [The current results](../../docs/results.md#the-fleet) replace them.
+
 **In ten minutes at 80,000 edits a second, through 24 faults, nothing was lost, wrong, doubled or refused.** The aim was 1,000 machines.
 Requests for 1,000 and for 500 [were refused](../fleet.md#1000-machines-refused), so this is 250, with the same servers, laptops and load.
 It is one run of [`stetlab fleet`](../../bench/fleet.md), at f36fb73, and the only one made at this size. [fleet.json](fleet.json) is its result line.

@@ -1,5 +1,7 @@
 # Bytes on disk, with a laptop away
 
+> These runs were of code from before 1.0. [The current results](../../docs/results.md#size) replace them.
+
 Eight full-size manuscripts (seeds 1 to 8; 2.5 million edits and 9 million characters typed into each) went through 3 stores
 and 4 servers under each policy. One laptop left each when it reached full length, made 2,000 steps offline, and came back at
 the end. The sizes are those of all the files of one store node, fixed overhead included (9 kB when empty), over the floor: the

@@ -1,5 +1,7 @@
 # Performance
 
+> These runs were of code from before 1.0. [The current results](../../docs/results.md#the-cluster) replace them.
+
 At 80,000 edits a second for ten minutes nothing was lost or wrong, in four runs of four, on 7.6 to 10 cores.
 **No run met the gates of 50 and 150 ms** from a keystroke to a co-editor:
 
@@ -164,7 +166,7 @@ and laptops reached their relays over loopback. So more servers may be worth 15 
 
 For the tail, it is the chain of waits: the laptop's sync, the wait for a commit, the commit's two syncs in a row, and four hops with
 their batching. On good machines that is 24 ms at the median, so a p99 of 50 leaves little room for a slow one. One slow store disk slows
-every commit, since [the brake](../../docs/store.md#how-it-works) keeps it from falling behind. [Three ways to shorten the commit](../commit-path.md)
+every commit, since [the brake](../../internal/store/README.md#how-it-works) keeps it from falling behind. [Three ways to shorten the commit](../commit-path.md)
 gained no more than the machines' drift.
 
 For cores, it is [the server's system calls](../cost.md): about 3.7 sends for each edit.

@@ -1,5 +1,5 @@
 // Takes a picture of every screen, wide and narrow, into out/screenshots. `npm run screenshots` runs it, after
-// `make browser-tools`. docs/editor.png is wide-together.png, and docs/editor-storage.png is wide-storage.png.
+// `make browser-tools`. docs/editor.png is wide-together.png.
 
 import { join } from "node:path";
 import type { Page } from "playwright-core";

@@ -1,4 +1,4 @@
-// Package docx reads and writes Word files (Office Open XML). docs/files.md says what is kept.
+// Package docx reads and writes Word files (Office Open XML). docs/features.md says what is kept.
 //
 //	archive.go     the zip file and its XML, with the limits that stop a bomb
 //	styles.go      styles and list numbering, as far as they bear on structure

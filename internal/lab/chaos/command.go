@@ -1,7 +1,7 @@
 //go:build linux
 
 // Package chaos tests Stet's promises on real processes that are killed, paused, cut off and given bad disks.
-// docs/guarantees.md describes it. It needs Linux, but no privileges.
+// CONTRIBUTING.md describes it. It needs Linux, but no privileges.
 package chaos
 
 import (

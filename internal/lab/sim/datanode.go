@@ -289,7 +289,7 @@ func (c *cluster) stranded() error {
 	return nil
 }
 
-// retire switches off for good the nodes that have been removed, once they hold nothing. As docs/store.md asks of an
+// retire switches off for good the nodes that have been removed, once they hold nothing. As docs/operating.md asks of an
 // operator, it leaves every client one living address.
 func (c *cluster) retire() {
 	if c.changing || c.unsettled() != nil {

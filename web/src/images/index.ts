@@ -1,4 +1,4 @@
-// A laptop's images. They travel by the HTTP API, beside the edits; docs/images.md has the whole story.
+// A laptop's images. They travel by the HTTP API, beside the edits; docs/features.md has the whole story.
 //
 // The rule is that whoever has an image which the text refers to gives it to a service that lacks it. So one comes back
 // after an undo, a paste into another manuscript, or a restore.
