@@ -138,7 +138,7 @@ func (m *manuscript) oneHistory() {
 	m.readings()
 	m.survival()
 	m.erasure()
-	m.backups()
+	m.backups(m)
 	m.fullDisks()
 	m.copies()
 	m.tags()

@@ -37,8 +37,11 @@ func (m *manuscript) recovery() {
 		if i+1 < len(starts) {
 			end = starts[i+1].N
 		}
-		if start.Reached >= uint64(len(histories[0].log)) || i > 0 && start.Reached <= starts[i-1].Reached {
-			m.fail("recovery", "%s: entry %d adopts index %d, which nobody was sent, or which is no further", m.name, start.N, start.Reached)
+		if i > 0 && start.Reached <= starts[i-1].Reached {
+			m.fail("recovery", "%s: entry %d adopts index %d, which is no further than the last", m.name, start.N, start.Reached)
+		}
+		if start.Reached >= uint64(len(histories[0].log)) {
+			m.fail("recovery", "%s: entry %d adopts index %d, which nobody was sent", m.name, start.N, start.Reached)
 			return
 		}
 		histories = append(histories, m.history(histories[0], start, end))
@@ -58,7 +61,7 @@ func (m *manuscript) recovery() {
 		h.playUnlogged()
 		h.readings()
 	}
-	lost.backups()
+	m.backups(histories...)
 	final.forgiveDestroyed()
 	final.survival()
 	final.browsers(earlier...)

@@ -9,10 +9,12 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	goimage "image"
 	"image/png"
 	"slices"
+	"strings"
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
@@ -80,10 +82,10 @@ func (k *keepsakes) automaticVersion() {
 	l.synced(doc)
 	sure(l.Close())
 
-	var list struct{ Versions []struct{ ID int } }
-	decode(k.api("GET", pathOf(doc)+"/versions", ""), &list)
-	if k.probe("versions after so many large deletions", len(list.Versions), fmt.Sprint(k.rounds)); len(list.Versions) > 0 {
-		path := versionPath(doc, list.Versions[0].ID)
+	ids := k.versions(doc)
+	k.probe("versions after so many large deletions", len(ids), fmt.Sprint(k.rounds))
+	if len(ids) > 0 {
+		path := versionPath(doc, ids[0])
 		content := k.api("GET", path, "")
 		k.probe("the newest version has what was deleted", textOf(exported(content)) == text, "true")
 		k.all = append(k.all, keepsake{path, content})
@@ -132,4 +134,60 @@ func (k *keepsakes) verify() {
 		status, got := k.as(k.admin, "GET", kept.path, "")
 		k.probe("the status of "+kept.path+", and whether it is unchanged", fmt.Sprint(status, slices.Equal(got, kept.want)), "200 true")
 	}
+}
+
+// A memoir is deleted by one laptop during a recovery, and then another's state is adopted under that deletion.
+// The automatic version from before the deletion must outlast both that and the next cut.
+type memoir struct {
+	*auditor
+	author, vandal *guest
+}
+
+var memoirText = strings.Repeat("Let it stand. ", 20)
+
+func (g *auditor) prepareMemoir() *memoir {
+	m := &memoir{g, g.guest("author", client.Options{Token: g.admin}), g.guest("vandal", client.Options{Token: g.admin})}
+	sure(m.author.synced("memoir").Insert(0, memoirText))
+	m.author.synced("memoir")
+	m.vandal.synced("memoir")
+	m.vandal.SetOffline(true)
+	return m
+}
+
+// writeOn is called after the backup.
+func (m *memoir) writeOn() {
+	sure(m.author.synced("memoir").Insert(0, "Lost. "))
+	m.author.synced("memoir")
+	m.author.SetOffline(true)
+}
+
+func (m *memoir) deleteAndAdopt() {
+	sure(m.vandal.synced("memoir").Delete(0, len(memoirText)))
+	m.vandal.synced("memoir")
+	m.hasVersion("during a recovery")
+	m.probe("the memoir after an adoption", m.author.synced("memoir").Text(), "Lost. ")
+	m.hasVersion("after an adoption")
+}
+
+func (m *memoir) finish() {
+	m.api("POST", pathOf("memoir")+"/cut", "")
+	m.hasVersion("after the recovery and a cut")
+	sure(errors.Join(m.author.Close(), m.vandal.Close()))
+}
+
+func (m *memoir) hasVersion(when string) {
+	has := slices.ContainsFunc(m.versions("memoir"), func(id int) bool {
+		return strings.Contains(textOf(exported(m.api("GET", versionPath("memoir", id), ""))), memoirText)
+	})
+	m.probe("a version has the deleted memoir "+when, has, "true")
+}
+
+// versions lists a manuscript's, newest first.
+func (g *auditor) versions(doc string) (ids []int) {
+	var list struct{ Versions []struct{ ID int } }
+	decode(g.api("GET", pathOf(doc)+"/versions", ""), &list)
+	for _, v := range list.Versions {
+		ids = append(ids, v.ID)
+	}
+	return ids
 }

@@ -265,13 +265,18 @@ func (t troublemaker) crowd(token string) (ps []*process) {
 	return ps
 }
 
-// backups demands that each backup and each named version is the replay of a prefix of the log, with all that anybody
-// had been sent when it was asked for.
-func (m *manuscript) backups() {
-	copies := slices.Concat(m.events["backup"], m.events["version"])
-	if len(copies) == 0 {
-		return
+// backups demands that each backup and each named version is the replay of a prefix of one of the histories.
+func (m *manuscript) backups(histories ...*manuscript) {
+	for _, b := range slices.Concat(m.events["backup"], m.events["version"]) {
+		m.tested["manuscripts in "+b.What+"s"]++
+		if !slices.ContainsFunc(histories, func(h *manuscript) bool { return h.passedThrough(b) }) {
+			m.fail(b.What, "%s: the %s begun at %v is of no index that the log had then", m.name, b.What, time.Unix(0, b.T))
+		}
 	}
+}
+
+// passedThrough reports whether a copy is of a prefix of the log, with all that anybody had been sent when it was asked for.
+func (m *manuscript) passedThrough(b Event) bool {
 	madeAt := map[Stamp]int64{}
 	for _, e := range m.events["made"] {
 		for _, edit := range e.Edits {
@@ -293,24 +298,21 @@ func (m *manuscript) backups() {
 	for i := 1; i < len(length); i++ {
 		length[i] += length[i-1]
 	}
-	for _, b := range copies {
-		m.tested["manuscripts in "+b.What+"s"]++
-		from, got, found := 0, glyphsOf(b.Shows), false
-		for i, e := range m.log {
-			if e.Text == "" && e.T < b.T {
-				from = i
-			}
-		}
-		for _, e := range m.log[from:] {
-			if found || slices.ContainsFunc(e.Entry.Edits, func(x Edit) bool { return madeAt[x.Stamp] > b.Until }) {
-				break
-			}
-			found = length[e.N] == len(got) && slices.Equal(got, m.replay.read(e.N, nil))
-		}
-		if !found {
-			m.fail(b.What, "%s: the %s begun at %v is of no index from %d on", m.name, b.What, time.Unix(0, b.T), from)
+	from, got := 0, glyphsOf(b.Shows)
+	for i, e := range m.log {
+		if e.Text == "" && e.T < b.T {
+			from = i
 		}
 	}
+	for _, e := range m.log[from:] {
+		if e.T == forever || slices.ContainsFunc(e.Entry.Edits, func(x Edit) bool { return madeAt[x.Stamp] > b.Until }) {
+			return false
+		}
+		if length[e.N] == len(got) && slices.Equal(got, m.replay.read(e.N, nil)) {
+			return true
+		}
+	}
+	return false
 }
 
 // fullDisks demands that what is typed while a laptop cannot write is neither acknowledged nor sent.

@@ -57,7 +57,7 @@ func runRecovery(g *auditor, rate int, web string) {
 	doomed, leaver, lateLeaver := d.visitor("doomed", "one"), d.visitor("leaver", "three"), d.visitor("late-leaver", "two")
 	d.reader("reader", read, old)
 	d.startBrowsers(web)
-	forgery := g.prepareForgery()
+	forgery, memoir := g.prepareForgery(), g.prepareMemoir()
 	d.Shuffle(len(writers), func(i, j int) { writers[i], writers[j] = writers[j], writers[i] })
 	d.amidFaults(slices.Concat(writers[1:], steady), func() {
 		d.backUp()
@@ -71,6 +71,7 @@ func runRecovery(g *auditor, rate int, web string) {
 	joiners := []*process{d.writer("joiner", "one", "two"), d.writer("young0", "young"), d.writer("young1", "young")}
 	g.startSynced(joiners...)
 	forgery.writeOn()
+	memoir.writeOn()
 	lostImage := d.kept.laptopImage("album")
 	g.order(order{Leave: true}, leaver)
 	d.awaitLeaving(leaver, 1)
@@ -91,8 +92,13 @@ func runRecovery(g *auditor, rate int, web string) {
 	newcomers := []*process{d.writer("newcomer0", "one", "two"), d.writer("newcomer1", "two", "three")}
 	g.startSynced(newcomers[0])
 	forgery.attempt()
+	memoir.deleteAndAdopt()
 	for i, a := range d.orderOfReturn() {
-		if d.comeBack(a); i == len(d.absent)/2 {
+		switch d.comeBack(a); i {
+		case len(d.absent) / 3:
+			d.backUp() // as a daily one would be made
+			d.kept.round(old[:3])
+		case len(d.absent) / 2:
 			g.startSynced(newcomers[1])
 		}
 	}
@@ -103,6 +109,7 @@ func runRecovery(g *auditor, rate int, web string) {
 	g.rec.add(Event{What: "ending"})
 	g.endRecovery()
 	forgery.attemptLate()
+	memoir.finish()
 	d.amidFaults(slices.Concat(steady, newcomers), func() { g.progress("entry", 5000) })
 	d.kept.verify()
 	g.api("DELETE", "/v1/laptops/writers%2Fdoomed", "")
@@ -231,7 +238,7 @@ func (d *disaster) awaitLeaving(p *process, nth int) {
 
 // awaitEverybody waits as an operator would, until only those that will not return are listed as away.
 func (d *disaster) awaitEverybody() {
-	const want = "auditor/shredder fay writers/doomed"
+	const want = "fay writers/doomed"
 	var away []string
 	eventually(func() bool {
 		var state struct {
