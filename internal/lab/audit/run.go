@@ -108,6 +108,10 @@ func run(g *auditor, o options) {
 		others.Wait()
 		draw(29).nodes()
 		draw(26).grow()
+		for _, p := range []*process{retired, troubled[0], troubled[1]} { // by now they have used up their marked characters
+			draw(31).hit("kill", p)
+		}
+		g.progress("entry", 5000)
 	}
 
 	kept.verify()
