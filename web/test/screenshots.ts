@@ -1,5 +1,5 @@
 // Takes a picture of every screen, wide and narrow, into out/screenshots. `npm run screenshots` runs it, after
-// `make browser-tools`. docs/editor.png is wide-together.png.
+// `make browser-tools`. docs/editor.png is wide-replied.png.
 
 import { join } from "node:path";
 import type { Page } from "playwright-core";
@@ -53,6 +53,13 @@ await page.getByPlaceholder("Add a comment").fill("One word or two?");
 await shoot(page, "draft");
 await page.keyboard.press("Enter");
 await page.locator(".card", { hasText: "speech bubble" }).getByLabel("Resolve").click();
+await page.locator(".card", { hasText: "coffee" }).getByLabel("Resolve").click();
+await other.bringToFront();
+await other.locator(".card", { hasText: "One word or two?" }).click();
+await other.getByPlaceholder("Reply").fill("One. Stet.");
+await other.keyboard.press("Enter");
+await select(other, "lighthouse keeper");
+await shoot(page, "replied");
 await press("Link");
 await shoot(page, "link");
 await page.keyboard.press("Escape");
