@@ -88,3 +88,26 @@ a link from a long selection still goes run by run.
 
 Left to try: sending the text to the page in pieces, so that the two halves of opening overlap; and warming the typing
 code, as the first key after opening takes several times as long as the others, with no one function to blame.
+
+
+## After blocks, tracked changes, the report of absences and the word count
+
+On a machine of 32 AMD EPYC cores that ran nothing else, d89afc7 → 81cd2f9, in turn. The two kinds of marks ran at the same
+time. d89afc7 has blocks, and none of the others. `open` is the worst of three.
+
+| marks | seed | first open | open | key p50 | key p99 | with cuts |
+| --- | --: | --: | --: | --: | --: | --: |
+| history | 201 | 1,054 → 1,166 | 827 → 933 | 11.5 → 10.9 | 25.3 → 20.9 | 24.2 → 25.3 |
+| history | 202 | 1,345 → 1,203 | 945 → 948 | 14.4 → 13.2 | 34.2 → 23.3 | 38.5 → 26.8 |
+| history | 203 | 1,148 → 1,129 | 954 → 956 | 13.3 → 13 | 28.2 → 23.3 | 27.4 → 26.9 |
+| visible | 201 | 2,607 → 2,663 | 2,269 → 2,216 | 18.7 → 18.5 | 38.9 → 42.9 | 54 → 50.9 |
+| visible | 202 | 3,539 → 2,968 | 3,064 → 2,354 | 24.5 → 21.4 | 48.3 → 42.5 | 93.3 → 74.7 |
+| visible | 203 | 2,810 → 3,088 | 2,710 → 2,595 | 22.5 → 21.8 | 47.9 → 43.5 | 84.6 → 116.3 |
+
+The earlier run of seed 202 waited 45 s in all for its host's processors, so it flatters the comparison. The new features
+cost nothing that this can see. The quiet p99 fell in every `history` run, perhaps because Tiptap's `delete` extension is off.
+
+The targets of 1 s and 25 ms are missed with cuts, by up to 2 ms, and by far with all marks visible. There the page's
+thread works 22 to 27 ms for each key, and 31 to 36 with cuts, against 12 to 15 and 18 to 19. No attempt was made on that
+this time. These figures are also worse than those from before blocks (open 0.5 to 0.7 s, p99 16 to 21 ms), but those were
+taken on another processor, so how much blocks cost is not known.
