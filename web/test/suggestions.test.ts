@@ -9,6 +9,7 @@ import { schema as basic } from "prosemirror-schema-basic";
 import { EditorState, TextSelection } from "prosemirror-state";
 import { EditorView } from "prosemirror-view";
 import { content } from "../editor/content.js";
+import { textOf } from "../src/delta.js";
 import type * as Package from "../src/node.js";
 import { isRemote, load, stetPlugin, suggestAs, suggestingAs } from "../src/prosemirror/index.js";
 import { suggestingPlugin, withSuggestions } from "../src/prosemirror/index.js";
@@ -267,6 +268,23 @@ test("hidden text stays hidden through an import, and a version brings it back",
   await team.close();
 });
 
+test("what is typed over struck text is new, even if it is the same", async () => {
+  const team = await Team.open("typed over", 1, "a cat");
+  const [[doc], [editor]] = [team.docs, team.editors];
+  const type = (text: string, from: number, to: number) =>
+    editor.view.dispatch(editor.state.tr.insertText(text, from, to));
+  await suggest(doc, [{ retain: 2 }, { delete: 3 }], "Ben");
+  editor.commands.suggestAs("Ann");
+  type("c", 3, 6);
+  type("a", 4, 5);
+  assert.equal(await team.reading(), "a [-ca-][+a+][-t-][+c+]");
+  editor.commands.suggestAs();
+  type("c", 3, 4);
+  editor.chain().selectAll().unsetAllMarks().run();
+  assert.equal(await team.reading(), "a c[-a-][+a+][-t-][+c+]");
+  await team.close();
+});
+
 test("an editor without Tiptap suggests too", async () => {
   const doc = await laptops[0].stet.open("plain");
   await doc.insert(0, "ab\ncd");
@@ -355,12 +373,21 @@ test("whatever is suggested, rejecting gives the old text and accepting the new"
 class Referee {
   readonly typed = new Set<string>();
   readonly erased = new Set<string>();
+  /** Merging cells moves text, and a move is a deletion and an insertion, which can both show. */
+  readonly moved = new Set<string>();
+  readonly #stored = new Set<string>();
   readonly kept = new Set<string>();
   readonly dropped = new Set<string>();
   /** A deletion that is suggested a second time may be accepted after the first was rejected. */
   readonly #timesSuggested = new Map<string, number>();
 
-  follow(editor: Editor, author: string) {
+  follow(doc: Package.Manuscript, editor: Editor, author: string) {
+    doc.on("change", ({ patch, source }) => {
+      for (const letter of source === "local" ? lettersOf(textOf(patch)) : []) {
+        if (this.#stored.has(letter)) this.moved.add(letter);
+        this.#stored.add(letter);
+      }
+    });
     watch(editor, (added, removed, before) => {
       const own = new Set<string>();
       before.descendants((node) => {
@@ -405,7 +432,7 @@ test("concurrent suggestions and verdicts, with absences and cuts, lose no text 
     const { docs, editors } = team;
     const [random, word, referee] = [seeded(seed), letterSource(), new Referee()];
     const generators = editors.map((editor) => generatorFor(editor, random, word));
-    editors.forEach((editor, i) => referee.follow(editor, names[i]));
+    editors.forEach((editor, i) => referee.follow(docs[i], editor, names[i]));
     fill(editors[0], generators[0]);
     await team.meet();
 
@@ -439,7 +466,7 @@ test("concurrent suggestions and verdicts, with absences and cuts, lose no text 
     }
 
     const text = await team.reading();
-    const letters = lettersOf(text);
+    const letters = lettersOf(text).filter((letter) => !referee.moved.has(letter));
     assert.equal(new Set(letters).size, letters.length, `seed ${seed}: a letter is there twice`);
     const lost = referee.mustStay.filter((letter) => !text.includes(letter));
     assert.deepEqual(lost, [], `seed ${seed}`);

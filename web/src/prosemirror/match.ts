@@ -1,7 +1,7 @@
 // Finds which blocks and characters of a document were already there before an edit.
 
 import type { StepMap } from "prosemirror-transform";
-import { compose, textOf, type Delta } from "../delta.js";
+import { compose, type Delta } from "../delta.js";
 import type { Codec } from "./codec.js";
 import { charactersBefore, lastWhere, type Leaf, type PlacedLeaf } from "./layout.js";
 
@@ -91,6 +91,8 @@ const marker = 10; // "\n"
 /** Some leaves as one sequence of code points, in which each starts with a marker. */
 class Side<L extends Leaf> {
   readonly codes: number[] = [];
+  /** The same, but a suggested character differs from a plain one. Typing "c" over a struck "cat" keeps nothing of it. */
+  readonly strictCodes: number[] = [];
   readonly starts: number[] = [];
 
   constructor(
@@ -100,7 +102,14 @@ class Side<L extends Leaf> {
     for (const { node } of leaves) {
       this.starts.push(this.codes.length);
       this.codes.push(marker);
-      for (const char of textOf(codec.writeText(node))) this.codes.push(char.codePointAt(0)!);
+      this.strictCodes.push(marker);
+      for (const { insert, attributes } of codec.writeText(node)) {
+        const suggested = (attributes?.insertion ? 1 << 21 : 0) + (attributes?.deletion ? 1 << 22 : 0);
+        for (const char of insert!) {
+          this.codes.push(char.codePointAt(0)!);
+          this.strictCodes.push(char.codePointAt(0)! + suggested);
+        }
+      }
     }
   }
 
@@ -122,18 +131,18 @@ type Range = [from: number, to: number];
 function commonCharacters(was: Side<Leaf>, now: Side<Leaf>, surviving: Span[]): Span[] {
   const out: Span[] = [];
   let [i, j] = [0, 0];
-  const compareUpTo = (endI: number, endJ: number) => {
-    compare(was.codes, [i, endI], now.codes, [j, endJ], out);
+  const compareUpTo = (endI: number, endJ: number, by: "codes" | "strictCodes") => {
+    compare(was[by], [i, endI], now[by], [j, endJ], out);
     [i, j] = [endI, endJ];
   };
   for (const span of surviving) {
     const [startI, endI] = [was.indexOf(span.was), was.indexOf(span.was + span.length)];
     const [startJ, endJ] = [now.indexOf(span.now), now.indexOf(span.now + span.length)];
     if (startI === endI || startJ === endJ) continue;
-    compareUpTo(startI, startJ);
-    compareUpTo(endI, endJ);
+    compareUpTo(startI, startJ, "strictCodes");
+    compareUpTo(endI, endJ, "codes");
   }
-  compareUpTo(was.codes.length, now.codes.length);
+  compareUpTo(was.codes.length, now.codes.length, "strictCodes");
   return out;
 }
 

@@ -60,20 +60,27 @@ function marksForTyping($at: ResolvedPos, inherited: readonly Mark[], author?: s
   const { insertion } = $at.doc.type.schema.marks;
   if (author === undefined || !insertion || !$at.parent.type.allowsMarkType(insertion)) return marks;
   const origin = originNow(author);
-  const own = $at.nodeBefore?.marks.find(({ type, attrs }) => type === insertion && attrs.author === origin.author);
+  const near = [...inherited, ...($at.nodeBefore?.marks ?? [])];
+  const own = near.find(({ type, attrs }) => type === insertion && attrs.author === origin.author);
   return (own ?? insertion.create(origin)).addToSet(marks);
 }
 
-/** Marks typed text at once. The binding would do the same, but the view would be updated twice for each key. */
+/**
+ * Gives typed text its marks at once. The binding would too, but the view would be updated twice for each key, and a
+ * letter that is typed over the same one inside a suggestion would look like no edit at all.
+ */
 function markTyping([tr, ...others]: readonly Transaction[], _: EditorState, state: EditorState) {
-  const [author, [step, ...more]] = [suggestingAs(state), tr.steps];
-  if (author === undefined || others.length + more.length > 0 || tr.getMeta("addToHistory") === false) return null;
-  if (!(step instanceof ReplaceStep) || step.from !== step.to || step.slice.content.childCount !== 1) return null;
+  const [step, ...more] = tr.steps;
+  if (others.length + more.length > 0 || tr.getMeta("addToHistory") === false) return null;
+  if (!(step instanceof ReplaceStep) || step.slice.content.childCount !== 1) return null;
   const typed = step.slice.content.firstChild!;
   if (!typed.isText) return null;
-  const marks = marksForTyping(state.doc.resolve(step.from), typed.marks, author);
-  const [own] = marks.filter((mark) => !mark.isInSet(typed.marks));
-  return own ? state.tr.addMark(step.from, step.from + typed.nodeSize, own) : null;
+  const marks = marksForTyping(state.doc.resolve(step.from), typed.marks, suggestingAs(state));
+  if (Mark.sameSet(marks, typed.marks)) return null;
+  const [fix, from, to] = [state.tr, step.from, step.from + typed.nodeSize];
+  for (const mark of typed.marks) if (!mark.isInSet(marks)) fix.removeMark(from, to, mark);
+  for (const mark of marks) if (!mark.isInSet(typed.marks)) fix.addMark(from, to, mark);
+  return fix;
 }
 
 /**

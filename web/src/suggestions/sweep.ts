@@ -25,11 +25,17 @@ export interface Progress {
 
 const idOf = (run: Run) => run.name.split(/[:@]/)[0];
 
+/** The progress at which a block last had nothing to do. It may wait like that for days. */
+const idle = new WeakMap<Block, string>();
+
 /** Returns the patch that takes the next step for each dropped run. Without `progress`, it only clears dead marks. */
 export function sweeping(lines: Lines, progress?: Progress): Delta {
   const out = new Builder();
+  const situation = JSON.stringify(progress ?? null);
   for (const block of blocksOf(lines.all)) {
-    const patch = needsSweeping(block) ? sweepBlock(block, progress) : [];
+    const mayHaveWork = needsSweeping(block) && idle.get(block) !== situation;
+    const patch = mayHaveWork ? sweepBlock(block, progress) : [];
+    if (mayHaveWork && patch.length === 0) idle.set(block, situation);
     out.concat(patch).push({ retain: lengthOf(block) - patch.reduce((n, op) => n + (op.retain ?? op.delete!), 0) });
   }
   return out.done();

@@ -1,9 +1,9 @@
 // From an edit to the patch that is stored for it, in suggesting mode and out of it.
 
-import { applyFormat, Builder, length, Reader, type Attributes, type Delta, type Op } from "../delta.js";
+import { applyFormat, Builder, length, Reader, textOf, type Attributes, type Delta, type Op } from "../delta.js";
 import type { Lines } from "../lines.js";
 import { parsePath } from "../prosemirror/blocks.js";
-import { namesOf, originNow, parseOrigin, spell, splitAtMarkers } from "./marks.js";
+import { kinds, namesOf, originNow, parseOrigin, spell, splitAtMarkers } from "./marks.js";
 import { suggestionsOn, textSuggestion, without, type Kind, type Origin } from "./marks.js";
 
 /** One step of a patch. For a deletion, `text` is what it deletes. */
@@ -45,19 +45,28 @@ function keepSuggestions(op: Op): Op {
 const bareMarker = ({ attributes }: Op): Attributes | undefined =>
   without(attributes, (type) => /^(dropped$|block\.(insertion|deletion)$)/.test(type) || textSuggestion.test(type));
 
+/** Returns a test for whether inserted text has been moved, as when cells are merged, together with a suggestion on it. */
+function movedIn(steps: Step[]): (part: Op, kind: Kind) => boolean {
+  const deleted = steps.flatMap(({ op, text }) => (op.delete ? text : []));
+  const [insertion, deletion] = kinds.map((kind) => textOf(deleted.filter((part) => part.attributes?.[kind])));
+  return (part, kind) => !!part.attributes?.[kind] && { insertion, deletion }[kind].includes(part.insert!);
+}
+
 /** Returns the patch for a plain edit. What it types in the middle of a suggestion does not become part of it. */
 export function untracked(lines: Lines, patch: Delta): Delta {
   const isAboutSuggestions = (type: string) => /(^|\.)(insertion|deletion|dropped)(\.|$)/.test(type);
   if (!patch.some((op) => Object.keys(op.attributes ?? {}).some(isAboutSuggestions))) return patch;
   const out = new Builder();
-  for (const { op, text, before, after } of stepsOf(lines, patch)) {
+  const steps = stepsOf(lines, patch);
+  const isMoved = movedIn(steps);
+  for (const { op, text, before, after } of steps) {
     if (!op.insert) out.push(keepSuggestions(op));
     for (const part of op.insert ? text : []) {
       let attributes = part.insert === "\n" ? bareMarker(part) : without(part.attributes, (type) => type === "dropped");
       for (const { kind, removal } of suggestionsOn({ ...part, attributes })) {
         const [name] = Object.keys(removal[kind] ?? {});
         const isInherited = [before, after].some((marks) => namesOf(marks, kind).includes(name));
-        if (isInherited) attributes = applyFormat(attributes, removal, "insert");
+        if (isInherited && !isMoved(part, kind)) attributes = applyFormat(attributes, removal, "insert");
       }
       out.push({ ...part, attributes });
     }
@@ -73,6 +82,7 @@ export function tracked(lines: Lines, patch: Delta, author: string): Delta {
   const now = originNow(author);
   const steps = stepsOf(lines, patch);
   const rows = { insertion: wholeRows(steps, "insert"), deletion: wholeRows(steps, "delete") };
+  const isMoved = movedIn(steps);
   const isMine = (op: Op, kind: Kind) => suggestionsOn(op).some((s) => s.kind === kind && s.author === now.author);
 
   const mark = (kind: Kind, op: Op, { before, after }: Step): Attributes => {
@@ -90,7 +100,9 @@ export function tracked(lines: Lines, patch: Delta, author: string): Delta {
     for (const part of text) {
       const n = length([part]);
       if (op.insert) {
-        const isCopied = (type: string) => type === "dropped" || textSuggestion.test(type);
+        // Struck text that is moved stays struck, or accepting the move would bring it back.
+        const stays = (type: string) => type.startsWith("deletion") && isMoved(part, "deletion");
+        const isCopied = (type: string) => type === "dropped" || (textSuggestion.test(type) && !stays(type));
         const bare = part.insert === "\n" ? bareMarker(part) : without(part.attributes, isCopied);
         inserted.push({ ...part, attributes: applyFormat(bare, mark("insertion", part, step), "insert") });
       } else if (isMine(part, "insertion")) out.push({ delete: n });
