@@ -34,6 +34,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Recovery by adoption](recovery-by-adoption.md) | How does a restore become exact? | |
 | [A backup's pins](backup-pins.md) | How does a backup pin what it reads? | |
 | [The paragraph fallback](paragraph-fallback.md) | What if an edit cannot be placed? | |
+| [Upgrades](upgrades.md) | How does a new release strand no laptop? | |
 
 ## The cluster
 
