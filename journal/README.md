@@ -63,6 +63,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Versions](versions.md) | How does anybody go back, if history is discarded? | |
 | [Imports and files](imports-and-files.md), [taking turns](imports-take-turns.md) | How does an import avoid undoing or doubling work? | |
 | [While you were away](while-you-were-away.md) | What is a returning writer told? | |
+| [Tracked changes](tracked-changes.md) | What do a concurrent accept and reject give? | |
 | [A publisher's systems](publishers-systems.md) | Sign-in, permissions and webhooks | |
 | [The first day](adoption.md) | The operator's page, importing from Yjs, and deploying | |
 
