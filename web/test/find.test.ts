@@ -59,10 +59,7 @@ test("matches are replaced one at a time or all together, keep their format, and
 
 test("in suggesting mode, replacements are suggestions, and what they strike out is neither found nor counted", async () => {
   const [a, b] = await begin("suggested", "One cat, two cats.", ann, ben);
-  await a
-    .getByRole("button", { name: /Suggest/ })
-    .first()
-    .click();
+  await a.getByRole("button", { name: "Suggest", exact: true }).click();
   await find(a, "cat", "dog");
   await a.getByRole("button", { name: "Replace all" }).click();
   await shows(b, ".ProseMirror ins", /^dog\ndog$/);
