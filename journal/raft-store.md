@@ -1,0 +1,108 @@
+# A store on etcd's Raft and Pebble
+
+This replaces [the store on JetStream](store.md). The first part was written from the code and the commits, as the work
+up to 8a00f21 left no notes. The measurements are all from afterwards.
+
+## The problem
+
+The old store reached into 22 of NATS's private functions and timers, 20 of its fields, and its files. So it could not
+take the next patch release. The simulator could not run it, it had no form with five nodes, and it grew only by
+stopping. A commit cost a call to the store and then two syncs in a row, and [tuning that](commit-path.md) gained nothing.
+
+## The options
+
+A spike at ef7d407 ran them in turn on machines 3 ms apart, at 80,000 edits/s. It had no recovery, snapshots or guard.
+
+| design | keystroke to co-editor, p50 / p99 in ms, twice |
+| --- | --- |
+| NATS, as it was | 49 / 83, 44 / 72 |
+| NATS, with the owners beside the store's nodes and fewer timers | 44 / 73, 43 / 69 |
+| **each owner leads its own Raft group** (8a9b3c2, switched in at 822a198) | 27 / 45, 24 / 37 |
+
+Several appends in flight gained at most 0.3 ms. etcd as a whole [had lost before](choosing-a-store.md), on its size
+and on deleted text that stayed in its files. Within the third design, these were chosen by argument, not by building both:
+
+- **A record is its Raft entry,** and stays when the Raft log is truncated. So data is written once, and a leader can
+  confirm what its followers have synced before its own disk has.
+- **Two lanes,** each with a database and a connection, so that a snapshot never waits in front of a keystroke.
+- **The guard kept its floors** ([the old guard](old-disk-guard.md)). The plan had a starting node rejoin under a new Raft
+  id. Instead it may take as its floor an entry that a leader commits without it, which needs no change of members.
+- **Followers are told when to stand.** The library's timers are random in a way that no seed can replay.
+- **The conditional append stayed** as the fence, though Raft's term could have been. The owner's code did not change.
+
+## Losing a node at the peak
+
+80,000 edits/s from 30,000 laptops, through 6 relays, on virtual machines of 4 cores about 3 ms apart. A median of 1% of
+their time was stolen, and up to 40% on the worst. Each figure is the longest that any one edit waited to be saved, in
+seconds; the limit is 1.5. **The load's own lag was 13 to 16 ms at p99 (227 in run 1), so it calls every run invalid.**
+With no fault at all, single seconds had waits of 1.0 to 1.3 s. No run lost, doubled or misread an edit.
+
+| run | commit | power loss | cut off | paused | the node returns | from 3 nodes to 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 22df0be | 2.5 | 3.3 | 2.7 | 3.4, 4.6 | 1.9 |
+| 2 | 98c2cfa | 1.53 | 2.2 | 1.1 | 0.7, 1.2, 1.0 | 1.0 |
+| 3 | d3ed50e | 1.46, 1.45 | 1.6, 2.0 | 1.3 | 1.3, 1.2, 0.9, 0.7, 1.2 | 0.9 |
+RUN4
+
+About 0.65 s of a stall is the silence before an election. Then comes the takeover, which reads up to 20 MB of log, and
+0.2 to 0.5 s while 2,500 laptops open their manuscripts again. What each run showed:
+
+1. Takeovers took 0.9 to 1.4 s, since **all four partitions of the dead node went to one survivor.** The layout was meant
+   to prevent that, and with three nodes did not. Reading a log also copied it five times. With both mended (45dfd05), a
+   takeover took 0.25 to 0.5 s. My first guess was the 8,300 idle manuscripts in each log; they are a sixth of the work.
+2. After a cut, one survivor still won all four, and gave two away at once, so those had two takeovers. I made a new
+   leader wait 2 s before it hands over. **That treated the symptom:** in run 3 one node took all four twice more.
+3. The cause is that a leader's last entries reach one follower and not the other, in all its groups alike, so only
+   that one can win. Now it passes the group to the member whose turn it was, before it takes anything over (b6439a9).
+
+A shorter silence was not tried, as these hosts pause a machine for 0.5 s often enough. Shorter rounds would halve the
+log, but double the writes to files.
+
+**Five nodes** (run between 2 and 3): one lost its power for good (1.1 s), a second was rebooted (1.2 s) and was ready
+2 s after its start, and then a third lost its power (1.1 s). Saving went on at 80,000 edits/s throughout.
+
+RELAY
+
+SLOW
+
+## What the simulator found
+
+The first 55,000 seeds after the switch (22df0be) lost nothing and answered nothing wrongly, but six never settled.
+
+| seeds | what happened | mended by |
+| --- | --- | --- |
+| 12391 | With one replica, a move passes through a group of two. A removed B, and crashed before it had written that down as committed. It then needed B's vote, B's log was longer, and B knew that it might not stand. | A replica without a leader applies what another has applied. |
+| store 2118, 7985 | Damage took a group's base. Its entries were then nobody's, so trimmed text stayed for ever. | Entries without a base are damage. |
+| 15283; store 10684, 13455 | The simulated operator switched off the only node that a cut-off client had ever heard of. | The test: no system can mend that. It now also fails if a client still depends on a removed node at the end. |
+
+Two more turned up on the way. A leader that had stepped down was ticked again, which ran the library's random timer, so a
+few seeds did not replay. And a new field in a node's status crashed every node once the members had changed.
+
+SIM
+
+## What the audit and the trials found
+
+- **Two empty disks of three** copied the third in silence, and laptops that were ahead of it took the fallback. Refusing
+  to start was the audit's first suggestion, but two damaged nodes must still repair themselves. So a node that sees most
+  of a group's disks empty begins a recovery, as `--trust-disk` does (d3ed50e).
+- A node took relays' complaints during its own takeover for proof that none could reach it, and led nothing for a minute.
+- `make trials` failed: a server that was cut off stalled saving for 3.6 s, against 2. One late message from a server that
+  had failed earlier gave a laptop four times the patience for a minute. It now goes by its second slowest pong (d03fcdc).
+- With real power cuts, `TestDamageInPowerCut` failed: damage near the end of a write-ahead log was mended as an old disk
+  is, but not reported. Reporting it would take a second sync for each write. The test now demands the repair itself.
+
+FAULTS
+
+## The store alone
+
+Three processes on one virtual machine of 4 cores, at 50fb0ed. [The old figures](store.md#measurements) are from a machine of 32.
+
+| | |
+| --- | --- |
+| `TestMeasure`: appends to partitions | 3,739/s; 3.3, 16 and 29 ms at p50, p99 and p99.9; 0.97 cores and 130 MB a node |
+| its files, one sweep later | 332.5 MB for 326.6 MB live |
+| `TestManyLogs`: 100,000 logs | 1,011 MB of files for 1,000 MB live; 91 MB of memory; a cold start in 2.4 s; an empty node filled in 8.8 s |
+
+## Its size
+
+LINES
