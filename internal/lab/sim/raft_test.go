@@ -167,6 +167,9 @@ func (s *storeClients) start(name string, pause time.Duration) {
 				ends[call.log] = last
 			}
 		}
+		for w.cluster.changing || w.cluster.unsettled() != nil {
+			e.Sleep(time.Second) // a client learns of new nodes only when it asks something
+		}
 		for _, log := range s.logs {
 			for err := errUnknown; err != nil; {
 				_, err = s.do(e, client, storeCall{log: log, op: "read"}, store.Record{})
@@ -210,10 +213,12 @@ func runStore(seed uint64, o Options) Result {
 		w.healed, w.luck, w.network = true, luck{}, nil
 		w.pass(max(0, w.lastFault-w.now))
 		w.within(settleWithin, func() error {
-			if c.changing || s.working > 0 {
+			if err := c.unsettled(); err != nil {
+				return err
+			} else if c.changing || s.working > 0 {
 				return errors.New("a client is still waiting")
 			}
-			return first(c.unsettled, c.stranded, c.unevenlyLed, func() error { return s.stillStored(c) })
+			return first(c.stranded, c.unevenlyLed, func() error { return s.stillStored(c) })
 		})
 		for _, log := range s.logs {
 			if !porcupine.CheckOperations(storeModel, s.history[log]) {
