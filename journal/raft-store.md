@@ -42,7 +42,6 @@ With no fault at all, single seconds had waits of 1.0 to 1.3 s. No run lost, dou
 | 1 | 22df0be | 2.5 | 3.3 | 2.7 | 3.4, 4.6 | 1.9 |
 | 2 | 98c2cfa | 1.53 | 2.2 | 1.1 | 0.7, 1.2, 1.0 | 1.0 |
 | 3 | d3ed50e | 1.46, 1.45 | 1.6, 2.0 | 1.3 | 1.3, 1.2, 0.9, 0.7, 1.2 | 0.9 |
-RUN4
 
 About 0.65 s of a stall is the silence before an election. Then comes the takeover, which reads up to 20 MB of log, and
 0.2 to 0.5 s while 2,500 laptops open their manuscripts again. What each run showed:
@@ -54,6 +53,7 @@ About 0.65 s of a stall is the silence before an election. Then comes the takeov
    leader wait 2 s before it hands over. **That treated the symptom:** in run 3 one node took all four twice more.
 3. The cause is that a leader's last entries reach one follower and not the other, in all its groups alike, so only
    that one can win. Now it passes the group to the member whose turn it was, before it takes anything over (b6439a9).
+   **That was never measured at the peak,** as the machines' budget ran out.
 
 A shorter silence was not tried, as these hosts pause a machine for 0.5 s often enough. Shorter rounds would halve the
 log, but double the writes to files.
@@ -61,9 +61,12 @@ log, but double the writes to files.
 **Five nodes** (run between 2 and 3): one lost its power for good (1.1 s), a second was rebooted (1.2 s) and was ready
 2 s after its start, and then a third lost its power (1.1 s). Saving went on at 80,000 edits/s throughout.
 
-RELAY
+**A relay** lost its power in run 3: 2.8 s. The five that were left then had waits of 1 to 2 s until the run ended, 20 s
+later. They were probably short of capacity, but I did not find out. In `make trials`, at 3,000 edits/s, it is at most 1.0 s.
 
-SLOW
+**A slow disk** was not shown. One node's disk was capped at 1,100 operations a second for 22 s, which should have made
+a sync take 8 ms. A probe saw a median of 0.7 ms, a mean of 2.9 and a worst of 66. The median of each second's p99 was
+118 ms before, 84 during and 74 after, so any effect was lost in the noise.
 
 ## What the simulator found
 
@@ -78,7 +81,10 @@ The first 55,000 seeds after the switch (22df0be) lost nothing and answered noth
 Two more turned up on the way. A leader that had stepped down was ticked again, which ran the library's random timer, so a
 few seeds did not replay. And a new field in a node's status crashed every node once the members had changed.
 
-SIM
+At b6439a9, **100,000 seeds of the whole system on Raft passed** (1,156 simulated hours). Of 100,000 seeds of the store
+alone, 15 failed the new check on stranded clients, and no other. Those clients had made their last request before the
+last change of nodes, so the test's last reads now wait for that. All 100,000 then passed.
+All six planted bugs in the store are caught.
 
 ## What the audit and the trials found
 
@@ -91,7 +97,26 @@ SIM
 - With real power cuts, `TestDamageInPowerCut` failed: damage near the end of a write-ahead log was mended as an old disk
   is, but not reported. Reporting it would take a second sync for each write. The test now demands the repair itself.
 
-FAULTS
+After those fixes `make trials` passed: the cut-off server stalled saving for 1.0 s. `make chaos` passed its
+62 faults at 50fb0ed.
+
+## 100 faults on separate machines
+
+`bench/store-faults.sh` on six machines, of which three to five were members at a time, with two relays and 900 recording
+laptops, for 21 minutes. Of 3,863,529 edits, with 37,070 cuts and 39,220 readings checked, **none was lost, wrong,
+doubled or refused.** The store was at 50fb0ed for the first 44 faults, and then had the fixes up to d03fcdc.
+
+| fault | times |
+| --- | --: |
+| one node loses its power | 18 |
+| all do | 12 |
+| a node returns with an old disk, or an empty one | 17, 4 |
+| bits flip in its tables (six repairs followed) | 8 |
+| a node is added or removed | 23 |
+| a pause; a partition, three of them one way | 9, 9 |
+
+Faults that hit a machine which was no member are not counted. Nor are those of two minutes in which, by my mistake, the
+nodes ran builds that could not talk to each other. The run went on through that, and the check covers it.
 
 ## The store alone
 
@@ -102,7 +127,23 @@ Three processes on one virtual machine of 4 cores, at 50fb0ed. [The old figures]
 | `TestMeasure`: appends to partitions | 3,739/s; 3.3, 16 and 29 ms at p50, p99 and p99.9; 0.97 cores and 130 MB a node |
 | its files, one sweep later | 332.5 MB for 326.6 MB live |
 | `TestManyLogs`: 100,000 logs | 1,011 MB of files for 1,000 MB live; 91 MB of memory; a cold start in 2.4 s; an empty node filled in 8.8 s |
+| `TestFaults -trials 6 -sweep 3s -own-disks`: the longest append with the leader killed, destroyed, rolled back or paused | 0.2, 0.3, 0.4 and 0.7 s |
+| the same, with the leader cut off, mute, or cut from its peers | 0.55 to 1.2 s in 10 trials of 18, and **2.9 to 18.8 s** in the others |
+
+Nothing was lost in those trials. One such stall, of 11 s, came again on another machine. A follower had fallen behind the
+log, which with that sweep is kept for only 0.75 s (75 s by default), and was taking a copy from the leader when that was cut off.
+It waited 10 s for the next chunk, and meanwhile the group had no quorum. It now gives a silent node up after 0.5 s. That
+came last of all: 3,000 seeds and two trials have run since, and the long trials have not been repeated.
 
 ## Its size
 
-LINES
+Issue 15 asked for no more lines than the old store and its election had. **That is missed.**
+
+| without tests | lines | without comments and blank lines |
+| --- | --: | --: |
+| at ef7d407: `internal/store`, `server/election.go` | 4,397 | 3,679 |
+| now: `internal/store`, `server/ownership.go` | 4,757 | 3,919 |
+
+It also uses `internal/transport` (221 lines), which the relays share. Changing the nodes and balancing them, which the old
+store could not do, takes about 500. I found nothing of that size to remove but features. No `go:linkname` is left, and
+nothing reads a library's private state; the scrub reads Pebble's tables through its public reader.

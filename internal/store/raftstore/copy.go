@@ -22,6 +22,7 @@ const (
 // A copyIn is the follower's side.
 type copyIn struct {
 	g     *replica
+	from  *peer
 	conn  transport.Conn
 	offer *pb.Message // the latest that told it to copy
 	heard int         // the tick
@@ -44,7 +45,7 @@ func (g *replica) needsCopy(m *pb.Message) bool {
 		}
 	}
 	if g.copy == nil && copies < copiesAtOnce && g.n.layout.Addr(m.GetFrom()) != "" {
-		g.copy = &copyIn{g: g, heard: g.n.ticks, logs: newLogs()}
+		g.copy = &copyIn{g: g, from: g.n.peer(m.GetFrom()), heard: g.n.ticks, logs: newLogs()}
 		g.copy.conn = g.n.dial(m.GetFrom(), g.copy)
 		g.copy.pull()
 	}
@@ -52,6 +53,13 @@ func (g *replica) needsCopy(m *pb.Message) bool {
 		g.copy.offer = m
 	}
 	return true
+}
+
+// stalled gives up soon on a node that has fallen silent. The group may need this replica to commit anything, and
+// another leader cannot start a copy while this one lasts.
+func (c *copyIn) stalled() bool {
+	waited := c.g.n.ticks - c.heard
+	return waited > copyPatience || waited > aliveWithin && !c.from.alive()
 }
 
 func (c *copyIn) pull() {

@@ -128,7 +128,7 @@ func (g *replica) tick() {
 		g.stand()
 	}
 	g.inquire()
-	if g.copy != nil && g.n.ticks-g.copy.heard > copyPatience {
+	if g.copy != nil && g.copy.stalled() {
 		g.endCopy()
 	}
 }
