@@ -34,6 +34,7 @@ const (
 	metricWritten  = "stet_store_written_bytes_total"
 	metricWrites   = "stet_laptop_writes_total"
 	metricInterval = "stet_write_interval_seconds"
+	metricLimited  = "stet_limited_total"
 	metricDisk     = "stet_store_disk_bytes"
 )
 
@@ -85,12 +86,23 @@ func (m *monitor) sample(ctx context.Context) map[string]float64 {
 		totals["store_written_mb"] += n.written / 1e6
 		totals["laptop_writes"] += n.writes
 		totals["write_interval_ms"] = max(totals["write_interval_ms"], 1000*n.last[metricInterval])
+		totals["limited"] += sumOf(n.last, metricLimited)
 		totals["node_restarts"] += float64(n.restarts)
 	}
 	return totals
 }
 
-// Scrape returns the metrics that have no labels, or nil if the node does not answer.
+// sumOf adds up a metric over its labels.
+func sumOf(metrics map[string]float64, name string) (sum float64) {
+	for labelled, value := range metrics {
+		if strings.HasPrefix(labelled, name+"{") {
+			sum += value
+		}
+	}
+	return sum
+}
+
+// Scrape returns the metrics by their names and labels, or nil if the node does not answer.
 func Scrape(ctx context.Context, client *http.Client, url string) map[string]float64 {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
