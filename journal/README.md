@@ -50,6 +50,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Limits](limits.md) | How is one writer kept from stopping the others? | |
 | [Sockets](sockets.md), [cost](cost.md) | What does a keystroke cost a server? | |
 | [The tail](tail.md), [the peak](peak.md) | Where do the slowest edits wait? | in part, [the Raft store](raft-store.md) |
+| [Half the wait](half-the-wait.md) | Does the new store meet the gate, and what does an overloaded relay do? | |
 | [Bulk work](bulk-work.md) | What if thousands return at once? | |
 
 ## The product

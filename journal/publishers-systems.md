@@ -63,6 +63,13 @@ so it never has to give up. The price is repeated events after a takeover.
 store node or all three, at once or six rounds later. It fails if the outbox is not saved, and if a new owner does
 not read the log.
 
+## Both hooks at the peak
+
+In a minute at 80,000 edits/s, with `--access-ttl 40s`, the backend got 93,000 questions and 69,840 webhooks for 10,001 manuscripts,
+none forged or refused. Nothing was lost. Against the run just before, without hooks, p50 / p99 went from 24 / 70 to 26 / 80 ms, and
+the cores from 11.1 to 12.0. Both runs were invalid, and a store node was losing over half a core to its host, so the gate is not
+shown either way ([h3-new and i1](half-the-wait.md#every-run)).
+
 ## Names and comments (c18659d)
 
 Anybody who could write could show as "Chief Editor". For cursors the fix is plain: the relay passes on the token's name.
