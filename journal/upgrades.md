@@ -87,5 +87,6 @@ need none run, and the last line says what was skipped. The comparison with `dif
 Both targets were tried in a fresh clone of b5fd7d5, as an unprivileged user with empty caches, on 8 busy cores. The PATH
 had only Go, Node, `make`, `sh` and seven basic tools such as `rm` and `grep`. `make run` worked. `make test` lacked
 nothing, but failed after 614 s: all 41 Go packages passed, and 103 of the 106 web tests. The three others, in
-`find.test.ts`, `names.test.ts` and `review.test.ts`, waited in vain for the editor, for 140 s in all. On the code of
-ten minutes later those files passed, once each with either Chromium. The cause was not found.
+`find.test.ts`, `names.test.ts` and `review.test.ts`, waited in vain for the editor, for 140 s in all. The first was
+out of date, and e0db301 mended it. The other two passed when run again in that clone, so they are intermittent; their
+cause was not found.
