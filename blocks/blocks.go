@@ -1,5 +1,17 @@
 // Package blocks turns a manuscript's text into a tree of headings, lists, tables and so on, and back.
 //
+// [Read] gives a text's tree of [Node] values. [Write] gives the text for a new tree, and [Diff] the patch that changes
+// an existing text into one. Most programs need nothing else; the rest serves images, tracked changes and converters.
+//
+// A manuscript is flat. Each block opens with a line break, its marker, and marks on that one character say what the
+// block is and which containers it is in. So the tree merges as any formatted text does. A heading, and then a list with
+// one item, are stored so:
+//
+//	"\n"      block: "heading"
+//	"Title"
+//	"\n"      in: "bulletList:k3x9a/listItem:p0d2m"
+//	"An item"
+//
 // The tree is ProseMirror's, and marshals to its JSON. It needs no schema: types and attributes that this package does
 // not know are kept. docs/blocks.md specifies how a tree is stored as text, and lists the well-known names.
 package blocks

@@ -30,8 +30,9 @@ func Diff(current delta.Delta, doc *Node) (delta.Delta, error) {
 	return delta.Transform(restore, delta.Compose(Repairs(current, before), change), false), nil
 }
 
-// Repairs returns the patch that turns a text into repaired, which is Write(Read(text)). A change to a cell that only
-// the tree has needs that first. It leaves alone any formatting on the markers, which the tree does not show.
+// Repairs returns the patch that turns a text into repaired, which must be Write(Read(text)). Read may add things that
+// the text lacks, such as a table's missing cell, and a change to one of those needs this patch first. It leaves alone
+// any formatting on the markers, which the tree does not show.
 func Repairs(text, repaired delta.Delta) delta.Delta {
 	var out delta.Builder
 	rest := []rune(text.Text())
@@ -73,7 +74,8 @@ func KeepIDs(doc, earlier *Node) error {
 				return !taken[was] && (was.Type == container.Type || isCell(was) && isCell(container))
 			})
 			if i >= 0 {
-				container.id, taken[candidates[i]] = candidates[i].id, true
+				container.id = candidates[i].id
+				taken[candidates[i]] = true
 				candidates = candidates[i+1:]
 			}
 		}
@@ -81,7 +83,8 @@ func KeepIDs(doc, earlier *Node) error {
 	return nil
 }
 
-// Match returns, for the blocks of an earlier tree that a later one still has, which they are there.
+// Match returns a map from the blocks of an earlier tree to the same blocks in a later one. Those that have gone are
+// not in it.
 func Match(earlier, later *Node) (map[*Node]*Node, error) {
 	pairs, err := pairBlocks(earlier, later)
 	matched := make(map[*Node]*Node, len(pairs))

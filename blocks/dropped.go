@@ -9,11 +9,11 @@ import (
 	"github.com/stetsync/stet/delta"
 )
 
-// Dropped is the mark on a rejected insertion or an accepted deletion, until an editor deletes it. Each of its names ends
-// with a fingerprint, and hides the text only while that fits. See docs/blocks.md.
+// Dropped is the mark on a rejected insertion or an accepted deletion. It hides the text until an editor deletes that.
+// Each of its names ends with a fingerprint of the text, and counts only while that fits. See docs/blocks.md.
 const Dropped = "dropped"
 
-// WithoutDropped returns a text as it reads, and the patch that puts back what is hidden.
+// WithoutDropped returns a text without what the mark Dropped hides, and the patch that puts that back.
 func WithoutDropped(text delta.Delta) (shown, restore delta.Delta) {
 	if !slices.ContainsFunc(text, func(op delta.Op) bool { return slices.ContainsFunc(op.Attributes, isDropped) }) {
 		return text, nil
@@ -86,7 +86,8 @@ func hiddenOps(block delta.Delta) []bool {
 
 // fingerprint is two rounds of FNV-1a over the code points of some text, and of its suggestions wherever those change.
 func fingerprint(run delta.Delta) string {
-	a, b := uint32(0x811c9dc5), uint32(0x1b873593)
+	a := uint32(0x811c9dc5)
+	b := uint32(0x1b873593)
 	add := func(s string) {
 		for _, r := range s {
 			a = (a ^ uint32(r)) * 0x01000193

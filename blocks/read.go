@@ -40,7 +40,7 @@ type reader struct {
 	block *Node   // the one that takes text, or nil if text needs a new paragraph
 
 	// That paragraph's containers, and the marker that has their attributes.
-	path     []step
+	path     []pathStep
 	pathFrom delta.Attributes
 
 	// The last text node, which grows while the marks stay the same.
@@ -50,7 +50,9 @@ type reader struct {
 
 func (r *reader) marker(marks delta.Attributes) {
 	r.endText()
-	r.path, r.pathFrom, r.block = parsePath(stringIn(marks, "in")), marks, nil
+	r.path = parsePath(stringIn(marks, "in"))
+	r.pathFrom = marks
+	r.block = nil
 	if marks.Get("end", "") == "true" {
 		r.path = r.path[:max(len(r.path)-1, 0)]
 		return
@@ -66,7 +68,7 @@ func (r *reader) marker(marks delta.Attributes) {
 // add puts a block in the containers of r.path. It shares those of the block before as far as the paths agree.
 func (r *reader) add(block *Node) {
 	shared := 0
-	for shared < min(len(r.path), len(r.open)-1) && r.path[shared] == (step{r.open[shared+1].Type, r.open[shared+1].id}) {
+	for shared < min(len(r.path), len(r.open)-1) && r.path[shared] == (pathStep{r.open[shared+1].Type, r.open[shared+1].id}) {
 		shared++
 	}
 	r.open = r.open[:shared+1]
@@ -188,7 +190,7 @@ func setAttrs(n *Node, marks delta.Attributes, prefix string) {
 	n.Attrs = attrsOf(marks, prefix)
 	if prefix == "atom." {
 		n.Content = take[[]*Node](n.Attrs, contentAttr)
-		if slices.ContainsFunc(n.Content, hasHole) {
+		if slices.ContainsFunc(n.Content, hasNullNode) {
 			n.Content = nil
 		}
 	} else {
@@ -199,8 +201,8 @@ func setAttrs(n *Node, marks delta.Attributes, prefix string) {
 	}
 }
 
-// hasHole reports whether JSON had null for a node or for one within it.
-func hasHole(n *Node) bool { return n == nil || slices.ContainsFunc(n.Content, hasHole) }
+// hasNullNode reports whether JSON had null for a node or for one within it.
+func hasNullNode(n *Node) bool { return n == nil || slices.ContainsFunc(n.Content, hasNullNode) }
 
 // take removes an attribute, and returns it as a T, or the zero T if it is none.
 func take[T any](attrs Attrs, name string) (zero T) {
@@ -224,7 +226,8 @@ func marksOf(stored delta.Attributes) (marks []Mark) {
 		}
 		mark := Mark{Type: markTypeOf(a.Type)}
 		if a.Name != "" {
-			mark.Attrs, mark.Overlaps = attrsInName(a, stored), !overlapping[mark.Type]
+			mark.Attrs = attrsInName(a, stored)
+			mark.Overlaps = !overlapping[mark.Type]
 		} else if a.Value == "false" {
 			continue
 		} else {

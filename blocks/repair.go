@@ -20,7 +20,7 @@ func repair(n *Node, cellsLeft *int) {
 		repair(n.Content[i], cellsLeft)
 	}
 	if n.Type == "table" {
-		squareUp(n, cellsLeft)
+		makeRectangular(n, cellsLeft)
 	}
 }
 
@@ -71,7 +71,8 @@ func Grid(table *Node) (rows [][]Cell, width int) {
 			placed = append(placed, cell)
 			column += cell.Columns
 		}
-		rows, width = append(rows, placed), max(width, column)
+		rows = append(rows, placed)
+		width = max(width, column)
 
 		reachingDown = append(reachingDown, placed...)
 		for j := range reachingDown {
@@ -83,11 +84,13 @@ func Grid(table *Node) (rows [][]Cell, width int) {
 	return rows, width
 }
 
-// squareUp makes a table rectangular.
-func squareUp(table *Node, cellsLeft *int) {
+// makeRectangular makes a table rectangular.
+func makeRectangular(table *Node, cellsLeft *int) {
 	rows, width := Grid(table)
 	covered := make([]int, len(rows))
-	cells, missing, spans := 0, width*len(rows), false
+	cells := 0
+	missing := width * len(rows)
+	spans := false
 	for i, row := range rows {
 		for _, cell := range row {
 			setSpan(cell.Node, "colspan", cell.Columns)
@@ -115,12 +118,12 @@ func squareUp(table *Node, cellsLeft *int) {
 		}
 	}
 	for i, row := range table.Content {
-		row.Content = fill(row.Content, width-covered[i], columnOf)
+		row.Content = padRow(row.Content, width-covered[i], columnOf)
 	}
 }
 
-// fill adds empty cells to a row, so that the others stand in their columns if those are known.
-func fill(row []*Node, short int, columnOf map[string]int) (filled []*Node) {
+// padRow adds empty cells to a row, so that the others stand in their columns if those are known.
+func padRow(row []*Node, short int, columnOf map[string]int) (filled []*Node) {
 	for _, cell := range row {
 		for ; short > 0 && columnOf[cell.id] > len(filled); short-- {
 			filled = append(filled, New("tableCell", New("paragraph")))

@@ -98,16 +98,16 @@ func isAlphanumeric(c byte) bool {
 	return 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9'
 }
 
-// A step is one container in a block's path.
-type step struct{ typ, id string }
+// A pathStep is one container in a block's path.
+type pathStep struct{ typ, id string }
 
 // parsePath skips the steps that are malformed or too deep.
-func parsePath(path string) (steps []step) {
+func parsePath(path string) (steps []pathStep) {
 	for part := range strings.SplitSeq(path, "/") {
 		escaped, id, _ := strings.Cut(part, ":")
 		typ, err := url.PathUnescape(escaped)
 		if err == nil && typ != "" && isID(id) && len(steps) < MaxDepth {
-			steps = append(steps, step{typ, id})
+			steps = append(steps, pathStep{typ, id})
 		}
 	}
 	return steps

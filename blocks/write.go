@@ -17,9 +17,9 @@ import (
 var ErrTooLarge = errors.New("written out on all the text that they cover, its marks would take over 256 MiB")
 
 const (
-	maxBulk  = 256 << 20
-	markBulk = 32  // what each mark counts for besides its strings
-	maxName  = 200 // bytes of JSON in the name of an overlapping mark
+	maxMarkBytes = 256 << 20
+	markOverhead = 32  // what each mark counts for besides its strings
+	maxName      = 200 // bytes of JSON in the name of an overlapping mark
 )
 
 // Write returns the text that stores a tree. It gives an id to each container that lacks one. To change a manuscript
@@ -30,11 +30,11 @@ func Write(doc *Node) (delta.Delta, error) {
 }
 
 type writer struct {
-	out    delta.Builder
-	length int
-	bulk   int
-	err    error   // the first; nothing more is written after it
-	blocks []block // all that have been written
+	out       delta.Builder
+	length    int
+	markBytes int
+	err       error   // the first; nothing more is written after it
+	blocks    []block // all that have been written
 }
 
 // A block is one that has been written.
@@ -44,8 +44,8 @@ type block struct {
 	path []*Node
 }
 
-// A place is where blocks are being written.
-type place struct {
+// A nesting is the containers in which blocks are being written.
+type nesting struct {
 	path  []*Node
 	in    string           // the path, as it is stored
 	marks delta.Attributes // the containers' attributes
@@ -53,12 +53,12 @@ type place struct {
 
 func write(doc *Node) (*writer, error) {
 	w := &writer{}
-	if hasHole(doc) {
+	if hasNullNode(doc) {
 		return w, errors.New("a node is null")
 	}
 	assignIDs(doc)
 	for _, n := range doc.Content {
-		w.node(n, place{})
+		w.node(n, nesting{})
 	}
 	return w, w.err
 }
@@ -67,9 +67,9 @@ func (w *writer) fail(err error) { w.err = cmp.Or(w.err, err) }
 
 func (w *writer) insert(s string, marks delta.Attributes) {
 	for _, a := range marks {
-		w.bulk += markBulk + len(a.Type) + len(a.Name) + len(a.Value)
+		w.markBytes += markOverhead + len(a.Type) + len(a.Name) + len(a.Value)
 	}
-	if w.bulk > maxBulk {
+	if w.markBytes > maxMarkBytes {
 		w.fail(ErrTooLarge)
 		return
 	}
@@ -81,7 +81,7 @@ func (w *writer) insert(s string, marks delta.Attributes) {
 	w.length += delta.Op{Insert: s}.Len()
 }
 
-func (w *writer) node(n *Node, at place) {
+func (w *writer) node(n *Node, at nesting) {
 	switch {
 	case w.err != nil:
 	case n.Type == "" || n.Type == "text":
@@ -93,12 +93,12 @@ func (w *writer) node(n *Node, at place) {
 	}
 }
 
-func (w *writer) container(n *Node, outer place) {
+func (w *writer) container(n *Node, outer nesting) {
 	if len(outer.path) == MaxDepth {
 		w.fail(fmt.Errorf("containers nest more than %d deep", MaxDepth))
 		return
 	}
-	inner := place{
+	inner := nesting{
 		path:  append(slices.Clip(outer.path), n),
 		in:    strings.TrimPrefix(outer.in+"/"+escapeType(n.Type)+":"+n.id, "/"),
 		marks: w.appendAttrs(slices.Clip(outer.marks), "in."+n.id+".", n.Type, withAttr(n.Attrs, marksAttr, n.Marks)),
@@ -113,14 +113,14 @@ func (w *writer) container(n *Node, outer place) {
 }
 
 // stored returns the marks that put a marker in a place.
-func (p place) stored() delta.Attributes {
+func (p nesting) stored() delta.Attributes {
 	if p.in == "" {
 		return nil
 	}
 	return append(slices.Clone(p.marks), delta.Attribute{Type: "in", Value: delta.Quote(p.in)})
 }
 
-func (w *writer) block(n *Node, at place) {
+func (w *writer) block(n *Node, at nesting) {
 	marks := w.appendAttrs(at.stored(), "block.", n.Type, withAttr(n.Attrs, marksAttr, n.Marks))
 	if n.Type != "paragraph" {
 		marks = append(marks, delta.Attribute{Type: "block", Value: delta.Quote(n.Type)})

@@ -16,7 +16,8 @@ func (m *Manuscript) EditTree(change func(doc *blocks.Node) error) error {
 	var failure error
 	err := m.Update(func(current delta.Delta) (patch delta.Delta) {
 		doc := blocks.Read(current)
-		if failure = change(doc); failure == nil {
+		failure = change(doc)
+		if failure == nil {
 			patch, failure = blocks.Diff(current, doc)
 		}
 		return patch

@@ -43,16 +43,18 @@ const settings = `
 
 // db is the SQLite database. It is not safe for concurrent use.
 type db struct {
-	conn                        *sqlite3.Conn
-	begin, commit, insert, note *sqlite3.Stmt
-	noted                       int64 // the journal's last id
-	syncs                       bool  // whether a commit does
-	failed                      bool  // the last commit did, so unsynced ones before it may never reach the disk
+	conn                                 *sqlite3.Conn
+	begin, commit, insert, insertJournal *sqlite3.Stmt
+
+	journalID int64 // the last id that the journal has used
+	syncs     bool  // commits are set to sync
+	failed    bool  // the last commit failed, so unsynced ones before it may never reach the disk
 }
 
 // openDB opens the database in dir through the named SQLite file system; "" is the operating system's.
 func openDB(dir, vfs string) (_ *db, err error) {
-	if dir, err = filepath.Abs(dir); err != nil {
+	dir, err = filepath.Abs(dir)
+	if err != nil {
 		return nil, err
 	}
 	if err := makeDir(dir); err != nil {
@@ -63,7 +65,8 @@ func openDB(dir, vfs string) (_ *db, err error) {
 		name.RawQuery = "vfs=" + vfs
 	}
 	d := &db{syncs: true}
-	if d.conn, err = sqlite3.Open(name.String()); err == nil {
+	d.conn, err = sqlite3.Open(name.String())
+	if err == nil {
 		if err = d.prepare(); err != nil {
 			d.close()
 		}
@@ -100,7 +103,7 @@ func (d *db) prepare() (err error) {
 	if err := d.conn.Exec(`PRAGMA locking_mode = EXCLUSIVE`); err != nil { // held until Close
 		return err
 	}
-	version, err := d.number(`PRAGMA user_version`) // before the settings, which write to the file
+	version, err := d.queryInt(`PRAGMA user_version`) // before the settings, which write to the file
 	switch {
 	case err != nil:
 	case version == 0:
@@ -114,31 +117,32 @@ func (d *db) prepare() (err error) {
 		return err
 	}
 	for sql, s := range map[string]**sqlite3.Stmt{
-		`BEGIN`: &d.begin, `COMMIT`: &d.commit, `INSERT INTO writes VALUES (?, ?)`: &d.insert, `INSERT INTO journal VALUES (?3, ?1, ?2)`: &d.note,
+		`BEGIN`: &d.begin, `COMMIT`: &d.commit, `INSERT INTO writes VALUES (?, ?)`: &d.insert, `INSERT INTO journal VALUES (?3, ?1, ?2)`: &d.insertJournal,
 	} {
-		if *s, _, err = d.conn.Prepare(sql); err != nil {
+		*s, _, err = d.conn.Prepare(sql)
+		if err != nil {
 			return err
 		}
 	}
-	if left, err := d.number(`SELECT EXISTS (SELECT 1 FROM journal)`); left == 0 {
+	if left, err := d.queryInt(`SELECT EXISTS (SELECT 1 FROM journal)`); left == 0 {
 		return err
 	}
 	return d.transact(true, func() error { return d.conn.Exec(recovery) })
 }
 
-// size fits the cache and the write-ahead log to the number of laptops that share them. A checkpoint holds up the
+// resize fits the cache and the write-ahead log to the number of laptops that share them. A checkpoint holds up the
 // next commit, so the log stays short.
-func (d *db) size(laptops int) error {
+func (d *db) resize(laptops int) error {
 	frames := min(128*laptops, 1024)
 	return d.conn.Exec(fmt.Sprintf(`PRAGMA cache_size = %d; PRAGMA wal_autocheckpoint = %d; PRAGMA journal_size_limit = %d`,
 		min(64*laptops, 4096), frames, 2048*frames))
 }
 
 func (d *db) close() error {
-	return errors.Join(d.begin.Close(), d.commit.Close(), d.insert.Close(), d.note.Close(), d.conn.Close())
+	return errors.Join(d.begin.Close(), d.commit.Close(), d.insert.Close(), d.insertJournal.Close(), d.conn.Close())
 }
 
-func (d *db) number(sql string) (n int64, err error) {
+func (d *db) queryInt(sql string) (n int64, err error) {
 	err = d.query(func(s *sqlite3.Stmt) { n = s.ColumnInt64(0) }, sql)
 	return n, err
 }
@@ -174,7 +178,8 @@ func (d *db) query(row func(*sqlite3.Stmt), sql string, args ...any) error {
 // transact runs f and commits what it did, or else none of it.
 func (d *db) transact(sync bool, f func() error) (err error) {
 	defer func() {
-		if d.failed = err != nil; d.failed && !d.conn.GetAutocommit() {
+		d.failed = err != nil
+		if d.failed && !d.conn.GetAutocommit() {
 			_ = d.conn.Exec(`ROLLBACK`) // it writes nothing
 		}
 	}()
@@ -214,7 +219,7 @@ func (d *db) scrub(pages int) (done bool, err error) {
 	if err := d.transact(false, func() error { return d.conn.Exec(fmt.Sprintf(`PRAGMA incremental_vacuum(%d)`, pages)) }); err != nil {
 		return false, err
 	}
-	if free, err := d.number(`PRAGMA freelist_count`); free > 0 || err != nil {
+	if free, err := d.queryInt(`PRAGMA freelist_count`); free > 0 || err != nil {
 		return false, err
 	}
 	err = d.checkpoint()
@@ -224,21 +229,21 @@ func (d *db) scrub(pages int) (done bool, err error) {
 
 // wasteful reports whether much of the file is free.
 func (d *db) wasteful() bool {
-	free, _ := d.number(`PRAGMA freelist_count`)
-	all, _ := d.number(`PRAGMA page_count`)
+	free, _ := d.queryInt(`PRAGMA freelist_count`)
+	all, _ := d.queryInt(`PRAGMA page_count`)
 	return free > 1024+all/3
 }
 
-// A place is where a manuscript's log stands. The zero place is that of one that has never been written.
-type place struct {
+// A logEnd is where a manuscript's local log ends. The zero value is for one that has never been written.
+type logEnd struct {
 	row   int64  // the manuscript's id, in the high half, and the number of its last write
 	tail  []byte // the writes that are only in the journal
 	since int64  // the id there of the first of them
 }
 
-func (p place) id() int64    { return p.row >> 32 }
-func (p place) first() int64 { return p.id() << 32 }
-func (p place) last() int64  { return p.row | math.MaxUint32 }
+func (p logEnd) id() int64    { return p.row >> 32 }
+func (p logEnd) first() int64 { return p.id() << 32 }
+func (p logEnd) last() int64  { return p.row | math.MaxUint32 }
 
 // list returns the ids of a laptop's manuscripts.
 func (d *db) list(laptop string) (map[string]int64, error) {
@@ -248,7 +253,7 @@ func (d *db) list(laptop string) (map[string]int64, error) {
 }
 
 // read returns a manuscript's writes: with an error, those before the damage.
-func (d *db) read(id int64) (writes [][]byte, p place, err error) {
+func (d *db) read(id int64) (writes [][]byte, p logEnd, err error) {
 	p.row = id << 32
 	gap := false
 	err = d.query(func(s *sqlite3.Stmt) {
@@ -256,8 +261,10 @@ func (d *db) read(id int64) (writes [][]byte, p place, err error) {
 		for r := (wire.Reader{Rest: s.ColumnBlob(1, nil)}); r.More(); {
 			row = append(row, r.Bytes())
 		}
-		if gap = gap || len(writes) > 0 && s.ColumnInt64(0) != p.row+int64(len(row)); !gap {
-			writes, p.row = append(writes, row...), s.ColumnInt64(0)
+		gap = gap || len(writes) > 0 && s.ColumnInt64(0) != p.row+int64(len(row))
+		if !gap {
+			writes = append(writes, row...)
+			p.row = s.ColumnInt64(0)
 		}
 	}, `SELECT row, data FROM writes WHERE row BETWEEN ? AND ?`, p.first(), p.last())
 	if err == nil && (gap || len(writes) == 0) {
@@ -271,7 +278,7 @@ func (d *db) read(id int64) (writes [][]byte, p place, err error) {
 
 // append adds a write to a manuscript's log, within a transaction. It goes in the journal if it leaves the tail
 // shorter than room.
-func (d *db) append(laptop, name string, p *place, w *replica.Write, room int) (err error) {
+func (d *db) append(laptop, name string, p *logEnd, w *replica.Write, room int) (err error) {
 	switch {
 	case p.row == 0:
 		// The name is taken only if Recover is replacing a damaged copy, which is kept.
@@ -279,28 +286,34 @@ func (d *db) append(laptop, name string, p *place, w *replica.Write, room int) (
 			return err
 		}
 		err = d.query(nil, `INSERT INTO manuscripts (laptop, name) VALUES (?, ?)`, laptop, name)
-		p.row, room = d.conn.LastInsertRowID()<<32, 0
+		p.row = d.conn.LastInsertRowID() << 32
+		room = 0
 	case w.Replace:
-		err, p.tail, room = d.clear(*p), nil, 0
+		err = d.clear(*p)
+		p.tail = nil
+		room = 0
 	}
 	if err != nil {
 		return err
 	}
 	before := len(p.tail)
 	(*wire.Writer)(&p.tail).Bytes(w.Data)
-	if p.row++; len(p.tail) >= room || len(w.Data) >= room/8 {
+	p.row++
+	if len(p.tail) >= room || len(w.Data) >= room/8 {
 		return d.fold(p)
 	}
-	if d.noted++; before == 0 {
-		p.since = d.noted
+	d.journalID++
+	if before == 0 {
+		p.since = d.journalID
 	}
-	return errors.Join(d.note.BindInt64(3, d.noted), put(d.note, p.row, p.tail[before:]))
+	return errors.Join(d.insertJournal.BindInt64(3, d.journalID), put(d.insertJournal, p.row, p.tail[before:]))
 }
 
 // fold moves a manuscript's tail to its place, within a transaction.
-func (d *db) fold(p *place) error {
+func (d *db) fold(p *logEnd) error {
 	tail := p.tail
-	if p.tail = nil; tail == nil {
+	p.tail = nil
+	if tail == nil {
 		return nil
 	}
 	return put(d.insert, p.row, tail)
@@ -313,23 +326,25 @@ func put(s *sqlite3.Stmt, row int64, data []byte) error {
 	return errors.Join(s.Exec(), s.ClearBindings())
 }
 
-// forget deletes the journal up to an id, within a transaction.
-func (d *db) forget(last int64) error { return d.query(nil, `DELETE FROM journal WHERE id <= ?`, last) }
+// trimJournal deletes the journal up to an id, within a transaction.
+func (d *db) trimJournal(last int64) error {
+	return d.query(nil, `DELETE FROM journal WHERE id <= ?`, last)
+}
 
-func (d *db) clear(p place) error {
+func (d *db) clear(p logEnd) error {
 	return d.query(nil, `DELETE FROM writes WHERE row BETWEEN ? AND ?`, p.first(), p.last())
 }
 
 // remove deletes a manuscript, within a transaction.
-func (d *db) remove(p place) error {
+func (d *db) remove(p logEnd) error {
 	if err := d.clear(p); err != nil {
 		return err
 	}
 	return d.query(nil, `DELETE FROM manuscripts WHERE id = ?`, p.id())
 }
 
-// keep stores a fallback's copy, within a transaction.
-func (d *db) keep(laptop, name string, delta []byte) error {
+// keepCopy stores a fallback's copy, within a transaction.
+func (d *db) keepCopy(laptop, name string, delta []byte) error {
 	return d.query(nil, `INSERT INTO copies (laptop, name, time, delta) VALUES (?, ?, ?, ?)`, laptop, name, time.Now().Unix(), delta)
 }
 

@@ -14,50 +14,57 @@ import (
 	"github.com/stetsync/stet/internal/replica"
 )
 
+// A laptop that is alone on its disk puts each write straight into its manuscript's rows. On a shared disk, small writes
+// go to one journal first (see schema in db.go). A manuscript's writes that are only there are its tail. Maintenance
+// later folds the tail into the manuscript's rows, trims the journal, and scrubs the free pages from the file.
 const (
-	// On a shared disk:
-	tailBytes   = 16 << 10              // of one manuscript may be only in the journal,
-	tailAge     = time.Minute           // for about so long
+	tailBytes = 16 << 10    // a tail is folded when it grows this long,
+	tailAge   = time.Minute // or about this old
+
 	pacePerUser = 40 * time.Microsecond // between commits, for each laptop but the first,
 	slowestPace = 4 * time.Millisecond  // up to this
 
 	scrubAfter = 20 * time.Second // replaced data leaves the files at the first quiet moment after this
 
-	// Housework holds commits up, so it is done in small steps.
-	choreEvery = 50 * time.Millisecond
-	choreFolds = 16
-	chorePages = 128
+	// Maintenance holds commits up, so it is done in small steps.
+	maintainEvery = 50 * time.Millisecond
+	foldsPerStep  = 16
+	pagesPerStep  = 128
 )
 
-// A Disk is a directory with one database in it. Open makes one for its laptop alone. A program that acts for many
-// people can put several laptops on one, so that they share its files and its syncs.
+// A Disk is a directory with one database in it. [Open] makes one for its laptop alone. A program that acts for many
+// people can put several laptops on one, with [OpenDisk] and [Disk.Open], so that they share its files and its syncs.
 type Disk struct {
-	dbMu           sync.Mutex // guards the next group, and every log
-	db             *db        // nil once closed
-	laptops        map[string]bool
-	pace           time.Duration // see SetPace
-	tails          map[*log]bool // those with writes that are only in the journal
-	forgotten      int64         // the journal's last id that has been deleted
-	scrubAt        time.Duration // or 0
-	commits, noted int64         // since the last chore; and the journal's last id then
-	chores         *time.Timer
-	choresAt       time.Duration // or 0
+	dbMu    sync.Mutex      // guards the fields down to mu, and every manuscriptLog
+	db      *db             // nil once closed
+	laptops map[string]bool // the prefixes of those that are open
+	pace    time.Duration   // see SetPace
 
-	mu    sync.Mutex
+	tails     map[*manuscriptLog]bool // the logs that have a tail
+	trimmedID int64                   // the journal is deleted up to here; every tail lies beyond it
+	scrubAt   time.Duration           // when a scrub is due, or 0 if none is
+
+	maintenance         *time.Timer
+	maintenanceAt       time.Duration // when the timer fires, or 0 if it is not set
+	commits             int64         // since the last step of maintenance
+	journalIDAtLastStep int64
+
+	mu    sync.Mutex // guards queue
 	queue []job
-	wake  chan struct{}
+	wake  chan struct{} // tells run that the queue has jobs
 	quit  chan struct{}
 }
 
-// A log is one manuscript's writes.
-type log struct {
-	saved, staged place // after the last commit, and within the one under way
-	broken        bool  // a write failed, so only one that replaces everything may follow
-	foldAt        time.Duration
-	copies        [][]byte // that have not been committed
+// A manuscriptLog is the Disk's record of one manuscript's local log.
+type manuscriptLog struct {
+	saved  logEnd        // after the last commit
+	staged logEnd        // within the commit under way
+	broken bool          // a write failed, so only one that replaces everything may follow
+	foldAt time.Duration // when its tail is due to be folded
+	copies [][]byte      // fallbacks' copies that have not been committed
 }
 
-// A job is a write or the removal of a manuscript. With neither, it is only a place in the queue.
+// A job is a write or the removal of a manuscript. One with no manuscript only waits for the jobs before it.
 type job struct {
 	m      *Manuscript
 	write  replica.Write
@@ -74,8 +81,14 @@ func openDisk(dir, vfs string) (*Disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Disk{db: db, laptops: map[string]bool{}, wake: make(chan struct{}, 1), quit: make(chan struct{})}
-	d.tails, d.chores = map[*log]bool{}, time.AfterFunc(math.MaxInt64, func() { _ = d.use(d.doChores) })
+	d := &Disk{
+		db:      db,
+		laptops: map[string]bool{},
+		tails:   map[*manuscriptLog]bool{},
+		wake:    make(chan struct{}, 1),
+		quit:    make(chan struct{}),
+	}
+	d.maintenance = time.AfterFunc(math.MaxInt64, func() { _ = d.use(d.maintain) })
 	go d.run()
 	return d, nil
 }
@@ -84,7 +97,10 @@ func openDisk(dir, vfs string) (*Disk, error) {
 // default, 0, suits one Disk on a device: no wait for one laptop, and up to 4 ms for many. Many Disks on one device need
 // more, or together they ask for more syncs than it can do.
 func (d *Disk) SetPace(pace time.Duration) {
-	_ = d.use(func(*db) error { d.pace = pace; return nil })
+	_ = d.use(func(*db) error {
+		d.pace = pace
+		return nil
+	})
 }
 
 // Close releases the disk. Its laptops must have been closed.
@@ -94,9 +110,10 @@ func (d *Disk) Close() error {
 			return errors.New("a laptop is still using the disk")
 		}
 		close(d.quit)
-		defer d.chores.Stop()
-		if d.db = nil; d.forgotten < db.noted {
-			_ = d.tidy(db, slices.Collect(maps.Keys(d.tails)), db.noted) // this and the next only free space
+		defer d.maintenance.Stop()
+		d.db = nil
+		if d.trimmedID < db.journalID {
+			_ = d.foldAndTrim(db, slices.Collect(maps.Keys(d.tails)), db.journalID) // this and the next only free space
 		}
 		if d.scrubAt != 0 {
 			_, _ = db.scrub(0)
@@ -105,6 +122,7 @@ func (d *Disk) Close() error {
 	})
 }
 
+// use calls f with the database, which nothing else uses meanwhile.
 func (d *Disk) use(f func(*db) error) error {
 	d.dbMu.Lock()
 	defer d.dbMu.Unlock()
@@ -114,6 +132,7 @@ func (d *Disk) use(f func(*db) error) error {
 	return f(d.db)
 }
 
+// submit queues a job for the next commit. It never waits.
 func (d *Disk) submit(j job) {
 	d.mu.Lock()
 	d.queue = append(d.queue, j)
@@ -158,6 +177,7 @@ func (d *Disk) run() {
 	}
 }
 
+// commit does some jobs in one transaction. It skips the writes of a broken log, since those would leave a gap.
 func (d *Disk) commit(db *db, jobs []job) error {
 	var writes, sync, frees bool
 	for i := range jobs {
@@ -169,15 +189,20 @@ func (d *Disk) commit(db *db, jobs []job) error {
 		if j.write.Copy != nil {
 			l.copies = append(l.copies, j.write.Copy)
 		}
-		l.staged, l.broken = l.saved, l.broken && !j.write.Replace
-		if j.active = !l.broken || j.remove; j.active {
-			writes, sync, frees = true, sync || j.write.Sync || j.remove, frees || j.write.Replace || j.remove
+		l.staged = l.saved
+		l.broken = l.broken && !j.write.Replace
+		j.active = !l.broken || j.remove
+		if j.active {
+			writes = true
+			sync = sync || j.write.Sync || j.remove
+			frees = frees || j.write.Replace || j.remove
 		}
 	}
 	if !writes {
 		return nil
 	}
-	kept, room := map[*log][][]byte{}, 0
+	kept := map[*manuscriptLog][][]byte{}
+	room := 0
 	if len(d.laptops) > 1 {
 		room = tailBytes
 	}
@@ -195,39 +220,46 @@ func (d *Disk) commit(db *db, jobs []job) error {
 		if !jobs[i].active {
 			continue
 		}
-		if l := &jobs[i].m.log; err == nil {
+		l := &jobs[i].m.log
+		if err == nil {
 			d.save(l)
-		} else if l.broken = true; kept[l] != nil {
-			l.copies = kept[l]
+			continue
+		}
+		l.broken = true
+		if kept[l] != nil {
+			l.copies = kept[l] // they were rolled back, so the next write stores them
 		}
 	}
-	if d.commits++; err == nil && frees {
+	d.commits++
+	if err == nil && frees {
 		d.scrubSoon()
 	}
-	if d.forgotten < db.noted {
-		d.choresIn(choreEvery)
+	if d.trimmedID < db.journalID {
+		d.maintainIn(maintainEvery)
 	}
 	return err
 }
 
 // save notes that what was staged for a log has been committed.
-func (d *Disk) save(l *log) {
+func (d *Disk) save(l *manuscriptLog) {
 	switch {
 	case l.staged.tail == nil:
 		delete(d.tails, l)
 	case l.saved.tail == nil || l.saved.since != l.staged.since:
-		d.tails[l], l.foldAt = true, clock()+tailAge/2+rand.N(tailAge)
+		d.tails[l] = true
+		l.foldAt = clock() + tailAge/2 + rand.N(tailAge)
 	}
 	l.saved = l.staged
 }
 
 // stage does a job within a transaction. It moves the copies that it stores to kept.
-func (j *job) stage(db *db, kept map[*log][][]byte, room int) error {
+func (j *job) stage(db *db, kept map[*manuscriptLog][][]byte, room int) error {
 	l, laptop := &j.m.log, j.m.laptop.prefix
 	if l.copies != nil {
-		kept[l], l.copies = l.copies, nil
+		kept[l] = l.copies
+		l.copies = nil
 		for _, c := range kept[l] {
-			if err := db.keep(laptop, j.m.name, c); err != nil {
+			if err := db.keepCopy(laptop, j.m.name, c); err != nil {
 				return err
 			}
 		}
@@ -242,52 +274,60 @@ func (j *job) stage(db *db, kept map[*log][][]byte, room int) error {
 func (d *Disk) scrubSoon() {
 	if d.scrubAt == 0 {
 		d.scrubAt = clock() + scrubAfter
-		d.choresIn(scrubAfter)
+		d.maintainIn(scrubAfter)
 	}
 }
 
-func (d *Disk) choresIn(wait time.Duration) {
-	if at := clock() + wait; d.choresAt == 0 || at < d.choresAt {
-		d.choresAt = at
-		d.chores.Reset(wait)
+func (d *Disk) maintainIn(wait time.Duration) {
+	if at := clock() + wait; d.maintenanceAt == 0 || at < d.maintenanceAt {
+		d.maintenanceAt = at
+		d.maintenance.Reset(wait)
 	}
 }
 
-// doChores takes the next small step towards an empty journal and no free pages.
-func (d *Disk) doChores(db *db) (err error) {
+// maintain takes the next small step towards an empty journal and no free pages.
+func (d *Disk) maintain(db *db) (err error) {
 	now := clock()
-	var due []*log
-	unneeded := min(db.noted, d.forgotten+2*(db.noted-d.noted)+chorePages) // so the journal goes about as fast as it comes
+	var due []*manuscriptLog
+	// A step trims at most twice what has been added since the last, and a little more. So it is short, and still keeps up.
+	added := db.journalID - d.journalIDAtLastStep
+	unneeded := min(db.journalID, d.trimmedID+2*added+pagesPerStep)
 	for l := range d.tails {
-		if l.foldAt <= now && len(due) < choreFolds {
+		if l.foldAt <= now && len(due) < foldsPerStep {
 			due = append(due, l)
 		} else {
 			unneeded = min(unneeded, l.saved.since-1)
 		}
 	}
-	if len(due) > 0 || unneeded > d.forgotten {
-		err = d.tidy(db, due, unneeded)
+	if len(due) > 0 || unneeded > d.trimmedID {
+		err = d.foldAndTrim(db, due, unneeded)
 	}
-	// A busy disk soon uses its free pages again.
-	if err == nil && d.scrubAt != 0 && d.scrubAt <= now && (d.commits == 0 && len(d.tails) == 0 || db.wasteful()) {
+	// A busy disk soon uses its free pages again, so it is scrubbed only if it has very many.
+	scrubDue := d.scrubAt != 0 && d.scrubAt <= now
+	quiet := d.commits == 0 && len(d.tails) == 0
+	if err == nil && scrubDue && (quiet || db.wasteful()) {
 		var done bool
-		if done, err = db.scrub(chorePages); done {
+		done, err = db.scrub(pagesPerStep)
+		if done {
 			d.scrubAt = 0
 		}
 	}
-	switch d.commits, d.noted, d.choresAt = 0, db.noted, 0; {
+	d.commits = 0
+	d.journalIDAtLastStep = db.journalID
+	d.maintenanceAt = 0
+	switch {
 	case err != nil:
-		d.choresIn(scrubAfter)
-	case d.forgotten < db.noted:
-		d.choresIn(choreEvery)
+		d.maintainIn(scrubAfter)
+	case d.trimmedID < db.journalID:
+		d.maintainIn(maintainEvery)
 	case d.scrubAt != 0:
-		d.choresIn(max(choreEvery, d.scrubAt-now))
+		d.maintainIn(max(maintainEvery, d.scrubAt-now))
 	}
 	return err
 }
 
-// tidy folds some tails, and deletes the journal up to an id.
-func (d *Disk) tidy(db *db, logs []*log, unneeded int64) error {
+// foldAndTrim folds some tails, and deletes the journal up to an id.
+func (d *Disk) foldAndTrim(db *db, logs []*manuscriptLog, unneeded int64) error {
 	err := db.transact(false, func() error {
 		for _, l := range logs {
 			l.staged = l.saved
@@ -295,7 +335,7 @@ func (d *Disk) tidy(db *db, logs []*log, unneeded int64) error {
 				return err
 			}
 		}
-		return db.forget(unneeded)
+		return db.trimJournal(unneeded)
 	})
 	if err != nil {
 		return err
@@ -303,16 +343,16 @@ func (d *Disk) tidy(db *db, logs []*log, unneeded int64) error {
 	for _, l := range logs {
 		d.save(l)
 	}
-	if unneeded > d.forgotten {
-		d.forgotten = unneeded
+	if unneeded > d.trimmedID {
+		d.trimmedID = unneeded
 		d.scrubSoon()
 	}
 	return nil
 }
 
-// adopt folds the tails that a laptop left when it was closed, so that it can be read again.
-func (d *Disk) adopt(db *db, ids map[string]int64) error {
-	var logs []*log
+// foldTailsOf folds the tails that a laptop left when it was closed, so that it can be read again.
+func (d *Disk) foldTailsOf(db *db, ids map[string]int64) error {
+	var logs []*manuscriptLog
 	for _, id := range ids {
 		for l := range d.tails {
 			if l.saved.id() == id {
@@ -323,5 +363,5 @@ func (d *Disk) adopt(db *db, ids map[string]int64) error {
 	if logs == nil {
 		return nil
 	}
-	return d.tidy(db, logs, 0)
+	return d.foldAndTrim(db, logs, 0)
 }

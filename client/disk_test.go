@@ -123,12 +123,12 @@ func testPowerLoss(t *testing.T) {
 		check(t, m.Insert(len(typed), word))
 		typed += word
 		if i%10 == 9 {
-			check(t, m.do(func(c *replica.Manuscript) error { c.Tidy(); return nil }))
+			check(t, m.do(func(c *replica.Manuscript) error { c.Resnapshot(); return nil }))
 		}
 		if i%7 == 6 {
 			check(t, l.disk.use(func(db *db) error {
 				m.log.foldAt, l.disk.scrubAt, l.disk.commits = 0, 1, 0
-				return l.disk.doChores(db)
+				return l.disk.maintain(db)
 			}))
 		}
 		if i%3 > 0 {

@@ -23,13 +23,13 @@ import (
 // ErrNoImage means that neither this laptop nor the service has an image. The laptop that added it may not have sent it yet.
 var ErrNoImage = errors.New("the image has not reached the service")
 
-// imageState is a manuscript's part in that. The laptop's lock guards it.
+// imageState is where a manuscript's images stand. The laptop's lock guards it.
 type imageState struct {
 	held      bool  // the disk has some
-	unsent    int   // of those
-	following bool  // at the last change of status
+	unsent    int   // how many of those the service has not saved
+	following bool  // Status.Following, at the last change of status
 	due       bool  // the service must be asked what it lacks
-	running   bool  // sendImages is
+	running   bool  // sendImages is running
 	err       error // why the service will not take one
 }
 
@@ -52,7 +52,8 @@ func (m *Manuscript) Image(ctx context.Context, src string) (data []byte, err er
 	if !blocks.IsStoredImage(src) {
 		return nil, fmt.Errorf("%q is not a stored image", src)
 	}
-	if data, err = m.heldImage(src); data != nil || err != nil {
+	data, err = m.heldImage(src)
+	if data != nil || err != nil {
 		return data, err
 	}
 	data, err = m.callImages(ctx, http.MethodGet, src, nil)
@@ -108,7 +109,8 @@ func (m *Manuscript) useImages(f func(imageTable) error) error {
 	})
 	if err == nil {
 		l.do(func() {
-			m.images.held, m.images.unsent = counts[m.name].held > 0, counts[m.name].unsent
+			m.images.held = counts[m.name].held > 0
+			m.images.unsent = counts[m.name].unsent
 			m.changed()
 		})
 	}
@@ -138,7 +140,7 @@ func (m *Manuscript) sendImages() {
 	l := m.laptop
 	const firstPause, longestPause = 100 * time.Millisecond, 30 * time.Second
 	for pause := firstPause; ; {
-		proceed := get(m, func() bool {
+		proceed := locked(m, func() bool {
 			m.images.running = m.images.due && l.online && !l.closed
 			m.images.due = m.images.due && !m.images.running
 			return m.images.running
@@ -174,7 +176,8 @@ func (m *Manuscript) supplyImages() error {
 	shown := m.shownImages()
 	var unsent []string
 	err := m.useImages(func(t imageTable) (err error) {
-		if unsent, err = t.unsent(); err != nil {
+		unsent, err = t.unsent()
+		if err != nil {
 			return err
 		}
 		return t.keepOnly(shown)
@@ -187,7 +190,8 @@ func (m *Manuscript) supplyImages() error {
 	}
 	list.Images = slices.Concat(shown, unsent)
 	body, _ := json.Marshal(list)
-	if body, err = m.callImages(ctx, http.MethodPost, "", body); err == nil {
+	body, err = m.callImages(ctx, http.MethodPost, "", body)
+	if err == nil {
 		err = json.Unmarshal(body, &list)
 	}
 	if err != nil {
@@ -215,7 +219,8 @@ func (e *httpError) Error() string {
 	return fmt.Sprintf("the service answered %d: %s", e.status, e.Message)
 }
 
-// lasting is false for a token that may be renewed, and a manuscript that the next edit creates.
+// lasting reports whether trying again is unlikely to help. It may for a token that can be renewed, and for a manuscript
+// that the next edit creates.
 func (e *httpError) lasting() bool {
 	return e.status < 500 && e.status != http.StatusUnauthorized && e.status != http.StatusNotFound
 }
@@ -224,7 +229,9 @@ func (e *httpError) lasting() bool {
 func (m *Manuscript) callImages(ctx context.Context, method, src string, body []byte) ([]byte, error) {
 	l := m.laptop
 	l.mu.Lock()
-	server, token, online := l.server, l.options.Token, l.online
+	server := l.server
+	token := l.options.Token
+	online := l.online
 	l.mu.Unlock()
 	if !online {
 		return nil, errors.New("the laptop is offline")

@@ -1,6 +1,10 @@
 // Package client is a Stet laptop: it keeps manuscripts on its own disk, edits them with or without a network, and
 // syncs all of them whenever it can reach a server.
 //
+// [Open] returns a [Laptop], and [Laptop.Manuscript] one of its manuscripts. Read that with [Manuscript.Text],
+// [Manuscript.Delta], [Manuscript.Tree] or [Manuscript.Watch]. Change it with [Manuscript.Insert] and the like, or with
+// [Manuscript.Update] if co-editors may be moving the text meanwhile.
+//
 // An edit shows at once. It is acknowledged when it is on the laptop's disk, from when it survives any crash, and
 // saved when the cluster has it. [Manuscript.Status] tells which, and the Wait methods wait for each.
 //
@@ -64,30 +68,33 @@ type Options struct {
 
 // A Laptop holds any number of manuscripts, and syncs them over one connection.
 type Laptop struct {
+	// These are set when it is opened. Only options.Token changes afterwards, under mu.
 	options  Options
-	servers  []string
+	servers  []string // as WebSocket URLs
 	disk     *Disk
-	prefix   string // on the disk
-	ownsDisk bool
+	prefix   string          // tells its manuscripts from other laptops' on the disk
+	ownsDisk bool            // Close closes the disk too
 	ctx      context.Context // ends at Close
 	stop     context.CancelFunc
 
-	imageMu sync.Mutex // orders changes to the images on the disk; it is taken before the others
+	imageMu sync.Mutex // orders changes to the images on the disk; it is taken before the other locks
 
-	mu          sync.Mutex
-	turns       sync.Cond // with mu; signals that a task has ended, or that a call which waited for that has begun
+	mu          sync.Mutex // guards the rest, and the manuscripts; see tasks.go
+	taskChanged sync.Cond  // with mu; signals that a task has ended, or that a call which waited for that has begun
 	replica     *replica.Laptop
 	manuscripts map[string]*Manuscript
-	damaged     map[string]damage
-	link        *link
-	linkErr     error
-	server      string       // the address that was dialled last
-	http        *http.Client // for images, once there are any
-	online      bool
-	renewing    bool
-	timer       *time.Timer
-	timerAt     time.Duration // or 0 if it has fired
+	damaged     map[string]damage // those that could not be opened
 	closed      bool
+
+	link     *link        // the connection or the attempt at one, or nil
+	linkErr  error        // see Status.LinkError
+	server   string       // the address that was dialled last
+	online   bool         // as the manuscripts were last told
+	http     *http.Client // for images, once there are any
+	renewing bool         // Options.Renew is running, or has just run
+
+	timer   *time.Timer   // calls poll when the replica wants that
+	timerAt time.Duration // when it fires, or 0 if it has fired
 }
 
 type damage struct {
@@ -95,9 +102,9 @@ type damage struct {
 	writes [][]byte // as far as they could be read
 }
 
-var origin = time.Now()
+var startTime = time.Now()
 
-func clock() time.Duration { return time.Since(origin) }
+func clock() time.Duration { return time.Since(startTime) }
 
 func random() uint64 {
 	var b [8]byte
@@ -136,8 +143,9 @@ func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 		if d.laptops[prefix] {
 			return ErrLocked
 		}
-		if ids, err = db.list(prefix); err == nil {
-			err = errors.Join(d.adopt(db, ids), db.size(len(d.laptops)+1))
+		ids, err = db.list(prefix)
+		if err == nil {
+			err = errors.Join(d.foldTailsOf(db, ids), db.resize(len(d.laptops)+1))
 		}
 		if err == nil {
 			images, err = db.countImages(prefix)
@@ -154,17 +162,21 @@ func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.ctx, l.stop = context.WithCancel(context.Background())
-	if l.replica = replica.NewLaptop(len(l.servers), o.Token, random); o.InOrder {
+	l.replica = replica.NewLaptop(len(l.servers), o.Token, random)
+	if o.InOrder {
 		l.replica.InOrder()
 	}
-	l.turns.L = &l.mu
+	l.taskChanged.L = &l.mu
 	l.replica.UseTasks()
 	l.replica.SetOffline(o.Offline, clock())
 	l.timer = time.AfterFunc(time.Hour, func() { l.do(func() { l.timerAt = 0 }) })
 	for _, name := range slices.Sorted(maps.Keys(ids)) {
 		var writes [][]byte
-		var at place
-		err := d.use(func(db *db) (err error) { writes, at, err = db.read(ids[name]); return err })
+		var at logEnd
+		err := d.use(func(db *db) (err error) {
+			writes, at, err = db.read(ids[name])
+			return err
+		})
 		if err == nil {
 			_, err = l.open(name, writes, at)
 		}
@@ -178,18 +190,19 @@ func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 	for name, count := range images {
 		m := l.manuscripts[name]
 		if m == nil && l.damaged[name].err == nil && count.unsent > 0 { // the image was its first write
-			m, _ = l.open(name, nil, place{})
+			m, _ = l.open(name, nil, logEnd{})
 		}
 		if m != nil {
-			m.images.held, m.images.unsent = true, count.unsent
+			m.images.held = true
+			m.images.unsent = count.unsent
 		}
 	}
 	l.poll()
 	return l, nil
 }
 
-func (l *Laptop) open(name string, writes [][]byte, at place) (_ *Manuscript, err error) {
-	m := &Manuscript{laptop: l, name: name, log: log{saved: at}}
+func (l *Laptop) open(name string, writes [][]byte, at logEnd) (_ *Manuscript, err error) {
+	m := &Manuscript{laptop: l, name: name, log: manuscriptLog{saved: at}}
 	if l.options.Hooks != nil {
 		m.hooks = l.options.Hooks(name)
 	}
@@ -203,7 +216,8 @@ func (l *Laptop) open(name string, writes [][]byte, at place) (_ *Manuscript, er
 		return nil, err
 	}
 	m.doc = m.core.Doc()
-	if l.manuscripts[name] = m; m.hooks.inside.Opened != nil {
+	l.manuscripts[name] = m
+	if m.hooks.inside.Opened != nil {
 		m.hooks.inside.Opened(m.core)
 	}
 	return m, nil
@@ -225,7 +239,7 @@ func (l *Laptop) Manuscript(name string) (*Manuscript, error) {
 		return nil, l.damaged[name].err
 	}
 	defer l.poll()
-	return l.open(name, nil, place{})
+	return l.open(name, nil, logEnd{})
 }
 
 // Manuscripts returns the names of all that the laptop holds, damaged ones included, in order.
@@ -253,7 +267,7 @@ func (l *Laptop) Recover(name string) (*Manuscript, error) {
 		_, err := replica.Open(d.writes[:i+1], replica.Options{Random: random})
 		return err != nil
 	})
-	m, err := l.open(name, d.writes[:sound], place{})
+	m, err := l.open(name, d.writes[:sound], logEnd{})
 	if err == nil {
 		delete(l.damaged, name)
 		m.core.Rewrite()
@@ -272,13 +286,19 @@ type Copy struct {
 
 // Copies returns the copies that fallbacks have left, oldest first. They stay until they are deleted.
 func (l *Laptop) Copies() (copies []Copy, err error) {
-	err = l.disk.use(func(db *db) error { copies, err = db.copies(l.prefix); return err })
+	err = l.disk.use(func(db *db) error {
+		copies, err = db.copies(l.prefix)
+		return err
+	})
 	return copies, err
 }
 
 // DeleteCopy deletes a copy.
 func (l *Laptop) DeleteCopy(id int64) error {
-	return l.disk.use(func(db *db) error { l.disk.scrubSoon(); return db.deleteCopy(l.prefix, id) })
+	return l.disk.use(func(db *db) error {
+		l.disk.scrubSoon()
+		return db.deleteCopy(l.prefix, id)
+	})
 }
 
 // SetOffline stops or resumes all use of the network. Resuming tries a server at once.
@@ -290,7 +310,7 @@ func (l *Laptop) SetOffline(offline bool) {
 func (l *Laptop) SetToken(token string) {
 	l.do(func() {
 		for _, m := range l.manuscripts {
-			m.stale = m.refusal
+			m.staleRefusal = m.refusal
 		}
 		l.options.Token = token
 		l.replica.SetToken(token)
@@ -324,7 +344,10 @@ func (l *Laptop) Close() error {
 		m.changed()
 	}
 	l.mu.Unlock()
-	_ = l.disk.use(func(*db) error { delete(l.disk.laptops, l.prefix); return nil })
+	_ = l.disk.use(func(*db) error {
+		delete(l.disk.laptops, l.prefix)
+		return nil
+	})
 	if l.ownsDisk {
 		err = errors.Join(err, l.disk.Close())
 	}
@@ -340,25 +363,31 @@ func (l *Laptop) flush() (err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	done = make(chan error, len(l.manuscripts))
-	jobs, last := 0, map[*Manuscript]uint64{}
+	jobs := 0
+	lastWrite := map[*Manuscript]uint64{}
 	for _, m := range l.manuscripts {
 		if m.log.broken {
 			m.core.Rewrite()
 		}
 		w, ok := m.core.Flush()
-		if last[m] = w.Number - 1; ok {
-			w.Sync, last[m] = true, w.Number
-			l.disk.submit(job{m: m, write: w, done: done})
-			jobs++
+		if !ok {
+			lastWrite[m] = w.Number - 1
+			continue
 		}
+		lastWrite[m] = w.Number
+		w.Sync = true
+		l.disk.submit(job{m: m, write: w, done: done})
+		jobs++
 	}
 	for range jobs {
 		if e := <-done; e != nil {
 			err = e
 		}
 	}
-	for m, number := range last {
-		if m.diskErr = err; !m.log.broken {
+	for m, number := range lastWrite {
+		if m.log.broken {
+			m.diskErr = err
+		} else {
 			m.core.Durable(number)
 			m.diskErr = nil
 		}
@@ -403,7 +432,8 @@ func (l *Laptop) poll() {
 		}
 	}
 	if online := l.replica.Online(); online != l.online {
-		l.online, ready.Changed = online, slices.Collect(maps.Keys(l.manuscripts))
+		l.online = online
+		ready.Changed = slices.Collect(maps.Keys(l.manuscripts))
 	}
 	for _, name := range ready.Changed {
 		if m := l.manuscripts[name]; m != nil {

@@ -26,7 +26,11 @@ var (
 // syncURL returns the WebSocket address of a server.
 func syncURL(server string, secure bool) (string, error) {
 	if !strings.Contains(server, "://") {
-		server = map[bool]string{false: "ws://", true: "wss://"}[secure] + server
+		scheme := "ws://"
+		if secure {
+			scheme = "wss://"
+		}
+		server = scheme + server
 	}
 	u, err := url.Parse(server)
 	if err != nil {
@@ -36,7 +40,8 @@ func syncURL(server string, secure bool) (string, error) {
 	if u.Scheme != "ws" && u.Scheme != "wss" || u.Host == "" {
 		return "", fmt.Errorf("%q is not a server's address", server)
 	}
-	if u.Fragment = ""; !strings.HasSuffix(u.Path, "/v1/sync") {
+	u.Fragment = ""
+	if !strings.HasSuffix(u.Path, "/v1/sync") {
 		u = u.JoinPath("/v1/sync")
 	}
 	return u.String(), nil
@@ -52,21 +57,23 @@ type link struct {
 
 func (l *Laptop) dial(server int) {
 	ctx, cancel := context.WithCancel(context.Background())
-	l.link, l.server = &link{cancel: cancel}, l.servers[server]
+	l.link = &link{cancel: cancel}
+	l.server = l.servers[server]
 	go l.connect(ctx, l.link, l.servers[server])
 }
 
 func (l *Laptop) hangup() {
 	if k := l.link; k != nil {
 		l.link = nil
-		if k.cancel(); k.conn != nil {
+		k.cancel()
+		if k.conn != nil {
 			go k.conn.Close() // with TLS it may wait for the peer
 		}
 	}
 }
 
-// on runs f, unless the laptop has given the link up, and reports whether it still has it.
-func (l *Laptop) on(k *link, f func(now time.Duration)) bool {
+// ifCurrent runs f, unless the laptop has given the link up, and reports whether it still has it.
+func (l *Laptop) ifCurrent(k *link, f func(now time.Duration)) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.link == k {
@@ -76,8 +83,8 @@ func (l *Laptop) on(k *link, f func(now time.Duration)) bool {
 	return l.link == k
 }
 
-func (l *Laptop) broke(k *link, err error) {
-	l.on(k, func(now time.Duration) {
+func (l *Laptop) linkBroke(k *link, err error) {
+	l.ifCurrent(k, func(now time.Duration) {
 		l.hangup()
 		l.linkErr = err
 		l.replica.Disconnected(now)
@@ -94,11 +101,16 @@ func (l *Laptop) connect(ctx context.Context, k *link, address string) {
 		if response != nil {
 			err = fmt.Errorf("%s answered %s", address, response.Status)
 		}
-		l.broke(k, err)
+		l.linkBroke(k, err)
 		return
 	}
 	conn.SetReadLimit(maxMessage)
-	if l.on(k, func(now time.Duration) { k.conn, l.linkErr = conn, nil; l.replica.Connected(now) }) {
+	current := l.ifCurrent(k, func(now time.Duration) {
+		k.conn = conn
+		l.linkErr = nil
+		l.replica.Connected(now)
+	})
+	if current {
 		go l.receive(k) // on a fresh stack, since dialing grew this one
 	} else {
 		conn.Close()
@@ -109,14 +121,15 @@ func (l *Laptop) receive(k *link) {
 	for ours := true; ours; {
 		_, r, err := k.conn.NextReader()
 		buf := readBuffers.Get().(*bytes.Buffer)
-		if buf.Reset(); err == nil {
+		buf.Reset()
+		if err == nil {
 			_, err = buf.ReadFrom(r)
 		}
 		if err != nil {
-			l.broke(k, err)
+			l.linkBroke(k, err)
 			return
 		}
-		ours = l.on(k, func(now time.Duration) { l.replica.Receive(buf.Bytes(), now) })
+		ours = l.ifCurrent(k, func(now time.Duration) { l.replica.Receive(buf.Bytes(), now) })
 		readBuffers.Put(buf)
 	}
 }
@@ -126,7 +139,8 @@ func (l *Laptop) send(k *link) {
 	for {
 		l.mu.Lock()
 		queue := k.queue
-		k.queue, k.sending = nil, len(queue) > 0
+		k.queue = nil
+		k.sending = len(queue) > 0
 		l.mu.Unlock()
 		if len(queue) == 0 {
 			return

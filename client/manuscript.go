@@ -23,58 +23,61 @@ type Manuscript struct {
 	laptop *Laptop
 	name   string
 	hooks  Hooks
-	log    log // the disk's
+	log    manuscriptLog // guarded by the Disk; the laptop's lock guards the rest
 
-	core      *replica.Manuscript
-	doc       *text.Doc // the core's
-	diskErr   error
-	failedAt  uint64            // the last write that failed
-	writtenAt uint64            // the last that was synced
-	refusal   *protocol.Refusal // at the last change of status
-	stale     *protocol.Refusal // one that was for an earlier token
-	change    chan struct{}     // closed at the next change of status, if anybody waits
-	gone      chan error        // once it has been left: the outcome of deleting it
+	core *replica.Manuscript
+	doc  *text.Doc // the core's
+
+	diskErr   error  // see Status.DiskError; a later write that succeeds clears it
+	failedAt  uint64 // the number of the last write that failed
+	writtenAt uint64 // that of the last that was synced
+
+	refusal      *protocol.Refusal // at the last change of status
+	staleRefusal *protocol.Refusal // one that was for an earlier token, and so ends no wait
+	change       chan struct{}     // closed at the next change of status; nil if nobody waits
+	removed      chan error        // nil until it has been left; then holds the outcome of deleting it from the disk
 
 	images imageState
 	task   taskState
 
-	watchers []*func(delta.Delta)
-	undo     delta.Undo
-	own      bool // the change under way is one that undo knows of
-	edited   time.Duration
+	watchers  []*func(delta.Delta)
+	undo      delta.Undo
+	ownChange bool          // the change under way is this laptop's, so undo is not rebased over it
+	editedAt  time.Duration // when undo last recorded an edit
 }
 
 // Name returns the manuscript's name.
 func (m *Manuscript) Name() string { return m.name }
 
 // Status returns where the manuscript's work is.
-func (m *Manuscript) Status() Status { return get(m, m.status) }
+func (m *Manuscript) Status() Status { return locked(m, m.status) }
 
-func get[T any](m *Manuscript, f func() T) T {
+// locked calls f with the laptop's lock, once no task is using the manuscript.
+func locked[T any](m *Manuscript, f func() T) T {
 	m.lock()
 	defer m.laptop.mu.Unlock()
 	return f()
 }
 
 // Len returns the number of characters.
-func (m *Manuscript) Len() int { return get(m, m.doc.Len) }
+func (m *Manuscript) Len() int { return locked(m, m.doc.Len) }
 
 // Text returns the text without its formatting.
-func (m *Manuscript) Text() string { return get(m, m.doc.Text) }
+func (m *Manuscript) Text() string { return locked(m, m.doc.Text) }
 
 // Delta returns the text with its formatting.
-func (m *Manuscript) Delta() delta.Delta { return get(m, m.doc.Delta) }
+func (m *Manuscript) Delta() delta.Delta { return locked(m, m.doc.Delta) }
 
 // Marks lists each mark once, with the stretch that it covers. Unlike Delta, it stays small however the marks overlap,
 // and [Options.MarkLimit] does not apply.
-func (m *Manuscript) Marks() []text.Marked { return get(m, m.doc.Marks) }
+func (m *Manuscript) Marks() []text.Marked { return locked(m, m.doc.Marks) }
 
 // do calls f with the state machine, while nothing else can change it, and then stores and sends what f did.
 func (m *Manuscript) do(f func(*replica.Manuscript) error) error {
 	l := m.laptop
 	m.lock()
 	defer l.mu.Unlock()
-	if l.closed || m.gone != nil {
+	if l.closed || m.removed != nil {
 		return ErrClosed
 	}
 	err := f(m.core)
@@ -85,17 +88,19 @@ func (m *Manuscript) do(f func(*replica.Manuscript) error) error {
 
 // Insert types s before a position. It takes the formatting of where it lands.
 func (m *Manuscript) Insert(at int, s string) error {
-	return m.edit(new(delta.Builder).Retain(max(at, 0), nil).Insert(s, nil).Delta(), func() ([]text.Edit, error) { return m.core.Insert(at, s) })
+	patch := new(delta.Builder).Retain(at, nil).Insert(s, nil).Delta()
+	return m.edit(patch, func() ([]text.Edit, error) { return m.core.Insert(at, s) })
 }
 
 // Delete deletes n characters.
 func (m *Manuscript) Delete(at, n int) error {
-	return m.edit(new(delta.Builder).Retain(max(at, 0), nil).Delete(max(n, 0)).Delta(), func() ([]text.Edit, error) { return m.core.Delete(at, n) })
+	patch := new(delta.Builder).Retain(at, nil).Delete(n).Delta()
+	return m.edit(patch, func() ([]text.Edit, error) { return m.core.Delete(at, n) })
 }
 
 // Mark sets an attribute on n characters, or removes it if its Value is empty.
 func (m *Manuscript) Mark(at, n int, a delta.Attribute) error {
-	patch := new(delta.Builder).Retain(max(at, 0), nil).Retain(max(n, 0), delta.Attributes{a}).Delta()
+	patch := new(delta.Builder).Retain(at, nil).Retain(n, delta.Attributes{a}).Delta()
 	return m.edit(patch, func() ([]text.Edit, error) { return m.core.Mark(at, n, a) })
 }
 
@@ -126,24 +131,26 @@ func (m *Manuscript) undoable(patch delta.Delta, apply func() ([]text.Edit, erro
 		m.undo = delta.Undo{} // it could bring back only some of the marks
 	} else if made {
 		now := clock()
-		m.undo.Record(inverse, now-m.edited < undoGroup)
-		m.edited = now
+		m.undo.Record(inverse, now-m.editedAt < undoGroup)
+		m.editedAt = now
 	}
 	return err
 }
 
+// asOwn calls apply as a change of this laptop's own, and reports whether it made any edit.
 func (m *Manuscript) asOwn(apply func() ([]text.Edit, error)) (made bool, err error) {
 	if len(m.watchers) == 0 { // undo has to follow the text, but need not know every mark
 		m.core.Doc().WatchLimited(text.UsualMarkLimit, m.patched)
 	}
-	m.own = true
+	m.ownChange = true
 	edits, err := apply()
-	m.own = false
+	m.ownChange = false
 	return len(edits) > 0, err
 }
 
+// patched is the text's watcher. It gets every change, local or remote.
 func (m *Manuscript) patched(patch delta.Delta) {
-	if !m.own {
+	if !m.ownChange {
 		m.undo.Rebase(patch)
 	} else if blocks.Images(patch) != nil {
 		m.imagesDue()
@@ -156,20 +163,24 @@ func (m *Manuscript) patched(patch delta.Delta) {
 }
 
 // Undo takes back this laptop's last burst of edits, and nobody else's. It reports whether there was one.
-func (m *Manuscript) Undo() (bool, error) { return m.step(m.undo.Undo) }
+func (m *Manuscript) Undo() (bool, error) { return m.undoOrRedo(m.undo.Undo) }
 
 // Redo makes again what Undo last took back.
-func (m *Manuscript) Redo() (bool, error) { return m.step(m.undo.Redo) }
+func (m *Manuscript) Redo() (bool, error) { return m.undoOrRedo(m.undo.Redo) }
 
-func (m *Manuscript) step(take func(delta.Source) delta.Delta) (done bool, err error) {
+// undoOrRedo applies the patch that take returns, if there is one.
+func (m *Manuscript) undoOrRedo(take func(delta.Source) delta.Delta) (done bool, err error) {
 	err = m.do(func(c *replica.Manuscript) error {
 		before := c.Doc().Exact()
 		patch := take(before)
-		if done = patch != nil; !done {
+		done = patch != nil
+		if !done {
 			return nil
 		}
-		if _, err = m.asOwn(func() ([]text.Edit, error) { return c.Edit(patch) }); err != nil {
-			done, m.undo = false, delta.Undo{} // its steps no longer fit the text
+		_, err = m.asOwn(func() ([]text.Edit, error) { return c.Edit(patch) })
+		if err != nil {
+			done = false
+			m.undo = delta.Undo{} // its steps no longer fit the text
 		} else if before.GaveUp() {
 			m.undo = delta.Undo{}
 		}
@@ -201,21 +212,29 @@ type Cursor struct {
 
 // Cursor returns a cursor at a position. Close it when done.
 func (m *Manuscript) Cursor(pos int, side text.Side) Cursor {
-	return get(m, func() Cursor { return Cursor{m, m.core.Doc().Cursor(pos, side)} })
+	return locked(m, func() Cursor { return Cursor{m, m.core.Doc().Cursor(pos, side)} })
 }
 
 // Pos returns where the cursor is now.
-func (c Cursor) Pos() int { return get(c.m, c.c.Pos) }
+func (c Cursor) Pos() int { return locked(c.m, c.c.Pos) }
 
 // Move puts the cursor at a position.
-func (c Cursor) Move(pos int) { get(c.m, func() any { c.c.Move(pos); return nil }) }
+func (c Cursor) Move(pos int) {
+	c.m.lock()
+	defer c.m.laptop.mu.Unlock()
+	c.c.Move(pos)
+}
 
 // Close detaches the cursor.
-func (c Cursor) Close() { get(c.m, func() any { c.c.Close(); return nil }) }
+func (c Cursor) Close() {
+	c.m.lock()
+	defer c.m.laptop.mu.Unlock()
+	c.c.Close()
+}
 
 // Anchor names a position so that a co-editor can Locate it.
 func (m *Manuscript) Anchor(pos int) text.Anchor {
-	return get(m, func() text.Anchor { return m.core.Doc().Anchor(pos) })
+	return locked(m, func() text.Anchor { return m.core.Doc().Anchor(pos) })
 }
 
 // Locate returns where a co-editor's anchor is, if this laptop can tell.
@@ -230,7 +249,10 @@ func (m *Manuscript) Announce(data []byte) error {
 	if len(data) > protocol.MaxPresence {
 		return fmt.Errorf("an announcement may have at most %d bytes", protocol.MaxPresence)
 	}
-	return m.do(func(*replica.Manuscript) error { m.laptop.replica.Announce(m.name, slices.Clone(data)); return nil })
+	return m.do(func(*replica.Manuscript) error {
+		m.laptop.replica.Announce(m.name, slices.Clone(data))
+		return nil
+	})
 }
 
 // WaitAcknowledged waits until every edit made so far is on the laptop's disk. It fails if the disk does.
@@ -256,23 +278,31 @@ func (m *Manuscript) WaitSynced(ctx context.Context) error {
 
 // KeepOffline makes the laptop's pin permanent, as an edit would; see [Options.PinExpiry].
 func (m *Manuscript) KeepOffline() error {
-	return m.do(func(c *replica.Manuscript) error { c.KeepOffline(); return nil })
+	return m.do(func(c *replica.Manuscript) error {
+		c.KeepOffline()
+		return nil
+	})
 }
 
 // Leave waits until every edit is saved, tells the service to keep nothing more for this laptop's sake, and deletes
 // the manuscript from the disk. If ctx ends first it goes on all the same, even after a restart.
 func (m *Manuscript) Leave(ctx context.Context) error {
-	if err := m.do(func(c *replica.Manuscript) error { c.Leave(); return nil }); err != nil {
+	err := m.do(func(c *replica.Manuscript) error {
+		c.Leave()
+		return nil
+	})
+	if err != nil {
 		return err
 	}
-	if err := m.wait(ctx, true, func(Status) bool { return m.gone != nil }); err != nil {
+	if err := m.wait(ctx, true, func(Status) bool { return m.removed != nil }); err != nil {
 		return err
 	}
-	err := <-m.gone
-	m.gone <- err
+	err = <-m.removed
+	m.removed <- err // for any other caller that waits
 	return err
 }
 
+// wait waits until done is true of the status, or something stands in the way. Refusals do only if it needs the network.
 func (m *Manuscript) wait(ctx context.Context, network bool, done func(Status) bool) error {
 	l := m.laptop
 	l.mu.Lock()
@@ -285,7 +315,7 @@ func (m *Manuscript) wait(ctx context.Context, network bool, done func(Status) b
 			return nil
 		case s.DiskError != nil:
 			return s.DiskError
-		case l.closed || m.gone != nil:
+		case l.closed || m.removed != nil:
 			return ErrClosed
 		case network && s.Refusal != nil && !m.retrying(m.core.Status().Refusal):
 			return s.Refusal
@@ -311,23 +341,23 @@ func (m *Manuscript) wait(ctx context.Context, network bool, done func(Status) b
 
 // retrying reports whether a refusal was for a token that has been, or is about to be, replaced.
 func (m *Manuscript) retrying(r *protocol.Refusal) bool {
-	return r == m.stale || m.laptop.options.Renew != nil && r.Code == protocol.Expired
+	return r == m.staleRefusal || m.laptop.options.Renew != nil && r.Code == protocol.Expired
 }
 
 // changed tells all who want to know that the status has changed.
 func (m *Manuscript) changed() {
 	if m.task.running {
-		m.task.statusIsNews = true
+		m.task.statusChanged = true
 		return
 	}
 	l, s := m.laptop, m.status()
 	m.refusal = m.core.Status().Refusal
 	m.checkImages(s)
-	if s.Left && s.UnsentImages == 0 && m.gone == nil && !l.closed {
+	if s.Left && s.UnsentImages == 0 && m.removed == nil && !l.closed {
 		l.replica.Close(m.name)
 		delete(l.manuscripts, m.name)
-		m.gone = make(chan error, 1)
-		l.disk.submit(job{m: m, remove: true, done: m.gone})
+		m.removed = make(chan error, 1)
+		l.disk.submit(job{m: m, remove: true, done: m.removed})
 		go l.do(func() {}) // to close its channel
 	}
 	if m.change != nil {
@@ -339,15 +369,16 @@ func (m *Manuscript) changed() {
 	}
 }
 
-// cutters are the turns at the work of a cut. Nothing waits for that, so it leaves most cores to keystrokes.
-var cutters = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
+// cutSlots bounds how many cuts are worked on at once. Nothing waits for that work, so most cores are left to keystrokes.
+var cutSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
 
+// cutting does the work of a cut in the background.
 func (m *Manuscript) cutting(cut *text.Cut) {
 	go func() {
 		select {
-		case cutters <- struct{}{}:
+		case cutSlots <- struct{}{}:
 			cut.Work()
-			<-cutters
+			<-cutSlots
 			m.laptop.do(func() { m.laptop.replica.Touch(m.name) })
 		case <-m.laptop.ctx.Done():
 		}
@@ -359,9 +390,10 @@ func (m *Manuscript) written(number uint64, err error) {
 	l := m.laptop
 	l.do(func() {
 		switch {
-		case m.gone != nil:
+		case m.removed != nil:
 		case err != nil && number > m.writtenAt:
-			m.diskErr, m.failedAt = err, max(m.failedAt, number)
+			m.diskErr = err
+			m.failedAt = max(m.failedAt, number)
 			l.replica.WriteFailed(m.name, clock())
 			m.changed()
 		case err == nil:

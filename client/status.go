@@ -70,10 +70,21 @@ type Status struct {
 func (m *Manuscript) status() Status {
 	s := m.core.Status()
 	return Status{
-		Made: s.Made, Acknowledged: s.Acknowledged, Saved: s.Saved, Unsaved: s.Unsaved, UnsentImages: m.images.unsent,
-		Online: m.laptop.online, Following: s.Following, Settled: s.Settled && m.images.unsent == 0, Left: s.Left, PinExpires: s.PinExpires,
-		CommentOnly: s.CommentOnly,
-		Refusal:     refusalOf(s.Refusal), LinkError: m.laptop.linkErr, DiskError: m.diskErr, ImageError: m.images.err,
+		Made:         s.Made,
+		Acknowledged: s.Acknowledged,
+		Saved:        s.Saved,
+		Unsaved:      s.Unsaved,
+		UnsentImages: m.images.unsent,
+		Online:       m.laptop.online,
+		Following:    s.Following,
+		Settled:      s.Settled && m.images.unsent == 0,
+		Left:         s.Left,
+		PinExpires:   s.PinExpires,
+		CommentOnly:  s.CommentOnly,
+		Refusal:      refusalOf(s.Refusal),
+		LinkError:    m.laptop.linkErr,
+		DiskError:    m.diskErr,
+		ImageError:   m.images.err,
 	}
 }
 

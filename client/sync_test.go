@@ -93,7 +93,7 @@ func TestDiskShrinksAfterACutAndAfterLeaving(t *testing.T) {
 	check(t, m.Delete(0, m.Len()-10), m.WaitSynced(s.Ctx))
 	s.Do(200, s.Admin, "POST", "manuscripts/doc/cut", "")
 	s.Eventually("the laptop has tidied up", func() (tidy bool) {
-		check(t, inside.Do(m, func(c *replica.Manuscript) error { tidy = c.Doc().Cut() > 0 && !c.Untidy(); return nil }))
+		check(t, inside.Do(m, func(c *replica.Manuscript) error { tidy = c.Doc().Cut() > 0 && !c.NeedsResnapshot(); return nil }))
 		return tidy
 	})
 	if check(t, l.Close()); len(file()) > 20_000 || bytes.Contains(file(), []byte("A secret")) {

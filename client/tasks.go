@@ -10,11 +10,11 @@ import (
 // A laptop has one lock, which is held only for quick work. A manuscript's slow work, such as catching up or applying a
 // long delivery, is a task that runs without it. Only calls on that one manuscript wait meanwhile.
 
-// taskState is a manuscript's part in that. The laptop's lock guards it.
+// taskState says whether a manuscript has a task. The laptop's lock guards it.
 type taskState struct {
-	running      bool // a task is using the manuscript; only that task changes this
-	callers      int  // that wait for it to end; they go before the next
-	statusIsNews bool // changed was called meanwhile
+	running       bool // a task is using the manuscript; only that task changes this
+	callers       int  // how many calls wait for it to end; they go before the next task
+	statusChanged bool // changed was called meanwhile, and must be again when it ends
 }
 
 // lock takes the laptop's lock, once no task is using the manuscript.
@@ -30,30 +30,31 @@ func (m *Manuscript) awaitTask() {
 	}
 	m.task.callers++
 	for m.task.running {
-		m.laptop.turns.Wait()
+		m.laptop.taskChanged.Wait()
 	}
 	m.task.callers--
-	m.laptop.turns.Broadcast()
+	m.laptop.taskChanged.Broadcast()
 }
 
+// run runs a task, without the laptop's lock.
 func (m *Manuscript) run(task replica.Task) {
 	l := m.laptop
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for m.task.callers > 0 {
-		l.turns.Wait()
+		l.taskChanged.Wait()
 	}
-	if !l.closed && m.gone == nil {
+	if !l.closed && m.removed == nil {
 		m.task.running = true
 		l.mu.Unlock()
 		task.Run()
 		l.mu.Lock()
 		m.task.running = false
-		l.turns.Broadcast()
+		l.taskChanged.Broadcast()
 	}
 	l.replica.Finish(task)
-	if m.task.statusIsNews {
-		m.task.statusIsNews = false
+	if m.task.statusChanged {
+		m.task.statusChanged = false
 		m.changed()
 	}
 	if !l.closed {
@@ -61,7 +62,7 @@ func (m *Manuscript) run(task replica.Task) {
 	}
 }
 
-// callback runs one of the application's, which are promised the laptop's lock. A task does not hold that.
+// callback calls one of the application's functions with the laptop's lock, which a task has to take first.
 func (m *Manuscript) callback(f func()) {
 	if m.task.running {
 		m.laptop.mu.Lock()

@@ -6,10 +6,12 @@ import (
 	"github.com/stetsync/stet/internal/timeslice"
 )
 
-// Compose returns the one delta that does a and then b. If a is a document, so is the result, provided that b fits it.
+// Compose returns the one delta that does a and then b. So Compose(doc, patch) applies a patch, which must fit the
+// document, and returns the new document.
 func Compose(a, b Delta) Delta {
 	timeslice.Check()
-	x, y := iterator{rest: a}, iterator{rest: b}
+	x := iterator{rest: a}
+	y := iterator{rest: b}
 	var out Builder
 	for x.more() || y.more() {
 		p, m := x.peek()
@@ -21,7 +23,8 @@ func Compose(a, b Delta) Delta {
 			out.Push(x.take(m))
 		default:
 			n = min(m, n)
-			p, q = x.take(n), y.take(n)
+			p = x.take(n)
+			q = y.take(n)
 			switch {
 			case q.Delete > 0:
 				out.Delete(p.Retain)
@@ -38,7 +41,8 @@ func Compose(a, b Delta) Delta {
 // Transform takes two patches to the same document and returns b as it applies after a. If aWins, a's text comes first
 // where both insert, and a's value stands where both set a mark.
 func Transform(a, b Delta, aWins bool) Delta {
-	x, y := iterator{rest: a}, iterator{rest: b}
+	x := iterator{rest: a}
+	y := iterator{rest: b}
 	var out Builder
 	for y.more() {
 		p, m := x.peek()
@@ -51,7 +55,8 @@ func Transform(a, b Delta, aWins bool) Delta {
 			out.Push(y.take(n))
 		default:
 			n = min(m, n)
-			p, q = x.take(n), y.take(n)
+			p = x.take(n)
+			q = y.take(n)
 			if aWins {
 				q.Attributes = q.Attributes.without(p.Attributes)
 			}

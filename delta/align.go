@@ -22,8 +22,8 @@ func addMatch(ms []match, m match) []match {
 // A gap is a stretch that differs: a[a0:a1] became b[b0:b1].
 type gap struct{ a0, a1, b0, b1 int }
 
-// around calls f with each match and the gap before it, and at last with an empty match at the end of all.
-func around(all gap, ms []match, f func(gap, match)) {
+// eachGapAndMatch calls f with each match and the gap before it, and at last with an empty match at the end of all.
+func eachGapAndMatch(all gap, ms []match, f func(gap, match)) {
 	a, b := all.a0, all.b0
 	for _, m := range append(slices.Clip(ms), match{all.a1, all.b1, 0}) {
 		f(gap{a, m.a, b, m.b}, m)
@@ -31,8 +31,8 @@ func around(all gap, ms []match, f func(gap, match)) {
 	}
 }
 
-// ends returns how many items a and b share at their start, and how many more at their end.
-func ends(a, b []int32) (head, tail int) {
+// commonEnds returns how many items a and b share at their start, and how many more at their end.
+func commonEnds(a, b []int32) (head, tail int) {
 	n := min(len(a), len(b))
 	for head < n && a[head] == b[head] {
 		head++
@@ -51,11 +51,11 @@ const (
 // align appends the matches of a and b within g. Where they differ in few places it finds a shortest diff. Otherwise it
 // splits them at passages that occur once in each, so that its time is bounded; what is left counts as replaced.
 func align(ms []match, a, b []int32, g gap, depth int) []match {
-	head, tail := ends(a[g.a0:g.a1], b[g.b0:g.b1])
+	head, tail := commonEnds(a[g.a0:g.a1], b[g.b0:g.b1])
 	ms = addMatch(ms, match{g.a0, g.b0, head})
 	g = gap{g.a0 + head, g.a1 - tail, g.b0 + head, g.b1 - tail}
 	if x, y := a[g.a0:g.a1], b[g.b0:g.b1]; len(x) > 0 && len(y) > 0 {
-		found, exact := shortest(x, y)
+		found, exact := myers(x, y)
 		for _, k := range [...]int{32, 8, 2, 1} {
 			if !exact && found == nil && depth < maxDepth {
 				found = anchors(x, y, k)
@@ -65,7 +65,7 @@ func align(ms []match, a, b []int32, g gap, depth int) []match {
 			found[i].a += g.a0
 			found[i].b += g.b0
 		}
-		around(g, found, func(between gap, m match) {
+		eachGapAndMatch(g, found, func(between gap, m match) {
 			if !exact && found != nil {
 				ms = align(ms, a, b, between, depth+1)
 			}
@@ -75,8 +75,8 @@ func align(ms []match, a, b []int32, g gap, depth int) []match {
 	return addMatch(ms, match{g.a1, g.b1, tail})
 }
 
-// shortest is Myers's algorithm. It gives up beyond maxDistance.
-func shortest(a, b []int32) (ms []match, ok bool) {
+// myers finds a shortest diff by Myers's algorithm. It gives up beyond maxDistance.
+func myers(a, b []int32) (ms []match, ok bool) {
 	if max(len(a)-len(b), len(b)-len(a)) > maxDistance {
 		return nil, false
 	}
@@ -138,7 +138,8 @@ func anchors(a, b []int32, k int) (ms []match) {
 		}
 		return at
 	}
-	inA, inB := index(a), index(b)
+	inA := index(a)
+	inB := index(b)
 	for i := 0; i+k <= len(a); i++ {
 		h := hash(a[i : i+k])
 		if j, ok := inB[h]; ok && j >= 0 && inA[h] >= 0 && slices.Equal(a[i:i+k], b[j:int(j)+k]) {
@@ -157,7 +158,8 @@ func longestChain(all []match) (ms []match) {
 	var tails []int // tails[n] is the match that ends the best chain of length n+1
 	for i, m := range all {
 		n := sort.Search(len(tails), func(n int) bool { return all[tails[n]].b >= m.b })
-		if before[i] = -1; n > 0 {
+		before[i] = -1
+		if n > 0 {
 			before[i] = tails[n-1]
 		}
 		if n == len(tails) {

@@ -1,4 +1,12 @@
 // Package delta describes formatted text, and changes to it, as Quill Deltas. Lengths count Unicode code points.
+//
+// A [Delta] is a list of ops. A document only inserts, and a patch walks through a document from its start:
+//
+//	[{"insert":"Hello "},{"insert":"world","attributes":{"bold":true}}]    a document
+//	[{"retain":6},{"insert":"there"},{"delete":5}]                         a patch, which makes it "Hello there"
+//
+// Make one with a [Builder], or unmarshal it from JSON. [Compose] applies a patch, [Diff] finds one, [Invert] reverses
+// one, and [Transform] moves one past another. [Undo] uses those to take back one writer's own edits.
 package delta
 
 // A Delta is a document, if it only inserts, or else a patch to one.

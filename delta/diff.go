@@ -8,21 +8,23 @@ import (
 // Diff returns a patch that turns the document a into b, formatting included. It compares words and then the letters of
 // those that differ. The patch is small rather than the smallest, and takes close to linear time to find.
 func Diff(a, b Delta) Delta {
-	x, y := flatten(a), flatten(b)
+	x := flatten(a)
+	y := flatten(b)
 	return patchFor(x, y, refine(x.text, y.text, matchWords(x.text, y.text)))
 }
 
 // DiffWords is Diff that replaces words whole. Use it for a patch that will be merged with other people's edits:
 // where Diff makes "Vote" of "Vase" by keeping the V, somebody who deletes "Vase" meanwhile leaves only "ot".
 func DiffWords(a, b Delta) Delta {
-	x, y := flatten(a), flatten(b)
+	x := flatten(a)
+	y := flatten(b)
 	return patchFor(x, y, matchWords(x.text, y.text))
 }
 
 // patchFor returns the patch from x to y that keeps the matches.
-func patchFor(x, y flat, matches []match) Delta {
+func patchFor(x, y runeDoc, matches []match) Delta {
 	var out Builder
-	around(gap{0, len(x.text), 0, len(y.text)}, matches, func(g gap, m match) {
+	eachGapAndMatch(gap{0, len(x.text), 0, len(y.text)}, matches, func(g gap, m match) {
 		y.slice(g.b0, g.b1).insert(&out)
 		out.Delete(g.a1 - g.a0)
 		for i := range m.n {
@@ -32,26 +34,27 @@ func patchFor(x, y flat, matches []match) Delta {
 	return out.Delta()
 }
 
-// A flat is a document with a format for each character.
-type flat struct {
+// A runeDoc is a document as characters, with a format for each.
+type runeDoc struct {
 	text   []rune
 	format []*Attributes
 }
 
-func flatten(d Delta) flat {
+func flatten(d Delta) runeDoc {
 	n := d.Len()
-	f := flat{make([]rune, 0, n), make([]*Attributes, 0, n)}
+	f := runeDoc{make([]rune, 0, n), make([]*Attributes, 0, n)}
 	for i := range d {
 		for _, r := range d[i].Insert {
-			f.text, f.format = append(f.text, r), append(f.format, &d[i].Attributes)
+			f.text = append(f.text, r)
+			f.format = append(f.format, &d[i].Attributes)
 		}
 	}
 	return f
 }
 
-func (f flat) slice(from, to int) flat { return flat{f.text[from:to], f.format[from:to]} }
+func (f runeDoc) slice(from, to int) runeDoc { return runeDoc{f.text[from:to], f.format[from:to]} }
 
-func (f flat) insert(out *Builder) {
+func (f runeDoc) insert(out *Builder) {
 	for i, j := 0, 0; i < len(f.text); i = j {
 		for j < len(f.text) && f.format[j] == f.format[i] {
 			j++
@@ -81,12 +84,14 @@ func matchWords(a, b []rune) []match {
 			id := s[i]
 			if j > i+1 {
 				w := string(s[i:j])
-				if id = ids[w]; id == 0 {
+				id = ids[w]
+				if id == 0 {
 					id = -1 - int32(len(ids))
 					ids[w] = id
 				}
 			}
-			words, starts = append(words, id), append(starts, i)
+			words = append(words, id)
+			starts = append(starts, i)
 		}
 		return words, append(starts, len(s))
 	}
@@ -101,11 +106,11 @@ func matchWords(a, b []rune) []match {
 			pairs = append(pairs, match{atX[m.a+i], atY[m.b+i], 1})
 		}
 	}
-	around(gap{0, len(x), 0, len(y)}, pairs, func(g gap, m match) {
-		head, tail := ends(x[g.a0:g.a1], y[g.b0:g.b1])
+	eachGapAndMatch(gap{0, len(x), 0, len(y)}, pairs, func(g gap, m match) {
+		head, tail := commonEnds(x[g.a0:g.a1], y[g.b0:g.b1])
 		ms = addMatch(addMatch(ms, match{g.a0, g.b0, head}), match{m.a - tail, m.b - tail, tail + m.n})
 	})
-	ms = tidy(x, y, ms)
+	ms = slideGaps(x, y, ms)
 	for i, m := range ms {
 		ms[i] = match{xs[m.a], ys[m.b], xs[m.a+m.n] - xs[m.a]}
 	}
@@ -116,78 +121,112 @@ func matchWords(a, b []rune) []match {
 func dropSpaces(words []int32) (solid []int32, at []int) {
 	for i, w := range words {
 		if w != ' ' {
-			solid, at = append(solid, w), append(at, i)
+			solid = append(solid, w)
+			at = append(at, i)
 		}
 	}
 	return solid, at
 }
 
-// tidy slides each pure insertion or deletion through the places where it reads the same. It joins it to a neighbour if
-// it can, and else leaves it at the most natural break, so that like changes are found in like places.
-func tidy(a, b []int32, ms []match) []match {
-	var gaps []gap
-	// side returns the part of a or b that a pure gap covers; for any other gap, nothing.
-	side := func(g gap) (s []int32, from, to int) {
-		switch {
-		case g.a0 == g.a1:
-			return b, g.b0, g.b1
-		case g.b0 == g.b1:
-			return a, g.a0, g.a1
+// slideGaps moves each pure insertion or deletion through the places where it reads the same. It joins it to a neighbour
+// if it can, and otherwise leaves it at the most natural break, so that like changes are found in like places.
+//
+// From "The cat. The end." to "The cat. The dog. The end.", inserting "dog. The " is as short as inserting "The dog. ".
+// The second starts a sentence, and is chosen.
+func slideGaps(a, b []int32, ms []match) []match {
+	s := slider{a, b}
+	gaps := s.joinedGaps(ms)
+	var out []match
+	var previous gap
+	for i, g := range gaps {
+		nextStart := len(a)
+		if i+1 < len(gaps) {
+			nextStart = gaps[i+1].a0
 		}
-		return nil, 0, 0
+		g = s.atBestBreak(g, g.a0-previous.a1, nextStart-g.a1)
+		out = addMatch(out, match{previous.a1, previous.b1, g.a0 - previous.a1})
+		previous = g
 	}
-	left := func(g gap, room int) (n int) {
-		for s, i, j := side(g); s != nil && n < room && s[i-n-1] == s[j-n-1]; {
-			n++
-		}
-		return n
+	return addMatch(out, match{previous.a1, previous.b1, len(a) - previous.a1})
+}
+
+// A slider moves gaps along two texts.
+type slider struct{ a, b []int32 }
+
+// side returns the text that a pure insertion or deletion is in, and its bounds there. For any other gap it returns nil.
+func (s slider) side(g gap) (text []int32, from, to int) {
+	switch {
+	case g.a0 == g.a1:
+		return s.b, g.b0, g.b1
+	case g.b0 == g.b1:
+		return s.a, g.a0, g.a1
 	}
-	right := func(g gap, room int) (n int) {
-		for s, i, j := side(g); s != nil && n < room && s[i+n] == s[j+n]; {
-			n++
-		}
-		return n
+	return nil, 0, 0
+}
+
+// slackLeft returns how far a gap can move to the left and read the same, up to room.
+func (s slider) slackLeft(g gap, room int) (n int) {
+	text, from, to := s.side(g)
+	for text != nil && n < room && text[from-n-1] == text[to-n-1] {
+		n++
 	}
-	shift := func(g gap, n int) gap { return gap{g.a0 + n, g.a1 + n, g.b0 + n, g.b1 + n} }
-	around(gap{0, len(a), 0, len(b)}, ms, func(g gap, _ match) {
+	return n
+}
+
+// slackRight is slackLeft in the other direction.
+func (s slider) slackRight(g gap, room int) (n int) {
+	text, from, to := s.side(g)
+	for text != nil && n < room && text[from+n] == text[to+n] {
+		n++
+	}
+	return n
+}
+
+func (g gap) shifted(n int) gap { return gap{g.a0 + n, g.a1 + n, g.b0 + n, g.b1 + n} }
+
+// joinedGaps returns the gaps between some matches, with each joined to the one before if they can slide together.
+func (s slider) joinedGaps(ms []match) (gaps []gap) {
+	eachGapAndMatch(gap{0, len(s.a), 0, len(s.b)}, ms, func(g gap, _ match) {
 		if g.a0 == g.a1 && g.b0 == g.b1 {
 			return
 		}
 		for len(gaps) > 0 {
-			p := gaps[len(gaps)-1]
-			room := g.a0 - p.a1
-			l := left(g, room)
-			if right(p, room-l) < room-l {
+			previous := gaps[len(gaps)-1]
+			between := g.a0 - previous.a1
+			left := s.slackLeft(g, between)
+			right := between - left // how far the previous one would have to come
+			if s.slackRight(previous, right) < right {
 				break
 			}
-			p, g = shift(p, room-l), shift(g, -l)
-			g, gaps = gap{p.a0, g.a1, p.b0, g.b1}, gaps[:len(gaps)-1]
+			previous = previous.shifted(right)
+			g = g.shifted(-left)
+			g = gap{previous.a0, g.a1, previous.b0, g.b1}
+			gaps = gaps[:len(gaps)-1]
 		}
 		gaps = append(gaps, g)
 	})
-	var out []match
-	var done gap
-	for i, g := range gaps {
-		limit := len(a)
-		if i+1 < len(gaps) {
-			limit = gaps[i+1].a0
-		}
-		if s, from, to := side(g); s != nil {
-			best := -left(g, g.a0-done.a1)
-			for n, last := best, right(g, limit-g.a1); n <= last; n++ {
-				if breakAt(s, from+n, to+n) >= breakAt(s, from+best, to+best) {
-					best = n
-				}
-			}
-			g = shift(g, best)
-		}
-		out, done = addMatch(out, match{done.a1, done.b1, g.a0 - done.a1}), g
-	}
-	return addMatch(out, match{done.a1, done.b1, len(a) - done.a1})
+	return gaps
 }
 
-// breakAt rates a change from i to end: whole blocks are best, then a line's start, then a sentence's, then a word's.
-func breakAt(s []int32, i, end int) int {
+// atBestBreak moves a gap to the last of the places with the highest breakScore, within the room on each side.
+func (s slider) atBestBreak(g gap, roomLeft, roomRight int) gap {
+	text, from, to := s.side(g)
+	if text == nil {
+		return g
+	}
+	first := -s.slackLeft(g, roomLeft)
+	last := s.slackRight(g, roomRight)
+	best := first
+	for n := first; n <= last; n++ {
+		if breakScore(text, from+n, to+n) >= breakScore(text, from+best, to+best) {
+			best = n
+		}
+	}
+	return g.shifted(best)
+}
+
+// breakScore rates a change from i to end: whole blocks are best, then a line's start, then a sentence's, then a word's.
+func breakScore(s []int32, i, end int) int {
 	switch {
 	case i < end && s[i] == '\n' && (end == len(s) || s[end] == '\n'): // a block opens with its marker, and should move with it
 		return 4
@@ -203,7 +242,7 @@ func breakAt(s []int32, i, end int) int {
 
 // refine adds, to matches by word, the matches of letters within the gaps.
 func refine(a, b []rune, words []match) (ms []match) {
-	around(gap{0, len(a), 0, len(b)}, words, func(g gap, word match) {
+	eachGapAndMatch(gap{0, len(a), 0, len(b)}, words, func(g gap, word match) {
 		if min(g.a1-g.a0, g.b1-g.b0) > 0 {
 			for _, m := range align(nil, a, b, g, 0) {
 				// A letter or two in the middle of new words is chance, and would only shred the patch.

@@ -73,12 +73,14 @@ func (a Attributes) appendJSON(b []byte, asList bool) []byte {
 			}
 			same = same[1:]
 		}
-		next, end := byte('{'), byte('}')
+		next := byte('{')
+		end := byte('}')
 		if asList {
 			next, end = '[', ']'
 		}
 		for _, m := range same {
-			b, next = appendString(append(b, next), m.Name), ','
+			b = appendString(append(b, next), m.Name)
+			next = ','
 			if !asList {
 				b = appendValue(append(b, ':'), m.Value)
 			}
@@ -171,7 +173,8 @@ func (d *Delta) UnmarshalJSON(data []byte) error {
 			a, ok := formats[string(w.Attributes)]
 			if !ok {
 				var err error
-				if a, err = parseAttributes(w.Attributes); err != nil {
+				a, err = parseAttributes(w.Attributes)
+				if err != nil {
 					return fmt.Errorf("delta: attributes of op %d: %w", i, err)
 				}
 				formats[string(w.Attributes)] = a

@@ -193,7 +193,8 @@ func (b *Builder) add(o Op) {
 
 func (b *Builder) flushText() {
 	if len(b.joined) > 0 {
-		b.ops[len(b.ops)-1].Insert, b.joined = string(b.joined), b.joined[:0]
+		b.ops[len(b.ops)-1].Insert = string(b.joined)
+		b.joined = b.joined[:0]
 	}
 }
 
@@ -214,7 +215,8 @@ type iterator struct {
 // more moves to the next op that has anything left, and reports whether there is one.
 func (it *iterator) more() bool {
 	for it.left <= 0 && len(it.rest) > 0 {
-		it.op, it.rest = it.rest[0], it.rest[1:]
+		it.op = it.rest[0]
+		it.rest = it.rest[1:]
 		it.left = it.op.Len()
 	}
 	return it.left > 0
@@ -243,7 +245,8 @@ func (it *iterator) take(n int) Op {
 				end += size
 			}
 		}
-		o.Insert, it.op.Insert = s[:end], s[end:]
+		o.Insert = s[:end]
+		it.op.Insert = s[end:]
 	case it.op.Delete > 0:
 		o.Delete = n
 	default:

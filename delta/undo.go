@@ -25,7 +25,8 @@ func (u *Undo) Record(inverse Delta, group bool) {
 		inverse = Compose(inverse, u.undo.pop())
 	}
 	u.undo.push(inverse)
-	u.redo, u.open = nil, len(inverse) > 0
+	u.redo = nil
+	u.open = len(inverse) > 0
 }
 
 // Rebase moves every step over a patch that somebody else made.
@@ -84,7 +85,8 @@ func (s *stack) push(d Delta) {
 func (s *stack) rebase(patch Delta) {
 	for i := len(*s) - 1; i >= 0 && len(patch) > 0; i-- {
 		step := (*s)[i]
-		(*s)[i], patch = Transform(patch, step, true), Transform(step, patch, false)
+		(*s)[i] = Transform(patch, step, true)
+		patch = Transform(step, patch, false) // as it applies beneath that step
 	}
 	*s = slices.DeleteFunc(*s, func(d Delta) bool { return len(d) == 0 })
 }

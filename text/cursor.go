@@ -176,7 +176,8 @@ func (d *Doc) changesTo(next *Doc, was, now *formatReader) delta.Delta {
 			for to, k := range next.locations(seg) {
 				oldPos := pos + int(old.offset)
 				newPos := next.position(to)
-				if to.run().visible() && oldPos >= oldDone && newPos >= newDone && bytes.Equal(d.contentAt(old, k), next.contentAt(to, k)) {
+				inOrder := oldPos >= oldDone && newPos >= newDone
+				if to.run().visible() && inOrder && bytes.Equal(d.contentAt(old, k), next.contentAt(to, k)) {
 					skipTo(oldPos, newPos)
 					patch.Retain(int(k), was.temporaryAttributes(s.run().format).Diff(now.temporaryAttributes(to.run().format)))
 					oldDone = oldPos + int(k)

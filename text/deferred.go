@@ -105,7 +105,12 @@ type markOverlay struct {
 type markHeap struct{ sort.IntSlice }
 
 func (r *markHeap) Push(i any) { r.IntSlice = append(r.IntSlice, i.(int)) }
-func (r *markHeap) Pop() any   { r.IntSlice = r.IntSlice[:r.Len()-1]; return nil }
+
+// Pop returns nothing, since callers read the top first.
+func (r *markHeap) Pop() any {
+	r.IntSlice = r.IntSlice[:r.Len()-1]
+	return nil
+}
 
 func (w *markOverlay) begin(marks []int) {
 	for _, i := range marks {

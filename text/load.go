@@ -57,7 +57,8 @@ func (l *loader) load() (*Doc, error) {
 	}
 	l.ascii = utf8.RuneCount(text) == len(text)
 	l.runs = newBuilder(l.unread.pieces+len(text)/maxRun, text)
-	l.formatTable = newFormatTable(attrTable{attrs: make([]delta.Attribute, 0, attrs), since: make([]uint32, 0, attrs)}, 2*l.unread.marks)
+	table := attrTable{attrs: make([]delta.Attribute, 0, attrs), since: make([]uint32, 0, attrs)}
+	l.formatTable = newFormatTable(table, 2*l.unread.marks)
 	l.lastDied = -1
 	l.readEvents()
 	if l.unread != (counts{}) {

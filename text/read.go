@@ -53,8 +53,12 @@ func (d *Doc) Pieces(weigh func(delta.Attribute) int64) iter.Seq[Piece] {
 			totals[f] = t
 		}
 		for r := range d.all() {
+			if !r.visible() {
+				continue
+			}
 			t := totals[r.format]
-			if r.visible() && !yield(Piece{int(r.length), bytes.Count(d.content(r), []byte{'\n'}), int(t.marks), int(t.removals), t.weight}) {
+			breaks := bytes.Count(d.content(r), []byte{'\n'})
+			if !yield(Piece{Len: int(r.length), Breaks: breaks, Marks: int(t.marks), Removals: int(t.removals), Weight: t.weight}) {
 				return
 			}
 		}

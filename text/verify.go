@@ -64,8 +64,12 @@ func (d *Doc) verifyRun(s location) error {
 		if r.bytes != 0 || r.born > r.died || r.died > int32(d.cut) {
 			return errors.New("it is wrongly deleted")
 		}
-	} else if size, wide := measure(d.content(r), r.length); size != int(r.bytes) || wide != int(r.wide) || r.length > maxRun || !utf8.Valid(d.content(r)) {
-		return errors.New("its content does not fit it")
+	} else {
+		content := d.content(r)
+		size, wide := measure(content, r.length)
+		if size != int(r.bytes) || wide != int(r.wide) || r.length > maxRun || !utf8.Valid(content) {
+			return errors.New("its content does not fit it")
+		}
 	}
 	if (r.born == never || r.died == unsent) && d.outbox.count == 0 {
 		return errors.New("it is unsent, but no edit is")

@@ -61,7 +61,8 @@ func (a Archive) Each(after, last uint64, f func(e *Entry) error) error {
 func (a Archive) At(index uint64) (s State, err error) {
 	s = NewState()
 	if len(a.Snapshot) > 0 {
-		if s, err = LoadSnapshot(a.Snapshot); err != nil {
+		s, err = LoadSnapshot(a.Snapshot)
+		if err != nil {
 			return s, err
 		}
 	}
@@ -72,7 +73,8 @@ func (a Archive) At(index uint64) (s State, err error) {
 func (a Archive) LedgerAt(index uint64) (ledger *Ledger, err error) {
 	ledger = NewLedger()
 	if len(a.Snapshot) > 0 {
-		if ledger, _, err = SplitSnapshot(a.Snapshot); err != nil {
+		ledger, _, err = SplitSnapshot(a.Snapshot)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -110,7 +112,11 @@ func (a Archive) restartFrom(s State) (next Archive, seal Entry, stats text.Stat
 		return a, seal, stats, errors.Join(errors.New("the new snapshot does not load as it was written"), err)
 	}
 	var rest wire.Writer
-	if err := a.Each(index, a.Last(), func(e *Entry) error { e.Write(&rest); return nil }); err != nil {
+	err = a.Each(index, a.Last(), func(e *Entry) error {
+		e.Write(&rest)
+		return nil
+	})
+	if err != nil {
 		return a, seal, stats, err
 	}
 	packed, err := Segment{After: index, Last: a.Last(), Data: rest}.Pack()

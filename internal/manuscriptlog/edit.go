@@ -56,16 +56,22 @@ func readEdit(r *wire.Reader, e *text.Edit, next text.Stamp) text.Stamp {
 	flags := r.Upto(15)
 	*e = text.Edit{Stamp: next, Kind: text.Kind(flags & 3)}
 	if flags&flagNext == 0 {
-		e.Stamp.Cut, e.Stamp.Era, e.Stamp.Tick = r.Uint32(), r.Uint32(), r.Uint32()
+		e.Stamp.Cut = r.Uint32()
+		e.Stamp.Era = r.Uint32()
+		e.Stamp.Tick = r.Uint32()
 	}
 	switch e.Kind {
 	case text.Insert:
-		e.At, e.Text = readName(r, e.Stamp), r.Text()
+		e.At = readName(r, e.Stamp)
+		e.Text = r.Text()
 	case text.Delete:
 		e.Spans = wire.List(r, func() text.Span { return text.Span{From: readName(r, e.Stamp), Len: r.Uint32()} })
 	case text.Mark:
-		e.At, e.End, e.Through = readName(r, e.Stamp), readName(r, e.Stamp), flags&flagThrough != 0
-		e.Key, e.Value = text.Key{Type: r.Text(), Name: r.Text(), Since: r.Uint32()}, r.Text()
+		e.At = readName(r, e.Stamp)
+		e.End = readName(r, e.Stamp)
+		e.Through = flags&flagThrough != 0
+		e.Key = text.Key{Type: r.Text(), Name: r.Text(), Since: r.Uint32()}
+		e.Value = r.Text()
 	}
 	next = e.Stamp
 	next.Tick += e.Ticks()

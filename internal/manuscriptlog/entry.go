@@ -41,21 +41,21 @@ func (k Kind) InStream() bool { return k <= Fallback }
 // An Entry is one record of a manuscript's log. Its kind says which fields it uses.
 type Entry struct {
 	Kind    Kind
-	Policy  text.Policy
-	Cut     uint32 // NoCut in a Grant or a Confirm that an adoption has voided
-	Member  int    // a place in Ledger.Members
-	Replica uint64
-	Edits   []text.Edit
-	Granted []int
+	Policy  text.Policy // of a Cut
+	Cut     uint32      // NoCut in a Grant or a Confirm that an adoption has voided
+	Member  int         // an index in Ledger.Members
+	Replica uint64      // the writer of an entry of a stream
+	Edits   []text.Edit // all by Replica, and under one cut
+	Granted []int       // of a Cut: indexes in Ledger.Members
 
-	ID, Number    uint64
-	Name          string
+	ID, Number    uint64 // their meaning is given with each kind
+	Name          string // of a Grant: see Member.Name
 	Time          uint64 // Unix seconds
 	Expiry        uint32 // of a Grant: see Member.Expiry
 	Digest        text.Digest
-	Size, Dropped uint64
+	Size, Dropped uint64 // of a Seal, in bytes
 	Weight        uint64 // of a Seal: the text's, at its checkpoint
-	Snapshot      []byte // shares the bytes that the entry was read from
+	Snapshot      []byte // of an Adopt; shares the bytes that the entry was read from
 }
 
 // Items returns how many numbers of its laptop's stream the entry takes.

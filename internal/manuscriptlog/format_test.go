@@ -86,7 +86,7 @@ func sampleLedger() *Ledger {
 			ID: 23, Name: "Ann", Held: 24, Granted: NoCut, Seen: 26, Expiry: 25, Count: 27, Last: stamp(28, 29, 0), Ask: 30,
 			releasedUnder: 37,
 			writers:       []writer{{replica: 31, first: 32, sum: addToSum(33, text.Edit{Stamp: stamp(1, 2, 3), Text: "x"})}},
-			tallies:       []tally{{cut: 34, count: 35}},
+			countsAtCuts:  []countAtCut{{cut: 34, count: 35}},
 		}},
 	}
 }

@@ -47,7 +47,7 @@ func FuzzLedger(f *testing.F) {
 		}
 		_ = l.Check()
 		l.Descends(l.Recovery.Reached)
-		l.Stale(text.Settled)
+		l.KeepsReleasedPin(text.Settled)
 		snapshot := State{l, text.New()}.Snapshot()
 		for kind := range kinds {
 			_ = l.Apply(&Entry{Kind: kind, Snapshot: snapshot})

@@ -24,14 +24,15 @@ const (
 
 // How much of the past a ledger remembers.
 const (
-	KeptWriters = 8   // of each member
-	keptTallies = 16  // of each member
-	keptGone    = 128 // members that hold no pin
-	// KeptGoneOfSubject bounds one subject's share of those that are kept for a backup's sake.
+	KeptWriters  = 8   // of each member
+	keptCounts   = 16  // of each member's countsAtCuts
+	keptGone     = 128 // members that hold no pin
+	keptTerms    = 16  // that no pin needs
+	keptBranches = 64
+	keptSamples  = 32
+
+	// KeptGoneOfSubject bounds one subject's share of the gone members that are kept for a backup's sake.
 	KeptGoneOfSubject = 1000
-	keptTerms         = 16 // that no pin needs
-	keptBranches      = 64
-	keptSamples       = 32
 )
 
 // A Ledger is all that a manuscript's log amounts to, apart from the text. It is a pure function of the log.
@@ -121,8 +122,9 @@ func (l *Ledger) Full() bool { return l.Weight+l.Window.Weight >= MaxWeight }
 // Overfull reports whether deletions, which split runs, have taken it so far beyond that it takes no more until a cut.
 func (l *Ledger) Overfull() bool { return l.Weight+l.Window.Weight >= MaxWeight+MaxWeight/2 }
 
-// Stale reports whether the text still keeps something for a pin that has since been released.
-func (l *Ledger) Stale(policy text.Policy) bool {
+// KeepsReleasedPin reports whether the text still keeps something for a pin that has since been released, so that a cut
+// would make it smaller.
+func (l *Ledger) KeepsReleasedPin(policy text.Policy) bool {
 	keep := policy.Pins(l.Kept(), l.Held())
 	return slices.ContainsFunc(l.Older(), func(cut uint32) bool {
 		_, kept := slices.BinarySearch(keep, cut)
@@ -137,7 +139,7 @@ var errBrokenLog = errors.New("the log contradicts itself")
 
 // Apply folds in the log's next entry. It fails, changing nothing, only on one that no owner would have logged.
 func (l *Ledger) Apply(e *Entry) error {
-	if !l.fits(e) {
+	if !l.namesExist(e) {
 		return errBrokenLog
 	}
 	if e.Kind == Adopt {
@@ -146,27 +148,29 @@ func (l *Ledger) Apply(e *Entry) error {
 			return err
 		}
 		l.Index++
-		l.adopt(adopted)
+		l.applyAdopt(adopted)
 		return nil
 	}
 	l.Index++
 	switch e.Kind {
 	case Edits, Confirm, Leave, Fallback:
-		l.stream(e)
+		l.applyStream(e)
 	case Grant:
 		m := l.join(e.ID)
-		m.Ask, m.Name, m.Expiry = max(m.Ask, e.Number), e.Name, e.Expiry
+		m.Ask = max(m.Ask, e.Number)
+		m.Name = e.Name
+		m.Expiry = e.Expiry
 		m.grant(e.Cut, e.Time)
 	case Cut:
-		l.cut(e)
+		l.applyCut(e)
 	case Seal:
-		l.seal(e)
+		l.applySeal(e)
 	case Retire:
 		l.release(&l.Members[e.Member])
 	case Term:
 		l.terms = append(l.terms, Position{l.Index, e.Number})
 	case Erase:
-		l.erase()
+		l.applyErase()
 	case Revive:
 		l.Erased = false
 	case BackupBegin:
@@ -176,15 +180,15 @@ func (l *Ledger) Apply(e *Entry) error {
 	case BackupEnd:
 		l.join(BackupID).confirm(e.Cut)
 	case Restore:
-		l.restore(e)
+		l.applyRestore(e)
 	case EndRecovery:
 		l.Recovery.Open = false
 	}
 	return nil
 }
 
-// fits reports whether all the members and cuts that an entry names exist.
-func (l *Ledger) fits(e *Entry) bool {
+// namesExist reports whether all the members and cuts that an entry names exist.
+func (l *Ledger) namesExist(e *Entry) bool {
 	stranger := func(member int) bool { return member >= len(l.Members) }
 	if (e.Kind.InStream() || e.Kind == Retire) && stranger(e.Member) || slices.ContainsFunc(e.Granted, stranger) {
 		return false
@@ -197,7 +201,7 @@ func (l *Ledger) fits(e *Entry) bool {
 	return true
 }
 
-func (l *Ledger) stream(e *Entry) {
+func (l *Ledger) applyStream(e *Entry) {
 	m := &l.Members[e.Member]
 	m.Extend(e)
 	switch e.Kind {
@@ -210,13 +214,13 @@ func (l *Ledger) stream(e *Entry) {
 		l.release(m)
 	}
 	for i := range e.Edits {
-		l.count(&e.Edits[i])
+		l.countEdit(&e.Edits[i])
 	}
 	l.Window.Weight += uint64(text.Weight(e.Edits))
 }
 
-// count adds an edit to its pin and to the window.
-func (l *Ledger) count(edit *text.Edit) {
+// countEdit adds an edit to its pin and to the window.
+func (l *Ledger) countEdit(edit *text.Edit) {
 	timeslice.Check()
 	pin := l.Pin(edit.Stamp.Cut)
 	pin.Era = max(pin.Era, edit.Stamp.Era)
@@ -231,7 +235,8 @@ func (l *Ledger) count(edit *text.Edit) {
 	}
 }
 
-func (l *Ledger) cut(e *Entry) {
+// applyCut takes a cut. It keeps the pins that members hold now, and only then makes the entry's grants.
+func (l *Ledger) applyCut(e *Entry) {
 	l.Newest().End = l.Index
 	next := Pin{Cut: l.Newest().Cut + 1, ID: l.Position().hash(), Index: l.Index, Time: e.Time}
 	keep := e.Policy.Pins(l.Kept(), l.Held())
@@ -249,31 +254,38 @@ func (l *Ledger) cut(e *Entry) {
 	}
 	for i := range l.Members {
 		m := &l.Members[i]
-		if n := len(m.tallies); n == 0 || m.tallies[n-1].count != m.Count {
-			m.tallies = lastOf(append(m.tallies, tally{next.Cut, m.Count}), keptTallies)
+		if n := len(m.countsAtCuts); n == 0 || m.countsAtCuts[n-1].count != m.Count {
+			m.countsAtCuts = lastOf(append(m.countsAtCuts, countAtCut{next.Cut, m.Count}), keptCounts)
 		}
 	}
 	l.forgetGoneMembers()
 	l.forgetTerms()
 }
 
-// erase starts the cuts' numbers again from 0. It ends any recovery, since no lost state may undo a deletion.
-func (l *Ledger) erase() {
+// applyErase starts the cuts' numbers again from 0. It ends any recovery, since no lost state may undo a deletion.
+func (l *Ledger) applyErase() {
 	l.Pins = []Pin{{ID: l.Position().hash(), Index: l.Index}}
 	for i := range l.Members {
 		m := &l.Members[i]
 		l.release(m)
-		m.Last, m.tallies = text.Stamp{}, nil
+		m.Last = text.Stamp{}
+		m.countsAtCuts = nil
 	}
-	l.Window, l.Weight, l.Edited, l.Samples = Window{}, 0, NoCut, nil
-	l.Checkpoint, l.Origin = l.Index, l.Index
+	l.Window = Window{}
+	l.Weight = 0
+	l.Edited = NoCut
+	l.Samples = nil
+	l.Checkpoint = l.Index
+	l.Origin = l.Index
 	l.Erased = true
 	l.Erasures++
 	l.Recovery.Open = false
 }
 
-func (l *Ledger) seal(e *Entry) {
-	l.Sealed, l.Weight = e.Number, e.Weight
+// applySeal records that a checkpoint's snapshot is saved, and takes a sample of the storage.
+func (l *Ledger) applySeal(e *Entry) {
+	l.Sealed = e.Number
+	l.Weight = e.Weight
 	s := Sample{l.Newest().Time, e.Size, e.Dropped}
 	if n := len(l.Samples); n > 0 {
 		s.Uncompacted += l.Samples[n-1].Uncompacted
@@ -292,6 +304,7 @@ func (l *Ledger) seal(e *Entry) {
 	}
 }
 
+// lastOf returns the last n items of a list, which it changes.
 func lastOf[T any](list []T, n int) []T { return slices.Delete(list, 0, max(0, len(list)-n)) }
 
 // Clone returns a copy that shares nothing.

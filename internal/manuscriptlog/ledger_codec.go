@@ -57,7 +57,8 @@ func (c *ledgerCodec) number(v uint64) uint64 {
 // plain stores numbers as they are.
 func plain[T uint32 | uint64](c *ledgerCodec, values ...*T) {
 	for _, v := range values {
-		if n := c.number(uint64(*v)); !c.writing() {
+		n := c.number(uint64(*v))
+		if !c.writing() {
 			*v = T(n)
 			c.require(uint64(*v) == n)
 		}
@@ -70,7 +71,8 @@ func offset[T uint32 | uint64](c *ledgerCodec, v *T, from T) {
 	if negative := *v-from > ^T(0)>>1; negative {
 		zigzag = ^zigzag
 	}
-	if plain(c, &zigzag); !c.writing() {
+	plain(c, &zigzag)
+	if !c.writing() {
 		*v = from + (zigzag>>1 ^ -(zigzag & 1))
 	}
 }
@@ -111,7 +113,8 @@ func (c *ledgerCodec) flags(a, b *bool) {
 // rows stores a list's length, and then calls each with every item and the one before it, or a zero one.
 func rows[T any](c *ledgerCodec, list *[]T, most int, each func(row, before *T)) {
 	n := c.number(uint64(len(*list)))
-	if c.require(n <= uint64(most)); n == 0 {
+	c.require(n <= uint64(most))
+	if n == 0 {
 		return
 	}
 	before := new(T)

@@ -16,8 +16,8 @@ const (
 	pinColumns    = 1
 	memberColumns = pinColumns + 6
 	writerColumns = memberColumns + 14
-	tallyColumns  = writerColumns + 3
-	ledgerColumns = tallyColumns + 2
+	countColumns  = writerColumns + 3
+	ledgerColumns = countColumns + 2
 )
 
 const (
@@ -147,8 +147,8 @@ func (c *ledgerCodec) member(m, before *Member) {
 		plain(c, &w.sum)
 	})
 	c.startRow(next + 1)
-	rows(c, &m.tallies, keptTallies, func(t, _ *tally) {
-		c.startRow(tallyColumns)
+	rows(c, &m.countsAtCuts, keptCounts, func(t, _ *countAtCut) {
+		c.startRow(countColumns)
 		offset(c, &t.cut, m.Held)
 		offset(c, &t.count, m.Count)
 	})

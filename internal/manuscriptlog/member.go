@@ -12,20 +12,34 @@ import (
 const BackupID = 1
 
 // A Member is a laptop that may edit.
+//
+// It pins at most two cuts. The service cannot know when a laptop stops writing under a cut, so moving on takes two
+// steps. The service grants the new cut. The laptop confirms it in its stream, behind all its edits under the old one,
+// and only that releases the old one:
+//
+//	entry                     Held     Granted
+//	Grant of cut 4            NoCut    4
+//	Confirm 4                 4        NoCut
+//	Edits under cut 4         4        NoCut
+//	Cut 5, granted to it      4        5          the laptop goes offline before it hears of this
+//	Cut 6, Cut 7              4        5          these keep cuts 4 and 5
+//	Grant of cut 7            4        7          it is back, and has asked; it never took cut 5
+//	Edits under cut 4         4        7          what it wrote meanwhile
+//	Confirm 7                 7        NoCut      the next cut drops what was kept for cut 4
 type Member struct {
 	ID      uint64
-	Name    string
-	Held    uint32     // the cut that it has confirmed, or NoCut
+	Name    string     // see MemberName
+	Held    uint32     // the cut that it has confirmed, or NoCut; all its edits must be under this one
 	Granted uint32     // a newer one that it has not yet confirmed, or NoCut
 	Seen    uint64     // when it was last granted a cut, in Unix seconds
 	Expiry  uint32     // its pins may be released so many seconds after Seen; 0 for never. An edit sets it to 0.
-	Count   uint64     // how many items of its stream are logged
-	Last    text.Stamp // the last that it used
-	Ask     uint64     // the number of its last ask
+	Count   uint64     // how many items of its stream are logged; the log takes only item Count+1 next
+	Last    text.Stamp // the last stamp that it used
+	Ask     uint64     // the number of its last ask; an ask that was delayed behind a later one is refused
 
-	releasedUnder uint32   // the newest cut when its pins were last released
-	writers       []writer // the last few, oldest first
-	tallies       []tally  // its count at each cut since the one that it holds, where that had changed
+	releasedUnder uint32       // the newest cut when its pins were last released
+	writers       []writer     // the last few, oldest first
+	countsAtCuts  []countAtCut // at each cut since the one that it holds, where its Count had changed; see WindowOf
 }
 
 // A writer is one run of a laptop's program. It starts only once all that its predecessor wrote is logged.
@@ -34,7 +48,8 @@ type writer struct {
 	sum            uint32 // of its edits; see addToSum
 }
 
-type tally struct {
+// A countAtCut says how many items of a member's stream were logged before a cut.
+type countAtCut struct {
 	cut   uint32
 	count uint64
 }
@@ -106,10 +121,10 @@ func (m *Member) Extend(e *Entry) {
 	}
 }
 
-// Vouches reports whether this member's stream certainly starts with another version of it. That can be told only if
-// the other's last writer is remembered here, and has made no edit since. Since a writer starts only after its
-// predecessor, that one writer vouches for all the earlier ones.
-func (m *Member) Vouches(earlier *Member) bool {
+// Continues reports whether this member's stream certainly starts with an earlier version of it. That can be told only
+// if the earlier one's last writer is remembered here, and has made no edit since. A writer starts only after all of its
+// predecessor's items are logged, so if that one writer matches, so do all before it.
+func (m *Member) Continues(earlier *Member) bool {
 	if len(earlier.writers) == 0 {
 		return true
 	}
@@ -121,11 +136,11 @@ func (m *Member) Vouches(earlier *Member) bool {
 func (m *Member) Clone() *Member {
 	c := *m
 	c.writers = slices.Clone(m.writers)
-	c.tallies = slices.Clone(m.tallies)
+	c.countsAtCuts = slices.Clone(m.countsAtCuts)
 	return &c
 }
 
-// Find returns a laptop's place among the members, or -1.
+// Find returns a laptop's index in Members, or -1.
 func (l *Ledger) Find(id uint64) int {
 	for i := range l.Members {
 		if l.Members[i].ID == id {
@@ -151,7 +166,7 @@ func (l *Ledger) Backup() (held, pending uint32) {
 
 // WindowOf returns the window in which an item of a member's stream was logged.
 func (l *Ledger) WindowOf(m *Member, number uint64) uint32 {
-	for _, t := range m.tallies {
+	for _, t := range m.countsAtCuts {
 		if number <= t.count {
 			return t.cut - 1
 		}
@@ -175,16 +190,19 @@ func (m *Member) grant(cut uint32, time uint64) {
 	}
 }
 
+// confirm moves the member to a cut, which releases the one that it held.
 func (m *Member) confirm(cut uint32) {
 	m.Held = cut
 	if m.Granted == cut {
 		m.Granted = NoCut
 	}
-	m.tallies = slices.DeleteFunc(m.tallies, func(t tally) bool { return t.cut <= cut })
+	m.countsAtCuts = slices.DeleteFunc(m.countsAtCuts, func(t countAtCut) bool { return t.cut <= cut })
 }
 
+// release takes away all of a member's pins.
 func (l *Ledger) release(m *Member) {
-	m.Held, m.Granted = NoCut, NoCut
+	m.Held = NoCut
+	m.Granted = NoCut
 	m.releasedUnder = l.Newest().Cut
 }
 

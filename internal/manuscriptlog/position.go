@@ -29,7 +29,12 @@ func (p Position) hash() uint32 {
 	return uint32(xxhash.Sum64(w))
 }
 
-// A Place is a position, with what is needed to compare it with a log that has since been restored or erased.
+// A Place is a position, with what is needed to compare it with a log that has since been restored or erased. A ledger
+// can be asked three things about where a laptop stands:
+//
+//	Has(position)     Is that one of my own entries? Then the laptop can go on reading from there.
+//	Includes(place)   Does my state certainly hold all that the laptop has read? Then its edits mean the same here.
+//	Descends(place)   Might it? If not, the laptop has read a log that was lost.
 type Place struct {
 	Position
 	Branch   uint32 // see Ledger.Branch
@@ -154,7 +159,8 @@ func (l *Ledger) forgetTerms() {
 		}
 	}
 	for i := range len(l.terms) - keptTerms {
-		from, to := l.terms[i].Index, l.terms[i+1].Index
+		from := l.terms[i].Index
+		to := l.terms[i+1].Index
 		if !slices.ContainsFunc(l.Pins, func(p Pin) bool { return p.Index < to && from < p.End }) {
 			l.terms[i].Term = 0
 		}

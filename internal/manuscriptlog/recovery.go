@@ -14,8 +14,8 @@ type Recovery struct {
 	Adoptions uint32
 }
 
-// restore begins a branch and its recovery.
-func (l *Ledger) restore(e *Entry) {
+// applyRestore begins a branch and its recovery.
+func (l *Ledger) applyRestore(e *Entry) {
 	reached := Place{l.PositionAt(e.Number), l.Branch, l.Erasures}
 	l.Recovery = Recovery{Open: true, Reached: reached, Start: l.Index}
 	l.ended = lastOf(append(l.ended, branch{id: l.Branch, shared: e.Number, last: e.Number}), keptBranches)
@@ -26,20 +26,25 @@ func (l *Ledger) restore(e *Entry) {
 // a laptop out, by giving it a last ask that it cannot beat.
 const highestAdoptedAsk = 1 << 52
 
-// adopt takes the pins and the members from the ledger of an adopted state. The log's own indexes and terms go on.
-func (l *Ledger) adopt(from *Ledger) {
+// applyAdopt takes the pins and the members from the ledger of an adopted state. The log's own indexes and terms go on.
+func (l *Ledger) applyAdopt(from *Ledger) {
 	for i := range from.Pins {
-		l.placePin(&from.Pins[i], i == len(from.Pins)-1)
+		l.setPinWindow(&from.Pins[i], i == len(from.Pins)-1)
 	}
 	for i := range from.Members {
 		if m := &from.Members[i]; m.Ask > highestAdoptedAsk {
 			m.Ask = 0
 		}
 	}
-	l.Pins, l.Members = from.Pins, from.Members
-	l.Window, l.Weight, l.Edited = from.Window, from.Weight, from.Edited
-	l.Erased, l.Erasures = from.Erased, from.Erasures
-	l.Checkpoint, l.Adopted = l.Index, l.Index
+	l.Pins = from.Pins
+	l.Members = from.Members
+	l.Window = from.Window
+	l.Weight = from.Weight
+	l.Edited = from.Edited
+	l.Erased = from.Erased
+	l.Erasures = from.Erasures
+	l.Checkpoint = l.Index
+	l.Adopted = l.Index
 
 	for _, b := range append(from.ended, branch{id: from.Branch, shared: from.Index, last: from.Index}) {
 		if !l.HasBranch(b.id) {
@@ -60,7 +65,8 @@ func (l *Ledger) adopt(from *Ledger) {
 // believed no further than that about any branch.
 func (b *branch) extend(theirs branch, from *Ledger) {
 	if last := min(theirs.last, from.Index); last > b.last {
-		b.last, b.terms = last, theirs.terms
+		b.last = last
+		b.terms = theirs.terms
 		if theirs.shared == theirs.last {
 			b.terms = from.terms
 		}
@@ -68,9 +74,10 @@ func (b *branch) extend(theirs branch, from *Ledger) {
 	b.cut = from.Newest().Cut
 }
 
-// placePin says which of this log's own entries make up the window of an adopted cut: none, unless it had that cut too.
-func (l *Ledger) placePin(p *Pin, newest bool) {
-	p.Index, p.End = l.Index, l.Index
+// setPinWindow says which of this log's own entries make up the window of an adopted cut: none, unless it had that cut too.
+func (l *Ledger) setPinWindow(p *Pin, newest bool) {
+	p.Index = l.Index
+	p.End = l.Index
 	if own := l.Pin(p.Cut); own != nil && own.ID == p.ID {
 		p.Index = own.Index
 		if own.End != 0 {
@@ -85,7 +92,8 @@ func (l *Ledger) placePin(p *Pin, newest bool) {
 // SharesCut reports whether both ledgers keep a cut, and mean the same by its number. Numbers are used again after an
 // erasure or a restore.
 func (l *Ledger) SharesCut(other *Ledger, cut uint32) bool {
-	mine, theirs := l.Pin(cut), other.Pin(cut)
+	mine := l.Pin(cut)
+	theirs := other.Pin(cut)
 	return mine != nil && theirs != nil && mine.ID == theirs.ID
 }
 
@@ -120,7 +128,7 @@ func (l *Ledger) Check() error {
 			return errors.New("the ledger lists a laptop twice")
 		case !keeps(m.Held) || !keeps(m.Granted):
 			return errors.New("a laptop holds a cut that is not kept")
-		case len(m.Name) > MaxName || len(m.writers) > KeptWriters || len(m.tallies) > keptTallies:
+		case len(m.Name) > MaxName || len(m.writers) > KeptWriters || len(m.countsAtCuts) > keptCounts:
 			return errors.New("a laptop's row is too long")
 		case m.Count > MaxNumber/2:
 			return errors.New("a laptop's count is too high")

@@ -53,7 +53,8 @@ func (s Segment) Each(after uint64, f func(index uint64, e *Entry) error) error 
 		if !s.Packed {
 			e.Read(&r)
 		} else if n := e.readHead(&r); n <= len(edits) {
-			e.Edits, edits = edits[:n:n], edits[n:]
+			e.Edits = edits[:n:n]
+			edits = edits[n:]
 		} else {
 			r.Require(false)
 		}
@@ -81,7 +82,10 @@ func (s Segment) From(after uint64) (Segment, error) {
 		return s, nil
 	}
 	var rows wire.Writer
-	err := s.Each(after, func(_ uint64, e *Entry) error { e.Write(&rows); return nil })
+	err := s.Each(after, func(_ uint64, e *Entry) error {
+		e.Write(&rows)
+		return nil
+	})
 	return Segment{After: after, Last: s.Last, Data: rows}, err
 }
 
@@ -106,7 +110,8 @@ func (s Segment) open() (rows wire.Reader, edits []text.Edit, err error) {
 	if !s.Packed {
 		return r, nil, nil
 	}
-	if rows.Rest, err = decompressor().DecodeAll(r.Bytes(), nil); err == nil {
+	rows.Rest, err = decompressor().DecodeAll(r.Bytes(), nil)
+	if err == nil {
 		edits, err = text.DecodeBatch(r.Rest)
 	}
 	return rows, edits, err
@@ -130,7 +135,8 @@ func (s Segment) Pack() (Segment, error) {
 	w.Bytes(compressor().EncodeAll(heads, nil))
 	w.Raw(text.EncodeBatch(edits))
 	if len(w) < len(s.Data) {
-		s.Packed, s.Data = true, w
+		s.Packed = true
+		s.Data = w
 	}
 	return s, err
 }

@@ -74,10 +74,12 @@ func (s State) wrap(doc []byte) []byte {
 // LoadSnapshot is the inverse of Snapshot.
 func LoadSnapshot(snapshot []byte) (s State, err error) {
 	var doc []byte
-	if s.Ledger, doc, err = SplitSnapshot(snapshot); err != nil {
+	s.Ledger, doc, err = SplitSnapshot(snapshot)
+	if err != nil {
 		return State{}, err
 	}
-	if s.Doc, err = text.Load(doc); err != nil {
+	s.Doc, err = text.Load(doc)
+	if err != nil {
 		return State{}, err
 	}
 	if !slices.Equal(s.Ledger.Kept(), s.Doc.Pins()) {

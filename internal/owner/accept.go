@@ -23,7 +23,7 @@ func (o *Owner) handle(s *Session, msg []byte, now uint64) *protocol.Refusal {
 		return protocol.Refuse(protocol.AskAgain, "the laptop has not said hello")
 	case kind == protocol.MsgAsk:
 		if ask, err := protocol.DecodeAsk(msg); err == nil {
-			return answering(ask.Number, o.handleAsk(s, ask, now))
+			return forAsk(ask.Number, o.handleAsk(s, ask, now))
 		}
 	case kind == protocol.MsgPush:
 		if o.push.Decode(msg) == nil {
@@ -31,14 +31,14 @@ func (o *Owner) handle(s *Session, msg []byte, now uint64) *protocol.Refusal {
 		}
 	case kind == protocol.MsgOffer:
 		if offer, err := protocol.DecodeOffer(msg); err == nil {
-			return answering(offer.Ask, o.handleOffer(s, offer))
+			return forAsk(offer.Ask, o.handleOffer(s, offer))
 		}
 	}
 	return protocol.Refuse(protocol.Malformed, "malformed message")
 }
 
-// answering ties a refusal, if there is one, to an ask, so that the laptop ignores it once it has asked again.
-func answering(ask uint64, refusal *protocol.Refusal) *protocol.Refusal {
+// forAsk ties a refusal, if there is one, to an ask, so that the laptop ignores it once it has asked again.
+func forAsk(ask uint64, refusal *protocol.Refusal) *protocol.Refusal {
 	if refusal != nil {
 		refusal.Ask = ask
 	}
@@ -87,7 +87,7 @@ func (o *Owner) handleAsk(s *Session, a protocol.Ask, now uint64) *protocol.Refu
 	mustOffer := a.Write && a.CanOffer && !s.CommentOnly && o.Recovering() && !l.Descends(a.At)
 	switch {
 	case a.Number <= s.ask.Number && s.id != s.asker:
-		o.tell(s, protocol.Refuse(protocol.AskAgain, "the laptop has gone back to an earlier key").Encode())
+		o.sendTo(s, protocol.Refuse(protocol.AskAgain, "the laptop has gone back to an earlier key").Encode())
 		return nil
 	case a.Number <= s.ask.Number:
 		return nil // a repeat, whose answer the laptop would ignore
@@ -104,7 +104,8 @@ func (o *Owner) handleAsk(s *Session, a protocol.Ask, now uint64) *protocol.Refu
 	}
 	o.unfollow(s)
 	o.dropAnswer(s)
-	s.ask, s.asker = a, s.id
+	s.ask = a
+	s.asker = s.id
 	switch {
 	case mustOffer:
 		return protocol.Refuse(protocol.OfferFirst, "the service has been restored from a backup, and this laptop has read further")
@@ -115,19 +116,31 @@ func (o *Owner) handleAsk(s *Session, a protocol.Ask, now uint64) *protocol.Refu
 			Kind: manuscriptlog.Grant, ID: s.id, Number: a.Number, Name: s.name, Time: now, Cut: l.Newest().Cut, Expiry: a.Expiry,
 		})
 	}
-	s.owed = true
-	o.replies = append(o.replies, reply{to: s})
+	s.answerOwed = true
+	o.afterNextSave = append(o.afterNextSave, reply{to: s})
 	return nil
 }
 
 // owesConfirmation reports whether a laptop has taken a grant of an older cut, and has yet to push its confirmation.
 // A new grant would release that cut, though the laptop may have written under it.
+//
+// Suppose that it held cut 4, took its grant of cut 5, typed, and went offline before any of that was sent. Its outbox
+// is "Confirm 5, edits under 5". If it were now granted cut 7 in place of 5, the next cut could drop what those edits
+// name. So it must push its confirmation first, and then ask again.
 func (o *Owner) owesConfirmation(m *manuscriptlog.Member, a protocol.Ask) bool {
-	taken := a.Holds == m.Granted && a.Count <= m.Count && m.Count < a.Confirms && o.ledger.Includes(a.At)
-	return taken && m.Granted != manuscriptlog.NoCut && m.Granted != o.ledger.Newest().Cut
+	if m.Granted == manuscriptlog.NoCut || m.Granted == o.ledger.Newest().Cut {
+		return false
+	}
+	confirmationIsUnlogged := a.Count <= m.Count && m.Count < a.Confirms
+	return a.Holds == m.Granted && confirmationIsUnlogged && o.ledger.Includes(a.At)
 }
 
-// handlePush logs whatever part of a push continues its laptop's stream.
+// handlePush logs whatever part of a push continues its laptop's stream. If the log has 7 of the laptop's items:
+//
+//	items 8 to 10     are logged
+//	items 6 to 10     are partly a repeat; 8 to 10 are logged
+//	items 5 to 7      are a repeat, and only get a receipt
+//	items 9 to 10     leave a gap, and are refused
 func (o *Owner) handlePush(s *Session, p *protocol.Push) *protocol.Refusal {
 	l, e := o.ledger, &p.Entry
 	e.Member = l.Find(s.id)
@@ -169,7 +182,7 @@ func (o *Owner) handlePush(s *Session, p *protocol.Push) *protocol.Refusal {
 			return nil // the echo says as much
 		}
 	}
-	o.replies = append(o.replies, reply{s, protocol.Saved{Number: last, Replica: e.Replica}.Encode()})
+	o.afterNextSave = append(o.afterNextSave, reply{s, protocol.Saved{Number: last, Replica: e.Replica}.Encode()})
 	return nil
 }
 
@@ -199,7 +212,7 @@ func (o *Owner) checkRepeat(s *Session, m *manuscriptlog.Member, p *protocol.Pus
 	case 0:
 		// Their writer is forgotten. If the oldest that is not is the laptop's own too, it knows that all is well.
 		replica, first := m.OldestWriter()
-		o.replies = append(o.replies, reply{s, protocol.Saved{Number: first, Replica: replica}.Encode()})
+		o.afterNextSave = append(o.afterNextSave, reply{s, protocol.Saved{Number: first, Replica: replica}.Encode()})
 		return &protocol.Refusal{Code: protocol.CannotFollow, Reason: "the laptop's stream has gone on without it", Number: last}
 	default:
 		return refuseFork()
@@ -228,6 +241,8 @@ func (o *Owner) check(s *Session, m *manuscriptlog.Member, p *protocol.Push) *pr
 	return o.checkEdits(m, e.Edits)
 }
 
+// checkEdits checks that each edit is well formed, is under the cut that its laptop holds, and has the next stamp.
+// Whether its names mean anything is for the text to say. If they do not, the edit does nothing on any replica.
 func (o *Owner) checkEdits(m *manuscriptlog.Member, edits []text.Edit) *protocol.Refusal {
 	last, highest := m.Last, uint32(0)
 	for i := range edits {

@@ -24,9 +24,9 @@ import (
 // Prepare does the slow part of an adoption: it loads the offered state, and reads what has been saved since the
 // restore from the manuscript's archive. It does not touch the owner, so the host need not hold its lock.
 func (f *Offer) Prepare(stored manuscriptlog.Archive) {
-	f.unsound = errors.New("it could not be loaded") // should that panic
-	f.ledger, f.unsound = loadOffered(f.snapshot)
-	if f.unsound == nil {
+	f.damage = errors.New("it could not be loaded") // should that panic
+	f.ledger, f.damage = loadOffered(f.snapshot)
+	if f.damage == nil {
 		f.since = readSavedSince(stored)
 	}
 }
@@ -54,7 +54,7 @@ func (o *Owner) Adopt(f *Offer) bool {
 	o.dropOffer(f.from)
 	entries, refusal := o.planAdoption(f)
 	if refusal != nil {
-		o.replies = append(o.replies, reply{f.from, answering(f.ask, refusal).Encode()})
+		o.afterNextSave = append(o.afterNextSave, reply{f.from, forAsk(f.ask, refusal).Encode()})
 		return false
 	}
 	for i := range entries {
@@ -63,20 +63,20 @@ func (o *Owner) Adopt(f *Offer) bool {
 	reload := protocol.Refuse(protocol.AskAgain, "a laptop's state has been adopted").Encode()
 	for _, s := range append(slices.Clone(o.followers), f.from) {
 		o.unfollow(s)
-		o.replies = append(o.replies, reply{s, reload})
+		o.afterNextSave = append(o.afterNextSave, reply{s, reload})
 	}
 	return true
 }
 
 // planAdoption returns the entries that adopt an offer.
 func (o *Owner) planAdoption(f *Offer) ([]manuscriptlog.Entry, *protocol.Refusal) {
-	if f.unsound != nil {
-		return nil, notAdopted("the offered state is damaged: " + f.unsound.Error())
+	if f.damage != nil {
+		return nil, notAdopted("the offered state is damaged: " + f.damage.Error())
 	}
 	if err := o.checkFurther(f); err != nil {
 		return nil, notAdopted(err.Error())
 	}
-	if f.since == nil || !o.catchUp(f.since) {
+	if f.since == nil || !o.addUnarchived(f.since) {
 		return nil, protocol.Refuse(protocol.AskAgain, "the manuscript cannot be read just now")
 	}
 	plan := adoption{before: o.ledger, after: o.ledger.Clone()}
@@ -85,7 +85,7 @@ func (o *Owner) planAdoption(f *Offer) ([]manuscriptlog.Entry, *protocol.Refusal
 		f.since.entries = nil // nothing has been logged since this restore, not even its start
 	}
 	for i := 0; i < len(f.since.entries) && err == nil; i++ {
-		err = plan.carry(f.since.entries[i])
+		err = plan.relog(f.since.entries[i])
 	}
 	if err != nil {
 		return nil, notAdopted(err.Error())
@@ -161,8 +161,8 @@ func (s *savedSince) add(e *manuscriptlog.Entry) error {
 	return nil
 }
 
-// catchUp adds the entries that the archive lacked, saved or not. It fails if they are no longer all in memory.
-func (o *Owner) catchUp(s *savedSince) bool {
+// addUnarchived adds the entries that the archive lacked, saved or not. It fails if they are no longer all in memory.
+func (o *Owner) addUnarchived(s *savedSince) bool {
 	at := s.ledger.Position()
 	if at.Index < o.base || o.ledger.Lacks(at) {
 		return false
@@ -187,12 +187,12 @@ func (a *adoption) keeps(cut uint32) bool {
 	return a.after.SharesCut(a.before, cut)
 }
 
-// carry logs an entry again on top of the adopted state, as far as that lacks it.
-func (a *adoption) carry(saved savedEntry) error {
+// relog logs an entry again on top of the adopted state, as far as that lacks it.
+func (a *adoption) relog(saved savedEntry) error {
 	e := saved.Entry
 	switch e.Kind {
 	case manuscriptlog.Edits, manuscriptlog.Confirm, manuscriptlog.Leave, manuscriptlog.Fallback:
-		return a.carryItems(saved)
+		return a.relogItems(saved)
 	case manuscriptlog.Grant:
 		if e.Number <= a.after.Member(e.ID).Ask {
 			return nil // the ask was held up since before the restore, and the lost log has answered it or a later one
@@ -220,10 +220,11 @@ func (a *adoption) retire(laptop uint64) error {
 	return a.add(manuscriptlog.Entry{Kind: manuscriptlog.Retire, Member: a.after.Find(laptop)})
 }
 
-// carryItems is carry for an entry of a laptop's stream. A stream is numbered alike in both logs, so the laptop's count
+// relogItems is relog for an entry of a laptop's stream. A stream is numbered alike in both logs, so the laptop's count
 // in the adopted state tells which items that has.
-func (a *adoption) carryItems(saved savedEntry) error {
-	e, m := saved.Entry, a.after.Member(saved.laptop)
+func (a *adoption) relogItems(saved savedEntry) error {
+	e := saved.Entry
+	m := a.after.Member(saved.laptop)
 	e.Member = a.after.Find(saved.laptop)
 	last := saved.first + uint64(e.Items()) - 1
 	if e.Member < 0 || saved.first > m.Count+1 {

@@ -12,11 +12,11 @@ import (
 // This file is the part of an Owner that answers asks. The laptop's end is catchup.go in package replica.
 
 // NeedsArchive reports whether a laptop waits for more of the log than is in memory.
-func (o *Owner) NeedsArchive() bool { return len(o.waiting) > 0 }
+func (o *Owner) NeedsArchive() bool { return len(o.needArchive) > 0 }
 
 // Newcomers returns how many of those could take a Shortcut.
 func (o *Owner) Newcomers() (n int) {
-	for _, s := range o.waiting {
+	for _, s := range o.needArchive {
 		if holdsNothing(s.ask) {
 			n++
 		}
@@ -34,36 +34,69 @@ func (o *Owner) Lend(a manuscriptlog.Archive) {
 	if a.Last() < o.base || a.Base > o.saved {
 		return
 	}
-	waiting := o.waiting
-	o.archive, o.waiting = &a, nil
+	waiting := o.needArchive
+	o.archive = &a
+	o.needArchive = nil
 	for _, s := range waiting {
 		o.answer(s)
 	}
 	o.archive = nil
 }
 
-// answer brings a laptop up to date: by the log if that reaches back far enough, or else by snapshot.
+// answer starts to bring a laptop up to date, unless it must first wait for the archive or for room.
 func (o *Owner) answer(s *Session) {
 	if s.closed || s.following || s.answer != nil {
 		return
 	}
-	at := s.ask.At.Index
-	byLog := o.mayAnswerByLog(s.ask)
-	var a manuscriptlog.Archive
-	switch {
-	case byLog && at >= o.base:
-		a.Base = at
-	case holdsNothing(s.ask) && len(o.Shortcut.Snapshot) > 0 && o.Shortcut.Base >= max(o.base, o.ledger.Checkpoint):
-		a.Base, a.Snapshot, byLog = o.Shortcut.Base, o.Shortcut.Snapshot, false
-	case o.archive == nil:
-		if !slices.Contains(o.waiting, s) {
-			o.waiting = append(o.waiting, s)
+	archive, byLog, ok := o.archiveFor(s.ask)
+	if !ok {
+		if !slices.Contains(o.needArchive, s) {
+			o.needArchive = append(o.needArchive, s)
 		}
 		return
-	case byLog && at >= o.archive.Base:
+	}
+	size := archive.Size()
+	if size > protocol.PartBytes {
+		if !o.hasRoomFor(s) {
+			o.needRoom = append(o.needRoom, s)
+			return
+		}
+		if err := s.Meter.Hold(limits.Answers, size); err != nil {
+			o.sendTo(s, forAsk(s.ask.Number, refuseBusy(err)).Encode())
+			return
+		}
+		s.answerCharged = size
+	}
+	s.Meter.Charge(byteCost * time.Duration(size))
+	s.answer = protocol.Answer{ByLog: byLog, CommentOnly: s.CommentOnly, MAC: o.mac(o.saved), Archive: archive}.Encode()
+	s.answerSent = 0
+	s.answerEnd = o.saved
+	o.answering = append(o.answering, s)
+	o.answerBytes += len(s.answer)
+	o.sendParts(s, 0)
+}
+
+// archiveFor returns what a laptop lacks of the saved log: just entries if they reach back far enough, or else a snapshot
+// and the entries after it. It is not ok if that takes the stored archive, and the host has not lent it.
+func (o *Owner) archiveFor(ask protocol.Ask) (a manuscriptlog.Archive, byLog, ok bool) {
+	at := ask.At.Index
+	mayUseLog := o.mayAnswerByLog(ask)
+	shortcutIsCurrent := len(o.Shortcut.Snapshot) > 0 && o.Shortcut.Base >= max(o.base, o.ledger.Checkpoint)
+	switch {
+	case mayUseLog && at >= o.base:
 		a.Base = at
+		byLog = true
+	case holdsNothing(ask) && shortcutIsCurrent:
+		a.Base = o.Shortcut.Base
+		a.Snapshot = o.Shortcut.Snapshot
+	case o.archive == nil:
+		return a, false, false
+	case mayUseLog && at >= o.archive.Base:
+		a.Base = at
+		byLog = true
 	default:
-		a.Base, a.Snapshot, byLog = o.archive.Base, o.archive.Snapshot, false
+		a.Base = o.archive.Base
+		a.Snapshot = o.archive.Snapshot
 	}
 	if o.archive != nil {
 		for _, segment := range o.archive.Segments {
@@ -73,23 +106,15 @@ func (o *Owner) answer(s *Session) {
 		}
 	}
 	a.Segments = append(a.Segments, o.Tail(a.Last()))
-	if a.Size() > protocol.PartBytes && (o.held >= 2*maxHeld || o.held >= maxHeld && !s.Write) {
-		o.crowded = append(o.crowded, s)
-		return
+	return a, byLog, true
+}
+
+// hasRoomFor reports whether another long answer may start. Readers cannot use up the room that writers need.
+func (o *Owner) hasRoomFor(s *Session) bool {
+	if s.Write {
+		return o.answerBytes < 2*maxAnswerBytes
 	}
-	if a.Size() > protocol.PartBytes {
-		if err := s.Meter.Hold(limits.Answers, a.Size()); err != nil {
-			o.tell(s, answering(s.ask.Number, refuseBusy(err)).Encode())
-			return
-		}
-		s.heldForAnswer = a.Size()
-	}
-	s.Meter.Charge(byteCost * time.Duration(a.Size()))
-	s.answer = protocol.Answer{ByLog: byLog, CommentOnly: s.CommentOnly, MAC: o.mac(o.saved), Archive: a}.Encode()
-	s.sent, s.through = 0, o.saved
-	o.answering = append(o.answering, s)
-	o.held += len(s.answer)
-	o.sendParts(s, 0)
+	return o.answerBytes < maxAnswerBytes
 }
 
 // mayAnswerByLog reports whether a laptop can go on from its own state by reading entries.
@@ -107,23 +132,24 @@ func (o *Owner) dropAnswer(s *Session) {
 		return
 	}
 	if len(s.answer) > protocol.PartBytes {
-		o.waiting = append(o.waiting, o.crowded...)
-		o.crowded = nil
+		o.needArchive = append(o.needArchive, o.needRoom...)
+		o.needRoom = nil
 	}
 	o.answering = slices.DeleteFunc(o.answering, func(other *Session) bool { return other == s })
-	o.held -= len(s.answer)
-	s.Meter.Release(limits.Answers, s.heldForAnswer)
-	s.answer, s.heldForAnswer = nil, 0
+	o.answerBytes -= len(s.answer)
+	s.Meter.Release(limits.Answers, s.answerCharged)
+	s.answer = nil
+	s.answerCharged = 0
 }
 
 // DropStalled gives up the answers and offers that have got no further since its last call. The host calls it now and then.
 func (o *Owner) DropStalled() {
 	for _, s := range slices.Clone(o.answering) {
-		if s.stalled {
+		if s.answerStalled {
 			o.dropAnswer(s)
-			o.tell(s, protocol.Refuse(protocol.AskAgain, "the answer was not read").Encode())
+			o.sendTo(s, protocol.Refuse(protocol.AskAgain, "the answer was not read").Encode())
 		}
-		s.stalled = true
+		s.answerStalled = true
 	}
 	o.dropStalledOffers()
 }
@@ -132,24 +158,24 @@ func (o *Owner) DropStalled() {
 func (o *Owner) sendParts(s *Session, acknowledged int) {
 	total := len(s.answer)
 	whole := total <= protocol.PartBytes
-	for s.sent < min(total, acknowledged+protocol.PartWindow) {
-		data := s.answer[s.sent:min(total, s.sent+protocol.PartBytes)]
-		part := protocol.Part{Ask: s.ask.Number, Offset: s.sent, Total: total, Data: data}
+	for s.answerSent < min(total, acknowledged+protocol.PartWindow) {
+		data := s.answer[s.answerSent:min(total, s.answerSent+protocol.PartBytes)]
+		part := protocol.Part{Ask: s.ask.Number, Offset: s.answerSent, Total: total, Data: data}
 		o.Send([]*Session{s}, part.Encode(), !whole)
-		s.sent += len(data)
-		s.stalled = false
+		s.answerSent += len(data)
+		s.answerStalled = false
 	}
 	if !whole && acknowledged != total {
 		return
 	}
 	o.dropAnswer(s)
-	missed := o.Tail(s.through)
-	if missed.After != s.through || len(missed.Data) > protocol.PartWindow {
-		o.tell(s, protocol.Refuse(protocol.AskAgain, "the log has moved on").Encode())
+	missed := o.Tail(s.answerEnd)
+	if missed.After != s.answerEnd || len(missed.Data) > protocol.PartWindow {
+		o.sendTo(s, protocol.Refuse(protocol.AskAgain, "the log has moved on").Encode())
 		return
 	}
 	if len(missed.Data) > 0 {
-		o.tell(s, o.entriesMessage(missed))
+		o.sendTo(s, o.entriesMessage(missed))
 	}
 	s.following = true
 	o.followers = append(o.followers, s)
@@ -163,12 +189,12 @@ func (o *Owner) unfollow(s *Session) {
 		o.followers = slices.DeleteFunc(o.followers, same)
 	}
 	// An answer to an earlier ask must not pass for one to the next, whose grant is not saved yet.
-	o.waiting = slices.DeleteFunc(o.waiting, same)
-	o.crowded = slices.DeleteFunc(o.crowded, same)
-	if s.owed {
+	o.needArchive = slices.DeleteFunc(o.needArchive, same)
+	o.needRoom = slices.DeleteFunc(o.needRoom, same)
+	if s.answerOwed {
 		answers := func(r reply) bool { return r.to == s && r.msg == nil }
-		o.pending = slices.DeleteFunc(o.pending, answers)
-		o.replies = slices.DeleteFunc(o.replies, answers)
-		s.owed = false
+		o.afterThisSave = slices.DeleteFunc(o.afterThisSave, answers)
+		o.afterNextSave = slices.DeleteFunc(o.afterNextSave, answers)
+		s.answerOwed = false
 	}
 }

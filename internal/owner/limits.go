@@ -26,16 +26,16 @@ const (
 func (s *Session) chargeEntry(l *manuscriptlog.Ledger, e *manuscriptlog.Entry) {
 	own, passes := l.CostInParts(e)
 	s.Meter.Charge(own)
-	s.passes = max(s.passes, passes)
+	s.passCost = max(s.passCost, passes)
 }
 
 // chargePasses ends a session's turn in a commit. All its entries there pay for one pass together, so the marks that
 // pile up while it is slowed down go through at once. Were each to pay, somebody who formats a very heavy book would
 // fall further behind with every mark.
 func (s *Session) chargePasses() {
-	if s.passes > 0 {
-		s.Meter.Charge(s.passes)
-		s.passes = 0
+	if s.passCost > 0 {
+		s.Meter.Charge(s.passCost)
+		s.passCost = 0
 	}
 }
 
@@ -56,13 +56,14 @@ func (o *Owner) slowDown(s *Session) bool {
 // Resume takes up the sessions whose subjects are out of debt again. The host calls it several times a second, and
 // then looks at Waiting.
 func (o *Owner) Resume() {
-	o.slowed = slices.DeleteFunc(o.slowed, func(s *Session) bool {
-		if !s.closed && o.mustWait(s) {
+	o.slowed = slices.DeleteFunc(o.slowed, func(s *Session) (remove bool) {
+		if s.closed {
+			return true
+		}
+		if o.mustWait(s) {
 			return false
 		}
-		if !s.closed {
-			o.busy = append(o.busy, s)
-		}
+		o.runnable = append(o.runnable, s)
 		return true
 	})
 }
@@ -70,8 +71,8 @@ func (o *Owner) Resume() {
 // NeedsCut reports whether a subject waits for a cut, since only that forgets the laptops that have gone.
 func (o *Owner) NeedsCut() bool { return o.needsCut }
 
-// mostGone is how many of one subject's laptops may have left since the ledger last forgot some.
-const mostGone = manuscriptlog.KeptGoneOfSubject * 3 / 2
+// maxGone is how many of one subject's laptops may have left since the ledger last forgot some.
+const maxGone = manuscriptlog.KeptGoneOfSubject * 3 / 2
 
 // admitLaptop decides whether a laptop that holds no pin for its subject may have one, and charges for it.
 func (o *Owner) admitLaptop(s *Session, row *manuscriptlog.Member) *protocol.Refusal {
@@ -97,7 +98,7 @@ func (o *Owner) admitLaptop(s *Session, row *manuscriptlog.Member) *protocol.Ref
 		return protocol.Refuse(protocol.TooLarge, "%d laptops already edit this manuscript; retire some", manuscriptlog.MaxMembers)
 	}
 	needsRow := o.ledger.Find(s.id) < 0
-	if needsRow && (ownGone >= mostGone || len(o.ledger.Members) >= 2*manuscriptlog.MaxMembers) {
+	if needsRow && (ownGone >= maxGone || len(o.ledger.Members) >= 2*manuscriptlog.MaxMembers) {
 		if o.Recovering() {
 			return protocol.Refuse(protocol.TooLarge, "too many laptops have come and gone; more must wait until the recovery ends")
 		}

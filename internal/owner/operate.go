@@ -91,7 +91,8 @@ func (o *Owner) ExpirePins(now, limit uint64) (retired int) {
 func (o *Owner) RefreshPins(now, limit uint64) {
 	for _, s := range o.followers {
 		m := o.ledger.Member(s.id)
-		lasts, newest := pinLifetime(m, limit), o.ledger.Newest().Cut
+		lasts := pinLifetime(m, limit)
+		newest := o.ledger.Newest().Cut
 		if lasts > 0 && s.ask.Write && m.Pins(newest) && now > m.Seen+min(lasts, seenWithin)/2 {
 			o.log(&manuscriptlog.Entry{
 				Kind: manuscriptlog.Grant, ID: m.ID, Number: m.Ask, Name: m.Name, Time: now, Cut: newest, Expiry: m.Expiry,

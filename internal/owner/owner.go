@@ -1,11 +1,13 @@
 // Package owner is the service's end of sync: it checks and orders one manuscript's edits. It does no I/O, has no
-// clock, and needs only the ledger, never the text.
+// clock, and needs only the ledger, never the text. Package replica is the other end.
+//
+// Start with [Owner], and then follow a push through handlePush in accept.go.
 //
 //	owner.go     the cycle of Receive, Take and Saved
 //	accept.go    what a laptop may add to the log
-//	limits.go    slowing a subject down, and sharing out the places for laptops
 //	answer.go    bringing a laptop up to date
 //	operate.go   what the service itself adds: cuts, retirements, backups' pins
+//	limits.go    slowing a subject down, and sharing out the places for laptops
 //	recovery.go  receiving laptops' states after a restore
 //	adopt.go     adopting one, and logging again what was saved since
 package owner
@@ -22,12 +24,23 @@ import (
 
 // What one manuscript's laptops may ask of its owner.
 const (
-	maxHeld   = 64 << 20 // bytes of long answers under way; then more readers wait, and at twice this writers too
-	maxTaken  = 256      // messages of one session in one Take
-	smallPush = 2 << 10  // bytes that each session may add to a Take, even when the budget is spent
+	maxAnswerBytes = 64 << 20 // of long answers under way; then more readers wait, and at twice this writers too
+	maxPerTake     = 256      // messages of one session in one Take
+	smallPush      = 2 << 10  // bytes that each session may add to a Take, even when the budget is spent
 )
 
 // A Session is one laptop's conversation with an owner. The host fills in the exported fields.
+//
+// Each ask takes it through these states, of which the two waits are rare. A new ask starts again from the top.
+//
+//	state              shown by                  ends when
+//	answer owed        answerOwed                the commit that holds its grant is saved
+//	needs the archive  Owner.needArchive         the host calls Lend
+//	needs room         Owner.needRoom            another long answer ends; it then needs the archive again
+//	being answered     answer, Owner.answering   the laptop has all of the parts
+//	following          following, Owner.followers
+//
+// Pushes are taken in any state, once the laptop has said hello.
 type Session struct {
 	Write       bool          // the laptop may edit
 	CommentOnly bool          // but only by anchoring comments
@@ -36,30 +49,37 @@ type Session struct {
 	Meter       *limits.Meter // what its work is charged to; nil for no limits
 	Peer        any           // the host's own
 
-	id   uint64
-	name string
+	id     uint64 // the laptop's, from its hello; 0 until then
+	name   string // as a member
+	closed bool
 
-	inbox  [][]byte      // messages that wait for the next Take
-	queued int           // their bytes
-	turn   int           // how many more of them the current Take may handle
-	passes time.Duration // what its entries in the current Take have yet to be charged
+	inbox    [][]byte      // messages that wait for the next Take
+	queued   int           // their bytes, with protocol.QueueOverhead for each
+	passCost time.Duration // what its entries in the current Take have yet to be charged; see chargePasses
 
-	following     bool // it is sent each entry as soon as that is saved
-	present       bool // its co-editors have been told of it
-	closed        bool
-	ask           protocol.Ask // its latest
-	asker         uint64       // the id under which it made that
-	answer        []byte       // to that ask, while parts of it are still unacknowledged
-	sent          int          // bytes of the answer
-	heldForAnswer int          // bytes that its meter counts for that
-	through       uint64       // the index at which the answer ends
-	owed          bool         // an answer to its ask is among the owner's replies
-	stalled       bool         // no part has been sent since the last DropStalled
-	offered       uint64       // the number of the last ask for which it has begun an offer
+	ask        protocol.Ask // its latest
+	asker      uint64       // the id under which it made that
+	answerOwed bool         // an answer to that is among the owner's replies
+
+	answer        []byte // while parts of it are unacknowledged; otherwise nil
+	answerSent    int    // bytes of it
+	answerEnd     uint64 // the index at which it ends
+	answerCharged int    // bytes that the meter counts for it
+	answerStalled bool   // no part has been sent since the last DropStalled
+
+	following bool   // it is sent each entry as soon as that is saved
+	announced bool   // its co-editors have been told of its presence
+	lastOffer uint64 // the number of the last ask for which it has begun an offer
 }
 
-// An Owner orders one manuscript's log. Its host feeds it messages, and repeats one cycle: Take what is waiting,
-// store that, and call Saved. Nobody hears of an entry before then. If storing fails, the host discards the owner.
+// An Owner orders one manuscript's log. Its host feeds it messages, and repeats one cycle:
+//
+//	o.Receive(session, msg)         // at any time; this only queues
+//	entries := o.Take(budget, now)  // checks and orders what is queued
+//	store(entries)                  // by a conditional append, which fails if another owner has taken over
+//	o.Saved()                       // sends the entries, and the replies that waited for them
+//
+// Nobody hears of an entry before Saved. If storing fails, the host discards the owner.
 type Owner struct {
 	// Send carries a message to laptops, in order. Bulk messages may be overtaken. It must not keep the list.
 	Send func(to []*Session, msg []byte, bulk bool)
@@ -71,28 +91,36 @@ type Owner struct {
 	// LastRestore is the cluster's. The host keeps it current, from before the first Take.
 	LastRestore Restore
 
-	ledger  *manuscriptlog.Ledger // includes what is not yet saved
-	term    uint64
-	rows    wire.Writer // the log's tail, from after base
-	starts  []int       // where each of its entries begins
-	base    uint64
-	saved   uint64 // base <= saved <= taken <= ledger.Index
-	taken   uint64
-	archive *manuscriptlog.Archive // older log, only while the host lends it
+	ledger *manuscriptlog.Ledger // includes what is not yet saved
+	term   uint64                // random; logged before this owner's first entry
 
-	busy      []*Session // those with an inbox
-	slowed    []*Session // the same, but their subjects are in debt
-	queued    int        // the bytes in both
-	needsCut  bool
-	followers []*Session
-	replies   []reply       // to be sent once the next Take is saved
-	pending   []reply       // to be sent once the last one is
-	waiting   []*Session    // for the archive
-	crowded   []*Session    // for others' long answers to end
-	answering []*Session    // those with a long answer under way
-	held      int           // the bytes of those answers
-	offers    []*Offer      // being received, or waiting to be adopted
-	push      protocol.Push // scratch
+	// Indexes in the log. base <= saved <= taken <= ledger.Index.
+	base  uint64 // entries up to here are only in the archive; Forget moves it
+	saved uint64 // entries up to here are stored, and may be sent; Saved moves it
+	taken uint64 // entries up to here have been given to the host to store; Take moves it
+
+	rows    wire.Writer            // the entries after base
+	starts  []int                  // where each of them begins in rows
+	archive *manuscriptlog.Archive // the older log; set only within Lend
+
+	// A session with messages in its inbox is in one of these.
+	runnable []*Session // in the order in which Take will serve them
+	slowed   []*Session // their subjects are in debt; see limits.go
+	queued   int        // the bytes in all their inboxes
+
+	afterNextSave []reply // to be sent once the next Take is saved
+	afterThisSave []reply // to be sent once the last Take is saved
+
+	// The sessions in each state; see Session.
+	needArchive []*Session
+	needRoom    []*Session
+	answering   []*Session
+	followers   []*Session
+	answerBytes int // in all the answers under way
+
+	needsCut bool          // see NeedsCut
+	offers   []*Offer      // being received, or waiting to be adopted
+	push     protocol.Push // scratch space
 }
 
 // A reply is held back until a commit has shown that this owner is still the owner.
@@ -125,13 +153,13 @@ func (o *Owner) Receive(s *Session, msg []byte) {
 	case s.closed:
 	case kind == protocol.MsgMore:
 		more, err := protocol.DecodeMore(msg)
-		if err == nil && more.Ask == s.ask.Number && s.answer != nil && more.Received <= s.sent {
+		if err == nil && more.Ask == s.ask.Number && s.answer != nil && more.Received <= s.answerSent {
 			o.sendParts(s, more.Received)
 		}
 	case kind == protocol.MsgPresence:
 		o.presence(s, msg[1:])
 	case s.queued+len(msg) > protocol.MaxQueued:
-		o.tell(s, protocol.Refuse(protocol.AskAgain, "too much was sent at once").Encode())
+		o.sendTo(s, protocol.Refuse(protocol.AskAgain, "too much was sent at once").Encode())
 	default:
 		o.enqueue(s, msg)
 	}
@@ -140,11 +168,11 @@ func (o *Owner) Receive(s *Session, msg []byte) {
 func (o *Owner) enqueue(s *Session, msg []byte) {
 	bytes := len(msg) + protocol.QueueOverhead
 	if err := s.Meter.Hold(limits.Pushes, bytes); err != nil {
-		o.tell(s, refuseBusy(err).Encode())
+		o.sendTo(s, refuseBusy(err).Encode())
 		return
 	}
 	if len(s.inbox) == 0 {
-		o.busy = append(o.busy, s)
+		o.runnable = append(o.runnable, s)
 	}
 	s.inbox = append(s.inbox, msg)
 	s.queued += bytes
@@ -167,59 +195,75 @@ func (o *Owner) Close(s *Session) {
 	o.dequeue(s, s.queued)
 	o.dropAnswer(s)
 	o.dropOffer(s)
-	s.closed, s.inbox = true, nil
+	s.closed = true
+	s.inbox = nil
 }
 
 // presence tells the followers what one of them has announced, or with nil that it has gone.
 func (o *Owner) presence(from *Session, data []byte) {
-	if !from.following || len(data) > protocol.MaxPresence || len(o.followers) < 2 || data == nil && !from.present {
+	if !from.following || len(data) > protocol.MaxPresence || len(o.followers) < 2 || data == nil && !from.announced {
 		return
 	}
-	from.present = len(data) > 0
+	from.announced = len(data) > 0
 	o.Send(o.followers, protocol.Presence{Laptop: from.id, Subject: from.Subject, Name: from.Person, Data: data}.Encode(), false)
 }
 
 // Waiting reports whether there is anything to Take.
 func (o *Owner) Waiting() bool {
-	return len(o.busy) > 0 || len(o.replies) > 0 || o.taken < o.ledger.Index
+	return len(o.runnable) > 0 || len(o.afterNextSave) > 0 || o.taken < o.ledger.Index
 }
 
 // Take orders the queued messages, as far as about budget bytes, and returns the entries to be stored. The host must
 // commit even if there are none. The time is in Unix seconds.
 func (o *Owner) Take(budget int, now uint64) manuscriptlog.Segment {
 	var served, skipped []*Session
-	for _, s := range o.busy {
-		n, small, slowed := 0, smallPush, false
-		for s.turn = maxTaken; n < len(s.inbox) && s.turn > 0 && (budget > 0 || len(s.inbox[n]) <= small); n++ {
-			if slowed = o.slowDown(s); slowed {
-				break
-			}
-			msg := s.inbox[n]
-			s.Meter.Charge(byteCost * time.Duration(len(msg)))
-			budget -= len(msg)
-			small -= len(msg)
-			s.turn--
-			o.dequeue(s, len(msg)+protocol.QueueOverhead)
-			if refusal := o.handle(s, msg, now); refusal != nil {
-				o.replies = append(o.replies, reply{s, refusal.Encode()})
-			}
-		}
-		s.chargePasses()
-		s.inbox = slices.Delete(s.inbox, 0, n)
+	for _, s := range o.runnable {
+		handled, slowed := o.serve(s, &budget, now)
 		switch {
 		case len(s.inbox) == 0 || slowed:
-		case n == 0:
+			// It is no longer runnable.
+		case handled == 0:
 			skipped = append(skipped, s)
 		default:
 			served = append(served, s)
 		}
 	}
-	o.busy = append(append(o.busy[:0], skipped...), served...)
-	o.pending = append(o.pending, o.replies...)
-	o.replies = o.replies[:0]
+	// Those that the budget did not reach go first next time.
+	o.runnable = append(o.runnable[:0], skipped...)
+	o.runnable = append(o.runnable, served...)
+
+	o.afterThisSave = append(o.afterThisSave, o.afterNextSave...)
+	o.afterNextSave = o.afterNextSave[:0]
 	after := o.taken
 	o.taken = o.ledger.Index
 	return o.between(after, o.taken)
+}
+
+// serve is one session's turn in a Take. It handles messages from its inbox, and takes their bytes from the budget. It
+// returns how many, and whether it has set the session aside because its subject is in debt.
+func (o *Owner) serve(s *Session, budget *int, now uint64) (handled int, slowed bool) {
+	allowance := smallPush
+	for handled < len(s.inbox) && handled < maxPerTake {
+		msg := s.inbox[handled]
+		if *budget <= 0 && len(msg) > allowance {
+			break
+		}
+		slowed = o.slowDown(s)
+		if slowed {
+			break
+		}
+		s.Meter.Charge(byteCost * time.Duration(len(msg)))
+		*budget -= len(msg)
+		allowance -= len(msg)
+		o.dequeue(s, len(msg)+protocol.QueueOverhead)
+		if refusal := o.handle(s, msg, now); refusal != nil {
+			o.afterNextSave = append(o.afterNextSave, reply{s, refusal.Encode()})
+		}
+		handled++
+	}
+	s.chargePasses()
+	s.inbox = slices.Delete(s.inbox, 0, handled)
+	return handled, slowed
 }
 
 // Saved reports that all that was taken is stored, and lets the laptops know.
@@ -228,16 +272,16 @@ func (o *Owner) Saved() {
 		o.Send(o.followers, o.entriesMessage(o.between(o.saved, o.taken)), false)
 	}
 	o.saved = o.taken
-	for _, r := range o.pending {
+	for _, r := range o.afterThisSave {
 		if r.msg == nil {
-			r.to.owed = false
+			r.to.answerOwed = false
 			o.answer(r.to)
 		} else {
-			o.tell(r.to, r.msg)
+			o.sendTo(r.to, r.msg)
 		}
 	}
-	clear(o.pending)
-	o.pending = o.pending[:0]
+	clear(o.afterThisSave)
+	o.afterThisSave = o.afterThisSave[:0]
 }
 
 func (o *Owner) entriesMessage(s manuscriptlog.Segment) []byte {
@@ -272,8 +316,10 @@ func (o *Owner) Forget(index uint64) {
 	}
 }
 
+// between returns the entries with after < index <= last, which must be in memory.
 func (o *Owner) between(after, last uint64) manuscriptlog.Segment {
-	from, to := o.offset(after), o.offset(last)
+	from := o.offset(after)
+	to := o.offset(last)
 	return manuscriptlog.Segment{After: after, Last: last, Data: o.rows[from:to:to]}
 }
 
@@ -314,7 +360,8 @@ func (o *Owner) append(e *manuscriptlog.Entry) {
 	e.Write(&o.rows)
 }
 
-func (o *Owner) tell(s *Session, msg []byte) {
+// sendTo sends one laptop a message at once, without waiting for a commit.
+func (o *Owner) sendTo(s *Session, msg []byte) {
 	if !s.closed {
 		o.Send([]*Session{s}, msg, false)
 	}

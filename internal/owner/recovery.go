@@ -58,9 +58,9 @@ type Offer struct {
 	stalled     bool // no part has come since the last DropStalled
 
 	// Prepare sets these.
-	ledger  *manuscriptlog.Ledger // the snapshot's
-	unsound error                 // what is wrong with the snapshot
-	since   *savedSince           // nil if the archive could not be read
+	ledger *manuscriptlog.Ledger // the snapshot's
+	damage error                 // what is wrong with the snapshot
+	since  *savedSince           // nil if the archive could not be read
 }
 
 func (f *Offer) complete() bool { return len(f.snapshot) == f.total }
@@ -71,8 +71,8 @@ func notAdopted(reason string) *protocol.Refusal {
 
 // handleOffer takes the next part of a laptop's state. Repeated and stray parts are ignored.
 func (o *Owner) handleOffer(s *Session, part protocol.Offer) *protocol.Refusal {
-	if part.Offset == 0 && part.Ask > s.offered {
-		s.offered = part.Ask
+	if part.Offset == 0 && part.Ask > s.lastOffer {
+		s.lastOffer = part.Ask
 		if refusal := o.beginOffer(s, part); refusal != nil {
 			return refusal
 		}
@@ -94,7 +94,7 @@ func (o *Owner) handleOffer(s *Session, part protocol.Offer) *protocol.Refusal {
 	if f.complete() {
 		s.Meter.Charge(offeredCost * time.Duration(f.total))
 	} else {
-		o.replies = append(o.replies, reply{s, protocol.More{Ask: f.ask, Received: len(f.snapshot)}.Encode()})
+		o.afterNextSave = append(o.afterNextSave, reply{s, protocol.More{Ask: f.ask, Received: len(f.snapshot)}.Encode()})
 	}
 	return nil
 }
@@ -138,7 +138,7 @@ func (o *Owner) dropStalledOffers() {
 	for _, f := range slices.Clone(o.offers) {
 		if f.stalled && !f.complete() {
 			o.dropOffer(f.from)
-			o.tell(f.from, protocol.Refuse(protocol.AskAgain, "the rest of the offer did not come").Encode())
+			o.sendTo(f.from, protocol.Refuse(protocol.AskAgain, "the rest of the offer did not come").Encode())
 		}
 		f.stalled = true
 	}

@@ -2,6 +2,14 @@
 // messages about one manuscript inside them. Packages replica and owner are the two ends. docs/protocol.md describes
 // the conversation.
 //
+// A laptop that connects, catches up and types goes through this, in message.go:
+//
+//	laptop            owner
+//	Hello, Ask     →                logs a grant of the newest cut
+//	               ←  Part...       the Answer: the entries that the laptop lacks, or a snapshot
+//	Push           →                logs the confirmation of that cut, and then the laptop's edits
+//	               ←  Entries...    all that is saved from now on, the laptop's own edits included
+//
 // Each message has a type with an Encode method and a Decode function. A decoded message shares the bytes given.
 package protocol
 
@@ -188,7 +196,8 @@ func (p *Push) Decode(msg []byte) error {
 	p.Number = r.Upto(manuscriptlog.MaxNumber)
 	p.Nonce, p.After = 0, 0
 	if p.Starts {
-		p.Nonce, p.After = r.Uint(), r.Uint()
+		p.Nonce = r.Uint()
+		p.After = r.Uint()
 	}
 	p.Entry.Read(&r)
 	r.Require(p.Entry.Items() > 0 && p.Number > 0 && p.Entry.Replica != 0)
@@ -251,7 +260,8 @@ func DecodeAnswer(b []byte) (Answer, error) {
 	r := &wire.Reader{Rest: b}
 	var a Answer
 	r.Flags(&a.ByLog, &a.CommentOnly)
-	a.MAC, a.Archive = readMAC(r), manuscriptlog.ReadArchive(r)
+	a.MAC = readMAC(r)
+	a.Archive = manuscriptlog.ReadArchive(r)
 	return a, r.Done()
 }
 

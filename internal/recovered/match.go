@@ -47,7 +47,8 @@ func matchStretch(inB []int, a, b []paragraph, from, to pair) {
 		for ; i < difference.Start; i, j = i+1, j+1 {
 			inB[from.a+indexA[i]] = from.b + indexB[j]
 		}
-		i, j = difference.End, difference.ReplEnd
+		i = difference.End
+		j = difference.ReplEnd
 	}
 }
 

@@ -15,10 +15,10 @@ var (
 
 // A paragraph is a line break, which carries its block's type, and the text up to the next line break.
 type paragraph struct {
-	content    delta.Delta
-	id         rune // the same for equal paragraphs
-	unmarkedID rune // the same for paragraphs that are equal but for the recovered mark
-	imaginary  bool // it is the empty stretch before the line break that a text starts with
+	content     delta.Delta
+	id          rune // the same for equal paragraphs
+	unmarkedID  rune // the same for paragraphs that are equal but for the recovered mark
+	placeholder bool // it is the empty stretch before the line break that a text starts with
 }
 
 func equal(a, b []paragraph) bool {
@@ -32,10 +32,10 @@ func join(paragraphs []paragraph) (doc delta.Delta) {
 	return doc
 }
 
-// A numbering gives equal strings equal numbers, across all the versions of one merge.
-type numbering struct{ numbers map[string]rune }
+// A interner gives equal strings equal numbers, across all the versions of one merge.
+type interner struct{ numbers map[string]rune }
 
-func (n *numbering) number(key []byte) rune {
+func (n *interner) number(key []byte) rune {
 	if n.numbers == nil {
 		n.numbers = map[string]rune{}
 	}
@@ -47,18 +47,20 @@ func (n *numbering) number(key []byte) rune {
 	return number
 }
 
-func (n *numbering) formatNumber(format delta.Attributes) rune {
+func (n *interner) formatNumber(format delta.Attributes) rune {
 	return n.number(delta.Delta{{Retain: 1, Attributes: format}}.AppendJSON(nil))
 }
 
 // split divides a document into paragraphs. Text before the first line break has no line break of its own, so one is
 // put first in every document. Any paragraph can then follow any other without running into it.
-func (n *numbering) split(doc delta.Delta) (paragraphs []paragraph) {
+func (n *interner) split(doc delta.Delta) (paragraphs []paragraph) {
 	var content delta.Delta
 	var key, unmarkedKey keyWriter
 	endParagraph := func() {
 		paragraphs = append(paragraphs, paragraph{content: content, id: n.number(key.bytes), unmarkedID: n.number(unmarkedKey.bytes)})
-		content, key, unmarkedKey = nil, keyWriter{}, keyWriter{}
+		content = nil
+		key = keyWriter{}
+		unmarkedKey = keyWriter{}
 	}
 	for _, op := range slices.Concat(delta.Delta{{Insert: "\n"}}, doc) {
 		format := n.formatNumber(op.Attributes)
@@ -78,7 +80,7 @@ func (n *numbering) split(doc delta.Delta) (paragraphs []paragraph) {
 		}
 	}
 	endParagraph()
-	paragraphs[0].imaginary = len(paragraphs[0].content) == 1
+	paragraphs[0].placeholder = len(paragraphs[0].content) == 1
 	return paragraphs
 }
 
@@ -97,13 +99,13 @@ func (w *keyWriter) write(text string, format rune) {
 	w.bytes = append(w.bytes, text...)
 }
 
-// A stock counts paragraphs, whether or not they are marked as recovered.
-type stock map[rune]int
+// A multiset counts paragraphs, whether or not they are marked as recovered.
+type multiset map[rune]int
 
-func stockOf(paragraphs []paragraph) stock {
-	s := stock{}
+func multisetOf(paragraphs []paragraph) multiset {
+	s := multiset{}
 	for _, par := range paragraphs {
-		if !par.imaginary {
+		if !par.placeholder {
 			s[par.unmarkedID]++
 		}
 	}
@@ -111,8 +113,8 @@ func stockOf(paragraphs []paragraph) stock {
 }
 
 // take removes one copy of a paragraph, and reports whether there was one.
-func (s stock) take(par paragraph) bool {
-	if par.imaginary || s[par.unmarkedID] == 0 {
+func (s multiset) take(par paragraph) bool {
+	if par.placeholder || s[par.unmarkedID] == 0 {
 		return false
 	}
 	s[par.unmarkedID]--

@@ -26,8 +26,10 @@ const MarkType = "recovered"
 
 // Merge returns a patch to current that brings in what the laptop changed between base and mine.
 func Merge(base, mine, current delta.Delta) (patch delta.Delta) {
-	var table numbering
-	basePars, minePars, currentPars := table.split(base), table.split(mine), table.split(current)
+	var table interner
+	basePars := table.split(base)
+	minePars := table.split(mine)
+	currentPars := table.split(current)
 	inMine := match(basePars, minePars)
 	inCurrent := match(basePars, currentPars)
 
@@ -35,7 +37,9 @@ func Merge(base, mine, current delta.Delta) (patch delta.Delta) {
 	var b, m, c int // how many paragraphs of each version are done
 	mergeUpTo := func(baseEnd, mineEnd, currentEnd int) {
 		out.merge(basePars[b:baseEnd], minePars[m:mineEnd], currentPars[c:currentEnd])
-		b, m, c = baseEnd, mineEnd, currentEnd
+		b = baseEnd
+		m = mineEnd
+		c = currentEnd
 	}
 	// Paragraphs that neither side touched divide the text into stretches, which are merged one by one.
 	for i := range basePars {
@@ -51,12 +55,13 @@ func Merge(base, mine, current delta.Delta) (patch delta.Delta) {
 // AddMissing is for a laptop without a base. It returns a patch to current that adds, as recovered, each paragraph of
 // mine that current lacks. It deletes nothing, and adds nothing if it is run again on its own result.
 func AddMissing(mine, current delta.Delta) (patch delta.Delta) {
-	var table numbering
-	minePars, currentPars := table.split(mine), table.split(current)
+	var table interner
+	minePars := table.split(mine)
+	currentPars := table.split(current)
 	inCurrent := match(minePars, currentPars)
 
 	// A paragraph that current has in another place is not missing.
-	elsewhere := stockOf(currentPars)
+	elsewhere := multisetOf(currentPars)
 	for _, c := range inCurrent {
 		if c != unmatched {
 			elsewhere.take(currentPars[c])
@@ -81,11 +86,13 @@ func AddMissing(mine, current delta.Delta) (patch delta.Delta) {
 // current, as recovered, the paragraphs of mine that base lacks. Merge would take the deletion for one great conflict,
 // and bring the whole manuscript back.
 func AddChanged(base, mine, current delta.Delta) (patch delta.Delta) {
-	var table numbering
-	basePars, minePars, currentPars := table.split(base), table.split(mine), table.split(current)
+	var table interner
+	basePars := table.split(base)
+	minePars := table.split(mine)
+	currentPars := table.split(current)
 	var out patcher
 	out.keep(currentPars)
-	out.addRecovered(minePars, stockOf(slices.Concat(basePars, currentPars)))
+	out.addRecovered(minePars, multisetOf(slices.Concat(basePars, currentPars)))
 	return out.finish()
 }
 
@@ -114,7 +121,7 @@ func (p *patcher) merge(base, mine, current []paragraph) {
 		p.replace(current, mine)
 	default:
 		p.keep(current)
-		p.addRecovered(mine, stockOf(current))
+		p.addRecovered(mine, multisetOf(current))
 	}
 }
 
@@ -140,9 +147,9 @@ func (p *patcher) replace(old, wanted []paragraph) {
 }
 
 // addRecovered inserts the paragraphs with the mark, except for those that are present already.
-func (p *patcher) addRecovered(paragraphs []paragraph, present stock) {
+func (p *patcher) addRecovered(paragraphs []paragraph, present multiset) {
 	for _, par := range paragraphs {
-		if par.imaginary || present.take(par) {
+		if par.placeholder || present.take(par) {
 			continue
 		}
 		var marked delta.Delta

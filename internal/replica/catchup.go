@@ -27,10 +27,14 @@ func (m *Manuscript) fail(err error) error {
 }
 
 // follow applies newly saved entries, up to any that the laptop cannot pass without asking.
-// If it is given a time to add to, it stops with errSlow once that would reach quickTime.
+//
+// If spent is not nil, follow adds each entry's cost to it, and stops with errSlow before that reaches quickTime. The
+// caller must then deliver the same entries again; see tasks.go.
 func (m *Manuscript) follow(entries protocol.Entries, spent *time.Duration) error {
-	at, segment, resumed := m.state.Ledger.Position(), entries.Segment, m.midway
-	m.midway = false
+	at := m.state.Ledger.Position()
+	segment := entries.Segment
+	resumed := m.midDelivery
+	m.midDelivery = false
 	if m.phase != following || segment.Last <= at.Index {
 		return nil
 	}
@@ -44,7 +48,7 @@ func (m *Manuscript) follow(entries protocol.Entries, spent *time.Duration) erro
 				return errSlow
 			}
 		}
-		if !m.mayPass(e) {
+		if !m.canFollowPast(e) {
 			return errMustAsk
 		}
 		return m.apply(e)
@@ -54,7 +58,7 @@ func (m *Manuscript) follow(entries protocol.Entries, spent *time.Duration) erro
 		m.attest(segment.Last, entries.MAC)
 	}
 	if err == errSlow {
-		m.midway = true
+		m.midDelivery = true
 		return err
 	}
 	return m.fail(err)
@@ -67,12 +71,12 @@ func (m *Manuscript) attest(index uint64, mac protocol.MAC) {
 	m.attestation.Index = index
 }
 
-// mayPass reports whether the laptop can apply an entry and go on following.
-func (m *Manuscript) mayPass(e *manuscriptlog.Entry) bool {
+// canFollowPast reports whether the laptop can apply an entry and go on following.
+func (m *Manuscript) canFollowPast(e *manuscriptlog.Entry) bool {
 	switch {
 	case m.phase == left || e.Kind == manuscriptlog.Erase || e.Kind == manuscriptlog.Adopt:
 		return false
-	case !m.writes():
+	case !m.isWriter():
 		return true
 	case e.Kind == manuscriptlog.Cut: // it would have no pin on what it shows, which matters unless it writes no more
 		return slices.ContainsFunc(e.Granted, m.isMine) || m.leaveQueued()
@@ -94,7 +98,7 @@ func (m *Manuscript) isMine(member int) bool {
 // apply folds the log's next entry into the laptop's own state.
 func (m *Manuscript) apply(e *manuscriptlog.Entry) error {
 	echo := e.Kind.InStream() && m.isMine(e.Member)
-	if err := m.fold(e); err != nil {
+	if err := m.applyToState(e); err != nil {
 		return err
 	}
 	m.record(e)
@@ -102,7 +106,7 @@ func (m *Manuscript) apply(e *manuscriptlog.Entry) error {
 		m.dropLogged(min(e.Items(), len(m.outbox.items)), func(int) uint32 { return m.state.Doc.Cut() })
 	}
 	switch {
-	case e.Kind == manuscriptlog.Cut && m.writes():
+	case e.Kind == manuscriptlog.Cut && m.isWriter():
 		m.confirm()
 	case e.Kind == manuscriptlog.Leave && echo && m.phase == following:
 		m.enter(left)
@@ -110,6 +114,7 @@ func (m *Manuscript) apply(e *manuscriptlog.Entry) error {
 	return nil
 }
 
+// record adds an entry to the local log.
 func (m *Manuscript) record(e *manuscriptlog.Entry) {
 	m.disk.rows.Add(e)
 	if m.options.OnEntry != nil {
@@ -135,49 +140,72 @@ func (m *Manuscript) receivePart(part protocol.Part) error {
 	return m.fail(err)
 }
 
-// catchUp takes an answer whole, or not at all. It lays the outbox over the new state if it still fits there.
+// catchUp takes an answer whole, or not at all. There are three ways:
+//
+//   - The answer is entries with no cut among them, and the outbox fits. They are applied as if the laptop had followed.
+//   - The outbox fits, but the answer has a cut or a snapshot. A new state is built, and the outbox is laid over it
+//     unchanged. This is how a laptop returns after a week: its pin has kept all that its edits name.
+//   - The outbox does not fit. A new state is built, and the edits are made again by the fallback.
 func (m *Manuscript) catchUp(answer protocol.Answer) error {
 	old, archive := m.state.Ledger, answer.Archive
 	next, err := m.preview(answer)
 	if err != nil {
 		return err
 	}
-	if next.Ledger.Erased || m.writes() && !next.Ledger.Member(m.id).Pins(next.Ledger.Newest().Cut) {
+	if next.Ledger.Erased {
+		return errMustAsk
+	}
+	if m.isWriter() && !next.Ledger.Member(m.id).Pins(next.Ledger.Newest().Cut) {
 		return errMustAsk // a cut came between the grant and the answer
 	}
 	m.setCommentOnly(answer.CommentOnly)
-	v := m.judge(next.Ledger)
-	// Once may be a disk that was restored. Twice is a copy that is still in use, so the two part ways.
-	hasTwin := v.misfit == forked && m.forked
-	// A commenter may not offer its state. Its stream in the lost log may yet come back in a writer's, which could not
-	// be adopted if the stream had gone on differently here.
-	mayBeAdopted := v.misfit == diverged && m.commentOnly && next.Ledger.Recovery.Open
-	if (hasTwin || mayBeAdopted) && m.former == 0 {
-		m.former = m.id
+	check := m.checkOutbox(next.Ledger)
+	if m.needsNewKey(check.mismatch, next.Ledger) {
+		m.formerID = m.id
 		m.newKey()
-		m.disk.identity = true
+		m.disk.identityChanged = true
 		return errMustAsk
 	}
 
-	if m.options.CatchingUp != nil && (v.misfit != fits || m.bringsEdits(answer)) {
-		defer m.options.CatchingUp(v.misfit == fits)()
+	exact := check.mismatch == fits
+	if m.options.CatchingUp != nil && (!exact || m.bringsEdits(answer)) {
+		done := m.options.CatchingUp(exact)
+		defer done()
 	}
-	if answer.ByLog && v.misfit == fits && next.Ledger.Checkpoint <= old.Index {
+	if answer.ByLog && exact && next.Ledger.Checkpoint <= old.Index {
 		err = m.state.Doc.Batch(func() error { return archive.Each(old.Index, archive.Last(), m.apply) })
 	} else {
-		err = m.replace(next, answer, v)
+		err = m.replace(next, answer, check)
 	}
 	if err != nil {
 		return err
 	}
-	if m.writes() {
+	if m.isWriter() {
 		m.confirm()
 	}
 	m.attest(archive.Last(), answer.MAC)
-	m.condition, m.refusal = sound, nil
+	m.condition = sound
+	m.refusal = nil
 	m.outbox.forgetReceipts()
 	m.enter(following)
 	return nil
+}
+
+// needsNewKey reports whether the laptop must give up its stream, and take the fallback as a new member.
+func (m *Manuscript) needsNewKey(why mismatch, next *manuscriptlog.Ledger) bool {
+	if m.formerID != 0 {
+		return false // it has just done so
+	}
+	switch why {
+	case forked:
+		// One fork may be a disk that was restored. A second means a copy that is still in use, so the two part ways.
+		return m.forked
+	case diverged:
+		// A commenter may not offer its state. Its stream in the lost log may yet come back in a writer's state, which
+		// could not be adopted if the stream had gone on differently here.
+		return m.commentOnly && next.Recovery.Open
+	}
+	return false
 }
 
 // bringsEdits reports whether an answer may change the text. Its entries have been read once already.
@@ -195,7 +223,8 @@ func (m *Manuscript) bringsEdits(answer protocol.Answer) bool {
 
 // preview returns the state that an answer leads to. If the answer is by the log, that has only its ledger so far.
 func (m *Manuscript) preview(answer protocol.Answer) (manuscriptlog.State, error) {
-	old, archive := m.state.Ledger, answer.Archive
+	old := m.state.Ledger
+	archive := answer.Archive
 	if !answer.ByLog {
 		return archive.At(archive.Last())
 	}
@@ -207,36 +236,39 @@ func (m *Manuscript) preview(answer protocol.Answer) (manuscriptlog.State, error
 }
 
 // replace builds the new state aside, and then swaps it in.
-func (m *Manuscript) replace(next manuscriptlog.State, answer protocol.Answer, v verdict) error {
+func (m *Manuscript) replace(next manuscriptlog.State, answer protocol.Answer, check outboxCheck) error {
 	if err := m.finishCut(); err != nil {
 		return err
 	}
-	old, archive := m.state.Ledger, answer.Archive
+	old := m.state.Ledger
+	archive := answer.Archive
 	if answer.ByLog {
 		next = manuscriptlog.State{Ledger: old.Clone(), Doc: m.state.Doc.Logged()}
 		if err := next.Doc.Batch(func() error { return archive.Each(old.Index, archive.Last(), next.Apply) }); err != nil {
 			return err
 		}
 	}
-	if v.misfit == fits && overlay(next.Doc, m.outbox.items[v.logged:]) != nil {
+	if check.mismatch == fits && overlay(next.Doc, m.outbox.items[check.logged:]) != nil {
 		next.Doc = next.Doc.Logged()
-		v.misfit = damaged
+		check.mismatch = damaged
 	}
-	var remade remake
-	if v.misfit != fits {
+	var remade replacement
+	if check.mismatch != fits {
 		var err error
-		if remade, err = m.fallBack(next, v); err != nil {
+		remade, err = m.fallBack(next, check)
+		if err != nil {
 			return err
 		}
 	}
 
-	first, row := m.logged()+1, m.row(next.Ledger)
-	m.dropLogged(v.logged, func(i int) uint32 { return next.Ledger.WindowOf(row, first+uint64(i)) })
+	first := m.loggedCount() + 1
+	row := m.member(next.Ledger)
+	m.dropLogged(check.logged, func(i int) uint32 { return next.Ledger.WindowOf(row, first+uint64(i)) })
 	m.recordAnswer(answer)
 	m.state.Ledger = next.Ledger
 	m.state.Doc.Replace(next.Doc)
-	if v.misfit != fits {
-		m.swapOutbox(remade, v)
+	if check.mismatch != fits {
+		m.swapOutbox(remade, check)
 	}
 	return nil
 }
@@ -244,7 +276,8 @@ func (m *Manuscript) replace(next manuscriptlog.State, answer protocol.Answer, v
 // recordAnswer adds an answer to the local log, or starts that again from its snapshot.
 // The entries have been read once already, so reading them cannot fail.
 func (m *Manuscript) recordAnswer(answer protocol.Answer) {
-	archive, index := answer.Archive, m.state.Ledger.Index
+	archive := answer.Archive
+	index := m.state.Ledger.Index
 	if answer.ByLog {
 		_ = archive.Each(index, archive.Last(), func(e *manuscriptlog.Entry) error {
 			m.record(e)

@@ -19,7 +19,7 @@ var ErrCommentOnly = errors.New("the token may comment on this manuscript but no
 func (m *Manuscript) setCommentOnly(commentOnly bool) {
 	if m.commentOnly != commentOnly {
 		m.commentOnly = commentOnly
-		m.disk.identity = true
+		m.disk.identityChanged = true
 	}
 }
 

@@ -8,64 +8,77 @@ import (
 
 // How long a connection may be silent before it is pinged.
 const (
-	pingBusy     = 200 * time.Millisecond // while the laptop expects something
-	pingLively   = time.Second            // after news from co-editors
-	pingWatching = 2 * time.Second        // after a pong, if there has been such news within watchFor
-	watchFor     = time.Minute
-	pingIdle     = 10 * time.Second // otherwise
+	pingBusy      = 200 * time.Millisecond // while the laptop expects an answer
+	pingAfterNews = time.Second            // if the last message was about a manuscript
+	pingWatching  = 2 * time.Second        // if any message within watchFor was
+	pingIdle      = 10 * time.Second       // otherwise
+
+	watchFor = time.Minute
 )
 
-// How long a laptop waits for a pong or for a dial. See pongWithin.
+// How long a laptop waits for a pong or for a dial. See pongWithin and dialWithin.
 const (
-	patience     = 600 * time.Millisecond // on a good link
-	mostPatience = 20 * time.Second
-	mostDial     = 5 * time.Second  // by then TCP knocks so seldom that a mended network would go unnoticed
-	longDials    = 13               // one unanswered dial in so many has mostPatience, for links that are that slow
-	healthy      = 30 * time.Second // on one connection restores the patience, as does having all its answers
-	slowFactor   = 4                // times a slow recent pong
-	slowHalfLife = time.Minute      // after which that counts half
+	baseTimeout = 600 * time.Millisecond // on a good link
+	maxTimeout  = 20 * time.Second
+
+	// Beyond maxDialTimeout, TCP retries so seldom that a mended network would go unnoticed. But some links are slower
+	// than that, so one unanswered dial in every longDials is given maxTimeout.
+	maxDialTimeout = 5 * time.Second
+	longDials      = 13
+
+	healthyAfter = 30 * time.Second // a connection that has lasted so long brings the timeout back to baseTimeout
+	slowFactor   = 4                // the timeout is at least so many times a slow recent pong
+	slowHalfLife = time.Minute      // how long until such a pong counts half
 )
 
-// How long a laptop waits before it dials again.
+// How long a laptop waits before it dials again. See pause.
 const (
-	backoff      = 50 * time.Millisecond
-	earlyBackoff = time.Second // bounds the pause as an outage begins; a quarter of its length is added
-	mostBackoff  = 5 * time.Second
-	mostPause    = 2700 * time.Millisecond // between dials; they average half of the bound all the same
-	mostStagger  = 500 * time.Millisecond  // after a dial that was longer than the pause
+	backoff      = 50 * time.Millisecond   // the first bound on the pause; each failure doubles it
+	earlyBackoff = time.Second             // the bound is at most this plus a quarter of the outage so far,
+	maxBackoff   = 5 * time.Second         // and at most this
+	maxPause     = 2700 * time.Millisecond // the pause itself is at most this, and averages half of the bound
+	maxStagger   = 500 * time.Millisecond  // the most after a dial that took longer than the pause would have
 )
 
 // A Connection decides which server a laptop dials, when it pings, and when it gives a silent server up. It knows
 // nothing of manuscripts and does no I/O. Times are from any fixed origin, and never go back.
 type Connection struct {
-	servers int
+	servers int // how many there are
 	random  func() uint64
 	token   string
-	offline bool
+	offline bool // see SetOffline
 
 	state  linkState
-	since  time.Duration // when the state last changed; or, while it is down, when to dial
-	server int
-	stride int // between servers, so that all are tried before any is tried again
+	since  time.Duration // while dialing or up, when that began; while down, when to dial
+	server int           // the one in use, or to be dialed next
+	stride int           // from one server to the next; coprime with servers, so all are tried before any is tried again
 
-	failures        int           // since the laptop last caught up
+	failures        int           // of dials and connections, since the laptop last caught up
 	firstFailure    time.Duration // when the first of them was
 	unansweredDials int           // since the last connection
 
-	patience  time.Duration // as lost pongs have doubled it
-	usual     time.Duration // the patience that this connection's round trip calls for
-	slowPongs [2]lateness   // the two longest that pongs have lately taken
+	// The wait for a pong goes by whichever of these calls for the longest.
+	pongTimeout time.Duration // baseTimeout, doubled for each pong that never came
+	rttTimeout  time.Duration // what this connection's round trip calls for
+	slowPongs   [2]pongDelay  // the two longest that pongs have lately taken
 
-	heard    time.Duration // when the silence began
-	pinged   time.Duration // or 0
-	lively   bool          // the last thing heard was about a manuscript
-	watching time.Duration // until when more of that is likely
-	expects  bool          // the laptop waits for an answer
+	heard           time.Duration // when the present silence began
+	pinged          time.Duration // when the unanswered ping was sent, or 0 if there is none
+	expects         bool          // the laptop waits for an answer
+	newsLast        bool          // the last message was about a manuscript
+	newsLikelyUntil time.Duration // watchFor after the last such message
 
 	wake   time.Duration // when the host was asked to call again
-	orders Orders
+	orders Orders        // what the next Take will return
 }
 
+// A linkState is where a Connection stands.
+//
+//	from      when                                                 to
+//	down      it is time to dial, and the laptop is not offline    dialing
+//	dialing   Connected                                            up
+//	dialing   Disconnected, or the dial times out                  down, with the next server
+//	up        Disconnected, Hangup, or a pong does not come        down, with the next server
 type linkState uint8
 
 const (
@@ -85,9 +98,10 @@ type Orders struct {
 
 // NewConnection returns a connection to any of so many servers. With none it stays offline.
 func NewConnection(servers int, token string, random func() uint64) *Connection {
-	c := &Connection{servers: servers, token: token, random: random, patience: patience}
+	c := &Connection{servers: servers, token: token, random: random, pongTimeout: baseTimeout}
 	if servers > 0 {
-		c.server, c.stride = int(random()%uint64(servers)), int(random()%uint64(servers))
+		c.server = int(random() % uint64(servers))
+		c.stride = int(random() % uint64(servers))
 		for gcd(c.stride, servers) > 1 {
 			c.stride++
 		}
@@ -103,7 +117,10 @@ func gcd(a, b int) int {
 }
 
 // InOrder makes a new connection try the servers from the first on, in place of a random order.
-func (c *Connection) InOrder() { c.server, c.stride = 0, 1 }
+func (c *Connection) InOrder() {
+	c.server = 0
+	c.stride = 1
+}
 
 // Online reports whether the connection is up.
 func (c *Connection) Online() bool { return c.state == up }
@@ -128,30 +145,35 @@ func (c *Connection) SetOffline(offline bool, now time.Duration) (hungUp bool) {
 		c.Hangup(now)
 	}
 	if c.state == down {
-		c.since, c.failures = now, 0
+		c.since = now
+		c.failures = 0
 	}
 	return hungUp
 }
 
 // Connected reports that dialing has succeeded.
 func (c *Connection) Connected(now time.Duration) {
-	c.usual = min(max(patience, now-c.since), mostPatience)
-	c.state, c.since, c.unansweredDials = up, now, 0
-	c.heard, c.pinged = now, 0
+	c.rttTimeout = min(max(baseTimeout, now-c.since), maxTimeout)
+	c.state = up
+	c.since = now
+	c.unansweredDials = 0
+	c.heard = now
+	c.pinged = 0
 	c.Send(protocol.Frame{Kind: protocol.FrameAuth, Data: []byte(c.token)})
 }
 
 // Disconnected reports that dialing has failed or the connection has broken. The next server is tried: at once after
 // a first failure, and after a growing, random pause from then on.
 func (c *Connection) Disconnected(now time.Duration) {
-	if c.state == up && now-c.since > healthy {
-		c.patience = patience
+	if c.state == up && now-c.since > healthyAfter {
+		c.pongTimeout = baseTimeout
 	}
 	if c.failures == 0 {
 		c.firstFailure = now
 	}
 	c.since = now + c.pause(now)
-	c.state, c.orders.Send = down, nil
+	c.state = down
+	c.orders.Send = nil
 	c.failures++
 	if c.servers > 1 {
 		c.server = (c.server + c.stride) % c.servers
@@ -171,14 +193,14 @@ func (c *Connection) DialAt(t time.Duration) { c.since = t }
 // laptop returns, so it is drawn from near the middle of its bound. The bound goes by the outage's length too, since
 // refused dials fail so fast that counting them alone would make a long wait of a short outage.
 func (c *Connection) pause(now time.Duration) time.Duration {
-	bound := min(backoff<<min(c.failures, 10), earlyBackoff+(now-c.firstFailure)/4, mostBackoff)
-	least := max(bound/4, bound-mostPause)
+	bound := min(backoff<<min(c.failures, 10), earlyBackoff+(now-c.firstFailure)/4, maxBackoff)
+	least := max(bound/4, bound-maxPause)
 	pause := least + c.jitter(bound-2*least)
 	if c.state == dialing {
 		pause -= now - c.since // a dial that went unanswered was a wait already
 	}
 	if pause <= 0 {
-		return c.jitter(min(bound, mostStagger))
+		return c.jitter(min(bound, maxStagger))
 	}
 	return pause
 }
@@ -190,14 +212,19 @@ func (c *Connection) jitter(most time.Duration) time.Duration {
 // Heard reports a message from the server.
 func (c *Connection) Heard(now time.Duration) {
 	if c.pinged > 0 {
-		c.noteLateness(lateness{took: now - c.pinged, at: now})
+		c.notePongDelay(pongDelay{took: now - c.pinged, at: now})
 	}
-	c.heard, c.pinged, c.lively = now, 0, false
-	c.usual = min(c.usual, max(patience, 3*(now-c.since))) // a slow dial may have waited for an outage to end
+	c.heard = now
+	c.pinged = 0
+	c.newsLast = false
+	c.rttTimeout = min(c.rttTimeout, max(baseTimeout, 3*(now-c.since))) // a slow dial may have waited for an outage to end
 }
 
 // HeardNews reports that the message was about a manuscript, so that more are likely.
-func (c *Connection) HeardNews(now time.Duration) { c.lively, c.watching = true, now+watchFor }
+func (c *Connection) HeardNews(now time.Duration) {
+	c.newsLast = true
+	c.newsLikelyUntil = now + watchFor
+}
 
 // CaughtUp reports that the server has brought a manuscript up to date, so the outage is over.
 func (c *Connection) CaughtUp() { c.failures = 0 }
@@ -208,7 +235,7 @@ func (c *Connection) Expect(expects bool, now time.Duration) {
 		c.heard = now
 	}
 	if c.expects && !expects && c.state == up && c.failures == 0 {
-		c.patience = patience // the last server was lost, not slow
+		c.pongTimeout = baseTimeout // the last server was lost, not slow
 	}
 	c.expects = expects
 }
@@ -223,16 +250,18 @@ func (c *Connection) Send(f protocol.Frame) {
 	}
 }
 
-// Tend dials, pings or hangs up if it is time to, and reports whether it has hung up.
-func (c *Connection) Tend(now time.Duration) (hungUp bool) {
-	c.excuseLateness(now)
+// Tick dials, pings or hangs up if it is time to, and reports whether it has hung up.
+func (c *Connection) Tick(now time.Duration) (hungUp bool) {
+	c.discountHostDelay(now)
 	due, active := c.due()
 	switch {
 	case !active || now < due:
 		return false
 	case c.state == down:
-		c.state, c.since = dialing, now
-		c.orders.Dial, c.orders.Server = true, c.server
+		c.state = dialing
+		c.since = now
+		c.orders.Dial = true
+		c.orders.Server = c.server
 		return false
 	case c.state == dialing:
 		c.Hangup(now)
@@ -244,12 +273,12 @@ func (c *Connection) Tend(now time.Duration) (hungUp bool) {
 		return false
 	}
 	c.Hangup(now)
-	c.patience = min(2*c.pongWithin(), mostPatience)
+	c.pongTimeout = min(2*c.pongWithin(), maxTimeout)
 	return true
 }
 
-// excuseLateness does not count against the server any time for which the host was asleep or busy.
-func (c *Connection) excuseLateness(now time.Duration) {
+// discountHostDelay does not count against the server any time for which the host was asleep or busy.
+func (c *Connection) discountHostDelay(now time.Duration) {
 	late := now - c.wake
 	if c.wake == 0 || late <= 0 || c.state == down {
 		return
@@ -261,14 +290,15 @@ func (c *Connection) excuseLateness(now time.Duration) {
 	}
 }
 
-// Take returns what the host must do now. It must call Tend again by the given time, or sooner if the orders say so.
+// Take returns what the host must do now. It must call Tick again by the given time, or sooner if the orders say so.
 func (c *Connection) Take(wakeBy time.Duration) Orders {
 	c.wake = wakeBy
 	if due, active := c.due(); active {
 		c.wake = min(wakeBy, due)
 	}
 	orders := c.orders
-	orders.Wake, c.orders = c.wake, Orders{}
+	orders.Wake = c.wake
+	c.orders = Orders{}
 	return orders
 }
 
@@ -285,9 +315,9 @@ func (c *Connection) due() (_ time.Duration, active bool) {
 		return c.pinged + c.pongWithin(), true
 	case c.expects:
 		return c.heard + max(pingBusy, 2*c.slowPong(c.heard)), true // or a slow link would carry a ping for each edit
-	case c.lively:
-		return c.heard + pingLively, true
-	case c.heard < c.watching:
+	case c.newsLast:
+		return c.heard + pingAfterNews, true
+	case c.heard < c.newsLikelyUntil:
 		return c.heard + pingWatching, true
 	}
 	return c.heard + pingIdle, true
@@ -299,24 +329,24 @@ func (c *Connection) due() (_ time.Duration, active bool) {
 // time that the same packet is lost, so a link on which a pong has taken 250 ms will now and then take 600 or 1,400.
 // A server that dies gives no such warning. So only pongs that were late, and did come, make the laptop wait longer.
 func (c *Connection) pongWithin() time.Duration {
-	return min(max(c.patience, c.usual, slowFactor*c.slowPong(c.heard)), mostPatience)
+	return min(max(c.pongTimeout, c.rttTimeout, slowFactor*c.slowPong(c.heard)), maxTimeout)
 }
 
 // slowPong returns the second longest that a pong has lately taken. The longest alone says nothing about the link: the
-// last words of a failing server are late too, and so are the first of one that has paused.
+// last message of a failing server is late too, and so is the first of one that has paused.
 func (c *Connection) slowPong(now time.Duration) time.Duration {
 	return min(c.slowPongs[0].faded(now), c.slowPongs[1].faded(now))
 }
 
-// A lateness is how long a pong took, and when it came.
-type lateness struct{ took, at time.Duration }
+// A pongDelay is how long a pong took, and when it came.
+type pongDelay struct{ took, at time.Duration }
 
-func (l lateness) faded(now time.Duration) time.Duration {
+func (l pongDelay) faded(now time.Duration) time.Duration {
 	return l.took >> (max(now-l.at, 0) / slowHalfLife)
 }
 
-// noteLateness keeps a pong in place of the quicker of the two, if it was slower.
-func (c *Connection) noteLateness(pong lateness) {
+// notePongDelay keeps a pong in place of the quicker of the two, if it was slower.
+func (c *Connection) notePongDelay(pong pongDelay) {
 	quicker := &c.slowPongs[0]
 	if c.slowPongs[1].faded(pong.at) < quicker.faded(pong.at) {
 		quicker = &c.slowPongs[1]
@@ -329,7 +359,7 @@ func (c *Connection) noteLateness(pong lateness) {
 // dialWithin returns how long to wait for a dial.
 func (c *Connection) dialWithin() time.Duration {
 	if c.unansweredDials%longDials == longDials-1 {
-		return mostPatience
+		return maxTimeout
 	}
-	return min(c.pongWithin()<<min(c.unansweredDials, 4), max(mostDial, 2*c.usual), mostPatience)
+	return min(c.pongWithin()<<min(c.unansweredDials, 4), max(maxDialTimeout, 2*c.rttTimeout), maxTimeout)
 }

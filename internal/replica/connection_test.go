@@ -9,7 +9,7 @@ func TestOneLatePongDoesNotMakeALaptopPatient(t *testing.T) {
 	c, now := NewConnection(2, "", func() uint64 { return 1 }), time.Minute
 	c.since = now
 	c.Connected(now)
-	for _, want := range []time.Duration{patience, slowFactor * 500 * time.Millisecond} {
+	for _, want := range []time.Duration{baseTimeout, slowFactor * 500 * time.Millisecond} {
 		c.pinged = now
 		now += 500 * time.Millisecond
 		c.Heard(now)

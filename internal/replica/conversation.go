@@ -44,12 +44,14 @@ type conversation struct {
 	out     [][]byte          // messages for the host to take
 	refusal *protocol.Refusal // why it last stopped, until it has caught up again
 
-	midway   bool                // while following: it has stopped within a delivery, which it will be given again
-	answer   []byte              // while asking: the parts so far
-	offer    offer               // while offering
-	declined manuscriptlog.Place // where the laptop stood when its offer was last turned down
+	midDelivery bool                // while following: it has stopped within a delivery, which it will be given again
+	answer      []byte              // while asking: the parts so far
+	offer       offer               // while offering
+	declined    manuscriptlog.Place // where the laptop stood when its offer was last turned down
 }
 
+// asksPerStart divides up the numbers of asks. Those of a laptop's nth start begin at n times this, so they rise across
+// restarts although only the count of starts is stored.
 const asksPerStart = 1 << 24
 
 // enter changes the phase, and drops what belonged to the last one.
@@ -57,7 +59,7 @@ func (c *conversation) enter(next phase) {
 	if c.phase != left {
 		c.phase = next
 	}
-	c.midway = false
+	c.midDelivery = false
 	c.answer = nil
 	c.offer = offer{}
 }
@@ -109,7 +111,7 @@ func (m *Manuscript) Poll() [][]byte {
 func (m *Manuscript) releaseIfFinished() {
 	if m.membership != staying && len(m.outbox.items) == 0 {
 		m.membership = releasing
-		m.disk.identity = true
+		m.disk.identityChanged = true
 		m.queue(item{kind: manuscriptlog.Leave})
 	}
 }
@@ -129,18 +131,25 @@ func (m *Manuscript) hello() {
 func (m *Manuscript) Ask() [][]byte {
 	if start := (m.asks + 1) / asksPerStart; start > m.starts {
 		m.starts = start
-		m.disk.identity = true
+		m.disk.identityChanged = true
 	}
 	if !m.disk.identityDurable() || m.phase == left {
 		return m.takeMessages()
 	}
 	m.asks++
 	ask := protocol.Ask{
-		Number: m.asks, At: m.state.Ledger.Place(), Write: m.writes(), Reload: m.condition != sound, CanOffer: m.canOffer(),
-		Expiry: m.pinExpiry(), Backlog: m.outbox.edits, Holds: m.holds,
+		Number:   m.asks,
+		At:       m.state.Ledger.Place(),
+		Write:    m.isWriter(),
+		Reload:   m.condition != sound,
+		CanOffer: m.canOffer(),
+		Expiry:   m.pinExpiry(),
+		Backlog:  m.outbox.edits,
+		Holds:    m.heldCut,
 	}
-	if i := m.outbox.last(manuscriptlog.Confirm); i >= 0 && m.phase != mustAskAnew && m.former == 0 {
-		ask.Count = m.logged()
+	// If a confirmation is still in the outbox, say so. The owner may want it before it makes another grant.
+	if i := m.outbox.last(manuscriptlog.Confirm); i >= 0 && m.phase != mustAskAnew && m.formerID == 0 {
+		ask.Count = m.loggedCount()
 		ask.Confirms = ask.Count + uint64(i) + 1
 	}
 	m.enter(asking)
@@ -183,9 +192,11 @@ func (m *Manuscript) Receive(msg []byte) error {
 	return wire.ErrMalformed
 }
 
+// receiveSaved takes a receipt, if it is for an item that is in the outbox.
 func (m *Manuscript) receiveSaved(saved protocol.Saved) {
 	items := m.outbox.items
-	if i := saved.Number - m.logged() - 1; i < uint64(len(items)) && items[i].replica == saved.Replica {
+	i := saved.Number - m.loggedCount() - 1 // for an item that has left the outbox, this wraps around
+	if i < uint64(len(items)) && items[i].replica == saved.Replica {
 		m.outbox.markSaved(int(i) + 1)
 	}
 }
@@ -230,7 +241,7 @@ func (m *Manuscript) receiveRefusal(e *protocol.Refusal) {
 
 // pushRefused makes the laptop ask. The answer will show whether its outbox still fits the log.
 func (m *Manuscript) pushRefused(e *protocol.Refusal) {
-	knownSaved := e.Number != 0 && e.Number <= m.logged()+uint64(m.outbox.saved)
+	knownSaved := e.Number != 0 && e.Number <= m.loggedCount()+uint64(m.outbox.saved)
 	if knownSaved || m.phase == asking || m.phase == offering {
 		return
 	}
@@ -245,6 +256,7 @@ func (m *Manuscript) pushRefused(e *protocol.Refusal) {
 	}
 }
 
+// stop gives up syncing until the host resets the manuscript. The edits stay in the outbox.
 func (m *Manuscript) stop(e *protocol.Refusal) {
 	if m.refusal == nil || m.refusal.Code != e.Code {
 		m.notify(Notice{Kind: Refused, Reason: e.Reason})

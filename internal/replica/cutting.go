@@ -7,14 +7,14 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
-// A cutting is a cut that a laptop has taken, and whose work it has left to its host.
-type cutting struct {
+// A pendingCut is a cut that a laptop has taken, and whose work it has left to its host.
+type pendingCut struct {
 	*text.Cut
-	seal *text.Digest // the service's, if that has come
+	seal *text.Digest // the service's digest, once its Seal has come; finishCut compares the laptop's own with it
 }
 
-// fold applies an entry to the laptop's state, without waiting for the work of a cut.
-func (m *Manuscript) fold(e *manuscriptlog.Entry) error {
+// applyToState applies an entry to the laptop's state, without waiting for the work of a cut.
+func (m *Manuscript) applyToState(e *manuscriptlog.Entry) error {
 	ledger := m.state.Ledger
 	if ledger.Seals(e) && m.cutting != nil && m.cutting.seal == nil {
 		m.cutting.seal = new(e.Digest)
@@ -33,7 +33,7 @@ func (m *Manuscript) fold(e *manuscriptlog.Entry) error {
 	}
 	cut, err := m.state.Doc.StartCut(ledger.Older())
 	if err == nil {
-		m.cutting = &cutting{Cut: cut}
+		m.cutting = &pendingCut{Cut: cut}
 		m.options.Cutting(cut)
 	}
 	return err
@@ -48,7 +48,7 @@ func (m *Manuscript) FinishCut() {
 
 func (m *Manuscript) cutIsReady() bool { return m.cutting != nil && m.cutting.Ready() }
 
-// finishCut does the work itself if need be.
+// finishCut completes the pending cut, if there is one, and checks its digest. It does the work itself if need be.
 func (m *Manuscript) finishCut() error {
 	c := m.cutting
 	if c == nil {

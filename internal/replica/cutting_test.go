@@ -35,7 +35,7 @@ func TestEditsDoNotWaitForACut(t *testing.T) {
 func TestAWrongDigestIsNoticedHoweverTheCutEnds(t *testing.T) {
 	for name, end := range map[string]func(*scene, func()){
 		"its work": func(s *scene, work func()) { work(); s.ann.FinishCut() },
-		"tidying":  func(s *scene, _ func()) { s.ann.Tidy() },
+		"tidying":  func(s *scene, _ func()) { s.ann.Resnapshot() },
 		"the next": func(s *scene, _ func()) { s.ok(s.service.Cut()); _ = s.sync(s.ann) },
 		"a cut that is missed": func(s *scene, _ func()) {
 			s.ann.link.Close()
@@ -55,7 +55,7 @@ func TestAWrongDigestIsNoticedHoweverTheCutEnds(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t)
 			s.ok(s.ann.Doc().Apply(text.Edit{Stamp: text.Stamp{Era: 1, Tick: 1, Replica: 7}, Kind: text.Insert, Text: "wrong"}))
-			s.ann.Tidy()
+			s.ann.Resnapshot()
 			work := s.passCut()
 			_, err := s.ann.Insert(0, "unsent")
 			s.ok(err)

@@ -30,32 +30,47 @@ const (
 )
 
 // disk tracks what a laptop has stored, and what it still has to.
+//
+// The local log is a series of Writes. Each has what is new since the one before: entries of the manuscript's log, items
+// of the outbox, and the identity if that has changed. Because there is only the one log, no item can be durable without
+// the entries that it depends on.
 type disk struct {
+	// The manuscript's log as the laptop has it, written or not.
 	archive manuscriptlog.Archive
 	rows    manuscriptlog.Segment // the entries after the archive
 
-	flushed      uint64     // the last entry written
-	offset       int        // where it ends in the rows
-	last         uint64     // the last write's number
-	durable      uint64     // the last that is synced
-	identityAt   uint64     // the last with the identity in it
-	actions      []unsynced // oldest first
-	acknowledged uint64
-	size, grown  int // bytes at the last replacement, and written since
+	flushed      uint64 // the index of the last entry that is in a write; flushed <= rows.Last
+	flushedBytes int    // where that entry ends in rows.Data
 
-	identity, replace bool // what the next write needs
-	copy              []byte
+	// Numbers of writes, which count from 1 at each start. durable <= lastWrite.
+	lastWrite  uint64 // the last that Flush has returned
+	durable    uint64 // the last that the host has synced
+	identityAt uint64 // the last with a changed identity in it
+
+	actions      []unsynced // oldest first
+	acknowledged uint64     // the last action that is durable
+
+	size  int // bytes in the last write that replaced everything
+	grown int // bytes written since
+
+	// What the next write needs:
+	identityChanged bool
+	mustReplace     bool
+	copy            []byte // see Write.Copy
 }
 
 // unsynced is a write that something waits for, and the last action in it.
 type unsynced struct{ write, action uint64 }
 
-func (d *disk) next() uint64          { return d.last + 1 }
-func (d *disk) identityDurable() bool { return !d.identity && d.identityAt <= d.durable }
-func (d *disk) keep(doc delta.Delta)  { d.copy = doc.AppendJSON(nil) }
+func (d *disk) next() uint64             { return d.lastWrite + 1 }
+func (d *disk) identityDurable() bool    { return !d.identityChanged && d.identityAt <= d.durable }
+func (d *disk) keepCopy(doc delta.Delta) { d.copy = doc.AppendJSON(nil) }
 
+// rebase starts the local log again from an archive.
 func (d *disk) rebase(a manuscriptlog.Archive) {
-	d.archive, d.rows, d.replace = a, manuscriptlog.Segment{After: a.Last(), Last: a.Last()}, true
+	d.archive = a
+	d.rows = manuscriptlog.Segment{After: a.Last(), Last: a.Last()}
+	d.mustReplace = true
 }
 
 func (d *disk) all() manuscriptlog.Archive {
@@ -64,39 +79,39 @@ func (d *disk) all() manuscriptlog.Archive {
 	return a
 }
 
-// Untidy reports whether Tidy would free disk space, or erase deleted text.
-func (m *Manuscript) Untidy() bool {
+// NeedsResnapshot reports whether Resnapshot would free disk space, or erase deleted text.
+func (m *Manuscript) NeedsResnapshot() bool {
 	if m.condition != sound {
 		return false // a snapshot would hide that the text may be wrong
 	}
 	return m.state.Ledger.Checkpoint > m.disk.archive.Base || m.disk.grown > 64<<10+2*m.disk.size
 }
 
-// Tidy makes the next write a fresh snapshot that replaces the local log. The host chooses a quiet moment.
-func (m *Manuscript) Tidy() {
+// Resnapshot makes the next write a fresh snapshot that replaces the local log. The host chooses a quiet moment.
+func (m *Manuscript) Resnapshot() {
 	if m.fail(m.finishCut()) == nil && m.condition == sound {
 		m.disk.rebase(manuscriptlog.Archive{Base: m.state.Ledger.Index, Snapshot: m.state.Snapshot()})
 	}
 }
 
 // Rewrite makes the next write replace everything. The host calls it after a write has failed.
-func (m *Manuscript) Rewrite() { m.disk.replace = true }
+func (m *Manuscript) Rewrite() { m.disk.mustReplace = true }
 
 // Urgent reports whether something waits for the next write.
 func (m *Manuscript) Urgent() bool {
 	d, items := &m.disk, m.outbox.items
-	return d.identity || d.replace || len(items) > 0 && items[len(items)-1].write > d.last
+	return d.identityChanged || d.mustReplace || len(items) > 0 && items[len(items)-1].write > d.lastWrite
 }
 
 // Flush returns all that has changed since the last call, if anything has.
 func (m *Manuscript) Flush() (Write, bool) {
 	d := &m.disk
-	out := Write{Number: d.next(), Replace: d.replace, Sync: m.Urgent(), Copy: d.copy}
+	out := Write{Number: d.next(), Replace: d.mustReplace, Sync: m.Urgent(), Copy: d.copy}
 	if !out.Sync && d.flushed == d.rows.Last {
 		return out, false
 	}
 	w := append(make(wire.Writer, 0, 128), wire.Version)
-	if d.identity || d.replace {
+	if d.identityChanged || d.mustReplace {
 		w.Byte(partIdentity)
 		m.identity.write(&w)
 	}
@@ -105,23 +120,28 @@ func (m *Manuscript) Flush() (Write, bool) {
 	out.Data = w.Sum()
 
 	d.grown += len(w)
-	if d.replace {
-		d.size, d.grown = len(w), 0
+	if d.mustReplace {
+		d.size = len(w)
+		d.grown = 0
 	}
-	if d.identity {
+	if d.identityChanged {
 		d.identityAt = out.Number
 	}
 	if out.Sync {
 		d.actions = append(d.actions, unsynced{out.Number, m.made})
 	}
-	d.flushed, d.offset, d.last = d.rows.Last, len(d.rows.Data), out.Number
-	d.identity, d.replace, d.copy = false, false, nil
+	d.flushed = d.rows.Last
+	d.flushedBytes = len(d.rows.Data)
+	d.lastWrite = out.Number
+	d.identityChanged = false
+	d.mustReplace = false
+	d.copy = nil
 	return out, true
 }
 
 func (id *identity) write(w *wire.Writer) {
 	w.Raw(id.key[:])
-	w.Uint(id.former)
+	w.Uint(id.formerID)
 	w.Uint(id.starts)
 	w.Flags(id.forked, id.keepsPin, id.commentOnly)
 	w.Byte(byte(id.membership))
@@ -129,7 +149,7 @@ func (id *identity) write(w *wire.Writer) {
 
 func (id *identity) read(r *wire.Reader) {
 	copy(id.key[:], r.Raw(len(id.key)))
-	id.former = r.Uint()
+	id.formerID = r.Uint()
 	id.starts = r.Upto(1 << 36)
 	r.Flags(&id.forked, &id.keepsPin, &id.commentOnly)
 	id.membership = membership(r.Upto(uint64(releasing)))
@@ -138,12 +158,12 @@ func (id *identity) read(r *wire.Reader) {
 // writeLog writes the entries that are new since the last write, or all, and the attestation that goes with them.
 func (m *Manuscript) writeLog(w *wire.Writer) {
 	switch d := &m.disk; {
-	case d.replace:
+	case d.mustReplace:
 		w.Byte(partArchive)
 		d.all().Write(w)
 	case d.flushed < d.rows.Last:
 		w.Byte(partRows)
-		*w = manuscriptlog.Segment{After: d.flushed, Last: d.rows.Last, Data: d.rows.Data[d.offset:]}.Append(*w)
+		*w = manuscriptlog.Segment{After: d.flushed, Last: d.rows.Last, Data: d.rows.Data[d.flushedBytes:]}.Append(*w)
 	default:
 		return
 	}
@@ -155,12 +175,12 @@ func (m *Manuscript) writeLog(w *wire.Writer) {
 func (m *Manuscript) writeOutbox(w *wire.Writer) {
 	items := m.outbox.items
 	from := len(items)
-	for from > 0 && (m.disk.replace || items[from-1].write > m.disk.last) {
+	for from > 0 && (m.disk.mustReplace || items[from-1].write > m.disk.lastWrite) {
 		from--
 	}
 	for from < len(items) {
 		w.Byte(partItem)
-		from += writeItems(w, m.logged()+uint64(from)+1, items[from:])
+		from += writeItems(w, m.loggedCount()+uint64(from)+1, items[from:])
 	}
 }
 
@@ -216,7 +236,7 @@ var ErrVersion = wire.ErrVersion
 // Open starts a manuscript from the writes that the laptop has stored, or a new one if there are none.
 // It raises an Alarm if they show that the last run's text was wrong.
 func Open(writes [][]byte, o Options) (*Manuscript, error) {
-	m := &Manuscript{options: o, state: manuscriptlog.NewState(), holds: manuscriptlog.NoCut}
+	m := &Manuscript{options: o, state: manuscriptlog.NewState(), heldCut: manuscriptlog.NoCut}
 	if len(writes) == 0 {
 		m.newKey()
 	} else if err := m.load(writes); errors.Is(err, ErrVersion) {
@@ -228,7 +248,7 @@ func Open(writes [][]byte, o Options) (*Manuscript, error) {
 	m.useWriter(o.Random())
 	m.starts++
 	m.asks = m.starts * asksPerStart
-	m.disk.identity = true
+	m.disk.identityChanged = true
 	if m.condition != sound {
 		m.notify(Notice{Kind: Alarm, Reason: manuscriptlog.ErrDigest.Error()})
 	}
@@ -241,6 +261,7 @@ type storedItems struct {
 	next  uint64 // the number after the last one's
 }
 
+// load is the inverse of a series of calls of Flush.
 func (m *Manuscript) load(writes [][]byte) error {
 	var stored storedItems
 	for _, data := range writes {
@@ -249,26 +270,28 @@ func (m *Manuscript) load(writes [][]byte) error {
 		}
 	}
 	d := &m.disk
-	d.flushed, d.offset, d.replace = d.rows.Last, len(d.rows.Data), false
+	d.flushed = d.rows.Last
+	d.flushedBytes = len(d.rows.Data)
+	d.mustReplace = false
 	if err := m.loadState(d.all()); err != nil {
 		return err
 	}
 
 	m.id = m.key.ID()
-	row := m.row(m.state.Ledger)
+	row := m.member(m.state.Ledger)
 	unlogged := max(stored.next, row.Count+1) - row.Count - 1
 	if len(stored.items) > 0 && unlogged > uint64(len(stored.items)) || m.key == (protocol.Key{}) {
 		return errors.New("part of it is missing")
 	}
-	m.holds = row.Held
+	m.heldCut = row.Held
 	for _, it := range stored.items[len(stored.items)-min(len(stored.items), int(unlogged)):] {
 		m.outbox.add(it)
 		if it.kind == manuscriptlog.Confirm {
-			m.holds = it.cut
+			m.heldCut = it.cut
 		}
 	}
 	released := m.membership == releasing && len(m.outbox.items) == 0 && row.Gone()
-	if released || m.membership != staying && !m.writes() {
+	if released || m.membership != staying && !m.isWriter() {
 		m.enter(left)
 	}
 	return overlay(m.state.Doc, m.outbox.items)
@@ -287,7 +310,8 @@ func (m *Manuscript) readWrite(data []byte, stored *storedItems) error {
 			m.identity.read(&r)
 		case partArchive:
 			d.rebase(manuscriptlog.ReadArchive(&r))
-			d.size, d.grown = len(data), 0
+			d.size = len(data)
+			d.grown = 0
 			stored.items = nil
 		case partRows:
 			s := manuscriptlog.ReadSegment(&r)

@@ -11,19 +11,19 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
-// A misfit is why a laptop's outbox cannot follow a log unchanged.
-type misfit uint8
+// A mismatch is why a laptop's outbox cannot follow a log unchanged.
+type mismatch uint8
 
 const (
-	fits     misfit = iota
-	erased          // the manuscript was deleted and made again
-	diverged        // the log lacks entries that the laptop has read, so the two have no known version in common
-	forked          // the log has other items in the laptop's stream than those in its outbox
-	released        // the pin under which it wrote is gone
-	damaged         // its own state was wrong
+	fits     mismatch = iota
+	erased            // the manuscript was deleted and made again
+	diverged          // the log lacks entries that the laptop has read, so the two have no known version in common
+	forked            // the log has other items in the laptop's stream than those in its outbox
+	released          // the pin under which it wrote is gone
+	damaged           // its own state was wrong
 )
 
-func (why misfit) String() string {
+func (why mismatch) String() string {
 	return [...]string{
 		fits:     "its edits fit the log",
 		erased:   "the manuscript was deleted and made again",
@@ -34,57 +34,59 @@ func (why misfit) String() string {
 	}[why]
 }
 
-// A verdict compares the outbox with a newer ledger.
-type verdict struct {
-	logged int // how many of its items the log certainly holds
-	misfit misfit
+// An outboxCheck is the result of comparing the outbox with a newer ledger.
+type outboxCheck struct {
+	logged   int // how many of its items the log certainly holds
+	mismatch mismatch
 }
 
-func (m *Manuscript) judge(next *manuscriptlog.Ledger) (v verdict) {
-	if !m.writes() {
-		return verdict{}
+// checkOutbox decides how much of the outbox a newer ledger has, and whether the rest can follow it unchanged.
+func (m *Manuscript) checkOutbox(next *manuscriptlog.Ledger) (check outboxCheck) {
+	if !m.isWriter() {
+		return outboxCheck{}
 	}
 	old := m.state.Ledger
-	was, row := m.row(old), m.row(next)
+	was := m.member(old)
+	row := m.member(next)
 	var whole bool
-	v.logged, whole = m.countLogged(was, row)
+	check.logged, whole = m.countLogged(was, row)
 
 	switch {
-	case next.Erasures > old.Erasures && m.holds != manuscriptlog.NoCut:
-		v.misfit = erased
-	case !next.Descends(old.Place()) || m.lostByLog(next):
-		v.misfit = diverged
+	case next.Erasures > old.Erasures && m.heldCut != manuscriptlog.NoCut:
+		check.mismatch = erased
+	case !next.Descends(old.Place()) || m.cutNumberReused(next):
+		check.mismatch = diverged
 	case row.Count < was.Count && row.Count > 0:
-		v.misfit = diverged
+		check.mismatch = diverged
 	case row.Count < was.Count:
-		v.misfit = released // so long ago that the ledger has forgotten the laptop
-	case !whole || m.former != 0:
-		v.misfit = forked
-	case !m.pinsSuffice(row, m.outbox.items[v.logged:]):
-		v.misfit = released
+		check.mismatch = released // so long ago that the ledger has forgotten the laptop
+	case !whole || m.formerID != 0:
+		check.mismatch = forked
+	case !m.pinsSuffice(row, m.outbox.items[check.logged:]):
+		check.mismatch = released
 	case m.condition == rejected:
-		v.misfit = damaged
+		check.mismatch = damaged
 	}
-	return v
+	return check
 }
 
-// countLogged returns how many items of the outbox a newer row of the laptop's vouches for, and whether they are the
-// whole of what that row has gained. The row's checksums tell, so edits that come back different do not count.
+// countLogged returns how many items of the outbox a newer version of the laptop's member certainly has, and whether they
+// are all that the member has gained. Its checksums tell, so edits that come back different do not count.
 func (m *Manuscript) countLogged(was, row *manuscriptlog.Member) (logged int, whole bool) {
 	expected := was.Clone()
 	for i := 0; i < len(m.outbox.items) && expected.Count < row.Count; i++ {
 		e := m.outbox.items[i].entry()
 		expected.Extend(&e)
-		if row.Vouches(expected) {
+		if row.Continues(expected) {
 			logged = i + 1
 		}
 	}
-	return logged, row.Count == was.Count+uint64(logged) && row.Vouches(expected)
+	return logged, row.Count == was.Count+uint64(logged) && row.Continues(expected)
 }
 
-// lostByLog reports whether a log means another cut by the number of the laptop's newest. That shows a store which has
+// cutNumberReused reports whether a log means another cut by the number of the laptop's newest. That shows a store which has
 // gone back in time unannounced, even if the terms that would have shown it are forgotten.
-func (m *Manuscript) lostByLog(next *manuscriptlog.Ledger) bool {
+func (m *Manuscript) cutNumberReused(next *manuscriptlog.Ledger) bool {
 	old := m.state.Ledger
 	cut := old.Newest().Cut
 	return next.Erasures == old.Erasures && next.Pin(cut) != nil && !next.SharesCut(old, cut)
@@ -104,24 +106,24 @@ func (m *Manuscript) pinsSuffice(row *manuscriptlog.Member, rest []item) bool {
 			return false
 		}
 	}
-	return confirms || row.Held != manuscriptlog.NoCut || m.holds == manuscriptlog.NoCut
+	return confirms || row.Held != manuscriptlog.NoCut || m.heldCut == manuscriptlog.NoCut
 }
 
-// A remake is what takes the place of an outbox that no longer fits the log.
-type remake struct {
+// A replacement is what takes the place of an outbox that no longer fits the log.
+type replacement struct {
 	nonce  uint64  // of the writer that makes it
 	notice *Notice // nil if the laptop had nothing that the log lacks
 }
 
 // fallBack makes again, as new edits on next, what the laptop shows and the log lacks. It changes nothing else.
-func (m *Manuscript) fallBack(next manuscriptlog.State, v verdict) (remake, error) {
-	r := remake{nonce: m.options.Random()}
-	unsent := slices.ContainsFunc(m.outbox.items[v.logged:], func(it item) bool { return it.kind == manuscriptlog.Edits })
-	if !unsent && (v.misfit != diverged || m.ownsNothingLost(next.Ledger)) {
+func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (replacement, error) {
+	r := replacement{nonce: m.options.Random()}
+	unsent := slices.ContainsFunc(m.outbox.items[check.logged:], func(it item) bool { return it.kind == manuscriptlog.Edits })
+	if !unsent && (check.mismatch != diverged || m.ownsNothingLost(next.Ledger)) {
 		return r, nil
 	}
 	if m.options.NoFallback {
-		m.refusal = protocol.Refuse(protocol.Unavailable, "%v", v.misfit)
+		m.refusal = protocol.Refuse(protocol.Unavailable, "%v", check.mismatch)
 		return r, errMustAsk
 	}
 
@@ -129,30 +131,31 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, v verdict) (remake, erro
 	if err != nil {
 		return r, err
 	}
-	notice := Notice{Kind: FellBack, Reason: v.misfit.String(), Copy: mine}
+	notice := Notice{Kind: FellBack, Reason: check.mismatch.String(), Copy: mine}
 	var patch delta.Delta
-	commenter := m.commentOnly && hasOnlyAnchors(m.outbox.items[v.logged:])
+	commenter := m.commentOnly && hasOnlyAnchors(m.outbox.items[check.logged:])
 	switch {
-	case commenter && v.misfit == diverged:
-		patch = moveAnchors(withoutLostAnchors(m.base(v.logged), current), mine, current)
+	case commenter && check.mismatch == diverged:
+		patch = moveAnchors(withoutLostAnchors(m.base(check.logged), current), mine, current)
 	case commenter:
-		patch = moveAnchors(m.base(v.logged), mine, current)
-	case m.state.Ledger.Index == 0 && m.row(next.Ledger).Count == 0:
+		patch = moveAnchors(m.base(check.logged), mine, current)
+	case m.state.Ledger.Index == 0 && m.member(next.Ledger).Count == 0:
 		notice = Notice{Kind: Reinserted, Reason: "the text was written before the manuscript's first sync"}
 		patch = appendTo(current, mine)
-	case v.misfit == erased:
-		patch = recovered.AddChanged(m.base(v.logged), mine, current)
-	case v.misfit == diverged:
+	case check.mismatch == erased:
+		patch = recovered.AddChanged(m.base(check.logged), mine, current)
+	case check.mismatch == diverged:
 		patch = recovered.AddMissing(mine, current)
 	default:
-		patch = recovered.Merge(m.base(v.logged), mine, current)
+		patch = recovered.Merge(m.base(check.logged), mine, current)
 	}
 	if !unsent && mine.Equal(current) {
 		return r, nil
 	}
 
 	author := text.Author{Replica: protocol.ReplicaID(m.id, r.nonce), Types: withTypesOf(patch, m.options.Types)}
-	if notice.Edits, err = next.Doc.Edit(author, patch); err != nil {
+	notice.Edits, err = next.Doc.Edit(author, patch)
+	if err != nil {
 		return r, fmt.Errorf("merging by paragraphs: %w", err)
 	}
 	r.notice = &notice
@@ -165,8 +168,10 @@ func (m *Manuscript) readBoth(other *text.Doc) (mine, theirs delta.Delta, err er
 	if m.options.MarkLimit == 0 {
 		return m.state.Doc.Delta(), other.Delta(), nil
 	}
-	own, others := m.state.Doc.Exact(), other.Exact()
-	mine, theirs = own.Delta(), others.Delta()
+	own := m.state.Doc.Exact()
+	others := other.Exact()
+	mine = own.Delta()
+	theirs = others.Delta()
 	if own.GaveUp() || others.GaveUp() {
 		m.refusal = protocol.Refuse(protocol.TooLarge, "too many marks overlap for this laptop to merge its edits by paragraphs")
 		return nil, nil, errMustAsk
@@ -177,7 +182,7 @@ func (m *Manuscript) readBoth(other *text.Doc) (mine, theirs delta.Delta, err er
 // ownsNothingLost reports whether the laptop has already tried to leave, and the log has its last edit. Others' edits
 // that it has seen are then lost with the log, like those that only a reader has seen.
 func (m *Manuscript) ownsNothingLost(next *manuscriptlog.Ledger) bool {
-	return m.membership == releasing && m.row(next).Last == m.row(m.state.Ledger).Last
+	return m.membership == releasing && m.member(next).Last == m.member(m.state.Ledger).Last
 }
 
 // base returns the laptop's version without its unsent edits. The first few items of the outbox have been logged.
@@ -221,20 +226,20 @@ func withTypesOf(patch delta.Delta, declared text.Types) text.Types {
 
 // swapOutbox starts a new writer at the end of the logged stream. One write replaces the whole disk, so a crash
 // leaves either the old outbox, to fall back again, or the new one.
-func (m *Manuscript) swapOutbox(r remake, v verdict) {
+func (m *Manuscript) swapOutbox(r replacement, check outboxCheck) {
 	action := min(m.Status().Saved+1, m.made)
-	m.forked = (m.forked || v.misfit == forked) && m.former == 0
-	m.former = 0
+	m.forked = (m.forked || check.mismatch == forked) && m.formerID == 0
+	m.formerID = 0
 	m.useWriter(r.nonce)
 	m.outbox = outbox{}
-	m.holds = manuscriptlog.NoCut
-	m.disk.replace = true
+	m.heldCut = manuscriptlog.NoCut
+	m.disk.mustReplace = true
 	m.confirm()
 	if r.notice == nil {
 		return
 	}
 	if r.notice.Kind == FellBack {
-		m.disk.keep(r.notice.Copy)
+		m.disk.keepCopy(r.notice.Copy)
 	}
 	if r.notice.Kind == FellBack && len(r.notice.Edits) > 0 && !m.commentOnly {
 		m.queue(item{kind: manuscriptlog.Fallback})

@@ -31,7 +31,7 @@ func TestFormatOfALocalLog(t *testing.T) {
 	logged(manuscriptlog.Entry{Kind: manuscriptlog.Grant, ID: m.id, Name: "Ann"})
 	logged(manuscriptlog.Entry{Kind: manuscriptlog.Confirm, Replica: m.replica})
 	logged(manuscriptlog.Entry{Kind: manuscriptlog.Edits, Replica: m.replica, Edits: typed(1, "c")})
-	m.Tidy()
+	m.Resnapshot()
 	first, _ := m.Flush()
 	logged(manuscriptlog.Entry{Kind: manuscriptlog.Edits, Replica: m.replica, Edits: typed(2, "b")})
 	m.queue(item{kind: manuscriptlog.Fallback})

@@ -163,7 +163,7 @@ func FuzzOpenLaptop(f *testing.F) {
 		for i := range len(a.disk) - 1 {
 			f.Add(unsummed(a.disk[i]), unsummed(a.disk[i+1]))
 		}
-		a.Tidy()
+		a.Resnapshot()
 		a.save()
 		s.edit(a)
 		a.save()

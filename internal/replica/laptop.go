@@ -10,47 +10,57 @@ import (
 
 // How long a laptop waits for things.
 const (
-	retryRefused = 30 * time.Second
-	lazyFlush    = 10 * time.Second   // for entries that the service has anyway
-	tidyWithin   = 10 * time.Second   // of a cut, at random, so that co-editors do not all do it at once
-	tidyPerByte  = time.Second / 2000 // more, so that a large manuscript is not rewritten at every cut
-	mostTidy     = 3 * time.Minute
-	retryDisk    = time.Second
+	retryRefused = 30 * time.Second // before it tries again what the service has refused
+	retryDisk    = time.Second      // before it writes again after a failure
+	lazyFlush    = 10 * time.Second // before it writes entries that the service has anyway
+
+	// After a cut it takes a new snapshot at a random time, so that co-editors do not all do it at once.
+	resnapshotWithin  = 10 * time.Second
+	resnapshotPerByte = time.Second / 2000 // more, so that a large manuscript is not rewritten at every cut
+	maxResnapshotWait = 3 * time.Minute
 )
 
 // A Laptop is all of a laptop's manuscripts, over one connection that comes and goes. Its host owns the socket,
 // the disk and the clock. It reports what happens, and after anything at all calls Poll and does as that says.
 // Times are from any fixed origin, and never go back.
 type Laptop struct {
-	conn    *Connection
-	random  func() uint64
-	docs    map[string]*open
-	order   []*open // the same, in a fixed order
-	touched []*open
-	opened  map[uint32]*open
-	channel uint32 // the last that was opened
+	conn      *Connection
+	random    func() uint64
+	usesTasks bool // see UseTasks
 
-	usesTasks bool
+	byName  map[string]*openManuscript
+	order   []*openManuscript // the same, in a fixed order, so that a simulation repeats
+	touched []*openManuscript // those that the next Poll must look at
 
-	due     time.Duration // no manuscript needs attention before
-	refusal *protocol.Refusal
-	ready   Ready
+	byChannel map[uint32]*openManuscript // those with a channel on this connection
+	channel   uint32                     // the last that was opened on it
+
+	due     time.Duration     // before this, only manuscripts that are touched need attention
+	refusal *protocol.Refusal // see Refusal
+	ready   Ready             // what the next Poll will return
 }
 
-// An open manuscript's times are 0 when nothing is due.
-type open struct {
+// An openManuscript is a Manuscript with its channel and its timers.
+type openManuscript struct {
 	*Manuscript
-	name                   string
-	channel                uint32
-	touched                bool
-	asks                   int // since it last stayed caught up
-	asked                  time.Duration
-	retry, flush, tidy     time.Duration
-	lastStatus             Status
-	presence               []byte
-	announced, diskFailing bool
-	expecting              bool // it was Waiting when it was last tended
-	backlog
+	taskQueue
+	name    string
+	channel uint32 // or 0 if it has none
+	touched bool   // it is in Laptop.touched
+
+	// When things are due, or 0 if they are not.
+	retryAt      time.Duration // it sends nothing before this
+	flushAt      time.Duration
+	resnapshotAt time.Duration
+
+	recentAsks int           // how many times it has asked in quick succession
+	askedAt    time.Duration // when it last did
+
+	presence    []byte // what Announce was last given
+	announced   bool   // that has been sent since it last caught up
+	diskFailing bool   // a write has failed, so even an urgent one waits for flushAt
+	lastStatus  Status // as the host was last told
+	expecting   bool   // it was Waiting when Poll last looked at it
 }
 
 // Ready is what the host must do, in the order of its fields. It is valid until the next Poll.
@@ -69,7 +79,7 @@ type DocWrite struct {
 
 // NewLaptop returns a laptop that may use any of so many servers. With none it stays offline.
 func NewLaptop(servers int, token string, random func() uint64) *Laptop {
-	return &Laptop{conn: NewConnection(servers, token, random), random: random, docs: map[string]*open{}, opened: map[uint32]*open{}}
+	return &Laptop{conn: NewConnection(servers, token, random), random: random, byName: map[string]*openManuscript{}, byChannel: map[uint32]*openManuscript{}}
 }
 
 // Open starts syncing a manuscript from its stored writes. The options' Random is filled in.
@@ -77,7 +87,7 @@ func (r *Laptop) Open(name string, writes [][]byte, o Options) (*Manuscript, err
 	if err := protocol.CheckName(name); err != nil {
 		return nil, err
 	}
-	if r.docs[name] != nil {
+	if r.byName[name] != nil {
 		return nil, fmt.Errorf("%s is already open", name)
 	}
 	o.Random = r.random
@@ -90,15 +100,15 @@ func (r *Laptop) Open(name string, writes [][]byte, o Options) (*Manuscript, err
 
 // Add starts syncing a manuscript that the host has opened itself. Its name must be sound, and not in use.
 func (r *Laptop) Add(name string, m *Manuscript) {
-	d := &open{Manuscript: m, name: name}
-	r.docs[name] = d
+	d := &openManuscript{Manuscript: m, name: name}
+	r.byName[name] = d
 	r.order = append(r.order, d)
 	r.touch(d)
 }
 
 // Close stops syncing a manuscript. Its last write, if any, is in the next Ready.
 func (r *Laptop) Close(name string) {
-	d := r.docs[name]
+	d := r.byName[name]
 	if d == nil {
 		return
 	}
@@ -106,28 +116,28 @@ func (r *Laptop) Close(name string) {
 		r.ready.Writes = append(r.ready.Writes, DocWrite{name, w})
 	}
 	r.closeChannel(d)
-	same := func(other *open) bool { return other == d }
+	same := func(other *openManuscript) bool { return other == d }
 	r.order = slices.DeleteFunc(r.order, same)
 	r.touched = slices.DeleteFunc(r.touched, same)
-	delete(r.docs, name)
+	delete(r.byName, name)
 }
 
-func (r *Laptop) closeChannel(d *open) {
+func (r *Laptop) closeChannel(d *openManuscript) {
 	if d.channel != 0 {
 		r.conn.Send(protocol.Frame{Kind: protocol.FrameClose, Channel: d.channel})
-		delete(r.opened, d.channel)
+		delete(r.byChannel, d.channel)
 		d.channel = 0
 	}
 }
 
 // Touch reports that the host has edited a manuscript, or otherwise called its Manuscript.
 func (r *Laptop) Touch(name string) {
-	if d := r.docs[name]; d != nil {
+	if d := r.byName[name]; d != nil {
 		r.touch(d)
 	}
 }
 
-func (r *Laptop) touch(d *open) {
+func (r *Laptop) touch(d *openManuscript) {
 	if !d.touched {
 		d.touched = true
 		r.touched = append(r.touched, d)
@@ -136,15 +146,16 @@ func (r *Laptop) touch(d *open) {
 
 // Announce tells a manuscript's co-editors something, now and whenever the laptop has caught up again.
 func (r *Laptop) Announce(name string, data []byte) {
-	if d := r.docs[name]; d != nil {
-		d.presence, d.announced = data, false
+	if d := r.byName[name]; d != nil {
+		d.presence = data
+		d.announced = false
 		r.touch(d)
 	}
 }
 
 // Durable reports that a manuscript's writes up to the given number are synced.
 func (r *Laptop) Durable(name string, number uint64) {
-	switch d := r.docs[name]; {
+	switch d := r.byName[name]; {
 	case d == nil:
 	case d.busy:
 		d.whenIdle(func() { d.Durable(number) })
@@ -157,9 +168,10 @@ func (r *Laptop) Durable(name string, number uint64) {
 // WriteFailed reports that a write did not happen. The host drops the manuscript's later writes until one that
 // replaces everything, which comes after a pause. Editing goes on meanwhile, unacknowledged.
 func (r *Laptop) WriteFailed(name string, now time.Duration) {
-	if d := r.docs[name]; d != nil {
+	if d := r.byName[name]; d != nil {
 		d.whenIdle(d.Rewrite)
-		d.diskFailing, d.flush = true, now+retryDisk
+		d.diskFailing = true
+		d.flushAt = now + retryDisk
 		r.touch(d)
 	}
 }
@@ -171,7 +183,7 @@ func (r *Laptop) SetToken(token string) {
 	for _, d := range r.order {
 		d.whenIdle(func() {
 			if d.phase == stopped {
-				d.retry = 1
+				d.retryAt = 1 // at once; 0 would start a new pause
 				r.touch(d)
 			}
 		})
@@ -199,7 +211,8 @@ func (r *Laptop) Connected(now time.Duration) {
 	r.conn.Connected(now)
 	r.channel = 0
 	for _, d := range r.order {
-		d.retry, d.asks = 0, 0
+		d.retryAt = 0
+		d.recentAsks = 0
 		d.whenIdle(func() {
 			if d.phase == stopped {
 				d.Reset() // it has waited already, or has a new token
@@ -231,7 +244,7 @@ func (r *Laptop) Receive(msg []byte, now time.Duration) {
 	r.conn.Heard(now)
 	for len(msg) > 0 && r.conn.Online() {
 		f, rest, err := protocol.NextFrame(msg)
-		d := r.opened[f.Channel]
+		d := r.byChannel[f.Channel]
 		msg = rest
 		switch {
 		case err != nil:
@@ -239,7 +252,7 @@ func (r *Laptop) Receive(msg []byte, now time.Duration) {
 		case f.Kind == protocol.FramePing:
 			r.conn.Send(protocol.Frame{Kind: protocol.FramePong})
 		case f.Kind == protocol.FrameClose && (f.Channel == 0 || d != nil):
-			r.closed(d, protocol.DecodeRefusal(f.Data), now)
+			r.handleClose(d, protocol.DecodeRefusal(f.Data), now)
 		case f.Kind == protocol.FrameData && d != nil:
 			r.conn.HeardNews(now)
 			r.deliver(d, f.Data)
@@ -247,8 +260,8 @@ func (r *Laptop) Receive(msg []byte, now time.Duration) {
 	}
 }
 
-// closed handles the end of a channel, or of the connection if d is nil.
-func (r *Laptop) closed(d *open, why *protocol.Refusal, now time.Duration) {
+// handleClose handles the end of a channel, or of the connection if d is nil.
+func (r *Laptop) handleClose(d *openManuscript, why *protocol.Refusal, now time.Duration) {
 	if why == nil || why.Code == protocol.Unavailable || d == nil {
 		r.hangup(now)
 		if why != nil && (why.Code <= protocol.Expired || why.Code == protocol.Incompatible) {
@@ -266,7 +279,7 @@ func (r *Laptop) closed(d *open, why *protocol.Refusal, now time.Duration) {
 
 // Poll returns what the host must do now.
 func (r *Laptop) Poll(now time.Duration) Ready {
-	if r.conn.Tend(now) {
+	if r.conn.Tick(now) {
 		r.endSessions()
 	}
 	if now >= r.due {
@@ -277,17 +290,19 @@ func (r *Laptop) Poll(now time.Duration) Ready {
 	}
 	if len(r.touched) > 0 {
 		for _, d := range r.touched {
-			r.tend(d, now)
+			r.service(d, now)
 		}
 		r.touched = r.touched[:0]
-		r.conn.Expect(slices.ContainsFunc(r.order, func(d *open) bool { return d.expecting }), now)
+		r.conn.Expect(slices.ContainsFunc(r.order, func(d *openManuscript) bool { return d.expecting }), now)
 	}
 	ready := r.ready
-	ready.Orders, r.ready = r.conn.Take(r.due), Ready{}
+	ready.Orders = r.conn.Take(r.due)
+	r.ready = Ready{}
 	return ready
 }
 
-func (r *Laptop) tend(d *open, now time.Duration) {
+// service does all that is due for one manuscript.
+func (r *Laptop) service(d *openManuscript, now time.Duration) {
 	d.touched = false
 	if d.busy {
 		return // Finish will touch it
@@ -296,64 +311,94 @@ func (r *Laptop) tend(d *open, now time.Duration) {
 		d.FinishCut()
 	}
 	if r.conn.Online() {
-		r.converse(d, now)
+		r.sendMessages(d, now)
 	}
-
-	switch {
-	case !d.Untidy():
-		d.tidy = 0
-	case d.tidy == 0:
-		d.tidy = now + r.conn.jitter(min(tidyWithin+time.Duration(d.disk.size)*tidyPerByte, mostTidy))
-	case d.cutting != nil: // the host will touch it
-	case now >= d.tidy || d.disk.grown > 1<<20+4*d.disk.size:
-		d.tidy, d.tidyDue = 0, r.usesTasks
-		if !r.usesTasks {
-			d.Tidy()
-		}
-	}
-	if d.Urgent() && !d.diskFailing || d.flush != 0 && now >= d.flush {
-		if w, ok := d.Flush(); ok {
-			r.ready.Writes = append(r.ready.Writes, DocWrite{d.name, w})
-		}
-		d.flush, d.diskFailing = 0, false
-	} else if d.flush == 0 && d.disk.flushed < d.disk.rows.Last {
-		d.flush = now + lazyFlush - time.Duration(d.id%uint64(lazyFlush/2)) // co-editors do not all write at once
-	}
-
-	for _, t := range [...]time.Duration{d.retry, d.flush, d.tidy} {
+	r.resnapshotIfDue(d, now)
+	r.flushIfDue(d, now)
+	for _, t := range [...]time.Duration{d.retryAt, d.flushAt, d.resnapshotAt} {
 		if t > now {
 			r.due = min(r.due, t)
 		}
 	}
-	if status := d.Status(); status != d.lastStatus {
-		if status.Following && !d.lastStatus.Following {
-			r.conn.CaughtUp()
-			r.refusal = nil
-		}
-		d.lastStatus = status
-		r.ready.Changed = append(r.ready.Changed, d.name)
-	}
+	r.reportStatus(d)
 	d.expecting = d.Waiting()
 	if r.usesTasks {
 		r.handOutTask(d)
 	}
 }
 
-func (r *Laptop) converse(d *open, now time.Duration) {
+// resnapshotIfDue sets a time for a new snapshot once one is needed, and takes it then, or sooner if the local log has
+// grown far too long.
+func (r *Laptop) resnapshotIfDue(d *openManuscript, now time.Duration) {
+	switch {
+	case !d.NeedsResnapshot():
+		d.resnapshotAt = 0
+	case d.resnapshotAt == 0:
+		within := min(resnapshotWithin+time.Duration(d.disk.size)*resnapshotPerByte, maxResnapshotWait)
+		d.resnapshotAt = now + r.conn.jitter(within)
+	case d.cutting != nil:
+		// The host will touch it when the cut's work is done.
+	case now >= d.resnapshotAt || d.disk.grown > 1<<20+4*d.disk.size:
+		d.resnapshotAt = 0
+		d.resnapshotDue = r.usesTasks
+		if !r.usesTasks {
+			d.Resnapshot()
+		}
+	}
+}
+
+// flushIfDue writes at once what something waits for, and co-editors' entries within lazyFlush.
+func (r *Laptop) flushIfDue(d *openManuscript, now time.Duration) {
+	urgent := d.Urgent() && !d.diskFailing
+	switch {
+	case urgent || d.flushAt != 0 && now >= d.flushAt:
+		if w, ok := d.Flush(); ok {
+			r.ready.Writes = append(r.ready.Writes, DocWrite{d.name, w})
+		}
+		d.flushAt = 0
+		d.diskFailing = false
+	case d.flushAt == 0 && d.disk.flushed < d.disk.rows.Last:
+		stagger := time.Duration(d.id % uint64(lazyFlush/2)) // so that co-editors do not all write at once
+		d.flushAt = now + lazyFlush - stagger
+	}
+}
+
+// reportStatus tells the host if a manuscript's status has changed.
+func (r *Laptop) reportStatus(d *openManuscript) {
+	status := d.Status()
+	if status == d.lastStatus {
+		return
+	}
+	if status.Following && !d.lastStatus.Following {
+		r.conn.CaughtUp()
+		r.refusal = nil
+	}
+	d.lastStatus = status
+	r.ready.Changed = append(r.ready.Changed, d.name)
+}
+
+// sendMessages sends what a manuscript has to say, unless it must pause: after a refusal, or because it keeps asking.
+func (r *Laptop) sendMessages(d *openManuscript, now time.Duration) {
+	const asksWithoutPause = 3
+	needsToAsk := d.phase == mustAsk || d.phase == mustAskAnew
+	keepsAsking := d.recentAsks > asksWithoutPause && now-d.askedAt < maxBackoff
 	switch {
 	case d.phase == left:
 		r.closeChannel(d)
 		return
-	case d.phase == stopped && d.retry == 0:
+	case d.retryAt != 0:
+		// A pause has been set already.
+	case d.phase == stopped:
 		r.closeChannel(d)
-		d.retry = now + retryRefused
-	case (d.phase == mustAsk || d.phase == mustAskAnew) && d.retry == 0 && d.asks > 3 && now-d.asked < mostBackoff:
-		d.retry = now + r.conn.jitter(min(backoff<<min(d.asks-3, 10), mostBackoff))
+		d.retryAt = now + retryRefused
+	case needsToAsk && keepsAsking:
+		doublings := min(d.recentAsks-asksWithoutPause, 10)
+		d.retryAt = now + r.conn.jitter(min(backoff<<doublings, maxBackoff))
 	}
-	if now < d.retry {
+	if now < d.retryAt {
 		return
 	}
-	d.retry = 0
+	d.retryAt = 0
 	if d.phase == stopped {
 		d.Reset()
 	}
@@ -363,20 +408,25 @@ func (r *Laptop) converse(d *open, now time.Duration) {
 		d.Announce(d.presence)
 		d.announced = true
 	}
-	asks := d.Manuscript.asks
+	lastAsk := d.asks
 	for _, msg := range d.Poll() {
 		if d.channel == 0 {
-			r.channel++
-			d.channel, r.opened[r.channel] = r.channel, d
-			r.conn.Send(protocol.Frame{Kind: protocol.FrameOpen, Channel: d.channel, Data: []byte(d.name)})
+			r.openChannel(d)
 		}
 		r.conn.Send(protocol.Frame{Kind: protocol.FrameData, Channel: d.channel, Data: msg})
 	}
-	if d.Manuscript.asks != asks {
-		if now-d.asked > mostBackoff {
-			d.asks = 0
+	if d.asks != lastAsk {
+		if now-d.askedAt > maxBackoff {
+			d.recentAsks = 0
 		}
-		d.asks++
-		d.asked = now
+		d.recentAsks++
+		d.askedAt = now
 	}
+}
+
+func (r *Laptop) openChannel(d *openManuscript) {
+	r.channel++
+	d.channel = r.channel
+	r.byChannel[d.channel] = d
+	r.conn.Send(protocol.Frame{Kind: protocol.FrameOpen, Channel: d.channel, Data: []byte(d.name)})
 }

@@ -80,7 +80,7 @@ func TestLosingOneServerAfterAnotherTakesNoLongerEachTime(t *testing.T) {
 	h.save()
 	for loss := range 5 {
 		h.silent = h.at
-		if took := h.save(); took > pingBusy+patience+2*backoff {
+		if took := h.save(); took > pingBusy+baseTimeout+2*backoff {
 			t.Fatalf("loss %d stalled saving for %v", loss+1, took)
 		}
 		h.now += time.Second
@@ -206,7 +206,7 @@ func TestADialThatOutlastsAnOutageLeavesTheLaptopNoSlower(t *testing.T) {
 	h.Connected(h.now)
 	h.save()
 	h.silent = h.at
-	if took := h.save(); took > pingBusy+patience+2*backoff {
+	if took := h.save(); took > pingBusy+baseTimeout+2*backoff {
 		t.Fatalf("losing its server stalled saving for %v", took)
 	}
 }
@@ -252,7 +252,7 @@ func hangups(seed uint64, loss float64) (n int) {
 	// await runs the connection until a reply comes, and reports whether it has lasted.
 	await := func(reply time.Duration) bool {
 		for {
-			hungUp := c.Tend(now)
+			hungUp := c.Tick(now)
 			orders := c.Take(reply)
 			if orders.Dial {
 				c.Connected(now)

@@ -2,6 +2,7 @@
 // bytes to store or send come out.
 //
 // A [Manuscript] is one manuscript on one laptop, and a [Laptop] is many of them over a connection that comes and goes.
+// Start with Manuscript, its outbox and its phases. Package owner is the other end.
 //
 //	manuscript.go    editing, and what the host can ask
 //	outbox.go        the items that the log does not have yet
@@ -12,7 +13,8 @@
 //	commenter.go     a laptop that may only comment
 //	cutting.go       taking a cut without making edits wait
 //	disk.go          the local log
-//	laptop.go        the connection, and when to write and to retry
+//	laptop.go        many manuscripts on one connection, and when each writes and retries
+//	connection.go    dialing, pinging, and moving to another server
 //	tasks.go         slow work, which must not hold up other manuscripts
 package replica
 
@@ -99,31 +101,43 @@ var (
 )
 
 // A Manuscript is one manuscript on one laptop. After any call, its host stores what Flush returns and reports that
-// with Durable, and sends what Poll returns. Nothing is sent before all that it depends on is durable.
+// with Durable, and sends what Poll returns. Nothing is sent before all that it depends on is durable:
+//
+//	m.Insert(0, "a")     // shows at once, and joins the outbox
+//	w, _ := m.Flush()    // the host writes w to its disk, and syncs
+//	m.Durable(w.Number)  // the edit is acknowledged
+//	send(m.Poll())       // the host sends the push
+//	m.Receive(echo)      // the edit is saved, and leaves the outbox
 type Manuscript struct {
 	identity
 	options Options
-	id      uint64 // derives from the key
-	nonce   uint64 // of this run's writer,
-	replica uint64 // whose id derives from it
+	id      uint64 // the laptop's id in the ledger, which derives from the key
+	nonce   uint64 // random, and new for each writer: at every start and after every fallback
+	replica uint64 // the writer's id, which derives from id and nonce
 
 	state       manuscriptlog.State  // the log as far as it has been read; the text also shows the outbox
 	attestation protocol.Attestation // the service's word for how far that is
-	condition   condition
-	holds       uint32 // the cut that it writes under, or NoCut; it has a confirmation in the log or the outbox
-	made        uint64 // actions
-	cutting     *cutting
+	condition   condition            // how far state can be trusted
+	cutting     *pendingCut          // the newest cut, while the host is doing its work
+
+	// heldCut is the cut that the laptop writes under, or NoCut. Its confirmation is in the log or in the outbox.
+	heldCut uint32
+	made    uint64 // how many actions; see Status
 
 	outbox outbox
 	disk   disk
 	conversation
 }
 
-// identity is what a laptop remembers about itself.
+// identity is what a laptop stores about itself. Whoever changes it sets disk.identityChanged.
 type identity struct {
-	key         protocol.Key
-	former      uint64 // the id under which the outbox was written, if the key has changed since
-	starts      uint64 // rises at every start, so that asks do
+	key protocol.Key
+
+	// formerID is the id under which the outbox was written, if the key has changed since, and otherwise 0. Such an outbox
+	// is never pushed: it waits for the fallback. See catchUp.
+	formerID uint64
+
+	starts      uint64 // rises at every start, so that the numbers of asks do; see asksPerStart
 	forked      bool   // it has found its stream continued by somebody else before
 	keepsPin    bool   // its pin must not expire
 	commentOnly bool   // the service has said that its token may only comment
@@ -154,23 +168,25 @@ func (m *Manuscript) newKey() {
 	m.id = m.key.ID()
 }
 
+// useWriter starts a new writer.
 func (m *Manuscript) useWriter(nonce uint64) {
 	m.nonce = nonce
 	m.replica = protocol.ReplicaID(m.id, nonce)
 }
 
-// row returns the member whose stream the outbox continues.
-func (m *Manuscript) row(ledger *manuscriptlog.Ledger) *manuscriptlog.Member {
-	if m.former != 0 {
-		return ledger.Member(m.former)
+// member returns the member whose stream the outbox continues.
+func (m *Manuscript) member(ledger *manuscriptlog.Ledger) *manuscriptlog.Member {
+	if m.formerID != 0 {
+		return ledger.Member(m.formerID)
 	}
 	return ledger.Member(m.id)
 }
 
-// logged returns how many items of its stream the laptop has seen in the log. The outbox starts with the next.
-func (m *Manuscript) logged() uint64 { return m.row(m.state.Ledger).Count }
+// loggedCount returns how many items of its stream the laptop has seen in the log. The outbox starts with the next.
+func (m *Manuscript) loggedCount() uint64 { return m.member(m.state.Ledger).Count }
 
-func (m *Manuscript) writes() bool { return !m.options.ReadOnly || m.holds != manuscriptlog.NoCut }
+// isWriter reports whether the laptop asks for grants. One that holds a pin does, even if it may now only read.
+func (m *Manuscript) isWriter() bool { return !m.options.ReadOnly || m.heldCut != manuscriptlog.NoCut }
 
 // CanEdit reports whether an edit would be taken now.
 func (m *Manuscript) CanEdit() bool { return m.refuseEdit() == nil }
@@ -181,16 +197,21 @@ func (m *Manuscript) CanEdit() bool { return m.refuseEdit() == nil }
 // release its pin, since that takes a write. So it leaves the pin behind and reads on under a new key, unless it has
 // unsent edits: those keep it a writer, which the service refuses until it has a better token.
 func (m *Manuscript) SetReadOnly(readOnly bool) (changed bool) {
-	wrote := m.writes()
+	wrote := m.isWriter()
 	m.options.ReadOnly = readOnly
-	if readOnly && m.holds != manuscriptlog.NoCut && m.outbox.edits == 0 && m.membership == staying {
+	if readOnly && m.heldCut != manuscriptlog.NoCut && m.outbox.edits == 0 && m.membership == staying {
 		m.newKey()
 		m.useWriter(m.options.Random())
-		m.former, m.forked, m.keepsPin, m.commentOnly = 0, false, false, false
-		m.holds, m.outbox = manuscriptlog.NoCut, outbox{}
-		m.disk.identity, m.disk.replace = true, true
+		m.formerID = 0
+		m.forked = false
+		m.keepsPin = false
+		m.commentOnly = false
+		m.heldCut = manuscriptlog.NoCut
+		m.outbox = outbox{}
+		m.disk.identityChanged = true
+		m.disk.mustReplace = true
 	}
-	if m.writes() == wrote {
+	if m.isWriter() == wrote {
 		return false
 	}
 	m.Reset()
@@ -240,14 +261,15 @@ func (m *Manuscript) refuseEdit() error {
 	switch {
 	case m.membership != staying:
 		return ErrLeft
-	case !m.writes():
+	case !m.isWriter():
 		return ErrReadOnly
-	case m.holds == manuscriptlog.NoCut && m.state.Ledger.Index > 0:
+	case m.heldCut == manuscriptlog.NoCut && m.state.Ledger.Index > 0:
 		return ErrNoGrant
 	}
 	return nil
 }
 
+// act makes one action: it runs an edit of the text, and queues the edits that this makes.
 func (m *Manuscript) act(isComment bool, edit func(text.Author) ([]text.Edit, error)) ([]text.Edit, error) {
 	if err := m.refuseEdit(); err != nil {
 		return nil, err
@@ -276,7 +298,7 @@ func (m *Manuscript) KeepOffline() {
 func (m *Manuscript) keepPin() {
 	if !m.keepsPin {
 		m.keepsPin = true
-		m.disk.identity = true
+		m.disk.identityChanged = true
 	}
 }
 
@@ -292,9 +314,9 @@ func (m *Manuscript) pinExpiry() uint32 {
 func (m *Manuscript) Leave() {
 	if m.membership == staying {
 		m.membership = finishing
-		m.disk.identity = true
+		m.disk.identityChanged = true
 	}
-	if !m.writes() {
+	if !m.isWriter() {
 		m.enter(left) // it has no pin to release
 	}
 }
@@ -302,11 +324,18 @@ func (m *Manuscript) Leave() {
 // Status returns where the laptop's work is.
 func (m *Manuscript) Status() Status {
 	s := Status{
-		Made: m.made, Acknowledged: m.disk.acknowledged, Saved: m.made, Unsaved: m.outbox.edits,
-		Following: m.phase == following, Left: m.phase == left, Refusal: m.refusal, CommentOnly: m.commentOnly,
+		Made:         m.made,
+		Acknowledged: m.disk.acknowledged,
+		Saved:        m.made,
+		Unsaved:      m.outbox.edits,
+		Following:    m.phase == following,
+		Settled:      m.phase == following && len(m.outbox.items) == 0 && m.membership == staying,
+		Left:         m.phase == left,
+		PinExpires:   m.pinExpires(),
+		CommentOnly:  m.commentOnly,
+		Refusal:      m.refusal,
 	}
-	s.Settled = s.Following && len(m.outbox.items) == 0 && m.membership == staying
-	s.PinExpires = m.writes() && (m.pinExpiry() > 0 || m.options.PinExpiry > 0 && m.row(m.state.Ledger).Expiry > 0)
+	// Edits with a receipt are saved, though they stay in the outbox until their echo comes.
 	for i := range m.outbox.items {
 		it := &m.outbox.items[i]
 		if it.kind != manuscriptlog.Edits {
@@ -319,6 +348,14 @@ func (m *Manuscript) Status() Status {
 		s.Unsaved--
 	}
 	return s
+}
+
+// pinExpires reports whether the laptop asks for a pin that expires, or the log still says that it has one.
+func (m *Manuscript) pinExpires() bool {
+	if !m.isWriter() {
+		return false
+	}
+	return m.pinExpiry() > 0 || m.options.PinExpiry > 0 && m.member(m.state.Ledger).Expiry > 0
 }
 
 func (m *Manuscript) notify(n Notice) {

@@ -12,11 +12,11 @@ import (
 // An item is one numbered element of the laptop's stream.
 type item struct {
 	kind           manuscriptlog.Kind
-	cut            uint32 // of a Confirm
-	replica, nonce uint64
+	cut            uint32    // of a Confirm
+	replica, nonce uint64    // of the writer that made it
 	edit           text.Edit // of Edits
-	action         uint64    // that made it, or 0
-	write          uint64    // that holds it
+	action         uint64    // the action that made it, or 0; see Status
+	write          uint64    // the number of the Write that stores it; it is not sent until that is durable
 }
 
 // entry returns the entry that logs just this item.
@@ -28,17 +28,21 @@ func (it *item) entry() manuscriptlog.Entry {
 	return e
 }
 
-// An outbox is the laptop's stream beyond what it has seen in the log. saved <= sent <= len(items).
+// An outbox is the laptop's stream beyond what it has seen in the log. The number of items[i] in the stream is
+// loggedCount() + 1 + i. An item leaves only when the laptop has it in its own copy of the log.
+//
+//	items:  | has a receipt | pushed | not pushed |
+//	        0             saved     sent     len(items)
 type outbox struct {
-	items   []item
-	saved   int      // so many have a receipt
-	sent    int      // so many have been pushed in this session
-	edits   int      // how many of the items are edits
-	flights []flight // oldest first
+	items    []item
+	saved    int        // falls to 0 when the laptop catches up; see forgetReceipts
+	sent     int        // falls back to saved with each new session
+	edits    int        // how many of the items are edits
+	inFlight []inFlight // the pushes from saved to sent, oldest first
 }
 
-// A flight is a push that is not yet saved.
-type flight struct{ items, bytes int }
+// An inFlight is a push that is not yet saved.
+type inFlight struct{ items, bytes int }
 
 func (o *outbox) add(it item) {
 	o.items = append(o.items, it)
@@ -47,7 +51,7 @@ func (o *outbox) add(it item) {
 	}
 }
 
-// last returns the place of the last item of a kind other than Edits, or -1.
+// last returns the index of the last item of the given kind, or -1. The kind must not be Edits.
 func (o *outbox) last(kind manuscriptlog.Kind) int {
 	if o.edits == len(o.items) {
 		return -1
@@ -62,13 +66,13 @@ func (o *outbox) last(kind manuscriptlog.Kind) int {
 
 // markSaved notes that the service has the first n items.
 func (o *outbox) markSaved(n int) {
-	for more := n - o.saved; more > 0 && len(o.flights) > 0; {
-		oldest := &o.flights[0]
+	for more := n - o.saved; more > 0 && len(o.inFlight) > 0; {
+		oldest := &o.inFlight[0]
 		landed := min(more, oldest.items)
 		more -= landed
 		oldest.items -= landed
 		if oldest.items == 0 {
-			o.flights = slices.Delete(o.flights, 0, 1)
+			o.inFlight = slices.Delete(o.inFlight, 0, 1)
 		}
 	}
 	o.saved = max(o.saved, n)
@@ -99,7 +103,7 @@ func (o *outbox) remove(n int) {
 // rewind has all that is not known to be saved sent again.
 func (o *outbox) rewind() {
 	o.sent = o.saved
-	o.flights = o.flights[:0]
+	o.inFlight = o.inFlight[:0]
 }
 
 // forgetReceipts has everything sent again. A receipt may be from a log that has since been lost.
@@ -108,8 +112,10 @@ func (o *outbox) forgetReceipts() {
 	o.rewind()
 }
 
+// queue adds an item by the present writer, to be stored by the next write.
 func (m *Manuscript) queue(it item) {
-	it.replica, it.nonce = m.replica, m.nonce
+	it.replica = m.replica
+	it.nonce = m.nonce
 	it.write = m.disk.next()
 	m.outbox.add(it)
 }
@@ -120,16 +126,19 @@ func (m *Manuscript) queueEdits(edits []text.Edit, action uint64) {
 	}
 }
 
-// confirm takes the text's newest cut, if the laptop does not hold it yet. Nothing may follow a Leave.
+// confirm moves the laptop to the text's newest cut, if it does not hold that yet. The confirmation joins the stream
+// behind all edits under the old cut, so the service cannot release that cut before it has them. Nothing may follow a
+// Leave.
 func (m *Manuscript) confirm() {
 	cut := m.state.Doc.Cut()
-	if m.holds == cut || m.leaveQueued() {
+	if m.heldCut == cut || m.leaveQueued() {
 		return
 	}
-	m.holds = cut
+	m.heldCut = cut
 	m.queue(item{kind: manuscriptlog.Confirm, cut: cut})
 	if flaw.Planted(flaw.EarlyConfirm) {
-		items, last := m.outbox.items, len(m.outbox.items)-1
+		items := m.outbox.items
+		last := len(items) - 1
 		m.outbox.items = slices.Insert(items[:last], m.outbox.sent, items[last])
 	}
 }
@@ -166,11 +175,11 @@ func overlay(doc *text.Doc, items []item) error {
 func (m *Manuscript) Push(n int) [][]byte {
 	o := &m.outbox
 	// What was read from the disk may not have been synced by the last run. It is once this run's first write is.
-	if m.former != 0 || m.disk.durable == 0 {
+	if m.formerID != 0 || m.disk.durable == 0 {
 		return m.takeMessages()
 	}
 	flying := 0
-	for _, f := range o.flights {
+	for _, f := range o.inFlight {
 		flying += f.bytes
 	}
 	end := o.sent + min(n, len(o.items)-o.sent)
@@ -180,9 +189,9 @@ func (m *Manuscript) Push(n int) [][]byte {
 		}
 		p := m.nextPush(end)
 		msg := p.Encode()
-		f := flight{items: p.Entry.Items(), bytes: len(msg) + protocol.QueueOverhead}
+		f := inFlight{items: p.Entry.Items(), bytes: len(msg) + protocol.QueueOverhead}
 		m.out = append(m.out, msg)
-		o.flights = append(o.flights, f)
+		o.inFlight = append(o.inFlight, f)
 		o.sent += f.items
 		flying += f.bytes
 	}
@@ -191,7 +200,8 @@ func (m *Manuscript) Push(n int) [][]byte {
 
 // nextPush joins the next items, before end, into one entry.
 func (m *Manuscript) nextPush(end int) protocol.Push {
-	o, row := &m.outbox, m.row(m.state.Ledger)
+	o := &m.outbox
+	row := m.member(m.state.Ledger)
 	first := &o.items[o.sent]
 	p := protocol.Push{
 		At: m.state.Ledger.Place(), Number: row.Count + uint64(o.sent) + 1, Detached: m.phase != following,

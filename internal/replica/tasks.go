@@ -23,10 +23,10 @@ import (
 // written and sent as usual.
 
 const (
-	quickTime  = 300 * time.Microsecond // by Ledger.Cost, for one manuscript between two polls
-	quickBytes = 8 << 10                // a longer message takes long even to decode
-	taskBytes  = 64 << 10               // of messages; a task takes no more after this
-	inboxBytes = 16 << 20               // a manuscript that is further behind asks again instead
+	quickTime     = 300 * time.Microsecond // by Ledger.Cost, for one manuscript between two polls
+	quickBytes    = 8 << 10                // a longer message is slow even to decode
+	taskBytes     = 64 << 10               // of messages; a task takes no more after this
+	maxInboxBytes = 16 << 20               // a manuscript that is further behind asks again instead
 )
 
 // A Task is slow work on one manuscript. The host calls Run, on any goroutine, and then the Laptop's Finish.
@@ -35,17 +35,17 @@ type Task struct {
 	Name string
 	Run  func()
 
-	doc *open
+	doc *openManuscript
 }
 
-// backlog is what waits for a manuscript's next task, or for the end of the present one.
-type backlog struct {
-	busy    bool     // a task has been handed out, and is not finished
-	inbox   [][]byte // messages for the next task
-	bytes   int      // of those
-	tidyDue bool     // the next task calls Tidy
-	after   []func() // calls that came while it was busy
-	spent   time.Duration
+// A taskQueue is what waits for a manuscript's next task, or for the end of the present one.
+type taskQueue struct {
+	busy          bool          // a task has been handed out, and is not finished
+	inbox         [][]byte      // messages for the next task
+	inboxBytes    int           // of those
+	resnapshotDue bool          // the next task calls Resnapshot
+	afterTask     []func()      // calls that came while it was busy
+	spent         time.Duration // the cost of the quick work done since the last Poll
 }
 
 // UseTasks makes the laptop hand its slow work to the host. Without it, Ready has no Tasks.
@@ -53,7 +53,7 @@ func (r *Laptop) UseTasks() { r.usesTasks = true }
 
 // StartTask makes a task of the host's own work on a manuscript, which must not have one already.
 func (r *Laptop) StartTask(name string, run func()) Task {
-	d := r.docs[name]
+	d := r.byName[name]
 	if d != nil {
 		d.busy = true
 	}
@@ -63,11 +63,12 @@ func (r *Laptop) StartTask(name string, run func()) Task {
 // Finish reports that a task has been run.
 func (r *Laptop) Finish(t Task) {
 	d := t.doc
-	if d == nil || r.docs[t.Name] != d {
+	if d == nil || r.byName[t.Name] != d {
 		return // it has been closed
 	}
-	after := d.after
-	d.busy, d.after = false, nil
+	after := d.afterTask
+	d.busy = false
+	d.afterTask = nil
 	for _, call := range after {
 		call()
 	}
@@ -75,56 +76,65 @@ func (r *Laptop) Finish(t Task) {
 }
 
 // whenIdle makes a call on a manuscript now, or else once its task is finished.
-func (d *open) whenIdle(call func()) {
+func (d *openManuscript) whenIdle(call func()) {
 	if d.busy {
-		d.after = append(d.after, call)
+		d.afterTask = append(d.afterTask, call)
 	} else {
 		call()
 	}
 }
 
 // endSession forgets a manuscript's channel, and the messages from it that wait. Losing those does no harm.
-func (r *Laptop) endSession(d *open) {
-	delete(r.opened, d.channel)
-	d.channel, d.inbox, d.bytes = 0, nil, 0
+func (r *Laptop) endSession(d *openManuscript) {
+	delete(r.byChannel, d.channel)
+	d.channel = 0
+	d.inbox = nil
+	d.inboxBytes = 0
 	d.whenIdle(d.Reset)
 	r.touch(d)
 }
 
 // deliver gives a manuscript a message, now or in a task.
-func (r *Laptop) deliver(d *open, msg []byte) {
+func (r *Laptop) deliver(d *openManuscript, msg []byte) {
 	r.touch(d)
-	switch {
-	case !r.usesTasks:
+	if !r.usesTasks {
 		_ = d.Receive(msg) // it has raised an alarm, and will ask again
-	case !d.busy && len(d.inbox) == 0 && d.receiveQuickly(msg, &d.spent):
-	case d.bytes > inboxBytes:
+		return
+	}
+	if !d.busy && len(d.inbox) == 0 {
+		if done := d.receiveQuickly(msg, &d.spent); done {
+			return
+		}
+	}
+	if d.inboxBytes > maxInboxBytes {
 		r.closeChannel(d)
 		r.endSession(d)
-	default:
-		d.inbox = append(d.inbox, slices.Clone(msg))
-		d.bytes += len(msg) + protocol.QueueOverhead
+		return
 	}
+	d.inbox = append(d.inbox, slices.Clone(msg))
+	d.inboxBytes += len(msg) + protocol.QueueOverhead
 }
 
 // handOutTask gives the host whatever slow work is due on a manuscript.
-func (r *Laptop) handOutTask(d *open) {
+func (r *Laptop) handOutTask(d *openManuscript) {
 	d.spent = 0
-	if len(d.inbox) == 0 && !d.tidyDue && !d.cutIsReady() {
+	if len(d.inbox) == 0 && !d.resnapshotDue && !d.cutIsReady() {
 		return
 	}
 	n, bytes := 0, 0
 	for ; n < len(d.inbox) && bytes < taskBytes; n++ {
 		bytes += len(d.inbox[n]) + protocol.QueueOverhead
 	}
-	m, messages, tidy := d.Manuscript, slices.Clone(d.inbox[:n]), d.tidyDue
+	m := d.Manuscript
+	messages := slices.Clone(d.inbox[:n])
+	resnapshot := d.resnapshotDue
 	d.inbox = slices.Delete(d.inbox, 0, n)
-	d.bytes -= bytes
-	d.tidyDue = false
+	d.inboxBytes -= bytes
+	d.resnapshotDue = false
 	r.ready.Tasks = append(r.ready.Tasks, r.StartTask(d.name, func() {
 		m.FinishCut()
-		if tidy {
-			m.Tidy()
+		if resnapshot {
+			m.Resnapshot()
 		}
 		for _, msg := range messages {
 			_ = m.Receive(msg)

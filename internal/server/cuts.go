@@ -61,7 +61,7 @@ func (m *manuscript) wantsCut(now time.Duration) bool {
 			return false
 		}
 		worthWhileQuiet := frees >= max(float64(cfg.CutMin)/4, snapshot/50)
-		if worthWhileQuiet || l.Stale(cfg.Policy) {
+		if worthWhileQuiet || l.KeepsReleasedPin(cfg.Policy) {
 			return true
 		}
 	}

@@ -131,7 +131,7 @@ func (l *Laptop) step(f func(now time.Duration)) {
 
 func (l *Laptop) poll(now time.Duration) replica.Orders {
 	c, m := l.connection, l.manuscript
-	if c.Tend(now) {
+	if c.Tick(now) {
 		l.endSession()
 	}
 	if c.Online() {

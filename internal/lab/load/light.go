@@ -96,7 +96,7 @@ func (d *doc) judgeLight(s *seat, stored *manuscriptlog.Ledger) {
 	s.light.Do(func(m *light.Manuscript) {
 		for i := range stored.Members {
 			want := &stored.Members[i]
-			if got := m.Ledger().Member(want.ID); got.Last != want.Last || !got.Vouches(want) && !want.Vouches(got) {
+			if got := m.Ledger().Member(want.ID); got.Last != want.Last || !got.Continues(want) && !want.Continues(got) {
 				differs = want
 			}
 		}

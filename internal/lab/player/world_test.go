@@ -350,7 +350,7 @@ func (w *world) diskStep(d *device, s step) error {
 			d.unsynced = append(d.unsynced, write)
 		}
 	case "tidy":
-		d.Tidy()
+		d.Resnapshot()
 	case "restart":
 		d.save()
 		return w.crash(d, 0)

@@ -452,7 +452,7 @@ func (m *manuscript) tendSnapshot() {
 	}
 	if m.tidyAt > 0 && e.now >= m.tidyAt {
 		m.tidyAt = 0
-		m.startTask(m.laptop.Tidy)
+		m.startTask(m.laptop.Resnapshot)
 	}
 }
 
