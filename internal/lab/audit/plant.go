@@ -169,11 +169,15 @@ var recoveryPlants = []plant{
 }
 
 // caught plants the violation late in a record, and reports whether the checker finds it. A tab's action may have had no
-// effect, if a co-editor had just deleted its text, so several of those are tried.
+// effect, if a co-editor had just deleted its text, and a manuscript may end with no comment that a rule is about,
+// so several of those are tried.
 func (p plant) caught(events []Event) bool {
 	what, inRough := strings.CutPrefix(p.in, "rough ")
 	what, inTab := strings.CutPrefix(what, "tab ")
-	tries := map[bool]int{false: 1, true: 5}[inTab]
+	tries := 1
+	if inTab || what == "export" {
+		tries = 5
+	}
 	for i, e := range slices.Backward(events) {
 		if e.What != what || rough(e.Doc) != inRough || inTab != (e.Browser != "") {
 			continue
