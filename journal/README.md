@@ -77,6 +77,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Fault tests](faults.md) | What did they find? | in part, [the Raft store](raft-store.md) |
 | [A hostile review](review.md) | What could a laptop do to others? | in part, [limits](limits.md) |
 | [The first eight audits](audits.md) | What did an independent checker find? | |
+| [The ninth audit](audit-of-recovery.md) | How can recovery be checked from outside, and were replaced tests as strict? | |
 | [The load tool](load-tool.md), [the fleet](fleet.md) | How are millions of edits checked? | |
 | [The baseline](baseline.md) | What is speed compared with? | |
 | [One rig](one-rig.md), [ports](ports.md) | How do tests start and break processes? | |

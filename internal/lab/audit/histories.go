@@ -132,14 +132,14 @@ func (m *manuscript) addLaterEditsOfBrowsers(final *manuscript) {
 		ofBrowser[p.Entry.Writer] = p.Browser != ""
 	}
 	for _, e := range final.log {
-		later := Event{T: forever, N: uint64(len(m.log)), Entry: &Entry{}}
 		for _, edit := range e.Entry.Edits {
-			if _, has := m.logged[edit.Stamp]; !has && ofBrowser[edit.Stamp.Replica] && m.replay.add(edit, later.N) {
-				m.logged[edit.Stamp] = later
-				later.Entry.Edits = append(later.Entry.Edits, edit)
+			if _, has := m.logged[edit.Stamp]; has || !ofBrowser[edit.Stamp.Replica] {
+				continue
 			}
-		}
-		if len(later.Entry.Edits) > 0 {
+			later := Event{T: forever, N: uint64(len(m.log)), Entry: &Entry{}}
+			if m.replay.add(edit, later.N) { // or it names what this history lacks, and no tab showed it here
+				m.logged[edit.Stamp], later.Entry.Edits = later, []Edit{edit}
+			}
 			m.log = append(m.log, later)
 		}
 	}

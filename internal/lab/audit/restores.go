@@ -68,7 +68,7 @@ func runRestores(g *auditor, rate, rounds int) {
 			sure(lost[1].SwapDisk(""))
 			back.Until = now()
 			catchUp()
-			if round%6 == 4 { // as docs/operating.md advises; the other time, the loss goes unnoticed and laptops fall back
+			if round%6 == 4 { // a recovery must begin either way
 				g.startTrusting(lost[0])
 			}
 			g.Start(lost...)
