@@ -43,8 +43,9 @@ Every run that ended is here. Two ran at a time, on a machine of 32 cores with a
 | eff3b6d | `audit-recovery`, 4 to 6 | 53,845; 63,031; 59,817 | 78; 81; 74 | passed, with 18, 21 and 16 adoptions |
 | eff3b6d | `audit-members`, three replicas, 4 | 105,089 | 68 | passed |
 | eff3b6d | `audit-restore`, 1 | 3,091 letters | 202 | passed |
-| eff3b6d | `audit-operate`, 1 | 428,143 | 152 | no violation, but **failed**: mistake 3. OPERATE |
-LAST
+| eff3b6d | `audit-operate`, 1 | 428,143 | 152 | no violation, but **failed**: mistake 3. Judged again, it passes |
+| 38ea9b1 | `audit`, 2; `audit-browser`, 2 | 203,281; 236,145 | 148; 258 | passed |
+| 38ea9b1 | `audit-recovery`, 7 | 58,093 | 80 | **the checker crashed**: mistake 7. Judged again, it passes, with 20 adoptions |
 
 ## What was found
 
@@ -70,6 +71,7 @@ Each was mended in the audit, and not by running it again. Nobody else has read 
    failed though the file was there. That one message is now allowed, and the file is restored and checked like any other.
 5. In a long run the laptops used up their unique letters, so `coverage` failed. Three now restart near the end.
 6. A webhook for a probe's manuscript made the checker look for its log.
+7. The checker crashed on a tab's later deletion that named only in part what an earlier history had.
 
 ## A second reading of the replaced tests
 
