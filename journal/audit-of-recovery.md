@@ -46,6 +46,7 @@ Every run that ended is here. Two ran at a time, on a machine of 32 cores with a
 | eff3b6d | `audit-operate`, 1 | 428,143 | 152 | no violation, but **failed**: mistake 3. Judged again, it passes |
 | 38ea9b1 | `audit`, 2; `audit-browser`, 2 | 203,281; 236,145 | 148; 258 | passed |
 | 38ea9b1 | `audit-recovery`, 7 | 58,093 | 80 | **the checker crashed**: mistake 7. Judged again, it passes, with 20 adoptions |
+| dcbfb63 | `audit-recovery`, 8 | 52,784 | 76 | passed, with 19 adoptions |
 
 ## What was found
 
@@ -91,6 +92,8 @@ Each was mended in the audit, and not by running it again. Nobody else has read 
 | The store's tests in 822a198 | Not quite: finding 61, and a dropped check that damage is found, which 8a00f21 put back. `TestOldDisk` no longer lets the third node be heard while its Raft messages are lost. Without the guard's floor it still fails, but only after three minutes; the simulator plants that flaw too |
 | 45dfd05: the simulator keeps a client's last living address | Not at first, as a client that never learnt of new nodes would have passed. Its author then added that check |
 | 5d1ef30; e068549 | Yes: both conditions within the same 10 s. Stricter, except that after a real power cut the repair need not be counted |
+| c0b99f3: the store seeds' last reads wait for settled nodes | The limit and the checks are the same, but it is a little milder: those last reads no longer race with nodes that are catching up. Reads during the faults still do |
+| b6439a9: messages count towards the simulator's limit on spinning | Stricter |
 
 Since finding 59 was fixed, `audit-restore` meets few fallbacks: 8 in its last run, where it had 32. A run with none would
 fail `coverage`. Two old disks would bring them back, and were not tried.
