@@ -1,6 +1,6 @@
-import type { Stet } from "../src/browser.js";
+import type { Signatures, Stet } from "../src/browser.js";
 import type { Attributes, Delta } from "../src/delta.js";
-import { addNote, commentsOf } from "./threads.js";
+import { addNote, commentsOf, signNote } from "./threads.js";
 
 /** A manuscript of this name is filled with the sample if it is empty. */
 export const sampleName = "Welcome";
@@ -39,22 +39,26 @@ const sample: Delta = [
   [t("\n", { in: "blockquote:q" }), t("By morning they would both be right.")],
 ].flat();
 
-/** It has sessions of its own, so that the writer's first undo does not take the sample away. */
-export async function fillSample(stet: Stet) {
+const notes = [
+  {
+    thread: "welcome",
+    quote: "what you write here stands",
+    text: "Select some words and press the speech bubble to start a thread like this one. Replies work offline too.",
+  },
+  { thread: "tea", quote: "a flask of tea gone lukewarm", text: "Wasn’t it coffee in chapter two?" },
+  { thread: "tea", text: "It was a long journey. Stet." },
+];
+
+/**
+ * The comments are in the name of whoever opens the sample first, as nobody can sign for another. It has sessions of its
+ * own, so that the writer's first undo does not take the sample away.
+ */
+export async function fillSample(stet: Stet, signatures: Signatures) {
   const [doc, comments] = await Promise.all([stet.open(sampleName), stet.open(commentsOf(sampleName))]);
   await Promise.all([doc.saved(), comments.saved()]);
   if (doc.editable && doc.length + comments.length === 0) {
     void doc.edit(sample);
-    const text =
-      "Select some words and press the speech bubble to start a thread like this one. Replies work offline too.";
-    void addNote(comments, { thread: "welcome", by: "Stet", quote: "what you write here stands", text });
-    void addNote(comments, {
-      thread: "tea",
-      by: "Tom",
-      quote: "a flask of tea gone lukewarm",
-      text: "Wasn’t it coffee in chapter two?",
-    });
-    void addNote(comments, { thread: "tea", by: "Marian", text: "It was a long journey. Stet." });
+    for (const note of notes) void addNote(comments, await signNote(comments, signatures, { by: "Stet", ...note }));
   }
   await Promise.all([doc.close(), comments.close()]);
 }

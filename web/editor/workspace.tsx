@@ -42,7 +42,7 @@ export function Workspace(props: Props) {
   const [opened, setOpened] = useState<[Manuscript, Manuscript] | Error>();
   useLayoutEffect(() => {
     opening.then(setOpened, setOpened);
-    if (name === sampleName) fillSample(stet).catch(() => {});
+    if (name === sampleName) fillSample(stet, props.signatures).catch(() => {});
     return () => void opening.then((both) => both.forEach((manuscript) => manuscript.close())).catch(() => {});
   }, []);
   const [doc, notes] = Array.isArray(opened) ? opened : [];
