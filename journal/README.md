@@ -41,6 +41,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | entry | question | replaced by |
 | --- | --- | --- |
 | [The Raft store](raft-store.md) | Why does the owner lead its own Raft group? | |
+| [Half the wait](half-the-wait.md) | Does the new store meet the gate, and what should an overloaded relay do? |
 | [Choosing a store](choosing-a-store.md) | NATS or etcd? | [the Raft store](raft-store.md) |
 | [The store on JetStream](store.md) | How was NATS used? | [the Raft store](raft-store.md) |
 | [The old-disk guard](old-disk-guard.md) | What if a node forgets? | [the Raft store](raft-store.md) |
@@ -50,7 +51,6 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [Limits](limits.md) | How is one writer kept from stopping the others? | |
 | [Sockets](sockets.md), [cost](cost.md) | What does a keystroke cost a server? | |
 | [The tail](tail.md), [the peak](peak.md) | Where do the slowest edits wait? | in part, [the Raft store](raft-store.md) |
-| [Half the wait](half-the-wait.md) | Does the new store meet the gate, and what does an overloaded relay do? | |
 | [Bulk work](bulk-work.md) | What if thousands return at once? | |
 
 ## The product

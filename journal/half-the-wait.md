@@ -75,6 +75,13 @@ longer wait could join them. On the stores, ordering and delivering edits is a f
 
 A tenth of the load took 3.1 cores on 8 relays (b4), and 1.8 to 2.1 on two. Most of that is waking threads for each commit and poll.
 
+On one quiet machine of 32 cores, at d392907, a tenth of the load took 2.0 cores. An idle cluster took 0.19, measured from 5 s after a
+little load. A store node that had never had any took about 0.012 in a profile, so much of that may be the files still being written.
+
+There `make bench-peer PEER='--budget 100 --from-peer 2000 --from-stet 6000'` gave 3.3 times the peer, once. Stet, with its defaults, passed 6,000
+for each core (p99 46 ms) and missed 12,000 (336 ms), and nothing between was tried. The peer passed 1,834 and missed 2,000 by 5 ms. It has
+passed 2,400 to 3,100 [before](results/one-machine.md#against-yjs-on-hocuspocus), and against that the ratio would be 1.9 to 2.5.
+
 ## Not done
 
 **The larger cluster was never run,** so scaling and the highest rate are not known. Its machines were ready, but the work was
