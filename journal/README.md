@@ -21,6 +21,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [The encoding](engine-encoding.md) | How are snapshots laid out and compressed? | in part, [what a pin costs](what-a-pin-costs.md) |
 | [Cuts without a pause](cuts-without-a-pause.md) | How does typing go on during a cut? | |
 | [Work in proportion](work-in-proportion.md) | Can a few bytes cost a replica seconds? | |
+| [Readable code](readable-code.md) | What are the names in older entries called now? | |
 
 ## Sync and recovery
 

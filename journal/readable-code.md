@@ -1,0 +1,74 @@
+# Code that explains itself
+
+**The problem.** A reviewer who had not seen the code read `text`, `delta`, `blocks`, `client` and the packages of sync.
+Four things got in the way:
+
+- Private metaphors. Formats had a palette, a brush, a wash and a painter, and a "pen" was none of those.
+- One word for several things. `tidy` named unrelated functions in four packages. `weight` was a treap's priority and a
+  manuscript's size, and `held` was a pin, a deferred mark and the bytes of an answer.
+- Several steps on a line: `if r.died = died; logged {`.
+- States that had to be pieced together, such as which of six lists an owner's session was in.
+
+**What was done** (ad0f87e, 5674c1a). About 280 identifiers were renamed with the type checker's help. Assignments were moved out
+of conditions, and multiple assignments were split where no part could affect another. A few long functions were
+divided by hand: `Doc.mark`, `Owner.Take`, `Owner.answer`, `Laptop.tend` and the diff's `tidy`. Worked examples now stand on
+`Name`, `run`, `buildNumbering`, `insertionPoint`, `Member`, `owesConfirmation`, `handlePush` and `catchUp`, and tables of
+states on `Session`, `arrival` and `linkState`.
+
+## The renames
+
+Older entries of this journal use the names on the left. These are the main ones.
+
+| package | was | is |
+| --- | --- | --- |
+| `text` | `palette`, `recolouring`, `census` | `formatTable`, `formatCopier`, `formatSummary` |
+| | `brush.paint`, `painter` | `markWriter.apply`, `formatReader` |
+| | `wash`, `rivals`, `held`, `paintHeld` | `markOverlay`, `markHeap`, `deferredMarks`, `applyDeferred` |
+| | `pen` | `editWriter` |
+| | `shelf`, `style` | `attrList`, `markClass` |
+| | `erasures`, `run.erased` | `deletedBlocks`, `run.deletionLogged` |
+| | `write.weight` | `write.priority` |
+| | `spot`, `start`, `landing` | `location`, `sentinel`, `insertionPoint` |
+| | `run.n`, `size`, `on`, `gap` | `run.length`, `bytes`, `format`, `gapFormat` |
+| | `tree.home`, `finger`, `breathe` | `tree.leafOf`, `lastLeaf`, `maybePause` |
+| | `tidy`, `sweep`, `blur` | `joinAndBalance`, `collectGarbage`, `rankOnly` |
+| | `Doc.settle`, `compactor.settle` | `Doc.logRun`, `compactor.compactWrite` |
+| | crowd.go, held.go, erasures.go, showing.go | display.go, deferred.go, deleted.go, visible.go |
+| `manuscriptlog` | `Ledger.Stale`, `Member.Vouches`, `tally` | `KeepsReleasedPin`, `Continues`, `countAtCut` |
+| `owner` | `busy`, `waiting`, `crowded`, `held` | `runnable`, `needArchive`, `needRoom`, `answerBytes` |
+| | `replies`, `pending`, `carry` | `afterNextSave`, `afterThisSave`, `relog` |
+| `replica` | `Tidy`, `Untidy` | `Resnapshot`, `NeedsResnapshot` |
+| | `Connection.Tend`, `Laptop.tend`, `converse` | `Tick`, `service`, `sendMessages` |
+| | `judge`, `verdict`, `misfit`, `remake` | `checkOutbox`, `outboxCheck`, `mismatch`, `replacement` |
+| | `patience`, `usual`, `lateness` | `pongTimeout`, `rttTimeout`, `pongDelay` |
+| `recovered` | `stock`, `numbering` | `multiset`, `interner` |
+| `client` | `place`, chores, `Disk.tidy`, `Disk.adopt` | `logEnd`, maintenance, `foldAndTrim`, `foldTailsOf` |
+| `delta` | `tidy`, `around`, `shortest` | `slideGaps`, `eachGapAndMatch`, `myers` |
+| `blocks` | `place`, `squareUp`, `bulk` | `nesting`, `makeRectangular`, `markBytes` |
+
+## How we know that nothing changed
+
+The simulator hashes each run. Seeds 1 to 200 gave the same hashes before and after, and no golden sample changed.
+
+These are the medians of five alternating runs in `text`, with their ranges, on a shared machine. They show no slowing, and
+are too noisy to show a gain.
+
+| benchmark | before | after |
+| --- | --- | --- |
+| `Keystroke` | 1.78 µs (1.51 to 2.09), 14 allocations | 1.58 µs (1.51 to 1.69), 14 allocations |
+| `OverlappingComments/1000` | 278 ms (266 to 300) | 273 ms (226 to 292) |
+| `Cut/Compact` | 6.07 ms (5.84 to 6.38) | 5.91 ms (5.38 to 6.94) |
+
+`Cut/StartCut` gave no figure, on either side. Its untimed setup is far longer than what it times, so it needs a fixed
+count, such as `-benchtime 20x`.
+
+## What was left
+
+- **The public surface hardly shrank:** only `Doc.Era` went. `text` still exports what only our servers use, such as
+  `Weight`, `Pieces`, `NextStamp` and `Inspect`, and `blocks` what only our converters use. Hiding those means moving the
+  engine to an internal package behind a wrapper. That was not tried. The package comments say what an application can ignore.
+- **Nothing was replaced by a library.** The candidate was the diff in `delta`. Another algorithm would give other
+  patches, and this work was to change no behaviour. `delta` and `recovered` each have their own longest increasing chain.
+- An owner's `Session` has a table of its states, but no field that holds the state. `Connection.since` still has two
+  meanings.
+- The encoders, `delta`'s JSON and alignment, and `blocks` got names and one step on a line, but few new explanations.
