@@ -42,7 +42,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | entry | question | replaced by |
 | --- | --- | --- |
 | [The Raft store](raft-store.md) | Why does the owner lead its own Raft group? | |
-| [Half the wait](half-the-wait.md) | Does the new store meet the gate, and what should an overloaded relay do? |
+| [Half the wait](half-the-wait.md) | Does the new store meet the gate, and what should an overloaded relay do? | |
 | [Choosing a store](choosing-a-store.md) | NATS or etcd? | [the Raft store](raft-store.md) |
 | [The store on JetStream](store.md) | How was NATS used? | [the Raft store](raft-store.md) |
 | [The old-disk guard](old-disk-guard.md) | What if a node forgets? | [the Raft store](raft-store.md) |
