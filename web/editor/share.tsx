@@ -9,13 +9,23 @@ const allowed: Record<string, string> = {
   write: "edit and comment",
 };
 
+/** What the server answered when it was asked for a link at some level. */
+interface Answer {
+  level: string;
+  link?: string;
+  expires?: string;
+  problem?: string;
+  copied?: boolean;
+}
+
 export function Share({ doc, account, onClose }: { doc: Manuscript; account: Account; onClose(): void }) {
   const levels = doc.readOnly ? ["read"] : doc.editable ? ["read", "comment", "write"] : ["read", "comment"];
   const [level, setLevel] = useState("read");
-  const [result, setResult] = useState<{ link?: string; expires?: string; problem?: string; copied?: boolean }>({});
+  const [answer, setAnswer] = useState<Answer>();
+  // A link is never shown beside another level than its own, or it would give other rights than the dialog says.
+  const result: Answer = answer?.level === level ? answer : { level };
   useEffect(() => {
-    let current = true; // a late answer must not show a link for the other level
-    setResult({});
+    let current = true; // a late answer must not replace that for the chosen level
     api(account, "POST", pathOf(doc.name, "/share"), { level })
       .then((response) => response.json())
       .then(({ token, expires }) => ({
@@ -23,10 +33,13 @@ export function Share({ doc, account, onClose }: { doc: Manuscript; account: Acc
         expires,
       }))
       .catch((error) => ({ problem: error.message }))
-      .then((answer) => current && setResult(answer));
+      .then((outcome) => current && setAnswer({ level, ...outcome }));
     return () => void (current = false);
   }, [level]);
-  const copy = () => navigator.clipboard.writeText(result.link!).then(() => setResult({ ...result, copied: true }));
+  const copy = async () => {
+    await navigator.clipboard.writeText(result.link!);
+    setAnswer((latest) => (latest === result ? { ...result, copied: true } : latest));
+  };
   return (
     <Dialog title={`Share “${doc.name}”`} onClose={onClose}>
       <div class="choices" role="radiogroup">

@@ -94,7 +94,16 @@ test("nobody can pass as the chief editor, by a cursor or by a comment", async (
 test("a link to comment anchors comments, also offline and after its pin is retired, and edits nothing", async () => {
   const [a] = await begin("proofs", "One two three.\n", ann);
   await a.getByRole("button", { name: "Share" }).click();
-  await a.getByRole("radio", { name: "Can comment" }).click();
+  await shows(a, "dialog .hint", /read the manuscript and its comments until/);
+  // The link to read is gone as soon as another level shows as chosen.
+  const linkOnceChosen = await a.getByRole("radio", { name: "Can comment" }).evaluate(async (choice: HTMLElement) => {
+    await new Promise((drawn) => {
+      new MutationObserver(drawn).observe(choice, { attributeFilter: ["aria-checked"] });
+      choice.click();
+    });
+    return document.querySelector<HTMLInputElement>("dialog input")!.value;
+  });
+  assert.equal(linkOnceChosen, "");
   await shows(a, "dialog .hint", /but not edit it until/);
   const link = new URL(await a.getByRole("dialog").getByLabel("Link").inputValue());
   await a.keyboard.press("Escape");

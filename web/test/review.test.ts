@@ -72,7 +72,7 @@ test("typing, erasing, pasting, splitting, joining and composing are all suggest
   await compose("猫", "ね", "ねこ");
   await reads(a, "[+日本+][-The-] [-c-]猫[-at-][+d+]i[+og+] sa[-t.-]|-[-It-] pur[+語+]red|+[+and+].");
   await press(a, "Suggestions");
-  await press(a, /Reject all/);
+  await press(a, "Reject all 7"); // the list follows typing a moment later, and the button rejects only what is listed
   await reads(a, "The c猫ati sat.|It purred.");
 });
 
