@@ -69,7 +69,8 @@ func init() {
 		}
 		var claims jwt.RegisteredClaims
 		if _, _, err := jwt.NewParser().ParseUnverified(what.ID, &claims); err == nil {
-			if what.ID = claims.ID; what.ID == "" {
+			what.ID = claims.ID
+			if what.ID == "" {
 				return fmt.Errorf("that token has no id; use --subject %q", claims.Subject)
 			}
 		}

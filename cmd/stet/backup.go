@@ -201,7 +201,8 @@ func (j *backupJob) repeat() error {
 			log.Error("older backups are being kept", "error", err)
 			err = nil
 		}
-		if failed = err != nil; failed && ctx.Err() == nil {
+		failed = err != nil
+		if failed && ctx.Err() == nil {
 			wait = min(j.every, time.Minute)
 			log.Error("the backup failed", "error", err, "next try in", wait)
 			sleep(ctx, wait)

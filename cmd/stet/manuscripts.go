@@ -78,7 +78,8 @@ func list(r *remote, args []string) error {
 		if err := r.call(http.MethodGet, "manuscripts?"+query.Encode(), nil, &page); err != nil {
 			return err
 		}
-		if all.Manuscripts = append(all.Manuscripts, page.Manuscripts...); page.Next == "" {
+		all.Manuscripts = append(all.Manuscripts, page.Manuscripts...)
+		if page.Next == "" {
 			break
 		}
 		query.Set("after", page.Next)
@@ -97,7 +98,8 @@ func (r *remote) describe(method, path string) error {
 	var m api.Manuscript
 	_, stop := showProgress(r.Command, "waiting for the manuscript's owner")
 	err := r.call(method, path, nil, &m)
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		return err
 	}
 	return r.print(m, func(w io.Writer) {

@@ -71,7 +71,8 @@ func nodesCommand(cmd *cobra.Command, change func(context.Context, *raftstore.Cl
 		}
 		nodes := client.Survey(ctx, layout)
 		for wait && slices.ContainsFunc(nodes, func(n raftstore.NodeState) bool { return !n.Settled() }) {
-			if time.Sleep(200 * time.Millisecond); ctx.Err() != nil {
+			time.Sleep(200 * time.Millisecond)
+			if ctx.Err() != nil {
 				return ctx.Err()
 			}
 			nodes = client.Survey(ctx, layout)

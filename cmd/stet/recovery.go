@@ -33,7 +33,8 @@ func init() {
 		var recovery api.Recovery
 		_, stop := showProgress(r.Command, "reading the ledgers")
 		err := r.call(method, path, nil, &recovery)
-		if stop(); err != nil {
+		stop()
+		if err != nil {
 			return err
 		}
 		return r.print(recovery, func(w io.Writer) { printRecovery(w, recovery) })

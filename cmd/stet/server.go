@@ -85,7 +85,8 @@ func (o *serverOptions) sweep() time.Duration { return min(datanode.DefaultSweep
 func (o *serverOptions) useStore(ctx context.Context, client *raftstore.Client) error {
 	layout, err := client.Layout(ctx)
 	if err == nil {
-		o.Store, o.Partitions = client, len(layout.Homes)
+		o.Store = client
+		o.Partitions = len(layout.Homes)
 	}
 	return err
 }

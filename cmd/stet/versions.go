@@ -219,7 +219,8 @@ func restoreVersion(r *remote, name, version, passage string, discard bool) erro
 	var result api.Restored
 	_, stop := showProgress(r.Command, "restoring")
 	err := r.call(http.MethodPost, versionPath(name, version, "restore"), body, &result)
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		return err
 	}
 	return r.print(result, func(w io.Writer) {

@@ -53,7 +53,8 @@ func weigh(a delta.Attribute) int64 {
 	size := markBulk
 	for _, s := range []string{a.Type, a.Name, a.Value} {
 		for _, c := range []byte(s) {
-			if size++; c < ' ' || c > '~' || strings.IndexByte(`"&'()<>\`, c) >= 0 {
+			size++
+			if c < ' ' || c > '~' || strings.IndexByte(`"&'()<>\`, c) >= 0 {
 				size += 5
 			}
 		}

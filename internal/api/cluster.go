@@ -162,7 +162,8 @@ func (a *API) cluster(r *request) error {
 				p.Owner = addr
 			}
 		}
-		c.Partitions, c.Healthy = append(c.Partitions, p), c.Healthy && p.Owner != ""
+		c.Partitions = append(c.Partitions, p)
+		c.Healthy = c.Healthy && p.Owner != ""
 	}
 	return r.reply(http.StatusOK, c)
 }
@@ -172,7 +173,8 @@ func (c *Cluster) addTroubles(heard map[string]presence) {
 	for _, addr := range slices.Sorted(maps.Keys(heard)) {
 		c.Stuck = append(c.Stuck, heard[addr].Stuck...)
 		for _, e := range heard[addr].Limited {
-			if e = (limits.Encounter{Subject: e.Subject, Limit: e.Limit}); !slices.Contains(c.Limited, e) {
+			e = (limits.Encounter{Subject: e.Subject, Limit: e.Limit})
+			if !slices.Contains(c.Limited, e) {
 				c.Limited = append(c.Limited, e)
 			}
 		}

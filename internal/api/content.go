@@ -119,7 +119,8 @@ func (a *API) render(r *request, format *convert.Format, file *document.Document
 		}
 	}
 	body := format.Render(file)
-	if r.w.Header().Set("Content-Type", format.MediaType); !format.Binary {
+	r.w.Header().Set("Content-Type", format.MediaType)
+	if !format.Binary {
 		r.w.Header().Set("Content-Type", format.MediaType+"; charset=utf-8")
 	}
 	for _, line := range file.Lost.Lines() {
@@ -142,7 +143,8 @@ func (a *API) loadImages(r *request, file *document.Document) error {
 		} else if err != nil {
 			return err
 		}
-		file.Images[src], loaded = data, loaded+len(data)
+		file.Images[src] = data
+		loaded += len(data)
 	}
 	return nil
 }

@@ -285,7 +285,8 @@ func (v *visitor) edit(ctx context.Context, patch delta.Delta) error {
 		for _, op := range patch[:n] {
 			at += op.Len() - op.Delete
 		}
-		patch, made = patch[n:], made+len(edits)
+		patch = patch[n:]
+		made += len(edits)
 	}
 	return nil
 }

@@ -98,7 +98,8 @@ func (a *API) list(r *request) (err error) {
 		for ; more() && len(batch) < limit-len(page.Manuscripts); at++ {
 			name := names[at]
 			if level := claims.Level(name); level >= auth.Read && !strings.HasSuffix(name, comments) && protocol.CheckName(name) == nil {
-				batch, page.Next = append(batch, Listed{Name: name, Level: level}), name
+				batch = append(batch, Listed{Name: name, Level: level})
+				page.Next = name
 			}
 		}
 		budget -= len(batch)

@@ -29,7 +29,8 @@ func (a *API) visitInTurn(ctx context.Context, r *request) (*visitor, error) {
 		if err = v.takeTurn(ctx); err == nil {
 			return v, nil
 		}
-		if v.quit(); !errors.Is(err, errOvertaken) {
+		v.quit()
+		if !errors.Is(err, errOvertaken) {
 			return nil, err
 		}
 	}
@@ -37,7 +38,8 @@ func (a *API) visitInTurn(ctx context.Context, r *request) (*visitor, error) {
 
 // quit hangs up, and leaves no pin.
 func (v *visitor) quit() {
-	if v.hangUp(); !v.Status().Left {
+	v.hangUp()
+	if !v.Status().Left {
 		ctx, cancel := context.WithTimeout(context.Background(), patience)
 		defer cancel()
 		v.server.Call(ctx, v.request.name, server.Retire, v.ID())
@@ -63,7 +65,8 @@ func (v *visitor) takeTurn(ctx context.Context) error {
 		}
 		wait, cancel := context.WithTimeout(ctx, turn)
 		err = v.until(wait, func(replica.Status) bool { return v.imports()[0] != first })
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			continue
 		} else if ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
 			return err

@@ -131,7 +131,10 @@ func (w *wire) change(f func()) {
 }
 
 func (w *wire) Send(msg []byte) {
-	w.change(func() { w.inbox, w.queued = append(w.inbox, slices.Clone(msg)), w.queued+len(msg) })
+	w.change(func() {
+		w.inbox = append(w.inbox, slices.Clone(msg))
+		w.queued += len(msg)
+	})
 }
 
 func (w *wire) Close() { w.change(func() { w.closed = true }) }

@@ -44,7 +44,8 @@ func (r *Revocations) Add(stored []byte) error {
 	if r.ids == nil {
 		r.ids, r.subjects = map[string]bool{}, map[string]int64{}
 	}
-	if r.All = append(r.All, v); v.ID != "" {
+	r.All = append(r.All, v)
+	if v.ID != "" {
 		r.ids[v.ID] = true
 	} else {
 		r.subjects[v.Subject] = max(r.subjects[v.Subject], v.Time.Unix())

@@ -49,7 +49,8 @@ func LoadSecret(path string) (Secret, error) {
 	}
 	var s Secret
 	key, err := hex.DecodeString(string(bytes.TrimSpace(text)))
-	if copy(s.key[:], key); err != nil || len(key) != len(s.key) || s.IsZero() {
+	copy(s.key[:], key)
+	if err != nil || len(key) != len(s.key) || s.IsZero() {
 		return Secret{}, fmt.Errorf("%s does not hold a secret; make one with `stet secret`", path)
 	}
 	return s, nil

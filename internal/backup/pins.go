@@ -54,7 +54,8 @@ var ErrSuperseded = errors.New("this backup is not the last that was begun and f
 func readSeries(ctx context.Context, first store.Store) (s series, err error) {
 	err = step(ctx, func(ctx context.Context) error {
 		last, err := first.Last(ctx, seriesLog)
-		if s.end = last.Pos; err != nil || last.Number == 0 {
+		s.end = last.Pos
+		if err != nil || last.Number == 0 {
 			return err
 		}
 		return json.Unmarshal(last.Data, &s)

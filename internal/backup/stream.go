@@ -79,7 +79,8 @@ type reader struct {
 func (r *reader) read(n int64) ([]byte, error) {
 	var b bytes.Buffer // it grows only as bytes arrive, so a damaged length costs nothing
 	got, err := io.CopyN(&b, r.in, n)
-	if r.offset += got; err == io.EOF || err == io.ErrUnexpectedEOF {
+	r.offset += got
+	if err == io.EOF || err == io.ErrUnexpectedEOF {
 		err = fmt.Errorf("%w: it ends early, after %d bytes", ErrDamaged, r.offset)
 	}
 	return b.Bytes(), err
@@ -96,7 +97,8 @@ func (r *reader) frame() (kind byte, payload []byte, err error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	if r.sum.add(head, body[:n]); r.sum != chain(body[n:]) {
+	r.sum.add(head, body[:n])
+	if r.sum != chain(body[n:]) {
 		return 0, nil, fmt.Errorf("%w: the frame at byte %d has a wrong checksum", ErrDamaged, start)
 	}
 	return head[0], body[:n], nil

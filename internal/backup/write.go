@@ -126,7 +126,8 @@ func (w *writer) manuscripts(ctx context.Context, catalog *server.Catalog, pins 
 			again = append(again, name)
 			return nil
 		})
-		if names = again; err != nil || len(names) == 0 {
+		names = again
+		if err != nil || len(names) == 0 {
 			return err
 		}
 		if err := forEach(ctx, callers, names, pins.pin); err != nil {

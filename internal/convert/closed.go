@@ -71,7 +71,8 @@ func restore(n *html.Node, inLink, inNobr bool) bool {
 		case !closed, n.Namespace != "", name == "a" && inLink, name == "nobr" && inNobr:
 			return false // the last three would have closed the drawing, link or nobr around them
 		}
-		inLink, inNobr = inLink || name == "a", inNobr || name == "nobr"
+		inLink = inLink || name == "a"
+		inNobr = inNobr || name == "nobr"
 	}
 	n.Data = undisguise.Replace(n.Data)
 	for i := range n.Attr {

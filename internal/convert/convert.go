@@ -83,7 +83,8 @@ var ErrTooLong = errors.New("apart from its images, a file may have 16 MiB; spli
 func embeddedBytes(file []byte) (n int) {
 	for _, rest, found := bytes.Cut(file, []byte(";base64,")); found; _, rest, found = bytes.Cut(rest, []byte(";base64,")) {
 		after := bytes.TrimLeft(rest, "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/=")
-		n, rest = n+len(rest)-len(after), after
+		n = n + len(rest) - len(after)
+		rest = after
 	}
 	return n
 }

@@ -153,7 +153,8 @@ func (r *htmlReader) inlineNode(n *html.Node, in scope) bool {
 	case n.Data == "br" && in.inCode:
 		node = blocks.Text("\n", in.marks...)
 	case n.Data == "br":
-		if r.startBlock(in); r.held != nil && r.held.Type == "hardBreak" {
+		r.startBlock(in)
+		if r.held != nil && r.held.Type == "hardBreak" {
 			r.open.Content = append(r.open.Content, r.held)
 		}
 		r.held = &blocks.Node{Type: "hardBreak", Marks: in.marks}
@@ -192,7 +193,8 @@ func (r *htmlReader) imageAttrs(n *html.Node) blocks.Attrs {
 		r.Lost.Add("images with unsafe addresses were left out")
 		src = ""
 	}
-	if attrs["src"] = src; src == "" {
+	attrs["src"] = src
+	if src == "" {
 		delete(attrs, "src")
 	}
 	return attrs
@@ -326,7 +328,11 @@ func hasRowspans(table *blocks.Node) bool {
 // fill reads an element's children into a container.
 func (r *htmlReader) fill(n *html.Node, container *blocks.Node, in scope) {
 	r.endBlock()
-	in.parent, in.depth, in.block, in.align, in.inEnd = container, in.depth+1, nil, "", false
+	in.parent = container
+	in.depth++
+	in.block = nil
+	in.align = ""
+	in.inEnd = false
 	r.walkChildren(n, in)
 	r.endBlock()
 }

@@ -44,7 +44,8 @@ var (
 func (meter) charge(block ast.Node, times int, pc parser.Context) {
 	if lines := block.Lines(); lines.Len() > 0 {
 		spent := pc.ComputeIfAbsent(spentKey, func() any { return new(int64) }).(*int64)
-		if *spent += int64(times) * int64(lines.At(lines.Len()-1).Stop-lines.At(0).Start); *spent > budget {
+		*spent += int64(times) * int64(lines.At(lines.Len()-1).Stop-lines.At(0).Start)
+		if *spent > budget {
 			panic(errTangled) // goldmark has no other way out
 		}
 	}
@@ -64,10 +65,12 @@ func (m meter) Transform(p *ast.Paragraph, r text.Reader, pc parser.Context) {
 	for i := range p.Lines().Len() {
 		line := p.Lines().At(i)
 		bars := bytes.Count(line.Value(r.Source()), []byte("|"))
-		widest, written = max(widest, bars), written+bars
+		widest = max(widest, bars)
+		written += bars
 	}
 	filled := pc.ComputeIfAbsent(filledKey, func() any { return new(int) }).(*int)
-	if *filled += widest*p.Lines().Len() - written; *filled > maxFilled {
+	*filled += widest*p.Lines().Len() - written
+	if *filled > maxFilled {
 		panic(errSwollen)
 	}
 }
@@ -79,7 +82,8 @@ type boundedBuffer struct {
 }
 
 func (b *boundedBuffer) Write(p []byte) (int, error) {
-	if b.data = append(b.data, p...); len(b.data) > b.most {
+	b.data = append(b.data, p...)
+	if len(b.data) > b.most {
 		panic(errSwollen)
 	}
 	return len(p), nil

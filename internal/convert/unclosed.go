@@ -53,9 +53,11 @@ func checkUnclosed(b []byte) error {
 					open += size
 				}
 			}
-			pending, copies = pending[:0], copies+open+link
+			pending = pending[:0]
+			copies = copies + open + link
 		}
-		if b = b[i+1:]; copies > maxCopies {
+		b = b[i+1:]
+		if copies > maxCopies {
 			return errUnclosed
 		}
 	}

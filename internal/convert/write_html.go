@@ -220,7 +220,8 @@ func (w *htmlWriter) inlineNode(n *blocks.Node, escape func(string) string) stri
 		t = tagFor("span", n.Type, n.Attrs).set("data-type", "mention")
 		shown = escape(oneLine("@" + cmp.Or(n.Attrs.String("label"), n.Attrs.String("id"))))
 	case plain && n.Type == "footnoteReference" && properties[n.Type][0].write(n.Attrs) != "":
-		t, shown = tagFor("sup", n.Type, n.Attrs), "?"
+		t = tagFor("sup", n.Type, n.Attrs)
+		shown = "?"
 		if number := w.numbers[n.Attrs.String("id")]; number > 0 && document.Has(n, "link") {
 			shown = fmt.Sprint(number) // links cannot nest
 		} else if number > 0 {

@@ -253,7 +253,8 @@ func (w markdownWriter) table(table *blocks.Node) string {
 			line += " " + w.inline(cell.Content[0].Content) + " |"
 			rule += " " + cmp.Or(columnRules[cell.Attrs.String("align")], "---") + " |"
 		}
-		if lines = append(lines, line); i == 0 {
+		lines = append(lines, line)
+		if i == 0 {
 			lines = append(lines, rule)
 		}
 	}

@@ -181,7 +181,8 @@ func (a *Access) inTurn(ctx context.Context, subject string, f func() error) err
 	defer func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		if t.wanted--; t.wanted == 0 {
+		t.wanted--
+		if t.wanted == 0 {
 			delete(a.turns, subject)
 		}
 	}()

@@ -185,7 +185,8 @@ func (s Set) Claim(ctx context.Context, src string) (present bool, err error) {
 		if err != nil {
 			return err
 		}
-		if present = im.whole(); im.State == unused {
+		present = im.whole()
+		if im.State == unused {
 			return s.advance(ctx, im, header{State: stored, Size: im.Size}, nil)
 		}
 		return nil

@@ -97,7 +97,9 @@ func (a *Account) add(more Usage) {
 	added := q.unreported
 	due := !q.reporting && (added.Manuscripts >= most.Manuscripts/reportShare || added.Bytes >= most.Bytes/reportShare)
 	if due {
-		q.known, q.unreported, q.reporting = q.known.Plus(added), Usage{}, true
+		q.known = q.known.Plus(added)
+		q.unreported = Usage{}
+		q.reporting = true
 	}
 	q.mu.Unlock()
 	if due {

@@ -178,7 +178,8 @@ func (s *startLength) makeExact(a manuscriptlog.Archive) error {
 	}
 	state, err := a.At(a.Base)
 	if err == nil {
-		s.length, s.exact = state.Doc.Len(), true
+		s.length = state.Doc.Len()
+		s.exact = true
 	}
 	return err
 }

@@ -116,7 +116,8 @@ func wholeWords(letters []rune, list []difference) (widened []difference) {
 		}
 		d.added = slices.Concat(letters[from:d.from], d.added, letters[d.to:to])
 		d.from, d.to = from, to
-		widened, done = join(widened, d), to
+		widened = join(widened, d)
+		done = to
 	}
 	return widened
 }

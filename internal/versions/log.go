@@ -170,7 +170,8 @@ func decodeLog(records []store.Record) (s *Set, leftovers bool, err error) {
 			continue
 		}
 		if c.replaces {
-			s, used = new(Set), 0
+			s = new(Set)
+			used = 0
 		}
 		var body []byte
 		for _, part := range records[i-c.parts : i] {
@@ -241,7 +242,8 @@ func (l Log) write(ctx context.Context, records []store.Record, s *Set) (err err
 	}
 	first := end.Number + 1
 
-	if c.inline = s.encodeFrom(s.stored); len(c.inline) > inlineBytes {
+	c.inline = s.encodeFrom(s.stored)
+	if len(c.inline) > inlineBytes {
 		for chunk := range slices.Chunk(c.inline, partBytes) {
 			part := append([]byte{wire.Version, recordPart}, chunk...)
 			if end, err = l.store.Append(ctx, l.log, end, part); err != nil {

@@ -65,7 +65,8 @@ func New(t *testing.T, servers int) *Site {
 // Start starts the servers, and waits until they are ready. With no stores in the config it uses one in memory.
 func (s *Site) Start(cfg server.Config) *Site {
 	if cfg.Store == nil {
-		cfg.Store, cfg.Partitions = new(store.Memory), 4
+		cfg.Store = new(store.Memory)
+		cfg.Partitions = 4
 	}
 	if err := server.CheckLayout(s.Ctx, cfg.Store, cfg.Partitions); err != nil {
 		s.t.Fatal(err)

@@ -75,7 +75,8 @@ func PlaceNotes(body *blocks.Node, notes []*blocks.Node) {
 		content = append(content, block)
 		for _, id := range References(block) {
 			if note := waiting[id]; note != nil && !placed[note] {
-				content, placed[note] = append(content, note), true
+				content = append(content, note)
+				placed[note] = true
 			}
 		}
 	}
@@ -134,13 +135,15 @@ func insertNotes(n *blocks.Node, depth int, pending []Note, following map[*block
 	var content []*blocks.Node
 	flush := func() {
 		for takesNotes && len(pending) > 0 && pending[0].depth >= depth {
-			content, pending = append(content, pending[0].Node), pending[1:]
+			content = append(content, pending[0].Node)
+			pending = pending[1:]
 		}
 	}
 	for _, child := range n.Content {
 		if child.IsContainer() {
 			for takesNotes && len(pending) > 0 && pending[0].depth == depth {
-				content, pending = append(content, pending[0].Node), pending[1:]
+				content = append(content, pending[0].Node)
+				pending = pending[1:]
 			}
 			pending = insertNotes(child, depth+1, pending, following)
 		} else {
@@ -174,7 +177,8 @@ func MatchNotes(tree, earlier *blocks.Node) {
 	renamed, next := map[string]string{}, 0
 	for i, note := range notes {
 		if j, matched := match[i]; matched {
-			renamed[note.ID], next = old[j].ID, j+1
+			renamed[note.ID] = old[j].ID
+			next = j + 1
 		} else if next < len(old) && !taken[next] {
 			renamed[note.ID], taken[next] = old[next].ID, true
 			next++

@@ -51,7 +51,8 @@ func ReadThreads(text string) (threads []Thread) {
 			threads = append(threads, Thread{ID: l.Thread, Quote: l.Quote})
 		}
 		thread := &threads[index[l.Thread]]
-		if thread.Resolved = l.Resolved; l.Text != "" {
+		thread.Resolved = l.Resolved
+		if l.Text != "" {
 			thread.Remarks = append(thread.Remarks, Remark{l.By, l.Text, time.UnixMilli(int64(l.At)).UTC()})
 		}
 	}
@@ -80,7 +81,8 @@ func NewLines(known, threads []Thread, importer string, now time.Time) string {
 		for i, remark := range thread.Remarks {
 			if unmatched[remark.key()] > 0 {
 				unmatched[remark.key()]--
-				matched, quote = matched+1, ""
+				matched++
+				quote = ""
 				continue
 			}
 			if remark.At.IsZero() {

@@ -98,7 +98,8 @@ func (a *archive) parse(name string) (*element, error) {
 	if data == nil {
 		return nil, err
 	}
-	if a.xmlItems += uint64(bytes.Count(data, []byte("<")) - bytes.Count(data, []byte("</")) + bytes.Count(data, []byte("="))); a.xmlItems > maxXMLItems {
+	a.xmlItems += uint64(bytes.Count(data, []byte("<")) - bytes.Count(data, []byte("</")) + bytes.Count(data, []byte("=")))
+	if a.xmlItems > maxXMLItems {
 		return nil, ErrTooLarge
 	}
 	decoder := xml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff")))) // it expands no entities
@@ -117,7 +118,9 @@ func (a *archive) parse(name string) (*element, error) {
 				return nil, damaged(name, errors.New("it nests too deeply"))
 			}
 			e := &element{name: t.Name.Local, attrs: t.Attr}
-			top.children, open, text = append(top.children, e), append(open, e), text[:0]
+			top.children = append(top.children, e)
+			open = append(open, e)
+			text = text[:0]
 		case xml.CharData:
 			text = append(text, t...)
 		case xml.EndElement:

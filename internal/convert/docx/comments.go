@@ -49,7 +49,8 @@ func readComments(root, extended *element) *comments {
 			all.byID[e.attr("id")] = c
 			all.inOrder = append(all.inOrder, c)
 		}
-		if c.Remarks = append(c.Remarks, remark); paragraph != "" {
+		c.Remarks = append(c.Remarks, remark)
+		if paragraph != "" {
 			byParagraph[paragraph] = c
 		}
 	}
@@ -81,7 +82,8 @@ func (s *story) commentMark(e *element) bool {
 	if c == nil {
 		return true
 	}
-	if s.copied += len(s.open); s.copied > maxCopied {
+	s.copied += len(s.open)
+	if s.copied > maxCopied {
 		s.fail(ErrTooLarge)
 	}
 	s.open = slices.DeleteFunc(s.open, func(other *comment) bool { return other == c })
@@ -112,7 +114,8 @@ func (s *story) cover(n *blocks.Node) {
 
 func (c *comment) coverNode(n *blocks.Node) {
 	const longestQuote = 200
-	n.Marks, c.anchored = append(n.Marks, c.mark), true
+	n.Marks = append(n.Marks, c.mark)
+	c.anchored = true
 	if c.quote.Len() < longestQuote {
 		fmt.Fprintf(&c.quote, "%.*s", longestQuote, n.Text)
 	}

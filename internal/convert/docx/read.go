@@ -230,7 +230,8 @@ func (s *story) trimNoteStart(block *blocks.Node, f *flow) {
 		return
 	}
 	first := block.Content[0]
-	if first.Text = strings.TrimPrefix(first.Text, "\t"); !strings.HasPrefix(first.Text, "\t") {
+	first.Text = strings.TrimPrefix(first.Text, "\t")
+	if !strings.HasPrefix(first.Text, "\t") {
 		first.Text = strings.TrimPrefix(first.Text, " ")
 	}
 	if first.Text == "" {

@@ -195,7 +195,8 @@ func (s *story) add(n *blocks.Node, in *inline, own []blocks.Mark) {
 		}
 	}
 	s.cover(n)
-	if s.copied += len(n.Marks); s.copied > maxCopied {
+	s.copied += len(n.Marks)
+	if s.copied > maxCopied {
 		s.fail(ErrTooLarge)
 	}
 	in.block.Content = append(in.block.Content, n)

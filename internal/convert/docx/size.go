@@ -23,7 +23,9 @@ func sizeOf(data []byte, width, height int) (int, int) {
 	if err != nil || own.Width == 0 || own.Height == 0 {
 		own.Width, own.Height = 400, 300
 	}
-	switch width, height = min(width, largestSide), min(height, largestSide); {
+	width = min(width, largestSide)
+	height = min(height, largestSide)
+	switch {
 	case width > 0 && height > 0:
 		return width, height
 	case height > 0:
@@ -44,7 +46,8 @@ func setSize(n *blocks.Node, data []byte, widthUnits, heightUnits int) {
 	if width <= 0 || height <= 0 || gives(0) {
 		return
 	}
-	if n.Set("width", float64(width)); !gives(width) {
+	n.Set("width", float64(width))
+	if !gives(width) {
 		n.Set("height", float64(height))
 	}
 }

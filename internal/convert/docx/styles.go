@@ -182,7 +182,9 @@ func (n *numbering) next(properties *element) *item {
 		it.continues = true
 		return it
 	case bullet == uncheckedBullet || bullet == checkedBullet:
-		it.list, it.typ, it.checked = "", "taskList", bullet == checkedBullet
+		it.list = ""
+		it.typ = "taskList"
+		it.checked = bullet == checkedBullet
 	case format != "bullet" && level != nil:
 		it.typ, it.format = "orderedList", numberFormats[format]
 	}
@@ -191,7 +193,8 @@ func (n *numbering) next(properties *element) *item {
 	}
 	next := n.counters[l.definition] // one more than the next number, or 0 before the first
 	if restart := l.restartAt[it.level]; restart != nil {
-		next[it.level], l.restartAt[it.level] = restart.number("val", 1)+1, nil
+		next[it.level] = restart.number("val", 1) + 1
+		l.restartAt[it.level] = nil
 	} else if next[it.level] == 0 {
 		next[it.level] = level.child("start").number("val", 1) + 1
 	}

@@ -122,7 +122,8 @@ func (w *writer) flatten(nodes []*blocks.Node, at *place, out []flat) []flat {
 }
 
 func (w *writer) flattenList(list *blocks.Node, at place, out []flat) []flat {
-	if at.depth++; at.depth > bodyLevel {
+	at.depth++
+	if at.depth > bodyLevel {
 		w.Lost.Add("lists that nest more than 9 deep were flattened")
 		at.depth = bodyLevel
 	}
@@ -275,7 +276,8 @@ func (w *writer) table(p *part, table *blocks.Node, inNote bool) {
 		p.printf("%s</w:trPr>", w.changes(table.Content[i].Attrs))
 		cells := slices.Concat(reachingDown, row)
 		slices.SortFunc(cells, func(a, b blocks.Cell) int { return a.Column - b.Column })
-		if reachingDown = nil; len(cells) == 0 {
+		reachingDown = nil
+		if len(cells) == 0 {
 			p.printf("<w:tc><w:p/></w:tc>")
 		}
 		for _, cell := range cells {

@@ -117,7 +117,8 @@ func (w *writer) propertiesOf(n *blocks.Node) string {
 		if !document.Has(n, p.mark) || p.element == last {
 			continue
 		}
-		if last = p.element; p.value == "" {
+		last = p.element
+		if p.value == "" {
 			xml += "<w:" + p.element + "/>"
 		} else {
 			xml += "<w:" + p.element + ` w:val="` + p.value + `"/>`

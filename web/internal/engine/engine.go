@@ -295,7 +295,8 @@ func (m *manuscript) loaded() bool {
 }
 
 func (m *manuscript) leave(discard bool, done func(error)) {
-	switch m.giveUp(); {
+	m.giveUp()
+	switch {
 	case m.err != nil:
 		done(m.err)
 	case len(m.attached) > 0:
@@ -332,7 +333,8 @@ func (e *Engine) DiskFailed(name, why string, now time.Duration) {
 	}
 	e.WriteFailed(name, now)
 	if m := e.docs[name]; m != nil {
-		m.failing, m.wanted = true, m.issued > m.kept || m.wanted
+		m.failing = true
+		m.wanted = m.issued > m.kept || m.wanted
 		alarm := noticeOf("alarm", fmt.Sprintf("the disk refused a write (%s); free some space, and keep this open", why))
 		for _, s := range m.attached { // ahead of the events that wait for that disk
 			if s.dormant {
@@ -447,7 +449,8 @@ func (m *manuscript) tendSnapshot() {
 	if following && !m.following && cut != m.cut {
 		m.tidyAt = e.now + backgroundPause/2
 	}
-	if m.following = following; following {
+	m.following = following
+	if following {
 		m.cut = cut
 	}
 	if m.tidyAt > 0 && e.now >= m.tidyAt {

@@ -44,7 +44,8 @@ func (s *session) outlivesEngine() bool { return s.Tab != s.engine.config.Tab }
 
 // keep stores the sessions, together with all that has changed the text.
 func (m *manuscript) keep(wrote bool) {
-	if m.failing = m.failing && !wrote; m.failing || !wrote && !m.wanted {
+	m.failing = m.failing && !wrote
+	if m.failing || !wrote && !m.wanted {
 		return
 	}
 	m.publish(nil)
@@ -60,7 +61,9 @@ func (m *manuscript) keep(wrote bool) {
 	if w, ok := m.laptop.Flush(); ok {
 		m.engine.host.Write(replica.DocWrite{Name: m.name, Write: w})
 	}
-	m.issued, m.wanted, m.any = m.issued+1, false, len(threads) > 0
+	m.issued++
+	m.wanted = false
+	m.any = len(threads) > 0
 	m.engine.host.Keep(m.name, m.issued, marshal(kept{threads, m.report}))
 }
 

@@ -58,7 +58,8 @@ func (m *manuscript) hear(p protocol.Presence) {
 	if len(m.attached) == 0 {
 		return
 	}
-	if m.peersChanged = true; len(p.Data) == 0 {
+	m.peersChanged = true
+	if len(p.Data) == 0 {
 		delete(m.peers, p.Laptop)
 		return
 	}

@@ -68,7 +68,8 @@ func (s *session) open(r request) {
 	if i := slices.IndexFunc(s.attached, func(o *session) bool { return o.Tab == s.Tab && o.Page == s.Page }); i >= 0 {
 		old = s.attached[i]
 	}
-	if s.attach(); old != nil {
+	s.attach()
+	if old != nil {
 		old.close()
 	}
 	if r.Shown != nil {
@@ -88,7 +89,8 @@ func (s *session) open(r request) {
 
 func (s *session) attach() {
 	m := s.manuscript
-	s.opened, m.attached = true, append(m.attached, s)
+	s.opened = true
+	m.attached = append(m.attached, s)
 	m.watch()
 }
 
@@ -121,7 +123,8 @@ func (s *session) handle(r request) {
 	}
 	s.release()
 	n := min(max(r.Seen-s.Seen, 0), len(s.Unseen))
-	s.Unseen, s.Seen = slices.Delete(s.Unseen, 0, n), s.Seen+n
+	s.Unseen = slices.Delete(s.Unseen, 0, n)
+	s.Seen += n
 	switch r.Op {
 	case "edit":
 		s.engine.declare(r.Types)
@@ -220,7 +223,8 @@ func (m *manuscript) edit(patch delta.Delta) error {
 // publish gives the text's latest changes, as one patch, to every session but their author.
 func (m *manuscript) publish(author *session) delta.Delta {
 	patch := composeAll(m.changes)
-	if m.changes = nil; len(patch) == 0 {
+	m.changes = nil
+	if len(patch) == 0 {
 		return nil
 	}
 	m.noteChange(patch, author == nil)
@@ -256,7 +260,8 @@ func (s *session) relay(patch delta.Delta) {
 	case s.withheld:
 		s.Unseen[last] = delta.Compose(s.Unseen[last], patch)
 	case s.dormant || len(s.Unseen) >= mostUnseen:
-		s.Unseen, s.withheld = append(s.Unseen, patch), true
+		s.Unseen = append(s.Unseen, patch)
+		s.withheld = true
 	default:
 		s.send(patch, false)
 	}
@@ -294,7 +299,8 @@ func (s *session) show(patch delta.Delta, undo bool) {
 }
 
 func (s *session) acknowledge(err error) {
-	if s.Received++; err != nil {
+	s.Received++
+	if err != nil {
 		if s.Refused == nil {
 			s.Refused = map[int]string{}
 		}
@@ -314,7 +320,8 @@ func (s *session) hold(after uint64, json []byte) {
 	}
 	e := event{after: after, json: json}
 	if s.outlivesEngine() {
-		e.keep, s.wanted = s.issued+1, true
+		e.keep = s.issued + 1
+		s.wanted = true
 	}
 	s.events = append(s.events, e)
 }

@@ -134,7 +134,8 @@ func (e *Engine) report() (wake time.Duration) {
 	unsent := slices.DeleteFunc(e.list(), func(s Summary) bool { return s.Waiting == 0 })
 	status := marshal(map[string]any{"unsent": unsent, "needsToken": e.needsToken()})
 	if !bytes.Equal(status, e.reported) {
-		e.reported, e.reportAt = status, e.now+reportEvery
+		e.reported = status
+		e.reportAt = e.now + reportEvery
 		for _, tab := range e.tabs {
 			e.host.Post(tab, status)
 		}
