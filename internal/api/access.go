@@ -89,7 +89,7 @@ func (a *Access) refresh(ctx context.Context) (end store.Pos, err error) {
 				return end, fmt.Errorf("revocation %d: %w", r.Number, err)
 			}
 			a.end = r.Pos
-			poke(a.changed)
+			signal(a.changed)
 		}
 	}
 	return a.end, nil
@@ -107,7 +107,8 @@ func (a *Access) forgetAnswers(revocations []auth.Revocation) {
 	a.Hook.Forget(subjects)
 }
 
-func poke(c chan struct{}) {
+// signal wakes whoever waits on c, which has room for one value. It never blocks.
+func signal(c chan struct{}) {
 	select {
 	case c <- struct{}{}:
 	default:
@@ -117,7 +118,7 @@ func poke(c chan struct{}) {
 // watch follows the log, and calls recheck after each change.
 func (a *Access) watch(ctx context.Context, recheck func(), log *slog.Logger) {
 	news := make(chan struct{}, 1)
-	defer a.store.Listen(topicRevoked, func([]byte) { poke(news) })()
+	defer a.store.Listen(topicRevoked, func([]byte) { signal(news) })()
 	for {
 		select {
 		case <-ctx.Done():
@@ -196,6 +197,8 @@ type Shared struct {
 	Expires time.Time  `json:"expires"`
 }
 
+// share mints a guest's token for one manuscript and its comments. It allows no more than the caller's token, and
+// names that one as an origin, so that revoking a token also revokes every link that was made from it.
 func (a *API) share(r *request) error {
 	var body Sharing
 	if err := r.decode(&body); err != nil {

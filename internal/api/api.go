@@ -23,7 +23,7 @@ const (
 	MaxImport           = 16 << 20
 	MaxImportWithImages = 128 << 20
 	maxJSON             = 16 << 10
-	patience            = 30 * time.Second // for one step in the cluster
+	stepTimeout         = 30 * time.Second // for one step in the cluster
 	bodyTimeout         = 5 * time.Minute
 	conversions         = 2  // imports and exports at a time, since each holds a whole text
 	transfers           = 16 // those whose bodies are in memory, on their way in or out
@@ -36,8 +36,8 @@ type API struct {
 	partitions               int
 	access                   *Access
 	log                      *slog.Logger
-	converting, transferring *places
-	holdingLarge, imaging    *places
+	converting, transferring *semaphore
+	holdingLarge, imaging    *semaphore
 	names                    nameCache
 	keepVersions             time.Duration
 }
@@ -46,8 +46,8 @@ type API struct {
 func Mount(ctx context.Context, mux *http.ServeMux, s *server.Server, cfg server.Config, access *Access) {
 	a := &API{
 		server: s, store: cfg.Store, partitions: cfg.Partitions, access: access, log: cfg.Logger,
-		converting: newPlaces(conversions), transferring: newPlaces(transfers), keepVersions: cfg.KeepVersions,
-		holdingLarge: newPlaces(conversions), imaging: newPlaces(imageTransfers),
+		converting: newSemaphore(conversions), transferring: newSemaphore(transfers), keepVersions: cfg.KeepVersions,
+		holdingLarge: newSemaphore(conversions), imaging: newSemaphore(imageTransfers),
 	}
 	go access.watch(ctx, s.Recheck, a.log)
 	context.AfterFunc(ctx, AnswerRollCalls(s, a.store))
@@ -121,7 +121,7 @@ var routes = []route{
 type request struct {
 	*http.Request
 	w      http.ResponseWriter
-	ctx    context.Context // ends after one step's patience
+	ctx    context.Context // ends after stepTimeout
 	token  string
 	claims auth.Claims
 	name   string // of the manuscript
@@ -140,7 +140,7 @@ func fail(status int, format string, args ...any) error {
 }
 
 func (a *API) serve(route route, w http.ResponseWriter, req *http.Request) {
-	ctx, cancel := context.WithTimeout(req.Context(), patience)
+	ctx, cancel := context.WithTimeout(req.Context(), stepTimeout)
 	defer cancel()
 	r := &request{Request: req, w: w, ctx: ctx, name: req.PathValue("name")}
 	w.Header().Set("Cache-Control", "no-store")
@@ -160,19 +160,26 @@ func (a *API) serve(route route, w http.ResponseWriter, req *http.Request) {
 		}
 		return
 	}
-	e, ours := errors.AsType[*Error](err)
-	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
-		e = &Error{http.StatusRequestEntityTooLarge, fmt.Sprintf("the body may be at most %d bytes; send less", tooLarge.Limit)}
-	} else if limit, ok := errors.AsType[*limits.Error](err); ok {
-		e = &Error{http.StatusTooManyRequests, limit.Error()}
-	} else if !ours {
-		a.log.Warn("api", "method", r.Method, "path", r.URL.Path, "error", err)
-		e = &Error{http.StatusServiceUnavailable, fmt.Sprintf("the cluster did not finish this (%v); it is safe to try again, and `stet status` shows what is down", err)}
-	}
+	e := a.errorFor(r, err)
 	if e.Status == http.StatusUnauthorized {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	}
 	r.reply(e.Status, e)
+}
+
+// errorFor returns the answer to a request that has failed.
+func (a *API) errorFor(r *request, err error) *Error {
+	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return &Error{http.StatusRequestEntityTooLarge, fmt.Sprintf("the body may be at most %d bytes; send less", tooLarge.Limit)}
+	}
+	if limit, ok := errors.AsType[*limits.Error](err); ok {
+		return &Error{http.StatusTooManyRequests, limit.Error()}
+	}
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e
+	}
+	a.log.Warn("api", "method", r.Method, "path", r.URL.Path, "error", err)
+	return &Error{http.StatusServiceUnavailable, fmt.Sprintf("the cluster did not finish this (%v); it is safe to try again, and `stet status` shows what is down", err)}
 }
 
 func (a *API) authenticate(r *request) (err error) {

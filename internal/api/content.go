@@ -149,7 +149,7 @@ func (a *API) loadImages(r *request, file *document.Document) error {
 	return nil
 }
 
-// largeExport is the size from which an export keeps its place among the conversions until it is sent, so that few are held.
+// largeExport is the size from which an export keeps its slot among the conversions until it is sent, so that few are held.
 const largeExport = 64 << 20
 
 // read returns a manuscript's formatted text, if the server can afford to.

@@ -60,7 +60,7 @@ func (a *API) putImage(r *request, src string) error {
 	if blocks.ImageSource(data) != src {
 		return fail(http.StatusBadRequest, "the body does not have the SHA-256 that the path gives")
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), patience) // a slow upload has used up the request's
+	ctx, cancel := context.WithTimeout(r.Context(), stepTimeout) // a slow upload has used up the request's
 	defer cancel()
 	if err := a.mustExist(ctx, r); err != nil {
 		return err

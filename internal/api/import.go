@@ -66,7 +66,7 @@ func (a *API) importText(r *request) error {
 	if len(body) <= MaxImport {
 		return a.importBody(r, format, body)
 	}
-	waiting, cancel := context.WithTimeout(r.Context(), patience)
+	waiting, cancel := context.WithTimeout(r.Context(), stepTimeout)
 	defer cancel()
 	return a.holdingLarge.do(waiting, func() error {
 		whole := bytes.NewBuffer(body)

@@ -45,58 +45,59 @@ func paceCreation(ctx context.Context, account *limits.Account) error {
 	return nil
 }
 
-// places bounds how many requests do something at once. One subject gets at most half of them, so that its slow
+// A semaphore bounds how many requests do something at once. One subject gets at most half of them, so that its slow
 // uploads or heavy manuscripts leave room for everybody else's.
-type places struct {
+type semaphore struct {
 	all chan struct{}
 
 	mu     sync.Mutex
 	shares map[*limits.Account]*share
 }
 
+// A share is one subject's half of a semaphore.
 type share struct {
-	places chan struct{}
-	users  int // requests that have one, or wait for one
+	slots chan struct{}
+	users int // requests that have one, or wait for one
 }
 
-func newPlaces(n int) *places {
-	return &places{all: make(chan struct{}, n), shares: map[*limits.Account]*share{}}
+func newSemaphore(n int) *semaphore {
+	return &semaphore{all: make(chan struct{}, n), shares: map[*limits.Account]*share{}}
 }
 
-// do runs f once a place is free.
-func (p *places) do(ctx context.Context, f func() error) error {
+// do runs f once a slot is free.
+func (s *semaphore) do(ctx context.Context, f func() error) error {
 	account := accountOf(ctx)
 	if account.Exempt() {
-		return inPlace(ctx, p.all, f)
+		return withSlot(ctx, s.all, f)
 	}
-	own := p.join(account)
-	defer p.leave(account)
-	return inPlace(ctx, own, func() error { return inPlace(ctx, p.all, f) })
+	own := s.join(account)
+	defer s.leave(account)
+	return withSlot(ctx, own, func() error { return withSlot(ctx, s.all, f) })
 }
 
-func (p *places) join(account *limits.Account) chan struct{} {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.shares[account] == nil {
-		p.shares[account] = &share{places: make(chan struct{}, cap(p.all)/2)}
+func (s *semaphore) join(account *limits.Account) chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.shares[account] == nil {
+		s.shares[account] = &share{slots: make(chan struct{}, cap(s.all)/2)}
 	}
-	p.shares[account].users++
-	return p.shares[account].places
+	s.shares[account].users++
+	return s.shares[account].slots
 }
 
-func (p *places) leave(account *limits.Account) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.shares[account].users--
-	if p.shares[account].users == 0 {
-		delete(p.shares, account)
+func (s *semaphore) leave(account *limits.Account) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shares[account].users--
+	if s.shares[account].users == 0 {
+		delete(s.shares, account)
 	}
 }
 
-func inPlace(ctx context.Context, places chan struct{}, f func() error) error {
+func withSlot(ctx context.Context, slots chan struct{}, f func() error) error {
 	select {
-	case places <- struct{}{}:
-		defer func() { <-places }()
+	case slots <- struct{}{}:
+		defer func() { <-slots }()
 		return f()
 	case <-ctx.Done():
 		return fail(http.StatusServiceUnavailable, "this server is busy with other imports and exports; try again, or another server")

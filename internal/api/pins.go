@@ -225,7 +225,7 @@ func (a *API) retireEverywhere(r *request) error {
 
 // retireMatching retires laptops in one manuscript, and reports whether there were any.
 func (a *API) retireMatching(ctx context.Context, catalog *server.Catalog, name string, filter pinFilter) (found bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	ledger, err := catalog.Ledger(ctx, name)
 	if err != nil {

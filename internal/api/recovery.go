@@ -153,7 +153,7 @@ func (a *API) recovery(r *request) error {
 		return err
 	}
 	err = parallel(r.Context(), len(catalog.Names), func(ctx context.Context, i int) error {
-		ctx, cancel := context.WithTimeout(ctx, patience)
+		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 		defer cancel()
 		ledger, err := catalog.Ledger(ctx, catalog.Names[i])
 		if err == nil {

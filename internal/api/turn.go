@@ -40,7 +40,7 @@ func (a *API) visitInTurn(ctx context.Context, r *request) (*visitor, error) {
 func (v *visitor) quit() {
 	v.hangUp()
 	if !v.Status().Left {
-		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
 		defer cancel()
 		v.server.Call(ctx, v.request.name, server.Retire, v.ID())
 	}

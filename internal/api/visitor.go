@@ -127,7 +127,7 @@ func (w *wire) change(f func()) {
 	if !w.closed {
 		f()
 	}
-	poke(w.news)
+	signal(w.news)
 }
 
 func (w *wire) Send(msg []byte) {

@@ -28,11 +28,11 @@ type Revocation struct {
 // ErrRevoked means that a token is genuine, but has been withdrawn.
 var ErrRevoked = errors.New("the token has been revoked")
 
-// Revocations is a set of them.
+// Revocations is a set of revocations. Its zero value is empty.
 type Revocations struct {
 	All      []Revocation
 	ids      map[string]bool
-	subjects map[string]int64
+	subjects map[string]int64 // Unix seconds; tokens that were issued until then are revoked
 }
 
 // Add adds a revocation in the JSON in which it is stored.
