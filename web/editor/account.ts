@@ -1,6 +1,6 @@
 // Who is signed in. A link brings a token in its fragment, which never reaches a server or its logs.
 
-import { fewTokens, hasExpired, higher, readToken, tokenFor, type Level } from "../src/token.js";
+import { limitTokens, hasExpired, higher, readToken, tokenFor, type Level } from "../src/token.js";
 
 /**
  * A person, as the subject of their tokens. Each is one laptop, whatever their tokens grant today. A browser may hold
@@ -64,7 +64,7 @@ export function route(): Route {
   if (subject === undefined) return { broken: !!token };
 
   const theirs = known.find((account) => account.subject === subject)?.tokens ?? [];
-  const tokens = fewTokens(token ? [token, ...theirs] : theirs);
+  const tokens = limitTokens(token ? [token, ...theirs] : theirs);
   const others = known.filter((account) => account.subject !== subject).flatMap((account) => account.tokens);
   localStorage.setItem(tokensKey, JSON.stringify([...tokens, ...others]));
   history.replaceState(null, "", linkTo({ subject }, doc));
@@ -73,7 +73,7 @@ export function route(): Route {
 
 /** Stores the provider's token in place of its last one for that person, and tells this tab as the browser tells others. */
 export function replaceProviderToken(token: string | undefined, subject = readToken(token!)!.subject) {
-  const isReplaced = (old: string) => readToken(old)?.subject === subject && readToken(old)?.isProviders;
+  const isReplaced = (old: string) => readToken(old)?.subject === subject && readToken(old)?.isFromProvider;
   const kept = accounts().flatMap(({ tokens }) => tokens.filter((old) => !isReplaced(old)));
   localStorage.setItem(tokensKey, JSON.stringify(token ? [token, ...kept] : kept));
   dispatchEvent(new StorageEvent("storage", { key: tokensKey }));

@@ -84,14 +84,14 @@ const sessionEnded = "stet.session-ended";
 
 /** Returns the client's `getToken` for an account, if that has signed in with the provider. */
 export const renewerFor = ({ subject, tokens }: Account) =>
-  tokens.some((token) => readToken(token)?.isProviders) ? () => renew(subject) : undefined;
+  tokens.some((token) => readToken(token)?.isFromProvider) ? () => renew(subject) : undefined;
 
 // Tabs take turns, since a provider may take a refresh token that is used twice for a stolen one.
 function renew(subject: string): Promise<string> {
   const current = () =>
     accounts()
       .find((account) => account.subject === subject)
-      ?.tokens.find((token) => readToken(token)?.isProviders);
+      ?.tokens.find((token) => readToken(token)?.isFromProvider);
   const old = current();
   return navigator.locks.request("stet.renewal", async () => {
     const renewed = current();

@@ -87,7 +87,7 @@ function obstacleTo(subject: string, { name, error }: Summary): string | undefin
   if (tokens.length === 0) return "This browser has no link for that account. Open one, or sign in, to send them.";
   if (!error) return undefined;
   const token = tokenFor(tokens, name);
-  if (hasExpired(token) && readToken(token)!.isProviders) return "They are sent once your sign-in has been renewed.";
+  if (hasExpired(token) && readToken(token)!.isFromProvider) return "They are sent once your sign-in has been renewed.";
   if (hasExpired(token)) return "The link that you had for it has expired. Open a new one to send them.";
   if (["none", "read"].includes(levelWith(token, name))) return "Open a link that lets you edit it, to send them.";
   return `The server says: ${error}.`;

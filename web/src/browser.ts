@@ -39,14 +39,19 @@ export function connect(options: BrowserOptions): Stet {
     const open = (to: string) => new BroadcastChannel(channelName(setup.database, to));
     const [toEngine, fromEngine, toAll] = [open("engine"), open(tab), open("tabs")];
     const post = (message: FromTab) => toEngine.postMessage(message);
-    let [engine, count] = ["", 0];
+    let engine = ""; // the id of the one that is running
+    let received = 0; // how many messages it has sent to this tab
     const hear = ({ data }: MessageEvent<ToTabs>) => {
-      if (data.message !== undefined) {
-        if (data.engine !== engine) return;
-        if (data.count === ++count) return listener.message(data.message);
-      } else if (engine === data.engine) return;
+      if (data.message === undefined) {
+        if (data.engine === engine) return; // it has only announced itself again
+      } else {
+        if (data.engine !== engine) return; // it is late, from an engine that has died
+        received++;
+        if (data.count === received) return listener.message(data.message);
+      }
       // It is another engine, or some messages are missing. Either way the sessions are taken up from where they are.
-      [engine, count] = [data.engine, data.count ?? 0];
+      engine = data.engine;
+      received = data.count ?? 0;
       listener.ready();
       post({ tab }); // if that was a dead engine's late answer, the live one will correct it
     };

@@ -131,16 +131,16 @@ export class Stet {
   open(name: string): Promise<Manuscript> {
     return new Promise((resolve, reject) => {
       if (this.#error) throw new Error(`stet: ${this.#error}`);
-      const owner = {
+      const client = {
         images: this.#images,
         send: (request: Request) => this.#send(request),
         call: <T>(op: "storage" | "copies" | "keepOffline" | "away") =>
           this.#call<T>({ op, call: ++this.#serial, name }),
         forget: (manuscript: Manuscript) => void this.#manuscripts.delete(manuscript),
       };
-      const manuscript: Manuscript = new Manuscript(name, owner, (error) => {
+      const manuscript: Manuscript = new Manuscript(name, client, (error) => {
         if (!error) return void this.#images.ready.then(() => resolve(manuscript));
-        owner.forget(manuscript);
+        client.forget(manuscript);
         reject(new Error(`stet: cannot open ${name}: ${error}`));
       });
       this.#manuscripts.add(manuscript);
@@ -186,9 +186,9 @@ export class Stet {
   setToken(token: string | string[]): void {
     const tokens = [token].flat();
     if (tokens.join() === this.#tokens.join()) return;
-    const [owner, subject] = [subjectOf(this.#tokens), subjectOf(tokens)];
-    if (owner !== undefined && subject !== owner)
-      throw new Error(`stet: this laptop is ${owner}'s, and the token is not; connect again to change users`);
+    const subject = subjectOf(this.#tokens);
+    if (subject !== undefined && subjectOf(tokens) !== subject)
+      throw new Error(`stet: this laptop is ${subject}'s, and the token is not; connect again to change users`);
     this.#tokens = tokens;
     for (const manuscript of this.#manuscripts) manuscript.clearError();
     this.#renewal?.watch(tokens[0]);
@@ -240,7 +240,8 @@ export class Stet {
   }
 
   #fail(error: string) {
-    [this.#ready, this.#error] = [false, this.#error ?? error];
+    this.#ready = false;
+    this.#error ??= error;
     this.#renewal?.stop();
     for (const manuscript of [...this.#manuscripts]) manuscript.fail(error);
     for (const call of this.#calls.values()) call.reject(new Error(`stet: ${error}`));

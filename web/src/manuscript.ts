@@ -34,15 +34,17 @@ interface Events {
 }
 
 /** @internal What a manuscript needs from its client. */
-export interface Owner {
+export interface Client {
   images: Images;
   send(request: Request): void;
   call<T>(op: "storage" | "copies" | "keepOffline" | "away"): Promise<T>;
   forget(manuscript: Manuscript): void;
 }
 
+/** An edit, undo or redo that the engine has not acknowledged yet. */
 interface Pending {
   request: Request;
+  /** As it applies after `#durable` and the pending edits before it. */
   patch: Delta;
   settle(error?: string): void;
 }
@@ -55,11 +57,13 @@ export class Manuscript {
   session = "";
   peers: Peer[] = [];
 
-  readonly #owner: Owner;
+  readonly #client: Client;
   readonly #unfollowImages: () => void;
   readonly #listeners = new Map<keyof Events, Set<(value: never) => void>>();
+  /** The text with only what the engine has sent or acknowledged. It is `lines` whenever nothing is pending. */
   #durable = this.lines;
   #pending: Pending[] = [];
+  /** The id of the first session. A later engine knows this object by it. */
   #page = "";
   /** Patches and acknowledgements received, from any engine. */
   #seen = 0;
@@ -78,8 +82,11 @@ export class Manuscript {
     cut: 0,
     away: 0,
   };
+  /** The last status that the listeners were given, as JSON. */
   #announced = "";
+  /** The last few notices that came before anybody listened. */
   #unheard: Notice[] = [];
+  /** Ends the wait in `Stet.open`. It is unset once the text has arrived. */
   #loading?: (error?: string) => void;
   #closed = false;
   #failed = false;
@@ -87,12 +94,12 @@ export class Manuscript {
   /** @internal */
   constructor(
     readonly name: string,
-    owner: Owner,
+    client: Client,
     loaded: (error?: string) => void,
   ) {
-    this.#owner = owner;
+    this.#client = client;
     this.#loading = loaded;
-    this.#unfollowImages = owner.images.follow({ name, images: () => imagesIn(this.delta()) });
+    this.#unfollowImages = client.images.follow({ name, images: () => imagesIn(this.delta()) });
   }
 
   get length(): number {
@@ -110,11 +117,13 @@ export class Manuscript {
 
   get status(): Status {
     const { connected, caughtUp } = this.#engine;
-    const images = this.#owner.images.unsent.get(this.name) ?? 0;
+    const images = this.#client.images.unsent.get(this.name) ?? 0;
     const waiting = this.#engine.waiting + images;
-    const error = this.#engine.error ?? (images > 0 ? this.#owner.images.refusal(this.name) : undefined);
-    const state =
-      this.#pending.length > 0 ? "writing" : !connected ? "offline" : waiting > 0 || !caughtUp ? "syncing" : "saved";
+    const error = this.#engine.error ?? (images > 0 ? this.#client.images.refusal(this.name) : undefined);
+    let state: Status["state"] = "saved";
+    if (this.#pending.length > 0) state = "writing";
+    else if (!connected) state = "offline";
+    else if (waiting > 0 || !caughtUp) state = "syncing";
     return { ...this.#engine, state, waiting, images, error };
   }
 
@@ -164,14 +173,14 @@ export class Manuscript {
    * that is possible. It rejects, with a message for the writer, if the image is too large or of the wrong type.
    */
   async addImage(file: Blob): Promise<string> {
-    if (this.readOnly) throw new Error(`stet: ${this.name} is ${this.#closed ? "closed" : "open for reading only"}`);
-    return this.#owner.images.add(this.name, file);
+    this.#checkWritable();
+    return this.#client.images.add(this.name, file);
   }
 
   /** Resolves with a stored image, from this laptop's disk or else as soon as the service has it. */
   image(src: string, signal?: AbortSignal): Promise<Blob> {
     if (!isStoredImage(src)) return Promise.reject(new Error("stet: that is not a stored image"));
-    return this.#owner.images.get(this.name, src, signal);
+    return this.#client.images.get(this.name, src, signal);
   }
 
   /** Takes back the last edit made through this object. The result arrives as a change. */
@@ -185,7 +194,7 @@ export class Manuscript {
 
   /** Tells co-editors where this writer's cursor or selection is. */
   select(anchor: number, head = anchor): void {
-    this.#owner.send({ op: "select", ...this.#header(), selection: [anchor, head] });
+    this.#client.send({ op: "select", ...this.#header(), selection: [anchor, head] });
   }
 
   /**
@@ -206,17 +215,17 @@ export class Manuscript {
   }
 
   storage(): Promise<Storage> {
-    return this.#owner.call("storage");
+    return this.#client.call("storage");
   }
 
   /** Makes this laptop's pin permanent, as an edit would. `status.pinExpires` is false once the service has heard. */
   keepOffline(): Promise<void> {
-    return this.#owner.call("keepOffline");
+    return this.#client.call("keepOffline");
   }
 
   /** The versions that this laptop kept aside before each fallback, oldest first. */
   copies(): Promise<Copy[]> {
-    return this.#owner.call("copies");
+    return this.#client.call("copies");
   }
 
   /**
@@ -224,7 +233,7 @@ export class Manuscript {
    * first time. Ask again when `status.away` changes.
    */
   away(): Promise<AwayReport> {
-    return this.#owner.call("away");
+    return this.#client.call("away");
   }
 
   /** Makes a stray's edits in the moved passage, or else moves what it typed to a position. The result arrives as a change. */
@@ -234,7 +243,7 @@ export class Manuscript {
 
   /** Takes others' changes, or some strays, out of the report. The text stays as it is. */
   dismiss({ changes = false, strays = [] }: { changes?: boolean; strays?: number[] }): void {
-    this.#owner.send({ op: "dismiss", ...this.#header(), changes, strays });
+    this.#client.send({ op: "dismiss", ...this.#header(), changes, strays });
   }
 
   /** Adds a listener, and returns a function that removes it. */
@@ -250,8 +259,8 @@ export class Manuscript {
     this.#closed = true;
     if (this.#pending.length > 0)
       await new Promise<void>((resolve) => this.on("status", () => this.#pending.length > 0 || resolve()));
-    this.#owner.send({ op: "close", ...this.#header() });
-    this.#owner.forget(this);
+    this.#client.send({ op: "close", ...this.#header() });
+    this.#client.forget(this);
     this.#unfollowImages();
     this.#listeners.clear();
   }
@@ -259,9 +268,10 @@ export class Manuscript {
   /** @internal Starts a session, with a first engine or with the successor of one that died. */
   attach(session: string): void {
     this.session = session;
-    const open = { op: "open", session, page: (this.#page ||= session), name: this.name } as const;
-    if (this.#loading) return this.#owner.send(open);
-    this.#owner.send({
+    this.#page ||= session;
+    const open = { op: "open", session, page: this.#page, name: this.name } as const;
+    if (this.#loading) return this.#client.send(open);
+    this.#client.send({
       ...open,
       seen: this.#seen,
       acknowledged: this.#acknowledged,
@@ -278,28 +288,36 @@ export class Manuscript {
     if (events.some(({ type }) => type === "patch" || type === "peers")) this.#emit("incoming", undefined);
     // A service that this laptop has just caught up with may be a restored one, which lacks some images.
     if (status.connected && status.caughtUp && !(this.#engine.connected && this.#engine.caughtUp))
-      this.#owner.images.sync(this.name);
+      this.#client.images.sync(this.name);
     this.#engine = status;
-    for (const event of events) {
-      if (event.type === "loaded") {
+    for (const event of events) this.#handle(event);
+    if (events.some(({ type }) => type === "patch")) this.#client.send({ op: "seen", ...this.#header() });
+    this.announce();
+  }
+
+  #handle(event: Event) {
+    switch (event.type) {
+      case "loaded":
         this.lines = this.#durable = Lines.of(event.doc);
         this.#loading?.();
         this.#loading = undefined;
-      } else if (event.type === "ack") {
-        const { patch, settle } = this.#pending.shift()!;
-        this.#acknowledged++;
-        this.#durable = this.#pending.length > 0 ? this.#durable.apply(patch) : this.lines;
-        settle(event.error);
-        if (event.error) this.#notify({ kind: "refused", message: event.error });
-      } else if (event.type === "patch") this.#receivePatch(event.patch, event.undo ? "undo" : "remote");
-      else if (event.type === "peers") {
+        break;
+      case "ack":
+        this.#receiveAck(event.error);
+        break;
+      case "patch":
+        this.#receivePatch(event.patch, event.undo ? "undo" : "remote");
+        break;
+      case "peers":
         this.peers = this.#pending.reduce((peers, { patch }) => movePeers(peers, patch), event.peers);
         this.#emit("peers", this.peers);
-      } else if (event.type === "notice") this.#notify(event.notice);
-      else this.fail(event.error);
+        break;
+      case "notice":
+        this.#notify(event.notice);
+        break;
+      default:
+        this.fail(event.error);
     }
-    if (events.some(({ type }) => type === "patch")) this.#owner.send({ op: "seen", ...this.#header() });
-    this.announce();
   }
 
   /** Tells this manuscript's listeners, in a notice, of something that the writer did and that could not be kept. */
@@ -323,8 +341,12 @@ export class Manuscript {
     this.announce();
   }
 
-  #submit(request: Request, patch: Delta): Promise<void> {
+  #checkWritable() {
     if (this.readOnly) throw new Error(`stet: ${this.name} is ${this.#closed ? "closed" : "open for reading only"}`);
+  }
+
+  #submit(request: Request, patch: Delta): Promise<void> {
+    this.#checkWritable();
     const durable = new Promise<void>((resolve, reject) => {
       this.#pending.push({
         request,
@@ -333,18 +355,33 @@ export class Manuscript {
       });
     });
     durable.catch(() => {}); // a refusal is also a notice, so the caller need not wait
-    this.#owner.send(request);
+    this.#client.send(request);
     this.#apply({ patch, source: "local" });
     this.announce();
     return durable;
   }
 
+  /** The oldest pending edit is on disk, or was refused. The engine takes a refused one back with a patch. */
+  #receiveAck(error?: string) {
+    const { patch, settle } = this.#pending.shift()!;
+    this.#acknowledged++;
+    this.#durable = this.#pending.length > 0 ? this.#durable.apply(patch) : this.lines;
+    settle(error);
+    if (error) this.#notify({ kind: "refused", message: error });
+  }
+
+  /**
+   * The engine made this patch without knowing of the pending edits, so each is transformed over the other. If the page
+   * has typed "ab" at 0, a patch that inserts at 3 is applied at 5. The engine's session does the mirror image.
+   */
   #receivePatch(patch: Delta, source: Change["source"]) {
     this.#seen++;
-    const behind = this.#pending.length > 0;
-    if (behind) this.#durable = this.#durable.apply(patch);
-    for (const own of this.#pending)
-      [own.patch, patch] = [transform(patch, own.patch, false), transform(own.patch, patch, true)];
+    if (this.#pending.length > 0) this.#durable = this.#durable.apply(patch);
+    for (const pending of this.#pending) {
+      const own = pending.patch;
+      pending.patch = transform(patch, own, false);
+      patch = transform(own, patch, true);
+    }
     this.#apply({ patch, source });
   }
 
@@ -352,7 +389,7 @@ export class Manuscript {
     this.lines = this.lines.apply(change.patch);
     if (this.#pending.length === 0) this.#durable = this.lines;
     this.peers = movePeers(this.peers, change.patch);
-    if (imagesIn(change.patch).size > 0) this.#owner.images.sync(this.name);
+    if (imagesIn(change.patch).size > 0) this.#client.images.sync(this.name);
     if (change.patch.length > 0) this.#emit("change", change);
   }
 
@@ -368,7 +405,10 @@ export class Manuscript {
   /** @internal Tells the listeners if the status has changed. */
   announce(): void {
     const status = this.status;
-    if (this.#announced !== (this.#announced = JSON.stringify(status))) this.#emit("status", status);
+    const json = JSON.stringify(status);
+    if (json === this.#announced) return;
+    this.#announced = json;
+    this.#emit("status", status);
   }
 
   #emit<K extends keyof Events>(type: K, value: Events[K]) {

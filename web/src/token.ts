@@ -8,10 +8,13 @@ export interface Claims {
   name: string;
   /** By manuscript name, or by a prefix followed by "*". */
   grants: Record<string, Level>;
-  /** The service asks its access hook. Until that refuses, the grants are believed; with none, writing is. */
-  isOpen: boolean;
+  /**
+   * Whether the service's access hook has the last word. Until it refuses, the laptop assumes that the grants hold. A
+   * token without grants is assumed to allow writing everywhere.
+   */
+  hookDecides: boolean;
   /** It is from the publisher's identity provider. The service puts "oidc:" before such a subject, and so does this. */
-  isProviders: boolean;
+  isFromProvider: boolean;
   /** Unix milliseconds, by the clock of whoever minted the token. */
   issued?: number;
   expires: number;
@@ -31,8 +34,8 @@ export function readToken(token: string): Claims | undefined {
       subject: (iss ? "oidc:" : "") + sub,
       name: String(name || preferred_username || email || sub),
       grants: { ...(grants ?? { "*": "write" }) },
-      isOpen: !grants || !!hook,
-      isProviders: !!iss,
+      hookDecides: !grants || !!hook,
+      isFromProvider: !!iss,
       issued: iat && iat * 1000,
       expires: exp * 1000,
     };
@@ -78,7 +81,7 @@ export function tokenFor(tokens: string[], doc: string): string {
 const mostTokens = 32;
 
 /** Drops repeats from a list of tokens, newest first. If it is still too long it drops expired ones, and then the oldest. */
-export function fewTokens(tokens: string[]): string[] {
+export function limitTokens(tokens: string[]): string[] {
   const distinct = [...new Set(tokens)];
   const expired = distinct.filter(hasExpired);
   const dropped = expired.reverse().slice(0, Math.max(0, distinct.length - mostTokens));

@@ -30,8 +30,8 @@ func (h host) Write(w replica.DocWrite) {
 	h.Call("write", w.Name, w.Number, toJS(w.Data), w.Replace, string(w.Copy))
 }
 
-func (h host) Keep(name string, number uint64, sessions []byte) {
-	h.Call("keep", name, number, string(sessions))
+func (h host) Checkpoint(name string, number uint64, sessions []byte) {
+	h.Call("checkpoint", name, number, string(sessions))
 }
 
 func (h host) Describe(name string, summary []byte) { h.Call("describe", name, string(summary)) }
@@ -60,7 +60,7 @@ func random() uint64 {
 	return binary.LittleEndian.Uint64(b[:])
 }
 
-// Collecting has no thread of its own here, so it is rare, and waits while a manuscript is opened.
+// Collecting has no sessionState of its own here, so it is rare, and waits while a manuscript is opened.
 const gcPercent = 250
 
 func main() {
@@ -104,7 +104,7 @@ func main() {
 		"setAccess":    func(a []js.Value) { e.SetAccess(a[0].String(), accessOf(a[1])) },
 		"unreadable":   func(a []js.Value) { e.Loaded(a[0].String(), nil, nil, engine.Access{}, errors.New(a[1].String())) },
 		"durable":      func(a []js.Value) { e.Durable(a[0].String(), uint64(a[1].Float())) },
-		"kept":         func(a []js.Value) { e.Kept(a[0].String(), uint64(a[1].Float())) },
+		"checkpointed": func(a []js.Value) { e.Checkpointed(a[0].String(), uint64(a[1].Float())) },
 		"diskFailed":   func(a []js.Value) { e.DiskFailed(a[0].String(), a[1].String(), now()) },
 		"connected":    func([]js.Value) { e.Connected(now()) },
 		"disconnected": func([]js.Value) { e.Disconnected(now()) },

@@ -51,8 +51,8 @@ func (m *manuscript) setUnseen(unseen bool) {
 	m.watch()
 }
 
-// tendAbsence follows others' changes while the laptop is online and no page has the manuscript open.
-func (m *manuscript) tendAbsence() {
+// trackAbsence follows others' changes while the laptop is online and no page has the manuscript open.
+func (m *manuscript) trackAbsence() {
 	following := m.laptop.Status().Following
 	if following && m.hasPage() {
 		m.seenTill = m.engine.now
@@ -125,7 +125,7 @@ func patchBetween(from, to *text.Doc) (patch delta.Delta) {
 func (m *manuscript) viewReport() away.View {
 	m.publish(nil)
 	if m.report == nil {
-		m.report, m.wanted = &away.Report{}, true
+		m.report, m.checkpointDue = &away.Report{}, true
 	}
 	return m.report.View(m.laptop.Doc())
 }
@@ -140,13 +140,13 @@ func (m *manuscript) dismiss(r request) {
 	for _, id := range r.Strays {
 		m.report.DismissStray(id)
 	}
-	m.wanted = true
+	m.checkpointDue = true
 }
 
 // carryStray edits the text on the page's behalf, as one step to undo.
 func (s *session) carryStray(r request) {
 	var inverse delta.Delta
-	carried := s.travel(func(now delta.Source) delta.Delta {
+	carried := s.applyStep(func(now delta.Source) delta.Delta {
 		patch := s.carryingPatch(r, now)
 		inverse = delta.Invert(patch, now)
 		return patch

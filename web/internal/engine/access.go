@@ -25,15 +25,15 @@ func (e *Engine) SetAccess(name string, access Access) {
 	}
 }
 
-// tendAccess turns a writer into a reader once the service has refused to let it write. It does not go by the tokens
+// fallBackToReading turns a writer into a reader once the service has refused to let it write. It does not go by the tokens
 // alone, because this cannot be undone offline, and they may seem to have expired only by this device's clock.
-func (m *manuscript) tendAccess() {
+func (m *manuscript) fallBackToReading() {
 	why := m.refusal()
 	if why == nil || why.Code != protocol.Denied || !m.access.HasReader || m.laptop.Status().Unsaved > 0 {
 		return
 	}
 	if m.laptop.SetReadOnly(true) {
-		m.outdated = why
+		m.staleRefusal = why
 		m.engine.Touch(m.name)
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 // A page gets its text as JSON, which spells out every mark on every stretch. One long value under very many short
 // marks can make gigabytes of that, and running out of memory would stop every manuscript in every tab.
-const mostMarkBytes = 128 << 20
+const maxMarkBytes = 128 << 20
 
 var errTooBulky = errors.New("the manuscript is too heavily marked to show; restore an earlier version of it")
 
@@ -33,7 +33,7 @@ func tooBulky(d delta.Delta) bool {
 		for _, a := range op.Attributes {
 			bytes += len(a.Type) + len(a.Name) + len(a.Value)
 		}
-		if bytes > mostMarkBytes {
+		if bytes > maxMarkBytes {
 			return true
 		}
 	}

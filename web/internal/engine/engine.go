@@ -22,9 +22,9 @@ type Host interface {
 	Post(tab string, message []byte)
 	Read(name string) // answered by Loaded
 	Write(replica.DocWrite)
-	Keep(name string, number uint64, sessions []byte) // in one commit with the writes just before it; answered by Kept
-	Copy(name string, doc []byte)                     // to be kept aside, likewise
-	Describe(name string, summary []byte)             // to be stored for the next engine's Config, likewise
+	Checkpoint(name string, number uint64, sessions []byte) // in one commit with the writes just before it; answered by Checkpointed
+	Copy(name string, doc []byte)                           // to be kept aside, likewise
+	Describe(name string, summary []byte)                   // to be stored for the next engine's Config, likewise
 	Remove(name string)
 	Dial()
 	Hangup()
@@ -52,14 +52,16 @@ type Engine struct {
 	config   Config
 	now      time.Duration
 	docs     map[string]*manuscript
-	sessions map[[2]string]*session // by tab and id
-	cuts     []cut                  // whose work is not done
-	tasks    []task                 // that have not ended, the next to run first
+	sessions map[sessionKey]*session
+	cuts     []cut  // whose work is not done
+	tasks    []task // that have not ended, the next to run first
 	random   func() uint64
 	nextLoad time.Duration
-	cutOff   bool // the last connection, or attempt at one, has ended
+	offline  bool // the last connection, or attempt at one, has ended
 	reporter
 }
+
+type sessionKey struct{ tab, id string }
 
 // New returns an engine whose clock starts at 0.
 func New(host Host, c Config, random func() uint64) *Engine {
@@ -68,7 +70,7 @@ func New(host Host, c Config, random func() uint64) *Engine {
 	c.Types = types
 	e := &Engine{
 		Laptop: replica.NewLaptop(1, c.Token, random), host: host, config: c, random: random,
-		docs: map[string]*manuscript{}, sessions: map[[2]string]*session{}, nextLoad: backgroundPause,
+		docs: map[string]*manuscript{}, sessions: map[sessionKey]*session{}, nextLoad: backgroundPause,
 	}
 	e.UseTasks()
 	return e
@@ -104,7 +106,7 @@ func (e *Engine) Request(tab string, message []byte) error {
 			e.SetToken(r.Token)
 			for _, m := range e.docs {
 				if m.laptop != nil {
-					m.outdated = m.laptop.Status().Refusal
+					m.staleRefusal = m.laptop.Status().Refusal
 				}
 			}
 		}
@@ -114,42 +116,25 @@ func (e *Engine) Request(tab string, message []byte) error {
 	case "list":
 		e.answer(tab, r.Call, e.list(), nil)
 	case "storage":
-		m := e.manuscript(r.Name)
-		m.whenLoaded(func() {
-			if m.err != nil {
-				e.answer(tab, r.Call, nil, m.err)
-			} else {
-				e.answer(tab, r.Call, m.storage(), nil)
-			}
-		})
+		e.answerWhenLoaded(tab, r, func(m *manuscript) any { return m.storage() })
 	case "away":
-		m := e.manuscript(r.Name)
-		m.whenLoaded(func() {
-			if m.err != nil {
-				e.answer(tab, r.Call, nil, m.err)
-			} else {
-				e.answer(tab, r.Call, m.viewReport(), nil)
-			}
-		})
+		e.answerWhenLoaded(tab, r, func(m *manuscript) any { return m.viewReport() })
 	case "keepOffline":
-		m := e.manuscript(r.Name)
-		m.whenLoaded(func() {
-			if m.err == nil {
-				m.laptop.KeepOffline()
-				e.Touch(m.name)
-			}
-			e.answer(tab, r.Call, nil, m.err)
+		e.answerWhenLoaded(tab, r, func(m *manuscript) any {
+			m.laptop.KeepOffline()
+			e.Touch(m.name)
+			return nil
 		})
 	case "leave":
 		m := e.manuscript(r.Name)
 		m.whenLoaded(func() { m.leave(r.Discard, func(err error) { e.answer(tab, r.Call, nil, err) }) })
 	case "open":
-		s := &session{manuscript: e.manuscript(r.Name), thread: thread{Tab: tab, Page: r.Page}, id: r.Session}
-		e.sessions[[2]string{tab, r.Session}] = s
+		s := &session{manuscript: e.manuscript(r.Name), sessionState: sessionState{Tab: tab, Page: r.Page}, id: r.Session}
+		e.sessions[sessionKey{tab, r.Session}] = s
 		s.whenLoaded(func() { s.startOpening(r) })
 		e.reportNow(tab) // the page may just have left a manuscript with unsent edits
 	default:
-		if s := e.sessions[[2]string{tab, r.Session}]; s != nil {
+		if s := e.sessions[sessionKey{tab, r.Session}]; s != nil {
 			s.typingUntil = e.now + typingPause
 			s.whenLoaded(func() { s.handle(r) })
 		}
@@ -181,6 +166,18 @@ func (e *Engine) answer(tab string, call int, value any, err error) {
 	e.host.Post(tab, marshal(map[string]any{"call": call, "value": value, "error": reason(err)}))
 }
 
+// answerWhenLoaded answers a call about a manuscript with what f returns, or with why it could not be loaded.
+func (e *Engine) answerWhenLoaded(tab string, r request, f func(*manuscript) any) {
+	m := e.manuscript(r.Name)
+	m.whenLoaded(func() {
+		if m.err != nil {
+			e.answer(tab, r.Call, nil, m.err)
+		} else {
+			e.answer(tab, r.Call, f(m), nil)
+		}
+	})
+}
+
 func reason(err error) string {
 	if err == nil {
 		return ""
@@ -195,16 +192,16 @@ func marshal(v any) []byte {
 
 // A manuscript is one that the laptop holds, whether or not any page has it open.
 type manuscript struct {
-	engine    *Engine
-	name      string
-	laptop    *replica.Manuscript
-	err       error // why there is no laptop
-	access    Access
-	ready     bool
-	waiting   []func() // until it is ready and not busy
-	discarded bool     // it is to be removed at once, with any unsent edits
-	onLeft    []func(error)
-	outdated  *protocol.Refusal // of the token before this one
+	engine       *Engine
+	name         string
+	laptop       *replica.Manuscript
+	err          error // why there is no laptop
+	access       Access
+	ready        bool     // it can be shown, or has failed to load; this is never unset
+	waiting      []func() // until it is ready and not busy
+	discarded    bool     // it is to be removed at once, with any unsent edits
+	onLeft       []func(error)
+	staleRefusal *protocol.Refusal // a refusal that was for an earlier token or access, and is no longer reported
 
 	busy         bool // it has a task, and must be left alone
 	afterTask    []func()
@@ -212,18 +209,18 @@ type manuscript struct {
 	typingUntil  time.Duration
 
 	described  Summary       // as it is on the disk
-	describeAt time.Duration // or 0
+	describeAt time.Duration // when to store a summary that has changed, or 0
 
-	following bool
-	cut       uint32        // when it was loaded, or last following
-	tidyAt    time.Duration // or 0
+	following    bool          // it had caught up at the last poll
+	cut          uint32        // when it was loaded, or last following
+	resnapshotAt time.Duration // when to replace the service's snapshot, or 0
 
 	attached []*session
 	changes  []delta.Delta // that no session has been given yet
 	unheard  [][]byte      // notices for the next page that opens it
 	presence
 	absence
-	keeper
+	checkpoints
 }
 
 // manuscript returns one by name, and starts to load it if need be.
@@ -251,7 +248,7 @@ func (e *Engine) Loaded(name string, writes [][]byte, sessions []byte, access Ac
 	var opened *replica.Manuscript
 	m.startTask(func() {
 		opened, err = replica.Open(writes, replica.Options{
-			Name: e.config.Name, ReadOnly: access.ReadOnly, Types: e.config.Types, OnNotice: m.notice, OnPresence: m.hear,
+			Name: e.config.Name, ReadOnly: access.ReadOnly, Types: e.config.Types, OnNotice: m.notice, OnPresence: m.receivePresence,
 			PinExpiry: time.Duration(e.config.PinExpiryDays * 24 * float64(time.Hour)),
 			MarkLimit: e.config.MarkLimit, Cutting: m.cutting, CatchingUp: m.catchingUp, Random: e.random,
 		})
@@ -291,11 +288,11 @@ func (m *manuscript) loaded() bool {
 		return m.err != nil
 	}
 	s := m.laptop.Status()
-	return m.laptop.Ledger().Index > 0 || s.Unsaved > 0 || s.Following || s.Refusal != nil || m.engine.cutOff
+	return m.laptop.Ledger().Index > 0 || s.Unsaved > 0 || s.Following || s.Refusal != nil || m.engine.offline
 }
 
 func (m *manuscript) leave(discard bool, done func(error)) {
-	m.giveUp()
+	m.closeAbandoned()
 	switch {
 	case m.err != nil:
 		done(m.err)
@@ -325,7 +322,7 @@ func noticeOf(kind, message string) []byte {
 	return marshal(map[string]any{"type": "notice", "notice": map[string]string{"kind": kind, "message": message}})
 }
 
-// DiskFailed is Replica.WriteFailed, and tells the pages.
+// DiskFailed is Laptop.WriteFailed, and tells the pages.
 func (e *Engine) DiskFailed(name, why string, now time.Duration) {
 	if m := e.docs[name]; m != nil && m.busy {
 		m.whenIdle(func() { e.DiskFailed(name, why, now) })
@@ -333,15 +330,15 @@ func (e *Engine) DiskFailed(name, why string, now time.Duration) {
 	}
 	e.WriteFailed(name, now)
 	if m := e.docs[name]; m != nil {
-		m.failing = true
-		m.wanted = m.issued > m.kept || m.wanted
+		m.diskFailing = true
+		m.checkpointDue = m.lastIssued > m.lastDurable || m.checkpointDue
 		alarm := noticeOf("alarm", fmt.Sprintf("the disk refused a write (%s); free some space, and keep this open", why))
 		for _, s := range m.attached { // ahead of the events that wait for that disk
 			if s.dormant {
 				continue
 			}
 			if len(s.events) > 0 && s.events[0].urgent {
-				s.events[0].keep = 0
+				s.events[0].checkpoint = 0
 			}
 			s.events = slices.Insert(s.events, 0, event{json: alarm})
 		}
@@ -369,13 +366,13 @@ func laptopID(id uint64) string { return strconv.FormatUint(id, 16) }
 
 // Connected reports that dialing has succeeded.
 func (e *Engine) Connected(now time.Duration) {
-	e.cutOff = false
+	e.offline = false
 	e.Laptop.Connected(now)
 }
 
 // Disconnected reports that dialing has failed or the connection has broken.
 func (e *Engine) Disconnected(now time.Duration) {
-	e.cutOff = true
+	e.offline = true
 	e.Laptop.Disconnected(now)
 }
 
@@ -401,7 +398,7 @@ func (e *Engine) poll(now time.Duration) (wake time.Duration) {
 		e.loadNext()
 	}
 	for _, m := range e.docs {
-		m.tend()
+		m.advance()
 	}
 	ready := e.Laptop.Poll(now)
 	for _, w := range ready.Writes {
@@ -413,12 +410,12 @@ func (e *Engine) poll(now time.Duration) (wake time.Duration) {
 	for name, m := range e.docs {
 		if m.laptop != nil && !m.busy {
 			wrote := slices.ContainsFunc(ready.Writes, func(w replica.DocWrite) bool { return w.Name == name })
-			m.keep(wrote)
+			m.checkpoint(wrote)
 			wake = min(wake, m.describe(wrote))
 		}
 	}
 	if ready.Hangup {
-		e.cutOff = true
+		e.offline = true
 		e.host.Hangup()
 	}
 	if ready.Dial {
@@ -442,19 +439,19 @@ func (e *Engine) poll(now time.Duration) (wake time.Duration) {
 	return wake
 }
 
-// tendSnapshot replaces, soon after catching up, a snapshot from the service. That is packed for size, and takes twice
+// replaceSnapshot replaces, soon after catching up, a snapshot from the service. That is packed for size, and takes twice
 // as long to open as the laptop's own.
-func (m *manuscript) tendSnapshot() {
+func (m *manuscript) replaceSnapshot() {
 	e, cut, following := m.engine, m.laptop.Doc().Cut(), m.laptop.Status().Following
 	if following && !m.following && cut != m.cut {
-		m.tidyAt = e.now + backgroundPause/2
+		m.resnapshotAt = e.now + backgroundPause/2
 	}
 	m.following = following
 	if following {
 		m.cut = cut
 	}
-	if m.tidyAt > 0 && e.now >= m.tidyAt {
-		m.tidyAt = 0
+	if m.resnapshotAt > 0 && e.now >= m.resnapshotAt {
+		m.resnapshotAt = 0
 		m.startTask(m.laptop.Resnapshot)
 	}
 }
@@ -462,10 +459,13 @@ func (m *manuscript) tendSnapshot() {
 // gone reports whether the laptop's copy can be removed. A deleted manuscript has no pin to release.
 func (m *manuscript) gone() bool {
 	s := m.laptop.Status()
-	return s.Left || m.discarded || len(m.onLeft) > 0 && s.Unsaved == 0 && s.Refusal != nil && s.Refusal.Code == protocol.Deleted
+	isLeaving := len(m.onLeft) > 0
+	isDeleted := s.Refusal != nil && s.Refusal.Code == protocol.Deleted
+	return s.Left || m.discarded || isLeaving && isDeleted && s.Unsaved == 0
 }
 
-func (m *manuscript) tend() {
+// advance does whatever the manuscript has become ready for. Every poll calls it.
+func (m *manuscript) advance() {
 	e := m.engine
 	m.ready = m.ready || !m.busy && m.loaded()
 	for m.ready && !m.busy && len(m.waiting) > 0 {
@@ -485,11 +485,11 @@ func (m *manuscript) tend() {
 			done(nil)
 		}
 	default:
-		m.giveUp()
-		m.tendAccess()
+		m.closeAbandoned()
+		m.fallBackToReading()
 		m.publish(nil)
-		m.tendAbsence()
-		m.tendPresence()
-		m.tendSnapshot()
+		m.trackAbsence()
+		m.exchangePresence()
+		m.replaceSnapshot()
 	}
 }

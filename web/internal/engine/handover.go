@@ -14,10 +14,10 @@ import (
 // not on disk. The next engine then goes on with that session exactly: the page sends again what was not acknowledged.
 
 // A page with this many unseen patches may be frozen. Further ones are joined into one, which it gets when it speaks.
-const mostUnseen = 100
+const maxUnseen = 100
 
-// A thread is what it takes to go on with a session.
-type thread struct {
+// A sessionState is what it takes to go on with a session.
+type sessionState struct {
 	Tab, Page string
 	Unseen    []delta.Delta  // patches for the page that it had not applied when it last spoke, as they apply after its edits
 	Seen      int            // how many came before those
@@ -26,66 +26,69 @@ type thread struct {
 	Compared  int            // the last that was merged by paragraphs
 }
 
-// kept is what one keep holds.
-type kept struct {
-	Threads []thread     `json:",omitempty"`
-	Report  *away.Report `json:",omitempty"`
+// A checkpoint is what is stored beside a manuscript's log, for the next engine.
+type checkpoint struct {
+	Sessions []sessionState `json:"Threads,omitempty"`
+	Report   *away.Report   `json:",omitempty"`
 }
 
-// A keeper stores a manuscript's sessions and its report, in keeps that are numbered from 1.
-type keeper struct {
-	issued, kept uint64
-	wanted       bool // an event waits for the next
-	any          bool // the last one had a session
-	failing      bool // nothing can be stored until the laptop tries the disk again
+// checkpoints tracks a manuscript's checkpoints, which are numbered from 1.
+type checkpoints struct {
+	lastIssued     uint64 // the last that was given to the host
+	lastDurable    uint64 // the last that is on disk; at most lastIssued
+	checkpointDue  bool   // an event waits for the next one
+	storedSessions bool   // the last one had a session, so another must follow even if there is none now
+	diskFailing    bool   // nothing can be stored until the laptop tries the disk again
 }
 
+// outlivesEngine reports whether the page is in another tab than the engine.
 func (s *session) outlivesEngine() bool { return s.Tab != s.engine.config.Tab }
 
-// keep stores the sessions, together with all that has changed the text.
-func (m *manuscript) keep(wrote bool) {
-	m.failing = m.failing && !wrote
-	if m.failing || !wrote && !m.wanted {
+// checkpoint stores the sessions, together with all that has changed the text. wrote says whether the manuscript's log
+// has just been written to.
+func (m *manuscript) checkpoint(wrote bool) {
+	m.diskFailing = m.diskFailing && !wrote
+	if m.diskFailing || !wrote && !m.checkpointDue {
 		return
 	}
 	m.publish(nil)
-	var threads []thread
+	var states []sessionState
 	for _, s := range m.attached {
 		if s.outlivesEngine() {
-			threads = append(threads, s.thread)
+			states = append(states, s.sessionState)
 		}
 	}
-	if len(threads) == 0 && !m.any && !m.wanted && m.report == nil {
+	if len(states) == 0 && !m.storedSessions && !m.checkpointDue && m.report == nil {
 		return
 	}
 	if w, ok := m.laptop.Flush(); ok {
 		m.engine.host.Write(replica.DocWrite{Name: m.name, Write: w})
 	}
-	m.issued++
-	m.wanted = false
-	m.any = len(threads) > 0
-	m.engine.host.Keep(m.name, m.issued, marshal(kept{threads, m.report}))
+	m.lastIssued++
+	m.checkpointDue = false
+	m.storedSessions = len(states) > 0
+	m.engine.host.Checkpoint(m.name, m.lastIssued, marshal(checkpoint{states, m.report}))
 }
 
-// Kept reports that what Host.Keep was given is on disk.
-func (e *Engine) Kept(name string, number uint64) {
+// Checkpointed reports that what Host.Checkpoint was given is on disk.
+func (e *Engine) Checkpointed(name string, number uint64) {
 	if m := e.docs[name]; m != nil {
-		m.kept = number
+		m.lastDurable = number
 	}
 }
 
 // restore takes up the sessions of the engine before this one.
 func (m *manuscript) restore(stored []byte) {
-	var k kept
-	if json.Unmarshal(stored, &k) != nil {
+	var last checkpoint
+	if json.Unmarshal(stored, &last) != nil {
 		return
 	}
-	m.report = k.Report
+	m.report = last.Report
 	m.watch()
-	for _, t := range k.Threads {
-		(&session{manuscript: m, thread: t, dormant: true}).attach()
+	for _, t := range last.Sessions {
+		(&session{manuscript: m, sessionState: t, dormant: true}).attach()
 	}
-	m.any = len(k.Threads) > 0
+	m.storedSessions = len(last.Sessions) > 0
 }
 
 // resumed notes that a tab has asked for all the sessions that it wants from this engine, or has gone.
@@ -93,16 +96,16 @@ func (e *Engine) resumed(tab string) {
 	e.config.Awaited = slices.DeleteFunc(e.config.Awaited, func(other string) bool { return other == tab })
 }
 
-// giveUp ends the stored sessions that no page will ask for. A frozen tab's are kept for as long as it lives.
-func (m *manuscript) giveUp() {
+// closeAbandoned ends the stored sessions that no page will ask for. A frozen tab's are kept for as long as it lives.
+func (m *manuscript) closeAbandoned() {
 	for i := len(m.attached) - 1; i >= 0; i-- {
-		if s := m.attached[i]; s.dormant && !m.engine.expects(s.thread) {
+		if s := m.attached[i]; s.dormant && !m.engine.expects(s.sessionState) {
 			s.close()
 		}
 	}
 }
 
-func (e *Engine) expects(t thread) bool {
+func (e *Engine) expects(t sessionState) bool {
 	for _, s := range e.sessions {
 		if s.Tab == t.Tab && s.Page == t.Page {
 			return true
@@ -114,8 +117,9 @@ func (e *Engine) expects(t thread) bool {
 // resume goes on with the session that a page had before.
 func (s *session) resume(r request, old *session) {
 	last := r.Acknowledged + len(r.Again)
-	if old != nil && old.Received >= r.Acknowledged && old.Received <= last && r.Seen >= old.Seen && r.Seen <= old.Seen+len(old.Unseen) {
-		s.thread, s.dormant = old.thread, true
+	if old != nil && old.canResume(r) {
+		s.sessionState = old.sessionState
+		s.dormant = true // the page is answered below, for all of its edits in order
 		for _, again := range r.Again[old.Received-r.Acknowledged:] {
 			s.handle(again)
 		}
@@ -123,7 +127,7 @@ func (s *session) resume(r request, old *session) {
 		s.dormant, s.withheld = false, false
 	} else {
 		s.Seen, s.Received, s.Refused = r.Seen, last, map[int]string{}
-		if err := s.carry(r); err != nil {
+		if err := s.mergePending(r); err != nil {
 			for n := r.Acknowledged + 1; n <= last; n++ {
 				s.Refused[n] = err.Error()
 			}
@@ -143,9 +147,17 @@ func (s *session) resume(r request, old *session) {
 	}
 }
 
-// carry makes the edits of a page whose session is not on disk, as when it was opened while the disk was failing. If the
+// canResume reports whether a page's counts fit a stored session. If the page has had 3 edits acknowledged and sends 2
+// again, the session must have received 3, 4 or 5. And the page must have seen no patch that the session does not know of.
+func (s sessionState) canResume(r request) bool {
+	editsFit := r.Acknowledged <= s.Received && s.Received <= r.Acknowledged+len(r.Again)
+	patchesFit := s.Seen <= r.Seen && r.Seen <= s.Seen+len(s.Unseen)
+	return editsFit && patchesFit
+}
+
+// mergePending makes the edits of a page whose session is not on disk, as when it was opened while the disk was failing. If the
 // text is no longer the one that it edited, they take the paragraph fallback, with its copy and notice.
-func (s *session) carry(r request) error {
+func (s *session) mergePending(r request) error {
 	patch := composeAll(r.Pending)
 	if r.Base == nil || len(patch) == 0 {
 		return nil

@@ -17,8 +17,8 @@ const (
 	forgetAfter = 3 * repeatEvery
 )
 
-// A greeting is what a laptop tells its co-editors. It has no name: the service adds the one in the laptop's token.
-type greeting struct {
+// An announcement is what a laptop tells its co-editors. It has no name: the service adds the one in the laptop's token.
+type announcement struct {
 	Selection *[2]text.Anchor `json:"selection,omitempty"`
 }
 
@@ -54,7 +54,7 @@ func (p *presence) move(patch delta.Delta) {
 	}
 }
 
-func (m *manuscript) hear(p protocol.Presence) {
+func (m *manuscript) receivePresence(p protocol.Presence) {
 	if len(m.attached) == 0 {
 		return
 	}
@@ -71,13 +71,13 @@ func (m *manuscript) hear(p protocol.Presence) {
 		other = &peer{ID: laptopID(p.Laptop)}
 		m.peers[p.Laptop], m.announceAt = other, 0 // the newcomer has not heard of us
 	}
-	var g greeting
+	var g announcement
 	_ = json.Unmarshal(p.Data, &g) // other applications may say other things, and are shown without a cursor
 	other.Subject, other.Name = p.Subject, p.Name
 	other.unplaced, other.heard = g.Selection, m.engine.now
 }
 
-func (m *manuscript) tendPresence() {
+func (m *manuscript) exchangePresence() {
 	if len(m.attached) == 0 {
 		return
 	}
@@ -85,7 +85,7 @@ func (m *manuscript) tendPresence() {
 	if !following {
 		m.announceAt = 0
 	} else if e.now >= m.announceAt {
-		var g greeting
+		var g announcement
 		if m.selection != nil {
 			g.Selection = &[2]text.Anchor{doc.Anchor(m.selection[0]), doc.Anchor(m.selection[1])}
 		}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -12,25 +13,26 @@ import (
 // way. Where they conflict the page's wins, on both sides, as it is the later one in the text.
 type session struct {
 	*manuscript
-	thread
+	sessionState
 	id       string
 	opened   bool
 	dormant  bool // its page is told nothing for now
-	withheld bool // nor has it been sent the last of Unseen
+	withheld bool // the page has not been sent the last patch in Unseen
 	undo     delta.Undo
 
 	events     []event
 	lastStatus status
-	followed   bool
+	followed   bool   // the laptop had caught up at the last delivery
 	blank      bool   // the page was given an empty text for want of the real one
-	caughtUpAt uint64 // the keep after which the page has all that the laptop had to catch up on
+	caughtUpAt uint64 // the checkpoint after which the page has all that the laptop had to catch up on
 }
 
-// An event waits, and holds back those behind it, until an action of the laptop's and a keep are on disk.
+// An event waits, and holds back those behind it, until an action of the laptop's and a checkpoint are on disk.
 type event struct {
-	after, keep uint64
-	urgent      bool // it does not wait for a disk that fails
-	json        []byte
+	after      uint64 // the count of the laptop's actions that must be acknowledged first
+	checkpoint uint64 // the one that must be durable first, or 0
+	urgent     bool   // it does not wait for a disk that fails
+	json       []byte
 }
 
 type status struct {
@@ -74,7 +76,7 @@ func (s *session) open(r request) {
 	}
 	if r.Shown != nil {
 		s.resume(r, old)
-	} else if loaded := append(reading.AppendJSON([]byte(`{"type":"loaded","doc":`)), '}'); old == nil && s.failing {
+	} else if loaded := append(reading.AppendJSON([]byte(`{"type":"loaded","doc":`)), '}'); old == nil && s.diskFailing {
 		s.queue(loaded)
 	} else {
 		s.hold(0, loaded)
@@ -84,7 +86,8 @@ func (s *session) open(r request) {
 		s.queue(notice)
 	}
 	s.unheard = nil
-	s.peersChanged, s.wanted = true, s.wanted || s.outlivesEngine()
+	s.peersChanged = true
+	s.checkpointDue = s.checkpointDue || s.outlivesEngine()
 }
 
 func (s *session) attach() {
@@ -102,7 +105,7 @@ func (s *session) fail(err error) {
 }
 
 func (s *session) close() {
-	delete(s.engine.sessions, [2]string{s.Tab, s.id})
+	delete(s.engine.sessions, sessionKey{s.Tab, s.id})
 	s.attached = slices.DeleteFunc(s.attached, func(other *session) bool { return other == s })
 	if s.opened && len(s.attached) == 0 {
 		s.publish(nil)
@@ -110,7 +113,7 @@ func (s *session) close() {
 		s.presence = presence{}
 		s.engine.Announce(s.name, []byte{})
 	}
-	s.wanted = s.wanted || s.opened && s.any && s.outlivesEngine()
+	s.checkpointDue = s.checkpointDue || s.opened && s.storedSessions && s.outlivesEngine()
 	s.opened = false
 }
 
@@ -130,9 +133,9 @@ func (s *session) handle(r request) {
 		s.engine.declare(r.Types)
 		s.receive(r)
 	case "undo":
-		s.travel(s.undo.Undo)
+		s.applyStep(s.undo.Undo)
 	case "redo":
-		s.travel(s.undo.Redo)
+		s.applyStep(s.undo.Redo)
 	case "carry":
 		s.carryStray(r)
 	case "dismiss":
@@ -147,6 +150,8 @@ func (s *session) handle(r request) {
 	}
 }
 
+// receive makes a page's edit. The page made it without knowing of the patches in Unseen, so each is transformed over
+// the other. Manuscript.#receivePatch, in web/src/manuscript.ts, is the mirror image.
 func (s *session) receive(r request) {
 	patch := r.Patch
 	for i, theirs := range s.Unseen {
@@ -197,8 +202,8 @@ func formatted(patch delta.Delta, doc *text.Doc) (parts []passage) {
 	return parts
 }
 
-// travel takes a step that the page has yet to see, such as an undo, and reports whether it could.
-func (s *session) travel(step func(delta.Source) delta.Delta) bool {
+// applyStep takes a step that the page has yet to see, such as an undo, and reports whether it could.
+func (s *session) applyStep(step func(delta.Source) delta.Delta) bool {
 	before := s.laptop.Doc().Exact()
 	err := s.edit(step(before))
 	if made := s.publish(s); len(made) > 0 {
@@ -259,7 +264,7 @@ func (s *session) relay(patch delta.Delta) {
 	switch last := len(s.Unseen) - 1; {
 	case s.withheld:
 		s.Unseen[last] = delta.Compose(s.Unseen[last], patch)
-	case s.dormant || len(s.Unseen) >= mostUnseen:
+	case s.dormant || len(s.Unseen) >= maxUnseen:
 		s.Unseen = append(s.Unseen, patch)
 		s.withheld = true
 	default:
@@ -267,20 +272,21 @@ func (s *session) relay(patch delta.Delta) {
 	}
 }
 
+// release sends the patch that was withheld, now that the page has spoken.
 func (s *session) release() {
 	if s.withheld {
 		s.withheld, s.peersChanged = false, true
 		s.show(s.Unseen[len(s.Unseen)-1], false)
-		s.caughtUpAt = max(s.caughtUpAt, s.lastKeep())
+		s.caughtUpAt = max(s.caughtUpAt, s.awaitedCheckpoint())
 	}
 }
 
-// lastKeep returns the last keep that some event waits for.
-func (s *session) lastKeep() (keep uint64) {
+// awaitedCheckpoint returns the last checkpoint that some event waits for.
+func (s *session) awaitedCheckpoint() (last uint64) {
 	for _, e := range s.events {
-		keep = max(keep, e.keep)
+		last = max(last, e.checkpoint)
 	}
-	return keep
+	return last
 }
 
 func (s *session) send(patch delta.Delta, undo bool) {
@@ -320,8 +326,8 @@ func (s *session) hold(after uint64, json []byte) {
 	}
 	e := event{after: after, json: json}
 	if s.outlivesEngine() {
-		e.keep = s.issued + 1
-		s.wanted = true
+		e.checkpoint = s.lastIssued + 1
+		s.checkpointDue = true
 	}
 	s.events = append(s.events, e)
 }
@@ -335,22 +341,24 @@ func (s *session) deliver() {
 	}
 	now := s.laptop.Status()
 	var events [][]byte
-	for ; len(s.events) > 0 && s.events[0].after <= now.Acknowledged && s.events[0].keep <= s.kept; s.events = s.events[1:] {
-		if len(events) > 0 {
-			events = append(events, []byte(","))
+	for len(s.events) > 0 {
+		next := s.events[0]
+		if next.after > now.Acknowledged || next.checkpoint > s.lastDurable {
+			break
 		}
-		events = append(events, s.events[0].json)
+		events = append(events, next.json)
+		s.events = s.events[1:]
 	}
 	if len(s.events) == 0 {
 		s.events = nil
 	}
 	if now.Following && !s.followed {
-		s.caughtUpAt = max(s.caughtUpAt, s.lastKeep())
+		s.caughtUpAt = max(s.caughtUpAt, s.awaitedCheckpoint())
 	}
 	s.followed = now.Following
 	s.blank = s.missing() || s.blank && len(s.events) > 0
 	status := status{
-		Connected: s.engine.Online() && now.Refusal == nil, CaughtUp: now.Following && s.kept >= s.caughtUpAt && !s.withheld,
+		Connected: s.engine.Online() && now.Refusal == nil, CaughtUp: now.Following && s.lastDurable >= s.caughtUpAt && !s.withheld,
 		Waiting: now.Unsaved, ReadOnly: s.access.ReadOnly || !s.laptop.CanEdit(), Missing: s.blank,
 		PinExpires: now.PinExpires, CommentOnly: now.CommentOnly, MarksHidden: s.laptop.Doc().MarksHidden(),
 		CanUndo: s.undo.CanUndo(), CanRedo: s.undo.CanRedo(), Cut: s.laptop.Doc().Cut(), Away: s.reportRevision(),
@@ -361,6 +369,6 @@ func (s *session) deliver() {
 	if len(events) > 0 || status != s.lastStatus {
 		s.lastStatus = status
 		head := fmt.Appendf(nil, `{"session":%s,"status":%s,"events":[`, marshal(s.id), marshal(status))
-		s.engine.host.Post(s.Tab, slices.Concat(slices.Concat([][]byte{head}, events, [][]byte{[]byte("]}")})...))
+		s.engine.host.Post(s.Tab, slices.Concat(head, bytes.Join(events, []byte(",")), []byte("]}")))
 	}
 }

@@ -36,7 +36,7 @@ func (m *manuscript) missing() bool {
 
 // refusal returns why the service does not sync the manuscript under the present token, if it has said.
 func (m *manuscript) refusal() *protocol.Refusal {
-	if why := cmp.Or(m.engine.Refusal(), m.laptop.Status().Refusal); why != m.outdated {
+	if why := cmp.Or(m.engine.Refusal(), m.laptop.Status().Refusal); why != m.staleRefusal {
 		return why
 	}
 	return nil
@@ -50,9 +50,9 @@ func (m *manuscript) summary() Summary {
 // It returns when to call it again.
 func (m *manuscript) describe(wrote bool) (wake time.Duration) {
 	e, current := m.engine, m.summary()
-	wrote = wrote || current.Waiting > m.described.Waiting // a keep may have written the edits
+	wrote = wrote || current.Waiting > m.described.Waiting // a checkpoint may have written the edits
 	switch {
-	case current == m.described && !wrote, m.failing:
+	case current == m.described && !wrote, m.diskFailing:
 		m.describeAt = 0
 		return e.nextLoad
 	case !wrote && m.describeAt == 0:
@@ -65,7 +65,7 @@ func (m *manuscript) describe(wrote bool) (wake time.Duration) {
 		// The echoes of the saved edits go with it, so that the disk agrees with the summary.
 		if w, ok := m.laptop.Flush(); ok {
 			e.host.Write(replica.DocWrite{Name: m.name, Write: w})
-			m.keep(true)
+			m.checkpoint(true)
 		}
 	}
 	e.host.Describe(m.name, marshal(current))

@@ -67,16 +67,16 @@ const key = new PluginKey<State>("stet");
 export const isRemote = (tr: Transaction): boolean => tr.getMeta(key) !== undefined;
 
 /** Takes back this editor's last edit, and nobody else's. */
-export const undo: Command = (state, dispatch) => travel(state, "undo", !!dispatch);
+export const undo: Command = (state, dispatch) => undoOrRedo(state, "undo", !!dispatch);
 
 /** Makes again the edit that was last taken back. */
-export const redo: Command = (state, dispatch) => travel(state, "redo", !!dispatch);
+export const redo: Command = (state, dispatch) => undoOrRedo(state, "redo", !!dispatch);
 
-function travel(state: EditorState, way: "undo" | "redo", really: boolean): boolean {
+function undoOrRedo(state: EditorState, way: "undo" | "redo", perform: boolean): boolean {
   const manuscript = key.getState(state)?.manuscript;
   if (!manuscript || manuscript.readOnly) return false;
-  if (really) manuscript[way]();
-  return really || manuscript.status[way === "undo" ? "canUndo" : "canRedo"];
+  if (perform) manuscript[way]();
+  return perform || manuscript.status[way === "undo" ? "canUndo" : "canRedo"];
 }
 
 function allows(manuscript: Manuscript, tr: Transaction): boolean {
@@ -126,6 +126,9 @@ export function stetPlugin(manuscript: Manuscript): Plugin {
   });
 }
 
+/** Milliseconds without typing after which a new step to undo begins. */
+const undoPause = 750;
+
 const bindings = new WeakMap<EditorView, Binding>();
 
 /** Fills a new view now. Otherwise that happens in a microtask, and replaces whatever was put in the view before then. */
@@ -147,7 +150,9 @@ class Binding {
   readonly #stops: (() => void)[];
   /** The editor's document when it last showed the manuscript; unset until it has been loaded. */
   #layout?: Layout;
+  /** The newest transaction that `update` has dealt with. */
   #trail?: Trail;
+  /** Set while an edit made here is given to the manuscript, so that it is not shown as a change too. */
   #sending = false;
   #destroyed = false;
   #lastEdit = { time: 0, end: -1 };
@@ -161,13 +166,17 @@ class Binding {
     this.#stops = [
       keepSwept(manuscript),
       manuscript.on("incoming", () => readSelection(view)),
-      manuscript.on("change", (change) => this.#sending || this.#show(change)),
+      manuscript.on("change", (change) => {
+        if (!this.#sending) this.#show(change);
+      }),
       manuscript.on("peers", () => {
         if (!this.#layout) return;
         view.dispatch(view.state.tr.setMeta(key, { cursors: drawCursors(this.#layout, manuscript.peers) }));
       }),
       manuscript.on("status", () => {
-        if (editable !== (editable = manuscript.editable)) view.setProps({});
+        if (editable === manuscript.editable) return;
+        editable = manuscript.editable;
+        view.setProps({}); // which makes the view ask again whether it is editable
       }),
     ];
     bindings.set(view, this);
@@ -239,7 +248,7 @@ class Binding {
     const typing = plain.every((op) => !(op.retain && op.attributes) && !op.insert?.includes("\n"));
     const lastEnd = transformPosition(patch, this.#lastEdit.end, true);
     const adjoins = start <= lastEnd && lastEnd <= end;
-    const group = typing && adjoins && (this.#view.composing || Date.now() - this.#lastEdit.time < 750);
+    const group = typing && adjoins && (this.#view.composing || Date.now() - this.#lastEdit.time < undoPause);
     this.#lastEdit = { time: typing ? Date.now() : 0, end };
     this.#sending = true;
     try {

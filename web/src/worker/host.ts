@@ -1,34 +1,9 @@
 // Runs the Go engine (../../wasm), and does its I/O.
 
 import "go:wasm_exec";
-import type { Copy, Setup, Summary } from "../messages.js";
-import { fewTokens, hasExpired, levelWith, readToken, tokenFor } from "../token.js";
-
-/** The next piece of a manuscript's local log. */
-export interface Write {
-  name: string;
-  number: number;
-  /** A write that replaces, and has no data, removes the manuscript. */
-  data?: Uint8Array;
-  /** Whether it takes the place of all earlier writes. */
-  replace: boolean;
-  /** A Delta, as JSON, to be kept aside. */
-  copy?: string;
-  /** In place of data: the open sessions and the report of absences, for the next engine. They are numbered apart, and replace the last. */
-  sessions?: string;
-  /** In place of data: a Summary, as JSON. It replaces the last. */
-  summary?: string;
-}
-
-export interface Disk {
-  /** One for each manuscript. */
-  summaries(): Promise<Summary[]>;
-  read(name: string): Promise<Uint8Array[]>;
-  copies(name: string): Promise<Copy[]>;
-  sessions(name: string): Promise<string | undefined>;
-  /** Makes all of the writes or none, and resolves only when they would survive a loss of power. */
-  commit(writes: Write[]): Promise<void>;
-}
+import type { Setup, Summary } from "../messages.js";
+import { limitTokens, hasExpired, levelWith, readToken, tokenFor } from "../token.js";
+import { DiskQueue, type Disk, type Write } from "./disk.js";
 
 export interface Platform {
   disk: Disk;
@@ -56,7 +31,7 @@ interface Engine {
   setAccess(name: string, access: Access): void;
   unreadable(name: string, error: string): void;
   durable(name: string, number: number): void;
-  kept(name: string, number: number): void;
+  checkpointed(name: string, number: number): void;
   diskFailed(name: string, error: string): void;
   connected(): void;
   disconnected(): void;
@@ -79,11 +54,7 @@ export class Host {
   #engine!: Engine;
   #socket?: WebSocket;
   #timer?: ReturnType<typeof setTimeout>;
-  #queue: Write[] = [];
-  /** Settles when the disk has done all that it was asked to so far. */
-  #idle: Promise<unknown> = Promise.resolve();
-  /** Manuscripts whose log has a hole: nothing more may be written to it until it is replaced. With each, any copy that was lost. */
-  readonly #broken = new Map<string, string | undefined>();
+  readonly #disk: DiskQueue;
   /** Each tab's tokens, the tab that spoke last at the end. Those of a closed tab stay, for the edits that it left. */
   readonly #tokensByTab = new Map<string, string[]>();
   readonly #loaded = new Set<string>();
@@ -103,13 +74,19 @@ export class Host {
   }
 
   private constructor(setup: Setup, platform: Platform) {
-    [this.#setup, this.#platform] = [setup, platform];
+    this.#setup = setup;
+    this.#platform = platform;
+    this.#disk = new DiskQueue(platform.disk, {
+      committed: (writes) => this.#committed(writes),
+      failed: (names, error) =>
+        this.#call((engine) => names.forEach((name) => engine.diskFailed(name, describe(error)))),
+    });
     this.#tokensByTab.set(setup.tab ?? "", setup.tokens);
   }
 
   /** All that the laptop has, newest first. Tabs may have different ones, as from links to different books. */
   get #tokens(): string[] {
-    return fewTokens([...this.#tokensByTab.values()].reverse().flat());
+    return limitTokens([...this.#tokensByTab.values()].reverse().flat());
   }
 
   #setTokens(tab: string, tokens: string[]) {
@@ -118,7 +95,7 @@ export class Host {
     this.#tokensByTab.set(tab, tokens);
     // A renewal says nothing new if the access hook decides, so somebody whom that has made a reader stays one.
     const isRenewal = (name: string) =>
-      readToken(tokenFor(this.#tokens, name))?.isOpen && before.get(name) === JSON.stringify(this.#accessTo(name));
+      readToken(tokenFor(this.#tokens, name))?.hookDecides && before.get(name) === JSON.stringify(this.#accessTo(name));
     this.#call((engine) => {
       engine.request(tab, JSON.stringify({ op: "token", token: this.#tokens.join(" ") }));
       for (const name of this.#loaded) if (!isRenewal(name)) engine.setAccess(name, this.#accessTo(name));
@@ -126,19 +103,21 @@ export class Host {
   }
 
   #accessTo(name: string): Access {
-    const [tokens, onlyReads] = [this.#tokens, (token: string) => levelWith(token, name) === "read"];
+    const tokens = this.#tokens;
+    const onlyReads = (token: string) => levelWith(token, name) === "read";
     return {
       readOnly: onlyReads(tokenFor(tokens, name)),
-      hasReader: tokens.some((token) => (onlyReads(token) || readToken(token)?.isOpen) && !hasExpired(token)),
+      hasReader: tokens.some((token) => (onlyReads(token) || readToken(token)?.hookDecides) && !hasExpired(token)),
     };
   }
 
+  /** Takes a message from a tab. All but two kinds are for the engine, and are not parsed here. */
   request(tab: string, message: string) {
     if (message.startsWith('{"op":"tokens"')) return this.#setTokens(tab, JSON.parse(message).tokens);
     if (!message.startsWith('{"op":"copies"')) return this.#call((engine) => engine.request(tab, message));
     const { call, name } = JSON.parse(message);
     const answer = (reply: object) => this.#platform.post(tab, JSON.stringify({ call, ...reply }));
-    this.#inTurn(() => this.#platform.disk.copies(name)).then(
+    this.#disk.copies(name).then(
       (value) => answer({ value }),
       (error) => answer({ error: describe(error) }),
     );
@@ -157,9 +136,10 @@ export class Host {
     this.#stopped = true;
     clearTimeout(this.#timer);
     this.#hangup();
-    await this.#idle;
+    await this.#disk.idle;
   }
 
+  /** Every call to the engine is followed by a poll, in which it asks for its I/O. */
   #call(action: (engine: Engine) => void) {
     if (this.#stopped) return;
     action(this.#engine);
@@ -167,6 +147,7 @@ export class Host {
     this.#timer = setTimeout(() => this.#call(() => {}), this.#engine.poll());
   }
 
+  /** What the engine can call: the other side of `Host` in ../../internal/engine/engine.go. */
   #imports(stored: Summary[]) {
     const { name, types, pinExpiryDays, markLimit, tab } = this.#setup;
     const token = this.#tokens.join(" ");
@@ -192,56 +173,33 @@ export class Host {
         ),
       read: (name: string) => this.#read(name),
       write: (name: string, number: number, data: Uint8Array, replace: boolean, copy: string) =>
-        this.#write({ name, number, data, replace, copy }),
-      keep: (name: string, number: number, sessions: string) => this.#write({ name, number, sessions, replace: false }),
-      copy: (name: string, copy: string) => this.#write({ name, number: 0, copy, replace: false }),
-      describe: (name: string, summary: string) => this.#write({ name, number: 0, summary, replace: false }),
-      remove: (name: string) => this.#write({ name, number: 0, replace: true }),
+        this.#disk.write({ name, number, data, replace, copy }),
+      checkpoint: (name: string, number: number, sessions: string) =>
+        this.#disk.write({ name, number, sessions, replace: false }),
+      copy: (name: string, copy: string) => this.#disk.write({ name, number: 0, copy, replace: false }),
+      describe: (name: string, summary: string) => this.#disk.write({ name, number: 0, summary, replace: false }),
+      remove: (name: string) => this.#disk.write({ name, number: 0, replace: true }),
       dial: (subprotocols: string) => this.#dial(subprotocols.split(" ")),
       hangup: () => this.#hangup(),
       send: (message: Uint8Array<ArrayBuffer>) => this.#socket?.send(message),
     };
   }
 
-  #inTurn<T>(work: () => Promise<T>): Promise<T> {
-    const done = this.#idle.then(work);
-    this.#idle = done.catch(() => {});
-    return done;
-  }
-
   #read(name: string) {
-    const { disk } = this.#platform;
     this.#loaded.add(name);
-    this.#inTurn(() => Promise.all([disk.read(name), disk.sessions(name)])).then(
+    this.#disk.read(name).then(
       ([writes, sessions = ""]) => this.#call((engine) => engine.loaded(name, writes, sessions, this.#accessTo(name))),
       (error) => this.#call((engine) => engine.unreadable(name, describe(error))),
     );
   }
 
-  /** Writes that arrive while the disk is busy share the next commit. */
-  #write(write: Write) {
-    if (this.#queue.push(write) > 1) return;
-    void this.#inTurn(async () => {
-      const writes = this.#queue.splice(0).filter((write) => {
-        if (!write.replace) {
-          if (write.copy && this.#broken.has(write.name)) this.#broken.set(write.name, write.copy);
-          return !this.#broken.has(write.name);
-        }
-        write.copy ||= this.#broken.get(write.name);
-        this.#broken.delete(write.name);
-        return true;
-      });
-      try {
-        await this.#platform.disk.commit(writes);
-      } catch (error) {
-        const names = new Set(writes.map(({ name }) => name));
-        for (const { name, copy } of writes) this.#broken.set(name, copy || this.#broken.get(name));
-        return this.#call((engine) => names.forEach((name) => engine.diskFailed(name, describe(error))));
+  #committed(writes: Write[]) {
+    this.#call((engine) => {
+      for (const { name, number, sessions } of writes) {
+        if (number === 0) continue;
+        if (sessions) engine.checkpointed(name, number);
+        else engine.durable(name, number);
       }
-      this.#call((engine) => {
-        for (const { name, number, sessions } of writes)
-          if (number > 0) engine[sessions ? "kept" : "durable"](name, number);
-      });
     });
   }
 

@@ -1,5 +1,5 @@
 import { openDB, type DBSchema } from "idb";
-import type { Disk } from "./host.js";
+import type { Disk } from "./disk.js";
 
 // Writes and copies are keyed by a manuscript's name and then a number that rises.
 interface Schema extends DBSchema {
@@ -21,7 +21,7 @@ export async function openIndexedDB(database: string): Promise<Disk> {
     },
   });
   const last = new Map<string, number>();
-  let copied = 0;
+  let lastCopyTime = 0;
   return {
     summaries: async () => (await db.getAll("summaries")).map((json) => JSON.parse(json)),
     async read(name) {
@@ -49,8 +49,10 @@ export async function openIndexedDB(database: string): Promise<Disk> {
           if (summary) requests.push(tx.objectStore("summaries").put(summary, name));
           if (sessions) requests.push(tx.objectStore("sessions").put(sessions, name));
           if (data) requests.push(tx.objectStore("writes").add(data, [name, last.get(name)!]));
-          if (copy)
-            requests.push(tx.objectStore("copies").put(copy, [name, (copied = Math.max(copied + 1, Date.now()))]));
+          if (copy) {
+            lastCopyTime = Math.max(lastCopyTime + 1, Date.now());
+            requests.push(tx.objectStore("copies").put(copy, [name, lastCopyTime]));
+          }
         }
       } catch (error) {
         requests.push(Promise.reject(error));

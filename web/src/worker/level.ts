@@ -1,5 +1,5 @@
 import { ClassicLevel } from "classic-level";
-import type { Disk } from "./host.js";
+import type { Disk } from "./disk.js";
 
 // A key is "w" for a write or "c" for a copy, a manuscript's name, "\0", and a number that rises.
 // A manuscript's summary is under "s" and its name, and its sessions under "k" and its name.

@@ -1,0 +1,108 @@
+// What the engine needs of a laptop's database, and the queue that keeps its reads and writes in order.
+
+import type { Copy, Summary } from "../messages.js";
+
+/** The next piece of a manuscript's local log. */
+export interface Write {
+  name: string;
+  /** The engine is told this once the write is durable. It is 0 if the engine need not be told. */
+  number: number;
+  /** A write that replaces, and has no data, removes the manuscript. */
+  data?: Uint8Array;
+  /** Whether it takes the place of all earlier writes. */
+  replace: boolean;
+  /** A Delta, as JSON, to be kept aside. */
+  copy?: string;
+  /** In place of data: the open sessions and the report of absences, for the next engine. They are numbered apart, and replace the last. */
+  sessions?: string;
+  /** In place of data: a Summary, as JSON. It replaces the last. */
+  summary?: string;
+}
+
+export interface Disk {
+  /** One for each manuscript. */
+  summaries(): Promise<Summary[]>;
+  read(name: string): Promise<Uint8Array[]>;
+  copies(name: string): Promise<Copy[]>;
+  sessions(name: string): Promise<string | undefined>;
+  /** Makes all of the writes or none, and resolves only when they would survive a loss of power. */
+  commit(writes: Write[]): Promise<void>;
+}
+
+/** Hears how each commit has ended. */
+export interface CommitListener {
+  committed(writes: Write[]): void;
+  failed(names: Set<string>, error: unknown): void;
+}
+
+/**
+ * Gives a disk one thing to do at a time. Writes that arrive while it is busy share the next commit.
+ *
+ * A failed commit leaves a hole in a manuscript's log. Say that write 5 fails: if 6 were stored, the next start would
+ * apply it straight after 4. So that manuscript's writes are dropped until one of them replaces the whole log.
+ */
+export class DiskQueue {
+  readonly #disk: Disk;
+  readonly #listener: CommitListener;
+  #waiting: Write[] = [];
+  #idle: Promise<unknown> = Promise.resolve();
+  /** The manuscripts whose log has a hole. With each, any copy that was not stored. */
+  readonly #broken = new Map<string, string | undefined>();
+
+  constructor(disk: Disk, listener: CommitListener) {
+    this.#disk = disk;
+    this.#listener = listener;
+  }
+
+  /** Settles when the disk has done all that it was asked to so far. */
+  get idle(): Promise<unknown> {
+    return this.#idle;
+  }
+
+  /** Reads a manuscript's log, and the sessions that were stored with it. */
+  read(name: string): Promise<[log: Uint8Array[], sessions: string | undefined]> {
+    return this.#inTurn(() => Promise.all([this.#disk.read(name), this.#disk.sessions(name)]));
+  }
+
+  copies(name: string): Promise<Copy[]> {
+    return this.#inTurn(() => this.#disk.copies(name));
+  }
+
+  write(write: Write): void {
+    this.#waiting.push(write);
+    if (this.#waiting.length === 1) void this.#inTurn(() => this.#commit());
+  }
+
+  #inTurn<T>(work: () => Promise<T>): Promise<T> {
+    const done = this.#idle.then(work);
+    this.#idle = done.catch(() => {});
+    return done;
+  }
+
+  async #commit() {
+    const writes = this.#waiting.splice(0).flatMap((write) => this.#admit(write));
+    try {
+      await this.#disk.commit(writes);
+    } catch (error) {
+      for (const write of writes) this.#drop(write);
+      return this.#listener.failed(new Set(writes.map(({ name }) => name)), error);
+    }
+    this.#listener.committed(writes);
+  }
+
+  /** Returns what to commit for a write. */
+  #admit(write: Write): Write[] {
+    if (!this.#broken.has(write.name)) return [write];
+    if (!write.replace) {
+      this.#drop(write);
+      return [];
+    }
+    write.copy ||= this.#broken.get(write.name);
+    this.#broken.delete(write.name);
+    return [write];
+  }
+
+  #drop({ name, copy }: Write) {
+    this.#broken.set(name, copy || this.#broken.get(name));
+  }
+}
