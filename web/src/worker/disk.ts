@@ -46,8 +46,10 @@ export class DiskQueue {
   readonly #listener: CommitListener;
   #waiting: Write[] = [];
   #idle: Promise<unknown> = Promise.resolve();
-  /** The manuscripts whose log has a hole. With each, any copy that was not stored. */
-  readonly #broken = new Map<string, string | undefined>();
+  /** The manuscripts whose log has a hole. */
+  readonly #broken = new Set<string>();
+  /** The copies in dropped writes, by manuscript. The engine gives each only once, so they go with the next commit. */
+  readonly #unstoredCopies = new Map<string, string[]>();
 
   constructor(disk: Disk, listener: CommitListener) {
     this.#disk = disk;
@@ -61,7 +63,10 @@ export class DiskQueue {
 
   /** Reads a manuscript's log, and the sessions that were stored with it. */
   read(name: string): Promise<[log: Uint8Array[], sessions: string | undefined]> {
-    return this.#inTurn(() => Promise.all([this.#disk.read(name), this.#disk.sessions(name)]));
+    return this.#inTurn(() => {
+      this.#broken.delete(name); // the engine goes on from what is read, so there is no hole any more
+      return Promise.all([this.#disk.read(name), this.#disk.sessions(name)]);
+    });
   }
 
   copies(name: string): Promise<Copy[]> {
@@ -92,17 +97,19 @@ export class DiskQueue {
 
   /** Returns what to commit for a write. */
   #admit(write: Write): Write[] {
-    if (!this.#broken.has(write.name)) return [write];
-    if (!write.replace) {
+    const { name } = write;
+    if (this.#broken.has(name) && !write.replace) {
       this.#drop(write);
       return [];
     }
-    write.copy ||= this.#broken.get(write.name);
-    this.#broken.delete(write.name);
-    return [write];
+    const copies = this.#unstoredCopies.get(name) ?? [];
+    this.#unstoredCopies.delete(name);
+    this.#broken.delete(name);
+    return [...copies.map((copy) => ({ name, number: 0, replace: false, copy })), write];
   }
 
   #drop({ name, copy }: Write) {
-    this.#broken.set(name, copy || this.#broken.get(name));
+    this.#broken.add(name);
+    if (copy) this.#unstoredCopies.set(name, [...(this.#unstoredCopies.get(name) ?? []), copy]);
   }
 }

@@ -18,6 +18,7 @@ export async function openLevel(directory: string): Promise<Disk & { close(): Pr
     );
   });
   const logs = new Map<string, { first: number; next: number }>();
+  let lastCopyTime = 0;
   return {
     close: () => db.close(),
     async summaries() {
@@ -49,7 +50,10 @@ export async function openLevel(directory: string): Promise<Disk & { close(): Pr
         if (summary) batch.put(`s${name}`, new TextEncoder().encode(summary));
         if (sessions) batch.put(`k${name}`, new TextEncoder().encode(sessions));
         if (data) batch.put(keyOf("w", name, log.next++), data);
-        if (copy) batch.put(keyOf("c", name, Date.now()), new TextEncoder().encode(copy));
+        if (copy) {
+          lastCopyTime = Math.max(lastCopyTime + 1, Date.now());
+          batch.put(keyOf("c", name, lastCopyTime), new TextEncoder().encode(copy));
+        }
       }
       await batch.write({ sync: true });
       for (const [name, first] of starts) logs.get(name)!.first = first;
