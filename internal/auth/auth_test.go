@@ -135,3 +135,12 @@ func TestSeveralTokensAllowWhatAnyValidOneOfThatPersonDoes(t *testing.T) {
 		t.Errorf("with too many, got %v", err)
 	}
 }
+
+// A link that was shared from such a token would name nobody to ask about, and so hold whatever the hook said later.
+func TestATokenThatLeavesItToTheHookNeedsASubject(t *testing.T) {
+	secret, now := NewSecret(), time.Now()
+	token := secret.Mint(Claims{Expires: now.Add(time.Hour)})
+	if _, err := secret.Verify(token, now); !errors.Is(err, ErrInvalid) {
+		t.Errorf("got %v, want ErrInvalid", err)
+	}
+}

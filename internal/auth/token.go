@@ -131,6 +131,9 @@ func (s Secret) Verify(token string, now time.Time) (Claims, error) {
 	} else if err != nil {
 		return Claims{}, fmt.Errorf("%w: %v", ErrInvalid, err)
 	}
+	if j.Grants == nil && j.Subject == "" {
+		return Claims{}, fmt.Errorf("%w: without grants it needs a subject, for the access hook to be asked about", ErrInvalid)
+	}
 	c := Claims{Subject: j.Subject, Name: j.Name, ID: j.ID, Expires: j.ExpiresAt.Time, Grants: j.Grants, Origins: j.Origins}
 	if j.IssuedAt != nil {
 		c.IssuedAt = j.IssuedAt.Time
