@@ -200,6 +200,7 @@ export class Manuscript {
   /**
    * Resolves when the service has all of this laptop's edits, and this laptop has caught up. Offline, it waits.
    * It rejects if the service refuses, as for an expired token; the edits stay on the laptop.
+   * Wait for it before `close`, after which this object hears nothing more.
    */
   saved(): Promise<void> {
     return new Promise((resolve, reject) => {

@@ -9,7 +9,7 @@ import { schema as basic } from "prosemirror-schema-basic";
 import { EditorState, TextSelection } from "prosemirror-state";
 import { EditorView } from "prosemirror-view";
 import { content } from "../editor/content.js";
-import { textOf } from "../src/delta.js";
+import { Reader, textOf } from "../src/delta.js";
 import type * as Package from "../src/node.js";
 import { isRemote, load, stetPlugin, suggestAs, suggestingAs } from "../src/prosemirror/index.js";
 import { suggestingPlugin, withSuggestions } from "../src/prosemirror/index.js";
@@ -373,20 +373,23 @@ test("whatever is suggested, rejecting gives the old text and accepting the new"
 class Referee {
   readonly typed = new Set<string>();
   readonly erased = new Set<string>();
-  /** Merging cells moves text, and a move is a deletion and an insertion, which can both show. */
-  readonly moved = new Set<string>();
-  readonly #stored = new Set<string>();
+  /**
+   * How often each letter has been inserted. Merging cells moves text, and a move is a deletion and an insertion. If it
+   * is only suggested, or if somebody else keeps or moves the original meanwhile, both halves show.
+   */
+  readonly timesInserted = new Map<string, number>();
+  /** Letters that an edit has inserted again without deleting or striking the original. There must be none. */
+  readonly copied: string[] = [];
   readonly kept = new Set<string>();
   readonly dropped = new Set<string>();
   /** A deletion that is suggested a second time may be accepted after the first was rejected. */
   readonly #timesSuggested = new Map<string, number>();
 
   follow(doc: Package.Manuscript, editor: Editor, author: string) {
+    let { lines } = doc;
     doc.on("change", ({ patch, source }) => {
-      for (const letter of source === "local" ? lettersOf(textOf(patch)) : []) {
-        if (this.#stored.has(letter)) this.moved.add(letter);
-        this.#stored.add(letter);
-      }
+      if (source === "local") this.#noteInsertions(patch, lines.slice());
+      lines = doc.lines;
     });
     watch(editor, (added, removed, before) => {
       const own = new Set<string>();
@@ -401,6 +404,21 @@ class Referee {
         else this.#timesSuggested.set(suggestion, (this.#timesSuggested.get(suggestion) ?? 0) + 1);
       }
     });
+  }
+
+  #noteInsertions(patch: Package.Delta, before: Package.Delta) {
+    const reader = new Reader(before);
+    const takenOut = patch.flatMap((op) => {
+      const passed = reader.read(op.retain ?? op.delete ?? 0);
+      return passed.filter((part) => op.delete || op.attributes?.deletion || part.attributes?.deletion);
+    });
+    const struckAfter = reader.read(Infinity).filter((part) => part.attributes?.deletion);
+    const originals = textOf([...takenOut, ...struckAfter]);
+    for (const letter of lettersOf(textOf(patch))) {
+      const times = this.timesInserted.get(letter) ?? 0;
+      if (times > 0 && !originals.includes(letter)) this.copied.push(letter);
+      this.timesInserted.set(letter, times + 1);
+    }
   }
 
   verdict(doc: Package.Manuscript, suggestions: ReturnType<typeof all>, drops: "insertion" | "deletion") {
@@ -426,7 +444,16 @@ class Referee {
 }
 
 test("concurrent suggestions and verdicts, with absences and cuts, lose no text and leave no trace", async (t) => {
-  const counts = { histories: 0, commands: 0, verdicts: 0, offline: 0, cuts: 0, sweptEarly: 0, lettersOverruled: 0 };
+  const counts = {
+    histories: 0,
+    commands: 0,
+    verdicts: 0,
+    offline: 0,
+    cuts: 0,
+    sweptEarly: 0,
+    lettersOverruled: 0,
+    lettersMoved: 0,
+  };
   for (const seed of seeds(2)) {
     const team = await Team.open(`together ${seed}`, 3);
     const { docs, editors } = team;
@@ -466,8 +493,10 @@ test("concurrent suggestions and verdicts, with absences and cuts, lose no text 
     }
 
     const text = await team.reading();
-    const letters = lettersOf(text).filter((letter) => !referee.moved.has(letter));
-    assert.equal(new Set(letters).size, letters.length, `seed ${seed}: a letter is there twice`);
+    assert.deepEqual(referee.copied, [], `seed ${seed}: an edit has copied letters`);
+    const timesShown = (letter: string) => text.split(letter).length - 1;
+    const extra = lettersOf(text).filter((letter) => timesShown(letter) > (referee.timesInserted.get(letter) ?? 0));
+    assert.deepEqual(extra, [], `seed ${seed}: a letter shows more often than it was inserted`);
     const lost = referee.mustStay.filter((letter) => !text.includes(letter));
     assert.deepEqual(lost, [], `seed ${seed}`);
 
@@ -477,6 +506,7 @@ test("concurrent suggestions and verdicts, with absences and cuts, lose no text 
     assert.equal(await team.reading(), settled, `seed ${seed}`);
     await team.close();
     counts.lettersOverruled += referee.overruled.length;
+    counts.lettersMoved += [...referee.timesInserted.values()].filter((times) => times > 1).length;
     counts.histories++;
   }
   t.diagnostic(JSON.stringify(counts));
