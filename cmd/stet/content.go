@@ -63,10 +63,14 @@ func export(r *remote, name, file, formatName string) error {
 		return err
 	}
 	defer in.Close()
-	return writeOutput(r.Command, file, func(w io.Writer) error {
+	err = writeOutput(r.Command, file, func(w io.Writer) error {
 		_, err := io.Copy(w, in)
 		return err
 	})
+	if err != nil || file == "-" {
+		return err
+	}
+	return removeRecord(file)
 }
 
 type importOptions struct {
@@ -144,6 +148,17 @@ func (rec importRecord) lastVersion(file string) string {
 		return ""
 	}
 	return last.Version
+}
+
+// removeRecord forgets the last import of a file that has been exported afresh. The versions do not always show that the
+// record is obsolete: after a restore, a new export can have the same version as the old one.
+func removeRecord(file string) error {
+	var last importRecord
+	data, err := os.ReadFile(file + recordSuffix)
+	if err != nil || json.Unmarshal(data, &last) != nil || last.Version == "" {
+		return nil // there is none, or the file with that name is not ours
+	}
+	return os.Remove(file + recordSuffix)
 }
 
 // save writes the record, unless the file is a pipe or the like.

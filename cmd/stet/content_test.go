@@ -100,3 +100,15 @@ func TestAFileOfOnesOwnCanBeImportedAgainAndAgain(t *testing.T) {
 	d.editFile("f.md", ", please", "")
 	d.expect("import whale f.md", "8 deleted")
 }
+
+func TestANewExportOfTheSameTextForgetsTheLastImport(t *testing.T) {
+	d := newDesk(t)
+	d.expect("versions save book First", "Version 1")
+	for range 2 {
+		d.expect("export book f.md", "")
+		d.editFile("f.md", "teh", "the")
+		d.expect("import book f.md", "")
+		d.expect("export book", "It was the best")
+		d.expect("versions restore book 1", "")
+	}
+}
