@@ -89,8 +89,8 @@ Key to paint (`web/test/bench.ts --seed 1 --marks history`), p50 / p99 in ms, ea
 | with a co-editor and cuts | 15.7 / 29.1; 13.1 / 27.0; 15.1 / 31.2 | 17.0 / 36.0; 13.5 / 23.9; 14.2 / 28.5 | 17.9 / 34.7 |
 
 Random histories of three editors: 60 passed, with 2,106 verdicts, 703 cuts, and 776 letters kept against a drop. Seed 1024
-then showed a letter twice. The test had not allowed for a move, whose two halves both show, and now exempts moved letters
-from that check alone.
+then showed a letter twice. The test had not allowed for a move, whose two halves both show. [A later
+trace](readable-code.md#the-outer-parts) bears that out, and made the check stricter.
 
 `make word`, with Debian's Pandoc and LibreOffice, passed in 55 s: both read the same from both files of 608,086 characters,
 with 312 notes, 336 comments and 648 changes.

@@ -49,7 +49,7 @@ func (a *API) export(r *request) error {
 	}
 	var body []byte
 	err = a.converting.do(r.ctx, func() error {
-		v, err := a.visit(r, replica.Options{ReadOnly: true})
+		v, err := a.newVirtualLaptop(r, replica.Options{ReadOnly: true})
 		if err != nil {
 			return err
 		}

@@ -13,10 +13,10 @@ import (
 func init() { turn = 2 * time.Second }
 
 // An Import is one that a test can stall between its steps.
-type Import struct{ *visitor }
+type Import struct{ *virtualLaptop }
 
 func NewImport(s *server.Server, token, name string) (Import, error) {
-	v, err := (&API{server: s}).visit(&request{token: token, name: name}, replica.Options{Name: importer, NoFallback: true})
+	v, err := (&API{server: s}).newVirtualLaptop(&request{token: token, name: name}, replica.Options{Name: importer, NoFallback: true})
 	return Import{v}, err
 }
 

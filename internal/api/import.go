@@ -134,7 +134,7 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 	if err != nil {
 		return result, err
 	}
-	v, err := a.visitInTurn(ctx, r)
+	v, err := a.startImport(ctx, r)
 	if err != nil {
 		return result, err
 	}
@@ -267,7 +267,7 @@ func measurePatch(patch delta.Delta) (inserted, deleted, formatted int) {
 
 // edit applies a patch one change at a time, so that it can give up: text that is put under many marks takes an edit
 // to remove each. Nothing is sent meanwhile.
-func (v *visitor) edit(ctx context.Context, patch delta.Delta) error {
+func (v *virtualLaptop) edit(ctx context.Context, patch delta.Delta) error {
 	for at, made := 0, 0; len(patch) > 0; {
 		if made > maxRewrites {
 			return fail(http.StatusRequestEntityTooLarge, "the import would take over %d edits; change less at a time", maxRewrites)

@@ -21,7 +21,7 @@ import (
 )
 
 // comments ends the name of the manuscript that holds another's comment threads.
-const comments = "/comments"
+const comments = auth.CommentsSuffix
 
 const (
 	defaultPage = 200

@@ -48,7 +48,7 @@ func (a *API) storeThreads(ctx context.Context, r *request, file *document.Docum
 	if _, err := a.ensure(ctx, onComments.name); err != nil {
 		return err
 	}
-	v, err := a.visitInTurn(ctx, &onComments)
+	v, err := a.startImport(ctx, &onComments)
 	if err != nil {
 		return err
 	}

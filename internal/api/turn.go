@@ -10,6 +10,9 @@ import (
 	"github.com/stetsync/stet/internal/server"
 )
 
+// Imports of one manuscript take turns, whichever servers they come through. The queue is the manuscript's ledger: each
+// import joins it as a laptop, and waits until no earlier import holds a pin there.
+
 // importer is the name of each laptop that makes an import, after its token's subject.
 const importer = "(import)"
 
@@ -19,10 +22,10 @@ var turn = 10 * time.Second
 // errOvertaken means that an import may have been retired, and a later one have taken its turn.
 var errOvertaken = errors.New("a later import may have begun")
 
-// visitInTurn returns an import whose turn has come. One that is overtaken starts again, as the last.
-func (a *API) visitInTurn(ctx context.Context, r *request) (*visitor, error) {
+// startImport returns an import whose turn has come. One that is overtaken starts again, as the last.
+func (a *API) startImport(ctx context.Context, r *request) (*virtualLaptop, error) {
 	for {
-		v, err := a.visit(r, replica.Options{Name: importer, NoFallback: true})
+		v, err := a.newVirtualLaptop(r, replica.Options{Name: importer, NoFallback: true})
 		if err != nil {
 			return nil, err
 		}
@@ -37,7 +40,7 @@ func (a *API) visitInTurn(ctx context.Context, r *request) (*visitor, error) {
 }
 
 // quit hangs up, and leaves no pin.
-func (v *visitor) quit() {
+func (v *virtualLaptop) quit() {
 	v.hangUp()
 	if !v.Status().Left {
 		ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
@@ -49,7 +52,7 @@ func (v *visitor) quit() {
 // takeTurn syncs until every import that began earlier has left the manuscript. Two that compared with the same text
 // would both add what it lacks. One that does not leave, say because its server has died, is retired.
 // A turn starts only once the pin is confirmed in the log, so that no edit made in it fits after a retirement.
-func (v *visitor) takeTurn(ctx context.Context) error {
+func (v *virtualLaptop) takeTurn(ctx context.Context) error {
 	for seen := uint64(0); ; {
 		err := v.until(ctx, func(s replica.Status) bool { return s.Settled && v.Ledger().Index >= seen })
 		if err != nil {
@@ -81,8 +84,8 @@ func (v *visitor) takeTurn(ctx context.Context) error {
 	}
 }
 
-// imports returns the imports that hold a pin, and the visitor, in the order in which they began.
-func (v *visitor) imports() (ids []uint64) {
+// imports returns the imports that hold a pin, and this one, in the order in which they began.
+func (v *virtualLaptop) imports() (ids []uint64) {
 	for _, m := range v.Ledger().Members {
 		if m.ID == v.ID() || path.Base(m.Name) == importer && !m.Gone() {
 			ids = append(ids, m.ID)

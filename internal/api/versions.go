@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -322,10 +323,7 @@ func (a *API) exportVersion(r *request) error {
 }
 
 func (a *API) compareVersions(r *request) error {
-	other := r.URL.Query().Get("with")
-	if other == "" {
-		other = Present
-	}
+	other := cmp.Or(r.URL.Query().Get("with"), Present)
 	var comparison Comparison
 	err := a.converting.do(r.ctx, func() error {
 		h, err := a.history(r)
@@ -426,7 +424,7 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 
 // restore edits the manuscript as an import does, so it merges with whatever others are writing.
 func (a *API) restore(ctx context.Context, r *request, patchTo func(present delta.Delta) delta.Delta) (result Restored, err error) {
-	v, err := a.visitInTurn(ctx, r)
+	v, err := a.startImport(ctx, r)
 	if err != nil {
 		return result, err
 	}

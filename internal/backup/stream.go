@@ -40,6 +40,7 @@ const maxFrame = 1 << 31
 // ErrDamaged is wrapped by the error for a backup that is not as it was written.
 var ErrDamaged = errors.New("the backup is damaged or incomplete")
 
+// A chain is the checksum of every frame so far.
 type chain [sha256.Size]byte
 
 func (c *chain) add(head, payload []byte) {

@@ -56,9 +56,10 @@ type answer struct {
 	asking  chan struct{} // closed when the call under way ends; nil if there is none
 }
 
+// turns bounds how many questions about one subject are under way at once.
 type turns struct {
-	taken  chan struct{}
-	wanted int
+	taken  chan struct{} // holds one value for each
+	wanted int           // questions that have a turn or wait for one
 }
 
 // NewAccess returns an access hook.
@@ -121,7 +122,9 @@ func (a *Access) renew(q question, known *answer) {
 		known.renewAt = time.Now().Add(restAfterFailure)
 		return
 	}
-	known.level, known.renewAt, known.expires = reply.Level, asked.Add(a.ttl/2), asked.Add(a.ttl)
+	known.level = reply.Level
+	known.renewAt = asked.Add(a.ttl / 2)
+	known.expires = asked.Add(a.ttl)
 	if reply.Level == auth.None {
 		known.renewAt = asked.Add(min(rememberNone, a.ttl/2))
 	}

@@ -133,7 +133,8 @@ func (s Set) Put(ctx context.Context, data []byte) error {
 	return retrying(func() error {
 		im, err := s.look(ctx, log)
 		if err == nil && !charged && (im.State == absent || im.State == removed) {
-			charged, err = true, s.charge(ctx, len(data))
+			charged = true
+			err = s.charge(ctx, len(data))
 		}
 		for err == nil && !im.whole() {
 			next := 0

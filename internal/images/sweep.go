@@ -15,7 +15,7 @@ const Grace = 7 * 24 * time.Hour
 
 // Uses is what may refer to a manuscript's images.
 type Uses struct {
-	Deleted    bool     // the manuscript is, so nothing may
+	Deleted    bool     // the manuscript is deleted, so nothing refers to them
 	Recovering bool     // a laptop may still bring back a text that nobody else has seen
 	Sources    []string // in the text, or in any version
 	Newest     uint32   // its newest cut

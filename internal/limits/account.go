@@ -24,9 +24,9 @@ type Accounts struct {
 	host   Host
 	offers atomic.Int64 // bytes, of all subjects
 
-	mu     sync.Mutex
-	all    map[accountKey]*Account
-	tended time.Duration
+	mu       sync.Mutex
+	all      map[accountKey]*Account
+	lastTick time.Duration
 }
 
 type accountKey struct {
@@ -36,7 +36,7 @@ type accountKey struct {
 
 // New returns a node's accounts.
 func New(config Config, host Host) *Accounts {
-	return &Accounts{config: config.WithDefaults(), host: host, all: map[accountKey]*Account{}, tended: host.Now()}
+	return &Accounts{config: config.WithDefaults(), host: host, all: map[accountKey]*Account{}, lastTick: host.Now()}
 }
 
 // An Account is one subject's use of one node. It is safe for concurrent use.
@@ -82,18 +82,18 @@ func (a *Account) Close() {
 // Exempt reports whether the account has no limits.
 func (a *Account) Exempt() bool { return a.config == &none }
 
-const tendEvery = 10 * time.Second
+const tickEvery = 10 * time.Second
 
-// Tend refills the quotas and forgets idle accounts. Call it often; it seldom does anything.
-func (as *Accounts) Tend() {
+// Tick refills the quotas and forgets idle accounts. Call it often; it seldom does anything.
+func (as *Accounts) Tick() {
 	as.mu.Lock()
 	defer as.mu.Unlock()
 	now := as.host.Now()
-	passed := now - as.tended
-	if passed < tendEvery {
+	passed := now - as.lastTick
+	if passed < tickEvery {
 		return
 	}
-	as.tended = now
+	as.lastTick = now
 	for key, a := range as.all {
 		owes := a.refill(passed) || a.work.Wait(now, 0) > 0 || a.traffic.Wait(now, 0) > 0
 		if a.users == 0 && !owes && a.encounter(now) == nil {

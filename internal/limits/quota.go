@@ -93,7 +93,7 @@ func (a *Account) add(more Usage) {
 	q, most := &a.quota, a.config.quota()
 	q.mu.Lock()
 	q.unreported = q.unreported.Plus(more)
-	a.settle()
+	a.updateQuota()
 	added := q.unreported
 	due := !q.reporting && (added.Manuscripts >= most.Manuscripts/reportShare || added.Bytes >= most.Bytes/reportShare)
 	if due {
@@ -119,8 +119,8 @@ func (a *Account) reported(total Usage, err error) {
 	a.add(Usage{})
 }
 
-// settle brings the counts up to date. It needs the quota's lock.
-func (a *Account) settle() {
+// updateQuota brings the counts up to date. It needs the quota's lock.
+func (a *Account) updateQuota() {
 	q := &a.quota
 	q.unreported.Bytes += float64(q.fresh.Swap(0))
 	q.full.Store(q.known.Bytes+q.unreported.Bytes >= a.config.quota().Bytes)
@@ -133,6 +133,6 @@ func (a *Account) refill(passed time.Duration) bool {
 	defer q.mu.Unlock()
 	q.known = q.known.After(passed, *a.config)
 	q.unreported = q.unreported.After(passed/reportShare, *a.config) // or each node would give a whole quota of its own
-	a.settle()
+	a.updateQuota()
 	return q.reporting || q.known.Plus(q.unreported) != Usage{}
 }

@@ -163,7 +163,7 @@ func New(env Env, cfg Config) *Server {
 	}
 	s.every(tick, func() {
 		s.tickRoutes()
-		s.accounts.Tend()
+		s.accounts.Tick()
 	})
 	s.sweepVersionsAfter(firstSweep)
 	return s

@@ -236,8 +236,8 @@ export class Images {
     if (response.ok || (method === "GET" && response.status === 404)) return response;
     const { error = response.statusText } = await response.json().catch(() => ({}));
     // A token may be renewed, and a new manuscript is created by its first edit.
-    const passing = response.status >= 500 || response.status === 401 || response.status === 404;
-    throw passing ? new Error(error) : new Refusal(`an image cannot be saved: ${error}`);
+    const isTemporary = response.status >= 500 || response.status === 401 || response.status === 404;
+    throw isTemporary ? new Error(error) : new Refusal(`an image cannot be saved: ${error}`);
   }
 
   #heldFor(name: string): Held[] {

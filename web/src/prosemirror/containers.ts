@@ -25,12 +25,12 @@ export class Containers {
   /** For a container of the new document, the one that it was in the old. */
   readonly #origins = new Map<Frame, Frame>();
   readonly #identities = new Map<Frame, Identity>();
-  readonly #settle: boolean;
+  readonly #storesRepairs: boolean;
 
-  /** With `settle`, the ids must keep all neighbours apart, even those that only a repair has made neighbours. */
-  constructor(codec: Codec, matches: readonly Match[], settle: boolean) {
+  /** With `storesRepairs`, the ids must keep apart even neighbours that only a repair has put side by side. */
+  constructor(codec: Codec, matches: readonly Match[], storesRepairs: boolean) {
     this.#codec = codec;
-    this.#settle = settle;
+    this.#storesRepairs = storesRepairs;
     for (const { leaf, old } of matches) {
       if (old?.parent && leaf.parent) this.#findOrigins(ancestorsOf(leaf), ancestorsOf(old));
     }
@@ -91,7 +91,7 @@ export class Containers {
     const previous = frame.previous && this.step(frame.previous);
     const wereNeighbours = !!origin?.previous && origin.previous === this.#origins.get(frame.previous!);
     const clashes = (id: string) =>
-      (previous?.id === id && (this.#settle || !wereNeighbours)) ||
+      (previous?.id === id && (this.#storesRepairs || !wereNeighbours)) ||
       ancestorsOf(frame).some((outer) => this.step(outer).id === id);
 
     let id = oldId ?? (isCell(frame.node) ? this.#columnId(frame) : undefined) ?? randomId();

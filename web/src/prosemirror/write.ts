@@ -40,9 +40,9 @@ export function patchFor(codec: Codec, reader: TreeReader, edit: Edit): { patch:
   if (!least.changesBlocks || least.refused || readsAsEdited(least.patch)) return least;
 
   // The edit leans on a repair that would now come out differently, as when it adds a row to a table whose last column
-  // was only filled in. The writer has made that repair their own, so it is settled: written as they see it.
-  const settled = new Writer(codec, edit.before, changedRegion(codec, edit, surviving, true), true).write();
-  return readsAsEdited(settled.patch) ? settled : least;
+  // was only filled in. The writer has made that repair their own, so it is stored as they see it.
+  const withRepairs = new Writer(codec, edit.before, changedRegion(codec, edit, surviving, true), true).write();
+  return readsAsEdited(withRepairs.patch) ? withRepairs : least;
 }
 
 /** Reports whether two nodes have the same blocks with the same characters. */
@@ -129,7 +129,8 @@ class Writer {
   readonly #codec: Codec;
   readonly #layout: Layout;
   readonly #region: Region;
-  readonly #settle: boolean;
+  /** Whether what the reading repaired, such as a missing cell, is written into the manuscript too. */
+  readonly #storesRepairs: boolean;
   readonly #containers: Containers;
   readonly #out: PatchBuilder;
   /** For each match, the first offset that it or a later one keeps. Nothing may be passed over beyond that. */
@@ -138,12 +139,12 @@ class Writer {
   readonly #rewritten = new Map<Frame, readonly Step[]>();
   #removed?: Map<string, Delta>;
 
-  constructor(codec: Codec, layout: Layout, region: Region, settle: boolean) {
+  constructor(codec: Codec, layout: Layout, region: Region, storesRepairs: boolean) {
     this.#codec = codec;
     this.#layout = layout;
     this.#region = region;
-    this.#settle = settle;
-    this.#containers = new Containers(codec, region.matches, settle);
+    this.#storesRepairs = storesRepairs;
+    this.#containers = new Containers(codec, region.matches, storesRepairs);
     this.#out = new PatchBuilder(codec, layout, region.start);
 
     const { matches, end } = region;
@@ -185,7 +186,7 @@ class Writer {
 
   /** Reports whether a leaf that had no marker can do without: a filler still empty, or a first paragraph still plain. */
   #needsNoMarker({ leaf, old }: Match, followsTheSame: boolean): boolean {
-    if (!old || this.#settle) return false;
+    if (!old || this.#storesRepairs) return false;
     if (!leaf.node.sameMarkup(old.node) || !this.#containers.areSame(leaf.parent, old.parent)) return false;
     const isEmpty = leaf.node.childCount === 0;
     return old.shown.block ? !isEmpty && followsTheSame : isEmpty;
@@ -218,7 +219,7 @@ class Writer {
     const isMoved = !this.#containers.areSame(leaf.parent, old.parent);
     const isRestyled = !leaf.node.sameMarkup(old.node);
     const isFilled = old.shown.borrowsMarker && (isMoved || isRestyled || leaf.node.childCount > 0);
-    const rewritesAll = this.#settle || !!isFilled;
+    const rewritesAll = this.#storesRepairs || !!isFilled;
 
     const wanted: Attributes = {};
     if (isRestyled || rewritesAll) Object.assign(wanted, this.#typeChange(leaf.node, old, rewritesAll));

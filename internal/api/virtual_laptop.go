@@ -13,27 +13,28 @@ import (
 	"github.com/stetsync/stet/internal/server"
 )
 
-// A visitor is a laptop without a disk, which lives for one request and connects to its own server with the
+// A virtualLaptop is a laptop without a disk, which lives for one request and connects to its own server with the
 // caller's token. So imports and exports pass the same checks, and survive the same failovers, as any other sync.
-type visitor struct {
+type virtualLaptop struct {
 	*replica.Manuscript
 	request *request
 	server  *server.Server
 	replica *replica.Laptop
 	born    time.Time
-	wire    *wire // nil while it is not connected
+	pipe    *pipe // nil while it is not connected
 	relay   server.Handler
 }
 
-func (a *API) visit(r *request, o replica.Options) (_ *visitor, err error) {
-	v := &visitor{request: r, server: a.server, replica: replica.NewLaptop(1, r.token, rand.Uint64), born: time.Now()}
+func (a *API) newVirtualLaptop(r *request, o replica.Options) (_ *virtualLaptop, err error) {
+	v := &virtualLaptop{request: r, server: a.server, replica: replica.NewLaptop(1, r.token, rand.Uint64), born: time.Now()}
 	v.Manuscript, err = v.replica.Open(r.name, nil, o)
 	return v, err
 }
 
 // until syncs until the laptop's status is as wanted.
-func (v *visitor) until(ctx context.Context, done func(replica.Status) bool) error {
-	for v.replica.Touch(v.request.name); ; {
+func (v *virtualLaptop) until(ctx context.Context, done func(replica.Status) bool) error {
+	v.replica.Touch(v.request.name)
+	for {
 		ready := v.replica.Poll(time.Since(v.born))
 		v.do(ready)
 		if status := v.Status(); done(status) {
@@ -45,8 +46,8 @@ func (v *visitor) until(ctx context.Context, done func(replica.Status) bool) err
 			continue
 		}
 		var news chan struct{}
-		if v.wire != nil {
-			news = v.wire.news
+		if v.pipe != nil {
+			news = v.pipe.news
 		}
 		select {
 		case <-ctx.Done():
@@ -58,7 +59,8 @@ func (v *visitor) until(ctx context.Context, done func(replica.Status) bool) err
 	}
 }
 
-func (v *visitor) do(ready replica.Ready) {
+// do carries out what the replica asks for. With no disk, every write counts as durable at once.
+func (v *virtualLaptop) do(ready replica.Ready) {
 	for _, w := range ready.Writes {
 		v.replica.Durable(w.Name, w.Number)
 	}
@@ -66,19 +68,19 @@ func (v *visitor) do(ready replica.Ready) {
 		v.hangUp()
 	}
 	if ready.Dial {
-		v.wire = &wire{news: make(chan struct{}, 1)}
-		v.relay = v.server.AcceptLaptop(v.wire)
+		v.pipe = &pipe{news: make(chan struct{}, 1)}
+		v.relay = v.server.AcceptLaptop(v.pipe)
 		v.replica.Connected(time.Since(v.born))
 	}
 	for _, msg := range ready.Send {
-		if v.wire != nil {
+		if v.pipe != nil {
 			time.Sleep(v.relay.Receive(msg))
 		}
 	}
 }
 
-func (v *visitor) receive(ctx context.Context) {
-	inbox, closed := v.wire.take()
+func (v *virtualLaptop) receive(ctx context.Context) {
+	inbox, closed := v.pipe.take()
 	for _, msg := range inbox {
 		if ctx.Err() != nil {
 			closed = true // what co-editors send can take long to apply
@@ -92,14 +94,14 @@ func (v *visitor) receive(ctx context.Context) {
 	}
 }
 
-func (v *visitor) hangUp() {
-	if v.wire != nil {
+func (v *virtualLaptop) hangUp() {
+	if v.pipe != nil {
 		v.relay.Closed()
-		v.wire = nil
+		v.pipe = nil
 	}
 }
 
-func (v *visitor) refused(why *protocol.Refusal) error {
+func (v *virtualLaptop) refused(why *protocol.Refusal) error {
 	switch why.Code {
 	case protocol.Deleted:
 		return v.request.missing()
@@ -111,8 +113,8 @@ func (v *visitor) refused(why *protocol.Refusal) error {
 	return fail(http.StatusConflict, "%v", why)
 }
 
-// A wire is the server's end of a visitor's connection.
-type wire struct {
+// A pipe is the server's end of a virtual laptop's connection.
+type pipe struct {
 	news chan struct{}
 
 	mu     sync.Mutex
@@ -121,7 +123,7 @@ type wire struct {
 	closed bool
 }
 
-func (w *wire) change(f func()) {
+func (w *pipe) change(f func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.closed {
@@ -130,22 +132,22 @@ func (w *wire) change(f func()) {
 	signal(w.news)
 }
 
-func (w *wire) Send(msg []byte) {
+func (w *pipe) Send(msg []byte) {
 	w.change(func() {
 		w.inbox = append(w.inbox, slices.Clone(msg))
 		w.queued += len(msg)
 	})
 }
 
-func (w *wire) Close() { w.change(func() { w.closed = true }) }
+func (w *pipe) Close() { w.change(func() { w.closed = true }) }
 
-func (w *wire) Queued() int {
+func (w *pipe) Queued() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.queued
 }
 
-func (w *wire) take() (inbox [][]byte, closed bool) {
+func (w *pipe) take() (inbox [][]byte, closed bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	inbox, w.inbox, w.queued = w.inbox, nil, 0
