@@ -72,3 +72,35 @@ count, such as `-benchtime 20x`.
 - An owner's `Session` has a table of its states, but no field that holds the state. `Connection.since` still has two
   meanings.
 - The encoders, `delta`'s JSON and alignment, and `blocks` got names and one step on a line, but few new explanations.
+
+## The outer parts
+
+A second stranger read parts of the JavaScript package, its engine, the API and the command, for twenty minutes.
+
+| where | was | is |
+| --- | --- | --- |
+| `web/internal/engine` | keep, keeper, thread, five `tend`s, `travel` | checkpoint, `checkpoints`, `sessionState`, a name for each job, `applyStep` |
+| `web/src` | `Owner`, `isOpen`, `settle` (for repairs) | `Client`, `hookDecides`, `storesRepairs` |
+| `internal/api` | visitor, places, wire, patience | `virtualLaptop`, `semaphore`, `pipe`, `stepTimeout` |
+
+The worker's queue of writes became a class, `DiskQueue`, so that it can be tested. That showed the first three of these
+bugs. Each has a test that failed before its fix.
+
+- Under Node, two copies that were kept aside in the same millisecond had the same key, and one was lost.
+- While the disk was full, only the last copy of a manuscript was remembered for later.
+- If removing a manuscript failed and it was opened again, its writes were dropped in silence, and never acknowledged.
+- `stet import` could skip a change: export, edit, import, restore the old version, export, and make the same edit. The new
+  export had the old one's version, so `FILE.stet` still seemed to hold. An export to a file now removes that record. One
+  that is redirected from the standard output cannot.
+- A token with neither a subject nor grants could share a link that never asked the access hook again. It is now refused.
+
+**Seed 1024.** The random test of tracked changes depends on timing, so a seed is not one history. Of 18 runs of that seed
+with every patch logged, two showed a letter twice. In the first, one offline patch struck some table cells and suggested
+their text elsewhere: a suggested move, which needs no concurrency to show both halves. In the second, an offline writer
+inserted the copy and settled it while two others settled the struck original. So exempting moves was right, but it was
+too wide: a letter that a bug had copied would have been exempt too. Now an edit that inserts a letter again must also delete
+or strike the original, and no letter may show more often than it was inserted.
+
+**Not read:** most of `convert` and `versions`, the binding's reader and codec, the Yjs import, and most of `cmd/stet`. The
+Go among these only had its assignments put on lines of their own. `Manuscript.saved()` still never settles if the
+manuscript is closed first; its comment now says to wait for it.
