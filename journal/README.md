@@ -81,6 +81,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [The ninth audit](audit-of-recovery.md) | How can recovery be checked from outside, and were replaced tests as strict? | |
 | [The load tool](load-tool.md), [the fleet](fleet.md) | How are millions of edits checked? | |
 | [The baseline](baseline.md) | What is speed compared with? | |
+| [A fresh reader](fresh-reader.md) | Can a stranger use and explain Stet from its documents alone? | |
 | [One rig](one-rig.md), [ports](ports.md) | How do tests start and break processes? | |
 
 ## Measurements
