@@ -101,6 +101,11 @@ inserted the copy and settled it while two others settled the struck original. S
 too wide: a letter that a bug had copied would have been exempt too. Now an edit that inserts a letter again must also delete
 or strike the original, and no letter may show more often than it was inserted.
 
+**Seed 1120.** A longer run then reported three lost letters, and two of ten traced runs of that seed did the like. Both
+times the referee was wrong. The letters were typed inside a range that somebody else was striking, and so were struck too.
+That suggestion was rejected; later the same author suggested it afresh, and it was accepted. The referee had counted only
+the second suggestion, and so took the two verdicts for a conflict, in which keeping must win. It now counts the first too.
+
 **Not read:** most of `convert` and `versions`, the binding's reader and codec, the Yjs import, and most of `cmd/stet`. The
 Go among these only had its assignments put on lines of their own. `Manuscript.saved()` still never settles if the
 manuscript is closed first; its comment now says to wait for it.

@@ -15,6 +15,7 @@ import { isRemote, load, stetPlugin, suggestAs, suggestingAs } from "../src/pros
 import { suggestingPlugin, withSuggestions } from "../src/prosemirror/index.js";
 import { findSuggestions } from "../src/suggestions/find.js";
 import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index.js";
+import { suggestionsOn } from "../src/suggestions/marks.js";
 import { sweep } from "../src/suggestions/sweep.js";
 import { StetExtension } from "../src/tiptap.js";
 import { eventually, Network, newDir, seeded, Server, sleep } from "./harness.js";
@@ -390,6 +391,7 @@ class Referee {
     doc.on("change", ({ patch, source }) => {
       if (source === "local") this.#noteInsertions(patch, lines.slice());
       lines = doc.lines;
+      this.#noteInherited(doc.delta());
     });
     watch(editor, (added, removed, before) => {
       const own = new Set<string>();
@@ -418,6 +420,18 @@ class Referee {
       const times = this.timesInserted.get(letter) ?? 0;
       if (times > 0 && !originals.includes(letter)) this.copied.push(letter);
       this.timesInserted.set(letter, times + 1);
+    }
+  }
+
+  /** What is typed inside a range that somebody strikes at the same time is struck too. That is its first suggestion. */
+  #noteInherited(text: Package.Delta) {
+    for (const op of text) {
+      for (const { author } of suggestionsOn(op).filter(({ kind }) => kind === "deletion")) {
+        for (const letter of lettersOf(op.insert!)) {
+          const suggestion = `${letter} deletion ${author}`;
+          if (!this.#timesSuggested.has(suggestion)) this.#timesSuggested.set(suggestion, 1);
+        }
+      }
     }
   }
 
