@@ -199,12 +199,15 @@ func (c *Cut) Work() {
 	edits := c.loggedSince
 	c.loggedSince = nil
 	c.mu.Unlock()
-	_ = c.next.Batch(func() error {
-		for _, e := range edits {
-			_ = c.next.Apply(e) // an invalid one did nothing to the live document either
-		}
-		return nil
-	})
+	// Work may come late, when FinishCut has done it and is using c.next. It then finds no edits, and must touch nothing.
+	if len(edits) > 0 {
+		_ = c.next.Batch(func() error {
+			for _, e := range edits {
+				_ = c.next.Apply(e) // an invalid one did nothing to the live document either
+			}
+			return nil
+		})
+	}
 	c.ready.Store(true)
 }
 
