@@ -106,6 +106,10 @@ times the referee was wrong. The letters were typed inside a range that somebody
 That suggestion was rejected; later the same author suggested it afresh, and it was accepted. The referee had counted only
 the second suggestion, and so took the two verdicts for a conflict, in which keeping must win. It now counts the first too.
 
+**`make suggestions` has still not run whole.** On two busy cores its 1,000 single-writer histories passed in 836 s, in a
+process that grew to 2.2 GB, and then time ran out. Its other parts were run separately: concurrent seeds 1000 to 1199
+passed, apart from 1120 as above, and the copy edit ended at 1.004 times the floor.
+
 **Not read:** most of `convert` and `versions`, the binding's reader and codec, the Yjs import, and most of `cmd/stet`. The
 Go among these only had its assignments put on lines of their own. `Manuscript.saved()` still never settles if the
 manuscript is closed first; its comment now says to wait for it.
