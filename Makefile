@@ -199,6 +199,11 @@ audit-members: build
 audit-recovery: browser-tools
 	bin/stetlab audit --recovery --web web --seed $(SEED) $(AUDIT)
 
+# Sign-in, the access hook, roles, limits, expiring pins and imports are attacked from outside.
+.PHONY: audit-publisher
+audit-publisher: build
+	bin/stetlab audit --publisher --seed $(SEED) $(AUDIT)
+
 # The cluster is restored from older backups, and loses two store disks, while laptops type.
 .PHONY: audit-restore
 audit-restore: build

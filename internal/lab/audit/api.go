@@ -41,6 +41,7 @@ type guest struct {
 	*client.Laptop
 	g       *auditor
 	notices atomic.Int32
+	inexact atomic.Int32 // those of the notices that are not about a refusal
 }
 
 func (g *auditor) guest(name string, o client.Options) *guest {
@@ -48,7 +49,12 @@ func (g *auditor) guest(name string, o client.Options) *guest {
 	if o.Name = name; o.Servers == nil {
 		o.Servers = []string{g.Servers[0].HTTP, g.Servers[1].HTTP, g.Servers[2].HTTP}
 	}
-	o.Hooks = func(string) client.Hooks { return client.Hooks{Notice: func(client.Notice) { l.notices.Add(1) }} }
+	notice := func(n client.Notice) {
+		if l.notices.Add(1); n.Kind != client.Refused {
+			l.inexact.Add(1)
+		}
+	}
+	o.Hooks = func(string) client.Hooks { return client.Hooks{Notice: notice} }
 	l.Laptop = must(client.Open(g.Dir+"/"+name, o))
 	return l
 }

@@ -100,6 +100,8 @@ func neededCases(plan string, browsers bool) []string {
 	switch plan {
 	case "operate":
 		needed = append(needed, "manuscripts in backups", "edits on a full disk", "snapshots that are not of a cut", "copies", "repeated or late messages")
+	case "publisher":
+		needed = []string{"probes"}
 	case "restores":
 		needed = []string{"acknowledged letters", "letters of a destroyed laptop that another had", "readings at the same position",
 			"final readings", "fallbacks", "copies", "tagged letters", "probes"}

@@ -20,6 +20,7 @@ type options struct {
 	seed                      uint64
 	rate, restores, replicas  int
 	keep, operate, recovery   bool
+	publisher                 bool
 }
 
 // Command returns the command stetlab audit. By default it audits the binary stet.
@@ -45,6 +46,7 @@ func Command(stet string) *cobra.Command {
 	f.BoolVar(&o.operate, "operate", false, "also back up, grow, leave and delete manuscripts, fill a laptop's disk, and probe security")
 	f.IntVar(&o.replicas, "members", 0, "have so many replicas (3 or 5), and replace every store node while nodes fail")
 	f.BoolVar(&o.recovery, "recovery", false, "instead, lose the cluster once and restore it; all must come back exactly")
+	f.BoolVar(&o.publisher, "publisher", false, "instead, attack sign-in, the access hook, roles, limits, expiring pins and imports")
 	f.IntVar(&o.restores, "restores", 0, "instead, take the cluster back in time so many times")
 	f.StringVar(&o.laptop, "laptop", "", "run as one laptop (used by the audit itself)")
 	return cmd
@@ -63,6 +65,8 @@ func (o options) audit() error {
 		log.Print("seed ", o.seed, " in ", dir)
 		g := newAuditor(o.stet, dir, o.seed, cmp.Or(o.replicas, 3))
 		switch {
+		case o.publisher:
+			runPublisher(g)
 		case o.recovery:
 			runRecovery(g, o.rate, o.web)
 		case o.restores > 0:

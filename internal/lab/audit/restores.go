@@ -85,6 +85,7 @@ func runRestores(g *auditor, rate, rounds int) {
 			g.restore()
 			g.Start(g.Servers...)
 		}
+		g.expect("a recovery to be open", g.recoveryIsOpen)
 		trouble(3000)
 		t.note("the absent laptops return")
 		awayReturns()
@@ -136,6 +137,12 @@ func (g *auditor) restore() {
 }
 
 // endRecovery lets cuts go on after a restore, once every laptop is back.
+func (g *auditor) recoveryIsOpen() bool {
+	var recovery struct{ Open bool }
+	decode(g.api("GET", "/v1/recovery", ""), &recovery)
+	return recovery.Open
+}
+
 func (g *auditor) endRecovery() {
 	g.expect("the recovery to end", func() bool { return strings.HasPrefix(g.try(patience, "recovery", "--end"), "ok: ") })
 }

@@ -196,6 +196,8 @@ func report(events []Event) (ok bool) {
 		switch plan(events) {
 		case "operate":
 			plants = append(plants, operatingPlants...)
+		case "publisher":
+			plants = nil // it has only probes
 		case "restores":
 			plants = restorePlants
 		case "recovery":
