@@ -196,3 +196,27 @@ func (g *auditor) importsWhileTyping() {
 	g.same("the text after those imports", g.export(doc), []Piece{{Insert: "\n" + imported + "start\nmiddle\nend" + typed}})
 	sure(l.Close())
 }
+
+// discard throws a text away for a version, as for a stuck manuscript, while a laptop has an unsent edit.
+func (g *auditor) discard() {
+	const doc = "discarded"
+	write := g.token("dora", "--write", doc)
+	g.api("PUT", contentPath(doc), `[{"insert":"one\ntwo\nthree"}]`)
+	var version struct{ ID int }
+	decode(g.api("POST", pathOf(doc)+"/versions", `{"name":"good"}`), &version)
+	restore := fmt.Sprint(pathOf(doc), "/versions/", version.ID, "/restore")
+	l := g.guest("dora", client.Options{Token: write})
+	m := l.synced(doc)
+	sure(m.Insert(m.Len(), "\nspoilt"))
+	l.synced(doc)
+	l.SetOffline(true)
+	sure(m.Insert(0, "unsent "))
+	status, _ := g.as(write, "POST", restore, `{"discard":true}`)
+	g.probe("a writer discards a text", status, "403")
+	g.api("POST", restore, `{"discard":true}`)
+	g.probe("a text that was discarded for a version", textOf(g.export(doc)), "one\ntwo\nthree")
+	l.saves(doc)
+	g.probe("and once a laptop is back, with its fallbacks", fmt.Sprint(textOf(g.export(doc)), " ", l.inexact.Load()), "(?s).*unsent one.* 1")
+	g.same("that laptop's reading", piecesOf(m.Delta()), g.export(doc))
+	sure(l.Close())
+}

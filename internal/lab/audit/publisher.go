@@ -44,7 +44,7 @@ func runPublisher(g *auditor) {
 		p.forgeries, p.identities, p.answers, p.demotion, p.outage, p.links,
 		g.commenter, g.retiredCommenter, g.formerWriter, g.othersImages,
 		g.quotas, g.expiringPins, g.pinLimit,
-		g.draw(40).merges, g.draw(41).rivalImports, g.refusedImports, g.importsWhileTyping,
+		g.draw(40).merges, g.draw(41).rivalImports, g.refusedImports, g.importsWhileTyping, g.discard,
 	} {
 		stories.Go(story)
 	}

@@ -136,13 +136,13 @@ func (g *auditor) restore() {
 	g.probe("a restore", g.try(patience, g.Direct(g.peers, "restore", g.Dir+"/backup")...), "ok: (restoring: .*)?Restored.*")
 }
 
-// endRecovery lets cuts go on after a restore, once every laptop is back.
 func (g *auditor) recoveryIsOpen() bool {
 	var recovery struct{ Open bool }
 	decode(g.api("GET", "/v1/recovery", ""), &recovery)
 	return recovery.Open
 }
 
+// endRecovery lets cuts go on after a restore, once every laptop is back.
 func (g *auditor) endRecovery() {
 	g.expect("the recovery to end", func() bool { return strings.HasPrefix(g.try(patience, "recovery", "--end"), "ok: ") })
 }
