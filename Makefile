@@ -16,8 +16,9 @@ web/node_modules: web/package-lock.json
 	cd web && npm ci --ignore-scripts --no-audit --no-fund && touch node_modules
 
 # The tag lets tests plant flaws (internal/flaw). The binaries that tests start are built without it.
+# Some packages start a whole cluster, so each is given two cores.
 test:
-	go test -tags flaws ./...
+	go test -p $$((($$(nproc) + 1) / 2)) -tags flaws ./...
 	$(MAKE) test-browser
 
 # web/test/chromium/provide.js puts a browser there, if the machine has none.

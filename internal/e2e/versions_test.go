@@ -10,6 +10,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,14 +30,14 @@ func TestVersionsSurviveKilledNodes(t *testing.T) {
 	draftOf := func(author, n int) string { return strings.Repeat(fmt.Sprintf("Draft %d of book %d. ", n, author), 20) }
 	killing, done := context.WithCancel(t.Context())
 	var authors sync.WaitGroup
-	var drafts [3]int
+	var drafts [3]atomic.Int64
 	for author := range drafts {
 		l, m := c.synced(bookOf(author))
 		ctx := patient(t)
 		authors.Go(func() {
 			defer l.Close()
-			for ; rig.Sleep(killing, 300*time.Millisecond); drafts[author]++ {
-				n := drafts[author]
+			for ; rig.Sleep(killing, 300*time.Millisecond); drafts[author].Add(1) {
+				n := int(drafts[author].Load())
 				m.Edit(new(delta.Builder).Insert(draftOf(author, n), nil).Delete(m.Delta().Len()).Delta())
 				err := m.WaitSaved(ctx)
 				if err == nil && n%2 == 0 {
@@ -52,11 +53,15 @@ func TestVersionsSurviveKilledNodes(t *testing.T) {
 			}
 		})
 	}
-	for i := range info.Nodes {
-		time.Sleep(time.Second)
-		pid := c.info().Nodes[i].PID
-		check(t, must(os.FindProcess(pid)).Kill())
-		eventually(t, "the node is restarted", func() bool { return c.info().Nodes[i].PID != pid })
+	// It takes three drafts to have both kinds of version. A slow machine needs several rounds of killing for that.
+	for fewest := int64(0); fewest < 3 && !t.Failed(); {
+		for i := range info.Nodes {
+			time.Sleep(time.Second)
+			pid := c.info().Nodes[i].PID
+			check(t, must(os.FindProcess(pid)).Kill())
+			eventually(t, "the node is restarted", func() bool { return c.info().Nodes[i].PID != pid })
+		}
+		fewest = min(drafts[0].Load(), drafts[1].Load(), drafts[2].Load())
 	}
 	done()
 	authors.Wait()
@@ -66,7 +71,8 @@ func TestVersionsSurviveKilledNodes(t *testing.T) {
 	}
 	c.start()
 
-	for author, count := range drafts {
+	for author := range drafts {
+		count := int(drafts[author].Load())
 		named, automatic := readVersions(t, c.info(), bookOf(author))
 		for n := range count {
 			if n%2 == 0 && named[fmt.Sprint("draft ", n)] != draftOf(author, n) {
@@ -76,11 +82,8 @@ func TestVersionsSurviveKilledNodes(t *testing.T) {
 				t.Errorf("book %d: no version has draft %d", author, n)
 			}
 		}
-		if count < 3 {
-			t.Errorf("book %d had only %d drafts", author, count)
-		}
+		t.Logf("book %d had %d drafts", author, count)
 	}
-	t.Logf("%v drafts were written", drafts)
 }
 
 // readVersions returns the texts of a manuscript's named versions by their names, and those of the others as a set.

@@ -79,7 +79,11 @@ test("edits that the present token does not grant are shown, also after a restar
   await typeUntilExpiry("Ann", "lapsed", " unsent");
   await laptop.kill();
   laptop.network.online = true;
-  const page = await (await laptop.boot()).open("other", tokenOf("Ann", 3600, "other"));
+  await laptop.boot();
+  // A killed browser may or may not have written localStorage, and the advice depends on the tokens there. Here it has not.
+  const tools = await laptop.context.newCDPSession(laptop.context.pages()[0]);
+  await tools.send("Storage.clearDataForOrigin", { origin: laptop.network.url, storageTypes: "local_storage" });
+  const page = await laptop.open("other", tokenOf("Ann", 3600, "other"));
   await neverSaysSaved(page);
   await shows(page, ".status", /\d+ edits waiting in “lapsed”/);
   await shows(page, ".notice", /\d+ edits to “lapsed” are only on this laptop.* Open a /);

@@ -150,7 +150,12 @@ func (w *town) expectOpens() {
 	if !strings.Contains(m.Text(), opening) {
 		w.t.Error("the book has lost its opening")
 	}
-	w.Do(200, w.Admin, "POST", "manuscripts/"+book+"/cut", "")
+	// The API stops waiting for a cut after 30 s, which would make this a test of the machine's speed.
+	report, err := w.Servers[0].Call(w.Ctx, book, server.Cut, 0)
+	w.ok(err)
+	if !report.Done {
+		w.t.Error("the book took no cut")
+	}
 }
 
 // restore is "stet versions restore NAME 1 --discard".
