@@ -407,7 +407,7 @@ paths:
     post:
       operationId: share
       summary: Mint a token for one manuscript and its comments
-      description: It never grants more than the caller's token, expires no later, and is revoked with it.
+      description: It never grants more than the caller's token, and is revoked with it. It expires no later, except under the access hook (access.md).
       x-level: read
       requestBody:
         required: true

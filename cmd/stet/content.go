@@ -96,7 +96,8 @@ func (o importOptions) run(r *remote, name, file string) error {
 	}
 
 	record := importRecord{Manuscript: name, Exported: format.Version(body)}
-	switch base := cmp.Or(o.base, record.lastVersion(file)); base {
+	lastImport := record.lastVersion(file)
+	switch base := cmp.Or(o.base, lastImport); base {
 	case "":
 		r.header = nil
 	case "*":
@@ -120,6 +121,11 @@ func (o importOptions) run(r *remote, name, file string) error {
 			name, result.Length, result.Inserted, result.Deleted, result.Formatted)
 		if result.Merged {
 			fmt.Fprintln(w, "It was merged with newer changes, which the file lacks.")
+		}
+		if result.Merged && o.base == "" && lastImport != "" && record.Exported != "" {
+			// "stet export > FILE" cannot remove the record, and after a restore its version may be the old export's.
+			fmt.Fprintf(w, "Only what changed since its last import was applied. If it is a fresh export, repeat this with --base %s.\n",
+				record.Exported)
 		}
 		for _, line := range result.Lost {
 			fmt.Fprintln(w, "Not kept:", line)

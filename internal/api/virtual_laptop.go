@@ -107,6 +107,8 @@ func (v *virtualLaptop) refused(why *protocol.Refusal) error {
 		return v.request.missing()
 	case protocol.Unavailable:
 		return why
+	case protocol.TooLarge: // the subject or the manuscript has met a limit
+		return fail(http.StatusTooManyRequests, "%v", why)
 	case protocol.Unauthorized, protocol.Expired:
 		return fail(http.StatusUnauthorized, "%v", why)
 	}

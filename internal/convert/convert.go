@@ -71,7 +71,12 @@ func Find(s string) *Format {
 }
 
 // Version returns the version of the manuscript that a file was exported from, or "" if it does not say.
-func (f *Format) Version(file []byte) string { return f.version(file) }
+func (f *Format) Version(file []byte) string {
+	if version := f.version(file); wellFormedVersion.MatchString(version) {
+		return version
+	}
+	return "" // or a file could say "*", and so replace newer work without anybody asking for that
+}
 
 // maxText bounds a file, apart from the images in it.
 const maxText = 16 << 20
@@ -104,7 +109,7 @@ func (f *Format) Parse(file []byte) (*document.Document, error) {
 }
 
 func (f *Format) read(file []byte) (_ *document.Document, err error) {
-	d := &document.Document{Version: f.version(file)}
+	d := &document.Document{Version: f.Version(file)}
 	if err := f.parse(file, d); err != nil {
 		return nil, err
 	}

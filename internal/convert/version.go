@@ -10,6 +10,8 @@ import (
 
 // An exported file can say which version of the manuscript it is, so that importing it later undoes nobody's work.
 
+var wellFormedVersion = regexp.MustCompile(`^[0-9a-f]{32}$`)
+
 // In Markdown and HTML that is a comment on the last line. A file that was cut short has therefore lost it.
 var versionComment = regexp.MustCompile(`(?m)^<!-- stet version ([0-9a-f]{32}) -->\r?$\n?`)
 
