@@ -59,7 +59,20 @@ After those two, on a machine with a load average of 30 to 100, with six cores f
 | the same, with the disks in memory | 3.7 → 5.3, 3.3 → 6.9, 3.6 → 7.6 | 8.9 → 16.5, 9.3 → 16.8, 8.6 → 17.0 | 47, 1,522, 1,606 |
 | new manuscripts (440 accepted) | 12.0 → 12.1, 6.6 → 8.4, 16.4 → 6.0 | 27.5 → 23.9, 12.1 → 18.7, 39 → 14 | 22 to 43 |
 
-A busy machine raises the figure for peace, which flatters the ratio. These have not been repeated on a quiet one.
+A busy machine raises the figure for peace, which flatters the ratio. So all were repeated three times on an idle one, at
+3100651 (`make bench-siege`). These are the p99 under attack over that in peace, which was 2 to 4 ms and 9 to 13 ms:
+
+| | acknowledged | saved |
+| --- | --- | --- |
+| dead text | 1.1, 1.5, 1.3 | 1.1, 1.0, 1.2 |
+| nested comments | **2.1, 2.5**, 1.8 | 1.2, 1.1, 1.4 |
+| long marks | 1.4, 1.1, 1.1 | 1.5, 1.2, 1.4 |
+| one-letter runs | 2.0, **2.9, 2.4** | 1.1, 1.3, 1.6 |
+| laptop ids | 1.1, 1.1, 1.1 | 1.2, 1.5, 1.1 |
+| new manuscripts | 0.9, 0.6, 1.1 | 1.1, 0.9, 1.1 |
+| unfinished messages | **2.2**, 0.6, 1.0 | 1.4, 0.9, 1.2 |
+
+No acknowledgement's p99 was over 6 ms, and no node took over 600 MB. Nested comments filled the book, and were then refused.
 
 **An honest writer could fall behind without end.** The ledger cannot tell how far a mark reaches, so each is charged a pass
 over the text: 0.3 s in a book with 250,000 visible marks. Somebody who made five marks a second there would have had one

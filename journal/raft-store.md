@@ -132,8 +132,12 @@ Three processes on one virtual machine of 4 cores, at 50fb0ed. [The old figures]
 
 Nothing was lost in those trials. One such stall, of 11 s, came again on another machine. A follower had fallen behind the
 log, which with that sweep is kept for only 0.75 s (75 s by default), and was taking a copy from the leader when that was cut off.
-It waited 10 s for the next chunk, and meanwhile the group had no quorum. It now gives a silent node up after 0.5 s. That
-came last of all: 3,000 seeds and two trials have run since, and the long trials have not been repeated.
+It waited 10 s for the next chunk, and meanwhile the group had no quorum. It now gives a silent node up after 0.5 s.
+
+The long trials were then repeated, at 3100651, on a machine and a disk that other tests shared. Nothing was lost. With the
+leader cut off, mute or cut from its peers, 14 trials of 18 stalled under 1.1 s, and the others 1.8 to 3.4 s. One trial with the
+leader killed stalled **10.5 s**, where the other five took under 0.2 s. The trial just before it had no fault and stalled 2.8 s,
+which points to the shared disk, but that was not proved.
 
 ## Its size
 

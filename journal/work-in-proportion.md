@@ -25,6 +25,10 @@ something. All that writes back uses an exact reader. `Marks` lists each mark on
 
 That made formatting slow under a crowd, as undo read every mark to invert one. It now looks up only the keys that change.
 
+It also left a trap. A laptop with an offline edit, in a book that was buried in comments and then restored to a version,
+could not read its own copy exactly, and so refused the fallback for good. Only the current text has to be read exactly.
+The laptop's own paragraphs may come back with fewer marks, and now do.
+
 ## The search for the worst
 
 `bench/costs` breeds plans of edits, and plays each through a real owner and a real laptop that has the editor's limit.

@@ -127,32 +127,35 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 		return r, errMustAsk
 	}
 
-	mine, current, err := m.readBoth(next.Doc)
-	if err != nil {
-		return r, err
+	current, ok := m.read(next.Doc)
+	if !ok {
+		m.refusal = protocol.Refuse(protocol.TooLarge, "too many marks overlap for this laptop to merge its edits by paragraphs")
+		return r, errMustAsk
 	}
+	mine, limit := m.readOwn()
 	notice := Notice{Kind: FellBack, Reason: check.mismatch.String(), Copy: mine}
 	var patch delta.Delta
 	commenter := m.commentOnly && hasOnlyAnchors(m.outbox.items[check.logged:])
 	switch {
 	case commenter && check.mismatch == diverged:
-		patch = moveAnchors(withoutLostAnchors(m.base(check.logged), current), mine, current)
+		patch = moveAnchors(withoutLostAnchors(m.base(check.logged, limit), current), mine, current)
 	case commenter:
-		patch = moveAnchors(m.base(check.logged), mine, current)
+		patch = moveAnchors(m.base(check.logged, limit), mine, current)
 	case m.state.Ledger.Index == 0 && m.member(next.Ledger).Count == 0:
 		notice = Notice{Kind: Reinserted, Reason: "the text was written before the manuscript's first sync"}
 		patch = appendTo(current, mine)
 	case check.mismatch == erased:
-		patch = recovered.AddChanged(m.base(check.logged), mine, current)
+		patch = recovered.AddChanged(m.base(check.logged, limit), mine, current)
 	case check.mismatch == diverged:
 		patch = recovered.AddMissing(mine, current)
 	default:
-		patch = recovered.Merge(m.base(check.logged), mine, current)
+		patch = recovered.Merge(m.base(check.logged, limit), mine, current)
 	}
 	if !unsent && mine.Equal(current) {
 		return r, nil
 	}
 
+	var err error
 	author := text.Author{Replica: protocol.ReplicaID(m.id, r.nonce), Types: withTypesOf(patch, m.options.Types)}
 	notice.Edits, err = next.Doc.Edit(author, patch)
 	if err != nil {
@@ -162,21 +165,32 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 	return r, nil
 }
 
-// readBoth returns the laptop's text and another with all their marks, since the fallback writes those back. A laptop
-// that limits the marks it shows cannot afford very many, and then keeps its edits to itself.
-func (m *Manuscript) readBoth(other *text.Doc) (mine, theirs delta.Delta, err error) {
+// read returns a text with all its marks, since the fallback writes those back. It fails only on a laptop that limits
+// the marks it shows, if very many overlap.
+func (m *Manuscript) read(doc *text.Doc) (_ delta.Delta, ok bool) {
 	if m.options.MarkLimit == 0 {
-		return m.state.Doc.Delta(), other.Delta(), nil
+		return doc.Delta(), true
 	}
-	own := m.state.Doc.Exact()
-	others := other.Exact()
-	mine = own.Delta()
-	theirs = others.Delta()
-	if own.GaveUp() || others.GaveUp() {
-		m.refusal = protocol.Refuse(protocol.TooLarge, "too many marks overlap for this laptop to merge its edits by paragraphs")
-		return nil, nil, errMustAsk
+	exact := doc.Exact()
+	reading := exact.Delta()
+	return reading, !exact.GaveUp()
+}
+
+// fewMarks is the limit on a text of the laptop's own that is too heavily marked to read whole.
+const fewMarks = 8
+
+// readOwn returns the laptop's text, and the limit on marks that it was read with, or 0.
+//
+// Suppose that a co-editor buried the book in comments, and an operator has put an earlier version in its place. The
+// laptop's edits must still come back, though it cannot afford to read its own copy. So its paragraphs come back with
+// only some of their marks. That deletes nothing of the current text: a paragraph that lacks marks matches none there.
+func (m *Manuscript) readOwn() (mine delta.Delta, limit int) {
+	if mine, ok := m.read(m.state.Doc); ok {
+		return mine, 0
 	}
-	return mine, theirs, nil
+	doc := m.state.Doc.Clone()
+	doc.LimitMarks(fewMarks)
+	return doc.Delta(), fewMarks
 }
 
 // ownsNothingLost reports whether the laptop has already tried to leave, and the log has its last edit. Others' edits
@@ -186,9 +200,9 @@ func (m *Manuscript) ownsNothingLost(next *manuscriptlog.Ledger) bool {
 }
 
 // base returns the laptop's version without its unsent edits. The first few items of the outbox have been logged.
-func (m *Manuscript) base(logged int) delta.Delta {
+func (m *Manuscript) base(logged, markLimit int) delta.Delta {
 	doc := m.state.Doc.Logged()
-	doc.LimitMarks(0)
+	doc.LimitMarks(markLimit)
 	_ = overlay(doc, m.outbox.items[:logged]) // one that fails is then among the laptop's changes, and so is not lost
 	return doc.Delta()
 }

@@ -301,3 +301,19 @@ func TestConnectionsWithoutATokenKeepNoLaptopOut(t *testing.T) {
 	w.withstand("unfinished", 200, limits.Anonymous)
 	w.expectOpens()
 }
+
+// Cleo's own copy is by then too heavily marked for the fallback to read whole.
+func TestAnOfflineEditOutlivesTheRestoreOfABookThatWasBuriedInComments(t *testing.T) {
+	const comments = 4000
+	w := newTown(t, limits.Config{})
+	laptop := w.laptopOf("cleo")
+	m := w.Synced(laptop, book)
+	w.attackOnce("nested-comments", comments)
+	w.Eventually("Cleo has the comments", func() bool { return len(m.Marks()) == comments })
+	laptop.SetOffline(true)
+	w.ok(m.Insert(m.Len(), " Written offline."))
+
+	w.restore()
+	laptop.SetOffline(false)
+	w.Eventually("Ann has Cleo's edit", func() bool { return strings.Contains(w.attacked.Text(), "Written offline.") })
+}
