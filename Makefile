@@ -126,7 +126,7 @@ SEED ?= 1
 .PHONY: bench
 bench: build
 	@bench/cluster.sh --rate $(RATE) --laptops $(LAPTOPS) --docs $(DOCS) --stored $$(($(DOCS) * 10)) \
-		--duration $(SECONDS)s --seed $(SEED) --laptops-per-disk 100 $(LOAD)
+		--duration $(SECONDS)s --seed $(SEED) --laptops-per-disk 100 --light 0 $(LOAD)
 
 # What each attack costs an honest laptop, on a fresh cluster for each. "stetlab siege --help" explains the lines.
 ATTACKS ?= dead-text nested-comments long-marks one-letter-runs laptops manuscripts unfinished
