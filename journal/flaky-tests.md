@@ -16,4 +16,5 @@ Two of the seven were bugs in the product.
 
 The last cause remains: a backup is slow if manuscripts are cut about as fast as they can be pinned and read.
 
-The web tests now run one file for every four cores. `make test` took 344 s in a fresh clone on eight cores.
+The web tests now run one file for every four cores. In fresh clones on shared cores, `make test` took 351 s on eight,
+and all of `.ci/run` 551 s (6188ec8). On two it passed in 20 minutes, with ten small packages cached (bf5aa60).
