@@ -4,6 +4,7 @@
     plot.py footprint pinned.jsonl settled.jsonl off.jsonl > footprint.svg
     plot.py timeline timeline.jsonl > waits.svg
     plot.py fleet pinned.jsonl [settled.jsonl] > fleet.svg
+    plot.py fleet-brief pinned.jsonl > fleet.svg        (its first three charts)
     plot.py cuts *.log > cuts.svg        (of servers with --log-cuts)
 """
 import json
@@ -69,7 +70,7 @@ def timeline(runs):
     panel(HEIGHT, "A second", "seconds", [(l, c, False, points(w, "count")) for l, (w, c) in zip(["deliveries", "edits saved"], waits)])
 
 
-def fleet(runs):
+def fleet(runs, charts=7):
     rows = next(iter(runs.values()))
     faults = [(r["t"] - 5, r["t"]) for r in rows if r["faults"]]
     gauge = lambda name, rows=rows: [(r["t"], r.get(name, 0)) for r in rows]
@@ -90,9 +91,13 @@ def fleet(runs):
         ("The retention roots of the manuscripts that are open", each("roots"), (), True),
         ("Cores in all", roles("cores"), (), False),
         ("Memory in all, MB", roles("mb"), (), False),
-    ]):
+    ][:charts]):
         if any(v > 0 for s in series for _, v in s[3]):
             panel(i * HEIGHT, title, label, series, rules, faults, linear)
+
+
+def fleet_brief(runs):
+    fleet(runs, charts=3)
 
 
 def cuts(runs):
@@ -108,10 +113,10 @@ def parse(line):
     return dict(word.split("=", 1) for word in line.split() if "=" in word) if sys.argv[1] == "cuts" else json.loads(line)
 
 
-PANELS = {"footprint": 2, "timeline": 2, "fleet": 7, "cuts": 3}
+PANELS = {"footprint": 2, "timeline": 2, "fleet": 7, "fleet-brief": 3, "cuts": 3}
 if len(sys.argv) < 3 or sys.argv[1] not in PANELS:
     sys.exit(__doc__)
 print(f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {PANELS[sys.argv[1]] * HEIGHT}" font-family="sans-serif" font-size="12">')
 print('<rect width="100%" height="100%" fill="white"/>')
-globals()[sys.argv[1]]({pathlib.Path(f).stem.split("-")[-1]: [parse(l) for l in open(f)] for f in sys.argv[2:]})
+globals()[sys.argv[1].replace("-", "_")]({pathlib.Path(f).stem.split("-")[-1]: [parse(l) for l in open(f)] for f in sys.argv[2:]})
 print("</svg>")
