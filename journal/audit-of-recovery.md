@@ -61,7 +61,7 @@ Every run that ended is here. Two ran at a time, on a machine of 32 cores with a
 
 ## The audit's own mistakes
 
-Each was mended in the audit, and not by running it again. Nobody else has read these changes yet.
+Each was mended in the audit, and not by running it again. [The next auditor](audit-of-release.md) read these changes.
 
 1. The Tiptap tab still took a line break to end its paragraph. It now follows blocks.md, and forgives only one added marker.
 2. I expected only the destroyed laptop to be listed as away, and forgot my own probes' laptops. And I expected an offer to

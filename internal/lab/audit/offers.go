@@ -119,6 +119,8 @@ func (f *forgery) attempt() {
 	reader, stranger := f.auditor.token("fay", "--read", "*"), f.auditor.token("fay", "--write", "other")
 	f.probe("a reader's offer", f.offer(reader, "safe", hello, ask, offer), "refusal 5")
 	f.probe("a reader's offer with no ask", f.offer(reader, "safe", hello, nil, offer), "refusal 5")
+	commenter := f.auditor.token("fay", "--comment", "*")
+	f.probe("a commenter's offer", f.offer(commenter, "safe", hello, nil, offer), "refusal 5")
 	f.probe("an offer from a writer of another manuscript", f.offer(stranger, "safe", hello, ask, offer), "refusal 5")
 	f.probe("an offer under another manuscript's name", f.offer(stranger, "other", hello, ask, offer), notAdopted)
 	f.probe("the text after those offers", textOf(f.export("safe")), "kept")
