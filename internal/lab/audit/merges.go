@@ -198,6 +198,7 @@ func (g *auditor) importsWhileTyping() {
 }
 
 // discard throws a text away for a version, as for a stuck manuscript, while a laptop has an unsent edit.
+// That laptop limits the marks that it shows, and the text has too many nested comments for it to read whole.
 func (g *auditor) discard() {
 	const doc = "discarded"
 	write := g.token("dora", "--write", doc)
@@ -205,9 +206,13 @@ func (g *auditor) discard() {
 	var version struct{ ID int }
 	decode(g.api("POST", pathOf(doc)+"/versions", `{"name":"good"}`), &version)
 	restore := fmt.Sprint(pathOf(doc), "/versions/", version.ID, "/restore")
-	l := g.guest("dora", client.Options{Token: write})
+	l := g.guest("dora", client.Options{Token: write, MarkLimit: 64})
 	m := l.synced(doc)
-	sure(m.Insert(m.Len(), "\nspoilt"))
+	const comments = 6000
+	sure(m.Insert(m.Len(), "\n"+strings.Repeat("xx", comments)))
+	for i := range comments {
+		sure(m.Mark(i, m.Len()-2*i, anchor(fmt.Sprint("c", i))))
+	}
 	l.synced(doc)
 	l.SetOffline(true)
 	sure(m.Insert(0, "unsent "))
