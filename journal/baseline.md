@@ -35,3 +35,21 @@ every manuscript began just after one, so ea38c56 starts each at a random point 
 ea38c56 on 32 idle cores, at 20,000 edits/s for 20 s with 1,000 laptops to a database: seen 15 / 549 / 2,556 ms, on 6.27 + 2.29 cores.
 The tail was the laptops' shared disks; see `laptop-database.md`. Since 35b987f only laptops of one kind share a database, which is
 the one change to the workload.
+
+## Version 1.0
+
+`make bench` on an otherwise idle 32-core EPYC, three runs of 1.0 (694e14a) in turn with each earlier commit. All laptops are full
+ones, as they were then. No run lost, misread, doubled or refused an edit. Waits are to a co-editor (`seen_live`), in ms.
+
+| | p50 | p99 | p99.9 | servers' and stores' cores | their MB |
+| --- | --- | --- | --- | --- | --- |
+| the baseline, ea38c56 | 58, 56, 55 | 1,180, 1,573, 1,655 | 1,556, 2,015, 2,081 | 7.2, 7.3, 7.2 | 3,600 |
+| 1.0 beside it | 21, 21, 23 | 38, 36, 44 | 48, 49, 63 | 4.8, 4.6, 5.2 | 1,700 |
+| the round before, ef7d407 | 35, 28, 24 | 93, 51, 39 | 124, 72, 47 | 5.4, 5.6, 5.6 | 1,500 |
+| 1.0 beside it | 24, 21, 20 | **58**, 36, 38 | **133**, 45, 59 | 4.8, 4.7, 4.3 | 1,700 |
+
+The host kept the first three runs of the second comparison waiting for 110 to 215 core-seconds each, and the others for under 13.
+So the fairest pair is the last, where p99 is about equal. On one machine there is no network for the shorter commit path to save, and
+the laptops' own disks take 18 ms at p99. What holds in every pair is 12 to 28% more edits for each core.
+
+For a few hours `make bench` used light laptops, which had become the load tool's default. It now asks for full ones.
