@@ -111,3 +111,13 @@ The targets of 1 s and 25 ms are missed with cuts, by up to 2 ms, and by far wit
 thread works 22 to 27 ms for each key, and 31 to 36 with cuts, against 12 to 15 and 18 to 19. No attempt was made on that
 this time. These figures are also worse than those from before blocks (open 0.5 to 0.7 s, p99 16 to 21 ms), but those were
 taken on another processor, so how much blocks cost is not known.
+
+That was then measured: ef7d407 → 1fcb735, three times in turn on one idle machine, with ordinary marks and seed 301.
+
+| first open | open | key p50 | key p99 | with cuts |
+| --: | --: | --: | --: | --: |
+| 888 → 1,107 | 734 → 941 | 11.3 → 12.0 | 20.1 → 26.3 | 20.7 → 22.6 |
+| 977 → 1,116 | 777 → 975 | 11.3 → 12.9 | 19.2 → 25.5 | 22.0 → 23.7 |
+| 977 → 982 | 791 → 937 | 10.6 → 12.9 | 18.5 → 25.6 | 19.9 → 21.4 |
+
+So the round made opening a quarter slower, and costs the page's thread 2 ms more for each key. On this seed p99 just misses 25 ms.
