@@ -43,6 +43,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | --- | --- | --- |
 | [The Raft store](raft-store.md) | Why does the owner lead its own Raft group? | |
 | [Half the wait](half-the-wait.md) | Does the new store meet the gate, and what should an overloaded relay do? | |
+| [Four times the machines](scaling.md) | Does it scale, and what do a slow disk and the hooks cost? | |
 | [Choosing a store](choosing-a-store.md) | NATS or etcd? | [the Raft store](raft-store.md) |
 | [The store on JetStream](store.md) | How was NATS used? | [the Raft store](raft-store.md) |
 | [The old-disk guard](old-disk-guard.md) | What if a node forgets? | [the Raft store](raft-store.md) |

@@ -84,6 +84,8 @@ passed 2,400 to 3,100 [before](results/one-machine.md#against-yjs-on-hocuspocus)
 
 ## Not done
 
+Scaling was [measured later](scaling.md).
+
 **The larger cluster was never run,** so scaling and the highest rate are not known. Its machines were ready, but the work was
 interrupted, and they used up the budget standing idle. The smaller one, 3 stores and 4 relays, carried 32,000 edits/s within the
 gate twice, and 40,000 once in two tries (k1). So 12 stores and 16 relays would have to carry 120,000.

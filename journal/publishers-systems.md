@@ -68,7 +68,7 @@ not read the log.
 In a minute at 80,000 edits/s, with `--access-ttl 40s`, the backend got 93,000 questions and 69,840 webhooks for 10,001 manuscripts,
 none forged or refused. Nothing was lost. Against the run just before, without hooks, p50 / p99 went from 24 / 70 to 26 / 80 ms, and
 the cores from 11.1 to 12.0. Both runs were invalid, and a store node was losing over half a core to its host, so the gate is not
-shown either way ([h3-new and i1](half-the-wait.md#every-run)).
+shown either way ([h3-new and i1](half-the-wait.md#every-run)). [Later, valid runs](scaling.md#both-hooks) were within it.
 
 ## Names and comments (c18659d)
 
