@@ -115,3 +115,5 @@ Nothing is known of an owner with links from a thousand separate machines.
 
 The run cost 145 core-hours with its start. What was left of its machines then ran [the peak](peak.md#a-fourth-run-on-quiet-machines), the `settled` twin and the
 roots, for 89. In all 623 are spent, 133 of them on four refusals.
+
+## 256 machines, on the new store
