@@ -94,4 +94,4 @@ These are from before 1.0. [The current results](../docs/results.md) replace the
 - Size: [the engine](results/engine-performance.md), [bytes on disk](results/footprint.md), [many absent laptops](results/absent.md).
 - Speed: [the peak](results/performance.md), [one machine](results/one-machine.md), [the editor](results/browser-performance.md).
 - Faults: [on separate machines](results/faults.md), and [earlier runs](results/faults-earlier.md).
-- Fleets: [100 machines](results/fleet-100.md), and [250](results/fleet.md).
+- Fleets: [100 machines](results/fleet-100.md), and [250](results/fleet.md). The run for 1.0 is [in the fleet's entry](fleet.md#256-machines-on-the-new-store).

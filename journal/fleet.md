@@ -117,3 +117,101 @@ The run cost 145 core-hours with its start. What was left of its machines then r
 roots, for 89. In all 623 are spent, 133 of them on four refusals.
 
 ## 256 machines, on the new store
+
+This is [the run that stands](../docs/results.md#the-fleet), at 536e3d5, whose programs are those of 6188ec8. It was the only one at this size.
+Owners now run inside the store nodes, so all 1,200 servers only relay, and each has links to every store node.
+
+| asked for | cores | the provider | core-hours |
+| --- | --: | --- | --: |
+| 1,000 machines | 1,109 | refused after 20 minutes, and said to wait 10 | 33 |
+| 256, without waiting, which was our mistake | 592 | refused at once | 0 |
+| 256, ten minutes later | 592 | started in 9 | 89 |
+
+We did not try more than 256, as 500 had never started and there was time for only one more request. In all it cost about 335
+core-hours. Of those, 74 were for machines that stood idle after the run, while our work was interrupted.
+
+There were 24 store nodes (three of 8 cores, the rest of 4), 5 machines of 6 cores for the crowds, and 227 of 2 cores. No laptop was light.
+Each machine noted its stolen time, its load and its retransmissions every second. Another test had 58 more machines on the same network.
+
+![Waits, stored bytes, roots, cores and memory](results/fleet-256/fleet.svg)
+
+| wait, ms | when | p50 | p99 | p99.9 | longest | samples |
+| --- | --- | --: | --: | --: | --: | --: |
+| `local` | without faults | 1.7 | 11.3 | 45 | 696 | 16800986 |
+| `saved` | without faults | 22.5 | 81.9 | 164 | 775 | 16823349 |
+| `seen_live` | without faults | 22.5 | 90.1 | 229 | 850 | 123788675 |
+| `lag` | without faults | 0.4 | 3.6 | 23 | 384 | 16801062 |
+| `local` | with faults | 1.7 | 20971.5 | 41943 | 46364 | 31101373 |
+| `saved` | with faults | 22.5 | 23068.7 | 46137 | 46792 | 31071485 |
+| `seen_live` | with faults | 22.5 | 147.5 | 37749 | 46850 | 225645084 |
+| `lag` | with faults | 0.4 | 20971.5 | 41943 | 46153 | 31101327 |
+| `local` | with faults, on machines not hit | 1.7 | 11.3 | 41 | 470 | 29756260 |
+| `saved` | with faults, on machines not hit | 20.5 | 90.1 | 295 | 1938 | 29745016 |
+| `seen_live` | with faults, on machines not hit | 22.5 | 90.1 | 180 | 2728 | 222339444 |
+| `lag` | with faults, on machines not hit | 0.4 | 3.6 | 20 | 310 | 29756159 |
+
+| role | machines | cores in all | most on one | MB in all | most on one |
+| --- | --: | --: | --: | --: | --: |
+| store | 24 | 16.76 | 1.66 | 16833 | 819 |
+| *whole store machine* | 24 | 45.42 | 3.80 | | |
+| large relay | 5 | 2.30 | 0.59 | 469 | 96 |
+| large laptops | 5 | 6.65 | 4.54 | 48468 | 10059 |
+| *whole large machine* | 5 | 9.64 | 4.94 | | |
+| small relay | 227 | 76.52 | 0.49 | 43633 | 221 |
+| small laptops | 227 | 56.95 | 0.85 | 93791 | 588 |
+| *whole small machine* | 227 | 166.80 | 1.66 | | |
+
+| fault | machines | at, s | lasts, s | longest save meanwhile, ms | on machines not hit |
+| --- | --: | --: | --: | --: | --: |
+| pause | 12 | 74 | 45 | 46792 | 991 |
+| pause | 1 | 86 | 20 | 45656 | 991 |
+| partition | 12 | 131 | 28 | 28482 | 417 |
+| power_loss | 12 | 139 | 11 | 26041 | 215 |
+| power_loss | 1 | 171 | 11 | 1175 | 1175 |
+| partition | 1 | 231 | 29 | 1938 | 1938 |
+| pause | 1 | 271 | 20 | 1938 | 1938 |
+| pause | 12 | 276 | 40 | 41767 | 393 |
+| one_way | 12 | 351 | 28 | 30470 | 342 |
+| power_loss | 1 | 359 | 10 | 27664 | 342 |
+| power_loss | 1 | 391 | 10 | 905 | 905 |
+| partition | 13 | 441 | 28 | 29585 | 1304 |
+| power_loss | 12 | 449 | 10 | 27256 | 846 |
+| pause | 12 | 481 | 45 | 46519 | 1199 |
+| power_loss | 1 | 491 | 10 | 1199 | 1199 |
+
+Faults overlap, so one stall can show in several rows. The 1,938 ms belongs to the pause at 271 s. The faults of one machine
+were all of store nodes, except that the power loss at 359 s was a crowd's. The partition at 441 s took a store node too.
+[The timeline](results/fleet-256/pinned.jsonl) has every five seconds.
+
+### The long waits
+
+- **No wait over 2 s came without a fault.** In those 210 s the longest save took 775 ms, where the last run had 3.8 s. The small machines
+  now had two cores, which fits our guess that theirs had been to blame. But the store changed too.
+- **Deliveries took 2.1 to 2.7 s on up to 39 machines that were not hit,** within seconds of each of the seven store faults, and at no other time.
+  The takeovers that we read in the logs were done within a second of a pause or a power loss, and saves on those machines mostly took about
+  as long. The worst of them were not short of processor time. So the store node's failure explains when, but **we did not find why a co-editor
+  waits 1.5 s longer than the author.** We suspect a reader's quiet route, which waits 2 s before it pings its owner (`pingIdle`).
+- **The p99 of 90 ms is largely the crowds'.** Their five manuscripts have two thirds of all deliveries, and over the whole run their p99 was
+  125 to 279 ms. Each crowd's 300 databases share one machine. One store node also lost 1.1 cores to other tenants, on average. We did not separate the two.
+
+### Stored bytes
+
+| the mean of minute | 1 | 2 | 4 | 6 | 8 | 10 |
+| --- | --: | --: | --: | --: | --: | --: |
+| MB in one copy on the disks | 288 | 277 | 277 | 277 | 282 | 285 |
+| MB in the manuscripts' files | 198 | 202 | 206 | 208 | 210 | 213 |
+| roots | 928 | 5,548 | 23,673 | 35,024 | 40,663 | 44,962 |
+
+That is as before: the disks are about level, and rose by 3% from the fourth minute. The visible text grows too, and we did not measure its share.
+Roots were slowing, but ten minutes are too few for them to stop.
+
+### What we had feared at this fan-in
+
+- **Complaints.** No node stepped aside. It needs 400 ms of complaints with no word from any relay, so a rack that is cut off cannot cause it.
+- **Limits.** The stage runs as an operator, and took 13 s on the slowest machine. The stores met next to none while the laptops typed.
+- **Announcements.** Every relay sends its echo to the first three nodes five times a second. Those received twice the TCP segments of the others,
+  and took 2.9 cores where the others took 1.8. Give them more cores.
+- **Looks.** While a group has no leader, each relay asks every node in turn, though only three hold it. In a rehearsal with 300 relays on eight
+  overloaded cores, a paused node stalled saving for 6 s. That did not recur here, and we changed nothing.
+
+Relays took 79 cores, where they took 40 in the last run. They had 24 owners, probes, and two cores to wake threads on; we did not profile them.
