@@ -18,8 +18,15 @@ web/node_modules: web/package-lock.json
 # The tag lets tests plant flaws (internal/flaw). The binaries that tests start are built without it.
 # Some packages start a whole cluster, so each is given two cores.
 test:
-	go test -p $$((($$(nproc) + 1) / 2)) -tags flaws ./...
+	go test -p $$((($$(nproc) + 1) / 2)) -tags flaws -timeout 60m ./...
 	$(MAKE) test-browser
+
+# The tests that call slow.Test, which take long or take gigabytes.
+.PHONY: test-slow
+test-slow:
+	@files=$$(grep -rl --include='*_test.go' 'slow\.Test(t)' .); \
+	tests=$$(awk -F '[ (]' '/^func / { name = $$2 } /slow\.Test\(t\)/ { print name }' $$files | paste -sd '|'); \
+	STET_SLOW=1 go test -p $$((($$(nproc) + 7) / 8)) -tags flaws -timeout 60m -run "^($$tests)$$" $$(dirname $$files | sort -u)
 
 # web/test/chromium/provide.js puts a browser there, if the machine has none.
 export PATH := $(PATH):$(CURDIR)/bin/browser

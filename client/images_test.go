@@ -1,0 +1,97 @@
+package client_test
+
+import (
+	"bytes"
+	"fmt"
+	"image"
+	"image/png"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/lab/knownbug"
+)
+
+// distinctPicture returns an image that is like no other width's.
+func distinctPicture(width int) []byte {
+	var b bytes.Buffer
+	png.Encode(&b, image.NewGray(image.Rect(0, 0, width, 1)))
+	return b.Bytes()
+}
+
+func showPicture(src string) delta.Delta {
+	return delta.Delta{{Insert: "\uFFFC", Attributes: delta.Attributes{{Type: "atom", Value: `"image"`}, {Type: "atom.src", Value: fmt.Sprintf("%q", src)}}}}
+}
+
+func (s *novelSite) hasImage(manuscript, src string) bool {
+	address := s.URLs[0] + "/v1/manuscripts/" + manuscript + "/images/" + strings.TrimPrefix(src, blocks.ImagePrefix)
+	request := apitest.Must(http.NewRequestWithContext(s.Ctx, "GET", address, nil))
+	request.Header.Set("Authorization", "Bearer "+s.Admin)
+	answer := apitest.Must(http.DefaultClient.Do(request))
+	answer.Body.Close()
+	return answer.StatusCode == http.StatusOK
+}
+
+// Ann adds 20 images after the backup. The cluster is lost, and she leaves the book while it is down.
+func TestALeaverGivesBackItsImagesBeforeItDeletesThem(t *testing.T) {
+	knownbug.Open(t, "SY11")
+	s, ann := writtenNovel(t)
+	monday := s.backUp()
+	var sources []string
+	for i := range 20 {
+		sources = append(sources, apitest.Must(ann.AddImage(distinctPicture(1+i))))
+		check(t, ann.Edit(showPicture(sources[i])))
+	}
+	check(t, ann.WaitSaved(s.Ctx))
+	ann.goOffline()
+	left := make(chan error, 1)
+	go func() { left <- ann.Leave(s.Ctx) }()
+
+	s.restore(monday)
+	ann.laptop.SetOffline(false)
+	check(t, <-left)
+	time.Sleep(2 * time.Second) // for any upload that is under way
+
+	missing := 0
+	for _, src := range sources {
+		if !s.hasImage("novel", src) {
+			missing++
+		}
+	}
+	if shown := strings.Count(s.read().Text(), "\uFFFC"); missing > 0 || shown != len(sources) {
+		t.Errorf("the novel shows %d images, of which nobody has %d", shown, missing)
+	}
+}
+
+// Offline, Ann copies an image from the novel into a second manuscript. Her program ends before she is online again.
+func TestAnImageThatIsPastedOfflineIsSent(t *testing.T) {
+	knownbug.Open(t, "SY20")
+	for _, restart := range []bool{false, true} { // the first is a control, which passes
+		t.Run(fmt.Sprint("restart: ", restart), func(t *testing.T) {
+			s, ann := writtenNovel(t)
+			src := apitest.Must(ann.AddImage(distinctPicture(1)))
+			check(t, ann.Edit(showPicture(src)), ann.WaitSaved(s.Ctx))
+			sequel := s.Synced(ann.laptop, "sequel")
+			ann.goOffline()
+			check(t, sequel.Edit(showPicture(src)), sequel.WaitAcknowledged(s.Ctx))
+			if restart {
+				check(t, ann.laptop.Close())
+				ann = s.open(ann.dir, client.Options{Token: s.token("ann", auth.Write)})
+			}
+
+			ann.sync()
+			check(t, s.Synced(ann.laptop, "sequel").WaitSaved(s.Ctx))
+			for end := time.Now().Add(10 * time.Second); !s.hasImage("sequel", src); time.Sleep(50 * time.Millisecond) {
+				if time.Now().After(end) {
+					t.Fatal("WaitSaved has succeeded, but the sequel's image never reaches the service")
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,101 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
+)
+
+// someBackupHas reports whether the book can be read, with some words in it, from any of the files that match a pattern.
+func someBackupHas(pattern, words string) bool {
+	for _, file := range apitest.Must(filepath.Glob(pattern)) {
+		if got := operate("extract " + file + " book"); !hasFailed(got) && strings.Contains(got, words) {
+			return true
+		}
+	}
+	return false
+}
+
+// The stores are lost, and the nodes are restarted empty before anybody restores. The scheduled backup then runs.
+func TestABackupOfAnEmptiedClusterDoesNotDisplaceTheGoodOnes(t *testing.T) {
+	knownbug.Open(t, "FI10")
+	d := newDesk(t)
+	d.expect("backup nightly/ --keep 2", "Backed up 1")
+	d.Stop()
+	d.Start(server.Config{}) // the same address and secret, and a new store
+
+	first := operate("backup nightly/ --keep 2")
+	if got := operate("restore nightly/ --data new"); strings.HasPrefix(got, "Restored 0") {
+		t.Errorf("the backup printed %q, and the restore then %q", first, got)
+	}
+	operate("backup nightly/ --keep 2")
+	if !someBackupHas("nightly/*", "best of times") {
+		t.Error("every backup that had the book has been deleted")
+	}
+}
+
+// spoilingStore is a store from which the book's file can be made to read with one letter changed.
+type spoilingStore struct {
+	store.Store
+	on *atomic.Bool
+}
+
+func (s spoilingStore) Read(ctx context.Context, log store.Log, from uint64) ([]store.Record, error) {
+	records, err := s.Store.Read(ctx, log, from)
+	if !s.on.Load() || log.Kind != store.Manuscript {
+		return records, err
+	}
+	var spoilt []store.Record
+	for _, r := range records {
+		spoilt = append(spoilt, store.Record{Pos: r.Pos, Data: bytes.ReplaceAll(r.Data, []byte("best"), []byte("rest"))})
+	}
+	return spoilt, err
+}
+
+// operating.md: a backup "can fail after the file is written, if a manuscript does not read back. Older backups are then kept."
+func TestABackupThatDoesNotReadBackDoesNotReplaceTheGoodOne(t *testing.T) {
+	knownbug.Open(t, "FI17")
+	spoilt := new(atomic.Bool)
+	s := apitest.New(t, 1).Start(server.Config{Store: spoilingStore{new(store.Memory), spoilt}, Partitions: 1})
+	t.Chdir(t.TempDir())
+	t.Setenv("STET_SERVER", s.URLs[0])
+	t.Setenv("STET_TOKEN", s.Admin)
+	d := desk{Site: s, t: t}
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "It was the best of times.")
+	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
+	d.expect("backup latest.stet", "Backed up 1")
+	d.expect("backup nightly/", "Backed up 1")
+
+	spoilt.Store(true)
+	d.expect("backup latest.stet", "error: cannot be replayed")
+	d.expect("backup nightly/", "error: cannot be replayed")
+
+	if !someBackupHas("latest*", "best of times") {
+		t.Error("the backup that failed has overwritten the good one")
+	}
+	var warnings bytes.Buffer
+	root.SetErr(&warnings)
+	defer root.SetErr(nil)
+	got := operate("restore nightly/ --data new")
+	taken := strings.Fields(got)[len(strings.Fields(got))-1]
+	if !hasFailed(got) && !strings.Contains(got+warnings.String(), "book") && !someBackupHas(taken, "best of times") {
+		t.Errorf("the restore took the backup in which the book cannot be read, and said only: %s", got)
+	}
+}
+
+// As in: stet backup nightly/ --encrypt-to "$KEY", where the variable is not set.
+func TestAnEmptyKeyDoesNotGiveAPlainBackup(t *testing.T) {
+	knownbug.Open(t, "FI27")
+	newDesk(t)
+	if got := operate("backup nightly/ --encrypt-to="); someBackupHas("nightly/*", "best of times") {
+		t.Errorf("the backup can be read with no key. The command printed: %s", got)
+	}
+}

@@ -1,0 +1,135 @@
+package api_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/api"
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/images"
+	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/lab/slow"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/text"
+)
+
+func allSucceed(t *testing.T, err error) {
+	if t.Helper(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Somebody who may only comment lays very many comments over the text. The writers must still be able to save their
+// edits, and to export their book.
+func TestACommenterCannotStopTheWriters(t *testing.T) {
+	knownbug.Open(t, "KN1")
+	s := apitest.New(t, 1).Start(server.Config{})
+	laptopOf := func(subject string, level auth.Level) *client.Laptop {
+		return s.Laptop(client.Options{Token: s.Token(subject, map[string]auth.Level{"novel": level}), MarkLimit: text.UsualMarkLimit})
+	}
+	ann := s.Synced(laptopOf("ann", auth.Write), "novel")
+	allSucceed(t, ann.Insert(0, strings.Repeat("\nIt was a dark night.", 300)))
+	allSucceed(t, ann.WaitSaved(s.Ctx))
+
+	guest := laptopOf("guest", auth.Comment)
+	eve := s.Synced(guest, "novel")
+	for batch := range 40 {
+		var comments delta.Attributes
+		for i := range 1000 {
+			comments = append(comments, delta.Attribute{Type: "comment", Name: fmt.Sprintf("c%02d%03d", batch, i), Value: "true"})
+		}
+		_ = eve.Edit(new(delta.Builder).Retain(eve.Len(), comments).Delta()) // it may be refused
+	}
+	patience, cancel := context.WithTimeout(s.Ctx, 30*time.Second)
+	defer cancel()
+	t.Log("the commenter waits until that is saved:", eve.WaitSaved(patience))
+	allSucceed(t, guest.Close())
+	s.Do(200, s.Admin, "POST", "manuscripts/novel/cut", "")
+
+	allSucceed(t, ann.Insert(ann.Len(), " And stormy."))
+	if err := ann.WaitSaved(s.Ctx); err != nil {
+		t.Errorf("the writer's edit is not saved: %v", err)
+	}
+	s.Do(200, s.Admin, "GET", "manuscripts/novel/content?format=markdown", "")
+}
+
+// One laptop is away. Images that were added and deleted after it left are nothing to it, and must go.
+func TestAnAbsentLaptopKeepsNoImageThatItNeverSaw(t *testing.T) {
+	knownbug.Open(t, "KN6")
+	for _, away := range []bool{false, true} { // the first is a control
+		t.Run(fmt.Sprint("a laptop is away: ", away), func(t *testing.T) {
+			s := apitest.New(t, 1).Start(server.Config{})
+			writer, other := s.Laptop(client.Options{}), s.Laptop(client.Options{})
+			m := s.Synced(writer, "novel")
+			allSucceed(t, m.Insert(0, "\nThe cover: "))
+			allSucceed(t, m.WaitSaved(s.Ctx))
+			s.Synced(other, "novel")
+			other.SetOffline(away)
+
+			now := time.Now()
+			aWeekPasses := func() {
+				s.Do(200, s.Admin, "POST", "manuscripts/novel/cut", "")
+				s.Synced(writer, "novel")
+				if !away {
+					s.Synced(other, "novel")
+				}
+				time.Sleep(20 * time.Millisecond) // for the confirmations
+				now = now.Add(images.Grace)
+				s.Servers[0].SweepImages(now, func(string) bool { return true })
+			}
+			aWeekPasses()
+			const drafts = 3
+			for i := range drafts {
+				src := apitest.Must(m.AddImage([]byte("\x89PNG\r\n\x1a\n" + strings.Repeat(fmt.Sprint(i), 100_000))))
+				allSucceed(t, m.EditTree(func(doc *blocks.Node) error {
+					doc.Content[0].Content = append(doc.Content[0].Content, blocks.New("image").Set("src", src))
+					return nil
+				}))
+				allSucceed(t, m.WaitSaved(s.Ctx))
+				aWeekPasses()
+				allSucceed(t, m.Delete(m.Len()-1, 1))
+				allSucceed(t, m.WaitSaved(s.Ctx))
+			}
+			left := func() int64 {
+				return int64(apitest.JSON[api.Manuscript](s.Do(200, s.Admin, "GET", "manuscripts/novel", "")).ImageBytes)
+			}
+			for week := 0; week < 52 && left() > 0; week++ {
+				aWeekPasses()
+			}
+			if left() > 0 {
+				t.Errorf("a year after the last of %d images was deleted, %d bytes of them are stored", drafts, left())
+			}
+		})
+	}
+}
+
+// A laptop holds more manuscripts than one connection may open. An edit to any of them must still be saved.
+func TestEveryManuscriptOfALaptopIsSynced(t *testing.T) {
+	slow.Test(t)
+	knownbug.Open(t, "KN7")
+	s := apitest.New(t, 1).Start(server.Config{})
+	l := s.Laptop(client.Options{})
+	var all []*client.Manuscript
+	for i := range 4096 {
+		all = append(all, apitest.Must(l.Manuscript(fmt.Sprint("book ", i))))
+	}
+	for _, m := range all {
+		allSucceed(t, m.WaitSynced(s.Ctx))
+	}
+
+	m := apitest.Must(l.Manuscript("one more"))
+	allSucceed(t, m.Insert(0, "Let it stand."))
+	allSucceed(t, m.WaitAcknowledged(s.Ctx))
+	for end := time.Now().Add(35 * time.Second); m.Status().Unsaved > 0; time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(end) { // a refused laptop tries again in 30 s
+			t.Fatalf("the edit is not saved: %v", m.Status().Refusal)
+		}
+	}
+}

@@ -1,0 +1,239 @@
+package api_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/lab/slow"
+	"github.com/stetsync/stet/internal/server"
+)
+
+func startService(t *testing.T) *apitest.Site {
+	return apitest.New(t, 1).Start(server.Config{KeepVersions: time.Hour})
+}
+
+func noErrors(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// editorComment is a comment as the editor makes it, with an id of 12 characters.
+func editorComment(i int) delta.Attribute {
+	return delta.Attribute{Type: "comment", Name: fmt.Sprintf("%012x", i), Value: "true"}
+}
+
+// markedBook has the size of the full-size manuscript: 600,000 characters under 250,000 marks, in 200,000 pieces.
+// Its first line is a heading.
+func markedBook() delta.Delta {
+	bold := delta.Attribute{Type: "bold", Value: "true"}
+	italic := delta.Attribute{Type: "italic", Value: "true"}
+	under := delta.Attribute{Type: "underline", Value: "true"}
+	var b delta.Builder
+	b.Insert("\n", delta.Attributes{{Type: "block", Value: `"heading"`}}).Insert("Title\n", nil)
+	for i := range 50_000 {
+		b.Insert("One", delta.Attributes{bold, italic}).Insert(" a ", delta.Attributes{under})
+		b.Insert("two", delta.Attributes{bold, italic})
+		if i%40 == 39 {
+			b.Insert(".\n ", nil)
+		} else {
+			b.Insert(" b ", nil)
+		}
+	}
+	return b.Delta()
+}
+
+// bookWithComments saves that book, with so many comments on the whole of it, and takes a cut.
+func bookWithComments(t *testing.T, s *apitest.Site, comments int) (*client.Laptop, *client.Manuscript) {
+	laptop := s.Laptop(client.Options{MarkLimit: 64})
+	m := s.Synced(laptop, "book")
+	noErrors(t, m.Edit(markedBook()))
+	for i := range comments {
+		noErrors(t, m.Mark(0, m.Len(), editorComment(i)))
+	}
+	noErrors(t, m.WaitSynced(s.Ctx))
+	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
+	noErrors(t, m.WaitSynced(s.Ctx))
+	return laptop, m
+}
+
+// savesSoon waits until a laptop's edits are saved. It goes on past a refusal, and has cuts taken, in case that helps.
+func savesSoon(s *apitest.Site, l *client.Laptop, m *client.Manuscript) (err error) {
+	for range 3 {
+		ctx, cancel := context.WithTimeout(s.Ctx, 40*time.Second)
+		err = m.WaitSaved(ctx)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
+		l.SetOffline(true)
+		l.SetOffline(false)
+		time.Sleep(time.Second)
+	}
+	return err
+}
+
+// callForAnswer calls the API, and returns whatever it answers.
+func callForAnswer(s *apitest.Site, method, path, body string) (status int, start string) {
+	req := apitest.Must(http.NewRequestWithContext(s.Ctx, method, s.URLs[0]+"/v1/manuscripts/book"+path, strings.NewReader(body)))
+	req.Header.Set("Authorization", "Bearer "+s.Admin)
+	resp := apitest.Must(http.DefaultClient.Do(req))
+	defer resp.Body.Close()
+	return resp.StatusCode, string(apitest.Must(io.ReadAll(io.LimitReader(resp.Body, 300))))
+}
+
+// A guest who may only comment puts 112,000 comments on single letters, and then 100 on the whole text. The service may
+// refuse them. If it takes them, the author must at least be able to delete, as docs/guarantees.md says of a full manuscript.
+func TestACommenterCannotFreezeAManuscript(t *testing.T) {
+	knownbug.Open(t, "EN1")
+	const letters = 2000
+	s := startService(t)
+	laptop := s.Laptop(client.Options{MarkLimit: 64})
+	author := s.Synced(laptop, "book")
+	noErrors(t, author.Insert(0, strings.Repeat("x", letters)))
+	noErrors(t, author.WaitSynced(s.Ctx))
+
+	guest := s.Synced(s.Laptop(client.Options{MarkLimit: 64, Token: s.Token("guest", map[string]auth.Level{"book": auth.Comment})}), "book")
+	made := 0
+	comments := func(n int) (all delta.Attributes) {
+		for range n {
+			made++
+			all = append(all, editorComment(made))
+		}
+		return all
+	}
+	var short delta.Delta
+	for range letters {
+		short = append(short, delta.Op{Retain: 1, Attributes: comments(56)})
+	}
+	ctx, cancel := context.WithTimeout(s.Ctx, 40*time.Second)
+	defer cancel()
+	noErrors(t, guest.Edit(short))
+	guest.WaitSaved(ctx)
+	noErrors(t, guest.Edit(delta.Delta{{Retain: letters, Attributes: comments(100)}}))
+	if err := guest.Leave(ctx); err != nil { // so that no pin of the guest's is to blame
+		t.Logf("the guest's comments are not all saved: %v", err)
+	}
+	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
+	noErrors(t, author.WaitSynced(s.Ctx))
+
+	noErrors(t, author.Delete(0, 1))
+	if err := savesSoon(s, laptop, author); err != nil {
+		t.Fatalf("a manuscript of %d characters takes no deletion, even after more cuts: %v", letters, err)
+	}
+}
+
+// Nobody is hostile here. The book has 120,000 marks, half as many as the full-size one, and then 65 comments on all of it.
+func TestSixtyFiveCommentsDoNotFreezeABook(t *testing.T) {
+	knownbug.Open(t, "EN1")
+	s := startService(t)
+	var formats, comments delta.Attributes
+	for _, kind := range []string{"bold", "code", "italic", "smallCaps", "strike", "underline"} {
+		formats = append(formats, delta.Attribute{Type: kind, Value: "true"})
+	}
+	var book delta.Builder
+	for range 20_000 {
+		book.Insert("Some", formats).Insert(" more words and so on, and ", nil)
+	}
+	for i := range 65 {
+		comments = append(comments, editorComment(i))
+	}
+	laptop := s.Laptop(client.Options{MarkLimit: 64})
+	m := s.Synced(laptop, "book")
+	noErrors(t, m.Edit(book.Delta()))
+	noErrors(t, m.WaitSynced(s.Ctx))
+	noErrors(t, m.Edit(delta.Delta{{Retain: m.Len(), Attributes: comments}}))
+	noErrors(t, m.WaitSynced(s.Ctx))
+	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
+
+	noErrors(t, m.Delete(10, 1))
+	if err := savesSoon(s, laptop, m); err != nil {
+		t.Fatalf("the book takes no deletion, even after more cuts: %v", err)
+	}
+	noErrors(t, m.Insert(10, "x"))
+	if err := savesSoon(s, laptop, m); err != nil {
+		t.Fatalf("the book takes no typing: %v", err)
+	}
+}
+
+func TestABookWithAFewLongCommentsCanBeExportedAndSaved(t *testing.T) {
+	slow.Test(t)
+	knownbug.Open(t, "EN3")
+	s := startService(t)
+	bookWithComments(t, s, 25)
+	for _, format := range []string{"markdown", "docx"} { // neither repeats a comment on each piece of text
+		if status, answer := callForAnswer(s, "GET", "/content?format="+format, ""); status != 200 {
+			t.Errorf("exporting as %s: %d %s", format, status, answer)
+		}
+	}
+	if status, answer := callForAnswer(s, "POST", "/versions", `{"name": "Sent to the publisher"}`); status != 201 {
+		t.Errorf("saving a version: %d %s", status, answer)
+	}
+}
+
+// This book has no formatting at all.
+func TestAPlainBookWithTwentyLongCommentsCanBeSaved(t *testing.T) {
+	slow.Test(t)
+	knownbug.Open(t, "EN3")
+	s := startService(t)
+	m := s.Synced(s.Laptop(client.Options{}), "book")
+	noErrors(t, m.Insert(0, strings.Repeat(strings.Repeat("Some words. ", 49)+"The end of.\n", 1000)))
+	for i := range 20 {
+		noErrors(t, m.Mark(0, m.Len(), editorComment(i)))
+	}
+	noErrors(t, m.WaitSynced(s.Ctx))
+	if status, answer := callForAnswer(s, "POST", "/versions", `{"name": "Sent to the publisher"}`); status != 201 {
+		t.Errorf("saving a version: %d %s", status, answer)
+	}
+}
+
+// The memory grows with the square: 20,000 such comments take 9 GB. The service may refuse the comments instead.
+func TestACommenterCannotExhaustALaptopWithDefaultOptions(t *testing.T) {
+	slow.Test(t)
+	knownbug.Open(t, "EN3")
+	const n = 1500
+	s := startService(t)
+	author := s.Synced(s.Laptop(client.Options{}), "book")
+	noErrors(t, author.Insert(0, strings.Repeat("x", 2*n)))
+	noErrors(t, author.WaitSynced(s.Ctx))
+	guest := s.Synced(s.Laptop(client.Options{MarkLimit: 64, Token: s.Token("guest", map[string]auth.Level{"book": auth.Comment})}), "book")
+	var long delta.Attributes
+	var short delta.Builder
+	for i := range n {
+		long = append(long, editorComment(i))
+		short.Retain(1, nil).Retain(1, delta.Attributes{editorComment(n + i)})
+	}
+	noErrors(t, guest.Edit(delta.Delta{{Retain: 2 * n, Attributes: long}}))
+	time.Sleep(1100 * time.Millisecond) // so that the two are not one step to undo
+	noErrors(t, guest.Edit(short.Delta()))
+	ctx, cancel := context.WithTimeout(s.Ctx, 40*time.Second)
+	defer cancel()
+	if err := guest.WaitSaved(ctx); err != nil {
+		t.Logf("the guest's comments are not all saved: %v", err)
+	}
+	reader := s.Synced(s.Laptop(client.Options{}), "book")
+
+	var before, after runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	reading := reader.Delta()
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	if held := (int64(after.HeapAlloc) - int64(before.HeapAlloc)) >> 20; held > 100 {
+		t.Errorf("reading %d characters under %d comments takes %d MiB", reading.Len(), 2*n, held)
+	}
+	runtime.KeepAlive(reading)
+}

@@ -1,0 +1,187 @@
+package api_test
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/api"
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
+)
+
+// pageOfText is a page of text, which is enough for its deletion to be a large one.
+func pageOfText(word string) string { return strings.Repeat(word+" ", 2400/(len(word)+1)) }
+
+// A versionedNovel is cut only when a test says so.
+type versionedNovel struct {
+	*apitest.Site
+	t   *testing.T
+	doc *client.Manuscript
+}
+
+func newVersionedNovel(t *testing.T, text string) *versionedNovel {
+	t.Parallel()
+	s := apitest.New(t, 1).Start(server.Config{Store: new(store.Memory), Partitions: 1, KeepVersions: time.Hour, CutMin: 1 << 30})
+	n := &versionedNovel{s, t, s.Synced(s.Laptop(client.Options{}), "book")}
+	n.saved(n.doc.Insert(0, text))
+	n.cut()
+	return n
+}
+
+func (n *versionedNovel) saved(err error) {
+	n.t.Helper()
+	if err == nil {
+		err = n.doc.WaitSynced(n.Ctx)
+	}
+	if err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+func (n *versionedNovel) remove(words string) {
+	n.t.Helper()
+	n.saved(n.doc.Delete(strings.Index(n.doc.Text(), words), len(words)))
+}
+
+func (n *versionedNovel) cut() {
+	n.Do(200, n.Admin, "POST", "manuscripts/book/cut", "")
+	n.saved(nil)
+}
+
+// versionsWith returns the versions in which some words can be read.
+func (n *versionedNovel) versionsWith(words string) (ids []int) {
+	for _, v := range apitest.JSON[api.Versions](n.Do(200, n.Admin, "GET", "manuscripts/book/versions", "")).Versions {
+		if strings.Contains(n.Do(200, n.Admin, "GET", fmt.Sprintf("manuscripts/book/versions/%d/content?format=delta", v.ID), ""), words) {
+			ids = append(ids, v.ID)
+		}
+	}
+	return ids
+}
+
+const suggestionMark = `{"author":"Ann"}`
+
+// suggest puts a suggestion on some words, or with the value "" takes it off.
+func (n *versionedNovel) suggest(kind, words, value string) {
+	n.t.Helper()
+	n.saved(n.doc.Mark(strings.Index(n.doc.Text(), words), len(words), delta.Attribute{Type: kind, Name: suggestionMark, Value: value}))
+}
+
+// drop accepts a suggested deletion, or rejects a suggested insertion, as docs/blocks.md says.
+func (n *versionedNovel) drop(kind, words string) {
+	n.t.Helper()
+	a, b := uint32(0x811c9dc5), uint32(0x1b873593)
+	for _, r := range "\x00" + kind + suggestionMark + "\x00" + words {
+		a, b = (a^uint32(r))*0x01000193, (b^uint32(r))*0x01000193
+	}
+	verdict := "v:" + strconv.FormatUint(uint64(a), 36) + strconv.FormatUint(uint64(b), 36)
+	n.saved(n.doc.Mark(strings.Index(n.doc.Text(), words), len(words), delta.Attribute{Type: blocks.Dropped, Name: verdict, Value: "true"}))
+	if shown, _ := blocks.WithoutDropped(n.doc.Delta()); strings.Contains(shown.Text(), words) {
+		n.t.Fatal("the test is out of date: the verdict does not hide the text")
+	}
+}
+
+// One person rejects a suggestion while another accepts it, so it is kept. No editor is open to clear the lapsed verdict.
+func TestRestoringAVersionDoesNotReviveALapsedVerdict(t *testing.T) {
+	knownbug.Open(t, "FI29")
+	n := newVersionedNovel(t, "It was very dark.")
+	n.suggest("insertion", "very ", "true")
+	n.Do(201, n.Admin, "POST", "manuscripts/book/versions", `{"name":"With the suggestion"}`)
+	n.drop("insertion", "very ")
+	n.suggest("insertion", "very ", "")
+
+	n.Do(200, n.Admin, "POST", "manuscripts/book/versions/1/restore", "{}")
+	want := n.Do(200, n.Admin, "GET", "manuscripts/book/versions/1/content", "")
+	if got := n.Do(200, n.Admin, "GET", "manuscripts/book/content", ""); got != want {
+		t.Errorf("the version reads %q, but after restoring it the book reads %q", want, got)
+	}
+}
+
+// features.md: "Naming such a version keeps it for good."
+func TestNamingAVersionDoesNotChangeWhatItReads(t *testing.T) {
+	knownbug.Open(t, "FI9")
+	chapter := pageOfText("whale")
+	n := newVersionedNovel(t, "Start. "+chapter+"End.")
+	n.suggest("deletion", chapter, "true")
+	n.drop("deletion", chapter)
+	// An editor deletes the hidden text later.
+	n.remove(chapter)
+	n.cut()
+
+	kept := n.versionsWith(chapter)
+	if len(kept) != 1 {
+		t.Fatalf("the versions %v have the chapter", kept)
+	}
+	n.Do(200, n.Admin, "PATCH", fmt.Sprint("manuscripts/book/versions/", kept[0]), `{"name":"With the whale chapter"}`)
+	if len(n.versionsWith(chapter)) == 0 {
+		t.Error("once the version has a name, the chapter cannot be read in it, nor in any other")
+	}
+}
+
+// operating.md: "To be rid of some text, delete it, and then erase the versions that have it: stet versions erase novel --all".
+func TestErasedTextDoesNotComeBackInALaterVersion(t *testing.T) {
+	knownbug.Open(t, "FI14")
+	const secret = "The informant lives at 12 Larch Road."
+	t.Run("the writer then deletes a page", func(t *testing.T) {
+		n := newVersionedNovel(t, secret+pageOfText("one")+pageOfText("two")+pageOfText("three"))
+		n.remove(secret)
+		n.Do(204, n.Admin, "DELETE", "manuscripts/book/versions", "")
+		n.remove(pageOfText("two"))
+		n.cut()
+		if ids := n.versionsWith(secret); len(ids) > 0 {
+			t.Errorf("the versions %v have the erased text", ids)
+		}
+	})
+	t.Run("there were over 16 large deletions since the last cut", func(t *testing.T) {
+		text := secret
+		for i := range 18 {
+			text += pageOfText(fmt.Sprint("page", i))
+		}
+		n := newVersionedNovel(t, text)
+		for i := range 18 {
+			n.remove(pageOfText(fmt.Sprint("page", i)))
+			n.saved(n.doc.Insert(n.doc.Len(), "o"))
+			n.saved(n.doc.Insert(n.doc.Len(), "k"))
+		}
+		n.remove(secret)
+		n.Do(204, n.Admin, "DELETE", "manuscripts/book/versions", "")
+		n.cut()
+		if ids := n.versionsWith(secret); len(ids) > 0 {
+			t.Errorf("the versions %v have the erased text", ids)
+		}
+	})
+}
+
+// features.md: the service keeps a version from just before each large deletion, and "a writer's deletions add up until that writer types".
+func TestALargeDeletionAlwaysGetsAVersion(t *testing.T) {
+	knownbug.Open(t, "FI15")
+	t.Run("after the version of an earlier one was erased", func(t *testing.T) {
+		book := pageOfText("one") + pageOfText("two") + pageOfText("three")
+		n := newVersionedNovel(t, pageOfText("libel")+book)
+		n.remove(pageOfText("libel"))
+		n.Do(204, n.Admin, "DELETE", "manuscripts/book/versions", "")
+		n.remove(book) // select all, and a slip of the finger
+		n.cut()
+		if len(n.versionsWith(book)) == 0 {
+			t.Error("the whole book was deleted, and no version has it")
+		}
+	})
+	t.Run("with a cut in the middle of it", func(t *testing.T) {
+		one, two := pageOfText("one")[:1900], pageOfText("two")[:1900]
+		n := newVersionedNovel(t, one+two+strings.Repeat(pageOfText("three"), 5))
+		n.remove(one)
+		n.cut()
+		n.remove(two)
+		n.cut()
+		if len(n.versionsWith(two)) == 0 {
+			t.Error("3,800 characters were deleted with no typing between, and no version has any of them")
+		}
+	})
+}

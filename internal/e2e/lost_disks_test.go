@@ -1,0 +1,111 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/lab/rig"
+)
+
+// loseTwoDisks has Ann save two edits while one store node of three is cut off. Then the other two get new disks.
+// Ben is the first to write afterwards, on a new laptop. Ann has all that was saved, so nothing need be lost.
+func loseTwoDisks(t *testing.T, old bool) {
+	s, book := startTwoServers(t, 3, 3), manuscriptPath("novel")
+	ann := s.open("ann", "novel")
+	check(t, ann.Insert(0, "one two three"), ann.WaitSaved(patient(t)))
+	s.want(200, 1, "POST", book+"/cut", "")
+	eventually(t, "Ann has confirmed the cut", func() bool { return strings.Contains(s.call(1, "GET", book, "").body, `"name":"ops/ann","cut":1`) })
+	check(t, s.Ready(s.Stores...))
+	time.Sleep(2 * time.Second) // so that all three nodes have that
+	disks := []string{"", ""}
+	for i := 0; old && i < 2; i++ {
+		disks[i] = s.Path(fmt.Sprint("copy", i))
+		check(t, s.Stores[i].CopyDisk(disks[i]))
+		rig.Resume(s.Stores[i])
+	}
+	rig.Kill(s.Stores[2])
+
+	ann.remove(t, "two ")
+	check(t, ann.Insert(ann.Len(), " four"), ann.WaitSaved(patient(t)))
+	s.want(200, 1, "POST", book+"/cut", "")
+	eventually(t, "Ann has confirmed the cut", func() bool { return strings.Contains(s.call(1, "GET", book, "").body, `"name":"ops/ann","cut":2`) })
+	s.want(200, 1, "POST", book+"/cut", "")
+	check(t, ann.WaitSynced(patient(t)))
+	ann.laptop.SetOffline(true)
+
+	rig.Kill(s.Nodes()...)
+	check(t, s.Stores[0].SwapDisk(disks[0]), s.Stores[1].SwapDisk(disks[1]))
+	s.Start(s.Nodes()...)
+	check(t, s.Ready(s.Nodes()...))
+
+	var ben *siteLaptop
+	word := ""
+	if !old { // with old disks, it is enough that Ann comes back
+		ben, word = s.connect("ben", "novel"), "zero "
+		soon, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		t.Log("Ben syncs:", ben.WaitSynced(soon)) // to make him wait for Ann is right too
+		check(t, ben.Insert(0, word))
+		t.Log("Ben saves:", ben.WaitSaved(soon))
+	}
+	ann.laptop.SetOffline(false)
+	check(t, ann.WaitSynced(patient(t)))
+	eventually(t, "Ben's word is saved", func() bool { return ben == nil || ben.Status().Unsaved == 0 })
+	const want = "one three four"
+	if got := s.open("reader", "novel").Text(); !strings.Contains(got, word) || strings.Replace(got, word, "", 1) != want {
+		t.Errorf("the manuscript reads %q after %d fallbacks, want %q and Ben's %q", got, ann.fallbacks.Load(), want, word)
+	}
+}
+
+func TestTheRecoveryAfterTwoLostDisksIsExact(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, "AU5")
+	loseTwoDisks(t, false)
+}
+
+func TestTwoOldDisksBringNoDeletedTextBack(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, "AU6")
+	loseTwoDisks(t, true)
+}
+
+// The store node that survives was cut off while it led, so its log ends with an edit that was never committed.
+func TestTheRecoveryIsExactThoughTheSurvivorHasAnUncommittedEdit(t *testing.T) {
+	t.Parallel()
+	knownbug.Open(t, "AU5")
+	s := startTwoServers(t, 3, 1)
+	ann := s.open("ann", "novel")
+	check(t, ann.Insert(0, "one two three"), ann.WaitSaved(patient(t)))
+	var survivor *rig.Process
+	eventually(t, "a node leads", func() bool {
+		for _, p := range s.Stores {
+			if p.Leads() {
+				survivor = p
+			}
+		}
+		return survivor != nil
+	})
+	lost := slices.DeleteFunc(slices.Clone(s.Stores), func(p *rig.Process) bool { return p == survivor })
+	s.LoseLastWords = true
+	s.Separate([]*rig.Process{survivor}, lost)
+	check(t, ann.Insert(ann.Len(), " four"), ann.WaitSaved(patient(t)))
+	ann.remove(t, "two ")
+	ann.laptop.SetOffline(true)
+
+	rig.Kill(s.Nodes()...)
+	s.HealAll()
+	check(t, lost[0].SwapDisk(""), lost[1].SwapDisk(""))
+	s.Start(s.Nodes()...)
+	check(t, s.Ready(s.Nodes()...))
+
+	ann.laptop.SetOffline(false)
+	check(t, ann.WaitSynced(patient(t)))
+	if got, want := s.open("reader", "novel").Text(), "one three four"; got != want {
+		t.Errorf("the manuscript reads %q after %d fallbacks, want %q", got, ann.fallbacks.Load(), want)
+	}
+}

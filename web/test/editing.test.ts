@@ -1,0 +1,312 @@
+// The ProseMirror binding and tracked changes, with editors on real laptops under Node.
+
+import assert from "node:assert/strict";
+import { after, afterEach, before } from "node:test";
+import { Editor, Extension, type Extensions } from "@tiptap/core";
+import { Image } from "@tiptap/extension-image";
+import { CharacterCount } from "@tiptap/extensions";
+import { StarterKit } from "@tiptap/starter-kit";
+import { Schema } from "prosemirror-model";
+import { schema as basic } from "prosemirror-schema-basic";
+import { EditorState, Plugin } from "prosemirror-state";
+import { EditorView } from "prosemirror-view";
+import { content, rules } from "../editor/content.js";
+import { addFootnote } from "../editor/footnotes.js";
+import type { Delta } from "../src/delta.js";
+import type * as Package from "../src/node.js";
+import { load, stetPlugin } from "../src/prosemirror/index.js";
+import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index.js";
+import { starterKit, StetExtension, Suggestions } from "../src/tiptap.js";
+import { eventually, newDir, Server, sleep } from "./harness.js";
+import { knownBug } from "./known-bug.js";
+import { installDOM } from "./schemas.js";
+
+const { connect }: typeof Package = await import(new URL("../lib/node.js", import.meta.url).href);
+
+let server: Server;
+let laptops: Package.Stet[];
+const editors: Editor[] = [];
+
+before(async () => {
+  await installDOM();
+  server = await new Server().start();
+  laptops = [1, 2].map(() => connect({ url: server.url, token: server.admin, database: newDir() }));
+});
+afterEach(() => editors.splice(0).forEach((editor) => editor.destroy()));
+after(async () => {
+  await Promise.all(laptops.map((stet) => stet.close()));
+  await server.kill();
+});
+
+/** Waits until both laptops have everything. Edits that are made with no wait between them are concurrent. */
+const meet = (ann: Package.Manuscript, ben: Package.Manuscript) =>
+  eventually(() => {
+    assert.deepEqual([ann.status.state, ben.status.state], ["saved", "saved"]);
+    assert.deepEqual(ann.delta(), ben.delta());
+  }, 20_000);
+
+let manuscripts = 0;
+
+/** A new manuscript, open on both laptops. */
+async function begin(text: string | Delta) {
+  const name = `m${++manuscripts}`;
+  const delta = typeof text === "string" ? [{ insert: text }] : text;
+  await server.api("PUT", name, "/content?format=delta", JSON.stringify(delta));
+  const [ann, ben] = await Promise.all(laptops.map((stet) => stet.open(name)));
+  await meet(ann, ben);
+  return [ann, ben];
+}
+
+/** Stet's own editor, unless other extensions are given. */
+function editorOn(manuscript: Package.Manuscript, extensions: Extensions = content(manuscript)): Editor {
+  editors.push(new Editor({ extensions: [...extensions, StetExtension.configure({ manuscript })], ...rules }));
+  return editors.at(-1)!;
+}
+
+/** Selects some words, or puts the cursor after them. */
+function select(editor: Editor, words: string, after = false) {
+  let from = -1;
+  editor.state.doc.descendants((node, pos) => {
+    if (from < 0 && node.isTextblock && node.textContent.includes(words))
+      from = pos + 1 + node.textContent.indexOf(words);
+  });
+  assert.ok(from >= 0);
+  editor.commands.setTextSelection({ from: after ? from + words.length : from, to: from + words.length });
+}
+
+const type = (editor: Editor, text: string) =>
+  [...text].forEach((letter) => editor.view.dispatch(editor.state.tr.insertText(letter)));
+
+const limited = [StarterKit.configure(starterKit), CharacterCount.configure({ limit: 100 })];
+
+knownBug("ED2", "a click in an editor with a limit on length does not erase a longer manuscript", async () => {
+  const text = `\n${"word ".repeat(30)}`;
+  const [ann, ben] = await begin(text);
+  editorOn(ben, limited).commands.setTextSelection(1);
+  await meet(ann, ben);
+  assert.equal(ann.text(), text);
+});
+
+knownBug("ED2", "a click in an editor with a limit on length does not delete what a co-editor has added", async () => {
+  const [ann, ben] = await begin(`\n${"word ".repeat(19)}`);
+  const editor = editorOn(ben, limited);
+  await ann.insert(ann.length, "and Ann's ending");
+  await meet(ann, ben);
+  editor.commands.setTextSelection(3);
+  await meet(ann, ben);
+  assert.match(ann.text(), /and Ann's ending$/);
+});
+
+knownBug(
+  "ED2",
+  "a plugin that throws once on a co-editor's change does not make the editor delete that change",
+  async () => {
+    let isBroken = false;
+    const apply = () => {
+      if (isBroken) throw new Error("a bug in some plugin");
+    };
+    const buggy = Extension.create({ addProseMirrorPlugins: () => [new Plugin({ state: { init() {}, apply } })] });
+    const [ann, ben] = await begin("\nOne.");
+    const editor = editorOn(ben, [StarterKit.configure(starterKit), buggy]);
+    process.setUncaughtExceptionCaptureCallback(() => {}); // the manuscript throws a listener's error again
+    try {
+      isBroken = true;
+      await ann.insert(5, " Two.");
+      await meet(ann, ben);
+      isBroken = false;
+      await sleep(50);
+    } finally {
+      process.setUncaughtExceptionCaptureCallback(null);
+    }
+    editor.commands.setTextSelection(2);
+    await meet(ann, ben);
+    assert.equal(ann.text(), "\nOne. Two.");
+  },
+);
+
+for (const [what, marker, extensions] of [
+  ["a rule", { block: "horizontalRule" }, undefined],
+  [
+    "an image that is a block",
+    { block: "image", "block.src": "https://example.org/map.png" },
+    [StarterKit.configure(starterKit), Image, Suggestions],
+  ],
+] satisfies [string, Package.Attributes, Extensions?][])
+  knownBug("ED6", `rejecting a suggested paragraph does not destroy ${what} before it`, async () => {
+    const [ann, ben] = await begin([{ insert: "\nOne" }, { insert: "\n", attributes: marker }, { insert: "\nTwo" }]);
+    const [a, b] = [editorOn(ann, extensions), editorOn(ben, extensions)];
+    a.commands.suggestAs("Ann");
+    key(a, "Enter", 7, 7);
+    a.commands.setTextSelection(7);
+    type(a, "New");
+    await meet(ann, ben);
+    select(b, "New", true);
+    type(b, "!");
+    await reject(ben, suggestionsIn(ben));
+    assert.equal(b.state.doc.child(1).type.name, marker.block, b.state.doc.toString());
+  });
+
+knownBug(
+  "ED8",
+  "a word that is typed over another keeps all its letters when a co-editor replaces that too",
+  async () => {
+    const [ann, ben] = await begin("\nthe cat sat");
+    const [a, b] = [editorOn(ann), editorOn(ben)];
+    for (const editor of [a, b]) select(editor, "cat");
+    type(a, "cow");
+    type(b, "dog");
+    await meet(ann, ben);
+    assert.match(ann.text(), /^\nthe (cowdog|dogcow) sat$/);
+  },
+);
+
+knownBug("ED8", "a sentence that is pasted over another stays whole when a co-editor deletes the old one", async () => {
+  const [old, pasted] = ["The night was long.", "The night train left without her, and the wait was long."];
+  const [ann, ben] = await begin(`\nOne. ${old} Two.`);
+  const [a, b] = [editorOn(ann), editorOn(ben)];
+  for (const editor of [a, b]) select(editor, old);
+  a.view.pasteText(pasted);
+  b.commands.deleteSelection();
+  await meet(ann, ben);
+  assert.equal(ann.text(), `\nOne. ${pasted} Two.`);
+});
+
+/** What the editor does when an image is pasted, dropped or chosen. */
+const insertImage = ({ view, state, schema }: Editor, src: string) =>
+  view.dispatch(state.tr.replaceSelectionWith(schema.node("image", { src })));
+
+function imagesIn(editor: Editor): string[] {
+  const found: string[] = [];
+  editor.state.doc.descendants(({ attrs }) => void (attrs.src && found.push(attrs.src)));
+  return found;
+}
+
+knownBug("ED7", "an image that is replaced in suggesting mode comes back when that is rejected", async () => {
+  const image = { insert: "\ufffc", attributes: { atom: "image", "atom.src": "https://example.org/old.png" } };
+  const [ann] = await begin([{ insert: "\nSee " }, image]);
+  const editor = editorOn(ann);
+  editor.commands.suggestAs("Ann");
+  editor.commands.setNodeSelection(5);
+  insertImage(editor, "https://example.org/new.png");
+  await reject(ann, suggestionsIn(ann));
+  assert.deepEqual(imagesIn(editor), ["https://example.org/old.png"]);
+});
+
+knownBug("ED7", "undoing one's image does not remove the one that a co-editor has put in its place", async () => {
+  const [ann, ben] = await begin("\nSee ");
+  const [a, b] = [editorOn(ann), editorOn(ben)];
+  a.commands.setTextSelection(5);
+  insertImage(a, "https://example.org/ann.png");
+  await meet(ann, ben);
+  b.commands.setNodeSelection(5);
+  insertImage(b, "https://example.org/ben.png");
+  await meet(ann, ben);
+  await ann.undo();
+  await meet(ann, ben);
+  assert.deepEqual(imagesIn(b), ["https://example.org/ben.png"]);
+});
+
+const at = (editor: Editor, from: number, to = from) => editor.chain().setTextSelection({ from, to });
+
+const suggestedEdits: [what: string, html: string, edit: (editor: Editor) => unknown][] = [
+  ["a table on an empty line", "<p>One</p><p></p><p>Two</p>", (editor) => at(editor, 6).insertTable().run()],
+  ["a rule on an empty line", "<p>One</p><p></p><p>Two</p>", (editor) => at(editor, 6).setHorizontalRule().run()],
+  [
+    "a paste that ends in a heading",
+    "<p>Prose</p>",
+    (editor) => at(editor, 1).run() && editor.view.pasteHTML("<p>New</p><h2>Title</h2>"),
+  ],
+  ["deleting a heading and its text", "<h2>Title</h2><p>Prose</p>", (editor) => key(editor, "Backspace", 1, 13)],
+  [
+    "joining a commented paragraph to a code block",
+    '<pre><code>code</code></pre><p><span data-comment="c1"><b>Prose</b></span></p>',
+    (editor) => key(editor, "Delete", 5, 5),
+  ],
+];
+
+function key(editor: Editor, key: string, from: number, to: number) {
+  at(editor, from, to).run();
+  editor.view.someProp("handleKeyDown", (handle) => handle(editor.view, new KeyboardEvent("keydown", { key })));
+}
+
+for (const [what, html, edit] of suggestedEdits)
+  knownBug("ED12", `rejecting all gives back the original after ${what}`, async () => {
+    const [ann] = await begin("\nx");
+    const editor = editorOn(ann);
+    editor.commands.setContent(html);
+    const original = editor.state.doc.toString();
+    editor.commands.suggestAs("Ann");
+    edit(editor);
+    assert.notEqual(editor.state.doc.toString(), original, "the edit did nothing");
+    await reject(ann, suggestionsIn(ann));
+    assert.equal(editor.state.doc.toString(), original);
+  });
+
+knownBug("ED11", "undoing a verdict does not double text that a co-editor has kept", async () => {
+  const [ann, ben] = await begin("\na good day");
+  const editor = editorOn(ann);
+  await suggest(ann, [{ retain: 3 }, { insert: "very " }], "Cy");
+  await meet(ann, ben);
+  void reject(ann, suggestionsIn(ann));
+  void accept(ben, suggestionsIn(ben));
+  await meet(ann, ben);
+  assert.equal(editor.state.doc.textContent, "a very good day");
+  await ann.undo();
+  await meet(ann, ben);
+  assert.equal(editor.state.doc.textContent, "a very good day");
+});
+
+knownBug("ED11", "a verdict that was undone does not double a passage in which a co-editor was typing", async () => {
+  const [ann, ben] = await begin("\nKeep. Lose this.");
+  const editor = editorOn(ann);
+  await suggest(ann, [{ retain: 6 }, { delete: 11 }], "Cy");
+  await meet(ann, ben);
+  void accept(ann, suggestionsIn(ann));
+  void ann.undo();
+  void ben.insert(12, "NOT ");
+  await meet(ann, ben);
+  await reject(ann, suggestionsIn(ann));
+  assert.equal(editor.state.doc.textContent.match(/Lose/g)!.length, 1, editor.state.doc.textContent);
+});
+
+knownBug("ED17", "an edit that is made just after a plugin was registered is kept", async () => {
+  const [ann, ben] = await begin("\nOne.");
+  const editor = editorOn(ann);
+  await sleep(50);
+  editor.registerPlugin(new Plugin({})); // as a bubble menu does when it is mounted
+  at(editor, 5).insertContent(" Two.").run();
+  assert.equal(editor.getText(), "One. Two.");
+  await sleep(50);
+  await meet(ann, ben);
+  assert.equal(ben.text(), "\nOne. Two.");
+});
+
+knownBug("ED20", "words typed at the end of a paragraph do not become part of a co-editor's new footnote", async () => {
+  for (let i = 0; i < 16; i++) {
+    const [ann, ben] = await begin("\nFirst words. Last words\nNext");
+    const [a, b] = [editorOn(ann), editorOn(ben)];
+    select(a, "First", true);
+    addFootnote(a);
+    type(a, "A note.");
+    select(b, "Last words", true);
+    type(b, " and more.");
+    await meet(ann, ben);
+    const body = a.state.doc.children.filter((node) => node.type.name !== "footnote");
+    assert.match(body.map((node) => node.textContent).join(" "), /and more/, a.state.doc.toString());
+  }
+});
+
+for (const name of ["comment", "deletion"])
+  knownBug("ED28", `a schema may have a mark of its own that is called ${name}`, async () => {
+    const [ann, ben] = await begin("\nHello");
+    const marks = basic.spec.marks.addToEnd(name, { attrs: { ref: {} }, toDOM: () => ["span", 0] });
+    const schema = new Schema({ nodes: basic.spec.nodes, marks });
+    const state = EditorState.create({ schema, plugins: [stetPlugin(ann)] });
+    const view = new EditorView(document.createElement("div"), { state });
+    load(view);
+    view.dispatch(view.state.tr.addMark(1, 6, schema.mark(name, { ref: "a" })));
+    await meet(ann, ben);
+    const shown = view.state.doc.toString();
+    view.destroy();
+    assert.equal(shown, `doc(paragraph(${name}("Hello")))`);
+  });

@@ -1,0 +1,319 @@
+// What the package stores and sends, under Node.
+
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { createHash } from "node:crypto";
+import { once } from "node:events";
+import { readdirSync, statSync } from "node:fs";
+import net from "node:net";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { after, before } from "node:test";
+import { ClassicLevel } from "classic-level";
+import { addNote, readThreads } from "../editor/threads.js";
+import type * as Package from "../src/node.js";
+import { eventually, Network, newDir, Server, sleep } from "./harness.js";
+import { knownBug } from "./known-bug.js";
+
+const built = new URL("../lib/node.js", import.meta.url).href;
+const { connect }: typeof Package = await import(built);
+
+let server: Server;
+before(async () => void (server = await new Server().start()));
+after(() => server.kill());
+
+/** Runs a script that has `connect` in a process of its own. */
+function run(script: string, flags: string[] = [], cwd?: string) {
+  const source = `const { connect } = await import(${JSON.stringify(built)});\n${script}`;
+  const child = spawn(process.execPath, [...flags, "--input-type=module", "-e", source], {
+    cwd,
+    stdio: ["pipe", "pipe", "ignore"],
+  });
+  const lines = createInterface(child.stdout)[Symbol.asyncIterator]();
+  /** Resolves with the next line of output that matches. */
+  const until = async (pattern: RegExp): Promise<string> => {
+    const { value, done } = await lines.next();
+    assert.ok(!done, `the process ended before it printed ${pattern}`);
+    return pattern.test(value) ? value : until(pattern);
+  };
+  return { child, until, exited: once(child, "exit") };
+}
+
+// prlimit, from util-linux, makes a write stop part of the way, as a full disk does.
+knownBug(
+  "ED1",
+  "edits that are acknowledged after the disk was full survive a restart",
+  { timeout: 60_000 },
+  async (t) => {
+    const network = await Network.to(server);
+    const options = { url: network.url, token: server.admin, database: newDir() };
+    const { child, until, exited } = run(`
+    const stet = connect(${JSON.stringify(options)});
+    const doc = await stet.open("full");
+    doc.on("notice", () => console.log("refused"));
+    await doc.saved();
+    console.log("ready");
+    for await (const word of (await import("node:readline")).createInterface(process.stdin))
+      doc.insert(doc.length, word + " ").then(() => console.log("acknowledged"));
+    await stet.close();`);
+    t.after(() => child.kill());
+    const type = (word: string) => child.stdin.write(`${word}\n`);
+    const limitFiles = (bytes: number | string) => execFileSync("prlimit", [`--pid=${child.pid}`, `--fsize=${bytes}:`]);
+    await until(/ready/);
+    network.online = false;
+    type("before");
+    await until(/acknowledged/);
+    await sleep(1000);
+
+    const log = readdirSync(options.database).find((file) => file.endsWith(".log"));
+    limitFiles(log ? statSync(join(options.database, log)).size + 20 : 20);
+    type("during");
+    await until(/refused/);
+    limitFiles("unlimited");
+    await until(/acknowledged/);
+    type("after");
+    await until(/acknowledged/);
+    child.stdin.end();
+    await exited;
+
+    const again = connect(options);
+    t.after(() => again.close());
+    assert.equal((await again.open("full")).text(), "before during after ");
+  },
+);
+
+const imageOp = (src: string) => ({ insert: "\ufffc", attributes: { atom: "image", "atom.src": src } });
+const imagePath = (src: string) => `/images/${src.slice(-64)}`;
+
+/** A laptop with an image in a manuscript, all saved. */
+async function withImage(name: string) {
+  const network = await Network.to(server);
+  const stet = connect({ url: network.url, token: server.admin, database: newDir() });
+  const doc = await stet.open(name);
+  await doc.insert(0, "See ");
+  await doc.saved();
+  const src = await doc.addImage(new Blob([`GIF89a${name}`]));
+  await doc.edit([imageOp(src)]);
+  await doc.saved();
+  return { network, stet, doc, src };
+}
+
+knownBug("ED5", "an image that is pasted from another manuscript offline is sent, though that is closed", async (t) => {
+  const { network, stet, src } = await withImage("source");
+  t.after(() => stet.close());
+  const target = await stet.open("target");
+  await target.insert(0, "See ");
+  await target.saved();
+  network.online = false;
+  await target.edit([imageOp(src)]);
+  await sleep(1000);
+  await target.close();
+  network.online = true;
+  await eventually(async () => assert.match(await server.api("GET", "target", "/content?format=delta"), /sha256/));
+  await eventually(() => assert.deepEqual(stet.unsent, [])); // the editor now says "Saved"
+  await eventually(() => server.api("GET", "target", imagePath(src)), 15_000);
+});
+
+knownBug(
+  "ED5",
+  "leaving a manuscript does not destroy the only copy of an image that the service has lost",
+  async (t) => {
+    const { network, stet, doc, src } = await withImage("restored");
+    t.after(() => stet.close());
+    await sleep(1000);
+    await doc.close();
+    network.online = false;
+    await server.api("DELETE", "restored", imagePath(src)); // as a restore from an older backup does
+    network.online = true;
+    await stet.leave("restored");
+    await eventually(() => server.api("GET", "restored", imagePath(src)), 15_000);
+  },
+);
+
+// The engine's memory is held to a sixteenth of WebAssembly's 4 GiB, and the books are smaller too.
+knownBug(
+  "ED15",
+  "the engine survives many manuscripts that are opened one at a time",
+  { timeout: 300_000 },
+  async (t) => {
+    const books = 40;
+    const word = (i: number) => ({ insert: `${i % 50 ? " " : "\n"}word${i}`, attributes: i % 2 ? { bold: true } : {} });
+    const book = JSON.stringify(Array.from({ length: 60_000 }, (_, i) => word(i)));
+    const { child, until } = run(
+      `const stet = connect(${JSON.stringify({ url: server.url, token: server.admin, database: newDir() })});
+    for await (const name of (await import("node:readline")).createInterface(process.stdin)) {
+      try {
+        const doc = await stet.open(name);
+        await doc.saved();
+        await doc.close();
+        console.log("read");
+      } catch (error) {
+        console.log(error.message);
+      }
+    }`,
+      ["--wasm-max-mem-pages=4096"],
+    );
+    t.after(() => child.kill());
+    for (let i = 1; i <= books; i++) {
+      await server.api("PUT", `book ${i}`, "/content?format=delta", book);
+      child.stdin.write(`book ${i}\n`);
+      assert.equal(await until(/^read|^stet:/), "read", `book ${i}: the engine has died`);
+    }
+  },
+);
+
+knownBug(
+  "ED18",
+  "a comment that is added after a fallback does not make itself and the one before vanish",
+  async (t) => {
+    const network = await Network.to(server);
+    const start = (url: string) => connect({ url, token: server.admin, database: newDir() });
+    const [ann, ben] = [start(network.url), start(server.url)];
+    t.after(() => Promise.all([ann.close(), ben.close()]));
+    await server.api("PUT", "again", "/content?format=markdown", "The first draft.");
+    const hers = await ann.open("again/comments");
+    await addNote(hers, { thread: "a", by: "Ann", text: "old" });
+    await hers.saved();
+    network.online = false;
+    await addNote(hers, { thread: "b", by: "Ann", text: "offline" });
+
+    await server.api("DELETE", "again", "");
+    for (const name of ["again", "again/comments"]) await server.api("PUT", name, "");
+    const his = await ben.open("again/comments");
+    const remarks = () => [...readThreads(his).values()].flatMap(({ remarks }) => remarks.map(({ text }) => text));
+    network.online = true;
+    await eventually(() => assert.deepEqual(remarks(), ["offline"]), 45_000);
+    await addNote(his, { thread: "c", by: "Ben", text: "later" });
+    await his.saved();
+    assert.deepEqual(remarks(), ["offline", "later"]);
+  },
+);
+
+knownBug("ED24", "a manuscript whose local copy is damaged can be discarded, and fetched again", async (t) => {
+  const options = { url: server.url, token: server.admin, database: newDir() };
+  const first = connect(options);
+  const doc = await first.open("damaged");
+  await doc.insert(0, "All of this is saved.");
+  await doc.saved();
+  await first.close();
+
+  const db = new ClassicLevel<string, Uint8Array>(options.database, { valueEncoding: "view" });
+  const [[key, value]] = await db.iterator({ gt: "w", lt: "x", limit: 1 }).all();
+  value[5] ^= 1;
+  await db.put(key, value);
+  await db.close();
+
+  const stet = connect(options);
+  t.after(() => stet.close());
+  await stet.discard("damaged");
+  assert.equal((await stet.open("damaged")).text(), "All of this is saved.");
+});
+
+knownBug("ED27", "discarding a manuscript also removes the copies that its fallbacks kept", async (t) => {
+  const network = await Network.to(server);
+  const stet = connect({ url: network.url, token: server.admin, database: newDir() });
+  t.after(() => stet.close());
+  const doc = await stet.open("copies");
+  await doc.insert(0, "A secret");
+  await doc.saved();
+  network.online = false;
+  await doc.insert(8, " book");
+  await server.api("DELETE", "copies", `/laptops/${(await doc.storage()).pins.find((pin) => pin.mine)!.id}`);
+  network.online = true;
+  await eventually(async () => assert.equal((await doc.copies()).length, 1));
+  await doc.saved();
+  await doc.close();
+  await stet.discard("copies");
+  assert.deepEqual(await (await stet.open("copies")).copies(), []);
+});
+
+knownBug("ED26", "two services at one host have a default database each", { timeout: 60_000 }, async (t) => {
+  const other = await new Server().start();
+  t.after(() => other.kill());
+  // A reverse proxy, with one service under /one/ and the other under /two/.
+  const proxy = net.createServer((near) =>
+    near
+      .on("error", () => {})
+      .once("data", (data) => {
+        const request = data.toString("latin1");
+        const far = net.connect(Number(new URL((/^\S+ \/one\//.test(request) ? server : other).url).port), "127.0.0.1");
+        far.on("error", () => {}).write(request.replace(/ \/(one|two)\//, " /"), "latin1");
+        near.pipe(far).pipe(near);
+      }),
+  );
+  await once(proxy.listen(0, "127.0.0.1").unref(), "listening");
+  const host = `http://127.0.0.1:${(proxy.address() as net.AddressInfo).port}`;
+  const { child, until } = run(
+    `const one = connect(${JSON.stringify({ url: `${host}/one/`, token: server.token("ann") })});
+    const mine = await one.open("novel");
+    await mine.insert(0, "For the first service only.");
+    await mine.saved();
+    await one.close();
+    const two = connect(${JSON.stringify({ url: `${host}/two/`, token: other.token("ann") })});
+    const doc = await two.open("novel");
+    await doc.insert(0, "Two.");
+    await doc.saved();
+    await two.close();
+    console.log("done");`,
+    [],
+    newDir(),
+  );
+  t.after(() => child.kill());
+  await until(/done/);
+  assert.doesNotMatch(await other.api("GET", "novel", "/content?format=delta"), /first service/);
+});
+
+for (const how of ["under another spelling", "by another process, after a second client was turned away"])
+  knownBug("ED9", `acknowledged edits survive an attempt to open the directory ${how}`, async (t) => {
+    const network = await Network.to(server);
+    network.online = false;
+    const options = { url: network.url, token: server.admin, database: newDir() };
+    const first = connect(options);
+    const doc = await first.open("locked");
+    await doc.insert(0, "one ");
+
+    const isSpelling = how.includes("spelling");
+    const second = connect({ ...options, database: options.database + (isSpelling ? "/" : "") });
+    await second.open("locked").catch(() => {});
+    await second.close();
+    if (!isSpelling) {
+      const script = `const stet = connect(${JSON.stringify(options)});
+        await stet.open("locked").catch(() => {});
+        await stet.close();`;
+      await run(script).exited;
+    }
+
+    await doc.insert(4, "two");
+    await first.close();
+    const again = connect(options);
+    t.after(() => again.close());
+    assert.equal((await again.open("locked")).text(), "one two");
+  });
+
+knownBug("ED23", "an image that the service has refused, and the writer has removed, holds nothing up", async (t) => {
+  const stet = connect({ url: server.url, token: server.admin, database: newDir() });
+  t.after(() => stet.close());
+  const doc = await stet.open("album");
+  await doc.insert(0, "See ");
+  await doc.saved();
+  // Others fill the manuscript, until the service takes no more.
+  let [tried, taken, isFull] = [0, 0, false];
+  const upload = async () => {
+    while (!isFull && tried < 20_000) {
+      const image = `GIF89a${tried++}`;
+      const path = imagePath(createHash("sha256").update(image).digest("hex"));
+      await server.api("PUT", "album", path, image, "image/gif").then(
+        () => taken++,
+        (error) => (isFull ||= /can have 10000 images/.test(error.message)),
+      );
+    }
+  };
+  await Promise.all(Array.from({ length: 8 }, upload));
+  t.diagnostic(`the service took ${taken} images`);
+  assert.ok(isFull);
+
+  await doc.edit([imageOp(await doc.addImage(new Blob(["GIF89a too many"])))]);
+  await eventually(() => assert.match(String(doc.status.error), /image cannot be saved/), 15_000);
+  await doc.delete(0, 1);
+  await eventually(() => assert.deepEqual([doc.status.state, doc.status.error], ["saved", undefined]), 20_000);
+});
