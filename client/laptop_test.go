@@ -94,7 +94,6 @@ func TestALaptopCanLeaveADeletedManuscript(t *testing.T) {
 
 // "Refused, except deletions", says the operating guide of this limit. Ann deletes a paragraph, and then types a letter.
 func TestADeletionIsSavedThoughAnInsertionBehindItMustWait(t *testing.T) {
-	knownbug.Open(t, "SY23")
 	s := &novelSite{Site: apitest.New(t, 1).Start(server.Config{Limits: limits.Config{StoredMiB: 1}}), t: t}
 	ann := s.join("ann")
 	check(t, ann.Insert(0, sevenParagraphs))

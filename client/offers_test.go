@@ -213,7 +213,6 @@ func TestOffersThatNeverComeKeepNoLaptopOut(t *testing.T) {
 
 // Cat may only comment. She anchors one comment to the same letter 210,000 times, within the default limits.
 func TestOnlyTimeOrAnOperatorEndsARecovery(t *testing.T) {
-	knownbug.Open(t, "SY17")
 	s, ann := writtenNovel(t)
 	monday := s.backUp()
 	ann.typeAfter("Two", " ripe")

@@ -77,6 +77,10 @@ func (d *Doc) read(holds func(edit int32) bool) delta.Delta {
 	return format(text, covers)
 }
 
+// rank orders marks from the weakest to the strongest. Only a hostile laptop gives two the same stamp, and then the one
+// that the log has first wins.
+func (a cover) rank(b cover) int { return cmp.Or(a.id.compare(b.id), cmp.Compare(b.edit, a.edit)) }
+
 // format walks the text from one mark's boundary to the next, and joins the stretches that are formatted alike.
 func format(text []rune, covers []cover) (out delta.Delta) {
 	bounds := []int32{0, int32(len(text))}
@@ -85,14 +89,14 @@ func format(text []rune, covers []cover) (out delta.Delta) {
 	}
 	slices.Sort(bounds)
 	bounds = slices.Compact(bounds)
-	slices.SortFunc(covers, func(a, b cover) int { return cmp.Or(cmp.Compare(a.start, b.start), a.id.compare(b.id)) })
+	slices.SortFunc(covers, func(a, b cover) int { return cmp.Or(cmp.Compare(a.start, b.start), a.rank(b)) })
 
 	open := map[key][]cover{} // the marks that have started, lowest stamp first
 	var starts []int32        // of each op
 	for _, at := range bounds[:len(bounds)-1] {
 		for ; len(covers) > 0 && covers[0].start == at; covers = covers[1:] {
 			c := covers[0]
-			i, _ := slices.BinarySearchFunc(open[c.key], c, func(a, b cover) int { return a.id.compare(b.id) })
+			i, _ := slices.BinarySearchFunc(open[c.key], c, cover.rank)
 			open[c.key] = slices.Insert(open[c.key], i, c)
 		}
 		if attributes := winners(open, at); len(out) == 0 || !slices.Equal(out[len(out)-1].Attributes, attributes) {

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/text"
 )
@@ -13,7 +12,6 @@ import (
 // weight is next to nothing after each cut, and an owner would accept every edit. It takes about 20 s.
 func TestWhatIsAcceptedCanBeLoadedAgain(t *testing.T) {
 	slow.Test(t)
-	knownbug.Open(t, "EN4")
 	d := text.New()
 	if err := d.Apply(text.Edit{Stamp: text.Stamp{Era: 1, Replica: 1, Tick: 1}, Text: "Call me Ishmael."}); err != nil {
 		t.Fatal(err)

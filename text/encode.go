@@ -59,6 +59,7 @@ func (s *state) encodeBody(t *table, why purpose) counts {
 	for r := range s.all() {
 		*text = append(*text, s.content(r)...)
 		e.text += int(r.bytes)
+		e.counts.records += int(r.length)
 	}
 	for r := range s.all() {
 		switch {
@@ -304,6 +305,7 @@ func (e *encoder) set(s setting) {
 	e.started(s.attr)
 	e.marks++
 	e.overlap += overlapWeight(e.inForce)
+	e.depth = max(e.depth, e.inForce)
 }
 
 // classNumber returns a class's number, from 1, or 0 if it has not appeared.

@@ -171,9 +171,7 @@ func (h *randomHistory) attack() {
 		a := h.attribute()
 		e.At, e.End, e.Through, e.Key, e.Value = name(), name(), h.IntN(2) == 0, text.Key{Type: a.Type, Name: a.Name}, a.Value
 	}
-	// Which of two marks with one stamp wins is not specified, as no owner would log both.
-	sameStamp := func(logged entry) bool { return logged.edit.Kind == text.Mark && logged.edit.Stamp == e.Stamp }
-	if e.Check() == nil && !slices.ContainsFunc(h.log, sameStamp) {
+	if e.Check() == nil {
 		_ = h.append("attacker", e)
 	}
 }

@@ -278,6 +278,8 @@ type counts struct {
 	runs, pieces int // a piece is as much of a run as has the same marks
 	marks, attrs int // a mark is a longest stretch on which one write wins
 	overlap      int // the weight that marks add by lying under many others
+	depth        int // the most marks that are in force at once
+	records      int // characters, deleted or not
 	text, labels int // bytes of visible text, and of the attrs' strings
 }
 

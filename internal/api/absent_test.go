@@ -29,7 +29,6 @@ func allSucceed(t *testing.T, err error) {
 // Somebody who may only comment lays very many comments over the text. The writers must still be able to save their
 // edits, and to export their book.
 func TestACommenterCannotStopTheWriters(t *testing.T) {
-	knownbug.Open(t, "KN1")
 	s := apitest.New(t, 1).Start(server.Config{})
 	laptopOf := func(subject string, level auth.Level) *client.Laptop {
 		return s.Laptop(client.Options{Token: s.Token(subject, map[string]auth.Level{"novel": level}), MarkLimit: text.UsualMarkLimit})

@@ -98,7 +98,6 @@ func callForAnswer(s *apitest.Site, method, path, body string) (status int, star
 // A guest who may only comment puts 112,000 comments on single letters, and then 100 on the whole text. The service may
 // refuse them. If it takes them, the author must at least be able to delete, as docs/guarantees.md says of a full manuscript.
 func TestACommenterCannotFreezeAManuscript(t *testing.T) {
-	knownbug.Open(t, "EN1")
 	const letters = 2000
 	s := startService(t)
 	laptop := s.Laptop(client.Options{MarkLimit: 64})
@@ -138,7 +137,6 @@ func TestACommenterCannotFreezeAManuscript(t *testing.T) {
 
 // Nobody is hostile here. The book has 120,000 marks, half as many as the full-size one, and then 65 comments on all of it.
 func TestSixtyFiveCommentsDoNotFreezeABook(t *testing.T) {
-	knownbug.Open(t, "EN1")
 	s := startService(t)
 	var formats, comments delta.Attributes
 	for _, kind := range []string{"bold", "code", "italic", "smallCaps", "strike", "underline"} {

@@ -10,7 +10,6 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api/apitest"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/server"
 )
@@ -104,7 +103,6 @@ func (s *typicalShelf) save(l *client.Laptop) error {
 // each types a word offline. Ann's edits must go on being saved, and theirs must be saved when they return.
 func TestTwoAbsentLaptopsDoNotFillATypicalManuscript(t *testing.T) {
 	slow.Test(t)
-	knownbug.Open(t, "KN14")
 	if testing.Short() {
 		t.Skip("under the race detector it outlasts the site's five minutes")
 	}

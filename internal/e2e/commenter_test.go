@@ -94,7 +94,6 @@ func anchorComments(s *service, token, manuscript string, through uint32, n int,
 // Whatever a commenter has marked, a writer must be able to take it off again.
 func TestACommenterCannotStopTheWritersForGood(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "AC6")
 	s := startService(t)
 	expectStatus(t, 200, s.node, s.token, "PUT", "manuscripts/novel/content", strings.Repeat("A sentence of a short book. ", 20))
 	s.operate("cut", "novel")
@@ -119,7 +118,6 @@ func TestACommenterCannotStopTheWritersForGood(t *testing.T) {
 // Only an admin may end a manuscript's recovery.
 func TestACommenterCannotEndARecovery(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "AC16")
 	s := startService(t)
 	expectStatus(t, 200, s.node, s.token, "PUT", "manuscripts/novel/content", "A short book.")
 	s.operate("cut", "novel")

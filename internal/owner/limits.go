@@ -68,7 +68,8 @@ func (o *Owner) Resume() {
 	})
 }
 
-// NeedsCut reports whether a subject waits for a cut, since only that forgets the laptops that have gone.
+// NeedsCut reports whether a laptop waits for a cut, since only that weighs the text, and forgets the laptops that have
+// gone. The host must then take one.
 func (o *Owner) NeedsCut() bool { return o.needsCut }
 
 // maxGone is how many of one subject's laptops may have left since the ledger last forgot some.

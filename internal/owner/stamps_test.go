@@ -3,7 +3,6 @@ package owner_test
 import (
 	"testing"
 
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/script"
 	"github.com/stetsync/stet/internal/lab/service"
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -15,7 +14,6 @@ import (
 // A laptop writes as replica A, then as B, and then as A again, whose ticks start afresh. So two of its marks have one
 // stamp. The owner may refuse that. If it does not, the engine and the replay must agree on what it means.
 func TestTwoMarksWithOneStampReadAsInTheReplay(t *testing.T) {
-	knownbug.Open(t, "EN9")
 	check := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/service"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -62,7 +61,6 @@ func (l *talkingLaptop) talk() {
 // said, so that a laptop which is back in time is merged exactly.
 func TestTypingDoesNotEndARecovery(t *testing.T) {
 	slow.Test(t)
-	knownbug.Open(t, "KN5")
 	for name, keystrokes := range map[string]int{"control": 1000, "three days at eight keys a second": 2_100_000} {
 		t.Run(name, func(t *testing.T) {
 			ok := func(err error) {

@@ -1,0 +1,48 @@
+package manuscriptlog
+
+import "github.com/stetsync/stet/text"
+
+// A manuscript's size is bounded by the one weight that each Seal logs. An owner has no text, so that is all it knows.
+//
+// The limit is meant for what the manuscript shows. What is kept for absent laptops is nobody's fault, and goes only if
+// they get through, so it counts an eighth. The full-size manuscript, with all its marks visible, weighs 18 MiB. If it
+// is typed over fifteen times while thirty laptops are away, it really weighs over 400 MiB, but logs about 52.
+const (
+	// MaxWeight is 64 MiB of plain text, or four million runs, or a million marks; see text.Weights. Beyond it, new
+	// edits wait on their laptops. The owner's room.go has the limits for other kinds of edit.
+	MaxWeight = 64 << 20
+
+	// CommentersWeight is the limit for a token that may only comment. The rest is kept for the writers.
+	CommentersWeight = MaxWeight * 7 / 8
+
+	// Discount divides the weight of what is kept for pins.
+	Discount = 8
+)
+
+// Overlap is weighed by how many marks lie on one character. An owner cannot see it coming, since one short edit can lay
+// a comment over a whole book. So commenters are stopped long before it counts against writers.
+const (
+	crowded = 512  // beyond this, commenters are stopped
+	buried  = 4096 // beyond this, the overlap counts an eighth against everybody
+
+	// WindowAnchors is how many edits all commenters together may make between two cuts. It cannot bury a character.
+	WindowAnchors = 3072
+)
+
+// Weigh returns the weight that a Seal logs for a text.
+func Weigh(doc *text.Doc) uint64 {
+	const light = MaxWeight / 2 // up to here no limit is near, so the discount is not worth its pass over the text
+
+	all := doc.Weights()
+	weight := all.Content
+	if weight > light {
+		weight = max(light, doc.ShownWeights().Content, all.Content/Discount)
+	}
+	if all.Depth > crowded {
+		weight = max(weight, CommentersWeight)
+	}
+	if all.Depth > buried {
+		weight = max(weight, (all.Content+all.Overlap)/Discount)
+	}
+	return uint64(max(weight, all.Records))
+}
