@@ -289,7 +289,6 @@ func TestAFormerReaderDoesNotKeepTheFurthestStateOut(t *testing.T) {
 // The novel is made after the backup, and deleted before the disaster. The operator follows step 4 of "Restoring", and
 // repeats the deletion, before Ann's laptop is back.
 func TestADeletionThatIsRepeatedAfterARestoreHolds(t *testing.T) {
-	knownbug.Open(t, "SY12")
 	s := startNovelSite(t)
 	monday := s.backUp()
 	ann := s.join("ann")

@@ -62,7 +62,7 @@ func (a *API) putImage(r *request, src string) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), stepTimeout) // a slow upload has used up the request's
 	defer cancel()
-	if err := a.mustExist(ctx, r); err != nil {
+	if err := a.mustExist(ctx, r.name); err != nil {
 		return err
 	}
 	if err := a.storeImage(ctx, r.name, data); err != nil {
@@ -72,10 +72,10 @@ func (a *API) putImage(r *request, src string) error {
 	return nil
 }
 
-func (a *API) mustExist(ctx context.Context, r *request) error {
-	report, err := a.server.Call(ctx, r.name, server.Stat, 0)
+func (a *API) mustExist(ctx context.Context, name string) error {
+	report, err := a.server.Call(ctx, name, server.Stat, 0)
 	if err == nil && !exists(report.Ledger) {
-		return r.missing()
+		return noManuscript(name)
 	}
 	return err
 }

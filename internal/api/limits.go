@@ -110,7 +110,7 @@ func (a *API) storeImage(ctx context.Context, name string, data []byte) error {
 	if err := account.MayStore(); err != nil {
 		return err
 	}
-	err := a.server.Images(name).Put(ctx, data)
+	err := a.server.Images(name).Guarded(func(ctx context.Context) error { return a.mustExist(ctx, name) }).Put(ctx, data)
 	if err == nil {
 		account.Store(len(data))
 	}

@@ -159,10 +159,12 @@ type Sample struct {
 	Uncompacted uint64    `json:"uncompacted_bytes"`
 }
 
-func exists(l *manuscriptlog.Ledger) bool { return l.Index > 0 && !l.Erased }
+func exists(l *manuscriptlog.Ledger) bool { return l.Exists() }
 
-func (r *request) missing() error {
-	return fail(http.StatusNotFound, "there is no manuscript %q; `stet list` shows those there are", r.name)
+func (r *request) missing() error { return noManuscript(r.name) }
+
+func noManuscript(name string) error {
+	return fail(http.StatusNotFound, "there is no manuscript %q; `stet list` shows those there are", name)
 }
 
 func (a *API) describe(r *request, status int, report server.Report, err error) error {
@@ -214,29 +216,44 @@ func (a *API) cut(r *request) error {
 
 func (a *API) create(r *request) error {
 	report, err := a.ensure(r.ctx, r.name)
-	if err == nil && !report.Done {
+	switch {
+	case err == nil && report.Repeated:
+		return fail(http.StatusServiceUnavailable, "%q exists now, but the cluster's answer was lost, so it is not known whether this request made it", r.name)
+	case err == nil && !report.Done:
 		return fail(http.StatusConflict, "%q exists already; choose another name, or import into it", r.name)
 	}
 	return a.describe(r, http.StatusCreated, report, err)
 }
 
 // ensure creates a manuscript if there is none, and then waits a little for its file, so that lists show it.
+// The report is Done if this call may have made it, and then Repeated if that is not certain.
 func (a *API) ensure(ctx context.Context, name string) (server.Report, error) {
+	report, err := a.server.Call(ctx, name, server.Stat, 0)
+	if err != nil || exists(report.Ledger) {
+		return server.Report{Ledger: report.Ledger}, err
+	}
 	account := accountOf(ctx)
-	if full := account.MayCreate(); full != nil {
-		report, err := a.server.Call(ctx, name, server.Stat, 0)
-		if err == nil && !exists(report.Ledger) {
-			err = full
-		}
-		report.Done = false
-		return report, err
+	if err := account.MayCreate(); err != nil {
+		return server.Report{}, err
 	}
 	if err := paceCreation(ctx, account); err != nil {
 		return server.Report{}, err
 	}
-	report, err := a.server.Call(ctx, name, server.Create, 0)
-	if err != nil || !report.Done {
-		return report, err
+	if report.Ledger.Erased {
+		if err := a.reviveComments(ctx, name); err != nil {
+			return server.Report{}, err
+		}
+	}
+	for !exists(report.Ledger) {
+		if report, err = a.server.Call(ctx, name, server.Create, report.Ledger.Life()); err != nil {
+			return report, err
+		} else if report.Repeated && !exists(report.Ledger) {
+			return report, server.ErrErased
+		}
+	}
+	report.Repeated = report.Repeated && !report.Done
+	if report.Done = report.Done || report.Repeated; !report.Done {
+		return report, nil
 	}
 	account.Create()
 	defer a.names.forget()
@@ -249,27 +266,55 @@ func (a *API) ensure(ctx context.Context, name string) (server.Report, error) {
 	return report, nil
 }
 
-// delete takes the comments first, so that asking again after a failure finishes the job.
+// reviveComments lets the next manuscript of a name have comments. A laptop cannot make what has been deleted.
+func (a *API) reviveComments(ctx context.Context, name string) error {
+	if protocol.CheckName(name+comments) != nil {
+		return nil
+	}
+	report, err := a.server.Call(ctx, name+comments, server.Stat, 0)
+	if err == nil && report.Ledger.Erased {
+		_, err = a.server.Call(ctx, name+comments, server.Create, report.Ledger.Life())
+	}
+	return err
+}
+
+// delete takes the comments first, so that asking again after a failure finishes the job. It looks at both manuscripts
+// before it erases either, so that the comments are those of the manuscript that it means.
 func (a *API) delete(r *request) error {
-	if protocol.CheckName(r.name+comments) == nil {
-		if _, err := a.server.Call(r.ctx, r.name+comments, server.Erase, 0); err != nil {
+	names := []string{r.name + comments, r.name}
+	if protocol.CheckName(names[0]) != nil {
+		names = names[1:]
+	}
+	lives := make([]uint64, len(names))
+	for i, name := range names {
+		report, err := a.server.Call(r.ctx, name, server.Stat, 0)
+		if err != nil {
 			return err
 		}
+		lives[i] = report.Ledger.Life()
 	}
-	report, err := a.server.Call(r.ctx, r.name, server.Erase, 0)
-	if err != nil {
-		return err
-	} else if !report.Done && !report.Ledger.Erased {
+	var last server.Report
+	for i, name := range names {
+		var err error
+		if last, err = a.server.Call(r.ctx, name, server.Erase, lives[i]); err != nil {
+			return err
+		}
+		if !last.Done && exists(last.Ledger) {
+			return fail(http.StatusServiceUnavailable, "%q has been made anew since this request began, and is left as it is; look at it before you delete it again", name)
+		}
+	}
+	if !last.Done && last.Ledger.Erasures == 0 {
 		return r.missing()
 	}
-	if err := a.server.Images(r.name).RemoveAll(r.ctx); err != nil {
-		return err
+	// An owner of release 1.0 leaves the images.
+	usage, err := a.server.Images(r.name).Usage(r.ctx)
+	if err == nil && usage.Count > 0 && last.Ledger.Erased {
+		err = a.server.ClearAttached(r.ctx, r.name, last.Ledger)
 	}
-	if err := a.server.Versions(r.name).DropCarried(r.ctx); err != nil {
-		return err
+	if err == nil {
+		r.w.WriteHeader(http.StatusNoContent)
 	}
-	r.w.WriteHeader(http.StatusNoContent)
-	return nil
+	return err
 }
 
 func (a *API) retire(r *request) error {

@@ -6,8 +6,10 @@ import (
 	"path"
 	"time"
 
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/text"
 )
 
 // Imports of one manuscript take turns, whichever servers they come through. The queue is the manuscript's ledger: each
@@ -15,6 +17,11 @@ import (
 
 // importer is the name of each laptop that makes an import, after its token's subject.
 const importer = "(import)"
+
+// hasImported reports whether a member is an import that has edited the manuscript since that was last erased.
+func hasImported(m manuscriptlog.Member) bool {
+	return path.Base(m.Name) == importer && m.Last != text.Stamp{}
+}
 
 // turn is how long an import waits for the one before it.
 var turn = 10 * time.Second

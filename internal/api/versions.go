@@ -90,7 +90,7 @@ func (a *API) catchUp(ctx context.Context, name string) (server.Copy, error) {
 	if err != nil || !exists(c.Ledger) || a.keepVersions == 0 {
 		return c, err
 	}
-	return c, a.server.Versions(name).KeepMoments(ctx, c.Archive, now(), a.keepVersions)
+	return c, a.server.VersionsOf(name, c.Ledger).KeepMoments(ctx, c.Archive, now(), a.keepVersions)
 }
 
 // now is the time as a version stores it.
@@ -109,7 +109,7 @@ func (a *API) keepVersion(ctx context.Context, r *request, reason versions.Reaso
 	}
 	v := versions.Version{Reason: reason, Author: r.claims.Subject, Time: now(), Origin: l.Origin}
 	v.Expires = v.Time.Add(a.keepVersions)
-	err = a.server.Versions(r.name).Update(ctx, func(s *versions.Set) (err error) {
+	err = a.server.VersionsOf(r.name, l).Update(ctx, func(s *versions.Set) (err error) {
 		kept, err = s.Add(v, reading)
 		return err
 	})
@@ -151,7 +151,7 @@ func (a *API) history(r *request) (h history, err error) {
 func (h history) version(id string) (versions.Version, error) {
 	number, _ := strconv.Atoi(id)
 	v, ok := h.set.Get(number)
-	if !ok || v.Stale(time.Now(), h.stored.Ledger.Origin) {
+	if !ok || v.Expired(time.Now()) {
 		return v, noVersion(id)
 	}
 	return v, nil
@@ -219,7 +219,7 @@ func (a *API) listVersions(r *request) (err error) {
 	}
 	list := Versions{Versions: []Version{}, Stored: summary.Bytes}
 	for _, v := range slices.Backward(h.set.List()) {
-		if !v.Stale(time.Now(), h.stored.Ledger.Origin) {
+		if !v.Expired(time.Now()) {
 			list.Versions = append(list.Versions, describeVersion(v))
 		}
 	}
@@ -239,13 +239,13 @@ func (r *request) versionName() (string, error) {
 }
 
 // changeVersions makes a change that yields one version, and answers with that.
-func (a *API) changeVersions(r *request, status int, change func(*versions.Set) (versions.Version, error)) error {
+func (a *API) changeVersions(r *request, h history, status int, change func(*versions.Set) (versions.Version, error)) error {
 	account := accountOf(r.ctx)
 	if err := account.MayStore(); err != nil {
 		return err
 	}
 	var v versions.Version
-	err := a.server.Versions(r.name).Update(r.ctx, func(s *versions.Set) (err error) {
+	err := a.server.VersionsOf(r.name, h.stored.Ledger).Update(r.ctx, func(s *versions.Set) (err error) {
 		v, err = change(s)
 		return err
 	})
@@ -276,7 +276,7 @@ func (a *API) saveVersion(r *request) error {
 			return err
 		}
 		v := versions.Version{Reason: versions.Named, Name: name, Author: r.claims.Subject, Time: now(), Origin: h.stored.Ledger.Origin}
-		return a.changeVersions(r, http.StatusCreated, func(s *versions.Set) (versions.Version, error) { return s.Add(v, reading) })
+		return a.changeVersions(r, h, http.StatusCreated, func(s *versions.Set) (versions.Version, error) { return s.Add(v, reading) })
 	})
 }
 
@@ -294,7 +294,7 @@ func (a *API) nameVersion(r *request) error {
 		if err != nil {
 			return err
 		}
-		return a.changeVersions(r, http.StatusOK, func(s *versions.Set) (versions.Version, error) { return s.SetName(v.ID, name) })
+		return a.changeVersions(r, h, http.StatusOK, func(s *versions.Set) (versions.Version, error) { return s.SetName(v.ID, name) })
 	})
 }
 
@@ -369,14 +369,16 @@ func (a *API) restoreVersion(r *request) error {
 		if err != nil {
 			return err
 		}
-		patchTo := func(present delta.Delta) delta.Delta { return delta.Diff(present, version) }
+		patchTo := func(present delta.Delta, _ *manuscriptlog.Ledger) delta.Delta { return delta.Diff(present, version) }
 		if from, to := body.From, body.To; from != nil || to != nil {
 			if from == nil || to == nil || *from < 0 || *from > *to || *to > version.Len() {
 				return fail(http.StatusBadRequest, "a passage needs from and to, in order and within the version's %d characters", version.Len())
 			}
-			patchTo = func(present delta.Delta) delta.Delta { return versions.RestorePassage(version, present, *from, *to) }
+			patchTo = func(present delta.Delta, _ *manuscriptlog.Ledger) delta.Delta {
+				return versions.RestorePassage(version, present, *from, *to)
+			}
 		}
-		result, err = a.restore(ctx, r, patchTo)
+		result, err = a.restore(ctx, r, h.stored.Ledger.Life(), patchTo)
 		return err
 	})
 	if err != nil {
@@ -405,36 +407,43 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	if err != nil {
 		return Restored{}, err
 	}
-	err = a.server.Versions(r.name).CarryOver(ctx, now(), h.stored.Ledger.Origin, func() (origin uint64, err error) {
-		report, err := a.server.Call(ctx, r.name, server.Reset, 0)
-		if err != nil {
-			return 0, err
-		}
-		if !report.Done {
-			return 0, r.missing()
-		}
-		return report.Ledger.Origin, nil
-	})
-	if err != nil {
+	life := h.stored.Ledger.Life()
+	report, err := a.server.Call(ctx, r.name, server.Discard, life)
+	switch {
+	case err != nil:
 		return Restored{}, err
+	case !exists(report.Ledger):
+		return Restored{}, r.missing()
+	case report.Ledger.Life() == life:
+		return Restored{}, fail(http.StatusServiceUnavailable, "the node that owns %q is of release 1.0, and could lose its versions; upgrade that first", r.name)
+	case !report.Done:
+		return Restored{}, server.ErrErased
 	}
-	// Whatever co-editors have sent meanwhile stays, after the version.
-	return a.restore(ctx, r, func(delta.Delta) delta.Delta { return version })
+	return a.restore(ctx, r, manuscriptlog.NextLife(life), func(present delta.Delta, l *manuscriptlog.Ledger) delta.Delta {
+		if slices.ContainsFunc(l.Members, hasImported) { // another restore, perhaps of this very version, has had its turn
+			return delta.Diff(present, version)
+		}
+		return version // whatever co-editors have sent meanwhile stays, after it
+	})
 }
 
-// restore edits the manuscript as an import does, so it merges with whatever others are writing.
-func (a *API) restore(ctx context.Context, r *request, patchTo func(present delta.Delta) delta.Delta) (result Restored, err error) {
+// restore edits the manuscript as an import does, so it merges with whatever others are writing. It changes nothing unless
+// the manuscript still has the given Ledger.Life.
+func (a *API) restore(ctx context.Context, r *request, life uint64, patchTo func(present delta.Delta, l *manuscriptlog.Ledger) delta.Delta) (result Restored, err error) {
 	v, err := a.startImport(ctx, r)
 	if err != nil {
 		return result, err
 	}
 	defer v.quit()
+	if v.Ledger().Life() != life {
+		return result, server.ErrErased
+	}
 	present, err := read(v.Doc(), toCompare)
 	if err != nil {
 		return result, err
 	}
 	shown, hidden := blocks.WithoutDropped(present)
-	patch := delta.Transform(hidden, patchTo(shown), false)
+	patch := delta.Transform(hidden, patchTo(shown, v.Ledger()), false)
 	if len(patch) > 0 {
 		before, err := a.keepVersion(ctx, r, versions.Restore, present, v.Ledger())
 		if err != nil {
@@ -478,7 +487,7 @@ func (a *API) eraseVersions(r *request) error {
 		// The first pass clears a log that cannot be decoded. The second takes the versions that the next cut would
 		// have kept of deletions made so far.
 		log := a.server.Versions(name)
-		if err := log.EraseAll(r.ctx); err != nil {
+		if err := log.Clear(r.ctx); err != nil {
 			return err
 		}
 		c, err := a.catchUp(r.ctx, name)
@@ -488,7 +497,7 @@ func (a *API) eraseVersions(r *request) error {
 		if name == r.name && !exists(c.Ledger) {
 			return r.missing()
 		}
-		if err := log.EraseAll(r.ctx); err != nil {
+		if err := log.Clear(r.ctx); err != nil {
 			return err
 		}
 	}

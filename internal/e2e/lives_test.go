@@ -24,7 +24,6 @@ var longName = strings.Repeat("n", 200)
 // A server that has not heard the owner's answer to a deletion sends the deletion again.
 func TestADeletionIsDoneOnce(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "AU1")
 	s, book := startTwoServers(t, 1, 1), manuscriptPath(longName)
 	s.want(200, 0, "PUT", book+"/content", "The old draft.")
 
@@ -43,7 +42,6 @@ func TestADeletionIsDoneOnce(t *testing.T) {
 // A deletion that has been answered "it is safe to try again" is still on its way to the owner.
 func TestADeletionThatFailedSparesTheNextManuscript(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "AU1")
 	s, book := startTwoServers(t, 1, 1), manuscriptPath(longName)
 	s.want(200, 0, "PUT", book+"/content", "The old draft.")
 
@@ -70,7 +68,6 @@ func siteImage(n int) (path, data string) {
 // A deletion removes the images after the text. By then they may be those of a new manuscript with the same name.
 func TestADeletionSparesTheNextManuscriptsImages(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "AU2")
 	const images = 600
 	s := startTwoServers(t, 1, 1)
 	for try := range 5 {
@@ -114,7 +111,6 @@ func TestADeletionSparesTheNextManuscriptsImages(t *testing.T) {
 // A server that has not heard the owner's answer asks again, and takes its own manuscript for somebody else's.
 func TestCreatingDoesNotSayThatItsOwnManuscriptExisted(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "AU4")
 	s, book := startTwoServers(t, 1, 1), manuscriptPath("novel")
 	s.want(404, 0, "GET", book, "")
 
@@ -126,7 +122,6 @@ func TestCreatingDoesNotSayThatItsOwnManuscriptExisted(t *testing.T) {
 // An operator whose first request seems to hang sends a second. Each is to keep the versions.
 func TestTwoDiscardsKeepTheVersions(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "AU9")
 	s := startTwoServers(t, 1, 1)
 	for try := range 200 {
 		book := manuscriptPath(fmt.Sprint("novel", try))
@@ -148,7 +143,6 @@ func TestTwoDiscardsKeepTheVersions(t *testing.T) {
 // A deletion overlaps a discarding restore. If the name is then free, whoever takes it must not find the old versions.
 func TestVersionsDoNotOutliveTheirManuscript(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "AU9")
 	s := startTwoServers(t, 1, 1)
 	for try := range 200 {
 		book := manuscriptPath(fmt.Sprint("novel", try))
@@ -213,7 +207,6 @@ func TestABackupHasEachTextWithItsVersionsAndImages(t *testing.T) {
 // An operator whose first request seems to hang sends a second. Each is to leave the version's text, once.
 func TestTwoRestoresLeaveTheBookOnce(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "AU13")
 	const text = "As it went to the publisher."
 	s := startTwoServers(t, 1, 1)
 	for _, second := range []string{`{"discard": true}`, `{}`} {
@@ -240,7 +233,6 @@ func TestTwoRestoresLeaveTheBookOnce(t *testing.T) {
 // A restore has read its version when the manuscript is deleted, and somebody else takes the name.
 func TestARestoreSparesTheNextManuscript(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "AU14")
 	s := startTwoServers(t, 1, 1)
 	noise := make([]byte, 3<<20) // a long version takes a while to read
 	rand.Read(noise)
@@ -271,7 +263,6 @@ func TestARestoreSparesTheNextManuscript(t *testing.T) {
 // An image is being stored while its manuscript is deleted. Whoever takes the name next must not find it.
 func TestAnImageDoesNotOutliveItsManuscript(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "AU15")
 	s := startTwoServers(t, 1, 1)
 	for try := range 40 {
 		book := manuscriptPath(fmt.Sprint("atlas", try))

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -41,10 +42,20 @@ var (
 type Set struct {
 	store      store.Store
 	manuscript string
+	guard      func(context.Context) error
 }
 
 // Of returns a manuscript's images, given the store that holds the manuscript.
-func Of(s store.Store, manuscript string) Set { return Set{s, manuscript} }
+func Of(s store.Store, manuscript string) Set {
+	return Set{s, manuscript, func(context.Context) error { return nil }}
+}
+
+// Guarded returns the same set, but has Put and RemoveAll call a function, and give up if that fails. They then change
+// only logs that nobody else has written to since before that call.
+func (s Set) Guarded(guard func(context.Context) error) Set {
+	s.guard = guard
+	return s
+}
 
 const chunkBytes = 512 << 10
 
@@ -150,6 +161,12 @@ func (s Set) Put(ctx context.Context, data []byte) error {
 		if err != nil || im.State == stored {
 			return err
 		}
+		if err := s.guard(ctx); err != nil {
+			if !im.whole() {
+				s.remove(ctx, im) // or else a sweep will
+			}
+			return err
+		}
 		return s.advance(ctx, im, header{State: stored, Size: len(data)}, nil)
 	})
 }
@@ -196,11 +213,9 @@ func (s Set) Claim(ctx context.Context, src string) (present bool, err error) {
 }
 
 // Remove erases an image at once, whatever refers to it.
-func (s Set) Remove(ctx context.Context, src string) error { return s.removeLog(ctx, s.logOf(src)) }
-
-func (s Set) removeLog(ctx context.Context, log store.Log) error {
+func (s Set) Remove(ctx context.Context, src string) error {
 	return retrying(func() error {
-		im, err := s.look(ctx, log)
+		im, err := s.look(ctx, s.logOf(src))
 		if err != nil || im.State == absent {
 			return err
 		}
@@ -220,7 +235,7 @@ func (s Set) remove(ctx context.Context, im *image) error {
 	return s.store.Trim(ctx, im.log, im.end.Number, im.end)
 }
 
-// RemoveAll erases every image.
+// RemoveAll erases every image, and what has arrived of those that are being uploaded.
 func (s Set) RemoveAll(ctx context.Context) error {
 	if _, end, err := s.usage(ctx); err != nil || end.Number == 0 {
 		return err
@@ -229,21 +244,45 @@ func (s Set) RemoveAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var group errgroup.Group
-	group.SetLimit(64)
-	for _, log := range all[s.manuscript] {
-		group.Go(func() error { return s.removeLog(ctx, log) })
-	}
-	if err := group.Wait(); err != nil {
-		return err
+	for logs := range slices.Chunk(all[s.manuscript], 64) {
+		if err := retrying(func() error { return s.removeTogether(ctx, logs) }); err != nil {
+			return err
+		}
 	}
 	return retrying(func() error {
 		_, end, err := s.usage(ctx)
+		if err == nil {
+			err = s.guard(ctx)
+		}
 		if err != nil {
 			return err
 		}
 		return s.setUsage(ctx, end, Usage{})
 	})
+}
+
+// removeTogether works even on an image whose header cannot be parsed.
+func (s Set) removeTogether(ctx context.Context, logs []store.Log) error {
+	found := make([]image, len(logs))
+	var looking, removing errgroup.Group
+	for i, log := range logs {
+		looking.Go(func() error {
+			last, err := s.store.Last(ctx, log)
+			h, _, _ := parseRecord(last.Data)
+			found[i] = image{h, log, last.Pos}
+			return err
+		})
+	}
+	if err := looking.Wait(); err != nil {
+		return err
+	}
+	if err := s.guard(ctx); err != nil {
+		return err
+	}
+	for i := range found {
+		removing.Go(func() error { return s.remove(ctx, &found[i]) })
+	}
+	return removing.Wait()
 }
 
 // List returns the logs of all the images in a store, by manuscript.

@@ -18,12 +18,13 @@ const (
 	Create    // make it, empty
 	Cut       // take a cut now, and answer when its snapshot is saved
 	Retire    // release a laptop's pins
-	Erase     // delete it, and answer when its file is gone
+	Erase     // delete it, and answer when its file, versions and images are gone
 
 	BackupBegin // pin its newest cut for a backup that is about to read it
 	BackupEnd   // the backup that pinned the given cut is complete, so release the pin of the one before
 	EndRecovery // adopt no more states for this manuscript, and cut it again
-	Reset       // erase it and make it again, empty, in one commit
+	Reset       // Discard, as a server of release 1.0 asks for it; an owner of that release erases the versions too
+	Discard     // erase its text and make it again, empty, in one commit; its versions and images stay
 )
 
 // A Report is the owner's answer, once what was asked is saved.
@@ -32,6 +33,9 @@ type Report struct {
 	Ledger    *manuscriptlog.Ledger
 	Stored    int // bytes in its file, and in the partition's log beyond that
 	Connected int // laptops
+
+	// Repeated means that Call sent the request more than once. So it may have been done, though Done is false.
+	Repeated bool
 }
 
 type call struct {
@@ -41,9 +45,11 @@ type call struct {
 	id     uint64
 	done   bool
 	seal   uint64 // it waits until a cut at this index or later is sealed
+	early  bool   // it has not been carried out, and will be after that wait
 }
 
-// Ask sends a request to a manuscript's owner. The id is a laptop's for Retire, and a cut for BackupEnd. It calls reply once.
+// Ask sends a request to a manuscript's owner, and calls reply once. The id is a laptop's for Retire, and a cut for
+// BackupEnd. For Create, Erase and Discard it is the Ledger.Life that is meant, or 0 for any; see lives.go.
 func (s *Server) Ask(name string, op Op, id uint64, reply func(Report, error)) {
 	w := wire.Writer{byte(op)}
 	w.Uint(id)
@@ -68,12 +74,13 @@ func (s *Server) Call(ctx context.Context, name string, op Op, id uint64) (Repor
 		Report
 		err error
 	}
-	for {
+	for repeated := false; ; repeated = true {
 		done := make(chan result, 1)
 		s.Ask(name, op, id, func(r Report, err error) { done <- result{r, err} })
 		select {
 		case r := <-done:
 			if why := new(protocol.Refusal); !errors.As(r.err, &why) || s.stopped.Load() {
+				r.Repeated = repeated
 				return r.Report, r.err
 			}
 			time.Sleep(tick)
@@ -98,12 +105,14 @@ func (m *manuscript) call(c call) {
 		return
 	}
 	l := m.owner.Ledger()
-	switch exists := l.Index > 0 && !l.Erased; {
+	switch {
 	case c.op == Create:
-		c.done = m.owner.Create()
+		m.create(&c)
+	case c.op == Erase:
+		m.erase(&c)
 	case c.op == EndRecovery:
 		c.done = m.owner.EndRecovery()
-	case !exists:
+	case !l.Exists():
 	case c.op == BackupBegin:
 		m.owner.BeginBackup(uint64(m.partition.server.env.Wall().Unix()))
 		c.done = true
@@ -118,14 +127,8 @@ func (m *manuscript) call(c call) {
 		}
 	case c.op == Retire:
 		c.done = m.owner.Retire(c.id)
-	case c.op == Erase || c.op == Reset:
-		m.abandonJob() // a cut may take any time
-		m.owner.Erase()
-		c.done, c.seal = true, l.Index
-		m.cuts.eraseBy, m.cuts.requested = 0, false
-		if c.op == Reset {
-			m.owner.Create()
-		}
+	case c.op == Discard || c.op == Reset:
+		m.discardText(&c)
 	default:
 		c.done = true
 	}
@@ -136,9 +139,15 @@ func (m *manuscript) call(c call) {
 // answer replies to the calls whose work is saved. Those that wait for a cut go round again.
 func (m *manuscript) answer() {
 	l := m.owner.Ledger()
+	var due []call
 	for _, c := range m.answering {
 		if l.Sealed < c.seal {
 			m.calls = append(m.calls, c)
+			continue
+		}
+		if c.early {
+			c.early = false
+			due = append(due, c)
 			continue
 		}
 		stored := m.unflushedBytes()
@@ -155,4 +164,7 @@ func (m *manuscript) answer() {
 		c.link.put(linkData, c.number, w)
 	}
 	m.answering = nil
+	for _, c := range due {
+		m.call(c)
+	}
 }

@@ -65,13 +65,18 @@ func (c *Catalog) readPartition(ctx context.Context, s store.Store, partition st
 
 // Read returns one manuscript as a Catalog would, with every entry that was saved before the call.
 func (s *Server) Read(ctx context.Context, name string) (Copy, error) {
-	partition := PartitionOf(name, s.cfg.Partitions)
-	st := s.cfg.Store
-	c := &Catalog{files: map[string]file{name: fileOf(st, name)}, recent: map[string]*recent{}}
-	if err := c.readPartition(ctx, st, partitionLog(partition).Name); err != nil {
+	c, err := s.catalogOf(ctx, name)
+	if err != nil {
 		return Copy{}, err
 	}
 	return c.Read(ctx, name)
+}
+
+// catalogOf opens a catalog that serves for one manuscript.
+func (s *Server) catalogOf(ctx context.Context, name string) (*Catalog, error) {
+	st := s.cfg.Store
+	c := &Catalog{files: map[string]file{name: fileOf(st, name)}, recent: map[string]*recent{}}
+	return c, c.readPartition(ctx, st, partitionLog(PartitionOf(name, s.cfg.Partitions)).Name)
 }
 
 // ahead returns what the partition's log has of a manuscript, if that goes on from its file's head. Where the two

@@ -105,6 +105,9 @@ func (j *job) run() (err error) {
 		}
 		h, err = j.compact(h, a)
 		j.written, j.reclaimed = h.stored, max(0, before-h.stored)
+		if err == nil && j.cut == j.ledger.Origin {
+			err = j.finishErasure()
+		}
 	} else if fresh.After < fresh.Last {
 		if fresh, err = fresh.Pack(); err == nil {
 			h, err = j.file.write(ctx, h, manuscriptlog.Archive{Segments: []manuscriptlog.Segment{fresh}}, j.ledger)

@@ -14,16 +14,12 @@ import (
 // keepVersions runs before a cut discards an archive's log. If it fails, so does the cut, which is tried again.
 func (j *job) keepVersions(a manuscriptlog.Archive) error {
 	s := j.server
+	if j.cut == j.ledger.Origin || s.cfg.KeepVersions == 0 {
+		return nil
+	}
 	ctx, cancel := s.env.Timeout(jobTimeout)
 	defer cancel()
-	log := s.Versions(j.file.log.Name).Computing(j.compute)
-	switch {
-	case j.cut == j.ledger.Origin: // the manuscript was deleted
-		return log.Sweep(ctx, s.env.Wall(), j.ledger.Origin)
-	case s.cfg.KeepVersions > 0:
-		return log.KeepMoments(ctx, a, s.env.Wall(), s.cfg.KeepVersions)
-	}
-	return nil
+	return s.VersionsOf(j.file.log.Name, j.ledger).Computing(j.compute).KeepMoments(ctx, a, s.env.Wall(), s.cfg.KeepVersions)
 }
 
 // Versions returns the log of a manuscript's versions. Its heavy work shares the cores that cuts may use.
@@ -77,13 +73,6 @@ func (s *Server) SweepVersions() {
 		if _, mine := owned[PartitionOf(name, s.cfg.Partitions)]; !mine || s.stopped.Load() {
 			continue
 		}
-		try(name, func(ctx context.Context) error {
-			// A version that was being saved while its manuscript was deleted is caught here.
-			h, err := fileOf(st, name).head(ctx)
-			if err != nil {
-				return err
-			}
-			return s.Versions(name).Sweep(ctx, s.env.Wall(), h.ledger.Origin)
-		})
+		try(name, func(ctx context.Context) error { return s.Versions(name).Sweep(ctx, s.env.Wall()) })
 	}
 }

@@ -21,17 +21,25 @@ type Log struct {
 	store   store.Store
 	log     store.Log
 	compute func(work func() error) error
+	guard   func(context.Context) error // may be nil
 }
 
 // Of returns the log of a manuscript's versions, given the store that holds the manuscript.
 func Of(s store.Store, manuscript string) Log {
-	return Log{s, store.Log{Kind: store.Version, Name: manuscript}, func(work func() error) error { return work() }}
+	return Log{store: s, log: store.Log{Kind: store.Version, Name: manuscript}, compute: func(work func() error) error { return work() }}
 }
 
 // Computing returns the same log, but has it pass its heavy work, which never waits for the store, to a function that
 // runs it. A server uses that to keep such work to a few cores.
 func (l Log) Computing(compute func(work func() error) error) Log {
 	l.compute = compute
+	return l
+}
+
+// Guarded returns the same log, but has each change call a function, and give up if that fails. The change is then
+// saved only if nobody else has written to the log since before that call.
+func (l Log) Guarded(guard func(context.Context) error) Log {
+	l.guard = guard
 	return l
 }
 
@@ -186,7 +194,7 @@ func decodeLog(records []store.Record) (s *Set, leftovers bool, err error) {
 	return s, used < len(records), nil
 }
 
-// Load returns the versions. Some may be Stale.
+// Load returns the versions. Some may have expired.
 func (l Log) Load(ctx context.Context) (*Set, error) {
 	records, err := l.store.Read(ctx, l.log, 0)
 	if err != nil {
@@ -230,6 +238,11 @@ func isPart(record store.Record) bool {
 
 // write saves a set, provided that the log still ends with the records from which it was decoded.
 func (l Log) write(ctx context.Context, records []store.Record, s *Set) (err error) {
+	if l.guard != nil {
+		if err := l.guard(ctx); err != nil {
+			return err
+		}
+	}
 	var end store.Pos
 	c := commit{Summary: s.summary(), replaces: s.rewrite}
 	for _, record := range records {
@@ -299,9 +312,9 @@ func (l Log) Summary(ctx context.Context) (Summary, error) {
 	return sum, nil
 }
 
-// Sweep erases the versions that are Stale, and whatever a server that died in the middle of a write has left.
+// Sweep erases the versions that have expired, and whatever a server that died in the middle of a write has left.
 // It usually reads only the last record.
-func (l Log) Sweep(ctx context.Context, now time.Time, origin uint64) error {
+func (l Log) Sweep(ctx context.Context, now time.Time) error {
 	last, err := l.store.Last(ctx, l.log)
 	if err != nil || last.Number == 0 {
 		return err
@@ -311,7 +324,7 @@ func (l Log) Sweep(ctx context.Context, now time.Time, origin uint64) error {
 		return err
 	}
 	abandoned := c == nil
-	if !abandoned && !c.anyStale(now, origin) {
+	if !abandoned && (c.expires.IsZero() || now.Before(c.expires)) {
 		if !c.replaces {
 			return nil
 		}
@@ -319,19 +332,16 @@ func (l Log) Sweep(ctx context.Context, now time.Time, origin uint64) error {
 	}
 	return l.Update(ctx, func(s *Set) error {
 		s.rewrite = abandoned
-		return s.Remove(func(v Version) bool { return v.Stale(now, origin) })
+		return s.Remove(func(v Version) bool { return v.Expired(now) })
 	})
 }
 
-func (s Summary) anyStale(now time.Time, origin uint64) bool {
-	return s.Count > 0 && s.origin < origin || !s.expires.IsZero() && !now.Before(s.expires)
-}
-
-// EraseAll erases every version. It works even if they cannot be decoded.
-func (l Log) EraseAll(ctx context.Context) error {
+// Clear erases every version. It works even if they cannot be decoded. It writes even if there are none, so that a change
+// which is under way has to start again.
+func (l Log) Clear(ctx context.Context) error {
 	for {
 		records, err := l.store.Read(ctx, l.log, 0)
-		if err != nil || len(records) == 0 {
+		if err != nil {
 			return err
 		}
 		s, _, err := decodeLog(records)

@@ -65,8 +65,7 @@ type Version struct {
 	Expires time.Time // zero if it is Named
 	Length  int       // in characters
 	Digest  string    // the reading's
-	// Origin is the manuscript's Ledger.Origin at the time. It tells the versions of a deleted manuscript from those
-	// of a new one with the same name.
+	// Origin is the manuscript's Ledger.Origin. Only nodes of release 1.0 go by it; see Log.CarryOver.
 	Origin uint64
 
 	parent int    // the ID of an earlier version, or 0 for the empty text
@@ -76,10 +75,8 @@ type Version struct {
 // Bytes returns the stored size of the version's difference from its parent.
 func (v Version) Bytes() int { return len(v.patch) }
 
-// Stale reports whether the version has expired, or belongs to a manuscript that was deleted before the given origin.
-func (v Version) Stale(now time.Time, origin uint64) bool {
-	return v.Origin < origin || v.Reason != Named && !now.Before(v.Expires)
-}
+// Expired reports whether the version's time is up.
+func (v Version) Expired(now time.Time) bool { return v.Reason != Named && !now.Before(v.Expires) }
 
 // A Set is all the versions of one manuscript. Changes to it last only if they are made within Log.Update.
 type Set struct {
@@ -171,7 +168,7 @@ func (s *Set) EachAttribute(f func(delta.Attribute)) error {
 // Add stores a reading. The caller gives the version's Reason, Name, Author, Time, Expires and Origin, and gets it back
 // complete. If an existing version already serves the purpose, Add returns that one instead.
 func (s *Set) Add(v Version, reading delta.Delta) (Version, error) {
-	if err := s.Remove(func(old Version) bool { return old.Stale(v.Time, v.Origin) }); err != nil {
+	if err := s.Remove(func(old Version) bool { return old.Expired(v.Time) }); err != nil {
 		return Version{}, err
 	}
 	v.Length, v.Digest = reading.Len(), reading.Digest()

@@ -121,7 +121,7 @@ func TestEveryVersionReadsAsItWasStoredWhileOthersComeAndGoAndServersDie(t *test
 		}
 
 		log := Of(disk, "novel")
-		if err := log.Sweep(ctx, noon, 0); err != nil {
+		if err := log.Sweep(ctx, noon); err != nil {
 			t.Fatal(err)
 		}
 		set := must(log.Load(ctx))

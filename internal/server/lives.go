@@ -1,0 +1,127 @@
+package server
+
+import (
+	"context"
+	"errors"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/versions"
+)
+
+// A name can be used again once its manuscript is deleted. Two rules keep each manuscript apart from the next.
+//
+// A request to make or erase one names the Ledger.Life that it means. So it does nothing if it is repeated or late.
+//
+// A deletion is finished before the name is free:
+//
+//	Erase is logged  ─▶  the file is replaced  ─▶  versions and images are cleared  ─▶  Seal  ─▶  Create may go ahead
+//
+// Whoever writes a version or an image, or clears them, first reads the log that it will change, then checks that the
+// manuscript is still the one that it means, and then appends on condition that the log has not moved. Clearing moves
+// every such log. So a write that passed its check is either cleared or fails.
+//
+// A discard logs Erase and Revive together, and clears nothing.
+
+// discards are the lives between which, as far as this owner has seen, nothing happened but discards. A deletion that
+// names one of them still means this manuscript.
+type discards struct{ from, to uint64 }
+
+// means reports whether a call is for a life.
+func (c *call) means(life uint64) bool { return c.id == 0 || c.id == life }
+
+func (m *manuscript) create(c *call) {
+	switch l := m.owner.Ledger(); {
+	case !c.means(l.Life()):
+	case l.Erased && l.Sealed < l.Origin:
+		c.early, c.seal = true, l.Origin
+	default:
+		c.done = m.owner.Create()
+	}
+}
+
+// erase deletes even what does not exist, if the cluster has ever been restored: a laptop could bring it back.
+func (m *manuscript) erase(c *call) {
+	l, d := m.owner.Ledger(), m.discards
+	meant := c.means(l.Life()) || d.to == l.Life() && d.from <= c.id && c.id < d.to
+	if meant && (l.Exists() || m.owner.LastRestore.ID != 0) {
+		m.logErase()
+		c.done = true
+	}
+	c.seal = l.Origin
+}
+
+func (m *manuscript) discardText(c *call) {
+	l := m.owner.Ledger()
+	if !c.means(l.Life()) {
+		return
+	}
+	if m.discards.to != l.Life() {
+		m.discards.from = l.Life()
+	}
+	m.logErase()
+	m.owner.Create()
+	m.discards.to = l.Life()
+	c.done, c.seal = true, l.Origin
+}
+
+func (m *manuscript) logErase() {
+	m.abandonJob() // a cut may take any time
+	m.owner.Erase()
+	m.cuts.eraseBy, m.cuts.requested = 0, false
+}
+
+// finishErasure sees to the versions and images, once an Erase is in the file.
+func (j *job) finishErasure() error {
+	ctx, cancel := j.server.env.Timeout(jobTimeout)
+	defer cancel()
+	name := j.file.log.Name
+	if j.ledger.Erased {
+		return j.server.ClearAttached(ctx, name, j.ledger)
+	}
+	return j.server.Versions(name).CarryOver(ctx, j.ledger.Origin)
+}
+
+// ErrErased means that a manuscript was deleted, or its text discarded, while somebody was working on it.
+var ErrErased = errors.New("the manuscript has been deleted, or its text discarded, meanwhile")
+
+var errNameTaken = errors.New("the name is in use again")
+
+// ClearAttached erases the versions and images of a deleted manuscript, given its ledger. It erases nothing of a later one.
+func (s *Server) ClearAttached(ctx context.Context, name string, deleted *manuscriptlog.Ledger) error {
+	stillDeleted := func(ctx context.Context) error {
+		c, err := s.catalogOf(ctx, name)
+		if err != nil {
+			return err
+		}
+		l, err := c.Ledger(ctx, name)
+		if err == nil && l.Life() != deleted.Life() {
+			return errNameTaken
+		}
+		return err
+	}
+	err := s.Versions(name).Guarded(stillDeleted).Clear(ctx)
+	if err == nil {
+		err = s.Images(name).Guarded(stillDeleted).RemoveAll(ctx)
+	}
+	if errors.Is(err, errNameTaken) {
+		return nil // which it can be only once somebody else has done this
+	}
+	return err
+}
+
+// VersionsOf is Versions for adding to those of the manuscript that has the given ledger. If that is erased meanwhile,
+// a change fails with ErrErased, or else is erased with it.
+func (s *Server) VersionsOf(name string, l *manuscriptlog.Ledger) versions.Log {
+	origin := l.Origin
+	return s.Versions(name).Guarded(func(ctx context.Context) error { return fileOf(s.cfg.Store, name).checkOrigin(ctx, origin) })
+}
+
+// checkOrigin fails with ErrErased if the file has an Erase after the given one. If it has none, no versions or images
+// have been cleared since then.
+func (f file) checkOrigin(ctx context.Context, origin uint64) error {
+	h, err := f.head(ctx)
+	if err == nil && h.ledger.Origin > origin {
+		return ErrErased
+	}
+	return err
+}
