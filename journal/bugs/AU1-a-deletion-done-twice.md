@@ -1,0 +1,18 @@
+# AU1: a deletion was done twice, or late, and destroyed the next manuscript
+
+**How it showed.** A server missed the owner's answer to a DELETE and sent it again, or sent it after it had answered 503. By then
+the name was another manuscript's.
+
+**Cause.** `server.Call` repeats any request, and `Erase` did not say which manuscript of that name it meant.
+
+**Fix.** `Ledger.Life` numbers the manuscripts of one name, from fields that the ledger already had. The API reads it first, for
+the comments too, and the owner does nothing unless it still matches (`internal/server/lives.go`). The API never aims again at a
+later life: if the name is in use again it says so, with 503. An owner remembers which lives only discards have separated, so a
+deletion that overlaps a discard still goes ahead.
+
+**Test.** `TestADeletionIsDoneOnce` and `TestADeletionThatFailedSparesTheNextManuscript`, in internal/e2e.
+
+**Cost.** A deletion takes two more calls to owners. A server or owner of 1.0 neither sends nor checks the life.
+
+**What remains.** A request that is already on its way when the server answers 503 can still delete the manuscript that it was
+meant for. Nothing can recall it.

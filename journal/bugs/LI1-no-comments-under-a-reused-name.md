@@ -1,0 +1,13 @@
+# LI1: a manuscript with the name of a deleted one could have no comments
+
+**How it showed.** Delete a manuscript that has comments, and make it again. Every laptop that opened NAME/comments was told that
+it was deleted.
+
+**Cause.** Deleting erases both manuscripts, but creating made only the first again, and a laptop cannot make what has been
+deleted.
+
+**Fix.** Making a deleted name again makes its deleted comments again, empty.
+
+**Test.** `TestTheNextManuscriptOfANameCanHaveComments`, in internal/api.
+
+**Cost.** None.
