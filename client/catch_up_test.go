@@ -13,7 +13,6 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/server"
 )
@@ -176,7 +175,6 @@ func (r *returningLaptop) comeBack(t *testing.T, bytesASecond int64, patience ti
 // it in six seconds.
 func TestALaptopWithManyBooksCatchesUp(t *testing.T) {
 	slow.Test(t)
-	knownbug.Open(t, "RE1")
 	s, link := apitest.New(t, 1).Start(server.Config{}), new(slowLink)
 	away := s.Laptop(client.Options{Dial: link.dial, Token: s.Token("ann", map[string]auth.Level{"*": auth.Write})})
 	sendAway(t, away, s.Laptop(client.Options{}), link, bookNames(60), fullSizeBytes).comeBack(t, 10_000_000, 40*time.Second)

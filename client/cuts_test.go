@@ -10,7 +10,6 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/server"
 )
@@ -19,7 +18,6 @@ import (
 // a chapter in 24 full-size books of one partition. Ann deletes a sentence from a short manuscript in another.
 func TestOnePartitionDoesNotKeepEveryPlaceForCuts(t *testing.T) {
 	slow.Test(t)
-	knownbug.Sometimes(t, "RE10")
 	const partitions, eraseWithin = 4, 6 * time.Second
 	s := apitest.New(t, 1).Start(server.Config{CutCores: 1, Cutters: 4, EraseWithin: eraseWithin})
 	write := map[string]auth.Level{"*": auth.Write}

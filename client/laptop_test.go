@@ -118,7 +118,6 @@ func TestADeletionIsSavedThoughAnInsertionBehindItMustWait(t *testing.T) {
 // A program that acts for a whole library holds more manuscripts than one connection has channels.
 func TestEveryManuscriptOfALargeLaptopIsSynced(t *testing.T) {
 	slow.Test(t)
-	knownbug.Open(t, "SY26")
 	s := startNovelSite(t)
 	l := open(t, s.Site, t.TempDir(), client.Options{ReadOnly: func(name string) bool { return name != "novel" }})
 	var last *client.Manuscript

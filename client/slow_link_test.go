@@ -26,6 +26,7 @@ import (
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/slow"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -193,16 +194,83 @@ func (s *simulatedSite) recoverBooks(books, size int, bytesASecond int64, patien
 // An editor returns with 24 full-size books, on a link of 400 kbit/s that loses nothing. She reads all the time. What
 // she lacks would pass the link in 6 minutes.
 func TestALaptopThatReadsSlowlyButSteadilyCatchesUp(t *testing.T) {
-	knownbug.Open(t, "RE4")
 	simulate(t, func(t *testing.T, s *simulatedSite) {
 		s.goAway(bookNames(24), fullSizeBytes).comeBack(t, 50_000, time.Hour)
+	})
+}
+
+// The same with 60 books. No transfer is made twice, beyond its first part.
+func TestALaptopWithManyBooksReceivesEachOnce(t *testing.T) {
+	slow.Test(t)
+	simulate(t, func(t *testing.T, s *simulatedSite) {
+		const books = 60
+		ann := s.goAway(bookNames(books), fullSizeBytes)
+		ann.comeBack(t, 50_000, time.Hour)
+		if got := ann.link.down.bytes.Load(); got > books*fullSizeBytes*11/10 {
+			t.Errorf("she has received %d bytes, for books of %d", got, books*fullSizeBytes)
+		}
+	})
+}
+
+// Ann has 20 books to catch up with, and unsent words only in the one that she opened last.
+func TestABookWithUnsentEditsCatchesUpFirst(t *testing.T) {
+	simulate(t, func(t *testing.T, s *simulatedSite) {
+		link, names := new(slowLink), bookNames(20)
+		ann, ben := s.laptop("ann", auth.Write, link), s.laptop("ben", auth.Admin, nil)
+		var last *client.Manuscript
+		for _, name := range names {
+			last = apitest.Must(ann.Manuscript(name))
+			check(t, last.WaitSynced(t.Context()))
+		}
+		ann.SetOffline(true)
+		for i, name := range names {
+			m := apitest.Must(ben.Manuscript(name))
+			check(t, m.WaitSynced(t.Context()), m.Insert(0, noiseText(i, 200_000)), m.WaitSaved(t.Context()))
+		}
+		check(t, last.Insert(0, "unsent"), last.WaitAcknowledged(t.Context()))
+		link.setRate(50_000)
+		ann.SetOffline(false)
+		check(t, last.WaitSaved(t.Context()))
+		if got := link.down.bytes.Load(); got > 3*270_000 {
+			t.Errorf("her words were saved after %d bytes, which is more than that book and two others", got)
+		}
+	})
+}
+
+// A laptop holds more manuscripts than its connection has channels. Those that are idle take turns, so each still
+// hears of its co-editors' edits.
+func TestIdleManuscriptsTakeTurnsWithTheChannels(t *testing.T) {
+	slow.Test(t)
+	simulate(t, func(t *testing.T, s *simulatedSite) {
+		ann, ben := s.laptop("ann", auth.Admin, nil), s.laptop("ben", auth.Admin, nil)
+		var books []*client.Manuscript
+		for _, name := range bookNames(protocol.MaxChannels + 50) {
+			books = append(books, apitest.Must(ann.Manuscript(name)))
+		}
+		time.Sleep(25 * time.Second)
+		var resting []int
+		for i, m := range books {
+			if !m.Status().Following {
+				resting = append(resting, i)
+				theirs := apitest.Must(ben.Manuscript(fmt.Sprint("book", i)))
+				check(t, theirs.Insert(0, "news"), theirs.WaitSaved(t.Context()))
+			}
+		}
+		if len(resting) < 50 {
+			t.Fatalf("only %d have no channel", len(resting))
+		}
+		time.Sleep(time.Minute)
+		for _, i := range resting {
+			if got := books[i].Text(); got != "news" {
+				t.Errorf("book %d reads %q", i, got)
+			}
+		}
 	})
 }
 
 // After a restore, an editor returns with 20 books that are ahead of the backup, on a link of 400 kbit/s. Their states
 // would pass it in 180 s.
 func TestALaptopOffersManyBooksOnASlowLink(t *testing.T) {
-	knownbug.Open(t, "RE2")
 	simulate(t, func(t *testing.T, s *simulatedSite) { s.recoverBooks(20, 450_000, 50_000, time.Hour) })
 }
 
@@ -258,7 +326,6 @@ func TestALargeImageIsFetchedOnASlowLink(t *testing.T) {
 
 // One book of 200 kB, on a link of 24 kbit/s. It would pass in 67 s.
 func TestALaptopCatchesUpOnAVerySlowLink(t *testing.T) {
-	knownbug.Open(t, "RE8")
 	simulate(t, func(t *testing.T, s *simulatedSite) { s.goAway(bookNames(1), 200_000).comeBack(t, 3000, time.Hour) })
 }
 
@@ -340,7 +407,6 @@ func TestAnImageIsSentSoonAfterItsConnectionHasGoneSilent(t *testing.T) {
 // One partition has no owner, as when a larger cluster has lost two of that partition's three nodes. Ann holds a manuscript
 // there. Her book of 2 MB is in another partition, and would pass her link of 800 kbit/s in 20 s.
 func TestAPartitionThatIsDownHoldsUpNoOther(t *testing.T) {
-	knownbug.Open(t, "RE9")
 	simulate(t, func(t *testing.T, s *simulatedSite) {
 		ann := s.goAway([]string{"book"}, 2_000_000)
 		notes := "notes"
@@ -357,7 +423,6 @@ func TestAPartitionThatIsDownHoldsUpNoOther(t *testing.T) {
 // Sixty editors each open the same 20 full-size books, on links of 1 Mbit/s. The books take 14 MB in all.
 func TestLaptopsThatCatchUpHoldABoundedShareOfMemory(t *testing.T) {
 	slow.Test(t)
-	knownbug.Open(t, "RE3")
 	const editors, most = 60, 1 << 30
 	simulate(t, func(t *testing.T, s *simulatedSite) {
 		names := bookNames(20)
@@ -369,17 +434,23 @@ func TestLaptopsThatCatchUpHoldABoundedShareOfMemory(t *testing.T) {
 			return int64(stats.HeapAlloc)
 		}
 		before := heap()
+		var books []*client.Manuscript
 		for i := range editors {
 			link := new(slowLink)
 			link.setRate(125_000)
 			l := s.laptop(fmt.Sprint("editor", i), auth.Write, link)
 			for _, name := range names {
-				apitest.Must(l.Manuscript(name))
+				books = append(books, apitest.Must(l.Manuscript(name)))
 			}
 		}
 		time.Sleep(3 * time.Second) // each has received under 400 kB
 		if grown := heap() - before; grown > most {
 			t.Errorf("the heap has grown by %d MB, which is %d MB for each laptop", grown/1e6, grown/editors/1e6)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute) // the books pass each link in two
+		defer cancel()
+		for _, m := range books {
+			check(t, m.WaitSynced(ctx))
 		}
 	})
 }

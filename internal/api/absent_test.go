@@ -112,7 +112,6 @@ func TestAnAbsentLaptopKeepsNoImageThatItNeverSaw(t *testing.T) {
 // A laptop holds more manuscripts than one connection may open. An edit to any of them must still be saved.
 func TestEveryManuscriptOfALaptopIsSynced(t *testing.T) {
 	slow.Test(t)
-	knownbug.Open(t, "KN7")
 	s := apitest.New(t, 1).Start(server.Config{})
 	l := s.Laptop(client.Options{})
 	var all []*client.Manuscript

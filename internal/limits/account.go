@@ -2,6 +2,7 @@ package limits
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -22,7 +23,7 @@ type Host struct {
 type Accounts struct {
 	config Config
 	host   Host
-	offers atomic.Int64 // bytes, of all subjects
+	held   [pools]atomic.Int64 // bytes, of all subjects; only for the pools that nodeShare bounds
 
 	mu       sync.Mutex
 	all      map[accountKey]*Account
@@ -175,8 +176,13 @@ const (
 	pools
 )
 
-// nodeOffers bounds the offers of all subjects together. A laptop that is turned away offers again a moment later.
-const nodeOffers = 512 << 20
+// nodeShare bounds the answers of all subjects together, and so it does their offers. Half of it is only for a subject's
+// first, so that a few subjects cannot take it all. A laptop that is turned away asks again a moment later.
+const nodeShare = 512 << 20
+
+func (p Pool) isShared() bool { return p == Answers || p == Offers }
+
+var errNodeBusy = errors.New("too many laptops are catching up on this node at once")
 
 // Hold counts bytes of memory, unless the subject has too many. Something is always allowed in an empty pool.
 func (a *Account) Hold(pool Pool, bytes int) error {
@@ -185,17 +191,22 @@ func (a *Account) Hold(pool Pool, bytes int) error {
 		most /= 8 // well below what a partition queues for everybody
 	}
 	held := a.Count(pool, bytes)
-	if held > most && held > int64(bytes) || pool == Offers && a.accounts.offers.Load() > nodeOffers {
+	first := held == int64(bytes)
+	if held > most && !first {
 		a.Count(pool, -bytes)
 		return a.refuse(Buffered, "has more than %d MiB waiting on this node", most>>20)
+	}
+	if all := a.accounts.held[pool].Load(); all > held && (all > nodeShare || all > nodeShare/2 && !first) {
+		a.Count(pool, -bytes)
+		return errNodeBusy
 	}
 	return nil
 }
 
 // Count is Hold without the limit. Negative bytes release what was held. It returns the pool's total.
 func (a *Account) Count(pool Pool, bytes int) int64 {
-	if pool == Offers {
-		a.accounts.offers.Add(int64(bytes))
+	if pool.isShared() {
+		a.accounts.held[pool].Add(int64(bytes))
 	}
 	return a.held[pool].Add(int64(bytes))
 }

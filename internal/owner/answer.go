@@ -56,7 +56,7 @@ func (o *Owner) answer(s *Session) {
 		return
 	}
 	size := archive.Size()
-	if size > protocol.PartBytes {
+	if size > protocol.LongAnswer {
 		if !o.hasRoomFor(s) {
 			o.needRoom = append(o.needRoom, s)
 			return
@@ -70,6 +70,8 @@ func (o *Owner) answer(s *Session) {
 	s.Meter.Charge(byteCost * time.Duration(size))
 	s.answer = protocol.Answer{ByLog: byLog, CommentOnly: s.CommentOnly, MAC: o.mac(o.saved), Archive: archive}.Encode()
 	s.answerSent = 0
+	s.answerRead = 0
+	s.answerStalled = false
 	s.answerEnd = o.saved
 	o.answering = append(o.answering, s)
 	o.answerBytes += len(s.answer)
@@ -131,7 +133,7 @@ func (o *Owner) dropAnswer(s *Session) {
 	if s.answer == nil {
 		return
 	}
-	if len(s.answer) > protocol.PartBytes {
+	if len(s.answer) > protocol.LongAnswer {
 		o.needArchive = append(o.needArchive, o.needRoom...)
 		o.needRoom = nil
 	}
@@ -155,15 +157,24 @@ func (o *Owner) DropStalled() {
 }
 
 // sendParts sends what fits in the window beyond the acknowledged bytes. When all is there, the laptop follows.
+//
+// A long answer begins with one small part, since the laptop may have others under way, and put this one off.
 func (o *Owner) sendParts(s *Session, acknowledged int) {
 	total := len(s.answer)
-	whole := total <= protocol.PartBytes
-	for s.answerSent < min(total, acknowledged+protocol.PartWindow) {
-		data := s.answer[s.answerSent:min(total, s.answerSent+protocol.PartBytes)]
+	whole := total <= protocol.LongAnswer
+	window, size := protocol.PartWindow, protocol.PieceBytes
+	if !whole && acknowledged == 0 {
+		window, size = firstPartBytes, firstPartBytes
+	}
+	if acknowledged >= s.answerRead+protocol.PieceBytes {
+		s.answerRead = acknowledged
+		s.answerStalled = false
+	}
+	for s.answerSent < total && s.answerSent+size <= acknowledged+window {
+		data := s.answer[s.answerSent:min(total, s.answerSent+size)]
 		part := protocol.Part{Ask: s.ask.Number, Offset: s.answerSent, Total: total, Data: data}
 		o.Send([]*Session{s}, part.Encode(), !whole)
 		s.answerSent += len(data)
-		s.answerStalled = false
 	}
 	if !whole && acknowledged != total {
 		return

@@ -38,9 +38,12 @@ const (
 	MaxPresence = 1 << 10   // what a laptop tells its co-editors
 	PushBytes   = 32 << 10  // a push stops growing here
 	PushWindow  = 256 << 10 // pushed or offered, and not yet answered
-	PartBytes   = 64 << 10  // of an answer or an offer, in one message
-	MaxParts    = 8         // of an answer, sent and not yet acknowledged
-	PartWindow  = MaxParts * PartBytes
+	PartBytes   = 64 << 10  // of an answer or an offer, in one message, at most
+	PieceBytes  = 16 << 10  // what this build puts in one, since only a whole message shows that a link is alive
+	LongAnswer  = 64 << 10  // a laptop acknowledges each part of an answer that is longer
+	PartWindow  = 512 << 10 // of an answer, sent and not yet acknowledged
+	MaxParts    = PartWindow / PieceBytes
+	MaxChannels = 4096 // on one connection
 	MaxAnswer   = 1 << 30
 	MaxOffer    = manuscriptlog.MaxWeight
 

@@ -127,7 +127,7 @@ func (m *Manuscript) receivePart(part protocol.Part) error {
 		return nil
 	}
 	m.answer = append(m.answer, part.Data...)
-	if part.Total > protocol.PartBytes {
+	if part.Total > protocol.LongAnswer {
 		m.out = append(m.out, protocol.More{Ask: part.Ask, Received: len(m.answer)}.Encode())
 	}
 	if len(m.answer) < part.Total {

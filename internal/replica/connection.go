@@ -243,7 +243,7 @@ func (c *Connection) Expect(expects bool, now time.Duration) {
 // Send queues a frame. Those that are queued together leave as one message.
 func (c *Connection) Send(f protocol.Frame) {
 	out := c.orders.Send
-	if n := len(out); n > 0 && len(out[n-1])+len(f.Data) < 2*protocol.PushBytes {
+	if n := len(out); n > 0 && len(out[n-1])+len(f.Data) < protocol.PieceBytes {
 		out[n-1] = f.Append(out[n-1])
 	} else {
 		c.orders.Send = append(out, f.Append(make([]byte, 0, len(f.Data)+16)))

@@ -64,6 +64,8 @@ func (c *conversation) enter(next phase) {
 	c.offer = offer{}
 }
 
+func (c *conversation) needsToAsk() bool { return c.phase == mustAsk || c.phase == mustAskAnew }
+
 // Reset starts a new session with the owner: whatever was in flight may have been lost.
 func (m *Manuscript) Reset() {
 	m.enter(mustAsk)

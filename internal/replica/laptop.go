@@ -34,6 +34,8 @@ type Laptop struct {
 
 	byChannel map[uint32]*openManuscript // those with a channel on this connection
 	channel   uint32                     // the last that was opened on it
+	uses      uint64                     // counts the uses of manuscripts, to tell which was last
+	pacing
 
 	due     time.Duration     // before this, only manuscripts that are touched need attention
 	refusal *protocol.Refusal // see Refusal
@@ -44,6 +46,7 @@ type Laptop struct {
 type openManuscript struct {
 	*Manuscript
 	taskQueue
+	place
 	name    string
 	channel uint32 // or 0 if it has none
 	touched bool   // it is in Laptop.touched
@@ -118,6 +121,7 @@ func (r *Laptop) Close(name string) {
 	r.closeChannel(d)
 	same := func(other *openManuscript) bool { return other == d }
 	r.order = slices.DeleteFunc(r.order, same)
+	r.queue = slices.DeleteFunc(r.queue, same)
 	r.touched = slices.DeleteFunc(r.touched, same)
 	delete(r.byName, name)
 }
@@ -128,11 +132,13 @@ func (r *Laptop) closeChannel(d *openManuscript) {
 		delete(r.byChannel, d.channel)
 		d.channel = 0
 	}
+	r.endTurn(d)
 }
 
 // Touch reports that the host has edited a manuscript, or otherwise called its Manuscript.
 func (r *Laptop) Touch(name string) {
 	if d := r.byName[name]; d != nil {
+		r.markUsed(d)
 		r.touch(d)
 	}
 }
@@ -149,6 +155,7 @@ func (r *Laptop) Announce(name string, data []byte) {
 	if d := r.byName[name]; d != nil {
 		d.presence = data
 		d.announced = false
+		r.markUsed(d)
 		r.touch(d)
 	}
 }
@@ -231,7 +238,10 @@ func (r *Laptop) Disconnected(now time.Duration) {
 func (r *Laptop) endSessions() {
 	for _, d := range r.order {
 		r.endSession(d)
+		d.queued = false
+		d.resting = false
 	}
+	r.pacing = pacing{}
 }
 
 func (r *Laptop) hangup(now time.Duration) {
@@ -255,14 +265,21 @@ func (r *Laptop) Receive(msg []byte, now time.Duration) {
 			r.handleClose(d, protocol.DecodeRefusal(f.Data), now)
 		case f.Kind == protocol.FrameData && d != nil:
 			r.conn.HeardNews(now)
-			r.deliver(d, f.Data)
+			if r.pace(d, f.Data, now) {
+				r.deliver(d, f.Data)
+			}
 		}
+	}
+	if now-r.lastPart >= heldUpAfter {
+		r.linkFree = now
 	}
 }
 
 // handleClose handles the end of a channel, or of the connection if d is nil.
 func (r *Laptop) handleClose(d *openManuscript, why *protocol.Refusal, now time.Duration) {
-	if why == nil || why.Code == protocol.Unavailable || d == nil {
+	// A server that cannot reach one manuscript's owner may be cut off, so another is tried. But the partition may be
+	// down for all of them, so that waits until it costs the other manuscripts nothing.
+	if why == nil || d == nil || why.Code == protocol.Unavailable && !r.othersAreCatchingUp(d, now) {
 		r.hangup(now)
 		if why != nil && (why.Code <= protocol.Expired || why.Code == protocol.Incompatible) {
 			r.refusal = why
@@ -288,17 +305,23 @@ func (r *Laptop) Poll(now time.Duration) Ready {
 			r.touch(d)
 		}
 	}
-	if len(r.touched) > 0 {
-		for _, d := range r.touched {
-			r.service(d, now)
-		}
-		r.touched = r.touched[:0]
+	if len(r.touched)+len(r.queue) > 0 {
+		r.serviceTouched(now)
+		r.callQueue(now)
+		r.serviceTouched(now) // those that have given up their channels
 		r.conn.Expect(slices.ContainsFunc(r.order, func(d *openManuscript) bool { return d.expecting }), now)
 	}
 	ready := r.ready
 	ready.Orders = r.conn.Take(r.due)
 	r.ready = Ready{}
 	return ready
+}
+
+func (r *Laptop) serviceTouched(now time.Duration) {
+	for _, d := range r.touched {
+		r.service(d, now)
+	}
+	r.touched = r.touched[:0]
 }
 
 // service does all that is due for one manuscript.
@@ -313,6 +336,7 @@ func (r *Laptop) service(d *openManuscript, now time.Duration) {
 	if r.conn.Online() {
 		r.sendMessages(d, now)
 	}
+	r.endIdleTransfer(d)
 	r.resnapshotIfDue(d, now)
 	r.flushIfDue(d, now)
 	for _, t := range [...]time.Duration{d.retryAt, d.flushAt, d.resnapshotAt} {
@@ -380,7 +404,6 @@ func (r *Laptop) reportStatus(d *openManuscript) {
 // sendMessages sends what a manuscript has to say, unless it must pause: after a refusal, or because it keeps asking.
 func (r *Laptop) sendMessages(d *openManuscript, now time.Duration) {
 	const asksWithoutPause = 3
-	needsToAsk := d.phase == mustAsk || d.phase == mustAskAnew
 	keepsAsking := d.recentAsks > asksWithoutPause && now-d.askedAt < maxBackoff
 	switch {
 	case d.phase == left:
@@ -391,7 +414,7 @@ func (r *Laptop) sendMessages(d *openManuscript, now time.Duration) {
 	case d.phase == stopped:
 		r.closeChannel(d)
 		d.retryAt = now + retryRefused
-	case needsToAsk && keepsAsking:
+	case d.needsToAsk() && keepsAsking && !d.queued && !d.called:
 		doublings := min(d.recentAsks-asksWithoutPause, 10)
 		d.retryAt = now + r.conn.jitter(min(backoff<<doublings, maxBackoff))
 	}
@@ -399,6 +422,7 @@ func (r *Laptop) sendMessages(d *openManuscript, now time.Duration) {
 		return
 	}
 	d.retryAt = 0
+	d.resting = false
 	if d.phase == stopped {
 		d.Reset()
 	}
@@ -407,6 +431,9 @@ func (r *Laptop) sendMessages(d *openManuscript, now time.Duration) {
 	} else if !d.announced && d.presence != nil {
 		d.Announce(d.presence)
 		d.announced = true
+	}
+	if r.waitsForTurn(d) {
+		return
 	}
 	lastAsk := d.asks
 	for _, msg := range d.Poll() {
@@ -421,6 +448,8 @@ func (r *Laptop) sendMessages(d *openManuscript, now time.Duration) {
 		}
 		d.recentAsks++
 		d.askedAt = now
+		r.endTurn(d)
+		r.asking = append(r.asking, d)
 	}
 }
 
@@ -428,5 +457,6 @@ func (r *Laptop) openChannel(d *openManuscript) {
 	r.channel++
 	d.channel = r.channel
 	r.byChannel[d.channel] = d
+	r.markUsed(d)
 	r.conn.Send(protocol.Frame{Kind: protocol.FrameOpen, Channel: d.channel, Data: []byte(d.name)})
 }

@@ -14,6 +14,7 @@
 //	cutting.go       taking a cut without making edits wait
 //	disk.go          the local log
 //	laptop.go        many manuscripts on one connection, and when each writes and retries
+//	pacing.go        the turns that they take in catching up
 //	connection.go    dialing, pinging, and moving to another server
 //	tasks.go         slow work, which must not hold up other manuscripts
 package replica

@@ -37,7 +37,7 @@ func (m *Manuscript) sendOffer() {
 	o := &m.offer
 	total := len(o.snapshot)
 	for o.sent < min(total, o.received+protocol.PushWindow) {
-		data := o.snapshot[o.sent:min(total, o.sent+protocol.PartBytes)]
+		data := o.snapshot[o.sent:min(total, o.sent+protocol.PieceBytes)]
 		part := protocol.Part{Ask: m.asks, Offset: o.sent, Total: total, Data: data}
 		m.out = append(m.out, protocol.Offer{Attestation: m.attestation, Part: part}.Encode())
 		o.sent += len(data)

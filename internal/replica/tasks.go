@@ -87,6 +87,7 @@ func (d *openManuscript) whenIdle(call func()) {
 // endSession forgets a manuscript's channel, and the messages from it that wait. Losing those does no harm.
 func (r *Laptop) endSession(d *openManuscript) {
 	delete(r.byChannel, d.channel)
+	r.endTurn(d)
 	d.channel = 0
 	d.inbox = nil
 	d.inboxBytes = 0

@@ -10,6 +10,8 @@ import (
 const (
 	archiveRate = 64 << 20 // bytes a second, at most, are read from one file for laptops that are behind
 
+	maxReadings = 16 // of files, at a time in one partition, since each is held whole in memory
+
 	// A stored snapshot is small and slow to load, and the log since must be replayed. When several new laptops open a
 	// long manuscript together, the owner does that once, and they all get a quick snapshot of the present.
 	shortcutCrowd = 4
@@ -21,6 +23,7 @@ const (
 // catchUpState is a manuscript's reading of its file for laptops.
 type catchUpState struct {
 	reading      bool
+	queued       bool          // it is in partition.readers
 	notBefore    time.Duration // for the next reading
 	newcomers    int           // new laptops that have lately been sent the file
 	shortcutEnds time.Duration
@@ -32,12 +35,22 @@ func (m *manuscript) serveArchive() {
 	if !m.owner.NeedsArchive() || m.catchUp.reading || s.env.Now() < max(m.retryAt, m.catchUp.notBefore) {
 		return
 	}
+	p := m.partition
+	if p.readings >= maxReadings {
+		if !m.catchUp.queued {
+			m.catchUp.queued = true
+			p.readers = append(p.readers, m)
+		}
+		return
+	}
+	p.readings++
 	m.catchUp.reading = true
 	base := m.owner.Tail(0).After
 	m.background(func() func() {
 		ctx, cancel := s.env.Timeout(storeTimeout)
 		defer cancel()
 		h, a, err := m.file.read(ctx)
+		p.endReading()
 		return func() {
 			m.catchUp.reading = false
 			switch {
@@ -52,6 +65,21 @@ func (m *manuscript) serveArchive() {
 			}
 		}
 	})
+}
+
+// endReading passes a reading's place on. It takes the lock.
+func (p *partition) endReading() {
+	p.mu.Lock()
+	defer p.unlock()
+	p.readings--
+	for len(p.readers) > 0 && p.readings < maxReadings && p.phase != stopped {
+		m := p.readers[0]
+		p.readers = slices.Delete(p.readers, 0, 1)
+		m.catchUp.queued = false
+		if m.owner != nil {
+			m.serveArchive()
+		}
+	}
 }
 
 // fileDiverged reports whether a file is of another history than the owner's log. It had reached base when it was read.

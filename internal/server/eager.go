@@ -7,8 +7,11 @@ import (
 	"time"
 )
 
-// unreadFor is how long a laptop may leave its queue unread.
-const unreadFor = 2 * time.Minute
+// A laptop keeps its connection as long as it reads each piece of its queue within unreadFor.
+const (
+	unreadFor  = 2 * time.Minute
+	queuePiece = 16 << 10
+)
 
 // Listener wraps the listener of an HTTP server that calls ServeSync. TLS goes on top of it.
 func Listener(l net.Listener) net.Listener { return listener{l} }
@@ -91,8 +94,8 @@ func (c *eagerConn) drain() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for len(c.queue) > 0 {
-		batch := c.queue
-		c.queue = nil
+		batch := c.queue[:min(len(c.queue), queuePiece)]
+		c.queue = c.queue[len(batch):]
 		c.mu.Unlock()
 		err := c.raw.write(batch)
 		c.mu.Lock()
@@ -102,6 +105,7 @@ func (c *eagerConn) drain() {
 			c.raw.shut()
 		}
 	}
+	c.queue = nil
 	c.draining = false
 }
 

@@ -225,9 +225,13 @@ func TestAskingAgainAndAgainQueuesOneWindow(t *testing.T) {
 		send(askToRead(number))
 		_, err := g.Call(t.Context(), "book", Stat, 0) // so that it is answered
 		g.ok(err)
+		send(protocol.More{Ask: uint64(number), Received: 1}.Encode()) // which opens the answer's window
 	}
 	c.queued.Store(0)
-	g.until("the link has caught up", func() bool { return c.size() > 500<<10 })
+	g.until("the link has caught up", func() bool {
+		send(protocol.More{Ask: 20, Received: 1}.Encode()) // in case the last answer had not begun
+		return c.size() > 500<<10
+	})
 	if _, err = g.Call(t.Context(), "book", Stat, 0); c.size() > 2<<20 {
 		t.Errorf("the owner had queued %d bytes for one laptop (%v)", c.size(), err)
 	}

@@ -62,25 +62,72 @@ func (s *Server) computeIn(l *lane, f func() error) (took time.Duration, err err
 	return s.env.Now() - started, err
 }
 
-// enterLane takes one of the server's places for a cut, and reports whether the manuscript holds one.
+// A laneShare is one partition's use of a lane. The partition may always have one place, even if the lane is full, and
+// its manuscripts take turns. So neither a busy partition nor a busy manuscript keeps the others' deleted text stored.
+type laneShare struct {
+	taken int
+	queue []*manuscript // they wait for a place, the oldest first
+}
+
+func (p *partition) shareOf(l *lane) *laneShare {
+	if l == p.server.slow {
+		return &p.slow
+	}
+	return &p.quick
+}
+
+// enterLane reports whether the manuscript holds one of the server's places for a cut. If not, it is queued for one.
 func (m *manuscript) enterLane() bool {
 	if m.cuts.lane != nil {
 		return true
 	}
-	s, ledger := m.partition.server, m.owner.Ledger()
-	m.cuts.lane = s.quick
+	p, ledger := m.partition, m.owner.Ledger()
+	l := p.server.quick
 	if m.cuts.slow || ledger.Weight+ledger.Window.Weight > slowWeight {
-		m.cuts.lane = s.slow
+		l = p.server.slow
 	}
-	if m.cuts.lane.taken.Add(1) > m.cuts.lane.places {
-		m.leaveLane()
+	share := p.shareOf(l)
+	if m.cuts.queuedAt == 0 && (len(share.queue) > 0 || !m.takePlace(l)) {
+		m.cuts.queuedAt = max(p.server.env.Now(), 1)
+		share.queue = append(share.queue, m)
 	}
 	return m.cuts.lane != nil
+}
+
+func (m *manuscript) takePlace(l *lane) bool {
+	share := m.partition.shareOf(l)
+	if l.taken.Add(1) > l.places && share.taken > 0 {
+		l.taken.Add(-1)
+		return false
+	}
+	share.taken++
+	m.cuts.lane = l
+	return true
+}
+
+// fillLanes gives the places that are free to the manuscripts that have waited longest. One that is writing its file
+// keeps its turn for later.
+func (p *partition) fillLanes(now time.Duration) {
+	for _, l := range [...]*lane{p.server.quick, p.server.slow} {
+		share := p.shareOf(l)
+		share.queue = slices.DeleteFunc(share.queue, func(m *manuscript) bool { return m.owner == nil })
+		for {
+			i := slices.IndexFunc(share.queue, func(m *manuscript) bool { return m.job == nil })
+			if i < 0 || !share.queue[i].takePlace(l) {
+				break
+			}
+			m := share.queue[i]
+			share.queue = slices.Delete(share.queue, i, i+1)
+			m.cuts.queuedAt = 0
+			m.maintain(now)
+		}
+	}
 }
 
 func (m *manuscript) leaveLane() {
 	if m.cuts.lane != nil {
 		m.cuts.lane.taken.Add(-1)
+		m.partition.shareOf(m.cuts.lane).taken--
 		m.cuts.lane = nil
 	}
 }
@@ -124,6 +171,9 @@ func (m *manuscript) whyStuck(now time.Duration) string {
 		if computing := m.job.computingFor(now); computing > slowPatience {
 			return fmt.Sprintf("its cut has been computing for %v", computing.Round(time.Second))
 		}
+	}
+	if waited := now - m.cuts.queuedAt; m.cuts.queuedAt > 0 && m.cuts.trouble == "" && waited > abandonAfter {
+		return fmt.Sprintf("its cut has waited %v for those of others", waited.Round(time.Second))
 	}
 	return m.cuts.trouble
 }

@@ -46,9 +46,10 @@ var errDiverged = errors.New("the manuscript's file does not match its log")
 // next cut, and after an import those are most. Nobody is waiting for them, so they are visited eight times in a round.
 func (p *partition) maintainAll(now time.Duration) {
 	p.ticks++
+	p.fillLanes(now)
 	oneIn := max(1, int(p.roundLength()/8/p.tickLength()))
 	for i, m := range p.list {
-		deserted := len(m.sessions) == 0 && m.flushed == m.saved
+		deserted := len(m.sessions) == 0 && m.flushed == m.saved && m.cuts.lane == nil
 		if !deserted || (p.ticks+i)%oneIn == 0 {
 			m.maintain(now)
 		}
@@ -122,6 +123,10 @@ func (m *manuscript) nextTask(now time.Duration) task {
 		return compact
 	case cut == 0 && rested && m.wantsCut(now) && m.enterLane():
 		return logCut
+	}
+
+	m.leaveLane() // in case its turn has come, and it no longer needs it
+	switch {
 	case !m.partition.mayFlush():
 		return noTask
 	case m.needsFlush(now):
@@ -233,6 +238,7 @@ func (m *manuscript) seal(j *job, took time.Duration) {
 // maintainSome lets another manuscript take the place of a job that has ended, without waiting for the next tick.
 func (p *partition) maintainSome() {
 	now := p.server.env.Now()
+	p.fillLanes(now)
 	for range min(len(p.list), 64) {
 		p.cursor = (p.cursor + 1) % len(p.list)
 		p.list[p.cursor].maintain(now)

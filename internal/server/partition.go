@@ -49,13 +49,16 @@ type partition struct {
 	list           []*manuscript // the same, in a fixed order
 	dirty          []*manuscript // those with something to commit
 	links          []*downlink
-	unsent         []*downlink // those with frames to send
-	backlog        int         // bytes that laptops have sent, and that no commit has taken
-	jobs           int         // under way
-	cursor         int         // in the list, for maintainSome
-	ticks          int         // so far, for maintainAll
-	toRead, toPush line        // laptops with a backlog
-	held           int         // bytes that wait in those
+	unsent         []*downlink   // those with frames to send
+	backlog        int           // bytes that laptops have sent, and that no commit has taken
+	jobs           int           // under way
+	quick, slow    laneShare     // see lanes.go
+	readings       int           // of files, under way for laptops that are behind
+	readers        []*manuscript // those that wait to begin one
+	cursor         int           // in the list, for maintainSome
+	ticks          int           // so far, for maintainAll
+	toRead, toPush line          // laptops with a backlog
+	held           int           // bytes that wait in those
 
 	recovery     Recovery      // the cluster's setting
 	recoveryRead time.Duration // when that was last read again

@@ -17,7 +17,6 @@ import (
 
 // What one laptop may ask of a server.
 const (
-	maxChannels    = 4096
 	maxLaptopQueue = 16 << 20 // a laptop that reads more slowly than this catches up later
 	authWithin     = 10 * time.Second
 
@@ -221,8 +220,8 @@ func (l *laptop) sorted() []*channel {
 func (l *laptop) open(number uint32, name string) *protocol.Refusal {
 	if err := protocol.CheckName(name); err != nil {
 		return protocol.Refuse(protocol.Malformed, "%v", err)
-	} else if max(len(l.channels), len(l.permits)) >= maxChannels {
-		return protocol.Refuse(protocol.TooLarge, "one connection may open at most %d manuscripts", maxChannels)
+	} else if max(len(l.channels), len(l.permits)) >= protocol.MaxChannels {
+		return protocol.Refuse(protocol.TooLarge, "one connection may open at most %d manuscripts", protocol.MaxChannels)
 	}
 	if l.asksHook(name) {
 		l.awaitPermit(number, name)

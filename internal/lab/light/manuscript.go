@@ -287,7 +287,7 @@ func (m *Manuscript) receivePart(msg []byte) error {
 		return err
 	}
 	m.answer = append(m.answer, part.Data...)
-	if part.Total > protocol.PartBytes {
+	if part.Total > protocol.LongAnswer {
 		m.out = append(m.out, protocol.More{Ask: part.Ask, Received: len(m.answer)}.Encode())
 	}
 	if len(m.answer) < part.Total {

@@ -1,0 +1,21 @@
+# RE1: a laptop with several dozen changed books was disconnected again and again
+
+**How it showed.** A laptop came back with an unsent word in each of 60 full-size books. At 80 Mbit/s it had saved none
+after 40 s, on its fifteenth connection.
+
+**Cause.** It asked for every manuscript at once, and each answer had its own window of 512 KiB. Together they passed the
+relay's 16 MiB, so the relay hung up. No answer was whole by then, and each began again from nothing.
+
+**Fix.** [Manuscripts take turns](../../internal/replica/pacing.go). An owner sends only 1 KiB of a long answer until that is
+acknowledged. The laptop takes one long answer at a time, and puts the others off by closing their channels, which also
+frees the owner's memory. Short answers wait for no long one, so a failover is not slowed by them.
+
+Three at a time, as first suggested, was not built: below about 17 kB/s, two windows stall each other for longer than an
+owner waits.
+
+**Cost.** One more round trip to open a book of over 64 KiB, and a second ask for each that is put off. A laptop of 1.0
+still asks for everything at once. It keeps its edits, and gets through once it is upgraded.
+
+**Tests.** In `client`: `TestALaptopWithManyBooksCatchesUp` (6 s, one connection), `TestALaptopWithManyBooksReceivesEachOnce`
+(400 kbit/s: 42.2 MB for 42 MB of books) and `TestABookWithUnsentEditsCatchesUpFirst`.
+`TestAskingAgainAndAgainQueuesOneWindow` now acknowledges each first part, or it would queue no window to bound.
