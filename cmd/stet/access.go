@@ -13,6 +13,7 @@ import (
 
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/provider"
 )
 
 func init() {
@@ -67,19 +68,24 @@ func init() {
 			}
 			return r.print(all, func(w io.Writer) { printRevocations(w, all.All...) })
 		}
-		var claims jwt.RegisteredClaims
-		if _, _, err := jwt.NewParser().ParseUnverified(what.ID, &claims); err == nil {
-			what.ID = claims.ID
-			if what.ID == "" {
+		if token := auth.FindToken(what.ID); token != "" {
+			var claims jwt.RegisteredClaims
+			if _, _, err := jwt.NewParser().ParseUnverified(token, &claims); err != nil {
+				return fmt.Errorf("nothing was revoked, since that token cannot be read: %w", err)
+			} else if claims.Issuer != "" {
+				claims.Subject = provider.SubjectPrefix + claims.Subject
+			}
+			if claims.ID == "" {
 				return fmt.Errorf("that token has no id; use --subject %q", claims.Subject)
 			}
+			what.ID = claims.ID
 		}
 		if err := r.call(http.MethodPost, "revocations", what, &what); err != nil {
 			return err
 		}
 		return r.print(what, func(w io.Writer) { printRevocations(w, what) })
 	})
-	revoke.Flags().StringVar(&what.ID, "id", "", "a token's id, or the token itself")
+	revoke.Flags().StringVar(&what.ID, "id", "", "a token's id, the token itself, or a link that has it")
 	revoke.Flags().StringVar(&what.Subject, "subject", "", "whose tokens to withdraw")
 	revoke.Flags().BoolVar(&listed, "list", false, "show what has been withdrawn")
 	revoke.MarkFlagsOneRequired("id", "subject", "list")

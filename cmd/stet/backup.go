@@ -145,6 +145,9 @@ func (o *backupOptions) run(r *remote, args []string) error {
 	if o.confirm != "" {
 		return confirmBackup(r, o.confirm)
 	}
+	if r.Flags().Changed("encrypt-to") && len(o.publicKeys) == 0 {
+		return errors.New("--encrypt-to was given no key; give one, or leave the flag out for a backup that anybody can read")
+	}
 	job := backupJob{remote: r, backupOptions: o, destination: args[0]}
 	var err error
 	if job.recipients, err = repository.ParseRecipients(o.publicKeys); err != nil {

@@ -8,12 +8,10 @@ import (
 
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 // A proxy that ends TLS usually answers plain HTTP with "301 Moved Permanently". A command must then work, or fail.
 func TestACommandThatIsRedirectedWorksOrFails(t *testing.T) {
-	knownbug.Open(t, "FI1")
 	d := newDesk(t)
 	d.expect("versions save book First", "Version")
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -74,11 +74,15 @@ func (r *remote) open(ctx context.Context, method, path string, body []byte) (io
 	}
 	maps.Copy(req.Header, r.header)
 	req.Header.Set("Authorization", "Bearer "+strings.TrimSpace(token))
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := sendPatiently(req, r.base()+"/healthz")
 	if err != nil {
 		return nil, fmt.Errorf("%w; start `stet serve`, or name a running server with --server", err)
 	}
-	if resp.StatusCode < 300 {
+	if to, err := resp.Location(); err == nil && resp.StatusCode/100 == 3 {
+		resp.Body.Close()
+		return nil, fmt.Errorf("nothing was done, since %s redirects to %s://%s; if that is the server, name it with --server", r.base(), to.Scheme, to.Host)
+	}
+	if resp.StatusCode < 300 && api.HasAnswered(resp.Header) {
 		for _, line := range resp.Header.Values(api.LostHeader) {
 			fmt.Fprintln(r.ErrOrStderr(), "Not kept:", line)
 		}
@@ -87,7 +91,7 @@ func (r *remote) open(ctx context.Context, method, path string, body []byte) (io
 	defer resp.Body.Close()
 	var failure api.Error
 	if json.NewDecoder(io.LimitReader(resp.Body, 1<<20)).Decode(&failure) != nil || failure.Message == "" {
-		return nil, fmt.Errorf("%s answered %s; is it a Stet server?", r.base(), resp.Status)
+		return nil, fmt.Errorf("%s answered %s, but not as Stet's API does; is it a Stet server?", r.base(), resp.Status)
 	}
 	return nil, &failure
 }

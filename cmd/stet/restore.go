@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/backup/repository"
 	"github.com/stetsync/stet/internal/server"
@@ -61,6 +62,7 @@ type restoreOptions struct {
 	recovery    time.Duration
 	dir         string
 	partitions  int
+	revocations []string // files
 	check, json bool
 }
 
@@ -85,6 +87,7 @@ func init() {
 	f.DurationVar(&o.recovery, "recovery", backup.DefaultRecovery, "how long to wait for laptops; 0 if the backup lacks nothing")
 	f.StringVar(&o.dir, "data", "", "a new directory for \"stet serve\"")
 	f.IntVar(&o.partitions, "partitions", 0, "with --data, how many it is to have (default: 4)")
+	f.StringArrayVar(&o.revocations, "revocations", nil, "a server's log, or the output of \"stet revoke --list --json\": repeat the revocations in it (may be given several times)")
 	f.BoolVar(&o.check, "check", false, "restore nothing: only verify the backup and replay each manuscript")
 	f.BoolVar(&o.json, "json", false, "print JSON")
 	cmd.MarkFlagsOneRequired("stores", "data", "check")
@@ -95,6 +98,10 @@ func init() {
 
 func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 	if err := o.source.find(cmd, path); err != nil {
+		return err
+	}
+	revocations, err := readRevocations(o.revocations)
+	if err != nil {
 		return err
 	}
 	// A file is verified first, so that a damaged one leaves the stores empty and fit for another.
@@ -139,15 +146,42 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 		return err
 	}
 	s, err := o.source.read(cmd, "restoring", func(in io.Reader, update backup.Progress) (backup.Summary, error) {
-		return backup.Restore(ctx, in, backup.Target{Store: client, Partitions: len(layout.Homes), Recovery: o.recovery}, update)
+		return backup.Restore(ctx, in, backup.Target{Store: client, Partitions: len(layout.Homes), Recovery: o.recovery, Revoke: revocations}, update)
 	})
 	switch {
 	case errors.Is(err, server.ErrNotEmpty):
 		return err
 	case err != nil:
 		return fmt.Errorf("%w; run the same command again to finish, or empty the stores to use another backup", err)
+	case s.Repeated && len(revocations) > 0:
+		return printSummary(cmd.OutOrStdout(), o.json, "Repeated only the revocations: the stores were already restored, with", o.source.location, s)
 	case s.Repeated:
 		return printSummary(cmd.OutOrStdout(), o.json, "Changed nothing: the stores were already restored, with", o.source.location, s)
 	}
+	if len(o.revocations) == 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Tokens that were revoked after %s work again. Before you start a server, run this command again with\n"+
+			"--revocations and the log of any old server. If there is no such record, and one was revoked, use a new secret.\n",
+			s.Time.Local().Format(time.DateTime))
+	}
 	return printSummary(cmd.OutOrStdout(), o.json, "Restored", o.source.location, s)
+}
+
+// readRevocations fails if files are given and have none, since they are then likely to be the wrong ones.
+func readRevocations(paths []string) (all []auth.Revocation, _ error) {
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		found, err := auth.ReadRevocations(file)
+		file.Close()
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		all = append(all, found...)
+	}
+	if len(paths) > 0 && len(all) == 0 {
+		return nil, errors.New("the files given to --revocations have no revocation; if nothing was revoked, leave the flag out")
+	}
+	return all, nil
 }

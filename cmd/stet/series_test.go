@@ -93,7 +93,6 @@ func TestABackupThatDoesNotReadBackDoesNotReplaceTheGoodOne(t *testing.T) {
 
 // As in: stet backup nightly/ --encrypt-to "$KEY", where the variable is not set.
 func TestAnEmptyKeyDoesNotGiveAPlainBackup(t *testing.T) {
-	knownbug.Open(t, "FI27")
 	newDesk(t)
 	if got := operate("backup nightly/ --encrypt-to="); someBackupHas("nightly/*", "best of times") {
 		t.Errorf("the backup can be read with no key. The command printed: %s", got)

@@ -164,7 +164,7 @@ func (o *serverOptions) run(ctx context.Context, ready func(url string)) (err er
 	site := &http.Server{
 		Handler: o.routes(ctx, s, access), ErrorLog: slog.NewLogLogger(o.Logger.Handler(), slog.LevelDebug),
 		ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
-		ConnState: s.ConnState,
+		ConnState: s.ConnState, ConnContext: server.ConnContext,
 	}
 	defer site.Close()
 	go site.Serve(listener)

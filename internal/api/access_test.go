@@ -51,7 +51,6 @@ func tryCall(s *apitest.Site, within time.Duration, token, method, path, body st
 
 // One token's idle connections must leave room for everybody else's exports.
 func TestOneTokenCannotHoldEveryPlaceForExports(t *testing.T) {
-	knownbug.Open(t, "AC10")
 	for method, level := range map[string]auth.Level{"GET": auth.Read, "PUT": auth.Write} {
 		t.Run(level.String(), func(t *testing.T) {
 			s := start(t, 1)
@@ -74,7 +73,6 @@ func TestOneTokenCannotHoldEveryPlaceForExports(t *testing.T) {
 
 // Bytes that were never sent must not be charged for, least of all to other guests and after the link is revoked.
 func TestAGuestsEmptyRequestsDoNotShutOutTheOtherGuests(t *testing.T) {
-	knownbug.Open(t, "AC9")
 	s := start(t, 1)
 	s.Do(200, s.Admin, "PUT", "manuscripts/leaflet/content", "A leaflet.")
 	s.Do(200, s.Admin, "PUT", "manuscripts/novel/content", "A novel.")
@@ -93,7 +91,6 @@ func TestAGuestsEmptyRequestsDoNotShutOutTheOtherGuests(t *testing.T) {
 
 // A request that was begun before a revocation must not be finished long after it.
 func TestARevokedTokenCannotFinishARequestThatItHeldOpen(t *testing.T) {
-	knownbug.Open(t, "AC12")
 	s := start(t, 1)
 	s.Do(200, s.Admin, "PUT", "manuscripts/novel/content", "An early draft.")
 	s.Do(201, s.Admin, "POST", "manuscripts/novel/versions", `{"name":"early"}`)

@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
@@ -24,9 +26,8 @@ const (
 	MaxImportWithImages = 128 << 20
 	maxJSON             = 16 << 10
 	stepTimeout         = 30 * time.Second // for one step in the cluster
-	bodyTimeout         = 5 * time.Minute
-	conversions         = 2  // imports and exports at a time, since each holds a whole text
-	transfers           = 16 // those whose bodies are in memory, on their way in or out
+	conversions         = 2                // imports and exports at a time, since each holds a whole text
+	transfers           = 16               // those whose bodies are in memory, on their way in or out
 )
 
 // An API answers requests on behalf of one server.
@@ -49,7 +50,8 @@ func Mount(ctx context.Context, mux *http.ServeMux, s *server.Server, cfg server
 		converting: newSemaphore(conversions), transferring: newSemaphore(transfers), keepVersions: cfg.KeepVersions,
 		holdingLarge: newSemaphore(conversions), imaging: newSemaphore(imageTransfers),
 	}
-	go access.watch(ctx, s.Recheck, a.log)
+	s.TrustTokensFor(0) // until the revocations have been read again
+	go access.follow(ctx, s, a.log)
 	context.AfterFunc(ctx, AnswerRollCalls(s, a.store))
 	for _, r := range routes {
 		mux.HandleFunc(r.pattern, func(w http.ResponseWriter, req *http.Request) { a.serve(r, w, req) })
@@ -79,6 +81,9 @@ type route struct {
 	handle  func(*API, *request) error
 }
 
+// statusRoute says what is down, so it alone is served while the store cannot be read.
+const statusRoute = "GET /v1/cluster"
+
 var routes = []route{
 	{"GET /v1/manuscripts", auth.None, (*API).list},
 	{"GET /v1/manuscripts/{name}", auth.Read, (*API).stat},
@@ -107,7 +112,7 @@ var routes = []route{
 	{"DELETE /v1/laptops/{laptop}", auth.None, (*API).retireEverywhere},
 	{"GET /v1/revocations", auth.Admin, (*API).revocations},
 	{"POST /v1/revocations", auth.Admin, (*API).revoke},
-	{"GET /v1/cluster", auth.Admin, (*API).cluster},
+	{statusRoute, auth.Admin, (*API).cluster},
 	{"GET /v1/backup", auth.Admin, (*API).unpinnedBackup},
 	{"POST /v1/backups", auth.Admin, (*API).pinnedBackup},
 	{"POST /v1/backups/{id}/confirm", auth.Admin, (*API).confirmBackup},
@@ -121,10 +126,26 @@ var routes = []route{
 type request struct {
 	*http.Request
 	w      http.ResponseWriter
-	ctx    context.Context // ends after stepTimeout
+	ctx    context.Context // ends stepTimeout after the request was let in
 	token  string
 	claims auth.Claims
 	name   string // of the manuscript
+
+	*permission
+}
+
+// A permission is how a request that is under way loses its access.
+type permission struct {
+	holder    auth.Claims     // as the token says
+	allowed   context.Context // ends when the token is revoked
+	withdraw  func()          // ends that, and the request's own contexts
+	changing  atomic.Bool     // it has been let in, and does not only read
+	interrupt func()          // ends the request's ctx
+}
+
+// outlasting returns a context for work that goes on if the caller hangs up, but not if the token is revoked.
+func (r *request) outlasting(timeout time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(r.allowed, timeout)
 }
 
 // An Error is the body of every answer that is not a success.
@@ -139,16 +160,22 @@ func fail(status int, format string, args ...any) error {
 	return &Error{status, fmt.Sprintf(format, args...)}
 }
 
+// MarkHeader is on every answer to a call, so that a client can tell it from a proxy's page.
+const MarkHeader = "Stet-Api"
+
+const contentPolicy = "default-src 'none'; sandbox"
+
+// HasAnswered reports whether an answer with this header is the API's. Release 1.0 has only its policy to be known by.
+func HasAnswered(h http.Header) bool {
+	return h.Get(MarkHeader) != "" || h.Get("Content-Security-Policy") == contentPolicy
+}
+
 func (a *API) serve(route route, w http.ResponseWriter, req *http.Request) {
-	ctx, cancel := context.WithTimeout(req.Context(), stepTimeout)
-	defer cancel()
-	r := &request{Request: req, w: w, ctx: ctx, name: req.PathValue("name")}
+	r := &request{Request: req, w: w, name: req.PathValue("name")}
 	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set(MarkHeader, "1")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	w.Header().Set("Content-Security-Policy", "default-src 'none'; sandbox")
-	if req.ContentLength != 0 {
-		http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
-	}
+	w.Header().Set("Content-Security-Policy", contentPolicy)
 	allowAnyPage(w)
 	err := a.authenticate(r)
 	if err == nil {
@@ -188,16 +215,31 @@ func (a *API) authenticate(r *request) (err error) {
 		return fail(http.StatusUnauthorized, "send a token from `stet token` in the header Authorization: Bearer TOKEN")
 	}
 	r.token = token
-	if r.claims, err = a.access.awaitVerify(r.ctx, token); errors.Is(err, auth.ErrUnknownKey) {
+	if r.claims, err = a.access.awaitVerify(r.Context(), token); errors.Is(err, auth.ErrUnknownKey) {
 		return fail(http.StatusServiceUnavailable, "%v; try again", err)
 	} else if err != nil {
-		return fail(http.StatusUnauthorized, "%v; ask for a new link, or mint a token with `stet token`", err)
+		return unauthorized(err)
 	}
 	return nil
 }
 
-// authorize may ask the access hook, so it comes after the subject's limits.
+func unauthorized(why error) error {
+	return fail(http.StatusUnauthorized, "%v; ask for a new link, or mint a token with `stet token`", why)
+}
+
+// authorize checks that the token may use a route now. It may ask the access hook, so it comes after the subject's limits.
 func (a *API) authorize(route route, r *request) error {
+	waiting, cancel := context.WithTimeout(r.Context(), stepTimeout)
+	defer cancel()
+	var uninformed error
+	if route.pattern != statusRoute {
+		uninformed = a.access.awaitRevocations(waiting)
+	}
+	if a.access.isRevoked(r.claims) {
+		return unauthorized(auth.ErrRevoked)
+	} else if uninformed != nil {
+		return uninformed
+	}
 	// Not Level("*"), which the grant "**" would satisfy.
 	what, level := "*", r.claims.Grants["*"]
 	if strings.Contains(route.pattern, "{name}") {
@@ -217,31 +259,19 @@ func (a *API) authorize(route route, r *request) error {
 
 func (r *request) reply(status int, body any) error {
 	r.w.Header().Set("Content-Type", "application/json")
+	data, _ := json.Marshal(body)
+	data = append(data, '\n')
+	r.w.Header().Set("Content-Length", strconv.Itoa(len(data)))
 	r.w.WriteHeader(status)
-	json.NewEncoder(r.w).Encode(body)
+	(&stream{w: r.w}).Write(data)
 	return nil
 }
 
 func (r *request) decode(body any) error {
-	d := json.NewDecoder(http.MaxBytesReader(r.w, r.Body, maxJSON))
+	d := json.NewDecoder(r.Body)
 	d.DisallowUnknownFields()
-	err := d.Decode(body)
-	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); err == nil || tooLarge {
-		return err
+	if err := d.Decode(body); err != nil {
+		return fail(http.StatusBadRequest, "the body is not the JSON that openapi.yaml describes: %v", err)
 	}
-	return fail(http.StatusBadRequest, "the body is not the JSON that openapi.yaml describes: %v", err)
-}
-
-// A stream is the body of a long answer. It gives up on a reader that stalls.
-type stream struct {
-	w       http.ResponseWriter
-	started bool
-}
-
-func (s *stream) Write(b []byte) (int, error) {
-	s.started = true
-	control := http.NewResponseController(s.w)
-	control.SetWriteDeadline(time.Now().Add(bodyTimeout))
-	n, err := s.w.Write(b)
-	return n, errors.Join(err, control.Flush())
+	return nil
 }

@@ -155,6 +155,9 @@ func (a *API) cluster(r *request) error {
 		c.Saving.Commit = max(c.Saving.Commit, s.Saving.Commit)
 	}
 	c.addTroubles(heard)
+	if !a.server.TrustsTokens() { // the caller's may have been revoked, so it learns of no manuscript or subject
+		c.Stuck, c.Limited = c.Stuck[:0], c.Limited[:0]
+	}
 	for n := range a.partitions {
 		p := Partition{Number: n}
 		for addr, s := range heard {

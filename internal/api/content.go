@@ -6,6 +6,7 @@ import (
 	"mime"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
@@ -47,21 +48,20 @@ func (a *API) export(r *request) error {
 	if err != nil {
 		return err
 	}
-	var body []byte
-	err = a.converting.do(r.ctx, func() error {
+	return a.sendFile(r, func() ([]byte, error) {
 		v, err := a.newVirtualLaptop(r, replica.Options{ReadOnly: true})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		defer v.hangUp()
 		if err := v.until(r.ctx, func(s replica.Status) bool { return s.Following }); err != nil {
-			return err
+			return nil, err
 		} else if !exists(v.Ledger()) {
-			return r.missing()
+			return nil, r.missing()
 		}
 		current, err := read(v.Doc(), toRender)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		v.hangUp()
 		file := &document.Document{Text: current}
@@ -70,19 +70,29 @@ func (a *API) export(r *request) error {
 			file.Version = current.Digest()
 			a.keepBase(r.ctx, r, current, v.Ledger())
 		}
-		if body, err = a.render(r, format, file); err != nil {
+		return a.render(r, format, file)
+	})
+}
+
+// sendFile answers with a file that is made in one of the places for conversions. No reader can keep that place.
+func (a *API) sendFile(r *request, build func() ([]byte, error)) error {
+	var file []byte
+	release := func() {}
+	err := a.converting.do(r.ctx, func() (err error) {
+		if file, err = build(); err != nil || len(file) <= largeExport {
 			return err
 		}
-		if len(body) > largeExport {
-			(&stream{w: r.w}).Write(body)
-			body = nil
-		}
-		return nil
+		briefly, cancel := context.WithTimeout(r.Context(), 5*time.Second)
+		defer cancel()
+		release, err = a.holdingLarge.acquire(briefly)
+		return err
 	})
-	if len(body) > 0 {
-		(&stream{w: r.w}).Write(body)
+	if err != nil {
+		return err
 	}
-	return err
+	defer release()
+	r.stream().Write(file)
+	return nil
 }
 
 // keepBase keeps a reading as a version, so that a file which names it can be merged when it comes back. Only a writer
@@ -149,7 +159,7 @@ func (a *API) loadImages(r *request, file *document.Document) error {
 	return nil
 }
 
-// largeExport is the size from which an export keeps its slot among the conversions until it is sent, so that few are held.
+// largeExport is the size from which an export needs one of the places for large bodies, so that few are held.
 const largeExport = 64 << 20
 
 // read returns a manuscript's formatted text, if the server can afford to.

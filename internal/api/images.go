@@ -48,7 +48,7 @@ func (a *API) getImage(r *request, src string) error {
 	mediaType, _ := blocks.ImageType(data)
 	r.w.Header().Set("Content-Type", mediaType)
 	r.w.Header().Set("Content-Length", strconv.Itoa(len(data)))
-	(&stream{w: r.w}).Write(data)
+	r.stream().Write(data)
 	return nil
 }
 
@@ -96,8 +96,7 @@ type ImageList struct {
 // claimImages answers with those of the images that the service lacks.
 func (a *API) claimImages(r *request) error {
 	var claimed ImageList
-	err := json.NewDecoder(http.MaxBytesReader(r.w, r.Body, 100*images.MaxCount)).Decode(&claimed)
-	if err != nil || slices.ContainsFunc(claimed.Images, func(src string) bool { return !blocks.IsStoredImage(src) }) {
+	if json.NewDecoder(r.Body).Decode(&claimed) != nil || slices.ContainsFunc(claimed.Images, func(src string) bool { return !blocks.IsStoredImage(src) }) {
 		return fail(http.StatusBadRequest, `want {"images": [...]}, with up to %d sources that start with %s`, images.MaxCount, blocks.ImagePrefix)
 	}
 	missing, err := a.claim(r.ctx, r.name, claimed.Images)

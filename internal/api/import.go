@@ -79,7 +79,7 @@ func (a *API) importText(r *request) error {
 
 func (a *API) importBody(r *request, format *convert.Format, body []byte) error {
 	// It goes on if the caller hangs up, so as to leave neither half a text nor a pin.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), importTimeout)
+	ctx, cancel := r.outlasting(importTimeout)
 	defer cancel()
 	var result Imported
 	err := a.converting.do(ctx, func() error {

@@ -9,12 +9,15 @@ import (
 	"github.com/stetsync/stet/internal/limits"
 )
 
-type accountKey struct{}
+type (
+	accountKey struct{}
+	sharerKey  struct{} // the subject of the token that the request's was shared from, or else its own
+)
 
 // accountOf returns the account of the request that a context derives from.
 func accountOf(ctx context.Context) *limits.Account { return ctx.Value(accountKey{}).(*limits.Account) }
 
-// handleWithinLimits counts a request against its subject while it is handled.
+// handleWithinLimits counts a request against its subject while it is handled, and ends it if its token is revoked.
 func (a *API) handleWithinLimits(route route, r *request) error {
 	account := a.server.Account(r.claims)
 	defer account.Close()
@@ -22,15 +25,37 @@ func (a *API) handleWithinLimits(route route, r *request) error {
 		return err
 	}
 	defer account.Disconnect()
-	if err := a.server.PaceRequest(r.ctx, account, r.ContentLength); err != nil {
+	defer a.server.Admit(r.Request)()
+
+	ctx := context.WithValue(r.Context(), accountKey{}, account)
+	ctx = context.WithValue(ctx, sharerKey{}, r.claims.Lineage()[0].Subject)
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	allowed, disallow := context.WithCancel(context.WithoutCancel(ctx))
+	steps, interrupt := context.WithCancel(ctx)
+	r.Request = r.WithContext(ctx)
+	r.permission = &permission{holder: r.claims, allowed: allowed, withdraw: func() { disallow(); end() }, interrupt: interrupt}
+	defer a.access.track(r)()
+
+	pacing, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	if err := a.server.PaceRequest(pacing, account); err != nil {
+		return err
+	}
+	if err := a.receiveBody(route, r); err != nil {
 		return err
 	}
 	if err := a.authorize(route, r); err != nil {
 		return err
 	}
-	r.Request = r.WithContext(context.WithValue(r.Context(), accountKey{}, account))
-	r.ctx = context.WithValue(r.ctx, accountKey{}, account)
-	return route.handle(a, r)
+	r.changing.Store(r.Method != http.MethodGet && r.Method != http.MethodHead)
+	r.ctx, cancel = context.WithTimeout(steps, stepTimeout)
+	defer cancel()
+	err := route.handle(a, r)
+	if allowed.Err() == nil { // a stream that a revocation has broken off stays so
+		http.NewResponseController(r.w).SetWriteDeadline(time.Now().Add(silentFor)) // for the answer's end
+	}
+	return err
 }
 
 // paceCreation waits until the subject may create another manuscript.
@@ -45,62 +70,80 @@ func paceCreation(ctx context.Context, account *limits.Account) error {
 	return nil
 }
 
-// A semaphore bounds how many requests do something at once. One subject gets at most half of them, so that its slow
-// uploads or heavy manuscripts leave room for everybody else's.
+// A semaphore bounds how many requests do something at once. One person, together with all the guests on their links,
+// gets at most a quarter of the places, and those guests half of that. So slow uploads or heavy manuscripts leave room
+// for everybody else's.
 type semaphore struct {
 	all chan struct{}
 
 	mu     sync.Mutex
-	shares map[*limits.Account]*share
+	shares map[string]*share // by sharer
 }
 
-// A share is one subject's half of a semaphore.
+// A share is one person's part of a semaphore.
 type share struct {
-	slots chan struct{}
-	users int // requests that have one, or wait for one
+	slots, guestSlots chan struct{}
+	users             int // requests that have one, or wait for one
 }
 
 func newSemaphore(n int) *semaphore {
-	return &semaphore{all: make(chan struct{}, n), shares: map[*limits.Account]*share{}}
+	return &semaphore{all: make(chan struct{}, n), shares: map[string]*share{}}
 }
 
 // do runs f once a slot is free.
 func (s *semaphore) do(ctx context.Context, f func() error) error {
-	account := accountOf(ctx)
+	release, err := s.acquire(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return f()
+}
+
+// acquire waits for a slot.
+func (s *semaphore) acquire(ctx context.Context) (release func(), _ error) {
+	account, sharer := accountOf(ctx), ctx.Value(sharerKey{}).(string)
+	own := s.join(sharer)
+	needed := []chan struct{}{own.guestSlots, own.slots, s.all}
 	if account.Exempt() {
-		return withSlot(ctx, s.all, f)
+		needed = needed[2:]
+	} else if account.Subject == sharer {
+		needed = needed[1:]
 	}
-	own := s.join(account)
-	defer s.leave(account)
-	return withSlot(ctx, own, func() error { return withSlot(ctx, s.all, f) })
+	taken := 0
+	release = func() {
+		for _, slots := range needed[:taken] {
+			<-slots
+		}
+		s.leave(sharer)
+	}
+	for ; taken < len(needed); taken++ {
+		select {
+		case needed[taken] <- struct{}{}:
+		case <-ctx.Done():
+			release()
+			return nil, fail(http.StatusServiceUnavailable, "this server is busy with other imports and exports; try again, or another server")
+		}
+	}
+	return release, nil
 }
 
-func (s *semaphore) join(account *limits.Account) chan struct{} {
+func (s *semaphore) join(sharer string) *share {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.shares[account] == nil {
-		s.shares[account] = &share{slots: make(chan struct{}, cap(s.all)/2)}
+	if s.shares[sharer] == nil {
+		s.shares[sharer] = &share{slots: make(chan struct{}, max(1, cap(s.all)/4)), guestSlots: make(chan struct{}, max(1, cap(s.all)/8))}
 	}
-	s.shares[account].users++
-	return s.shares[account].slots
+	s.shares[sharer].users++
+	return s.shares[sharer]
 }
 
-func (s *semaphore) leave(account *limits.Account) {
+func (s *semaphore) leave(sharer string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.shares[account].users--
-	if s.shares[account].users == 0 {
-		delete(s.shares, account)
-	}
-}
-
-func withSlot(ctx context.Context, slots chan struct{}, f func() error) error {
-	select {
-	case slots <- struct{}{}:
-		defer func() { <-slots }()
-		return f()
-	case <-ctx.Done():
-		return fail(http.StatusServiceUnavailable, "this server is busy with other imports and exports; try again, or another server")
+	s.shares[sharer].users--
+	if s.shares[sharer].users == 0 {
+		delete(s.shares, sharer)
 	}
 }
 

@@ -303,23 +303,17 @@ func (a *API) exportVersion(r *request) error {
 	if err != nil {
 		return err
 	}
-	var body []byte
-	err = a.converting.do(r.ctx, func() error {
+	return a.sendFile(r, func() ([]byte, error) {
 		h, err := a.history(r)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		reading, err := h.reading(r.PathValue("id"), toRender)
-		if err == nil {
-			body, err = a.render(r, format, &document.Document{Text: reading})
+		if err != nil {
+			return nil, err
 		}
-		return err
+		return a.render(r, format, &document.Document{Text: reading})
 	})
-	if err != nil {
-		return err
-	}
-	(&stream{w: r.w}).Write(body)
-	return nil
 }
 
 func (a *API) compareVersions(r *request) error {
@@ -353,7 +347,7 @@ func (a *API) restoreVersion(r *request) error {
 		return err
 	}
 	// Like an import, it goes on if the caller hangs up.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), importTimeout)
+	ctx, cancel := r.outlasting(importTimeout)
 	defer cancel()
 	var result Restored
 	err := a.converting.do(ctx, func() (err error) {

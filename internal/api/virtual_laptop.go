@@ -36,13 +36,15 @@ func (v *virtualLaptop) until(ctx context.Context, done func(replica.Status) boo
 	v.replica.Touch(v.request.name)
 	for {
 		ready := v.replica.Poll(time.Since(v.born))
-		v.do(ready)
+		v.do(ctx, ready)
 		if status := v.Status(); done(status) {
 			return nil
 		} else if status.Refusal != nil {
 			return v.refused(status.Refusal)
 		}
-		if len(ready.Writes) > 0 || ready.Dial {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if len(ready.Writes) > 0 || ready.Dial {
 			continue
 		}
 		var news chan struct{}
@@ -60,7 +62,7 @@ func (v *virtualLaptop) until(ctx context.Context, done func(replica.Status) boo
 }
 
 // do carries out what the replica asks for. With no disk, every write counts as durable at once.
-func (v *virtualLaptop) do(ready replica.Ready) {
+func (v *virtualLaptop) do(ctx context.Context, ready replica.Ready) {
 	for _, w := range ready.Writes {
 		v.replica.Durable(w.Name, w.Number)
 	}
@@ -73,8 +75,16 @@ func (v *virtualLaptop) do(ready replica.Ready) {
 		v.replica.Connected(time.Since(v.born))
 	}
 	for _, msg := range ready.Send {
-		if v.pipe != nil {
-			time.Sleep(v.relay.Receive(msg))
+		if v.pipe == nil {
+			break
+		}
+		if wait := v.relay.Receive(msg); wait > 0 {
+			select {
+			case <-time.After(wait):
+			case <-ctx.Done():
+				v.pipe.Close() // the rest is not sent
+				return
+			}
 		}
 	}
 }

@@ -1,8 +1,16 @@
 package auth
 
 import (
+	"bufio"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 )
 
@@ -54,11 +62,48 @@ func (r *Revocations) Add(stored []byte) error {
 }
 
 // Cover reports whether a token is withdrawn.
-func (r *Revocations) Cover(c Claims) bool {
-	for _, o := range c.Lineage() {
-		if until, listed := r.subjects[o.Subject]; r.ids[o.ID] || listed && o.IssuedAt <= until {
-			return true
+func (r *Revocations) Cover(c Claims) bool { return slices.ContainsFunc(c.Lineage(), r.covers) }
+
+func (r *Revocations) covers(o Origin) bool {
+	until, listed := r.subjects[o.Subject]
+	return r.ids[o.ID] || listed && o.IssuedAt <= until
+}
+
+// Log writes a revocation to a server's log, which is a record of it that outlives the store.
+func (r Revocation) Log(log *slog.Logger) {
+	data, _ := json.Marshal(r)
+	log.Info("revoked", "revocation", string(data))
+}
+
+// loggedRevocation matches such a line, whatever a supervisor has put before it. The first "msg=" is the line's own: a
+// later one may be within something that a stranger has sent.
+var loggedRevocation = regexp.MustCompile(`^revoked revocation=("(?:[^"\\]|\\.)*")`)
+
+// ReadRevocations returns those in a server's log, or in the output of "stet revoke --list --json".
+func ReadRevocations(from io.Reader) (found []Revocation, _ error) {
+	for lines := bufio.NewReader(from); ; {
+		line, err := lines.ReadString('\n')
+		if err != nil && err != io.EOF {
+			return nil, err
+		}
+		var list struct{ Revocations []Revocation }
+		_, message, _ := strings.Cut(line, "msg=")
+		if json.Unmarshal([]byte(line), &list) == nil {
+			found = append(found, list.Revocations...)
+		} else if match := loggedRevocation.FindStringSubmatch(message); match != nil {
+			var r Revocation
+			if data, _ := strconv.Unquote(match[1]); json.Unmarshal([]byte(data), &r) != nil {
+				return nil, fmt.Errorf("the revocation in this line is damaged: %s", line)
+			}
+			found = append(found, r)
+		}
+		if err == io.EOF {
+			return found, nil
 		}
 	}
-	return false
 }
+
+var tokenShape = regexp.MustCompile(`ey[\w-]+\.ey[\w-]+\.[\w-]*`)
+
+// FindToken returns the first JWT within a text, such as a link, or "". It does not verify it.
+func FindToken(text string) string { return tokenShape.FindString(text) }

@@ -2,11 +2,13 @@ package backup
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"math"
 	"math/rand/v2"
 	"time"
 
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -19,6 +21,8 @@ type Target struct {
 	Store      store.Store // new and empty
 	Partitions int
 	Recovery   time.Duration // for so long no manuscript is cut, and laptops' states are adopted
+
+	Revoke []auth.Revocation // those that the backup lacks are added, before any server can start
 }
 
 // Restore fills empty stores from a backup, and begins a recovery. No server will use the stores until it has
@@ -55,6 +59,9 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 	}
 	summary.Repeated = restore.Filled
 	return summary, step(ctx, func(ctx context.Context) error {
+		if err := addRevocations(ctx, to.Store, to.Revoke); err != nil {
+			return err
+		}
 		if !restore.Filled {
 			if err := beginRecovery(ctx, to, summary, key); err != nil {
 				return err
@@ -62,6 +69,30 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 		}
 		return restore.Finish(ctx)
 	})
+}
+
+func addRevocations(ctx context.Context, to store.Store, revocations []auth.Revocation) error {
+	records, err := to.Read(ctx, Revocations, 0)
+	if err != nil {
+		return err
+	}
+	var end store.Pos
+	stored := map[string]bool{}
+	for _, r := range records {
+		stored[string(r.Data)] = true
+		end = r.Pos
+	}
+	for _, r := range revocations {
+		data, _ := json.Marshal(r)
+		if stored[string(data)] {
+			continue
+		}
+		if end, err = to.Append(ctx, Revocations, end, data); err != nil {
+			return err
+		}
+		stored[string(data)] = true
+	}
+	return nil
 }
 
 // beginRecovery may be repeated, since no server has seen what an interrupted restore wrote.

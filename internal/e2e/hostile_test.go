@@ -172,7 +172,6 @@ func TestAnImportIsAnsweredOrGivenUp(t *testing.T) {
 // A request with no token, whose body never comes, is a connection with no token.
 func TestStrangersWhoPromiseABodyCountAsAnonymous(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "AC15")
 	const limit = 10
 	s := serveSmall(t, "--limit-anonymous", fmt.Sprint(limit))
 	var conns []net.Conn
@@ -207,7 +206,6 @@ func shareLink(s *service, token, name, level string) string {
 // A request must not sleep off its subject's debt while it holds one of the server's two places for conversions.
 func TestARevokedReaderDoesNotKeepEveryPlaceForConversions(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "AC9")
 	s := serveSmall(t)
 	expectStatus(t, 200, s.node, s.token, "PUT", "manuscripts/leaflet/content", "A leaflet.")
 	expectStatus(t, 200, s.node, s.token, "PUT", "manuscripts/novel/content", "A novel.")

@@ -13,7 +13,6 @@ import (
 	"github.com/gorilla/websocket"
 
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/rig"
 	"github.com/stetsync/stet/internal/protocol"
 )
@@ -21,7 +20,6 @@ import (
 // A server that is cut off checks a token when the request arrives, and does the work when the network is back.
 func TestARevokedTokenIsRefusedJustAfterAServerWasCutOff(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "AU8")
 	s, book := startTwoServers(t, 1, 1), manuscriptPath("novel")
 	s.want(200, 0, "PUT", book+"/content", "The only copy.")
 	stolen := strings.TrimSpace(must(s.Run(patience, nil, "token", "--secret-file", s.SecretFile(), "--subject", "thief", "--admin", "novel")))
@@ -43,7 +41,6 @@ func TestARevokedTokenIsRefusedJustAfterAServerWasCutOff(t *testing.T) {
 // A server that has been cut off for longer than a revocation takes must not act on the revoked token.
 func TestARevokedTokenDoesNothingThroughAServerThatWasCutOff(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "AC5")
 	r := newRig(t)
 	r.Policy = rig.Policy{EraseWithin: 20 * time.Minute, Settle: 2 * time.Minute, CutMin: 16 << 10}
 	r.Stores = r.NewStore(1)
@@ -71,7 +68,6 @@ func TestARevokedTokenDoesNothingThroughAServerThatWasCutOff(t *testing.T) {
 // The operator is told to repeat the revocations since the backup, so something must say which those were.
 func TestARestoreDoesNotUndoARevocationWithoutATrace(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "AC18")
 	s := serveSmall(t)
 	s.operate("backup", "monday")
 	thief := writerLaptop(s, "novel")
@@ -87,7 +83,6 @@ func TestARestoreDoesNotUndoARevocationWithoutATrace(t *testing.T) {
 // The editor shows a link and no id. Revoking that must either work or fail.
 func TestRevokingALinkDoesNotReportSuccessFalsely(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "AC11")
 	s := startService(t)
 	s.operate("create", "novel")
 	link, _, _ := strings.Cut(s.operate("share", "novel", "--write"), "\n")
@@ -102,7 +97,6 @@ func TestRevokingALinkDoesNotReportSuccessFalsely(t *testing.T) {
 
 // A reader's padded tokens must not put off a revocation, which the documents allow 2 s, or at most 5.
 func TestPaddedTokensDoNotDelayARevocation(t *testing.T) {
-	knownbug.Open(t, "AC17")
 	s := serveSmall(t)
 	s.operate("create", "novel")
 	reader := mintEarlier(filepath.Join(s.node.Dir, "secret"), "mallory", map[string]auth.Level{"novel": auth.Read})

@@ -31,10 +31,18 @@ func (s *Server) Account(claims auth.Claims) *limits.Account {
 // requestBytes is what an API request counts for against its subject's rate, besides its body: 2,000 a second by default.
 const requestBytes = 16 << 10
 
-// PaceRequest charges a subject for an API request, and waits while that is over its rate.
-func (s *Server) PaceRequest(ctx context.Context, account *limits.Account, body int64) error {
-	wait := account.Receive(0, s.env.Now())
-	account.Receive(requestBytes+int(min(max(body, 0), 128<<20)), s.env.Now())
+// PaceRequest waits while a subject is over its rate, and then charges it for an API request.
+func (s *Server) PaceRequest(ctx context.Context, account *limits.Account) error {
+	err := s.PaceBytes(ctx, account, 0)
+	if err == nil {
+		account.Receive(requestBytes, s.env.Now())
+	}
+	return err
+}
+
+// PaceBytes charges a subject for bytes that have arrived, and waits while that is over its rate.
+func (s *Server) PaceBytes(ctx context.Context, account *limits.Account, n int) error {
+	wait := account.Receive(n, s.env.Now())
 	if wait == 0 {
 		return nil
 	}

@@ -3,6 +3,8 @@ package server
 import (
 	"bytes"
 	"container/list"
+	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
@@ -22,7 +24,7 @@ const (
 	maxTokenFrame = 32 << 10
 )
 
-var refuseLongToken = protocol.Refuse(protocol.Unauthorized, "the first frame must carry a token, of at most %d bytes", maxTokenFrame)
+var refuseLongToken = protocol.Refuse(protocol.Unauthorized, "a frame with tokens must come first, and have at most %d bytes", maxTokenFrame)
 
 // A lobby holds the connections that have shown no token. When it is full it closes the oldest. Were it to turn away the
 // newest, whoever had filled it could keep everybody out; as it is, a laptop needs its place for only one round trip.
@@ -43,6 +45,9 @@ func (b *lobby) enter(g guest, room int) (crowded bool) {
 	defer b.mu.Unlock()
 	if b.places == nil {
 		b.places = map[any]*list.Element{}
+	}
+	if place := b.places[g.key]; place != nil {
+		b.queue.Remove(place)
 	}
 	b.places[g.key] = b.queue.PushBack(g)
 	if b.queue.Len() <= room {
@@ -69,14 +74,39 @@ func (s *Server) enterLobby(key any, close func()) {
 	}
 }
 
-// ConnState is for the HTTP server. It does what the function of that name does, and counts each connection that is
-// between requests as one without a token.
+// ConnState is for the HTTP server. It does what the function of that name does, and counts each connection as one
+// without a token, except while it is admitted.
 func (s *Server) ConnState(conn net.Conn, state http.ConnState) {
 	ConnState(conn, state)
+	if state == http.StateActive {
+		return
+	}
 	s.lobby.leave(conn)
 	if state == http.StateNew || state == http.StateIdle {
 		s.enterLobby(conn, func() { conn.Close() })
 	}
+}
+
+type connKey struct{}
+
+// ConnContext is for an HTTP server that has Server.ConnState.
+func ConnContext(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, conn)
+}
+
+// Admit says that a request has shown a valid token, and counts against its subject until done is called.
+func (s *Server) Admit(r *http.Request) (done func()) {
+	conn, known := r.Context().Value(connKey{}).(net.Conn)
+	if !known {
+		return func() {}
+	}
+	s.lobby.leave(conn)
+	if raw, ok := conn.(*tls.Conn); ok {
+		keepLittleUnsent(raw.NetConn())
+	} else {
+		keepLittleUnsent(conn)
+	}
+	return func() { s.enterLobby(conn, func() { conn.Close() }) }
 }
 
 // readMessage reads one WebSocket message into an empty buffer, or says why the connection must end.

@@ -75,6 +75,9 @@ func (s *Server) Call(ctx context.Context, name string, op Op, id uint64) (Repor
 		err error
 	}
 	for repeated := false; ; repeated = true {
+		if err := s.awaitTrust(ctx); err != nil {
+			return Report{}, err
+		}
 		done := make(chan result, 1)
 		s.Ask(name, op, id, func(r Report, err error) { done <- result{r, err} })
 		select {
@@ -88,6 +91,14 @@ func (s *Server) Call(ctx context.Context, name string, op Op, id uint64) (Repor
 			return Report{}, ctx.Err()
 		}
 	}
+}
+
+// awaitTrust waits until the server knows the revocations. By then ctx has ended, if it is that of a revoked token.
+func (s *Server) awaitTrust(ctx context.Context) error {
+	for !s.TrustsTokens() && ctx.Err() == nil && !s.stopped.Load() {
+		time.Sleep(tick)
+	}
+	return ctx.Err()
 }
 
 func (c call) refuse(why *protocol.Refusal) { c.link.put(linkClose, c.number, why.Encode()) }

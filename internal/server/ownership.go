@@ -124,5 +124,5 @@ func (s *Server) awaitOwners() {
 func (s *Server) Ready() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.started && !s.isTakingOver() && !s.draining && !s.isolated
+	return s.started && !s.isTakingOver() && !s.draining && !s.isolated && s.TrustsTokens()
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,8 +41,9 @@ type laptop struct {
 	unread  unread
 
 	mu       sync.Mutex
-	token    string
-	claims   auth.Claims
+	token    string        // those that were valid, joined by spaces
+	shown    []auth.Claims // of each of those
+	claims   auth.Claims   // of them together
 	channels map[uint32]*channel
 	named    map[string]*channel // the same
 	permits  map[uint32]*permit  // of the channels, open or not yet, that the access hook decides
@@ -87,11 +89,30 @@ func (s *Server) connected() []*laptop {
 	return slices.Clone(s.laptops)
 }
 
-// Recheck verifies every connected laptop's token again, as after a revocation.
-func (s *Server) Recheck() {
+// RecheckIf verifies again the tokens of the laptops that have shown one which is now revoked.
+func (s *Server) RecheckIf(revoked func(auth.Claims) bool) {
 	for _, l := range s.connected() {
-		l.recheck()
+		l.mu.Lock()
+		shown := l.shown
+		l.mu.Unlock()
+		if slices.ContainsFunc(shown, revoked) {
+			l.recheck()
+		}
 	}
+}
+
+// TrustTokensFor says for how long from now the revocations that the server knows are fresh enough. After that it serves
+// no laptop and makes no Call, until this is called again. A server that is Alone can miss none.
+func (s *Server) TrustTokensFor(d time.Duration) {
+	if !s.cfg.Alone {
+		s.trustedUntil.Store(int64(max(s.env.Now()+d, 1)))
+	}
+}
+
+// TrustsTokens reports whether the server knows enough of the revocations to act for a token.
+func (s *Server) TrustsTokens() bool {
+	until := time.Duration(s.trustedUntil.Load())
+	return until == 0 || s.env.Now() < until
 }
 
 func (l *laptop) recheck() {
@@ -132,6 +153,10 @@ func (l *laptop) Receive(msg []byte) time.Duration {
 func (l *laptop) handle(f protocol.Frame) *protocol.Refusal {
 	l.debt += costOfData
 	switch c, p := l.channels[f.Channel], l.permits[f.Channel]; {
+	case !l.server.TrustsTokens():
+		return refuseElsewhere
+	case f.Kind == protocol.FrameAuth && len(f.Data) > maxTokenFrame:
+		return refuseLongToken
 	case f.Kind == protocol.FrameAuth:
 		tokens := 1 + min(bytes.Count(f.Data, []byte(" ")), auth.MaxTokens)
 		l.debt += time.Duration(tokens)*costOfOpen + time.Duration(len(l.channels))*costOfLook
@@ -165,10 +190,18 @@ var TooLarge = protocol.Refuse(protocol.TooLarge, "a message may be at most %d b
 
 func (l *laptop) authenticate(token string) *protocol.Refusal {
 	env := l.server.env
-	claims, err := auth.VerifyAll(token, env.Wall(), l.server.cfg.Verify)
+	var valid []string
+	var shown []auth.Claims
+	claims, err := auth.VerifyAll(token, env.Wall(), func(one string, now time.Time) (auth.Claims, error) {
+		claims, err := l.server.cfg.Verify(one, now)
+		if err == nil {
+			valid, shown = append(valid, strings.Clone(one)), append(shown, claims)
+		}
+		return claims, err
+	})
 	if errors.Is(err, auth.ErrExpired) {
 		return protocol.Refuse(protocol.Expired, "%v; unsent edits stay on the laptop until it has a new one", err)
-	} else if errors.Is(err, auth.ErrUnknownKey) {
+	} else if errors.Is(err, auth.ErrUnknownKey) || errors.Is(err, auth.ErrEarly) {
 		return protocol.Refuse(protocol.Unavailable, "%v", err)
 	} else if err != nil {
 		return protocol.Refuse(protocol.Unauthorized, "%v", err)
@@ -178,7 +211,7 @@ func (l *laptop) authenticate(token string) *protocol.Refusal {
 		return protocol.Refuse(protocol.TooLarge, "%v", err)
 	}
 	renamed := claims.Subject != l.claims.Subject || claims.Name != l.claims.Name
-	l.token, l.claims = token, claims
+	l.token, l.shown, l.claims = strings.Join(valid, " "), shown, claims
 	l.cancel()
 	// Look again at least hourly, in case the clock is set meanwhile.
 	l.cancel = env.After(min(max(claims.Expires.Sub(env.Wall()), tick), time.Hour), l.recheck)
@@ -283,10 +316,18 @@ func (l *laptop) refuse(channel uint32, why *protocol.Refusal) {
 	l.send(protocol.Frame{Kind: protocol.FrameClose, Channel: channel, Data: why.Encode()})
 }
 
-func (l *laptop) send(f protocol.Frame) { l.deliver(f.Append(nil)) }
+func (l *laptop) send(f protocol.Frame) { l.write(f.Append(nil)) }
 
-// deliver needs no lock.
+// deliver passes on what an owner has sent. It needs no lock.
 func (l *laptop) deliver(frames []byte) {
+	if l.server.TrustsTokens() {
+		l.write(frames)
+	} else {
+		l.conn.Close()
+	}
+}
+
+func (l *laptop) write(frames []byte) {
 	l.conn.Send(frames)
 	if queued := l.conn.Queued(); queued > maxLaptopQueue || !l.unread.update(l.account.Load(), queued) {
 		l.server.metrics.shed.Inc()

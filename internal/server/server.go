@@ -125,6 +125,8 @@ type Server struct {
 	linkHeard atomic.Int64 // when an owner here last heard from any relay
 	stopped   atomic.Bool
 
+	trustedUntil atomic.Int64 // see TrustTokensFor; 0 for ever
+
 	quick, slow *lane // for cuts
 	accounts    *limits.Accounts
 	lobby       lobby

@@ -55,6 +55,7 @@ func New(t *testing.T, servers int) *Site {
 		s.muxes[i].Store(http.NewServeMux())
 		web := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.muxes[i].Load().ServeHTTP(w, r) }))
 		web.Listener = server.Listener(web.Listener)
+		web.Config.ConnContext = server.ConnContext
 		web.Start()
 		t.Cleanup(web.Close)
 		s.URLs = append(s.URLs, web.URL)

@@ -1,0 +1,262 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
+)
+
+// Revocations are a log in the store, which every server follows. A server acts for a token only while it knows that
+// log, so one that has been cut off or paused cannot obey a token that was revoked meanwhile:
+//
+//   - A request waits for a read of the log that began after the request had arrived, with its body.
+//   - Laptops, and requests that are under way, are served for trustFor from the beginning of the last read.
+//   - What a read finds ends the connections and requests of those tokens, before that read counts.
+const (
+	topicRevoked = "revoked"
+	pollEvery    = time.Second // an announcement may be lost
+	trustFor     = 4500 * time.Millisecond
+	readWithin   = 10 * time.Second
+)
+
+var errUninformed = fail(http.StatusServiceUnavailable,
+	"this server cannot read from the store whether the token has been revoked; try again, or another server, and `stet status` shows what is down")
+
+func (a *Access) isRevoked(claims auth.Claims) bool {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return a.revoked.Cover(claims) || a.early.Cover(claims, &a.revoked)
+}
+
+// refresh reads what is new in the log, and returns where that ends.
+func (a *Access) refresh(ctx context.Context) (end store.Pos, err error) {
+	a.mu.RLock()
+	known := a.end
+	a.mu.RUnlock()
+	records, err := a.store.Read(ctx, backup.Revocations, known.Number)
+	rewound := err == nil && known.Number > 0 && (len(records) == 0 || records[0].Sum != known.Sum)
+	if rewound { // what was revoked stays revoked here, and the log is followed afresh
+		records, err = a.store.Read(ctx, backup.Revocations, 0)
+	}
+	if err != nil {
+		return end, err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if rewound {
+		a.end = store.Pos{}
+	}
+	before := len(a.revoked.All)
+	defer func() { a.forgetAnswers(a.revoked.All[before:]) }()
+	for _, r := range records {
+		if r.Number > a.end.Number {
+			if err := a.revoked.Add(r.Data); err != nil {
+				return end, fmt.Errorf("revocation %d: %w", r.Number, err)
+			}
+			a.end = r.Pos
+		}
+	}
+	return a.end, nil
+}
+
+// forgetAnswers has the hook asked afresh about subjects that have been revoked. They may have a new token at once.
+func (a *Access) forgetAnswers(revocations []auth.Revocation) {
+	if a.Hook == nil || len(revocations) == 0 {
+		return
+	}
+	subjects := map[string]bool{}
+	for _, r := range revocations {
+		subjects[r.Subject] = true
+	}
+	a.Hook.Forget(subjects)
+}
+
+// all returns the revocations that have been read. The list only grows.
+func (a *Access) all() []auth.Revocation {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return slices.Clip(a.revoked.All)
+}
+
+// follow reads the log again and again, and acts on it, until ctx ends.
+func (a *Access) follow(ctx context.Context, s *server.Server, log *slog.Logger) {
+	defer a.store.Listen(topicRevoked, func([]byte) { signal(a.wanted) })()
+	distrust := time.AfterFunc(trustFor, func() { a.interruptChanges(s) })
+	defer distrust.Stop()
+	for applied := 0; ctx.Err() == nil; {
+		a.mu.Lock()
+		thisRead := a.nextRead
+		a.nextRead = make(chan struct{})
+		a.mu.Unlock()
+
+		began := a.readUntilDone(ctx, log)
+		if ctx.Err() != nil {
+			return
+		}
+		if news := a.all()[applied:]; len(news) > 0 {
+			for _, r := range news {
+				r.Log(log)
+			}
+			s.RecheckIf(a.isRevoked)
+			a.endRevokedRequests()
+			applied += len(news)
+		}
+		s.TrustTokensFor(trustFor - time.Since(began))
+		distrust.Reset(trustFor - time.Since(began))
+		close(thisRead)
+		a.revokeEarlyTokens(ctx, log)
+
+		select {
+		case <-ctx.Done():
+		case <-a.wanted:
+		case <-time.After(pollEvery):
+		}
+	}
+}
+
+// readUntilDone returns when the read began that has succeeded. One that took long says little of the present.
+func (a *Access) readUntilDone(ctx context.Context, log *slog.Logger) (began time.Time) {
+	for ctx.Err() == nil {
+		began = time.Now()
+		reading, cancel := context.WithTimeout(ctx, readWithin)
+		_, err := a.refresh(reading)
+		cancel()
+		if err == nil && time.Since(began) < trustFor-pollEvery {
+			break
+		} else if err != nil && ctx.Err() == nil {
+			log.Warn("cannot read the revocations", "error", err)
+			time.Sleep(pollEvery - time.Since(began))
+		}
+	}
+	return began
+}
+
+// awaitRevocations waits until the server has acted on every revocation that was confirmed before the call.
+func (a *Access) awaitRevocations(ctx context.Context) error {
+	a.mu.RLock()
+	read := a.nextRead
+	a.mu.RUnlock()
+	signal(a.wanted)
+	select {
+	case <-read:
+		return nil
+	case <-ctx.Done():
+		return errUninformed
+	}
+}
+
+// track has a request ended if its token is revoked, until untrack is called.
+func (a *Access) track(r *request) (untrack func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.running[r] = true
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		delete(a.running, r)
+	}
+}
+
+func (a *Access) runningRequests() (requests []*request) {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	for r := range a.running {
+		requests = append(requests, r)
+	}
+	return requests
+}
+
+func (a *Access) endRevokedRequests() {
+	for _, r := range a.runningRequests() {
+		if a.isRevoked(r.holder) {
+			r.withdraw()
+		}
+	}
+}
+
+// interruptChanges stops the requests that would otherwise wait for the store, and change something once it is back.
+func (a *Access) interruptChanges(s *server.Server) {
+	if s.TrustsTokens() {
+		return
+	}
+	for _, r := range a.runningRequests() {
+		if r.changing.Load() {
+			r.interrupt()
+		}
+	}
+}
+
+// revokeEarlyTokens tells the other servers, and those that start later, what only this one has seen.
+func (a *Access) revokeEarlyTokens(ctx context.Context, log *slog.Logger) {
+	a.mu.RLock()
+	escaping := a.early.Escaping(&a.revoked, time.Now())
+	a.mu.RUnlock()
+	for _, r := range escaping {
+		writing, cancel := context.WithTimeout(ctx, pollEvery)
+		err := a.record(writing, r)
+		cancel()
+		if err != nil {
+			log.Warn("cannot revoke a token from a fast clock yet", "error", err)
+			return
+		}
+	}
+}
+
+// record adds a revocation to the log.
+func (a *Access) record(ctx context.Context, r auth.Revocation) error {
+	data, _ := json.Marshal(r)
+	for {
+		end, err := a.refresh(ctx)
+		if err == nil {
+			_, err = a.store.Append(ctx, backup.Revocations, end, data)
+		}
+		if err == nil {
+			a.store.Announce(topicRevoked, nil)
+		}
+		if !errors.Is(err, store.ErrConflict) {
+			return err
+		}
+	}
+}
+
+func (a *API) revoke(r *request) error {
+	var body auth.Revocation
+	if err := r.decode(&body); err != nil {
+		return err
+	} else if (body.ID == "") == (body.Subject == "") {
+		return fail(http.StatusBadRequest, "give either a token's id or a subject")
+	} else if given := body.ID + body.Subject; strings.Contains(given, "token=") || auth.FindToken(given) != "" {
+		return fail(http.StatusBadRequest, "that is a token or a link, so nothing was revoked; give the token's id (jti), which `stet revoke --id LINK` finds")
+	}
+	body.Time = time.Now().UTC().Truncate(time.Second)
+	// Not r.ctx, since the caller may be revoking its own token.
+	ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
+	defer cancel()
+	if err := a.access.record(ctx, body); err != nil {
+		return err
+	}
+	if err := a.access.awaitRevocations(ctx); err != nil {
+		return err
+	}
+	return r.reply(http.StatusCreated, body)
+}
+
+// Revocations lists what has been revoked.
+type Revocations struct {
+	All []auth.Revocation `json:"revocations"`
+}
+
+func (a *API) revocations(r *request) error {
+	return r.reply(http.StatusOK, Revocations{append([]auth.Revocation{}, a.access.all()...)})
+}
