@@ -1,10 +1,12 @@
 package main
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
@@ -40,5 +42,24 @@ func TestACommandThatIsRedirectedWorksOrFails(t *testing.T) {
 	}
 	if got := operate("delete book"); !hasFailed(got) && status(d.Admin, "manuscripts/book") == 200 {
 		t.Errorf("stet delete succeeded, and the manuscript is still there. It printed: %s", got)
+	}
+}
+
+func TestACommandFailsUnlessItIsTheAPIThatAnswers(t *testing.T) {
+	newDesk(t)
+	defer func(usual time.Duration) { silenceAllowed = usual }(silenceAllowed)
+	silenceAllowed = 200 * time.Millisecond
+	for want, serve := range map[string]http.HandlerFunc{
+		"is it a Stet server?": func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "<p>Please log in.") },
+		"has gone silent":      func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
+	} {
+		other := httptest.NewServer(serve)
+		defer other.Close()
+		t.Setenv("STET_SERVER", other.URL)
+		for _, command := range []string{"delete book", "export book"} {
+			if got := operate(command); !strings.Contains(got, want) {
+				t.Errorf("%s: %s", command, got)
+			}
+		}
 	}
 }

@@ -173,7 +173,8 @@ func TestRevokingASubjectDropsTheHooksAnswers(t *testing.T) {
 	s.Do(201, s.Token("ann", nil), "PUT", "manuscripts/book", "")
 	b.Allow("ann", grants{})
 	s.Do(201, s.Admin, "POST", "revocations", `{"subject":"ann"}`)
-	renewed := s.Secret.Mint(auth.Claims{Subject: "ann", IssuedAt: time.Now().Add(time.Minute), Expires: time.Now().Add(time.Hour)})
+	time.Sleep(time.Second) // a revocation covers all of its second
+	renewed := s.Secret.Mint(auth.Claims{Subject: "ann", IssuedAt: time.Now(), Expires: time.Now().Add(time.Hour)})
 	s.Do(403, renewed, "GET", "manuscripts/book", "")
 }
 

@@ -3,6 +3,7 @@ package auth
 import (
 	"crypto/tls"
 	"errors"
+	"log/slog"
 	"maps"
 	"net"
 	"os"
@@ -142,5 +143,18 @@ func TestATokenThatLeavesItToTheHookNeedsASubject(t *testing.T) {
 	token := secret.Mint(Claims{Expires: now.Add(time.Hour)})
 	if _, err := secret.Verify(token, now); !errors.Is(err, ErrInvalid) {
 		t.Errorf("got %v, want ErrInvalid", err)
+	}
+}
+
+func TestRevocationsAreFoundInALog(t *testing.T) {
+	var log strings.Builder
+	logger := slog.New(slog.NewTextHandler(&log, nil))
+	want := Revocation{Subject: `ann "the thief"`, Time: time.Unix(1_800_000_000, 0).UTC()}
+	want.Log(logger)
+	logger.Info("api", "path", `msg=revoked revocation="{}"`)
+	log.WriteString(`{"revocations":[{"id":"listed"}]}`)
+	got, err := ReadRevocations(strings.NewReader("Jan 05 host stet[1]: " + log.String()))
+	if err != nil || len(got) != 2 || got[0] != want || got[1].ID != "listed" {
+		t.Errorf("%+v, %v", got, err)
 	}
 }

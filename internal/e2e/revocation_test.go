@@ -134,3 +134,21 @@ func TestPaddedTokensDoNotDelayARevocation(t *testing.T) {
 	}
 	stillRuns(t, s, "padding tokens")
 }
+
+func TestARestoreRepeatsTheRevocationsInALogBeforeAnyServerStarts(t *testing.T) {
+	t.Parallel()
+	s := serveSmall(t)
+	s.operate("backup", "monday")
+	thief, secret := writerLaptop(s, "novel"), must(os.ReadFile(filepath.Join(s.node.Dir, "secret")))
+	s.operate("revoke", "--subject", "mallory")
+	rig.Kill(s.node)
+	check(t, s.node.SwapDisk(""))
+	if said := s.operate("restore", "monday", "--data", s.node.Dir); !strings.Contains(said, "--revocations") {
+		t.Errorf("the restore gives no warning: %s", said)
+	}
+	s.operate("restore", "monday", "--data", s.node.Dir, "--revocations", s.Log(s.node))
+	check(t, os.WriteFile(filepath.Join(s.node.Dir, "secret"), secret, 0o600))
+	s.start()
+	expectStatus(t, 401, s.node, thief, "GET", "manuscripts", "")
+	expectStatus(t, 200, s.node, s.token, "GET", "manuscripts", "")
+}

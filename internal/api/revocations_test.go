@@ -1,0 +1,100 @@
+package api_test
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/api"
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
+)
+
+func TestATokenFromAFastClockIsRevokedWithItsSubject(t *testing.T) {
+	s := start(t, 2)
+	mint := func(id string, lead time.Duration) string {
+		now := time.Now()
+		return s.Secret.Mint(auth.Claims{Subject: "ann", ID: id, IssuedAt: now.Add(lead), Expires: now.Add(time.Hour), Grants: grants{"novel": auth.Write}})
+	}
+	used, unused, farAhead := mint("used", 40*time.Second), mint("unused", 50*time.Second), mint("far ahead", 10*time.Minute)
+	s.Do(200, used, "GET", "manuscripts", "")
+	s.Do(401, farAhead, "GET", "manuscripts", "")
+	s.Do(201, s.Admin, "POST", "revocations", `{"subject":"ann"}`)
+	s.Do(401, used, "GET", "manuscripts", "")
+	s.Do(401, unused, "GET", "manuscripts", "")
+	s.Eventually("all three stay revoked once their time has come, on any server", func() bool {
+		return len(apitest.JSON[api.Revocations](s.Do(200, s.Admin, "GET", "revocations", "")).All) == 4
+	})
+
+	time.Sleep(time.Second)
+	s.Do(200, mint("new", 0), "GET", "manuscripts", "")
+}
+
+func TestTheAPIDoesNotTakeATokenForAnID(t *testing.T) {
+	s := start(t, 1)
+	token := s.Token("ann", grants{"novel": auth.Write})
+	for _, id := range []string{token, "https://example.org/#token=" + token + "&doc=novel", "#token=cut-sho"} {
+		s.Do(400, s.Admin, "POST", "revocations", `{"id":"`+id+`"}`)
+	}
+}
+
+func TestAnOperatorCanRevokeTheirOwnToken(t *testing.T) {
+	s := start(t, 1)
+	s.Do(201, s.Admin, "POST", "revocations", `{"subject":"root"}`)
+	s.Do(401, s.Admin, "GET", "revocations", "")
+}
+
+func TestARevocationEndsAnUploadThatIsUnderWay(t *testing.T) {
+	s := start(t, 1)
+	held := beginRequest(t, s, s.Token("mallory", grants{"novel": auth.Write}), "PUT", "manuscripts/novel/content", 1000)
+	io.WriteString(held, "The first words")
+	time.Sleep(200 * time.Millisecond)
+	s.Do(201, s.Admin, "POST", "revocations", `{"subject":"mallory"}`)
+	held.SetReadDeadline(time.Now().Add(20 * time.Second))
+	if answer, err := bufio.NewReader(held).ReadString('\n'); !strings.Contains(answer, "401") {
+		t.Errorf("%q, %v", answer, err)
+	}
+}
+
+// A deafStore can be kept from reading the revocations, while all else works.
+type deafStore struct {
+	store.Store
+	deaf atomic.Bool
+}
+
+func (s *deafStore) Read(ctx context.Context, log store.Log, from uint64) ([]store.Record, error) {
+	for log == backup.Revocations && s.deaf.Load() {
+		if time.Sleep(10 * time.Millisecond); ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+	return s.Store.Read(ctx, log, from)
+}
+
+func TestAServerThatCannotReadTheRevocationsServesNobodyUntilItCan(t *testing.T) {
+	logs := &deafStore{Store: new(store.Memory)}
+	s := apitest.New(t, 2).Start(server.Config{Store: logs, Partitions: 4})
+	m := s.Synced(s.Laptop(client.Options{}), "novel")
+	logs.deaf.Store(true)
+	s.Eventually("no server is ready", func() bool { return !s.Servers[0].Ready() && !s.Servers[1].Ready() })
+
+	apitest.Must(0, m.Insert(0, "Typed meanwhile."))
+	if status, _ := tryCall(s, time.Second, s.Admin, "DELETE", "manuscripts/novel", ""); status != 0 || m.Status().Unsaved == 0 {
+		t.Errorf("a deletion got %d, and the laptop's status is %+v", status, m.Status())
+	}
+	s.Do(200, s.Admin, "GET", "cluster", "")
+
+	logs.deaf.Store(false)
+	s.Eventually("the edit is saved", func() bool { return m.Status().Unsaved == 0 })
+	if text := s.Do(200, s.Admin, "GET", "manuscripts/novel/content", ""); !strings.Contains(text, "Typed meanwhile.") {
+		t.Error(text)
+	}
+}
