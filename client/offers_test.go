@@ -18,7 +18,6 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/release"
@@ -93,7 +92,6 @@ func forgeLastCut(s *manuscriptlog.State) {
 // Mallory looks at the novel once after the backup, and after the restore offers a forged state. The guarantees allow
 // that to replace the text, as her edits could have. It must not do what no edit can.
 func TestAForgedStateDoesNoMoreThanEditsCould(t *testing.T) {
-	knownbug.Open(t, "SY15")
 	for name, c := range map[string]struct {
 		forge       func(*manuscriptlog.State)
 		endRecovery bool
@@ -149,7 +147,6 @@ func (s *novelSite) offer(state manuscriptlog.State, attestation protocol.Attest
 // The MAC is there "so that nobody can keep honest laptops' states out by claiming to be further". Ann has read further
 // than Mallory, and she alone has her last chapter.
 func TestAForgedStateKeepsNoFurtherStateOut(t *testing.T) {
-	knownbug.Open(t, "SY14")
 	for name, forge := range map[string]func(*manuscriptlog.Ledger){
 		"control: no forgery": func(*manuscriptlog.Ledger) {},
 		"a branch that never was": func(l *manuscriptlog.Ledger) {
@@ -185,7 +182,6 @@ func TestAForgedStateKeepsNoFurtherStateOut(t *testing.T) {
 // Mallory has never read the lost log. She begins two offers of 64 MiB, and sends an empty part of each every second.
 // One every 30 s would do.
 func TestOffersThatNeverComeKeepNoLaptopOut(t *testing.T) {
-	knownbug.Open(t, "SY16")
 	s, ann := writtenNovel(t)
 	monday := s.backUp()
 	ann.typeAfter("Two", " ripe")
@@ -240,7 +236,6 @@ func TestOnlyTimeOrAnOperatorEndsARecovery(t *testing.T) {
 // Mallory's state is empty, and keeps 850,000 cuts. The server is then restarted. "other" is in the same partition as
 // the novel, and Mallory has never opened it.
 func TestAForgedStateLeavesItsPartitionReadable(t *testing.T) {
-	knownbug.Open(t, "SY1")
 	s, ann := writtenNovel(t)
 	other := s.Synced(ann.laptop, "other")
 	check(t, other.Insert(0, "Another book."), other.WaitSaved(s.Ctx))

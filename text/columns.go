@@ -114,13 +114,18 @@ type source struct {
 
 // unseal checks and decompresses what seal wrote, which must have one column or the given number.
 func unseal(b []byte, kind byte, columns int) (*reader, error) {
+	return unsealWithin(b, kind, columns, math.MaxInt64)
+}
+
+// unsealWithin is unseal for a reader that may allocate only about so many bytes.
+func unsealWithin(b []byte, kind byte, columns int, memory int64) (*reader, error) {
 	if len(b) < 7 || crc32.Checksum(b[:len(b)-4], castagnoli) != binary.LittleEndian.Uint32(b[len(b)-4:]) {
 		return nil, corrupt("the checksum does not match")
 	}
 	if b[0] != kind || b[1] != 1 && int(b[1]) != columns {
 		return nil, corrupt("it starts %#x, which is another format or version", b[:2])
 	}
-	r := &reader{columns: make([]source, b[1]), memory: freeMemory + memoryPerByte*int64(len(b))}
+	r := &reader{columns: make([]source, b[1]), memory: freeMemory + min(memory, memoryPerByte*int64(len(b)))}
 	in := source{rest: b[2 : len(b)-4], reader: r}
 	for i := range r.columns {
 		left := len(in.rest)

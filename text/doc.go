@@ -139,6 +139,12 @@ func (d *Doc) Digest() Digest {
 	return d.digest
 }
 
+// HighestEra returns the highest era that is logged under the newest cut.
+func (d *Doc) HighestEra() uint32 { return d.clock.highest.Era }
+
+// LastTick returns the last tick that is logged for a replica under the newest cut, or 0.
+func (d *Doc) LastTick(replica uint64) uint32 { return d.clock.tick(replica) }
+
 // Len returns the number of visible characters.
 func (d *Doc) Len() int { return int(d.root.visible) }
 

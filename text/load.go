@@ -11,8 +11,11 @@ import (
 
 // Load returns the document that a snapshot holds. It behaves exactly as the one that wrote the snapshot, less its
 // unsent edits. Bad bytes give an error that wraps ErrCorrupt.
-func Load(snapshot []byte) (*Doc, error) {
-	r, err := unseal(snapshot, snapshotV2, snapshotColumns)
+func Load(snapshot []byte) (*Doc, error) { return LoadWithin(snapshot, math.MaxInt64) }
+
+// LoadWithin is Load, but refuses a snapshot that would take much more than so many bytes of memory.
+func LoadWithin(snapshot []byte, memory int64) (*Doc, error) {
+	r, err := unsealWithin(snapshot, snapshotV2, snapshotColumns, memory)
 	if err != nil {
 		return nil, err
 	}

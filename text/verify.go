@@ -1,6 +1,7 @@
 package text
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,12 +21,13 @@ func (d *Doc) Verify() error {
 		return err
 	}
 	records := uint32(0)
+	formats := formatCheck{Doc: d, checked: make([]checkedFormat, len(d.nodes))}
 	for i, leaf := range leaves {
 		if d.leaves[leaf.index] != leaf || (i+1 < len(leaves)) != (leaf.next != nil) || leaf.next != nil && leaf.next != leaves[i+1] {
 			return fmt.Errorf("leaf %d is linked wrongly", i)
 		}
 		for j := range leaf.runs {
-			if err := d.verifyRun(location{leaf, j, 0}); err != nil {
+			if err := errors.Join(d.verifyRun(location{leaf, j, 0}), formats.ofRun(&leaf.runs[j])); err != nil {
 				return fmt.Errorf("run %+v: %w", leaf.runs[j], err)
 			}
 			records += leaf.runs[j].length
@@ -86,34 +88,56 @@ func (d *Doc) verifyRun(s location) error {
 			return errors.New("its stamps lead elsewhere")
 		}
 	}
-	stale := r.born == never && d.outbox.staleFormats
-	return errors.Join(d.verifyFormat(r.format, stale), d.verifyFormat(r.gapFormat, stale))
+	return nil
 }
 
-func (d *Doc) verifyFormat(f format, stale bool) error {
-	writes := d.writes(nil, f)
-	if !d.isHeap(f) {
-		return fmt.Errorf("the marks %v are in the wrong shape", writes)
+// A formatCheck verifies each node of the formats once, however many formats share it.
+type formatCheck struct {
+	*Doc
+	checked []checkedFormat // by format
+}
+
+type checkedFormat struct {
+	first, last format // the nodes of its first and last writes; 0 until it is checked
+	orphan      bool   // one of its writes is unsent, but that write's edit is not
+}
+
+func (c *formatCheck) ofRun(r *run) error {
+	if err := errors.Join(c.check(r.format), c.check(r.gapFormat)); err != nil {
+		return err
 	}
-	for i, w := range writes {
-		if w.unsent && !stale && d.outbox.find(w.stamp) == nil {
-			return fmt.Errorf("mark %v is unsent, but its edit is not", w.stamp)
-		}
-		if i == 0 {
-			continue
-		}
-		last := writes[i-1]
-		if c := d.compareKeys(last.attr, w.attr); c > 0 || c == 0 && (last.unsent || !w.unsent || !last.stamp.less(w.stamp)) {
-			return fmt.Errorf("the marks %v are out of order", writes)
-		}
+	stale := r.born == never && c.outbox.staleFormats
+	if !stale && (c.checked[r.format].orphan || c.checked[r.gapFormat].orphan) {
+		return errors.New("a mark is unsent, but its edit is not")
 	}
 	return nil
 }
 
-func (p *formatTable) isHeap(f format) bool {
-	n := p.nodes[f]
-	return (n.left == 0 || p.nodes[n.left].priority < n.priority && p.isHeap(n.left)) &&
-		(n.right == 0 || p.nodes[n.right].priority <= n.priority && p.isHeap(n.right))
+func (c *formatCheck) check(f format) error {
+	if f == 0 || c.checked[f].first != 0 {
+		return nil
+	}
+	n := c.nodes[f]
+	if err := errors.Join(c.check(n.left), c.check(n.right)); err != nil {
+		return err
+	}
+	if n.left != 0 && c.nodes[n.left].priority >= n.priority || n.right != 0 && c.nodes[n.right].priority > n.priority {
+		return fmt.Errorf("the marks around %v are in the wrong shape", n.write)
+	}
+	left, right := c.checked[n.left], c.checked[n.right]
+	if n.left != 0 && !c.inOrder(left.last, f) || n.right != 0 && !c.inOrder(f, right.first) {
+		return fmt.Errorf("the marks around %v are out of order", n.write)
+	}
+	orphan := left.orphan || right.orphan || n.unsent && c.outbox.find(n.stamp) == nil
+	c.checked[f] = checkedFormat{first: cmp.Or(left.first, f), last: cmp.Or(right.last, f), orphan: orphan}
+	return nil
+}
+
+// inOrder reports whether the write of one node may come just before that of another.
+func (c *formatCheck) inOrder(first, second format) bool {
+	a, b := c.nodes[first], c.nodes[second]
+	order := c.compareKeys(a.attr, b.attr)
+	return order < 0 || order == 0 && !a.unsent && b.unsent && a.stamp.less(b.stamp)
 }
 
 // verifyCaches compares what was built when first needed, and kept up since, with what would be built now.

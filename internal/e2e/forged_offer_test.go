@@ -14,7 +14,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/stetsync/stet/client"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/rig"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -57,7 +56,6 @@ func joinSnapshot(ledger *manuscriptlog.Ledger, doc wire.Writer) []byte {
 // Whatever a writer offers for one manuscript, the others must still be there after a restart.
 func TestAForgedOfferDoesNotTakeOtherManuscriptsAway(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "AC1")
 	s := &service{Rig: newRig(t), t: t}
 	s.node = s.NewLone("serve", "")
 	s.start()
@@ -109,7 +107,6 @@ func TestAForgedOfferDoesNotTakeOtherManuscriptsAway(t *testing.T) {
 // An offer must not take more memory than a manuscript can. This one has 12 MB, and unpacks to 12 GB.
 func TestAnOfferDoesNotKillTheOwner(t *testing.T) {
 	slow.Test(t)
-	knownbug.Open(t, "AC13")
 	s := serveSmall(t)
 	expectStatus(t, 200, s.node, s.token, "PUT", "manuscripts/mine/content", "A short book.")
 	s.operate("backup", "monday")

@@ -185,8 +185,8 @@ func (o *Owner) sendParts(s *Session, acknowledged int) {
 		o.sendTo(s, protocol.Refuse(protocol.AskAgain, "the log has moved on").Encode())
 		return
 	}
-	if len(missed.Data) > 0 {
-		o.sendTo(s, o.entriesMessage(missed))
+	if !s.closed {
+		o.deliver([]*Session{s}, missed.After, missed.Last)
 	}
 	s.following = true
 	o.followers = append(o.followers, s)

@@ -45,12 +45,12 @@ func ReplicaID(laptop, nonce uint64) uint64 {
 	return binary.LittleEndian.Uint64(sum[:])>>11 | 1
 }
 
-// A MAC is the service's word that a manuscript's log has reached a position. One comes with every delivery, so it is
-// short: it can be guessed only by making offers, one at a time, during a recovery.
+// A MAC is the service's word that a manuscript's log has reached a position, with a certain ledger. One comes with every
+// delivery, so it is short: it can be guessed only by asking the service, one guess at a time.
 type MAC [6]byte
 
 // An Attestation is a position with its MAC. A laptop keeps the latest. After a restore it shows that the laptop has
-// really read as far as it says, so that nobody can keep honest laptops' states out by claiming to be further.
+// really read as far as it says, and that the ledger which it offers is the one that the service had there.
 type Attestation struct {
 	manuscriptlog.Position
 	MAC MAC
@@ -77,33 +77,50 @@ func readMAC(r *wire.Reader) (m MAC) {
 	return m
 }
 
-// An Attester makes and checks the MACs of one manuscript. It is not for concurrent use.
-//
-// A position is exactly one block of AES, and a block cipher is a sound MAC for messages of one block.
+// An Attester makes and checks the MACs of one manuscript. It is safe for concurrent use.
 type Attester struct {
-	cipher cipher.Block
-	block  [aes.BlockSize]byte
+	positions cipher.Block // the key of release 1.0
+	ledgerKey [16]byte
 }
 
-// NewAttester derives a manuscript's key from the cluster's, which a backup carries through a restore.
+// NewAttester derives a manuscript's keys from the cluster's, which a backup carries through a restore.
 func NewAttester(clusterKey []byte, manuscript string) *Attester {
 	derive := hmac.New(sha256.New, clusterKey)
 	derive.Write([]byte(manuscript))
-	block, _ := aes.NewCipher(derive.Sum(nil)[:16]) // it fails only for a key of the wrong length
-	return &Attester{cipher: block}
+	keys := derive.Sum(nil)
+	block, _ := aes.NewCipher(keys[:16]) // it fails only for a key of the wrong length
+	return &Attester{positions: block, ledgerKey: [16]byte(keys[16:])}
 }
 
-// MAC returns a position's MAC.
-func (a *Attester) MAC(p manuscriptlog.Position) (m MAC) {
-	binary.LittleEndian.PutUint64(a.block[:], p.Index)
-	binary.LittleEndian.PutUint64(a.block[8:], p.Term)
-	a.cipher.Encrypt(a.block[:], a.block[:])
-	copy(m[:], a.block[:])
-	return m
+// LedgerMAC returns the MAC of a position and of the ledger there. All that it hashes has one length, so the key can
+// simply go first.
+func (a *Attester) LedgerMAC(p manuscriptlog.Position, ledger manuscriptlog.LedgerHash) MAC {
+	var message [len(a.ledgerKey) + 16 + len(ledger)]byte
+	b := append(message[:0], a.ledgerKey[:]...)
+	b = binary.LittleEndian.AppendUint64(b, p.Index)
+	b = binary.LittleEndian.AppendUint64(b, p.Term)
+	sum := sha256.Sum256(append(b, ledger[:]...))
+	return MAC(sum[:])
 }
 
-// Verify reports whether an attestation is the service's.
-func (a *Attester) Verify(given Attestation) bool {
-	want := a.MAC(given.Position)
-	return subtle.ConstantTimeCompare(want[:], given.MAC[:]) == 1
+// VerifyLedger reports whether an attestation is the service's, for a ledger with the given hash.
+func (a *Attester) VerifyLedger(given Attestation, ledger manuscriptlog.LedgerHash) bool {
+	return given.MAC.equal(a.LedgerMAC(given.Position, ledger))
 }
+
+// MAC returns the MAC that release 1.0 gave a position: one block of AES. It says nothing of the ledger. None is issued
+// any more, so they are of no use once there is a backup from after the upgrade.
+func (a *Attester) MAC(p manuscriptlog.Position) MAC {
+	var block [aes.BlockSize]byte
+	binary.LittleEndian.PutUint64(block[:], p.Index)
+	binary.LittleEndian.PutUint64(block[8:], p.Term)
+	a.positions.Encrypt(block[:], block[:])
+	return MAC(block[:])
+}
+
+// VerifyPosition reports whether an attestation is one that release 1.0 has made.
+func (a *Attester) VerifyPosition(given Attestation) bool {
+	return given.MAC.equal(a.MAC(given.Position))
+}
+
+func (m MAC) equal(other MAC) bool { return subtle.ConstantTimeCompare(m[:], other[:]) == 1 }

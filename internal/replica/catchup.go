@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
@@ -26,28 +25,18 @@ func (m *Manuscript) fail(err error) error {
 	return err
 }
 
-// follow applies newly saved entries, up to any that the laptop cannot pass without asking.
-//
-// If spent is not nil, follow adds each entry's cost to it, and stops with errSlow before that reaches quickTime. The
-// caller must then deliver the same entries again; see tasks.go.
-func (m *Manuscript) follow(entries protocol.Entries, spent *time.Duration) error {
+// follow applies newly saved entries, up to any that the laptop cannot pass without asking. The owner begins a new
+// delivery with such an entry, so the laptop has the MAC of just the ledger at which it stops.
+func (m *Manuscript) follow(entries protocol.Entries) error {
 	at := m.state.Ledger.Position()
 	segment := entries.Segment
-	resumed := m.midDelivery
-	m.midDelivery = false
 	if m.phase != following || segment.Last <= at.Index {
 		return nil
 	}
-	if !resumed && (segment.After != at.Index || entries.Follows != uint32(at.Term)) {
+	if segment.After != at.Index || entries.Follows != uint32(at.Term) {
 		return m.fail(errMustAsk)
 	}
 	pass := func(_ uint64, e *manuscriptlog.Entry) error {
-		if spent != nil {
-			*spent += m.cost(e)
-			if *spent >= quickTime {
-				return errSlow
-			}
-		}
 		if !m.canFollowPast(e) {
 			return errMustAsk
 		}
@@ -56,10 +45,6 @@ func (m *Manuscript) follow(entries protocol.Entries, spent *time.Duration) erro
 	err := m.state.Doc.Batch(func() error { return segment.Each(at.Index, pass) })
 	if m.state.Ledger.Index > at.Index {
 		m.attest(segment.Last, entries.MAC)
-	}
-	if err == errSlow {
-		m.midDelivery = true
-		return err
 	}
 	return m.fail(err)
 }

@@ -44,10 +44,9 @@ type conversation struct {
 	out     [][]byte          // messages for the host to take
 	refusal *protocol.Refusal // why it last stopped, until it has caught up again
 
-	midDelivery bool                // while following: it has stopped within a delivery, which it will be given again
-	answer      []byte              // while asking: the parts so far
-	offer       offer               // while offering
-	declined    manuscriptlog.Place // where the laptop stood when its offer was last turned down
+	answer   []byte              // while asking: the parts so far
+	offer    offer               // while offering
+	declined manuscriptlog.Place // where the laptop stood when its offer was last turned down
 }
 
 // asksPerStart divides up the numbers of asks. Those of a laptop's nth start begin at n times this, so they rise across
@@ -59,7 +58,6 @@ func (c *conversation) enter(next phase) {
 	if c.phase != left {
 		c.phase = next
 	}
-	c.midDelivery = false
 	c.answer = nil
 	c.offer = offer{}
 }
@@ -164,7 +162,7 @@ func (m *Manuscript) Receive(msg []byte) error {
 	switch protocol.KindOf(msg) {
 	case protocol.MsgEntries:
 		if entries, err := protocol.DecodeEntries(msg); err == nil {
-			return m.follow(entries, nil)
+			return m.follow(entries)
 		}
 	case protocol.MsgPart:
 		if part, err := protocol.DecodePart(msg); err == nil {

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
@@ -30,7 +29,6 @@ func offerWithExtraEdit(t *testing.T, era uint32) *restored {
 }
 
 func TestAnOfferedClockCannotStopOthersWriting(t *testing.T) {
-	knownbug.Open(t, "EN8")
 	for name, era := range map[string]uint32{"control": 1, "an era that the ledger lacks": 1000, "the last era": text.MaxEra} {
 		t.Run(name, func(t *testing.T) {
 			s := offerWithExtraEdit(t, era)
@@ -68,7 +66,6 @@ func zstdRuns(blocks int) []byte {
 // the owner fill 64 GiB. No sound state needs that, since it may weigh only 128 MiB.
 func TestAnOfferCannotTakeGigabytes(t *testing.T) {
 	slow.Test(t)
-	knownbug.Open(t, "EN10")
 	const columns, blocks = 3, 8 << 10
 	doc := wire.Writer{0xD2, 47}
 	for i := range 47 {

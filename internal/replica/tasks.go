@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -143,11 +142,8 @@ func (r *Laptop) handOutTask(d *openManuscript) {
 	}))
 }
 
-// errSlow stops a delivery before an entry that may take long.
-var errSlow = errors.New("the next entry may take long")
-
-// receiveQuickly is Receive, as long as that is quick. It adds to the time spent. If it reports false it has taken none
-// or only the start of the message, and the next call of Receive must be with the same.
+// receiveQuickly is Receive if that is quick, and then adds to the time spent. Otherwise it does nothing, and reports false.
+// It never takes part of a delivery, since the laptop could not offer the state in between.
 func (m *Manuscript) receiveQuickly(msg []byte, spent *time.Duration) bool {
 	switch kind := protocol.KindOf(msg); {
 	case kind == protocol.MsgPart, kind == protocol.MsgRefusal, len(msg) > quickBytes:
@@ -160,7 +156,17 @@ func (m *Manuscript) receiveQuickly(msg []byte, spent *time.Duration) bool {
 	if err != nil {
 		return true
 	}
-	return m.follow(entries, spent) != errSlow
+	var cost time.Duration
+	_ = entries.Segment.Each(m.state.Ledger.Index, func(_ uint64, e *manuscriptlog.Entry) error { // follow meets any error too
+		cost += m.cost(e)
+		return nil
+	})
+	if *spent+cost >= quickTime {
+		return false
+	}
+	*spent += cost
+	_ = m.follow(entries)
+	return true
 }
 
 // cost is Ledger.Cost, but knows that a cut goes through the text, and may have to wait for the one before.

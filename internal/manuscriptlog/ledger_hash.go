@@ -1,0 +1,65 @@
+package manuscriptlog
+
+import (
+	"crypto/sha256"
+
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// A LedgerHash identifies a ledger. The service attests it with every delivery, and checks an offered ledger against it.
+// Laptops of every release must come to the same ledger, so neither this nor Ledger.Apply may ever change.
+type LedgerHash [sha256.Size]byte
+
+// Hash returns the ledger's hash.
+func (l *Ledger) Hash() LedgerHash { return new(Hasher).Hash(l) }
+
+// membersPerBlock is how many members are hashed together.
+const membersPerBlock = 64
+
+// A Hasher hashes one ledger again and again, and skips the members that have not changed.
+type Hasher struct {
+	blocks []LedgerHash // of the members; zero where one is out of date
+	buffer [2]wire.Writer
+}
+
+// Note must be told each entry that the ledger applies.
+func (h *Hasher) Note(e *Entry) {
+	if block := e.Member / membersPerBlock; !e.Kind.InStream() {
+		clear(h.blocks)
+	} else if block < len(h.blocks) {
+		h.blocks[block] = LedgerHash{}
+	}
+}
+
+// Hash returns the ledger's hash: that of its encoding without the members, followed by the hashes of their blocks.
+func (h *Hasher) Hash(l *Ledger) LedgerHash {
+	n := (len(l.Members) + membersPerBlock - 1) / membersPerBlock
+	if len(h.blocks) != n {
+		h.blocks = make([]LedgerHash, n)
+	}
+	for i := range h.blocks {
+		if h.blocks[i] == (LedgerHash{}) {
+			block := l.Members[i*membersPerBlock : min(len(l.Members), (i+1)*membersPerBlock)]
+			h.blocks[i] = h.sum(func(c *ledgerCodec) { rows(c, &block, membersPerBlock, c.member) })
+		}
+	}
+	rest := *l
+	rest.Members = nil
+	return h.sum(func(c *ledgerCodec) {
+		c.ledger(&rest)
+		for i := range h.blocks {
+			c.out[0].Raw(h.blocks[i][:])
+		}
+	})
+}
+
+// sum hashes what write encodes, in one column and without compression.
+func (h *Hasher) sum(write func(*ledgerCodec)) LedgerHash {
+	h.buffer[0] = h.buffer[0][:0]
+	c := ledgerCodec{out: h.buffer[:1], randomOut: h.buffer[1][:0]}
+	write(&c)
+	h.buffer[1] = c.randomOut
+	c.out[0].Raw(c.randomOut)
+	c.out[0].Fixed(uint64(len(c.randomOut)))
+	return sha256.Sum256(c.out[0])
+}

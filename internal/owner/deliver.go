@@ -1,0 +1,59 @@
+package owner
+
+import (
+	"slices"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+)
+
+// Each delivery carries a MAC of the ledger at its end, and only a laptop that stands just there can offer its state after
+// a restore. So a delivery ends wherever a laptop may have to stop reading.
+
+// A stop is an index at which a delivery may end: the end of a commit, or the entry before one that a laptop may be unable
+// to pass.
+type stop struct {
+	index  uint64
+	ledger manuscriptlog.LedgerHash
+	always bool // a delivery ends here even if more is ready to be sent
+}
+
+// mayStopBefore reports whether some laptop has to ask again when it meets an entry of this kind.
+func mayStopBefore(kind manuscriptlog.Kind) bool {
+	return kind == manuscriptlog.Cut || kind == manuscriptlog.Retire || kind == manuscriptlog.Erase || kind == manuscriptlog.Adopt
+}
+
+// addStop makes the end of the log a stop.
+func (o *Owner) addStop(always bool) {
+	if n := len(o.stops); n == 0 || o.stops[n-1].index != o.ledger.Index {
+		o.stops = append(o.stops, stop{index: o.ledger.Index, ledger: o.hasher.Hash(o.ledger)})
+	}
+	if always {
+		o.stops[len(o.stops)-1].always = true
+	}
+}
+
+// forgetStops keeps those at which a delivery can still end.
+func (o *Owner) forgetStops() {
+	o.stops = slices.DeleteFunc(o.stops, func(s stop) bool { return s.index < o.saved && (!s.always || s.index < o.base) })
+}
+
+// deliver sends the entries with after < index <= last. The last must be a stop.
+func (o *Owner) deliver(to []*Session, after, last uint64) {
+	for _, s := range o.stops {
+		if after < s.index && (s.index == last || s.index < last && s.always) {
+			follows := uint32(o.ledger.PositionAt(after).Term)
+			o.Send(to, protocol.Entries{Follows: follows, MAC: o.mac(s.index), Segment: o.between(after, s.index)}.Encode(), false)
+			after = s.index
+		}
+	}
+}
+
+// mac attests the ledger at a stop.
+func (o *Owner) mac(index uint64) protocol.MAC {
+	if o.Attester == nil {
+		return protocol.MAC{}
+	}
+	i := slices.IndexFunc(o.stops, func(s stop) bool { return s.index == index })
+	return o.Attester.LedgerMAC(o.ledger.PositionAt(index), o.stops[i].ledger)
+}
