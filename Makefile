@@ -169,6 +169,15 @@ bench/hocuspocus/node_modules: bench/hocuspocus/package-lock.json
 	cd bench/hocuspocus && npm_config_nodedir="$$(node -p 'path.resolve(process.execPath, "../..")')" \
 		npm ci --no-audit --no-fund && touch node_modules
 
+# The full-size manuscript, with all its marks visible, is revised on a real cluster while laptops are away, and they all
+# return. With 30 it takes about an hour and 20 GB.
+ABSENT ?= 1 3 30
+.PHONY: story
+story:
+	for n in $(ABSENT); do \
+		go test ./internal/e2e -count 1 -v -timeout 0 -run RevisedWhileLaptopsAreAway -story-scale 1 -story-absent $$n || exit; \
+	done
+
 # Real processes under load and faults; CONTRIBUTING.md explains both.
 .PHONY: chaos trials
 chaos: build

@@ -8,73 +8,25 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/client"
-	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/lab/book"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/server"
 )
 
-// A typicalBook is the typical manuscript: 600,000 characters with 250,000 bold, italic, link and comment marks. It lists the
-// marks of each character. They are laid as "stetlab load --full-marks 250000" lays them.
-type typicalBook []delta.Attributes
-
-func newTypicalBook(random *rand.Rand) typicalBook {
-	const length, marks = 600_000, 250_000
-	book := make(typicalBook, length)
-	types := []string{"bold", "comment", "italic", "link"}
-	slots := marks / len(types)
-	for i := range marks {
-		slot, room := i/len(types), length/slots-1
-		a := delta.Attribute{Type: types[i%len(types)], Value: "true"}
-		switch a.Type {
-		case "link":
-			a.Value = fmt.Sprintf(`"https://example.org/%d"`, random.IntN(100_000))
-		case "comment":
-			a.Name = fmt.Sprint("m", slot)
-		}
-		n := 1 + random.IntN(room)
-		from := slot*length/slots + random.IntN(room-n+1)
-		for at := from; at < from+n; at++ {
-			book[at] = append(book[at], a)
-		}
-	}
-	return book
-}
-
-// write adds to a patch the insertion of a passage, with its marks.
-func (b typicalBook) write(patch *delta.Builder, at, n int) *delta.Builder {
-	for i := at; i < at+n; i++ {
-		patch.Insert("etaoin shrdlu"[i%13:][:1], b[i])
-	}
-	return patch
-}
-
-// revision returns a patch that types a tenth of the book again, a few letters here and there, so that it reads as before.
-func (b typicalBook) revision(random *rand.Rand) delta.Delta {
-	patch := new(delta.Builder)
-	for at := 0; ; {
-		skip, n := random.IntN(190), 1+random.IntN(20)
-		if at += skip; at+n > len(b) {
-			return patch.Delta()
-		}
-		b.write(patch.Retain(skip, nil), at, n).Delete(n)
-		at += n
-	}
-}
-
 // A typicalShelf is a server that holds the typical manuscript, and Ann, who has written it.
 type typicalShelf struct {
 	*apitest.Site
-	book  typicalBook
+	book  book.Marked
 	ann   *client.Laptop
 	novel *client.Manuscript
 }
 
 func newTypicalShelf(t *testing.T, random *rand.Rand) *typicalShelf {
-	s := &typicalShelf{Site: apitest.New(t, 1).Start(server.Config{}), book: newTypicalBook(random)}
+	s := &typicalShelf{Site: apitest.New(t, 1).Start(server.Config{}), book: book.NewMarked(random, 1)}
 	s.ann = s.Laptop(client.Options{Name: "ann"})
 	s.novel = s.Synced(s.ann, "novel")
-	allSucceed(t, s.novel.Edit(s.book.write(new(delta.Builder), 0, len(s.book)).Delta()))
+	allSucceed(t, s.novel.Edit(s.book.Delta()))
 	allSucceed(t, s.save(s.ann))
 	t.Log("at first the book weighs", s.cut())
 	return s
@@ -117,7 +69,7 @@ func TestTwoAbsentLaptopsDoNotFillATypicalManuscript(t *testing.T) {
 			allSucceed(t, m.Insert(0, "OFFLINE"))
 			absent = append(absent, l)
 		}
-		allSucceed(t, s.novel.Edit(s.book.revision(random)))
+		allSucceed(t, s.novel.Edit(s.book.Revision(random)))
 		if err := s.save(s.ann); err != nil {
 			t.Errorf("Ann has typed %d tenths of the book again, and %v", tenths+1, err)
 			break
