@@ -18,6 +18,10 @@ import (
 // undoGroup is the longest pause within one step of Undo.
 const undoGroup = time.Second
 
+// maxUnrebased is how many of others' changes are gathered before undo is rebased over them, unless it is needed sooner.
+// Rebasing copies every step, and one that would bring back a deleted book is as long as the book.
+const maxUnrebased = 16 << 10
+
 // A Manuscript is one formatted text on a laptop. Positions and lengths count Unicode code points.
 type Manuscript struct {
 	laptop *Laptop
@@ -42,6 +46,7 @@ type Manuscript struct {
 
 	watchers  []*func(delta.Delta)
 	undo      delta.Undo
+	unrebased []delta.Delta // others' changes that undo has yet to hear of
 	ownChange bool          // the change under way is this laptop's, so undo is not rebased over it
 	editedAt  time.Duration // when undo last recorded an edit
 }
@@ -124,6 +129,7 @@ func (m *Manuscript) edit(patch delta.Delta, apply func() ([]text.Edit, error)) 
 
 // undoable calls apply, which touches the characters that patch does, and notes how to take it back.
 func (m *Manuscript) undoable(patch delta.Delta, apply func() ([]text.Edit, error)) error {
+	m.rebaseUndo()
 	before := m.core.Doc().Exact()
 	inverse := delta.Invert(patch, before)
 	made, err := m.asOwn(apply)
@@ -151,7 +157,7 @@ func (m *Manuscript) asOwn(apply func() ([]text.Edit, error)) (made bool, err er
 // patched is the text's watcher. It gets every change, local or remote.
 func (m *Manuscript) patched(patch delta.Delta) {
 	if !m.ownChange {
-		m.undo.Rebase(patch)
+		m.noteOthers(patch)
 	} else if blocks.Images(patch) != nil {
 		m.imagesDue()
 	}
@@ -160,6 +166,21 @@ func (m *Manuscript) patched(patch delta.Delta) {
 			(*f)(patch)
 		}
 	})
+}
+
+func (m *Manuscript) noteOthers(patch delta.Delta) {
+	if m.undo.CanUndo() || m.undo.CanRedo() {
+		m.unrebased = append(m.unrebased, patch)
+	}
+	if len(m.unrebased) >= maxUnrebased {
+		m.rebaseUndo()
+	}
+}
+
+// rebaseUndo makes undo's steps fit the text as it is now.
+func (m *Manuscript) rebaseUndo() {
+	m.undo.Rebase(delta.ComposeAll(m.unrebased))
+	m.unrebased = nil
 }
 
 // Undo takes back this laptop's last burst of edits, and nobody else's. It reports whether there was one.
@@ -171,6 +192,7 @@ func (m *Manuscript) Redo() (bool, error) { return m.undoOrRedo(m.undo.Redo) }
 // undoOrRedo applies the patch that take returns, if there is one.
 func (m *Manuscript) undoOrRedo(take func(delta.Source) delta.Delta) (done bool, err error) {
 	err = m.do(func(c *replica.Manuscript) error {
+		m.rebaseUndo()
 		before := c.Doc().Exact()
 		patch := take(before)
 		done = patch != nil

@@ -38,6 +38,18 @@ func Compose(a, b Delta) Delta {
 	return out.Delta()
 }
 
+// ComposeAll composes any number of deltas. It works by halves, so that a long list does not take quadratic time.
+func ComposeAll(all []Delta) Delta {
+	switch half := len(all) / 2; len(all) {
+	case 0:
+		return nil
+	case 1:
+		return all[0]
+	default:
+		return Compose(ComposeAll(all[:half]), ComposeAll(all[half:]))
+	}
+}
+
 // Transform takes two patches to the same document and returns b as it applies after a. If aWins, a's text comes first
 // where both insert, and a's value stands where both set a mark.
 func Transform(a, b Delta, aWins bool) Delta {

@@ -65,13 +65,6 @@ func (d *Doc) Pieces(weigh func(delta.Attribute) int64) iter.Seq[Piece] {
 	}
 }
 
-// EachAttribute calls f with every mark that the document keeps, whether or not it is on visible text.
-func (d *Doc) EachAttribute(f func(delta.Attribute)) {
-	for _, a := range d.attrs {
-		f(a)
-	}
-}
-
 // Range is Delta for the n characters from position at, or as many of them as there are.
 func (d *Doc) Range(at, n int) delta.Delta {
 	p := d.displayReader()

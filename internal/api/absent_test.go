@@ -3,6 +3,7 @@ package api_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +15,6 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/images"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/text"
@@ -61,7 +61,6 @@ func TestACommenterCannotStopTheWriters(t *testing.T) {
 
 // One laptop is away. Images that were added and deleted after it left are nothing to it, and must go.
 func TestAnAbsentLaptopKeepsNoImageThatItNeverSaw(t *testing.T) {
-	knownbug.Open(t, "KN6")
 	for _, away := range []bool{false, true} { // the first is a control
 		t.Run(fmt.Sprint("a laptop is away: ", away), func(t *testing.T) {
 			s := apitest.New(t, 1).Start(server.Config{})
@@ -107,6 +106,74 @@ func TestAnAbsentLaptopKeepsNoImageThatItNeverSaw(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Ben is away, and may move the images that he has seen. One was uploaded before he left. Of the other he has seen only
+// the reference. Those stay for him, while a hundred that come and go afterwards leave nothing.
+func TestAnAbsentLaptopKeepsTheImagesThatItSaw(t *testing.T) {
+	s := apitest.New(t, 1).Start(server.Config{})
+	ann, ben := s.Laptop(client.Options{}), s.Laptop(client.Options{})
+	m := s.Synced(ann, "novel")
+	now := time.Now()
+	aWeekPasses := func() {
+		s.Do(200, s.Admin, "POST", "manuscripts/novel/cut", "")
+		s.Eventually("Ann has confirmed the cut", func() bool {
+			cut := apitest.JSON[api.Manuscript](s.Do(200, s.Admin, "GET", "manuscripts/novel", "")).Cut
+			return slices.ContainsFunc(pins(s, "novel"), func(p api.Pin) bool { return p.Cut == cut })
+		})
+		now = now.Add(images.Grace)
+		s.Servers[0].SweepImages(now, func(string) bool { return true })
+	}
+	picture := func(i int) []byte { return fmt.Appendf(nil, "\x89PNG\r\n\x1a\n%01000d", i) }
+	show := func(i int) {
+		allSucceed(t, m.EditTree(func(doc *blocks.Node) error {
+			doc.Content[0].Content = append(doc.Content[0].Content, blocks.New("image").Set("src", blocks.ImageSource(picture(i))))
+			return nil
+		}))
+		allSucceed(t, m.WaitSaved(s.Ctx))
+	}
+	upload := func(i int) {
+		apitest.Must(m.AddImage(picture(i)))
+		allSucceed(t, m.WaitSaved(s.Ctx))
+	}
+	deleteLast := func() {
+		allSucceed(t, m.Delete(m.Len()-1, 1))
+		allSucceed(t, m.WaitSaved(s.Ctx))
+	}
+	expectStored := func(want int) {
+		t.Helper()
+		for range 3 {
+			aWeekPasses()
+		}
+		if got := apitest.JSON[api.Manuscript](s.Do(200, s.Admin, "GET", "manuscripts/novel", "")).ImageBytes; got != want*len(picture(0)) {
+			t.Fatalf("%d bytes are stored, and not those of %d images", got, want)
+		}
+	}
+
+	allSucceed(t, m.Insert(0, "\nThe cover: "))
+	aWeekPasses()
+	upload(0)
+	show(0)
+	show(1)
+	s.Synced(ben, "novel")
+	ben.SetOffline(true)
+	aWeekPasses()
+	aWeekPasses()
+	upload(1)
+	aWeekPasses()
+	deleteLast()
+	deleteLast()
+	for i := 2; i < 102; i++ {
+		upload(i)
+		show(i)
+		deleteLast()
+		if i%25 == 1 {
+			expectStored(2)
+		}
+	}
+	ben.SetOffline(false)
+	allSucceed(t, s.Synced(ben, "novel").Leave(s.Ctx))
+	expectStored(0)
 }
 
 // A laptop holds more manuscripts than one connection may open. An edit to any of them must still be saved.

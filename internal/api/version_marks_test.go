@@ -70,7 +70,6 @@ func TestTheVersionBeforeADeletionHasTheMarksMadeBeforeIt(t *testing.T) {
 
 // The book is a fiftieth of the full size, and the work grows with the square. Allocation stands for time, which is noisy.
 func TestTheLaptopThatDeletedABookFollowsItsRestore(t *testing.T) {
-	knownbug.Open(t, "EN13")
 	allocated := func(deleterFollows bool) uint64 {
 		s := startService(t)
 		laptop := s.Laptop(client.Options{})

@@ -43,17 +43,30 @@ type Set struct {
 	store      store.Store
 	manuscript string
 	guard      func(context.Context) error
+	uploadedAt Age // see During
 }
 
 // Of returns a manuscript's images, given the store that holds the manuscript.
 func Of(s store.Store, manuscript string) Set {
-	return Set{s, manuscript, func(context.Context) error { return nil }}
+	return Set{store: s, manuscript: manuscript, guard: func(context.Context) error { return nil }}
 }
 
 // Guarded returns the same set, but has Put and RemoveAll call a function, and give up if that fails. They then change
 // only logs that nobody else has written to since before that call.
 func (s Set) Guarded(guard func(context.Context) error) Set {
 	s.guard = guard
+	return s
+}
+
+// An Age says which laptops can have seen an image: those that hold First or a later cut. The zero Age means any.
+type Age struct {
+	First  uint32 `json:"first,omitempty"`
+	Origin uint64 `json:"origin,omitempty"` // the ledger's, since cuts are numbered afresh when a text is discarded
+}
+
+// During returns the same set, but has Put note that a new image comes no earlier than the given cut.
+func (s Set) During(newest Age) Set {
+	s.uploadedAt = newest
 	return s
 }
 
@@ -64,6 +77,7 @@ type header struct {
 	State state `json:"state"`
 	Chunk int   `json:"chunk,omitempty"` // its number
 	Size  int   `json:"size,omitempty"`  // of the image
+	Age         // of one that is whole
 
 	// When it was first found unused, in Unix seconds, and the manuscript's newest cut then.
 	Since int64  `json:"since,omitempty"`
@@ -167,7 +181,11 @@ func (s Set) Put(ctx context.Context, data []byte) error {
 			}
 			return err
 		}
-		return s.advance(ctx, im, header{State: stored, Size: len(data)}, nil)
+		age := s.uploadedAt
+		if im.whole() {
+			age = im.Age
+		}
+		return s.advance(ctx, im, header{State: stored, Size: len(data), Age: age}, nil)
 	})
 }
 
@@ -205,7 +223,7 @@ func (s Set) Claim(ctx context.Context, src string) (present bool, err error) {
 		}
 		present = im.whole()
 		if im.State == unused {
-			return s.advance(ctx, im, header{State: stored, Size: im.Size}, nil)
+			return s.advance(ctx, im, header{State: stored, Size: im.Size, Age: im.Age}, nil)
 		}
 		return nil
 	})

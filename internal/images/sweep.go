@@ -20,12 +20,17 @@ type Uses struct {
 	Sources    []string // in the text, or in any version
 	Newest     uint32   // its newest cut
 	Held       []uint32 // the cuts that laptops and backups hold
+	Origin     uint64   // the ledger's
+
+	// Shown gives, for each source in the visible text, the oldest cut whose holders can have seen it there. That is
+	// older than its upload if the edit got through first.
+	Shown map[string]uint32
 }
 
 // Sweep takes one step for each of the given images. One that nothing refers to becomes unused. It is removed once
 //
 //   - it has been unused for Grace, and
-//   - every pin is later than the cut in which it became unused.
+//   - every pin is later than the cut in which it became unused, or older than the image; see Age.
 //
 // A laptop confirms a cut only behind all its earlier edits. So by then, whatever any laptop wrote while it could still
 // see the image is in the text. Sweep reports whether a cut is needed for the pins to move on.
@@ -55,9 +60,21 @@ func (s Set) Sweep(ctx context.Context, logs []store.Log, now time.Time, uses fu
 		used[s.logOf(src)] = true
 	}
 
+	shown := map[store.Log]uint32{}
+	for src, cut := range u.Shown {
+		shown[s.logOf(src)] = cut
+	}
+
 	var left Usage
 	for _, im := range all {
-		if err := s.step(ctx, im, used[im.log], u, now); err != nil && !errors.Is(err, store.ErrConflict) {
+		age := im.Age
+		if age.Origin != u.Origin {
+			age = Age{}
+		}
+		if cut, ok := shown[im.log]; ok {
+			age.First = min(age.First, cut)
+		}
+		if err := s.step(ctx, im, used[im.log], age, u, now); err != nil && !errors.Is(err, store.ErrConflict) {
 			return false, err
 		}
 		if im.whole() {
@@ -73,18 +90,18 @@ func (s Set) Sweep(ctx context.Context, logs []store.Log, now time.Time, uses fu
 	return needsCut, nil
 }
 
-func (s Set) step(ctx context.Context, im *image, used bool, u Uses, now time.Time) error {
+func (s Set) step(ctx context.Context, im *image, used bool, age Age, u Uses, now time.Time) error {
 	switch {
 	case !im.whole() || u.Deleted: // an upload that is still going on starts again
 		return s.remove(ctx, im)
-	case used && im.State == unused:
-		return s.advance(ctx, im, header{State: stored, Size: im.Size}, nil)
+	case used && (im.State == unused || age != im.Age):
+		return s.advance(ctx, im, header{State: stored, Size: im.Size, Age: age}, nil)
 	case used:
 		return nil
 	case im.State == stored:
-		return s.advance(ctx, im, header{State: unused, Size: im.Size, Since: now.Unix(), Cut: u.Newest}, nil)
+		return s.advance(ctx, im, header{State: unused, Size: im.Size, Age: age, Since: now.Unix(), Cut: u.Newest}, nil)
 	}
-	pinned := slices.ContainsFunc(u.Held, func(cut uint32) bool { return cut <= im.Cut })
+	pinned := slices.ContainsFunc(u.Held, func(cut uint32) bool { return age.First <= cut && cut <= im.Cut })
 	if pinned || now.Sub(time.Unix(im.Since, 0)) < Grace {
 		return nil
 	}

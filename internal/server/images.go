@@ -3,12 +3,15 @@ package server
 import (
 	"context"
 	"hash/crc32"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/images"
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/text"
 )
 
 // This file is what an owner does for package images.
@@ -74,14 +77,32 @@ func (s *Server) imageUses(ctx context.Context, name string) (u images.Uses, err
 	if err != nil {
 		return u, err
 	}
-	u = images.Uses{Newest: c.Ledger.Newest().Cut, Held: c.Ledger.Held()}
+	u = images.Uses{Newest: c.Ledger.Newest().Cut, Held: c.Ledger.Held(), Origin: c.Ledger.Origin, Shown: shownImages(state.Doc)}
+	u.Sources = slices.Collect(maps.Keys(u.Shown))
 	collect := func(a delta.Attribute) {
-		u.Sources = append(u.Sources, blocks.Images(delta.Delta{{Attributes: delta.Attributes{a}}})...)
+		u.Sources = append(u.Sources, imagesIn(a)...)
 	}
-	state.Doc.EachAttribute(collect)
 	versions, err := s.Versions(name).Load(ctx)
 	if err != nil {
 		return u, err
 	}
 	return u, versions.EachAttribute(collect)
+}
+
+func imagesIn(a delta.Attribute) []string {
+	return blocks.Images(delta.Delta{{Attributes: delta.Attributes{a}}})
+}
+
+// shownImages returns what images.Uses has as Shown.
+func shownImages(doc *text.Doc) map[string]uint32 {
+	ages, shown := doc.Ages(), map[string]uint32{}
+	for _, mark := range doc.Marks() {
+		for _, src := range imagesIn(mark.Attribute) {
+			cut := ages.Oldest(mark.At, mark.Len)
+			if other, known := shown[src]; !known || cut < other {
+				shown[src] = cut
+			}
+		}
+	}
+	return shown
 }

@@ -94,7 +94,7 @@ func lastReadings(t *testing.T, n int) (readings []delta.Delta) {
 		if steps++; steps%(percent/20) != 0 || len(since) == 0 {
 			continue
 		}
-		since = []delta.Delta{composeAll(since)}
+		since = []delta.Delta{delta.ComposeAll(since)}
 		if len([]rune(since[0].Text())) >= percent {
 			readings, since = append(readings[max(0, len(readings)-n+1):], doc.Delta()), nil
 			must(doc.Compact(nil))

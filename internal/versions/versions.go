@@ -132,20 +132,11 @@ func (s *Set) Read(id int) (delta.Delta, error) {
 		patches = append(patches, patch)
 	}
 	slices.Reverse(patches)
-	reading := composeAll(patches)
+	reading := delta.ComposeAll(patches)
 	if reading.Digest() != wanted.Digest {
 		return nil, fmt.Errorf("version %d does not read as it did when it was stored", id)
 	}
 	return reading, nil
-}
-
-// composeAll works by halves, so that the whole text is passed over only a few times however long the chain is.
-func composeAll(patches []delta.Delta) delta.Delta {
-	if len(patches) == 1 {
-		return patches[0]
-	}
-	half := len(patches) / 2
-	return delta.Compose(composeAll(patches[:half]), composeAll(patches[half:]))
 }
 
 // EachAttribute calls f at least once with every mark that occurs in any version, such as the reference to an image.

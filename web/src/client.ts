@@ -134,7 +134,7 @@ export class Stet {
       const client = {
         images: this.#images,
         send: (request: Request) => this.#send(request),
-        call: <T>(op: "storage" | "copies" | "keepOffline" | "away") =>
+        call: <T>(op: "storage" | "copies" | "keepOffline" | "away" | "droppedAges") =>
           this.#call<T>({ op, call: ++this.#serial, name }),
         forget: (manuscript: Manuscript) => void this.#manuscripts.delete(manuscript),
       };

@@ -3,7 +3,7 @@ import { normalize, textOf, transform, transformPosition, type Attributes, type 
 import type { Images } from "./images/index.js";
 import { imagesIn, isStoredImage } from "./images/source.js";
 import { Lines } from "./lines.js";
-import type { Copy, EngineStatus, Event, MarkType, Notice, Peer, Request, Storage } from "./messages.js";
+import type { Copy, DroppedAges, EngineStatus, Event, MarkType, Notice, Peer, Request, Storage } from "./messages.js";
 
 export interface Change {
   patch: Delta;
@@ -37,7 +37,7 @@ interface Events {
 export interface Client {
   images: Images;
   send(request: Request): void;
-  call<T>(op: "storage" | "copies" | "keepOffline" | "away"): Promise<T>;
+  call<T>(op: "storage" | "copies" | "keepOffline" | "away" | "droppedAges"): Promise<T>;
   forget(manuscript: Manuscript): void;
 }
 
@@ -217,6 +217,11 @@ export class Manuscript {
 
   storage(): Promise<Storage> {
     return this.#client.call("storage");
+  }
+
+  /** @internal */
+  droppedAges(): Promise<DroppedAges> {
+    return this.#client.call("droppedAges");
   }
 
   /** Makes this laptop's pin permanent, as an edit would. `status.pinExpires` is false once the service has heard. */

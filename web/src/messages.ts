@@ -20,7 +20,7 @@ export type Request =
   | { op: "seen" | "undo" | "redo" | "close"; session: string; seen: number }
   | { op: "carry"; session: string; seen: number; stray: number; to?: number }
   | { op: "dismiss"; session: string; seen: number; changes: boolean; strays: number[] }
-  | { op: "storage" | "copies" | "keepOffline" | "away"; call: number; name: string }
+  | { op: "storage" | "copies" | "keepOffline" | "away" | "droppedAges"; call: number; name: string }
   | { op: "leave"; call: number; name: string; discard: boolean }
   | { op: "list"; call: number }
   | { op: "resumed" }
@@ -124,6 +124,14 @@ export interface Storage {
   samples: { time: number; stored: number; uncompacted: number }[];
   /** The laptops that may still write under a cut, and when each was last granted one. */
   pins: { id: string; name: string; cut: number; since: number; mine: boolean }[];
+}
+
+/** Which laptops can have seen the text that verdicts have dropped. */
+export interface DroppedAges {
+  /** The cuts that laptops hold, confirmed or not. */
+  held: number[];
+  /** By name in the mark `dropped`: a laptop that holds only older cuts has seen none of its text. */
+  oldest: Record<string, number>;
 }
 
 /** A manuscript that this laptop holds. */

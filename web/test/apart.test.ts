@@ -1,7 +1,7 @@
 // Two people who work apart and then meet, on real laptops under Node.
 
 import assert from "node:assert/strict";
-import { after, before } from "node:test";
+import { after, before, test } from "node:test";
 import { Editor } from "@tiptap/core";
 import { content } from "../editor/content.js";
 import type * as Package from "../src/node.js";
@@ -73,7 +73,7 @@ async function cutAndSweep(...present: Package.Manuscript[]) {
 
 for (const away of [false, true]) {
   const which = away ? "while one laptop is away" : "(control) while nobody is away";
-  knownBug("KN2", `a page that is rewritten with tracked changes stays small ${which}`, async () => {
+  test(`a page that is rewritten with tracked changes stays small ${which}`, async (t) => {
     const random = seeded(1);
     const page = () => Array.from({ length: 2000 }, () => "etaoin shrdlu"[random(13)]).join("");
     const [a, b] = await openBoth(`rewritten ${away}`, [{ insert: `\n${page()}` }]);
@@ -84,7 +84,7 @@ for (const away of [false, true]) {
     // Each draft is suggested in place of the last, and accepted. Ben has never seen any of them.
     const drafts: string[] = [];
     const stored: number[] = [];
-    for (let i = 0; i < 30; i++) {
+    for (let i = 0; i < 100; i++) {
       const from = i === 0 ? 1 : a.text().indexOf(drafts[i - 1]);
       drafts.push(page());
       await suggest(a, [{ retain: from }, { delete: 2000 }, { insert: drafts[i] }], "Ann");
@@ -97,10 +97,31 @@ for (const away of [false, true]) {
 
     const kept = drafts.slice(0, -1).filter((draft) => a.text().includes(draft)).length;
     await meet(a, b);
-    const report = `after 10, 20 and 30 drafts ${stored.join(", ")} bytes are stored; ${kept} deleted drafts are still in the text`;
-    assert.ok(stored[2] < 1.5 * stored[0], report);
+    const report = `after each ten drafts ${stored.join(", ")} bytes are stored; ${kept} deleted drafts are still in the text`;
+    t.diagnostic(report);
+    assert.ok(Math.max(...stored) < 1.5 * stored[0], report);
   });
 }
+
+test("an absent laptop keeps the suggestions that it did see, and only those", async () => {
+  const [a, b] = await openBoth("seen and unseen", [{ insert: "\nA day." }]);
+  await suggest(a, [{ retain: 3 }, { insert: "fine " }], "Ann");
+  await meet(a, b);
+  await cutAndSweep(a, b);
+  ben.network.online = false;
+  await accept(b, suggestionsIn(b));
+
+  await reject(a, suggestionsIn(a));
+  await cutAndSweep(a);
+  await suggest(a, [{ retain: 8 }, { insert: "unseen " }], "Ann");
+  await reject(a, suggestionsIn(a));
+  for (let i = 0; i < 6; i++) await cutAndSweep(a);
+  assert.equal(a.text(), "\nA fine day.");
+
+  await meet(a, b);
+  for (let i = 0; i < 6; i++) await cutAndSweep(a, b);
+  assert.deepEqual(a.delta(), [{ insert: "\nA fine day." }]);
+});
 
 knownBug("KN10", "typing at the end of a paragraph stays there while a co-editor starts a new one", async () => {
   for (const swapped of [false, true]) {

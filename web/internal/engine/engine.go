@@ -117,6 +117,8 @@ func (e *Engine) Request(tab string, message []byte) error {
 		e.answer(tab, r.Call, e.list(), nil)
 	case "storage":
 		e.answerWhenLoaded(tab, r, func(m *manuscript) any { return m.storage() })
+	case "droppedAges":
+		e.answerWhenLoaded(tab, r, func(m *manuscript) any { return m.droppedAges() })
 	case "away":
 		e.answerWhenLoaded(tab, r, func(m *manuscript) any { return m.viewReport() })
 	case "keepOffline":
@@ -201,6 +203,7 @@ type manuscript struct {
 	waiting      []func() // until it is ready and not busy
 	discarded    bool     // it is to be removed at once, with any unsent edits
 	onLeft       []func(error)
+	dropped      droppedAges       // as it was last given
 	staleRefusal *protocol.Refusal // a refusal that was for an earlier token or access, and is no longer reported
 
 	busy         bool // it has a task, and must be left alone

@@ -133,7 +133,7 @@ func (s *session) resume(r request, old *session) {
 			}
 		}
 	}
-	if now := s.laptop.Doc().Delta(); !delta.Compose(*r.Shown, composeAll(s.Unseen)).Equal(now) {
+	if now := s.laptop.Doc().Delta(); !delta.Compose(*r.Shown, delta.ComposeAll(s.Unseen)).Equal(now) {
 		s.Unseen = []delta.Delta{delta.Diff(*r.Shown, now)}
 	}
 	if s.Compared > r.Acknowledged {
@@ -158,7 +158,7 @@ func (s sessionState) canResume(r request) bool {
 // mergePending makes the edits of a page whose session is not on disk, as when it was opened while the disk was failing. If the
 // text is no longer the one that it edited, they take the paragraph fallback, with its copy and notice.
 func (s *session) mergePending(r request) error {
-	patch := composeAll(r.Pending)
+	patch := delta.ComposeAll(r.Pending)
 	if r.Base == nil || len(patch) == 0 {
 		return nil
 	}

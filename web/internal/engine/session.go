@@ -227,7 +227,7 @@ func (m *manuscript) edit(patch delta.Delta) error {
 
 // publish gives the text's latest changes, as one patch, to every session but their author.
 func (m *manuscript) publish(author *session) delta.Delta {
-	patch := composeAll(m.changes)
+	patch := delta.ComposeAll(m.changes)
 	m.changes = nil
 	if len(patch) == 0 {
 		return nil
@@ -245,18 +245,6 @@ func (m *manuscript) publish(author *session) delta.Delta {
 	}
 	m.presence.move(patch)
 	return patch
-}
-
-// composeAll works by halves, so that a week's backlog does not take quadratic time.
-func composeAll(patches []delta.Delta) delta.Delta {
-	switch half := len(patches) / 2; len(patches) {
-	case 0:
-		return nil
-	case 1:
-		return patches[0]
-	default:
-		return delta.Compose(composeAll(patches[:half]), composeAll(patches[half:]))
-	}
 }
 
 // relay sends somebody else's patch, or withholds it from a page that is not listening.

@@ -5,22 +5,25 @@
 // text may have shown again for a while (somebody typed in it, and then took that back), and a writer who saw it then
 // may have kept it. The second round waits for them in the same way.
 //
+// A laptop that left before any of the text was typed cannot disagree, so neither round waits for it. If it returns
+// meanwhile, it is granted a newer cut before it reads anything, and that pin counts.
+//
 // A round's start is noted in the text, as the name `ID@ROUND.CUT` in `dropped`, so any editor can finish it.
 
 import { Builder, compose, type Attributes, type Delta } from "../delta.js";
 import type { Lines } from "../lines.js";
 import type { Manuscript } from "../manuscript.js";
+import type { DroppedAges } from "../messages.js";
 import { blocksOf, type Block } from "../prosemirror/blocks.js";
 import { remember } from "../prosemirror/remember.js";
-import { lengthOf, remainderOf, runsIn, type Gap, type Run } from "./dropped.js";
+import { lengthOf, runsIn, type Gap, type Run } from "./dropped.js";
 import { kinds, namesOf } from "./marks.js";
 
 const rounds = 2;
 
 /** What a laptop that has caught up, and has nothing unsent, knows. */
-export interface Progress {
+export interface Progress extends DroppedAges {
   cut: number;
-  oldestPin: number;
 }
 
 const idOf = (run: Run) => run.name.split(/[:@]/)[0];
@@ -31,7 +34,7 @@ const idle = new WeakMap<Block, string>();
 /** Returns the patch that takes the next step for each dropped run. Without `progress`, it only clears dead marks. */
 export function sweeping(lines: Lines, progress?: Progress): Delta {
   const out = new Builder();
-  const situation = JSON.stringify(progress ?? null);
+  const situation = JSON.stringify([progress?.cut, progress?.held]); // the ages change only with the cut;
   for (const block of blocksOf(lines.all)) {
     const mayHaveWork = needsSweeping(block) && idle.get(block) !== situation;
     const patch = mayHaveWork ? sweepBlock(block, progress) : [];
@@ -62,17 +65,29 @@ function sweepBlock(block: Block, progress?: Progress): Delta {
       const prefix = `${idOf(run)}@${round}.`;
       return runs.filter(({ name }) => name.startsWith(prefix)).map(({ name }) => Number(name.slice(prefix.length)));
     };
+    const oldestPin = Math.min(progress.cut, ...progress.held.filter((cut) => cut >= (progress.oldest[run.name] ?? 0)));
     let round = 1;
-    while (round <= rounds && starts(round).some((cut) => cut < progress.oldestPin)) round++;
+    while (round <= rounds && starts(round).some((cut) => cut < oldestPin)) round++;
     if (round > rounds) due.push(run);
     else if (starts(round).length === 0) name(run, `${idOf(run)}@${round}.${progress.cut}`, true);
   }
   // Where the runs of two verdicts overlap, deleting one would spoil the other's fingerprint. So they go together.
-  for (const { from, to } of remainderOf(block).gaps.toReversed()) {
+  for (const { from, to } of joinOverlapping(hiding).toReversed()) {
     const isDue = hiding.every((run) => run.to <= from || to <= run.from || due.includes(run));
     if (isDue) patch = compose(patch, [{ retain: from }, { delete: to - from }]);
   }
   return patch;
+}
+
+/** Takes runs in the order of their starts. Those that only touch stay apart, so that neither waits for the other. */
+function joinOverlapping(runs: Run[]): Gap[] {
+  const gaps: Gap[] = [];
+  for (const { from, to } of runs) {
+    const last = gaps.at(-1);
+    if (last && from < last.to) last.to = Math.max(last.to, to);
+    else gaps.push({ from, to });
+  }
+  return gaps;
 }
 
 const strays = new WeakMap<Block, Attributes | undefined>();
@@ -97,12 +112,11 @@ export function clearLapsed(manuscript: Manuscript): void {
 export async function sweep(manuscript: Manuscript): Promise<boolean> {
   const isDirty = () => blocksOf(manuscript.lines.all).some(needsSweeping);
   if (!isDirty()) return false;
-  const { pins } = await manuscript.storage();
+  const ages = await manuscript.droppedAges();
   const { state, cut, pinExpires } = manuscript.status;
   // An edit would make permanent the pin of somebody who is only looking.
   if (!manuscript.editable || pinExpires) return true;
-  const oldestPin = Math.min(cut, ...pins.map((pin) => pin.cut));
-  const patch = sweeping(manuscript.lines, state === "saved" ? { cut, oldestPin } : undefined);
+  const patch = sweeping(manuscript.lines, state === "saved" ? { cut, ...ages } : undefined);
   if (patch.length > 0) await manuscript.edit(patch, { undoable: false });
   return isDirty();
 }
