@@ -6,9 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/stetsync/stet/internal/images"
 	"github.com/stetsync/stet/internal/limits"
-	"github.com/stetsync/stet/internal/server"
 )
 
 type (
@@ -155,13 +153,9 @@ func (a *API) storeImage(ctx context.Context, name string, data []byte) error {
 	if err := account.MayStore(); err != nil {
 		return err
 	}
-	report, err := a.server.Call(ctx, name, server.Stat, 0)
+	age, err := a.server.AgeOfUpload(ctx, name)
 	if err != nil {
 		return err
-	}
-	var age images.Age
-	if l := report.Ledger; !l.Recovery.Open { // or laptops may have seen it in the lost log
-		age = images.Age{First: l.Newest().Cut, Origin: l.Origin}
 	}
 	err = a.server.Images(name).During(age).Guarded(func(ctx context.Context) error { return a.mustExist(ctx, name) }).Put(ctx, data)
 	if err == nil {

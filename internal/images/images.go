@@ -62,6 +62,17 @@ func (s Set) Guarded(guard func(context.Context) error) Set {
 type Age struct {
 	First  uint32 `json:"first,omitempty"`
 	Origin uint64 `json:"origin,omitempty"` // the ledger's, since cuts are numbered afresh when a text is discarded
+
+	// Missed lists grants of First whose laptops had gone by the time of the upload. A cut is granted to all who seem
+	// to be connected, so a laptop that has just left often holds one that it never heard of.
+	Missed []Grant `json:"missed,omitempty"`
+}
+
+// A Grant is a cut that a laptop holds and has not confirmed. If the laptop comes back, it asks with a higher number.
+type Grant struct {
+	Laptop uint64 `json:"laptop"`
+	Ask    uint64 `json:"ask"`
+	Cut    uint32 `json:"cut"`
 }
 
 // During returns the same set, but has Put note that a new image comes no earlier than the given cut.

@@ -19,7 +19,8 @@ type Uses struct {
 	Recovering bool     // a laptop may still bring back a text that nobody else has seen
 	Sources    []string // in the text, or in any version
 	Newest     uint32   // its newest cut
-	Held       []uint32 // the cuts that laptops and backups hold
+	Held       []uint32 // the cuts that laptops and backups have confirmed
+	Granted    []Grant  // and those that they have not
 	Origin     uint64   // the ledger's
 
 	// Shown gives, for each source in the visible text, the oldest cut whose holders can have seen it there. That is
@@ -71,8 +72,8 @@ func (s Set) Sweep(ctx context.Context, logs []store.Log, now time.Time, uses fu
 		if age.Origin != u.Origin {
 			age = Age{}
 		}
-		if cut, ok := shown[im.log]; ok {
-			age.First = min(age.First, cut)
+		if cut, ok := shown[im.log]; ok && cut < age.First {
+			age = Age{First: cut, Origin: age.Origin}
 		}
 		if err := s.step(ctx, im, used[im.log], age, u, now); err != nil && !errors.Is(err, store.ErrConflict) {
 			return false, err
@@ -94,14 +95,16 @@ func (s Set) step(ctx context.Context, im *image, used bool, age Age, u Uses, no
 	switch {
 	case !im.whole() || u.Deleted: // an upload that is still going on starts again
 		return s.remove(ctx, im)
-	case used && (im.State == unused || age != im.Age):
+	case used && (im.State == unused || age.First != im.First):
 		return s.advance(ctx, im, header{State: stored, Size: im.Size, Age: age}, nil)
 	case used:
 		return nil
 	case im.State == stored:
 		return s.advance(ctx, im, header{State: unused, Size: im.Size, Age: age, Since: now.Unix(), Cut: u.Newest}, nil)
 	}
-	pinned := slices.ContainsFunc(u.Held, func(cut uint32) bool { return age.First <= cut && cut <= im.Cut })
+	mayHaveSeen := func(cut uint32) bool { return age.First <= cut && cut <= im.Cut }
+	pinned := slices.ContainsFunc(u.Held, mayHaveSeen) ||
+		slices.ContainsFunc(u.Granted, func(g Grant) bool { return mayHaveSeen(g.Cut) && !slices.Contains(age.Missed, g) })
 	if pinned || now.Sub(time.Unix(im.Since, 0)) < Grace {
 		return nil
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -26,6 +27,9 @@ const (
 	Reset       // Discard, as a server of release 1.0 asks for it; an owner of that release erases the versions too
 	Discard     // erase its text and make it again, empty, in one commit; its versions and images stay
 )
+
+// MayBeOnline is Done unless the given laptop has no session. An owner of release 1.0 always says that it may be.
+const MayBeOnline Op = 12
 
 // A Report is the owner's answer, once what was asked is saved.
 type Report struct {
@@ -136,6 +140,8 @@ func (m *manuscript) call(c call) {
 		if m.cuts.trouble == "" {
 			m.cuts.notBefore = 0 // somebody is waiting, so a book that is merely slow does not rest first
 		}
+	case c.op == MayBeOnline:
+		c.done = slices.ContainsFunc(m.sessions, func(s *session) bool { return s.Laptop() == c.id })
 	case c.op == Retire:
 		c.done = m.owner.Retire(c.id)
 	case c.op == Discard || c.op == Reset:

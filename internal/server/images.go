@@ -10,6 +10,7 @@ import (
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/images"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/text"
 )
@@ -19,6 +20,40 @@ import (
 // Images returns a manuscript's images.
 func (s *Server) Images(name string) images.Set {
 	return images.Of(s.cfg.Store, name)
+}
+
+// maxMissed bounds how many laptops an upload asks about. The others keep the image if they stay away.
+const maxMissed = 8
+
+// AgeOfUpload returns the age of an image that is about to be stored in a manuscript.
+func (s *Server) AgeOfUpload(ctx context.Context, name string) (images.Age, error) {
+	report, err := s.Call(ctx, name, Stat, 0)
+	if err != nil || report.Ledger.Recovery.Open { // laptops may have seen it in the lost log
+		return images.Age{}, err
+	}
+	age := images.Age{First: report.Ledger.Newest().Cut, Origin: report.Ledger.Origin}
+	grants := slices.DeleteFunc(unconfirmed(report.Ledger), func(g images.Grant) bool {
+		return g.Cut != age.First || g.Laptop == manuscriptlog.BackupID
+	})
+	for _, g := range grants[:min(len(grants), maxMissed)] {
+		online, err := s.Call(ctx, name, MayBeOnline, g.Laptop)
+		if err != nil {
+			return age, err
+		}
+		if !online.Done {
+			age.Missed = append(age.Missed, g)
+		}
+	}
+	return age, nil
+}
+
+func unconfirmed(l *manuscriptlog.Ledger) (grants []images.Grant) {
+	for i := range l.Members {
+		if m := &l.Members[i]; m.Granted != manuscriptlog.NoCut {
+			grants = append(grants, images.Grant{Laptop: m.ID, Ask: m.Ask, Cut: m.Granted})
+		}
+	}
+	return grants
 }
 
 // sweepSomeImages is called hourly. A sweep reads the whole text, so each manuscript has its turn once a day.
@@ -77,7 +112,12 @@ func (s *Server) imageUses(ctx context.Context, name string) (u images.Uses, err
 	if err != nil {
 		return u, err
 	}
-	u = images.Uses{Newest: c.Ledger.Newest().Cut, Held: c.Ledger.Held(), Origin: c.Ledger.Origin, Shown: shownImages(state.Doc)}
+	u = images.Uses{Newest: c.Ledger.Newest().Cut, Granted: unconfirmed(c.Ledger), Origin: c.Ledger.Origin, Shown: shownImages(state.Doc)}
+	for i := range c.Ledger.Members {
+		if held := c.Ledger.Members[i].Held; held != manuscriptlog.NoCut {
+			u.Held = append(u.Held, held)
+		}
+	}
 	u.Sources = slices.Collect(maps.Keys(u.Shown))
 	collect := func(a delta.Attribute) {
 		u.Sources = append(u.Sources, imagesIn(a)...)
