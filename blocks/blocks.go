@@ -120,7 +120,11 @@ func (n *Node) PlainText() string {
 
 // IsContainer reports whether a node holds blocks, and not text or nothing.
 func (n *Node) IsContainer() bool {
-	return len(n.Content) > 0 && kinds[n.Type] != textBlock && !slices.ContainsFunc(n.Content, (*Node).isInline)
+	if len(n.Content) == 0 || slices.ContainsFunc(n.Content, (*Node).isInline) {
+		return false
+	}
+	// No schema has inline nodes in code, but some make each line a block.
+	return kinds[n.Type] != textBlock || n.Type == "codeBlock" && !slices.ContainsFunc(n.Content, isImage)
 }
 
 // isInline leaves out images, which some schemas make blocks. Text or a well-known parent shows where they are not.
@@ -133,15 +137,17 @@ const (
 	unknown kind = iota
 	inline
 	textBlock
+	textOrBlocks // blocks in most schemas
 	noText
 )
 
 var kinds = map[string]kind{
 	"text": inline, "hardBreak": inline, "mention": inline, "footnoteReference": inline,
 	"paragraph": textBlock, "heading": textBlock, "codeBlock": textBlock,
-	"horizontalRule": noText, "image": noText, "blockquote": noText, "footnote": noText,
-	"bulletList": noText, "orderedList": noText, "listItem": noText, "taskList": noText, "taskItem": noText,
-	"table": noText, "tableRow": noText, "tableCell": noText, "tableHeader": noText,
+	"blockquote": textOrBlocks, "footnote": textOrBlocks, "listItem": textOrBlocks, "taskItem": textOrBlocks,
+	"tableCell": textOrBlocks, "tableHeader": textOrBlocks,
+	"horizontalRule": noText, "image": noText,
+	"bulletList": noText, "orderedList": noText, "taskList": noText, "table": noText, "tableRow": noText,
 }
 
 // overlapping are the well-known marks of which several can cover the same text.
@@ -166,3 +172,5 @@ var defaults = func() map[string]string {
 }()
 
 func isCell(n *Node) bool { return n.Type == "tableCell" || n.Type == "tableHeader" }
+
+func isImage(n *Node) bool { return n.Type == "image" }

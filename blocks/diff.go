@@ -2,13 +2,15 @@ package blocks
 
 import (
 	"slices"
-	"strings"
+	"sort"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/textdiff"
 )
 
 // Diff returns a small patch after which a text reads as a tree. Lists and tables that both have stay the same
-// containers, so what co-editors add to them meanwhile stays in them.
+// containers, so what co-editors add to them meanwhile stays in them. What the tree does not show, such as the value of
+// a mark, stays as it is.
 func Diff(current delta.Delta, doc *Node) (delta.Delta, error) {
 	current, restore := WithoutDropped(current)
 	was := Read(current)
@@ -23,35 +25,142 @@ func Diff(current delta.Delta, doc *Node) (delta.Delta, error) {
 	if err != nil {
 		return nil, err
 	}
-	change := DiffTexts(before, after)
-	if len(change) == 0 {
-		return nil, nil
-	}
-	return delta.Transform(restore, delta.Compose(Repairs(current, before), change), false), nil
+	patch, _ := Rewrite(current, before, after)
+	return delta.Transform(restore, patch, false), nil
 }
 
-// Repairs returns the patch that turns a text into repaired, which must be Write(Read(text)). Read may add things that
-// the text lacks, such as a table's missing cell, and a change to one of those needs this patch first. It leaves alone
-// any formatting on the markers, which the tree does not show.
+// Rewrite returns the patch that makes a text read as after does. Before must be Write(Read(text)).
+//
+// Read may add things that the text lacks, such as a table's missing cell. If two writers both stored that, it would be
+// there twice. So the patch has repairs only if it would read wrongly without them: first those in the parts that it
+// changes, and failing that all.
+//
+// It also returns the places in before where words have moved without something that the tree does not show.
+func Rewrite(text, before, after delta.Delta) (patch delta.Delta, stranded []int) {
+	change := textdiff.Diff(before, after)
+	if len(change.Patch) == 0 || text.Equal(before) {
+		return change.Patch, nil
+	}
+	if len(text) == 0 {
+		return after, nil
+	}
+	r := repairer{text: []rune(text.Text()), all: textdiff.Align(text, before), change: textdiff.Steps(change.Patch)}
+	nowhere, everywhere := func(int) bool { return false }, func(int) bool { return true }
+	want := reading(after)
+	for _, repairs := range []func() delta.Delta{
+		func() delta.Delta { return r.repairs(nowhere, false) },
+		func() delta.Delta { return r.repairs(touchedBy(r.change, before), false) },
+		func() delta.Delta { return r.repairs(everywhere, true) },
+	} {
+		patch = repairs()
+		var carried delta.Delta
+		carried, stranded = change.Carry(delta.Compose(text, patch))
+		patch = delta.Compose(patch, carried)
+		if reading(delta.Compose(text, patch)).Equal(want) {
+			break
+		}
+	}
+	return patch, stranded
+}
+
+// reading returns a text that is the same for any two that read alike.
+func reading(text delta.Delta) delta.Delta {
+	tree := Read(text)
+	for n := range tree.All() {
+		n.id = ""
+	}
+	written, _ := Write(tree) // if it is too large, its start has to do
+	return written
+}
+
+// Repairs returns the patch that gives a text the structure of repaired, which must be Write(Read(text)). It leaves
+// alone all formatting.
 func Repairs(text, repaired delta.Delta) delta.Delta {
+	r := repairer{text: []rune(text.Text()), all: textdiff.Align(text, repaired)}
+	return r.repairs(func(int) bool { return true }, true)
+}
+
+// A repairer chooses among the differences between a text and Write(Read(text)).
+type repairer struct {
+	text   []rune
+	all    delta.Delta
+	change []textdiff.Step // that is to be made to the repaired text
+}
+
+// repairs returns those of the structure at some positions of the repaired text. A block's own attributes are among them
+// only if asked: a default is left out in writing, but another schema may have another default.
+//
+// Wherever the change sets or removes a mark, it also adds and removes what is stored otherwise in that mark's family.
+func (r repairer) repairs(wanted func(at int) bool, blockAttrs bool) delta.Delta {
 	var out delta.Builder
-	rest := []rune(text.Text())
-	for _, op := range DiffTexts(text, repaired) {
-		if op.Retain > 0 && op.Attributes != nil {
-			onMarkers := slices.DeleteFunc(slices.Clone(op.Attributes), func(a delta.Attribute) bool { return !isStructure(a.Type) })
-			for _, r := range rest[:op.Retain] {
-				if r == '\n' {
-					out.Retain(1, onMarkers)
-				} else {
-					out.Retain(1, op.Attributes)
-				}
-			}
-		} else {
+	rest, change, at := r.text, r.change, 0
+	for _, op := range r.all {
+		switch {
+		case op.Insert != "" && wanted(at):
 			out.Push(op)
+		case op.Delete > 0 && wanted(max(at-1, 0)):
+			out.Push(op)
+		case op.Attributes == nil || op.Insert != "":
+			out.Retain(op.Retain+op.Delete, nil)
+		default:
+			for i, char := range rest[:op.Retain] {
+				for len(change) > 0 && change[0].To <= at+i {
+					change = change[1:]
+				}
+				var changed delta.Attributes
+				if len(change) > 0 && change[0].From <= at+i {
+					changed = change[0].Format
+				}
+				out.Retain(1, slices.DeleteFunc(slices.Clone(op.Attributes), func(a delta.Attribute) bool {
+					family := textdiff.Family(a.Type)
+					if slices.ContainsFunc(changed, func(c delta.Attribute) bool { return c.Type == family }) {
+						return a.Value == "true" && !isStructure(a.Type) && !renames(op.Attributes, family)
+					}
+					ownAttr := family != "in" && a.Type != family
+					return !isStructure(a.Type) || char != '\n' && family != "atom" || !wanted(at+i) || ownAttr && !blockAttrs
+				}))
+			}
 		}
 		rest = rest[op.Retain+op.Delete:]
+		at += op.Len() - op.Delete
 	}
 	return out.Delta()
+}
+
+// renames reports whether some repairs remove a named mark of a type, as they do if Write spells its name otherwise.
+func renames(repairs delta.Attributes, typ string) bool {
+	return slices.ContainsFunc(repairs, func(a delta.Attribute) bool { return a.Type == typ && a.Name != "" && a.Value == "" })
+}
+
+// touchedBy returns a function that reports whether a position is in, or at the end of, an outermost block or container
+// that a change touches.
+func touchedBy(change []textdiff.Step, text delta.Delta) func(at int) bool {
+	starts := []int{0}
+	at, outer := 0, pathStep{}
+	for _, op := range text {
+		for _, char := range op.Insert {
+			if char == '\n' {
+				first := append(parsePath(stringIn(op.Attributes, "in")), pathStep{})[0]
+				if at > 0 && (first != outer || first == pathStep{}) {
+					starts = append(starts, at)
+				}
+				outer = first
+			}
+			at++
+		}
+	}
+	partAt := func(at int) int { return sort.SearchInts(starts, max(at, 0)+1) - 1 }
+	touched := make([]bool, len(starts))
+	for _, s := range change {
+		first, last := partAt(s.From), partAt(s.To-1)
+		if s.Format == nil {
+			first, last = partAt(s.From-1), partAt(s.To)
+		}
+		for i := first; i <= last; i++ {
+			touched[i] = true
+		}
+	}
+	return func(at int) bool { return touched[partAt(at)] }
 }
 
 // KeepIDs gives the containers of a tree the ids of the ones in an earlier tree that hold the same blocks.
@@ -96,7 +205,7 @@ func Match(earlier, later *Node) (map[*Node]*Node, error) {
 
 type blockPair struct{ was, is block }
 
-// pairBlocks pairs the blocks whose markers are kept by a comparison of the two texts.
+// pairBlocks pairs the blocks whose markers are kept by a comparison of the two texts, and then those that moved.
 func pairBlocks(earlier, later *Node) (pairs []blockPair, err error) {
 	a, err := write(earlier)
 	if err != nil {
@@ -108,7 +217,8 @@ func pairBlocks(earlier, later *Node) (pairs []blockPair, err error) {
 	}
 	was, is := a.blocks, b.blocks
 	atA, atB := 0, 0
-	for _, op := range append(DiffTexts(a.out.Delta(), b.out.Delta()), delta.Op{Retain: a.length}) {
+	change := textdiff.Diff(a.out.Delta(), b.out.Delta())
+	for _, op := range append(change.Patch, delta.Op{Retain: a.length}) {
 		for ; len(was) > 0 && was[0].at < atA+op.Retain+op.Delete; was = was[1:] {
 			if op.Retain == 0 {
 				continue
@@ -124,26 +234,15 @@ func pairBlocks(earlier, later *Node) (pairs []blockPair, err error) {
 		atA += op.Retain + op.Delete
 		atB += op.Len() - op.Delete
 	}
+	blockAt := func(all []block, at int) block {
+		return all[sort.Search(len(all), func(i int) bool { return all[i].at > at })-1]
+	}
+	for _, m := range change.Moves {
+		pairs = append(pairs, blockPair{blockAt(a.blocks, m.From.Start), blockAt(b.blocks, m.To.Start)})
+	}
 	return pairs, nil
 }
 
-// endMark stands for an end marker while two texts are compared. Unicode reserves it for such uses.
-const endMark = "\ufdd0"
-
-// DiffTexts is delta.Diff, except that it never takes an end marker for one that opens a block.
-func DiffTexts(a, b delta.Delta) delta.Delta {
-	hasEndMark := func(op delta.Op) bool { return strings.Contains(op.Insert, endMark) }
-	if slices.ContainsFunc(a, hasEndMark) || slices.ContainsFunc(b, hasEndMark) {
-		return delta.Diff(a, b)
-	}
-	replace := func(d delta.Delta, old, new string) delta.Delta {
-		d = slices.Clone(d)
-		for i, op := range d {
-			if op.Attributes.Get("end", "") != "" {
-				d[i].Insert = strings.ReplaceAll(op.Insert, old, new)
-			}
-		}
-		return d
-	}
-	return replace(delta.Diff(replace(a, Marker, endMark), replace(b, Marker, endMark)), endMark, Marker)
-}
+// DiffTexts is delta.Diff for texts that are made of blocks. It never takes an end marker for one that opens a block,
+// and it deletes and inserts a block that has moved whole.
+func DiffTexts(a, b delta.Delta) delta.Delta { return textdiff.Diff(a, b).Patch }

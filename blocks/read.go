@@ -31,7 +31,7 @@ func Read(d delta.Delta) *Node {
 		doc.Content = []*Node{New("paragraph")}
 	}
 	cellsLeft := maxFilled
-	repair(doc, &cellsLeft)
+	repair(doc, false, &cellsLeft)
 	return doc
 }
 

@@ -7,21 +7,34 @@ var wrappers = map[string]string{
 	"bulletList": "listItem", "orderedList": "listItem", "taskList": "taskItem", "table": "tableRow", "tableRow": "tableCell",
 }
 
-// repair completes the lists and tables in a container. It may add so many cells.
-func repair(n *Node, cellsLeft *int) {
+// repair completes the lists and tables in a container. It may add so many cells. An item, row or cell of a type that
+// is not well known is a schema's own, and is wrapped only if strict is set.
+func repair(n *Node, strict bool, cellsLeft *int) {
 	if !n.IsContainer() {
 		return
 	}
 	wrapper := wrappers[n.Type]
 	for i, child := range n.Content {
-		if wrapper != "" && child.Type != wrapper && !(n.Type == "tableRow" && isCell(child)) {
+		fits := child.Type == wrapper || n.Type == "tableRow" && isCell(child) || kinds[child.Type] == unknown && !strict
+		if wrapper != "" && !fits {
 			n.Content[i] = New(wrapper, child)
 		}
-		repair(n.Content[i], cellsLeft)
+		repair(n.Content[i], strict, cellsLeft)
 	}
-	if n.Type == "table" {
+	if n.Type == "table" && !slices.ContainsFunc(n.Content, hasOwnCells) {
 		makeRectangular(n, cellsLeft)
 	}
+}
+
+// hasOwnCells reports whether a table's row, or one of its cells, is of a type that is not well known.
+func hasOwnCells(row *Node) bool {
+	return row.Type != "tableRow" || slices.ContainsFunc(row.Content, func(n *Node) bool { return !isCell(n) })
+}
+
+// Conform wraps a schema's own items, rows and cells in well-known ones, for a format that has no others.
+func Conform(doc *Node) {
+	cellsLeft := maxFilled
+	repair(doc, true, &cellsLeft)
 }
 
 // A few characters could otherwise describe a table with billions of cells.

@@ -5,12 +5,10 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 // These are as the ProseMirror binding stores them, for schemas that use a well-known name in their own way.
 func TestAChangeToOneParagraphTouchesNoOtherBlock(t *testing.T) {
-	knownbug.Open(t, "EN15")
 	for name, stored := range map[string]string{
 		"a cell that holds text": `{"insert":"\n","attributes":{"block":"tableCell","in":"table:a/tableRow:b"}},{"insert":"1816"},
 			{"insert":"\n","attributes":{"end":true,"in":"table:a/tableRow:b"}},{"insert":"\n","attributes":{"end":true,"in":"table:a"}}`,

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/textdiff"
 )
 
 // jsonPrefix starts a string that holds a value which a Delta could not: an array, an object or null.
@@ -59,10 +60,7 @@ func stringIn(marks delta.Attributes, typ string) (s string) {
 }
 
 // isStructure reports whether a mark describes a block or an inline node, and is not formatting.
-func isStructure(typ string) bool {
-	head, _, _ := strings.Cut(typ, ".")
-	return head == "block" || head == "in" || head == "end" || head == "atom"
-}
+func isStructure(typ string) bool { return textdiff.IsStructure(typ) }
 
 const markPrefix = "mark:"
 

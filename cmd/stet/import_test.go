@@ -25,7 +25,6 @@ func putFile(t *testing.T, name, content string) {
 
 // A placeholder such as "<title>" in a Markdown file must not take the rest of the book with it.
 func TestATagInMarkdownProseDoesNotSwallowTheRest(t *testing.T) {
-	knownbug.Open(t, "FI2")
 	for _, tag := range []string{"<title>", "<style>", "<template>"} {
 		t.Run(strings.Trim(tag, "<>"), func(t *testing.T) {
 			d := newDesk(t)

@@ -108,7 +108,6 @@ func bookThreads(s *apitest.Site) []document.Thread {
 
 // features.md: "What a format lacks stays in the manuscript when the file comes back."
 func TestAnImportLeavesAloneTheValuesOfMarks(t *testing.T) {
-	knownbug.Open(t, "FI4")
 	for _, format := range []string{"markdown", "html", "docx", "prosemirror"} {
 		t.Run(format, func(t *testing.T) {
 			s := start(t, 1)
@@ -132,7 +131,6 @@ func TestAnImportLeavesAloneTheValuesOfMarks(t *testing.T) {
 
 // features.md: "If a change to the file cannot be made exactly because of that, the import says where."
 func TestMovingAParagraphInAFileKeepsWhatTheFormatLacksOrSaysSo(t *testing.T) {
-	knownbug.Open(t, "FI5")
 	const (
 		first  = "The old man slept by the sea all day, and dreamed of the lions on the beach."
 		second = "The boy brought him coffee and the papers, and sat by him until the evening came."
@@ -161,7 +159,6 @@ func TestMovingAParagraphInAFileKeepsWhatTheFormatLacksOrSaysSo(t *testing.T) {
 
 // A copy editor suggests a deletion and sets a title in italics. Meanwhile the author moves that paragraph.
 func TestAMergeDoesNotSilentlyDropTheFilesSuggestionsAndFormats(t *testing.T) {
-	knownbug.Open(t, "FI6")
 	s := start(t, 1)
 	const moved = "He had read Moby Dick very slowly."
 	s.Do(200, s.Admin, "PUT", bookContent+"markdown", moved+"\n\n"+strings.Repeat("The sea was calm, and nothing happened for a long while. ", 3)+"\n\nThe end.")
@@ -261,7 +258,6 @@ func TestANewCommentInWordIsNotReportedAsLost(t *testing.T) {
 
 // Two people edit copies of one export, and each calls their new footnote "1".
 func TestTwoFilesFootnotesWithOneLabelStayApart(t *testing.T) {
-	knownbug.Open(t, "FI22")
 	s := start(t, 1)
 	s.Do(200, s.Admin, "PUT", bookContent+"markdown", "The old man slept.\n\nThe sea was calm.\n\nThe boy woke.\n\nThe end.")
 	file := exportAs(s, "markdown")
@@ -274,7 +270,6 @@ func TestTwoFilesFootnotesWithOneLabelStayApart(t *testing.T) {
 
 // Two people edit copies of one export, and move the same paragraph to different places.
 func TestAParagraphThatBothHaveMovedIsNotDoubled(t *testing.T) {
-	knownbug.Open(t, "FI28")
 	s := start(t, 1)
 	const (
 		moved = "Moved one.\n\n"
@@ -292,7 +287,6 @@ func TestAParagraphThatBothHaveMovedIsNotDoubled(t *testing.T) {
 
 // The editor's binding stores this for a schema whose task items and cells hold text directly ("inline*").
 func TestAnImportLeavesAloneItemsAndCellsThatHoldText(t *testing.T) {
-	knownbug.Open(t, "FI11")
 	s := start(t, 1)
 	changeOnLaptop(s, "book", func(m *client.Manuscript) {
 		m.Edit(apitest.JSON[delta.Delta](`[

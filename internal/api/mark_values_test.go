@@ -21,7 +21,6 @@ import (
 const quillText = `[{"insert":"\nA "},{"insert":"red","attributes":{"color":"#f00","size":14}},{"insert":" fox.\nThe end."}]`
 
 func TestAnImportLeavesTheValuesOfOtherMarksAlone(t *testing.T) {
-	knownbug.Open(t, "EN5")
 	for _, format := range []string{"markdown", "html", "prosemirror"} {
 		t.Run(format, func(t *testing.T) {
 			s := startService(t)
@@ -42,7 +41,6 @@ func TestAnImportLeavesTheValuesOfOtherMarksAlone(t *testing.T) {
 }
 
 func TestEditTreeLeavesTheValuesOfOtherMarksAlone(t *testing.T) {
-	knownbug.Open(t, "EN5")
 	s := startService(t)
 	m := s.Synced(s.Laptop(client.Options{}), "book")
 	noErrors(t, m.Edit(apitest.JSON[delta.Delta](quillText)))
@@ -58,7 +56,6 @@ func TestEditTreeLeavesTheValuesOfOtherMarksAlone(t *testing.T) {
 
 // Two laptops each change one word with EditTree, while they are apart. Nothing else may change.
 func TestTwoEditsOfATreeDoNotBothWriteItsRepairs(t *testing.T) {
-	knownbug.Open(t, "EN6")
 	cell := func(s string) *blocks.Node { return blocks.New("tableCell", blocks.New("paragraph", blocks.Text(s))) }
 	paragraph := func(s string) *blocks.Node { return blocks.New("paragraph", blocks.Text(s)) }
 	// A row lacks a cell whenever one writer adds a column while another adds a row.

@@ -39,7 +39,7 @@ func disguise(b []byte) *bytes.Buffer {
 	for i := bytes.IndexByte(b, '<'); i >= 0; i = bytes.IndexByte(b, '<') {
 		out.Write(b[:i])
 		switch name, _, closing := tagAt(b[i:]); {
-		case !formatting[string(name)]:
+		case !formatting[string(name)], runsIntoTag(b[i:], name, closing):
 			out.WriteByte('<')
 			b = b[i+1:]
 		case closing:
@@ -54,6 +54,15 @@ func disguise(b []byte) *bytes.Buffer {
 	}
 	out.Write(b)
 	return &out
+}
+
+// runsIntoTag reports whether a "<" follows a tag's name. For the parser that is a part of the name, which is then unknown.
+func runsIntoTag(tag, name []byte, closing bool) bool {
+	end := len("<") + len(name)
+	if closing {
+		end++
+	}
+	return end < len(tag) && tag[end] == '<'
 }
 
 // restore undoes the disguise, and reports whether that gives what the parser would have made of the page itself.

@@ -7,6 +7,7 @@ package convert
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -15,6 +16,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/convert/docx"
+	"github.com/stetsync/stet/internal/textdiff"
 )
 
 // A Format is one way to write a manuscript down.
@@ -156,10 +158,28 @@ func (f *Format) Render(d *document.Document) []byte {
 	if f != Delta {
 		d.Text, _ = blocks.WithoutDropped(d.Text)
 		d.Tree = blocks.Read(d.Text)
+		noteValues(d)
+		if f != ProseMirror {
+			blocks.Conform(d.Tree)
+		}
 		// Paragraphs that a laptop has recovered are for the manuscript's own editors to settle.
 		document.DropMarks(d.Tree, func(m blocks.Mark) bool { return m.Type == "recovered" })
 	}
 	return f.render(d)
+}
+
+// noteValues adds to a document's Lost the types of marks whose values its tree does not show.
+func noteValues(d *document.Document) {
+	noted := map[string]bool{"link": true}
+	for _, op := range d.Text {
+		for _, a := range op.Attributes {
+			isAttr := textdiff.Family(a.Type) != a.Type
+			if a.Value != "true" && a.Value != "false" && !isAttr && !textdiff.IsStructure(a.Type) && !noted[a.Type] {
+				noted[a.Type] = true
+				d.Lost.Add(fmt.Sprintf("the values of %.40q marks were left out", a.Type))
+			}
+		}
+	}
 }
 
 // IsBlank reports whether a tree shows nothing but white space.

@@ -9,8 +9,6 @@ import (
 	"io"
 	"strings"
 	"testing"
-
-	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 // leastWordFile returns the least that is a Word file with some paragraphs. More parts are given as a name and its content.
@@ -32,7 +30,6 @@ func leastWordFile(body string, more ...string) []byte {
 
 // Since Word 2016 an emoji may be saved as a symbol, with the plain character as the fallback.
 func TestAnEmojiInAWordFileIsKept(t *testing.T) {
-	knownbug.Open(t, "FI18")
 	d := must(Word.Parse(leastWordFile(`<w:p><w:r><w:t xml:space="preserve">She texted back: </w:t></w:r>` +
 		`<w:r><mc:AlternateContent><mc:Choice Requires="w16se"><w16se:symEx w16se:font="Segoe UI Emoji" w16se:char="1F60A"/></mc:Choice>` +
 		`<mc:Fallback><w:t>😊</w:t></mc:Fallback></mc:AlternateContent></w:r></w:p>`)))
@@ -43,7 +40,6 @@ func TestAnEmojiInAWordFileIsKept(t *testing.T) {
 
 // Browsers show all of these images whole.
 func TestAnEmbeddedImageIsKeptWholeOrReported(t *testing.T) {
-	knownbug.Open(t, "FI24")
 	var picture bytes.Buffer
 	for side := 60; picture.Len()%3 == 0; side++ { // so that its base64 is padded
 		picture.Reset()

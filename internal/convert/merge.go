@@ -9,6 +9,8 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/textdiff"
 )
 
 // A Conflict is a place that both a file and the manuscript have changed, differently.
@@ -29,104 +31,142 @@ func (c *Conflict) Error() string { return fmt.Sprintf("both have changed the te
 //	The old man woke.     The old man woke.      no change
 //	The old man woke.     The old man snored.    a conflict
 //	The man slept.        The *old* man slept.   a conflict, since mine deletes what the other has formatted
+//
+// A move is a deletion and an insertion, so moving a passage conflicts with any other change to it.
 func Merge(base, mine, current delta.Delta) (delta.Delta, error) {
-	m := merger{base: []rune(base.Text())}
-	myPatch, theirPatch := blocks.DiffTexts(base, mine), blocks.DiffTexts(base, current)
+	return MergeListing(base, mine, current, new(document.Losses))
+}
+
+// MergeListing is Merge, and also lists the formats of mine that could be made only in part.
+func MergeListing(base, mine, current delta.Delta, lost *document.Losses) (delta.Delta, error) {
+	m := merger{base: []rune(base.Text()), lost: lost}
+	_, hidden := blocks.WithoutDropped(base)
+	m.hidden = hiddenChars(hidden, len(m.base))
+	theirPatch := blocks.DiffTexts(base, current)
+	myPatch := blocks.DiffTexts(base, withOwnNotes(base, mine, current))
 	myChanges, theirChanges := changesIn(myPatch, true), changesIn(theirPatch, false)
 	if err := m.checkFormats(myChanges, theirChanges); err != nil {
 		return nil, err
 	}
-	for _, group := range m.touching(slices.Concat(myChanges, theirChanges)) {
+	all := slices.Concat(myChanges, theirChanges)
+	for _, group := range m.touching(slices.Clone(all)) {
 		if err := m.settle(group); err != nil {
 			return nil, err
 		}
 	}
-	return delta.Transform(theirPatch, patchOf(myChanges), true), nil
+	if err := m.checkMoves(all); err != nil {
+		return nil, err
+	}
+	var steps []textdiff.Step
+	for _, c := range myChanges {
+		if !c.shared {
+			steps = append(steps, c.Step)
+		}
+	}
+	return delta.Transform(theirPatch, textdiff.PatchOf(steps), true), nil
 }
 
-// A change is one step of a patch: it either replaces the base's characters in [from, to), or reformats them.
+// A change is one step of either side's patch to the base.
 type change struct {
-	mine        bool
-	from, to    int
-	insert      delta.Delta
-	format      delta.Attributes // not nil if it reformats
-	alreadyMade bool             // by the other side too
+	textdiff.Step
+	mine   bool
+	shared bool // the other side has made it too
 
 	reachFrom, reachTo int // see merger.reach
 }
 
 func changesIn(patch delta.Delta, mine bool) (changes []*change) {
-	var replacement *change // the one that is being collected
-	at := 0
-	for _, op := range patch {
-		if op.Retain > 0 {
-			if op.Attributes != nil {
-				changes = append(changes, &change{mine: mine, from: at, to: at + op.Retain, format: op.Attributes})
-			}
-			at += op.Retain
-			replacement = nil
-			continue
-		}
-		if replacement == nil {
-			replacement = &change{mine: mine, from: at}
-			changes = append(changes, replacement)
-		}
-		if op.Insert != "" {
-			replacement.insert = append(replacement.insert, op)
-		}
-		at += op.Delete
-		replacement.to = at
+	for _, s := range textdiff.Steps(patch) {
+		changes = append(changes, &change{Step: s, mine: mine})
 	}
 	return changes
 }
 
-// patchOf returns the patch that makes those of the changes that are not already made.
-func patchOf(changes []*change) delta.Delta {
-	var patch delta.Builder
-	at := 0
-	for _, c := range changes {
-		if c.alreadyMade {
-			continue
-		}
-		patch.Retain(c.from-at, nil)
-		if c.format != nil {
-			patch.Retain(c.to-c.from, c.format)
-		} else {
-			for _, op := range c.insert {
-				patch.Push(op)
-			}
-			patch.Delete(c.to - c.from)
-		}
-		at = c.to
+// hiddenChars says which characters of a text a verdict hides, given the patch that puts those back.
+func hiddenChars(restore delta.Delta, length int) []bool {
+	hidden := make([]bool, 0, length)
+	for _, op := range restore {
+		hidden = append(hidden, slices.Repeat([]bool{op.Insert != ""}, op.Len())...)
 	}
-	return patch.Delta()
+	return hidden[:length]
 }
 
-type merger struct{ base []rune }
+type merger struct {
+	base   []rune
+	hidden []bool // for each character of the base
+	lost   *document.Losses
+}
 
 func (m merger) conflict(at int) error { return &Conflict{Near: excerpt(m.base, at)} }
 
+const excerptReach = 30 // characters on each side
+
 // excerpt returns the text around a position, on one line.
 func excerpt(text []rune, at int) string {
-	const context = 30
-	return strings.Join(strings.Fields(string(text[max(at-context, 0):min(at+context, len(text))])), " ")
+	return strings.Join(strings.Fields(string(text[max(at-excerptReach, 0):min(at+excerptReach, len(text))])), " ")
 }
 
-// checkFormats refuses to delete what they have formatted, or to give a mark another value than they have.
+// checkFormats refuses to delete what they have formatted, to format what they have deleted, or to give a mark another
+// value than they have. If they have deleted only some of what I format, that is listed.
 func (m merger) checkFormats(mine, theirs []*change) error {
 	for _, my := range mine {
-		for len(theirs) > 0 && theirs[0].to <= my.from {
+		for len(theirs) > 0 && theirs[0].To <= my.From {
 			theirs = theirs[1:]
 		}
+		gone := 0 // characters of my format
 		for _, their := range theirs {
-			if their.from >= my.to {
+			if their.From >= my.To {
 				break
 			}
-			if their.format == nil || my.from == my.to {
-				continue
+			from, to := max(my.From, their.From), min(my.To, their.To)
+			switch {
+			case from == to:
+			case their.Format == nil && my.Format != nil:
+				if slices.Contains(m.hidden[from:to], false) {
+					gone += to - from
+				}
+			case their.Format != nil && (my.Format == nil || disagree(my.Format, their.Format)):
+				return m.conflict(from)
 			}
-			if my.format == nil || disagree(my.format, their.format) {
-				return m.conflict(max(my.from, their.from))
+		}
+		if gone > 0 && gone == my.To-my.From {
+			return m.conflict(my.From)
+		} else if gone > 0 {
+			m.lost.Add(fmt.Sprintf("a format or comment near %q is not on the words that have changed since", excerpt(m.base, my.From)))
+		}
+	}
+	return nil
+}
+
+// checkMoves refuses if both have deleted a passage, and only one has put it somewhere else, or each elsewhere.
+// Merging that would bring back what was deleted, or have it twice.
+func (m merger) checkMoves(changes []*change) error {
+	const longest = 4 // words that are enough to know a passage by
+	deletedAt := map[string]int{}
+	for _, c := range changes {
+		if !c.mine || !c.shared {
+			continue
+		}
+		deleted := string(m.base[c.From:c.To])
+		words := strings.Fields(deleted)
+		if len(words) == 1 && !strings.Contains(deleted, blocks.Marker) { // one word is no passage, unless it is a block
+			continue
+		}
+		n := min(len(words), longest)
+		for i := 0; n > 0 && i+n <= len(words); i++ {
+			deletedAt[strings.Join(words[i:i+n], " ")] = c.From
+		}
+	}
+	for _, c := range changes {
+		if c.shared || len(deletedAt) == 0 {
+			continue
+		}
+		words := strings.Fields(c.Insert.Text())
+		for i := range words {
+			for end := i + 1; end <= min(i+longest, len(words)); end++ {
+				if at, found := deletedAt[strings.Join(words[i:end], " ")]; found {
+					return m.conflict(at)
+				}
 			}
 		}
 	}
@@ -147,8 +187,8 @@ func disagree(a, b delta.Attributes) bool {
 // reach returns the part of the base that a replacement bears on. That is whole words, and every place at which the
 // same change could have been described: in "ha ha", a third "ha " may be put before either word.
 func (m merger) reach(c *change) (from, to int) {
-	from, to = c.from, c.to
-	moved := []rune(c.insert.Text())
+	from, to = c.From, c.To
+	moved := []rune(c.Insert.Text())
 	if len(moved) == 0 {
 		moved = m.base[from:to]
 	} else if from < to {
@@ -176,7 +216,7 @@ func inWord(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) || u
 
 // touching groups the replacements whose reaches touch.
 func (m merger) touching(changes []*change) (groups [][]*change) {
-	changes = slices.DeleteFunc(changes, func(c *change) bool { return c.format != nil })
+	changes = slices.DeleteFunc(changes, func(c *change) bool { return c.Format != nil })
 	for _, c := range changes {
 		c.reachFrom, c.reachTo = m.reach(c)
 	}
@@ -208,24 +248,24 @@ func (m merger) settle(group []*change) error {
 		return nil
 	}
 	if !covers(m.result(from, to, theirs), m.result(from, to, mine)) {
-		return m.conflict(mine[0].from)
+		return m.conflict(mine[0].From)
 	}
-	for _, c := range mine {
-		c.alreadyMade = true
+	for _, c := range group {
+		c.shared = true
 	}
 	return nil
 }
 
 // result returns a part of the base after one side's replacements. Only the new text has its format.
 func (m merger) result(from, to int, changes []*change) delta.Delta {
-	slices.SortFunc(changes, func(a, b *change) int { return cmp.Compare(a.from, b.from) })
+	slices.SortFunc(changes, func(a, b *change) int { return cmp.Compare(a.From, b.From) })
 	var out delta.Builder
 	for _, c := range changes {
-		out.Insert(string(m.base[from:c.from]), nil)
-		for _, op := range c.insert {
+		out.Insert(string(m.base[from:c.From]), nil)
+		for _, op := range c.Insert {
 			out.Push(op)
 		}
-		from = c.to
+		from = c.To
 	}
 	return out.Insert(string(m.base[from:to]), nil).Delta()
 }

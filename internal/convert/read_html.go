@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/base64"
+	"fmt"
 	"maps"
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
 
 	"golang.org/x/net/html"
+	"golang.org/x/net/html/atom"
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/internal/convert/document"
@@ -39,7 +42,7 @@ func parseTree(page []byte) (*html.Node, error) {
 }
 
 func readTree(root *html.Node, space *regexp.Regexp, d *document.Document) error {
-	r := htmlReader{Document: d, noteTargets: map[string]bool{}}
+	r := htmlReader{Document: d, noteTargets: map[string]bool{}, fromMarkdown: space == wrappedSpace}
 	for element := range root.Descendants() {
 		if target := noteTarget(element); target != "" {
 			r.noteTargets[target] = true
@@ -57,21 +60,23 @@ func readTree(root *html.Node, space *regexp.Regexp, d *document.Document) error
 
 // A scope is what the enclosing elements mean for a piece of text.
 type scope struct {
-	parent *blocks.Node // the container
-	depth  int
-	block  *blocks.Node // the type and attributes of the block that text would start; nil for a plain paragraph
-	align  string       // of such a paragraph
-	marks  []blocks.Mark
-	space  *regexp.Regexp // nil if spaces are kept
-	inCode bool
-	inEnd  bool // within the list of footnotes
+	parent  *blocks.Node // the container
+	depth   int
+	block   *blocks.Node // the type and attributes of the block that text would start; nil for a plain paragraph
+	align   string       // of such a paragraph
+	marks   []blocks.Mark
+	space   *regexp.Regexp // nil if spaces are kept
+	inCode  bool
+	inQuote bool // within an odd number of <q>
+	inEnd   bool // within the list of footnotes
 }
 
 // An htmlReader turns a tree of HTML into a document.
 type htmlReader struct {
 	*document.Document
-	notes       []*blocks.Node
-	noteTargets map[string]bool // the ids that footnotes' references link to
+	notes        []*blocks.Node
+	noteTargets  map[string]bool // the ids that footnotes' references link to
+	fromMarkdown bool
 
 	open   *blocks.Node // the block that is taking text
 	held   *blocks.Node // a space or break that counts only if more follows in that block
@@ -101,18 +106,56 @@ var (
 
 func (r *htmlReader) walk(n *html.Node, in scope) {
 	switch {
-	case r.copied > maxCopiedMarks, n.Type == html.CommentNode, n.Type == html.DoctypeNode:
+	case r.copied > maxCopiedMarks, n.Type == html.DoctypeNode:
+	case n.Type == html.CommentNode:
+		if r.fromMarkdown && strings.TrimSpace(n.Data) != "" {
+			r.Lost.Add("text within <!-- and --> was left out")
+		}
 	case n.Type == html.TextNode:
 		r.text(n.Data, in)
-	case skipped[n.Data], isBacklink(n), n.Data == "hr" && in.inEnd:
+	case skipped[n.Data]:
+		r.noteSkipped(n)
+	case isBacklink(n), n.Data == "hr" && in.inEnd:
 	case leftOut[n.Data] != "":
 		r.Lost.Add(leftOut[n.Data] + " were left out")
 	default:
 		in = r.styled(n, in)
 		if !r.inlineNode(n, in) && !r.structure(n, in) {
-			r.walkChildren(n, r.marked(n, in))
+			r.span(n, r.marked(n, in))
 		}
 	}
+}
+
+// noteSkipped reports the text in an element that is not shown, unless that is only a page's title or styles.
+func (r *htmlReader) noteSkipped(n *html.Node) {
+	if !r.fromMarkdown && (n.Data == "head" || n.Data == "style") {
+		return
+	}
+	for inner := range n.Descendants() {
+		if inner.Type == html.TextNode && strings.TrimSpace(inner.Data) != "" {
+			r.Lost.Add("text that a browser does not show, as in <title> or <template>, was left out")
+			return
+		}
+	}
+}
+
+// span reads an element that only holds other things.
+func (r *htmlReader) span(n *html.Node, in scope) {
+	if n.Type == html.ElementNode && r.fromMarkdown && atom.Lookup([]byte(n.Data)) == 0 {
+		r.Lost.Add(fmt.Sprintf("<%.40s> was taken for a tag, and left out", n.Data))
+	}
+	if n.Data != "q" {
+		r.walkChildren(n, in)
+		return
+	}
+	quotes := [2]string{"“", "”"}
+	if in.inQuote {
+		quotes = [2]string{"‘", "’"}
+	}
+	in.inQuote = !in.inQuote
+	r.text(quotes[0], in)
+	r.walkChildren(n, in)
+	r.text(quotes[1], in)
 }
 
 func (r *htmlReader) walkChildren(n *html.Node, in scope) {
@@ -187,8 +230,12 @@ func (r *htmlReader) imageAttrs(n *html.Node) blocks.Attrs {
 		return attrs
 	}
 	if _, encoded, ok := strings.Cut(src, ";base64,"); ok && strings.HasPrefix(src, "data:") {
-		data, _ := base64.StdEncoding.DecodeString(strings.ReplaceAll(encoded, " ", ""))
-		src = r.AddImage(data)
+		if data, err := decodeBase64(encoded); err == nil {
+			src = r.AddImage(data)
+		} else {
+			r.Lost.Add("images whose data is damaged were left out")
+			src = ""
+		}
 	} else if !safeSource(src) {
 		r.Lost.Add("images with unsafe addresses were left out")
 		src = ""
@@ -198,6 +245,15 @@ func (r *htmlReader) imageAttrs(n *html.Node) blocks.Attrs {
 		delete(attrs, "src")
 	}
 	return attrs
+}
+
+// decodeBase64 reads the data in a URL as browsers do: it may be percent-encoded, wrapped and unpadded.
+func decodeBase64(encoded string) ([]byte, error) {
+	encoded, err := url.PathUnescape(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return base64.RawStdEncoding.DecodeString(strings.TrimRight(strings.Join(strings.Fields(encoded), ""), "="))
 }
 
 // structure reads an element that is a block or a container, and reports whether it was.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 
 	"github.com/yuin/goldmark"
 	"github.com/yuin/goldmark/ast"
@@ -18,11 +19,16 @@ import (
 
 // Markdown is read by way of HTML, which lets its raw HTML through to the one place where that is made harmless.
 var commonMark = goldmark.New(
+	goldmark.WithParser(parser.NewParser(
+		parser.WithBlockParsers(blockParsers()...),
+		parser.WithInlineParsers(parser.DefaultInlineParsers()...),
+		parser.WithParagraphTransformers(parser.DefaultParagraphTransformers()...),
+	)),
 	goldmark.WithExtensions(extension.Strikethrough, extension.Table, extension.TaskList, footnotes{}),
 	goldmark.WithRendererOptions(html.WithUnsafe()),
 	goldmark.WithParserOptions(
 		parser.WithInlineParsers(util.Prioritized(meter{}, 0)),
-		parser.WithParagraphTransformers(util.Prioritized(meter{}, 0)),
+		parser.WithParagraphTransformers(util.Prioritized(meter{}, 0), util.Prioritized(extraCells{}, 1)),
 	),
 )
 
@@ -75,6 +81,31 @@ func (m meter) Transform(p *ast.Paragraph, r text.Reader, pc parser.Context) {
 	}
 }
 
+// extraCells reports the text in a table's row beyond the columns of its header, which GitHub's Markdown drops.
+type extraCells struct{}
+
+var (
+	lostKey    = parser.NewContextKey()
+	headerRule = regexp.MustCompile(`^[\s|:-]*-[\s|:-]*$`)
+)
+
+func (extraCells) Transform(p *ast.Paragraph, r text.Reader, pc parser.Context) {
+	lost, _ := pc.Get(lostKey).(*document.Losses)
+	cellsOf := func(line int) int {
+		segment := p.Lines().At(line)
+		row := bytes.ReplaceAll(segment.Value(r.Source()), []byte(`\|`), []byte("."))
+		return 1 + bytes.Count(bytes.TrimPrefix(bytes.TrimSpace(bytes.TrimRight(row, "| \t\n")), []byte("|")), []byte("|"))
+	}
+	columns := 0
+	for i := 1; i < p.Lines().Len() && lost != nil; i++ {
+		if line := p.Lines().At(i); columns == 0 && headerRule.Match(line.Value(r.Source())) {
+			columns = cellsOf(i)
+		} else if columns > 0 && cellsOf(i) > columns {
+			lost.Add("cells beyond the columns of a table's header were left out")
+		}
+	}
+}
+
 // A boundedBuffer stops the renderer, which repeats a link's address wherever the text refers to it.
 type boundedBuffer struct {
 	data []byte
@@ -114,8 +145,9 @@ func readMarkdown(b []byte, notes map[string]int, d *document.Document) (err err
 	out := boundedBuffer{most: 16<<20 + 16*len(b)}
 	context := parser.NewContext()
 	context.Set(notesKey, notes)
+	context.Set(lostKey, &d.Lost)
 	if err := commonMark.Convert(b, &out, parser.WithContext(context)); err != nil {
 		return err
 	}
-	return readHTML(out.data, wrappedSpace, d)
+	return readHTML(escapeRunaways(out.data), wrappedSpace, d)
 }

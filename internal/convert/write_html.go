@@ -91,9 +91,8 @@ func (w *htmlWriter) node(n *blocks.Node, parent string) {
 			w.node(child, "")
 		}
 		w.out.WriteString("</div>" + w.newline)
-	case ok && known.parents != nil: // an item, row or cell with nothing in it
-		t := withMarks(tagFor(known.tag, "", n.Attrs).set(dataBlock, n.Type), n)
-		w.out.WriteString(t.start() + t.end() + w.newline)
+	case ok && known.parents != nil: // an item, row or cell that holds text, or nothing
+		w.textBlock(n, tagFor(known.tag, "", n.Attrs).set(dataBlock, n.Type))
 	default:
 		w.block(n)
 	}
@@ -147,6 +146,14 @@ func (w *htmlWriter) block(n *blocks.Node) {
 		t = tagFor("h1", n.Type, n.Attrs)
 	default:
 		t = tagFor("p", "", n.Attrs).set(dataBlock, n.Type)
+	}
+	w.textBlock(n, t)
+}
+
+func (w *htmlWriter) textBlock(n *blocks.Node, t *tag) {
+	if n.Type == "tableRow" { // which can hold no text, not even a break
+		w.out.WriteString(withMarks(t, n).start() + t.end() + w.newline)
+		return
 	}
 	if looseSpace.MatchString(outline(n.Content)) {
 		t.set("style", "white-space: pre-wrap")

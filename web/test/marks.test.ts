@@ -1,7 +1,7 @@
 // Laptops of the JavaScript package, with a real server.
 
 import assert from "node:assert/strict";
-import { after, before } from "node:test";
+import { after, before, test } from "node:test";
 import { Schema } from "prosemirror-model";
 import { EditorState } from "prosemirror-state";
 import { EditorView } from "prosemirror-view";
@@ -46,7 +46,7 @@ knownBug("EN7", "a mark with a name and one without, of the same type, read alik
 });
 
 // In Tiptap this is TaskItem.extend({ content: "inline*" }), and likewise for TableCell, ListItem or Blockquote.
-knownBug("EN15", "an import leaves alone the items and cells that hold text directly", async (t) => {
+test("an import leaves alone the items and cells that hold text directly", async (t) => {
   await installDOM();
   const schema = new Schema({
     nodes: {

@@ -1,7 +1,7 @@
 // A schema may let its task items, table cells or quotations hold text directly. The binding stores and shows those.
 
 import assert from "node:assert/strict";
-import { after, before } from "node:test";
+import { after, before, test } from "node:test";
 import { Fragment, Schema } from "prosemirror-model";
 import { prosemirrorToYDoc } from "y-prosemirror";
 import type * as Package from "../src/node.js";
@@ -9,7 +9,6 @@ import { Codec } from "../src/prosemirror/codec.js";
 import { TreeReader } from "../src/prosemirror/read.js";
 import { importYjs } from "../src/yjs/index.js";
 import { newDir, Server } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 
 const { connect }: typeof Package = await import(new URL("../lib/node.js", import.meta.url).href);
 
@@ -44,7 +43,7 @@ const shown = (manuscript: Package.Manuscript) => {
   return schema.topNodeType.create(null, Fragment.from(top.map(({ node }) => node)));
 };
 
-knownBug("FI11", "a Yjs document whose items, cells and quotations hold text is imported as it was", async () => {
+test("a Yjs document whose items, cells and quotations hold text is imported as it was", async () => {
   const withText = (type: string, text: string, attrs?: object) => schema.node(type, attrs, schema.text(text));
   const doc = schema.node("doc", null, [
     schema.node("taskList", null, withText("taskItem", "Buy milk", { checked: true })),

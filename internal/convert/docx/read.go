@@ -107,11 +107,12 @@ type story struct {
 
 // A flow turns a sequence of paragraphs, each of which only says how deep in a list it is, into nested containers.
 type flow struct {
-	root   *blocks.Node
-	depth  int          // of the tables around it
-	quote  *blocks.Node // the one that is open, outside any list
-	lists  []openList
-	change blocks.Attrs // tracked, of the break after the last paragraph
+	root    *blocks.Node
+	depth   int          // of the tables around it
+	quote   *blocks.Node // the one that is open, outside any list
+	lists   []openList
+	change  blocks.Attrs // tracked, of the break after the last paragraph
+	dropCap *element     // that the next paragraph starts with
 }
 
 type openList struct {
@@ -146,11 +147,14 @@ func (s *story) dropChange(f *flow) {
 }
 
 func (s *story) blocks(parent *element, f *flow) {
-	for _, e := range parent.all() {
+	all := parent.all()
+	for i, e := range all {
 		switch {
 		case s.err != nil:
 			return
 		case s.commentMark(e):
+		case e.name == "p" && isDropCap(e) && f.dropCap == nil && i+1 < len(all) && all[i+1].name == "p":
+			f.dropCap = e
 		case e.name == "p":
 			s.paragraph(e, f)
 		case e.name == "tbl" && f.depth < maxTableDepth:
@@ -165,11 +169,17 @@ func (s *story) blocks(parent *element, f *flow) {
 		case e.name == "altChunk":
 			s.Lost.Add("embedded documents were left out")
 		case e.name == "AlternateContent":
-			s.blocks(e.child("Choice"), f)
+			s.blocks(alternative(e), f)
 		default: // such as a content control
 			s.blocks(e, f)
 		}
 	}
+}
+
+// isDropCap reports whether a paragraph is only the large first letter of the next.
+func isDropCap(paragraph *element) bool {
+	kind := paragraph.child("pPr", "framePr").attr("dropCap")
+	return kind == "drop" || kind == "margin"
 }
 
 var alignments = map[string]string{"center": "center", "right": "right", "end": "right", "both": "justify", "distribute": "justify"}
@@ -188,6 +198,8 @@ func (s *story) paragraph(e *element, f *flow) {
 	case style.role == codeRole:
 		block = blocks.New("codeBlock")
 	}
+	s.runs(f.dropCap, &inline{block: block})
+	f.dropCap = nil
 	s.runs(e, &inline{block: block})
 	s.trimNoteStart(block, f)
 

@@ -2,6 +2,7 @@ package docx
 
 import (
 	"cmp"
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -44,7 +45,7 @@ func (s *story) runs(parent *element, in *inline) {
 			s.Lost.Add("formulas became plain text")
 			s.add(blocks.Text(e.plainText()), in, nil)
 		case e.name == "AlternateContent":
-			s.runs(e.child("Choice"), in)
+			s.runs(alternative(e), in)
 		default:
 			s.runs(e, in)
 		}
@@ -103,12 +104,33 @@ func (s *story) fieldChar(e *element) {
 var specialCharacters = map[string]string{"tab": "\t", "ptab": "\t", "noBreakHyphen": "\u2011", "softHyphen": "\u00ad"}
 
 func (s *story) run(e *element, in *inline) {
-	marks := s.format(e.child("rPr"), in.block)
-	for _, part := range e.children {
-		if part.name == "AlternateContent" && len(part.child("Choice").all()) > 0 {
-			part = part.child("Choice").children[0]
-		}
+	s.runParts(e, in, s.format(e.child("rPr"), in.block))
+}
+
+// alternative returns the content of an AlternateContent that can be read. The choice is for a drawing or a formula,
+// and any other, such as an emoji, is for a newer Word.
+func alternative(e *element) *element {
+	choice, fallback := e.child("Choice"), e.child("Fallback")
+	if fallback == nil || len(choice.outermost("t", "drawing", "pict", "object")) > 0 {
+		return choice
+	}
+	return fallback
+}
+
+// showNothing are the parts of a run that have no text of their own.
+var showNothing = []string{
+	"rPr", "lastRenderedPageBreak", "footnoteRef", "endnoteRef", "annotationRef", "separator", "continuationSeparator",
+}
+
+func (s *story) runParts(parent *element, in *inline, marks []blocks.Mark) {
+	for _, part := range parent.all() {
 		switch part.name {
+		case "AlternateContent":
+			s.runParts(alternative(part), in, marks)
+		case "symEx":
+			if code, err := strconv.ParseInt(part.attr("char"), 16, 32); err == nil {
+				s.add(blocks.Text(string(rune(code))), in, marks)
+			}
 		case "t", "delText":
 			s.add(blocks.Text(strings.ReplaceAll(part.text, "\n", " ")), in, marks)
 		case "tab", "ptab", "noBreakHyphen", "softHyphen":
@@ -140,6 +162,10 @@ func (s *story) run(e *element, in *inline) {
 		case "ruby":
 			s.Lost.Add("phonetic guides were left out")
 			s.runs(part.child("rubyBase"), in)
+		default:
+			if !slices.Contains(showNothing, part.name) {
+				s.Lost.Add(fmt.Sprintf("parts of the text of type %.40q were left out", part.name))
+			}
 		}
 	}
 }

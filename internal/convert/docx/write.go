@@ -94,6 +94,11 @@ func (w *writer) flatten(nodes []*blocks.Node, at *place, out []flat) []flat {
 	for _, n := range nodes {
 		inner := *at
 		switch {
+		case n.Type == "blockquote" && !n.IsContainer() && !at.quoted:
+			inner.quoted = true
+			out = w.flatten(blocksIn(n), &inner, out)
+			at.bullet = 0
+			continue
 		case !n.IsContainer() || n.Type == "table":
 			if n.Type == "table" && (at.depth > 0 || at.quoted) {
 				w.Lost.Add("tables within lists or quotes were moved out of them")
@@ -137,13 +142,17 @@ func (w *writer) flattenList(list *blocks.Node, at place, out []flat) []flat {
 		if id == 0 && item.Attrs["checked"] == true {
 			at.bullet = checkedList
 		}
-		content := item.Content
-		if !item.IsContainer() {
-			content = []*blocks.Node{blocks.New("paragraph")}
-		}
-		out = w.flatten(content, &at, out)
+		out = w.flatten(blocksIn(item), &at, out)
 	}
 	return out
+}
+
+// blocksIn returns the blocks of an item or a cell. One that holds its text directly gets a paragraph for it.
+func blocksIn(n *blocks.Node) []*blocks.Node {
+	if n.IsContainer() {
+		return n.Content
+	}
+	return []*blocks.Node{blocks.New("paragraph", n.Content...)}
 }
 
 // flow writes the blocks of the body, a footnote or a cell.
@@ -316,8 +325,8 @@ func (w *writer) cell(p *part, cell blocks.Cell, inNote bool) {
 		p.printf(`<w:vMerge w:val="restart"/>`)
 	}
 	p.printf("</w:tcPr>")
-	if cell.Node != nil && cell.IsContainer() {
-		w.flow(p, cell.Content, place{align: cell.Attrs.String("align"), inNote: inNote})
+	if cell.Node != nil {
+		w.flow(p, blocksIn(cell.Node), place{align: cell.Attrs.String("align"), inNote: inNote})
 	} else {
 		p.printf("<w:p/>")
 	}
