@@ -72,9 +72,12 @@ func storedMarkType(name string) string {
 	return name
 }
 
+// markTypeOf undoes only what storedMarkType does, so that "mark:link" cannot pass for a link.
 func markTypeOf(stored string) string {
 	if name, renamed := strings.CutPrefix(stored, markPrefix); renamed {
-		return strings.ReplaceAll(name, "%2E", ".")
+		if name = strings.ReplaceAll(name, "%2E", "."); storedMarkType(name) != name {
+			return name
+		}
 	}
 	return stored
 }

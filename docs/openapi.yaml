@@ -11,7 +11,10 @@ info:
     (`novel/ch 1` is `novel%2Fch%201`). The comment threads of NAME live in the manuscript NAME/comments, which is
     shared and deleted with it and left out of lists.
 
-    Any operation may answer 429 if the token's subject has met a limit: see operating.md.
+    Any operation may answer 429 if the token's subject has met a limit (see operating.md), 408 if its body stands still for
+    30 seconds, and 503 if the server cannot tell whether the token is revoked. Every answer has the header `Stet-Api`.
+    A step of a conversion that takes over 25 seconds, or 768 MiB besides six times its file or images, is ended: with 413
+    if the body is the cause, and otherwise with 409.
 
     Laptops do not sync through this API, but through the WebSocket at `/v1/sync`: see protocol.md.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
@@ -530,8 +533,9 @@ paths:
       operationId: revoke
       summary: Revoke one token, or all that a subject has been issued so far
       description: |
-        What was shared from them goes too. Open connections are closed, on every server that can reach the store,
-        usually at once and otherwise within 5 seconds. Unsent edits stay on the laptops.
+        What was shared from them goes too. No request that begins afterwards is served. Connections, and requests that
+        are under way, end usually at once and otherwise within 5 seconds. Unsent edits stay on the laptops.
+        An id that holds a whole token or link is refused with 400.
       x-level: operator
       requestBody:
         required: true

@@ -21,7 +21,7 @@ func (d *Doc) Delta() delta.Delta { return d.Range(0, d.Len()) }
 
 // A Piece is some visible text with one format. Its neighbours may have the same.
 type Piece struct {
-	Len, Breaks     int   // its characters, and the line breaks among them
+	Len, Breaks     int   // its characters, and the line breaks and inline objects (U+FFFC) among them
 	Marks, Removals int   // on it; removals do not show, but reading passes over them
 	Weight          int64 // of the marks together
 }
@@ -57,12 +57,16 @@ func (d *Doc) Pieces(weigh func(delta.Attribute) int64) iter.Seq[Piece] {
 				continue
 			}
 			t := totals[r.format]
-			breaks := bytes.Count(d.content(r), []byte{'\n'})
+			breaks := countBreaks(d.content(r))
 			if !yield(Piece{Len: int(r.length), Breaks: breaks, Marks: int(t.marks), Removals: int(t.removals), Weight: t.weight}) {
 				return
 			}
 		}
 	}
+}
+
+func countBreaks(content []byte) int {
+	return bytes.Count(content, []byte("\n")) + bytes.Count(content, []byte("\u2028")) + bytes.Count(content, []byte("\ufffc"))
 }
 
 // Range is Delta for the n characters from position at, or as many of them as there are.

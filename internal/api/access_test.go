@@ -113,7 +113,6 @@ func TestARevokedTokenCannotFinishARequestThatItHeldOpen(t *testing.T) {
 
 // No export may have a link that runs a script, however the link is spelled in the text.
 func TestNoExportHasALinkThatRunsAScript(t *testing.T) {
-	knownbug.Open(t, "AC4")
 	const scriptMark = `{\"type\":\"link\",\"attrs\":{\"href\":\"javascript:alert(1)\"}}`
 	s := start(t, 1)
 	for name, ops := range map[string]string{

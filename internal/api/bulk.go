@@ -5,6 +5,7 @@ import (
 	"iter"
 	"strings"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/text"
 )
@@ -66,7 +67,8 @@ func weigh(a delta.Attribute) int64 {
 func piecesOf(d delta.Delta) iter.Seq[text.Piece] {
 	return func(yield func(text.Piece) bool) {
 		for _, op := range d {
-			piece := text.Piece{Len: op.Len(), Breaks: strings.Count(op.Insert, "\n"), Marks: len(op.Attributes)}
+			breaks := strings.Count(op.Insert, blocks.Marker) + strings.Count(op.Insert, blocks.LineBreak) + strings.Count(op.Insert, blocks.Placeholder)
+			piece := text.Piece{Len: op.Len(), Breaks: breaks, Marks: len(op.Attributes)}
 			for _, a := range op.Attributes {
 				piece.Weight += weigh(a)
 			}

@@ -128,7 +128,10 @@ func (a *API) render(r *request, format *convert.Format, file *document.Document
 			return nil, err
 		}
 	}
-	body := format.Render(file)
+	body, err := a.converter(r.Context(), format).Render(file)
+	if err != nil {
+		return nil, err
+	}
 	r.w.Header().Set("Content-Type", format.MediaType)
 	if !format.Binary {
 		r.w.Header().Set("Content-Type", format.MediaType+"; charset=utf-8")

@@ -3,7 +3,6 @@ package api
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -13,10 +12,8 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/convert/document"
-	"github.com/stetsync/stet/internal/convert/docx"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/versions"
-	"github.com/stetsync/stet/text"
 )
 
 // Imported says what an import did, in characters.
@@ -44,7 +41,7 @@ const anyVersion = "*"
 // An upload is the parsed body of an import, with what the request says about it.
 type upload struct {
 	*document.Document // its Version is the one that it started from, anyVersion, or "" if it does not say
-	format             *convert.Format
+	format             converter
 	force              bool
 	threads            []document.Thread // the manuscript's, if the format holds threads
 }
@@ -83,7 +80,7 @@ func (a *API) importBody(r *request, format *convert.Format, body []byte) error 
 	defer cancel()
 	var result Imported
 	err := a.converting.do(ctx, func() error {
-		u, err := r.parseUpload(format, body)
+		u, err := r.parseUpload(a.converter(ctx, format), body)
 		if err != nil {
 			return err
 		}
@@ -97,24 +94,16 @@ func (a *API) importBody(r *request, format *convert.Format, body []byte) error 
 }
 
 // parseUpload makes every check that does not need the manuscript, so that a bad body creates nothing.
-func (r *request) parseUpload(format *convert.Format, body []byte) (u upload, err error) {
+func (r *request) parseUpload(format converter, body []byte) (u upload, err error) {
 	u = upload{format: format, force: r.flag("force")}
-	u.Document, err = format.Parse(body)
-	if errors.Is(err, blocks.ErrTooLarge) || errors.Is(err, convert.ErrTooLong) || errors.Is(err, docx.ErrTooLarge) {
-		return u, fail(http.StatusRequestEntityTooLarge, "the body is too large: %v", err)
-	} else if err != nil {
-		return u, fail(http.StatusBadRequest, "the body cannot be imported as %s: %v", format.Name, err)
+	var blank bool
+	if u.Document, blank, err = format.Parse(body); err != nil {
+		return u, err
 	}
 	if tag := r.Header.Get("If-Match"); tag != "" {
 		u.Version = strings.Trim(strings.TrimPrefix(tag, "W/"), `"`) // a proxy that compresses makes a tag weak
 	}
-	if err := affordable(piecesOf(u.Text), toPaste); err != nil {
-		return u, fail(http.StatusRequestEntityTooLarge, "the body is too heavily marked: %v", err)
-	}
-	if _, err := text.New().Edit(text.Author{Replica: 1}, u.Text); err != nil {
-		return u, fail(http.StatusBadRequest, "the body cannot be imported as %s: %v", format.Name, err)
-	}
-	if convert.IsBlank(u.Tree) && !u.force {
+	if blank && !u.force {
 		return u, fail(http.StatusUnprocessableEntity, "there is no text to import; if the manuscript should be empty, "+withForce)
 	}
 	return u, nil
@@ -123,8 +112,8 @@ func (r *request) parseUpload(format *convert.Format, body []byte) (u upload, er
 const withForce = "repeat this with --force (force=true in the API)"
 
 // isBlank reports whether a manuscript has only white space, so that replacing it loses nothing.
-func isBlank(d delta.Delta) bool {
-	return strings.TrimSpace(d.Text()) == "" && convert.CheckSize(d) == nil && convert.IsBlank(blocks.Read(d))
+func (c converter) isBlank(d delta.Delta) bool {
+	return strings.TrimSpace(d.Text()) == "" && convert.CheckSize(d) == nil && c.showsNothing(d)
 }
 
 // rewrite edits a manuscript as any laptop would, and then leaves it. So whatever co-editors save after it has read
@@ -147,7 +136,7 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 		if u.threads, err = a.readThreads(ctx, r); err != nil {
 			return result, err
 		}
-		if err := convert.MatchThreads(u.Document, current, u.threads); err != nil {
+		if err := u.format.MatchThreads(u.Document, current, u.threads); err != nil {
 			return result, err
 		}
 	}
@@ -157,7 +146,7 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 	}
 	result = Imported{Created: report.Done, Merged: p.merged, Version: p.body.Digest()}
 	result.Inserted, result.Deleted, result.Formatted = measurePatch(p.patch)
-	if length := current.Len(); 2*result.Deleted > length && !isBlank(current) && !u.force {
+	if length := current.Len(); 2*result.Deleted > length && !u.format.isBlank(current) && !u.force {
 		return result, fail(http.StatusUnprocessableEntity,
 			"the import would delete %d of the manuscript's %d characters; if it should, "+withForce, result.Deleted, length)
 	}
@@ -166,8 +155,10 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 			return result, err
 		}
 	}
-	if len(p.patch) > 0 && !isBlank(current) {
-		u.format.Check(p.body, u.threads, u.Document)
+	if len(p.patch) > 0 && !u.format.isBlank(current) {
+		if err := u.format.Check(p.body, u.threads, u.Document); err != nil {
+			return result, err
+		}
 	}
 	if r.flag("with_version") {
 		a.keepBase(ctx, r, p.body, v.Ledger())
@@ -204,7 +195,7 @@ func (a *API) plan(ctx context.Context, name string, u upload, current delta.Del
 	switch {
 	case len(patch) == 0, u.Version == anyVersion, u.Version == current.Digest(), u.Version == "" && u.force:
 		return replace, nil
-	case isBlank(current): // there is nothing to lose
+	case u.format.isBlank(current): // there is nothing to lose
 		return replace, nil
 	case u.Version == "":
 		return plan{}, fail(http.StatusPreconditionRequired, "the import does not say which version of %q it started from, "+
@@ -222,18 +213,18 @@ func (a *API) plan(ctx context.Context, name string, u upload, current delta.Del
 		return plan{}, err
 	}
 	mine := delta.Compose(base, patch)
-	if patch, err = convert.Merge(base, mine, current); err != nil {
+	if patch, err = u.format.Merge(base, mine, current); isVerdict(err) {
 		return plan{}, fail(http.StatusPreconditionFailed, "%q has changed since this was exported, and %v; "+advice, name, err)
 	}
-	return plan{patch: patch, body: mine, merged: true}, nil
+	return plan{patch: patch, body: mine, merged: true}, err
 }
 
 func (u upload) patchTo(text delta.Delta) (delta.Delta, error) {
 	patch, err := u.format.Patch(text, u.threads, u.Document)
-	if err != nil {
+	if isVerdict(err) {
 		return nil, fail(http.StatusConflict, "%v; export and import it as a Delta instead", err)
 	}
-	return patch, nil
+	return patch, err
 }
 
 // storeImages stores the images that came in a file, before any edit refers to them, and claims those that it only names.

@@ -332,8 +332,8 @@ func (a *API) compareVersions(r *request) error {
 		if err != nil {
 			return err
 		}
-		comparison.Changes = versions.Compare(first, second)
-		return nil
+		comparison.Changes, err = a.converter(r.Context(), nil).Compare(first, second)
+		return err
 	})
 	if err != nil {
 		return err

@@ -133,21 +133,33 @@ func (f *Format) read(file []byte) (_ *document.Document, err error) {
 	return d, nil
 }
 
-const maxNodes = 2 << 20
+const (
+	maxNodes       = 2 << 20
+	maxCopiedBytes = 256 << 20 // each node has its own copy of its attributes
+)
+
+// ErrTooHeavy is like ErrTooManyNodes.
+var ErrTooHeavy = errors.New("repeated on each of its blocks and inline nodes, its marks would take over 256 MiB")
 
 // ErrTooManyNodes means that a text's tree would take too much memory.
 var ErrTooManyNodes = errors.New("it has over two million blocks, containers and inline nodes")
 
 // CheckSize reports whether a text from a stranger can be made into a tree.
 func CheckSize(text delta.Delta) error {
-	nodes := 0
+	nodes, copied := 0, int64(0)
 	for _, op := range text {
 		containers := strings.Count(op.Attributes.Get("in", ""), ":")
-		nodes += (1 + containers) * strings.Count(op.Insert, blocks.Marker)
-		nodes += strings.Count(op.Insert, blocks.LineBreak) + strings.Count(op.Insert, blocks.Placeholder)
+		markers := strings.Count(op.Insert, blocks.Marker)
+		inline := strings.Count(op.Insert, blocks.LineBreak) + strings.Count(op.Insert, blocks.Placeholder)
+		nodes += (1+containers)*markers + inline
+		for _, a := range op.Attributes {
+			copied += int64(markers+inline) * int64(len(a.Name)+len(a.Value))
+		}
 	}
 	if nodes > maxNodes {
 		return ErrTooManyNodes
+	} else if copied > maxCopiedBytes {
+		return ErrTooHeavy
 	}
 	return nil
 }

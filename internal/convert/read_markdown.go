@@ -27,6 +27,7 @@ var commonMark = goldmark.New(
 	goldmark.WithExtensions(extension.Strikethrough, extension.Table, extension.TaskList, footnotes{}),
 	goldmark.WithRendererOptions(html.WithUnsafe()),
 	goldmark.WithParserOptions(
+		parser.WithBlockParsers(util.Prioritized(nesting{}, 0)),
 		parser.WithInlineParsers(util.Prioritized(meter{}, 0)),
 		parser.WithParagraphTransformers(util.Prioritized(meter{}, 0), util.Prioritized(extraCells{}, 1)),
 	),
@@ -120,8 +121,26 @@ func (b *boundedBuffer) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// maxPrefix bounds the markers at the start of a line, and with them how deep quotes and lists can nest.
-const maxPrefix = 200
+// nesting stops the parser where blocks nest too deeply, since each costs it another look at its line. It is a parser of
+// blocks that is asked first, and never opens one.
+type nesting struct{ parser.BlockParser }
+
+const maxNesting = 200 // a list and its item are two
+
+var errNested = fmt.Errorf("quotes, lists or footnotes nest more than %d deep", maxNesting/2)
+
+func (nesting) Trigger() []byte             { return []byte(">-+*0123456789[") }
+func (nesting) CanInterruptParagraph() bool { return true }
+func (nesting) CanAcceptIndentedLine() bool { return false }
+
+func (nesting) Open(parent ast.Node, _ text.Reader, _ parser.Context) (ast.Node, parser.State) {
+	for depth := 0; parent != nil; parent = parent.Parent() {
+		if depth++; depth > maxNesting {
+			panic(errNested)
+		}
+	}
+	return nil, parser.NoChildren
+}
 
 func parseMarkdown(file []byte, d *document.Document) error {
 	file, _ = cutVersionComment(file)
@@ -136,12 +155,6 @@ func readMarkdown(b []byte, notes map[string]int, d *document.Document) (err err
 		}
 	}()
 	b = bytes.ReplaceAll(b, []byte("\r\n"), []byte("\n"))
-	for l := range bytes.Lines(b) {
-		prefix := l[:len(l)-len(bytes.TrimLeft(l, ">-+*0123456789.) \t"))]
-		if bytes.Count(prefix, []byte(">"))+len(bytes.Fields(prefix)) > maxPrefix {
-			return fmt.Errorf("quotes or lists nest more than %d deep", maxPrefix/2)
-		}
-	}
 	out := boundedBuffer{most: 16<<20 + 16*len(b)}
 	context := parser.NewContext()
 	context.Set(notesKey, notes)

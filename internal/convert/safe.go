@@ -12,28 +12,126 @@ import (
 )
 
 // withSafeAddresses drops the links and the images' sources that might run a script. Every format passes through it,
-// in both directions.
+// in both directions. It looks at every attribute called href or src, of any mark or node, at any depth: a site that
+// shows an export may have any schema.
 func withSafeAddresses(d delta.Delta, lost *document.Losses) delta.Delta {
-	unsafe := func(a delta.Attribute) bool {
-		switch a.Type {
-		case "link":
-			return a.Name != "" || !safeLink(stringOf(a.Value))
-		case "link.href":
-			return true
-		case "atom.src", "block.src":
-			return !safeSource(stringOf(a.Value))
+	type verdict struct {
+		safe delta.Attribute
+		keep bool
+	}
+	verdicts := map[delta.Attribute]verdict{} // of those that hold JSON, which may be on very many pieces
+	judge := func(a delta.Attribute) (delta.Attribute, bool) {
+		if !isSafe(a.Type, a.Name, a.Value) {
+			return a, false
+		} else if !strings.Contains(a.Value, "{") && !strings.Contains(a.Value, `\u`) && !strings.HasPrefix(a.Name, "{") {
+			return a, true
 		}
-		return false
+		v, known := verdicts[a]
+		if !known {
+			v.safe, v.keep = withSafeJSON(a)
+			verdicts[a] = v
+		}
+		return v.safe, v.keep
 	}
 	var out delta.Builder
 	for _, op := range d {
-		if slices.ContainsFunc(op.Attributes, unsafe) {
+		if slices.ContainsFunc(op.Attributes, func(a delta.Attribute) bool { safe, keep := judge(a); return !keep || safe != a }) {
 			lost.Add("addresses that are unsafe or too long were left out")
-			op.Attributes = slices.DeleteFunc(slices.Clone(op.Attributes), unsafe)
+			var kept delta.Attributes
+			for _, a := range op.Attributes {
+				if safe, keep := judge(a); keep {
+					kept = append(kept, safe)
+				}
+			}
+			op.Attributes = kept
 		}
 		out.Push(op)
 	}
 	return out.Delta()
+}
+
+// isSafe judges a stored mark that is itself an address.
+func isSafe(typ, name, value string) bool {
+	switch {
+	case typ == "link":
+		return name == "" && safeLink(stringOf(value))
+	case typ == "link.href":
+		return false
+	case typ == "atom.src", typ == "block.src":
+		return safeSource(stringOf(value))
+	case strings.HasSuffix(typ, ".href"), strings.HasSuffix(typ, ".src"):
+		decoded, isJSON := jsonIn(typ, value)
+		if !isJSON {
+			decoded = stringOf(value)
+		}
+		return len(value) <= text.MaxValue && isSafeAttribute(typ[strings.LastIndexByte(typ, '.')+1:], decoded)
+	}
+	return true
+}
+
+// isSafeAttribute judges one attribute of a node or a mark.
+func isSafeAttribute(name string, value any) bool {
+	address, isString := value.(string)
+	switch {
+	case name != "href" && name != "src", value == nil, isString && address == "":
+		return true
+	case name == "href":
+		return safeLink(address)
+	}
+	return safeSource(address)
+}
+
+// jsonIn decodes a mark's value that holds an array, an object or null. docs/blocks.md says how those are stored.
+func jsonIn(typ, value string) (decoded any, ok bool) {
+	var s string
+	if json.Unmarshal([]byte(value), &s) != nil || value == "null" {
+		return decodeJSON(value)
+	}
+	written, marked := strings.CutPrefix(s, "json:")
+	if !marked && !strings.Contains(typ, ".#") { // the attributes of a mark with a long name need no prefix
+		return nil, false
+	}
+	return decodeJSON(written)
+}
+
+// decodeJSON takes any number, as JavaScript does.
+func decodeJSON(written string) (decoded any, ok bool) {
+	decoder := json.NewDecoder(strings.NewReader(written))
+	decoder.UseNumber()
+	err := decoder.Decode(&decoded)
+	return decoded, err == nil && json.Valid([]byte(written))
+}
+
+// withSafeJSON looks into the JSON in a mark's name and value, which is where an inline node keeps its content, a block
+// its marks, and a mark that can overlap itself its attributes.
+func withSafeJSON(a delta.Attribute) (_ delta.Attribute, keep bool) {
+	if inName, ok := decodeJSON(a.Name); ok && dropUnsafe(inName) {
+		return a, false
+	}
+	if decoded, ok := jsonIn(a.Type, a.Value); ok && dropUnsafe(decoded) {
+		a.Value = delta.Quote("json:" + string(marshal(decoded)))
+	}
+	return a, true
+}
+
+// dropUnsafe removes the unsafe addresses from decoded JSON, and reports whether there were any.
+func dropUnsafe(value any) (found bool) {
+	switch v := value.(type) {
+	case []any:
+		for _, item := range v {
+			found = dropUnsafe(item) || found
+		}
+	case map[string]any:
+		for name, item := range v {
+			if !isSafeAttribute(name, item) {
+				delete(v, name)
+				found = true
+			} else {
+				found = dropUnsafe(item) || found
+			}
+		}
+	}
+	return found
 }
 
 // stringOf returns the string in a mark's value, or "".

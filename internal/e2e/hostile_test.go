@@ -20,7 +20,6 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/rig"
 	"github.com/stetsync/stet/text"
 )
@@ -109,7 +108,6 @@ func hostileWordFile(relations, body string) []byte {
 
 // A small file must not make the server allocate without bound. Each of these would take about 30 GB.
 func TestASmallImportDoesNotKillTheServer(t *testing.T) {
-	knownbug.Open(t, "AC2")
 	for format, body := range map[string][]byte{
 		"delta": []byte(`[{"insert":"` + strings.Repeat(`\n`, 30_000) + `","attributes":{"block.x":"` + strings.Repeat("a", 1<<20) + `"}}]`),
 		"docx": hostileWordFile(
@@ -125,7 +123,6 @@ func TestASmallImportDoesNotKillTheServer(t *testing.T) {
 
 // A manuscript that is stored in a few hundred bytes must not kill whichever server is asked to export it.
 func TestExportingASmallManuscriptDoesNotKillTheServer(t *testing.T) {
-	knownbug.Open(t, "AC3")
 	label := delta.Attribute{Type: "atom.label", Value: delta.Quote(strings.Repeat("a", 16_000))}
 	link := delta.Attribute{Type: "link", Value: delta.Quote("https://example.org/" + strings.Repeat("a", 16_000))}
 	for name, op := range map[string]delta.Op{
@@ -147,7 +144,6 @@ func TestExportingASmallManuscriptDoesNotKillTheServer(t *testing.T) {
 // Parsing must end, one way or another. These two would each keep a core, and one of the server's two places for
 // conversions, for hours.
 func TestAnImportIsAnsweredOrGivenUp(t *testing.T) {
-	knownbug.Open(t, "AC8")
 	var page strings.Builder
 	page.WriteString("<body")
 	for i := range 300_000 {

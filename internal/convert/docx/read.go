@@ -22,8 +22,9 @@ type reader struct {
 	notes     map[string]unreadNote // by the name of a reference and its id
 	read      []*blocks.Node        // the footnotes so far
 	images    map[string]string     // the src of each part that has been read, or ""
-	copied    int                   // marks, from one run to the next
-	err       error                 // the first
+	sizes     ownSizes
+	copied    int   // marks, from one run to the next
+	err       error // the first
 }
 
 type unreadNote struct {

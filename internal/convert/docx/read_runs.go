@@ -289,7 +289,7 @@ func (s *story) picture(e, frame *element, in *inline) {
 		}
 	}
 	if extent := frame.find("extent"); extent != nil {
-		setSize(image, s.Images[src], extent.number("cx", 0), extent.number("cy", 0))
+		setSize(image, s.sizes.of(src, s.Images[src]), extent.number("cx", 0), extent.number("cy", 0))
 	}
 	s.add(image, in, nil)
 }

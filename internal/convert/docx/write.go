@@ -20,7 +20,8 @@ type writer struct {
 	lists     []listDefinition
 	styles    []string          // the names of the writer's own
 	media     map[string]string // the name of each image's part, by src
-	ids       int               // of footnotes, tracked changes and drawings so far
+	sizes     ownSizes
+	ids       int // of footnotes, tracked changes and drawings so far
 }
 
 // A part is the body or the footnotes.

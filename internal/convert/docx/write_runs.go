@@ -209,7 +209,7 @@ func (w *writer) image(p *part, n *blocks.Node) string {
 	} else {
 		reference = `r:link="` + p.relate(relation{"image", src, true}) + `"`
 	}
-	width, height := sizeOf(data, n.Attrs.Int("width", 0), n.Attrs.Int("height", 0))
+	width, height := sizeOf(w.sizes.of(src, data), n.Attrs.Int("width", 0), n.Attrs.Int("height", 0))
 	w.ids++
 	return fmt.Sprintf(drawingXML, width*unitsPerPixel, height*unitsPerPixel, w.ids, escape(n.Attrs.String("alt")), escape(n.Attrs.String("title")), reference)
 }

@@ -1,0 +1,227 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/confine"
+	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/convert/docx"
+	"github.com/stetsync/stet/internal/versions"
+	"github.com/stetsync/stet/text"
+)
+
+// Whatever parses a file, builds a tree or compares two texts runs in a child process. Those have checks of their own,
+// which give better reasons, but only this bounds them all. docs/openapi.yaml gives the limits.
+const (
+	conversionTime   = 25 * time.Second // less than another request waits for the place
+	conversionMemory = 768 << 20        // and besides that:
+	copiesOfFile     = 6                // so many times the bytes of the file, or of its images
+)
+
+func init() { confine.ServeIfChild() }
+
+// A work is what a step of a conversion is given. Each step uses only some of it.
+type work struct {
+	Format  string
+	Bytes   []byte // of a file
+	Texts   []packedText
+	Threads []document.Thread
+	File    packedDocument
+}
+
+// An outcome is what a step gives back.
+type outcome struct {
+	Refusal *Error
+	Bytes   []byte
+	Text    packedText
+	File    packedDocument
+	Lost    document.Losses
+	Blank   bool
+	Changes []versions.Change
+}
+
+// A step is a part of a conversion, and the status with which it fails if it takes too much.
+type step struct {
+	confine.Func[work, outcome]
+	tooMuch int
+}
+
+func defineStep(name string, tooMuch int, f func(work) (outcome, error)) step {
+	return step{tooMuch: tooMuch, Func: confine.Define(name, func(w work) outcome {
+		out, err := f(w)
+		if refusal, ok := errors.AsType[*Error](err); ok {
+			return outcome{Refusal: refusal}
+		} else if err != nil {
+			return outcome{Refusal: &Error{http.StatusConflict, err.Error()}}
+		}
+		return out
+	})}
+}
+
+// A converter converts for one request, in one format if it needs one.
+type converter struct {
+	*convert.Format
+	ctx context.Context
+	log *slog.Logger
+}
+
+func (a *API) converter(ctx context.Context, format *convert.Format) converter {
+	return converter{format, ctx, a.log}
+}
+
+func (c converter) run(s step, w work) (outcome, error) {
+	size := len(w.Bytes)
+	for _, image := range w.File.Rest.Images {
+		size += len(image)
+	}
+	if c.Format != nil {
+		w.Format = c.Name
+	}
+	out, err := s.Call(c.ctx, confine.Limits{Time: conversionTime, Memory: conversionMemory + copiesOfFile*int64(size)}, w)
+	if limit, ok := errors.AsType[*confine.LimitError](err); ok {
+		c.log.Warn("a conversion was ended", "why", limit.What, "output", limit.Output)
+		return out, costlyError{&Error{s.tooMuch, "the text cannot be converted, since " + limit.What + "; split it, or simplify its structure and marks"}}
+	} else if out.Refusal != nil {
+		return out, out.Refusal
+	}
+	return out, err
+}
+
+// A costlyError means that a step was ended for taking too much.
+type costlyError struct{ answer *Error }
+
+func (e costlyError) Error() string { return e.answer.Message }
+func (e costlyError) Unwrap() error { return e.answer }
+
+// isVerdict reports whether an error is a step's own word on its texts, and not a failure to finish it.
+func isVerdict(err error) bool {
+	_, ok := err.(*Error)
+	return ok
+}
+
+var parsing = defineStep("parsing", http.StatusRequestEntityTooLarge, func(w work) (outcome, error) {
+	file, err := convert.Find(w.Format).Parse(w.Bytes)
+	if errors.Is(err, blocks.ErrTooLarge) || errors.Is(err, convert.ErrTooLong) || errors.Is(err, convert.ErrTooHeavy) || errors.Is(err, docx.ErrTooLarge) {
+		return outcome{}, fail(http.StatusRequestEntityTooLarge, "the body is too large: %v", err)
+	} else if err != nil {
+		return outcome{}, fail(http.StatusBadRequest, "the body cannot be imported as %s: %v", w.Format, err)
+	}
+	if err := affordable(piecesOf(file.Text), toPaste); err != nil {
+		return outcome{}, fail(http.StatusRequestEntityTooLarge, "the body is too heavily marked: %v", err)
+	}
+	if _, err := text.New().Edit(text.Author{Replica: 1}, file.Text); err != nil {
+		return outcome{}, fail(http.StatusBadRequest, "the body cannot be imported as %s: %v", w.Format, err)
+	}
+	return outcome{File: pack(file), Blank: convert.IsBlank(file.Tree)}, nil
+})
+
+// Parse also makes every check of a body that does not need the manuscript. The document has no Tree.
+func (c converter) Parse(body []byte) (_ *document.Document, blank bool, _ error) {
+	out, err := c.run(parsing, work{Bytes: body})
+	return out.File.unpack(), out.Blank, err
+}
+
+var rendering = defineStep("rendering", http.StatusConflict, func(w work) (outcome, error) {
+	file := w.File.unpack()
+	written := convert.Find(w.Format).Render(file)
+	return outcome{Bytes: written, Lost: file.Lost}, nil
+})
+
+// Render is the format's.
+func (c converter) Render(file *document.Document) ([]byte, error) {
+	out, err := c.run(rendering, work{File: pack(file)})
+	if err == nil {
+		file.Lost = out.Lost
+	}
+	return out.Bytes, err
+}
+
+var patching = defineStep("patching", http.StatusConflict, func(w work) (outcome, error) {
+	file := w.File.unpackWithTree()
+	patch, err := convert.Find(w.Format).Patch(w.text(0), w.Threads, file)
+	return outcome{Text: packedText(patch), Lost: file.Lost}, err
+})
+
+// Patch is the format's.
+func (c converter) Patch(current delta.Delta, threads []document.Thread, file *document.Document) (delta.Delta, error) {
+	out, err := c.run(patching, work{Texts: texts(current), Threads: threads, File: pack(file)})
+	if err == nil {
+		file.Lost = out.Lost
+	}
+	return delta.Delta(out.Text), err
+}
+
+var checking = defineStep("checking", http.StatusConflict, func(w work) (outcome, error) {
+	file := w.File.unpackWithTree()
+	convert.Find(w.Format).Check(w.text(0), w.Threads, file)
+	return outcome{Lost: file.Lost}, nil
+})
+
+// Check is the format's.
+func (c converter) Check(patched delta.Delta, threads []document.Thread, file *document.Document) error {
+	out, err := c.run(checking, work{Texts: texts(patched), Threads: threads, File: pack(file)})
+	if err == nil {
+		file.Lost = out.Lost
+	}
+	return err
+}
+
+var matching = defineStep("matching", http.StatusConflict, func(w work) (outcome, error) {
+	file := w.File.unpackWithTree()
+	err := convert.MatchThreads(file, w.text(0), w.Threads)
+	return outcome{File: pack(file)}, err
+})
+
+// MatchThreads is package convert's.
+func (c converter) MatchThreads(file *document.Document, current delta.Delta, threads []document.Thread) error {
+	w := work{Texts: texts(current), Threads: threads, File: pack(file)}
+	images := file.Images
+	w.File.Rest.Images = nil
+	out, err := c.run(matching, w)
+	if err == nil {
+		*file = *out.File.unpack()
+		file.Images = images
+	}
+	return err
+}
+
+var merging = defineStep("merging", http.StatusConflict, func(w work) (outcome, error) {
+	patch, err := convert.Merge(w.text(0), w.text(1), w.text(2))
+	return outcome{Text: packedText(patch)}, err
+})
+
+// Merge is package convert's. A conflict is a verdict.
+func (c converter) Merge(base, mine, current delta.Delta) (delta.Delta, error) {
+	out, err := c.run(merging, work{Texts: texts(base, mine, current)})
+	return delta.Delta(out.Text), err
+}
+
+var looking = defineStep("looking", http.StatusConflict, func(w work) (outcome, error) {
+	return outcome{Blank: convert.IsBlank(blocks.Read(w.text(0)))}, nil
+})
+
+// showsNothing reports whether a text's tree is known to be blank.
+func (c converter) showsNothing(d delta.Delta) bool {
+	if len(d) == 0 {
+		return true
+	}
+	out, err := c.run(looking, work{Texts: texts(d)})
+	return err == nil && out.Blank
+}
+
+var comparing = defineStep("comparing", http.StatusConflict, func(w work) (outcome, error) {
+	return outcome{Changes: versions.Compare(w.text(0), w.text(1))}, nil
+})
+
+// Compare is package versions'.
+func (c converter) Compare(first, second delta.Delta) ([]versions.Change, error) {
+	out, err := c.run(comparing, work{Texts: texts(first, second)})
+	return append([]versions.Change{}, out.Changes...), err
+}

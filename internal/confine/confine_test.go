@@ -1,0 +1,50 @@
+package confine
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+)
+
+var behave = Define("behave", func(how string) string {
+	var kept [][]byte
+	for how == "swell" {
+		kept = append(kept, make([]byte, 1<<20))
+	}
+	for how == "hang" {
+		time.Sleep(time.Second)
+	}
+	if how == "crash" {
+		panic(len(kept))
+	}
+	return "done " + how
+})
+
+func init() { ServeIfChild() }
+
+func TestACallIsAnsweredOrEnded(t *testing.T) {
+	roomy := Limits{Time: time.Minute, Memory: 64 << 20}
+	if got, err := behave.Call(t.Context(), roomy, "well"); got != "done well" {
+		t.Error(got, err)
+	}
+	for _, c := range []struct {
+		how, want string
+		limits    Limits
+	}{
+		{"swell", "over 64 MiB", roomy},
+		{"crash", "fail", roomy},
+		{"hang", "takes over", Limits{Time: 50 * time.Millisecond, Memory: 64 << 20}},
+	} {
+		_, err := behave.Call(t.Context(), c.limits, c.how)
+		if limit, ok := errors.AsType[*LimitError](err); !ok || !strings.Contains(limit.What, c.want) {
+			t.Errorf("%s: %v", c.how, err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if _, err := behave.Call(ctx, roomy, "hang"); !errors.Is(err, context.DeadlineExceeded) {
+		t.Error(err)
+	}
+}

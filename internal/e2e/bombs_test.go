@@ -1,0 +1,199 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/lab/slow"
+	"github.com/stetsync/stet/text"
+)
+
+var everyFormat = []string{"markdown", "html", "docx", "prosemirror", "delta"}
+
+type bomb struct{ format, body string }
+
+func handMadeBombs() []bomb {
+	repeat, long := strings.Repeat, strings.Repeat("a", 16_000)
+	word := func(relations, body string) bomb { return bomb{"docx", string(hostileWordFile(relations, body))} }
+	return []bomb{
+		{"markdown", repeat("[^a]:", 3_000_000)},
+		{"markdown", repeat("_a* ", 3_000_000)},
+		{"markdown", repeat("a\n\n", 5_000_000)},
+		{"markdown", repeat("[^a]: x\n\n[^a]\n\n", 900_000)},
+		{"html", repeat("<div>", 3_000_000)},
+		{"html", repeat("<p><b><i><u>", 1_000_000) + "x"},
+		{"html", "<table>" + repeat(`<tr><td colspan=1000 rowspan=1000>x`, 400_000)},
+		{"html", `<a href="https://example.org/` + long + `">` + repeat("<br>", 3_000_000)},
+		word(`<Relationship Id="l" Type="x/hyperlink" TargetMode="External" Target="https://example.org/`+repeat(long, 60)+`"/>`,
+			`<p>`+repeat(`<hyperlink id="l" anchor="a"><r><t>x</t></r></hyperlink>`, 30_000)+`</p>`),
+		word("", repeat("<p/>", 15_000_000)),
+		word("", repeat("<tbl><tr><tc>", 1_000_000)),
+		{"prosemirror", `{"type":"doc","content":[` + repeat(`{},`, 5_000_000) + `{}]}`},
+		{"prosemirror", repeat(`{"type":"doc","content":[`, 500_000)},
+		{"delta", `[{"insert":"` + repeat(`\n`, 30_000) + `","attributes":{"block.x":"` + repeat(long, 60) + `"}}]`},
+		{"delta", `[{"insert":"` + repeat(`\n`, 15_000) + `","attributes":{"block.x":"json:[` + repeat("{},", 5000) + `{}]"}}]`},
+	}
+}
+
+// randomBomb repeats a few of a format's pieces very often, which is how each known bomb is made.
+func randomBomb(r *rand.Rand, format string) bomb {
+	pieces := map[string][]string{
+		"markdown":    {">", "- ", "[^a]", "[^a]:", "[", "](", "*", "_", "`", "|", "\n", "\n\n", "<b>", "&a", "![", "x", "  "},
+		"html":        {"<b>", "<p>", "<a href=x>", "<table>", "<td>", "<li>", "<ul>", "</p>", "<svg>", "<select>", "<body a>", "<pre>", "\n", "x"},
+		"docx":        {"<p/>", "<p><r><t>x</t><br/></r></p>", "<tbl><tr><tc><p/></tc></tr></tbl>", `<p><ins author="a"><r><tab/></r></ins></p>`, "<sdt>"},
+		"prosemirror": {`{"type":"table"},`, `{"type":"listItem"},`, `{"type":"text","text":"x","marks":[{"type":"bold"}]},`, `{"type":"footnote"},`},
+		"delta":       {`{"insert":"\n"},`, `{"insert":"\n\n\n\n","attributes":{"in":"table:a/tableRow:b"}},`, `{"insert":"x","attributes":{"bold":true}},`},
+	}[format]
+	var body strings.Builder
+	for range 1 + r.IntN(3) {
+		unit := ""
+		for range 1 + r.IntN(3) {
+			unit += pieces[r.IntN(len(pieces))]
+		}
+		body.WriteString(strings.Repeat(unit, (1+r.IntN(4<<20))/len(unit)))
+	}
+	switch format {
+	case "docx":
+		return bomb{format, string(hostileWordFile("", body.String()))}
+	case "prosemirror":
+		return bomb{format, `{"type":"doc","content":[` + body.String() + `{"type":"paragraph"}]}`}
+	case "delta":
+		return bomb{format, `[` + body.String() + `{"insert":"x"}]`}
+	}
+	return bomb{format, body.String()}
+}
+
+// bystander has another subject export a book again and again, until the function that it returns is called.
+func bystander(t *testing.T, s *service) (stop func()) {
+	token := mintEarlier(filepath.Join(s.node.Dir, "secret"), "ann", map[string]auth.Level{"novel": auth.Write})
+	expectStatus(t, 200, s.node, token, "PUT", "manuscripts/novel/content", "A novel.")
+	done := make(chan struct{})
+	var exporting sync.WaitGroup
+	exporting.Go(func() {
+		for {
+			if status, answer, err := callWithin(time.Minute, s.node, token, "GET", "manuscripts/novel/content", nil); status != 200 {
+				t.Errorf("somebody else's export gets %d: %s %v", status, answer, err)
+			}
+			select {
+			case <-done:
+				return
+			case <-time.After(500 * time.Millisecond):
+			}
+		}
+	})
+	return func() { close(done); exporting.Wait() }
+}
+
+func TestBombsAreAnsweredWhileOthersAreServed(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	s := serveSmall(t)
+	defer bystander(t, s)()
+	mallory := writerLaptop(s, "bomb*")
+	try := func(what, method, path string, body []byte) {
+		began := time.Now()
+		status, answer, err := callWithin(3*time.Minute, s.node, mallory, method, path, body)
+		var why struct{ Error string }
+		if status != 200 && (status/100 != 4 || json.Unmarshal([]byte(answer), &why) != nil || why.Error == "") {
+			t.Errorf("%s: %d %s %v", what, status, answer, err)
+		}
+		t.Logf("%s: %d after %v: %.120s", what, status, time.Since(began).Round(time.Second), why.Error)
+	}
+
+	bombs, r := handMadeBombs(), rand.New(rand.NewPCG(1, 2))
+	for i := range 2 * len(everyFormat) {
+		bombs = append(bombs, randomBomb(r, everyFormat[i%len(everyFormat)]))
+	}
+	for i, b := range bombs {
+		try(fmt.Sprint("import ", i, " as ", b.format), "PUT", fmt.Sprintf("manuscripts/bomb%d/content?format=%s", i, b.format), []byte(b.body))
+	}
+
+	objects := delta.Attribute{Type: "block.x", Value: delta.Quote("json:[" + strings.Repeat("{},", 5000) + "{}]")}
+	laptop := must(client.Open(t.TempDir(), client.Options{Servers: []string{s.node.HTTP}, Token: mallory, Types: text.Types{"block.x": {}}}))
+	defer laptop.Close()
+	for name, op := range map[string]delta.Op{
+		"bomb-of-objects": {Insert: strings.Repeat("\n", 15_000), Attributes: delta.Attributes{objects}},
+		"bomb-of-blocks":  {Insert: strings.Repeat("\n", 2_000_000)},
+	} {
+		m := must(laptop.Manuscript(name))
+		check(t, m.WaitSynced(patient(t)), m.Edit(delta.Delta{op}), m.WaitSaved(patient(t)))
+		for _, format := range everyFormat {
+			try(name+" as "+format, "GET", "manuscripts/"+name+"/content?format="+format, nil)
+		}
+	}
+	stillRuns(t, s, "a bomb")
+}
+
+func TestAFullSizeBookGoesThroughEveryFormatOnASmallServer(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	s := serveSmall(t)
+	bold, italic := delta.Attribute{Type: "bold", Value: "true"}, delta.Attribute{Type: "italic", Value: "true"}
+	var book delta.Builder // 600,000 characters under 250,000 marks
+	for i := range 50_000 {
+		if i%40 == 0 {
+			book.Insert(fmt.Sprint("\nPart ", i, ": "), nil)
+		}
+		book.Insert("One", delta.Attributes{bold, italic}).Insert(" a ", delta.Attributes{{Type: "underline", Value: "true"}})
+		book.Insert("two", delta.Attributes{bold, italic}).Insert(" b,", nil)
+	}
+	expectStatus(t, 200, s.node, s.token, "PUT", "manuscripts/book/content?format=delta", book.Delta().String())
+	for _, format := range everyFormat {
+		began := time.Now()
+		request := must(http.NewRequest("GET", "http://"+s.node.HTTP+"/v1/manuscripts/book/content?format="+format, nil))
+		request.Header.Set("Authorization", "Bearer "+s.token)
+		response := must(http.DefaultClient.Do(request))
+		file := string(must(io.ReadAll(response.Body)))
+		if response.Body.Close(); response.StatusCode != 200 {
+			t.Fatalf("%s: %s", format, file)
+		}
+		if answer := expectStatus(t, 200, s.node, s.token, "PUT", "manuscripts/book/content?format="+format, file); !strings.Contains(answer, `"inserted":0,"deleted":0`) {
+			t.Errorf("%s: %s", format, answer)
+		}
+		t.Logf("%s: %d bytes, out and in again in %v", format, len(file), time.Since(began).Round(time.Second))
+	}
+}
+
+func TestAReaderACommenterAndAStrangerCannotHoldEveryPlace(t *testing.T) {
+	t.Parallel()
+	s := serveSmall(t, "--limit-connections", "100", "--limit-anonymous", "50")
+	mint := func(subject string, level auth.Level) string {
+		return mintEarlier(filepath.Join(s.node.Dir, "secret"), subject, map[string]auth.Level{"long*": level})
+	}
+	expectStatus(t, 200, s.node, s.token, "PUT", "manuscripts/long/content?format=delta", `[{"insert":"`+strings.Repeat("All work and no play. ", 100_000)+`"}]`)
+	reader, commenter := mint("reader", auth.Read), mint("commenter", auth.Comment)
+	for _, token := range []string{reader, commenter, shareLink(s, reader, "long", "read"), shareLink(s, commenter, "long", "comment"), "none"} {
+		for range 30 {
+			for request, promised := range map[string]int{
+				"GET /v1/manuscripts/long/content":                                      0, // and it is never read
+				"PUT /v1/manuscripts/long%2Fcomments/content":                           1000,
+				"PUT /v1/manuscripts/long%2Fcomments/images/" + strings.Repeat("a", 64): 1000,
+				"POST /v1/certificates":                                                 1000,
+			} {
+				conn := must(net.Dial("tcp", s.node.HTTP))
+				defer conn.Close()
+				fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: stet\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n", request, token, promised)
+			}
+		}
+	}
+	time.Sleep(2 * time.Second)
+
+	bystander(t, s)()
+	laptop := must(client.Open(t.TempDir(), client.Options{Servers: []string{s.node.HTTP}, Token: mint("ben", auth.Write)}))
+	defer laptop.Close()
+	m := must(laptop.Manuscript("longer"))
+	check(t, m.Insert(0, "Saved."), m.WaitSaved(patient(t)))
+	s.operate("revoke", "--subject", "reader")
+}

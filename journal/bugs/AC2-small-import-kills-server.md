@@ -1,0 +1,14 @@
+# AC2: a 7 kB Word file or a 1 MB Delta killed the server
+
+**How it showed.** Each took about 30 GB while it was read.
+
+**Cause.** A long attribute or link was copied for each of very many nodes, before anything had measured it.
+
+**Fix.** Parsing, patching, merging, comparing and rendering run in a child process of the same binary (`internal/confine`), which
+is ended after 25 s or 768 MiB, plus six times the file or its images. The answer says which. `CheckSize` also counts the bytes
+that nodes would copy, so the Delta is refused at once.
+
+**Test.** `TestASmallImportDoesNotKillTheServer`, `TestBombsAreAnsweredWhileOthersAreServed`,
+`TestAFullSizeBookGoesThroughEveryFormatOnASmallServer`, `TestACallIsAnsweredOrEnded`.
+
+**Cost.** A process is started for each step of a conversion, and the text is copied to it and back.

@@ -1,0 +1,11 @@
+# FI8 (AC8): one small file kept a place for conversions for hours
+
+**How it showed.** Nested footnote definitions or quotes in Markdown, many `<body>` tags in HTML, and one slow JPEG shown many
+times in Word each took quadratic time, and could not be stopped.
+
+**Cause.** Depth was guessed from the start of each line, an image was scanned for each use, and parsers cannot be cancelled.
+
+**Fix.** The Markdown parser counts the real depth. An image's size is found once. Everything else, including the HTML, is ended
+with its child process after 25 s (AC2), or as soon as its token is revoked.
+
+**Test.** `TestASmallFileIsReadOrRefusedInBoundedTime`, `TestAnImportIsAnsweredOrGivenUp`.
