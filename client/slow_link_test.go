@@ -284,7 +284,6 @@ func fakePNG(seed byte, size int) []byte {
 
 // Ann adds an image of the largest size, and then a small one, on a link of 200 kbit/s. They would pass it in 7 minutes.
 func TestALargeImageIsSentOnASlowLink(t *testing.T) {
-	knownbug.Open(t, "RE5")
 	simulate(t, func(t *testing.T, s *simulatedSite) {
 		link := new(slowLink)
 		m := apitest.Must(s.laptop("ann", auth.Write, link).Manuscript("book"))
@@ -306,7 +305,6 @@ func TestALargeImageIsSentOnASlowLink(t *testing.T) {
 
 // Ben fetches such an image on such a link.
 func TestALargeImageIsFetchedOnASlowLink(t *testing.T) {
-	knownbug.Open(t, "RE5")
 	simulate(t, func(t *testing.T, s *simulatedSite) {
 		m, link := apitest.Must(s.laptop("ann", auth.Write, nil).Manuscript("book")), new(slowLink)
 		check(t, m.Insert(0, "Plates"), m.WaitSynced(t.Context()))
