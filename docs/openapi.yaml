@@ -67,7 +67,9 @@ paths:
     put:
       operationId: create
       summary: Create an empty manuscript
-      description: Answers 409 if it exists. The name of a deleted one can be used again.
+      description: |
+        Answers 409 if it exists, and 503 if a fault leaves it unknown whether this request made it. The name of a deleted
+        one can be used again.
       x-level: write
       responses:
         "201": { $ref: "#/components/responses/Manuscript" }
@@ -75,7 +77,10 @@ paths:
     delete:
       operationId: delete
       summary: Delete a manuscript, its comments and its versions
-      description: Laptops stop syncing it, and keep their copies with any unsent edits.
+      description: |
+        Laptops stop syncing it, and keep their copies with any unsent edits. A request never deletes a later manuscript
+        of that name than the one that it found; it then answers 503. If the cluster has ever been restored, a name that
+        does not exist is deleted too, so that no laptop brings it back.
       x-level: admin
       responses:
         "204": { description: It is deleted, or was already. Its text leaves the disks within the erase time. }

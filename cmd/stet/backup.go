@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,11 +11,13 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/backup/repository"
@@ -92,7 +96,8 @@ func init() {
 		Short: "Back up a running cluster, once or on a schedule",
 		Long: "Write all that the cluster holds to a file, a directory, S3-compatible storage or the standard output. The backup\n" +
 			"has every edit saved before it began. Each manuscript in it is replayed as a check. If one fails that, the backup\n" +
-			"is stored all the same, no older one is deleted, and the command fails.\n" +
+			"is stored all the same, no older one is deleted or replaced, and the command fails. It also fails, and stores\n" +
+			"nothing, if the destination has a backup of another cluster than this one or the one that it was restored from.\n" +
 			"It does not hold the cluster's secret: keep that too.\n\n" +
 			"The newest backup pins the cut that it has of each manuscript, so that recovery after a restore is exact. A\n" +
 			"backup takes those pins over once it is stored. For a copy that you would not restore from, give --no-pins.\n\n" +
@@ -184,6 +189,8 @@ type backupJob struct {
 	repository  *repository.Repository // nil if the destination is one file
 	recipients  repository.Recipients
 	direct      store.Store // nil to go through a server
+
+	unconfirmed *storedBackup // the last that this job stored, if its confirmation has failed and may yet succeed
 }
 
 // repeat goes by the newest backup in the repository, so a restart neither skips a backup nor makes one too soon.
@@ -198,7 +205,7 @@ func (j *backupJob) repeat() error {
 			wait = min(j.every, time.Until(entries[n-1].Time.Add(j.every)))
 		}
 		if err == nil && sleep(ctx, wait) {
-			err = j.once()
+			err = j.onceMore()
 		}
 		if errors.Is(err, errUnreadable) {
 			log.Error("older backups are being kept", "error", err)
@@ -223,55 +230,165 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
+// A storedBackup is whole and durable.
+type storedBackup struct {
+	backup.Summary
+	location   string
+	unreadable error
+}
+
+// onceMore finishes the last backup rather than make another, since a new one each minute would push out the daily ones.
+func (j *backupJob) onceMore() error {
+	if j.unconfirmed != nil {
+		return j.finish(*j.unconfirmed)
+	}
+	return j.once()
+}
+
 // once stores a backup. Only then does it release the older pins, and only after that does it delete older backups.
 func (j *backupJob) once() error {
-	var summary backup.Summary
-	var found backup.Findings
-	write := func(out io.Writer) error {
-		return j.recipients.Encrypt(out, func(plain io.Writer) (err error) {
-			summary, found, err = j.copyChecked(plain)
-			return err
-		})
-	}
-	var err error
-	location := j.destination
-	if j.repository != nil {
-		location, err = j.repository.Add(j.Context(), len(j.recipients) > 0, write)
-	} else {
-		err = writeOutput(j.Command, location, write)
-	}
+	previous, err := j.previous()
 	if err != nil {
 		return err
 	}
-	unreadable := reportFindings(j.ErrOrStderr(), found)
-	if location == "-" {
-		if summary.Pinned {
-			fmt.Fprintf(j.ErrOrStderr(), "Once it is safely stored, run: stet backup --confirm %s\n", summary.ID)
-		}
-		return errors.Join(printSummary(j.ErrOrStderr(), j.json, "Backed up", location, summary), unreadable)
+	if previous.ID != "" && j.direct == nil && !j.noPins {
+		// Whoever stored that one may have died before this step. If it fails, the cluster keeps that one's pins anyway.
+		confirmBackup(j.remote, previous.ID)
 	}
-	if summary.Pinned {
-		if err := confirmBackup(j.remote, summary.ID); err != nil {
-			return fmt.Errorf("%s is whole, but `stet backup --confirm %s` has still to succeed: %w", location, summary.ID, err)
-		}
+	stored, err := j.store(previous)
+	if err != nil {
+		return err
 	}
-	if j.repository != nil && unreadable == nil { // an older backup may have the last good copy
-		if _, err := j.repository.Prune(j.Context(), j.keep); err != nil {
-			return fmt.Errorf("%s is whole, but older backups could not be deleted: %w", location, err)
-		}
+	if stored.location != "-" {
+		return j.finish(stored)
 	}
-	return errors.Join(printSummary(j.OutOrStdout(), j.json, "Backed up", location, summary), unreadable)
+	if stored.Pinned {
+		fmt.Fprintf(j.ErrOrStderr(), "Once it is safely stored, run: stet backup --confirm %s\n", stored.ID)
+	}
+	return errors.Join(printSummary(j.ErrOrStderr(), j.json, "Backed up", stored.location, stored.Summary), stored.unreadable)
 }
 
-func (j *backupJob) copyChecked(to io.Writer) (backup.Summary, backup.Findings, error) {
+func (j *backupJob) finish(b storedBackup) error {
+	j.unconfirmed = nil
+	if b.Pinned {
+		if err := confirmBackup(j.remote, b.ID); err != nil {
+			if answer, ok := errors.AsType[*api.Error](err); !ok || answer.Message != backup.ErrSuperseded.Error() {
+				j.unconfirmed = &b
+			}
+			return fmt.Errorf("%s is whole, but `stet backup --confirm %s` has still to succeed: %w", b.location, b.ID, err)
+		}
+	}
+	if j.repository != nil && b.unreadable == nil { // an older backup may have the last good copy
+		if _, err := j.repository.Prune(j.Context(), j.keep); err != nil {
+			return fmt.Errorf("%s is whole, but older backups could not be deleted: %w", b.location, err)
+		}
+	}
+	return errors.Join(printSummary(j.OutOrStdout(), j.json, "Backed up", b.location, b.Summary), b.unreadable)
+}
+
+// An earlierBackup is one that a destination has already.
+type earlierBackup struct {
+	backup.Identity
+	location string
+}
+
+// previous returns the newest backup at the destination that says whose it is, or the zero value.
+func (j *backupJob) previous() (earlierBackup, error) {
+	var locations []string
+	if j.repository != nil {
+		entries, err := j.repository.List(j.Context())
+		if err != nil {
+			return earlierBackup{}, err
+		}
+		for _, entry := range slices.Backward(entries) {
+			locations = append(locations, j.repository.Location(entry))
+		}
+	} else if j.replacesFile() {
+		locations = []string{j.destination}
+	}
+	for _, location := range locations {
+		identity, err := identify(j.Context(), location)
+		if err != nil && !errors.Is(err, backup.ErrDamaged) {
+			return earlierBackup{}, fmt.Errorf("cannot tell which cluster %s is of: %w", location, err)
+		}
+		if identity.Cluster != "" {
+			return earlierBackup{identity, location}, nil
+		}
+	}
+	return earlierBackup{}, nil
+}
+
+func (j *backupJob) replacesFile() bool {
+	info, err := os.Lstat(j.destination)
+	return j.destination != "-" && err == nil && info.Mode().IsRegular() && info.Size() > 0
+}
+
+// identify needs no key. It returns the zero value for an encrypted backup that release 1.0 made.
+func identify(ctx context.Context, location string) (backup.Identity, error) {
+	file, err := repository.Open(ctx, location)
+	if err != nil {
+		return backup.Identity{}, err
+	}
+	defer file.Close()
+	in := bufio.NewReader(file)
+	note, encrypted, err := repository.ReadNote(in)
+	switch {
+	case err == nil && !encrypted:
+		return backup.Identify(in)
+	case len(note) < 2:
+		return backup.Identity{}, err
+	}
+	return backup.Identity{ID: note[0], Cluster: note[1]}, nil
+}
+
+// unreadableSuffix ends the name of a backup that has not taken the place of a file, because some of it cannot be replayed.
+const unreadableSuffix = ".unreadable"
+
+// store makes a backup, unless it would follow one of another cluster.
+func (j *backupJob) store(previous earlierBackup) (b storedBackup, err error) {
 	update, stop := showProgress(j.Command, "backing up")
 	defer stop()
-	in, err := j.openSource()
+	source, err := j.openSource()
 	if err != nil {
-		return backup.Summary{}, backup.Findings{}, err
+		return b, err
 	}
-	defer in.Close()
-	return backup.Check(j.Context(), io.TeeReader(in, to), true, update)
+	defer source.Close()
+	var start bytes.Buffer
+	identity, err := backup.Identify(io.TeeReader(source, &start))
+	if err != nil {
+		return b, err
+	}
+	if previous.Cluster != "" && identity.Cluster != previous.Cluster {
+		return b, fmt.Errorf("nothing was stored, because %s is of another cluster. If that one's disks were lost, restore it "+
+			"into empty stores. If this cluster is meant to be new, give its backups a place of their own", previous.location)
+	}
+
+	var found backup.Findings
+	write := func(out io.Writer) error {
+		note := strings.Fields(identity.ID + " " + identity.Cluster)
+		return j.recipients.WithNote(note...).Encrypt(out, func(plain io.Writer) (err error) {
+			b.Summary, found, err = backup.Check(j.Context(), io.TeeReader(io.MultiReader(&start, source), plain), true, update)
+			return err
+		})
+	}
+	b.location = j.destination
+	switch {
+	case j.repository != nil:
+		b.location, err = j.repository.Add(j.Context(), len(j.recipients) > 0, write)
+	case j.replacesFile():
+		err = writeFileAs(j.destination, write, func() string {
+			if len(found.Unreadable) > 0 {
+				b.location += unreadableSuffix
+			}
+			return b.location
+		})
+	default:
+		err = writeOutput(j.Command, j.destination, write)
+	}
+	if err == nil {
+		b.unreadable = reportFindings(j.ErrOrStderr(), found)
+	}
+	return b, err
 }
 
 func (j *backupJob) openSource() (io.ReadCloser, error) {

@@ -200,6 +200,11 @@ func writeOutput(cmd *cobra.Command, path string, write func(io.Writer) error) e
 	if path == "-" {
 		return write(cmd.OutOrStdout())
 	}
+	return writeFileAs(path, write, func() string { return path })
+}
+
+// writeFileAs is writeOutput for a file whose name is settled only once it is written. That must be in path's directory.
+func writeFileAs(path string, write func(io.Writer) error, name func() string) error {
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s is not an ordinary file; give - and redirect the output", path)
 	}
@@ -211,7 +216,7 @@ func writeOutput(cmd *cobra.Command, path string, write func(io.Writer) error) e
 	if err := errors.Join(write(f), f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(f.Name(), path); err != nil {
+	if err := os.Rename(f.Name(), name()); err != nil {
 		return err
 	}
 	if dir, err := os.Open(filepath.Dir(path)); err == nil {

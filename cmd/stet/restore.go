@@ -108,13 +108,15 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 	if o.check || !o.source.readOnce() {
 		var found backup.Findings
 		s, err := o.source.read(cmd, "verifying", func(in io.Reader, update backup.Progress) (s backup.Summary, err error) {
-			s, found, err = backup.Check(cmd.Context(), in, o.check, update)
+			s, found, err = backup.Check(cmd.Context(), in, true, update)
 			return s, err
 		})
 		if err == nil {
 			err = reportFindings(cmd.ErrOrStderr(), found)
 		}
-		if err != nil {
+		if errors.Is(err, errUnreadable) && !o.check { // one manuscript must not keep all the others from coming back
+			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %v\nThe rest is being restored. `stet extract` may find those in an older backup.\n", err)
+		} else if err != nil {
 			return err
 		} else if o.check {
 			return printSummary(cmd.OutOrStdout(), o.json, "Verified", o.source.location, s)

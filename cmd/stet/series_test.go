@@ -3,13 +3,22 @@ package main
 import (
 	"bytes"
 	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/spf13/cobra"
 
 	"github.com/stetsync/stet/internal/api/apitest"
-	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -26,7 +35,6 @@ func someBackupHas(pattern, words string) bool {
 
 // The stores are lost, and the nodes are restarted empty before anybody restores. The scheduled backup then runs.
 func TestABackupOfAnEmptiedClusterDoesNotDisplaceTheGoodOnes(t *testing.T) {
-	knownbug.Open(t, "FI10")
 	d := newDesk(t)
 	d.expect("backup nightly/ --keep 2", "Backed up 1")
 	d.Stop()
@@ -39,6 +47,61 @@ func TestABackupOfAnEmptiedClusterDoesNotDisplaceTheGoodOnes(t *testing.T) {
 	operate("backup nightly/ --keep 2")
 	if !someBackupHas("nightly/*", "best of times") {
 		t.Error("every backup that had the book has been deleted")
+	}
+}
+
+func TestOnlyTheSameOrARestoredClusterContinuesASeries(t *testing.T) {
+	d := newDesk(t)
+	key := strings.TrimSpace(operate("backup-key key"))
+	places := []string{"plain/", "plain.stet", "sealed/ --encrypt-to " + key, "sealed.stet --encrypt-to " + key}
+	backUpAll := func(want string) {
+		t.Helper()
+		for _, place := range places {
+			d.expect("backup "+place, want)
+		}
+	}
+	backUpAll("Backed up 1")
+	backUpAll("Backed up 1")
+
+	d.Stop()
+	d.Start(server.Config{})
+	backUpAll("error: is of another cluster")
+	d.expect("extract sealed.stet book --key-file key", "best of times")
+	d.expect("extract sealed/ book --key-file key", "best of times")
+
+	d.Stop()
+	restored, file := new(store.Memory), apitest.Must(os.ReadFile("plain.stet"))
+	apitest.Must(backup.Restore(d.Ctx, bytes.NewReader(file), backup.Target{Store: restored, Partitions: 2}, func(int, int) {}))
+	d.Start(server.Config{Store: restored, Partitions: 2})
+	backUpAll("Backed up 1")
+}
+
+// New backups, one for each failure, would count for --keep.
+func TestAScheduleRepeatsAFailedConfirmationAndNotTheBackup(t *testing.T) {
+	d := newDesk(t)
+	ctx, stop := context.WithCancel(d.Ctx)
+	defer stop()
+	var confirmations atomic.Int32
+	cluster := httputil.NewSingleHostReverseProxy(apitest.Must(url.Parse(d.URLs[0])))
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.URL.Path, "/confirm") {
+			cluster.ServeHTTP(w, r)
+			return
+		}
+		if confirmations.Add(1) == 3 {
+			stop()
+		}
+		w.WriteHeader(http.StatusBadGateway)
+	}))
+	defer proxy.Close()
+
+	cmd := new(cobra.Command)
+	cmd.SetContext(ctx)
+	cmd.SetErr(io.Discard)
+	options := backupOptions{every: 10 * time.Millisecond}
+	err := options.run(&remote{Command: cmd, server: proxy.URL}, []string{"nightly/"})
+	if files := apitest.Must(filepath.Glob("nightly/*")); err != nil || len(files) != 1 {
+		t.Errorf("the backups are %v (%v)", files, err)
 	}
 }
 
@@ -62,7 +125,6 @@ func (s spoilingStore) Read(ctx context.Context, log store.Log, from uint64) ([]
 
 // operating.md: a backup "can fail after the file is written, if a manuscript does not read back. Older backups are then kept."
 func TestABackupThatDoesNotReadBackDoesNotReplaceTheGoodOne(t *testing.T) {
-	knownbug.Open(t, "FI17")
 	spoilt := new(atomic.Bool)
 	s := apitest.New(t, 1).Start(server.Config{Store: spoilingStore{new(store.Memory), spoilt}, Partitions: 1})
 	t.Chdir(t.TempDir())

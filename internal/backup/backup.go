@@ -13,9 +13,10 @@ var Revocations = store.Log{Kind: store.Setting, Name: "revocations"}
 
 // How many manuscripts are in flight. A backup shares the stores with edits; a restore has them to itself.
 const (
-	readers = 32
-	writers = 64
-	callers = 512 // pins are tiny, and an owner saves all that are waiting in one commit
+	readers  = 32
+	fetchers = 8 // of images and versions, among all the readers; each holds a whole log
+	writers  = 64
+	callers  = 512 // pins are tiny, and an owner saves all that are waiting in one commit
 )
 
 // A Summary describes a backup.

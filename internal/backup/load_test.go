@@ -18,7 +18,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/images"
-	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/ports"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -57,7 +57,7 @@ func narrowLink(l net.Listener, to string, rate int, count func(n int)) {
 
 // This is 96 images of 10 MB on a link of 320 Mbit/s, scaled down 20 times. The verdict rests on bytes, not on time.
 func TestABackupFetchesEachImageAboutOnce(t *testing.T) {
-	knownbug.Open(t, "FI12")
+	slow.Test(t)
 	const count, size, rate = 96, 500_000, 2_000_000
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
@@ -113,7 +113,6 @@ func (s busyCatalogStore) List(ctx context.Context, kind store.Kind) ([]string, 
 
 // While the backup opens its catalog, a writer corrects a word, and the service has a second in which to cut by itself.
 func TestABackupPinsAManuscriptThatIsCutOftenWithinAFewPasses(t *testing.T) {
-	knownbug.Open(t, "FI21")
 	st := memory()
 	s := apitest.New(t, 1).Start(server.Config{Store: st, Partitions: 1, EraseWithin: 200 * time.Millisecond})
 	m := s.Synced(s.Laptop(client.Options{}), "book")
@@ -152,7 +151,6 @@ func (s slowAppendStore) Append(ctx context.Context, log store.Log, after store.
 
 // The clock is simulated, so this takes no real time.
 func TestABackupWithManyRevocationsCanBeRestored(t *testing.T) {
-	knownbug.Open(t, "FI25")
 	synctest.Test(t, func(t *testing.T) {
 		old := memory()
 		if err := server.CheckLayout(t.Context(), old, 1); err != nil {

@@ -12,14 +12,12 @@ import (
 
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/store"
 )
 
 // A backup's file is whole and is the newest, but the last step failed, so the next backup begins. That one fails too,
 // having moved some pins. A restore takes the newest file, and so that must still be exact.
 func TestTheNewestWholeBackupKeepsItsPins(t *testing.T) {
-	knownbug.Open(t, "KN8")
 	for _, retried := range []bool{false, true} { // the first is a control
 		t.Run(fmt.Sprint("another backup fails: ", retried), func(t *testing.T) {
 			p := startPress(t)
@@ -77,7 +75,6 @@ func (s slowFileStore) List(ctx context.Context, kind store.Kind) ([]string, err
 
 // One writer, within the default limits, keeps its manuscript being cut. A backup must still pin what it holds of it.
 func TestABusyManuscriptIsBackedUpWithItsPin(t *testing.T) {
-	knownbug.Open(t, "KN9")
 	p := startPress(t)
 	ann := p.person("ann", auth.Write)
 	p.add(ann, "\nChapter one.")

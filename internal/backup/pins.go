@@ -24,6 +24,9 @@ import (
 //
 // Confirm works through the manuscripts one by one, so it first records that the backup is complete. If it is
 // interrupted, the next Write finishes its work before it replaces any pending pin.
+//
+// A backup that was written and never confirmed may be stored all the same, and be the one that a restore takes. So the
+// next Write first has its pins kept beside the two, until some later backup is confirmed.
 
 // Owners passes a request to a manuscript's owner, as a server does.
 type Owners interface {
@@ -102,6 +105,9 @@ func beginPinning(ctx context.Context, st store.Store, owners Owners, backup Lab
 		if err == nil && s.Releasing {
 			err = s.release(ctx, st, owners)
 		}
+		if err == nil && s.Written {
+			err = s.eachPending(ctx, st, owners, server.BackupKeep)
+		}
 		if err == nil {
 			s.Begun, s.Written = backup, false
 			err = s.save(ctx, st)
@@ -125,6 +131,25 @@ func (p *pinner) pin(ctx context.Context, name string) error {
 	}
 	_, err := p.owners.Call(ctx, name, server.BackupBegin, 0)
 	return err
+}
+
+// holdFor is how long a manuscript's cuts wait for a backup that has died, in seconds.
+const holdFor = 30
+
+// pinAndRead pins a manuscript, and calls read with a catalog that has the pin. The owner puts off its cuts meanwhile.
+func (p *pinner) pinAndRead(ctx context.Context, name string, read func(*server.Catalog) error) error {
+	if _, err := p.owners.Call(ctx, name, server.HoldCuts, holdFor); err != nil {
+		return err
+	}
+	defer p.owners.Call(ctx, name, server.HoldCuts, 0)
+	if err := p.pin(ctx, name); err != nil {
+		return err
+	}
+	catalog, err := server.OpenCatalogOf(ctx, p.store, name)
+	if err != nil {
+		return err
+	}
+	return read(catalog)
 }
 
 func (p *pinner) finish(ctx context.Context) error {
@@ -162,11 +187,20 @@ func Confirm(ctx context.Context, st store.Store, owners Owners, id string) erro
 
 // release makes each pending pin the held one.
 func (s *series) release(ctx context.Context, st store.Store, owners Owners) error {
+	if err := s.eachPending(ctx, st, owners, server.BackupEnd); err != nil {
+		return fmt.Errorf("releasing the pins of an earlier backup: %w", err)
+	}
+	s.Releasing = false
+	return s.save(ctx, st)
+}
+
+// eachPending makes a request about each pending pin.
+func (s *series) eachPending(ctx context.Context, st store.Store, owners Owners, op server.Op) error {
 	catalog, err := openCatalog(ctx, st)
 	if err != nil {
 		return err
 	}
-	err = forEach(ctx, callers, catalog.Names, func(ctx context.Context, name string) error {
+	return forEach(ctx, callers, catalog.Names, inSteps(func(ctx context.Context, name string) error {
 		ledger, err := catalog.Ledger(ctx, name)
 		if err != nil {
 			return err
@@ -179,12 +213,7 @@ func (s *series) release(ctx context.Context, st store.Store, owners Owners) err
 		if err := s.checkCurrent(ctx, st); err != nil {
 			return err
 		}
-		_, err = owners.Call(ctx, name, server.BackupEnd, uint64(pending))
+		_, err = owners.Call(ctx, name, op, uint64(pending))
 		return err
-	})
-	if err != nil {
-		return fmt.Errorf("releasing the pins of an earlier backup: %w", err)
-	}
-	s.Releasing = false
-	return s.save(ctx, st)
+	}))
 }

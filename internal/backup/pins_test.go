@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -103,7 +104,7 @@ func TestABackupReleasesThePinsOfTheLastOnlyOnceItIsConfirmed(t *testing.T) {
 	l.expectPins("0/1 0/1 0/-")
 	l.cut("a")
 	var calls atomic.Int32
-	tuesday, _ := l.write(hookedOwners{l.Servers[0], func() error { calls.Add(1); return nil }})
+	tuesday, _ := l.write(afterPin{l.Servers[0], func() { calls.Add(1) }})
 	if calls.Load() != 1 {
 		t.Errorf("%d manuscripts were pinned, though only one has a new cut", calls.Load())
 	}
@@ -133,7 +134,7 @@ func TestAManuscriptThatIsCutAfterItsPinIsPinnedAgain(t *testing.T) {
 	l.write(l.Servers[0])
 	l.cut("a")
 	var cuts atomic.Int32
-	_, b := l.write(afterCall{l.Servers[0], func() {
+	_, b := l.write(afterPin{l.Servers[0], func() {
 		if cuts.Add(1) <= 3 {
 			l.cut("a")
 		}
@@ -142,13 +143,16 @@ func TestAManuscriptThatIsCutAfterItsPinIsPinnedAgain(t *testing.T) {
 	expectPinned(t, b)
 }
 
-type afterCall struct {
+// afterPin calls a function after each request for a pin.
+type afterPin struct {
 	backup.Owners
 	after func()
 }
 
-func (a afterCall) Call(ctx context.Context, name string, op server.Op, id uint64) (server.Report, error) {
-	defer a.after()
+func (a afterPin) Call(ctx context.Context, name string, op server.Op, id uint64) (server.Report, error) {
+	if op == server.BackupBegin {
+		defer a.after()
+	}
 	return a.Owners.Call(ctx, name, op, id)
 }
 
@@ -192,7 +196,7 @@ func TestOfTwoBackupsAtOnceTheEarlierFails(t *testing.T) {
 	l := newLibrary(t)
 	var later atomic.Value
 	var started atomic.Bool
-	err := backup.Write(l.Ctx, io.Discard, l.store, afterCall{l.Servers[0], func() {
+	err := backup.Write(l.Ctx, io.Discard, l.store, afterPin{l.Servers[0], func() {
 		if !started.Swap(true) {
 			id, _ := l.write(l.Servers[0])
 			later.Store(id)
@@ -273,5 +277,62 @@ func TestEachRestoreBeginsItsOwnRecoveryUnderTheOldKey(t *testing.T) {
 	}
 	if len(first.Key) == 0 || !bytes.Equal(first.Key, setting(l.store).Key) {
 		t.Error("the key was not carried over")
+	}
+}
+
+func TestThePinsOfUnconfirmedBackupsStayUntilALaterOneIsConfirmed(t *testing.T) {
+	l := newLibrary(t)
+	expectHeld := func(want string) {
+		t.Helper()
+		if got := fmt.Sprint(apitest.Must(l.Servers[0].Call(l.Ctx, "a", server.Stat, 0)).Ledger.Held()); got != want {
+			t.Fatalf("the cuts %s are held, not %s", got, want)
+		}
+	}
+	id, _ := l.write(l.Servers[0])
+	l.confirm(204, id)
+	for range 3 {
+		l.cut("a")
+		id, _ = l.write(l.Servers[0])
+	}
+	expectHeld("[0 1 2 3]")
+	l.confirm(204, id)
+	expectHeld("[3]")
+}
+
+func TestCutsGoOnIfABackupDiesWhileItHoldsThem(t *testing.T) {
+	s := apitest.New(t, 1).Start(server.Config{Partitions: 1, EraseWithin: 200 * time.Millisecond})
+	m := s.Synced(s.Laptop(client.Options{}), "book")
+	before := apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.HoldCuts, 1)).Ledger.Newest().Cut
+	m.Insert(0, "ab")
+	m.Delete(0, 1)
+	s.Eventually("the book is cut", func() bool {
+		return apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Stat, 0)).Ledger.Newest().Cut > before
+	})
+}
+
+// A deletingStore calls a function just before the versions of manuscript "a" are first read.
+type deletingStore struct {
+	store.Store
+	meanwhile func()
+}
+
+func (s deletingStore) Read(ctx context.Context, log store.Log, from uint64) ([]store.Record, error) {
+	if log == (store.Log{Kind: store.Version, Name: "a"}) {
+		s.meanwhile()
+	}
+	return s.Store.Read(ctx, log, from)
+}
+
+func TestAManuscriptThatIsDeletedWhileItIsReadIsReadAgain(t *testing.T) {
+	l := newLibrary(t)
+	l.Do(200, l.Admin, "PUT", "manuscripts/a/content", "As it went to the publisher.")
+	l.Do(201, l.Admin, "POST", "manuscripts/a/versions", `{"name": "Final"}`)
+	var out bytes.Buffer
+	st := deletingStore{l.store, sync.OnceFunc(func() { l.Do(204, l.Admin, "DELETE", "manuscripts/a", "") })}
+	if err := backup.Write(l.Ctx, &out, st, l.Servers[0]); err != nil {
+		t.Fatal(err)
+	}
+	if apitest.Must(backup.Extract(l.Ctx, &out, "a", quiet)).Manuscript != nil {
+		t.Error("the backup has the text, though its versions had been erased")
 	}
 }

@@ -21,7 +21,7 @@ import (
 // A visitor is what is done with the parts of a backup. Any of its functions may be nil.
 type visitor struct {
 	begin      func(context.Context, Summary) error
-	log        func(context.Context, Log) error
+	log        func(context.Context, Log) error // it has no deadline, since a log may be of any length
 	manuscript func(context.Context, server.Copy) error
 	workers    int // calls of log and manuscript at a time
 }
@@ -69,7 +69,7 @@ func (v visitor) visit(ctx context.Context, from io.Reader, progress Progress) (
 func (v visitor) visitLog(ctx context.Context, payload []byte) error {
 	log, err := decodeLog(payload)
 	if err == nil && v.log != nil {
-		err = step(ctx, func(ctx context.Context) error { return v.log(ctx, log) })
+		err = v.log(ctx, log)
 	}
 	if err != nil {
 		return fmt.Errorf("%q: %w", log.Name, err)

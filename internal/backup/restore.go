@@ -33,7 +33,7 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 	summary, err := visitor{
 		workers: writers,
 		begin: func(ctx context.Context, summary Summary) (err error) {
-			restore, err = server.BeginRestore(ctx, to.Store, to.Partitions, summary.ID)
+			restore, err = server.BeginRestore(ctx, steppingStore{to.Store}, to.Partitions, summary.ID)
 			return err
 		},
 		log: func(ctx context.Context, log Log) error {
@@ -111,4 +111,15 @@ func beginRecovery(ctx context.Context, to Target, summary Summary, key []byte) 
 	recovery := server.Recovery{Key: key, ID: 1 + rand.Uint32N(math.MaxUint32), Began: now, Until: now.Add(to.Recovery)}
 	_, err = server.ChangeRecovery(ctx, to.Store, func(r *server.Recovery) { *r = recovery })
 	return err
+}
+
+// A steppingStore makes each append a step.
+type steppingStore struct{ store.Store }
+
+func (s steppingStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (end store.Pos, err error) {
+	err = step(ctx, func(ctx context.Context) (err error) {
+		end, err = s.Store.Append(ctx, log, after, data)
+		return err
+	})
+	return end, err
 }

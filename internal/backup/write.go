@@ -58,10 +58,7 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 		w.frame(frameLog, setting.encode())
 	}
 	stopPadding := w.pad()
-	// Attached logs come last, so that the backup has every image that its manuscripts show.
-	if err = w.manuscripts(ctx, catalog, pins); err == nil {
-		err = w.attachedLogs(ctx, st)
-	}
+	err = (&copier{w: w, store: st, pins: pins}).copyAll(ctx, catalog)
 	if err == nil && pins != nil {
 		err = pins.finish(ctx)
 	}
@@ -105,77 +102,6 @@ func openCatalog(ctx context.Context, st store.Store) (catalog *server.Catalog, 
 	return catalog, err
 }
 
-// maxPasses is far more than a backup needs unless a manuscript is cut faster than it can be read.
-const maxPasses = 50
-
-// manuscripts writes each manuscript in a state whose newest cut is pinned. A pass writes those that are so, and pins the
-// others. The next pass reads those afresh, and finds them pinned unless a cut has come between. The last pass writes
-// whatever is left as it is, and Check reports those.
-func (w *writer) manuscripts(ctx context.Context, catalog *server.Catalog, pins *pinner) error {
-	names := catalog.Names
-	for pass := 1; ; pass++ {
-		var mu sync.Mutex
-		var again []string
-		err := forEach(ctx, readers, names, func(ctx context.Context, name string) error {
-			written, err := w.manuscript(ctx, catalog, name, pins != nil && pass < maxPasses)
-			if written || err != nil {
-				return err
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			again = append(again, name)
-			return nil
-		})
-		names = again
-		if err != nil || len(names) == 0 {
-			return err
-		}
-		if err := forEach(ctx, callers, names, pins.pin); err != nil {
-			return err
-		}
-		if catalog, err = openCatalog(ctx, pins.store); err != nil {
-			return err
-		}
-	}
-}
-
-func (w *writer) manuscript(ctx context.Context, catalog *server.Catalog, name string, needsPin bool) (written bool, err error) {
-	if needsPin { // the ledger alone is cheap to read
-		if ledger, err := catalog.Ledger(ctx, name); err != nil || !isPinned(ledger) {
-			return false, err
-		}
-	}
-	c, err := catalog.Read(ctx, name)
-	if err != nil || needsPin && !isPinned(c.Ledger) {
-		return false, err
-	}
-	return true, w.frame(frameManuscript, encodeManuscript(c))
-}
-
-func (w *writer) attachedLogs(ctx context.Context, s store.Store) error {
-	for kind := store.Setting + 1; kind < store.Kinds; kind++ {
-		var names []string
-		err := step(ctx, func(ctx context.Context) (err error) {
-			names, err = s.List(ctx, kind)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		err = forEach(ctx, readers, names, func(ctx context.Context, name string) error {
-			log, err := readLog(ctx, s, store.Log{Kind: kind, Name: name})
-			if err != nil {
-				return err
-			}
-			return w.frame(frameLog, log.encode())
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func readSettings(ctx context.Context, s store.Store) (settings []Log, err error) {
 	names, err := s.List(ctx, store.Setting)
 	if err != nil {
@@ -204,7 +130,14 @@ func readLog(ctx context.Context, from store.Store, address store.Log) (Log, err
 	return log, err
 }
 
-// forEach does one step for each name, several at a time, and stops at the first error.
+// inSteps makes each name's work one step.
+func inSteps(work func(ctx context.Context, name string) error) func(context.Context, string) error {
+	return func(ctx context.Context, name string) error {
+		return step(ctx, func(ctx context.Context) error { return work(ctx, name) })
+	}
+}
+
+// forEach does some work for each name, several at a time, and stops at the first error.
 func forEach(ctx context.Context, atOnce int, names []string, work func(ctx context.Context, name string) error) error {
 	group, working := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
@@ -213,7 +146,7 @@ func forEach(ctx context.Context, atOnce int, names []string, work func(ctx cont
 			break
 		}
 		group.Go(func() error {
-			if err := step(working, func(ctx context.Context) error { return work(ctx, name) }); err != nil {
+			if err := work(working, name); err != nil {
 				return fmt.Errorf("%q: %w", name, err)
 			}
 			return nil

@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/rig"
 )
 
@@ -163,7 +162,6 @@ func TestVersionsDoNotOutliveTheirManuscript(t *testing.T) {
 // A backup reads every text first, and versions and images last. A manuscript is deleted in between.
 func TestABackupHasEachTextWithItsVersionsAndImages(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "AU11")
 	s, book := startTwoServers(t, 1, 1), manuscriptPath("novel")
 	picture, data := siteImage(1)
 	s.want(200, 0, "PUT", book+"/content", "As it went to the publisher.")

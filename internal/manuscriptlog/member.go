@@ -11,6 +11,13 @@ import (
 // and its Granted cut that of one which is being made.
 const BackupID = 1
 
+// SpareBackups is how many ids after BackupID are for members that each hold the pin of a backup which was written, and
+// so may be stored, but was never confirmed.
+const SpareBackups = 16
+
+// IsBackup reports whether the member stands for backups, and not for a laptop.
+func (m *Member) IsBackup() bool { return BackupID <= m.ID && m.ID <= BackupID+SpareBackups }
+
 // A Member is a laptop that may edit.
 //
 // It pins at most two cuts. The service cannot know when a laptop stops writing under a cut, so moving on takes two

@@ -26,6 +26,8 @@ const (
 	EndRecovery // adopt no more states for this manuscript, and cut it again
 	Reset       // Discard, as a server of release 1.0 asks for it; an owner of that release erases the versions too
 	Discard     // erase its text and make it again, empty, in one commit; its versions and images stay
+	HoldCuts    // take no cut unasked for the given seconds, or with 0 go on again; it is forgotten if the owner changes
+	BackupKeep  // keep the given pending pin until a backup is complete, though another begins
 )
 
 // MayBeOnline is Done unless the given laptop has no session. An owner of release 1.0 always says that it may be.
@@ -53,7 +55,8 @@ type call struct {
 }
 
 // Ask sends a request to a manuscript's owner, and calls reply once. The id is a laptop's for Retire, and a cut for
-// BackupEnd. For Create, Erase and Discard it is the Ledger.Life that is meant, or 0 for any; see lives.go.
+// BackupEnd and BackupKeep. For Create, Erase and Discard it is the Ledger.Life that is meant,
+// or 0 for any; see lives.go.
 func (s *Server) Ask(name string, op Op, id uint64, reply func(Report, error)) {
 	w := wire.Writer{byte(op)}
 	w.Uint(id)
@@ -130,6 +133,12 @@ func (m *manuscript) call(c call) {
 	case !l.Exists():
 	case c.op == BackupBegin:
 		m.owner.BeginBackup(uint64(m.partition.server.env.Wall().Unix()))
+		c.done = true
+	case c.op == BackupKeep:
+		m.owner.KeepBackup(uint32(c.id))
+		c.done = true
+	case c.op == HoldCuts:
+		m.cuts.heldUntil = m.partition.server.env.Now() + time.Duration(c.id)*time.Second
 		c.done = true
 	case c.op == BackupEnd:
 		c.done = m.owner.EndBackup(uint32(c.id))

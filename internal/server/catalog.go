@@ -65,18 +65,25 @@ func (c *Catalog) readPartition(ctx context.Context, s store.Store, partition st
 
 // Read returns one manuscript as a Catalog would, with every entry that was saved before the call.
 func (s *Server) Read(ctx context.Context, name string) (Copy, error) {
-	c, err := s.catalogOf(ctx, name)
+	c, err := catalogOf(ctx, s.cfg.Store, s.cfg.Partitions, name)
 	if err != nil {
 		return Copy{}, err
 	}
 	return c.Read(ctx, name)
 }
 
-// catalogOf opens a catalog that serves for one manuscript.
-func (s *Server) catalogOf(ctx context.Context, name string) (*Catalog, error) {
-	st := s.cfg.Store
-	c := &Catalog{files: map[string]file{name: fileOf(st, name)}, recent: map[string]*recent{}}
-	return c, c.readPartition(ctx, st, partitionLog(PartitionOf(name, s.cfg.Partitions)).Name)
+// OpenCatalogOf opens a catalog that serves for one manuscript. It lists nothing, so it is quick.
+func OpenCatalogOf(ctx context.Context, s store.Store, name string) (*Catalog, error) {
+	partitions, err := partitionsOf(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	return catalogOf(ctx, s, partitions, name)
+}
+
+func catalogOf(ctx context.Context, s store.Store, partitions int, name string) (*Catalog, error) {
+	c := &Catalog{files: map[string]file{name: fileOf(s, name)}, recent: map[string]*recent{}}
+	return c, c.readPartition(ctx, s, partitionLog(PartitionOf(name, partitions)).Name)
 }
 
 // ahead returns what the partition's log has of a manuscript, if that goes on from its file's head. Where the two
@@ -106,6 +113,11 @@ type Copy struct {
 	Name    string
 	Ledger  *manuscriptlog.Ledger // where the archive ends
 	Archive manuscriptlog.Archive
+}
+
+// CheckAttached fails with ErrErased if the manuscript's versions and images may have been cleared since it was copied.
+func (c Copy) CheckAttached(ctx context.Context, s store.Store) error {
+	return fileOf(s, c.Name).checkOrigin(ctx, c.Ledger.Origin)
 }
 
 // Read returns one of the Names.

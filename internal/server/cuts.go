@@ -24,6 +24,7 @@ type cutState struct {
 	eraseBy     time.Duration // when the window's deleted text must be cut; 0 if it has none
 	windowEdits uint64        // the ledger's count, as of the last commit
 	lastChange  time.Duration // the last edit or cut
+	heldUntil   time.Duration // a backup is reading the manuscript, so only an operator's cut is taken until then
 
 	lane      *lane         // in which it holds a place, from logging a cut until its job ends; or nil
 	queuedAt  time.Duration // since when it has waited for such a place; or 0
@@ -43,6 +44,8 @@ func (m *manuscript) wantsCut(now time.Duration) bool {
 	switch {
 	case m.owner.Recovering():
 		m.clean = false // it must still be in memory when the recovery ends, or its deleted text would stay
+		return false
+	case now < m.cuts.heldUntil && !m.cuts.requested:
 		return false
 	case m.cuts.requested || m.owner.NeedsCut():
 		return true

@@ -13,7 +13,18 @@ import (
 // layoutLog says that a store is in use, and with how many partitions; or that it is being restored.
 var layoutLog = store.Log{Kind: store.Setting, Name: "layout"}
 
-func layout(partitions int) string { return fmt.Sprintf("a store with %d partitions", partitions) }
+const layoutFormat = "a store with %d partitions"
+
+func layout(partitions int) string { return fmt.Sprintf(layoutFormat, partitions) }
+
+// partitionsOf returns the number with which a store has been put to use.
+func partitionsOf(ctx context.Context, s store.Store) (partitions int, err error) {
+	last, err := s.Last(ctx, layoutLog)
+	if err == nil {
+		_, err = fmt.Sscanf(string(last.Data), layoutFormat, &partitions)
+	}
+	return partitions, err
+}
 
 // CheckLayout puts a store to use, or checks that it has been with the same number of partitions. It refuses one that is
 // being restored, or that another version has written to.

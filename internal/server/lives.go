@@ -89,7 +89,7 @@ var errNameTaken = errors.New("the name is in use again")
 // ClearAttached erases the versions and images of a deleted manuscript, given its ledger. It erases nothing of a later one.
 func (s *Server) ClearAttached(ctx context.Context, name string, deleted *manuscriptlog.Ledger) error {
 	stillDeleted := func(ctx context.Context) error {
-		c, err := s.catalogOf(ctx, name)
+		c, err := catalogOf(ctx, s.cfg.Store, s.cfg.Partitions, name)
 		if err != nil {
 			return err
 		}

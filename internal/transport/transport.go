@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,7 @@ const (
 	handshakeWithin = 10 * time.Second
 	deliverWithin   = 3 * time.Second // or the connection is given up, as a new one is quicker than TCP's back-off
 	maxMessage      = 1 << 30
+	longMessage     = 32 << 10
 )
 
 // Dial connects the pipe and a handler to a node, and returns once the connection is over. What was sent before waits.
@@ -111,8 +113,9 @@ func isNoCommonProtocol(err error) bool {
 
 // A Pipe is a Conn: a queue that one goroutine empties.
 type Pipe struct {
-	hold   func(wake func())
-	queued atomic.Int64
+	hold    func(wake func())
+	queued  atomic.Int64
+	arrived atomic.Int64
 
 	mu     sync.Mutex
 	wake   sync.Cond
@@ -130,6 +133,9 @@ func NewPipe(hold func(wake func())) *Pipe {
 }
 
 func (p *Pipe) Queued() int { return int(p.queued.Load()) }
+
+// Arrived counts the bytes of long messages as they come in. While it rises, the other end is busy sending, and not silent.
+func (p *Pipe) Arrived() int64 { return p.arrived.Load() }
 
 func (p *Pipe) Send(msg []byte) {
 	p.mu.Lock()
@@ -176,8 +182,13 @@ func (p *Pipe) run(conn net.Conn, h Handler) {
 			return
 		}
 		msg := make([]byte, binary.LittleEndian.Uint32(size))
-		if _, err := io.ReadFull(r, msg); err != nil {
-			return
+		for piece := range slices.Chunk(msg, longMessage) {
+			if _, err := io.ReadFull(r, piece); err != nil {
+				return
+			}
+			if len(msg) > longMessage {
+				p.arrived.Add(int64(len(piece)))
+			}
 		}
 		time.Sleep(h.Receive(msg))
 	}

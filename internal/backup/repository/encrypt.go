@@ -54,9 +54,57 @@ func (r Recipients) Encrypt(out io.Writer, write func(io.Writer) error) error {
 	return sealed.Close()
 }
 
+// intro starts an encrypted file.
+const intro = "age-encryption.org/"
+
+// noteType is the type of the stanza, in an encrypted file's header, that holds its note. Whatever decrypts ignores it.
+const noteType = "stet-backup"
+
+// WithNote returns recipients that also leave some words in the file which anybody can read. Each must be printable ASCII.
+func (r Recipients) WithNote(words ...string) Recipients {
+	if len(r) == 0 {
+		return nil
+	}
+	return append(Recipients{noting{r[0], words}}, r[1:]...)
+}
+
+type noting struct {
+	age.Recipient
+	words []string
+}
+
+func (n noting) WrapWithLabels(fileKey []byte) (stanzas []*age.Stanza, labels []string, err error) {
+	if labelled, ok := n.Recipient.(age.RecipientWithLabels); ok {
+		stanzas, labels, err = labelled.WrapWithLabels(fileKey)
+	} else {
+		stanzas, err = n.Wrap(fileKey)
+	}
+	return append(stanzas, &age.Stanza{Type: noteType, Args: n.words}), labels, err
+}
+
+// ReadNote returns the note of an encrypted file, if it has one. It takes nothing from a file that is not encrypted.
+func ReadNote(in *bufio.Reader) (words []string, encrypted bool, err error) {
+	if start, err := in.Peek(len(intro)); string(start) != intro {
+		return nil, false, ignoreEOF(err)
+	}
+	lines := bufio.NewScanner(in)
+	for lines.Scan() && !strings.HasPrefix(lines.Text(), "---") {
+		if note, found := strings.CutPrefix(lines.Text(), "-> "+noteType+" "); found {
+			return strings.Fields(note), true, nil
+		}
+	}
+	return nil, true, lines.Err()
+}
+
+func ignoreEOF(err error) error {
+	if err == io.EOF {
+		return nil
+	}
+	return err
+}
+
 // Decrypt returns a backup's plain bytes. If it is encrypted, that takes the private key in keyFile.
 func Decrypt(in io.Reader, keyFile string) (io.Reader, error) {
-	const intro = "age-encryption.org/"
 	buffered := bufio.NewReader(in)
 	start, err := buffered.Peek(len(intro))
 	if err != nil && err != io.EOF {

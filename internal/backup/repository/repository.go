@@ -54,6 +54,9 @@ type Entry struct {
 	Time time.Time // when it began
 }
 
+// Location returns where one of the backups is.
+func (r *Repository) Location(e Entry) string { return r.location + e.Name }
+
 // Names sort by time: stet-20270105T040718.250Z.backup, with .age after it if it is encrypted.
 const timeLayout = "20060102T150405.000Z"
 
@@ -142,7 +145,7 @@ func Resolve(ctx context.Context, location string) (string, error) {
 	if len(entries) == 0 {
 		return "", errors.New("there is no backup in " + r.location)
 	}
-	return r.location + entries[len(entries)-1].Name, nil
+	return r.Location(entries[len(entries)-1]), nil
 }
 
 // Open opens one backup, in a file or in S3-compatible storage.

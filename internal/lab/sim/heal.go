@@ -155,7 +155,7 @@ func (w *world) ghost() error {
 			if m.Gone() || slices.ContainsFunc(w.books(h), func(c *book) bool { return c.ID() == m.ID }) {
 				continue
 			}
-			if w.disaster == OldDisk || w.disaster == Clone || h.rewound || m.ID == manuscriptlog.BackupID {
+			if w.disaster == OldDisk || w.disaster == Clone || h.rewound || m.IsBackup() {
 				w.operate(h.name, server.Retire, m.ID, func(server.Report) {})
 			}
 			return fmt.Errorf("%s keeps a pin for a copy of %s's that is gone", h.name, m.Name)

@@ -17,6 +17,7 @@ import (
 const (
 	firstPatience = 300 * time.Millisecond // without an answer, a request goes to another node too
 	lastPatience  = 3 * time.Second        // the wait doubles up to this
+	busyPatience  = 20 * time.Second       // but a read waits so long while long answers keep coming from a node that it went to
 	shunFor       = 2 * time.Second        // a node that was silent is asked last, for so long or until it speaks
 	redialAfter   = 100 * time.Millisecond
 	firstPause    = 2 * time.Millisecond // after a refusal; it doubles too
@@ -56,6 +57,18 @@ type link struct {
 	client *Client
 	node   *contact
 	conn   transport.Conn
+}
+
+func (l *link) isOpen() bool { return slices.Contains(l.node.links[:], l) }
+
+// arrivedOn adds up transport.Pipe.Arrived. Other connections deliver at once.
+func arrivedOn(links []*link) (bytes int64) {
+	for _, l := range links {
+		if pipe, ok := l.conn.(*transport.Pipe); ok {
+			bytes += pipe.Arrived()
+		}
+	}
+	return bytes
 }
 
 // A call is a request that waits for its first answer.
@@ -185,6 +198,7 @@ func (c *Client) ask(ctx context.Context, cmd command, only string) (result []by
 	}
 
 	var tried []string
+	var asked []*link
 	patience, pause := firstPatience, firstPause
 	for err == nil && !c.closed {
 		group, lane := 0, Urgent
@@ -202,8 +216,16 @@ func (c *Client) ask(ctx context.Context, cmd command, only string) (result []by
 			var w wire.Writer
 			w.Uint(id)
 			c.writeLayout(&w)
-			sent := c.env.Now()
+			if !slices.Contains(asked, call.via) {
+				asked = append(asked, call.via)
+			}
+			sent, arrived := c.env.Now(), arrivedOn(asked)
 			wait(call.via, frame(frameRequest, w, body), patience)
+			// The answer may be on its way, or behind others. Asking again would only add to what the link must carry.
+			for cmd.op == opRead && err == nil && !call.replied && call.via.isOpen() && arrivedOn(asked) > arrived && c.env.Now()-sent < busyPatience {
+				arrived = arrivedOn(asked)
+				wait(nil, nil, patience)
+			}
 			if now := c.env.Now(); !call.replied && now-sent >= patience {
 				c.contact(addr).shunned = now + shunFor
 				patience = min(2*patience, lastPatience)

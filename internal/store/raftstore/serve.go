@@ -41,6 +41,9 @@ type requests struct {
 }
 
 func (q *request) reply(outcome byte, leader uint64, result ...[]byte) {
+	if q.command.op == opRead && q.from.conn.Queued() > maxUnsent {
+		return // the client will ask again
+	}
 	w := wire.Writer{outcome}
 	w.Uint(q.id)
 	w.Uint(leader)
@@ -233,3 +236,6 @@ func (g *replica) failRead(q *request, generation uint32, number uint64, err err
 		g.n.damaged(fmt.Errorf("group %d: %w", g.group, err))
 	}
 }
+
+// maxUnsent bounds the answers to reads that wait for one client's connection.
+const maxUnsent = 256 << 20

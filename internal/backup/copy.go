@@ -1,0 +1,241 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
+)
+
+// A copier writes the manuscripts of one backup, each with the logs that are attached to it.
+type copier struct {
+	w     *writer
+	store store.Store
+	pins  *pinner // nil if it takes none
+
+	attached map[string][]store.Log // by manuscript, as they were listed at the start
+	fetching chan struct{}          // has a place for each of the fetchers
+}
+
+// copyAll writes each manuscript in a state whose newest cut is pinned. The first pass writes those that are so, and pins
+// the others. The second finds those pinned, unless a cut has come between. The few that are left go one by one.
+func (c *copier) copyAll(ctx context.Context, catalog *server.Catalog) (err error) {
+	c.fetching = make(chan struct{}, fetchers)
+	if c.attached, err = listAttached(ctx, c.store); err != nil {
+		return err
+	}
+	all := catalog.Names
+	left, err := c.pass(ctx, catalog, all)
+	if err == nil && len(left) > 0 {
+		if err := forEach(ctx, callers, left, inSteps(c.pins.pin)); err != nil {
+			return err
+		}
+		if catalog, err = openCatalog(ctx, c.store); err == nil {
+			left, err = c.pass(ctx, catalog, left)
+		}
+	}
+	if err == nil {
+		err = forEach(ctx, readers, left, c.copyRestless)
+	}
+	if err != nil {
+		return err
+	}
+	return c.copyRemainingLogs(ctx, all)
+}
+
+var errUnpinned = errors.New("its newest cut is not pinned")
+
+// pass writes those of the manuscripts that are pinned, and returns the others.
+func (c *copier) pass(ctx context.Context, catalog *server.Catalog, names []string) (left []string, err error) {
+	var mu sync.Mutex
+	err = forEach(ctx, readers, names, func(ctx context.Context, name string) error {
+		err := c.copy(ctx, func(ctx context.Context) (server.Copy, error) { return read(ctx, catalog, name, c.pins != nil) })
+		if !errors.Is(err, errUnpinned) {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		left = append(left, name)
+		return nil
+	})
+	return left, err
+}
+
+func read(ctx context.Context, catalog *server.Catalog, name string, needsPin bool) (server.Copy, error) {
+	if needsPin { // the ledger alone is cheap to read
+		if ledger, err := catalog.Ledger(ctx, name); err != nil {
+			return server.Copy{}, err
+		} else if !isPinned(ledger) {
+			return server.Copy{}, errUnpinned
+		}
+	}
+	m, err := catalog.Read(ctx, name)
+	if err == nil && needsPin && !isPinned(m.Ledger) {
+		err = errUnpinned
+	}
+	return m, err
+}
+
+// maxTries is far more than pinning takes, unless an operator keeps asking for cuts.
+const maxTries = 20
+
+// copyRestless writes a manuscript that is cut often. The last try takes it as it is, and Check reports that.
+func (c *copier) copyRestless(ctx context.Context, name string) error {
+	for try := 1; ; try++ {
+		err := c.copy(ctx, func(ctx context.Context) (m server.Copy, err error) {
+			err = c.pins.pinAndRead(ctx, name, func(catalog *server.Catalog) (err error) {
+				m, err = read(ctx, catalog, name, try < maxTries)
+				return err
+			})
+			return m, err
+		})
+		if !errors.Is(err, errUnpinned) {
+			return err
+		}
+	}
+}
+
+// copy writes the manuscript that readText returns, with its attached logs. Those are read after the text, since a cut moves
+// text to the versions. If a deletion has come between, they may have been cleared, so it starts again.
+func (c *copier) copy(ctx context.Context, readText func(context.Context) (server.Copy, error)) error {
+	for {
+		var m server.Copy
+		err := step(ctx, func(ctx context.Context) (err error) {
+			m, err = readText(ctx)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		logs := &heldLogs{w: c.w}
+		if err := c.fetch(ctx, c.logsOf(m.Name), logs.add); err != nil {
+			return err
+		}
+		if logs.bytes > 0 { // clearing them leaves a record
+			err = step(ctx, func(ctx context.Context) error { return m.CheckAttached(ctx, c.store) })
+		}
+		switch {
+		case err == nil:
+			return errors.Join(logs.flush(), c.w.frame(frameManuscript, encodeManuscript(m)))
+		case !errors.Is(err, server.ErrErased):
+			return err
+		case logs.bytes > maxHeld:
+			return fmt.Errorf("%w, when some of its images were already written; make the backup again", err)
+		}
+	}
+}
+
+// logsOf includes the versions even if they were not listed, since the first may have been kept since.
+func (c *copier) logsOf(manuscript string) []store.Log {
+	logs, versions := c.attached[manuscript], store.Log{Kind: store.Version, Name: manuscript}
+	if slices.Contains(logs, versions) {
+		return logs
+	}
+	return append([]store.Log{versions}, logs...)
+}
+
+// copyRemainingLogs writes the logs that have not gone with one of the given manuscripts. So the backup has every image
+// that its texts show, however lately that was added.
+func (c *copier) copyRemainingLogs(ctx context.Context, manuscripts []string) error {
+	attached, err := listAttached(ctx, c.store)
+	if err != nil {
+		return err
+	}
+	var remaining []store.Log
+	for manuscript, logs := range attached {
+		written := map[store.Log]bool{}
+		if _, found := slices.BinarySearch(manuscripts, manuscript); found {
+			for _, log := range c.logsOf(manuscript) {
+				written[log] = true
+			}
+		}
+		remaining = append(remaining, slices.DeleteFunc(logs, func(log store.Log) bool { return written[log] })...)
+	}
+	return c.fetch(ctx, remaining, func(payload []byte) error { return c.w.frame(frameLog, payload) })
+}
+
+// fetch calls take, from several goroutines, with the payload of a frame for each log that has records.
+func (c *copier) fetch(ctx context.Context, logs []store.Log, take func(payload []byte) error) error {
+	group, working := errgroup.WithContext(ctx)
+	for _, address := range logs {
+		if working.Err() != nil {
+			break
+		}
+		c.fetching <- struct{}{}
+		group.Go(func() error {
+			defer func() { <-c.fetching }()
+			var log Log
+			err := step(working, func(ctx context.Context) (err error) {
+				log, err = readLog(ctx, c.store, address)
+				return err
+			})
+			if err != nil {
+				return fmt.Errorf("%v %q: %w", address.Kind, address.Name, err)
+			} else if len(log.Records) == 0 {
+				return nil
+			}
+			return take(log.encode())
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// listAttached returns the attached logs, by manuscript.
+func listAttached(ctx context.Context, s store.Store) (map[string][]store.Log, error) {
+	logs := map[string][]store.Log{}
+	for kind := store.Setting + 1; kind < store.Kinds; kind++ {
+		err := step(ctx, func(ctx context.Context) error {
+			names, err := s.List(ctx, kind)
+			for _, name := range names {
+				manuscript, _, _ := strings.Cut(name, "\x00")
+				logs[manuscript] = append(logs[manuscript], store.Log{Kind: kind, Name: name})
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return logs, nil
+}
+
+// maxHeld bounds the bytes of one manuscript's logs that are held back.
+const maxHeld = 8 << 20
+
+// heldLogs are frames that wait until it is known that they belong to their manuscript. If they are many, they do not wait.
+type heldLogs struct {
+	w        *writer
+	mu       sync.Mutex
+	payloads [][]byte
+	bytes    int // of all that were added
+}
+
+func (h *heldLogs) add(payload []byte) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.payloads = append(h.payloads, payload)
+	if h.bytes += len(payload); h.bytes > maxHeld {
+		return h.flush()
+	}
+	return nil
+}
+
+func (h *heldLogs) flush() error {
+	for _, payload := range h.payloads {
+		if err := h.w.frame(frameLog, payload); err != nil {
+			return err
+		}
+	}
+	h.payloads = nil
+	return nil
+}
