@@ -21,12 +21,14 @@ test:
 	go test -p $$((($$(nproc) + 1) / 2)) -tags flaws -timeout 60m ./...
 	$(MAKE) test-browser
 
-# The tests that call slow.Test, which take long or take gigabytes.
+# The tests that take long or take gigabytes: in Go they call slow.Test, and the others are in web/test/slow.
 .PHONY: test-slow
 test-slow:
 	@files=$$(grep -rl --include='*_test.go' 'slow\.Test(t)' .); \
 	tests=$$(awk -F '[ (]' '/^func / { name = $$2 } /slow\.Test\(t\)/ { print name }' $$files | paste -sd '|'); \
 	STET_SLOW=1 go test -p $$((($$(nproc) + 7) / 8)) -tags flaws -timeout 60m -run "^($$tests)$$" $$(dirname $$files | sort -u)
+	$(MAKE) browser-tools
+	cd web && npm run --silent test-files -- test/slow/*.test.ts
 
 # web/test/chromium/provide.js puts a browser there, if the machine has none.
 export PATH := $(PATH):$(CURDIR)/bin/browser

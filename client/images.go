@@ -171,8 +171,7 @@ func (m *Manuscript) sendImages() {
 
 // supplyImages tells the service which images the text needs, and uploads those that it lacks and the laptop has.
 func (m *Manuscript) supplyImages() error {
-	ctx, cancel := context.WithTimeout(m.laptop.ctx, 10*time.Minute)
-	defer cancel()
+	ctx := m.laptop.ctx
 	shown := m.shownImages()
 	var unsent []string
 	err := m.useImages(func(t imageTable) (err error) {
@@ -241,9 +240,16 @@ func (m *Manuscript) callImages(ctx context.Context, method, src string, body []
 	if src != "" {
 		address += "/" + strings.TrimPrefix(src, blocks.ImagePrefix)
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	moving := new(progress)
+	go l.watchCall(ctx, cancel, moving)
 	req, err := http.NewRequestWithContext(ctx, method, address, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
+	}
+	if len(body) > 0 {
+		req.Body = io.NopCloser(moving.of(req.Body))
 	}
 	req.Header.Set("Authorization", "Bearer "+token)
 	resp, err := l.httpClient().Do(req)
@@ -251,11 +257,14 @@ func (m *Manuscript) callImages(ctx context.Context, method, src string, body []
 		return nil, err
 	}
 	defer resp.Body.Close()
-	answer, err := io.ReadAll(io.LimitReader(resp.Body, blocks.MaxImage))
+	answer, err := io.ReadAll(io.LimitReader(moving.of(resp.Body), blocks.MaxImage))
 	if err == nil && resp.StatusCode >= 300 {
 		refusal := &httpError{status: resp.StatusCode}
 		json.Unmarshal(answer, refusal)
 		return nil, refusal
+	}
+	if err == nil && src != "" {
+		l.do(func() { l.doublings = max(l.doublings-1, 0) })
 	}
 	return answer, err
 }
@@ -266,7 +275,7 @@ func (l *Laptop) httpClient() *http.Client {
 	if l.http == nil {
 		l.http = &http.Client{Transport: &http.Transport{
 			DialContext: l.options.Dial, TLSClientConfig: l.options.TLS,
-			IdleConnTimeout: 10 * time.Second, ResponseHeaderTimeout: time.Minute,
+			IdleConnTimeout: 10 * time.Second,
 		}}
 	}
 	return l.http

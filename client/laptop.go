@@ -86,12 +86,14 @@ type Laptop struct {
 	damaged     map[string]damage // those that could not be opened
 	closed      bool
 
-	link     *link        // the connection or the attempt at one, or nil
-	linkErr  error        // see Status.LinkError
-	server   string       // the address that was dialled last
-	online   bool         // as the manuscripts were last told
-	http     *http.Client // for images, once there are any
-	renewing bool         // Options.Renew is running, or has just run
+	link      *link        // the connection or the attempt at one, or nil
+	linkErr   error        // see Status.LinkError
+	server    string       // the address that was dialled last
+	online    bool         // as the manuscripts were last told
+	http      *http.Client // for images, once there are any
+	doublings int          // of the patience for their calls; see progress.go
+	offline   bool         // see SetOffline
+	renewing  bool         // Options.Renew is running, or has just run
 
 	timer   *time.Timer   // calls poll when the replica wants that
 	timerAt time.Duration // when it fires, or 0 if it has fired
@@ -303,7 +305,10 @@ func (l *Laptop) DeleteCopy(id int64) error {
 
 // SetOffline stops or resumes all use of the network. Resuming tries a server at once.
 func (l *Laptop) SetOffline(offline bool) {
-	l.do(func() { l.replica.SetOffline(offline, clock()) })
+	l.do(func() {
+		l.offline = offline
+		l.replica.SetOffline(offline, clock())
+	})
 }
 
 // SetToken replaces the token, and tries again whatever was refused.

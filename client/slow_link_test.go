@@ -24,7 +24,6 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/server"
@@ -364,7 +363,6 @@ func (c silentConn) Close() error { c.close(); return c.Conn.Close() }
 // Ann's laptop changes networks while it is sending an image, so the connections that it has go silent. New ones work.
 // A server that is paused or cut off looks the same.
 func TestAnImageIsSentSoonAfterItsConnectionHasGoneSilent(t *testing.T) {
-	knownbug.Open(t, "RE6")
 	simulate(t, func(t *testing.T, s *simulatedSite) {
 		link, cut := new(slowLink), make(chan struct{})
 		ann := s.laptop("ann", auth.Write, link)

@@ -295,6 +295,7 @@ export class Manuscript {
     // A service that this laptop has just caught up with may be a restored one, which lacks some images.
     if (status.connected && status.caughtUp && !(this.#engine.connected && this.#engine.caughtUp))
       this.#client.images.sync(this.name);
+    if (status.connected && !this.#engine.connected) this.#client.images.reconnected();
     this.#engine = status;
     for (const event of events) this.#handle(event);
     if (events.some(({ type }) => type === "patch")) this.#client.send({ op: "seen", ...this.#header() });

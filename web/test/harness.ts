@@ -8,6 +8,7 @@ import net from "node:net";
 import { tmpdir } from "node:os";
 import { delimiter, join } from "node:path";
 import { createInterface } from "node:readline";
+import { Transform } from "node:stream";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Editor } from "@tiptap/core";
 import { chromium, type Browser, type Page } from "playwright-core";
@@ -131,6 +132,10 @@ export class Network {
   url = "";
   /** Bytes from the server. */
   received = 0;
+  /** Bytes to the server. */
+  sent = 0;
+  /** Bytes a second on each connection, each way. */
+  rate = Infinity;
   #up = true;
   readonly #sockets = new Set<net.Socket>();
 
@@ -140,13 +145,15 @@ export class Network {
       if (!network.#up || !server.url) return void near.destroy();
       const far = net.connect({ port: Number(new URL(server.url).port), host: "127.0.0.1", noDelay: true });
       far.on("data", (data) => (network.received += data.length));
+      near.on("data", (data) => (network.sent += data.length));
       for (const [a, b] of [
         [near, far],
         [far, near],
       ]) {
         network.#sockets.add(a.unref());
         a.on("error", () => {}).on("close", () => (network.#sockets.delete(a), b.destroy()));
-        a.pipe(b);
+        if (network.rate === Infinity) a.pipe(b);
+        else a.pipe(atRate(network.rate)).pipe(b);
       }
     });
     await once(proxy.listen(0, "127.0.0.1").unref(), "listening");
@@ -154,9 +161,24 @@ export class Network {
     return network;
   }
 
+  /** As after a change of network: the connections that are open pass nothing more, and are not told. New ones work. */
+  goSilent() {
+    for (const socket of this.#sockets) socket.unpipe().pause();
+  }
+
   set online(up: boolean) {
     if (!(this.#up = up)) for (const socket of this.#sockets) socket.destroy();
   }
+}
+
+function atRate(bytesASecond: number): Transform {
+  let free = 0;
+  return new Transform({
+    transform(data, _, done) {
+      free = Math.max(free, Date.now() - 20) + (1000 * data.length) / bytesASecond;
+      setTimeout(done, Math.max(0, free - Date.now()), null, data).unref();
+    },
+  });
 }
 
 function findChromium(): string {

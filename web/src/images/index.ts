@@ -7,6 +7,7 @@ import type { Summary } from "../messages.js";
 import { levelWith } from "../token.js";
 import { maxImageBytes, prefix, sourceOf, typeOf } from "./source.js";
 import { keyOf, type Held, type ImageStore } from "./store.js";
+import { Transfers } from "./transfers.js";
 
 type Bytes = Uint8Array<ArrayBuffer>;
 
@@ -62,6 +63,7 @@ export class Images {
   readonly #refusals = new Map<string, string>();
   readonly #downloads = new Map<string, Promise<Bytes | undefined>>();
   readonly #sleepers = new Set<() => void>();
+  readonly #transfers = new Transfers();
   readonly #closing = new AbortController();
 
   constructor(store: Promise<ImageStore>, service: Service, changed: () => void) {
@@ -132,6 +134,11 @@ export class Images {
     this.#due.set(name, true);
     if (running) this.retry();
     else void this.#work(name);
+  }
+
+  /** Says that the laptop has connected anew, so that a transfer that has gone silent is soon made again. */
+  reconnected(): void {
+    this.#transfers.reconnected();
   }
 
   /** The network may be back, or there is a new token. */
@@ -227,12 +234,13 @@ export class Images {
   /** Calls the API for one image, or for all if `src` is empty. It fails unless that succeeds, or a GET finds nothing. */
   async #call(method: string, name: string, src: string, body?: string | Bytes): Promise<Response> {
     const path = `v1/manuscripts/${encodeURIComponent(name)}/images${src && `/${src.slice(prefix.length)}`}`;
-    const response = await fetch(new URL(path, this.#service.url.replace(/\/?$/, "/")), {
+    const response = await this.#transfers.fetch(new URL(path, this.#service.url.replace(/\/?$/, "/")), {
       method,
-      body,
+      body: typeof body === "string" ? new TextEncoder().encode(body) : body,
       headers: { Authorization: `Bearer ${this.#service.tokenFor(name)}` },
-      signal: AbortSignal.any([this.#closing.signal, AbortSignal.timeout(5 * 60_000)]),
+      signal: this.#closing.signal,
     });
+    if (response.ok && src) this.#transfers.passed();
     if (response.ok || (method === "GET" && response.status === 404)) return response;
     const { error = response.statusText } = await response.json().catch(() => ({}));
     // A token may be renewed, and a new manuscript is created by its first edit.

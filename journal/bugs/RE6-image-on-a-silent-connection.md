@@ -1,0 +1,13 @@
+# RE6: an image whose connection went silent waited ten minutes
+
+**How it showed.** A laptop changed networks during an upload. Its text was saved after 0.7 s, and the image after ten minutes.
+
+**Cause.** The request knew nothing of the connection for edits, and had only its own deadline.
+
+**Fix.** A call is given up after 5 s without progress if the laptop has connected anew since it began, and otherwise after
+30 s ([RE5](RE5-large-image-on-a-slow-link.md)). The Go client also closes its idle connections, and stops when it is taken offline.
+
+A page cannot close its idle connections. In a first attempt Chromium tried each dead one for a doubled 30 s, and took two
+minutes. Now the calls after a silence are given up after 5 s, 10 s and so on, until one is answered.
+
+**Tests.** `TestAnImageIsSentSoonAfterItsConnectionHasGoneSilent` in `client`, and `web/test/slow/links.test.ts`.

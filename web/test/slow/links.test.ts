@@ -1,0 +1,102 @@
+// Laptops on links that are slow, or that go silent, under Node and in Chromium.
+
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { after, before, describe, test, type TestContext } from "node:test";
+import type * as Package from "../../src/node.js";
+import { eventually, Laptop, Network, newDir, Server } from "../harness.js";
+
+const { connect }: typeof Package = await import(new URL("../../lib/node.js", import.meta.url).href);
+
+let server: Server;
+before(async () => void (server = await new Server().start()));
+after(() => server.kill());
+
+const imageBytes = 10 << 20;
+
+/** Each opens a new manuscript, and returns a function that adds an image of the largest size to it. */
+const laptops = {
+  async node(t: TestContext, network: Network, name: string) {
+    const stet = connect({ url: network.url, token: server.token(name), database: newDir() });
+    t.after(() => stet.close());
+    const manuscript = await stet.open(name);
+    await manuscript.insert(0, "Plates");
+    await manuscript.saved();
+    return () => manuscript.addImage(new Blob(["GIF89a", name, new Uint8Array(imageBytes - 100)]));
+  },
+  async chromium(t: TestContext, network: Network, name: string) {
+    const laptop = await new Laptop(network, server.token(name)).boot();
+    t.after(() => laptop.kill());
+    const page = await laptop.open(name);
+    await page.evaluate(() => doc.insert(0, "Plates").then(() => doc.saved()));
+    return () =>
+      page.evaluate(([name, n]) => doc.addImage(new Blob(["GIF89a", name, new Uint8Array(n - 100)])), [
+        name,
+        imageBytes,
+      ] as const);
+  },
+};
+
+const arrives = (name: string, src: string, limit: number) =>
+  eventually(() => server.api("GET", name, `/images/${src.slice(-64)}`), limit);
+
+describe("images", { concurrency: true }, () => {
+  for (const [kind, open] of Object.entries(laptops)) {
+    test(`an upload that takes longer than a silence may is made once (${kind})`, async (t) => {
+      const [network, name] = [await Network.to(server), `slow-${kind}`];
+      network.rate = imageBytes / 40;
+      const addImage = await open(t, network, name);
+      await arrives(name, await addImage(), 180_000);
+      assert.ok(network.sent < 1.1 * imageBytes, `${network.sent} bytes were sent`);
+    });
+
+    test(`an image is sent again soon after its connection has gone silent (${kind})`, async (t) => {
+      const [network, name] = [await Network.to(server), `silent-${kind}`];
+      network.rate = imageBytes / 5;
+      const src = await (await open(t, network, name))();
+      await eventually(() => assert.ok(network.sent > imageBytes / 10));
+      network.goSilent();
+      await arrives(name, src, 180_000); // a browser may try each of its idle connections first
+    });
+  }
+});
+
+test("a browser that comes back with unsent words in 60 full-size books saves them all", async (t) => {
+  const names = Array.from({ length: 60 }, (_, i) => `book${i}`);
+  const bookBytes = 700_000;
+  const ann = await Laptop.start(server, server.token("Ann"));
+  t.after(() => ann.kill());
+  const page = await ann.open("desk");
+  const visit = (name: string) => page.goto(page.url().replace(/desk|book\d+/, name)).then(() => page.reload());
+  const shown = (name: string) =>
+    page.waitForFunction((name) => doc.name === name && doc.status.state !== "writing", name);
+  for (const name of names) {
+    await visit(name);
+    await eventually(() => shown(name));
+    await page.evaluate(() => doc.insert(0, "Title").then(() => doc.saved()));
+  }
+  ann.network.online = false;
+  for (const name of names) {
+    await visit(name);
+    await eventually(() => shown(name));
+    await page.evaluate(() => doc.insert(0, "unsent!"));
+    const ben = connect({ url: server.url, token: server.admin, database: newDir() });
+    const theirs = await ben.open(name);
+    await theirs.saved();
+    await theirs.insert(theirs.length, randomBytes(bookBytes).toString("base64"));
+    await theirs.saved();
+    await ben.close();
+    await server.cut(name);
+  }
+  await visit("desk");
+
+  Object.assign(ann.network, { rate: 10_000_000, received: 0, online: true });
+  const began = Date.now();
+  for (const name of names)
+    await eventually(
+      async () => assert.ok((await server.api("GET", name, "/content")).includes("unsent!"), name),
+      180_000,
+    );
+  t.diagnostic(`${(Date.now() - began) / 1000} s, ${ann.network.received} bytes`);
+  assert.ok(ann.network.received < 2 * names.length * bookBytes);
+});
