@@ -3,10 +3,12 @@ package client
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/ncruces/go-sqlite3"
@@ -36,10 +38,16 @@ const recovery = `
 		WHERE row > (SELECT max(row) FROM writes WHERE row BETWEEN j.row >> 32 << 32 AND j.row | 0xffffffff);
 	DELETE FROM journal`
 
-// Small pages keep a keystroke's commit small.
+// These are stored in a new file. Small pages keep a keystroke's commit small.
+const fileSettings = `PRAGMA page_size = 1024; PRAGMA auto_vacuum = INCREMENTAL; PRAGMA journal_mode = WAL;`
+
+// These write nothing, so that a database can be opened on a full disk.
 const settings = `
-	PRAGMA page_size = 1024; PRAGMA auto_vacuum = INCREMENTAL; PRAGMA journal_mode = WAL;
 	PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA secure_delete = FAST; PRAGMA temp_store = MEMORY;`
+
+// maxInline is the most bytes that a value is passed to SQLite with at once. That has only 256 MiB of memory, and panics
+// when it runs out. A larger value is written and read in place.
+const maxInline = 4 << 20
 
 // db is the SQLite database. It is not safe for concurrent use.
 type db struct {
@@ -49,6 +57,7 @@ type db struct {
 	journalID int64 // the last id that the journal has used
 	syncs     bool  // commits are set to sync
 	failed    bool  // the last commit failed, so unsynced ones before it may never reach the disk
+	crashed   bool  // the journal has rows of an earlier run, which the next commit moves to their place
 }
 
 // openDB opens the database in dir through the named SQLite file system; "" is the operating system's.
@@ -107,7 +116,7 @@ func (d *db) prepare() (err error) {
 	switch {
 	case err != nil:
 	case version == 0:
-		err = d.conn.Exec(fmt.Sprintf(`%s BEGIN; %s PRAGMA user_version = %d; COMMIT`, settings, schema, wire.Version))
+		err = d.conn.Exec(fmt.Sprintf(`%s BEGIN; %s PRAGMA user_version = %d; COMMIT`, fileSettings+settings, schema, wire.Version))
 	case version == wire.Version:
 		err = d.conn.Exec(settings)
 	default:
@@ -124,10 +133,11 @@ func (d *db) prepare() (err error) {
 			return err
 		}
 	}
-	if left, err := d.queryInt(`SELECT EXISTS (SELECT 1 FROM journal)`); left == 0 {
-		return err
+	left, err := d.queryInt(`SELECT EXISTS (SELECT 1 FROM journal)`)
+	if d.crashed = left > 0; d.crashed {
+		_ = d.transact(true, func() error { return nil }) // on a full disk, the journal is read where it is
 	}
-	return d.transact(true, func() error { return d.conn.Exec(recovery) })
+	return err
 }
 
 // resize fits the cache and the write-ahead log to the number of laptops that share them. A checkpoint holds up the
@@ -179,6 +189,7 @@ func (d *db) query(row func(*sqlite3.Stmt), sql string, args ...any) error {
 func (d *db) transact(sync bool, f func() error) (err error) {
 	defer func() {
 		d.failed = err != nil
+		d.crashed = d.crashed && d.failed
 		if d.failed && !d.conn.GetAutocommit() {
 			_ = d.conn.Exec(`ROLLBACK`) // it writes nothing
 		}
@@ -201,6 +212,11 @@ func (d *db) transact(sync bool, f func() error) (err error) {
 	}
 	if err := d.begin.Exec(); err != nil {
 		return err
+	}
+	if d.crashed {
+		if err := d.conn.Exec(recovery); err != nil {
+			return err
+		}
 	}
 	if err := f(); err != nil {
 		return err
@@ -256,18 +272,25 @@ func (d *db) list(laptop string) (map[string]int64, error) {
 func (d *db) read(id int64) (writes [][]byte, p logEnd, err error) {
 	p.row = id << 32
 	gap := false
-	err = d.query(func(s *sqlite3.Stmt) {
+	var unreadable error
+	readRow := func(s *sqlite3.Stmt) {
+		data, err := d.blob(s, 1, "writes", "data")
+		unreadable = errors.Join(unreadable, err)
 		var row [][]byte
-		for r := (wire.Reader{Rest: s.ColumnBlob(1, nil)}); r.More(); {
+		for r := (wire.Reader{Rest: data}); r.More(); {
 			row = append(row, r.Bytes())
 		}
-		gap = gap || len(writes) > 0 && s.ColumnInt64(0) != p.row+int64(len(row))
+		gap = gap || err != nil || len(writes) > 0 && s.ColumnInt64(0) != p.row+int64(len(row))
 		if !gap {
 			writes = append(writes, row...)
 			p.row = s.ColumnInt64(0)
 		}
-	}, `SELECT row, data FROM writes WHERE row BETWEEN ? AND ?`, p.first(), p.last())
-	if err == nil && (gap || len(writes) == 0) {
+	}
+	err = d.query(readRow, `SELECT row, `+ifInline("data")+` FROM writes WHERE row BETWEEN ? AND ?`, p.first(), p.last())
+	if err == nil && d.crashed && len(writes) > 0 {
+		err = d.query(readRow, `SELECT row, data FROM journal WHERE row > ? AND row <= ? ORDER BY row`, p.row, p.last())
+	}
+	if err = errors.Join(err, unreadable); err == nil && (gap || len(writes) == 0) {
 		err = errors.New("a write is missing")
 	}
 	if err != nil {
@@ -316,7 +339,50 @@ func (d *db) fold(p *logEnd) error {
 	if tail == nil {
 		return nil
 	}
-	return put(d.insert, p.row, tail)
+	if len(tail) <= maxInline {
+		return put(d.insert, p.row, tail)
+	}
+	if err := d.query(nil, `INSERT INTO writes VALUES (?, zeroblob(?))`, p.row, int64(len(tail))); err != nil {
+		return err
+	}
+	return d.fillBlob("writes", "data", p.row, tail)
+}
+
+// fillBlob writes a value over the zeros that a row has for it, within a transaction.
+func (d *db) fillBlob(table, column string, row int64, data []byte) error {
+	blob, err := d.conn.OpenBlob("main", table, column, row, true)
+	if err != nil {
+		return err
+	}
+	for piece := range slices.Chunk(data, maxInline) {
+		if _, err = blob.Write(piece); err != nil {
+			break
+		}
+	}
+	return errors.Join(err, blob.Close())
+}
+
+// ifInline selects a column for blob: its value, or NULL if that is too large.
+func ifInline(column string) string {
+	return fmt.Sprintf(`iif(length(%[1]s) <= %[2]d, %[1]s, NULL)`, column, maxInline)
+}
+
+// blob returns the value that ifInline has selected as the nth of a result, whose first is the row's id.
+func (d *db) blob(s *sqlite3.Stmt, n int, table, column string) ([]byte, error) {
+	if s.ColumnType(n) != sqlite3.NULL {
+		return s.ColumnBlob(n, nil), nil
+	}
+	blob, err := d.conn.OpenBlob("main", table, column, s.ColumnInt64(0), false)
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, blob.Size())
+	for piece := range slices.Chunk(data, maxInline) {
+		if _, err = io.ReadFull(blob, piece); err != nil {
+			break
+		}
+	}
+	return data, errors.Join(err, blob.Close())
 }
 
 func put(s *sqlite3.Stmt, row int64, data []byte) error {
@@ -345,16 +411,22 @@ func (d *db) remove(p logEnd) error {
 
 // keepCopy stores a fallback's copy, within a transaction.
 func (d *db) keepCopy(laptop, name string, delta []byte) error {
-	return d.query(nil, `INSERT INTO copies (laptop, name, time, delta) VALUES (?, ?, ?, ?)`, laptop, name, time.Now().Unix(), delta)
+	err := d.query(nil, `INSERT INTO copies (laptop, name, time, delta) VALUES (?, ?, ?, zeroblob(?))`,
+		laptop, name, time.Now().Unix(), int64(len(delta)))
+	if err != nil {
+		return err
+	}
+	return d.fillBlob("copies", "delta", d.conn.LastInsertRowID(), delta)
 }
 
 func (d *db) copies(laptop string) (copies []Copy, err error) {
 	var bad error
 	err = d.query(func(s *sqlite3.Stmt) {
 		c := Copy{ID: s.ColumnInt64(0), Manuscript: s.ColumnText(1), Time: time.Unix(s.ColumnInt64(2), 0)}
-		bad = errors.Join(bad, c.Delta.UnmarshalJSON(s.ColumnBlob(3, nil)))
+		data, err := d.blob(s, 3, "copies", "delta")
+		bad = errors.Join(bad, err, c.Delta.UnmarshalJSON(data))
 		copies = append(copies, c)
-	}, `SELECT id, name, time, delta FROM copies WHERE laptop = ? ORDER BY id`, laptop)
+	}, `SELECT id, name, time, `+ifInline("delta")+` FROM copies WHERE laptop = ? ORDER BY id`, laptop)
 	return copies, errors.Join(err, bad)
 }
 

@@ -62,12 +62,14 @@ type manuscriptLog struct {
 	broken bool          // a write failed, so only one that replaces everything may follow
 	foldAt time.Duration // when its tail is due to be folded
 	copies [][]byte      // fallbacks' copies that have not been committed
+	placed []string      // likewise, the images that its edits have put in the text
 }
 
 // A job is a write or the removal of a manuscript. One with no manuscript only waits for the jobs before it.
 type job struct {
 	m      *Manuscript
 	write  replica.Write
+	placed []string // the images that the write's edits have put in the text
 	remove bool
 	done   chan error // if somebody waits for it
 	active bool       // it is part of the commit under way
@@ -143,6 +145,16 @@ func (d *Disk) submit(j job) {
 	}
 }
 
+// drain waits until the jobs that are queued now are done.
+func (d *Disk) drain() {
+	done := make(chan error, 1)
+	d.submit(job{done: done})
+	select {
+	case <-done:
+	case <-d.quit:
+	}
+}
+
 // run commits all that has queued up during the commit before.
 func (d *Disk) run() {
 	var jobs []job
@@ -169,7 +181,7 @@ func (d *Disk) run() {
 			case j.done != nil:
 				j.done <- err
 			case j.active && (j.write.Sync || err != nil):
-				go j.m.written(j.write.Number, err) // a busy laptop must not hold up the others
+				go j.m.written(j.write.Number, j.placed != nil, err) // a busy laptop must not hold up the others
 			}
 		}
 		clear(jobs)
@@ -189,10 +201,12 @@ func (d *Disk) commit(db *db, jobs []job) error {
 		if j.write.Copy != nil {
 			l.copies = append(l.copies, j.write.Copy)
 		}
+		l.placed = append(l.placed, j.placed...)
 		l.staged = l.saved
 		l.broken = l.broken && !j.write.Replace
 		j.active = !l.broken || j.remove
 		if j.active {
+			j.placed = l.placed
 			writes = true
 			sync = sync || j.write.Sync || j.remove
 			frees = frees || j.write.Replace || j.remove
@@ -223,6 +237,7 @@ func (d *Disk) commit(db *db, jobs []job) error {
 		l := &jobs[i].m.log
 		if err == nil {
 			d.save(l)
+			l.placed = nil
 			continue
 		}
 		l.broken = true
@@ -267,6 +282,9 @@ func (j *job) stage(db *db, kept map[*manuscriptLog][][]byte, room int) error {
 	if j.remove {
 		l.staged.tail = nil
 		return errors.Join(db.remove(l.staged), imageTable{db, laptop, j.m.name}.removeAll())
+	}
+	if err := (imageTable{db, laptop, j.m.name}).markNeeded(j.placed); err != nil {
+		return err
 	}
 	return db.append(laptop, j.m.name, &l.staged, &j.write, room)
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,18 +20,67 @@ import (
 
 // Images travel by the HTTP API, beside the edits. The rule is that whoever has an image which the text refers to gives
 // it to a service that lacks it. So one comes back after an undo, a paste into another manuscript, or a restore.
+//
+// So an image counts as unsent from when it is added, or this laptop puts it in a text, until the service is known to have
+// it. The service is asked about all that a text shows whenever that has caught up, and the manuscript is not left before.
 
 // ErrNoImage means that neither this laptop nor the service has an image. The laptop that added it may not have sent it yet.
 var ErrNoImage = errors.New("the image has not reached the service")
 
 // imageState is where a manuscript's images stand. The laptop's lock guards it.
 type imageState struct {
-	held      bool  // the disk has some
-	unsent    int   // how many of those the service has not saved
+	unsent    int   // how many the service has not saved
 	following bool  // Status.Following, at the last change of status
 	due       bool  // the service must be asked what it lacks
 	running   bool  // sendImages is running
+	asking    bool  // and is talking to the service
+	storing   bool  // useImages is changing the disk
 	err       error // why the service will not take one
+
+	// An edit's images are marked as unsent in the same commit as the edit. While that is under way, unsent lacks them.
+	placed    []string // by edits that are in no write yet
+	placedIn  uint64   // the last write that has had any
+	countedTo uint64   // the last such write after which unsent was counted
+}
+
+// noteEdit follows an edit of this laptop's own.
+func (s *imageState) noteEdit(patch delta.Delta) {
+	s.placed = append(s.placed, blocks.Images(patch)...)
+}
+
+// takePlaced returns the images that go with a write.
+func (s *imageState) takePlaced(write uint64) (placed []string) {
+	placed, s.placed = s.placed, nil
+	if placed != nil {
+		s.placedIn = write
+	}
+	return placed
+}
+
+// waiting reports whether some image is unsent, or may be about to count as that.
+func (s *imageState) waiting() bool {
+	return s.unsent > 0 || s.placed != nil || s.placedIn > s.countedTo
+}
+
+// notePlacedWritten counts the unsent images again, after a write that has marked some.
+func (m *Manuscript) notePlacedWritten(write uint64) {
+	_ = m.useImages(func(imageTable) error { return nil })
+	m.laptop.do(func() {
+		m.images.countedTo = max(m.images.countedTo, write)
+		m.changed()
+	})
+}
+
+// owesImages reports whether a manuscript that has left must stay on the disk, as the service may lack an image.
+func (m *Manuscript) owesImages(s Status) bool {
+	isDeleted := s.Refusal != nil && s.Refusal.Code == Deleted
+	mustAsk := (m.images.due || m.images.asking) && !isDeleted && !m.onlyRead()
+	return mustAsk || m.images.storing || m.images.waiting()
+}
+
+func (m *Manuscript) onlyRead() bool {
+	readOnly := m.laptop.options.ReadOnly
+	return readOnly != nil && readOnly(m.name)
 }
 
 // AddImage keeps an image on the laptop's disk, and returns the src by which the text can refer to it. It is sent
@@ -40,7 +90,10 @@ func (m *Manuscript) AddImage(data []byte) (src string, err error) {
 		return "", err
 	}
 	src = blocks.ImageSource(data)
-	if err := m.useImages(func(t imageTable) error { return t.put(src, data, true) }); err != nil {
+	m.laptop.disk.drain() // an earlier manuscript of this name may be waiting to be removed, with its images
+	if err := m.useImages(func(t imageTable) error { return t.put(src, data, true) }); errors.Is(err, ErrClosed) {
+		return "", err
+	} else if err != nil {
 		return "", fmt.Errorf("%w: %w", ErrDisk, err)
 	}
 	m.laptop.do(m.imagesDue)
@@ -99,6 +152,13 @@ func (m *Manuscript) useImages(f func(imageTable) error) error {
 	l := m.laptop
 	l.imageMu.Lock()
 	defer l.imageMu.Unlock()
+	l.mu.Lock()
+	gone := l.closed || m.removed != nil
+	m.images.storing = !gone
+	l.mu.Unlock()
+	if gone {
+		return ErrClosed
+	}
 	var counts map[string]imageCount
 	err := l.disk.use(func(db *db) error {
 		err := f(imageTable{db, l.prefix, m.name})
@@ -107,20 +167,21 @@ func (m *Manuscript) useImages(f func(imageTable) error) error {
 		}
 		return err
 	})
-	if err == nil {
-		l.do(func() {
-			m.images.held = counts[m.name].held > 0
+	l.do(func() {
+		m.images.storing = false
+		if err == nil {
+			l.holdsImages = len(counts) > 0
 			m.images.unsent = counts[m.name].unsent
-			m.changed()
-		})
-	}
+		}
+		m.changed()
+	})
 	return err
 }
 
 // imagesDue starts sendImages, or has it go round again. The laptop is locked.
 func (m *Manuscript) imagesDue() {
 	m.images.due = true
-	if !m.images.running && m.laptop.online && !m.laptop.closed {
+	if !m.images.running && m.laptop.online && !m.laptop.closed && m.removed == nil {
 		m.images.running = true
 		go m.sendImages()
 	}
@@ -130,7 +191,7 @@ func (m *Manuscript) imagesDue() {
 func (m *Manuscript) checkImages(s Status) {
 	caughtUp := s.Following && !m.images.following
 	m.images.following = s.Following
-	if caughtUp && m.images.held || !m.images.running && (m.images.due || m.images.unsent > 0) {
+	if caughtUp && m.laptop.holdsImages || !m.images.running && (m.images.due || m.images.unsent > 0) {
 		m.imagesDue()
 	}
 }
@@ -141,8 +202,9 @@ func (m *Manuscript) sendImages() {
 	const firstPause, longestPause = 100 * time.Millisecond, 30 * time.Second
 	for pause := firstPause; ; {
 		proceed := locked(m, func() bool {
-			m.images.running = m.images.due && l.online && !l.closed
+			m.images.running = m.images.due && l.online && !l.closed && m.removed == nil
 			m.images.due = m.images.due && !m.images.running
+			m.images.asking = m.images.running
 			return m.images.running
 		})
 		if !proceed {
@@ -150,8 +212,9 @@ func (m *Manuscript) sendImages() {
 		}
 		err := m.supplyImages()
 		l.do(func() {
+			m.images.asking = false
 			m.images.err = nil
-			if refusal, ok := errors.AsType[*httpError](err); ok && refusal.lasting() {
+			if isLasting(err) {
 				m.images.err = err
 			}
 			m.images.due = m.images.due || err != nil && m.images.err == nil || m.images.unsent > 0
@@ -175,37 +238,63 @@ func (m *Manuscript) supplyImages() error {
 	shown := m.shownImages()
 	var unsent []string
 	err := m.useImages(func(t imageTable) (err error) {
+		_ = t.keepOnly(shown) // a full disk must not keep images from being sent
 		unsent, err = t.unsent()
-		if err != nil {
-			return err
-		}
-		return t.keepOnly(shown)
+		return err
 	})
-	if readOnly := m.laptop.options.ReadOnly; err != nil || len(shown)+len(unsent) == 0 || readOnly != nil && readOnly(m.name) {
+	if err != nil || len(unsent) == 0 && (len(shown) == 0 || m.onlyRead()) {
 		return err
 	}
+	refused := unsent
+	missing, err := m.missingImages(ctx, slices.Concat(shown, unsent))
+	if err == nil {
+		refused, err = m.uploadImages(ctx, missing)
+	}
+	if err != nil && !isLasting(err) {
+		return err
+	}
+	sent := slices.DeleteFunc(slices.Concat(unsent, missing), func(src string) bool { return slices.Contains(refused, src) })
+	unshown := slices.DeleteFunc(slices.Clone(refused), func(src string) bool { return slices.Contains(shown, src) })
+	return cmp.Or(m.useImages(func(t imageTable) error { return t.markSent(sent, unshown) }), err)
+}
+
+// missingImages asks the service which of some images it lacks.
+func (m *Manuscript) missingImages(ctx context.Context, sources []string) ([]string, error) {
 	var list struct {
 		Images []string `json:"images"`
 	}
-	list.Images = slices.Concat(shown, unsent)
+	list.Images = slices.Compact(slices.Sorted(slices.Values(sources)))
 	body, _ := json.Marshal(list)
-	body, err = m.callImages(ctx, http.MethodPost, "", body)
-	if err == nil {
-		err = json.Unmarshal(body, &list)
-	}
+	body, err := m.callImages(ctx, http.MethodPost, "", body)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, src := range slices.Compact(slices.Sorted(slices.Values(list.Images))) {
+	err = json.Unmarshal(body, &list)
+	return list.Images, err
+}
+
+// uploadImages sends those of some images that the laptop has. It goes on past any that the service refuses.
+func (m *Manuscript) uploadImages(ctx context.Context, sources []string) (refused []string, refusal error) {
+	if len(sources) > 0 { // on a full disk they are sent all the same
+		_ = m.useImages(func(t imageTable) error { return t.db.transact(false, func() error { return t.markNeeded(sources) }) })
+	}
+	for _, src := range sources {
 		data, err := m.heldImage(src)
 		if err == nil && data != nil {
 			_, err = m.callImages(ctx, http.MethodPut, src, data)
 		}
-		if err != nil {
-			return err
+		if isLasting(err) {
+			refused, refusal = append(refused, src), err
+		} else if err != nil {
+			return nil, err
 		}
 	}
-	return m.useImages(func(t imageTable) error { return t.markSent(unsent) })
+	return refused, refusal
+}
+
+func isLasting(err error) bool {
+	answer, ok := errors.AsType[*httpError](err)
+	return ok && answer.lasting()
 }
 
 // An httpError is an answer of the HTTP API.

@@ -12,6 +12,12 @@ type imageTable struct {
 	laptop, name string
 }
 
+// The column unsent is 0 for an image that the service has, or need not have. Otherwise it says why it must be sent.
+const (
+	unsentAdded  int64 = 1 // AddImage was called
+	unsentNeeded int64 = 2 // the text has been made to show it
+)
+
 // keepUnshown is how long a laptop keeps an image that the text no longer shows, in case of an undo.
 const keepUnshown = 30 * 24 * time.Hour
 
@@ -22,7 +28,7 @@ func (t imageTable) change(sql string, args ...any) error {
 func (t imageTable) put(src string, data []byte, unsent bool) error {
 	flag := int64(0)
 	if unsent {
-		flag = 1
+		flag = unsentAdded
 	}
 	return t.db.transact(true, func() error {
 		return t.change(`INSERT INTO images VALUES (?, ?, ?, ?, ?, ?)
@@ -43,9 +49,28 @@ func (t imageTable) unsent() (sources []string, err error) {
 	return sources, err
 }
 
-func (t imageTable) markSent(sources []string) error {
+// markNeeded marks as unsent those of some images that any of the laptop's manuscripts has, within a transaction.
+func (t imageTable) markNeeded(sources []string) error {
+	for _, src := range sources {
+		err := t.change(`INSERT INTO images SELECT laptop, ?2, src, ?4, ?5, data FROM images WHERE laptop = ?1 AND src = ?3 LIMIT 1
+			ON CONFLICT DO UPDATE SET unsent = ?4, shown = ?5`, src, unsentNeeded, time.Now().Unix())
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// markSent notes that the service has some images, and has refused others which the text does not show. If those were
+// taken out of the text, they stay only for an undo.
+func (t imageTable) markSent(sent, refused []string) error {
 	return t.db.transact(false, func() error {
-		for _, src := range sources {
+		for _, src := range refused {
+			if err := t.change(`UPDATE images SET unsent = 0 WHERE laptop = ? AND name = ? AND src = ? AND unsent = ?`, src, unsentNeeded); err != nil {
+				return err
+			}
+		}
+		for _, src := range sent {
 			if err := t.change(`UPDATE images SET unsent = 0 WHERE laptop = ? AND name = ? AND src = ?`, src); err != nil {
 				return err
 			}
@@ -75,12 +100,12 @@ func (t imageTable) removeAll() error {
 	return t.change(`DELETE FROM images WHERE laptop = ? AND name = ?`)
 }
 
-type imageCount struct{ held, unsent int }
+type imageCount struct{ unsent int }
 
 // countImages counts a laptop's images by manuscript.
 func (d *db) countImages(laptop string) (counts map[string]imageCount, err error) {
 	counts = map[string]imageCount{}
-	err = d.query(func(s *sqlite3.Stmt) { counts[s.ColumnText(0)] = imageCount{s.ColumnInt(1), s.ColumnInt(2)} },
-		`SELECT name, count(*), sum(unsent) FROM images WHERE laptop = ? GROUP BY name`, laptop)
+	err = d.query(func(s *sqlite3.Stmt) { counts[s.ColumnText(0)] = imageCount{s.ColumnInt(1)} },
+		`SELECT name, sum(unsent > 0) FROM images WHERE laptop = ? GROUP BY name`, laptop)
 	return counts, err
 }

@@ -84,6 +84,7 @@ type Laptop struct {
 	replica     *replica.Laptop
 	manuscripts map[string]*Manuscript
 	damaged     map[string]damage // those that could not be opened
+	holdsImages bool              // the disk has some, for any manuscript
 	closed      bool
 
 	link      *link        // the connection or the attempt at one, or nil
@@ -194,9 +195,10 @@ func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 		if m == nil && l.damaged[name].err == nil && count.unsent > 0 { // the image was its first write
 			m, _ = l.open(name, nil, logEnd{})
 		}
+		l.holdsImages = true
 		if m != nil {
-			m.images.held = true
 			m.images.unsent = count.unsent
+			m.images.due = m.core.Status().Left // it may have stopped before it had given them back
 		}
 	}
 	l.poll()
@@ -361,13 +363,11 @@ func (l *Laptop) Close() error {
 
 // flush makes a closed laptop's last writes, and waits for them.
 func (l *Laptop) flush() (err error) {
-	done := make(chan error, 1)
-	l.disk.submit(job{done: done})
-	<-done // from here on, the logs change only by the jobs below
+	l.disk.drain() // from here on, the logs change only by the jobs below
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	done = make(chan error, len(l.manuscripts))
+	done := make(chan error, len(l.manuscripts))
 	jobs := 0
 	lastWrite := map[*Manuscript]uint64{}
 	for _, m := range l.manuscripts {
@@ -381,7 +381,7 @@ func (l *Laptop) flush() (err error) {
 		}
 		lastWrite[m] = w.Number
 		w.Sync = true
-		l.disk.submit(job{m: m, write: w, done: done})
+		l.disk.submit(job{m: m, write: w, placed: m.images.takePlaced(w.Number), done: done})
 		jobs++
 	}
 	for range jobs {
@@ -416,7 +416,7 @@ func (l *Laptop) poll() {
 	ready := l.replica.Poll(now)
 	for _, w := range ready.Writes {
 		if m := l.manuscripts[w.Name]; m != nil {
-			l.disk.submit(job{m: m, write: w.Write})
+			l.disk.submit(job{m: m, write: w.Write, placed: m.images.takePlaced(w.Number)})
 		}
 	}
 	if ready.Hangup {

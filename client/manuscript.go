@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
@@ -39,6 +38,7 @@ type Manuscript struct {
 	refusal      *protocol.Refusal // at the last change of status
 	staleRefusal *protocol.Refusal // one that was for an earlier token, and so ends no wait
 	change       chan struct{}     // closed at the next change of status; nil if nobody waits
+	discarded    bool              // it is to be removed at once
 	removed      chan error        // nil until it has been left; then holds the outcome of deleting it from the disk
 
 	images imageState
@@ -158,8 +158,8 @@ func (m *Manuscript) asOwn(apply func() ([]text.Edit, error)) (made bool, err er
 func (m *Manuscript) patched(patch delta.Delta) {
 	if !m.ownChange {
 		m.noteOthers(patch)
-	} else if blocks.Images(patch) != nil {
-		m.imagesDue()
+	} else {
+		m.images.noteEdit(patch)
 	}
 	m.callback(func() {
 		for _, f := range m.watchers {
@@ -288,7 +288,7 @@ func (m *Manuscript) WaitAcknowledged(ctx context.Context) error {
 func (m *Manuscript) WaitSaved(ctx context.Context) error {
 	made := m.Status().Made
 	return m.wait(ctx, true, func(s Status) bool {
-		return s.UnsentImages == 0 && (s.Unsaved == 0 || made > 0 && s.Saved >= made)
+		return !m.images.waiting() && (s.Unsaved == 0 || made > 0 && s.Saved >= made)
 	})
 }
 
@@ -308,6 +308,9 @@ func (m *Manuscript) KeepOffline() error {
 
 // Leave waits until every edit is saved, tells the service to keep nothing more for this laptop's sake, and deletes
 // the manuscript from the disk. If ctx ends first it goes on all the same, even after a restart.
+//
+// A manuscript that the service has deleted can be left too, unless it has unsent edits or images. Then Leave fails with
+// the *Refusal, and only [Manuscript.Discard] removes it.
 func (m *Manuscript) Leave(ctx context.Context) error {
 	err := m.do(func(c *replica.Manuscript) error {
 		c.Leave()
@@ -319,7 +322,27 @@ func (m *Manuscript) Leave(ctx context.Context) error {
 	if err := m.wait(ctx, true, func(Status) bool { return m.removed != nil }); err != nil {
 		return err
 	}
-	err = <-m.removed
+	return m.awaitRemoval()
+}
+
+// Discard deletes the manuscript from the disk at once, and destroys its unsent edits and images. It is for those that
+// the service will never take. The laptop's pin stays until it expires or is retired.
+func (m *Manuscript) Discard() error {
+	m.laptop.imageMu.Lock() // so that no image is stored after the removal
+	defer m.laptop.imageMu.Unlock()
+	err := m.do(func(*replica.Manuscript) error {
+		m.discarded = true
+		m.changed()
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return m.awaitRemoval()
+}
+
+func (m *Manuscript) awaitRemoval() error {
+	err := <-m.removed
 	m.removed <- err // for any other caller that waits
 	return err
 }
@@ -375,7 +398,7 @@ func (m *Manuscript) changed() {
 	l, s := m.laptop, m.status()
 	m.refusal = m.core.Status().Refusal
 	m.checkImages(s)
-	if s.Left && s.UnsentImages == 0 && m.removed == nil && !l.closed {
+	if (m.discarded || s.Left && !m.owesImages(s)) && m.removed == nil && !l.closed {
 		l.replica.Close(m.name)
 		delete(l.manuscripts, m.name)
 		m.removed = make(chan error, 1)
@@ -407,9 +430,12 @@ func (m *Manuscript) cutting(cut *text.Cut) {
 	}()
 }
 
-// written takes the outcome of a write. Outcomes may arrive out of order.
-func (m *Manuscript) written(number uint64, err error) {
+// written takes the outcome of a write, which may have put images in the text. Outcomes may arrive out of order.
+func (m *Manuscript) written(number uint64, placedImages bool, err error) {
 	l := m.laptop
+	if placedImages && err == nil {
+		m.notePlacedWritten(number)
+	}
 	l.do(func() {
 		switch {
 		case m.removed != nil:

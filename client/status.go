@@ -77,7 +77,7 @@ func (m *Manuscript) status() Status {
 		UnsentImages: m.images.unsent,
 		Online:       m.laptop.online,
 		Following:    s.Following,
-		Settled:      s.Settled && m.images.unsent == 0,
+		Settled:      s.Settled && !m.images.waiting(),
 		Left:         s.Left,
 		PinExpires:   s.PinExpires,
 		CommentOnly:  s.CommentOnly,

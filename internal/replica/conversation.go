@@ -234,8 +234,13 @@ func (m *Manuscript) receiveRefusal(e *protocol.Refusal) {
 		m.pushRefused(e)
 	case protocol.AskAgain, protocol.Moved, protocol.Unavailable:
 		m.Reset()
+	case protocol.Denied: // a former writer that may now only read goes on as a reader
+		if !m.options.ReadOnly || !m.SetReadOnly(true) {
+			m.stop(e)
+		}
 	default:
 		m.stop(e)
+		m.leaveIfDeleted()
 	}
 }
 

@@ -109,14 +109,12 @@ func (r *Laptop) Add(name string, m *Manuscript) {
 	r.touch(d)
 }
 
-// Close stops syncing a manuscript. Its last write, if any, is in the next Ready.
+// Close stops syncing a manuscript. No Ready mentions it again, so the name is free for another at once. A host that
+// keeps the manuscript's log stores what Flush returns first.
 func (r *Laptop) Close(name string) {
 	d := r.byName[name]
 	if d == nil {
 		return
-	}
-	if w, ok := d.Flush(); ok {
-		r.ready.Writes = append(r.ready.Writes, DocWrite{name, w})
 	}
 	r.closeChannel(d)
 	same := func(other *openManuscript) bool { return other == d }

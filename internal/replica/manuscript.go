@@ -320,6 +320,15 @@ func (m *Manuscript) Leave() {
 	if !m.isWriter() {
 		m.enter(left) // it has no pin to release
 	}
+	m.leaveIfDeleted()
+}
+
+// leaveIfDeleted ends the leaving of a deleted manuscript, which has no pins any more. Unsent edits keep the laptop waiting.
+func (m *Manuscript) leaveIfDeleted() {
+	isDeleted := m.refusal != nil && m.refusal.Code == protocol.Deleted
+	if isDeleted && m.membership != staying && m.Status().Unsaved == 0 {
+		m.enter(left)
+	}
 }
 
 // Status returns where the laptop's work is.

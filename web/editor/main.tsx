@@ -71,7 +71,10 @@ function Desk({ account, doc }: { account: Account; doc?: string }) {
   useEffect(() => () => signatures.close(), []);
   const unsent = useUnsent(stet, account);
   const [listed, setListed] = useState(!doc);
-  useEffect(() => () => void stet.close(), []);
+  useEffect(() => {
+    const stopGuarding = listen(window, "beforeunload", (event: Event) => stet.writing && event.preventDefault());
+    return () => void stet.close().finally(stopGuarding);
+  }, []);
   useMemo(() => stet.setToken(account.tokens), [account.tokens]); // before the manuscript that they are for is opened
   useEffect(() => {
     document.title = doc ? `${doc} · Stet` : "Stet";

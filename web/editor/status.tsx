@@ -37,8 +37,12 @@ export function StatusPill(work: Work) {
   );
 }
 
+/** Why the service refuses the comments, if any are waiting. A link need not allow comments at all. */
+const commentsError = ({ status }: Manuscript) => (status.waiting > 0 ? status.error : undefined);
+
 function describe({ doc, notes, elsewhere }: Work): [state: string, icon: IconNode, text: string, detail: string] {
-  const { connected, caughtUp, readOnly, error } = doc.status;
+  const { connected, caughtUp, readOnly } = doc.status;
+  const error = doc.status.error ?? commentsError(notes);
   const waiting = doc.status.waiting + notes.status.waiting;
   const others = elsewhere?.reduce((sum, entry) => sum + entry.waiting, 0) ?? 0;
   const where = elsewhere?.length === 1 ? `“${elsewhere[0].name}”` : `${elsewhere?.length} other manuscripts`;
@@ -50,7 +54,11 @@ function describe({ doc, notes, elsewhere }: Work): [state: string, icon: IconNo
     .join(", ");
   const queue = counts && ` · ${counts}`;
   const safe = "Your work is on this laptop’s disk";
-  if (doc.status.state === "writing" || notes.status.state === "writing")
+  if (
+    doc.status.state === "writing" ||
+    notes.status.state === "writing" ||
+    elsewhere?.some(({ unwritten }) => unwritten)
+  )
     return ["writing", Laptop, "Saving…", "Writing to this laptop’s disk."];
   if (error) return ["error", TriangleAlert, `Not syncing${queue}`, error];
   if (!connected)
@@ -94,7 +102,7 @@ export function Notices({
   const [notices, setNotices] = useState<Notice[]>([]);
   const [copy, setCopy] = useState<Copy>();
   const dismissedKey = `stet.fallback.${doc.name}`;
-  useRefresh((refresh) => [doc.on("status", refresh)], [doc], 300);
+  useRefresh((refresh) => [doc.on("status", refresh), notes.on("status", refresh)], [doc], 300);
   useEffect(() => {
     const findCopy = () =>
       doc.copies().then(
@@ -120,6 +128,7 @@ export function Notices({
     </div>
   );
   const { error } = doc.status;
+  const notesError = error ? undefined : commentsError(notes);
   const current = doc.length > 0 ? () => doc.delta() : undefined;
   const dismissCopy = () => {
     localStorage.setItem(dismissedKey, String(copy!.time));
@@ -128,6 +137,7 @@ export function Notices({
   return (
     <div class="notices">
       {error && banner("alarm", "This manuscript is not syncing; your work stays on this laptop.", error, current)}
+      {notesError && banner("alarm", "Your comments are not syncing; they stay on this laptop.", notesError)}
       {doc.status.marksHidden &&
         banner(
           "refused",

@@ -42,12 +42,16 @@ function parse(line: string): Note | undefined {
   }
 }
 
+/** A note that is added while a fallback appends another, with no line break after it, ends up on the same line. */
+const notesAsWritten = (comments: Manuscript) =>
+  comments.lines.all.flatMap((line) => textOf(line.ops).split(/(?<=\})(?=\{"thread":)/));
+
 /** Notes count in the order of their lines, which is the same for everybody. A reply reopens its thread. */
 export function readThreads(comments: Manuscript): Map<string, Thread> {
   const threads = new Map<string, Thread>();
   const signed = new Set<string>();
-  for (const line of comments.lines.all) {
-    const note = parse(textOf(line.ops));
+  for (const written of notesAsWritten(comments)) {
+    const note = parse(written);
     if (!note) continue;
     if (note.signature) {
       // A copy of a signed "Yes" must not pass as the answer to a later question.
@@ -67,7 +71,9 @@ export function readThreads(comments: Manuscript): Map<string, Thread> {
 type NewNote = Omit<Note, "id" | "at"> & Partial<Note>;
 
 export function addNote(comments: Manuscript, { thread, ...rest }: NewNote): Promise<void> {
-  return comments.insert(comments.length, `${JSON.stringify({ thread, id: newId(), at: Date.now(), ...rest })}\n`);
+  const { length } = comments;
+  const start = length > 0 && comments.text(length - 1) !== "\n" ? "\n" : "";
+  return comments.insert(length, `${start}${JSON.stringify({ thread, id: newId(), at: Date.now(), ...rest })}\n`);
 }
 
 /** What a note's signature covers. It names the manuscript and the thread, so that the note cannot be moved. */
@@ -88,7 +94,7 @@ export async function authorOf(comments: Manuscript, signatures: Signatures, not
 }
 
 export function deleteThread(comments: Manuscript, id: string): Promise<void> {
-  const lines = comments.lines.all.map((line) => textOf(line.ops));
+  const lines = notesAsWritten(comments);
   return comments.edit(
     lines.map((line) => (parse(line)?.thread === id ? { delete: count(line) } : { retain: count(line) })),
   );

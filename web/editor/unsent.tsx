@@ -13,6 +13,8 @@ export interface Unsent {
   subject: string;
   name: string;
   waiting: number;
+  /** Whether a failing disk lacks some of them. */
+  unwritten?: boolean;
   /** Why they cannot be sent even online, if that is known. */
   obstacle?: string;
 }
@@ -76,6 +78,7 @@ function gather(subject: string, summaries: Summary[]): Unsent[] {
     const name = isComments(summary.name) ? summary.name.slice(0, -commentsOf("").length) : summary.name;
     const entry = byName.get(name) ?? { subject, name, waiting: 0 };
     entry.waiting += summary.waiting;
+    entry.unwritten ||= summary.unwritten;
     entry.obstacle ??= obstacleTo(subject, summary);
     byName.set(name, entry);
   }

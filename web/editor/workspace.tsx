@@ -23,7 +23,7 @@ import { StoragePanel } from "./storage.js";
 import { SuggestingSwitch, SuggestionBar, SuggestionsPanel, useSuggestions } from "./suggestions.js";
 import { commentsOf } from "./threads.js";
 import { Toolbar } from "./toolbar.js";
-import { Avatar, Icon, listen, Tool, useRefresh } from "./ui.js";
+import { Avatar, Icon, Tool, useRefresh } from "./ui.js";
 import { UnsentBanners, type Unsent } from "./unsent.js";
 import { Versions } from "./versions.js";
 
@@ -133,10 +133,6 @@ function Open({
     page.current!.append(editor.view.dom);
     if (!matchMedia("(pointer: coarse)").matches) editor.view.focus();
     return () => editor.destroy();
-  }, []);
-  useEffect(() => {
-    const unsafe = () => doc.status.state === "writing" || notes.status.state === "writing";
-    return listen(window, "beforeunload", (event: Event) => unsafe() && event.preventDefault());
   }, []);
 
   const toggle = (which: typeof panel) => () => setPanel(panel === which ? undefined : which);

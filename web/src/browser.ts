@@ -22,6 +22,9 @@ export interface BrowserOptions extends Options {
   wasmUrl?: string;
 }
 
+/** A page that was stopped may have missed the engine's last messages, or a change of engine. So it keeps asking. */
+const askEvery = 2000;
+
 /** Starts a laptop. All tabs of one person at one service are one laptop, also offline. */
 export function connect(options: BrowserOptions): Stet {
   if (!navigator.locks) throw new Error("stet: this page must be served over HTTPS or from localhost");
@@ -43,7 +46,7 @@ export function connect(options: BrowserOptions): Stet {
     let received = 0; // how many messages it has sent to this tab
     const hear = ({ data }: MessageEvent<ToTabs>) => {
       if (data.message === undefined) {
-        if (data.engine === engine) return; // it has only announced itself again
+        if (data.engine === engine && (data.count ?? 0) <= received) return; // nothing has changed or been missed
       } else {
         if (data.engine !== engine) return; // it is late, from an engine that has died
         received++;
@@ -58,14 +61,19 @@ export function connect(options: BrowserOptions): Stet {
     // The engine learns from this lock when the tab has gone, so it must not hear of the tab before the lock is held.
     let release = () => {};
     const closed = new Promise<void>((resolve) => (release = resolve));
-    void navigator.locks.request(fromEngine.name, () => {
+    let isClosed = false;
+    void navigator.locks.request(fromEngine.name, async () => {
+      if (isClosed) return;
       toAll.onmessage = fromEngine.onmessage = hear;
       post({ tab });
-      return closed;
+      const asking = setInterval(() => isClosed || post({ tab }), askEvery);
+      await closed;
+      clearInterval(asking);
     });
     return {
       send: (message) => post({ tab, engine, message }),
       async close() {
+        isClosed = true;
         worker.terminate();
         for (const channel of [toEngine, fromEngine, toAll]) channel.close();
         release();

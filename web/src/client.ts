@@ -105,7 +105,9 @@ export class Stet {
     start: (listener: Listener) => Transport,
   ) {
     this.#tokens = [token].flat();
-    this.#images = new Images(images, { url, tokenFor: (name) => tokenFor(this.#tokens, name) }, () => {
+    const service = { url, tokenFor: (name: string) => tokenFor(this.#tokens, name) };
+    const list = (name?: string) => this.#call<Summary[]>({ op: "list", call: ++this.#serial, name });
+    this.#images = new Images(images, service, { list }, () => {
       for (const manuscript of this.#manuscripts) manuscript.announce();
       this.#announceUnsent();
     });
@@ -161,16 +163,34 @@ export class Stet {
     return this.#unsent;
   }
 
+  /** Whether closing this page now could lose work, in any manuscript, because that is not on the disk yet. */
+  get writing(): boolean {
+    if (this.#error) return false;
+    return (
+      [...this.#manuscripts].some(({ status }) => status.state === "writing") ||
+      this.#images.isAdding() ||
+      !!this.#unsentEdits?.some(({ unwritten }) => unwritten)
+    );
+  }
+
   /** Adds a listener for changes to `unsent`, which come at most a few times a second. Returns a function that removes it. */
   on(_type: "unsent", listener: (unsent: Summary[]) => void): () => void {
     this.#unsentListeners.add(listener);
     return () => void this.#unsentListeners.delete(listener);
   }
 
-  /** Gives up a manuscript: once its edits are saved, this laptop releases its pin and removes its copy. Close it in every tab first. */
-  async leave(name: string): Promise<void> {
-    await this.#call({ op: "leave", call: ++this.#serial, name, discard: false });
-    await this.#images.forget(name, { evenUnsent: false });
+  /**
+   * Gives up a manuscript: once its edits are saved, this laptop releases its pin and removes its copy. Close it in every
+   * tab first. It rejects if the service refuses, but the laptop goes on trying.
+   *
+   * The `copies()` from a fallback go too, unless the writer has not been told of that. They then stay, and the notice
+   * comes when the manuscript is next opened.
+   */
+  async leave(name: string): Promise<{ keptCopies: boolean }> {
+    const kept = await this.#images.leave(name, () =>
+      this.#call<boolean | null>({ op: "leave", call: ++this.#serial, name, discard: false }),
+    );
+    return { keptCopies: kept ?? true }; // the engine of 1.0, in another tab, always keeps them
   }
 
   /**
@@ -179,7 +199,7 @@ export class Stet {
    */
   async discard(name: string): Promise<void> {
     await this.#call({ op: "leave", call: ++this.#serial, name, discard: true });
-    await this.#images.forget(name, { evenUnsent: true });
+    await this.#images.discard(name);
   }
 
   /** Replaces the token with one for the same subject, whatever it grants. No edit is lost in between. */
@@ -200,7 +220,8 @@ export class Stet {
   async close(): Promise<void> {
     await Promise.all([...this.#manuscripts].map((manuscript) => manuscript.close()));
     this.#fail("the client is closed");
-    await Promise.all([this.#transport.close(), this.#images.close()]);
+    await this.#images.close();
+    await this.#transport.close();
   }
 
   #call<T>(request: Request & { call: number }): Promise<T> {
@@ -221,6 +242,7 @@ export class Stet {
       this.#unsentEdits = reply.unsent;
       return void this.#images.ready.then(() => this.#announceUnsent());
     }
+    if ("caughtUp" in reply) return this.#images.sync(reply.caughtUp);
     if ("session" in reply) {
       return [...this.#manuscripts]
         .find((manuscript) => manuscript.session === reply.session)

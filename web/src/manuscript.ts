@@ -60,6 +60,7 @@ export class Manuscript {
   readonly #client: Client;
   readonly #unfollowImages: () => void;
   readonly #listeners = new Map<keyof Events, Set<(value: never) => void>>();
+  readonly #awaitingSaved = new Set<(status: Status) => void>();
   /** The text with only what the engine has sent or acknowledged. It is `lines` whenever nothing is pending. */
   #durable = this.lines;
   #pending: Pending[] = [];
@@ -88,7 +89,9 @@ export class Manuscript {
   #unheard: Notice[] = [];
   /** Ends the wait in `Stet.open`. It is unset once the text has arrived. */
   #loading?: (error?: string) => void;
+  /** It takes no more edits. Once those that it has taken are on the disk it is detached, and hears nothing more. */
   #closed = false;
+  #detached = false;
   #failed = false;
 
   /** @internal */
@@ -99,7 +102,11 @@ export class Manuscript {
   ) {
     this.#client = client;
     this.#loading = loaded;
-    this.#unfollowImages = client.images.follow({ name, images: () => imagesIn(this.delta()) });
+    this.#unfollowImages = client.images.follow({
+      name,
+      isLoaded: () => !this.#loading,
+      images: () => imagesIn(this.delta()),
+    });
   }
 
   get length(): number {
@@ -121,7 +128,8 @@ export class Manuscript {
     const waiting = this.#engine.waiting + images;
     const error = this.#engine.error ?? (images > 0 ? this.#client.images.refusal(this.name) : undefined);
     let state: Status["state"] = "saved";
-    if (this.#pending.length > 0) state = "writing";
+    if (this.#pending.length > 0 || this.#engine.unwritten || this.#client.images.isAdding(this.name))
+      state = "writing";
     else if (!connected) state = "offline";
     else if (waiting > 0 || !caughtUp) state = "syncing";
     return { ...this.#engine, state, waiting, images, error };
@@ -200,17 +208,20 @@ export class Manuscript {
   /**
    * Resolves when the service has all of this laptop's edits, and this laptop has caught up. Offline, it waits.
    * It rejects if the service refuses, as for an expired token; the edits stay on the laptop.
-   * Wait for it before `close`, after which this object hears nothing more.
+   * It also rejects if this object is closed first, though the laptop goes on to send them.
    */
   saved(): Promise<void> {
     return new Promise((resolve, reject) => {
       const check = ({ state, error }: Status) => {
+        if (state !== "saved" && this.#detached) error ??= `${this.name} was closed before it was saved`;
         if (state !== "saved" && !error) return;
         stop();
+        this.#awaitingSaved.delete(check);
         if (error) reject(new Error(`stet: ${error}`));
         else resolve();
       };
       const stop = this.on("status", check);
+      this.#awaitingSaved.add(check);
       check(this.status);
     });
   }
@@ -268,6 +279,9 @@ export class Manuscript {
     this.#client.send({ op: "close", ...this.#header() });
     this.#client.forget(this);
     this.#unfollowImages();
+    this.#loading?.("it was closed");
+    this.#detached = true;
+    for (const check of [...this.#awaitingSaved]) check(this.status);
     this.#listeners.clear();
   }
 
@@ -342,7 +356,7 @@ export class Manuscript {
     this.#failed = true;
     this.#unfollowImages();
     this.#loading?.(error);
-    this.#engine = { ...this.#engine, connected: false, readOnly: true, error };
+    this.#engine = { ...this.#engine, connected: false, unwritten: false, readOnly: true, error };
     for (const { settle } of this.#pending.splice(0)) settle(error);
     this.#notify({ kind: "alarm", message: error });
     this.announce();
@@ -396,7 +410,7 @@ export class Manuscript {
     this.lines = this.lines.apply(change.patch);
     if (this.#pending.length === 0) this.#durable = this.lines;
     this.peers = movePeers(this.peers, change.patch);
-    if (imagesIn(change.patch).size > 0) this.#client.images.sync(this.name);
+    this.#client.images.noteChange(this.name, change.patch, change.source !== "remote");
     if (change.patch.length > 0) this.#emit("change", change);
   }
 

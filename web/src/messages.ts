@@ -2,6 +2,9 @@
 //
 // A session is one open Manuscript. Both ends change it at once, so each transforms what arrives over what it has sent
 // and the other had not yet seen. The engine answers an edit only when it is on disk, and holds back all later events.
+//
+// Tabs of different releases can share one engine. So these messages may only be added to, and a call must be one that
+// every engine answers: the engine of 1.0 says nothing to an `op` that it does not know.
 
 import type { Delta } from "./delta.js";
 
@@ -22,7 +25,7 @@ export type Request =
   | { op: "dismiss"; session: string; seen: number; changes: boolean; strays: number[] }
   | { op: "storage" | "copies" | "keepOffline" | "away" | "droppedAges"; call: number; name: string }
   | { op: "leave"; call: number; name: string; discard: boolean }
-  | { op: "list"; call: number }
+  | { op: "list"; call: number; name?: string }
   | { op: "resumed" }
   | { op: "tokens"; tokens: string[] };
 
@@ -49,15 +52,19 @@ export type Event =
 export type Reply =
   | { session: string; events: Event[]; status: EngineStatus }
   | { call: number; value?: unknown; error?: string }
-  | { unsent: Summary[]; needsToken: boolean };
+  | { unsent: Summary[]; needsToken: boolean }
+  /** A manuscript that no page has open has caught up with the service. */
+  | { caughtUp: string };
 
 export interface EngineStatus {
   /** Whether the service is reachable, and has accepted the token for this manuscript. */
   connected: boolean;
   /** Whether this laptop has all that the service has. */
   caughtUp: boolean;
-  /** Edits on this laptop's disk that the service has not yet saved. */
+  /** Edits that the service has not yet saved. */
   waiting: number;
+  /** Whether some of those are not on this laptop's disk yet, whichever tab made them. */
+  unwritten?: boolean;
   readOnly: boolean;
   /** Whether the service takes only the marks that anchor comments, such as `{comment: {c1: true}}`. */
   commentOnly: boolean;
@@ -143,6 +150,10 @@ export interface Summary {
   missing?: boolean;
   /** Why it is not syncing, if the service gave a reason. */
   error?: string;
+  /** Set while the disk is failing, and lacks some of those edits. */
+  unwritten?: boolean;
+  /** @internal The stored images that it shows, if `list` has named it. The engine of 1.0 does not say. */
+  images?: string[];
 }
 
 /** The first message to a worker. */

@@ -22,7 +22,6 @@ type host struct{ js.Value }
 
 func (h host) Post(tab string, message []byte) { h.Call("post", tab, toJS(message)) }
 func (h host) Read(name string)                { h.Call("read", name) }
-func (h host) Remove(name string)              { h.Call("remove", name) }
 func (h host) Dial()                           { h.Call("dial", strings.Join(release.Sync.Names(), " ")) }
 func (h host) Hangup()                         { h.Call("hangup") }
 func (h host) Send(message []byte)             { h.Call("send", toJS(message)) }
@@ -32,6 +31,10 @@ func (h host) Write(w replica.DocWrite) {
 
 func (h host) Checkpoint(name string, number uint64, sessions []byte) {
 	h.Call("checkpoint", name, number, string(sessions))
+}
+
+func (h host) Remove(name string, copies bool, checkpoint []byte) {
+	h.Call("remove", name, copies, string(checkpoint))
 }
 
 func (h host) Describe(name string, summary []byte) { h.Call("describe", name, string(summary)) }
@@ -106,6 +109,8 @@ func main() {
 		"durable":      func(a []js.Value) { e.Durable(a[0].String(), uint64(a[1].Float())) },
 		"checkpointed": func(a []js.Value) { e.Checkpointed(a[0].String(), uint64(a[1].Float())) },
 		"diskFailed":   func(a []js.Value) { e.DiskFailed(a[0].String(), a[1].String(), now()) },
+		"diskLost":     func(a []js.Value) { e.DiskLost(a[0].String(), now()) },
+		"removed":      func(a []js.Value) { e.Removed(a[0].String(), a[1].String()) },
 		"connected":    func([]js.Value) { e.Connected(now()) },
 		"disconnected": func([]js.Value) { e.Disconnected(now()) },
 		"receive":      func(a []js.Value) { e.Receive(fromJS(a[0]), now()) },

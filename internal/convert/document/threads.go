@@ -41,6 +41,8 @@ type line struct {
 // ReadThreads reads the text of a manuscript of comments. A reply reopens its thread.
 func ReadThreads(text string) (threads []Thread) {
 	index := map[string]int{}
+	// A note that is added while a fallback appends another, with no line break after it, ends up on the same line.
+	text = strings.ReplaceAll(text, `}{"thread":`, "}\n"+`{"thread":`)
 	for written := range strings.Lines(text) {
 		var l line
 		if json.Unmarshal([]byte(written), &l) != nil || l.Thread == "" {

@@ -4,8 +4,6 @@ package engine
 
 import (
 	"encoding/json"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -25,7 +23,7 @@ type Host interface {
 	Checkpoint(name string, number uint64, sessions []byte) // in one commit with the writes just before it; answered by Checkpointed
 	Copy(name string, doc []byte)                           // to be kept aside, likewise
 	Describe(name string, summary []byte)                   // to be stored for the next engine's Config, likewise
-	Remove(name string)
+	Remove(name string, copies bool, checkpoint []byte)     // with its copies or not, leaving any checkpoint; answered by Removed
 	Dial()
 	Hangup()
 	Send(message []byte)
@@ -42,9 +40,6 @@ type Config struct {
 	Stored        []Summary  // the manuscripts on the disk
 }
 
-// Manuscripts that no page asks for are loaded this far apart, so that they do not hold up those that one does.
-const backgroundPause = 2 * time.Second
-
 // An Engine is one laptop. After any call, its host calls Poll.
 type Engine struct {
 	*replica.Laptop
@@ -56,8 +51,9 @@ type Engine struct {
 	cuts     []cut  // whose work is not done
 	tasks    []task // that have not ended, the next to run first
 	random   func() uint64
-	nextLoad time.Duration
-	offline  bool // the last connection, or attempt at one, has ended
+	removals []removal // that the host has not answered, oldest first
+	offline  bool      // the last connection, or attempt at one, has ended
+	visitor
 	reporter
 }
 
@@ -70,7 +66,8 @@ func New(host Host, c Config, random func() uint64) *Engine {
 	c.Types = types
 	e := &Engine{
 		Laptop: replica.NewLaptop(1, c.Token, random), host: host, config: c, random: random,
-		docs: map[string]*manuscript{}, sessions: map[sessionKey]*session{}, nextLoad: backgroundPause,
+		docs: map[string]*manuscript{}, sessions: map[sessionKey]*session{},
+		visitor: visitor{nextLoad: backgroundPause, visits: map[string]visit{}},
 	}
 	e.UseTasks()
 	return e
@@ -104,6 +101,7 @@ func (e *Engine) Request(tab string, message []byte) error {
 		if r.Token != e.config.Token {
 			e.config.Token = r.Token
 			e.SetToken(r.Token)
+			e.round++
 			for _, m := range e.docs {
 				if m.laptop != nil {
 					m.staleRefusal = m.laptop.Status().Refusal
@@ -114,7 +112,7 @@ func (e *Engine) Request(tab string, message []byte) error {
 		e.resumed(tab)
 		e.reportNow(tab)
 	case "list":
-		e.answer(tab, r.Call, e.list(), nil)
+		e.answerList(tab, r)
 	case "storage":
 		e.answerWhenLoaded(tab, r, func(m *manuscript) any { return m.storage() })
 	case "droppedAges":
@@ -129,7 +127,7 @@ func (e *Engine) Request(tab string, message []byte) error {
 		})
 	case "leave":
 		m := e.manuscript(r.Name)
-		m.whenLoaded(func() { m.leave(r.Discard, func(err error) { e.answer(tab, r.Call, nil, err) }) })
+		m.whenLoaded(func() { m.leave(r.Discard, func(kept bool, err error) { e.answer(tab, r.Call, kept, err) }) })
 	case "open":
 		s := &session{manuscript: e.manuscript(r.Name), sessionState: sessionState{Tab: tab, Page: r.Page}, id: r.Session}
 		e.sessions[sessionKey{tab, r.Session}] = s
@@ -202,7 +200,7 @@ type manuscript struct {
 	ready        bool     // it can be shown, or has failed to load; this is never unset
 	waiting      []func() // until it is ready and not busy
 	discarded    bool     // it is to be removed at once, with any unsent edits
-	onLeft       []func(error)
+	onLeft       []leaver
 	dropped      droppedAges       // as it was last given
 	staleRefusal *protocol.Refusal // a refusal that was for an earlier token or access, and is no longer reported
 
@@ -210,6 +208,15 @@ type manuscript struct {
 	afterTask    []func()
 	slowSinceCut bool // a task has needed more than one slice
 	typingUntil  time.Duration
+
+	lastWrite   uint64 // the number of the last write that the host was given
+	lastWritten uint64 // that of the last that is on the disk
+	writeFailed bool   // no write has succeeded since one failed
+	logLost     bool   // nor since the disk lost what it had
+
+	bytes    int // of memory, or 0 if that must be estimated again
+	loadedAt time.Duration
+	usedAt   time.Duration // when a page last had it open, or 0
 
 	described  Summary       // as it is on the disk
 	describeAt time.Duration // when to store a summary that has changed, or 0
@@ -220,7 +227,7 @@ type manuscript struct {
 
 	attached []*session
 	changes  []delta.Delta // that no session has been given yet
-	unheard  [][]byte      // notices for the next page that opens it
+	unheard  []notice      // for the next page that opens it; they are stored with the sessions
 	presence
 	absence
 	checkpoints
@@ -230,12 +237,13 @@ type manuscript struct {
 func (e *Engine) manuscript(name string) *manuscript {
 	m := e.docs[name]
 	if m == nil {
-		m = &manuscript{engine: e, name: name}
+		m = &manuscript{engine: e, name: name, loadedAt: e.now}
 		if m.err = protocol.CheckName(name); m.err != nil {
 			m.ready = true
 			return m
 		}
 		e.docs[name] = m
+		delete(e.visits, name)
 		e.host.Read(name)
 	}
 	return m
@@ -269,7 +277,7 @@ func (m *manuscript) startSyncing(sessions []byte) {
 	e.Add(name, m.laptop)
 	m.restore(sessions)
 	m.cut = m.laptop.Doc().Cut()
-	if i := slices.IndexFunc(e.config.Stored, func(s Summary) bool { return s.Name == name }); i >= 0 {
+	if i := e.stored(name); i >= 0 {
 		m.described = e.config.Stored[i]
 	} else {
 		e.config.Stored = append(e.config.Stored, m.summary())
@@ -294,58 +302,38 @@ func (m *manuscript) loaded() bool {
 	return m.laptop.Ledger().Index > 0 || s.Unsaved > 0 || s.Following || s.Refusal != nil || m.engine.offline
 }
 
-func (m *manuscript) leave(discard bool, done func(error)) {
-	m.closeAbandoned()
-	switch {
-	case m.err != nil:
-		done(m.err)
-	case len(m.attached) > 0:
-		done(errors.New("close the manuscript, in every tab, before leaving it"))
-	default:
-		m.discarded = m.discarded || discard
-		m.laptop.Leave()
-		m.engine.Touch(m.name)
-		m.onLeft = append(m.onLeft, done)
-	}
+// A notice is something that the writer should be told.
+type notice struct {
+	Kind    string `json:"kind"`
+	Message string `json:"message"`
 }
+
+// maxUnheard bounds the notices that wait for a page. A fallback's is never the one to go.
+const maxUnheard = 10
 
 func (m *manuscript) notice(n replica.Notice) {
 	// A refusal is part of the status.
-	if kind, ok := map[replica.NoticeKind]string{replica.FellBack: "fallback", replica.Alarm: "alarm"}[n.Kind]; ok {
-		for _, s := range m.attached {
-			s.queue(noticeOf(kind, n.Reason))
-		}
-		if !m.hasPage() {
-			m.unheard = append(m.unheard[max(0, len(m.unheard)-9):], noticeOf(kind, n.Reason))
-		}
-	}
-}
-
-func noticeOf(kind, message string) []byte {
-	return marshal(map[string]any{"type": "notice", "notice": map[string]string{"kind": kind, "message": message}})
-}
-
-// DiskFailed is Laptop.WriteFailed, and tells the pages.
-func (e *Engine) DiskFailed(name, why string, now time.Duration) {
-	if m := e.docs[name]; m != nil && m.busy {
-		m.whenIdle(func() { e.DiskFailed(name, why, now) })
+	kind, ok := map[replica.NoticeKind]string{replica.FellBack: "fallback", replica.Alarm: "alarm"}[n.Kind]
+	if !ok {
 		return
 	}
-	e.WriteFailed(name, now)
-	if m := e.docs[name]; m != nil {
-		m.diskFailing = true
-		m.checkpointDue = m.lastIssued > m.lastDurable || m.checkpointDue
-		alarm := noticeOf("alarm", fmt.Sprintf("the disk refused a write (%s); free some space, and keep this open", why))
-		for _, s := range m.attached { // ahead of the events that wait for that disk
-			if s.dormant {
-				continue
-			}
-			if len(s.events) > 0 && s.events[0].urgent {
-				s.events[0].checkpoint = 0
-			}
-			s.events = slices.Insert(s.events, 0, event{json: alarm})
-		}
+	for _, s := range m.attached {
+		s.queue(noticeOf(kind, n.Reason))
 	}
+	if news := (notice{kind, n.Reason}); !m.hasPage() && !slices.Contains(m.unheard, news) {
+		if len(m.unheard) >= maxUnheard {
+			oldest := max(0, slices.IndexFunc(m.unheard, func(n notice) bool { return !n.isFallback() }))
+			m.unheard = slices.Delete(m.unheard, oldest, oldest+1)
+		}
+		m.unheard = append(m.unheard, news)
+		m.checkpointDue = true
+	}
+}
+
+func (n notice) isFallback() bool { return n.Kind == "fallback" }
+
+func noticeOf(kind, message string) []byte {
+	return marshal(map[string]any{"type": "notice", "notice": notice{kind, message}})
 }
 
 func (m *manuscript) storage() map[string]any {
@@ -370,6 +358,7 @@ func laptopID(id uint64) string { return strconv.FormatUint(id, 16) }
 // Connected reports that dialing has succeeded.
 func (e *Engine) Connected(now time.Duration) {
 	e.offline = false
+	e.round++
 	e.Laptop.Connected(now)
 }
 
@@ -397,17 +386,16 @@ func (e *Engine) Poll(now time.Duration) (wake time.Duration) {
 }
 
 func (e *Engine) poll(now time.Duration) (wake time.Duration) {
-	if now >= e.nextLoad {
-		e.loadNext()
-	}
 	for _, m := range e.docs {
 		m.advance()
 	}
+	e.unloadSurplus()
+	if now >= e.nextLoad {
+		e.loadNext()
+	}
 	ready := e.Laptop.Poll(now)
 	for _, w := range ready.Writes {
-		if e.docs[w.Name] != nil {
-			e.host.Write(w)
-		}
+		e.docs[w.Name].write(w.Write)
 	}
 	wake = min(ready.Wake, e.nextLoad)
 	for name, m := range e.docs {
@@ -442,12 +430,16 @@ func (e *Engine) poll(now time.Duration) (wake time.Duration) {
 	return wake
 }
 
-// replaceSnapshot replaces, soon after catching up, a snapshot from the service. That is packed for size, and takes twice
-// as long to open as the laptop's own.
-func (m *manuscript) replaceSnapshot() {
+// afterCatchingUp does what is due once the laptop follows again. A snapshot from the service is soon replaced, since it
+// is packed for size, and takes twice as long to open as the laptop's own.
+func (m *manuscript) afterCatchingUp() {
 	e, cut, following := m.engine, m.laptop.Doc().Cut(), m.laptop.Status().Following
 	if following && !m.following && cut != m.cut {
 		m.resnapshotAt = e.now + backgroundPause/2
+	}
+	if following && !m.following {
+		m.bytes = 0
+		m.reportCaughtUp()
 	}
 	m.following = following
 	if following {
@@ -459,17 +451,8 @@ func (m *manuscript) replaceSnapshot() {
 	}
 }
 
-// gone reports whether the laptop's copy can be removed. A deleted manuscript has no pin to release.
-func (m *manuscript) gone() bool {
-	s := m.laptop.Status()
-	isLeaving := len(m.onLeft) > 0
-	isDeleted := s.Refusal != nil && s.Refusal.Code == protocol.Deleted
-	return s.Left || m.discarded || isLeaving && isDeleted && s.Unsaved == 0
-}
-
 // advance does whatever the manuscript has become ready for. Every poll calls it.
 func (m *manuscript) advance() {
-	e := m.engine
 	m.ready = m.ready || !m.busy && m.loaded()
 	for m.ready && !m.busy && len(m.waiting) > 0 {
 		f := m.waiting[0]
@@ -477,22 +460,19 @@ func (m *manuscript) advance() {
 		f()
 	}
 	switch {
-	case m.laptop == nil || m.busy:
-	case m.gone():
-		m.failSessions(replica.ErrLeft)
-		e.Close(m.name)
-		e.host.Remove(m.name)
-		delete(e.docs, m.name)
-		e.config.Stored = slices.DeleteFunc(e.config.Stored, func(s Summary) bool { return s.Name == m.name })
-		for _, done := range m.onLeft {
-			done(nil)
-		}
-	default:
+	case m.busy:
+	case m.discarded || m.laptop != nil && m.laptop.Status().Left:
+		m.remove()
+	case m.err != nil:
+		m.unload() // so that it is read again when it is next asked for
+	case m.laptop != nil:
+		m.reportRefusedLeave()
 		m.closeAbandoned()
 		m.fallBackToReading()
 		m.publish(nil)
 		m.trackAbsence()
 		m.exchangePresence()
-		m.replaceSnapshot()
+		m.estimateMemory()
+		m.afterCatchingUp()
 	}
 }

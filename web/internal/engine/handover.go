@@ -6,7 +6,6 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/recovered"
-	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/web/internal/away"
 )
 
@@ -30,6 +29,7 @@ type sessionState struct {
 type checkpoint struct {
 	Sessions []sessionState `json:"Threads,omitempty"`
 	Report   *away.Report   `json:",omitempty"`
+	Unheard  []notice       `json:",omitempty"`
 }
 
 // checkpoints tracks a manuscript's checkpoints, which are numbered from 1.
@@ -58,21 +58,19 @@ func (m *manuscript) checkpoint(wrote bool) {
 			states = append(states, s.sessionState)
 		}
 	}
-	if len(states) == 0 && !m.storedSessions && !m.checkpointDue && m.report == nil {
+	if len(states) == 0 && !m.storedSessions && !m.checkpointDue && m.report == nil && len(m.unheard) == 0 {
 		return
 	}
-	if w, ok := m.laptop.Flush(); ok {
-		m.engine.host.Write(replica.DocWrite{Name: m.name, Write: w})
-	}
+	m.flush()
 	m.lastIssued++
 	m.checkpointDue = false
 	m.storedSessions = len(states) > 0
-	m.engine.host.Checkpoint(m.name, m.lastIssued, marshal(checkpoint{states, m.report}))
+	m.engine.host.Checkpoint(m.name, m.lastIssued, marshal(checkpoint{states, m.report, m.unheard}))
 }
 
 // Checkpointed reports that what Host.Checkpoint was given is on disk.
 func (e *Engine) Checkpointed(name string, number uint64) {
-	if m := e.docs[name]; m != nil {
+	if m := e.docs[name]; m != nil && m.laptop != nil {
 		m.lastDurable = number
 	}
 }
@@ -84,6 +82,7 @@ func (m *manuscript) restore(stored []byte) {
 		return
 	}
 	m.report = last.Report
+	m.unheard = append(last.Unheard, m.unheard...)
 	m.watch()
 	for _, t := range last.Sessions {
 		(&session{manuscript: m, sessionState: t, dormant: true}).attach()

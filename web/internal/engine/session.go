@@ -39,6 +39,7 @@ type status struct {
 	Connected   bool   `json:"connected"`
 	CaughtUp    bool   `json:"caughtUp"`
 	Waiting     int    `json:"waiting"`
+	Unwritten   bool   `json:"unwritten"`
 	ReadOnly    bool   `json:"readOnly"`
 	CommentOnly bool   `json:"commentOnly"`
 	Missing     bool   `json:"missing"`
@@ -82,8 +83,9 @@ func (s *session) open(r request) {
 		s.hold(0, loaded)
 		s.events[0].urgent = old == nil // or the disk has a session that the page never heard of
 	}
-	for _, notice := range s.unheard {
-		s.queue(notice)
+	for _, n := range s.unheard {
+		s.queue(noticeOf(n.Kind, n.Message))
+		s.checkpointDue = true
 	}
 	s.unheard = nil
 	s.peersChanged = true
@@ -112,6 +114,9 @@ func (s *session) close() {
 		s.watch()
 		s.presence = presence{}
 		s.engine.Announce(s.name, []byte{})
+	}
+	if s.opened {
+		s.usedAt, s.bytes = s.engine.now, 0
 	}
 	s.checkpointDue = s.checkpointDue || s.opened && s.storedSessions && s.outlivesEngine()
 	s.opened = false
@@ -348,7 +353,7 @@ func (s *session) deliver() {
 	status := status{
 		Connected: s.engine.Online() && now.Refusal == nil, CaughtUp: now.Following && s.lastDurable >= s.caughtUpAt && !s.withheld,
 		Waiting: now.Unsaved, ReadOnly: s.access.ReadOnly || !s.laptop.CanEdit(), Missing: s.blank,
-		PinExpires: now.PinExpires, CommentOnly: now.CommentOnly, MarksHidden: s.laptop.Doc().MarksHidden(),
+		Unwritten: s.unwritten(), PinExpires: now.PinExpires, CommentOnly: now.CommentOnly, MarksHidden: s.laptop.Doc().MarksHidden(),
 		CanUndo: s.undo.CanUndo(), CanRedo: s.undo.CanRedo(), Cut: s.laptop.Doc().Cut(), Away: s.reportRevision(),
 	}
 	if why := s.refusal(); why != nil {

@@ -6,8 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/protocol"
-	"github.com/stetsync/stet/internal/replica"
 )
 
 // This file keeps track of unsent edits in all of a laptop's manuscripts, whether or not any page has them open.
@@ -19,6 +20,9 @@ type Summary struct {
 	Waiting int    `json:"waiting"`           // edits that the service has not saved
 	Missing bool   `json:"missing,omitempty"` // it was opened, but never fetched or written
 	Error   string `json:"error,omitempty"`   // why the service refuses it; this is not stored
+
+	Unwritten bool     `json:"unwritten,omitempty"` // a failing disk lacks some of those edits; nor is this
+	Images    []string `json:"images,omitzero"`     // those that the text shows, if a page has asked
 }
 
 const (
@@ -52,7 +56,7 @@ func (m *manuscript) describe(wrote bool) (wake time.Duration) {
 	e, current := m.engine, m.summary()
 	wrote = wrote || current.Waiting > m.described.Waiting // a checkpoint may have written the edits
 	switch {
-	case current == m.described && !wrote, m.diskFailing:
+	case current.Waiting == m.described.Waiting && current.Missing == m.described.Missing && !wrote, m.diskFailing:
 		m.describeAt = 0
 		return e.nextLoad
 	case !wrote && m.describeAt == 0:
@@ -63,8 +67,7 @@ func (m *manuscript) describe(wrote bool) (wake time.Duration) {
 	}
 	if !wrote {
 		// The echoes of the saved edits go with it, so that the disk agrees with the summary.
-		if w, ok := m.laptop.Flush(); ok {
-			e.host.Write(replica.DocWrite{Name: m.name, Write: w})
+		if m.flush() {
 			m.checkpoint(true)
 		}
 	}
@@ -77,44 +80,79 @@ func (m *manuscript) describe(wrote bool) (wake time.Duration) {
 func (e *Engine) list() []Summary {
 	list := slices.Clone(e.config.Stored)
 	for i := range list {
-		switch m := e.docs[list[i].Name]; {
-		case m != nil && m.laptop != nil:
-			list[i] = m.summary()
-			if why := m.refusal(); why != nil {
-				list[i].Error = why.Reason
-			}
-		case m != nil:
-			list[i].Error = reason(m.err)
+		m := e.docs[list[i].Name]
+		if m == nil || m.laptop == nil {
+			list[i].Error = e.visits[list[i].Name].problem
+			continue
+		}
+		list[i] = m.summary()
+		list[i].Unwritten = m.writeFailed && m.unwritten()
+		if why := m.refusal(); why != nil {
+			list[i].Error = why.Reason
 		}
 	}
 	return append([]Summary{}, list...)
 }
 
-// loadNext starts to load a manuscript that no page has asked for. Those with unsent edits come first, and sooner.
-func (e *Engine) loadNext() {
-	unloaded := slices.DeleteFunc(slices.Clone(e.config.Stored), func(s Summary) bool { return e.docs[s.Name] != nil })
-	e.nextLoad = e.now + backgroundPause
-	if len(unloaded) == 0 {
+// answerList lists the manuscripts. If the request names one that the laptop holds, the answer has that one's images too.
+func (e *Engine) answerList(tab string, r request) {
+	if e.docs[r.Name] == nil && e.stored(r.Name) < 0 {
+		e.answer(tab, r.Call, e.list(), nil)
 		return
 	}
-	next := slices.MaxFunc(unloaded, func(a, b Summary) int { return a.Waiting - b.Waiting })
-	e.manuscript(next.Name)
-	if next.Waiting > 0 {
-		e.nextLoad = e.now + backgroundPause/8
+	e.answerWhenLoaded(tab, r, func(m *manuscript) any {
+		summary := m.summary()
+		summary.Images = m.images()
+		return []Summary{summary}
+	})
+}
+
+// stored returns where a manuscript is in Config.Stored, or -1.
+func (e *Engine) stored(name string) int {
+	return slices.IndexFunc(e.config.Stored, func(s Summary) bool { return s.Name == name })
+}
+
+// images returns the stored images that the text shows. It is never nil.
+func (m *manuscript) images() []string {
+	var marks delta.Attributes
+	for _, mark := range m.laptop.Doc().Marks() {
+		marks = append(marks, mark.Attribute)
+	}
+	return append([]string{}, blocks.Images(delta.Delta{{Attributes: marks}})...)
+}
+
+// reportCaughtUp tells the tabs, which keep the images, of a closed manuscript that has caught up. The service may be a
+// restored one, and lack some. A page that has the manuscript open sees that for itself.
+func (m *manuscript) reportCaughtUp() {
+	if m.hasPage() {
+		return
+	}
+	for _, tab := range m.engine.tabs {
+		m.engine.host.Post(tab, marshal(map[string]string{"caughtUp": m.name}))
 	}
 }
 
 // needsToken reports whether the service refuses something that a page is waiting for, and a new token might allow.
 func (e *Engine) needsToken() bool {
 	for _, m := range e.docs {
-		if m.laptop == nil || len(m.attached) == 0 && m.laptop.Status().Unsaved == 0 {
-			continue
+		if m.needsToken() {
+			return true
 		}
-		if why := m.refusal(); why != nil && slices.Contains(tokenRefusals, why.Code) {
+	}
+	for _, v := range e.visits {
+		if v.needsToken && v.round == e.round {
 			return true
 		}
 	}
 	return false
+}
+
+func (m *manuscript) needsToken() bool {
+	if m.laptop == nil || len(m.attached) == 0 && m.laptop.Status().Unsaved == 0 {
+		return false
+	}
+	why := m.refusal()
+	return why != nil && slices.Contains(tokenRefusals, why.Code)
 }
 
 var tokenRefusals = []protocol.Code{protocol.Unauthorized, protocol.Expired, protocol.Denied}
@@ -131,7 +169,7 @@ func (e *Engine) report() (wake time.Duration) {
 	if e.now < e.reportAt {
 		return e.reportAt
 	}
-	unsent := slices.DeleteFunc(e.list(), func(s Summary) bool { return s.Waiting == 0 })
+	unsent := slices.DeleteFunc(e.list(), func(s Summary) bool { return s.Waiting == 0 && !s.Unwritten })
 	status := marshal(map[string]any{"unsent": unsent, "needsToken": e.needsToken()})
 	if !bytes.Equal(status, e.reported) {
 		e.reported = status

@@ -2,10 +2,14 @@
 //
 // The rule is that whoever has an image which the text refers to gives it to a service that lacks it. So one comes back
 // after an undo, a paste into another manuscript, or a restore.
+//
+// So an image counts as unsent from when it is added, or this laptop puts it in a text, until the service is known to have
+// it. The service is asked about all that a text shows whenever that has caught up, open or not, and before it is left.
 
+import type { Delta } from "../delta.js";
 import type { Summary } from "../messages.js";
 import { levelWith } from "../token.js";
-import { maxImageBytes, prefix, sourceOf, typeOf } from "./source.js";
+import { imagesIn, maxImageBytes, prefix, sourceOf, typeOf } from "./source.js";
 import { keyOf, type Held, type ImageStore } from "./store.js";
 import { Transfers } from "./transfers.js";
 
@@ -24,11 +28,21 @@ interface Service {
 /** An open manuscript, and the images that its text shows. */
 interface Shown {
   name: string;
+  isLoaded(): boolean;
   images(): Set<string>;
+}
+
+/** What the engine can tell of the texts. */
+interface Texts {
+  /** All that the laptop holds. If one of them is named, the list may have only that, with its `images`. */
+  list(name?: string): Promise<Summary[]>;
 }
 
 /** An answer that trying again at once will not change. */
 class Refusal extends Error {}
+
+/** The service has no such manuscript. Its first edit may yet create it. */
+class Absent extends Error {}
 
 /** Counts unsent images among the manuscripts' waiting edits. */
 export function withImages(summaries: Summary[], unsent: Map<string, number>): Summary[] {
@@ -51,12 +65,15 @@ export class Images {
 
   readonly #store: Promise<ImageStore>;
   readonly #service: Service;
+  readonly #texts: Texts;
   readonly #changed: () => void;
   #held = new Map<string, Held>();
   /** What `unsent` returned last. Every keystroke asks for it. */
   #unsent?: Map<string, number>;
   /** Images on their way to the disk, by manuscript. */
   readonly #adding = new Map<string, number>();
+  /** Images that were put in a text here, and that the disk does not have as unsent yet. */
+  readonly #placed = new Map<string, Held>();
   readonly #open = new Set<Shown>();
   /** The manuscripts that `#work` is running for, and whether it must go round again. */
   readonly #due = new Map<string, boolean>();
@@ -66,7 +83,8 @@ export class Images {
   readonly #transfers = new Transfers();
   readonly #closing = new AbortController();
 
-  constructor(store: Promise<ImageStore>, service: Service, changed: () => void) {
+  constructor(store: Promise<ImageStore>, service: Service, texts: Texts, changed: () => void) {
+    this.#texts = texts;
     this.#store = store;
     this.#service = service;
     this.#changed = () => {
@@ -75,6 +93,7 @@ export class Images {
     };
     // If the store cannot be opened, the text still works, and `add` says why.
     this.ready = this.#reload().catch(() => {});
+    void this.ready.then(() => this.#finishLeaving()).catch(() => {});
     store.then(
       (opened) => opened.onChange?.(() => void this.#reload().catch(() => {})),
       () => {},
@@ -84,10 +103,14 @@ export class Images {
   /** How many images the service has not saved, by manuscript. */
   get unsent(): Map<string, number> {
     if (this.#unsent) return this.#unsent;
-    this.#unsent = countUnsent(this.#held.values());
-    for (const [name, count] of this.#adding)
-      if (count > 0) this.#unsent.set(name, (this.#unsent.get(name) ?? 0) + count);
+    this.#unsent = countUnsent(new Map([...this.#held, ...this.#placed]).values());
+    for (const [name, count] of this.#adding) this.#unsent.set(name, (this.#unsent.get(name) ?? 0) + count);
     return this.#unsent;
+  }
+
+  /** Whether an image is on its way to the disk, for one manuscript or for any. */
+  isAdding(name?: string): boolean {
+    return name === undefined ? this.#adding.size > 0 : this.#adding.has(name);
   }
 
   /** Why the service will not take a manuscript's images, if it has said. */
@@ -128,6 +151,20 @@ export class Images {
     return () => void this.#open.delete(manuscript);
   }
 
+  /** Follows a change to an open manuscript's text, made on this page or not. */
+  noteChange(name: string, patch: Delta, isOwn: boolean): void {
+    const sources = imagesIn(patch);
+    if (isOwn && sources.size > 0) {
+      const held = new Set([...this.#held.values()].map(({ src }) => src));
+      const placed = [...sources].filter((src) => held.has(src));
+      for (const src of placed) this.#placed.set(keyOf({ name, src }), { name, src, unsent: true, shown: Date.now() });
+      this.#changed();
+      void this.#filePlaced(name);
+    }
+    const mayRemoveRefused = this.#refusals.has(name) && patch.some((op) => op.delete);
+    if (sources.size > 0 || mayRemoveRefused) this.sync(name);
+  }
+
   /** Says that a manuscript may have images to send or fetch. */
   sync(name: string): void {
     const running = this.#due.has(name);
@@ -146,9 +183,26 @@ export class Images {
     for (const wake of [...this.#sleepers]) wake();
   }
 
-  /** Removes a manuscript's images from this laptop. */
-  async forget(name: string, { evenUnsent }: { evenUnsent: boolean }): Promise<void> {
-    for (const image of this.#heldFor(name)) if (evenUnsent || !image.unsent) await this.#remove(image);
+  /**
+   * Has the engine leave a manuscript, and then removes its images. Those that the text showed go only once the service
+   * is known to have them, which may be later, even after a restart.
+   */
+  async leave<T>(name: string, leaveText: () => Promise<T>): Promise<T> {
+    const [summary, result] = await Promise.all([this.#summaryOf(name).catch(() => {}), leaveText()]);
+    await this.ready;
+    const shown = summary?.images;
+    for (const image of this.#heldFor(name))
+      if (shown && !shown.includes(image.src) && !image.unsent) await this.#remove(image);
+    await this.#visit(name).catch(() => this.sync(name));
+    return result;
+  }
+
+  /** Removes a manuscript's images from this laptop at once. */
+  async discard(name: string): Promise<void> {
+    await this.ready;
+    for (const [key, image] of this.#placed) if (image.name === name) this.#placed.delete(key);
+    for (const image of this.#heldFor(name)) await this.#remove(image);
+    this.#refusals.delete(name);
     this.#changed();
   }
 
@@ -158,20 +212,22 @@ export class Images {
     await this.#store.then((store) => store.close()).catch(() => {});
   }
 
+  /** Takes up the images of manuscripts that were left just before the laptop last stopped. */
+  async #finishLeaving() {
+    if (this.#held.size === 0) return;
+    const held = new Set((await this.#texts.list()).map(({ name }) => name));
+    for (const { name } of this.#held.values()) if (!held.has(name) && !this.#due.has(name)) this.sync(name);
+  }
+
   async #work(name: string) {
     await this.ready;
     await this.#sleep(firstPause); // it looks at the whole text, which should first be on the screen
     for (let pause = firstPause; this.#due.get(name) && !this.#closing.signal.aborted;) {
       this.#due.set(name, false);
-      const shown = [...this.#open].find((manuscript) => manuscript.name === name)?.images();
-      const [sending, fetching] = await Promise.allSettled([this.#supply(name, shown), this.#fetchAll(name, shown)]);
-      if (sending.status === "rejected" && sending.reason instanceof Refusal)
-        this.#refusals.set(name, sending.reason.message);
-      else this.#refusals.delete(name);
-      this.#changed();
-      if (sending.status === "fulfilled" && fetching.status === "fulfilled") {
+      try {
+        await this.#visit(name);
         pause = firstPause;
-      } else {
+      } catch {
         if (!this.#due.get(name)) await this.#sleep(pause);
         pause = Math.min(2 * pause, longestPause);
         this.#due.set(name, true);
@@ -180,23 +236,90 @@ export class Images {
     this.#due.delete(name);
   }
 
-  /** Tells the service which images the text needs, and uploads those that it lacks and this laptop has. */
-  async #supply(name: string, shown = new Set<string>()) {
-    const unsent = this.#heldFor(name).filter((image) => image.unsent);
-    const onlyReads = levelWith(this.#service.tokenFor(name), name) === "read";
-    if (unsent.length === 0 && (shown.size === 0 || onlyReads)) return;
-    const images = [...new Set([...shown, ...unsent.map(({ src }) => src)])];
-    const missing: { images: string[] } = await (await this.#call("POST", name, "", JSON.stringify({ images }))).json();
-    for (const src of missing.images) {
-      const bytes = await this.#read(src);
-      if (bytes) await this.#call("PUT", name, src, bytes);
+  /** Does all that a manuscript's images need, and rejects if some of that must be tried again. */
+  async #visit(name: string) {
+    await this.#filePlaced(name);
+    const open = [...this.#open].find((manuscript) => manuscript.name === name && manuscript.isLoaded());
+    if (open) {
+      const shown = open.images();
+      const outcomes = await Promise.allSettled([this.#supply(name, shown), this.#fetchAll(name, shown)]);
+      for (const outcome of outcomes) if (outcome.status === "rejected") throw outcome.reason;
+      return;
     }
-    for (const image of unsent) await this.#write({ ...image, unsent: false });
+    if (this.#held.size === 0) return;
+    const held = this.#heldFor(name);
+    const summary = await this.#summaryOf(name).catch(() => ({ images: undefined })); // its text may be damaged
+    if (summary) return this.#supply(name, summary.images && new Set(summary.images));
+
+    // It has been left. If the service has no such manuscript any more, it has been deleted too.
+    let isDeleted = false;
+    await this.#supply(name, new Set(held.map(({ src }) => src))).catch((error) => {
+      if (!(isDeleted = error instanceof Absent)) throw error;
+    });
+    for (const image of held) if (isDeleted || this.#held.get(keyOf(image))?.unsent === false) await this.#remove(image);
+  }
+
+  /** Stores the images that were put in a text as unsent. On a full disk they stay in memory, and are sent all the same. */
+  async #filePlaced(name: string) {
+    for (const [key, image] of [...this.#placed]) {
+      if (image.name !== name) continue;
+      try {
+        await this.#file(image);
+      } catch {
+        continue;
+      }
+      if (this.#placed.get(key) === image) this.#placed.delete(key);
+    }
+  }
+
+  /** Stores what is known of an image. One that is from another manuscript is copied. */
+  async #file(image: Held) {
+    await this.#write(image, this.#held.has(keyOf(image)) ? undefined : await this.#read(image.src));
+  }
+
+  /**
+   * Tells the service which images the text needs, and uploads those that it lacks and this laptop has. `shown` is unset if
+   * that is not known. An image that is refused, and that the text does not show, stays for an undo but is no longer unsent.
+   */
+  async #supply(name: string, shown?: Set<string>) {
+    const placed = [...this.#placed.values()].filter((image) => image.name === name);
+    const unsent = new Set([...this.#heldFor(name).filter(({ unsent }) => unsent), ...placed].map(({ src }) => src));
+    const onlyReads = levelWith(this.#service.tokenFor(name), name) === "read";
+    const images = [...new Set([...(shown ?? []), ...unsent])];
+    const refused = new Map<string, Refusal>();
+    const noteRefusal = (sources: Iterable<string>) => (error: unknown) => {
+      if (!(error instanceof Refusal)) throw error;
+      for (const src of sources) refused.set(src, error);
+    };
+    const upload = async (answer: Response) => {
+      const missing: { images: string[] } = await answer.json();
+      for (const src of missing.images) {
+        const bytes = await this.#read(src);
+        if (!bytes) continue;
+        if (!unsent.has(src)) {
+          unsent.add(src); // the service has lost it
+          await this.#file({ name, src, unsent: true, shown: Date.now() }).catch(() => {});
+        }
+        await this.#call("PUT", name, src, bytes).catch(noteRefusal([src]));
+      }
+    };
+    if (unsent.size > 0 || (images.length > 0 && !onlyReads))
+      await this.#call("POST", name, "", JSON.stringify({ images })).then(upload, noteRefusal(unsent));
+
+    const stuck = [...refused].filter(([src]) => shown?.has(src) ?? true);
+    for (const [src] of stuck) unsent.delete(src);
+    for (const image of placed)
+      if (unsent.has(image.src) && this.#placed.get(keyOf(image)) === image) this.#placed.delete(keyOf(image));
+    if (stuck.length > 0) this.#refusals.set(name, stuck[0][1].message);
+    else this.#refusals.delete(name);
+    this.#changed();
+    for (const image of this.#heldFor(name))
+      if (image.unsent && unsent.has(image.src)) await this.#write({ ...image, unsent: false });
+    if (stuck.length > 0) throw stuck[0][1];
   }
 
   /** Puts each image that the text shows on the disk, and removes those that it has not shown for long. */
-  async #fetchAll(name: string, shown?: Set<string>) {
-    if (!shown) return;
+  async #fetchAll(name: string, shown: Set<string>) {
     const now = Date.now();
     for (const image of this.#heldFor(name)) {
       if (image.unsent) continue;
@@ -205,8 +328,8 @@ export class Images {
     }
     let lacking = 0;
     for (const src of shown) {
-      if (this.#held.has(keyOf({ name, src }))) continue;
-      const pasted = await this.#read(src); // from another manuscript
+      if (this.#held.has(keyOf({ name, src })) || this.#placed.has(keyOf({ name, src }))) continue;
+      const pasted = await this.#read(src); // from another manuscript, by a co-editor
       if (pasted) await this.#write({ name, src, unsent: false, shown: now }, pasted);
       else if (!(await this.#download(name, src))) lacking++;
     }
@@ -243,9 +366,14 @@ export class Images {
     if (response.ok && src) this.#transfers.passed();
     if (response.ok || (method === "GET" && response.status === 404)) return response;
     const { error = response.statusText } = await response.json().catch(() => ({}));
-    // A token may be renewed, and a new manuscript is created by its first edit.
-    const isTemporary = response.status >= 500 || response.status === 401 || response.status === 404;
+    if (response.status === 404) throw new Absent(error);
+    const isTemporary = response.status >= 500 || response.status === 401; // a token may be renewed
     throw isTemporary ? new Error(error) : new Refusal(`an image cannot be saved: ${error}`);
+  }
+
+  /** Resolves with nothing if the laptop does not hold the manuscript. */
+  async #summaryOf(name: string): Promise<Summary | undefined> {
+    return (await this.#texts.list(name)).find((summary) => summary.name === name);
   }
 
   #heldFor(name: string): Held[] {
@@ -269,6 +397,7 @@ export class Images {
   async #remove(image: Held) {
     await (await this.#store).remove(image);
     this.#held.delete(keyOf(image));
+    this.#changed();
   }
 
   /** Reads what the disk holds. Any tab sends what is unsent, since the one that added it may be closed. */
@@ -280,7 +409,9 @@ export class Images {
   }
 
   #countAdding(name: string, by: number) {
-    this.#adding.set(name, (this.#adding.get(name) ?? 0) + by);
+    const count = (this.#adding.get(name) ?? 0) + by;
+    if (count > 0) this.#adding.set(name, count);
+    else this.#adding.delete(name);
     this.#changed();
   }
 

@@ -1,27 +1,35 @@
-import { ClassicLevel } from "classic-level";
+import { Database } from "../leveldb.js";
 import { keyOf, type ImageStore } from "./store.js";
 
 /** Opens the images of the laptop in a directory. A key is "h" for what is held or "b" for its bytes, and then the image's. */
 export async function openImageStore(directory: string): Promise<ImageStore> {
-  const db = new ClassicLevel<string, Uint8Array<ArrayBuffer>>(`${directory}/images`, { valueEncoding: "view" });
-  await db.open();
+  const database = await Database.open(`${directory}/images`);
+  let idle: Promise<unknown> = Promise.resolve();
+  let closed = false;
+  function inTurn<T>(work: () => Promise<T>): Promise<T> {
+    if (closed) return Promise.reject(new Error("stet: the client is closed"));
+    const done = idle.then(work);
+    idle = done.catch(() => {});
+    return done;
+  }
   return {
     async list() {
-      const values = await db.values({ gt: "h", lt: "i" }).all();
+      const values = await inTurn(() => database.read((db) => db.values({ gt: "h", lt: "i" }).all()));
       return values.map((json) => JSON.parse(new TextDecoder().decode(json)));
     },
-    read: (image) => db.get(`b${keyOf(image)}`),
-    async write(image, bytes) {
-      const batch = db.batch().put(`h${keyOf(image)}`, new TextEncoder().encode(JSON.stringify(image)));
-      if (bytes) batch.put(`b${keyOf(image)}`, bytes);
-      await batch.write({ sync: true });
+    read: (image) => inTurn(() => database.read((db) => db.get(`b${keyOf(image)}`))),
+    write: (image, bytes) =>
+      inTurn(() =>
+        database.write((batch) => {
+          batch.put(`h${keyOf(image)}`, new TextEncoder().encode(JSON.stringify(image)));
+          if (bytes) batch.put(`b${keyOf(image)}`, bytes);
+        }),
+      ),
+    remove: (image) => inTurn(() => database.write((batch) => batch.del(`h${keyOf(image)}`).del(`b${keyOf(image)}`))),
+    async close() {
+      closed = true;
+      await idle;
+      await database.close();
     },
-    remove: (image) =>
-      db
-        .batch()
-        .del(`h${keyOf(image)}`)
-        .del(`b${keyOf(image)}`)
-        .write(),
-    close: () => db.close(),
   };
 }

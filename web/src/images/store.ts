@@ -4,7 +4,7 @@
 export interface Held {
   name: string;
   src: string;
-  /** Whether it was added here, and the service has not saved it. */
+  /** Whether it was added or put in the text here, or the service has lost it, and the service has not saved it since. */
   unsent: boolean;
   /** When the text last showed it, give or take a day, in Unix milliseconds. */
   shown: number;
@@ -18,7 +18,7 @@ export interface ImageStore {
   /** Resolves when the change would survive a loss of power. Without bytes, those already stored stay. */
   write(image: Held, bytes?: Uint8Array<ArrayBuffer>): Promise<void>;
   remove(image: Held): Promise<void>;
-  /** Calls back when another tab has changed something. */
+  /** Calls back when another tab, or the browser, has changed something. */
   onChange?(listener: () => void): void;
   close(): Promise<void>;
 }

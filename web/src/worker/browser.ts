@@ -52,8 +52,8 @@ async function lead(setup: Setup, wasm: Promise<WebAssembly.Module>) {
   open("engine").onmessage = ({ data }: MessageEvent<FromTab>) => {
     const { tab, message } = data;
     if (!tabs.has(tab)) watch(tab);
-    if (message === undefined) post(tab);
-    else if (data.engine === engine) host.request(tab, message);
+    if (message !== undefined && data.engine === engine) host.request(tab, message);
+    else post(tab); // it asks which engine is running, or has missed the change
   };
   open("tabs").postMessage({ engine } satisfies ToTabs);
   addEventListener("online", () => host.retry());

@@ -13,6 +13,8 @@ export interface Write {
   replace: boolean;
   /** A Delta, as JSON, to be kept aside. */
   copy?: string;
+  /** With a removal: the copies that were kept aside go too. */
+  dropCopies?: boolean;
   /** In place of data: the open sessions and the report of absences, for the next engine. They are numbered apart, and replace the last. */
   sessions?: string;
   /** In place of data: a Summary, as JSON. It replaces the last. */
@@ -27,19 +29,29 @@ export interface Disk {
   sessions(name: string): Promise<string | undefined>;
   /** Makes all of the writes or none, and resolves only when they would survive a loss of power. */
   commit(writes: Write[]): Promise<void>;
+  /**
+   * Reopens the database, if a commit has failed or it has been closed. It then resolves with the manuscripts whose log no
+   * longer ends where it did when it was last read, or written with success.
+   */
+  check(): Promise<string[]>;
+  /** Calls back if the database is closed from outside. */
+  onClose?(listener: () => void): void;
 }
 
 /** Hears how each commit has ended. */
 export interface CommitListener {
   committed(writes: Write[]): void;
   failed(names: Set<string>, error: unknown): void;
+  /** The disk may no longer have what it had committed for these manuscripts. */
+  lost?(names: string[]): void;
 }
 
 /**
  * Gives a disk one thing to do at a time. Writes that arrive while it is busy share the next commit.
  *
  * A failed commit leaves a hole in a manuscript's log. Say that write 5 fails: if 6 were stored, the next start would
- * apply it straight after 4. So that manuscript's writes are dropped until one of them replaces the whole log.
+ * apply it straight after 4. So that manuscript's writes are dropped until one of them replaces the whole log. The same
+ * goes for a log that is found changed when the database has been reopened.
  */
 export class DiskQueue {
   readonly #disk: Disk;
@@ -54,6 +66,7 @@ export class DiskQueue {
   constructor(disk: Disk, listener: CommitListener) {
     this.#disk = disk;
     this.#listener = listener;
+    disk.onClose?.(() => void this.#inTurn(() => this.#check()).catch(() => {}));
   }
 
   /** Settles when the disk has done all that it was asked to so far. */
@@ -63,7 +76,8 @@ export class DiskQueue {
 
   /** Reads a manuscript's log, and the sessions that were stored with it. */
   read(name: string): Promise<[log: Uint8Array[], sessions: string | undefined]> {
-    return this.#inTurn(() => {
+    return this.#inTurn(async () => {
+      await this.#check().catch(() => {}); // a full disk can still be read
       this.#broken.delete(name); // the engine goes on from what is read, so there is no hole any more
       return Promise.all([this.#disk.read(name), this.#disk.sessions(name)]);
     });
@@ -78,15 +92,33 @@ export class DiskQueue {
     if (this.#waiting.length === 1) void this.#inTurn(() => this.#commit());
   }
 
+  /** Removes a manuscript, once the writes before are done. `sessions`, if given, is left in its place. */
+  remove(name: string, options: Pick<Write, "dropCopies" | "sessions">): Promise<void> {
+    return this.#inTurn(async () => {
+      await this.#check();
+      const copies = options.dropCopies ? [] : this.#copiesToStore(name);
+      await this.#disk.commit([...copies, { name, number: 0, replace: true, ...options }]);
+      this.#unstoredCopies.delete(name);
+    });
+  }
+
   #inTurn<T>(work: () => Promise<T>): Promise<T> {
     const done = this.#idle.then(work);
     this.#idle = done.catch(() => {});
     return done;
   }
 
+  async #check() {
+    const lost = await this.#disk.check();
+    for (const name of lost) this.#broken.add(name);
+    if (lost.length > 0) this.#listener.lost?.(lost);
+  }
+
   async #commit() {
-    const writes = this.#waiting.splice(0).flatMap((write) => this.#admit(write));
+    let writes = this.#waiting.splice(0);
     try {
+      await this.#check();
+      writes = writes.flatMap((write) => this.#admit(write));
       await this.#disk.commit(writes);
     } catch (error) {
       for (const write of writes) this.#drop(write);
@@ -102,10 +134,14 @@ export class DiskQueue {
       this.#drop(write);
       return [];
     }
-    const copies = this.#unstoredCopies.get(name) ?? [];
+    const copies = this.#copiesToStore(name);
     this.#unstoredCopies.delete(name);
     this.#broken.delete(name);
-    return [...copies.map((copy) => ({ name, number: 0, replace: false, copy })), write];
+    return [...copies, write];
+  }
+
+  #copiesToStore(name: string): Write[] {
+    return (this.#unstoredCopies.get(name) ?? []).map((copy) => ({ name, number: 0, replace: false, copy }));
   }
 
   #drop({ name, copy }: Write) {

@@ -33,6 +33,8 @@ interface Engine {
   durable(name: string, number: number): void;
   checkpointed(name: string, number: number): void;
   diskFailed(name: string, error: string): void;
+  diskLost(name: string): void;
+  removed(name: string, error: string): void;
   connected(): void;
   disconnected(): void;
   receive(message: Uint8Array): void;
@@ -80,6 +82,7 @@ export class Host {
       committed: (writes) => this.#committed(writes),
       failed: (names, error) =>
         this.#call((engine) => names.forEach((name) => engine.diskFailed(name, describe(error)))),
+      lost: (names) => this.#call((engine) => names.forEach((name) => engine.diskLost(name))),
     });
     this.#tokensByTab.set(setup.tab ?? "", setup.tokens);
   }
@@ -178,7 +181,11 @@ export class Host {
         this.#disk.write({ name, number, sessions, replace: false }),
       copy: (name: string, copy: string) => this.#disk.write({ name, number: 0, copy, replace: false }),
       describe: (name: string, summary: string) => this.#disk.write({ name, number: 0, summary, replace: false }),
-      remove: (name: string) => this.#disk.write({ name, number: 0, replace: true }),
+      remove: (name: string, dropCopies: boolean, sessions: string) =>
+        void this.#disk.remove(name, { dropCopies, sessions }).then(
+          () => this.#call((engine) => engine.removed(name, "")),
+          (error) => this.#call((engine) => engine.removed(name, describe(error))),
+        ),
       dial: (subprotocols: string) => this.#dial(subprotocols.split(" ")),
       hangup: () => this.#hangup(),
       send: (message: Uint8Array<ArrayBuffer>) => this.#socket?.send(message),

@@ -1,4 +1,4 @@
-import { openDB, type DBSchema } from "idb";
+import { openDB, type DBSchema, type IDBPDatabase } from "idb";
 import type { Disk } from "./disk.js";
 
 // Writes and copies are keyed by a manuscript's name and then a number that rises.
@@ -15,19 +15,53 @@ const stores = ["writes", "copies", "sessions", "summaries"] as const;
 const allOf = (name: string) => IDBKeyRange.bound([name, 0], [name, Infinity]);
 
 export async function openIndexedDB(database: string): Promise<Disk> {
-  const db = await openDB<Schema>(database, 3, {
-    upgrade(db) {
-      for (const store of stores) if (!db.objectStoreNames.contains(store)) db.createObjectStore(store);
-    },
-  });
-  const last = new Map<string, number>();
+  /** Set once a commit has failed, or the browser has closed the connection, as it does when a site's data is cleared. */
+  let unchecked = false;
+  let closed = () => {};
+  const open = (): Promise<IDBPDatabase<Schema>> =>
+    openDB<Schema>(database, 3, {
+      upgrade(db) {
+        for (const store of stores) if (!db.objectStoreNames.contains(store)) db.createObjectStore(store);
+      },
+      terminated() {
+        unchecked = true;
+        closed();
+      },
+    });
+  let db = await open();
+
+  /** The number of each log's last write, as it was last read, or written with success. */
+  const ends = new Map<string, number>();
+  const endOf = async (name: string) =>
+    (await db.transaction("writes").store.openKeyCursor(allOf(name), "prev"))?.key[1] ?? 0;
   let lastCopyTime = 0;
   return {
+    onClose(listener) {
+      closed = listener;
+    },
+    async check() {
+      const changed = new Map<string, number>();
+      if (!unchecked) return [];
+      unchecked = false; // the new connection may be closed too
+      try {
+        const reopened = await open();
+        db.close();
+        db = reopened;
+        for (const [name, expected] of ends) {
+          const end = await endOf(name);
+          if (end !== expected) changed.set(name, end);
+        }
+      } catch (error) {
+        unchecked = true;
+        throw error;
+      }
+      for (const [name, end] of changed) ends.set(name, end);
+      return [...changed.keys()];
+    },
     summaries: async () => (await db.getAll("summaries")).map((json) => JSON.parse(json)),
     async read(name) {
-      const { store } = db.transaction("writes");
-      const [writes, end] = await Promise.all([store.getAll(allOf(name)), store.openKeyCursor(allOf(name), "prev")]);
-      last.set(name, end?.key[1] ?? 0);
+      const [writes, end] = await Promise.all([db.getAll("writes", allOf(name)), endOf(name)]);
+      ends.set(name, end);
       return writes;
     },
     async copies(name) {
@@ -37,28 +71,41 @@ export async function openIndexedDB(database: string): Promise<Disk> {
     },
     sessions: (name) => db.get("sessions", name),
     async commit(writes) {
-      // Without strict durability, a browser reports a transaction as complete before it is on the disk.
-      const tx = db.transaction(stores, "readwrite", { durability: "strict" });
-      const requests: Promise<unknown>[] = [tx.done];
+      const after = new Map<string, number>();
       try {
-        for (const { name, data, replace, copy, sessions, summary } of writes) {
-          last.set(name, last.get(name)! + 1);
-          if (replace)
-            requests.push(tx.objectStore("writes").delete(allOf(name)), tx.objectStore("sessions").delete(name));
-          if (replace && !data) requests.push(tx.objectStore("summaries").delete(name));
-          if (summary) requests.push(tx.objectStore("summaries").put(summary, name));
-          if (sessions) requests.push(tx.objectStore("sessions").put(sessions, name));
-          if (data) requests.push(tx.objectStore("writes").add(data, [name, last.get(name)!]));
-          if (copy) {
-            lastCopyTime = Math.max(lastCopyTime + 1, Date.now());
-            requests.push(tx.objectStore("copies").put(copy, [name, lastCopyTime]));
+        // Without strict durability, a browser reports a transaction as complete before it is on the disk.
+        const tx = db.transaction(stores, "readwrite", { durability: "strict" });
+        const requests: Promise<unknown>[] = [tx.done];
+        try {
+          for (const { name, data, replace, copy, dropCopies, sessions, summary } of writes) {
+            if (replace)
+              requests.push(tx.objectStore("writes").delete(allOf(name)), tx.objectStore("sessions").delete(name));
+            if (replace && !data) {
+              requests.push(tx.objectStore("summaries").delete(name));
+              after.set(name, 0);
+            }
+            if (dropCopies) requests.push(tx.objectStore("copies").delete(allOf(name)));
+            if (summary) requests.push(tx.objectStore("summaries").put(summary, name));
+            if (sessions) requests.push(tx.objectStore("sessions").put(sessions, name));
+            if (data) {
+              after.set(name, (after.get(name) ?? ends.get(name)!) + 1);
+              requests.push(tx.objectStore("writes").add(data, [name, after.get(name)!]));
+            }
+            if (copy) {
+              lastCopyTime = Math.max(lastCopyTime + 1, Date.now());
+              requests.push(tx.objectStore("copies").put(copy, [name, lastCopyTime]));
+            }
           }
+        } catch (error) {
+          requests.push(Promise.reject(error));
+          tx.abort();
         }
+        await Promise.all(requests);
       } catch (error) {
-        requests.push(Promise.reject(error));
-        tx.abort();
+        unchecked = true;
+        throw error;
       }
-      await Promise.all(requests);
+      for (const [name, end] of after) ends.set(name, end);
     },
   };
 }

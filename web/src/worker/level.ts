@@ -1,4 +1,4 @@
-import { ClassicLevel } from "classic-level";
+import { Database, type Level } from "../leveldb.js";
 import type { Disk } from "./disk.js";
 
 // A key is "w" for a write or "c" for a copy, a manuscript's name, "\0", and a number that rises.
@@ -6,57 +6,86 @@ import type { Disk } from "./disk.js";
 const keyOf = (kind: string, name: string, n: number) => `${kind}${name}\0${String(n).padStart(16, "0")}`;
 const allOf = (kind: string, name: string) => ({ gt: `${kind}${name}\0`, lt: `${kind}${name}\x01` });
 const numberIn = (key: string) => Number(key.slice(-16));
+const encode = (text: string) => new TextEncoder().encode(text);
+const decode = (bytes: Uint8Array) => new TextDecoder().decode(bytes);
 
-/** Opens a LevelDB directory, which also locks it against other processes. */
+/** The numbers of a manuscript's writes: from `first` up to, but without, `next`. */
+interface Extent {
+  first: number;
+  next: number;
+}
+
+async function extentOf(db: Level, name: string): Promise<Extent> {
+  const [first] = await db.keys({ ...allOf("w", name), limit: 1 }).all();
+  const [last] = await db.keys({ ...allOf("w", name), limit: 1, reverse: true }).all();
+  return first ? { first: numberIn(first), next: numberIn(last) + 1 } : { first: 0, next: 0 };
+}
+
+/** Opens the manuscripts in a directory, which the caller has locked. */
 export async function openLevel(directory: string): Promise<Disk & { close(): Promise<void> }> {
-  const db = new ClassicLevel<string, Uint8Array>(directory, { valueEncoding: "view" });
-  await db.open().catch(({ cause }) => {
-    throw new Error(
-      cause?.code === "LEVEL_LOCKED"
-        ? `${directory} is in use by another client; give each its own database`
-        : cause?.message,
-    );
-  });
-  const logs = new Map<string, { first: number; next: number }>();
+  const database = await Database.open(directory);
+  /** Each log as it was last read, or written with success. */
+  const logs = new Map<string, Extent>();
+  let unchecked = false;
   let lastCopyTime = 0;
   return {
-    close: () => db.close(),
+    close: () => database.close(),
+    async check() {
+      if (!unchecked) return [];
+      await database.reopenIfFailed();
+      const found = new Map<string, Extent>();
+      for (const name of logs.keys()) found.set(name, await database.read((db) => extentOf(db, name)));
+      const changed = [...found].filter(([name, { next }]) => next !== logs.get(name)!.next);
+      for (const [name, extent] of changed) logs.set(name, extent);
+      unchecked = false;
+      return changed.map(([name]) => name);
+    },
     async summaries() {
-      const values = await db.values({ gt: "s", lt: "t" }).all();
-      return values.map((json) => JSON.parse(new TextDecoder().decode(json)));
+      const values = await database.read((db) => db.values({ gt: "s", lt: "t" }).all());
+      return values.map((json) => JSON.parse(decode(json)));
     },
-    async read(name) {
-      const entries = await db.iterator(allOf("w", name)).all();
-      const first = entries.length > 0 ? numberIn(entries[0][0]) : 0;
-      logs.set(name, { first, next: entries.length > 0 ? numberIn(entries.at(-1)![0]) + 1 : 0 });
-      return entries.map(([, data]) => data);
-    },
+    read: (name) =>
+      database.read(async (db) => {
+        logs.set(name, await extentOf(db, name));
+        return db.values(allOf("w", name)).all();
+      }),
     async copies(name) {
-      const entries = await db.iterator(allOf("c", name)).all();
-      return entries.map(([key, json]) => ({ time: numberIn(key), delta: JSON.parse(new TextDecoder().decode(json)) }));
+      const entries = await database.read((db) => db.iterator(allOf("c", name)).all());
+      return entries.map(([key, json]) => ({ time: numberIn(key), delta: JSON.parse(decode(json)) }));
     },
-    sessions: (name) => db.get<string, string>(`k${name}`, { valueEncoding: "utf8" }),
+    sessions: (name) => database.read((db) => db.get<string, string>(`k${name}`, { valueEncoding: "utf8" })),
     async commit(writes) {
-      const batch = db.batch();
-      const starts = new Map<string, number>();
-      for (const { name, data, replace, copy, sessions, summary } of writes) {
-        const log = logs.get(name)!;
-        if (replace) {
-          for (let n = log.first; n < log.next; n++) batch.del(keyOf("w", name, n));
-          starts.set(name, log.next);
-          batch.del(`k${name}`);
-        }
-        if (replace && !data) batch.del(`s${name}`);
-        if (summary) batch.put(`s${name}`, new TextEncoder().encode(summary));
-        if (sessions) batch.put(`k${name}`, new TextEncoder().encode(sessions));
-        if (data) batch.put(keyOf("w", name, log.next++), data);
-        if (copy) {
-          lastCopyTime = Math.max(lastCopyTime + 1, Date.now());
-          batch.put(keyOf("c", name, lastCopyTime), new TextEncoder().encode(copy));
-        }
+      const after = new Map<string, Extent>();
+      const doomedCopies: string[] = [];
+      for (const { name, dropCopies } of writes) {
+        if (!after.has(name))
+          after.set(name, { ...(logs.get(name) ?? (await database.read((db) => extentOf(db, name)))) });
+        if (dropCopies) doomedCopies.push(...(await database.read((db) => db.keys(allOf("c", name)).all())));
       }
-      await batch.write({ sync: true });
-      for (const [name, first] of starts) logs.get(name)!.first = first;
+      unchecked = true;
+      await database.write((batch) => {
+        for (const key of doomedCopies) batch.del(key);
+        for (const { name, data, replace, copy, sessions, summary } of writes) {
+          const log = after.get(name)!;
+          if (replace) {
+            for (; log.first < log.next; log.first++) batch.del(keyOf("w", name, log.first));
+            batch.del(`k${name}`);
+          }
+          if (replace && !data) {
+            batch.del(`s${name}`);
+            after.set(name, { first: 0, next: 0 });
+          }
+          if (summary) batch.put(`s${name}`, encode(summary));
+          if (sessions) batch.put(`k${name}`, encode(sessions));
+          if (data) batch.put(keyOf("w", name, log.next++), data as Uint8Array<ArrayBuffer>);
+          if (copy) {
+            lastCopyTime = Math.max(lastCopyTime + 1, Date.now());
+            batch.put(keyOf("c", name, lastCopyTime), encode(copy));
+          }
+        }
+      });
+      unchecked = false;
+      for (const [name, log] of after) logs.set(name, log);
     },
   };
 }

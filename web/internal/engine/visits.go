@@ -1,0 +1,161 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// A laptop may hold more manuscripts than fit in memory. So of those that no page has open, only a few stay loaded, and
+// the rest are visited in turn: each is loaded, synced and unloaded. That sends its edits, moves its pin, and offers it to a
+// service that has been restored.
+
+const (
+	// The closed manuscripts that stay loaded may take about so much memory together, and be so many.
+	closedBytes = 48 << 20
+	closedCount = 256
+
+	// backgroundPause spaces the visits, so that they do not hold up the manuscripts that pages ask for.
+	backgroundPause  = 2 * time.Second
+	revisitAfter     = 10 * time.Minute
+	retryUnsentAfter = 30 * time.Second
+
+	// A visit that takes longer than this no longer holds up the next, until there are maxVisits of them.
+	slowVisit = 10 * time.Second
+	maxVisits = 8
+)
+
+// A visitor decides which closed manuscripts are in memory.
+type visitor struct {
+	nextLoad time.Duration
+	visits   map[string]visit // the last, of each manuscript that has been unloaded
+	round    int              // rises with each new connection or token, after which all are due for a visit
+}
+
+// A visit is what is remembered of a manuscript when it is unloaded.
+type visit struct {
+	at         time.Duration
+	round      int
+	problem    string // why it could not be read, or the service refused it
+	needsToken bool
+}
+
+// isClosed reports whether no page has the manuscript open, or waits for it.
+func (m *manuscript) isClosed() bool { return len(m.attached) == 0 && len(m.waiting) == 0 }
+
+// estimateMemory notes about how much the manuscript takes. That needs a pass over the text, so it is done only when it is
+// closed, and has been opened or has caught up since the last time.
+func (m *manuscript) estimateMemory() {
+	const bytesPerWeight, bytesPerEdit = 3, 256
+	if m.bytes == 0 && m.isClosed() {
+		m.bytes = 1 + bytesPerWeight*m.laptop.Doc().Weight() + bytesPerEdit*m.laptop.Status().Unsaved
+	}
+}
+
+// closedManuscripts returns those that are loaded, and whether they take more than their share.
+func (e *Engine) closedManuscripts() (closed []*manuscript, tooMany bool) {
+	bytes := 0
+	for _, m := range e.docs {
+		if m.isClosed() {
+			closed = append(closed, m)
+			bytes += m.bytes
+		}
+	}
+	return closed, bytes > closedBytes || len(closed) > closedCount
+}
+
+// synced reports whether a visit has done all that it can for now.
+func (m *manuscript) synced() bool {
+	if !m.ready || m.busy || m.laptop == nil {
+		return false
+	}
+	return m.laptop.Status().Settled || m.refusal() != nil || m.engine.offline
+}
+
+// loadNext starts a visit, if one is due. Manuscripts with unsent edits come first, and sooner.
+func (e *Engine) loadNext() {
+	e.nextLoad = e.now + backgroundPause
+	if closed, tooMany := e.closedManuscripts(); tooMany {
+		visiting := slices.DeleteFunc(closed, (*manuscript).synced)
+		isRecent := func(m *manuscript) bool { return e.now < m.loadedAt+slowVisit }
+		if len(visiting) >= maxVisits || slices.ContainsFunc(visiting, isRecent) {
+			return
+		}
+	}
+	due := slices.DeleteFunc(slices.Clone(e.config.Stored), func(s Summary) bool { return !e.isDue(s) })
+	if len(due) == 0 {
+		return
+	}
+	next := slices.MinFunc(due, func(a, b Summary) int {
+		return cmp.Or(min(b.Waiting, 1)-min(a.Waiting, 1), cmp.Compare(e.visits[a.Name].at, e.visits[b.Name].at), b.Waiting-a.Waiting)
+	})
+	e.manuscript(next.Name)
+	if next.Waiting > 0 {
+		e.nextLoad = e.now + backgroundPause/8
+	}
+}
+
+func (e *Engine) isDue(s Summary) bool {
+	last, visited := e.visits[s.Name]
+	switch {
+	case e.docs[s.Name] != nil:
+		return false
+	case !visited:
+		return true
+	case !e.Online():
+		return false
+	case last.round != e.round:
+		return true
+	case s.Waiting > 0:
+		return e.now >= last.at+retryUnsentAfter
+	}
+	return e.now >= last.at+revisitAfter
+}
+
+// unloadSurplus works towards unloading the closed manuscript that was used least lately, while there are too many.
+func (e *Engine) unloadSurplus() {
+	closed, tooMany := e.closedManuscripts()
+	if !tooMany {
+		return
+	}
+	closed = slices.DeleteFunc(closed, func(m *manuscript) bool { return !m.synced() || m.writeFailed || len(m.onLeft) > 0 })
+	if len(closed) == 0 {
+		return
+	}
+	// Of those that were only visited the newest goes, so that the others stay, and need no more visits.
+	m := slices.MinFunc(closed, func(a, b *manuscript) int {
+		return cmp.Or(cmp.Compare(a.usedAt, b.usedAt), cmp.Compare(b.loadedAt, a.loadedAt), cmp.Compare(a.name, b.name))
+	})
+	if m.putAway() {
+		m.unload()
+	}
+}
+
+// putAway takes the next step towards having all of a manuscript on the disk, and reports whether it is.
+func (m *manuscript) putAway() bool {
+	if m.flush() {
+		m.checkpoint(true)
+		m.describe(true)
+	}
+	if m.laptop.NeedsResnapshot() || m.resnapshotAt > 0 {
+		m.resnapshotAt = 0
+		m.startTask(m.laptop.Resnapshot)
+		return false
+	}
+	return m.lastWritten == m.lastWrite && m.lastDurable == m.lastIssued && !m.checkpointDue && m.describeAt == 0
+}
+
+// unload forgets a manuscript that is all on the disk, or that could not be read.
+func (m *manuscript) unload() {
+	e := m.engine
+	last := visit{at: e.now, round: e.round, problem: reason(m.err), needsToken: m.needsToken()}
+	if m.laptop != nil {
+		if why := m.refusal(); why != nil {
+			last.problem = why.Reason
+		}
+		e.config.Stored[e.stored(m.name)] = m.summary()
+		e.Close(m.name)
+	}
+	e.visits[m.name] = last
+	delete(e.docs, m.name)
+}
