@@ -5,13 +5,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"testing"
-
-	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 // The disk fills up while the program is not running. The writer starts it, to read her book and go on.
 func TestALaptopOpensOnAFullDisk(t *testing.T) {
-	knownbug.Open(t, "SY19")
 	for _, after := range []string{"a clean end", "a crash", "a crash, shared"} {
 		t.Run(after, func(t *testing.T) {
 			fs := newFaultyFS()

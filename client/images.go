@@ -31,6 +31,7 @@ var ErrNoImage = errors.New("the image has not reached the service")
 type imageState struct {
 	unsent    int   // how many the service has not saved
 	following bool  // Status.Following, at the last change of status
+	left      bool  // and Status.Left
 	due       bool  // the service must be asked what it lacks
 	running   bool  // sendImages is running
 	asking    bool  // and is talking to the service
@@ -189,8 +190,8 @@ func (m *Manuscript) imagesDue() {
 
 // checkImages is called at each change of status. A service that the laptop has just caught up with may be a restored one.
 func (m *Manuscript) checkImages(s Status) {
-	caughtUp := s.Following && !m.images.following
-	m.images.following = s.Following
+	caughtUp := s.Following && !m.images.following || s.Left && !m.images.left
+	m.images.following, m.images.left = s.Following, s.Left
 	if caughtUp && m.laptop.holdsImages || !m.images.running && (m.images.due || m.images.unsent > 0) {
 		m.imagesDue()
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 // distinctPicture returns an image that is like no other width's.
@@ -40,7 +39,6 @@ func (s *novelSite) hasImage(manuscript, src string) bool {
 
 // Ann adds 20 images after the backup. The cluster is lost, and she leaves the book while it is down.
 func TestALeaverGivesBackItsImagesBeforeItDeletesThem(t *testing.T) {
-	knownbug.Open(t, "SY11")
 	s, ann := writtenNovel(t)
 	monday := s.backUp()
 	var sources []string
@@ -71,7 +69,6 @@ func TestALeaverGivesBackItsImagesBeforeItDeletesThem(t *testing.T) {
 
 // Offline, Ann copies an image from the novel into a second manuscript. Her program ends before she is online again.
 func TestAnImageThatIsPastedOfflineIsSent(t *testing.T) {
-	knownbug.Open(t, "SY20")
 	for _, restart := range []bool{false, true} { // the first is a control, which passes
 		t.Run(fmt.Sprint("restart: ", restart), func(t *testing.T) {
 			s, ann := writtenNovel(t)

@@ -198,7 +198,6 @@ func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 		l.holdsImages = true
 		if m != nil {
 			m.images.unsent = count.unsent
-			m.images.due = m.core.Status().Left // it may have stopped before it had given them back
 		}
 	}
 	l.poll()

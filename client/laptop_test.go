@@ -21,7 +21,6 @@ import (
 
 // One goroutine leaves a manuscript while another asks for it by name, and so opens it anew as soon as it has been left.
 func TestAManuscriptThatIsOpenedAgainAsItIsLeftKeepsItsEdits(t *testing.T) {
-	knownbug.Sometimes(t, "SY2")
 	s := startNovelSite(t)
 	const rounds = 30
 	lost := 0
@@ -60,7 +59,6 @@ func TestAManuscriptThatIsOpenedAgainAsItIsLeftKeepsItsEdits(t *testing.T) {
 
 // Ann used to write, and may now only read. She has nothing unsent.
 func TestAFormerWriterCanStillRead(t *testing.T) {
-	knownbug.Open(t, "SY22")
 	s, ann := writtenNovel(t)
 	check(t, ann.laptop.Close())
 	ben := s.join("ben")
@@ -77,7 +75,6 @@ func TestAFormerWriterCanStillRead(t *testing.T) {
 }
 
 func TestALaptopCanLeaveADeletedManuscript(t *testing.T) {
-	knownbug.Open(t, "SY24")
 	s, ann := writtenNovel(t)
 	s.Do(204, s.Admin, "DELETE", "manuscripts/novel", "")
 	s.Eventually("she hears of it", func() bool { return ann.Status().Refusal != nil })
@@ -139,7 +136,6 @@ func TestEveryManuscriptOfALargeLaptopIsSynced(t *testing.T) {
 // One write of over 128 MiB. The test runs itself in a child process, since the failure is a panic in another goroutine.
 func TestAVeryLargeEditDoesNotEndTheProcess(t *testing.T) {
 	slow.Test(t)
-	knownbug.Open(t, "SY25")
 	const env = "STET_TEST_SY_DIR"
 	dir := os.Getenv(env)
 	if dir == "" {

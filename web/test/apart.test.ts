@@ -160,7 +160,7 @@ knownBug("KN11", "a heading whose deletion one person accepts and another reject
   assert.deepEqual(blocks, ["heading(Title)", "paragraph(Body)"]);
 });
 
-knownBug("KN12", "saved() settles though the manuscript is closed meanwhile", async () => {
+test("saved() settles though the manuscript is closed meanwhile", async () => {
   const doc = await ann.stet.open("closed");
   ann.network.online = false;
   await doc.insert(0, "Let it stand.");
@@ -174,7 +174,7 @@ knownBug("KN12", "saved() settles though the manuscript is closed meanwhile", as
   assert.notEqual(await Promise.race([outcome, sleep(5000, "still waiting")]), "still waiting");
 });
 
-knownBug("KN15", "a writer is told of a fallback in a manuscript that was closed, also after a restart", async (t) => {
+test("a writer is told of a fallback in a manuscript that was closed, also after a restart", async (t) => {
   const [database, network] = [newDir(), await Network.to(server)];
   const start = () => connect({ url: network.url, token: server.token("lee"), database });
   let stet = start();

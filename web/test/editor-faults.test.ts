@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import http from "node:http";
 import type { AddressInfo } from "node:net";
-import { after, before, type TestContext } from "node:test";
+import { after, before, type TestContext, test } from "node:test";
 import type { Page } from "playwright-core";
 import type { Delta } from "../src/delta.js";
 import type * as Package from "../src/node.js";
@@ -115,7 +115,7 @@ knownBug("ED10", "a sentence that is cut and pasted keeps its suggestions", asyn
   assert.deepEqual({ not: marksOn("not"), very: marksOn("very") }, { not: ["deletion"], very: ["insertion"] });
 });
 
-knownBug.sometimes("ED16", "edits that were discarded stay discarded when the client is closed at once", async (t) => {
+test("edits that were discarded stay discarded when the client is closed at once", async (t) => {
   // A page of an application's own, with the built package.
   const site = http.createServer(async ({ url = "/" }, response) => {
     const file = await readFile(new URL(`../lib${url}`, import.meta.url)).catch(() => undefined);
@@ -144,7 +144,7 @@ knownBug.sometimes("ED16", "edits that were discarded stay discarded when the cl
   assert.deepEqual(left, []);
 });
 
-knownBug("ED13", "a tab does not close unasked over edits that a full disk has refused", async (t) => {
+test("a tab does not close unasked over edits that a full disk has refused", async (t) => {
   const [his, other] = [await written("\nHello"), await written("\nOther")];
   const page = await (await annsLaptop(t)).open(other.name);
   const goTo = async ({ name }: Package.Manuscript, text: RegExp) => {
@@ -171,7 +171,7 @@ knownBug("ED13", "a tab does not close unasked over edits that a full disk has r
   assert.deepEqual({ saysOnDisk, mayClose: await mayClose() }, { saysOnDisk: false, mayClose: false });
 });
 
-knownBug("ED14", "typing is saved after the browser has closed the database under the engine", async (t) => {
+test("typing is saved after the browser has closed the database under the engine", async (t) => {
   const his = await written("\nHello");
   const laptop = await annsLaptop(t);
   const page = await laptop.open(his.name);
@@ -220,7 +220,7 @@ knownBug("ED21", "a link with a token that the service refuses does not spoil th
   await eventually(() => server.api("GET", his.name, `/images/${src.slice(-64)}`), patience);
 });
 
-knownBug("ED22", "a writer is told if the service refuses her comments", async (t) => {
+test("a writer is told if the service refuses her comments", async (t) => {
   const his = await written("\nHello world");
   const page = await (await annsLaptop(t)).open(his.name, server.mint("Ann", "--write", his.name));
   await shows(page, ".status", /\w/);

@@ -1,11 +1,11 @@
 // A tab that is stopped while the engine moves to another, in a real browser.
 
 import assert from "node:assert/strict";
+import { test } from "node:test";
 import { eventually, sleep } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 import { ann, begin, go } from "./stage.js";
 
-knownBug("KN13", "a tab that has missed a change of engine still gets its edits to the disk", async () => {
+test("a tab that has missed a change of engine still gets its edits to the disk", async () => {
   const [first] = await begin("missed", "mine\n", ann);
   const [second, stopped] = [await ann.open("missed"), await ann.open("missed")];
 

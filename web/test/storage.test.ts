@@ -8,12 +8,11 @@ import { readdirSync, statSync } from "node:fs";
 import net from "node:net";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { after, before } from "node:test";
+import { after, before, test } from "node:test";
 import { ClassicLevel } from "classic-level";
 import { addNote, readThreads } from "../editor/threads.js";
 import type * as Package from "../src/node.js";
 import { eventually, Network, newDir, Server, sleep } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 
 const built = new URL("../lib/node.js", import.meta.url).href;
 const { connect }: typeof Package = await import(built);
@@ -40,14 +39,10 @@ function run(script: string, flags: string[] = [], cwd?: string) {
 }
 
 // prlimit, from util-linux, makes a write stop part of the way, as a full disk does.
-knownBug(
-  "ED1",
-  "edits that are acknowledged after the disk was full survive a restart",
-  { timeout: 60_000 },
-  async (t) => {
-    const network = await Network.to(server);
-    const options = { url: network.url, token: server.admin, database: newDir() };
-    const { child, until, exited } = run(`
+test("edits that are acknowledged after the disk was full survive a restart", { timeout: 60_000 }, async (t) => {
+  const network = await Network.to(server);
+  const options = { url: network.url, token: server.admin, database: newDir() };
+  const { child, until, exited } = run(`
     const stet = connect(${JSON.stringify(options)});
     const doc = await stet.open("full");
     doc.on("notice", () => console.log("refused"));
@@ -56,31 +51,30 @@ knownBug(
     for await (const word of (await import("node:readline")).createInterface(process.stdin))
       doc.insert(doc.length, word + " ").then(() => console.log("acknowledged"));
     await stet.close();`);
-    t.after(() => child.kill());
-    const type = (word: string) => child.stdin.write(`${word}\n`);
-    const limitFiles = (bytes: number | string) => execFileSync("prlimit", [`--pid=${child.pid}`, `--fsize=${bytes}:`]);
-    await until(/ready/);
-    network.online = false;
-    type("before");
-    await until(/acknowledged/);
-    await sleep(1000);
+  t.after(() => child.kill());
+  const type = (word: string) => child.stdin.write(`${word}\n`);
+  const limitFiles = (bytes: number | string) => execFileSync("prlimit", [`--pid=${child.pid}`, `--fsize=${bytes}:`]);
+  await until(/ready/);
+  network.online = false;
+  type("before");
+  await until(/acknowledged/);
+  await sleep(1000);
 
-    const log = readdirSync(options.database).find((file) => file.endsWith(".log"));
-    limitFiles(log ? statSync(join(options.database, log)).size + 20 : 20);
-    type("during");
-    await until(/refused/);
-    limitFiles("unlimited");
-    await until(/acknowledged/);
-    type("after");
-    await until(/acknowledged/);
-    child.stdin.end();
-    await exited;
+  const log = readdirSync(options.database).find((file) => file.endsWith(".log"));
+  limitFiles(log ? statSync(join(options.database, log)).size + 20 : 20);
+  type("during");
+  await until(/refused/);
+  limitFiles("unlimited");
+  await until(/acknowledged/);
+  type("after");
+  await until(/acknowledged/);
+  child.stdin.end();
+  await exited;
 
-    const again = connect(options);
-    t.after(() => again.close());
-    assert.equal((await again.open("full")).text(), "before during after ");
-  },
-);
+  const again = connect(options);
+  t.after(() => again.close());
+  assert.equal((await again.open("full")).text(), "before during after ");
+});
 
 const imageOp = (src: string) => ({ insert: "\ufffc", attributes: { atom: "image", "atom.src": src } });
 const imagePath = (src: string) => `/images/${src.slice(-64)}`;
@@ -98,7 +92,7 @@ async function withImage(name: string) {
   return { network, stet, doc, src };
 }
 
-knownBug("ED5", "an image that is pasted from another manuscript offline is sent, though that is closed", async (t) => {
+test("an image that is pasted from another manuscript offline is sent, though that is closed", async (t) => {
   const { network, stet, src } = await withImage("source");
   t.after(() => stet.close());
   const target = await stet.open("target");
@@ -114,33 +108,25 @@ knownBug("ED5", "an image that is pasted from another manuscript offline is sent
   await eventually(() => server.api("GET", "target", imagePath(src)), 15_000);
 });
 
-knownBug(
-  "ED5",
-  "leaving a manuscript does not destroy the only copy of an image that the service has lost",
-  async (t) => {
-    const { network, stet, doc, src } = await withImage("restored");
-    t.after(() => stet.close());
-    await sleep(1000);
-    await doc.close();
-    network.online = false;
-    await server.api("DELETE", "restored", imagePath(src)); // as a restore from an older backup does
-    network.online = true;
-    await stet.leave("restored");
-    await eventually(() => server.api("GET", "restored", imagePath(src)), 15_000);
-  },
-);
+test("leaving a manuscript does not destroy the only copy of an image that the service has lost", async (t) => {
+  const { network, stet, doc, src } = await withImage("restored");
+  t.after(() => stet.close());
+  await sleep(1000);
+  await doc.close();
+  network.online = false;
+  await server.api("DELETE", "restored", imagePath(src)); // as a restore from an older backup does
+  network.online = true;
+  await stet.leave("restored");
+  await eventually(() => server.api("GET", "restored", imagePath(src)), 15_000);
+});
 
 // The engine's memory is held to a sixteenth of WebAssembly's 4 GiB, and the books are smaller too.
-knownBug(
-  "ED15",
-  "the engine survives many manuscripts that are opened one at a time",
-  { timeout: 300_000 },
-  async (t) => {
-    const books = 40;
-    const word = (i: number) => ({ insert: `${i % 50 ? " " : "\n"}word${i}`, attributes: i % 2 ? { bold: true } : {} });
-    const book = JSON.stringify(Array.from({ length: 60_000 }, (_, i) => word(i)));
-    const { child, until } = run(
-      `const stet = connect(${JSON.stringify({ url: server.url, token: server.admin, database: newDir() })});
+test("the engine survives many manuscripts that are opened one at a time", { timeout: 300_000 }, async (t) => {
+  const books = 40;
+  const word = (i: number) => ({ insert: `${i % 50 ? " " : "\n"}word${i}`, attributes: i % 2 ? { bold: true } : {} });
+  const book = JSON.stringify(Array.from({ length: 60_000 }, (_, i) => word(i)));
+  const { child, until } = run(
+    `const stet = connect(${JSON.stringify({ url: server.url, token: server.admin, database: newDir() })});
     for await (const name of (await import("node:readline")).createInterface(process.stdin)) {
       try {
         const doc = await stet.open(name);
@@ -151,45 +137,40 @@ knownBug(
         console.log(error.message);
       }
     }`,
-      ["--wasm-max-mem-pages=4096"],
-    );
-    t.after(() => child.kill());
-    for (let i = 1; i <= books; i++) {
-      await server.api("PUT", `book ${i}`, "/content?format=delta", book);
-      child.stdin.write(`book ${i}\n`);
-      assert.equal(await until(/^read|^stet:/), "read", `book ${i}: the engine has died`);
-    }
-  },
-);
+    ["--wasm-max-mem-pages=4096"],
+  );
+  t.after(() => child.kill());
+  for (let i = 1; i <= books; i++) {
+    await server.api("PUT", `book ${i}`, "/content?format=delta", book);
+    child.stdin.write(`book ${i}\n`);
+    assert.equal(await until(/^read|^stet:/), "read", `book ${i}: the engine has died`);
+  }
+});
 
-knownBug(
-  "ED18",
-  "a comment that is added after a fallback does not make itself and the one before vanish",
-  async (t) => {
-    const network = await Network.to(server);
-    const start = (url: string) => connect({ url, token: server.admin, database: newDir() });
-    const [ann, ben] = [start(network.url), start(server.url)];
-    t.after(() => Promise.all([ann.close(), ben.close()]));
-    await server.api("PUT", "again", "/content?format=markdown", "The first draft.");
-    const hers = await ann.open("again/comments");
-    await addNote(hers, { thread: "a", by: "Ann", text: "old" });
-    await hers.saved();
-    network.online = false;
-    await addNote(hers, { thread: "b", by: "Ann", text: "offline" });
+test("a comment that is added after a fallback does not make itself and the one before vanish", async (t) => {
+  const network = await Network.to(server);
+  const start = (url: string) => connect({ url, token: server.admin, database: newDir() });
+  const [ann, ben] = [start(network.url), start(server.url)];
+  t.after(() => Promise.all([ann.close(), ben.close()]));
+  await server.api("PUT", "again", "/content?format=markdown", "The first draft.");
+  const hers = await ann.open("again/comments");
+  await addNote(hers, { thread: "a", by: "Ann", text: "old" });
+  await hers.saved();
+  network.online = false;
+  await addNote(hers, { thread: "b", by: "Ann", text: "offline" });
 
-    await server.api("DELETE", "again", "");
-    for (const name of ["again", "again/comments"]) await server.api("PUT", name, "");
-    const his = await ben.open("again/comments");
-    const remarks = () => [...readThreads(his).values()].flatMap(({ remarks }) => remarks.map(({ text }) => text));
-    network.online = true;
-    await eventually(() => assert.deepEqual(remarks(), ["offline"]), 45_000);
-    await addNote(his, { thread: "c", by: "Ben", text: "later" });
-    await his.saved();
-    assert.deepEqual(remarks(), ["offline", "later"]);
-  },
-);
+  await server.api("DELETE", "again", "");
+  for (const name of ["again", "again/comments"]) await server.api("PUT", name, "");
+  const his = await ben.open("again/comments");
+  const remarks = () => [...readThreads(his).values()].flatMap(({ remarks }) => remarks.map(({ text }) => text));
+  network.online = true;
+  await eventually(() => assert.deepEqual(remarks(), ["offline"]), 45_000);
+  await addNote(his, { thread: "c", by: "Ben", text: "later" });
+  await his.saved();
+  assert.deepEqual(remarks(), ["offline", "later"]);
+});
 
-knownBug("ED24", "a manuscript whose local copy is damaged can be discarded, and fetched again", async (t) => {
+test("a manuscript whose local copy is damaged can be discarded, and fetched again", async (t) => {
   const options = { url: server.url, token: server.admin, database: newDir() };
   const first = connect(options);
   const doc = await first.open("damaged");
@@ -209,7 +190,7 @@ knownBug("ED24", "a manuscript whose local copy is damaged can be discarded, and
   assert.equal((await stet.open("damaged")).text(), "All of this is saved.");
 });
 
-knownBug("ED27", "discarding a manuscript also removes the copies that its fallbacks kept", async (t) => {
+test("discarding a manuscript also removes the copies that its fallbacks kept", async (t) => {
   const network = await Network.to(server);
   const stet = connect({ url: network.url, token: server.admin, database: newDir() });
   t.after(() => stet.close());
@@ -227,7 +208,7 @@ knownBug("ED27", "discarding a manuscript also removes the copies that its fallb
   assert.deepEqual(await (await stet.open("copies")).copies(), []);
 });
 
-knownBug("ED26", "two services at one host have a default database each", { timeout: 60_000 }, async (t) => {
+test("two services at one host have a default database each", { timeout: 60_000 }, async (t) => {
   const other = await new Server().start();
   t.after(() => other.kill());
   // A reverse proxy, with one service under /one/ and the other under /two/.
@@ -264,7 +245,7 @@ knownBug("ED26", "two services at one host have a default database each", { time
 });
 
 for (const how of ["under another spelling", "by another process, after a second client was turned away"])
-  knownBug("ED9", `acknowledged edits survive an attempt to open the directory ${how}`, async (t) => {
+  test(`acknowledged edits survive an attempt to open the directory ${how}`, async (t) => {
     const network = await Network.to(server);
     network.online = false;
     const options = { url: network.url, token: server.admin, database: newDir() };
@@ -290,7 +271,7 @@ for (const how of ["under another spelling", "by another process, after a second
     assert.equal((await again.open("locked")).text(), "one two");
   });
 
-knownBug("ED23", "an image that the service has refused, and the writer has removed, holds nothing up", async (t) => {
+test("an image that the service has refused, and the writer has removed, holds nothing up", async (t) => {
   const stet = connect({ url: server.url, token: server.admin, database: newDir() });
   t.after(() => stet.close());
   const doc = await stet.open("album");
