@@ -14,9 +14,10 @@ import (
 	"github.com/stetsync/stet/internal/timeslice"
 )
 
-// MarshalJSON writes d as an array of Quill ops. On an insert, the marks of a named type are a sorted list of names,
-// "comment":["c1"]; on a retain they are an object, "comment":{"c1":true,"c2":null}. If a type has both named marks and
-// an unnamed one, only the named are written. Note that json.Marshal adds HTML escaping of its own.
+// MarshalJSON writes d as an array of Quill ops. The marks of a named type are an object, "comment":{"c1":true,"c2":null},
+// or on an insert, if all are true, a sorted list of names, "comment":["c1"]. In such an object the name "" stands for the
+// type's unnamed mark. That is written so if the type has named marks too, or if its value is an array or an object.
+// Note that json.Marshal adds HTML escaping of its own.
 func (d Delta) MarshalJSON() ([]byte, error) { return d.AppendJSON(nil), nil }
 
 // MarshalJSON writes one Quill op.
@@ -57,7 +58,7 @@ func (o Op) appendJSON(b []byte) []byte {
 	return append(b, '}')
 }
 
-func (a Attributes) appendJSON(b []byte, asList bool) []byte {
+func (a Attributes) appendJSON(b []byte, isInsert bool) []byte {
 	for sep := byte('{'); len(a) > 0; sep = ',' {
 		n := 1
 		for n < len(a) && a[n].Type == a[0].Type {
@@ -66,13 +67,11 @@ func (a Attributes) appendJSON(b []byte, asList bool) []byte {
 		same := a[:n]
 		a = a[n:]
 		b = append(appendString(append(b, sep), same[0].Type), ':')
-		if same[0].Name == "" {
-			if n == 1 {
-				b = appendValue(b, same[0].Value)
-				continue
-			}
-			same = same[1:]
+		if v := same[0].Value; n == 1 && same[0].Name == "" && (v == "" || v[0] != '[' && v[0] != '{') {
+			b = appendValue(b, v)
+			continue
 		}
+		asList := isInsert && !slices.ContainsFunc(same, func(m Attribute) bool { return m.Name == "" || m.Value != "true" })
 		next := byte('{')
 		end := byte('}')
 		if asList {
@@ -144,7 +143,7 @@ type wireOp struct {
 }
 
 // UnmarshalJSON reads an array of Quill ops, or an object that holds one as "ops". Either form of a named type is
-// accepted on any op, so the value of an unnamed mark cannot be an array or an object. Embeds are an error.
+// accepted on any op. Embeds are an error.
 func (d *Delta) UnmarshalJSON(data []byte) error {
 	var doc struct{ Ops []wireOp }
 	var into any = &doc.Ops
@@ -200,17 +199,18 @@ func parseAttributes(data []byte) (a Attributes, err error) {
 		switch raw[0] {
 		case '[':
 			var names []string
-			err = json.Unmarshal(raw, &names)
+			if json.Unmarshal(raw, &names) != nil || slices.Contains(names, "") {
+				return nil, fmt.Errorf("%q must list names, none of them empty", typ)
+			}
 			for _, name := range names {
 				named[name] = json.RawMessage("true")
 			}
 		case '{':
-			err = json.Unmarshal(raw, &named)
+			if err := json.Unmarshal(raw, &named); err != nil {
+				return nil, err
+			}
 		default:
 			a = append(a, Attribute{Type: typ, Value: canonical(raw)})
-		}
-		if _, blank := named[""]; err != nil || blank {
-			return nil, fmt.Errorf("%q must list names, none of them empty", typ)
 		}
 		for name, raw := range named {
 			a = append(a, Attribute{typ, name, canonical(raw)})

@@ -103,7 +103,6 @@ func treeOutline(n *blocks.Node) string {
 
 // docs/features.md says that the format delta keeps everything. A laptop may also refuse to write such a mark.
 func TestAnExportedDeltaComesBackAsItWas(t *testing.T) {
-	knownbug.Open(t, "EN7")
 	for name, mark := range map[string]delta.Attribute{
 		"a named mark with a value": {Type: "cite", Name: "k1", Value: `"p. 12"`},
 		"an object":                 {Type: "box", Value: `{"width":3}`},

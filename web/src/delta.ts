@@ -4,7 +4,8 @@ export type Value = string | number | boolean;
 
 /**
  * Marks by type. A type that can overlap itself is a sorted list of names on an insert (`comment: ["c1"]`), and an
- * object on a retain (`comment: {c1: true, c2: null}`). On a retain, null removes a mark.
+ * object on a retain (`comment: {c1: true, c2: null}`). On a retain, null removes a mark. An insert has the object too
+ * where a list would lose something: a value other than true, or the type's unnamed mark, whose name there is "".
  */
 export type Attributes = { [type: string]: Value | null | string[] | { [name: string]: Value | null } };
 
@@ -43,25 +44,37 @@ function spread(attributes: Attributes = {}): Marks {
   const marks: Marks = new Map();
   for (const [type, value] of Object.entries(attributes)) {
     if (Array.isArray(value)) for (const name of value) marks.set(`${type}\0${name}`, true);
-    else if (value && typeof value === "object") for (const name in value) marks.set(`${type}\0${name}`, value[name]);
+    else if (value && typeof value === "object")
+      for (const name in value) marks.set(name ? `${type}\0${name}` : type, value[name]);
     else if (value !== undefined) marks.set(type, value);
   }
   return marks;
 }
 
 function gather(marks: Iterable<[string, Value | null]>, form: "insert" | "retain"): Attributes | undefined {
-  const types = new Map<string, Value | null | [string, Value | null][]>();
+  const types = new Map<string, [name: string, Value | null][]>();
   for (const [key, value] of [...marks].sort(([a], [b]) => (a < b ? -1 : 1))) {
     if (form === "insert" && value === null) continue;
     const at = key.indexOf("\0");
     const type = at < 0 ? key : key.slice(0, at);
-    const named = types.get(type);
-    types.set(type, at < 0 ? value : [...(Array.isArray(named) ? named : []), [key.slice(at + 1), value]]);
+    if (!types.has(type)) types.set(type, []);
+    types.get(type)!.push([at < 0 ? "" : key.slice(at + 1), value]);
   }
   if (types.size === 0) return undefined;
-  const join = (named: [string, Value | null][]) =>
-    form === "insert" ? named.map(([name]) => name) : Object.fromEntries(named);
-  return Object.fromEntries([...types].map(([type, v]) => [type, Array.isArray(v) ? join(v) : v]));
+  const join = (same: [string, Value | null][]) => {
+    const [[name, value]] = same;
+    if (same.length === 1 && name === "" && (value === null || typeof value !== "object")) return value;
+    const isList = form === "insert" && same.every(([name, value]) => name !== "" && value === true);
+    return isList ? same.map(([name]) => name) : Object.fromEntries(same);
+  };
+  return Object.fromEntries([...types].map(([type, same]) => [type, join(same)]));
+}
+
+/** The names of one type's marks on an insert, with "" for the unnamed one. */
+export function namesIn(value: Attributes[string] | undefined): string[] {
+  if (Array.isArray(value)) return value;
+  if (value && typeof value === "object") return Object.keys(value).sort();
+  return value === undefined || value === null ? [] : [""];
 }
 
 /** Lays a change over the attributes of an insert or a retain. */

@@ -1,23 +1,19 @@
 // LevelDB, as the two stores under Node use it.
 
-import { mkdir, readdir, realpath, rm, stat, writeFile } from "node:fs/promises";
 import { randomBytes } from "node:crypto";
+import { appendFile, mkdir, readdir, realpath, rm, stat, truncate, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { ClassicLevel } from "classic-level";
 
 export type Level = ClassicLevel<string, Uint8Array<ArrayBuffer>>;
-export type Batch = ReturnType<Level["batch"]>;
 
-async function open(directory: string): Promise<Level> {
-  const db: Level = new ClassicLevel(directory, { valueEncoding: "view" });
-  await db.open().catch(({ cause }) => {
-    throw new Error(
-      cause?.code === "LEVEL_LOCKED"
-        ? `${directory} is in use by another client; give each its own database`
-        : cause?.message,
-    );
-  });
-  return db;
+/** Without a value, it deletes the key. */
+export type Change = [key: string, value?: Uint8Array];
+
+class InUse extends Error {
+  constructor(directory: string) {
+    super(`${directory} is in use by another client; give each its own database`);
+  }
 }
 
 /**
@@ -30,38 +26,55 @@ async function open(directory: string): Promise<Level> {
 export async function lockDirectory(directory: string): Promise<() => Promise<void>> {
   await mkdir(join(directory, "locks"), { recursive: true });
   const locks = await realpath(join(directory, "locks")); // LevelDB compares paths as they are spelled
-  const held: Level[] = [];
+  const held: Database[] = [];
   const unlock = async () => {
     for (const lock of held.splice(0).reverse()) await lock.close();
   };
   try {
-    for (const name of ["threads", "processes"]) held.push(await open(join(locks, name)));
+    for (const name of ["threads", "processes"]) held.push(await Database.open(join(locks, name)));
   } catch (error) {
     await unlock();
-    throw new Error((error as Error).message.replace(/^.*(?= is in use)/, () => directory));
+    throw error instanceof InUse ? new InUse(directory) : error;
   }
   return unlock;
 }
 
+/** The room that opening takes for its small files, and the most that is written before the reserve is fitted again. */
+const slack = 64 << 10;
+
+const sizeOf = (file: string) =>
+  stat(file).then(
+    ({ size }) => size,
+    () => 0,
+  );
+
 /**
- * A database that is never written behind a failed write. That may have left half a record in LevelDB's log, and the next
- * start would drop all that follows it. Reopening reads the log up to there, and begins a new one.
+ * A database that outlasts a full disk. Give it one thing to do at a time.
  *
- * Give it one thing to do at a time.
+ * It is never written behind a failed write. That may have left half a record in LevelDB's log, and the next start would
+ * drop all that follows it. Reopening reads the log up to there, and begins a new one.
+ *
+ * LevelDB cannot be opened, even to read, without room to copy its logs. So a file of that size is kept in reserve, and is
+ * given up if opening fails.
  */
 export class Database {
   readonly #directory: string;
+  readonly #reserve: string;
   /** It is unset if reopening has failed. */
   #db?: Level;
   #failed = false;
+  /** How many more bytes can be written before the reserve must be fitted again. */
+  #covered = 0;
 
   static async open(directory: string): Promise<Database> {
-    return new Database(directory, await open(directory));
+    const database = new Database(directory);
+    await database.#open();
+    return database;
   }
 
-  private constructor(directory: string, db: Level) {
+  private constructor(directory: string) {
     this.#directory = directory;
-    this.#db = db;
+    this.#reserve = join(directory, "reserve");
   }
 
   /** Reading goes on after a failed write. */
@@ -70,42 +83,86 @@ export class Database {
     return reader(this.#db!);
   }
 
-  /** Resolves when the batch would survive a loss of power. */
-  async write(fill: (batch: Batch) => void): Promise<void> {
+  /** Makes all of the changes or none, and resolves when they would survive a loss of power. */
+  async write(changes: Change[]): Promise<void> {
     await this.reopenIfFailed();
+    const overhead = 32;
+    const bytes = changes.reduce(
+      (sum, [key, value]) => sum + overhead + Buffer.byteLength(key) + (value?.length ?? 0),
+      0,
+    );
+    if (bytes > this.#covered) await this.#fitReserve(bytes + slack);
+    this.#covered -= bytes;
+
     const batch = this.#db!.batch();
-    fill(batch);
+    for (const [key, value] of changes) {
+      if (value) batch.put(key, value as Uint8Array<ArrayBuffer>);
+      else batch.del(key);
+    }
     this.#failed = true;
     await batch.write({ sync: true });
     this.#failed = false;
   }
 
-  /** Reports whether it had to. */
-  async reopenIfFailed(): Promise<boolean> {
-    if (!this.#failed) return false;
+  async reopenIfFailed(): Promise<void> {
+    if (!this.#failed) return;
     if (this.#db) await this.#checkRoom();
     await this.close();
-    this.#db = await open(this.#directory);
+    await this.#open();
     this.#failed = false;
-    return true;
-  }
-
-  /** Opening copies the logs and the manifest. Without room for that, it is better to keep what can still be read. */
-  async #checkRoom() {
-    let bytes = 64 << 10;
-    for (const name of await readdir(this.#directory))
-      if (/\.log$|^MANIFEST/.test(name)) bytes += (await stat(join(this.#directory, name))).size;
-    const probe = join(this.#directory, "probe");
-    try {
-      await writeFile(probe, randomBytes(bytes), { flush: true });
-    } finally {
-      await rm(probe, { force: true });
-    }
   }
 
   async close(): Promise<void> {
     const db = this.#db;
     this.#db = undefined;
     await db?.close();
+  }
+
+  async #open() {
+    const open = async () => {
+      const db: Level = new ClassicLevel(this.#directory, { valueEncoding: "view" });
+      await db.open().catch(({ cause }) => {
+        throw cause?.code === "LEVEL_LOCKED" ? new InUse(this.#directory) : new Error(cause?.message);
+      });
+      return db;
+    };
+    this.#db = await open().catch(async (error) => {
+      if (error instanceof InUse) throw error;
+      await rm(this.#reserve, { force: true });
+      return open();
+    });
+    this.#covered = 0;
+    await this.#fitReserve(0).catch(() => {}); // the next write tries again
+  }
+
+  async #bytesToOpen(): Promise<number> {
+    let bytes = slack;
+    for (const name of await readdir(this.#directory))
+      if (/\.log$|^MANIFEST/.test(name)) bytes += await sizeOf(join(this.#directory, name));
+    return bytes;
+  }
+
+  /** Makes the reserve large enough for opening, after so many more bytes have been written. */
+  async #fitReserve(more: number) {
+    const [needed, size] = [(await this.#bytesToOpen()) + more, await sizeOf(this.#reserve)];
+    try {
+      // A file system may compress zeros to nothing.
+      if (needed > size) await appendFile(this.#reserve, randomBytes(needed - size));
+      else await truncate(this.#reserve, needed);
+    } catch (error) {
+      if (more > 0) await truncate(this.#reserve, size).catch(() => {}); // or a write too large would take all the room
+      throw error;
+    }
+    this.#covered = more;
+  }
+
+  /** While the disk still refuses writes, it is better to keep open what can at least be read. */
+  async #checkRoom() {
+    const probe = join(this.#directory, "probe");
+    try {
+      await writeFile(probe, randomBytes(await this.#bytesToOpen()), { flush: true });
+    } finally {
+      await rm(probe, { force: true });
+    }
   }
 }

@@ -20,7 +20,7 @@ after(() => server.kill());
 const laptop = () => connect({ url: server.url, token: server.admin, database: newDir() });
 
 // One schema's highlights can overlap, and so have names. Another's cannot. An edit may be refused, if all then agree.
-knownBug("EN7", "a mark with a name and one without, of the same type, read alike on every laptop", async (t) => {
+test("a mark with a name and one without, of the same type, read alike on every laptop", async (t) => {
   const [one, two, three] = [laptop(), laptop(), laptop()];
   t.after(() => Promise.all([one.close(), two.close(), three.close()]));
   const ann = await one.open("highlights");

@@ -256,7 +256,8 @@ export class Images {
     await this.#supply(name, new Set(held.map(({ src }) => src))).catch((error) => {
       if (!(isDeleted = error instanceof Absent)) throw error;
     });
-    for (const image of held) if (isDeleted || this.#held.get(keyOf(image))?.unsent === false) await this.#remove(image);
+    for (const image of held)
+      if (isDeleted || this.#held.get(keyOf(image))?.unsent === false) await this.#remove(image);
   }
 
   /** Stores the images that were put in a text as unsent. On a full disk they stay in memory, and are sent all the same. */

@@ -1,4 +1,4 @@
-import { Database } from "../leveldb.js";
+import { Database, type Change } from "../leveldb.js";
 import { keyOf, type ImageStore } from "./store.js";
 
 /** Opens the images of the laptop in a directory. A key is "h" for what is held or "b" for its bytes, and then the image's. */
@@ -18,14 +18,12 @@ export async function openImageStore(directory: string): Promise<ImageStore> {
       return values.map((json) => JSON.parse(new TextDecoder().decode(json)));
     },
     read: (image) => inTurn(() => database.read((db) => db.get(`b${keyOf(image)}`))),
-    write: (image, bytes) =>
-      inTurn(() =>
-        database.write((batch) => {
-          batch.put(`h${keyOf(image)}`, new TextEncoder().encode(JSON.stringify(image)));
-          if (bytes) batch.put(`b${keyOf(image)}`, bytes);
-        }),
-      ),
-    remove: (image) => inTurn(() => database.write((batch) => batch.del(`h${keyOf(image)}`).del(`b${keyOf(image)}`))),
+    write(image, bytes) {
+      const changes: Change[] = [[`h${keyOf(image)}`, new TextEncoder().encode(JSON.stringify(image))]];
+      if (bytes) changes.push([`b${keyOf(image)}`, bytes]);
+      return inTurn(() => database.write(changes));
+    },
+    remove: (image) => inTurn(() => database.write([[`h${keyOf(image)}`], [`b${keyOf(image)}`]])),
     async close() {
       closed = true;
       await idle;

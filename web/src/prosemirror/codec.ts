@@ -1,7 +1,7 @@
 // How one schema's types, attributes and marks are spelled as a manuscript's marks. See docs/blocks.md.
 
 import { Fragment, Mark, type Attrs, type MarkType, type Node, type NodeType, type Schema } from "prosemirror-model";
-import { applyFormat, Builder, type Attributes, type Delta, type Value } from "../delta.js";
+import { applyFormat, Builder, namesIn, type Attributes, type Delta, type Value } from "../delta.js";
 import type { MarkType as Behaviour } from "../messages.js";
 import { isScriptLink, mayRunScript, withoutScriptLinks } from "./links.js";
 import { storedNames } from "./names.js";
@@ -348,8 +348,8 @@ export class Codec {
       const type = this.#marks.get(name);
       const value = stored[name];
       if (!type || !value || !parent.allowsMarkType(type)) continue;
-      if (!Array.isArray(value)) marks.push(this.#readMark(type, name, stored));
-      else for (const each of value) marks.push(this.#readOverlapping(type, name, each, stored));
+      for (const each of namesIn(value))
+        marks.push(each === "" ? this.#readMark(type, name, stored) : this.#readOverlapping(type, name, each, stored));
     }
     // Where marks exclude one another, as code may all others, the schema decides which is shown.
     const sorted = Mark.setFrom(marks.filter((mark) => mark !== undefined));

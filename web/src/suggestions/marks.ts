@@ -1,6 +1,6 @@
 // How suggestions are spelled as marks. See docs/blocks.md.
 
-import type { Attributes, Op } from "../delta.js";
+import { namesIn, type Attributes, type Op } from "../delta.js";
 
 export type Kind = "insertion" | "deletion";
 
@@ -29,7 +29,7 @@ export const markerSuggestion = /^(?:block|in\.(\w+))\.(insertion|deletion)$/;
 export const textSuggestion = /^(insertion|deletion)(\.|$)/;
 
 export const namesOf = (attributes: Attributes | undefined, type: string): string[] =>
-  Array.isArray(attributes?.[type]) ? attributes[type] : [];
+  namesIn(attributes?.[type]).filter((name) => name !== "");
 
 /** The suggestions on an op that inserts either text or one marker. */
 export function suggestionsOn({ insert, attributes }: Op): SuggestionMark[] {

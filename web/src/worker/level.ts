@@ -1,4 +1,4 @@
-import { Database, type Level } from "../leveldb.js";
+import { Database, type Change, type Level } from "../leveldb.js";
 import type { Disk } from "./disk.js";
 
 // A key is "w" for a write or "c" for a copy, a manuscript's name, "\0", and a number that rises.
@@ -56,34 +56,30 @@ export async function openLevel(directory: string): Promise<Disk & { close(): Pr
     sessions: (name) => database.read((db) => db.get<string, string>(`k${name}`, { valueEncoding: "utf8" })),
     async commit(writes) {
       const after = new Map<string, Extent>();
-      const doomedCopies: string[] = [];
-      for (const { name, dropCopies } of writes) {
-        if (!after.has(name))
-          after.set(name, { ...(logs.get(name) ?? (await database.read((db) => extentOf(db, name)))) });
-        if (dropCopies) doomedCopies.push(...(await database.read((db) => db.keys(allOf("c", name)).all())));
+      const changes: Change[] = [];
+      for (const { name, data, replace, copy, dropCopies, sessions, summary } of writes) {
+        const log = after.get(name) ?? { ...(logs.get(name) ?? (await database.read((db) => extentOf(db, name)))) };
+        after.set(name, log);
+        if (replace) {
+          for (; log.first < log.next; log.first++) changes.push([keyOf("w", name, log.first)]);
+          changes.push([`k${name}`]);
+        }
+        if (replace && !data) {
+          changes.push([`s${name}`]);
+          log.first = log.next = 0;
+        }
+        if (dropCopies)
+          for (const key of await database.read((db) => db.keys(allOf("c", name)).all())) changes.push([key]);
+        if (summary) changes.push([`s${name}`, encode(summary)]);
+        if (sessions) changes.push([`k${name}`, encode(sessions)]);
+        if (data) changes.push([keyOf("w", name, log.next++), data]);
+        if (copy) {
+          lastCopyTime = Math.max(lastCopyTime + 1, Date.now());
+          changes.push([keyOf("c", name, lastCopyTime), encode(copy)]);
+        }
       }
       unchecked = true;
-      await database.write((batch) => {
-        for (const key of doomedCopies) batch.del(key);
-        for (const { name, data, replace, copy, sessions, summary } of writes) {
-          const log = after.get(name)!;
-          if (replace) {
-            for (; log.first < log.next; log.first++) batch.del(keyOf("w", name, log.first));
-            batch.del(`k${name}`);
-          }
-          if (replace && !data) {
-            batch.del(`s${name}`);
-            after.set(name, { first: 0, next: 0 });
-          }
-          if (summary) batch.put(`s${name}`, encode(summary));
-          if (sessions) batch.put(`k${name}`, encode(sessions));
-          if (data) batch.put(keyOf("w", name, log.next++), data as Uint8Array<ArrayBuffer>);
-          if (copy) {
-            lastCopyTime = Math.max(lastCopyTime + 1, Date.now());
-            batch.put(keyOf("c", name, lastCopyTime), encode(copy));
-          }
-        }
-      });
+      await database.write(changes);
       unchecked = false;
       for (const [name, log] of after) logs.set(name, log);
     },
