@@ -116,6 +116,13 @@ suggestions: browser-tools
 	cd web && STET_SCALE=100 node --import tsx --test --test-reporter=spec test/suggestions.test.ts
 	cd web && npx tsx test/copy-edit.ts --seed $(SEED) $(COPY_EDIT)
 
+# Each kind of laptop, on a disk that fails at random, is killed at random.
+.PHONY: crashes
+crashes: browser-tools
+	go test ./client -v -timeout 0 -run FailedWritesAndKills -crash-disks 200
+	cd web && STET_SCALE=100 node --import tsx --test --test-reporter=spec test/crashes-node.test.ts
+	cd web && STET_SCALE=20 node --import tsx --test --test-reporter=spec test/crashes-browser.test.ts
+
 sizes: build
 	bench/sizes.sh
 

@@ -147,9 +147,35 @@ func TestAVeryLargeEditDoesNotEndTheProcess(t *testing.T) {
 		return
 	}
 	l := apitest.Must(client.Open(dir, client.Options{}))
-	defer l.Close()
 	m := apitest.Must(l.Manuscript("doc"))
-	if m.Insert(0, strings.Repeat("x", 140<<20)) == nil {
-		t.Log(m.WaitAcknowledged(t.Context())) // an error would do
+	large := strings.Repeat("x", 140<<20)
+	check(t, m.Insert(0, large), m.WaitAcknowledged(t.Context()), m.Insert(0, "Small. "), m.WaitAcknowledged(t.Context()), l.Close())
+
+	l = apitest.Must(client.Open(dir, client.Options{}))
+	defer l.Close()
+	if got := apitest.Must(l.Manuscript("doc")).Text(); got != "Small. "+large {
+		t.Errorf("it comes back as %.20q, with %d bytes", got, len(got))
+	}
+}
+
+func TestUnsentEditsToADeletedManuscriptStayUntilTheyAreDiscarded(t *testing.T) {
+	s, ann := writtenNovel(t)
+	ann.goOffline()
+	check(t, ann.Insert(0, "Unsent. "))
+	s.Do(204, s.Admin, "DELETE", "manuscripts/novel", "")
+	ann.laptop.SetOffline(false)
+	if why, ok := errors.AsType[*client.Refusal](ann.Leave(s.Ctx)); !ok || why.Code != client.Deleted {
+		t.Fatalf("Leave gives %v", why)
+	}
+	check(t, ann.laptop.Close())
+
+	l := open(t, s.Site, ann.dir, client.Options{Offline: true})
+	m := apitest.Must(l.Manuscript("novel"))
+	if !strings.HasPrefix(m.Text(), "Unsent. ") {
+		t.Fatalf("it reads %.20q", m.Text())
+	}
+	check(t, m.Discard(), l.Close())
+	if held := open(t, s.Site, ann.dir, client.Options{Offline: true}).Manuscripts(); len(held) > 0 {
+		t.Errorf("the laptop still holds %v", held)
 	}
 }

@@ -298,3 +298,133 @@ test("an image that the service has refused, and the writer has removed, holds n
   await doc.delete(0, 1);
   await eventually(() => assert.deepEqual([doc.status.state, doc.status.error], ["saved", undefined]), 20_000);
 });
+
+test("two notes on one line are both read", async (t) => {
+  const stet = connect({ url: server.url, token: server.admin, database: newDir() });
+  t.after(() => stet.close());
+  const notes = await stet.open("joined/comments");
+  const note = (thread: string, text: string) => JSON.stringify({ thread, id: thread, at: 1, by: "Ann", text });
+  await notes.insert(0, `${note("a", '}{"thread":')}${note("b", "second")}\n`);
+  assert.deepEqual([...readThreads(notes).keys()], ["a", "b"]);
+});
+
+test("a default directory of 1.0 stays with the first service that uses it", async () => {
+  const [cwd, token] = [newDir(), server.token("ann")];
+  const older = connect({ url: "http://127.0.0.1:1", token, database: join(cwd, "stet-data/127.0.0.1%3A1/ann") });
+  await (await older.open("novel")).insert(0, "Unsent.");
+  await older.close();
+  const { until } = run(
+    `const texts = [];
+    for (const path of ["/one", "/two/", "/", "/one/"]) {
+      const stet = connect({ url: "http://127.0.0.1:1" + path, token: ${JSON.stringify(token)} });
+      texts.push((await stet.open("novel")).text());
+      await stet.close();
+    }
+    console.log(JSON.stringify(texts));`,
+    [],
+    cwd,
+  );
+  assert.deepEqual(JSON.parse(await until(/./)), ["Unsent.", "", "", "Unsent."]);
+});
+
+test("promises settle when the client is closed, or the service refuses", async () => {
+  const stet = connect({ url: server.url, token: server.admin, database: newDir() });
+  const doc = await stet.open("settled");
+  await doc.insert(0, "Saved.");
+  await doc.saved();
+  await server.api("DELETE", "settled", "");
+  await eventually(() => assert.ok(doc.status.error, "it is refused"));
+  await doc.insert(0, "Unsent.");
+  await doc.close();
+  await assert.rejects(doc.saved());
+  await assert.rejects(stet.leave("settled"), /deleted/);
+  assert.equal((await stet.list())[0].waiting, 1);
+  await Promise.all([assert.rejects(stet.open("late"), /closed/), stet.close()]);
+});
+
+test("leaving a deleted manuscript removes its images too", async (t) => {
+  const { stet, doc } = await withImage("erased");
+  t.after(() => stet.close());
+  await doc.close();
+  await server.api("DELETE", "erased", "");
+  await stet.leave("erased");
+  await eventually(async () => assert.deepEqual([await stet.list(), stet.unsent], [[], []]));
+});
+
+test("a closed manuscript gives back the images that it shows, and no others", async (t) => {
+  const { network, stet, doc, src } = await withImage("closed");
+  t.after(() => stet.close());
+  const removed = await doc.addImage(new Blob(["GIF89a removed"]));
+  await doc.edit([imageOp(removed)]);
+  await doc.delete(0, 1);
+  await doc.saved();
+  await doc.close();
+  network.online = false;
+  for (const lost of [src, removed]) await server.api("DELETE", "closed", imagePath(lost));
+  network.online = true;
+  await eventually(() => server.api("GET", "closed", imagePath(src)));
+  await stet.leave("closed");
+  await assert.rejects(server.api("GET", "closed", imagePath(removed)), /404/);
+});
+
+test("leaving keeps the copy from a fallback until the writer has been told of it", async (t) => {
+  const network = await Network.to(server);
+  const stet = connect({ url: network.url, token: server.admin, database: newDir() });
+  t.after(() => stet.close());
+  const doc = await stet.open("untold");
+  await doc.insert(0, "A saved");
+  await doc.saved();
+  network.online = false;
+  await doc.insert(7, " book");
+  await server.api("DELETE", "untold", `/laptops/${(await doc.storage()).pins.find((pin) => pin.mine)!.id}`);
+  await doc.close();
+  network.online = true;
+  await eventually(async () => assert.match(await server.api("GET", "untold", "/content"), /book/));
+  assert.deepEqual(await stet.leave("untold"), { keptCopies: true });
+
+  const [again, notices] = [await stet.open("untold"), [] as string[]];
+  again.on("notice", ({ kind }) => notices.push(kind));
+  await again.saved();
+  assert.deepEqual([notices, (await again.copies()).length], [["fallback"], 1]);
+  await again.close();
+  assert.deepEqual(await stet.leave("untold"), { keptCopies: false });
+  assert.deepEqual(await (await stet.open("untold")).copies(), []);
+});
+
+test("manuscripts that do not fit in memory still send their edits, and move their pins", async (t) => {
+  const network = await Network.to(server);
+  const stet = connect({ url: network.url, token: server.admin, database: newDir() });
+  t.after(() => stet.close());
+  const names = ["large 1", "large 2", "large 3", "large 4"];
+  const word = (i: number) => ({ insert: `${i % 50 ? " " : "\n"}word`, attributes: i % 2 ? { bold: true } : {} });
+  const book = JSON.stringify(Array.from({ length: 150_000 }, (_, i) => word(i)));
+  for (const name of names) {
+    await server.api("PUT", name, "/content?format=delta", book);
+    const doc = await stet.open(name);
+    await doc.saved();
+    await doc.close();
+  }
+  network.online = false;
+  for (const name of names) {
+    const doc = await stet.open(name);
+    await doc.insert(1, "Offline.");
+    await doc.close();
+    await server.cut(name);
+  }
+  await eventually(() => assert.equal(stet.unsent?.length, names.length));
+  network.online = true;
+  await eventually(() => assert.deepEqual(stet.unsent, []), 120_000);
+  for (const name of names) assert.match((await server.api("GET", name, "/content")).slice(0, 100), /Offline/);
+
+  network.online = false;
+  for (const name of names) await server.cut(name);
+  network.online = true;
+  for (const name of names)
+    await eventually(async () => {
+      const { pins, cut } = JSON.parse(await server.api("GET", name, ""));
+      assert.deepEqual(
+        pins.map((pin: { cut: number }) => pin.cut),
+        [cut],
+      );
+    }, 120_000);
+});

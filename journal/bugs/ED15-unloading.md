@@ -1,0 +1,13 @@
+# ED15: the engine kept every manuscript in memory
+
+**How it showed.** With some 80 heavy books stored, and none open, it died of "out of memory" at each start.
+
+**Cause.** Nothing but leaving unloaded a manuscript.
+
+**Fix.** `web/internal/engine/visits.go`. Beyond a budget, a closed manuscript that has synced, and is all on the disk, is
+unloaded. Each is visited again after every new connection or token, and every ten minutes, so its edits are sent, its pin
+moves, and it is offered after a restore.
+
+**Test.** "the engine survives many manuscripts…" and "manuscripts that do not fit in memory…" in `web/test/storage.test.ts`.
+
+**Cost.** Unloaded manuscripts open more slowly, and their pins lag.

@@ -1,0 +1,14 @@
+# ED26: two services at one host shared a directory under Node
+
+**How it showed.** One service received the other's manuscript.
+
+**Cause.** The default directory was named after the host alone.
+
+**Fix.** The name has the path too. A directory of 1.0 is not orphaned: the first service at that host to ask keeps it, and
+an empty file in it says which.
+
+**Test.** "two services at one host have a default database each" and "a default directory of 1.0…" in
+`web/test/storage.test.ts`.
+
+**Limits.** 1.0 did not record whose a directory was. If two services have shared one, the first to start gets all that is in
+it.

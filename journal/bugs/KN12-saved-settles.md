@@ -1,0 +1,10 @@
+# KN12: `saved()` never settled if the manuscript was closed first
+
+**How it showed.** The promise hung, though the edit was saved.
+
+**Cause.** `close` cleared the listeners.
+
+**Fix.** `close` rejects the waiting calls, and later ones. Two others of the kind were mended: `open` hung if the client was
+closed meanwhile, and `leave` if the service refused it.
+
+**Test.** "saved() settles…" in `web/test/apart.test.ts`; "promises settle…" in `web/test/storage.test.ts`.

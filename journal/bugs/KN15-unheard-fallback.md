@@ -1,0 +1,9 @@
+# KN15: a fallback in a closed manuscript was not announced after a restart
+
+**How it showed.** The copy was kept, but no notice came.
+
+**Cause.** Unheard notices were only in memory.
+
+**Fix.** They are stored with the sessions, in the same commit as the fallback.
+
+**Test.** "a writer is told of a fallback in a manuscript that was closed…" in `web/test/apart.test.ts`.

@@ -1,0 +1,10 @@
+# SY11: a Go laptop that left after a restore deleted the only copy of its images
+
+**How it showed.** The text showed 20 images that nobody had.
+
+**Cause.** Removal waited only for images marked as unsent, not for the question to the service.
+
+**Fix.** Catching up and leaving both ask the service, also after a restart, and removal waits for the answer. An image that
+the service lacks is marked as unsent, so a refusal keeps it too.
+
+**Test.** `TestALeaverGivesBackItsImagesBeforeItDeletesThem` in `client`.

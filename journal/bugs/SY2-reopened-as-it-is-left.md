@@ -1,0 +1,10 @@
+# SY2: a manuscript that was opened just as it was left was damaged
+
+**How it showed.** Its later edits were acknowledged, and at the next start it gave `ErrDamaged`.
+
+**Cause.** `replica.Laptop.Close` queued the old manuscript's last write by name, and the new one got it as its first.
+
+**Fix.** `Close` queues nothing. `AddImage` also waits for a pending removal of that name, which would have deleted the new
+manuscript's image.
+
+**Test.** `TestAManuscriptThatIsOpenedAgainAsItIsLeftKeepsItsEdits` in `client`.
