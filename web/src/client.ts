@@ -136,8 +136,8 @@ export class Stet {
       const client = {
         images: this.#images,
         send: (request: Request) => this.#send(request),
-        call: <T>(op: "storage" | "copies" | "keepOffline" | "away" | "droppedAges") =>
-          this.#call<T>({ op, call: ++this.#serial, name }),
+        call: <T>(op: "storage" | "copies" | "keepOffline" | "away", more?: { droppedAges: true }) =>
+          this.#call<T>({ op, call: ++this.#serial, name, ...more }),
         forget: (manuscript: Manuscript) => void this.#manuscripts.delete(manuscript),
       };
       const manuscript: Manuscript = new Manuscript(name, client, (error) => {

@@ -37,7 +37,7 @@ interface Events {
 export interface Client {
   images: Images;
   send(request: Request): void;
-  call<T>(op: "storage" | "copies" | "keepOffline" | "away" | "droppedAges"): Promise<T>;
+  call<T>(op: "storage" | "copies" | "keepOffline" | "away", more?: { droppedAges: true }): Promise<T>;
   forget(manuscript: Manuscript): void;
 }
 
@@ -230,9 +230,10 @@ export class Manuscript {
     return this.#client.call("storage");
   }
 
-  /** @internal */
-  droppedAges(): Promise<DroppedAges> {
-    return this.#client.call("droppedAges");
+  /** @internal The engine of 1.0, in another tab, does not know them. */
+  async droppedAges(): Promise<DroppedAges | undefined> {
+    const answer = await this.#client.call<DroppedAges | Storage>("storage", { droppedAges: true });
+    return "held" in answer ? answer : undefined;
   }
 
   /** Makes this laptop's pin permanent, as an edit would. `status.pinExpires` is false once the service has heard. */

@@ -23,7 +23,7 @@ export type Request =
   | { op: "seen" | "undo" | "redo" | "close"; session: string; seen: number }
   | { op: "carry"; session: string; seen: number; stray: number; to?: number }
   | { op: "dismiss"; session: string; seen: number; changes: boolean; strays: number[] }
-  | { op: "storage" | "copies" | "keepOffline" | "away" | "droppedAges"; call: number; name: string }
+  | { op: "storage" | "copies" | "keepOffline" | "away"; call: number; name: string; droppedAges?: true }
   | { op: "leave"; call: number; name: string; discard: boolean }
   | { op: "list"; call: number; name?: string }
   | { op: "resumed" }

@@ -79,6 +79,7 @@ for (const [what, leading, following] of [
       const src = await book.addImage(new Blob(["GIF89a${what}"]));
       await book.insert(0, "\\ufffc", { atom: "image", "atom.src": src });
       await Promise.all([book.storage(), book.copies(), book.away(), book.keepOffline(), stet.list(), book.saved()]);
+      await book.droppedAges?.();
       await book.close();
       await stet.leave(book.name);
       return src;

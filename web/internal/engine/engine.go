@@ -80,7 +80,7 @@ type request struct {
 	Patch                          delta.Delta
 	Pending                        []delta.Delta
 	Shown, Base                    *delta.Delta
-	Discard                        bool
+	Discard, DroppedAges           bool
 	Group, Irreversible            bool
 	Types                          text.Types
 	Selection                      [2]int
@@ -114,9 +114,12 @@ func (e *Engine) Request(tab string, message []byte) error {
 	case "list":
 		e.answerList(tab, r)
 	case "storage":
-		e.answerWhenLoaded(tab, r, func(m *manuscript) any { return m.storage() })
-	case "droppedAges":
-		e.answerWhenLoaded(tab, r, func(m *manuscript) any { return m.droppedAges() })
+		e.answerWhenLoaded(tab, r, func(m *manuscript) any {
+			if r.DroppedAges {
+				return m.droppedAges()
+			}
+			return m.storage()
+		})
 	case "away":
 		e.answerWhenLoaded(tab, r, func(m *manuscript) any { return m.viewReport() })
 	case "keepOffline":

@@ -116,7 +116,7 @@ export async function sweep(manuscript: Manuscript): Promise<boolean> {
   const { state, cut, pinExpires } = manuscript.status;
   // An edit would make permanent the pin of somebody who is only looking.
   if (!manuscript.editable || pinExpires) return true;
-  const patch = sweeping(manuscript.lines, state === "saved" ? { cut, ...ages } : undefined);
+  const patch = sweeping(manuscript.lines, state === "saved" && ages ? { cut, ...ages } : undefined);
   if (patch.length > 0) await manuscript.edit(patch, { undoable: false });
   return isDirty();
 }
