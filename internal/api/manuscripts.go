@@ -219,7 +219,7 @@ func (a *API) create(r *request) error {
 	switch {
 	case err == nil && report.Repeated:
 		return fail(http.StatusServiceUnavailable, "%q exists now, but the cluster's answer was lost, so it is not known whether this request made it", r.name)
-	case err == nil && !report.Done:
+	case err == nil && !report.Done && !isRevivedComments(r.name, report.Ledger):
 		return fail(http.StatusConflict, "%q exists already; choose another name, or import into it", r.name)
 	}
 	return a.describe(r, http.StatusCreated, report, err)
@@ -276,6 +276,12 @@ func (a *API) reviveComments(ctx context.Context, name string) error {
 		_, err = a.server.Call(ctx, name+comments, server.Create, report.Ledger.Life())
 	}
 	return err
+}
+
+// isRevivedComments reports whether a manuscript is as reviveComments leaves it. Its book may have been made just before, by
+// somebody who makes the two one after the other.
+func isRevivedComments(name string, l *manuscriptlog.Ledger) bool {
+	return strings.HasSuffix(name, comments) && l.Erasures > 0 && l.Edited == manuscriptlog.NoCut
 }
 
 // delete takes the comments first, so that asking again after a failure finishes the job. It looks at both manuscripts

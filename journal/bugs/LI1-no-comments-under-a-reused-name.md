@@ -6,7 +6,8 @@ it was deleted.
 **Cause.** Deleting erases both manuscripts, but creating made only the first again, and a laptop cannot make what has been
 deleted.
 
-**Fix.** Making a deleted name again makes its deleted comments again, empty.
+**Fix.** Making a deleted name again makes its deleted comments again, empty. That at first broke callers who make the
+two one after the other, as 1.0 needed: the second got 409. So making comments that were deleted succeeds until they are edited.
 
 **Test.** `TestTheNextManuscriptOfANameCanHaveComments`, in internal/api.
 
