@@ -8,7 +8,6 @@ import { EditorView } from "prosemirror-view";
 import type * as Package from "../src/node.js";
 import { load, stetPlugin } from "../src/prosemirror/index.js";
 import { eventually, newDir, Server } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 import { installDOM } from "./schemas.js";
 
 const { connect }: typeof Package = await import(new URL("../lib/node.js", import.meta.url).href);
