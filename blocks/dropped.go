@@ -41,6 +41,28 @@ func Undropped(text delta.Delta) delta.Delta {
 	return out.Delta()
 }
 
+// ClearLapsed returns the patch that takes off the marks Dropped whose fingerprints no longer fit. An edit that puts back
+// an earlier text must come with it, or it could make one fit again.
+func ClearLapsed(text delta.Delta) delta.Delta {
+	if !slices.ContainsFunc(text, func(op delta.Op) bool { return slices.ContainsFunc(op.Attributes, isDropped) }) {
+		return nil
+	}
+	var patch delta.Builder
+	for _, block := range splitBlocks(text) {
+		lapsed := make([]delta.Attributes, len(block))
+		eachVerdict(block, func(name string, from, to int, fits bool) {
+			for i := from; i < to && !fits; i++ {
+				lapsed[i] = append(lapsed[i], delta.Attribute{Type: Dropped, Name: name})
+			}
+		})
+		for i, op := range block {
+			slices.SortFunc(lapsed[i], func(a, b delta.Attribute) int { return strings.Compare(a.Name, b.Name) })
+			patch.Retain(op.Len(), lapsed[i])
+		}
+	}
+	return patch.Delta()
+}
+
 func isDropped(a delta.Attribute) bool { return a.Type == Dropped }
 
 // splitBlocks returns the ops of each block, with its marker as an op of its own.
@@ -62,6 +84,16 @@ func splitBlocks(text delta.Delta) []delta.Delta {
 // hiddenOps reports, for each op of a block, whether it is in a run whose fingerprint fits.
 func hiddenOps(block delta.Delta) []bool {
 	hidden := make([]bool, len(block))
+	eachVerdict(block, func(_ string, from, to int, fits bool) {
+		for i := from; i < to && fits; i++ {
+			hidden[i] = true
+		}
+	})
+	return hidden
+}
+
+// eachVerdict calls f with each run of a block's ops that has one mark Dropped.
+func eachVerdict(block delta.Delta, f func(name string, from, to int, fits bool)) {
 	has := func(i int, name string) bool {
 		return i >= 0 && i < len(block) && block[i].Attributes.Get(Dropped, name) != ""
 	}
@@ -74,14 +106,9 @@ func hiddenOps(block delta.Delta) []bool {
 			for has(to, a.Name) {
 				to++
 			}
-			if strings.HasSuffix(a.Name, ":"+fingerprint(block[from:to])) {
-				for i := from; i < to; i++ {
-					hidden[i] = true
-				}
-			}
+			f(a.Name, from, to, strings.HasSuffix(a.Name, ":"+fingerprint(block[from:to])))
 		}
 	}
-	return hidden
 }
 
 // fingerprint is two rounds of FNV-1a over the code points of some text, and of its suggestions wherever those change.

@@ -39,6 +39,13 @@ func TestTheNextManuscriptOfANameCanHaveComments(t *testing.T) {
 	}
 }
 
+func TestCommentsCanBeMadeAgainAfterTheirManuscript(t *testing.T) {
+	s, _, _ := twoLives(t)
+	s.Do(201, s.Admin, "PUT", "manuscripts/book%2Fcomments", "")
+	s.Do(200, s.Admin, "PUT", "manuscripts/book%2Fcomments/content", "Source?")
+	s.Do(409, s.Admin, "PUT", "manuscripts/book%2Fcomments", "")
+}
+
 func TestALateCallDoesNothingToALaterLife(t *testing.T) {
 	s, first, deleted := twoLives(t)
 	for _, op := range []server.Op{server.Erase, server.Discard} {

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -12,7 +13,6 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -90,7 +90,6 @@ func (n *versionedNovel) drop(kind, words string) {
 
 // One person rejects a suggestion while another accepts it, so it is kept. No editor is open to clear the lapsed verdict.
 func TestRestoringAVersionDoesNotReviveALapsedVerdict(t *testing.T) {
-	knownbug.Open(t, "FI29")
 	n := newVersionedNovel(t, "It was very dark.")
 	n.suggest("insertion", "very ", "true")
 	n.Do(201, n.Admin, "POST", "manuscripts/book/versions", `{"name":"With the suggestion"}`)
@@ -106,7 +105,6 @@ func TestRestoringAVersionDoesNotReviveALapsedVerdict(t *testing.T) {
 
 // features.md: "Naming such a version keeps it for good."
 func TestNamingAVersionDoesNotChangeWhatItReads(t *testing.T) {
-	knownbug.Open(t, "FI9")
 	chapter := pageOfText("whale")
 	n := newVersionedNovel(t, "Start. "+chapter+"End.")
 	n.suggest("deletion", chapter, "true")
@@ -127,7 +125,6 @@ func TestNamingAVersionDoesNotChangeWhatItReads(t *testing.T) {
 
 // operating.md: "To be rid of some text, delete it, and then erase the versions that have it: stet versions erase novel --all".
 func TestErasedTextDoesNotComeBackInALaterVersion(t *testing.T) {
-	knownbug.Open(t, "FI14")
 	const secret = "The informant lives at 12 Larch Road."
 	t.Run("the writer then deletes a page", func(t *testing.T) {
 		n := newVersionedNovel(t, secret+pageOfText("one")+pageOfText("two")+pageOfText("three"))
@@ -161,7 +158,6 @@ func TestErasedTextDoesNotComeBackInALaterVersion(t *testing.T) {
 
 // features.md: the service keeps a version from just before each large deletion, and "a writer's deletions add up until that writer types".
 func TestALargeDeletionAlwaysGetsAVersion(t *testing.T) {
-	knownbug.Open(t, "FI15")
 	t.Run("after the version of an earlier one was erased", func(t *testing.T) {
 		book := pageOfText("one") + pageOfText("two") + pageOfText("three")
 		n := newVersionedNovel(t, pageOfText("libel")+book)
@@ -184,4 +180,61 @@ func TestALargeDeletionAlwaysGetsAVersion(t *testing.T) {
 			t.Error("3,800 characters were deleted with no typing between, and no version has any of them")
 		}
 	})
+}
+
+func TestDeletionsAddUpOverCutsOnlyUntilTheWriterTypes(t *testing.T) {
+	for typed, want := range map[string]int{"": 1, "ok": 0} {
+		t.Run("typed "+typed, func(t *testing.T) {
+			n := newVersionedNovel(t, strings.Repeat(pageOfText("one"), 5))
+			for step := range 3 {
+				n.saved(n.doc.Delete(0, 700))
+				n.cut()
+				n.cut()
+				for i := 0; step == 1 && i < len(typed); i++ {
+					n.saved(n.doc.Insert(n.doc.Len(), typed[i:i+1]))
+				}
+			}
+			if got := n.versionsWith("one"); len(got) != want {
+				t.Errorf("the versions are %v", got)
+			}
+		})
+	}
+}
+
+func TestALargeDeletionGetsAVersionAfterOneVersionWasErased(t *testing.T) {
+	book := pageOfText("one") + pageOfText("two")
+	n := newVersionedNovel(t, pageOfText("libel")+book)
+	n.remove(pageOfText("libel"))
+	n.Do(204, n.Admin, "DELETE", fmt.Sprint("manuscripts/book/versions/", n.versionsWith("libel")[0]), "")
+	n.remove(book)
+	n.cut()
+	if with, libels := n.versionsWith(book), n.versionsWith("libel"); len(with) != 1 || len(libels) > 0 {
+		t.Errorf("the versions %v have the book, and %v the libel", with, libels)
+	}
+}
+
+func TestTheVersionBeforeADeletionHasTheLatestMarks(t *testing.T) {
+	italic := delta.Attribute{Type: "italic", Value: "true"}
+	for name, before := range map[string]func(m *client.Manuscript) error{
+		"after a small deletion": func(m *client.Manuscript) error { return errors.Join(m.Delete(0, 4), m.Mark(0, 3, italic)) },
+		"after typing": func(m *client.Manuscript) error {
+			return errors.Join(m.Insert(0, "a"), m.Insert(1, "b"), m.Mark(9, 3, italic))
+		},
+		"on a paste": func(m *client.Manuscript) error {
+			return errors.Join(m.Insert(0, pageOfText("two")), m.Mark(9, 3, italic))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newVersionedNovel(t, pageOfText("one"))
+			laptop := n.Laptop(client.Options{})
+			n.doc = n.Synced(laptop, "book")
+			laptop.SetOffline(true)
+			err := errors.Join(before(n.doc), n.doc.Delete(0, n.doc.Len()))
+			laptop.SetOffline(false)
+			n.saved(err)
+			if len(n.versionsWith("italic")) == 0 {
+				t.Error("no version has the mark")
+			}
+		})
+	}
 }

@@ -45,7 +45,6 @@ func TestTheVersionBeforeADeletionKeepsItsFormatting(t *testing.T) {
 
 // An editor comments and formats offline, without typing, and then deletes the chapter by accident.
 func TestTheVersionBeforeADeletionHasTheMarksMadeBeforeIt(t *testing.T) {
-	knownbug.Open(t, "EN12")
 	s := startService(t)
 	laptop := s.Laptop(client.Options{})
 	m := s.Synced(laptop, "book")

@@ -184,8 +184,7 @@ func (h history) reading(id string, p purpose) (delta.Delta, error) {
 		return nil, fail(http.StatusConflict, "the version is too heavily marked for a server to convert: %v", err)
 	}
 	if v.Reason == versions.Deletion {
-		// The deletion may be that of text which verdicts had hidden, and then the version is there to bring it back.
-		return blocks.Undropped(reading), nil
+		return blocks.Undropped(reading), nil // release 1.0 stored it with the marks that hide text
 	}
 	shown, _ := blocks.WithoutDropped(reading)
 	return shown, nil
@@ -444,6 +443,7 @@ func (a *API) restore(ctx context.Context, r *request, life uint64, patchTo func
 			return result, err
 		}
 		result.Before = before.ID
+		patch = delta.Compose(blocks.ClearLapsed(present), patch)
 	}
 	if err := v.edit(ctx, patch); err != nil {
 		return result, err
@@ -464,6 +464,7 @@ func (a *API) eraseVersion(r *request) error {
 		return err
 	}
 	err = a.server.Versions(r.name).Update(r.ctx, func(s *versions.Set) error {
+		s.NoteErasure(h.stored.Ledger.Position())
 		return s.Remove(func(v versions.Version) bool { return v.ID == gone.ID })
 	})
 	if err == nil {
@@ -478,20 +479,20 @@ func (a *API) eraseVersions(r *request) error {
 		if protocol.CheckName(name) != nil {
 			continue
 		}
-		// The first pass clears a log that cannot be decoded. The second takes the versions that the next cut would
-		// have kept of deletions made so far.
-		log := a.server.Versions(name)
-		if err := log.Clear(r.ctx); err != nil {
+		c, err := a.server.Read(r.ctx, name)
+		switch {
+		case err != nil:
 			return err
+		case exists(c.Ledger):
+			// The first step works even if the manuscript's log cannot be searched.
+			log := a.server.VersionsOf(name, c.Ledger)
+			if err = log.Clear(r.ctx); err == nil {
+				err = log.EraseAll(r.ctx, c.Archive, c.Ledger.Position())
+			}
+		case name == r.name:
+			err = r.missing()
 		}
-		c, err := a.catchUp(r.ctx, name)
 		if err != nil {
-			return err
-		}
-		if name == r.name && !exists(c.Ledger) {
-			return r.missing()
-		}
-		if err := log.Clear(r.ctx); err != nil {
 			return err
 		}
 	}

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"hash/fnv"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/wire"
@@ -33,30 +35,59 @@ const maxMoments = 16
 // that has been done. A cut calls it before it discards the log, so no crash can come between the two. So does anybody
 // who lists the versions, so that a writer who has just lost a chapter need not wait for the cut.
 func (l Log) KeepMoments(ctx context.Context, a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
-	var moments []moment
-	err := l.compute(func() (err error) {
-		moments, err = findMoments(a)
-		return err
-	})
-	if err != nil || len(moments) == 0 {
+	for {
+		if err := l.keepMoments(ctx, a, now, lifetime); !errors.Is(err, errErasedMeanwhile) {
+			return err
+		}
+	}
+}
+
+var errErasedMeanwhile = errors.New("versions have been erased since the search")
+
+func (l Log) keepMoments(ctx context.Context, a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
+	var found *search
+	searchWith := func(known *Set) error {
+		return l.compute(func() (err error) {
+			found, err = searchArchive(a, known)
+			return err
+		})
+	}
+	// The first search saves most cuts from reading the versions.
+	if err := searchWith(new(Set)); err != nil || len(found.moments) == 0 && !found.crossesCut {
 		return err
 	}
 	known, err := l.Load(ctx)
+	if err == nil {
+		err = searchWith(known)
+	}
 	if err != nil {
 		return err
 	}
-	moments = slices.DeleteFunc(moments, func(m moment) bool { return slices.Contains(known.handled, m.id) })
+	moments := slices.DeleteFunc(found.moments, func(m moment) bool { return slices.Contains(known.handled, m.id) })
 	slices.SortStableFunc(moments, func(a, b moment) int { return cmp.Compare(b.size, a.size) })
 	moments = moments[:min(len(moments), maxMoments)]
 	slices.SortStableFunc(moments, func(a, b moment) int { return a.point.compare(b.point) })
 
 	for _, m := range moments {
-		v := Version{Reason: m.reason, Time: now, Expires: now.Add(lifetime)}
-		if err := l.Update(ctx, func(s *Set) error { return s.addMoment(a, m, v) }); err != nil {
+		err := l.Update(ctx, func(s *Set) error {
+			if erasures, err := s.erasuresIn(a); err != nil || !maps.Equal(erasures, found.erasures) {
+				return cmp.Or(err, errErasedMeanwhile)
+			}
+			return s.addMoment(a, m, Version{Reason: m.reason, Time: now, Expires: now.Add(lifetime)})
+		})
+		if err != nil {
 			return err
 		}
 	}
-	return nil
+	if len(found.open) == 0 {
+		return nil
+	}
+	return l.Update(ctx, func(s *Set) error {
+		for _, r := range found.open {
+			s.noteOpenRun(r)
+		}
+		return nil
+	})
 }
 
 func (s *Set) addMoment(a manuscriptlog.Archive, m moment, v Version) error {
@@ -72,67 +103,134 @@ func (s *Set) addMoment(a manuscriptlog.Archive, m moment, v Version) error {
 	if m.member != nobody && m.member < len(state.Ledger.Members) {
 		v.Author = state.Ledger.Members[m.member].Name
 	}
-	_, err = s.Add(v, readingOf(state.Doc))
+	reading := readingOf(state.Doc)
+	if m.reason == Deletion {
+		// The deletion may be that of text which verdicts had hidden, and then the version is there to bring it back.
+		reading = blocks.Undropped(reading)
+	}
+	_, err = s.Add(v, reading)
 	return err
 }
 
-// findMoments searches an archive's entries. It usually has no need to load the text.
-func findMoments(a manuscriptlog.Archive) ([]moment, error) {
-	var moments []moment
-	var runs []*run
-	start, err := newStartLength(a)
-	if err != nil {
+// A search is what an archive's entries hold.
+type search struct {
+	moments    []moment
+	open       []openRun       // at its cuts, and not yet large
+	crossesCut bool            // some run is open at a cut, or may go on from one that was
+	erasures   map[uint64]bool // the indexes at which versions were erased
+
+	known *Set
+	start *startLength
+	runs  []*run
+	ends  map[*run]text.Stamp // for those that are open at a cut: their writer's last edit
+}
+
+// searchArchive takes into account what a set has noted of erasures and of earlier windows. It usually has no need to load
+// the text.
+func searchArchive(a manuscriptlog.Archive, known *Set) (s *search, err error) {
+	s = &search{known: known, start: &startLength{exact: true}, ends: map[*run]text.Stamp{}}
+	if s.erasures, err = known.erasuresIn(a); err != nil {
 		return nil, err
 	}
 	f := newFinder(0)
+	if len(a.Snapshot) > 0 {
+		ledger, _, err := manuscriptlog.SplitSnapshot(a.Snapshot)
+		if err != nil {
+			return nil, err
+		}
+		s.start = &startLength{cut: ledger.Newest().Cut}
+		for _, m := range ledger.Members {
+			f.goOnFrom(m.Last)
+		}
+	}
 	err = eachEntry(a, a.Base, func(index uint64, e *manuscriptlog.Entry) error {
+		if s.erasures[index-1] {
+			f = s.restart(f, f.growth)
+		}
 		switch e.Kind {
 		case manuscriptlog.Edits:
-			start.observe(e.Edits)
+			s.start.observe(e.Edits)
 			f.entry(index, e.Member, e.Edits)
 		case manuscriptlog.Fallback:
 			id := momentID(e.Replica, index, 0)
-			moments = append(moments, moment{id, point{index, 0}, Fallback, e.Member, largeDeletion})
+			s.moments = append(s.moments, moment{id, point{index, 0}, Fallback, e.Member, largeDeletion})
 		case manuscriptlog.Cut: // the next cut's search starts here, and must find the same runs
-			runs = append(runs, f.runs...)
-			f = newFinder(f.growth)
+			f = s.crossCut(f)
 		case manuscriptlog.Adopt:
 			// The state may come from after a large deletion whose version was lost together with the log.
 			adopted, err := manuscriptlog.LoadSnapshot(e.Snapshot)
-			if err = cmp.Or(err, start.makeExact(a)); err != nil {
+			if err = cmp.Or(err, s.start.makeExact(a)); err != nil {
 				return err
 			}
-			growth := adopted.Doc.Len() - start.length
+			growth := adopted.Doc.Len() - s.start.length
 			loss := run{state: state{growth: f.growth}, deleted: f.growth - growth}
-			if loss.large(start.length) {
+			if loss.large(s.start.length) {
 				id := momentID(adopted.Ledger.Index, adopted.Ledger.Position().Term, index)
-				moments = append(moments, moment{id, point{index, 0}, Deletion, nobody, loss.deleted})
+				s.moments = append(s.moments, moment{id, point{index, 0}, Deletion, nobody, loss.deleted})
 			}
-			runs = append(runs, f.runs...)
-			f = newFinder(growth)
+			f = s.restart(f, growth)
 		case manuscriptlog.Erase:
-			moments, runs, f = nil, nil, newFinder(0)
-			*start = startLength{exact: true}
+			s.moments, s.runs, f = nil, nil, newFinder(0)
+			s.start = &startLength{exact: true}
 		}
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
+	s.runs = append(s.runs, f.runs...)
+	return s, s.judgeRuns(a)
+}
 
-	for _, r := range append(runs, f.runs...) {
-		if r.deleted < largeDeletion && r.large(start.length) {
-			if err := start.makeExact(a); err != nil {
-				return nil, err
-			}
-		}
-		if r.large(start.length) {
-			id := momentID(r.stamp.Replica, uint64(r.stamp.Cut), uint64(r.stamp.Tick))
-			moments = append(moments, moment{id, r.point, Deletion, r.member, r.deleted})
+// restart ends a finder's runs, and returns a new one.
+func (s *search) restart(f *finder, growth int) *finder {
+	s.runs = append(s.runs, f.runs...)
+	return newFinder(growth)
+}
+
+func (s *search) crossCut(f *finder) *finder {
+	next := s.restart(f, f.growth)
+	for writer, last := range f.last {
+		next.goOnFrom(last)
+		if r := f.open[writer]; r != nil && r.keys < typing {
+			s.ends[r] = last
 		}
 	}
-	return moments, nil
+	return next
 }
+
+// judgeRuns makes a moment of each run that is large.
+func (s *search) judgeRuns(a manuscriptlog.Archive) error {
+	for _, r := range s.runs {
+		last, isOpen := s.ends[r]
+		if r.follows != (text.Stamp{}) && r.deleted >= leastCarried {
+			s.crossesCut = true
+			r.carried = s.deletedBefore(r.follows)
+		}
+		if r.deleted < largeDeletion && r.large(s.start.length) {
+			if err := s.start.makeExact(a); err != nil {
+				return err
+			}
+		}
+		if r.large(s.start.length) {
+			s.moments = append(s.moments, moment{stampID(r.stamp), r.point, Deletion, r.member, r.carried + r.deleted})
+		} else if isOpen && r.deleted >= leastCarried {
+			s.crossesCut = true
+			s.open = append(s.open, openRun{last, r.carried + r.deleted})
+		}
+	}
+	return nil
+}
+
+// deletedBefore returns the count of the run that was open at a cut, given its writer's last edit; or 0.
+func (s *search) deletedBefore(last text.Stamp) int {
+	if i := slices.IndexFunc(s.open, func(r openRun) bool { return r.last == last }); i >= 0 {
+		return s.open[i].deleted
+	}
+	return s.known.openRunAt(last)
+}
+
+func stampID(s text.Stamp) uint64 { return momentID(s.Replica, uint64(s.Cut), uint64(s.Tick)) }
 
 func momentID(parts ...uint64) uint64 {
 	var w wire.Writer
@@ -151,17 +249,6 @@ type startLength struct {
 	length int // a lower bound, unless it is exact
 	exact  bool
 	cut    uint32 // whose numbering that is
-}
-
-func newStartLength(a manuscriptlog.Archive) (*startLength, error) {
-	if len(a.Snapshot) == 0 {
-		return &startLength{exact: true}, nil
-	}
-	ledger, _, err := manuscriptlog.SplitSnapshot(a.Snapshot)
-	if err != nil {
-		return nil, err
-	}
-	return &startLength{cut: ledger.Newest().Cut}, nil
 }
 
 func (s *startLength) observe(edits []text.Edit) {

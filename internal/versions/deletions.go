@@ -16,8 +16,11 @@ import (
 // which all that it deletes was still in the text. That is where its version is read. A new run starts when
 //
 //   - the writer has typed since the last deletion, or else a day of ordinary revising would be one run;
-//   - a deletion takes text that was inserted after the run's point, which a version from there would lack; or
-//   - a deletion is large by itself and others have written since the run began, so the point is no longer just before.
+//   - a deletion takes text that was inserted after the run's point, which a version from there would lack;
+//   - a deletion is large by itself, and since the run began others have written or anybody has formatted the text, so
+//     the point is no longer just before;
+//   - versions have been erased, since the run's version is gone, or would bring erased text back; or
+//   - there has been a cut, which leaves no earlier point to read. The new run then counts on from the old one.
 
 const (
 	largeDeletion = 2000 // characters, about a page
@@ -25,6 +28,9 @@ const (
 	leastDeletion = 20
 	// So many inserts of one character count as typing. A single one may be the "x" of "select all, type x".
 	typing = 2
+	// A run counts on across a cut only if it has this many characters on each side. Noting that takes a write to the
+	// store, which no cut should need for a writer who has merely corrected a word.
+	leastCarried = largeDeletion / 10
 )
 
 // A point lies between two edits of a log.
@@ -59,9 +65,12 @@ type run struct {
 	stamp   text.Stamp // of that deletion
 	member  int        // the writer's place in the ledger
 	deleted int
+	follows text.Stamp // its writer's last edit before the window, if the run may go on from one that was open then
+	carried int        // what that one had deleted
 
 	keys         int // that the writer has typed since its last deletion
 	otherInserts int // how many inserts others had made when it began
+	formats      int // and how often anybody had formatted older text
 }
 
 // A clock is the source of stamps that differ only in their tick.
@@ -82,22 +91,45 @@ type finder struct {
 	insertions map[clock][]insertion // by tick
 	inserts    int
 	insertsBy  map[uint64]int // by replica
+	formats    int            // marks on text that the same action has not inserted
 	growth     int
+
+	last   map[uint64]text.Stamp // by replica: its last edit
+	before map[uint64]text.Stamp // its last edit before the window
+	keys   map[uint64]int        // that it has typed in the window
 }
 
 func newFinder(growth int) *finder {
-	return &finder{growth: growth, open: map[uint64]*run{}, insertions: map[clock][]insertion{}, insertsBy: map[uint64]int{}}
+	return &finder{
+		growth: growth, open: map[uint64]*run{}, insertions: map[clock][]insertion{}, insertsBy: map[uint64]int{},
+		last: map[uint64]text.Stamp{}, before: map[uint64]text.Stamp{}, keys: map[uint64]int{},
+	}
+}
+
+// goOnFrom tells a new finder of a writer's last edit before its window.
+func (f *finder) goOnFrom(last text.Stamp) {
+	f.last[last.Replica], f.before[last.Replica] = last, last
 }
 
 // entry takes the edits of one entry, which are all by one writer.
 func (f *finder) entry(index uint64, member int, edits []text.Edit) {
 	// One action may insert and format before it deletes, and the version should show none of that. An entry usually
-	// holds one action. In a backlog, which holds many, the action is taken to start after the last typing.
+	// holds one action. In a backlog, which holds many, the action is taken to start after the last typing, and after
+	// the last mark on text that it has not inserted itself.
 	actionStart := state{point{index, 0}, f.growth}
 	afterLastKey := actionStart
 	for i := range edits {
 		e, here := &edits[i], point{index, i}
+		f.last[e.Stamp.Replica] = e.LastStamp()
 		switch e.Kind {
+		case text.Mark:
+			after := state{here.next(), f.growth}
+			if in := f.insertionOf(text.Span{From: e.At, Len: 1}); in != nil && in.after.compare(actionStart.point) > 0 {
+				in.after = after // a version that has this text must have its marks too
+			} else {
+				actionStart, afterLastKey = after, after
+				f.formats++
+			}
 		case text.Insert:
 			if f.insert(e, here) == 1 {
 				actionStart, afterLastKey = afterLastKey, state{here.next(), f.growth}
@@ -116,8 +148,11 @@ func (f *finder) insert(e *text.Edit, here point) int {
 	f.insertsBy[writer]++
 	f.growth += n
 	f.insertions[c] = append(f.insertions[c], insertion{e.Stamp.Tick, state{here.next(), f.growth}})
-	if r := f.open[writer]; r != nil && n == 1 {
-		r.keys++
+	if n == 1 {
+		f.keys[writer]++
+		if r := f.open[writer]; r != nil {
+			r.keys++
+		}
 	}
 	return n
 }
@@ -126,7 +161,9 @@ func (f *finder) delete(e *text.Edit, here point, actionStart state, member int)
 	var whole state // from here on, all that the edit deletes is in the text
 	size := 0
 	for _, span := range e.Spans {
-		whole = later(whole, f.insertedBy(span))
+		if in := f.insertionOf(span); in != nil {
+			whole = later(whole, in.after)
+		}
 		size += int(span.Len)
 	}
 
@@ -134,9 +171,12 @@ func (f *finder) delete(e *text.Edit, here point, actionStart state, member int)
 	otherInserts := f.inserts - f.insertsBy[writer]
 	r := f.open[writer]
 	joins := r != nil && r.keys < typing && r.reaches(whole.point, here) &&
-		(size < largeDeletion || otherInserts == r.otherInserts)
+		(size < largeDeletion || otherInserts == r.otherInserts && f.formats == r.formats)
 	if !joins {
-		r = &run{state: actionStart, first: here, stamp: e.Stamp, member: member, otherInserts: otherInserts}
+		r = &run{state: actionStart, first: here, stamp: e.Stamp, member: member, otherInserts: otherInserts, formats: f.formats}
+		if f.open[writer] == nil && f.keys[writer] < typing {
+			r.follows = f.before[writer]
+		}
 		f.forgetIfTiny(f.open[writer])
 		f.open[writer] = r
 		f.runs = append(f.runs, r)
@@ -162,24 +202,24 @@ func (f *finder) forgetIfTiny(ended *run) {
 	}
 }
 
-// insertedBy returns the point after the insert of a span's last character, or zero if that was before the window.
-func (f *finder) insertedBy(span text.Span) state {
+// insertionOf returns the insert of a span's last character, or nil if that was before the window.
+func (f *finder) insertionOf(span text.Span) *insertion {
 	stamp := span.From.Stamp
 	if stamp.Tick == 0 {
-		return state{} // it is named by its number in a cut
+		return nil // it is named by its number in a cut
 	}
 	list := f.insertions[clock{stamp.Cut, stamp.Replica}]
 	later, _ := slices.BinarySearchFunc(list, stamp.Tick+span.Len, func(in insertion, tick uint32) int {
 		return cmp.Compare(in.tick, tick)
 	})
 	if later == 0 {
-		return state{}
+		return nil
 	}
-	return list[later-1].after
+	return &list[later-1]
 }
 
 // large reports whether a run deserves a version, given the length of the text at the start of the search.
 // Characters that two writers both delete count twice, which errs towards keeping a version.
 func (r *run) large(startLength int) bool {
-	return r.deleted >= largeDeletion || r.deleted >= leastDeletion && 2*r.deleted >= startLength+r.growth
+	return r.carried+r.deleted >= largeDeletion || r.deleted >= leastDeletion && 2*r.deleted >= startLength+r.growth
 }

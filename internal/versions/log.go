@@ -338,7 +338,10 @@ func (l Log) Sweep(ctx context.Context, now time.Time) error {
 
 // Clear erases every version. It works even if they cannot be decoded. It writes even if there are none, so that a change
 // which is under way has to start again.
-func (l Log) Clear(ctx context.Context) error {
+func (l Log) Clear(ctx context.Context) error { return l.clear(ctx, nil) }
+
+// clear has note add to the set, in the same write.
+func (l Log) clear(ctx context.Context, note func(*Set) error) error {
 	for {
 		records, err := l.store.Read(ctx, l.log, 0)
 		if err != nil {
@@ -349,6 +352,11 @@ func (l Log) Clear(ctx context.Context) error {
 			s = new(Set)
 		}
 		s.versions, s.rewrite = nil, true
+		if note != nil {
+			if err := l.compute(func() error { return note(s) }); err != nil {
+				return err
+			}
+		}
 		if err := l.write(ctx, records, s); !errors.Is(err, store.ErrConflict) {
 			return err
 		}

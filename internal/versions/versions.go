@@ -8,6 +8,7 @@
 //	patch.go      the bytes of one patch
 //	deletions.go  finding the moments in a manuscript's log that deserve a version
 //	automatic.go  keeping versions of those moments
+//	notes.go      what one search for them leaves for the next
 //	compare.go    comparing two readings, and restoring a passage
 package versions
 
@@ -17,6 +18,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 )
 
@@ -83,7 +85,7 @@ type Set struct {
 	versions []Version // by ID
 	lastID   int
 	// handled identifies the moments in the manuscript's log that have already been given a version. The same
-	// window is searched many times, and a version that has been erased must not come back.
+	// window is searched many times, and a version that has been erased must not come back. See also notes.go.
 	handled []uint64
 
 	stored  extent // how much of the above is in the store
@@ -247,9 +249,40 @@ func (s *Set) SetName(id int, name string) (Version, error) {
 	if v.Reason != Named && s.fullOfNamed() {
 		return Version{}, ErrFull
 	}
+	if v.Reason == Deletion {
+		if err := s.storeUndropped(i); err != nil {
+			return Version{}, err
+		}
+	}
 	v.Reason, v.Name, v.Expires = Named, name, time.Time{}
 	s.rewrite = true
 	return *v, nil
+}
+
+// storeUndropped stores a version from before a deletion as it reads. Release 1.0 kept those with the marks that hide text,
+// and only their Reason says to ignore these.
+func (s *Set) storeUndropped(i int) error {
+	stored, err := s.Read(s.versions[i].ID)
+	reading := blocks.Undropped(stored)
+	if err != nil || reading.Equal(stored) {
+		return err
+	}
+	old := Set{versions: s.List()}
+	s.versions[i].Digest = reading.Digest()
+	if err := s.encode(&s.versions[i], reading, s.versions[:i]); err != nil {
+		return err
+	}
+	for child := range s.versions {
+		if v := &s.versions[child]; v.parent == s.versions[i].ID {
+			if reading, err = old.Read(v.ID); err != nil {
+				return err
+			}
+			if err := s.encode(v, reading, s.versions[:child]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // Remove erases the versions that match. A version whose parent goes is given another, so no text that was only in

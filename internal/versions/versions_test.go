@@ -258,3 +258,18 @@ func FuzzDecodePatch(f *testing.F) {
 	f.Add(encodePatch(revise(rand.New(rand.NewPCG(1, 0)), nil, 20)))
 	f.Fuzz(func(_ *testing.T, b []byte) { _, _ = decodePatch(b) })
 }
+
+// Release 1.0 stored a version from before a deletion with the marks that hide text.
+func TestNamingAnOldVersionTakesOffItsHidingMarksAndSparesLaterOnes(t *testing.T) {
+	ctx, log := t.Context(), Of(new(store.Memory), "novel")
+	plain := noise(1, 2000)
+	hidden := delta.Compose(plain, delta.Delta{{Retain: 10, Attributes: delta.Attributes{{Type: "dropped", Name: "v:1", Value: "true"}}}})
+	later := delta.Compose(hidden, delta.Delta{{Insert: "More. "}})
+	first, second := must(add(ctx, log, Deletion, hidden)), must(add(ctx, log, Import, later))
+	if err := log.Update(ctx, func(s *Set) error { _, err := s.SetName(first.ID, "Kept"); return err }); err != nil {
+		t.Fatal(err)
+	}
+	if set := must(log.Load(ctx)); !must(set.Read(first.ID)).Equal(plain) || !must(set.Read(second.ID)).Equal(later) {
+		t.Error("a version reads differently")
+	}
+}

@@ -1,0 +1,95 @@
+package versions
+
+import (
+	"context"
+	"slices"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/text"
+)
+
+// This file is what one search of a manuscript's log leaves for later ones. It is kept among Set.handled, as hashes that
+// start with one of these.
+const (
+	erasureNote = iota + 1
+	openRunNote
+)
+
+// An openRun is one that its writer may go on with after a cut.
+type openRun struct {
+	last    text.Stamp // the writer's last edit
+	deleted int
+}
+
+// noteOpenRun writes a hash, and then the count.
+func (s *Set) noteOpenRun(r openRun) {
+	if s.openRunAt(r.last) == 0 {
+		s.handled = append(s.handled, momentID(openRunNote, stampID(r.last)), uint64(r.deleted))
+	}
+}
+
+// openRunAt returns the count that is noted for a writer's last edit, or 0.
+func (s *Set) openRunAt(last text.Stamp) int {
+	if i := slices.Index(s.handled, momentID(openRunNote, stampID(last))); i >= 0 && i+1 < len(s.handled) {
+		return int(s.handled[i+1])
+	}
+	return 0
+}
+
+func erasureID(at manuscriptlog.Position) uint64 { return momentID(erasureNote, at.Index, at.Term) }
+
+// erasuresIn returns the indexes at which an archive's log stood when versions were erased.
+func (s *Set) erasuresIn(a manuscriptlog.Archive) (map[uint64]bool, error) {
+	if len(s.handled) == 0 {
+		return nil, nil
+	}
+	ledger, err := a.LedgerAt(a.Base)
+	if err != nil {
+		return nil, err
+	}
+	noted, erasures := map[uint64]bool{}, map[uint64]bool{}
+	for _, id := range s.handled {
+		noted[id] = true
+	}
+	at := ledger.Position()
+	check := func() {
+		if noted[erasureID(at)] {
+			erasures[at.Index] = true
+		}
+	}
+	check()
+	err = eachEntry(a, a.Base, func(index uint64, e *manuscriptlog.Entry) error {
+		if at.Index = index; e.Kind == manuscriptlog.Term {
+			at.Term = e.Number
+		}
+		check()
+		return nil
+	})
+	return erasures, err
+}
+
+// NoteErasure ends every run of deletions at the place that the manuscript's log has reached. So the next large deletion
+// gets a version of its own, which has nothing that was deleted before.
+func (s *Set) NoteErasure(at manuscriptlog.Position) { s.markHandled(erasureID(at)) }
+
+func (s *Set) markHandled(id uint64) {
+	if !slices.Contains(s.handled, id) {
+		s.handled = append(s.handled, id)
+	}
+}
+
+// EraseAll erases every version, given the manuscript as it is stored and where its log ends. No later version is read from
+// before that place.
+func (l Log) EraseAll(ctx context.Context, a manuscriptlog.Archive, end manuscriptlog.Position) error {
+	return l.clear(ctx, func(s *Set) error {
+		found, err := searchArchive(a, s)
+		if err != nil {
+			return err
+		}
+		for _, m := range found.moments {
+			s.markHandled(m.id)
+		}
+		s.NoteErasure(end)
+		return nil
+	})
+}

@@ -1,0 +1,14 @@
+# EN12: the version from before a deletion lacked the marks made just before it
+
+**How it showed.** An editor commented and formatted offline, and then deleted the chapter. Its version had none of those marks.
+
+**Cause.** The deletion's action was taken to start after the last typing. Likewise, a large deletion joined an earlier small one
+across any number of marks, and pasted text was read from before its own marks.
+
+**Fix.** A mark on text that the action has not inserted ends the action, and a large deletion after it starts a new run. A mark
+on text that it has inserted counts as part of that insertion.
+
+**Test.** `TestTheVersionBeforeADeletionHasTheMarksMadeBeforeIt` and `TestTheVersionBeforeADeletionHasTheLatestMarks`, in
+internal/api.
+
+**Cost.** An import that formats and also deletes a page can leave a second automatic version beside its own.

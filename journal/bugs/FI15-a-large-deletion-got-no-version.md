@@ -1,0 +1,16 @@
+# FI15: a large deletion could get no version
+
+**How it showed.** The whole book was deleted just after a version was erased, and joined the run whose version that was. And
+1,900 characters on each side of a cut got none.
+
+**Cause.** A run's version was made once only, and a cut forgot all runs.
+
+**Fix.** Erasing any version ends all runs (see FI14). A run that is open at a cut is noted with its count, under its writer's
+last stamp, which the ledger keeps. The writer's next run counts on from there unless typing came between. Its version is from
+after the cut, since nothing earlier is left.
+
+**Test.** `TestALargeDeletionAlwaysGetsAVersion`, `TestALargeDeletionGetsAVersionAfterOneVersionWasErased` and
+`TestDeletionsAddUpOverCutsOnlyUntilTheWriterTypes`, in internal/api.
+
+**Cost.** A cut may read the versions and append some 40 bytes to them. So that ordinary corrections cause none of that, only
+parts of 200 characters or more count across a cut; features.md says so.
