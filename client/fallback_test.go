@@ -10,12 +10,10 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 // Ann deletes a paragraph offline, and her pin expires. Ben has only changed the paragraph next to it.
 func TestTheFallbackKeepsADeletionNextToACoEditorsChange(t *testing.T) {
-	knownbug.Open(t, "SY9")
 	s, ann := writtenNovel(t)
 	ben := s.join("ben")
 	ann.goOffline()
@@ -32,7 +30,6 @@ func TestTheFallbackKeepsADeletionNextToACoEditorsChange(t *testing.T) {
 
 // Ann changes one word offline, and her pin expires. She has not touched any of the other 999 paragraphs.
 func TestTheFallbackAddsOnlyParagraphsThatTheLaptopChanged(t *testing.T) {
-	knownbug.Open(t, "SY10")
 	for name, benEdits := range map[string]func(ben *novelLaptop){
 		"a co-editor deletes the rest of the book": func(ben *novelLaptop) {
 			at, _ := ben.find("\nParagraph 1 ")
@@ -72,7 +69,6 @@ func TestTheFallbackAddsOnlyParagraphsThatTheLaptopChanged(t *testing.T) {
 // A copy of Ann's disk is made while she works offline. All that it holds is saved later. The copy is then put back,
 // and she makes no edit on it. So it has nothing to add, and the novel must not change.
 func TestAnOldDiskDoesNotMakeItsSavedEditsAgain(t *testing.T) {
-	knownbug.Open(t, "SY8")
 	for name, c := range map[string]struct{ annEdits, benTakesItBack func(*novelLaptop) }{
 		"a deletion": {
 			func(ann *novelLaptop) { ann.remove("\nThree plums.") },
@@ -110,7 +106,6 @@ func TestAnOldDiskDoesNotMakeItsSavedEditsAgain(t *testing.T) {
 
 // An operator puts a stuck manuscript right with "stet versions restore --discard", while Ann has unsent edits.
 func TestUnsentEditsSurviveADiscard(t *testing.T) {
-	knownbug.Open(t, "SY13")
 	for name, c := range map[string]struct {
 		annEdits func(*novelLaptop)
 		words    string
@@ -138,7 +133,6 @@ func TestUnsentEditsSurviveADiscard(t *testing.T) {
 
 // Ben uses one type of mark both with a name and without, as any undeclared type allows. Ann's pin then expires.
 func TestTheFallbackTakesAnyMarksThatTheTextHas(t *testing.T) {
-	knownbug.Open(t, "SY18")
 	s, ann := writtenNovel(t)
 	ben := s.join("ben")
 	ben.mark("Three", delta.Attribute{Type: "highlight", Value: "true"})
@@ -163,7 +157,6 @@ func TestTheFallbackTakesAnyMarksThatTheTextHas(t *testing.T) {
 
 // Ann and Ben are both offline. Each deletes the same paragraph, and Ann writes a new one in its place. Only her pin expires.
 func TestANewParagraphSurvivesTheDeletionOfTheOldOne(t *testing.T) {
-	knownbug.Open(t, "SY7")
 	const old, fresh = "\nThe cat sat on the mat, and was not glad.", "\nThe storm broke on the coast, and no boat was safe."
 	for _, retired := range []bool{false, true} { // the first is a control, which passes
 		t.Run(fmt.Sprint("retired: ", retired), func(t *testing.T) {

@@ -220,7 +220,6 @@ func TestALateLaptopBringsBackSavedEditsAndUndoesNone(t *testing.T) {
 
 // One restore of the newest backup. Cat, who may only comment, returns a moment before Ann, who has the lost text.
 func TestACommenterThatReturnsFirstKeepsItsComments(t *testing.T) {
-	knownbug.Open(t, "SY6")
 	saved := delta.Attribute{Type: "comment", Name: "saved", Value: "true"}
 	unsent := delta.Attribute{Type: "comment", Name: "unsent", Value: "true"}
 	for _, catFirst := range []bool{false, true} { // the first is a control, which passes

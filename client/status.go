@@ -135,6 +135,15 @@ type Notice struct {
 	Reason string      // for a person to read
 	Copy   delta.Delta // with FellBack, what the laptop showed before; [Laptop.Copies] has it too
 	Edits  []text.Edit // with FellBack and Reinserted, the edits that took the place of all that were unsent
+
+	// Skipped lists, with FellBack, the deletions and formats that could not be made. Reason quotes the first few.
+	Skipped []Skipped
+}
+
+// A Skipped change is a deletion or a change of format that the fallback could not make, since others had changed that text.
+type Skipped struct {
+	Format bool   // it is not a deletion
+	Text   string // that it covered, within one paragraph
 }
 
 // A NoticeKind says what a notice is about.
@@ -155,9 +164,14 @@ var noticeKinds = map[replica.NoticeKind]NoticeKind{
 }
 
 func (h *Hooks) notice(n replica.Notice) {
-	if h.Notice != nil {
-		h.Notice(Notice{Kind: noticeKinds[n.Kind], Reason: n.Reason, Copy: n.Copy, Edits: n.Edits})
+	if h.Notice == nil {
+		return
 	}
+	notice := Notice{Kind: noticeKinds[n.Kind], Reason: n.Reason, Copy: n.Copy, Edits: n.Edits}
+	for _, s := range n.Skipped {
+		notice.Skipped = append(notice.Skipped, Skipped(s))
+	}
+	h.Notice(notice)
 }
 
 // A Presence is what a co-editor last passed to [Manuscript.Announce].

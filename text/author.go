@@ -183,7 +183,8 @@ func (p *editWriter) checkPatch(patch delta.Delta) error {
 		}
 		at += n
 		for _, a := range op.Attributes {
-			if err := p.check(a); err != nil {
+			// A patch may copy marks from a text, where other schemas may have given them names, or none.
+			if err := checkAttr(attr{Key{Type: a.Type, Name: a.Name}, a.Value}); err != nil {
 				return err
 			}
 		}

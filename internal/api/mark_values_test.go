@@ -131,7 +131,6 @@ func TestAnExportedDeltaComesBackAsItWas(t *testing.T) {
 // One schema's highlights can overlap, and so have names. Another's cannot. Ben's paragraph has one of each, and his pin is
 // retired while he is away. A laptop may also refuse to write the second kind.
 func TestTheFallbackTakesBothKindsOfOneMark(t *testing.T) {
-	knownbug.Open(t, "EN11")
 	s := startService(t)
 	laptop := s.Laptop(client.Options{Name: "ben"})
 	ben, ann := s.Synced(laptop, "book"), s.Synced(s.Laptop(client.Options{Name: "ann"}), "book")
@@ -161,7 +160,6 @@ func TestTheFallbackTakesBothKindsOfOneMark(t *testing.T) {
 
 // Links can overlap in a schema that says excludes: "". The JavaScript package then gives them names.
 func TestAVersionWithOverlappingLinksCanBeRestored(t *testing.T) {
-	knownbug.Open(t, "EN11")
 	s := startService(t)
 	m := s.Synced(s.Laptop(client.Options{Types: text.Types{}}), "book") // as in the JavaScript package, link is not declared
 	noErrors(t, m.Insert(0, "Call me Ishmael. Some years ago, never mind how long."))

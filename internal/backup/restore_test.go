@@ -131,7 +131,6 @@ func (p *restorablePress) comeBack(people ...*pressPerson) string {
 // After a restore, a reader's laptop may hold the only copy of text that was confirmed as saved. It must not throw
 // that away in silence: the text must come back, or else the reader must keep a copy and be told.
 func TestAReaderDoesNotDestroyTheLastCopyOfSavedText(t *testing.T) {
-	knownbug.Open(t, "KN3")
 	const chapter = "\nChapter two, which was saved after the backup."
 	p := startPress(t)
 	ann, rita := p.person("ann", auth.Write), p.person("rita", auth.Read)

@@ -90,7 +90,7 @@ func (tr *trial) read(dir string, online bool) (doc delta.Delta) {
 }
 
 // edit adds, rewrites and deletes some paragraphs. It spares those that have been changed before.
-func (tr *trial) edit(dir string, online bool) {
+func (tr *trial) edit(dir string, online bool) (change delta.Delta) {
 	tr.use(dir, online, func(_ *client.Laptop, m *client.Manuscript) {
 		paragraphs := paragraphsOf(m.Delta())
 		for i := range 1 + tr.random.IntN(4) {
@@ -103,14 +103,15 @@ func (tr *trial) edit(dir string, online bool) {
 				paragraphs = slices.Insert(paragraphs, at, tr.changed[len(tr.changed)-1])
 			}
 		}
-		check(tr.t, m.Edit(delta.Diff(m.Delta(), slices.Concat(paragraphs...))))
+		change = delta.Diff(m.Delta(), slices.Concat(paragraphs...))
+		check(tr.t, m.Edit(change))
 	})
+	return change
 }
 
 func (tr *trial) annEditsOffline() {
 	tr.hasBase, tr.base = true, tr.read(tr.ann, false)
-	tr.edit(tr.ann, false)
-	tr.mine = tr.read(tr.ann, false)
+	tr.change = tr.edit(tr.ann, false)
 }
 
 // cut takes a cut that the given laptops confirm.
@@ -210,8 +211,8 @@ func (tr *trial) judge(current delta.Delta) {
 			t.Errorf("%s: %v is there %d times", tr.name, want, len(found))
 		}
 	}
-	if tr.hasBase && !result.Equal(delta.Compose(current, recovered.Merge(tr.base, tr.mine, current))) {
-		t.Errorf("%s: the result is not the three-way merge", tr.name)
+	if patch, _ := recovered.Replay(tr.base, tr.change, current); tr.hasBase && !result.Equal(delta.Compose(current, patch)) {
+		t.Errorf("%s: the result is not the replay of her change", tr.name)
 	}
 	if !tr.read(tr.ben, true).Equal(result) || !tr.read(t.TempDir(), true).Equal(result) {
 		t.Errorf("%s: the replicas disagree", tr.name)

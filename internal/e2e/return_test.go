@@ -15,7 +15,6 @@ import (
 // Two edits that are far apart in one paragraph, one of them by a laptop that has been retired.
 func TestARetiredLaptopBringsNoDeletedTextBack(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "AU7")
 	s, book := startTwoServers(t, 1, 1), manuscriptPath("novel")
 	ann, ben := s.open("ann", "novel"), s.open("ben", "novel")
 	check(t, ann.Insert(0, "The corrupt minister spoke at length, and nobody listened."), ann.WaitSaved(patient(t)))

@@ -17,7 +17,7 @@ const unmatched = -1
 func match(a, b []paragraph) []int {
 	inB := slices.Repeat([]int{unmatched}, len(a))
 	var done pair
-	if a[0].id == b[0].id { // where both start with a line break, the empty stretches before it belong together
+	if len(a) > 0 && len(b) > 0 && a[0].id == b[0].id { // where both start with a line break, the empty stretches before it belong together
 		inB[0] = 0
 		done = pair{1, 1}
 	}
@@ -28,6 +28,49 @@ func match(a, b []paragraph) []int {
 	}
 	matchStretch(inB, a, b, done, pair{len(a), len(b)})
 	return inB
+}
+
+// matchSurely is match, less the pairs that are in doubt. Where the versions differ, a paragraph that has a twin nearby
+// may have been taken for it: if "Yes. Yes." has become "Yes.", nobody can tell which one is left.
+func matchSurely(a, b []paragraph) []int {
+	inB := slices.Repeat([]int{unmatched}, len(a))
+	var within func(from, to pair)
+	within = func(from, to pair) {
+		if equal(a[from.a:to.a], b[from.b:to.b]) {
+			for i := range to.a - from.a {
+				inB[from.a+i] = from.b + i
+			}
+			return
+		}
+		anchors := longestChain(uniquePairs(a[:to.a], b[:to.b], from))
+		for _, anchor := range anchors {
+			within(from, anchor)
+			inB[anchor.a] = anchor.b
+			from = pair{anchor.a + 1, anchor.b + 1}
+		}
+		if len(anchors) > 0 {
+			within(from, to)
+		}
+	}
+	var start pair
+	if a[0].placeholder && b[0].placeholder {
+		inB[0] = 0
+		start = pair{1, 1}
+	}
+	within(start, pair{len(a), len(b)})
+	return inB
+}
+
+// eachStretch calls f with what lies before each match, and after the last. That may be nothing.
+func eachStretch(inB []int, lenB int, f func(from, to pair)) {
+	var from pair
+	for a, b := range inB {
+		if b != unmatched {
+			f(from, pair{a, b})
+			from = pair{a + 1, b + 1}
+		}
+	}
+	f(from, pair{len(inB), lenB})
 }
 
 // A pair is an index in each of two versions.
@@ -70,7 +113,7 @@ func shared(a, b []paragraph) (ids []rune, indexes []int) {
 // uniquePairs returns the paragraphs that occur exactly once in a and in b, counting from a given pair, in a's order.
 func uniquePairs(a, b []paragraph, from pair) (pairs []pair) {
 	type tally struct{ inA, inB, indexB int }
-	tallies := make(map[rune]tally, len(a))
+	tallies := make(map[rune]tally, len(a)-from.a)
 	for _, par := range a[from.a:] {
 		t := tallies[par.id]
 		t.inA++

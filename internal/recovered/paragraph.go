@@ -53,7 +53,15 @@ func (n *interner) formatNumber(format delta.Attributes) rune {
 
 // split divides a document into paragraphs. Text before the first line break has no line break of its own, so one is
 // put first in every document. Any paragraph can then follow any other without running into it.
-func (n *interner) split(doc delta.Delta) (paragraphs []paragraph) {
+func (n *interner) split(doc delta.Delta) []paragraph {
+	return n.paragraphs(slices.Concat(delta.Delta{{Insert: "\n"}}, doc), true)
+}
+
+// paragraphs divides a text that starts with a line break, or is empty. If it is first, that is the one which split adds.
+func (n *interner) paragraphs(doc delta.Delta, first bool) (paragraphs []paragraph) {
+	if len(doc) == 0 {
+		return nil
+	}
 	var content delta.Delta
 	var key, unmarkedKey keyWriter
 	endParagraph := func() {
@@ -62,17 +70,14 @@ func (n *interner) split(doc delta.Delta) (paragraphs []paragraph) {
 		key = keyWriter{}
 		unmarkedKey = keyWriter{}
 	}
-	for _, op := range slices.Concat(delta.Delta{{Insert: "\n"}}, doc) {
+	for _, op := range doc {
 		format := n.formatNumber(op.Attributes)
 		unmarkedFormat := n.formatNumber(op.Attributes.Apply(removeMark))
 		for rest := op.Insert; rest != ""; {
 			if rest[0] == '\n' && content != nil {
 				endParagraph()
 			}
-			piece := rest
-			if next := strings.IndexByte(rest[1:], '\n'); next >= 0 {
-				piece = rest[:1+next]
-			}
+			piece := firstLine(rest)
 			rest = rest[len(piece):]
 			content = append(content, delta.Op{Insert: piece, Attributes: op.Attributes})
 			key.write(piece, format)
@@ -80,8 +85,24 @@ func (n *interner) split(doc delta.Delta) (paragraphs []paragraph) {
 		}
 	}
 	endParagraph()
-	paragraphs[0].placeholder = len(paragraphs[0].content) == 1
+	paragraphs[0].placeholder = first && paragraphs[0].content.Len() == 1
 	return paragraphs
+}
+
+// firstLine returns s up to its next line break, not counting one that it starts with.
+func firstLine(s string) string {
+	if next := strings.IndexByte(s[1:], '\n'); next >= 0 {
+		return s[:1+next]
+	}
+	return s
+}
+
+// unformatted returns stand-ins for some paragraphs, which are equal if their words are.
+func (n *interner) unformatted(paragraphs []paragraph) (plain []paragraph) {
+	for _, par := range paragraphs {
+		plain = append(plain, paragraph{id: n.number([]byte(par.content.Text()))})
+	}
+	return plain
 }
 
 // A keyWriter spells out formatted text in bytes that do not depend on how the text was divided into ops.

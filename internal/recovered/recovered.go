@@ -1,21 +1,22 @@
-// Package recovered is the fallback for a laptop whose edits cannot be merged exactly: its pin expired or was retired,
+// Package recovered is the fallback for edits that cannot be merged exactly: the laptop's pin expired or was retired,
 // its disk was restored or cloned, or its state could not be adopted after a restore.
 //
-// It does what diff3 does, with a paragraph for a line. Two paragraphs match only if they are equal, formatting included.
-// Where diff3 would write conflict markers, the current paragraphs stay and the laptop's follow them with the mark
-// "recovered", for a person to settle:
+// It makes the laptop's own change again, wherever the current text still has what the laptop changed. Two paragraphs
+// match only if they are equal, formatting included. Elsewhere it guesses nothing: the current paragraphs stay, and the
+// laptop's follow them with the mark "recovered", for a person to settle. Each deletion or format that it has not made is
+// listed.
 //
 //	base       laptop     current    result
 //	One.       One!       One.       One!                 changed by the laptop alone
-//	Two.       Two.       Two.       Two.
+//	Two.                  Two...     Two...               the deletion of "Two." is listed
 //	Three.     Three?     Three...   Three...             changed by both
 //	                                 Three? (recovered)
 //
-// As in diff3, changes to neighbouring paragraphs conflict too. The functions are pure.
+// The functions are pure.
 package recovered
 
 import (
-	"slices"
+	"fmt"
 	"strings"
 
 	"github.com/stetsync/stet/delta"
@@ -24,32 +25,36 @@ import (
 // MarkType is the mark on every character of a recovered paragraph, its opening line break included. Its value is true.
 const MarkType = "recovered"
 
-// Merge returns a patch to current that brings in what the laptop changed between base and mine.
-func Merge(base, mine, current delta.Delta) (patch delta.Delta) {
-	var table interner
-	basePars := table.split(base)
-	minePars := table.split(mine)
-	currentPars := table.split(current)
-	inMine := match(basePars, minePars)
-	inCurrent := match(basePars, currentPars)
+// A Skipped change is a deletion or a change of format that could not be made.
+type Skipped struct {
+	Format bool   // it is not a deletion
+	Text   string // that it covered, within one paragraph
+}
 
-	var out patcher
-	var b, m, c int // how many paragraphs of each version are done
-	mergeUpTo := func(baseEnd, mineEnd, currentEnd int) {
-		out.merge(basePars[b:baseEnd], minePars[m:mineEnd], currentPars[c:currentEnd])
-		b = baseEnd
-		m = mineEnd
-		c = currentEnd
+// Replay returns a patch to current that brings in change, which is the laptop's own patch to base.
+func Replay(base, change, current delta.Delta) (patch delta.Delta, skipped []Skipped) {
+	if delta.Compose(base, change).Equal(current) {
+		return nil, nil
 	}
-	// Paragraphs that neither side touched divide the text into stretches, which are merged one by one.
-	for i := range basePars {
-		if inMine[i] != unmatched && inCurrent[i] != unmatched {
-			mergeUpTo(i, inMine[i], inCurrent[i])
-			mergeUpTo(i+1, inMine[i]+1, inCurrent[i]+1)
-		}
+	m := newMerger(base, current)
+	return m.merge(m.divide(change))
+}
+
+// Propose is Replay for a change that current may have had already, and lost again. It only adds recovered paragraphs.
+func Propose(base, change, current delta.Delta) (patch delta.Delta, skipped []Skipped) {
+	m := newMerger(base, current)
+	m.onlyPropose = true
+	return m.merge(m.divide(change))
+}
+
+// Merge is Replay for two versions whose edits are not known. A paragraph whose words differ counts as deleted and typed
+// anew. Were its words compared, the new one would be built from letters of the old, which a co-editor may be deleting.
+func Merge(base, mine, current delta.Delta) (patch delta.Delta, skipped []Skipped) {
+	if mine.Equal(current) {
+		return nil, nil
 	}
-	mergeUpTo(len(basePars), len(minePars), len(currentPars))
-	return out.finish()
+	m := newMerger(base, current)
+	return m.merge(m.compare(m.table.split(mine)))
 }
 
 // AddMissing is for a laptop without a base. It returns a patch to current that adds, as recovered, each paragraph of
@@ -57,42 +62,32 @@ func Merge(base, mine, current delta.Delta) (patch delta.Delta) {
 func AddMissing(mine, current delta.Delta) (patch delta.Delta) {
 	var table interner
 	minePars := table.split(mine)
-	currentPars := table.split(current)
-	inCurrent := match(minePars, currentPars)
+	out := newPatcher(table.split(current))
+	inCurrent := match(minePars, out.current)
 
 	// A paragraph that current has in another place is not missing.
-	elsewhere := multisetOf(currentPars)
+	elsewhere := multisetOf(out.current)
 	for _, c := range inCurrent {
 		if c != unmatched {
-			elsewhere.take(currentPars[c])
+			elsewhere.take(out.current[c])
 		}
 	}
 
-	var out patcher
-	var m, c int // how many paragraphs of each version are done
-	for i, at := range inCurrent {
-		if at != unmatched {
-			out.keep(currentPars[c:at])
-			out.addRecovered(minePars[m:i], elsewhere)
-			m, c = i+1, at
+	done := 0
+	addUpTo := func(end, before int) {
+		for _, par := range minePars[done:end] {
+			if !elsewhere.take(par) {
+				out.addRecovered(before, par)
+			}
+		}
+		done = end + 1
+	}
+	for i, c := range inCurrent {
+		if c != unmatched {
+			addUpTo(i, c)
 		}
 	}
-	out.keep(currentPars[c:])
-	out.addRecovered(minePars[m:], elsewhere)
-	return out.finish()
-}
-
-// AddChanged is for a manuscript that has been deleted and made again. It returns a patch that adds at the end of
-// current, as recovered, the paragraphs of mine that base lacks. Merge would take the deletion for one great conflict,
-// and bring the whole manuscript back.
-func AddChanged(base, mine, current delta.Delta) (patch delta.Delta) {
-	var table interner
-	basePars := table.split(base)
-	minePars := table.split(mine)
-	currentPars := table.split(current)
-	var out patcher
-	out.keep(currentPars)
-	out.addRecovered(minePars, multisetOf(slices.Concat(basePars, currentPars)))
+	addUpTo(len(minePars), len(out.current))
 	return out.finish()
 }
 
@@ -106,74 +101,26 @@ func Count(d delta.Delta) (n int) {
 	return n
 }
 
-// A patcher builds a patch to the current text, from its first paragraph to its last.
-type patcher struct {
-	patch delta.Builder
-	first delta.Delta // the result's first paragraph, once there is one
-}
-
-// merge merges the three versions of one stretch.
-func (p *patcher) merge(base, mine, current []paragraph) {
-	switch {
-	case equal(mine, base) || equal(mine, current):
-		p.keep(current)
-	case equal(current, base):
-		p.replace(current, mine)
-	default:
-		p.keep(current)
-		p.addRecovered(mine, multisetOf(current))
+// Describe tells a person of some skipped changes, or returns "" if there are none. It quotes the start of the first few.
+func Describe(skipped []Skipped) string {
+	const most, longest = 50, 60
+	if len(skipped) == 0 {
+		return ""
 	}
-}
-
-func (p *patcher) keep(paragraphs []paragraph) {
-	for _, par := range paragraphs {
-		p.noteFirst(par.content)
-		p.patch.Retain(par.content.Len(), nil)
-	}
-}
-
-// replace changes only the words that differ, so that edits which others have in flight there still land well.
-func (p *patcher) replace(old, wanted []paragraph) {
-	if len(wanted) > 0 {
-		p.noteFirst(wanted[0].content)
-	}
-	before := join(old)
-	untouched := before.Len()
-	for _, op := range delta.DiffWords(before, join(wanted)) {
-		p.patch.Push(op)
-		untouched -= op.Retain + op.Delete
-	}
-	p.patch.Retain(untouched, nil)
-}
-
-// addRecovered inserts the paragraphs with the mark, except for those that are present already.
-func (p *patcher) addRecovered(paragraphs []paragraph, present multiset) {
-	for _, par := range paragraphs {
-		if par.placeholder || present.take(par) {
-			continue
+	var list []string
+	for _, s := range skipped[:min(len(skipped), most)] {
+		words := []rune(strings.ReplaceAll(s.Text, "\n", "¶"))
+		if len(words) > longest {
+			words = append(words[:longest], '…')
 		}
-		var marked delta.Delta
-		for _, op := range par.content {
-			op.Attributes = op.Attributes.Apply(setMark)
-			marked = append(marked, op)
-			p.patch.Push(op)
+		verb := "deleting"
+		if s.Format {
+			verb = "formatting"
 		}
-		p.noteFirst(marked)
+		list = append(list, fmt.Sprintf("%s “%s”", verb, string(words)))
 	}
-}
-
-func (p *patcher) noteFirst(content delta.Delta) {
-	if p.first == nil {
-		p.first = content
+	if len(skipped) > most {
+		list = append(list, fmt.Sprintf("and %d more", len(skipped)-most))
 	}
-}
-
-// finish returns the patch. So far it applies to the text with the extra line break that split puts first. So that line
-// break is inserted before the patch, and the result's first one is deleted after it, unless it has marks to carry.
-func (p *patcher) finish() delta.Delta {
-	patch := delta.Compose(delta.Delta{{Insert: "\n"}}, p.patch.Delta())
-	if p.first != nil && len(p.first[0].Attributes) == 0 {
-		patch = delta.Compose(patch, delta.Delta{{Delete: 1}})
-	}
-	return patch
+	return "these changes could not be made: " + strings.Join(list, ", ")
 }

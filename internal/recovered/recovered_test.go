@@ -1,13 +1,9 @@
 package recovered
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -15,7 +11,7 @@ import (
 	"github.com/stetsync/stet/delta"
 )
 
-var cases = flag.Int("cases", 5000, "random cases in each test; a tenth as many are compared with diff3")
+var cases = flag.Int("cases", 5000, "random cases in each test")
 
 // doc reads a text in which "|" is a line break, and brackets are around what is marked as recovered.
 func doc(s string) delta.Delta {
@@ -51,7 +47,7 @@ func TestMerge(t *testing.T) {
 		{"all deleted there", "a", "A", "", "[|A]"},
 		{"both started from nothing", "", "|mine", "|theirs", "|theirs[|mine]"},
 	} {
-		got := delta.Compose(doc(c.current), Merge(doc(c.base), doc(c.mine), doc(c.current)))
+		got := delta.Compose(doc(c.current), merged(doc(c.base), doc(c.mine), doc(c.current)))
 		if !got.Equal(doc(c.want)) {
 			t.Errorf("%s: got %v, want %s", c.name, got, c.want)
 		}
@@ -74,11 +70,16 @@ func TestAddMissing(t *testing.T) {
 	}
 }
 
-func TestAChangeByTheLaptopAloneTouchesOnlyItsWords(t *testing.T) {
-	patch := Merge(doc("|The fox ran off.|b|c"), doc("|The old fox ran off.|b|c"), doc("|The fox ran off.|b|C"))
-	if want := (delta.Delta{{Retain: 5}, {Insert: "old "}}); !patch.Equal(want) {
+func TestMergeBuildsNoParagraphFromAnothersLetters(t *testing.T) {
+	patch := merged(doc("|The fox ran off.|b|c"), doc("|The old fox ran off.|b|c"), doc("|The fox ran off.|b|C"))
+	if want := (delta.Delta{{Insert: "\nThe old fox ran off."}, {Delete: 17}}); !patch.Equal(want) {
 		t.Errorf("got %v, want %v", patch, want)
 	}
+}
+
+func merged(base, mine, current delta.Delta) delta.Delta {
+	patch, _ := Merge(base, mine, current)
+	return patch
 }
 
 // The random tests spell a paragraph as a line of letters. A capital is a bold letter, "@" is an image, and "#" at
@@ -208,7 +209,7 @@ func TestMergeKeepsWhatEitherSideChanged(t *testing.T) {
 		w := newWriter(seed)
 		base, mine, current := w.versions(16, true)
 		b, m, c := base.delta(w.plain), mine.delta(w.plain), current.delta(w.plain)
-		got := spell(t, delta.Compose(c, Merge(b, m, c)))
+		got := spell(t, delta.Compose(c, merged(b, m, c)))
 		fail := func(what, line string) {
 			t.Fatalf("seed %d: %s %q\nbase    %q\nmine    %q\ncurrent %q\nresult  %q", seed, what, line, base, mine, current, got)
 		}
@@ -228,10 +229,10 @@ func TestMergeKeepsWhatEitherSideChanged(t *testing.T) {
 				fail("invented", line)
 			}
 		}
-		if !delta.Compose(b, Merge(b, m, b)).Equal(m) {
+		if !delta.Compose(b, merged(b, m, b)).Equal(m) {
 			fail("with no other changes the result is not the laptop's text", "")
 		}
-		if Merge(b, b, c) != nil || Merge(b, m, m) != nil {
+		if merged(b, b, c) != nil || merged(b, m, m) != nil {
 			fail("a patch with nothing to bring in", "")
 		}
 	}
@@ -254,64 +255,6 @@ func TestAddMissingAddsJustWhatIsMissing(t *testing.T) {
 			t.Fatalf("seed %d\nmine    %q\ncurrent %q\nresult  %q", seed, mine, current, got)
 		}
 	}
-}
-
-// diff3 runs the real program, and settles each conflict by our rule. Paragraphs are not moved in these cases, since two
-// diffs may differ, both rightly, on which of two swapped paragraphs has moved.
-func diff3(t *testing.T, dir string, base, mine, current version) (merged version) {
-	args := []string{"--merge", "--show-overlap"}
-	for i, v := range []version{current, base, mine} {
-		path := filepath.Join(dir, fmt.Sprint(i))
-		if err := os.WriteFile(path, []byte(strings.Join(v, "\n")+"\n"), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		args = append(args, path)
-	}
-	out, err := exec.Command("diff3", args...).Output()
-	if exit, ok := errors.AsType[*exec.ExitError](err); err != nil && (!ok || exit.ExitCode() != 1) {
-		t.Fatal(err)
-	}
-	conflictStart, laptopSide := 0, false
-	for _, line := range strings.Split(strings.TrimSuffix(string(out), "\n"), "\n") {
-		switch {
-		case strings.HasPrefix(line, "<<<<<<<"):
-			conflictStart = len(merged)
-		case line == "=======":
-			laptopSide = true
-		case strings.HasPrefix(line, ">>>>>>>"):
-			laptopSide = false
-		case !laptopSide:
-			merged = append(merged, line)
-		case !slices.Contains(merged[conflictStart:], line):
-			merged = append(merged, "+"+line)
-		}
-	}
-	return merged
-}
-
-func TestMergeAgreesWithDiff3(t *testing.T) {
-	if _, err := exec.LookPath("diff3"); err != nil {
-		t.Skip("it compares with the program diff3, which is not installed")
-	}
-	dir := t.TempDir()
-	conflicts := 0
-	for seed := range *cases / 10 {
-		w := newWriter(seed)
-		w.unique = true
-		length := 16
-		if seed%50 == 0 {
-			length = 1500 // more differences than the library's diff looks for
-		}
-		base, mine, current := w.versions(length, false)
-		c := current.delta(w.plain)
-		patch := Merge(base.delta(w.plain), mine.delta(w.plain), c)
-		got, want := spell(t, delta.Compose(c, patch)), diff3(t, dir, base, mine, current)
-		if !slices.Equal(got, want) {
-			t.Fatalf("seed %d\nbase    %q\nmine    %q\ncurrent %q\nresult  %q\ndiff3   %q", seed, base, mine, current, got, want)
-		}
-		conflicts += min(Count(patch), 1)
-	}
-	t.Logf("%d of %d cases had a conflict", conflicts, *cases/10)
 }
 
 // BenchmarkMerge has a full-size book, and texts of that size that make a plain diff quadratic.

@@ -11,9 +11,12 @@ import (
 // errMustAsk means that the laptop cannot go on without asking again. Nothing is wrong with it.
 var errMustAsk = errors.New("the laptop must ask again")
 
+// errStopped means that the laptop has stopped, and has said why.
+var errStopped = errors.New("the laptop has stopped")
+
 // fail makes the laptop ask again after an error, and reload if the error may be in its own state.
 func (m *Manuscript) fail(err error) error {
-	if err == nil {
+	if err == nil || err == errStopped {
 		return nil
 	}
 	m.enter(mustAsk)
@@ -145,6 +148,11 @@ func (m *Manuscript) catchUp(answer protocol.Answer) error {
 	}
 	m.setCommentOnly(answer.CommentOnly)
 	check := m.checkOutbox(next.Ledger)
+	if m.awaitsLostWords(next, check) {
+		m.stop(protocol.Refuse(protocol.OfferFirst,
+			"the service is recovering from a backup; these comments wait until it has the words that they are on"))
+		return errStopped
+	}
 	if m.needsNewKey(check.mismatch, next.Ledger) {
 		m.formerID = m.id
 		m.newKey()
@@ -244,6 +252,8 @@ func (m *Manuscript) replace(next manuscriptlog.State, answer protocol.Answer, c
 		if err != nil {
 			return err
 		}
+	} else {
+		remade.notice = m.noticeOfLoss(next) // only a reader's outbox fits a log that lacks what it has read
 	}
 
 	first := m.loggedCount() + 1
@@ -255,6 +265,7 @@ func (m *Manuscript) replace(next manuscriptlog.State, answer protocol.Answer, c
 	if check.mismatch != fits {
 		m.swapOutbox(remade, check)
 	}
+	m.tell(remade.notice)
 	return nil
 }
 

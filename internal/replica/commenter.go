@@ -7,6 +7,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/recovered"
 )
 
 // A commenter is a laptop whose token may only comment. It holds a pin and numbers its edits as any writer does, but the
@@ -30,21 +31,67 @@ func onlyAnchors(patch delta.Delta) bool {
 	})
 }
 
-// hasOnlyAnchors reports whether some items are all that a commenter may send. They may not be, if it used to write.
-func hasOnlyAnchors(items []item) bool {
-	return !slices.ContainsFunc(items, func(it item) bool {
+// onlyComments reports whether the laptop is a commenter, with no other edit left over from when it could write.
+func (m *Manuscript) onlyComments(check outboxCheck) bool {
+	return m.commentOnly && !slices.ContainsFunc(m.outbox.items[check.logged:], func(it item) bool {
 		return it.kind == manuscriptlog.Edits && !protocol.ChangesAnchor(&it.edit)
 	})
 }
 
-// moveAnchors is a commenter's fallback. Mine differs from base only in its anchors. It returns a patch that makes those
-// changes to the same words in current. Where the words have gone so has the anchor, as if they had been deleted later.
-func moveAnchors(base, mine, current delta.Delta) delta.Delta {
-	var changes delta.Builder
-	for _, op := range delta.Diff(base, mine) {
-		changes.Retain(op.Retain+op.Delete, keepAttributes(op.Attributes, protocol.IsAnchor))
+// awaitsLostWords reports whether a commenter has anchors on words that a recovering service lacks. It may not offer its
+// state, so it waits until a writer has brought those back, or the recovery ends.
+func (m *Manuscript) awaitsLostWords(next manuscriptlog.State, check outboxCheck) bool {
+	if check.mismatch != diverged || !next.Ledger.Recovery.Open || !m.onlyComments(check) || next.Doc == nil {
+		return false
 	}
-	return delta.Transform(delta.DiffWords(base, current), changes.Delta(), false)
+	current, ok := m.read(next.Doc)
+	if !ok {
+		return false // the fallback will say so
+	}
+	mine, limit := m.readOwn()
+	base, _ := m.ownChange(check.logged, limit)
+	_, skipped := moveAnchors(base, mine, current, true)
+	return len(skipped) > 0
+}
+
+// moveAnchors is a commenter's fallback. Mine differs from base only in its anchors. It returns a patch that makes those
+// changes to the same words in current, and with restore also puts back the anchors of base that current lacks. Where the
+// words have gone so has the anchor, as if they had been deleted later; each anchor that has lost words is listed.
+func moveAnchors(base, mine, current delta.Delta, restore bool) (patch delta.Delta, skipped []recovered.Skipped) {
+	if restore {
+		base = withoutLostAnchors(base, current)
+	}
+	var builder delta.Builder
+	for _, op := range delta.Diff(base, mine) {
+		builder.Retain(op.Retain+op.Delete, keepAttributes(op.Attributes, protocol.IsAnchor))
+	}
+	changes := builder.Delta()
+	patch = delta.Transform(delta.DiffWords(base, current), changes, false)
+
+	anchors, wanted := wordsUnder(changes, base)
+	_, got := wordsUnder(patch, current)
+	for _, a := range anchors {
+		if a.Value != "" && !slices.Equal(got[a], wanted[a]) {
+			skipped = append(skipped, recovered.Skipped{Format: true, Text: string(wanted[a])})
+		}
+	}
+	return patch, skipped
+}
+
+// wordsUnder returns the attributes that a patch of retains sets on a document, in order, and the words under each.
+func wordsUnder(patch, doc delta.Delta) (attributes []delta.Attribute, words map[delta.Attribute][]rune) {
+	words = map[delta.Attribute][]rune{}
+	rest := []rune(doc.Text())
+	for _, op := range patch {
+		for _, a := range op.Attributes {
+			if words[a] == nil {
+				attributes = append(attributes, a)
+			}
+			words[a] = append(words[a], rest[:op.Retain]...)
+		}
+		rest = rest[op.Retain:]
+	}
+	return attributes, words
 }
 
 // withoutLostAnchors takes from a document the anchors that current lacks, so that moveAnchors puts them back.

@@ -71,13 +71,15 @@ func (m *Manuscript) checkOutbox(next *manuscriptlog.Ledger) (check outboxCheck)
 }
 
 // countLogged returns how many items of the outbox a newer version of the laptop's member certainly has, and whether they
-// are all that the member has gained. Its checksums tell, so edits that come back different do not count.
+// are all that the member has gained. Its checksums tell, so edits that come back different do not count. If the
+// stream has gone beyond the outbox, as after this disk was copied, no checksum can match, and the items' writer tells.
 func (m *Manuscript) countLogged(was, row *manuscriptlog.Member) (logged int, whole bool) {
 	expected := was.Clone()
+	wentOn := row.Count > was.Count+uint64(len(m.outbox.items))
 	for i := 0; i < len(m.outbox.items) && expected.Count < row.Count; i++ {
 		e := m.outbox.items[i].entry()
 		expected.Extend(&e)
-		if row.Continues(expected) {
+		if row.Continues(expected) || wentOn && row.Writer(expected.Count) == e.Replica {
 			logged = i + 1
 		}
 	}
@@ -119,7 +121,8 @@ type replacement struct {
 func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (replacement, error) {
 	r := replacement{nonce: m.options.Random()}
 	unsent := slices.ContainsFunc(m.outbox.items[check.logged:], func(it item) bool { return it.kind == manuscriptlog.Edits })
-	if !unsent && (check.mismatch != diverged || m.ownsNothingLost(next.Ledger)) {
+	if !unsent && check.mismatch != diverged {
+		r.notice = m.noticeOfLoss(next)
 		return r, nil
 	}
 	if m.options.NoFallback {
@@ -133,36 +136,61 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 		return r, errMustAsk
 	}
 	mine, limit := m.readOwn()
-	notice := Notice{Kind: FellBack, Reason: check.mismatch.String(), Copy: mine}
-	var patch delta.Delta
-	commenter := m.commentOnly && hasOnlyAnchors(m.outbox.items[check.logged:])
-	switch {
-	case commenter && check.mismatch == diverged:
-		patch = moveAnchors(withoutLostAnchors(m.base(check.logged, limit), current), mine, current)
-	case commenter:
-		patch = moveAnchors(m.base(check.logged, limit), mine, current)
-	case m.state.Ledger.Index == 0 && m.member(next.Ledger).Count == 0:
-		notice = Notice{Kind: Reinserted, Reason: "the text was written before the manuscript's first sync"}
-		patch = appendTo(current, mine)
-	case check.mismatch == erased:
-		patch = recovered.AddChanged(m.base(check.logged, limit), mine, current)
-	case check.mismatch == diverged:
-		patch = recovered.AddMissing(mine, current)
-	default:
-		patch = recovered.Merge(m.base(check.logged, limit), mine, current)
-	}
 	if !unsent && mine.Equal(current) {
 		return r, nil
 	}
+	notice := Notice{Kind: FellBack, Reason: check.mismatch.String(), Copy: mine}
+	base, change := m.ownChange(check.logged, limit)
+	var patch delta.Delta
+	switch {
+	case m.onlyComments(check):
+		patch, notice.Skipped = moveAnchors(base, mine, current, check.mismatch == diverged)
+	case m.state.Ledger.Index == 0 && m.member(next.Ledger).Count == 0:
+		notice = Notice{Kind: Reinserted, Reason: "the text was written before the manuscript's first sync"}
+		patch = appendTo(current, mine)
+	case m.mayBeLogged(next.Ledger, check):
+		patch, notice.Skipped = recovered.Propose(base, change, current)
+	default:
+		patch, notice.Skipped = recovered.Replay(base, change, current)
+	}
+	if check.mismatch == diverged && !m.onlyComments(check) {
+		// Its unsent edits had a base, but what it has read in the lost log has none.
+		patch = delta.Compose(patch, recovered.AddMissing(mine, delta.Compose(current, patch)))
+		notice.Reason += ", so text that was deleted since then may be back"
+	}
+	if len(notice.Skipped) > 0 {
+		notice.Reason += "; " + recovered.Describe(notice.Skipped)
+	}
 
 	var err error
-	author := text.Author{Replica: protocol.ReplicaID(m.id, r.nonce), Types: withTypesOf(patch, m.options.Types)}
-	notice.Edits, err = next.Doc.Edit(author, patch)
+	notice.Edits, err = next.Doc.Edit(text.Author{Replica: protocol.ReplicaID(m.id, r.nonce), Types: m.options.Types}, patch)
 	if err != nil {
 		return r, fmt.Errorf("merging by paragraphs: %w", err)
 	}
 	r.notice = &notice
 	return r, nil
+}
+
+// mayBeLogged reports whether a log may hold more of the outbox than it can be shown to, having forgotten who wrote what.
+func (m *Manuscript) mayBeLogged(next *manuscriptlog.Ledger, check outboxCheck) bool {
+	row := m.member(next)
+	first := m.loggedCount() + uint64(check.logged) + 1
+	_, remembered := row.OldestWriter()
+	// Only what an earlier run wrote can be on a copy of the disk too.
+	return first < remembered && check.logged < len(m.outbox.items) && m.outbox.items[check.logged].replica != m.replica
+}
+
+// noticeOfLoss is for a laptop that is about to take a log, and brings nothing into it. If that log lacks entries which
+// the laptop has read, this may be their last copy. It returns the notice that keeps one, or nil if nothing is lost.
+func (m *Manuscript) noticeOfLoss(next manuscriptlog.State) *Notice {
+	if next.Ledger.Descends(m.state.Ledger.Place()) {
+		return nil
+	}
+	mine, _ := m.readOwn()
+	if current, ok := m.read(next.Doc); len(mine) == 0 || ok && mine.Equal(current) {
+		return nil
+	}
+	return &Notice{Kind: FellBack, Reason: diverged.String(), Copy: mine}
 }
 
 // read returns a text with all its marks, since the fallback writes those back. It fails only on a laptop that limits
@@ -193,18 +221,25 @@ func (m *Manuscript) readOwn() (mine delta.Delta, limit int) {
 	return doc.Delta(), fewMarks
 }
 
-// ownsNothingLost reports whether the laptop has already tried to leave, and the log has its last edit. Others' edits
-// that it has seen are then lost with the log, like those that only a reader has seen.
-func (m *Manuscript) ownsNothingLost(next *manuscriptlog.Ledger) bool {
-	return m.membership == releasing && m.member(next).Last == m.member(m.state.Ledger).Last
-}
-
-// base returns the laptop's version without its unsent edits. The first few items of the outbox have been logged.
-func (m *Manuscript) base(logged, markLimit int) delta.Delta {
+// ownChange returns the laptop's version without its unsent edits, and just what those do to it. The first few items of
+// the outbox have been logged.
+func (m *Manuscript) ownChange(logged, markLimit int) (base, change delta.Delta) {
 	doc := m.state.Doc.Logged()
 	doc.LimitMarks(markLimit)
-	_ = overlay(doc, m.outbox.items[:logged]) // one that fails is then among the laptop's changes, and so is not lost
-	return doc.Delta()
+	_ = overlay(doc, m.outbox.items[:logged]) // they all show already, so they fit
+	base = doc.Delta()
+	var patches []delta.Delta
+	doc.WatchLimited(markLimit, func(patch delta.Delta) { patches = append(patches, patch) })
+	_ = overlay(doc, m.outbox.items[logged:])
+	return base, composeAll(patches)
+}
+
+// composeAll works by halves, so that a long backlog does not cost its square.
+func composeAll(patches []delta.Delta) delta.Delta {
+	if len(patches) <= 1 {
+		return slices.Concat(patches...)
+	}
+	return delta.Compose(composeAll(patches[:len(patches)/2]), composeAll(patches[len(patches)/2:]))
 }
 
 // appendTo returns the patch that inserts one document at the end of another.
@@ -215,27 +250,6 @@ func appendTo(doc, more delta.Delta) delta.Delta {
 		patch.Push(op)
 	}
 	return patch.Delta()
-}
-
-// withTypesOf declares the mark types that a patch uses and the application does not know.
-func withTypesOf(patch delta.Delta, declared text.Types) text.Types {
-	if declared == nil {
-		declared = text.DefaultTypes
-	}
-	types := text.Types{}
-	for _, op := range patch {
-		for _, a := range op.Attributes {
-			t := declared[a.Type]
-			t.Overlaps = a.Name != ""
-			types[a.Type] = t
-		}
-	}
-	for name, t := range declared {
-		if _, used := types[name]; !used {
-			types[name] = t
-		}
-	}
-	return types
 }
 
 // swapOutbox starts a new writer at the end of the logged stream. One write replaces the whole disk, so a crash
@@ -252,12 +266,19 @@ func (m *Manuscript) swapOutbox(r replacement, check outboxCheck) {
 	if r.notice == nil {
 		return
 	}
-	if r.notice.Kind == FellBack {
-		m.disk.keepCopy(r.notice.Copy)
-	}
 	if r.notice.Kind == FellBack && len(r.notice.Edits) > 0 && !m.commentOnly {
 		m.queue(item{kind: manuscriptlog.Fallback})
 	}
 	m.queueEdits(r.notice.Edits, action)
-	m.notify(*r.notice)
+}
+
+// tell gives the user a notice of a fallback, if there is one, and keeps its copy.
+func (m *Manuscript) tell(n *Notice) {
+	if n == nil {
+		return
+	}
+	if n.Kind == FellBack {
+		m.disk.keepCopy(n.Copy)
+	}
+	m.notify(*n)
 }

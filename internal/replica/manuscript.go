@@ -27,6 +27,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/recovered"
 	"github.com/stetsync/stet/text"
 )
 
@@ -68,6 +69,9 @@ type Notice struct {
 	Reason string
 	Copy   delta.Delta // with FellBack, what the laptop showed before
 	Edits  []text.Edit // with FellBack and Reinserted, the edits that replace all that were unsent
+
+	// Skipped lists, with FellBack, the laptop's deletions and formats that could not be made. Reason quotes the first few.
+	Skipped []recovered.Skipped
 }
 
 // NoticeKind says what a notice is about.

@@ -23,6 +23,7 @@ type sessionState struct {
 	Received  int            // the page's edits, undos and redos
 	Refused   map[int]string // why some of those were taken back, by their number
 	Compared  int            // the last that was merged by paragraphs
+	Skipped   string         `json:",omitempty"` // what could not be made of it, for the notice
 }
 
 // A checkpoint is what is stored beside a manuscript's log, for the next engine.
@@ -136,7 +137,11 @@ func (s *session) resume(r request, old *session) {
 		s.Unseen = []delta.Delta{delta.Diff(*r.Shown, now)}
 	}
 	if s.Compared > r.Acknowledged {
-		s.hold(0, noticeOf("fallback", "another tab closed before this one's edits were on disk, so they were merged by paragraphs"))
+		why := "another tab closed before this one's edits were on disk, so they were merged by paragraphs"
+		if s.Skipped != "" {
+			why += "; " + s.Skipped
+		}
+		s.hold(0, noticeOf("fallback", why))
 	}
 	for n := r.Acknowledged + 1; n <= last; n++ {
 		s.answer(s.Refused[n])
@@ -162,7 +167,9 @@ func (s *session) mergePending(r request) error {
 		return nil
 	}
 	if now := s.laptop.Doc().Delta(); !now.Equal(*r.Base) {
-		patch = recovered.Merge(*r.Base, delta.Compose(*r.Base, patch), now)
+		var skipped []recovered.Skipped
+		patch, skipped = recovered.Replay(*r.Base, patch, now)
+		s.Skipped = recovered.Describe(skipped)
 		s.engine.host.Copy(s.name, r.Shown.AppendJSON(nil))
 		s.Compared = s.Received
 	}

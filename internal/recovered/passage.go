@@ -1,0 +1,120 @@
+package recovered
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/stetsync/stet/delta"
+)
+
+// A passage is the least part of the laptop's change that turns whole paragraphs into whole paragraphs. Typing within a
+// paragraph makes a passage of that one, joining two makes one of both, and a new paragraph is a passage with no base.
+type passage struct {
+	from, to int    // its paragraphs in the base
+	steps    []step // cover just those
+	result   []paragraph
+}
+
+// A step is an op that stays within one paragraph of the base, and one of the result.
+type step struct {
+	delta.Op
+	paragraph, offset int // where it starts in the base
+}
+
+func (s step) changes() bool { return s.Retain == 0 || len(s.Attributes) > 0 }
+
+func opsOf(steps []step) (change delta.Delta) {
+	for _, s := range steps {
+		change = append(change, s.Op)
+	}
+	return change
+}
+
+// stepsOf cuts a patch to the base into steps, which cover all of the base.
+func (m *merger) stepsOf(change delta.Delta) (steps []step) {
+	paragraph, offset, length := 0, 0, m.base[0].content.Len()
+	// The first retain is for the line break that split puts first.
+	for _, op := range slices.Concat(delta.Delta{{Retain: 1}}, change, delta.Delta{{Retain: math.MaxInt32}}) {
+		for rest := op.Insert; rest != ""; {
+			line := firstLine(rest)
+			steps = append(steps, step{delta.Op{Insert: line, Attributes: op.Attributes}, paragraph, offset})
+			rest = rest[len(line):]
+		}
+		for left := op.Retain + op.Delete; left > 0 && paragraph < len(m.base); {
+			n := min(left, length-offset)
+			piece := delta.Op{Retain: min(op.Retain, n), Delete: min(op.Delete, n), Attributes: op.Attributes}
+			steps = append(steps, step{piece, paragraph, offset})
+			left -= n
+			offset += n
+			if offset == length {
+				paragraph, offset = paragraph+1, 0
+				length = join(m.base[paragraph:min(paragraph+1, len(m.base))]).Len()
+			}
+		}
+	}
+	return steps
+}
+
+// divide returns the passages of a patch to the base. One ends wherever both the base and the result start a paragraph.
+func (m *merger) divide(change delta.Delta) (passages []passage) {
+	steps := m.stepsOf(change)
+	end, to := len(steps), len(m.base)
+	resultBreaks := true // the result goes on with a line break, or ends
+	for i, s := range slices.Backward(steps) {
+		if s.Delete == 0 {
+			resultBreaks = strings.HasPrefix(s.Insert, "\n") || s.Retain > 0 && s.offset == 0
+		}
+		if s.offset > 0 || !resultBreaks {
+			continue
+		}
+		if p := (passage{from: s.paragraph, to: to, steps: steps[i:end]}); slices.ContainsFunc(p.steps, step.changes) {
+			p.result = m.table.paragraphs(delta.Compose(join(m.base[p.from:p.to]), opsOf(p.steps)), i == 0)
+			passages = append(passages, p)
+		}
+		end, to = i, s.paragraph
+	}
+	slices.Reverse(passages)
+	return passages
+}
+
+// compare returns the passages that turn the base into another version. It pairs equal paragraphs, and between those the
+// ones that differ only in their format. What lies between two pairs is replaced as a whole.
+func (m *merger) compare(mine []paragraph) (passages []passage) {
+	eachStretch(match(m.base, mine), len(mine), func(from, to pair) {
+		base, mine := m.base[from.a:to.a], mine[from.b:to.b]
+		sameWords := match(m.table.unformatted(base), m.table.unformatted(mine))
+		eachStretch(sameWords, len(mine), func(start, end pair) {
+			if start != end {
+				passages = append(passages, m.replacing(from.a+start.a, from.a+end.a, mine[start.b:end.b]))
+			}
+			if end.a < len(base) {
+				passages = append(passages, m.reformatting(from.a+end.a, mine[end.b]))
+			}
+		})
+	})
+	return passages
+}
+
+func (m *merger) replacing(from, to int, result []paragraph) passage {
+	p := passage{from: from, to: to, result: result}
+	for _, op := range join(result) {
+		p.steps = append(p.steps, step{Op: op, paragraph: from})
+	}
+	for i := from; i < to; i++ {
+		p.steps = append(p.steps, step{Op: delta.Op{Delete: m.base[i].content.Len()}, paragraph: i})
+	}
+	return p
+}
+
+func (m *merger) reformatting(index int, result paragraph) passage {
+	p := passage{from: index, to: index + 1, result: []paragraph{result}}
+	offset := 0
+	for _, wanted := range result.content {
+		for _, old := range m.base[index].content.Slice(offset, offset+wanted.Len()) {
+			p.steps = append(p.steps, step{delta.Op{Retain: old.Len(), Attributes: old.Attributes.Diff(wanted.Attributes)}, index, offset})
+			offset += old.Len()
+		}
+	}
+	return p
+}

@@ -1,0 +1,172 @@
+package recovered
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/delta"
+)
+
+// edit reads a patch in which "|" is a line break, (this) is typed and <this> is deleted. It returns that with its base.
+func edit(s string) (base, change delta.Delta) {
+	var text, patch delta.Builder
+	mode := ' '
+	for _, r := range strings.ReplaceAll(s, "|", "\n") {
+		switch {
+		case strings.ContainsRune("()<>", r):
+			mode = r
+		case mode == '(':
+			patch.Insert(string(r), nil)
+		case mode == '<':
+			text.Insert(string(r), nil)
+			patch.Delete(1)
+		default:
+			text.Insert(string(r), nil)
+			patch.Retain(1, nil)
+		}
+	}
+	return text.Delta(), patch.Delta()
+}
+
+func TestReplay(t *testing.T) {
+	for _, c := range []struct{ name, edit, current, want, skipped string }{
+		{"beside another's change", "|a<|b>|c", "|a|b|C", "|a|C", ""},
+		{"the same, deleted with the next line break", "|a|<b|>c", "|a|b|C", "|a|C", "|"},
+		{"deleted here, changed there", "|a<|b>|c", "|a|B|c", "|a|B|c", "|b"},
+		{"deleted by both", "|a<|b>|c", "|a|c", "|a|c", ""},
+		{"deleted here, moved and changed there", "<|a>|b", "|b|A", "|b|A", "|a"},
+		{"one of two twins is left", "|a<|yes>|yes|c", "|a|yes|c", "|a|yes|c", "|yes"},
+		{"a twin of another paragraph", "|yes|a(|yes)", "|yes|a", "|yes|a|yes", ""},
+		{"the text has it already", "|a|(new|)b", "|a|new|b", "|a|new|b", ""},
+		{"the rest has gone", "|a( x)|b|c", "|a", "|a x", ""},
+		{"joined to a changed paragraph", "|a<|>b", "|a|B", "|a|B[|ab]", "|"},
+		{"far apart in a paragraph", "|a b c d e f g <h >i", "|A b c d e f g h i", "|A b c d e f g i", ""},
+		{"close in a paragraph", "|a b c <d >e", "|a B c d e", "|a B c d e[|a b c e]", "d "},
+		{"with neighbours that occur twice", "|x a b c( y)|z a b c", "|X a b c", "|X a b c[|x a b c y]", ""},
+	} {
+		base, change := edit(c.edit)
+		patch, skipped := Replay(base, change, doc(c.current))
+		listed := ""
+		for _, s := range skipped {
+			listed += strings.ReplaceAll(s.Text, "\n", "|")
+		}
+		if got := delta.Compose(doc(c.current), patch); !got.Equal(doc(c.want)) || listed != c.skipped {
+			t.Errorf("%s: got %v and %q, want %s and %q", c.name, got, listed, c.want, c.skipped)
+		}
+	}
+}
+
+func TestProposeDeletesNothing(t *testing.T) {
+	base, change := edit("|a( x)<|b>|c")
+	patch, skipped := Propose(base, change, base)
+	if got := delta.Compose(base, patch); !got.Equal(doc("|a[|a x]|b|c")) || !reflect.DeepEqual(skipped, []Skipped{{Text: "\nb"}}) {
+		t.Errorf("got %v and %v", got, skipped)
+	}
+}
+
+// A typist makes random prose and edits. With a vocabulary, words and paragraphs repeat; without, no word does.
+type typist struct {
+	*rand.Rand
+	vocabulary, serial int
+}
+
+func (w *typist) words(n int) (s string) {
+	for range n {
+		w.serial++
+		number := w.serial
+		if w.vocabulary > 0 {
+			number = w.IntN(w.vocabulary)
+		}
+		s += fmt.Sprintf("%sw%d.", []string{" ", " ", " ", " ", " ", " ", " ", "\n"}[w.IntN(8)], number)
+	}
+	return s
+}
+
+// change types, deletes and formats whole words.
+func (w *typist) change(base delta.Delta, format delta.Attributes) delta.Delta {
+	var patch delta.Builder
+	run, kind := 0, 0
+	for _, word := range strings.SplitAfter(base.Text(), ".") {
+		if run--; run <= 0 {
+			run, kind = 1+w.IntN(1+w.IntN(12)), w.IntN(16)
+		}
+		switch kind {
+		case 0:
+			patch.Delete(len(word))
+		case 1:
+			patch.Retain(len(word), format)
+		case 2:
+			patch.Insert(w.words(run), nil).Retain(len(word), nil)
+			run = 0
+		default:
+			patch.Retain(len(word), nil)
+		}
+	}
+	return patch.Delta()
+}
+
+// tally counts the words of a text that have a format, or all of them.
+func tally(d delta.Delta, has func(delta.Attributes) bool) map[string]int {
+	counts := map[string]int{}
+	for _, op := range d {
+		for _, word := range strings.Fields(op.Insert) {
+			if has == nil || has(op.Attributes) {
+				counts[word]++
+			}
+		}
+	}
+	return counts
+}
+
+// The exact merge is the transformed patch. The fallback must lose none of its words, and must own up to each word that it
+// keeps or leaves plain against that.
+func TestReplayLosesNoWordAndListsWhatItSkips(t *testing.T) {
+	unmarked := func(a delta.Attributes) bool { return a.Get(MarkType, "") == "" }
+	plain := func(a delta.Attributes) bool { return unmarked(a) && a.Get("bold", "") == "" }
+	for _, vocabulary := range []int{0, 1000} {
+		exactly := 0
+		for seed := range *cases {
+			w := &typist{Rand: rand.New(rand.NewPCG(uint64(seed), 1)), vocabulary: vocabulary}
+			base := delta.Delta{{Insert: w.words(60)}}
+			mine, theirs := w.change(base, bold), w.change(base, delta.Attributes{{Type: "italic", Value: "true"}})
+			current := delta.Compose(base, theirs)
+			exact := delta.Compose(current, delta.Transform(theirs, mine, true))
+			patch, skipped := Replay(base, mine, current)
+			got := delta.Compose(current, patch)
+			fail := func(what, word string) {
+				t.Fatalf("seed %d: %s %s\nbase    %v\nmine    %v\ncurrent %v\nresult  %v\nskipped %+v", seed, what, word, base, mine, current, got, skipped)
+			}
+			listed := func(word string, format bool) bool {
+				return slices.ContainsFunc(skipped, func(s Skipped) bool { return strings.Contains(s.Text, word) && (format || !s.Format) })
+			}
+			has, wants := tally(got, nil), tally(exact, nil)
+			for word, n := range wants {
+				if has[word] < n {
+					fail("lost", word)
+				}
+			}
+			for word, n := range tally(got, unmarked) {
+				if n > wants[word] && !listed(word, false) && vocabulary == 0 {
+					fail("silently kept", word)
+				}
+			}
+			wantsPlain := tally(exact, plain)
+			for word, n := range tally(got, plain) {
+				if n > wantsPlain[word] && !listed(word, true) && vocabulary == 0 {
+					fail("silently left plain", word)
+				}
+			}
+			if got.Equal(exact) {
+				exactly++
+			}
+			if again, _ := Replay(base, mine, base); !delta.Compose(base, again).Equal(delta.Compose(base, mine)) {
+				fail("with no other changes the result is not the laptop's text", "")
+			}
+		}
+		t.Logf("with a vocabulary of %d, %d of %d merges are exact", vocabulary, exactly, *cases)
+	}
+}
