@@ -62,7 +62,6 @@ func awaitLeft(l *novelLaptop) {
 
 // One restore of the newest backup, and every laptop is back during the recovery. Ben alone holds his last edits.
 func TestALeaverBringsItsEditsBackExactly(t *testing.T) {
-	knownbug.Open(t, "SY5")
 	for _, cutSinceBackup := range []bool{false, true} {
 		t.Run(fmt.Sprint("cut since the backup: ", cutSinceBackup), func(t *testing.T) {
 			s, ann := writtenNovel(t)
@@ -93,7 +92,6 @@ func TestALeaverBringsItsEditsBackExactly(t *testing.T) {
 
 // Ann's laptop is lost with the cluster. Ben has read her saved edit, and his laptop is back during the recovery.
 func TestALeaverDoesNotDropWhatOnlyItHolds(t *testing.T) {
-	knownbug.Open(t, "SY5")
 	s, ann := writtenNovel(t)
 	ben, leave := joinLeaver(s, "ben")
 	monday := s.backUp()
@@ -257,7 +255,6 @@ func TestACommenterThatReturnsFirstKeepsItsComments(t *testing.T) {
 // One restore of the newest backup, and every laptop is back during the recovery. Rae only read before, so she held no
 // pin. She has been made a writer since.
 func TestAFormerReaderDoesNotKeepTheFurthestStateOut(t *testing.T) {
-	knownbug.Open(t, "SY21")
 	s, ann := writtenNovel(t)
 	monday := s.backUp()
 	s.cut(ann)

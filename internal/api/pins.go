@@ -64,7 +64,7 @@ func (f pinFilter) matches(l *manuscriptlog.Ledger, m *manuscriptlog.Member) boo
 	switch {
 	case m.Gone():
 		return false
-	case m.IsBackup() && f != pinFilter{}:
+	case !m.IsLaptop() && f != pinFilter{}:
 		return m.Name == f.name // only by its name, so that nobody spoils the newest backup by accident
 	}
 	return (f.name == "" || m.Name == f.name) && (f.subject == "" || ofSubject) && (f.silentSince.IsZero() || silent)

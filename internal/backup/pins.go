@@ -49,7 +49,7 @@ type series struct {
 	end store.Pos
 }
 
-var seriesLog = store.Log{Kind: store.Setting, Name: "backups"}
+var seriesLog = server.BackupsLog
 
 // ErrSuperseded means that a backup holds no pins, because another has begun since or it was never finished.
 var ErrSuperseded = errors.New("this backup is not the last that was begun and finished, so it holds no pins; make another")

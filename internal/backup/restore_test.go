@@ -12,7 +12,6 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -154,7 +153,6 @@ func TestAReaderDoesNotDestroyTheLastCopyOfSavedText(t *testing.T) {
 // A manuscript is made after the backup. After the restore, somebody opens its name and types before any laptop that
 // holds it is back. Those laptops must still bring it back as it was.
 func TestTypingUnderALostNameDoesNotSpoilItsRecovery(t *testing.T) {
-	knownbug.Open(t, "KN4")
 	for _, typed := range []string{"", "\nHello?"} { // the first is a control
 		t.Run(fmt.Sprintf("typed %q", typed), func(t *testing.T) {
 			p := startPress(t)

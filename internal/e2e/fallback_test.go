@@ -44,7 +44,7 @@ type trial struct {
 	changed  []delta.Delta // paragraphs that must be in the result
 	hasBase  bool          // the service has had the version that Ann started from
 	base     delta.Delta
-	mine     delta.Delta
+	change   delta.Delta
 }
 
 func paragraphsOf(doc delta.Delta) (paragraphs []delta.Delta) {

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/rig"
 )
 
@@ -34,7 +33,6 @@ func TestARetiredLaptopBringsNoDeletedTextBack(t *testing.T) {
 // Ann's edits are saved, and she is closing the manuscript, when the cluster is lost. She is back at once.
 func TestALeaversSavedEditsComeBack(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "AU10")
 	s := startTwoServers(t, 1, 1)
 	ann := s.open("ann", "novel")
 	check(t, ann.Insert(0, "one two three"), ann.WaitSaved(patient(t)))

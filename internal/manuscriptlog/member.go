@@ -18,6 +18,12 @@ const SpareBackups = 16
 // IsBackup reports whether the member stands for backups, and not for a laptop.
 func (m *Member) IsBackup() bool { return BackupID <= m.ID && m.ID <= BackupID+SpareBackups }
 
+// LeaversID returns the id of the member that keeps a cut for the laptops that have left under it, until the next backup.
+func LeaversID(cut uint32) uint64 { return 1<<32 + uint64(cut) }
+
+// IsLaptop reports whether the member is not one of the service's own. A laptop's id is a hash of 64 bits.
+func (m *Member) IsLaptop() bool { return m.ID >= 1<<33 }
+
 // A Member is a laptop that may edit.
 //
 // It pins at most two cuts. The service cannot know when a laptop stops writing under a cut, so moving on takes two

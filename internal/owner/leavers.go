@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"slices"
+
 	"github.com/stetsync/stet/internal/manuscriptlog"
 )
 
@@ -18,15 +20,17 @@ const leaversExpiry = 30 * 24 * 60 * 60
 
 // pinEmptyCut gives the newest backup a pin on a manuscript that it lacks.
 func (o *Owner) pinEmptyCut() {
-	if o.BackedUp {
-		o.append(&manuscriptlog.Entry{Kind: manuscriptlog.BackupBegin})
+	if o.BackedUp > 0 {
+		o.append(&manuscriptlog.Entry{Kind: manuscriptlog.BackupBegin, Time: o.BackedUp})
 		o.append(&manuscriptlog.Entry{Kind: manuscriptlog.BackupEnd})
 	}
 }
 
 // needsLeaversPin reports whether a state at a cut is beyond a backup that may be restored.
 func (o *Owner) needsLeaversPin(cut uint32) bool {
-	return cut != manuscriptlog.NoCut && cut > min(o.ledger.Backup())
+	return cut != manuscriptlog.NoCut && slices.ContainsFunc(o.ledger.Members, func(m manuscriptlog.Member) bool {
+		return m.IsBackup() && min(m.Held, m.Granted) < cut
+	})
 }
 
 // takeOverPins keeps the cuts of a member that is about to leave.

@@ -81,7 +81,7 @@ func (o *Owner) admitLaptop(s *Session, row *manuscriptlog.Member) *protocol.Ref
 	pinned, ownPinned, ownGone := 0, 0, 0
 	for i := range o.ledger.Members {
 		m := &o.ledger.Members[i]
-		own := m.Subject() == subject && !m.IsBackup()
+		own := m.Subject() == subject && m.IsLaptop()
 		switch {
 		case own && m.Gone():
 			ownGone++

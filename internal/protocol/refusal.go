@@ -35,7 +35,10 @@ type Refusal struct {
 	Code   Code
 	Reason string
 	Ask    uint64 // the number of the ask or offer that it answers, if any
-	Number uint64 // with StaleAsk, the number to beat; with CannotFollow, an item that is no cause for alarm if it is saved
+
+	// Number is, with StaleAsk, the number to beat, and with CannotFollow an item that is no cause for alarm if it is saved.
+	// With OfferFirst it is the service's newest cut plus 1, or 0 if the laptop's cut does not matter.
+	Number uint64
 }
 
 func (e *Refusal) Error() string { return e.Reason }

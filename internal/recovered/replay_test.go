@@ -39,7 +39,7 @@ func TestReplay(t *testing.T) {
 		{"deleted here, changed there", "|a<|b>|c", "|a|B|c", "|a|B|c", "|b"},
 		{"deleted by both", "|a<|b>|c", "|a|c", "|a|c", ""},
 		{"deleted here, moved and changed there", "<|a>|b", "|b|A", "|b|A", "|a"},
-		{"one of two twins is left", "|a<|yes>|yes|c", "|a|yes|c", "|a|yes|c", "|yes"},
+		{"one of two twins is left", "|a<|yes>|yes|c", "|a|yes|c|d", "|a|yes|c|d", "|yes"},
 		{"a twin of another paragraph", "|yes|a(|yes)", "|yes|a", "|yes|a|yes", ""},
 		{"the text has it already", "|a|(new|)b", "|a|new|b", "|a|new|b", ""},
 		{"the rest has gone", "|a( x)|b|c", "|a", "|a x", ""},

@@ -66,8 +66,8 @@ func (m *Manuscript) canFollowPast(e *manuscriptlog.Entry) bool {
 		return false
 	case !m.isWriter():
 		return true
-	case e.Kind == manuscriptlog.Cut: // it would have no pin on what it shows, which matters unless it writes no more
-		return slices.ContainsFunc(e.Granted, m.isMine) || m.leaveQueued()
+	case e.Kind == manuscriptlog.Cut: // it would have no pin on what it shows
+		return slices.ContainsFunc(e.Granted, m.isMine)
 	case e.Kind == manuscriptlog.Retire:
 		return !m.isMine(e.Member)
 	case e.Kind.InStream() && m.isMine(e.Member):

@@ -106,8 +106,7 @@ func (m *Manuscript) Poll() [][]byte {
 	return m.takeMessages()
 }
 
-// releaseIfFinished queues a leaving laptop's Leave, once it has seen all else of its own in the log. Until then it
-// certainly holds its pins, so it can still offer its state if the service is restored.
+// releaseIfFinished queues a leaving laptop's Leave, once it has seen all else of its own in the log.
 func (m *Manuscript) releaseIfFinished() {
 	if m.membership != staying && len(m.outbox.items) == 0 {
 		m.membership = releasing

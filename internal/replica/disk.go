@@ -290,7 +290,7 @@ func (m *Manuscript) load(writes [][]byte) error {
 			m.heldCut = it.cut
 		}
 	}
-	released := m.membership == releasing && len(m.outbox.items) == 0 && row.Gone()
+	released := m.membership == releasing && m.outbox.last(manuscriptlog.Leave) < 0 && row.Gone()
 	if released || m.membership != staying && !m.isWriter() {
 		m.enter(left)
 	}

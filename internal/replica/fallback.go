@@ -156,7 +156,7 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 	if check.mismatch == diverged && !m.onlyComments(check) {
 		// Its unsent edits had a base, but what it has read in the lost log has none.
 		patch = delta.Compose(patch, recovered.AddMissing(mine, delta.Compose(current, patch)))
-		notice.Reason += ", so text that was deleted since then may be back"
+		notice.Reason += "; text that has been deleted may be back"
 	}
 	if len(notice.Skipped) > 0 {
 		notice.Reason += "; " + recovered.Describe(notice.Skipped)

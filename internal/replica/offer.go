@@ -19,13 +19,15 @@ func (m *Manuscript) canOffer() bool {
 
 // beginOffer answers the refusal that asks for the laptop's state.
 //
-// A laptop that has sent its Leave must not offer: the lost log may have dropped its cut, and if that cut were granted
-// to others now, no further state could be adopted. It waits for one that includes its own, or for the recovery to end.
+// Once its state is adopted, others write under its newest cut, and a further state must keep that. A laptop that only
+// read has no pin to see to it. So unless the service is at that cut already, it waits for a state that includes its own, or
+// for the recovery to end.
 func (m *Manuscript) beginOffer(why *protocol.Refusal) {
+	cut := m.state.Ledger.Newest().Cut
 	switch {
 	case m.phase != asking:
-	case m.membership == releasing:
-		m.stop(protocol.Refuse(why.Code, "the service is recovering from a backup; the laptop can leave once that has got further"))
+	case m.heldCut != cut && why.Number != 0 && why.Number != uint64(cut)+1:
+		m.stop(protocol.Refuse(why.Code, "the service is recovering from a backup; this laptop can write once that has got further"))
 	case m.fail(m.finishCut()) == nil:
 		m.enter(offering)
 		m.offer.snapshot = m.state.Snapshot()

@@ -127,11 +127,11 @@ func (m *Manuscript) queueEdits(edits []text.Edit, action uint64) {
 }
 
 // confirm moves the laptop to the text's newest cut, if it does not hold that yet. The confirmation joins the stream
-// behind all edits under the old cut, so the service cannot release that cut before it has them. Nothing may follow a
-// Leave.
+// behind all edits under the old cut, so the service cannot release that cut before it has them. One that follows a
+// Leave is never logged, but until that Leave is, it keeps a later grant from releasing the cut.
 func (m *Manuscript) confirm() {
 	cut := m.state.Doc.Cut()
-	if m.heldCut == cut || m.leaveQueued() {
+	if m.heldCut == cut {
 		return
 	}
 	m.heldCut = cut
@@ -141,10 +141,6 @@ func (m *Manuscript) confirm() {
 		last := len(items) - 1
 		m.outbox.items = slices.Insert(items[:last], m.outbox.sent, items[last])
 	}
-}
-
-func (m *Manuscript) leaveQueued() bool {
-	return m.membership == releasing && m.outbox.last(manuscriptlog.Leave) >= 0
 }
 
 // dropLogged removes the first n items, and tells the host in which window the log has each edit among them.

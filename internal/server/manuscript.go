@@ -8,6 +8,7 @@ import (
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 )
 
@@ -128,6 +129,10 @@ func (m *manuscript) load() {
 		ctx, cancel := m.partition.server.env.Timeout(storeTimeout)
 		defer cancel()
 		h, err := m.file.head(ctx)
+		var backups store.Record
+		if err == nil && h.ledger.Index == 0 {
+			backups, err = m.file.store.Last(ctx, BackupsLog)
+		}
 		return func() {
 			m.loading = false
 			if err == nil {
@@ -137,6 +142,9 @@ func (m *manuscript) load() {
 				m.fileFailed("read", err)
 				m.evict(protocol.Refuse(protocol.AskAgain, "the manuscript cannot be read just now"))
 				return
+			}
+			if backups.Number > 0 {
+				m.owner.BackedUp = uint64(m.partition.server.env.Wall().Unix())
 			}
 			m.head, m.flushed = &h, m.saved
 			m.resume()

@@ -27,6 +27,9 @@ func (r Recovery) Open(now time.Time) bool { return r.ID != 0 && now.Before(r.Un
 // RecoveryLog holds the setting in its last record.
 var RecoveryLog = store.Log{Kind: store.Setting, Name: "recovery"}
 
+// BackupsLog is where package backup notes which backups hold pins. It is empty if the cluster has never begun one.
+var BackupsLog = store.Log{Kind: store.Setting, Name: "backups"}
+
 // Encode returns the setting as a record.
 func (r Recovery) Encode() []byte {
 	w := wire.Writer{wire.Version}

@@ -41,7 +41,7 @@ const (
 	laterAdoptions  = "states adopted over another"
 	loggedAgain     = "edits logged again after an adoption"
 	voidedGrants    = "grants voided by an adoption"
-	lateLeavers     = "laptops that fell back because they had sent their Leave to the lost log"
+	readersCopies   = "copies kept by readers of what the service had lost"
 )
 
 func (c coverage) note(what string, happened bool) {
@@ -118,7 +118,7 @@ func (w *world) checkProgress() {
 	for _, d := range w.devices {
 		has := editsIn(w.logs[d.Ledger().Position()])
 		for by, n := range d.has {
-			if has[by] < n && !d.options.ReadOnly && !d.leaving {
+			if has[by] < n && !d.options.ReadOnly { // checkMoves has a reader keep a copy
 				w.fail(fmt.Errorf("%w: %s had %d of %s's edits, and has %d", errLost, d.name, n, by, has[by]))
 			}
 		}
@@ -130,8 +130,7 @@ func (w *world) checkProgress() {
 func (w *world) checkPatch(d *device, patch delta.Delta) {
 	before := d.patched
 	d.patched = delta.Compose(before, patch)
-	goesBack := (d.options.ReadOnly || d.leaving) && (w.disaster || w.restore.ID != 0) // what only it has seen is lost with the log
-	if w.forged || goesBack || !slices.ContainsFunc(patch, func(op delta.Op) bool { return op.Delete > 0 }) {
+	if w.forged || !slices.ContainsFunc(patch, func(op delta.Op) bool { return op.Delete > 0 }) {
 		return
 	}
 	after := d.patched.Text()
@@ -140,21 +139,26 @@ func (w *world) checkPatch(d *device, patch delta.Delta) {
 			continue
 		}
 		// A fallback may move a letter, by deleting it and typing it again, so then it need only be back after the step.
-		if d.missing = append(d.missing, letter); !w.disaster {
+		if d.missing = append(d.missing, letter); !w.disaster && !w.mayKeepCopy(d) {
 			w.fail(fmt.Errorf("%s has dropped %q, which nobody deleted: %q became %q", d.name, letter, before.Text(), after))
 		}
 	}
 }
 
-// checkMoves checks that the letters which a laptop has stopped showing are back.
+// mayKeepCopy reports whether a laptop is a reader, which cannot bring back what a restore has lost.
+func (w *world) mayKeepCopy(d *device) bool {
+	return d.options.ReadOnly && (w.disaster || w.restore.ID != 0)
+}
+
+// checkMoves checks that the letters which a laptop has stopped showing are back, or else in a reader's copy.
 func (w *world) checkMoves() {
 	for _, d := range w.devices {
 		for _, letter := range d.missing {
-			if !w.deleted[letter] && !strings.ContainsRune(d.patched.Text(), letter) {
+			if !w.deleted[letter] && !strings.ContainsRune(d.patched.Text()+d.copied, letter) {
 				w.fail(fmt.Errorf("%s has dropped %q, which nobody deleted, and shows %s", d.name, letter, markUp(d.patched)))
 			}
 		}
-		d.missing = nil
+		d.missing, d.copied = nil, ""
 	}
 }
 
@@ -170,14 +174,10 @@ func (w *world) checkNotices() {
 
 func (w *world) checkNotice(d *device, n replica.Notice) {
 	switch {
-	case n.Kind == replica.Refused && d.leaving && w.restore.Recovering:
-		d.released = true
-		w.tell("%s waits: %s", d.name, n.Reason)
-	case n.Kind == replica.FellBack && d.released && !w.disaster:
-		// It could not offer its state, and nobody else had read its last edits.
-		w.seen.note(lateLeavers, true)
-		w.disaster = true
-		fallthrough
+	case n.Kind == replica.FellBack && w.mayKeepCopy(d):
+		d.copied += n.Copy.Text()
+		w.seen.note(readersCopies, true)
+		w.tell("%s keeps a copy of %s", d.name, markUp(n.Copy))
 	case n.Kind == replica.FellBack && w.disaster:
 		w.seen.note(fallbacks, true)
 		w.tell("%s falls back, because %s; it keeps a copy of %s", d.name, n.Reason, markUp(n.Copy))
@@ -256,7 +256,7 @@ func (w *world) checkService() (text.Stats, error) {
 }
 
 // finishRecovery has every laptop come back, and then ends any recovery. It releases the pins of the backups, and of
-// the laptops whose leaving was lost with the log.
+// the laptops that had left and deleted their disks before the log was lost: nothing tells those from absent ones.
 func (w *world) finishRecovery(honest []*device) error {
 	for _, d := range honest {
 		if d.save(); w.restore.Recovering {
@@ -270,7 +270,7 @@ func (w *world) finishRecovery(honest []*device) error {
 	w.endRecovery()
 	w.service.Retire(manuscriptlog.BackupID)
 	for _, d := range honest {
-		if d.leftBehind = w.restore.ID != 0 && d.Status().Left; d.leftBehind {
+		if d.leftLostLog {
 			w.service.Retire(d.ID())
 		}
 	}
@@ -322,7 +322,7 @@ func (w *world) settle() error {
 		if !left && !d.patched.Equal(spec.Read()) {
 			err = errors.Join(err, fmt.Errorf("%s ends with %s, but the log with %s", d.name, markUp(d.patched), markUp(spec.Read())))
 		}
-		if !w.disaster && d.logged != len(d.wrote) && !d.leftBehind {
+		if !w.disaster && d.logged != len(d.wrote) && !d.leftLostLog {
 			err = errors.Join(err, fmt.Errorf("%s made %d edits, but the log has %d", d.name, len(d.wrote), d.logged))
 		}
 	}

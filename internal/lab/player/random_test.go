@@ -42,7 +42,6 @@ type author struct {
 	flaky, crashes, failovers, hostile, leaving, disastrous bool
 	prompt                                                  bool // laptops that are not away confirm each cut at once, so that pins are far apart
 	types                                                   []string
-	onlyLooks                                               func(*device) bool // if set, says who makes no edit just now
 }
 
 // newAuthor draws the kinds of trouble that one history will have.
@@ -163,9 +162,6 @@ func (a *author) text() string {
 
 func (a *author) edit(by string) {
 	d := a.w.devices[by]
-	if a.onlyLooks != nil && a.onlyLooks(d) {
-		return
-	}
 	n := d.Doc().Len()
 	switch k := a.IntN(10); {
 	case n == 0 || k < 4 && n < a.length:

@@ -41,9 +41,7 @@ func restoredHistory(seed, back int) (*world, []step) {
 		a.away[name] = turn + a.IntN(pick(a, 1, 10, 40))
 	}
 	if madeAfterBackup {
-		// Newcomers may open the lost manuscript's name, but not write afresh under it.
-		a.onlyLooks = (*device).seesOnlyTheName
-		a.join()
+		a.join() // a newcomer, who finds the manuscript blank and types
 	}
 	write(a.IntN(60))
 	if a.oneIn(2) {
@@ -62,12 +60,12 @@ func restoredHistory(seed, back int) (*world, []step) {
 func TestRandomRestoresAreExact(t *testing.T) {
 	exact := func(seed int) (*world, []step) {
 		w, steps := restoredHistory(seed, 1)
-		if w.disaster && w.seen[lateLeavers] == 0 {
+		if w.disaster {
 			w.fail(errors.New("the history was not held to the strict checks"))
 		}
 		return w, steps
 	}
-	playRandom(t, 400, exact, adoptions, laterAdoptions, loggedAgain, voidedGrants, laptopsLeft, crashLostEdits, droppedAtEnd)
+	playRandom(t, 400, exact, adoptions, laterAdoptions, loggedAgain, readersCopies, laptopsLeft, crashLostEdits, droppedAtEnd)
 }
 
 // An older backup holds no pin, so a state may be turned down. Its laptop falls back, and nothing is misread.

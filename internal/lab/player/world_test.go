@@ -97,17 +97,17 @@ type device struct {
 	unsynced    []replica.Write
 	backup      [][]byte
 
-	wrote      []replay.Line  // every edit that it made and has not lost in a crash
-	actions    []int          // len(wrote) after each action of this run, from action 0
-	logged     int            // how many of them the log has
-	peak       int            // the most that any log has had
-	has        map[string]int // of each laptop's logged edits, after its last step
-	patched    delta.Delta    // the sum of the patches that it gave
-	missing    []rune         // letters that they have taken away in this step
-	leaving    bool
-	released   bool // it has sent its Leave to a log that was then lost
-	leftBehind bool // it has left, and its last edits may have been lost with the log
-	hostile    bool // it forges edits, and takes no other step
+	wrote       []replay.Line  // every edit that it made and has not lost in a crash
+	actions     []int          // len(wrote) after each action of this run, from action 0
+	logged      int            // how many of them the log has
+	peak        int            // the most that any log has had
+	has         map[string]int // of each laptop's logged edits, after its last step
+	patched     delta.Delta    // the sum of the patches that it gave
+	missing     []rune         // letters that they have taken away in this step
+	leaving     bool
+	leftLostLog bool   // it had left, and so deleted its disk, when a log was lost
+	copied      string // the copies that it has kept in this step, if it is a reader
+	hostile     bool   // it forges edits, and takes no other step
 }
 
 func newWorld(policy text.Policy) *world {
@@ -209,6 +209,7 @@ func (w *world) serviceStep(s step) (err error) {
 func (w *world) backUp() error {
 	if w.service.Ledger().Index == 0 {
 		w.backups = append(w.backups, backup{})
+		w.service.Owner().BackedUp = 1
 		return nil
 	}
 	w.service.Owner().BeginBackup(0)
@@ -226,6 +227,9 @@ func (w *world) goBack(n int) error {
 	if n <= len(w.backups) {
 		from = w.backups[len(w.backups)-n]
 	}
+	for _, d := range w.devices {
+		d.leftLostLog = d.Status().Left
+	}
 	return w.restartService(from.archive, from.log)
 }
 
@@ -238,6 +242,7 @@ func (w *world) restartService(stored manuscriptlog.Archive, log []loggedLine) e
 		return err
 	}
 	w.service.Owner().LastRestore = w.restore
+	w.service.Owner().BackedUp = uint64(len(w.backups))
 	return nil
 }
 
@@ -249,7 +254,7 @@ func (w *world) endRecovery() {
 // stillAway reports whether a laptop has something of the lost log that the service lacks.
 func (w *world) stillAway(l *laptop) bool {
 	d := w.devices[l.name]
-	return !d.options.ReadOnly && !d.hostile && !d.released && !d.Status().Left && !w.service.Ledger().Descends(d.Ledger().Place())
+	return !d.options.ReadOnly && !d.hostile && !d.Status().Left && !w.service.Ledger().Descends(d.Ledger().Place())
 }
 
 // device returns a step's laptop. A new one opens the manuscript online, unless its first step says otherwise.
@@ -283,12 +288,6 @@ func (w *world) boot(d *device) error {
 	d.actions, d.patched, d.has = []int{0}, d.Doc().Delta(), nil
 	d.Doc().Watch(func(patch delta.Delta) { w.checkPatch(d, patch) })
 	return nil
-}
-
-// seesOnlyTheName reports whether the laptop has opened a manuscript that the backup lacked, before any state of it was
-// adopted. To write there is to write afresh under a lost manuscript's name.
-func (d *device) seesOnlyTheName() bool {
-	return d.Ledger().Branch != 0 && d.Ledger().Recovery.Reached.Index == 0
 }
 
 func (d *device) hangUp() {
@@ -508,7 +507,6 @@ func (w *world) edit(d *device, s step) error {
 		}
 	}
 	if len(edits) > 0 {
-		w.disaster = w.disaster || d.seesOnlyTheName()
 		d.actions = append(d.actions, len(d.wrote))
 	}
 	if got := d.Doc().Text(); got != want {

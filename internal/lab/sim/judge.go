@@ -69,21 +69,19 @@ func (c *book) notice(n replica.Notice) {
 				c.history.copies[word]++
 			}
 		}
-		w.count(c.laptop.machine, "fallback: "+n.Reason)
+		why, _, _ := strings.Cut(n.Reason, ";")
+		w.count(c.laptop.machine, "fallback: "+why)
 		if w.Trace != nil {
 			w.say(c.laptop.machine, "showed %.2000q\nand now %.2000q, by%s", n.Copy.Text(), c.Doc().Text(), describeEdits(n.Edits))
 		}
-		if !c.mayFallBack() {
+		if keepsCopy := c.laptop.reader && c.history.rewound; !c.mayFallBack() && !keepsCopy {
 			w.fail("%v falls back without cause: %s", c, n.Reason)
 		}
 		c.register(n.Edits)
 		c.fellBack = true
 		c.forgive()
 	case replica.Refused:
-		if w.recovery.ID != 0 && strings.Contains(n.Reason, "can leave once") {
-			w.count(c.laptop.machine, "a laptop that has sent its Leave waits for the recovery")
-			c.excuse()
-		} else if w.disaster != Deletion && c.laptop.replica.Refusal() == nil {
+		if w.disaster != Deletion && c.laptop.replica.Refusal() == nil {
 			w.fail("%v is refused: %s", c, n.Reason)
 		}
 	default:
