@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -28,8 +29,8 @@ func init() {
 differs is edited, so comments and offline edits keep their places. Scripts and unsafe links are dropped.
 
 An import never undoes work that was saved after the file was exported: the two are merged, or it is refused.
-An exported file names its version. After an import, FILE.stet records the version that the file now stands
-for, so that you can go on editing and importing it.`,
+An exported file names its version. An import writes into it the version that it now stands for, so that you can
+go on editing and importing it. For a file that names none, FILE.stet records that.`,
 		Example: "  stet export novel draft.md; vi draft.md; stet import novel draft.md",
 		Args:    cobra.ExactArgs(2),
 	}, func(r *remote, args []string) error { return o.run(r, args[0], args[1]) }).Flags()
@@ -95,9 +96,12 @@ func (o importOptions) run(r *remote, name, file string) error {
 		return errors.New("a file of over 128 MiB cannot be imported; split it into several manuscripts")
 	}
 
-	record := importRecord{Manuscript: name, Exported: format.Version(body)}
-	lastImport := record.lastVersion(file)
-	switch base := cmp.Or(o.base, lastImport); base {
+	stamped := format.Version(body) != ""
+	base := o.base
+	if last, ok := readRecord(file); base == "" && !stamped && ok && last.Manuscript == name && last.Exported == "" {
+		base = last.Version
+	}
+	switch base {
 	case "":
 		r.header = nil
 	case "*":
@@ -112,8 +116,12 @@ func (o importOptions) run(r *remote, name, file string) error {
 	if err != nil {
 		return err
 	}
-	record.Version = result.Version
-	if err := record.save(r.Command, file); err != nil {
+	if stamped {
+		err = restamp(r.Command, file, body, format, result)
+	} else {
+		err = importRecord{Manuscript: name, Version: result.Version}.save(r.Command, file)
+	}
+	if err != nil {
 		fmt.Fprintf(r.ErrOrStderr(), "To import this file again, give --base %s (%v).\n", result.Version, err)
 	}
 	return r.print(result, func(w io.Writer) {
@@ -122,55 +130,95 @@ func (o importOptions) run(r *remote, name, file string) error {
 		if result.Merged {
 			fmt.Fprintln(w, "It was merged with newer changes, which the file lacks.")
 		}
-		if result.Merged && o.base == "" && lastImport != "" && record.Exported != "" {
-			// "stet export > FILE" cannot remove the record, and after a restore its version may be the old export's.
-			fmt.Fprintf(w, "Only what changed since its last import was applied. If it is a fresh export, repeat this with --base %s.\n",
-				record.Exported)
-		}
 		for _, line := range result.Lost {
 			fmt.Fprintln(w, "Not kept:", line)
 		}
 	})
 }
 
-// An importRecord is kept beside a file that has been imported. Without it, a second import would be compared with
-// the original export, and taking back a change in the file would not take it back in the manuscript.
+// A file that has been imported stands for a new version. If the next import were compared with the old one, taking back
+// a change in the file would not take it back in the manuscript.
+
+// restamp writes the new version into a file that was imported, unless it is a pipe or the like. Only the file itself
+// can say this, since another copy of the same export may arrive under its name.
+func restamp(cmd *cobra.Command, file string, imported []byte, format *convert.Format, result api.Imported) error {
+	if !isOrdinary(file) {
+		return nil
+	}
+	stamped, err := format.Restamp(imported, result.Version, result.Comments)
+	if err != nil || bytes.Equal(stamped, imported) {
+		return err
+	}
+	if file, err = filepath.EvalSymlinks(file); err != nil {
+		return err
+	}
+	info, err := os.Stat(file)
+	if err != nil {
+		return err
+	} else if info.Mode().Perm()&0o222 == 0 {
+		return errors.New("it is read-only")
+	}
+	return writeOutput(cmd, file, func(w io.Writer) error {
+		if _, err := w.Write(stamped); err != nil {
+			return err
+		}
+		if f, ok := w.(*os.File); ok {
+			if err := errors.Join(f.Chmod(info.Mode().Perm()), f.Sync()); err != nil {
+				return err
+			}
+		}
+		if now, err := os.ReadFile(file); err != nil || !bytes.Equal(now, imported) { // as late as can be
+			return cmp.Or(err, errors.New("it has changed since it was read"))
+		}
+		return nil
+	})
+}
+
+func isOrdinary(file string) bool {
+	info, err := os.Stat(file)
+	return file != "-" && err == nil && info.Mode().IsRegular()
+}
+
+// An importRecord is kept beside a file that names no version, once it has been imported.
 type importRecord struct {
 	Manuscript string `json:"manuscript"`
-	Exported   string `json:"exported"` // the version in the file itself; a new export makes the record obsolete
+	Exported   string `json:"exported"` // the version in the file itself; only release 1.0 kept records of such files
 	Version    string `json:"version"`  // what the file stood for when it was imported
 }
 
 const recordSuffix = ".stet"
 
-// lastVersion returns the version that is recorded for the same manuscript and export, or "".
-func (rec importRecord) lastVersion(file string) string {
-	var last importRecord
-	data, err := os.ReadFile(file + recordSuffix)
-	if file == "-" || err != nil || json.Unmarshal(data, &last) != nil {
-		return ""
+// readRecord returns the record beside a file, unless there is none, or the file with that name is something else.
+func readRecord(file string) (rec importRecord, ok bool) {
+	const longest = 64 << 10 // a backup may have that name too
+	if file == "-" || !isOrdinary(file+recordSuffix) {
+		return rec, false
 	}
-	if last.Manuscript != rec.Manuscript || last.Exported != rec.Exported {
-		return ""
+	f, err := os.Open(file + recordSuffix)
+	if err != nil {
+		return rec, false
 	}
-	return last.Version
+	defer f.Close()
+	data, err := io.ReadAll(io.LimitReader(f, longest))
+	return rec, err == nil && json.Unmarshal(data, &rec) == nil && rec.Manuscript != "" && rec.Version != ""
 }
 
-// removeRecord forgets the last import of a file that has been exported afresh. The versions do not always show that the
-// record is obsolete: after a restore, a new export can have the same version as the old one.
+// removeRecord forgets the last import of a file that has been exported afresh.
 func removeRecord(file string) error {
-	var last importRecord
-	data, err := os.ReadFile(file + recordSuffix)
-	if err != nil || json.Unmarshal(data, &last) != nil || last.Version == "" {
-		return nil // there is none, or the file with that name is not ours
+	if _, ok := readRecord(file); !ok {
+		return nil
 	}
 	return os.Remove(file + recordSuffix)
 }
 
 // save writes the record, unless the file is a pipe or the like.
 func (rec importRecord) save(cmd *cobra.Command, file string) error {
-	if info, err := os.Stat(file); file == "-" || err != nil || !info.Mode().IsRegular() {
+	if !isOrdinary(file) {
 		return nil
+	}
+	_, isRecord := readRecord(file)
+	if _, err := os.Lstat(file + recordSuffix); err == nil && !isRecord {
+		return fmt.Errorf("%s%s is some other file", file, recordSuffix)
 	}
 	return writeOutput(cmd, file+recordSuffix, func(w io.Writer) error { return json.NewEncoder(w).Encode(rec) })
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/internal/api/apitest"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 func hasFailed(output string) bool { return strings.HasPrefix(output, "error") }
@@ -41,7 +40,6 @@ func TestATagInMarkdownProseDoesNotSwallowTheRest(t *testing.T) {
 
 // One export goes to two readers. Each sends it back under the same name, and each file is imported as it arrives.
 func TestASecondCopyOfAnExportUndoesNothing(t *testing.T) {
-	knownbug.Open(t, "FI3")
 	d := newDesk(t)
 	d.expect("export book draft.md", "")
 	sent := string(apitest.Must(os.ReadFile("draft.md")))
@@ -61,7 +59,6 @@ func TestASecondCopyOfAnExportUndoesNothing(t *testing.T) {
 }
 
 func TestAnOldExportDoesNotRefillAManuscriptThatWasEmptied(t *testing.T) {
-	knownbug.Open(t, "FI19")
 	d := newDesk(t)
 	d.expect("export book f.md", "")
 	m := d.Synced(d.coEditor, "book")
@@ -78,7 +75,6 @@ func TestAnOldExportDoesNotRefillAManuscriptThatWasEmptied(t *testing.T) {
 
 // The shell writes the file, as in "stet export book > f.md", so the command cannot remove f.md.stet.
 func TestAFreshExportThroughThePipeIsImportedInFull(t *testing.T) {
-	knownbug.Open(t, "FI20")
 	d := newDesk(t)
 	d.expect("versions save book First", "Version 1")
 	for round := range 2 {
@@ -94,7 +90,6 @@ func TestAFreshExportThroughThePipeIsImportedInFull(t *testing.T) {
 
 // Backups are called NAME.stet in the documents, and so is the record of an import of the file NAME.
 func TestAnImportDoesNotOverwriteAnotherFile(t *testing.T) {
-	knownbug.Open(t, "FI23")
 	d := newDesk(t)
 	d.expect("backup book.stet", "Backed up 1")
 	backup := apitest.Must(os.ReadFile("book.stet"))

@@ -67,7 +67,7 @@ func (a *API) export(r *request) error {
 		file := &document.Document{Text: current}
 		r.w.Header().Set("ETag", `"`+current.Digest()+`"`)
 		if r.flag("with_version") {
-			file.Version = current.Digest()
+			file.Version = a.stampFor(r, current.Digest())
 			a.keepBase(r.ctx, r, current, v.Ledger())
 		}
 		return a.render(r, format, file)
@@ -93,6 +93,16 @@ func (a *API) sendFile(r *request, build func() ([]byte, error)) error {
 	defer release()
 	r.stream().Write(file)
 	return nil
+}
+
+// stampFor returns what a file that is exported now says its version is.
+func (a *API) stampFor(r *request, digest string) string {
+	set, err := a.server.Versions(r.name).Load(r.ctx)
+	if err != nil { // which only means that the file may be taken for an earlier one, and refused
+		a.log.Warn("cannot read the versions for an export", "manuscript", r.name, "error", err)
+		return digest
+	}
+	return freshStamp(set, digest)
 }
 
 // keepBase keeps a reading as a version, so that a file which names it can be merged when it comes back. Only a writer
@@ -126,6 +136,10 @@ func (a *API) render(r *request, format *convert.Format, file *document.Document
 		var err error
 		if file.Threads, err = a.readThreads(r.ctx, r); err != nil {
 			return nil, err
+		}
+		file.Base = document.BaseOf(r.name, document.Anchored(file.Threads, file.Text))
+		if !r.mayUseThreads(auth.Read) && len(document.CommentsIn(file.Text)) > 0 {
+			file.Lost.Add("the comments were left out, since the token may not read them")
 		}
 	}
 	body, err := a.converter(r.Context(), format).Render(file)

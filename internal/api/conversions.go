@@ -34,6 +34,7 @@ type work struct {
 	Texts   []packedText
 	Threads []document.Thread
 	File    packedDocument
+	Ticks   uint32
 }
 
 // An outcome is what a step gives back.
@@ -45,6 +46,7 @@ type outcome struct {
 	Lost    document.Losses
 	Blank   bool
 	Changes []versions.Change
+	Shape   uint64
 }
 
 // A step is a part of a conversion, and the status with which it fails if it takes too much.
@@ -193,13 +195,17 @@ func (c converter) MatchThreads(file *document.Document, current delta.Delta, th
 }
 
 var merging = defineStep("merging", http.StatusConflict, func(w work) (outcome, error) {
-	patch, err := convert.Merge(w.text(0), w.text(1), w.text(2))
-	return outcome{Text: packedText(patch)}, err
+	lost := w.File.Rest.Lost
+	patch, err := convert.MergeListing(w.text(0), w.text(1), w.text(2), &lost)
+	return outcome{Text: packedText(patch), Lost: lost}, err
 })
 
-// Merge is package convert's. A conflict is a verdict.
-func (c converter) Merge(base, mine, current delta.Delta) (delta.Delta, error) {
-	out, err := c.run(merging, work{Texts: texts(base, mine, current)})
+// Merge is package convert's, and adds to a file's Lost. A conflict is a verdict.
+func (c converter) Merge(base, mine, current delta.Delta, file *document.Document) (delta.Delta, error) {
+	out, err := c.run(merging, work{Texts: texts(base, mine, current), File: pack(&document.Document{Lost: file.Lost})})
+	if err == nil {
+		file.Lost = out.Lost
+	}
 	return delta.Delta(out.Text), err
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"maps"
 	"net/http"
 	"strings"
 	"time"
@@ -12,7 +13,9 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
+	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/versions"
 )
 
@@ -27,6 +30,9 @@ type Imported struct {
 
 	// Version is the one that the body now stands for. Unless it was merged, that is the manuscript's.
 	Version string `json:"version"`
+
+	// Comments is the base that a Word file's comments now have; see document.Base.
+	Comments string `json:"comments,omitempty"`
 
 	// Lost says what the body had that could not be kept.
 	Lost []string `json:"lost"`
@@ -45,6 +51,9 @@ type upload struct {
 	force              bool
 	threads            []document.Thread // the manuscript's, if the format holds threads
 }
+
+// replacesAnything reports whether the sender has asked for the file's text, whatever the manuscript has.
+func (u upload) replacesAnything() bool { return u.Version == anyVersion || u.Version == "" && u.force }
 
 func (a *API) importText(r *request) error {
 	format, err := r.format("Content-Type")
@@ -101,7 +110,10 @@ func (r *request) parseUpload(format converter, body []byte) (u upload, err erro
 		return u, err
 	}
 	if tag := r.Header.Get("If-Match"); tag != "" {
-		u.Version = strings.Trim(strings.TrimPrefix(tag, "W/"), `"`) // a proxy that compresses makes a tag weak
+		tag = strings.Trim(strings.TrimPrefix(tag, "W/"), `"`) // a proxy that compresses makes a tag weak
+		if tag != digestIn(u.Version) {                        // or the body's own stamp says more
+			u.Version = tag
+		}
 	}
 	if blank && !u.force {
 		return u, fail(http.StatusUnprocessableEntity, "there is no text to import; if the manuscript should be empty, "+withForce)
@@ -119,6 +131,9 @@ func (c converter) isBlank(d delta.Delta) bool {
 // rewrite edits a manuscript as any laptop would, and then leaves it. So whatever co-editors save after it has read
 // the text is concurrent with its edits, and is kept: an edit deletes only characters that its author has seen.
 func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Imported, err error) {
+	if err := a.checkNotDeleted(ctx, r.name, u); err != nil {
+		return result, err
+	}
 	report, err := a.ensure(ctx, r.name)
 	if err != nil {
 		return result, err
@@ -132,6 +147,10 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 	if err != nil {
 		return result, err
 	}
+	rec, err := a.recordOf(ctx, r.name, u, v.Ledger())
+	if err != nil {
+		return result, err
+	}
 	if u.format.HoldsThreads {
 		if u.threads, err = a.readThreads(ctx, r); err != nil {
 			return result, err
@@ -140,13 +159,13 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 			return result, err
 		}
 	}
-	p, err := a.plan(ctx, r.name, u, current)
+	p, err := a.planOnce(ctx, r.name, u, current, v.Ledger(), rec)
 	if err != nil {
 		return result, err
 	}
-	result = Imported{Created: report.Done, Merged: p.merged, Version: p.body.Digest()}
+	result = Imported{Created: report.Done, Merged: p.merged}
 	result.Inserted, result.Deleted, result.Formatted = measurePatch(p.patch)
-	if length := current.Len(); 2*result.Deleted > length && !u.format.isBlank(current) && !u.force {
+	if length := current.Len(); 2*result.Deleted > length && !u.format.isBlank(current) && !u.force && len(rec.partial) == 0 {
 		return result, fail(http.StatusUnprocessableEntity,
 			"the import would delete %d of the manuscript's %d characters; if it should, "+withForce, result.Deleted, length)
 	}
@@ -163,57 +182,112 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 	if r.flag("with_version") {
 		a.keepBase(ctx, r, p.body, v.Ledger())
 	}
-	if err := a.storeImages(ctx, r.name, u.Document); err != nil {
-		return result, imageError(err)
-	}
-	if err := a.storeThreads(ctx, r, u.Document); err != nil {
-		return result, err
-	}
-	result.Lost = u.Lost.Lines()
-	if err := v.edit(ctx, p.patch); err != nil {
+	if err := a.carryOut(ctx, v, u, p, current, rec); err != nil {
 		return result, err
 	}
 	result.Length = v.Doc().Len()
+	result.Version = freshStamp(rec.set, p.body.Digest())
+	result.Comments = u.Base.Encode()
+	result.Lost = u.Lost.Lines()
+	return result, nil
+}
+
+// carryOut makes the edits of a plan, stores what they refer to, and waits until all is saved.
+func (a *API) carryOut(ctx context.Context, v *virtualLaptop, u upload, p plan, current delta.Delta, rec *importRecord) error {
+	r := v.request
+	if err := v.edit(ctx, p.patch); err != nil {
+		return err
+	}
+	addsThreads := len(u.Threads) > 0 && !(rec.made && rec.set.Noted(rec.key, factComments))
+	noted := (len(p.patch) > 0 || addsThreads) && !u.replacesAnything()
+	if noted {
+		if err := a.noteAttempt(ctx, v, rec, u, current); err != nil {
+			return err
+		}
+	}
+	if err := a.storeImages(ctx, r.name, u.Document); err != nil {
+		return imageError(err)
+	}
+	if addsThreads {
+		base := u.Base
+		if p.replaces || !base.IsOf(r.name) {
+			base = document.Base{}
+		}
+		if err := a.storeThreads(ctx, r, u.Document, base); err != nil {
+			return err
+		}
+	}
+	if u.format.HoldsThreads && r.mayWriteThreads() {
+		u.Base = document.BaseOf(r.name, u.Threads)
+	}
 	v.Leave()
-	return result, v.until(ctx, func(s replica.Status) bool { return s.Left })
+	if err := v.until(ctx, func(s replica.Status) bool { return s.Left }); err != nil || !noted {
+		return err
+	}
+	if err := a.note(ctx, v, rec, []any{rec.key, factSaved}); err != nil { // the ledger says so too, for a while
+		a.log.Warn("cannot note that an import is saved", "manuscript", r.name, "error", err)
+	}
+	return nil
+}
+
+// checkNotDeleted keeps an old file from making a manuscript that has been deleted.
+func (a *API) checkNotDeleted(ctx context.Context, name string, u upload) error {
+	if u.Version == "" || u.Version == anyVersion {
+		return nil
+	}
+	report, err := a.server.Call(ctx, name, server.Stat, 0)
+	if err == nil && report.Ledger.Erased {
+		return fail(http.StatusPreconditionFailed, "%q has been deleted, perhaps since this was exported; to make it again, use --base '*' (If-Match: *)", name)
+	}
+	return err
+}
+
+// hasHadText reports whether anybody has ever written in a manuscript of some name.
+func hasHadText(l *manuscriptlog.Ledger) bool {
+	return l.Edited != manuscriptlog.NoCut || l.Erasures > 0
 }
 
 // A plan is what an import will do.
 type plan struct {
-	patch  delta.Delta // to the current text
-	body   delta.Delta // the text that the body stands for, with the marks that its format cannot show
-	merged bool
+	patch    delta.Delta // to the current text
+	body     delta.Delta // the text that the body stands for, with the marks that its format cannot show
+	merged   bool
+	replaces bool // a text that the body was not exported from
 }
 
-// plan refuses an upload that might undo changes which its author has not seen.
-func (a *API) plan(ctx context.Context, name string, u upload, current delta.Delta) (plan, error) {
+// plan refuses an upload that might undo changes which its author has not seen. Emptying the manuscript is such a change,
+// so one that is blank takes a file from elsewhere only if it never had text.
+func (a *API) plan(ctx context.Context, name string, u upload, current delta.Delta, hadText bool) (plan, error) {
+	lost := maps.Clone(u.Lost)
 	patch, err := u.patchTo(current)
 	if err != nil {
 		return plan{}, err
 	}
-	replace := plan{patch: patch, body: delta.Compose(current, patch)}
+	p := plan{patch: patch, body: delta.Compose(current, patch)}
 	switch {
-	case len(patch) == 0, u.Version == anyVersion, u.Version == current.Digest(), u.Version == "" && u.force:
-		return replace, nil
-	case u.format.isBlank(current): // there is nothing to lose
-		return replace, nil
+	case !u.replacesAnything() && (len(patch) == 0 || digestIn(u.Version) == current.Digest()):
+		return p, nil
+	case u.replacesAnything(), (u.Version == "" || !hadText) && u.format.isBlank(current):
+		p.replaces = true
+		return p, nil
 	case u.Version == "":
 		return plan{}, fail(http.StatusPreconditionRequired, "the import does not say which version of %q it started from, "+
 			"so it might undo somebody's work; edit a fresh export instead, or to replace the text as it is now, "+withForce, name)
 	}
 	const advice = "nothing was changed: export it again and redo your changes there, or to discard the newer work use --base '*' (If-Match: *)"
-	base, found, err := a.findVersion(ctx, name, u.Version)
+	base, found, err := a.findVersion(ctx, name, digestIn(u.Version))
 	if err != nil {
 		return plan{}, err
 	}
 	if !found {
 		return plan{}, fail(http.StatusPreconditionFailed, "%q has changed since version %.32s, which is not kept; "+advice, name, u.Version)
 	}
+	u.Lost = lost // that patch is not the one that will be made
 	if patch, err = u.patchTo(base); err != nil {
 		return plan{}, err
 	}
 	mine := delta.Compose(base, patch)
-	if patch, err = u.format.Merge(base, mine, current); isVerdict(err) {
+	if patch, err = u.format.Merge(base, mine, current, u.Document); isVerdict(err) {
 		return plan{}, fail(http.StatusPreconditionFailed, "%q has changed since this was exported, and %v; "+advice, name, err)
 	}
 	return plan{patch: patch, body: mine, merged: true}, err
@@ -278,6 +352,7 @@ func (v *virtualLaptop) edit(ctx context.Context, patch delta.Delta) error {
 		}
 		patch = patch[n:]
 		made += len(edits)
+		v.made.add(edits)
 	}
 	return nil
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/convert/document"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 const bookContent = "manuscripts/book/content?format="
@@ -177,7 +176,6 @@ func TestAMergeDoesNotSilentlyDropTheFilesSuggestionsAndFormats(t *testing.T) {
 // Ann asked "Source?" in the first round. That sentence was cut and the thread resolved, so exports leave it out.
 // In the second round she asks the same of another sentence.
 func TestANewCommentInWordIsNotTakenForAnOldOneWithTheSameWords(t *testing.T) {
-	knownbug.Open(t, "FI7")
 	s := start(t, 1)
 	s.Do(200, s.Admin, "PUT", bookContent+"markdown", "The marlin weighed nine hundred pounds, they said.")
 	addCommentLines(s, `{"thread":"c1","id":"a","at":1799141400000,"by":"Ann","text":"Source?","quote":"eighty-four days"}`,
@@ -196,7 +194,6 @@ func TestANewCommentInWordIsNotTakenForAnOldOneWithTheSameWords(t *testing.T) {
 
 // features.md: "An import never undoes newer work." The Word file comes back unchanged.
 func TestAnUnchangedWordFileLeavesTheCommentsAlone(t *testing.T) {
-	knownbug.Open(t, "FI13")
 	const remark = `{"thread":"c1","id":"a","at":1799141400000,"by":"Ann","text":"This is libellous."}`
 	book := func(t *testing.T) *apitest.Site {
 		s := start(t, 1)
@@ -228,7 +225,6 @@ func TestAnUnchangedWordFileLeavesTheCommentsAlone(t *testing.T) {
 
 // The file was exported with a token for the book alone, so it has none of the comments. A reader adds one in Word.
 func TestAWordFileThatNeverHadTheCommentsDoesNotRemoveThem(t *testing.T) {
-	knownbug.Open(t, "FI16")
 	s := start(t, 1)
 	s.Do(200, s.Admin, "PUT", bookContent+"html", `The <span data-comment="c1">old man</span> slept by the sea.`)
 	addCommentLines(s, `{"thread":"c1","id":"a","at":1799141400000,"by":"Ann","text":"How old?"}`)
@@ -244,7 +240,6 @@ func TestAWordFileThatNeverHadTheCommentsDoesNotRemoveThem(t *testing.T) {
 }
 
 func TestANewCommentInWordIsNotReportedAsLost(t *testing.T) {
-	knownbug.Open(t, "FI26")
 	s := start(t, 1)
 	s.Do(200, s.Admin, "PUT", bookContent+"markdown", "The old man slept by the sea.")
 	silent, answer := importsWhole(s, "docx", commentInWord(t, exportAs(s, "docx"), "the sea", "Dee", "Which?"))

@@ -18,6 +18,8 @@ func (r *request) mayUseThreads(level auth.Level) bool {
 	return protocol.CheckName(r.name+comments) == nil && r.claims.Level(r.name+comments) >= level
 }
 
+func (r *request) mayWriteThreads() bool { return r.mayUseThreads(auth.Write) }
+
 // readThreads returns the comments of the request's manuscript, or none if the token may not read them.
 func (a *API) readThreads(ctx context.Context, r *request) ([]document.Thread, error) {
 	if !r.mayUseThreads(auth.Read) {
@@ -34,12 +36,9 @@ func (a *API) readThreads(ctx context.Context, r *request) ([]document.Thread, e
 	return document.ReadThreads(state.Doc.Text()), nil
 }
 
-// storeThreads adds the remarks in a file that the manuscript's comments lack.
-func (a *API) storeThreads(ctx context.Context, r *request, file *document.Document) error {
-	if len(file.Threads) == 0 {
-		return nil
-	}
-	if !r.mayUseThreads(auth.Write) {
+// storeThreads adds to the manuscript's comments what a file's have gained since a base.
+func (a *API) storeThreads(ctx context.Context, r *request, file *document.Document, base document.Base) error {
+	if !r.mayWriteThreads() {
 		file.Lost.Add("what the comments say was left out, since the token may not write " + comments[1:])
 		return nil
 	}
@@ -54,7 +53,7 @@ func (a *API) storeThreads(ctx context.Context, r *request, file *document.Docum
 	}
 	defer v.quit()
 	text := v.Doc().Text()
-	lines := document.NewLines(document.ReadThreads(text), file.Threads, r.claims.Subject, time.Now())
+	lines := base.NewLines(document.ReadThreads(text), file.Threads, r.claims.Subject, time.Now())
 	if lines != "" && text != "" && text[len(text)-1] != '\n' {
 		lines = "\n" + lines
 	}

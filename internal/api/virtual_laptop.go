@@ -23,6 +23,7 @@ type virtualLaptop struct {
 	born    time.Time
 	pipe    *pipe // nil while it is not connected
 	relay   server.Handler
+	made    editSummary
 }
 
 func (a *API) newVirtualLaptop(r *request, o replica.Options) (_ *virtualLaptop, err error) {

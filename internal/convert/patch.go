@@ -32,8 +32,8 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 	patch, stranded := c.change.Carry(c.repaired)
 	noteStranded(&file.Lost, c.exported, stranded)
 	after := delta.Compose(c.repaired, patch)
-	shown, kept := commentsIn(c.exported), commentsIn(after)
-	for id := range commentsIn(c.repaired) {
+	shown, kept := document.CommentsIn(c.exported), document.CommentsIn(after)
+	for id := range document.CommentsIn(c.repaired) {
 		if !shown[id] && !kept[id] {
 			file.Lost.Add("comments that the file does not show have lost their text")
 		}
@@ -88,6 +88,7 @@ func (f *Format) compare(current delta.Delta, threads []document.Thread, file *d
 	}
 	export := &document.Document{Text: c.repaired}
 	if f == Word {
+		threads = file.Shown(threads)
 		export.Threads, export.Images = threads, file.Images // an image's size depends on its bytes
 	}
 	if export, err = f.read(f.Render(export)); err != nil {
@@ -100,7 +101,7 @@ func (f *Format) compare(current delta.Delta, threads []document.Thread, file *d
 		document.MatchNotes(wantedTree, export.Tree)
 	}
 	// A file with no anchors at all, such as one that another program has made, says nothing about comments.
-	if f != ProseMirror && len(commentsIn(file.Text)) == 0 {
+	if f != ProseMirror && len(document.CommentsIn(file.Text)) == 0 {
 		document.DropMarks(export.Tree, func(m blocks.Mark) bool { return m.Type == "comment" })
 	}
 	if export.Tree, c.exported, err = f.writeLike(export.Tree, tree); err != nil {
@@ -133,17 +134,4 @@ func (f *Format) writeLike(tree, earlier *blocks.Node) (_ *blocks.Node, text del
 	}
 	text, err = blocks.Write(tree)
 	return tree, text, err
-}
-
-// commentsIn returns the ids of the comments that have an anchor in a text.
-func commentsIn(text delta.Delta) map[string]bool {
-	ids := map[string]bool{}
-	for _, op := range text {
-		for _, a := range op.Attributes {
-			if a.Type == "comment" {
-				ids[a.Name] = true
-			}
-		}
-	}
-	return ids
 }

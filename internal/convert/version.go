@@ -3,17 +3,23 @@ package convert
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
+
+	"github.com/stetsync/stet/internal/convert/docx"
 )
 
 // An exported file can say which version of the manuscript it is, so that importing it later undoes nobody's work.
 
-var wellFormedVersion = regexp.MustCompile(`^[0-9a-f]{32}$`)
+// That is a digest, and perhaps a number which tells the file from earlier exports of the same text.
+const versionPattern = `[0-9a-f]{32}(?:\.[0-9]{1,9})?`
+
+var wellFormedVersion = regexp.MustCompile(`^` + versionPattern + `$`)
 
 // In Markdown and HTML that is a comment on the last line. A file that was cut short has therefore lost it.
-var versionComment = regexp.MustCompile(`(?m)^<!-- stet version ([0-9a-f]{32}) -->\r?$\n?`)
+var versionComment = regexp.MustCompile(`(?m)^<!-- stet version (` + versionPattern + `) -->\r?$\n?`)
 
 func appendVersionComment(file []byte, version string) []byte {
 	if version == "" {
@@ -45,6 +51,25 @@ func versionInJSON(file []byte) string {
 	var wrapper struct {
 		Version string `json:"stetVersion"`
 	}
-	json.Unmarshal(file, &wrapper) // a bare array has none, and Parse reports any real error
+	json.Unmarshal(bytes.TrimPrefix(file, []byte("\ufeff")), &wrapper) // a bare array has none, and Parse reports any real error
 	return wrapper.Version
+}
+
+// Restamp returns a file that names a version with another in its place, and all else as it was. The base is that of
+// its comments, encoded.
+func (f *Format) Restamp(file []byte, version, base string) ([]byte, error) {
+	if f == Word {
+		return docx.Restamp(file, version, base)
+	}
+	// The same digits may be in the text too. The stamp is last in Markdown and HTML, and first in JSON as we write it.
+	old := []byte(f.Version(file))
+	for _, at := range []int{bytes.LastIndex(file, old), bytes.Index(file, old)} {
+		if at < 0 || len(old) == 0 {
+			break
+		}
+		if stamped := slices.Concat(file[:at], []byte(version), file[at+len(old):]); f.Version(stamped) == version {
+			return stamped, nil
+		}
+	}
+	return nil, errors.New("its version cannot be found")
 }

@@ -6,14 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/rig"
 )
 
 // The answer to an import is lost, so its sender repeats it. Meanwhile a co-editor has deleted what it added.
 func TestARepeatedImportUndoesNoNewerWork(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "AU3")
 	s, book := startTwoServers(t, 1, 1), manuscriptPath("novel")
 	s.want(200, 0, "PUT", book+"/content", "The minister spoke at length.\n\nNobody listened.")
 	exported := s.want(200, 0, "GET", book+"/content?with_version=true", "")
@@ -31,7 +29,6 @@ func TestARepeatedImportUndoesNoNewerWork(t *testing.T) {
 // The file is older than the deletion of all the text, or of the manuscript.
 func TestAnOldFileUndoesNoDeletion(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "AU12")
 	s := startTwoServers(t, 1, 1)
 	for _, name := range []string{"emptied", "deleted"} {
 		book := manuscriptPath(name)
@@ -52,7 +49,6 @@ func TestAnOldFileUndoesNoDeletion(t *testing.T) {
 // A server is killed during a long import, and the sender repeats that through another. Nobody else edits.
 func TestAnInterruptedImportCanBeFinished(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "AU16")
 	s, book := startTwoServers(t, 1, 1), manuscriptPath("novel")
 	content := book + "/content?format=delta"
 	s.want(200, 1, "PUT", content, `[{"insert":"Chapter one."}]`)

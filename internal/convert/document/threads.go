@@ -61,43 +61,68 @@ func ReadThreads(text string) (threads []Thread) {
 	return slices.DeleteFunc(threads, func(t Thread) bool { return len(t.Remarks) == 0 })
 }
 
-// key is what a word processor keeps of a remark.
-func (r Remark) key() string { return r.By + "\x00" + strings.Join(strings.Fields(r.Text), " ") }
+// key stands for what a word processor keeps of a remark.
+func (r Remark) key() string { return NewID(r.By, "\x00", strings.Fields(r.Text)) }
 
 // NewLines returns the lines to add to a manuscript of comments, so that it has all that some threads from a file say.
 // It takes nothing away, and does not resolve a thread that has a reply which the file lacks.
 func NewLines(known, threads []Thread, importer string, now time.Time) string {
-	byID := map[string]Thread{}
-	for _, thread := range known {
-		byID[thread.ID] = thread
-	}
+	return Base{}.NewLines(known, threads, importer, now)
+}
+
+// NewLines is the function of that name for only what the file has changed since its base.
+func (b Base) NewLines(known, threads []Thread, importer string, now time.Time) string {
+	before, present := byID(b.Threads), byID(statesOf(known))
 	var out strings.Builder
 	encoder := json.NewEncoder(&out)
 	for _, thread := range threads {
-		had := byID[thread.ID]
-		unmatched := map[string]int{}
-		for _, remark := range had.Remarks {
-			unmatched[remark.key()]++
-		}
-		matched, resolved, quote := 0, had.Resolved, thread.Quote
+		was, is := before[thread.ID], present[thread.ID]
+		inBase, inManuscript := countsOf(was), countsOf(is)
+		exists, resolved, unseen := len(is.Remarks) > 0, is.Resolved, len(is.Remarks)
 		for i, remark := range thread.Remarks {
-			if unmatched[remark.key()] > 0 {
-				unmatched[remark.key()]--
-				matched++
-				quote = ""
+			key := remark.key()
+			inBase[key]--
+			if inManuscript[key]--; inManuscript[key] >= 0 {
+				unseen--
+				continue
+			} else if inBase[key] >= 0 { // it has been deleted since
 				continue
 			}
 			if remark.At.IsZero() {
 				remark.At = now
 			}
-			encoder.Encode(line{thread.ID, NewID(thread.ID, remark.key(), i), float64(remark.At.UnixMilli()), remark.By, remark.Text, quote, false})
-			resolved, quote = false, ""
+			added := line{Thread: thread.ID, ID: NewID(thread.ID, key, i), At: float64(remark.At.UnixMilli()), By: remark.By, Text: remark.Text}
+			if !exists {
+				added.Quote = thread.Quote
+			}
+			encoder.Encode(added)
+			exists, resolved = true, false
 		}
-		if thread.Resolved && !resolved && matched == len(had.Remarks) {
-			encoder.Encode(line{Thread: thread.ID, ID: NewID(thread.ID, now), At: float64(now.UnixMilli()), By: importer, Resolved: true})
+		reopenedSince := was.Resolved && !is.Resolved
+		resolves := thread.Resolved && !resolved && exists && unseen == 0 && !reopenedSince
+		reopens := !thread.Resolved && resolved && was.Resolved
+		if resolves || reopens {
+			encoder.Encode(line{Thread: thread.ID, ID: NewID(thread.ID, now), At: float64(now.UnixMilli()), By: importer, Resolved: resolves})
 		}
 	}
 	return out.String()
+}
+
+func byID(threads []ThreadState) map[string]ThreadState {
+	all := map[string]ThreadState{}
+	for _, t := range threads {
+		all[t.ID] = t
+	}
+	return all
+}
+
+// countsOf counts a thread's remarks by their keys.
+func countsOf(t ThreadState) map[string]int {
+	counts := map[string]int{}
+	for _, r := range t.Remarks {
+		counts[r.Key]++
+	}
+	return counts
 }
 
 // NewID returns an id that follows from some values, so that importing a file twice gives the same ones.
@@ -107,57 +132,81 @@ func NewID(values ...any) string {
 	return fmt.Sprintf("%012x", hash.Sum64()>>16)
 }
 
-// inOrderOfText returns threads as their anchors come in the body and then the footnotes. Those with none come last.
-func inOrderOfText(threads []Thread, tree *blocks.Node) []Thread {
+// An anchor is where a thread is in a text.
+type anchor struct {
+	rank  int    // in the body and then the footnotes, from 1; 0 if there is none
+	words string // that it starts with
+}
+
+func anchorsIn(tree *blocks.Node) map[string]anchor {
+	const longest = 200
 	body, notes := SplitNotes(tree)
 	stories := blocks.New("doc", body)
 	for _, note := range notes {
 		stories.Content = append(stories.Content, note.Node)
 	}
-	rank, seen := map[string]int{}, 0
+	anchors, seen := map[string]anchor{}, 0
 	for n := range stories.All() {
 		seen++
 		for _, m := range n.Marks {
-			if id := m.Attrs.String("id"); m.Type == "comment" && rank[id] == 0 {
-				rank[id] = seen
+			if m.Type == "comment" {
+				id := m.Attrs.String("id")
+				a := anchors[id]
+				anchors[id] = anchor{cmp.Or(a.rank, seen), a.words + n.Text[:min(len(n.Text), longest-len(a.words))]}
 			}
 		}
 	}
-	return slices.SortedStableFunc(slices.Values(threads), func(a, b Thread) int {
-		return cmp.Compare(cmp.Or(rank[a.ID], math.MaxInt), cmp.Or(rank[b.ID], math.MaxInt))
+	return anchors
+}
+
+// inOrderOfText sorts threads by their anchors. Those with none come last.
+func inOrderOfText(threads []ThreadState, anchors map[string]anchor) []ThreadState {
+	return slices.SortedStableFunc(slices.Values(threads), func(a, b ThreadState) int {
+		return cmp.Compare(cmp.Or(anchors[a.ID].rank, math.MaxInt), cmp.Or(anchors[b.ID].rank, math.MaxInt))
 	})
 }
 
-// MatchThreads gives the threads of a file the ids of those in a manuscript that start with the same remark, since a
-// word processor does not keep ids. Several that start alike are matched in order. It changes the Threads and the Tree.
+// MatchThreads gives the threads of a file the ids of those in its Base or in a manuscript that start with the same
+// remark, since a word processor does not keep ids. Several that start alike are told apart by the words that they are
+// on, and then by their order. It changes the Threads and the Tree.
 func (d *Document) MatchThreads(known []Thread, manuscript *blocks.Node) {
-	known, found := inOrderOfText(known, manuscript), inOrderOfText(d.Threads, d.Tree)
+	theirAnchors, myAnchors := anchorsIn(manuscript), anchorsIn(d.Tree)
+	theirs := inOrderOfText(withoutRepeats(slices.Concat(d.Base.Threads, statesOf(known))), theirAnchors)
+	mine := inOrderOfText(statesOf(d.Threads), myAnchors)
 	renamed, taken := map[string]string{}, map[string]bool{}
-	match := func(key func(Remark) string, remarksOf func(Thread) []Remark) {
-		candidates := map[string][]string{}
-		for _, thread := range known {
+	type likeness struct {
+		RemarkState
+		words string
+	}
+	match := func(like func(RemarkState, anchor) likeness, remarksOf func(ThreadState) []RemarkState) {
+		candidates := map[likeness][]string{}
+		for _, thread := range theirs {
 			for _, remark := range remarksOf(thread) {
-				candidates[key(remark)] = append(candidates[key(remark)], thread.ID)
+				k := like(remark, theirAnchors[thread.ID])
+				candidates[k] = append(candidates[k], thread.ID)
 			}
 		}
-		for _, thread := range found {
-			k := key(thread.Remarks[0])
+		for _, thread := range mine {
+			k := like(thread.Remarks[0], myAnchors[thread.ID])
 			if ids := candidates[k]; len(ids) > 0 && renamed[thread.ID] == "" {
 				renamed[thread.ID], taken[ids[0]] = ids[0], true
 				candidates[k] = ids[1:]
 			}
 		}
 	}
-	withMinute := func(r Remark) string { return r.key() + r.At.Format("2006-01-02 15:04") }
-	first := func(t Thread) []Remark {
+	byTimeAndPlace := func(r RemarkState, a anchor) likeness { return likeness{r, a.words} }
+	byTime := func(r RemarkState, _ anchor) likeness { return likeness{RemarkState: r} }
+	byPlace := func(r RemarkState, a anchor) likeness { return likeness{RemarkState{Key: r.Key}, a.words} }
+	first := func(t ThreadState) []RemarkState {
 		if taken[t.ID] {
 			return nil
 		}
 		return t.Remarks[:1]
 	}
-	match(withMinute, first)
-	match(withMinute, func(t Thread) []Remark { return t.Remarks[1:] }) // some programs make each reply a comment of its own
-	match(Remark.key, first)
+	match(byTimeAndPlace, first)
+	match(byTime, first)
+	match(byTime, func(t ThreadState) []RemarkState { return t.Remarks[1:] }) // some programs make each reply a comment of its own
+	match(byPlace, first)                                                     // and some change the dates
 
 	for i, thread := range d.Threads {
 		if id := renamed[thread.ID]; id != "" {

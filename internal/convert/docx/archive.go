@@ -5,6 +5,7 @@
 //	read.go        paragraphs and tables, and how flat paragraphs become lists and quotes
 //	read_runs.go   text, images, fields, footnotes and tracked changes
 //	comments.go    comments and their replies, both ways
+//	stamp.go       which version and comments the file was exported with
 //	write*.go      the other direction
 package docx
 
@@ -258,23 +259,4 @@ func (all relations) part(kind string) (name string) {
 		}
 	}
 	return name
-}
-
-// versionProperty is the custom property of the file that names the manuscript's version. Word keeps it.
-const versionProperty = "StetVersion"
-
-// Version returns the version of the manuscript that a file was exported from, or "".
-func Version(file []byte) string {
-	a, err := openArchive(file)
-	if err != nil {
-		return ""
-	}
-	top, _ := a.relationsOf("")
-	properties, _ := a.parse(top.part("custom-properties"))
-	for _, p := range properties.all() {
-		if p.attr("name") == versionProperty && len(p.children) > 0 {
-			return p.children[0].text
-		}
-	}
-	return ""
 }

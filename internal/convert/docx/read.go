@@ -66,6 +66,7 @@ func Read(file []byte, d *document.Document) error {
 	d.Tree = blocks.New("doc", s.flow(body, 0)...)
 	document.PlaceNotes(d.Tree, r.read)
 	d.Threads = r.comments.threads()
+	d.Base = a.base()
 	return r.err
 }
 

@@ -94,11 +94,7 @@ func relationsXML(all []relation) string {
 
 func (w *writer) propertiesXML() string {
 	xml := `<Properties xmlns="` + schemas + `officeDocument/2006/custom-properties" xmlns:vt="` + schemas + `officeDocument/2006/docPropsVTypes">`
-	if w.Version != "" {
-		xml += `<property fmtid="{D5CDD505-2E9C-101B-9397-08002B2CF9AE}" pid="2" name="` + versionProperty + `">` +
-			`<vt:lpwstr>` + escape(w.Version) + `</vt:lpwstr></property>`
-	}
-	return xml + `</Properties>`
+	return xml + stampXML(w.Version, w.Base.Encode(), 2) + `</Properties>`
 }
 
 // A styleDefinition is one that every file has.

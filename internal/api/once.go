@@ -1,0 +1,280 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"hash/fnv"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/versions"
+	"github.com/stetsync/stet/text"
+)
+
+// An import is made once. The texts alone cannot ensure that: a word that an import added and a co-editor then deleted
+// looks just like one that is still to be added. So before an attempt sends anything, it notes with the manuscript's
+// versions which laptop it is and what it will send. The ledger then says exactly how much of that was saved:
+//
+//	saved     a repeat
+//	nothing   starts afresh
+//	a part    makes the rest
+//	all       changes nothing, and is refused if the manuscript no longer has all that the file changed
+//
+// A text can come back to a version that it had, and a fresh export of it be changed as the last one was. That is no
+// repeat. So a file's stamp is its version's digest and then, once a file with that stamp has been imported, ".1", ".2"
+// and so on.
+
+// The facts that are noted. Each but factUsed follows an import's key, and those of one attempt its number too.
+const (
+	factUsed     = "used"     // a stamp
+	factSaved    = "saved"    // all of it
+	factComments = "comments" // it was sent with a token that may write them
+
+	factBegun  = "begun"
+	factLaptop = "laptop" // its id
+	factStart  = "start"  // the digest of the text that it edited
+	factOthers = "others" // othersEdits at that time
+	factAlone  = "alone"  // nobody else had edited since the last attempt that saved a part
+	factLast   = "last"   // the stamp of its last edit
+	factShape  = "shape"  // of its edits
+)
+
+// digestIn returns the digest in a stamp.
+func digestIn(stamp string) string {
+	digest, _, _ := strings.Cut(stamp, ".")
+	return digest
+}
+
+// freshStamp returns the first stamp for a version that no import has had.
+func freshStamp(set *versions.Set, digest string) string {
+	stamp := digest
+	for n := 1; set.Noted(factUsed, stamp); n++ {
+		stamp = fmt.Sprint(digest, ".", n)
+	}
+	return stamp
+}
+
+// An importRecord is what is known of the earlier attempts at one import.
+type importRecord struct {
+	set *versions.Set
+	key string // the same for any file that says the same, and has the same stamp
+
+	laptops []uint64  // of each attempt, or 0 if the ledger no longer knows
+	partial []attempt // those that saved some of their edits
+	made    bool      // one saved all of them, or may have
+}
+
+type attempt struct {
+	number int
+	ticks  uint32 // that its saved edits take
+}
+
+// recordOf reads the record of an upload. Every earlier import must have left the ledger, or have been retired.
+func (a *API) recordOf(ctx context.Context, name string, u upload, l *manuscriptlog.Ledger) (*importRecord, error) {
+	set, err := a.server.Versions(name).Load(ctx)
+	if err != nil {
+		return nil, err
+	}
+	rec := &importRecord{set: set, key: fmt.Sprintln(u.Version, u.Text.Digest(), hashOf(u.Threads, u.Base))}
+	if u.Version == "" {
+		rec.key += fmt.Sprint(l.Origin) // the same file may start the next manuscript of this name
+	}
+	if u.replacesAnything() {
+		return rec, nil
+	}
+	rec.made = set.Noted(rec.key, factSaved)
+	for n := 0; set.Noted(rec.key, n, factBegun); n++ {
+		i := slices.IndexFunc(l.Members, func(m manuscriptlog.Member) bool { return set.Noted(rec.key, n, factLaptop, m.ID) })
+		if i < 0 {
+			rec.laptops = append(rec.laptops, 0)
+			rec.made = true
+			continue
+		}
+		m := l.Members[i]
+		rec.laptops = append(rec.laptops, m.ID)
+		if m.Last.Tick > 0 && set.Noted(rec.key, n, factLast, m.Last) {
+			rec.made = true
+		} else if m.Last.Tick > 0 {
+			rec.partial = append(rec.partial, attempt{n, m.Last.Tick})
+		}
+	}
+	return rec, nil
+}
+
+func hashOf(values ...any) uint64 {
+	hash := fnv.New64a()
+	fmt.Fprintln(hash, values...)
+	return hash.Sum64()
+}
+
+// othersEdits returns a number that changes whenever a laptop edits, unless it is an attempt at this import.
+func (rec *importRecord) othersEdits(l *manuscriptlog.Ledger) (sum uint64) {
+	for _, m := range l.Members {
+		if m.Last.Tick > 0 && !slices.Contains(rec.laptops, m.ID) {
+			sum += hashOf(m.ID, m.Last)
+		}
+	}
+	return sum
+}
+
+// alone reports whether nobody has edited since the last attempt that saved a part read the text.
+func (rec *importRecord) alone(l *manuscriptlog.Ledger) bool {
+	return len(rec.partial) > 0 && rec.set.Noted(rec.key, rec.partial[len(rec.partial)-1].number, factOthers, rec.othersEdits(l))
+}
+
+// noteAttempt saves all that a repeat needs to know of edits that a laptop has made to a text, and not yet sent.
+func (a *API) noteAttempt(ctx context.Context, v *virtualLaptop, rec *importRecord, u upload, start delta.Delta) error {
+	n := len(rec.laptops)
+	facts := [][]any{
+		{factUsed, u.Version},
+		{rec.key, n, factBegun},
+		{rec.key, n, factLaptop, v.ID()},
+		{rec.key, n, factStart, start.Digest()},
+		{rec.key, n, factOthers, rec.othersEdits(v.Ledger())},
+		{rec.key, n, factLast, v.made.last},
+		{rec.key, n, factShape, v.made.shape},
+	}
+	if rec.alone(v.Ledger()) {
+		facts = append(facts, []any{rec.key, n, factAlone})
+	}
+	if len(u.Threads) > 0 && v.request.mayWriteThreads() {
+		facts = append(facts, []any{rec.key, factComments})
+	}
+	return a.note(ctx, v, rec, facts...)
+}
+
+func (a *API) note(ctx context.Context, v *virtualLaptop, rec *importRecord, facts ...[]any) error {
+	return a.server.VersionsOf(v.request.name, v.Ledger()).Update(ctx, func(s *versions.Set) error {
+		for _, fact := range facts {
+			s.Note(fact...)
+		}
+		rec.set = s
+		return nil
+	})
+}
+
+// An editSummary describes the edits that a laptop has made.
+type editSummary struct {
+	last  text.Stamp
+	shape uint64 // of what each does, but not where
+}
+
+func (s *editSummary) add(edits []text.Edit) {
+	for i := range edits {
+		e := &edits[i]
+		s.last = e.LastStamp()
+		s.shape = hashOf(s.shape, e.Kind, e.Ticks(), e.Key.Type, e.Key.Name, e.Value)
+	}
+}
+
+// planOnce is plan, but does not make again what earlier attempts have saved.
+func (a *API) planOnce(ctx context.Context, name string, u upload, current delta.Delta, l *manuscriptlog.Ledger, rec *importRecord) (plan, error) {
+	if len(rec.partial) > 0 && !rec.made {
+		return a.planRest(ctx, name, u, current, rec, rec.alone(l))
+	}
+	p, err := a.plan(ctx, name, u, current, hasHadText(l))
+	switch {
+	case err != nil, !rec.made, len(p.patch) == 0:
+		return p, err
+	case u.Version == "":
+		return p, fail(http.StatusPreconditionRequired, "this file was imported before, and %q has changed since; to import it again, "+withForce, name)
+	}
+	return p, fail(http.StatusPreconditionFailed, "this file was imported before, and %q has changed since; nothing was changed: "+
+		"to make its changes once more, use --base %s (If-Match)", name, freshStamp(rec.set, digestIn(u.Version)))
+}
+
+// planRest works out again what each interrupted attempt set out to do, and plans what the last has left undone.
+func (a *API) planRest(ctx context.Context, name string, u upload, current delta.Delta, rec *importRecord, alone bool) (p plan, err error) {
+	stuck := fail(http.StatusPreconditionFailed, "an earlier try made a part of this import, and the rest cannot be merged with what has "+
+		"changed in %q since; restore the version from before it, or to discard the newer work use --base '*' (If-Match: *)", name)
+	var last attempt
+	var start delta.Delta // that last edited, with p.patch
+	rest := func(now delta.Delta, alone bool) (delta.Delta, error) {
+		saved := now
+		if !alone {
+			var shape uint64
+			if saved, shape, err = u.format.SavedPart(start, p.patch, last.ticks); err != nil {
+				return nil, err
+			} else if !rec.set.Noted(rec.key, last.number, factShape, shape) {
+				return nil, stuck
+			}
+			p.merged = true
+		}
+		patch, err := u.format.Merge(saved, delta.Compose(start, p.patch), now, u.Document)
+		if isVerdict(err) {
+			return nil, stuck
+		}
+		return patch, err
+	}
+	for i, try := range rec.partial {
+		text, found, err := a.startOf(ctx, name, rec, try)
+		switch {
+		case err != nil:
+			return p, err
+		case !found && alone && rec.onlyReplaced(u):
+			u.Version = anyVersion
+			return a.plan(ctx, name, u, current, false)
+		case !found:
+			return p, stuck
+		case i == 0:
+			p, err = a.plan(ctx, name, u, text, false)
+		default:
+			p.patch, err = rest(text, rec.set.Noted(rec.key, try.number, factAlone))
+		}
+		if err != nil {
+			return p, err
+		}
+		last, start = try, text
+	}
+	p.patch, err = rest(current, alone)
+	return p, err
+}
+
+// startOf returns the text that an attempt edited, if that is kept.
+func (a *API) startOf(ctx context.Context, name string, rec *importRecord, try attempt) (_ delta.Delta, found bool, err error) {
+	if rec.set.Noted(rec.key, try.number, factStart, delta.Delta{}.Digest()) {
+		return nil, true, nil
+	}
+	for _, v := range rec.set.List() {
+		if rec.set.Noted(rec.key, try.number, factStart, v.Digest) {
+			return a.findVersion(ctx, name, v.Digest)
+		}
+	}
+	return nil, false, nil
+}
+
+// onlyReplaced reports whether the attempts so far had nobody's work to merge with.
+func (rec *importRecord) onlyReplaced(u upload) bool {
+	startedFrom := func(digest string) bool { return rec.set.Noted(rec.key, rec.partial[0].number, factStart, digest) }
+	merged := func(try attempt) bool { return !rec.set.Noted(rec.key, try.number, factAlone) }
+	return (startedFrom(digestIn(u.Version)) || startedFrom(delta.Delta{}.Digest())) && !slices.ContainsFunc(rec.partial[1:], merged)
+}
+
+var replaying = defineStep("replaying", http.StatusConflict, func(w work) (outcome, error) {
+	whole, part := text.New(), text.New()
+	edits, err := whole.Edit(text.Author{Replica: 1}, w.text(0))
+	for i := 0; i < len(edits) && err == nil; i++ {
+		if err = whole.Apply(edits[i]); err == nil {
+			err = part.Apply(edits[i])
+		}
+	}
+	if err == nil {
+		edits, err = whole.Edit(text.Author{Replica: 2}, w.text(1))
+	}
+	var made editSummary
+	made.add(edits)
+	for i := 0; i < len(edits) && err == nil && edits[i].LastStamp().Tick <= w.Ticks; i++ {
+		err = part.Apply(edits[i])
+	}
+	return outcome{Text: packedText(part.Delta()), Shape: made.shape}, err
+})
+
+// SavedPart returns a text after the first ticks of the edits that make a patch, and the shape of all those edits.
+// Which marks a patch takes depends a little on the text's history, so the result holds only if the shape is the same.
+func (c converter) SavedPart(start, patch delta.Delta, ticks uint32) (_ delta.Delta, shape uint64, _ error) {
+	out, err := c.run(replaying, work{Texts: texts(start, patch), Ticks: ticks})
+	return delta.Delta(out.Text), out.Shape, err
+}

@@ -1,0 +1,116 @@
+package document
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"slices"
+
+	"github.com/stetsync/stet/delta"
+)
+
+// A Base says which comments a file had when it was exported, as its Version does for the text. Only what differs from
+// that is the file's own change. It holds none of their words. The zero Base means that the file does not say.
+type Base struct {
+	Manuscript string        `json:"of"` // a hash of its name
+	Threads    []ThreadState `json:"threads,omitempty"`
+}
+
+// A ThreadState is enough of a thread to know it by.
+type ThreadState struct {
+	ID       string        `json:"id"`
+	Remarks  []RemarkState `json:"remarks"`
+	Resolved bool          `json:"resolved,omitempty"`
+}
+
+// A RemarkState is what a word processor keeps of a remark.
+type RemarkState struct {
+	Key    string `json:"key"` // a hash of its author and words
+	Minute int64  `json:"at"`
+}
+
+// BaseOf returns the Base of a file of a manuscript that has some threads.
+func BaseOf(manuscript string, threads []Thread) Base {
+	return Base{NewID(manuscript), statesOf(threads)}
+}
+
+// IsOf reports whether the file was exported from a manuscript of some name.
+func (b Base) IsOf(manuscript string) bool { return b.Manuscript == NewID(manuscript) }
+
+func statesOf(threads []Thread) (states []ThreadState) {
+	for _, t := range threads {
+		state := ThreadState{ID: t.ID, Resolved: t.Resolved}
+		for _, r := range t.Remarks {
+			state.Remarks = append(state.Remarks, RemarkState{r.key(), r.At.Unix() / 60})
+		}
+		states = append(states, state)
+	}
+	return states
+}
+
+// Encode writes a Base in letters and digits that any file can hold.
+func (b Base) Encode() string {
+	if b.Manuscript == "" {
+		return ""
+	}
+	written, _ := json.Marshal(b)
+	return base64.RawURLEncoding.EncodeToString(written)
+}
+
+// DecodeBase is the inverse of Encode. What is damaged says nothing.
+func DecodeBase(encoded string) (b Base) {
+	written, err := base64.RawURLEncoding.DecodeString(encoded)
+	if err != nil || json.Unmarshal(written, &b) != nil {
+		return Base{}
+	}
+	b.Threads = slices.DeleteFunc(b.Threads, func(t ThreadState) bool { return len(t.Remarks) == 0 })
+	return b
+}
+
+// CommentsIn returns the ids of the comments that have an anchor in a text.
+func CommentsIn(text delta.Delta) map[string]bool {
+	ids := map[string]bool{}
+	for _, op := range text {
+		for _, a := range op.Attributes {
+			if a.Type == "comment" {
+				ids[a.Name] = true
+			}
+		}
+	}
+	return ids
+}
+
+// Anchored returns the threads that have an anchor in a text.
+func Anchored(threads []Thread, text delta.Delta) []Thread {
+	ids := CommentsIn(text)
+	return slices.DeleteFunc(slices.Clone(threads), func(t Thread) bool { return !ids[t.ID] })
+}
+
+// Shown returns a stand-in for each thread that the file has or had, given those that the manuscript has now. If the
+// file lacks the anchor of any other, that is no change. Call MatchThreads first.
+func (d *Document) Shown(known []Thread) (threads []Thread) {
+	had := d.Base.Threads
+	if d.Base.Manuscript == "" {
+		// It is taken to have had them all, unless it has none of them.
+		isKnown := map[string]bool{}
+		for _, t := range known {
+			isKnown[t.ID] = true
+		}
+		if slices.ContainsFunc(d.Threads, func(t Thread) bool { return isKnown[t.ID] }) {
+			had = statesOf(known)
+		}
+	}
+	for _, t := range withoutRepeats(slices.Concat(had, statesOf(d.Threads))) {
+		threads = append(threads, Thread{ID: t.ID, Remarks: []Remark{{By: "stand-in", Text: NewID(t.ID)}}})
+	}
+	return threads
+}
+
+// withoutRepeats keeps the first thread with each id.
+func withoutRepeats(threads []ThreadState) []ThreadState {
+	seen := map[string]bool{}
+	return slices.DeleteFunc(threads, func(t ThreadState) bool {
+		repeats := seen[t.ID]
+		seen[t.ID] = true
+		return repeats
+	})
+}
