@@ -107,7 +107,9 @@ paths:
       parameters:
         - name: with_version
           in: query
-          description: Write the ETag into the body too. For a writer, also keep this version, so that the file can be merged later.
+          description: |
+            Write the version into the body too. That is the ETag, followed by ".1", ".2" and so on if an earlier export of
+            the same text has been imported. For a writer, also keep this version, so that the file can be merged later.
           schema: { type: boolean }
       responses:
         "200":
@@ -133,6 +135,10 @@ paths:
         manuscript has changed since, changes to different words are merged. It gets 412 if both have changed the same
         words, or if that version is no longer kept, and 428 if it names none and the manuscript has text. One that is
         empty, or would delete over half of the text, gets 422.
+
+        An import is made once. A repeat of the same body with the same version finishes it if it was cut short, and
+        otherwise changes nothing. That gets 412 if the manuscript no longer has all of the body's changes; the message names
+        an If-Match that makes them again. A body that names a version never makes a manuscript that was deleted.
 
         Imports of one manuscript take turns. One that has held up another for 10 s is retired, and may get 503.
 
@@ -163,6 +169,11 @@ paths:
                   lost: { type: array, items: { type: string }, description: What the body had that could not be kept. }
                   merged: { type: boolean, description: With changes made since the body's version. }
                   version: { type: string, description: What the body now stands for; send it with the next import of that file. }
+                  comments:
+                    type: string
+                    description: |
+                      For a Word file, which comments it now stands for. To import it again, write this into its custom
+                      properties StetComments1, StetComments2 and so on, in parts of up to 255 characters.
                   length: { type: integer, description: Characters in the manuscript now. }
                   inserted: { type: integer }
                   deleted: { type: integer }

@@ -1,0 +1,15 @@
+# AU16: a killed server left half an import, and repeating it was refused
+
+**How it showed.** A server died during an import of 3.3 MB. The repeat got 412, or 428 for a new manuscript.
+
+**Cause.** The repeat took the first part for a co-editor's change.
+
+**Fix.** With [AU3](AU3-a-repeated-import.md)'s record, a repeat works out again what the attempt set out to do. If nobody else
+has edited, it makes the rest. Otherwise it replays the attempt's edits as far as the ledger says they were saved, and merges from
+there. It trusts that replay only if the edits have the shape that was noted, and otherwise refuses.
+
+**Test.** `TestAnInterruptedImportCanBeFinished`, `TestARepeatAfterAnAttemptWasCutShort`,
+`TestImportsAreFinishedWhateverIsKilled`.
+
+**Cost.** Readers see the half until the repeat. If a co-editor has edited too, and the import's marks depended on the text's
+history, the repeat is refused where 1.0 might have merged.

@@ -1,0 +1,11 @@
+# FI24: an embedded image was stored cut short
+
+**How it showed.** Base64 that was wrapped with a tab or `%0A`, or not padded, gave part of the image.
+
+**Cause.** The decoder's error was ignored.
+
+**Fix.** It is decoded as browsers do, and any other error is listed as a loss.
+
+**Test.** `TestAnEmbeddedImageIsKeptWholeOrReported`.
+
+**Cost.** None.

@@ -1,0 +1,11 @@
+# FI28: a paragraph that both sides had moved was doubled
+
+**How it showed.** It was in both new places. Likewise a paragraph that one side had deleted came back if the other had moved it.
+
+**Cause.** The shared deletion counted once, and the insertions did not touch.
+
+**Fix.** It is a conflict if both delete a passage, and either inserts it where the other does not.
+
+**Test.** `TestAParagraphThatBothHaveMovedIsNotDoubled`, `TestAMoveConflictsWithADeletion`.
+
+**Cost.** More merges are refused.

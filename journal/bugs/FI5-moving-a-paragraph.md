@@ -1,0 +1,14 @@
+# FI5: moving a paragraph in a file lost what the format lacks
+
+**How it showed.** Two paragraphs were swapped. A comment lost its anchor, or a citation changed paragraphs, and nothing was
+listed.
+
+**Cause.** A comparison by words turned each paragraph into the other, and inserted the file's text.
+
+**Fix.** `textdiff.Diff` first finds the blocks that have moved, with or without changes, and `Carry` inserts the manuscript's
+own. Where words move otherwise, or go, and leave behind something that the file does not show, that is listed.
+
+**Test.** `TestMovingAParagraphInAFileKeepsWhatTheFormatLacksOrSaysSo`, `TestWhatAFileLacksFollowsItsWordsOrIsListed`,
+`TestMovesAndConcurrentEditsAreExactListedOrRefused`.
+
+**Cost.** A moved paragraph is deleted and inserted whole.
