@@ -47,12 +47,13 @@ type laptop struct {
 	channels map[uint32]*channel
 	named    map[string]*channel // the same
 	permits  map[uint32]*permit  // of the channels, open or not yet, that the access hook decides
-	debt     time.Duration       // the time until which its traffic so far is paid for
-	cancel   func()              // the timer that ends its access
+	turns    turns
+	debt     time.Duration // the time until which its traffic so far is paid for
+	cancel   func()        // the timer that ends its access
 	gone     bool
 }
 
-// A channel is one manuscript on a laptop's connection, or one operator's call. It does not change.
+// A channel is one manuscript on a laptop's connection, or one operator's call. Only answerBytes changes.
 type channel struct {
 	laptop  *laptop
 	number  uint32
@@ -61,6 +62,8 @@ type channel struct {
 	route   *route
 	session uint64
 	reply   func([]byte, *protocol.Refusal) // of a call
+
+	answerBytes atomic.Int64 // the length of its latest answer; see turns.go
 }
 
 // AcceptLaptop takes a laptop's new connection.
@@ -180,7 +183,7 @@ func (l *laptop) handle(f protocol.Frame) *protocol.Refusal {
 	case f.Kind == protocol.FrameData && len(f.Data) > protocol.MaxMessage:
 		return TooLarge
 	case f.Kind == protocol.FrameData:
-		c.route.forward(c, f.Data)
+		l.forward(c, f.Data)
 	}
 	return nil
 }
@@ -294,6 +297,7 @@ func (l *laptop) forget(c *channel) {
 	delete(l.channels, c.number)
 	delete(l.named, c.name)
 	l.dropPermit(c.number)
+	l.endTurn(c)
 }
 
 // ended tells the laptop that the owner's side of a channel is gone.

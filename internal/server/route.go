@@ -340,6 +340,7 @@ func (u *uplink) Receive(msg []byte) time.Duration {
 		case c.reply != nil:
 			c.reply(d.data, nil)
 		default:
+			c.noteDelivery(d.data)
 			u.scratch = protocol.Frame{Channel: c.number, Data: d.data}.Append(u.scratch[:0])
 			if c.laptop.deliver(u.scratch); c.laptop.served.Load() == 0 {
 				c.laptop.served.Store(int64(r.server.env.Now()))

@@ -10,12 +10,15 @@ relay's 16 MiB, so the relay hung up. No answer was whole by then, and each bega
 acknowledged. The laptop takes one long answer at a time, and puts the others off by closing their channels, which also
 frees the owner's memory. Short answers wait for no long one, so a failover is not slowed by them.
 
+A laptop of 1.0 still asks for everything at once, so [the relay](../../internal/server/turns.go) holds back its
+acknowledgements of all long answers but one. Its offers after a restore cannot be paced in that way.
+
 Three at a time, as first suggested, was not built: below about 17 kB/s, two windows stall each other for longer than an
 owner waits.
 
-**Cost.** One more round trip to open a book of over 64 KiB, and a second ask for each that is put off. A laptop of 1.0
-still asks for everything at once. It keeps its edits, and gets through once it is upgraded.
+**Cost.** One more round trip to open a book of over 64 KiB, and a second ask for each that is put off.
 
 **Tests.** In `client`: `TestALaptopWithManyBooksCatchesUp` (6 s, one connection), `TestALaptopWithManyBooksReceivesEachOnce`
 (400 kbit/s: 42.2 MB for 42 MB of books) and `TestABookWithUnsentEditsCatchesUpFirst`.
+`web/test/slow/links.test.ts` does the same in Chromium, and with the client of 1.0.
 `TestAskingAgainAndAgainQueuesOneWindow` now acknowledges each first part, or it would queue no window to bound.

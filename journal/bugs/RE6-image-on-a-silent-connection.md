@@ -8,6 +8,6 @@
 30 s ([RE5](RE5-large-image-on-a-slow-link.md)). The Go client also closes its idle connections, and stops when it is taken offline.
 
 A page cannot close its idle connections. In a first attempt Chromium tried each dead one for a doubled 30 s, and took two
-minutes. Now the calls after a silence are given up after 5 s, 10 s and so on, until one is answered.
+minutes. Now each of the next six calls is given up after 5 s, until one is answered. That can still take a minute in all.
 
 **Tests.** `TestAnImageIsSentSoonAfterItsConnectionHasGoneSilent` in `client`, and `web/test/slow/links.test.ts`.

@@ -1,5 +1,10 @@
 // What make-samples.ts and upgrade.test.ts share: the layout of testdata/releases/VERSION/web.
 
+import { readFileSync, symlinkSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { brotliDecompressSync } from "node:zlib";
+import type * as Package from "../src/node.js";
+import { newDir } from "./harness.js";
 import type { BrowserContext } from "playwright-core";
 import type { Delta } from "../src/delta.js";
 
@@ -20,3 +25,13 @@ export type Storage = Awaited<ReturnType<BrowserContext["storageState"]>>;
 
 /** The package's files that Node needs. They are stored with Brotli. */
 export const clientFiles = ["node.js", "worker-node.js", "stet.wasm"];
+
+/** Imports the package for Node that a release has left in a directory. */
+export async function unpackClient(dir: string): Promise<typeof Package> {
+  const lib = newDir();
+  for (const name of clientFiles)
+    writeFileSync(join(lib, name), brotliDecompressSync(readFileSync(join(dir, `${name}.br`))));
+  writeFileSync(join(lib, "package.json"), '{ "type": "module" }');
+  symlinkSync(join(import.meta.dirname, "../node_modules"), join(lib, "node_modules"));
+  return import(join(lib, "node.js"));
+}

@@ -2,16 +2,15 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { cpSync, readdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
+import { cpSync, readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
-import { brotliDecompressSync } from "node:zlib";
 import type { Delta } from "../src/delta.js";
 import { imagesIn } from "../src/images/source.js";
 import type * as Package from "../src/node.js";
 import { bin, eventually, Laptop, Network, newDir, Server } from "./harness.js";
 import { acknowledged, shows, textOf } from "./page.js";
-import { clientFiles, type Expected, type Storage } from "./samples.js";
+import { unpackClient, type Expected, type Storage } from "./samples.js";
 
 const releases = join(import.meta.dirname, "../../testdata/releases");
 const current: typeof Package = await import(join(import.meta.dirname, "../lib/node.js"));
@@ -20,15 +19,6 @@ function copyOf(dir: string) {
   const copy = newDir();
   cpSync(dir, copy, { recursive: true });
   return copy;
-}
-
-async function unpackClient(dir: string): Promise<typeof Package> {
-  const lib = newDir();
-  for (const name of clientFiles)
-    writeFileSync(join(lib, name), brotliDecompressSync(readFileSync(join(dir, `${name}.br`))));
-  writeFileSync(join(lib, "package.json"), '{ "type": "module" }');
-  symlinkSync(join(import.meta.dirname, "../node_modules"), join(lib, "node_modules"));
-  return import(join(lib, "node.js"));
 }
 
 /** Checks what a new laptop of this build is given, images included, and returns its copy. */

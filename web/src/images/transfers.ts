@@ -11,6 +11,7 @@ type Bytes = Uint8Array<ArrayBuffer>;
 
 const [silentFor, silentIfMoved] = [30, 5]; // seconds
 const maxDoublings = 6;
+const pooledConnections = 6; // that a browser keeps to one server
 const piece = 16 << 10;
 
 interface Call {
@@ -43,7 +44,7 @@ export class Transfers {
     let silence = 0;
     const watch = setInterval(() => {
       const usual = connections === this.#connections ? silentFor : silentIfMoved;
-      const patience = silences > 0 ? silentIfMoved * silences : usual << doublings;
+      const patience = silences > 0 ? silentIfMoved * Math.max(1, silences - pooledConnections) : usual << doublings;
       if (++silence <= patience) return;
       if (silences === 0) this.#doublings = Math.min(doublings + 1, maxDoublings);
       this.#silences = silences + 1;

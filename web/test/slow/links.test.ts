@@ -2,9 +2,11 @@
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
+import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
 import type * as Package from "../../src/node.js";
 import { eventually, Laptop, Network, newDir, Server } from "../harness.js";
+import { unpackClient } from "../samples.js";
 
 const { connect }: typeof Package = await import(new URL("../../lib/node.js", import.meta.url).href);
 
@@ -99,4 +101,29 @@ test("a browser that comes back with unsent words in 60 full-size books saves th
     );
   t.diagnostic(`${(Date.now() - began) / 1000} s, ${ann.network.received} bytes`);
   assert.ok(ann.network.received < 2 * names.length * bookBytes);
+});
+
+test("a laptop of 1.0 that comes back with unsent words in 60 full-size books saves them all", async (t) => {
+  const old = await unpackClient(join(import.meta.dirname, "../../../testdata/releases/1.0.0/web/client"));
+  const [network, bookBytes] = [await Network.to(server), 700_000];
+  const ann = old.connect({ url: network.url, token: server.token("Old Ann"), database: newDir() });
+  const ben = connect({ url: server.url, token: server.admin, database: newDir() });
+  t.after(() => Promise.all([ann.close(), ben.close()]));
+  const books = await Promise.all(Array.from({ length: 60 }, (_, i) => ann.open(`old${i}`)));
+  for (const book of books) await book.insert(0, "Title").then(() => book.saved());
+  network.online = false;
+  for (const book of books) {
+    const theirs = await ben.open(book.name);
+    await theirs.saved();
+    await theirs.insert(theirs.length, randomBytes(bookBytes).toString("base64"));
+    await theirs.saved();
+    theirs.close();
+    await ben.leave(book.name);
+    await server.cut(book.name);
+    await book.insert(0, "unsent!");
+  }
+
+  Object.assign(network, { rate: 2_000_000, received: 0, online: true });
+  await eventually(() => assert.equal(books.filter((book) => book.status.state !== "saved").length, 0), 180_000);
+  assert.ok(network.received < 2 * books.length * bookBytes, `${network.received} bytes were received`);
 });
