@@ -218,7 +218,7 @@ func (m *Manuscript) sendImages() {
 			if isLasting(err) {
 				m.images.err = err
 			}
-			m.images.due = m.images.due || err != nil && m.images.err == nil || m.images.unsent > 0
+			m.images.due = m.images.due || err != nil && !isForbidden(err) || m.images.unsent > 0
 			m.changed()
 		})
 		if err == nil {
@@ -249,14 +249,20 @@ func (m *Manuscript) supplyImages() error {
 	refused := unsent
 	missing, err := m.missingImages(ctx, slices.Concat(shown, unsent))
 	if err == nil {
+		if lost := without(missing, unsent); len(lost) > 0 { // on a full disk they are sent all the same
+			_ = m.useImages(func(t imageTable) error { return t.db.transact(false, func() error { return t.markNeeded(lost) }) })
+		}
 		refused, err = m.uploadImages(ctx, missing)
 	}
 	if err != nil && !isLasting(err) {
 		return err
 	}
-	sent := slices.DeleteFunc(slices.Concat(unsent, missing), func(src string) bool { return slices.Contains(refused, src) })
-	unshown := slices.DeleteFunc(slices.Clone(refused), func(src string) bool { return slices.Contains(shown, src) })
+	sent, unshown := without(slices.Concat(unsent, missing), refused), without(refused, shown)
 	return cmp.Or(m.useImages(func(t imageTable) error { return t.markSent(sent, unshown) }), err)
+}
+
+func without(sources, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(sources), func(src string) bool { return slices.Contains(others, src) })
 }
 
 // missingImages asks the service which of some images it lacks.
@@ -276,9 +282,6 @@ func (m *Manuscript) missingImages(ctx context.Context, sources []string) ([]str
 
 // uploadImages sends those of some images that the laptop has. It goes on past any that the service refuses.
 func (m *Manuscript) uploadImages(ctx context.Context, sources []string) (refused []string, refusal error) {
-	if len(sources) > 0 { // on a full disk they are sent all the same
-		_ = m.useImages(func(t imageTable) error { return t.db.transact(false, func() error { return t.markNeeded(sources) }) })
-	}
 	for _, src := range sources {
 		data, err := m.heldImage(src)
 		if err == nil && data != nil {
@@ -291,6 +294,12 @@ func (m *Manuscript) uploadImages(ctx context.Context, sources []string) (refuse
 		}
 	}
 	return refused, refusal
+}
+
+// isForbidden reports whether the token does not allow images to be sent, as a commenter's does not.
+func isForbidden(err error) bool {
+	answer, ok := errors.AsType[*httpError](err)
+	return ok && answer.status == http.StatusForbidden
 }
 
 func isLasting(err error) bool {
@@ -311,7 +320,7 @@ func (e *httpError) Error() string {
 // lasting reports whether trying again is unlikely to help. It may for a token that can be renewed, and for a manuscript
 // that the next edit creates.
 func (e *httpError) lasting() bool {
-	return e.status < 500 && e.status != http.StatusUnauthorized && e.status != http.StatusNotFound
+	return e.status < 500 && !slices.Contains([]int{http.StatusUnauthorized, http.StatusNotFound, http.StatusRequestTimeout}, e.status)
 }
 
 // callImages calls the API for one image, or for all if src is "". It uses the server that the laptop is connected to.

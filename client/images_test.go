@@ -15,6 +15,8 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/limits"
+	"github.com/stetsync/stet/internal/server"
 )
 
 // distinctPicture returns an image that is like no other width's.
@@ -90,5 +92,25 @@ func TestAnImageThatIsPastedOfflineIsSent(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The service refuses two images. One is taken out of the text again, and the other was never put in it.
+func TestARefusedImageWaitsUntilItIsTakenOutOfTheText(t *testing.T) {
+	s := &novelSite{Site: apitest.New(t, 1).Start(server.Config{Limits: limits.Config{StoredMiB: 1}}), t: t}
+	ann := s.join("ann")
+	check(t, ann.Insert(0, "See "), ann.WaitSaved(s.Ctx))
+	apitest.Must(ann.AddImage(append(distinctPicture(1), make([]byte, 2<<20)...))) // which uses the quota up
+	check(t, ann.WaitSaved(s.Ctx))
+
+	ann.goOffline()
+	apitest.Must(ann.AddImage(distinctPicture(2)))
+	check(t, ann.Edit(showPicture(apitest.Must(ann.AddImage(distinctPicture(3))))), ann.WaitAcknowledged(s.Ctx))
+	ann.laptop.SetOffline(false)
+	s.Eventually("both are refused", func() bool { return ann.Status().ImageError != nil && ann.Status().UnsentImages == 2 })
+	check(t, ann.Delete(0, 1))
+	s.Eventually("only the one that was just added waits", func() bool { return ann.Status().UnsentImages == 1 })
+	if ann.WaitSaved(s.Ctx) == nil {
+		t.Error("WaitSaved succeeds without an image that was added")
 	}
 }

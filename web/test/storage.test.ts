@@ -408,13 +408,14 @@ test("manuscripts that do not fit in memory still send their edits, and move the
   for (const name of names) {
     const doc = await stet.open(name);
     await doc.insert(1, "Offline.");
+    await doc.edit([{ retain: 1 }, imageOp(await doc.addImage(new Blob([`GIF89a${name}`])))]);
     await doc.close();
     await server.cut(name);
   }
   await eventually(() => assert.equal(stet.unsent?.length, names.length));
   network.online = true;
   await eventually(() => assert.deepEqual(stet.unsent, []), 120_000);
-  for (const name of names) assert.match((await server.api("GET", name, "/content")).slice(0, 100), /Offline/);
+  for (const name of names) assert.match((await server.api("GET", name, "/content")).slice(0, 300), /Offline/);
 
   network.online = false;
   for (const name of names) await server.cut(name);
@@ -427,4 +428,11 @@ test("manuscripts that do not fit in memory still send their edits, and move the
         [cut],
       );
     }, 120_000);
+
+  // Once each has had its turn, they are not loaded again and again.
+  await eventually(async () => {
+    const before = network.received;
+    await sleep(5000);
+    assert.ok(network.received - before < 100, "the laptop has come to rest");
+  });
 });

@@ -100,6 +100,12 @@ func (e *Engine) answerList(tab string, r request) {
 		e.answer(tab, r.Call, e.list(), nil)
 		return
 	}
+	if last := e.visits[r.Name]; last.images != nil { // loading it would have it catch up, and a tab ask again
+		summary := e.config.Stored[e.stored(r.Name)]
+		summary.Images = last.images
+		e.answer(tab, r.Call, []Summary{summary}, nil)
+		return
+	}
 	e.answerWhenLoaded(tab, r, func(m *manuscript) any {
 		summary := m.summary()
 		summary.Images = m.images()

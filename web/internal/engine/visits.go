@@ -20,9 +20,11 @@ const (
 	revisitAfter     = 10 * time.Minute
 	retryUnsentAfter = 30 * time.Second
 
-	// A visit that takes longer than this no longer holds up the next, until there are maxVisits of them.
-	slowVisit = 10 * time.Second
-	maxVisits = 8
+	// A visit that takes longer than this no longer holds up the next, until there are maxVisits of them. The newest of
+	// those is then given up after stuckVisit, so that a few which cannot sync do not keep all others from their turn.
+	slowVisit  = 10 * time.Second
+	stuckVisit = time.Minute
+	maxVisits  = 8
 )
 
 // A visitor decides which closed manuscripts are in memory.
@@ -38,6 +40,7 @@ type visit struct {
 	round      int
 	problem    string // why it could not be read, or the service refused it
 	needsToken bool
+	images     []string // nil if it could not be read
 }
 
 // isClosed reports whether no page has the manuscript open, or waits for it.
@@ -118,7 +121,10 @@ func (e *Engine) unloadSurplus() {
 	if !tooMany {
 		return
 	}
-	closed = slices.DeleteFunc(closed, func(m *manuscript) bool { return !m.synced() || m.writeFailed || len(m.onLeft) > 0 })
+	stuck := e.stuckVisit(closed)
+	closed = slices.DeleteFunc(closed, func(m *manuscript) bool {
+		return !m.synced() && m != stuck || m.writeFailed || len(m.onLeft) > 0
+	})
 	if len(closed) == 0 {
 		return
 	}
@@ -129,6 +135,19 @@ func (e *Engine) unloadSurplus() {
 	if m.putAway() {
 		m.unload()
 	}
+}
+
+// stuckVisit returns the visit to give up, if there is one.
+func (e *Engine) stuckVisit(closed []*manuscript) *manuscript {
+	visiting := slices.DeleteFunc(slices.Clone(closed), (*manuscript).synced)
+	if len(visiting) < maxVisits {
+		return nil
+	}
+	m := slices.MaxFunc(visiting, func(a, b *manuscript) int { return cmp.Compare(a.loadedAt, b.loadedAt) })
+	if !m.ready || m.busy || m.laptop == nil || e.now < m.loadedAt+stuckVisit {
+		return nil
+	}
+	return m
 }
 
 // putAway takes the next step towards having all of a manuscript on the disk, and reports whether it is.
@@ -153,6 +172,7 @@ func (m *manuscript) unload() {
 		if why := m.refusal(); why != nil {
 			last.problem = why.Reason
 		}
+		last.images = m.images()
 		e.config.Stored[e.stored(m.name)] = m.summary()
 		e.Close(m.name)
 	}

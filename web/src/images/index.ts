@@ -209,6 +209,7 @@ export class Images {
   async close(): Promise<void> {
     this.#closing.abort(new Error("stet: the client is closed"));
     this.retry();
+    for (const name of new Set([...this.#placed.values()].map(({ name }) => name))) await this.#filePlaced(name);
     await this.#store.then((store) => store.close()).catch(() => {});
   }
 
@@ -368,7 +369,9 @@ export class Images {
     if (response.ok || (method === "GET" && response.status === 404)) return response;
     const { error = response.statusText } = await response.json().catch(() => ({}));
     if (response.status === 404) throw new Absent(error);
-    const isTemporary = response.status >= 500 || response.status === 401; // a token may be renewed
+    // A token may be renewed. For an upload, 429 means that a quota is used up.
+    const { status } = response;
+    const isTemporary = status >= 500 || status === 401 || status === 408 || (status === 429 && method !== "PUT");
     throw isTemporary ? new Error(error) : new Refusal(`an image cannot be saved: ${error}`);
   }
 
