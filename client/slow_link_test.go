@@ -127,7 +127,10 @@ func (s *simulatedSite) do(method, path string) (status int, body []byte) {
 func (s *simulatedSite) laptop(subject string, level auth.Level, link *slowLink) *client.Laptop {
 	o := client.Options{Servers: []string{"stet.test:80"}, Token: s.token(subject, level), Dial: s.connect}
 	if link != nil {
-		link.connect, o.Dial = s.connect, link.dial
+		if link.connect == nil {
+			link.connect = s.connect
+		}
+		o.Dial = link.dial
 	}
 	l := apitest.Must(client.Open(s.t.TempDir(), o))
 	s.t.Cleanup(func() { l.Close() })
@@ -365,9 +368,6 @@ func (c silentConn) Close() error { c.close(); return c.Conn.Close() }
 func TestAnImageIsSentSoonAfterItsConnectionHasGoneSilent(t *testing.T) {
 	simulate(t, func(t *testing.T, s *simulatedSite) {
 		link, cut := new(slowLink), make(chan struct{})
-		ann := s.laptop("ann", auth.Write, link)
-		ann.SetOffline(true)
-		time.Sleep(time.Second)
 		link.connect = func(ctx context.Context, network, address string) (net.Conn, error) {
 			conn, err := s.connect(ctx, network, address)
 			select {
@@ -378,7 +378,7 @@ func TestAnImageIsSentSoonAfterItsConnectionHasGoneSilent(t *testing.T) {
 				return silentConn{conn, cut, closed, sync.OnceFunc(func() { close(closed) })}, err
 			}
 		}
-		ann.SetOffline(false)
+		ann := s.laptop("ann", auth.Write, link)
 		m := apitest.Must(ann.Manuscript("book"))
 		check(t, m.Insert(0, "Plates"), m.WaitSynced(t.Context()))
 		link.setRate(1_000_000)
