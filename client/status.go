@@ -60,6 +60,7 @@ type Status struct {
 	Left        bool // the service keeps nothing more for its sake; see [Manuscript.Leave]
 	PinExpires  bool // see [Options.PinExpiry]; it stays true until the service has heard otherwise
 	CommentOnly bool // the service has said that the token may only comment
+	MarksHidden bool // [Options.MarkLimit] has kept some mark from showing
 
 	Refusal    *Refusal // why the service will not sync the manuscript, if it will not
 	LinkError  error    // why the laptop could not connect, or lost its connection; it keeps trying
@@ -81,6 +82,7 @@ func (m *Manuscript) status() Status {
 		Left:         s.Left,
 		PinExpires:   s.PinExpires,
 		CommentOnly:  s.CommentOnly,
+		MarksHidden:  m.doc.MarksHidden(),
 		Refusal:      refusalOf(s.Refusal),
 		LinkError:    m.laptop.linkErr,
 		DiskError:    m.diskErr,

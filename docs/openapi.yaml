@@ -100,9 +100,11 @@ paths:
         Links other than http, https, mailto, tel and relative ones are dropped. blocks.md has the structure, and features.md
         what each format keeps.
 
-        A manuscript whose marks would take over 256 MiB, written out on each piece and line of text that they cover,
-        is refused with 409 in every format. Each counts as its type, name and value and 32 bytes. About 2,400 comments
-        that all overlap reach this. The manuscript still syncs; remove some marks, or the text under them.
+        Marks may take 256 MiB, written out on each piece and line of text that they cover. Each counts as its type, name
+        and value and 32 bytes. Beyond the fourth on each character, there may be 8 million in all. If comments take a
+        manuscript over either limit, the long ones are shown only where they start, and `Stet-Lost` says so; an import
+        leaves those as they are. `delta` has them whole if they are within the first limit. If other marks are over
+        the first, the answer is 409. The manuscript still syncs; remove some marks, or the text under them.
       x-level: read
       parameters:
         - name: with_version
@@ -380,6 +382,31 @@ paths:
       x-level: admin
       responses:
         "200": { $ref: "#/components/responses/Manuscript" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/manuscripts/{name}/uncomment:
+    parameters: [$ref: "#/components/parameters/Name"]
+    post:
+      operationId: uncomment
+      summary: Take off the comments that have no thread, or all of them
+      description: |
+        This clears up after a hostile commenter. The text and the threads stay, and a version from just before keeps the
+        comments. One request does only so much: repeat it until `left` is 0.
+      x-level: admin
+      parameters:
+        - { name: all, in: query, schema: { type: boolean }, description: Take off those that have a thread too. }
+      responses:
+        "200":
+          description: How many stretches of comments were taken off, how many are left to take off, and the version from before.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [removed, left]
+                properties:
+                  removed: { type: integer }
+                  left: { type: integer }
+                  before: { type: integer }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/sign-in:

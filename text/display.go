@@ -13,10 +13,17 @@ import (
 // UsualMarkLimit is a limit that honest texts stay well below, and that keeps reading in proportion.
 const UsualMarkLimit = 64
 
-// LimitMarks is for display. It bounds what Delta, Range and patches show on any one character: the first n marks that
-// have a name, such as comments, and the first n that have none, in order of type and name. The others stay in the
-// document, and show when there is room. Set it before reading or watching. It may be at most 254; 0 means no limit.
-func (d *Doc) LimitMarks(n int) { d.markLimit = clampLimit(n) }
+// LimitMarks is for display. It bounds what Delta, Range and patches show on any one character: the first n comments,
+// the first n other marks that have a name, and the first n that have none, in order of type and name. The others stay in
+// the document, and show when there is room. Set it before reading or watching. It may be at most 254; 0 means no limit.
+func (d *Doc) LimitMarks(n int) { d.markLimit, d.fewerComments = clampLimit(n), 0 }
+
+// HalveComments lowers that limit for comments alone, in the end to 0. It reports whether it could.
+func (d *Doc) HalveComments() bool {
+	shown := d.markLimit - d.fewerComments
+	d.fewerComments = d.markLimit - shown/2
+	return shown > 0
+}
 
 func clampLimit(n int) int { return max(0, min(n, 254)) }
 
@@ -114,12 +121,30 @@ func (d *Doc) Marks() []Marked {
 	return all
 }
 
+// The sorts of mark. Each has its own room within a limit, so that no number of comments can hide anything else.
+const (
+	unnamedSort = iota
+	namedSort
+	commentSort
+	sorts
+)
+
+func sortOf(a *delta.Attribute) int {
+	switch {
+	case a.Name == "":
+		return unnamedSort
+	case a.Type == "comment":
+		return commentSort
+	}
+	return namedSort
+}
+
 // A formatSummary counts what is in a format, so that reading can skip most of a large one. Counts stop at 255.
 type formatSummary struct {
-	writes         uint8
-	named, unnamed uint8 // writes that show
-	shows          bool  // the write at the root does: it is no removal, and no unsent write beats it
-	startsUnsent   bool  // the first write is unsent
+	writes       uint8
+	showing      [sorts]uint8 // writes that show
+	shows        bool         // the write at the root does: it is no removal, and no unsent write beats it
+	startsUnsent bool         // the first write is unsent
 }
 
 // summary returns the summary of a format. It first summarises any earlier formats that have none yet.
@@ -139,15 +164,15 @@ func (p *formatTable) summarise(n *formatNode) formatSummary {
 	right := p.summaries[n.right]
 	c := formatSummary{
 		writes:       add(1, add(left.writes, right.writes)),
-		named:        add(left.named, right.named),
-		unnamed:      add(left.unnamed, right.unnamed),
 		shows:        !n.removal && !(right.startsUnsent && p.compareKeys(n.attr, p.first(n.right).attr) == 0),
 		startsUnsent: left.startsUnsent || n.left == 0 && n.unsent,
 	}
-	if c.shows && p.attrs[n.attr].Name != "" {
-		c.named = add(c.named, 1)
-	} else if c.shows {
-		c.unnamed = add(c.unnamed, 1)
+	for sort := range sorts {
+		c.showing[sort] = add(left.showing[sort], right.showing[sort])
+	}
+	if c.shows {
+		sort := sortOf(&p.attrs[n.attr])
+		c.showing[sort] = add(c.showing[sort], 1)
 	}
 	return c
 }
@@ -162,10 +187,11 @@ func (p *formatTable) first(f format) *write {
 // A formatReader turns formats into what a reader sees. What it returns shares a few large arrays.
 type formatReader struct {
 	*formatTable
-	limit          int              // as in LimitMarks
-	named, unnamed int              // within collectWithinLimit: how many more marks of each sort there is room for
-	marksHidden    *bool            // if not nil, is set when the limit hides a mark
-	only           delta.Attributes // if not nil, the keys that matter to the caller
+	limit         int              // as in LimitMarks
+	fewerComments int              // see HalveComments
+	room          [sorts]int       // within collectWithinLimit: how many more marks of each sort there is room for
+	marksHidden   *bool            // if not nil, is set when the limit hides a mark
+	only          delta.Attributes // if not nil, the keys that matter to the caller
 
 	arena  delta.Attributes // what attributes returns is cut from this
 	effort int              // what calls of change have cost, in the units of markWriter.applied
@@ -185,7 +211,7 @@ type formatReader struct {
 
 // displayReader returns the reader for Delta and Range.
 func (d *Doc) displayReader() formatReader {
-	return formatReader{formatTable: &d.formatTable, limit: d.markLimit, marksHidden: &d.marksHidden}
+	return formatReader{formatTable: &d.formatTable, limit: d.markLimit, fewerComments: d.fewerComments, marksHidden: &d.marksHidden}
 }
 
 // patchReader returns the reader for the watcher's patches.
@@ -198,7 +224,7 @@ func (d *Doc) patchReader() formatReader {
 
 // mayExceedLimit reports whether the limit might hide some of a format's marks.
 func (p *formatReader) mayExceedLimit(f format) bool {
-	return p.limit > 0 && int(p.summary(f).writes) > p.limit
+	return p.limit > 0 && int(p.summary(f).writes) > p.limit-p.fewerComments
 }
 
 // shown returns the attrs that a reader sees, in order. They are valid until the next call.
@@ -208,29 +234,37 @@ func (p *formatReader) shown(f format) []uint32 {
 		return p.ids
 	}
 	p.ids = p.ids[:0]
-	p.named = p.limit
-	p.unnamed = p.limit
-	p.collectWithinLimit(f)
-	if c := p.summaries[f]; p.marksHidden != nil && int(max(c.named, c.unnamed)) > p.limit {
-		*p.marksHidden = true
+	p.room = [sorts]int{p.limit, p.limit, p.limit - p.fewerComments}
+	for sort, n := range p.summaries[f].showing {
+		if p.marksHidden != nil && int(n) > p.room[sort] {
+			*p.marksHidden = true
+		}
 	}
+	p.collectWithinLimit(f)
 	return p.ids
 }
 
 // collectWithinLimit appends to p.ids the attrs that show, in order, for as long as there is room for their sort.
 func (p *formatReader) collectWithinLimit(f format) {
-	for ; p.named > 0 && p.summaries[f].named > 0 || p.unnamed > 0 && p.summaries[f].unnamed > 0; f = p.nodes[f].right {
+	for ; p.hasRoomFor(f); f = p.nodes[f].right {
 		n := &p.nodes[f]
 		p.collectWithinLimit(n.left)
-		room := &p.unnamed
-		if p.attrs[n.attr].Name != "" {
-			room = &p.named
-		}
+		room := &p.room[sortOf(&p.attrs[n.attr])]
 		if p.summaries[f].shows && *room > 0 {
 			p.ids = append(p.ids, n.attr)
 			*room--
 		}
 	}
+}
+
+// hasRoomFor reports whether a format shows a mark of a sort for which there is room.
+func (p *formatReader) hasRoomFor(f format) bool {
+	for sort, n := range p.summaries[f].showing {
+		if n > 0 && p.room[sort] > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // appendAttributes appends the attrs with the given ids. Of keys that differ only in Since, the last gives the value.

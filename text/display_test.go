@@ -113,3 +113,25 @@ func TestAnExactReaderGivesUp(t *testing.T) {
 		t.Error("it went on")
 	}
 }
+
+func TestCommentsHaveTheirOwnRoomWhichCanBeHalved(t *testing.T) {
+	d := New()
+	marks := delta.Attributes{{Type: "bold", Value: "true"}}
+	for i := range 6 {
+		marks = append(marks, delta.Attribute{Type: "comment", Name: fmt.Sprint(i), Value: "true"})
+	}
+	marks = append(marks, delta.Attribute{Type: "deletion", Name: "ann", Value: "true"})
+	if _, err := d.Edit(Author{Replica: 1}, delta.Delta{{Insert: "x", Attributes: marks}}); err != nil {
+		t.Fatal(err)
+	}
+	d.LimitMarks(4)
+	for _, comments := range []int{4, 2, 1, 0} {
+		want := append(marks[:1+comments:1+comments], marks[7])
+		if got := d.Delta()[0].Attributes; !got.Equal(want) || !d.MarksHidden() {
+			t.Errorf("it shows %v, not %v", got, want)
+		}
+		if d.HalveComments() != (comments > 0) {
+			t.Errorf("with %d comments, HalveComments says the wrong thing", comments)
+		}
+	}
+}

@@ -66,9 +66,10 @@ type Doc struct {
 	cursors  []*Cursor         // those that are open
 	deferred deferredMarks     // empty outside a Batch
 
-	markLimit   int  // see LimitMarks
-	patchLimit  int  // see WatchLimited
-	marksHidden bool // see MarksHidden
+	markLimit     int  // see LimitMarks
+	fewerComments int  // than that are shown; see HalveComments
+	patchLimit    int  // see WatchLimited
+	marksHidden   bool // see MarksHidden
 }
 
 // A state is all of a Doc that is replaced at a cut.
@@ -168,7 +169,7 @@ func (d *Doc) Clone() *Doc {
 	for r := range d.all() {
 		b.add(r)
 	}
-	c := &Doc{state: newState(d.history, b, d.share()), markLimit: d.markLimit}
+	c := &Doc{state: newState(d.history, b, d.share()), markLimit: d.markLimit, fewerComments: d.fewerComments}
 	c.seen = d.seen.clone()
 	c.outbox = outbox{edits: slices.Clone(d.outbox.edits), count: d.outbox.count, staleFormats: d.outbox.staleFormats}
 	c.collectedNodes = d.collectedNodes
@@ -181,7 +182,7 @@ func (d *Doc) Logged() *Doc {
 	d.applyDeferred()
 	if d.cutting != nil {
 		c := d.cutting.result().Clone()
-		c.markLimit = d.markLimit
+		c.markLimit, c.fewerComments = d.markLimit, d.fewerComments
 		return c
 	}
 	c := d.newCopier(d.share().attrTable, func(w write) (write, bool) { return w, !w.unsent })
@@ -198,7 +199,7 @@ func (d *Doc) Logged() *Doc {
 		}
 		b.add(&r)
 	}
-	return &Doc{state: newState(d.history, b, c.to), markLimit: d.markLimit}
+	return &Doc{state: newState(d.history, b, c.to), markLimit: d.markLimit, fewerComments: d.fewerComments}
 }
 
 // logged returns the state without unsent edits. It may be d's own, so the caller must not change it.

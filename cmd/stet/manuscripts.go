@@ -59,6 +59,37 @@ func init() {
 	}, func(r *remote, args []string) error {
 		return r.describe(http.MethodPost, manuscriptPath(args[0])+"/cut")
 	})
+
+	var all bool
+	remoteCommand(&cobra.Command{
+		Use:   "uncomment NAME",
+		Short: "Take off the comments that have no thread, or all of them",
+		Long: "Clear up after a hostile commenter. Revoke their token and retire their laptops first. The text and the threads\n" +
+			"stay, and a version from just before keeps the comments.",
+		Args: cobra.ExactArgs(1),
+	}, func(r *remote, args []string) error {
+		return uncomment(r, args[0], all)
+	}).Flags().BoolVar(&all, "all", false, "take off those that have a thread too")
+}
+
+func uncomment(r *remote, name string, all bool) error {
+	var total api.Uncommented
+	_, stop := showProgress(r.Command, "taking comments off")
+	defer stop()
+	for more := true; more; more = total.Left > 0 {
+		var step api.Uncommented
+		if err := r.call(http.MethodPost, fmt.Sprint(manuscriptPath(name), "/uncomment?all=", all), nil, &step); err != nil {
+			return err
+		}
+		total = api.Uncommented{Removed: total.Removed + step.Removed, Left: step.Left, Before: cmp.Or(total.Before, step.Before)}
+	}
+	stop()
+	return r.print(total, func(w io.Writer) {
+		fmt.Fprintf(w, "Comments were taken off in %d places.\n", total.Removed)
+		if total.Before > 0 {
+			fmt.Fprintf(w, "Version %d has them.\n", total.Before)
+		}
+	})
 }
 
 // plain makes a name that somebody else chose safe for a terminal.

@@ -104,6 +104,7 @@ var routes = []route{
 	{"PUT /v1/manuscripts/{name}/images/{hash}", auth.Write, imageTransfer((*API).putImage)},
 	{"DELETE /v1/manuscripts/{name}/images/{hash}", auth.Admin, imageTransfer((*API).removeImage)},
 	{"POST /v1/manuscripts/{name}/cut", auth.Admin, (*API).cut},
+	{"POST /v1/manuscripts/{name}/uncomment", auth.Admin, (*API).uncomment},
 	{"POST /v1/manuscripts/{name}/share", auth.Read, (*API).share},
 	{"DELETE /v1/manuscripts/{name}/laptops/{id}", auth.Admin, (*API).retire},
 	{"POST /v1/certificates", auth.None, (*API).certify},

@@ -2,12 +2,10 @@ package api
 
 import (
 	"fmt"
-	"iter"
 	"strings"
 
-	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/text"
+	"github.com/stetsync/stet/internal/versions"
 )
 
 // A mark is stored once, but a Delta repeats it on each piece of text that it covers, Markdown and HTML on each line,
@@ -31,10 +29,10 @@ const (
 	toPaste
 )
 
-// affordable reports why a text's marks would cost too much. It stops at the first piece that is over a limit.
-func affordable(pieces iter.Seq[text.Piece], p purpose) error {
+// affords reports why a text's marks would cost too much. It stops at the first piece that is over a limit.
+func (p purpose) affords(pieces versions.Pieces) error {
 	var bulk, overlap int64
-	for piece := range pieces {
+	for piece := range pieces(weigh) {
 		bulk += piece.Weight*int64(1+piece.Breaks) + int64(piece.Removals)
 		overlap += int64(piece.Len) * int64(max(0, piece.Marks-freeMarks))
 		switch {
@@ -61,20 +59,4 @@ func weigh(a delta.Attribute) int64 {
 		}
 	}
 	return int64(size)
-}
-
-// piecesOf is Doc.Pieces for a body.
-func piecesOf(d delta.Delta) iter.Seq[text.Piece] {
-	return func(yield func(text.Piece) bool) {
-		for _, op := range d {
-			breaks := strings.Count(op.Insert, blocks.Marker) + strings.Count(op.Insert, blocks.LineBreak) + strings.Count(op.Insert, blocks.Placeholder)
-			piece := text.Piece{Len: op.Len(), Breaks: breaks, Marks: len(op.Attributes)}
-			for _, a := range op.Attributes {
-				piece.Weight += weigh(a)
-			}
-			if !yield(piece) {
-				return
-			}
-		}
-	}
 }

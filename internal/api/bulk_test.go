@@ -103,7 +103,11 @@ func TestAnImportOfTooManyEditsChangesNothing(t *testing.T) {
 
 func TestATextUnderManyMarksIsExportedButNotCompared(t *testing.T) {
 	s := start(t, 1)
-	write(s, func(m *client.Manuscript) { m.Edit(delta.Delta{commented(strings.Repeat("x", 100_000), 100)}) })
+	op := commented(strings.Repeat("x", 100_000), 100)
+	for i := range op.Attributes {
+		op.Attributes[i].Value = "1" // so they are not comments' anchors, which would be set aside
+	}
+	write(s, func(m *client.Manuscript) { m.Edit(delta.Delta{op}) })
 	s.Do(200, s.Admin, "GET", content+"delta", "")
 	s.Do(409, s.Admin, "PUT", content+"markdown", "x")
 }

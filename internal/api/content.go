@@ -17,7 +17,6 @@ import (
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/versions"
-	"github.com/stetsync/stet/text"
 )
 
 // format returns the one that the query names, or else the first known one in a header.
@@ -59,12 +58,12 @@ func (a *API) export(r *request) error {
 		} else if !exists(v.Ledger()) {
 			return nil, r.missing()
 		}
-		current, err := read(v.Doc(), toRender)
+		reading, err := read(v.Doc(), toRender)
 		if err != nil {
 			return nil, err
 		}
 		v.hangUp()
-		file := &document.Document{Text: current}
+		current, file := reading.Text, fileOf(reading, format)
 		r.w.Header().Set("ETag", `"`+current.Digest()+`"`)
 		if r.flag("with_version") {
 			file.Version = a.stampFor(r, current.Digest())
@@ -178,14 +177,6 @@ func (a *API) loadImages(r *request, file *document.Document) error {
 
 // largeExport is the size from which an export needs one of the places for large bodies, so that few are held.
 const largeExport = 64 << 20
-
-// read returns a manuscript's formatted text, if the server can afford to.
-func read(doc *text.Doc, p purpose) (delta.Delta, error) {
-	if err := affordable(doc.Pieces(weigh), p); err != nil {
-		return nil, fail(http.StatusConflict, "the manuscript is too heavily marked for a server to convert: %v; remove some marks, or the text under them", err)
-	}
-	return doc.Delta(), nil
-}
 
 // flag reports whether the query sets an option to true.
 func (r *request) flag(name string) bool { return r.URL.Query().Get(name) == "true" }

@@ -115,7 +115,7 @@ var parsing = defineStep("parsing", http.StatusRequestEntityTooLarge, func(w wor
 	} else if err != nil {
 		return outcome{}, fail(http.StatusBadRequest, "the body cannot be imported as %s: %v", w.Format, err)
 	}
-	if err := affordable(piecesOf(file.Text), toPaste); err != nil {
+	if err := toPaste.affords(versions.PiecesOf(file.Text)); err != nil {
 		return outcome{}, fail(http.StatusRequestEntityTooLarge, "the body is too heavily marked: %v", err)
 	}
 	if _, err := text.New().Edit(text.Author{Replica: 1}, file.Text); err != nil {

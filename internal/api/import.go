@@ -143,7 +143,7 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 		return result, err
 	}
 	defer v.quit()
-	current, err := read(v.Doc(), toCompare)
+	current, err := v.read()
 	if err != nil {
 		return result, err
 	}
@@ -170,7 +170,7 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 			"the import would delete %d of the manuscript's %d characters; if it should, "+withForce, result.Deleted, length)
 	}
 	if len(p.patch) > 0 {
-		if _, err := a.keepVersion(ctx, r, versions.Import, current, v.Ledger()); err != nil {
+		if _, err := a.keepVersion(ctx, r, versions.Import, v.reading.Pack(), v.Ledger()); err != nil {
 			return result, err
 		}
 	}
@@ -333,6 +333,10 @@ func measurePatch(patch delta.Delta) (inserted, deleted, formatted int) {
 // edit applies a patch one change at a time, so that it can give up: text that is put under many marks takes an edit
 // to remove each. Nothing is sent meanwhile.
 func (v *virtualLaptop) edit(ctx context.Context, patch delta.Delta) error {
+	patch, err := v.reading.Widen(patch)
+	if err != nil {
+		return fail(http.StatusRequestEntityTooLarge, "%v; change less at a time", err)
+	}
 	for at, made := 0, 0; len(patch) > 0; {
 		if made > maxRewrites {
 			return fail(http.StatusRequestEntityTooLarge, "the import would take over %d edits; change less at a time", maxRewrites)

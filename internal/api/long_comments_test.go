@@ -2,21 +2,25 @@ package api_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/slow"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/text"
 )
 
 func startService(t *testing.T) *apitest.Site {
@@ -169,7 +173,6 @@ func TestSixtyFiveCommentsDoNotFreezeABook(t *testing.T) {
 
 func TestABookWithAFewLongCommentsCanBeExportedAndSaved(t *testing.T) {
 	slow.Test(t)
-	knownbug.Open(t, "EN3")
 	s := startService(t)
 	bookWithComments(t, s, 25)
 	for _, format := range []string{"markdown", "docx"} { // neither repeats a comment on each piece of text
@@ -185,7 +188,6 @@ func TestABookWithAFewLongCommentsCanBeExportedAndSaved(t *testing.T) {
 // This book has no formatting at all.
 func TestAPlainBookWithTwentyLongCommentsCanBeSaved(t *testing.T) {
 	slow.Test(t)
-	knownbug.Open(t, "EN3")
 	s := startService(t)
 	m := s.Synced(s.Laptop(client.Options{}), "book")
 	noErrors(t, m.Insert(0, strings.Repeat(strings.Repeat("Some words. ", 49)+"The end of.\n", 1000)))
@@ -201,7 +203,6 @@ func TestAPlainBookWithTwentyLongCommentsCanBeSaved(t *testing.T) {
 // The memory grows with the square: 20,000 such comments take 9 GB. The service may refuse the comments instead.
 func TestACommenterCannotExhaustALaptopWithDefaultOptions(t *testing.T) {
 	slow.Test(t)
-	knownbug.Open(t, "EN3")
 	const n = 1500
 	s := startService(t)
 	author := s.Synced(s.Laptop(client.Options{}), "book")
@@ -234,4 +235,126 @@ func TestACommenterCannotExhaustALaptopWithDefaultOptions(t *testing.T) {
 		t.Errorf("reading %d characters under %d comments takes %d MiB", reading.Len(), 2*n, held)
 	}
 	runtime.KeepAlive(reading)
+}
+
+// Sixty comments cover nearly all of a book, which is too much for a Delta. None may be lost or cut short by anything.
+func TestLongCommentsSurviveImportsAndVersions(t *testing.T) {
+	s := startService(t)
+	m := s.Synced(s.Laptop(client.Options{}), "book")
+	var book strings.Builder
+	for i := range 400 {
+		fmt.Fprintf(&book, "\nParagraph %d. %sThe end.", i, strings.Repeat("Some words. ", 40))
+	}
+	noErrors(t, m.Insert(0, book.String()))
+	for i := range 60 {
+		noErrors(t, m.Mark(1+i, m.Len()-100, editorComment(i)))
+	}
+	noErrors(t, m.Mark(5000, 10, editorComment(60)))
+	noErrors(t, m.WaitSynced(s.Ctx))
+	original := m.Marks()
+	expect := func(when string, want []text.Marked) {
+		t.Helper()
+		if got := s.Synced(s.Laptop(client.Options{}), "book").Marks(); !slices.Equal(got, want) {
+			t.Fatalf("%s the marks are\n%v, not\n%v", when, got, want)
+		}
+		s.Eventually("the laptop has caught up", func() bool { return slices.Equal(m.Marks(), want) })
+	}
+	version := apitest.JSON[api.Version](s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name":"Sent"}`))
+	versionPath := fmt.Sprint("manuscripts/book/versions/", version.ID)
+	if got := apitest.JSON[delta.Delta](s.Do(200, s.Admin, "GET", content+"delta", "")); version.Length != m.Len() || !got.Equal(m.Delta()) {
+		t.Errorf("the version has %d of %d characters, or the Delta is not whole", version.Length, m.Len())
+	}
+
+	s.Do(200, s.Admin, "PUT", content+"docx&force=true", s.Do(200, s.Admin, "GET", content+"docx", ""))
+	expect("after an unchanged Word file", original)
+	grown := slices.Clone(original)
+	for _, format := range []string{"markdown", "html", "prosemirror"} {
+		file := s.Do(200, s.Admin, "GET", content+format, "")
+		s.Do(200, s.Admin, "PUT", content+format+"&force=true", strings.Replace(file, "Paragraph 200.", "Paragraph 200. New.", 1))
+		for i := range 60 {
+			grown[i].Len += len(" New.")
+		}
+		expect("after an import as "+format, grown)
+	}
+	if changes := apitest.JSON[api.Comparison](s.Do(200, s.Admin, "GET", versionPath+"/changes", "")).Changes; len(changes) != 1 {
+		t.Errorf("the changes are %+v", changes)
+	}
+
+	noErrors(t, m.Mark(9000, 50, delta.Attribute{Type: "comment", Name: editorComment(3).Name}))
+	noErrors(t, m.Mark(0, m.Len(), editorComment(61)))
+	noErrors(t, m.WaitSaved(s.Ctx))
+	s.Do(200, s.Admin, "POST", versionPath+"/restore", "{}")
+	expect("after a restore", original)
+
+	noErrors(t, m.Delete(0, m.Len()))
+	noErrors(t, m.WaitSaved(s.Ctx))
+	s.Do(200, s.Admin, "POST", versionPath+"/restore", fmt.Sprintf(`{"from": 0, "to": %d}`, version.Length))
+	expect("after restoring a passage", original)
+	s.Do(200, s.Admin, "POST", versionPath+"/restore", `{"discard": true}`)
+	if got := s.Synced(s.Laptop(client.Options{}), "book").Marks(); !slices.Equal(got, original) {
+		t.Errorf("after discarding, the marks are %v", got)
+	}
+}
+
+// A commenter lays comments over a whole book, and tries again after every cut, until she is refused for good.
+func TestAfterTheWorstCommenterWritersSaveAndAnAdminClearsUp(t *testing.T) {
+	theWorstCommenter(t, markedBook().Slice(0, 1600))
+}
+
+func TestAfterTheWorstCommenterOnAFullSizeBook(t *testing.T) {
+	slow.Test(t)
+	theWorstCommenter(t, markedBook())
+}
+
+func theWorstCommenter(t *testing.T, book delta.Delta) {
+	s := startService(t)
+	ann := s.Synced(s.Laptop(client.Options{}), "book")
+	noErrors(t, ann.Edit(book))
+	noErrors(t, ann.WaitSaved(s.Ctx))
+	commenter := func(subject string) (*client.Laptop, *client.Manuscript) {
+		l := s.Laptop(client.Options{MarkLimit: 1, Token: s.Token(subject, map[string]auth.Level{"book": auth.Comment})})
+		return l, s.Synced(l, "book")
+	}
+
+	// An honest commenter's comments are all saved, though they are more than one window takes.
+	_, honest := commenter("honest")
+	var many delta.Builder
+	for i := range 1500 {
+		many.Retain(1, delta.Attributes{editorComment(i)})
+	}
+	noErrors(t, honest.Edit(many.Delta()))
+	noErrors(t, honest.Leave(s.Ctx))
+	threads := s.Synced(s.Laptop(client.Options{}), "book/comments")
+	noErrors(t, threads.Insert(0, fmt.Sprintf(`{"thread":%q,"id":"a","by":"honest","text":"Good."}`+"\n", editorComment(7).Name)))
+	noErrors(t, threads.WaitSaved(s.Ctx))
+
+	laptop, eve := commenter("eve")
+	for i := range 1100 {
+		noErrors(t, eve.Mark(0, eve.Len(), delta.Attribute{Type: "comment", Name: fmt.Sprintf("%0255d", -i), Value: "true"}))
+	}
+	if refusal, ok := errors.AsType[*client.Refusal](eve.WaitSaved(s.Ctx)); !ok || refusal.Code != client.TooLarge {
+		t.Fatalf("the hostile commenter has %+v", eve.Status())
+	}
+	noErrors(t, laptop.Close())
+
+	noErrors(t, ann.Insert(ann.Len(), " And more."))
+	noErrors(t, ann.WaitSaved(s.Ctx))
+	words := ann.Text()
+	s.Do(200, s.Admin, "GET", content+"markdown", "")
+	s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name":"Meanwhile"}`)
+
+	s.Do(200, s.Admin, "DELETE", "laptops/eve", "")
+	for left := 1; left > 0; {
+		left = apitest.JSON[api.Uncommented](s.Do(200, s.Admin, "POST", "manuscripts/book/uncomment", "")).Left
+	}
+	s.Eventually("only the comment with a thread is left", func() bool {
+		left := slices.DeleteFunc(ann.Marks(), func(m text.Marked) bool { return m.Type != "comment" })
+		return len(left) == 1 && left[0].Attribute == editorComment(7) && ann.Text() == words
+	})
+	s.Eventually("the removals are forgotten", func() bool {
+		return apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Cut, 0)).Ledger.Weight < manuscriptlog.CommentersWeight
+	})
+	_, honest = commenter("honest")
+	noErrors(t, honest.Mark(0, 5, editorComment(9999)))
+	noErrors(t, honest.WaitSaved(s.Ctx))
 }

@@ -11,14 +11,12 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/slow"
 )
 
 // The version from before a large deletion is the only copy of what was deleted.
 func TestTheVersionBeforeADeletionKeepsItsFormatting(t *testing.T) {
 	slow.Test(t)
-	knownbug.Open(t, "EN2")
 	s := startService(t)
 	laptop, m := bookWithComments(t, s, 20)
 	length := m.Len()

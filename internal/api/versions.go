@@ -14,7 +14,6 @@ import (
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
@@ -127,7 +126,7 @@ func (a *API) findVersion(ctx context.Context, name, digest string) (_ delta.Del
 		return nil, false, nil
 	}
 	reading, err := set.Read(v.ID)
-	return reading, err == nil, err
+	return versions.Unpack(reading).Text, err == nil, err
 }
 
 // A history is a manuscript and its versions, as one request found them.
@@ -162,31 +161,32 @@ func noVersion(id string) error {
 }
 
 // reading returns the text of a version, or of the Present.
-func (h history) reading(id string, p purpose) (delta.Delta, error) {
+func (h history) reading(id string, p purpose) (none versions.Reading, _ error) {
 	if id == Present {
 		state, err := h.stored.Archive.At(h.stored.Archive.Last())
 		if err != nil {
-			return nil, err
+			return none, err
 		}
 		reading, err := read(state.Doc, p)
-		shown, _ := blocks.WithoutDropped(reading)
+		shown, _ := reading.WithoutDropped()
 		return shown, err
 	}
 	v, err := h.version(id)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
-	reading, err := h.set.Read(v.ID)
+	packed, err := h.set.Read(v.ID)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
-	if err := affordable(piecesOf(reading), p); err != nil {
-		return nil, fail(http.StatusConflict, "the version is too heavily marked for a server to convert: %v", err)
+	reading, err := within(p, versions.Unpack(packed).Within)
+	if err != nil {
+		return none, fail(http.StatusConflict, "the version is too heavily marked for a server to convert: %v", err)
 	}
 	if v.Reason == versions.Deletion {
-		return blocks.Undropped(reading), nil // release 1.0 stored it with the marks that hide text
+		return reading.Undropped(), nil // release 1.0 stored it with the marks that hide text
 	}
-	shown, _ := blocks.WithoutDropped(reading)
+	shown, _ := reading.WithoutDropped()
 	return shown, nil
 }
 
@@ -275,7 +275,7 @@ func (a *API) saveVersion(r *request) error {
 			return err
 		}
 		v := versions.Version{Reason: versions.Named, Name: name, Author: r.claims.Subject, Time: now(), Origin: h.stored.Ledger.Origin}
-		return a.changeVersions(r, h, http.StatusCreated, func(s *versions.Set) (versions.Version, error) { return s.Add(v, reading) })
+		return a.changeVersions(r, h, http.StatusCreated, func(s *versions.Set) (versions.Version, error) { return s.Add(v, reading.Pack()) })
 	})
 }
 
@@ -311,7 +311,7 @@ func (a *API) exportVersion(r *request) error {
 		if err != nil {
 			return nil, err
 		}
-		return a.render(r, format, &document.Document{Text: reading})
+		return a.render(r, format, fileOf(reading, format))
 	})
 }
 
@@ -331,7 +331,8 @@ func (a *API) compareVersions(r *request) error {
 		if err != nil {
 			return err
 		}
-		comparison.Changes, err = a.converter(r.Context(), nil).Compare(first, second)
+		long := versions.Keys(slices.Concat(first.Long, second.Long))
+		comparison.Changes, err = a.converter(r.Context(), nil).Compare(versions.Without(first.Text, long), versions.Without(second.Text, long))
 		return err
 	})
 	if err != nil {
@@ -362,16 +363,18 @@ func (a *API) restoreVersion(r *request) error {
 		if err != nil {
 			return err
 		}
-		patchTo := func(present delta.Delta, _ *manuscriptlog.Ledger) delta.Delta { return delta.Diff(present, version) }
+		patchTo := func(present delta.Delta, _ *manuscriptlog.Ledger) delta.Delta {
+			return delta.Diff(present, version.Text)
+		}
 		if from, to := body.From, body.To; from != nil || to != nil {
-			if from == nil || to == nil || *from < 0 || *from > *to || *to > version.Len() {
-				return fail(http.StatusBadRequest, "a passage needs from and to, in order and within the version's %d characters", version.Len())
+			if from == nil || to == nil || *from < 0 || *from > *to || *to > version.Text.Len() {
+				return fail(http.StatusBadRequest, "a passage needs from and to, in order and within the version's %d characters", version.Text.Len())
 			}
 			patchTo = func(present delta.Delta, _ *manuscriptlog.Ledger) delta.Delta {
-				return versions.RestorePassage(version, present, *from, *to)
+				return versions.RestorePassage(version.Text, present, *from, *to)
 			}
 		}
-		result, err = a.restore(ctx, r, h.stored.Ledger.Life(), patchTo)
+		result, err = a.restore(ctx, r, h.stored.Ledger.Life(), version, body, patchTo)
 		return err
 	})
 	if err != nil {
@@ -412,17 +415,18 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	case !report.Done:
 		return Restored{}, server.ErrErased
 	}
-	return a.restore(ctx, r, manuscriptlog.NextLife(life), func(present delta.Delta, l *manuscriptlog.Ledger) delta.Delta {
+	return a.restore(ctx, r, manuscriptlog.NextLife(life), version, body, func(present delta.Delta, l *manuscriptlog.Ledger) delta.Delta {
 		if slices.ContainsFunc(l.Members, hasImported) { // another restore, perhaps of this very version, has had its turn
-			return delta.Diff(present, version)
+			return delta.Diff(present, version.Text)
 		}
-		return version // whatever co-editors have sent meanwhile stays, after it
+		return version.Text // whatever co-editors have sent meanwhile stays, after it
 	})
 }
 
 // restore edits the manuscript as an import does, so it merges with whatever others are writing. It changes nothing unless
 // the manuscript still has the given Ledger.Life.
-func (a *API) restore(ctx context.Context, r *request, life uint64, patchTo func(present delta.Delta, l *manuscriptlog.Ledger) delta.Delta) (result Restored, err error) {
+func (a *API) restore(ctx context.Context, r *request, life uint64, version versions.Reading, body Restoring,
+	patchTo func(present delta.Delta, l *manuscriptlog.Ledger) delta.Delta) (result Restored, err error) {
 	v, err := a.startImport(ctx, r)
 	if err != nil {
 		return result, err
@@ -431,14 +435,14 @@ func (a *API) restore(ctx context.Context, r *request, life uint64, patchTo func
 	if v.Ledger().Life() != life {
 		return result, server.ErrErased
 	}
-	present, err := read(v.Doc(), toCompare)
+	present, err := v.read()
 	if err != nil {
 		return result, err
 	}
 	shown, hidden := blocks.WithoutDropped(present)
 	patch := delta.Transform(hidden, patchTo(shown, v.Ledger()), false)
-	if len(patch) > 0 {
-		before, err := a.keepVersion(ctx, r, versions.Restore, present, v.Ledger())
+	if len(patch) > 0 || !slices.Equal(v.reading.Long, version.Long) {
+		before, err := a.keepVersion(ctx, r, versions.Restore, v.reading.Pack(), v.Ledger())
 		if err != nil {
 			return result, err
 		}
@@ -446,6 +450,9 @@ func (a *API) restore(ctx context.Context, r *request, life uint64, patchTo func
 		patch = delta.Compose(blocks.ClearLapsed(present), patch)
 	}
 	if err := v.edit(ctx, patch); err != nil {
+		return result, err
+	}
+	if err := v.restoreLongMarks(ctx, version, body); err != nil {
 		return result, err
 	}
 	result.Length = v.Doc().Len()

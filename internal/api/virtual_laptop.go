@@ -11,6 +11,7 @@ import (
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/versions"
 )
 
 // A virtualLaptop is a laptop without a disk, which lives for one request and connects to its own server with the
@@ -24,6 +25,7 @@ type virtualLaptop struct {
 	pipe    *pipe // nil while it is not connected
 	relay   server.Handler
 	made    editSummary
+	reading versions.Reading // what read has last found
 }
 
 func (a *API) newVirtualLaptop(r *request, o replica.Options) (_ *virtualLaptop, err error) {

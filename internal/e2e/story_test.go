@@ -74,9 +74,11 @@ func TestABookIsRevisedWhileLaptopsAreAwayAndAllReturn(t *testing.T) {
 		check(t, laptop.Close())
 	}
 	total := 15 * len(marked)
+	typedAtCut := len(marked)
 	for typed := len(marked); typed < total; {
 		if n := len(absent); n < *storyAbsent && typed-len(marked) >= n*(total-len(marked)) / *storyAbsent {
 			s.takeCut(ann)
+			typedAtCut = typed
 			a := absentee{name: fmt.Sprint("editor", n), dir: t.TempDir()}
 			a.token = s.command("token", "--secret-file", s.info().SecretFile, "--subject", a.name, "--write", "novel")
 			visit(a, func(laptop *client.Laptop, m *client.Manuscript) {
@@ -85,6 +87,10 @@ func TestABookIsRevisedWhileLaptopsAreAwayAndAllReturn(t *testing.T) {
 			})
 			absent = append(absent, a)
 			s.report(a.name+" has left", ann)
+		}
+		if typed-typedAtCut > len(marked)/2 { // months have passed, in which the service would have cut it many times
+			s.takeCut(ann)
+			typedAtCut = typed
 		}
 		revision := marked.Revision(random)
 		check(t, ann.Edit(revision), ann.WaitSaved(ctx))

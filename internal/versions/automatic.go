@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/wire"
@@ -103,12 +102,12 @@ func (s *Set) addMoment(a manuscriptlog.Archive, m moment, v Version) error {
 	if m.member != nobody && m.member < len(state.Ledger.Members) {
 		v.Author = state.Ledger.Members[m.member].Name
 	}
-	reading := readingOf(state.Doc)
+	reading := ReadAnyhow(state.Doc, withinMaxMarkBytes)
 	if m.reason == Deletion {
 		// The deletion may be that of text which verdicts had hidden, and then the version is there to bring it back.
-		reading = blocks.Undropped(reading)
+		reading = reading.Undropped()
 	}
-	_, err = s.Add(v, reading)
+	_, err = s.Add(v, reading.Pack())
 	return err
 }
 
@@ -309,16 +308,14 @@ func stateAt(a manuscriptlog.Archive, p point) (manuscriptlog.State, error) {
 // maxMarkBytes bounds a reading's marks, each counted on every piece of text that it covers.
 const maxMarkBytes = 256 << 20
 
-// readingOf returns a document's formatted text. A hostile writer can overlap marks so that this would take any amount
-// of memory. Then it returns the words alone, because the cut that is waiting must not be held up for ever.
-func readingOf(doc *text.Doc) delta.Delta {
-	weigh := func(a delta.Attribute) int64 { return int64(48 + len(a.Type) + len(a.Name) + len(a.Value)) }
+// withinMaxMarkBytes is the Budget of an automatic version.
+func withinMaxMarkBytes(pieces Pieces) error {
 	var total int64
-	for piece := range doc.Pieces(weigh) {
+	for piece := range pieces(func(a delta.Attribute) int64 { return int64(48 + len(a.Type) + len(a.Name) + len(a.Value)) }) {
 		total += piece.Weight + int64(piece.Removals)
 		if total > maxMarkBytes {
-			return delta.Delta{{Insert: doc.Text()}}
+			return errors.New("its marks would take too much memory")
 		}
 	}
-	return doc.Delta()
+	return nil
 }

@@ -4,6 +4,7 @@
 // Each version is stored as a patch to an earlier one, its parent, or to the empty text.
 //
 //	versions.go   a manuscript's Set of versions, and its limits
+//	reading.go    a text whose long comments are set aside, since a Delta would repeat them too often
 //	log.go        how a Set is stored, and changed safely by several servers
 //	patch.go      the bytes of one patch
 //	deletions.go  finding the moments in a manuscript's log that deserve a version
@@ -119,7 +120,7 @@ func (s *Set) Find(digest string) (Version, bool) {
 	return Version{}, false
 }
 
-// Read returns a version's formatted text.
+// Read returns a version's formatted text, for Unpack.
 func (s *Set) Read(id int) (delta.Delta, error) {
 	wanted, ok := s.Get(id)
 	if !ok {
@@ -164,7 +165,7 @@ func (s *Set) Add(v Version, reading delta.Delta) (Version, error) {
 	if err := s.Remove(func(old Version) bool { return old.Expired(v.Time) }); err != nil {
 		return Version{}, err
 	}
-	v.Length, v.Digest = reading.Len(), reading.Digest()
+	v.Length, v.Digest = Unpack(reading).Text.Len(), reading.Digest()
 	if same, ok := s.equivalent(v); ok {
 		return same, nil
 	}

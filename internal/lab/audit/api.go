@@ -219,7 +219,7 @@ func (g *auditor) hostileText() {
 	for _, link := range append(links, "&#106;avascript&colon;alert(1)") {
 		html, markdown = html+`<a href="`+link+`">link</a> `, markdown+"[link](<"+link+">) "
 	}
-	l := g.guest("mallory", client.Options{Token: g.admin})
+	l := g.guest("mallory", client.Options{Token: g.admin, MarkLimit: -1})
 	m := l.synced("typed")
 	sure(m.Insert(0, `0123456 <img src=x onerror=f()>`+"\n"))
 	for i, link := range append(links, `https://example.org/"><img src=x>`) {
@@ -260,9 +260,9 @@ func (g *auditor) hostileText() {
 		sure(m.Mark(0, m.Len(), delta.Attribute{Type: "comment", Name: name, Value: "true"}))
 	}
 	l.synced("overlaps")
-	for _, c := range [][2]string{{"GET", "delta"}, {"GET", "html"}, {"GET", "markdown"}, {"PUT", "markdown"}} {
-		status, _ := g.as(g.admin, c[0], pathOf("overlaps")+"/content?force=true&format="+c[1], "new")
-		g.probe(c[0]+" of 900 comments on 10,000 lines, as "+c[1], status, "409")
+	for _, format := range []string{"delta", "html", "markdown"} {
+		status, _ := g.as(g.admin, "GET", pathOf("overlaps")+"/content?format="+format, "")
+		g.probe("an export of 900 comments on 10,000 lines, as "+format, status, "200")
 	}
 	sure(l.synced("overlaps").Delete(1, m.Len()-1))
 	l.synced("overlaps")

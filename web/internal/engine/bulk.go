@@ -11,20 +11,28 @@ import (
 // marks can make gigabytes of that, and running out of memory would stop every manuscript in every tab.
 const maxMarkBytes = 128 << 20
 
-var errTooBulky = errors.New("the manuscript is too heavily marked to show; restore an earlier version of it")
+var errTooBulky = errors.New("the manuscript is too heavily marked to show; open it again, or else restore an earlier version of it")
 
-// reading returns what a page is to show.
+// reading returns what a page is to show. If that is too bulky and there is a limit on marks, it shows fewer comments,
+// since nobody who may only comment must keep the writers out.
 func (m *manuscript) reading() (delta.Delta, error) {
 	doc := m.laptop.Doc()
-	exact := doc.Exact()
-	read := exact.Delta
-	if m.engine.config.MarkLimit > 0 {
-		read = doc.Delta
+	if m.engine.config.MarkLimit == 0 {
+		exact := doc.Exact()
+		if reading := exact.Delta(); !exact.GaveUp() && !tooBulky(reading) {
+			return reading, nil
+		}
+		return nil, errTooBulky
 	}
-	if reading := read(); !exact.GaveUp() && !tooBulky(reading) {
-		return reading, nil
+	for {
+		if reading := doc.Delta(); !tooBulky(reading) {
+			return reading, nil
+		}
+		m.failSessions(errTooBulky) // other pages show more comments than their patches would from now on
+		if !doc.HalveComments() {
+			return nil, errTooBulky
+		}
 	}
-	return nil, errTooBulky
 }
 
 func tooBulky(d delta.Delta) bool {

@@ -1,0 +1,184 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/replica"
+	"github.com/stetsync/stet/internal/versions"
+	"github.com/stetsync/stet/text"
+)
+
+// This file keeps long or numerous comments from stopping anything. See versions.Reading for how they are set aside.
+
+// read returns a manuscript's formatted text, if the server can afford to.
+func read(doc *text.Doc, p purpose) (versions.Reading, error) {
+	reading, err := within(p, func(budget versions.Budget) (versions.Reading, error) { return versions.Read(doc, budget) })
+	if err != nil {
+		return reading, fail(http.StatusConflict,
+			"the manuscript is too heavily marked for a server to convert: %v; remove some marks, or the text under them", err)
+	}
+	return reading, nil
+}
+
+// within reads a text as an import would if it can, whatever the purpose, so that an export can come back.
+func within(p purpose, read func(versions.Budget) (versions.Reading, error)) (versions.Reading, error) {
+	reading, err := read(toCompare.affords)
+	if err != nil && p == toRender {
+		return read(toRender.affords)
+	}
+	return reading, err
+}
+
+// read returns the text to which edit will take a patch.
+func (v *virtualLaptop) read() (_ delta.Delta, err error) {
+	v.reading, err = read(v.Doc(), toCompare)
+	return v.reading.Text, err
+}
+
+// fileOf returns a reading for export. Only a Delta is worth the cost of writing long comments out in full.
+func fileOf(reading versions.Reading, format *convert.Format) *document.Document {
+	if len(reading.Long) == 0 {
+		return &document.Document{Text: reading.Text}
+	}
+	if format == convert.Delta {
+		if whole, err := reading.Whole(toRender.affords); err == nil {
+			return &document.Document{Text: whole}
+		}
+	}
+	file := &document.Document{Text: reading.Text}
+	if format != convert.Markdown {
+		file.Lost.Add("so many long marks overlap that each is shown only where it starts; importing this file leaves them as they are")
+	}
+	return file
+}
+
+// restoreLongMarks completes a restore that has brought back the Text of a version, or a passage of that. It sets the
+// marks that either reading had set aside.
+func (v *virtualLaptop) restoreLongMarks(ctx context.Context, version versions.Reading, passage Restoring) error {
+	long := versions.Keys(slices.Concat(v.reading.Long, version.Long))
+	if len(long) == 0 {
+		return nil
+	}
+	other := func(m text.Marked) bool { return !long[versions.KeyOf(m.Attribute)] }
+	wanted := slices.DeleteFunc(version.Marks(), other)
+	present := slices.DeleteFunc(v.Doc().Marks(), other)
+	if passage.From != nil {
+		for i := range wanted {
+			m := &wanted[i]
+			from, to := max(m.At, *passage.From), min(m.At+m.Len, *passage.To)
+			m.At, m.Len = from, to-from
+		}
+		wanted = slices.DeleteFunc(wanted, func(m text.Marked) bool { return m.Len <= 0 })
+		present = nil // what is there already stays
+	}
+	wanted = versions.MoveMarks(wanted, delta.Diff(delta.Delta{{Insert: version.Text.Text()}}, delta.Delta{{Insert: v.Doc().Text()}}))
+
+	for _, m := range slices.Concat(removals(except(present, wanted)), except(wanted, present)) {
+		if _, err := v.Mark(m.At, m.Len, m.Attribute); err != nil || ctx.Err() != nil {
+			return errors.Join(err, ctx.Err())
+		}
+	}
+	return nil
+}
+
+// except returns those of some marks that are not among others.
+func except(marks, others []text.Marked) []text.Marked {
+	isOther := map[text.Marked]bool{}
+	for _, m := range others {
+		isOther[m] = true
+	}
+	return slices.DeleteFunc(slices.Clone(marks), func(m text.Marked) bool { return isOther[m] })
+}
+
+// removals turns marks into their removals.
+func removals(marks []text.Marked) []text.Marked {
+	for i := range marks {
+		marks[i].Value = ""
+	}
+	return marks
+}
+
+// Uncommented says how many stretches of comments a request has taken off, and how many it has left for the next.
+type Uncommented struct {
+	Removed int `json:"removed"`
+	Left    int `json:"left"`
+	// Before is the ID of a version from just before, which has the comments.
+	Before int `json:"before,omitempty"`
+}
+
+// One request to uncomment makes edits for this long at most, and this many.
+const (
+	uncommentFor  = importTimeout / 6
+	uncommentMost = 100_000
+)
+
+// uncomment takes off the comments that have no thread, or all. An editor lists comments by their threads, so nobody
+// could remove the first kind there.
+func (a *API) uncomment(r *request) error {
+	ctx, cancel := r.outlasting(importTimeout)
+	defer cancel()
+	if err := a.mustExist(ctx, r.name); err != nil {
+		return err
+	}
+	var result Uncommented
+	err := a.converting.do(ctx, func() error {
+		v, err := a.startImport(ctx, r)
+		if err != nil {
+			return err
+		}
+		defer v.quit()
+		unwanted, err := a.unwantedComments(ctx, r, v.Doc())
+		if err != nil {
+			return err
+		}
+		if len(unwanted) > 0 {
+			before, err := a.keepVersion(ctx, r, versions.Restore, versions.ReadAnyhow(v.Doc(), toCompare.affords).Pack(), v.Ledger())
+			if err != nil {
+				return err
+			}
+			result.Before = before.ID
+		}
+		until := time.Now().Add(uncommentFor)
+		for _, m := range removals(unwanted[:min(len(unwanted), uncommentMost)]) {
+			if _, err := v.Mark(m.At, m.Len, m.Attribute); err != nil {
+				return err
+			}
+			result.Removed++
+			if time.Now().After(until) {
+				break
+			}
+		}
+		result.Left = len(unwanted) - result.Removed
+		v.Leave()
+		return v.until(ctx, func(s replica.Status) bool { return s.Left })
+	})
+	if err != nil {
+		return err
+	}
+	return r.reply(http.StatusOK, result)
+}
+
+func (a *API) unwantedComments(ctx context.Context, r *request, doc *text.Doc) ([]text.Marked, error) {
+	wanted := map[string]bool{}
+	if !r.flag("all") {
+		if !r.mayUseThreads(auth.Read) {
+			return nil, fail(http.StatusForbidden, "the token may not read %q, so it cannot tell which comments have a thread", r.name+comments)
+		}
+		threads, err := a.readThreads(ctx, r)
+		if err != nil {
+			return nil, err
+		}
+		for _, thread := range threads {
+			wanted[thread.ID] = true
+		}
+	}
+	return slices.DeleteFunc(doc.Marks(), func(m text.Marked) bool { return m.Type != "comment" || wanted[m.Name] }), nil
+}
