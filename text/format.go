@@ -44,6 +44,7 @@ type formatTable struct {
 	attrTable
 
 	summaries []formatSummary // by format, as far as they have been needed
+	maxNodes  int             // if not 0, growing beyond it panics; see Trial
 }
 
 func newFormatTable(attrs attrTable, nodes int) formatTable {
@@ -76,6 +77,9 @@ const nodesAtOnce = 1 << 14
 // grow makes room in a large table. Append would copy it in one step that cannot be interrupted, and a garbage
 // collection that starts meanwhile stops every other goroutine until that ends: 0.3 s under 100,000 nested comments.
 func (p *formatTable) grow() {
+	if p.maxNodes > 0 && len(p.nodes) > p.maxNodes {
+		panic(ErrTooManyFormats)
+	}
 	grown := make([]formatNode, 0, len(p.nodes)+len(p.nodes)/2)
 	for part := range slices.Chunk(p.nodes, nodesAtOnce) {
 		grown = append(grown, part...)
@@ -330,7 +334,9 @@ type formatCopier struct {
 }
 
 func (p *formatTable) newCopier(attrs attrTable, filter func(write) (write, bool)) *formatCopier {
-	return &formatCopier{p, newFormatTable(attrs, len(p.nodes)-1), make([]format, len(p.nodes)), filter}
+	to := newFormatTable(attrs, len(p.nodes)-1)
+	to.maxNodes = p.maxNodes
+	return &formatCopier{p, to, make([]format, len(p.nodes)), filter}
 }
 
 // format returns the copy of f, which it makes only once.

@@ -61,7 +61,7 @@ func (l *loader) load() (*Doc, error) {
 	l.ascii = utf8.RuneCount(text) == len(text)
 	l.runs = newBuilder(l.unread.pieces+len(text)/maxRun, text)
 	table := attrTable{attrs: make([]delta.Attribute, 0, attrs), since: make([]uint32, 0, attrs)}
-	l.formatTable = newFormatTable(table, 2*l.unread.marks)
+	l.formatTable = formatTable{nodes: make([]formatNode, 1, 2*l.unread.marks+1), attrTable: table, maxNodes: l.maxNodes}
 	l.lastDied = -1
 	l.readEvents()
 	if l.unread != (counts{}) {

@@ -108,6 +108,11 @@ func (s *Server) imageUses(ctx context.Context, name string) (u images.Uses, err
 	if c.Ledger.Erased {
 		return images.Uses{Deleted: true}, nil
 	}
+	release, err := s.reserveMemory(ctx, c.Archive, caught)
+	if err != nil {
+		return u, err
+	}
+	defer release()
 	state, err := c.Archive.At(c.Ledger.Index)
 	if err != nil {
 		return u, err

@@ -100,6 +100,13 @@ func (j *job) run() (err error) {
 	before := h.stored
 	if j.cut > 0 {
 		a.Segments = append(slices.Clip(a.Segments), fresh)
+		if j.cut != j.ledger.Origin { // erasing loads nothing
+			release, err := j.server.reserveMemory(ctx, a, j.compute)
+			if err != nil {
+				return err
+			}
+			defer release()
+		}
 		if err := j.keepVersions(a); err != nil {
 			return err
 		}

@@ -7,6 +7,13 @@ import (
 // PinCost returns how many bytes a cut of a manuscript would save if some laptops were retired first, beyond what it
 // would save anyway. It takes both cuts on copies, so it costs as much as they would.
 func (s *Server) PinCost(stored manuscriptlog.Archive, retire func(*manuscriptlog.Member) bool) (saved int, err error) {
+	ctx, cancel := s.env.Timeout(jobTimeout)
+	defer cancel()
+	release, err := s.reserveMemory(ctx, stored, caught)
+	if err != nil {
+		return 0, err
+	}
+	defer release()
 	_, err = s.compute(func() error {
 		with, err := stored.At(stored.Last())
 		if err != nil {

@@ -37,6 +37,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/store"
@@ -89,6 +91,7 @@ type Config struct {
 	CutMin      int           // and at least this many bytes
 	Cutters     int           // cuts at a time
 	CutCores    int           // how many of those may compute at once; 0 for all
+	CutMemory   int64         // bytes that they may take together; 0 for no limit
 	Linger      time.Duration // the least time between a partition's commits; see lingering
 
 	KeepVersions time.Duration // how long automatic versions last; with 0, none is made
@@ -127,7 +130,8 @@ type Server struct {
 
 	trustedUntil atomic.Int64 // see TrustTokensFor; 0 for ever
 
-	quick, slow *lane // for cuts
+	quick, slow *lane               // for cuts
+	cutMemory   *semaphore.Weighted // see memory.go
 	accounts    *limits.Accounts
 	lobby       lobby
 
@@ -156,6 +160,7 @@ func New(env Env, cfg Config) *Server {
 	s.metrics = newMetrics(s)
 	s.accounts = newAccounts(s)
 	s.makeLanes()
+	s.cutMemory = semaphore.NewWeighted(cfg.CutMemory)
 	for n := range cfg.Partitions {
 		s.routes = append(s.routes, &route{server: s, partition: n, channels: map[uint64]*channel{}})
 	}

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"os"
+	"path"
+	"regexp"
+	"runtime/debug"
+	"strconv"
+)
+
+// defaultCutMemory returns two thirds of the memory that the machine, the control group and GOMEMLIMIT allow.
+func defaultCutMemory() int64 {
+	const unknownMachine = 12 << 30
+	memory := int64(unknownMachine)
+	if kB, ok := numberIn("/proc/meminfo", `MemTotal:\s*(\d+)`); ok {
+		memory = kB << 10
+	}
+	limits := []string{"/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"}
+	for group := matchIn("/proc/self/cgroup", `(?m)^0::(/.*)$`); len(group) > 1; group = path.Dir(group) {
+		limits = append(limits, path.Join("/sys/fs/cgroup", group, "memory.max"))
+	}
+	for _, file := range limits {
+		if limit, ok := numberIn(file, `^(\d+)`); ok {
+			memory = min(memory, limit)
+		}
+	}
+	return min(memory, debug.SetMemoryLimit(-1)) / 3 * 2
+}
+
+// matchIn returns what a pattern's group matches in a file, or "".
+func matchIn(file, pattern string) string {
+	content, _ := os.ReadFile(file)
+	if match := regexp.MustCompile(pattern).FindSubmatch(content); match != nil {
+		return string(match[1])
+	}
+	return ""
+}
+
+func numberIn(file, pattern string) (int64, bool) {
+	n, err := strconv.ParseInt(matchIn(file, pattern), 10, 64)
+	return n, err == nil
+}

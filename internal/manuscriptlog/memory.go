@@ -1,0 +1,60 @@
+package manuscriptlog
+
+import "github.com/stetsync/stet/text"
+
+// A cut holds the old text, the new one, and that again as it is loaded back, with their garbage.
+const (
+	cutCopies       = 3
+	bytesPerWeight  = 4        // that the edits since the snapshot take in each copy
+	nestedMarkBytes = 10 << 10 // what each of 100,000 nested comments takes in all
+)
+
+// CutMemory returns about how many bytes it takes to load and cut the archive's text. That is the usual figure, unless
+// very many marks overlap; then it may be the worst.
+func (a Archive) CutMemory() (usual, worst int64, err error) {
+	ledger, encoded, err := a.start()
+	if err != nil {
+		return 0, 0, err
+	}
+	var size text.Footprint
+	if encoded != nil {
+		if size, err = text.FootprintOf(encoded); err != nil {
+			return 0, 0, err
+		}
+	}
+	err = a.Each(ledger.Index, a.Last(), func(e *Entry) error {
+		if e.Kind == Adopt {
+			adopted, _, err := Archive{Snapshot: e.Snapshot}.CutMemory()
+			size.Bytes += adopted / cutCopies
+			return err
+		}
+		size.Bytes += bytesPerWeight * int64(text.Weight(e.Edits))
+		for i := range e.Edits {
+			if e.Edits[i].Kind == text.Mark {
+				size.Marks++
+			}
+		}
+		return nil
+	})
+	usual = cutCopies * size.Bytes
+	return usual, usual + nestedMarkBytes*int64(size.Marks), err
+}
+
+// Try loads the archive's text and drops it. It gives up if overlapping marks would make a cut take over so many bytes.
+func (a Archive) Try(memory int64) error {
+	ledger, encoded, err := a.start()
+	if err != nil {
+		return err
+	}
+	return text.Trial(encoded, memory/(cutCopies+1), func(doc *text.Doc) error {
+		return doc.Batch(func() error { return a.Each(ledger.Index, a.Last(), State{ledger, doc}.Apply) })
+	})
+}
+
+// start returns the parts of the archive's snapshot. If there is none, the text is nil.
+func (a Archive) start() (ledger *Ledger, encoded []byte, err error) {
+	if len(a.Snapshot) == 0 {
+		return NewLedger(), nil, nil
+	}
+	return SplitSnapshot(a.Snapshot)
+}

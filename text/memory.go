@@ -1,0 +1,56 @@
+package text
+
+import (
+	"errors"
+	"math"
+	"unsafe"
+)
+
+// A Footprint is what a snapshot says of itself before it is loaded.
+type Footprint struct {
+	Bytes int64 // about what loading it allocates, unless many of its marks overlap
+	Marks int
+}
+
+// FootprintOf reads a snapshot's counts.
+func FootprintOf(snapshot []byte) (Footprint, error) {
+	r, err := unseal(snapshot, snapshotV2, snapshotColumns)
+	if err != nil {
+		return Footprint{}, err
+	}
+	pieces := r.count(colCounts, pieceMemory)
+	marks := r.count(colCounts, markMemory)
+	r.at(colCounts).uint(uint64(marks))
+	text := r.at(colCounts).uint(math.MaxInt32)
+	return Footprint{int64(pieces)*pieceMemory + int64(marks)*markMemory + 2*int64(text), marks}, r.err
+}
+
+// ErrTooManyFormats is the error of a Trial that was stopped.
+var ErrTooManyFormats = errors.New("so many marks overlap that their formats do not fit in memory")
+
+// Trial loads a snapshot, or starts from nothing if that is empty, and calls use with the document. It stops as soon as
+// the formats would take more than so many bytes. Nothing else can tell that beforehand, as it depends on how marks overlap.
+func Trial(snapshot []byte, formatBytes int64, use func(*Doc) error) (err error) {
+	defer func() {
+		if p := recover(); p == ErrTooManyFormats {
+			err = ErrTooManyFormats
+		} else if p != nil {
+			panic(p)
+		}
+	}()
+	maxNodes := int(min(formatBytes/int64(unsafe.Sizeof(formatNode{})), math.MaxInt32))
+	if len(snapshot) == 0 {
+		d := New()
+		d.maxNodes = maxNodes
+		return use(d)
+	}
+	r, err := unseal(snapshot, snapshotV2, snapshotColumns)
+	if err != nil {
+		return err
+	}
+	d, err := (&loader{reader: r, formatTable: formatTable{maxNodes: maxNodes}}).load()
+	if err != nil {
+		return err
+	}
+	return use(d)
+}
