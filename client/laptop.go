@@ -14,7 +14,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -55,9 +54,9 @@ type Options struct {
 	// Edits that are made after a pin has expired are merged by paragraphs, which is less exact.
 	PinExpiry time.Duration
 
-	// MarkLimit is the most comments that Delta and Watch show on one character, and the most other marks; see
-	// [Status.MarksHidden]. 0 means [text.UsualMarkLimit], and less than 0 no limit. Then a co-editor who nests 12,000
-	// comments can make them take gigabytes. Syncing, Text and Marks are exact and cheap either way.
+	// MarkLimit, if set, is the most comments that Delta and Watch show on one character, and the most other marks.
+	// [text.UsualMarkLimit] suits a display. Without it they are exact, until one of them would list ten million marks;
+	// from then on that limit applies. See [Status.MarksHidden]. Syncing, Text and Marks are exact and cheap either way.
 	MarkLimit int
 
 	// Hooks is called as each manuscript is opened.
@@ -212,7 +211,7 @@ func (l *Laptop) open(name string, writes [][]byte, at logEnd) (_ *Manuscript, e
 	}
 	options := replica.Options{
 		Name: l.options.Name, Types: l.options.Types, ReadOnly: l.options.ReadOnly != nil && l.options.ReadOnly(name),
-		Cutting: m.cutting, PinExpiry: l.options.PinExpiry, MarkLimit: max(0, cmp.Or(l.options.MarkLimit, text.UsualMarkLimit)),
+		Cutting: m.cutting, PinExpiry: l.options.PinExpiry, MarkLimit: l.options.MarkLimit,
 	}
 	m.attachHooks(&options)
 	m.core, err = l.replica.Open(name, writes, options)
@@ -220,6 +219,7 @@ func (l *Laptop) open(name string, writes [][]byte, at logEnd) (_ *Manuscript, e
 		return nil, err
 	}
 	m.doc = m.core.Doc()
+	m.doc.LimitMarksIfCrowded()
 	l.manuscripts[name] = m
 	if m.hooks.inside.Opened != nil {
 		m.hooks.inside.Opened(m.core)

@@ -18,7 +18,16 @@ const UsualMarkLimit = 64
 // the document, and show when there is room. Set it before reading or watching. It may be at most 254; 0 means no limit.
 func (d *Doc) LimitMarks(n int) { d.markLimit, d.fewerComments = clampLimit(n), 0 }
 
-// HalveComments lowers that limit for comments alone, in the end to 0. It reports whether it could.
+// LimitMarksIfCrowded lets a document that has no limit take UsualMarkLimit, once one reading or patch has listed as many
+// marks as make an ExactReader give up. So it is exact for every honest text, and no co-editor can exhaust its memory.
+func (d *Doc) LimitMarksIfCrowded() { d.limitIfCrowded = true }
+
+// Unlimited is Delta without any limit, whatever that costs.
+func (d *Doc) Unlimited() delta.Delta {
+	return d.read(&formatReader{formatTable: &d.formatTable}, 0, d.Len())
+}
+
+// HalveComments lowers the limit for comments alone, in the end to 0. It reports whether it could.
 func (d *Doc) HalveComments() bool {
 	shown := d.markLimit - d.fewerComments
 	d.fewerComments = d.markLimit - shown/2
@@ -196,8 +205,9 @@ type formatReader struct {
 	arena  delta.Attributes // what attributes returns is cut from this
 	effort int              // what calls of change have cost, in the units of markWriter.applied
 
-	listed   int // how many marks it has returned so far
-	giveUpAt int // if not 0, after how many it takes UsualMarkLimit as its limit
+	listed   int  // how many marks it has returned so far
+	giveUpAt int  // if not 0, after how many it takes UsualMarkLimit as its limit
+	docLimit *int // if not nil, is then set too
 
 	lastChange struct { // the last answer of change or changeOf, as neighbours tend to ask the same
 		from, to format
@@ -211,7 +221,21 @@ type formatReader struct {
 
 // displayReader returns the reader for Delta and Range.
 func (d *Doc) displayReader() formatReader {
-	return formatReader{formatTable: &d.formatTable, limit: d.markLimit, fewerComments: d.fewerComments, marksHidden: &d.marksHidden}
+	p := formatReader{formatTable: &d.formatTable, limit: d.markLimit, fewerComments: d.fewerComments, marksHidden: &d.marksHidden}
+	if d.markLimit == 0 && d.limitIfCrowded {
+		p.giveUpAt, p.docLimit = maxListed, &d.markLimit
+	}
+	return p
+}
+
+// giveUpIfDue takes the usual limit, if the reader has listed all that it may.
+func (p *formatReader) giveUpIfDue() {
+	if p.giveUpAt > 0 && p.listed > p.giveUpAt {
+		p.limit = UsualMarkLimit
+		if p.docLimit != nil {
+			*p.docLimit = UsualMarkLimit
+		}
+	}
 }
 
 // patchReader returns the reader for the watcher's patches.
@@ -282,9 +306,7 @@ func (p *formatReader) attributes(f format) delta.Attributes {
 	if p.only != nil && p.summary(f).writes > UsualMarkLimit {
 		return p.lookUp(f, p.only)
 	}
-	if p.giveUpAt > 0 && p.listed > p.giveUpAt {
-		p.limit = UsualMarkLimit
-	}
+	p.giveUpIfDue()
 	ids := p.shown(f)
 	p.listed += len(ids)
 	switch len(ids) {
@@ -331,6 +353,7 @@ func (p *formatReader) change(from, to format) delta.Attributes {
 		return nil
 	}
 	if last := &p.lastChange; from != last.from || to != last.to {
+		p.giveUpIfDue()
 		p.idsBefore = append(p.idsBefore[:0], p.shown(from)...)
 		was, now := p.trimCommon(p.idsBefore, p.shown(to))
 		p.effort += len(p.idsBefore) / 8
@@ -339,6 +362,7 @@ func (p *formatReader) change(from, to format) delta.Attributes {
 		last.from = from
 		last.to = to
 		last.change = p.attributesBefore.Diff(p.attributesAfter)
+		p.listed += len(last.change)
 	}
 	return p.lastChange.change
 }

@@ -135,3 +135,25 @@ func TestCommentsHaveTheirOwnRoomWhichCanBeHalved(t *testing.T) {
 		}
 	}
 }
+
+func TestADocumentTakesTheUsualLimitOnlyOnceItIsCrowded(t *testing.T) {
+	defer func(was int) { maxListed = was }(maxListed)
+	maxListed = 1000
+	d := New()
+	d.LimitMarksIfCrowded()
+	var comments delta.Attributes
+	for i := range 100 {
+		comments = append(comments, delta.Attribute{Type: "comment", Name: fmt.Sprint(100 + i), Value: "true"})
+	}
+	_, err := d.Edit(Author{Replica: 1}, delta.Delta{{Insert: strings.Repeat("x", 40), Attributes: comments}})
+	if err != nil || len(d.Delta()[0].Attributes) != 100 || d.MarksHidden() {
+		t.Fatalf("it hides marks that it can afford, or %v", err)
+	}
+	for i := range 20 {
+		d.Mark(Author{Replica: 1}, 2*i, 1, delta.Attribute{Type: "bold", Value: "true"})
+	}
+	d.Delta()
+	if shown, all := len(d.Delta()[1].Attributes), len(d.Unlimited()[39].Attributes); shown != UsualMarkLimit || all != 100 || !d.MarksHidden() {
+		t.Errorf("it shows %d of %d marks", shown, all)
+	}
+}

@@ -66,10 +66,11 @@ type Doc struct {
 	cursors  []*Cursor         // those that are open
 	deferred deferredMarks     // empty outside a Batch
 
-	markLimit     int  // see LimitMarks
-	fewerComments int  // than that are shown; see HalveComments
-	patchLimit    int  // see WatchLimited
-	marksHidden   bool // see MarksHidden
+	markLimit      int  // see LimitMarks
+	fewerComments  int  // than that are shown; see HalveComments
+	limitIfCrowded bool // see LimitMarksIfCrowded
+	patchLimit     int  // see WatchLimited
+	marksHidden    bool // see MarksHidden
 }
 
 // A state is all of a Doc that is replaced at a cut.

@@ -15,7 +15,7 @@ import (
 func init() {
 	var cfg cluster.Config
 	// These are passed on as they are, so the nodes' own defaults and checks apply.
-	passed := []string{"replicas", "partitions", "compaction", "erase-within", "settle", "pin-limit", "cut-share", "cut-min", "sweep"}
+	passed := []string{"replicas", "partitions", "compaction", "erase-within", "settle", "pin-limit", "cut-share", "cut-min", "cut-memory-mib", "sweep"}
 	cmd := &cobra.Command{
 		Use:   "cluster --data DIR [-- more options for the nodes]",
 		Short: "Run a cluster on this machine, each node as its own process",

@@ -36,6 +36,7 @@ type serverOptions struct {
 	server.Config
 	listen, cert, key, policy string
 	profile                   bool
+	cutMemoryMiB              uint
 	secret                    auth.Secret
 	publisher                 publisherOptions
 }

@@ -13,26 +13,25 @@ import (
 )
 
 func TestACutThatDoesNotFitInMemoryWaitsAndIsReported(t *testing.T) {
-	var nested, apart delta.Builder
-	var open delta.Attributes
-	for i := range 1500 {
-		open = append(open[:len(open):len(open)], comment(100_000+i))
-		nested.Insert("x", open)
-		apart.Insert("x", delta.Attributes{comment(i)})
-	}
+	const comments = 2000
+	plain := delta.Delta{{Insert: strings.Repeat("x", 2*comments)}}
 	for name, c := range map[string]struct {
-		text  delta.Delta
-		stuck string
+		text   delta.Delta
+		length func(i int) int // of each comment
+		stuck  string
 	}{
-		"a long text":           {delta.Delta{{Insert: strings.Repeat("x", 1<<20)}}, "it needs about"},
-		"nested comments":       {nested.Delta(), "so many marks overlap"},
-		"comments side by side": {apart.Delta(), ""},
+		"a long text":           {delta.Delta{{Insert: strings.Repeat("x", 1<<20)}}, func(int) int { return 0 }, "it needs about"},
+		"nested comments":       {plain, func(i int) int { return 2 * (comments - i) }, "so many marks overlap"},
+		"comments side by side": {plain, func(int) int { return 1 }, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := apitest.New(t, 1).Start(server.Config{CutMemory: 2 << 20})
+			s := apitest.New(t, 1).Start(server.Config{CutMemory: 4 << 20})
 			node, laptop := s.Servers[0], s.Laptop(client.Options{})
 			book, letter := s.Synced(laptop, "book"), s.Synced(laptop, "letter")
 			allSucceed(t, book.Edit(c.text))
+			for i := range comments {
+				allSucceed(t, book.Mark(i, c.length(i), comment(i)))
+			}
 			allSucceed(t, book.WaitSaved(s.Ctx))
 			if c.stuck == "" {
 				s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
@@ -42,7 +41,7 @@ func TestACutThatDoesNotFitInMemoryWaitsAndIsReported(t *testing.T) {
 			defer cancel()
 			node.Call(briefly, "book", server.Cut, 0)
 			s.Eventually("the book is reported", func() bool { return len(node.Stuck()) == 1 })
-			if why := node.Stuck()[0].Reason; !strings.Contains(why, c.stuck) || !strings.Contains(why, "--cut-memory-mib is 2") {
+			if why := node.Stuck()[0].Reason; !strings.Contains(why, c.stuck) || !strings.Contains(why, "--cut-memory-mib is 4") {
 				t.Errorf("it is stuck because %s", why)
 			}
 

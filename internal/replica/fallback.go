@@ -197,7 +197,7 @@ func (m *Manuscript) noticeOfLoss(next manuscriptlog.State) *Notice {
 // the marks it shows, if very many overlap.
 func (m *Manuscript) read(doc *text.Doc) (_ delta.Delta, ok bool) {
 	if m.options.MarkLimit == 0 {
-		return doc.Delta(), true
+		return doc.Unlimited(), true
 	}
 	exact := doc.Exact()
 	reading := exact.Delta()

@@ -39,8 +39,8 @@ export interface Options {
    */
   pinExpiryDays?: number;
   /**
-   * The most comments to show on one character, and the most other marks; 64 by default. The rest stay in the
-   * manuscript, and `status.marksHidden` says so. With 0 the text is exact, and a co-editor who nests thousands of
+   * For an editor: the most comments to show on one character, and the most other marks; 64 suits. The rest stay in the
+   * manuscript, and `status.marksHidden` says so. Without it the text is exact, and a co-editor who nests thousands of
    * comments can make it too large to open. All tabs of one laptop should give the same limit, which is at most 254.
    */
   markLimit?: number;
@@ -78,7 +78,7 @@ export function setupFor(options: Options, databasePrefix: string, wasm: string)
     name: options.name ?? subject ?? "",
     types: options.types,
     pinExpiryDays: options.pinExpiryDays,
-    markLimit: options.markLimit ?? 64,
+    markLimit: options.markLimit,
     wasm,
   };
 }

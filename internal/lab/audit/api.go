@@ -219,7 +219,7 @@ func (g *auditor) hostileText() {
 	for _, link := range append(links, "&#106;avascript&colon;alert(1)") {
 		html, markdown = html+`<a href="`+link+`">link</a> `, markdown+"[link](<"+link+">) "
 	}
-	l := g.guest("mallory", client.Options{Token: g.admin, MarkLimit: -1})
+	l := g.guest("mallory", client.Options{Token: g.admin})
 	m := l.synced("typed")
 	sure(m.Insert(0, `0123456 <img src=x onerror=f()>`+"\n"))
 	for i, link := range append(links, `https://example.org/"><img src=x>`) {
