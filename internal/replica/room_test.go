@@ -80,9 +80,11 @@ func TestAFullManuscriptTakesLateEditsAndRemovalsOfMarks(t *testing.T) {
 	_, err = s.ann.Mark(0, 50, delta.Attribute{Type: "bold"})
 	s.ok(err)
 	s.write(1)
+	if status := s.ann.Status(); status.Unsaved != 1 || status.Refusal == nil {
+		t.Fatalf("only ann's new letter should wait; she has %+v", status)
+	}
 	s.ann.Reset()
-	s.ok(s.sync(s.ann))
-	if status := s.ann.Status(); status.Unsaved != 1 || status.Refusal == nil || !s.service.Owner().NeedsCut() {
-		t.Errorf("only ann's new letter should wait, and for a cut that finds room; she has %+v", status)
+	if s.ok(s.sync(s.ann)); !s.ann.Status().Settled {
+		t.Errorf("her refusal has brought no cut that found room; she has %+v", s.ann.Status())
 	}
 }
