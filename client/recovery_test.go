@@ -14,7 +14,6 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 // A deadLine is a connection to a cluster that may have died without a word: what is written then goes nowhere.
@@ -115,7 +114,6 @@ func TestALeaverDoesNotDropWhatOnlyItHolds(t *testing.T) {
 // Four laptops stop reading the lost log at four points, and return after the recovery. None has an unsent edit, and
 // nobody has written since the restore. So the one that read furthest holds the right text.
 func TestLaptopsWithoutABaseDoNotEachAddTheirOwnVersion(t *testing.T) {
-	knownbug.Open(t, "SY4")
 	for _, furthestFirst := range []bool{false, true} {
 		t.Run(fmt.Sprint("furthest first: ", furthestFirst), func(t *testing.T) {
 			s, ann := writtenNovel(t)
@@ -150,7 +148,6 @@ func TestLaptopsWithoutABaseDoNotEachAddTheirOwnVersion(t *testing.T) {
 // Ben's edits were saved, and his laptop is lost with the cluster. Ann has read them all. Cyd then changes another
 // paragraph, far from Ben's, so that nothing conflicts.
 func TestALateLaptopBringsBackSavedEditsAndUndoesNone(t *testing.T) {
-	knownbug.Open(t, "SY3")
 	bold := delta.Attribute{Type: "bold", Value: "true"}
 	for name, lose := range map[string]func(s *novelSite, work, cydWrites func(), ann, ben *novelLaptop){
 		"after the recovery": func(s *novelSite, work, cydWrites func(), _, _ *novelLaptop) {

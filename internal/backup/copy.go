@@ -68,7 +68,16 @@ func (c *copier) pass(ctx context.Context, catalog *server.Catalog, names []stri
 	return left, err
 }
 
+// read returns a manuscript. If its file is damaged, the backup takes that as it is, and Check reports it.
 func read(ctx context.Context, catalog *server.Catalog, name string, needsPin bool) (server.Copy, error) {
+	m, err := readSound(ctx, catalog, name, needsPin)
+	if errors.Is(err, server.ErrDamagedFile) {
+		return catalog.ReadRaw(ctx, name)
+	}
+	return m, err
+}
+
+func readSound(ctx context.Context, catalog *server.Catalog, name string, needsPin bool) (server.Copy, error) {
 	if needsPin { // the ledger alone is cheap to read
 		if ledger, err := catalog.Ledger(ctx, name); err != nil {
 			return server.Copy{}, err
@@ -118,7 +127,7 @@ func (c *copier) copy(ctx context.Context, readText func(context.Context) (serve
 		if err := c.fetch(ctx, c.logsOf(m.Name), logs.add); err != nil {
 			return err
 		}
-		if logs.bytes > 0 { // clearing them leaves a record
+		if logs.bytes > 0 && m.Ledger.Index > 0 { // clearing them leaves a record
 			err = step(ctx, func(ctx context.Context) error { return m.CheckAttached(ctx, c.store) })
 		}
 		switch {

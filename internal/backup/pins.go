@@ -203,7 +203,7 @@ func (s *series) eachPending(ctx context.Context, st store.Store, owners Owners,
 	return forEach(ctx, callers, catalog.Names, inSteps(func(ctx context.Context, name string) error {
 		ledger, err := catalog.Ledger(ctx, name)
 		if err != nil {
-			return err
+			return unlessDamaged(err)
 		}
 		_, pending := ledger.Backup()
 		if pending == manuscriptlog.NoCut {
@@ -216,4 +216,12 @@ func (s *series) eachPending(ctx context.Context, st store.Store, owners Owners,
 		_, err = owners.Call(ctx, name, op, uint64(pending))
 		return err
 	}))
+}
+
+// unlessDamaged lets a backup go on past a manuscript whose file cannot be read, and so holds no pin.
+func unlessDamaged(err error) error {
+	if errors.Is(err, server.ErrDamagedFile) {
+		return nil
+	}
+	return err
 }

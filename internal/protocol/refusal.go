@@ -38,6 +38,7 @@ type Refusal struct {
 
 	// Number is, with StaleAsk, the number to beat, and with CannotFollow an item that is no cause for alarm if it is saved.
 	// With OfferFirst it is the service's newest cut plus 1, or 0 if the laptop's cut does not matter.
+	// With NotAdopted it is 0, unless the service has merged the state; see Merged.
 	Number uint64
 }
 
@@ -69,3 +70,16 @@ func DecodeRefusal(msg []byte) *Refusal {
 	}
 	return e
 }
+
+// Merged is the Number of a NotAdopted whose state has been merged by paragraphs. What the service has merged may go
+// beyond that state, and so hold items that the laptop has not seen in any log.
+type Merged struct {
+	Items  uint32 // how many of those; under 1<<29
+	Writer uint32 // the low bits of the replica that wrote the last one, which may be another copy of the laptop
+}
+
+// Number returns the value for a Refusal, which is not 0.
+func (m Merged) Number() uint64 { return uint64(min(m.Items, 1<<29-1)+1)<<32 | uint64(m.Writer) }
+
+// MergedOf is the inverse of Number.
+func MergedOf(number uint64) Merged { return Merged{uint32(number>>32) - 1, uint32(number)} }

@@ -11,12 +11,12 @@ import (
 // errMustAsk means that the laptop cannot go on without asking again. Nothing is wrong with it.
 var errMustAsk = errors.New("the laptop must ask again")
 
-// errStopped means that the laptop has stopped, and has said why.
-var errStopped = errors.New("the laptop has stopped")
+// errNotYet means that the laptop has set an answer aside, and has entered another phase.
+var errNotYet = errors.New("the laptop cannot take the answer yet")
 
 // fail makes the laptop ask again after an error, and reload if the error may be in its own state.
 func (m *Manuscript) fail(err error) error {
-	if err == nil || err == errStopped {
+	if err == nil || err == errNotYet {
 		return nil
 	}
 	m.enter(mustAsk)
@@ -148,10 +148,14 @@ func (m *Manuscript) catchUp(answer protocol.Answer) error {
 	}
 	m.setCommentOnly(answer.CommentOnly)
 	check := m.checkOutbox(next.Ledger)
+	if m.offersLate(next.Ledger) {
+		m.startOffering()
+		return errNotYet
+	}
 	if m.awaitsLostWords(next, check) {
 		m.stop(protocol.Refuse(protocol.OfferFirst,
 			"the service is recovering from a backup; these comments wait until it has the words that they are on"))
-		return errStopped
+		return errNotYet
 	}
 	if m.needsNewKey(check.mismatch, next.Ledger) {
 		m.formerID = m.id

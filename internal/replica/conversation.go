@@ -47,6 +47,7 @@ type conversation struct {
 	answer   []byte              // while asking: the parts so far
 	offer    offer               // while offering
 	declined manuscriptlog.Place // where the laptop stood when its offer was last turned down
+	merged   *protocol.Refusal   // that answer, if it said that the service had merged the state instead
 }
 
 // asksPerStart divides up the numbers of asks. Those of a laptop's nth start begin at n times this, so they rise across
@@ -222,7 +223,10 @@ func (m *Manuscript) receiveRefusal(e *protocol.Refusal) {
 	case protocol.OfferFirst:
 		m.beginOffer(e)
 	case protocol.NotAdopted:
-		m.declined = m.state.Ledger.Place()
+		m.declined, m.merged = m.state.Ledger.Place(), nil
+		if e.Number > 0 {
+			m.merged = e
+		}
 		m.enter(mustAsk)
 	case protocol.Gap: // it starts again from its hello, since the same push might only get the same answer
 		m.outbox.rewind()

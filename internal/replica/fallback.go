@@ -120,6 +120,7 @@ type replacement struct {
 // fallBack makes again, as new edits on next, what the laptop shows and the log lacks. It changes nothing else.
 func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (replacement, error) {
 	r := replacement{nonce: m.options.Random()}
+	check.logged = max(check.logged, m.countMerged())
 	unsent := slices.ContainsFunc(m.outbox.items[check.logged:], func(it item) bool { return it.kind == manuscriptlog.Edits })
 	if !unsent && check.mismatch != diverged {
 		r.notice = m.noticeOfLoss(next)
@@ -153,7 +154,9 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 	default:
 		patch, notice.Skipped = recovered.Replay(base, change, current)
 	}
-	if check.mismatch == diverged && !m.onlyComments(check) {
+	if check.mismatch == diverged && m.isMerged() {
+		notice.Reason += "; " + m.merged.Reason
+	} else if check.mismatch == diverged && !m.onlyComments(check) {
 		// Its unsent edits had a base, but what it has read in the lost log has none.
 		patch = delta.Compose(patch, recovered.AddMissing(mine, delta.Compose(current, patch)))
 		notice.Reason += "; text that has been deleted may be back"
@@ -199,9 +202,8 @@ func (m *Manuscript) read(doc *text.Doc) (_ delta.Delta, ok bool) {
 	if m.options.MarkLimit == 0 {
 		return doc.Unlimited(), true
 	}
-	exact := doc.Exact()
-	reading := exact.Delta()
-	return reading, !exact.GaveUp()
+	reading, err := manuscriptlog.ReadWhole(doc)
+	return reading, err == nil
 }
 
 // fewMarks is the limit on a text of the laptop's own that is too heavily marked to read whole.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 )
 
@@ -28,10 +29,39 @@ func (m *Manuscript) beginOffer(why *protocol.Refusal) {
 	case m.phase != asking:
 	case m.heldCut != cut && why.Number != 0 && why.Number != uint64(cut)+1:
 		m.stop(protocol.Refuse(why.Code, "the service is recovering from a backup; this laptop can write once that has got further"))
-	case m.fail(m.finishCut()) == nil:
+	default:
+		m.startOffering()
+	}
+}
+
+func (m *Manuscript) startOffering() {
+	if m.fail(m.finishCut()) == nil {
 		m.enter(offering)
 		m.offer.snapshot = m.state.Snapshot()
 	}
+}
+
+// offersLate reports whether the laptop should offer its state unasked, to a restored service that no longer adopts any.
+// The service can still merge it, as it knows where the two parted.
+func (m *Manuscript) offersLate(next *manuscriptlog.Ledger) bool {
+	at := m.state.Ledger.Place()
+	lost := next.Branch != at.Branch && next.Erasures == at.Erasures && !next.Descends(at)
+	return lost && m.isWriter() && !m.commentOnly && !m.options.NoFallback && m.canOffer()
+}
+
+// isMerged reports whether the service has merged all that the laptop has read.
+func (m *Manuscript) isMerged() bool { return m.merged != nil && m.declined == m.state.Ledger.Place() }
+
+// countMerged returns how many items of the outbox the lost log had, as far as the service has merged that.
+func (m *Manuscript) countMerged() int {
+	if !m.isMerged() || m.formerID != 0 {
+		return 0
+	}
+	merged, items := protocol.MergedOf(m.merged.Number), m.outbox.items
+	if n := int(merged.Items); n > 0 && n <= len(items) && uint32(items[n-1].replica) == merged.Writer {
+		return n
+	}
+	return 0
 }
 
 // sendOffer sends what fits in the window beyond the acknowledged bytes.

@@ -9,6 +9,7 @@ import (
 	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/wire"
 )
 
 // A Catalog reads manuscripts straight from the store while their owners work. What it returns has every entry that
@@ -133,6 +134,18 @@ func (c *Catalog) Read(ctx context.Context, name string) (Copy, error) {
 	rest, err := r.tail.From(h.ledger.Index)
 	a.Segments = append(slices.Clip(a.Segments), rest)
 	return Copy{name, r.ledger, a}, err
+}
+
+// ReadRaw stands in for Read if that has failed with ErrDamagedFile. It returns the file's bytes as a snapshot that cannot be
+// loaded, under an empty ledger.
+func (c *Catalog) ReadRaw(ctx context.Context, name string) (Copy, error) {
+	f := c.files[name]
+	records, err := f.store.Read(ctx, f.log, 0)
+	raw := wire.Writer("damaged file")
+	for _, r := range records {
+		raw.Bytes(r.Data)
+	}
+	return Copy{name, manuscriptlog.NewLedger(), manuscriptlog.Archive{Snapshot: raw}}, err
 }
 
 // Peek reads only the head of a manuscript's file, which may lag its log by some seconds.

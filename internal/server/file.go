@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,12 +47,18 @@ func fileOf(s store.Store, name string) file {
 	return file{s, store.Log{Kind: store.Manuscript, Name: name}}
 }
 
+// ErrDamagedFile means that a manuscript's file makes no sense, so that trying again will not help.
+var ErrDamagedFile = errors.New("the manuscript's file is damaged")
+
 func decodeHead(b []byte) (h head, err error) {
 	r := wire.Reader{Rest: b}
 	r.Require(r.Byte() == kindHead)
 	h.start, h.base, h.stored, h.chunks = r.Uint(), r.Uint(), int(r.Upto(1<<50))+len(b), r.Int()
 	h.ledger, err = manuscriptlog.DecodeLedger(r.Bytes())
 	h.inline = r.Rest
+	if err != nil {
+		err = fmt.Errorf("%w: %w", ErrDamagedFile, err)
+	}
 	return h, err
 }
 
@@ -105,7 +112,7 @@ func decodeFile(records []store.Record) (h head, a manuscriptlog.Archive, err er
 	}
 	h.end, h.inline = records[len(records)-1].Pos, nil
 	if err != nil || records[0].Number > max(h.start, 1) {
-		return h, a, errors.Join(errors.New("the start of the file is missing"), err)
+		return h, a, cmp.Or(err, fmt.Errorf("%w: its start is missing", ErrDamagedFile))
 	}
 	for i, r := range records {
 		if r.Number < h.start || !isHead(r) {
@@ -113,7 +120,7 @@ func decodeFile(records []store.Record) (h head, a manuscriptlog.Archive, err er
 		}
 		write, err := assemble(records[:i+1])
 		if err != nil {
-			return h, a, fmt.Errorf("record %d: %w", r.Number, err)
+			return h, a, fmt.Errorf("%w: record %d: %w", ErrDamagedFile, r.Number, err)
 		}
 		if len(write.Snapshot) > 0 {
 			a = write

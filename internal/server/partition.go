@@ -108,6 +108,11 @@ func (p *partition) takeOver() {
 	if err == nil {
 		found, err = recoverLog(records)
 	}
+	for _, r := range found {
+		if err == nil && r.damage != nil {
+			err = p.setAside(ctx, r, records)
+		}
+	}
 
 	p.mu.Lock()
 	p.recovery = recovery

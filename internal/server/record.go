@@ -2,6 +2,8 @@ package server
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -83,6 +85,7 @@ type recent struct {
 	ledger  *manuscriptlog.Ledger // nil if its first note has been trimmed; then its file has all of it
 	tail    manuscriptlog.Segment
 	eraseIn time.Duration
+	damage  error // why its notes cannot be folded; its ledger is then nil
 
 	pieces     [][]byte // entries that have yet to be joined to the tail; one copy at the end is far quicker than many
 	tailBytes  int      // with those
@@ -117,7 +120,8 @@ func EachNote(records []store.Record, f func(number uint64, n Note) error) error
 	return nil
 }
 
-// recoverLog folds a partition's log into the ledgers and the last entries of its manuscripts.
+// recoverLog folds a partition's log into the ledgers and the last entries of its manuscripts. One whose notes make no
+// sense is marked, and does not stop the others.
 func recoverLog(records []store.Record) (list []*recent, err error) {
 	byName := map[string]*recent{}
 	err = EachNote(records, func(_ uint64, n Note) error {
@@ -126,17 +130,50 @@ func recoverLog(records []store.Record) (list []*recent, err error) {
 			m = &recent{name: n.Name}
 			byName[n.Name], list = m, append(list, m)
 		}
-		return m.add(n)
+		if m.damage == nil {
+			m.damage = m.add(n)
+		}
+		return nil
 	})
 	for _, m := range list {
-		if err != nil {
-			break
+		if err == nil && m.damage == nil {
+			m.ledger, m.damage = m.fold()
 		}
-		if m.ledger, err = m.fold(); err != nil {
-			err = fmt.Errorf("manuscript %q: %w", m.name, err)
+		if errors.Is(m.damage, wire.ErrVersion) { // a later release can read it
+			err = fmt.Errorf("manuscript %q: %w", m.name, m.damage)
+		}
+		if m.damage != nil {
+			m.ledger = nil
 		}
 	}
 	return list, err
+}
+
+// unreadableLog keeps the notes of a manuscript that could not be folded, which may hold saved edits.
+func unreadableLog(manuscript string) store.Log {
+	return store.Log{Kind: store.Setting, Name: "unreadable " + manuscript}
+}
+
+// setAside copies a damaged manuscript's notes out of the partition's log, before that is trimmed. The manuscript goes on
+// from its file, and laptops that have read further notice by their positions.
+func (p *partition) setAside(ctx context.Context, m *recent, records []store.Record) error {
+	var notes wire.Writer
+	_ = EachNote(records, func(_ uint64, n Note) error { // recoverLog has read them all
+		if n.Name == m.name {
+			n.write(&notes)
+		}
+		return nil
+	})
+	log := unreadableLog(m.name)
+	end, err := p.store.Last(ctx, log)
+	for chunk := range slices.Chunk(notes, chunkBytes) {
+		if err == nil {
+			end.Pos, err = p.store.Append(ctx, log, end.Pos, chunk)
+		}
+	}
+	p.server.metrics.diverged.Inc()
+	p.server.log.Error("a manuscript's latest entries cannot be read, and are set aside", "manuscript", m.name, "error", m.damage)
+	return err
 }
 
 func (m *recent) add(n Note) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
@@ -131,7 +132,14 @@ func (p *partition) watchRecovery(now time.Duration) {
 // and the adoption itself is one commit.
 func (m *manuscript) adopt() {
 	s, offer := m.partition.server, m.owner.NextOffer()
-	if offer == nil || m.adopting || s.env.Now() < m.retryAt {
+	if m.adopting || s.env.Now() < m.retryAt {
+		return
+	}
+	if m.owner.Merged != nil && s.cfg.KeepVersions > 0 {
+		m.keepMerged()
+		return
+	}
+	if offer == nil {
 		return
 	}
 	m.adopting = true
@@ -140,6 +148,9 @@ func (m *manuscript) adopt() {
 		ctx, cancel := s.env.Timeout(storeTimeout)
 		defer cancel()
 		h, archive, err := m.file.read(ctx)
+		if err == nil && offer.Merging() {
+			offer.Bases, err = s.Versions(m.name).Bases(ctx, s.env.Wall())
+		}
 		if err == nil {
 			// An offer that makes this panic stays marked as unsound, and is turned down.
 			_, _ = s.compute(func() error { offer.Prepare(archive); return nil })
@@ -157,6 +168,34 @@ func (m *manuscript) adopt() {
 				}
 				m.partition.commitSoon(m)
 			}
+		}
+	})
+}
+
+// keepMerged stores the state that was last merged as a base, once its edits are saved. If the owner dies in between, the
+// same changes may be merged again, which adds nothing unless somebody has changed those paragraphs meanwhile.
+func (m *manuscript) keepMerged() {
+	if !m.owner.MergedIsSaved() {
+		return
+	}
+	s, base := m.partition.server, *m.owner.Merged
+	log, origin := s.VersionsOf(m.name, m.owner.Ledger()), m.owner.Ledger().Origin
+	m.adopting = true
+	m.background(func() func() {
+		ctx, cancel := s.env.Timeout(jobTimeout)
+		defer cancel()
+		err := log.KeepBases(ctx, []manuscriptlog.Base{base}, s.env.Wall(), s.cfg.KeepVersions)
+		if err == nil && errors.Is(m.file.checkOrigin(ctx, origin), ErrErased) {
+			err = s.Versions(m.name).ClearBases(ctx) // the deletion may have found none to clear
+		}
+		return func() {
+			m.adopting = false
+			if err != nil {
+				m.fileFailed("keep a base of", err)
+				return
+			}
+			m.owner.Merged = nil
+			m.adopt()
 		}
 	})
 }

@@ -32,8 +32,12 @@ const maxMoments = 16
 
 // KeepMoments stores a version from just before each large deletion and each fallback in a manuscript's archive, unless
 // that has been done. A cut calls it before it discards the log, so no crash can come between the two. So does anybody
-// who lists the versions, so that a writer who has just lost a chapter need not wait for the cut.
+// who lists the versions, so that a writer who has just lost a chapter need not wait for the cut. It keeps the
+// archive's bases too.
 func (l Log) KeepMoments(ctx context.Context, a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
+	if err := l.keepBasesIn(ctx, a, now, lifetime); err != nil {
+		return err
+	}
 	for {
 		if err := l.keepMoments(ctx, a, now, lifetime); !errors.Is(err, errErasedMeanwhile) {
 			return err

@@ -336,9 +336,14 @@ func (l Log) Sweep(ctx context.Context, now time.Time) error {
 	})
 }
 
-// Clear erases every version. It works even if they cannot be decoded. It writes even if there are none, so that a change
-// which is under way has to start again.
-func (l Log) Clear(ctx context.Context) error { return l.clear(ctx, nil) }
+// Clear erases every version and base. It works even if they cannot be decoded. It writes even if there are no versions, so
+// that a change which is under way has to start again.
+func (l Log) Clear(ctx context.Context) error {
+	if err := l.clear(ctx, nil); err != nil {
+		return err
+	}
+	return l.ClearBases(ctx)
+}
 
 // clear has note add to the set, in the same write.
 func (l Log) clear(ctx context.Context, note func(*Set) error) error {

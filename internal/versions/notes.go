@@ -81,6 +81,9 @@ func (s *Set) markHandled(id uint64) {
 // EraseAll erases every version, given the manuscript as it is stored and where its log ends. No later version is read from
 // before that place.
 func (l Log) EraseAll(ctx context.Context, a manuscriptlog.Archive, end manuscriptlog.Position) error {
+	if err := l.eraseBasesIn(ctx, a); err != nil {
+		return err
+	}
 	return l.clear(ctx, func(s *Set) error {
 		found, err := searchArchive(a, s)
 		if err != nil {

@@ -10,6 +10,7 @@
 //	deletions.go  finding the moments in a manuscript's log that deserve a version
 //	automatic.go  keeping versions of those moments
 //	notes.go      what one search for them leaves for the next
+//	bases.go      the texts with which a late laptop's is compared after a restore
 //	compare.go    comparing two readings, and restoring a passage
 package versions
 

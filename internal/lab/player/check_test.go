@@ -41,6 +41,8 @@ const (
 	laterAdoptions  = "states adopted over another"
 	loggedAgain     = "edits logged again after an adoption"
 	voidedGrants    = "grants voided by an adoption"
+	mergedEdits     = "edits by which the service merged a state"
+	doubledLetters  = "surplus copies of letters at the end"
 	readersCopies   = "copies kept by readers of what the service had lost"
 )
 
@@ -54,6 +56,10 @@ func (c coverage) note(what string, happened bool) {
 func (w *world) checkLogged(index uint64, l replay.Line) {
 	w.log = append(w.log, loggedLine{index, l})
 	w.checkNotices() // a fallback may just have made this edit
+	w.seen.note(mergedEdits, l.By == byTheService)
+	if l.By == byTheService && !w.disaster {
+		w.fail(errors.New("the service merges a state by paragraphs, for no good reason"))
+	}
 	d := w.devices[l.By]
 	if d == nil || d.hostile || w.disaster {
 		return
@@ -76,6 +82,9 @@ func (w *world) noteEntry(index uint64, e *manuscriptlog.Entry) {
 		w.tell("the service adopts a laptop's state")
 		w.owed = editsIn(w.log)
 		w.setLog(w.logs[ledger.Recovery.Reached.Position])
+	}
+	for i := range e.Edits {
+		w.everLogged[e.Edits[i].Stamp] = true
 	}
 	w.seen.note(voidedGrants, e.Kind == manuscriptlog.Grant && e.Cut == manuscriptlog.NoCut)
 	w.logs[ledger.PositionAt(index)] = w.log
@@ -335,6 +344,9 @@ func (w *world) settle() error {
 		err = errors.Join(err, fmt.Errorf("%d dead characters outlive every pin; held: %v", dead, w.service.Ledger().Held()))
 	} else {
 		w.seen.note(droppedAtEnd, dead == 0 && len(w.deleted) > 0)
+	}
+	for _, formats := range formatsOf(spec.Read()) {
+		w.seen[doubledLetters] += len(formats) - 1
 	}
 	if say != nil {
 		say("all read %s", markUp(spec.Read()))

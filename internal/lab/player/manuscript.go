@@ -46,6 +46,9 @@ func (m *manuscript) serve(policy text.Policy, stored manuscriptlog.Archive) (er
 	return err
 }
 
+// byTheService is the author of the edits by which the owner merges a state that it cannot adopt.
+const byTheService = "the service"
+
 func (m *manuscript) logged(index uint64, e *manuscriptlog.Entry) {
 	ledger := m.service.Ledger()
 	if e.Kind == manuscriptlog.Cut && m.onLine != nil {
@@ -54,10 +57,13 @@ func (m *manuscript) logged(index uint64, e *manuscriptlog.Entry) {
 	if len(e.Edits) == 0 {
 		return
 	}
-	l := m.members[ledger.Members[e.Member].ID]
-	l.progress = append(l.progress, progress{index, l.loggedBy(index) + len(e.Edits)})
+	by := byTheService
+	if l := m.members[ledger.Members[e.Member].ID]; l != nil {
+		by = l.name
+		l.progress = append(l.progress, progress{index, l.loggedBy(index) + len(e.Edits)})
+	}
 	for i := 0; i < len(e.Edits) && m.onLine != nil; i++ {
-		m.onLine(index, script.EditLine(m.name, l.name, &e.Edits[i]))
+		m.onLine(index, script.EditLine(m.name, by, &e.Edits[i]))
 	}
 }
 

@@ -71,7 +71,7 @@ func TestRandomRestoresAreExact(t *testing.T) {
 // An older backup holds no pin, so a state may be turned down. Its laptop falls back, and nothing is misread.
 func TestRandomRestoresOfAnOlderBackupDropNoText(t *testing.T) {
 	older := func(seed int) (*world, []step) { return restoredHistory(seed, 2) }
-	playRandom(t, 150, older, adoptions, fallbacks)
+	playRandom(t, 150, older, adoptions, mergedEdits, fallbacks)
 }
 
 func TestEveryRuleOfRecoveryIsNeeded(t *testing.T) {

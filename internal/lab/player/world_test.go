@@ -64,11 +64,12 @@ type world struct {
 	seen    coverage
 	err     error // the first broken promise
 
-	log     []loggedLine
-	logs    map[manuscriptlog.Position][]loggedLine // at every position that any log has had
-	typed   []text.Stamp                            // every character, logged or not
-	deleted map[rune]bool                           // letters that somebody meant to delete
-	forged  bool                                    // a hostile laptop may have deleted any
+	log        []loggedLine
+	logs       map[manuscriptlog.Position][]loggedLine // at every position that any log has had
+	typed      []text.Stamp                            // every character, logged or not
+	deleted    map[rune]bool                           // letters that somebody meant to delete
+	everLogged map[text.Stamp]bool                     // the edits that any log has had
+	forged     bool                                    // a hostile laptop may have deleted any
 
 	disaster bool     // something has happened after which a laptop may have to fall back
 	backups  []backup // the newest last
@@ -114,7 +115,7 @@ func newWorld(policy text.Policy) *world {
 	m, err := newManuscript(script.DefaultDoc, policy, rand.New(rand.NewPCG(1, 2)).Uint64)
 	w := &world{
 		manuscript: m, policy: policy, err: err, devices: map[string]*device{}, seen: coverage{},
-		logs: map[manuscriptlog.Position][]loggedLine{}, deleted: map[rune]bool{},
+		logs: map[manuscriptlog.Position][]loggedLine{}, deleted: map[rune]bool{}, everLogged: map[text.Stamp]bool{},
 	}
 	m.onLine, m.onEntry, m.onMessage = w.checkLogged, w.noteEntry, w.overhear
 	return w
@@ -269,6 +270,7 @@ func (w *world) device(s step) *device {
 	l.options.OnEntry = func(_ uint64, e *manuscriptlog.Entry) {
 		w.seen.note(cutWithUnsent, e.Kind == manuscriptlog.Cut && d.Status().Following && d.Doc().Unsent() > 0)
 	}
+	l.options.CatchingUp = func(exactly bool) func() { return w.watchFallback(d, exactly) }
 	w.fail(cmp.Or(err, w.boot(d)))
 	if s.op == "create" {
 		w.disaster = true // a cut may come before it is granted cut 0

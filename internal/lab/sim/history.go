@@ -9,6 +9,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/lab/script"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/replay"
@@ -195,6 +196,9 @@ func (h *history) grow(next *manuscriptlog.Entry) {
 
 	for i := range e.Edits {
 		logged := &e.Edits[i]
+		if e.Replica == protocol.ReplicaID(h.ledger.Members[e.Member].ID, 0) && h.edits[logged.Stamp] == nil {
+			h.merged(*logged)
+		}
 		made := h.edits[logged.Stamp]
 		if made == nil || !reflect.DeepEqual(made.Edit, *logged) {
 			w.fail("%s has an edit that nobody made: %+v", h.name, *logged)
@@ -214,6 +218,18 @@ func (h *history) grow(next *manuscriptlog.Entry) {
 	}
 	if len(e.Edits) == 0 && e.Kind != manuscriptlog.Erase {
 		e.reading = e.source.reading
+	}
+}
+
+// merged notes an edit of the owner's own, by which it merges a state that it cannot adopt. That is a fallback.
+func (h *history) merged(e text.Edit) {
+	if !h.inexact {
+		h.w.fail("%s is merged by paragraphs without cause:%s", h.name, describeEdits([]text.Edit{e}))
+	}
+	h.w.paths["the owner merges an edit by paragraphs"]++
+	h.edits[e.Stamp] = &edit{Edit: e}
+	for _, word := range wordsIn(e.Text) {
+		h.copies[word]++
 	}
 }
 

@@ -1,0 +1,55 @@
+package manuscriptlog
+
+import (
+	"errors"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/text"
+)
+
+// A Base is a state of a lost log whose effect this log has: the backup's, one that was adopted, or one that was merged by
+// paragraphs. A state that comes back too late to be adopted is compared with it, to tell what the lost log had changed.
+type Base struct {
+	Ledger *Ledger
+	Text   func() (delta.Delta, error)
+	Note   string // for the laptop whose state this was, if it was merged: what could not be made
+}
+
+// Bases returns those that an archive's own entries give.
+func (a Archive) Bases() (bases []Base, err error) {
+	err = a.Each(a.Base, a.Last(), func(e *Entry) (err error) {
+		var base Base
+		switch index, snapshot := e.Number, e.Snapshot; {
+		case e.Kind == Restore && index >= a.Base:
+			base.Ledger, err = a.LedgerAt(index)
+			base.Text = func() (delta.Delta, error) { return readState(a.At(index)) }
+		case e.Kind == Adopt:
+			base.Ledger, _, err = SplitSnapshot(snapshot)
+			base.Text = func() (delta.Delta, error) { return readState(LoadSnapshot(snapshot)) }
+		default:
+			return nil
+		}
+		bases = append(bases, base)
+		return err
+	})
+	return bases, err
+}
+
+func readState(s State, err error) (delta.Delta, error) {
+	if err != nil {
+		return nil, err
+	}
+	return ReadWhole(s.Doc)
+}
+
+// ErrTooManyMarks means that a text would take gigabytes to read.
+var ErrTooManyMarks = errors.New("too many marks overlap")
+
+// ReadWhole returns a text with all of its marks, or ErrTooManyMarks.
+func ReadWhole(doc *text.Doc) (delta.Delta, error) {
+	exact := doc.Exact()
+	if reading := exact.Delta(); !exact.GaveUp() {
+		return reading, nil
+	}
+	return nil, ErrTooManyMarks
+}

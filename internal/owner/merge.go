@@ -1,0 +1,164 @@
+package owner
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/recovered"
+	"github.com/stetsync/stet/text"
+)
+
+// A sound state of a lost log may be impossible to adopt: it comes after the recovery, or after a second restore, or lacks
+// the cut of an older backup. The owner then merges it by paragraphs, against the furthest base that the state includes:
+//
+//	the lost log:  ... backup | ... Ann ... Ben ... Cyd       three laptops stopped reading at three points
+//
+//	Ben offers     what changed from the backup to Ben is merged, and Ben's state becomes a base
+//	Ann offers     Ben's base includes her state, so nothing is merged
+//	Cyd offers     what changed from Ben to Cyd is merged
+//
+// The owner does this, and not the laptop, so that two laptops cannot merge the same changes at once. The result is logged
+// as ordinary edits, of a member that joins and leaves in that one commit.
+
+// A merge is the second round of work on an offer, once it is known that it cannot be adopted.
+type merge struct {
+	why      *protocol.Refusal     // it is not adopted
+	ledger   *manuscriptlog.Ledger // the owner's, when the merge began
+	tail     manuscriptlog.Segment // the entries in memory then
+	last     *manuscriptlog.Base   // and its Merged
+	restored manuscriptlog.Archive // and its restored
+	member   uint64                // the id under which the edits are logged
+
+	// Prepare sets these.
+	failure error
+	base    *manuscriptlog.Base // one that includes the offered state, after the edits; nil if there is no base to merge by
+	isNew   bool                // it is the offered state
+	edits   []text.Edit
+}
+
+// Merging reports whether Prepare needs the manuscript's stored bases.
+func (f *Offer) Merging() bool { return f.merge != nil }
+
+// beginMerge has the host prepare an offer once more.
+func (o *Owner) beginMerge(f *Offer, why *protocol.Refusal) {
+	var key protocol.Key
+	binary.LittleEndian.PutUint64(key[:], o.term)
+	binary.LittleEndian.PutUint64(key[8:], o.ledger.Index)
+	f.merge = &merge{
+		why: why, ledger: o.ledger.Clone(), tail: o.between(o.base, o.ledger.Index), last: o.Merged, restored: o.restored, member: key.ID(),
+	}
+}
+
+// mayMerge reports whether an offer is a true state that this log lacks. None may undo a deletion of the manuscript.
+func (o *Owner) mayMerge(f *Offer) bool {
+	return f.damage == nil && f.ledgerAttested && !o.ledger.Erased && f.ledger.Erasures == o.ledger.Erasures &&
+		!o.ledger.Descends(f.ledger.Place())
+}
+
+// prepare works out the edits that merge an offer.
+func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
+	stored.Segments = append(slices.Clip(stored.Segments), m.tail)
+	bases, err := stored.Bases()
+	if err != nil {
+		return err
+	}
+	bases = append(bases, f.Bases...)
+	if earlier, err := m.restored.Bases(); err == nil {
+		bases = append(bases, earlier...)
+	}
+	if m.last != nil {
+		bases = append(bases, *m.last)
+	}
+	var from *manuscriptlog.Base
+	for i := range bases {
+		switch base := &bases[i]; {
+		case base.Ledger.Includes(f.ledger.Place()):
+			m.base = base
+			return nil
+		case f.ledger.Includes(base.Ledger.Place()) && (from == nil || base.Ledger.Index > from.Ledger.Index):
+			from = base
+		}
+	}
+	if from == nil {
+		return nil
+	}
+
+	current, err := stored.At(m.ledger.Index)
+	if err != nil {
+		return err
+	}
+	offered, err := f.load()
+	if err != nil {
+		return err
+	}
+	baseText, err := from.Text()
+	mine, err2 := manuscriptlog.ReadWhole(offered)
+	currentText, err3 := manuscriptlog.ReadWhole(current.Doc)
+	if cmp.Or(err, err2, err3) != nil {
+		return nil // they would be as unreadable next time, so this is left to the laptop
+	}
+	patch, skipped := recovered.Merge(baseText, mine, currentText)
+	if m.edits, err = current.Doc.Edit(text.Author{Replica: protocol.ReplicaID(m.member, 0)}, patch); err == nil {
+		m.base = &manuscriptlog.Base{Ledger: f.ledger, Text: func() (delta.Delta, error) { return mine, nil }, Note: recovered.Describe(skipped)}
+		m.isNew = true
+	}
+	return nil
+}
+
+var errNotPrepared = errors.New("the merge has not been prepared")
+
+// finishMerge logs a merge that has been prepared, and returns the laptop's answer.
+func (o *Owner) finishMerge(f *Offer) *protocol.Refusal {
+	m := f.merge
+	switch {
+	case m.failure != nil || o.ledger.Checkpoint != m.ledger.Checkpoint || o.Merged != m.last && o.Merged != nil:
+		return protocol.Refuse(protocol.AskAgain, "the manuscript cannot be merged just now")
+	case m.base == nil || o.ledger.Find(m.member) >= 0:
+		return m.why
+	}
+	if fit, _ := o.takeRoom(f.from, m.edits); fit < len(m.edits) {
+		return m.why
+	}
+	if len(m.edits) > 0 {
+		o.logMerge(f.from, m)
+	}
+	if m.isNew {
+		o.Merged, o.mergedAt = m.base, o.ledger.Index
+	}
+	answer := notAdopted("its saved edits have been merged by paragraphs")
+	if m.base.Note != "" && m.base.Ledger.Place() == f.ledger.Place() {
+		answer.Reason += "; " + m.base.Note
+	}
+	offered, merged := f.ledger.Member(f.from.id), m.base.Ledger.Member(f.from.id)
+	beyond := max(merged.Count, offered.Count) - offered.Count
+	answer.Number = protocol.Merged{Items: uint32(beyond), Writer: uint32(merged.LastWriter())}.Number()
+	return answer
+}
+
+// editsPerEntry keeps a merge's entries about as long as pushes are.
+const editsPerEntry = 256
+
+func (o *Owner) logMerge(s *Session, m *merge) {
+	cut := o.ledger.Newest().Cut
+	o.log(&manuscriptlog.Entry{Kind: manuscriptlog.Grant, ID: m.member, Number: 1, Name: s.name, Time: o.now, Cut: cut})
+	entries := []manuscriptlog.Entry{{Kind: manuscriptlog.Confirm, Cut: cut}, {Kind: manuscriptlog.Fallback}}
+	for edits := range slices.Chunk(m.edits, editsPerEntry) {
+		entries = append(entries, manuscriptlog.Entry{Kind: manuscriptlog.Edits, Edits: edits})
+	}
+	before := len(o.rows)
+	for _, e := range append(entries, manuscriptlog.Entry{Kind: manuscriptlog.Leave, Number: 1}) {
+		e.Member, e.Replica = o.ledger.Find(m.member), protocol.ReplicaID(m.member, 0)
+		s.chargeEntry(o.ledger, &e)
+		o.log(&e)
+	}
+	s.chargePasses()
+	s.Meter.Store(len(o.rows) - before)
+}
+
+// MergedIsSaved reports whether Merged is set, and the edits of its merge are saved. Only then may the host store it.
+func (o *Owner) MergedIsSaved() bool { return o.Merged != nil && o.mergedAt <= o.saved }

@@ -1,0 +1,118 @@
+package versions
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+)
+
+// The bases of a restored manuscript are kept as automatic versions in a second log, which nobody lists. So they are
+// backed up, expire and are erased as the others are. A base's ledger is in its version's Name, and its note in Author.
+
+const (
+	basesSuffix = "\x00bases"
+	maxBases    = 16
+)
+
+func (l Log) bases() Log {
+	l.log.Name += basesSuffix
+	return l
+}
+
+// Bases returns the stored bases.
+func (l Log) Bases(ctx context.Context, now time.Time) (bases []manuscriptlog.Base, err error) {
+	s, err := l.bases().Load(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, v := range s.versions {
+		ledger, err := manuscriptlog.DecodeLedger([]byte(v.Name))
+		if err != nil {
+			return nil, err
+		}
+		if !v.Expired(now) {
+			bases = append(bases, manuscriptlog.Base{Ledger: ledger, Note: v.Author, Text: func() (delta.Delta, error) { return s.Read(v.ID) }})
+		}
+	}
+	return bases, nil
+}
+
+func (l Log) keepBasesIn(ctx context.Context, a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
+	var bases []manuscriptlog.Base
+	err := l.compute(func() (err error) {
+		bases, err = a.Bases()
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return l.KeepBases(ctx, bases, now, lifetime)
+}
+
+// KeepBases stores some bases, unless that has been done.
+func (l Log) KeepBases(ctx context.Context, bases []manuscriptlog.Base, now time.Time, lifetime time.Duration) error {
+	for _, base := range bases {
+		v := Version{Reason: Fallback, Name: string(base.Ledger.Encode()), Author: base.Note, Time: now, Expires: now.Add(lifetime)}
+		if err := l.bases().Update(ctx, func(s *Set) error { return s.addBase(base, v) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Set) addBase(base manuscriptlog.Base, v Version) error {
+	id := baseID(base)
+	if slices.Contains(s.handled, id) {
+		return nil
+	}
+	s.handled = append(s.handled, id)
+	reading, err := base.Text()
+	if errors.Is(err, manuscriptlog.ErrTooManyMarks) {
+		return nil // nor could it be merged
+	}
+	if err == nil {
+		err = s.Remove(func(old Version) bool { return old.ID <= s.lastID+1-maxBases })
+	}
+	if err != nil {
+		return err
+	}
+	v.ID, v.Length, v.Digest = s.lastID+1, reading.Len(), reading.Digest()
+	if err := s.encode(&v, reading, s.versions); err != nil {
+		return err
+	}
+	s.lastID = v.ID
+	s.versions = append(s.versions, v)
+	return nil
+}
+
+// ClearBases erases the bases, if there have ever been any.
+func (l Log) ClearBases(ctx context.Context) error {
+	last, err := l.store.Last(ctx, l.bases().log)
+	if err != nil || last.Number == 0 {
+		return err
+	}
+	return l.bases().clear(ctx, nil)
+}
+
+// eraseBasesIn sees to it that an archive's bases are never stored.
+func (l Log) eraseBasesIn(ctx context.Context, a manuscriptlog.Archive) error {
+	bases, err := a.Bases()
+	if err != nil || len(bases) == 0 {
+		return err
+	}
+	return l.bases().clear(ctx, func(s *Set) error {
+		for _, base := range bases {
+			s.markHandled(baseID(base))
+		}
+		return nil
+	})
+}
+
+func baseID(base manuscriptlog.Base) uint64 {
+	at := base.Ledger.Place()
+	return momentID(at.Term, at.Index, uint64(at.Branch))
+}
