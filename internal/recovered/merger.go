@@ -57,7 +57,7 @@ func (m *merger) merge(passages []passage) (delta.Delta, []Skipped) {
 			m.out.place(m.out.starts[m.startOf(p)], opsOf(p.steps))
 		case isNew && m.placeByNeighbours(p):
 		default:
-			m.conflict(p, missing, len(made) > 0 && len(missing) == 0)
+			m.conflict(p, missing)
 		}
 	}
 	return m.out.finish(), m.skipped
@@ -103,7 +103,7 @@ func (m *merger) startOf(p passage) int { return m.gaps[m.gapAt[p.from]].to.b }
 
 // conflict settles a passage that cannot be made as it was written. The paragraphs that it made are added as recovered.
 // Of its base, only those go that it deleted whole and that nobody else has changed.
-func (m *merger) conflict(p passage, missing []paragraph, alreadyMade bool) {
+func (m *merger) conflict(p passage, missing []paragraph) {
 	g := m.gaps[m.gapAt[p.to]]
 	before := g.to.b // after what others have made of the passage
 	if g.from.a == p.to && g.from.a < g.to.a {
@@ -121,7 +121,7 @@ func (m *merger) conflict(p passage, missing []paragraph, alreadyMade bool) {
 			n++
 		}
 		switch c := m.inCurrent[index]; {
-		case c == unmatched && (alreadyMade || !m.othersAdded):
+		case c == unmatched && !m.othersAdded:
 			// Nothing is left of it.
 		case c != unmatched && !m.onlyPropose && m.deletesWhole(p, steps[:n]):
 			m.out.place(m.out.starts[c], delta.Delta{{Delete: m.base[index].content.Len()}})
