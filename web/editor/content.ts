@@ -27,6 +27,8 @@ function checked(attribute: Attribute | undefined, isAllowed: (value: unknown) =
   };
 }
 
+const plainValue = "string|number|null";
+
 const isAlignment = (value: unknown) => ["left", "center", "right", "justify"].includes(value as string);
 
 const Alignment = TextAlign.extend({
@@ -54,7 +56,10 @@ const CheckedCodeBlock = CodeBlock.extend({
 });
 
 const PlainLink = Link.extend({
-  addAttributes: () => ({ href: { default: null, parseHTML: (dom) => dom.getAttribute("href") }, title: {} }),
+  addAttributes: () => ({
+    href: { default: null, parseHTML: (dom) => dom.getAttribute("href") },
+    title: { validate: plainValue },
+  }),
 }).configure({ openOnClick: false, isAllowedUri: isSafeLink, defaultProtocol: "https", linkOnPaste: true });
 
 const SmallCaps = Mark.create({
@@ -73,8 +78,13 @@ const Mention = Node.create({
   inline: true,
   atom: true,
   addAttributes: () => ({
-    id: { parseHTML: (dom) => dom.getAttribute("data-id"), renderHTML: ({ id }) => ({ "data-id": id }) },
+    id: {
+      validate: plainValue,
+      parseHTML: (dom) => dom.getAttribute("data-id"),
+      renderHTML: ({ id }) => ({ "data-id": id }),
+    },
     label: {
+      validate: plainValue,
       parseHTML: (dom) => dom.getAttribute("data-label") ?? dom.textContent.replace(/^@/, ""),
       renderHTML: ({ label }) => ({ "data-label": label }),
     },

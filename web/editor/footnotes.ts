@@ -8,6 +8,7 @@ import { newId } from "./threads.js";
 
 const idAttribute = (name: string) => ({
   id: {
+    validate: "string|number|null",
     parseHTML: (dom: HTMLElement) => dom.getAttribute(name),
     renderHTML: ({ id }: Record<string, unknown>) => ({ [name]: id }),
   },

@@ -1,6 +1,6 @@
 // Images. The text names each by its hash, and the manuscript stores the picture itself apart from the text.
 
-import type { Editor } from "@tiptap/core";
+import type { Attribute, Editor } from "@tiptap/core";
 import { Image } from "@tiptap/extension-image";
 import type { Node } from "prosemirror-model";
 import { Plugin, Selection } from "prosemirror-state";
@@ -8,6 +8,10 @@ import type { EditorView, NodeView } from "prosemirror-view";
 import { isStoredImage, type Manuscript } from "../src/browser.js";
 
 export const StoredImage = Image.extend<{ manuscript?: Manuscript; inline: boolean }>({
+  addAttributes() {
+    const attributes = Object.entries(this.parent!() as Record<string, Attribute>);
+    return Object.fromEntries(attributes.map(([name, spec]) => [name, { ...spec, validate: "string|number|null" }]));
+  },
   addNodeView() {
     return ({ node }) => drawImage(node, this.options.manuscript!);
   },

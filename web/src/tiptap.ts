@@ -10,7 +10,13 @@ import { commands, Extension, getMarkType, Mark } from "@tiptap/core";
 import { AddMarkStep, RemoveMarkStep } from "prosemirror-transform";
 import type { Manuscript } from "./manuscript.js";
 import { load, longTextPlugin, redo, stetPlugin, undo } from "./prosemirror/index.js";
-import { suggestionAttributes, suggestionMarks, suggestAs, suggestingPlugin } from "./prosemirror/suggesting.js";
+import {
+  suggestionAttributes,
+  suggestionMarks,
+  suggestionOn,
+  suggestAs,
+  suggestingPlugin,
+} from "./prosemirror/suggesting.js";
 
 /** Options for StarterKit. Stet has its own undo, and a trailing paragraph would be added once by every co-editor. */
 export const starterKit = { undoRedo: false, trailingNode: false } as const;
@@ -20,7 +26,9 @@ export const Comment = Mark.create({
   name: "comment",
   excludes: "",
   inclusive: false,
-  addAttributes: () => ({ id: { parseHTML: (dom) => dom.getAttribute("data-comment"), rendered: false } }),
+  addAttributes: () => ({
+    id: { parseHTML: (dom) => dom.getAttribute("data-comment"), rendered: false, validate: "string|number|null" },
+  }),
   parseHTML: () => [{ tag: "span[data-comment]" }],
   renderHTML: ({ mark }) => ["span", { "data-comment": mark.attrs.id }, 0],
 });
@@ -80,7 +88,11 @@ export const Suggestions = Extension.create<{ types: string[] }>({
         name,
         excludes: "",
         inclusive: false,
-        addAttributes: () => ({ author: { default: null, rendered: false }, time: { default: null, rendered: false } }),
+        addAttributes: () => ({
+          author: { default: null, rendered: false, parseHTML: (dom) => dom.getAttribute("data-author") },
+          time: { default: null, rendered: false, parseHTML: (dom) => dom.getAttribute("datetime") },
+        }),
+        parseHTML: () => spec.parseDOM,
         renderHTML: ({ mark }) => spec.toDOM!(mark, true),
       }),
     ),
@@ -88,7 +100,7 @@ export const Suggestions = Extension.create<{ types: string[] }>({
     const attribute = (kind: string) => ({
       default: null,
       keepOnSplit: false,
-      parseHTML: () => null,
+      parseHTML: (dom: HTMLElement) => suggestionOn(dom, kind),
       renderHTML: (attrs: Record<string, unknown>) => suggestionAttributes(kind, attrs[kind]),
     });
     return [

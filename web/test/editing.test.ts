@@ -1,7 +1,7 @@
 // The ProseMirror binding and tracked changes, with editors on real laptops under Node.
 
 import assert from "node:assert/strict";
-import { after, afterEach, before } from "node:test";
+import { after, afterEach, before, test } from "node:test";
 import { Editor, Extension, type Extensions } from "@tiptap/core";
 import { Image } from "@tiptap/extension-image";
 import { CharacterCount } from "@tiptap/extensions";
@@ -79,7 +79,7 @@ const type = (editor: Editor, text: string) =>
 
 const limited = [StarterKit.configure(starterKit), CharacterCount.configure({ limit: 100 })];
 
-knownBug("ED2", "a click in an editor with a limit on length does not erase a longer manuscript", async () => {
+test("a click in an editor with a limit on length does not erase a longer manuscript", async () => {
   const text = `\n${"word ".repeat(30)}`;
   const [ann, ben] = await begin(text);
   editorOn(ben, limited).commands.setTextSelection(1);
@@ -87,7 +87,7 @@ knownBug("ED2", "a click in an editor with a limit on length does not erase a lo
   assert.equal(ann.text(), text);
 });
 
-knownBug("ED2", "a click in an editor with a limit on length does not delete what a co-editor has added", async () => {
+test("a click in an editor with a limit on length does not delete what a co-editor has added", async () => {
   const [ann, ben] = await begin(`\n${"word ".repeat(19)}`);
   const editor = editorOn(ben, limited);
   await ann.insert(ann.length, "and Ann's ending");
@@ -97,32 +97,28 @@ knownBug("ED2", "a click in an editor with a limit on length does not delete wha
   assert.match(ann.text(), /and Ann's ending$/);
 });
 
-knownBug(
-  "ED2",
-  "a plugin that throws once on a co-editor's change does not make the editor delete that change",
-  async () => {
-    let isBroken = false;
-    const apply = () => {
-      if (isBroken) throw new Error("a bug in some plugin");
-    };
-    const buggy = Extension.create({ addProseMirrorPlugins: () => [new Plugin({ state: { init() {}, apply } })] });
-    const [ann, ben] = await begin("\nOne.");
-    const editor = editorOn(ben, [StarterKit.configure(starterKit), buggy]);
-    process.setUncaughtExceptionCaptureCallback(() => {}); // the manuscript throws a listener's error again
-    try {
-      isBroken = true;
-      await ann.insert(5, " Two.");
-      await meet(ann, ben);
-      isBroken = false;
-      await sleep(50);
-    } finally {
-      process.setUncaughtExceptionCaptureCallback(null);
-    }
-    editor.commands.setTextSelection(2);
+test("a plugin that throws once on a co-editor's change does not make the editor delete that change", async () => {
+  let isBroken = false;
+  const apply = () => {
+    if (isBroken) throw new Error("a bug in some plugin");
+  };
+  const buggy = Extension.create({ addProseMirrorPlugins: () => [new Plugin({ state: { init() {}, apply } })] });
+  const [ann, ben] = await begin("\nOne.");
+  const editor = editorOn(ben, [StarterKit.configure(starterKit), buggy]);
+  process.setUncaughtExceptionCaptureCallback(() => {}); // the manuscript throws a listener's error again
+  try {
+    isBroken = true;
+    await ann.insert(5, " Two.");
     await meet(ann, ben);
-    assert.equal(ann.text(), "\nOne. Two.");
-  },
-);
+    isBroken = false;
+    await sleep(50);
+  } finally {
+    process.setUncaughtExceptionCaptureCallback(null);
+  }
+  editor.commands.setTextSelection(2);
+  await meet(ann, ben);
+  assert.equal(ann.text(), "\nOne. Two.");
+});
 
 for (const [what, marker, extensions] of [
   ["a rule", { block: "horizontalRule" }, undefined],
@@ -146,21 +142,17 @@ for (const [what, marker, extensions] of [
     assert.equal(b.state.doc.child(1).type.name, marker.block, b.state.doc.toString());
   });
 
-knownBug(
-  "ED8",
-  "a word that is typed over another keeps all its letters when a co-editor replaces that too",
-  async () => {
-    const [ann, ben] = await begin("\nthe cat sat");
-    const [a, b] = [editorOn(ann), editorOn(ben)];
-    for (const editor of [a, b]) select(editor, "cat");
-    type(a, "cow");
-    type(b, "dog");
-    await meet(ann, ben);
-    assert.match(ann.text(), /^\nthe (cowdog|dogcow) sat$/);
-  },
-);
+test("a word that is typed over another keeps all its letters when a co-editor replaces that too", async () => {
+  const [ann, ben] = await begin("\nthe cat sat");
+  const [a, b] = [editorOn(ann), editorOn(ben)];
+  for (const editor of [a, b]) select(editor, "cat");
+  type(a, "cow");
+  type(b, "dog");
+  await meet(ann, ben);
+  assert.match(ann.text(), /^\nthe (cowdog|dogcow) sat$/);
+});
 
-knownBug("ED8", "a sentence that is pasted over another stays whole when a co-editor deletes the old one", async () => {
+test("a sentence that is pasted over another stays whole when a co-editor deletes the old one", async () => {
   const [old, pasted] = ["The night was long.", "The night train left without her, and the wait was long."];
   const [ann, ben] = await begin(`\nOne. ${old} Two.`);
   const [a, b] = [editorOn(ann), editorOn(ben)];
@@ -181,7 +173,7 @@ function imagesIn(editor: Editor): string[] {
   return found;
 }
 
-knownBug("ED7", "an image that is replaced in suggesting mode comes back when that is rejected", async () => {
+test("an image that is replaced in suggesting mode comes back when that is rejected", async () => {
   const image = { insert: "\ufffc", attributes: { atom: "image", "atom.src": "https://example.org/old.png" } };
   const [ann] = await begin([{ insert: "\nSee " }, image]);
   const editor = editorOn(ann);
@@ -192,7 +184,7 @@ knownBug("ED7", "an image that is replaced in suggesting mode comes back when th
   assert.deepEqual(imagesIn(editor), ["https://example.org/old.png"]);
 });
 
-knownBug("ED7", "undoing one's image does not remove the one that a co-editor has put in its place", async () => {
+test("undoing one's image does not remove the one that a co-editor has put in its place", async () => {
   const [ann, ben] = await begin("\nSee ");
   const [a, b] = [editorOn(ann), editorOn(ben)];
   a.commands.setTextSelection(5);
@@ -269,7 +261,7 @@ knownBug("ED11", "a verdict that was undone does not double a passage in which a
   assert.equal(editor.state.doc.textContent.match(/Lose/g)!.length, 1, editor.state.doc.textContent);
 });
 
-knownBug("ED17", "an edit that is made just after a plugin was registered is kept", async () => {
+test("an edit that is made just after a plugin was registered is kept", async () => {
   const [ann, ben] = await begin("\nOne.");
   const editor = editorOn(ann);
   await sleep(50);
@@ -297,7 +289,7 @@ knownBug("ED20", "words typed at the end of a paragraph do not become part of a 
 });
 
 for (const name of ["comment", "deletion"])
-  knownBug("ED28", `a schema may have a mark of its own that is called ${name}`, async () => {
+  test(`a schema may have a mark of its own that is called ${name}`, async () => {
     const [ann, ben] = await begin("\nHello");
     const marks = basic.spec.marks.addToEnd(name, { attrs: { ref: {} }, toDOM: () => ["span", 0] });
     const schema = new Schema({ nodes: basic.spec.nodes, marks });

@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import http from "node:http";
 import type { AddressInfo } from "node:net";
-import { after, before, type TestContext, test } from "node:test";
+import { after, before, test, type TestContext } from "node:test";
 import type { Page } from "playwright-core";
 import type { Delta } from "../src/delta.js";
 import type * as Package from "../src/node.js";
@@ -53,7 +53,7 @@ async function visit(laptop: Laptop, name: string): Promise<Page> {
 const showsSoon = (page: Page, pattern: RegExp) =>
   eventually(async () => assert.match((await page.locator(".ProseMirror").allInnerTexts()).join(), pattern), patience);
 
-knownBug("ED3", "a guest who may only comment cannot make a writer's typing vanish under “Saved”", async (t) => {
+test("a guest who may only comment cannot make a writer's typing vanish under “Saved”", async (t) => {
   const his = await written("\nHello world, and more\nSecond");
   const page = await (await annsLaptop(t)).open(his.name);
   const { token } = JSON.parse(await server.api("POST", his.name, "/share", '{"level":"comment"}'));
@@ -77,12 +77,12 @@ for (const [what, op] of Object.entries<Delta[0]>({
   "an image's src": { insert: "\ufffc", attributes: { atom: "image", "atom.src": 'json:{"toString":0}' } },
   "a suggestion's author": { insert: "x", attributes: { insertion: ['{"author":{"toString":0}}'] } },
 }))
-  knownBug("ED3", `the editor opens whatever ${what} is`, async (t) => {
+  test(`the editor opens whatever ${what} is`, async (t) => {
     const his = await written([{ insert: "\nHello " }, op, { insert: " world" }]);
     await showsSoon(await visit(await annsLaptop(t), his.name), /Hello.*world/s);
   });
 
-knownBug("ED4", "opening a manuscript with a ragged table and a huge colspan does not erase it", async (t) => {
+test("opening a manuscript with a ragged table and a huge colspan does not erase it", async (t) => {
   const his = await written([
     { insert: "\nA whole book." },
     { insert: "\n", attributes: { in: "table:t/tableRow:r/tableCell:a", "in.a.colspan": 2e9 } },
@@ -97,7 +97,7 @@ knownBug("ED4", "opening a manuscript with a ragged table and a huge colspan doe
   await showsSoon(page, /A whole book/);
 });
 
-knownBug("ED10", "a sentence that is cut and pasted keeps its suggestions", async (t) => {
+test("a sentence that is cut and pasted keeps its suggestions", async (t) => {
   const by = ['{"author":"Cy","time":"2027-01-05T09:30:00Z"}'];
   const his = await written([
     { insert: "\nShe was " },
@@ -187,7 +187,7 @@ for (const [what, patch] of Object.entries<Delta>({
   "deletes an earlier word": [{ retain: 1 }, { delete: 4 }],
   "splits the paragraph further on": [{ retain: 14 }, { insert: "\n" }],
 }))
-  knownBug("ED19", `an input method leaves no unfinished letters when a co-editor ${what}`, async (t) => {
+  test(`an input method leaves no unfinished letters when a co-editor ${what}`, async (t) => {
     const his = await written("\nThe first words");
     const laptop = await annsLaptop(t);
     const page = await laptop.open(his.name);
@@ -240,7 +240,7 @@ test("a writer is told if the service refuses her comments", async (t) => {
   }, patience);
 });
 
-knownBug("ED29", "an emoji that a keyboard sends as two halves is kept", async (t) => {
+test("an emoji that a keyboard sends as two halves is kept", async (t) => {
   const his = await written("\nHello");
   const laptop = await annsLaptop(t);
   const page = await laptop.open(his.name);
@@ -250,7 +250,7 @@ knownBug("ED29", "an emoji that a keyboard sends as two halves is kept", async (
   await eventually(() => assert.equal(his.text(), "\nHello😀"), patience);
 });
 
-knownBug("ED30", "the browser's own “Select all” selects a long manuscript", async (t) => {
+test("the browser's own “Select all” selects a long manuscript", async (t) => {
   const his = await written("\nA paragraph that has some words in it, and so on and so on.".repeat(1500));
   const laptop = await annsLaptop(t);
   const page = await laptop.open(his.name);

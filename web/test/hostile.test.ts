@@ -1,7 +1,7 @@
 // What a commenter, a stranger with a link or a thief can do to somebody else's editor.
 
 import assert from "node:assert/strict";
-import { after, afterEach, before } from "node:test";
+import { after, afterEach, before, test } from "node:test";
 import { Signatures } from "../src/signatures.js";
 import { eventually, GoLaptop, Laptop, Server, sleep } from "./harness.js";
 import { knownBug } from "./known-bug.js";
@@ -26,7 +26,7 @@ async function commentOn(name: string, comment: string) {
   await guest.kill();
 }
 
-knownBug("AC7", "a commenter's anchor does not keep the editor from showing the manuscript", async () => {
+test("a commenter's anchor does not keep the editor from showing the manuscript", async () => {
   await commentOn("control", '{"id":"an ordinary id"}');
   await commentOn("anchored", '{"id":{"toString":0}}');
   laptop = await Laptop.start(server, "");

@@ -1,10 +1,19 @@
 // How one schema's types, attributes and marks are spelled as a manuscript's marks. See docs/blocks.md.
 
-import { Fragment, Mark, type Attrs, type MarkType, type Node, type NodeType, type Schema } from "prosemirror-model";
+import {
+  DOMSerializer,
+  Fragment,
+  Mark,
+  type Attrs,
+  type MarkType,
+  type Node,
+  type NodeType,
+  type Schema,
+} from "prosemirror-model";
 import { applyFormat, Builder, namesIn, type Attributes, type Delta, type Value } from "../delta.js";
 import type { MarkType as Behaviour } from "../messages.js";
 import { isScriptLink, mayRunScript, withoutScriptLinks } from "./links.js";
-import { storedNames } from "./names.js";
+import { overlaps, storedMarkName, storedName } from "./names.js";
 import { remember } from "./remember.js";
 
 /** A line break within a block. */
@@ -39,12 +48,22 @@ function decodeValue(value: unknown): unknown {
   return typeof value === "string" && value.startsWith("json:") ? parseJSON(value.slice(5)) : value;
 }
 
+/** A co-editor can write any JSON. A value that would throw when it is made a string reads as missing. */
 function parseJSON(json: string): unknown {
   try {
-    return JSON.parse(json);
+    const value = JSON.parse(json);
+    return isHarmless(value, maxNesting) ? value : undefined;
   } catch {
     return undefined;
   }
+}
+
+const maxNesting = 100;
+
+function isHarmless(value: unknown, depth: number): boolean {
+  if (!value || typeof value !== "object") return true;
+  if (depth === 0 || Object.hasOwn(value, "toString") || Object.hasOwn(value, "__proto__")) return false;
+  return Object.values(value).every((each) => isHarmless(each, depth - 1));
 }
 
 /** Two rounds of FNV-1a. It only keeps apart the marks of one type that cover the same text. */
@@ -92,7 +111,18 @@ function isValid(value: unknown, validate?: string | ((value: unknown) => void))
 const hasValidAttributes = ({ type, attrs }: Node | Mark) =>
   Object.entries(type.spec.attrs ?? {}).every(([name, spec]) => isValid(attrs[name], spec.validate));
 
-const overlaps = (type: MarkType) => !type.excludes(type) && Object.keys(type.spec.attrs ?? {}).length > 0;
+/** Reports whether the schema can draw a node or mark. It is drawn in a document that fetches nothing. */
+function canDraw(owner: Node | Mark): boolean {
+  try {
+    const spec = owner instanceof Mark ? owner.type.spec.toDOM?.(owner, true) : owner.type.spec.toDOM?.(owner);
+    if (spec) DOMSerializer.renderSpec((inert ??= document.implementation.createHTMLDocument()), spec);
+    return true;
+  } catch {
+    return false;
+  }
+}
+
+let inert: Document | undefined;
 
 /** A text block's content as ProseMirror shows it. */
 export interface InlineContent {
@@ -117,21 +147,25 @@ export class Codec {
   readonly #writtenMarks = new WeakMap<Mark, Attributes>();
   readonly #texts = new WeakMap<Node, Delta>();
 
-  constructor(readonly schema: Schema) {
-    const storedName = (name: string, siblings: object) => {
-      const alias = storedNames.get(name);
-      return alias && !(alias in siblings) ? alias : name;
-    };
+  /** Whether a node or mark that the schema cannot draw is read as one that the schema lacks. */
+  readonly triesDrawing: boolean;
+
+  constructor(
+    readonly schema: Schema,
+    { triesDrawing = false } = {},
+  ) {
+    this.triesDrawing = triesDrawing;
     for (const type of Object.values(schema.nodes)) {
-      const name = storedName(type.name, schema.nodes);
+      const name = storedName(type, schema.nodes);
       this.#names.set(type, name);
       if (!type.isText && type !== schema.topNodeType) this.#nodes.set(name, type);
     }
     for (const type of Object.values(schema.marks)) {
-      let name = storedName(type.name, schema.marks);
-      if (/^(block|in|end|atom)$|\./.test(name)) name = `mark:${name.replaceAll(".", "%2E")}`;
+      const name = storedMarkName(type);
       this.#names.set(type, name);
       this.#marks.set(name, type);
+      // Release 1.0 stored these under their own names.
+      if (/^mark:(insertion|deletion|dropped)$/.test(name) && !overlaps(type)) this.#marks.set(type.name, type);
       if (type.spec.inclusive === false && !overlaps(type) && name !== "link") this.behaviours[name] = { grows: false };
     }
     const textblocks = [...this.#nodes.values()].filter((type) => type.isTextblock && !type.hasRequiredAttrs());
@@ -200,10 +234,14 @@ export class Codec {
     for (const json of Array.isArray(listed) ? listed : []) {
       const markType = this.schema.marks[json?.type];
       const mark = markType?.create(completeAttributes(markType, (name) => json.attrs?.[name]));
-      if (mark && hasValidAttributes(mark) && !isScriptLink(mark)) marks = mark.addToSet(marks);
+      if (mark && this.#canShow(mark) && !isScriptLink(mark)) marks = mark.addToSet(marks);
     }
     const node = type.create(this.#readAttributes(type, stored, prefix), content, marks);
-    return hasValidAttributes(node) ? node : undefined;
+    return this.#canShow(node) ? node : undefined;
+  }
+
+  #canShow(owner: Node | Mark): boolean {
+    return hasValidAttributes(owner) && (!this.triesDrawing || canDraw(owner));
   }
 
   /** The marks that give a marker a block's type and attributes. */
@@ -326,7 +364,9 @@ export class Codec {
       const content = Fragment.fromJSON(this.schema, decodeValue(stored["atom.$content"]));
       const node = type.create(this.#readAttributes(type, stored, "atom."), withoutScriptLinks(content), marks);
       node.check();
-      return node;
+      let canShow = this.#canShow(node);
+      node.descendants((child) => void (canShow &&= [child, ...child.marks].every((each) => this.#canShow(each))));
+      return canShow ? node : undefined;
     } catch {
       return undefined; // its content or attributes are not this schema's
     }
@@ -365,7 +405,7 @@ export class Codec {
       stored = { ...stored, "link.href": stored.link };
     }
     const mark = type.create(this.#readAttributes(type, stored, `${name}.`));
-    return hasValidAttributes(mark) ? mark : undefined;
+    return this.#canShow(mark) ? mark : undefined;
   }
 
   /** One comment covers many runs of text, so the last few that were read are kept. */
@@ -376,7 +416,7 @@ export class Codec {
     const json = name[0] === "#" ? String(stored[`${typeName}.${name}`]) : name;
     const attrs = /^[{#]/.test(name) ? (parseJSON(json) as Attrs | undefined) : { id: name };
     const mark = type.create(completeAttributes(type, (key) => attrs?.[key]));
-    if (!hasValidAttributes(mark)) return undefined;
+    if (!this.#canShow(mark)) return undefined;
     if (this.#recentMarks.size > 1000) this.#recentMarks.clear();
     if (name[0] !== "#") this.#recentMarks.set(name, mark);
     return mark;

@@ -171,6 +171,9 @@ export function longTextPlugin(): Plugin {
         if ((size = doc.content.size) <= longEnough && asleep === 0) return null;
         // The arrow keys can take the cursor just past its own paragraph.
         const ranges = [
+          // The browser's own "Select all" selects nothing if the text starts or ends in a fold.
+          [0, 0],
+          [size, size],
           size > longEnough ? key.getState(state)! : [0, size],
           ...[selection.anchor, selection.head].map((pos) => [pos - 1000, pos + 1000]),
         ];

@@ -1,8 +1,9 @@
 // Finds which blocks and characters of a document were already there before an edit.
 
+import type { Node } from "prosemirror-model";
 import type { StepMap } from "prosemirror-transform";
 import { compose, type Delta } from "../delta.js";
-import type { Codec } from "./codec.js";
+import { placeholder, type Codec } from "./codec.js";
 import { charactersBefore, lastWhere, type Leaf, type PlacedLeaf } from "./layout.js";
 
 /** Something of some length that was at one place and is now at another. */
@@ -24,6 +25,13 @@ export interface Match {
   old?: PlacedLeaf;
   /** The text that it keeps, or "all" if the leaf is untouched. */
   text: KeptText[] | "all";
+}
+
+/** What was selected before an edit, and whether the edit is a paste. */
+export interface Intent {
+  from: number;
+  to: number;
+  isPasted: boolean;
 }
 
 /** Returns the ranges of positions that survive some steps. */
@@ -54,14 +62,21 @@ function composeMaps(maps: readonly StepMap[]): Delta {
 }
 
 /** Matches the leaves of a part of the document before and after an edit. */
-export function matchLeaves(codec: Codec, before: PlacedLeaf[], after: Leaf[], surviving: Span[]): Match[] {
+export function matchLeaves(
+  codec: Codec,
+  before: PlacedLeaf[],
+  after: Leaf[],
+  surviving: Span[],
+  intent?: Intent,
+): Match[] {
   const [head, tail] = untouched(before, after, surviving);
   const unchanged = (leaf: Leaf, old: PlacedLeaf): Match => ({ leaf, old, text: "all" });
-  const was = new Side(codec, before.slice(head, before.length - tail));
-  const now = new Side(codec, after.slice(head, after.length - tail));
+  const atoms = new Map<string, number>();
+  const was = new Side(codec, atoms, before.slice(head, before.length - tail));
+  const now = new Side(codec, atoms, after.slice(head, after.length - tail));
   return [
     ...after.slice(0, head).map((leaf, i) => unchanged(leaf, before[i])),
-    ...assign(was, now, commonCharacters(was, now, surviving)),
+    ...assign(was, now, commonCharacters(was, now, surviving, intent)),
     ...after.slice(after.length - tail).map((leaf, i) => unchanged(leaf, before[before.length - tail + i])),
   ];
 }
@@ -88,6 +103,18 @@ export function untouched(
 
 const marker = 10; // "\n"
 
+/** The codes from here on stand for inline nodes. */
+const firstAtom = 1 << 23;
+
+/** An image with another `src` is another image. One with another `alt` is the same. */
+const identity = (type: unknown, src: unknown, id: unknown) => JSON.stringify([type, src, id]);
+
+/** A block of text can become one of another type. Any other block, such as a rule, can only be replaced. */
+function canBecome(was: Node, now: Node): boolean {
+  const [a, b] = [was, now].map(({ isTextblock, type, attrs }) => isTextblock || identity(type.name, attrs.src, null));
+  return a === b;
+}
+
 /** Some leaves as one sequence of code points, in which each starts with a marker. */
 class Side<L extends Leaf> {
   readonly codes: number[] = [];
@@ -95,8 +122,10 @@ class Side<L extends Leaf> {
   readonly strictCodes: number[] = [];
   readonly starts: number[] = [];
 
+  /** `atoms` numbers the inline nodes of both sides. */
   constructor(
     codec: Codec,
+    atoms: Map<string, number>,
     readonly leaves: L[],
   ) {
     for (const { node } of leaves) {
@@ -106,8 +135,14 @@ class Side<L extends Leaf> {
       for (const { insert, attributes } of codec.writeText(node)) {
         const suggested = (attributes?.insertion ? 1 << 21 : 0) + (attributes?.deletion ? 1 << 22 : 0);
         for (const char of insert!) {
-          this.codes.push(char.codePointAt(0)!);
-          this.strictCodes.push(char.codePointAt(0)! + suggested);
+          let code = char.codePointAt(0)!;
+          if (char === placeholder && attributes?.atom) {
+            const name = identity(attributes.atom, attributes["atom.src"], attributes["atom.id"]);
+            if (!atoms.has(name)) atoms.set(name, firstAtom * (atoms.size + 1));
+            code = atoms.get(name)!;
+          }
+          this.codes.push(code);
+          this.strictCodes.push(code + suggested);
         }
       }
     }
@@ -127,23 +162,48 @@ class Side<L extends Leaf> {
 
 type Range = [from: number, to: number];
 
-/** The steps say what has survived. What they replaced is compared, as commands often replace more than they change. */
-function commonCharacters(was: Side<Leaf>, now: Side<Leaf>, surviving: Span[]): Span[] {
+/** The steps say what has survived. Commands often replace more than they change, so what they replaced is compared. */
+function commonCharacters(was: Side<Leaf>, now: Side<Leaf>, surviving: Span[], intent?: Intent): Span[] {
   const out: Span[] = [];
   let [i, j] = [0, 0];
-  const compareUpTo = (endI: number, endJ: number, by: "codes" | "strictCodes") => {
-    compare(was[by], [i, endI], now[by], [j, endJ], out);
-    [i, j] = [endI, endJ];
+  const replaceUpTo = (endI: number, endJ: number) => {
+    if (i === endI || j === endJ) return;
+    if (!isOverwritten(was, [i, endI], now, [j, endJ], intent)) {
+      compare(was.strictCodes, [i, endI], now.strictCodes, [j, endJ], out);
+    } else if (was.codes[i] === marker && now.codes[j] === marker) out.push({ was: i, now: j, length: 1 });
   };
   for (const span of surviving) {
     const [startI, endI] = [was.indexOf(span.was), was.indexOf(span.was + span.length)];
     const [startJ, endJ] = [now.indexOf(span.now), now.indexOf(span.now + span.length)];
     if (startI === endI || startJ === endJ) continue;
-    compareUpTo(startI, startJ, "strictCodes");
-    compareUpTo(endI, endJ, "codes");
+    replaceUpTo(startI, startJ);
+    compare(was.codes, [startI, endI], now.codes, [startJ, endJ], out);
+    [i, j] = [endI, endJ];
   }
-  compareUpTo(was.codes.length, now.codes.length, "strictCodes");
+  replaceUpTo(was.codes.length, now.codes.length);
   return out;
+}
+
+/**
+ * Reports whether the writer has put new text in the place of a range, rather than a command having rebuilt it. New text
+ * shares no character with the old. If "cow" kept the "c" of "cat", a co-editor who deletes "cat" would leave "ow".
+ */
+function isOverwritten(was: Side<Leaf>, old: Range, now: Side<Leaf>, fresh: Range, intent?: Intent): boolean {
+  if (intent?.isPasted) return true;
+  const lettersIn = (side: Side<Leaf>, range: Range) =>
+    side.strictCodes.slice(...range).filter((code) => code !== marker);
+  const [before, after] = [lettersIn(was, old), lettersIn(now, fresh)];
+  const isSame = before.length === after.length && before.every((code, i) => code === after[i]);
+  const isInOneBlock = before.length === old[1] - old[0];
+
+  const selected: Range = intent ? [was.indexOf(intent.from), was.indexOf(intent.to)] : [0, 0];
+  const both: Range = [Math.max(old[0], selected[0]), Math.min(old[1], selected[1])];
+  const isSelection =
+    before.length > 0 && [selected, both].every((range) => lettersIn(was, range).length === before.length);
+
+  // To change an inline node's attributes, ProseMirror replaces it.
+  if (isSame) return isInOneBlock && isSelection && before[0] < firstAtom;
+  return isInOneBlock || isSelection;
 }
 
 /** Adds what two ranges share: their common start and end, and between those the blocks that each has exactly once. */
@@ -208,7 +268,7 @@ function assign(was: Side<PlacedLeaf>, now: Side<Leaf>, common: Span[]): Match[]
       const from = was.leaves[i];
       const [oldIndex, newIndex] = [span.was + done - was.starts[i], span.now + done - now.starts[j]];
       if (oldIndex === 0) {
-        byMarker[j] = from;
+        if (canBecome(from.node, now.leaves[j].node)) byMarker[j] = from;
         done++;
         continue;
       }

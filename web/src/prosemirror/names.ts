@@ -1,3 +1,5 @@
+import type { MarkType, NodeType } from "prosemirror-model";
+
 // ProseMirror's own schemas and Tiptap's name the same things differently. Manuscripts use Tiptap's names.
 export const storedNames = new Map([
   ["strong", "bold"],
@@ -12,3 +14,22 @@ export const storedNames = new Map([
   ["table_cell", "tableCell"],
   ["table_header", "tableHeader"],
 ]);
+
+export function storedName({ name }: NodeType | MarkType, siblings: object): string {
+  const alias = storedNames.get(name);
+  return alias && !(alias in siblings) ? alias : name;
+}
+
+export const overlaps = (type: MarkType) => !type.excludes(type) && Object.keys(type.spec.attrs ?? {}).length > 0;
+
+/** A schema's mark is stored under another name if its own means something else in a manuscript. */
+export function storedMarkName(type: MarkType): string {
+  const name = storedName(type, type.schema.marks);
+  return meansSomethingElse(name, type) ? `mark:${name.replaceAll(".", "%2E")}` : name;
+}
+
+function meansSomethingElse(name: string, type: MarkType): boolean {
+  if (name === "comment") return !overlaps(type);
+  if (name === "insertion" || name === "deletion") return !overlaps(type) || !type.spec.attrs!.author;
+  return /^(block|in|end|atom|dropped)$|\./.test(name);
+}

@@ -1,6 +1,7 @@
 // ProseMirror silently drops whatever a paste has and the schema lacks. This finds out what that will be.
 
 import { DOMParser as SchemaParser, type Schema, type TagParseRule } from "prosemirror-model";
+import type { Transaction } from "prosemirror-state";
 
 /** Elements that mean something to a reader. The rest, such as `div` and `span`, only arrange their content. */
 const meaningful: [selector: string, what: string][] = [
@@ -61,3 +62,5 @@ export function lostInPaste(schema: Schema, html: string): string[] {
   });
   return [...lost];
 }
+
+export const isPaste = (tr: Transaction): boolean => tr.getMeta("uiEvent") === "paste";

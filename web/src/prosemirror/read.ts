@@ -130,6 +130,7 @@ export class TreeReader {
     const { siblings, rest } = this.#fit(type, items);
     if (siblings.placed.length === 0) return undefined;
     const children = siblings.finish();
+    if (children.length === 0) return undefined;
     const node = this.#codec.readNode(type, marker, `in.${step.id}.`, fragmentOf(children));
     return node && { shown: { node, children, step, marker }, rest };
   }

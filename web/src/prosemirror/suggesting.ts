@@ -8,8 +8,9 @@ import { Plugin, PluginKey, Selection, type Command, type EditorState, type Tran
 import { ReplaceStep } from "prosemirror-transform";
 import type { EditorView } from "prosemirror-view";
 import { opLength, type Delta } from "../delta.js";
-import { kinds, originNow, type Kind } from "../suggestions/marks.js";
+import { kinds, originNow, type Kind, type Origin } from "../suggestions/marks.js";
 import { colorOf } from "./cursors.js";
+import { isPaste } from "./paste.js";
 
 const key = new PluginKey<string | undefined>("stet-suggesting");
 
@@ -72,6 +73,7 @@ function marksForTyping($at: ResolvedPos, inherited: readonly Mark[], author?: s
 function markTyping([tr, ...others]: readonly Transaction[], _: EditorState, state: EditorState) {
   const [step, ...more] = tr.steps;
   if (others.length + more.length > 0 || tr.getMeta("addToHistory") === false) return null;
+  if (isPaste(tr) || tr.getMeta("uiEvent") === "drop") return null; // it may bring suggestions of its own
   if (!(step instanceof ReplaceStep) || step.slice.content.childCount !== 1) return null;
   const typed = step.slice.content.firstChild!;
   if (!typed.isText) return null;
@@ -104,15 +106,26 @@ export function cursorAfter(plain: Delta, stored: Delta, selected: number, wasEm
 }
 
 // Any writer can put any value in a mark.
-const authorIn = (origin: unknown) => String((origin as { author?: unknown }).author ?? "Unknown");
+function originIn(value: unknown): Origin {
+  const { author, time } = value as Record<string, unknown>;
+  return { author: typeof author === "string" ? author : "Unknown", time: typeof time === "string" ? time : undefined };
+}
 
 const markSpec = (tag: string): MarkSpec => ({
   attrs: { author: { default: null }, time: { default: null } },
   excludes: "",
   inclusive: false,
+  // It must come before the rule by which a schema reads any <del> as a format.
+  parseDOM: [
+    {
+      tag: `${tag}[data-author]`,
+      priority: 100,
+      getAttrs: (dom) => ({ author: dom.getAttribute("data-author"), time: dom.getAttribute("datetime") }),
+    },
+  ],
   toDOM({ attrs }) {
-    const name = authorIn(attrs);
-    return [tag, { "data-author": name, title: name, style: `color: ${colorOf({ name })}` }, 0];
+    const { author: name, time } = originIn(attrs);
+    return [tag, { "data-author": name, datetime: time, title: name, style: `color: ${colorOf({ name })}` }, 0];
   },
 });
 
@@ -121,8 +134,18 @@ export const suggestionMarks = { insertion: markSpec("ins"), deletion: markSpec(
 /** For a block or row that is suggested: `data-insertion="Ann"`, and her colour as `--insertion`. */
 export function suggestionAttributes(kind: string, origin: unknown): Record<string, string> {
   if (!origin) return {};
-  const name = authorIn(origin);
-  return { [`data-${kind}`]: name, style: `--${kind}: ${colorOf({ name })}` };
+  const { author: name, time } = originIn(origin);
+  return {
+    [`data-${kind}`]: name,
+    ...(time && { [`data-${kind}-time`]: time }),
+    style: `--${kind}: ${colorOf({ name })}`,
+  };
+}
+
+/** Reads what `suggestionAttributes` has drawn. */
+export function suggestionOn(dom: HTMLElement, kind: string): Origin | null {
+  const [author, time] = [dom.getAttribute(`data-${kind}`), dom.getAttribute(`data-${kind}-time`)];
+  return author === null ? null : { author, ...(time && { time }) };
 }
 
 /** Returns a schema that also shows suggestions, as `<ins>` and `<del>`, and as attributes of blocks and rows. */
@@ -153,5 +176,14 @@ function showingSuggestions(spec: NodeSpec): NodeSpec {
     attrs: { ...spec.attrs, insertion: { default: null }, deletion: { default: null } },
     marks: spec.marks === undefined || spec.marks === "_" ? spec.marks : `${spec.marks} insertion deletion`.trim(),
     toDOM: spec.toDOM && toDOM,
+    parseDOM: spec.parseDOM?.map((rule) => ({
+      ...rule,
+      getAttrs(dom) {
+        const attrs = rule.getAttrs ? rule.getAttrs(dom) : rule.attrs;
+        return (
+          attrs !== false && { ...attrs, ...Object.fromEntries(kinds.map((kind) => [kind, suggestionOn(dom, kind)])) }
+        );
+      },
+    })),
   };
 }

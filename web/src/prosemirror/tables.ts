@@ -9,6 +9,9 @@ const maxSpan = 1000;
 /** A table that would gain more cells than this for each that it has is left ragged. Only an attacker writes one. */
 const maxGrowth = 64;
 
+/** An editor keeps a number for each place in a table's grid, and a few cells that span can make a billion places. */
+const maxPlaces = 1_000_000;
+
 const spanOf = (value: unknown) => (Number.isInteger(value) ? Math.min(Math.max(value as number, 1), maxSpan) : 1);
 
 /** Reports whether end markers close a node of this type. */
@@ -17,15 +20,18 @@ export const isTablePart = (node: { type: Node["type"] }): boolean => node.type.
 export const isCell = (node: { type: Node["type"] }): boolean =>
   node.type.spec.tableRole === "cell" || node.type.spec.tableRole === "header_cell";
 
-/** Returns a table's children, with empty cells in the rows that are short. */
+/** Returns a table's children, with empty cells in the rows that are short; or none, if it is too large to show. */
 export function repairTable(children: readonly Shown[]): readonly Shown[] {
   const rows = children.filter((child) => child.node.type.spec.tableRole === "row");
-  const { cells, widths, hasSpans } = layOut(rows);
+  const grid = layOut(rows);
+  if (!grid) return [];
+  const { cells, widths, hasSpans } = grid;
   const width = widths.reduce((a, b) => Math.max(a, b), 1);
   const missing = widths.reduce((n, each) => n + width - each, 0);
-  if (missing > maxGrowth * cells.reduce((n, row) => n + Math.max(row.length, 1), 0)) return children;
+  const staysRagged = missing > maxGrowth * cells.reduce((n, row) => n + Math.max(row.length, 1), 0);
   const pattern = hasSpans ? [] : (cells[widths.indexOf(width)] ?? []).map((cell) => cell.step?.id);
-  const repaired = new Map(rows.map((row, i) => [row, withCells(row, pad(row, cells[i], width - widths[i], pattern))]));
+  const padded = (row: Shown, i: number) => (staysRagged ? cells[i] : pad(row, cells[i], width - widths[i], pattern));
+  const repaired = new Map(rows.map((row, i) => [row, withCells(row, padded(row, i))]));
   return children.map((child) => repaired.get(child) ?? child);
 }
 
@@ -34,7 +40,8 @@ function layOut(rows: Shown[]) {
   const coveredUntil: number[] = []; // for each column, the first row that no cell above reaches
   const widths: number[] = [];
   let hasSpans = false;
-  const cells = rows.map((row, y) => {
+  const cells: Shown[][] = [];
+  for (const [y, row] of rows.entries()) {
     const isCovered = (x: number) => coveredUntil[x] > y;
     let x = 0;
     const fitted = row.children.map((cell) => {
@@ -50,9 +57,10 @@ function layOut(rows: Shown[]) {
         node: cell.node.type.create({ ...attrs, colspan, rowspan }, cell.node.content, cell.node.marks),
       };
     });
+    if (rows.length > 1 && coveredUntil.length * rows.length > maxPlaces) return undefined;
     widths.push(coveredUntil.filter((until) => until > y).length);
-    return fitted;
-  });
+    cells.push(fitted);
+  }
   return { cells, widths, hasSpans };
 }
 

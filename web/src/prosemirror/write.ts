@@ -11,7 +11,7 @@ import { formatPath, type Step } from "./blocks.js";
 import type { Codec } from "./codec.js";
 import { Containers } from "./containers.js";
 import { ancestorsOf, lastWhere, leavesOf, type Frame, type Layout, type Leaf, type PlacedLeaf } from "./layout.js";
-import { matchLeaves, survivors, untouched, type KeptText, type Match, type Span } from "./match.js";
+import { matchLeaves, survivors, untouched, type Intent, type KeptText, type Match, type Span } from "./match.js";
 import { removedStretches } from "./moved.js";
 import { PatchBuilder } from "./patch.js";
 import type { TreeReader } from "./read.js";
@@ -23,6 +23,7 @@ export interface Edit {
   before: Layout;
   after: Node;
   maps?: readonly StepMap[];
+  intent?: Intent;
 }
 
 /** Returns the patch for an edit, and whether it keeps something that the edit deleted or changed but could not show. */
@@ -64,7 +65,11 @@ interface Region {
 }
 
 /** Most edits change only the text of one block. Then its containers need no looking at, however large they are. */
-function changedTextblock(codec: Codec, { before: layout, after }: Edit, surviving: Span[]): Region | undefined {
+function changedTextblock(
+  codec: Codec,
+  { before: layout, after, intent }: Edit,
+  surviving: Span[],
+): Region | undefined {
   let [was, now, pos] = [layout.doc, after, -1];
   while (!was.isTextblock) {
     const differs = (child: Node, i: number) => child !== now.child(i);
@@ -77,7 +82,7 @@ function changedTextblock(codec: Codec, { before: layout, after }: Edit, survivi
   }
   const old = { ...layout.leafAt(pos + 1)!, parent: undefined };
   if (!old.shown.hasMarker || old.shown.borrowsMarker) return undefined;
-  const matches = matchLeaves(codec, [old], [{ node: now, pos, top: old.top }], surviving);
+  const matches = matchLeaves(codec, [old], [{ node: now, pos, top: old.top }], surviving, intent);
   return matches[0].old ? { before: [old], matches, surviving, start: old.start, end: old.end } : undefined;
 }
 
@@ -108,7 +113,7 @@ function changedRegion(codec: Codec, edit: Edit, surviving: Span[], wholeContain
   const changed = leavesOf(after.children.slice(head, now.length - tail), now[head]?.pos ?? 0);
   return {
     before,
-    matches: matchLeaves(codec, before, changed, surviving),
+    matches: matchLeaves(codec, before, changed, surviving, edit.intent),
     surviving,
     start: layout.leaves[from - 1]?.end ?? 0,
     end: layout.leaves[to]?.start ?? layout.reading.hidden.toShown(lines.length),
@@ -312,12 +317,8 @@ class Writer {
     for (let done = 0; done < length;) {
       const n = Math.min(length - done, shown.left, stored.left, now.left);
       const [before, after, real] = [shown.take(n), now.take(n), stored.take(n)];
-      const replacesHiddenAtom = after.attributes?.atom && from.shown.hiddenAtoms?.has(real.attributes!);
-      if (replacesHiddenAtom) this.#out.insertText([after]);
-      else {
-        const change = markChange(before.attributes, after.attributes, real.attributes);
-        this.#out.keepText(from.textStart + was + done, n, change);
-      }
+      const change = markChange(before.attributes, after.attributes, real.attributes);
+      this.#out.keepText(from.textStart + was + done, n, change);
       done += n;
     }
   }
@@ -329,11 +330,12 @@ function markChange(before: Attributes = {}, after: Attributes = {}, stored: Att
   if (!change) return undefined;
   let stale: Attributes | undefined;
   for (const key in stored) {
+    // Release 1.0 stored some marks without this prefix.
+    if (`mark:${key}` in change && !Array.isArray(stored[key])) (stale ??= {})[key] = null;
     const dot = key.indexOf(".");
     if (dot < 0 || key in after) continue;
     const type = key.slice(0, dot);
-    const isReplaced = type === "atom" ? before.atom !== after.atom : type in before !== type in after;
-    if (isReplaced) (stale ??= {})[key] = null;
+    if (type in before !== type in after) (stale ??= {})[key] = null;
   }
   return applyFormat(change, stale, "retain");
 }

@@ -4,7 +4,7 @@ import { applyFormat, Builder, length, Reader, textOf, type Attributes, type Del
 import type { Lines } from "../lines.js";
 import { parsePath } from "../prosemirror/blocks.js";
 import { kinds, namesOf, originNow, parseOrigin, spell, splitAtMarkers } from "./marks.js";
-import { suggestionsOn, textSuggestion, without, type Kind, type Origin } from "./marks.js";
+import { markerSuggestion, suggestionsOn, textSuggestion, without, type Kind, type Origin } from "./marks.js";
 
 /** One step of a patch. For a deletion, `text` is what it deletes. */
 interface Step {
@@ -37,13 +37,17 @@ function stepsOf(lines: Lines, patch: Delta): Step[] {
 
 /** Only a verdict takes a suggestion off text that stays. Clearing formats, or making a heading, does not. */
 function keepSuggestions(op: Op): Op {
-  const isSuggestion = (type: string) => textSuggestion.test(type) || /^block\.(insertion|deletion)$/.test(type);
+  // A plain value under such a name is a schema's own mark.
+  const isOwnMark = (type: string) => !type.includes(".") && op.attributes![type] === null;
+  const isSuggestion = (type: string) => (textSuggestion.test(type) && !isOwnMark(type)) || markerSuggestion.test(type);
   return op.attributes ? { ...op, attributes: without(op.attributes, isSuggestion) } : op;
 }
 
 /** An editor copies a block's attributes when it splits it, and marks spread over new markers. */
-const bareMarker = ({ attributes }: Op): Attributes | undefined =>
-  without(attributes, (type) => /^(dropped$|block\.(insertion|deletion)$)/.test(type) || textSuggestion.test(type));
+function bareMarker({ attributes }: Op, pasted: readonly Kind[]): Attributes | undefined {
+  const isCopied = (type: string) => kinds.some((kind) => type === `block.${kind}` && !pasted.includes(kind));
+  return without(attributes, (type) => type === "dropped" || isCopied(type) || textSuggestion.test(type));
+}
 
 /** Returns a test for whether inserted text has been moved, as when cells are merged, together with a suggestion on it. */
 function movedIn(steps: Step[]): (part: Op, kind: Kind) => boolean {
@@ -52,8 +56,11 @@ function movedIn(steps: Step[]): (part: Op, kind: Kind) => boolean {
   return (part, kind) => !!part.attributes?.[kind] && { insertion, deletion }[kind].includes(part.insert!);
 }
 
-/** Returns the patch for a plain edit. What it types in the middle of a suggestion does not become part of it. */
-export function untracked(lines: Lines, patch: Delta): Delta {
+/**
+ * Returns the patch for a plain edit. What it types in the middle of a suggestion does not become part of it. With
+ * `isPasted`, the suggestions on what it inserts have come with that.
+ */
+export function untracked(lines: Lines, patch: Delta, isPasted = false): Delta {
   const isAboutSuggestions = (type: string) => /(^|\.)(insertion|deletion|dropped)(\.|$)/.test(type);
   if (!patch.some((op) => Object.keys(op.attributes ?? {}).some(isAboutSuggestions))) return patch;
   const out = new Builder();
@@ -62,11 +69,14 @@ export function untracked(lines: Lines, patch: Delta): Delta {
   for (const { op, text, before, after } of steps) {
     if (!op.insert) out.push(keepSuggestions(op));
     for (const part of op.insert ? text : []) {
-      let attributes = part.insert === "\n" ? bareMarker(part) : without(part.attributes, (type) => type === "dropped");
+      let attributes =
+        part.insert === "\n"
+          ? bareMarker(part, isPasted ? kinds : [])
+          : without(part.attributes, (type) => type === "dropped");
       for (const { kind, removal } of suggestionsOn({ ...part, attributes })) {
         const [name] = Object.keys(removal[kind] ?? {});
         const isInherited = [before, after].some((marks) => namesOf(marks, kind).includes(name));
-        if (isInherited && !isMoved(part, kind)) attributes = applyFormat(attributes, removal, "insert");
+        if (isInherited && !isPasted && !isMoved(part, kind)) attributes = applyFormat(attributes, removal, "insert");
       }
       out.push({ ...part, attributes });
     }
@@ -78,7 +88,7 @@ export function untracked(lines: Lines, patch: Delta): Delta {
  * Returns the patch that suggests an edit: what it inserts is marked, and what it deletes stays and is marked. The
  * author's own insertions are really deleted. Changes of format are made as they are.
  */
-export function tracked(lines: Lines, patch: Delta, author: string): Delta {
+export function tracked(lines: Lines, patch: Delta, author: string, isPasted = false): Delta {
   const now = originNow(author);
   const steps = stepsOf(lines, patch);
   const rows = { insertion: wholeRows(steps, "insert"), deletion: wholeRows(steps, "delete") };
@@ -101,9 +111,10 @@ export function tracked(lines: Lines, patch: Delta, author: string): Delta {
       const n = length([part]);
       if (op.insert) {
         // Struck text that is moved stays struck, or accepting the move would bring it back.
-        const stays = (type: string) => type.startsWith("deletion") && isMoved(part, "deletion");
+        const stays = (type: string) => type.startsWith("deletion") && (isPasted || isMoved(part, "deletion"));
         const isCopied = (type: string) => type === "dropped" || (textSuggestion.test(type) && !stays(type));
-        const bare = part.insert === "\n" ? bareMarker(part) : without(part.attributes, isCopied);
+        const bare =
+          part.insert === "\n" ? bareMarker(part, isPasted ? ["deletion"] : []) : without(part.attributes, isCopied);
         inserted.push({ ...part, attributes: applyFormat(bare, mark("insertion", part, step), "insert") });
       } else if (isMine(part, "insertion")) out.push({ delete: n });
       else if (suggestionsOn(part).some(({ kind }) => kind === "deletion")) out.push({ retain: n });

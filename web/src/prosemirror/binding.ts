@@ -1,0 +1,442 @@
+// Keeps one view and one manuscript in step.
+//
+// It stores only what the writer did: the transactions that lead from a document that showed the manuscript to the one in
+// the view. Any plugin may refuse a change or throw, so the binding checks that the view has taken each. While the view
+// has not, it is behind: nothing can be edited, the writer is told, and the binding keeps trying.
+
+import type { Node } from "prosemirror-model";
+import { PluginKey, Selection, TextSelection, type EditorState, type Transaction } from "prosemirror-state";
+import type { DecorationSet, EditorView } from "prosemirror-view";
+import { compose, opLength, transform, transformPosition, type Delta } from "../delta.js";
+import { Lines } from "../lines.js";
+import type { Change, Manuscript } from "../manuscript.js";
+import { clearLapsed, keepSwept } from "../suggestions/sweep.js";
+import { tracked, untracked } from "../suggestions/track.js";
+import { Codec } from "./codec.js";
+import { drawCursors } from "./cursors.js";
+import { Layout } from "./layout.js";
+import { readSelection } from "./long-text.js";
+import { isPaste } from "./paste.js";
+import { TreeReader } from "./read.js";
+import { reconcile } from "./remote.js";
+import { cursorAfter, suggestingAs } from "./suggesting.js";
+import { patchFor } from "./write.js";
+
+/** The transactions that changed the document, newest first. */
+interface Trail {
+  tr: Transaction;
+  previous?: Trail;
+}
+
+export interface State {
+  manuscript: Manuscript;
+  trail?: Trail;
+  cursors: DecorationSet;
+  /** The last change that came from the manuscript, and whether the view has it yet. */
+  arriving?: { isShown: boolean };
+  /** The binding of the view that has this state. All states that descend from one share the object. */
+  host: { binding?: Binding };
+}
+
+export const key = new PluginKey<State>("stet");
+
+/** Reports whether a transaction shows a change of the manuscript's, rather than one made in this editor. */
+export const isRemote = (tr: Transaction): boolean => tr.getMeta(key) !== undefined;
+
+export const bindings = new WeakMap<EditorView, Binding>();
+
+/** Milliseconds without typing after which a new step to undo begins. */
+const undoPause = 750;
+
+/** Milliseconds between tries to show what the view lacks. The pause doubles while the view is behind. */
+const [firstPause, longestPause] = [100, 10_000];
+
+export class Binding {
+  readonly #view: EditorView;
+  readonly #manuscript: Manuscript;
+  #codec: Codec;
+  #reader: TreeReader;
+  /** Empty while the plugin's view is destroyed. */
+  #stops: (() => void)[] = [];
+
+  /** The document that the view was last offered, and the text that it shows. Unset until the view is loaded. */
+  #layout?: Layout;
+  #lines = new Lines();
+  /** The patch from `#lines` to the manuscript. Outside `#show`, it is empty unless an input method is at work. */
+  #unshown: Delta = [];
+  /** While the view has not taken the manuscript, the document that it must take, if one could be made. */
+  #awaited?: { doc?: Node };
+  /** Set if the view has thrown while it was being updated, so that its DOM cannot be trusted. */
+  #isTorn = false;
+  #isBehind = false;
+  #retry?: ReturnType<typeof setTimeout>;
+  #pause = firstPause;
+
+  /** The newest state and transaction that `update` has dealt with. */
+  #state: EditorState;
+  #trail?: Trail;
+  /** Set from the start of a transaction until the check that it has arrived. */
+  #expected?: { isEdit: boolean };
+  /** Set while an edit made here is given to the manuscript, so that it is not shown as a change too. */
+  #sending = false;
+  #lastEdit = { time: 0, end: -1 };
+  #clipboard: "html" | "text" = "text";
+
+  /** ProseMirror makes every plugin's view again when a plugin is added. The binding then goes on where it was. */
+  static start(view: EditorView, manuscript: Manuscript): Binding {
+    const last = bindings.get(view);
+    const binding = last && last.#canGoOn(manuscript) ? last : new Binding(view, manuscript);
+    bindings.set(view, binding);
+    binding.#start();
+    return binding;
+  }
+
+  private constructor(view: EditorView, manuscript: Manuscript) {
+    this.#view = view;
+    this.#manuscript = manuscript;
+    this.#codec = new Codec(view.state.schema);
+    this.#reader = new TreeReader(this.#codec);
+    this.#state = view.state;
+  }
+
+  #canGoOn(manuscript: Manuscript): boolean {
+    const { doc, schema } = this.#view.state;
+    if (manuscript !== this.#manuscript || schema !== this.#codec.schema) return false;
+    return !!this.#awaited || (doc === this.#layout?.doc && this.#lines === manuscript.lines);
+  }
+
+  #start() {
+    const [view, manuscript] = [this.#view, this.#manuscript];
+    this.#state = view.state;
+    key.getState(view.state)!.host.binding = this;
+    let editable = manuscript.editable;
+    this.#stops = [
+      keepSwept(manuscript),
+      manuscript.on("incoming", () => readSelection(view)),
+      manuscript.on("change", (change) => this.#receive(change)),
+      manuscript.on("peers", () => {
+        if (!this.#layout || this.#awaited || this.#unshown.length > 0) return;
+        const cursors = drawCursors(this.#layout, manuscript.peers);
+        this.#attempt(() => view.dispatch(view.state.tr.setMeta(key, { cursors })));
+      }),
+      manuscript.on("status", () => {
+        if (editable === manuscript.editable) return;
+        editable = manuscript.editable;
+        this.#askIfEditable();
+      }),
+      () => clearTimeout(this.#retry),
+    ];
+    // A view cannot dispatch while it is being made.
+    queueMicrotask(() => (this.#isBehind ? this.#show() : this.load()));
+  }
+
+  destroy() {
+    for (const stop of this.#stops.splice(0)) stop();
+  }
+
+  get isBehind(): boolean {
+    return this.#isBehind;
+  }
+
+  load() {
+    if (!this.#layout && !this.#isBehind) this.#show();
+  }
+
+  positionAt(offset: number): number | undefined {
+    const back = this.#unshown.map((op) =>
+      op.insert ? { delete: opLength(op) } : op.delete ? { insert: "x".repeat(op.delete) } : op,
+    );
+    const pos = this.#layout?.toPosition(transformPosition(back, offset, true));
+    return pos && Math.min(pos, this.#view.state.doc.content.size);
+  }
+
+  offsetAt(position: number): number | undefined {
+    return this.#layout && transformPosition(this.#unshown, this.#layout.toOffset(position), true);
+  }
+
+  /** HTML brings its own suggestions. Plain text only takes on the marks of the place where it lands. */
+  notePaste(kind: "html" | "text") {
+    this.#clipboard = kind;
+  }
+
+  // From the view to the manuscript.
+
+  /** Notes that a transaction has begun. If something throws on its way, `update` is never called. */
+  expect(tr: Transaction) {
+    if (!this.#expected) queueMicrotask(() => this.#checkArrival());
+    this.#expected = { isEdit: tr.docChanged || !!this.#expected?.isEdit };
+  }
+
+  #checkArrival() {
+    const view = this.#view;
+    const { isEdit } = this.#expected!;
+    if (this.#stops.length > 0 && !this.#isBehind) {
+      if (this.#takeMissedUpdate() || this.#isTorn) this.#show();
+      // The browser has already put what was typed on the page. This takes it off again.
+      else if (isEdit && !view.composing) this.#attempt(() => view.updateState(view.state));
+    }
+    this.#expected = undefined;
+  }
+
+  #takeMissedUpdate(): boolean {
+    if (this.#view.state === this.#state) return false;
+    this.#isTorn = true;
+    this.update(this.#view);
+    return true;
+  }
+
+  update(view: EditorView) {
+    const [previous, state] = [this.#state, view.state];
+    this.#state = state;
+    if (this.#expected) this.#expected.isEdit = false;
+    const transactions = this.#newTransactions(key.getState(state)!);
+    if (this.#awaited) {
+      if (state.doc === this.#awaited.doc) this.#awaited = undefined;
+      return;
+    }
+    const layout = this.#layout;
+    if (!layout) return;
+    const isEdited = state.doc !== layout.doc;
+    if (isEdited) this.#takeEdit(layout, transactions, previous.selection);
+    if (this.#awaited) return;
+    if (isEdited || (!state.selection.eq(previous.selection) && !transactions.some(isRemote))) {
+      const { anchor, head } = view.state.selection;
+      this.#manuscript.select(this.offsetAt(anchor)!, this.offsetAt(head));
+    }
+  }
+
+  #newTransactions({ trail, arriving }: State): Transaction[] {
+    const transactions: Transaction[] = [];
+    for (let t = trail; t && t !== this.#trail; t = t.previous) transactions.unshift(t.tr);
+    this.#trail = trail;
+    if (trail) trail.previous = undefined;
+    if (arriving) arriving.isShown = true;
+    return transactions;
+  }
+
+  #takeEdit(before: Layout, transactions: Transaction[], selected: Selection) {
+    const manuscript = this.#manuscript;
+    const first = transactions.findLastIndex((tr) => tr.before === before.doc);
+    let cursor: number | undefined;
+    if (first >= 0 && !manuscript.readOnly) {
+      const isStored = this.#attempt(() => (cursor = this.#store(before, transactions.slice(first), selected)));
+      if (!isStored) manuscript.report("the last edit could not be stored, and was taken back");
+    } else if (first < 0 && !this.#view.state.doc.eq(before.doc)) {
+      // It may be an old state, and storing the difference would delete what co-editors have written since.
+      manuscript.report("the editor was given a state that was not made from the present text, and has not kept it");
+    }
+    // Nearly always this finds nothing to change. The next edit needs a document that is a reading, so it cannot wait.
+    this.#show(undefined, cursor);
+  }
+
+  /** Writes an edit to the manuscript. It returns an offset for the cursor, if the editor's own is not right. */
+  #store(before: Layout, transactions: Transaction[], selected: Selection): number | undefined {
+    const [manuscript, lines, { state }] = [this.#manuscript, this.#lines, this.#view];
+    const isPasted = transactions.some(isPaste);
+    const { patch: plain, refused } = patchFor(this.#codec, this.#reader, {
+      lines,
+      before,
+      after: state.doc,
+      maps: transactions.flatMap((tr) => tr.mapping.maps),
+      intent: { from: selected.from, to: selected.to, isPasted },
+    });
+    const author = suggestingAs(state);
+    const bringsSuggestions = isPasted && this.#clipboard === "html";
+    const patch =
+      author === undefined
+        ? untracked(lines, plain, bringsSuggestions)
+        : tracked(lines, plain, author, bringsSuggestions);
+    if (patch.length > 0) this.#send(patch, author !== undefined ? plain : patch);
+    for (const loss of this.#codec.losses) manuscript.report(`${loss} could not be kept`);
+    this.#codec.losses.clear();
+    if (refused) manuscript.report("this editor cannot show all that is there, so it has left that as it was");
+    return author === undefined ? undefined : cursorAfter(plain, patch, before.toOffset(selected.from), selected.empty);
+  }
+
+  /** `plain` is the edit as the writer made it, which is not the patch if it is a suggestion. */
+  #send(patch: Delta, plain: Delta) {
+    // Typing or erasing in one place, without a pause, is one step to undo.
+    const [start, end] = extent(patch);
+    const typing = plain.every((op) => !(op.retain && op.attributes) && !op.insert?.includes("\n"));
+    const lastEnd = transformPosition(patch, this.#lastEdit.end, true);
+    const adjoins = start <= lastEnd && lastEnd <= end;
+    const group = typing && adjoins && (this.#view.composing || Date.now() - this.#lastEdit.time < undoPause);
+    this.#lastEdit = { time: typing ? Date.now() : 0, end };
+
+    const [manuscript, unshown] = [this.#manuscript, this.#unshown];
+    this.#sending = true;
+    try {
+      if (unshown.length === 0 && this.#layout!.reading.hidden.hasLapsed && manuscript.editable)
+        clearLapsed(manuscript);
+      void manuscript.edit(transform(unshown, patch, false), { group, types: this.#codec.behaviours });
+    } finally {
+      this.#sending = false;
+    }
+    if (unshown.length === 0) return;
+    this.#unshown = transform(patch, unshown, true);
+    this.#lines = this.#lines.apply(patch);
+  }
+
+  // From the manuscript to the view.
+
+  #receive({ patch, source }: Change) {
+    if (this.#sending) return;
+    const mayWait = source === "remote" && (this.#unshown.length > 0 || this.#disturbsComposition(patch));
+    this.#unshown = this.#unshown.length > 0 ? compose(this.#unshown, patch) : patch;
+    if (!this.#awaited) this.#takeMissedUpdate();
+    if (mayWait && this.#view.composing) this.#showLater(firstPause);
+    else this.#show(source);
+  }
+
+  /**
+   * The browser gives up a composition whose text is redrawn, and leaves the unfinished letters. So a change to that block
+   * waits until the composition ends, unless it only adds words further on.
+   */
+  #disturbsComposition(patch: Delta): boolean {
+    const [layout, { head }] = [this.#layout, this.#view.state.selection];
+    const leaf = this.#view.composing && !this.#awaited && layout?.leafAt(head);
+    if (!layout || !leaf) return false;
+    const [start, end] = [leaf.start, leaf.end].map((offset) => layout.reading.hidden.toStored(offset));
+    let at = 0;
+    return patch.some((op) => {
+      const from = at;
+      at += op.retain ?? op.delete ?? 0;
+      if (at < start || from > end || (op.retain && !op.attributes)) return false;
+      return !op.insert || op.insert.includes("\n") || from <= layout.toOffset(head);
+    });
+  }
+
+  #showLater(pause: number) {
+    clearTimeout(this.#retry);
+    this.#retry = setTimeout(() => (this.#view.composing ? this.#showLater(pause) : this.#show("remote")), pause);
+    this.#retry.unref?.();
+  }
+
+  /**
+   * Makes the editor show the manuscript, or else stops it. Without a `source`, an edit has just been stored, and
+   * `cursor` may be an offset for the cursor.
+   */
+  #show(source?: Change["source"], cursor?: number) {
+    if (this.#stops.length === 0) return;
+    const isThrown = !this.#attempt(() => this.#offer(source, cursor));
+    if ((isThrown || this.#isTorn) && !this.#codec.triesDrawing) {
+      // A co-editor can set attributes that the schema cannot draw. Looking for them is slow, so it starts only now.
+      this.#codec = new Codec(this.#codec.schema, { triesDrawing: true });
+      this.#reader = new TreeReader(this.#codec);
+      this.#attempt(() => this.#offer(source, cursor));
+    }
+    if (this.#isTorn) this.#redraw();
+
+    const wasBehind = this.#isBehind;
+    this.#isBehind = !!this.#awaited || this.#isTorn;
+    this.#pause = wasBehind ? Math.min(2 * this.#pause, longestPause) : firstPause;
+    if (this.#isBehind || this.#unshown.length > 0) this.#showLater(this.#pause);
+    if (this.#isBehind === wasBehind) return;
+    if (this.#isBehind) {
+      this.#manuscript.report(
+        "this editor cannot show the manuscript as it now is, so editing has stopped until it can; the text is safe",
+      );
+    }
+    this.#askIfEditable();
+  }
+
+  #offer(source?: Change["source"], cursor?: number) {
+    const view = this.#view;
+    const { tr, storedMarks, selection } = view.state;
+    const before = this.#layout;
+    const keepsWaiting = !source && this.#unshown.length > 0 && view.composing;
+    const patch = keepsWaiting ? [] : this.#unshown;
+    if (!keepsWaiting) {
+      this.#lines = this.#manuscript.lines;
+      this.#unshown = [];
+    }
+    this.#lastEdit.end = transformPosition(patch, this.#lastEdit.end, true);
+
+    this.#awaited = {};
+    const reading = this.#reader.read(this.#lines.all);
+    reconcile(
+      tr,
+      reading.top.map((shown) => shown.node),
+    );
+    const layout = (this.#layout = new Layout(tr.doc, reading));
+    if (reading.overflows && !before?.reading.overflows) {
+      this.#manuscript.report(
+        "this editor has no room for the end of the manuscript, which it keeps but does not show",
+      );
+    }
+    if (before && !tr.docChanged) {
+      this.#awaited = undefined;
+      return;
+    }
+
+    if (!before && tr.docChanged) tr.setSelection(Selection.atStart(tr.doc));
+    if (source && before?.doc === tr.before) moveSelection(tr, selection, { patch, source }, before, layout);
+    if (cursor !== undefined) {
+      const pos = layout.toPosition(transformPosition(patch, cursor, true));
+      tr.setSelection(Selection.near(tr.doc.resolve(pos), -1));
+    } else if (before && patch.length === 0) keepSelection(tr, selection);
+    if (storedMarks) tr.setStoredMarks(storedMarks);
+    tr.setMeta(key, { cursors: drawCursors(layout, this.#manuscript.peers) });
+    this.#awaited = { doc: tr.doc };
+    view.dispatch(tr.setMeta("addToHistory", false).setMeta("preventAutolink", true));
+  }
+
+  /** A view draws everything afresh when its node views change. */
+  #redraw() {
+    const view = this.#view;
+    const nodeViews = { ...view.props.nodeViews, "stet:redraw": () => ({ dom: view.dom }) };
+    this.#isTorn = !this.#attempt(() => view.setProps({ nodeViews }));
+  }
+
+  #askIfEditable() {
+    this.#attempt(() => this.#view.setProps({}));
+  }
+
+  /** Runs something that leads into the schema's or a plugin's code, and reports whether it returned. */
+  #attempt(action: () => unknown): boolean {
+    try {
+      action();
+      return true;
+    } catch (error) {
+      console.error("stet: the editor has thrown an error", error);
+      this.#isTorn ||= this.#view.state !== this.#state;
+      return false;
+    }
+  }
+}
+
+/** If only marks and attributes have changed, every position holds, however much the steps have replaced. */
+function keepSelection(tr: Transaction, selection: Selection) {
+  const { anchor, head } = selection;
+  if (!(selection instanceof TextSelection) || tr.doc.content.size !== tr.before.content.size) return;
+  tr.setSelection(TextSelection.between(tr.doc.resolve(anchor), tr.doc.resolve(head)));
+}
+
+/** Carries the selection over a change. The patch tells more exactly where it belongs than the transaction's steps do. */
+function moveSelection(
+  tr: Transaction,
+  selection: Selection,
+  { patch, source }: Change,
+  before: Layout,
+  after: Layout,
+) {
+  const resolve = (offset: number) => tr.doc.resolve(after.toPosition(offset));
+  if (source === "undo") {
+    tr.setSelection(Selection.near(resolve(extent(patch)[1]), -1)).scrollIntoView();
+    return;
+  }
+  const ends = [selection.anchor, selection.head];
+  // A block that only a repair has added has no place in the manuscript.
+  if (!(selection instanceof TextSelection) || !ends.every((pos) => before.leafAt(pos)?.shown.block)) return;
+  const [anchor, head] = ends.map((pos) => {
+    const stays = selection.empty || pos > selection.from;
+    return resolve(transformPosition(patch, before.toOffset(pos), stays));
+  });
+  tr.setSelection(TextSelection.between(anchor, head));
+}
+
+/** Where a patch's changes start and end, in the text after it. */
+function extent(patch: Delta): [start: number, end: number] {
+  const start = patch[0]?.retain && !patch[0].attributes ? patch[0].retain : 0;
+  return [start, patch.reduce((n, op) => n + (op.delete ? 0 : opLength(op)), 0)];
+}
