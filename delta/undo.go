@@ -1,6 +1,9 @@
 package delta
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // The most steps that each stack of an Undo holds, and the most bytes of text in all but its newest.
 const (
@@ -30,9 +33,14 @@ func (u *Undo) Record(inverse Delta, group bool) {
 }
 
 // Rebase moves every step over a patch that somebody else made.
-func (u *Undo) Rebase(patch Delta) {
-	u.undo.rebase(patch)
-	u.redo.rebase(patch)
+func (u *Undo) Rebase(patch Delta) { u.RebaseKeeping(patch, nil) }
+
+// RebaseKeeping is Rebase for steps that format text which must come back even if the patch deletes it. For each op of
+// a step to undo, texts gives that text or nil; it may also return nil for the whole step. If the patch deletes all that
+// such an op covers, the op inserts the text instead, and the earlier steps apply to that.
+func (u *Undo) RebaseKeeping(patch Delta, texts func(step Delta) []Delta) {
+	u.redo.rebase(patch, nil)
+	u.undo.rebase(patch, texts)
 }
 
 // Undo returns the patch to doc that takes back the newest step, or nil if there is none. The caller must apply it,
@@ -82,11 +90,54 @@ func (s *stack) push(d Delta) {
 	*s = append(slices.Delete(*s, 0, keep), d)
 }
 
-func (s *stack) rebase(patch Delta) {
+func (s *stack) rebase(patch Delta, texts func(Delta) []Delta) {
 	for i := len(*s) - 1; i >= 0 && len(patch) > 0; i-- {
 		step := (*s)[i]
+		var back Delta
+		if texts != nil {
+			patch, back = spare(patch, step, texts(step))
+		}
 		(*s)[i] = Transform(patch, step, true)
+		if len(back) > 0 {
+			(*s)[i] = Compose(back, (*s)[i])
+		}
 		patch = Transform(step, patch, false) // as it applies beneath that step
 	}
 	*s = slices.DeleteFunc(*s, func(d Delta) bool { return len(d) == 0 })
+}
+
+// spare returns the patch without its deletions of those texts, and what then leads from the one's result to the other's.
+func spare(patch, step Delta, texts []Delta) (spared, back Delta) {
+	if texts == nil {
+		return patch, nil
+	}
+	var out, again Builder
+	i, at, end := -1, 0, 0 // the step's op i covers from at to end
+	pos := 0
+	for _, op := range patch {
+		if op.Delete == 0 {
+			out.Push(op)
+			again.Retain(op.Len(), nil)
+			pos += op.Retain
+			continue
+		}
+		stop := pos + op.Delete
+		for end <= stop {
+			if i >= 0 && at >= pos && end > at && texts[i].Len() == end-at {
+				out.Delete(at-pos).Retain(end-at, nil)
+				for _, part := range texts[i] {
+					again.Push(part)
+				}
+				pos = end
+			}
+			if i++; i == len(step) {
+				end = math.MaxInt
+			} else {
+				at, end = end, end+step[i].Retain+step[i].Delete
+			}
+		}
+		out.Delete(stop - pos)
+		pos = stop
+	}
+	return out.Delta(), again.Delta()
 }

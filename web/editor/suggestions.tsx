@@ -114,6 +114,7 @@ function Wording({ suggestion: { author, inserted, deleted } }: { suggestion: Su
   return (
     <p class="wording" style={{ "--author": colorOf({ name: author }) }}>
       {deleted && <del>{excerpt(deleted)}</del>} {inserted && <ins>{excerpt(inserted)}</ins>}
+      {!deleted && !inserted && "A change of style"}
     </p>
   );
 }

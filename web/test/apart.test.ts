@@ -145,7 +145,7 @@ knownBug("KN10", "typing at the end of a paragraph stays there while a co-editor
   }
 });
 
-knownBug("KN11", "a heading whose deletion one person accepts and another rejects is still a heading", async () => {
+test("a heading whose deletion one person accepts and another rejects is still a heading", async () => {
   const heading = { insert: "\n", attributes: { block: "heading" } };
   const [a, b] = await openBoth("heading", [heading, { insert: "Title\nBody" }]);
   const editor = editorOf(a);

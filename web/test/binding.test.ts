@@ -20,7 +20,7 @@ import { reconcile } from "../src/prosemirror/remote.js";
 import { patchFor } from "../src/prosemirror/write.js";
 import { Comment } from "../src/tiptap.js";
 import { seeded } from "./harness.js";
-import { editAtRandom, Generator, pick, seeds, type Random } from "./random.js";
+import { editAtRandom, Generator, isRegular, pick, seeds, type Random } from "./random.js";
 import { everything, fullSchema, installDOM, little } from "./schemas.js";
 
 before(installDOM);
@@ -227,16 +227,6 @@ const outline = (node: Node): string =>
   node.isTextblock
     ? `${node.type.name}(${lettersOf(node.children.map((child) => child.text ?? "").join(""))})`
     : `${node.type.name}${JSON.stringify(node.attrs)}(${node.children.map(outline).join()})`;
-
-/** Some of Tiptap's commands make a document that its own rules forbid, or delete half of an emoji. */
-function isRegular(doc: Node): boolean {
-  try {
-    doc.check();
-    return doc.textContent.isWellFormed() && !fixTables(EditorState.create({ doc }));
-  } catch {
-    return false;
-  }
-}
 
 test("a block keeps its marker, and an edit writes only what it changes", () => {
   const heading = { block: "heading" };

@@ -128,7 +128,7 @@ for (const [what, marker, extensions] of [
     [StarterKit.configure(starterKit), Image, Suggestions],
   ],
 ] satisfies [string, Package.Attributes, Extensions?][])
-  knownBug("ED6", `rejecting a suggested paragraph does not destroy ${what} before it`, async () => {
+  test(`rejecting a suggested paragraph does not destroy ${what} before it`, async () => {
     const [ann, ben] = await begin([{ insert: "\nOne" }, { insert: "\n", attributes: marker }, { insert: "\nTwo" }]);
     const [a, b] = [editorOn(ann, extensions), editorOn(ben, extensions)];
     a.commands.suggestAs("Ann");
@@ -222,7 +222,7 @@ function key(editor: Editor, key: string, from: number, to: number) {
 }
 
 for (const [what, html, edit] of suggestedEdits)
-  knownBug("ED12", `rejecting all gives back the original after ${what}`, async () => {
+  test(`rejecting all gives back the original after ${what}`, async () => {
     const [ann] = await begin("\nx");
     const editor = editorOn(ann);
     editor.commands.setContent(html);
@@ -234,7 +234,7 @@ for (const [what, html, edit] of suggestedEdits)
     assert.equal(editor.state.doc.toString(), original);
   });
 
-knownBug("ED11", "undoing a verdict does not double text that a co-editor has kept", async () => {
+test("undoing a verdict does not double text that a co-editor has kept", async () => {
   const [ann, ben] = await begin("\na good day");
   const editor = editorOn(ann);
   await suggest(ann, [{ retain: 3 }, { insert: "very " }], "Cy");
@@ -248,7 +248,7 @@ knownBug("ED11", "undoing a verdict does not double text that a co-editor has ke
   assert.equal(editor.state.doc.textContent, "a very good day");
 });
 
-knownBug("ED11", "a verdict that was undone does not double a passage in which a co-editor was typing", async () => {
+test("a verdict that was undone does not double a passage in which a co-editor was typing", async () => {
   const [ann, ben] = await begin("\nKeep. Lose this.");
   const editor = editorOn(ann);
   await suggest(ann, [{ retain: 6 }, { delete: 11 }], "Cy");

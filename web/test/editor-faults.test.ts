@@ -245,8 +245,8 @@ test("an emoji that a keyboard sends as two halves is kept", async (t) => {
   const laptop = await annsLaptop(t);
   const page = await laptop.open(his.name);
   await select(page, "Hello", true);
-  const keyboard = await laptop.context.newCDPSession(page);
-  for (const text of "😀".split("")) await keyboard.send("Input.dispatchKeyEvent", { type: "char", text });
+  // The DevTools protocol would turn each half into U+FFFD before the page saw it, so they are typed from within.
+  for (const index of [0, 1]) await page.evaluate((i) => document.execCommand("insertText", false, "😀"[i]), index);
   await eventually(() => assert.equal(his.text(), "\nHello😀"), patience);
 });
 

@@ -1,9 +1,9 @@
 // Random documents and random editing, for any schema.
 
 import type { ChainedCommands, Editor } from "@tiptap/core";
-import { CellSelection } from "@tiptap/pm/tables";
+import { CellSelection, fixTables } from "@tiptap/pm/tables";
 import { Fragment, Mark, type MarkType, type Node, type NodeType, type Schema } from "prosemirror-model";
-import { NodeSelection, TextSelection } from "prosemirror-state";
+import { EditorState, NodeSelection, TextSelection } from "prosemirror-state";
 
 export type Random = (n: number) => number;
 
@@ -37,6 +37,8 @@ export class Generator {
   /** The values that attributes may have, and the marks that are not used, if a schema is particular about them. */
   values = sensibleValues;
   unusedMarks: string[] = [];
+  /** The commands that `editAtRandom` may use, besides keys and pastes. */
+  commands = /./;
 
   /** With `drawable`, the attributes are only such as an editor's node views can take. */
   constructor(
@@ -201,8 +203,18 @@ function tryAnEdit(editor: Editor, generator: Generator): string {
     !/^(in|call-out|taskItem|orderedList)$/.test(String(arg)) || "call-out" in schema.nodes;
   const [name, ...args] = pick(
     random,
-    commands.filter(([name, arg]) => name in editor.commands && known(arg)),
+    commands.filter(([name, arg]) => name in editor.commands && known(arg) && generator.commands.test(name)),
   );
   (editor.chain()[name as keyof ChainedCommands] as (...args: unknown[]) => ChainedCommands)(...args).run();
   return name;
+}
+
+/** Some of Tiptap's commands make a document that its own rules forbid, or delete half of an emoji. */
+export function isRegular(doc: Node): boolean {
+  try {
+    doc.check();
+    return doc.textContent.isWellFormed() && !fixTables(EditorState.create({ doc }));
+  } catch {
+    return false;
+  }
 }

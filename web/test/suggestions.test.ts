@@ -2,11 +2,12 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { Editor } from "@tiptap/core";
+import { Editor, type EditorEvents } from "@tiptap/core";
 import { joinBackward, splitBlock } from "prosemirror-commands";
 import type { Node } from "prosemirror-model";
 import { schema as basic } from "prosemirror-schema-basic";
 import { EditorState, TextSelection } from "prosemirror-state";
+import { Transform } from "prosemirror-transform";
 import { EditorView } from "prosemirror-view";
 import { content } from "../editor/content.js";
 import { Reader, textOf } from "../src/delta.js";
@@ -19,7 +20,7 @@ import { suggestionsOn } from "../src/suggestions/marks.js";
 import { sweep } from "../src/suggestions/sweep.js";
 import { StetExtension } from "../src/tiptap.js";
 import { eventually, Network, newDir, seeded, Server, sleep } from "./harness.js";
-import { editAtRandom, Generator, pick, seeds, type Random } from "./random.js";
+import { editAtRandom, Generator, isRegular, pick, seeds, type Random } from "./random.js";
 import { installDOM } from "./schemas.js";
 
 const { connect }: typeof Package = await import(new URL("../lib/node.js", import.meta.url).href);
@@ -366,6 +367,106 @@ test("whatever is suggested, rejecting gives the old text and accepting the new"
     assert.deepEqual(new Set(lettersOf(editor.state.doc.textContent)), wanted, `seed ${seed}`);
     assert.deepEqual(all(doc), [], `seed ${seed}`);
     await team.reading();
+    await team.close();
+  }
+});
+
+/** All of a document but how a line break is spelled: its blocks, their attributes, and its text with its marks. */
+function whole(node: Node): string {
+  const marks = node.marks.map(({ type }) => `<${type.name}>`).join("");
+  const text = node.type.name === "hardBreak" ? "\n" : node.text;
+  if (text) return [...text].map((letter) => marks + letter).join("");
+  const attributes = JSON.stringify(node.attrs, (_, value) => value ?? undefined);
+  return `${marks}${node.type.name}${attributes}(${node.children.map(whole).join("")})`;
+}
+
+/** Compares two documents, and shows only the part that differs. */
+function assertSame(got: Node, wanted: Node, where: string) {
+  const [a, b] = [whole(got), whole(wanted)];
+  let from = 0;
+  while (from < a.length && a[from] === b[from]) from++;
+  const [shownA, shownB] = [a, b].map((all) => all.slice(Math.max(0, from - 200), from + 200));
+  assert.ok(a === b, `${where}:\ngot    ${shownA}\nwanted ${shownB}`);
+}
+
+/** Makes one random edit, and returns the documents that the editor's own transactions led to. */
+function editAndWatch(editor: Editor, generator: Generator): { command?: string; edited: Node[] } {
+  const edited: Node[] = [];
+  const note = ({ transaction, nextState }: EditorEvents["beforeTransaction"]) => {
+    if (transaction.docChanged && !isRemote(transaction)) edited.push(nextState.doc);
+  };
+  editor.on("beforeTransaction", note);
+  const command = editAtRandom(editor, generator);
+  editor.off("beforeTransaction", note);
+  return { command, edited };
+}
+
+/** A document less the marks that typing in suggesting mode has given it. */
+function unsuggested(doc: Node): Node {
+  return new Transform(doc).removeMark(0, doc.content.size, doc.type.schema.marks.insertion).doc;
+}
+
+test("one suggested edit is exact in blocks and marks too, whichever verdict is given, undone and redone", async (t) => {
+  const counts: Record<string, number> = {};
+  for (const seed of seeds(10)) {
+    const team = await Team.open(`exact ${seed}`, 1);
+    const [[doc], [editor]] = [team.docs, team.editors];
+    const generator = generatorFor(editor, seeded(seed), letterSource());
+    fill(editor, generator);
+    editor.commands.suggestAs("Ann");
+    for (let step = 0; step < 25; step++) {
+      await Promise.resolve(); // each command is an event of its own
+      const original = editor.state.doc;
+      const { command, edited } = editAndWatch(editor, generator);
+      if (all(doc).length === 0) continue; // changes of format are not tracked
+      const pending = editor.state.doc;
+      const check = (what: string, wanted: Node) =>
+        assertSame(editor.state.doc, wanted, `seed ${seed}, step ${step}, ${command}, ${what}`);
+
+      await reject(doc, all(doc));
+      check("rejected", original);
+      await doc.undo();
+      check("undone", pending);
+      await doc.redo();
+      check("redone", original);
+      await doc.undo();
+      await accept(doc, all(doc));
+      assert.deepEqual(all(doc), []);
+      // A command's second transaction starts from the struck text, and Tiptap can make tables that the reading repairs.
+      if (edited.length === 1 && isRegular(edited[0])) check("accepted", unsuggested(edited[0]));
+      counts[command ?? "failed"] = (counts[command ?? "failed"] ?? 0) + 1;
+    }
+    await team.reading();
+    await team.close();
+  }
+  t.diagnostic(JSON.stringify(counts));
+});
+
+test("rejecting many suggested edits gives back the blocks and marks too", async () => {
+  for (const seed of seeds(10)) {
+    const team = await Team.open(`many ${seed}`, 1);
+    const [[doc], [editor]] = [team.docs, team.editors];
+    const generator = generatorFor(editor, seeded(seed), letterSource());
+    generator.commands = /^(setHardBreak|setHorizontalRule|insertTable|setImage|deleteSelection|add|delete)/;
+    fill(editor, generator);
+    const original = editor.state.doc;
+    editor.commands.suggestAs("Ann");
+    const commands = [];
+    for (let step = 0; step < 15; step++) {
+      await Promise.resolve();
+      const patches: Package.Delta[] = [];
+      const stop = doc.on("change", ({ patch }) => patches.push(patch));
+      commands.push(editAtRandom(editor, generator));
+      stop();
+      // A key such as Tab may only change a format, which is not tracked.
+      const isFormat = (patch: Package.Delta) =>
+        patch.every((op) => op.retain && !/deletion|restyle/.test(JSON.stringify(op)));
+      if (patches.some(isFormat)) for (const _ of patches) await doc.undo();
+      if (all(doc).length === 0) continue;
+      await reject(doc, all(doc));
+      assertSame(editor.state.doc, original, `seed ${seed}, ${commands}`);
+      await doc.undo();
+    }
     await team.close();
   }
 });

@@ -19,6 +19,7 @@ type session struct {
 	dormant  bool // its page is told nothing for now
 	withheld bool // the page has not been sent the last patch in Unseen
 	undo     delta.Undo
+	dropped  map[string]delta.Delta // the text that each verdict in undo has hidden, by the name of its mark
 
 	events     []event
 	lastStatus status
@@ -138,7 +139,7 @@ func (s *session) handle(r request) {
 		s.engine.declare(r.Types)
 		s.receive(r)
 	case "undo":
-		s.applyStep(s.undo.Undo)
+		s.applyStep(s.undoStep)
 	case "redo":
 		s.applyStep(s.undo.Redo)
 	case "carry":
@@ -244,7 +245,7 @@ func (m *manuscript) publish(author *session) delta.Delta {
 	}
 	for _, s := range m.attached {
 		if s != author {
-			s.undo.Rebase(patch)
+			s.rebaseUndo(patch)
 			s.relay(patch)
 		}
 	}

@@ -1,7 +1,13 @@
 package engine
 
+// A verdict on a suggestion only hides the text that it drops (see web/src/suggestions/dropped.ts). So to undo it is to
+// take the mark off again, and whatever co-editors have done to that text meanwhile stays as it is. But an editor
+// deletes hidden text in the end, and this file sees to the two cases in which the undo must type it again.
+
 import (
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
@@ -9,50 +15,93 @@ import (
 
 // record puts an edit that has just been made on the undo stack.
 func (s *session) record(patch, inverse delta.Delta, r request) {
-	switch {
-	case r.Irreversible:
-		s.undo.Rebase(patch)
-	case slices.ContainsFunc(patch, drops):
-		s.recordVerdict(patch, inverse)
-	default:
-		s.undo.Record(inverse, r.Group)
+	if r.Irreversible {
+		s.rebaseUndo(patch)
+		return
 	}
-}
-
-func drops(op delta.Op) bool {
-	return op.Retain > 0 && slices.ContainsFunc(op.Attributes, func(a delta.Attribute) bool { return isDropped(a) && a.Value != "" })
-}
-
-func isDropped(a delta.Attribute) bool { return a.Type == blocks.Dropped }
-
-// recordVerdict records an edit that drops suggested text. That text is only hidden, but a co-editor may delete it while
-// this laptop is offline, so an undo cannot just show it again. It types it again, as for any deletion. To the earlier
-// steps on the stack, the new text is what they knew, and the hidden text is somebody else's insertion after it.
-func (s *session) recordVerdict(patch, inverse delta.Delta) {
-	var retype, hidden delta.Builder // the first applies after the edit, and the second before it
+	s.undo.Record(inverse, r.Group)
 	after, at := s.laptop.Doc().Exact(), 0
-	for _, op := range patch {
-		hidden.Retain(op.Retain+op.Delete, nil)
-		if drops(op) {
-			for _, part := range after.Slice(at, at+op.Retain) {
-				retype.Insert(part.Insert, slices.DeleteFunc(slices.Clone(part.Attributes), isDropped))
-				hidden.Push(part)
-			}
-		}
-		retype.Retain(op.Len()-op.Delete, nil)
-		at += op.Len() - op.Delete
-	}
-	var others delta.Builder // takes back all else that the edit did
 	for _, op := range inverse {
-		if op.Retain > 0 && slices.ContainsFunc(op.Attributes, isDropped) {
-			op.Attributes = nil
+		if name := unhides(op); name != "" {
+			if s.dropped == nil {
+				s.dropped = map[string]delta.Delta{}
+			}
+			s.dropped[name] = append(s.dropped[name], after.Slice(at, at+op.Retain)...)
 		}
-		others.Push(op)
+		at += op.Retain + op.Delete
 	}
-	s.undo.Rebase(hidden.Delta())
-	first := retype.Delta()
-	s.undo.Record(delta.Compose(first, delta.Transform(first, others.Delta(), true)), false)
-	if after.GaveUp() {
-		s.undo = delta.Undo{}
+}
+
+// unhides returns the name of the verdict whose mark an op takes off, if there is one.
+func unhides(op delta.Op) string {
+	for _, a := range op.Attributes {
+		if op.Retain > 0 && a.Type == blocks.Dropped && a.Value == "" && strings.Contains(a.Name, ":") {
+			return a.Name
+		}
 	}
+	return ""
+}
+
+// rebaseUndo moves the steps to undo over a patch that is not one of them. Where it deletes text that a step would show
+// again, the step takes that text in.
+func (s *session) rebaseUndo(patch delta.Delta) {
+	if len(s.dropped) == 0 {
+		s.undo.Rebase(patch)
+		return
+	}
+	s.undo.RebaseKeeping(patch, func(step delta.Delta) []delta.Delta {
+		var texts []delta.Delta
+		var read map[string]int
+		for i, op := range step {
+			name := unhides(op)
+			if name == "" {
+				continue
+			}
+			if texts == nil {
+				texts, read = make([]delta.Delta, len(step)), map[string]int{}
+			}
+			texts[i] = s.dropped[name].Slice(read[name], read[name]+op.Retain)
+			read[name] += op.Retain
+		}
+		return texts
+	})
+}
+
+// undoStep returns the patch that takes back the newest step. Hidden text that a co-editor may be deleting by now is
+// replaced by a copy.
+func (s *session) undoStep(doc delta.Source) delta.Delta {
+	var out delta.Builder
+	at := 0
+	for _, op := range s.undo.Undo(doc) {
+		var hidden delta.Delta
+		id, _, isVerdict := strings.Cut(unhides(op), ":")
+		if isVerdict {
+			hidden = doc.Slice(at, at+op.Retain)
+		}
+		at += op.Retain + op.Delete
+		if !slices.ContainsFunc(hidden, func(part delta.Op) bool { return mayBeSwept(part, id, s.laptop.Doc().Cut()) }) {
+			out.Push(op)
+			continue
+		}
+		for _, part := range hidden {
+			out.Insert(part.Insert, slices.DeleteFunc(slices.Clone(part.Attributes.Apply(op.Attributes)), func(a delta.Attribute) bool {
+				return a.Type == blocks.Dropped && strings.HasPrefix(a.Name, id+"@")
+			}))
+		}
+		out.Delete(op.Retain)
+	}
+	return out.Delta()
+}
+
+// mayBeSwept reports whether a verdict's text may be deleted before an edit under some cut arrives. Each of the sweep's
+// two rounds waits until this laptop has confirmed a cut after the one that the round notes, as ID@ROUND.CUT.
+func mayBeSwept(text delta.Op, id string, cut uint32) bool {
+	return slices.ContainsFunc(text.Attributes, func(a delta.Attribute) bool {
+		note, ok := strings.CutPrefix(a.Name, id+"@")
+		if a.Type != blocks.Dropped || !ok {
+			return false
+		}
+		began, err := strconv.ParseUint(strings.TrimPrefix(note, "1."), 10, 32)
+		return err != nil || uint64(cut) > began+1
+	})
 }

@@ -81,6 +81,7 @@ export class Binding {
   #sending = false;
   #lastEdit = { time: 0, end: -1 };
   #clipboard: "html" | "text" = "text";
+  #isInKey = false;
 
   /** ProseMirror makes every plugin's view again when a plugin is added. The binding then goes on where it was. */
   static start(view: EditorView, manuscript: Manuscript): Binding {
@@ -157,6 +158,12 @@ export class Binding {
   /** HTML brings its own suggestions. Plain text only takes on the marks of the place where it lands. */
   notePaste(kind: "html" | "text") {
     this.#clipboard = kind;
+  }
+
+  /** Notes that the edits of this moment come from Enter, Backspace or Delete. */
+  noteKey() {
+    this.#isInKey = true;
+    queueMicrotask(() => (this.#isInKey = false));
   }
 
   // From the view to the manuscript.
@@ -241,11 +248,8 @@ export class Binding {
       intent: { from: selected.from, to: selected.to, isPasted },
     });
     const author = suggestingAs(state);
-    const bringsSuggestions = isPasted && this.#clipboard === "html";
-    const patch =
-      author === undefined
-        ? untracked(lines, plain, bringsSuggestions)
-        : tracked(lines, plain, author, bringsSuggestions);
+    const manner = { isPasted: isPasted && this.#clipboard === "html", isTyped: this.#isInKey };
+    const patch = author === undefined ? untracked(lines, plain, manner) : tracked(lines, plain, author, manner);
     if (patch.length > 0) this.#send(patch, author !== undefined ? plain : patch);
     for (const loss of this.#codec.losses) manuscript.report(`${loss} could not be kept`);
     this.#codec.losses.clear();

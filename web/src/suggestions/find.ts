@@ -6,13 +6,14 @@ import { blocksOf, type Block } from "../prosemirror/blocks.js";
 import { remember } from "../prosemirror/remember.js";
 import { lengthOf, opsOf, remainderOf } from "./dropped.js";
 import { suggestionsOn, type Origin, type SuggestionMark } from "./marks.js";
+import { restyleMark, restyleOn } from "./restyle.js";
 
 /** What one author has suggested in one place: an insertion, a deletion, or both side by side. */
 export interface Suggestion extends Origin {
   /** Its offsets in the manuscript. */
   from: number;
   to: number;
-  /** In both, "\n" is a paragraph break and U+FFFC an inline node. */
+  /** In both, "\n" is a paragraph break and U+FFFC an inline node. Both are empty if only a block's style is left of it. */
   inserted: string;
   deleted: string;
 }
@@ -31,6 +32,12 @@ const pieces = new WeakMap<Block, (Piece & { shownFrom: number })[]>();
 function piecesIn(block: Block) {
   return remember(pieces, block, () => {
     const found: (Piece & { shownFrom: number })[] = [];
+    const restyle = restyleOn(remainderOf(block).block.marker);
+    if (restyle) {
+      const { author, time } = restyle;
+      const mark = { kind: "restyle", author, time, removal: { [restyleMark]: null } } as const;
+      found.push({ mark, text: "", from: 0, to: 1, shownFrom: 0 });
+    }
     if (!opsOf(block).some((op) => suggestionsOn(op).length > 0)) return found;
     let [at, shown] = [0, 0];
     const add = (op: Op) => {
@@ -62,6 +69,12 @@ export function findSuggestions(lines: Lines): Map<Suggestion, Piece[]> {
     const add = (piece: Piece, shownFrom: number) => {
       const { author, time, kind } = piece.mark;
       let last = latest.get(author);
+      // An edit can restyle blocks some way after it.
+      const isSameEdit = () => found.get(last!.suggestion)!.some(({ mark }) => mark.time === time);
+      if (kind === "restyle" && last && last.end < shownFrom && isSameEdit()) {
+        found.get(last.suggestion)!.push(piece);
+        return;
+      }
       if (!last || last.end < shownFrom) {
         last = { suggestion: { author, time, from: piece.from, to: piece.to, inserted: "", deleted: "" }, end: 0 };
         latest.set(author, last);
@@ -80,7 +93,7 @@ export function findSuggestions(lines: Lines): Map<Suggestion, Piece[]> {
       const left = remainderOf(block).block;
       if (own.length > 0 || rows.length > 0) {
         // The end markers of a row from a file do not carry its attributes, and are part of it all the same.
-        const ends = left.marker?.end && own[0]?.from !== 0;
+        const ends = left.marker?.end && !own.some(({ from, text }) => from === 0 && text);
         if (ends) rows = rows.filter(({ row }) => block.path.some(({ id }) => id === row));
         else rows = own.map(({ mark }) => mark).filter(({ row }) => row);
         for (const mark of ends ? rows : []) add({ mark, text: "\n", from: start, to: start + 1 }, shown);

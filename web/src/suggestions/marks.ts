@@ -13,7 +13,8 @@ export interface Origin {
 
 /** One suggestion on one stretch of text, or on one marker. */
 export interface SuggestionMark extends Origin {
-  kind: Kind;
+  /** For a `restyle`, see restyle.ts. */
+  kind: Kind | "restyle";
   /** The change of format that takes it off. */
   removal: Attributes;
   /** The id of the table row that it is about, if any. */

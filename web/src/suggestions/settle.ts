@@ -1,11 +1,12 @@
 // Accepting and rejecting. To keep text is to take its suggestion off. To drop it is to hide it: see dropped.ts.
 
-import { Builder, compose, diffFormat, Reader, type Attributes, type Delta } from "../delta.js";
+import { applyFormat, Builder, compose, diffFormat, Reader, type Attributes, type Delta } from "../delta.js";
 import type { Lines } from "../lines.js";
-import { blocksOf, isEndMarker, isMarkerMark, type Block } from "../prosemirror/blocks.js";
+import { blocksOf, type Block } from "../prosemirror/blocks.js";
 import { fingerprint, lengthOf, opsOf, remainderOf, type Gap } from "./dropped.js";
 import type { Piece } from "./find.js";
 import { markerSuggestion, without } from "./marks.js";
+import { cellOf, originalStyle, restyleOn, styleOf } from "./restyle.js";
 
 export type Verdict = "accept" | "reject";
 
@@ -16,7 +17,12 @@ interface Plan {
   drops: Piece[];
   /** The text that will be left of it. */
   textLeft: number;
-  restyle?: Attributes;
+  /** The style that it will have, if its marker stays. */
+  style?: Attributes;
+  /** Set if all of it is dropped, though its marker was not suggested. */
+  givesWay?: boolean;
+  /** The suggestions that its marker takes over from one that has given way to it. */
+  inherits?: Attributes;
 }
 
 /** Returns the patch that settles some pieces. */
@@ -24,14 +30,18 @@ export function settlement(lines: Lines, pieces: Piece[], verdict: Verdict): Del
   const plans = plan(lines, pieces, verdict);
   mendJoins(plans);
   const out = new Builder();
-  for (const { block, keeps, drops, restyle } of plans) {
-    let patch: Delta = restyle ? [{ retain: 1, attributes: restyle }] : [];
-    const format = ({ from, to }: Gap, attributes: Attributes) => {
+  for (const { block, keeps, drops, style, givesWay, inherits } of plans) {
+    let patch: Delta = [];
+    const format = ({ from, to }: Gap, attributes?: Attributes) => {
       patch = compose(patch, [{ retain: from }, { retain: to - from, attributes }]);
     };
+    const runs = givesWay ? [{ from: 0, to: lengthOf(block) }] : merged(drops);
     // Text that one suggestion keeps and another drops is dropped, with both still on it.
-    for (const piece of keeps) if (!drops.some(({ from }) => from === piece.from)) format(piece, piece.mark.removal);
-    for (const run of merged(drops)) {
+    for (const piece of keeps)
+      if (!runs.some(({ from, to }) => from <= piece.from && piece.from < to)) format(piece, piece.mark.removal);
+    const restyle = keeps.length > 0 && applyFormat(diffFormat(styleOf(block.marker), style), inherits, "retain");
+    if (restyle && runs[0]?.from !== 0) format({ from: 0, to: 1 }, restyle);
+    for (const run of runs) {
       const reader = new Reader(opsOf(block));
       reader.read(run.from);
       format(run, { dropped: { [`${randomId()}:${fingerprint(reader.read(run.to - run.from))}`]: true } });
@@ -58,7 +68,9 @@ function plan(lines: Lines, pieces: Piece[], verdict: Verdict): Plan[] {
       (piece.mark.kind === dropped ? drops : keeps).push({ ...piece, from: piece.from - start, to: piece.to - start });
     }
     const textDropped = merged(drops.filter((piece) => !isMarker(piece))).reduce((n, run) => n + run.to - run.from, 0);
-    return { block, keeps, drops, textLeft: remainderOf(block).block.textLength - textDropped };
+    const isRestored = verdict === "reject" && keeps.some(({ mark }) => mark.kind === "restyle");
+    const style = isRestored ? originalStyle(block.marker) : styleOf(block.marker);
+    return { block, keeps, drops, style, textLeft: remainderOf(block).block.textLength - textDropped };
   });
 }
 
@@ -79,30 +91,34 @@ function mendJoins(plans: Plan[]) {
   let previous: { plan: Plan; hasText: boolean } | undefined;
   for (const plan of plans) {
     const marks = plan.drops.filter(isMarker);
-    const canJoin = previous && !isEndMarker(previous.plan.block) && cellOf(previous.plan.block) === cellOf(plan.block);
-    const staysApart = marks.length > 0 && plan.textLeft > 0 && !canJoin;
-    if (staysApart) {
-      plan.keeps.push(...marks);
-      plan.drops = plan.drops.filter((piece) => !isMarker(piece));
-    }
-    const opens = remainderOf(plan.block).block.marker && (marks.length === 0 || staysApart);
-    if (opens || (!previous && plan.textLeft > 0)) {
-      previous = { plan, hasText: plan.textLeft > 0 };
-    } else if (previous && plan.textLeft > 0) {
-      // If nothing is left of the block before, the words keep their own style.
-      const { marker } = previous.plan.block;
-      if (marks.length > 0 && marker && !previous.hasText) {
-        previous.plan.restyle = diffFormat(styleOf(marker), styleOf(plan.block.marker!));
+    let opens = marks.length === 0 && !!remainderOf(plan.block).block.marker;
+    if (marks.length > 0 && plan.textLeft > 0) {
+      const mustJoin = restyleOn(plan.block.marker)?.joins && previous?.plan.style?.end !== true;
+      opens = !previous || !(mustJoin || canJoin(previous.plan, previous.hasText, plan));
+      // If nothing is left of the block before, that one goes, and the words keep their own style. Nothing is restyled, so
+      // both blocks are as they were if a co-editor keeps the first.
+      if (!opens && !mustJoin && !previous!.hasText && diffFormat(previous!.plan.style, plan.style)) {
+        opens = previous!.plan.givesWay = true;
+        plan.inherits = unsettledOnMarker(previous!.plan);
       }
-      previous.hasText = true;
+      if (opens) {
+        plan.keeps.push(...marks);
+        plan.drops = plan.drops.filter((piece) => !isMarker(piece));
+      }
     }
+    if (opens || (!previous && plan.textLeft > 0)) previous = { plan, hasText: plan.textLeft > 0 };
+    else if (previous && plan.textLeft > 0) previous.hasText = true;
   }
 }
 
-const styleOf = (marker: Attributes) => without(marker, (type) => !isMarkerMark(type) || markerSuggestion.test(type));
+/** There is no schema here, so a block with no text takes some only if its type is known to hold it. A rule does not. */
+function canJoin({ style = {} }: Plan, hasText: boolean, later: Plan): boolean {
+  const holdsText = hasText || /^(paragraph|heading|codeBlock)$/.test(String(style.block ?? "paragraph"));
+  const isSameType = style.block === later.style?.block;
+  return style.end !== true && (holdsText || isSameType) && cellOf(style) === cellOf(later.style);
+}
 
-/** The path to the table cell or footnote that a block is in. Text may not leave it. */
-function cellOf({ path }: Block): string {
-  const depth = path.findLastIndex(({ type }) => /^(tableCell|tableHeader|footnote)$/.test(type)) + 1;
-  return JSON.stringify(path.slice(0, depth));
+function unsettledOnMarker({ block, keeps }: Plan): Attributes | undefined {
+  const isSettled = (type: string) => keeps.some(({ mark }) => type in mark.removal);
+  return without(block.marker, (type) => !type.startsWith("block.") || !markerSuggestion.test(type) || isSettled(type));
 }

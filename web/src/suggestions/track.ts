@@ -1,10 +1,29 @@
 // From an edit to the patch that is stored for it, in suggesting mode and out of it.
 
-import { applyFormat, Builder, length, Reader, textOf, type Attributes, type Delta, type Op } from "../delta.js";
+import {
+  applyFormat,
+  Builder,
+  compose,
+  length,
+  Reader,
+  textOf,
+  type Attributes,
+  type Delta,
+  type Op,
+} from "../delta.js";
 import type { Lines } from "../lines.js";
-import { parsePath } from "../prosemirror/blocks.js";
+import { isMarkerMark, parsePath } from "../prosemirror/blocks.js";
 import { kinds, namesOf, originNow, parseOrigin, spell, splitAtMarkers } from "./marks.js";
+import { restyleMark, withRestyles } from "./restyle.js";
 import { markerSuggestion, suggestionsOn, textSuggestion, without, type Kind, type Origin } from "./marks.js";
+
+/** How an edit came about. */
+export interface Manner {
+  /** The suggestions on what it inserts were pasted with that. */
+  isPasted?: boolean;
+  /** It was made with Enter, Backspace or Delete, so it is tracked even if it only moves a block out of a list. */
+  isTyped?: boolean;
+}
 
 /** One step of a patch. For a deletion, `text` is what it deletes. */
 interface Step {
@@ -46,7 +65,10 @@ function keepSuggestions(op: Op): Op {
 /** An editor copies a block's attributes when it splits it, and marks spread over new markers. */
 function bareMarker({ attributes }: Op, pasted: readonly Kind[]): Attributes | undefined {
   const isCopied = (type: string) => kinds.some((kind) => type === `block.${kind}` && !pasted.includes(kind));
-  return without(attributes, (type) => type === "dropped" || isCopied(type) || textSuggestion.test(type));
+  return without(
+    attributes,
+    (type) => type === "dropped" || type === restyleMark || isCopied(type) || textSuggestion.test(type),
+  );
 }
 
 /** Returns a test for whether inserted text has been moved, as when cells are merged, together with a suggestion on it. */
@@ -56,11 +78,8 @@ function movedIn(steps: Step[]): (part: Op, kind: Kind) => boolean {
   return (part, kind) => !!part.attributes?.[kind] && { insertion, deletion }[kind].includes(part.insert!);
 }
 
-/**
- * Returns the patch for a plain edit. What it types in the middle of a suggestion does not become part of it. With
- * `isPasted`, the suggestions on what it inserts have come with that.
- */
-export function untracked(lines: Lines, patch: Delta, isPasted = false): Delta {
+/** Returns the patch for a plain edit. What it types in the middle of a suggestion does not become part of it. */
+export function untracked(lines: Lines, patch: Delta, { isPasted }: Manner = {}): Delta {
   const isAboutSuggestions = (type: string) => /(^|\.)(insertion|deletion|dropped)(\.|$)/.test(type);
   if (!patch.some((op) => Object.keys(op.attributes ?? {}).some(isAboutSuggestions))) return patch;
   const out = new Builder();
@@ -76,7 +95,8 @@ export function untracked(lines: Lines, patch: Delta, isPasted = false): Delta {
       for (const { kind, removal } of suggestionsOn({ ...part, attributes })) {
         const [name] = Object.keys(removal[kind] ?? {});
         const isInherited = [before, after].some((marks) => namesOf(marks, kind).includes(name));
-        if (isInherited && !isPasted && !isMoved(part, kind)) attributes = applyFormat(attributes, removal, "insert");
+        if (isInherited && !isPasted && !isMoved(part, kind as Kind))
+          attributes = applyFormat(attributes, removal, "insert");
       }
       out.push({ ...part, attributes });
     }
@@ -86,11 +106,13 @@ export function untracked(lines: Lines, patch: Delta, isPasted = false): Delta {
 
 /**
  * Returns the patch that suggests an edit: what it inserts is marked, and what it deletes stays and is marked. The
- * author's own insertions are really deleted. Changes of format are made as they are.
+ * author's own insertions are really deleted. Changes of format are made as they are, but see restyle.ts.
  */
-export function tracked(lines: Lines, patch: Delta, author: string, isPasted = false): Delta {
+export function tracked(lines: Lines, patch: Delta, author: string, { isPasted, isTyped }: Manner = {}): Delta {
   const now = originNow(author);
-  const steps = stepsOf(lines, patch);
+  let steps = stepsOf(lines, patch);
+  const rebuildsBlocks = steps.some(changesMarkers) && (isTyped || patch.some((op) => !op.retain));
+  if (rebuildsBlocks && patch.some(losesMarks)) steps = stepsOf(lines, replacingWhatLosesMarks(lines, patch));
   const rows = { insertion: wholeRows(steps, "insert"), deletion: wholeRows(steps, "delete") };
   const isMoved = movedIn(steps);
   const isMine = (op: Op, kind: Kind) => suggestionsOn(op).some((s) => s.kind === kind && s.author === now.author);
@@ -121,7 +143,29 @@ export function tracked(lines: Lines, patch: Delta, author: string, isPasted = f
       else out.push({ retain: n, attributes: mark("deletion", part, step) });
     }
   }
-  return out.concat(inserted).done();
+  const suggested = out.concat(inserted).done();
+  return rebuildsBlocks ? withRestyles(lines, suggested, now) : suggested;
+}
+
+const changesMarkers = ({ op, text }: Step) =>
+  text.some((part) => part.insert === "\n") || (!!op.retain && Object.keys(op.attributes ?? {}).some(isMarkerMark));
+
+function losesMarks(op: Op): boolean {
+  const removes = (value: unknown): boolean =>
+    value === null || (typeof value === "object" && Object.values(value).some(removes));
+  return !!op.retain && removes(without(keepSuggestions(op).attributes, isMarkerMark));
+}
+
+/** Text that is joined to a code block loses its marks. It is suggested anew, so that rejecting that brings them back. */
+function replacingWhatLosesMarks(lines: Lines, patch: Delta): Delta {
+  const out = new Builder();
+  let at = 0;
+  for (const op of patch) {
+    if (!losesMarks(op)) out.push(op);
+    else out.concat(compose(lines.slice(at, at + op.retain!), [keepSuggestions(op)])).push({ delete: op.retain });
+    at += op.retain ?? op.delete ?? 0;
+  }
+  return out.done();
 }
 
 /** The name of the author's own suggestion that is next to a change, so that the two are one; or else a new name. */
