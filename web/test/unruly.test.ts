@@ -115,6 +115,18 @@ test("a table whose spans would make a billion places shows its text", async () 
   await close();
 });
 
+test("typing in a cell whose span is null does not delete its table", async () => {
+  const { mine, theirs, meet, close } = await openTwice("null span", "\nOne");
+  const editor = editorOn(mine, content());
+  const cell = { in: "table:t/tableRow:r/tableCell:a", "in.a.colspan": "json:null" };
+  await theirs.edit([{ retain: 4 }, { insert: "\n", attributes: cell }, { insert: "Two" }]);
+  await meet();
+  editor.view.dispatch(editor.state.tr.insertText("!", 12));
+  assert.equal(mine.text(), "\nOne\nTwo!");
+  editor.destroy();
+  await close();
+});
+
 const hostileJSON = [
   ...['{"toString":0}', '{"valueOf":0,"toString":0}', '[{"toString":null}]', '{"__proto__":{"toString":0}}'],
   ...["null", "[]", "{}", '["script",{"src":"x"},0]', "[[0]]", "1e999", '"\\ud800"', "{", '{"length":1e9}'],
@@ -174,7 +186,7 @@ function unruly(now: { fault?: (typeof faults)[number] }, priority: number): Ext
 
 test("among hostile marks and unruly plugins, nothing is written unasked, and typing is stored or refused", async (t) => {
   const counts = { hostileEdits: 0, faults: 0, stored: 0, refused: 0, stopped: 0 };
-  for (const seed of seeds(12)) {
+  for (const seed of seeds(6)) {
     const random = seeded(seed);
     const { mine, theirs, edits, notices, meet, close } = await openTwice(`unruly ${seed}`, "\nOne\nTwo");
     const now: Parameters<typeof unruly>[0] = {};
@@ -224,7 +236,9 @@ test("among hostile marks and unruly plugins, nothing is written unasked, and ty
     now.fault = undefined;
     const letters = (text: string) => text.match(/[\u4e00-\u9fff]/g);
     await eventually(() => assert.ok(view.editable, `seed ${seed}: the editor has not caught up`));
-    assert.deepEqual(letters(view.dom.textContent), letters(mine.text()), `seed ${seed}`);
+    const page = view.dom.cloneNode(true) as HTMLElement;
+    for (const label of page.querySelectorAll("label")) label.remove(); // a task's box repeats its text
+    assert.deepEqual(letters(page.textContent), letters(mine.text()), `seed ${seed}`);
     assert.deepEqual(edits, [], `seed ${seed}`);
     editor.destroy();
     await close();

@@ -123,7 +123,7 @@ export class Binding {
       manuscript.on("status", () => {
         if (editable === manuscript.editable) return;
         editable = manuscript.editable;
-        this.#askIfEditable();
+        this.#refresh();
       }),
       () => clearTimeout(this.#retry),
     ];
@@ -177,23 +177,23 @@ export class Binding {
   #checkArrival() {
     const view = this.#view;
     const { isEdit } = this.#expected!;
-    if (this.#stops.length > 0 && !this.#isBehind) {
-      if (this.#takeMissedUpdate() || this.#isTorn) this.#show();
+    if (this.#stops.length > 0) {
+      this.#takeMissedUpdate();
       // The browser has already put what was typed on the page. This takes it off again.
-      else if (isEdit && !view.composing) this.#attempt(() => view.updateState(view.state));
+      if (isEdit && !this.#isTorn && !view.composing) this.#refresh();
+      if (this.#isTorn && !this.#isBehind) this.#show();
     }
     this.#expected = undefined;
   }
 
-  #takeMissedUpdate(): boolean {
-    if (this.#view.state === this.#state) return false;
-    this.#isTorn = true;
-    this.update(this.#view);
-    return true;
+  #takeMissedUpdate() {
+    if (this.#view.state !== this.#state) this.update(this.#view);
   }
 
-  update(view: EditorView) {
+  /** Without `replaced`, the view's own update has not come this far. */
+  update(view: EditorView, replaced?: EditorState) {
     const [previous, state] = [this.#state, view.state];
+    this.#isTorn ||= replaced !== previous && state !== previous;
     this.#state = state;
     if (this.#expected) this.#expected.isEdit = false;
     const transactions = this.#newTransactions(key.getState(state)!);
@@ -341,7 +341,7 @@ export class Binding {
         "this editor cannot show the manuscript as it now is, so editing has stopped until it can; the text is safe",
       );
     }
-    this.#askIfEditable();
+    this.#refresh();
   }
 
   #offer(source?: Change["source"], cursor?: number) {
@@ -392,8 +392,9 @@ export class Binding {
     this.#isTorn = !this.#attempt(() => view.setProps({ nodeViews }));
   }
 
-  #askIfEditable() {
-    this.#attempt(() => this.#view.setProps({}));
+  /** Has the view ask again whether it is editable, and mend what the browser has changed. */
+  #refresh() {
+    if (!this.#attempt(() => this.#view.setProps({}))) this.#isTorn = true;
   }
 
   /** Runs something that leads into the schema's or a plugin's code, and reports whether it returned. */

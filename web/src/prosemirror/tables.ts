@@ -9,10 +9,11 @@ const maxSpan = 1000;
 /** A table that would gain more cells than this for each that it has is left ragged. Only an attacker writes one. */
 const maxGrowth = 64;
 
-/** An editor keeps a number for each place in a table's grid, and a few cells that span can make a billion places. */
+/**
+ * An editor keeps a number for each place in a table's grid, and a thousand cells can make a billion places. A larger table
+ * is shown without its spans, and if that does not help, as one table for each row.
+ */
 const maxPlaces = 1_000_000;
-
-const spanOf = (value: unknown) => (Number.isInteger(value) ? Math.min(Math.max(value as number, 1), maxSpan) : 1);
 
 /** Reports whether end markers close a node of this type. */
 export const isTablePart = (node: { type: Node["type"] }): boolean => node.type.spec.tableRole !== undefined;
@@ -23,7 +24,7 @@ export const isCell = (node: { type: Node["type"] }): boolean =>
 /** Returns a table's children, with empty cells in the rows that are short; or none, if it is too large to show. */
 export function repairTable(children: readonly Shown[]): readonly Shown[] {
   const rows = children.filter((child) => child.node.type.spec.tableRole === "row");
-  const grid = layOut(rows);
+  const grid = layOut(rows, maxSpan) ?? layOut(rows, 1);
   if (!grid) return [];
   const { cells, widths, hasSpans } = grid;
   const width = widths.reduce((a, b) => Math.max(a, b), 1);
@@ -36,9 +37,11 @@ export function repairTable(children: readonly Shown[]): readonly Shown[] {
 }
 
 /** Cuts short the spans that overlap or overhang, and counts the columns that are covered in each row. */
-function layOut(rows: Shown[]) {
+function layOut(rows: Shown[], longest: number) {
+  const spanOf = (value: unknown) => (Number.isInteger(value) ? Math.min(Math.max(value as number, 1), longest) : 1);
   const coveredUntil: number[] = []; // for each column, the first row that no cell above reaches
   const widths: number[] = [];
+  const maxColumns = maxGrowth * rows.reduce((n, row) => n + row.children.length, 0);
   let hasSpans = false;
   const cells: Shown[][] = [];
   for (const [y, row] of rows.entries()) {
@@ -51,13 +54,16 @@ function layOut(rows: Shown[]) {
       let colspan = 0;
       for (; colspan < spanOf(attrs.colspan) && !isCovered(x); colspan++) coveredUntil[x++] = y + rowspan;
       hasSpans ||= colspan > 1 || rowspan > 1;
-      if (colspan === (attrs.colspan ?? 1) && rowspan === (attrs.rowspan ?? 1)) return cell;
+      const stored = { colspan: 1, rowspan: 1, ...attrs };
+      if (colspan === stored.colspan && rowspan === stored.rowspan) return cell;
       return {
         ...cell,
         node: cell.node.type.create({ ...attrs, colspan, rowspan }, cell.node.content, cell.node.marks),
       };
     });
     if (rows.length > 1 && coveredUntil.length * rows.length > maxPlaces) return undefined;
+    // Each column is an element of the page.
+    if (coveredUntil.length > maxColumns) return undefined;
     widths.push(coveredUntil.filter((until) => until > y).length);
     cells.push(fitted);
   }
