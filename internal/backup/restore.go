@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -33,7 +35,7 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 	summary, err := visitor{
 		workers: writers,
 		begin: func(ctx context.Context, summary Summary) (err error) {
-			restore, err = server.BeginRestore(ctx, steppingStore{to.Store}, to.Partitions, summary.ID)
+			restore, err = server.BeginRestore(ctx, pacedStore{to.Store, semaphore.NewWeighted(maxAppending)}, to.Partitions, summary.ID)
 			return err
 		},
 		log: func(ctx context.Context, log Log) error {
@@ -113,10 +115,22 @@ func beginRecovery(ctx context.Context, to Target, summary Summary, key []byte) 
 	return err
 }
 
-// A steppingStore makes each append a step.
-type steppingStore struct{ store.Store }
+// maxAppending bounds the bytes of the appends that are under way. With more than a slow link carries in a moment, the
+// store's client would take the nodes for silent, and send everything again.
+const maxAppending = 2 * store.MaxRecord
 
-func (s steppingStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (end store.Pos, err error) {
+// A pacedStore makes each append a step, and keeps within maxAppending.
+type pacedStore struct {
+	store.Store
+	room *semaphore.Weighted
+}
+
+func (s pacedStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (end store.Pos, err error) {
+	size := min(int64(len(data)), maxAppending)
+	if err := s.room.Acquire(ctx, size); err != nil {
+		return end, err
+	}
+	defer s.room.Release(size)
 	err = step(ctx, func(ctx context.Context) (err error) {
 		end, err = s.Store.Append(ctx, log, after, data)
 		return err

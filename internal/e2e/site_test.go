@@ -135,12 +135,7 @@ func (l *siteLaptop) remove(t *testing.T, text string) {
 
 // restore replaces the whole cluster by an empty one, and fills that from a backup.
 func (s *twoServerSite) restore(file string) {
-	rig.Kill(s.Nodes()...)
-	for _, p := range s.Stores {
-		check(s.t, p.SwapDisk(""))
-	}
-	s.Start(s.Stores...)
-	check(s.t, s.Ready(s.Stores...))
+	s.emptyStores()
 	must(s.Run(patience, nil, s.Direct(rig.List(s.Stores), "restore", file)...))
 	s.Start(s.Servers...)
 	check(s.t, s.Ready(s.Servers...))

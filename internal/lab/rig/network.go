@@ -140,6 +140,7 @@ func (r *Rig) pipe(in, out net.Conn, from, to string) {
 			out.Close()
 			return
 		}
+		r.links.carry(from, to, size)
 		if _, err := out.Write(buf[:size]); err != nil {
 			in.Close()
 			return

@@ -50,6 +50,7 @@ type Options struct {
 
 // A Rig is some processes, and the network between them.
 type Rig struct {
+	links links
 	Options
 	network
 	Stores, Servers []*Process // the cluster's nodes, which the rig's user keeps current
