@@ -179,6 +179,7 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 			return result, err
 		}
 	}
+	p.clearLapsed(current)
 	if r.flag("with_version") {
 		a.keepBase(ctx, r, p.body, v.Ledger())
 	}
@@ -253,6 +254,18 @@ type plan struct {
 	body     delta.Delta // the text that the body stands for, with the marks that its format cannot show
 	merged   bool
 	replaces bool // a text that the body was not exported from
+}
+
+// clearLapsed keeps a plan from making a lapsed verdict fit again, which would hide text that the body has.
+func (p *plan) clearLapsed(current delta.Delta) {
+	clearing := blocks.ClearLapsed(current)
+	if len(p.patch) == 0 || len(clearing) == 0 {
+		return
+	}
+	p.patch = delta.Compose(clearing, p.patch)
+	if !p.merged {
+		p.body = delta.Compose(current, p.patch)
+	}
 }
 
 // plan refuses an upload that might undo changes which its author has not seen. Emptying the manuscript is such a change,

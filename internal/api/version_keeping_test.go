@@ -103,6 +103,20 @@ func TestRestoringAVersionDoesNotReviveALapsedVerdict(t *testing.T) {
 	}
 }
 
+func TestAnImportDoesNotReviveALapsedVerdict(t *testing.T) {
+	n := newVersionedNovel(t, "It was very dark.")
+	n.suggest("deletion", "very ", "true")
+	n.drop("deletion", "very ")
+	n.saved(n.doc.Edit(delta.Delta{{Retain: len("It was ve")}, {Insert: "e", Attributes: n.doc.Delta()[1].Attributes}}))
+
+	const path = "manuscripts/book/content?format=delta"
+	file := strings.Replace(n.Do(200, n.Admin, "GET", path, ""), "veery", "very", 1)
+	n.Do(200, n.Admin, "PUT", path+"&force=true", file)
+	if got := n.Do(200, n.Admin, "GET", "manuscripts/book/content?format=html", ""); !strings.Contains(got, "very") {
+		t.Errorf("after importing %s the book reads %s", file, got)
+	}
+}
+
 // features.md: "Naming such a version keeps it for good."
 func TestNamingAVersionDoesNotChangeWhatItReads(t *testing.T) {
 	chapter := pageOfText("whale")

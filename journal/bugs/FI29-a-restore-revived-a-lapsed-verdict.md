@@ -7,6 +7,6 @@ suggestion hid it.
 
 **Fix.** Restores and imports take lapsed marks off in the same patch (`blocks.ClearLapsed`).
 
-**Test.** `TestRestoringAVersionDoesNotReviveALapsedVerdict`, in internal/api.
+**Test.** `TestRestoringAVersionDoesNotReviveALapsedVerdict` and `TestAnImportDoesNotReviveALapsedVerdict`, in internal/api.
 
 **Cost.** None.
