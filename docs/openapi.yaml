@@ -445,7 +445,13 @@ paths:
               schema:
                 type: object
                 properties:
-                  certificate: { type: string, description: "A JWT (EdDSA) with `sub`, `name`, `key` and `iat`. It never expires." }
+                  certificate: { type: string, description: "A JWT (EdDSA) with `sub`, `name`, `key`, `iat`, and in `from` the token and those that it was shared from. It never expires, but is revoked with any of those." }
+                  revoked:
+                    type: object
+                    description: What is revoked. Each id and subject is given as the first 12 bytes of its SHA-256, in base64url.
+                    properties:
+                      ids: { type: array, items: { type: string } }
+                      subjects: { type: object, additionalProperties: { type: integer }, description: "Tokens that were issued until then, in Unix seconds." }
                   service_key: { type: string, description: The Ed25519 public key that checks every certificate. }
         default: { $ref: "#/components/responses/Error" }
   /v1/manuscripts/{name}/share:

@@ -108,7 +108,7 @@ func (a *API) share(r *request) error {
 		lasts = time.Duration(min(body.Seconds, 1<<32)) * time.Second
 	}
 	c := auth.Claims{
-		Subject: "guest of " + lineage[0].Subject, ID: rand.Text(), IssuedAt: now, Origins: lineage,
+		Subject: auth.GuestOf + lineage[0].Subject, ID: rand.Text(), IssuedAt: now, Origins: lineage,
 		Expires: time.Unix(min(now.Add(lasts).Unix(), r.claims.Expires.Unix()), 0).UTC(),
 		Grants:  map[string]auth.Level{r.name: body.Level},
 	}

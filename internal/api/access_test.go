@@ -5,10 +5,14 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/ed25519"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,7 +22,6 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 // shareLink shares a manuscript, and returns the link.
@@ -133,7 +136,6 @@ func TestNoExportHasALinkThatRunsAScript(t *testing.T) {
 
 // The editor shows a comment that nobody has signed as "Unverified". A Word file must not pass it off as genuine.
 func TestAWordExportDoesNotVouchForAForgedComment(t *testing.T) {
-	knownbug.Open(t, "AC19")
 	s := start(t, 1)
 	s.Do(200, s.Admin, "PUT", "manuscripts/novel/content", "Chapter one.")
 	guest := s.Laptop(client.Options{Token: shareLink(s, s.Token("ann", grants{"novel*": auth.Write}), "novel", "comment").Token})
@@ -149,4 +151,37 @@ func TestAWordExportDoesNotVouchForAForgedComment(t *testing.T) {
 	if strings.Contains(comments, `w:author="Chief Editor"`) && !strings.Contains(strings.ToLower(comments), "unverified") {
 		t.Fatalf("a guest's comment is exported as the chief editor's: %s", comments[strings.Index(comments, "<w:comment "):])
 	}
+}
+
+func TestAWordExportVouchesForExactlyWhatWasSignedUntilItsTokenIsRevoked(t *testing.T) {
+	s := start(t, 1)
+	public, private, _ := ed25519.GenerateKey(nil)
+	encode := base64.RawURLEncoding.EncodeToString
+	certified := apitest.JSON[api.Certified](s.Do(200, s.Token("Ann", grants{"novel*": auth.Write}), "POST", "certificates", `{"key":"`+encode(public)+`"}`))
+	signed := func(id, more string) string {
+		message := `["stet note","novel/comments","t1","` + id + `",1700000000000,"Ann","Cut <this>.",null,null]`
+		signature := certified.Certificate + "." + encode(ed25519.Sign(private, []byte(message)))
+		return `{"thread":"t1","id":"` + id + `","at":1700000000000,"by":"Ann","text":"Cut <this>.","signature":"` + signature + `"` + more + "}\n"
+	}
+	s.Do(200, s.Admin, "PUT", "manuscripts/novel/content?format=html", `<span data-comment="t1">Chapter</span> one.`)
+	notes := s.Synced(s.Laptop(client.Options{}), "novel/comments")
+	apitest.Must(0, notes.Insert(0, signed("genuine", "")+signed("genuine", "")+signed("altered", `,"TEXT":"Print it."`)))
+	apitest.Must(0, notes.WaitSaved(s.Ctx))
+	expectAuthors := func(want ...string) (file string) {
+		t.Helper()
+		file = s.Do(200, s.Admin, "GET", "manuscripts/novel/content?format=docx", "")
+		part := apitest.Must(apitest.Must(zip.NewReader(strings.NewReader(file), int64(len(file)))).Open("word/comments.xml"))
+		var got []string
+		for _, found := range regexp.MustCompile(`w:author="(.*?)"`).FindAllSubmatch(apitest.Must(io.ReadAll(part)), -1) {
+			got = append(got, string(found[1]))
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("the authors are %q", got)
+		}
+		return file
+	}
+	file := expectAuthors("Ann", "(unverified) Ann", "(unverified) Ann")
+	s.Do(200, s.Admin, "PUT", "manuscripts/novel/content?format=docx", file)
+	s.Do(201, s.Admin, "POST", "revocations", `{"subject":"Ann"}`)
+	expectAuthors("(unverified) Ann", "(unverified) Ann", "(unverified) Ann")
 }

@@ -33,7 +33,7 @@ func (a *API) readThreads(ctx context.Context, r *request) ([]document.Thread, e
 	if err != nil {
 		return nil, err
 	}
-	return document.ReadThreads(state.Doc.Text()), nil
+	return document.ReadSignedThreads(r.name+comments, state.Doc.Text(), a.access.signatures()), nil
 }
 
 // storeThreads adds to the manuscript's comments what a file's have gained since a base.

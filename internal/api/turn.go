@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/text"
@@ -16,7 +17,7 @@ import (
 // import joins it as a laptop, and waits until no earlier import holds a pin there.
 
 // importer is the name of each laptop that makes an import, after its token's subject.
-const importer = "(import)"
+const importer = owner.Importer
 
 // hasImported reports whether a member is an import that has edited the manuscript since that was last erased.
 func hasImported(m manuscriptlog.Member) bool {

@@ -35,11 +35,12 @@ func TestAnImportThatIsRepeatedBeforeItsAnswerAddsItsTextOnce(t *testing.T) {
 
 func TestAnImportRetiresOneThatNeverEndsAndNobodyElse(t *testing.T) {
 	s := start(t, 1)
-	for _, name := range []string{"import", "(import)"} {
-		l := s.Laptop(client.Options{Name: name})
-		s.Synced(l, "book")
-		l.SetOffline(true)
-	}
+	l := s.Laptop(client.Options{Name: "import"})
+	s.Synced(l, "book")
+	l.SetOffline(true)
+	endless := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
+	apitest.Must(0, endless.TakeTurn(s.Ctx))
+	endless.Reconnect()
 	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "Text.\n")
 	got := apitest.JSON[api.Manuscript](s.Do(200, s.Admin, "GET", "manuscripts/book", ""))
 	if got.Cut == 0 || len(got.Pins) != 1 || !strings.HasSuffix(got.Pins[0].Name, "/import") {

@@ -74,7 +74,7 @@ func (v *virtualLaptop) do(ctx context.Context, ready replica.Ready) {
 	}
 	if ready.Dial {
 		v.pipe = &pipe{news: make(chan struct{}, 1)}
-		v.relay = v.server.AcceptLaptop(v.pipe)
+		v.relay = v.server.AcceptOwnLaptop(v.pipe)
 		v.replica.Connected(time.Since(v.born))
 	}
 	for _, msg := range ready.Send {

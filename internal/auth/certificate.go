@@ -2,6 +2,11 @@ package auth
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/base64"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -20,9 +25,63 @@ func (s Secret) CertifierKey() ed25519.PublicKey {
 	return s.certifyingKey().Public().(ed25519.PublicKey)
 }
 
-// Certify returns a JWT which says that a key, in base64url, belongs to the holder of a token. It allows nothing, and
-// never expires, since what was signed with the key must stay verifiable.
+// A Certificate says that a key, in base64url, belongs to the holder of a token.
+type Certificate struct {
+	jwt.RegisteredClaims
+	Name string   `json:"name"`
+	Key  string   `json:"key"`
+	From []Origin `json:"from,omitempty"` // the token's lineage; release 1.0 left it out
+}
+
+// Certify returns a Certificate as a JWT. It allows nothing, and never expires, since what was signed with the key must
+// stay verifiable. But it is revoked with its token. A thief can backdate, so then nothing that the key has signed counts.
 func (s Secret) Certify(holder Claims, key string, now time.Time) string {
-	claims := jwt.MapClaims{"sub": holder.Subject, "name": holder.DisplayName(), "key": key, "iat": now.Unix()}
-	return must(jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(s.certifyingKey()))
+	c := Certificate{jwt.RegisteredClaims{Subject: holder.Subject, IssuedAt: jwt.NewNumericDate(now)}, holder.DisplayName(), key, holder.Lineage()}
+	return must(jwt.NewWithClaims(jwt.SigningMethodEdDSA, c).SignedString(s.certifyingKey()))
+}
+
+// ReadCertificate returns a certificate, if this secret has signed it.
+func (s Secret) ReadCertificate(written string) (c Certificate, ok bool) {
+	_, err := jwt.ParseWithClaims(written, &c, func(*jwt.Token) (any, error) { return s.CertifierKey(), nil },
+		jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}))
+	return c, err == nil && c.IssuedAt != nil
+}
+
+// Holder returns enough of the certified token's claims to tell whether it is revoked.
+func (c Certificate) Holder() Claims {
+	if len(c.From) == 0 {
+		sharer := Origin{Subject: strings.TrimPrefix(c.Subject, GuestOf), IssuedAt: c.IssuedAt.Unix()}
+		return Claims{Subject: c.Subject, IssuedAt: c.IssuedAt.Time, Origins: []Origin{sharer}}
+	}
+	own := c.From[len(c.From)-1]
+	return Claims{Subject: own.Subject, ID: own.ID, IssuedAt: time.Unix(own.IssuedAt, 0), Origins: c.From[:len(c.From)-1]}
+}
+
+// HasSigned reports whether the certified key has made a signature, which is in base64url.
+func (c Certificate) HasSigned(message, signature string) bool {
+	key, _ := base64.RawURLEncoding.DecodeString(c.Key)
+	raw, _ := base64.RawURLEncoding.DecodeString(signature)
+	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, []byte(message), raw)
+}
+
+// Withdrawn is the revocations as any reader may have them, to check certificates with. It has digests and no names.
+type Withdrawn struct {
+	IDs      []string         `json:"ids"`
+	Subjects map[string]int64 `json:"subjects"` // tokens that were issued until then, in Unix seconds
+}
+
+// Withdrawn returns the set in that form.
+func (r *Revocations) Withdrawn() Withdrawn {
+	digest := func(s string) string {
+		sum := sha256.Sum256([]byte(s))
+		return base64.RawURLEncoding.EncodeToString(sum[:12])
+	}
+	w := Withdrawn{IDs: []string{}, Subjects: map[string]int64{}}
+	for _, id := range slices.Sorted(maps.Keys(r.ids)) {
+		w.IDs = append(w.IDs, digest(id))
+	}
+	for subject, until := range r.subjects {
+		w.Subjects[digest(subject)] = until
+	}
+	return w
 }

@@ -21,6 +21,9 @@ type Origin struct {
 	IssuedAt int64  `json:"iat"`
 }
 
+// GuestOf starts the subject of a shared link, which ends with that of the first token in its lineage.
+const GuestOf = "guest of "
+
 // Lineage returns the token's origins, and then the token itself.
 func (c Claims) Lineage() []Origin {
 	return append(c.Origins[:len(c.Origins):len(c.Origins)], Origin{c.Subject, c.ID, c.IssuedAt.Unix()})

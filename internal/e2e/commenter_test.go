@@ -13,7 +13,6 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/text"
@@ -141,7 +140,6 @@ func TestACommenterCannotEndARecovery(t *testing.T) {
 // A laptop's own name must not give it a place in the queue of imports.
 func TestACommentersLaptopsDoNotHoldUpImports(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "AC20")
 	s := startService(t)
 	expectStatus(t, 200, s.node, s.token, "PUT", "manuscripts/novel/content", "A novel.")
 	ann := writerLaptop(s, "novel*")

@@ -163,6 +163,17 @@ func (l *Ledger) Find(id uint64) int {
 	return -1
 }
 
+// AnotherHasUsed reports whether a replica id is among those that are remembered of any laptop but the given one.
+func (l *Ledger) AnotherHasUsed(replica, laptop uint64) bool {
+	for i := range l.Members {
+		m := &l.Members[i]
+		if m.ID != laptop && (m.Last.Replica == replica || slices.ContainsFunc(m.writers, func(w writer) bool { return w.replica == replica })) {
+			return true
+		}
+	}
+	return false
+}
+
 // Member returns a laptop's row, or an empty one if it has none.
 func (l *Ledger) Member(id uint64) *Member {
 	if i := l.Find(id); i >= 0 {

@@ -103,6 +103,7 @@ func (l *downlink) handle(kind byte, number uint64, data []byte) {
 		l.sessions[number] = s
 		m := p.manuscript(r.Text())
 		s.Meter = m.meter(p.server.accounts.Open(s.Subject, r.More() && r.Bool()))
+		s.Outside = r.More() && r.Bool()
 		m.join(s)
 	case kind == linkCall:
 		c := call{link: l, number: number, op: Op(r.Byte()), id: r.Uint()}

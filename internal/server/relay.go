@@ -35,6 +35,7 @@ var refuseElsewhere = protocol.Refuse(protocol.Unavailable, "this server cannot 
 type laptop struct {
 	server  *Server
 	conn    Conn
+	outside bool                           // it is not the API's own
 	place   int                            // in server.laptops, under the server's lock; -1 once removed
 	served  atomic.Int64                   // since when it has waited for no owner; 0 from opening a manuscript until one answers
 	account atomic.Pointer[limits.Account] // its subject's, once it has shown a token; it changes under the lock
@@ -67,8 +68,13 @@ type channel struct {
 }
 
 // AcceptLaptop takes a laptop's new connection.
-func (s *Server) AcceptLaptop(c Conn) Handler {
-	l := &laptop{server: s, conn: c, place: -1, channels: map[uint32]*channel{}, named: map[string]*channel{}}
+func (s *Server) AcceptLaptop(c Conn) Handler { return s.accept(c, true) }
+
+// AcceptOwnLaptop takes the connection of a laptop that is the API's. Only such a one can be called owner.Importer.
+func (s *Server) AcceptOwnLaptop(c Conn) Handler { return s.accept(c, false) }
+
+func (s *Server) accept(c Conn, outside bool) Handler {
+	l := &laptop{server: s, conn: c, outside: outside, place: -1, channels: map[uint32]*channel{}, named: map[string]*channel{}}
 	l.served.Store(int64(s.env.Now()))
 	l.mu.Lock()
 	l.cancel = s.env.After(authWithin, func() { l.dismiss(protocol.Refuse(protocol.Unavailable, "no token was sent")) })
@@ -282,6 +288,7 @@ func (l *laptop) connect(number uint32, name string, level auth.Level) *protocol
 	w.Text(l.claims.DisplayName())
 	w.Text(name)
 	w.Bool(exempt(l.claims))
+	w.Bool(l.outside) // release 1.0 neither sends nor reads this
 	l.channels[number], l.named[name] = c, c
 	l.served.Store(0)
 	c.route.open(c, linkOpen, w)

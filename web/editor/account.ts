@@ -1,6 +1,15 @@
 // Who is signed in. A link brings a token in its fragment, which never reaches a server or its logs.
 
-import { limitTokens, hasExpired, higher, readToken, tokenFor, type Level } from "../src/token.js";
+import {
+  callWith,
+  limitTokens,
+  hasExpired,
+  higher,
+  noteAnswer,
+  readToken,
+  tokenFor,
+  type Level,
+} from "../src/token.js";
 
 /**
  * A person, as the subject of their tokens. Each is one laptop, whatever their tokens grant today. A browser may hold
@@ -10,8 +19,8 @@ export interface Account {
   subject: string;
   /** One for each link that they have opened, the newest first. */
   tokens: string[];
-  /** The best of those for the manuscript in the address. */
-  token: string;
+  /** The best of those for the manuscript in the address. It changes when the service refuses one. */
+  readonly token: string;
   /** What they allow together. */
   grants: Record<string, Level>;
 }
@@ -28,9 +37,11 @@ export const serviceUrl = new URL(".", location.href).href;
 /** The key in localStorage of the accounts' tokens. */
 export const tokensKey = "stet.tokens";
 
+const storedTokens = (): string[] => JSON.parse(localStorage.getItem(tokensKey) ?? "[]");
+
 /** The accounts in this browser, the last used first. */
 export function accounts(doc = ""): Account[] {
-  const stored: string[] = JSON.parse(localStorage.getItem(tokensKey) ?? "[]");
+  const stored = storedTokens();
   const subjects = new Set(stored.flatMap((token) => readToken(token)?.subject ?? []));
   return [...subjects].map((subject) =>
     accountOf(
@@ -48,7 +59,14 @@ function accountOf(subject: string, tokens: string[], doc: string): Account {
   for (const token of fresh.length > 0 ? fresh : tokens)
     for (const [pattern, level] of Object.entries(readToken(token)!.grants))
       grants[pattern] = higher(grants[pattern] ?? "none", level);
-  return { subject, tokens, token: tokenFor(tokens, doc), grants };
+  return {
+    subject,
+    tokens,
+    grants,
+    get token() {
+      return tokenFor(tokens, doc);
+    },
+  };
 }
 
 export const linkTo = (account: Pick<Account, "subject">, doc?: string) =>
@@ -64,19 +82,47 @@ export function route(): Route {
   if (subject === undefined) return { broken: !!token };
 
   const theirs = known.find((account) => account.subject === subject)?.tokens ?? [];
-  const tokens = limitTokens(token ? [token, ...theirs] : theirs);
+  // Anybody can make a link with any subject. So until the service has taken its token, that pushes out no other.
+  const all = [...new Set(token ? [token, ...theirs] : theirs)];
+  const fitting = limitTokens(all);
+  const hasRoom = theirs.every((old) => fitting.includes(old) || hasExpired(old));
+  const tokens = hasRoom ? fitting : limitTokens(theirs);
+  if (all.length > 1) void tryTokens(subject, all, hasRoom ? undefined : token);
   const others = known.filter((account) => account.subject !== subject).flatMap((account) => account.tokens);
   localStorage.setItem(tokensKey, JSON.stringify([...tokens, ...others]));
   history.replaceState(null, "", linkTo({ subject }, doc));
   return { account: accountOf(subject, tokens, doc ?? ""), doc };
 }
 
-/** Stores the provider's token in place of its last one for that person, and tells this tab as the browser tells others. */
+/** Asks the service about a person's tokens, and puts those that it takes first. One of them may be waiting for room. */
+async function tryTokens(subject: string, tokens: string[], waiting?: string | null) {
+  const isTaken = async (token: string) => {
+    const response = await fetch("v1/manuscripts?limit=1&prefix=%00", {
+      headers: { Authorization: `Bearer ${token}` },
+    });
+    noteAnswer(token, response.status);
+    return response.ok;
+  };
+  const answers = await Promise.all(tokens.map((token) => !hasExpired(token) && isTaken(token).catch(() => false)));
+  const stored = storedTokens(); // they may have been renewed or signed out meanwhile
+  const theirs = stored.filter((token) => readToken(token)?.subject === subject);
+  const newer = theirs.filter((token) => !tokens.includes(token));
+  const taken = tokens.filter((token, i) => answers[i] && (theirs.includes(token) || token === waiting));
+  const ordered = limitTokens([...newer, ...taken, ...theirs]);
+  if (ordered.join() !== theirs.join()) store([...ordered, ...stored.filter((token) => !theirs.includes(token))]);
+}
+
+/** Tells this tab too, as the browser tells others. */
+function store(tokens: string[]) {
+  localStorage.setItem(tokensKey, JSON.stringify(tokens));
+  dispatchEvent(new StorageEvent("storage", { key: tokensKey }));
+}
+
+/** Stores the provider's token in place of its last one for that person. */
 export function replaceProviderToken(token: string | undefined, subject = readToken(token!)!.subject) {
   const isReplaced = (old: string) => readToken(old)?.subject === subject && readToken(old)?.isFromProvider;
   const kept = accounts().flatMap(({ tokens }) => tokens.filter((old) => !isReplaced(old)));
-  localStorage.setItem(tokensKey, JSON.stringify(token ? [token, ...kept] : kept));
-  dispatchEvent(new StorageEvent("storage", { key: tokensKey }));
+  store(token ? [token, ...kept] : kept);
 }
 
 export const writerName = (account: Account) => readToken(account.token)?.name || "Anonymous";
@@ -96,14 +142,17 @@ export const pathOf = (doc: string, rest = "") => `manuscripts/${encodeURICompon
 
 /** Calls the HTTP API. */
 export async function api(
-  { token }: Pick<Account, "token">,
+  account: Pick<Account, "token">,
   method: string,
   path: string,
   body?: unknown,
 ): Promise<Response> {
-  const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
   const sent = body instanceof Blob ? body : JSON.stringify(body);
-  const response = await fetch(`v1/${path}`, { method, headers, body: sent }).catch(() => {
+  const call = (token: string) => {
+    const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
+    return fetch(`v1/${path}`, { method, headers, body: sent });
+  };
+  const response = await callWith(() => account.token, call).catch(() => {
     throw new Error("The server cannot be reached. Try again when you are online.");
   });
   if (response.ok) return response;

@@ -3,6 +3,7 @@
 import { LogOut } from "lucide";
 import { ErrorResponse, UserManager, WebStorageStateStore, type User } from "oidc-client-ts";
 import { useEffect, useState } from "preact/hooks";
+import { storageKeyFor } from "../src/signatures.js";
 import { hasExpired, payloadOf, readToken } from "../src/token.js";
 import { accounts, linkTo, replaceProviderToken, serviceUrl, type Account } from "./account.js";
 import { listen, Tool } from "./ui.js";
@@ -138,13 +139,14 @@ export function SessionBanner({ account }: { account: Account }) {
   );
 }
 
-/** Signing out forgets the tokens. The laptop's manuscripts stay, since they may have unsent edits. */
+/** Signing out forgets the tokens, and the key that signs comments. The laptop's manuscripts stay, since they may have unsent edits. */
 export function SignOut({ account }: { account: Account }) {
   if (!renewerFor(account)) return null;
   const signOut = async () => {
     const users = await manager().catch(() => undefined);
     const id_token_hint = (await users?.getUser())?.id_token;
     for (const key of Object.keys(localStorage)) if (key.startsWith(sessionPrefix)) localStorage.removeItem(key);
+    localStorage.removeItem(storageKeyFor(serviceUrl, account.subject));
     replaceProviderToken(undefined, account.subject);
     if (users && known?.end_session_endpoint) await users.signoutRedirect({ id_token_hint });
     else location.assign(serviceUrl);

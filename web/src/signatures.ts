@@ -2,7 +2,7 @@
 // it. So a laptop signs what it writes, with a key that the service has certified as its user's, and readers check that.
 // Both work offline, once the laptop has reached the service.
 
-import { decodeBase64, payloadOf, readToken } from "./token.js";
+import { callWith, decodeBase64, payloadOf, readToken } from "./token.js";
 
 /** Who signed something, as their token said. */
 export interface Signer {
@@ -23,12 +23,32 @@ interface Credentials {
   key: JsonWebKey;
   certificate: string;
   serviceKey: string;
+  /** As of the last time that the service was reached. */
+  revoked?: Revoked;
+}
+
+/** The service's revocations, by digest: of tokens' ids, and of subjects with the time until which their tokens are revoked. */
+interface Revoked {
+  ids: string[];
+  subjects: Record<string, number>;
+}
+
+/** A token, as a certificate names it. */
+interface Origin {
+  sub?: string;
+  jti?: string;
+  iat: number;
 }
 
 const algorithm = "Ed25519";
 const retryEvery = 5000;
+/** How often it asks what has been revoked. */
+const refreshEvery = 5 * 60_000;
 /** How long the first signature or check waits for the service, in milliseconds. */
 const patience = 3000;
+
+/** Where a person's key is kept in the storage. Remove it when they sign out, or the browser's next user could sign as them. */
+export const storageKeyFor = (url: string, subject?: string) => `stet.signatures.${JSON.stringify([url, subject])}`;
 
 export class Signatures {
   readonly #options: SignatureOptions;
@@ -40,7 +60,7 @@ export class Signatures {
 
   constructor(options: SignatureOptions) {
     this.#options = options;
-    this.#storageKey = `stet.signatures.${JSON.stringify([options.url, readToken(options.token())?.subject])}`;
+    this.#storageKey = storageKeyFor(options.url, readToken(options.token())?.subject);
     this.#firstAttempt = Promise.race([this.#keepTrying(), new Promise((resolve) => setTimeout(resolve, patience))]);
   }
 
@@ -57,22 +77,24 @@ export class Signatures {
     return { signer, signature: `${credentials.certificate}.${encodeBase64(signed)}` };
   }
 
-  /** Returns who signed exactly this message, or undefined if the service does not vouch for that. */
+  /**
+   * Returns who signed exactly this message, or undefined if the service does not vouch for that. It vouches for
+   * nothing that a key has signed once the token that it was certified with is revoked, since a thief can backdate.
+   */
   async verify(message: string, signature: string): Promise<Signer | undefined> {
     const credentials = await this.#credentials();
     if (!credentials) return undefined;
     try {
       const [header, payload, byService, byAuthor] = signature.split(".");
       const isCertified = await check(credentials.serviceKey, `${header}.${payload}`, byService);
-      return isCertified && (await check(payloadOf(signature).key, message, byAuthor))
-        ? signerOf(signature)
-        : undefined;
+      if (!isCertified || (await isRevoked(signature, credentials.revoked))) return undefined;
+      return (await check(payloadOf(signature).key, message, byAuthor)) ? signerOf(signature) : undefined;
     } catch {
       return undefined; // it is not a signature at all
     }
   }
 
-  /** Adds a listener for a new certificate, after which `verify` may answer differently. Returns a function that removes it. */
+  /** Adds a listener for a new certificate or revocation, after which `verify` may answer differently. Returns a function that removes it. */
   onChange(listener: () => void): () => void {
     this.#listeners.add(listener);
     return () => void this.#listeners.delete(listener);
@@ -93,30 +115,60 @@ export class Signatures {
   }
 
   async #keepTrying() {
-    try {
-      await this.#certify();
-    } catch {
-      if (!this.#closed) this.#timer = setTimeout(() => void this.#keepTrying(), retryEvery);
-    }
+    const pause = await this.#certify().then(
+      () => refreshEvery,
+      () => retryEvery,
+    );
+    if (this.#closed) return;
+    this.#timer = setTimeout(() => void this.#keepTrying(), pause);
+    if (pause === refreshEvery) (this.#timer as { unref?(): void }).unref?.(); // it must not keep Node running
   }
 
-  /** Asks at every start, since the user's name or the service's key may have changed. */
+  /** Asks at every start and then now and again, since the user's name, the service's key or the revocations may have changed. */
   async #certify() {
-    const { url, token, storage } = this.#options;
     const old = this.#stored();
-    const key = old?.key ?? (await newKey());
-    const response = await fetch(new URL("v1/certificates", url.replace(/\/?$/, "/")), {
-      method: "POST",
-      headers: { Authorization: `Bearer ${token()}`, "Content-Type": "application/json" },
-      body: JSON.stringify({ key: key.x }),
-    });
-    if (!response.ok) throw new Error(`the server answered ${response.status}`);
-    const { certificate, service_key: serviceKey } = await response.json();
-    // Every signature holds its certificate, and a repeated one takes next to no room in a manuscript.
-    if (old && old.serviceKey === serviceKey && signerOf(old.certificate).name === signerOf(certificate).name) return;
-    storage.setItem(this.#storageKey, JSON.stringify({ key, certificate, serviceKey }));
+    let fresh = await this.#ask(old?.key ?? (await newKey()));
+    if (old && (await isRevoked(old.certificate, fresh.revoked))) {
+      fresh = await this.#ask(await newKey()); // a thief may have the old one
+    } else if (old && old.serviceKey === fresh.serviceKey && payloadOf(old.certificate).from) {
+      // Every signature holds its certificate, and a repeated one takes next to no room in a manuscript.
+      if (signerOf(old.certificate).name === signerOf(fresh.certificate).name) fresh.certificate = old.certificate;
+    }
+    const hasSignedOut = (old || this.#closed) && !this.#stored();
+    if (hasSignedOut || JSON.stringify(fresh) === JSON.stringify(old)) return;
+    this.#options.storage.setItem(this.#storageKey, JSON.stringify(fresh));
     for (const listener of [...this.#listeners]) listener();
   }
+
+  async #ask(key: JsonWebKey): Promise<Credentials> {
+    const { url, token } = this.#options;
+    const response = await callWith(token, (chosen) =>
+      fetch(new URL("v1/certificates", url.replace(/\/?$/, "/")), {
+        method: "POST",
+        headers: { Authorization: `Bearer ${chosen}`, "Content-Type": "application/json" },
+        body: JSON.stringify({ key: key.x }),
+      }),
+    );
+    if (!response.ok) throw new Error(`the server answered ${response.status}`);
+    const { certificate, service_key: serviceKey, revoked } = await response.json();
+    return { key, certificate, serviceKey, revoked };
+  }
+}
+
+/** The twin of `Certificate.Holder` and `Revocations.Cover` in internal/auth. */
+async function isRevoked(certificate: string, revoked?: Revoked): Promise<boolean> {
+  if (!revoked) return false;
+  const { from, sub = "", iat } = payloadOf(certificate);
+  const lineage: Origin[] = from ?? [sub, sub.replace(/^guest of /, "")].map((sub) => ({ sub, iat }));
+  for (const { sub = "", jti, iat } of lineage) {
+    if (jti && revoked.ids.includes(await digest(jti))) return true;
+    if (iat <= revoked.subjects[await digest(sub)]) return true;
+  }
+  return false;
+}
+
+async function digest(text: string): Promise<string> {
+  return encodeBase64((await crypto.subtle.digest("SHA-256", new TextEncoder().encode(text))).slice(0, 12));
 }
 
 async function newKey(): Promise<JsonWebKey> {

@@ -27,7 +27,11 @@ export const decodeBase64 = (text: string) =>
 /** A JWT's claims, unchecked. */
 export const payloadOf = (jwt: string) => JSON.parse(new TextDecoder().decode(decodeBase64(jwt.split(".")[1])));
 
+/** The most that the service takes of tokens on one connection, with a space after each. */
+const [mostTokens, mostLength] = [32, 30_000];
+
 export function readToken(token: string): Claims | undefined {
+  if (token.length >= mostLength || !/^[\w-]+\.[\w-]+\.[\w-]*$/.test(token)) return undefined;
   try {
     const { iss, hook, sub = "", name, preferred_username, email, grants, iat, exp } = payloadOf(token);
     return {
@@ -65,25 +69,54 @@ export function levelWith(token: string, doc: string): Level {
   return claims ? levelOn(claims, doc) : "none";
 }
 
-/**
- * Chooses which of a person's tokens, newest first, to use for a manuscript: the one that allows most. An expired one
- * is chosen only if no other gives access, since it still says what its holder may do offline.
- */
-export function tokenFor(tokens: string[], doc: string): string {
-  const granting = tokens.filter((token) => levelWith(token, doc) !== "none");
-  const fresh = granting.filter((token) => !hasExpired(token));
-  const candidates = fresh.length > 0 ? fresh : granting;
-  const best = candidates.map((token) => levelWith(token, doc)).reduce(higher, "none");
-  return candidates.find((token) => levelWith(token, doc) === best) ?? tokens[0];
+/** When the service last refused each token, as far as this page or process has seen. */
+const refusals = new Map<string, number>();
+/** A refusal may pass, as when a clock is put right. */
+const refusalLasts = 10 * 60_000;
+
+/** Notes the status with which the service has answered a call that carried a token. */
+export function noteAnswer(token: string, status: number) {
+  if (status === 401) refusals.set(token, Date.now());
+  else if (status < 500) refusals.delete(token);
 }
 
-/** The most tokens that the service takes on one connection. */
-const mostTokens = 32;
+const isRefused = (token: string) => Date.now() - (refusals.get(token) ?? -Infinity) < refusalLasts;
+
+/**
+ * Chooses which of a person's tokens, newest first, to use for a manuscript: the one that allows most. One that has
+ * expired or been refused is chosen only if no other gives access, since it still says what its holder may do offline.
+ */
+export function tokenFor(tokens: string[], doc: string): string {
+  const isUsable = (token: string) => !hasExpired(token) && !isRefused(token);
+  const granting = tokens.filter((token) => levelWith(token, doc) !== "none");
+  const refused = granting.filter((token) => !hasExpired(token) && isRefused(token));
+  if (!granting.some(isUsable) && refused.length > 0)
+    return refused.reduce((a, b) => (refusals.get(b)! < refusals.get(a)! ? b : a)); // each in turn
+  const candidates = granting.some(isUsable) ? granting.filter(isUsable) : granting;
+  const best = candidates.map((token) => levelWith(token, doc)).reduce(higher, "none");
+  return candidates.find((token) => levelWith(token, doc) === best) ?? tokens.find(isUsable) ?? tokens[0];
+}
+
+/** Makes a call with the token that `choose` returns, and again as long as that is refused and it then returns another. */
+export async function callWith(choose: () => string, call: (token: string) => Promise<Response>): Promise<Response> {
+  for (const tried = new Set<string>(); ;) {
+    const token = choose();
+    const response = await call(token);
+    noteAnswer(token, response.status);
+    tried.add(token);
+    if (response.status !== 401 || tried.has(choose())) return response;
+  }
+}
 
 /** Drops repeats from a list of tokens, newest first. If it is still too long it drops expired ones, and then the oldest. */
 export function limitTokens(tokens: string[]): string[] {
   const distinct = [...new Set(tokens)];
-  const expired = distinct.filter(hasExpired);
-  const dropped = expired.reverse().slice(0, Math.max(0, distinct.length - mostTokens));
-  return distinct.filter((token) => !dropped.includes(token)).slice(0, mostTokens);
+  const kept = new Set<string>();
+  let length = 0;
+  for (const token of [...distinct.filter((token) => !hasExpired(token)), ...distinct.filter(hasExpired)]) {
+    if (kept.size === mostTokens || (kept.size > 0 && length + token.length >= mostLength)) continue;
+    kept.add(token);
+    length += token.length + 1;
+  }
+  return distinct.filter((token) => kept.has(token));
 }

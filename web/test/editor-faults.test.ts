@@ -10,7 +10,6 @@ import type { Page } from "playwright-core";
 import type { Delta } from "../src/delta.js";
 import type * as Package from "../src/node.js";
 import { eventually, Laptop, newDir, Server, sleep } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 import { comment, select, shows } from "./page.js";
 import { IdentityProvider, startBackend } from "./provider.js";
 
@@ -206,7 +205,7 @@ for (const [what, patch] of Object.entries<Delta>({
     assert.match(his.text(), /first日本 /);
   });
 
-knownBug("ED21", "a link with a token that the service refuses does not spoil the account's good token", async (t) => {
+test("a link with a token that the service refuses does not spoil the account's good token", async (t) => {
   const his = await written("\nHello");
   const laptop = await annsLaptop(t);
   await laptop.open(his.name);
@@ -263,7 +262,7 @@ test("the browser's own “Select all” selects a long manuscript", async (t) =
   }, patience);
 });
 
-knownBug("ED25", "signing out leaves no key with which the next person could sign comments as her", async (t) => {
+test("signing out leaves no key with which the next person could sign comments as her", async (t) => {
   const provider = await new IdentityProvider().start();
   const backend = await startBackend({ "oidc:ann": { novel: "write" } });
   const service = await new Server().start(...provider.flags, ...backend);

@@ -3,8 +3,8 @@
 import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
 import { Signatures } from "../src/signatures.js";
+import { payloadOf } from "../src/token.js";
 import { eventually, GoLaptop, Laptop, Server, sleep } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 import { acknowledged, select, shows } from "./page.js";
 
 let server: Server, laptop: Laptop;
@@ -43,7 +43,7 @@ test("a commenter's anchor does not keep the editor from showing the manuscript"
 const unsigned = (claims: object) =>
   ["e30", Buffer.from(JSON.stringify({ ...claims, exp: 4e9 })).toString("base64url"), "AAAA"].join(".");
 
-knownBug("AC14", "a stranger's link does not lock a writer out of their own account", async () => {
+test("a stranger's link does not lock a writer out of their own account", async () => {
   await server.api("PUT", "locked", "/content", "The start of the book.", "text/markdown");
   laptop = await Laptop.start(server, "");
   const first = await laptop.open("locked", writerOf("locked"));
@@ -65,7 +65,7 @@ knownBug("AC14", "a stranger's link does not lock a writer out of their own acco
   }, 20_000);
 });
 
-knownBug("AC14", "a revoked token does not keep a writer's good one from being used", async () => {
+test("a revoked token does not keep a writer's good one from being used", async () => {
   await server.api("PUT", "demoted", "/content", "The start of the book.", "text/markdown");
   laptop = await Laptop.start(server, "");
   const old = server.token("Ann", "admin", "demoted*");
@@ -84,7 +84,7 @@ knownBug("AC14", "a revoked token does not keep a writer's good one from being u
   }, 20_000);
 });
 
-knownBug("AC21", "a stolen laptop cannot sign new comments once its owner has been revoked", async () => {
+test("a stolen laptop cannot sign new comments once its owner has been revoked", async () => {
   const signaturesOf = (token: string) => {
     const kept = new Map<string, string>();
     const storage = { getItem: (key: string) => kept.get(key) ?? null, setItem: kept.set.bind(kept) };
@@ -102,4 +102,45 @@ knownBug("AC21", "a stolen laptop cannot sign new comments once its owner has be
   stolen.close();
   reader.close();
   assert.equal(signer, undefined);
+});
+
+test("after a revocation, other people's comments stay verified, and a new token brings a new key", async () => {
+  const kept = new Map<string, string>();
+  const storage = { getItem: (key: string) => kept.get(key) ?? null, setItem: kept.set.bind(kept) };
+  const signedBy = async (token: string) => {
+    const signatures = new Signatures({ url: server.url, token: () => token, storage });
+    await new Promise<void>((changed) => signatures.onChange(changed));
+    signatures.close();
+    return (await signatures.sign(() => "Yes."))!.signature;
+  };
+  const first = server.mint("dee", "--write", "*");
+  const [old, others] = [await signedBy(first), await signedBy(server.mint("eve", "--write", "*"))];
+  await server.revoke(first);
+  const renewed = await signedBy(server.mint("dee", "--write", "*"));
+
+  const token = server.token("Fay");
+  const reader = new Signatures({ url: server.url, token: () => token, storage });
+  const signers = await Promise.all([old, others, renewed].map((signature) => reader.verify("Yes.", signature)));
+  reader.close();
+  assert.deepEqual(
+    signers.map((signer) => signer?.subject),
+    [undefined, "eve", "dee"],
+  );
+  assert.notEqual(payloadOf(renewed).key, payloadOf(old).key);
+});
+
+test("no number of strangers' links pushes a working token out", async () => {
+  await server.api("PUT", "crowded", "/content", "The start of the book.", "text/markdown");
+  laptop = await Laptop.start(server, "");
+  const good = writerOf("crowded");
+  const page = await laptop.open("crowded", good);
+  for (let i = 0; i < 40; i++) {
+    const token = unsigned({ sub: "Ann", grants: { "*": "admin" }, padding: "x".repeat(i % 10 ? i : 9000) });
+    await page.evaluate((hash) => (location.hash = hash), `token=${token}&doc=crowded`);
+    await page.waitForFunction(() => !location.hash.includes("token="));
+  }
+  assert.ok(await page.evaluate((good) => localStorage["stet.tokens"].includes(good), good));
+  await select(page, "The start", true);
+  await page.keyboard.type(" and more");
+  await eventually(async () => assert.match(await server.api("GET", "crowded", "/content"), /and more/), 60_000);
 });

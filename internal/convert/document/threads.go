@@ -25,6 +25,8 @@ type Thread struct {
 type Remark struct {
 	By, Text string
 	At       time.Time
+
+	Unverified bool // its signature has been looked for, and the service does not vouch that By wrote it
 }
 
 // A line is one of the manuscript NAME/comments: a remark, or the resolving of a thread. The editor writes the same.
@@ -39,7 +41,11 @@ type line struct {
 }
 
 // ReadThreads reads the text of a manuscript of comments. A reply reopens its thread.
-func ReadThreads(text string) (threads []Thread) {
+func ReadThreads(text string) []Thread {
+	return readThreads(text, func(string, line) bool { return true })
+}
+
+func readThreads(text string, isVerified func(written string, l line) bool) (threads []Thread) {
 	index := map[string]int{}
 	// A note that is added while a fallback appends another, with no line break after it, ends up on the same line.
 	text = strings.ReplaceAll(text, `}{"thread":`, "}\n"+`{"thread":`)
@@ -55,7 +61,7 @@ func ReadThreads(text string) (threads []Thread) {
 		thread := &threads[index[l.Thread]]
 		thread.Resolved = l.Resolved
 		if l.Text != "" {
-			thread.Remarks = append(thread.Remarks, Remark{l.By, l.Text, time.UnixMilli(int64(l.At)).UTC()})
+			thread.Remarks = append(thread.Remarks, Remark{By: l.By, Text: l.Text, At: time.UnixMilli(int64(l.At)).UTC(), Unverified: !isVerified(written, l)})
 		}
 	}
 	return slices.DeleteFunc(threads, func(t Thread) bool { return len(t.Remarks) == 0 })

@@ -39,7 +39,7 @@ func readComments(root, extended *element) *comments {
 		for _, p := range e.children {
 			paragraph = cmp.Or(p.attr("paraId"), paragraph)
 		}
-		remark := document.Remark{By: cmp.Or(e.attr("author"), "Unknown"), Text: cmp.Or(e.plainText(), "(empty)"), At: parseTime(e.attr("date"))}
+		remark := document.Remark{By: cmp.Or(document.ByAuthor(e.attr("author")), "Unknown"), Text: cmp.Or(e.plainText(), "(empty)"), At: parseTime(e.attr("date"))}
 		c := byParagraph[extras[paragraph].attr("paraIdParent")]
 		if c == nil {
 			c = &comment{}
@@ -171,7 +171,7 @@ func findRanges(stories []*blocks.Node, d *document.Document) *ranges {
 func (r *ranges) writeRemark(thread document.Thread, first, i int) {
 	paragraphID := func(number int) string { return fmt.Sprintf("%08X", number+1) }
 	remark := thread.Remarks[i]
-	fmt.Fprintf(&r.xml, `<w:comment w:id="%d" w:author="%s" w:date="%s">`, first+i, escape(remark.By), remark.At.UTC().Format(time.RFC3339))
+	fmt.Fprintf(&r.xml, `<w:comment w:id="%d" w:author="%s" w:date="%s">`, first+i, escape(remark.Author()), remark.At.UTC().Format(time.RFC3339))
 	lines := strings.Split(remark.Text, "\n")
 	for j, line := range lines {
 		if j < len(lines)-1 {

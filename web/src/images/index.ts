@@ -8,7 +8,7 @@
 
 import type { Delta } from "../delta.js";
 import type { Summary } from "../messages.js";
-import { levelWith } from "../token.js";
+import { callWith, levelWith } from "../token.js";
 import { imagesIn, maxImageBytes, prefix, sourceOf, typeOf } from "./source.js";
 import { keyOf, type Held, type ImageStore } from "./store.js";
 import { Transfers } from "./transfers.js";
@@ -359,12 +359,16 @@ export class Images {
   /** Calls the API for one image, or for all if `src` is empty. It fails unless that succeeds, or a GET finds nothing. */
   async #call(method: string, name: string, src: string, body?: string | Bytes): Promise<Response> {
     const path = `v1/manuscripts/${encodeURIComponent(name)}/images${src && `/${src.slice(prefix.length)}`}`;
-    const response = await this.#transfers.fetch(new URL(path, this.#service.url.replace(/\/?$/, "/")), {
-      method,
-      body: typeof body === "string" ? new TextEncoder().encode(body) : body,
-      headers: { Authorization: `Bearer ${this.#service.tokenFor(name)}` },
-      signal: this.#closing.signal,
-    });
+    const response = await callWith(
+      () => this.#service.tokenFor(name),
+      (token) =>
+        this.#transfers.fetch(new URL(path, this.#service.url.replace(/\/?$/, "/")), {
+          method,
+          body: typeof body === "string" ? new TextEncoder().encode(body) : body,
+          headers: { Authorization: `Bearer ${token}` },
+          signal: this.#closing.signal,
+        }),
+    );
     if (response.ok && src) this.#transfers.passed();
     if (response.ok || (method === "GET" && response.status === 404)) return response;
     const { error = response.statusText } = await response.json().catch(() => ({}));

@@ -1,0 +1,32 @@
+package owner
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+)
+
+// Mallory has searched for a nonce that gives her laptop Ann's replica id. No test has the time, so Ann is given hers.
+func TestAReplicaIDThatAnotherLaptopHasUsedIsRefused(t *testing.T) {
+	d := newDesk(t, 0)
+	ann, mallory := d.join("ann"), d.join("mallory")
+	const nonce = 7
+	stolen := protocol.ReplicaID(mallory.session.id, nonce)
+	d.ledger.Member(ann.session.id).Extend(&manuscriptlog.Entry{Kind: manuscriptlog.Confirm, Replica: stolen})
+
+	var refusal *protocol.Refusal
+	d.Send = func(_ []*Session, msg []byte, _ bool) {
+		if why := protocol.DecodeRefusal(msg); why != nil {
+			refusal = why
+		}
+	}
+	entry := manuscriptlog.Entry{Kind: manuscriptlog.Confirm, Replica: stolen}
+	push := protocol.Push{At: d.ledger.Place(), Number: 2, Starts: true, After: mallory.replica, Nonce: nonce, Entry: entry}
+	d.Receive(mallory.session, push.Encode())
+	d.pass(time.Second)
+	if refusal == nil || refusal.Code != protocol.Invalid || d.ledger.Member(mallory.session.id).LastWriter() == stolen {
+		t.Errorf("the refusal is %v", refusal)
+	}
+}
