@@ -225,11 +225,11 @@ func TestAskingAgainAndAgainQueuesOneWindow(t *testing.T) {
 		send(askToRead(number))
 		_, err := g.Call(t.Context(), "book", Stat, 0) // so that it is answered
 		g.ok(err)
-		send(protocol.More{Ask: uint64(number), Received: 1}.Encode()) // which opens the answer's window
+		send(protocol.More{Ask: uint64(number), Received: 1 << 10}.Encode()) // which opens the answer's window
 	}
 	c.queued.Store(0)
 	g.until("the link has caught up", func() bool {
-		send(protocol.More{Ask: 20, Received: 1}.Encode()) // in case the last answer had not begun
+		send(protocol.More{Ask: 20, Received: 1 << 10}.Encode()) // in case the last answer had not begun
 		return c.size() > 500<<10
 	})
 	if _, err = g.Call(t.Context(), "book", Stat, 0); c.size() > 2<<20 {
