@@ -13,11 +13,11 @@ function marked(always: boolean, bug: string, name: string, rest: Rest) {
     try {
       await body(t);
     } catch {
-      return t.skip("failed, as expected");
+      return t.diagnostic("failed, as expected");
     }
     if (always)
       throw new Error(`${bug} no longer shows. If it is fixed, take off this mark and its line in the README.`);
-    t.skip("did not show this time");
+    t.diagnostic("did not show this time");
   });
 }
 
