@@ -8,6 +8,6 @@
 unloaded. Each is visited again after every new connection or token, and every ten minutes, so its edits are sent, its pin
 moves, and it is offered after a restore.
 
-**Test.** "the engine survives many manuscripts…" and "manuscripts that do not fit in memory…" in `web/test/storage.test.ts`.
+**Test.** "the engine survives many manuscripts…" and "manuscripts that do not fit in memory…" in `web/test/slow/storage.test.ts`.
 
 **Cost.** Unloaded manuscripts open more slowly, and their pins lag.

@@ -7,5 +7,5 @@
 **Fix.** Both clients go on past a refusal. A refused image that the text no longer shows stays for an undo, and stops
 counting. An undo makes it unsent again.
 
-**Test.** "an image that the service has refused…" in `web/test/storage.test.ts`;
+**Test.** "an image that the service has refused…" in `web/test/slow/storage.test.ts`;
 `TestARefusedImageWaitsUntilItIsTakenOutOfTheText` in `client`.

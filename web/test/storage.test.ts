@@ -1,42 +1,20 @@
 // What the package stores and sends, under Node.
 
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
-import { createHash } from "node:crypto";
+import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { readdirSync, statSync } from "node:fs";
 import net from "node:net";
 import { join } from "node:path";
-import { createInterface } from "node:readline";
 import { after, before, test } from "node:test";
 import { ClassicLevel } from "classic-level";
 import { addNote, readThreads } from "../editor/threads.js";
-import type * as Package from "../src/node.js";
 import { eventually, Network, newDir, Server, sleep } from "./harness.js";
-
-const built = new URL("../lib/node.js", import.meta.url).href;
-const { connect }: typeof Package = await import(built);
+import { connect, imageOp, imagePath, run } from "./package.js";
 
 let server: Server;
 before(async () => void (server = await new Server().start()));
 after(() => server.kill());
-
-/** Runs a script that has `connect` in a process of its own. */
-function run(script: string, flags: string[] = [], cwd?: string) {
-  const source = `const { connect } = await import(${JSON.stringify(built)});\n${script}`;
-  const child = spawn(process.execPath, [...flags, "--input-type=module", "-e", source], {
-    cwd,
-    stdio: ["pipe", "pipe", "ignore"],
-  });
-  const lines = createInterface(child.stdout)[Symbol.asyncIterator]();
-  /** Resolves with the next line of output that matches. */
-  const until = async (pattern: RegExp): Promise<string> => {
-    const { value, done } = await lines.next();
-    assert.ok(!done, `the process ended before it printed ${pattern}`);
-    return pattern.test(value) ? value : until(pattern);
-  };
-  return { child, until, exited: once(child, "exit") };
-}
 
 // prlimit, from util-linux, makes a write stop part of the way, as a full disk does.
 test("edits that are acknowledged after the disk was full survive a restart", { timeout: 60_000 }, async (t) => {
@@ -75,9 +53,6 @@ test("edits that are acknowledged after the disk was full survive a restart", { 
   t.after(() => again.close());
   assert.equal((await again.open("full")).text(), "before during after ");
 });
-
-const imageOp = (src: string) => ({ insert: "\ufffc", attributes: { atom: "image", "atom.src": src } });
-const imagePath = (src: string) => `/images/${src.slice(-64)}`;
 
 /** A laptop with an image in a manuscript, all saved. */
 async function withImage(name: string) {
@@ -118,33 +93,6 @@ test("leaving a manuscript does not destroy the only copy of an image that the s
   network.online = true;
   await stet.leave("restored");
   await eventually(() => server.api("GET", "restored", imagePath(src)), 15_000);
-});
-
-// The engine's memory is held to a sixteenth of WebAssembly's 4 GiB, and the books are smaller too.
-test("the engine survives many manuscripts that are opened one at a time", { timeout: 300_000 }, async (t) => {
-  const books = 40;
-  const word = (i: number) => ({ insert: `${i % 50 ? " " : "\n"}word${i}`, attributes: i % 2 ? { bold: true } : {} });
-  const book = JSON.stringify(Array.from({ length: 60_000 }, (_, i) => word(i)));
-  const { child, until } = run(
-    `const stet = connect(${JSON.stringify({ url: server.url, token: server.admin, database: newDir() })});
-    for await (const name of (await import("node:readline")).createInterface(process.stdin)) {
-      try {
-        const doc = await stet.open(name);
-        await doc.saved();
-        await doc.close();
-        console.log("read");
-      } catch (error) {
-        console.log(error.message);
-      }
-    }`,
-    ["--wasm-max-mem-pages=4096"],
-  );
-  t.after(() => child.kill());
-  for (let i = 1; i <= books; i++) {
-    await server.api("PUT", `book ${i}`, "/content?format=delta", book);
-    child.stdin.write(`book ${i}\n`);
-    assert.equal(await until(/^read|^stet:/), "read", `book ${i}: the engine has died`);
-  }
 });
 
 test("a comment that is added after a fallback does not make itself and the one before vanish", async (t) => {
@@ -271,34 +219,6 @@ for (const how of ["under another spelling", "by another process, after a second
     assert.equal((await again.open("locked")).text(), "one two");
   });
 
-test("an image that the service has refused, and the writer has removed, holds nothing up", async (t) => {
-  const stet = connect({ url: server.url, token: server.admin, database: newDir() });
-  t.after(() => stet.close());
-  const doc = await stet.open("album");
-  await doc.insert(0, "See ");
-  await doc.saved();
-  // Others fill the manuscript, until the service takes no more.
-  let [tried, taken, isFull] = [0, 0, false];
-  const upload = async () => {
-    while (!isFull && tried < 20_000) {
-      const image = `GIF89a${tried++}`;
-      const path = imagePath(createHash("sha256").update(image).digest("hex"));
-      await server.api("PUT", "album", path, image, "image/gif").then(
-        () => taken++,
-        (error) => (isFull ||= /can have 10000 images/.test(error.message)),
-      );
-    }
-  };
-  await Promise.all(Array.from({ length: 8 }, upload));
-  t.diagnostic(`the service took ${taken} images`);
-  assert.ok(isFull);
-
-  await doc.edit([imageOp(await doc.addImage(new Blob(["GIF89a too many"])))]);
-  await eventually(() => assert.match(String(doc.status.error), /image cannot be saved/), 15_000);
-  await doc.delete(0, 1);
-  await eventually(() => assert.deepEqual([doc.status.state, doc.status.error], ["saved", undefined]), 20_000);
-});
-
 test("two notes on one line are both read", async (t) => {
   const stet = connect({ url: server.url, token: server.admin, database: newDir() });
   t.after(() => stet.close());
@@ -389,50 +309,4 @@ test("leaving keeps the copy from a fallback until the writer has been told of i
   await again.close();
   assert.deepEqual(await stet.leave("untold"), { keptCopies: false });
   assert.deepEqual(await (await stet.open("untold")).copies(), []);
-});
-
-test("manuscripts that do not fit in memory still send their edits, and move their pins", async (t) => {
-  const network = await Network.to(server);
-  const stet = connect({ url: network.url, token: server.admin, database: newDir() });
-  t.after(() => stet.close());
-  const names = ["large 1", "large 2", "large 3", "large 4"];
-  const word = (i: number) => ({ insert: `${i % 50 ? " " : "\n"}word`, attributes: i % 2 ? { bold: true } : {} });
-  const book = JSON.stringify(Array.from({ length: 150_000 }, (_, i) => word(i)));
-  for (const name of names) {
-    await server.api("PUT", name, "/content?format=delta", book);
-    const doc = await stet.open(name);
-    await doc.saved();
-    await doc.close();
-  }
-  network.online = false;
-  for (const name of names) {
-    const doc = await stet.open(name);
-    await doc.insert(1, "Offline.");
-    await doc.edit([{ retain: 1 }, imageOp(await doc.addImage(new Blob([`GIF89a${name}`])))]);
-    await doc.close();
-    await server.cut(name);
-  }
-  await eventually(() => assert.equal(stet.unsent?.length, names.length));
-  network.online = true;
-  await eventually(() => assert.deepEqual(stet.unsent, []), 120_000);
-  for (const name of names) assert.match((await server.api("GET", name, "/content")).slice(0, 300), /Offline/);
-
-  network.online = false;
-  for (const name of names) await server.cut(name);
-  network.online = true;
-  for (const name of names)
-    await eventually(async () => {
-      const { pins, cut } = JSON.parse(await server.api("GET", name, ""));
-      assert.deepEqual(
-        pins.map((pin: { cut: number }) => pin.cut),
-        [cut],
-      );
-    }, 120_000);
-
-  // Once each has had its turn, they are not loaded again and again.
-  await eventually(async () => {
-    const before = network.received;
-    await sleep(5000);
-    assert.ok(network.received - before < 100, "the laptop has come to rest");
-  });
 });

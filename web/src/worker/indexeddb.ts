@@ -44,9 +44,8 @@ export async function openIndexedDB(database: string): Promise<Disk> {
       if (!unchecked) return [];
       unchecked = false; // the new connection may be closed too
       try {
-        const reopened = await open();
-        db.close();
-        db = reopened;
+        db.close(); // first, or opening would wait behind any deletion that this connection is holding up
+        db = await open();
         for (const [name, expected] of ends) {
           const end = await endOf(name);
           if (end !== expected) changed.set(name, end);
