@@ -180,3 +180,21 @@ func TestANewParagraphSurvivesTheDeletionOfTheOldOne(t *testing.T) {
 		})
 	}
 }
+
+// Ben has changed the paragraph that Ann deletes, so it stays. She must be told that it does.
+func TestTheFallbackListsADeletionThatItCannotMake(t *testing.T) {
+	s, ann := writtenNovel(t)
+	ben := s.join("ben")
+	ann.goOffline()
+	ann.remove("\nThree plums.")
+	ben.typeAfter("Three", " sweet")
+	ben.sync()
+	s.retire(ann)
+	s.cut(ben)
+
+	ann.sync()
+	s.expectText(paragraphsWith("Three", "Three sweet"))
+	if why := ann.told(client.FellBack); len(why) != 1 || !strings.Contains(why[0], "deleting “¶Three plums.”") {
+		t.Errorf("Ann is told %q", why)
+	}
+}

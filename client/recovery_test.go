@@ -304,3 +304,45 @@ func TestADeletionThatIsRepeatedAfterARestoreHolds(t *testing.T) {
 		t.Errorf("the deletion was answered with %q, and the novel is back: %q", answer.Status, s.read().Text())
 	}
 }
+
+// Cat has read a paragraph that the service lacks, but her comment is on words that it has.
+func TestACommenterWaitsOnlyForWordsThatHerCommentsAreOn(t *testing.T) {
+	comment := delta.Attribute{Type: "comment", Name: "c", Value: "true"}
+	s, ann := writtenNovel(t)
+	monday := s.backUp()
+	ann.typeAfter("Seven nuts.", "\nEight quinces.")
+	ann.sync()
+	ann.goOffline()
+	cat := s.open(t.TempDir(), client.Options{Token: s.token("cat", auth.Comment)})
+	cat.sync()
+	cat.goOffline()
+	cat.mark("plums", comment)
+
+	s.restore(monday)
+	cat.sync()
+	if got := markedText(s.read(), comment); got != "plums" {
+		t.Errorf("the comment is on %q", got)
+	}
+	ann.sync()
+	if doc := s.read(); markedText(doc, comment) != "plums" || !strings.Contains(doc.Text(), "quinces") {
+		t.Errorf("once Ann is back the novel is %v", doc)
+	}
+}
+
+// Once the next backup has overtaken a leaver's cut, nothing keeps it.
+func TestALeaversCutIsKeptUntilTheNextBackup(t *testing.T) {
+	s, ann := writtenNovel(t)
+	s.backUp()
+	s.cut(ann)
+	check(t, s.join("ben").Leave(s.Ctx))
+	kept := func() bool {
+		return strings.Contains(s.Do(200, s.Admin, "GET", "manuscripts/novel", ""), "backup/leavers")
+	}
+	if !kept() {
+		t.Error("Ben's cut is not kept")
+	}
+	s.backUp()
+	if kept() {
+		t.Error("Ben's cut is still kept")
+	}
+}

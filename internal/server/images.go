@@ -98,7 +98,7 @@ func (s *Server) sweepImagesOf(name string, logs []store.Log, now time.Time) err
 // imageUses reads the text before the versions, since a cut moves references from the one to the other.
 func (s *Server) imageUses(ctx context.Context, name string) (u images.Uses, err error) {
 	recovery, _, err := ReadRecovery(ctx, s.cfg.Store)
-	if err != nil || recovery.Open(s.env.Wall()) {
+	if err != nil || recovery.Open(s.surelyNow()) {
 		return images.Uses{Recovering: true}, err
 	}
 	c, err := s.Read(ctx, name)

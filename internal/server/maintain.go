@@ -100,7 +100,7 @@ func (m *manuscript) maintainSessions(now time.Duration) {
 // refreshPins keeps the pins of connected laptops from expiring.
 func (m *manuscript) refreshPins() {
 	s := m.partition.server
-	m.owner.RefreshPins(uint64(s.env.Wall().Unix()), uint64(s.cfg.PinLimit.Seconds()))
+	m.owner.RefreshPins(s.stamp(), uint64(s.cfg.PinLimit.Seconds()))
 	m.commitIfWaiting()
 }
 
@@ -161,9 +161,8 @@ func (m *manuscript) unflushedBytes() int { return len(m.owner.Tail(m.flushed).D
 func (m *manuscript) logCut() {
 	s := m.partition.server
 	m.cuts.requested = false
-	now := uint64(s.env.Wall().Unix())
-	m.owner.ExpirePins(now, uint64(s.cfg.PinLimit.Seconds()))
-	if !m.owner.Cut(s.cfg.Policy, now) {
+	m.owner.ExpirePins(uint64(s.surelyNow().Unix()), uint64(s.cfg.PinLimit.Seconds()))
+	if !m.owner.Cut(s.cfg.Policy, s.stamp()) {
 		m.leaveLane()
 		return
 	}

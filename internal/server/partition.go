@@ -294,7 +294,7 @@ func (b *beat) next(now, linger time.Duration, last *time.Duration, late bool) t
 
 // take orders what the dirty manuscripts have queued. Those that do not fit go first next time.
 func (p *partition) take(taken []*manuscript, notes wire.Writer) ([]*manuscript, wire.Writer) {
-	now := uint64(p.server.env.Wall().Unix())
+	now := p.server.stamp()
 	n := 0
 	var starved []*manuscript
 	for ; n < len(p.dirty) && len(notes) < commitBytes; n++ {

@@ -98,7 +98,7 @@ func (s *Server) readOrInitRecovery(ctx context.Context) (Recovery, error) {
 const recoveryEvery = time.Second
 
 func (p *partition) lastRestore() owner.Restore {
-	return owner.Restore{ID: p.recovery.ID, Recovering: p.recovery.Open(p.server.env.Wall())}
+	return owner.Restore{ID: p.recovery.ID, Recovering: p.recovery.Open(p.server.surelyNow())}
 }
 
 // watchRecovery tells the manuscripts when the cluster's recovery is over.

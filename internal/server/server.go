@@ -50,7 +50,7 @@ import (
 // inside Go, on Sleep or on the store.
 type Env interface {
 	Now() time.Duration // monotonic, and above 0
-	Wall() time.Time    // only for tokens and for people
+	Wall() time.Time    // for tokens and for people; see also Server.wall
 	Random() uint64
 	Go(f func())
 	After(d time.Duration, f func()) (cancel func())
@@ -94,6 +94,9 @@ type Config struct {
 	CutMemory   int64         // bytes that they may take together; 0 for no limit
 	Linger      time.Duration // the least time between a partition's commits; see lingering
 
+	CompareClocks bool // with those of the other owners; see clocks.go
+	HasPeers      bool // there are sure to be some
+
 	KeepVersions time.Duration // how long automatic versions last; with 0, none is made
 
 	Limits limits.Config
@@ -123,6 +126,7 @@ type Server struct {
 	lingering lingering
 	courier   *courier
 	beat      beat
+	clocks    clocks
 	turn      int          // the route that may look for its owner next
 	newOwner  atomic.Int64 // when one last found another
 	linkHeard atomic.Int64 // when an owner here last heard from any relay
@@ -163,6 +167,9 @@ func New(env Env, cfg Config) *Server {
 	s.cutMemory = semaphore.NewWeighted(cfg.CutMemory)
 	for n := range cfg.Partitions {
 		s.routes = append(s.routes, &route{server: s, partition: n, channels: map[uint64]*channel{}})
+	}
+	if cfg.CompareClocks {
+		s.compareClocks()
 	}
 	s.startOwning()
 	if !cfg.Alone && !cfg.OwnerOnly {

@@ -73,6 +73,6 @@ func (s *Server) SweepVersions() {
 		if _, mine := owned[PartitionOf(name, s.cfg.Partitions)]; !mine || s.stopped.Load() {
 			continue
 		}
-		try(name, func(ctx context.Context) error { return s.Versions(name).Sweep(ctx, s.env.Wall()) })
+		try(name, func(ctx context.Context) error { return s.Versions(name).Sweep(ctx, s.surelyNow()) })
 	}
 }

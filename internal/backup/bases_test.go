@@ -1,0 +1,90 @@
+package backup_test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
+)
+
+// restoreKeepingVersions is restore with no recovery, onto a server that keeps versions.
+func (p *restorablePress) restoreKeepingVersions(b []byte) {
+	p.Stop()
+	p.store = new(store.Memory)
+	_, err := backup.Restore(p.Ctx, bytes.NewReader(b), backup.Target{Store: p.store, Partitions: 2}, func(int, int) {})
+	p.ok(err)
+	p.Start(server.Config{Store: p.store, Partitions: 2, KeepVersions: time.Hour})
+}
+
+func (p *restorablePress) storedBases() int {
+	return len(apitest.Must(p.Servers[0].Versions("novel").Bases(p.Ctx, time.Now())))
+}
+
+// Three laptops miss a recovery, and return after cuts, and after the cluster has been lost once more.
+func TestBasesOutlastCutsAndRestores(t *testing.T) {
+	p := startPress(t)
+	ann, ben, cyd := p.person("ann", auth.Write), p.person("ben", auth.Write), p.person("cyd", auth.Write)
+	p.add(ann, "\nOne.\nTwo.\nThree.\nFour.")
+	monday := p.backUp()
+	p.replace(ann, "Two", "A libel")
+	p.Synced(ben.Laptop, "novel")
+	p.Eventually("Ben has it", func() bool { return strings.Contains(ben.novel.Text(), "libel") })
+	ben.SetOffline(true)
+	p.replace(ann, "A libel", "A draft")
+	p.Eventually("Cyd has it", func() bool { return strings.Contains(cyd.novel.Text(), "draft") })
+	cyd.SetOffline(true)
+	p.replace(ann, "A draft", "The last word")
+	p.replace(ann, "\nOne.", "")
+	ann.SetOffline(true)
+
+	p.restoreKeepingVersions(monday)
+	dan := p.person("dan", auth.Write)
+	p.replace(dan, "\nFour.", "")
+	p.cut(1)
+	if got, want := p.comeBack(cyd), "\nOne.\nA draft.\nThree."; got != want {
+		t.Errorf("after Cyd the novel reads %q, not %q", got, want)
+	}
+	p.Eventually("Cyd's state is a base", func() bool { return p.storedBases() == 2 })
+	p.cut(1)
+	cyd.SetOffline(true)
+	dan.SetOffline(true)
+
+	p.restoreKeepingVersions(p.backUp())
+	if got, want := p.comeBack(ben, ann), "\nThe last word.\nThree."; got != want {
+		t.Errorf("in the end the novel reads %q, not %q", got, want)
+	}
+}
+
+func TestBasesAreErasedAsVersionsAre(t *testing.T) {
+	for name, erase := range map[string]func(*restorablePress){
+		"with all versions": func(p *restorablePress) {
+			p.Do(204, p.Admin, "DELETE", "manuscripts/novel/versions", "")
+			p.cut(1)
+		},
+		"with the manuscript": func(p *restorablePress) { p.Do(204, p.Admin, "DELETE", "manuscripts/novel", "") },
+	} {
+		for _, stored := range []bool{false, true} {
+			p := startPress(t)
+			ann := p.person("ann", auth.Write)
+			p.add(ann, "\nA libel.")
+			monday := p.backUp()
+			p.ok(ann.Close())
+			p.restoreKeepingVersions(monday)
+			p.replace(p.person("ben", auth.Write), "libel", "kindness")
+			if stored {
+				p.cut(1)
+				p.Eventually("the base is stored", func() bool { return p.storedBases() == 1 })
+			}
+			erase(p)
+			if n := p.storedBases(); n > 0 {
+				t.Errorf("%s: %d bases are left (one had been stored: %v)", name, n, stored)
+			}
+		}
+	}
+}

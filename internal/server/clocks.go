@@ -1,0 +1,121 @@
+package server
+
+import (
+	"sync"
+	"time"
+
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// Some things end by the wall clock, and cannot be undone: a recovery, a pin that expires, an automatic version. So that
+// one wrong clock does not end them, store nodes tell each other the time, and an owner believes its own only as far as
+// one other agrees.
+
+const (
+	clockTopic     = "clock"
+	clockEvery     = 10 * time.Second // between announcements, unless some node has yet to hear one
+	clockLasts     = time.Minute      // then an announcement is forgotten
+	clockTolerance = time.Minute      // clocks this close agree
+
+	// clockWait is how long a node that has just started waits to hear another. Nodes of release 1.0 announce nothing.
+	clockWait = 20 * time.Second
+)
+
+// clocks are what a node has heard of the others'.
+type clocks struct {
+	mu        sync.Mutex
+	heard     map[string]heardClock // by address
+	started   time.Duration
+	announced time.Duration // 0 if a node has turned up that may not have heard this one
+}
+
+type heardClock struct {
+	wall time.Time
+	at   time.Duration
+}
+
+func (s *Server) compareClocks() {
+	c := &s.clocks
+	c.heard, c.started = map[string]heardClock{}, s.env.Now()
+	s.listen(clockTopic, s.hearClock)
+	s.every(5*tick, func() {
+		c.mu.Lock()
+		now := s.env.Now()
+		due := c.announced == 0 || now-c.announced >= clockEvery || len(c.heard) == 0
+		if due {
+			c.announced = now
+		}
+		var w wire.Writer
+		w.Text(s.cfg.Addr)
+		w.Uint(uint64(max(0, s.env.Wall().Unix())))
+		w.Bool(len(c.heard) == 0)
+		c.mu.Unlock()
+		if due {
+			s.cfg.Store.Announce(clockTopic, w)
+		}
+	})
+}
+
+func (s *Server) hearClock(data []byte) {
+	r := wire.Reader{Rest: data}
+	addr, seconds, wantsAnswer := r.Text(), r.Upto(1<<40), r.Bool()
+	if r.Err != nil || addr == s.cfg.Addr {
+		return
+	}
+	c := &s.clocks
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.heard[addr] = heardClock{time.Unix(int64(seconds), 0), s.env.Now()}
+	if wantsAnswer {
+		c.announced = 0
+	}
+}
+
+// wall returns the earliest and the latest that the time may be. Things end by the first, and are dated by the second.
+// Both are this node's own time, unless no other clock is near that.
+func (s *Server) wall() (earliest, latest time.Time) {
+	own, now := s.env.Wall(), s.env.Now()
+	if !s.cfg.CompareClocks {
+		return own, own
+	}
+	c := &s.clocks
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var first, last time.Time // of the other clocks
+	for addr, other := range c.heard {
+		if now-other.at > clockLasts {
+			delete(c.heard, addr)
+			continue
+		}
+		t := other.wall.Add(now - other.at)
+		if first.IsZero() || t.Before(first) {
+			first = t
+		}
+		if t.After(last) {
+			last = t
+		}
+	}
+	switch {
+	case len(c.heard) == 0 && now-c.started < clockWait && s.cfg.HasPeers:
+		return time.Unix(0, 0), own
+	case len(c.heard) == 0:
+		return own, own
+	case own.Sub(last) > clockTolerance:
+		return last, own
+	case first.Sub(own) > clockTolerance:
+		return own, first
+	}
+	return own, own
+}
+
+// surelyNow returns a time that has come, even if one clock is wrong.
+func (s *Server) surelyNow() time.Time {
+	earliest, _ := s.wall()
+	return earliest
+}
+
+// stamp returns the time by which to date something that will expire, in Unix seconds.
+func (s *Server) stamp() uint64 {
+	_, latest := s.wall()
+	return uint64(latest.Unix())
+}
