@@ -14,6 +14,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 // A deadLine is a connection to a cluster that may have died without a word: what is written then goes nowhere.
@@ -344,5 +345,22 @@ func TestALeaversCutIsKeptUntilTheNextBackup(t *testing.T) {
 	s.backUp()
 	if kept() {
 		t.Error("Ben's cut is still kept")
+	}
+}
+
+// Nobody who returns has seen Ben leave.
+func TestARestoreBringsBackNoPinOfALaptopThatHasLeft(t *testing.T) {
+	knownbug.Open(t, "RC1")
+	s, ann := writtenNovel(t)
+	ben := s.join("ben")
+	monday := s.backUp()
+	ann.goOffline()
+	check(t, ben.Leave(s.Ctx))
+
+	s.restore(monday)
+	ann.sync()
+	s.endRecovery()
+	if pins := s.Do(200, s.Admin, "GET", "manuscripts/novel", ""); strings.Contains(pins, `"ben`) {
+		t.Errorf("Ben has a pin: %s", pins)
 	}
 }

@@ -1,0 +1,12 @@
+# SY16: two offers that never came kept everybody out
+
+**How it showed.** A writer began two offers of 64 MiB, and sent an empty part now and then.
+
+**Cause.** Room was reserved for the declared size, and an empty part counted as progress.
+
+**Fix.** Only bytes that have arrived count. Each subject has one offer at a time, a position that the log has is refused at once,
+and if all offers are too much, the largest gives way. There is no deadline, so slow links still pass.
+
+**Tests.** `TestOffersThatNeverComeKeepNoLaptopOut`.
+
+**Cost.** Laptops that share a subject offer one manuscript in turn.

@@ -1,0 +1,11 @@
+# SY4: each late laptop added its own version of a paragraph
+
+**How it showed.** Four laptops gave five versions of one paragraph, deleted words among them.
+
+**Cause.** Nothing recorded how much of the lost log had been brought back.
+
+**Fix.** See SY3. A merged state becomes a base, so an earlier one adds nothing, and a later one only what followed.
+
+**Tests.** `TestLaptopsWithoutABaseDoNotEachAddTheirOwnVersion`.
+
+**Cost.** As for SY3.

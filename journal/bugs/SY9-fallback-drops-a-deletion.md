@@ -1,0 +1,11 @@
+# SY9: the fallback dropped a deletion next to a co-editor's change
+
+**How it showed.** The deleted paragraph stayed, unmarked, and its neighbour was doubled.
+
+**Cause.** As in `diff3`, changes to neighbouring paragraphs were one conflict.
+
+**Fix.** See SY7. Only the paragraphs that the laptop touched can conflict.
+
+**Tests.** `TestTheFallbackKeepsADeletionNextToACoEditorsChange`, `TestTheFallbackListsADeletionThatItCannotMake`.
+
+**Cost.** None.
