@@ -109,7 +109,7 @@ schemas: browser-tools
 	cd web && STET_SCALE=500 node --import tsx --test --test-reporter=spec --test-name-pattern='come back' test/replicas.test.ts
 	cd web && STET_SCALE=100 node --import tsx --test --test-reporter=spec --test-name-pattern='concurrent|smaller' test/replicas.test.ts
 	cd web && STET_SCALE=100 node --import tsx --test --test-reporter=spec test/binding.test.ts
-	cd web && STET_SCALE=25 node --import tsx --test --test-reporter=spec test/unruly.test.ts
+	cd web && STET_SCALE=25 node --import tsx --test --test-reporter=spec test/unruly.test.ts test/paragraph-ends.test.ts
 
 # Tracked changes on many more random histories, and a copy edit of the full-size manuscript in two browsers.
 .PHONY: suggestions

@@ -94,6 +94,22 @@ func (s location) following() location {
 	return location{leaf: s.leaf.next}
 }
 
+// preceding returns the start of the run before. Its leaf is nil before the first.
+func (s location) preceding() location {
+	n, i := s.leaf, s.runIndex
+	for i == 0 {
+		if n.parent == nil {
+			return location{}
+		}
+		n, i = n.parent, slices.Index(n.parent.children, n)
+	}
+	for n.children != nil {
+		n = n.children[i-1]
+		i = len(n.children) + len(n.runs)
+	}
+	return location{n, i - 1, 0}
+}
+
 // A builder makes a tree from runs in reading order, and gives them new ids.
 type builder struct {
 	tree

@@ -15,6 +15,7 @@ export type Request =
       session: string;
       seen: number;
       patch: Delta;
+      mendTies?: boolean;
       group: boolean;
       irreversible: boolean;
       types?: Record<string, MarkType>;

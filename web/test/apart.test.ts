@@ -9,7 +9,6 @@ import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index
 import { sweep } from "../src/suggestions/sweep.js";
 import { StetExtension } from "../src/tiptap.js";
 import { eventually, Network, newDir, seeded, Server, sleep } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 import { installDOM } from "./schemas.js";
 
 const { connect }: typeof Package = await import(new URL("../lib/node.js", import.meta.url).href);
@@ -123,7 +122,7 @@ test("an absent laptop keeps the suggestions that it did see, and only those", a
   assert.deepEqual(a.delta(), [{ insert: "\nA fine day." }]);
 });
 
-knownBug("KN10", "typing at the end of a paragraph stays there while a co-editor starts a new one", async () => {
+test("typing at the end of a paragraph stays there while a co-editor starts a new one", async () => {
   for (const swapped of [false, true]) {
     // The result depends on which of the two ranks higher, so each takes both parts.
     const [a, b] = await openBoth("tie", swapped ? [] : [{ insert: "\nOne\nTwo" }]);

@@ -18,7 +18,6 @@ import { load, stetPlugin } from "../src/prosemirror/index.js";
 import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index.js";
 import { starterKit, StetExtension, Suggestions } from "../src/tiptap.js";
 import { eventually, newDir, Server, sleep } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 import { installDOM } from "./schemas.js";
 
 const { connect }: typeof Package = await import(new URL("../lib/node.js", import.meta.url).href);
@@ -273,7 +272,7 @@ test("an edit that is made just after a plugin was registered is kept", async ()
   assert.equal(ben.text(), "\nOne. Two.");
 });
 
-knownBug("ED20", "words typed at the end of a paragraph do not become part of a co-editor's new footnote", async () => {
+test("words typed at the end of a paragraph do not become part of a co-editor's new footnote", async () => {
   for (let i = 0; i < 16; i++) {
     const [ann, ben] = await begin("\nFirst words. Last words\nNext");
     const [a, b] = [editorOn(ann), editorOn(ben)];

@@ -29,10 +29,14 @@ func (m *manuscript) hasPage() bool {
 	return slices.ContainsFunc(m.attached, func(s *session) bool { return !s.dormant })
 }
 
-// watch has the text report its changes, for as long as a session or the report needs them.
+// watch has the text report its changes, for as long as a session, the report or a tie needs them.
 func (m *manuscript) watch() {
-	if len(m.attached) > 0 || m.unseen || m.merging || m.report != nil && !m.report.Empty() {
-		m.laptop.Doc().Watch(func(patch delta.Delta) { m.changes = append(m.changes, patch) })
+	mayTie := m.mendsTies && (m.laptop.Doc().Unsent() > 0 || len(m.found) > 0)
+	if len(m.attached) > 0 || m.unseen || m.merging || m.report != nil && !m.report.Empty() || mayTie {
+		m.laptop.Doc().Watch(func(patch delta.Delta) {
+			m.changes = append(m.changes, patch)
+			m.followTies(patch)
+		})
 	} else {
 		m.laptop.Doc().Watch(nil)
 	}

@@ -81,7 +81,7 @@ type request struct {
 	Pending                        []delta.Delta
 	Shown, Base                    *delta.Delta
 	Discard, DroppedAges           bool
-	Group, Irreversible            bool
+	Group, Irreversible, MendTies  bool
 	Types                          text.Types
 	Selection                      [2]int
 	Changes                        bool
@@ -233,6 +233,7 @@ type manuscript struct {
 	unheard  []notice      // for the next page that opens it; they are stored with the sessions
 	presence
 	absence
+	ties
 	checkpoints
 }
 
@@ -472,6 +473,7 @@ func (m *manuscript) advance() {
 		m.reportRefusedLeave()
 		m.closeAbandoned()
 		m.fallBackToReading()
+		m.mendTies()
 		m.publish(nil)
 		m.trackAbsence()
 		m.exchangePresence()

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/text"
 )
@@ -125,6 +127,7 @@ func (s *session) close() {
 
 func (s *session) handle(r request) {
 	if s.opened {
+		s.mendTies()
 		s.publish(nil) // which may end the session
 	}
 	if !s.opened {
@@ -137,6 +140,9 @@ func (s *session) handle(r request) {
 	switch r.Op {
 	case "edit":
 		s.engine.declare(r.Types)
+		if r.MendTies && !s.mendsTies {
+			s.mendsTies, s.checkpointDue = true, true
+		}
 		s.receive(r)
 	case "undo":
 		s.applyStep(s.undoStep)
@@ -174,6 +180,9 @@ func (s *session) receive(r request) {
 		return
 	}
 	s.record(patch, inverse, r)
+	if s.mendsTies && strings.Contains(patch.Text(), blocks.Marker) {
+		s.findTies(delta.ComposeAll(s.Unseen)) // the page's insertions have gone first
+	}
 	if before.GaveUp() {
 		s.undo = delta.Undo{} // it could bring back only some of the marks
 	}
