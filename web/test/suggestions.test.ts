@@ -209,6 +209,73 @@ test("a verdict can be undone, also once its text has been deleted", async () =>
   await team.close();
 });
 
+test("a verdict is undone in place, or by one copy once its text may be going", async () => {
+  for (const cuts of [0, 1, 2, 3]) {
+    const team = await Team.open(`undo after ${cuts}`, 2, "Keep. Lose this.");
+    const [ann, ben] = team.docs;
+    await suggest(ann, [{ retain: 5 }, { delete: 11 }], "Cy");
+    await accept(ann, all(ann));
+    await team.meet();
+    await sweep(ben);
+    for (let i = 0; i < cuts; i++) await team.cutAndSweep(team.docs, i < 1 ? [ben] : []);
+    await team.meet();
+    offline(0);
+    await ann.undo();
+    for (let i = 0; i < 3; i++) await team.cutAndSweep([ben]);
+    assert.equal(await team.reading(), "Keep.[- Lose this.-]", `after ${cuts} cuts`);
+    await team.close();
+  }
+});
+
+test("a verdict that both have given and undone, or that is redone while another keeps, leaves the text once", async () => {
+  const team = await Team.open("undone twice", 2, "a day");
+  const [ann, ben] = team.docs;
+  await suggest(ann, [{ retain: 2 }, { insert: "good " }], "Cy");
+  await team.meet();
+  offline(1);
+  for (const doc of team.docs) await reject(doc, all(doc)).then(() => doc.undo());
+  assert.equal(await team.reading(), "a [+good +]day");
+  offline(1);
+  await ann.redo();
+  await accept(ben, all(ben));
+  assert.equal(await team.reading(), "a good day");
+  await team.close();
+});
+
+test("a table on an empty line is whole if one person rejects it and another accepts it", async () => {
+  const team = await Team.open("table race", 2, "\nOne\n\nTwo");
+  const [[ann, ben], [editor]] = [team.docs, team.editors];
+  editor.chain().suggestAs("Ann").setTextSelection(6).insertTable({ rows: 1, cols: 2 }).run();
+  editor.commands.insertContent("Cell");
+  await team.meet();
+  offline(1);
+  await reject(ann, all(ann));
+  await accept(ben, all(ben));
+  await team.meet();
+  assert.equal(editor.$node("table")!.node.textContent, "Cell");
+  await team.close();
+});
+
+test("suggestions move with a passage that is cut and pasted, in either mode", async () => {
+  for (const author of [undefined, "Ann"]) {
+    for (const verdict of [accept, reject]) {
+      const team = await Team.open(`moved ${author} ${verdict.name}`, 1, "\nShe was not glad. Yes.\nEnd. ");
+      const [[doc], [editor]] = [team.docs, team.editors];
+      await suggest(doc, [{ retain: 9 }, { insert: "very\n" }, { delete: 4 }], "Cy");
+      editor.commands.suggestAs(author);
+      editor.commands.setTextSelection({ from: 1, to: 25 });
+      const html = editor.view.serializeForClipboard(editor.state.selection.content()).dom.innerHTML;
+      editor.commands.deleteSelection();
+      editor.commands.setTextSelection(editor.state.doc.content.size - 1);
+      editor.view.pasteHTML(html);
+      await verdict(doc, all(doc));
+      const rejected = author ? "She was not glad. Yes.|End. " : "Yes.|End. She was not glad. ";
+      assert.equal(await team.reading(), verdict === accept ? "Yes.|End. She was very|glad. " : rejected, team.name);
+      await team.close();
+    }
+  }
+});
+
 test("changes from Word are settled in the editor, and the editor's go out to Word", async () => {
   const team = await Team.open("from word", 1);
   const who = (kind: string) => `data-stet-attrs='{"${kind}":{"author":"Eve"}}'`;

@@ -241,15 +241,15 @@ export class Binding {
   /** Writes an edit to the manuscript. It returns an offset for the cursor, if the editor's own is not right. */
   #store(before: Layout, transactions: Transaction[], selected: Selection): number | undefined {
     const [manuscript, lines, { state }] = [this.#manuscript, this.#lines, this.#view];
+    const author = suggestingAs(state);
     const isPasted = transactions.some(isPaste);
     const { patch: plain, refused } = patchFor(this.#codec, this.#reader, {
       lines,
       before,
       after: state.doc,
       maps: transactions.flatMap((tr) => tr.mapping.maps),
-      intent: { from: selected.from, to: selected.to, isPasted },
+      intent: { from: selected.from, to: selected.to, isPasted, isSuggested: author !== undefined },
     });
-    const author = suggestingAs(state);
     const manner = { isPasted: isPasted && this.#clipboard === "html", isTyped: this.#isInKey };
     const patch = author === undefined ? untracked(lines, plain, manner) : tracked(lines, plain, author, manner);
     if (patch.length > 0) this.#send(patch, author !== undefined ? plain : patch);

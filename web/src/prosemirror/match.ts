@@ -4,7 +4,8 @@ import type { Node } from "prosemirror-model";
 import type { StepMap } from "prosemirror-transform";
 import { compose, type Delta } from "../delta.js";
 import { placeholder, type Codec } from "./codec.js";
-import { charactersBefore, lastWhere, type Leaf, type PlacedLeaf } from "./layout.js";
+import { ancestorsOf, charactersBefore, lastWhere, type Leaf, type PlacedLeaf } from "./layout.js";
+import { isCell } from "./tables.js";
 
 /** Something of some length that was at one place and is now at another. */
 export interface Span {
@@ -27,11 +28,12 @@ export interface Match {
   text: KeptText[] | "all";
 }
 
-/** What was selected before an edit, and whether the edit is a paste. */
+/** What was selected before an edit, and what kind of edit it is. */
 export interface Intent {
   from: number;
   to: number;
   isPasted: boolean;
+  isSuggested: boolean;
 }
 
 /** Returns the ranges of positions that survive some steps. */
@@ -76,7 +78,7 @@ export function matchLeaves(
   const now = new Side(codec, atoms, after.slice(head, after.length - tail));
   return [
     ...after.slice(0, head).map((leaf, i) => unchanged(leaf, before[i])),
-    ...assign(was, now, commonCharacters(was, now, surviving, intent)),
+    ...assign(was, now, commonCharacters(was, now, surviving, intent), intent),
     ...after.slice(after.length - tail).map((leaf, i) => unchanged(leaf, before[before.length - tail + i])),
   ];
 }
@@ -257,7 +259,10 @@ function commonBlocks(a: Map<number, number>, b: Map<number, number>): [number, 
  * A marker goes with its text. Enter at the start of a heading is, to ProseMirror, a break inserted after the heading's
  * start. But it is the empty block that is new, and a co-editor who restyles the heading means the one with the words.
  */
-function assign(was: Side<PlacedLeaf>, now: Side<Leaf>, common: Span[]): Match[] {
+function assign(was: Side<PlacedLeaf>, now: Side<Leaf>, common: Span[], intent?: Intent): Match[] {
+  // A suggested table has only markers of its own, so that it is whole if one person rejects it and another accepts it.
+  const cellsAround = (leaf: Leaf) =>
+    intent?.isSuggested ? ancestorsOf(leaf).filter(({ node }) => isCell(node)).length : 0;
   const texts = now.leaves.map((): KeptText[] => []);
   const byMarker: PlacedLeaf[] = [];
   const byText: PlacedLeaf[] = [];
@@ -268,7 +273,8 @@ function assign(was: Side<PlacedLeaf>, now: Side<Leaf>, common: Span[]): Match[]
       const from = was.leaves[i];
       const [oldIndex, newIndex] = [span.was + done - was.starts[i], span.now + done - now.starts[j]];
       if (oldIndex === 0) {
-        if (canBecome(from.node, now.leaves[j].node)) byMarker[j] = from;
+        if (canBecome(from.node, now.leaves[j].node) && cellsAround(from) === cellsAround(now.leaves[j]))
+          byMarker[j] = from;
         done++;
         continue;
       }

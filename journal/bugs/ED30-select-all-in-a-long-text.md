@@ -1,0 +1,9 @@
+# ED30: the browser's own *Select all* selected nothing in a long manuscript
+
+**How it showed.** The selection stayed empty.
+
+**Cause.** The text ended in a hidden fold.
+
+**Fix.** The first and last paragraphs are always drawn.
+
+**Test.** "the browser's own “Select all” selects a long manuscript" in `web/test/editor-faults.test.ts`.
