@@ -13,6 +13,7 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/server"
@@ -90,6 +91,21 @@ func TestALaptopCanLeaveADeletedManuscript(t *testing.T) {
 
 // "Refused, except deletions", says the operating guide of this limit. Ann deletes a paragraph, and then types a letter.
 func TestADeletionIsSavedThoughAnInsertionBehindItMustWait(t *testing.T) {
+	expectDeletionOverQuota(t, func(ann *novelLaptop) {
+		ann.remove("\nThree plums.")
+		ann.typeAfter("Seven nuts", "!")
+	})
+}
+
+func TestADeletionIsSavedThoughAnInsertionBeforeItMustWait(t *testing.T) {
+	knownbug.Open(t, "JA1")
+	expectDeletionOverQuota(t, func(ann *novelLaptop) {
+		ann.typeAfter("Seven nuts", "!")
+		ann.remove("\nThree plums.")
+	})
+}
+
+func expectDeletionOverQuota(t *testing.T, editOffline func(*novelLaptop)) {
 	s := &novelSite{Site: apitest.New(t, 1).Start(server.Config{Limits: limits.Config{StoredMiB: 1}}), t: t}
 	ann := s.join("ann")
 	check(t, ann.Insert(0, sevenParagraphs))
@@ -100,8 +116,7 @@ func TestADeletionIsSavedThoughAnInsertionBehindItMustWait(t *testing.T) {
 		t.Fatal("the quota is not used up")
 	}
 	ann.goOffline()
-	ann.remove("\nThree plums.")
-	ann.typeAfter("Seven nuts", "!")
+	editOffline(ann)
 	ann.visit()
 
 	for deadline := time.Now().Add(5 * time.Second); strings.Contains(s.read().Text(), "Three plums."); time.Sleep(100 * time.Millisecond) {

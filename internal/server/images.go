@@ -33,7 +33,7 @@ func (s *Server) AgeOfUpload(ctx context.Context, name string) (images.Age, erro
 	}
 	age := images.Age{First: report.Ledger.Newest().Cut, Origin: report.Ledger.Origin}
 	grants := slices.DeleteFunc(unconfirmed(report.Ledger), func(g images.Grant) bool {
-		return g.Cut != age.First || g.Laptop == manuscriptlog.BackupID
+		return g.Cut != age.First || !report.Ledger.Member(g.Laptop).IsLaptop()
 	})
 	for _, g := range grants[:min(len(grants), maxMissed)] {
 		online, err := s.Call(ctx, name, MayBeOnline, g.Laptop)

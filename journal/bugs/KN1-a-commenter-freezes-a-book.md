@@ -1,0 +1,16 @@
+# KN1 (also AC6): a commenter could freeze a book
+
+**How it showed.** A token that may only comment laid 40,000 comments over a text. The book was then full, and refused the writers'
+edits, even the removal of a comment. Only discarding saved text got it going.
+
+**Cause.** Commenters could use all of the weight, overlap counted only from the next cut, and removals counted as growth.
+
+**Fix.** [Commenters stop](../../internal/owner/room.go) at seven eighths of the limit, or once a character has over 512 marks. Between two cuts they
+may make 3,072 edits, 1,024 for each subject, so they cannot reach the depth of 4,096 at which overlap counts against writers.
+Removals by writers always pass. `stet uncomment` takes off comments that have no thread, which no editor lists.
+
+**Cost.** An honest commenter with a long backlog waits for a cut after each 1,024 edits. A hostile one can stop the other commenters
+until an admin clears up.
+
+**Tests.** `TestACommenterCannotStopTheWriters` and `TestAfterTheWorstCommenterWritersSaveAndAnAdminClearsUp` in `internal/api`;
+`TestACommenterCannotStopTheWritersForGood` in `internal/e2e`.

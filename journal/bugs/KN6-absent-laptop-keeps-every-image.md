@@ -1,0 +1,15 @@
+# KN6: one absent laptop kept every image that was ever added and deleted
+
+**Cause.** The sweep waited for every pin up to the cut in which an image became unused.
+
+**Fix.** An upload notes the newest cut, and the sweep ignores older pins. If a sweep finds the image's reference on older text, because
+the edit got through long before the bytes, it lowers the note. Only visible text and versions now count as using an image.
+
+That alone left one image of three in the case. The laptop had hung up a moment before a cut, and was granted it all the same. So an
+upload also asks the owner which laptops with an unconfirmed grant have gone, and those do not count unless they ask again.
+
+**What is left.** A laptop may see a reference whose image has not arrived, leave, and move it. If the image then arrives, and is deleted
+before the next daily sweep, it goes after seven days, and the moved reference shows nothing. Closing that needs every cut to note
+its references, which lets a writer make any number of logs.
+
+**Tests.** `TestAnAbsentLaptopKeepsNoImageThatItNeverSaw` and `TestAnAbsentLaptopKeepsTheImagesThatItSaw` in `internal/api`.
