@@ -23,8 +23,9 @@ var ErrRange = errors.New("out of range")
 type editWriter struct {
 	*Doc
 	Author
-	edits []Edit // written so far
-	err   error  // the first; nothing is written after it
+	unseen bool   // the edits are not applied; see MarkUnseen
+	edits  []Edit // written so far
+	err    error  // the first; nothing is written after it
 }
 
 func (d *Doc) writerFor(by Author) editWriter {
@@ -92,6 +93,24 @@ func (d *Doc) Mark(by Author, at, n int, a delta.Attribute) ([]Edit, error) {
 		return nil, err
 	}
 	p.set(at, n, a)
+	return p.edits, p.err
+}
+
+// MarkUnseen returns the edits that Mark would for each of some stretches, but they show only once the log has them. Make
+// no other edit until then. An unsent mark takes a pass over all that it covers, whereas a Batch of logged ones shares one.
+func (d *Doc) MarkUnseen(by Author, marks []Marked) ([]Edit, error) {
+	p := d.writerFor(by)
+	p.unseen = true
+	for _, m := range marks {
+		if err := errors.Join(p.check(m.Attribute), d.fits(by, m.At, m.Len, m.Len)); err != nil {
+			return nil, err
+		}
+	}
+	for _, m := range marks {
+		if m.Len > 0 {
+			p.set(m.At, m.Len, m.Attribute)
+		}
+	}
 	return p.edits, p.err
 }
 
@@ -202,7 +221,11 @@ func (p *editWriter) write(e Edit) {
 		p.err = fmt.Errorf("%w: no stamps are left under cut %d", ErrRange, p.cut)
 		return
 	}
-	p.err = p.overlay(&e)
+	if p.unseen {
+		p.seen.see(e.Stamp)
+	} else {
+		p.err = p.overlay(&e)
+	}
 	if p.err == nil {
 		p.edits = append(p.edits, e)
 	}

@@ -17,8 +17,10 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/inside"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/text"
 )
@@ -329,13 +331,16 @@ func theWorstCommenter(t *testing.T, book delta.Delta) {
 	noErrors(t, threads.WaitSaved(s.Ctx))
 
 	laptop, eve := commenter("eve")
+	var whole []text.Marked
 	for i := range 1100 {
-		noErrors(t, eve.Mark(0, eve.Len(), delta.Attribute{Type: "comment", Name: fmt.Sprintf("%0255d", -i), Value: "true"}))
+		whole = append(whole, text.Marked{Len: eve.Len(), Attribute: delta.Attribute{Type: "comment", Name: fmt.Sprintf("%0255d", i), Value: "true"}})
 	}
+	noErrors(t, inside.Do(eve, func(m *replica.Manuscript) error { _, err := m.MarkUnseen(whole); return err }))
 	if refusal, ok := errors.AsType[*client.Refusal](eve.WaitSaved(s.Ctx)); !ok || refusal.Code != client.TooLarge {
 		t.Fatalf("the hostile commenter has %+v", eve.Status())
 	}
 	noErrors(t, laptop.Close())
+	t.Log(time.Now().Format(time.TimeOnly), "the commenter is refused")
 
 	noErrors(t, ann.Insert(ann.Len(), " And more."))
 	noErrors(t, ann.WaitSaved(s.Ctx))
@@ -343,10 +348,12 @@ func theWorstCommenter(t *testing.T, book delta.Delta) {
 	s.Do(200, s.Admin, "GET", content+"markdown", "")
 	s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name":"Meanwhile"}`)
 
+	t.Log(time.Now().Format(time.TimeOnly), "the writer has saved, exported and named a version")
 	s.Do(200, s.Admin, "DELETE", "laptops/eve", "")
 	for left := 1; left > 0; {
 		left = apitest.JSON[api.Uncommented](s.Do(200, s.Admin, "POST", "manuscripts/book/uncomment", "")).Left
 	}
+	t.Log(time.Now().Format(time.TimeOnly), "the comments are taken off")
 	s.Eventually("only the comment with a thread is left", func() bool {
 		left := slices.DeleteFunc(ann.Marks(), func(m text.Marked) bool { return m.Type != "comment" })
 		return len(left) == 1 && left[0].Attribute == editorComment(7) && ann.Text() == words

@@ -2,10 +2,8 @@ package api
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
@@ -62,7 +60,7 @@ func fileOf(reading versions.Reading, format *convert.Format) *document.Document
 
 // restoreLongMarks completes a restore that has brought back the Text of a version, or a passage of that. It sets the
 // marks that either reading had set aside.
-func (v *virtualLaptop) restoreLongMarks(ctx context.Context, version versions.Reading, passage Restoring) error {
+func (v *virtualLaptop) restoreLongMarks(version versions.Reading, passage Restoring) error {
 	long := versions.Keys(slices.Concat(v.reading.Long, version.Long))
 	if len(long) == 0 {
 		return nil
@@ -80,13 +78,8 @@ func (v *virtualLaptop) restoreLongMarks(ctx context.Context, version versions.R
 		present = nil // what is there already stays
 	}
 	wanted = versions.MoveMarks(wanted, delta.Diff(delta.Delta{{Insert: version.Text.Text()}}, delta.Delta{{Insert: v.Doc().Text()}}))
-
-	for _, m := range slices.Concat(removals(except(present, wanted)), except(wanted, present)) {
-		if _, err := v.Mark(m.At, m.Len, m.Attribute); err != nil || ctx.Err() != nil {
-			return errors.Join(err, ctx.Err())
-		}
-	}
-	return nil
+	_, err := v.MarkUnseen(slices.Concat(removals(except(present, wanted)), except(wanted, present)))
+	return err
 }
 
 // except returns those of some marks that are not among others.
@@ -114,11 +107,8 @@ type Uncommented struct {
 	Before int `json:"before,omitempty"`
 }
 
-// One request to uncomment makes edits for this long at most, and this many.
-const (
-	uncommentFor  = importTimeout / 6
-	uncommentMost = 100_000
-)
+// uncommentMost is how many stretches one request takes off.
+const uncommentMost = 50_000
 
 // uncomment takes off the comments that have no thread, or all. An editor lists comments by their threads, so nobody
 // could remove the first kind there.
@@ -146,15 +136,9 @@ func (a *API) uncomment(r *request) error {
 			}
 			result.Before = before.ID
 		}
-		until := time.Now().Add(uncommentFor)
-		for _, m := range removals(unwanted[:min(len(unwanted), uncommentMost)]) {
-			if _, err := v.Mark(m.At, m.Len, m.Attribute); err != nil {
-				return err
-			}
-			result.Removed++
-			if time.Now().After(until) {
-				break
-			}
+		result.Removed = min(len(unwanted), uncommentMost)
+		if _, err := v.MarkUnseen(removals(unwanted[:result.Removed])); err != nil {
+			return err
 		}
 		result.Left = len(unwanted) - result.Removed
 		v.Leave()

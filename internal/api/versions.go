@@ -452,7 +452,7 @@ func (a *API) restore(ctx context.Context, r *request, life uint64, version vers
 	if err := v.edit(ctx, patch); err != nil {
 		return result, err
 	}
-	if err := v.restoreLongMarks(ctx, version, body); err != nil {
+	if err := v.restoreLongMarks(version, body); err != nil {
 		return result, err
 	}
 	result.Length = v.Doc().Len()

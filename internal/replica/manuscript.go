@@ -22,6 +22,7 @@ package replica
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/stetsync/stet/delta"
@@ -255,6 +256,12 @@ func (m *Manuscript) Delete(at, n int) ([]text.Edit, error) {
 // Mark sets an attribute on n characters, or removes it if its value is empty.
 func (m *Manuscript) Mark(at, n int, a delta.Attribute) ([]text.Edit, error) {
 	return m.act(protocol.IsAnchor(a), func(by text.Author) ([]text.Edit, error) { return m.state.Doc.Mark(by, at, n, a) })
+}
+
+// MarkUnseen is text.Doc.MarkUnseen, for a laptop that then only waits until the marks are saved.
+func (m *Manuscript) MarkUnseen(marks []text.Marked) ([]text.Edit, error) {
+	anchors := !slices.ContainsFunc(marks, func(mark text.Marked) bool { return !protocol.IsAnchor(mark.Attribute) })
+	return m.act(anchors, func(by text.Author) ([]text.Edit, error) { return m.state.Doc.MarkUnseen(by, marks) })
 }
 
 // Edit applies a patch.

@@ -10,6 +10,7 @@ range beside it. Versions store the ranges, and a restore sets them. An import l
 The editor shows fewer comments on each character until the text fits. A Go laptop takes the usual limit once a reading is too crowded.
 
 A default `markLimit` of 64 was built and undone: programs that compare a Delta with the replay got a wrong answer where they had a right one.
+Taking a thousand whole-book comments off one by one took a second each, so the service sends such marks without first showing them to itself.
 Whole ranges in Word files were not attempted, since reading such a file back costs the square again.
 
 **Cost.** An export of such a book shows long comments only where they start, and says so. A Delta has them whole up to 256 MiB. A comparison
