@@ -17,6 +17,7 @@
 package blocks
 
 import (
+	"encoding/json"
 	"iter"
 	"slices"
 	"strings"
@@ -50,6 +51,9 @@ type Node struct {
 type Mark struct {
 	Type  string `json:"type"`
 	Attrs Attrs  `json:"attrs,omitempty"`
+
+	// Value is what a Delta gives a mark in place of true, such as a colour. ProseMirror has no such thing.
+	Value json.RawMessage `json:"value,omitempty"`
 
 	// Overlaps says that several marks of a type which is not well known can cover the same text, as comments can.
 	Overlaps bool `json:"overlaps,omitempty"`

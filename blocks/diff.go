@@ -9,8 +9,7 @@ import (
 )
 
 // Diff returns a small patch after which a text reads as a tree. Lists and tables that both have stay the same
-// containers, so what co-editors add to them meanwhile stays in them. What the tree does not show, such as the value of
-// a mark, stays as it is.
+// containers, so what co-editors add to them meanwhile stays in them. What the tree does not show stays as it is.
 func Diff(current delta.Delta, doc *Node) (delta.Delta, error) {
 	current, restore := WithoutDropped(current)
 	was := Read(current)

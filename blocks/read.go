@@ -147,9 +147,9 @@ func (r *reader) endText() {
 	}
 }
 
-// Equal reports whether two marks have the same type and attributes.
+// Equal reports whether two marks have the same type, attributes and value.
 func (m Mark) Equal(other Mark) bool {
-	if m.Type != other.Type || len(m.Attrs) != len(other.Attrs) {
+	if m.Type != other.Type || len(m.Attrs) != len(other.Attrs) || string(m.Value) != string(other.Value) {
 		return false
 	}
 	if len(m.Attrs) == 0 {
@@ -238,6 +238,8 @@ func marksOf(stored delta.Attributes) (marks []Mark) {
 				mark.Attrs = Attrs{}
 			}
 			mark.Attrs["href"] = decodeValue(a.Value)
+		} else if a.Value != "true" && json.Valid([]byte(a.Value)) {
+			mark.Value = json.RawMessage(a.Value)
 		}
 		marks = append(marks, mark)
 	}

@@ -182,21 +182,28 @@ func (w *writer) storedMarks(marks []Mark) (stored delta.Attributes) {
 		case m.Type == "":
 			w.fail(errors.New("a mark has no type"))
 		case m.Overlaps || overlapping[m.Type] || times[m.Type] > 1 && len(m.Attrs) > 0:
-			stored = w.appendNamed(stored, typ, m.Attrs)
+			stored = w.appendNamed(stored, typ, m.Attrs, m.storedValue())
 		case m.Type == "link" && m.Attrs.String("href") != "":
 			others := maps.Clone(m.Attrs)
 			delete(others, "href")
 			address, _ := encodeValue(m.Attrs["href"])
 			stored = w.appendAttrs(append(stored, delta.Attribute{Type: typ, Value: address}), typ+".", m.Type, others)
 		default:
-			stored = w.appendAttrs(append(stored, delta.Attribute{Type: typ, Value: "true"}), typ+".", m.Type, m.Attrs)
+			stored = w.appendAttrs(append(stored, delta.Attribute{Type: typ, Value: m.storedValue()}), typ+".", m.Type, m.Attrs)
 		}
 	}
 	return stored
 }
 
+func (m Mark) storedValue() string {
+	if value := string(m.Value); value != "" && value != "null" && m.Type != "link" { // whose value is its address
+		return value
+	}
+	return "true"
+}
+
 // appendNamed adds a mark that can overlap itself. Its attributes are its name.
-func (w *writer) appendNamed(stored delta.Attributes, typ string, attrs Attrs) delta.Attributes {
+func (w *writer) appendNamed(stored delta.Attributes, typ string, attrs Attrs, value string) delta.Attributes {
 	name := attrs.String("id")
 	if len(attrs) == 0 {
 		name = "{}"
@@ -211,5 +218,5 @@ func (w *writer) appendNamed(stored delta.Attributes, typ string, attrs Attrs) d
 		name = "#" + hex.EncodeToString(sum[:8])
 		stored = append(stored, delta.Attribute{Type: typ + "." + name, Value: delta.Quote(long)})
 	}
-	return append(stored, delta.Attribute{Type: typ, Name: name, Value: "true"})
+	return append(stored, delta.Attribute{Type: typ, Name: name, Value: value})
 }

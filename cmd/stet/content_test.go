@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/server"
 )
 
@@ -110,5 +113,46 @@ func TestANewExportOfTheSameTextForgetsTheLastImport(t *testing.T) {
 		d.expect("import book f.md", "")
 		d.expect("export book", "It was the best")
 		d.expect("versions restore book 1", "")
+	}
+}
+
+func TestAWordFileCanBeImportedAgainAndAgain(t *testing.T) {
+	d := newDesk(t)
+	// inWord changes the file as Word would, which keeps its properties.
+	inWord := func(change func(*document.Document)) {
+		file := apitest.Must(convert.Word.Parse(apitest.Must(os.ReadFile("f.docx"))))
+		change(file)
+		os.WriteFile("f.docx", convert.Word.Render(file), 0o640)
+	}
+	replace := func(old, new string) func(*document.Document) {
+		return func(file *document.Document) {
+			for i, op := range file.Text {
+				file.Text[i].Insert = strings.Replace(op.Insert, old, new, 1)
+			}
+		}
+	}
+	d.expect("export book f.docx", "")
+	os.Chmod("f.docx", 0o640)
+	inWord(replace("teh", "the"))
+	inWord(func(file *document.Document) {
+		file.Text = delta.Compose(file.Text, delta.Delta{{Retain: 1}, {Retain: 2, Attributes: delta.Attributes{{Type: "comment", Name: "c", Value: "true"}}}})
+		file.Threads = []document.Thread{{ID: "c", Remarks: []document.Remark{{By: "Ann", Text: "Libel?", At: time.Now()}}}}
+	})
+	d.expect("import book f.docx", "inserted")
+	if mode := apitest.Must(os.Stat("f.docx")).Mode().Perm(); mode != 0o640 {
+		t.Errorf("the file's mode is now %v", mode)
+	}
+
+	comments := d.Synced(d.coEditor, "book/comments")
+	if !strings.Contains(comments.Text(), "Libel?") {
+		t.Fatalf("the comments are %q", comments.Text())
+	}
+	comments.Delete(0, comments.Len())
+	d.Synced(d.coEditor, "book/comments")
+	inWord(replace("the best", "teh best"))
+	d.expect("import book f.docx", "inserted")
+	d.expect("export book", "teh best")
+	if got := d.Synced(d.coEditor, "book/comments").Text(); got != "" {
+		t.Errorf("the deleted comment is back: %s", got)
 	}
 }

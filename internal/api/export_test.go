@@ -2,12 +2,20 @@ package api
 
 import (
 	"context"
+	"errors"
+	"log/slog"
+	"net/http/httptest"
 	"time"
 
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
 
+	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/internal/textdiff"
+	"github.com/stetsync/stet/internal/versions"
+	"github.com/stetsync/stet/text"
 )
 
 func init() { turn = 2 * time.Second }
@@ -50,4 +58,44 @@ func RouteLevels() map[string]auth.Level {
 		levels[r.pattern] = r.level
 	}
 	return levels
+}
+
+// ImportInPart makes an attempt at importing some Markdown that ends as if its server had died after saving so many changes.
+func ImportInPart(ctx context.Context, s *server.Server, keepVersions time.Duration, token, name, file string, changes int) error {
+	a := &API{server: s, keepVersions: keepVersions, log: slog.Default()}
+	r := &request{token: token, name: name, Request: httptest.NewRequest("PUT", "/", nil)}
+	u, err := r.parseUpload(a.converter(ctx, convert.Markdown), []byte(file))
+	if err != nil {
+		return err
+	}
+	v, err := a.startImport(ctx, r)
+	if err != nil {
+		return err
+	}
+	defer v.quit()
+	current := v.Doc().Delta()
+	rec, err := a.recordOf(ctx, name, u, v.Ledger())
+	if err != nil {
+		return err
+	}
+	p, err := a.planOnce(ctx, name, u, current, v.Ledger(), rec)
+	if err != nil {
+		return err
+	}
+	if _, err := a.keepVersion(ctx, r, versions.Import, current, v.Ledger()); err != nil {
+		return err
+	}
+	// The rest of the edits are made on a copy, so that they are noted and never sent.
+	steps := textdiff.Steps(p.patch)
+	saved := textdiff.PatchOf(steps[:changes])
+	if err := v.edit(ctx, saved); err != nil {
+		return err
+	}
+	rest := delta.Transform(saved, textdiff.PatchOf(steps[changes:]), true)
+	edits, err := v.Doc().Clone().Edit(text.Author{Replica: max(v.made.last.Replica, 1)}, rest)
+	v.made.add(edits)
+	if err := errors.Join(err, a.noteAttempt(ctx, v, rec, u, current)); err != nil {
+		return err
+	}
+	return v.until(ctx, func(s replica.Status) bool { return s.Settled })
 }

@@ -276,6 +276,9 @@ func (a *API) plan(ctx context.Context, name string, u upload, current delta.Del
 	if err != nil {
 		return plan{}, err
 	}
+	if u.format.Format != convert.Delta { // which has the verdicts in it
+		patch = clearingLapsed(current, patch)
+	}
 	p := plan{patch: patch, body: delta.Compose(current, patch)}
 	switch {
 	case !u.replacesAnything() && (len(patch) == 0 || digestIn(u.Version) == current.Digest()):
@@ -303,7 +306,15 @@ func (a *API) plan(ctx context.Context, name string, u upload, current delta.Del
 	if patch, err = u.format.Merge(base, mine, current, u.Document); isVerdict(err) {
 		return plan{}, fail(http.StatusPreconditionFailed, "%q has changed since this was exported, and %v; "+advice, name, err)
 	}
-	return plan{patch: patch, body: mine, merged: true}, err
+	return plan{patch: clearingLapsed(current, patch), body: mine, merged: true}, err
+}
+
+// clearingLapsed keeps a patch from making a verdict that has lapsed hide some text again.
+func clearingLapsed(current, patch delta.Delta) delta.Delta {
+	if len(patch) == 0 {
+		return nil
+	}
+	return delta.Compose(blocks.ClearLapsed(current), patch)
 }
 
 func (u upload) patchTo(text delta.Delta) (delta.Delta, error) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"net/http"
+	"path"
 	"slices"
 	"strings"
 
@@ -87,7 +88,9 @@ func (a *API) recordOf(ctx context.Context, name string, u upload, l *manuscript
 	}
 	rec.made = set.Noted(rec.key, factSaved)
 	for n := 0; set.Noted(rec.key, n, factBegun); n++ {
-		i := slices.IndexFunc(l.Members, func(m manuscriptlog.Member) bool { return set.Noted(rec.key, n, factLaptop, m.ID) })
+		i := slices.IndexFunc(l.Members, func(m manuscriptlog.Member) bool {
+			return path.Base(m.Name) == importer && set.Noted(rec.key, n, factLaptop, m.ID)
+		})
 		if i < 0 {
 			rec.laptops = append(rec.laptops, 0)
 			rec.made = true
@@ -207,7 +210,7 @@ func (a *API) planRest(ctx context.Context, name string, u upload, current delta
 		if isVerdict(err) {
 			return nil, stuck
 		}
-		return patch, err
+		return clearingLapsed(now, patch), err
 	}
 	for i, try := range rec.partial {
 		text, found, err := a.startOf(ctx, name, rec, try)

@@ -16,7 +16,6 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/convert/docx"
-	"github.com/stetsync/stet/internal/textdiff"
 )
 
 // A Format is one way to write a manuscript down.
@@ -170,7 +169,11 @@ func (f *Format) Render(d *document.Document) []byte {
 	if f != Delta {
 		d.Text, _ = blocks.WithoutDropped(d.Text)
 		d.Tree = blocks.Read(d.Text)
-		noteValues(d)
+		if f == Markdown || f == Word {
+			for typ := range dropValues(d.Tree) {
+				d.Lost.Add(fmt.Sprintf("the values of %.40q marks were left out", typ))
+			}
+		}
 		if f != ProseMirror {
 			blocks.Conform(d.Tree)
 		}
@@ -180,19 +183,23 @@ func (f *Format) Render(d *document.Document) []byte {
 	return f.render(d)
 }
 
-// noteValues adds to a document's Lost the types of marks whose values its tree does not show.
-func noteValues(d *document.Document) {
-	noted := map[string]bool{"link": true}
-	for _, op := range d.Text {
-		for _, a := range op.Attributes {
-			isAttr := textdiff.Family(a.Type) != a.Type
-			if a.Value != "true" && a.Value != "false" && !isAttr && !textdiff.IsStructure(a.Type) && !noted[a.Type] {
-				noted[a.Type] = true
-				d.Lost.Add(fmt.Sprintf("the values of %.40q marks were left out", a.Type))
+// dropValues takes the values off a tree's marks, and returns the types that had any.
+func dropValues(tree *blocks.Node) map[string]bool {
+	types := map[string]bool{}
+	for n := range tree.All() {
+		if slices.ContainsFunc(n.Marks, hasValue) {
+			n.Marks = slices.Clone(n.Marks) // nodes share their marks
+		}
+		for i, m := range n.Marks {
+			if hasValue(m) {
+				types[m.Type], n.Marks[i].Value = true, nil
 			}
 		}
 	}
+	return types
 }
+
+func hasValue(m blocks.Mark) bool { return len(m.Value) > 0 }
 
 // IsBlank reports whether a tree shows nothing but white space.
 func IsBlank(tree *blocks.Node) bool {

@@ -42,9 +42,8 @@ func MergeListing(base, mine, current delta.Delta, lost *document.Losses) (delta
 	m := merger{base: []rune(base.Text()), lost: lost}
 	_, hidden := blocks.WithoutDropped(base)
 	m.hidden = hiddenChars(hidden, len(m.base))
-	theirPatch := blocks.DiffTexts(base, current)
-	myPatch := blocks.DiffTexts(base, withOwnNotes(base, mine, current))
-	myChanges, theirChanges := changesIn(myPatch, true), changesIn(theirPatch, false)
+	my, their := textdiff.Diff(base, withOwnNotes(base, mine, current)), textdiff.Diff(base, current)
+	myChanges, theirChanges := changesIn(my.Patch, true), changesIn(their.Patch, false)
 	if err := m.checkFormats(myChanges, theirChanges); err != nil {
 		return nil, err
 	}
@@ -54,7 +53,7 @@ func MergeListing(base, mine, current delta.Delta, lost *document.Losses) (delta
 			return nil, err
 		}
 	}
-	if err := m.checkMoves(all); err != nil {
+	if err := m.checkMoves(all, slices.Concat(my.Moves, their.Moves)); err != nil {
 		return nil, err
 	}
 	var steps []textdiff.Step
@@ -63,7 +62,7 @@ func MergeListing(base, mine, current delta.Delta, lost *document.Losses) (delta
 			steps = append(steps, c.Step)
 		}
 	}
-	return delta.Transform(theirPatch, textdiff.PatchOf(steps), true), nil
+	return delta.Transform(their.Patch, textdiff.PatchOf(steps), true), nil
 }
 
 // A change is one step of either side's patch to the base.
@@ -140,21 +139,29 @@ func (m merger) checkFormats(mine, theirs []*change) error {
 
 // checkMoves refuses if both have deleted a passage, and only one has put it somewhere else, or each elsewhere.
 // Merging that would bring back what was deleted, or have it twice.
-func (m merger) checkMoves(changes []*change) error {
+func (m merger) checkMoves(changes []*change, moves []textdiff.Move) error {
 	const longest = 4 // words that are enough to know a passage by
 	deletedAt := map[string]int{}
-	for _, c := range changes {
-		if !c.mine || !c.shared {
-			continue
-		}
-		deleted := string(m.base[c.From:c.To])
-		words := strings.Fields(deleted)
-		if len(words) == 1 && !strings.Contains(deleted, blocks.Marker) { // one word is no passage, unless it is a block
-			continue
+	watch := func(passage string, at int) {
+		words := strings.Fields(passage)
+		if len(words) == 1 && !strings.Contains(passage, blocks.Marker) { // one word is no passage, unless it is a block
+			return
 		}
 		n := min(len(words), longest)
 		for i := 0; n > 0 && i+n <= len(words); i++ {
-			deletedAt[strings.Join(words[i:i+n], " ")] = c.From
+			deletedAt[strings.Join(words[i:i+n], " ")] = at
+		}
+	}
+	byBoth := make([]bool, len(m.base))
+	for _, c := range changes {
+		if c.mine && c.shared {
+			watch(string(m.base[c.From:c.To]), c.From)
+			copy(byBoth[c.From:], slices.Repeat([]bool{true}, c.To-c.From))
+		}
+	}
+	for _, move := range moves {
+		if slices.Contains(byBoth[move.From.Start:move.From.End], true) {
+			watch(move.To.Text.Text(), move.From.Start) // it may have changed on the way
 		}
 	}
 	for _, c := range changes {

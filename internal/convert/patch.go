@@ -2,6 +2,7 @@ package convert
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
@@ -48,8 +49,12 @@ func noteStranded(lost *document.Losses, text delta.Delta, places []int) {
 		return
 	}
 	chars := []rune(text.Text())
+	last := -1
 	for _, at := range places {
-		lost.Add(fmt.Sprintf("something that the file cannot hold did not follow the words near %q", excerpt(chars, at)))
+		if at > last {
+			lost.Add(fmt.Sprintf("something that the file cannot hold did not follow the words near %q", excerpt(chars, at)))
+			last = at + excerptReach
+		}
 	}
 }
 
@@ -104,6 +109,10 @@ func (f *Format) compare(current delta.Delta, threads []document.Thread, file *d
 	if f != ProseMirror && len(document.CommentsIn(file.Text)) == 0 {
 		document.DropMarks(export.Tree, func(m blocks.Mark) bool { return m.Type == "comment" })
 	}
+	// Nor does one with no values on its marks say anything about those. ProseMirror drops them.
+	if !hasValues(wantedTree) {
+		dropValues(export.Tree)
+	}
 	if export.Tree, c.exported, err = f.writeLike(export.Tree, tree); err != nil {
 		return c, err
 	}
@@ -134,4 +143,13 @@ func (f *Format) writeLike(tree, earlier *blocks.Node) (_ *blocks.Node, text del
 	}
 	text, err = blocks.Write(tree)
 	return tree, text, err
+}
+
+func hasValues(tree *blocks.Node) bool {
+	for n := range tree.All() {
+		if slices.ContainsFunc(n.Marks, hasValue) {
+			return true
+		}
+	}
+	return false
 }

@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"golang.org/x/net/html"
-	"golang.org/x/net/html/atom"
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/internal/convert/document"
@@ -100,6 +99,8 @@ var (
 	// divisions only end the paragraph before them.
 	divisions = setOf("div section article header footer main aside nav address figure figcaption details summary " +
 		"dl dt dd center form fieldset li")
+	// spans are the other elements that a file is expected to have. Any more may be words in angle brackets.
+	spans          = setOf("html body thead tbody tfoot ol ul span input label q abbr mark dfn samp var time wbr picture source img ruby rt rp bdi bdo")
 	headings       = setOf("h1 h2 h3 h4 h5 h6")
 	containerTypes = map[string]string{"blockquote": "blockquote", "table": "table", "tr": "tableRow", "td": "tableCell", "th": "tableHeader"}
 )
@@ -141,7 +142,7 @@ func (r *htmlReader) noteSkipped(n *html.Node) {
 
 // span reads an element that only holds other things.
 func (r *htmlReader) span(n *html.Node, in scope) {
-	if n.Type == html.ElementNode && r.fromMarkdown && atom.Lookup([]byte(n.Data)) == 0 {
+	if n.Type == html.ElementNode && r.fromMarkdown && !spans[n.Data] && !formatting[n.Data] && markOfTag[n.Data] == "" {
 		r.Lost.Add(fmt.Sprintf("<%.40s> was taken for a tag, and left out", n.Data))
 	}
 	if n.Data != "q" {

@@ -289,7 +289,7 @@ func wrappersOf(marks []blocks.Mark, tags []markTag) (wrappers []wrapper) {
 	others := slices.Clone(marks)
 	for _, known := range tags {
 		others = slices.DeleteFunc(others, func(m blocks.Mark) bool {
-			if m.Type != known.typ || m.Overlaps || len(wrappers) >= maxWrappers {
+			if m.Type != known.typ || m.Overlaps || hasValue(m) || len(wrappers) >= maxWrappers {
 				return false
 			}
 			// The first property is what tells a reader which mark the element is.

@@ -29,7 +29,7 @@ func (c Change) Carry(text delta.Delta) (patch delta.Delta, stranded []int) {
 		patch = delta.Compose(patch, delta.Transform(patch, deletions, true))
 	}
 	slices.Sort(k.stranded)
-	return patch, k.stranded
+	return patch, slices.Compact(k.stranded)
 }
 
 type carrier struct {
@@ -104,6 +104,9 @@ func (k *carrier) withUnsaidMarks() delta.Delta {
 		var out delta.Builder
 		at, skipTo := s.From+k.change.shift[i], 0
 		for _, b := range splitBlocks(s.Insert) {
+			if b.Text[0].Insert == marker { // a new block replaces no words
+				unsaid = slices.DeleteFunc(unsaid, func(a delta.Attribute) bool { return !slices.Contains(k.unsaid.on(s.To).Format, a) })
+			}
 			if arrival, ok := k.arrivals[at]; ok {
 				for _, op := range arrival.Text {
 					out.Push(op)
@@ -200,79 +203,4 @@ func (k *carrier) originals() (all []Block) {
 		}
 	}
 	return all
-}
-
-// passage is how many characters must be the same, and occur once, for text to be known in another place.
-const passage = 12
-
-// findStranded finds the unsaid nodes whose surroundings are deleted, and all that is unsaid on a passage which the
-// edited view has elsewhere than the change puts it.
-func (k *carrier) findStranded() {
-	from, to := []rune(k.from.Text()), []rune(k.to.Text())
-	type place struct{ start, anchor int } // of a passage, and of the character in it that has something unsaid
-	watched := map[string][]place{}
-	for _, s := range k.unsaid.steps {
-		anchor := s.From
-		if unsaidNodes(s) > 0 && s.From > 0 {
-			anchor--
-		} else if !slices.ContainsFunc(s.Format, isFormatting) || s.To == s.From+1 && from[anchor] == '\n' {
-			continue
-		}
-		if blockAt(k.left, anchor) < len(k.left) {
-			continue
-		}
-		if deletion := k.change.on(anchor); s.Format == nil && deletion.Format == nil && len(deletion.Insert) == 0 {
-			if deletion.To > s.From || slices.Contains(from[deletion.From:deletion.To], '\n') {
-				k.stranded = append(k.stranded, anchor)
-				continue
-			}
-		}
-		for _, start := range []int{anchor, anchor + 1 - passage/2, anchor + 1 - passage} {
-			if start >= 0 && start+passage <= len(from) && k.disturbs(start, start+passage) {
-				words := string(from[start : start+passage])
-				watched[words] = append(watched[words], place{start, anchor})
-			}
-		}
-	}
-	if len(watched) == 0 {
-		return
-	}
-	before, after := soleStarts(from, watched), soleStarts(to, watched)
-	found := map[int]bool{}
-	for words, start := range after {
-		if start == several || before[words] == several {
-			continue
-		}
-		for _, p := range watched[words] {
-			if at, kept := k.change.follow(p.anchor); !found[p.anchor] && (!kept || at != start+p.anchor-p.start) {
-				found[p.anchor] = true
-				k.stranded = append(k.stranded, p.anchor)
-			}
-		}
-	}
-}
-
-func isFormatting(a delta.Attribute) bool { return a.Value != "" && !IsStructure(a.Type) }
-
-// disturbs reports whether the change has a step among some characters of the view.
-func (k *carrier) disturbs(from, to int) bool {
-	i := k.change.firstAfter(from)
-	return i < len(k.change.steps) && k.change.steps[i].From < to
-}
-
-// soleStarts maps each of some passages that a text has to where it starts, or to several.
-func soleStarts[T any](text []rune, passages map[string]T) map[string]int {
-	starts := map[string]int{}
-	for i := 0; i+passage <= len(text); i++ {
-		words := string(text[i : i+passage])
-		if _, wanted := passages[words]; !wanted {
-			continue
-		}
-		if _, seen := starts[words]; seen {
-			starts[words] = several
-		} else {
-			starts[words] = i
-		}
-	}
-	return starts
 }

@@ -7,14 +7,12 @@ import (
 	"slices"
 )
 
-// A Set also remembers what the last hundred or so imports have done, so that one which is repeated is not made twice.
+// A Set also remembers what the last few hundred imports have done, so that one which is repeated is not made twice.
 // Each fact is kept as a hash among the handled moments. So it can be asked about, but holds no text.
 
 // Note remembers a fact, which is any values that print.
 func (s *Set) Note(fact ...any) {
-	if !s.Noted(fact...) {
-		s.handled = append(s.handled, hashOfFact(fact))
-	}
+	s.markHandled(hashOfFact(fact))
 }
 
 // Noted reports whether a fact is remembered.

@@ -52,7 +52,7 @@ const (
 const (
 	inlineBytes = 4 << 10 // a larger write goes in parts, so that reading the last record stays cheap
 	partBytes   = 256 << 10
-	keptHandled = 1024 // moments that a rewrite remembers; see Set.handled
+	keptHandled = 4096 // moments and notes that a rewrite remembers; see Set.handled
 )
 
 // A Summary describes a whole log. Each commit carries one.

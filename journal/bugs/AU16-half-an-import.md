@@ -9,7 +9,7 @@ has edited, it makes the rest. Otherwise it replays the attempt's edits as far a
 there. It trusts that replay only if the edits have the shape that was noted, and otherwise refuses.
 
 **Test.** `TestAnInterruptedImportCanBeFinished`, `TestARepeatAfterAnAttemptWasCutShort`,
-`TestImportsAreFinishedWhateverIsKilled`.
+`TestAnImportThatIsInterruptedAtRandomCanBeRepeated`.
 
 **Cost.** Readers see the half until the repeat. If a co-editor has edited too, and the import's marks depended on the text's
 history, the repeat is refused where 1.0 might have merged.

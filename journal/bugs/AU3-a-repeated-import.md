@@ -10,5 +10,5 @@ known, edits nothing: 200 if all its changes are there, and otherwise 412. See `
 
 **Test.** `TestARepeatedImportUndoesNoNewerWork`, `TestARepeatAfterAnAttemptWasCutShort`.
 
-**Cost.** Two more writes for each import. The format is unchanged. About the last 120 imports of a manuscript are remembered,
+**Cost.** Two more writes for each import. The format is unchanged. About the last 500 imports of a manuscript are remembered,
 which is more than it keeps bases for. With `*`, or `--force` and no version, a repeat replaces the text again, as asked.

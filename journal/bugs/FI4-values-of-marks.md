@@ -6,7 +6,8 @@
 
 **Fix.** `blocks.Rewrite` carries the change over to the text as it is stored. It writes repairs only if the result would
 otherwise read wrongly, first in the parts that the change touches, and never repairs formatting. New words and moved blocks keep
-their values (`internal/textdiff`).
+their values (`internal/textdiff`). The tree
+now has the values too, so HTML and ProseMirror files keep them. A file with none at all says nothing about them.
 
 **Test.** `TestAnImportLeavesAloneTheValuesOfMarks`, `TestAnImportLeavesTheValuesOfOtherMarksAlone`,
 `TestEditTreeLeavesTheValuesOfOtherMarksAlone`, `TestAFileChangedInOnePlaceChangesNothingElse`.

@@ -1,0 +1,151 @@
+package convert
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/convert/document"
+)
+
+func TestNothingInMarkdownIsDroppedInSilence(t *testing.T) {
+	const rest = "\n\n# Two\n\nThe *last* words.\n"
+	for _, c := range []struct{ markdown, kept, listed string }{
+		{"A <title> here.", "A <title> here.", ""},
+		{"Use <title>.\n\nEnd with </title>.", "Use <title>.", ""},
+		{"<style> is a tag.", "<style> is a tag.", ""},
+		{"<SCRIPT>", "<SCRIPT>", ""},
+		{"<textarea>", "<textarea>", ""},
+		{"Press <button> or <select>.", "Press <button> or <select>.", ""},
+		{"<pre> means before.", "<pre> means before.", ""},
+		{"A <plaintext> or <xmp>.", "A <plaintext> or <xmp>.", ""},
+		{"<!-- to do", "<!-- to do", ""},
+		{"<div><!-- to do", "<!-- to do", ""},
+		{"<? what", "<? what", ""},
+		{"<!DOCTYPE is a word", "<!DOCTYPE is a word", ""},
+		{"`<title>`\n\n    <style>", "<title>\n<style>", ""},
+		{"He said <q>no, <q>never</q></q>.", "“no, ‘never’”", ""},
+		{strings.Repeat("1 ", 300) + "end", "1 1 end", ""},
+		{"One <title>secret</title>.", "One .", "does not show"},
+		{"<!--\n\nA note to self, on <title>.\n\n-->", "", "<!-- and -->"},
+		{"Dear <reader>,", "Dear ,", "<reader>"},
+		{"Dear <name>,", "Dear ,", "<name>"},
+		{"| a | b |\n| - | - |\n| c | d | e |", "d", "cells beyond"},
+		{"| a | b |\n| - | - |\n| c \\| x | |", "c | x", ""},
+	} {
+		d := must(Markdown.Parse([]byte(c.markdown + rest)))
+		lost := strings.Join(d.Lost.Lines(), "; ")
+		if !strings.Contains(d.Text.Text(), c.kept) || !strings.HasSuffix(render(Markdown, d.Text), strings.TrimLeft(rest, "\n")) {
+			t.Errorf("%q reads %v", c.markdown, d.Text)
+		}
+		if !strings.Contains(lost, c.listed) || c.listed == "" && lost != "" {
+			t.Errorf("%q lists %q", c.markdown, lost)
+		}
+	}
+}
+
+func TestADropCapStartsItsParagraph(t *testing.T) {
+	d := must(Word.Parse(leastWordFile(`<w:p><w:pPr><w:framePr w:dropCap="drop" w:lines="3"/></w:pPr><w:r><w:t>C</w:t></w:r></w:p>` +
+		`<w:p><w:r><w:t>all me Ishmael.</w:t></w:r></w:p>`)))
+	if got := d.Text.Text(); got != "\nCall me Ishmael." {
+		t.Errorf("it reads %q", got)
+	}
+}
+
+func TestWhatAFileLacksFollowsItsWordsOrIsListed(t *testing.T) {
+	const (
+		first  = "The old man slept by the sea all day."
+		second = "The boy brought him coffee and the papers."
+	)
+	current := doc(`[{"insert":"\nThe "},{"insert":"old man","attributes":{"comment":["c1"]}},{"insert":" slept by the sea all day.\n` +
+		second + ` He sat down, and waited for a long time."}]`)
+	for _, c := range []struct{ old, new, commented, listed string }{
+		{"old man", "old grey man", "old grey man", ""},
+		{first + "\n\n" + second + " He sat down, and waited for a long time.",
+			second + " He sat down, and waited for a long time.\n\nThe old man slept by the sea all night.", "old man", ""},
+		{first + "\n\n" + second + " He sat down, and waited for a long time.",
+			second + " He sat down, and waited for a long time. " + first, "", "did not follow"},
+		{"old man ", "", "", "lost their text"},
+	} {
+		file := must(Markdown.Parse([]byte(strings.Replace(render(Markdown, current), c.old, c.new, 1))))
+		got, commented := delta.Compose(current, must(Markdown.Patch(current, nil, file))), ""
+		for _, op := range got {
+			if op.Attributes.Get("comment", "c1") != "" {
+				commented += op.Insert
+			}
+		}
+		lost := strings.Join(file.Lost.Lines(), "; ")
+		if c.listed == "" && (commented != c.commented || lost != "") || !strings.Contains(lost, c.listed) {
+			t.Errorf("%q: got %v, and lost %q", c.new, got, lost)
+		}
+	}
+}
+
+func TestAMergeListsAFormatThatIsMadeInPart(t *testing.T) {
+	var lost document.Losses
+	current := parse(t, Markdown, "The very young man slept.")
+	patch := must(MergeListing(parse(t, Markdown, "The very old man slept."), parse(t, Markdown, "The *very old man* slept."), current, &lost))
+	if got := delta.Compose(current, patch); len(lost) != 1 || got.Text() != current.Text() || got.Equal(current) {
+		t.Errorf("got %v, and lost %v", got, lost)
+	}
+}
+
+func TestAMoveConflictsWithADeletion(t *testing.T) {
+	const rest = "The sea was calm all day long.\n\n"
+	base, moved, deleted := parse(t, Markdown, "A libel.\n\n"+rest), parse(t, Markdown, rest+"A libel."), parse(t, Markdown, rest)
+	for _, sides := range [][2]delta.Delta{{moved, deleted}, {deleted, moved}} {
+		if patch, err := Merge(base, sides[0], sides[1]); !errors.As(err, new(*Conflict)) {
+			t.Errorf("got %v, %v", patch, err)
+		}
+	}
+	if patch := must(Merge(base, moved, moved)); patch != nil {
+		t.Errorf("the same move is made again: %v", patch)
+	}
+}
+
+func TestTwoNotesWithOneLabelAreBothKeptOnce(t *testing.T) {
+	const book = "The old man slept.\n\nThe sea was calm.\n\nThe boy woke."
+	for _, note := range []string{"Ibid.", "Another."} {
+		base := parse(t, Markdown, book)
+		current := imported(Markdown, base, strings.Replace(book, "slept.", "slept.[^1]", 1)+"\n\n[^1]: Ibid.")
+		mine := imported(Markdown, base, book+"[^1]\n\n[^1]: "+note)
+		for range 2 {
+			current = delta.Compose(current, must(Merge(base, mine, current)))
+			if _, notes := document.SplitNotes(document.New(current).Tree); len(notes) != 2 || notes[1].PlainText() != note {
+				t.Fatalf("it reads\n%s", render(Markdown, current))
+			}
+		}
+	}
+}
+
+func TestAFileKeepsTheValuesOfMarks(t *testing.T) {
+	d := doc(`[{"insert":"\nIt was "},{"insert":"red","attributes":{"bold":700,"color":"#e60000"}},{"insert":"der","attributes":{"color":"#f00"}}]`)
+	for _, f := range []*Format{HTML, ProseMirror, Delta} {
+		if got := imported(f, nil, render(f, d)); !got.Equal(d) {
+			t.Errorf("%s: got %v", f.Name, got)
+		}
+		changed := strings.Replace(render(f, d), "#f00", "#00f", 1)
+		if got, want := imported(f, d, changed), doc(strings.Replace(d.String(), "#f00", "#00f", 1)); !got.Equal(want) {
+			t.Errorf("%s: got %v", f.Name, got)
+		}
+	}
+	// ProseMirror itself drops them, as 1.0's exports did.
+	const without = `{"type":"doc","content":[{"type":"paragraph","content":[{"type":"text","text":"It is "},
+		{"type":"text","text":"red","marks":[{"type":"bold"},{"type":"color"}]},{"type":"text","text":"der","marks":[{"type":"color"}]}]}]}`
+	if got, want := imported(ProseMirror, d, without), doc(strings.Replace(d.String(), "was", "is", 1)); !got.Equal(want) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestRestampingChangesOnlyTheVersion(t *testing.T) {
+	old, next := strings.Repeat("a", 32), strings.Repeat("b", 32)+".2"
+	d := parse(t, Markdown, "It was version "+old+".")
+	for _, f := range formats {
+		base := document.BaseOf("book", []document.Thread{{ID: strings.Repeat("long", 200), Remarks: []document.Remark{{Text: "Why?"}}}})
+		got := must(f.Parse(must(f.Restamp(f.Render(&document.Document{Text: d, Version: old}), next, base.Encode()))))
+		if got.Version != next || !got.Text.Equal(d) || f == Word && got.Base.Encode() != base.Encode() {
+			t.Errorf("%s: got %+v", f.Name, got)
+		}
+	}
+}

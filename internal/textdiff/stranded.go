@@ -1,0 +1,135 @@
+package textdiff
+
+import (
+	"iter"
+	"slices"
+	"unicode"
+
+	"github.com/stetsync/stet/delta"
+)
+
+// findStranded finds the unsaid nodes whose surroundings are deleted, and all that is unsaid on a passage which the
+// edited view has elsewhere than the change puts it.
+func (k *carrier) findStranded() {
+	from, to := []rune(k.from.Text()), []rune(k.to.Text())
+	type place struct{ start, anchor int } // of a passage, and of a character in it that has something unsaid
+	watched := map[string][]place{}
+	for _, s := range k.unsaid.steps {
+		for _, anchor := range k.anchorsOf(s) {
+			if from[anchor] == '\n' && s.Format != nil || blockAt(k.left, anchor) < len(k.left) {
+				continue
+			}
+			if around := k.change.on(anchor); s.Format == nil && around.Format == nil && len(around.Insert) == 0 {
+				if around.To > s.From || slices.Contains(from[around.From:around.To], '\n') {
+					k.stranded = append(k.stranded, anchor)
+					continue
+				}
+			}
+			for start, end := range passagesAround(from, anchor) {
+				if k.disturbs(start, end) {
+					words := string(from[start:end])
+					watched[words] = append(watched[words], place{start, anchor})
+				}
+			}
+		}
+	}
+	if len(watched) == 0 {
+		return
+	}
+	before, after := soleStarts(from, watched), soleStarts(to, watched)
+	for words, start := range after {
+		if start == several || before[words] == several {
+			continue
+		}
+		for _, p := range watched[words] {
+			if at, kept := k.change.follow(p.anchor); !kept || at != start+p.anchor-p.start {
+				k.stranded = append(k.stranded, p.anchor)
+			}
+		}
+	}
+}
+
+// anchorsOf returns the characters of the view by which to follow a step of the unsaid: the one before an inline node,
+// or the ends of some formatting and of each part of it that the change deletes.
+func (k *carrier) anchorsOf(s Step) []int {
+	if unsaidNodes(s) > 0 && s.From > 0 {
+		return []int{s.From - 1}
+	}
+	if !slices.ContainsFunc(s.Format, func(a delta.Attribute) bool { return a.Value != "" && !IsStructure(a.Type) }) {
+		return nil
+	}
+	anchors := []int{s.From, s.To - 1}
+	for _, c := range k.change.steps[k.change.firstAfter(s.From):] {
+		if c.From >= s.To {
+			break
+		}
+		if from, to := max(c.From, s.From), min(c.To, s.To); c.Format == nil && from < to {
+			anchors = append(anchors, from, (from+to)/2, to-1)
+		}
+	}
+	return anchors
+}
+
+// disturbs reports whether the change has a step among some characters of the view.
+func (k *carrier) disturbs(from, to int) bool {
+	i := k.change.firstAfter(from)
+	return i < len(k.change.steps) && k.change.steps[i].From < to
+}
+
+// Text is known in another place by a passage that occurs once: a word, or so many characters.
+const passage = 12
+
+// passagesAround yields the bounds of a few passages that have a character.
+func passagesAround(text []rune, at int) iter.Seq2[int, int] {
+	return func(yield func(start, end int) bool) {
+		for _, start := range []int{at, at + 1 - passage/2, at + 1 - passage} {
+			if start >= 0 && start+passage <= len(text) && !yield(start, start+passage) {
+				return
+			}
+		}
+		for start := at; start >= 0 && start > at-passage; start-- {
+			if end := shortWordAt(text, start); end > at {
+				yield(start, end)
+				return
+			}
+		}
+	}
+}
+
+// shortWordAt returns the end of the word that starts at a position, if one does and is shorter than a passage, or else 0.
+func shortWordAt(text []rune, start int) (end int) {
+	inWord := func(at int) bool {
+		return at >= 0 && at < len(text) && (unicode.IsLetter(text[at]) || unicode.IsDigit(text[at]))
+	}
+	if inWord(start-1) || !inWord(start) {
+		return 0
+	}
+	for end = start; end < start+passage; end++ {
+		if !inWord(end) {
+			return end
+		}
+	}
+	return 0
+}
+
+// soleStarts maps each of some passages that a text has to where it starts, or to several.
+func soleStarts[T any](text []rune, passages map[string]T) map[string]int {
+	starts := map[string]int{}
+	for start := range text {
+		for _, end := range [...]int{start + passage, shortWordAt(text, start)} {
+			if end == 0 || end > len(text) {
+				continue
+			}
+			words := string(text[start:end])
+			if _, wanted := passages[words]; !wanted {
+				continue
+			}
+			if _, seen := starts[words]; seen {
+				starts[words] = several
+			} else {
+				starts[words] = start
+			}
+		}
+	}
+	return starts
+}
