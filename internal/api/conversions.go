@@ -196,13 +196,18 @@ func (c converter) MatchThreads(file *document.Document, current delta.Delta, th
 
 var merging = defineStep("merging", http.StatusConflict, func(w work) (outcome, error) {
 	lost := w.File.Rest.Lost
-	patch, err := convert.MergeListing(w.text(0), w.text(1), w.text(2), &lost)
+	var earlier []delta.Delta
+	for _, text := range w.Texts[3:] {
+		earlier = append(earlier, delta.Delta(text))
+	}
+	patch, err := convert.MergeListing(w.text(0), w.text(1), w.text(2), &lost, earlier...)
 	return outcome{Text: packedText(patch), Lost: lost}, err
 })
 
 // Merge is package convert's, and adds to a file's Lost. A conflict is a verdict.
-func (c converter) Merge(base, mine, current delta.Delta, file *document.Document) (delta.Delta, error) {
-	out, err := c.run(merging, work{Texts: texts(base, mine, current), File: pack(&document.Document{Lost: file.Lost})})
+func (c converter) Merge(base, mine, current delta.Delta, file *document.Document, earlier ...delta.Delta) (delta.Delta, error) {
+	all := append(texts(base, mine, current), texts(earlier...)...)
+	out, err := c.run(merging, work{Texts: all, File: pack(&document.Document{Lost: file.Lost})})
 	if err == nil {
 		file.Lost = out.Lost
 	}

@@ -50,6 +50,7 @@ type upload struct {
 	format             converter
 	force              bool
 	threads            []document.Thread // the manuscript's, if the format holds threads
+	earlier            []delta.Delta     // what other files with the same stamp stood for, when they were imported
 }
 
 // replacesAnything reports whether the sender has asked for the file's text, whatever the manuscript has.
@@ -179,7 +180,6 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 			return result, err
 		}
 	}
-	p.clearLapsed(current)
 	if r.flag("with_version") {
 		a.keepBase(ctx, r, p.body, v.Ledger())
 	}
@@ -225,7 +225,7 @@ func (a *API) carryOut(ctx context.Context, v *virtualLaptop, u upload, p plan, 
 	if err := v.until(ctx, func(s replica.Status) bool { return s.Left }); err != nil || !noted {
 		return err
 	}
-	if err := a.note(ctx, v, rec, []any{rec.key, factSaved}); err != nil { // the ledger says so too, for a while
+	if err := a.note(ctx, v, rec, []any{rec.key, factSaved}, []any{u.Version, factBody, p.body.Digest()}); err != nil { // the ledger says so too, for a while
 		a.log.Warn("cannot note that an import is saved", "manuscript", r.name, "error", err)
 	}
 	return nil
@@ -256,18 +256,6 @@ type plan struct {
 	replaces bool // a text that the body was not exported from
 }
 
-// clearLapsed keeps a plan from making a lapsed verdict fit again, which would hide text that the body has.
-func (p *plan) clearLapsed(current delta.Delta) {
-	clearing := blocks.ClearLapsed(current)
-	if len(p.patch) == 0 || len(clearing) == 0 {
-		return
-	}
-	p.patch = delta.Compose(clearing, p.patch)
-	if !p.merged {
-		p.body = delta.Compose(current, p.patch)
-	}
-}
-
 // plan refuses an upload that might undo changes which its author has not seen. Emptying the manuscript is such a change,
 // so one that is blank takes a file from elsewhere only if it never had text.
 func (a *API) plan(ctx context.Context, name string, u upload, current delta.Delta, hadText bool) (plan, error) {
@@ -281,7 +269,7 @@ func (a *API) plan(ctx context.Context, name string, u upload, current delta.Del
 	}
 	p := plan{patch: patch, body: delta.Compose(current, patch)}
 	switch {
-	case !u.replacesAnything() && (len(patch) == 0 || digestIn(u.Version) == current.Digest()):
+	case !u.replacesAnything() && (len(patch) == 0 || digestIn(u.Version) == current.Digest() && len(u.earlier) == 0):
 		return p, nil
 	case u.replacesAnything(), (u.Version == "" || !hadText) && u.format.isBlank(current):
 		p.replaces = true
@@ -291,9 +279,11 @@ func (a *API) plan(ctx context.Context, name string, u upload, current delta.Del
 			"so it might undo somebody's work; edit a fresh export instead, or to replace the text as it is now, "+withForce, name)
 	}
 	const advice = "nothing was changed: export it again and redo your changes there, or to discard the newer work use --base '*' (If-Match: *)"
-	base, found, err := a.findVersion(ctx, name, digestIn(u.Version))
-	if err != nil {
-		return plan{}, err
+	base, found := current, digestIn(u.Version) == current.Digest()
+	if !found {
+		if base, found, err = a.findVersion(ctx, name, digestIn(u.Version)); err != nil {
+			return plan{}, err
+		}
 	}
 	if !found {
 		return plan{}, fail(http.StatusPreconditionFailed, "%q has changed since version %.32s, which is not kept; "+advice, name, u.Version)
@@ -303,7 +293,7 @@ func (a *API) plan(ctx context.Context, name string, u upload, current delta.Del
 		return plan{}, err
 	}
 	mine := delta.Compose(base, patch)
-	if patch, err = u.format.Merge(base, mine, current, u.Document); isVerdict(err) {
+	if patch, err = u.format.Merge(base, mine, current, u.Document, u.earlier...); isVerdict(err) {
 		return plan{}, fail(http.StatusPreconditionFailed, "%q has changed since this was exported, and %v; "+advice, name, err)
 	}
 	return plan{patch: clearingLapsed(current, patch), body: mine, merged: true}, err

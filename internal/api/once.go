@@ -28,9 +28,12 @@ import (
 // repeat. So a file's stamp is its version's digest and then, once a file with that stamp has been imported, ".1", ".2"
 // and so on.
 
-// The facts that are noted. Each but factUsed follows an import's key, and those of one attempt its number too.
+// The facts that are noted. The first two are about a stamp. The others follow an import's key, and those of one attempt
+// its number too.
 const (
-	factUsed     = "used"     // a stamp
+	factUsed = "used"
+	factBody = "body" // the digest of what a file with that stamp stood for
+
 	factSaved    = "saved"    // all of it
 	factComments = "comments" // it was sent with a token that may write them
 
@@ -175,6 +178,12 @@ func (s *editSummary) add(edits []text.Edit) {
 
 // planOnce is plan, but does not make again what earlier attempts have saved.
 func (a *API) planOnce(ctx context.Context, name string, u upload, current delta.Delta, l *manuscriptlog.Ledger, rec *importRecord) (plan, error) {
+	if !rec.made {
+		var err error
+		if u.earlier, err = a.earlierBodies(ctx, name, u, rec.set); err != nil {
+			return plan{}, err
+		}
+	}
 	if len(rec.partial) > 0 && !rec.made {
 		return a.planRest(ctx, name, u, current, rec, rec.alone(l))
 	}
@@ -187,6 +196,28 @@ func (a *API) planOnce(ctx context.Context, name string, u upload, current delta
 	}
 	return p, fail(http.StatusPreconditionFailed, "this file was imported before, and %q has changed since; nothing was changed: "+
 		"to make its changes once more, use --base %s (If-Match)", name, freshStamp(rec.set, digestIn(u.Version)))
+}
+
+// earlierBodies returns what the last few files with an upload's stamp stood for, as far as that is kept. A file that was
+// edited further after its import still has that stamp, unless the command could write the new one into it.
+func (a *API) earlierBodies(ctx context.Context, name string, u upload, set *versions.Set) (bodies []delta.Delta, _ error) {
+	const most = 8
+	if u.Version == "" || !set.Noted(factUsed, u.Version) {
+		return nil, nil
+	}
+	seen := map[string]bool{digestIn(u.Version): true}
+	for _, v := range slices.Backward(set.List()) {
+		if len(bodies) == most || seen[v.Digest] || !set.Noted(u.Version, factBody, v.Digest) {
+			continue
+		}
+		seen[v.Digest] = true
+		if body, found, err := a.findVersion(ctx, name, v.Digest); err != nil {
+			return nil, err
+		} else if found {
+			bodies = append(bodies, body)
+		}
+	}
+	return bodies, nil
 }
 
 // planRest works out again what each interrupted attempt set out to do, and plans what the last has left undone.

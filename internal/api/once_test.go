@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api"
@@ -35,18 +34,6 @@ func TestTheSameChangeToAFreshExportIsNoRepeat(t *testing.T) {
 		if got := readBook(s).Text(); got != "\nThe minister spoke." {
 			t.Fatalf("it reads %q", got)
 		}
-	}
-}
-
-func TestAnImportDoesNotReviveALapsedVerdict(t *testing.T) {
-	n := newVersionedNovel(t, "\nIt was very dark.")
-	n.suggest("insertion", "very ", "true")
-	file := n.Do(200, n.Admin, "GET", content+"html", "")
-	n.drop("insertion", "very ")
-	n.suggest("insertion", "very ", "")
-	n.Do(200, n.Admin, "PUT", content+"html&force=true", file)
-	if shown, _ := blocks.WithoutDropped(readBook(n.Site)); shown.Text() != "\nIt was very dark." {
-		t.Errorf("it shows %v", shown)
 	}
 }
 
@@ -104,5 +91,22 @@ func TestARepeatAfterAnAttemptWasCutShort(t *testing.T) {
 				t.Errorf("it reads %v", got)
 			}
 		})
+	}
+}
+
+// As in the editor, which cannot write a new stamp into the file.
+func TestAFileThatIsEditedFurtherUndoesNoNewerWork(t *testing.T) {
+	s := start(t, 1)
+	s.Do(200, s.Admin, "PUT", content+"markdown", "The minister spoke at length.\n\nNobody listened to him.")
+	file := replaceEach(t, exportAs(s, "markdown"), "The ", "The corrupt ", "length", "*length*")
+	s.Do(200, s.Admin, "PUT", content+"markdown&with_version=true", file)
+	removeWords(s, "corrupt ")
+
+	answer := s.Do(200, s.Admin, "PUT", content+"markdown&with_version=true", replaceEach(t, file, "him", "it"))
+	if got := s.Do(200, s.Admin, "GET", content+"markdown", ""); got != "The minister spoke at *length*.\n\nNobody listened to it.\n" {
+		t.Errorf("it reads %q", got)
+	}
+	if lost := apitest.JSON[api.Imported](answer).Lost; len(lost) != 1 || !strings.Contains(lost[0], "imported before") {
+		t.Errorf("it lists %q", lost)
 	}
 }

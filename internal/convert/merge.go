@@ -37,13 +37,26 @@ func Merge(base, mine, current delta.Delta) (delta.Delta, error) {
 	return MergeListing(base, mine, current, new(document.Losses))
 }
 
-// MergeListing is Merge, and also lists the formats of mine that could be made only in part.
-func MergeListing(base, mine, current delta.Delta, lost *document.Losses) (delta.Delta, error) {
+// MergeListing is Merge, and also lists the changes of mine that were not made, or only in part.
+//
+// The earlier texts were made from the same base, and have been merged already. A change that one of them has is not made
+// again, since the current text lacks it only if somebody has taken it back.
+func MergeListing(base, mine, current delta.Delta, lost *document.Losses, earlier ...delta.Delta) (delta.Delta, error) {
 	m := merger{base: []rune(base.Text()), lost: lost}
 	_, hidden := blocks.WithoutDropped(base)
 	m.hidden = hiddenChars(hidden, len(m.base))
 	my, their := textdiff.Diff(base, withOwnNotes(base, mine, current)), textdiff.Diff(base, current)
 	myChanges, theirChanges := changesIn(my.Patch, true), changesIn(their.Patch, false)
+	for _, text := range earlier {
+		old := m.madeBy(myChanges, blocks.DiffTexts(base, text))
+		stillThere := m.madeBy(myChanges, their.Patch)
+		for c := range old {
+			if !stillThere[c] {
+				lost.Add(fmt.Sprintf("a change near %q was imported before, and has been changed since", excerpt(m.base, c.From)))
+			}
+		}
+		myChanges = slices.DeleteFunc(myChanges, func(c *change) bool { return old[c] })
+	}
 	if err := m.checkFormats(myChanges, theirChanges); err != nil {
 		return nil, err
 	}
@@ -103,6 +116,33 @@ const excerptReach = 30 // characters on each side
 // excerpt returns the text around a position, on one line.
 func excerpt(text []rune, at int) string {
 	return strings.Join(strings.Fields(string(text[max(at-excerptReach, 0):min(at+excerptReach, len(text))])), " ")
+}
+
+// madeBy returns those of my changes that another patch to the base makes too.
+func (m merger) madeBy(mine []*change, patch delta.Delta) map[*change]bool {
+	others := changesIn(patch, false)
+	for _, group := range m.touching(slices.Concat(mine, others)) {
+		m.settle(group) // which leaves a conflict unshared
+	}
+	made := map[*change]bool{}
+	for _, my := range mine {
+		for len(others) > 0 && others[0].To <= my.From {
+			others = others[1:]
+		}
+		covered := my.From
+		for _, other := range others {
+			if my.Format == nil || other.From > covered || covered >= my.To {
+				break
+			} else if other.Format != nil && !slices.ContainsFunc(my.Format, func(a delta.Attribute) bool { return !slices.Contains(other.Format, a) }) {
+				covered = other.To
+			}
+		}
+		if my.shared || my.Format != nil && covered >= my.To {
+			made[my] = true
+		}
+		my.shared = false
+	}
+	return made
 }
 
 // checkFormats refuses to delete what they have formatted, to format what they have deleted, or to give a mark another

@@ -16,7 +16,7 @@ func (k *carrier) findStranded() {
 	watched := map[string][]place{}
 	for _, s := range k.unsaid.steps {
 		for _, anchor := range k.anchorsOf(s) {
-			if from[anchor] == '\n' && s.Format != nil || blockAt(k.left, anchor) < len(k.left) {
+			if blockAt(k.left, anchor) < len(k.left) || s.Format != nil && !k.matters(s.Format, anchor, from[anchor]) {
 				continue
 			}
 			if around := k.change.on(anchor); s.Format == nil && around.Format == nil && len(around.Insert) == 0 {
@@ -55,7 +55,7 @@ func (k *carrier) anchorsOf(s Step) []int {
 	if unsaidNodes(s) > 0 && s.From > 0 {
 		return []int{s.From - 1}
 	}
-	if !slices.ContainsFunc(s.Format, func(a delta.Attribute) bool { return a.Value != "" && !IsStructure(a.Type) }) {
+	if s.Format == nil {
 		return nil
 	}
 	anchors := []int{s.From, s.To - 1}
@@ -68,6 +68,16 @@ func (k *carrier) anchorsOf(s Step) []int {
 		}
 	}
 	return anchors
+}
+
+// matters reports whether some unsaid marks on a character should follow its words. A marker's should only if it goes
+// too: a block stays what it is when its first words move.
+func (k *carrier) matters(unsaid delta.Attributes, at int, char rune) bool {
+	isMarker := char == '\n'
+	if _, kept := k.change.follow(at); isMarker && kept {
+		return false
+	}
+	return slices.ContainsFunc(unsaid, func(a delta.Attribute) bool { return a.Value != "" && IsStructure(a.Type) == isMarker })
 }
 
 // disturbs reports whether the change has a step among some characters of the view.

@@ -59,7 +59,7 @@ export function Files(props: { doc: Manuscript; notes: Manuscript; account: Acco
     const work = async () => {
       const format = formats.find(({ endings }) => endings.includes(file.name.split(".").at(-1)!.toLowerCase()));
       if (!format) throw new Error("Choose a Word (.docx), Markdown or HTML file.");
-      const path = pathOf(doc.name, `/content?format=${format.name}&force=${force}`);
+      const path = pathOf(doc.name, `/content?format=${format.name}&with_version=true&force=${force}`);
       const { inserted, deleted, merged, lost } = await (await api(account, "PUT", path, file)).json();
       const how = merged ? "Merged with newer changes" : "Imported";
       return { message: `${how}: ${plural(inserted, "character")} added, ${deleted} removed.`, lost };
