@@ -264,9 +264,7 @@ func (a *API) plan(ctx context.Context, name string, u upload, current delta.Del
 	if err != nil {
 		return plan{}, err
 	}
-	if u.format.Format != convert.Delta { // which has the verdicts in it
-		patch = clearingLapsed(current, patch)
-	}
+	patch = clearingLapsed(current, patch)
 	p := plan{patch: patch, body: delta.Compose(current, patch)}
 	switch {
 	case !u.replacesAnything() && (len(patch) == 0 || digestIn(u.Version) == current.Digest() && len(u.earlier) == 0):
