@@ -90,6 +90,8 @@ func (c converter) run(s step, w work) (outcome, error) {
 	if limit, ok := errors.AsType[*confine.LimitError](err); ok {
 		c.log.Warn("a conversion was ended", "why", limit.What, "output", limit.Output)
 		return out, costlyError{&Error{s.tooMuch, "the text cannot be converted, since " + limit.What + "; split it, or simplify its structure and marks"}}
+	} else if errors.Is(err, confine.ErrBusy) {
+		return out, costlyError{&Error{http.StatusServiceUnavailable, "this server is too busy to convert the text; try again, or another server"}}
 	} else if out.Refusal != nil {
 		return out, out.Refusal
 	}

@@ -23,8 +23,8 @@ import (
 
 // Limits are what one call may take.
 type Limits struct {
-	Time   time.Duration
-	Memory int64 // bytes
+	Time   time.Duration // on a machine so busy that the child has had less processor time, up to busyFactor times this
+	Memory int64         // bytes
 }
 
 // A LimitError means that a call was ended, or has crashed. The same arguments would do so again.
@@ -39,8 +39,14 @@ const (
 	childVariable = "STET_CONFINED" // holds the function's name and the limits
 	outOfMemory   = 71              // exit statuses of a child
 	outOfTime     = 72
+	starved       = 73
 	crashed       = 2 // Go's own
+
+	busyFactor = 4
 )
+
+// ErrBusy means that a call was ended before it had had its share of the processor. It may succeed another time.
+var ErrBusy = errors.New("the machine is too busy")
 
 var functions = map[string]func(*gob.Decoder, *gob.Encoder) error{}
 
@@ -97,6 +103,8 @@ func (f Func[In, Out]) Call(ctx context.Context, limits Limits, in In) (out Out,
 		return out, nil
 	case ctx.Err() != nil:
 		return out, ctx.Err()
+	case status == starved:
+		return out, ErrBusy
 	case status == outOfTime:
 		return out, &LimitError{What: fmt.Sprintf("it takes over %v", limits.Time)}
 	case status == outOfMemory, strings.Contains(string(output), "out of memory"), strings.Contains(string(output), "cannot allocate"):
@@ -140,7 +148,7 @@ func ServeIfChild() {
 	}
 	os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0) // Linux ends this process first, if it must end one
 	debug.SetMemoryLimit(limits.Memory / 4 * 3)
-	time.AfterFunc(limits.Time, func() { os.Exit(outOfTime) })
+	go watchTime(limits.Time)
 	go watchMemory(limits.Memory)
 
 	// The input ends when the parent is done, or has died.
@@ -155,6 +163,17 @@ func ServeIfChild() {
 		os.Exit(1)
 	}
 	os.Exit(0)
+}
+
+func watchTime(limit time.Duration) {
+	began := time.Now()
+	time.Sleep(limit)
+	for ; time.Since(began) < busyFactor*limit; time.Sleep(limit / 100) {
+		if used, known := processorTime(); !known || used >= limit*3/4 {
+			os.Exit(outOfTime)
+		}
+	}
+	os.Exit(starved)
 }
 
 func watchMemory(limit int64) {

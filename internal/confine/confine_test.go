@@ -3,6 +3,7 @@ package confine
 import (
 	"context"
 	"errors"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +16,9 @@ var behave = Define("behave", func(how string) string {
 	}
 	for how == "hang" {
 		time.Sleep(time.Second)
+	}
+	for how == "spin" {
+		runtime.Gosched()
 	}
 	if how == "crash" {
 		panic(len(kept))
@@ -35,11 +39,16 @@ func TestACallIsAnsweredOrEnded(t *testing.T) {
 	}{
 		{"swell", "over 64 MiB", roomy},
 		{"crash", "fail", roomy},
-		{"hang", "takes over", Limits{Time: 50 * time.Millisecond, Memory: 64 << 20}},
 	} {
 		_, err := behave.Call(t.Context(), c.limits, c.how)
 		if limit, ok := errors.AsType[*LimitError](err); !ok || !strings.Contains(limit.What, c.want) {
 			t.Errorf("%s: %v", c.how, err)
+		}
+	}
+	brief := Limits{Time: 50 * time.Millisecond, Memory: 64 << 20}
+	for _, how := range []string{"spin", "hang"} { // which error it is depends on the processor time that the child gets
+		if _, err := behave.Call(t.Context(), brief, how); !errors.Is(err, ErrBusy) && (err == nil || !strings.Contains(err.Error(), "takes over")) {
+			t.Errorf("%s: %v", how, err)
 		}
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)

@@ -34,6 +34,9 @@ func readHTML(page []byte, space *regexp.Regexp, d *document.Document) error {
 }
 
 func parseTree(page []byte) (*html.Node, error) {
+	if err := checkRoots(page); err != nil {
+		return nil, err
+	}
 	if checkUnclosed(page) != nil {
 		return parseClosed(page)
 	}

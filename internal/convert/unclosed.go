@@ -64,6 +64,23 @@ func checkUnclosed(b []byte) error {
 	return nil
 }
 
+// checkRoots refuses a page with very many <html> and <body> tags, and very many attributes on those. The parser looks
+// at all of the attributes so far for each such tag.
+func checkRoots(b []byte) error {
+	var tags, length int64
+	for i := bytes.IndexByte(b, '<'); i >= 0; i = bytes.IndexByte(b, '<') {
+		if name, tag, closing := tagAt(b[i:]); !closing && (string(name) == "html" || string(name) == "body") {
+			tags++
+			length += int64(len(tag))
+		}
+		b = b[i+1:]
+	}
+	if tags*length > 1<<30 {
+		return errors.New("it has too many <html> or <body> tags; a page needs one of each")
+	}
+	return nil
+}
+
 // tagAt returns the name after a "<", in lower case, and the whole tag if that surely ends at the next ">".
 func tagAt(b []byte) (name, tag []byte, closing bool) {
 	if next := bytes.IndexByte(b[1:], '<'); next >= 0 {

@@ -5,7 +5,8 @@
 **Cause.** A long attribute or link was copied for each of very many nodes, before anything had measured it.
 
 **Fix.** Parsing, patching, merging, comparing and rendering run in a child process of the same binary (`internal/confine`), which
-is ended after 25 s or 768 MiB, plus six times the file or its images. The answer says which. `CheckSize` also counts the bytes
+is ended after 25 s or 768 MiB, plus six times the file or its images. The answer says which. On a machine so busy that the child has had little processor time, it gets up to 100 s, and then 503.
+ `CheckSize` also counts the bytes
 that nodes would copy, so the Delta is refused at once.
 
 **Test.** `TestASmallImportDoesNotKillTheServer`, `TestBombsAreAnsweredWhileOthersAreServed`,

@@ -5,7 +5,8 @@ times in Word each took quadratic time, and could not be stopped.
 
 **Cause.** Depth was guessed from the start of each line, an image was scanned for each use, and parsers cannot be cancelled.
 
-**Fix.** The Markdown parser counts the real depth. An image's size is found once. Everything else, including the HTML, is ended
+**Fix.** The Markdown parser counts the real depth. An image's size is found once. HTML with very many `<body>` tags is refused.
+Everything else is ended
 with its child process after 25 s (AC2), or as soon as its token is revoked.
 
 **Test.** `TestASmallFileIsReadOrRefusedInBoundedTime`, `TestAnImportIsAnsweredOrGivenUp`.
