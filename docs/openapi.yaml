@@ -625,6 +625,17 @@ paths:
                     items:
                       type: object
                       properties: { subject: { type: string }, limit: { type: string } }
+                  loss:
+                    type: object
+                    description: Present while the cluster recovers, from laptops, saved edits that its store may have lost.
+                    properties:
+                      noticed: { type: string, format: date-time }
+                      waiting:
+                        type: array
+                        description: Manuscripts whose edits wait for laptops that are away; up to ten of each node.
+                        items:
+                          type: object
+                          properties: { name: { type: string }, laptops: { type: integer } }
                   servers:
                     type: array
                     items:

@@ -34,6 +34,9 @@ func init() {
 				return nil, err
 			}
 		}
+		if err := checkRemoved(ctx, c, addrs); err != nil {
+			return nil, err
+		}
 		return c.ChangeNodes(ctx, addrs, nil)
 	}))
 	nodes.AddCommand(nodesCommand(&cobra.Command{
@@ -46,6 +49,26 @@ func init() {
 		return c.ChangeNodes(ctx, nil, addrs)
 	}))
 	root.AddCommand(nodes)
+}
+
+// checkRemoved fails if a removed node still has replicas at one of the addresses. Added again, it would be a new node.
+func checkRemoved(ctx context.Context, c *raftstore.Client, addrs []string) error {
+	layout, err := c.Layout(ctx)
+	if err != nil {
+		return err
+	}
+	wasRemoved := func(addr string) bool {
+		return slices.Contains(layout.Nodes, raftstore.Member{Addr: addr, Removed: true})
+	}
+	if !slices.ContainsFunc(addrs, wasRemoved) {
+		return nil
+	}
+	for _, n := range c.Survey(ctx, layout) {
+		if n.Removed && slices.Contains(addrs, n.Addr) {
+			return fmt.Errorf("%s is still being removed; run \"stet nodes --wait\", and empty its disk before you add it again", n.Addr)
+		}
+	}
+	return nil
 }
 
 func nodesCommand(cmd *cobra.Command, change func(context.Context, *raftstore.Client, []string) (*raftstore.Layout, error)) *cobra.Command {

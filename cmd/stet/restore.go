@@ -130,9 +130,6 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 			return err
 		}
 	} else {
-		if err := os.MkdirAll(o.dir, 0o700); err != nil {
-			return err
-		}
 		node, err := datanode.Start(ctx, datanode.Config{Dir: filepath.Join(o.dir, "store"), Partitions: o.partitions, Logger: warnings(cmd)})
 		if err != nil {
 			return err

@@ -25,9 +25,6 @@ func init() {
 			"start, and prints a link that opens the editor, signed in. The same token is left in DATA/token.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if err := os.MkdirAll(dir, 0o700); err != nil {
-				return err
-			}
 			if o.secret, err = auth.LoadOrCreateSecret(filepath.Join(dir, "secret")); err != nil {
 				return err
 			}
@@ -42,7 +39,9 @@ func init() {
 				return err
 			}
 			defer node.Close()
-			if err := node.Ready(cmd.Context()); err != nil {
+			ctx := node.Watch(cmd.Context())
+			defer func() { err = cmp.Or(failureOf(ctx), err) }()
+			if err := node.Ready(ctx); err != nil {
 				return err
 			}
 			now := time.Now()
@@ -53,11 +52,11 @@ func init() {
 			if err := os.WriteFile(filepath.Join(dir, "token"), []byte(token), 0o600); err != nil {
 				return err
 			}
-			if err := o.useStore(cmd.Context(), node.Client()); err != nil {
+			if err := o.useStore(ctx, node.Client()); err != nil {
 				return err
 			}
 			o.Addr, o.Alone = "local", true
-			return o.run(cmd.Context(), func(url string) {
+			return o.run(ctx, func(url string) {
 				fmt.Fprintf(cmd.OutOrStdout(), "\nStet is running. Open\n\n  %s/#token=%s&doc=Welcome\n\n", url, token)
 			})
 		},

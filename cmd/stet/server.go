@@ -25,6 +25,7 @@ import (
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store/datanode"
 	"github.com/stetsync/stet/internal/store/raftstore"
+	"github.com/stetsync/stet/internal/tcp"
 	"github.com/stetsync/stet/internal/versions"
 	"github.com/stetsync/stet/text"
 	"github.com/stetsync/stet/web"
@@ -185,7 +186,7 @@ func (o *serverOptions) run(ctx context.Context, ready func(url string)) (err er
 }
 
 func (o *serverOptions) listener() (net.Listener, string, error) {
-	plain, err := net.Listen("tcp", o.listen)
+	plain, err := tcp.Listen(o.listen)
 	if err != nil {
 		return nil, "", fmt.Errorf("%w; choose another address with --listen", err)
 	}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,8 +21,9 @@ func init() {
 		Use:   "status",
 		Short: "Show the cluster's servers, partitions and stores",
 		Long: "Show the servers that answer a roll call, who owns each partition, and how the stores answer. It fails unless\n" +
-			"every partition has an owner, every store node is ready and no manuscript is stuck, so a rolling restart can wait\n" +
-			"on it. It also lists the subjects that have lately met a limit, and the release that each node runs.",
+			"every partition has an owner, every store node is ready and no manuscript is stuck or waits after a loss, so a\n" +
+			"rolling restart can wait on it.\n\n" +
+			"It also lists the subjects that have lately met a limit, and the release that each node runs.",
 		Args: cobra.NoArgs,
 	}, func(r *remote, _ []string) error {
 		var c api.Cluster
@@ -32,11 +34,30 @@ func init() {
 		if err == nil && !c.Healthy {
 			return errors.New("the cluster is not healthy; see docs/operating.md")
 		}
+		if err == nil && c.Loss != nil && len(c.Loss.Waiting) > 0 {
+			return errors.New("edits wait for the laptops that hold what the store has lost; see stet recovery")
+		}
 		return err
 	})
 }
 
+func printLoss(w io.Writer, loss *api.Loss) {
+	fmt.Fprintf(w, "\nSAVED EDITS MAY HAVE BEEN LOST, as was noticed at %s.\n", loss.Noticed.Local().Format(time.DateTime))
+	fmt.Fprintln(w, `Laptops are bringing them back. "stet recovery" shows which are still away.`)
+	if len(loss.Waiting) == 0 {
+		return
+	}
+	fmt.Fprintln(w, "\nMANUSCRIPT WHOSE EDITS WAIT\tLAPTOPS AWAY")
+	for _, m := range loss.Waiting {
+		fmt.Fprintf(w, "%q\t%d\n", m.Name, m.Laptops)
+	}
+	fmt.Fprintln(w, `To save now could shut those laptops out. "stet recovery NAME --end" ends the wait, and gives up an exact recovery.`)
+}
+
 func printTroubles(w io.Writer, c api.Cluster) {
+	if c.Loss != nil {
+		printLoss(w, c.Loss)
+	}
 	if len(c.Stuck) > 0 {
 		fmt.Fprintln(w, "\nSTUCK MANUSCRIPT\tWHY")
 		for _, m := range c.Stuck {

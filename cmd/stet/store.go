@@ -20,10 +20,10 @@ import (
 
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"
+	"github.com/stetsync/stet/internal/tcp"
 )
 
 type storeOptions struct {
@@ -84,7 +84,7 @@ func init() {
 	root.AddCommand(cmd)
 }
 
-func (o *storeOptions) run(ctx context.Context) error {
+func (o *storeOptions) run(ctx context.Context) (err error) {
 	if err := o.prepareOwner(); err != nil {
 		return err
 	}
@@ -101,6 +101,8 @@ func (o *storeOptions) run(ctx context.Context) error {
 		return err
 	}
 	defer node.Close()
+	ctx = node.Watch(ctx)
+	defer func() { err = cmp.Or(failureOf(ctx), err) }()
 	if o.Addr, err = nextPort(node.Addr()); err != nil {
 		return err
 	}
@@ -108,13 +110,13 @@ func (o *storeOptions) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	links, err := net.Listen("tcp", linkAddr)
+	links, err := tcp.Listen(linkAddr)
 	if err != nil {
 		return err
 	}
 	defer links.Close()
 	if o.http != "" {
-		l, err := net.Listen("tcp", o.http)
+		l, err := tcp.Listen(o.http)
 		if err != nil {
 			return err
 		}
@@ -146,19 +148,18 @@ func (o *storeOptions) run(ctx context.Context) error {
 	return nil
 }
 
-// sameLoss is how long after one node has begun a recovery another takes it for one of the same loss.
-const sameLoss = time.Minute
+// failureOf returns why a store node has stopped by itself, given the context from its Watch; or nil.
+func failureOf(ctx context.Context) error {
+	if cause := context.Cause(ctx); errors.Is(cause, datanode.ErrStopped) {
+		return cause
+	}
+	return nil
+}
 
 // beginRecovery lets laptops bring back what the store may have lost.
 func (o *storeOptions) beginRecovery(ctx context.Context, s store.Store) error {
 	o.Logger.Warn("saved edits may have been lost, so a recovery begins; see stet recovery, and do not use --trust-disk for the next start")
-	id, now := rand.Uint32()|1, time.Now()
-	_, err := server.ChangeRecovery(ctx, s, func(r *server.Recovery) {
-		if o.node.TrustDisk || !r.Open(now) || now.Sub(r.Began) > sameLoss {
-			r.ID, r.Began, r.Until = id, now, now.Add(backup.DefaultRecovery)
-		}
-	})
-	return err
+	return server.ReportLoss(ctx, s, rand.Uint32(), time.Now())
 }
 
 // nextPort returns the address of a store node's owners, given that of the node.

@@ -86,6 +86,14 @@ type Cluster struct {
 
 	Stuck   []server.Stuck     `json:"stuck"`   // manuscripts; up to ten of each node
 	Limited []limits.Encounter `json:"limited"` // subjects that have met a limit within the last minute, likewise
+
+	Loss *Loss `json:"loss,omitempty"`
+}
+
+// A Loss says that the store has lost saved edits, and is recovering them from laptops.
+type Loss struct {
+	Noticed time.Time     `json:"noticed"`
+	Waiting []server.Wait `json:"waiting"` // up to ten of each node
 }
 
 // Saving says how the owners kept up with the edits during the roll call.
@@ -141,6 +149,7 @@ func (a *API) cluster(r *request) error {
 	c := Cluster{Releases: map[string][]string{}}
 	var probing sync.WaitGroup
 	probing.Go(func() { c.Store = probe(r.ctx, a.store) })
+	probing.Go(func() { c.Loss = a.loss(r.ctx) })
 	heard := a.callRoll()
 	probing.Wait()
 	c.Healthy = c.Store.Error == "" && !slices.ContainsFunc(c.Store.Nodes, func(n Node) bool { return n.Error != "" })
@@ -175,6 +184,9 @@ func (c *Cluster) addTroubles(heard map[string]presence) {
 	c.Stuck, c.Limited = []server.Stuck{}, []limits.Encounter{}
 	for _, addr := range slices.Sorted(maps.Keys(heard)) {
 		c.Stuck = append(c.Stuck, heard[addr].Stuck...)
+		if c.Loss != nil {
+			c.Loss.Waiting = append(c.Loss.Waiting, heard[addr].Waiting...)
+		}
 		for _, e := range heard[addr].Limited {
 			e = (limits.Encounter{Subject: e.Subject, Limit: e.Limit})
 			if !slices.Contains(c.Limited, e) {
@@ -183,6 +195,17 @@ func (c *Cluster) addTroubles(heard map[string]presence) {
 		}
 	}
 	c.Healthy = c.Healthy && len(c.Stuck) == 0
+}
+
+// loss returns nil unless the cluster is recovering from one.
+func (a *API) loss(ctx context.Context) *Loss {
+	ctx, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
+	setting, _, err := server.ReadRecovery(ctx, a.store)
+	if err != nil || !setting.Loss || !setting.Open(time.Now()) {
+		return nil
+	}
+	return &Loss{Noticed: setting.Began.UTC(), Waiting: []server.Wait{}}
 }
 
 func probe(ctx context.Context, s store.Store) Store {

@@ -18,8 +18,9 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
-	"runtime"
 	"time"
+
+	"github.com/stetsync/stet/internal/durable"
 )
 
 // A Secret is shared by the nodes of one cluster. Whoever holds it can do anything there.
@@ -70,7 +71,7 @@ func LoadOrCreateSecret(path string) (Secret, error) {
 // Save writes the secret to a new file that only its owner can read. It never replaces a file.
 func (s Secret) Save(path string) error {
 	dir := filepath.Dir(path)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MakeDir(dir); err != nil {
 		return err
 	}
 	f, err := os.CreateTemp(dir, ".secret")
@@ -85,14 +86,7 @@ func (s Secret) Save(path string) error {
 	if err := os.Link(f.Name(), path); err != nil {
 		return fmt.Errorf("writing %s: %w", path, errors.Unwrap(err))
 	}
-	if runtime.GOOS == "windows" {
-		return nil // it refuses to sync a directory
-	}
-	d, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
+	return durable.SyncDir(dir)
 }
 
 // derive returns the key for one purpose. The zero Secret gives a random one, which nobody else holds.

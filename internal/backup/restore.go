@@ -16,7 +16,7 @@ import (
 )
 
 // DefaultRecovery is how long a restored cluster waits for laptops that are ahead of its backup.
-const DefaultRecovery = 14 * 24 * time.Hour
+const DefaultRecovery = server.DefaultRecovery
 
 // A Target is where a backup is restored to. There need not be as many stores or partitions as it was made from.
 type Target struct {

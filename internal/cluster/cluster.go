@@ -22,6 +22,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/durable"
 	"github.com/stetsync/stet/internal/ports"
 )
 
@@ -59,7 +60,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Join(cfg.Dir, "logs"), 0o700); err != nil {
+	if err := durable.MakeDir(filepath.Join(cfg.Dir, "logs")); err != nil {
 		return err
 	}
 	lock := flock.New(filepath.Join(cfg.Dir, "lock"))

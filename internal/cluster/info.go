@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
+
+	"github.com/stetsync/stet/internal/durable"
 )
 
 // InfoFile is the file in a cluster's directory that holds its Info, for as long as it is running.
@@ -71,7 +74,10 @@ func writeJSON(file string, v any) error {
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	return os.Rename(f.Name(), file)
+	if err := os.Rename(f.Name(), file); err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(file))
 }
 
 func sleep(ctx context.Context, d time.Duration) bool {

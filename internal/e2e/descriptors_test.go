@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/client"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/rig"
 	"github.com/stetsync/stet/internal/ports"
 )
@@ -21,7 +20,6 @@ import (
 // stet serve may open 512 files. Somebody without a token opens 600 connections, far fewer than --limit-anonymous, while a
 // writer who is connected already pastes 16 MB. Her edits may have to wait, but the server must go on.
 func TestServeSurvivesMoreConnectionsThanItHasDescriptors(t *testing.T) {
-	knownbug.Sometimes(t, "RE7")
 	r, port := newRig(t), must(ports.ReserveAny())
 	t.Cleanup(port.Release)
 	address, tokenFile := port.Address(0), filepath.Join(r.Dir, "data", "token")

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/rig"
 )
 
@@ -64,20 +63,17 @@ func loseTwoDisks(t *testing.T, old bool) {
 
 func TestTheRecoveryAfterTwoLostDisksIsExact(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "AU5")
 	loseTwoDisks(t, false)
 }
 
 func TestTwoOldDisksBringNoDeletedTextBack(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "AU6")
 	loseTwoDisks(t, true)
 }
 
 // The store node that survives was cut off while it led, so its log ends with an edit that was never committed.
 func TestTheRecoveryIsExactThoughTheSurvivorHasAnUncommittedEdit(t *testing.T) {
 	t.Parallel()
-	knownbug.Open(t, "AU5")
 	s := startTwoServers(t, 3, 1)
 	ann := s.open("ann", "novel")
 	check(t, ann.Insert(0, "one two three"), ann.WaitSaved(patient(t)))

@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/rig"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -23,7 +22,6 @@ import (
 // The store goes back to old disks while a laptop that holds all the later edits is connected. The laptop can prove that
 // they were saved, so they must come back exactly.
 func TestOldDisksAreNoticedThroughALaptop(t *testing.T) {
-	knownbug.Open(t, "ST1")
 	t.Run("stet serve", func(t *testing.T) {
 		s := startLoneStore(t)
 		ann := s.writer("novel")
@@ -63,7 +61,6 @@ func TestOldDisksAreNoticedThroughALaptop(t *testing.T) {
 // The cluster is moved to new nodes, as docs/operating.md describes. The founders are then started again with their old
 // commands and empty disks. No member of the cluster has failed in any way.
 func TestRemovedFoundersThatReturnEmptyDoNoHarm(t *testing.T) {
-	knownbug.Sometimes(t, "ST2")
 	for _, size := range []int{1, 3} {
 		t.Run(fmt.Sprint(size, " founders"), func(t *testing.T) {
 			t.Parallel()
@@ -97,7 +94,6 @@ func TestRemovedFoundersThatReturnEmptyDoNoHarm(t *testing.T) {
 
 // After a restore, one node of three comes back with the disk that it had before it.
 func TestADiskFromBeforeARestoreDoesNotWin(t *testing.T) {
-	knownbug.Open(t, "ST3")
 	s := startStoreCluster(t, 3, "--partitions", "1")
 	ann := s.writer("novel")
 	ann.add("In the backup.\n")
@@ -136,7 +132,6 @@ func TestADiskFromBeforeARestoreDoesNotWin(t *testing.T) {
 // For two seconds a node can open no more files, as when idle connections have used them all up. Meanwhile it has to read a
 // table. Its disk is sound.
 func TestTooManyOpenFilesIsNotDamage(t *testing.T) {
-	knownbug.Sometimes(t, "ST4")
 	// exhaust calls read while the processes can open no more files. Those that exit meanwhile are started again.
 	exhaust := func(s *storeService, read func(), ps ...*rig.Process) {
 		var undo []func()
@@ -199,7 +194,6 @@ func TestTooManyOpenFilesIsNotDamage(t *testing.T) {
 // Six nodes keep three replicas. A bulk group loses two disks while its third node is behind, so a recovery begins by
 // itself. The manuscript's owner is on a node that has run throughout.
 func TestRunningOwnersJoinARecovery(t *testing.T) {
-	knownbug.Open(t, "ST5")
 	s := startStoreCluster(t, 6, "--partitions", "6", "--erase-within", "16s")
 	names, _, file := s.place(1, func(log, file []*rig.Process) bool {
 		return !slices.Contains(file, log[0]) && (!slices.Contains(file, log[1]) || !slices.Contains(file, log[2]))
@@ -230,7 +224,6 @@ func TestRunningOwnersJoinARecovery(t *testing.T) {
 // Four nodes keep three replicas, and two disks are lost. The partition's third node has everything, but the bulk group's
 // third node is behind. The owner takes over after the recovery has begun, and the laptop simply goes on typing.
 func TestARecoveryWithTheLogAheadOfTheFile(t *testing.T) {
-	knownbug.Open(t, "ST6")
 	s := startStoreCluster(t, 4, "--partitions", "4", "--erase-within", "16s")
 	var behind *rig.Process
 	var lost []*rig.Process
@@ -287,7 +280,6 @@ func TestARecoveryWithTheLogAheadOfTheFile(t *testing.T) {
 
 // A's disk is lost, and while A is still copying, B's is lost too. C was down when the records were saved.
 func TestASecondEmptyDiskDuringACopyIsNoticed(t *testing.T) {
-	knownbug.Open(t, "ST7")
 	s := startStoreCluster(t, 3, "--partitions", "1")
 	a, b, c := s.Stores[0], s.Stores[1], s.Stores[2]
 	client, log := s.dial(s.Stores...), store.Log{Kind: store.Image, Name: "picture"}
@@ -317,7 +309,6 @@ func TestASecondEmptyDiskDuringACopyIsNoticed(t *testing.T) {
 
 // Several nodes have one flipped bit each, in different Raft groups. So every group still has two sound replicas.
 func TestOneFlippedBitDoesNotCostTheOtherGroups(t *testing.T) {
-	knownbug.Open(t, "ST8")
 	start := func(t *testing.T) (s *storeService, logs []store.Log, data [][]byte) {
 		s = startStoreCluster(t, 3, "--partitions", "4", "--sweep", "3s")
 		c := s.dial(s.Stores...)
@@ -382,7 +373,6 @@ func TestOneFlippedBitDoesNotCostTheOtherGroups(t *testing.T) {
 
 // After a power cut, stet serve finds a flipped bit in a write that it had synced and confirmed, with more such after it.
 func TestDamageAtTheEndOfALoneLogIsNoticed(t *testing.T) {
-	knownbug.Open(t, "ST10")
 	s := startLoneStore(t)
 	ann := s.writer("novel")
 	ann.add(firstDraft)
@@ -412,7 +402,6 @@ func TestDamageAtTheEndOfALoneLogIsNoticed(t *testing.T) {
 
 // A node is removed, and its address is added again.
 func TestAnAddressCanBeAddedAgain(t *testing.T) {
-	knownbug.Open(t, "ST11")
 	start := func(t *testing.T) (s *storeService, d *rig.Process) {
 		s = startStoreCluster(t, 3, "--partitions", "4")
 		d = s.join()
@@ -453,7 +442,6 @@ func TestAnAddressCanBeAddedAgain(t *testing.T) {
 
 // The first node in --stores is started on an empty disk with a wrong flag. The other two go on, and a server restarts.
 func TestAMisconfiguredNodeTakesNoPart(t *testing.T) {
-	knownbug.Open(t, "ST12")
 	for name, wrong := range map[string]func(a *rig.Process){
 		"--partitions": func(a *rig.Process) { a.Command = append(a.Command, "--partitions", "2") },
 		"--peers":      func(a *rig.Process) { a.Command[slices.Index(a.Command, "--peers")+1] = a.Link },
@@ -480,7 +468,6 @@ func TestAMisconfiguredNodeTakesNoPart(t *testing.T) {
 
 // A majority of each group's voters run, on sound disks, and one other node is dead.
 func TestAMajorityThatRestartsGoesOn(t *testing.T) {
-	knownbug.Open(t, "ST13")
 	t.Run("four of five replicas", func(t *testing.T) {
 		t.Parallel()
 		s := startStoreCluster(t, 5, "--partitions", "1")
@@ -515,7 +502,6 @@ func TestAMajorityThatRestartsGoesOn(t *testing.T) {
 
 // A node's disk is full, and it has fallen behind the others' Raft logs. Nothing more is being saved.
 func TestAFullDiskDoesNotFillTheMemory(t *testing.T) {
-	knownbug.Open(t, "ST14")
 	s := startStoreCluster(t, 3, "--partitions", "2", "--sweep", "4s", "--profile")
 	c, full := s.dial(s.Stores[:2]...), s.Stores[2]
 	check(t, full.LimitFiles(1))
@@ -542,7 +528,6 @@ func TestAFullDiskDoesNotFillTheMemory(t *testing.T) {
 
 // A directory survives a power cut only if its parent has been synced since it was made.
 func TestServeSyncsTheDirectoriesThatItMakes(t *testing.T) {
-	knownbug.Open(t, "ST16")
 	strace, err := exec.LookPath("strace")
 	if err != nil {
 		t.Skip("it needs strace")
@@ -564,7 +549,6 @@ func TestServeSyncsTheDirectoriesThatItMakes(t *testing.T) {
 
 // Two disks of three are lost while the third node is catching up. All three must become ready.
 func TestTheSurvivorOfALossBecomesReady(t *testing.T) {
-	knownbug.Open(t, "ST17")
 	s := startStoreCluster(t, 3, "--partitions", "1")
 	lost, survivor := s.Stores[:2], s.Stores[2]
 	client, log := s.dial(lost...), store.Log{Kind: store.Image, Name: "picture"}
@@ -586,7 +570,6 @@ func TestTheSurvivorOfALossBecomesReady(t *testing.T) {
 
 // B and C have gone on with --trust-disk, and B's disk was old. Then A's machine comes back by itself, as it was.
 func TestANodeThatReturnsAfterTrustDiskDoesNotStopTheOthers(t *testing.T) {
-	knownbug.Open(t, "ST18")
 	s := startStoreCluster(t, 3, "--partitions", "1")
 	a, b, c := s.Stores[0], s.Stores[1], s.Stores[2]
 	ann := s.writer("novel")
@@ -617,7 +600,6 @@ func TestANodeThatReturnsAfterTrustDiskDoesNotStopTheOthers(t *testing.T) {
 
 // A node joined through the founders, which have since been removed. It restarts with a flipped bit.
 func TestADamagedNodeRepairsItselfWithoutItsJoinList(t *testing.T) {
-	knownbug.Open(t, "ST19")
 	s := startStoreCluster(t, 3, "--partitions", "1", "--sweep", "3s")
 	founders, data := slices.Clone(s.Stores), storeNoise(5000)
 	must(s.dial(founders...).Append(patient(t), store.Log{Kind: store.Image, Name: "picture"}, store.Pos{}, data))

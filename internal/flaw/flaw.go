@@ -36,6 +36,7 @@ const (
 const (
 	NoGuard        Flaw = "believes its disk at a start"
 	NoFloor        Flaw = "votes for a log that lacks what it may have forgotten"
+	NoFence        Flaw = "ends the guard without a voter that has not been fenced off"
 	GuardByQuorum  Flaw = "ends the guard when most of the members have answered"
 	AckUnsynced    Flaw = "acknowledges entries before they are synced"
 	StaleReads     Flaw = "reads without asking whether it still leads"

@@ -132,6 +132,8 @@ func (l *Ledger) find(p Place) presence {
 		return l.terms.find(p.Position, l.Index)
 	case b == nil:
 		return absent
+	case l.Has(p.Position) || p.Index <= b.shared && b.terms.find(p.Position, b.last) == present:
+		return present // after a loss, the two logs may have forked before this one ended
 	case p.Index <= b.shared:
 		return l.terms.find(p.Position, b.shared)
 	}

@@ -91,7 +91,7 @@ func catalogOf(ctx context.Context, s store.Store, partitions int, name string) 
 // disagree it believes the file, as an owner does.
 func (c *Catalog) ahead(name string, h head) *recent {
 	r := c.recent[name]
-	if r == nil || h.ledger.Index < r.tail.After || r.ledger.Lacks(h.ledger.Position()) || h.ledger.Index == r.ledger.Index {
+	if r == nil || !r.continues(h) || h.ledger.Index == r.ledger.Index {
 		return nil
 	}
 	return r
@@ -166,6 +166,7 @@ type State struct {
 	Epochs    map[int]uint64 // of the partitions that it owns; of two claims, the higher is the newer
 
 	Stuck   []Stuck            // the first few
+	Waiting []Wait             // likewise
 	Limited []limits.Encounter // the latest few
 }
 
@@ -176,6 +177,7 @@ const listedInState = 10
 func (s *Server) State() State {
 	state, stuck := s.basicState(), s.Stuck()
 	state.Stuck = stuck[:min(len(stuck), listedInState)]
+	state.Waiting = s.waits()
 	state.Limited = s.accounts.Encounters(listedInState)
 	return state
 }

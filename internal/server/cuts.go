@@ -20,6 +20,7 @@ const (
 
 // cutState is what a manuscript knows about its cuts. A new owner starts it afresh, except for eraseBy.
 type cutState struct {
+	inherited   bool          // the manuscript was there before this owner
 	requested   bool          // by an operator, and not logged yet
 	eraseBy     time.Duration // when the window's deleted text must be cut; 0 if it has none
 	windowEdits uint64        // the ledger's count, as of the last commit
@@ -49,7 +50,7 @@ func (m *manuscript) wantsCut(now time.Duration) bool {
 		return false
 	case m.cuts.requested || m.owner.NeedsCut():
 		return true
-	case m.clean:
+	case m.clean || m.awaitsLaptops(now):
 		return false
 	}
 

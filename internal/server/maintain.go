@@ -252,7 +252,7 @@ func (m *manuscript) fileFailed(doing string, err error) {
 }
 
 // reload forgets the manuscript and believes its file. Either this owner is stale, and its next commit fails, or part
-// of the store has gone back in time; then laptops that are ahead of the file notice by their positions.
+// of the store has gone back in time; then a recovery begins.
 func (m *manuscript) reload(err error) {
 	p := m.partition
 	p.server.metrics.diverged.Inc()
@@ -262,4 +262,7 @@ func (m *manuscript) reload(err error) {
 	delete(p.manuscripts, m.name)
 	p.list = slices.DeleteFunc(p.list, func(other *manuscript) bool { return other == m })
 	p.manuscript(m.name).load()
+	if !p.lastRestore().Recovering {
+		p.reportLoss(m.name, err.Error())
+	}
 }

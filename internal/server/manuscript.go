@@ -83,6 +83,10 @@ func (m *manuscript) receive(s *session, msg []byte) {
 		})
 		return
 	}
+	if protocol.KindOf(msg) == protocol.MsgPush && m.partition.logIsFull() {
+		s.close(protocol.Refuse(protocol.AskAgain, "part of the store is down, and no more edits can wait for it"))
+		return
+	}
 	m.owner.Receive(&s.Session, msg)
 	m.count()
 	m.commitIfWaiting()
@@ -181,10 +185,11 @@ func (m *manuscript) start(ledger *manuscriptlog.Ledger, tail manuscriptlog.Segm
 	}
 	o.Send = m.partition.send
 	o.Attester = protocol.NewAttester(m.partition.recovery.Key, m.name)
-	o.LastRestore = m.partition.lastRestore()
+	o.LastRestore, o.Claims = m.partition.lastRestore(), m.partition.claims
 	m.owner = o
 	m.saved, m.taken = ledger.Index, ledger.Index
 	m.cuts.windowEdits, m.cuts.lastChange = ledger.Window.Edits, env.Now()
+	m.cuts.inherited = ledger.Index > 0
 	if erasable(ledger) {
 		m.cuts.eraseBy = env.Now() + eraseIn
 	}

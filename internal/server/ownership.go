@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,9 +15,10 @@ const retryTakeover = tick
 
 // ownership is guarded by the server's lock.
 type ownership struct {
-	owned     []*partition // by number; nil if not this server's
-	notBefore []time.Duration
-	started   bool // every partition has had an owner
+	owned            []*partition // by number; nil if not this server's
+	notBefore        []time.Duration
+	takeoverPatience []atomic.Int64 // beyond storeTimeout; needs no lock
+	started          bool           // every partition has had an owner
 
 	firstComplaint time.Duration // of those that have come in a row, with nothing from any relay meanwhile
 	lastComplaint  time.Duration
@@ -24,6 +26,7 @@ type ownership struct {
 
 func (s *Server) startOwning() {
 	s.owned, s.notBefore = make([]*partition, s.cfg.Partitions), make([]time.Duration, s.cfg.Partitions)
+	s.takeoverPatience = make([]atomic.Int64, s.cfg.Partitions)
 	if s.cfg.Leads != nil {
 		s.FollowLeadership()
 		s.every(tick, s.FollowLeadership)

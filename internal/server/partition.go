@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 )
@@ -60,8 +61,11 @@ type partition struct {
 	toRead, toPush line          // laptops with a backlog
 	held           int           // bytes that wait in those
 
-	recovery     Recovery      // the cluster's setting
-	recoveryRead time.Duration // when that was last read again
+	recovery        Recovery      // the cluster's setting
+	recoveryRead    time.Duration // when that was last read again
+	readingRecovery bool
+	claims          owner.Claims
+	reportingLoss   bool
 
 	end        store.Pos     // of the log, after the last commit that succeeded; the next is conditional on it
 	committer  bool          // the commit loop is running; it is whenever a manuscript is dirty, until the partition stops
@@ -70,12 +74,13 @@ type partition struct {
 	beat       time.Duration // that of its last commit; only for the commit loop
 
 	round            round
+	inherited        int       // bytes that the log had at the takeover, until the first trim
 	trimmed          store.Pos // the first record that the last trim kept
 	onlyEmptyRecords bool      // that trim kept no note
 }
 
 func newPartition(s *Server, number int) *partition {
-	p := &partition{server: s, number: number, store: s.cfg.Store, manuscripts: map[string]*manuscript{},
+	p := &partition{server: s, number: number, store: s.cfg.Store, manuscripts: map[string]*manuscript{}, claims: owner.Claims{},
 		toRead: line{within: readWithin}, toPush: line{within: pushWithin}}
 	if s.cfg.Outbox != nil {
 		p.outbox = s.cfg.Outbox(outboxLog(number))
@@ -94,7 +99,11 @@ func (p *partition) takeOver() {
 		end, err = p.fence(ctx) // the last owner's last commit was still on its way
 	}
 	var records []store.Record
+	patience := &s.takeoverPatience[p.number]
 	if err == nil {
+		ctx, cancel = s.env.Timeout(storeTimeout + time.Duration(patience.Load()))
+		defer cancel()
+		defer func() { notePatience(patience, err) }()
 		records, err = p.store.Read(ctx, log, 0)
 	}
 	if err == nil && (len(records) == 0 || records[len(records)-1].Pos != end) {
@@ -113,9 +122,15 @@ func (p *partition) takeOver() {
 			err = p.setAside(ctx, r, records)
 		}
 	}
+	if err == nil {
+		found, err = p.dropDiverged(ctx, found, recovery)
+	}
 
 	p.mu.Lock()
 	p.recovery = recovery
+	for _, r := range records {
+		p.inherited += len(r.Data)
+	}
 	for _, r := range found {
 		if err == nil && r.ledger != nil {
 			err = p.manuscript(r.name).recover(r)
@@ -136,6 +151,16 @@ func (p *partition) takeOver() {
 	p.unlock()
 	if err != nil {
 		p.stop(err)
+	}
+}
+
+// notePatience gives the next takeover twice as long to read, if this one has run out of time. A log can be long, since
+// it is not trimmed while any of its manuscripts' files cannot be written, and only an owner can trim it.
+func notePatience(extra *atomic.Int64, err error) {
+	if errors.Is(err, context.DeadlineExceeded) {
+		extra.Store(min(2*extra.Load()+int64(storeTimeout), int64(time.Hour)))
+	} else if err == nil {
+		extra.Store(0)
 	}
 }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -14,12 +15,12 @@ import (
 // Recovery is the cluster's setting for recovering from a restore. Each owner puts a manuscript into recovery when it
 // first logs anything for it, so a restore writes the manuscripts themselves unchanged.
 //
-// Owners read it when they take a partition over, and again every second only while a recovery lasts.
-// So a recovery must be begun before they start.
+// Owners read it when they take a partition over, and again every second.
 type Recovery struct {
 	Key          []byte // from which the MACs of positions derive; a backup carries it through a restore
 	ID           uint32 // random and not 0, for each restore; 0 if there has been none
 	Began, Until time.Time
+	Loss         bool // the store has lost edits by itself, and was not restored; see loss.go
 }
 
 // Open reports whether the recovery is under way.
@@ -38,6 +39,9 @@ func (r Recovery) Encode() []byte {
 	w.Uint32(r.ID)
 	w.Uint(uint64(max(0, r.Began.Unix())))
 	w.Uint(uint64(max(0, r.Until.Unix())))
+	if r.Loss { // release 1.0 can read the setting only without it
+		w.Bool(true)
+	}
 	return w
 }
 
@@ -59,6 +63,7 @@ func DecodeRecovery(record []byte) (Recovery, error) {
 	}
 	seconds := func() time.Time { return time.Unix(int64(r.Upto(1<<40)), 0) }
 	setting := Recovery{Key: r.Bytes(), ID: r.Uint32(), Began: seconds(), Until: seconds()}
+	setting.Loss = r.More() && r.Bool()
 	return setting, r.Done()
 }
 
@@ -94,16 +99,17 @@ func (s *Server) readOrInitRecovery(ctx context.Context) (Recovery, error) {
 	})
 }
 
-// recoveryEvery is how often owners look whether a recovery has ended.
+// recoveryEvery is how often owners look whether a recovery has begun or ended.
 const recoveryEvery = time.Second
 
 func (p *partition) lastRestore() owner.Restore {
-	return owner.Restore{ID: p.recovery.ID, Recovering: p.recovery.Open(p.server.surelyNow())}
+	r := p.recovery
+	return owner.Restore{ID: r.ID, Recovering: r.Open(p.server.surelyNow()), Loss: r.Loss, Began: uint64(max(0, r.Began.Unix()))}
 }
 
-// watchRecovery tells the manuscripts when the cluster's recovery is over.
+// watchRecovery tells the manuscripts when the cluster's recovery is over, and gives the partition up when one begins.
 func (p *partition) watchRecovery(now time.Duration) {
-	if p.recovery.ID == 0 || now-p.recoveryRead < recoveryEvery {
+	if now-p.recoveryRead < recoveryEvery {
 		return
 	}
 	p.recoveryRead = now
@@ -113,17 +119,23 @@ func (p *partition) watchRecovery(now time.Duration) {
 			m.owner.LastRestore = restore
 		}
 	}
-	if !restore.Recovering {
+	if p.readingRecovery {
 		return
 	}
+	p.readingRecovery = true
 	s.env.Go(func() {
 		ctx, cancel := s.env.Timeout(storeTimeout)
 		defer cancel()
 		setting, _, err := ReadRecovery(ctx, s.cfg.Store)
 		p.mu.Lock()
-		defer p.mu.Unlock()
-		if err == nil && setting.ID == p.recovery.ID {
+		p.readingRecovery = false
+		same := setting.ID == p.recovery.ID && setting.Loss == p.recovery.Loss && bytes.Equal(setting.Key, p.recovery.Key)
+		if err == nil && same {
 			p.recovery.Until = setting.Until
+		}
+		p.mu.Unlock()
+		if err == nil && !same {
+			p.stop(errNewRecovery)
 		}
 	})
 }
@@ -162,6 +174,9 @@ func (m *manuscript) adopt() {
 				m.fileFailed("read", err)
 			case m.fileDiverged(h, base):
 				m.reload(errDiverged)
+			case m.owner.ProvesLoss(offer):
+				m.adopting = true // the laptop offers again to the next owner
+				m.partition.reportLoss(m.name, "a laptop has read entries that the store lacks")
 			default:
 				if m.owner.Adopt(offer) {
 					s.log.Info("adopted a laptop's state", "manuscript", m.name, "reached", m.owner.Ledger().Recovery.Reached.Index)

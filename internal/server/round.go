@@ -46,6 +46,11 @@ const (
 	maxJobs      = 8       // files written at a time
 )
 
+// maxLogBytes bounds a log that cannot be trimmed, since a new owner must hold it all in memory.
+var maxLogBytes = 512 << 20
+
+func (p *partition) logIsFull() bool { return p.inherited+p.round.written > maxLogBytes }
+
 func (p *partition) roundLength() time.Duration {
 	return min(longestRound, p.server.cfg.EraseWithin/16)
 }
@@ -143,7 +148,7 @@ func (p *partition) endRound() {
 		defer p.unlock()
 		p.round.ending = false
 		if err == nil && p.phase != stopped {
-			p.trimmed, p.onlyEmptyRecords = keep, empty
+			p.trimmed, p.onlyEmptyRecords, p.inherited = keep, empty, 0
 			p.startRound()
 		}
 	})

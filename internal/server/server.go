@@ -18,6 +18,7 @@
 //	maintain.go, job.go       flushes and cuts; cuts.go says when, lanes.go how many at once, file.go in what form
 //	catchup.go, admit.go      laptops that are far behind, or that bring a backlog
 //	recovery.go               adopting laptops' states after a restore
+//	loss.go                   beginning a recovery when the store has lost edits
 //
 // All of that reaches the world only through an Env and a store.Store, so it runs unchanged in the simulator.
 // net.go and websocket.go are the real Env.
@@ -131,6 +132,7 @@ type Server struct {
 	newOwner  atomic.Int64 // when one last found another
 	linkHeard atomic.Int64 // when an owner here last heard from any relay
 	stopped   atomic.Bool
+	startedAt time.Duration
 
 	trustedUntil atomic.Int64 // see TrustTokensFor; 0 for ever
 
@@ -159,6 +161,7 @@ func New(env Env, cfg Config) *Server {
 	cfg.Cutters = cmp.Or(cfg.Cutters, 4)
 	cfg.Limits = cfg.Limits.WithDefaults()
 	s := &Server{cfg: cfg, env: env, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))}
+	s.startedAt = env.Now()
 	s.lingering.worth = worthCommitting
 	s.courier = newCourier(cmp.Or(cfg.WriteInterval, DefaultWriteInterval))
 	s.metrics = newMetrics(s)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -51,7 +50,6 @@ func (s *slowLogStore) Read(ctx context.Context, log store.Log, from uint64) ([]
 // While one manuscript's file cannot be written, its partition's log is not trimmed. Then the owner dies.
 // Once the store is whole again, another must take over.
 func TestAPartitionWithALongLogIsTakenOver(t *testing.T) {
-	knownbug.Open(t, "ST15")
 	st, secret := new(slowLogStore), auth.NewSecret()
 	var leader atomic.Int32
 	var servers []*server.Server

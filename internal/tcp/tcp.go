@@ -1,4 +1,5 @@
-// Package tcp makes the connections between a cluster's nodes recover quickly from a lost packet.
+// Package tcp makes the connections between a cluster's nodes recover quickly from a lost packet, and keeps
+// connections from taking all of a process's descriptors.
 package tcp
 
 import (

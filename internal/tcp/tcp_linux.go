@@ -21,3 +21,9 @@ func giveUpAfter(c syscall.RawConn, d time.Duration) {
 		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(d.Milliseconds()))
 	})
 }
+
+func descriptorLimit() uint64 {
+	limit := unix.Rlimit{Cur: unix.RLIM_INFINITY}
+	unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
+	return limit.Cur
+}

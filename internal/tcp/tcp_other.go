@@ -3,6 +3,7 @@
 package tcp
 
 import (
+	"math"
 	"syscall"
 	"time"
 )
@@ -10,3 +11,5 @@ import (
 func hurry(syscall.RawConn, time.Duration) {}
 
 func giveUpAfter(syscall.RawConn, time.Duration) {}
+
+func descriptorLimit() uint64 { return math.MaxUint64 }

@@ -167,3 +167,26 @@ func (c *book) seesOnlyTheName() bool {
 	l := c.Ledger()
 	return l.Branch != 0 && l.Recovery.Reached.Index == 0 || l.Index == 0
 }
+
+// storedRecovery returns the setting as the store has it.
+func (w *world) storedRecovery() (setting server.Recovery) {
+	if records := w.store.logs[server.RecoveryLog]; len(records) > 0 {
+		setting, _ = server.DecodeRecovery(records[len(records)-1].Data)
+	}
+	return setting
+}
+
+// endRecoveriesAfterLosses is an operator who gives each recovery that has begun by itself some seconds, and then ends
+// it.
+func (w *world) endRecoveriesAfterLosses() {
+	seen := w.storedRecovery()
+	w.after(2*time.Second, nil, func() {
+		setting := w.storedRecovery()
+		if setting.Loss && setting.ID == seen.ID && setting.Open(setting.Began) {
+			w.count(nil, "a recovery after a loss ends")
+			setting.Until = time.Time{}
+			w.store.put(server.RecoveryLog, setting.Encode())
+		}
+		w.endRecoveriesAfterLosses()
+	})
+}

@@ -90,7 +90,8 @@ func (c *cluster) open(e *env, onLeadership func()) {
 		disks[lane] = disk{e, &d.disks[lane]}
 	}
 	cfg := raftstore.Config{
-		ID: d.id, Layout: d.layout, Repairing: d.repairing, Retain: c.retain, Logger: slog.New(e), OnLeadership: onLeadership,
+		ID: d.id, Layout: d.layout, NewCluster: uint64(c.w.now/time.Millisecond)<<32 | uint64(e.host.data.id),
+		Repairing: d.repairing, Retain: c.retain, Logger: slog.New(e), OnLeadership: onLeadership,
 		OnApply: func(group int, index uint64, log store.Log, r store.Record) { c.compare(h, group, index, log, r) },
 		OnDamage: func(err error) {
 			h.crash()

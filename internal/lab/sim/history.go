@@ -279,6 +279,10 @@ func (h *history) read(log *entry, unsent []text.Edit) delta.Delta {
 }
 
 func (w *world) wentBack() {
+	if w.recovery.ID == 0 && !w.forgot {
+		w.forgot = true
+		w.endRecoveriesAfterLosses()
+	}
 	for _, h := range w.histories {
 		h.rewound = true
 		h.inexact = w.disaster != Restore

@@ -121,7 +121,11 @@ func loseALeave(t *testing.T, wait time.Duration) {
 		w.store.logs[h.file] = old
 		w.wentBack()
 		w.heal()
-		if w.paths["entry: retire"] != 1 {
+		want := 1
+		if w.paths["entry: adopt"] > 0 {
+			want = 0 // a laptop's state has brought the Leave back
+		}
+		if w.paths["entry: retire"] != want {
 			w.fail("%d laptops were retired, not just the one that had left", w.paths["entry: retire"])
 		}
 	})

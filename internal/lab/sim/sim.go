@@ -99,6 +99,7 @@ type world struct {
 	healed    bool
 	backups   []backup // those that are complete, the newest last
 	backingUp bool
+	forgot    bool            // the store has gone back, and nobody has said so
 	recovery  server.Recovery // as the last restore set it
 	network   network
 	store     *cellar

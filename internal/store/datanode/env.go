@@ -3,16 +3,11 @@ package datanode
 import (
 	"context"
 	"crypto/tls"
-	"errors"
-	"fmt"
 	"math/rand/v2"
-	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/store/raftstore"
 	"github.com/stetsync/stet/internal/transport"
 )
@@ -114,27 +109,3 @@ func (c *localConn) Close() {
 type localReplies struct{ *localConn }
 
 func (c localReplies) Send(msg []byte) { c.client.Receive(msg) }
-
-// Dial returns a client of the cluster that has a node at any of the addresses, once one of them has answered.
-func Dial(ctx context.Context, addrs []string, secret auth.Secret) (*raftstore.Client, error) {
-	ctx, refuse := context.WithCancelCause(ctx)
-	defer refuse(nil)
-	var incompatible sync.Map // addresses; one node of the wrong release must not keep a client from the others
-	client := raftstore.NewClient(&env{tls: secret.NodeTLS(), failed: func(addr string, err error) {
-		if bad := new(tls.CertificateVerificationError); errors.As(err, &bad) {
-			refuse(fmt.Errorf("the store node at %s has another secret: %w", addr, err))
-		} else if bad := new(net.AddrError); errors.As(err, &bad) {
-			refuse(err)
-		} else if errors.Is(err, transport.ErrIncompatible) {
-			incompatible.Store(addr, true)
-			if !slices.ContainsFunc(addrs, func(other string) bool { _, known := incompatible.Load(other); return !known }) {
-				refuse(err)
-			}
-		}
-	}}, addrs, "")
-	if _, err := client.Layout(ctx); err != nil {
-		client.Close()
-		return nil, fmt.Errorf("no store node answers at %v: %w", addrs, context.Cause(ctx))
-	}
-	return client, nil
-}

@@ -1,6 +1,6 @@
 // Package datanode runs a node of the replicated store on a real machine: package raftstore on Pebble, TCP and the
-// clock. It also looks after the files. It sweeps deleted data out of them, scrubs them for damage, and sets them aside
-// if they have any, so that the node copies the others' instead.
+// clock. It also looks after the files. It sweeps deleted data out of them, scrubs them for damage, and repairs them:
+// see repair.go.
 package datanode
 
 import (
@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -21,6 +22,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/raftstore"
+	"github.com/stetsync/stet/internal/tcp"
 	"github.com/stetsync/stet/internal/transport"
 	"github.com/stetsync/stet/internal/wire"
 )
@@ -57,9 +59,12 @@ type Config struct {
 
 // In a node's directory.
 const (
-	liveDir    = "pebble"
-	damagedDir = "damaged" // the files that a repair replaces, until it is complete
-	oldFile    = "version" // only the store of versions before 1.0 had it
+	liveDir      = "pebble"
+	damagedDir   = "damaged"  // the files that a repair replaces, until it is complete
+	keepFile     = "keep"     // in that: a loss has been suspected, so they are not deleted
+	salvageDir   = "salvaged" // the files that replace them, until they are complete
+	identityFile = "identity" // the node's id and layout
+	oldFile      = "version"  // only the store of versions before 1.0 had it
 )
 
 // A Node is a running node.
@@ -73,6 +78,7 @@ type Node struct {
 	running  atomic.Pointer[raftstore.Node]
 	stop     context.CancelFunc
 	stopped  chan struct{}
+	failure  error // why it has stopped by itself; set before stopped is closed
 
 	damage          atomic.Pointer[error] // that awaits repair
 	repairs, scrubs atomic.Uint64
@@ -84,7 +90,10 @@ type run struct {
 	core    *raftstore.Node
 	disks   []*disk
 	damaged chan error
-	loss    chan struct{} // closed if one is suspected
+	loss    chan struct{} // gets a value when one is suspected
+
+	closing sync.Mutex
+	closed  bool
 }
 
 // Start starts a node. It is not Ready until it has heard from the others.
@@ -110,18 +119,16 @@ func Start(ctx context.Context, cfg Config) (_ *Node, err error) {
 		return nil, err
 	}
 	if len(cfg.Peers)+len(cfg.Join) > 0 {
-		if n.listener, err = net.Listen("tcp", ListenAddr(n.addr, cfg.Listen)); err != nil {
+		if n.listener, err = tcp.Listen(ListenAddr(n.addr, cfg.Listen)); err != nil {
 			return nil, err
 		}
 	}
-	r, err := n.open()
-	if n.core.Layout == nil && (errors.Is(err, raftstore.ErrEmpty) || errors.Is(err, store.ErrDamaged)) {
-		if err = n.join(ctx); err == nil {
-			r, err = n.open()
-		}
+	if err := n.useSalvage(); err != nil {
+		return nil, err
 	}
+	r, err := n.openOrJoin(ctx)
 	if errors.Is(err, store.ErrDamaged) {
-		r, err = n.repair(err)
+		r, err = n.reopen(ctx, err)
 	}
 	if err != nil {
 		return nil, err
@@ -148,7 +155,7 @@ func makeDir(files vfs.FS, dir string) error {
 }
 
 func syncDir(files vfs.FS, dir string) error {
-	f, err := files.OpenDir(dir)
+	f, err := patiently(func() (vfs.File, error) { return files.OpenDir(dir) })
 	if err != nil {
 		return err
 	}
@@ -164,10 +171,16 @@ func ListenAddr(addr, listen string) string {
 	return net.JoinHostPort(listen, port)
 }
 
-func (n *Node) path(name string) string { return n.cfg.FS.PathJoin(n.cfg.Dir, name) }
+func (n *Node) path(names ...string) string {
+	return n.cfg.FS.PathJoin(append([]string{n.cfg.Dir}, names...)...)
+}
 
-func (n *Node) exists(name string) bool {
-	_, err := n.cfg.FS.Stat(n.path(name))
+func (n *Node) lanePath(dir string, lane int) string {
+	return n.path(dir, [raftstore.Lanes]string{"urgent", "bulk"}[lane])
+}
+
+func (n *Node) exists(names ...string) bool {
+	_, err := n.cfg.FS.Stat(n.path(names...))
 	return err == nil
 }
 
@@ -193,6 +206,7 @@ func (n *Node) dialFailed(addr string, err error) {
 func (n *Node) identify() (err error) {
 	cfg := &n.cfg
 	n.core = raftstore.Config{TrustDisk: cfg.TrustDisk, Retain: cfg.Sweep / 4, Logger: cfg.Logger, OnLeadership: cfg.OnLeadership}
+	n.core.NewCluster = uint64(time.Now().UnixMilli())<<20 | rand.Uint64N(1<<20)
 	if len(cfg.Join) > 0 {
 		n.addr = cfg.Addr
 		return nil // the disk or the cluster will tell the rest
@@ -237,13 +251,17 @@ func (n *Node) join(ctx context.Context) error {
 
 // open starts the node on the files that it has.
 func (n *Node) open() (_ *run, err error) {
-	r := &run{damaged: make(chan error, 1), loss: make(chan struct{})}
+	r := &run{damaged: make(chan error, 1), loss: make(chan struct{}, 1)}
 	cfg := n.core
 	cfg.Repairing = n.exists(damagedDir)
 	cfg.TrustDisk = cfg.TrustDisk && !cfg.Repairing
 	cfg.OnDamage = r.reportDamage
 	if n.cfg.OnLoss != nil {
-		cfg.OnLoss = func() { close(r.loss) }
+		cfg.OnLoss = func() { r.loss <- struct{}{} }
+	}
+	cfg.KeepFiles = func() error { return n.keepFiles(r) }
+	if err := n.inspect(cfg, false); err != nil {
+		return nil, err
 	}
 	defer func() {
 		if err != nil {
@@ -251,18 +269,19 @@ func (n *Node) open() (_ *run, err error) {
 		}
 	}()
 	var disks [raftstore.Lanes]raftstore.Disk
-	for lane, name := range []string{"urgent", "bulk"} {
-		d, err := openDisk(n.cfg.FS, n.cfg.FS.PathJoin(n.path(liveDir), name), n.cfg.Logger, cfg.OnDamage)
+	for lane := range disks {
+		d, err := openDisk(n.cfg.FS, n.lanePath(liveDir, lane), n.cfg.Logger, cfg.OnDamage)
 		if err != nil {
 			return nil, err
 		}
+		d.alone = n.alone()
 		r.disks, disks[lane] = append(r.disks, d), d
+	}
+	if err := cmp.Or(syncDir(n.cfg.FS, n.path(liveDir)), syncDir(n.cfg.FS, n.cfg.Dir)); err != nil {
+		return nil, err
 	}
 	if r.core, err = raftstore.Open(n.env(), disks, cfg); err != nil {
 		return nil, err
-	}
-	if layout := r.core.Status().Layout; n.cfg.Partitions != 0 && n.cfg.Partitions != len(layout.Homes) || n.cfg.Replicas != 0 && n.cfg.Replicas != layout.Replicas() {
-		return nil, fmt.Errorf("the cluster was founded with %s; to change that, back up and restore", layout.Shape())
 	}
 	n.running.Store(r.core)
 	if n.core.Layout == nil {
@@ -279,6 +298,9 @@ func (r *run) reportDamage(err error) {
 }
 
 func (r *run) close() {
+	r.closing.Lock()
+	defer r.closing.Unlock()
+	r.closed = true
 	if r.core != nil {
 		r.core.Stop()
 	}
@@ -287,23 +309,24 @@ func (r *run) close() {
 	}
 }
 
-// repair sets the files aside and starts with none. That is safe, as the guard allows for an empty disk.
-func (n *Node) repair(damage error) (*run, error) {
-	n.damage.Store(&damage)
-	if n.core.Layout.Replicas() == 1 {
-		return nil, fmt.Errorf("%w; there is no other replica, so restore a backup", damage)
+// openOrJoin starts the node on its files. If those are empty, it may have to ask the cluster which node it is.
+func (n *Node) openOrJoin(ctx context.Context) (*run, error) {
+	r, err := n.open()
+	if !errors.Is(err, raftstore.ErrEmpty) {
+		return r, err
 	}
-	n.cfg.Logger.Error("the disk is damaged; copying the other replicas", "error", damage)
-	var err error
-	if n.exists(damagedDir) {
-		err = n.cfg.FS.RemoveAll(n.path(liveDir)) // only what an unfinished repair had copied
-	} else {
-		err = n.cfg.FS.Rename(n.path(liveDir), n.path(damagedDir))
-	}
-	if err := cmp.Or(err, syncDir(n.cfg.FS, n.cfg.Dir)); err != nil {
+	if err := n.join(ctx); err != nil {
 		return nil, err
 	}
 	return n.open()
+}
+
+// reopen starts the node again after a sign of damage.
+func (n *Node) reopen(ctx context.Context, sign error) (*run, error) {
+	if err := n.repair(sign); err != nil {
+		return nil, err
+	}
+	return n.openOrJoin(ctx)
 }
 
 // supervise looks after the files until the node is closed, and replaces them if they are damaged.
@@ -314,6 +337,7 @@ func (n *Node) supervise(ctx context.Context, r *run) {
 		var work sync.WaitGroup
 		work.Go(func() { n.finishRepair(working) })
 		work.Go(func() { n.awaitLoss(working, r) })
+		work.Go(func() { n.rememberIdentity(working, r) })
 		work.Go(func() { n.scrub(working, r) })
 		for _, d := range r.disks {
 			work.Go(func() {
@@ -336,7 +360,8 @@ func (n *Node) supervise(ctx context.Context, r *run) {
 		if err == nil {
 			return
 		}
-		if r, err = n.repair(classify(err)); err != nil {
+		if r, err = n.reopen(ctx, err); err != nil {
+			n.failure = fmt.Errorf("%w: %w", ErrStopped, err)
 			n.damage.Store(&err)
 			n.cfg.Logger.Error("the node has stopped", "error", err)
 			return
@@ -345,37 +370,45 @@ func (n *Node) supervise(ctx context.Context, r *run) {
 }
 
 func (n *Node) awaitLoss(ctx context.Context, r *run) {
-	select {
-	case <-ctx.Done():
-		return
-	case <-r.loss:
-	}
-	for n.cfg.OnLoss(ctx, n.client) != nil {
-		if !sleep(ctx, time.Second) {
+	for {
+		select {
+		case <-ctx.Done():
 			return
+		case <-r.loss:
 		}
-	}
-	r.core.AcceptLoss()
-}
-
-func (n *Node) finishRepair(ctx context.Context) {
-	if n.exists(damagedDir) && n.Ready(ctx) == nil && n.cfg.FS.RemoveAll(n.path(damagedDir)) == nil {
-		n.damage.Store(nil)
-		n.repairs.Add(1)
-		n.cfg.Logger.Info("repaired")
+		for n.keepDamaged() != nil || n.cfg.OnLoss(ctx, n.client) != nil {
+			if !sleep(ctx, time.Second) {
+				return
+			}
+		}
+		r.core.AcceptLoss()
 	}
 }
 
 func (n *Node) scrub(ctx context.Context, r *run) {
 	for sleep(ctx, n.cfg.Sweep) {
 		for _, d := range r.disks {
-			if err := d.scrub(ctx); errors.Is(err, store.ErrDamaged) {
+			if err := d.scrub(ctx, scrubRest); errors.Is(err, store.ErrDamaged) {
 				r.reportDamage(err)
 				return
 			}
 		}
 		n.scrubs.Add(1)
 	}
+}
+
+// ErrStopped means that a node cannot go on with its files.
+var ErrStopped = errors.New("the store has stopped")
+
+// Watch returns a context that also ends if the node stops for good, as it does after a repair has failed.
+// The process should then exit. context.Cause says why.
+func (n *Node) Watch(ctx context.Context) context.Context {
+	ctx, fail := context.WithCancelCause(ctx)
+	go func() {
+		<-n.stopped
+		fail(n.failure)
+	}()
+	return ctx
 }
 
 func (n *Node) accept(conn transport.Conn) transport.Handler { return n.running.Load().Accept(conn) }

@@ -6,8 +6,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -24,8 +27,8 @@ import (
 
 const (
 	memTableBytes = 8 << 20
-	memTables     = 4        // that may wait to be flushed; Pebble keeps one more write-ahead log than this for reuse
-	scrubRate     = 16 << 20 // bytes a second
+	memTables     = 4                // that may wait to be flushed; Pebble keeps one more write-ahead log than this for reuse
+	scrubRest     = time.Second / 16 // for each megabyte
 
 	// Each flush has keys of every group, so compacting it rewrites the whole level below. And most of what is written
 	// is trimmed within a minute. So many flushes are left to gather, which costs only the rare reads.
@@ -42,13 +45,13 @@ type disk struct {
 	writes  chan func()
 	count   uint64 // of all the writes ever made
 	mark    vfs.File
+	alone   bool           // no other replica could make up for a lost write
 	users   sync.WaitGroup // the writer, and the open views
 	dirty   atomic.Bool    // it has been written since the last sweep
 }
 
-// openDisk returns store.ErrDamaged if Pebble cannot make sense of its files. It calls damaged if it finds that later.
-func openDisk(base vfs.FS, dir string, log *slog.Logger, damaged func(error)) (d *disk, err error) {
-	d = &disk{dir: dir, files: &files{FS: base}, writes: make(chan func(), 1)}
+func newDisk(base vfs.FS, dir string, log *slog.Logger, damaged func(error)) *disk {
+	d := &disk{dir: dir, files: &files{FS: base}, writes: make(chan func(), 1)}
 	d.options = &pebble.Options{
 		FS: d.files, Logger: pebbleLog{log}, FormatMajorVersion: pebble.FormatWALSyncChunks,
 		MemTableSize: memTableBytes, MemTableStopWritesThreshold: memTables, L0StopWritesThreshold: 100,
@@ -62,16 +65,50 @@ func openDisk(base vfs.FS, dir string, log *slog.Logger, damaged func(error)) (d
 	// What Stet stores for long is compressed already.
 	d.options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	d.options.EnsureDefaults()
+	return d
+}
+
+func (d *disk) openPebble() (err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			err = fmt.Errorf("%v", p)
 		}
-		err = classify(err)
 	}()
-	if d.db, err = pebble.Open(dir, d.options); err != nil {
+	d.db, err = pebble.Open(d.dir, d.options)
+	return err
+}
+
+// readDisk opens a database so that no file changes; opened for writing, Pebble deletes those that a damaged manifest
+// no longer names. It returns nil if there is none. If the database has lost writes, it returns it with store.ErrDamaged.
+func readDisk(base vfs.FS, dir string, log *slog.Logger) (*disk, error) {
+	d := newDisk(base, dir, log, func(error) {})
+	d.options.ReadOnly = true
+	names, err := d.files.List(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if err := d.checkMark(); err != nil {
+	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log") }) {
+		return nil, classify(d.checkCount())
+	}
+	if err := d.openPebble(); err != nil {
+		return nil, classify(err)
+	}
+	if err := d.readCount(); err != nil {
+		return d, err
+	}
+	return d, classify(d.checkCount())
+}
+
+// openDisk opens a database that readDisk has found sound, or makes one. It calls damaged if it finds damage later.
+func openDisk(base vfs.FS, dir string, log *slog.Logger, damaged func(error)) (_ *disk, err error) {
+	d := newDisk(base, dir, log, damaged)
+	if err := d.openPebble(); err != nil {
+		return nil, classify(err)
+	}
+	if err = d.readCount(); err == nil {
+		d.mark, err = d.files.OpenReadWrite(d.dir+".count", vfs.WriteCategoryUnspecified)
+	}
+	if err != nil {
 		return nil, errors.Join(err, d.db.Close())
 	}
 	d.dirty.Store(true)
@@ -84,29 +121,31 @@ func openDisk(base vfs.FS, dir string, log *slog.Logger, damaged func(error)) (d
 }
 
 // Pebble takes damage near the end of its write-ahead log for a torn write, and drops the rest in silence. So the writes
-// are counted twice: in the database, and after each sync in a file of our own. That is never synced, and may lag.
+// are counted twice: in the database, and after each sync in a file of our own. That may lag, unless
+// the node has the only replica: then it is synced too, before anything is confirmed.
 var countKey = []byte{0xff, 0xfe}
 
 func encodeCount(count uint64) []byte {
 	return wire.Writer(binary.LittleEndian.AppendUint64(nil, count)).Sum()
 }
 
-func (d *disk) checkMark() error {
+func (d *disk) readCount() error {
 	v := d.View()
+	defer v.Close()
 	stored, err := v.Get(countKey)
-	v.Close()
-	if err != nil {
-		return err
+	r := wire.Checked(stored)
+	d.count = r.Fixed()
+	return err
+}
+
+func (d *disk) checkCount() error {
+	marked := encodeCount(0) // if the file is missing or damaged
+	if f, err := d.files.Open(d.dir + ".count"); err == nil {
+		f.ReadAt(marked, 0)
+		f.Close()
 	}
-	if d.mark, err = d.files.OpenReadWrite(d.dir+".count", vfs.WriteCategoryUnspecified); err != nil {
-		return err
-	}
-	marked := encodeCount(0)
-	d.mark.ReadAt(marked, 0) // if it is missing or damaged, it counts as 0
-	inDatabase, inFile := wire.Checked(stored), wire.Checked(marked)
-	d.count = inDatabase.Fixed()
-	if synced := inFile.Fixed(); d.count < synced {
-		d.mark.Close()
+	r := wire.Checked(marked)
+	if synced := r.Fixed(); d.count < synced {
 		return fmt.Errorf("%s has %d of the %d writes that were synced", d.dir, d.count, synced)
 	}
 	return nil
@@ -115,7 +154,7 @@ func (d *disk) checkMark() error {
 // classify calls an error damage, unless the system has refused for a reason that says nothing about the files.
 func classify(err error) error {
 	var refusal syscall.Errno
-	if err == nil || errors.As(err, &refusal) && refusal != syscall.ENOENT && refusal != syscall.EIO {
+	if err == nil || errors.Is(err, store.ErrDamaged) || errors.As(err, &refusal) && refusal != syscall.ENOENT && refusal != syscall.EIO {
 		return err
 	}
 	return fmt.Errorf("%w: %v", store.ErrDamaged, err)
@@ -149,9 +188,20 @@ func (d *disk) Write(changes []raftstore.Change, done func()) {
 			panic(err)
 		}
 		d.dirty.Store(true)
+		if !d.alone {
+			defer d.mark.WriteAt(count, 0)
+		} else if err := waitForRoom(func() error { return d.syncCount(count) }); err != nil {
+			panic(err)
+		}
 		done()
-		d.mark.WriteAt(count, 0)
 	}
+}
+
+func (d *disk) syncCount(count []byte) error {
+	if _, err := d.mark.WriteAt(count, 0); err != nil {
+		return err
+	}
+	return d.mark.SyncData()
 }
 
 // A view is an iterator. Pebble's snapshots would serve too, but compactions keep deleted data for them in new files.
@@ -209,8 +259,9 @@ func (d *disk) sweep(ctx context.Context) error {
 	return err
 }
 
-// scrub checks every table's checksums, reading from the file and not from Pebble's cache.
-func (d *disk) scrub(ctx context.Context) error {
+// scrub checks every table's checksums, reading from the file and not from Pebble's cache. It rests so long
+// for each megabyte.
+func (d *disk) scrub(ctx context.Context, rest time.Duration) error {
 	levels, err := d.db.SSTables()
 	if err != nil {
 		return err
@@ -220,7 +271,7 @@ func (d *disk) scrub(ctx context.Context) error {
 			if err := d.checkTable(ctx, table); err != nil && !d.compactedAway(table) {
 				return classify(err)
 			}
-			if !sleep(ctx, time.Duration(table.Size)*time.Second/scrubRate) {
+			if !sleep(ctx, time.Duration(table.Size)*rest>>20) {
 				return nil
 			}
 		}
@@ -257,17 +308,19 @@ func (d *disk) checkTable(ctx context.Context, table pebble.SSTableInfo) error {
 	return reader.ValidateBlockChecksums()
 }
 
-// files is the file system as Pebble sees it. Pebble cannot go on after a failed write, so on a full disk a write
-// waits for room instead. To the rest of the node, the disk has only stalled.
+// files is the file system as Pebble sees it. Pebble cannot go on after a failed write or a failed open.
+// So it waits instead, for room on the disk or for a descriptor. To the rest of the node, the disk has only stalled.
 type files struct {
 	vfs.FS
 	noReuse atomic.Bool
 }
 
+var shortages = []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EMFILE, syscall.ENFILE}
+
 func waitForRoom(try func() error) error {
 	for {
 		err := try()
-		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) && !errors.Is(err, syscall.EFBIG) {
+		if refusal, _ := errors.AsType[syscall.Errno](err); !slices.Contains(shortages, refusal) {
 			return err
 		}
 		time.Sleep(100 * time.Millisecond)
@@ -276,11 +329,36 @@ func waitForRoom(try func() error) error {
 
 func (f *files) Unwrap() vfs.FS { return f.FS }
 
-func (f *files) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
+func patiently[T any](try func() (T, error)) (result T, err error) {
 	err = waitForRoom(func() error {
-		file, err = f.FS.Create(name, category)
+		result, err = try()
 		return err
 	})
+	return result, err
+}
+
+func (f *files) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return patiently(func() (vfs.File, error) { return f.FS.Open(name, options...) })
+}
+
+func (f *files) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return patiently(func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, options...) })
+}
+
+func (f *files) OpenDir(name string) (vfs.File, error) {
+	return patiently(func() (vfs.File, error) { return f.FS.OpenDir(name) })
+}
+
+func (f *files) List(dir string) ([]string, error) {
+	return patiently(func() ([]string, error) { return f.FS.List(dir) })
+}
+
+func (f *files) Lock(name string) (io.Closer, error) {
+	return patiently(func() (io.Closer, error) { return f.FS.Lock(name) })
+}
+
+func (f *files) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := patiently(func() (vfs.File, error) { return f.FS.Create(name, category) })
 	if err != nil {
 		return nil, err
 	}

@@ -9,13 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/store"
 )
 
 // A lone node has the only copy. If its start finds damage, it must leave the sound files as they are.
 func TestARefusedStartDeletesNothing(t *testing.T) {
-	knownbug.Open(t, "ST9")
 	for name, harm := range map[string]func(dir string){
 		"a bit flips in the manifest": func(dir string) {
 			manifests := must(filepath.Glob(filepath.Join(dir, "MANIFEST-*")))

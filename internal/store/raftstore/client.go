@@ -54,9 +54,10 @@ type contact struct {
 }
 
 type link struct {
-	client *Client
-	node   *contact
-	conn   transport.Conn
+	client  *Client
+	node    *contact
+	conn    transport.Conn
+	foreign bool // it has led to a node of another cluster
 }
 
 func (l *link) isOpen() bool { return slices.Contains(l.node.links[:], l) }
@@ -88,6 +89,13 @@ func NewClient(env Env, seeds []string, near string) *Client {
 		env: env, seeds: seeds, near: near, leaders: map[int]string{}, nodes: map[string]*contact{}, calls: map[uint64]*call{},
 		hearing: hearing{self: env.Random()},
 	}
+}
+
+// Expect makes a new client use no cluster but that of a layout.
+func (c *Client) Expect(layout *Layout) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.layout = layout
 }
 
 // Close ends the client's connections.
@@ -148,7 +156,7 @@ func (c *Client) writeLayout(w *wire.Writer) {
 		return
 	}
 	w.Uint(c.layout.Version)
-	w.Uint(c.layout.shape())
+	w.Uint(c.layout.identity())
 }
 
 // choose returns the node to ask next, or "" if all have been tried.
@@ -255,14 +263,12 @@ func (l *link) Receive(msg []byte) time.Duration {
 	eachFrame(msg, func(kind byte, r *wire.Reader) {
 		switch kind {
 		case frameLayout:
-			if layout := readLayout(r); r.Err == nil && (c.layout == nil || layout.Version > c.layout.Version && layout.shape() == c.layout.shape()) {
-				c.layout = layout
-			}
+			l.hearLayout(r)
 		case frameAnnounce:
 			c.hear(r)
 		case frameReply:
 			outcome, call := r.Byte(), c.calls[r.Uint()]
-			if call == nil || call.replied && call.outcome != elsewhere || outcome == elsewhere && call.via != l {
+			if l.foreign || call == nil || call.replied && call.outcome != elsewhere || outcome == elsewhere && call.via != l {
 				return
 			}
 			call.replied, call.outcome, call.leader = true, outcome, r.Uint()
@@ -271,6 +277,18 @@ func (l *link) Receive(msg []byte) time.Duration {
 		}
 	})
 	return 0
+}
+
+// hearLayout takes a newer layout. The first decides which cluster the client belongs to, for good.
+func (l *link) hearLayout(r *wire.Reader) {
+	c, layout := l.client, readLayout(r)
+	if r.Err != nil {
+		return
+	}
+	l.foreign = c.layout != nil && !layout.SameCluster(c.layout)
+	if c.layout == nil || !l.foreign && layout.Version > c.layout.Version {
+		c.layout = layout
+	}
 }
 
 func (l *link) Closed() {
@@ -320,8 +338,30 @@ func (c *Client) Trim(ctx context.Context, log store.Log, keep uint64, end store
 
 // Read implements store.Store.
 func (c *Client) Read(ctx context.Context, log store.Log, from uint64) ([]store.Record, error) {
-	return c.records(ctx, command{op: opRead, log: log, number: from})
+	if log.Kind != store.Partition {
+		return c.records(ctx, command{op: opRead, log: log, number: from})
+	}
+	var all []store.Record
+	for {
+		page, err := c.records(ctx, command{op: opRead, log: log, number: from, pos: store.Pos{Number: pageBytes}})
+		if err != nil {
+			return nil, err
+		}
+		if len(page) > 0 && page[0].Number != from {
+			all = nil // it has been trimmed meanwhile
+		}
+		size := 0
+		for _, r := range page {
+			all, from, size = append(all, r), r.Number+1, size+len(r.Data)
+		}
+		if size < pageBytes {
+			return all, nil
+		}
+	}
 }
+
+// pageBytes is about the most of a partition's log that one reply holds.
+const pageBytes = 32 << 20
 
 // Last implements store.Store.
 func (c *Client) Last(ctx context.Context, log store.Log) (store.Record, error) {

@@ -2,10 +2,12 @@ package raftstore
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/transport"
 	"github.com/stetsync/stet/internal/wire"
 )
@@ -44,7 +46,7 @@ func (g *replica) needsCopy(m *pb.Message) bool {
 			copies++
 		}
 	}
-	if g.copy == nil && copies < copiesAtOnce && g.n.layout.Addr(m.GetFrom()) != "" {
+	if g.copy == nil && copies < copiesAtOnce && g.n.canDial(m.GetFrom()) {
 		g.copy = &copyIn{g: g, from: g.n.peer(m.GetFrom()), heard: g.n.ticks, logs: newLogs()}
 		g.copy.conn = g.n.dial(m.GetFrom(), g.copy)
 		g.copy.pull()
@@ -184,7 +186,8 @@ func (c *inbound) sendChunk(group int) {
 			if errors.Is(err, errDropped) {
 				c.conn.Close()
 			} else if err != nil {
-				c.n.damaged(err)
+				c.n.readFailed(err)
+				c.conn.Close()
 			} else if kept = !out.closed; kept {
 				out.view = view
 				c.conn.Send(frame(frameChunk, chunk))
@@ -217,7 +220,7 @@ func (out *copyOut) read(v View, group int) ([]byte, error) {
 		return len(chunk) < chunkBytes
 	})
 	if last := len(chunk) == len(stored); err == nil && last && out.digest != out.base.digest {
-		err = errors.New("a snapshot does not match its digest")
+		err = fmt.Errorf("%w: a snapshot does not match its digest", store.ErrDamaged)
 	}
 	return chunk, err
 }

@@ -11,7 +11,10 @@
 //	replica.go                one node's part in one group: the library's Ready loop, and elections
 //	logs.go                   the state machine
 //	storage.go                what is on the disk
+//	salvage.go                what can be saved from a damaged one
 //	guard.go                  why a node with an old disk does no harm
+//	loss.go                   what happens when more than one has forgotten
+//	cluster.go                why a node of another cluster does none either
 //	layout.go, balance.go     where replicas and leaders should be, and how they get there
 //	copy.go                   filling a replica that the Raft log cannot
 //

@@ -18,24 +18,30 @@ import (
 //
 // So at every start a replica stays silent until it knows two things: a term at least as high as any that it has
 // voted in, and a floor, which is a position in the log that covers all that it has acknowledged. From then on it votes
-// only in later terms, and only for a log that reaches the floor, its own included. It learns them in one of two ways.
+// only in later terms, and only for a log that reaches the floor, its own included. It learns them in one of three ways.
 //
-//   - Every other member reports its term and where its log ends, and it takes the highest. Whatever it acknowledged
+//   - Every other voter reports its term and where its log ends, and it takes the highest. Whatever it acknowledged
 //     came from one of them. Most of them would not do: the absent one may be a leader that still counts on it.
+//     A learner can have led only if its promotion was committed, and then that is in some reporter's log. So
+//     learners are waited for only while a log holds a change of members that is not applied.
 //   - A leader commits a new entry, which is the floor. The replica was silent, so a quorum of others has that entry.
 //     Every election must now pass that quorum, and so no forgotten vote or acknowledgement can decide one.
+//   - In a group of four or more, all but one report, once they have fenced that one off. See mayDoWithout.
 //
-// The first serves when all start at once. The second serves when one of five is dead.
+// The first serves when all start at once. The second serves when one of five is dead, and the third when both happen.
 type guard struct {
 	floor   position
 	inquiry *inquiry
+
+	lossReported bool // since the group last had a leader
 }
 
 // An inquiry collects reports. A replica that has no leader for long makes them too, as it may have been removed
 // from its group, or its floor may have been an uncommitted entry that has since been lost.
 type inquiry struct {
 	nonce   uint64
-	began   int // the tick
+	began   int    // the tick
+	fence   uint64 // the term that the others are asked to move to; or 0
 	reports map[uint64]report
 }
 
@@ -50,8 +56,13 @@ type report struct {
 	end     position
 	applied position
 	members members
-	blank   bool     // it has never been through the guard, so its disk is new or has been emptied
+	blank   bool     // see replica.blank
 	proof   position // from a leader: an entry that it has proposed and committed since the inquiry began
+
+	// Release 1.0 leaves these out.
+	steady bool     // its log has no change of members that is not applied
+	owed   position // see debt
+	fenced bool     // it had synced the inquiry's fence, or a later term, when it made the report
 }
 
 func (r report) write(w *wire.Writer) {
@@ -63,8 +74,18 @@ func (r report) write(w *wire.Writer) {
 	r.proof.write(w)
 }
 
+func (r report) writeRest(w *wire.Writer) {
+	w.Bool(r.steady)
+	r.owed.write(w)
+	w.Bool(r.fenced)
+}
+
 func readReport(r *wire.Reader) report {
-	return report{r.Uint(), readPosition(r), readPosition(r), readMembers(r), r.Bool(), readPosition(r)}
+	heard := report{term: r.Uint(), end: readPosition(r), applied: readPosition(r), members: readMembers(r), blank: r.Bool(), proof: readPosition(r)}
+	if r.More() {
+		heard.steady, heard.owed, heard.fenced = r.Bool(), readPosition(r), r.Bool()
+	}
+	return heard
 }
 
 // A proof is the entry that a leader has proposed for one inquiry.
@@ -74,15 +95,20 @@ type proof struct {
 }
 
 func (n *Node) report(group int) report {
-	r := report{members: n.tombstones[group], blank: true}
+	r := report{members: n.tombstones[group], blank: true, steady: true}
 	if g := n.replicas[group]; g != nil {
 		r.term, r.end, r.applied = g.term, g.end(), g.applied
-		r.blank = g.term <= 1 && g.vote == 0
+		r.blank, r.steady, r.owed = g.blank(), g.steady(), g.owed
 		if g.members.index > r.members.index {
 			r.members = g.members
 		}
 	}
 	return r
+}
+
+func (g *replica) steady() bool {
+	unapplied, _ := g.log.Entries(g.applied.index+1, g.end().index+1, 1<<62)
+	return !slices.ContainsFunc(unapplied, func(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange })
 }
 
 // inquire asks the other nodes for their reports, if it needs them.
@@ -98,6 +124,7 @@ func (g *replica) inquire() {
 	w.Int(g.group)
 	w.Fixed(g.inquiry.nonce)
 	w.Bool(g.raft == nil)
+	w.Uint(g.inquiry.fence)
 	// Nodes that are not members are asked too, since this disk's idea of the members may be old.
 	for _, id := range n.others(g.newestMembers().all()...) {
 		n.peer(id).send(Urgent, frameAsk, w)
@@ -107,12 +134,20 @@ func (g *replica) inquire() {
 
 func (n *Node) answerAsk(from *peer, group int, r *wire.Reader) {
 	nonce, guarded := r.Fixed(), r.Bool()
+	var fence uint64
+	if r.More() {
+		fence = r.Uint()
+	}
 	g := n.replicas[group]
 	if g != nil && g.raft != nil {
 		g.handleReady() // so that the report covers all the messages before this one
 		g.doubt(from.id)
 	}
+	if g != nil {
+		g.raiseTerm(fence)
+	}
 	report := n.report(group)
+	report.fenced = fence > 0 && report.term >= fence
 	if g != nil && guarded && g.leader == n.ID {
 		report.proof = g.prove(from.id, nonce)
 	}
@@ -120,7 +155,33 @@ func (n *Node) answerAsk(from *peer, group int, r *wire.Reader) {
 	w.Int(group)
 	w.Fixed(nonce)
 	report.write(&w)
-	from.send(Urgent, frameReport, w)
+	report.writeRest(&w)
+	if report.fenced {
+		g.lane.whenDurable(func() { from.send(Urgent, frameReport, w) })
+	} else {
+		from.send(Urgent, frameReport, w)
+	}
+}
+
+// raiseTerm moves a replica that has no leader on to a later term, in which it has not voted.
+func (g *replica) raiseTerm(term uint64) {
+	if term <= g.term {
+		return
+	}
+	if g.raft != nil {
+		g.handleReady()
+	}
+	if term <= g.term || g.leader != 0 {
+		return
+	}
+	g.setDebt(debt{g.blank(), g.owed})
+	g.term, g.vote = term, 0
+	g.saveHardState(g.applied.index)
+	if g.raft != nil {
+		silence := g.silence
+		g.startRaft()
+		g.silence = silence
+	}
 }
 
 // prove proposes an empty entry for an inquiry, and returns its position once it is committed.
@@ -147,7 +208,7 @@ func (g *replica) hearReport(from uint64, r *wire.Reader) {
 	if r.Err != nil || g.inquiry == nil || g.inquiry.nonce != nonce {
 		return
 	}
-	if g.raft != nil && heard.members.index > g.members.index {
+	if g.raft != nil && heard.members.index > g.members.index && heard.applied.index > g.applied.index {
 		g.learnCommit(from, heard.applied)
 	}
 	g.inquiry.reports[from] = heard
@@ -176,100 +237,157 @@ func (g *replica) newestMembers() members {
 	return newest
 }
 
-// unheard returns the members that have not reported.
-func (g *replica) unheard(m members) []uint64 {
-	return slices.DeleteFunc(m.all(), func(id uint64) bool {
+// unheard returns those of some nodes that have not reported.
+func (g *replica) unheard(ids []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool {
 		_, heard := g.inquiry.reports[id]
 		return heard || id == g.n.ID
 	})
 }
 
+// A tally sums up an inquiry's reports, and the replica's own state.
+type tally struct {
+	members   members
+	term      uint64   // the highest of the others'
+	floor     position // the furthest end of another voter's log
+	furthest  position // of any log
+	committed position // the furthest that any knows to be
+	proof     position
+	agreeing  int // other voters that have these members
+	blank     int // voters
+	steady    bool
+	missing   []uint64 // those that may have led, and have not reported
+}
+
+func (g *replica) tally() tally {
+	own := g.n.report(g.group)
+	t := tally{members: g.newestMembers(), furthest: own.end, committed: own.owed, steady: own.steady}
+	if own.blank && t.members.votes(g.n.ID) {
+		t.blank++
+	}
+	for id, r := range g.inquiry.reports {
+		t.term = max(t.term, r.term)
+		t.furthest = latest(t.furthest, r.end)
+		t.committed = latest(t.committed, r.applied, r.owed)
+		t.proof = latest(t.proof, r.proof)
+		t.steady = t.steady && (r.steady || r.members.index == 0)
+		if !t.members.votes(id) {
+			continue
+		}
+		// One that does not know itself as a voter has never led, and could not stand if the floor were its log's end.
+		if r.members.votes(id) {
+			t.floor = latest(t.floor, r.end)
+		}
+		if r.members.index == t.members.index {
+			t.agreeing++
+		}
+		if r.blank {
+			t.blank++
+		}
+	}
+	t.missing = g.unheard(t.members.all())
+	if t.steady {
+		t.missing = g.unheard(t.members.voters)
+	}
+	return t
+}
+
+// showsLoss reports whether confirmed writes may be gone. If most of the voters have empty disks, in a group that has had
+// entries, they may have been the only ones with the last of those.
+func (t tally) showsLoss() bool {
+	mostAreBlank := t.blank > len(t.members.voters)/2 && t.furthest.index > 1
+	return mostAreBlank || len(t.missing) == 0 && t.furthest.before(t.committed)
+}
+
+func (g *replica) trusted() bool { return g.n.TrustDisk && g.n.ticks-g.inquiry.began >= trustAfter }
+
 // conclude acts on the reports, if there are enough of them.
 func (g *replica) conclude() {
-	n, newest := g.n, g.newestMembers()
-	if newest.index == 0 {
+	n, t := g.n, g.tally()
+	if t.members.index == 0 {
 		return // nobody has heard of the group
 	}
-	var term uint64
-	var floor, proof position
-	agreeing := 0
-	for id, r := range g.inquiry.reports {
-		term = max(term, r.term)
-		// One that does not know itself as a voter has never led, and could not stand if the floor were its log's end.
-		if newest.votes(id) && r.members.votes(id) && floor.before(r.end) {
-			floor = r.end
-		}
-		if newest.votes(id) && r.members.index == newest.index {
-			agreeing++
-		}
-		if proof.before(r.proof) {
-			proof = r.proof
-		}
-	}
-	if !newest.has(n.ID) && agreeing > len(newest.voters)/2 {
-		g.drop(newest) // it has been removed, and the others can do without it
+	if n.unsettled && !g.found() {
 		return
 	}
-	missing := len(g.unheard(newest))
+	if !t.members.has(n.ID) && t.agreeing > len(t.members.voters)/2 {
+		g.drop(t.members) // it has been removed, and the others can do without it
+		return
+	}
 	if g.raft != nil {
-		if missing == 0 && floor.before(g.floor) {
-			g.floor = floor // no log reaches the old one, so that was never committed
-		}
+		g.lowerFloor(t)
 		return
 	}
 
-	if newest.has(n.ID) && g.mostAreBlank(newest) && floor.index > 1 {
-		n.suspectLoss()
+	if t.members.has(n.ID) && t.showsLoss() {
+		g.suspectLoss()
 	}
-	excused := n.TrustDisk && n.ticks-g.inquiry.began >= trustAfter || flaw.Planted(flaw.GuardByQuorum) && missing <= len(newest.voters)/2
 	switch {
-	case n.loss == lossSuspected && n.layout.laneOf(g.group) == Urgent:
+	case g.awaitsAcceptance():
 	case flaw.Planted(flaw.NoGuard):
-		g.endGuard(0, position{})
-	case missing == 0 || excused:
-		g.endGuard(term, floor)
-	case proof.index > 0:
-		g.endGuard(term, proof)
+		g.endGuard(tally{})
+	case len(t.missing) == 0 || flaw.Planted(flaw.GuardByQuorum) && len(t.missing) <= len(t.members.voters)/2:
+		g.endGuard(t)
+	case t.proof.index > 0:
+		t.floor = t.proof
+		g.endGuard(t)
+	case g.mayDoWithout(t):
+		g.endGuard(t)
+	case g.trusted():
+		t.term = firstTermOf(historyOf(max(t.term, g.term)) + 1)
+		g.endGuard(t)
 	}
 }
 
-// mostAreBlank reports whether a majority of the voters have empty disks. In a group that has had entries, they may have
-// been the only ones with the last of those.
-func (g *replica) mostAreBlank(m members) bool {
-	blank := 0
-	for _, id := range m.voters {
-		if g.inquiry.reports[id].blank || id == g.n.ID && g.n.report(g.group).blank {
-			blank++
-		}
+// lowerFloor gives up a floor that no log reaches. It was never committed, or else it has been lost.
+func (g *replica) lowerFloor(t tally) {
+	if len(t.missing) > 0 || !t.floor.before(g.floor) {
+		return
 	}
-	return blank > len(m.voters)/2
-}
-
-// A lossState only moves down this list. See Config.OnLoss.
-type lossState int
-
-const (
-	noLoss lossState = iota
-	lossSuspected
-	lossAccepted
-)
-
-func (n *Node) suspectLoss() {
-	if n.loss == noLoss && n.OnLoss != nil {
-		n.loss = lossSuspected
-		n.env.Go(n.OnLoss)
+	if t.furthest.before(g.floor) && t.showsLoss() {
+		g.suspectLoss()
+	}
+	if !g.awaitsAcceptance() {
+		g.floor = t.floor
 	}
 }
 
-// AcceptLoss lets the node into the partitions' groups after Config.OnLoss.
-func (n *Node) AcceptLoss() { n.do(func() { n.loss = lossAccepted }) }
+// mayDoWithout reports whether the guard can end without one voter, and takes the steps that lead there.
+//
+// With four or five voters a quorum is three. So besides the absent one and this replica, each quorum has a member
+// that reports, and that has forgotten nothing. Its report covers all that has been committed. That leaves what the
+// absent one may yet commit, with this replica's forgotten vote or acknowledgement and a third that comes later.
+//
+// Say that H is the highest term reported. A member grants a pre-vote only once it has synced the term before, and a
+// candidate needs a quorum of those, or a leader's word. So no term in which this replica took part is above H+1.
+// The others are asked to sync H+2, which is the fence, and only their reports from then on count. None of them will
+// take part in those terms again, and without them the absent one has no quorum.
+func (g *replica) mayDoWithout(t tally) bool {
+	q := g.inquiry
+	spare := len(t.members.voters)/2 - max(1, t.blank)
+	if len(t.missing) > spare || !t.steady || t.furthest.before(t.committed) || g.n.ticks-q.began < inquireAfter {
+		return false
+	}
+	if flaw.Planted(flaw.NoFence) {
+		return true
+	}
+	if q.fence == 0 {
+		q.fence = max(t.term, g.term) + 2
+	}
+	return !slices.ContainsFunc(t.members.voters, func(id uint64) bool {
+		r, heard := q.reports[id]
+		return heard && !r.fenced && r.members.index > 0
+	})
+}
 
-func (g *replica) endGuard(term uint64, floor position) {
-	if term > g.term || g.vote == 0 {
-		g.term, g.vote = max(term, g.term), g.n.ID // its vote in this term may have been given already
+func (g *replica) endGuard(t tally) {
+	g.setDebt(debt{refilling: g.blank(), owed: t.committed})
+	if t.term > g.term || g.vote == 0 {
+		g.term, g.vote = max(t.term, g.term), g.n.ID // its vote in this term may have been given already
 		g.saveHardState(g.applied.index)
 	}
-	g.floor, g.inquiry = floor, nil
+	g.floor, g.inquiry = t.floor, nil
+	g.repay()
 	g.startRaft()
 }
 
@@ -277,9 +395,17 @@ func (g *replica) guardProblem() string {
 	if g.inquiry == nil {
 		return "is starting"
 	}
+	missing := g.tally().missing
+	if g.n.unsettled {
+		missing = g.unheard(g.n.layout.Active())
+	}
 	var addrs []string
-	for _, id := range g.unheard(g.newestMembers()) {
-		addrs = append(addrs, g.n.layout.Addr(id))
+	for _, id := range missing {
+		addr := g.n.layout.Addr(id)
+		if at := g.n.peer(id).displaced; at > 0 && g.n.ticks-at <= aliveWithin {
+			return "waits for " + addr + ", whose disk is of another cluster than this node's, as from before a restore"
+		}
+		addrs = append(addrs, addr)
 	}
 	return fmt.Sprint("waits to hear from its other members ", addrs)
 }

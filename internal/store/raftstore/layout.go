@@ -19,6 +19,7 @@ type Layout struct {
 	Founders int        // how many nodes the cluster began with
 	Nodes    []Member   // a node's id is its place here, from 1; ids are never used again
 	Homes    [][]uint64 // for each partition, the nodes that should hold it, in the order in which they should lead it
+	Cluster  uint64     // tells it from others of the same shape; see cluster.go
 }
 
 // A Member is a node in a Layout.
@@ -57,8 +58,13 @@ func (l *Layout) Shape() string {
 	return fmt.Sprintf("%d founding nodes, %d replicas and %d partitions", l.Founders, l.Replicas(), len(l.Homes))
 }
 
-// shape is the same as a number.
-func (l *Layout) shape() uint64 { return uint64(l.Founders<<20 | l.Replicas()<<16 | len(l.Homes)) }
+// identity is the shape and the cluster's id, as one number.
+func (l *Layout) identity() uint64 {
+	return l.Cluster ^ uint64(l.Founders<<20|l.Replicas()<<16|len(l.Homes))
+}
+
+// SameCluster reports whether two layouts are of one cluster.
+func (l *Layout) SameCluster(other *Layout) bool { return l.identity() == other.identity() }
 
 // Active returns the ids of the nodes that have not been removed.
 func (l *Layout) Active() (ids []uint64) {
@@ -199,7 +205,16 @@ func (l *Layout) moveFollower(active []uint64) (moved bool) {
 	return false
 }
 
+// encode leaves out an id of 0, so release 1.0 can read the layouts of the clusters that it founded.
 func (l *Layout) encode() []byte {
+	w := wire.Writer(l.encodePlaces())
+	if l.Cluster != 0 {
+		w.Fixed(l.Cluster)
+	}
+	return w
+}
+
+func (l *Layout) encodePlaces() []byte {
 	var w wire.Writer
 	w.Uint(l.Version)
 	w.Int(l.Founders)
@@ -220,5 +235,8 @@ func readLayout(r *wire.Reader) *Layout {
 	l.Nodes = wire.List(r, func() Member { return Member{r.Text(), r.Bool()} })
 	l.Homes = wire.List(r, func() []uint64 { return readIDs(r) })
 	r.Require(len(l.Homes) > 0)
+	if r.More() {
+		l.Cluster = r.Fixed()
+	}
 	return l
 }

@@ -24,7 +24,7 @@ const (
 type command struct {
 	op     byte
 	log    store.Log
-	pos    store.Pos // what an append comes after, or what a trim relies on
+	pos    store.Pos // what an append comes after, or what a trim relies on; for a read, its Number is a page's bytes, or 0
 	number uint64    // the first record that a trim keeps or a read returns; the group to list
 	data   []byte
 }

@@ -25,9 +25,11 @@ type Config struct {
 	// Layout is the first one for a founder, and the current one for a node that joins. Any newer one on the disk wins.
 	// If it is nil, both it and the id are taken from the disk.
 	Layout *Layout
+	// NewCluster is the id that the cluster gets if it turns out to be new. It is not 0, and is higher for a later cluster.
+	NewCluster uint64
 	// Founders, if set, are the founders' addresses now. They take the place of those in any layout.
 	Founders []string
-	// Repairing means that the disks are empty because they were damaged, so this is certainly no new cluster.
+	// Repairing means that the disks lack groups because they were damaged, so this is certainly no new cluster.
 	Repairing bool
 	// TrustDisk ends the guard without the members that do not answer. It loses writes if the disk has lost any.
 	TrustDisk bool
@@ -36,10 +38,14 @@ type Config struct {
 	Logger *slog.Logger
 
 	OnLeadership func()      // if set, it is started through Env.Go whenever Leads may have changed
-	OnDamage     func(error) // started through Env.Go, after the node has stopped because its disk is damaged
-	// OnLoss, if set, is started once if confirmed writes may be gone: with TrustDisk, or if most of a group's disks are
-	// empty. The node then stays out of the partitions' groups until its user has allowed for that, and called AcceptLoss.
+	OnDamage     func(error) // started through Env.Go, after the node has stopped because a read gave store.ErrDamaged
+	// OnLoss, if set, is started when confirmed writes may be gone: with TrustDisk, if most of a group's disks are empty,
+	// or if none has an entry that is known to be committed. The node then stays out of the partitions' groups until
+	// its user has allowed for that, and called AcceptLoss.
 	OnLoss func()
+	// KeepFiles, if set, keeps a copy of the disks as they are now. It is called through Env.Go, before the node first
+	// gives up a replica that the others have gone on without.
+	KeepFiles func() error
 	// OnApply, if set, is told of each entry that is applied: a record that was added, or a log that was trimmed up to
 	// a record, which has no data. The simulator compares the replicas by it. It must not call the node.
 	OnApply func(group int, index uint64, log store.Log, r store.Record)
@@ -52,8 +58,11 @@ type Node struct {
 
 	mu           sync.Mutex
 	stopped      bool
+	unsettled    bool // it does not know its cluster's id yet
 	loss         lossState
-	asideUntil   int // the tick before which it should lead nothing
+	keeping      bool // KeepFiles is running
+	kept         bool // it has succeeded
+	asideUntil   int  // the tick before which it should lead nothing
 	ticks        int
 	layout       *Layout
 	lanes        [Lanes]lane
@@ -81,14 +90,8 @@ func Open(env Env, disks [Lanes]Disk, cfg Config) (*Node, error) {
 		n.lanes[i].disk, views[i] = disk, disk.View()
 		defer views[i].Close()
 	}
-	if err := n.loadLayout(views[Urgent]); err != nil {
+	if err := n.load(views); err != nil {
 		return nil, err
-	}
-	n.replicas, n.tombstones = make([]*replica, n.layout.groups()), make([]members, n.layout.groups())
-	for group := range n.replicas {
-		if err := n.loadGroup(group, views[n.layout.laneOf(group)]); err != nil {
-			return nil, err
-		}
 	}
 	if cfg.TrustDisk {
 		n.suspectLoss()
@@ -97,30 +100,91 @@ func Open(env Env, disks [Lanes]Disk, cfg Config) (*Node, error) {
 	return n, nil
 }
 
-func (n *Node) loadLayout(v View) error {
-	stored, err := v.Get(nodeKey)
-	if stored == nil && n.Layout == nil {
-		return cmp.Or(err, ErrEmpty)
-	} else if stored == nil {
-		n.adopt(n.Layout)
+func (n *Node) load(views [Lanes]View) error {
+	if err := n.loadLayout(views[Urgent]); err != nil {
 		return err
 	}
-	r := &wire.Reader{Rest: stored}
-	if format := r.Byte(); format != diskFormat {
-		return fmt.Errorf("%w: the store is in format %d, and this one reads format %d", wire.ErrVersion, format, diskFormat)
+	for group := range n.replicas {
+		if err := n.loadGroup(group, views[n.layout.laneOf(group)]); err != nil {
+			return err
+		}
 	}
-	id, layout := r.Uint(), readLayout(r)
-	if r.Done() != nil {
-		return fmt.Errorf("%w: the layout cannot be read", store.ErrDamaged)
-	}
-	if n.Layout == nil {
-		n.ID, n.Layout = id, layout
-	} else if id != n.ID || layout.Founders != n.Layout.Founders {
-		return fmt.Errorf("the disk belongs to node %d of a cluster with %s, but this would be node %d of one with %s", id, layout.Shape(), n.ID, n.Layout.Shape())
-	}
-	n.adopt(layout)
-	n.adopt(n.Layout)
 	return nil
+}
+
+func (n *Node) loadLayout(v View) error {
+	stored, err := v.Get(nodeKey)
+	switch {
+	case err != nil:
+		return err
+	case stored == nil && n.Layout == nil:
+		return ErrEmpty
+	case stored == nil:
+		layout := *n.Layout
+		if layout.Cluster == 0 {
+			n.unsettled, layout.Cluster = true, n.NewCluster
+		}
+		n.lanes[Urgent].held, n.lanes[Bulk].held = true, true
+		n.adopt(&layout)
+		if !n.unsettled {
+			n.settle()
+		}
+	default:
+		id, layout, err := readNode(stored)
+		if err != nil {
+			return err
+		}
+		if n.Layout == nil {
+			n.ID, n.Layout = id, layout
+		} else if id != n.ID || layout.Founders != n.Layout.Founders {
+			return fmt.Errorf("the disk belongs to node %d of a cluster with %s, but this would be node %d of one with %s", id, layout.Shape(), n.ID, n.Layout.Shape())
+		}
+		n.adopt(layout)
+		n.adopt(n.Layout)
+	}
+	n.replicas, n.tombstones = make([]*replica, n.layout.groups()), make([]members, n.layout.groups())
+	return nil
+}
+
+// readNode decodes the value of nodeKey.
+func readNode(stored []byte) (id uint64, layout *Layout, err error) {
+	r := &wire.Reader{Rest: stored}
+	if format := r.Byte(); format != diskFormat && format != formatWithoutID {
+		return 0, nil, fmt.Errorf("%w: the store is in format %d, and this one reads up to format %d", wire.ErrVersion, format, diskFormat)
+	}
+	id, layout = r.Uint(), readLayout(r)
+	if r.Done() != nil {
+		return 0, nil, fmt.Errorf("%w: the layout cannot be read", store.ErrDamaged)
+	}
+	return id, layout, nil
+}
+
+func (n *Node) encodeNode() []byte {
+	w := wire.Writer{diskFormat}
+	if n.layout.Cluster == 0 {
+		w = wire.Writer{formatWithoutID}
+	}
+	w.Uint(n.ID)
+	w.Raw(n.layout.encode())
+	return w
+}
+
+func (n *Node) saveNode() { n.lanes[Urgent].put(Change{Key: nodeKey, Value: n.encodeNode()}) }
+
+// Identity returns the node's id and layout, for Salvage. It is nil until the node knows its cluster.
+func (n *Node) Identity() (identity []byte) {
+	n.do(func() {
+		if !n.unsettled {
+			identity = n.encodeNode()
+		}
+	})
+	return identity
+}
+
+// LayoutOf returns the layout in what Identity has returned, or nil.
+func LayoutOf(identity []byte) *Layout {
+	_, layout, _ := readNode(identity)
+	return layout
 }
 
 func (n *Node) loadGroup(group int, v View) error {
@@ -150,19 +214,18 @@ func (n *Node) loadGroup(group int, v View) error {
 	return nil
 }
 
-// adopt takes a layout if it is newer than the node's.
+// adopt takes a layout of the node's cluster if it is newer than the node's.
 func (n *Node) adopt(l *Layout) {
-	if n.layout != nil && (l.Version <= n.layout.Version || l.Shape() != n.layout.Shape()) {
+	if n.layout != nil && (l.Version <= n.layout.Version || !l.SameCluster(n.layout)) {
 		return
 	}
-	n.layout = &Layout{l.Version, l.Founders, slices.Clone(l.Nodes), l.Homes}
+	n.layout = &Layout{l.Version, l.Founders, slices.Clone(l.Nodes), l.Homes, l.Cluster}
 	for i, addr := range n.Founders {
 		n.layout.Nodes[i].Addr = addr
 	}
-	w := wire.Writer{diskFormat}
-	w.Uint(n.ID)
-	w.Raw(n.layout.encode())
-	n.lanes[Urgent].put(Change{Key: nodeKey, Value: w})
+	if !n.unsettled {
+		n.saveNode()
+	}
 }
 
 // do runs f with the lock, unless the node has stopped. Then it starts all the sending and writing that f has caused.
@@ -208,7 +271,7 @@ func (n *Node) tick() {
 func (n *Node) fit() bool { return n.ticks >= n.asideUntil && !n.stalled() }
 
 func (n *Node) stalled() bool {
-	return slices.ContainsFunc(n.lanes[:], func(l lane) bool { return l.writing && n.ticks-l.since > stalledDisk })
+	return slices.ContainsFunc(n.lanes[:], func(l lane) bool { return l.stalled(n.ticks) })
 }
 
 // Leads reports whether the node leads a partition.
@@ -251,8 +314,13 @@ func (n *Node) leadershipChanged() {
 	}
 }
 
-// damaged stops the node, so that it neither answers nor votes from a disk that cannot be believed.
-func (n *Node) damaged(err error) {
+// readFailed stops the node if the error is damage, so that it neither answers nor votes from a disk that cannot be
+// believed. Any other error fails only that read.
+func (n *Node) readFailed(err error) {
+	if !errors.Is(err, store.ErrDamaged) {
+		n.Logger.Warn("a read failed", "error", err)
+		return
+	}
 	n.stop()
 	n.env.Go(func() { n.OnDamage(err) })
 }
@@ -286,6 +354,8 @@ func (n *Node) status() Status {
 	s := Status{Elections: n.elections, LiveBytes: map[store.Kind]int{}, Layout: n.layout}
 	if n.stalled() {
 		s.Problem = "its disk is full or stalled"
+	} else if now := n.layout.Find(n.layout.Addr(n.ID)); now != 0 && now != n.ID {
+		s.Problem = "it was removed, and its address has been added again; start it with --join and an empty disk"
 	}
 	for group, g := range n.replicas {
 		if s.Problem == "" && slices.Contains(n.layout.homesOf(group), n.ID) {

@@ -26,6 +26,8 @@ type peer struct {
 	lanes    [Lanes]outbound
 	heard    int // the tick of its last status
 	fitSince int // the tick since which it has been alive and fit; or 0
+
+	displaced int // the tick at which a node of another cluster was last heard in its place
 }
 
 type outbound struct {
@@ -63,7 +65,7 @@ func (p *peer) flush() {
 		if !o.due {
 			continue
 		}
-		if o.conn == nil && o.dialed < p.n.ticks && p.n.layout.Addr(p.id) != "" {
+		if o.conn == nil && o.dialed < p.n.ticks && p.n.canDial(p.id) {
 			o.dialed = p.n.ticks
 			o.conn = p.n.dial(p.id, onClose(func() { p.n.do(func() { o.conn = nil }) }))
 		}
@@ -88,13 +90,15 @@ func (p *peer) disconnect() {
 	}
 }
 
+// canDial is false for an id that has this node's own address, as when that was removed and added again.
+func (n *Node) canDial(id uint64) bool {
+	addr := n.layout.Addr(id)
+	return addr != "" && addr != n.layout.Addr(n.ID)
+}
+
 func (n *Node) dial(id uint64, h transport.Handler) transport.Conn {
 	conn := n.env.DialStore(n.layout.Addr(id), h)
-	var w wire.Writer
-	w.Uint(n.ID)
-	w.Uint(id)
-	w.Raw(n.layout.encode())
-	conn.Send(frame(frameHello, w))
+	conn.Send(frame(frameHello, hello{n.ID, id, n.layout, n.unsettled}.encode()))
 	return conn
 }
 
@@ -147,11 +151,12 @@ func (p *peer) hearStatus(r *wire.Reader) {
 
 // An inbound is a connection that a peer or a client has opened.
 type inbound struct {
-	n      *Node
-	conn   transport.Conn
-	peer   *peer    // nil for a client
-	topics []string // that a client listens to
-	copy   *copyOut // what a peer is copying
+	n        *Node
+	conn     transport.Conn
+	peer     *peer    // nil for a client
+	stranger *hello   // that of a node which was refused; it is empty if the node is not even of this shape
+	topics   []string // that a client listens to
+	copy     *copyOut // what a peer is copying
 }
 
 // Accept takes a new connection.
@@ -194,6 +199,10 @@ func (c *inbound) Closed() {
 func (c *inbound) handle(kind byte, r *wire.Reader) {
 	n := c.n
 	switch {
+	case c.stranger != nil:
+		if kind == frameStatus {
+			n.hearStranger(c.stranger)
+		}
 	case kind == frameRequest:
 		c.serve(r)
 	case kind == frameListen:
@@ -202,7 +211,9 @@ func (c *inbound) handle(kind byte, r *wire.Reader) {
 	case kind == frameAnnounce:
 		n.broadcast(r.Rest)
 	case kind == frameHello:
-		c.hello(r)
+		if h := readHello(r); r.Err == nil {
+			c.greet(h)
+		}
 	case c.peer == nil:
 		r.Require(false)
 	case kind == frameStatus:
@@ -216,21 +227,6 @@ func (c *inbound) handle(kind byte, r *wire.Reader) {
 			c.handleGroup(kind, group, r)
 		}
 	}
-}
-
-func (c *inbound) hello(r *wire.Reader) {
-	from, to, layout := r.Uint(), r.Uint(), readLayout(r)
-	if r.Err != nil {
-		return
-	}
-	if shape := layout.Shape(); to != c.n.ID || shape != c.n.layout.Shape() {
-		c.n.Logger.Error("refusing a node that disagrees about the cluster; check --peers, --index, --replicas and --partitions",
-			"node", from, "it expects node", to, "it has", shape, "this is node", c.n.ID, "this has", c.n.layout.Shape())
-		r.Require(false)
-		return
-	}
-	c.n.adopt(layout) // this node may not even know the sender's address
-	c.peer = c.n.peer(from)
 }
 
 func (c *inbound) handleGroup(kind byte, group int, r *wire.Reader) {

@@ -46,6 +46,7 @@ type replica struct {
 	raft    *raft.RawNode // nil until the guard has ended
 	touched bool          // it is in Node.touched
 	guard
+	debt
 	requests
 	leading
 
@@ -127,6 +128,9 @@ func (g *replica) tick() {
 		_ = g.touch().ForgetLeader()
 		g.stand()
 	}
+	if g.raft != nil {
+		g.repay()
+	}
 	g.inquire()
 	if g.copy != nil && g.copy.stalled() {
 		g.endCopy()
@@ -171,12 +175,23 @@ func (g *replica) stand() {
 
 // receive takes a message from another member.
 func (g *replica) receive(m *pb.Message, senderBase, senderCommit uint64) {
+	bringsData := m.GetType() == pb.MsgSnap || len(m.GetEntries()) > 0 && m.GetType() == pb.MsgApp
+	if bringsData && g.lane.stalled(g.n.ticks) {
+		return // it would only wait in memory, and the leader sends it again
+	}
+	if g.mayHaveDiverged(m) {
+		g.leaveLostHistory(m.GetTerm())
+		return
+	}
 	switch m.GetType() {
 	case pb.MsgPreVote, pb.MsgVote:
 		g.doubt(m.GetFrom()) // a leader that stands again has stopped leading
 		g.noteRival(m)
 		if !g.mayElect(position{m.GetLogTerm(), m.GetIndex()}) {
 			return
+		}
+		if m.GetType() == pb.MsgPreVote {
+			g.raiseTerm(m.GetTerm() - 1) // see mayDoWithout
 		}
 	case pb.MsgTimeoutNow:
 		if !g.mayElect(g.end()) {
@@ -205,6 +220,7 @@ func (g *replica) receive(m *pb.Message, senderBase, senderCommit uint64) {
 		return
 	}
 	g.truncate(min(senderBase, g.applied.index))
+	g.aim = min(g.aim, senderCommit) // what an earlier leader had committed may have been lost
 	if g.applied.index >= g.aim {
 		if g.aim > 0 {
 			g.caughtUp = g.n.ticks
@@ -284,7 +300,7 @@ func (g *replica) setLeader(id uint64) {
 		g.yieldToRival()
 	}
 	if id != 0 {
-		g.lastLeader, g.nextStand = id, 0
+		g.lastLeader, g.nextStand, g.lossReported = id, 0, false
 	}
 	g.refuseRequests()
 }

@@ -51,18 +51,26 @@ func (q *request) reply(outcome byte, leader uint64, result ...[]byte) {
 }
 
 // checkLayout sends a client the layout if it has an older one, and fails the reader if it has another cluster's.
-func (c *inbound) checkLayout(r *wire.Reader) {
-	version, shape := r.Uint(), r.Uint()
-	r.Require(version == 0 || shape == c.n.layout.shape())
+// It reports whether the client may be served.
+func (c *inbound) checkLayout(r *wire.Reader) bool {
+	version, identity := r.Uint(), r.Uint()
+	if version == 0 && !c.n.established() {
+		return false
+	}
+	r.Require(version == 0 || identity == c.n.layout.identity())
 	if r.Err == nil && version < c.n.layout.Version {
 		c.conn.Send(frame(frameLayout, c.n.layout.encode()))
 	}
+	return r.Err == nil
 }
 
 func (c *inbound) serve(r *wire.Reader) {
 	n := c.n
 	q := &request{from: c, id: r.Uint(), arrived: n.ticks}
-	c.checkLayout(r)
+	if !c.checkLayout(r) {
+		q.reply(elsewhere, 0)
+		return
+	}
 	var err error
 	q.command, err = readCommand(r.Rest)
 	if r.Require(err == nil && q.command.op <= opStatus); r.Err != nil {
@@ -186,6 +194,12 @@ func (g *replica) read(q *request) {
 		c.number = held.end().Number
 	}
 	first, records := held.from(c.number)
+	if page := int(c.pos.Number); c.op == opRead && page > 0 {
+		fills := func(r record) bool { page -= r.size; return page <= 0 }
+		if last := slices.IndexFunc(records, fills); last >= 0 {
+			records = records[:last+1]
+		}
+	}
 	if len(records) == 0 {
 		q.reply(done, leader)
 		return
@@ -233,7 +247,7 @@ func fetch(v View, key []byte, want uint64) ([]byte, error) {
 func (g *replica) failRead(q *request, generation uint32, number uint64, err error) {
 	q.reply(elsewhere, 0)
 	if g.n.replicas[g.group] == g && g.base.generation == generation && g.logs.byName[q.command.log].first <= number {
-		g.n.damaged(fmt.Errorf("group %d: %w", g.group, err))
+		g.n.readFailed(fmt.Errorf("group %d: %w", g.group, err))
 	}
 }
 

@@ -25,13 +25,17 @@ const (
 	tagBase      = 'b'
 	tagEntry     = 'e'
 	tagHardState = 'h'
+	tagDebt      = 'o' // see debt
 	tagTombstone = 't' // the members that were last heard of, when this node dropped its replica
 )
 
 // nodeKey holds the format, the node's id and the layout, on the urgent disk.
 var nodeKey = []byte{0xff, 0xff}
 
-const diskFormat = 1
+const (
+	formatWithoutID = 1 // that of release 1.0, which the clusters that it founded keep
+	diskFormat      = 2 // the layout ends with the cluster's id
+)
 
 func key(group int, tag byte) []byte { return []byte{byte(group >> 8), byte(group), tag} }
 
@@ -65,6 +69,16 @@ type position struct{ term, index uint64 }
 // before is Raft's order: a log that ends before another is less up to date.
 func (p position) before(q position) bool {
 	return p.term < q.term || p.term == q.term && p.index < q.index
+}
+
+// latest returns the most up to date of some positions.
+func latest(positions ...position) (last position) {
+	for _, p := range positions {
+		if last.before(p) {
+			last = p
+		}
+	}
+	return last
 }
 
 func (p position) write(w *wire.Writer) {
@@ -124,12 +138,15 @@ func (b base) snapshot() *pb.Snapshot {
 // A lane gathers all the groups' changes while one write is under way, and makes them the next.
 type lane struct {
 	disk    Disk
+	held    bool // nothing may be written yet; see Node.settle
 	changes []Change
 	waiting []func() // for those changes
 	writing bool
 	since   int      // the tick at which that write began
 	written []func() // waiting for that write
 }
+
+func (l *lane) stalled(now int) bool { return l.writing && now-l.since > stalledDisk }
 
 func (l *lane) put(changes ...Change) { l.changes = append(l.changes, changes...) }
 
@@ -147,7 +164,7 @@ func (l *lane) whenDurable(f func()) {
 
 // write starts the next write, if it can.
 func (n *Node) write(l *lane) {
-	if l.writing || len(l.changes) == 0 {
+	if l.writing || l.held || len(l.changes) == 0 {
 		return
 	}
 	changes := l.changes
@@ -247,9 +264,11 @@ func (g *replica) truncate(index uint64) {
 // load reads a replica from the disk, and checks that nothing is missing.
 func (g *replica) load(v View, storedBase []byte) error {
 	hardState, err := v.Get(key(g.group, tagHardState))
-	if err != nil {
+	storedDebt, err2 := v.Get(key(g.group, tagDebt))
+	if err := cmp.Or(err, err2); err != nil {
 		return err
 	}
+	g.debt = readDebt(&wire.Reader{Rest: storedDebt})
 	r, h := &wire.Reader{Rest: storedBase}, &wire.Reader{Rest: hardState}
 	g.startAt(readBase(r), newLogs())
 	g.term, g.vote = h.Uint(), h.Uint()

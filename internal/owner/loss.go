@@ -1,0 +1,131 @@
+package owner
+
+import (
+	"errors"
+	"path"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
+)
+
+// A store that loses saved edits is recovered from laptops as a restored one is, with three differences.
+//
+//   - Nobody may have said so, since a disk cannot know that it is old. A laptop's attested state is then the proof.
+//   - No backup has pinned the cut at which the log now ends, so the lost log may have dropped it. Whatever was
+//     written under it would keep every further state out. So writers wait: see waitsForLaptops.
+//   - The log may end with entries that the lost one never had, as they were never committed, or were written before
+//     the loss was noticed. An adoption logs those again: see checkFork.
+
+// presentBranch is the branch of the next entry.
+func (o *Owner) presentBranch() uint32 {
+	if id := o.LastRestore.ID; id != 0 && !o.ledger.HasBranch(id) {
+		return id
+	}
+	return o.ledger.Branch
+}
+
+// claimsLoss reports whether a laptop says that it has read entries of the present branch that the log lacks.
+// Each recovery begins a new branch, so one loss can be claimed only once.
+func (o *Owner) claimsLoss(at manuscriptlog.Place) bool {
+	return o.Claims != nil && at.Branch == o.presentBranch() && !o.ledger.Descends(at)
+}
+
+// Claims counts, for each laptop, how often it has been asked for proof of a loss and has not begun to offer any.
+// A leaving laptop of release 1.0 never does, and must not be asked for ever. It outlasts an idle manuscript's owner.
+type Claims map[uint64]int
+
+const (
+	unansweredClaims = 2
+	maxClaims        = 100_000
+)
+
+func (o *Owner) askForProof(s *Session) *protocol.Refusal {
+	if len(o.Claims) >= maxClaims {
+		clear(o.Claims)
+	}
+	o.Claims[s.id]++
+	return protocol.Refuse(protocol.OfferFirst, "this laptop has read further than the service")
+}
+
+// ProvesLoss reports whether a prepared offer shows that the store has lost saved entries, unless another owner has
+// taken over. The host then begins a recovery, in place of calling Adopt.
+func (o *Owner) ProvesLoss(f *Offer) bool {
+	if f.damage != nil {
+		return false
+	}
+	branchIsSure := f.ledgerAttested || o.presentBranch() == 0 // release 1.0 attested only the position
+	return branchIsSure && o.claimsLoss(f.ledger.Place()) && !o.ledger.Has(f.attestation.Position)
+}
+
+// A lossWait is what an owner remembers while writers wait.
+type lossWait struct {
+	over bool
+	back map[uint64]bool // the members that have asked
+	held bool            // some writer has been told to wait
+}
+
+// awaited returns how many laptops may yet bring back lost edits, or 0 if writers need not wait for them.
+func (o *Owner) awaited() (n int) {
+	l, begun := o.ledger, o.ledger.HasBranch(o.LastRestore.ID)
+	if !o.LastRestore.Loss || o.wait.over || !o.Recovering() || begun && l.Recovery.Adoptions > 0 {
+		return 0
+	}
+	for i := range l.Members {
+		switch m := &l.Members[i]; {
+		case !m.IsLaptop():
+		case begun && m.Seen > o.LastRestore.Began:
+			return 0 // an earlier owner has ended the wait
+		case !m.Gone() && m.Expiry == 0 && path.Base(m.Name) != Importer && !o.wait.back[m.ID]:
+			n++
+		}
+	}
+	return n
+}
+
+// waitsForLaptops reports whether a writer's ask must wait for other laptops.
+//
+// The wait ends when a state is adopted, or a laptop is back that holds the newest cut and has read no further than
+// this log. Either way, that laptop never released the cut, so every further state keeps it. It also ends when all the
+// laptops are back that the ledger lists, or an operator has retired them, or has ended the recovery.
+func (o *Owner) waitsForLaptops(m *manuscriptlog.Member, a protocol.Ask) bool {
+	if o.awaited() == 0 {
+		return false
+	}
+	if o.wait.back == nil {
+		o.wait.back = map[uint64]bool{}
+	}
+	o.wait.back[m.ID] = true
+	newest := o.ledger.Newest().Cut
+	holdsNewest := m.Pins(newest) && a.Holds == newest && o.ledger.Descends(a.At)
+	o.wait.over = holdsNewest || o.awaited() == 0
+	o.wait.held = o.wait.held || !o.wait.over
+	return !o.wait.over
+}
+
+func refuseUntilRecovered() *protocol.Refusal {
+	return protocol.Refuse(protocol.AskAgain, "the service has lost saved edits, and waits for the laptops that hold them")
+}
+
+// Awaited returns for how many laptops some writer is waiting.
+func (o *Owner) Awaited() int {
+	if !o.wait.held {
+		return 0
+	}
+	return o.awaited()
+}
+
+// checkFork checks that a state which lacks the end of this log can be adopted, with that end logged again.
+//
+//	the lost log:  ... ann#7 | term 2, ann#8, ann#9, cut 5
+//	this log:      ... ann#7 | ann#8, ben#3                    its leader was cut off, and committed neither
+//	afterwards:    ... ann#7 | ann#8, ben#3, Restore, Adopt(Ann's state), ben#3
+func (o *Owner) checkFork(f *Offer, reached manuscriptlog.Place) error {
+	own, fork := o.ledger, f.since.fork
+	sameBranch := fork.Branch == reached.Branch && f.ledger.Branch == reached.Branch
+	// Once the Restore is logged, a ledger can tell of the lost log only beyond where its own entries end.
+	fitsLedger := !own.HasBranch(o.LastRestore.ID) || f.ledger.Index > reached.Index
+	if !o.LastRestore.Loss || !f.since.meets || !sameBranch || !fitsLedger || fork.Index < max(own.Origin, own.Adopted) {
+		return errors.New("the offered state lacks some of what the service has")
+	}
+	return nil
+}

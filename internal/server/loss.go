@@ -1,0 +1,115 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/internal/store"
+)
+
+// A loss of saved edits is noticed by the store, by an owner whose log and file disagree, or through a laptop: see
+// loss.go in package owner. Whoever notices begins a recovery. Every owner then gives its partitions up and takes them
+// over again, which checks each manuscript against its file and makes each laptop ask anew.
+
+// DefaultRecovery is how long a cluster waits for the laptops that hold what it has lost.
+const DefaultRecovery = 14 * 24 * time.Hour
+
+var errNewRecovery = errors.New("a recovery has begun")
+
+func (r *Recovery) beginAfterLoss(random uint32, now time.Time) {
+	r.ID, r.Began, r.Until, r.Loss = random|1, now, now.Add(DefaultRecovery), true
+}
+
+// ReportLoss begins a recovery, for a store that may have lost confirmed writes. Each of its nodes may report the same
+// loss, at each start. So a recovery that is under way keeps its id: another would shut its laptops out.
+func ReportLoss(ctx context.Context, s store.Store, random uint32, now time.Time) error {
+	_, err := ChangeRecovery(ctx, s, func(r *Recovery) {
+		if !r.Open(now) {
+			r.beginAfterLoss(random, now)
+		}
+		r.Loss = true
+	})
+	return err
+}
+
+// reportLoss begins a recovery, unless another has begun since the takeover, and gives the partition up. An owner that
+// has been replaced sees the same signs as after a loss, so it first makes sure that it has not.
+func (p *partition) reportLoss(manuscript, sign string) {
+	if p.reportingLoss {
+		return
+	}
+	p.reportingLoss = true
+	s, known := p.server, p.recovery.ID
+	s.env.Go(func() {
+		ctx, cancel := s.env.Timeout(storeTimeout)
+		defer cancel()
+		last, err := p.store.Peek(ctx, partitionLog(p.number))
+		if owner, _ := readRecord(last); err == nil && (owner.epoch != p.epoch.Load() || owner.addr != s.cfg.Addr) {
+			err = errDeposed
+		}
+		if err == nil {
+			s.log.Error("saved edits have been lost, so a recovery begins; see stet recovery", "manuscript", manuscript, "sign", sign)
+			_, err = ChangeRecovery(ctx, p.store, func(r *Recovery) {
+				if r.ID == known {
+					r.beginAfterLoss(uint32(s.env.Random()), s.env.Wall())
+				}
+			})
+		}
+		p.stop(errors.Join(errNewRecovery, err))
+	})
+}
+
+// dropDiverged leaves out the manuscripts whose files do not match the partition's log, since one of the two has gone
+// back. Edits that were saved on top of such a log could never reach the file.
+func (p *partition) dropDiverged(ctx context.Context, found []*recent, recovery Recovery) (_ []*recent, err error) {
+	if !recovery.Loss || !recovery.Open(p.server.surelyNow()) {
+		return found, nil
+	}
+	found = slices.DeleteFunc(found, func(r *recent) bool {
+		if err != nil || r.ledger == nil || r.ledger.HasBranch(recovery.ID) {
+			return false
+		}
+		var h head
+		if h, err = fileOf(p.store, r.name).head(ctx); err != nil || r.continues(h) {
+			return false
+		}
+		p.server.metrics.diverged.Inc()
+		p.server.log.Error("reloading a manuscript from its file", "manuscript", r.name, "error", errDiverged)
+		return true
+	})
+	return found, err
+}
+
+// continues reports whether what a partition's log has of a manuscript goes on from its file.
+func (r *recent) continues(h head) bool {
+	return h.ledger.Index >= r.tail.After && !r.ledger.Lacks(h.ledger.Position())
+}
+
+// awaitsLaptops reports whether a manuscript must not be cut yet, because the server has only just started. Its disks may
+// be old ones, and a cut could drop what the laptops that can show that would need.
+func (m *manuscript) awaitsLaptops(now time.Duration) bool {
+	p := m.partition
+	return m.cuts.inherited && now < p.server.startedAt+p.roundLength()
+}
+
+// A Wait is a manuscript whose writers wait for the laptops that may hold its lost edits.
+type Wait struct {
+	Name    string `json:"name"`
+	Laptops int    `json:"laptops"` // that are not back
+}
+
+// waits returns the first few of the server's.
+func (s *Server) waits() (waits []Wait) {
+	for _, p := range s.partitions() {
+		p.mu.Lock()
+		for _, m := range p.list {
+			if m.owner != nil && len(waits) < listedInState && m.owner.Awaited() > 0 {
+				waits = append(waits, Wait{m.name, m.owner.Awaited()})
+			}
+		}
+		p.mu.Unlock()
+	}
+	return waits
+}

@@ -1,0 +1,124 @@
+package datanode
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/store/raftstore"
+	"github.com/stetsync/stet/internal/transport"
+)
+
+// stragglersFor is how long Dial waits for more answers, when those that it has are not from most of the addresses.
+const stragglersFor = time.Second
+
+// Dial returns a client of the cluster that is at the addresses. It asks them all, since one may be a node that was
+// started with the wrong flags or the wrong disk, and that would show the client an empty or an old store.
+func Dial(ctx context.Context, addrs []string, secret auth.Secret) (*raftstore.Client, error) {
+	ctx, refuse := context.WithCancelCause(ctx)
+	defer refuse(nil)
+	addrs = slices.Compact(slices.Sorted(slices.Values(addrs)))
+	var incompatible sync.Map // addresses; one node of the wrong release must not keep a client from the others
+	network := &env{tls: secret.NodeTLS(), failed: func(addr string, err error) {
+		if bad := new(tls.CertificateVerificationError); errors.As(err, &bad) {
+			refuse(fmt.Errorf("the store node at %s has another secret: %w", addr, err))
+		} else if bad := new(net.AddrError); errors.As(err, &bad) {
+			refuse(err)
+		} else if errors.Is(err, transport.ErrIncompatible) {
+			incompatible.Store(addr, true)
+			if !slices.ContainsFunc(addrs, func(other string) bool { _, known := incompatible.Load(other); return !known }) {
+				refuse(err)
+			}
+		}
+	}}
+	answers := make(chan claim, len(addrs))
+	for _, addr := range addrs {
+		go func() {
+			client := raftstore.NewClient(network, []string{addr}, "")
+			defer client.Close()
+			if layout, err := client.Layout(ctx); err == nil {
+				answers <- claim{layout, []string{addr}}
+			}
+		}()
+	}
+	layout, err := poll(ctx, addrs, answers)
+	if err != nil {
+		return nil, err
+	}
+	client := raftstore.NewClient(network, addrs, "")
+	client.Expect(layout)
+	return client, nil
+}
+
+// A claim is a cluster, with the newest layout that was heard of it, and the addresses at which it answers.
+type claim struct {
+	layout *raftstore.Layout
+	at     []string
+}
+
+// knows returns how many of some addresses are, or were, the cluster's nodes.
+func (c claim) knows(addrs []string) (n int) {
+	for _, addr := range addrs {
+		if slices.ContainsFunc(c.layout.Nodes, func(m raftstore.Member) bool { return m.Addr == addr }) {
+			n++
+		}
+	}
+	return n
+}
+
+// poll returns the layout of the cluster that most of the addresses belong to.
+func poll(ctx context.Context, addrs []string, answers <-chan claim) (*raftstore.Layout, error) {
+	var claims []claim
+	var patience <-chan time.Time
+	for heard, waited := 0, false; ; {
+		select {
+		case <-ctx.Done():
+			if len(claims) > 0 {
+				return nil, fmt.Errorf("only %v answers, and its cluster has too few of %v as nodes: %w", claims[0].at, addrs, context.Cause(ctx))
+			}
+			return nil, fmt.Errorf("no store node answers at %v: %w", addrs, context.Cause(ctx))
+		case <-patience:
+			waited = true
+		case answer := <-answers:
+			if heard++; heard == 1 {
+				patience = time.After(stragglersFor)
+			}
+			claims = addClaim(claims, answer)
+		}
+		rank := func(a, b claim) int {
+			return cmp.Or(cmp.Compare(len(b.at), len(a.at)), cmp.Compare(b.knows(addrs), a.knows(addrs)))
+		}
+		slices.SortFunc(claims, rank)
+		best := claims[0]
+		// A node that names only itself among its peers answers at once, whether or not the real nodes are up.
+		credible := 2*best.knows(addrs) > len(addrs) || best.knows(best.at) == 0
+		switch {
+		case 2*len(best.at) > len(addrs):
+			return best.layout, nil
+		case !waited && heard < len(addrs):
+		case len(claims) > 1 && rank(best, claims[1]) == 0:
+			return nil, fmt.Errorf("the store nodes at %v and at %v belong to different clusters", best.at, claims[1].at)
+		case credible || heard == len(addrs):
+			return best.layout, nil
+		}
+	}
+}
+
+func addClaim(claims []claim, answer claim) []claim {
+	i := slices.IndexFunc(claims, func(c claim) bool { return c.layout.SameCluster(answer.layout) })
+	if i < 0 {
+		return append(claims, answer)
+	}
+	claims[i].at = append(claims[i].at, answer.at...)
+	if answer.layout.Version > claims[i].layout.Version {
+		claims[i].layout = answer.layout
+	}
+	return claims
+}

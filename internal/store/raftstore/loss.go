@@ -1,0 +1,138 @@
+package raftstore
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// This file is about what the guard cannot prevent: a second disk that forgets, and an operator who trusts a disk.
+// The store then goes on with what is left. But it says so first, and lets no replica of the lost history back in.
+
+// A debt is what a replica knows that its own log lacks. It is on the disk until the log has caught up, since the
+// only other copy may be lost meanwhile.
+type debt struct {
+	refilling bool     // the disk was empty, and the log has not yet reached the floor
+	owed      position // another member has applied this
+}
+
+func readDebt(r *wire.Reader) debt { return debt{r.Bool(), readPosition(r)} }
+
+func (g *replica) setDebt(d debt) {
+	if d != g.debt {
+		g.debt = d
+		g.lane.put(d.change(g.group))
+	}
+}
+
+func (d debt) change(group int) Change {
+	var w wire.Writer
+	if d != (debt{}) {
+		w.Bool(d.refilling)
+		d.owed.write(&w)
+	}
+	return Change{Key: key(group, tagDebt), Value: w}
+}
+
+// repay forgets the part of the debt that the log has reached.
+func (g *replica) repay() {
+	d, end := g.debt, g.end()
+	if !end.before(g.floor) {
+		d.refilling = false
+	}
+	if !end.before(d.owed) {
+		d.owed = position{}
+	}
+	g.setDebt(d)
+}
+
+// blank reports whether the replica's disk is new or has been emptied, and it has not made up for that.
+func (g *replica) blank() bool { return g.refilling || g.term <= 1 && g.vote == 0 }
+
+// A lossState says whether Config.OnLoss has yet to be answered.
+type lossState int
+
+const (
+	noLoss lossState = iota
+	lossSuspected
+)
+
+func (n *Node) suspectLoss() {
+	if n.loss == noLoss && n.OnLoss != nil {
+		n.loss = lossSuspected
+		n.env.Go(n.OnLoss)
+	}
+}
+
+// suspectLoss tells the node's user, once until the group has a leader again.
+func (g *replica) suspectLoss() {
+	if !g.lossReported {
+		g.lossReported = true
+		g.n.suspectLoss()
+	}
+}
+
+// AcceptLoss lets the node into the partitions' groups after Config.OnLoss.
+func (n *Node) AcceptLoss() { n.do(func() { n.loss = noLoss }) }
+
+func (g *replica) awaitsAcceptance() bool {
+	return g.n.loss == lossSuspected && g.n.layout.laneOf(g.group) == Urgent
+}
+
+// A term's upper half numbers the group's histories. A replica that goes on without a member, because its disk is
+// trusted, begins the next. So the absent member's terms are never used again, and its log never wins an election.
+const historyShift = 32
+
+func historyOf(term uint64) uint64 { return term >> historyShift }
+
+func firstTermOf(history uint64) uint64 { return history << historyShift }
+
+// mayHaveDiverged reports whether a leader of a later history sends what may differ from entries that the replica has
+// applied. The library would take those for the leader's own, and acknowledge them.
+func (g *replica) mayHaveDiverged(m *pb.Message) bool {
+	if m.GetTerm() < g.term || historyOf(m.GetTerm()) == historyOf(g.applied.term) || g.applied.index <= 1 {
+		return false
+	}
+	switch m.GetType() {
+	case pb.MsgSnap:
+		return true
+	case pb.MsgApp:
+		return m.GetIndex() < g.applied.index || m.GetIndex() == g.applied.index && m.GetLogTerm() != g.applied.term
+	}
+	return false
+}
+
+// leaveLostHistory empties the replica, so that it copies the leader's. It may hold the only copy of confirmed writes,
+// so it does nothing until the node's files have been kept.
+func (g *replica) leaveLostHistory(term uint64) {
+	if !g.n.filesKept() {
+		return
+	}
+	g.n.Logger.Warn("the others have gone on without this node's replica; copying theirs", "group", g.group)
+	g.handleReady()
+	g.endCopy()
+	g.setLeader(0)
+	g.floor = latest(g.floor, g.end(), position{term: firstTermOf(historyOf(term))})
+	g.lane.put(deleteGeneration(g.group, g.base.generation))
+	g.startAt(base{generation: g.base.generation}, newLogs())
+	g.saveBase()
+	g.saveHardState(0)
+	g.setDebt(debt{refilling: true})
+	g.acked = position{}
+	g.startRaft()
+}
+
+// filesKept reports whether Config.KeepFiles has succeeded since the node started. If not, it sees that it is tried.
+func (n *Node) filesKept() bool {
+	if n.kept || n.KeepFiles == nil {
+		return true
+	}
+	if !n.keeping {
+		n.keeping = true
+		n.env.Go(func() {
+			err := n.KeepFiles()
+			n.do(func() { n.keeping, n.kept = false, err == nil })
+		})
+	}
+	return false
+}
