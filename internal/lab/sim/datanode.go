@@ -26,6 +26,8 @@ type cluster struct {
 	reached map[int]uint64       // the last of those, by group
 
 	forgetful *host // has lost data, and not yet made up for it; the store promises nothing if a second does
+	mayLose   bool  // the store may have cause to report a loss
+	mayFork   bool  // an index of a group may be used twice
 	changing  bool  // the operator is changing the nodes
 	onCommit  func(by *machine, log store.Log, r store.Record)
 }
@@ -38,6 +40,7 @@ type dataNode struct {
 	writing   int
 	sync      time.Duration // the usual most that one takes
 	repairing bool
+	trusted   bool // it is started with TrustDisk
 	node      *raftstore.Node
 }
 
@@ -75,6 +78,8 @@ func (c *cluster) addrs() (addrs []string) {
 	return addrs
 }
 
+const lossReported = "the store reports a loss"
+
 // open starts a host's node. As the real one does, it starts again with empty disks if they turn out to be damaged.
 func (c *cluster) open(e *env, onLeadership func()) {
 	h, d := e.host, e.host.data
@@ -98,6 +103,13 @@ func (c *cluster) open(e *env, onLeadership func()) {
 			repair(err)
 		},
 	}
+	cfg.TrustDisk = d.trusted
+	cfg.OnLoss = func() {
+		if c.w.count(h.machine, lossReported); !c.mayLose {
+			c.w.fail("%s reports a loss, and there was none", h.name)
+		}
+		d.node.AcceptLoss()
+	}
 	var err error
 	d.writing = 0
 	if d.node, err = raftstore.Open(e, disks, cfg); errors.Is(err, store.ErrDamaged) {
@@ -110,6 +122,9 @@ func (c *cluster) open(e *env, onLeadership func()) {
 
 // compare demands that all replicas apply the same entries.
 func (c *cluster) compare(h *host, group int, index uint64, log store.Log, r store.Record) {
+	if c.mayFork {
+		return
+	}
 	at, did := [2]uint64{uint64(group), index}, fmt.Sprint(log, r.Pos)
 	if index > c.reached[group] {
 		c.reached[group], c.applied[at] = index, did
@@ -153,6 +168,7 @@ func (c *cluster) mayForget(h *host) bool {
 	}
 	if c.forgetful == nil && c.first.Replicas() > 1 {
 		c.forgetful = h
+		c.mayLose = c.mayLose || c.unsettled() != nil // another node may still be as empty as it began
 	}
 	return c.forgetful == h
 }
@@ -236,6 +252,11 @@ func (c *cluster) changeNodes() {
 	if add == nil || w.chance(0.5) {
 		remove = []string{c.layout.Addr(oneOf(w, active...))}
 	}
+	c.change(add, remove)
+}
+
+func (c *cluster) change(add, remove []string) {
+	w := c.w
 	c.changing = true
 	e := w.newClientMachine("operator")
 	client := raftstore.NewClient(e, c.addrs(), "")

@@ -81,9 +81,7 @@ func (w *world) heal() {
 	for _, h := range w.histories {
 		h.checkEnd()
 	}
-	if w.storedRecovery().Loss && !w.forgot {
-		w.fail("a loss has been reported, and there was none")
-	}
+	w.checkLoss()
 
 	for _, l := range w.laptops {
 		l.setOffline(true)

@@ -19,6 +19,9 @@ import (
 // stragglersFor is how long Dial waits for more answers, when those that it has are not from most of the addresses.
 const stragglersFor = time.Second
 
+// doubtFor is how long it waits if the only node that answers knows none of the other addresses.
+const doubtFor = 30 * time.Second
+
 // Dial returns a client of the cluster that is at the addresses. It asks them all, since one may be a node that was
 // started with the wrong flags or the wrong disk, and that would show the client an empty or an old store.
 func Dial(ctx context.Context, addrs []string, secret auth.Secret) (*raftstore.Client, error) {
@@ -76,19 +79,18 @@ func (c claim) knows(addrs []string) (n int) {
 // poll returns the layout of the cluster that most of the addresses belong to.
 func poll(ctx context.Context, addrs []string, answers <-chan claim) (*raftstore.Layout, error) {
 	var claims []claim
-	var patience <-chan time.Time
+	var patience, giveUp <-chan time.Time
 	for heard, waited := 0, false; ; {
 		select {
 		case <-ctx.Done():
-			if len(claims) > 0 {
-				return nil, fmt.Errorf("only %v answers, and its cluster has too few of %v as nodes: %w", claims[0].at, addrs, context.Cause(ctx))
-			}
 			return nil, fmt.Errorf("no store node answers at %v: %w", addrs, context.Cause(ctx))
+		case <-giveUp:
+			return nil, fmt.Errorf("only the store node at %v answers, and the rest of %v are not in its cluster", claims[0].at, addrs)
 		case <-patience:
 			waited = true
 		case answer := <-answers:
 			if heard++; heard == 1 {
-				patience = time.After(stragglersFor)
+				patience, giveUp = time.After(stragglersFor), time.After(doubtFor)
 			}
 			claims = addClaim(claims, answer)
 		}
@@ -98,7 +100,7 @@ func poll(ctx context.Context, addrs []string, answers <-chan claim) (*raftstore
 		slices.SortFunc(claims, rank)
 		best := claims[0]
 		// A node that names only itself among its peers answers at once, whether or not the real nodes are up.
-		credible := 2*best.knows(addrs) > len(addrs) || best.knows(best.at) == 0
+		credible := best.knows(addrs) > 1 || best.knows(best.at) == 0
 		switch {
 		case 2*len(best.at) > len(addrs):
 			return best.layout, nil

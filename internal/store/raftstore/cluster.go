@@ -66,6 +66,17 @@ func (g *replica) found() bool {
 	return true
 }
 
+// unfound drops the replicas that the node has made as a founder, once it knows that the cluster has changed since.
+// If all of a group's first members had such replicas, they would start the group again beside the real one.
+func (n *Node) unfound() {
+	for group, g := range n.replicas {
+		if g != nil && g.blank() && g.end().index == 1 {
+			g.lane.put(Change{Key: key(group, 0), End: key(group+1, 0)})
+			n.replicas[group] = nil
+		}
+	}
+}
+
 // established reports whether the cluster's id is on enough disks to last, so that clients may rely on it.
 func (n *Node) established() bool {
 	exists := func(g *replica) bool { return g != nil }
@@ -105,6 +116,9 @@ func (c *inbound) greet(h hello) {
 		c.stranger = &hello{}
 		return
 	}
+	if n.unsettled && !h.unsettled && theirs.Version > 1 {
+		n.unfound()
+	}
 	if n.unsettled && (!h.unsettled || theirs.Cluster > n.layout.Cluster) {
 		n.takeCluster(theirs.Cluster, !h.unsettled)
 	}
@@ -133,7 +147,7 @@ func (n *Node) hearStranger(h *hello) {
 	}
 	for _, g := range n.replicas {
 		if g != nil && g.inquiry != nil {
-			g.inquiry.reports[h.from] = report{blank: true}
+			g.inquiry.reports[h.from] = report{blank: true, heard: n.ticks}
 		}
 	}
 }

@@ -2,6 +2,7 @@ package raftstore
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -63,6 +64,8 @@ type report struct {
 	steady bool     // its log has no change of members that is not applied
 	owed   position // see debt
 	fenced bool     // it had synced the inquiry's fence, or a later term, when it made the report
+
+	heard int // the tick at which it came
 }
 
 func (r report) write(w *wire.Writer) {
@@ -211,6 +214,7 @@ func (g *replica) hearReport(from uint64, r *wire.Reader) {
 	if g.raft != nil && heard.members.index > g.members.index && heard.applied.index > g.applied.index {
 		g.learnCommit(from, heard.applied)
 	}
+	heard.heard = g.n.ticks
 	g.inquiry.reports[from] = heard
 	g.conclude()
 }
@@ -314,13 +318,16 @@ func (g *replica) conclude() {
 		g.drop(t.members) // it has been removed, and the others can do without it
 		return
 	}
+	if t.showsLoss() && g.dropOldReports() {
+		return
+	}
 	if g.raft != nil {
 		g.lowerFloor(t)
 		return
 	}
 
 	if t.members.has(n.ID) && t.showsLoss() {
-		g.suspectLoss()
+		g.suspectLoss(t)
 	}
 	switch {
 	case g.awaitsAcceptance():
@@ -339,13 +346,20 @@ func (g *replica) conclude() {
 	}
 }
 
+// dropOldReports reports whether there were any. A disk that was empty a while ago, as all are at first, may not be now.
+func (g *replica) dropOldReports() bool {
+	before := len(g.inquiry.reports)
+	maps.DeleteFunc(g.inquiry.reports, func(_ uint64, r report) bool { return g.n.ticks-r.heard > aliveWithin })
+	return len(g.inquiry.reports) < before
+}
+
 // lowerFloor gives up a floor that no log reaches. It was never committed, or else it has been lost.
 func (g *replica) lowerFloor(t tally) {
 	if len(t.missing) > 0 || !t.floor.before(g.floor) {
 		return
 	}
 	if t.furthest.before(g.floor) && t.showsLoss() {
-		g.suspectLoss()
+		g.suspectLoss(t)
 	}
 	if !g.awaitsAcceptance() {
 		g.floor = t.floor

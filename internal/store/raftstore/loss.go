@@ -65,8 +65,9 @@ func (n *Node) suspectLoss() {
 }
 
 // suspectLoss tells the node's user, once until the group has a leader again.
-func (g *replica) suspectLoss() {
+func (g *replica) suspectLoss(t tally) {
 	if !g.lossReported {
+		g.n.Logger.Warn("a group may have lost confirmed writes", "group", g.group, "empty disks", t.blank, "logs end at", t.furthest, "committed", t.committed)
 		g.lossReported = true
 		g.n.suspectLoss()
 	}
