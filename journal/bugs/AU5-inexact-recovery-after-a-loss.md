@@ -1,0 +1,16 @@
+# AU5: the recovery after two lost disks refused the laptops
+
+**How it showed.** They fell back and doubled the text, though they held every saved edit.
+
+**Cause.** The survivor's log could end with entries that were never committed, from which no laptop descends. And a new writer could
+write under a cut that the lost log had dropped.
+
+**Fix.** A state that forks from the log's end is adopted, and that end is logged again by the laptops' counts (`checkFork`). Grants
+wait until a laptop is back that holds the newest cut, or a state is adopted, or all the listed laptops are back (`waitsForLaptops`).
+One such laptop is enough: it never released that cut, so every further state keeps it. Imports and laptops that never edited are not
+waited for.
+
+**Test.** The two AU5 tests in `internal/e2e/lost_disks_test.go`, `TestWritersWaitAfterALoss`.
+
+**Cost and limits.** Edits can wait until a laptop returns, or the operator ends the manuscript's recovery. A fork is not adopted if
+the survivor has compacted beyond it.

@@ -1,0 +1,15 @@
+# ST1, AU6: old disks went unnoticed, though a laptop could prove the loss
+
+**How it showed.** No recovery began. Laptops fell back, which doubled paragraphs and brought deleted ones back.
+
+**Cause.** An owner asked for a laptop's state only in a recovery.
+
+**Fix.** An owner asks any writer for its state whose place is on the present branch and not in the log. If the MAC holds, and the
+owner is still the owner, it begins a recovery (`owner/loss.go`, `server/loss.go`). That starts a new branch, so the same state cannot
+begin another. An owner whose file and log disagree begins one too. A server that has just started holds its own cuts for one round.
+
+The simulator found that a leaving laptop of 1.0, which never offers, would be asked for ever. It is now asked twice.
+
+**Test.** `TestOldDisksAreNoticedThroughALaptop`, the AU6 test in `lost_disks_test.go`, `TestALossIsProvedOnlyOnce`.
+
+**Cost and limits.** Until such a laptop returns, the old text is served. The laptop sends its state twice.

@@ -1,0 +1,10 @@
+# ST15: a partition whose log had grown long could never be taken over
+
+**How it showed.** Every takeover ran out of time, and only an owner can trim.
+
+**Cause.** The log was read in one reply within ten seconds, and nothing bounded it.
+
+**Fix.** It is read in pages. A takeover that runs out of time gives the next one twice as long. At 512 MiB the partition takes no more
+edits until it can trim.
+
+**Test.** `TestAPartitionWithALongLogIsTakenOver`, `TestALongPartitionLogIsReadInPages`.

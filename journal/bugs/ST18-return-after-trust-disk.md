@@ -1,0 +1,13 @@
+# ST18: a sound node that returned after `--trust-disk` stopped all saving
+
+**How it showed.** Elections looped.
+
+**Cause.** It had applied entries that the others lacked, under terms that they used again, and acknowledged theirs as its own.
+
+**Fix.** A replica that goes on without a member moves to a new range of terms. A replica that may differ from a leader of a later
+range empties itself and copies, once the node has kept a copy of its files (`raftstore/loss.go`). This is for each group, since other
+groups may need that node.
+
+**Test.** `TestANodeThatReturnsAfterTrustDiskDoesNotStopTheOthers`, `TestLossSeeds`.
+
+**Cost and limits.** The operator must delete the kept files.

@@ -1,0 +1,13 @@
+# ST7: a second empty disk went unnoticed while the first was copying
+
+**How it showed.** The store answered without confirmed records, and began no recovery.
+
+**Cause.** A replica stopped counting as empty when its guard ended, and a floor that no log reached was taken as never committed.
+
+**Fix.** A replica keeps on its disk that it is still refilling, and the furthest entry that it knows to be committed (`debt`). A loss
+is reported if most voters are empty in that sense, or no log reaches such an entry.
+
+The simulator now fails on a needless report. That showed old reports from a cluster's first moments counting as empty disks, so only
+fresh ones count.
+
+**Test.** `TestASecondEmptyDiskDuringACopyIsNoticed`, `TestLossSeeds`.
