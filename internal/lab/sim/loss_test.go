@@ -38,6 +38,7 @@ func (w *world) startScribe() *scribe {
 	s.logs = []store.Log{{Kind: store.Partition, Name: "0"}, {Kind: store.Partition, Name: "1"}, {Kind: store.Manuscript, Name: "a"}}
 	e := w.newClientMachine("scribe")
 	client := raftstore.NewClient(e, w.cluster.addrs(), "")
+	client.Expect(w.cluster.nodes[0].data.node.Status().Layout) // as datanode.Dial does
 	for _, log := range s.logs {
 		e.Go(func() {
 			for ; !s.stopped; e.Sleep(w.between(0, 200*time.Millisecond)) {
