@@ -53,7 +53,7 @@ func (p *partition) reportLoss(manuscript, sign string) {
 			s.log.Error("saved edits have been lost, so a recovery begins; see stet recovery", "manuscript", manuscript, "sign", sign)
 			_, err = ChangeRecovery(ctx, p.store, func(r *Recovery) {
 				if r.ID == known {
-					r.beginAfterLoss(uint32(s.env.Random()), s.env.Wall())
+					r.beginAfterLoss(uint32(s.env.Random()), time.Unix(int64(s.stamp()), 0))
 				}
 			})
 		}
