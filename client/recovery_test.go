@@ -364,3 +364,30 @@ func TestARestoreBringsBackNoPinOfALaptopThatHasLeft(t *testing.T) {
 		t.Errorf("Ben has a pin: %s", pins)
 	}
 }
+
+// Laptops that stopped at different points of the lost log all return at once, after the recovery.
+func TestLateLaptopsThatReturnTogetherMergeEachChangeOnce(t *testing.T) {
+	s, ann := writtenNovel(t)
+	monday := s.backUp()
+	var laptops []*novelLaptop
+	for i := range 8 {
+		ann.typeAfter("Two", fmt.Sprint(" draft", i))
+		ann.typeAfter("Six dates.", fmt.Sprint("\nNew paragraph ", i))
+		ann.sync()
+		l := s.join(fmt.Sprint("editor", i))
+		l.goOffline()
+		laptops = append(laptops, l)
+	}
+	want := ann.Text()
+	ann.goOffline()
+
+	s.restore(monday)
+	s.endRecovery()
+	for _, l := range laptops {
+		l.laptop.SetOffline(false)
+	}
+	for _, l := range laptops {
+		l.sync()
+	}
+	s.expectText(want)
+}

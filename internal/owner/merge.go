@@ -3,7 +3,6 @@ package owner
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"slices"
 
 	"github.com/stetsync/stet/delta"
@@ -35,10 +34,10 @@ type merge struct {
 	member   uint64                // the id under which the edits are logged
 
 	// Prepare sets these.
-	failure error
-	base    *manuscriptlog.Base // one that includes the offered state, after the edits; nil if there is no base to merge by
-	isNew   bool                // it is the offered state
-	edits   []text.Edit
+	unreadable error               // the archive is not whole just now
+	base       *manuscriptlog.Base // one that includes the offered state, after the edits; nil if there is no base to merge by
+	isNew      bool                // it is the offered state
+	edits      []text.Edit
 }
 
 // Merging reports whether Prepare needs the manuscript's stored bases.
@@ -110,13 +109,11 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	return nil
 }
 
-var errNotPrepared = errors.New("the merge has not been prepared")
-
 // finishMerge logs a merge that has been prepared, and returns the laptop's answer.
 func (o *Owner) finishMerge(f *Offer) *protocol.Refusal {
 	m := f.merge
 	switch {
-	case m.failure != nil || o.ledger.Checkpoint != m.ledger.Checkpoint || o.Merged != m.last && o.Merged != nil:
+	case m.unreadable != nil || o.ledger.Checkpoint != m.ledger.Checkpoint:
 		return protocol.Refuse(protocol.AskAgain, "the manuscript cannot be merged just now")
 	case m.base == nil || o.ledger.Find(m.member) >= 0:
 		return m.why
