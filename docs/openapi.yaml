@@ -79,7 +79,7 @@ paths:
       summary: Delete a manuscript, its comments and its versions
       description: |
         Laptops stop syncing it, and keep their copies with any unsent edits. A request never deletes a later manuscript
-        of that name than the one that it found; it then answers 503. If the cluster has ever been restored, a name that
+        of that name than the one that it found; it answers 503 if it cannot tell. If the cluster has ever been restored, a name that
         does not exist is deleted too, so that no laptop brings it back.
       x-level: admin
       responses:

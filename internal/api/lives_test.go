@@ -48,10 +48,11 @@ func TestCommentsCanBeMadeAgainAfterTheirManuscript(t *testing.T) {
 
 func TestALateCallDoesNothingToALaterLife(t *testing.T) {
 	s, first, deleted := twoLives(t)
-	for _, op := range []server.Op{server.Erase, server.Discard} {
-		if apitest.Must(s.Servers[0].Call(s.Ctx, "book", op, first.Life())).Done {
-			t.Errorf("call %d was carried out", op)
-		}
+	if !apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Erase, first.Life())).Done {
+		t.Error("a repeated deletion is not told that it is done")
+	}
+	if apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Discard, first.Life())).Done {
+		t.Error("a late discard is told that it is done")
 	}
 	if got := s.Do(200, s.Admin, "GET", "manuscripts/book/content", ""); got != "The second.\n" {
 		t.Errorf("the book reads %q", got)

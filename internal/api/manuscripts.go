@@ -309,7 +309,7 @@ func (a *API) delete(r *request) error {
 			return fail(http.StatusServiceUnavailable, "%q has been made anew since this request began, and is left as it is; look at it before you delete it again", name)
 		}
 	}
-	if !last.Done && last.Ledger.Erasures == 0 {
+	if last.Ledger.Erasures == 0 {
 		return r.missing()
 	}
 	// An owner of release 1.0 leaves the images.

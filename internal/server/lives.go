@@ -22,9 +22,11 @@ import (
 //
 // A discard logs Erase and Revive together, and clears nothing.
 
-// discards are the lives between which, as far as this owner has seen, nothing happened but discards. A deletion that
-// names one of them still means this manuscript.
-type discards struct{ from, to uint64 }
+// pastLives is what this owner has seen of a manuscript's erasures, which the ledger does not tell apart.
+type pastLives struct {
+	deleted  uint64 // the last life that a deletion has ended
+	from, to uint64 // between these, nothing has happened but discards; so they are all one manuscript's
+}
 
 // means reports whether a call is for a life.
 func (c *call) means(life uint64) bool { return c.id == 0 || c.id == life }
@@ -40,11 +42,18 @@ func (m *manuscript) create(c *call) {
 }
 
 // erase deletes even what does not exist, if the cluster has ever been restored: a laptop could bring it back.
+// A call that names a life is done if nothing of that life is left.
 func (m *manuscript) erase(c *call) {
-	l, d := m.owner.Ledger(), m.discards
-	meant := c.means(l.Life()) || d.to == l.Life() && d.from <= c.id && c.id < d.to
-	if meant && (l.Exists() || m.owner.LastRestore.ID != 0) {
-		m.logErase()
+	l, past := m.owner.Ledger(), &m.pastLives
+	restored := m.owner.LastRestore.ID != 0
+	switch {
+	case c.means(l.Life()) || past.to == l.Life() && past.from <= c.id && c.id < past.to:
+		if l.Exists() || restored {
+			past.deleted = l.Life()
+			m.logErase()
+			c.done = true
+		}
+	case c.id <= past.deleted, !manuscriptlog.LifeExists(c.id) && !restored:
 		c.done = true
 	}
 	c.seal = l.Origin
@@ -55,12 +64,12 @@ func (m *manuscript) discardText(c *call) {
 	if !c.means(l.Life()) {
 		return
 	}
-	if m.discards.to != l.Life() {
-		m.discards.from = l.Life()
+	if m.pastLives.to != l.Life() {
+		m.pastLives.from = l.Life()
 	}
 	m.logErase()
 	m.owner.Create()
-	m.discards.to = l.Life()
+	m.pastLives.to = l.Life()
 	c.done, c.seal = true, l.Origin
 }
 

@@ -7,10 +7,12 @@ the name was another manuscript's.
 
 **Fix.** `Ledger.Life` numbers the manuscripts of one name, from fields that the ledger already had. The API reads it first, for
 the comments too, and the owner does nothing unless it still matches (`internal/server/lives.go`). The API never aims again at a
-later life: if the name is in use again it says so, with 503. An owner remembers which lives only discards have separated, so a
-deletion that overlaps a discard still goes ahead.
+later life. An owner remembers which lives a deletion has ended, so a repeat gets 204, and which only discards have separated, so
+a deletion that overlaps a discard still goes ahead. If a new owner cannot tell, the answer is 503, and says that the name is in
+use again.
 
-**Test.** `TestADeletionIsDoneOnce` and `TestADeletionThatFailedSparesTheNextManuscript`, in internal/e2e.
+**Test.** `TestADeletionIsDoneOnce` and `TestADeletionThatFailedSparesTheNextManuscript`, in internal/e2e;
+`TestALateCallDoesNothingToALaterLife`, in internal/api.
 
 **Cost.** A deletion takes two more calls to owners. A server or owner of 1.0 neither sends nor checks the life.
 
