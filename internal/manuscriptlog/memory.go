@@ -24,8 +24,13 @@ func (a Archive) CutMemory() (usual, worst int64, err error) {
 	}
 	err = a.Each(ledger.Index, a.Last(), func(e *Entry) error {
 		if e.Kind == Adopt {
-			adopted, _, err := Archive{Snapshot: e.Snapshot}.CutMemory()
-			size.Bytes += adopted / cutCopies
+			_, encoded, err := SplitSnapshot(e.Snapshot)
+			if err != nil {
+				return err
+			}
+			adopted, err := text.FootprintOf(encoded)
+			size.Bytes += adopted.Bytes
+			size.Marks += adopted.Marks
 			return err
 		}
 		size.Bytes += bytesPerWeight * int64(text.Weight(e.Edits))
