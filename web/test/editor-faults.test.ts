@@ -184,6 +184,11 @@ test("typing is saved after the browser has closed the database under the engine
 
 for (const [what, patch] of Object.entries<Delta>({
   "deletes an earlier word": [{ retain: 1 }, { delete: 4 }],
+  "types before the word": [{ retain: 5 }, { insert: "!" }],
+  "types at the end of the paragraph": [{ retain: 17 }, { insert: "!" }],
+  "makes the paragraph a heading": [{ retain: 1, attributes: { block: "heading" } }],
+  "makes the paragraph bold": [{ retain: 1 }, { retain: 16, attributes: { bold: true } }],
+  "adds a paragraph above": [{ insert: "\nAbove" }],
   "splits the paragraph further on": [{ retain: 14 }, { insert: "\n" }],
 }))
   test(`an input method leaves no unfinished letters when a co-editor ${what}`, async (t) => {
@@ -203,6 +208,9 @@ for (const [what, patch] of Object.entries<Delta>({
     await ime.send("Input.insertText", { text: "日本" });
     await eventually(() => assert.match(his.text(), /日本/), patience);
     assert.match(his.text(), /first日本 /);
+    await eventually(async () => {
+      assert.equal(await page.evaluate(() => `\n${editor.getText({ blockSeparator: "\n" })}`), his.text());
+    }, patience);
   });
 
 test("a link with a token that the service refuses does not spoil the account's good token", async (t) => {

@@ -60,6 +60,7 @@ export class Binding {
   #reader: TreeReader;
   /** Empty while the plugin's view is destroyed. */
   #stops: (() => void)[] = [];
+  #linesAtStop?: Lines;
 
   /** The document that the view was last offered, and the text that it shows. Unset until the view is loaded. */
   #layout?: Layout;
@@ -105,7 +106,7 @@ export class Binding {
   #canGoOn(manuscript: Manuscript): boolean {
     const { doc, schema } = this.#view.state;
     if (manuscript !== this.#manuscript || schema !== this.#codec.schema) return false;
-    return !!this.#awaited || (doc === this.#layout?.doc && this.#lines === manuscript.lines);
+    return !!this.#awaited || (doc === this.#layout?.doc && this.#linesAtStop === manuscript.lines);
   }
 
   #start() {
@@ -130,10 +131,11 @@ export class Binding {
       () => clearTimeout(this.#retry),
     ];
     // A view cannot dispatch while it is being made.
-    queueMicrotask(() => (this.#isBehind ? this.#show() : this.load()));
+    queueMicrotask(() => (this.#isBehind || this.#unshown.length > 0 ? this.#show() : this.load()));
   }
 
   destroy() {
+    this.#linesAtStop = this.#manuscript.lines;
     for (const stop of this.#stops.splice(0)) stop();
   }
 

@@ -6,7 +6,7 @@ import { applyFormat, Builder, compose, diffFormat, type Attributes, type Delta 
 import type { Lines } from "../lines.js";
 import { blocksOf, isMarkerMark, parsePath, type Block } from "../prosemirror/blocks.js";
 import { remember } from "../prosemirror/remember.js";
-import { hideDropped, lengthOf } from "./dropped.js";
+import { hideDropped } from "./dropped.js";
 import {
   kinds,
   markerSuggestion,
@@ -71,34 +71,40 @@ export function withRestyles(lines: Lines, patch: Delta, origin: Origin): Delta 
   const untouched = new Set(before);
 
   const notes = new Builder();
-  /** For each kind of suggestion, the last marker that stays if that kind is dropped. */
-  const staying: { [kind in Kind]?: Attributes } = {};
+  // The last block that stays if all is rejected, as it was before the edit, and the last that stays if all is accepted.
+  let lastOriginal: Block | undefined, lastUnstruck: Block | undefined;
   after.forEach((block, index) => {
-    const { marker } = block;
+    const ancestor = ancestors.get(index) ?? block;
     const { suggested, hasWordsBesides } = describe(block);
-    if (marker && !untouched.has(block)) {
-      const old = restyleOn(marker);
-      const [style, original] = [styleOf(marker), originalStyle((ancestors.get(index) ?? block).marker)];
-      const joins = suggested.some((kind) => {
-        if (!hasWordsBesides[kind]) return false;
-        if (kind === "insertion") return cellOf(original) !== cellOf(originalStyle(staying.insertion));
-        // What replaces a passage is put after it, and so under its last marker, though it belongs under the first.
-        const isReplacement = block.text.every((op) => op.attributes?.insertion || op.attributes?.deletion);
-        return isReplacement
-          ? !!diffFormat(style, styleOf(staying.deletion))
-          : cellOf(style) !== cellOf(staying.deletion);
-      });
-      const isNoted = !diffFormat(originalStyle(marker), original) && joins === !!old?.joins;
-      const [was, now] = [diffFormat(style, original) ?? {}, diffFormat(original, style) ?? {}];
-      const isNeeded = joins || Object.keys(was).length > 0;
-      const note = isNeeded ? `json:${JSON.stringify({ ...origin, was, now, joins: joins || undefined })}` : null;
-      notes
-        .push({ retain: 1, attributes: isNoted ? undefined : { [restyleMark]: note } })
-        .push({ retain: block.textLength });
-    } else notes.push({ retain: lengthOf(block) });
-    for (const kind of kinds) if (!suggested.includes(kind)) staying[kind] = marker;
+    let change: Attributes | undefined;
+    if (block.marker && !untouched.has(block)) {
+      const original = originalStyle(ancestor.marker);
+      const [splits, merges] = kinds.map((kind) => suggested.includes(kind) && hasWordsBesides[kind]);
+      const joins =
+        (splits && cellOf(original) !== cellOf(originalStyle(lastOriginal?.marker))) ||
+        (merges && mustJoin(block, styleOf(lastUnstruck?.marker)));
+      change = noting(block.marker, original, joins, origin);
+    }
+    notes.push({ retain: block.marker ? 1 : 0, attributes: change }).push({ retain: block.textLength });
+    if (!suggested.includes("insertion")) lastOriginal = ancestor;
+    if (!suggested.includes("deletion")) lastUnstruck = block;
   });
   return compose(patch, hidden.widen(notes.done()));
+}
+
+/** Reports whether a verdict would not by itself join the words after a struck marker to a block of some style. */
+function mustJoin({ marker, text }: Block, style?: Attributes): boolean {
+  // What replaces a passage is put after it, and so under its last marker, though it belongs under the first.
+  const isReplacement = text.every((op) => op.attributes?.insertion || op.attributes?.deletion);
+  return isReplacement ? !!diffFormat(styleOf(marker), style) : cellOf(marker) !== cellOf(style);
+}
+
+/** The change that gives a marker the note that it needs, if it does not have that. */
+function noting(marker: Attributes, original: Attributes | undefined, joins: boolean, origin: Origin) {
+  if (!diffFormat(originalStyle(marker), original) && joins === !!restyleOn(marker)?.joins) return undefined;
+  const [was, now] = [diffFormat(styleOf(marker), original), diffFormat(original, styleOf(marker))];
+  const note = { ...origin, was: was ?? {}, now: now ?? {}, joins: joins || undefined };
+  return { [restyleMark]: was || joins ? `json:${JSON.stringify(note)}` : null };
 }
 
 /**
