@@ -521,14 +521,7 @@ test("rejecting many suggested edits gives back the blocks and marks too", async
     const commands = [];
     for (let step = 0; step < 15; step++) {
       await Promise.resolve();
-      const patches: Package.Delta[] = [];
-      const stop = doc.on("change", ({ patch }) => patches.push(patch));
       commands.push(editAtRandom(editor, generator));
-      stop();
-      // A key such as Tab may only change a format, which is not tracked.
-      const isFormat = (patch: Package.Delta) =>
-        patch.every((op) => op.retain && !/deletion|restyle/.test(JSON.stringify(op)));
-      if (patches.some(isFormat)) for (const _ of patches) await doc.undo();
       if (all(doc).length === 0) continue;
       await reject(doc, all(doc));
       assertSame(editor.state.doc, original, `seed ${seed}, ${commands}`);

@@ -164,7 +164,7 @@ export class Binding {
     this.#clipboard = kind;
   }
 
-  /** Notes that the edits of this moment come from Enter, Backspace or Delete. */
+  /** Notes that the edits of this moment come from Enter, Backspace, Delete or Tab. */
   noteKey() {
     this.#isInKey = true;
     queueMicrotask(() => (this.#isInKey = false));

@@ -96,7 +96,7 @@ export function stetPlugin(manuscript: Manuscript): Plugin {
         return true;
       },
       handleKeyDown(view, event) {
-        if (/^(Enter|Backspace|Delete)$/.test(event.key)) bindings.get(view)?.noteKey();
+        if (/^(Enter|Backspace|Delete|Tab)$/.test(event.key)) bindings.get(view)?.noteKey();
         const letter = event.key.toLowerCase();
         if (!(event.ctrlKey || event.metaKey) || event.altKey || (letter !== "z" && letter !== "y")) return false;
         return (letter === "y" || event.shiftKey ? redo : undo)(view.state, view.dispatch);

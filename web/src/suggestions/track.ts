@@ -21,7 +21,7 @@ import { markerSuggestion, suggestionsOn, textSuggestion, without, type Kind, ty
 export interface Manner {
   /** The suggestions on what it inserts were pasted with that. */
   isPasted?: boolean;
-  /** It was made with Enter, Backspace or Delete, so it is tracked even if it only moves a block out of a list. */
+  /** It was made with Enter, Backspace, Delete or Tab, so it is tracked even if it only moves a block in a list. */
   isTyped?: boolean;
 }
 
