@@ -181,7 +181,7 @@ bench/hocuspocus/node_modules: bench/hocuspocus/package-lock.json
 		npm ci --no-audit --no-fund && touch node_modules
 
 # The full-size manuscript, with all its marks visible, is revised on a real cluster while laptops are away, and they all
-# return. With 30 it takes about an hour and 20 GB.
+# return. With 30 it takes about 40 minutes and 16 GB.
 ABSENT ?= 1 3 30
 .PHONY: story
 story:

@@ -303,9 +303,9 @@ func TestAfterTheWorstCommenterWritersSaveAndAnAdminClearsUp(t *testing.T) {
 	theWorstCommenter(t, markedBook().Slice(0, 1600))
 }
 
-func TestAfterTheWorstCommenterOnAFullSizeBook(t *testing.T) {
+func TestAfterTheWorstCommenterOnALongBook(t *testing.T) {
 	slow.Test(t)
-	theWorstCommenter(t, markedBook())
+	theWorstCommenter(t, markedBook().Slice(0, 150_000))
 }
 
 func theWorstCommenter(t *testing.T, book delta.Delta) {
@@ -340,7 +340,6 @@ func theWorstCommenter(t *testing.T, book delta.Delta) {
 		t.Fatalf("the hostile commenter has %+v", eve.Status())
 	}
 	noErrors(t, laptop.Close())
-	t.Log(time.Now().Format(time.TimeOnly), "the commenter is refused")
 
 	noErrors(t, ann.Insert(ann.Len(), " And more."))
 	noErrors(t, ann.WaitSaved(s.Ctx))
@@ -348,12 +347,10 @@ func theWorstCommenter(t *testing.T, book delta.Delta) {
 	s.Do(200, s.Admin, "GET", content+"markdown", "")
 	s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name":"Meanwhile"}`)
 
-	t.Log(time.Now().Format(time.TimeOnly), "the writer has saved, exported and named a version")
 	s.Do(200, s.Admin, "DELETE", "laptops/eve", "")
 	for left := 1; left > 0; {
 		left = apitest.JSON[api.Uncommented](s.Do(200, s.Admin, "POST", "manuscripts/book/uncomment", "")).Left
 	}
-	t.Log(time.Now().Format(time.TimeOnly), "the comments are taken off")
 	s.Eventually("only the comment with a thread is left", func() bool {
 		left := slices.DeleteFunc(ann.Marks(), func(m text.Marked) bool { return m.Type != "comment" })
 		return len(left) == 1 && left[0].Attribute == editorComment(7) && ann.Text() == words

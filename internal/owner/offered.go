@@ -15,8 +15,9 @@ const (
 	// memoryPerWeight is well above what loading an honest text takes for each unit of its ledger's weight.
 	memoryPerWeight = 128
 
-	// maxOfferedMemory is what the heaviest manuscript that an owner lets laptops write takes to load.
-	maxOfferedMemory = 4 << 30
+	// maxOfferedMemory is twice what loading is charged for the full-size manuscript with thirty laptops away. Each
+	// comment on the whole of that adds 0.6 GiB to the charge, though far less to the memory.
+	maxOfferedMemory = 8 << 30
 )
 
 // load checks the offer's ledger, and only then loads its text.

@@ -5,7 +5,7 @@
 **Cause.** A decoder may allocate 1 KiB for each byte of input, and the text was loaded before anything was checked.
 
 **Fix.** The text is loaded only after its ledger is attested, within 128 bytes for each unit of that ledger's weight, and at most
-4 GiB. `Verify` visits each node of the formats once.
+8 GiB (the heaviest honest book is charged 3.8). `Verify` visits each node of the formats once.
 
 **Tests.** `TestAnOfferCannotTakeGigabytes`, `TestAnOfferDoesNotKillTheOwner`.
 
