@@ -10,6 +10,6 @@ begin another. An owner whose file and log disagree begins one too. A server tha
 
 The simulator found that a leaving laptop of 1.0, which never offers, would be asked for ever. It is now asked twice.
 
-**Test.** `TestOldDisksAreNoticedThroughALaptop`, the AU6 test in `lost_disks_test.go`, `TestALossIsProvedOnlyOnce`.
+**Test.** `TestOldDisksAreNoticedThroughALaptop`, `TestTwoOldDisksBringNoDeletedTextBack`, `TestALossIsProvedOnlyOnce`.
 
 **Cost and limits.** Until such a laptop returns, the old text is served. The laptop sends its state twice.

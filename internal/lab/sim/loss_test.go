@@ -374,9 +374,10 @@ func pausedLeader(seed uint64) error {
 			w.cut(d.machine, h.machine, time.Hour)
 		}
 		delete(w.network, [2]*machine{leader.machine, d.machine})
-		w.pass(10 * time.Second)
-		w.network = nil
-		w.pass(20 * time.Second)
+		for end := leader.resumes + 2*time.Second; !confirmed && w.now < end; {
+			w.pass(time.Millisecond)
+		}
+		w.stop(leader)
 		if confirmed && len(w.readThrough(b, log)) == 0 {
 			w.fail("a confirmed record is gone")
 		}

@@ -1,7 +1,10 @@
 package datanode
 
 import (
+	"bytes"
+	"errors"
 	"flag"
+	"io"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -10,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/store/raftstore"
 )
 
 var crashes = flag.Int("crashes", 40, "how many power cuts TestPowerCuts makes")
@@ -71,5 +75,32 @@ func checkHeld(t *testing.T, held, confirmed []store.Record) {
 	}
 	if len(held) < len(confirmed) || !sameRecords(held[:len(confirmed)], confirmed) {
 		t.Fatalf("records %d to %d were confirmed, and are not all there", confirmed[0].Number, confirmed[len(confirmed)-1].Number)
+	}
+}
+
+// Pebble takes damage in its last writes for a torn write. Only a count that has survived the power cut can tell.
+func TestALoneNodeNoticesDamageAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	files := vfs.NewCrashableMem()
+	n := startNode(t, Config{Dir: "/a", FS: files, Sweep: time.Hour})
+	m := &model{log: logOf(store.Partition, "0")}
+	m.fill(t, n.Client(), 5, 100)
+	files = files.CrashClone(vfs.CrashCloneCfg{})
+
+	dir, flipped := n.lanePath(liveDir, raftstore.Urgent), false
+	for _, name := range must(files.List(dir)) {
+		f := must(files.OpenReadWrite(files.PathJoin(dir, name), vfs.WriteCategoryUnspecified))
+		if at := bytes.Index(must(io.ReadAll(f)), m.records[3].Data); at >= 0 {
+			must(f.WriteAt([]byte{^m.records[3].Data[0]}, int64(at)))
+			flipped = true
+		}
+		f.Close()
+	}
+	again, err := Start(patient(t), Config{Dir: "/a", FS: files})
+	if err == nil {
+		again.Close()
+	}
+	if !flipped || !errors.Is(err, store.ErrDamaged) {
+		t.Errorf("a bit was flipped: %v; the start gave: %v", flipped, err)
 	}
 }

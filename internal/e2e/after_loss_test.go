@@ -1,0 +1,104 @@
+//go:build linux
+
+package e2e
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/lab/rig"
+	"github.com/stetsync/stet/internal/server"
+)
+
+// Ann alone holds what two lost disks had, and stays away. Ben must wait, the operator must see why, and must be able to
+// end that. Readers and new manuscripts do not wait.
+func TestWritersWaitAfterALoss(t *testing.T) {
+	t.Parallel()
+	s := startStoreCluster(t, 3, "--partitions", "1")
+	ann := s.writer("novel")
+	ann.add(firstDraft)
+	rig.Terminate(s.Stores...)
+	s.up(s.Stores...) // so that all three have the draft
+	rig.Kill(s.Stores[2])
+	ann.revise()
+	ann.laptop.SetOffline(true)
+	rig.Kill(s.Stores...)
+	s.wipe(s.Stores[:2]...)
+	s.up(s.Stores...)
+
+	s.glance("novel")
+	s.writer("another").add("A new book.\n")
+	ben := s.open("novel")
+	eventually(t, "stet status fails, and says why", func() bool {
+		said, err := s.try("status")
+		return err != nil && strings.Contains(said, "EDITS WAIT") && strings.Contains(said, `"novel"`)
+	})
+	if ben.Status().Following {
+		t.Error("Ben was granted a cut that Ann's state may have dropped")
+	}
+	s.run("recovery", "novel", "--end")
+	check(t, ben.WaitSynced(patient(t)))
+	ben.add("Ben goes on.\n")
+	eventually(t, "stet status succeeds, and still tells of the loss", func() bool {
+		said, err := s.try("status")
+		return err == nil && strings.Contains(said, "MAY HAVE BEEN LOST")
+	})
+}
+
+// Ben holds more of the lost log than Ann, but returns only after the recovery that she began. If he could begin another,
+// anybody with an old state could stop compaction at will.
+func TestALossIsProvedOnlyOnce(t *testing.T) {
+	t.Parallel()
+	s := startLoneStore(t)
+	ann, ben := s.writer("novel"), s.writer("novel")
+	ann.add(firstDraft)
+	rig.Terminate(s.server)
+	old := s.snapshot(s.server)
+	s.up(s.server)
+	ann.add("Ann's.\n")
+	ann.laptop.SetOffline(true)
+	eventually(t, "Ben has read it", func() bool { return strings.Contains(ben.Text(), "Ann's.") })
+	ben.add("Ben's.\n")
+	ben.laptop.SetOffline(true)
+	rig.Kill(s.server)
+	check(t, s.server.SwapDisk(old))
+	s.up(s.server)
+
+	ann.laptop.SetOffline(false)
+	ann.add("Again.\n")
+	if said := s.run("recovery"); strings.Contains(said, "none under way") {
+		t.Fatal("Ann has not begun a recovery:", said)
+	}
+	s.run("recovery", "--end")
+	eventually(t, "the manuscript is cut", func() bool { _, err := s.try("cut", "novel"); return err == nil })
+	ben.laptop.SetOffline(false)
+	ben.add("Late.\n")
+	if said := s.run("recovery"); !strings.Contains(said, "none under way") {
+		t.Error("Ben has begun another recovery:", said)
+	}
+	if text := must(s.read("novel", patience)); !strings.Contains(text, "Ben's.") {
+		t.Errorf("Ben's saved edit is not in %q", text)
+	}
+}
+
+// Another id would shut out the laptops that have yet to return from the first loss.
+func TestALossDuringARecoveryKeepsItsID(t *testing.T) {
+	t.Parallel()
+	s := startStoreCluster(t, 3, "--partitions", "1")
+	c, trusted := s.dial(s.Stores...), s.Stores[0]
+	trusted.Command = append(trusted.Command, rig.TrustDisk)
+	var ids []uint32
+	for range 2 {
+		rig.Kill(trusted)
+		s.up(trusted)
+		setting, _, err := server.ReadRecovery(patient(t), c)
+		if check(t, err); !setting.Loss || !setting.Open(time.Now()) {
+			t.Fatalf("no recovery has begun: %+v", setting)
+		}
+		ids = append(ids, setting.ID)
+	}
+	if ids[0] != ids[1] {
+		t.Error("the second start has begun another recovery")
+	}
+}
