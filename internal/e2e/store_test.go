@@ -17,6 +17,7 @@ import (
 
 	"github.com/stetsync/stet/internal/lab/rig"
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/store/datanode"
 )
 
 // The store goes back to old disks while a laptop that holds all the later edits is connected. The laptop can prove that
@@ -87,6 +88,14 @@ func TestRemovedFoundersThatReturnEmptyDoNoHarm(t *testing.T) {
 			s.expect("novel", firstDraft)
 			if err := s.readyWithin(5*time.Second, fresh...); err != nil {
 				t.Error("a member is no longer ready:", err)
+			}
+
+			// A server that still names the founders must not be shown an empty store.
+			if c, err := datanode.Dial(s.within(3*time.Second), storeLinks(founders...), s.secret); err == nil {
+				defer c.Close()
+				if !must(c.Layout(patient(t))).SameCluster(must(s.dial(fresh...).Layout(patient(t)))) {
+					t.Error("the founders serve a cluster of their own")
+				}
 			}
 		})
 	}

@@ -39,7 +39,7 @@ func (r Recovery) Encode() []byte {
 	w.Uint32(r.ID)
 	w.Uint(uint64(max(0, r.Began.Unix())))
 	w.Uint(uint64(max(0, r.Until.Unix())))
-	if r.Loss { // release 1.0 can read the setting only without it
+	if r.Loss && r.Until.After(r.Began) { // release 1.0 can read the setting only without it
 		w.Bool(true)
 	}
 	return w
@@ -129,7 +129,7 @@ func (p *partition) watchRecovery(now time.Duration) {
 		setting, _, err := ReadRecovery(ctx, s.cfg.Store)
 		p.mu.Lock()
 		p.readingRecovery = false
-		same := setting.ID == p.recovery.ID && setting.Loss == p.recovery.Loss && bytes.Equal(setting.Key, p.recovery.Key)
+		same := setting.ID == p.recovery.ID && (p.recovery.Loss || !setting.Loss) && bytes.Equal(setting.Key, p.recovery.Key)
 		if err == nil && same {
 			p.recovery.Until = setting.Until
 		}

@@ -13,4 +13,4 @@ starting a group again under that id, in 2 of 100 such seeds. They now drop thos
 **Test.** `TestRemovedFoundersThatReturnEmptyDoNoHarm`, `TestLossSeeds`.
 
 **Cost and limits.** 1.0 cannot use a cluster that this release has founded. A server that starts, and can reach only the reinstalled
-founders, cannot know of the real cluster.
+founders, is refused only once the real cluster has called those.

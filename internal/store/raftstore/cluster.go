@@ -81,8 +81,11 @@ func (n *Node) unfound() {
 func (n *Node) established() bool {
 	exists := func(g *replica) bool { return g != nil }
 	hasCommitted := func(g *replica) bool { return g != nil && g.applied.index > 1 }
-	return !n.unsettled && (n.layout.Version > 1 || !slices.ContainsFunc(n.replicas, exists) || slices.ContainsFunc(n.replicas, hasCommitted))
+	return !n.unsettled && !n.disowned() && (n.layout.Version > 1 || !slices.ContainsFunc(n.replicas, exists) || slices.ContainsFunc(n.replicas, hasCommitted))
 }
+
+// disowned reports whether an older cluster is running that has had this node. A new client may mean that one.
+func (n *Node) disowned() bool { return n.ticks < n.disownedUntil }
 
 // A hello is the first frame on a connection between nodes.
 type hello struct {
@@ -137,8 +140,16 @@ func (c *inbound) greet(h hello) {
 //
 // If that cluster is the older, the member has a disk from before a restore. It then has none of this cluster's data,
 // so the guard need not wait for its report. If that cluster is the newer, it may be this node that has the wrong disk.
+//
+// An older cluster may also call this node as one that it has removed. Then this one was probably founded by mistake.
 func (n *Node) hearStranger(h *hello) {
-	if h.layout == nil || h.unsettled || h.layout.Addr(h.from) != n.layout.Addr(h.from) {
+	if h.layout == nil || h.unsettled {
+		return
+	}
+	if h.layout.Cluster < n.layout.Cluster && slices.Contains(h.layout.Nodes, Member{n.layout.Addr(n.ID), true}) {
+		n.disownedUntil = n.ticks + 3*callRemovedEvery
+	}
+	if h.layout.Addr(h.from) != n.layout.Addr(h.from) {
 		return
 	}
 	n.peer(h.from).displaced = n.ticks

@@ -56,25 +56,26 @@ type Node struct {
 	Config
 	env Env
 
-	mu           sync.Mutex
-	stopped      bool
-	unsettled    bool // it does not know its cluster's id yet
-	loss         lossState
-	keeping      bool // KeepFiles is running
-	kept         bool // it has succeeded
-	asideUntil   int  // the tick before which it should lead nothing
-	ticks        int
-	layout       *Layout
-	lanes        [Lanes]lane
-	replicas     []*replica // by group; nil where it has none
-	tombstones   []members  // by group
-	touched      []*replica // those that may have work for the Ready loop
-	peers        []*peer    // in the order in which they were met
-	conns        []*inbound
-	tickets      uint64 // the last that a request was given
-	nextHandOver int    // the tick before which it hands over no other partition for balance's sake
-	elections    int    // won
-	topics       map[string]*topic
+	mu            sync.Mutex
+	stopped       bool
+	unsettled     bool // it does not know its cluster's id yet
+	disownedUntil int  // the tick; see hearStranger
+	loss          lossState
+	keeping       bool // KeepFiles is running
+	kept          bool // it has succeeded
+	asideUntil    int  // the tick before which it should lead nothing
+	ticks         int
+	layout        *Layout
+	lanes         [Lanes]lane
+	replicas      []*replica // by group; nil where it has none
+	tombstones    []members  // by group
+	touched       []*replica // those that may have work for the Ready loop
+	peers         []*peer    // in the order in which they were met
+	conns         []*inbound
+	tickets       uint64 // the last that a request was given
+	nextHandOver  int    // the tick before which it hands over no other partition for balance's sake
+	elections     int    // won
+	topics        map[string]*topic
 }
 
 // ErrEmpty means that neither the disk nor the Config says which node this is.
@@ -354,6 +355,8 @@ func (n *Node) status() Status {
 	s := Status{Elections: n.elections, LiveBytes: map[store.Kind]int{}, Layout: n.layout}
 	if n.stalled() {
 		s.Problem = "its disk is full or stalled"
+	} else if n.disowned() {
+		s.Problem = "it has founded a new cluster, but the one that it was removed from is still running; stop one of them"
 	} else if now := n.layout.Find(n.layout.Addr(n.ID)); now != 0 && now != n.ID {
 		s.Problem = "it was removed, and its address has been added again; start it with --join and an empty disk"
 	}
