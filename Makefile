@@ -242,6 +242,11 @@ audit-restore: build
 audit-browser: browser-tools
 	bin/stetlab audit --web web --seed $(SEED) $(AUDIT)
 
+# Calls to the API are recorded while nodes fail, and judged. It needs root, ip and nft; see audit/calls.md.
+.PHONY: audit-calls
+audit-calls: build
+	bin/stetlab calls standard -seed $(SEED) $(CALLS)
+
 # A whole book goes through Word files, and Pandoc and LibreOffice (pandoc, soffice) must read the same from both.
 .PHONY: word
 word:
