@@ -25,7 +25,7 @@ import (
 )
 
 type command struct {
-	Op    string // edit, scribble, saved, read or floor
+	Op    string // edit, store, scribble, saved, read or floor
 	Patch delta.Delta
 	Seed  uint64
 }
@@ -100,6 +100,8 @@ func (p *peer) obey(c command) (a answer, err error) {
 	switch c.Op {
 	case "edit":
 		return a, p.Edit(c.Patch)
+	case "store": // an edit that is answered once it is acknowledged
+		return a, errors.Join(p.Edit(c.Patch), p.WaitAcknowledged(context.Background()))
 	case "scribble":
 		return a, inside.Do(p.Manuscript, func(l *replica.Manuscript) error { return scribble(l, rand.New(rand.NewPCG(c.Seed, 0))) })
 	}
