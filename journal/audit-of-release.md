@@ -5,7 +5,7 @@ By somebody who wrote none of Stet and none of [the ninth audit](audit-of-recove
 ## What nobody independent had checked
 
 Sign-in, the access hook, the commenter's role, limits, expiring pins and imports that name a version had only their authors'
-tests. `make audit-publisher` now attacks them on real processes; [the promises](../audit/promises.md#access) list how.
+tests. `make audit-publisher` now attacks them on real processes; [the rules](../audit/rules.md#access) list how.
 I read the code to choose the attacks, but every expected answer is from the documents.
 
 These could have been stories within `audit-operate`, under its faults. But many must show that something does *not* happen

@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// A verdict lists the violations of each rule in promises.md, and counts what was put to the test.
+// A verdict lists the violations of each rule in audit/rules.md, and counts what was put to the test.
 type verdict struct {
 	broken map[string][]string
 	tested map[string]int

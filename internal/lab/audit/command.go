@@ -1,7 +1,7 @@
 //go:build linux
 
 // Package audit puts a real cluster and real laptops through faults, records what the laptops do, send and are told,
-// and checks that record against audit/promises.md. It was written from the documents, and shares no logic with Stet.
+// and checks that record by audit/rules.md. It was written from the documents, and shares no logic with Stet.
 package audit
 
 import (

@@ -1,0 +1,3 @@
+# The audit of the fixes
+
+The runs are under way.
