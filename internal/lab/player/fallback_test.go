@@ -23,7 +23,7 @@ type fallbackWatch struct {
 
 // watchFallback is a laptop's CatchingUp hook.
 func (w *world) watchFallback(d *device, exactly bool) (done func()) {
-	if exactly || w.forged {
+	if exactly || w.forged || w.lettersRepeat {
 		return func() {}
 	}
 	before := fallbackWatch{d.Doc().Logged().Delta(), d.Doc().Delta()}
@@ -41,7 +41,7 @@ func (w *world) wasEverLogged(edits []text.Edit) bool {
 }
 
 // checkFallback checks that each unsent deletion and format of a laptop is made or listed, and that the fallback has added
-// no letter more often than the laptop showed it. No letter is typed twice in a history, so each stands for itself.
+// no letter more often than the laptop showed it. No letter is typed twice in a random history, so each stands for itself.
 func (w *world) checkFallback(d *device, before fallbackWatch, n replica.Notice) {
 	logged, shown, after := formatsOf(before.logged), formatsOf(before.shown), formatsOf(d.Doc().Delta())
 	current := formatsOf(d.Doc().Logged().Delta())

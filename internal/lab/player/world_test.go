@@ -64,12 +64,14 @@ type world struct {
 	seen    coverage
 	err     error // the first broken promise
 
-	log        []loggedLine
-	logs       map[manuscriptlog.Position][]loggedLine // at every position that any log has had
-	typed      []text.Stamp                            // every character, logged or not
-	deleted    map[rune]bool                           // letters that somebody meant to delete
-	everLogged map[text.Stamp]bool                     // the edits that any log has had
-	forged     bool                                    // a hostile laptop may have deleted any
+	log           []loggedLine
+	logs          map[manuscriptlog.Position][]loggedLine // at every position that any log has had
+	typed         []text.Stamp                            // every character, logged or not
+	deleted       map[rune]bool                           // letters that somebody meant to delete
+	letters       string                                  // all that has been typed
+	lettersRepeat bool                                    // as in a story, so that a letter does not tell which character it is
+	everLogged    map[text.Stamp]bool                     // the edits that any log has had
+	forged        bool                                    // a hostile laptop may have deleted any
 
 	disaster bool     // something has happened after which a laptop may have to fall back
 	backups  []backup // the newest last
@@ -189,7 +191,7 @@ func (w *world) serviceStep(s step) (err error) {
 		if s.word(0) != "" {
 			back = s.number(0)
 		}
-		w.disaster = w.disaster || back > 1 || w.restore.ID != 0
+		w.disaster = w.disaster || back > 1 || w.restore.ID != 0 || len(w.backups) == 0 // only a backup leaves pins
 		w.restore = owner.Restore{ID: uint32(w.random()) | 1, Recovering: true}
 		return w.goBack(back)
 	case "end-recovery":
@@ -493,6 +495,10 @@ func (w *world) edit(d *device, s step) error {
 		for _, letter := range before[e.At:][:e.Len] {
 			w.deleted[letter] = true
 		}
+	}
+	for _, letter := range strings.ReplaceAll(e.Text, "\n", "") {
+		w.lettersRepeat = w.lettersRepeat || strings.ContainsRune(w.letters, letter)
+		w.letters += string(letter)
 	}
 	edits, err := d.laptop.edit(e)
 	if errors.Is(err, replica.ErrLeft) && d.leaving || errors.Is(err, replica.ErrReadOnly) && d.options.ReadOnly {
