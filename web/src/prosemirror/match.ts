@@ -2,7 +2,7 @@
 
 import type { Node } from "prosemirror-model";
 import type { StepMap } from "prosemirror-transform";
-import { compose, type Delta } from "../delta.js";
+import { compose, type Attributes, type Delta } from "../delta.js";
 import { placeholder, type Codec } from "./codec.js";
 import { ancestorsOf, charactersBefore, lastWhere, type Leaf, type PlacedLeaf } from "./layout.js";
 import { isCell } from "./tables.js";
@@ -73,9 +73,9 @@ export function matchLeaves(
 ): Match[] {
   const [head, tail] = untouched(before, after, surviving);
   const unchanged = (leaf: Leaf, old: PlacedLeaf): Match => ({ leaf, old, text: "all" });
-  const atoms = new Map<string, number>();
-  const was = new Side(codec, atoms, before.slice(head, before.length - tail));
-  const now = new Side(codec, atoms, after.slice(head, after.length - tail));
+  const alphabet = new Alphabet(!!intent?.isSuggested);
+  const was = new Side(codec, alphabet, before.slice(head, before.length - tail));
+  const now = new Side(codec, alphabet, after.slice(head, after.length - tail));
   return [
     ...after.slice(0, head).map((leaf, i) => unchanged(leaf, before[i])),
     ...assign(was, now, commonCharacters(was, now, surviving, intent), intent),
@@ -105,8 +105,24 @@ export function untouched(
 
 const marker = 10; // "\n"
 
-/** The codes from here on stand for inline nodes. */
-const firstAtom = 1 << 23;
+/** Gives numbers, which no code point has, to the inline nodes and formatted characters of both sides. */
+class Alphabet {
+  readonly #codes = new Map<string, number>();
+
+  constructor(readonly isSuggested: boolean) {}
+
+  codeFor(name: string): number {
+    if (!this.#codes.has(name)) this.#codes.set(name, -1 - this.#codes.size);
+    return this.#codes.get(name)!;
+  }
+
+  /** What sets replaced text apart from the same letters. A suggestion must be able to bring back any of its marks. */
+  differenceIn(attributes: Attributes = {}): string {
+    if (!this.isSuggested) return (attributes.insertion ? "+" : "") + (attributes.deletion ? "-" : "");
+    const marks = Object.entries(attributes).filter(([type]) => !/^atom(\.|$)/.test(type));
+    return marks.sort().join();
+  }
+}
 
 /** An image with another `src` is another image. One with another `alt` is the same. */
 const identity = (type: unknown, src: unknown, id: unknown) => JSON.stringify([type, src, id]);
@@ -124,10 +140,9 @@ class Side<L extends Leaf> {
   readonly strictCodes: number[] = [];
   readonly starts: number[] = [];
 
-  /** `atoms` numbers the inline nodes of both sides. */
   constructor(
     codec: Codec,
-    atoms: Map<string, number>,
+    alphabet: Alphabet,
     readonly leaves: L[],
   ) {
     for (const { node } of leaves) {
@@ -135,16 +150,14 @@ class Side<L extends Leaf> {
       this.codes.push(marker);
       this.strictCodes.push(marker);
       for (const { insert, attributes } of codec.writeText(node)) {
-        const suggested = (attributes?.insertion ? 1 << 21 : 0) + (attributes?.deletion ? 1 << 22 : 0);
+        const difference = alphabet.differenceIn(attributes);
         for (const char of insert!) {
-          let code = char.codePointAt(0)!;
-          if (char === placeholder && attributes?.atom) {
-            const name = identity(attributes.atom, attributes["atom.src"], attributes["atom.id"]);
-            if (!atoms.has(name)) atoms.set(name, firstAtom * (atoms.size + 1));
-            code = atoms.get(name)!;
-          }
+          const code =
+            char === placeholder && attributes?.atom
+              ? alphabet.codeFor(identity(attributes.atom, attributes["atom.src"], attributes["atom.id"]))
+              : char.codePointAt(0)!;
           this.codes.push(code);
-          this.strictCodes.push(code + suggested);
+          this.strictCodes.push(difference ? alphabet.codeFor(`${code} ${difference}`) : code);
         }
       }
     }
@@ -204,7 +217,7 @@ function isOverwritten(was: Side<Leaf>, old: Range, now: Side<Leaf>, fresh: Rang
     before.length > 0 && [selected, both].every((range) => lettersIn(was, range).length === before.length);
 
   // To change an inline node's attributes, ProseMirror replaces it.
-  if (isSame) return isInOneBlock && isSelection && before[0] < firstAtom;
+  if (isSame) return isInOneBlock && isSelection && was.codes[old[0]] >= 0;
   return isInOneBlock || isSelection;
 }
 
