@@ -149,3 +149,11 @@ func TestRestampingChangesOnlyTheVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestDeletingAWordWithAnUnshownMarkListsNothing(t *testing.T) {
+	current := doc(`[{"insert":"\nHe saw the "},{"insert":"blue ","attributes":{"color":"#00f"}},{"insert":"mountains far away."}]`)
+	file := must(Markdown.Parse([]byte("He saw the mountains far away.")))
+	if must(Markdown.Patch(current, nil, file)); len(file.Lost) > 0 {
+		t.Errorf("it lists %v", file.Lost)
+	}
+}

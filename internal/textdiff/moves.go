@@ -71,7 +71,7 @@ func findMoves(a, b []Block) (moves []Move) {
 }
 
 // pairBlocks pairs, in the order of a, the blocks whose text occurs once on each side. Of the others it pairs those that
-// share most of their words.
+// share most of their words, unless some of the rest have gone to another block: that is a move of words.
 func pairBlocks(a, b []Block) (pairs []pair) {
 	textsA, textsB := textsOf(a), textsOf(b)
 	whole := func(text string) []string { return []string{text} }
@@ -93,7 +93,7 @@ func pairBlocks(a, b []Block) (pairs []pair) {
 				}
 			}
 		}
-		if best != several && alike(text, textsB[best]) {
+		if len(votes) == 1 && alike(text, textsB[best]) {
 			pairs = append(pairs, pair{i, best})
 			textsB[best] = ""
 		}

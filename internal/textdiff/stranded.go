@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/stetsync/stet/delta"
 )
@@ -42,7 +43,12 @@ func (k *carrier) findStranded() {
 			continue
 		}
 		for _, p := range watched[words] {
-			if at, kept := k.change.follow(p.anchor); !kept || at != start+p.anchor-p.start {
+			inPlace := func(char int) bool {
+				at, kept := k.change.follow(char)
+				return kept && at == start+char-p.start
+			}
+			// If an end of the passage is in place, a deleted word beside it merely ends or starts as its neighbour does.
+			if !inPlace(p.anchor) && !inPlace(p.start) && !inPlace(p.start+utf8.RuneCountInString(words)-1) {
 				k.stranded = append(k.stranded, p.anchor)
 			}
 		}
@@ -74,7 +80,7 @@ func (k *carrier) anchorsOf(s Step) []int {
 // too: a block stays what it is when its first words move.
 func (k *carrier) matters(unsaid delta.Attributes, at int, char rune) bool {
 	isMarker := char == '\n'
-	if _, kept := k.change.follow(at); isMarker && kept {
+	if _, kept := k.change.follow(at); isMarker && kept || char == ' ' { // one space is as good as the next
 		return false
 	}
 	return slices.ContainsFunc(unsaid, func(a delta.Attribute) bool { return a.Value != "" && IsStructure(a.Type) == isMarker })

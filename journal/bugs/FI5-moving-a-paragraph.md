@@ -12,3 +12,6 @@ own. Where words move otherwise, or go, and leave behind something that the file
 `TestMovesAndConcurrentEditsAreExactListedOrRefused`.
 
 **Cost.** A moved paragraph is deleted and inserted whole.
+
+**Failed attempts.** The first search for words that had moved also took a deleted word for one, if it ended as its neighbour does.
+And a block of which most words had moved counted as moved, so its type left the rest in silence, in about 1 of 2,000 rounds.
