@@ -24,15 +24,17 @@ func (s *twoServerSite) through(args ...string) []string {
 	return append(args, "--server", "http://"+s.Servers[0].HTTP, "--token", s.token)
 }
 
-// interrupt runs a command, and at some time within a span kills it or one of the nodes, which it then starts again.
-// It reports whether the command was still at work.
-func (s *twoServerSite) interrupt(within time.Duration, nodes []*rig.Process, args []string) (hit bool) {
+// interrupt runs a command, and at some time within about a span kills it or one of the nodes, which it then starts again.
+// It reports whether the command was still at work. If not, the span becomes the time that the command took.
+func (s *twoServerSite) interrupt(within *time.Duration, nodes []*rig.Process, args []string) (hit bool) {
 	command := &rig.Process{Name: "command", Command: append([]string{s.Stet}, args...), MayExit: true}
+	began := time.Now()
 	s.Start(command)
 	select {
 	case <-command.Exited():
+		*within = time.Since(began)
 		return false
-	case <-time.After(mathrand.N(within)):
+	case <-time.After(mathrand.N(*within + *within/4)):
 	}
 	if mathrand.IntN(3) == 0 {
 		rig.Kill(command)
@@ -119,7 +121,7 @@ func TestAnImportThatIsInterruptedAtRandomCanBeRepeated(t *testing.T) {
 		command := s.through("import", name, file)
 		if round == 0 {
 			took = s.repeat(command)
-		} else if s.interrupt(took, s.victims(), command) {
+		} else if s.interrupt(&took, s.victims(), command) {
 			hits++
 		}
 		s.repeat(command)
@@ -148,7 +150,7 @@ func TestABackupThatIsInterruptedAtRandomLeavesAGoodOne(t *testing.T) {
 		text := fmt.Sprintf("Draft number %d.", round)
 		s.want(200, 1, "PUT", manuscriptPath("draft", "content?force=true"), text)
 		s.want(200, 1, "POST", manuscriptPath("draft", "cut"), "")
-		if s.interrupt(took, s.victims(), command) {
+		if s.interrupt(&took, s.victims(), command) {
 			hits++
 		}
 		expectNewest(old, text)
@@ -183,7 +185,7 @@ func TestARestoreThatIsInterruptedAtRandomCanBeRepeated(t *testing.T) {
 	took := s.repeat(command)
 	for hits := 0; hits < killsEach; {
 		s.emptyStores()
-		if s.interrupt(took, s.Stores, command) {
+		if s.interrupt(&took, s.Stores, command) {
 			hits++
 		}
 		s.repeat(command)
