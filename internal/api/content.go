@@ -16,6 +16,7 @@ import (
 	"github.com/stetsync/stet/internal/images"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
+	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/versions"
 )
 
@@ -67,7 +68,9 @@ func (a *API) export(r *request) error {
 		r.w.Header().Set("ETag", `"`+current.Digest()+`"`)
 		if r.flag("with_version") {
 			file.Version = a.stampFor(r, current.Digest())
-			a.keepBase(r.ctx, r, current, v.Ledger())
+			if err := a.keepBase(r.ctx, r, current, v.Ledger(), file); err != nil {
+				return nil, err
+			}
 		}
 		return a.render(r, format, file)
 	})
@@ -105,14 +108,18 @@ func (a *API) stampFor(r *request, digest string) string {
 }
 
 // keepBase keeps a reading as a version, so that a file which names it can be merged when it comes back. Only a writer
-// can make the service store anything. A failure only means that the file cannot be merged.
-func (a *API) keepBase(ctx context.Context, r *request, reading delta.Delta, l *manuscriptlog.Ledger) {
+// can make the service store anything. It fails unless the versions are damaged, which must keep nobody from the text.
+func (a *API) keepBase(ctx context.Context, r *request, reading delta.Delta, l *manuscriptlog.Ledger, file *document.Document) error {
 	if r.claims.Level(r.name) < auth.Write {
-		return
+		return nil
 	}
-	if _, err := a.keepVersion(ctx, r, versions.Export, reading, l); err != nil {
-		a.log.Warn("cannot keep the version of an export", "manuscript", r.name, "error", err)
+	_, err := a.keepVersion(ctx, r, versions.Export, reading, l)
+	if err == nil || ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, server.ErrErased) {
+		return err
 	}
+	a.log.Warn("cannot keep the version of an export", "manuscript", r.name, "error", err)
+	file.Lost.Add("the file's version could not be stored, so it cannot be merged if others edit meanwhile")
+	return nil
 }
 
 // LostHeader is on an export once for each kind of thing that its format could not keep.

@@ -181,7 +181,9 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 		}
 	}
 	if r.flag("with_version") {
-		a.keepBase(ctx, r, p.body, v.Ledger())
+		if err := a.keepBase(ctx, r, p.body, v.Ledger(), u.Document); err != nil {
+			return result, err
+		}
 	}
 	if err := a.carryOut(ctx, v, u, p, current, rec); err != nil {
 		return result, err

@@ -1,8 +1,10 @@
 package api_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"strconv"
 	"strings"
 	"testing"
@@ -250,5 +252,36 @@ func TestTheVersionBeforeADeletionHasTheLatestMarks(t *testing.T) {
 				t.Error("no version has the mark")
 			}
 		})
+	}
+}
+
+// A versionlessStore fails to append to any manuscript's versions.
+type versionlessStore struct {
+	store.Store
+	failure error
+}
+
+func (s versionlessStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	if log.Kind == store.Version {
+		return store.Pos{}, s.failure
+	}
+	return s.Store.Append(ctx, log, after, data)
+}
+
+func TestAnExportDoesNotSilentlyLackItsVersion(t *testing.T) {
+	for failure, status := range map[error]int{context.DeadlineExceeded: 503, store.ErrDamaged: 200} {
+		s := apitest.New(t, 1).Start(server.Config{Store: versionlessStore{new(store.Memory), failure}, Partitions: 1, KeepVersions: time.Hour})
+		m := s.Synced(s.Laptop(client.Options{}), "book")
+		if err := errors.Join(m.Insert(0, "Call me Ishmael."), m.WaitSaved(s.Ctx)); err != nil {
+			t.Fatal(err)
+		}
+		request := apitest.Must(http.NewRequestWithContext(s.Ctx, "GET", s.URLs[0]+"/v1/manuscripts/book/content?with_version=true", nil))
+		request.Header.Set("Authorization", "Bearer "+s.Admin)
+		answer := apitest.Must(http.DefaultClient.Do(request))
+		answer.Body.Close()
+		if lost := answer.Header.Get(api.LostHeader); answer.StatusCode != status || status == 200 && !strings.Contains(lost, "version") {
+			t.Errorf("with %q the export got %d, and lists %q", failure, answer.StatusCode, lost)
+		}
+		s.Do(200, s.Admin, "GET", "manuscripts/book/content", "")
 	}
 }
