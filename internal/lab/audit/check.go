@@ -343,6 +343,9 @@ func (m *manuscript) readings() {
 // survival follows each action from the API to the final text: by its stamps, and apart from them by its characters.
 func (m *manuscript) survival() {
 	for _, e := range m.events["notice"] {
+		if m.isReadersCopy(e) && slices.ContainsFunc(slices.Concat(m.events["entry"], m.events["snapshot"]), func(e Event) bool { return e.Restored }) {
+			continue
+		}
 		if e.Got == fellBack {
 			m.tested["fallbacks"]++
 		}

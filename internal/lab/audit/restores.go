@@ -237,23 +237,46 @@ func (m *manuscript) rollbacks() {
 		}
 	}
 
-	// Whoever falls back says so. One that is behind every backup, or only reads, must not.
+	// Whoever falls back says so. One that is behind every backup must not, and a reader may only keep a copy.
 	reported := map[Stamp]bool{}
 	for _, e := range slices.Concat(m.events["made"], m.events["notice"]) {
 		for _, edit := range e.Edits {
 			reported[edit.Stamp] = true
 		}
 	}
+	merges := m.mergesOfTheService()
 	for _, e := range m.events["entry"] {
-		if slices.ContainsFunc(e.Entry.Edits, func(x Edit) bool { return !reported[x.Stamp] }) {
+		if merges[e.Entry.Writer] && len(e.Entry.Edits) > 0 {
+			m.tested["entries by which the service merged a state"]++
+		} else if slices.ContainsFunc(e.Entry.Edits, func(x Edit) bool { return !reported[x.Stamp] }) {
 			m.fail("exact", "%s: entry %d has edits that were neither typed nor announced", m.name, e.N)
 		}
 	}
 	for _, e := range m.events["notice"] {
-		if m.tested["fallbacks"]++; e.Got != fellBack || names[e.Run] == "away" || names[e.Run] == "reader" {
+		if m.tested["fallbacks"]++; e.Got != fellBack || names[e.Run] == "away" || names[e.Run] == "reader" && !m.isReadersCopy(e) {
 			m.fail("exact", "%s: %s: %s: %s", m.name, names[e.Run], e.Got, e.Text)
 		}
 	}
+}
+
+// mergesOfTheService returns the writers under which the service has merged a state. Each has logged a Fallback, and no
+// laptop has pushed anything as that writer.
+func (m *manuscript) mergesOfTheService() map[uint64]bool {
+	writers := map[uint64]bool{}
+	for _, e := range m.events["entry"] {
+		if e.Entry.Kind == kindFallback {
+			writers[e.Entry.Writer] = true
+		}
+	}
+	for _, e := range m.events["push"] {
+		delete(writers, e.Entry.Writer)
+	}
+	return writers
+}
+
+// isReadersCopy reports whether a notice is only that a reader has kept a copy of text which the service has lost.
+func (m *manuscript) isReadersCopy(notice Event) bool {
+	return m.laptopsOf()[notice.Run] == "reader" && notice.Got == fellBack && len(notice.Edits) == 0 && len(notice.Shows) > 0
 }
 
 // tags demands that a comment which nobody removes stays on each of its letters that nobody deleted, if a surviving

@@ -180,6 +180,9 @@ func (d *docCopy) hooks() client.Hooks {
 	h := client.Hooks{
 		Status: d.changed,
 		Notice: func(n client.Notice) {
+			if d.by == witness && n.Kind == client.FellBack && len(n.Copy) > 0 && len(n.Edits) == 0 {
+				return // it is back before the writers, and must keep a copy of what the restore has lost
+			}
 			d.note(event{Is: trouble, Reason: fmt.Sprint("notice ", n.Kind, ": ", n.Reason)})
 		},
 	}
