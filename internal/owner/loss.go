@@ -121,11 +121,16 @@ func (o *Owner) Awaited() int {
 //	afterwards:    ... ann#7 | ann#8, ben#3, Restore, Adopt(Ann's state), ben#3
 func (o *Owner) checkFork(f *Offer, reached manuscriptlog.Place) error {
 	own, fork := o.ledger, f.since.fork
-	sameBranch := fork.Branch == reached.Branch && f.ledger.Branch == reached.Branch
-	// Once the Restore is logged, a ledger can tell of the lost log only beyond where its own entries end.
-	fitsLedger := !own.HasBranch(o.LastRestore.ID) || f.ledger.Index > reached.Index
-	if !o.LastRestore.Loss || !f.since.meets || !sameBranch || !fitsLedger || fork.Index < max(own.Origin, own.Adopted) {
+	switch {
+	case !o.LastRestore.Loss || f.ledger.Branch != reached.Branch:
 		return errors.New("the offered state lacks some of what the service has")
+	case !f.since.meets:
+		return errors.New("the service has taken a cut that the offered state lacks")
+	case fork.Branch != reached.Branch || fork.Index < max(own.Origin, own.Adopted):
+		return errors.New("the offered state lacks a deletion or an adoption")
+	case own.HasBranch(o.LastRestore.ID) && f.ledger.Index <= reached.Index:
+		// Once the Restore is logged, a ledger can tell of the lost log only beyond where its own entries end.
+		return errors.New("the service has written more than the offered state has of the lost log")
 	}
 	return nil
 }

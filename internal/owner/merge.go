@@ -43,6 +43,9 @@ type merge struct {
 // Merging reports whether Prepare needs the manuscript's stored bases.
 func (f *Offer) Merging() bool { return f.merge != nil }
 
+// WhyMerging returns why an offer that is Merging could not be adopted.
+func (f *Offer) WhyMerging() string { return f.merge.why.Reason }
+
 // beginMerge has the host prepare an offer once more.
 func (o *Owner) beginMerge(f *Offer, why *protocol.Refusal) {
 	var key protocol.Key

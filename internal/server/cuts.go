@@ -49,8 +49,8 @@ func (m *manuscript) wantsCut(now time.Duration) bool {
 	case now < m.cuts.heldUntil && !m.cuts.requested:
 		return false
 	case m.cuts.requested || m.owner.NeedsCut():
-		return true
-	case m.clean || m.awaitsLaptops(now):
+		return !m.awaitsLaptops(now, askedStartHold)
+	case m.clean || m.awaitsLaptops(now, startHold):
 		return false
 	}
 

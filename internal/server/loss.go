@@ -87,11 +87,17 @@ func (r *recent) continues(h head) bool {
 	return h.ledger.Index >= r.tail.After && !r.ledger.Lacks(h.ledger.Position())
 }
 
-// awaitsLaptops reports whether a manuscript must not be cut yet, because the server has only just started. Its disks may
-// be old ones, and a cut could drop what the laptops that can show that would need.
-func (m *manuscript) awaitsLaptops(now time.Duration) bool {
-	p := m.partition
-	return m.cuts.inherited && now < p.server.startedAt+p.roundLength()
+// After a start, cuts wait for laptops to connect.
+const (
+	startHold      = 20 * time.Second
+	askedStartHold = 5 * time.Second // for a cut that somebody is waiting for
+)
+
+// awaitsLaptops reports whether a manuscript must not be cut yet, because the server has only just begun to own anything.
+// Its disks may be old ones, and after a cut the states of the laptops that can show that could not be adopted.
+func (m *manuscript) awaitsLaptops(now, hold time.Duration) bool {
+	s := m.partition.server
+	return m.cuts.inherited && now < time.Duration(s.firstTakeover.Load())+min(hold, s.cfg.EraseWithin/8)
 }
 
 // A Wait is a manuscript whose writers wait for the laptops that may hold its lost edits.

@@ -139,6 +139,7 @@ func (p *partition) takeOver() {
 	if err == nil && p.phase == takingOver {
 		p.phase, p.end = owning, end
 		p.epoch.Store(end.Number)
+		s.firstTakeover.CompareAndSwap(0, int64(s.env.Now()))
 		p.startRound()
 		p.startOutbox(records)
 		for _, l := range p.links {

@@ -178,8 +178,10 @@ func (m *manuscript) adopt() {
 				m.adopting = true // the laptop offers again to the next owner
 				m.partition.reportLoss(m.name, "a laptop has read entries that the store lacks")
 			default:
-				if m.owner.Adopt(offer) {
+				if wasMerging := offer.Merging(); m.owner.Adopt(offer) {
 					s.log.Info("adopted a laptop's state", "manuscript", m.name, "reached", m.owner.Ledger().Recovery.Reached.Index)
+				} else if offer.Merging() && !wasMerging {
+					s.log.Warn("a laptop's state cannot be adopted, and is merged by paragraphs", "manuscript", m.name, "why", offer.WhyMerging())
 				}
 				m.partition.commitSoon(m)
 			}

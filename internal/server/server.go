@@ -132,7 +132,8 @@ type Server struct {
 	newOwner  atomic.Int64 // when one last found another
 	linkHeard atomic.Int64 // when an owner here last heard from any relay
 	stopped   atomic.Bool
-	startedAt time.Duration
+
+	firstTakeover atomic.Int64 // when it ended
 
 	trustedUntil atomic.Int64 // see TrustTokensFor; 0 for ever
 
@@ -161,7 +162,6 @@ func New(env Env, cfg Config) *Server {
 	cfg.Cutters = cmp.Or(cfg.Cutters, 4)
 	cfg.Limits = cfg.Limits.WithDefaults()
 	s := &Server{cfg: cfg, env: env, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))}
-	s.startedAt = env.Now()
 	s.lingering.worth = worthCommitting
 	s.courier = newCourier(cmp.Or(cfg.WriteInterval, DefaultWriteInterval))
 	s.metrics = newMetrics(s)

@@ -10,6 +10,9 @@ wait until a laptop is back that holds the newest cut, or a state is adopted, or
 One such laptop is enough: it never released that cut, so every further state keeps it. Imports and laptops that never edited are not
 waited for.
 
+With `--trust-disk`, the two other nodes could go on before the trusted one had begun the recovery. A node that suspects a loss now
+gives no reports for the partitions' groups until it has.
+
 **Test.** The two AU5 tests in `internal/e2e/lost_disks_test.go`, `TestWritersWaitAfterALoss`.
 
 **Cost and limits.** Edits can wait until a laptop returns, or the operator ends the manuscript's recovery. A fork is not adopted if

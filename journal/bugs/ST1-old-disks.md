@@ -6,7 +6,7 @@
 
 **Fix.** An owner asks any writer for its state whose place is on the present branch and not in the log. If the MAC holds, and the
 owner is still the owner, it begins a recovery (`owner/loss.go`, `server/loss.go`). That starts a new branch, so the same state cannot
-begin another. An owner whose file and log disagree begins one too. A server that has just started holds its own cuts for one round.
+begin another. An owner whose file and log disagree begins one too. A server that has just started holds its cuts for some seconds.
 
 The simulator found that a leaving laptop of 1.0, which never offers, would be asked for ever. It is now asked twice.
 

@@ -8,6 +8,9 @@
 range empties itself and copies, once the node has kept a copy of its files (`raftstore/loss.go`). This is for each group, since other
 groups may need that node.
 
+The first form gave up a finished copy again whenever a late message came, if the copy ended in the earlier range. Under load that went
+on for many seconds. A replica now remembers the range that it agrees with.
+
 **Test.** `TestANodeThatReturnsAfterTrustDiskDoesNotStopTheOthers`, `TestLossSeeds`.
 
 **Cost and limits.** The operator must delete the kept files.

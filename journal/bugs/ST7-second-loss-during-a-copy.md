@@ -7,7 +7,7 @@
 **Fix.** A replica keeps on its disk that it is still refilling, and the furthest entry that it knows to be committed (`debt`). A loss
 is reported if most voters are empty in that sense, or no log reaches such an entry.
 
-The simulator now fails on a needless report. That showed old reports from a cluster's first moments counting as empty disks, so only
-fresh ones count.
+The simulator now fails on a needless report. That showed old reports from a cluster's first moments counting as empty disks, so the
+reports are all made again before a loss is believed. Dropping those that had arrived long ago was not enough, since they can be late.
 
 **Test.** `TestASecondEmptyDiskDuringACopyIsNoticed`, `TestLossSeeds`.

@@ -244,6 +244,8 @@ var calamities = []calamity{
 	}},
 }
 
+const leftLostHistory = "server: the others have gone on without this node's replica; copying theirs"
+
 func runLoss(seed uint64, o Options) Result {
 	w := newWorld(seed, o)
 	err := w.run(func() {
@@ -264,6 +266,8 @@ func runLoss(seed uint64, o Options) Result {
 		switch lost, reported := s.lost(), w.paths[lossReported] > 0; {
 		case lost && !reported:
 			w.fail("%s: a confirmed record is gone, and no loss was reported", event.name)
+		case w.paths[leftLostHistory] > len(c.nodes)*raftstore.Lanes*len(c.layout.Homes):
+			w.fail("replicas give up what they have copied, again and again")
 		case lost:
 			w.count(nil, "records are lost, and that is reported")
 		}
@@ -304,7 +308,7 @@ func TestLossSeeds(t *testing.T) {
 	}
 	for _, path := range []string{
 		"records are lost, and that is reported",
-		"server: the others have gone on without this node's replica; copying theirs",
+		leftLostHistory,
 		"server: refusing a node of another cluster, such as one from before a restore",
 	} {
 		if paths[path] == 0 && n >= 150 {

@@ -158,7 +158,7 @@ func (n *Node) hearStranger(h *hello) {
 	}
 	for _, g := range n.replicas {
 		if g != nil && g.inquiry != nil {
-			g.inquiry.reports[h.from] = report{blank: true, heard: n.ticks}
+			g.inquiry.reports[h.from] = report{blank: true}
 		}
 	}
 }

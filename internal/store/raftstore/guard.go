@@ -2,7 +2,6 @@ package raftstore
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -40,10 +39,11 @@ type guard struct {
 // An inquiry collects reports. A replica that has no leader for long makes them too, as it may have been removed
 // from its group, or its floor may have been an uncommitted entry that has since been lost.
 type inquiry struct {
-	nonce   uint64
-	began   int    // the tick
-	fence   uint64 // the term that the others are asked to move to; or 0
-	reports map[uint64]report
+	nonce    uint64
+	began    int    // the tick
+	fence    uint64 // the term that the others are asked to move to; or 0
+	repeated bool   // the one before it showed a loss
+	reports  map[uint64]report
 }
 
 const (
@@ -64,8 +64,6 @@ type report struct {
 	steady bool     // its log has no change of members that is not applied
 	owed   position // see debt
 	fenced bool     // it had synced the inquiry's fence, or a later term, when it made the report
-
-	heard int // the tick at which it came
 }
 
 func (r report) write(w *wire.Writer) {
@@ -137,6 +135,9 @@ func (g *replica) inquire() {
 
 func (n *Node) answerAsk(from *peer, group int, r *wire.Reader) {
 	nonce, guarded := r.Fixed(), r.Bool()
+	if n.awaitsAcceptance(group) {
+		return // or the others would go on before the loss has been allowed for
+	}
 	var fence uint64
 	if r.More() {
 		fence = r.Uint()
@@ -214,7 +215,6 @@ func (g *replica) hearReport(from uint64, r *wire.Reader) {
 	if g.raft != nil && heard.members.index > g.members.index && heard.applied.index > g.applied.index {
 		g.learnCommit(from, heard.applied)
 	}
-	heard.heard = g.n.ticks
 	g.inquiry.reports[from] = heard
 	g.conclude()
 }
@@ -318,7 +318,9 @@ func (g *replica) conclude() {
 		g.drop(t.members) // it has been removed, and the others can do without it
 		return
 	}
-	if t.showsLoss() && g.dropOldReports() {
+	if q := g.inquiry; t.showsLoss() && !q.repeated {
+		// Some reports may be from long before the others, and every disk was empty once. So they are all made again.
+		g.inquiry = &inquiry{nonce: n.env.Random(), began: q.began, repeated: true, reports: map[uint64]report{}}
 		return
 	}
 	if g.raft != nil {
@@ -330,7 +332,7 @@ func (g *replica) conclude() {
 		g.suspectLoss(t)
 	}
 	switch {
-	case g.awaitsAcceptance():
+	case n.awaitsAcceptance(g.group):
 	case flaw.Planted(flaw.NoGuard):
 		g.endGuard(tally{})
 	case len(t.missing) == 0 || flaw.Planted(flaw.GuardByQuorum) && len(t.missing) <= len(t.members.voters)/2:
@@ -346,13 +348,6 @@ func (g *replica) conclude() {
 	}
 }
 
-// dropOldReports reports whether there were any. A disk that was empty a while ago, as all are at first, may not be now.
-func (g *replica) dropOldReports() bool {
-	before := len(g.inquiry.reports)
-	maps.DeleteFunc(g.inquiry.reports, func(_ uint64, r report) bool { return g.n.ticks-r.heard > aliveWithin })
-	return len(g.inquiry.reports) < before
-}
-
 // lowerFloor gives up a floor that no log reaches. It was never committed, or else it has been lost.
 func (g *replica) lowerFloor(t tally) {
 	if len(t.missing) > 0 || !t.floor.before(g.floor) {
@@ -361,7 +356,7 @@ func (g *replica) lowerFloor(t tally) {
 	if t.furthest.before(g.floor) && t.showsLoss() {
 		g.suspectLoss(t)
 	}
-	if !g.awaitsAcceptance() {
+	if !g.n.awaitsAcceptance(g.group) {
 		g.floor = t.floor
 	}
 }

@@ -76,8 +76,8 @@ func (g *replica) suspectLoss(t tally) {
 // AcceptLoss lets the node into the partitions' groups after Config.OnLoss.
 func (n *Node) AcceptLoss() { n.do(func() { n.loss = noLoss }) }
 
-func (g *replica) awaitsAcceptance() bool {
-	return g.n.loss == lossSuspected && g.n.layout.laneOf(g.group) == Urgent
+func (n *Node) awaitsAcceptance(group int) bool {
+	return n.loss == lossSuspected && n.layout.laneOf(group) == Urgent
 }
 
 // A term's upper half numbers the group's histories. A replica that goes on without a member, because its disk is
@@ -90,17 +90,21 @@ func firstTermOf(history uint64) uint64 { return history << historyShift }
 
 // mayHaveDiverged reports whether a leader of a later history sends what may differ from entries that the replica has
 // applied. The library would take those for the leader's own, and acknowledge them.
+//
+// Once the logs are known to agree, that holds for the whole history. A copy may well end with an entry of an earlier
+// one, and late messages must not make the replica give that up again.
 func (g *replica) mayHaveDiverged(m *pb.Message) bool {
-	if m.GetTerm() < g.term || historyOf(m.GetTerm()) == historyOf(g.applied.term) || g.applied.index <= 1 {
+	history, isCopy := historyOf(m.GetTerm()), m.GetType() == pb.MsgSnap
+	if !isCopy && m.GetType() != pb.MsgApp || m.GetTerm() < g.term || history <= max(g.agreesWith, historyOf(g.applied.term)) {
 		return false
 	}
-	switch m.GetType() {
-	case pb.MsgSnap:
-		return true
-	case pb.MsgApp:
-		return m.GetIndex() < g.applied.index || m.GetIndex() == g.applied.index && m.GetLogTerm() != g.applied.term
+	term, err := g.log.Term(m.GetIndex())
+	matches := !isCopy && m.GetIndex() >= g.applied.index && err == nil && term == m.GetLogTerm()
+	if matches || g.applied.index <= 1 {
+		g.agreesWith = history
+		return false
 	}
-	return false
+	return isCopy || m.GetIndex() <= g.applied.index
 }
 
 // leaveLostHistory empties the replica, so that it copies the leader's. It may hold the only copy of confirmed writes,

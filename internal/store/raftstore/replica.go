@@ -58,6 +58,7 @@ type replica struct {
 	acked      position // the last that it has acknowledged since this start, and the term in which it did
 	aim        uint64   // what the leader had committed a moment ago
 	caughtUp   int      // the tick at which it last reached its aim
+	agreesWith uint64   // a history whose leaders have all that it has applied; see loss.go
 	copy       *copyIn
 }
 
