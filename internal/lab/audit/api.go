@@ -189,7 +189,12 @@ func (t troublemaker) stalledImport() {
 	text, answered := noise(t.Rand, 1_000_000)+"\n", make(chan int)
 	body := asJSON([]Piece{{Insert: text}})
 	t.api("PUT", pathOf("stalled"), "")
-	pinned := func() bool { return bytes.Contains(t.api("GET", pathOf("stalled"), ""), []byte(`"laptop"`)) }
+	pinned := func() bool { // the service keeps pins of its own on what the newest backup lacks
+		type pin struct{ Name string }
+		var stat struct{ Pins []pin }
+		decode(t.api("GET", pathOf("stalled"), ""), &stat)
+		return slices.ContainsFunc(stat.Pins, func(p pin) bool { return p.Name != "backup" && p.Name != "backup/leavers" })
+	}
 	go func() { status, _ := call("PUT", p.HTTP, contentPath("stalled"), t.admin, body); answered <- status }()
 	t.expect("an import to begin", func() bool { // it runs only in moments, so as not to end unseen
 		rig.Resume(p)

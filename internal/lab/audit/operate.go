@@ -107,7 +107,10 @@ func (t troublemaker) grow() {
 	for what, b := range map[string][]byte{"damaged": damaged, "short": whole[:len(whole)-1-t.IntN(len(whole)-1)]} {
 		sure(os.WriteFile(file+".bad", b, 0o600))
 		t.probe("a restore of a "+what+" file", t.try(patience, restore(file+".bad")...), "failed: .*")
-		sender := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(b) }))
+		sender := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Stet-Api", "1")
+			w.Write(b)
+		}))
 		outcome := t.try(patience, "backup", file+".new", "--server", sender.URL)
 		_, err := os.Stat(file + ".new")
 		t.probe("a backup that arrives "+what+", and whether its file appears", fmt.Sprint(outcome, " ", err == nil), "failed: .*damaged.* false")
@@ -120,11 +123,12 @@ func (t troublemaker) grow() {
 	t.linger()
 	rig.Kill(unfinished)
 	t.probe("a server on an unfinished restore", t.try(patience, t.Servers[0].Command[1:]...), "failed: .*restore.*")
-	t.probe("the restore, repeated", t.try(patience, restore(file)...), "ok: (restoring: .*)?Restored.*")
+	const progress = `((verifying|restoring): \d+ of \d+ manuscripts \(\w+\) )*` // only if it takes a while
+	t.probe("the restore, repeated", t.try(patience, restore(file)...), "ok: "+progress+"Tokens that were revoked after .* work again.* Restored.*")
 	t.Start(t.Servers...)
 	t.ready()
 	t.progress("entry", 2000)
-	t.probe("the restore, once more while in use", t.try(patience, restore(file)...), "ok: Changed nothing.*")
+	t.probe("the restore, once more while in use", t.try(patience, restore(file)...), "ok: "+progress+"Changed nothing.*")
 	t.misfits()
 	t.changeNodes()
 	t.probeStock("after growing", t.Servers[0].HTTP)

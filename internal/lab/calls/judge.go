@@ -434,7 +434,9 @@ func (v *verdict) judgeVersions() (readings []event) {
 			name(e, key, n)
 		}
 	})
-	erases := v.calls("erase-version", func(e *event) string { return names[id(e, e.Key)] })
+	erases := v.calls("erase-version", func(e *event) string { // it means the version that had the id when it was sent
+		return names[id(&event{Doc: e.Doc, End: e.Start}, e.Key)]
+	})
 	v.each("versions", func(e *event) {
 		listed := map[string]bool{}
 		for _, entry := range e.List {
