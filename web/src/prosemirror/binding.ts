@@ -5,7 +5,15 @@
 // has not, it is behind: nothing can be edited, the writer is told, and the binding keeps trying.
 
 import type { Node } from "prosemirror-model";
-import { PluginKey, Selection, TextSelection, type EditorState, type Transaction } from "prosemirror-state";
+import {
+  NodeSelection,
+  PluginKey,
+  Selection,
+  TextSelection,
+  type EditorState,
+  type Transaction,
+} from "prosemirror-state";
+import { ReplaceStep } from "prosemirror-transform";
 import type { DecorationSet, EditorView } from "prosemirror-view";
 import { compose, opLength, transform, transformPosition, type Delta } from "../delta.js";
 import { Lines } from "../lines.js";
@@ -252,7 +260,10 @@ export class Binding {
       maps: transactions.flatMap((tr) => tr.mapping.maps),
       intent: { from: selected.from, to: selected.to, isPasted, isSuggested: author !== undefined },
     });
-    const manner = { isPasted: isPasted && this.#clipboard === "html", isTyped: this.#isInKey };
+    // Emptying a cell replaces its block, which may leave only a change of style. A node is replaced to set its attributes.
+    const replaces = transactions.some((tr) => tr.steps.some((step) => step instanceof ReplaceStep));
+    const isTyped = this.#isInKey || (replaces && !(selected instanceof NodeSelection));
+    const manner = { isPasted: isPasted && this.#clipboard === "html", isTyped };
     const patch = author === undefined ? untracked(lines, plain, manner) : tracked(lines, plain, author, manner);
     if (patch.length > 0) this.#send(patch, author !== undefined ? plain : patch);
     for (const loss of this.#codec.losses) manuscript.report(`${loss} could not be kept`);
