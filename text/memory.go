@@ -1,8 +1,10 @@
 package text
 
 import (
+	"bytes"
 	"errors"
 	"math"
+	"slices"
 	"unsafe"
 )
 
@@ -23,6 +25,15 @@ func FootprintOf(snapshot []byte) (Footprint, error) {
 	r.at(colCounts).uint(uint64(marks))
 	text := r.at(colCounts).uint(math.MaxInt32)
 	return Footprint{int64(pieces)*pieceMemory + int64(marks)*markMemory + 2*int64(text), marks}, r.err
+}
+
+// Mentions reports whether a mark in a snapshot may have s in its name or value. It takes far less than loading it.
+func Mentions(snapshot []byte, s string) (bool, error) {
+	r, err := unseal(snapshot, snapshotV2, snapshotColumns)
+	if err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(r.columns, func(c source) bool { return bytes.Contains(c.rest, []byte(s)) }), nil
 }
 
 // ErrTooManyFormats is the error of a Trial that was stopped.

@@ -176,6 +176,49 @@ func TestAnAbsentLaptopKeepsTheImagesThatItSaw(t *testing.T) {
 	expectStored(0)
 }
 
+// Ben sees a reference whose image has not arrived, leaves, and copies it. Whenever the image arrives and the reference
+// is deleted, with no sweep in between, the image must be there when he returns.
+func TestAnImageThatCameAfterItsReferenceIsKeptForWhoeverSawThat(t *testing.T) {
+	for _, steps := range []string{"cut upload delete", "cut delete cut upload", "delete cut cut upload", "cut retype cut upload delete"} {
+		t.Run(steps, func(t *testing.T) {
+			g := newGallery(t)
+			const late = pngMagic + "a tortoise"
+			reference := "![](" + sourceOf(late) + ")"
+			g.setText(reference)
+			ben := g.Laptop(client.Options{})
+			m := g.Synced(ben, "book")
+			ben.SetOffline(true)
+			allSucceed(t, m.Edit(m.Delta()))
+			for step := range strings.FieldsSeq(steps) {
+				switch step {
+				case "cut":
+					g.Do(200, g.Admin, "POST", "manuscripts/book/cut", "")
+				case "upload":
+					g.Do(204, g.Admin, "PUT", imagePath("book", late), late)
+				case "delete", "retype":
+					g.Do(200, g.Admin, "PUT", "manuscripts/book/content?force=true", "Some text.")
+				}
+				if step == "retype" {
+					g.Do(200, g.Admin, "PUT", "manuscripts/book/content?force=true", "Some text. "+reference)
+				}
+			}
+			g.Do(200, g.Admin, "POST", "manuscripts/book/cut", "")
+			g.weeksPass(4)
+			g.Do(200, g.Admin, "GET", imagePath("book", late), "")
+
+			ben.SetOffline(false)
+			g.Synced(ben, "book")
+			allSucceed(t, m.Delete(0, m.Len()))
+			allSucceed(t, m.Leave(g.Ctx))
+			g.Eventually("it goes once nobody can want it", func() bool {
+				g.weeksPass(1)
+				_, err := g.Servers[0].Images("book").Get(g.Ctx, sourceOf(late))
+				return err == images.ErrNotFound
+			})
+		})
+	}
+}
+
 // A laptop holds more manuscripts than one connection may open. An edit to any of them must still be saved.
 func TestEveryManuscriptOfALaptopIsSynced(t *testing.T) {
 	slow.Test(t)

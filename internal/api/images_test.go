@@ -85,13 +85,18 @@ func (g *gallery) setText(more string) {
 	g.Do(200, g.Admin, "POST", "manuscripts/book/cut", "")
 }
 
-// expectAfterWeeks sweeps once a week, and then looks for the image on the store's disks.
-func (g *gallery) expectAfterWeeks(weeks int, kept bool, why string) {
-	g.t.Helper()
+// weeksPass sweeps once a week.
+func (g *gallery) weeksPass(weeks int) {
 	for range weeks {
 		g.now = g.now.Add(images.Grace)
 		g.Servers[0].SweepImages(g.now, func(string) bool { return true })
 	}
+}
+
+// expectAfterWeeks then looks for the image on the store's disks.
+func (g *gallery) expectAfterWeeks(weeks int, kept bool, why string) {
+	g.t.Helper()
+	g.weeksPass(weeks)
 	held := ""
 	for _, log := range apitest.Must(images.List(g.Ctx, g.store))["book"] {
 		for _, record := range apitest.Must(g.store.Read(g.Ctx, log, 0)) {

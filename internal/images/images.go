@@ -58,29 +58,6 @@ func (s Set) Guarded(guard func(context.Context) error) Set {
 	return s
 }
 
-// An Age says which laptops can have seen an image: those that hold First or a later cut. The zero Age means any.
-type Age struct {
-	First  uint32 `json:"first,omitempty"`
-	Origin uint64 `json:"origin,omitempty"` // the ledger's, since cuts are numbered afresh when a text is discarded
-
-	// Missed lists grants of First whose laptops had gone by the time of the upload. A cut is granted to all who seem
-	// to be connected, so a laptop that has just left often holds one that it never heard of.
-	Missed []Grant `json:"missed,omitempty"`
-}
-
-// A Grant is a cut that a laptop holds and has not confirmed. If the laptop comes back, it asks with a higher number.
-type Grant struct {
-	Laptop uint64 `json:"laptop"`
-	Ask    uint64 `json:"ask"`
-	Cut    uint32 `json:"cut"`
-}
-
-// During returns the same set, but has Put note that a new image comes no earlier than the given cut.
-func (s Set) During(newest Age) Set {
-	s.uploadedAt = newest
-	return s
-}
-
 const chunkBytes = 512 << 10
 
 // A header starts each record of an image's log. It is one line of JSON; a chunk's bytes follow it.
@@ -89,6 +66,7 @@ type header struct {
 	Chunk int   `json:"chunk,omitempty"` // its number
 	Size  int   `json:"size,omitempty"`  // of the image
 	Age         // of one that is whole
+	Seen  *Age  `json:"seen,omitempty"` // of one that is not, if a cut has dropped a reference to it; see NoteDropped
 
 	// When it was first found unused, in Unix seconds, and the manuscript's newest cut then.
 	Since int64  `json:"since,omitempty"`
@@ -170,7 +148,7 @@ func (s Set) Put(ctx context.Context, data []byte) error {
 		im, err := s.look(ctx, log)
 		if err == nil && !charged && (im.State == absent || im.State == removed) {
 			charged = true
-			err = s.charge(ctx, len(data))
+			err = s.charge(ctx, len(data), MaxCount)
 		}
 		for err == nil && !im.whole() {
 			next := 0
@@ -181,7 +159,7 @@ func (s Set) Put(ctx context.Context, data []byte) error {
 				break
 			}
 			part := data[next*chunkBytes : min((next+1)*chunkBytes, len(data))]
-			err = s.advance(ctx, im, header{State: chunk, Chunk: next}, part)
+			err = s.advance(ctx, im, header{State: chunk, Chunk: next, Seen: im.Seen}, part)
 		}
 		if err != nil || im.State == stored {
 			return err
@@ -195,6 +173,8 @@ func (s Set) Put(ctx context.Context, data []byte) error {
 		age := s.uploadedAt
 		if im.whole() {
 			age = im.Age
+		} else if im.Seen != nil {
+			age = age.older(*im.Seen)
 		}
 		return s.advance(ctx, im, header{State: stored, Size: len(data), Age: age}, nil)
 	})
@@ -255,7 +235,7 @@ func (s Set) Remove(ctx context.Context, src string) error {
 // remove also finishes a removal that a crash interrupted.
 func (s Set) remove(ctx context.Context, im *image) error {
 	if im.State != removed {
-		if err := s.advance(ctx, im, header{State: removed}, nil); err != nil {
+		if err := s.advance(ctx, im, header{State: removed, Seen: im.Seen}, nil); err != nil {
 			return err
 		}
 	} else if records, err := s.store.Read(ctx, im.log, 0); err != nil || len(records) == 1 {
@@ -361,13 +341,13 @@ func (s Set) setUsage(ctx context.Context, after store.Pos, u Usage) error {
 	return err
 }
 
-func (s Set) charge(ctx context.Context, size int) error {
+func (s Set) charge(ctx context.Context, size, maxCount int) error {
 	return retrying(func() error {
 		u, end, err := s.usage(ctx)
 		if err != nil {
 			return err
 		}
-		if u.Count >= MaxCount || u.Bytes+size > MaxBytes {
+		if u.Count >= maxCount || u.Bytes+size > MaxBytes {
 			return ErrFull
 		}
 		return s.setUsage(ctx, end, Usage{u.Count + 1, u.Bytes + size})

@@ -21,10 +21,9 @@ type Uses struct {
 	Newest     uint32   // its newest cut
 	Held       []uint32 // the cuts that laptops and backups have confirmed
 	Granted    []Grant  // and those that they have not
-	Origin     uint64   // the ledger's
+	History    History
 
-	// Shown gives, for each source in the visible text, the oldest cut whose holders can have seen it there. That is
-	// older than its upload if the edit got through first.
+	// Shown gives, for each source in the stored snapshot and log, the oldest cut whose holders can have seen it there.
 	Shown map[string]uint32
 }
 
@@ -69,11 +68,11 @@ func (s Set) Sweep(ctx context.Context, logs []store.Log, now time.Time, uses fu
 	var left Usage
 	for _, im := range all {
 		age := im.Age
-		if age.Origin != u.Origin {
+		if age.History != u.History {
 			age = Age{}
 		}
-		if cut, ok := shown[im.log]; ok && cut < age.First {
-			age = Age{First: cut, Origin: age.Origin}
+		if cut, ok := shown[im.log]; ok {
+			age = age.older(Age{First: cut, History: u.History})
 		}
 		if err := s.step(ctx, im, used[im.log], age, u, now); err != nil && !errors.Is(err, store.ErrConflict) {
 			return false, err

@@ -30,8 +30,9 @@ const (
 	BackupKeep  // keep the given pending pin until a backup is complete, though another begins
 )
 
-// MayBeOnline is Done unless the given laptop has no session. An owner of release 1.0 always says that it may be.
-const MayBeOnline Op = 12
+// MayHaveSeenMarks is Done unless the given laptop is known to have read no mark that was logged since the newest cut. An
+// owner of release 1.0 always says that it may have.
+const MayHaveSeenMarks Op = 12
 
 // A Report is the owner's answer, once what was asked is saved.
 type Report struct {
@@ -149,8 +150,8 @@ func (m *manuscript) call(c call) {
 		if m.cuts.trouble == "" {
 			m.cuts.notBefore = 0 // somebody is waiting, so a book that is merely slow does not rest first
 		}
-	case c.op == MayBeOnline:
-		c.done = slices.ContainsFunc(m.sessions, func(s *session) bool { return s.Laptop() == c.id })
+	case c.op == MayHaveSeenMarks:
+		c.done = !m.owner.LeftBeforeMarks(c.id) || slices.ContainsFunc(m.sessions, func(s *session) bool { return s.Laptop() == c.id })
 	case c.op == Retire:
 		c.done = m.owner.Retire(c.id)
 	case c.op == Discard || c.op == Reset:

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"hash/crc32"
 	"maps"
 	"slices"
@@ -31,20 +32,24 @@ func (s *Server) AgeOfUpload(ctx context.Context, name string) (images.Age, erro
 	if err != nil || report.Ledger.Recovery.Open { // laptops may have seen it in the lost log
 		return images.Age{}, err
 	}
-	age := images.Age{First: report.Ledger.Newest().Cut, Origin: report.Ledger.Origin}
+	age := images.Age{First: report.Ledger.Newest().Cut, History: historyOf(report.Ledger)}
 	grants := slices.DeleteFunc(unconfirmed(report.Ledger), func(g images.Grant) bool {
 		return g.Cut != age.First || !report.Ledger.Member(g.Laptop).IsLaptop()
 	})
 	for _, g := range grants[:min(len(grants), maxMissed)] {
-		online, err := s.Call(ctx, name, MayBeOnline, g.Laptop)
+		seen, err := s.Call(ctx, name, MayHaveSeenMarks, g.Laptop)
 		if err != nil {
 			return age, err
 		}
-		if !online.Done {
+		if !seen.Done {
 			age.Missed = append(age.Missed, g)
 		}
 	}
 	return age, nil
+}
+
+func historyOf(l *manuscriptlog.Ledger) images.History {
+	return images.History{Origin: l.Origin, Branch: l.Branch}
 }
 
 func unconfirmed(l *manuscriptlog.Ledger) (grants []images.Grant) {
@@ -113,17 +118,17 @@ func (s *Server) imageUses(ctx context.Context, name string) (u images.Uses, err
 		return u, err
 	}
 	defer release()
-	state, err := c.Archive.At(c.Ledger.Index)
+	ever, atEnd, err := imagesShown(c.Archive, c.Ledger.Index)
 	if err != nil {
 		return u, err
 	}
-	u = images.Uses{Newest: c.Ledger.Newest().Cut, Granted: unconfirmed(c.Ledger), Origin: c.Ledger.Origin, Shown: shownImages(state.Doc)}
+	u = images.Uses{Newest: c.Ledger.Newest().Cut, Granted: unconfirmed(c.Ledger), History: historyOf(c.Ledger), Shown: ever}
 	for i := range c.Ledger.Members {
 		if held := c.Ledger.Members[i].Held; held != manuscriptlog.NoCut {
 			u.Held = append(u.Held, held)
 		}
 	}
-	u.Sources = slices.Collect(maps.Keys(u.Shown))
+	u.Sources = slices.Collect(maps.Keys(atEnd))
 	collect := func(a delta.Attribute) {
 		u.Sources = append(u.Sources, imagesIn(a)...)
 	}
@@ -138,16 +143,107 @@ func imagesIn(a delta.Attribute) []string {
 	return blocks.Images(delta.Delta{{Attributes: delta.Attributes{a}}})
 }
 
-// shownImages returns what images.Uses has as Shown.
-func shownImages(doc *text.Doc) map[string]uint32 {
-	ages, shown := doc.Ages(), map[string]uint32{}
+// references give, for each image's source, the oldest cut whose holders can have seen it.
+type references map[string]uint32
+
+func (r references) add(src string, cut uint32) {
+	if other, known := r[src]; !known || cut < other {
+		r[src] = cut
+	}
+}
+
+func (r references) addVisible(doc *text.Doc) {
+	ages := doc.Ages()
 	for _, mark := range doc.Marks() {
 		for _, src := range imagesIn(mark.Attribute) {
-			cut := ages.Oldest(mark.At, mark.Len)
-			if other, known := shown[src]; !known || cut < other {
-				shown[src] = cut
-			}
+			r.add(src, ages.Oldest(mark.At, mark.Len))
 		}
 	}
-	return shown
+}
+
+// imagesShown returns the references that an archive's text has had at any time up to an index, and those that it has there.
+func imagesShown(a manuscriptlog.Archive, index uint64) (ever, atEnd references, err error) {
+	if may, err := mayShowImages(a, index); !may || err != nil {
+		return nil, nil, err
+	}
+	state, err := a.At(a.Base)
+	if err != nil {
+		return nil, nil, err
+	}
+	ever, atEnd = references{}, references{}
+	ever.addVisible(state.Doc)
+	err = state.Doc.Batch(func() error {
+		return a.Each(a.Base, index, func(e *manuscriptlog.Entry) error {
+			for _, src := range imagesInEdits(e.Edits) {
+				ever.add(src, state.Ledger.Newest().Cut)
+			}
+			if e.Kind == manuscriptlog.Adopt {
+				adopted, err := manuscriptlog.LoadSnapshot(e.Snapshot)
+				if err != nil {
+					return err
+				}
+				ever.addVisible(adopted.Doc)
+			}
+			return state.Apply(e)
+		})
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	atEnd.addVisible(state.Doc)
+	return ever, atEnd, nil
+}
+
+// mayShowImages saves a book without images from being loaded.
+func mayShowImages(a manuscriptlog.Archive, index uint64) (may bool, err error) {
+	err = a.Each(a.Base, index, func(e *manuscriptlog.Entry) error {
+		may = may || e.Kind == manuscriptlog.Adopt || len(imagesInEdits(e.Edits)) > 0
+		return nil
+	})
+	if may || err != nil || len(a.Snapshot) == 0 {
+		return may, err
+	}
+	_, encoded, err := manuscriptlog.SplitSnapshot(a.Snapshot)
+	if err != nil {
+		return false, err
+	}
+	return text.Mentions(encoded, blocks.ImagePrefix)
+}
+
+func imagesInEdits(edits []text.Edit) (sources []string) {
+	for i := range edits {
+		if e := &edits[i]; e.Kind == text.Mark {
+			sources = append(sources, imagesIn(delta.Attribute{Name: e.Key.Name, Value: e.Value})...)
+		}
+	}
+	return sources
+}
+
+// droppedImages returns the references of which the text will no longer tell, or not from how early on, after a checkpoint.
+func droppedImages(a manuscriptlog.Archive, checkpoint uint64) (references, error) {
+	ever, atEnd, err := imagesShown(a, checkpoint)
+	maps.DeleteFunc(ever, func(src string, first uint32) bool {
+		cut, shown := atEnd[src]
+		return shown && cut <= first
+	})
+	return ever, err
+}
+
+// noteDroppedImages runs before a cut replaces the file. If it fails, so does the cut, which is tried again.
+func (j *job) noteDroppedImages(dropped references) error {
+	set := j.server.Images(j.file.log.Name)
+	for _, src := range slices.Sorted(maps.Keys(dropped)) {
+		if j.abandoned.Load() {
+			return errAbandoned
+		}
+		ctx, cancel := j.server.env.Timeout(jobTimeout)
+		err := set.NoteDropped(ctx, src, images.Age{First: dropped[src], History: historyOf(j.ledger)})
+		if cancel(); errors.Is(err, images.ErrFull) {
+			j.server.log.Warn("a text has referred to very many images that do not exist", "manuscript", j.file.log.Name)
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }

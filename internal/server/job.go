@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -100,17 +101,7 @@ func (j *job) run() (err error) {
 	before := h.stored
 	if j.cut > 0 {
 		a.Segments = append(slices.Clip(a.Segments), fresh)
-		if j.cut != j.ledger.Origin { // erasing loads nothing
-			release, err := j.server.reserveMemory(ctx, a, j.compute)
-			if err != nil {
-				return err
-			}
-			defer release()
-		}
-		if err := j.keepVersions(a); err != nil {
-			return err
-		}
-		h, err = j.compact(h, a)
+		h, err = j.compact(ctx, h, a)
 		j.written, j.reclaimed = h.stored, max(0, before-h.stored)
 		if err == nil && j.cut == j.ledger.Origin {
 			err = j.finishErasure()
@@ -126,19 +117,41 @@ func (j *job) run() (err error) {
 }
 
 // compact does the cut's work on the whole archive, and replaces the file with the result.
-func (j *job) compact(h head, a manuscriptlog.Archive) (head, error) {
-	compact := a.Compact
-	if j.cut == j.ledger.Origin {
-		compact = a.CompactErased
+func (j *job) compact(ctx context.Context, h head, a manuscriptlog.Archive) (head, error) {
+	a, dropped, err := j.compacted(ctx, a)
+	if err == nil {
+		err = j.noteDroppedImages(dropped)
 	}
-	err := j.compute(func() (err error) {
-		a, j.seal, j.stats, err = compact(j.cut)
-		return err
-	})
 	if err != nil {
 		return h, err
 	}
 	ctx, cancel := j.server.env.Timeout(jobTimeout)
 	defer cancel()
 	return j.file.replace(ctx, h, a, j.ledger)
+}
+
+// compacted is the part of a cut that needs the text in memory.
+func (j *job) compacted(ctx context.Context, a manuscriptlog.Archive) (next manuscriptlog.Archive, dropped references, err error) {
+	if j.cut == j.ledger.Origin { // erasing loads nothing
+		err = j.compute(func() (err error) {
+			next, j.seal, j.stats, err = a.CompactErased(j.cut)
+			return err
+		})
+		return next, nil, err
+	}
+	release, err := j.server.reserveMemory(ctx, a, j.compute)
+	if err != nil {
+		return a, nil, err
+	}
+	defer release()
+	if err := j.keepVersions(a); err != nil {
+		return a, nil, err
+	}
+	err = j.compute(func() (err error) {
+		if dropped, err = droppedImages(a, j.cut); err == nil {
+			next, j.seal, j.stats, err = a.Compact(j.cut)
+		}
+		return err
+	})
+	return next, dropped, err
 }

@@ -14,7 +14,7 @@ import (
 // keepVersions runs before a cut discards an archive's log. If it fails, so does the cut, which is tried again.
 func (j *job) keepVersions(a manuscriptlog.Archive) error {
 	s := j.server
-	if j.cut == j.ledger.Origin || s.cfg.KeepVersions == 0 {
+	if s.cfg.KeepVersions == 0 {
 		return nil
 	}
 	ctx, cancel := s.env.Timeout(jobTimeout)

@@ -8,8 +8,6 @@ the edit got through long before the bytes, it lowers the note. Only visible tex
 That alone left one image of three in the case. The laptop had hung up a moment before a cut, and was granted it all the same. So an
 upload also asks the owner which laptops with an unconfirmed grant have gone, and those do not count unless they ask again.
 
-**What is left.** A laptop may see a reference whose image has not arrived, leave, and move it. If the image then arrives, and is deleted
-before the next daily sweep, it goes after seven days, and the moved reference shows nothing. Closing that needs every cut to note
-its references, which lets a writer make any number of logs.
+**Attacked.** With references that get through before their image. That lost the image, which 1.0 kept: see [BJ1](BJ1-an-image-after-its-reference.md).
 
 **Tests.** `TestAnAbsentLaptopKeepsNoImageThatItNeverSaw` and `TestAnAbsentLaptopKeepsTheImagesThatItSaw` in `internal/api`.
