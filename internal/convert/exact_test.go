@@ -404,3 +404,10 @@ func checkRevision(t *testing.T, f *Format, seed uint64) (outcome string) {
 	t.Errorf("seed %d: I %s, and they %s\n%s", seed, my.name, their.name, difference(strings.Join(got, "\n"), strings.Join(want, "\n")))
 	return "wrong"
 }
+
+// In these, a comparison finds that a block's first word has moved, with a marker whose type Word does not show.
+func TestABlockThatLosesItsTypeInAMoveIsListed(t *testing.T) {
+	for _, seed := range []uint64{2387, 2668, 3548} {
+		checkRevision(t, Word, seed)
+	}
+}

@@ -27,7 +27,7 @@ func (k *carrier) findStranded() {
 				}
 			}
 			for start, end := range passagesAround(from, anchor) {
-				if k.disturbs(start, end) {
+				if k.disturbs(min(start, anchor), end) {
 					words := string(from[start:end])
 					watched[words] = append(watched[words], place{start, anchor})
 				}
@@ -102,6 +102,9 @@ func passagesAround(text []rune, at int) iter.Seq2[int, int] {
 			if start >= 0 && start+passage <= len(text) && !yield(start, start+passage) {
 				return
 			}
+		}
+		if text[at] == '\n' { // a marker goes with its block's first word
+			at++
 		}
 		for start := at; start >= 0 && start > at-passage; start-- {
 			if end := shortWordAt(text, start); end > at {
