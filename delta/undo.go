@@ -11,6 +11,10 @@ const (
 	maxUndoBytes = 4 << 20
 )
 
+// maxGroupMarks is the most marks that a step may list and still be joined by the next edit. A step of n nested comments
+// lists n² of them, and joining goes through them all.
+const maxGroupMarks = 10_000
+
 // Undo holds the patches that take back, and make again, one writer's own edits. It works by position and keeps the
 // text and formatting that it would bring back, so compaction does not affect it. Every change to the document must
 // reach it once: as Record, as Rebase, or as the result of Undo or Redo. The zero value is ready to use.
@@ -24,7 +28,7 @@ func (u *Undo) Record(inverse Delta, group bool) {
 	if len(inverse) == 0 {
 		return
 	}
-	if group && u.open {
+	if group && u.open && u.undo.newestMarks() <= maxGroupMarks {
 		inverse = Compose(inverse, u.undo.pop())
 	}
 	u.undo.push(inverse)
@@ -65,6 +69,15 @@ func (u *Undo) move(from, to *stack, doc Source) Delta {
 
 // A stack's last patch applies to the document as it is, and each other one after those that follow it.
 type stack []Delta
+
+func (s stack) newestMarks() (n int) {
+	if len(s) > 0 {
+		for _, op := range s[len(s)-1] {
+			n += len(op.Attributes)
+		}
+	}
+	return n
+}
 
 func (s *stack) pop() (d Delta) {
 	if n := len(*s) - 1; n >= 0 {

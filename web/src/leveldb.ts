@@ -1,8 +1,8 @@
 // LevelDB, as the two stores under Node use it.
 
 import { randomBytes } from "node:crypto";
-import { appendFile, mkdir, readdir, realpath, rm, stat, truncate, writeFile } from "node:fs/promises";
-import { join } from "node:path";
+import { appendFile, mkdir, open, readdir, realpath, rm, stat, truncate, writeFile } from "node:fs/promises";
+import { dirname, join } from "node:path";
 import { ClassicLevel } from "classic-level";
 
 export type Level = ClassicLevel<string, Uint8Array<ArrayBuffer>>;
@@ -48,6 +48,17 @@ const sizeOf = (file: string) =>
     () => 0,
   );
 
+/** Makes the names in a directory survive a loss of power, where the system lets a program do that. */
+async function syncDirectory(directory: string) {
+  try {
+    const handle = await open(directory, "r");
+    await handle.sync().finally(() => handle.close());
+  } catch (error) {
+    const unsupported = ["EACCES", "EPERM", "EISDIR", "EINVAL", "ENOTSUP", "EROFS"];
+    if (!unsupported.includes((error as NodeJS.ErrnoException).code ?? "")) throw error;
+  }
+}
+
 /**
  * A database that outlasts a full disk. Give it one thing to do at a time.
  *
@@ -65,6 +76,8 @@ export class Database {
   #failed = false;
   /** How many more bytes can be written before the reserve must be fitted again. */
   #covered = 0;
+  /** The logs and manifests that there were when the directory was last synced, if it has been since it was opened. */
+  #syncedNames?: string;
 
   static async open(directory: string): Promise<Database> {
     const database = new Database(directory);
@@ -101,6 +114,7 @@ export class Database {
     }
     this.#failed = true;
     await batch.write({ sync: true });
+    await this.#syncNames();
     this.#failed = false;
   }
 
@@ -119,26 +133,43 @@ export class Database {
   }
 
   async #open() {
-    const open = async () => {
+    const tryOpening = async () => {
       const db: Level = new ClassicLevel(this.#directory, { valueEncoding: "view" });
       await db.open().catch(({ cause }) => {
         throw cause?.code === "LEVEL_LOCKED" ? new InUse(this.#directory) : new Error(cause?.message);
       });
       return db;
     };
-    this.#db = await open().catch(async (error) => {
+    this.#db = await tryOpening().catch(async (error) => {
       if (error instanceof InUse) throw error;
       await rm(this.#reserve, { force: true });
-      return open();
+      return tryOpening();
     });
     this.#covered = 0;
+    this.#syncedNames = undefined;
     await this.#fitReserve(0).catch(() => {}); // the next write tries again
+  }
+
+  /** LevelDB syncs what it writes to a new log, but neither the log's name nor the path to it. */
+  async #syncNames() {
+    const names = (await this.#logs()).join();
+    if (names === this.#syncedNames) return;
+    let directory = await realpath(this.#directory);
+    await syncDirectory(directory);
+    while (this.#syncedNames === undefined && directory !== dirname(directory)) {
+      directory = dirname(directory);
+      await syncDirectory(directory);
+    }
+    this.#syncedNames = names;
+  }
+
+  async #logs(): Promise<string[]> {
+    return (await readdir(this.#directory)).filter((name) => /\.log$|^MANIFEST/.test(name));
   }
 
   async #bytesToOpen(): Promise<number> {
     let bytes = slack;
-    for (const name of await readdir(this.#directory))
-      if (/\.log$|^MANIFEST/.test(name)) bytes += await sizeOf(join(this.#directory, name));
+    for (const name of await this.#logs()) bytes += await sizeOf(join(this.#directory, name));
     return bytes;
   }
 

@@ -11,7 +11,6 @@ import { createInterface } from "node:readline";
 import { after, before, test, type TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
 import { kill, newDir, Server, start } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 
 const skip =
   spawnSync("strace", ["-o", "/dev/null", "true"]).status === 0 ? false : "strace is missing, or may not trace";
@@ -146,6 +145,6 @@ test("a Node laptop syncs each edit before it acknowledges or sends it", { skip 
   await follow(t, nodeLaptop);
 });
 
-knownBug("AD1", "a Node laptop syncs its directories before it acknowledges an edit", { skip }, async (t) => {
+test("a Node laptop syncs its directories before it acknowledges an edit", { skip }, async (t) => {
   for (const { earlier, file } of await follow(t, nodeLaptop)) checkNames(earlier, file);
 });
