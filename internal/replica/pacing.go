@@ -94,8 +94,11 @@ func (r *Laptop) callQueue(now time.Duration) {
 	}
 	r.asking = slices.DeleteFunc(r.asking, func(d *openManuscript) bool { return r.linkFree >= d.askedAt+heldUpAfter })
 	for {
-		i := r.nextInQueue()
-		if i < 0 || !r.findChannel(r.queue[i], now) {
+		i := r.nextInQueue(false)
+		if i >= 0 && !r.findChannel(r.queue[i], now) {
+			i = r.nextInQueue(true) // no channel may come free until those that have one have had their turns
+		}
+		if i < 0 {
 			return
 		}
 		d := r.queue[i]
@@ -111,7 +114,7 @@ func (r *Laptop) callQueue(now time.Duration) {
 }
 
 // nextInQueue returns the index of the most urgent manuscript that may go now, or -1.
-func (r *Laptop) nextInQueue() int {
+func (r *Laptop) nextInQueue(withChannel bool) int {
 	mayAsk := len(r.asking) < maxAsks
 	mayTransfer := r.transfer == nil && !slices.ContainsFunc(r.asking, func(d *openManuscript) bool { return d.postponed })
 	next := -1
@@ -120,34 +123,45 @@ func (r *Laptop) nextInQueue() int {
 		if d.offers || d.postponed {
 			may = mayTransfer
 		}
-		if may && !d.busy && (next < 0 || d.urgency < r.queue[next].urgency) {
+		may = may && !d.busy && (d.channel != 0 || !withChannel)
+		if may && (next < 0 || d.urgency < r.queue[next].urgency) {
 			next = i
 		}
 	}
 	return next
 }
 
-// findChannel reports whether a manuscript has a channel or can open one. If need be it takes that of the settled
+// findChannel reports whether a manuscript has a channel or can open one. If need be it takes that of the silent
 // manuscript that has gone unused for longest.
 func (r *Laptop) findChannel(d *openManuscript, now time.Duration) bool {
 	if d.channel != 0 || len(r.byChannel) < protocol.MaxChannels {
 		return true
 	}
-	var settled []*openManuscript
+	var silent []*openManuscript
 	for _, other := range r.order {
-		if other.channel != 0 && !other.busy && len(other.inbox) == 0 && other.lastStatus.Settled {
-			settled = append(settled, other)
+		if other.channel != 0 && other.isSilent() {
+			silent = append(silent, other)
 		}
 	}
-	if len(settled) == 0 {
+	if len(silent) == 0 {
 		return false
 	}
-	oldest := slices.MinFunc(settled, func(a, b *openManuscript) int { return cmp.Compare(a.used, b.used) })
+	oldest := slices.MinFunc(silent, func(a, b *openManuscript) int { return cmp.Compare(a.used, b.used) })
 	r.closeChannel(oldest)
 	r.endSession(oldest)
 	oldest.resting = true
 	oldest.retryAt = now + restWithoutChannel + restPerManuscript*time.Duration(len(r.order)-protocol.MaxChannels)
 	return true
+}
+
+// isSilent reports whether a manuscript has nothing to say: it is settled, or pauses as the service keeps putting it off.
+func (d *openManuscript) isSilent() bool {
+	return !d.busy && len(d.inbox) == 0 && (d.lastStatus.Settled || d.phase == mustAsk && d.retryAt != 0)
+}
+
+// IsTransferring reports whether a manuscript's long answer or offer is under way. Closing it would waste that.
+func (r *Laptop) IsTransferring(name string) bool {
+	return r.transfer != nil && r.transfer.name == name
 }
 
 // markUsed notes that a manuscript is in use, which ends its rest.
