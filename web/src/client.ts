@@ -181,7 +181,7 @@ export class Stet {
 
   /**
    * Gives up a manuscript: once its edits are saved, this laptop releases its pin and removes its copy. Close it in every
-   * tab first. It rejects if the service refuses, but the laptop goes on trying.
+   * tab first. It rejects if the service refuses, but the laptop goes on trying. Only `discard` destroys what is unsent.
    *
    * The `copies()` from a fallback go too, unless the writer has not been told of that. They then stay, and the notice
    * comes when the manuscript is next opened.

@@ -340,6 +340,8 @@ export class Manuscript {
         this.#emit("peers", this.peers);
         break;
       case "notice":
+        if (event.notice.kind === "fallback")
+          this.#client.send({ op: "heard", ...this.#header(), notice: event.notice });
         this.#notify(event.notice);
         break;
       default:

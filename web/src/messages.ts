@@ -22,6 +22,7 @@ export type Request =
     }
   | { op: "select"; session: string; seen: number; selection: [number, number] }
   | { op: "seen" | "undo" | "redo" | "close"; session: string; seen: number }
+  | { op: "heard"; session: string; seen: number; notice: Notice }
   | { op: "carry"; session: string; seen: number; stray: number; to?: number }
   | { op: "dismiss"; session: string; seen: number; changes: boolean; strays: number[] }
   | { op: "storage" | "copies" | "keepOffline" | "away"; call: number; name: string; droppedAges?: true }

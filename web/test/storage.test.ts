@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { readdirSync, statSync } from "node:fs";
+import http from "node:http";
 import net from "node:net";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
@@ -271,6 +272,64 @@ test("leaving a deleted manuscript removes its images too", async (t) => {
   await eventually(async () => assert.deepEqual([await stet.list(), stet.unsent], [[], []]));
 });
 
+/** A way to the server on which the API for images gives some answer in its place, while one is set. */
+async function gateway() {
+  const gate = { url: "", answer: undefined as [status: number, body: string] | undefined };
+  const port = Number(new URL(server.url).port);
+  const proxy = http.createServer((request, response) => {
+    const { method, url: path, headers } = request;
+    if (gate.answer) return void response.writeHead(gate.answer[0]).end(gate.answer[1]);
+    const far = http.request({ host: "127.0.0.1", port, method, path, headers }, (answer) =>
+      answer.pipe(response.writeHead(answer.statusCode!, answer.headers)),
+    );
+    request.pipe(far.on("error", () => response.destroy()));
+  });
+  proxy.on("upgrade", ({ method, url, headers }, near: net.Socket) => {
+    const far = net.connect(port, "127.0.0.1");
+    const lines = Object.entries(headers).map(([name, value]) => `${name}: ${value}\r\n`);
+    far.write(`${method} ${url} HTTP/1.1\r\n${lines.join("")}\r\n`);
+    for (const socket of [near, far]) socket.unref().on("error", () => {});
+    near.pipe(far).pipe(near);
+  });
+  await once(proxy.listen(0, "127.0.0.1").unref(), "listening");
+  gate.url = `http://127.0.0.1:${(proxy.address() as net.AddressInfo).port}`;
+  return gate;
+}
+
+for (const [who, body] of [
+  ["a proxy", "default backend - 404"],
+  ["a service that is not recovered yet", JSON.stringify({ error: "there is no manuscript" })],
+])
+  test(`a 404 from ${who} does not destroy the unsent image of a manuscript that was left`, async (t) => {
+    const gate = await gateway();
+    const stet = connect({ url: gate.url, token: server.admin, database: newDir() });
+    t.after(() => stet.close());
+    const doc = await stet.open(who);
+    await doc.insert(0, "See ");
+    await doc.saved();
+    gate.answer = [404, body];
+    const src = await doc.addImage(new Blob([`GIF89a${who}`]));
+    await doc.edit([imageOp(src)]);
+    await doc.close();
+    await stet.leave(who).catch((error) => assert.match(error.message, /images stay/));
+    assert.deepEqual(stet.unsent, [{ name: who, waiting: 1 }]);
+    gate.answer = undefined;
+    await eventually(() => server.api("GET", who, imagePath(src)));
+    await eventually(async () => assert.deepEqual([await stet.list(), stet.unsent], [[], []]));
+  });
+
+test("the unsent image of a deleted manuscript stays until that is discarded", async (t) => {
+  const { stet, doc } = await withImage("withdrawn");
+  t.after(() => stet.close());
+  await server.api("DELETE", "withdrawn", "");
+  await doc.addImage(new Blob(["GIF89a late"]));
+  await doc.close();
+  await assert.rejects(stet.leave("withdrawn"), /images/);
+  assert.deepEqual(await stet.list(), [{ name: "withdrawn", waiting: 1 }]);
+  await stet.discard("withdrawn");
+  await eventually(async () => assert.deepEqual([await stet.list(), stet.unsent], [[], []]));
+});
+
 test("a closed manuscript gives back the images that it shows, and no others", async (t) => {
   const { network, stet, doc, src } = await withImage("closed");
   t.after(() => stet.close());
@@ -285,6 +344,41 @@ test("a closed manuscript gives back the images that it shows, and no others", a
   await eventually(() => server.api("GET", "closed", imagePath(src)));
   await stet.leave("closed");
   await assert.rejects(server.api("GET", "closed", imagePath(removed)), /404/);
+});
+
+// A browser may freeze a tab in the background, and then discard it, while another tab's engine goes on.
+test("a fallback is announced again if its page ended without hearing of it", async (t) => {
+  const network = await Network.to(server);
+  const options = { url: network.url, token: server.admin, database: newDir() };
+  const { child, until, exited } = run(`
+    const doc = await connect(${JSON.stringify(options)}).open("frozen");
+    await doc.insert(0, "A saved");
+    await doc.saved();
+    console.log("pin", (await doc.storage()).pins.find((pin) => pin.mine).id);
+    await new Promise((resolve) => process.stdin.once("data", resolve));
+    await doc.insert(7, " book");
+    console.log("frozen");
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0);`);
+  t.after(() => child.kill("SIGKILL"));
+  const [, pin] = (await until(/^pin/)).split(" ");
+  network.online = false;
+  child.stdin.write("\n");
+  await until(/frozen/);
+  await server.api("DELETE", "frozen", `/laptops/${pin}`);
+  network.online = true;
+  await eventually(async () => assert.match(await server.api("GET", "frozen", "/content"), /book/));
+  child.kill("SIGKILL");
+  await exited;
+
+  const stet = connect(options);
+  t.after(() => stet.close());
+  for (const expected of [["fallback"], []]) {
+    const [doc, notices] = [await stet.open("frozen"), [] as string[]];
+    doc.on("notice", ({ kind }) => notices.push(kind));
+    await doc.saved();
+    assert.deepEqual(notices, expected);
+    await doc.close();
+  }
 });
 
 test("leaving keeps the copy from a fallback until the writer has been told of it", async (t) => {

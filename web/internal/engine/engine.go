@@ -88,6 +88,7 @@ type request struct {
 	Stray                          int
 	Strays                         []int
 	To                             *int
+	Notice                         notice
 }
 
 // Request takes a message from a tab.
@@ -125,6 +126,7 @@ func (e *Engine) Request(tab string, message []byte) error {
 	case "keepOffline":
 		e.answerWhenLoaded(tab, r, func(m *manuscript) any {
 			m.laptop.KeepOffline()
+			m.keptOffline = true
 			e.Touch(m.name)
 			return nil
 		})
@@ -216,6 +218,7 @@ type manuscript struct {
 	lastWritten uint64 // that of the last that is on the disk
 	writeFailed bool   // no write has succeeded since one failed
 	logLost     bool   // nor since the disk lost what it had
+	keptOffline bool   // a page has asked for that since it was loaded
 
 	bytes    int // of memory, or 0 if that must be estimated again
 	loadedAt time.Duration
@@ -312,7 +315,8 @@ type notice struct {
 	Message string `json:"message"`
 }
 
-// maxUnheard bounds the notices that wait for a page. A fallback's is never the one to go.
+// maxUnheard bounds the notices that wait for a page. A fallback's is never the one to go. It waits until a page says that
+// it has heard, since one that is frozen may never wake.
 const maxUnheard = 10
 
 func (m *manuscript) notice(n replica.Notice) {
@@ -324,7 +328,7 @@ func (m *manuscript) notice(n replica.Notice) {
 	for _, s := range m.attached {
 		s.queue(noticeOf(kind, n.Reason))
 	}
-	if news := (notice{kind, n.Reason}); !m.hasPage() && !slices.Contains(m.unheard, news) {
+	if news := (notice{kind, n.Reason}); (!m.hasPage() || news.isFallback()) && !slices.Contains(m.unheard, news) {
 		if len(m.unheard) >= maxUnheard {
 			oldest := max(0, slices.IndexFunc(m.unheard, func(n notice) bool { return !n.isFallback() }))
 			m.unheard = slices.Delete(m.unheard, oldest, oldest+1)
@@ -332,6 +336,13 @@ func (m *manuscript) notice(n replica.Notice) {
 		m.unheard = append(m.unheard, news)
 		m.checkpointDue = true
 	}
+}
+
+// forgetNotices drops those that need not wait for a page any longer.
+func (m *manuscript) forgetNotices(heard func(notice) bool) {
+	before := len(m.unheard)
+	m.unheard = slices.DeleteFunc(m.unheard, heard)
+	m.checkpointDue = m.checkpointDue || len(m.unheard) < before
 }
 
 func (n notice) isFallback() bool { return n.Kind == "fallback" }

@@ -88,9 +88,8 @@ func (s *session) open(r request) {
 	}
 	for _, n := range s.unheard {
 		s.queue(noticeOf(n.Kind, n.Message))
-		s.checkpointDue = true
 	}
-	s.unheard = nil
+	s.forgetNotices(func(n notice) bool { return !n.isFallback() })
 	s.peersChanged = true
 	s.checkpointDue = s.checkpointDue || s.outlivesEngine()
 }
@@ -152,6 +151,8 @@ func (s *session) handle(r request) {
 		s.carryStray(r)
 	case "dismiss":
 		s.dismiss(r)
+	case "heard":
+		s.forgetNotices(func(n notice) bool { return n == r.Notice })
 	case "select":
 		for _, patch := range s.Unseen {
 			r.Selection = moved(r.Selection, patch)

@@ -20,8 +20,8 @@ const (
 	revisitAfter     = 10 * time.Minute
 	retryUnsentAfter = 30 * time.Second
 
-	// A visit that takes longer than this no longer holds up the next, until there are maxVisits of them. The newest of
-	// those is then given up after stuckVisit, so that a few which cannot sync do not keep all others from their turn.
+	// A visit that takes longer than this no longer holds up the next, until there are maxVisits of them. The newer ones
+	// are then given up after stuckVisit, so that a few which cannot sync do not keep all others from their turn.
 	slowVisit  = 10 * time.Second
 	stuckVisit = time.Minute
 	maxVisits  = 8
@@ -72,7 +72,13 @@ func (m *manuscript) synced() bool {
 	if !m.ready || m.busy || m.laptop == nil {
 		return false
 	}
-	return m.laptop.Status().Settled || m.refusal() != nil || m.engine.offline
+	return m.laptop.Status().Settled || m.refusal() != nil || m.engine.offline || m.isAsOnFailingDisk()
+}
+
+// isAsOnFailingDisk reports whether the disk has taken no write since the manuscript was loaded, and no page has changed it.
+// It asks the service for nothing before its first write, so it is still as the disk has it.
+func (m *manuscript) isAsOnFailingDisk() bool {
+	return m.writeFailed && m.lastWritten == 0 && !m.logLost && !m.keptOffline && m.laptop.Status().Made == 0
 }
 
 // loadNext starts a visit, if one is due. Manuscripts with unsent edits come first, and sooner.
@@ -123,7 +129,7 @@ func (e *Engine) unloadSurplus() {
 	}
 	stuck := e.stuckVisit(closed)
 	closed = slices.DeleteFunc(closed, func(m *manuscript) bool {
-		return !m.synced() && m != stuck || m.writeFailed || len(m.onLeft) > 0
+		return !m.synced() && m != stuck || m.writeFailed && !m.isAsOnFailingDisk() || len(m.onLeft) > 0
 	})
 	if len(closed) == 0 {
 		return
@@ -132,22 +138,26 @@ func (e *Engine) unloadSurplus() {
 	m := slices.MinFunc(closed, func(a, b *manuscript) int {
 		return cmp.Or(cmp.Compare(a.usedAt, b.usedAt), cmp.Compare(b.loadedAt, a.loadedAt), cmp.Compare(a.name, b.name))
 	})
-	if m.putAway() {
+	if m.isAsOnFailingDisk() || m.putAway() {
 		m.unload()
 	}
 }
 
-// stuckVisit returns the visit to give up, if there is one.
+// stuckVisit returns the visit to give up, if there is one. The oldest go on, and so does one whose transfer is under way.
 func (e *Engine) stuckVisit(closed []*manuscript) *manuscript {
 	visiting := slices.DeleteFunc(slices.Clone(closed), (*manuscript).synced)
 	if len(visiting) < maxVisits {
 		return nil
 	}
-	m := slices.MaxFunc(visiting, func(a, b *manuscript) int { return cmp.Compare(a.loadedAt, b.loadedAt) })
-	if !m.ready || m.busy || m.laptop == nil || e.now < m.loadedAt+stuckVisit {
-		return nil
+	slices.SortFunc(visiting, func(a, b *manuscript) int {
+		return cmp.Or(cmp.Compare(a.loadedAt, b.loadedAt), cmp.Compare(a.name, b.name))
+	})
+	for _, m := range visiting[maxVisits-1:] {
+		if m.ready && !m.busy && m.laptop != nil && e.now >= m.loadedAt+stuckVisit && !e.IsTransferring(m.name) {
+			return m
+		}
 	}
-	return m
+	return nil
 }
 
 // putAway takes the next step towards having all of a manuscript on the disk, and reports whether it is.

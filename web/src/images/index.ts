@@ -77,6 +77,8 @@ export class Images {
   readonly #open = new Set<Shown>();
   /** The manuscripts that `#work` is running for, and whether it must go round again. */
   readonly #due = new Map<string, boolean>();
+  /** The last visit to each manuscript that has one under way. */
+  readonly #visits = new Map<string, Promise<void>>();
   readonly #refusals = new Map<string, string>();
   readonly #downloads = new Map<string, Promise<Bytes | undefined>>();
   readonly #sleepers = new Set<() => void>();
@@ -185,7 +187,7 @@ export class Images {
 
   /**
    * Has the engine leave a manuscript, and then removes its images. Those that the text showed go only once the service
-   * is known to have them, which may be later, even after a restart.
+   * is known to have them, which may be later, even after a restart. It rejects if the service will not take some.
    */
   async leave<T>(name: string, leaveText: () => Promise<T>): Promise<T> {
     const [summary, result] = await Promise.all([this.#summaryOf(name).catch(() => {}), leaveText()]);
@@ -193,7 +195,11 @@ export class Images {
     const shown = summary?.images;
     for (const image of this.#heldFor(name))
       if (shown && !shown.includes(image.src) && !image.unsent) await this.#remove(image);
-    await this.#visit(name).catch(() => this.sync(name));
+    await this.#visit(name).catch((error) => {
+      this.sync(name);
+      if (error instanceof Refusal || error instanceof Absent)
+        throw new Error(`stet: ${name} has been left, but its unsent images stay on this laptop: ${error.message}`);
+    });
     return result;
   }
 
@@ -237,8 +243,17 @@ export class Images {
     this.#due.delete(name);
   }
 
-  /** Does all that a manuscript's images need, and rejects if some of that must be tried again. */
-  async #visit(name: string) {
+  /** Does all that a manuscript's images need, after any earlier visit. It rejects if some of that must be tried again. */
+  #visit(name: string): Promise<void> {
+    const visitNow = () => this.#visitNow(name);
+    const visit = (this.#visits.get(name) ?? Promise.resolve()).then(visitNow, visitNow).finally(() => {
+      if (this.#visits.get(name) === visit) this.#visits.delete(name);
+    });
+    this.#visits.set(name, visit);
+    return visit;
+  }
+
+  async #visitNow(name: string) {
     await this.#filePlaced(name);
     const open = [...this.#open].find((manuscript) => manuscript.name === name && manuscript.isLoaded());
     if (open) {
@@ -252,13 +267,14 @@ export class Images {
     const summary = await this.#summaryOf(name).catch(() => ({ images: undefined })); // its text may be damaged
     if (summary) return this.#supply(name, summary.images && new Set(summary.images));
 
-    // It has been left. If the service has no such manuscript any more, it has been deleted too.
-    let isDeleted = false;
+    // It has been left. A service that has no such manuscript may have deleted it, or may be yet to recover it.
+    let absent: Absent | undefined;
     await this.#supply(name, new Set(held.map(({ src }) => src))).catch((error) => {
-      if (!(isDeleted = error instanceof Absent)) throw error;
+      if (!(error instanceof Absent)) throw error;
+      absent = error;
     });
-    for (const image of held)
-      if (isDeleted || this.#held.get(keyOf(image))?.unsent === false) await this.#remove(image);
+    for (const image of held) if (this.#held.get(keyOf(image))?.unsent === false) await this.#remove(image);
+    if (absent && this.unsent.has(name)) throw absent;
   }
 
   /** Stores the images that were put in a text as unsent. On a full disk they stay in memory, and are sent all the same. */
@@ -298,11 +314,14 @@ export class Images {
       for (const src of missing.images) {
         const bytes = await this.#read(src);
         if (!bytes) continue;
-        if (!unsent.has(src)) {
-          unsent.add(src); // the service has lost it
-          await this.#file({ name, src, unsent: true, shown: Date.now() }).catch(() => {});
-        }
-        await this.#call("PUT", name, src, bytes).catch(noteRefusal([src]));
+        const isLost = !unsent.has(src);
+        const file = (unsent: boolean) => this.#file({ name, src, unsent, shown: Date.now() }).catch(() => {});
+        unsent.add(src);
+        if (isLost) await file(true);
+        await this.#call("PUT", name, src, bytes).catch(async (error) => {
+          if (isLost && error instanceof Absent) await file(false); // it was saved, and has gone with its manuscript
+          noteRefusal([src])(error);
+        });
       }
     };
     if (unsent.size > 0 || (images.length > 0 && !onlyReads))
@@ -371,8 +390,9 @@ export class Images {
     );
     if (response.ok && src) this.#transfers.passed();
     if (response.ok || (method === "GET" && response.status === 404)) return response;
-    const { error = response.statusText } = await response.json().catch(() => ({}));
-    if (response.status === 404) throw new Absent(error);
+    const { error: reason } = await response.json().catch(() => ({}));
+    const error = reason ?? response.statusText;
+    if (response.status === 404) throw reason ? new Absent(error) : new Error(error); // a proxy's says nothing
     // A token may be renewed. For an upload, 429 means that a quota is used up.
     const { status } = response;
     const isTemporary = status >= 500 || status === 401 || status === 408 || (status === 429 && method !== "PUT");

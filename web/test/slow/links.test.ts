@@ -1,11 +1,13 @@
 // Laptops on links that are slow, or that go silent, under Node and in Chromium.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
+import { cpSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
 import type * as Package from "../../src/node.js";
-import { eventually, Laptop, Network, newDir, Server } from "../harness.js";
+import { eventually, Laptop, Network, newDir, Server, sleep } from "../harness.js";
 import { unpackClient } from "../samples.js";
 
 const { connect }: typeof Package = await import(new URL("../../lib/node.js", import.meta.url).href);
@@ -126,4 +128,32 @@ test("a laptop of 1.0 that comes back with unsent words in 60 full-size books sa
   Object.assign(network, { rate: 2_000_000, received: 0, online: true });
   await eventually(() => assert.equal(books.filter((book) => book.status.state !== "saved").length, 0), 180_000);
   assert.ok(network.received < 2 * books.length * bookBytes, `${network.received} bytes were received`);
+});
+
+// The states would pass the link in 75 s, but one window of each takes longer than an owner waits.
+test("a laptop of 1.0 gives ten books back to a restored service on a slow link", async (t) => {
+  const old = await unpackClient(join(import.meta.dirname, "../../../testdata/releases/1.0.0/web/client"));
+  const [data, restored, backup] = [newDir(), join(newDir(), "data"), join(newDir(), "backup.stet")];
+  const lost = await new Server(data).start();
+  const network = await Network.to(lost);
+  const ann = old.connect({ url: network.url, token: lost.admin, database: newDir() });
+  t.after(() => Promise.all([ann.close(), lost.kill()]));
+  const books = await Promise.all(Array.from({ length: 10 }, (_, i) => ann.open(`old${i}`)));
+  for (const book of books) await book.insert(0, randomBytes(300_000).toString("base64")).then(() => book.saved());
+  execFileSync(lost.binary, ["backup", backup, "--server", lost.url, "--token", lost.admin], { stdio: "pipe" });
+  for (const book of books) await book.insert(0, "saved!").then(() => book.saved());
+  await lost.kill();
+  execFileSync(lost.binary, ["restore", backup, "--data", restored], { stdio: "pipe" });
+  cpSync(join(data, "secret"), join(restored, "secret"));
+  const found = await new Server(restored).start();
+  t.after(() => found.kill());
+
+  Object.assign(network, { rate: 40_000, sent: 0 });
+  lost.url = found.url; // which the network follows
+  for (const { name } of books)
+    await eventually(async () => {
+      await sleep(1000);
+      assert.ok((await found.api("GET", name, "/content")).includes("saved!"), `${network.sent} bytes were sent`);
+    }, 180_000);
+  assert.ok(network.sent < 1.5 * books.length * 300_000, `${network.sent} bytes were sent`);
 });

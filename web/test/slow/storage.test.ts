@@ -1,6 +1,7 @@
 // A laptop with more manuscripts than fit in memory, or more images than the service takes.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { createHash } from "node:crypto";
 import { after, before, test } from "node:test";
 import { eventually, Network, newDir, Server, sleep } from "../harness.js";
@@ -35,6 +36,55 @@ test("the engine survives many manuscripts that are opened one at a time", { tim
     child.stdin.write(`book ${i}\n`);
     assert.equal(await until(/^read|^stet:/), "read", `book ${i}: the engine has died`);
   }
+});
+
+// As above, but no write succeeds. What is typed meanwhile is only in the engine's memory, so that must not run out.
+test("the engine survives many manuscripts while the disk is full", { timeout: 600_000 }, async (t) => {
+  const names = Array.from({ length: 40 }, (_, i) => `shelf ${i}`);
+  const word = (i: number) => ({ insert: `${i % 50 ? " " : "\n"}word${i}`, attributes: i % 2 ? { bold: true } : {} });
+  const book = JSON.stringify(Array.from({ length: 60_000 }, (_, i) => word(i)));
+  const network = await Network.to(server);
+  const options = { url: network.url, token: server.admin, database: newDir() };
+  const first = connect(options);
+  for (const name of names) {
+    await server.api("PUT", name, "/content?format=delta", book);
+    const doc = await first.open(name);
+    await doc.saved();
+    await doc.close();
+  }
+  await first.close();
+
+  network.online = false;
+  const { child, until } = run(
+    `const stet = connect(${JSON.stringify(options)});
+    const desk = await stet.open("desk");
+    await desk.insert(0, "Before.");
+    console.log("ready");
+    let typed;
+    for await (const name of (await import("node:readline")).createInterface(process.stdin)) {
+      typed ??= desk.insert(0, "During. ");
+      try {
+        await (name ? (await stet.open(name)).close() : typed);
+        console.log("done");
+      } catch (error) {
+        console.log(error.message);
+      }
+    }`,
+    ["--wasm-max-mem-pages=4096"],
+  );
+  t.after(() => child.kill());
+  const limitFiles = (bytes: number | string) => execFileSync("prlimit", [`--pid=${child.pid}`, `--fsize=${bytes}:`]);
+  await until(/ready/);
+  limitFiles(20);
+  for (const name of names) {
+    child.stdin.write(`${name}\n`);
+    assert.equal(await until(/^done|^stet:/), "done", `${name}: the engine has died`);
+  }
+  limitFiles("unlimited");
+  child.stdin.write("\n");
+  assert.equal(await until(/^done|^stet:/), "done");
+  network.online = true;
+  await eventually(async () => assert.match(await server.api("GET", "desk", "/content"), /During. Before./));
 });
 
 test("manuscripts that do not fit in memory still send their edits, and move their pins", async (t) => {

@@ -1,0 +1,142 @@
+package engine
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/replica"
+)
+
+// A stalledHost keeps an engine's disk in memory, and moves its clock. Its server answers pings and nothing else.
+type stalledHost struct {
+	*Engine
+	t      *testing.T
+	now    time.Duration
+	logs   map[string][][]byte
+	isFull bool     // the disk refuses every write
+	due    []func() // answers that the engine waits for
+}
+
+func newStalledHost(t *testing.T) *stalledHost {
+	h := &stalledHost{t: t, logs: map[string][][]byte{}}
+	h.Engine = New(h, Config{}, rand.New(rand.NewPCG(1, 2)).Uint64)
+	return h
+}
+
+func (h *stalledHost) later(f func()) { h.due = append(h.due, f) }
+
+func (h *stalledHost) Read(name string) {
+	h.later(func() { h.Loaded(name, h.logs[name], nil, Access{}, nil) })
+}
+
+func (h *stalledHost) Write(w replica.DocWrite) {
+	if h.isFull {
+		h.later(func() { h.DiskFailed(w.Name, "it is full", h.now) })
+		return
+	}
+	if w.Replace {
+		h.logs[w.Name] = nil
+	}
+	h.logs[w.Name] = append(h.logs[w.Name], w.Data)
+	h.later(func() { h.Durable(w.Name, w.Number) })
+}
+
+func (h *stalledHost) Checkpoint(name string, number uint64, _ []byte) {
+	if !h.isFull {
+		h.later(func() { h.Checkpointed(name, number) })
+	}
+}
+
+func (h *stalledHost) Dial() { h.later(func() { h.Connected(h.now) }) }
+
+func (h *stalledHost) Send([]byte) {
+	h.later(func() { h.Receive(protocol.Frame{Kind: protocol.FramePong}.Append(nil), h.now) })
+}
+
+func (*stalledHost) Post(string, []byte)         {}
+func (*stalledHost) Copy(string, []byte)         {}
+func (*stalledHost) Describe(string, []byte)     {}
+func (*stalledHost) Remove(string, bool, []byte) {}
+func (*stalledHost) Hangup()                     {}
+
+func (h *stalledHost) run(d time.Duration) {
+	for end := h.now + d; h.now < end; h.now += 500 * time.Millisecond {
+		for wake := h.Poll(h.now); len(h.due) > 0 || wake <= h.now && len(h.tasks) > 0; wake = h.Poll(h.now) {
+			due := h.due
+			h.due = nil
+			for _, answer := range due {
+				answer()
+			}
+		}
+	}
+}
+
+// use opens a manuscript, types if there is anything to, and closes it.
+func (h *stalledHost) use(name, typed string) {
+	requests := []string{fmt.Sprintf(`{"op":"open","session":%q,"name":%[1]q}`, name)}
+	if typed != "" {
+		requests = append(requests, fmt.Sprintf(`{"op":"edit","session":%q,"patch":[{"insert":%q}]}`, name, typed))
+	}
+	for _, r := range append(requests, fmt.Sprintf(`{"op":"close","session":%q}`, name)) {
+		if err := h.Request("", []byte(r)); err != nil {
+			h.t.Fatal(err)
+		}
+	}
+	h.run(2 * time.Second)
+}
+
+// shelve writes a word in each of many manuscripts offline, and starts the engine again.
+func shelve(t *testing.T) (h *stalledHost, names []string) {
+	h = newStalledHost(t)
+	h.goOffline()
+	for i := range closedCount + 100 {
+		names = append(names, fmt.Sprint("book", i))
+		h.use(names[i], "word")
+	}
+	h.now, h.Engine = 0, New(h, Config{Stored: h.list()}, rand.New(rand.NewPCG(3, 4)).Uint64)
+	return h, names
+}
+
+func (h *stalledHost) goOffline() {
+	h.SetOffline(true, h.now)
+	h.Disconnected(h.now)
+}
+
+func (h *stalledHost) expectLoadedAtMost(n int) {
+	if h.t.Helper(); len(h.docs) > n {
+		h.t.Errorf("%d manuscripts are in memory", len(h.docs))
+	}
+}
+
+func TestManuscriptsThatCannotSyncAreUnloadedWhileOthersAreOpened(t *testing.T) {
+	h, names := shelve(t)
+	for _, name := range names {
+		h.use(name, "")
+	}
+	h.expectLoadedAtMost(closedCount + int(stuckVisit/(2*time.Second)) + 2)
+}
+
+func TestManuscriptsAreUnloadedWhileTheDiskIsFull(t *testing.T) {
+	h, names := shelve(t)
+	h.goOffline()
+	h.isFull = true
+	h.use(names[0], "Unwritten ")
+	h.run(5 * time.Minute)
+	h.expectLoadedAtMost(closedCount + 2)
+
+	h.isFull = false
+	h.run(time.Minute)
+	for i, name := range names {
+		want := "word"
+		if i == 0 {
+			want = "Unwritten word"
+		}
+		m, err := replica.Open(h.logs[name], replica.Options{Random: rand.Uint64})
+		if err != nil || m.Doc().Text() != want {
+			t.Fatalf("the disk does not have %q in %s (%v)", want, name, err)
+		}
+	}
+}
