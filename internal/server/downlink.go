@@ -110,6 +110,9 @@ func (l *downlink) handle(kind byte, number uint64, data []byte) {
 		p.manuscript(r.Text()).call(c)
 	case s == nil:
 	case kind == linkClose:
+		if o := s.manuscript.owner; o != nil && string(data) == closedByLaptop {
+			o.Decline(&s.Session)
+		}
 		s.close(nil)
 	case kind == linkData && p.backlog > maxBacklog && len(data) > 4<<10:
 		s.close(protocol.Refuse(protocol.AskAgain, "the service is busy"))

@@ -12,12 +12,15 @@ const (
 
 	// From either.
 	linkData  // a protocol message
-	linkClose // from the owner, with a refusal
+	linkClose // from the owner, with a refusal; from the relay, with nothing or closedByLaptop
 
 	// From the owner.
 	linkAlso // the next linkData goes to this session too
 	linkPong // the number is 1 if its commits are stuck
 )
+
+// closedByLaptop tells the closing of a channel from the end of a connection. Release 1.0 neither sends nor reads it.
+const closedByLaptop = "\x01"
 
 const linkVersion = "stet.link.v2"
 

@@ -49,6 +49,7 @@ type laptop struct {
 	named    map[string]*channel // the same
 	permits  map[uint32]*permit  // of the channels, open or not yet, that the access hook decides
 	turns    turns
+	offers   offerTurns
 	debt     time.Duration // the time until which its traffic so far is paid for
 	cancel   func()        // the timer that ends its access
 	gone     bool
@@ -185,7 +186,8 @@ func (l *laptop) handle(f protocol.Frame) *protocol.Refusal {
 		l.handleEarly(p, f)
 	case c == nil: // the channel was closed while this was on its way
 	case f.Kind == protocol.FrameClose:
-		l.close(c)
+		l.forget(c)
+		c.route.closeWith(c, []byte(closedByLaptop))
 	case f.Kind == protocol.FrameData && len(f.Data) > protocol.MaxMessage:
 		return TooLarge
 	case f.Kind == protocol.FrameData:
@@ -305,6 +307,7 @@ func (l *laptop) forget(c *channel) {
 	delete(l.named, c.name)
 	l.dropPermit(c.number)
 	l.endTurn(c)
+	l.endOffer(c)
 }
 
 // ended tells the laptop that the owner's side of a channel is gone.

@@ -43,6 +43,11 @@ func (l *laptop) forward(c *channel, msg []byte) {
 	switch protocol.KindOf(msg) {
 	case protocol.MsgAsk:
 		l.endTurn(c)
+		l.endOffer(c)
+	case protocol.MsgOffer:
+		if offer, err := protocol.DecodeOffer(msg); err == nil {
+			l.noteOffer(c, offer.Part)
+		}
 	case protocol.MsgMore:
 		if more, err := protocol.DecodeMore(msg); err == nil {
 			l.acknowledge(c, more)

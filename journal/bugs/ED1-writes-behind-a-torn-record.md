@@ -11,3 +11,5 @@ the directory meanwhile.
 
 **Test.** "edits that are acknowledged after the disk was full survive a restart" in `web/test/storage.test.ts`;
 `web/test/crashes-node.test.ts`.
+
+**Attacked.** By reading, for a write or a summary that follows a failed one, across unloading and removal. None was found.

@@ -11,3 +11,5 @@ moves, and it is offered after a restore.
 **Test.** "the engine survives many manuscripts…" and "manuscripts that do not fit in memory…" in `web/test/slow/storage.test.ts`.
 
 **Cost.** Unloaded manuscripts open more slowly, and their pins lag.
+
+**Attacked.** With a full disk, and with a service that answers no ask. Both filled the memory: [BL2](BL2-a-full-disk-filled-the-engine.md), [BL3](BL3-manuscripts-that-cannot-sync-stayed-loaded.md).

@@ -14,3 +14,5 @@ start takes up the images of manuscripts that the laptop no longer holds, so a c
 copy…" in `web/test/storage.test.ts`.
 
 **Cost.** One request for each closed manuscript with images, whenever it catches up.
+
+**Attacked.** With a 404 during a leave, which destroyed the image: [BL4](BL4-a-404-destroyed-unsent-images.md).

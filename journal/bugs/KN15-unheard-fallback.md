@@ -7,3 +7,5 @@
 **Fix.** They are stored with the sessions, in the same commit as the fallback.
 
 **Test.** "a writer is told of a fallback in a manuscript that was closed…" in `web/test/apart.test.ts`.
+
+**Attacked.** With a page that is open but frozen, which lost the notice: [BL7](BL7-a-frozen-page-swallowed-a-notice.md).

@@ -11,3 +11,5 @@ a minute, or until it is edited, and then queues again. So idle manuscripts stil
 
 **Tests.** `TestEveryManuscriptOfALaptopIsSynced` in `internal/api`; `TestEveryManuscriptOfALargeLaptopIsSynced` and
 `TestIdleManuscriptsTakeTurnsWithTheChannels` in `client`.
+
+**Attacked.** With a restore, and with a service that puts asks off. Both jammed the queue: [BL1](BL1-more-offers-than-channels.md).

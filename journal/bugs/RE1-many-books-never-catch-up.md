@@ -11,7 +11,7 @@ acknowledged. The laptop takes one long answer at a time, and puts the others of
 frees the owner's memory. Short answers wait for no long one, so a failover is not slowed by them.
 
 A laptop of 1.0 still asks for everything at once, so [the relay](../../internal/server/turns.go) holds back its
-acknowledgements of all long answers but one. Its offers after a restore cannot be paced in that way.
+acknowledgements of all long answers but one. Its offers after a restore are paced [likewise](BL6-offers-of-old-laptops.md).
 
 Three at a time, as first suggested, was not built: below about 17 kB/s, two windows stall each other for longer than an
 owner waits.
@@ -22,3 +22,5 @@ owner waits.
 (400 kbit/s: 42.2 MB for 42 MB of books) and `TestABookWithUnsentEditsCatchesUpFirst`.
 `web/test/slow/links.test.ts` does the same in Chromium, and with the client of 1.0.
 `TestAskingAgainAndAgainQueuesOneWindow` now acknowledges each first part, or it would queue no window to bound.
+
+**Attacked.** By reading, for a turn that is never given back: tasks, stale parts, refusals, closed channels. None was found, but see [BL1](BL1-more-offers-than-channels.md).

@@ -12,3 +12,5 @@ of answers, half of it only for each subject's first. A partition reads at most 
 
 **Tests.** `TestLaptopsThatCatchUpHoldABoundedShareOfMemory` in `client`, in which all 60 laptops must also finish, and
 `TestANodesAnswersAreBoundedAndShared` in `internal/limits`.
+
+**Attacked.** By reading, for bytes or places for readings that are never released. None was found.
