@@ -33,6 +33,7 @@ test("conflicts are shown to every writer, and are kept or dropped singly or tog
 
   await a.getByRole("button", { name: "Drop all" }).click();
   await reads("One more.\nUno 🦊.\nTwo.\nThree.\nFour.\n");
+  await eventually(async () => assert.equal(await b.locator(".notice").count(), 0)); // the banner lags behind the text
   await a.evaluate(() => doc.undo());
   await shows(b, ".notice", /2 recovered paragraphs/);
   await b.getByRole("button", { name: "Review" }).click();

@@ -312,7 +312,7 @@ for (const [who, body] of [
     await doc.edit([imageOp(src)]);
     await doc.close();
     await stet.leave(who).catch((error) => assert.match(error.message, /images stay/));
-    assert.deepEqual(stet.unsent, [{ name: who, waiting: 1 }]);
+    assert.deepEqual(await stet.list(), [{ name: who, waiting: 1 }]);
     gate.answer = undefined;
     await eventually(() => server.api("GET", who, imagePath(src)));
     await eventually(async () => assert.deepEqual([await stet.list(), stet.unsent], [[], []]));
