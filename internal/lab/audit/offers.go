@@ -135,8 +135,14 @@ func (f *forgery) attempt() {
 func (f *forgery) attemptLate() {
 	f.api("POST", pathOf("late")+"/cut", "") // which shows that its owner has heard of the end
 	hello, _, offer := f.overheard("late")
-	f.probe("an offer after the recovery", f.offer(f.token, "late", hello, nil, offer), notAdopted)
+	altered := slices.Clone(offer)
+	altered[len(altered)-10] ^= 1
+	f.probe("a damaged offer after the recovery", f.offer(f.token, "late", hello, nil, altered), notAdopted)
 	f.probe("the text after that", textOf(f.export("late")), "kept")
+	for range 2 { // a true state is merged, once, and not adopted
+		f.probe("an offer after the recovery", f.offer(f.token, "late", hello, nil, offer), notAdopted)
+		f.probe("the text after that", textOf(f.export("late")), "lost kept")
+	}
 	sure(f.laptop.Close())
 }
 

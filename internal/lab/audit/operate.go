@@ -90,6 +90,12 @@ func (g *auditor) emptyStores(flags ...string) {
 	g.await(g.Stores...)
 }
 
+// These match what stet restore prints. It shows its progress only if it takes a while.
+const (
+	restoreProgress  = `((verifying|restoring): \d+ of \d+ manuscripts \(\w+\) )*`
+	restoreSucceeded = "ok: " + restoreProgress + "Tokens that were revoked after .* work again.* Restored.*"
+)
+
 // grow restores the cluster with other partitions, and then changes its nodes, while the laptops type. The first
 // restore is killed.
 func (t troublemaker) grow() {
@@ -123,12 +129,11 @@ func (t troublemaker) grow() {
 	t.linger()
 	rig.Kill(unfinished)
 	t.probe("a server on an unfinished restore", t.try(patience, t.Servers[0].Command[1:]...), "failed: .*restore.*")
-	const progress = `((verifying|restoring): \d+ of \d+ manuscripts \(\w+\) )*` // only if it takes a while
-	t.probe("the restore, repeated", t.try(patience, restore(file)...), "ok: "+progress+"Tokens that were revoked after .* work again.* Restored.*")
+	t.probe("the restore, repeated", t.try(patience, restore(file)...), restoreSucceeded)
 	t.Start(t.Servers...)
 	t.ready()
 	t.progress("entry", 2000)
-	t.probe("the restore, once more while in use", t.try(patience, restore(file)...), "ok: "+progress+"Changed nothing.*")
+	t.probe("the restore, once more while in use", t.try(patience, restore(file)...), "ok: "+restoreProgress+"Changed nothing.*")
 	t.misfits()
 	t.changeNodes()
 	t.probeStock("after growing", t.Servers[0].HTTP)

@@ -232,7 +232,7 @@ func (d *disaster) comeBack(a absence) {
 func (d *disaster) awaitLeaving(p *process, nth int) {
 	doc := d.job(p).Docs[0]
 	d.expect(p.Name+" to have left", func() bool { return d.rec.tally("left") == nth })
-	d.probe(p.Name+" still has a pin", bytes.Contains(d.api("GET", pathOf(doc), ""), []byte("/"+p.Name)), "false")
+	d.probe(p.Name+" still has a pin", bytes.Contains(d.api("GET", pathOf(doc), ""), []byte("/"+p.Name+`"`)), "false")
 	rig.Kill(p)
 }
 

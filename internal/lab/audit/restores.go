@@ -133,7 +133,7 @@ func runRestores(g *auditor, rate, rounds int) {
 func (g *auditor) restore() {
 	rig.Kill(g.Nodes()...)
 	g.emptyStores()
-	g.probe("a restore", g.try(patience, g.Direct(g.peers, "restore", g.Dir+"/backup")...), "ok: (restoring: .*)?Restored.*")
+	g.probe("a restore", g.try(patience, g.Direct(g.peers, "restore", g.Dir+"/backup")...), restoreSucceeded)
 }
 
 func (g *auditor) recoveryIsOpen() bool {
