@@ -7,6 +7,7 @@
 #
 #   BIN     a directory with stet and stetlab (default: bin)
 #   RATE    edits a second (default: 500)
+#   TMPDIR  where the data goes; each start of a node syncs that whole file system
 set -eu
 [ -n "${INSIDE:-}" ] || INSIDE=1 exec unshare --net --mount --pid --fork --kill-child --mount-proc "$0" "$@"
 faults=${1:-100}
