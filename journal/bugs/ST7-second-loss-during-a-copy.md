@@ -11,3 +11,6 @@ The simulator now fails on a needless report. That showed old reports from a clu
 reports are all made again before a loss is believed. Dropping those that had arrived long ago was not enough, since they can be late.
 
 **Test.** `TestASecondEmptyDiskDuringACopyIsNoticed`, `TestLossSeeds`.
+
+**A later mend.** On a busy machine a node once was ready, and answered, just before its report had begun the recovery. Until that is
+done, it is now not ready and serves only the settings.

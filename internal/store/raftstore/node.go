@@ -40,8 +40,8 @@ type Config struct {
 	OnLeadership func()      // if set, it is started through Env.Go whenever Leads may have changed
 	OnDamage     func(error) // started through Env.Go, after the node has stopped because a read gave store.ErrDamaged
 	// OnLoss, if set, is started when confirmed writes may be gone: with TrustDisk, if most of a group's disks are empty,
-	// or if none has an entry that is known to be committed. The node then stays out of the partitions' groups until
-	// its user has allowed for that, and called AcceptLoss.
+	// or if none has an entry that is known to be committed. Until its user has allowed for that, and called
+	// AcceptLoss, the node is not ready, stays out of the partitions' groups, and serves only the settings.
 	OnLoss func()
 	// KeepFiles, if set, keeps a copy of the disks as they are now. It is called through Env.Go, before the node first
 	// gives up a replica that the others have gone on without.
@@ -381,6 +381,9 @@ func (n *Node) status() Status {
 			}
 		}
 		s.Groups = append(s.Groups, held)
+	}
+	if s.Problem == "" && n.loss == lossSuspected {
+		s.Problem = "it is reporting that saved data may have been lost"
 	}
 	return s
 }

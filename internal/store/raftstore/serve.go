@@ -82,7 +82,7 @@ func (c *inbound) serve(r *wire.Reader) {
 		return
 	}
 	g := n.replicas[n.layout.groupFor(q.command)]
-	if g == nil || g.leader == 0 {
+	if g == nil || g.leader == 0 || n.loss == lossSuspected && q.command.log.Kind != store.Setting {
 		q.reply(elsewhere, 0)
 		return
 	}
