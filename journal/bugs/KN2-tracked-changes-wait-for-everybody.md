@@ -12,3 +12,6 @@ It needs a new format, and an absent laptop may have typed in old text whose del
 
 **Tests.** In `web/test/apart.test.ts`: "a page that is rewritten with tracked changes stays small while one laptop is away" (3,761 bytes after
 10 drafts, 3,960 after 100), and "an absent laptop keeps the suggestions that it did see, and only those".
+
+**Attacked.** No laptop reads past its newest pin, and compaction only makes ages older, so one that stays away loses nothing that it saw.
+One that returned with unsent edits could: see [BJ3](BJ3-swept-under-a-returned-laptop.md).

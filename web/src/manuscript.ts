@@ -238,7 +238,7 @@ export class Manuscript {
   /** @internal The engine of 1.0, in another tab, does not know them. */
   async droppedAges(): Promise<DroppedAges | undefined> {
     const answer = await this.#client.call<DroppedAges | Storage>("storage", { droppedAges: true });
-    return "held" in answer ? answer : undefined;
+    return "oldest" in answer ? answer : undefined;
   }
 
   /** Makes this laptop's pin permanent, as an edit would. `status.pinExpires` is false once the service has heard. */

@@ -137,8 +137,8 @@ export interface Storage {
 
 /** Which laptops can have seen the text that verdicts have dropped. */
 export interface DroppedAges {
-  /** The cuts that laptops hold, confirmed or not. */
-  held: number[];
+  /** The oldest and the newest cut that each laptop holds. They differ until it has sent all that it wrote offline. */
+  pins: [number, number][];
   /** By name in the mark `dropped`: a laptop that holds only older cuts has seen none of its text. */
   oldest: Record<string, number>;
 }

@@ -122,6 +122,47 @@ test("an absent laptop keeps the suggestions that it did see, and only those", a
   assert.deepEqual(a.delta(), [{ insert: "\nA fine day." }]);
 });
 
+test("a laptop that has returned, and cannot send its edits yet, keeps dropped text that those make it see", async (t) => {
+  const strict = await new Server().start("--limit-stored-mib", "1");
+  const network = await Network.to(strict);
+  const operator = connect({ url: strict.url, token: strict.admin, database: newDir() });
+  const overQuota = connect({ url: network.url, token: strict.token("ben"), database: newDir() });
+  t.after(() => Promise.all([operator.close(), overQuota.close()]).then(() => strict.kill()));
+  const [a, b] = [await operator.open("book"), await overQuota.open("book")];
+  const cut = async () => {
+    const before = a.status.cut;
+    await strict.cut("book");
+    await eventually(async () => assert.ok((await a.storage()).pins.some((pin) => pin.cut > before)));
+    await eventually(() => assert.ok(a.status.cut > before && a.status.state === "saved"));
+  };
+  await a.insert(0, "\nA fine day.");
+  await eventually(() => assert.equal(b.text(), a.text()));
+  const filler = await overQuota.open("filler");
+  await filler.insert(0, "x".repeat(2 << 20));
+  await assert.rejects(filler.saved());
+  network.online = false;
+  await suggest(b, [{ retain: 1 }, { delete: "A fine day.".length }], "Ben");
+
+  await cut();
+  await cut();
+  await suggest(a, [{ retain: 3 }, { insert: "very " }], "Ann");
+  await reject(a, suggestionsIn(a));
+  for (let round = 0; round < 2; round++) {
+    await a.saved();
+    await sweep(a);
+    await a.saved();
+    await cut();
+  }
+  network.online = true; // his suggestion lies over her word, so for him her verdict has lapsed
+  await eventually(() => assert.equal(b.text(), "\nA very fine day."));
+  const hers = suggestionsIn(b).filter(({ author }) => author === "Ann");
+  assert.equal(hers.length, 1);
+  await accept(b, hers);
+  await cut();
+  await sweep(a);
+  assert.equal(a.text(), "\nA very fine day.");
+});
+
 test("typing at the end of a paragraph stays there while a co-editor starts a new one", async () => {
   for (const swapped of [false, true]) {
     // The result depends on which of the two ranks higher, so each takes both parts.

@@ -1,10 +1,15 @@
 package engine
 
-import "github.com/stetsync/stet/text"
+import (
+	"slices"
+
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/text"
+)
 
 // droppedAges tells web/src/suggestions/sweep.ts which laptops can disagree with a verdict.
 type droppedAges struct {
-	Held   []uint32          `json:"held"`   // the cuts that laptops hold
+	Pins   [][2]uint32       `json:"pins"`   // the oldest and the newest cut that a laptop holds, for each such pair
 	Oldest map[string]uint32 `json:"oldest"` // by name in the mark "dropped": the oldest cut whose holders can have seen its text
 
 	cutID uint32 // of the cut under which Oldest was worked out
@@ -17,8 +22,23 @@ func (m *manuscript) droppedAges() droppedAges {
 	if id := ledger.Newest().ID; m.dropped.Oldest == nil || m.dropped.cutID != id {
 		m.dropped = droppedAges{Oldest: oldestDropped(m.laptop.Doc()), cutID: id}
 	}
-	m.dropped.Held = append([]uint32{}, ledger.Held()...)
+	m.dropped.Pins = pinsOf(ledger)
 	return m.dropped
+}
+
+func pinsOf(l *manuscriptlog.Ledger) [][2]uint32 {
+	pins := [][2]uint32{}
+	for i := range l.Members {
+		m := &l.Members[i]
+		pair := [2]uint32{min(m.Held, m.Granted), m.Granted}
+		if m.Granted == manuscriptlog.NoCut {
+			pair[1] = m.Held
+		}
+		if !m.Gone() && !slices.Contains(pins, pair) {
+			pins = append(pins, pair)
+		}
+	}
+	return pins
 }
 
 func oldestDropped(doc *text.Doc) map[string]uint32 {

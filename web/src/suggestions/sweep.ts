@@ -6,7 +6,8 @@
 // may have kept it. The second round waits for them in the same way.
 //
 // A laptop that left before any of the text was typed cannot disagree, so neither round waits for it. If it returns
-// meanwhile, it is granted a newer cut before it reads anything, and that pin counts.
+// meanwhile, it is granted a newer cut before it reads anything. From then on its old pin counts too, since the edits that
+// it has yet to send may make the text show for it.
 //
 // A round's start is noted in the text, as the name `ID@ROUND.CUT` in `dropped`, so any editor can finish it.
 
@@ -34,7 +35,7 @@ const idle = new WeakMap<Block, string>();
 /** Returns the patch that takes the next step for each dropped run. Without `progress`, it only clears dead marks. */
 export function sweeping(lines: Lines, progress?: Progress): Delta {
   const out = new Builder();
-  const situation = JSON.stringify([progress?.cut, progress?.held]); // the ages change only with the cut;
+  const situation = JSON.stringify([progress?.cut, progress?.pins]); // the ages change only with the cut
   for (const block of blocksOf(lines.all)) {
     const mayHaveWork = needsSweeping(block) && idle.get(block) !== situation;
     const patch = mayHaveWork ? sweepBlock(block, progress) : [];
@@ -65,7 +66,8 @@ function sweepBlock(block: Block, progress?: Progress): Delta {
       const prefix = `${idOf(run)}@${round}.`;
       return runs.filter(({ name }) => name.startsWith(prefix)).map(({ name }) => Number(name.slice(prefix.length)));
     };
-    const oldestPin = Math.min(progress.cut, ...progress.held.filter((cut) => cut >= (progress.oldest[run.name] ?? 0)));
+    const mayHaveSeen = progress.pins.filter(([, newest]) => newest >= (progress.oldest[run.name] ?? 0));
+    const oldestPin = Math.min(progress.cut, ...mayHaveSeen.map(([oldest]) => oldest));
     let round = 1;
     while (round <= rounds && starts(round).some((cut) => cut < oldestPin)) round++;
     if (round > rounds) due.push(run);
