@@ -58,7 +58,7 @@ func (o *serverOptions) registerOwner(f *pflag.FlagSet) {
 	f.DurationVar(&o.PinLimit, "pin-limit", 0, "release any laptop's pin after this long a silence, so that its edits take the fallback (default: never)")
 	f.Float64Var(&o.CutShare, "cut-share", server.DefaultCutShare, "cut a busy manuscript when that frees this share of its snapshot")
 	f.IntVar(&o.CutMin, "cut-min", server.DefaultCutMin, "and at least this many bytes")
-	f.UintVar(&o.cutMemoryMiB, "cut-memory-mib", 0, "what cuts may take together; one that needs more waits, and is reported (default: two thirds of the memory)")
+	f.UintVar(&o.cutMemoryMiB, "cut-memory-mib", 0, "what cuts may take together; one that needs more waits, and is reported; the API loads no text that needs more (default: two thirds of the memory)")
 	f.DurationVar(&o.Linger, "linger", server.DefaultLinger, "the least time between a partition's commits; up to three times that while they are small")
 	f.BoolVar(&o.LogCuts, "log-cuts", false, "log what each cut keeps")
 	o.publisher.registerOwner(f)

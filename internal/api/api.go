@@ -132,6 +132,8 @@ type request struct {
 	claims auth.Claims
 	name   string // of the manuscript
 
+	tooHeavy error // why the manuscript's text must not be loaded; see convert
+
 	*permission
 }
 

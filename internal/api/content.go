@@ -80,7 +80,7 @@ func (a *API) export(r *request) error {
 func (a *API) sendFile(r *request, build func() ([]byte, error)) error {
 	var file []byte
 	release := func() {}
-	err := a.converting.do(r.ctx, func() (err error) {
+	err := a.convert(r.ctx, r, func() (err error) {
 		if file, err = build(); err != nil || len(file) <= largeExport {
 			return err
 		}

@@ -89,7 +89,7 @@ func (a *API) importBody(r *request, format *convert.Format, body []byte) error 
 	ctx, cancel := r.outlasting(importTimeout)
 	defer cancel()
 	var result Imported
-	err := a.converting.do(ctx, func() error {
+	err := a.convert(ctx, r, func() error {
 		u, err := r.parseUpload(a.converter(ctx, format), body)
 		if err != nil {
 			return err

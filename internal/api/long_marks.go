@@ -119,7 +119,7 @@ func (a *API) uncomment(r *request) error {
 		return err
 	}
 	var result Uncommented
-	err := a.converting.do(ctx, func() error {
+	err := a.convert(ctx, r, func() error {
 		v, err := a.startImport(ctx, r)
 		if err != nil {
 			return err

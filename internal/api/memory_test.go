@@ -3,6 +3,7 @@ package api_test
 import (
 	"context"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -53,4 +54,55 @@ func TestACutThatDoesNotFitInMemoryWaitsAndIsReported(t *testing.T) {
 			s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
 		})
 	}
+}
+
+// The API must not load a text that would take the node's memory. The book's versions are still there, and are the way out.
+func TestATextThatDoesNotFitInMemoryIsNotLoadedForTheAPI(t *testing.T) {
+	const comments = 8000
+	for name, fill := range map[string]func(*client.Manuscript){
+		"a long text": func(m *client.Manuscript) { allSucceed(t, m.Insert(0, strings.Repeat("x", 2<<20))) },
+		"nested comments": func(m *client.Manuscript) {
+			allSucceed(t, m.Insert(0, strings.Repeat("x", 2*comments)))
+			for i := range comments {
+				allSucceed(t, m.Mark(i, 2*(comments-i), comment(i)))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := apitest.New(t, 1).Start(server.Config{CutMemory: 4 << 20})
+			s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The first draft.")
+			s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name":"first"}`)
+			book := s.Synced(s.Laptop(client.Options{}), "book")
+			fill(book)
+			allSucceed(t, book.WaitSaved(s.Ctx))
+
+			for _, request := range [][3]string{
+				{"GET", "content", ""}, {"PUT", "content?force=true", "Another."}, {"POST", "versions", `{"name":"second"}`},
+				{"POST", "versions/1/restore", "{}"}, {"POST", "uncomment", ""},
+			} {
+				if why := s.Do(409, s.Admin, request[0], "manuscripts/book/"+request[1], request[2]); !strings.Contains(why, "--cut-memory-mib is 4") {
+					t.Errorf("%s is refused with %s", request[:2], why)
+				}
+			}
+			s.Do(200, s.Admin, "GET", "manuscripts/book/versions", "")
+			s.Do(200, s.Admin, "GET", "manuscripts/book/versions/1/content", "")
+			s.Do(200, s.Admin, "POST", "manuscripts/book/versions/1/restore", `{"discard":true}`)
+			if got := s.Do(200, s.Admin, "GET", "manuscripts/book/content", ""); !strings.Contains(got, "The first draft.") {
+				t.Errorf("it reads %.100q", got)
+			}
+		})
+	}
+}
+
+// A book that is too heavy to cut can still be exported, by several at once, as long as one copy of it fits.
+func TestAHeavyTextThatFitsInMemoryIsExported(t *testing.T) {
+	s := apitest.New(t, 1).Start(server.Config{CutMemory: 4 << 20})
+	book := s.Synced(s.Laptop(client.Options{}), "book")
+	allSucceed(t, book.Insert(0, strings.Repeat("x", 600_000)))
+	allSucceed(t, book.WaitSaved(s.Ctx))
+	var exports sync.WaitGroup
+	for range 3 {
+		exports.Go(func() { s.Do(200, s.Admin, "GET", "manuscripts/book/content", "") })
+	}
+	exports.Wait()
 }

@@ -24,6 +24,8 @@ func (r *request) mayWriteThreads() bool { return r.mayUseThreads(auth.Write) }
 func (a *API) readThreads(ctx context.Context, r *request) ([]document.Thread, error) {
 	if !r.mayUseThreads(auth.Read) {
 		return nil, nil
+	} else if r.tooHeavy != nil {
+		return nil, r.tooHeavy
 	}
 	stored, err := a.server.Read(ctx, r.name+comments)
 	if err != nil || !exists(stored.Ledger) {

@@ -78,8 +78,29 @@ const Present = "present"
 // converting wraps a handler that holds whole texts while it works.
 func converting(handle func(*API, *request) error) func(*API, *request) error {
 	return func(a *API, r *request) error {
-		return a.converting.do(r.ctx, func() error { return handle(a, r) })
+		return a.convert(r.ctx, r, func() error { return handle(a, r) })
 	}
+}
+
+// convert runs f in one of the places for conversions, once there is memory for the request's manuscript. If there never
+// can be, f runs with r.tooHeavy set, since stored versions need no text, and are the way out for such a manuscript.
+func (a *API) convert(ctx context.Context, r *request, f func() error) error {
+	return a.converting.do(ctx, func() error {
+		names := []string{r.name}
+		if r.mayUseThreads(auth.Read) {
+			names = append(names, r.name+comments)
+		}
+		release, err := a.server.ReserveLoad(ctx, names...)
+		switch {
+		case errors.Is(err, server.ErrTooHeavy):
+			r.tooHeavy = fail(http.StatusConflict, "%v; use a server with more memory, or retire its absent laptops", err)
+		case err != nil:
+			return err
+		default:
+			defer release()
+		}
+		return f()
+	})
 }
 
 // catchUp returns a manuscript as it is stored now. It first keeps the versions that the next cut would, so that they
@@ -131,11 +152,15 @@ func (a *API) findVersion(ctx context.Context, name, digest string) (_ delta.Del
 
 // A history is a manuscript and its versions, as one request found them.
 type history struct {
-	stored server.Copy
-	set    *versions.Set
+	stored   server.Copy
+	set      *versions.Set
+	tooHeavy error // see request
 }
 
 func (a *API) history(r *request) (h history, err error) {
+	if r.tooHeavy != nil {
+		return a.storedHistory(r.ctx, r)
+	}
 	if h.stored, err = a.catchUp(r.ctx, r.name); err != nil {
 		return h, err
 	}
@@ -163,6 +188,9 @@ func noVersion(id string) error {
 // reading returns the text of a version, or of the Present.
 func (h history) reading(id string, p purpose) (none versions.Reading, _ error) {
 	if id == Present {
+		if h.tooHeavy != nil {
+			return none, h.tooHeavy
+		}
 		state, err := h.stored.Archive.At(h.stored.Archive.Last())
 		if err != nil {
 			return none, err
@@ -192,6 +220,7 @@ func (h history) reading(id string, p purpose) (none versions.Reading, _ error) 
 
 // storedHistory is history without the versions that the next cut would keep. It never loads the text.
 func (a *API) storedHistory(ctx context.Context, r *request) (h history, err error) {
+	h.tooHeavy = r.tooHeavy
 	if h.stored, err = a.server.Read(ctx, r.name); err != nil {
 		return h, err
 	}
@@ -265,7 +294,7 @@ func (a *API) saveVersion(r *request) error {
 	if err != nil {
 		return err
 	}
-	return a.converting.do(r.ctx, func() error {
+	return a.convert(r.ctx, r, func() error {
 		h, err := a.history(r)
 		if err != nil {
 			return err
@@ -284,7 +313,7 @@ func (a *API) nameVersion(r *request) error {
 	if err != nil {
 		return err
 	}
-	return a.converting.do(r.ctx, func() error {
+	return a.convert(r.ctx, r, func() error {
 		h, err := a.history(r)
 		if err != nil {
 			return err
@@ -318,7 +347,7 @@ func (a *API) exportVersion(r *request) error {
 func (a *API) compareVersions(r *request) error {
 	other := cmp.Or(r.URL.Query().Get("with"), Present)
 	var comparison Comparison
-	err := a.converting.do(r.ctx, func() error {
+	err := a.convert(r.ctx, r, func() error {
 		h, err := a.history(r)
 		if err != nil {
 			return err
@@ -350,7 +379,7 @@ func (a *API) restoreVersion(r *request) error {
 	ctx, cancel := r.outlasting(importTimeout)
 	defer cancel()
 	var result Restored
-	err := a.converting.do(ctx, func() (err error) {
+	err := a.convert(ctx, r, func() (err error) {
 		if body.Discard {
 			result, err = a.restoreByDiscarding(ctx, r, body)
 			return err
@@ -415,6 +444,7 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	case !report.Done:
 		return Restored{}, server.ErrErased
 	}
+	r.tooHeavy = nil // that text is gone
 	return a.restore(ctx, r, manuscriptlog.NextLife(life), version, body, func(present delta.Delta, l *manuscriptlog.Ledger) delta.Delta {
 		if slices.ContainsFunc(l.Members, hasImported) { // another restore, perhaps of this very version, has had its turn
 			return delta.Diff(present, version.Text)

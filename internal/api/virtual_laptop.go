@@ -29,6 +29,9 @@ type virtualLaptop struct {
 }
 
 func (a *API) newVirtualLaptop(r *request, o replica.Options) (_ *virtualLaptop, err error) {
+	if r.tooHeavy != nil {
+		return nil, r.tooHeavy
+	}
 	v := &virtualLaptop{request: r, server: a.server, replica: replica.NewLaptop(1, r.token, rand.Uint64), born: time.Now()}
 	v.Manuscript, err = v.replica.Open(r.name, nil, o)
 	return v, err

@@ -45,6 +45,23 @@ func (a Archive) CutMemory() (usual, worst int64, err error) {
 	return usual, usual + nestedMarkBytes*int64(size.Marks), err
 }
 
+// LoadMemory is CutMemory for one copy of the text.
+func (a Archive) LoadMemory() (usual, worst int64, err error) {
+	cut, worst, err := a.CutMemory()
+	usual = cut / cutCopies
+	return usual, usual + (worst-cut)/cutCopies, err
+}
+
+// LoadsWithin reports whether the ledger alone shows that loading its text takes no more than so many bytes.
+func (l *Ledger) LoadsWithin(memory int64) bool {
+	const mostPerWeight = 16
+	exact := l.Sealed == l.Checkpoint && l.Weight < light
+	return exact && int64(mostPerWeight*(l.Weight+l.Window.Weight)+nestedMarkBytes*l.Window.Marks) <= memory
+}
+
+// TryToLoad is Try for one copy of the text.
+func (a Archive) TryToLoad(memory int64) error { return a.Try(memory * cutCopies) }
+
 // Try loads the archive's text and drops it. It gives up if overlapping marks would make a cut take over so many bytes.
 func (a Archive) Try(memory int64) error {
 	ledger, encoded, err := a.start()

@@ -17,6 +17,9 @@ const (
 
 	// Discount divides the weight of what is kept for pins.
 	Discount = 8
+
+	// Up to light no limit is near, so the discount is not worth its pass over the text.
+	light = MaxWeight / 2
 )
 
 // Overlap is weighed by how many marks lie on one character. An owner cannot see it coming, since one short edit can lay
@@ -25,14 +28,12 @@ const (
 	crowded = 512  // beyond this, commenters are stopped
 	buried  = 4096 // beyond this, the overlap counts an eighth against everybody
 
-	// WindowAnchors is how many edits all commenters together may make between two cuts. It cannot bury a character.
+	// WindowAnchors is how many edits all commenters together may make that no Seal has weighed. It cannot bury a character.
 	WindowAnchors = 3072
 )
 
 // Weigh returns the weight that a Seal logs for a text.
 func Weigh(doc *text.Doc) uint64 {
-	const light = MaxWeight / 2 // up to here no limit is near, so the discount is not worth its pass over the text
-
 	all := doc.Weights()
 	weight := all.Content
 	if weight > light {

@@ -56,3 +56,59 @@ func (s *Server) reserveMemory(ctx context.Context, a manuscriptlog.Archive, com
 	}
 	return release, nil
 }
+
+// ErrTooHeavy means that loading a manuscript's text would take more than Config.CutMemory.
+var ErrTooHeavy = errors.New("too heavy for this server to load")
+
+// ReserveLoad waits until there is room for the API to load some manuscripts. Heavy loads take turns among themselves, and
+// not with cuts, since an import may have to wait for a cut.
+func (s *Server) ReserveLoad(ctx context.Context, names ...string) (release func(), err error) {
+	budget, need := s.cfg.CutMemory, int64(0)
+	if budget == 0 {
+		return func() {}, nil
+	}
+	tooHeavy := func(name, why string) error {
+		return fmt.Errorf("%q is %w: %s, and --cut-memory-mib is %d", name, ErrTooHeavy, why, budget>>20)
+	}
+	doubtful := map[string]manuscriptlog.Archive{}
+	for _, name := range names {
+		report, err := s.Call(ctx, name, Stat, 0)
+		if err != nil {
+			return nil, err
+		} else if !report.Ledger.Exists() || report.Ledger.LoadsWithin(budget/lightLoad) {
+			continue
+		}
+		c, err := s.Read(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		usual, worst, err := c.Archive.LoadMemory()
+		switch {
+		case err != nil:
+			continue // whoever loads it will say what is wrong
+		case usual > budget:
+			return nil, tooHeavy(name, fmt.Sprintf("it needs about %d MiB of memory", usual>>20))
+		case worst > budget:
+			doubtful[name] = c.Archive
+		}
+		need += worst
+	}
+	if need == 0 {
+		return func() {}, nil
+	}
+	need = min(budget, 2*need) // so that loads together take half of what cuts may, unless one alone needs more
+	if err := s.loadMemory.Acquire(ctx, need); err != nil {
+		return nil, fmt.Errorf("waiting for memory: %w", err)
+	}
+	release = func() { s.loadMemory.Release(need) }
+	for name, a := range doubtful {
+		if err := caught(func() error { return a.TryToLoad(budget) }); errors.Is(err, text.ErrTooManyFormats) {
+			release()
+			return nil, tooHeavy(name, err.Error())
+		}
+	}
+	return release, nil
+}
+
+// lightLoad is the share of that memory up to which a load needs no turn. The API bounds how many run at once.
+const lightLoad = 8

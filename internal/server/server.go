@@ -139,6 +139,7 @@ type Server struct {
 
 	quick, slow *lane               // for cuts
 	cutMemory   *semaphore.Weighted // see memory.go
+	loadMemory  *semaphore.Weighted
 	accounts    *limits.Accounts
 	lobby       lobby
 
@@ -168,6 +169,7 @@ func New(env Env, cfg Config) *Server {
 	s.accounts = newAccounts(s)
 	s.makeLanes()
 	s.cutMemory = semaphore.NewWeighted(cfg.CutMemory)
+	s.loadMemory = semaphore.NewWeighted(cfg.CutMemory)
 	for n := range cfg.Partitions {
 		s.routes = append(s.routes, &route{server: s, partition: n, channels: map[uint64]*channel{}})
 	}

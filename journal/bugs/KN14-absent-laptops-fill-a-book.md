@@ -18,8 +18,9 @@ A limit on removals (256 MiB) was tried and dropped: a hostile writer could reac
 each cut lets only 1 MiB of them through.
 
 **Cost.** A manuscript can really weigh 768 MiB. `Ledger.Cost` goes by the logged weight, so it undercharges such a book. A refused
-edit becomes a late one at the next cut, so a book that really shows 64 MiB creeps on to 96. An export or import of a heavy book still
-loads it on an editing server, outside `--cut-memory-mib`.
+edit becomes a late one at the next cut, so a book that really shows 64 MiB creeps on to 96.
 
 **Tests.** `TestTwoAbsentLaptopsDoNotFillATypicalManuscript` and `TestACutThatDoesNotFitInMemoryWaitsAndIsReported` in `internal/api`,
 `TestAFullManuscriptTakesLateEditsAndRemovalsOfMarks` in `internal/replica`, and `make story`, whose figures are in [the results](../../docs/results.md#size).
+
+**Attacked.** Through the API, which loaded heavy books outside the guard: see [BJ2](BJ2-the-api-loads-a-heavy-book.md).
