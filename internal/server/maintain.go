@@ -143,6 +143,9 @@ func (m *manuscript) cutToCompact() uint64 {
 	if m.head != nil && m.head.base < l.Sealed && l.Sealed == l.Checkpoint {
 		return l.Sealed // the file has gone back in time, to before that snapshot
 	}
+	if m.owner.LastRestore.Loss && m.owner.Recovering() && l.Checkpoint != l.Origin && l.Checkpoint != l.Adopted {
+		return 0 // the lost log may never have had this cut, and an adoption would need the entries before it
+	}
 	return m.owner.Unsealed()
 }
 

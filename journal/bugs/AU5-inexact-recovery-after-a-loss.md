@@ -17,3 +17,6 @@ gives no reports for the partitions' groups until it has.
 
 **Cost and limits.** Edits can wait until a laptop returns, or the operator ends the manuscript's recovery. A fork is not adopted if
 the survivor has compacted beyond it.
+
+**A later mend.** In one run under load the survivor's uncommitted end held a cut, which the new owner compacted before any laptop's
+state came. A cut that is not yet compacted now stays so during a recovery after a loss. This has no test of its own yet.
