@@ -125,6 +125,11 @@ crashes: browser-tools
 	cd web && STET_SCALE=100 node --import tsx --test --test-reporter=spec test/crashes-node.test.ts
 	cd web && STET_SCALE=20 node --import tsx --test --test-reporter=spec test/crashes-browser.test.ts
 
+# Imports, backups and restores are interrupted 200 times in all, by killing the command, a server or a store node.
+.PHONY: interruptions
+interruptions:
+	STET_SLOW=1 go test ./internal/e2e -count 1 -v -timeout 0 -run InterruptedAtRandom -kills 67
+
 sizes: build
 	bench/sizes.sh
 

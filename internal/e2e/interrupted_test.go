@@ -3,6 +3,7 @@ package e2e
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"flag"
 	"fmt"
 	mathrand "math/rand/v2"
 	"os"
@@ -16,8 +17,7 @@ import (
 	"github.com/stetsync/stet/internal/lab/slow"
 )
 
-// killsEach is how often each of three commands is interrupted.
-const killsEach = 67
+var killsEach = flag.Int("kills", 4, "how often each of import, backup and restore is interrupted; see make interruptions")
 
 // through returns a command line that goes to the first server.
 func (s *twoServerSite) through(args ...string) []string {
@@ -110,7 +110,7 @@ func TestAnImportThatIsInterruptedAtRandomCanBeRepeated(t *testing.T) {
 	t.Parallel()
 	s := startTwoServers(t, 3, 2)
 	took := time.Second
-	for round, hits := 0, 0; hits < killsEach; round++ {
+	for round, hits := 0, 0; hits < *killsEach; round++ {
 		name, file := fmt.Sprint("novel", round), s.Path("novel.md")
 		first, added := numberedParagraphs("the first draft", 200), numberedParagraphs("the new part", 15_000)
 		s.want(200, 1, "PUT", manuscriptPath(name, "content"), first)
@@ -146,7 +146,7 @@ func TestABackupThatIsInterruptedAtRandomLeavesAGoodOne(t *testing.T) {
 			t.Fatalf("the newest backup has the draft %q, and not one of %q; checking it says %s (%v)", draft, texts, said, err)
 		}
 	}
-	for round, hits, old := 0, 0, ""; hits < killsEach; round++ {
+	for round, hits, old := 0, 0, ""; hits < *killsEach; round++ {
 		text := fmt.Sprintf("Draft number %d.", round)
 		s.want(200, 1, "PUT", manuscriptPath("draft", "content?force=true"), text)
 		s.want(200, 1, "POST", manuscriptPath("draft", "cut"), "")
@@ -183,7 +183,7 @@ func TestARestoreThatIsInterruptedAtRandomCanBeRepeated(t *testing.T) {
 	command := s.Direct(rig.List(s.Stores), "restore", s.Path("monday.stet"))
 	s.emptyStores()
 	took := s.repeat(command)
-	for hits := 0; hits < killsEach; {
+	for hits := 0; hits < *killsEach; {
 		s.emptyStores()
 		if s.interrupt(&took, s.Stores, command) {
 			hits++
