@@ -50,6 +50,7 @@ type upload struct {
 	format             converter
 	force              bool
 	threads            []document.Thread // the manuscript's, if the format holds threads
+	stillMeant         func() error      // likewise; see storeThreads
 	earlier            []delta.Delta     // what other files with the same stamp stood for, when they were imported
 }
 
@@ -153,6 +154,9 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 		return result, err
 	}
 	if u.format.HoldsThreads {
+		if u.stillMeant, err = a.watchErasures(ctx, r, v.Ledger()); err != nil {
+			return result, err
+		}
 		if u.threads, err = a.readThreads(ctx, r); err != nil {
 			return result, err
 		}
@@ -216,7 +220,7 @@ func (a *API) carryOut(ctx context.Context, v *virtualLaptop, u upload, p plan, 
 		if p.replaces || !base.IsOf(r.name) {
 			base = document.Base{}
 		}
-		if err := a.storeThreads(ctx, r, u.Document, base); err != nil {
+		if err := a.storeThreads(ctx, r, u.Document, base, u.stillMeant); err != nil {
 			return err
 		}
 	}

@@ -1,7 +1,13 @@
 package api_test
 
 import (
+	"bytes"
+	"context"
 	"errors"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +18,7 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/versions"
 )
 
@@ -87,4 +94,197 @@ func TestALateClearingSparesTheNextManuscript(t *testing.T) {
 	}
 	s.Do(200, s.Admin, "GET", path, "")
 	s.Do(200, s.Admin, "GET", "manuscripts/book/versions/1/content", "")
+}
+
+// A watchedStore can call a function before each append, which fails if that does, and another afterwards.
+type watchedStore struct {
+	store.Store
+	before atomic.Pointer[func(store.Log) error]
+	after  atomic.Pointer[func(store.Log, []byte)]
+}
+
+func (s *watchedStore) afterwards(after func(store.Log, []byte)) { s.after.Store(&after) }
+
+func (s *watchedStore) watch(before func(store.Log) error) { s.before.Store(&before) }
+
+func (s *watchedStore) unwatch() { s.before.Store(nil) }
+
+func (s *watchedStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	if before := s.before.Load(); before != nil {
+		if err := (*before)(log); err != nil {
+			return store.Pos{}, err
+		}
+	}
+	end, err := s.Store.Append(ctx, log, after, data)
+	if after := s.after.Load(); after != nil {
+		(*after)(log, data)
+	}
+	return end, err
+}
+
+func watchedSite(t *testing.T) (*apitest.Site, *watchedStore, server.Config) {
+	st := &watchedStore{Store: new(store.Memory)}
+	cfg := server.Config{Store: st, Partitions: 2, KeepVersions: time.Hour}
+	return apitest.New(t, 1).Start(cfg), st, cfg
+}
+
+var versionsOfBook = store.Log{Kind: store.Version, Name: "book"}
+
+// stallClearing keeps a deletion of the book from changing its versions. The channel is closed when it has tried.
+func (s *watchedStore) stallClearing() <-chan struct{} {
+	stalled := make(chan struct{})
+	report := sync.OnceFunc(func() { close(stalled) })
+	s.watch(func(log store.Log) error {
+		if log != versionsOfBook {
+			return nil
+		}
+		report()
+		return context.DeadlineExceeded
+	})
+	return stalled
+}
+
+// inBackground makes a request, and gives its status, or 0 if it has no answer.
+func inBackground(s *apitest.Site, method, path, body string) <-chan int {
+	status := make(chan int, 1)
+	request := apitest.Must(http.NewRequestWithContext(s.Ctx, method, s.URLs[0]+"/v1/"+path, strings.NewReader(body)))
+	request.Header.Set("Authorization", "Bearer "+s.Admin)
+	go func() {
+		defer close(status)
+		if answer, err := http.DefaultClient.Do(request); err == nil {
+			answer.Body.Close()
+			status <- answer.StatusCode
+		}
+	}()
+	return status
+}
+
+func ledgerOf(s *apitest.Site, name string) *manuscriptlog.Ledger {
+	return apitest.Must(s.Servers[0].Call(s.Ctx, name, server.Stat, 0)).Ledger
+}
+
+func TestTheNextOwnerFinishesADeletionThatHasReachedTheFile(t *testing.T) {
+	t.Parallel()
+	s, st, cfg := watchedSite(t)
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "Confidential.")
+	s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name": "Final"}`)
+	stalled := st.stallClearing()
+	inBackground(s, "DELETE", "manuscripts/book", "")
+	<-stalled
+	s.Stop()
+	st.unwatch()
+	s.Start(cfg)
+	s.Eventually("the versions are gone, though nobody asks", func() bool {
+		return apitest.Must(s.Servers[0].Versions("book").Summary(s.Ctx)).Count == 0
+	})
+	s.Do(201, s.Admin, "PUT", "manuscripts/book", "")
+}
+
+// A client repeats a deletion while the name is being made again. That has revived its comments, and has one step left.
+func TestARepeatedDeletionSparesTheNextManuscriptsComments(t *testing.T) {
+	t.Parallel()
+	s, _, _ := watchedSite(t)
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The first.")
+	s.Do(201, s.Admin, "PUT", "manuscripts/book%2Fcomments", "")
+	s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
+	create := func(name string) {
+		apitest.Must(s.Servers[0].Call(s.Ctx, name, server.Create, ledgerOf(s, name).Life()))
+	}
+
+	create("book/comments")
+	s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
+	create("book")
+	s.Do(200, s.Admin, "GET", "manuscripts/book%2Fcomments", "")
+}
+
+func TestTheFirstCommentOnADeletedManuscriptIsNotKept(t *testing.T) {
+	t.Parallel()
+	s, _, _ := watchedSite(t)
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "Confidential.")
+	s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
+
+	laptop := s.Laptop(client.Options{}) // as one that was offline meanwhile
+	m := apitest.Must(laptop.Manuscript("book/comments"))
+	if m.Insert(0, "Why is this confidential?") == nil && m.WaitSaved(s.Ctx) == nil {
+		t.Error("the deleted manuscript has got a comment")
+	}
+	laptop.Close()
+	s.Do(201, s.Admin, "PUT", "manuscripts/book", "")
+	if got := s.Do(200, s.Admin, "GET", "manuscripts/book%2Fcomments/content", ""); strings.TrimSpace(got) != "" {
+		t.Errorf("the next manuscript has the comments %q", got)
+	}
+}
+
+func TestAnImportGivesNoCommentsToTheNextManuscript(t *testing.T) {
+	t.Parallel()
+	for _, madeAgain := range []bool{true, false} {
+		s, st, _ := watchedSite(t)
+		s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "It costs nine hundred pounds.")
+		file := commentInWord(t, exportAs(s, "docx"), "nine hundred pounds", "Ann", "Confidential.")
+
+		// The import is held up once it has noted its attempt, which is its last step before the comments.
+		var held atomic.Bool
+		st.afterwards(func(log store.Log, data []byte) {
+			if log == versionsOfBook && !bytes.Contains(data, []byte(versions.Import)) && !held.Swap(true) {
+				<-inBackground(s, "DELETE", "manuscripts/book", "")
+				if madeAgain {
+					<-inBackground(s, "PUT", "manuscripts/book", "")
+				}
+			}
+		})
+		if status := <-inBackground(s, "PUT", bookContent+"docx", file); status == 200 || !held.Load() {
+			t.Fatalf("the import got %d", status)
+		}
+		s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The second.")
+		if got := s.Do(200, s.Admin, "GET", "manuscripts/book%2Fcomments/content", ""); strings.TrimSpace(got) != "" {
+			t.Errorf("the next manuscript has the comments %q", got)
+		}
+	}
+}
+
+// Release 1.0 can leave versions under a deleted name. So can a backup that is made while the name is used again.
+func TestAManuscriptDoesNotInheritTheVersionsUnderADeletedName(t *testing.T) {
+	t.Parallel()
+	s, _, _ := watchedSite(t)
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "Confidential.")
+	s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
+	leave := func() {
+		err := s.Servers[0].Versions("book").Update(s.Ctx, func(set *versions.Set) error {
+			_, err := set.Add(versions.Version{Reason: versions.Named, Name: "Final"}, delta.Delta{{Insert: "Confidential."}})
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, request := range []struct {
+		method string
+		status int
+	}{{"DELETE", 204}, {"PUT", 201}} {
+		leave()
+		s.Do(request.status, s.Admin, request.method, "manuscripts/book", "")
+		if apitest.Must(s.Servers[0].Versions("book").Summary(s.Ctx)).Count > 0 {
+			t.Errorf("the version is still there after a %s", request.method)
+		}
+	}
+}
+
+// An owner of release 1.0, which may take over at any time, erases the versions whose Origin is before the ledger's.
+func TestVersionsAreSafeFromRelease1AllThroughADiscard(t *testing.T) {
+	t.Parallel()
+	s, st, _ := watchedSite(t)
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "As it went to the publisher.")
+	s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name": "Final"}`)
+	var checked atomic.Bool
+	st.afterwards(func(store.Log, []byte) {
+		origin := apitest.Must(s.Servers[0].Read(s.Ctx, "book")).Ledger.Origin
+		if v, _ := apitest.Must(s.Servers[0].Versions("book").Load(s.Ctx)).Get(1); origin > 0 && !checked.Swap(true) && v.Origin < origin {
+			t.Errorf("the version's origin is %d, and the manuscript's %d", v.Origin, origin)
+		}
+	})
+	s.Do(200, s.Admin, "POST", "manuscripts/book/versions/1/restore", `{"discard": true}`)
+	st.afterwards(func(store.Log, []byte) {})
+	if !checked.Load() {
+		t.Error("no discard was seen")
+	}
 }

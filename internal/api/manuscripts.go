@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -239,12 +240,12 @@ func (a *API) ensure(ctx context.Context, name string) (server.Report, error) {
 	if err := paceCreation(ctx, account); err != nil {
 		return server.Report{}, err
 	}
-	if report.Ledger.Erased {
-		if err := a.reviveComments(ctx, name); err != nil {
-			return server.Report{}, err
-		}
-	}
 	for !exists(report.Ledger) {
+		if report.Ledger.Erased {
+			if err := errors.Join(a.clearLeftovers(ctx, name, report.Ledger), a.reviveComments(ctx, name)); err != nil {
+				return server.Report{}, err
+			}
+		}
 		if report, err = a.server.Call(ctx, name, server.Create, report.Ledger.Life()); err != nil {
 			return report, err
 		} else if report.Repeated && !exists(report.Ledger) {
@@ -272,8 +273,8 @@ func (a *API) reviveComments(ctx context.Context, name string) error {
 		return nil
 	}
 	report, err := a.server.Call(ctx, name+comments, server.Stat, 0)
-	if err == nil && report.Ledger.Erased {
-		_, err = a.server.Call(ctx, name+comments, server.Create, report.Ledger.Life())
+	for err == nil && report.Ledger.Erased {
+		report, err = a.server.Call(ctx, name+comments, server.Create, report.Ledger.Life())
 	}
 	return err
 }
@@ -284,43 +285,89 @@ func isRevivedComments(name string, l *manuscriptlog.Ledger) bool {
 	return strings.HasSuffix(name, comments) && l.Erasures > 0 && l.Edited == manuscriptlog.NoCut
 }
 
-// delete takes the comments first, so that asking again after a failure finishes the job. It looks at both manuscripts
-// before it erases either, so that the comments are those of the manuscript that it means.
-func (a *API) delete(r *request) error {
-	names := []string{r.name + comments, r.name}
-	if protocol.CheckName(names[0]) != nil {
-		names = names[1:]
-	}
-	lives := make([]uint64, len(names))
-	for i, name := range names {
-		report, err := a.server.Call(r.ctx, name, server.Stat, 0)
+// A target is a manuscript that a deletion means.
+type target struct {
+	name string
+	life uint64
+}
+
+// targetsOf returns what deleting a name erases: its comments, and then the manuscript, as both were at one moment.
+func (a *API) targetsOf(ctx context.Context, name string) ([]target, error) {
+	if protocol.CheckName(name+comments) != nil {
+		book, err := a.ledger(ctx, name)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		lives[i] = report.Ledger.Life()
+		return []target{{name, book.Life()}}, nil
+	}
+	for {
+		var seen [3]*manuscriptlog.Ledger
+		for i, one := range []string{name + comments, name, name + comments} {
+			var err error
+			if seen[i], err = a.ledger(ctx, one); err != nil {
+				return nil, err
+			}
+		}
+		switch book, notes := seen[1], seen[2]; {
+		case notes.Life() != seen[0].Life():
+		case book.Exists() && notes.Index == 0 && !strings.HasSuffix(name, comments):
+			// Only what has existed can be erased, and a laptop that is offline may have the first comment.
+			if _, err := a.server.Call(ctx, name+comments, server.Create, notes.Life()); err != nil {
+				return nil, err
+			}
+		case book.Erased && notes.Exists() && isRevivedComments(name+comments, notes): // they are the next manuscript's
+			return []target{{name, book.Life()}}, nil
+		default:
+			return []target{{name + comments, notes.Life()}, {name, book.Life()}}, nil
+		}
+	}
+}
+
+func (a *API) ledger(ctx context.Context, name string) (*manuscriptlog.Ledger, error) {
+	report, err := a.server.Call(ctx, name, server.Stat, 0)
+	return report.Ledger, err
+}
+
+// delete takes the comments first, so that asking again after a failure finishes the job.
+func (a *API) delete(r *request) error {
+	targets, err := a.targetsOf(r.ctx, r.name)
+	if err != nil {
+		return err
 	}
 	var last server.Report
-	for i, name := range names {
-		var err error
-		if last, err = a.server.Call(r.ctx, name, server.Erase, lives[i]); err != nil {
+	for _, t := range targets {
+		if last, err = a.server.Call(r.ctx, t.name, server.Erase, t.life); err != nil {
 			return err
 		}
 		if !last.Done && exists(last.Ledger) {
-			return fail(http.StatusServiceUnavailable, "%q has been made anew since this request began, and is left as it is; look at it before you delete it again", name)
+			return fail(http.StatusServiceUnavailable, "%q has been made anew since this request began, and is left as it is; look at it before you delete it again", t.name)
 		}
 	}
 	if last.Ledger.Erasures == 0 {
 		return r.missing()
 	}
-	// An owner of release 1.0 leaves the images.
-	usage, err := a.server.Images(r.name).Usage(r.ctx)
-	if err == nil && usage.Count > 0 && last.Ledger.Erased {
-		err = a.server.ClearAttached(r.ctx, r.name, last.Ledger)
+	if err := a.clearLeftovers(r.ctx, r.name, last.Ledger); err != nil {
+		return err
 	}
-	if err == nil {
-		r.w.WriteHeader(http.StatusNoContent)
+	r.w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+// clearLeftovers erases any versions and images that a deleted name still has. An owner of release 1.0 can leave some, and so
+// can a backup that was made while the name was used again.
+func (a *API) clearLeftovers(ctx context.Context, name string, l *manuscriptlog.Ledger) error {
+	if !l.Erased || l.Sealed < l.Origin { // the owner has still to clear them
+		return nil
 	}
-	return err
+	usage, err := a.server.Images(name).Usage(ctx)
+	if err != nil {
+		return err
+	}
+	mayHaveBases := l.Branch != 0
+	if summary, err := a.server.Versions(name).Summary(ctx); err == nil && summary.Count+usage.Count == 0 && !mayHaveBases {
+		return nil
+	}
+	return a.server.ClearAttached(ctx, name, l)
 }
 
 func (a *API) retire(r *request) error {

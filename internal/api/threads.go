@@ -7,8 +7,10 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
+	"github.com/stetsync/stet/internal/server"
 )
 
 // A Word file holds what comments say, which Stet keeps in a second manuscript, NAME/comments.
@@ -38,14 +40,41 @@ func (a *API) readThreads(ctx context.Context, r *request) ([]document.Thread, e
 	return document.ReadSignedThreads(r.name+comments, state.Doc.Text(), a.access.signatures()), nil
 }
 
-// storeThreads adds to the manuscript's comments what a file's have gained since a base.
-func (a *API) storeThreads(ctx context.Context, r *request, file *document.Document, base document.Base) error {
+// watchErasures returns a check that fails with server.ErrErased once a manuscript has been erased since it had the given
+// ledger, or its comments have been since this call.
+func (a *API) watchErasures(ctx context.Context, r *request, book *manuscriptlog.Ledger) (check func() error, _ error) {
+	if !r.mayWriteThreads() {
+		return nil, nil
+	}
+	notes, err := a.ledger(ctx, r.name+comments)
+	if err != nil {
+		return nil, err
+	}
+	erasures := map[string]uint32{r.name: book.Erasures, r.name + comments: notes.Erasures}
+	return func() error {
+		for name, before := range erasures {
+			if l, err := a.ledger(ctx, name); err != nil {
+				return err
+			} else if l.Erasures != before {
+				return server.ErrErased
+			}
+		}
+		return nil
+	}, nil
+}
+
+// storeThreads adds to the manuscript's comments what a file's have gained since a base. A deletion may overtake it, so it
+// asks stillMeant before it makes the comments, and again once it has joined them.
+func (a *API) storeThreads(ctx context.Context, r *request, file *document.Document, base document.Base, stillMeant func() error) error {
 	if !r.mayWriteThreads() {
 		file.Lost.Add("what the comments say was left out, since the token may not write " + comments[1:])
 		return nil
 	}
 	onComments := *r
 	onComments.name += comments
+	if err := stillMeant(); err != nil {
+		return err
+	}
 	if _, err := a.ensure(ctx, onComments.name); err != nil {
 		return err
 	}
@@ -54,6 +83,9 @@ func (a *API) storeThreads(ctx context.Context, r *request, file *document.Docum
 		return err
 	}
 	defer v.quit()
+	if err := stillMeant(); err != nil {
+		return err
+	}
 	text := v.Doc().Text()
 	lines := base.NewLines(document.ReadThreads(text), file.Threads, r.claims.Subject, time.Now())
 	if lines != "" && text != "" && text[len(text)-1] != '\n' {

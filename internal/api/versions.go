@@ -110,11 +110,11 @@ func (a *API) catchUp(ctx context.Context, name string) (server.Copy, error) {
 	if err != nil || !exists(c.Ledger) || a.keepVersions == 0 {
 		return c, err
 	}
-	return c, a.server.VersionsOf(name, c.Ledger).KeepMoments(ctx, c.Archive, now(), a.keepVersions)
+	return c, a.server.VersionsOf(name, c.Ledger).KeepMoments(ctx, c.Archive, a.now(), a.keepVersions)
 }
 
 // now is the time as a version stores it.
-func now() time.Time { return unix(uint64(time.Now().Unix())) }
+func (a *API) now() time.Time { return unix(uint64(a.server.Date().Unix())) }
 
 // keepVersion keeps an automatic version of a reading, unless those are turned off or it is empty.
 // The ledger is the manuscript's, from when it was read.
@@ -127,7 +127,7 @@ func (a *API) keepVersion(ctx context.Context, r *request, reason versions.Reaso
 			return kept, err
 		}
 	}
-	v := versions.Version{Reason: reason, Author: r.claims.Subject, Time: now(), Origin: l.Origin}
+	v := versions.Version{Reason: reason, Author: r.claims.Subject, Time: a.now(), Origin: l.Origin}
 	v.Expires = v.Time.Add(a.keepVersions)
 	err = a.server.VersionsOf(r.name, l).Update(ctx, func(s *versions.Set) (err error) {
 		kept, err = s.Add(v, reading)
@@ -303,7 +303,7 @@ func (a *API) saveVersion(r *request) error {
 		if err != nil {
 			return err
 		}
-		v := versions.Version{Reason: versions.Named, Name: name, Author: r.claims.Subject, Time: now(), Origin: h.stored.Ledger.Origin}
+		v := versions.Version{Reason: versions.Named, Name: name, Author: r.claims.Subject, Time: a.now(), Origin: h.stored.Ledger.Origin}
 		return a.changeVersions(r, h, http.StatusCreated, func(s *versions.Set) (versions.Version, error) { return s.Add(v, reading.Pack()) })
 	})
 }
@@ -430,6 +430,9 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	}
 	version, err := h.reading(r.PathValue("id"), toCompare)
 	if err != nil {
+		return Restored{}, err
+	}
+	if err := a.server.Versions(r.name).CarryOver(ctx, versions.AnyOrigin); err != nil {
 		return Restored{}, err
 	}
 	life := h.stored.Ledger.Life()

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
@@ -39,7 +40,7 @@ func (v visitor) visit(ctx context.Context, from io.Reader, progress Progress) (
 
 	group, working := errgroup.WithContext(ctx)
 	group.SetLimit(v.workers)
-	var done atomic.Int64
+	var done, deletedComments atomic.Int64
 	var kind byte
 	for err == nil && kind != frameEnd && working.Err() == nil {
 		var payload []byte
@@ -48,7 +49,10 @@ func (v visitor) visit(ctx context.Context, from io.Reader, progress Progress) (
 			group.Go(func() error { return v.visitLog(working, payload) })
 		case frameManuscript:
 			group.Go(func() error {
-				err := v.visitManuscript(working, payload)
+				c, err := v.visitManuscript(working, payload)
+				if err == nil && c.Ledger.Erased && strings.HasSuffix(c.Name, auth.CommentsSuffix) {
+					deletedComments.Add(1)
+				}
 				progress(int(done.Add(1)), summary.Manuscripts)
 				return err
 			})
@@ -63,6 +67,7 @@ func (v visitor) visit(ctx context.Context, from io.Reader, progress Progress) (
 		return summary, fmt.Errorf("%w: it does not end where it should", ErrDamaged)
 	}
 	summary.Bytes = r.offset
+	summary.Manuscripts -= int(deletedComments.Load()) // every deleted manuscript has those, and counts once
 	return summary, nil
 }
 
@@ -77,15 +82,15 @@ func (v visitor) visitLog(ctx context.Context, payload []byte) error {
 	return nil
 }
 
-func (v visitor) visitManuscript(ctx context.Context, payload []byte) error {
+func (v visitor) visitManuscript(ctx context.Context, payload []byte) (server.Copy, error) {
 	c, err := decodeManuscript(payload)
 	if err == nil && v.manuscript != nil {
 		err = step(ctx, func(ctx context.Context) error { return v.manuscript(ctx, c) })
 	}
 	if err != nil {
-		return fmt.Errorf("%q: %w", c.Name, err)
+		return c, fmt.Errorf("%q: %w", c.Name, err)
 	}
-	return nil
+	return c, nil
 }
 
 // header reads the magic and the first frame.

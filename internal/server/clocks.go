@@ -114,8 +114,11 @@ func (s *Server) surelyNow() time.Time {
 	return earliest
 }
 
-// stamp returns the time by which to date something that will expire, in Unix seconds.
-func (s *Server) stamp() uint64 {
+// Date returns the time by which to date something that will expire.
+func (s *Server) Date() time.Time {
 	_, latest := s.wall()
-	return uint64(latest.Unix())
+	return latest
 }
+
+// stamp is Date in Unix seconds.
+func (s *Server) stamp() uint64 { return uint64(s.Date().Unix()) }

@@ -161,7 +161,7 @@ func (m *manuscript) adopt() {
 		defer cancel()
 		h, archive, err := m.file.read(ctx)
 		if err == nil && offer.Merging() {
-			offer.Bases, err = s.Versions(m.name).Bases(ctx, s.env.Wall())
+			offer.Bases, err = s.Versions(m.name).Bases(ctx, s.surelyNow())
 		}
 		if err == nil {
 			// An offer that makes this panic stays marked as unsound, and is turned down.
@@ -196,15 +196,12 @@ func (m *manuscript) keepMerged() {
 		return
 	}
 	s, base := m.partition.server, *m.owner.Merged
-	log, origin := s.VersionsOf(m.name, m.owner.Ledger()), m.owner.Ledger().Origin
+	log := s.VersionsOf(m.name, m.owner.Ledger())
 	m.adopting = true
 	m.background(func() func() {
 		ctx, cancel := s.env.Timeout(jobTimeout)
 		defer cancel()
-		err := log.KeepBases(ctx, []manuscriptlog.Base{base}, s.env.Wall(), s.cfg.KeepVersions)
-		if err == nil && errors.Is(m.file.checkOrigin(ctx, origin), ErrErased) {
-			err = s.Versions(m.name).ClearBases(ctx) // the deletion may have found none to clear
-		}
+		err := log.KeepBases(ctx, []manuscriptlog.Base{base}, s.Date(), s.cfg.KeepVersions)
 		return func() {
 			m.adopting = false
 			if err != nil {

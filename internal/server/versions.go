@@ -19,7 +19,7 @@ func (j *job) keepVersions(a manuscriptlog.Archive) error {
 	}
 	ctx, cancel := s.env.Timeout(jobTimeout)
 	defer cancel()
-	return s.VersionsOf(j.file.log.Name, j.ledger).Computing(j.compute).KeepMoments(ctx, a, s.env.Wall(), s.cfg.KeepVersions)
+	return s.VersionsOf(j.file.log.Name, j.ledger).Computing(j.compute).KeepMoments(ctx, a, s.Date(), s.cfg.KeepVersions)
 }
 
 // Versions returns the log of a manuscript's versions. Its heavy work shares the cores that cuts may use.

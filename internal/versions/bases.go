@@ -89,15 +89,6 @@ func (s *Set) addBase(base manuscriptlog.Base, v Version) error {
 	return nil
 }
 
-// ClearBases erases the bases, if there have ever been any.
-func (l Log) ClearBases(ctx context.Context) error {
-	last, err := l.store.Last(ctx, l.bases().log)
-	if err != nil || last.Number == 0 {
-		return err
-	}
-	return l.bases().clear(ctx, nil)
-}
-
 // eraseBasesIn sees to it that an archive's bases are never stored.
 func (l Log) eraseBasesIn(ctx context.Context, a manuscriptlog.Archive) error {
 	bases, err := a.Bases()

@@ -336,13 +336,13 @@ func (l Log) Sweep(ctx context.Context, now time.Time) error {
 	})
 }
 
-// Clear erases every version and base. It works even if they cannot be decoded. It writes even if there are no versions, so
+// Clear erases every version and base. It works even if they cannot be decoded. It writes even if there are none, so
 // that a change which is under way has to start again.
 func (l Log) Clear(ctx context.Context) error {
 	if err := l.clear(ctx, nil); err != nil {
 		return err
 	}
-	return l.ClearBases(ctx)
+	return l.bases().clear(ctx, nil)
 }
 
 // clear has note add to the set, in the same write.

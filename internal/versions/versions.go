@@ -162,10 +162,8 @@ func (s *Set) EachAttribute(f func(delta.Attribute)) error {
 
 // Add stores a reading. The caller gives the version's Reason, Name, Author, Time, Expires and Origin, and gets it back
 // complete. If an existing version already serves the purpose, Add returns that one instead.
+// It leaves expired versions to Log.Sweep, since the Time may be that of a wrong clock.
 func (s *Set) Add(v Version, reading delta.Delta) (Version, error) {
-	if err := s.Remove(func(old Version) bool { return old.Expired(v.Time) }); err != nil {
-		return Version{}, err
-	}
 	v.Length, v.Digest = Unpack(reading).Text.Len(), reading.Digest()
 	if same, ok := s.equivalent(v); ok {
 		return same, nil
@@ -187,7 +185,7 @@ func (s *Set) Add(v Version, reading delta.Delta) (Version, error) {
 func (s *Set) equivalent(v Version) (Version, bool) {
 	old, ok := s.Find(v.Digest)
 	switch {
-	case !ok:
+	case !ok || old.Expired(v.Time):
 		return old, false
 	case v.Reason == Named:
 		return old, old.ID == s.lastID && old.Name == v.Name
