@@ -23,7 +23,7 @@ const (
 type Summary struct {
 	Label
 	Pinned      bool  `json:"pinned"`      // it took pins, which recovery needs to be exact
-	Manuscripts int   `json:"manuscripts"` // those of comments, and the traces of deleted ones, included
+	Manuscripts int   `json:"manuscripts"` // with those of comments and deleted ones; once it is read, without deleted comments
 	Revocations int   `json:"revocations"`
 	Bytes       int64 `json:"bytes,omitempty"`
 	Repeated    bool  `json:"repeated,omitempty"` // the stores had been restored from it already
