@@ -308,6 +308,50 @@ func TestAfterTheWorstCommenterOnALongBook(t *testing.T) {
 	theWorstCommenter(t, markedBook().Slice(0, 150_000))
 }
 
+// Eve stays under the limit on overlap, and takes as many cuts as she needs to use up all that commenters may.
+func TestAfterACommenterHasFilledABookWritersSaveAndAnAdminClearsUp(t *testing.T) {
+	slow.Test(t)
+	s := startService(t)
+	s.Ctx = t.Context()
+	ann := s.Synced(s.Laptop(client.Options{MarkLimit: 1}), "book")
+	noErrors(t, ann.Edit(markedBook().Slice(0, 20_000)))
+	noErrors(t, ann.WaitSaved(s.Ctx))
+	n := 0
+	comment := func(m *client.Manuscript, count int) error {
+		var more []text.Marked
+		for ; len(more) < count; n++ {
+			name := fmt.Sprintf("%0255d", n)
+			more = append(more, text.Marked{At: n % 19_000, Len: 40, Attribute: delta.Attribute{Type: "comment", Name: name, Value: "true"}})
+		}
+		noErrors(t, inside.Do(m, func(m *replica.Manuscript) error { _, err := m.MarkUnseen(more); return err }))
+		return m.WaitSaved(s.Ctx)
+	}
+	noErrors(t, comment(ann, 175_000)) // in place of Eve's first 170 windows
+	laptop := s.Laptop(client.Options{MarkLimit: 1, Token: s.Token("eve", map[string]auth.Level{"book": auth.Comment})})
+	eve := s.Synced(laptop, "book")
+	for refusal := error(nil); refusal == nil; {
+		refusal = comment(eve, 1024)
+	}
+	noErrors(t, laptop.Close())
+	weight := func() uint64 { return apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Cut, 0)).Ledger.Weight }
+	if w := weight(); w <= manuscriptlog.CommentersWeight || w >= manuscriptlog.MaxWeight {
+		t.Fatalf("Eve is stopped at a weight of %d", w)
+	}
+
+	noErrors(t, ann.Insert(ann.Len(), " And more."))
+	noErrors(t, ann.WaitSaved(s.Ctx))
+	words := ann.Text()
+	s.Do(200, s.Admin, "GET", content+"markdown", "")
+
+	s.Do(200, s.Admin, "DELETE", "laptops/eve", "")
+	for left := 1; left > 0; {
+		left = apitest.JSON[api.Uncommented](s.Do(200, s.Admin, "POST", "manuscripts/book/uncomment", "")).Left
+	}
+	s.Eventually("the comments are gone, and no text", func() bool {
+		return weight() < manuscriptlog.MaxWeight/8 && ann.Text() == words
+	})
+}
+
 func theWorstCommenter(t *testing.T, book delta.Delta) {
 	s := startService(t)
 	ann := s.Synced(s.Laptop(client.Options{}), "book")

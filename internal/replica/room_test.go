@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
@@ -86,5 +87,19 @@ func TestAFullManuscriptTakesLateEditsAndRemovalsOfMarks(t *testing.T) {
 	s.ann.Reset()
 	if s.ok(s.sync(s.ann)); !s.ann.Status().Settled {
 		t.Errorf("her refusal has brought no cut that found room; she has %+v", s.ann.Status())
+	}
+}
+
+// What absent laptops keep has brought a book to the commenters' limit. One of them is a commenter's, and comes back.
+func TestAReturningCommenterGetsThroughThoughPinsHaveUsedTheCommentersRoom(t *testing.T) {
+	knownbug.Open(t, "BJ5")
+	s := newScene(t)
+	cat := s.newCommenter()
+	cat.link.Close()
+	s.comment(cat, "text")
+	s.ok(s.service.Cut())
+	s.service.Ledger().Weight = manuscriptlog.CommentersWeight // in place of so many pins
+	if s.connectCommenter(cat); !cat.Status().Settled {
+		t.Errorf("the commenter is back, and has %+v", cat.Status())
 	}
 }

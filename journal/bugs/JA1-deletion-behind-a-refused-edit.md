@@ -11,3 +11,6 @@ way, and would then fork the stream and force a fallback, which is worse than th
 would end the quota, since the owner cannot tell whether a deletion deletes anything. Neither was built.
 
 **Test.** `TestADeletionIsSavedThoughAnInsertionBeforeItMustWait` in `client`, marked as expected to fail.
+
+**Looked at again.** Starting a new writer would fence the push that may be on its way. But if that push wins, the laptop must go back to its first
+order, so it would have to keep both outboxes on its disk. A small overdraft would pass the test, and only move the point at which it waits.

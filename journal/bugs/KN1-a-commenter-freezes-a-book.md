@@ -14,3 +14,7 @@ until an admin clears up.
 
 **Tests.** `TestACommenterCannotStopTheWriters` and `TestAfterTheWorstCommenterWritersSaveAndAnAdminClearsUp` in `internal/api`;
 `TestACommenterCannotStopTheWritersForGood` in `internal/e2e`.
+
+**Attacked.** A commenter filled a book to 56 MiB with 177,000 comments that overlap too little to count. Writers saved, the book was exported, and
+four requests cleared it: `TestAfterACommenterHasFilledABookWritersSaveAndAnAdminClearsUp` (slow). Reading the limits found
+[BJ4](BJ4-two-windows-of-comments.md) and [BJ5](BJ5-a-returning-commenter-waits.md).
