@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -251,9 +252,15 @@ func (j *backupJob) once() error {
 	if err != nil {
 		return err
 	}
-	if previous.ID != "" && j.direct == nil && !j.noPins {
+	switch {
+	case j.direct != nil || j.noPins:
+	case previous.ID != "":
 		// Whoever stored that one may have died before this step. If it fails, the cluster keeps that one's pins anyway.
 		confirmBackup(j.remote, previous.ID)
+	case previous.location != "":
+		if err := j.checkEverBackedUp(previous); err != nil {
+			return err
+		}
 	}
 	stored, err := j.store(previous)
 	if err != nil {
@@ -266,6 +273,15 @@ func (j *backupJob) once() error {
 		fmt.Fprintf(j.ErrOrStderr(), "Once it is safely stored, run: stet backup --confirm %s\n", stored.ID)
 	}
 	return errors.Join(printSummary(j.ErrOrStderr(), j.json, "Backed up", stored.location, stored.Summary), stored.unreadable)
+}
+
+// checkEverBackedUp is all that can be asked about a backup that does not say whose it is.
+func (j *backupJob) checkEverBackedUp(previous earlierBackup) error {
+	var state api.Recovery
+	if err := j.call(http.MethodGet, "recovery", nil, &state); err != nil || !state.NewestBackup.IsZero() {
+		return err
+	}
+	return previous.ofAnotherCluster("this cluster has never confirmed a backup, so ")
 }
 
 func (j *backupJob) finish(b storedBackup) error {
@@ -292,8 +308,14 @@ type earlierBackup struct {
 	location string
 }
 
-// previous returns the newest backup at the destination that says whose it is, or the zero value.
-func (j *backupJob) previous() (earlierBackup, error) {
+func (b earlierBackup) ofAnotherCluster(evidence string) error {
+	return fmt.Errorf("nothing was stored, because %s%s is of another cluster. If that one's disks were lost, restore it "+
+		"into empty stores. If this cluster is meant to be new, give its backups a place of their own", evidence, b.location)
+}
+
+// previous returns the newest backup at the destination that says whose it is. Failing that, it returns only the location of
+// one that release 1.0 encrypted, or the zero value.
+func (j *backupJob) previous() (anonymous earlierBackup, _ error) {
 	var locations []string
 	if j.repository != nil {
 		entries, err := j.repository.List(j.Context())
@@ -308,14 +330,16 @@ func (j *backupJob) previous() (earlierBackup, error) {
 	}
 	for _, location := range locations {
 		identity, err := identify(j.Context(), location)
-		if err != nil && !errors.Is(err, backup.ErrDamaged) {
+		if errors.Is(err, errAnonymous) {
+			anonymous.location = cmp.Or(anonymous.location, location)
+		} else if err != nil && !errors.Is(err, backup.ErrDamaged) {
 			return earlierBackup{}, fmt.Errorf("cannot tell which cluster %s is of: %w", location, err)
 		}
 		if identity.Cluster != "" {
 			return earlierBackup{identity, location}, nil
 		}
 	}
-	return earlierBackup{}, nil
+	return anonymous, nil
 }
 
 func (j *backupJob) replacesFile() bool {
@@ -323,7 +347,9 @@ func (j *backupJob) replacesFile() bool {
 	return j.destination != "-" && err == nil && info.Mode().IsRegular() && info.Size() > 0
 }
 
-// identify needs no key. It returns the zero value for an encrypted backup that release 1.0 made.
+var errAnonymous = errors.New("it is encrypted, and does not say whose it is")
+
+// identify needs no key.
 func identify(ctx context.Context, location string) (backup.Identity, error) {
 	file, err := repository.Open(ctx, location)
 	if err != nil {
@@ -335,6 +361,8 @@ func identify(ctx context.Context, location string) (backup.Identity, error) {
 	switch {
 	case err == nil && !encrypted:
 		return backup.Identify(in)
+	case err == nil && len(note) == 0:
+		return backup.Identity{}, errAnonymous
 	case len(note) < 2:
 		return backup.Identity{}, err
 	}
@@ -359,8 +387,7 @@ func (j *backupJob) store(previous earlierBackup) (b storedBackup, err error) {
 		return b, err
 	}
 	if previous.Cluster != "" && identity.Cluster != previous.Cluster {
-		return b, fmt.Errorf("nothing was stored, because %s is of another cluster. If that one's disks were lost, restore it "+
-			"into empty stores. If this cluster is meant to be new, give its backups a place of their own", previous.location)
+		return b, previous.ofAnotherCluster("")
 	}
 
 	var found backup.Findings

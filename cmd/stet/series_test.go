@@ -19,6 +19,7 @@ import (
 
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/backup/repository"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -74,6 +75,28 @@ func TestOnlyTheSameOrARestoredClusterContinuesASeries(t *testing.T) {
 	apitest.Must(backup.Restore(d.Ctx, bytes.NewReader(file), backup.Target{Store: restored, Partitions: 2}, func(int, int) {}))
 	d.Start(server.Config{Store: restored, Partitions: 2})
 	backUpAll("Backed up 1")
+}
+
+// Release 1.0 wrote no note in an encrypted backup.
+func TestAnEmptiedClusterDoesNotContinueAnEncryptedSeriesOfRelease1(t *testing.T) {
+	d := newDesk(t)
+	key := strings.TrimSpace(operate("backup-key key"))
+	d.expect("backup plain.stet", "Backed up 1")
+	recipients := apitest.Must(repository.ParseRecipients([]string{key}))
+	for _, place := range []string{"first/", "second/"} {
+		apitest.Must(apitest.Must(repository.At(place)).Add(d.Ctx, true, func(out io.Writer) error {
+			return recipients.Encrypt(out, func(plain io.Writer) error {
+				_, err := plain.Write(apitest.Must(os.ReadFile("plain.stet")))
+				return err
+			})
+		}))
+	}
+	d.expect("backup first/ --keep 1 --encrypt-to "+key, "Backed up 1")
+
+	d.Stop()
+	d.Start(server.Config{})
+	d.expect("backup second/ --keep 1 --encrypt-to "+key, "error: is of another cluster")
+	d.expect("extract second/ book --key-file key", "best of times")
 }
 
 // New backups, one for each failure, would count for --keep.

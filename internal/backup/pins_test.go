@@ -323,6 +323,41 @@ func (s deletingStore) Read(ctx context.Context, log store.Log, from uint64) ([]
 	return s.Store.Read(ctx, log, from)
 }
 
+// The images are too large to be held back, and the deletion comes once they are written.
+func TestABackupFailsRatherThanPairATextWithClearedVersions(t *testing.T) {
+	l := newLibrary(t)
+	l.Do(200, l.Admin, "PUT", "manuscripts/a/content", "As it went to the publisher.")
+	l.Do(201, l.Admin, "POST", "manuscripts/a/versions", `{"name": "Final"}`)
+	if err := l.Servers[0].Images("a").Put(l.Ctx, append([]byte("GIF89a"), make([]byte, 9<<20)...)); err != nil {
+		t.Fatal(err)
+	}
+	out := &announcingWriter{large: make(chan struct{})}
+	st := deletingStore{l.store, sync.OnceFunc(func() {
+		<-out.large
+		l.Do(204, l.Admin, "DELETE", "manuscripts/a", "")
+	})}
+	err := backup.Write(l.Ctx, out, st, l.Servers[0])
+	if _, _, unsound := backup.Check(l.Ctx, &out.written, false, quiet); !errors.Is(err, server.ErrErased) || unsound == nil {
+		t.Errorf("writing gave %v, and checking %v", err, unsound)
+	}
+	_, again := l.write(l.Servers[0])
+	verify(t, again)
+}
+
+// An announcingWriter closes large when it is first given over a megabyte at once.
+type announcingWriter struct {
+	written bytes.Buffer
+	large   chan struct{}
+	once    sync.Once
+}
+
+func (w *announcingWriter) Write(data []byte) (int, error) {
+	if len(data) > 1<<20 {
+		w.once.Do(func() { close(w.large) })
+	}
+	return w.written.Write(data)
+}
+
 func TestAManuscriptThatIsDeletedWhileItIsReadIsReadAgain(t *testing.T) {
 	l := newLibrary(t)
 	l.Do(200, l.Admin, "PUT", "manuscripts/a/content", "As it went to the publisher.")

@@ -18,3 +18,6 @@ use again.
 
 **What remains.** A request that is already on its way when the server answers 503 can still delete the manuscript that it was
 meant for. Nothing can recall it.
+
+**Attacked.** A repeat while the name is being made again erased the new comments (BV3). A first comment could follow the deletion (BV2).
+Deleting and making again were run with servers and owners of 1.0 in each combination, and left no version or image.

@@ -13,3 +13,6 @@ are held back for that; if more have already been written, the backup fails and 
 
 **Cost.** One or two more small reads for each manuscript. A backup fails if a manuscript with over 8 MiB of images is deleted or
 discarded just while it is read.
+
+**Attacked.** The failure with over 8 MiB now has a test, `TestABackupFailsRatherThanPairATextWithClearedVersions`. A deleted name could be
+paired with its next manuscript's versions (BV5).

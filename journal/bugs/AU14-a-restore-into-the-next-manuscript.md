@@ -10,3 +10,5 @@ began. Otherwise it answers 503.
 **Test.** `TestARestoreSparesTheNextManuscript`, in internal/e2e.
 
 **Cost.** None.
+
+**Attacked.** An import wrote its comments into the next manuscript (BV4).

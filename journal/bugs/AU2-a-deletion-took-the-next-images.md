@@ -12,3 +12,6 @@ stale owner removes nothing of a later manuscript.
 internal/api.
 
 **Cost.** A name is not free until the images are gone, which needs their groups of the store to be up.
+
+**Attacked.** The owner was stopped between the file and the seal. The next finished the deletion unasked
+(`TestTheNextOwnerFinishesADeletionThatHasReachedTheFile`).

@@ -14,4 +14,6 @@ So there is no file beside the series that could be lost or fall behind.
 cmd/stet.
 
 **Cost.** The command must be able to read at its destination. Encrypted backups of 1.0 do not say whose they are, so such a
-series is guarded from the first new backup on.
+series is guarded less well until its first new backup (BV8).
+
+**Attacked.** An encrypted series of 1.0 was not guarded (BV8). A destination that is a symbolic link is refused.

@@ -12,3 +12,5 @@ two one after the other, as 1.0 needed: the second got 409. So making comments t
 **Test.** `TestTheNextManuscriptOfANameCanHaveComments`, in internal/api.
 
 **Cost.** None.
+
+**Attacked.** A repeated deletion could erase the revived comments (BV3).

@@ -11,3 +11,5 @@ alone or among nodes of 1.0.
 **Tests.** `TestOneWrongClockEndsNoRecoveryAndDatesNoPinEarly`.
 
 **Cost.** A small message from each store node every 10 s. Two clocks that are wrong alike are still believed.
+
+**Attacked.** Adding a version still erased others by one clock (BV1).
