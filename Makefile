@@ -30,6 +30,11 @@ test-slow:
 	$(MAKE) browser-tools
 	cd web && npm run --silent test-files -- test/slow/*.test.ts
 
+# The slow test of random imports, at its full length. It takes about a quarter of an hour of processor time.
+.PHONY: soak-imports
+soak-imports:
+	STET_SLOW=1 go test -v -timeout 60m ./internal/convert -run ThousandsOfImports -import-rounds 10000
+
 # web/test/chromium/provide.js puts a browser there, if the machine has none.
 export PATH := $(PATH):$(CURDIR)/bin/browser
 

@@ -156,7 +156,7 @@ paths:
           in: header
           description: An export's ETag, the `version` of the last import of this file, or * to replace whatever is there.
           schema: { type: string }
-        - { name: with_version, in: query, description: "Keep the answer's `version`, so that the file can be merged again.", schema: { type: boolean } }
+        - { name: with_version, in: query, description: "Keep the answer's `version`, so that the file can be merged again. An import that edits the version that it names always does.", schema: { type: boolean } }
         - { name: force, in: query, description: "Go ahead despite 422 and 428, but not 412.", schema: { type: boolean } }
       requestBody: { required: true, content: *formats }
       responses:

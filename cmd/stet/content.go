@@ -96,10 +96,13 @@ func (o importOptions) run(r *remote, name, file string) error {
 		return errors.New("a file of over 128 MiB cannot be imported; split it into several manuscripts")
 	}
 
-	stamped := format.Version(body) != ""
+	stamp := format.Version(body)
+	last, _ := readRecord(file)
 	base := o.base
-	if last, ok := readRecord(file); base == "" && !stamped && ok && last.Manuscript == name && last.Exported == "" {
-		base = last.Version
+	if base == "" {
+		if base, err = last.baseFor(name, stamp); err != nil {
+			return err
+		}
 	}
 	switch base {
 	case "":
@@ -116,10 +119,17 @@ func (o importOptions) run(r *remote, name, file string) error {
 	if err != nil {
 		return err
 	}
-	if stamped {
+	next := importRecord{Manuscript: name, Version: result.Version}
+	if stamp != "" {
+		next.Elsewhere = last.elsewhereAfter(name, stamp, base == "*" || result.Inserted == result.Length)
 		err = restamp(r.Command, file, body, format, result)
-	} else {
-		err = importRecord{Manuscript: name, Version: result.Version}.save(r.Command, file)
+	}
+	switch {
+	case err != nil:
+	case stamp == "" || next.Elsewhere != "":
+		err = next.save(r.Command, file)
+	case last.Manuscript == name:
+		err = removeRecord(file)
 	}
 	if err != nil {
 		fmt.Fprintf(r.ErrOrStderr(), "To import this file again, give --base %s (%v).\n", result.Version, err)
@@ -163,7 +173,7 @@ func restamp(cmd *cobra.Command, file string, imported []byte, format *convert.F
 			return err
 		}
 		if f, ok := w.(*os.File); ok {
-			if err := errors.Join(f.Chmod(info.Mode().Perm()), f.Sync()); err != nil {
+			if err := errors.Join(standIn(f, info), f.Chmod(info.Mode().Perm()), f.Sync()); err != nil {
 				return err
 			}
 		}
@@ -179,11 +189,39 @@ func isOrdinary(file string) bool {
 	return file != "-" && err == nil && info.Mode().IsRegular()
 }
 
-// An importRecord is kept beside a file that names no version, once it has been imported.
+// An importRecord is kept beside an imported file that names no version, or that may be another manuscript's export.
 type importRecord struct {
 	Manuscript string `json:"manuscript"`
 	Exported   string `json:"exported"` // the version in the file itself; only release 1.0 kept records of such files
 	Version    string `json:"version"`  // what the file stood for when it was imported
+
+	// Elsewhere is the version that the file named before it was given this manuscript's, which no other has.
+	Elsewhere string `json:"elsewhere,omitempty"`
+}
+
+// baseFor returns the version that a file with some stamp, or none, started from in a manuscript, or "" if it is as the file says.
+func (rec importRecord) baseFor(name, stamp string) (string, error) {
+	switch {
+	case rec.Elsewhere != "" && rec.Version == stamp && rec.Manuscript != name:
+		return rec.Elsewhere, nil
+	case rec.Elsewhere != "" || rec.Manuscript != name || rec.Exported != stamp || rec.Version == stamp:
+		return "", nil
+	case stamp == "":
+		return rec.Version, nil
+	}
+	return "", fmt.Errorf("release 1.0 has imported a file with this name and version, and either guess could undo somebody's work: "+
+		"if this is that file, repeat this once with --base %s; if it is another copy of the export, with --base %s", rec.Version, stamp)
+}
+
+// elsewhereAfter returns the Elsewhere of the next record, given whether the import has replaced all of a manuscript's text.
+func (rec importRecord) elsewhereAfter(name, stamp string, replaced bool) string {
+	applies := rec.Elsewhere != "" && rec.Version == stamp
+	if applies && (replaced || rec.Manuscript == name) {
+		return rec.Elsewhere
+	} else if applies || replaced {
+		return stamp
+	}
+	return ""
 }
 
 const recordSuffix = ".stet"
@@ -200,7 +238,10 @@ func readRecord(file string) (rec importRecord, ok bool) {
 	}
 	defer f.Close()
 	data, err := io.ReadAll(io.LimitReader(f, longest))
-	return rec, err == nil && json.Unmarshal(data, &rec) == nil && rec.Manuscript != "" && rec.Version != ""
+	if err != nil || json.Unmarshal(data, &rec) != nil || rec.Manuscript == "" || rec.Version == "" {
+		return importRecord{}, false
+	}
+	return rec, true
 }
 
 // removeRecord forgets the last import of a file that has been exported afresh.

@@ -2,11 +2,13 @@ package main
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
 
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/convert"
 )
 
 func hasFailed(output string) bool { return strings.HasPrefix(output, "error") }
@@ -97,5 +99,46 @@ func TestAnImportDoesNotOverwriteAnotherFile(t *testing.T) {
 	operate("import whale book")
 	if now := apitest.Must(os.ReadFile("book.stet")); !bytes.Equal(now, backup) {
 		t.Errorf("the backup book.stet now holds %q", now)
+	}
+}
+
+func TestAFileThatWasTriedInAnotherManuscriptStillMergesIntoItsOwn(t *testing.T) {
+	d := newDesk(t)
+	d.expect("export book f.md", "")
+	d.coEdit("worst", "very ")
+	d.editFile("f.md", "teh", "the")
+	d.expect("import trial f.md", "inserted")
+	for _, change := range [][2]string{{"best", "finest"}, {"finest", "fairest"}} {
+		d.editFile("f.md", change[0], change[1])
+		d.expect("import trial f.md", "inserted")
+		d.expect("import book f.md", "merged")
+		if got, want := importBook(d.Site), "It was the "+change[1]+" of times.\n\nIt was the very worst of times.\n"; got != want {
+			t.Errorf("it reads %q", got)
+		}
+	}
+}
+
+// Release 1.0 left the stamp as it was, and kept the file's version in FILE.stet.
+func TestAFileThatReleaseOneImportedUndoesNoNewerWork(t *testing.T) {
+	d := newDesk(t)
+	d.expect("export book f.md", "")
+	stamp := func() string { return convert.Markdown.Version(apitest.Must(os.ReadFile("f.md"))) }
+	exported := stamp()
+	d.coEdit("worst", "very ")
+	d.expect("export book f.md", "")
+	imported := stamp()
+	d.editFile("f.md", imported, exported)
+	putFile(t, "f.md.stet", fmt.Sprintf(`{"manuscript":"book","exported":%q,"version":%q}`, exported, imported))
+	m := d.Synced(d.coEditor, "book")
+	m.Delete(strings.Index(m.Text(), "very "), len("very "))
+	d.Synced(d.coEditor, "book")
+
+	d.editFile("f.md", "teh", "the")
+	d.expect("import book f.md", "error: --base "+imported)
+	d.expect("import book f.md --base "+imported, "merged")
+	d.editFile("f.md", "best", "finest")
+	d.expect("import book f.md", "inserted")
+	if got := importBook(d.Site); got != "It was the finest of times.\n\nIt was the worst of times.\n" {
+		t.Errorf("it reads %q", got)
 	}
 }

@@ -35,6 +35,7 @@ type work struct {
 	Threads []document.Thread
 	File    packedDocument
 	Ticks   uint32
+	Time    time.Time
 }
 
 // An outcome is what a step gives back.
@@ -185,10 +186,26 @@ var matching = defineStep("matching", http.StatusConflict, func(w work) (outcome
 
 // MatchThreads is package convert's.
 func (c converter) MatchThreads(file *document.Document, current delta.Delta, threads []document.Thread) error {
-	w := work{Texts: texts(current), Threads: threads, File: pack(file)}
+	return c.rework(file, matching, work{Texts: texts(current), Threads: threads})
+}
+
+var recalling = defineStep("recalling", http.StatusConflict, func(w work) (outcome, error) {
+	file := w.File.unpackWithTree()
+	err := convert.RecallBase(file, w.text(0), w.text(1), w.Time, w.Threads)
+	return outcome{File: pack(file)}, err
+})
+
+// RecallBase is package convert's.
+func (c converter) RecallBase(file *document.Document, exported, current delta.Delta, at time.Time, threads []document.Thread) error {
+	return c.rework(file, recalling, work{Texts: texts(exported, current), Time: at, Threads: threads})
+}
+
+// rework runs a step that changes a file, apart from its images.
+func (c converter) rework(file *document.Document, s step, w work) error {
 	images := file.Images
+	w.File = pack(file)
 	w.File.Rest.Images = nil
-	out, err := c.run(matching, w)
+	out, err := c.run(s, w)
 	if err == nil {
 		*file = *out.File.unpack()
 		file.Images = images

@@ -99,3 +99,24 @@ func ImportInPart(ctx context.Context, s *server.Server, keepVersions time.Durat
 	}
 	return v.until(ctx, func(s replica.Status) bool { return s.Settled })
 }
+
+// FailToImportWord makes an attempt at a Word file that changes only comments, and ends it just before those are stored.
+func FailToImportWord(ctx context.Context, s *server.Server, token, name, file string) error {
+	a := &API{server: s, log: slog.Default()}
+	r := &request{token: token, name: name, Request: httptest.NewRequest("PUT", "/", nil)}
+	r.claims.Grants = map[string]auth.Level{name + comments: auth.Write}
+	u, err := r.parseUpload(a.converter(ctx, convert.Word), []byte(file))
+	if err != nil {
+		return err
+	}
+	v, err := a.startImport(ctx, r)
+	if err != nil {
+		return err
+	}
+	defer v.quit()
+	rec, err := a.recordOf(ctx, name, u, v.Ledger())
+	if err != nil {
+		return err
+	}
+	return a.noteAttempt(ctx, v, rec, u, v.Doc().Delta())
+}

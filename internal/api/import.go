@@ -163,6 +163,9 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 		if err := u.format.MatchThreads(u.Document, current, u.threads); err != nil {
 			return result, err
 		}
+		if err := recallBase(r, u, current, rec.set); err != nil {
+			return result, err
+		}
 	}
 	p, err := a.planOnce(ctx, r.name, u, current, v.Ledger(), rec)
 	if err != nil {
@@ -184,7 +187,7 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 			return result, err
 		}
 	}
-	if r.flag("with_version") {
+	if r.flag("with_version") || len(p.patch) > 0 && u.Version != "" && !p.replaces { // see earlierBodies
 		if err := a.keepBase(ctx, r, p.body, v.Ledger(), u.Document); err != nil {
 			return result, err
 		}
@@ -205,7 +208,7 @@ func (a *API) carryOut(ctx context.Context, v *virtualLaptop, u upload, p plan, 
 	if err := v.edit(ctx, p.patch); err != nil {
 		return err
 	}
-	addsThreads := len(u.Threads) > 0 && !(rec.made && rec.set.Noted(rec.key, factComments))
+	addsThreads := len(u.Threads) > 0 && !rec.set.Noted(rec.key, factComments)
 	noted := (len(p.patch) > 0 || addsThreads) && !u.replacesAnything()
 	if noted {
 		if err := a.noteAttempt(ctx, v, rec, u, current); err != nil {
@@ -217,11 +220,16 @@ func (a *API) carryOut(ctx context.Context, v *virtualLaptop, u upload, p plan, 
 	}
 	if addsThreads {
 		base := u.Base
-		if p.replaces || !base.IsOf(r.name) {
+		if p.replaces || base.Manuscript != "" && !base.IsOf(r.name) {
 			base = document.Base{}
 		}
 		if err := a.storeThreads(ctx, r, u.Document, base, u.stillMeant); err != nil {
 			return err
+		}
+		if noted && r.mayWriteThreads() {
+			if err := a.note(ctx, v, rec, []any{rec.key, factComments}); err != nil {
+				return err
+			}
 		}
 	}
 	if u.format.HoldsThreads && r.mayWriteThreads() {

@@ -35,7 +35,7 @@ const (
 	factBody = "body" // the digest of what a file with that stamp stood for
 
 	factSaved    = "saved"    // all of it
-	factComments = "comments" // it was sent with a token that may write them
+	factComments = "comments" // they have been stored
 
 	factBegun  = "begun"
 	factLaptop = "laptop" // its id
@@ -145,9 +145,6 @@ func (a *API) noteAttempt(ctx context.Context, v *virtualLaptop, rec *importReco
 	}
 	if rec.alone(v.Ledger()) {
 		facts = append(facts, []any{rec.key, n, factAlone})
-	}
-	if len(u.Threads) > 0 && v.request.mayWriteThreads() {
-		facts = append(facts, []any{rec.key, factComments})
 	}
 	return a.note(ctx, v, rec, facts...)
 }

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,6 +11,9 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 )
 
@@ -108,5 +112,97 @@ func TestAFileThatIsEditedFurtherUndoesNoNewerWork(t *testing.T) {
 	}
 	if lost := apitest.JSON[api.Imported](answer).Lost; len(lost) != 1 || !strings.Contains(lost[0], "imported before") {
 		t.Errorf("it lists %q", lost)
+	}
+}
+
+func TestAFileThatAProgramEditsFurtherUndoesNoNewerWork(t *testing.T) {
+	s := apitest.New(t, 1).Start(server.Config{KeepVersions: time.Hour})
+	s.Do(200, s.Admin, "PUT", content+"markdown", "The minister spoke at length.\n\nNobody listened to him.")
+	file := replaceEach(t, exportAs(s, "markdown"), "The ", "The corrupt ")
+	s.Do(200, s.Admin, "PUT", content+"markdown", file)
+	removeWords(s, "corrupt ")
+	s.Do(200, s.Admin, "PUT", content+"markdown", replaceEach(t, file, "him", "it"))
+	if got := readBook(s).Text(); got != "\nThe minister spoke at length.\nNobody listened to it." {
+		t.Errorf("it reads %q", got)
+	}
+}
+
+// The ledger forgets old attempts, and then any of them may have saved its text. That says nothing of its comments.
+func TestCommentsArriveLongAfterAnAttemptHasFailed(t *testing.T) {
+	s := start(t, 1)
+	s.Do(200, s.Admin, "PUT", content+"html", `The <span data-comment="c1">old man</span> slept.`)
+	addCommentLines(s, `{"thread":"c1","id":"a","at":1799141400000,"by":"Ann","text":"How old?"}`)
+	file := editWordPart(t, exportAs(s, "docx"), "commentsExtended", `done="0"`, `done="1"`)
+	if err := api.FailToImportWord(s.Ctx, s.Servers[0], s.Admin, "book", file); err != nil {
+		t.Fatal(err)
+	}
+	for range 130 { // more than the ledger keeps
+		later := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
+		if err := errors.Join(later.TakeTurn(s.Ctx), later.Finish(s.Ctx, "")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
+	s.Do(200, s.Admin, "PUT", content+"docx", file)
+	if threads := bookThreads(s); len(threads) != 1 || !threads[0].Resolved {
+		t.Errorf("the threads are %+v", threads)
+	}
+}
+
+func TestAWordFileOfReleaseOneLeavesTheCommentsAlone(t *testing.T) {
+	s := start(t, 1)
+	s.Do(200, s.Admin, "PUT", content+"html", `The <span data-comment="c1">old man</span> slept by <span data-comment="c2">the sea</span> all day.`)
+	addCommentLines(s, `{"thread":"c2","id":"a","at":1600000000000,"by":"Ann","text":"Which?"}`,
+		`{"thread":"c2","id":"b","at":1600000100000,"by":"Ben","resolved":true}`,
+		`{"thread":"c1","id":"c","at":1600000200000,"by":"Ann","text":"This is libellous."}`)
+	file := []byte(exportAs(s, "docx"))
+	file = apitest.Must(convert.Word.Restamp(file, convert.Word.Version(file), ""))
+	changeOnLaptop(s, "book/comments", func(m *client.Manuscript) {
+		at := strings.Index(m.Text(), `{"thread":"c1"`)
+		m.Delete(at, m.Len()-at)
+	})
+	changeOnLaptop(s, "book", func(m *client.Manuscript) { m.Mark(0, m.Len(), delta.Attribute{Type: "comment", Name: "c1"}) })
+	addCommentLines(s, fmt.Sprintf(`{"thread":"c2","id":"d","at":%d,"by":"Ann"}`, time.Now().Add(time.Minute).UnixMilli()))
+
+	edited := commentInWord(t, string(file), "day", "Dee", "And night?")
+	for _, words := range []string{"slept", "dozed"} { // the second time, it has been restamped
+		edited = editWordPart(t, edited, "document", "slept", words)
+		result := apitest.JSON[api.Imported](s.Do(200, s.Admin, "PUT", content+"docx&with_version=true", edited))
+		threads, commented := bookThreads(s), textUnder(readBook(s), "comment", "")
+		if len(threads) != 2 || threads[0].Resolved || threads[1].Remarks[0].By != "Dee" || commented != "the seaday" {
+			t.Fatalf("the threads are %+v, on %q; the import answered %+v", threads, commented, result)
+		}
+		edited = string(apitest.Must(convert.Word.Restamp([]byte(edited), result.Version, result.Comments)))
+	}
+}
+
+func TestCommentsThatATokenCouldNotWriteArriveWithABetterOne(t *testing.T) {
+	s := start(t, 1)
+	s.Do(200, s.Admin, "PUT", content+"markdown", "The old man slept by the sea.")
+	file := []byte(commentInWord(t, exportAs(s, "docx"), "the sea", "Dee", "Which?"))
+	file = []byte(editWordPart(t, string(file), "comments", "2027-03", "2020-03"))
+	file = apitest.Must(convert.Word.Restamp(file, convert.Word.Version(file), ""))
+	first := apitest.JSON[api.Imported](s.Do(200, s.Token("dee", grants{"book": auth.Write}), "PUT", content+"docx&with_version=true", string(file)))
+	s.Do(200, s.Admin, "PUT", content+"docx", string(apitest.Must(convert.Word.Restamp(file, first.Version, first.Comments))))
+	if threads := bookThreads(s); len(threads) != 1 || textUnder(readBook(s), "comment", threads[0].ID) != "the sea" {
+		t.Errorf("the threads are %+v", threads)
+	}
+}
+
+// A word that is put where a link's end was deleted takes one more edit than a replay on the bare text does.
+func TestAHalfMadeImportIsFinishedInABookWithAHistory(t *testing.T) {
+	knownbug.Open(t, "BI8")
+	s := apitest.New(t, 1).Start(server.Config{KeepVersions: time.Hour})
+	s.Do(200, s.Admin, "PUT", content+"markdown", "See [the old map](/map) now.\n\nThe boy woke.\n\nThe end.")
+	s.Synced(s.Laptop(client.Options{}), "book") // its pin keeps the history
+	removeWords(s, " map")
+	file := replaceEach(t, exportAs(s, "markdown"), "(/map)", "(/map),", "boy", "young boy")
+	if err := api.ImportInPart(s.Ctx, s.Servers[0], time.Hour, s.Admin, "book", file, 1); err != nil {
+		t.Fatal(err)
+	}
+	changeOnLaptop(s, "book", func(m *client.Manuscript) { m.Insert(m.Len(), " Typed.") })
+	s.Do(200, s.Admin, "PUT", content+"markdown", file)
+	if got := readBook(s).Text(); got != "\nSee the old, now.\nThe young boy woke.\nThe end. Typed." {
+		t.Errorf("it reads %q", got)
 	}
 }

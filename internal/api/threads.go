@@ -11,6 +11,7 @@ import (
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/versions"
 )
 
 // A Word file holds what comments say, which Stet keeps in a second manuscript, NAME/comments.
@@ -38,6 +39,19 @@ func (a *API) readThreads(ctx context.Context, r *request) ([]document.Thread, e
 		return nil, err
 	}
 	return document.ReadSignedThreads(r.name+comments, state.Doc.Text(), a.access.signatures()), nil
+}
+
+// recallBase works out, for a file that does not say, which of its comments have been deleted or reopened since its version.
+func recallBase(r *request, u upload, current delta.Delta, set *versions.Set) error {
+	v, found := set.Find(digestIn(u.Version))
+	if !found || u.Base.Manuscript != "" || len(u.Threads) == 0 || !r.mayWriteThreads() {
+		return nil
+	}
+	reading, err := set.Read(v.ID)
+	if err != nil {
+		return err
+	}
+	return u.format.RecallBase(u.Document, versions.Unpack(reading).Text, current, v.Time, u.threads)
 }
 
 // watchErasures returns a check that fails with server.ErrErased once a manuscript has been erased since it had the given

@@ -18,7 +18,10 @@ import (
 // These tests edit a model of a manuscript, and render that as the file which somebody has edited. So the model says what
 // they meant, also of all that the format lacks.
 
-var firstSeed = flag.Uint64("first-seed", 0, "of the random imports")
+var (
+	firstSeed    = flag.Uint64("first-seed", 0, "of the random imports")
+	importRounds = flag.Int("import-rounds", 2500, "of the slow test of random imports, for each format; make soak-imports has 10,000")
+)
 
 // A draft is a manuscript's outermost blocks and containers. Each is its markers, words and inline nodes, without spaces.
 type draft [][]delta.Op
@@ -157,6 +160,7 @@ type revision struct {
 	deletes bool
 	whole   bool      // it is about a whole part
 	besides *revision // what it does apart from moving one
+	along   *revision // the same move of words, with the inline node after them
 }
 
 func (g *drafter) atWord(name string, change func(part []delta.Op, at int) []delta.Op) revision {
@@ -209,7 +213,7 @@ func (g *drafter) revision() revision {
 	case 4:
 		run := g.runs[g.IntN(len(g.runs))]
 		first, last := run[0], run[min(len(run)-1, 4)]
-		return revision{name: "move " + first + " to " + last + " after " + other, apply: func(d *draft) bool {
+		move := func(d *draft, withNode bool) bool {
 			part, from := d.find(first)
 			_, to := d.find(last)
 			if target, _ := d.find(other); from < 0 || to < from || target < 0 || to >= len((*d)[part]) || (*d)[part][to].Insert != last {
@@ -218,12 +222,17 @@ func (g *drafter) revision() revision {
 			for marks := (*d)[part][to].Attributes; marks != nil && to+1 < len((*d)[part]) && (*d)[part][to+1].Attributes.Equal(marks); {
 				to++ // a Word file cannot have a comment in two places
 			}
+			if withNode && to+1 < len((*d)[part]) && (*d)[part][to+1].Insert == blocks.Placeholder {
+				to++
+			}
 			passage := slices.Clone((*d)[part][from : to+1])
 			(*d)[part] = slices.Delete((*d)[part], from, to+1)
 			target, at := d.find(other)
 			(*d)[target] = slices.Insert((*d)[target], at+1, passage...)
 			return true
-		}}
+		}
+		return revision{name: "move " + first + " to " + last + " after " + other, apply: func(d *draft) bool { return move(d, false) },
+			along: &revision{apply: func(d *draft) bool { return move(d, true) }}}
 	}
 	also := revision{apply: func(*draft) bool { return true }}
 	if g.IntN(2) == 0 {
@@ -329,9 +338,9 @@ func TestMovesAndConcurrentEditsAreExactListedOrRefused(t *testing.T) {
 	checkRevisions(t, documents()/4)
 }
 
-func TestTenThousandImportsAreExactListedOrRefused(t *testing.T) {
+func TestThousandsOfImportsAreExactListedOrRefused(t *testing.T) {
 	slow.Test(t)
-	checkRevisions(t, 10_000)
+	checkRevisions(t, *importRounds)
 }
 
 func checkRevisions(t *testing.T, rounds int) {
@@ -361,6 +370,9 @@ func checkRevision(t *testing.T, f *Format, seed uint64) (outcome string) {
 	result, lost, err := g.importDraft(f, base.text(), mine.text(), theirs.text())
 	switch {
 	case err != nil:
+		if apart(base, mine, theirs) {
+			t.Errorf("seed %d: I %s, and they %s, far from that: %v", seed, my.name, their.name, err)
+		}
 		return "refused"
 	case len(lost) > 0:
 		return "listed"
@@ -377,6 +389,15 @@ func checkRevision(t *testing.T, f *Format, seed uint64) (outcome string) {
 		if mover, other := sides[0], sides[1]; mover.besides != nil && other.whole && other.deletes {
 			moot, _ := revised(base, other, *mover.besides)
 			meant = append(meant, moot)
+		}
+	}
+	// A file that does not show a citation is the same whether or not that was meant to go with its words.
+	if my.along != nil && ok1 && ok2 {
+		asFile := func(d draft) delta.Delta { return must(f.Parse(f.Render(&document.Document{Text: d.text()}))).Text }
+		if other, _ := revised(base, *my.along); asFile(other).Equal(asFile(mine)) {
+			first, _ := revised(base, *my.along, their)
+			second, _ := revised(base, their, *my.along)
+			meant = append(meant, first, second)
 		}
 	}
 	if my.name == their.name {
@@ -405,9 +426,30 @@ func checkRevision(t *testing.T, f *Format, seed uint64) (outcome string) {
 	return "wrong"
 }
 
+// apart reports whether two revisions of a draft move or delete no whole part, and change no part that the other does.
+func apart(base, mine, theirs draft) bool {
+	if len(mine) != len(base) || len(theirs) != len(base) {
+		return false
+	}
+	for i := range base {
+		same := func(d draft) bool { return d[i : i+1].text().Equal(base[i : i+1].text()) }
+		moved := func(d draft) bool { return d[i][1].Insert != base[i][1].Insert }
+		if !same(mine) && !same(theirs) || moved(mine) || moved(theirs) {
+			return false
+		}
+	}
+	return true
+}
+
 // In these, a comparison finds that a block's first word has moved, with a marker whose type Word does not show.
 func TestABlockThatLosesItsTypeInAMoveIsListed(t *testing.T) {
 	for _, seed := range []uint64{2387, 2668, 3548} {
+		checkRevision(t, Word, seed)
+	}
+}
+
+func TestACitationThatWordDoesNotShowMayFollowItsWords(t *testing.T) {
+	for _, seed := range []uint64{6022, 7899, 7991, 9994} {
 		checkRevision(t, Word, seed)
 	}
 }

@@ -39,7 +39,13 @@ func parseProseMirror(file []byte, d *document.Document) error {
 	if len(d.Tree.Attrs) > 0 {
 		d.Lost.Add("the attributes of the document itself were left out")
 	}
+	d.SaysLevels = saysLevels(d.Tree)
 	return nil
+}
+
+func saysLevels(n *blocks.Node) bool {
+	return n != nil && (n.Type != "heading" || n.Attrs["level"] != nil) &&
+		!slices.ContainsFunc(n.Content, func(child *blocks.Node) bool { return !saysLevels(child) })
 }
 
 func renderProseMirror(d *document.Document) []byte {

@@ -157,3 +157,44 @@ func TestDeletingAWordWithAnUnshownMarkListsNothing(t *testing.T) {
 		t.Errorf("it lists %v", file.Lost)
 	}
 }
+
+func TestCommonWordsThatMoveWithoutTheirUnshownMarkAreListed(t *testing.T) {
+	const rest = " by the sea, and he saw her there.\nThe boy woke, and went home at last."
+	for _, marks := range []string{`{"color":"#00f"}`, `{"comment":["c1"]}`} {
+		current := doc(`[{"insert":"\nThe old man slept "},{"insert":"and he","attributes":` + marks + `},{"insert":"` + strings.ReplaceAll(rest, "\n", `\n`) + `"}]`)
+		edited := strings.NewReplacer("slept and he", "slept", "home at", "home and he at").Replace(render(Markdown, current))
+		file := must(Markdown.Parse([]byte(edited)))
+		if must(Markdown.Patch(current, nil, file)); !strings.Contains(strings.Join(file.Lost.Lines(), ""), "did not follow") {
+			t.Errorf("%s: it lists %v", marks, file.Lost)
+		}
+	}
+}
+
+// In some schemas a heading with no level has level 2.
+func TestAProseMirrorFileKeepsAHeadingsLevelOfOne(t *testing.T) {
+	const file = `{"type":"doc","content":[{"type":"heading","attrs":{"level":1},"content":[{"type":"text","text":"One"}]}]}`
+	want := doc(`[{"insert":"\n","attributes":{"block":"heading","block.level":1}},{"insert":"One"}]`)
+	for _, current := range []delta.Delta{nil, parse(t, Markdown, "One"), parse(t, Markdown, "### One"), want} {
+		if got := imported(ProseMirror, current, file); !got.Equal(want) {
+			t.Errorf("%v became %v", current, got)
+		}
+	}
+	// What it does not change stays as it is stored.
+	current := parse(t, Markdown, "# Won")
+	if got := imported(ProseMirror, current, file); !got.Equal(parse(t, Markdown, "# One")) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestACommentThatStaysBehindWhenRowsChangePlacesIsListed(t *testing.T) {
+	current := parse(t, HTML, `<table><tr><th>Name<th>Paid<tr><td>Ann<td><span data-comment="c1">yes</span><tr><td>Ben<td>yes</table><p>End.`)
+	for listed, edit := range map[bool]*strings.Replacer{
+		true:  strings.NewReplacer("Ann", "Ben", "Ben", "Ann"),
+		false: strings.NewReplacer("| Ann", "| Abe | no |\n| Ann"),
+	} {
+		file := must(Markdown.Parse([]byte(edit.Replace(render(Markdown, current)))))
+		if patch := must(Markdown.Patch(current, nil, file)); len(patch) == 0 || len(file.Lost) > 0 != listed {
+			t.Errorf("%v lists %v", patch, file.Lost)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package convert
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
@@ -41,7 +42,34 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 	}
 	patch, stranded = blocks.Rewrite(current, c.repaired, after)
 	noteStranded(&file.Lost, c.repaired, stranded)
+	if file.SaysLevels {
+		patch = withLevels(current, patch)
+	}
 	return delta.Transform(restore, patch, false), nil
+}
+
+// withLevels makes a patch store level 1 on the headings that it makes or changes. Write leaves that out, but the schema
+// that the file is from may have another default.
+func withLevels(current, patch delta.Delta) delta.Delta {
+	const level = "block.level"
+	var touched []bool // for each character of the result
+	for _, op := range patch {
+		sets := slices.ContainsFunc(op.Attributes, func(a delta.Attribute) bool { return a.Type == "block" || a.Type == level })
+		touched = append(touched, slices.Repeat([]bool{sets}, op.Len()-op.Delete)...)
+	}
+	var levels delta.Builder
+	at, last := 0, 0
+	for _, op := range delta.Compose(current, patch) {
+		lacks := op.Attributes.Get("block", "") == `"heading"` && op.Attributes.Get(level, "") == ""
+		for _, char := range op.Insert {
+			if lacks && char == '\n' && at < len(touched) && touched[at] {
+				levels.Retain(at-last, nil).Retain(1, delta.Attributes{{Type: level, Value: "1"}})
+				last = at + 1
+			}
+			at++
+		}
+	}
+	return delta.Compose(patch, levels.Delta())
 }
 
 func noteStranded(lost *document.Losses, text delta.Delta, places []int) {
@@ -127,6 +155,16 @@ func MatchThreads(file *document.Document, current delta.Delta, threads []docume
 		return err
 	}
 	file.MatchThreads(threads, blocks.Read(current))
+	file.Text, err = blocks.Write(file.Tree)
+	return err
+}
+
+// RecallBase is the document's, for the text that it was exported from.
+func RecallBase(file *document.Document, exported, current delta.Delta, at time.Time, threads []document.Thread) (err error) {
+	if err := CheckSize(exported); err != nil {
+		return err
+	}
+	file.RecallBase(threads, blocks.Read(exported), current, at)
 	file.Text, err = blocks.Write(file.Tree)
 	return err
 }

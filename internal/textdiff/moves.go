@@ -21,6 +21,16 @@ func (b Block) inTable() bool {
 	return strings.Contains(b.Text[0].Attributes.Get("in", ""), "tableRow:")
 }
 
+// row returns the path of the outermost table's row that a block is in, or "".
+func (b Block) row() string {
+	table, rest, found := strings.Cut(b.Text[0].Attributes.Get("in", ""), "tableRow:")
+	if !found {
+		return ""
+	}
+	id, _, _ := strings.Cut(rest, "/")
+	return table + id
+}
+
 func splitBlocks(text delta.Delta) (all []Block) {
 	at := 0
 	add := func(s string, marks delta.Attributes) {

@@ -3,6 +3,7 @@ package textdiff
 import (
 	"iter"
 	"slices"
+	"strings"
 	"unicode"
 	"unicode/utf8"
 
@@ -13,6 +14,8 @@ import (
 // edited view has elsewhere than the change puts it.
 func (k *carrier) findStranded() {
 	from, to := []rune(k.from.Text()), []rune(k.to.Text())
+	k.findRetyped(from)
+	k.findInMovedRows()
 	type place struct{ start, anchor int } // of a passage, and of a character in it that has something unsaid
 	watched := map[string][]place{}
 	for _, s := range k.unsaid.steps {
@@ -53,6 +56,84 @@ func (k *carrier) findStranded() {
 			}
 		}
 	}
+}
+
+// findRetyped finds the words with something unsaid that the change deletes, and inserts somewhere else. They may be too
+// common to be known by a passage.
+func (k *carrier) findRetyped(from []rune) {
+	inserters := map[string]int{} // the step that inserts each word, or several
+	for i, c := range k.change.steps {
+		at := c.From + k.change.shift[i]
+		for _, b := range splitBlocks(c.Insert) {
+			if _, moved := k.arrivals[at+b.Start]; moved {
+				continue
+			}
+			for _, word := range wordsIn(b.words()) {
+				if other, seen := inserters[word]; seen && other != i {
+					inserters[word] = several
+				} else {
+					inserters[word] = i
+				}
+			}
+		}
+	}
+	for _, s := range k.unsaid.steps {
+		if !isInline(s) {
+			continue
+		}
+		start, end := s.From, s.To
+		if unsaidNodes(s) > 0 { // which goes with the word before it
+			for start > 0 && !unicode.IsSpace(from[start-1]) {
+				start--
+			}
+		}
+		for i := k.change.firstAfter(start); i < len(k.change.steps) && k.change.steps[i].From < end; i++ {
+			c := k.change.steps[i]
+			first, last := max(start, c.From), min(end, c.To)
+			if c.Format != nil || first >= last || blockAt(k.left, first) < len(k.left) {
+				continue
+			}
+			words := wordsIn(string(from[first:last]))
+			staysAway := func(word string) bool {
+				by, inserted := inserters[word]
+				return !inserted || by == i && first == c.From // where new words take the marks of those that they replace
+			}
+			if len(words) > 0 && !slices.ContainsFunc(words, staysAway) {
+				k.stranded = append(k.stranded, first)
+			}
+		}
+	}
+}
+
+// findInMovedRows finds what is unsaid in a table's row of which some cell's text is now in another place. Rows do not
+// move, so it would stay with another row's cell that reads the same.
+func (k *carrier) findInMovedRows() {
+	if !slices.ContainsFunc(k.view, Block.inTable) {
+		return
+	}
+	edited, moved := splitBlocks(k.to), map[string]bool{}
+	for _, p := range pairBlocks(k.view, edited) {
+		if was, is := k.view[p.a], edited[p.b]; was.inTable() && was.words() == is.words() {
+			if at, kept := k.change.follow(was.Start + 1); !kept || at != is.Start+1 {
+				moved[was.row()] = true
+			}
+		}
+	}
+	for _, s := range k.unsaid.steps {
+		at := max(s.To-1, 0)
+		if i := blockAt(k.view, at); i < len(k.view) && isInline(s) && moved[k.view[i].row()] {
+			k.stranded = append(k.stranded, at)
+		}
+	}
+}
+
+// isInline reports whether a step of the unsaid adds formatting or an inline node.
+func isInline(s Step) bool {
+	return unsaidNodes(s) > 0 || slices.ContainsFunc(s.Format, func(a delta.Attribute) bool { return a.Value != "" && !IsStructure(a.Type) })
+}
+
+func wordsIn(text string) []string {
+	return strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
 }
 
 // anchorsOf returns the characters of the view by which to follow a step of the unsaid: the one before an inline node,

@@ -13,3 +13,5 @@ there. It trusts that replay only if the edits have the shape that was noted, an
 
 **Cost.** Readers see the half until the repeat. If a co-editor has edited too, and the import's marks depended on the text's
 history, the repeat is refused where 1.0 might have merged.
+
+**Attacked.** A book with a history found [BI8](BI8-half-an-import-in-a-book-with-a-history.md), which is open.

@@ -12,3 +12,5 @@ known, edits nothing: 200 if all its changes are there, and otherwise 412. See `
 
 **Cost.** Two more writes for each import. The format is unchanged. About the last 500 imports of a manuscript are remembered,
 which is more than it keeps bases for. With `*`, or `--force` and no version, a repeat replaces the text again, as asked.
+
+**Attacked.** A retry after the ledger had forgotten the attempt found [BI5](BI5-a-late-retry-dropped-the-comments.md).

@@ -13,3 +13,5 @@ Word wrap those only in the file (`blocks.Conform`).
 web/test/text-blocks.test.ts, web/test/marks.test.ts.
 
 **Cost.** `Tree()` gives a different tree for such texts.
+
+**Attacked.** A level of 1 was still dropped on the way in: [BI9](BI9-a-level-of-one-was-dropped.md).

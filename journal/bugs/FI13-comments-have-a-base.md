@@ -11,3 +11,5 @@ differs from those is applied, which now includes reopening a thread.
 
 **Cost.** About 100 bytes for each remark, before compression. A file from 1.0 has no base, and is compared with the present
 threads.
+
+**Attacked.** Files with no base are now handled too: [BI6](BI6-word-files-without-a-base.md).

@@ -11,3 +11,6 @@ read. `FILE.stet` is only for files that name no version.
 
 **Cost.** The command changes its input file. A program that still has the old copy open saves the old stamp, and that is merged
 as a second copy would be.
+
+**Attacked.** Restamping was tried with owners, links, another manuscript and 1.0's records. That found [BI1](BI1-restamping-took-the-file.md), [BI2](BI2-a-trial-import-lost-the-base.md) and
+[BI3](BI3-the-records-of-1.0-were-ignored.md).

@@ -15,3 +15,7 @@ own. Where words move otherwise, or go, and leave behind something that the file
 
 **Failed attempts.** The first search for words that had moved also took a deleted word for one, if it ended as its neighbour does.
 And a block of which most words had moved counted as moved, so its type left the rest in silence, in about 1 of 2,000 rounds.
+
+**Attacked.** Common words found [BI7](BI7-common-words-moved-without-their-marks.md). Of 10,000 rounds in each format, four in Word failed.
+In each a citation that Word does not show had followed its words, and the model wanted it left behind. The model now accepts
+either, only where both give the same file.

@@ -10,3 +10,5 @@ not count.
 **Test.** `TestAMergeDoesNotSilentlyDropTheFilesSuggestionsAndFormats`, `TestAMergeListsAFormatThatIsMadeInPart`.
 
 **Cost.** More merges are refused.
+
+**Attacked.** The random test now also fails if edits to different blocks are refused.

@@ -14,3 +14,5 @@ last eight such texts has, and lists it if the manuscript has lost it since.
 
 **Not a bug.** Taking a change back in such a file does not take it back in the manuscript. That file cannot be told from a second
 copy of the export, which must undo nothing ([FI3](FI3-a-second-copy-of-an-export.md)).
+
+**Attacked.** Without `with_version` the words still came back: [BI4](BI4-edited-further-without-with-version.md).

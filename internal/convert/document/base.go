@@ -3,8 +3,12 @@ package document
 import (
 	"encoding/base64"
 	"encoding/json"
+	"fmt"
+	"maps"
 	"slices"
+	"time"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 )
 
@@ -83,6 +87,46 @@ func CommentsIn(text delta.Delta) map[string]bool {
 func Anchored(threads []Thread, text delta.Delta) []Thread {
 	ids := CommentsIn(text)
 	return slices.DeleteFunc(slices.Clone(threads), func(t Thread) bool { return !ids[t.ID] })
+}
+
+// RecallBase gives a file that has no Base, such as one from release 1.0 or from another program, the part of one that can
+// be worked out from the tree that it stood for at some time: the threads that have been deleted or reopened since. A deleted
+// thread is known by an anchor in that tree which the current text lacks. Since that is less sure, it is listed.
+// Call MatchThreads first.
+func (d *Document) RecallBase(known []Thread, exported *blocks.Node, current delta.Delta, at time.Time) {
+	present := map[string]Thread{}
+	for _, t := range known {
+		present[t.ID] = t
+	}
+	anchors, myAnchors := anchorsIn(exported), anchorsIn(d.Tree)
+	remaining := CommentsIn(current)
+	maps.DeleteFunc(anchors, func(id string, _ anchor) bool { return remaining[id] })
+	deleted := map[string][]string{} // by their words
+	for _, id := range slices.Sorted(maps.Keys(anchors)) {
+		if _, ok := present[id]; !ok && myAnchors[id].rank == 0 {
+			deleted[anchors[id].words] = append(deleted[anchors[id].words], id)
+		}
+	}
+	renamed := map[string]string{}
+	for _, t := range d.Threads {
+		words := myAnchors[t.ID].words
+		if now, ok := present[t.ID]; ok {
+			if t.Resolved && now.Reopened.After(at) {
+				d.Base.Threads = append(d.Base.Threads, statesOf([]Thread{t})...)
+			}
+			continue
+		} else if anchors[t.ID].rank == 0 { // or it was imported under this id
+			if len(deleted[words]) == 0 || t.Remarks[0].At.IsZero() || t.Remarks[0].At.After(at) {
+				continue
+			}
+			renamed[t.ID], t.ID = deleted[words][0], deleted[words][0]
+			deleted[words] = deleted[words][1:]
+		}
+		t.Remarks = slices.Concat(t.Remarks[:1], slices.DeleteFunc(slices.Clone(t.Remarks[1:]), func(r Remark) bool { return r.At.IsZero() || r.At.After(at) }))
+		d.Base.Threads = append(d.Base.Threads, statesOf([]Thread{t})...)
+		d.Lost.Add(fmt.Sprintf("a comment on %.40q was left out, since it has been deleted in the manuscript", words))
+	}
+	d.renameThreads(renamed)
 }
 
 // Shown returns a stand-in for each thread that the file has or had, given those that the manuscript has now. If the

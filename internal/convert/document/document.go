@@ -19,6 +19,8 @@ type Document struct {
 	Threads []Thread          // of the comments
 	Base    Base              // of the threads, if the file says
 	Lost    Losses            // in reading or writing the file
+
+	SaysLevels bool // of all its headings, in the terms of a schema whose default we do not know
 }
 
 // New returns the document of a text.

@@ -19,6 +19,7 @@ type Thread struct {
 	Quote    string // the text, in case it is deleted
 	Remarks  []Remark
 	Resolved bool
+	Reopened time.Time // when that was last done without a reply
 }
 
 // A Remark starts a thread, or replies in it.
@@ -59,6 +60,9 @@ func readThreads(text string, isVerified func(written string, l line) bool) (thr
 			threads = append(threads, Thread{ID: l.Thread, Quote: l.Quote})
 		}
 		thread := &threads[index[l.Thread]]
+		if thread.Resolved && !l.Resolved && l.Text == "" {
+			thread.Reopened = time.UnixMilli(int64(l.At)).UTC()
+		}
 		thread.Resolved = l.Resolved
 		if l.Text != "" {
 			thread.Remarks = append(thread.Remarks, Remark{By: l.By, Text: l.Text, At: time.UnixMilli(int64(l.At)).UTC(), Unverified: !isVerified(written, l)})
@@ -213,7 +217,10 @@ func (d *Document) MatchThreads(known []Thread, manuscript *blocks.Node) {
 	match(byTime, first)
 	match(byTime, func(t ThreadState) []RemarkState { return t.Remarks[1:] }) // some programs make each reply a comment of its own
 	match(byPlace, first)                                                     // and some change the dates
+	d.renameThreads(renamed)
+}
 
+func (d *Document) renameThreads(renamed map[string]string) {
 	for i, thread := range d.Threads {
 		if id := renamed[thread.ID]; id != "" {
 			d.Threads[i].ID = id

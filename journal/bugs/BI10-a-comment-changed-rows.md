@@ -1,0 +1,12 @@
+# BI10: a comment went to another row of a table in silence
+
+**How it showed.** Ann's row had a comment on "yes". It changed places in Markdown with Ben's, which says "yes" too. The comment
+was then in Ben's row.
+
+**Cause.** Rows never count as moved, and the words under the comment had not changed.
+
+**Fix.** What a file does not show is listed if another cell of its row has gone elsewhere.
+
+**Test.** `TestACommentThatStaysBehindWhenRowsChangePlacesIsListed`.
+
+**Cost.** The comment is listed, and does not follow its row.
