@@ -198,3 +198,22 @@ func TestACommentThatStaysBehindWhenRowsChangePlacesIsListed(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveThatAnEarlierFileMadeStillCounts(t *testing.T) {
+	const moved, calm, wind = "A libel is here.\n\n", "The sea was calm all day long and nothing stirred.\n\n", "Then came wind from north, with rain and thunder.\n\n"
+	text := func(s string) delta.Delta { return parse(t, Markdown, s) }
+	base, earlier := text(moved+calm+wind+"The end of it all."), text(calm+moved+wind+"The end of it all.")
+	for _, mine := range []string{calm + wind + moved, calm + wind} {
+		patch, err := MergeListing(base, text(mine+"The end of it all."), earlier, new(document.Losses), earlier)
+		if !errors.As(err, new(*Conflict)) {
+			t.Errorf("%q: got %v, %v", mine, patch, err)
+		}
+	}
+	for _, since := range []string{moved, "A libel is here, she said.\n\n", ""} {
+		current := text(calm + since + wind + "The end of it all.")
+		patch, err := MergeListing(base, text(calm+moved+wind+"The close of it all."), current, new(document.Losses), earlier)
+		if got := delta.Compose(current, patch); err != nil || !got.Equal(text(calm+since+wind+"The close of it all.")) {
+			t.Errorf("%q: got %v, %v", since, got, err)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package convert
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"unicode"
@@ -47,23 +48,34 @@ func MergeListing(base, mine, current delta.Delta, lost *document.Losses, earlie
 	m.hidden = hiddenChars(hidden, len(m.base))
 	my, their := textdiff.Diff(base, withOwnNotes(base, mine, current)), textdiff.Diff(base, current)
 	myChanges, theirChanges := changesIn(my.Patch, true), changesIn(their.Patch, false)
+	old := map[*change]bool{}
 	for _, text := range earlier {
-		old := m.madeBy(myChanges, blocks.DiffTexts(base, text))
+		maps.Copy(old, m.madeBy(myChanges, blocks.DiffTexts(base, text)))
+	}
+	if len(old) > 0 {
 		stillThere := m.madeBy(myChanges, their.Patch)
-		for c := range old {
-			if !stillThere[c] {
+		for _, c := range myChanges {
+			if old[c] && !stillThere[c] {
 				lost.Add(fmt.Sprintf("a change near %q was imported before, and has been changed since", excerpt(m.base, c.From)))
 			}
 		}
-		myChanges = slices.DeleteFunc(myChanges, func(c *change) bool { return old[c] })
 	}
+	all := slices.Concat(myChanges, theirChanges)
+	myChanges = slices.DeleteFunc(myChanges, func(c *change) bool { return old[c] })
 	if err := m.checkFormats(myChanges, theirChanges); err != nil {
 		return nil, err
 	}
-	all := slices.Concat(myChanges, theirChanges)
-	for _, group := range m.touching(slices.Clone(all)) {
+	for _, group := range m.touching(slices.Concat(myChanges, theirChanges)) {
 		if err := m.settle(group); err != nil {
 			return nil, err
+		}
+	}
+	// An old change may be half of a move. It counts as made by both, with whatever they have made of it since.
+	for _, group := range m.touching(slices.Clone(all)) {
+		if slices.ContainsFunc(group, func(c *change) bool { return old[c] }) {
+			for _, c := range group {
+				c.shared = c.shared || old[c] || !c.mine
+			}
 		}
 	}
 	if err := m.checkMoves(all, slices.Concat(my.Moves, their.Moves)); err != nil {

@@ -9,3 +9,5 @@
 **Test.** `TestAParagraphThatBothHaveMovedIsNotDoubled`, `TestAMoveConflictsWithADeletion`.
 
 **Cost.** More merges are refused.
+
+**Attacked.** With `with_version` it was still doubled: [BI11](BI11-a-paragraph-moved-by-two-files.md).
