@@ -124,6 +124,13 @@ var parsing = defineStep("parsing", http.StatusRequestEntityTooLarge, func(w wor
 	if _, err := text.New().Edit(text.Author{Replica: 1}, file.Text); err != nil {
 		return outcome{}, fail(http.StatusBadRequest, "the body cannot be imported as %s: %v", w.Format, err)
 	}
+	for _, op := range file.Text {
+		for _, mark := range op.Attributes {
+			if mark.Name != "" && text.DefaultTypes[mark.Type].Grows {
+				return outcome{}, fail(http.StatusBadRequest, "the body cannot be imported as %s: a %s mark has no name", w.Format, mark.Type)
+			}
+		}
+	}
 	return outcome{File: pack(file), Blank: convert.IsBlank(file.Tree)}, nil
 })
 

@@ -255,6 +255,33 @@ func TestTheVersionBeforeADeletionHasTheLatestMarks(t *testing.T) {
 	}
 }
 
+// Selecting all and typing leaves the first block, as a paragraph. That is part of the deletion, unlike a heading that
+// is made and then deleted.
+func TestTheVersionBeforeADeletionHasItsHeadings(t *testing.T) {
+	heading, paragraph := delta.Attribute{Type: "block", Value: `"heading"`}, delta.Attribute{Type: "block"}
+	for name, isReplaced := range map[string]bool{"replaced": true, "made and deleted": false} {
+		t.Run(name, func(t *testing.T) {
+			n := newVersionedNovel(t, "\n"+pageOfText("one"))
+			laptop := n.Laptop(client.Options{})
+			n.doc = n.Synced(laptop, "book")
+			var err error
+			if isReplaced {
+				n.saved(n.doc.Mark(0, 1, heading))
+				laptop.SetOffline(true)
+				err = errors.Join(n.doc.Mark(0, 1, paragraph), n.doc.Insert(1, "x"), n.doc.Delete(2, n.doc.Len()-2))
+			} else {
+				laptop.SetOffline(true)
+				err = errors.Join(n.doc.Mark(0, 1, heading), n.doc.Delete(0, n.doc.Len()))
+			}
+			laptop.SetOffline(false)
+			n.saved(err)
+			if len(n.versionsWith("heading")) == 0 {
+				t.Error("no version has the heading")
+			}
+		})
+	}
+}
+
 // A versionlessStore fails to append to any manuscript's versions.
 type versionlessStore struct {
 	store.Store

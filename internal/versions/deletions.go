@@ -3,6 +3,7 @@ package versions
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/stetsync/stet/text"
@@ -111,6 +112,38 @@ func (f *finder) goOnFrom(last text.Stamp) {
 	f.last[last.Replica], f.before[last.Replica] = last, last
 }
 
+// A restyling is the latest marks of an entry, if they are all on one block's marker. They are part of a deletion that
+// follows and spares that marker: "select all, type x" leaves the first block, and makes it a paragraph.
+type restyling struct {
+	marker        text.Name
+	before, after state
+}
+
+func (r *restyling) note(mark *text.Edit, before, after state) {
+	switch kind, _, _ := strings.Cut(mark.Key.Type, "."); {
+	case kind != "block" && kind != "in" && kind != "end":
+		*r = restyling{}
+	case r.after == before && r.marker == mark.At:
+		r.after = after
+	default:
+		*r = restyling{mark.At, before, after}
+	}
+}
+
+// startOf returns where the action of a deletion starts, given where it would without the restyling.
+func (r *restyling) startOf(deletion *text.Edit, start state) state {
+	takesMarker := func(s text.Span) bool {
+		first, marker := s.From, r.marker
+		offset := marker.Number - first.Number + marker.Stamp.Tick - first.Stamp.Tick
+		first.Stamp.Tick = marker.Stamp.Tick
+		return first.Stamp == marker.Stamp && offset < s.Len
+	}
+	if start == r.after && !slices.ContainsFunc(deletion.Spans, takesMarker) {
+		return r.before
+	}
+	return start
+}
+
 // entry takes the edits of one entry, which are all by one writer.
 func (f *finder) entry(index uint64, member int, edits []text.Edit) {
 	// One action may insert and format before it deletes, and the version should show none of that. An entry usually
@@ -118,6 +151,7 @@ func (f *finder) entry(index uint64, member int, edits []text.Edit) {
 	// the last mark on text that it has not inserted itself.
 	actionStart := state{point{index, 0}, f.growth}
 	afterLastKey := actionStart
+	var restyled restyling
 	for i := range edits {
 		e, here := &edits[i], point{index, i}
 		f.last[e.Stamp.Replica] = e.LastStamp()
@@ -127,6 +161,7 @@ func (f *finder) entry(index uint64, member int, edits []text.Edit) {
 			if in := f.insertionOf(text.Span{From: e.At, Len: 1}); in != nil && in.after.compare(actionStart.point) > 0 {
 				in.after = after // a version that has this text must have its marks too
 			} else {
+				restyled.note(e, afterLastKey, after)
 				actionStart, afterLastKey = after, after
 				f.formats++
 			}
@@ -135,7 +170,7 @@ func (f *finder) entry(index uint64, member int, edits []text.Edit) {
 				actionStart, afterLastKey = afterLastKey, state{here.next(), f.growth}
 			}
 		case text.Delete:
-			f.delete(e, here, actionStart, member)
+			f.delete(e, here, restyled.startOf(e, actionStart), member)
 		}
 	}
 }

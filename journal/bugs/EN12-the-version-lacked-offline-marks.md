@@ -8,7 +8,11 @@ across any number of marks, and pasted text was read from before its own marks.
 **Fix.** A mark on text that the action has not inserted ends the action, and a large deletion after it starts a new run. A mark
 on text that it has inserted counts as part of that insertion.
 
-**Test.** `TestTheVersionBeforeADeletionHasTheMarksMadeBeforeIt` and `TestTheVersionBeforeADeletionHasTheLatestMarks`, in
+That first broke "select all, type x" on a book that begins with a heading, which the browser's test of versions caught: the
+action makes that block a paragraph, and the version had lost the heading. So marks on one block's marker belong to a deletion that
+follows them and spares that marker. If they were really an earlier action, the version lacks them, and the text still has them.
+
+**Test.** `TestTheVersionBeforeADeletionHasItsHeadings`, `TestTheVersionBeforeADeletionHasTheMarksMadeBeforeIt` and `TestTheVersionBeforeADeletionHasTheLatestMarks`, in
 internal/api.
 
 **Cost.** An import that formats and also deletes a page can leave a second automatic version beside its own.

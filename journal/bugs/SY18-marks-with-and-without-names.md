@@ -8,4 +8,5 @@
 
 **Tests.** `TestTheFallbackTakesAnyMarksThatTheTextHas`, and `mark_values_test.go` in `internal/api`.
 
-**Cost.** A patch that forgets a comment's name is no longer refused.
+**Cost.** A patch that forgets a comment's name is no longer refused. An import still refuses a name on bold, italic and
+their like, which `TestBadRequestsChangeNothing` asks for.
