@@ -14,10 +14,12 @@ import (
 )
 
 // restoreKeepingVersions is restore with no recovery, onto a server that keeps versions.
-func (p *restorablePress) restoreKeepingVersions(b []byte) {
+func (p *restorablePress) restoreKeepingVersions(b []byte) { p.restoreWithRecovery(b, 0) }
+
+func (p *restorablePress) restoreWithRecovery(b []byte, recovery time.Duration) {
 	p.Stop()
 	p.store = new(store.Memory)
-	_, err := backup.Restore(p.Ctx, bytes.NewReader(b), backup.Target{Store: p.store, Partitions: 2}, func(int, int) {})
+	_, err := backup.Restore(p.Ctx, bytes.NewReader(b), backup.Target{Store: p.store, Partitions: 2, Recovery: recovery}, func(int, int) {})
 	p.ok(err)
 	p.Start(server.Config{Store: p.store, Partitions: 2, KeepVersions: time.Hour})
 }
@@ -87,4 +89,52 @@ func TestBasesAreErasedAsVersionsAre(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Laptops that are away have a libel, which is deleted and erased before they offer their states.
+func TestErasedTextDoesNotComeBackInALaterBase(t *testing.T) {
+	for name, recovery := range map[string]time.Duration{"merged": 0, "adopted": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			p := startPress(t)
+			ann, ben := p.person("ann", auth.Write), p.person("ben", auth.Write)
+			p.add(ann, "\nA libel.\nTwo.\nThree.")
+			monday := p.backUp()
+			p.add(ann, "\nFour.")
+			p.Eventually("Ben has it", func() bool { return strings.Contains(ben.novel.Text(), "Four") })
+			ben.SetOffline(true)
+			p.add(ann, "\nFive.")
+			ann.SetOffline(true)
+
+			p.restoreWithRecovery(monday, recovery)
+			p.replace(p.person("dan", auth.Write), "\nA libel.", "")
+			p.Do(204, p.Admin, "DELETE", "manuscripts/novel/versions", "")
+			if got := p.comeBack(ben, ann); strings.Contains(got, "libel") || !strings.Contains(got, "Five") {
+				t.Errorf("the novel reads %q", got)
+			}
+			p.Do(200, p.Admin, "GET", "manuscripts/novel/versions", "") // which stores what a cut would
+			for _, base := range apitest.Must(p.Servers[0].Versions("novel").Bases(p.Ctx, time.Now())) {
+				if text := apitest.Must(base.Text()).Text(); strings.Contains(text, "libel") {
+					t.Errorf("the store keeps %q", text)
+				}
+			}
+		})
+	}
+}
+
+// The first restore's bases are erased. Those of the next are stored again, since its backup is later than the erasure.
+func TestAnErasureSparesTheBasesOfALaterRestore(t *testing.T) {
+	p := startPress(t)
+	ann := p.person("ann", auth.Write)
+	p.add(ann, "\nA libel.")
+	p.ok(ann.Close())
+	p.restoreKeepingVersions(p.backUp())
+	ben := p.person("ben", auth.Write)
+	p.replace(ben, "libel", "kindness")
+	p.ok(ben.Close())
+	p.Do(204, p.Admin, "DELETE", "manuscripts/novel/versions", "")
+
+	p.restoreKeepingVersions(p.backUp())
+	p.add(p.person("cyd", auth.Write), " More.")
+	p.cut(1)
+	p.Eventually("the base is stored", func() bool { return p.storedBases() == 1 })
 }

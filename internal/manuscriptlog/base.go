@@ -45,11 +45,20 @@ func readState(s State, err error) (delta.Delta, error) {
 // ErrTooManyMarks means that a text would take gigabytes to read.
 var ErrTooManyMarks = errors.New("too many marks overlap")
 
+// maxSpelledOut bounds the bytes of a reading's marks, each counted on every piece of text that it covers.
+const maxSpelledOut = 512 << 20
+
 // ReadWhole returns a text with all of its marks, or ErrTooManyMarks.
 func ReadWhole(doc *text.Doc) (delta.Delta, error) {
 	exact := doc.Exact()
-	if reading := exact.Delta(); !exact.GaveUp() {
-		return reading, nil
+	reading, size := exact.Delta(), int64(0)
+	for _, op := range reading {
+		for _, a := range op.Attributes {
+			size += int64(len(a.Type) + len(a.Name) + len(a.Value))
+		}
 	}
-	return nil, ErrTooManyMarks
+	if exact.GaveUp() || size > maxSpelledOut {
+		return nil, ErrTooManyMarks
+	}
+	return reading, nil
 }

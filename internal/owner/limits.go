@@ -78,18 +78,13 @@ const maxGone = manuscriptlog.KeptGoneOfSubject * 3 / 2
 // admitLaptop decides whether a laptop that holds no pin for its subject may have one, and charges for it.
 func (o *Owner) admitLaptop(s *Session, row *manuscriptlog.Member) *protocol.Refusal {
 	subject := manuscriptlog.SubjectOf(s.name)
-	pinned, ownPinned, ownGone := 0, 0, 0
+	pinned, ownPinned := 0, 0
 	for i := range o.ledger.Members {
-		m := &o.ledger.Members[i]
-		own := m.Subject() == subject && m.IsLaptop()
-		switch {
-		case own && m.Gone():
-			ownGone++
-		case own:
-			ownPinned++
+		if m := &o.ledger.Members[i]; !m.Gone() {
 			pinned++
-		case !m.Gone():
-			pinned++
+			if m.Subject() == subject && m.IsLaptop() {
+				ownPinned++
+			}
 		}
 	}
 	if err := s.Meter.MayJoin(ownPinned); err != nil {
@@ -98,13 +93,10 @@ func (o *Owner) admitLaptop(s *Session, row *manuscriptlog.Member) *protocol.Ref
 	if row.Gone() && pinned >= manuscriptlog.MaxMembers {
 		return protocol.Refuse(protocol.TooLarge, "%d laptops already edit this manuscript; retire some", manuscriptlog.MaxMembers)
 	}
-	needsRow := o.ledger.Find(s.id) < 0
-	if needsRow && (ownGone >= maxGone || len(o.ledger.Members) >= 2*manuscriptlog.MaxMembers) {
-		if o.Recovering() {
-			return protocol.Refuse(protocol.TooLarge, "too many laptops have come and gone; more must wait until the recovery ends")
+	if o.ledger.Find(s.id) < 0 {
+		if refusal := o.admitRow(s); refusal != nil {
+			return refusal
 		}
-		o.needsCut = true
-		return protocol.Refuse(protocol.AskAgain, "too many laptops have come and gone since the last cut")
 	}
 	if o.ledger.Index == 0 {
 		if err := s.Meter.Create(); err != nil {
@@ -113,6 +105,24 @@ func (o *Owner) admitLaptop(s *Session, row *manuscriptlog.Member) *protocol.Ref
 	}
 	s.Meter.Charge(joinCost)
 	return nil
+}
+
+// admitRow decides whether the ledger may gain a row for a session's subject.
+func (o *Owner) admitRow(s *Session) *protocol.Refusal {
+	subject, ownGone := manuscriptlog.SubjectOf(s.name), 0
+	for i := range o.ledger.Members {
+		if m := &o.ledger.Members[i]; m.Gone() && m.Subject() == subject && m.IsLaptop() {
+			ownGone++
+		}
+	}
+	switch {
+	case ownGone < maxGone && len(o.ledger.Members) < 2*manuscriptlog.MaxMembers:
+		return nil
+	case o.Recovering():
+		return protocol.Refuse(protocol.TooLarge, "too many laptops have come and gone; more must wait until the recovery ends")
+	}
+	o.needsCut = true
+	return protocol.Refuse(protocol.AskAgain, "too many laptops have come and gone since the last cut")
 }
 
 // refuseLimit is for a limit that will not pass soon. The laptop tells its user, keeps its edits, and tries again later.

@@ -40,7 +40,7 @@ type merge struct {
 	edits      []text.Edit
 }
 
-// Merging reports whether Prepare needs the manuscript's stored bases.
+// Merging reports whether the offer cannot be adopted, and waits to be merged.
 func (f *Offer) Merging() bool { return f.merge != nil }
 
 // WhyMerging returns why an offer that is Merging could not be adopted.
@@ -60,6 +60,19 @@ func (o *Owner) beginMerge(f *Offer, why *protocol.Refusal) {
 func (o *Owner) mayMerge(f *Offer) bool {
 	return f.damage == nil && f.ledgerAttested && !o.ledger.Erased && f.ledger.Erasures == o.ledger.Erasures &&
 		!o.ledger.Descends(f.ledger.Place())
+}
+
+// overlapsMerge reports whether an offered state has changes that some entries have brought in by a merge. Were it
+// adopted, and those entries logged again, the text would have the changes twice.
+func (o *Owner) overlapsMerge(f *Offer, entries []savedEntry) bool {
+	isMerge := func(e savedEntry) bool {
+		return e.Kind == manuscriptlog.Edits && e.Replica == protocol.ReplicaID(e.laptop, 0)
+	}
+	overlaps := func(base manuscriptlog.Base) bool {
+		at := base.Ledger.Place()
+		return !o.ledger.Descends(at) && (f.ledger.Includes(at) || base.Ledger.Includes(f.ledger.Place()))
+	}
+	return slices.ContainsFunc(entries, isMerge) && (slices.ContainsFunc(f.Bases, overlaps) || o.Merged != nil && overlaps(*o.Merged))
 }
 
 // prepare works out the edits that merge an offer.
@@ -121,10 +134,12 @@ func (o *Owner) finishMerge(f *Offer) *protocol.Refusal {
 	case m.base == nil || o.ledger.Find(m.member) >= 0:
 		return m.why
 	}
-	if fit, _ := o.takeRoom(f.from, m.edits); fit < len(m.edits) {
-		return m.why
-	}
 	if len(m.edits) > 0 {
+		if refusal := o.admitMerge(f.from, m.edits); refusal != nil && refusal.Code == protocol.AskAgain {
+			return refusal
+		} else if refusal != nil {
+			return m.why
+		}
 		o.logMerge(f.from, m)
 	}
 	if m.isNew {
@@ -138,6 +153,19 @@ func (o *Owner) finishMerge(f *Offer) *protocol.Refusal {
 	beyond := max(merged.Count, offered.Count) - offered.Count
 	answer.Number = protocol.Merged{Items: uint32(beyond), Writer: uint32(merged.LastWriter())}.Number()
 	return answer
+}
+
+// admitMerge holds a merge to the limits that its laptop would meet, were it to join and push the same edits.
+func (o *Owner) admitMerge(s *Session, edits []text.Edit) *protocol.Refusal {
+	if refusal := o.admitRow(s); refusal != nil {
+		return refusal
+	}
+	// takeRoom expects no more than one push, and so does not weigh the edits.
+	if added := uint64(text.Weight(edits)); added > leastWindow && o.ledger.Weight+o.windowWeight()+added > manuscriptlog.MaxWeight {
+		return protocol.Refuse(protocol.TooLarge, "the manuscript has no room for the merge")
+	}
+	_, refusal := o.takeRoom(s, edits)
+	return refusal
 }
 
 // editsPerEntry keeps a merge's entries about as long as pushes are.

@@ -160,7 +160,7 @@ func (m *manuscript) adopt() {
 		ctx, cancel := s.env.Timeout(storeTimeout)
 		defer cancel()
 		h, archive, err := m.file.read(ctx)
-		if err == nil && offer.Merging() {
+		if err == nil {
 			offer.Bases, err = s.Versions(m.name).Bases(ctx, s.surelyNow())
 		}
 		if err == nil {

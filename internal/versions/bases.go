@@ -66,7 +66,7 @@ func (l Log) KeepBases(ctx context.Context, bases []manuscriptlog.Base, now time
 
 func (s *Set) addBase(base manuscriptlog.Base, v Version) error {
 	id := baseID(base)
-	if slices.Contains(s.handled, id) {
+	if slices.Contains(s.handled, id) || s.predatesErasure(base) {
 		return nil
 	}
 	s.handled = append(s.handled, id)
@@ -89,18 +89,27 @@ func (s *Set) addBase(base manuscriptlog.Base, v Version) error {
 	return nil
 }
 
-// eraseBasesIn sees to it that an archive's bases are never stored.
-func (l Log) eraseBasesIn(ctx context.Context, a manuscriptlog.Archive) error {
-	bases, err := a.Bases()
-	if err != nil || len(bases) == 0 {
+// eraseBases erases the bases, and notes the branch on which the manuscript is. A state of a log that was lost before then
+// may have the erased text, so none is stored later, whether the archive has it already or a laptop has yet to offer it.
+func (l Log) eraseBases(ctx context.Context, a manuscriptlog.Archive) error {
+	ledger, err := a.LedgerAt(a.Last())
+	if err != nil || ledger.Branch == 0 {
 		return err
 	}
 	return l.bases().clear(ctx, func(s *Set) error {
-		for _, base := range bases {
-			s.markHandled(baseID(base))
-		}
+		s.handled = append(s.handled, momentID(branchNote), uint64(ledger.Branch))
 		return nil
 	})
+}
+
+// predatesErasure reports whether a base is of a log that had been lost when the bases were last erased.
+func (s *Set) predatesErasure(base manuscriptlog.Base) bool {
+	for i, id := range slices.Backward(s.handled) {
+		if id == momentID(branchNote) && i+1 < len(s.handled) {
+			return !base.Ledger.HasBranch(uint32(s.handled[i+1]))
+		}
+	}
+	return false
 }
 
 func baseID(base manuscriptlog.Base) uint64 {

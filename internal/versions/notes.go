@@ -13,6 +13,7 @@ import (
 const (
 	erasureNote = iota + 1
 	openRunNote
+	branchNote // only among the bases
 )
 
 // An openRun is one that its writer may go on with after a cut.
@@ -81,7 +82,7 @@ func (s *Set) markHandled(id uint64) {
 // EraseAll erases every version, given the manuscript as it is stored and where its log ends. No later version is read from
 // before that place.
 func (l Log) EraseAll(ctx context.Context, a manuscriptlog.Archive, end manuscriptlog.Position) error {
-	if err := l.eraseBasesIn(ctx, a); err != nil {
+	if err := l.eraseBases(ctx, a); err != nil {
 		return err
 	}
 	return l.clear(ctx, func(s *Set) error {
