@@ -128,8 +128,10 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 // finishMerge logs a merge that has been prepared, and returns the laptop's answer.
 func (o *Owner) finishMerge(f *Offer) *protocol.Refusal {
 	m := f.merge
+	senders := m.mayResend(f)
+	hasResent := func(id uint64) bool { return o.ledger.Member(id).Count != m.ledger.Member(id).Count }
 	switch {
-	case m.unreadable != nil || o.ledger.Checkpoint != m.ledger.Checkpoint:
+	case m.unreadable != nil || o.ledger.Checkpoint != m.ledger.Checkpoint || slices.ContainsFunc(senders, hasResent):
 		return protocol.Refuse(protocol.AskAgain, "the manuscript cannot be merged just now")
 	case m.base == nil || o.ledger.Find(m.member) >= 0:
 		return m.why
@@ -141,6 +143,9 @@ func (o *Owner) finishMerge(f *Offer) *protocol.Refusal {
 			return m.why
 		}
 		o.logMerge(f.from, m)
+		for _, id := range senders {
+			o.Retire(id)
+		}
 	}
 	if m.isNew {
 		o.Merged, o.mergedAt = m.base, o.ledger.Index
@@ -153,6 +158,20 @@ func (o *Owner) finishMerge(f *Offer) *protocol.Refusal {
 	beyond := max(merged.Count, offered.Count) - offered.Count
 	answer.Number = protocol.Merged{Items: uint32(beyond), Writer: uint32(merged.LastWriter())}.Number()
 	return answer
+}
+
+// mayResend returns the laptops that have not been back since the restore, and whose edits a merge brings in. One that has
+// not read the lost log would send those again, and the text would have them twice. So they are retired, and fall back,
+// as the others must anyway. The fallback sees what the text has already.
+func (m *merge) mayResend(f *Offer) (ids []uint64) {
+	for i := range f.ledger.Members {
+		lost := &f.ledger.Members[i]
+		own := m.ledger.Member(lost.ID)
+		if lost.ID != f.from.id && !own.Gone() && own.Ask <= lost.Ask && own.Count < lost.Count && own.Last != lost.Last {
+			ids = append(ids, lost.ID)
+		}
+	}
+	return ids
 }
 
 // admitMerge holds a merge to the limits that its laptop would meet, were it to join and push the same edits.

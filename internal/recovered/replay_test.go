@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 // edit reads a patch in which "|" is a line break, (this) is typed and <this> is deleted. It returns that with its base.
@@ -124,7 +125,16 @@ func tally(d delta.Delta, has func(delta.Attributes) bool) map[string]int {
 
 // The exact merge is the transformed patch. The fallback must lose none of its words, and must own up to each word that it
 // keeps or leaves plain against that.
-func TestReplayLosesNoWordAndListsWhatItSkips(t *testing.T) {
+func TestReplayLosesNoWordAndListsWhatItSkips(t *testing.T) { judgeByTheExactMerge(t, Replay) }
+
+// The service's merge has only the laptop's text, and not its change.
+func TestMergeLosesNoWordAndListsWhatItSkips(t *testing.T) {
+	judgeByTheExactMerge(t, func(base, change, current delta.Delta) (delta.Delta, []Skipped) {
+		return Merge(base, delta.Compose(base, change), current)
+	})
+}
+
+func judgeByTheExactMerge(t *testing.T, replay func(base, change, current delta.Delta) (delta.Delta, []Skipped)) {
 	unmarked := func(a delta.Attributes) bool { return a.Get(MarkType, "") == "" }
 	plain := func(a delta.Attributes) bool { return unmarked(a) && a.Get("bold", "") == "" }
 	for _, vocabulary := range []int{0, 1000} {
@@ -135,7 +145,7 @@ func TestReplayLosesNoWordAndListsWhatItSkips(t *testing.T) {
 			mine, theirs := w.change(base, bold), w.change(base, delta.Attributes{{Type: "italic", Value: "true"}})
 			current := delta.Compose(base, theirs)
 			exact := delta.Compose(current, delta.Transform(theirs, mine, true))
-			patch, skipped := Replay(base, mine, current)
+			patch, skipped := replay(base, mine, current)
 			got := delta.Compose(current, patch)
 			fail := func(what, word string) {
 				t.Fatalf("seed %d: %s %s\nbase    %v\nmine    %v\ncurrent %v\nresult  %v\nskipped %+v", seed, what, word, base, mine, current, got, skipped)
@@ -163,10 +173,29 @@ func TestReplayLosesNoWordAndListsWhatItSkips(t *testing.T) {
 			if got.Equal(exact) {
 				exactly++
 			}
-			if again, _ := Replay(base, mine, base); !delta.Compose(base, again).Equal(delta.Compose(base, mine)) {
+			if again, _ := replay(base, mine, base); !delta.Compose(base, again).Equal(delta.Compose(base, mine)) {
 				fail("with no other changes the result is not the laptop's text", "")
 			}
 		}
 		t.Logf("with a vocabulary of %d, %d of %d merges are exact", vocabulary, exactly, *cases)
+	}
+}
+
+// In each case another history has the same three inputs, and deserves the result that this one gets: the paragraph is the
+// laptop's own, or the co-editor has done nothing.
+func TestReplayTellsACoEditorsWordsFromEqualOnes(t *testing.T) {
+	knownbug.Open(t, "BR5")
+	for _, c := range []struct{ name, mine, theirs string }{
+		{"both add the same paragraph", "|a(|Yes.)|b", "|a(|Yes.)|b"},
+		{"the co-editor retypes what the laptop deletes", "|a<|Yes.>|b", "|a(|Yes.)<|Yes.>|b"},
+	} {
+		base, mine := edit(c.mine)
+		_, theirs := edit(c.theirs)
+		current := delta.Compose(base, theirs)
+		patch, _ := Replay(base, mine, current)
+		got, exact := delta.Compose(current, patch), delta.Compose(current, delta.Transform(theirs, mine, true))
+		if tally(got, nil)["Yes."] < tally(exact, nil)["Yes."] {
+			t.Errorf("%s: got %v, and the exact merge %v", c.name, got, exact)
+		}
 	}
 }

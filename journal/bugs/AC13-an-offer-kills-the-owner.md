@@ -11,3 +11,5 @@
 
 **Cost.** None for honest states. A writer who has first made the real manuscript heavy can still make an offer take as much as
 such a manuscript does.
+
+**Attacked.** By the late offer's road, which found BR2.

@@ -14,3 +14,5 @@ laptop has "aXa", and the service "a". The answer is "Xa" or "aX", by which lett
 **Tests.** `return_test.go` in `internal/e2e`, `TestReplay`.
 
 **Cost.** None.
+
+**Attacked.** With 400,000 merges of tiny vocabularies. The rule of neighbours does lose a word in 6 of 100,000 with three words, 1 with ten and none with fifty; see BR5.

@@ -19,3 +19,5 @@ bytes, and is reported.
 
 **Cost.** A hash in each commit; members that have not changed are skipped. `Ledger.Apply` can never change again. A node of 1.0
 cannot check the new MACs.
+
+**Attacked.** By the late offer's road, which found BR2. A real laptop of 1.0 is still adopted (`web/test/upgrade.test.ts`).

@@ -19,3 +19,5 @@ just after its merge is saved. If the owner dies in between, a merge may be repe
 
 **Cost.** A stored text for each manuscript that is touched after a restore, and an upload for each late laptop. A changed
 paragraph is replaced whole, so an edit that is on its way there lands beside it.
+
+**Attacked.** With adoptions after merges, resent edits, forged late offers and erasures. That found BR1, BR2, BR3 and BR4. Random merges, judged by the exact one, lose no word and list what they skip.

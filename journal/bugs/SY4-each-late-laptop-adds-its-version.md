@@ -9,3 +9,5 @@
 **Tests.** `TestLaptopsWithoutABaseDoNotEachAddTheirOwnVersion`.
 
 **Cost.** As for SY3.
+
+**Attacked.** With states in either order around an adoption, which found BR1.

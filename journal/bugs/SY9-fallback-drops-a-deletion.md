@@ -9,3 +9,5 @@
 **Tests.** `TestTheFallbackKeepsADeletionNextToACoEditorsChange`, `TestTheFallbackListsADeletionThatItCannotMake`.
 
 **Cost.** None.
+
+**Attacked.** With 400,000 merges of tiny vocabularies; see BR5.

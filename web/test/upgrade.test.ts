@@ -83,6 +83,42 @@ for (const release of readdirSync(releases).filter((name) => /^\d/.test(name))) 
   test(`the server serves the real client of ${release}`, async (t) =>
     returnUnderNode(t, await unpackClient(join(dir, "client"))));
 
+  test(`a restored server adopts the state of the real client of ${release}`, async (t) => {
+    const [data, restored, backup] = [newDir(), join(newDir(), "data"), join(newDir(), "backup.stet")];
+    const lost = await new Server(data).start();
+    const network = await Network.to(lost);
+    const { connect } = await unpackClient(join(dir, "client"));
+    const stet = connect({ url: network.url, token: lost.admin, database: newDir() });
+    t.after(() => Promise.all([stet.close(), lost.kill()]));
+    const doc = await stet.open("book");
+    const notices: Package.Notice[] = [];
+    doc.on("notice", (notice) => notices.push(notice));
+    await doc.saved();
+    await doc.insert(0, "One two three.").then(() => doc.saved());
+    execFileSync(lost.binary, ["backup", backup, "--server", lost.url, "--token", lost.admin], { stdio: "pipe" });
+    await doc.delete(3, 4).then(() => doc.saved());
+    const { cut } = doc.status;
+    await lost.cut("book");
+    await eventually(() => assert.ok(doc.status.cut > cut));
+    await doc.insert(doc.length, " Saved.").then(() => doc.saved());
+    network.online = false;
+    await doc.insert(doc.length, " Unsent.");
+
+    await lost.kill();
+    execFileSync(lost.binary, ["restore", backup, "--data", restored], { stdio: "pipe" });
+    cpSync(join(data, "secret"), join(restored, "secret"));
+    const found = await new Server(restored).start();
+    t.after(() => found.kill());
+    const coEditor = await checkService(t, found, "book", [{ insert: "One two three." }]);
+    await coEditor.insert(0, "Since. ").then(() => coEditor.saved());
+
+    lost.url = found.url; // which the network follows
+    network.online = true;
+    const want = [{ insert: "Since. One three. Saved. Unsent." }];
+    await eventually(() => assert.deepEqual([doc.delta(), coEditor.delta()], [want, want]), 60_000);
+    assert.deepEqual([notices, await doc.copies()], [[], []]);
+  });
+
   test(`the editor opens an IndexedDB of ${release}, and sends its edits`, async (t) => {
     const server = await startServer(t, "browser");
     const ann = await Laptop.start(server, server.token("Ann"));

@@ -388,7 +388,7 @@ func TestRandomHistoriesReadAsTheReplay(t *testing.T) {
 // After retirements, restored backups, clones, rollbacks, older backups and second restores, edits cannot always be placed exactly. But no text may
 // be dropped, every laptop must read as the replay of what it has, and all must come to agree.
 func TestRandomDisastersDropNoText(t *testing.T) {
-	playRandom(t, 300, disastrousHistory, fallbacks, adoptions, mergedEdits, changesMade, changesListed)
+	playRandom(t, 300, disastrousHistory, fallbacks, adoptions, voidedGrants, mergedEdits, changesMade, changesListed)
 }
 
 func TestEveryFlawIsCaught(t *testing.T) {

@@ -1,0 +1,14 @@
+# BR4: a laptop sent edits again that a merge had brought in
+
+**How it showed.** Ben pushed a paragraph, and read nothing of the lost log. Ann had read it, and was merged after the recovery.
+Ben then pushed it again. It was there twice, with no mark and no notice.
+
+**Cause.** A merge writes under a member of its own, so Ben's count did not include the paragraph, and his outbox still fitted.
+
+**Fix.** A merge retires each laptop that has not been back, and has more edits in the merged state than in the log. It then falls
+back, and the fallback sees what the text has. Those that have read the lost log had to fall back anyway.
+
+**Test.** The story `recovery-merges-edits-that-their-laptop-still-holds`.
+
+**Cost.** Such a laptop's other unsent edits are merged by paragraphs too. One that has asked since the restore, but was cut off before
+it pushed, is not retired, and can still double its edits.
