@@ -2,12 +2,15 @@ package e2e
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/rig"
 )
 
@@ -71,10 +74,85 @@ func TestTwoOldDisksBringNoDeletedTextBack(t *testing.T) {
 	loseTwoDisks(t, true)
 }
 
-// The store node that survives was cut off while it led, so its log ends with an edit that was never committed.
+// Two disks are old, and Ben's laptop, which is behind even those, returns a moment before the one that can show it.
+func TestALaptopThatCatchesUpFromOldDisksDoesNotFallBack(t *testing.T) {
+	knownbug.Open(t, "AD3")
+	t.Parallel()
+	s, book := startTwoServers(t, 3, 3), manuscriptPath("novel")
+	ann := s.open("ann", "novel")
+	check(t, ann.Insert(0, "one two three"), ann.WaitSaved(patient(t)))
+	ben := s.open("ben", "novel")
+	ben.laptop.SetOffline(true)
+	cut := func(number int) {
+		s.want(200, 1, "POST", book+"/cut", "")
+		eventually(t, "Ann has confirmed the cut", func() bool {
+			return strings.Contains(s.call(1, "GET", book, "").body, fmt.Sprint(`"name":"ops/ann","cut":`, number))
+		})
+	}
+	cut(1)
+	rig.Terminate(s.Nodes()...)
+	for i, p := range s.Stores {
+		check(t, os.CopyFS(s.Path(fmt.Sprint("copy", i)), os.DirFS(p.Dir)))
+	}
+	s.Start(s.Nodes()...)
+	check(t, s.Ready(s.Nodes()...))
+	ann.remove(t, "two ")
+	cut(2)
+	cut(3)
+	check(t, ann.WaitSynced(patient(t)))
+	ann.laptop.SetOffline(true)
+
+	rig.Kill(s.Nodes()...)
+	for i, p := range s.Stores {
+		check(t, p.SwapDisk(s.Path(fmt.Sprint("copy", i))))
+	}
+	s.Start(s.Nodes()...)
+	check(t, s.Ready(s.Nodes()...))
+	ben.laptop.SetOffline(false)
+	check(t, ben.WaitSynced(patient(t)))
+	ben.laptop.SetOffline(true)
+	check(t, ben.Insert(0, "zero "))
+	ann.laptop.SetOffline(false)
+	check(t, ann.WaitSynced(patient(t)))
+	ben.laptop.SetOffline(false)
+	check(t, ben.WaitSynced(patient(t)))
+	if n := ann.fallbacks.Load() + ben.fallbacks.Load(); n > 0 {
+		t.Errorf("there were %d fallbacks, and the manuscript reads %q", n, ben.Text())
+	}
+}
+
 func TestTheRecoveryIsExactThoughTheSurvivorHasAnUncommittedEdit(t *testing.T) {
 	t.Parallel()
-	s := startTwoServers(t, 3, 1)
+	surviveWithUncommitted(t, false, false)
+}
+
+func TestTheRecoveryIsExactThoughTheSurvivorHasAnUncommittedCut(t *testing.T) {
+	t.Parallel()
+	surviveWithUncommitted(t, true, false)
+}
+
+func TestAnUncommittedCutWaitsForTheLaptopsThatCanShowOldDisks(t *testing.T) {
+	knownbug.Sometimes(t, "AD5")
+	t.Parallel()
+	surviveWithUncommitted(t, true, true)
+}
+
+// surviveWithUncommitted gives two nodes empty or old disks. The third was cut off while it led, so its log ends with an
+// edit or a cut that was never committed.
+func surviveWithUncommitted(t *testing.T, cut, old bool) {
+	s, disks := startTwoServers(t, 3, 1), map[*rig.Process]string{}
+	if cut { // so that a deletion is cut soon, with no call that would first need a majority
+		rig.Terminate(s.Stores...)
+		for _, p := range s.Stores {
+			p.Command = append(p.Command, "--settle", "300ms", "--cut-min", "100")
+			if old {
+				disks[p] = s.Path("copy of " + p.Name)
+				check(t, os.CopyFS(disks[p], os.DirFS(p.Dir)))
+			}
+		}
+		s.Start(s.Stores...)
+		check(t, s.Ready(s.Nodes()...))
+	}
 	ann := s.open("ann", "novel")
 	check(t, ann.Insert(0, "one two three"), ann.WaitSaved(patient(t)))
 	var survivor *rig.Process
@@ -88,16 +166,26 @@ func TestTheRecoveryIsExactThoughTheSurvivorHasAnUncommittedEdit(t *testing.T) {
 	})
 	lost := slices.DeleteFunc(slices.Clone(s.Stores), func(p *rig.Process) bool { return p == survivor })
 	s.LoseLastWords = true
+	if draft := rand.Text() + rand.Text() + rand.Text(); cut {
+		check(t, ann.Insert(0, draft), ann.WaitSaved(patient(t)), ann.Delete(0, len(draft)), ann.WaitSaved(patient(t)))
+	}
 	s.Separate([]*rig.Process{survivor}, lost)
+	if cut {
+		time.Sleep(2 * time.Second)
+	}
 	check(t, ann.Insert(ann.Len(), " four"), ann.WaitSaved(patient(t)))
 	ann.remove(t, "two ")
 	ann.laptop.SetOffline(true)
 
 	rig.Kill(s.Nodes()...)
 	s.HealAll()
-	check(t, lost[0].SwapDisk(""), lost[1].SwapDisk(""))
+	check(t, lost[0].SwapDisk(disks[lost[0]]), lost[1].SwapDisk(disks[lost[1]]))
 	s.Start(s.Nodes()...)
 	check(t, s.Ready(s.Nodes()...))
+	if cut && !old { // the new owner gets time in which it could wrongly compact
+		s.want(200, 1, "GET", manuscriptPath("novel")+"/recovery", "")
+		time.Sleep(3 * time.Second)
+	}
 
 	ann.laptop.SetOffline(false)
 	check(t, ann.WaitSynced(patient(t)))

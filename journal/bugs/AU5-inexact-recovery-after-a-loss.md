@@ -19,4 +19,4 @@ gives no reports for the partitions' groups until it has.
 the survivor has compacted beyond it.
 
 **A later mend.** In one run under load the survivor's uncommitted end held a cut, which the new owner compacted before any laptop's
-state came. A cut that is not yet compacted now stays so during a recovery after a loss. This has no test of its own yet.
+state came. A cut that is not yet compacted now stays so during a recovery after a loss. See [AD2](AD2-an-uncommitted-cut-kept-every-state-out.md).

@@ -186,7 +186,8 @@ func (p plant) caught(events []Event) bool {
 		sure(json.Unmarshal([]byte(asJSON(e)), &own))
 		if changed := p.rewrite(own); changed != nil {
 			rest := slices.DeleteFunc(slices.Concat(events[:i], events[i+1:], changed), func(x Event) bool {
-				return x.Doc != "" && x.Doc != cmp.Or(e.Doc, "one") || (x.What == "read" || x.What == "shown") && x.What != what // for speed
+				needed := x.What == what || p.rule == "copy" && x.Final                                                   // only that shows that a reader has lasted
+				return x.Doc != "" && x.Doc != cmp.Or(e.Doc, "one") || (x.What == "read" || x.What == "shown") && !needed // for speed
 			})
 			caught := len(check(rest).broken[p.rule]) > 0
 			if tries--; caught || tries == 0 {
