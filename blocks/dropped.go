@@ -15,7 +15,7 @@ const Dropped = "dropped"
 
 // WithoutDropped returns a text without what the mark Dropped hides, and the patch that puts that back.
 func WithoutDropped(text delta.Delta) (shown, restore delta.Delta) {
-	if !slices.ContainsFunc(text, func(op delta.Op) bool { return slices.ContainsFunc(op.Attributes, isDropped) }) {
+	if !HasDropped(text) {
 		return text, nil
 	}
 	var left, back delta.Builder
@@ -44,7 +44,7 @@ func Undropped(text delta.Delta) delta.Delta {
 // ClearLapsed returns the patch that takes off the marks Dropped whose fingerprints no longer fit. An edit that puts back
 // an earlier text must come with it, or it could make one fit again.
 func ClearLapsed(text delta.Delta) delta.Delta {
-	if !slices.ContainsFunc(text, func(op delta.Op) bool { return slices.ContainsFunc(op.Attributes, isDropped) }) {
+	if !HasDropped(text) {
 		return nil
 	}
 	var patch delta.Builder
@@ -61,6 +61,11 @@ func ClearLapsed(text delta.Delta) delta.Delta {
 		}
 	}
 	return patch.Delta()
+}
+
+// HasDropped reports whether the mark Dropped is anywhere in a text.
+func HasDropped(text delta.Delta) bool {
+	return slices.ContainsFunc(text, func(op delta.Op) bool { return slices.ContainsFunc(op.Attributes, isDropped) })
 }
 
 func isDropped(a delta.Attribute) bool { return a.Type == Dropped }

@@ -870,3 +870,4 @@ components:
         id: { type: string, description: A token's `jti`. }
         subject: { type: string }
         time: { type: string, format: date-time, readOnly: true }
+        amends: { type: boolean, readOnly: true, description: "A server has added this one, for a token that a wrong clock had let escape an earlier one." }

@@ -28,7 +28,7 @@ type Access struct {
 	secret auth.Secret
 	store  store.Store
 	wanted chan struct{} // asks follow to read the log now
-	early  auth.EarlyTokens
+	seen   auth.Sightings
 
 	mu       sync.RWMutex
 	revoked  auth.Revocations
@@ -54,7 +54,7 @@ func (a *Access) Verify(token string, now time.Time) (auth.Claims, error) {
 	if err != nil {
 		return auth.Claims{}, err
 	}
-	tooEarly := a.early.Note(claims, now)
+	tooEarly := a.seen.Note(claims, now)
 	if a.isRevoked(claims) {
 		return auth.Claims{}, auth.ErrRevoked
 	} else if tooEarly != nil {

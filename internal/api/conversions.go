@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/stetsync/stet/blocks"
@@ -36,6 +37,7 @@ type work struct {
 	File    packedDocument
 	Ticks   uint32
 	Time    time.Time
+	Passage []int // from and to, if not all of a text is meant
 }
 
 // An outcome is what a step gives back.
@@ -261,4 +263,73 @@ var comparing = defineStep("comparing", http.StatusConflict, func(w work) (outco
 func (c converter) Compare(first, second delta.Delta) ([]versions.Change, error) {
 	out, err := c.run(comparing, work{Texts: texts(first, second)})
 	return append([]versions.Change{}, out.Changes...), err
+}
+
+var showing = defineStep("showing", http.StatusConflict, func(w work) (outcome, error) {
+	shown, _ := versions.Unpack(w.text(0)).WithoutDropped()
+	return outcome{Text: packedText(shown.Pack())}, nil
+})
+
+// WithoutDropped is the reading's.
+func (c converter) WithoutDropped(reading versions.Reading) (versions.Reading, error) {
+	if !blocks.HasDropped(reading.Text) {
+		return reading, nil
+	}
+	out, err := c.run(showing, work{Texts: texts(reading.Pack())})
+	return versions.Unpack(delta.Delta(out.Text)), err
+}
+
+var clearing = defineStep("clearing", http.StatusConflict, func(w work) (outcome, error) {
+	return outcome{Text: packedText(blocks.ClearLapsed(w.text(0)))}, nil
+})
+
+// clearingLapsed keeps a patch from making a verdict that has lapsed hide some text again.
+func (c converter) clearingLapsed(current, patch delta.Delta) (delta.Delta, error) {
+	if len(patch) == 0 || !blocks.HasDropped(current) {
+		return patch, nil
+	}
+	out, err := c.run(clearing, work{Texts: texts(current)})
+	return delta.Compose(delta.Delta(out.Text), patch), err
+}
+
+var restoring = defineStep("restoring", http.StatusConflict, func(w work) (outcome, error) {
+	shown, hidden := blocks.WithoutDropped(w.text(0))
+	var patch delta.Delta
+	if w.Passage == nil {
+		patch = delta.Diff(shown, w.text(1))
+	} else {
+		patch = versions.RestorePassage(w.text(1), shown, w.Passage[0], w.Passage[1])
+	}
+	return outcome{Text: packedText(delta.Transform(hidden, patch, false))}, nil
+})
+
+// Restore returns the patch that brings back a version, or a passage of it. A text that is too costly to compare is
+// replaced, since a restore is how one gets rid of such a text.
+func (c converter) Restore(present, version delta.Delta, body Restoring) (delta.Delta, error) {
+	w := work{Texts: texts(present, version)}
+	if body.From != nil {
+		w.Passage = []int{*body.From, *body.To}
+	}
+	out, err := c.run(restoring, w)
+	patch := delta.Delta(out.Text)
+	if err == nil {
+		patch, err = c.clearingLapsed(present, patch)
+	}
+	if costly, ok := err.(costlyError); ok && costly.answer.Status == restoring.tooMuch && w.Passage == nil {
+		return append(slices.Clip(version), delta.Op{Delete: present.Len()}), nil
+	}
+	return patch, err
+}
+
+var aligning = defineStep("aligning", http.StatusConflict, func(w work) (outcome, error) {
+	return outcome{Text: packedText(delta.Diff(w.text(0), w.text(1)))}, nil
+})
+
+// Align returns a patch from one plain text to another.
+func (c converter) Align(from, to string) (delta.Delta, error) {
+	if from == to {
+		return nil, nil
+	}
+	out, err := c.run(aligning, work{Texts: texts(delta.Delta{{Insert: from}}, delta.Delta{{Insert: to}})})
+	return delta.Delta(out.Text), err
 }

@@ -278,7 +278,9 @@ func (a *API) plan(ctx context.Context, name string, u upload, current delta.Del
 	if err != nil {
 		return plan{}, err
 	}
-	patch = clearingLapsed(current, patch)
+	if patch, err = u.format.clearingLapsed(current, patch); err != nil {
+		return plan{}, err
+	}
 	p := plan{patch: patch, body: delta.Compose(current, patch)}
 	switch {
 	case !u.replacesAnything() && (len(patch) == 0 || digestIn(u.Version) == current.Digest() && len(u.earlier) == 0):
@@ -307,16 +309,10 @@ func (a *API) plan(ctx context.Context, name string, u upload, current delta.Del
 	mine := delta.Compose(base, patch)
 	if patch, err = u.format.Merge(base, mine, current, u.Document, u.earlier...); isVerdict(err) {
 		return plan{}, fail(http.StatusPreconditionFailed, "%q has changed since this was exported, and %v; "+advice, name, err)
+	} else if err == nil {
+		patch, err = u.format.clearingLapsed(current, patch)
 	}
-	return plan{patch: clearingLapsed(current, patch), body: mine, merged: true}, err
-}
-
-// clearingLapsed keeps a patch from making a verdict that has lapsed hide some text again.
-func clearingLapsed(current, patch delta.Delta) delta.Delta {
-	if len(patch) == 0 {
-		return nil
-	}
-	return delta.Compose(blocks.ClearLapsed(current), patch)
+	return plan{patch: patch, body: mine, merged: true}, err
 }
 
 func (u upload) patchTo(text delta.Delta) (delta.Delta, error) {

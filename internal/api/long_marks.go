@@ -60,7 +60,7 @@ func fileOf(reading versions.Reading, format *convert.Format) *document.Document
 
 // restoreLongMarks completes a restore that has brought back the Text of a version, or a passage of that. It sets the
 // marks that either reading had set aside.
-func (v *virtualLaptop) restoreLongMarks(version versions.Reading, passage Restoring) error {
+func (v *virtualLaptop) restoreLongMarks(c converter, version versions.Reading, passage Restoring) error {
 	long := versions.Keys(slices.Concat(v.reading.Long, version.Long))
 	if len(long) == 0 {
 		return nil
@@ -77,8 +77,12 @@ func (v *virtualLaptop) restoreLongMarks(version versions.Reading, passage Resto
 		wanted = slices.DeleteFunc(wanted, func(m text.Marked) bool { return m.Len <= 0 })
 		present = nil // what is there already stays
 	}
-	wanted = versions.MoveMarks(wanted, delta.Diff(delta.Delta{{Insert: version.Text.Text()}}, delta.Delta{{Insert: v.Doc().Text()}}))
-	_, err := v.MarkUnseen(slices.Concat(removals(except(present, wanted)), except(wanted, present)))
+	moved, err := c.Align(version.Text.Text(), v.Doc().Text())
+	if err != nil {
+		return err
+	}
+	wanted = versions.MoveMarks(wanted, moved)
+	_, err = v.MarkUnseen(slices.Concat(removals(except(present, wanted)), except(wanted, present)))
 	return err
 }
 

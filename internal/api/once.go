@@ -237,8 +237,10 @@ func (a *API) planRest(ctx context.Context, name string, u upload, current delta
 		patch, err := u.format.Merge(saved, delta.Compose(start, p.patch), now, u.Document)
 		if isVerdict(err) {
 			return nil, stuck
+		} else if err != nil {
+			return nil, err
 		}
-		return clearingLapsed(now, patch), err
+		return u.format.clearingLapsed(now, patch)
 	}
 	for i, try := range rec.partial {
 		text, found, err := a.startOf(ctx, name, rec, try)

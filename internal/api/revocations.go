@@ -36,7 +36,7 @@ var errUninformed = fail(http.StatusServiceUnavailable,
 func (a *Access) isRevoked(claims auth.Claims) bool {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
-	return a.revoked.Cover(claims) || a.early.Cover(claims, &a.revoked)
+	return a.revoked.Cover(claims) || a.seen.Cover(claims, &a.revoked)
 }
 
 // refresh reads what is new in the log, and returns where that ends.
@@ -44,6 +44,7 @@ func (a *Access) refresh(ctx context.Context) (end store.Pos, err error) {
 	a.mu.RLock()
 	known := a.end
 	a.mu.RUnlock()
+	began := time.Now()
 	records, err := a.store.Read(ctx, backup.Revocations, known.Number)
 	rewound := err == nil && known.Number > 0 && (len(records) == 0 || records[0].Sum != known.Sum)
 	if rewound { // what was revoked stays revoked here, and the log is followed afresh
@@ -66,6 +67,9 @@ func (a *Access) refresh(ctx context.Context) (end store.Pos, err error) {
 			}
 			a.end = r.Pos
 		}
+	}
+	if !rewound {
+		a.seen.Learn(a.revoked.All[before:], began)
 	}
 	return a.end, nil
 }
@@ -115,7 +119,7 @@ func (a *Access) follow(ctx context.Context, s *server.Server, log *slog.Logger)
 		s.TrustTokensFor(trustFor - time.Since(began))
 		distrust.Reset(trustFor - time.Since(began))
 		close(thisRead)
-		a.revokeEarlyTokens(ctx, log)
+		a.amend(ctx, log)
 
 		select {
 		case <-ctx.Done():
@@ -197,28 +201,30 @@ func (a *Access) interruptChanges(s *server.Server) {
 	}
 }
 
-// revokeEarlyTokens tells the other servers, and those that start later, what only this one has seen.
-func (a *Access) revokeEarlyTokens(ctx context.Context, log *slog.Logger) {
+// amend tells the other servers, and those that start later, what only this one has seen.
+func (a *Access) amend(ctx context.Context, log *slog.Logger) {
 	a.mu.RLock()
-	escaping := a.early.Escaping(&a.revoked, time.Now())
+	escaping := a.seen.Escaping(&a.revoked, time.Now())
 	a.mu.RUnlock()
 	for _, r := range escaping {
 		writing, cancel := context.WithTimeout(ctx, pollEvery)
-		err := a.record(writing, r)
+		err := a.record(writing, r, nil)
 		cancel()
 		if err != nil {
-			log.Warn("cannot revoke a token from a fast clock yet", "error", err)
+			log.Warn("cannot yet revoke a token that a wrong clock has let escape", "error", err)
 			return
 		}
 	}
 }
 
-// record adds a revocation to the log.
-func (a *Access) record(ctx context.Context, r auth.Revocation) error {
+// record adds a revocation to the log. If it is made by the holder of a token, it never lands behind that token's own.
+func (a *Access) record(ctx context.Context, r auth.Revocation, by *auth.Claims) error {
 	data, _ := json.Marshal(r)
 	for {
 		end, err := a.refresh(ctx)
-		if err == nil {
+		if err == nil && by != nil && a.isRevoked(*by) {
+			return unauthorized(auth.ErrRevoked)
+		} else if err == nil {
 			_, err = a.store.Append(ctx, backup.Revocations, end, data)
 		}
 		if err == nil {
@@ -239,11 +245,11 @@ func (a *API) revoke(r *request) error {
 	} else if given := body.ID + body.Subject; strings.Contains(given, "token=") || auth.FindToken(given) != "" {
 		return fail(http.StatusBadRequest, "that is a token or a link, so nothing was revoked; give the token's id (jti), which `stet revoke --id LINK` finds")
 	}
-	body.Time = time.Now().UTC().Truncate(time.Second)
+	body.Time, body.Amends = time.Now().UTC().Truncate(time.Second), false
 	// Not r.ctx, since the caller may be revoking its own token.
 	ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
 	defer cancel()
-	if err := a.access.record(ctx, body); err != nil {
+	if err := a.access.record(ctx, body, &r.claims); err != nil {
 		return err
 	}
 	if err := a.access.awaitRevocations(ctx); err != nil {

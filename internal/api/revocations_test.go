@@ -3,8 +3,10 @@ package api_test
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"io"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -97,4 +100,74 @@ func TestAServerThatCannotReadTheRevocationsServesNobodyUntilItCan(t *testing.T)
 	if text := s.Do(200, s.Admin, "GET", "manuscripts/novel/content", ""); !strings.Contains(text, "Typed meanwhile.") {
 		t.Error(text)
 	}
+}
+
+// The record is what a server whose clock is ten minutes slow would write.
+func TestATokenInUseIsRevokedThoughTheRevokingServersClockIsSlow(t *testing.T) {
+	st := new(store.Memory)
+	cfg := server.Config{Store: st, Partitions: 4}
+	s := apitest.New(t, 1).Start(cfg)
+	ann := s.Token("ann", grants{"novel": auth.Write})
+	s.Do(200, ann, "GET", "manuscripts", "")
+	slow := apitest.Must(json.Marshal(auth.Revocation{Subject: "ann", Time: time.Now().Add(-10 * time.Minute)}))
+	apitest.Must(st.Append(s.Ctx, backup.Revocations, store.Pos{}, slow))
+	s.Do(401, ann, "GET", "manuscripts", "")
+
+	s.Eventually("the store says so", func() bool { return len(apitest.Must(st.Read(s.Ctx, backup.Revocations, 0))) == 2 })
+	s.Stop()
+	s.Start(cfg).Do(401, ann, "GET", "manuscripts", "")
+	s.Do(200, tokenAhead(s, 0), "GET", "manuscripts", "")
+}
+
+// tokenAhead mints one for Ann, by a clock that is fast. Like many providers' tokens, it has no id.
+func tokenAhead(s *apitest.Site, lead time.Duration) string {
+	now := time.Now()
+	return s.Secret.Mint(auth.Claims{Subject: "ann", IssuedAt: now.Add(lead), Expires: now.Add(time.Hour), Grants: grants{"novel": auth.Write}})
+}
+
+func TestATokenFromASlightlyFastClockIsRevokedWithItsSubject(t *testing.T) {
+	s := start(t, 1)
+	ann := tokenAhead(s, 2*time.Second)
+	s.Do(200, ann, "GET", "manuscripts", "")
+	s.Do(201, s.Admin, "POST", "revocations", `{"subject":"ann"}`)
+	s.Do(401, ann, "GET", "manuscripts", "")
+}
+
+func TestATokenFromAFastClockIsRevokedThoughItLiesUnusedUntilItsDate(t *testing.T) {
+	knownbug.Open(t, "AX1")
+	s := start(t, 1)
+	const lead = 20 * time.Second
+	ann := tokenAhead(s, lead)
+	s.Do(201, s.Admin, "POST", "revocations", `{"subject":"ann"}`)
+	time.Sleep(lead)
+	s.Do(401, ann, "GET", "manuscripts", "")
+}
+
+// A stallingStore holds up one revocation, that of the subject "root".
+type stallingStore struct {
+	store.Store
+	stalled, resume chan struct{}
+	once            sync.Once
+}
+
+func (s *stallingStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	if log == backup.Revocations && strings.Contains(string(data), `"root"`) {
+		s.once.Do(func() { close(s.stalled); <-s.resume })
+	}
+	return s.Store.Append(ctx, log, after, data)
+}
+
+func TestARevokedOperatorCannotFinishRevokingAnother(t *testing.T) {
+	st := &stallingStore{Store: new(store.Memory), stalled: make(chan struct{}), resume: make(chan struct{})}
+	s := apitest.New(t, 1).Start(server.Config{Store: st, Partitions: 4})
+	const body = `{"subject":"root"}`
+	held := beginRequest(t, s, s.Token("thief", grants{"*": auth.Admin}), "POST", "revocations", len(body))
+	io.WriteString(held, body)
+	<-st.stalled
+	s.Do(201, s.Admin, "POST", "revocations", `{"subject":"thief"}`)
+	close(st.resume)
+	if answer, err := bufio.NewReader(held).ReadString('\n'); !strings.Contains(answer, "401") {
+		t.Errorf("%q, %v", answer, err)
+	}
+	s.Do(200, s.Admin, "GET", "revocations", "")
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -186,7 +185,7 @@ func noVersion(id string) error {
 }
 
 // reading returns the text of a version, or of the Present.
-func (h history) reading(id string, p purpose) (none versions.Reading, _ error) {
+func (h history) reading(c converter, id string, p purpose) (none versions.Reading, _ error) {
 	if id == Present {
 		if h.tooHeavy != nil {
 			return none, h.tooHeavy
@@ -196,8 +195,10 @@ func (h history) reading(id string, p purpose) (none versions.Reading, _ error) 
 			return none, err
 		}
 		reading, err := read(state.Doc, p)
-		shown, _ := reading.WithoutDropped()
-		return shown, err
+		if err != nil {
+			return none, err
+		}
+		return c.WithoutDropped(reading)
 	}
 	v, err := h.version(id)
 	if err != nil {
@@ -214,8 +215,7 @@ func (h history) reading(id string, p purpose) (none versions.Reading, _ error) 
 	if v.Reason == versions.Deletion {
 		return reading.Undropped(), nil // release 1.0 stored it with the marks that hide text
 	}
-	shown, _ := reading.WithoutDropped()
-	return shown, nil
+	return c.WithoutDropped(reading)
 }
 
 // storedHistory is history without the versions that the next cut would keep. It never loads the text.
@@ -299,7 +299,7 @@ func (a *API) saveVersion(r *request) error {
 		if err != nil {
 			return err
 		}
-		reading, err := h.reading(Present, toCompare)
+		reading, err := h.reading(a.converter(r.Context(), nil), Present, toCompare)
 		if err != nil {
 			return err
 		}
@@ -336,7 +336,7 @@ func (a *API) exportVersion(r *request) error {
 		if err != nil {
 			return nil, err
 		}
-		reading, err := h.reading(r.PathValue("id"), toRender)
+		reading, err := h.reading(a.converter(r.Context(), nil), r.PathValue("id"), toRender)
 		if err != nil {
 			return nil, err
 		}
@@ -352,11 +352,11 @@ func (a *API) compareVersions(r *request) error {
 		if err != nil {
 			return err
 		}
-		first, err := h.reading(r.PathValue("id"), toCompare)
+		first, err := h.reading(a.converter(r.Context(), nil), r.PathValue("id"), toCompare)
 		if err != nil {
 			return err
 		}
-		second, err := h.reading(other, toCompare)
+		second, err := h.reading(a.converter(r.Context(), nil), other, toCompare)
 		if err != nil {
 			return err
 		}
@@ -388,22 +388,14 @@ func (a *API) restoreVersion(r *request) error {
 		if err != nil {
 			return err
 		}
-		version, err := h.reading(r.PathValue("id"), toCompare)
+		version, err := h.reading(a.converter(ctx, nil), r.PathValue("id"), toCompare)
 		if err != nil {
 			return err
 		}
-		patchTo := func(present delta.Delta, _ *manuscriptlog.Ledger) delta.Delta {
-			return delta.Diff(present, version.Text)
+		if from, to := body.From, body.To; (from != nil || to != nil) && (from == nil || to == nil || *from < 0 || *from > *to || *to > version.Text.Len()) {
+			return fail(http.StatusBadRequest, "a passage needs from and to, in order and within the version's %d characters", version.Text.Len())
 		}
-		if from, to := body.From, body.To; from != nil || to != nil {
-			if from == nil || to == nil || *from < 0 || *from > *to || *to > version.Text.Len() {
-				return fail(http.StatusBadRequest, "a passage needs from and to, in order and within the version's %d characters", version.Text.Len())
-			}
-			patchTo = func(present delta.Delta, _ *manuscriptlog.Ledger) delta.Delta {
-				return versions.RestorePassage(version.Text, present, *from, *to)
-			}
-		}
-		result, err = a.restore(ctx, r, h.stored.Ledger.Life(), version, body, patchTo)
+		result, err = a.restore(ctx, r, h.stored.Ledger.Life(), version, body)
 		return err
 	})
 	if err != nil {
@@ -428,7 +420,7 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	if _, err := h.version(r.PathValue("id")); err != nil {
 		return Restored{}, err
 	}
-	version, err := h.reading(r.PathValue("id"), toCompare)
+	version, err := h.reading(a.converter(ctx, nil), r.PathValue("id"), toCompare)
 	if err != nil {
 		return Restored{}, err
 	}
@@ -448,18 +440,12 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 		return Restored{}, server.ErrErased
 	}
 	r.tooHeavy = nil // that text is gone
-	return a.restore(ctx, r, manuscriptlog.NextLife(life), version, body, func(present delta.Delta, l *manuscriptlog.Ledger) delta.Delta {
-		if slices.ContainsFunc(l.Members, hasImported) { // another restore, perhaps of this very version, has had its turn
-			return delta.Diff(present, version.Text)
-		}
-		return version.Text // whatever co-editors have sent meanwhile stays, after it
-	})
+	return a.restore(ctx, r, manuscriptlog.NextLife(life), version, body)
 }
 
 // restore edits the manuscript as an import does, so it merges with whatever others are writing. It changes nothing unless
 // the manuscript still has the given Ledger.Life.
-func (a *API) restore(ctx context.Context, r *request, life uint64, version versions.Reading, body Restoring,
-	patchTo func(present delta.Delta, l *manuscriptlog.Ledger) delta.Delta) (result Restored, err error) {
+func (a *API) restore(ctx context.Context, r *request, life uint64, version versions.Reading, body Restoring) (result Restored, err error) {
 	v, err := a.startImport(ctx, r)
 	if err != nil {
 		return result, err
@@ -472,20 +458,25 @@ func (a *API) restore(ctx context.Context, r *request, life uint64, version vers
 	if err != nil {
 		return result, err
 	}
-	shown, hidden := blocks.WithoutDropped(present)
-	patch := delta.Transform(hidden, patchTo(shown, v.Ledger()), false)
+	// After a discard, whatever co-editors have sent meanwhile stays, after the version. But if another restore has had its
+	// turn, that may have been of this very version.
+	c, patch := a.converter(ctx, nil), version.Text
+	if !body.Discard || slices.ContainsFunc(v.Ledger().Members, hasImported) {
+		if patch, err = c.Restore(present, version.Text, body); err != nil {
+			return result, err
+		}
+	}
 	if len(patch) > 0 || !slices.Equal(v.reading.Long, version.Long) {
 		before, err := a.keepVersion(ctx, r, versions.Restore, v.reading.Pack(), v.Ledger())
 		if err != nil {
 			return result, err
 		}
 		result.Before = before.ID
-		patch = delta.Compose(blocks.ClearLapsed(present), patch)
 	}
 	if err := v.edit(ctx, patch); err != nil {
 		return result, err
 	}
-	if err := v.restoreLongMarks(version, body); err != nil {
+	if err := v.restoreLongMarks(c, version, body); err != nil {
 		return result, err
 	}
 	result.Length = v.Doc().Len()

@@ -34,6 +34,9 @@ type Revocation struct {
 	ID      string    `json:"id,omitempty"`
 	Subject string    `json:"subject,omitempty"`
 	Time    time.Time `json:"time,omitzero"`
+
+	// Amends is set on one that a server has added by itself, to move the time of an earlier one. See Sightings.
+	Amends bool `json:"amends,omitempty"`
 }
 
 // ErrRevoked means that a token is genuine, but has been withdrawn.
@@ -44,6 +47,7 @@ type Revocations struct {
 	All      []Revocation
 	ids      map[string]bool
 	subjects map[string]int64 // Unix seconds; tokens that were issued until then are revoked
+	asked    map[string]int64 // the same, without amendments
 }
 
 // Add adds a revocation in the JSON in which it is stored.
@@ -53,13 +57,16 @@ func (r *Revocations) Add(stored []byte) error {
 		return err
 	}
 	if r.ids == nil {
-		r.ids, r.subjects = map[string]bool{}, map[string]int64{}
+		r.ids, r.subjects, r.asked = map[string]bool{}, map[string]int64{}, map[string]int64{}
 	}
 	r.All = append(r.All, v)
 	if v.ID != "" {
 		r.ids[v.ID] = true
-	} else {
-		r.subjects[v.Subject] = max(r.subjects[v.Subject], v.Time.Unix())
+		return nil
+	}
+	r.subjects[v.Subject] = max(r.subjects[v.Subject], v.Time.Unix())
+	if !v.Amends {
+		r.asked[v.Subject] = max(r.asked[v.Subject], v.Time.Unix())
 	}
 	return nil
 }

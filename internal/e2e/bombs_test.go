@@ -197,3 +197,37 @@ func TestAReaderACommenterAndAStrangerCannotHoldEveryPlace(t *testing.T) {
 	check(t, m.Insert(0, "Saved."), m.WaitSaved(patient(t)))
 	s.operate("revoke", "--subject", "reader")
 }
+
+// A manuscript may be tens of millions of characters long, and a laptop may put any marks on it.
+func TestTheVersionsOfAHugeTextDoNotKillTheServer(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	const length = 24_000_000
+	verdict := delta.Op{Insert: "x", Attributes: delta.Attributes{{Type: "dropped", Name: "a:b", Value: "true"}}}
+	for name, huge := range map[string]delta.Delta{
+		"blocks, and a verdict": {{Insert: strings.Repeat("\n", length/2)}, verdict},
+		"short words":           {{Insert: strings.Repeat("a,", length/2)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := serveSmall(t)
+			mallory := writerLaptop(s, "bomb")
+			expectStatus(t, 200, s.node, mallory, "PUT", "manuscripts/bomb/content", "Hello.")
+			expectStatus(t, 201, s.node, mallory, "POST", "manuscripts/bomb/versions", `{"name":"before"}`)
+			laptop := must(client.Open(t.TempDir(), client.Options{Servers: []string{s.node.HTTP}, Token: mallory}))
+			defer laptop.Close()
+			m := must(laptop.Manuscript("bomb"))
+			check(t, m.WaitSynced(patient(t)), m.Edit(huge), m.WaitSaved(patient(t)))
+
+			survivesRequest(t, s, mallory, "GET", "manuscripts/bomb/versions/present/content?format=delta", nil)
+			for _, name := range []string{"first", "second"} {
+				check(t, m.Insert(0, name), m.WaitSaved(patient(t)))
+				survivesRequest(t, s, mallory, "POST", "manuscripts/bomb/versions", []byte(`{"name":"`+name+`"}`))
+			}
+			survivesRequest(t, s, mallory, "POST", "manuscripts/bomb/versions/2/restore", []byte(`{"from":0,"to":1}`))
+			expectStatus(t, 200, s.node, mallory, "POST", "manuscripts/bomb/versions/1/restore", "{}")
+			if got := expectStatus(t, 200, s.node, mallory, "GET", "manuscripts/bomb/content", ""); got != "Hello.\n" {
+				t.Errorf("the restored text is %.40q", got)
+			}
+		})
+	}
+}

@@ -195,6 +195,10 @@ func (s *Set) equivalent(v Version) (Version, bool) {
 	return old, old.Reason != Named && old.Reason != Export && v.Time.Sub(old.Time) < time.Hour
 }
 
+// maxCompared bounds the characters of a version and its parent together. Comparing them takes up to 100 bytes of a
+// server's memory for each, so a longer version is stored whole.
+const maxCompared = 6 << 20
+
 // encode chooses a version's parent among some earlier versions, and makes its patch.
 //
 // The newest is nearly always the best parent. But after a book has been wiped and then restored, the newest is the
@@ -204,7 +208,13 @@ func (s *Set) encode(v *Version, reading delta.Delta, earlier []Version) error {
 	if len(earlier) > 0 {
 		distance := func(other Version) int { return max(other.Length-v.Length, v.Length-other.Length) }
 		closest := slices.MinFunc(earlier, func(a, b Version) int { return distance(a) - distance(b) })
-		parents = slices.Compact([]int{earlier[len(earlier)-1].ID, closest.ID, 0})
+		parents = nil
+		for _, parent := range []Version{earlier[len(earlier)-1], closest} {
+			if parent.Length+v.Length <= maxCompared {
+				parents = append(parents, parent.ID)
+			}
+		}
+		parents = append(slices.Compact(parents), 0)
 	}
 	v.patch = nil
 	for _, parent := range parents {

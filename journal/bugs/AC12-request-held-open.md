@@ -10,3 +10,5 @@ asked again. A revocation also ends the requests that are under way, including u
 place.
 
 **Test.** `TestARevokedTokenCannotFinishARequestThatItHeldOpen`, `TestARevocationEndsAnUploadThatIsUnderWay`.
+
+**Attacked.** By reading each route for work that outlives its token. Revoking did, and confirming a backup: BA4.

@@ -8,3 +8,5 @@
 is decoded, meets the child process's limits (AC2).
 
 **Test.** `TestExportingASmallManuscriptDoesNotKillTheServer`, `TestBombsAreAnsweredWhileOthersAreServed`.
+
+**Attacked.** With huge texts and comments, on the routes that still worked in the server. The versions' routes killed it: BA1.

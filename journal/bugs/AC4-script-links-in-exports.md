@@ -13,3 +13,5 @@ too.
 **Test.** `TestNoExportHasALinkThatRunsAScript`.
 
 **Cost.** A schema's own `href` or `src` is held to the same schemes as a link, in files. What is left out is reported.
+
+**Attacked.** By reading, for entities and white space in a scheme, and for exports that go round the check. Nothing was found.

@@ -16,3 +16,5 @@ left for its owner cannot be recalled.
 
 **Cost.** One more read of the store for a request. A server that cannot read the revocations for 3.5 s sends its laptops away and
 answers 503, even if their partitions are up.
+
+**Attacked.** By reading, for a gap between a read of the revocations and the relay, imports, restores and `uncomment`. None was found but BA4.
