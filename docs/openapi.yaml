@@ -862,7 +862,7 @@ components:
         time: { type: string, format: date-time, description: When it was stored. }
         expires: { type: string, format: date-time, description: Absent if it is named. }
         length: { type: integer, description: Characters. }
-        stored_bytes: { type: integer, description: Of its difference from an earlier version. }
+        stored_bytes: { type: integer, description: "Of its difference from an earlier version, or of all of it." }
     Revocation:
       type: object
       description: Give either `id` or `subject`.

@@ -10,3 +10,5 @@ Everything else is ended
 with its child process after 25 s (AC2), or as soon as its token is revoked.
 
 **Test.** `TestASmallFileIsReadOrRefusedInBoundedTime`, `TestAnImportIsAnsweredOrGivenUp`.
+
+**Attacked.** With the full-size book, revised and merged as Markdown and HTML on about half a core. It got through. Its longest step takes under 10 s of a processor, and a step is refused as too costly only after 18 s of that; a slower machine answers 503.
