@@ -1,12 +1,15 @@
 // One writer types at the end of a paragraph while another starts a new one there. `make schemas` runs many more cases.
 
 import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
 import { after, before, test } from "node:test";
 import { Editor } from "@tiptap/core";
+import { StarterKit } from "@tiptap/starter-kit";
 import { content } from "../editor/content.js";
 import type * as Package from "../src/node.js";
-import { StetExtension } from "../src/tiptap.js";
+import { starterKit, StetExtension } from "../src/tiptap.js";
 import { eventually, Network, newDir, seeded, Server, sleep } from "./harness.js";
+import { knownBug } from "./known-bug.js";
 import { seeds } from "./random.js";
 import { installDOM } from "./schemas.js";
 
@@ -29,9 +32,9 @@ class Writer {
     return connect({ url: this.network.url, token: server.admin, database: this.#database });
   }
 
-  async open(name: string) {
+  async open(name: string, extensions = content()) {
     this.doc = await this.stet.open(name);
-    this.editor = new Editor({ extensions: [...content(), StetExtension.configure({ manuscript: this.doc })] });
+    this.editor = new Editor({ extensions: [...extensions, StetExtension.configure({ manuscript: this.doc })] });
   }
 
   async close() {
@@ -70,8 +73,8 @@ async function meet() {
   });
 }
 
-async function begin(name: string, text: string) {
-  for (const writer of writers) await writer.open(name);
+async function begin(name: string, text: string, extensions = content()) {
+  for (const writer of writers) await writer.open(name, extensions);
   await writers[0].doc.insert(0, text);
   await meet();
 }
@@ -147,4 +150,94 @@ test("a paragraph that is started before a co-editor's words on purpose stays be
   await meet();
   assert.equal(ann.doc.text(), "\nOne\nab");
   for (const writer of writers) await writer.close();
+});
+
+/** Ben, offline, starts a paragraph where Ann types. He has typed more, so his comes first unless it is moved. */
+async function tie(name: string, extensions = content()) {
+  const [ann, ben] = writers;
+  ben.network.rate = Infinity;
+  await begin(name, "\nOne\nTwo", extensions);
+  ben.network.online = false;
+  ben.goToEndOf(1);
+  for (const key of " more") ben.press(key);
+  for (const writer of writers) writer.goToEndOf(0);
+  for (const key of "\nXYZ") ben.press(key);
+  for (const key of "abc") ann.press(key);
+  await ann.doc.saved();
+  return [ann, ben];
+}
+
+const start = ({ doc }: Writer) => doc.text().split("\nTwo")[0];
+
+/** Brings a writer back with much to send, over a slow link. It resolves once the other has the first of it. */
+async function returnSlowly(late: Writer, other: Writer) {
+  for (let i = 0; i < 60; i++) await late.doc.insert(late.doc.length, randomBytes(2000).toString("hex"));
+  late.network.rate = 100_000;
+  late.network.online = true;
+  await eventually(() => assert.match(start(other), /XYZ/));
+}
+
+async function annotate({ doc }: Writer) {
+  await doc.edit([{ retain: doc.text().indexOf("X") }, { retain: 1, attributes: { comment: { c1: true } } }]);
+  await doc.edit([{ retain: doc.text().indexOf("Y") }, { delete: 1 }]);
+}
+
+async function assertAnnotated({ doc }: Writer) {
+  await meet();
+  const [text, commented] = [doc.text().slice(0, 20), doc.delta().filter((op) => op.attributes?.comment)];
+  for (const writer of writers) await writer.close();
+  assert.match(text, /XZ/);
+  assert.deepEqual(commented, [{ insert: "X", attributes: { comment: ["c1"] } }]);
+}
+
+test("a comment and a deletion in a paragraph hold, while its writer is still sending other work", async () => {
+  for (const isCutOff of [false, true]) {
+    const [ann, ben] = await tie(`still sending ${isCutOff}`);
+    await returnSlowly(ben, ann);
+    if (isCutOff) ben.network.online = false;
+    await annotate(ann);
+    await assertAnnotated(ann);
+  }
+});
+
+test("a paragraph that has been in the log while its writer was away is not moved", async () => {
+  const [ann, ben] = await tie("saved long ago");
+  await returnSlowly(ben, ann);
+  ann.network.online = ben.network.online = false;
+  await annotate(ann);
+  await sleep(16_000); // longer than the engine's briefOutage
+  ben.network.online = true;
+  await ben.doc.saved();
+  await assertAnnotated(ann);
+});
+
+test("both may type on while the later laptop is still sending", async () => {
+  const [ann, ben] = await tie("typing on");
+  await returnSlowly(ben, ann);
+  ben.press("!");
+  ann.press("d");
+  await meet();
+  assert.equal(start(ann), "\nOneabcd\nXYZ!");
+  for (const writer of writers) await writer.close();
+});
+
+knownBug.sometimes(
+  "BE2",
+  "a comment and a deletion hold, if their writer left between a paragraph and its move",
+  async () => {
+    const [ann, ben] = await tie("left too soon");
+    await returnSlowly(ben, ann);
+    ann.network.online = false;
+    await annotate(ann);
+    await ben.doc.saved();
+    await assertAnnotated(ann);
+  },
+);
+
+knownBug("KN10", "typing at a paragraph's end stays there in an editor without ParagraphEnds", async () => {
+  const [ann] = await tie("plain", [StarterKit.configure(starterKit)]);
+  await meet();
+  const text = start(ann);
+  for (const writer of writers) await writer.close();
+  assert.equal(text, "\nOneabc\nXYZ");
 });

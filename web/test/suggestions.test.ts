@@ -383,6 +383,11 @@ function letterSource() {
 
 const lettersOf = (text: string): string[] => text.match(/[\u4e00-\u9fff]/g) ?? [];
 
+function unstruckLetters(node: Node): string[] {
+  if (node.marks.some(({ type }) => type.name === "deletion")) return [];
+  return node.isText ? lettersOf(node.text!) : node.children.flatMap(unstruckLetters);
+}
+
 /** It makes documents for Stet's own editor, with no suggestions in them. */
 function generatorFor({ schema }: Editor, random: Random, word: () => string): Generator {
   const generator = new Generator(schema, random, word, true);
@@ -420,6 +425,12 @@ test("whatever is suggested, rejecting gives the old text and accepting the new"
     watch(editor, (added, removed) => {
       for (const letter of added) wanted.add(letter);
       for (const letter of removed) wanted.delete(letter);
+    });
+    // Text that is suggested anew shows twice, once struck. To delete the other copy is to delete it.
+    editor.on("beforeTransaction", ({ transaction, nextState }) => {
+      if (isRemote(transaction) || !transaction.docChanged) return;
+      const left = unstruckLetters(nextState.doc);
+      for (const letter of unstruckLetters(transaction.before)) if (!left.includes(letter)) wanted.delete(letter);
     });
     editor.commands.suggestAs("Ann");
     for (let i = 0; i < 25; i++) editAtRandom(editor, generator);

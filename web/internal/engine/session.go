@@ -236,7 +236,9 @@ func (m *manuscript) edit(patch delta.Delta) error {
 	if len(patch) == 0 {
 		return nil
 	}
+	m.editing = true
 	_, err := m.laptop.Edit(patch)
+	m.editing = false
 	m.engine.Touch(m.name)
 	return err
 }
