@@ -354,6 +354,20 @@ test("what is typed over struck text is new, even if it is the same", async () =
   await team.close();
 });
 
+test("struck words stay struck when their paragraph is made a code block", async () => {
+  const team = await Team.open("struck code", 1);
+  const [[doc], [editor]] = [team.docs, team.editors];
+  const mention = { insert: "\ufffc", attributes: { atom: "mention", "atom.id": "Cy" } };
+  const bold = (insert: string) => ({ insert, attributes: { bold: true } });
+  await doc.edit([{ insert: "\n" }, bold("ab"), mention, bold("cdef")]);
+  editor.commands.suggestAs("Ann");
+  editor.commands.deleteRange({ from: 1, to: 6 });
+  editor.commands.toggleCodeBlock();
+  await accept(doc, all(doc));
+  assert.equal(await team.reading(), "ef");
+  await team.close();
+});
+
 test("an editor without Tiptap suggests too", async () => {
   const doc = await laptops[0].stet.open("plain");
   await doc.insert(0, "ab\ncd");

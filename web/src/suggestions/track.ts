@@ -156,13 +156,20 @@ function losesMarks(op: Op): boolean {
   return !!op.retain && removes(without(keepSuggestions(op).attributes, isMarkerMark));
 }
 
-/** Text that is joined to a code block loses its marks. It is suggested anew, so that rejecting that brings them back. */
+/**
+ * Text that is joined to a code block loses its marks. It is suggested anew, so that rejecting that brings them back. Text that
+ * is struck already just keeps them.
+ */
 function replacingWhatLosesMarks(lines: Lines, patch: Delta): Delta {
   const out = new Builder();
   let at = 0;
   for (const op of patch) {
     if (!losesMarks(op)) out.push(op);
-    else out.concat(compose(lines.slice(at, at + op.retain!), [keepSuggestions(op)])).push({ delete: op.retain });
+    for (const part of losesMarks(op) ? lines.slice(at, at + op.retain!) : []) {
+      const n = length([part]);
+      if (namesOf(part.attributes, "deletion").length > 0) out.push({ retain: n });
+      else out.concat(compose([part], [keepSuggestions({ ...op, retain: n })])).push({ delete: n });
+    }
     at += op.retain ?? op.delete ?? 0;
   }
   return out.done();
