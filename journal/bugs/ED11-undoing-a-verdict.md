@@ -11,3 +11,5 @@ Always replacing it was rejected: two people who both undo would double it, and 
 **Test.** The two tests of undone verdicts in `web/test/editing.test.ts`; "a verdict is undone in place…" and the next in `suggestions.test.ts`.
 
 **Cost.** Two people who both gave one verdict, and both undo it cuts later, each bring a copy back, as with any deletion.
+
+**Attacked.** By reading, for an undo in place that a sweep could overtake, with notes that are late or unseen. None was found.

@@ -12,3 +12,6 @@ item with a list under it would show every later item twice.
 edits…" in `suggestions.test.ts`, which are random.
 
 **Cost.** One more attribute while the suggestion is open. Word files do not have it. Opposite verdicts keep the text, in the old style.
+
+**Attacked.** With the random tests at full size, which found [BE3](BE3-a-code-block-revived-struck-words.md), and by rejecting suggestions one at a time
+in random order, which was exact.

@@ -10,3 +10,6 @@
 
 The case as first written cannot pass. It sent the halves with `Input.dispatchKeyEvent`, and Chromium turns each into U+FFFD before
 the page sees it: `keypress` has the code 65533, and `beforeinput` the data "�". The test now types them with `execCommand`.
+
+**Attacked.** The original case's keys give U+FFFD on a bare page too, in every event, as does `Input.insertText`. The new test fails
+with "��" if the fix is taken out.

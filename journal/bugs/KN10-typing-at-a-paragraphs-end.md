@@ -16,3 +16,7 @@ text's end. End markers help only if they were there before both left, which in 
 
 **Cost.** The log has the moved text twice, once deleted. The package otherwise logs exactly what was typed, and the audit checks that, so an
 editor must ask for this with `ParagraphEnds`. Stet's own does. A tie stays if the later laptop is a Go laptop or one of 1.0.
+
+**Attacked.** With three writers who suggest, comment and lose their networks at random: no letter or comment was lost or doubled, and the
+moves came to rest. With a slow link, the move undid a co-editor's work: [BE1](BE1-a-move-undid-a-co-editors-work.md), and
+[BE2](BE2-a-move-leaves-an-absent-editors-work-behind.md), which is open. [BE4](BE4-ties-that-are-not-mended.md) lists the ties that stay.

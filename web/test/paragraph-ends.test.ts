@@ -234,7 +234,7 @@ knownBug.sometimes(
   },
 );
 
-knownBug("KN10", "typing at a paragraph's end stays there in an editor without ParagraphEnds", async () => {
+knownBug("BE4", "typing at a paragraph's end stays there in an editor without ParagraphEnds", async () => {
   const [ann] = await tie("plain", [StarterKit.configure(starterKit)]);
   await meet();
   const text = start(ann);
