@@ -101,6 +101,7 @@ func (s *story) commentMark(e *element) bool {
 
 // cover gives a new inline node the marks of the comments on it.
 func (s *story) cover(n *blocks.Node) {
+	n.Marks = slices.Grow(n.Marks, len(s.open))
 	for _, c := range s.open {
 		c.coverNode(n)
 	}
