@@ -132,7 +132,6 @@ func TestTheRecoveryIsExactThoughTheSurvivorHasAnUncommittedCut(t *testing.T) {
 }
 
 func TestAnUncommittedCutWaitsForTheLaptopsThatCanShowOldDisks(t *testing.T) {
-	knownbug.Sometimes(t, "AD5")
 	t.Parallel()
 	surviveWithUncommitted(t, true, true)
 }

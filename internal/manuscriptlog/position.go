@@ -48,6 +48,11 @@ func (p Place) Write(w *wire.Writer) {
 	w.Uint32(p.Erasures)
 }
 
+// covers reports whether a place is p, or comes before it in the same term.
+func (p Place) covers(other Place) bool {
+	return p.Term != 0 && other.Term == p.Term && other.Branch == p.Branch && other.Index <= p.Index
+}
+
 // ReadPlace reads what Write wrote.
 func ReadPlace(r *wire.Reader) Place { return Place{ReadPosition(r), r.Uint32(), r.Uint32()} }
 
@@ -134,6 +139,8 @@ func (l *Ledger) find(p Place) presence {
 		return absent
 	case l.Has(p.Position) || p.Index <= b.shared && b.terms.find(p.Position, b.last) == present:
 		return present // after a loss, the two logs may have forked before this one ended
+	case l.Recovery.Reached.covers(p):
+		return present // and the lost one may have been the shorter, so that the branch has none of its terms
 	case p.Index <= b.shared:
 		return l.terms.find(p.Position, b.shared)
 	}

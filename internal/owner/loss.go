@@ -61,7 +61,7 @@ func (o *Owner) ProvesLoss(f *Offer) bool {
 		return false
 	}
 	branchIsSure := f.ledgerAttested || o.presentBranch() == 0 // release 1.0 attested only the position
-	return branchIsSure && o.claimsLoss(f.ledger.Place()) && !o.ledger.Has(f.attestation.Position)
+	return branchIsSure && o.claimsLoss(f.ledger.Place()) && o.ledger.Lacks(f.attestation.Position)
 }
 
 // A lossWait is what an owner remembers while writers wait.
@@ -74,13 +74,15 @@ type lossWait struct {
 // awaited returns how many laptops may yet bring back lost edits, or 0 if writers need not wait for them.
 func (o *Owner) awaited() (n int) {
 	l, begun := o.ledger, o.ledger.HasBranch(o.LastRestore.ID)
-	if !o.LastRestore.Loss || o.wait.over || !o.Recovering() || begun && l.Recovery.Adoptions > 0 {
+	lost := o.LastRestore.Loss && o.Recovering() && !(begun && l.Recovery.Adoptions > 0)
+	mayHaveLost := o.JustStarted && !o.Recovering()
+	if o.wait.over || !lost && !mayHaveLost {
 		return 0
 	}
 	for i := range l.Members {
 		switch m := &l.Members[i]; {
 		case !m.IsLaptop():
-		case begun && m.Seen > o.LastRestore.Began:
+		case lost && begun && m.Seen > o.LastRestore.Began:
 			return 0 // an earlier owner has ended the wait
 		case !m.Gone() && m.Expiry == 0 && path.Base(m.Name) != Importer && !o.wait.back[m.ID]:
 			n++
@@ -105,11 +107,14 @@ func (o *Owner) waitsForLaptops(m *manuscriptlog.Member, a protocol.Ask) bool {
 	newest := o.ledger.Newest().Cut
 	holdsNewest := m.Pins(newest) && a.Holds == newest && o.ledger.Descends(a.At)
 	o.wait.over = holdsNewest || o.awaited() == 0
-	o.wait.held = o.wait.held || !o.wait.over
+	o.wait.held = o.wait.held || !o.wait.over && o.Recovering()
 	return !o.wait.over
 }
 
-func refuseUntilRecovered() *protocol.Refusal {
+func (o *Owner) refuseUntilRecovered() *protocol.Refusal {
+	if !o.Recovering() {
+		return protocol.Refuse(protocol.AskAgain, "the service has only just started")
+	}
 	return protocol.Refuse(protocol.AskAgain, "the service has lost saved edits, and waits for the laptops that hold them")
 }
 
@@ -135,9 +140,6 @@ func (o *Owner) checkFork(f *Offer, reached manuscriptlog.Place) error {
 		return errors.New("the service has taken a cut that the offered state lacks")
 	case fork.Branch != reached.Branch || fork.Index < max(own.Origin, own.Adopted):
 		return errors.New("the offered state lacks a deletion or an adoption")
-	case own.HasBranch(o.LastRestore.ID) && f.ledger.Index <= reached.Index:
-		// Once the Restore is logged, a ledger can tell of the lost log only beyond where its own entries end.
-		return errors.New("the service has written more than the offered state has of the lost log")
 	}
 	return nil
 }

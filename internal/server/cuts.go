@@ -20,7 +20,7 @@ const (
 
 // cutState is what a manuscript knows about its cuts. A new owner starts it afresh, except for eraseBy.
 type cutState struct {
-	inherited   bool          // the manuscript was there before this owner
+	inherited   bool          // the manuscript was there before this owner, which has not cut it yet
 	requested   bool          // by an operator, and not logged yet
 	eraseBy     time.Duration // when the window's deleted text must be cut; 0 if it has none
 	windowEdits uint64        // the ledger's count, as of the last commit
@@ -48,9 +48,11 @@ func (m *manuscript) wantsCut(now time.Duration) bool {
 		return false
 	case now < m.cuts.heldUntil && !m.cuts.requested:
 		return false
+	case m.holdsCuts(now):
+		return false
 	case m.cuts.requested || m.owner.NeedsCut():
-		return !m.awaitsLaptops(now, askedStartHold)
-	case m.clean || m.awaitsLaptops(now, startHold):
+		return true
+	case m.clean:
 		return false
 	}
 

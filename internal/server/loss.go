@@ -87,17 +87,31 @@ func (r *recent) continues(h head) bool {
 	return h.ledger.Index >= r.tail.After && !r.ledger.Lacks(h.ledger.Position())
 }
 
-// After a start, cuts wait for laptops to connect.
+// A server that has only just begun to own anything may have old disks. A cut, or an edit under a cut that the lost log
+// has dropped, would keep out the states of the laptops that can show that. So both wait for laptops to connect.
 const (
 	startHold      = 20 * time.Second
 	askedStartHold = 5 * time.Second // for a cut that somebody is waiting for
+	grantStartHold = 2 * time.Second
 )
 
-// awaitsLaptops reports whether a manuscript must not be cut yet, because the server has only just begun to own anything.
-// Its disks may be old ones, and after a cut the states of the laptops that can show that could not be adopted.
 func (m *manuscript) awaitsLaptops(now, hold time.Duration) bool {
 	s := m.partition.server
 	return m.cuts.inherited && now < time.Duration(s.firstTakeover.Load())+min(hold, s.cfg.EraseWithin/8)
+}
+
+// holdsCuts reports whether it is too soon to order a cut, or to compact at one that the last owner has ordered.
+func (m *manuscript) holdsCuts(now time.Duration) bool {
+	if m.cuts.requested || m.owner.NeedsCut() {
+		return m.awaitsLaptops(now, askedStartHold)
+	}
+	return m.awaitsLaptops(now, startHold)
+}
+
+// holdsGrants reports whether it is too soon to grant the newest cut to a laptop that lacks it. A server may own nothing
+// until a failover, long after its start, and that must not stall anybody.
+func (m *manuscript) holdsGrants(now time.Duration) bool {
+	return m.awaitsLaptops(now, grantStartHold) && now < m.partition.server.startedAt+startHold
 }
 
 // A Wait is a manuscript whose writers wait for the laptops that may hold its lost edits.

@@ -143,7 +143,8 @@ func (m *manuscript) cutToCompact() uint64 {
 	if m.head != nil && m.head.base < l.Sealed && l.Sealed == l.Checkpoint {
 		return l.Sealed // the file has gone back in time, to before that snapshot
 	}
-	if m.owner.LastRestore.Loss && m.owner.Recovering() && l.Checkpoint != l.Origin && l.Checkpoint != l.Adopted {
+	mayHaveLost := m.owner.LastRestore.Loss && m.owner.Recovering() || m.holdsCuts(m.partition.server.env.Now())
+	if mayHaveLost && l.Checkpoint != l.Origin && l.Checkpoint != l.Adopted {
 		return 0 // the lost log may never have had this cut, and an adoption would need the entries before it
 	}
 	return m.owner.Unsealed()
@@ -169,6 +170,7 @@ func (m *manuscript) logCut() {
 		m.leaveLane()
 		return
 	}
+	m.cuts.inherited = false
 	m.cuts.windowEdits = 0
 	m.cuts.eraseBy = 0
 	m.cuts.lastChange = s.env.Now()

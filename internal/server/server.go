@@ -133,6 +133,7 @@ type Server struct {
 	linkHeard atomic.Int64 // when an owner here last heard from any relay
 	stopped   atomic.Bool
 
+	startedAt     time.Duration
 	firstTakeover atomic.Int64 // when it ended
 
 	trustedUntil atomic.Int64 // see TrustTokensFor; 0 for ever
@@ -163,6 +164,7 @@ func New(env Env, cfg Config) *Server {
 	cfg.Cutters = cmp.Or(cfg.Cutters, 4)
 	cfg.Limits = cfg.Limits.WithDefaults()
 	s := &Server{cfg: cfg, env: env, log: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))}
+	s.startedAt = env.Now()
 	s.lingering.worth = worthCommitting
 	s.courier = newCourier(cmp.Or(cfg.WriteInterval, DefaultWriteInterval))
 	s.metrics = newMetrics(s)

@@ -12,3 +12,5 @@ With old disks the recovery begins too late for that: see [AD5](AD5-an-uncommitt
 **Test.** `TestTheRecoveryIsExactThoughTheSurvivorHasAnUncommittedCut` in `internal/e2e`. It failed three times of three without the fix.
 
 **Cost.** That cut frees nothing until the recovery ends.
+
+**Attacked.** With old disks it remained, as AD5, which is now fixed.

@@ -6,8 +6,11 @@ Ben takes the fallback. Nothing that he typed is lost, but a paragraph is there 
 
 **Cause.** Until Ann returns, the service holds the same bytes as after a plain restart, in which Ben must be served.
 
-**Not fixed.** To be exact always, every restart would have to wait for every laptop. What is left to try is to hold new grants for a
-few seconds after a start, as cuts are held. That would close the case in which Ann is online, which is the one that the audit met.
-It was not built.
+**Fixed if Ann is online,** which is the case that the audit met. For its first 2 s as an owner, a server that has just started
+makes writers wait as after a loss: until one is back that holds the newest cut, or all are (`holdsGrants`). A server whose first
+partition comes by a failover, over 20 s after its start, does not. `TestJustAfterAStartALaptopThatIsBehindWaitsForTheOthers` shows it.
+
+**Still open if she is not,** or takes longer to connect and to send her state. To be exact always, every restart would have to wait for
+every laptop.
 
 **Test.** `TestALaptopThatCatchesUpFromOldDisksDoesNotFallBack` in `internal/e2e`, marked as expected to fail.

@@ -1,11 +1,13 @@
-# AD5 (open): with old disks, a cut that was never committed is compacted before the loss is noticed
+# AD5: with old disks, a cut that was never committed was compacted before the loss was noticed
 
-**How it shows.** As [AD2](AD2-an-uncommitted-cut-kept-every-state-out.md), but two disks are old and not empty. In one run five
+**How it showed.** As [AD2](AD2-an-uncommitted-cut-kept-every-state-out.md), but two disks were old and not empty. In one run five
 laptops fell back with no base, and nine deleted words returned, although all were online.
 
 **Cause.** Only a laptop can show that disks are old, which took 50 ms. The owner had compacted the cut by then. The hold after a
-start (`awaitsLaptops`) covers the ordering of a cut, and not the compacting of one that is already in the log.
+start covered the ordering of a cut, and not the compacting of one that was already in the log.
 
-**Test.** `TestAnUncommittedCutWaitsForTheLaptopsThatCanShowOldDisks` in `internal/e2e`, marked as expected to fail. It failed two times of three.
+**Fix.** One rule, `holdsCuts`, covers both. It ends early for a manuscript that this owner has cut on request.
 
-**A way to fix it.** Apply that hold in `cutToCompact` too. With that the test passed three times of three.
+**Test.** `TestAnUncommittedCutWaitsForTheLaptopsThatCanShowOldDisks` in `internal/e2e`. It failed two times of three.
+
+**Cost.** A cut that a restart interrupts is finished up to 20 s later.

@@ -20,3 +20,6 @@ the survivor has compacted beyond it.
 
 **A later mend.** In one run under load the survivor's uncommitted end held a cut, which the new owner compacted before any laptop's
 state came. A cut that is not yet compacted now stays so during a recovery after a loss. See [AD2](AD2-an-uncommitted-cut-kept-every-state-out.md).
+
+**Attacked.** A short lost log was still refused: [BO1](BO1-a-short-lost-log-was-refused.md). By reading, the wait cannot outlast the recovery.
+Who has been back is forgotten at a failover, so it can last until then if the laptops are never online under one owner.

@@ -192,17 +192,18 @@ func (w *world) endRecoveriesAfterLosses() {
 }
 
 // checkLoss demands that a recovery begins by itself if a laptop can prove a loss, and never without one.
+// A reader cannot, and nobody can to a store that has gone back to before it had a key, as that is a new cluster.
 func (w *world) checkLoss() {
 	noticed := w.paths["server: saved edits have been lost, so a recovery begins; see stet recovery"] > 0
-	fellBack := w.paths["fallback: the service has gone back to an earlier state"] > 0
+	fellBack := w.paths["a writer's fallback: the service has gone back to an earlier state"] > 0
 	switch {
 	case noticed && !w.forgot:
 		w.fail("a loss has been reported, and there was none")
 	case noticed && fellBack:
-		w.count(nil, "a loss is noticed, and some laptop falls back")
+		w.count(nil, "a loss is noticed, and some writer falls back")
 	case noticed:
-		w.count(nil, "a loss is noticed, and no laptop falls back")
-	case fellBack && w.forgot:
-		w.count(nil, "a loss goes unnoticed, and some laptop falls back")
+		w.count(nil, "a loss is noticed, and no writer falls back")
+	case fellBack && w.forgot && !w.forgotKey:
+		w.fail("a writer has read what the store has lost, and no recovery has begun")
 	}
 }

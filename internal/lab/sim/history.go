@@ -279,6 +279,7 @@ func (h *history) read(log *entry, unsent []text.Edit) delta.Delta {
 }
 
 func (w *world) wentBack() {
+	w.forgotKey = w.forgotKey || w.storedRecovery().Key == nil
 	if w.recovery.ID == 0 && !w.forgot {
 		w.forgot = true
 		w.endRecoveriesAfterLosses()

@@ -71,6 +71,9 @@ func (c *book) notice(n replica.Notice) {
 		}
 		why, _, _ := strings.Cut(n.Reason, ";")
 		w.count(c.laptop.machine, "fallback: "+why)
+		if !c.laptop.reader {
+			w.paths["a writer's fallback: "+why]++
+		}
 		if w.Trace != nil {
 			w.say(c.laptop.machine, "showed %.2000q\nand now %.2000q, by%s", n.Copy.Text(), c.Doc().Text(), describeEdits(n.Edits))
 		}

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
@@ -287,6 +288,9 @@ func (c *connection) Receive(msg []byte) time.Duration {
 		for _, f := range frames(msg) {
 			if why := protocol.DecodeRefusal(f.Data); why != nil {
 				l.w.paths["refusal: "+codeNames[why.Code]]++
+				if strings.Contains(why.Reason, "just started") {
+					l.w.paths["a grant waits after a start"]++
+				}
 			}
 		}
 		c.repeat(msg, c.out.back)

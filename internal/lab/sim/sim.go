@@ -100,6 +100,7 @@ type world struct {
 	backups   []backup // those that are complete, the newest last
 	backingUp bool
 	forgot    bool            // the store has gone back, and nobody has said so
+	forgotKey bool            // and so far that it has not even the cluster's key
 	recovery  server.Recovery // as the last restore set it
 	network   network
 	store     *cellar

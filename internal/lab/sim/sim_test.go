@@ -37,6 +37,7 @@ var rare = []string{
 	"fallback: the manuscript was deleted and made again",
 	"fallback: the service has gone back to an earlier state", "fallback: this laptop's disk is an old or second copy",
 	"fallback: this laptop's pin was released", "server: reloading a manuscript from its file",
+	"a grant waits after a start",
 }
 
 func TestSeeds(t *testing.T) {
