@@ -11,8 +11,8 @@ const (
 	maxUndoBytes = 4 << 20
 )
 
-// maxGroupMarks is the most marks that a step may list and still be joined by the next edit. A step of n nested comments
-// lists n² of them, and joining goes through them all.
+// maxGroupMarks is the most marks that a step may set on text that is there, and still be joined by the next edit. A step
+// of n nested comments sets n² of them, and joining goes through them all.
 const maxGroupMarks = 10_000
 
 // Undo holds the patches that take back, and make again, one writer's own edits. It works by position and keeps the
@@ -73,7 +73,9 @@ type stack []Delta
 func (s stack) newestMarks() (n int) {
 	if len(s) > 0 {
 		for _, op := range s[len(s)-1] {
-			n += len(op.Attributes)
+			if op.Retain > 0 {
+				n += len(op.Attributes)
+			}
 		}
 	}
 	return n

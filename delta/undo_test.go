@@ -27,3 +27,21 @@ func TestABurstOfNestedCommentsIsUndoneInBoundedSteps(t *testing.T) {
 		t.Errorf("%d steps have left %d pieces", steps, len(doc))
 	}
 }
+
+// Only the newest step may be this large, so the keys that follow must join it.
+func TestTypingOverAHugeFormattedTextIsUndoneInOneStep(t *testing.T) {
+	var book delta.Builder
+	for range 11_000 {
+		book.Insert(strings.Repeat("x", 400), nil).Insert("y", delta.Attributes{{Type: "bold", Value: "true"}})
+	}
+	doc := book.Delta()
+	want := doc
+	var undo delta.Undo
+	for _, patch := range []delta.Delta{{{Insert: "a"}, {Delete: doc.Len()}}, {{Retain: 1}, {Insert: "b"}}} {
+		undo.Record(delta.Invert(patch, doc), true)
+		doc = delta.Compose(doc, patch)
+	}
+	if doc = delta.Compose(doc, undo.Undo(doc)); !doc.Equal(want) {
+		t.Errorf("%d of %d characters are back; can undo more: %t", doc.Len(), want.Len(), undo.CanUndo())
+	}
+}

@@ -132,7 +132,8 @@ type request struct {
 	claims auth.Claims
 	name   string // of the manuscript
 
-	tooHeavy error // why the manuscript's text must not be loaded; see convert
+	tooHeavy        error // why the manuscript's text must not be loaded; see convert
+	threadsTooHeavy error // and why its comments must not
 
 	*permission
 }

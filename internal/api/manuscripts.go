@@ -364,7 +364,7 @@ func (a *API) clearLeftovers(ctx context.Context, name string, l *manuscriptlog.
 		return err
 	}
 	mayHaveBases := l.Branch != 0
-	if summary, err := a.server.Versions(name).Summary(ctx); err == nil && summary.Count+usage.Count == 0 && !mayHaveBases {
+	if summary, err := a.server.Versions(name).Summary(ctx); err == nil && summary.Count+usage.Count+usage.Notes == 0 && !mayHaveBases {
 		return nil
 	}
 	return a.server.ClearAttached(ctx, name, l)

@@ -106,3 +106,33 @@ func TestAHeavyTextThatFitsInMemoryIsExported(t *testing.T) {
 	}
 	exports.Wait()
 }
+
+// A commenter must not be able to stop the exports and imports that do not read the comments.
+func TestHeavyCommentsStopOnlyWhatNeedsThem(t *testing.T) {
+	s := apitest.New(t, 1).Start(server.Config{CutMemory: 4 << 20})
+	s.Do(200, s.Admin, "PUT", content+"markdown", "The first draft.")
+	comments := s.Synced(s.Laptop(client.Options{}), "book/comments")
+	allSucceed(t, comments.Insert(0, strings.Repeat("x", 2<<20)))
+	allSucceed(t, comments.WaitSaved(s.Ctx))
+
+	s.Do(200, s.Admin, "PUT", content+"markdown", replaceEach(t, exportAs(s, "markdown"), "first", "second"))
+	s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name":"second"}`)
+	if why := s.Do(409, s.Admin, "GET", content+"docx", ""); !strings.Contains(why, "book/comments") {
+		t.Errorf("a Word file is refused with %s", why)
+	}
+}
+
+func TestHeavyLoadsTakeTurns(t *testing.T) {
+	s := apitest.New(t, 1).Start(server.Config{CutMemory: 4 << 20})
+	book := s.Synced(s.Laptop(client.Options{}), "book")
+	allSucceed(t, book.Insert(0, strings.Repeat("x", 600_000)))
+	allSucceed(t, book.WaitSaved(s.Ctx))
+	release := apitest.Must(s.Servers[0].ReserveLoad(s.Ctx, "book"))
+	impatient, cancel := context.WithTimeout(s.Ctx, time.Second)
+	defer cancel()
+	if _, err := s.Servers[0].ReserveLoad(impatient, "book"); err == nil {
+		t.Error("there is room for a second copy")
+	}
+	release()
+	s.Do(200, s.Admin, "GET", "manuscripts/book/content", "")
+}

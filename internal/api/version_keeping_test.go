@@ -282,6 +282,30 @@ func TestTheVersionBeforeADeletionHasItsHeadings(t *testing.T) {
 	}
 }
 
+// A heading that was made offline is no part of a later deletion, though another edit lies between them.
+func TestTheVersionBeforeADeletionHasAHeadingMadeJustBefore(t *testing.T) {
+	heading, paragraph := delta.Attribute{Type: "block", Value: `"heading"`}, delta.Attribute{Type: "block"}
+	for name, remove := range map[string]func(m *client.Manuscript) error{
+		"select all and type": func(m *client.Manuscript) error {
+			return errors.Join(m.Mark(0, 1, paragraph), m.Insert(1, "x"), m.Delete(2, m.Len()-2))
+		},
+		"delete a letter and then all": func(m *client.Manuscript) error { return errors.Join(m.Delete(5, 1), m.Delete(0, m.Len())) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newVersionedNovel(t, "\n"+pageOfText("one"))
+			laptop := n.Laptop(client.Options{})
+			n.doc = n.Synced(laptop, "book")
+			laptop.SetOffline(true)
+			err := errors.Join(n.doc.Mark(0, 1, heading), remove(n.doc))
+			laptop.SetOffline(false)
+			n.saved(err)
+			if len(n.versionsWith("heading")) == 0 {
+				t.Error("no version has the heading")
+			}
+		})
+	}
+}
+
 // A versionlessStore fails to append to any manuscript's versions.
 type versionlessStore struct {
 	store.Store

@@ -83,16 +83,24 @@ func converting(handle func(*API, *request) error) func(*API, *request) error {
 
 // convert runs f in one of the places for conversions, once there is memory for the request's manuscript. If there never
 // can be, f runs with r.tooHeavy set, since stored versions need no text, and are the way out for such a manuscript.
+// Comments that are too heavy likewise stop only what reads them.
 func (a *API) convert(ctx context.Context, r *request, f func() error) error {
 	return a.converting.do(ctx, func() error {
+		refusal := func(err error) error {
+			return fail(http.StatusConflict, "%v; use a server with more memory, or retire its absent laptops", err)
+		}
 		names := []string{r.name}
 		if r.mayUseThreads(auth.Read) {
 			names = append(names, r.name+comments)
 		}
 		release, err := a.server.ReserveLoad(ctx, names...)
+		if len(names) > 1 && errors.Is(err, server.ErrTooHeavy) {
+			r.threadsTooHeavy = refusal(err)
+			release, err = a.server.ReserveLoad(ctx, r.name)
+		}
 		switch {
 		case errors.Is(err, server.ErrTooHeavy):
-			r.tooHeavy = fail(http.StatusConflict, "%v; use a server with more memory, or retire its absent laptops", err)
+			r.tooHeavy = refusal(err)
 		case err != nil:
 			return err
 		default:

@@ -199,6 +199,19 @@ func TestACommentThatStaysBehindWhenRowsChangePlacesIsListed(t *testing.T) {
 	}
 }
 
+func TestDeletingAParagraphThatWasMovedBesideAnEarlierFilesChangeIsAConflict(t *testing.T) {
+	const libel, calm, wind = "A libel is here.\n\n", "The sea was calm all day long and nothing stirred.\n\n", "Then came wind from north, with rain and thunder.\n\n"
+	const added, end = "New words were put in.\n\n", "So ends it all."
+	text := func(s string) delta.Delta { return parse(t, Markdown, s) }
+	base, earlier := text(libel+calm+wind+end), text(libel+calm+wind+added+end)
+	var lost document.Losses
+	current := text(calm + wind + added + libel + end)
+	patch, err := MergeListing(base, text(calm+wind+added+end), current, &lost, earlier)
+	if !errors.As(err, new(*Conflict)) {
+		t.Errorf("it reads %q, and lists %q; %v", delta.Compose(current, patch).Text(), lost.Lines(), err)
+	}
+}
+
 func TestAMoveThatAnEarlierFileMadeStillCounts(t *testing.T) {
 	const moved, calm, wind = "A libel is here.\n\n", "The sea was calm all day long and nothing stirred.\n\n", "Then came wind from north, with rain and thunder.\n\n"
 	text := func(s string) delta.Delta { return parse(t, Markdown, s) }

@@ -70,7 +70,11 @@ func MergeListing(base, mine, current delta.Delta, lost *document.Losses, earlie
 			return nil, err
 		}
 	}
-	// An old change may be half of a move. It counts as made by both, with whatever they have made of it since.
+	moves := slices.Concat(my.Moves, their.Moves)
+	if err := m.checkMoves(slices.Concat(myChanges, theirChanges), moves); err != nil {
+		return nil, err
+	}
+	// An old change may be half of a move too. It counts as made by both, with whatever they have made of it since.
 	for _, group := range m.touching(slices.Clone(all)) {
 		if slices.ContainsFunc(group, func(c *change) bool { return old[c] }) {
 			for _, c := range group {
@@ -78,7 +82,7 @@ func MergeListing(base, mine, current delta.Delta, lost *document.Losses, earlie
 			}
 		}
 	}
-	if err := m.checkMoves(all, slices.Concat(my.Moves, their.Moves)); err != nil {
+	if err := m.checkMoves(all, moves); err != nil {
 		return nil, err
 	}
 	var steps []textdiff.Step

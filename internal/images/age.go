@@ -51,8 +51,8 @@ func (s Set) During(newest Age) Set {
 
 // NoteDropped records the Age of a reference that a cut is about to drop, whether or not the image has arrived.
 //
-// A note for an image that has not arrived takes a log, so it counts as an image until the next sweep. It fails with
-// ErrFull once there are twice as many as a manuscript can have.
+// A note for an image that has not arrived takes a log, so it fails with ErrFull after maxNotes of those. They take no
+// room from uploads.
 func (s Set) NoteDropped(ctx context.Context, src string, age Age) error {
 	return retrying(func() error {
 		im, err := s.look(ctx, s.logOf(src))
@@ -69,10 +69,13 @@ func (s Set) NoteDropped(ctx context.Context, src string, age Age) error {
 			h = header{State: removed, Seen: new(im.Seen.older(age))}
 		default: // an upload that is going on starts again
 			h = header{State: removed, Seen: &age}
-			if err := s.charge(ctx, 0, 2*MaxCount); err != nil {
+			if err := s.charge(ctx, Usage{Notes: 1}); err != nil {
 				return err
 			}
 		}
 		return s.advance(ctx, im, h, nil)
 	})
 }
+
+// maxNotes is how many missing images a manuscript can get notes for between two sweeps.
+const maxNotes = 2 * MaxCount

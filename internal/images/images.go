@@ -148,7 +148,7 @@ func (s Set) Put(ctx context.Context, data []byte) error {
 		im, err := s.look(ctx, log)
 		if err == nil && !charged && (im.State == absent || im.State == removed) {
 			charged = true
-			err = s.charge(ctx, len(data), MaxCount)
+			err = s.charge(ctx, Usage{Count: 1, Bytes: len(data)})
 		}
 		for err == nil && !im.whole() {
 			next := 0
@@ -310,6 +310,7 @@ func List(ctx context.Context, s store.Store) (map[string][]store.Log, error) {
 type Usage struct {
 	Count int `json:"count"`
 	Bytes int `json:"bytes"`
+	Notes int `json:"notes,omitempty"` // for images that have not arrived; see NoteDropped
 }
 
 func (s Set) usageLog() store.Log { return store.Log{Kind: store.Image, Name: s.manuscript} }
@@ -341,15 +342,16 @@ func (s Set) setUsage(ctx context.Context, after store.Pos, u Usage) error {
 	return err
 }
 
-func (s Set) charge(ctx context.Context, size, maxCount int) error {
+func (s Set) charge(ctx context.Context, more Usage) error {
 	return retrying(func() error {
 		u, end, err := s.usage(ctx)
 		if err != nil {
 			return err
 		}
-		if u.Count >= maxCount || u.Bytes+size > MaxBytes {
+		u = Usage{u.Count + more.Count, u.Bytes + more.Bytes, u.Notes + more.Notes}
+		if more.Count > 0 && (u.Count > MaxCount || u.Bytes > MaxBytes) || u.Notes > maxNotes {
 			return ErrFull
 		}
-		return s.setUsage(ctx, end, Usage{u.Count + 1, u.Bytes + size})
+		return s.setUsage(ctx, end, u)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -88,5 +89,20 @@ func TestAManuscriptCannotTakeImagesWithoutEnd(t *testing.T) {
 	}
 	if err := set.Put(t.Context(), []byte("GIF89a2")); !errors.Is(err, ErrFull) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// Even a commenter can refer to images that do not exist, in the names of comments.
+func TestNotesOfMissingImagesLeaveRoomForUploads(t *testing.T) {
+	set := Of(new(store.Memory), "book")
+	var err error
+	for i := 0; err == nil && i <= maxNotes; i++ {
+		err = set.NoteDropped(t.Context(), blocks.ImageSource(fmt.Append(nil, i)), Age{})
+	}
+	if !errors.Is(err, ErrFull) {
+		t.Errorf("the last note got %v", err)
+	}
+	if err := set.Put(t.Context(), []byte("GIF89a1")); err != nil {
+		t.Errorf("an upload got %v", err)
 	}
 }

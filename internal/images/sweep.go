@@ -78,7 +78,7 @@ func (s Set) Sweep(ctx context.Context, logs []store.Log, now time.Time, uses fu
 			return false, err
 		}
 		if im.whole() {
-			left = Usage{left.Count + 1, left.Bytes + im.Size}
+			left = Usage{Count: left.Count + 1, Bytes: left.Bytes + im.Size}
 		}
 		needsCut = needsCut || im.State == unused && im.Cut == u.Newest
 	}

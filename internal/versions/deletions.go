@@ -68,6 +68,7 @@ type run struct {
 	deleted int
 	follows text.Stamp // its writer's last edit before the window, if the run may go on from one that was open then
 	carried int        // what that one had deleted
+	lacks   restyling  // that its point is before
 
 	keys         int // that the writer has typed since its last deletion
 	otherInserts int // how many inserts others had made when it began
@@ -116,6 +117,7 @@ func (f *finder) goOnFrom(last text.Stamp) {
 // follows and spares that marker: "select all, type x" leaves the first block, and makes it a paragraph.
 type restyling struct {
 	marker        text.Name
+	lastType      string // an action sets its marks in the order of their types
 	before, after state
 }
 
@@ -123,25 +125,21 @@ func (r *restyling) note(mark *text.Edit, before, after state) {
 	switch kind, _, _ := strings.Cut(mark.Key.Type, "."); {
 	case kind != "block" && kind != "in" && kind != "end":
 		*r = restyling{}
-	case r.after == before && r.marker == mark.At:
-		r.after = after
+	case r.after == before && r.marker == mark.At && r.lastType < mark.Key.Type:
+		r.lastType, r.after = mark.Key.Type, after
 	default:
-		*r = restyling{mark.At, before, after}
+		*r = restyling{mark.At, mark.Key.Type, before, after}
 	}
 }
 
-// startOf returns where the action of a deletion starts, given where it would without the restyling.
-func (r *restyling) startOf(deletion *text.Edit, start state) state {
-	takesMarker := func(s text.Span) bool {
+// isTakenBy reports whether a deletion takes the marker. There is none in the zero restyling.
+func (r *restyling) isTakenBy(deletion *text.Edit) bool {
+	return r.lastType != "" && slices.ContainsFunc(deletion.Spans, func(s text.Span) bool {
 		first, marker := s.From, r.marker
 		offset := marker.Number - first.Number + marker.Stamp.Tick - first.Stamp.Tick
 		first.Stamp.Tick = marker.Stamp.Tick
 		return first.Stamp == marker.Stamp && offset < s.Len
-	}
-	if start == r.after && !slices.ContainsFunc(deletion.Spans, takesMarker) {
-		return r.before
-	}
-	return start
+	})
 }
 
 // entry takes the edits of one entry, which are all by one writer.
@@ -170,7 +168,7 @@ func (f *finder) entry(index uint64, member int, edits []text.Edit) {
 				actionStart, afterLastKey = afterLastKey, state{here.next(), f.growth}
 			}
 		case text.Delete:
-			f.delete(e, here, restyled.startOf(e, actionStart), member)
+			f.delete(e, here, actionStart, restyled, member)
 		}
 	}
 }
@@ -192,7 +190,7 @@ func (f *finder) insert(e *text.Edit, here point) int {
 	return n
 }
 
-func (f *finder) delete(e *text.Edit, here point, actionStart state, member int) {
+func (f *finder) delete(e *text.Edit, here point, actionStart state, restyled restyling, member int) {
 	var whole state // from here on, all that the edit deletes is in the text
 	size := 0
 	for _, span := range e.Spans {
@@ -206,9 +204,12 @@ func (f *finder) delete(e *text.Edit, here point, actionStart state, member int)
 	otherInserts := f.inserts - f.insertsBy[writer]
 	r := f.open[writer]
 	joins := r != nil && r.keys < typing && r.reaches(whole.point, here) &&
-		(size < largeDeletion || otherInserts == r.otherInserts && f.formats == r.formats)
+		(size < largeDeletion || otherInserts == r.otherInserts && f.formats == r.formats && !r.lacks.isTakenBy(e))
 	if !joins {
 		r = &run{state: actionStart, first: here, stamp: e.Stamp, member: member, otherInserts: otherInserts, formats: f.formats}
+		if actionStart == restyled.after && !restyled.isTakenBy(e) {
+			r.state, r.lacks = restyled.before, restyled
+		}
 		if f.open[writer] == nil && f.keys[writer] < typing {
 			r.follows = f.before[writer]
 		}

@@ -5,8 +5,10 @@
 **Cause.** Edits within a second of each other are joined in one step to undo. For n nested comments that step lists n² marks,
 and each join goes through them.
 
-**Fix.** A step that lists over 10,000 marks is joined by no more. The 6,000 now take 5 s.
+**Fix.** A step that sets over 10,000 marks on text that is there is joined by no more. The 6,000 now take 5 s.
 
 **Cost.** Such a burst takes several calls of `Undo` to take back.
 
 **Test.** `TestABurstOfNestedCommentsIsUndoneInBoundedSteps` in `delta`.
+
+**Attacked.** Typing over a huge text found [BX2](BX2-typing-over-a-huge-text.md).

@@ -11,3 +11,5 @@ imported without `with_version`, and so never met that.
 **Test.** `TestAMoveThatAnEarlierFileMadeStillCounts`, and now `TestAParagraphThatBothHaveMovedIsNotDoubled`.
 
 **Cost.** None.
+
+**Attacked.** A co-editor's move next to an earlier file's change found [BX4](BX4-a-moved-paragraph-beside-an-earlier-change.md).

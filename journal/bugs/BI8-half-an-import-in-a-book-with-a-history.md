@@ -9,7 +9,8 @@ anywhere makes the replay untrusted.
 
 **Still open.** No fix was built. Taking the last change that the manuscript has for the place would bring back a change that a
 co-editor took back, and noting every change's ticks would flush the other notes. What should work is to note, before each batch
-is sent, which change it ends in.
+is sent, which change it ends in. An owner may take a part of a batch, so that would still leave some refusals. Noting the ticks at a few
+dozen places only narrows the stretch that is replayed, and would leave room to remember a fraction of the imports.
 
 **Test.** `TestAHalfMadeImportIsFinishedInABookWithAHistory`, marked.
 

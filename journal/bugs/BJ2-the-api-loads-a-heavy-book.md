@@ -13,3 +13,6 @@ and restored with `--discard`. Loads do not share their turns with cuts, since a
 refusing it would cost the exact recovery. On a node that is also a store, the heaviest load and the heaviest cut can come together.
 
 **Tests.** `TestATextThatDoesNotFitInMemoryIsNotLoadedForTheAPI` and `TestAHeavyTextThatFitsInMemoryIsExported` in `internal/api`.
+
+**Attacked.** The first test fails without the fix. The second guards the honest reader and passes either way, so
+`TestHeavyLoadsTakeTurns` now tests the turns. Heavy comments found [BX3](BX3-heavy-comments-stopped-every-export.md).

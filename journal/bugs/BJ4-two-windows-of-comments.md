@@ -6,3 +6,5 @@ at its Seal. So they could lay 6,144 comments on one character, beyond the 4,096
 **Fix.** Their edits count until a Seal has weighed them. A new owner still starts the count afresh.
 
 **Test.** `TestCommentersGetNewRoomOnlyOnceTheirLastEditsAreWeighed` in `internal/owner`.
+
+**Attacked.** The test fails without the fix.

@@ -11,6 +11,7 @@ on text that it has inserted counts as part of that insertion.
 That first broke "select all, type x" on a book that begins with a heading, which the browser's test of versions caught: the
 action makes that block a paragraph, and the version had lost the heading. So marks on one block's marker belong to a deletion that
 follows them and spares that marker. If they were really an earlier action, the version lacks them, and the text still has them.
+[BX1](BX1-a-heading-made-before-a-deletion.md) closed two ways in which both lost them.
 
 **Test.** `TestTheVersionBeforeADeletionHasItsHeadings`, `TestTheVersionBeforeADeletionHasTheMarksMadeBeforeIt` and `TestTheVersionBeforeADeletionHasTheLatestMarks`, in
 internal/api.
