@@ -1,3 +1,91 @@
 # The audit of the fixes
 
-The runs are under way.
+Somebody who wrote none of the fixes since 1.0 checked them against [the promises](../audit/promises.md), with every node
+as its own process and with new seeds. This page has every run, the failed ones too. No run was repeated with the same seed.
+
+Fixes were landing meanwhile, so the runs are of several commits, and **none is of the final one.**
+Nine people shared the machine's 32 cores, and its load was from 50 to over 300. So the runs say nothing about stalls.
+
+## What was found
+
+| | finding | found by |
+| --- | --- | --- |
+| [AD2](bugs/AD2-an-uncommitted-cut-kept-every-state-out.md) | After two lost disks, a cut that was never committed kept every laptop's state out | `two-empty`, `two-old` |
+| [AD5](bugs/AD5-an-uncommitted-cut-on-old-disks.md) | The first fix for that came too late when the disks were old | `two-old` |
+| [AD6](bugs/AD6-old-disks-and-a-survivor-that-kept-running.md) | The fixes for that and for AD3 did not apply on a node that had kept running | `two-old` |
+| [AD3](bugs/AD3-catching-up-from-old-disks.md) | A laptop that caught up from old disks fell back | `two-old` |
+| [AD1](bugs/AD1-node-directories-not-synced.md) | A Node laptop did not sync its directories | `strace` |
+| [AD4](bugs/AD4-burst-of-nested-comments.md) | A burst of nested comments made each slower than the last, in 1.0 too | `audit-publisher` |
+
+[The findings](../audit/findings.md) say which are still open. No run lost an acknowledged edit, or left replicas that differed.
+
+`web/test/synced.test.ts` now follows a Go laptop and a Node laptop with `strace`. Both sync each edit before they acknowledge it,
+and before they send it. It writes too little to see LevelDB begin a second log. A browser's syncs are not followed.
+
+## The runs
+
+A run of API calls was made with the harness as it was before it came into the project, so with the judge's first two faults below.
+The same command is now `make audit-calls SEED=n CALLS=name`. The others are `make name SEED=n`.
+
+| commit | run | seed | result |
+| --- | --- | --: | --- |
+| 9b57b00 | `faults` | 41 | **failed:** no violation, but 12 errors could not be planted. At a load of over 300 it made only 23 histories of deleting and making again |
+| 9b57b00 | `two-empty` | 41 | **failed:** AD2. Five manuscripts were stuck, which was [RC2](bugs/RC2-no-cut-after-an-adoption.md). The judge wrongly missed a version (2, below) |
+| 9b57b00 | `audit-operate` | 4101 | **failed:** five probes that were out of date (3 to 5). No other rule was broken by 964,908 edits and 219 faults |
+| 358bbb6 | `audit-publisher` | 4102 | **failed:** stopped by hand after eight minutes, in AD4 |
+| 358bbb6 | `restore-leavers` | 41 | passed |
+| 358bbb6 | `trust-disk` | 41 | passed |
+| 358bbb6 | `two-old` | 41 | **failed:** AD2 and AD3 |
+| 358bbb6 | `retire` | 41 | **failed,** with only the recovered paragraphs that the guarantees state |
+| 358bbb6 | `audit-restore` | 4103 | **failed:** a probe that was out of date (5), and readers' copies (9) |
+| 358bbb6 | `audit-recovery` | 4104 | **failed:** two probes that were out of date (6, 7), and readers' copies (9) |
+| 1b02b23 | `restore` | 41 | passed |
+| 1b02b23 | `members` | 41 | passed: 17,326 calls and 162,671 edits, and every planted error was caught |
+| 1b02b23 | `audit-browser` | 4105 | passed |
+| d5bdca8 | `audit-operate` | 4109 | passed |
+| d5bdca8 | `audit-recovery` | 4110 | passed |
+| d5bdca8 | `audit-restore` | 4111 | **failed:** no violation, but one planted error was missed (8). The same record passes with that mended |
+| d5bdca8 | `audit-members` | 4106 | passed |
+| d5bdca8 | `audit` | 4107 | passed |
+| 4e390e9 | `two-empty` | 42, 43 | passed, both |
+| 4e390e9 | `two-old` | 42 | **failed:** AD5 |
+| 4e390e9 | `two-old` | 43 | passed |
+| 4e390e9 | `trust-disk` | 42 | passed |
+| 4e390e9 | `audit-publisher` | 4108 | passed |
+| 4e390e9 | `faults` | 42 | **failed:** no violation in 21,569 calls and 210,845 edits, but two errors could not be planted. One of 84 histories took too long to check |
+| 2db9e94 | `audit-restore` | 4112 | passed |
+| 2db9e94 | `audit-recovery` | 4113 | passed |
+| 2db9e94 | `restore`, `restore-leavers` | 42 | passed, both |
+| d48f72b | `two-old` | 44, 45 | **failed,** both: AD6 |
+| d48f72b | `two-old` | 46 | passed |
+| d48f72b | `two-empty` | 44 | passed |
+| d48f72b | `trust-disk`, `restore-leavers` | 43 | passed, both |
+
+So `faults` has not passed: neither run broke a rule, but both made too few calls to prove every part of the judge.
+The disk was so busy that `retire` 41, `audit-operate` 4109 and `faults` 42 kept their files in memory, to make more calls.
+
+In `two-empty` 41, imports that waited for the recovery held all of a server's places for conversions. Exports then got 503 after
+30 s. That cost only time, and has no test.
+
+## Checks that were changed
+
+| | was | is | why |
+| --: | --- | --- | --- |
+| 1 | A laptop's view lacked its own letter | It must lack it from its own deletion until its kill, and have it otherwise | The judge ignored deletions that a kill had overtaken. `judge_test.go` has the four cases |
+| 2 | An erasure meant the version that had its id when it ended | When it was sent | One that spanned the disaster was tied to no version |
+| 3 | An import leaves no pin at all | None but `backup` and `backup/leavers` | The service now keeps those. |
+| 4 | A false server sends a damaged backup | The same, with the header `Stet-Api` | Without it the command stops before it reads the damage |
+| 5 | `stet restore` prints "Restored" first | It must first warn of revocations, and may show its progress | The warning is new |
+| 6 | No pin's name contains "/leaver" | None ends so | It matched `backup/leavers` |
+| 7 | An offer after the recovery changes nothing | A damaged one changes nothing. A true one is merged, once | The fix for SY3 |
+| 8 | Planting an error drops all readings, for speed | For a missing copy it keeps the final ones | Only they show that a reader has lasted |
+
+Two changes by the authors of the fixes were read, and are sound:
+
+9. After a restore a reader may report that it has kept a copy, if it makes no edit. The copy must be on its disk.
+   Nothing checks that the service really lacked some of its text.
+10. Entries of the service's own merge need not have been typed or announced by a laptop. The rules on lost letters still apply to them.
+
+One line from another's run was read too: `restore-leavers`, seed 5, "a laptop does not show its own acknowledged edit". That laptop
+had left, and its new copy first synced from the restored backup, just before the adoption. It had the letter two seconds later.
+The judge was left as it is.
