@@ -102,3 +102,28 @@ func TestALossDuringARecoveryKeepsItsID(t *testing.T) {
 		t.Error("the second start has begun another recovery")
 	}
 }
+
+// The disk goes back twice to one snapshot. The second time it has also forgotten the recovery, on whose branch Ann is.
+func TestADiskFromBeforeARecoveryIsNoticed(t *testing.T) {
+	t.Parallel()
+	s := startLoneStore(t)
+	ann := s.writer("novel")
+	ann.add(firstDraft)
+	rig.Terminate(s.server)
+	disks := []string{s.snapshot(s.server), s.snapshot(s.server)}
+	s.up(s.server)
+	ann.revise()
+	for _, old := range disks {
+		rig.Kill(s.server)
+		check(t, s.server.SwapDisk(old))
+		s.up(s.server)
+		ann.add("More.\n")
+		if said := s.run("recovery"); strings.Contains(said, "none under way") {
+			t.Error("no recovery has begun:", said)
+		}
+	}
+	s.expect("novel", revisedDraft+"More.\nMore.\n")
+	if fallbacks := ann.fellBack(); len(fallbacks) > 0 {
+		t.Error("Ann has fallen back:", fallbacks)
+	}
+}

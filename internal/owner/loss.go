@@ -24,10 +24,11 @@ func (o *Owner) presentBranch() uint32 {
 	return o.ledger.Branch
 }
 
-// claimsLoss reports whether a laptop says that it has read entries of the present branch that the log lacks.
-// Each recovery begins a new branch, so one loss can be claimed only once.
+// claimsLoss reports whether a laptop says that it has read entries that the log lacks: of the present branch, or of
+// one whose recovery the store may have forgotten too.
 func (o *Owner) claimsLoss(at manuscriptlog.Place) bool {
-	return o.Claims != nil && at.Branch == o.presentBranch() && !o.ledger.Descends(at)
+	mayBeLater := !o.Recovering() && !o.ledger.HasBranch(at.Branch)
+	return o.Claims != nil && (at.Branch == o.presentBranch() || mayBeLater) && !o.ledger.Descends(at)
 }
 
 // Claims counts, for each laptop, how often it has been asked for proof of a loss and has declined.
@@ -56,12 +57,15 @@ func (o *Owner) Decline(s *Session) {
 
 // ProvesLoss reports whether a prepared offer shows that the store has lost saved entries, unless another owner has
 // taken over. The host then begins a recovery, in place of calling Adopt.
+//
+// The state must have been on the present branch. Each recovery begins a new one, so a loss can be proved only once.
 func (o *Owner) ProvesLoss(f *Offer) bool {
 	if f.damage != nil {
 		return false
 	}
-	branchIsSure := f.ledgerAttested || o.presentBranch() == 0 // release 1.0 attested only the position
-	return branchIsSure && o.claimsLoss(f.ledger.Place()) && o.ledger.Lacks(f.attestation.Position)
+	branchIsSure := f.ledgerAttested || f.ledger.Branch == 0 && o.presentBranch() == 0 // release 1.0 attested only the position
+	return branchIsSure && f.ledger.HasBranch(o.presentBranch()) &&
+		o.claimsLoss(f.ledger.Place()) && o.ledger.Lacks(f.attestation.Position)
 }
 
 // A lossWait is what an owner remembers while writers wait.

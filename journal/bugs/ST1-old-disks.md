@@ -14,7 +14,8 @@ The simulator found that a leaving laptop of 1.0, which never offers, would be a
 
 **Cost and limits.** Until such a laptop returns, the old text is served. The laptop sends its state twice.
 
-**Attacked.** An old attestation could begin a recovery: [BO2](BO2-a-forgotten-position-proved-a-loss.md). Three of 2,000 simulated rollbacks
+**Attacked.** An old attestation could begin a recovery: [BO2](BO2-a-forgotten-position-proved-a-loss.md).
+A disk from before a recovery went unnoticed: [BO3](BO3-a-disk-from-before-a-recovery.md). Three of 2,000 simulated rollbacks
 had a fallback and no recovery. In two only a reader had read further, and it kept a copy. In one the store had gone back to before the
 cluster had a key. The simulator now fails in any other such case. The writers that still fall back after one rollback nearly all met a
 cut that was taken before the loss was shown, or returned after the simulated operator had ended the recovery.
