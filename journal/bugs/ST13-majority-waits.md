@@ -11,3 +11,5 @@ once the others have synced a term that fences that one off. `guard.go` has the 
 and `TestPlantedStoreBugsAreCaught` when any majority is enough.
 
 **Cost and limits.** It still waits for all if a change of members was under way.
+
+**Attacked.** The argument was read against pre-votes and jumps of terms, and no gap was found.

@@ -8,3 +8,5 @@
 edits until it can trim.
 
 **Test.** `TestAPartitionWithALongLogIsTakenOver`, `TestALongPartitionLogIsReadInPages`.
+
+**Attacked.** The bound on the log had no test. It holds, and edits go on after a trim: `TestEditsWaitWhileAPartitionsLogIsFull`.

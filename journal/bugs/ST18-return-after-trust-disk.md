@@ -14,3 +14,5 @@ on for many seconds. A replica now remembers the range that it agrees with.
 **Test.** `TestANodeThatReturnsAfterTrustDiskDoesNotStopTheOthers`, `TestLossSeeds`.
 
 **Cost and limits.** The operator must delete the kept files.
+
+**Attacked.** Trusting an old disk a second time brought the bug back (BS2).

@@ -14,3 +14,6 @@ starting a group again under that id, in 2 of 100 such seeds. They now drop thos
 
 **Cost and limits.** 1.0 cannot use a cluster that this release has founded. A server that starts, and can reach only the reinstalled
 founders, is refused only once the real cluster has called those.
+
+**Attacked.** On a real cluster of 1.0 that was upgraded, reinstalled founders did no harm. Founders that are reinstalled with 1.0 itself
+make up no id, so they keep its bug against a cluster that 1.0 founded.

@@ -9,5 +9,6 @@ node of an older cluster as an empty disk and go on; for one of a newer cluster 
 
 **Test.** `TestADiskFromBeforeARestoreDoesNotWin`, `TestLossSeeds`.
 
-**Cost and limits.** Two clusters that 1.0 founded cannot be told apart: their disks hold nothing that differs by design, and a guess
-could refuse a sound node in an upgrade.
+**Cost and limits.** Two clusters that 1.0 founded have the same id. See BS1 for those.
+
+**Attacked.** With both clusters founded by 1.0, the old disk still won (BS1, BS4). The message for the operator named the wrong node (BS3).

@@ -10,3 +10,5 @@ are kept.
 **Test.** `TestOneFlippedBitDoesNotCostTheOtherGroups`.
 
 **Cost and limits.** A repair rewrites the sound data before the node starts.
+
+**Attacked.** Each step of a repair was read for a crash before the next, and no gap was found.

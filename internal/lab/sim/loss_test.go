@@ -247,12 +247,16 @@ var calamities = []calamity{
 const leftLostHistory = "server: the others have gone on without this node's replica; copying theirs"
 
 func runLoss(seed uint64, o Options) Result {
+	return runCalamity(seed, o, calamities[seed%uint64(len(calamities))], false)
+}
+
+func runCalamity(seed uint64, o Options, event calamity, withoutID bool) Result {
 	w := newWorld(seed, o)
 	err := w.run(func() {
 		w.latency = oneOf(w, time.Millisecond, 5*time.Millisecond, 30*time.Millisecond)
-		replicas, event := oneOf(w, 3, 3, 3, 5), calamities[seed%uint64(len(calamities))]
+		replicas := oneOf(w, 3, 3, 3, 5)
 		c := w.newCluster(replicas+oneOf(w, 0, 0, 1, 3), replicas, oneOf(w, 1, 2, 4))
-		w.cluster, c.mayLose, c.mayFork = c, !event.harmless, true
+		w.cluster, c.mayLose, c.mayFork, c.withoutID = c, !event.harmless, true, withoutID
 		startAll(c.nodes...)
 		c.settle()
 		s := w.startScribe()

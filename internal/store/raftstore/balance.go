@@ -46,7 +46,7 @@ func (g *replica) lead() {
 	if every := min(truncateEvery, 1+int(g.n.Retain/tick)/2); (g.n.ticks+g.group)%every == 0 {
 		g.truncate(g.needless(progress))
 	}
-	if g.committed > 0 && !g.handOver(keepsUp) && g.n.ticks >= g.nextChange {
+	if g.committed > 0 && !g.handOver(keepsUp) && !g.leaveFirstHistory(keepsUp) && g.n.ticks >= g.nextChange {
 		g.changeMembers(keepsUp)
 	}
 	g.committed = g.applied.index
@@ -77,9 +77,7 @@ func (g *replica) needless(progress map[uint64]tracker.Progress) uint64 {
 func (g *replica) handOver(keepsUp func(id uint64) bool) (started bool) {
 	n := g.n
 	urgent := !n.fit()
-	// Two changes of owner in a row would be one long stall for the laptops.
-	tooSoon := n.ticks < n.nextHandOver || n.ticks-g.elected < steadyFor
-	if n.ticks < g.nextHandOver || tooSoon && !urgent {
+	if n.ticks < g.nextHandOver || g.tooSoonToHandOver() && !urgent {
 		return false
 	}
 	for _, id := range n.layout.homesOf(g.group) {
@@ -90,15 +88,25 @@ func (g *replica) handOver(keepsUp func(id uint64) bool) (started bool) {
 			continue
 		}
 		if p := n.peer(id); p.alive() && p.fitSince > 0 && (urgent || n.ticks-p.fitSince >= steadyFor) {
-			g.nextHandOver = n.ticks + handOverAgain
-			if g.lane == &n.lanes[Urgent] {
-				n.nextHandOver = n.ticks + handOverEvery + g.logs.bytes[store.Partition]/takeOverRate
-			}
+			g.paceHandOvers()
 			g.touch().TransferLeader(id)
 			return true
 		}
 	}
 	return false
+}
+
+// tooSoonToHandOver keeps changes of owner apart. Two in a row would be one long stall for the laptops.
+func (g *replica) tooSoonToHandOver() bool {
+	return g.n.ticks < g.n.nextHandOver || g.n.ticks-g.elected < steadyFor
+}
+
+func (g *replica) paceHandOvers() {
+	n := g.n
+	g.nextHandOver = n.ticks + handOverAgain
+	if g.lane == &n.lanes[Urgent] {
+		n.nextHandOver = n.ticks + handOverEvery + g.logs.bytes[store.Partition]/takeOverRate
+	}
 }
 
 // noteRival remembers a candidate that is before this node in line.

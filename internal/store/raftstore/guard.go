@@ -2,6 +2,7 @@ package raftstore
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -229,13 +230,22 @@ func (g *replica) learnCommit(from uint64, at position) {
 	})
 }
 
-func (g *replica) newestMembers() members {
-	newest := g.n.report(g.group).members
+// newestMembers returns the latest that any has reported. The indexes of a lost history say nothing about that.
+func (g *replica) newestMembers() (newest members) {
+	reports := []report{g.n.report(g.group)}
 	if g.inquiry != nil {
-		for _, r := range g.inquiry.reports {
-			if r.members.index > newest.index {
-				newest = r.members
-			}
+		for _, id := range slices.Sorted(maps.Keys(g.inquiry.reports)) {
+			reports = append(reports, g.inquiry.reports[id])
+		}
+	}
+	var history uint64
+	for _, r := range reports {
+		history = max(history, historyOf(r.applied.term))
+	}
+	for _, r := range reports {
+		superseded := r.applied.index > 0 && historyOf(r.applied.term) < history
+		if !superseded && r.members.index > newest.index {
+			newest = r.members
 		}
 	}
 	return newest
@@ -343,7 +353,7 @@ func (g *replica) conclude() {
 	case g.mayDoWithout(t):
 		g.endGuard(t)
 	case g.trusted():
-		t.term = firstTermOf(historyOf(max(t.term, g.term)) + 1)
+		t.term = n.newHistory(max(t.term, g.term))
 		g.endGuard(t)
 	}
 }
@@ -412,7 +422,7 @@ func (g *replica) guardProblem() string {
 	for _, id := range missing {
 		addr := g.n.layout.Addr(id)
 		if at := g.n.peer(id).displaced; at > 0 && g.n.ticks-at <= aliveWithin {
-			return "waits for " + addr + ", whose disk is of another cluster than this node's, as from before a restore"
+			return "waits for " + addr + ", which is in a newer cluster; this node's disk may be from before a restore"
 		}
 		addrs = append(addrs, addr)
 	}
@@ -448,7 +458,12 @@ func (g *replica) checkRejection(m *pb.Message) {
 		return
 	}
 	g.n.Logger.Warn("a member has lost entries that it had acknowledged", "group", g.group, "node", m.GetFrom())
-	_ = g.touch().Step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: m.From, To: m.To, Term: new(m.GetTerm() + 1)})
+	g.standAgain(m.GetTerm() + 1)
+}
+
+// standAgain makes a leader move on to a later term, and start an election.
+func (g *replica) standAgain(term uint64) {
+	_ = g.touch().Step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(g.n.ID), To: new(g.n.ID), Term: &term})
 	g.silence = standAfter
 	_ = g.raft.Campaign()
 }

@@ -1,6 +1,8 @@
 package raftstore
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/stetsync/stet/internal/wire"
@@ -81,12 +83,39 @@ func (n *Node) awaitsAcceptance(group int) bool {
 }
 
 // A term's upper half numbers the group's histories. A replica that goes on without a member, because its disk is
-// trusted, begins the next. So the absent member's terms are never used again, and its log never wins an election.
-const historyShift = 32
+// trusted, begins a new one. So the absent member's terms are never used again, and its log never wins an election.
+const (
+	historyShift    = 32
+	upgradedHistory = 1 // see leaveFirstHistory; nothing is lost when this one begins
+)
 
 func historyOf(term uint64) uint64 { return term >> historyShift }
 
 func firstTermOf(history uint64) uint64 { return history << historyShift }
+
+// newHistory returns the first term of a history after a term's. Their numbers follow the clock, since an old or empty
+// disk does not know which the absent members have used.
+func (n *Node) newHistory(after uint64) uint64 {
+	return firstTermOf(max(historyOf(after), upgradedHistory, historyOf(n.NewCluster)) + 1)
+}
+
+// leaveFirstHistory makes the leader of a group that release 1.0 founded stand again, in a new history. All such
+// clusters have one id. But from then on, a disk that 1.0 wrote for another of them is merely one of a lost history.
+// It waits until all the members keep up, which such a disk would not.
+func (g *replica) leaveFirstHistory(keepsUp func(id uint64) bool) (left bool) {
+	n := g.n
+	if n.layout.Cluster != 0 || n.NewCluster == 0 || historyOf(g.term) > 0 || n.layout.Replicas() == 1 {
+		return false
+	}
+	absent := func(id uint64) bool { return id != n.ID && !(n.peer(id).alive() && keepsUp(id)) }
+	if g.tooSoonToHandOver() || !g.steady() || slices.ContainsFunc(g.members.all(), absent) {
+		return false
+	}
+	g.paceHandOvers()
+	n.Logger.Info("moving a group that release 1.0 founded to a new range of terms", "group", g.group)
+	g.standAgain(firstTermOf(upgradedHistory))
+	return true
+}
 
 // mayHaveDiverged reports whether a leader of a later history sends what may differ from entries that the replica has
 // applied. The library would take those for the leader's own, and acknowledge them.
@@ -104,7 +133,10 @@ func (g *replica) mayHaveDiverged(m *pb.Message) bool {
 		g.agreesWith = history
 		return false
 	}
-	return isCopy || m.GetIndex() <= g.applied.index
+	if isCopy { // a member that was down during an upgrade is merely behind
+		return history > upgradedHistory || m.GetSnapshot().GetMetadata().GetIndex() <= g.applied.index
+	}
+	return m.GetIndex() <= g.applied.index
 }
 
 // leaveLostHistory empties the replica, so that it copies the leader's. It may hold the only copy of confirmed writes,

@@ -25,7 +25,8 @@ type Config struct {
 	// Layout is the first one for a founder, and the current one for a node that joins. Any newer one on the disk wins.
 	// If it is nil, both it and the id are taken from the disk.
 	Layout *Layout
-	// NewCluster is the id that the cluster gets if it turns out to be new. It is not 0, and is higher for a later cluster.
+	// NewCluster is the id that the cluster gets if it turns out to be new. Its upper half follows the clock.
+	// With 0, the node founds and keeps a cluster as release 1.0 did.
 	NewCluster uint64
 	// Founders, if set, are the founders' addresses now. They take the place of those in any layout.
 	Founders []string

@@ -1,0 +1,183 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/store/raftstore"
+)
+
+// strikeOften runs a calamity on a fifth as many seeds as TestLossSeeds has.
+func strikeOften(t *testing.T, event calamity, withoutID bool) {
+	n := *lossSeeds / 5
+	if testing.Short() {
+		n = 2
+	}
+	for seed := range n {
+		if r := runCalamity(*from+seed, Options{}, event, withoutID); r.Err != nil {
+			t.Errorf("seed %d: %v", *from+seed, r.Err)
+		}
+	}
+}
+
+// upgrade restarts the nodes of a cluster without an id, one by one, as this release. No replica may be given up for that.
+func (c *cluster) upgrade() {
+	c.withoutID = false
+	for _, h := range c.nodes[:c.first.Founders] {
+		c.w.stop(h)
+		h.start()
+		c.settle()
+	}
+	c.w.pass(10 * time.Second)
+	if c.w.paths[leftLostHistory] > 0 {
+		c.w.fail("a sound replica was given up in an upgrade")
+	}
+}
+
+// Release 1.0 has founded a cluster, and restored it into another. Both have the id 0.
+func TestADiskFromBeforeARestoreOfRelease1DoesNotWin(t *testing.T) {
+	strikeOften(t, calamity{"a disk from before a restore without ids returns", true, func(c *cluster, before *scribe) *scribe {
+		w := c.w
+		for range w.IntN(12) { // so that its terms may be the higher
+			w.stop(c.nodes...)
+			startAll(c.nodes...)
+			c.settle()
+		}
+		before.stopped = true
+		w.pass(4 * time.Second)
+		odd := oneOf(w, c.nodes...)
+		old := odd.data.disks
+		wipe(c.nodes...)
+		startAll(c.nodes...)
+		c.settle()
+		s := w.startScribe()
+		c.upgrade()
+		if w.stop(odd); w.chance(0.7) {
+			w.stop(c.nodes...)
+		}
+		odd.data.disks = old
+		startAll(c.nodes...)
+		w.pass(2 * time.Second)
+		return s
+	}}, true)
+}
+
+// The earlier cluster had replaced a node, so its disk names members that the restored one never had. The nodes do take
+// its layout, which is only a wish.
+func TestMembersFromBeforeARestoreOfRelease1DoNotCount(t *testing.T) { otherMembersReturn(t, false) }
+
+func TestTombstonesFromBeforeARestoreOfRelease1DoNotCount(t *testing.T) {
+	knownbug.Sometimes(t, "BS4")
+	otherMembersReturn(t, true)
+}
+
+// otherMembersReturn takes the seeds in which the returning disk had given up a group, or those in which it had not.
+func otherMembersReturn(t *testing.T, tombstones bool) {
+	strikeOften(t, calamity{"a disk with other members returns", true, func(c *cluster, before *scribe) *scribe {
+		w, founders, homes := c.w, slices.Clone(c.nodes), c.layout.Homes[0]
+		added := c.addHost()
+		c.change([]string{added.name}, []string{c.layout.Addr(homes[0])})
+		c.settle()
+		odd, changed, gaveUp := c.host(c.layout.Addr(homes[1])), c.layout, false
+		for p := range changed.Homes {
+			gaveUp = gaveUp || slices.Contains(c.first.Homes[p], homes[1]) && !slices.Contains(changed.Homes[p], homes[1])
+		}
+		if gaveUp != tombstones {
+			return before
+		}
+		before.stopped = true
+		w.pass(4 * time.Second)
+		old := odd.data.disks
+		wipe(c.nodes...)
+		added.retired, c.layout = true, c.first
+		startAll(founders...)
+		c.settle()
+		s := w.startScribe()
+		c.upgrade()
+		w.stop(founders...)
+		odd.data.disks = old
+		startAll(founders...)
+		w.pass(8 * time.Second)
+		saved := len(s.confirmed[s.logs[0]])
+		if w.pass(5 * time.Second); len(s.confirmed[s.logs[0]]) == saved {
+			w.fail("nothing is saved")
+		}
+		added.retired, c.layout = false, changed
+		added.start()
+		return s
+	}}, true)
+}
+
+func TestAClusterOfRelease1SurvivesEachCalamityOnceUpgraded(t *testing.T) {
+	for _, event := range calamities {
+		t.Run(event.name, func(t *testing.T) {
+			t.Parallel()
+			strikeOften(t, calamity{event.name, event.harmless, func(c *cluster, s *scribe) *scribe {
+				c.upgrade()
+				return event.strike(c, s)
+			}}, true)
+		})
+	}
+}
+
+// The disks that are trusted the second time are from before the first, so they do not know which terms that has used.
+func TestADiskIsTrustedTwice(t *testing.T) {
+	strikeOften(t, calamity{"old disks are trusted twice", false, func(c *cluster, s *scribe) *scribe {
+		w, old := c.w, map[*host][raftstore.Lanes]contents{}
+		var hosts []*host
+		for _, id := range c.layout.Homes[0] {
+			hosts = append(hosts, c.host(c.layout.Addr(id)))
+		}
+		absent, trusted := hosts[:len(hosts)/2], hosts[len(hosts)/2:]
+		for _, h := range trusted {
+			old[h] = h.data.disks
+		}
+		for range 2 {
+			w.stop(c.nodes...)
+			for _, h := range c.nodes {
+				if slices.Contains(trusted, h) {
+					h.data.disks = old[h]
+				}
+				if h.data.trusted = !slices.Contains(absent, h); h.data.trusted {
+					h.start()
+				}
+				h.data.trusted = false
+			}
+			w.pass(w.between(5*time.Second, 8*time.Second))
+			startAll(absent...)
+			c.settle()
+			w.pass(w.between(0, 5*time.Second))
+		}
+		return s
+	}}, false)
+}
+
+// The operator empties the disk that a node's problem names, so it must not name a sound one.
+func TestADiskFromBeforeARestoreBlamesItself(t *testing.T) {
+	w := newWorld(1, Options{})
+	err := w.run(func() {
+		w.latency = time.Millisecond
+		c := w.newCluster(3, 3, 1)
+		w.cluster, c.mayFork = c, true
+		startAll(c.nodes...)
+		c.settle()
+		odd := c.nodes[0]
+		old := odd.data.disks
+		wipe(c.nodes...)
+		startAll(c.nodes...)
+		c.settle()
+		w.stop(odd)
+		odd.data.disks = old
+		odd.start()
+		w.pass(3 * time.Second)
+		if problem := odd.data.node.Status().Problem; !strings.Contains(problem, "this node's disk may be from before a restore") {
+			w.fail("it says: %s", problem)
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
