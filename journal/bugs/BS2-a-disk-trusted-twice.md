@@ -1,6 +1,6 @@
 # BS2: a second `--trust-disk` on an old disk used the terms of the first again
 
-**How it showed.** In the simulator, ST18 came back: the absent node returned with other entries under the same terms.
+**How it showed.** In the simulator, the absent node returned with other entries under the same terms. Nodes then gave different records for one log.
 
 **Cause.** The new range of terms was the disk's own plus one, and an old or empty disk does not know of the first time.
 

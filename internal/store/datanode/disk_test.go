@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -201,18 +202,20 @@ func TestDamage(t *testing.T) {
 			m.fill(t, c.client, 1, 100)
 			harm.data = m.records[len(m.records)-1].Data
 		}
-		path, at := c.awaitOnDisk(victim, harm.data)
+		c.awaitOnDisk(victim, harm.data)
 		t.Log(harm.name, "on node", victim)
 		repairs := c.metric(victim, "stet_store_repairs_total")
 		if harm.stopped {
 			c.kill(victim)
 			repairs = 0
 		}
-		if harm.remove {
-			os.Remove(path)
-		} else {
-			flip(path, at+rand.N(len(harm.data)))
-		}
+		c.harmTables(victim, harm.data, func(path string, at int) {
+			if harm.remove {
+				os.Remove(path)
+			} else {
+				flip(path, at+rand.N(len(harm.data)))
+			}
+		})
 		if harm.stopped {
 			c.start(victim)
 		}
@@ -239,7 +242,8 @@ func TestDamageDuringSweep(t *testing.T) {
 		trimmed.fill(t, c.client, 1, 100)
 	}
 	victim, data, nodes := c.leader(store.Manuscript), m.records[2].Data, c.everyNode()
-	flip(c.awaitOnDisk(victim, data))
+	c.awaitOnDisk(victim, data)
+	c.harmTables(victim, data, flip)
 	must(0, trimmed.trim(patient(t), c.client, 1))
 	c.awaitOnDisk(victim, data)
 	c.awaitReady(victim)
@@ -253,6 +257,26 @@ func TestDamageDuringSweep(t *testing.T) {
 func (c *cluster) awaitOnDisk(node int, data []byte) (path string, at int) {
 	c.Helper()
 	return awaitTable(c, c.dir(node), data)
+}
+
+// harmTables harms every table of a node that holds some data. The node stands still meanwhile, or a compaction
+// could replace the table first.
+func (c *cluster) harmTables(node int, data []byte, harm func(path string, at int)) {
+	if p := c.procs[node]; p != nil {
+		must(0, p.Process.Signal(syscall.SIGSTOP))
+		defer p.Process.Signal(syscall.SIGCONT)
+		must(syscall.Wait4(p.Process.Pid, nil, syscall.WUNTRACED, nil))
+	}
+	harmed := false
+	walk(filepath.Join(c.dir(node), liveDir), func(path string, _ int64) {
+		if b, _ := os.ReadFile(path); strings.HasSuffix(path, table) && bytes.Contains(b, data) {
+			harm(path, bytes.Index(b, data))
+			harmed = true
+		}
+	})
+	if !harmed {
+		c.Fatal("no table has the data")
+	}
 }
 
 // checkIfItAnswers lets a damaged node refuse or stay silent, but not answer wrongly.
