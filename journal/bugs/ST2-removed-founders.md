@@ -16,4 +16,4 @@ starting a group again under that id, in 2 of 100 such seeds. They now drop thos
 founders, is refused only once the real cluster has called those.
 
 **Attacked.** On a real cluster of 1.0 that was upgraded, reinstalled founders did no harm. Founders that are reinstalled with 1.0 itself
-make up no id, so they keep its bug against a cluster that 1.0 founded.
+make up no id, and did harm: BS5, BS6.

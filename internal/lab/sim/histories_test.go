@@ -181,3 +181,50 @@ func TestADiskFromBeforeARestoreBlamesItself(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The founders are reinstalled from an image that still has release 1.0, so they make up no id.
+func TestRemovedFoundersThatReturnWithRelease1DoNoHarm(t *testing.T) {
+	event := calamities[slices.IndexFunc(calamities, func(c calamity) bool { return c.name == "removed founders return empty" })]
+	strikeOften(t, calamity{event.name, true, func(c *cluster, s *scribe) *scribe {
+		c.upgrade()
+		c.withoutID = true
+		return event.strike(c, s)
+	}}, true)
+}
+
+// A server that reaches only those founders must get the real records, or no answer.
+func TestRemovedFoundersThatReturnWithRelease1ServeNobody(t *testing.T) {
+	knownbug.Open(t, "BS6")
+	w := newWorld(1, Options{})
+	err := w.run(func() {
+		w.latency = time.Millisecond
+		c := w.newCluster(1, 1, 1)
+		w.cluster, c.mayFork, c.withoutID = c, true, true
+		founder := c.nodes[0]
+		founder.start()
+		c.settle()
+		s := w.startScribe()
+		w.pass(time.Second)
+		s.stopped, c.withoutID = true, false
+		c.change([]string{c.addHost().name}, []string{founder.name})
+		c.settle()
+		wipe(founder)
+		c.withoutID = true
+		founder.start()
+
+		e := w.newClientMachine("server")
+		w.cut(e.host.machine, c.nodes[1].machine, time.Hour)
+		client := raftstore.NewClient(e, c.addrs(), "")
+		client.Expect(c.nodes[1].data.node.Status().Layout)
+		e.Go(func() {
+			ctx, _ := e.Timeout(3 * time.Second)
+			if records, err := client.Read(ctx, s.logs[0], 0); err == nil && len(records) == 0 {
+				w.fail("the log reads as empty")
+			}
+		})
+		w.pass(4 * time.Second)
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}

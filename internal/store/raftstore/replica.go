@@ -180,6 +180,9 @@ func (g *replica) receive(m *pb.Message, senderBase, senderCommit uint64) {
 	if bringsData && g.lane.stalled(g.n.ticks) {
 		return // it would only wait in memory, and the leader sends it again
 	}
+	if !g.members.has(m.GetFrom()) && historyOf(m.GetTerm()) < historyOf(g.applied.term) {
+		return // a removed founder may have started the group again, and an answer would tell it which term to beat
+	}
 	if g.mayHaveDiverged(m) {
 		g.leaveLostHistory(m.GetTerm())
 		return
