@@ -1,6 +1,7 @@
 # BS1: ST3 remained for a cluster that release 1.0 had restored
 
-**How it showed.** Release 1.0 restored a cluster, which was then upgraded. One disk from before that restore still overwrote the good ones.
+**How it showed.** In the simulator, a cluster without an id was restored, and then upgraded. One disk from before that restore still set
+everybody's floor and stopped the cluster, as in ST3.
 
 **Cause.** Both clusters have the id 0.
 
