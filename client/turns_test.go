@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -129,6 +131,46 @@ func TestALaptopThatDeclinesToProveALossIsAnsweredInTheEnd(t *testing.T) {
 			t.Fatalf("at ask %d, whether it is asked for an offer is %v", channel-1, got)
 		}
 		w.write(protocol.Frame{Kind: protocol.FrameClose, Channel: channel})
+	}
+}
+
+// closingFrame returns what a laptop of this release sends when a manuscript is closed.
+func closingFrame(t *testing.T) protocol.Frame {
+	l := replica.NewLaptop(1, "token", rand.Uint64)
+	_, err := l.Open("novel", nil, replica.Options{})
+	check(t, err)
+	for now := time.Duration(0); now < 3*time.Second; now += 100 * time.Millisecond {
+		if now == 2*time.Second {
+			l.Close("novel")
+		}
+		ready := l.Poll(now)
+		if ready.Dial {
+			l.Connected(now)
+		}
+		for _, w := range ready.Writes {
+			l.Durable(w.Name, w.Number)
+		}
+		for _, msg := range ready.Send {
+			if f, _, _ := protocol.NextFrame(msg); f.Kind == protocol.FrameClose {
+				return f
+			}
+		}
+	}
+	t.Fatal("it closes no channel")
+	return protocol.Frame{}
+}
+
+// A manuscript may be closed, or unloaded, while its offer waits for another book's transfer.
+func TestALaptopThatOnlyClosesAManuscriptIsStillAskedForProof(t *testing.T) {
+	s, _ := writtenNovel(t)
+	w, closing := s.dial(), closingFrame(t)
+	w.write(protocol.Frame{Kind: protocol.FrameClose, Channel: 1})
+	for closing.Channel = 2; closing.Channel <= 5; closing.Channel++ {
+		w.askAsIfAhead(closing.Channel, "novel")
+		if !requestsOffer(w.nextFrame()) {
+			t.Fatalf("at ask %d it is not asked for an offer", closing.Channel-1)
+		}
+		w.write(closing)
 	}
 }
 

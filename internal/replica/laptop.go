@@ -126,7 +126,7 @@ func (r *Laptop) Close(name string) {
 
 func (r *Laptop) closeChannel(d *openManuscript) {
 	if d.channel != 0 {
-		r.conn.Send(protocol.Frame{Kind: protocol.FrameClose, Channel: d.channel})
+		r.conn.Send(protocol.Frame{Kind: protocol.FrameClose, Channel: d.channel, Data: []byte(protocol.DeclinesNothing)})
 		delete(r.byChannel, d.channel)
 		d.channel = 0
 	}

@@ -19,7 +19,7 @@ const (
 	linkPong // the number is 1 if its commits are stuck
 )
 
-// closedByLaptop tells the closing of a channel from the end of a connection. Release 1.0 neither sends nor reads it.
+// closedByLaptop says that a laptop has closed a channel, perhaps to decline an offer. Release 1.0 neither sends nor reads it.
 const closedByLaptop = "\x01"
 
 const linkVersion = "stet.link.v2"

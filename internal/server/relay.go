@@ -185,6 +185,8 @@ func (l *laptop) handle(f protocol.Frame) *protocol.Refusal {
 	case c == nil && p != nil:
 		l.handleEarly(p, f)
 	case c == nil: // the channel was closed while this was on its way
+	case f.Kind == protocol.FrameClose && string(f.Data) == protocol.DeclinesNothing:
+		l.close(c)
 	case f.Kind == protocol.FrameClose:
 		l.forget(c)
 		c.route.closeWith(c, []byte(closedByLaptop))

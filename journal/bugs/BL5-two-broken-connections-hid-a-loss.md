@@ -12,3 +12,5 @@ tells the owner that from the end of a connection.
 **Tests.** `TestALaptopProvesALossThoughItsConnectionKeepsBreaking` and `TestALaptopThatDeclinesToProveALossIsAnsweredInTheEnd` in `client`.
 
 **Cost.** One byte between nodes, which 1.0 ignores. Through a server of 1.0, such a leaving laptop waits until that is upgraded, or the loss is recovered.
+
+**Attacked.** Closing a manuscript while its offer waits found [BX6](BX6-closing-a-manuscript-hid-a-loss.md).

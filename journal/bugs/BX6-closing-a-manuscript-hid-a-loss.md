@@ -1,0 +1,12 @@
+# BX6: closing a manuscript twice could hide a loss of saved edits
+
+**How it showed.** By reading. An offer can wait for minutes behind another book's transfer, and the engine gives up a visit after one.
+After two such closings the owner no longer asked for proof, so the laptop would fall back as in [BL5](BL5-two-broken-connections-hid-a-loss.md).
+
+**Cause.** BL5's fix took every closing of a channel for a refusal to offer. Only a leaving laptop of 1.0 means that.
+
+**Fix.** A laptop of this release says in its Close frame that it declines nothing.
+
+**Test.** `TestALaptopThatOnlyClosesAManuscriptIsStillAskedForProof` in `client`.
+
+**Cost.** One byte in that frame, which 1.0 ignores. A laptop of 1.0 that closes a manuscript twice before its offer still counts as declining.
