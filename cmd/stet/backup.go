@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -363,10 +364,56 @@ func identify(ctx context.Context, location string) (backup.Identity, error) {
 		return backup.Identify(in)
 	case err == nil && len(note) == 0:
 		return backup.Identity{}, errAnonymous
-	case len(note) < 2:
+	case len(note) < 3:
 		return backup.Identity{}, err
 	}
-	return backup.Identity{ID: note[0], Cluster: note[1]}, nil
+	branch, err := strconv.ParseUint(note[2], 10, 32)
+	return backup.Identity{ID: note[0], Cluster: note[1], Branch: uint32(branch)}, err
+}
+
+// noteOf returns what identify reads in an encrypted backup.
+func noteOf(i backup.Identity) []string {
+	if i.Cluster == "" {
+		return []string{i.ID}
+	}
+	return []string{i.ID, i.Cluster, fmt.Sprint(i.Branch)}
+}
+
+// mayHaveMore reports whether an earlier backup may have the only copy of something, beside a new one.
+func (j *backupJob) mayHaveMore(previous earlierBackup, next backup.Identity) bool {
+	if previous.Cluster != "" {
+		return !next.Covers(previous.Identity)
+	}
+	unchecked := j.direct != nil || j.noPins // by checkEverBackedUp
+	return previous.location != "" && (unchecked || next.Branch != 0)
+}
+
+// setAside sees to it that no later backup deletes or replaces one.
+func (j *backupJob) setAside(location string) (err error) {
+	const why = "It may hold work that the cluster has lost, so it is kept until you delete it."
+	if j.repository != nil {
+		err = j.repository.Keep(j.Context(), location, why)
+	} else {
+		location, err = giveSecondName(location)
+	}
+	if err != nil {
+		return fmt.Errorf("setting the last backup aside: %w", err)
+	}
+	fmt.Fprintf(j.ErrOrStderr(), "This cluster cannot be shown to descend from %s. %s\n", location, why)
+	return nil
+}
+
+// giveSecondName returns a name that a file keeps when it is replaced. It may be repeated.
+func giveSecondName(path string) (string, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return "", err
+	}
+	second := path + ".kept-" + info.ModTime().UTC().Format("20060102T150405.000Z")
+	if err := os.Link(path, second); err == nil || errors.Is(err, os.ErrExist) {
+		return second, nil
+	}
+	return second, os.Rename(path, second) // not every file system has links
 }
 
 // unreadableSuffix ends the name of a backup that has not taken the place of a file, because some of it cannot be replayed.
@@ -389,11 +436,15 @@ func (j *backupJob) store(previous earlierBackup) (b storedBackup, err error) {
 	if previous.Cluster != "" && identity.Cluster != previous.Cluster {
 		return b, previous.ofAnotherCluster("")
 	}
+	if j.mayHaveMore(previous, identity) {
+		if err := j.setAside(previous.location); err != nil {
+			return b, err
+		}
+	}
 
 	var found backup.Findings
 	write := func(out io.Writer) error {
-		note := strings.Fields(identity.ID + " " + identity.Cluster)
-		return j.recipients.WithNote(note...).Encrypt(out, func(plain io.Writer) (err error) {
+		return j.recipients.WithNote(noteOf(identity)...).Encrypt(out, func(plain io.Writer) (err error) {
 			b.Summary, found, err = backup.Check(j.Context(), io.TeeReader(io.MultiReader(&start, source), plain), true, update)
 			return err
 		})

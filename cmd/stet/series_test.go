@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -97,6 +98,13 @@ func TestAnEmptiedClusterDoesNotContinueAnEncryptedSeriesOfRelease1(t *testing.T
 	d.Start(server.Config{})
 	d.expect("backup second/ --keep 1 --encrypt-to "+key, "error: is of another cluster")
 	d.expect("extract second/ book --key-file key", "best of times")
+
+	// A cluster has no record of backups without pins, so it cannot be told from one that has only ever made those.
+	old := apitest.Must(filepath.Glob("second/*"))[0]
+	for range 2 {
+		d.expect("backup second/ --no-pins --keep 1 --encrypt-to "+key, "Backed up 0")
+	}
+	d.expect("extract "+old+" book --key-file key", "best of times")
 }
 
 // New backups, one for each failure, would count for --keep.
@@ -181,5 +189,45 @@ func TestAnEmptyKeyDoesNotGiveAPlainBackup(t *testing.T) {
 	newDesk(t)
 	if got := operate("backup nightly/ --encrypt-to="); someBackupHas("nightly/*", "best of times") {
 		t.Errorf("the backup can be read with no key. The command printed: %s", got)
+	}
+}
+
+// Tuesday's backup may have the only copy of what was saved after Monday's.
+func TestAClusterThatIsRestoredFromAnOlderBackupDoesNotDeleteTheNewer(t *testing.T) {
+	d := newDesk(t)
+	key := strings.TrimSpace(operate("backup-key key"))
+	restore := func(file string) {
+		d.Stop()
+		restored := new(store.Memory)
+		apitest.Must(backup.Restore(d.Ctx, bytes.NewReader(apitest.Must(os.ReadFile(file))), backup.Target{Store: restored, Partitions: 2}, func(int, int) {}))
+		d.Start(server.Config{Store: restored, Partitions: 2})
+	}
+	backUpAll := func() {
+		for _, place := range []string{"plain/ --keep 1", "file.stet", "sealed/ --keep 1 --encrypt-to " + key} {
+			d.expect("backup "+place, "Backed up 1")
+		}
+	}
+	d.expect("backup monday.stet", "Backed up 1")
+	d.Do(200, d.Admin, "PUT", "manuscripts/book/content?force=true", "Written on Tuesday.")
+	backUpAll()
+
+	restore("monday.stet")
+	backUpAll()
+	backUpAll()
+	for pattern, flags := range map[string]string{"plain/*.backup": "", "file.stet*": "", "sealed/*.age": " --key-file key"} {
+		files := apitest.Must(filepath.Glob(pattern))
+		if len(files) != 2 || !slices.ContainsFunc(files, func(file string) bool {
+			return strings.Contains(operate("extract "+file+" book"+flags), "Tuesday")
+		}) {
+			t.Errorf("want Tuesday's backup and the newest, and there are %v", files)
+		}
+	}
+
+	// The backup that a cluster was restored from goes as any other does.
+	d.expect("backup usual/", "Backed up 1")
+	restore(apitest.Must(filepath.Glob("usual/*"))[0])
+	d.expect("backup usual/ --keep 1", "Backed up 1")
+	if files := apitest.Must(filepath.Glob("usual/*")); len(files) != 1 {
+		t.Errorf("the backups are %v", files)
 	}
 }

@@ -22,11 +22,12 @@ const (
 // A Summary describes a backup.
 type Summary struct {
 	Label
-	Pinned      bool  `json:"pinned"`      // it took pins, which recovery needs to be exact
-	Manuscripts int   `json:"manuscripts"` // with those of comments and deleted ones; once it is read, without deleted comments
-	Revocations int   `json:"revocations"`
-	Bytes       int64 `json:"bytes,omitempty"`
-	Repeated    bool  `json:"repeated,omitempty"` // the stores had been restored from it already
+	Follows     string `json:"follows,omitempty"` // the id of the last backup that the cluster had confirmed, or was restored from
+	Pinned      bool   `json:"pinned"`            // it took pins, which recovery needs to be exact
+	Manuscripts int    `json:"manuscripts"`       // with those of comments and deleted ones; once it is read, without deleted comments
+	Revocations int    `json:"revocations"`
+	Bytes       int64  `json:"bytes,omitempty"`
+	Repeated    bool   `json:"repeated,omitempty"` // the stores had been restored from it already
 }
 
 // Progress is told how many manuscripts are done, from any goroutine.

@@ -16,13 +16,21 @@ type Identity struct {
 	// Cluster is a hash of the key in server.Recovery. So a cluster that is restored has that of its backup, and one that is
 	// started empty has another, though its secret is the same. It is "" if no owner has ever started.
 	Cluster string
+	// Branch is the ID in server.Recovery, which changes whenever the cluster goes back in time.
+	Branch  uint32
+	Follows string // as in Summary
+}
+
+// Covers reports whether a backup has all that an earlier one of its cluster has, but for what was deleted on purpose.
+func (i Identity) Covers(earlier Identity) bool {
+	return i.Branch == earlier.Branch || i.Follows == earlier.ID
 }
 
 // Identify reads the start of a backup, and somewhat more.
 func Identify(from io.Reader) (Identity, error) {
 	r := &reader{in: bufio.NewReader(from)}
 	summary, err := r.header()
-	identity := Identity{ID: summary.ID}
+	identity := Identity{ID: summary.ID, Follows: summary.Follows}
 	for err == nil {
 		var kind byte
 		var payload []byte
@@ -36,7 +44,7 @@ func Identify(from io.Reader) (Identity, error) {
 		if log.Log == server.RecoveryLog && len(log.Records) > 0 {
 			recovery, err := server.DecodeRecovery(log.Records[len(log.Records)-1])
 			sum := sha256.Sum256(append([]byte("stet cluster "), recovery.Key...))
-			identity.Cluster = hex.EncodeToString(sum[:12])
+			identity.Cluster, identity.Branch = hex.EncodeToString(sum[:12]), recovery.ID
 			return identity, err
 		}
 	}

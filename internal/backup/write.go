@@ -33,6 +33,11 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 	if err != nil {
 		return err
 	}
+	newest, err := Newest(ctx, st)
+	if err != nil {
+		return err
+	}
+	summary.Follows = newest.ID
 	var pins *pinner
 	if summary.Pinned {
 		if pins, err = beginPinning(ctx, st, owners, summary.Label); err != nil {

@@ -9,4 +9,4 @@
 **Test.** `TestAnEmptiedClusterDoesNotContinueAnEncryptedSeriesOfRelease1`, in cmd/stet.
 
 **Cost.** A series that was made with `--no-pins` or `--stores` needs that flag for its first new backup too, or a new place.
-That backup is not guarded, since the cluster has no record of such backups.
+The cluster has no record of such backups, so the last of 1.0 is then set aside (RS1).

@@ -52,6 +52,7 @@ func At(location string) (*Repository, error) {
 type Entry struct {
 	Name string
 	Time time.Time // when it began
+	Kept bool      // no retention deletes it
 }
 
 // Location returns where one of the backups is.
@@ -72,7 +73,8 @@ func (r *Repository) List(ctx context.Context) (entries []Entry, err error) {
 	for _, name := range names {
 		if parts := namePattern.FindStringSubmatch(name); parts != nil {
 			if began, err := time.Parse(timeLayout, parts[1]); err == nil {
-				entries = append(entries, Entry{name, began})
+				_, kept := slices.BinarySearch(names, name+keptSuffix)
+				entries = append(entries, Entry{name, began, kept})
 			}
 		}
 	}
@@ -103,6 +105,17 @@ type Retention struct {
 	Weekly int // the newest of each of so many calendar weeks that have any
 }
 
+// keptSuffix follows a backup's name in that of a file which protects it.
+const keptSuffix = ".keep"
+
+// Keep protects the backup at a location from Prune, by a file beside it that gives the reason.
+func (r *Repository) Keep(ctx context.Context, location, why string) error {
+	return r.files.put(ctx, strings.TrimPrefix(location, r.location)+keptSuffix, func(out io.Writer) error {
+		_, err := fmt.Fprintln(out, why)
+		return err
+	})
+}
+
 // Prune deletes the backups that are not to be kept, and returns their names.
 func (r *Repository) Prune(ctx context.Context, keep Retention) (deleted []string, err error) {
 	if keep == (Retention{}) {
@@ -118,7 +131,7 @@ func (r *Repository) Prune(ctx context.Context, keep Retention) (deleted []strin
 		year, week := entry.Time.ISOWeek()
 		newestOfWeek := !weeks[[2]int{year, week}]
 		weeks[[2]int{year, week}] = true
-		if age < max(keep.Last, 1) || newestOfWeek && len(weeks) <= keep.Weekly {
+		if entry.Kept || age < max(keep.Last, 1) || newestOfWeek && len(weeks) <= keep.Weekly {
 			continue
 		}
 		if err := r.files.remove(ctx, entry.Name); err != nil {
