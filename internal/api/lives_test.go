@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -286,5 +287,49 @@ func TestVersionsAreSafeFromRelease1AllThroughADiscard(t *testing.T) {
 	st.afterwards(func(store.Log, []byte) {})
 	if !checked.Load() {
 		t.Error("no discard was seen")
+	}
+}
+
+// A deletion erases the comments and then the text. This one stops in between, as if its server had been paused.
+func TestAnImportInTheMiddleOfADeletionLeavesNoComments(t *testing.T) {
+	t.Parallel()
+	s, st, _ := watchedSite(t)
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "It costs nine hundred pounds.")
+	file := commentInWord(t, exportAs(s, "docx"), "nine hundred pounds", "Ann", "Confidential.")
+
+	ctx, hangUp := context.WithCancel(s.Ctx)
+	defer hangUp()
+	gone := make(chan struct{})
+	st.watch(func(log store.Log) error {
+		if log == (store.Log{Kind: store.Version, Name: "book/comments"}) && apitest.Must(s.Servers[0].Read(s.Ctx, "book/comments")).Ledger.Erased {
+			hangUp()
+			<-gone
+		}
+		return nil
+	})
+	request := apitest.Must(http.NewRequestWithContext(ctx, "DELETE", "/v1/manuscripts/book", nil))
+	request.Header.Set("Authorization", "Bearer "+s.Admin)
+	s.Handler(0).ServeHTTP(httptest.NewRecorder(), request)
+	close(gone)
+	st.unwatch()
+	s.Do(200, s.Admin, "GET", "manuscripts/book", "")
+
+	<-inBackground(s, "PUT", bookContent+"docx", file)
+	book := apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Stat, 0)).Ledger
+	apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Erase, book.Life()))
+
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The second.")
+	if got := s.Do(200, s.Admin, "GET", "manuscripts/book%2Fcomments/content", ""); strings.TrimSpace(got) != "" {
+		t.Errorf("the next manuscript has the comments %q", got)
+	}
+}
+
+func TestAnImportMakesCommentsAgainThatWereDeletedByThemselves(t *testing.T) {
+	t.Parallel()
+	s, _, _ := twoLives(t)
+	s.Do(204, s.Admin, "DELETE", "manuscripts/book%2Fcomments", "")
+	s.Do(200, s.Admin, "PUT", bookContent+"docx", commentInWord(t, exportAs(s, "docx"), "second", "Ann", "Source?"))
+	if got := s.Do(200, s.Admin, "GET", "manuscripts/book%2Fcomments/content", ""); !strings.Contains(got, "Source?") {
+		t.Errorf("the comments are %q", got)
 	}
 }

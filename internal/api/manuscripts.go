@@ -19,6 +19,7 @@ import (
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/versions"
 )
 
 // comments ends the name of the manuscript that holds another's comment threads.
@@ -334,6 +335,9 @@ func (a *API) delete(r *request) error {
 	if err != nil {
 		return err
 	}
+	if book := targets[len(targets)-1]; len(targets) > 1 && manuscriptlog.LifeExists(book.life) && !strings.HasSuffix(r.name, comments) {
+		a.noteDeletion(r.ctx, book)
+	}
 	var last server.Report
 	for _, t := range targets {
 		if last, err = a.server.Call(r.ctx, t.name, server.Erase, t.life); err != nil {
@@ -351,6 +355,31 @@ func (a *API) delete(r *request) error {
 	}
 	r.w.WriteHeader(http.StatusNoContent)
 	return nil
+}
+
+// factDeleting is noted, with a manuscript's life, in the versions of its comments. Notes outlast an erasure.
+const factDeleting = "deleting"
+
+// noteDeletion lets an import tell comments that are being deleted with their manuscript from those that it may make again.
+// Versions that are damaged must not keep a manuscript from being deleted.
+func (a *API) noteDeletion(ctx context.Context, book target) {
+	err := a.server.Versions(book.name+comments).Update(ctx, func(s *versions.Set) error {
+		s.Note(factDeleting, book.life)
+		return nil
+	})
+	if err != nil {
+		a.log.Warn("cannot note that a deletion has begun", "manuscript", book.name, "error", err)
+	}
+}
+
+// checkNotHalfDeleted is called if a manuscript's comments are erased.
+func (a *API) checkNotHalfDeleted(ctx context.Context, book target) error {
+	set, err := a.server.Versions(book.name + comments).Load(ctx)
+	if err == nil && set.Noted(factDeleting, book.life) {
+		return fail(http.StatusConflict, "%q is being deleted, and its comments are gone; if that was broken off, delete it again, "+
+			"or to go on with it run `stet create %s`", book.name, book.name+comments)
+	}
+	return err
 }
 
 // clearLeftovers erases any versions and images that a deleted name still has. An owner of release 1.0 can leave some, and so

@@ -61,6 +61,9 @@ func (a *API) watchErasures(ctx context.Context, r *request, book *manuscriptlog
 		return nil, nil
 	}
 	notes, err := a.ledger(ctx, r.name+comments)
+	if err == nil && notes.Erased {
+		err = a.checkNotHalfDeleted(ctx, target{r.name, book.Life()})
+	}
 	if err != nil {
 		return nil, err
 	}

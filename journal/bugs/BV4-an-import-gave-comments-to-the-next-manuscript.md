@@ -11,5 +11,4 @@ saved, and the next manuscript of that name had them.
 
 **Cost.** Five more calls for an import with comments.
 
-**What remains.** An import that begins after a deletion has erased the comments, and has joined them before it erases the text,
-can still leave its comments behind. Deleting again erases them.
+**What remained.** An import that began between a deletion's two steps; see RS2.

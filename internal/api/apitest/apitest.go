@@ -104,6 +104,9 @@ func (s *Site) Start(cfg server.Config) *Site {
 	return s
 }
 
+// Handler returns a server's, for a test that must know when it has finished with a request.
+func (s *Site) Handler(i int) http.Handler { return s.muxes[i].Load() }
+
 // Token mints one that was issued a minute ago and lasts an hour.
 func (s *Site) Token(subject string, grants map[string]auth.Level) string {
 	now := time.Now()
