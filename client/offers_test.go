@@ -280,3 +280,32 @@ func emptyTextWithCuts(cuts []uint32) *text.Doc {
 	*(*[]uint32)(fields.FieldByName("pins").Addr().UnsafePointer()) = cuts
 	return doc
 }
+
+// The cluster is restored onto a smaller machine. Loading Ann's state would end that node, and then the next.
+func TestAnOfferThatDoesNotFitInMemoryWaitsAndIsReported(t *testing.T) {
+	s, ann := writtenNovel(t)
+	monday := s.backUp()
+	check(t, ann.Insert(0, strings.Repeat("x", 2<<20)))
+	ann.sync()
+	want := ann.Text()
+	ann.goOffline()
+	s.restore(monday)
+	s.Stop()
+	s.Start(server.Config{Store: s.store, Partitions: 1, CutMemory: 1 << 20})
+
+	ann.laptop.SetOffline(false)
+	node := s.Servers[0]
+	s.Eventually("the offer is dealt with", func() bool {
+		return len(node.Stuck()) > 0 || apitest.Must(node.Call(s.Ctx, "novel", server.Stat, 0)).Ledger.Recovery.Adoptions > 0
+	})
+	if stuck := node.Stuck(); len(stuck) != 1 || !strings.Contains(stuck[0].Reason, "a laptop's state is too heavy") {
+		t.Fatalf("it was loaded, and these are stuck: %v", stuck)
+	}
+
+	s.Stop()
+	s.Start(server.Config{Store: s.store, Partitions: 1, CutMemory: 64 << 20})
+	ann.sync()
+	if s.read().Text() != want || len(ann.told(client.FellBack)) > 0 {
+		t.Error("with more memory, her state is not adopted")
+	}
+}

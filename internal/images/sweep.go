@@ -23,6 +23,9 @@ type Uses struct {
 	Granted    []Grant  // and those that they have not
 	History    History
 
+	// Doubt is how much earlier than a sweep's time it may really be.
+	Doubt time.Duration
+
 	// Shown gives, for each source in the stored snapshot and log, the oldest cut whose holders can have seen it there.
 	Shown map[string]uint32
 }
@@ -104,7 +107,7 @@ func (s Set) step(ctx context.Context, im *image, used bool, age Age, u Uses, no
 	mayHaveSeen := func(cut uint32) bool { return age.First <= cut && cut <= im.Cut }
 	pinned := slices.ContainsFunc(u.Held, mayHaveSeen) ||
 		slices.ContainsFunc(u.Granted, func(g Grant) bool { return mayHaveSeen(g.Cut) && !slices.Contains(age.Missed, g) })
-	if pinned || now.Sub(time.Unix(im.Since, 0)) < Grace {
+	if pinned || now.Add(-u.Doubt).Sub(time.Unix(im.Since, 0)) < Grace {
 		return nil
 	}
 	return s.remove(ctx, im)

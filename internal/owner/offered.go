@@ -57,6 +57,23 @@ func (f *Offer) checkLedger() error {
 	return errors.New("the service has not attested it")
 }
 
+// Memory returns about how many bytes the offer's text takes once it is loaded, or 0 if Prepare will refuse to load it.
+func (f *Offer) Memory() int64 {
+	ledger, encoded, err := manuscriptlog.SplitSnapshot(f.snapshot)
+	if err != nil {
+		return 0
+	}
+	trial := Offer{attestation: f.attestation, attester: f.attester, ledger: ledger}
+	if trial.checkLedger() != nil {
+		return 0
+	}
+	size, err := text.FootprintOf(encoded)
+	if err != nil {
+		return 0
+	}
+	return min(size.Bytes, trial.budget())
+}
+
 // budget returns how many bytes the offer's text may take to load.
 func (f *Offer) budget() int64 {
 	weight := min(f.ledger.Weight+f.ledger.Window.Weight, maxOfferedMemory/memoryPerWeight)

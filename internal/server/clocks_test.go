@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/internal/images"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -48,4 +50,35 @@ func TestOneWrongClockEndsNoRecoveryAndDatesNoPinEarly(t *testing.T) {
 		}
 	}
 	eventually("a slow clock dates pins by the others", func() bool { return int64(slow.stamp()) > time.Now().Add(-time.Hour).Unix() })
+}
+
+func TestOneWrongClockRemovesNoImageEarly(t *testing.T) {
+	const month = 30 * 24 * time.Hour
+	for _, skews := range [][2]time.Duration{{0, month}, {-month, 0}} { // of the owner that finds it unused, and of the next
+		ctx, st := t.Context(), new(store.Memory)
+		if err := CheckLayout(ctx, st, 1); err != nil {
+			t.Fatal(err)
+		}
+		picture := []byte("GIF89a")
+		if err := images.Of(st, "book").Put(ctx, picture); err != nil {
+			t.Fatal(err)
+		}
+		for _, skew := range skews {
+			env := skewedEnv{&Net{origin: time.Now().Add(-time.Minute)}, skew}
+			s := New(env, Config{Addr: "owner", Store: st, Partitions: 1, OwnerOnly: true, CompareClocks: true})
+			s.clocks.mu.Lock()
+			s.clocks.heard["right"] = heardClock{time.Now(), env.Now()}
+			s.clocks.mu.Unlock()
+			logs, err := images.List(ctx, st)
+			if err == nil {
+				_, err = s.Images("book").Sweep(ctx, logs["book"], s.Date(), func() (images.Uses, error) { return s.imageUses(ctx, "book") })
+			}
+			if s.Stop(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if _, err := images.Of(st, "book").Get(ctx, blocks.ImageSource(picture)); err != nil {
+			t.Errorf("with clocks that are off by %v: %v", skews, err)
+		}
+	}
 }

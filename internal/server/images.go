@@ -63,7 +63,7 @@ func unconfirmed(l *manuscriptlog.Ledger) (grants []images.Grant) {
 
 // sweepSomeImages is called hourly. A sweep reads the whole text, so each manuscript has its turn once a day.
 func (s *Server) sweepSomeImages() {
-	now := s.env.Wall()
+	now := s.Date()
 	s.SweepImages(now, func(name string) bool { return int(crc32.ChecksumIEEE([]byte(name))%24) == now.UTC().Hour() })
 }
 
@@ -123,6 +123,8 @@ func (s *Server) imageUses(ctx context.Context, name string) (u images.Uses, err
 		return u, err
 	}
 	u = images.Uses{Newest: c.Ledger.Newest().Cut, Granted: unconfirmed(c.Ledger), History: historyOf(c.Ledger), Shown: ever}
+	earliest, latest := s.wall()
+	u.Doubt = latest.Sub(earliest)
 	for i := range c.Ledger.Members {
 		if held := c.Ledger.Members[i].Held; held != manuscriptlog.NoCut {
 			u.Held = append(u.Held, held)

@@ -40,9 +40,10 @@ type manuscript struct {
 	dirty bool // it is in partition.dirty
 	clean bool // all is in the file, and no cut will be due until there are more entries
 
-	head     *head         // the file's, if known
-	job      *job          // that is writing the file, if any
-	adopting bool          // a laptop's offer is being prepared
+	head     *head // the file's, if known
+	job      *job  // that is writing the file, if any
+	adopting bool  // a laptop's offer is being prepared
+	heavy    heavyOffer
 	retryAt  time.Duration // the file is left alone until then, after a failure
 
 	round   roundState

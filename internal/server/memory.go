@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/text"
 )
 
@@ -55,6 +56,40 @@ func (s *Server) reserveMemory(ctx context.Context, a manuscriptlog.Archive, com
 		return nil, err
 	}
 	return release, nil
+}
+
+// A heavyOffer is one that this server can never load. It waits, since turning it down would cost the exact recovery.
+type heavyOffer struct {
+	offer *owner.Offer
+	why   error
+}
+
+// reserveForOffer waits until there is room to load an offered text and the stored one.
+// It fails with ErrTooHeavy only if not even the first fits alone, since the offer may be the only copy.
+func (s *Server) reserveForOffer(offer *owner.Offer, stored manuscriptlog.Archive) (release func(), err error) {
+	budget := s.cfg.CutMemory
+	if budget == 0 {
+		return func() {}, nil
+	}
+	var offered, beside int64
+	_, _ = s.compute(func() (err error) { // preparing the offer will say what is wrong with either
+		offered = offer.Memory()
+		beside, _, err = stored.CutMemory()
+		return err
+	})
+	need := min(budget, 2*offered+beside) // with its garbage
+	switch {
+	case offered > budget:
+		return nil, fmt.Errorf("a laptop's state is %w: it needs about %d MiB of memory, and --cut-memory-mib is %d", ErrTooHeavy, offered>>20, budget>>20)
+	case need <= budget/smallWork:
+		return func() {}, nil
+	}
+	ctx, cancel := s.env.Timeout(jobTimeout)
+	defer cancel()
+	if err := s.cutMemory.Acquire(ctx, need); err != nil {
+		return nil, fmt.Errorf("waiting for memory: %w", err)
+	}
+	return func() { s.cutMemory.Release(need) }, nil
 }
 
 // ErrTooHeavy means that loading a manuscript's text would take more than Config.CutMemory.

@@ -151,7 +151,10 @@ func (m *manuscript) adopt() {
 		m.keepMerged()
 		return
 	}
-	if offer == nil {
+	if offer != m.heavy.offer {
+		m.heavy = heavyOffer{}
+	}
+	if offer == nil || offer == m.heavy.offer {
 		return
 	}
 	m.adopting = true
@@ -163,13 +166,21 @@ func (m *manuscript) adopt() {
 		if err == nil {
 			offer.Bases, err = s.Versions(m.name).Bases(ctx, s.surelyNow())
 		}
+		var release func()
 		if err == nil {
+			release, err = s.reserveForOffer(offer, archive)
+		}
+		if err == nil {
+			defer release()
 			// An offer that makes this panic stays marked as unsound, and is turned down.
 			_, _ = s.compute(func() error { offer.Prepare(archive); return nil })
 		}
 		return func() {
 			m.adopting = false
 			switch {
+			case errors.Is(err, ErrTooHeavy):
+				m.heavy = heavyOffer{offer, err}
+				s.log.Error("a laptop's state must wait for an owner with more memory", "manuscript", m.name, "error", err)
 			case err != nil:
 				m.fileFailed("read", err)
 			case m.fileDiverged(h, base):

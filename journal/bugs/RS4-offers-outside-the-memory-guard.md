@@ -1,0 +1,14 @@
+# RS4: a laptop's state was loaded whatever the node's memory
+
+**How it showed.** After a restore, a node with `--cut-memory-mib 1` loaded and adopted a state that needs four times that. At full size, several such
+offers at once, or one on too small a machine, would end the node, and then the next owner.
+
+**Cause.** Offers were bounded by their attested weight alone.
+
+**Fix.** They take turns with cuts. One of which a single copy exceeds that memory waits, and the manuscript is reported as stuck. It is not turned down, so
+it is adopted exactly once its owner has more memory.
+
+**Test.** `TestAnOfferThatDoesNotFitInMemoryWaitsAndIsReported`, in client. The turns have no test of their own.
+
+**Cost.** Heavy offers wait for each other. While one cannot fit, later offers of that manuscript wait behind it, and so may that laptop's
+offers of others. The estimate leaves out how marks overlap, which only the attested weight bounds.
