@@ -247,12 +247,23 @@ func (m *Manuscript) supplyImages() error {
 		return err
 	}
 	refused := unsent
+	left := locked(m, func() bool { return m.images.left })
 	missing, err := m.missingImages(ctx, slices.Concat(shown, unsent))
+	lost := without(missing, unsent)
 	if err == nil {
-		if lost := without(missing, unsent); len(lost) > 0 { // on a full disk they are sent all the same
+		if len(lost) > 0 { // on a full disk they are sent all the same
 			_ = m.useImages(func(t imageTable) error { return t.db.transact(false, func() error { return t.markNeeded(lost) }) })
 		}
 		refused, err = m.uploadImages(ctx, missing)
+	}
+	if answer, ok := errors.AsType[*httpError](err); ok && left && answer.status == http.StatusNotFound && answer.Message != "" {
+		// It has been deleted, since no edit is left to create it, and a proxy's answer would say nothing.
+		// The images that were saved have gone with it.
+		answer.final = true
+		if err := m.useImages(func(t imageTable) error { return t.markSent(lost, nil) }); err != nil || len(unsent) == 0 {
+			return err
+		}
+		return answer
 	}
 	if err != nil && !isLasting(err) {
 		return err
@@ -310,6 +321,7 @@ func isLasting(err error) bool {
 // An httpError is an answer of the HTTP API.
 type httpError struct {
 	status  int
+	final   bool   // whatever the status
 	Message string `json:"error"`
 }
 
@@ -320,7 +332,7 @@ func (e *httpError) Error() string {
 // lasting reports whether trying again is unlikely to help. It may for a token that can be renewed, and for a manuscript
 // that the next edit creates.
 func (e *httpError) lasting() bool {
-	return e.status < 500 && !slices.Contains([]int{http.StatusUnauthorized, http.StatusNotFound, http.StatusRequestTimeout}, e.status)
+	return e.final || e.status < 500 && !slices.Contains([]int{http.StatusUnauthorized, http.StatusNotFound, http.StatusRequestTimeout}, e.status)
 }
 
 // callImages calls the API for one image, or for all if src is "". It uses the server that the laptop is connected to.

@@ -2,11 +2,16 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"image"
 	"image/png"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -112,5 +117,44 @@ func TestARefusedImageWaitsUntilItIsTakenOutOfTheText(t *testing.T) {
 	s.Eventually("only the one that was just added waits", func() bool { return ann.Status().UnsentImages == 1 })
 	if ann.WaitSaved(s.Ctx) == nil {
 		t.Error("WaitSaved succeeds without an image that was added")
+	}
+}
+
+// The service has let Ann go, and the novel is deleted before she has asked whether it has her image.
+func TestLeaveEndsThoughTheManuscriptIsDeletedMeanwhile(t *testing.T) {
+	for _, unsent := range []bool{false, true} {
+		s := startNovelSite(t)
+		var held atomic.Bool
+		service := httputil.NewSingleHostReverseProxy(apitest.Must(url.Parse(s.URLs[0])))
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if held.Load() && strings.Contains(r.URL.Path, "/images") {
+				w.WriteHeader(http.StatusBadGateway)
+				return
+			}
+			service.ServeHTTP(w, r)
+		}))
+		t.Cleanup(proxy.Close)
+		ann := s.Synced(s.Laptop(client.Options{Servers: []string{proxy.URL}}), "novel")
+		check(t, ann.Edit(showPicture(apitest.Must(ann.AddImage(distinctPicture(1))))), ann.WaitSaved(s.Ctx))
+		held.Store(true)
+		if unsent {
+			check(t, ann.Edit(showPicture(apitest.Must(ann.AddImage(distinctPicture(2))))))
+		}
+
+		ctx, cancel := context.WithTimeout(s.Ctx, syncPatience)
+		defer cancel()
+		left := make(chan error, 1)
+		go func() { left <- ann.Leave(ctx) }()
+		s.Eventually("the service lets her go", func() bool { return ann.Status().Left })
+		s.Do(204, s.Admin, "DELETE", "manuscripts/novel", "")
+		held.Store(false)
+		if err := <-left; ctx.Err() != nil || (err != nil) != unsent {
+			t.Errorf("with an unsent image: %v; Leave gives %v", unsent, err)
+		} else if unsent {
+			if n := ann.Status().UnsentImages; n != 1 {
+				t.Errorf("%d images are unsent", n)
+			}
+			check(t, ann.Discard())
+		}
 	}
 }

@@ -165,3 +165,24 @@ test("a tab that is slow to get its lock is not taken for one that has gone", as
   await typeAfter(page, "text", " kept");
   assert.deepEqual((await agree(go, page)).Delta, [{ insert: "text kept\n" }]);
 });
+
+test("an image that one tab has removed is not listed again, without its bytes, by a tab that has not heard", async () => {
+  const [page] = await begin("rows", "text\n", ann);
+  /** Counts the rows of the two tables of images. It can first empty them, as another tab's discard does. */
+  const rows = (clear: boolean) =>
+    page.evaluate(`(async () => {
+      const resultOf = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
+      const { name } = (await indexedDB.databases()).find(({ name }) => name.startsWith("images of"));
+      const db = await resultOf(indexedDB.open(name));
+      const tx = db.transaction(["held", "bytes"], "readwrite");
+      const tables = [tx.objectStore("held"), tx.objectStore("bytes")];
+      if (${clear}) for (const table of tables) table.clear();
+      return Promise.all(tables.map((table) => resultOf(table.count()))).finally(() => db.close());
+    })()`);
+  ann.network.online = false;
+  await page.evaluate(() => doc.addImage(new Blob(["GIF89a removed"])));
+  await rows(true);
+  ann.network.online = true;
+  await page.evaluate(() => doc.saved());
+  assert.deepEqual(await rows(false), [0, 0]);
+});

@@ -111,8 +111,12 @@ func (m *manuscript) reportRefusedLeave() {
 	if len(m.onLeft) == 0 || why == nil || why.Code == protocol.Expired { // that token may be about to be renewed
 		return
 	}
+	m.failLeavers(errors.New(why.Reason))
+}
+
+func (m *manuscript) failLeavers(why error) {
 	for _, done := range m.onLeft {
-		done(false, errors.New(why.Reason))
+		done(false, why)
 	}
 	m.onLeft = nil
 }

@@ -113,7 +113,11 @@ func (e *Engine) Request(tab string, message []byte) error {
 		e.resumed(tab)
 		e.reportNow(tab)
 	case "list":
-		e.answerList(tab, r)
+		if e.mustLoadToList(r.Name) {
+			e.lists = append(e.lists, listCall{tab, r})
+		} else {
+			e.answerList(tab, r)
+		}
 	case "storage":
 		e.answerWhenLoaded(tab, r, func(m *manuscript) any {
 			if r.DroppedAges {
@@ -132,6 +136,7 @@ func (e *Engine) Request(tab string, message []byte) error {
 		})
 	case "leave":
 		m := e.manuscript(r.Name)
+		e.answerWaitingLists() // while it is still there
 		m.whenLoaded(func() { m.leave(r.Discard, func(kept bool, err error) { e.answer(tab, r.Call, kept, err) }) })
 	case "open":
 		s := &session{manuscript: e.manuscript(r.Name), sessionState: sessionState{Tab: tab, Page: r.Page}, id: r.Session}
@@ -244,7 +249,7 @@ type manuscript struct {
 func (e *Engine) manuscript(name string) *manuscript {
 	m := e.docs[name]
 	if m == nil {
-		m = &manuscript{engine: e, name: name, loadedAt: e.now}
+		m = &manuscript{engine: e, name: name, loadedAt: e.now, onLeft: e.visits[name].onLeft}
 		if m.err = protocol.CheckName(name); m.err != nil {
 			m.ready = true
 			return m
@@ -405,6 +410,7 @@ func (e *Engine) poll(now time.Duration) (wake time.Duration) {
 		m.advance()
 	}
 	e.unloadSurplus()
+	e.answerWaitingLists()
 	if now >= e.nextLoad {
 		e.loadNext()
 	}
@@ -479,6 +485,7 @@ func (m *manuscript) advance() {
 	case m.discarded || m.laptop != nil && m.laptop.Status().Left:
 		m.remove()
 	case m.err != nil:
+		m.failLeavers(m.err)
 		m.unload() // so that it is read again when it is next asked for
 	case m.laptop != nil:
 		m.reportRefusedLeave()

@@ -32,6 +32,12 @@ type visitor struct {
 	nextLoad time.Duration
 	visits   map[string]visit // the last, of each manuscript that has been unloaded
 	round    int              // rises with each new connection or token, after which all are due for a visit
+	lists    []listCall       // that wait for their manuscript's turn to be loaded
+}
+
+type listCall struct {
+	tab string
+	request
 }
 
 // A visit is what is remembered of a manuscript when it is unloaded.
@@ -41,6 +47,7 @@ type visit struct {
 	problem    string // why it could not be read, or the service refused it
 	needsToken bool
 	images     []string // nil if it could not be read
+	onLeft     []leaver // who still wait
 }
 
 // isClosed reports whether no page has the manuscript open, or waits for it.
@@ -81,15 +88,53 @@ func (m *manuscript) isAsOnFailingDisk() bool {
 	return m.writeFailed && m.lastWritten == 0 && !m.logLost && !m.keptOffline && m.laptop.Status().Made == 0
 }
 
+// hasRoom reports whether another visit may start.
+func (e *Engine) hasRoom() bool {
+	closed, tooMany := e.closedManuscripts()
+	if !tooMany {
+		return true
+	}
+	visiting := slices.DeleteFunc(closed, (*manuscript).synced)
+	return len(visiting) < maxVisits && !slices.ContainsFunc(visiting, (*manuscript).isRecent)
+}
+
+func (m *manuscript) isRecent() bool { return m.engine.now < m.loadedAt+slowVisit }
+
+// mayLoadForList is hasRoom, but also waits for those that are being loaded, whose size is not known yet.
+func (e *Engine) mayLoadForList() bool {
+	for _, m := range e.docs {
+		if !m.ready && m.isRecent() {
+			return false
+		}
+	}
+	return e.hasRoom()
+}
+
+// answerWaitingLists answers those calls whose turn has come.
+func (e *Engine) answerWaitingLists() {
+	calls, mayLoad := e.lists, len(e.lists) > 0 && e.mayLoadForList()
+	e.lists = nil
+	for _, c := range calls {
+		if e.mustLoadToList(c.Name) {
+			if !mayLoad {
+				e.lists = append(e.lists, c)
+				continue
+			}
+			mayLoad = false
+		}
+		e.answerList(c.tab, c.request)
+	}
+}
+
+func (e *Engine) mustLoadToList(name string) bool {
+	return e.docs[name] == nil && e.visits[name].images == nil && e.stored(name) >= 0
+}
+
 // loadNext starts a visit, if one is due. Manuscripts with unsent edits come first, and sooner.
 func (e *Engine) loadNext() {
 	e.nextLoad = e.now + backgroundPause
-	if closed, tooMany := e.closedManuscripts(); tooMany {
-		visiting := slices.DeleteFunc(closed, (*manuscript).synced)
-		isRecent := func(m *manuscript) bool { return e.now < m.loadedAt+slowVisit }
-		if len(visiting) >= maxVisits || slices.ContainsFunc(visiting, isRecent) {
-			return
-		}
+	if !e.hasRoom() {
+		return
 	}
 	due := slices.DeleteFunc(slices.Clone(e.config.Stored), func(s Summary) bool { return !e.isDue(s) })
 	if len(due) == 0 {
@@ -129,7 +174,7 @@ func (e *Engine) unloadSurplus() {
 	}
 	stuck := e.stuckVisit(closed)
 	closed = slices.DeleteFunc(closed, func(m *manuscript) bool {
-		return !m.synced() && m != stuck || m.writeFailed && !m.isAsOnFailingDisk() || len(m.onLeft) > 0
+		return !m.synced() && m != stuck || m.writeFailed && (!m.isAsOnFailingDisk() || len(m.onLeft) > 0)
 	})
 	if len(closed) == 0 {
 		return
@@ -177,7 +222,7 @@ func (m *manuscript) putAway() bool {
 // unload forgets a manuscript that is all on the disk, or that could not be read.
 func (m *manuscript) unload() {
 	e := m.engine
-	last := visit{at: e.now, round: e.round, problem: reason(m.err), needsToken: m.needsToken()}
+	last := visit{at: e.now, round: e.round, problem: reason(m.err), needsToken: m.needsToken(), onLeft: m.onLeft}
 	if m.laptop != nil {
 		if why := m.refusal(); why != nil {
 			last.problem = why.Reason

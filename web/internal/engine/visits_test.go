@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -18,6 +19,9 @@ type stalledHost struct {
 	logs   map[string][][]byte
 	isFull bool     // the disk refuses every write
 	due    []func() // answers that the engine waits for
+
+	answers    int // to pages' calls
+	mostLoaded int
 }
 
 func newStalledHost(t *testing.T) *stalledHost {
@@ -29,6 +33,7 @@ func newStalledHost(t *testing.T) *stalledHost {
 func (h *stalledHost) later(f func()) { h.due = append(h.due, f) }
 
 func (h *stalledHost) Read(name string) {
+	h.mostLoaded = max(h.mostLoaded, len(h.docs))
 	h.later(func() { h.Loaded(name, h.logs[name], nil, Access{}, nil) })
 }
 
@@ -56,11 +61,17 @@ func (h *stalledHost) Send([]byte) {
 	h.later(func() { h.Receive(protocol.Frame{Kind: protocol.FramePong}.Append(nil), h.now) })
 }
 
-func (*stalledHost) Post(string, []byte)         {}
-func (*stalledHost) Copy(string, []byte)         {}
-func (*stalledHost) Describe(string, []byte)     {}
-func (*stalledHost) Remove(string, bool, []byte) {}
-func (*stalledHost) Hangup()                     {}
+func (h *stalledHost) Post(_ string, message []byte) {
+	if bytes.HasPrefix(message, []byte(`{"call":`)) {
+		h.answers++
+	}
+}
+
+func (h *stalledHost) Remove(name string, _ bool, _ []byte) { h.later(func() { h.Removed(name, "") }) }
+
+func (*stalledHost) Copy(string, []byte)     {}
+func (*stalledHost) Describe(string, []byte) {}
+func (*stalledHost) Hangup()                 {}
 
 func (h *stalledHost) run(d time.Duration) {
 	for end := h.now + d; h.now < end; h.now += 500 * time.Millisecond {
@@ -137,6 +148,49 @@ func TestManuscriptsAreUnloadedWhileTheDiskIsFull(t *testing.T) {
 		m, err := replica.Open(h.logs[name], replica.Options{Random: rand.Uint64})
 		if err != nil || m.Doc().Text() != want {
 			t.Fatalf("the disk does not have %q in %s (%v)", want, name, err)
+		}
+	}
+}
+
+// At a start, a page asks for the images of each manuscript that has unsent ones.
+func TestManuscriptsWhoseImagesAreAskedForAreLoadedInTurn(t *testing.T) {
+	h, names := shelve(t)
+	h.goOffline()
+	h.callForEach("list", names)
+	h.run(10 * time.Minute)
+	if h.mostLoaded > closedCount+maxVisits || h.answers != len(names) {
+		t.Errorf("%d manuscripts were in memory, and %d of %d calls are answered", h.mostLoaded, h.answers, len(names))
+	}
+}
+
+func TestManuscriptsThatWaitToBeLeftAreUnloaded(t *testing.T) {
+	h, names := shelve(t)
+	h.goOffline()
+	for i := range names {
+		h.callForEach("leave", names[i:i+1])
+		h.run(time.Second)
+	}
+	h.expectLoadedAtMost(closedCount + 2)
+	if h.answers != 0 {
+		t.Fatalf("%d are answered, though no edit is saved", h.answers)
+	}
+
+	// Each call still gets its answer.
+	for _, name := range names {
+		if err := h.Request("", fmt.Appendf(nil, `{"op":"leave","discard":true,"call":1,"name":%q}`, name)); err != nil {
+			t.Fatal(err)
+		}
+		h.run(time.Second)
+	}
+	if h.answers != 2*len(names) {
+		t.Errorf("%d of %d calls are answered", h.answers, 2*len(names))
+	}
+}
+
+func (h *stalledHost) callForEach(op string, names []string) {
+	for _, name := range names {
+		if err := h.Request("", fmt.Appendf(nil, `{"op":%q,"call":1,"name":%q}`, op, name)); err != nil {
+			h.t.Fatal(err)
 		}
 	}
 }

@@ -417,8 +417,8 @@ export class Images {
   }
 
   async #write(image: Held, bytes?: Bytes) {
-    await (await this.#store).write(image, bytes);
-    this.#held.set(keyOf(image), image);
+    if (await (await this.#store).write(image, bytes)) this.#held.set(keyOf(image), image);
+    else this.#held.delete(keyOf(image));
     this.#changed();
   }
 

@@ -63,11 +63,17 @@ export async function openImageStore(database: string): Promise<ImageStore> {
   return {
     list: () => use((db) => resultOf<Held[]>(db.transaction("held").objectStore("held").getAll())),
     read: (image) => use((db) => resultOf(db.transaction("bytes").objectStore("bytes").get(keyOf(image)))),
-    write: (image, data) =>
-      change((held, bytes) => {
-        held.put(image, keyOf(image));
-        if (data) bytes.put(data, keyOf(image));
-      }),
+    async write(image, data) {
+      const key = keyOf(image);
+      let stored!: IDBRequest<number>;
+      await change((held, bytes) => {
+        held.put(image, key);
+        if (data) bytes.put(data, key);
+        stored = bytes.count(key);
+        stored.onsuccess = () => void (stored.result || held.delete(key));
+      });
+      return stored.result > 0;
+    },
     remove: (image) =>
       change((held, bytes) => {
         held.delete(keyOf(image));

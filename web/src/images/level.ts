@@ -21,7 +21,13 @@ export async function openImageStore(directory: string): Promise<ImageStore> {
     write(image, bytes) {
       const changes: Change[] = [[`h${keyOf(image)}`, new TextEncoder().encode(JSON.stringify(image))]];
       if (bytes) changes.push([`b${keyOf(image)}`, bytes]);
-      return inTurn(() => database.write(changes));
+      const key = `b${keyOf(image)}`;
+      const hasBytes = async () => (await database.read((db) => db.keys({ gte: key, lte: key }).all())).length > 0;
+      return inTurn(async () => {
+        const isHeld = bytes !== undefined || (await hasBytes());
+        await database.write(isHeld ? changes : [[`h${keyOf(image)}`]]);
+        return isHeld;
+      });
     },
     remove: (image) => inTurn(() => database.write([[`h${keyOf(image)}`], [`b${keyOf(image)}`]])),
     async close() {

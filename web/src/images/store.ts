@@ -15,8 +15,11 @@ export const keyOf = ({ name, src }: Pick<Held, "name" | "src">) => `${src} ${na
 export interface ImageStore {
   list(): Promise<Held[]>;
   read(image: Held): Promise<Uint8Array<ArrayBuffer> | undefined>;
-  /** Resolves when the change would survive a loss of power. Without bytes, those already stored stay. */
-  write(image: Held, bytes?: Uint8Array<ArrayBuffer>): Promise<void>;
+  /**
+   * Resolves when the change would survive a loss of power. Without bytes, those already stored stay. If there are none,
+   * as when it has just been removed, the image is not held, and it resolves with false.
+   */
+  write(image: Held, bytes?: Uint8Array<ArrayBuffer>): Promise<boolean>;
   remove(image: Held): Promise<void>;
   /** Calls back when another tab, or the browser, has changed something. */
   onChange?(listener: () => void): void;
