@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,8 +16,10 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/images"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/text"
 )
 
@@ -217,6 +220,38 @@ func TestAnImageThatCameAfterItsReferenceIsKeptForWhoeverSawThat(t *testing.T) {
 			})
 		})
 	}
+}
+
+// An owner of release 1.0 notes nothing of the references that its cuts drop. Here a store that ignores the note stands for it.
+func TestAnImageIsKeptForAReferenceThatACutOfRelease1Dropped(t *testing.T) {
+	knownbug.Open(t, "RS8")
+	st := &noteless{Store: new(store.Memory)}
+	g := &gallery{t: t, now: time.Now(), Site: apitest.New(t, 1).Start(server.Config{Store: st, Partitions: 1})}
+	const late = pngMagic + "a tortoise"
+	g.setText("![](" + sourceOf(late) + ")")
+	ben := g.Laptop(client.Options{})
+	m := g.Synced(ben, "book")
+	ben.SetOffline(true)
+	allSucceed(t, m.Edit(m.Delta()))
+	g.setText("")
+	g.Do(200, g.Admin, "POST", "manuscripts/book/cut", "")
+
+	st.upgraded.Store(true)
+	g.Do(204, g.Admin, "PUT", imagePath("book", late), late)
+	g.weeksPass(4)
+	g.Do(200, g.Admin, "GET", imagePath("book", late), "")
+}
+
+type noteless struct {
+	store.Store
+	upgraded atomic.Bool
+}
+
+func (s *noteless) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	if log.Kind == store.Image && !s.upgraded.Load() {
+		return after, nil
+	}
+	return s.Store.Append(ctx, log, after, data)
 }
 
 // A laptop holds more manuscripts than one connection may open. An edit to any of them must still be saved.

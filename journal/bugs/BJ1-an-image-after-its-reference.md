@@ -13,7 +13,7 @@ is excused only if it left before the window's first mark. An age from before a 
 Having the uploader give the date was the other way. It needs new laptops, and misses a reference that somebody else made to the same bytes.
 
 **Cost.** A cut of a book with images loads it twice. A note for a missing image takes a small log;
-after 20,000 of those in a day, no more are made. A reference that a cut of 1.0 dropped has no note.
+after 20,000 of those in a day, no more are made. A reference that a cut of 1.0 dropped has no note (RS8).
 
 **Tests.** `TestAnImageThatCameAfterItsReferenceIsKeptForWhoeverSawThat` in `internal/api`.
 

@@ -13,4 +13,4 @@ reserve is deleted and opening is tried again.
 **Cost.** About twice the bytes are written, and a few megabytes are held.
 
 **Limits.** It does not help if another program takes the freed room at that instant, or at the first start after 1.0, which
-kept no reserve. Nothing is lost then: the laptop starts once there is room.
+kept no reserve. Nothing is lost then: the laptop starts once there is room (RS9).

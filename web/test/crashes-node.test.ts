@@ -9,6 +9,7 @@ import { createInterface } from "node:readline";
 import { test, type TestContext } from "node:test";
 import { pause, Promises, roundsPerDisk } from "./crashes.js";
 import { awaitOutput, kill, newDir, seeded, sleep, start } from "./harness.js";
+import { knownBug } from "./known-bug.js";
 import { seeds } from "./random.js";
 
 const built = new URL("../lib/node.js", import.meta.url).href;
@@ -113,3 +114,15 @@ test(
     await (await startWriter(t, disk, promises)).kill();
   },
 );
+
+if (canMount)
+  knownBug("RS9", "a laptop that release 1.0 last ran starts on a disk that is full", async (t) => {
+    const [disk, promises] = [await smallDisk(t), new Promises()];
+    const writer = await startWriter(t, disk, promises);
+    while (promises.counts.acknowledged < 100) await sleep(20, null, t);
+    await writer.kill();
+    for (const added of ["reserve", "images/reserve", "locks"])
+      rmSync(join(disk.fromOutside, "laptop", added), { recursive: true });
+    disk.fill(0);
+    await (await startWriter(t, disk, promises)).kill();
+  });
