@@ -17,6 +17,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -331,5 +332,20 @@ func TestAnImportMakesCommentsAgainThatWereDeletedByThemselves(t *testing.T) {
 	s.Do(200, s.Admin, "PUT", bookContent+"docx", commentInWord(t, exportAs(s, "docx"), "second", "Ann", "Source?"))
 	if got := s.Do(200, s.Admin, "GET", "manuscripts/book%2Fcomments/content", ""); !strings.Contains(got, "Source?") {
 		t.Errorf("the comments are %q", got)
+	}
+}
+
+// Release 1.0 erased a manuscript's comments only if it had any.
+func TestANameThatRelease1DeletedGetsNoFirstComment(t *testing.T) {
+	knownbug.Open(t, "RS10")
+	s, _, _ := watchedSite(t)
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The first.")
+	apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Erase, 0))
+	if m := apitest.Must(s.Laptop(client.Options{}).Manuscript("book/comments")); m.Insert(0, "Confidential.") == nil {
+		_ = m.WaitSaved(s.Ctx) // it should be refused
+	}
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The second.")
+	if got := s.Do(200, s.Admin, "GET", "manuscripts/book%2Fcomments/content", ""); strings.TrimSpace(got) != "" {
+		t.Errorf("the next manuscript has the comments %q", got)
 	}
 }

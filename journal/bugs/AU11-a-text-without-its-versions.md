@@ -12,7 +12,7 @@ are held back for that; if more have already been written, the backup fails and 
 `TestAManuscriptThatIsDeletedWhileItIsReadIsReadAgain`, in internal/backup.
 
 **Cost.** One or two more small reads for each manuscript. A backup fails if a manuscript with over 8 MiB of images is deleted or
-discarded just while it is read.
+discarded just while it is read. That breaks no promise: it says so, older backups are kept, and a schedule tries again within a minute.
 
 **Attacked.** The failure with over 8 MiB now has a test, `TestABackupFailsRatherThanPairATextWithClearedVersions`. A deleted name could be
 paired with its next manuscript's versions (BV5).

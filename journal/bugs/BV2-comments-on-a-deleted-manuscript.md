@@ -9,4 +9,4 @@ its quotation. That stayed, and the next manuscript of that name had it.
 
 **Test.** `TestTheFirstCommentOnADeletedManuscriptIsNotKept`, in internal/api.
 
-**Cost.** A few more calls for each deletion, and a small file. Names that were deleted before this fix are not covered.
+**Cost.** A few more calls for each deletion, and a small file. Names that were deleted before this fix are not covered (RS10).
