@@ -137,6 +137,7 @@ func (o *storeOptions) run(ctx context.Context) (err error) {
 		return err
 	}
 	o.Leads, o.StepAside, o.OwnerOnly = node.Leads, node.StepAside, true
+	o.MostJustReturned = node.MostJustReturned
 	o.CompareClocks, o.HasPeers = true, len(o.node.Peers) > 1 || len(o.node.Join) > 0
 	s := server.Start(o.Config, links, o.secret.NodeTLS())
 	defer s.Stop()

@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -125,5 +126,29 @@ func TestADiskFromBeforeARecoveryIsNoticed(t *testing.T) {
 	s.expect("novel", revisedDraft+"More.\nMore.\n")
 	if fallbacks := ann.fellBack(); len(fallbacks) > 0 {
 		t.Error("Ann has fallen back:", fallbacks)
+	}
+}
+
+// One node runs on while the other two restart, perhaps with old disks. It leads afterwards, long after its own start, and
+// must not cut before laptops can be back.
+func TestANodeThatOutlivesAnOutageHoldsItsCuts(t *testing.T) {
+	t.Parallel()
+	s := startStoreCluster(t, 3, "--partitions", "1")
+	ann := s.writer("novel")
+	ann.add(firstDraft)
+	time.Sleep(6 * time.Second) // the hold after its own start runs out
+	leader := -1
+	eventually(t, "a node leads", func() bool { leader = slices.IndexFunc(s.Stores, (*rig.Process).Leads); return leader >= 0 })
+	others := slices.Delete(slices.Clone(s.Stores), leader, leader+1)
+
+	rig.Kill(others...)
+	check(t, ann.Insert(0, "This makes its log the longest.\n"))
+	eventually(t, "it has given up", func() bool { return !s.Stores[leader].Leads() })
+	time.Sleep(2 * time.Second) // an outage that it cannot miss
+	began := time.Now()
+	s.up(others...)
+	eventually(t, "the manuscript is cut", func() bool { _, err := s.try("cut", "novel"); return err == nil })
+	if took := time.Since(began); took < 5*time.Second {
+		t.Errorf("it was cut after %v", took)
 	}
 }

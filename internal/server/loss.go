@@ -87,8 +87,8 @@ func (r *recent) continues(h head) bool {
 	return h.ledger.Index >= r.tail.After && !r.ledger.Lacks(h.ledger.Position())
 }
 
-// A server that has only just begun to own anything may have old disks. A cut, or an edit under a cut that the lost log
-// has dropped, would keep out the states of the laptops that can show that. So both wait for laptops to connect.
+// The disks may be old if a server has only just begun to own anything, or its peers have just returned. A cut, or an edit
+// under a cut that the lost log has dropped, would keep out the states of the laptops that can show that. So both wait.
 const (
 	startHold      = 20 * time.Second
 	askedStartHold = 5 * time.Second // for a cut that somebody is waiting for
@@ -96,8 +96,8 @@ const (
 )
 
 func (m *manuscript) awaitsLaptops(now, hold time.Duration) bool {
-	s := m.partition.server
-	return m.cuts.inherited && now < time.Duration(s.firstTakeover.Load())+min(hold, s.cfg.EraseWithin/8)
+	p, s := m.partition, m.partition.server
+	return m.cuts.inherited && now < max(time.Duration(s.firstTakeover.Load()), p.outageEnded)+min(hold, s.cfg.EraseWithin/8)
 }
 
 // holdsCuts reports whether it is too soon to order a cut, or to compact at one that the last owner has ordered.
@@ -111,7 +111,8 @@ func (m *manuscript) holdsCuts(now time.Duration) bool {
 // holdsGrants reports whether it is too soon to grant the newest cut to a laptop that lacks it. A server may own nothing
 // until a failover, long after its start, and that must not stall anybody.
 func (m *manuscript) holdsGrants(now time.Duration) bool {
-	return m.awaitsLaptops(now, grantStartHold) && now < m.partition.server.startedAt+startHold
+	p := m.partition
+	return m.awaitsLaptops(now, grantStartHold) && (p.outageEnded > 0 || now < p.server.startedAt+startHold)
 }
 
 // A Wait is a manuscript whose writers wait for the laptops that may hold its lost edits.

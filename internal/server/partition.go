@@ -65,6 +65,7 @@ type partition struct {
 	recoveryRead    time.Duration // when that was last read again
 	readingRecovery bool
 	claims          owner.Claims
+	outageEnded     time.Duration // at the takeover, if most of the store had just returned; or 0
 	reportingLoss   bool
 
 	end        store.Pos     // of the log, after the last commit that succeeded; the next is conditional on it
@@ -126,6 +127,8 @@ func (p *partition) takeOver() {
 		found, err = p.dropDiverged(ctx, found, recovery)
 	}
 
+	afterOutage := s.cfg.MostJustReturned != nil && s.cfg.MostJustReturned()
+
 	p.mu.Lock()
 	p.recovery = recovery
 	for _, r := range records {
@@ -140,6 +143,9 @@ func (p *partition) takeOver() {
 		p.phase, p.end = owning, end
 		p.epoch.Store(end.Number)
 		s.firstTakeover.CompareAndSwap(0, int64(s.env.Now()))
+		if afterOutage {
+			p.outageEnded = s.env.Now()
+		}
 		p.startRound()
 		p.startOutbox(records)
 		for _, l := range p.links {

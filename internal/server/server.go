@@ -69,18 +69,19 @@ type Handler = transport.Handler
 
 // Config is a server's settings. Zero values mean the defaults.
 type Config struct {
-	Addr       string // where other servers dial this one
-	Store      store.Store
-	Partitions int                      // the same on every server, for the cluster's life
-	Leads      func(partition int) bool // whether this server should own a partition now; nil if it only relays
-	StepAside  func(time.Duration)      // if set, it has other servers lead in its place for so long
-	OwnerOnly  bool                     // it takes no laptops
-	Alone      bool                     // there are no other servers, so it owns every partition
-	Verify     func(token string, now time.Time) (auth.Claims, error)
-	AskHook    func(subject, name string) (_ auth.Level, goodFor time.Duration, _ error) // blocks; nil if there is no access hook
-	Outbox     func(savedIn store.Log) Outbox                                            // makes one for each takeover; nil if there are no webhooks
-	Logger     *slog.Logger
-	LogCuts    bool // say what each cut keeps
+	Addr             string // where other servers dial this one
+	Store            store.Store
+	Partitions       int                      // the same on every server, for the cluster's life
+	Leads            func(partition int) bool // whether this server should own a partition now; nil if it only relays
+	StepAside        func(time.Duration)      // if set, it has other servers lead in its place for so long
+	MostJustReturned func() bool              // if set, whether most of the store may have just restarted without this node
+	OwnerOnly        bool                     // it takes no laptops
+	Alone            bool                     // there are no other servers, so it owns every partition
+	Verify           func(token string, now time.Time) (auth.Claims, error)
+	AskHook          func(subject, name string) (_ auth.Level, goodFor time.Duration, _ error) // blocks; nil if there is no access hook
+	Outbox           func(savedIn store.Log) Outbox                                            // makes one for each takeover; nil if there are no webhooks
+	Logger           *slog.Logger
+	LogCuts          bool // say what each cut keeps
 
 	WriteInterval time.Duration // between writes to a laptop that gets many edits; see courier
 

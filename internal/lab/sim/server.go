@@ -52,7 +52,7 @@ func (h *host) start() {
 	default:
 		w.cluster.open(e, func() { h.server.FollowLeadership() })
 		cfg.Store, cfg.Leads, cfg.OwnerOnly = raftstore.NewClient(e, []string{h.name}, h.name), h.data.node.Leads, true
-		cfg.StepAside = h.data.node.StepAside
+		cfg.StepAside, cfg.MostJustReturned = h.data.node.StepAside, h.data.node.MostJustReturned
 	}
 	h.server = server.New(e, cfg)
 }

@@ -422,6 +422,9 @@ func (n *Node) Addr() string { return n.addr }
 // Leads reports whether the node leads a partition.
 func (n *Node) Leads(partition int) bool { return n.running.Load().Leads(partition) }
 
+// MostJustReturned reports whether most of the store may have just restarted without this node.
+func (n *Node) MostJustReturned() bool { return n.running.Load().MostJustReturned() }
+
 // StepAside hands all that the node leads to others, for so long.
 func (n *Node) StepAside(d time.Duration) { n.running.Load().StepAside(d) }
 

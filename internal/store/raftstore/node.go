@@ -285,6 +285,21 @@ func (n *Node) Leads(partition int) (leads bool) {
 	return leads
 }
 
+// MostJustReturned reports whether enough peers to make a majority have lately returned from a silence. So they may have
+// restarted together, with old disks, which the store cannot tell.
+func (n *Node) MostJustReturned() (most bool) {
+	n.do(func() {
+		count := 0
+		for _, p := range n.peers {
+			if p.returned > 0 && n.ticks-p.returned < returnedWithin {
+				count++
+			}
+		}
+		most = count > n.layout.Replicas()/2
+	})
+	return most
+}
+
 // StepAside makes the node hand over all that it leads as soon as it can, and take nothing back for so long.
 func (n *Node) StepAside(d time.Duration) {
 	n.do(func() { n.asideUntil = max(n.asideUntil, n.ticks+int(d/tick)) })

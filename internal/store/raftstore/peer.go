@@ -15,7 +15,8 @@ const (
 	maxQueued   = 256 << 20 // bytes that a connection may hold back before it is given up
 	aliveWithin = 5         // ticks since a peer was heard
 
-	callRemovedEvery = 50 // ticks
+	callRemovedEvery = 50  // ticks
+	returnedWithin   = 200 // ticks for which a peer has only just returned
 )
 
 // A peer is another node. Each node sends on connections that it dials itself, one for each lane.
@@ -25,6 +26,7 @@ type peer struct {
 	id       uint64
 	lanes    [Lanes]outbound
 	heard    int // the tick of its last status
+	returned int // the tick at which it was last heard after a silence; or 0
 	fitSince int // the tick since which it has been alive and fit; or 0
 
 	displaced int // the tick at which a node of another cluster was last heard in its place
@@ -142,6 +144,9 @@ func (p *peer) hearStatus(r *wire.Reader) {
 		p.fitSince = 0
 	} else if p.fitSince == 0 || !p.alive() {
 		p.fitSince = p.n.ticks
+	}
+	if p.heard > 0 && !p.alive() {
+		p.returned = p.n.ticks
 	}
 	p.heard = p.n.ticks
 	if version < p.n.layout.Version {
