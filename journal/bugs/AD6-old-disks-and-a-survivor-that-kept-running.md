@@ -1,11 +1,13 @@
-# AD6 (open): a node that kept running does not wait for the laptops that can show old disks
+# AD6: a node that outlived the others held neither cuts nor grants
 
-**How it shows.** One store node is cut off and keeps running. The other two restart with old disks, and the first takes the
-partitions over. In two runs, 10 and 14 fallbacks followed, and deleted text returned, although laptops showed the loss within 100 ms.
+**How it showed.** As [AD5](AD5-an-uncommitted-cut-on-old-disks.md) and [AD3](AD3-catching-up-from-old-disks.md), in `two-old` seeds 44
+and 45, after their fixes. Only the two nodes with old disks had been restarted, and the third took the partitions over.
 
-**Likely cause.** The holds that were added for [AD5](AD5-an-uncommitted-cut-on-old-disks.md) and
-[AD3](AD3-catching-up-from-old-disks.md) count from a process's first takeover. On this node they had long run out.
+**Cause.** The holds counted from the process's first takeover, which was long past.
 
-**A way to fix it,** not yet tried: count from each partition's takeover, at least after its group has had no majority.
+**Fix.** They also count from any takeover before which a majority's worth of peers has returned from a silence, within 20 s
+(`Node.MostJustReturned`). An ordinary failover holds nothing.
 
-**Test.** None yet. `make audit-calls CALLS=two-old` met it with seeds 44 and 45.
+**Test.** `TestANodeThatOutlivesAnOutageHoldsItsCuts`. Both seeds then passed, once each.
+
+**Cost and limits.** The holds also follow two restarts in quick succession, or a node's isolation. Peers that return over 20 s apart do not cause them.
