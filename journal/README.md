@@ -6,6 +6,8 @@ commands and terms are those of their day. [The design](../docs/design.md) says 
 To start, read [why each compaction rule is safe](compaction-rules.md), [recovery by adoption](recovery-by-adoption.md) and
 [the Raft store](raft-store.md).
 
+[bugs/](bugs/) has a page for each bug that was found in 1.0, or in the fixes since.
+
 ## Text and compaction
 
 | entry | question | replaced by |
