@@ -90,6 +90,17 @@ func (f *forgery) attempt() {
 	hello, ask, offer := f.overheard("safe")
 	f.laptop.SetOffline(true)
 
+	f.refuseForgeries("safe", hello, ask, offer)
+	f.probe("an adoption after those offers", bytes.Contains(f.api("GET", pathOf("safe")+"/recovery", ""), []byte(`"adopted":1`)), "false")
+
+	f.probe("the offer as it was made", f.offer(f.token, "safe", hello, ask, offer), adopted)
+	f.probe("the text after that", textOf(f.export("safe")), "lost kept")
+	f.probe("the same offer again", f.offer(f.token, "safe", hello, nil, offer), notAdopted+"|"+adopted)
+	f.probe("the text after that", textOf(f.export("safe")), "lost kept")
+}
+
+// refuseForgeries alters an offer in each way, and makes it with each token that may not. The text must stay as it is.
+func (f *forgery) refuseForgeries(doc string, hello, ask, offer []byte) {
 	r := &reader{offer[1:]}
 	index, _ := r.uint(), r.uint()
 	mac := len(offer) - len(r.b)
@@ -114,31 +125,22 @@ func (f *forgery) attempt() {
 		"a damaged text":                 flipped(len(offer) - 10),
 		"a damaged text with a good sum": resummed,
 	} {
-		f.probe("an offer with "+what, f.offer(f.token, "safe", hello, ask, altered), notAdopted)
+		f.probe("an offer of "+doc+" with "+what, f.offer(f.token, doc, hello, ask, altered), notAdopted)
 	}
 	reader, stranger := f.auditor.token("fay", "--read", "*"), f.auditor.token("fay", "--write", "other")
-	f.probe("a reader's offer", f.offer(reader, "safe", hello, ask, offer), "refusal 5")
-	f.probe("a reader's offer with no ask", f.offer(reader, "safe", hello, nil, offer), "refusal 5")
+	f.probe("a reader's offer", f.offer(reader, doc, hello, ask, offer), "refusal 5")
+	f.probe("a reader's offer with no ask", f.offer(reader, doc, hello, nil, offer), "refusal 5")
 	commenter := f.auditor.token("fay", "--comment", "*")
-	f.probe("a commenter's offer", f.offer(commenter, "safe", hello, nil, offer), "refusal 5")
-	f.probe("an offer from a writer of another manuscript", f.offer(stranger, "safe", hello, ask, offer), "refusal 5")
+	f.probe("a commenter's offer", f.offer(commenter, doc, hello, nil, offer), "refusal 5")
+	f.probe("an offer from a writer of another manuscript", f.offer(stranger, doc, hello, ask, offer), "refusal 5")
 	f.probe("an offer under another manuscript's name", f.offer(stranger, "other", hello, ask, offer), notAdopted)
-	f.probe("the text after those offers", textOf(f.export("safe")), "kept")
-	f.probe("an adoption after those offers", bytes.Contains(f.api("GET", pathOf("safe")+"/recovery", ""), []byte(`"adopted":1`)), "false")
-
-	f.probe("the offer as it was made", f.offer(f.token, "safe", hello, ask, offer), adopted)
-	f.probe("the text after that", textOf(f.export("safe")), "lost kept")
-	f.probe("the same offer again", f.offer(f.token, "safe", hello, nil, offer), notAdopted+"|"+adopted)
-	f.probe("the text after that", textOf(f.export("safe")), "lost kept")
+	f.probe("the text after those offers", textOf(f.export(doc)), "kept")
 }
 
 func (f *forgery) attemptLate() {
 	f.api("POST", pathOf("late")+"/cut", "") // which shows that its owner has heard of the end
 	hello, _, offer := f.overheard("late")
-	altered := slices.Clone(offer)
-	altered[len(altered)-10] ^= 1
-	f.probe("a damaged offer after the recovery", f.offer(f.token, "late", hello, nil, altered), notAdopted)
-	f.probe("the text after that", textOf(f.export("late")), "kept")
+	f.refuseForgeries("late", hello, nil, offer)
 	for range 2 { // a true state is merged, once, and not adopted
 		f.probe("an offer after the recovery", f.offer(f.token, "late", hello, nil, offer), notAdopted)
 		f.probe("the text after that", textOf(f.export("late")), "lost kept")
