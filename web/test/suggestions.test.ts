@@ -368,6 +368,22 @@ test("struck words stay struck when their paragraph is made a code block", async
   await team.close();
 });
 
+test("a destroyed editor leaves no listener on the page that would keep its manuscript in memory", async (t) => {
+  const [added, removed] = [
+    t.mock.method(document, "addEventListener"),
+    t.mock.method(document, "removeEventListener"),
+  ];
+  const team = await Team.open("released", 1, "One");
+  const [editor] = team.editors;
+  editor.commands.setHorizontalRule();
+  editor.commands.setNodeSelection(editor.$node("horizontalRule")!.pos);
+  editor.view.focus();
+  const listeners = ({ mock }: typeof added) => mock.calls.map((call) => call.arguments[1]);
+  const left = () => listeners(added).filter((listener) => !listeners(removed).includes(listener));
+  await team.close();
+  assert.deepEqual(left(), []);
+});
+
 test("an editor without Tiptap suggests too", async () => {
   const doc = await laptops[0].stet.open("plain");
   await doc.insert(0, "ab\ncd");
@@ -444,7 +460,11 @@ test("whatever is suggested, rejecting gives the old text and accepting the new"
     editor.on("beforeTransaction", ({ transaction, nextState }) => {
       if (isRemote(transaction) || !transaction.docChanged) return;
       const left = unstruckLetters(nextState.doc);
-      for (const letter of unstruckLetters(transaction.before)) if (!left.includes(letter)) wanted.delete(letter);
+      const copies = ({ textContent }: Node, letter: string) => textContent.split(letter).length - 1;
+      for (const letter of unstruckLetters(transaction.before)) {
+        const isDeleted = copies(nextState.doc, letter) < copies(transaction.before, letter);
+        if (isDeleted && !left.includes(letter)) wanted.delete(letter);
+      }
     });
     editor.commands.suggestAs("Ann");
     for (let i = 0; i < 25; i++) editAtRandom(editor, generator);
