@@ -16,13 +16,12 @@ import { Lines } from "../src/lines.js";
 import { Codec } from "../src/prosemirror/codec.js";
 import { Layout } from "../src/prosemirror/layout.js";
 import { TreeReader } from "../src/prosemirror/read.js";
-import { releaseOnceDestroyed } from "../src/prosemirror/release.js";
 import { reconcile } from "../src/prosemirror/remote.js";
 import { patchFor } from "../src/prosemirror/write.js";
 import { Comment } from "../src/tiptap.js";
 import { seeded, sleep } from "./harness.js";
 import { editAtRandom, Generator, isRegular, pick, seeds, type Random } from "./random.js";
-import { everything, fullSchema, installDOM, little } from "./schemas.js";
+import { discard, everything, fullSchema, installDOM, little } from "./schemas.js";
 
 before(installDOM);
 
@@ -197,8 +196,7 @@ test("an edit reads back as it was made, among any repairs", async () => {
       const details = [shown, edited, page.doc, brief(stored), brief(patch)].join("\n\n");
       assert.fail(`seed ${seed}, step ${step}, ${command}: before, edited, read back, stored, patch:\n${details}`);
     }
-    releaseOnceDestroyed(editor.view);
-    editor.destroy();
+    discard(editor);
     await sleep(0); // Until its timers have run, Tiptap keeps even a destroyed editor in memory.
   }
 });

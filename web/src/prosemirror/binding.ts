@@ -26,7 +26,6 @@ import { Layout } from "./layout.js";
 import { readSelection } from "./long-text.js";
 import { isPaste } from "./paste.js";
 import { TreeReader } from "./read.js";
-import { releaseOnceDestroyed } from "./release.js";
 import { reconcile } from "./remote.js";
 import { cursorAfter, suggestingAs } from "./suggesting.js";
 import { patchFor } from "./write.js";
@@ -146,7 +145,6 @@ export class Binding {
   destroy() {
     this.#linesAtStop = this.#manuscript.lines;
     for (const stop of this.#stops.splice(0)) stop();
-    releaseOnceDestroyed(this.#view);
   }
 
   get isBehind(): boolean {
