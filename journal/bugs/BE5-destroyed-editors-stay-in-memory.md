@@ -1,4 +1,4 @@
-# BE5: destroyed editors stay in memory, with their manuscripts (still open)
+# BE5: destroyed editors stayed in memory, with their manuscripts
 
 **How it showed.** `make suggestions` ran out of Node's 4 GB heap after some 2,100 editors, and `binding.test.ts` at
 `STET_SCALE=100` grew to 3.4 GB. The heap grew by 1 MB or more for each editor that was made and destroyed. The second test
@@ -10,12 +10,9 @@ the view, and so the binding and the closed manuscript. This was measured under 
 manuscript after another leaks in the same way. Besides, the loop in `binding.test.ts` never let Tiptap's timers run, and those
 hold their editors.
 
-**The tests** now remove the listener (`discard` in `web/test/schemas.ts`), and that loop yields after each editor. After 40
-editors, the heap holds 78 MB and none of them. It held 119 MB and 36 of them.
+**Fix.** The binding removes the listener once its view is destroyed (`web/src/prosemirror/release.ts`). That reads a private
+field of the view, and does nothing where there is none. The test's loop has no binding, so it calls the same function, and yields
+after each editor. After 40 editors, the heap holds 78 MB and none of them. It held 119 MB and 36 of them.
 
-**Still open in the product.** Nothing is lost, and reloading the page frees the memory. A fix that passed the test came after
-the release's code was frozen: in a microtask after `Binding.destroy`, if the view is destroyed, remove its private
-`input.hideSelectionGuard` from the document.
-
-**Test,** expected to fail: "a destroyed editor leaves no listener that keeps its manuscript in memory" in
+**Test.** "a destroyed editor leaves no listener on the page that would keep its manuscript in memory" in
 `web/test/suggestions.test.ts`.

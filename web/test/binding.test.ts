@@ -16,12 +16,13 @@ import { Lines } from "../src/lines.js";
 import { Codec } from "../src/prosemirror/codec.js";
 import { Layout } from "../src/prosemirror/layout.js";
 import { TreeReader } from "../src/prosemirror/read.js";
+import { releaseOnceDestroyed } from "../src/prosemirror/release.js";
 import { reconcile } from "../src/prosemirror/remote.js";
 import { patchFor } from "../src/prosemirror/write.js";
 import { Comment } from "../src/tiptap.js";
 import { seeded, sleep } from "./harness.js";
 import { editAtRandom, Generator, isRegular, pick, seeds, type Random } from "./random.js";
-import { discard, everything, fullSchema, installDOM, little } from "./schemas.js";
+import { everything, fullSchema, installDOM, little } from "./schemas.js";
 
 before(installDOM);
 
@@ -196,7 +197,8 @@ test("an edit reads back as it was made, among any repairs", async () => {
       const details = [shown, edited, page.doc, brief(stored), brief(patch)].join("\n\n");
       assert.fail(`seed ${seed}, step ${step}, ${command}: before, edited, read back, stored, patch:\n${details}`);
     }
-    discard(editor);
+    releaseOnceDestroyed(editor.view);
+    editor.destroy();
     await sleep(0); // Until its timers have run, Tiptap keeps even a destroyed editor in memory.
   }
 });

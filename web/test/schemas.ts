@@ -1,6 +1,6 @@
 // The schemas that the binding is tested with, and a DOM for their editors to run in under Node.
 
-import { getSchema, Mark, Node, type Editor, type Extensions } from "@tiptap/core";
+import { getSchema, Mark, Node, type Extensions } from "@tiptap/core";
 import { Audio } from "@tiptap/extension-audio";
 import { Details, DetailsContent, DetailsSummary } from "@tiptap/extension-details";
 import { Emoji } from "@tiptap/extension-emoji";
@@ -79,11 +79,4 @@ export async function installDOM() {
   }
   for (const name of functions) Object.assign(globalThis, { [name]: globals[name].bind(window) });
   Object.assign(window.document, { compatMode: "CSS1Compat" }); // or KaTeX refuses to run
-}
-
-/** Destroys an editor, and removes the listener by which ProseMirror would keep it in memory (known bug BE5). */
-export function discard(editor: Editor) {
-  const { input } = editor.view as unknown as { input: { hideSelectionGuard: () => void } };
-  editor.destroy();
-  document.removeEventListener("selectionchange", input.hideSelectionGuard);
 }

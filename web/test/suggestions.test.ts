@@ -20,9 +20,8 @@ import { suggestionsOn } from "../src/suggestions/marks.js";
 import { sweep } from "../src/suggestions/sweep.js";
 import { StetExtension } from "../src/tiptap.js";
 import { eventually, Network, newDir, seeded, Server, sleep } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 import { editAtRandom, Generator, isRegular, pick, seeds, type Random } from "./random.js";
-import { discard, installDOM } from "./schemas.js";
+import { installDOM } from "./schemas.js";
 
 const { connect }: typeof Package = await import(new URL("../lib/node.js", import.meta.url).href);
 
@@ -110,7 +109,7 @@ class Team {
   }
 
   async close() {
-    for (const editor of this.editors) discard(editor);
+    for (const editor of this.editors) editor.destroy();
     await Promise.all(this.docs.map((doc) => doc.close()));
     await Promise.all(this.docs.map((_, i) => laptops[i].stet.leave(this.name)));
   }
@@ -369,19 +368,18 @@ test("struck words stay struck when their paragraph is made a code block", async
   await team.close();
 });
 
-knownBug("BE5", "a destroyed editor leaves no listener that keeps its manuscript in memory", async (t) => {
+test("a destroyed editor leaves no listener on the page that would keep its manuscript in memory", async (t) => {
   const [added, removed] = [
     t.mock.method(document, "addEventListener"),
     t.mock.method(document, "removeEventListener"),
   ];
   const team = await Team.open("released", 1, "One");
-  const [editor] = team.editors.splice(0);
+  const [editor] = team.editors;
   editor.commands.setHorizontalRule();
   editor.commands.setNodeSelection(editor.$node("horizontalRule")!.pos);
   editor.view.focus();
   const listeners = ({ mock }: typeof added) => mock.calls.map((call) => call.arguments[1]);
   const left = () => listeners(added).filter((listener) => !listeners(removed).includes(listener));
-  editor.destroy();
   await team.close();
   assert.deepEqual(left(), []);
 });

@@ -26,6 +26,7 @@ import { Layout } from "./layout.js";
 import { readSelection } from "./long-text.js";
 import { isPaste } from "./paste.js";
 import { TreeReader } from "./read.js";
+import { releaseOnceDestroyed } from "./release.js";
 import { reconcile } from "./remote.js";
 import { cursorAfter, suggestingAs } from "./suggesting.js";
 import { patchFor } from "./write.js";
@@ -145,6 +146,7 @@ export class Binding {
   destroy() {
     this.#linesAtStop = this.#manuscript.lines;
     for (const stop of this.#stops.splice(0)) stop();
+    releaseOnceDestroyed(this.#view);
   }
 
   get isBehind(): boolean {
