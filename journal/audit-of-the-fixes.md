@@ -3,7 +3,7 @@
 Somebody who wrote none of the fixes since 1.0 checked them against [the promises](../audit/promises.md), with every node
 as its own process and with new seeds. This page has every run, the failed ones too. No run was repeated with the same seed.
 
-Fixes were landing meanwhile, so the runs are of several commits, and **none is of the final one.**
+Fixes were landing meanwhile, so the first runs are of several commits. [A second auditor](#the-second-audit) checked the final code.
 Nine people shared the machine's 32 cores, and its load was from 50 to over 300. So the runs say nothing about stalls.
 
 ## What was found
@@ -89,3 +89,50 @@ Two changes by the authors of the fixes were read, and are sound:
 One line from another's run was read too: `restore-leavers`, seed 5, "a laptop does not show its own acknowledged edit". That laptop
 had left, and its new copy first synced from the restored backup, just before the adoption. It had the letter two seconds later.
 The judge was left as it is.
+
+## The second audit
+
+Somebody else, who wrote neither the product nor the changes above, read those changes and repeated the check.
+
+### The changed checks, read again
+
+| | as strict? |
+| --: | --- |
+| 1 | Stricter. Only the run that made the deletion may lack the letter, and now it must |
+| 2 | Yes. An erasure still excuses one version at most. If it hit a later one with the same id, that is reported as missing |
+| 3 | Yes, for the import's own pin. The same test must first see that pin, so it cannot be blind to it |
+| 4 | Yes. The command must still fail, say "damaged", and leave no file |
+| 5 | Stricter, since the warning is required |
+| 6 | Yes. A laptop's pin ends with its name |
+| 7 | **No.** Once every late offer was refused. Now one can change the text, and only one flipped bit was tried against that. The late offer is now altered in all six ways, and made by a reader, a commenter and another manuscript's writer, and under another name. All are refused |
+| 8 | Yes. The rule and the verdict on a real record are unchanged. A final reading alone cannot make the rule fail |
+
+### Why `faults` finds no place to plant
+
+It is not only load. See [AE1](bugs/AE1-conversions-queue.md): calls that convert take three to four times as long as in 1.0, so those on a
+shared name nearly always overlap. An error is planted only where none do.
+
+With no fault at all, the service answered 503 only to a call on a name that another client deleted meanwhile: 5 of 3,840 calls,
+where 1.0 had 3 of 5,559. In the two runs of `faults` and the one of `members`, each call without a clear answer overlapped a fault
+or the 3 s after one.
+
+### Its runs
+
+The product's code is final in 45b566d; 5abee64 differs from it by one sentence of a guide. The machine's load was from 35 to 100.
+Runs of API calls on those two commits used the harness as it was before it came into the project, with their files in memory.
+No run was repeated with the same build and seed.
+
+| commit | run | seed | result |
+| --- | --- | --: | --- |
+| 44ff356 | `make audit-calls CALLS=faults` | 71 | **failed:** no violation in 20,608 calls and 214,383 edits, but nine errors could not be planted. The other 20 were caught |
+| 44ff356 | `stetlab audit --restores 3` | 7101 | passed, with seven fallbacks. The service merged no state in it, so it did not meet BR4's retirements |
+| 44ff356 | `audit-recovery`, with the stricter check 7 | 7102 | passed |
+| 44ff356 | the load of `faults` with no faults, for 90 s | 72 | **failed:** no violation, but eight errors could not be planted |
+| 44ff356, 1.0 | the same, only to time the calls: 1.0 for 60 s, then both for 30 s | 72, 73 | AE1. Their verdicts were not read |
+| 45b566d | `two-old` | 74 to 77 | passed, all four |
+| 5abee64 | `faults` | 81 | **failed:** no violation in 17,430 calls and 207,246 edits, but nine errors could not be planted |
+| 5abee64 | `members` | 81 | **failed:** no violation in 14,723 calls, but one error could not be planted |
+| 5abee64 | `two-empty`, `trust-disk`, `restore-leavers` | 81 | passed, all three |
+| 5abee64 | `retire` | 81 | **failed,** with only the recovered paragraphs that the guarantees state, in 559 readings |
+| 5abee64 | the load of `faults` with no faults, to sample stacks | 78 | no violation; nothing was planted |
+| 5abee64 | `restore` | 81 | passed |
