@@ -108,7 +108,8 @@ func TestAMergeDoesNotSpellOutGigabytesOfMarks(t *testing.T) {
 // Each merge is logged by a member of its own, and a laptop has an attested state for every commit that it has read.
 func TestMergesDoNotFillTheLedger(t *testing.T) {
 	slow.Test(t)
-	const most = manuscriptlog.KeptGoneOfSubject * 3 / 2
+	const maxGone = manuscriptlog.KeptGoneOfSubject * 3 / 2
+	const most = maxGone - 1 // the first merge retires Bob, whose row is of the same subject
 	f := newLateForger(t, "\nKept.", slices.Repeat([]string{"x"}, most+1)...)
 	for i := range most {
 		if answer := f.offer(i); !strings.Contains(answer.Reason, "have been merged") {
@@ -117,6 +118,15 @@ func TestMergesDoNotFillTheLedger(t *testing.T) {
 	}
 	if answer := f.offer(most); answer.Code != protocol.AskAgain || !f.service.Owner().NeedsCut() {
 		t.Fatalf("the last offer is answered with %q, and the ledger has %d rows", answer, len(f.service.Ledger().Members))
+	}
+	ledger, gone := f.service.Ledger(), 0
+	for i := range ledger.Members {
+		if m := &ledger.Members[i]; m.IsLaptop() && m.Gone() {
+			gone++
+		}
+	}
+	if bob := ledger.Find(f.bob.id); gone != maxGone || bob < 0 || !ledger.Members[bob].Gone() {
+		t.Fatalf("%d laptops have gone, and should be %d, Bob among them", gone, maxGone)
 	}
 	f.ok(f.service.Cut())
 	if answer := f.offer(most); !strings.Contains(answer.Reason, "have been merged") {

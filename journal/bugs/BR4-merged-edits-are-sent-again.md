@@ -9,6 +9,7 @@ Ben then pushed it again. It was there twice, with no mark and no notice.
 back, and the fallback sees what the text has. Those that have read the lost log had to fall back anyway.
 
 **Test.** The story `recovery-merges-edits-that-their-laptop-still-holds`.
+A retired laptop counts as gone, so `TestMergesDoNotFillTheLedger` met the same bound one merge sooner. It now counts the rows themselves.
 
 **Cost.** Such a laptop's other unsent edits are merged by paragraphs too. One that has asked since the restore, but was cut off before
 it pushed, is not retired, and can still double its edits.
