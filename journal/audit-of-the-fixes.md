@@ -118,8 +118,9 @@ or the 3 s after one.
 
 ### Its runs
 
-The product's code is final in 45b566d; 5abee64 differs from it by one sentence of a guide. The machine's load was from 35 to 100.
-Runs of API calls on those two commits used the harness as it was before it came into the project, with their files in memory.
+The Go code is final in 45b566d; 5abee64 differs from it by one sentence of a guide. 713a4f4 adds the fix for BE5 to the editor's binding.
+The machine's load was from 35 to 100.
+Runs of API calls on the first two used the harness as it was before it came into the project, with their files in memory.
 No run was repeated with the same build and seed.
 
 | commit | run | seed | result |
@@ -136,3 +137,13 @@ No run was repeated with the same build and seed.
 | 5abee64 | `retire` | 81 | **failed,** with only the recovered paragraphs that the guarantees state, in 559 readings |
 | 5abee64 | the load of `faults` with no faults, to sample stacks | 78 | no violation; nothing was planted |
 | 5abee64 | `restore` | 81 | passed |
+| 5abee64 | `chaos` | 8101 | passed: none of 669,020 edits was lost, wrong, doubled or refused |
+| 5abee64 | `audit-restore` | 8102 | passed, with 19 fallbacks. Again the service merged no state |
+| 5abee64 | `audit-operate` | 8103 | passed |
+| 5abee64 | `audit-recovery`, `audit-browser` | 8104, 8105 | **failed** to start, both: they were run without `make`, and so found no Chromium |
+| 5abee64 | `audit-members` | 8106 | passed |
+| 5abee64 | `audit-publisher` | 8107 | passed |
+| 713a4f4 | `audit-browser` | 8109 | **unfinished:** no rule was broken by 244,065 edits and 243 faults. The auditor's time limit ended it after 11 planted errors, all caught |
+| 713a4f4 | `audit-recovery` | 8110 | passed |
+
+There was no time for plain `make audit`. No run of restores met a merge by the service, so none checked BR4's retirements.
