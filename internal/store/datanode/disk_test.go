@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -45,12 +46,30 @@ const (
 )
 
 func locateIn(dir, suffix string, data []byte) (path string, at int) {
-	walk(dir, func(p string, _ int64) {
-		if b, _ := os.ReadFile(p); strings.HasSuffix(p, suffix) && bytes.Contains(b, data) {
-			path, at = p, bytes.Index(b, data)
-		}
+	atRest(dir, func() {
+		path, at = "", 0
+		walk(dir, func(p string, _ int64) {
+			if b, _ := os.ReadFile(p); strings.HasSuffix(p, suffix) && bytes.Contains(b, data) {
+				path, at = p, bytes.Index(b, data)
+			}
+		})
 	})
 	return path, at
+}
+
+// atRest repeats a look at a running node's files until none has come or gone meanwhile. A flush or a compaction moves
+// data from a file that has yet to be read to one that was not listed, or not yet filled, and the look would miss it.
+func atRest(dir string, look func()) {
+	list := func() (paths []string) {
+		walk(dir, func(path string, _ int64) { paths = append(paths, path) })
+		return paths
+	}
+	for {
+		before := list()
+		if look(); slices.Equal(before, list()) {
+			return
+		}
+	}
 }
 
 // awaitTable waits until a node's tables hold some data intact and are at rest, and returns where.
@@ -86,15 +105,23 @@ func testSweep(t *testing.T, s store.Store, dirs ...string) []*model {
 		for _, i := range []int{0, 50, 98} {
 			gone = append(gone, m.records[i].Data[:16])
 		}
-		if path, _ := locate(dirs[0], gone[len(gone)-3]); path == "" {
-			t.Fatal("the search cannot find even a live record")
+		for _, dir := range dirs {
+			// Not at once: a write-ahead log may have split the bytes between two of its blocks.
+			eventually(t, "the search finds a live record", func() bool {
+				path, _ := locate(dir, gone[len(gone)-3])
+				return path != ""
+			})
 		}
 		must(0, m.trim(patient(t), s, 1))
 	}
 	for _, dir := range dirs {
 		eventually(t, "the files have shrunk and forgotten", func() bool {
 			var size int64
-			if walk(dir, func(_ string, n int64) { size += n }); size > 9_020_000*101/100 {
+			atRest(dir, func() {
+				size = 0
+				walk(dir, func(_ string, n int64) { size += n })
+			})
+			if size > 9_020_000*101/100 {
 				return false
 			}
 			for _, data := range gone {
@@ -162,7 +189,9 @@ func TestLoneNode(t *testing.T) {
 	must(n.Client().Last(patient(t), models[0].log))
 	time.Sleep(1500 * time.Millisecond) // until it has nothing more to write
 	crashed := t.TempDir()
-	must(0, os.CopyFS(crashed, os.DirFS(cfg.Dir)))
+	var failed error
+	atRest(cfg.Dir, func() { failed = errors.Join(os.RemoveAll(crashed), os.CopyFS(crashed, os.DirFS(cfg.Dir))) })
+	must(0, failed)
 	cfg.Dir = crashed
 	path, _ := locateIn(cfg.Dir, writeAheadLog, models[0].records[102].Data)
 	flipped := t.TempDir()
@@ -303,7 +332,7 @@ func TestTwoDamaged(t *testing.T) {
 	}
 	c.kill(0, 1, 2)
 	for i := range 2 {
-		flip(locateIn(c.dir(i), table, m.records[30*i].Data))
+		c.harmTables(i, m.records[30*i].Data, flip) // one of them may be the output of a compaction that was cut short
 	}
 	c.start(0, 1, 2)
 	eventually(t, "both are repaired", func() bool {
@@ -327,7 +356,6 @@ func TestDamageInPowerCut(t *testing.T) {
 	c, m := startCluster(t, time.Hour, false), &model{log: logOf(store.Partition, "p")}
 	nodes := c.everyNode()
 	harm := func(node int, where func() (string, int)) {
-		m.fill(t, c.client, 20, 100)
 		c.kill(0, 1, 2)
 		if path, at := where(); at >= 0 {
 			t.Log("flipping byte", at, "of", path)
@@ -338,6 +366,14 @@ func TestDamageInPowerCut(t *testing.T) {
 		checkAll(t, nodes, m)
 	}
 	victim := c.leader(store.Partition)
+	// It may only follow in this log's group, and lag. Once it makes a later write, it has also counted the earlier ones.
+	for _, records := range []int{19, 1} {
+		m.fill(t, c.client, records, 100)
+		eventually(t, "the victim has written the records", func() bool {
+			path, _ := locateIn(c.dir(victim), writeAheadLog, m.records[len(m.records)-1].Data)
+			return path != ""
+		})
+	}
 	harm(victim, func() (string, int) { return locateIn(c.dir(victim), writeAheadLog, m.records[10].Data) })
 	eventually(t, "the damaged record is back on that disk", func() bool {
 		logged, _ := locateIn(filepath.Join(c.dir(victim), liveDir, "urgent"), writeAheadLog, m.records[10].Data)
@@ -353,6 +389,7 @@ func TestDamageInPowerCut(t *testing.T) {
 		var paths []string
 		walk(c.dir(victim), func(path string, _ int64) { paths = append(paths, path) })
 		for _, path := range paths {
+			m.fill(t, c.client, 20, 100)
 			harm(victim, func() (string, int) {
 				if b, _ := os.ReadFile(path); len(b) > 0 {
 					return path, rand.N(len(b))
