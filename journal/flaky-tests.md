@@ -1,6 +1,23 @@
 # Tests that failed only now and then
 
-Each of these failed, or could be made to fail, with nothing wrong in the product. None was mended by a wider limit.
+Two browser tests had each failed once and passed when run again. Running the suites on a crowded machine (a load average
+of 100 to 400 on 32 cores), with eight browser test files on four cores, and under the race detector, found five more.
+Two of the seven were bugs in the product.
+
+| failure | cause | how we knew | change |
+| --- | --- | --- | --- |
+| The "Can comment" link gave "Read only". | **Product.** The Share dialog cleared its link in an effect, which runs after the paint. For one frame the old level's link stood beside the new level, so a link to write could be shown as one to read. | A test that reads the field as the choice is drawn failed. | An answer records its level, and is shown only beside that (bed2e1e). |
+| A data race in `text` | **Product.** A `Cut.Work` that started after `FinishCut` ran an empty batch on the document that `FinishCut` was using. It wrote only the batch's counters; we found no way to a wrong reading. | The race detector | With no edits to apply, it touches nothing (b9b981b). |
+| "Reject all" left suggestions. | The list follows typing after 200 ms, and the button rightly rejects only what is listed. The test was too quick, so the first guess, a slow machine, was wrong. | A delay of 1.5 s gave exactly the same text. | The test presses "Reject all 7" (bed2e1e). |
+| The advice about unsent edits differed. | Chromium writes localStorage some seconds late. The test killed it, and expected the revoked token to be forgotten. | A pause of 12 s before the kill gave the same failure. | The test clears localStorage (bf5aa60). |
+| `TestVersionsSurviveKilledNodes` had two drafts, not three. | One round of kills was over before a starved cluster had saved three. | Its log | Rounds go on until there are three (bf5aa60). |
+| `TestAttacksOnOneBook` got a 503 under the race detector. | The API waits 30 s for a cut, so the test measured speed. | Its log | It asks the server directly (bf5aa60). |
+| `TestRestore` ran out of ten minutes on two shared cores. | It cuts every half second. A backup pins and then reads, and tries again, up to 50 times, if a cut comes between. Starved of processor time, backups of 40 kB took 107 and 157 s; the passes were not counted. | The server's log and the store's metrics | `make test` runs one Go package for every two cores (bf5aa60). The test then takes 40 s on two. |
+
+The last cause remains: a backup is slow if manuscripts are cut about as fast as they can be pinned and read.
+
+The web tests now run one file for every four cores. In fresh clones on shared cores, `make test` took 351 s on eight,
+and all of `.ci/run` 551 s (6188ec8). On two it passed in 20 minutes, with ten small packages cached (bf5aa60).
 
 ## The searches of a store node's files (`internal/store/datanode/disk_test.go`)
 
