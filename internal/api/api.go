@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +27,6 @@ const (
 	MaxImportWithImages = 128 << 20
 	maxJSON             = 16 << 10
 	stepTimeout         = 30 * time.Second // for one step in the cluster
-	conversions         = 2                // imports and exports at a time, since each holds a whole text
 	transfers           = 16               // those whose bodies are in memory, on their way in or out
 )
 
@@ -39,6 +39,9 @@ type API struct {
 	log                      *slog.Logger
 	converting, transferring *semaphore
 	holdingLarge, imaging    *semaphore
+	convertingSmall          *semaphore
+	steppingSmall            *semaphore
+	importing                sync.Map // the laptop ids of the imports that are under way here
 	names                    nameCache
 	keepVersions             time.Duration
 }
@@ -49,6 +52,7 @@ func Mount(ctx context.Context, mux *http.ServeMux, s *server.Server, cfg server
 		server: s, store: cfg.Store, partitions: cfg.Partitions, access: access, log: cfg.Logger,
 		converting: newSemaphore(conversions), transferring: newSemaphore(transfers), keepVersions: cfg.KeepVersions,
 		holdingLarge: newSemaphore(conversions), imaging: newSemaphore(imageTransfers),
+		convertingSmall: newSemaphore(smallConversions), steppingSmall: newSemaphore(smallSteps),
 	}
 	s.TrustTokensFor(0) // until the revocations have been read again
 	go access.follow(ctx, s, a.log)
@@ -132,8 +136,9 @@ type request struct {
 	claims auth.Claims
 	name   string // of the manuscript
 
-	tooHeavy        error // why the manuscript's text must not be loaded; see convert
-	threadsTooHeavy error // and why its comments must not
+	place           *place // while it converts
+	tooHeavy        error  // why the manuscript's text must not be loaded; see place.enlarge
+	threadsTooHeavy error  // and why its comments must not
 
 	*permission
 }

@@ -48,7 +48,7 @@ func (a *API) export(r *request) error {
 	if err != nil {
 		return err
 	}
-	return a.sendFile(r, func() ([]byte, error) {
+	return a.sendFile(r, needs{versions: r.flag("with_version")}, func() ([]byte, error) {
 		v, err := a.newVirtualLaptop(r, replica.Options{ReadOnly: true})
 		if err != nil {
 			return nil, err
@@ -77,10 +77,10 @@ func (a *API) export(r *request) error {
 }
 
 // sendFile answers with a file that is made in one of the places for conversions. No reader can keep that place.
-func (a *API) sendFile(r *request, build func() ([]byte, error)) error {
+func (a *API) sendFile(r *request, n needs, build func() ([]byte, error)) error {
 	var file []byte
 	release := func() {}
-	err := a.convert(r.ctx, r, func() (err error) {
+	err := a.convert(r.ctx, r, n, func() (err error) {
 		if file, err = build(); err != nil || len(file) <= largeExport {
 			return err
 		}
@@ -148,7 +148,7 @@ func (a *API) render(r *request, format *convert.Format, file *document.Document
 			file.Lost.Add("the comments were left out, since the token may not read them")
 		}
 	}
-	body, err := a.converter(r.Context(), format).Render(file)
+	body, err := a.converter(r.Context(), r, format).Render(file)
 	if err != nil {
 		return nil, err
 	}
@@ -169,6 +169,9 @@ func (a *API) loadImages(r *request, file *document.Document) error {
 		if loaded > maxExportedImages {
 			file.Lost.Add("images beyond 256 MiB are only referred to")
 			continue
+		}
+		if err := r.place.enlarge(r.ctx); err != nil {
+			return err
 		}
 		data, err := a.server.Images(r.name).Get(r.ctx, src)
 		if errors.Is(err, images.ErrNotFound) {

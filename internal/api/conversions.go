@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -73,23 +74,20 @@ func defineStep(name string, tooMuch int, f func(work) (outcome, error)) step {
 // A converter converts for one request, in one format if it needs one.
 type converter struct {
 	*convert.Format
-	ctx context.Context
-	log *slog.Logger
+	ctx   context.Context
+	log   *slog.Logger
+	place *place
 }
 
-func (a *API) converter(ctx context.Context, format *convert.Format) converter {
-	return converter{format, ctx, a.log}
+func (a *API) converter(ctx context.Context, r *request, format *convert.Format) converter {
+	return converter{format, ctx, a.log, r.place}
 }
 
 func (c converter) run(s step, w work) (outcome, error) {
-	size := len(w.Bytes)
-	for _, image := range w.File.Rest.Images {
-		size += len(image)
-	}
 	if c.Format != nil {
 		w.Format = c.Name
 	}
-	out, err := s.Call(c.ctx, confine.Limits{Time: conversionTime, Memory: conversionMemory + copiesOfFile*int64(size)}, w)
+	out, err := c.call(s, w)
 	if limit, ok := errors.AsType[*confine.LimitError](err); ok {
 		c.log.Warn("a conversion was ended", "why", limit.What, "output", limit.Output)
 		return out, costlyError{&Error{s.tooMuch, "the text cannot be converted, since " + limit.What + "; split it, or simplify its structure and marks"}}
@@ -99,6 +97,29 @@ func (c converter) run(s step, w work) (outcome, error) {
 		return out, out.Refusal
 	}
 	return out, err
+}
+
+// call runs a step within the limits of the request's place. One that a small place cannot hold runs again in a large one.
+func (c converter) call(s step, w work) (out outcome, err error) {
+	if c.place.isSmall() {
+		err = c.place.api.steppingSmall.do(c.ctx, func() (err error) {
+			out, err = s.Call(c.ctx, smallStep, w)
+			return err
+		})
+		if _, ended := errors.AsType[*confine.LimitError](err); ended || errors.Is(err, confine.ErrBusy) {
+			err = c.place.enlarge(c.ctx)
+		} else if err == nil {
+			return out, nil
+		}
+		if err != nil {
+			return out, fmt.Errorf("converting: %w", err) // which is no verdict
+		}
+	}
+	size := len(w.Bytes)
+	for _, image := range w.File.Rest.Images {
+		size += len(image)
+	}
+	return s.Call(c.ctx, confine.Limits{Time: conversionTime, Memory: conversionMemory + copiesOfFile*int64(size)}, w)
 }
 
 // A costlyError means that a step was ended for taking too much.

@@ -20,6 +20,13 @@ import (
 
 func init() { turn = 2 * time.Second }
 
+// SetTurn changes how long an import waits for the one before it, for one test.
+func SetTurn(t interface{ Cleanup(func()) }, to time.Duration) {
+	before := turn
+	turn = to
+	t.Cleanup(func() { turn = before })
+}
+
 // An Import is one that a test can stall between its steps.
 type Import struct{ *virtualLaptop }
 
@@ -64,7 +71,7 @@ func RouteLevels() map[string]auth.Level {
 func ImportInPart(ctx context.Context, s *server.Server, keepVersions time.Duration, token, name, file string, changes int) error {
 	a := &API{server: s, keepVersions: keepVersions, log: slog.Default()}
 	r := &request{token: token, name: name, Request: httptest.NewRequest("PUT", "/", nil)}
-	u, err := r.parseUpload(a.converter(ctx, convert.Markdown), []byte(file))
+	u, err := r.parseUpload(a.converter(ctx, r, convert.Markdown), []byte(file))
 	if err != nil {
 		return err
 	}
@@ -105,7 +112,7 @@ func FailToImportWord(ctx context.Context, s *server.Server, token, name, file s
 	a := &API{server: s, log: slog.Default()}
 	r := &request{token: token, name: name, Request: httptest.NewRequest("PUT", "/", nil)}
 	r.claims.Grants = map[string]auth.Level{name + comments: auth.Write}
-	u, err := r.parseUpload(a.converter(ctx, convert.Word), []byte(file))
+	u, err := r.parseUpload(a.converter(ctx, r, convert.Word), []byte(file))
 	if err != nil {
 		return err
 	}

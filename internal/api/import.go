@@ -90,8 +90,8 @@ func (a *API) importBody(r *request, format *convert.Format, body []byte) error 
 	ctx, cancel := r.outlasting(importTimeout)
 	defer cancel()
 	var result Imported
-	err := a.convert(ctx, r, func() error {
-		u, err := r.parseUpload(a.converter(ctx, format), body)
+	err := a.convert(ctx, r, needs{versions: true, turn: true, body: len(body)}, func() error {
+		u, err := r.parseUpload(a.converter(ctx, r, format), body)
 		if err != nil {
 			return err
 		}

@@ -123,7 +123,7 @@ func (a *API) uncomment(r *request) error {
 		return err
 	}
 	var result Uncommented
-	err := a.convert(ctx, r, func() error {
+	err := a.convert(ctx, r, needs{versions: true, turn: true}, func() error {
 		v, err := a.startImport(ctx, r)
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -30,6 +31,9 @@ var turn = 10 * time.Second
 // errOvertaken means that an import may have been retired, and a later one have taken its turn.
 var errOvertaken = errors.New("a later import may have begun")
 
+// errOutgrown means that a manuscript has become too large for an import's place, while that waited.
+var errOutgrown = errors.New("the manuscript needs a large place")
+
 // startImport returns an import whose turn has come. One that is overtaken starts again, as the last.
 func (a *API) startImport(ctx context.Context, r *request) (*virtualLaptop, error) {
 	for {
@@ -37,11 +41,17 @@ func (a *API) startImport(ctx context.Context, r *request) (*virtualLaptop, erro
 		if err != nil {
 			return nil, err
 		}
+		id := v.ID()
+		a.importing.Store(id, nil)
+		context.AfterFunc(ctx, func() { a.importing.Delete(id) })
 		if err = v.takeTurn(ctx); err == nil {
 			return v, nil
 		}
 		v.quit()
-		if !errors.Is(err, errOvertaken) {
+		if errors.Is(err, errOutgrown) {
+			err = r.place.enlargeForTurn(ctx, r.name)
+		}
+		if err != nil && !errors.Is(err, errOvertaken) {
 			return nil, err
 		}
 	}
@@ -62,9 +72,11 @@ func (v *virtualLaptop) quit() {
 // A turn starts only once the pin is confirmed in the log, so that no edit made in it fits after a retirement.
 func (v *virtualLaptop) takeTurn(ctx context.Context) error {
 	for seen := uint64(0); ; {
-		err := v.until(ctx, func(s replica.Status) bool { return s.Settled && v.Ledger().Index >= seen })
+		err := v.until(ctx, func(s replica.Status) bool { return s.Settled && v.Ledger().Index >= seen || v.outgrown() })
 		if err != nil {
 			return err
+		} else if v.outgrown() {
+			return errOutgrown
 		}
 		queue := v.imports()
 		first := queue[0]
@@ -75,7 +87,7 @@ func (v *virtualLaptop) takeTurn(ctx context.Context) error {
 			return nil
 		}
 		wait, cancel := context.WithTimeout(ctx, turn)
-		err = v.until(wait, func(replica.Status) bool { return v.imports()[0] != first })
+		err = v.until(wait, func(replica.Status) bool { return v.imports()[0] != first || v.outgrown() })
 		cancel()
 		if err == nil {
 			continue
@@ -92,10 +104,49 @@ func (v *virtualLaptop) takeTurn(ctx context.Context) error {
 	}
 }
 
+func (v *virtualLaptop) outgrown() bool {
+	return v.request.place.isSmall() && !isSmall(v.Ledger())
+}
+
+// awaitImports waits for the imports that are in a manuscript's queue now, as takeTurn would, but without its text.
+// It does not retire this server's own, which are known to be alive.
+func (a *API) awaitImports(ctx context.Context, name string) error {
+	l, err := a.ledger(ctx, name)
+	if err != nil {
+		return err
+	}
+	for _, id := range queueOf(l) {
+		for began := time.Now(); err == nil && slices.Contains(queueOf(l), id); {
+			if _, own := a.importing.Load(id); !own && time.Since(began) >= turn {
+				_, err = a.server.Call(ctx, name, server.Retire, id)
+				break
+			}
+			time.Sleep(50 * time.Millisecond)
+			l, err = a.ledger(ctx, name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// queueOf returns the imports that hold a pin.
+func queueOf(l *manuscriptlog.Ledger) (ids []uint64) {
+	for _, m := range l.Members {
+		if isQueued(m) {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+func isQueued(m manuscriptlog.Member) bool { return path.Base(m.Name) == importer && !m.Gone() }
+
 // imports returns the imports that hold a pin, and this one, in the order in which they began.
 func (v *virtualLaptop) imports() (ids []uint64) {
 	for _, m := range v.Ledger().Members {
-		if m.ID == v.ID() || path.Base(m.Name) == importer && !m.Gone() {
+		if m.ID == v.ID() || isQueued(m) {
 			ids = append(ids, m.ID)
 		}
 	}

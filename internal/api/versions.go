@@ -74,42 +74,6 @@ type Restored struct {
 // Present stands for the manuscript's current text where a version's ID is expected.
 const Present = "present"
 
-// converting wraps a handler that holds whole texts while it works.
-func converting(handle func(*API, *request) error) func(*API, *request) error {
-	return func(a *API, r *request) error {
-		return a.convert(r.ctx, r, func() error { return handle(a, r) })
-	}
-}
-
-// convert runs f in one of the places for conversions, once there is memory for the request's manuscript. If there never
-// can be, f runs with r.tooHeavy set, since stored versions need no text, and are the way out for such a manuscript.
-// Comments that are too heavy likewise stop only what reads them.
-func (a *API) convert(ctx context.Context, r *request, f func() error) error {
-	return a.converting.do(ctx, func() error {
-		refusal := func(err error) error {
-			return fail(http.StatusConflict, "%v; use a server with more memory, or retire its absent laptops", err)
-		}
-		names := []string{r.name}
-		if r.mayUseThreads(auth.Read) {
-			names = append(names, r.name+comments)
-		}
-		release, err := a.server.ReserveLoad(ctx, names...)
-		if len(names) > 1 && errors.Is(err, server.ErrTooHeavy) {
-			r.threadsTooHeavy = refusal(err)
-			release, err = a.server.ReserveLoad(ctx, r.name)
-		}
-		switch {
-		case errors.Is(err, server.ErrTooHeavy):
-			r.tooHeavy = refusal(err)
-		case err != nil:
-			return err
-		default:
-			defer release()
-		}
-		return f()
-	})
-}
-
 // catchUp returns a manuscript as it is stored now. It first keeps the versions that the next cut would, so that they
 // can be listed a moment after a deletion, and are numbered before any version that is added next.
 func (a *API) catchUp(ctx context.Context, name string) (server.Copy, error) {
@@ -302,12 +266,12 @@ func (a *API) saveVersion(r *request) error {
 	if err != nil {
 		return err
 	}
-	return a.convert(r.ctx, r, func() error {
+	return a.convert(r.ctx, r, needs{versions: true}, func() error {
 		h, err := a.history(r)
 		if err != nil {
 			return err
 		}
-		reading, err := h.reading(a.converter(r.Context(), nil), Present, toCompare)
+		reading, err := h.reading(a.converter(r.Context(), r, nil), Present, toCompare)
 		if err != nil {
 			return err
 		}
@@ -321,7 +285,7 @@ func (a *API) nameVersion(r *request) error {
 	if err != nil {
 		return err
 	}
-	return a.convert(r.ctx, r, func() error {
+	return a.convert(r.ctx, r, needs{versions: true}, func() error {
 		h, err := a.history(r)
 		if err != nil {
 			return err
@@ -339,12 +303,12 @@ func (a *API) exportVersion(r *request) error {
 	if err != nil {
 		return err
 	}
-	return a.sendFile(r, func() ([]byte, error) {
+	return a.sendFile(r, needs{versions: true}, func() ([]byte, error) {
 		h, err := a.history(r)
 		if err != nil {
 			return nil, err
 		}
-		reading, err := h.reading(a.converter(r.Context(), nil), r.PathValue("id"), toRender)
+		reading, err := h.reading(a.converter(r.Context(), r, nil), r.PathValue("id"), toRender)
 		if err != nil {
 			return nil, err
 		}
@@ -355,21 +319,21 @@ func (a *API) exportVersion(r *request) error {
 func (a *API) compareVersions(r *request) error {
 	other := cmp.Or(r.URL.Query().Get("with"), Present)
 	var comparison Comparison
-	err := a.convert(r.ctx, r, func() error {
+	err := a.convert(r.ctx, r, needs{versions: true}, func() error {
 		h, err := a.history(r)
 		if err != nil {
 			return err
 		}
-		first, err := h.reading(a.converter(r.Context(), nil), r.PathValue("id"), toCompare)
+		first, err := h.reading(a.converter(r.Context(), r, nil), r.PathValue("id"), toCompare)
 		if err != nil {
 			return err
 		}
-		second, err := h.reading(a.converter(r.Context(), nil), other, toCompare)
+		second, err := h.reading(a.converter(r.Context(), r, nil), other, toCompare)
 		if err != nil {
 			return err
 		}
 		long := versions.Keys(slices.Concat(first.Long, second.Long))
-		comparison.Changes, err = a.converter(r.Context(), nil).Compare(versions.Without(first.Text, long), versions.Without(second.Text, long))
+		comparison.Changes, err = a.converter(r.Context(), r, nil).Compare(versions.Without(first.Text, long), versions.Without(second.Text, long))
 		return err
 	})
 	if err != nil {
@@ -387,7 +351,7 @@ func (a *API) restoreVersion(r *request) error {
 	ctx, cancel := r.outlasting(importTimeout)
 	defer cancel()
 	var result Restored
-	err := a.convert(ctx, r, func() (err error) {
+	err := a.convert(ctx, r, needs{versions: true, turn: !body.Discard}, func() (err error) {
 		if body.Discard {
 			result, err = a.restoreByDiscarding(ctx, r, body)
 			return err
@@ -396,7 +360,7 @@ func (a *API) restoreVersion(r *request) error {
 		if err != nil {
 			return err
 		}
-		version, err := h.reading(a.converter(ctx, nil), r.PathValue("id"), toCompare)
+		version, err := h.reading(a.converter(ctx, r, nil), r.PathValue("id"), toCompare)
 		if err != nil {
 			return err
 		}
@@ -428,7 +392,7 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	if _, err := h.version(r.PathValue("id")); err != nil {
 		return Restored{}, err
 	}
-	version, err := h.reading(a.converter(ctx, nil), r.PathValue("id"), toCompare)
+	version, err := h.reading(a.converter(ctx, r, nil), r.PathValue("id"), toCompare)
 	if err != nil {
 		return Restored{}, err
 	}
@@ -468,7 +432,7 @@ func (a *API) restore(ctx context.Context, r *request, life uint64, version vers
 	}
 	// After a discard, whatever co-editors have sent meanwhile stays, after the version. But if another restore has had its
 	// turn, that may have been of this very version.
-	c, patch := a.converter(ctx, nil), version.Text
+	c, patch := a.converter(ctx, r, nil), version.Text
 	if !body.Discard || slices.ContainsFunc(v.Ledger().Members, hasImported) {
 		if patch, err = c.Restore(present, version.Text, body); err != nil {
 			return result, err

@@ -2,15 +2,18 @@
 // only way to bound code which cannot be interrupted, such as a parser, whatever its input.
 //
 // The child is the same binary. Arguments and results cross as gob, so only their exported fields do.
+// Starting it takes longer than most calls, so one that has stayed small is kept for a while, and takes the next call.
 package confine
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"runtime"
@@ -18,6 +21,7 @@ import (
 	"runtime/metrics"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -25,6 +29,7 @@ import (
 type Limits struct {
 	Time   time.Duration // on a machine so busy that the child has had less processor time, up to busyFactor times this
 	Memory int64         // bytes
+	Result int64         // bytes of what it returns, as gob; 0 for any
 }
 
 // A LimitError means that a call was ended, or has crashed. The same arguments would do so again.
@@ -36,13 +41,18 @@ type LimitError struct {
 func (e *LimitError) Error() string { return e.What }
 
 const (
-	childVariable = "STET_CONFINED" // holds the function's name and the limits
-	outOfMemory   = 71              // exit statuses of a child
+	childVariable = "STET_CONFINED"
+	outOfMemory   = 71 // exit statuses of a child
 	outOfTime     = 72
 	starved       = 73
 	crashed       = 2 // Go's own
 
 	busyFactor = 4
+
+	// So many children are kept for so long, if they have no more than so much memory.
+	keptChildren = 4
+	keptFor      = 10 * time.Second
+	keptMemory   = 32 << 20
 )
 
 // ErrBusy means that a call was ended before it had had its share of the processor. It may succeed another time.
@@ -65,54 +75,143 @@ func Define[In, Out any](name string, f func(In) Out) Func[In, Out] {
 	return Func[In, Out]{name}
 }
 
+// A call is what a child is sent before a function's argument. After the result, it says whether it may be kept.
+type call struct {
+	Name   string
+	Limits Limits
+}
+
 // Call runs the function. If ctx ends, so does the child.
-func (f Func[In, Out]) Call(ctx context.Context, limits Limits, in In) (out Out, _ error) {
+func (f Func[In, Out]) Call(ctx context.Context, limits Limits, in In) (Out, error) {
 	if detectsRaces() {
 		limits.Time *= 20
 	}
+	var none Out
+	if c := takeKept(); c != nil {
+		out, err := f.callIn(ctx, c, limits, in)
+		if !errors.Is(err, errGone) { // it may have been killed while it was kept
+			return out, err
+		}
+	}
+	c, err := startChild()
+	if err != nil {
+		return none, err
+	}
+	return f.callIn(ctx, c, limits, in)
+}
+
+var errGone = errors.New("the converter's process has ended")
+
+func (f Func[In, Out]) callIn(ctx context.Context, c *child, limits Limits, in In) (out Out, _ error) {
+	spare := context.AfterFunc(ctx, func() { c.cmd.Process.Kill() })
+	c.results.N = cmp.Or(limits.Result, math.MaxInt64)
+	var small bool
+	err := errors.Join(c.to.Encode(call{f.name, limits}), c.to.Encode(in))
+	if err == nil {
+		err = c.from.Decode(&out)
+	}
+	if err == nil {
+		err = c.from.Decode(&small)
+	}
+	if spare() && err == nil && small {
+		c.keep()
+		return out, nil
+	}
+	ended := c.end()
+	if err == nil {
+		return out, nil
+	}
+	var none Out
+	switch status, output := c.cmd.ProcessState.ExitCode(), string(c.output); {
+	case ctx.Err() != nil:
+		return none, ctx.Err()
+	case c.results.N == 0:
+		return none, &LimitError{What: fmt.Sprintf("its result takes over %d bytes", limits.Result)}
+	case status == starved:
+		return none, ErrBusy
+	case status == outOfTime:
+		return none, &LimitError{What: fmt.Sprintf("it takes over %v", limits.Time)}
+	case status == outOfMemory, strings.Contains(output, "out of memory"), strings.Contains(output, "cannot allocate"):
+		return none, &LimitError{What: fmt.Sprintf("it takes over %d MiB of memory", limits.Memory>>20)}
+	case status == crashed:
+		return none, &LimitError{What: "it makes the converter fail", Output: output}
+	}
+	return none, fmt.Errorf("%w, in %s: %v %s", errGone, f.name, errors.Join(err, ended), c.output)
+}
+
+// A child is a process that takes one call at a time.
+type child struct {
+	cmd       *exec.Cmd
+	arguments io.Closer
+	results   io.LimitedReader
+	to        *gob.Encoder
+	from      *gob.Decoder
+	output    head
+	expiry    *time.Timer // while it is kept
+}
+
+func startChild() (*child, error) {
 	binary, err := ownBinary()
 	if err != nil {
-		return out, err
+		return nil, err
 	}
-	child := exec.CommandContext(ctx, binary)
-	child.Args = []string{"stet (" + f.name + ")"}
-	child.Env = []string{
-		fmt.Sprintf("%s=%s %d %d", childVariable, f.name, limits.Time, limits.Memory),
-		"GOMAXPROCS=4", "GORACE=atexit_sleep_ms=0",
-	}
-	var output head
-	child.Stderr = &output
-	arguments, err := child.StdinPipe()
+	c := &child{cmd: exec.Command(binary)}
+	c.cmd.Args = []string{"stet (converter)"}
+	c.cmd.Env = []string{childVariable + "=1", "GOMAXPROCS=4", "GORACE=atexit_sleep_ms=0"}
+	c.cmd.Stderr = &c.output
+	arguments, err := c.cmd.StdinPipe()
 	if err != nil {
-		return out, err
+		return nil, err
 	}
-	results, err := child.StdoutPipe()
-	if err != nil {
-		return out, err
+	if c.results.R, err = c.cmd.StdoutPipe(); err != nil {
+		return nil, err
 	}
-	if err := child.Start(); err != nil {
-		return out, err
+	c.arguments, c.to, c.from = arguments, gob.NewEncoder(arguments), gob.NewDecoder(&c.results)
+	return c, c.cmd.Start()
+}
+
+// end returns once the child has exited, which it does when its input ends.
+func (c *child) end() error {
+	c.arguments.Close()
+	return c.cmd.Wait()
+}
+
+// kept holds the children that wait for a call, the latest last.
+var kept struct {
+	sync.Mutex
+	children []*child
+}
+
+func (c *child) keep() {
+	kept.Lock()
+	defer kept.Unlock()
+	if len(kept.children) == keptChildren {
+		go c.end()
+		return
 	}
-	if err = gob.NewEncoder(arguments).Encode(in); err == nil {
-		err = gob.NewDecoder(results).Decode(&out)
+	kept.children = append(kept.children, c)
+	c.expiry = time.AfterFunc(keptFor, func() {
+		kept.Lock()
+		defer kept.Unlock()
+		if i := slices.Index(kept.children, c); i >= 0 {
+			kept.children = slices.Delete(kept.children, i, i+1)
+			go c.end()
+		}
+	})
+}
+
+// takeKept returns nil if no child is kept.
+func takeKept() *child {
+	kept.Lock()
+	defer kept.Unlock()
+	last := len(kept.children) - 1
+	if last < 0 {
+		return nil
 	}
-	arguments.Close() // which ends a child that still waits
-	ended := child.Wait()
-	switch status := child.ProcessState.ExitCode(); {
-	case err == nil:
-		return out, nil
-	case ctx.Err() != nil:
-		return out, ctx.Err()
-	case status == starved:
-		return out, ErrBusy
-	case status == outOfTime:
-		return out, &LimitError{What: fmt.Sprintf("it takes over %v", limits.Time)}
-	case status == outOfMemory, strings.Contains(string(output), "out of memory"), strings.Contains(string(output), "cannot allocate"):
-		return out, &LimitError{What: fmt.Sprintf("it takes over %d MiB of memory", limits.Memory>>20)}
-	case status == crashed:
-		return out, &LimitError{What: "it makes the converter fail", Output: string(output)}
-	}
-	return out, fmt.Errorf("the process for %s: %w %s", f.name, errors.Join(err, ended), output)
+	c := kept.children[last]
+	kept.children = slices.Delete(kept.children, last, last+1)
+	c.expiry.Stop()
+	return c
 }
 
 // ownBinary returns the binary that is running. On Linux that is so even if an upgrade has replaced its file.
@@ -125,10 +224,10 @@ func ownBinary() (string, error) {
 }
 
 // detectsRaces reports whether the binary was built with -race, which makes it many times slower.
-func detectsRaces() bool {
+var detectsRaces = sync.OnceValue(func() bool {
 	info, ok := debug.ReadBuildInfo()
 	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-}
+})
 
 // head keeps the start of what is written to it.
 type head []byte
@@ -141,15 +240,10 @@ func (h *head) Write(p []byte) (int, error) {
 // ServeIfChild never returns if this process is a child. Call it from an init function, after every Define. A test's
 // binary can then be the child too.
 func ServeIfChild() {
-	var name string
-	var limits Limits
-	if _, err := fmt.Sscan(os.Getenv(childVariable), &name, &limits.Time, &limits.Memory); err != nil {
+	if os.Getenv(childVariable) == "" {
 		return
 	}
 	os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0) // Linux ends this process first, if it must end one
-	debug.SetMemoryLimit(limits.Memory / 4 * 3)
-	go watchTime(limits.Time)
-	go watchMemory(limits.Memory)
 
 	// The input ends when the parent is done, or has died.
 	arguments, feed := io.Pipe()
@@ -158,30 +252,51 @@ func ServeIfChild() {
 		os.Exit(1)
 	}()
 	results := bufio.NewWriter(os.Stdout)
-	if err := errors.Join(functions[name](gob.NewDecoder(arguments), gob.NewEncoder(results)), results.Flush()); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
-	}
-	os.Exit(0)
-}
-
-func watchTime(limit time.Duration) {
-	began := time.Now()
-	time.Sleep(limit)
-	for ; time.Since(began) < busyFactor*limit; time.Sleep(limit / 100) {
-		if used, known := processorTime(); !known || used >= limit*3/4 {
-			os.Exit(outOfTime)
+	from, to := gob.NewDecoder(arguments), gob.NewEncoder(results)
+	for {
+		if err := errors.Join(serve(from, to), results.Flush()); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+			os.Exit(1)
 		}
 	}
-	os.Exit(starved)
 }
 
-func watchMemory(limit int64) {
-	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"}}
-	for range time.Tick(5 * time.Millisecond) {
-		metrics.Read(samples)
-		if int64(samples[0].Value.Uint64()-samples[1].Value.Uint64()-samples[2].Value.Uint64()) > limit {
+// serve answers one call, or exits if that passes its limits.
+func serve(from *gob.Decoder, to *gob.Encoder) error {
+	var c call
+	if err := from.Decode(&c); err != nil {
+		return err
+	}
+	debug.SetMemoryLimit(c.Limits.Memory / 4 * 3)
+	began := time.Now()
+	usedBefore, _ := processorTime()
+	done := make(chan error)
+	go func() { done <- functions[c.Name](from, to) }()
+	tick := time.NewTicker(5 * time.Millisecond)
+	defer tick.Stop()
+	for {
+		select {
+		case err := <-done:
+			held, _ := memory()
+			return errors.Join(err, to.Encode(held <= keptMemory))
+		case <-tick.C:
+		}
+		if held, free := memory(); held-free > c.Limits.Memory {
 			os.Exit(outOfMemory)
 		}
+		if taken := time.Since(began); taken >= c.Limits.Time {
+			if used, known := processorTime(); !known || used-usedBefore >= c.Limits.Time*3/4 {
+				os.Exit(outOfTime)
+			} else if taken >= busyFactor*c.Limits.Time {
+				os.Exit(starved)
+			}
+		}
 	}
+}
+
+// memory returns the bytes that this process holds, and how many of those are free.
+func memory() (held, free int64) {
+	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64() - samples[1].Value.Uint64()), int64(samples[2].Value.Uint64())
 }

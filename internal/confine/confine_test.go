@@ -3,6 +3,7 @@ package confine
 import (
 	"context"
 	"errors"
+	"os"
 	"runtime"
 	"strings"
 	"testing"
@@ -55,5 +56,42 @@ func TestACallIsAnsweredOrEnded(t *testing.T) {
 	defer cancel()
 	if _, err := behave.Call(ctx, roomy, "hang"); !errors.Is(err, context.DeadlineExceeded) {
 		t.Error(err)
+	}
+}
+
+var (
+	identify = Define("identify", func(bool) int { return os.Getpid() })
+	repeat   = Define("repeat", func(n int) string { return strings.Repeat("x", n) })
+)
+
+func TestASmallChildTakesTheNextCall(t *testing.T) {
+	roomy := Limits{Time: time.Minute, Memory: 1 << 30}
+	pid := func() int {
+		t.Helper()
+		pid, err := identify.Call(t.Context(), roomy, true)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return pid
+	}
+	first := pid()
+	if pid() != first {
+		t.Error("the second call has started a process")
+	}
+
+	if process, err := os.FindProcess(first); err != nil || process.Kill() != nil {
+		t.Fatal("cannot kill the child", err)
+	}
+	second := pid()
+	if _, err := repeat.Call(t.Context(), roomy, 2*keptMemory); err != nil {
+		t.Fatal(err)
+	}
+	if pid() == second {
+		t.Error("a child that has grown is kept")
+	}
+
+	roomy.Result = 1000
+	if _, err := repeat.Call(t.Context(), roomy, 1<<20); err == nil || !strings.Contains(err.Error(), "over 1000 bytes") {
+		t.Errorf("a result beyond the limit gives %v", err)
 	}
 }

@@ -312,6 +312,25 @@ func (l Log) Summary(ctx context.Context) (Summary, error) {
 	return sum, nil
 }
 
+// Within reports whether the log is known to take no more than so many bytes, stored or expanded.
+func (l Log) Within(ctx context.Context, bytes int) bool {
+	last, err := l.store.Last(ctx, l.log)
+	if err != nil || last.Number == 0 {
+		return err == nil
+	}
+	if c, err := decodeRecord(last.Data); err != nil || c == nil || c.Bytes > bytes {
+		return false
+	}
+	s, err := l.Load(ctx)
+	if err != nil {
+		return false
+	}
+	for _, v := range s.versions {
+		bytes -= expandedSize(v.patch)
+	}
+	return bytes >= 0
+}
+
 // Sweep erases the versions that have expired, and whatever a server that died in the middle of a write has left.
 // It usually reads only the last record.
 func (l Log) Sweep(ctx context.Context, now time.Time) error {

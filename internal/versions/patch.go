@@ -135,6 +135,16 @@ func decodePatch(encoded []byte) (delta.Delta, error) {
 	return patch, nil
 }
 
+// expandedSize returns the bytes of a patch's columns, without expanding them.
+func expandedSize(encoded []byte) (size int) {
+	r := wire.Reader{Rest: encoded}
+	for range columns {
+		size += int(r.Upto(maxColumn*compress.Codecs) / compress.Codecs)
+		r.Bytes()
+	}
+	return size
+}
+
 func expandColumns(encoded []byte) (cols [columns]wire.Reader, err error) {
 	r := wire.Reader{Rest: encoded}
 	for i := range cols {

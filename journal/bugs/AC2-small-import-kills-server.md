@@ -12,4 +12,4 @@ that nodes would copy, so the Delta is refused at once.
 **Test.** `TestASmallImportDoesNotKillTheServer`, `TestBombsAreAnsweredWhileOthersAreServed`,
 `TestAFullSizeBookGoesThroughEveryFormatOnASmallServer`, `TestACallIsAnsweredOrEnded`.
 
-**Cost.** A process is started for each step of a conversion, and the text is copied to it and back.
+**Cost.** The text is copied to a process and back for each step of a conversion. Starting one each time made calls queue (AE1).

@@ -1,7 +1,5 @@
 # AE1: exports, imports and versions queue for longer than in 1.0
 
-This is a cost of the fixes. It gives no wrong answer, was found as the code was frozen, and **is not mended.** It has no test.
-
 **How it showed.** The audit's `faults` run never passed. It broke no rule, but found no place to plant some of its errors.
 That needs a call on a shared name which overlaps no other, in a history whose writes were all answered.
 
@@ -22,7 +20,17 @@ On a busier machine the median export took from 0.5 to 1.9 s.
 stacks, 167 of the 200 places were held, and 482 calls waited for one. Of the holders, 64 were waiting for the child process in which
 a conversion now runs, and 34 for an import's turn.
 
-**What it leaves unproved.** On the final code, `faults` did not show that its judge would catch a wrong answer about a shared name.
-Its histories were still checked. They are fewer: 46 in a run, with some 2,200 calls.
+**Fix.** Three rules, in `internal/api/places.go` and `internal/confine`.
 
-**What to try.** Let an import give up its place while it waits for its turn, and measure what a step in a child process costs.
+- A child that has stayed under 32 MiB takes the next step, so few steps pay for starting a process. Each step has its own limits, as before.
+- The two places exist to bound memory. A call whose body, text, comments and versions are all known to be small takes one of 16 small
+  places instead. Its steps may take 1 s and 64 MiB, and return 256 KiB. One that needs more moves to a large place and runs again, so no answer depends on the place.
+- A large import waits for the imports that are ahead of it before it takes a place, and without the text.
+
+Giving a place back while waiting for the store was the other way. The call still holds its texts then, so that would have lifted the bound.
+
+**Test.** `TestImportsThatWaitForTheirTurnHoldUpNoExport`, `TestASmallTextCanHaveALargeExport` and `TestAnImportGoesOnIfItsManuscriptGrowsWhileItWaits`
+in internal/api, and `TestASmallChildTakesTheNextCall` in internal/confine.
+
+**Cost.** Up to four more processes of 64 MiB, and four idle ones for 10 s. Two to four more small reads for each call. Large imports that
+arrive at the same moment can still wait for each other in their places, as in 1.0.

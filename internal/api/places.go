@@ -1,0 +1,145 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/confine"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/server"
+)
+
+// A request that holds whole texts needs a place, which bounds the server's memory. There are few large places. Most of a
+// request's time goes on waiting for the store, so one whose texts are known to be small takes a small place, of which
+// there are many. It moves to a large one before it loads anything more. Its answer is the same in either.
+const (
+	conversions      = 2 // large places
+	smallConversions = 16
+	smallSteps       = 4 // child processes of those at a time
+
+	smallBytes  = 128 << 10 // of a body, and of all the versions of a manuscript
+	smallMemory = 2 << 20   // to load a manuscript, or its comments
+)
+
+// smallStep is what a step may take in a small place.
+var smallStep = confine.Limits{Time: time.Second, Memory: 64 << 20, Result: 2 * smallBytes}
+
+// needs says what a request uses besides its manuscript and the comments.
+type needs struct {
+	body     int // bytes
+	versions bool
+	turn     bool // among the manuscript's imports
+}
+
+// A place is where one request converts.
+type place struct {
+	api     *API
+	request *request
+	large   bool
+	release func()
+}
+
+func (p *place) isSmall() bool { return p != nil && !p.large }
+
+func isSmall(l *manuscriptlog.Ledger) bool { return !l.Exists() || l.LoadsWithin(smallMemory) }
+
+// converting wraps a handler that holds a manuscript and its versions while it works.
+func converting(handle func(*API, *request) error) func(*API, *request) error {
+	return func(a *API, r *request) error {
+		return a.convert(r.ctx, r, needs{versions: true}, func() error { return handle(a, r) })
+	}
+}
+
+// convert runs f in a place.
+func (a *API) convert(ctx context.Context, r *request, n needs, f func() error) error {
+	p := &place{api: a, request: r, release: func() {}}
+	defer func() { p.release() }()
+	release, err := a.convertingSmall.acquire(ctx)
+	if err != nil {
+		return err
+	}
+	small, err := a.fitsSmallPlace(ctx, r, n)
+	if !small {
+		release()
+	}
+	switch {
+	case err != nil:
+	case small:
+		p.release = release
+	case n.turn:
+		err = p.enlargeForTurn(ctx, r.name)
+	default:
+		err = p.enlarge(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	r.place = p
+	return f()
+}
+
+func (a *API) fitsSmallPlace(ctx context.Context, r *request, n needs) (bool, error) {
+	if n.body > smallBytes {
+		return false, nil
+	}
+	for _, name := range r.texts() {
+		if l, err := a.ledger(ctx, name); err != nil || !isSmall(l) {
+			return false, err
+		}
+	}
+	return !n.versions || a.server.Versions(r.name).Within(ctx, smallBytes), nil
+}
+
+// texts returns the names of the manuscripts that a request may load.
+func (r *request) texts() []string {
+	if r.mayUseThreads(auth.Read) {
+		return []string{r.name, r.name + comments}
+	}
+	return []string{r.name}
+}
+
+// enlargeForTurn is enlarge for an import that has yet to queue at a manuscript. It takes no large place only to wait in it.
+func (p *place) enlargeForTurn(ctx context.Context, name string) error {
+	if err := p.api.awaitImports(ctx, name); err != nil {
+		return err
+	}
+	return p.enlarge(ctx)
+}
+
+// enlarge waits for a large place, and for memory for the request's manuscript. If there never can be, it sets the request's
+// tooHeavy and succeeds, since stored versions need no text, and are the way out for such a manuscript.
+// Comments that are too heavy likewise stop only what reads them.
+func (p *place) enlarge(ctx context.Context) error {
+	if !p.isSmall() {
+		return nil
+	}
+	leave, err := p.api.converting.acquire(ctx)
+	if err != nil {
+		return err
+	}
+	p.release()
+	p.large, p.release = true, leave
+
+	refusal := func(err error) error {
+		return fail(http.StatusConflict, "%v; use a server with more memory, or retire its absent laptops", err)
+	}
+	r := p.request
+	names := r.texts()
+	free, err := p.api.server.ReserveLoad(ctx, names...)
+	if len(names) > 1 && errors.Is(err, server.ErrTooHeavy) {
+		r.threadsTooHeavy = refusal(err)
+		free, err = p.api.server.ReserveLoad(ctx, r.name)
+	}
+	switch {
+	case errors.Is(err, server.ErrTooHeavy):
+		r.tooHeavy = refusal(err)
+	case err != nil:
+		return err
+	default:
+		p.release = func() { free(); leave() }
+	}
+	return nil
+}
