@@ -35,3 +35,7 @@ may split it between two blocks.
 Two neighbours were mended after reading them. `TestTwoDamaged` flipped a bit in the newest table that held a record, which
 after a kill may be the unfinished output of a compaction; it now harms every such table. `TestDamageInPowerCut` took for
 granted that its victim, which may be a follower, had written the record to be damaged; it now waits for that.
+
+`TestDamage` could wait in vain for a repair. A compaction that had read the record before the bit flipped, or that took it
+from Pebble's cache, replaced the damaged table by a sound one, and nothing was left to repair. That happened in 1 run of 48
+with the files in memory. The test now flips a bit again if its tables have gone without a repair.

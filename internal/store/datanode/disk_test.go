@@ -238,13 +238,20 @@ func TestDamage(t *testing.T) {
 			c.kill(victim)
 			repairs = 0
 		}
-		c.harmTables(victim, harm.data, func(path string, at int) {
-			if harm.remove {
-				os.Remove(path)
-			} else {
-				flip(path, at+rand.N(len(harm.data)))
-			}
-		})
+		var harmed []string
+		strike := func() {
+			harmed = nil
+			c.harmTables(victim, harm.data, func(path string, at int) {
+				if harmed = append(harmed, path); harm.remove {
+					os.Remove(path)
+				} else {
+					flip(path, at+rand.N(len(harm.data)))
+				}
+			})
+		}
+		live := must(os.Open(filepath.Join(c.dir(victim), liveDir))) // a repair puts another directory in its place
+		defer live.Close()
+		strike()
 		if harm.stopped {
 			c.start(victim)
 		}
@@ -252,6 +259,9 @@ func TestDamage(t *testing.T) {
 			if harm.stopped { // otherwise, the scrub must find it
 				checkIfItAnswers(t, nodes[victim], m, single)
 				checkAll(t, []store.Store{c.client}, m, single)
+			} else if !slices.ContainsFunc(harmed, exists) && isInPlace(live) {
+				t.Log("a compaction had read the record already, and has replaced the damaged table by a sound one")
+				strike() // which fails the test unless it is sound
 			}
 			return c.metric(victim, "stet_store_repairs_total") > repairs
 		})
@@ -259,6 +269,17 @@ func TestDamage(t *testing.T) {
 		checkAll(t, nodes, m, single)
 		c.awaitOnDisk(victim, harm.data)
 	}
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// isInPlace reports whether an open file is still the one that has its name.
+func isInPlace(f *os.File) bool {
+	named, err := os.Stat(f.Name())
+	return err == nil && os.SameFile(named, must(f.Stat()))
 }
 
 // The sweep's compaction may meet the damage before the scrub does.
