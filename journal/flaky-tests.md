@@ -39,3 +39,9 @@ granted that its victim, which may be a follower, had written the record to be d
 `TestDamage` could wait in vain for a repair. A compaction that had read the record before the bit flipped, or that took it
 from Pebble's cache, replaced the damaged table by a sound one, and nothing was left to repair. That happened in 1 run of 48
 with the files in memory. The test now flips a bit again if its tables have gone without a repair.
+
+## Edits that a test took for one entry (`internal/api/version_keeping_test.go`)
+
+`TestTheVersionBeforeADeletionHasItsHeadings` and `…HasAHeadingMadeJustBefore` failed in 5 of 137 runs. They stand for an
+editor's one action with three edits, made offline, and went online at once. A laptop sends only what is on its disk, so the
+first edit sometimes went alone, as an action of its own. They now wait until the edits are acknowledged, and passed 400 times.

@@ -48,6 +48,15 @@ func (n *versionedNovel) saved(err error) {
 	}
 }
 
+// sendTogether brings the laptop back once its edits are on its disk. It sends only those that are, so they would
+// otherwise be split between entries at random, and count as several actions.
+func (n *versionedNovel) sendTogether(laptop *client.Laptop, err error) {
+	n.t.Helper()
+	err = errors.Join(err, n.doc.WaitAcknowledged(n.Ctx))
+	laptop.SetOffline(false)
+	n.saved(err)
+}
+
 func (n *versionedNovel) remove(words string) {
 	n.t.Helper()
 	n.saved(n.doc.Delete(strings.Index(n.doc.Text(), words), len(words)))
@@ -246,8 +255,7 @@ func TestTheVersionBeforeADeletionHasTheLatestMarks(t *testing.T) {
 			n.doc = n.Synced(laptop, "book")
 			laptop.SetOffline(true)
 			err := errors.Join(before(n.doc), n.doc.Delete(0, n.doc.Len()))
-			laptop.SetOffline(false)
-			n.saved(err)
+			n.sendTogether(laptop, err)
 			if len(n.versionsWith("italic")) == 0 {
 				t.Error("no version has the mark")
 			}
@@ -273,8 +281,7 @@ func TestTheVersionBeforeADeletionHasItsHeadings(t *testing.T) {
 				laptop.SetOffline(true)
 				err = errors.Join(n.doc.Mark(0, 1, heading), n.doc.Delete(0, n.doc.Len()))
 			}
-			laptop.SetOffline(false)
-			n.saved(err)
+			n.sendTogether(laptop, err)
 			if len(n.versionsWith("heading")) == 0 {
 				t.Error("no version has the heading")
 			}
@@ -297,8 +304,7 @@ func TestTheVersionBeforeADeletionHasAHeadingMadeJustBefore(t *testing.T) {
 			n.doc = n.Synced(laptop, "book")
 			laptop.SetOffline(true)
 			err := errors.Join(n.doc.Mark(0, 1, heading), remove(n.doc))
-			laptop.SetOffline(false)
-			n.saved(err)
+			n.sendTogether(laptop, err)
 			if len(n.versionsWith("heading")) == 0 {
 				t.Error("no version has the heading")
 			}
