@@ -2,10 +2,16 @@ package backup_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
@@ -34,24 +40,28 @@ func TestADamagedFileDoesNotStopTheBackupOfTheOthers(t *testing.T) {
 	}
 }
 
-func TestNotesThatMakeNoSenseDoNotStopTheirPartition(t *testing.T) {
-	p := startPress(t)
-	p.add(p.person("ann", auth.Write), "\nA sound book.")
-	p.Stop()
-
-	const damaged = "damaged"
+// spoilNotes ends the partitions' logs with a note whose ledger cannot be read. The servers must be stopped.
+func (p *restorablePress) spoilNotes(manuscript string, last uint64) {
 	record := wire.Writer{wire.Version} // see docs/formats.md
 	record.Text("")
 	record.Raw([]byte{1, 0, 0})
-	record.Text(damaged)
-	record = manuscriptlog.Segment{}.Append(record)
+	record.Text(manuscript)
+	record = manuscriptlog.Segment{After: last, Last: last}.Append(record)
 	record.Bytes([]byte("not a ledger"))
 	record.Raw([]byte{0, 0})
 	for _, name := range apitest.Must(p.store.List(p.Ctx, store.Partition)) {
 		log := store.Log{Kind: store.Partition, Name: name}
 		apitest.Must(p.store.Append(p.Ctx, log, apitest.Must(p.store.Last(p.Ctx, log)).Pos, record))
 	}
+}
 
+func TestNotesThatMakeNoSenseDoNotStopTheirPartition(t *testing.T) {
+	p := startPress(t)
+	p.add(p.person("ann", auth.Write), "\nA sound book.")
+	p.Stop()
+
+	const damaged = "damaged"
+	p.spoilNotes(damaged, 0)
 	p.Start(server.Config{Store: p.store, Partitions: 2})
 	if got := p.comeBack(); got != "\nA sound book." {
 		t.Errorf("the other book reads %q", got)
@@ -60,5 +70,93 @@ func TestNotesThatMakeNoSenseDoNotStopTheirPartition(t *testing.T) {
 	aside := apitest.Must(p.store.Last(p.Ctx, store.Log{Kind: store.Setting, Name: "unreadable " + damaged}))
 	if !bytes.Contains(aside.Data, []byte("not a ledger")) {
 		t.Errorf("what is set aside is %q", aside.Data)
+	}
+}
+
+// A frozenFiles store can refuse to write manuscripts' files, so that their last entries are only in a partition's log.
+type frozenFiles struct {
+	store.Store
+	frozen atomic.Bool
+}
+
+func (s *frozenFiles) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	if log.Kind == store.Manuscript && s.frozen.Load() {
+		return store.Pos{}, errors.New("not now")
+	}
+	return s.Store.Append(ctx, log, after, data)
+}
+
+// loseNotes has Ann save words that only the partition's log has, and makes that unreadable while she is offline.
+func loseNotes(t *testing.T) (*restorablePress, *pressPerson, *frozenFiles) {
+	p := &restorablePress{t: t, store: new(store.Memory)}
+	files := &frozenFiles{Store: p.store}
+	config := server.Config{Store: files, Partitions: 1}
+	p.Site = apitest.New(t, 1).Start(config)
+	ann := p.person("ann", auth.Write)
+	p.add(ann, "In the file.")
+	p.cut(1)
+	files.frozen.Store(true)
+	p.add(ann, " Only in the log.")
+	last := apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Stat, 0)).Ledger.Index
+	p.ok(ann.novel.WaitSynced(p.Ctx))
+	ann.SetOffline(true)
+	p.Stop()
+	p.spoilNotes("novel", last)
+	p.Start(config)
+	return p, ann, files
+}
+
+func TestAManuscriptWithUnreadableEntriesAnswersNobodyUntilTheyAreBack(t *testing.T) {
+	p, ann, files := loseNotes(t)
+	files.frozen.Store(false)
+	for range 2 { // by the second start, only the cluster's setting knows
+		if _, err := p.Servers[0].Read(p.Ctx, "novel"); !errors.Is(err, server.ErrDamagedFile) {
+			t.Fatalf("reading it from the store gives %v", err)
+		}
+		p.Eventually("the status names it", func() bool {
+			loss := apitest.JSON[api.Cluster](p.Do(200, p.Admin, "GET", "cluster", "")).Loss
+			return loss != nil && len(loss.Waiting) == 1 && loss.Waiting[0].Name == "novel"
+		})
+		p.Stop()
+		log := store.Log{Kind: store.Partition, Name: "0"}
+		end := apitest.Must(p.store.Last(p.Ctx, log)).Pos
+		p.ok(p.store.Trim(p.Ctx, log, end.Number, end))
+		p.Start(server.Config{Store: p.store, Partitions: 1})
+	}
+	_, found, err := backup.Check(p.Ctx, bytes.NewReader(p.backUp()), true, func(int, int) {})
+	if err != nil || len(found.Unreadable) != 1 {
+		t.Errorf("checking a backup gives %+v, %v", found, err)
+	}
+	reader := apitest.Must(p.Laptop(client.Options{ReadOnly: func(string) bool { return true }}).Manuscript("novel"))
+	export := apitest.Must(http.NewRequest("GET", p.URLs[0]+"/v1/manuscripts/novel/content", nil))
+	export.Header.Set("Authorization", "Bearer "+p.Admin)
+	if answer, err := (&http.Client{Timeout: time.Second}).Do(export); err == nil {
+		if answer.Body.Close(); answer.StatusCode != http.StatusServiceUnavailable {
+			t.Errorf("an export gives %s", answer.Status)
+		}
+	}
+	if reader.Len() > 0 {
+		t.Errorf("a reader is shown %q", reader.Text())
+	}
+
+	const want = "In the file. Only in the log."
+	if got := p.comeBack(ann); got != want || len(ann.told()) > 0 {
+		t.Errorf("it reads %q, and Ann is told %v", got, ann.told())
+	}
+	apitest.Must(p.Servers[0].Read(p.Ctx, "novel"))
+	p.Eventually("the reader has it all", func() bool { return reader.Text() == want })
+}
+
+// The notes that were set aside are still in the partition's log, before those of the later edit.
+func TestEditsAfterUnreadableEntriesWereGivenUpAreKept(t *testing.T) {
+	p, _, files := loseNotes(t)
+	p.Do(200, p.Admin, "DELETE", "manuscripts/novel/recovery", "")
+	ben := p.person("ben", auth.Write)
+	p.add(ben, " Later.")
+	p.ok(ben.Close())
+	p.Stop()
+	p.Start(server.Config{Store: files, Partitions: 1})
+	if got := texts(p.Ctx, p.store)["novel"]; got != "In the file. Later." || p.comeBack() != got {
+		t.Errorf("it reads %q", got)
 	}
 }

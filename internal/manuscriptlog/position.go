@@ -160,6 +160,20 @@ func (l *Ledger) endedBranch(id uint32) *branch {
 // HasBranch reports whether the log is on a branch, or has been.
 func (l *Ledger) HasBranch(id uint32) bool { return l.Branch == id || l.endedBranch(id) != nil }
 
+// A Gap says that a log had entries up to an index of a branch, which can no longer be read.
+type Gap struct {
+	Branch uint32
+	Last   uint64
+}
+
+// Fills reports whether the log's state has all the entries of a gap, as its own or through an adopted state.
+func (l *Ledger) Fills(g Gap) bool {
+	if b := l.endedBranch(g.Branch); b != nil {
+		return b.last >= g.Last
+	}
+	return g.Last == 0 || l.Branch == g.Branch && l.Index >= g.Last
+}
+
 // forgetTerms keeps the last few terms, and those of the windows in which a laptop with a pin may have stopped.
 func (l *Ledger) forgetTerms() {
 	for i := range l.ended {

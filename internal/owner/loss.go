@@ -68,6 +68,10 @@ func (o *Owner) ProvesLoss(f *Offer) bool {
 		o.claimsLoss(f.ledger.Place()) && o.ledger.Lacks(f.attestation.Position)
 }
 
+// Incomplete reports whether the log is known to lack saved entries, which a laptop may yet bring back. It then answers
+// no ask, so that nobody reads it as if those edits had not been made.
+func (o *Owner) Incomplete() bool { return o.Recovering() && !o.ledger.Fills(o.Gap) }
+
 // A lossWait is what an owner remembers while writers wait.
 type lossWait struct {
 	over bool
@@ -122,9 +126,9 @@ func (o *Owner) refuseUntilRecovered() *protocol.Refusal {
 	return protocol.Refuse(protocol.AskAgain, "the service has lost saved edits, and waits for the laptops that hold them")
 }
 
-// Awaited returns for how many laptops some writer is waiting.
+// Awaited returns for how many laptops somebody is waiting.
 func (o *Owner) Awaited() int {
-	if !o.wait.held {
+	if !o.wait.held && !o.Incomplete() {
 		return 0
 	}
 	return o.awaited()

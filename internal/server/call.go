@@ -124,6 +124,10 @@ func (m *manuscript) call(c call) {
 		return
 	}
 	l := m.owner.Ledger()
+	if m.owner.Incomplete() && !l.Exists() && (c.op == Stat || c.op == Create) { // the lost entries may have made it
+		c.refuse(protocol.Refuse(protocol.AskAgain, "%v", errIncomplete))
+		return
+	}
 	switch {
 	case c.op == Create:
 		m.create(&c)

@@ -20,8 +20,9 @@ import (
 type Catalog struct {
 	Names []string // sorted; deleted manuscripts too
 
-	files  map[string]file
-	recent map[string]*recent
+	files    map[string]file
+	recent   map[string]*recent
+	recovery Recovery
 }
 
 // OpenCatalog reads the partitions' logs, and lists the manuscripts.
@@ -36,11 +37,14 @@ func OpenCatalog(ctx context.Context, s store.Store) (*Catalog, error) {
 			return nil, err
 		}
 	}
+	if c.recovery, _, err = ReadRecovery(ctx, s); err != nil {
+		return nil, err
+	}
 	names, err := s.List(ctx, store.Manuscript)
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range names {
+	for _, name := range slices.AppendSeq(names, maps.Keys(c.recovery.Gaps)) {
 		c.files[name] = fileOf(s, name)
 	}
 	c.Names = slices.Sorted(maps.Keys(c.files))
@@ -57,7 +61,7 @@ func (c *Catalog) readPartition(ctx context.Context, s store.Store, partition st
 		return fmt.Errorf("partition %s: %w", partition, err)
 	}
 	for _, r := range found {
-		if r.ledger != nil && r.ledger.Index > 0 { // or it was only asked about
+		if r.ledger != nil && r.ledger.Index > 0 || r.damage != nil && r.last > 0 { // or it was only asked about
 			c.recent[r.name], c.files[r.name] = r, fileOf(s, r.name)
 		}
 	}
@@ -84,14 +88,18 @@ func OpenCatalogOf(ctx context.Context, s store.Store, name string) (*Catalog, e
 
 func catalogOf(ctx context.Context, s store.Store, partitions int, name string) (*Catalog, error) {
 	c := &Catalog{files: map[string]file{name: fileOf(s, name)}, recent: map[string]*recent{}}
-	return c, c.readPartition(ctx, s, partitionLog(PartitionOf(name, partitions)).Name)
+	err := c.readPartition(ctx, s, partitionLog(PartitionOf(name, partitions)).Name)
+	if err == nil {
+		c.recovery, _, err = ReadRecovery(ctx, s)
+	}
+	return c, err
 }
 
 // ahead returns what the partition's log has of a manuscript, if that goes on from its file's head. Where the two
 // disagree it believes the file, as an owner does.
 func (c *Catalog) ahead(name string, h head) *recent {
 	r := c.recent[name]
-	if r == nil || !r.continues(h) || h.ledger.Index == r.ledger.Index {
+	if r == nil || r.damage != nil || !r.continues(h) || h.ledger.Index == r.ledger.Index {
 		return nil
 	}
 	return r
@@ -121,19 +129,21 @@ func (c Copy) CheckAttached(ctx context.Context, s store.Store) error {
 	return fileOf(s, c.Name).checkOrigin(ctx, c.Ledger.Origin)
 }
 
-// Read returns one of the Names.
+// Read returns one of the Names. It fails with ErrDamagedFile also if that is known to lack saved entries.
 func (c *Catalog) Read(ctx context.Context, name string) (Copy, error) {
 	h, a, err := c.files[name].read(ctx)
 	if err != nil {
 		return Copy{}, err
 	}
-	r := c.ahead(name, h)
-	if r == nil {
-		return Copy{name, h.ledger, a}, nil
+	whole := Copy{name, h.ledger, a}
+	if r := c.ahead(name, h); r != nil {
+		rest, err := r.tail.From(h.ledger.Index)
+		if err != nil {
+			return Copy{}, err
+		}
+		whole.Ledger, whole.Archive.Segments = r.ledger, append(slices.Clip(a.Segments), rest)
 	}
-	rest, err := r.tail.From(h.ledger.Index)
-	a.Segments = append(slices.Clip(a.Segments), rest)
-	return Copy{name, r.ledger, a}, err
+	return whole, c.checkComplete(name, whole.Ledger)
 }
 
 // ReadRaw stands in for Read if that has failed with ErrDamagedFile. It returns the file's bytes as a snapshot that cannot be

@@ -103,10 +103,12 @@ func (s *Server) ClearAttached(ctx context.Context, name string, deleted *manusc
 			return err
 		}
 		l, err := c.Ledger(ctx, name)
-		if err == nil && l.Life() != deleted.Life() {
+		if err != nil {
+			return err
+		} else if l.Life() != deleted.Life() {
 			return errNameTaken
 		}
-		return err
+		return c.checkComplete(name, l)
 	}
 	err := s.Versions(name).Guarded(stillDeleted).Clear(ctx)
 	if err == nil {

@@ -19,6 +19,9 @@ const DefaultRecovery = 14 * 24 * time.Hour
 var errNewRecovery = errors.New("a recovery has begun")
 
 func (r *Recovery) beginAfterLoss(random uint32, now time.Time) {
+	if !r.Open(now) {
+		r.Gaps = nil
+	}
 	r.ID, r.Began, r.Until, r.Loss = random|1, now, now.Add(DefaultRecovery), true
 }
 
@@ -115,7 +118,7 @@ func (m *manuscript) holdsGrants(now time.Duration) bool {
 	return m.awaitsLaptops(now, grantStartHold) && (p.outageEnded > 0 || now < p.server.startedAt+startHold)
 }
 
-// A Wait is a manuscript whose writers wait for the laptops that may hold its lost edits.
+// A Wait is a manuscript that waits for the laptops that may hold its lost edits.
 type Wait struct {
 	Name    string `json:"name"`
 	Laptops int    `json:"laptops"` // that are not back
@@ -126,7 +129,7 @@ func (s *Server) waits() (waits []Wait) {
 	for _, p := range s.partitions() {
 		p.mu.Lock()
 		for _, m := range p.list {
-			if m.owner != nil && len(waits) < listedInState && m.owner.Awaited() > 0 {
+			if m.owner != nil && len(waits) < listedInState && (m.owner.Awaited() > 0 || m.owner.Incomplete()) {
 				waits = append(waits, Wait{m.name, m.owner.Awaited()})
 			}
 		}

@@ -120,7 +120,7 @@ func (p *partition) takeOver() {
 	}
 	for _, r := range found {
 		if err == nil && r.damage != nil {
-			err = p.setAside(ctx, r, records)
+			recovery, err = p.setAside(ctx, r, records, recovery)
 		}
 	}
 	if err == nil {
@@ -146,6 +146,7 @@ func (p *partition) takeOver() {
 		if afterOutage {
 			p.outageEnded = s.env.Now()
 		}
+		p.loadIncomplete()
 		p.startRound()
 		p.startOutbox(records)
 		for _, l := range p.links {

@@ -1,8 +1,6 @@
 package server
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -85,7 +83,8 @@ type recent struct {
 	ledger  *manuscriptlog.Ledger // nil if its first note has been trimmed; then its file has all of it
 	tail    manuscriptlog.Segment
 	eraseIn time.Duration
-	damage  error // why its notes cannot be folded; its ledger is then nil
+	damage  error  // why its notes cannot be folded; its ledger is then nil
+	last    uint64 // the entry at which they end
 
 	pieces     [][]byte // entries that have yet to be joined to the tail; one copy at the end is far quicker than many
 	tailBytes  int      // with those
@@ -130,7 +129,10 @@ func recoverLog(records []store.Record) (list []*recent, err error) {
 			m = &recent{name: n.Name}
 			byName[n.Name], list = m, append(list, m)
 		}
-		if m.damage == nil {
+		if m.damage != nil && len(n.Ledger) > 0 && !n.repeats && !errors.Is(m.damage, wire.ErrVersion) {
+			*m = recent{name: n.Name} // a later owner has set the earlier notes aside, and has gone on from the file
+		}
+		if m.last = n.Entries.Last; m.damage == nil {
 			m.damage = m.add(n)
 		}
 		return nil
@@ -149,33 +151,6 @@ func recoverLog(records []store.Record) (list []*recent, err error) {
 	return list, err
 }
 
-// unreadableLog keeps the notes of a manuscript that could not be folded, which may hold saved edits.
-func unreadableLog(manuscript string) store.Log {
-	return store.Log{Kind: store.Setting, Name: "unreadable " + manuscript}
-}
-
-// setAside copies a damaged manuscript's notes out of the partition's log, before that is trimmed. The manuscript goes on
-// from its file, and laptops that have read further notice by their positions.
-func (p *partition) setAside(ctx context.Context, m *recent, records []store.Record) error {
-	var notes wire.Writer
-	_ = EachNote(records, func(_ uint64, n Note) error { // recoverLog has read them all
-		if n.Name == m.name {
-			n.write(&notes)
-		}
-		return nil
-	})
-	log := unreadableLog(m.name)
-	end, err := p.store.Last(ctx, log)
-	for chunk := range slices.Chunk(notes, chunkBytes) {
-		if err == nil {
-			end.Pos, err = p.store.Append(ctx, log, end.Pos, chunk)
-		}
-	}
-	p.server.metrics.diverged.Inc()
-	p.server.log.Error("a manuscript's latest entries cannot be read, and are set aside", "manuscript", m.name, "error", m.damage)
-	return err
-}
-
 func (m *recent) add(n Note) error {
 	continues := n.Entries.After == m.tail.Last
 	switch {
@@ -183,12 +158,15 @@ func (m *recent) add(n Note) error {
 	case len(n.Ledger) == 0 && !continues:
 		return fmt.Errorf("entry %d is missing", m.tail.Last+1)
 	case len(n.Ledger) > 0 && continues && !n.repeats:
-		before, err := m.fold()
-		after, err2 := manuscriptlog.DecodeLedger(n.Ledger)
-		if err := cmp.Or(err, err2); err != nil {
+		after, err := manuscriptlog.DecodeLedger(n.Ledger)
+		if err != nil {
 			return err
 		}
-		continues = after.Has(before.Position())
+		before, err := m.fold()
+		if errors.Is(err, wire.ErrVersion) {
+			return err
+		}
+		continues = err == nil && after.Has(before.Position())
 	}
 	if !continues {
 		m.tail, m.pieces, m.tailBytes = manuscriptlog.Segment{After: n.Entries.After}, nil, 0

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -21,6 +23,8 @@ type Recovery struct {
 	ID           uint32 // random and not 0, for each restore; 0 if there has been none
 	Began, Until time.Time
 	Loss         bool // the store has lost edits by itself, and was not restored; see loss.go
+
+	Gaps map[string]manuscriptlog.Gap // by manuscript; see gaps.go. They are forgotten when the recovery ends.
 }
 
 // Open reports whether the recovery is under way.
@@ -41,6 +45,11 @@ func (r Recovery) Encode() []byte {
 	w.Uint(uint64(max(0, r.Until.Unix())))
 	if r.Loss && r.Until.After(r.Began) { // release 1.0 can read the setting only without it
 		w.Bool(true)
+		for _, name := range slices.Sorted(maps.Keys(r.Gaps)) {
+			w.Text(name)
+			w.Uint32(r.Gaps[name].Branch)
+			w.Uint(r.Gaps[name].Last)
+		}
 	}
 	return w
 }
@@ -64,6 +73,9 @@ func DecodeRecovery(record []byte) (Recovery, error) {
 	seconds := func() time.Time { return time.Unix(int64(r.Upto(1<<40)), 0) }
 	setting := Recovery{Key: r.Bytes(), ID: r.Uint32(), Began: seconds(), Until: seconds()}
 	setting.Loss = r.More() && r.Bool()
+	for r.More() && r.Err == nil {
+		setting.addGap(r.Text(), manuscriptlog.Gap{Branch: r.Uint32(), Last: r.Uint()})
+	}
 	return setting, r.Done()
 }
 

@@ -10,7 +10,7 @@ read, and one unreadable note failed `recoverLog` for every manuscript.
 ends wherever a laptop may stop, and a laptop no longer takes half of one, so it always has the MAC of its ledger. An adoption is
 refused unless its result can be stored and read again. Ledgers under a MAC of 1.0 are bounded by `Ledger.Check`.
 
-Notes that make no sense are copied aside, and that manuscript goes on from its file. A damaged file goes into a backup as raw
+Notes that make no sense are copied aside, and that manuscript waits for laptops (see SU1). A damaged file goes into a backup as raw
 bytes, and is reported.
 
 **Tests.** `TestAForgedStateLeavesItsPartitionReadable`, `forged_offer_test.go` in `internal/e2e` and in `internal/replica`,
