@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 
@@ -148,5 +149,32 @@ func TestAForgottenPositionProvesNoLoss(t *testing.T) {
 		if offer.Prepare(stored); o.ProvesLoss(offer) {
 			t.Error("a recovery would begin, and nothing is lost")
 		}
+	}
+}
+
+// The proof that AD3 cannot always be exact. Old disks have "aa" at a cut that the lost log has dropped, and somebody types
+// an X between the two. The lost log has deleted one of them, so the exact result is "Xa" or "aX". But Bob's text, which is
+// all that is left of that log, is the same bytes in both cases.
+func TestAStateThatHasDroppedACutCannotTellWhereItsEditsBelong(t *testing.T) {
+	textAfterDeleting := func(at int) []byte {
+		s, _ := beforeLoss(t)
+		cut := func() {
+			s.ok(s.service.Cut())
+			s.ok(s.sync(s.ann))
+			s.ok(s.sync(s.bob))
+		}
+		s.save(s.bob, "aa")
+		cut()
+		_, err := s.bob.Delete(at, 1)
+		s.ok(err)
+		s.ok(s.sync(s.bob))
+		cut()
+		cut()
+		_, text, err := manuscriptlog.SplitSnapshot(s.bob.state.Snapshot())
+		s.ok(err)
+		return text
+	}
+	if !bytes.Equal(textAfterDeleting(0), textAfterDeleting(1)) {
+		t.Error("the text keeps a trace of which was deleted, so an exact merge may be possible after all")
 	}
 }

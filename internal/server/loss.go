@@ -90,32 +90,36 @@ func (r *recent) continues(h head) bool {
 	return h.ledger.Index >= r.tail.After && !r.ledger.Lacks(h.ledger.Position())
 }
 
-// The disks may be old if a server has only just begun to own anything, or its peers have just returned. A cut, or an edit
-// under a cut that the lost log has dropped, would keep out the states of the laptops that can show that. So both wait.
+// The disks may be old if the server has only just started, or most of the store has just returned. Only a laptop can show
+// that. Its state cannot be adopted once the manuscript has been cut, or written under a cut that the lost log has dropped.
+// So such work is held, to give laptops time to connect. Whatever they typed is kept without that too, but by the fallback.
 const (
-	startHold      = 20 * time.Second
-	askedStartHold = 5 * time.Second // for a cut that somebody is waiting for
-	grantStartHold = 2 * time.Second
+	startHold    = 20 * time.Second // if nobody is waiting for it
+	operatorHold = 5 * time.Second
+	editHold     = 2 * time.Second // if edits are
 )
 
-func (m *manuscript) awaitsLaptops(now, hold time.Duration) bool {
+func (m *manuscript) holds(now, hold time.Duration) bool {
 	p, s := m.partition, m.partition.server
 	return m.cuts.inherited && now < max(time.Duration(s.firstTakeover.Load()), p.outageEnded)+min(hold, s.cfg.EraseWithin/8)
 }
 
-// holdsCuts reports whether it is too soon to order a cut, or to compact at one that the last owner has ordered.
-func (m *manuscript) holdsCuts(now time.Duration) bool {
-	if m.cuts.requested || m.owner.NeedsCut() {
-		return m.awaitsLaptops(now, askedStartHold)
-	}
-	return m.awaitsLaptops(now, startHold)
+// holdsEdits reports whether it is too soon for a grant or a cut that edits are waiting for. A server may own nothing until
+// a failover, long after its start, and that must not stall anybody.
+func (m *manuscript) holdsEdits(now time.Duration) bool {
+	p := m.partition
+	return m.holds(now, editHold) && (p.outageEnded > 0 || now < p.server.startedAt+startHold)
 }
 
-// holdsGrants reports whether it is too soon to grant the newest cut to a laptop that lacks it. A server may own nothing
-// until a failover, long after its start, and that must not stall anybody.
-func (m *manuscript) holdsGrants(now time.Duration) bool {
-	p := m.partition
-	return m.awaitsLaptops(now, grantStartHold) && (p.outageEnded > 0 || now < p.server.startedAt+startHold)
+// holdsCuts reports whether it is too soon to order a cut, or to compact at one that the last owner has ordered.
+func (m *manuscript) holdsCuts(now time.Duration) bool {
+	switch {
+	case m.owner.NeedsCut():
+		return m.holdsEdits(now)
+	case m.cuts.requested:
+		return m.holds(now, operatorHold)
+	}
+	return m.holds(now, startHold)
 }
 
 // A Wait is a manuscript that waits for the laptops that may hold its lost edits.

@@ -226,7 +226,7 @@ func (m *manuscript) take(notes *wire.Writer, budget int, now uint64) {
 	if m.unflushedBytes() > maxUnflushed {
 		budget = 0
 	}
-	m.owner.JustStarted = m.holdsGrants(p.server.env.Now())
+	m.owner.JustStarted = m.holdsEdits(p.server.env.Now())
 	n := Note{Name: m.name, Entries: m.owner.Take(budget, now)}
 	m.count()
 	m.answering = append(m.answering, m.calls...)

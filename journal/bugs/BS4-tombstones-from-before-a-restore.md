@@ -1,11 +1,17 @@
-# BS4 (open): a disk from before a restore by release 1.0 can stop a group
+# BS4: a disk from before a restore by release 1.0 could stop a group
 
 **How it showed.** In the simulator, the earlier cluster had moved a group off the disk. With that disk back, the group's members waited at
-their next start for a node that only the earlier cluster had. Nothing is lost, and emptying the disk ends it.
+their next start for a node that only the earlier cluster had. Nothing was lost, and emptying the disk ended it.
 
 **Cause.** A tombstone says where a group went, but not in which history. Both clusters have the id 0 (BS1).
 
-**Why it is open.** Tombstones could carry their history. But one that a node of 1.0 writes in the middle of an upgrade would look just like
-a foreign one, and to ignore a true tombstone can start a group twice. An outage is the lesser harm.
+**Fix.** No group now leaves the first history while any node runs 1.0. So if all of a disk's replicas are in that history, the tombstones
+that 1.0 wrote there are of it too. A node marks them as early when it starts, and the guard ignores early ones once the group has
+moved on (`dateTombstones` in `raftstore/upgrade.go`).
 
-**Test.** `TestTombstonesFromBeforeARestoreOfRelease1DoNotCount`, marked as a known bug.
+**Test.** `TestTombstonesFromBeforeARestoreOfRelease1DoNotCount`.
+
+**Cost.** A byte in tombstones, reports and statuses, which 1.0 ignores. BS1's protection begins only when the last node is upgraded.
+
+**What stays an outage.** A disk with no replica at all is believed. It is just what a node leaves that was added under 1.0 after the
+upgrade, and removed again. Its tombstones are then true, and to ignore them could start a group twice.

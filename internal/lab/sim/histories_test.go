@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/store/raftstore"
 )
 
@@ -70,7 +69,6 @@ func TestADiskFromBeforeARestoreOfRelease1DoesNotWin(t *testing.T) {
 func TestMembersFromBeforeARestoreOfRelease1DoNotCount(t *testing.T) { otherMembersReturn(t, false) }
 
 func TestTombstonesFromBeforeARestoreOfRelease1DoNotCount(t *testing.T) {
-	knownbug.Sometimes(t, "BS4")
 	otherMembersReturn(t, true)
 }
 
@@ -194,7 +192,6 @@ func TestRemovedFoundersThatReturnWithRelease1DoNoHarm(t *testing.T) {
 
 // A server that reaches only those founders must get the real records, or no answer.
 func TestRemovedFoundersThatReturnWithRelease1ServeNobody(t *testing.T) {
-	knownbug.Open(t, "BS6")
 	w := newWorld(1, Options{})
 	err := w.run(func() {
 		w.latency = time.Millisecond
@@ -223,6 +220,110 @@ func TestRemovedFoundersThatReturnWithRelease1ServeNobody(t *testing.T) {
 			}
 		})
 		w.pass(4 * time.Second)
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// replaceFounder makes a cluster of one node with release 1.0, upgrades it, and has a scribe write while it moves to another
+// node. The server has read from the founder before that, and then hears nothing until the test lets it.
+func replaceFounder(w *world) (c *cluster, s *scribe, read func() (records int, err error)) {
+	w.latency = time.Millisecond
+	c = w.newCluster(1, 1, 1)
+	w.cluster, c.mayFork, c.withoutID = c, true, true
+	founder := c.nodes[0]
+	founder.start()
+	c.settle()
+	s = w.startScribe()
+	c.upgrade()
+
+	e := w.newClientMachine("server")
+	client := raftstore.NewClient(e, c.addrs(), "")
+	read = func() (n int, err error) {
+		e.Go(func() {
+			ctx, _ := e.Timeout(3 * time.Second)
+			records, failed := client.Read(ctx, s.logs[0], 0)
+			n, err = len(records), failed
+		})
+		w.pass(4 * time.Second)
+		return n, err
+	}
+	if n, err := read(); n == 0 {
+		w.fail("the server reads nothing: %v", err)
+	}
+	c.change([]string{c.addHost().name}, []string{founder.name})
+	c.settle()
+	w.pass(5 * time.Second)
+	return c, s, read
+}
+
+// The server has missed the founder's removal, and nobody else can reach the founder to tell it.
+func TestAServerThatMissedARemovalDoubtsTheReinstalledFounder(t *testing.T) {
+	w := newWorld(1, Options{})
+	err := w.run(func() {
+		c, s, read := replaceFounder(w)
+		founder := c.nodes[0]
+		s.stopped, c.withoutID = true, true
+		w.cut(c.nodes[1].machine, founder.machine, time.Hour)
+		wipe(founder)
+		founder.start()
+		if n, err := read(); err == nil && n == 0 {
+			w.fail("the log reads as empty")
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAReinstalledFounderDoesNotTakeOverAClusterWithOneReplica(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newWorld(seed, Options{})
+		err := w.run(func() {
+			c, s, _ := replaceFounder(w)
+			founder := c.nodes[0]
+			c.withoutID = true
+			wipe(founder)
+			founder.start()
+			w.pass(30 * time.Second)
+			saved := len(s.confirmed[s.logs[0]])
+			if w.pass(3 * time.Second); len(s.confirmed[s.logs[0]]) == saved {
+				w.fail("nothing is saved")
+			}
+			s.stopped = true
+			if w.pass(4 * time.Second); s.lost() {
+				w.fail("a confirmed record is gone")
+			}
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// The removed founder holds the group for as long as the node that replaces it cannot write.
+func TestARemovedNodeServesWhileAnotherNamesItAsTheLeader(t *testing.T) {
+	w := newWorld(1, Options{})
+	err := w.run(func() {
+		w.latency = time.Millisecond
+		c := w.newCluster(1, 1, 1)
+		w.cluster, c.mayFork, c.withoutID = c, true, true
+		c.nodes[0].start()
+		c.settle()
+		s := w.startScribe()
+		c.upgrade()
+		added := c.addHost()
+		c.change([]string{added.name}, []string{c.nodes[0].name})
+		for added.process == nil || added.data.node.Status().Replicas == 0 {
+			w.pass(time.Millisecond)
+		}
+		added.data.sync = 10 * time.Minute
+		w.pass(3 * time.Second)
+		saved := len(s.confirmed[s.logs[0]])
+		if w.pass(3 * time.Second); len(s.confirmed[s.logs[0]]) == saved {
+			w.fail("nothing is saved")
+		}
 	})
 	if err != nil {
 		t.Error(err)

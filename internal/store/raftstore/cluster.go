@@ -10,7 +10,7 @@ import (
 // the one that its removed founders start when they are reinstalled. Raft would let either overwrite the other. So each
 // has an id, Layout.Cluster, which is on every disk and in every connection. Nodes and clients of different clusters
 // ignore each other. Release 1.0 had no ids, so every cluster that it founded has the id 0; see
-// leaveFirstHistory for how those are told apart.
+// upgrade.go for how those are told apart.
 //
 // A node with an empty disk cannot know whether its cluster is new. It makes up an id, and is unsettled: it writes
 // nothing and runs no Raft. It takes the id of the first settled node that calls it, and until then the highest that

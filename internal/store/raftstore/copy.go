@@ -40,6 +40,9 @@ func (g *replica) needsCopy(m *pb.Message) bool {
 	if m.GetTerm() < g.term || at.GetIndex() <= g.applied.index || err == nil && term == at.GetTerm() {
 		return false
 	}
+	if g.copy != nil && historyOf(g.copy.offer.GetTerm()) != historyOf(m.GetTerm()) {
+		g.endCopy() // so that a copy is always of its offer's history
+	}
 	copies := 0
 	for _, other := range g.n.replicas {
 		if other != nil && other.copy != nil {
@@ -122,6 +125,7 @@ func (g *replica) installCopy() {
 	g.n.Logger.Info("copied a group", "group", g.group, "from", c.offer.GetFrom(), "logs", len(c.logs.byName))
 	g.lane.put(deleteGeneration(g.group, g.base.generation))
 	g.startAt(c.base, c.logs)
+	g.agreesWith = historyOf(c.offer.GetTerm())
 	g.saveBase()
 	g.saveHardState(c.base.index)
 }

@@ -95,6 +95,8 @@ const (
 	frameAnnounce
 
 	frameLayout // to a node or a client that has an older one
+
+	frameUpgraded // to a client, before the first reply; see upgrade.go
 )
 
 func frame(kind byte, parts ...[]byte) []byte {

@@ -65,6 +65,7 @@ type report struct {
 	steady bool     // its log has no change of members that is not applied
 	owed   position // see debt
 	fenced bool     // it had synced the inquiry's fence, or a later term, when it made the report
+	early  bool     // its members are those of an early tombstone
 }
 
 func (r report) write(w *wire.Writer) {
@@ -80,12 +81,14 @@ func (r report) writeRest(w *wire.Writer) {
 	w.Bool(r.steady)
 	r.owed.write(w)
 	w.Bool(r.fenced)
+	w.Bool(r.early)
 }
 
 func readReport(r *wire.Reader) report {
 	heard := report{term: r.Uint(), end: readPosition(r), applied: readPosition(r), members: readMembers(r), blank: r.Bool(), proof: readPosition(r)}
 	if r.More() {
 		heard.steady, heard.owed, heard.fenced = r.Bool(), readPosition(r), r.Bool()
+		heard.early = r.More() && r.Bool()
 	}
 	return heard
 }
@@ -97,12 +100,12 @@ type proof struct {
 }
 
 func (n *Node) report(group int) report {
-	r := report{members: n.tombstones[group], blank: true, steady: true}
+	r := report{members: n.tombstones[group].members, early: n.tombstones[group].early, blank: true, steady: true}
 	if g := n.replicas[group]; g != nil {
 		r.term, r.end, r.applied = g.term, g.end(), g.applied
 		r.blank, r.steady, r.owed = g.blank(), g.steady(), g.owed
-		if g.members.index > r.members.index {
-			r.members = g.members
+		if g.members.index > r.members.index || r.early && historyOf(g.applied.term) > 0 {
+			r.members, r.early = g.members, false
 		}
 	}
 	return r
@@ -243,7 +246,7 @@ func (g *replica) newestMembers() (newest members) {
 		history = max(history, historyOf(r.applied.term))
 	}
 	for _, r := range reports {
-		superseded := r.applied.index > 0 && historyOf(r.applied.term) < history
+		superseded := r.applied.index > 0 && historyOf(r.applied.term) < history || r.early && history > 0
 		if !superseded && r.members.index > newest.index {
 			newest = r.members
 		}

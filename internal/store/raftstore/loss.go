@@ -1,8 +1,6 @@
 package raftstore
 
 import (
-	"slices"
-
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/stetsync/stet/internal/wire"
@@ -97,24 +95,6 @@ func firstTermOf(history uint64) uint64 { return history << historyShift }
 // disk does not know which the absent members have used.
 func (n *Node) newHistory(after uint64) uint64 {
 	return firstTermOf(max(historyOf(after), upgradedHistory, historyOf(n.NewCluster)) + 1)
-}
-
-// leaveFirstHistory makes the leader of a group that release 1.0 founded stand again, in a new history. All such
-// clusters have one id. But from then on, a disk that 1.0 wrote for another of them is merely one of a lost history.
-// It waits until all the members keep up, which such a disk would not.
-func (g *replica) leaveFirstHistory(keepsUp func(id uint64) bool) (left bool) {
-	n := g.n
-	if n.layout.Cluster != 0 || n.NewCluster == 0 || historyOf(g.term) > 0 || n.layout.Replicas() == 1 {
-		return false
-	}
-	absent := func(id uint64) bool { return id != n.ID && !(n.peer(id).alive() && keepsUp(id)) }
-	if g.tooSoonToHandOver() || !g.steady() || slices.ContainsFunc(g.members.all(), absent) {
-		return false
-	}
-	g.paceHandOvers()
-	n.Logger.Info("moving a group that release 1.0 founded to a new range of terms", "group", g.group)
-	g.standAgain(firstTermOf(upgradedHistory))
-	return true
 }
 
 // mayHaveDiverged reports whether a leader of a later history sends what may differ from entries that the replica has

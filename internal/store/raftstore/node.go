@@ -68,10 +68,10 @@ type Node struct {
 	ticks         int
 	layout        *Layout
 	lanes         [Lanes]lane
-	replicas      []*replica // by group; nil where it has none
-	tombstones    []members  // by group
-	touched       []*replica // those that may have work for the Ready loop
-	peers         []*peer    // in the order in which they were met
+	replicas      []*replica  // by group; nil where it has none
+	tombstones    []tombstone // by group
+	touched       []*replica  // those that may have work for the Ready loop
+	peers         []*peer     // in the order in which they were met
 	conns         []*inbound
 	tickets       uint64 // the last that a request was given
 	nextHandOver  int    // the tick before which it hands over no other partition for balance's sake
@@ -95,6 +95,7 @@ func Open(env Env, disks [Lanes]Disk, cfg Config) (*Node, error) {
 	if err := n.load(views); err != nil {
 		return nil, err
 	}
+	n.dateTombstones()
 	if cfg.TrustDisk {
 		n.suspectLoss()
 	}
@@ -144,7 +145,7 @@ func (n *Node) loadLayout(v View) error {
 		n.adopt(layout)
 		n.adopt(n.Layout)
 	}
-	n.replicas, n.tombstones = make([]*replica, n.layout.groups()), make([]members, n.layout.groups())
+	n.replicas, n.tombstones = make([]*replica, n.layout.groups()), make([]tombstone, n.layout.groups())
 	return nil
 }
 
@@ -196,7 +197,7 @@ func (n *Node) loadGroup(group int, v View) error {
 		return err
 	}
 	if tombstone != nil {
-		n.tombstones[group] = readMembers(&wire.Reader{Rest: tombstone})
+		n.tombstones[group] = readTombstone(&wire.Reader{Rest: tombstone})
 	}
 	if storedBase != nil {
 		return n.newReplica(group).load(v, storedBase)

@@ -29,7 +29,8 @@ type peer struct {
 	returned int // the tick at which it was last heard after a silence; or 0
 	fitSince int // the tick since which it has been alive and fit; or 0
 
-	displaced int // the tick at which a node of another cluster was last heard in its place
+	upgraded  bool // as of its last status; see upgrade.go
+	displaced int  // the tick at which a node of another cluster was last heard in its place
 }
 
 type outbound struct {
@@ -127,6 +128,9 @@ func (n *Node) sendStatus() {
 	var w wire.Writer
 	w.Uint(n.layout.Version)
 	w.Bool(n.fit())
+	if n.upgraded() {
+		w.Bool(true)
+	}
 	var removed []uint64 // one may have missed all the news, and know none of the present nodes
 	for i, m := range n.layout.Nodes {
 		if n.ticks%callRemovedEvery == 0 && n.layout.Find(m.Addr) == 0 {
@@ -140,6 +144,7 @@ func (n *Node) sendStatus() {
 
 func (p *peer) hearStatus(r *wire.Reader) {
 	version, fit := r.Uint(), r.Bool()
+	p.upgraded = r.More() && r.Bool()
 	if !fit {
 		p.fitSince = 0
 	} else if p.fitSince == 0 || !p.alive() {
@@ -161,6 +166,7 @@ type inbound struct {
 	peer     *peer    // nil for a client
 	stranger *hello   // that of a node which was refused; it is empty if the node is not even of this shape
 	topics   []string // that a client listens to
+	served   bool     // a client has made a request on it
 	copy     *copyOut // what a peer is copying
 }
 

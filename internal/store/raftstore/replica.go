@@ -84,10 +84,9 @@ func (g *replica) drop(now members) {
 	g.n.Logger.Info("dropping a replica", "group", g.group)
 	g.endCopy()
 	g.setLeader(0)
-	var w wire.Writer
-	now.write(&w)
-	g.lane.put(Change{Key: key(g.group, 0), End: key(g.group+1, 0)}, Change{Key: key(g.group, tagTombstone), Value: w})
-	g.raft, g.n.replicas[g.group], g.n.tombstones[g.group] = nil, nil, now
+	g.lane.put(Change{Key: key(g.group, 0), End: key(g.group+1, 0)})
+	g.n.saveTombstone(g.group, tombstone{members: now, dated: g.n.upgraded()})
+	g.raft, g.n.replicas[g.group] = nil, nil
 }
 
 var quiet = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}

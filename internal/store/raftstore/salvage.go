@@ -32,7 +32,7 @@ func Salvage(views [Lanes]View, short [Lanes]bool, identity []byte, write func(l
 	}
 	write(Urgent, []Change{{Key: nodeKey, Value: identity}})
 	n := &Node{Config: Config{ID: id, Layout: layout, Repairing: true}, layout: layout}
-	n.replicas, n.tombstones = make([]*replica, layout.groups()), make([]members, layout.groups())
+	n.replicas, n.tombstones = make([]*replica, layout.groups()), make([]tombstone, layout.groups())
 	for group := range layout.groups() {
 		lane := layout.laneOf(group)
 		err := n.salvageGroup(group, views[lane], short[lane], func(changes []Change) { write(lane, changes) })

@@ -67,6 +67,10 @@ func (c *inbound) checkLayout(r *wire.Reader) bool {
 func (c *inbound) serve(r *wire.Reader) {
 	n := c.n
 	q := &request{from: c, id: r.Uint(), arrived: n.ticks}
+	if !c.served && n.upgraded() {
+		c.conn.Send(frame(frameUpgraded))
+	}
+	c.served = true
 	if !c.checkLayout(r) {
 		q.reply(elsewhere, 0)
 		return
