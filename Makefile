@@ -106,6 +106,7 @@ sim:
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 100000 -raft -run 'TestSeeds$$'
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -store-seeds 100000 -run TestStoreSeeds
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -loss-seeds 20000 -run TestLossSeeds
+	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 20000 -raft -disaster rollback -run 'TestSeeds$$'
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 10000 -dense -run 'TestSeeds$$'
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 20000 -disaster restore -run 'TestSeeds$$'
 

@@ -185,7 +185,11 @@ func (w *world) endRecoveriesAfterLosses() {
 		if setting.Loss && setting.ID == seen.ID && setting.Open(setting.Began) {
 			w.count(nil, "a recovery after a loss ends")
 			setting.Until = time.Time{}
-			w.store.put(server.RecoveryLog, setting.Encode())
+			if w.cluster != nil {
+				w.cluster.put(server.RecoveryLog, w.store.logs.last(server.RecoveryLog).Pos, setting.Encode())
+			} else {
+				w.store.put(server.RecoveryLog, setting.Encode())
+			}
 		}
 		w.endRecoveriesAfterLosses()
 	})
@@ -195,6 +199,7 @@ func (w *world) endRecoveriesAfterLosses() {
 // A reader cannot, and nobody can to a store that has gone back to before it had a key, as that is a new cluster.
 func (w *world) checkLoss() {
 	noticed := w.paths["server: saved edits have been lost, so a recovery begins; see stet recovery"] > 0
+	noticed = noticed || w.disaster == Rollback && w.paths[lossReported] > 0
 	fellBack := w.paths["a writer's fallback: the service has gone back to an earlier state"] > 0
 	switch {
 	case noticed && !w.forgot:

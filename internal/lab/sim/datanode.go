@@ -16,14 +16,15 @@ import (
 
 // A cluster is the real replicated store, on simulated machines and disks.
 type cluster struct {
-	w       *world
-	first   *raftstore.Layout
-	layout  *raftstore.Layout // the newest that the operator has heard of
-	retain  time.Duration
-	nodes   []*host
-	clients []remoteClient
-	applied map[[2]uint64]string // what each entry of each group did, on the first replica to apply it
-	reached map[int]uint64       // the last of those, by group
+	w        *world
+	first    *raftstore.Layout
+	layout   *raftstore.Layout // the newest that the operator has heard of
+	retain   time.Duration
+	nodes    []*host
+	clients  []remoteClient
+	operator *env                 // made when it is first needed
+	applied  map[[2]uint64]string // what each entry of each group did, on the first replica to apply it
+	reached  map[int]uint64       // the last of those, by group
 
 	forgetful *host // has lost data, and not yet made up for it; the store promises nothing if a second does
 	mayLose   bool  // the store may have cause to report a loss
@@ -110,6 +111,9 @@ func (c *cluster) open(e *env, onLeadership func()) {
 	cfg.OnLoss = func() {
 		if c.w.count(h.machine, lossReported); !c.mayLose {
 			c.w.fail("%s reports a loss, and there was none", h.name)
+		}
+		if c.w.disaster == Rollback && c.w.store != nil {
+			c.reportLoss(e)
 		}
 		d.node.AcceptLoss()
 	}

@@ -91,7 +91,7 @@ func (w *world) misbehave(d time.Duration) {
 		at := w.between(time.Second, d)
 		w.after(at, nil, func() { w.strike(w.between(0, min(d-at, 8*time.Second))) })
 	}
-	if w.cluster != nil {
+	if w.cluster != nil && w.disaster != Rollback {
 		w.cluster.misbehave(d, oneOf(w, 2*time.Second, 5*time.Second, 15*time.Second))
 	}
 	if w.Dense {
@@ -227,6 +227,10 @@ func (w *world) strike(d time.Duration) {
 	case Restore, Restores:
 		w.backUp(func() { w.after(d, nil, w.restore) })
 	case Rollback:
+		if w.cluster != nil {
+			w.cluster.rollBack(d)
+			return
+		}
 		backup := maps.Clone(w.store.logs)
 		w.after(d, nil, func() {
 			if w.chance(0.7) {

@@ -21,7 +21,7 @@ import (
 
 // These tests take the replicated store beyond one forgetful disk. Every confirmed record must then still be there, or
 // else the store must have reported a loss. Two old disks leave it nothing to notice, so TestSeeds covers those, with
-// laptops, as a Rollback.
+// laptops, as a Rollback; see rollback.go.
 
 var lossSeeds = flag.Uint64("loss-seeds", 150, "how many seeds to run of the store with several lost or foreign disks")
 

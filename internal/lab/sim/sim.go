@@ -5,6 +5,7 @@
 //	clock.go, network.go, store.go   the world
 //	server.go, laptop.go             hosts for the real code
 //	datanode.go                      the same for the replicated store, and its own faults
+//	rollback.go                      several old or empty disks in it, under laptops
 //	writer.go, faults.go             what people do, and what goes wrong
 //	backup.go                        backups, restores and recoveries
 //	history.go, judge.go             what must hold throughout
@@ -67,7 +68,7 @@ type Options struct {
 	Trace    io.Writer // if set, it is told all that happens
 	Plant    Plant
 	Disaster Disaster // if set, in place of the seed's
-	Raft     bool     // the real store runs, with its own faults, in place of the ideal one; then no disaster goes back in time
+	Raft     bool     // the real store runs, with its own faults, in place of the ideal one; then no disaster goes back in time, unless Disaster is Rollback
 	Dense    bool     // backups are restored again and again, among more laptops and more cuts
 }
 

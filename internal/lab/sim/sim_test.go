@@ -100,6 +100,17 @@ func TestSomeSeedsWithRaft(t *testing.T) {
 	}
 }
 
+func TestSomeSeedsWithOldOrEmptyDisksUnderLaptops(t *testing.T) {
+	for seed := range uint64(12) {
+		if testing.Short() && seed > 1 {
+			break
+		}
+		if r := Run(seed, Options{Raft: true, Disaster: Rollback}); r.Err != nil {
+			t.Errorf("%v; to trace it, give TestSeed -raft -disaster rollback -seed %d", r.Err, seed)
+		}
+	}
+}
+
 func TestSeed(t *testing.T) {
 	if *seed == 0 {
 		t.Skip("give -seed")
