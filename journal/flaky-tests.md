@@ -42,6 +42,16 @@ with the files in memory. The test now flips a bit again if its tables have gone
 
 ## Edits that a test took for one entry (`internal/api/version_keeping_test.go`)
 
-`TestTheVersionBeforeADeletionHasItsHeadings` and `…HasAHeadingMadeJustBefore` failed in 5 of 137 runs. They stand for an
+`TestTheVersionBeforeADeletionHasItsHeadings` and `…HasAHeadingMadeJustBefore` failed in 5 of 137 runs, and the first in 12
+of 42 under the race detector. They stand for an
 editor's one action with three edits, made offline, and went online at once. A laptop sends only what is on its disk, so the
 first edit sometimes went alone, as an action of its own. They now wait until the edits are acknowledged, and passed 400 times.
+
+## Guards against a hang that measured speed
+
+`TestAFullSizeBookGoesThroughEveryFormatOnASmallServer` gave each import the minute that a helper gives any call. One takes
+10 to 25 s, and took longer on a crowded machine. No document promises a time, so it now has the package's usual patience. The
+server's own limits on a conversion still apply.
+
+`TestAfterACommenterHasFilledABookWritersSaveAndAnAdminClearsUp` has taken 302 s. It lifted its site's limit of five minutes
+only after the server had started, which would then have stopped reading the revocations, and so stopped serving.

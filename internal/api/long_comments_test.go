@@ -311,8 +311,9 @@ func TestAfterTheWorstCommenterOnALongBook(t *testing.T) {
 // Eve stays under the limit on overlap, and takes as many cuts as she needs to use up all that commenters may.
 func TestAfterACommenterHasFilledABookWritersSaveAndAnAdminClearsUp(t *testing.T) {
 	slow.Test(t)
-	s := startService(t)
-	s.Ctx = t.Context()
+	s := apitest.New(t, 1)
+	s.Ctx = t.Context() // before the server starts, or that would stop after the site's five minutes
+	s.Start(server.Config{KeepVersions: time.Hour})
 	ann := s.Synced(s.Laptop(client.Options{MarkLimit: 1}), "book")
 	noErrors(t, ann.Edit(markedBook().Slice(0, 20_000)))
 	noErrors(t, ann.WaitSaved(s.Ctx))

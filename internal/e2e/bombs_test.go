@@ -149,7 +149,14 @@ func TestAFullSizeBookGoesThroughEveryFormatOnASmallServer(t *testing.T) {
 		book.Insert("One", delta.Attributes{bold, italic}).Insert(" a ", delta.Attributes{{Type: "underline", Value: "true"}})
 		book.Insert("two", delta.Attributes{bold, italic}).Insert(" b,", nil)
 	}
-	expectStatus(t, 200, s.node, s.token, "PUT", "manuscripts/book/content?format=delta", book.Delta().String())
+	importAs := func(format, file string) string { // the server has limits on time of its own
+		status, answer, err := callWithin(patience, s.node, s.token, "PUT", "manuscripts/book/content?format="+format, []byte(file))
+		if status != 200 {
+			t.Fatalf("%s: %d %s %v", format, status, answer, err)
+		}
+		return answer
+	}
+	importAs("delta", book.Delta().String())
 	for _, format := range everyFormat {
 		began := time.Now()
 		request := must(http.NewRequest("GET", "http://"+s.node.HTTP+"/v1/manuscripts/book/content?format="+format, nil))
@@ -159,7 +166,7 @@ func TestAFullSizeBookGoesThroughEveryFormatOnASmallServer(t *testing.T) {
 		if response.Body.Close(); response.StatusCode != 200 {
 			t.Fatalf("%s: %s", format, file)
 		}
-		if answer := expectStatus(t, 200, s.node, s.token, "PUT", "manuscripts/book/content?format="+format, file); !strings.Contains(answer, `"inserted":0,"deleted":0`) {
+		if answer := importAs(format, file); !strings.Contains(answer, `"inserted":0,"deleted":0`) {
 			t.Errorf("%s: %s", format, answer)
 		}
 		t.Logf("%s: %d bytes, out and in again in %v", format, len(file), time.Since(began).Round(time.Second))
