@@ -138,14 +138,16 @@ type Notice struct {
 	Copy   delta.Delta // with FellBack, what the laptop showed before; [Laptop.Copies] has it too
 	Edits  []text.Edit // with FellBack and Reinserted, the edits that took the place of all that were unsent
 
-	// Skipped lists, with FellBack, the deletions and formats that could not be made. Reason quotes the first few.
+	// Skipped lists, with FellBack, the changes that were not made. Reason quotes the first few.
 	Skipped []Skipped
 }
 
-// A Skipped change is a deletion or a change of format that the fallback could not make, since others had changed that text.
+// A Skipped change is one that the fallback did not make, since others had changed that text. It is a deletion, unless a
+// field says otherwise.
 type Skipped struct {
-	Format bool   // it is not a deletion
-	Text   string // that it covered, within one paragraph
+	Format  bool   // a change of format
+	Present bool   // a paragraph that was not added: the text has gained an equal one there, which may be this laptop's own
+	Text    string // that it covered, within one paragraph
 }
 
 // A NoticeKind says what a notice is about.

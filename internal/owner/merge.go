@@ -119,7 +119,8 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	}
 	patch, skipped := recovered.Merge(baseText, mine, currentText)
 	if m.edits, err = current.Doc.Edit(text.Author{Replica: protocol.ReplicaID(m.member, 0)}, patch); err == nil {
-		m.base = &manuscriptlog.Base{Ledger: f.ledger, Text: func() (delta.Delta, error) { return mine, nil }, Note: recovered.Describe(skipped)}
+		m.base = &manuscriptlog.Base{Ledger: f.ledger, Text: func() (delta.Delta, error) { return mine, nil }}
+		m.base.Note = recovered.Describe(patch, skipped)
 		m.isNew = true
 	}
 	return nil
@@ -160,14 +161,16 @@ func (o *Owner) finishMerge(f *Offer) *protocol.Refusal {
 	return answer
 }
 
-// mayResend returns the laptops that have not been back since the restore, and whose edits a merge brings in. One that has
-// not read the lost log would send those again, and the text would have them twice. So they are retired, and fall back,
-// as the others must anyway. The fallback sees what the text has already.
+// mayResend returns the laptops whose edits a merge brings in, and whose streams have not gone another way since the restore.
+// One that has not read the lost log would send those again, and the text would have them twice. So they are retired, and
+// fall back, as the others must anyway. The fallback sees what the text has already.
 func (m *merge) mayResend(f *Offer) (ids []uint64) {
 	for i := range f.ledger.Members {
 		lost := &f.ledger.Members[i]
 		own := m.ledger.Member(lost.ID)
-		if lost.ID != f.from.id && !own.Gone() && own.Ask <= lost.Ask && own.Count < lost.Count && own.Last != lost.Last {
+		isAway := own.Ask <= lost.Ask
+		isSameStream := own.LastWriter() == lost.Writer(own.Count)
+		if lost.ID != f.from.id && !own.Gone() && (isAway || isSameStream) && own.Count < lost.Count && own.Last != lost.Last {
 			ids = append(ids, lost.ID)
 		}
 	}

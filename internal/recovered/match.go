@@ -58,7 +58,34 @@ func matchSurely(a, b []paragraph) []int {
 		start = pair{1, 1}
 	}
 	within(start, pair{len(a), len(b)})
-	return inB
+	return withoutSplices(inB, a, len(b))
+}
+
+// withoutSplices drops the matches that a deletion across a line break may have made from two paragraphs. If "He left. / She
+// left." has become "He left.", the word that is there may be the second one's, which the laptop has not deleted.
+func withoutSplices(inB []int, a []paragraph, lenB int) []int {
+	sure := slices.Clone(inB)
+	eachStretch(inB, lenB, func(from, to pair) {
+		if to.b-from.b >= to.a-from.a {
+			return
+		}
+		firsts, lasts := map[string]bool{}, map[string]bool{}
+		for _, changed := range a[from.a:to.a] {
+			first, last := changed.edgeWords()
+			firsts[first], lasts[last] = first != "", last != ""
+		}
+		if from.a > 0 {
+			if _, last := a[from.a-1].edgeWords(); lasts[last] {
+				sure[from.a-1] = unmatched
+			}
+		}
+		if to.a < len(a) {
+			if first, _ := a[to.a].edgeWords(); firsts[first] {
+				sure[to.a] = unmatched
+			}
+		}
+	})
+	return sure
 }
 
 // eachStretch calls f with what lies before each match, and after the last. That may be nothing.

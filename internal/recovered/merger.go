@@ -14,6 +14,7 @@ type merger struct {
 	gaps      []gap
 	gapAt     []int // for each paragraph of the base and for its end, the gap that it is in, or else the one before it
 
+	isFirstTime bool // the current text cannot have had any of the change
 	onlyPropose bool
 	othersAdded bool // some current paragraph is not one of the base's
 
@@ -50,7 +51,7 @@ func newMerger(base, current delta.Delta) *merger {
 func (m *merger) merge(passages []passage) (delta.Delta, []Skipped) {
 	for _, p := range passages {
 		made := m.madeBy(p)
-		missing := slices.DeleteFunc(slices.Clone(made), func(par paragraph) bool { return m.takeGained(p, par) })
+		missing := m.withoutGained(p, made)
 		isNew := len(missing) == len(made) && !m.onlyPropose
 		switch {
 		case isNew && m.isIntact(p):
@@ -63,19 +64,55 @@ func (m *merger) merge(passages []passage) (delta.Delta, []Skipped) {
 	return m.out.finish(), m.skipped
 }
 
-// madeBy returns the paragraphs that a passage has and its base has not.
+// madeBy returns the paragraphs that a passage has and its base has not. One in which the laptop has typed words again
+// counts too, unless the current text still has it.
 func (m *merger) madeBy(p passage) (made []paragraph) {
-	had := map[rune]int{}
-	for _, par := range m.base[p.from:p.to] {
-		had[par.id]++
+	had, kept := map[rune]int{}, map[rune]int{}
+	for i := p.from; i < p.to; i++ {
+		had[m.base[i].id]++
+		if m.inCurrent[i] != unmatched {
+			kept[m.base[i].id]++
+		}
 	}
 	for _, par := range p.result {
 		had[par.id]--
-		if had[par.id] < 0 && !par.placeholder {
+		kept[par.id]--
+		if (had[par.id] < 0 || par.typedIn && kept[par.id] < 0) && !par.placeholder {
 			made = append(made, par)
 		}
 	}
 	return made
+}
+
+// withoutGained returns those of a passage's paragraphs that must be added. It lists the others, if they hold any typing.
+func (m *merger) withoutGained(p passage, made []paragraph) (missing []paragraph) {
+	if m.isFirstTime && p.types() {
+		return made
+	}
+	for _, par := range made {
+		if m.takeGained(p, par) {
+			m.listPresent(p, par)
+		} else {
+			missing = append(missing, par)
+		}
+	}
+	return missing
+}
+
+func (m *merger) listPresent(p passage, par paragraph) {
+	if p.types() {
+		m.skipped = append(m.skipped, Skipped{Present: true, Text: par.content.Text()})
+	}
+}
+
+// allPresent lists the paragraphs of a change whose result is just the current text.
+func (m *merger) allPresent(passages []passage) []Skipped {
+	for _, p := range passages {
+		for _, par := range m.madeBy(p) {
+			m.listPresent(p, par)
+		}
+	}
+	return m.skipped
 }
 
 // takeGained reports whether the current text has gained a paragraph in or beside a passage. Each counts only once.

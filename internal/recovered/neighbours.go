@@ -15,7 +15,8 @@ import (
 //	laptop                                         [ and nobody listened to him.]
 //	current   The minister spoke at length,[ and nobody listened.]
 //
-// Either all of a paragraph's edits are placed so, or none is.
+// Either all of a paragraph's edits are placed so, or none is. None is if one of them deletes: words that read the same may
+// be a co-editor's new ones. So this rule adds all that was typed and takes nothing away, and can lose no word.
 
 // neighbourSpaces is how far an edit's neighbours reach on each side: to the third space, so past two whole words, or else
 // to the paragraph's edge.
@@ -29,7 +30,7 @@ type span struct {
 
 // placeByNeighbours makes a passage within one paragraph that others have changed too, and reports whether it could.
 func (m *merger) placeByNeighbours(p passage) bool {
-	if p.to != p.from+1 || m.inCurrent[p.from] != unmatched {
+	if p.to != p.from+1 || m.inCurrent[p.from] != unmatched || p.deletes() {
 		return false
 	}
 	par := m.base[p.from].content

@@ -19,6 +19,16 @@ type paragraph struct {
 	id          rune // the same for equal paragraphs
 	unmarkedID  rune // the same for paragraphs that are equal but for the recovered mark
 	placeholder bool // it is the empty stretch before the line break that a text starts with
+	typedIn     bool // it is in a passage's result, and the laptop has typed some of its words
+}
+
+// edgeWords returns the paragraph's first word and its last, or "" if it has none.
+func (p paragraph) edgeWords() (first, last string) {
+	words := strings.Fields(p.content.Text())
+	if len(words) == 0 {
+		return "", ""
+	}
+	return words[0], words[len(words)-1]
 }
 
 func equal(a, b []paragraph) bool {

@@ -16,6 +16,27 @@ type passage struct {
 	result   []paragraph
 }
 
+func (p passage) types() bool {
+	return slices.ContainsFunc(p.steps, func(s step) bool { return s.Insert != "" })
+}
+
+func (p passage) deletes() bool {
+	return slices.ContainsFunc(p.steps, func(s step) bool { return s.Delete > 0 })
+}
+
+// noteTyping sets typedIn throughout the result.
+func (p passage) noteTyping() {
+	index := -1
+	for _, s := range p.steps {
+		if s.startsLine() {
+			index++
+		}
+		if s.Insert != "" && s.Insert != "\n" {
+			p.result[index].typedIn = true
+		}
+	}
+}
+
 // A step is an op that stays within one paragraph of the base, and one of the result.
 type step struct {
 	delta.Op
@@ -23,6 +44,11 @@ type step struct {
 }
 
 func (s step) changes() bool { return s.Retain == 0 || len(s.Attributes) > 0 }
+
+// startsLine reports whether the step starts a paragraph of the result.
+func (s step) startsLine() bool {
+	return strings.HasPrefix(s.Insert, "\n") || s.Retain > 0 && s.offset == 0
+}
 
 func opsOf(steps []step) (change delta.Delta) {
 	for _, s := range steps {
@@ -63,13 +89,14 @@ func (m *merger) divide(change delta.Delta) (passages []passage) {
 	resultBreaks := true // the result goes on with a line break, or ends
 	for i, s := range slices.Backward(steps) {
 		if s.Delete == 0 {
-			resultBreaks = strings.HasPrefix(s.Insert, "\n") || s.Retain > 0 && s.offset == 0
+			resultBreaks = s.startsLine()
 		}
 		if s.offset > 0 || !resultBreaks {
 			continue
 		}
 		if p := (passage{from: s.paragraph, to: to, steps: steps[i:end]}); slices.ContainsFunc(p.steps, step.changes) {
 			p.result = m.table.paragraphs(delta.Compose(join(m.base[p.from:p.to]), opsOf(p.steps)), i == 0)
+			p.noteTyping()
 			passages = append(passages, p)
 		}
 		end, to = i, s.paragraph

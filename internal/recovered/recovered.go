@@ -3,7 +3,7 @@
 //
 // It makes the laptop's own change again, wherever the current text still has what the laptop changed. Two paragraphs
 // match only if they are equal, formatting included. Elsewhere it guesses nothing: the current paragraphs stay, and the
-// laptop's follow them with the mark "recovered", for a person to settle. Each deletion or format that it has not made is
+// laptop's follow them with the mark "recovered", for a person to settle. Each change that it has not made is
 // listed.
 //
 //	base       laptop     current    result
@@ -17,6 +17,7 @@ package recovered
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/stetsync/stet/delta"
@@ -25,36 +26,48 @@ import (
 // MarkType is the mark on every character of a recovered paragraph, its opening line break included. Its value is true.
 const MarkType = "recovered"
 
-// A Skipped change is a deletion or a change of format that could not be made.
+// A Skipped change is one that was not made. It is a deletion, unless a field says otherwise.
 type Skipped struct {
-	Format bool   // it is not a deletion
-	Text   string // that it covered, within one paragraph
+	Format  bool   // a change of format
+	Present bool   // a paragraph that was not added, as the text has gained an equal one there
+	Text    string // that it covered, within one paragraph
 }
 
-// Replay returns a patch to current that brings in change, which is the laptop's own patch to base.
+// Replay returns a patch to current that brings in change, which is the laptop's own patch to base. It is for a change that
+// current cannot have had. So all that was typed is added, even beside an equal paragraph, which must be a co-editor's.
 func Replay(base, change, current delta.Delta) (patch delta.Delta, skipped []Skipped) {
-	if delta.Compose(base, change).Equal(current) {
-		return nil, nil
-	}
 	m := newMerger(base, current)
+	m.isFirstTime = true
 	return m.merge(m.divide(change))
 }
 
-// Propose is Replay for a change that current may have had already, and lost again. It only adds recovered paragraphs.
+// Complete is Replay for a change that current may have in part, as from a copy of the laptop's disk. It lists a typed
+// paragraph, and does not add it, if current has gained an equal one there.
+func Complete(base, change, current delta.Delta) (patch delta.Delta, skipped []Skipped) {
+	m := newMerger(base, current)
+	passages := m.divide(change)
+	if delta.Compose(base, change).Equal(current) {
+		return nil, m.allPresent(passages)
+	}
+	return m.merge(passages)
+}
+
+// Propose is Complete for a change that current may have had already, and lost again. It only adds recovered paragraphs.
 func Propose(base, change, current delta.Delta) (patch delta.Delta, skipped []Skipped) {
 	m := newMerger(base, current)
 	m.onlyPropose = true
 	return m.merge(m.divide(change))
 }
 
-// Merge is Replay for two versions whose edits are not known. A paragraph whose words differ counts as deleted and typed
+// Merge is Complete for two versions whose edits are not known. A paragraph whose words differ counts as deleted and typed
 // anew. Were its words compared, the new one would be built from letters of the old, which a co-editor may be deleting.
 func Merge(base, mine, current delta.Delta) (patch delta.Delta, skipped []Skipped) {
-	if mine.Equal(current) {
-		return nil, nil
-	}
 	m := newMerger(base, current)
-	return m.merge(m.compare(m.table.split(mine)))
+	passages := m.compare(m.table.split(mine))
+	if mine.Equal(current) {
+		return nil, m.allPresent(passages)
+	}
+	return m.merge(passages)
 }
 
 // AddMissing is for a laptop without a base. It returns a patch to current that adds, as recovered, each paragraph of
@@ -101,26 +114,45 @@ func Count(d delta.Delta) (n int) {
 	return n
 }
 
-// Describe tells a person of some skipped changes, or returns "" if there are none. It quotes the start of the first few.
-func Describe(skipped []Skipped) string {
-	const most, longest = 50, 60
-	if len(skipped) == 0 {
-		return ""
-	}
-	var list []string
-	for _, s := range skipped[:min(len(skipped), most)] {
-		words := []rune(strings.ReplaceAll(s.Text, "\n", "¶"))
-		if len(words) > longest {
-			words = append(words[:longest], '…')
+// Describe tells a person what is in doubt about a result, or returns "" if nothing is. It quotes the start of the first few
+// skipped changes.
+func Describe(patch delta.Delta, skipped []Skipped) string {
+	var unmade, present, parts []string
+	for _, s := range skipped {
+		switch {
+		case s.Present:
+			present = append(present, quote(s.Text))
+		case s.Format:
+			unmade = append(unmade, "formatting "+quote(s.Text))
+		default:
+			unmade = append(unmade, "deleting "+quote(s.Text))
 		}
-		verb := "deleting"
-		if s.Format {
-			verb = "formatting"
-		}
-		list = append(list, fmt.Sprintf("%s “%s”", verb, string(words)))
 	}
-	if len(skipped) > most {
-		list = append(list, fmt.Sprintf("and %d more", len(skipped)-most))
+	if len(unmade) > 0 {
+		parts = append(parts, "these changes could not be made: "+firstFew(unmade))
 	}
-	return "these changes could not be made: " + strings.Join(list, ", ")
+	if len(present) > 0 {
+		parts = append(parts, "these paragraphs were there already, and were not added again: "+firstFew(present))
+	}
+	if slices.ContainsFunc(patch, func(op delta.Op) bool { return op.Delete > 0 }) {
+		parts = append(parts, "its deletions may have taken equal words that others had typed again")
+	}
+	return strings.Join(parts, "; ")
+}
+
+func quote(s string) string {
+	const longest = 60
+	words := []rune(strings.ReplaceAll(s, "\n", "¶"))
+	if len(words) > longest {
+		words = append(words[:longest], '…')
+	}
+	return "“" + string(words) + "”"
+}
+
+func firstFew(list []string) string {
+	const most = 50
+	if len(list) > most {
+		list = append(list[:most], fmt.Sprintf("and %d more", len(list)-most))
+	}
+	return strings.Join(list, ", ")
 }

@@ -42,10 +42,13 @@ func TestReplay(t *testing.T) {
 		{"deleted here, moved and changed there", "<|a>|b", "|b|A", "|b|A", "|a"},
 		{"one of two twins is left", "|a<|yes>|yes|c", "|a|yes|c|d", "|a|yes|c|d", "|yes"},
 		{"a twin of another paragraph", "|yes|a(|yes)", "|yes|a", "|yes|a|yes", ""},
-		{"the text has it already", "|a|(new|)b", "|a|new|b", "|a|new|b", ""},
+		{"a co-editor has added the same", "|a(|Yes.)|b", "|a|Yes.|b", "|a|Yes.[|Yes.]|b", ""},
+		{"typed again in a paragraph that has gone", "|a|b(c)<c>|d", "|a|d", "|a[|bc]|d", ""},
+		{"a word that may be left of the next paragraph", "|He <left.>|She left.|c", "|He left.|c", "|He left.[|He ]|c", "left."},
 		{"the rest has gone", "|a( x)|b|c", "|a", "|a x", ""},
 		{"joined to a changed paragraph", "|a<|>b", "|a|B", "|a|B[|ab]", "|"},
-		{"far apart in a paragraph", "|a b c d e f g <h >i", "|A b c d e f g h i", "|A b c d e f g i", ""},
+		{"far apart in a paragraph", "|a b c d e f g (x )h i", "|A b c d e f g h i", "|A b c d e f g x h i", ""},
+		{"a deletion far apart", "|a b c d e f g <h >i", "|A b c d e f g h i", "|A b c d e f g h i[|a b c d e f g i]", "h "},
 		{"close in a paragraph", "|a b c <d >e", "|a B c d e", "|a B c d e[|a b c e]", "d "},
 		{"with neighbours that occur twice", "|x a b c( y)|z a b c", "|X a b c", "|X a b c[|x a b c y]", ""},
 	} {
@@ -57,6 +60,25 @@ func TestReplay(t *testing.T) {
 		}
 		if got := delta.Compose(doc(c.current), patch); !got.Equal(doc(c.want)) || listed != c.skipped {
 			t.Errorf("%s: got %v and %q, want %s and %q", c.name, got, listed, c.want, c.skipped)
+		}
+	}
+}
+
+func TestCompleteListsWhatTheTextHasAlready(t *testing.T) {
+	base, change := edit("|a|(new|)b|c")
+	for _, current := range []string{"|a|new|b|c", "|a|new|b|C"} {
+		patch, skipped := Complete(base, change, doc(current))
+		if len(patch) > 0 || !reflect.DeepEqual(skipped, []Skipped{{Present: true, Text: "\nnew"}}) {
+			t.Errorf("into %s: got %v and %v", current, patch, skipped)
+		}
+	}
+}
+
+func TestADeletionIsSaidToBeInDoubt(t *testing.T) {
+	for change, inDoubt := range map[string]bool{"|a<|Yes.>|b": true, "|a(|Yes.)|b": false} {
+		base, change := edit(change)
+		if said := Describe(Replay(base, change, base)); strings.Contains(said, "others had typed again") != inDoubt {
+			t.Errorf("of %v it says %q", change, said)
 		}
 	}
 }
@@ -123,6 +145,15 @@ func tally(d delta.Delta, has func(delta.Attributes) bool) map[string]int {
 	return counts
 }
 
+// randomMerge returns a text, a laptop's change to it, what a co-editor has made of it, and their exact merge.
+func randomMerge(seed, vocabulary int) (base, mine, current, exact delta.Delta) {
+	w := &typist{Rand: rand.New(rand.NewPCG(uint64(seed), 1)), vocabulary: vocabulary}
+	base = delta.Delta{{Insert: w.words(60)}}
+	mine, theirs := w.change(base, bold), w.change(base, delta.Attributes{{Type: "italic", Value: "true"}})
+	current = delta.Compose(base, theirs)
+	return base, mine, current, delta.Compose(current, delta.Transform(theirs, mine, true))
+}
+
 // The exact merge is the transformed patch. The fallback must lose none of its words, and must own up to each word that it
 // keeps or leaves plain against that.
 func TestReplayLosesNoWordAndListsWhatItSkips(t *testing.T) { judgeByTheExactMerge(t, Replay) }
@@ -140,18 +171,14 @@ func judgeByTheExactMerge(t *testing.T, replay func(base, change, current delta.
 	for _, vocabulary := range []int{0, 1000} {
 		exactly := 0
 		for seed := range *cases {
-			w := &typist{Rand: rand.New(rand.NewPCG(uint64(seed), 1)), vocabulary: vocabulary}
-			base := delta.Delta{{Insert: w.words(60)}}
-			mine, theirs := w.change(base, bold), w.change(base, delta.Attributes{{Type: "italic", Value: "true"}})
-			current := delta.Compose(base, theirs)
-			exact := delta.Compose(current, delta.Transform(theirs, mine, true))
+			base, mine, current, exact := randomMerge(seed, vocabulary)
 			patch, skipped := replay(base, mine, current)
 			got := delta.Compose(current, patch)
 			fail := func(what, word string) {
 				t.Fatalf("seed %d: %s %s\nbase    %v\nmine    %v\ncurrent %v\nresult  %v\nskipped %+v", seed, what, word, base, mine, current, got, skipped)
 			}
 			listed := func(word string, format bool) bool {
-				return slices.ContainsFunc(skipped, func(s Skipped) bool { return strings.Contains(s.Text, word) && (format || !s.Format) })
+				return slices.ContainsFunc(skipped, func(s Skipped) bool { return strings.Contains(s.Text, word) && !s.Present && (format || !s.Format) })
 			}
 			has, wants := tally(got, nil), tally(exact, nil)
 			for word, n := range wants {
@@ -181,21 +208,45 @@ func judgeByTheExactMerge(t *testing.T, replay func(base, change, current delta.
 	}
 }
 
-// In each case another history has the same three inputs, and deserves the result that this one gets: the paragraph is the
-// laptop's own, or the co-editor has done nothing.
+// With so few words, a co-editor now and then types just what was there. No method can tell that from having done nothing.
+// The limits are in how many of the first 100,000 of these merges release 1.0 lost a word.
+func TestReplayLosesNoMoreWordsThanRelease1(t *testing.T) {
+	n := min(*cases, 100_000)
+	if testing.Short() {
+		n /= 10
+	}
+	for vocabulary, limit := range map[int]int{2: 6, 3: 6, 10: 2, 50: 2} {
+		var seeds []int
+		for seed := range n {
+			base, mine, current, exact := randomMerge(seed, vocabulary)
+			patch, skipped := Replay(base, mine, current)
+			has := tally(delta.Compose(current, patch), nil)
+			for word, n := range tally(exact, nil) {
+				if has[word] >= n {
+					continue
+				}
+				if !strings.Contains(Describe(patch, skipped), "others had typed again") {
+					t.Errorf("with a vocabulary of %d, seed %d loses %s without a word of warning", vocabulary, seed, word)
+				}
+				seeds = append(seeds, seed)
+				break
+			}
+		}
+		t.Logf("with a vocabulary of %d, these seeds lose a word: %v", vocabulary, seeds)
+		if len(seeds) > limit {
+			t.Errorf("that is more than %d", limit)
+		}
+	}
+}
+
+// Another history has the same three inputs, and deserves the result that this one gets: the co-editor has done nothing.
 func TestReplayTellsACoEditorsWordsFromEqualOnes(t *testing.T) {
 	knownbug.Open(t, "BR5")
-	for _, c := range []struct{ name, mine, theirs string }{
-		{"both add the same paragraph", "|a(|Yes.)|b", "|a(|Yes.)|b"},
-		{"the co-editor retypes what the laptop deletes", "|a<|Yes.>|b", "|a(|Yes.)<|Yes.>|b"},
-	} {
-		base, mine := edit(c.mine)
-		_, theirs := edit(c.theirs)
-		current := delta.Compose(base, theirs)
-		patch, _ := Replay(base, mine, current)
-		got, exact := delta.Compose(current, patch), delta.Compose(current, delta.Transform(theirs, mine, true))
-		if tally(got, nil)["Yes."] < tally(exact, nil)["Yes."] {
-			t.Errorf("%s: got %v, and the exact merge %v", c.name, got, exact)
-		}
+	base, mine := edit("|a<|Yes.>|b")
+	_, theirs := edit("|a(|Yes.)<|Yes.>|b")
+	current := delta.Compose(base, theirs)
+	patch, _ := Replay(base, mine, current)
+	if got := delta.Compose(current, patch); tally(got, nil)["Yes."] == 0 {
+		t.Errorf("the word that the co-editor has typed again is not in %v", got)
 	}
 }

@@ -151,6 +151,8 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 		patch = appendTo(current, mine)
 	case m.mayBeLogged(next.Ledger, check):
 		patch, notice.Skipped = recovered.Propose(base, change, current)
+	case m.mayHaveArrived(next.Ledger, check):
+		patch, notice.Skipped = recovered.Complete(base, change, current)
 	default:
 		patch, notice.Skipped = recovered.Replay(base, change, current)
 	}
@@ -161,8 +163,8 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 		patch = delta.Compose(patch, recovered.AddMissing(mine, delta.Compose(current, patch)))
 		notice.Reason += "; text that has been deleted may be back"
 	}
-	if len(notice.Skipped) > 0 {
-		notice.Reason += "; " + recovered.Describe(notice.Skipped)
+	if doubts := recovered.Describe(patch, notice.Skipped); doubts != "" {
+		notice.Reason += "; " + doubts
 	}
 
 	var err error
@@ -181,6 +183,14 @@ func (m *Manuscript) mayBeLogged(next *manuscriptlog.Ledger, check outboxCheck) 
 	_, remembered := row.OldestWriter()
 	// Only what an earlier run wrote can be on a copy of the disk too.
 	return first < remembered && check.logged < len(m.outbox.items) && m.outbox.items[check.logged].replica != m.replica
+}
+
+// mayHaveArrived reports whether the unlogged part of the outbox may have reached the text by another way: from a copy of
+// the disk, which continues the laptop's stream, or by the merge of a lost log, which only follows a restore.
+func (m *Manuscript) mayHaveArrived(next *manuscriptlog.Ledger, check outboxCheck) bool {
+	_, streamIsOwn := m.countLogged(m.member(m.state.Ledger), m.member(next))
+	isForgotten := m.member(next).ID == 0
+	return !streamIsOwn || isForgotten || m.formerID != 0 || check.mismatch == diverged || next.Branch != 0
 }
 
 // noticeOfLoss is for a laptop that is about to take a log, and brings nothing into it. If that log lacks entries which

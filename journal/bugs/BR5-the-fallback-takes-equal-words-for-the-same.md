@@ -1,24 +1,42 @@
 # BR5: the fallback takes equal words for the same words
 
-**Still open.** No method can close it.
+**Fixed, but for one case that no method can close.**
 
-**How it showed.** Against the exact merge, `Replay` lacked a word in 81, 44, 14 and 2 of 100,000 random merges, with vocabularies of
-2, 3, 10 and 50 words. With unique words it never has.
+**How it showed.** Against the exact merge, `Replay` lost a word far more often than 1.0's merge, given few enough words. With unique words it never has.
 
-**Cause.** Turning off one rule after another left these counts:
+**Causes, and fixes.**
 
-| | 2 | 3 | 10 | 50 |
+1. It dropped a paragraph if the text had gained an equal one nearby, in case that was the laptop's own. The ledger now decides. If the laptop's
+   stream holds nothing but what it pushed, and the manuscript has never been restored, its edits cannot have arrived, and both are kept (`Replay`).
+   Otherwise one is kept, as in 1.0, and the notice lists it (`Complete`, and the owner's `Merge`).
+2. [AU7](AU7-a-retired-laptop-doubles-a-paragraph.md)'s rule deleted words in a paragraph that a co-editor had changed. It now places only typing and formats. It adds all
+   that was typed and takes nothing away, so it can lose no word.
+3. If the laptop had deleted a word and typed it again, its paragraph counted as unchanged, and went with a co-editor's deletion. The patch shows the typing.
+4. A deletion across a line break can leave a paragraph that reads as before, and ends with the next one's word. Such a paragraph now counts as changed.
+
+In how many of the same 100,000 merges some word is there less often than in the exact merge. The first row is `recovered.Merge` of 29e7528:
+
+| words in the vocabulary | 2 | 3 | 10 | 50 |
 | --- | --: | --: | --: | --: |
-| as it is | 81 | 44 | 14 | 2 |
-| if it adds a paragraph even though the text has gained an equal one nearby | 34 | 20 | 5 | 0 |
-| and places no edit by its neighbours (AU7) | 12 | 14 | 4 | 0 |
+| release 1.0 | 6 | 6 | 2 | 2 |
+| `Replay`, before | 81 | 44 | 14 | 2 |
+| after fixes 1 and 2 | 13 | 14 | 5 | 0 |
+| and 3 | 10 | 10 | 3 | 0 |
+| **and 4, as it is** | **4** | **4** | **2** | **0** |
+| `Complete`, apart from the paragraphs that it lists | 4 | 4 | 2 | 0 |
+| `Complete`, with those | 44 | 26 | 10 | 2 |
+| the owner's `Merge`, apart from those that it lists | 10 | 11 | 7 | 0 |
+| the owner's `Merge`, with those | 82 | 55 | 19 | 3 |
 
-So there are two kinds. Both sides have added equal paragraphs, and only one is kept. Or one side has deleted some words and typed
-the same again, or has left words that read the same, and the other side's deletion takes those too.
+The owner's merge has only the two texts, and so lacks fixes 3 and 4 on the laptop's side. In its place 1.0 made no deletion at all (SY3).
 
-**Why it stays.** Each has a twin with the same base, change and current text, and another right answer. The equal paragraph may be the
-laptop's own, brought in by a copy of its disk, by a merge (BR4) or by hand. And the co-editor may have done nothing. To lose no word in
-the first history, the fallback would have to double a whole backlog in its twin (SY8), or never delete (SY9). The first rule's words are
-still in the text once, and the version from before the fallback has the second's.
+**What stays, and the proof.** A co-editor deletes "Yes." and types it again, while the laptop deletes it. Once a cut has renamed the characters, and the pin
+is gone, the laptop and the service hold the same text as if the co-editor had done nothing. There the word must go (SY9), so it goes here. The ten merges
+that `Replay` still gets wrong are not 1.0's: that made no deletion next to another's change. The notice of a fallback that deletes anything now warns of
+this, and the version from before it has the words.
 
-**Test.** `TestReplayTellsACoEditorsWordsFromEqualOnes`, marked as expected to fail.
+**Tests.** `TestReplayLosesNoMoreWordsThanRelease1` (all of it in `make fallback`), `TestReplay`, `TestCompleteListsWhatTheTextHasAlready`,
+`TestADeletionIsSaidToBeInDoubt`, and the story `fallback-keeps-a-paragraph-that-a-co-editor-has-too`. What stays is
+`TestReplayTellsACoEditorsWordsFromEqualOnes`, marked as expected to fail.
+
+**Cost.** More paragraphs are marked. With 50 words, 31% of the merges are exact, where about 34% were.

@@ -8,8 +8,19 @@
 laptop's paragraphs are added as recovered, and each deletion or format that is not made is listed in the notice. SY9, SY10 and
 SY13 go with that.
 
-In 10,000 random merges, 3,447 are now exact, where 1,436 were. None loses a word. With a vocabulary of only 3, 10 or 50 words, 2,
-2 and 1 do, where 0, 1 and 1 did: paragraphs that are equal by chance are then taken for each other.
+In 10,000 random merges, 3,447 are now exact, where 1,436 were. None loses a word, unless words repeat. BR5 has those counts, and
+what its fixes cost in exact merges.
+
+The same 3,000 random disasters, when this fix was made:
+
+| | 29e7528 | with the fix |
+| --- | --: | --: |
+| unsent deletions and formats that were made | 776 | 1,431 |
+| not made, and listed | 0 | 1,975 |
+| not made, and not listed | 2,208 | 0 |
+| surplus copies of letters at the end | 5,976 | 4,639 |
+
+No fallback may add a letter more often than its laptop showed it, which bounds how often a paragraph appears.
 
 **Tests.** `TestANewParagraphSurvivesTheDeletionOfTheOldOne`, `TestReplayLosesNoWordAndListsWhatItSkips`, and the random
 disasters, which now judge deletions and formats.

@@ -170,8 +170,8 @@ func (s *session) mergePending(r request) error {
 	}
 	if now := s.laptop.Doc().Delta(); !now.Equal(*r.Base) {
 		var skipped []recovered.Skipped
-		patch, skipped = recovered.Replay(*r.Base, patch, now)
-		s.Skipped = recovered.Describe(skipped)
+		patch, skipped = recovered.Complete(*r.Base, patch, now)
+		s.Skipped = recovered.Describe(patch, skipped)
 		s.engine.host.Copy(s.name, r.Shown.AppendJSON(nil))
 		s.Compared = s.Received
 	}
