@@ -64,9 +64,11 @@ func (f *forger) useOldMAC() {
 }
 
 // offer reports whether the forger's ledger is adopted, with the given bytes for its text.
-func (f *forger) offer(doc []byte) bool {
+func (f *forger) offer(doc []byte) bool { return f.offerWith(f.ledger.Encode(), doc) }
+
+func (f *forger) offerWith(ledger, doc []byte) bool {
 	w := append(wire.Writer("stet"), wire.Version)
-	w.Bytes(f.ledger.Encode())
+	w.Bytes(ledger)
 	w.Raw(doc)
 	snapshot := w.Sum()
 	offer := protocol.Offer{Attestation: f.attestation, Part: protocol.Part{Ask: 1, Total: len(snapshot), Data: snapshot}}
@@ -150,7 +152,12 @@ func TestAForgedLedgerDoesNoHarmUnderAnOldMAC(t *testing.T) {
 
 // garble changes a few bytes of a text's snapshot, and mends its checksum.
 func garble(r *rand.Rand, snapshot []byte) []byte {
-	b := slices.Clone(snapshot[:len(snapshot)-4])
+	b := changeBytes(r, snapshot[:len(snapshot)-4])
+	return binary.LittleEndian.AppendUint32(b, crc32.Checksum(b, crc32.MakeTable(crc32.Castagnoli)))
+}
+
+func changeBytes(r *rand.Rand, b []byte) []byte {
+	b = slices.Clone(b)
 	for range 1 + r.IntN(3) {
 		switch at := 2 + r.IntN(len(b)-2); r.IntN(6) {
 		case 0:
@@ -163,7 +170,7 @@ func garble(r *rand.Rand, snapshot []byte) []byte {
 			b[at] += byte(r.IntN(5) - 2)
 		}
 	}
-	return binary.LittleEndian.AppendUint32(b, crc32.Checksum(b, crc32.MakeTable(crc32.Castagnoli)))
+	return b
 }
 
 // The ledger is the true one, since any other fails at the MAC. The text is not.
@@ -181,14 +188,8 @@ func TestRandomForgedTextsKeepNobodyOutAndStopNobody(t *testing.T) {
 				forged = garble(r, f.doc.Snapshot())
 			}
 		}
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
-		if f.offer(forged) {
+		if f.offerWithinBudget(f.ledger.Encode(), forged) {
 			adoptions++
-		}
-		runtime.ReadMemStats(&after)
-		if took := after.TotalAlloc - before.TotalAlloc; took > 256<<20 {
-			t.Fatalf("seed %d: the offer took %d MiB", seed, took>>20)
 		}
 		if r.IntN(4) == 0 {
 			f.checkBobIsAdopted()
@@ -199,6 +200,59 @@ func TestRandomForgedTextsKeepNobodyOutAndStopNobody(t *testing.T) {
 	if adoptions == 0 {
 		t.Error("none was adopted")
 	}
+}
+
+// Under the MAC of this release, no other ledger may be adopted. Under that of 1.0, one may, and must do no harm.
+func TestRandomForgedLedgersKeepNobodyOutAndStopNobody(t *testing.T) {
+	n, adoptions := *forgeries, 0
+	if testing.Short() {
+		n /= 10
+	}
+	for seed := range uint64(n) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		f := newForger(seeded{t, seed})
+		hasOldMAC := seed%4 > 0
+		if hasOldMAC {
+			f.useOldMAC()
+		}
+		forged, isOther := forgeLedger(r, f.ledger)
+		if f.offerWithinBudget(forged, f.doc.Snapshot()) && isOther {
+			adoptions++
+			if !hasOldMAC {
+				f.Fatal("a ledger that the service has not attested is adopted")
+			}
+		}
+		if r.IntN(2) == 0 {
+			f.checkBobIsAdopted()
+		}
+		f.checkAnnCanWork()
+	}
+	t.Logf("%d of %d were adopted", adoptions, n)
+	if adoptions == 0 {
+		t.Error("none was adopted")
+	}
+}
+
+// forgeLedger returns garbled bytes, which mostly decode, and whether they are not the ledger's.
+func forgeLedger(r *rand.Rand, l *manuscriptlog.Ledger) (forged []byte, isOther bool) {
+	for range 20 {
+		forged = changeBytes(r, l.Encode())
+		if decoded, err := manuscriptlog.DecodeLedger(forged); err == nil {
+			return forged, decoded.Hash() != l.Hash()
+		}
+	}
+	return forged, true
+}
+
+func (f *forger) offerWithinBudget(ledger, doc []byte) (adopted bool) {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	adopted = f.offerWith(ledger, doc)
+	runtime.ReadMemStats(&after)
+	if took := after.TotalAlloc - before.TotalAlloc; took > 256<<20 {
+		f.Fatalf("the offer took %d MiB", took>>20)
+	}
+	return adopted
 }
 
 // seeded has a failure name its seed.
