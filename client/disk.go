@@ -65,7 +65,8 @@ type manuscriptLog struct {
 	placed []string      // likewise, the images that its edits have put in the text
 }
 
-// A job is a write or the removal of a manuscript. One with no manuscript only waits for the jobs before it.
+// A job is a write or the removal of a manuscript. One with no manuscript only waits for the jobs before it, or
+// only stores farewells.
 type job struct {
 	m      *Manuscript
 	write  replica.Write
@@ -73,6 +74,9 @@ type job struct {
 	remove bool
 	done   chan error // if somebody waits for it
 	active bool       // it is part of the commit under way
+
+	farewells []byte // if not nil, they replace those of the laptop with this prefix
+	prefix    string
 }
 
 // OpenDisk opens or creates the database in dir, and locks it. It returns ErrLocked if somebody else has.
@@ -194,6 +198,9 @@ func (d *Disk) commit(db *db, jobs []job) error {
 	var writes, sync, frees bool
 	for i := range jobs {
 		j := &jobs[i]
+		if j.farewells != nil {
+			writes, frees = true, true
+		}
 		if j.m == nil {
 			continue
 		}
@@ -222,7 +229,13 @@ func (d *Disk) commit(db *db, jobs []job) error {
 	}
 	err := db.transact(sync, func() error {
 		for i := range jobs {
-			if j := &jobs[i]; j.active {
+			j := &jobs[i]
+			if j.farewells != nil {
+				if err := db.keepFarewells(j.prefix, j.farewells); err != nil {
+					return err
+				}
+			}
+			if j.active {
 				if err := j.stage(db, kept, room); err != nil {
 					return err
 				}

@@ -142,6 +142,7 @@ func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 	}
 	var ids map[string]int64
 	var images map[string]imageCount
+	var farewells []byte
 	err := d.use(func(db *db) (err error) {
 		if d.laptops[prefix] {
 			return ErrLocked
@@ -154,6 +155,7 @@ func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 			images, err = db.countImages(prefix)
 		}
 		if err == nil {
+			farewells, _ = db.farewells(prefix) // no edit depends on them
 			d.laptops[prefix] = true
 		}
 		return err
@@ -166,6 +168,7 @@ func (d *Disk) Open(prefix string, o Options) (*Laptop, error) {
 	defer l.mu.Unlock()
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	l.replica = replica.NewLaptop(len(l.servers), o.Token, random)
+	l.replica.LoadFarewells(farewells)
 	if o.InOrder {
 		l.replica.InOrder()
 	}
@@ -418,6 +421,9 @@ func (l *Laptop) poll() {
 		if m := l.manuscripts[w.Name]; m != nil {
 			l.disk.submit(job{m: m, write: w.Write, placed: m.images.takePlaced(w.Number)})
 		}
+	}
+	if ready.Farewells != nil {
+		l.disk.submit(job{farewells: ready.Farewells, prefix: l.prefix})
 	}
 	if ready.Hangup {
 		l.hangup()

@@ -402,7 +402,11 @@ func (m *Manuscript) changed() {
 		l.replica.Close(m.name)
 		delete(l.manuscripts, m.name)
 		m.removed = make(chan error, 1)
-		l.disk.submit(job{m: m, remove: true, done: m.removed})
+		removal := job{m: m, remove: true, done: m.removed, prefix: l.prefix}
+		if s.Left {
+			removal.farewells = l.replica.Farewells()
+		}
+		l.disk.submit(removal)
 		go l.do(func() {}) // to close its channel
 	}
 	if m.change != nil {

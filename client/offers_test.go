@@ -309,3 +309,32 @@ func TestAnOfferThatDoesNotFitInMemoryWaitsAndIsReported(t *testing.T) {
 		t.Error("with more memory, her state is not adopted")
 	}
 }
+
+func TestAnOfferThatDoesNotFitHoldsUpNoOther(t *testing.T) {
+	s, ann := writtenNovel(t)
+	monday := s.backUp()
+	ben := s.join("ben")
+	ben.typeAfter("Two", " ripe")
+	ben.sync()
+	ben.goOffline()
+	ann.sync()
+	check(t, ann.Insert(0, strings.Repeat("x", 2<<20)))
+	ann.sync()
+	want := ann.Text()
+	ann.goOffline()
+	s.restore(monday)
+	s.Stop()
+	s.Start(server.Config{Store: s.store, Partitions: 1, CutMemory: 1 << 20})
+
+	ann.laptop.SetOffline(false)
+	s.Eventually("her offer is found too heavy", func() bool { return len(s.Servers[0].Stuck()) > 0 })
+	ben.sync()
+	s.expectText(paragraphsWith("Two", "Two ripe"))
+
+	s.Stop()
+	s.Start(server.Config{Store: s.store, Partitions: 1, CutMemory: 64 << 20})
+	ann.sync()
+	if s.read().Text() != want || len(ann.told(client.FellBack)) > 0 {
+		t.Error("with more memory, her state is not adopted over his")
+	}
+}

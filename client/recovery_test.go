@@ -1,10 +1,13 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,7 +17,6 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 // A deadLine is a connection to a cluster that may have died without a word: what is written then goes nowhere.
@@ -350,19 +352,35 @@ func TestALeaversCutIsKeptUntilTheNextBackup(t *testing.T) {
 
 // Nobody who returns has seen Ben leave.
 func TestARestoreBringsBackNoPinOfALaptopThatHasLeft(t *testing.T) {
-	knownbug.Open(t, "RC1")
 	s, ann := writtenNovel(t)
 	ben := s.join("ben")
 	monday := s.backUp()
 	ann.goOffline()
 	check(t, ben.Leave(s.Ctx))
+	check(t, ben.laptop.Close())
 
 	s.restore(monday)
 	ann.sync()
 	s.endRecovery()
-	if pins := s.Do(200, s.Admin, "GET", "manuscripts/novel", ""); strings.Contains(pins, `"ben`) {
-		t.Errorf("Ben has a pin: %s", pins)
+	hasPin := func() bool { return strings.Contains(s.Do(200, s.Admin, "GET", "manuscripts/novel", ""), `"ben`) }
+	if !hasPin() {
+		t.Fatal("the backup lacks Ben's pin")
 	}
+	laptop := apitest.Must(client.Open(ben.dir, client.Options{Servers: s.URLs, Token: s.Token("ben", map[string]auth.Level{"other": auth.Read})}))
+	defer laptop.Close()
+	s.Eventually("Ben's pin is released, though he has no access any more", func() bool { return !hasPin() })
+}
+
+func TestALaptopKeepsNoNameOfWhatItHasLeft(t *testing.T) {
+	_, ann := writtenNovel(t)
+	check(t, ann.Leave(ann.site.Ctx))
+	check(t, ann.laptop.Close())
+	ann.site.Eventually("the note of her leaving is sealed", func() bool {
+		laptop := apitest.Must(client.Open(ann.dir, client.Options{Servers: ann.site.URLs, Token: ann.site.Admin}))
+		time.Sleep(200 * time.Millisecond)
+		check(t, laptop.Close())
+		return !bytes.Contains(apitest.Must(os.ReadFile(filepath.Join(ann.dir, "stet.db"))), []byte("novel"))
+	})
 }
 
 // Laptops that stopped at different points of the lost log all return at once, after the recovery.

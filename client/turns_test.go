@@ -130,6 +130,7 @@ func TestALaptopThatDeclinesToProveALossIsAnsweredInTheEnd(t *testing.T) {
 		if got, want := requestsOffer(w.nextFrame()), channel < 4; got != want {
 			t.Fatalf("at ask %d, whether it is asked for an offer is %v", channel-1, got)
 		}
+		w.write(protocol.Frame{Kind: protocol.FramePong}) // to the ping that comes with the request
 		w.write(protocol.Frame{Kind: protocol.FrameClose, Channel: channel})
 	}
 }
@@ -170,7 +171,24 @@ func TestALaptopThatOnlyClosesAManuscriptIsStillAskedForProof(t *testing.T) {
 		if !requestsOffer(w.nextFrame()) {
 			t.Fatalf("at ask %d it is not asked for an offer", closing.Channel-1)
 		}
+		w.write(protocol.Frame{Kind: protocol.FramePong})
 		w.write(closing)
+	}
+}
+
+// A laptop of 1.0 closes a channel alike whether it declines or its manuscript is closed. It cannot have declined a request
+// that the relay still holds back, or that is on its way.
+func TestALaptopOfRelease1DeclinesOnlyWhatItHasRead(t *testing.T) {
+	s, _ := writtenNovel(t)
+	w := s.dial()
+	w.write(protocol.Frame{Kind: protocol.FrameClose, Channel: 1})
+	for channel := uint32(2); channel <= 5; channel++ {
+		w.askAsIfAhead(channel, "novel")
+		if !requestsOffer(w.nextFrame()) {
+			t.Fatalf("at ask %d it is not asked for an offer", channel-1)
+		}
+		w.write(protocol.Frame{Kind: protocol.FrameClose, Channel: channel})
+		w.write(protocol.Frame{Kind: protocol.FramePong})
 	}
 }
 

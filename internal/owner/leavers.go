@@ -52,3 +52,10 @@ func (o *Owner) releaseLeaversPins() {
 		}
 	}
 }
+
+// Farewell releases the pins of a laptop that says again that it has left, unless a copy of it has asked since.
+func (o *Owner) Farewell(id, lastAsk uint64) {
+	if m := o.ledger.Member(id); m.IsLaptop() && m.Ask <= lastAsk {
+		o.Retire(id)
+	}
+}

@@ -36,6 +36,7 @@ type Laptop struct {
 	channel   uint32                     // the last that was opened on it
 	uses      uint64                     // counts the uses of manuscripts, to tell which was last
 	pacing
+	farewells farewells
 
 	due     time.Duration     // before this, only manuscripts that are touched need attention
 	refusal *protocol.Refusal // see Refusal
@@ -70,8 +71,9 @@ type openManuscript struct {
 type Ready struct {
 	Writes []DocWrite
 	Orders
-	Changed []string // manuscripts whose Status is new
-	Tasks   []Task
+	Changed   []string // manuscripts whose Status is new
+	Tasks     []Task
+	Farewells []byte // to be stored, unless it is nil; see Laptop.Farewells
 }
 
 // A DocWrite is a write to one manuscript's local log.
@@ -117,6 +119,11 @@ func (r *Laptop) Close(name string) {
 		return
 	}
 	r.closeChannel(d)
+	if !d.busy {
+		if departure, ok := d.Departure(name); ok {
+			r.farewells.add(departure)
+		}
+	}
 	same := func(other *openManuscript) bool { return other == d }
 	r.order = slices.DeleteFunc(r.order, same)
 	r.queue = slices.DeleteFunc(r.queue, same)
@@ -215,6 +222,8 @@ func (r *Laptop) Refusal() *protocol.Refusal { return r.refusal }
 func (r *Laptop) Connected(now time.Duration) {
 	r.conn.Connected(now)
 	r.channel = 0
+	r.farewells.epoch = 0
+	r.farewells.sendAt = 0
 	for _, d := range r.order {
 		d.retryAt = 0
 		d.recentAsks = 0
@@ -259,6 +268,10 @@ func (r *Laptop) Receive(msg []byte, now time.Duration) {
 			r.hangup(now)
 		case f.Kind == protocol.FramePing:
 			r.conn.Send(protocol.Frame{Kind: protocol.FramePong})
+		case f.Kind == protocol.FramePong && len(f.Data) > 0:
+			if answer, err := protocol.DecodeFarewell(f.Data); err == nil {
+				r.farewells.receive(answer)
+			}
 		case f.Kind == protocol.FrameClose && (f.Channel == 0 || d != nil):
 			r.handleClose(d, protocol.DecodeRefusal(f.Data), now)
 		case f.Kind == protocol.FrameData && d != nil:
@@ -309,6 +322,7 @@ func (r *Laptop) Poll(now time.Duration) Ready {
 		r.serviceTouched(now) // those that have given up their channels
 		r.conn.Expect(slices.ContainsFunc(r.order, func(d *openManuscript) bool { return d.expecting }), now)
 	}
+	r.sayFarewell(now)
 	ready := r.ready
 	ready.Orders = r.conn.Take(r.due)
 	r.ready = Ready{}

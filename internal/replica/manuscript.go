@@ -15,6 +15,7 @@
 //	disk.go          the local log
 //	laptop.go        many manuscripts on one connection, and when each writes and retries
 //	pacing.go        the turns that they take in catching up
+//	farewells.go     leaving again after a restore
 //	connection.go    dialing, pinging, and moving to another server
 //	tasks.go         slow work, which must not hold up other manuscripts
 package replica
@@ -71,7 +72,7 @@ type Notice struct {
 	Copy   delta.Delta // with FellBack, what the laptop showed before
 	Edits  []text.Edit // with FellBack and Reinserted, the edits that replace all that were unsent
 
-	// Skipped lists, with FellBack, the laptop's deletions and formats that could not be made. Reason quotes the first few.
+	// Skipped lists, with FellBack, the laptop's changes that were not made. Reason quotes the first few.
 	Skipped []recovered.Skipped
 }
 

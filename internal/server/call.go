@@ -34,6 +34,10 @@ const (
 // owner of release 1.0 always says that it may have.
 const MayHaveSeenMarks Op = 12
 
+// Farewell releases the pin of a laptop that has left, if a restore has brought it back. Done means that the pin may yet be
+// there, since the manuscript still adopts states. An owner of release 1.0 does nothing, and always says so.
+const Farewell Op = 13
+
 // A Report is the owner's answer, once what was asked is saved.
 type Report struct {
 	Done      bool // false if there was nothing to do: it exists already, is not there, the laptop or backup holds no pin, or a recovery forbids cuts
@@ -50,6 +54,7 @@ type call struct {
 	number uint64
 	op     Op
 	id     uint64
+	ask    uint64 // of a Farewell
 	done   bool
 	seal   uint64 // it waits until a cut at this index or later is sealed
 	early  bool   // it has not been carried out, and will be after that wait
@@ -59,9 +64,17 @@ type call struct {
 // BackupEnd and BackupKeep. For Create, Erase and Discard it is the Ledger.Life that is meant,
 // or 0 for any; see lives.go.
 func (s *Server) Ask(name string, op Op, id uint64, reply func(Report, error)) {
+	s.send(name, callOf(name, op, id), reply)
+}
+
+func callOf(name string, op Op, id uint64) wire.Writer {
 	w := wire.Writer{byte(op)}
 	w.Uint(id)
 	w.Text(name)
+	return w
+}
+
+func (s *Server) send(name string, request []byte, reply func(Report, error)) {
 	c := &channel{route: s.routeOf(name), reply: func(data []byte, why *protocol.Refusal) {
 		if why != nil {
 			reply(Report{}, why)
@@ -73,7 +86,7 @@ func (s *Server) Ask(name string, op Op, id uint64, reply func(Report, error)) {
 		report.Ledger, err = manuscriptlog.DecodeLedger(r.Rest)
 		reply(report, err)
 	}}
-	c.route.open(c, linkCall, w)
+	c.route.open(c, linkCall, request)
 }
 
 // Call is Ask for real goroutines. It waits, and tries again while the owner is changing.
@@ -135,6 +148,9 @@ func (m *manuscript) call(c call) {
 		m.erase(&c)
 	case c.op == EndRecovery:
 		c.done = m.owner.EndRecovery()
+	case c.op == Farewell:
+		m.owner.Farewell(c.id, c.ask)
+		c.done = m.owner.Recovering()
 	case !l.Exists():
 	case c.op == BackupBegin:
 		m.owner.BeginBackup(uint64(m.partition.server.env.Wall().Unix()))

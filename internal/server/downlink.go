@@ -107,7 +107,11 @@ func (l *downlink) handle(kind byte, number uint64, data []byte) {
 		m.join(s)
 	case kind == linkCall:
 		c := call{link: l, number: number, op: Op(r.Byte()), id: r.Uint()}
-		p.manuscript(r.Text()).call(c)
+		m := p.manuscript(r.Text())
+		if r.More() {
+			c.ask = r.Uint()
+		}
+		m.call(c)
 	case s == nil:
 	case kind == linkClose:
 		if o := s.manuscript.owner; o != nil && string(data) == closedByLaptop {

@@ -170,8 +170,8 @@ func (m *manuscript) whyStuck(now time.Duration) string {
 	if m.owner != nil && m.owner.WaitsForRecovery() {
 		return "it has no room for more edits until its recovery ends"
 	}
-	if m.heavy.offer != nil && m.owner != nil && m.owner.NextOffer() == m.heavy.offer {
-		return m.heavy.why.Error()
+	if m.owner != nil && m.owner.Parked() != nil {
+		return m.owner.Parked().Error()
 	}
 	if m.job != nil && m.cuts.trouble == "" {
 		if computing := m.job.computingFor(now); computing > slowPatience {

@@ -58,12 +58,6 @@ func (s *Server) reserveMemory(ctx context.Context, a manuscriptlog.Archive, com
 	return release, nil
 }
 
-// A heavyOffer is one that this server can never load. It waits, since turning it down would cost the exact recovery.
-type heavyOffer struct {
-	offer *owner.Offer
-	why   error
-}
-
 // reserveForOffer waits until there is room to load an offered text and the stored one.
 // It fails with ErrTooHeavy only if not even the first fits alone, since the offer may be the only copy.
 func (s *Server) reserveForOffer(offer *owner.Offer, stored manuscriptlog.Archive) (release func(), err error) {

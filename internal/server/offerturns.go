@@ -19,6 +19,7 @@ type offerTurns struct {
 	heard   time.Duration // when it got the turn, or last sent a part
 	held    []heldRequest // at most one for each channel
 	watched bool          // a timer will look at it
+	unread  int           // requests whose ping the laptop has not answered yet
 }
 
 type heldRequest struct {
@@ -41,6 +42,10 @@ func (l *laptop) holdsBack(c *channel, msg []byte) bool {
 	l.requestOffer()
 	return true
 }
+
+// hasReadRequest reports whether the laptop has read a channel's request for an offer, and has not answered it. Only then
+// does a laptop of release 1.0 mean anything by closing the channel. A ping follows each request, so the pong tells.
+func (l *laptop) hasReadRequest(c *channel) bool { return l.offers.holder == c && l.offers.unread == 0 }
 
 // noteOffer follows a part of an offer on its way to the owner.
 func (l *laptop) noteOffer(c *channel, part protocol.Part) {
@@ -71,7 +76,9 @@ func (l *laptop) requestOffer() {
 		next := t.held[0]
 		t.held = slices.Delete(t.held, 0, 1)
 		t.holder, t.heard = next.to, env.Now()
-		l.deliver(protocol.Frame{Kind: protocol.FrameData, Channel: next.to.number, Data: next.refusal}.Append(nil))
+		t.unread++
+		request := protocol.Frame{Kind: protocol.FrameData, Channel: next.to.number, Data: next.refusal}.Append(nil)
+		l.deliver(protocol.Frame{Kind: protocol.FramePing}.Append(request))
 	}
 	if len(t.held) > 0 && !t.watched {
 		t.watched = true

@@ -163,10 +163,7 @@ func (m *manuscript) adopt() {
 		m.keepMerged()
 		return
 	}
-	if offer != m.heavy.offer {
-		m.heavy = heavyOffer{}
-	}
-	if offer == nil || offer == m.heavy.offer {
+	if offer == nil {
 		return
 	}
 	m.adopting = true
@@ -191,8 +188,9 @@ func (m *manuscript) adopt() {
 			m.adopting = false
 			switch {
 			case errors.Is(err, ErrTooHeavy):
-				m.heavy = heavyOffer{offer, err}
+				m.owner.Park(offer, err)
 				s.log.Error("a laptop's state must wait for an owner with more memory", "manuscript", m.name, "error", err)
+				m.adopt()
 			case err != nil:
 				m.fileFailed("read", err)
 			case m.fileDiverged(h, base):

@@ -173,8 +173,12 @@ func (l *laptop) handle(f protocol.Frame) *protocol.Refusal {
 		return l.authenticate(string(f.Data))
 	case l.token == "":
 		return protocol.Refuse(protocol.Unauthorized, "the first frame must carry a token")
+	case f.Kind == protocol.FramePing && len(f.Data) > 0:
+		l.handleFarewell(f.Data)
 	case f.Kind == protocol.FramePing:
 		l.send(protocol.Frame{Kind: protocol.FramePong})
+	case f.Kind == protocol.FramePong:
+		l.offers.unread = max(0, l.offers.unread-1)
 	case f.Kind == protocol.FrameOpen && (c != nil || p != nil || f.Channel == 0):
 		return protocol.Refuse(protocol.Malformed, "channel %d cannot be opened", f.Channel)
 	case f.Kind == protocol.FrameOpen:
@@ -185,7 +189,7 @@ func (l *laptop) handle(f protocol.Frame) *protocol.Refusal {
 	case c == nil && p != nil:
 		l.handleEarly(p, f)
 	case c == nil: // the channel was closed while this was on its way
-	case f.Kind == protocol.FrameClose && string(f.Data) == protocol.DeclinesNothing:
+	case f.Kind == protocol.FrameClose && (string(f.Data) == protocol.DeclinesNothing || !l.hasReadRequest(c)):
 		l.close(c)
 	case f.Kind == protocol.FrameClose:
 		l.forget(c)

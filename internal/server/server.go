@@ -129,6 +129,7 @@ type Server struct {
 	courier   *courier
 	beat      beat
 	clocks    clocks
+	recovery  recoveryCache
 	turn      int          // the route that may look for its owner next
 	newOwner  atomic.Int64 // when one last found another
 	linkHeard atomic.Int64 // when an owner here last heard from any relay

@@ -7,4 +7,4 @@ give up a transfer that was making progress, again and again.
 
 **Fix.** Any but the seven oldest is given up after its minute, unless its transfer is under way.
 
-**Test.** `TestManuscriptsThatCannotSyncAreUnloadedWhileOthersAreOpened` in `web/internal/engine`. The exception for a transfer has none.
+**Tests.** `TestManuscriptsThatCannotSyncAreUnloadedWhileOthersAreOpened` and `TestAVisitIsNotGivenUpWhileItsTransferIsUnderWay` in `web/internal/engine`.

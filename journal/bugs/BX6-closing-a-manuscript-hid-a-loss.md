@@ -5,8 +5,9 @@ After two such closings the owner no longer asked for proof, so the laptop would
 
 **Cause.** BL5's fix took every closing of a channel for a refusal to offer. Only a leaving laptop of 1.0 means that.
 
-**Fix.** A laptop of this release says in its Close frame that it declines nothing.
+**Fix.** A laptop of this release says in its Close frame that it declines nothing. One of 1.0 cannot, but it offers as soon as it reads the
+request. So the relay sends a Ping with the request, and takes a Close for a refusal only after the Pong: not while the request is held back, or on its way.
 
-**Test.** `TestALaptopThatOnlyClosesAManuscriptIsStillAskedForProof` in `client`.
+**Tests.** `TestALaptopThatOnlyClosesAManuscriptIsStillAskedForProof` and `TestALaptopOfRelease1DeclinesOnlyWhatItHasRead` in `client`.
 
-**Cost.** One byte in that frame, which 1.0 ignores. A laptop of 1.0 that closes a manuscript twice before its offer still counts as declining.
+**Cost.** One byte in that frame, which 1.0 ignores, and a Ping for each request.

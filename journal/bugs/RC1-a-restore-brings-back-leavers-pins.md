@@ -1,17 +1,17 @@
-# RC1: a restore brings back the pins of laptops that have left (still open)
+# RC1: a restore brought back the pins of laptops that had left
 
-**How it shows.** A laptop leaves after the backup, and no laptop that returns has read its Leave. After the restore it holds a
-pin again, and is listed as not yet back. Nothing is lost, but the pin keeps tombstones until an operator retires it.
+**How it showed.** A laptop left after the backup, and no laptop that returned had read its Leave. After the restore it held a
+pin again, and was listed as not yet back. The pin kept tombstones until an operator retired it.
 
-**Cause.** The Leave was only in the lost log, and the laptop has deleted all that it had of the manuscript.
+**Cause.** The Leave was only in the lost log, and the laptop had deleted all that it had of the manuscript. The service alone cannot mend
+that: it holds the same bytes if Ben has left as if he has typed a word and stays offline for a year.
 
-**Why the service cannot mend it.** Take two histories with one backup. In the first, Ben leaves. In the second, he types a word
-and stays offline for a year. The restored service, and every laptop that returns, hold the same bytes in both. In the second his
-pin must stay, so it stays in the first.
+**Fix.** The laptop keeps a note of what it has left, and sends it during each recovery and once more after it, since an adopted state may bring
+the pin back too (`protocol/farewell.go`). The server encrypts the note at the first chance, so no name stays on the laptop. The note's key is the authority,
+as a leaver has often lost access.
 
-**What is left to try.** Only the laptop knows. It could keep the name and key of each manuscript that it has left, and leave
-again when it learns of a restore. That needs a new message, and keeps a trace of manuscripts that its user asked to be rid of. It
-would not help if the laptop is gone too. It was not built.
+**Tests.** `TestARestoreBringsBackNoPinOfALaptopThatHasLeft` and `TestALaptopKeepsNoNameOfWhatItHasLeft` in `client`, one in `web/test/storage.test.ts`, and the
+story `recovery-and-laptops-that-have-left`. The random restores and the simulator no longer retire any pin that a restore has brought back.
 
-**Tests.** `TestARestoreBringsBackNoPinOfALaptopThatHasLeft`, marked as expected to fail. The random restores retire such a pin,
-but now only for a laptop that had left before the log was lost.
+**Cost.** See the changelog. A laptop that is of 1.0, or never connects again, cannot say that it has left. Nor is it prompted to by a store
+that has gone back in time without anybody noticing, so the simulator's operator still retires those pins (2 of the first 4,000 seeds).

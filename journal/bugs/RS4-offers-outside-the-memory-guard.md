@@ -8,7 +8,10 @@ offers at once, or one on too small a machine, would end the node, and then the 
 **Fix.** They take turns with cuts. One of which a single copy exceeds that memory waits, and the manuscript is reported as stuck. It is not turned down, so
 it is adopted exactly once its owner has more memory.
 
-**Test.** `TestAnOfferThatDoesNotFitInMemoryWaitsAndIsReported`, in client. The turns have no test of their own.
+The owner parks such an offer and frees its bytes. At first it stayed at the head of the queue, and held up all behind it.
 
-**Cost.** Heavy offers wait for each other. While one cannot fit, later offers of that manuscript wait behind it, and so may that laptop's
-offers of others. The estimate leaves out how marks overlap, which only the attested weight bounds.
+**Tests.** `TestAnOfferThatDoesNotFitInMemoryWaitsAndIsReported` and `TestAnOfferThatDoesNotFitHoldsUpNoOther` in `client`, and
+`TestHeavyOffersTakeTurnsWithCuts` in `internal/server`.
+
+**Cost.** Heavy offers wait for each other. A parked one is sent again after each adoption. The estimate leaves out how marks overlap, which only
+the attested weight bounds.

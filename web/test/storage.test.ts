@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
-import { readdirSync, statSync } from "node:fs";
+import { cpSync, readdirSync, statSync } from "node:fs";
 import http from "node:http";
 import net from "node:net";
 import { join } from "node:path";
@@ -94,6 +94,31 @@ test("leaving a manuscript does not destroy the only copy of an image that the s
   network.online = true;
   await stet.leave("restored");
   await eventually(() => server.api("GET", "restored", imagePath(src)), 15_000);
+});
+
+test("a laptop that has left a manuscript says so again after a restore, even if it has restarted", async (t) => {
+  const [data, restored, backup] = [newDir(), join(newDir(), "data"), join(newDir(), "backup.stet")];
+  const lost = await new Server(data).start();
+  t.after(() => lost.kill());
+  const options = { token: lost.admin, database: newDir(), name: "leaver" };
+  const stet = connect({ ...options, url: lost.url });
+  const doc = await stet.open("left");
+  await doc.insert(0, "Saved.").then(() => doc.saved());
+  await doc.close();
+  execFileSync(lost.binary, ["backup", backup, "--server", lost.url, "--token", lost.admin], { stdio: "pipe" });
+  await stet.leave("left");
+  await stet.close();
+
+  await lost.kill();
+  execFileSync(lost.binary, ["restore", backup, "--data", restored], { stdio: "pipe" });
+  cpSync(join(data, "secret"), join(restored, "secret"));
+  const found = await new Server(restored).start();
+  t.after(() => found.kill());
+  assert.match(await found.api("GET", "left", ""), /leaver"/);
+  const again = connect({ ...options, url: found.url });
+  t.after(() => again.close());
+  assert.deepEqual(await again.list(), []);
+  await eventually(async () => assert.doesNotMatch(await found.api("GET", "left", ""), /leaver"/), 60_000);
 });
 
 test("a comment that is added after a fallback does not make itself and the one before vanish", async (t) => {

@@ -5,6 +5,7 @@ package main
 
 import (
 	"crypto/rand"
+	"encoding/base64"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -38,6 +39,10 @@ func (h host) Remove(name string, copies bool, checkpoint []byte) {
 }
 
 func (h host) Describe(name string, summary []byte) { h.Call("describe", name, string(summary)) }
+
+func (h host) KeepFarewells(notes []byte) {
+	h.Call("keepFarewells", base64.StdEncoding.EncodeToString(notes))
+}
 
 func (h host) Copy(name string, doc []byte) { h.Call("copy", name, string(doc)) }
 

@@ -264,8 +264,7 @@ func (w *world) checkService() (text.Stats, error) {
 	return s, w.compare("the service", state.Doc, w.replayAt(state.Ledger.Position()))
 }
 
-// finishRecovery has every laptop come back, and then ends any recovery. It releases the pins of the backups, and of
-// the laptops that had left and deleted their disks before the log was lost: nothing tells those from absent ones.
+// finishRecovery has every laptop come back, and then ends any recovery. It releases the backups' pin.
 func (w *world) finishRecovery(honest []*device) error {
 	for _, d := range honest {
 		if d.save(); w.restore.Recovering {
@@ -278,11 +277,6 @@ func (w *world) finishRecovery(honest []*device) error {
 	}
 	w.endRecovery()
 	w.service.Retire(manuscriptlog.BackupID)
-	for _, d := range honest {
-		if d.leftLostLog {
-			w.service.Retire(d.ID())
-		}
-	}
 	return nil
 }
 
@@ -328,6 +322,9 @@ func (w *world) settle() error {
 		err = errors.Join(err, w.checkLaptop(d))
 		left := d.Status().Left
 		w.seen.note(laptopsLeft, left)
+		if left && !w.forked && !w.service.Ledger().Member(d.ID()).Gone() {
+			err = errors.Join(err, fmt.Errorf("%s has left, and holds a pin", d.name))
+		}
 		if !left && !d.patched.Equal(spec.Read()) {
 			err = errors.Join(err, fmt.Errorf("%s ends with %s, but the log with %s", d.name, markUp(d.patched), markUp(spec.Read())))
 		}

@@ -188,6 +188,9 @@ func (m *manuscript) sync(l *laptop) error {
 	if err := m.converse(l, l.Poll); err != nil {
 		return err
 	}
+	if departure, ok := l.Departure(m.name); ok {
+		m.service.Farewell(departure)
+	}
 	s := l.Status()
 	waitsForRecovery := s.Refusal != nil && s.Refusal.Code == protocol.OfferFirst
 	if !s.Settled && !s.Left && !waitsForRecovery {

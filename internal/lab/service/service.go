@@ -143,6 +143,12 @@ func (s *Service) Retire(id uint64) {
 	s.Commit()
 }
 
+// Farewell takes the word of a laptop that has left.
+func (s *Service) Farewell(d protocol.Departure) {
+	s.owner.Farewell(d.Key.ID(), d.Ask)
+	s.Commit()
+}
+
 // Ledger returns the ledger. Do not change it.
 func (s *Service) Ledger() *manuscriptlog.Ledger { return s.owner.Ledger() }
 

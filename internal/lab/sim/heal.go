@@ -41,33 +41,12 @@ func (w *world) heal() {
 		})
 	}
 	w.within(settleWithin, w.disagreement)
-	w.within(settleWithin, w.ghost)
-
-	// An idle owner may only now notice that its file has gone back, to before some laptop left. The operator retires
-	// those that the log had seen go, in an entry that it has lost since, and no others.
-	ledgers, tips := map[*history]*manuscriptlog.Ledger{}, map[*history]*entry{}
-	for _, h := range w.histories {
-		ledgers[h], tips[h] = h.ledger.Clone(), h.tip
-	}
-	lateGhost := func() error {
-		for _, h := range w.histories {
-			for _, m := range h.ledger.Members {
-				i := ledgers[h].Find(m.ID)
-				wentBack := !h.ledger.Has(ledgers[h].Position())
-				inUse := slices.ContainsFunc(w.books(h), func(c *book) bool { return c.ID() == m.ID })
-				if h.rewound && wentBack && !inUse && !m.Gone() && i >= 0 && ledgers[h].Members[i].Gone() && !h.tip.follows(tips[h].release(m.ID)) {
-					w.operate(h.name, server.Retire, m.ID, func(server.Report) {})
-					return fmt.Errorf("%s has again the pin of a copy of %s's that had gone", h.name, m.Name)
-				}
-			}
-		}
-		return nil
-	}
+	w.within(settleWithin, w.strayPin)
 
 	// A cut may be due for the deleted words, and another once that is confirmed. Each may wait for a clock that is
 	// slow, and the partition's log takes two more rounds to forget it.
 	tidyWithin := 2 * (w.config.EraseWithin + 2*w.config.Settle)
-	w.within(tidyWithin+settleWithin/2, func() error { return first(w.disagreement, lateGhost, w.untidiness) })
+	w.within(tidyWithin+settleWithin/2, func() error { return first(w.disagreement, w.untidiness) })
 
 	// One more cut may be taken, for the confirmations' sake. Then nothing more is written.
 	w.pass(2 * w.config.Settle)
@@ -149,14 +128,16 @@ func (w *world) disagreement() error {
 	return nil
 }
 
-// ghost says who holds a pin without being a laptop. If disks were swapped, an operator retires them.
-func (w *world) ghost() error {
+// strayPin says who holds a pin without being a laptop. An operator retires the backups, and the keys that were lost with a
+// laptop's disk. No restore calls for that, but a store does that has gone back in time without anybody noticing.
+func (w *world) strayPin() error {
+	unnoticed := w.forgot && w.storedRecovery().ID == w.recoveryAtLoss
 	for _, h := range w.histories {
 		for _, m := range h.ledger.Members {
 			if m.Gone() || slices.ContainsFunc(w.books(h), func(c *book) bool { return c.ID() == m.ID }) {
 				continue
 			}
-			if w.disaster == OldDisk || w.disaster == Clone || h.rewound || m.IsBackup() {
+			if w.disaster == OldDisk || w.disaster == Clone || unnoticed || m.IsBackup() {
 				w.operate(h.name, server.Retire, m.ID, func(server.Report) {})
 			}
 			return fmt.Errorf("%s keeps a pin for a copy of %s's that is gone", h.name, m.Name)

@@ -155,17 +155,6 @@ func (e *entry) ledger() *manuscriptlog.Ledger {
 	return l
 }
 
-// release returns the entry from which on a member has held no pin, in a log that ends with it gone.
-func (e *entry) release(id uint64) *entry {
-	for ; e.parent != nil; e = e.parent {
-		before := e.parent.ledger()
-		if i := before.Find(id); i >= 0 && !before.Members[i].Gone() {
-			break
-		}
-	}
-	return e
-}
-
 // follows reports whether the state at an entry has grown from that at another.
 func (e *entry) follows(other *entry) bool {
 	for e.depth > other.depth {
@@ -280,6 +269,7 @@ func (h *history) read(log *entry, unsent []text.Edit) delta.Delta {
 
 func (w *world) wentBack() {
 	w.forgotKey = w.forgotKey || w.storedRecovery().Key == nil
+	w.recoveryAtLoss = w.storedRecovery().ID
 	if w.recovery.ID == 0 && !w.forgot {
 		w.forgot = true
 		w.endRecoveriesAfterLosses()

@@ -100,16 +100,18 @@ type world struct {
 	healed    bool
 	backups   []backup // those that are complete, the newest last
 	backingUp bool
-	forgot    bool            // the store has gone back, and nobody has said so
-	forgotKey bool            // and so far that it has not even the cluster's key
-	recovery  server.Recovery // as the last restore set it
-	network   network
-	store     *cellar
-	cluster   *cluster // nil if the cellar itself is the store
-	others    []*machine
-	servers   []*host
-	laptops   []*laptop
-	histories []*history
+	forgot    bool // the store has gone back, and nobody has said so
+	forgotKey bool // and so far that it has not even the cluster's key
+
+	recoveryAtLoss uint32          // the id that the store had just after it last went back
+	recovery       server.Recovery // as the last restore set it
+	network        network
+	store          *cellar
+	cluster        *cluster // nil if the cellar itself is the store
+	others         []*machine
+	servers        []*host
+	laptops        []*laptop
+	histories      []*history
 }
 
 // Run simulates one seed.

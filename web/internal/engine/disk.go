@@ -135,6 +135,9 @@ func (m *manuscript) remove() {
 		r.summary = m.summary()
 		m.failSessions(replica.ErrLeft)
 		e.Close(m.name)
+		if m.laptop.Status().Left {
+			e.host.KeepFarewells(e.Farewells())
+		}
 	}
 	delete(e.docs, m.name)
 	if i := e.stored(m.name); i >= 0 {

@@ -14,11 +14,12 @@ import (
 // A stalledHost keeps an engine's disk in memory, and moves its clock. Its server answers pings and nothing else.
 type stalledHost struct {
 	*Engine
-	t      *testing.T
-	now    time.Duration
-	logs   map[string][][]byte
-	isFull bool     // the disk refuses every write
-	due    []func() // answers that the engine waits for
+	t       *testing.T
+	now     time.Duration
+	logs    map[string][][]byte
+	isFull  bool                 // the disk refuses every write
+	onFrame func(protocol.Frame) // if set, is told what the engine sends
+	due     []func()             // answers that the engine waits for
 
 	answers    int // to pages' calls
 	mostLoaded int
@@ -57,7 +58,12 @@ func (h *stalledHost) Checkpoint(name string, number uint64, _ []byte) {
 
 func (h *stalledHost) Dial() { h.later(func() { h.Connected(h.now) }) }
 
-func (h *stalledHost) Send([]byte) {
+func (h *stalledHost) Send(message []byte) {
+	for len(message) > 0 && h.onFrame != nil {
+		var f protocol.Frame
+		f, message, _ = protocol.NextFrame(message)
+		h.onFrame(f)
+	}
 	h.later(func() { h.Receive(protocol.Frame{Kind: protocol.FramePong}.Append(nil), h.now) })
 }
 
@@ -71,6 +77,7 @@ func (h *stalledHost) Remove(name string, _ bool, _ []byte) { h.later(func() { h
 
 func (*stalledHost) Copy(string, []byte)     {}
 func (*stalledHost) Describe(string, []byte) {}
+func (*stalledHost) KeepFarewells([]byte)    {}
 func (*stalledHost) Hangup()                 {}
 
 func (h *stalledHost) run(d time.Duration) {
@@ -128,6 +135,27 @@ func TestManuscriptsThatCannotSyncAreUnloadedWhileOthersAreOpened(t *testing.T) 
 		h.use(name, "")
 	}
 	h.expectLoadedAtMost(closedCount + int(stuckVisit/(2*time.Second)) + 2)
+}
+
+func TestAVisitIsNotGivenUpWhileItsTransferIsUnderWay(t *testing.T) {
+	h, names := shelve(t)
+	slow, channel, starts := names[100], uint32(0), 0
+	h.onFrame = func(f protocol.Frame) {
+		switch ask, err := protocol.DecodeAsk(f.Data); {
+		case f.Kind == protocol.FrameOpen && string(f.Data) == slow:
+			channel = f.Channel
+		case f.Channel == channel && err == nil && protocol.KindOf(f.Data) == protocol.MsgAsk:
+			first := protocol.Part{Ask: ask.Number, Total: 2 * protocol.LongAnswer, Data: []byte{0}}
+			h.later(func() { h.Receive(protocol.Frame{Channel: channel, Data: first.Encode()}.Append(nil), h.now) })
+			starts++
+		}
+	}
+	for _, name := range names {
+		h.use(name, "")
+	}
+	if starts != 1 || !h.IsTransferring(slow) {
+		t.Errorf("its transfer has been given up, and has started %d times", starts)
+	}
 }
 
 func TestManuscriptsAreUnloadedWhileTheDiskIsFull(t *testing.T) {

@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/internal/protocol"
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// A laptop says again that it has left a manuscript whenever the service may have forgotten; see protocol.Farewell.
+
+const (
+	maxFarewells  = 1000             // the oldest are forgotten
+	farewellPause = 10 * time.Second // between asking for the epoch, and before it gives an answer up
+)
+
+// farewells are a laptop's notes of what it has left.
+type farewells struct {
+	notes   []protocol.Farewell // oldest first, each with the epoch in which it was last answered
+	changed bool                // since the host was last told to store them
+
+	epoch  uint64        // as the server last said on this connection, or 0
+	cursor int           // the note to look at next; one that gets no answer does not hold up the others
+	sendAt time.Duration // when to send the next
+}
+
+// Departure returns what the laptop must remember once it has left. It is not ok before that, or if it never took a pin.
+func (m *Manuscript) Departure(name string) (_ protocol.Departure, ok bool) {
+	return protocol.Departure{Manuscript: name, Key: m.key, Ask: m.asks}, m.phase == left && m.isWriter()
+}
+
+// Farewells returns the laptop's notes of the manuscripts that it has left. A host stores them with each removal, and whenever
+// Ready says so.
+func (r *Laptop) Farewells() []byte {
+	w := wire.Writer{wire.Version}
+	for _, f := range r.farewells.notes {
+		f.Write(&w)
+	}
+	return w.Sum()
+}
+
+// LoadFarewells gives a new laptop what Farewells has returned. If that is damaged, the only harm is to the pins that a
+// restore brings back, so it is ignored.
+func (r *Laptop) LoadFarewells(stored []byte) {
+	reader := wire.Checked(stored)
+	if reader.Version() != nil {
+		return
+	}
+	for reader.More() {
+		r.farewells.notes = append(r.farewells.notes, protocol.ReadFarewell(&reader))
+	}
+}
+
+func (f *farewells) find(laptop uint64) int {
+	return slices.IndexFunc(f.notes, func(note protocol.Farewell) bool { return note.Laptop == laptop })
+}
+
+func (f *farewells) add(d protocol.Departure) {
+	if id := d.Key.ID(); f.find(id) < 0 {
+		f.notes = append(f.notes, protocol.Farewell{Laptop: id, Note: d.Note()})
+		f.notes = slices.Delete(f.notes, 0, max(0, len(f.notes)-maxFarewells))
+		f.sendAt = 0
+	}
+}
+
+// nextDue returns the index of a note that has not been answered in this epoch, or -1.
+func (f *farewells) nextDue() int {
+	for n := range f.notes {
+		if i := (f.cursor + n) % len(f.notes); f.epoch != 0 && f.notes[i].Epoch != f.epoch {
+			return i
+		}
+	}
+	return -1
+}
+
+func (f *farewells) receive(answer protocol.Farewell) {
+	if answer.Epoch != f.epoch {
+		f.epoch = answer.Epoch
+		f.sendAt = 0
+	}
+	if i := f.find(answer.Laptop); i >= 0 && len(answer.Note) > 0 {
+		f.notes[i].Epoch = answer.Epoch
+		f.notes[i].Note = slices.Clone(answer.Note)
+		f.changed = true
+		f.sendAt = 0
+	}
+}
+
+// sayFarewell sends the next note that is due, or else asks now and then whether any is.
+func (r *Laptop) sayFarewell(now time.Duration) {
+	f := &r.farewells
+	if len(f.notes) == 0 || !r.conn.Online() {
+		return
+	}
+	if now >= f.sendAt {
+		var next protocol.Farewell
+		i := f.nextDue()
+		if i >= 0 {
+			next = f.notes[i]
+		}
+		if wentRound := i < f.cursor; wentRound && f.changed {
+			r.ready.Farewells = r.Farewells()
+			f.changed = false
+		}
+		f.cursor = i + 1
+		f.sendAt = now + farewellPause
+		r.conn.Send(next.Frame(protocol.FramePing))
+	}
+	r.due = min(r.due, f.sendAt)
+}

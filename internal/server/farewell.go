@@ -1,0 +1,99 @@
+package server
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stetsync/stet/internal/protocol"
+)
+
+// This file is the relay's part in a protocol.Farewell. The note's key is all the authority that it needs, since whoever has
+// left a manuscript has often lost access to it too.
+
+// costOfFarewell is for the manuscript that an owner may have to take up.
+const costOfFarewell = 10 * costOfOpen
+
+// epoch returns a protocol.Farewell's.
+func (r Recovery) epoch(now time.Time) uint64 {
+	if r.Open(now) {
+		return 2*uint64(r.ID) + 2
+	}
+	return 2*uint64(r.ID) + 1
+}
+
+// handleFarewell answers one, unless it cannot be dealt with just now. The laptop then sends it again.
+func (l *laptop) handleFarewell(data []byte) {
+	f, err := protocol.DecodeFarewell(slices.Clone(data))
+	if err != nil {
+		return
+	}
+	if len(f.Note) > 0 {
+		l.debt += costOfFarewell
+	}
+	s := l.server
+	s.withRecovery(func(setting Recovery) {
+		now := s.surelyNow()
+		f.Epoch = setting.epoch(now)
+		answer := func() { l.deliver(f.Frame(protocol.FramePong).Append(nil)) }
+		d, ok := protocol.OpenNote(setting.Key, f.Note)
+		if ok {
+			f.Note = d.Seal(setting.Key)
+		}
+		if !ok || setting.ID == 0 {
+			answer()
+			return
+		}
+		request := callOf(d.Manuscript, Farewell, d.Key.ID())
+		request.Uint(d.Ask)
+		s.send(d.Manuscript, request, func(r Report, err error) {
+			if mayComeBack := r.Done; err == nil && (!mayComeBack || setting.Open(now)) {
+				answer()
+			}
+		})
+	})
+}
+
+// A recoveryCache lets all of a relay's laptops share one reading of the setting.
+type recoveryCache struct {
+	mu      sync.Mutex
+	setting Recovery
+	until   time.Duration    // it may be used before this
+	waiting []func(Recovery) // for the reading that is under way
+}
+
+// withRecovery calls use with a recent setting, now or later. It never does if that cannot be read, or has no key yet.
+func (s *Server) withRecovery(use func(Recovery)) {
+	c := &s.recovery
+	c.mu.Lock()
+	setting, isFresh := c.setting, s.env.Now() < c.until
+	if !isFresh {
+		c.waiting = append(c.waiting, use)
+	}
+	isFirst := len(c.waiting) == 1
+	c.mu.Unlock()
+	if isFresh {
+		use(setting)
+	} else if isFirst {
+		s.env.Go(s.refreshRecovery)
+	}
+}
+
+func (s *Server) refreshRecovery() {
+	ctx, cancel := s.env.Timeout(storeTimeout)
+	defer cancel()
+	setting, _, err := ReadRecovery(ctx, s.cfg.Store)
+	isRead := err == nil && len(setting.Key) > 0
+
+	c := &s.recovery
+	c.mu.Lock()
+	waiting := c.waiting
+	c.waiting = nil
+	if isRead {
+		c.setting, c.until = setting, s.env.Now()+recoveryEvery
+	}
+	c.mu.Unlock()
+	for i := 0; i < len(waiting) && isRead; i++ {
+		waiting[i](setting)
+	}
+}
