@@ -111,11 +111,16 @@ sim:
 	GOGC=400 go test ./internal/lab/sim -v -timeout 0 -seeds 20000 -disaster restore -run 'TestSeeds$$'
 
 # The binding on 100,000 random documents, and on many more random edits than `make test` has time for.
-.PHONY: schemas
-schemas: browser-tools
+# `make -j4 schemas` runs the parts side by side.
+.PHONY: schemas schemas-documents schemas-histories schemas-edits schemas-faults
+schemas: schemas-documents schemas-histories schemas-edits schemas-faults
+schemas-documents: browser-tools
 	cd web && STET_SCALE=500 node --import tsx --test --test-reporter=spec --test-name-pattern='come back' test/replicas.test.ts
+schemas-histories: browser-tools
 	cd web && STET_SCALE=100 node --import tsx --test --test-reporter=spec --test-name-pattern='concurrent|smaller' test/replicas.test.ts
+schemas-edits: browser-tools
 	cd web && STET_SCALE=100 node --import tsx --test --test-reporter=spec test/binding.test.ts
+schemas-faults: browser-tools
 	cd web && STET_SCALE=25 node --import tsx --test --test-reporter=spec test/unruly.test.ts test/paragraph-ends.test.ts
 
 # Tracked changes on many more random histories, and a copy edit of the full-size manuscript in two browsers.

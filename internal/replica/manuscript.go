@@ -6,6 +6,7 @@
 //
 //	manuscript.go    editing, and what the host can ask
 //	outbox.go        the items that the log does not have yet
+//	swap.go          changing the place of text that has never been pushed
 //	conversation.go  the phases of talking to the owner
 //	catchup.go       taking entries and answers
 //	offer.go         giving the state back to a service that has been restored
@@ -56,7 +57,8 @@ type Options struct {
 	Cutting func(*text.Cut)
 
 	// CatchingUp, if set, is called before the laptop takes in the edits that it has missed, and done afterwards. Its own
-	// unsent edits are merged with those exactly, or else by the fallback.
+	// unsent edits are merged with those exactly, or else by the fallback. Nothing is pushed before done has returned,
+	// and unlike the other hooks it may call Swap.
 	CatchingUp func(exactly bool) (done func())
 
 	OnNotice   func(Notice)

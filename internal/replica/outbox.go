@@ -38,6 +38,7 @@ type outbox struct {
 	saved    int        // falls to 0 when the laptop catches up; see forgetReceipts
 	sent     int        // falls back to saved with each new session
 	edits    int        // how many of the items are edits
+	private  int        // how many of the last items were made in this run, and have never been pushed
 	inFlight []inFlight // the pushes from saved to sent, oldest first
 }
 
@@ -77,6 +78,7 @@ func (o *outbox) markSaved(n int) {
 	}
 	o.saved = max(o.saved, n)
 	o.sent = max(o.sent, n)
+	o.private = min(o.private, len(o.items)-o.sent)
 }
 
 // remove drops the first n items, which the log holds.
@@ -118,6 +120,7 @@ func (m *Manuscript) queue(it item) {
 	it.nonce = m.nonce
 	it.write = m.disk.next()
 	m.outbox.add(it)
+	m.outbox.private++
 }
 
 func (m *Manuscript) queueEdits(edits []text.Edit, action uint64) {
@@ -189,6 +192,7 @@ func (m *Manuscript) Push(n int) [][]byte {
 		m.out = append(m.out, msg)
 		o.inFlight = append(o.inFlight, f)
 		o.sent += f.items
+		o.private = min(o.private, len(o.items)-o.sent)
 		flying += f.bytes
 	}
 	return m.takeMessages()

@@ -147,8 +147,8 @@ export class Manuscript {
   /**
    * Applies a patch. It shows at once, and the promise resolves when it is on this laptop's disk.
    * With `group` set, it is undone together with the edit before it, and with `undoable: false`, never. `types`
-   * declares types of mark, as the option of `connect` does. `mendTies` does for this manuscript, from now on, what
-   * `paragraphEndsPlugin` describes.
+   * declares types of mark, as the option of `connect` does. With `mendTies`, which the editors' binding sets, the
+   * laptop from now on puts words at a paragraph's end before a new paragraph there, if one of the two is its offline work.
    */
   edit(
     patch: Delta,

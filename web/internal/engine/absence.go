@@ -29,14 +29,10 @@ func (m *manuscript) hasPage() bool {
 	return slices.ContainsFunc(m.attached, func(s *session) bool { return !s.dormant })
 }
 
-// watch has the text report its changes, for as long as a session, the report or a tie needs them.
+// watch has the text report its changes, for as long as a session, the report or a merge needs them.
 func (m *manuscript) watch() {
-	mayTie := m.mendsTies && (m.laptop.Doc().Unsent() > 0 || len(m.found) > 0)
-	if len(m.attached) > 0 || m.unseen || m.merging || m.report != nil && !m.report.Empty() || mayTie {
-		m.laptop.Doc().Watch(func(patch delta.Delta) {
-			m.changes = append(m.changes, patch)
-			m.followTies(patch)
-		})
+	if len(m.attached) > 0 || m.unseen || m.merging || m.report != nil && !m.report.Empty() {
+		m.laptop.Doc().Watch(func(patch delta.Delta) { m.changes = append(m.changes, patch) })
 	} else {
 		m.laptop.Doc().Watch(nil)
 	}
@@ -81,24 +77,30 @@ func (m *manuscript) noteChange(patch delta.Delta, byOthers bool) {
 
 // catchingUp is replica.Options.CatchingUp.
 func (m *manuscript) catchingUp(exactly bool) (done func()) {
-	if m.report == nil || m.laptop.Ledger().Index == 0 {
+	doc := m.laptop.Doc()
+	mergesEdits := exactly && doc.Unsent() > 0
+	mayTie := mergesEdits && m.mendsTies
+	if m.report == nil && !mayTie || m.laptop.Ledger().Index == 0 {
 		return func() {}
 	}
 	m.publish(nil)
-	doc := m.laptop.Doc()
 	var mine *text.Doc
-	if exactly && doc.Unsent() > 0 {
+	if mergesEdits && m.report != nil {
 		mine = doc.Clone()
 	}
 	m.merging = true
-	m.setUnseen(m.seenTill == 0 || m.engine.now-m.seenTill > briefBreak || !m.hasPage() || mine != nil)
+	m.setUnseen(m.report != nil && (m.seenTill == 0 || m.engine.now-m.seenTill > briefBreak || !m.hasPage() || mergesEdits))
 	m.watch()
 	return func() {
-		if theirs := m.publish(nil); mine != nil && len(theirs) > 0 {
+		theirs := m.publish(nil)
+		if mine != nil && len(theirs) > 0 {
 			m.findStrays(mine, theirs)
 		}
 		m.merging = false
 		m.setUnseen(false)
+		if mayTie {
+			m.mendTies(theirs)
+		}
 		m.watch()
 	}
 }

@@ -227,6 +227,7 @@ type manuscript struct {
 	writeFailed bool   // no write has succeeded since one failed
 	logLost     bool   // nor since the disk lost what it had
 	keptOffline bool   // a page has asked for that since it was loaded
+	mendsTies   bool   // an editor has changed it since then; see ties.go
 
 	bytes    int // of memory, or 0 if that must be estimated again
 	loadedAt time.Duration
@@ -244,7 +245,6 @@ type manuscript struct {
 	unheard  []notice      // for the next page that opens it; they are stored with the sessions
 	presence
 	absence
-	ties
 	checkpoints
 }
 
@@ -497,7 +497,6 @@ func (m *manuscript) advance() {
 		m.reportRefusedLeave()
 		m.closeAbandoned()
 		m.fallBackToReading()
-		m.mendTies()
 		m.publish(nil)
 		m.trackAbsence()
 		m.exchangePresence()

@@ -31,7 +31,6 @@ type checkpoint struct {
 	Sessions []sessionState `json:"Threads,omitempty"`
 	Report   *away.Report   `json:",omitempty"`
 	Unheard  []notice       `json:",omitempty"`
-	MendTies bool           `json:",omitempty"`
 }
 
 // checkpoints tracks a manuscript's checkpoints, which are numbered from 1.
@@ -67,7 +66,7 @@ func (m *manuscript) checkpoint(wrote bool) {
 	m.lastIssued++
 	m.checkpointDue = false
 	m.storedSessions = len(states) > 0
-	m.engine.host.Checkpoint(m.name, m.lastIssued, marshal(checkpoint{states, m.report, m.unheard, m.mendsTies}))
+	m.engine.host.Checkpoint(m.name, m.lastIssued, marshal(checkpoint{states, m.report, m.unheard}))
 }
 
 // Checkpointed reports that what Host.Checkpoint was given is on disk.
@@ -84,7 +83,6 @@ func (m *manuscript) restore(stored []byte) {
 		return
 	}
 	m.report = last.Report
-	m.mendsTies = last.MendTies
 	m.unheard = append(last.Unheard, m.unheard...)
 	m.watch()
 	for _, t := range last.Sessions {

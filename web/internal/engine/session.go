@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"strings"
 
-	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/text"
 )
@@ -126,7 +124,6 @@ func (s *session) close() {
 
 func (s *session) handle(r request) {
 	if s.opened {
-		s.mendTies()
 		s.publish(nil) // which may end the session
 	}
 	if !s.opened {
@@ -139,9 +136,7 @@ func (s *session) handle(r request) {
 	switch r.Op {
 	case "edit":
 		s.engine.declare(r.Types)
-		if r.MendTies && !s.mendsTies {
-			s.mendsTies, s.checkpointDue = true, true
-		}
+		s.mendsTies = s.mendsTies || r.MendTies
 		s.receive(r)
 	case "undo":
 		s.applyStep(s.undoStep)
@@ -181,9 +176,6 @@ func (s *session) receive(r request) {
 		return
 	}
 	s.record(patch, inverse, r)
-	if s.mendsTies && strings.Contains(patch.Text(), blocks.Marker) {
-		s.findTies(delta.ComposeAll(s.Unseen)) // the page's insertions have gone first
-	}
 	if before.GaveUp() {
 		s.undo = delta.Undo{} // it could bring back only some of the marks
 	}
@@ -236,9 +228,7 @@ func (m *manuscript) edit(patch delta.Delta) error {
 	if len(patch) == 0 {
 		return nil
 	}
-	m.editing = true
 	_, err := m.laptop.Edit(patch)
-	m.editing = false
 	m.engine.Touch(m.name)
 	return err
 }

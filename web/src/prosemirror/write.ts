@@ -46,6 +46,9 @@ export function patchFor(codec: Codec, reader: TreeReader, edit: Edit): { patch:
   return readsAsEdited(withRepairs.patch) ? withRepairs : least;
 }
 
+/** An end marker keeps what a co-editor types at the end of the block before out of a container that is added there. */
+const hasEndMarker = (container: Node): boolean => isTablePart(container) || container.type.name === "footnote";
+
 /** Reports whether two nodes have the same blocks with the same characters. */
 function sameBlocks(codec: Codec, a: Node, b: Node): boolean {
   if (a === b) return true;
@@ -175,7 +178,7 @@ class Writer {
 
       const stillOpen = matches[i + 1] ? ancestorsOf(matches[i + 1].leaf) : [];
       for (let frame = leaf.parent; frame && !stillOpen.includes(frame); frame = frame.parent) {
-        if (isTablePart(frame.node)) this.#writeEndMarker(frame, this.#nextKept[i + 1]);
+        if (hasEndMarker(frame.node)) this.#writeEndMarker(frame, this.#nextKept[i + 1]);
       }
     });
     const out = this.#out;

@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/text"
+)
+
+// Swap exchanges two neighbouring passages, from from to middle and from there to to, and reports whether it could. One of
+// them, as mineIsFirst says, must be text that this laptop has typed since it was opened, and has never pushed.
+//
+// Those edits leave the outbox, and the passage is typed again in its new place. So the log gets it once, and nobody can
+// have worked on it where it was. An edit that was ever pushed is never changed, since that push may yet be logged.
+func (m *Manuscript) Swap(from, middle, to int, mineIsFirst bool) bool {
+	at, n, place := middle, to-middle, from
+	if mineIsFirst {
+		at, n, place = from, middle-from, from+to-middle
+	}
+	if m.refuseEdit() != nil || m.commentOnly || m.fail(m.finishCut()) != nil {
+		return false
+	}
+	doc := m.state.Doc
+	exact := doc.Exact()
+	patch := new(delta.Builder).Retain(place, nil)
+	for _, op := range exact.Slice(at, at+n) {
+		patch.Push(op)
+	}
+	items, ok := m.outboxWithout(at, n, to)
+	if !ok || exact.GaveUp() {
+		return false
+	}
+	next := doc.Logged()
+	if overlay(next, items) != nil {
+		return false
+	}
+	edits, err := next.Edit(text.Author{Replica: m.replica, Types: m.options.Types}, patch.Delta())
+	if err != nil {
+		return false
+	}
+
+	gone := len(m.outbox.items) - len(items)
+	m.outbox.items = items
+	m.outbox.edits -= gone
+	m.outbox.private -= gone
+	m.disk.mustReplace = true
+	m.made++
+	m.queueEdits(edits, m.made)
+	doc.Replace(next)
+	return true
+}
+
+// outboxWithout returns the outbox's items as they would be, had the n characters from a position never been typed.
+// The next write stores the private ones anew, and they are not sent until then. See text.Doc.Withdraw for reach.
+func (m *Manuscript) outboxWithout(at, n, reach int) (items []item, ok bool) {
+	first := len(m.outbox.items) - m.outbox.private
+	var edits []text.Edit
+	for _, it := range m.outbox.items[first:] {
+		if it.kind == manuscriptlog.Edits {
+			edits = append(edits, it.edit)
+		}
+	}
+	if edits, ok = m.state.Doc.Withdraw(edits, at, n, reach); !ok {
+		return nil, false
+	}
+	items = slices.Clone(m.outbox.items[:first])
+	for _, it := range m.outbox.items[first:] {
+		if it.kind == manuscriptlog.Edits {
+			if it.edit, edits = edits[0], edits[1:]; it.edit.Stamp == (text.Stamp{}) {
+				continue
+			}
+		}
+		it.write = m.disk.next()
+		items = append(items, it)
+	}
+	return items, true
+}

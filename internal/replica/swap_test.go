@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/delta"
+)
+
+// newTie has Bob, offline, type "BOB" where Ann types "ANN", among other edits. He has then caught up, and pushed nothing.
+func newTie(t *testing.T, seed uint64, beforeCatchingUp func(*scene)) (s *scene, at int, bobIsFirst bool) {
+	s = newScene(t)
+	s.sync(s.bob)
+	s.save(s.ann, "[<>]")
+	s.sync(s.bob)
+	s.bob.link.Close()
+	r := rand.New(rand.NewPCG(seed, 0))
+	must := func(_ any, err error) { t.Helper(); s.ok(err) }
+	place := func(a *actor, of string) int { return len([]rune(strings.Split(a.Doc().Text(), of)[0])) }
+	for _, key := range []string{"B", "xy", "O", "B"} {
+		if r.IntN(2) == 0 {
+			s.edit(s.bob) // at the start of the text
+		}
+		must(s.bob.Insert(place(s.bob, ">"), key))
+		if key == "xy" {
+			must(s.bob.Delete(place(s.bob, ">")-2, 2))
+		}
+	}
+	must(s.bob.Mark(place(s.bob, "BOB"), 2, delta.Attribute{Type: "comment", Name: "bob's", Value: "true"}))
+	s.edit(s.bob)
+	s.bob.save()
+	if r.IntN(2) == 0 {
+		s.ok(s.service.Cut())
+		s.sync(s.ann)
+	}
+	must(s.ann.Insert(place(s.ann, ">"), "ANN"))
+	s.sync(s.ann)
+	beforeCatchingUp(s)
+	s.bob.save()
+	s.bob.link = s.service.Connect(true)
+	s.bob.Reset()
+	s.bob.link.Send(s.bob.Poll()...)
+	s.bob.deliver()
+	return s, place(s.bob, "<") + 1, strings.Contains(s.bob.Doc().Text(), "BOBANN")
+}
+
+func TestSwappedTextIsLoggedOnceAndNothingElseChanges(t *testing.T) {
+	for seed := range uint64(40) {
+		s, at, bobIsFirst := newTie(t, seed, func(*scene) {})
+		doc := s.bob.Doc()
+		want := doc.Slice(0, at)
+		for _, part := range []delta.Delta{doc.Slice(at+3, at+6), doc.Slice(at, at+3), doc.Slice(at+6, doc.Len())} {
+			want = delta.Compose(want, append(delta.Delta{{Retain: len([]rune(want.Text()))}}, part...))
+		}
+		if s.bob.Swap(at, at+3, at+6, !bobIsFirst) || !s.bob.Swap(at, at+3, at+6, bobIsFirst) {
+			t.Fatalf("seed %d: Bob must be able to move his own text, and only that", seed)
+		}
+		if len(s.bob.Poll()) > 0 {
+			t.Fatalf("seed %d: the changed edits are pushed before they are on the disk", seed)
+		}
+		typed := ""
+		for _, e := range s.bob.Unsent() {
+			typed += e.Text
+		}
+		if s.bob.save(); seed%2 == 0 {
+			s.bob = s.open(7, s.bob.disk)
+		}
+		s.bob.options.OnNotice = func(n Notice) { t.Errorf("seed %d: Bob is told: %s", seed, n.Reason) }
+		s.sync(s.bob)
+		s.sync(s.ann)
+		if got := s.ann.Doc().Delta(); !got.Equal(want) || !s.bob.Doc().Delta().Equal(want) || strings.Count(typed, "B") != 2 {
+			t.Fatalf("seed %d: Bob has sent %q, and Ann reads\n%v, not\n%v", seed, typed, got, want)
+		}
+	}
+}
+
+func TestTextThatMayHaveBeenPushedIsNeverSwapped(t *testing.T) {
+	for name, do := range map[string]func(*scene){
+		"a push that has not arrived": func(s *scene) { s.bob.Push(1000) },
+		"a restart":                   func(s *scene) { s.bob = s.open(7, s.bob.disk) },
+	} {
+		if s, at, bobIsFirst := newTie(t, 1, do); !s.bob.Status().Following || s.bob.Swap(at, at+3, at+6, bobIsFirst) {
+			t.Errorf("after %s, Bob has not caught up, or has changed his edits", name)
+		}
+	}
+}
+
+func TestTextIsNotSwappedIfAMarkOnOtherTextNamesIt(t *testing.T) {
+	s, at, bobIsFirst := newTie(t, 1, func(s *scene) {
+		from := len([]rune(strings.Split(s.bob.Doc().Text(), "<")[0]))
+		_, err := s.bob.Mark(from, 2, delta.Attribute{Type: "comment", Name: "across", Value: "true"})
+		s.ok(err)
+	})
+	before := s.bob.Doc().Delta()
+	if s.bob.Swap(at, at+3, at+6, bobIsFirst) || !s.bob.Doc().Delta().Equal(before) {
+		t.Error("the text has changed")
+	}
+}
