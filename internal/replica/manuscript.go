@@ -118,6 +118,8 @@ var (
 //	send(m.Poll())       // the host sends the push
 //	m.Receive(echo)      // the edit is saved, and leaves the outbox
 type Manuscript struct {
+	WordsFirst bool // as text.Author's; the host may set it at any time
+
 	identity
 	options Options
 	id      uint64 // the laptop's id in the ledger, which derives from the key
@@ -292,7 +294,7 @@ func (m *Manuscript) act(isComment bool, edit func(text.Author) ([]text.Edit, er
 	if m.commentOnly && !isComment {
 		return nil, ErrCommentOnly
 	}
-	edits, err := edit(text.Author{Replica: m.replica, Types: m.options.Types})
+	edits, err := edit(text.Author{Replica: m.replica, Types: m.options.Types, WordsFirst: m.WordsFirst})
 	if len(edits) > 0 {
 		m.keepPin() // the owner does the same when it logs the edit
 		m.confirm() // a manuscript that was never synced is being created, under cut 0

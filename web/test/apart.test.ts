@@ -176,11 +176,8 @@ test("typing at the end of a paragraph stays there while a co-editor starts a ne
       return end;
     };
     ann.network.online = ben.network.online = false;
-    await eventually(() => assert.deepEqual([a.status.state, b.status.state], ["offline", "offline"]));
     typist.chain().setTextSelection(endOfWord(typist)).insertContent("ANN").run();
     splitter.chain().setTextSelection(endOfWord(splitter)).splitBlock().insertContent("BEN").run();
-    ann.network.online = true;
-    await a.saved();
     await meet(a, b);
     const blocks = blocksOf(typist);
     for (const editor of [typist, splitter]) editor.destroy();

@@ -171,10 +171,11 @@ async function tie(name: string, extensions = content()) {
   await ben.goOffline();
   ben.goToEndOf(1);
   for (const key of " more") ben.press(key);
-  for (const writer of writers) writer.goToEndOf(0);
+  ben.goToEndOf(0);
   for (const key of "\nXYZ") ben.press(key);
-  for (const key of "abc") ann.press(key);
+  await ann.doc.insert("\nOne".length, "abc"); // not through her editor, which would rank it higher
   await ann.doc.saved();
+  ann.goToEndOf(0);
   return [ann, ben];
 }
 

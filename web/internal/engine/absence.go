@@ -79,7 +79,7 @@ func (m *manuscript) noteChange(patch delta.Delta, byOthers bool) {
 func (m *manuscript) catchingUp(exactly bool) (done func()) {
 	doc := m.laptop.Doc()
 	mergesEdits := exactly && doc.Unsent() > 0
-	mayTie := mergesEdits && m.mendsTies
+	mayTie := mergesEdits && m.laptop.WordsFirst
 	if m.report == nil && !mayTie || m.laptop.Ledger().Index == 0 {
 		return func() {}
 	}

@@ -227,7 +227,6 @@ type manuscript struct {
 	writeFailed bool   // no write has succeeded since one failed
 	logLost     bool   // nor since the disk lost what it had
 	keptOffline bool   // a page has asked for that since it was loaded
-	mendsTies   bool   // an editor has changed it since then; see ties.go
 
 	bytes    int // of memory, or 0 if that must be estimated again
 	loadedAt time.Duration

@@ -136,7 +136,7 @@ func (s *session) handle(r request) {
 	switch r.Op {
 	case "edit":
 		s.engine.declare(r.Types)
-		s.mendsTies = s.mendsTies || r.MendTies
+		s.laptop.WordsFirst = s.laptop.WordsFirst || r.MendTies
 		s.receive(r)
 	case "undo":
 		s.applyStep(s.undoStep)

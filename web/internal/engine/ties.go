@@ -6,6 +6,8 @@ package engine
 // The laptop that catches up later sees the other's text arrive beside its own unsent text, and knows from that that
 // neither saw the other. Before it sends its own, it gives that another place, so that it reads "OneANN¶BEN". Text that a
 // co-editor may have seen is never moved, since their comments and deletions would stay behind.
+//
+// Two laptops that send at the same moment have only their stamps to go by; see text.Author.WordsFirst.
 
 import (
 	"strings"

@@ -97,3 +97,30 @@ func TestTextIsNotSwappedIfAMarkOnOtherTextNamesIt(t *testing.T) {
 		t.Error("the text has changed")
 	}
 }
+
+func TestWordsBegunAtABlocksEndOutrankABreakThatIsSentAtTheSameMoment(t *testing.T) {
+	for _, annTypes := range []bool{false, true} {
+		s := newScene(t)
+		s.sync(s.bob)
+		s.save(s.ann, "One\nTwo")
+		s.sync(s.bob)
+		typist, splitter := s.bob, s.ann
+		if annTypes {
+			typist, splitter = s.ann, s.bob
+		}
+		at := len([]rune(strings.Split(s.ann.Doc().Text(), "\nTwo")[0]))
+		for a, keys := range map[*actor]string{typist: "abc", splitter: "\nXYZ"} {
+			a.WordsFirst = true
+			for i, key := range keys {
+				_, err := a.Insert(at+i, string(key))
+				s.ok(err)
+			}
+		}
+		for _, a := range []*actor{s.ann, s.bob, s.ann} {
+			s.sync(a)
+		}
+		if got := s.ann.Doc().Text(); !strings.Contains(got, "Oneabc\nXYZ\nTwo") || got != s.bob.Doc().Text() {
+			t.Errorf("it reads %q", got)
+		}
+	}
+}
