@@ -124,3 +124,55 @@ func TestWordsBegunAtABlocksEndOutrankABreakThatIsSentAtTheSameMoment(t *testing
 		}
 	}
 }
+
+func TestAnySwapAmongRandomEditsChangesNothingAroundIt(t *testing.T) {
+	swaps := 0
+	for seed := range uint64(60) {
+		s, r := newScene(t), rand.New(rand.NewPCG(seed, 1))
+		s.sync(s.bob)
+		s.bob.options.OnNotice = func(n Notice) { t.Fatalf("seed %d: Bob is told: %s", seed, n.Reason) }
+		s.bob.WordsFirst = true
+		for range 60 {
+			a := []*actor{s.ann, s.bob, s.bob}[r.IntN(3)]
+			at, n := r.IntN(12), 1+r.IntN(3)
+			var err error
+			switch r.IntN(12) {
+			case 0:
+				_, err = a.Delete(at, n)
+			case 1:
+				_, err = a.Mark(at, n, delta.Attribute{Type: []string{"bold", "link"}[r.IntN(2)], Value: []string{"", "true"}[r.IntN(2)]})
+			case 2:
+				s.sync(a)
+			case 3: // Bob hears of it all, and pushes nothing
+				s.sync(s.ann)
+				_ = s.service.Cut() // it may have to wait for the last
+				s.bob.deliver()
+			default:
+				_, err = a.Insert(at, []string{"x", "é😀", "\n", "\nyz"}[r.IntN(4)])
+			}
+			s.ok(err)
+			for range 4 {
+				doc, from := s.bob.Doc(), r.IntN(12)
+				middle := from + 1 + r.IntN(3)
+				to := middle + 1 + r.IntN(3)
+				before, first, second, after := doc.Slice(0, from), doc.Slice(from, middle), doc.Slice(middle, to), doc.Slice(to, doc.Len())
+				if s.bob.Swap(from, middle, to, r.IntN(2) == 0) {
+					swaps++
+					first, second = second, first
+				}
+				if !doc.Slice(0, from).Equal(before) || doc.Slice(from, to).Text() != first.Text()+second.Text() || !doc.Slice(to, doc.Len()).Equal(after) {
+					t.Fatalf("seed %d: after a swap at %d, %d and %d it reads %v", seed, from, middle, to, doc.Slice(0, 20))
+				}
+			}
+		}
+		for _, a := range []*actor{s.ann, s.bob, s.ann} {
+			s.sync(a)
+		}
+		if s.bob.Status().Unsaved > 0 || !s.ann.Doc().Delta().Equal(s.bob.Doc().Delta()) {
+			t.Fatalf("seed %d: the laptops differ", seed)
+		}
+	}
+	if swaps < 200 {
+		t.Errorf("only %d swaps were made", swaps)
+	}
+}

@@ -1,14 +1,15 @@
-# BE2 (open): mending a tie leaves behind the work of a co-editor who has not seen the move
+# BE2: mending a tie left behind the work of a co-editor who had not seen the move
 
-**How it shows.** With `ParagraphEnds`, Ben's new paragraph is logged and then moved. Ann goes offline between the two, or Ben is cut
-off just as he sends the move. She comments on that paragraph, and deletes from it. Her comment loses its words, and what she deleted
-is back. What she types there stays, beside the paragraph. The gap is a round trip, plus the time that Ben's backlog takes to send.
+**How it showed.** Ben's new paragraph was logged and then moved. Ann went offline between the two, commented on that paragraph and
+deleted from it. Her comment lost its words, and what she deleted was back.
 
-**Cause.** The text has no move, only a deletion and an insertion.
+**Cause.** The first fix for [KN10](KN10-typing-at-a-paragraphs-end.md) moved text that others could have seen. The text has no move, only a
+deletion and an insertion.
 
-**Not fixed.** [BE1](BE1-a-move-undid-a-co-editors-work.md) closed the gap for co-editors who stay online. To close it for all, the text and its
-move would have to be one entry, but a push holds 32 KiB, and a confirmation comes between them after any cut. Changing the unsent edit
-itself could fork the stream, since an earlier push of it may be on its way. The fix for KN10 stays: that bug shows in half of all
-such meetings, and this one needs such a meeting and an outage within the gap.
+**Fix.** Only text that has never been pushed is given another place, and its first edits are taken out of the outbox. So the log
+never has it in the wrong place, and no time or size decides.
 
-**Test.** "a comment and a deletion hold, if their writer left…" in `web/test/paragraph-ends.test.ts`, marked as expected to fail.
+**Test.** "a comment and a deletion hold, if their writer left…" in `web/test/paragraph-ends.test.ts`;
+`TestSwappedTextIsLoggedOnceAndNothingElseChanges` and `TestTextThatMayHaveBeenPushedIsNeverSwapped` in `internal/replica`.
+
+**Cost.** Ties that the move had mended now stay, after a restart and between some writers who are both online: [BE4](BE4-ties-that-are-not-mended.md).

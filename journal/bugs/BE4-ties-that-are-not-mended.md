@@ -1,11 +1,21 @@
 # BE4 (open): some ties at a paragraph's end are not mended
 
-**How it shows.** As [KN10](KN10-typing-at-a-paragraphs-end.md) and ED20: words that are typed at a paragraph's end follow a co-editor's new
-paragraph or footnote. Nothing is lost. It still happens if the laptop that syncs later has an editor without `ParagraphEnds`, is a Go
-laptop or one of 1.0, or gives up for a reason in [BE1](BE1-a-move-undid-a-co-editors-work.md).
+**How it shows.** As [KN10](KN10-typing-at-a-paragraphs-end.md): words that are typed at a paragraph's end follow a co-editor's new
+paragraph. Nothing is lost. It happens if the break outranks the words, and the laptop that catches up later cannot move its part:
 
-**Not fixed.** Making the extension the default was rejected. It can lose a comment ([BE2](BE2-a-move-leaves-an-absent-editors-work-behind.md)), which an
-integrator should choose knowingly, and the audit rightly fails a tab that logs a letter more often than it was typed. Ordering a break after
-words in the text itself would make 1.0's laptops read the same edits differently.
+- it may have pushed that already, as when both are online, or it has restarted since and does not know;
+- it is a Go laptop, or one of 1.0;
+- the passage has an image, or shares an edit or a mark's end with text outside it.
 
-**Test.** "typing at a paragraph's end stays there in an editor without ParagraphEnds" in `web/test/paragraph-ends.test.ts`, marked as expected to fail.
+**What was built.** Moving sent text mended most of these, and lost co-editors' work ([BE2](BE2-a-move-leaves-an-absent-editors-work-behind.md)), which is
+worse. A new era for the words is in place, and decides only under one cut.
+
+**Why no way of writing does it.** Words after "One" must name the "e". A break that names it too comes first whenever its cut is newer,
+whatever its era. The only other character that it could name is the next block's marker. That moves the tie to the start of that block,
+takes that block's style, and does not exist at the text's end. An end marker in every paragraph would serve, but 1.0's manuscripts have none,
+and an editor writes nothing until a key is pressed. Another order in the text itself would make 1.0's laptops read the same edits differently.
+
+**What is left to try.** A laptop could store which edits it has never pushed, which would cover restarts. It would have to write to its
+disk before each return, and so could not send on a full one. A push that the owner logs only if nobody else has written since would cover the rest.
+
+**Test.** "it stays there when the laptop has restarted" in `web/test/paragraph-ends.test.ts`, marked as expected to fail.

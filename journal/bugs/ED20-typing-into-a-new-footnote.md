@@ -4,6 +4,10 @@
 
 **Cause.** The tie of [KN10](KN10-typing-at-a-paragraphs-end.md).
 
-**Fix.** The same.
+**Fix.** The same. And an editor closes a new footnote with an end marker, so that where a tie stays, the words are a paragraph of the
+body after the note. 1.0 reads end markers of any container in that way.
 
-**Test.** "words typed at the end of a paragraph do not become part of a co-editor's new footnote" in `web/test/editing.test.ts`.
+**Test.** "words typed at the end of a paragraph do not become part of a co-editor's new footnote" in `web/test/editing.test.ts`;
+"words that lose a tie to a new footnote…" in `web/test/paragraph-ends.test.ts`.
+
+**Cost.** One more character for each footnote.

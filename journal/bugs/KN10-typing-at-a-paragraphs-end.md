@@ -2,21 +2,30 @@
 
 **How it showed.** Ann typed after "One" while Ben pressed Enter there, and it read "One", "BENANN".
 
-**Cause.** Both insert after one character, so their stamps decide.
+**Cause.** Both insert after one character, so their stamps decide. Whatever is written under a newer cut comes first, so an
+offline typist nearly always lost to an online Enter.
 
-**Fix.** The laptop that reaches the log later sees the other text arrive beside its own unsent text, and moves its own
-(`web/internal/engine/ties.go`). That also works after a restart, with the manuscript closed. Pages are told that the other text
-moved, so cursors and undo stay with their words.
+**Fix.** Nothing that anybody else can have seen is ever moved.
 
-No way of writing blocks does it. Inserting after the next marker moves the tie to the next paragraph's start, and fails at the
-text's end. End markers help only if they were there before both left, which in 1.0's manuscripts they are not. A higher era loses to a later cut.
+- A laptop that catches up sees the other text arrive beside its own. If its own has never been pushed, those edits leave the outbox, the
+  ticks of the rest are closed up, and the passage is typed again in its place (`replica.Manuscript.Swap`, `text.Doc.Withdraw`,
+  `web/internal/engine/ties.go`). The log gets the text once. Pages are told that the other text moved, so cursors and undo stay with their words.
+- Two laptops that send at the same moment have only their stamps. So words that are begun at a block's end while nothing is unsent
+  start a new era (`text.Author.WordsFirst`), which 1.0's service allows and its laptops read alike.
 
-**Test.** "typing at the end of a paragraph stays there…" in `web/test/apart.test.ts`; "words typed at the end of a paragraph…" in
-`editing.test.ts`; `paragraph-ends.test.ts`.
+Every editor does both. [BE4](BE4-ties-that-are-not-mended.md) lists the ties that stay.
 
-**Cost.** The log has the moved text twice, once deleted. The package otherwise logs exactly what was typed, and the audit checks that, so an
-editor must ask for this with `ParagraphEnds`. Stet's own does. A tie stays if the later laptop is a Go laptop or one of 1.0.
+**Tests.** "typing at the end of a paragraph stays there…" in `web/test/apart.test.ts`; `web/test/paragraph-ends.test.ts`;
+`internal/replica/ties_test.go`.
 
-**Attacked.** With three writers who suggest, comment and lose their networks at random: no letter or comment was lost or doubled, and the
-moves came to rest. With a slow link, the move undid a co-editor's work: [BE1](BE1-a-move-undid-a-co-editors-work.md), and
-[BE2](BE2-a-move-leaves-an-absent-editors-work-behind.md), which is open. [BE4](BE4-ties-that-are-not-mended.md) lists the ties that stay.
+**Cost.** Each mended tie builds the document once more. A new era is one more point at which a writer's own passage can be split
+by an offline co-editor's, if she later types just before her earlier words. It never comes between two edits that she made offline.
+
+A backup of a laptop's disk from before a swap has other edits under the same stamps. If that is restored, it takes the fallback, or
+counts its edits as logged if the stream has gone beyond them. So words that the real disk had not finished sending when it died may not come back from it.
+
+**Failed attempts.**
+
+- Moving the text by deleting and retyping it, whether sent or not, lost co-editors' work: [BE1](BE1-a-move-undid-a-co-editors-work.md) and
+  [BE2](BE2-a-move-leaves-an-absent-editors-work-behind.md). That code is gone, with its extension `ParagraphEnds`.
+- The swap alone failed the original case in 9 runs of 10, since its two laptops send at the same moment. With the era it passed 12 of 12.

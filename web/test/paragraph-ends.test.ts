@@ -6,6 +6,7 @@ import { after, before, test } from "node:test";
 import { Editor } from "@tiptap/core";
 import { StarterKit } from "@tiptap/starter-kit";
 import { content } from "../editor/content.js";
+import { addFootnote } from "../editor/footnotes.js";
 import type * as Package from "../src/node.js";
 import { starterKit, StetExtension } from "../src/tiptap.js";
 import { eventually, Network, newDir, seeded, Server } from "./harness.js";
@@ -116,6 +117,12 @@ test("typing at a paragraph's end stays there, whoever was offline, across cuts,
   }
 });
 
+/** Takes a cut, after which all that the other writer types outranks what the absent one does. */
+async function cutWithout(absent: Writer) {
+  await server.cut(absent.doc.name);
+  await eventually(() => assert.ok(writers.some(({ doc }) => doc.status.cut > absent.doc.status.cut)));
+}
+
 /** Each laptop takes each part. The later one types offline, and does something more before it is back. */
 async function assertStaysInEachPart(title: string, meanwhile: (late: Writer) => Promise<unknown>) {
   const texts: string[] = [];
@@ -127,11 +134,11 @@ async function assertStaysInEachPart(title: string, meanwhile: (late: Writer) =>
       const name = `${title} ${texts.length}`;
       await begin(name, "\nOne\nTwo");
       await late.goOffline();
+      await cutWithout(late);
       for (const writer of writers) writer.goToEndOf(0);
       for (const key of lateKeys) late.press(key);
       for (const key of earlyKeys) early.press(key);
       await early.doc.saved();
-      await server.cut(name);
       await meanwhile(late);
       late.network.online = true;
       await eventually(() => assert.equal(early.doc.length, "\nOneabc\nXYZ\nTwo".length));
@@ -147,6 +154,21 @@ test("it stays there when the manuscript is closed", () => assertStaysInEachPart
 knownBug("BE4", "it stays there when the laptop has restarted", () =>
   assertStaysInEachPart("restarted", (late) => late.restart()),
 );
+
+test("words that lose a tie to a new footnote stay in the body", async () => {
+  const [ann, ben] = writers;
+  await begin("footnote", "\nOne\nTwo");
+  await ben.goOffline();
+  await ben.doc.insert("\nOne".length, "abc"); // not through his editor, which would mend the tie
+  await cutWithout(ben);
+  ann.editor.commands.setTextSelection(2);
+  addFootnote(ann.editor);
+  ann.press("N");
+  await meet();
+  const blocks = ann.editor.state.doc.children.map((node) => `${node.type.name}(${node.textContent})`);
+  for (const writer of writers) await writer.close();
+  assert.deepEqual(blocks, ["paragraph(One)", "footnote(N)", "paragraph(abc)", "paragraph(Two)"]);
+});
 
 test("a paragraph that is started before a co-editor's words on purpose stays before them", async () => {
   const [ann, ben] = writers;

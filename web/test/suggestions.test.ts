@@ -170,6 +170,21 @@ test("a verdict takes no words that its giver did not see", async () => {
   await team.close();
 });
 
+test("what is left of a rejected suggestion that its author partly undoes is a suggestion again", async () => {
+  const team = await Team.open("partly undone", 2, "a day");
+  const [ann, ben] = team.docs;
+  await suggest(ann, [{ retain: 2 }, { insert: "very " }], "Ann");
+  await suggest(ann, [{ retain: 7 }, { insert: "good " }], "Ann");
+  await team.meet();
+  await reject(ben, all(ben));
+  assert.equal(await team.reading(), "a day");
+  await ann.undo();
+  assert.equal(await team.reading(), "a [+very +]day");
+  await reject(ben, all(ben));
+  assert.equal(await team.reading(), "a day");
+  await team.close();
+});
+
 test("dropped text that shows again for a moment can be kept in that moment", async () => {
   const team = await Team.open("moment", 2, "Keep this.");
   const [ann, ben] = team.docs;
