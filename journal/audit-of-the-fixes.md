@@ -147,3 +147,13 @@ No run was repeated with the same build and seed.
 | 713a4f4 | `audit-recovery` | 8110 | passed |
 
 There was no time for plain `make audit`. No run of restores met a merge by the service, so none checked BR4's retirements.
+
+## Later changes to tests, read by somebody else
+
+| test | as strict? |
+| --- | --- |
+| Check 7, in `internal/lab/audit/offers.go` | Stricter. Both offers now meet the same forgeries. A merge is answered as a refusal is, so for the late one only the reading of the text tells, and that is made before the true offer. The text of the other manuscript is not read |
+| `web/test/binding.test.ts`, releasing its editors (BE5) | Yes. Seeds, steps and assertions are the same, and the two new lines come after the last assertion |
+| `unpackClient`, moved from `web/test/upgrade.test.ts` | Yes. It is the same, line for line, and in the same directory |
+| `TestDamage` and `TestDamageDuringSweep` | Stricter. Every table with the record is harmed, and the test fails if there is none. By reading, a compaction that has read the record just before the pause can still undo the harm; the test would then fail, and not pass |
+| `web/test/recovered.test.ts` | Stricter. The banner must now go before the undo, so the old one cannot pass for the new |

@@ -32,8 +32,9 @@ type Access struct {
 
 	mu       sync.RWMutex
 	revoked  auth.Revocations
-	end      store.Pos     // of the log, as far as it is read
-	nextRead chan struct{} // closed once a read that has yet to begin has been acted on
+	end      store.Pos                // of the log, as far as it is read
+	lost     map[auth.Revocation]bool // those that the log has had and lacks now, as repeatOf returns them
+	nextRead chan struct{}            // closed once a read that has yet to begin has been acted on
 	running  map[*request]bool
 }
 

@@ -136,9 +136,11 @@ type request struct {
 	claims auth.Claims
 	name   string // of the manuscript
 
-	place           *place // while it converts
-	tooHeavy        error  // why the manuscript's text must not be loaded; see place.enlarge
-	threadsTooHeavy error  // and why its comments must not
+	place  *place // while it converts
+	brings string // the digest of the text that an import or a restore is to put in the manuscript
+
+	tooHeavy        error // why the manuscript's text must not be loaded; see place.enlarge
+	threadsTooHeavy error // and why its comments must not
 
 	*permission
 }

@@ -140,6 +140,7 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 	if err != nil {
 		return result, err
 	}
+	r.brings = u.Text.Digest()
 	v, err := a.startImport(ctx, r)
 	if err != nil {
 		return result, err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -56,7 +57,10 @@ func (a *Access) refresh(ctx context.Context) (end store.Pos, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if rewound {
-		a.end = store.Pos{}
+		a.end, a.lost = store.Pos{}, map[auth.Revocation]bool{}
+		for _, r := range a.revoked.All {
+			a.lost[repeatOf(r)] = true
+		}
 	}
 	before := len(a.revoked.All)
 	defer func() { a.forgetAnswers(a.revoked.All[before:]) }()
@@ -66,12 +70,19 @@ func (a *Access) refresh(ctx context.Context) (end store.Pos, err error) {
 				return end, fmt.Errorf("revocation %d: %w", r.Number, err)
 			}
 			a.end = r.Pos
+			delete(a.lost, repeatOf(a.revoked.All[len(a.revoked.All)-1]))
 		}
 	}
 	if !rewound {
 		a.seen.Learn(a.revoked.All[before:], began)
 	}
 	return a.end, nil
+}
+
+// repeatOf returns a revocation as it is stored again. As an amendment, it spares the tokens that have been issued since.
+func repeatOf(r auth.Revocation) auth.Revocation {
+	r.Time, r.Amends = r.Time.UTC(), r.Subject != ""
+	return r
 }
 
 // forgetAnswers has the hook asked afresh about subjects that have been revoked. They may have a new token at once.
@@ -201,17 +212,23 @@ func (a *Access) interruptChanges(s *server.Server) {
 	}
 }
 
-// amend tells the other servers, and those that start later, what only this one has seen.
+// amend tells the other servers, and those that start later, what only this one has seen or remembers. It keeps the next read
+// waiting for no longer than pollEvery.
 func (a *Access) amend(ctx context.Context, log *slog.Logger) {
+	ctx, cancel := context.WithTimeout(ctx, pollEvery)
+	defer cancel()
 	a.mu.RLock()
-	escaping := a.seen.Escaping(&a.revoked, time.Now())
+	missing, lost := a.seen.Escaping(&a.revoked, time.Now()), slices.Collect(maps.Keys(a.lost))
 	a.mu.RUnlock()
-	for _, r := range escaping {
-		writing, cancel := context.WithTimeout(ctx, pollEvery)
-		err := a.record(writing, r, nil)
-		cancel()
-		if err != nil {
-			log.Warn("cannot yet revoke a token that a wrong clock has let escape", "error", err)
+	if len(lost) > 0 {
+		// A store that no owner has used may be waiting for a restore, and must stay empty.
+		if recovery, _, err := server.ReadRecovery(ctx, a.store); err == nil && len(recovery.Key) > 0 {
+			missing = append(missing, lost...)
+		}
+	}
+	for _, r := range missing {
+		if err := a.record(ctx, r, nil); err != nil {
+			log.Warn("cannot yet store a revocation that only this server knows", "error", err)
 			return
 		}
 	}

@@ -171,3 +171,48 @@ func TestARevokedOperatorCannotFinishRevokingAnother(t *testing.T) {
 	}
 	s.Do(200, s.Admin, "GET", "revocations", "")
 }
+
+// A forgetfulStore can lose its revocations, as old disks do.
+type forgetfulStore struct {
+	store.Store
+	revocations atomic.Pointer[store.Memory]
+}
+
+func (s *forgetfulStore) holding(log store.Log) store.Store {
+	if log == backup.Revocations {
+		return s.revocations.Load()
+	}
+	return s.Store
+}
+
+func (s *forgetfulStore) Read(ctx context.Context, log store.Log, from uint64) ([]store.Record, error) {
+	return s.holding(log).Read(ctx, log, from)
+}
+
+func (s *forgetfulStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	return s.holding(log).Append(ctx, log, after, data)
+}
+
+func TestARunningServerGivesBackTheRevocationsThatTheStoreHasLost(t *testing.T) {
+	forgetful := &forgetfulStore{Store: new(store.Memory)}
+	forgetful.revocations.Store(new(store.Memory))
+	cfg := server.Config{Store: forgetful, Partitions: 1}
+	s := apitest.New(t, 1).Start(cfg)
+	mint := func(subject, id string, issued time.Time) string {
+		return s.Secret.Mint(auth.Claims{Subject: subject, ID: id, IssuedAt: issued, Expires: issued.Add(time.Hour), Grants: grants{"novel": auth.Write}})
+	}
+	stolen, former := mint("ann", "stolen", time.Now()), mint("ben", "former", time.Now())
+	s.Do(201, s.Admin, "POST", "revocations", `{"id":"stolen"}`)
+	revoked := apitest.JSON[auth.Revocation](s.Do(201, s.Admin, "POST", "revocations", `{"subject":"ben"}`))
+	renewed := mint("ben", "renewed", revoked.Time.Add(time.Second))
+	s.Do(200, renewed, "GET", "manuscripts", "")
+
+	forgetful.revocations.Store(new(store.Memory))
+	s.Eventually("the store has both again", func() bool { return len(apitest.Must(forgetful.Read(s.Ctx, backup.Revocations, 0))) == 2 })
+	s.Do(200, renewed, "GET", "manuscripts", "")
+	s.Stop()
+	s.Start(cfg)
+	s.Do(401, stolen, "GET", "manuscripts", "")
+	s.Do(401, former, "GET", "manuscripts", "")
+	s.Do(200, renewed, "GET", "manuscripts", "")
+}

@@ -88,7 +88,7 @@ func (a *API) storeThreads(ctx context.Context, r *request, file *document.Docum
 		return nil
 	}
 	onComments := *r
-	onComments.name += comments
+	onComments.name, onComments.brings = r.name+comments, ""
 	if err := stillMeant(); err != nil {
 		return err
 	}

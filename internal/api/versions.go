@@ -418,6 +418,7 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 // restore edits the manuscript as an import does, so it merges with whatever others are writing. It changes nothing unless
 // the manuscript still has the given Ledger.Life.
 func (a *API) restore(ctx context.Context, r *request, life uint64, version versions.Reading, body Restoring) (result Restored, err error) {
+	r.brings = version.Text.Digest()
 	v, err := a.startImport(ctx, r)
 	if err != nil {
 		return result, err

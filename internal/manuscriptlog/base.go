@@ -2,6 +2,7 @@ package manuscriptlog
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/text"
@@ -13,6 +14,20 @@ type Base struct {
 	Ledger *Ledger
 	Text   func() (delta.Delta, error)
 	Note   string // for the laptop whose state this was, if it was merged: what could not be made
+	Since  Place  // from where on this log has its effect, or later
+}
+
+// InEffect returns those of some stored bases, oldest first, whose effect a log has. They are stored apart from it, so a
+// backup or an old disk can pair them with a log that ends too soon.
+func InEffect(bases []Base, l *Ledger) (kept []Base) {
+	for _, base := range slices.Backward(bases) {
+		brings := func(later Base) bool { return later.Ledger.Descends(base.Since) }
+		if l.Descends(base.Since) || slices.ContainsFunc(kept, brings) {
+			kept = append(kept, base)
+		}
+	}
+	slices.Reverse(kept)
+	return kept
 }
 
 // Bases returns those that an archive's own entries give.

@@ -72,7 +72,8 @@ func (o *Owner) overlapsMerge(f *Offer, entries []savedEntry) bool {
 		at := base.Ledger.Place()
 		return !o.ledger.Descends(at) && (f.ledger.Includes(at) || base.Ledger.Includes(f.ledger.Place()))
 	}
-	return slices.ContainsFunc(entries, isMerge) && (slices.ContainsFunc(f.Bases, overlaps) || o.Merged != nil && overlaps(*o.Merged))
+	return slices.ContainsFunc(entries, isMerge) &&
+		(slices.ContainsFunc(manuscriptlog.InEffect(f.Bases, o.ledger), overlaps) || o.Merged != nil && overlaps(*o.Merged))
 }
 
 // prepare works out the edits that merge an offer.
@@ -82,7 +83,7 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	if err != nil {
 		return err
 	}
-	bases = append(bases, f.Bases...)
+	bases = append(bases, manuscriptlog.InEffect(f.Bases, m.ledger)...)
 	if earlier, err := m.restored.Bases(); err == nil {
 		bases = append(bases, earlier...)
 	}
@@ -149,6 +150,7 @@ func (o *Owner) finishMerge(f *Offer) *protocol.Refusal {
 		}
 	}
 	if m.isNew {
+		m.base.Since = o.ledger.Place()
 		o.Merged, o.mergedAt = m.base, o.ledger.Index
 	}
 	answer := notAdopted("its saved edits have been merged by paragraphs")

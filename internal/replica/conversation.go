@@ -52,7 +52,7 @@ type conversation struct {
 
 // asksPerStart divides up the numbers of asks. Those of a laptop's nth start begin at n times this, so they rise across
 // restarts although only the count of starts is stored.
-const asksPerStart = 1 << 24
+const asksPerStart = manuscriptlog.AsksPerStart
 
 // enter changes the phase, and drops what belonged to the last one.
 func (c *conversation) enter(next phase) {

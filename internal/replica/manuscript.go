@@ -52,6 +52,9 @@ type Options struct {
 	// Status has a Refusal.
 	NoFallback bool
 
+	// Errand is for a laptop that runs once. The ledger shows it; see manuscriptlog.Member.Errand.
+	Errand uint32
+
 	// Cutting, if set, is given the work of each cut, so that edits need not wait for it. The host does it when it likes,
 	// on any goroutine and without its lock, and then calls FinishCut, or Touch on a Laptop.
 	Cutting func(*text.Cut)

@@ -8,10 +8,11 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/wire"
 )
 
 // The bases of a restored manuscript are kept as automatic versions in a second log, which nobody lists. So they are
-// backed up, expire and are erased as the others are. A base's ledger is in its version's Name, and its note in Author.
+// backed up, expire and are erased as the others are. A base's Since and its ledger are in its version's Name, and its note in Author.
 
 const (
 	basesSuffix = "\x00bases"
@@ -30,12 +31,13 @@ func (l Log) Bases(ctx context.Context, now time.Time) (bases []manuscriptlog.Ba
 		return nil, err
 	}
 	for _, v := range s.versions {
-		ledger, err := manuscriptlog.DecodeLedger([]byte(v.Name))
-		if err != nil {
+		r := &wire.Reader{Rest: []byte(v.Name)}
+		base := manuscriptlog.Base{Since: manuscriptlog.ReadPlace(r), Note: v.Author, Text: func() (delta.Delta, error) { return s.Read(v.ID) }}
+		if base.Ledger, err = manuscriptlog.DecodeLedger(r.Rest); err != nil {
 			return nil, err
 		}
 		if !v.Expired(now) {
-			bases = append(bases, manuscriptlog.Base{Ledger: ledger, Note: v.Author, Text: func() (delta.Delta, error) { return s.Read(v.ID) }})
+			bases = append(bases, base)
 		}
 	}
 	return bases, nil
@@ -44,7 +46,13 @@ func (l Log) Bases(ctx context.Context, now time.Time) (bases []manuscriptlog.Ba
 func (l Log) keepBasesIn(ctx context.Context, a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
 	var bases []manuscriptlog.Base
 	err := l.compute(func() (err error) {
-		bases, err = a.Bases()
+		if bases, err = a.Bases(); err != nil || len(bases) == 0 {
+			return err
+		}
+		end, err := a.LedgerAt(a.Last())
+		for i := 0; i < len(bases) && err == nil; i++ {
+			bases[i].Since = end.Place()
+		}
 		return err
 	})
 	if err != nil {
@@ -56,7 +64,10 @@ func (l Log) keepBasesIn(ctx context.Context, a manuscriptlog.Archive, now time.
 // KeepBases stores some bases, unless that has been done.
 func (l Log) KeepBases(ctx context.Context, bases []manuscriptlog.Base, now time.Time, lifetime time.Duration) error {
 	for _, base := range bases {
-		v := Version{Reason: Fallback, Name: string(base.Ledger.Encode()), Author: base.Note, Time: now, Expires: now.Add(lifetime)}
+		var name wire.Writer
+		base.Since.Write(&name)
+		name.Raw(base.Ledger.Encode())
+		v := Version{Reason: Fallback, Name: string(name), Author: base.Note, Time: now, Expires: now.Add(lifetime)}
 		if err := l.bases().Update(ctx, func(s *Set) error { return s.addBase(base, v) }); err != nil {
 			return err
 		}
@@ -114,5 +125,5 @@ func (s *Set) predatesErasure(base manuscriptlog.Base) bool {
 
 func baseID(base manuscriptlog.Base) uint64 {
 	at := base.Ledger.Place()
-	return momentID(at.Term, at.Index, uint64(at.Branch))
+	return momentID(at.Term, at.Index, uint64(at.Branch), uint64(base.Since.Branch))
 }

@@ -1,0 +1,162 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/api"
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
+)
+
+func (s *novelSite) importText(text string) {
+	s.t.Helper()
+	s.Do(200, s.Admin, "PUT", "manuscripts/novel/content?format=delta&force=true", fmt.Sprintf(`[{"insert":%q}]`, text))
+}
+
+// The backup lacks an import, so somebody makes it again. Then a laptop brings the first one back.
+func TestAnImportThatIsRepeatedAfterARestoreIsThereOnce(t *testing.T) {
+	for name, prepare := range map[string]func(*novelSite) (do func()){
+		"of a new book": func(s *novelSite) func() { return func() { s.importText(sevenParagraphs) } },
+		"of more paragraphs": func(s *novelSite) func() {
+			s.importText("\nOne apple.\nTwo pears.")
+			return func() { s.importText(sevenParagraphs) }
+		},
+		"of a version": func(s *novelSite) func() {
+			s.importText(sevenParagraphs)
+			v := apitest.JSON[api.Version](s.Do(201, s.Admin, "POST", "manuscripts/novel/versions", `{"name":"whole"}`))
+			s.importText("\nOne apple.\nTwo pears.")
+			return func() { s.Do(200, s.Admin, "POST", fmt.Sprintf("manuscripts/novel/versions/%d/restore", v.ID), "{}") }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startNovelSite(t)
+			do := prepare(s)
+			monday := s.backUp()
+			do()
+			ann := s.join("ann")
+			ann.typeAfter("Seven nuts.", "\nEight quinces.")
+			ann.sync()
+			s.cut(ann)
+			ann.goOffline()
+			ann.typeAfter("Four", " dried")
+
+			s.restore(monday)
+			do()
+			ann.sync()
+			s.expectText(paragraphsWith("Four", "Four dried") + "\nEight quinces.")
+		})
+	}
+}
+
+func TestAnotherImportAfterARestoreLeavesTheRecoveryExact(t *testing.T) {
+	s := startNovelSite(t)
+	s.importText(sevenParagraphs)
+	monday := s.backUp()
+	s.importText(paragraphsWith("Two", "Two ripe"))
+	ann := s.join("ann")
+	ann.goOffline()
+
+	s.restore(monday)
+	s.importText(paragraphsWith("pears", "pears and quinces"))
+	ann.sync()
+	s.expectText(paragraphsWith("Two pears", "Two ripe pears and quinces"))
+	if state := s.Do(200, s.Admin, "GET", "manuscripts/novel/recovery", ""); !strings.Contains(state, `"adopted":1`) {
+		t.Errorf("Ann's state was not adopted: %s", state)
+	}
+}
+
+// Ann returns when the repeat has compared its file with the text, and has yet to send anything.
+func TestARepeatedImportThatALaptopOvertakesIsThereOnce(t *testing.T) {
+	s := startNovelSite(t)
+	s.importText("\nOne apple.\nTwo pears.")
+	monday := s.backUp()
+	s.importText(sevenParagraphs)
+	ann := s.join("ann")
+	ann.goOffline()
+
+	watched := s.restoreWatched(monday)
+	annReturns := func() {
+		if watched.appending.Swap(nil) != nil {
+			ann.trySync()
+		}
+	}
+	watched.appending.Store(&annReturns)
+	s.Do(503, s.Admin, "PUT", "manuscripts/novel/content?format=delta&force=true", fmt.Sprintf(`[{"insert":%q}]`, sevenParagraphs))
+	s.importText(sevenParagraphs)
+	s.expectText(sevenParagraphs)
+}
+
+// A watchedStore can call a function before it lists the versions, or appends to them.
+type watchedStore struct {
+	store.Memory
+	listing, appending atomic.Pointer[func()]
+}
+
+func (s *watchedStore) List(ctx context.Context, kind store.Kind) ([]string, error) {
+	if f := s.listing.Load(); f != nil && kind == store.Version {
+		(*f)()
+	}
+	return s.Memory.List(ctx, kind)
+}
+
+func (s *watchedStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	if f := s.appending.Load(); f != nil && log.Kind == store.Version {
+		(*f)()
+	}
+	return s.Memory.Append(ctx, log, after, data)
+}
+
+// restoreWatched is restore, with versions.
+func (s *novelSite) restoreWatched(b []byte) *watchedStore {
+	s.Stop()
+	to := new(watchedStore)
+	apitest.Must(backup.Restore(s.Ctx, bytes.NewReader(b), backup.Target{Store: to, Partitions: 1, Recovery: time.Hour}, func(int, int) {}))
+	s.Start(server.Config{Store: to, Partitions: 1, KeepVersions: time.Hour, EraseWithin: 2 * time.Second})
+	return to
+}
+
+// Ann is merged while a backup is being made, which so has her base but not her edits. That backup is restored, and her
+// laptop is lost. Ben has read the same edits.
+func TestABaseThatIsAheadOfItsTextHidesNoEdits(t *testing.T) {
+	s, ann := writtenNovel(t)
+	ben := s.join("ben")
+	monday := s.backUp()
+	ann.typeAfter("Two", " ripe")
+	ann.sync()
+	ben.sync()
+	ben.goOffline()
+	ann.sync()
+	ann.goOffline()
+
+	watched := s.restoreWatched(monday)
+	s.endRecovery()
+	var lists atomic.Int32
+	mergeAnn := func() {
+		if lists.Add(1) == 2 { // the text has been copied
+			ann.trySync()
+			ann.goOffline()
+			for bases := 0; bases == 0 && s.Ctx.Err() == nil; time.Sleep(time.Millisecond) {
+				found, _ := s.Servers[0].Versions("novel").Bases(s.Ctx, time.Now())
+				bases = len(found)
+			}
+		}
+	}
+	watched.listing.Store(&mergeAnn)
+	tuesday := s.backUp()
+	s.expectText(paragraphsWith("Two", "Two ripe"))
+
+	s.restoreWatched(tuesday)
+	s.endRecovery()
+	s.expectText(sevenParagraphs)
+	ben.sync()
+	s.expectText(paragraphsWith("Two", "Two ripe"))
+}

@@ -1,0 +1,16 @@
+# HU1: an import that was repeated after a restore was there twice
+
+**How it showed.** A book was imported after the backup. After the restore it was missing, so it was imported again. A laptop then
+brought the first one back, and the book was there twice, with no mark and no notice. So was a chapter that a version had restored.
+
+**Cause.** The record that makes an import once is kept with the versions, and was lost with the cluster. To an adoption the two were
+different people's edits. For a new book, [KN4](KN4-typing-under-a-lost-name.md)'s fix had opened the way.
+
+**Fix.** An import numbers its asks from a hash of its text, which so shows in the ledger. If an offered state has an import that this
+log lacks, and one of the same text has added something here, the state is merged by paragraphs. One that is still under way is retired.
+
+**Tests.** `TestAnImportThatIsRepeatedAfterARestoreIsThereOnce`, `TestARepeatedImportThatALaptopOvertakesIsThereOnce`, and
+`TestAnotherImportAfterARestoreLeavesTheRecoveryExact`, in client.
+
+**Cost.** That manuscript's laptops take the fallback. No format changes. An import that 1.0 made says nothing of its text, and is not
+recognised. A file that has changed between the two is another import, and both are kept.
