@@ -44,6 +44,8 @@ func TestAnImportThatIsRepeatedAfterARestoreIsThereOnce(t *testing.T) {
 			do()
 			ann := s.join("ann")
 			ann.typeAfter("Seven nuts.", "\nEight quinces.")
+			ann.typeAfter("Five", " sour")
+			ann.remove("\nSix dates.")
 			ann.sync()
 			s.cut(ann)
 			ann.goOffline()
@@ -51,8 +53,11 @@ func TestAnImportThatIsRepeatedAfterARestoreIsThereOnce(t *testing.T) {
 
 			s.restore(monday)
 			do()
+			cyd := s.join("cyd")
+			cyd.typeAfter("Three", " red")
+			cyd.sync()
 			ann.sync()
-			s.expectText(paragraphsWith("Four", "Four dried") + "\nEight quinces.")
+			s.expectText(paragraphsWith("Three", "Three red", "Four", "Four dried", "Five", "Five sour", "\nSix dates.", "") + "\nEight quinces.")
 		})
 	}
 }

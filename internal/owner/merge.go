@@ -112,7 +112,7 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	if err != nil {
 		return err
 	}
-	baseText, err := from.Text()
+	baseText, err := m.textWithRepeats(from, f, stored)
 	mine, err2 := manuscriptlog.ReadWhole(offered)
 	currentText, err3 := manuscriptlog.ReadWhole(current.Doc)
 	if cmp.Or(err, err2, err3) != nil {

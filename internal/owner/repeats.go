@@ -4,6 +4,7 @@ import (
 	"path"
 	"slices"
 
+	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/text"
 )
@@ -11,28 +12,33 @@ import (
 // Whoever misses an import after a restore will make it again, and a laptop may then bring the first one back. An exact
 // merge of the two would have the text twice. Each import's errand stands for its text, so the ledgers show such a repeat.
 
-// repeats returns the imports of this log that repeat one which only an offered state has.
-func (o *Owner) repeats(f *Offer) (ids []uint64) {
+// A repeat is an import of this log that has the errand of one which only an offered state has.
+type repeat struct {
+	*manuscriptlog.Member
+	same bool // its edits are as long as that one's, so both are whole
+}
+
+func repeatsOf(own, offered *manuscriptlog.Ledger) (repeats []repeat) {
 	isImport := func(m *manuscriptlog.Member) bool { return path.Base(m.Name) == Importer && m.Errand() != 0 }
-	lost := map[uint64]bool{}
-	for i := range f.ledger.Members {
-		if m := &f.ledger.Members[i]; isImport(m) && m.Last.Tick > 0 && m.Last != o.ledger.Member(m.ID).Last {
-			lost[m.Errand()] = true
+	lost := map[uint64][]uint32{} // by errand, the ticks of each
+	for i := range offered.Members {
+		if m := &offered.Members[i]; isImport(m) && m.Last.Tick > 0 && m.Last != own.Member(m.ID).Last {
+			lost[m.Errand()] = append(lost[m.Errand()], m.Last.Tick)
 		}
 	}
-	for i := range o.ledger.Members {
-		if m := &o.ledger.Members[i]; isImport(m) && lost[m.Errand()] && f.ledger.Find(m.ID) < 0 {
-			ids = append(ids, m.ID)
+	for i := range own.Members {
+		if m := &own.Members[i]; isImport(m) && lost[m.Errand()] != nil && offered.Find(m.ID) < 0 {
+			repeats = append(repeats, repeat{m, slices.Contains(lost[m.Errand()], m.Last.Tick)})
 		}
 	}
-	return ids
+	return repeats
 }
 
 // stopRepeats retires those that are under way, since they have compared their file with a text that lacks the offer.
 func (o *Owner) stopRepeats(f *Offer) {
 	if o.mayMerge(f) {
-		for _, id := range o.repeats(f) {
-			o.Retire(id)
+		for _, r := range repeatsOf(o.ledger, f.ledger) {
+			o.Retire(r.ID)
 		}
 	}
 }
@@ -40,8 +46,34 @@ func (o *Owner) stopRepeats(f *Offer) {
 // repeatsImport reports whether a repeat has added text in some entries. The offered state must then be merged by
 // paragraphs, which sees that both have added the same.
 func (o *Owner) repeatsImport(f *Offer, entries []savedEntry) bool {
-	repeats := o.repeats(f)
-	return slices.ContainsFunc(entries, func(e savedEntry) bool {
-		return slices.Contains(repeats, e.laptop) && slices.ContainsFunc(e.Edits, func(edit text.Edit) bool { return edit.Kind == text.Insert })
+	return slices.ContainsFunc(repeatsOf(o.ledger, f.ledger), func(r repeat) bool {
+		return slices.ContainsFunc(entries, func(e savedEntry) bool {
+			return e.laptop == r.ID && slices.ContainsFunc(e.Edits, func(edit text.Edit) bool { return edit.Kind == text.Insert })
+		})
 	})
+}
+
+// textWithRepeats returns the text of a base, and of the repeats that this log has made to just that text. The offered state
+// has grown from the same, so what it has changed in the imported paragraphs is then merged as a change.
+func (m *merge) textWithRepeats(base *manuscriptlog.Base, f *Offer, stored manuscriptlog.Archive) (delta.Delta, error) {
+	repeats, recovery := repeatsOf(m.ledger, f.ledger), m.ledger.Recovery
+	if len(repeats) == 0 || base.Ledger.Place() != recovery.Reached || m.ledger.Checkpoint > recovery.Start {
+		return base.Text()
+	}
+	end, onlyRepeats := recovery.Start, true
+	err := stored.Each(recovery.Start, m.ledger.Index, func(e *manuscriptlog.Entry) error {
+		madeIt := func(r repeat) bool { return r.same && r.LastWriter() == e.Replica }
+		if onlyRepeats = onlyRepeats && (e.Kind != manuscriptlog.Edits || slices.ContainsFunc(repeats, madeIt)); onlyRepeats {
+			end++
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	state, err := stored.At(end)
+	if err != nil {
+		return nil, err
+	}
+	return manuscriptlog.ReadWhole(state.Doc)
 }

@@ -8,9 +8,11 @@ different people's edits. For a new book, [KN4](KN4-typing-under-a-lost-name.md)
 
 **Fix.** An import numbers its asks from a hash of its text, which so shows in the ledger. If an offered state has an import that this
 log lacks, and one of the same text has added something here, the state is merged by paragraphs. One that is still under way is retired.
+The text just after the repeat serves as the base, so that later changes to the imported paragraphs come back as changes.
 
 **Tests.** `TestAnImportThatIsRepeatedAfterARestoreIsThereOnce`, `TestARepeatedImportThatALaptopOvertakesIsThereOnce`, and
 `TestAnotherImportAfterARestoreLeavesTheRecoveryExact`, in client.
 
 **Cost.** That manuscript's laptops take the fallback. No format changes. An import that 1.0 made says nothing of its text, and is not
-recognised. A file that has changed between the two is another import, and both are kept.
+recognised. A file that has changed between the two is another import, and both are kept. If somebody else wrote between the restore and
+the repeat, or the recovery has been followed by a cut, a paragraph that was imported and then changed is there in both forms.
