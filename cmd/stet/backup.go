@@ -13,7 +13,6 @@ import (
 	"net/url"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -364,19 +363,10 @@ func identify(ctx context.Context, location string) (backup.Identity, error) {
 		return backup.Identify(in)
 	case err == nil && len(note) == 0:
 		return backup.Identity{}, errAnonymous
-	case len(note) < 3:
+	case err != nil:
 		return backup.Identity{}, err
 	}
-	branch, err := strconv.ParseUint(note[2], 10, 32)
-	return backup.Identity{ID: note[0], Cluster: note[1], Branch: uint32(branch)}, err
-}
-
-// noteOf returns what identify reads in an encrypted backup.
-func noteOf(i backup.Identity) []string {
-	if i.Cluster == "" {
-		return []string{i.ID}
-	}
-	return []string{i.ID, i.Cluster, fmt.Sprint(i.Branch)}
+	return backup.ParseNote(note)
 }
 
 // mayHaveMore reports whether an earlier backup may have the only copy of something, beside a new one.
@@ -444,7 +434,7 @@ func (j *backupJob) store(previous earlierBackup) (b storedBackup, err error) {
 
 	var found backup.Findings
 	write := func(out io.Writer) error {
-		return j.recipients.WithNote(noteOf(identity)...).Encrypt(out, func(plain io.Writer) (err error) {
+		return j.recipients.WithNote(identity.Note()...).Encrypt(out, func(plain io.Writer) (err error) {
 			b.Summary, found, err = backup.Check(j.Context(), io.TeeReader(io.MultiReader(&start, source), plain), true, update)
 			return err
 		})

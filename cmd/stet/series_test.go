@@ -231,3 +231,40 @@ func TestAClusterThatIsRestoredFromAnOlderBackupDoesNotDeleteTheNewer(t *testing
 		t.Errorf("the backups are %v", files)
 	}
 }
+
+// The backup has the only copy of a version, which no laptop can bring back.
+func TestAClusterThatHasLostDataDoesNotDeleteTheBackupThatHasIt(t *testing.T) {
+	for name, lose := range map[string]func(d desk, st store.Store, monday []byte){
+		"a loss that spares the settings": func(d desk, st store.Store, _ []byte) {
+			if err := server.ReportLoss(d.Ctx, st, 7, time.Now()); err != nil {
+				d.t.Fatal(err)
+			}
+		},
+		"old disks that nobody has noticed": func(d desk, st store.Store, monday []byte) {
+			apitest.Must(st.Append(d.Ctx, server.BackupsLog, apitest.Must(st.Last(d.Ctx, server.BackupsLog)).Pos, monday))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for pattern, place := range map[string]string{"plain/*.backup": "plain/ --keep 1", "file.stet*": "file.stet", "sealed/*.age": "sealed/ --keep 1"} {
+				st := new(store.Memory)
+				d := desk{Site: apitest.New(t, 1).Start(server.Config{Store: st, Partitions: 1}), t: t}
+				t.Chdir(t.TempDir())
+				t.Setenv("STET_SERVER", d.URLs[0])
+				t.Setenv("STET_TOKEN", d.Admin)
+				if strings.HasPrefix(place, "sealed") {
+					place += " --encrypt-to " + strings.TrimSpace(operate("backup-key key"))
+				}
+				d.expect("backup "+place, "Backed up")
+				tuesday := apitest.Must(os.ReadFile(apitest.Must(filepath.Glob(pattern))[0]))
+
+				lose(d, st, []byte(`{"newest":{"id":"MONDAY","time":"2020-01-06T00:00:00Z"}}`))
+				d.expect("backup "+place, "Backed up")
+				d.expect("backup "+place, "Backed up")
+				files := apitest.Must(filepath.Glob(pattern))
+				if len(files) != 2 || !slices.ContainsFunc(files, func(file string) bool { return bytes.Equal(apitest.Must(os.ReadFile(file)), tuesday) }) {
+					t.Errorf("want the backup from before the loss and the newest, and there are %v", files)
+				}
+			}
+		})
+	}
+}

@@ -22,7 +22,7 @@ const (
 // A Summary describes a backup.
 type Summary struct {
 	Label
-	Follows     string `json:"follows,omitempty"` // the id of the last backup that the cluster had confirmed, or was restored from
+	Follows     *Label `json:"follows,omitempty"` // the last that the cluster had confirmed, or was restored from; nil from 1.0
 	Pinned      bool   `json:"pinned"`            // it took pins, which recovery needs to be exact
 	Manuscripts int    `json:"manuscripts"`       // with those of comments and deleted ones; once it is read, without deleted comments
 	Revocations int    `json:"revocations"`

@@ -4,7 +4,10 @@ import (
 	"bufio"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"io"
+	"strings"
+	"time"
 
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -18,12 +21,42 @@ type Identity struct {
 	Cluster string
 	// Branch is the ID in server.Recovery, which changes whenever the cluster goes back in time.
 	Branch  uint32
-	Follows string // as in Summary
+	Loss    bool      // as in server.Recovery
+	Pinned  time.Time // when it began, if it took pins; a cluster has no record of the others
+	Follows *Label    // as in Summary
 }
 
 // Covers reports whether a backup has all that an earlier one of its cluster has, but for what was deleted on purpose.
 func (i Identity) Covers(earlier Identity) bool {
-	return i.Branch == earlier.Branch || i.Follows == earlier.ID
+	switch sameBranch := i.Branch == earlier.Branch; {
+	case i.Loss && !(sameBranch && earlier.Loss): // it may have spared the record of backups
+		return false
+	case i.Follows == nil:
+		return sameBranch
+	case i.Follows.ID == earlier.ID:
+		return true
+	default: // a cluster that has forgotten a backup has old disks, though no laptop may have shown that yet
+		return sameBranch && !i.Follows.Time.Before(earlier.Pinned)
+	}
+}
+
+// Note returns what Covers needs of an earlier backup, as words that can be stored unencrypted.
+func (i Identity) Note() []string {
+	if i.Cluster == "" {
+		return []string{i.ID}
+	}
+	return strings.Fields(fmt.Sprintln(i.ID, i.Cluster, i.Branch, i.Loss, i.Pinned.Unix()))
+}
+
+// ParseNote is the inverse of Note.
+func ParseNote(words []string) (i Identity, err error) {
+	if len(words) < 2 {
+		return i, nil
+	}
+	var pinned int64
+	_, err = fmt.Sscan(strings.Join(words, " "), &i.ID, &i.Cluster, &i.Branch, &i.Loss, &pinned)
+	i.Pinned = time.Unix(pinned, 0)
+	return i, err
 }
 
 // Identify reads the start of a backup, and somewhat more.
@@ -31,6 +64,9 @@ func Identify(from io.Reader) (Identity, error) {
 	r := &reader{in: bufio.NewReader(from)}
 	summary, err := r.header()
 	identity := Identity{ID: summary.ID, Follows: summary.Follows}
+	if summary.Pinned {
+		identity.Pinned = summary.Time
+	}
 	for err == nil {
 		var kind byte
 		var payload []byte
@@ -44,7 +80,7 @@ func Identify(from io.Reader) (Identity, error) {
 		if log.Log == server.RecoveryLog && len(log.Records) > 0 {
 			recovery, err := server.DecodeRecovery(log.Records[len(log.Records)-1])
 			sum := sha256.Sum256(append([]byte("stet cluster "), recovery.Key...))
-			identity.Cluster, identity.Branch = hex.EncodeToString(sum[:12]), recovery.ID
+			identity.Cluster, identity.Branch, identity.Loss = hex.EncodeToString(sum[:12]), recovery.ID, recovery.Loss
 			return identity, err
 		}
 	}

@@ -37,7 +37,7 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 	if err != nil {
 		return err
 	}
-	summary.Follows = newest.ID
+	summary.Follows = &newest
 	var pins *pinner
 	if summary.Pinned {
 		if pins, err = beginPinning(ctx, st, owners, summary.Label); err != nil {
