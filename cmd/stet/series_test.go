@@ -239,6 +239,7 @@ func TestAClusterThatHasLostDataDoesNotDeleteTheBackupThatHasIt(t *testing.T) {
 			if err := server.ReportLoss(d.Ctx, st, 7, time.Now()); err != nil {
 				d.t.Fatal(err)
 			}
+			d.Do(200, d.Admin, "DELETE", "recovery", "")
 		},
 		"old disks that nobody has noticed": func(d desk, st store.Store, monday []byte) {
 			apitest.Must(st.Append(d.Ctx, server.BackupsLog, apitest.Must(st.Last(d.Ctx, server.BackupsLog)).Pos, monday))

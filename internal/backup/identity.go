@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,7 +22,7 @@ type Identity struct {
 	Cluster string
 	// Branch is the ID in server.Recovery, which changes whenever the cluster goes back in time.
 	Branch  uint32
-	Loss    bool      // as in server.Recovery
+	Loss    bool      // some recovery has been after a loss
 	Pinned  time.Time // when it began, if it took pins; a cluster has no record of the others
 	Follows *Label    // as in Summary
 }
@@ -80,7 +81,11 @@ func Identify(from io.Reader) (Identity, error) {
 		if log.Log == server.RecoveryLog && len(log.Records) > 0 {
 			recovery, err := server.DecodeRecovery(log.Records[len(log.Records)-1])
 			sum := sha256.Sum256(append([]byte("stet cluster "), recovery.Key...))
-			identity.Cluster, identity.Branch, identity.Loss = hex.EncodeToString(sum[:12]), recovery.ID, recovery.Loss
+			identity.Cluster, identity.Branch = hex.EncodeToString(sum[:12]), recovery.ID
+			identity.Loss = slices.ContainsFunc(log.Records, func(record []byte) bool { // one that has been ended no longer says so
+				recovery, _ := server.DecodeRecovery(record)
+				return recovery.Loss
+			})
 			return identity, err
 		}
 	}
