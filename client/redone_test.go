@@ -165,3 +165,36 @@ func TestABaseThatIsAheadOfItsTextHidesNoEdits(t *testing.T) {
 	ben.sync()
 	s.expectText(paragraphsWith("Two", "Two ripe"))
 }
+
+// The backup has the name as deleted. Ann wrote the next book of that name, and returns after the recovery.
+func TestALateLaptopBringsBackABookWhoseNameWasFreeInTheBackup(t *testing.T) {
+	for _, deletedSince := range []bool{false, true} {
+		t.Run(fmt.Sprint("deleted since the restore: ", deletedSince), func(t *testing.T) {
+			s := startNovelSite(t)
+			s.importText("An earlier book.")
+			s.Do(204, s.Admin, "DELETE", "manuscripts/novel", "")
+			monday := s.backUp()
+			if deletedSince { // so that both logs count as many deletions
+				s.importText("Another.")
+				s.Do(204, s.Admin, "DELETE", "manuscripts/novel", "")
+			}
+			s.importText(sevenParagraphs)
+			ann := s.join("ann")
+			ann.goOffline()
+
+			s.restore(monday)
+			s.Do(200, s.Admin, "DELETE", "recovery", "")
+			s.Stop() // so that the owner has heard
+			s.Start(server.Config{Store: s.store, Partitions: 1})
+			if deletedSince {
+				s.Do(204, s.Admin, "DELETE", "manuscripts/novel", "")
+			}
+			ann.visit()
+			if refusal := ann.Status().Refusal; (refusal != nil) != deletedSince {
+				t.Fatalf("Ann's refusal is %v", refusal)
+			} else if !deletedSince {
+				s.expectText(sevenParagraphs)
+			}
+		})
+	}
+}

@@ -62,6 +62,22 @@ func (o *Owner) mayMerge(f *Offer) bool {
 		!o.ledger.Descends(f.ledger.Place())
 }
 
+// mayBeMadeAgain reports whether the manuscript was deleted before the restore, and a place in the lost log may be in a
+// later one of its name.
+func (o *Owner) mayBeMadeAgain(at manuscriptlog.Place) bool {
+	l := o.ledger
+	deletedSince := l.HasBranch(o.LastRestore.ID) && l.Origin > l.Recovery.Start
+	return l.Erased && o.LastRestore.ID != 0 && !deletedSince && at.Erasures >= l.Erasures
+}
+
+// makeAgain makes the manuscript if an offer shows that the lost log did, and it is too late to adopt that.
+func (o *Owner) makeAgain(f *Offer) {
+	if f.damage == nil && f.ledgerAttested && !o.Recovering() && o.mayBeMadeAgain(f.ledger.Place()) &&
+		f.ledger.Descends(o.reached()) && o.ledger.Sealed >= o.ledger.Origin {
+		o.Create()
+	}
+}
+
 // overlapsMerge reports whether an offered state has changes that some entries have brought in by a merge. Were it
 // adopted, and those entries logged again, the text would have the changes twice.
 func (o *Owner) overlapsMerge(f *Offer, entries []savedEntry) bool {
