@@ -89,6 +89,7 @@ To start, read [why each compaction rule is safe](compaction-rules.md), [recover
 | [A fresh reader](fresh-reader.md) | Can a stranger use and explain Stet from its documents alone? | |
 | [One rig](one-rig.md), [ports](ports.md) | How do tests start and break processes? | |
 | [Flaky tests](flaky-tests.md) | Why did tests fail only now and then? | |
+| [The editor's loose ends](editor-loose-ends.md) | Do the things that were seen, but not counted as bugs, break a promise? | |
 
 ## Measurements
 

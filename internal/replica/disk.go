@@ -47,6 +47,9 @@ type disk struct {
 	durable    uint64 // the last that the host has synced
 	identityAt uint64 // the last with a changed identity in it
 
+	saysPrivate  bool   // the host may have stored a Private that still holds
+	privateUntil uint64 // the write that ends the last one
+
 	actions      []unsynced // oldest first
 	acknowledged uint64     // the last action that is durable
 

@@ -38,7 +38,7 @@ type outbox struct {
 	saved    int        // falls to 0 when the laptop catches up; see forgetReceipts
 	sent     int        // falls back to saved with each new session
 	edits    int        // how many of the items are edits
-	private  int        // how many of the last items were made in this run, and have never been pushed
+	private  int        // how many of the last items are known never to have been pushed
 	inFlight []inFlight // the pushes from saved to sent, oldest first
 }
 
@@ -174,7 +174,7 @@ func overlay(doc *text.Doc, items []item) error {
 func (m *Manuscript) Push(n int) [][]byte {
 	o := &m.outbox
 	// What was read from the disk may not have been synced by the last run. It is once this run's first write is.
-	if m.formerID != 0 || m.disk.durable == 0 {
+	if m.formerID != 0 || m.disk.durable == 0 || o.sent == len(o.items) || !m.endPrivate() {
 		return m.takeMessages()
 	}
 	flying := 0

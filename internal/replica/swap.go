@@ -9,7 +9,7 @@ import (
 )
 
 // Swap exchanges two neighbouring passages, from from to middle and from there to to, and reports whether it could. One of
-// them, as mineIsFirst says, must be text that this laptop has typed since it was opened, and has never pushed.
+// them, as mineIsFirst says, must be text that this laptop has typed, and knows that it has never pushed.
 //
 // Those edits leave the outbox, and the passage is typed again in its new place. So the log gets it once, and nobody can
 // have worked on it where it was. An edit that was ever pushed is never changed, since that push may yet be logged.
@@ -75,4 +75,39 @@ func (m *Manuscript) outboxWithout(at, n, reach int) (items []item, ok bool) {
 		items = append(items, it)
 	}
 	return items, true
+}
+
+// Private says that the items of a laptop's stream, from some number on, have never been pushed. It holds until the count
+// of starts on the laptop's disk changes. So a run that knows nothing of it, such as one of release 1.0, ends it too.
+type Private struct{ Starts, From uint64 }
+
+// Private returns what the host may store for the next run, behind the next write; or the zero value, if the laptop is
+// about to push. The next push then waits for a write that counts one more start.
+func (m *Manuscript) Private() Private {
+	o := &m.outbox
+	if o.private == 0 || m.phase == following || m.phase == confirming {
+		return Private{}
+	}
+	m.disk.saysPrivate = true
+	return Private{m.starts, m.loggedCount() + uint64(len(o.items)-o.private) + 1}
+}
+
+// RestorePrivate takes what the host has stored, straight after Open, and reports whether that still holds.
+func (m *Manuscript) RestorePrivate(p Private) bool {
+	before := p.From - m.loggedCount() - 1 // for an item that has left the outbox, this wraps around
+	holds := p.Starts == m.starts-1 && before < uint64(len(m.outbox.items))
+	if holds {
+		m.outbox.private = len(m.outbox.items) - int(before)
+	}
+	return holds
+}
+
+// endPrivate makes void whatever Private has returned, and reports whether that is durable.
+func (m *Manuscript) endPrivate() bool {
+	d := &m.disk
+	if d.saysPrivate {
+		m.starts++
+		d.saysPrivate, d.identityChanged, d.privateUntil = false, true, d.next()
+	}
+	return d.privateUntil <= d.durable
 }

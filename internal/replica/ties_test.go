@@ -15,6 +15,7 @@ func newTie(t *testing.T, seed uint64, beforeCatchingUp func(*scene)) (s *scene,
 	s.save(s.ann, "[<>]")
 	s.sync(s.bob)
 	s.bob.link.Close()
+	s.bob.Reset()
 	r := rand.New(rand.NewPCG(seed, 0))
 	must := func(_ any, err error) { t.Helper(); s.ok(err) }
 	place := func(a *actor, of string) int { return len([]rune(strings.Split(a.Doc().Text(), of)[0])) }
@@ -47,7 +48,14 @@ func newTie(t *testing.T, seed uint64, beforeCatchingUp func(*scene)) (s *scene,
 
 func TestSwappedTextIsLoggedOnceAndNothingElseChanges(t *testing.T) {
 	for seed := range uint64(40) {
-		s, at, bobIsFirst := newTie(t, seed, func(*scene) {})
+		s, at, bobIsFirst := newTie(t, seed, func(s *scene) {
+			for run := range seed % 3 {
+				private := s.bob.Private()
+				s.bob = s.open(20+run, s.bob.disk)
+				s.bob.RestorePrivate(private)
+				s.bob.save()
+			}
+		})
 		doc := s.bob.Doc()
 		want := doc.Slice(0, at)
 		for _, part := range []delta.Delta{doc.Slice(at+3, at+6), doc.Slice(at, at+3), doc.Slice(at+6, doc.Len())} {
@@ -79,6 +87,25 @@ func TestTextThatMayHaveBeenPushedIsNeverSwapped(t *testing.T) {
 	for name, do := range map[string]func(*scene){
 		"a push that has not arrived": func(s *scene) { s.bob.Push(1000) },
 		"a restart":                   func(s *scene) { s.bob = s.open(7, s.bob.disk) },
+		"a push and a restart": func(s *scene) {
+			private := s.bob.Private()
+			for range 2 { // it must write before it may push
+				disk, pushed := s.bob.disk, len(s.bob.Push(1000)) > 0
+				if s.open(7, disk).RestorePrivate(private) == pushed {
+					t.Errorf("Bob has pushed: %v; his disk says otherwise", pushed)
+				}
+				s.bob.save()
+			}
+			s.bob = s.open(7, s.bob.disk)
+			s.bob.RestorePrivate(private)
+		},
+		"a run that has not said what it pushed": func(s *scene) {
+			private := s.bob.Private()
+			s.bob = s.open(7, s.bob.disk)
+			s.bob.save()
+			s.bob = s.open(8, s.bob.disk)
+			s.bob.RestorePrivate(private)
+		},
 	} {
 		if s, at, bobIsFirst := newTie(t, 1, do); !s.bob.Status().Following || s.bob.Swap(at, at+3, at+6, bobIsFirst) {
 			t.Errorf("after %s, Bob has not caught up, or has changed his edits", name)

@@ -12,4 +12,4 @@ never has it in the wrong place, and no time or size decides.
 **Test.** "a comment and a deletion hold, if their writer left…" in `web/test/paragraph-ends.test.ts`;
 `TestSwappedTextIsLoggedOnceAndNothingElseChanges` and `TestTextThatMayHaveBeenPushedIsNeverSwapped` in `internal/replica`.
 
-**Cost.** Ties that the move had mended now stay, after a restart and between some writers who are both online: [BE4](BE4-ties-that-are-not-mended.md).
+**Cost.** Some ties that the move had mended now stay, between writers who are both online: [BE4](BE4-ties-that-are-not-mended.md).

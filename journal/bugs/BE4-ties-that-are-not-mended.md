@@ -3,7 +3,7 @@
 **How it shows.** As [KN10](KN10-typing-at-a-paragraphs-end.md): words that are typed at a paragraph's end follow a co-editor's new
 paragraph. Nothing is lost. It happens if the break outranks the words, and the laptop that catches up later cannot move its part:
 
-- it may have pushed that already, as when both are online, or it has restarted since and does not know;
+- it may have pushed that already, as when both are online; or 1.0 has run on it since, and it does not know;
 - it is a Go laptop, or one of 1.0;
 - the passage has an image, or shares an edit or a mark's end with text outside it.
 
@@ -15,7 +15,7 @@ whatever its era. The only other character that it could name is the next block'
 takes that block's style, and does not exist at the text's end. An end marker in every paragraph would serve, but 1.0's manuscripts have none,
 and an editor writes nothing until a key is pressed. Another order in the text itself would make 1.0's laptops read the same edits differently.
 
-**What is left to try.** A laptop could store which edits it has never pushed, which would cover restarts. It would have to write to its
-disk before each return, and so could not send on a full one. A push that the owner logs only if nobody else has written since would cover the rest.
+**What is left to try.** A new kind of push, which the owner logs only if nobody else has written since, would let a laptop move text that
+it has pushed in vain.
 
-**Test.** "it stays there when the laptop has restarted" in `web/test/paragraph-ends.test.ts`, marked as expected to fail.
+**Test.** "it stays there when it was sent just as the network went silent" in `web/test/paragraph-ends.test.ts`, marked as expected to fail.

@@ -10,5 +10,4 @@ an empty file in it says which.
 **Test.** "two services at one host have a default database each" and "a default directory of 1.0…" in
 `web/test/storage.test.ts`.
 
-**Limits.** 1.0 did not record whose a directory was. If two services have shared one, the first to start gets all that is in
-it.
+**Limits.** 1.0 did not record whose a directory was: [EC1](EC1-whose-directory-release-1-left.md).

@@ -10,6 +10,8 @@ offline typist nearly always lost to an online Enter.
 - A laptop that catches up sees the other text arrive beside its own. If its own has never been pushed, those edits leave the outbox, the
   ticks of the rest are closed up, and the passage is typed again in its place (`replica.Manuscript.Swap`, `text.Doc.Withdraw`,
   `web/internal/engine/ties.go`). The log gets the text once. Pages are told that the other text moved, so cursors and undo stay with their words.
+- To know that after a restart, the engine stores where the unpushed edits begin, with the count of starts (`replica.Private`). The laptop
+  raises that count on its disk before it pushes, and so does any start of 1.0's.
 - Two laptops that send at the same moment have only their stamps. So words that are begun at a block's end while nothing is unsent
   start a new era (`text.Author.WordsFirst`), which 1.0's service allows and its laptops read alike.
 
@@ -18,7 +20,8 @@ Every editor does both. [BE4](BE4-ties-that-are-not-mended.md) lists the ties th
 **Tests.** "typing at the end of a paragraph stays there…" in `web/test/apart.test.ts`; `web/test/paragraph-ends.test.ts`;
 `internal/replica/ties_test.go`.
 
-**Cost.** Each mended tie builds the document once more. A new era is one more point at which a writer's own passage can be split
+**Cost.** Each mended tie builds the document once more. Offline edits wait for one more write before they are sent.
+A new era is one more point at which a writer's own passage can be split
 by an offline co-editor's, if she later types just before her earlier words. It never comes between two edits that she made offline.
 
 A backup of a laptop's disk from before a swap has other edits under the same stamps. If that is restored, it takes the fallback, or

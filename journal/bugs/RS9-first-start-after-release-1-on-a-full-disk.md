@@ -4,7 +4,9 @@
 
 **Cause.** LevelDB must write in order to open, and 1.0 kept no reserve to give up (LA1). The same happens if another program takes the freed room at that instant.
 
-**What was considered.** No fix was built. Opening a copy on another file system would let the laptop read, if there is one, but not take its lock, so two
-processes could use one laptop's stamps.
+**Why it stays.** It costs only time: "a laptop of 1.0 that could not start on a full disk has lost nothing" shows that. No fix was built. 1.0 leaves
+nothing that can be given up, and it cannot start there either. A copy on another file system could be read, but most laptops have only one,
+the copy would leave manuscripts outside their directory, and the laptop would run without its lock (ED9). What would work is a reader of
+LevelDB's files that writes nothing.
 
 **Test.** "a laptop that release 1.0 last ran starts on a disk that is full", in web/test/crashes-node.test.ts, marked as a known bug.

@@ -115,14 +115,26 @@ test(
   },
 );
 
+/** A full disk with a laptop on it as release 1.0 leaves one. */
+async function fullDiskOfRelease1(t: TestContext) {
+  const [disk, promises] = [await smallDisk(t), new Promises()];
+  const writer = await startWriter(t, disk, promises);
+  while (promises.counts.acknowledged < 100) await sleep(20, null, t);
+  await writer.kill();
+  for (const added of ["reserve", "images/reserve", "locks"])
+    rmSync(join(disk.fromOutside, "laptop", added), { recursive: true });
+  disk.fill(0);
+  return { disk, start: async () => (await startWriter(t, disk, promises)).kill() };
+}
+
+test("a laptop of 1.0 that could not start on a full disk has lost nothing", { skip: !canMount }, async (t) => {
+  const { disk, start } = await fullDiskOfRelease1(t);
+  await start().catch(() => {});
+  disk.empty();
+  await start();
+});
+
 if (canMount)
   knownBug("RS9", "a laptop that release 1.0 last ran starts on a disk that is full", async (t) => {
-    const [disk, promises] = [await smallDisk(t), new Promises()];
-    const writer = await startWriter(t, disk, promises);
-    while (promises.counts.acknowledged < 100) await sleep(20, null, t);
-    await writer.kill();
-    for (const added of ["reserve", "images/reserve", "locks"])
-      rmSync(join(disk.fromOutside, "laptop", added), { recursive: true });
-    disk.fill(0);
-    await (await startWriter(t, disk, promises)).kill();
+    await (await fullDiskOfRelease1(t)).start();
   });

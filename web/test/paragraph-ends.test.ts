@@ -151,9 +151,27 @@ async function assertStaysInEachPart(title: string, meanwhile: (late: Writer) =>
 
 test("it stays there when the manuscript is closed", () => assertStaysInEachPart("closed", (late) => late.close()));
 
-knownBug("BE4", "it stays there when the laptop has restarted", () =>
-  assertStaysInEachPart("restarted", (late) => late.restart()),
-);
+test("it stays there when the laptop has restarted", () =>
+  assertStaysInEachPart("restarted", (late) => late.restart()));
+
+knownBug.sometimes("BE4", "it stays there when it was sent just as the network went silent", async () => {
+  const [ann, ben] = writers;
+  await begin("sent", "\nOne\nTwo");
+  await ben.doc.insert("\nOne".length, "a");
+  await meet();
+  for (const writer of writers) writer.goToEndOf(0);
+  ben.network.goSilent();
+  ben.press("b");
+  await eventually(() => assert.notEqual(ben.doc.status.state, "writing"));
+  await ben.goOffline();
+  await cutWithout(ben);
+  for (const key of "\nXYZ") ann.press(key);
+  await ann.doc.saved();
+  await meet();
+  const text = ann.doc.text();
+  for (const writer of writers) await writer.close();
+  assert.equal(text, "\nOneab\nXYZ\nTwo");
+});
 
 test("words that lose a tie to a new footnote stay in the body", async () => {
   const [ann, ben] = writers;

@@ -11,6 +11,7 @@ import { after, before, test } from "node:test";
 import { ClassicLevel } from "classic-level";
 import { addNote, readThreads } from "../editor/threads.js";
 import { eventually, Network, newDir, Server, sleep } from "./harness.js";
+import { knownBug } from "./known-bug.js";
 import { connect, imageOp, imagePath, run } from "./package.js";
 
 let server: Server;
@@ -254,14 +255,15 @@ test("two notes on one line are both read", async (t) => {
   assert.deepEqual([...readThreads(notes).keys()], ["a", "b"]);
 });
 
-test("a default directory of 1.0 stays with the first service that uses it", async () => {
+/** What each of some services at one host finds in turn, after release 1.0 has left unsent text in its default directory. */
+async function textsAfterRelease1(paths: string[]): Promise<string[]> {
   const [cwd, token] = [newDir(), server.token("ann")];
   const older = connect({ url: "http://127.0.0.1:1", token, database: join(cwd, "stet-data/127.0.0.1%3A1/ann") });
   await (await older.open("novel")).insert(0, "Unsent.");
   await older.close();
   const { until } = run(
     `const texts = [];
-    for (const path of ["/one", "/two/", "/", "/one/"]) {
+    for (const path of ${JSON.stringify(paths)}) {
       const stet = connect({ url: "http://127.0.0.1:1" + path, token: ${JSON.stringify(token)} });
       texts.push((await stet.open("novel")).text());
       await stet.close();
@@ -270,7 +272,16 @@ test("a default directory of 1.0 stays with the first service that uses it", asy
     [],
     cwd,
   );
-  assert.deepEqual(JSON.parse(await until(/./)), ["Unsent.", "", "", "Unsent."]);
+  return JSON.parse(await until(/./));
+}
+
+test("a default directory of 1.0 stays with the first service that uses it", async () => {
+  assert.deepEqual(await textsAfterRelease1(["/one", "/two/", "/", "/one/"]), ["Unsent.", "", "", "Unsent."]);
+});
+
+knownBug("EC1", "a default directory that 1.0 filled for one service is not given to another", async () => {
+  const [other, own] = ["/two/", "/one/"];
+  assert.deepEqual(await textsAfterRelease1([other, own]), ["", "Unsent."]);
 });
 
 test("promises settle when the client is closed, or the service refuses", async () => {
