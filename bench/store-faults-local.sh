@@ -75,4 +75,5 @@ if grep -l -e panic: -e 'may have been lost' -e 'have been lost' "$dir"/*/result
 	exit 1
 fi
 "$BIN/stetlab" chaos check "${laptops[@]}"
-rm -rf "$dir"
+for n in 1 2 3 4 5; do signal $n KILL; done
+rm -rf "$dir" 2>/dev/null || { sleep 5 && rm -rf "$dir"; } # a node may still have been writing

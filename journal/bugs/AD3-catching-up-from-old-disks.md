@@ -7,10 +7,25 @@ Ben takes the fallback. Nothing that he typed is lost, but a paragraph is there 
 **Cause.** Until Ann returns, the service holds the same bytes as after a plain restart, in which Ben must be served.
 
 **Fixed if Ann is online,** which is the case that the audit met. For its first 2 s as an owner, a server that has just started
-makes writers wait as after a loss: until one is back that holds the newest cut, or all are (`holdsGrants`). A server whose first
-partition comes by a failover, over 20 s after its start, does not. `TestJustAfterAStartALaptopThatIsBehindWaitsForTheOthers` shows it.
+makes writers wait as after a loss: until one is back that holds the newest cut, or all are (`holdsEdits`).
+`TestJustAfterAStartALaptopThatIsBehindWaitsForTheOthers` shows it.
 
-**Still open if she is not,** or takes longer to connect and to send her state. To be exact always, every restart would have to wait for
-every laptop.
+**No fix is possible if she is not.** There are only three places to act, and each is closed.
+
+1. *At the merge.* The old disks have "aa", and Ben types an X between the two. The lost log has deleted one of them, and has dropped the
+   cut. The exact result is "Xa" if that was the first, and "aX" if the second. Ann's text is the same bytes in both cases
+   (`TestAStateThatHasDroppedACutCannotTellWhereItsEditsBelong`), so no adoption that keeps or merges Ben's edits can tell.
+2. *Before the loss.* The lost log would have to keep every cut that some copy of the disks may have. A copy can be of any age, so
+   nothing could ever be dropped.
+3. *At the restart.* The service holds the same bytes as after a plain restart, so every restart would have to make Ben wait for Ann.
+
+**Two rules without timers were built,** to replace the holds of AD3, AD5 and AD6.
+
+- *Wait for a condition.* After a takeover, a writer who lacks the newest cut waits until one that has it is back, or all are. In the
+  test below Ben was never served, since Ann stayed offline. So it would be after every restart, for as long as co-editors are away.
+- *Hold nothing.* In 800 simulated seeds whose store went back, no typed word was lost, with the holds or without. But of the 576 losses that
+  were noticed, 156 ended in a writer's fallback, against 101 with the holds.
+
+So the holds stay. They decide how often a recovery is exact, and never whether typed text is kept. Edits wait 2 s at most (SU3).
 
 **Test.** `TestALaptopThatCatchesUpFromOldDisksDoesNotFallBack` in `internal/e2e`, marked as expected to fail.
