@@ -12,6 +12,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/server"
 )
 
 func TestImportsThatWaitForTheirTurnHoldUpNoExport(t *testing.T) {
@@ -60,8 +61,8 @@ func TestASmallTextCanHaveALargeExport(t *testing.T) {
 }
 
 func TestAnImportGoesOnIfItsManuscriptGrowsWhileItWaits(t *testing.T) {
-	api.SetTurn(t, time.Hour)
-	s := start(t, 1)
+	api.SetTurn(t, time.Hour) // which all tests share, so this one runs alone
+	s := apitest.New(t, 1).Start(server.Config{KeepVersions: time.Hour})
 	s.Do(201, s.Admin, "PUT", "manuscripts/book", "")
 	first := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
 	allSucceed(t, first.TakeTurn(s.Ctx))
