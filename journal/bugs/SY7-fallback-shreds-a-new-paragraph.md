@@ -11,14 +11,14 @@ SY13 go with that.
 In 10,000 random merges, 3,447 are now exact, where 1,436 were. None loses a word, unless words repeat. BR5 has those counts, and
 what its fixes cost in exact merges.
 
-The same 3,000 random disasters, when this fix was made:
+The same 3,000 random disasters (`TestRandomDisastersDropNoText -histories 3000`):
 
-| | 29e7528 | with the fix |
-| --- | --: | --: |
-| unsent deletions and formats that were made | 776 | 1,431 |
-| not made, and listed | 0 | 1,975 |
-| not made, and not listed | 2,208 | 0 |
-| surplus copies of letters at the end | 5,976 | 4,639 |
+| | 29e7528 | with the fix | after BR5 |
+| --- | --: | --: | --: |
+| unsent deletions and formats that were made | 776 | 1,431 | 1,436 |
+| not made, and listed | 0 | 1,975 | 1,980 |
+| not made, and not listed | 2,208 | 0 | 0 |
+| surplus copies of letters at the end | 5,976 | 4,639 | 4,668 |
 
 No fallback may add a letter more often than its laptop showed it, which bounds how often a paragraph appears.
 
