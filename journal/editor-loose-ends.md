@@ -16,6 +16,7 @@ That list noted four things without counting them as bugs, and named some that i
 | Images after a real restore | A browser gave back an image and its reference to a server that was restored from a backup without them. |
 | IndexedDB's quota | `crashes-browser.test.ts` lowers Chromium's own. |
 | Renewal, versions, "While you were away", Yjs | `sign-in`, `versions`, `away` and `yjs.test.ts` run them. |
-| Firefox, Safari and phones | Not run. |
+| Firefox | One run of 153 ESR: typing, offline in two tabs, closing the leading tab, a kill, a cut and the return. Nothing was lost. |
+| Safari and phones | Not run. |
 
 The [tutorial](../docs/tutorial.md) was followed again in Chromium, from `make run` in a new clone, with real keys. Each step gave what it says.

@@ -8,6 +8,9 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
+// unusedMark is a type of mark that no text has, so that an edit which removes it changes nothing.
+const unusedMark = "stet.swap"
+
 // Swap exchanges two neighbouring passages, from from to middle and from there to to, and reports whether it could. One of
 // them, as mineIsFirst says, must be text that this laptop has typed, and knows that it has never pushed.
 //
@@ -35,12 +38,18 @@ func (m *Manuscript) Swap(from, middle, to int, mineIsFirst bool) bool {
 	if overlay(next, items) != nil {
 		return false
 	}
+	gone := len(m.outbox.items) - len(items)
 	edits, err := next.Edit(text.Author{Replica: m.replica, Types: m.options.Types}, patch.Delta())
+	// The stream must end up longer than it was, or a backup of the disk would make its edits again; see countLogged.
+	for err == nil && len(edits) <= gone {
+		var filler []text.Edit
+		filler, err = next.Mark(text.Author{Replica: m.replica}, place, 1, delta.Attribute{Type: unusedMark})
+		edits = append(edits, filler...)
+	}
 	if err != nil {
 		return false
 	}
 
-	gone := len(m.outbox.items) - len(items)
 	m.outbox.items = items
 	m.outbox.edits -= gone
 	m.outbox.private -= gone

@@ -203,3 +203,18 @@ func TestAnySwapAmongRandomEditsChangesNothingAroundIt(t *testing.T) {
 		t.Errorf("only %d swaps were made", swaps)
 	}
 }
+
+func TestABackupOfTheDiskFromBeforeASwapDoublesNothing(t *testing.T) {
+	for seed := range uint64(4) {
+		var backup [][]byte
+		s, at, bobIsFirst := newTie(t, seed, func(s *scene) { backup = append(backup, s.bob.disk...) })
+		s.bob.Swap(at, at+3, at+6, bobIsFirst)
+		s.sync(s.bob)
+		want := s.bob.Doc().Delta()
+		s.bob = s.open(9, backup)
+		s.sync(s.bob)
+		if s.sync(s.ann); !s.ann.Doc().Delta().Equal(want) || !s.bob.Doc().Delta().Equal(want) {
+			t.Errorf("seed %d: the text has changed", seed)
+		}
+	}
+}

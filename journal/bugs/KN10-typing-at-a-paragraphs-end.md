@@ -24,8 +24,7 @@ Every editor does both. [BE4](BE4-ties-that-are-not-mended.md) lists the ties th
 A new era is one more point at which a writer's own passage can be split
 by an offline co-editor's, if she later types just before her earlier words. It never comes between two edits that she made offline.
 
-A backup of a laptop's disk from before a swap has other edits under the same stamps. If that is restored, it takes the fallback, or
-counts its edits as logged if the stream has gone beyond them. So words that the real disk had not finished sending when it died may not come back from it.
+A backup of the laptop's disk from before a swap has other edits under the same stamps: [EC2](EC2-a-backup-from-before-a-swap.md).
 
 **Failed attempts.**
 
