@@ -10,3 +10,5 @@ their lists back by themselves was rejected: they would write into stores that a
 
 **Test.** `TestARestoreDoesNotUndoARevocationWithoutATrace`, `TestARestoreRepeatsTheRevocationsInALogBeforeAnyServerStarts`,
 `TestRevocationsAreFoundInALog`.
+
+**Attacked.** Old disks under a running server found [HU3](HU3-lost-revocations-were-not-given-back.md).

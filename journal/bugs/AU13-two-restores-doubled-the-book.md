@@ -11,3 +11,5 @@ only co-editors have sent meanwhile stays, as before.
 **Test.** `TestTwoRestoresLeaveTheBookOnce`, in internal/e2e.
 
 **Cost.** None.
+
+**Attacked.** The same restore of a version, before and after a restore of the cluster, found [HU1](HU1-an-import-repeated-after-a-restore.md).

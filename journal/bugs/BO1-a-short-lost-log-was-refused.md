@@ -15,3 +15,5 @@ gone. No format or hash changes.
 stopped in an earlier term of such a short lost log, and returns after the adoption.
 
 **Not chosen.** Logging the Restore only at the first adoption. Laptops of 1.0 that wrote until then would all have fallen back.
+
+**Attacked.** A random test on a real server and laptops mixed restores, old disks, deletions, discards, imports, versions and images, in 3,600 runs. None lost a word that a laptop held, unless the manuscript had been deleted.

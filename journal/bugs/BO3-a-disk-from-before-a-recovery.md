@@ -12,3 +12,5 @@ been on the present branch, since it then is later. States from before a restore
 **Test.** `TestADiskFromBeforeARecoveryIsNoticed`.
 
 **Cost.** A laptop that has written to a restored copy of a cluster, and then connects to the original, begins a recovery there.
+
+**Attacked.** A random test on a real server and laptops mixed restores, old disks, deletions, discards, imports, versions and images, in 3,600 runs. None lost a word that a laptop held, unless the manuscript had been deleted.

@@ -11,3 +11,5 @@ ordinary late edit.
 
 **Cost.** One more read of the store for a new manuscript. One that 1.0 made after the last backup has no such pin; its states are
 merged by paragraphs.
+
+**Attacked.** Importing under the lost name, in place of typing, found [HU1](HU1-an-import-repeated-after-a-restore.md).

@@ -13,3 +13,5 @@ of 1.0 that cannot be identified or otherwise checked. Refusing to back up was t
 **Test.** `TestAClusterThatIsRestoredFromAnOlderBackupDoesNotDeleteTheNewer` and `TestAnEmptiedClusterDoesNotContinueAnEncryptedSeriesOfRelease1`, in cmd/stet.
 
 **Cost.** That backup stays until an operator deletes it, also where it was the one restored but had no pins. Those before it go as `--keep` says.
+
+**Attacked.** Losses of disks, noticed or not, found [HU4](HU4-a-backup-after-a-loss-deleted-the-last-whole-one.md).

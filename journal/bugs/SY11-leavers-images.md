@@ -8,3 +8,5 @@
 the service lacks is marked as unsent, so a refusal keeps it too.
 
 **Test.** `TestALeaverGivesBackItsImagesBeforeItDeletesThem` in `client`.
+
+**Attacked.** A random test on a real server and laptops mixed restores, old disks, deletions, discards, imports, versions and images, in 3,600 runs. In none did the final text show an image that the service lacked.

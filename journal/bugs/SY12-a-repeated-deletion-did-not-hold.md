@@ -10,3 +10,5 @@
 
 **Cost.** In such a cluster, deleting a mistyped name succeeds, and that name must then be made by PUT or an import, like any
 deleted one.
+
+**Attacked.** A name that was deleted before the backup, and used again, found [HU5](HU5-a-late-book-under-a-deleted-name.md).
