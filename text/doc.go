@@ -147,6 +147,10 @@ func (d *Doc) HighestEra() uint32 { return d.clock.highest.Era }
 // LastTick returns the last tick that is logged for a replica under the newest cut, or 0.
 func (d *Doc) LastTick(replica uint64) uint32 { return d.clock.tick(replica) }
 
+// LatestTick returns the last tick of the edit that was made or applied last under the newest cut, logged or not. By it a
+// watcher can tell which of an action's edits a patch is for.
+func (d *Doc) LatestTick() uint32 { return d.seen.latest.tick }
+
 // Len returns the number of visible characters.
 func (d *Doc) Len() int { return int(d.root.visible) }
 

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,7 +17,6 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/images"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -222,9 +222,9 @@ func TestAnImageThatCameAfterItsReferenceIsKeptForWhoeverSawThat(t *testing.T) {
 	}
 }
 
-// An owner of release 1.0 notes nothing of the references that its cuts drop. Here a store that ignores the note stands for it.
+// An owner of release 1.0 notes nothing of the references that its cuts drop. Here a store stands for it that ignores the note,
+// and the file's word that it was made.
 func TestAnImageIsKeptForAReferenceThatACutOfRelease1Dropped(t *testing.T) {
-	knownbug.Open(t, "RS8")
 	st := &noteless{Store: new(store.Memory)}
 	g := &gallery{t: t, now: time.Now(), Site: apitest.New(t, 1).Start(server.Config{Store: st, Partitions: 1})}
 	const late = pngMagic + "a tortoise"
@@ -240,6 +240,35 @@ func TestAnImageIsKeptForAReferenceThatACutOfRelease1Dropped(t *testing.T) {
 	g.Do(204, g.Admin, "PUT", imagePath("book", late), late)
 	g.weeksPass(4)
 	g.Do(200, g.Admin, "GET", imagePath("book", late), "")
+
+	ben.SetOffline(false)
+	g.Synced(ben, "book")
+	allSucceed(t, m.Delete(0, m.Len()))
+	allSucceed(t, m.WaitSaved(g.Ctx))
+	g.Eventually("it goes once Ben has moved on", func() bool {
+		g.weeksPass(1)
+		_, err := g.Servers[0].Images("book").Get(g.Ctx, sourceOf(late))
+		return err == images.ErrNotFound
+	})
+}
+
+func TestAnImageIsKeptForAReferenceThatACutHadNoRoomToNote(t *testing.T) {
+	st := new(store.Memory)
+	g := &gallery{t: t, now: time.Now(), Site: apitest.New(t, 1).Start(server.Config{Store: st, Partitions: 1})}
+	const late = pngMagic + "a tortoise"
+	g.setText("![](" + sourceOf(late) + ")")
+	ben := g.Laptop(client.Options{})
+	g.Synced(ben, "book")
+	ben.SetOffline(true)
+	usage := store.Log{Kind: store.Image, Name: "book"}
+	full := apitest.Must(json.Marshal(images.Usage{Notes: 2 * images.MaxCount}))
+	apitest.Must(st.Append(g.Ctx, usage, apitest.Must(st.Last(g.Ctx, usage)).Pos, full))
+	g.setText("")
+	g.Do(200, g.Admin, "POST", "manuscripts/book/cut", "")
+
+	g.Do(204, g.Admin, "PUT", imagePath("book", late), late)
+	g.weeksPass(4)
+	g.Do(200, g.Admin, "GET", imagePath("book", late), "")
 }
 
 type noteless struct {
@@ -248,7 +277,8 @@ type noteless struct {
 }
 
 func (s *noteless) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
-	if log.Kind == store.Image && !s.upgraded.Load() {
+	saysNoted := log.Kind == store.Manuscript && len(data) == 2 && data[0] == 0
+	if (log.Kind == store.Image || saysNoted) && !s.upgraded.Load() {
 		return after, nil
 	}
 	return s.Store.Append(ctx, log, after, data)

@@ -50,7 +50,6 @@ type outcome struct {
 	Lost    document.Losses
 	Blank   bool
 	Changes []versions.Change
-	Shape   uint64
 }
 
 // A step is a part of a conversion, and the status with which it fails if it takes too much.

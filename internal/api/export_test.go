@@ -5,8 +5,10 @@ import (
 	"errors"
 	"log/slog"
 	"net/http/httptest"
+	"slices"
 	"time"
 
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
 
@@ -69,6 +71,18 @@ func RouteLevels() map[string]auth.Level {
 
 // ImportInPart makes an attempt at importing some Markdown that ends as if its server had died after saving so many changes.
 func ImportInPart(ctx context.Context, s *server.Server, keepVersions time.Duration, token, name, file string, changes int) error {
+	return importInPart(ctx, s, keepVersions, token, name, file, func(v *virtualLaptop, patch delta.Delta) (int, error) {
+		edits, err := v.Doc().Clone().Edit(text.Author{Replica: 1}, textdiff.PatchOf(textdiff.Steps(patch)[:changes]))
+		return len(edits), err
+	})
+}
+
+// ImportSomeEdits is ImportInPart for so many edits, which may end in the middle of a change.
+func ImportSomeEdits(ctx context.Context, s *server.Server, token, name, file string, edits int) error {
+	return importInPart(ctx, s, time.Hour, token, name, file, func(*virtualLaptop, delta.Delta) (int, error) { return edits, nil })
+}
+
+func importInPart(ctx context.Context, s *server.Server, keepVersions time.Duration, token, name, file string, saves func(*virtualLaptop, delta.Delta) (edits int, _ error)) error {
 	a := &API{server: s, keepVersions: keepVersions, log: slog.Default()}
 	r := &request{token: token, name: name, Request: httptest.NewRequest("PUT", "/", nil)}
 	u, err := r.parseUpload(a.converter(ctx, r, convert.Markdown), []byte(file))
@@ -80,7 +94,10 @@ func ImportInPart(ctx context.Context, s *server.Server, keepVersions time.Durat
 		return err
 	}
 	defer v.quit()
-	current := v.Doc().Delta()
+	current, err := v.read()
+	if err != nil {
+		return err
+	}
 	rec, err := a.recordOf(ctx, name, u, v.Ledger())
 	if err != nil {
 		return err
@@ -89,22 +106,55 @@ func ImportInPart(ctx context.Context, s *server.Server, keepVersions time.Durat
 	if err != nil {
 		return err
 	}
-	if _, err := a.keepVersion(ctx, r, versions.Import, current, v.Ledger()); err != nil {
+	if _, err := a.keepVersion(ctx, r, versions.Import, v.reading.Pack(), v.Ledger()); err != nil {
 		return err
 	}
-	// The rest of the edits are made on a copy, so that they are noted and never sent.
-	steps := textdiff.Steps(p.patch)
-	saved := textdiff.PatchOf(steps[:changes])
-	if err := v.edit(ctx, saved); err != nil {
+	edits, err := saves(v, p.patch)
+	if err != nil {
 		return err
 	}
-	rest := delta.Transform(saved, textdiff.PatchOf(steps[changes:]), true)
-	edits, err := v.Doc().Clone().Edit(text.Author{Replica: max(v.made.last.Replica, 1)}, rest)
-	v.made.add(edits)
-	if err := errors.Join(err, a.noteAttempt(ctx, v, rec, u, current)); err != nil {
+	stop := v.made.record(v.Doc(), v.reading)
+	err = v.edit(ctx, p.patch)
+	stop()
+	if err := errors.Join(err, a.noteAttempt(ctx, v, rec, u, p.patch)); err != nil {
 		return err
 	}
-	return v.until(ctx, func(s replica.Status) bool { return s.Settled })
+	if edits == 0 {
+		return nil
+	}
+	last := v.Unsent()[edits-1].LastStamp()
+	v.relay = &cutShort{v.relay, last.Tick}
+	return v.until(ctx, func(replica.Status) bool { return v.Ledger().Member(v.ID()).Last == last })
+}
+
+// cutShort passes on no edits after a tick.
+type cutShort struct {
+	server.Handler
+	tick uint32
+}
+
+func (c *cutShort) Receive(msg []byte) time.Duration {
+	var passed []byte
+	for len(msg) > 0 {
+		f, rest, err := protocol.NextFrame(msg)
+		if err != nil {
+			panic(err)
+		}
+		msg = rest
+		var push protocol.Push
+		if f.Kind == protocol.FrameData && protocol.KindOf(f.Data) == protocol.MsgPush && push.Decode(f.Data) == nil && len(push.Entry.Edits) > 0 {
+			push.Entry.Edits = slices.DeleteFunc(push.Entry.Edits, func(e text.Edit) bool { return e.Stamp.Tick > c.tick })
+			if len(push.Entry.Edits) == 0 {
+				continue
+			}
+			f.Data = push.Encode()
+		}
+		passed = f.Append(passed)
+	}
+	if passed == nil {
+		return 0
+	}
+	return c.Handler.Receive(passed)
 }
 
 // FailToImportWord makes an attempt at a Word file that changes only comments, and ends it just before those are stored.
@@ -125,5 +175,5 @@ func FailToImportWord(ctx context.Context, s *server.Server, token, name, file s
 	if err != nil {
 		return err
 	}
-	return a.noteAttempt(ctx, v, rec, u, v.Doc().Delta())
+	return a.noteAttempt(ctx, v, rec, u, nil)
 }

@@ -193,7 +193,7 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 			return result, err
 		}
 	}
-	if err := a.carryOut(ctx, v, u, p, current, rec); err != nil {
+	if err := a.carryOut(ctx, v, u, p, rec); err != nil {
 		return result, err
 	}
 	result.Length = v.Doc().Len()
@@ -204,15 +204,20 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 }
 
 // carryOut makes the edits of a plan, stores what they refer to, and waits until all is saved.
-func (a *API) carryOut(ctx context.Context, v *virtualLaptop, u upload, p plan, current delta.Delta, rec *importRecord) error {
+func (a *API) carryOut(ctx context.Context, v *virtualLaptop, u upload, p plan, rec *importRecord) error {
 	r := v.request
-	if err := v.edit(ctx, p.patch); err != nil {
-		return err
-	}
 	addsThreads := len(u.Threads) > 0 && !rec.set.Noted(rec.key, factComments)
 	noted := (len(p.patch) > 0 || addsThreads) && !u.replacesAnything()
+	stop := func() {}
 	if noted {
-		if err := a.noteAttempt(ctx, v, rec, u, current); err != nil {
+		stop = v.made.record(v.Doc(), v.reading)
+	}
+	err := v.edit(ctx, p.patch)
+	if stop(); err != nil {
+		return err
+	}
+	if noted {
+		if err := a.noteAttempt(ctx, v, rec, u, p.patch); err != nil {
 			return err
 		}
 	}
@@ -243,6 +248,7 @@ func (a *API) carryOut(ctx context.Context, v *virtualLaptop, u upload, p plan, 
 	if err := a.note(ctx, v, rec, []any{rec.key, factSaved}, []any{u.Version, factBody, p.body.Digest()}); err != nil { // the ledger says so too, for a while
 		a.log.Warn("cannot note that an import is saved", "manuscript", r.name, "error", err)
 	}
+	a.dropSteps(ctx, v, rec)
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -17,7 +18,6 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -337,15 +337,63 @@ func TestAnImportMakesCommentsAgainThatWereDeletedByThemselves(t *testing.T) {
 
 // Release 1.0 erased a manuscript's comments only if it had any.
 func TestANameThatRelease1DeletedGetsNoFirstComment(t *testing.T) {
-	knownbug.Open(t, "RS10")
 	s, _, _ := watchedSite(t)
 	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The first.")
 	apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Erase, 0))
-	if m := apitest.Must(s.Laptop(client.Options{}).Manuscript("book/comments")); m.Insert(0, "Confidential.") == nil {
-		_ = m.WaitSaved(s.Ctx) // it should be refused
+	laptop := s.Laptop(client.Options{})
+	if m := apitest.Must(laptop.Manuscript("book/comments")); m.Insert(0, "Confidential.") == nil && m.WaitSaved(s.Ctx) == nil {
+		t.Error("the deleted manuscript has got a comment")
 	}
+	laptop.Close()
 	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The second.")
-	if got := s.Do(200, s.Admin, "GET", "manuscripts/book%2Fcomments/content", ""); strings.TrimSpace(got) != "" {
-		t.Errorf("the next manuscript has the comments %q", got)
+	s.Do(404, s.Admin, "GET", "manuscripts/book%2Fcomments/content", "")
+
+	for _, name := range []string{"book/comments", "unwritten/comments"} {
+		m := apitest.Must(s.Laptop(client.Options{}).Manuscript(name))
+		allSucceed(t, m.Insert(0, "Welcome."))
+		allSucceed(t, m.WaitSaved(s.Ctx))
+	}
+}
+
+// Under release 1.0, a version that was saved while its manuscript was deleted stayed until the next sweep.
+func TestTheVersionsThatRelease1LeftOfADeletedManuscriptAreSwept(t *testing.T) {
+	t.Parallel()
+	for _, then := range []string{"nothing", "made again", "made again and discarded"} {
+		s, _, _ := watchedSite(t)
+		s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "Confidential.")
+		s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
+		left, want := versions.Version{Reason: versions.Named, Name: "Left", Origin: versions.AnyOrigin}, 0
+		if then != "nothing" {
+			s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The second.")
+			s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name": "Own"}`)
+			left.Origin, want = 0, 1
+		}
+		log := s.Servers[0].Versions("book")
+		allSucceed(t, log.Update(s.Ctx, func(set *versions.Set) (err error) {
+			left, err = set.Add(left, delta.Delta{{Insert: "Confidential."}})
+			return err
+		}))
+		if then == "made again and discarded" {
+			s.Do(200, s.Admin, "POST", "manuscripts/book/versions/1/restore", `{"discard": true}`)
+		}
+		s.Do(404, s.Admin, "GET", fmt.Sprintf("manuscripts/book/versions/%d/content", left.ID), "")
+		s.Servers[0].SweepVersions()
+		if got := apitest.Must(log.Load(s.Ctx)).List(); len(got) != want || want > 0 && got[0].Name != "Own" {
+			t.Errorf("%s: the versions are %+v", then, got)
+		}
+	}
+}
+
+func TestAVersionThatIsSavedAsADiscardBeginsIsNotSwept(t *testing.T) {
+	t.Parallel()
+	s, _, _ := watchedSite(t)
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "A draft.")
+	s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name": "First"}`)
+	log := s.Servers[0].Versions("book")
+	allSucceed(t, log.CarryOver(s.Ctx, versions.AnyOrigin))
+	s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name": "Second"}`)
+	allSucceed(t, log.DropLeftovers(s.Ctx, 1000)) // the discard's Origin
+	if got := apitest.Must(log.Load(s.Ctx)).List(); len(got) != 2 {
+		t.Errorf("the versions are %+v", got)
 	}
 }

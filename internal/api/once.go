@@ -12,7 +12,6 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/versions"
-	"github.com/stetsync/stet/text"
 )
 
 // An import is made once. The texts alone cannot ensure that: a word that an import added and a co-editor then deleted
@@ -43,7 +42,7 @@ const (
 	factOthers = "others" // othersEdits at that time
 	factAlone  = "alone"  // nobody else had edited since the last attempt that saved a part
 	factLast   = "last"   // the stamp of its last edit
-	factShape  = "shape"  // of its edits
+	factText   = "text"   // the digest of all that it inserts
 )
 
 // digestIn returns the digest in a stamp.
@@ -132,22 +131,26 @@ func (rec *importRecord) alone(l *manuscriptlog.Ledger) bool {
 }
 
 // noteAttempt saves all that a repeat needs to know of edits that a laptop has made to a text, and not yet sent.
-func (a *API) noteAttempt(ctx context.Context, v *virtualLaptop, rec *importRecord, u upload, start delta.Delta) error {
+func (a *API) noteAttempt(ctx context.Context, v *virtualLaptop, rec *importRecord, u upload, patch delta.Delta) error {
+	a.keepSteps(ctx, v)
 	n := len(rec.laptops)
 	facts := [][]any{
 		{factUsed, u.Version},
 		{rec.key, n, factBegun},
 		{rec.key, n, factLaptop, v.ID()},
-		{rec.key, n, factStart, start.Digest()},
+		{rec.key, n, factStart, v.reading.Text.Digest()},
+		{rec.key, n, factStart, v.reading.Pack().Digest()}, // its version's, which differs if it has long comments
 		{rec.key, n, factOthers, rec.othersEdits(v.Ledger())},
 		{rec.key, n, factLast, v.made.last},
-		{rec.key, n, factShape, v.made.shape},
+		{rec.key, n, factText, insertedBy(patch)},
 	}
 	if rec.alone(v.Ledger()) {
 		facts = append(facts, []any{rec.key, n, factAlone})
 	}
 	return a.note(ctx, v, rec, facts...)
 }
+
+func insertedBy(patch delta.Delta) string { return delta.Delta{{Insert: patch.Text()}}.Digest() }
 
 func (a *API) note(ctx context.Context, v *virtualLaptop, rec *importRecord, facts ...[]any) error {
 	return a.server.VersionsOf(v.request.name, v.Ledger()).Update(ctx, func(s *versions.Set) error {
@@ -159,17 +162,23 @@ func (a *API) note(ctx context.Context, v *virtualLaptop, rec *importRecord, fac
 	})
 }
 
-// An editSummary describes the edits that a laptop has made.
-type editSummary struct {
-	last  text.Stamp
-	shape uint64 // of what each does, but not where
+// keepSteps stores what an attempt's edits do, unless they are saved all or not at all. Without that, a repeat may be refused.
+func (a *API) keepSteps(ctx context.Context, v *virtualLaptop) {
+	if !v.made.inParts() {
+		return
+	}
+	if err := a.server.Versions(v.request.name).KeepSteps(ctx, v.ID(), v.made.steps, a.now()); err != nil {
+		a.log.Warn("cannot keep the steps of an import", "manuscript", v.request.name, "error", err)
+	}
 }
 
-func (s *editSummary) add(edits []text.Edit) {
-	for i := range edits {
-		e := &edits[i]
-		s.last = e.LastStamp()
-		s.shape = hashOf(s.shape, e.Kind, e.Ticks(), e.Key.Type, e.Key.Name, e.Value)
+// dropSteps follows an import that is all saved. If it fails, they expire.
+func (a *API) dropSteps(ctx context.Context, v *virtualLaptop, rec *importRecord) {
+	if !v.made.inParts() && len(rec.partial) == 0 {
+		return
+	}
+	if err := a.server.Versions(v.request.name).DropSteps(ctx, append(rec.laptops, v.ID())); err != nil {
+		a.log.Warn("cannot drop the steps of an import", "manuscript", v.request.name, "error", err)
 	}
 }
 
@@ -226,11 +235,14 @@ func (a *API) planRest(ctx context.Context, name string, u upload, current delta
 	rest := func(now delta.Delta, alone bool) (delta.Delta, error) {
 		saved := now
 		if !alone {
-			var shape uint64
-			if saved, shape, err = u.format.SavedPart(start, p.patch, last.ticks); err != nil {
+			steps, err := a.server.Versions(name).Steps(ctx, rec.laptops[last.number])
+			if err != nil {
 				return nil, err
-			} else if !rec.set.Noted(rec.key, last.number, factShape, shape) {
+			} else if steps == nil || !rec.set.Noted(rec.key, last.number, factText, insertedBy(p.patch)) {
 				return nil, stuck
+			}
+			if saved, err = u.format.SavedPart(start, p.patch, now, steps, last.ticks); err != nil {
+				return nil, err
 			}
 			p.merged = true
 		}
@@ -284,30 +296,4 @@ func (rec *importRecord) onlyReplaced(u upload) bool {
 	startedFrom := func(digest string) bool { return rec.set.Noted(rec.key, rec.partial[0].number, factStart, digest) }
 	merged := func(try attempt) bool { return !rec.set.Noted(rec.key, try.number, factAlone) }
 	return (startedFrom(digestIn(u.Version)) || startedFrom(delta.Delta{}.Digest())) && !slices.ContainsFunc(rec.partial[1:], merged)
-}
-
-var replaying = defineStep("replaying", http.StatusConflict, func(w work) (outcome, error) {
-	whole, part := text.New(), text.New()
-	edits, err := whole.Edit(text.Author{Replica: 1}, w.text(0))
-	for i := 0; i < len(edits) && err == nil; i++ {
-		if err = whole.Apply(edits[i]); err == nil {
-			err = part.Apply(edits[i])
-		}
-	}
-	if err == nil {
-		edits, err = whole.Edit(text.Author{Replica: 2}, w.text(1))
-	}
-	var made editSummary
-	made.add(edits)
-	for i := 0; i < len(edits) && err == nil && edits[i].LastStamp().Tick <= w.Ticks; i++ {
-		err = part.Apply(edits[i])
-	}
-	return outcome{Text: packedText(part.Delta()), Shape: made.shape}, err
-})
-
-// SavedPart returns a text after the first ticks of the edits that make a patch, and the shape of all those edits.
-// Which marks a patch takes depends a little on the text's history, so the result holds only if the shape is the same.
-func (c converter) SavedPart(start, patch delta.Delta, ticks uint32) (_ delta.Delta, shape uint64, _ error) {
-	out, err := c.run(replaying, work{Texts: texts(start, patch), Ticks: ticks})
-	return delta.Delta(out.Text), out.Shape, err
 }

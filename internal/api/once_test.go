@@ -13,7 +13,6 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/convert"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 )
 
@@ -191,7 +190,6 @@ func TestCommentsThatATokenCouldNotWriteArriveWithABetterOne(t *testing.T) {
 
 // A word that is put where a link's end was deleted takes one more edit than a replay on the bare text does.
 func TestAHalfMadeImportIsFinishedInABookWithAHistory(t *testing.T) {
-	knownbug.Open(t, "BI8")
 	s := apitest.New(t, 1).Start(server.Config{KeepVersions: time.Hour})
 	s.Do(200, s.Admin, "PUT", content+"markdown", "See [the old map](/map) now.\n\nThe boy woke.\n\nThe end.")
 	s.Synced(s.Laptop(client.Options{}), "book") // its pin keeps the history
@@ -204,5 +202,43 @@ func TestAHalfMadeImportIsFinishedInABookWithAHistory(t *testing.T) {
 	s.Do(200, s.Admin, "PUT", content+"markdown", file)
 	if got := readBook(s).Text(); got != "\nSee the old, now.\nThe young boy woke.\nThe end. Typed." {
 		t.Errorf("it reads %q", got)
+	}
+}
+
+// After its first edit the comma is in the link, which the co-editor has not done. The import takes nine edits in all.
+func TestAnImportIsFinishedAfterWhicheverEditItsServerDies(t *testing.T) {
+	const want = "See [the old](/map), now.\n\nThe **brave** *young* boy [slept](/bed).\n\nThe end. Typed.\n"
+	for edits := 1; edits <= 9; edits++ {
+		s := apitest.New(t, 1).Start(server.Config{KeepVersions: time.Hour})
+		s.Do(200, s.Admin, "PUT", content+"markdown", "See [the old map](/map) now.\n\nThe boy woke.\n\nSome more. The end.")
+		s.Synced(s.Laptop(client.Options{}), "book") // its pin keeps the history
+		removeWords(s, " map")
+		file := replaceEach(t, exportAs(s, "markdown"), "(/map)", "(/map),", "boy woke", "**brave** *young* boy [slept](/bed)", "Some more. ", "")
+		allSucceed(t, api.ImportSomeEdits(s.Ctx, s.Servers[0], s.Admin, "book", file, edits))
+		changeOnLaptop(s, "book", func(m *client.Manuscript) { m.Insert(m.Len(), " Typed.") })
+		s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
+		s.Do(200, s.Admin, "PUT", content+"markdown", file)
+		if got := s.Do(200, s.Admin, "GET", content+"markdown", ""); got != want {
+			t.Errorf("after %d edits it reads %q", edits, got)
+		}
+		s.Stop()
+	}
+}
+
+func TestAHalfMadeImportIsFinishedUnderLongComments(t *testing.T) {
+	s := apitest.New(t, 1).Start(server.Config{KeepVersions: time.Hour})
+	s.Do(200, s.Admin, "PUT", content+"markdown", "The boy woke.\n\n"+strings.Repeat("It rained on. ", 2000)+"\n\nThe end.")
+	changeOnLaptop(s, "book", func(m *client.Manuscript) {
+		for i := range 400 { // too many to write out on each character
+			m.Mark(0, m.Len(), editorComment(i))
+		}
+	})
+	file := replaceEach(t, exportAs(s, "markdown"), "boy", "young boy", "The end", "The very end")
+	allSucceed(t, api.ImportSomeEdits(s.Ctx, s.Servers[0], s.Admin, "book", file, 1))
+	changeOnLaptop(s, "book", func(m *client.Manuscript) { m.Insert(100, "Typed.") })
+	s.Do(200, s.Admin, "PUT", content+"markdown", file)
+	got := s.Do(200, s.Admin, "GET", content+"markdown", "")
+	if !strings.HasPrefix(got, "The young boy woke.") || !strings.HasSuffix(got, "The very end.\n") || !strings.Contains(got, "Typed.") {
+		t.Errorf("it reads %.200q", got)
 	}
 }

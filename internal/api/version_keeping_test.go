@@ -226,6 +226,33 @@ func TestDeletionsAddUpOverCutsOnlyUntilTheWriterTypes(t *testing.T) {
 	}
 }
 
+func TestDeletionsAddUpOverCutsHoweverSmallEachPart(t *testing.T) {
+	for _, c := range []struct {
+		pages int
+		parts []int
+	}{
+		{5, []int{1, 1999}},
+		{5, []int{1999, 1}},
+		{5, []int{1000, 5, 5, 990}},
+		{0, []int{150, 150, 150}}, // half of the text
+	} {
+		t.Run(fmt.Sprint(c.parts), func(t *testing.T) {
+			n := newVersionedNovel(t, strings.Repeat(pageOfText("one"), c.pages)+strings.Repeat("one ", 220))
+			for _, part := range c.parts {
+				if got := n.versionsWith("one"); len(got) > 0 {
+					t.Errorf("there are versions too soon: %v", got)
+				}
+				n.cut()
+				n.saved(n.doc.Delete(0, part))
+			}
+			n.cut()
+			if got := n.versionsWith("one"); len(got) != 1 {
+				t.Errorf("the versions are %v", got)
+			}
+		})
+	}
+}
+
 func TestALargeDeletionGetsAVersionAfterOneVersionWasErased(t *testing.T) {
 	book := pageOfText("one") + pageOfText("two")
 	n := newVersionedNovel(t, pageOfText("libel")+book)

@@ -24,7 +24,7 @@ type virtualLaptop struct {
 	born    time.Time
 	pipe    *pipe // nil while it is not connected
 	relay   server.Handler
-	made    editSummary
+	made    madeEdits
 	reading versions.Reading // what read has last found
 }
 

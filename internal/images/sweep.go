@@ -23,6 +23,10 @@ type Uses struct {
 	Granted    []Grant  // and those that they have not
 	History    History
 
+	// The holders of cuts before FirstNoted may have seen any image. Some later cut has dropped references without a note, because
+	// it was made by release 1.0 or had too many.
+	FirstNoted uint32
+
 	// Doubt is how much earlier than a sweep's time it may really be.
 	Doubt time.Duration
 
@@ -104,9 +108,10 @@ func (s Set) step(ctx context.Context, im *image, used bool, age Age, u Uses, no
 	case im.State == stored:
 		return s.advance(ctx, im, header{State: unused, Size: im.Size, Age: age, Since: now.Unix(), Cut: u.Newest}, nil)
 	}
-	mayHaveSeen := func(cut uint32) bool { return age.First <= cut && cut <= im.Cut }
+	mayHaveSeen := func(cut uint32) bool { return (age.First <= cut || cut < u.FirstNoted) && cut <= im.Cut }
+	missed := func(g Grant) bool { return slices.Contains(age.Missed, g) && g.Cut >= u.FirstNoted }
 	pinned := slices.ContainsFunc(u.Held, mayHaveSeen) ||
-		slices.ContainsFunc(u.Granted, func(g Grant) bool { return mayHaveSeen(g.Cut) && !slices.Contains(age.Missed, g) })
+		slices.ContainsFunc(u.Granted, func(g Grant) bool { return mayHaveSeen(g.Cut) && !missed(g) })
 	if pinned || now.Add(-u.Doubt).Sub(time.Unix(im.Since, 0)) < Grace {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/stetsync/stet/internal/flaw"
@@ -18,6 +19,9 @@ import (
 // before, or else a snapshot and all since, which makes the earlier writes needless. A write ends with a head, and
 // counts only if that is there; if it is large, chunks come first. Only saved entries are ever written, so even
 // a stale owner writes nothing wrong, and the conditional append keeps the writes in one line.
+//
+// A snapshot's write may start with one more chunk, which its head does not claim, and which holds head.notedFrom. Release 1.0
+// passes over that, and drops it with the snapshot.
 type file struct {
 	store store.Store
 	log   store.Log
@@ -38,6 +42,10 @@ type head struct {
 	stored int       // bytes from there on
 	base   uint64    // the index of its snapshot
 	ledger *manuscriptlog.Ledger
+
+	// notedFrom is nil, or an older cut than the snapshot's. The cuts since have noted every reference to an image that they
+	// dropped. Only reading the whole file finds it.
+	notedFrom *uint32
 
 	chunks int // before it, that hold its write
 	inline []byte
@@ -123,12 +131,27 @@ func decodeFile(records []store.Record) (h head, a manuscriptlog.Archive, err er
 			return h, a, fmt.Errorf("%w: record %d: %w", ErrDamagedFile, r.Number, err)
 		}
 		if len(write.Snapshot) > 0 {
-			a = write
+			a, h.notedFrom = write, notedFrom(records[:i+1], h.start)
 		} else {
 			a.Segments = append(a.Segments, write.Segments...)
 		}
 	}
 	return h, a, nil
+}
+
+// notedFrom returns what the file's first record says, if the snapshot whose head is the last record has not claimed it.
+func notedFrom(records []store.Record, start uint64) *uint32 {
+	h, _ := decodeHead(records[len(records)-1].Data)
+	i := len(records) - 2 - h.chunks
+	if i < 0 || records[i].Number != start {
+		return nil
+	}
+	r := wire.Reader{Rest: records[i].Data}
+	r.Require(r.Byte() == kindChunk)
+	if cut := uint32(r.Upto(math.MaxUint32)); r.Done() == nil {
+		return &cut
+	}
+	return nil
 }
 
 // assemble returns the write whose head is the last record.
@@ -148,6 +171,14 @@ func assemble(records []store.Record) (manuscriptlog.Archive, error) {
 func (f file) write(ctx context.Context, h head, a manuscriptlog.Archive, ledger *manuscriptlog.Ledger) (_ head, err error) {
 	if len(a.Snapshot) > 0 {
 		h.start, h.base, h.stored = h.end.Number+1, a.Base, 0
+	}
+	if len(a.Snapshot) > 0 && h.notedFrom != nil {
+		w := wire.Writer{kindChunk}
+		w.Uint(uint64(*h.notedFrom))
+		if h.end, err = f.store.Append(ctx, f.log, h.end, w); err != nil {
+			return h, err
+		}
+		h.stored += len(w)
 	}
 	inline, chunks := a.Encode(), 0
 	if len(inline) > inlineBytes {

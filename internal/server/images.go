@@ -123,6 +123,13 @@ func (s *Server) imageUses(ctx context.Context, name string) (u images.Uses, err
 		return u, err
 	}
 	u = images.Uses{Newest: c.Ledger.Newest().Cut, Granted: unconfirmed(c.Ledger), History: historyOf(c.Ledger), Shown: ever}
+	h, file, err := fileOf(s.cfg.Store, name).read(ctx)
+	if err != nil {
+		return u, err
+	}
+	if u.FirstNoted, err = firstNoted(h, file); err != nil {
+		return u, err
+	}
 	earliest, latest := s.wall()
 	u.Doubt = latest.Sub(earliest)
 	for i := range c.Ledger.Members {
@@ -232,20 +239,35 @@ func droppedImages(a manuscriptlog.Archive, checkpoint uint64) (references, erro
 }
 
 // noteDroppedImages runs before a cut replaces the file. If it fails, so does the cut, which is tried again.
-func (j *job) noteDroppedImages(dropped references) error {
+func (j *job) noteDroppedImages(dropped references) (all bool, _ error) {
 	set := j.server.Images(j.file.log.Name)
 	for _, src := range slices.Sorted(maps.Keys(dropped)) {
 		if j.abandoned.Load() {
-			return errAbandoned
+			return false, errAbandoned
 		}
 		ctx, cancel := j.server.env.Timeout(jobTimeout)
 		err := set.NoteDropped(ctx, src, images.Age{First: dropped[src], History: historyOf(j.ledger)})
 		if cancel(); errors.Is(err, images.ErrFull) {
 			j.server.log.Warn("a text has referred to very many images that do not exist", "manuscript", j.file.log.Name)
-			return nil
+			return false, nil
 		} else if err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
+	return true, nil
 }
+
+// firstNoted returns the oldest cut of whose holders it is known which images they can have seen, given a whole file.
+func firstNoted(h head, a manuscriptlog.Archive) (uint32, error) {
+	if h.notedFrom != nil {
+		return *h.notedFrom, nil
+	}
+	l, err := a.LedgerAt(a.Base)
+	if err != nil {
+		return 0, err
+	}
+	return l.Newest().Cut, nil
+}
+
+// holdsOlderCut reports whether a ledger keeps any cut but its newest. If not, nobody can need to know what was noted.
+func holdsOlderCut(l *manuscriptlog.Ledger) bool { return len(l.Pins) > 1 }

@@ -118,12 +118,25 @@ func (j *job) run() (err error) {
 
 // compact does the cut's work on the whole archive, and replaces the file with the result.
 func (j *job) compact(ctx context.Context, h head, a manuscriptlog.Archive) (head, error) {
-	a, dropped, err := j.compacted(ctx, a)
-	if err == nil {
-		err = j.noteDroppedImages(dropped)
+	var from uint32
+	if j.ledger.Origin <= a.Base { // or else the cuts' numbers have started again
+		var err error
+		if from, err = firstNoted(h, a); err != nil {
+			return h, err
+		}
 	}
+	adopts := j.ledger.Adopted > a.Base // a state whose cuts' notes were lost with their log
+	a, dropped, err := j.compacted(ctx, a)
 	if err != nil {
 		return h, err
+	}
+	noted, err := j.noteDroppedImages(dropped)
+	if err != nil {
+		return h, err
+	}
+	h.notedFrom = nil
+	if noted && !adopts && holdsOlderCut(j.ledger) {
+		h.notedFrom = &from
 	}
 	ctx, cancel := j.server.env.Timeout(jobTimeout)
 	defer cancel()

@@ -3,8 +3,12 @@ package server
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/versions"
 )
 
@@ -77,6 +81,54 @@ func (m *manuscript) logErase() {
 	m.abandonJob() // a cut may take any time
 	m.owner.Erase()
 	m.cuts.eraseBy, m.cuts.requested = 0, false
+}
+
+// A bookState is what the owner of NAME/comments knows of NAME.
+type bookState int
+
+const (
+	bookUnknown bookState = iota
+	bookAwaited
+	bookDeleted // this and the next hold only for the messages that have waited
+	bookNotDeleted
+)
+
+// wouldMakeComments reports whether a message is a new laptop's ask to write comments that have never existed.
+func (m *manuscript) wouldMakeComments(msg []byte) bool {
+	if m.owner.Ledger().Index > 0 || protocol.KindOf(msg) != protocol.MsgAsk || !strings.HasSuffix(m.name, auth.CommentsSuffix) {
+		return false
+	}
+	ask, err := protocol.DecodeAsk(msg)
+	return err == nil && ask.Write && ask.At.Index == 0 && !m.owner.Recovering()
+}
+
+// awaitsBook reports whether a message must wait. A laptop may make any name that has never existed, but not the comments of
+// a deleted manuscript, which the next of that name would inherit. Release 1.0 left those open, so the owner looks.
+func (m *manuscript) awaitsBook(msg []byte) bool {
+	if m.book != bookUnknown || !m.wouldMakeComments(msg) {
+		return m.book == bookAwaited
+	}
+	m.book = bookAwaited
+	s := m.partition.server
+	m.background(func() func() {
+		ctx, cancel := s.env.Timeout(storeTimeout)
+		defer cancel()
+		report, err := s.Call(ctx, strings.TrimSuffix(m.name, auth.CommentsSuffix), Stat, 0)
+		return func() {
+			defer func() { m.book = bookUnknown }()
+			if err != nil {
+				for _, session := range slices.Clone(m.sessions) {
+					session.close(protocol.Refuse(protocol.AskAgain, "the manuscript of these comments cannot be read just now"))
+				}
+			}
+			m.book = bookNotDeleted
+			if err == nil && report.Ledger.Erased {
+				m.book = bookDeleted
+			}
+			m.resume()
+		}
+	})
+	return true
 }
 
 // finishErasure sees to the versions and images, once an Erase is in the file.

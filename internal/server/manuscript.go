@@ -20,6 +20,7 @@ type manuscript struct {
 	file      file
 	owner     *owner.Owner // nil until the ledger is read, and once discarded
 	loading   bool         // the ledger is being read; only while owner is nil
+	book      bookState    // if it is the comments of another; see awaitsBook
 	early     []func()     // what came meanwhile
 
 	sessions         []*session
@@ -66,7 +67,7 @@ func (m *manuscript) leave(s *session) {
 }
 
 func (m *manuscript) receive(s *session, msg []byte) {
-	if m.owner == nil {
+	if m.owner == nil || m.awaitsBook(msg) {
 		size := len(msg) + protocol.QueueOverhead
 		if s.early+size > protocol.MaxQueued || s.Meter.Hold(limits.Pushes, size) != nil {
 			s.close(protocol.Refuse(protocol.AskAgain, "too much was sent at once"))
@@ -81,6 +82,10 @@ func (m *manuscript) receive(s *session, msg []byte) {
 				m.receive(s, msg)
 			}
 		})
+		return
+	}
+	if m.book == bookDeleted && m.wouldMakeComments(msg) {
+		s.close(protocol.Refuse(protocol.Deleted, "the manuscript has been deleted"))
 		return
 	}
 	if protocol.KindOf(msg) == protocol.MsgPush && m.partition.logIsFull() {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/versions"
 )
@@ -74,5 +75,31 @@ func (s *Server) SweepVersions() {
 			continue
 		}
 		try(name, func(ctx context.Context) error { return s.Versions(name).Sweep(ctx, s.surelyNow()) })
+		try(name, func(ctx context.Context) error { return s.sweepLeftovers(ctx, name) })
+	}
+}
+
+// sweepLeftovers erases the versions that release 1.0, or a backup, has left of a deleted manuscript.
+func (s *Server) sweepLeftovers(ctx context.Context, name string) error {
+	log := s.Versions(name)
+	if sum, err := log.Summary(ctx); err != nil || sum.Count == 0 || protocol.CheckName(name) != nil {
+		return err
+	}
+	h, err := fileOf(s.cfg.Store, name).head(ctx)
+	if err != nil || h.ledger.Origin == 0 {
+		return err
+	}
+	recovery, _, err := ReadRecovery(ctx, s.cfg.Store)
+	if err != nil || recovery.Open(s.surelyNow()) { // a laptop may bring back the manuscript that they are of
+		return err
+	}
+	report, err := s.Call(ctx, name, Stat, 0)
+	switch l := report.Ledger; {
+	case err != nil || l.Sealed < l.Origin: // the owner has yet to see to them
+		return err
+	case l.Erased:
+		return s.ClearAttached(ctx, name, l)
+	default:
+		return log.DropLeftovers(ctx, l.Origin)
 	}
 }

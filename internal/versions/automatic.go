@@ -55,11 +55,14 @@ func (l Log) keepMoments(ctx context.Context, a manuscriptlog.Archive, now time.
 			return err
 		})
 	}
-	// The first search saves most cuts from reading the versions.
+	// The first search saves many cuts from reading the versions.
 	if err := searchWith(new(Set)); err != nil || len(found.moments) == 0 && !found.crossesCut {
 		return err
 	}
 	known, err := l.Load(ctx)
+	if errors.Is(err, errUndecodable) && len(found.moments) == 0 {
+		return nil // damaged versions must not stop every cut that follows a correction
+	}
 	if err == nil {
 		err = searchWith(known)
 	}
@@ -206,18 +209,18 @@ func (s *search) crossCut(f *finder) *finder {
 func (s *search) judgeRuns(a manuscriptlog.Archive) error {
 	for _, r := range s.runs {
 		last, isOpen := s.ends[r]
-		if r.follows != (text.Stamp{}) && r.deleted >= leastCarried {
+		if r.follows != (text.Stamp{}) {
 			s.crossesCut = true
 			r.carried = s.deletedBefore(r.follows)
 		}
-		if r.deleted < largeDeletion && r.large(s.start.length) {
+		if r.carried+r.deleted < largeDeletion && r.large(s.start.length) {
 			if err := s.start.makeExact(a); err != nil {
 				return err
 			}
 		}
 		if r.large(s.start.length) {
 			s.moments = append(s.moments, moment{stampID(r.stamp), r.point, Deletion, r.member, r.carried + r.deleted})
-		} else if isOpen && r.deleted >= leastCarried {
+		} else if isOpen {
 			s.crossesCut = true
 			s.open = append(s.open, openRun{last, r.carried + r.deleted})
 		}

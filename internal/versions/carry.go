@@ -1,6 +1,9 @@
 package versions
 
-import "context"
+import (
+	"context"
+	"slices"
+)
 
 // AnyOrigin is for versions whose manuscript's text is about to be discarded. Release 1.0 marks them with the same number.
 const AnyOrigin = 1 << 62
@@ -16,4 +19,21 @@ func (l Log) CarryOver(ctx context.Context, origin uint64) error {
 		}
 		return nil
 	})
+}
+
+// IsLeftover reports whether a version is of an earlier manuscript than the one with the given Ledger.Origin. Release 1.0 can
+// leave such a version, if it is saved while its manuscript is deleted.
+func (v Version) IsLeftover(origin uint64) bool { return v.Origin < origin }
+
+// DropLeftovers erases those. It usually reads only the last record.
+func (l Log) DropLeftovers(ctx context.Context, origin uint64) error {
+	if sum, err := l.Summary(ctx); err != nil || sum.Count == 0 || sum.origin >= origin {
+		return err
+	}
+	return l.Update(ctx, func(s *Set) error { return s.Remove(func(v Version) bool { return v.IsLeftover(origin) }) })
+}
+
+// carried reports whether a discard has begun on the set's manuscript, now or earlier. It then spares the next version too.
+func (s *Set) carried() bool {
+	return slices.ContainsFunc(s.versions, func(v Version) bool { return v.Origin == AnyOrigin })
 }

@@ -29,9 +29,6 @@ const (
 	leastDeletion = 20
 	// So many inserts of one character count as typing. A single one may be the "x" of "select all, type x".
 	typing = 2
-	// A run counts on across a cut only if it has this many characters on each side. Noting that takes a write to the
-	// store, which no cut should need for a writer who has merely corrected a word.
-	leastCarried = largeDeletion / 10
 )
 
 // A point lies between two edits of a log.
@@ -233,7 +230,7 @@ func (r *run) reaches(inserted, here point) bool {
 
 // forgetIfTiny keeps ordinary typing, in which every correction is a run, from filling the list.
 func (f *finder) forgetIfTiny(ended *run) {
-	if last := len(f.runs) - 1; last >= 0 && f.runs[last] == ended && ended.deleted < leastDeletion {
+	if last := len(f.runs) - 1; last >= 0 && f.runs[last] == ended && ended.deleted < leastDeletion && ended.follows == (text.Stamp{}) {
 		f.runs = f.runs[:last]
 	}
 }
@@ -257,5 +254,6 @@ func (f *finder) insertionOf(span text.Span) *insertion {
 // large reports whether a run deserves a version, given the length of the text at the start of the search.
 // Characters that two writers both delete count twice, which errs towards keeping a version.
 func (r *run) large(startLength int) bool {
-	return r.carried+r.deleted >= largeDeletion || r.deleted >= leastDeletion && 2*r.deleted >= startLength+r.growth
+	all := r.carried + r.deleted
+	return all >= largeDeletion || all >= leastDeletion && 2*all >= r.carried+startLength+r.growth
 }

@@ -53,6 +53,7 @@ const (
 	inlineBytes = 4 << 10 // a larger write goes in parts, so that reading the last record stays cheap
 	partBytes   = 256 << 10
 	keptHandled = 4096 // moments and notes that a rewrite remembers; see Set.handled
+	keptRuns    = 1024 // open runs that it remembers besides
 )
 
 // A Summary describes a whole log. Each commit carries one.
@@ -201,8 +202,13 @@ func (l Log) Load(ctx context.Context) (*Set, error) {
 		return nil, err
 	}
 	s, _, err := decodeLog(records)
-	return s, err
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errUndecodable, err)
+	}
+	return s, nil
 }
+
+var errUndecodable = errors.New("the versions are damaged")
 
 // Update changes the versions, and returns once the change is saved. If another server changes them first, it calls
 // change again. If nothing changes, it writes nothing.
@@ -251,7 +257,8 @@ func (l Log) write(ctx context.Context, records []store.Record, s *Set) (err err
 	}
 	if c.replaces {
 		c.Bytes = 0
-		s.stored = extent{handled: max(0, len(s.handled)-keptHandled)}
+		s.forgetOldNotes()
+		s.stored = extent{}
 	}
 	first := end.Number + 1
 

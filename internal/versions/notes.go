@@ -2,6 +2,7 @@ package versions
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -27,6 +28,28 @@ func (s *Set) noteOpenRun(r openRun) {
 	if s.openRunAt(r.last) == 0 {
 		s.handled = append(s.handled, momentID(openRunNote, stampID(r.last)), uint64(r.deleted))
 	}
+}
+
+// forgetOldNotes keeps the latest of each sort, so that the many open runs do not push out what imports have noted.
+func (s *Set) forgetOldNotes() {
+	var kept []uint64
+	hashes, pairs := 0, 0
+	for i := len(s.handled) - 1; i >= 0; i-- {
+		isCount := i > 0 && s.handled[i] <= math.MaxUint32 // which no hash is
+		switch {
+		case isCount && pairs < keptRuns:
+			kept = append(kept, s.handled[i], s.handled[i-1])
+			pairs++
+		case !isCount && hashes < keptHandled:
+			kept = append(kept, s.handled[i])
+			hashes++
+		}
+		if isCount {
+			i--
+		}
+	}
+	slices.Reverse(kept)
+	s.handled = kept
 }
 
 // openRunAt returns the count that is noted for a writer's last edit, or 0.

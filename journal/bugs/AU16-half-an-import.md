@@ -5,13 +5,11 @@
 **Cause.** The repeat took the first part for a co-editor's change.
 
 **Fix.** With [AU3](AU3-a-repeated-import.md)'s record, a repeat works out again what the attempt set out to do. If nobody else
-has edited, it makes the rest. Otherwise it replays the attempt's edits as far as the ledger says they were saved, and merges from
-there. It trusts that replay only if the edits have the shape that was noted, and otherwise refuses.
+has edited, it makes the rest. Otherwise it retraces the attempt's edits as far as the ledger says they were saved, and merges from there.
 
 **Test.** `TestAnInterruptedImportCanBeFinished`, `TestARepeatAfterAnAttemptWasCutShort`,
 `TestAnImportThatIsInterruptedAtRandomCanBeRepeated`.
 
-**Cost.** Readers see the half until the repeat. If a co-editor has edited too, and the import's marks depended on the text's
-history, the repeat is refused where 1.0 might have merged.
+**Cost.** Readers see the half until the repeat.
 
-**Attacked.** A book with a history found [BI8](BI8-half-an-import-in-a-book-with-a-history.md), which is open.
+**Attacked.** A book with a history found [BI8](BI8-half-an-import-in-a-book-with-a-history.md).

@@ -17,4 +17,4 @@ deletion, since laptops of 1.0 compute it too.
 **Cost.** Each deleted name keeps a record of some 30 bytes. A discard is refused while the manuscript's owner is of 1.0.
 
 **Attacked.** An owner of 1.0 that took over during a discard would have erased the versions (BV6), and what 1.0 leaves was no longer
-swept (BV5). The rule for writers missed the bases (BV7). With a real owner of 1.0, a discard is refused and changes no text.
+swept (BV5, FJ1). The rule for writers missed the bases (BV7). With a real owner of 1.0, a discard is refused and changes no text.

@@ -1,4 +1,4 @@
-# BI8: a half-made import cannot always be finished once somebody else has edited (open)
+# BI8: a half-made import cannot always be finished once somebody else has edited
 
 **How it showed.** A server died during an import, and a co-editor typed. The repeat got 412 and changed nothing. The half stays
 until somebody restores the version from before it, or imports with `--base '*'`.
@@ -7,11 +7,16 @@ until somebody restores the version from before it, or imports with `--base '*'`
 ([AU16](AU16-half-an-import.md)). The real edits can have other marks, as beside a link whose end was deleted. One such edit
 anywhere makes the replay untrusted.
 
-**Still open.** No fix was built. Taking the last change that the manuscript has for the place would bring back a change that a
-co-editor took back, and noting every change's ticks would flush the other notes. What should work is to note, before each batch
-is sent, which change it ends in. An owner may take a part of a batch, so that would still leave some refusals. Noting the ticks at a few
-dozen places only narrows the stretch that is replayed, and would leave room to remember a fraction of the imports.
+**Fix.** Nothing is replayed any more. Before an attempt sends its edits, it stores what each does to the real text (`internal/api/steps.go`). A repeat
+applies those that the ledger says were saved, and merges from there. That is exact after any edit, also in the middle of a change. The steps
+hold lengths and hashes, and no text. A book with long comments, whose start was never found, is covered too.
 
-**Test.** `TestAHalfMadeImportIsFinishedInABookWithAHistory`, marked.
+Noting only the change in which each push ends was the other way. A push can end between a word and the edit that takes an inherited link off it, and
+the repeat would have left that link as a co-editor's.
 
-**Cost.** None.
+A repeat is still refused, and changes nothing, if the rest truly conflicts with the newer work, or the version from before the import is not kept.
+
+**Test.** `TestAHalfMadeImportIsFinishedInABookWithAHistory`, `TestAnImportIsFinishedAfterWhicheverEditItsServerDies` and
+`TestAHalfMadeImportIsFinishedUnderLongComments`, in internal/api.
+
+**Cost.** An import of more than one edit makes two more writes, to a small log beside the versions.

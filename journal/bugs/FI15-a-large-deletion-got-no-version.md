@@ -12,5 +12,8 @@ after the cut, since nothing earlier is left.
 **Test.** `TestALargeDeletionAlwaysGetsAVersion`, `TestALargeDeletionGetsAVersionAfterOneVersionWasErased` and
 `TestDeletionsAddUpOverCutsOnlyUntilTheWriterTypes`, in internal/api.
 
-**Cost.** A cut may read the versions and append some 40 bytes to them. So that ordinary corrections cause none of that, only
-parts of 200 characters or more count across a cut; features.md says so.
+At first only parts of 200 characters or more counted across a cut, so 1 and 1,999 got no version. That threshold is gone, and the parts also add up
+to half of the text: `TestDeletionsAddUpOverCutsHoweverSmallEachPart`. Open runs are forgotten apart from other notes, so they cannot push out what makes an
+import happen once: `TestOpenRunsPushOutNoOtherNotes`, in internal/versions.
+
+**Cost.** A cut reads the versions if some writer's first or last edit in its window is a deletion, and may append some 40 bytes to them.

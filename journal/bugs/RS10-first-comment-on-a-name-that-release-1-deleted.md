@@ -1,10 +1,15 @@
-# RS10: a name that 1.0 deleted can get a first comment, which its next manuscript inherits (open)
+# RS10: a name that 1.0 deleted can get a first comment, which its next manuscript inherits
 
-**How it shows.** As BV2, for a manuscript without comments that was deleted before the upgrade. Deleting the name again erases the comment, and prevents this.
+**How it showed.** As BV2, for a manuscript without comments that was deleted before the upgrade.
 
 **Cause.** 1.0 did not mark such comments as deleted, and a laptop may make any name that has never existed.
 
-**What was considered.** No fix was built. Erasing whatever comments there are when the name is made again would destroy those that somebody had
-put there on purpose, ahead of the text. Refusing the laptop needs the comments' owner to ask the text's before each first edit.
+**Fix.** Before a laptop makes NAME/comments, their owner asks NAME's, and refuses the laptop as deleted if NAME is. It writes nothing, so it cannot
+race with making the name again. A laptop that has read some log is not asked about, since it may hold the only copy after a loss.
 
-**Test.** `TestANameThatRelease1DeletedGetsNoFirstComment`, in internal/api, marked as a known bug.
+Erasing whatever comments there are when the name is made again was the other way. It would destroy those that somebody had put there on purpose,
+ahead of the text. For the same reason, comments that 1.0 has already stored under such a name stay until it is deleted again.
+
+**Test.** `TestANameThatRelease1DeletedGetsNoFirstComment`, in internal/api.
+
+**Cost.** One call in the cluster, once for each manuscript. Its comments cannot be begun while its own partition is down.

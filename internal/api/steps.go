@@ -1,0 +1,102 @@
+package api
+
+import (
+	"hash/fnv"
+	"net/http"
+	"slices"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/versions"
+	"github.com/stetsync/stet/internal/wire"
+	"github.com/stetsync/stet/text"
+)
+
+// The ledger says how many ticks of an interrupted import were saved. Which text that made cannot be worked out afterwards: a
+// word that is put beside a deleted link joins it, and takes one more edit to come out of it. So an attempt first stores its
+// steps: for each edit, its last tick and what it changes.
+//
+// They hold no text, so nothing has to erase them. An insertion is a length, to be taken from the import's patch, and a
+// mark is a hash, to be looked for in the texts.
+
+// A madeEdits describes the edits that a laptop has made.
+type madeEdits struct {
+	count int
+	last  text.Stamp
+	steps wire.Writer
+}
+
+func (m *madeEdits) add(edits []text.Edit) {
+	m.count += len(edits)
+	if len(edits) > 0 {
+		m.last = edits[len(edits)-1].LastStamp()
+	}
+}
+
+// inParts reports whether some of the edits can be saved without the rest, and their steps are known.
+func (m *madeEdits) inParts() bool { return m.count > 1 && len(m.steps) > 0 }
+
+// record adds a step for each change to a text, until stop is called. It leaves out the marks that the text's reading has set aside.
+func (m *madeEdits) record(doc *text.Doc, reading versions.Reading) (stop func()) {
+	long := versions.Keys(reading.Long)
+	doc.Watch(func(patch delta.Delta) {
+		m.steps.Uint32(doc.LatestTick())
+		m.steps.Int(len(patch))
+		for _, op := range patch {
+			m.steps.Int(len(op.Insert))
+			m.steps.Int(op.Retain)
+			m.steps.Int(op.Delete)
+			marks := slices.DeleteFunc(slices.Clone(op.Attributes), func(a delta.Attribute) bool { return long[versions.KeyOf(a)] })
+			m.steps.Int(len(marks))
+			for _, a := range marks {
+				m.steps.Fixed(hashOfMark(a))
+			}
+		}
+	})
+	return func() { doc.Watch(nil) }
+}
+
+func hashOfMark(a delta.Attribute) uint64 {
+	var w wire.Writer
+	w.Text(a.Type)
+	w.Text(a.Name)
+	w.Text(a.Value)
+	hash := fnv.New64a()
+	hash.Write(w)
+	return hash.Sum64()
+}
+
+var retracing = defineStep("retracing", http.StatusConflict, func(w work) (outcome, error) {
+	marks, seen := map[uint64]delta.Attribute{}, map[delta.Attribute]bool{}
+	for _, known := range w.Texts {
+		for _, op := range known {
+			for _, a := range op.Attributes {
+				if !seen[a] {
+					seen[a] = true
+					removal := delta.Attribute{Type: a.Type, Name: a.Name}
+					marks[hashOfMark(a)], marks[hashOfMark(removal)] = a, removal
+				}
+			}
+		}
+	}
+	all, inserted := []delta.Delta{w.text(0)}, &wire.Reader{Rest: []byte(w.text(1).Text())}
+	r := &wire.Reader{Rest: w.Bytes}
+	for r.More() && r.Uint() <= uint64(w.Ticks) {
+		all = append(all, wire.List(r, func() delta.Op {
+			op := delta.Op{Insert: string(inserted.Raw(r.Int())), Retain: r.Int(), Delete: r.Int()}
+			op.Attributes = wire.List(r, func() delta.Attribute { return marks[r.Fixed()] })
+			// A mark that none of the texts has was only inherited, and is gone again.
+			op.Attributes = slices.DeleteFunc(op.Attributes, func(a delta.Attribute) bool { return a.Type == "" })
+			return op
+		}))
+	}
+	if r.Err != nil || inserted.Err != nil {
+		return outcome{}, wire.ErrMalformed
+	}
+	return outcome{Text: packedText(delta.ComposeAll(all))}, nil
+})
+
+// SavedPart returns a text after those steps of a patch that take so many ticks. Now is what has become of that.
+func (c converter) SavedPart(start, patch, now delta.Delta, steps []byte, ticks uint32) (delta.Delta, error) {
+	out, err := c.run(retracing, work{Texts: texts(start, patch, now), Bytes: steps, Ticks: ticks})
+	return delta.Delta(out.Text), err
+}
