@@ -46,7 +46,7 @@ func TestPandocAndLibreOfficeReadTheSameBookAfterStet(t *testing.T) {
 		d.expect("export "+maker+" "+out, "")
 		t.Logf("%s: imported in %v, exported in %v", in, imported.Sub(began).Round(time.Millisecond), time.Since(imported).Round(time.Millisecond))
 		for reader, read := range map[string]func(*testing.T, string) reading{"pandoc": readWithPandoc, "libreoffice": readWithLibreOffice} {
-			read(t, in).mustEqual(t, read(t, out), fmt.Sprint("made by ", maker, ", read by ", reader))
+			read(t, in).unverified().mustEqual(t, read(t, out), fmt.Sprint("made by ", maker, ", read by ", reader))
 		}
 		d.expect("import "+maker+" "+out, "0 inserted, 0 deleted, 0 reformatted")
 		libreOffice(t, "docx", out, "saved")
@@ -144,6 +144,15 @@ type reading map[string][]string
 
 func (r reading) add(kind, what string) {
 	r[kind] = append(r[kind], strings.Join(strings.Fields(what), " "))
+}
+
+// unverified gives the comments' authors as an export does. Nobody has vouched for the names in an imported file.
+func (r reading) unverified() reading {
+	author := regexp.MustCompile(`\[author |^annotation `)
+	for i, comment := range r["comments"] {
+		r["comments"][i] = author.ReplaceAllString(comment, "${0}(unverified) ")
+	}
+	return r
 }
 
 func (r reading) mustEqual(t *testing.T, other reading, what string) {
