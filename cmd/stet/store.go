@@ -158,9 +158,18 @@ func failureOf(ctx context.Context) error {
 }
 
 // beginRecovery lets laptops bring back what the store may have lost.
-func (o *storeOptions) beginRecovery(ctx context.Context, s store.Store) error {
-	o.Logger.Warn("saved edits may have been lost, so a recovery begins; see stet recovery, and do not use --trust-disk for the next start")
-	return server.ReportLoss(ctx, s, rand.Uint32(), time.Now())
+func (o *storeOptions) beginRecovery(ctx context.Context, st store.Store) (err error) {
+	if s := o.owner.Load(); s != nil {
+		err = s.ReportLoss(ctx)
+	} else if err = server.CheckUsed(ctx, st); err == nil {
+		return errors.New("the owner is about to start")
+	} else if errors.Is(err, server.ErrUnused) { // so no owner will start, and no clocks will be compared
+		err = server.ReportLoss(ctx, st, rand.Uint32(), time.Now())
+	}
+	if err == nil {
+		o.Logger.Warn("saved edits may have been lost, so a recovery begins; see stet recovery, and do not use --trust-disk for the next start")
+	}
+	return err
 }
 
 // nextPort returns the address of a store node's owners, given that of the node.

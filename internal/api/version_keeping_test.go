@@ -15,6 +15,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -367,5 +368,36 @@ func TestAnExportDoesNotSilentlyLackItsVersion(t *testing.T) {
 			t.Errorf("with %q the export got %d, and lists %q", failure, answer.StatusCode, lost)
 		}
 		s.Do(200, s.Admin, "GET", "manuscripts/book/content", "")
+	}
+}
+
+func TestADeletedBookGetsAVersionThoughManyLargerDeletionsFollow(t *testing.T) {
+	book := pageOfText("book")
+	n := newVersionedNovel(t, book)
+	n.remove(book)
+	for i := range 17 {
+		noise := strings.Repeat(pageOfText(fmt.Sprint("noise", i)), 2)
+		n.saved(n.doc.Insert(0, noise))
+		n.remove(noise)
+	}
+	n.cut()
+	if len(n.versionsWith(book)) == 0 {
+		t.Error("no version has the book")
+	}
+}
+
+// Ann writes and deletes one draft after another.
+func TestEachOfManyLargeDeletionsBetweenTwoCutsGetsAVersion(t *testing.T) {
+	knownbug.Open(t, "LD4")
+	n := newVersionedNovel(t, "The opening.")
+	const drafts = 20
+	for i := range drafts {
+		draft := pageOfText(fmt.Sprint("draft", i))
+		n.saved(n.doc.Insert(0, draft))
+		n.remove(draft)
+	}
+	n.cut()
+	if kept := apitest.JSON[api.Versions](n.Do(200, n.Admin, "GET", "manuscripts/book/versions", "")).Versions; len(kept) != drafts {
+		t.Errorf("%d drafts were deleted, and %d have a version", drafts, len(kept))
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stetsync/stet/blocks"
@@ -313,4 +314,28 @@ func verify(t *testing.T, b []byte) backup.Summary {
 		t.Fatal(found, err)
 	}
 	return summary
+}
+
+// The operator's new machine believes that it is the year 2000, as everything in a synctest bubble does.
+func TestARestoreByAClockThatWasNeverSetBeginsARecovery(t *testing.T) {
+	_, b, _ := small(t)
+	var recovery server.Recovery
+	synctest.Test(t, func(t *testing.T) {
+		st := memory()
+		apitest.Must(backup.Restore(t.Context(), bytes.NewReader(b), into(st, 1), quiet))
+		recovery, _, _ = server.ReadRecovery(t.Context(), st)
+	})
+	if !recovery.Open(time.Now()) {
+		t.Errorf("the recovery lasts from %v to %v", recovery.Began, recovery.Until)
+	}
+}
+
+func TestARecoveryThatAFastClockHasDatedCanBeEnded(t *testing.T) {
+	st, nextYear := memory(), time.Now().AddDate(1, 0, 0)
+	s := apitest.New(t, 1).Start(server.Config{Store: st, Partitions: 1})
+	apitest.Must(0, server.ReportLoss(s.Ctx, st, 1, nextYear))
+	s.Do(200, s.Admin, "DELETE", "recovery", "")
+	if recovery, _, err := server.ReadRecovery(s.Ctx, st); err != nil || recovery.Open(time.Now()) {
+		t.Errorf("it goes on until %v (%v)", recovery.Until, err)
+	}
 }

@@ -110,6 +110,9 @@ func beginRecovery(ctx context.Context, to Target, summary Summary, key []byte) 
 		}
 	}
 	now := time.Now()
+	if now.Before(summary.Time) { // a new machine's clock may not have been set, and the recovery must not be over already
+		now = summary.Time
+	}
 	recovery := server.Recovery{Key: key, ID: 1 + rand.Uint32N(math.MaxUint32), Began: now, Until: now.Add(to.Recovery)}
 	_, err = server.ChangeRecovery(ctx, to.Store, func(r *server.Recovery) { *r = recovery })
 	return err

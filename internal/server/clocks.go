@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -106,6 +107,25 @@ func (s *Server) wall() (earliest, latest time.Time) {
 		return own, first
 	}
 	return own, own
+}
+
+// agreedNow returns the time by two clocks that agree. If no two have since the node started, it gives up after a
+// while, and returns Date.
+func (s *Server) agreedNow() (_ time.Time, known bool) {
+	c, now := &s.clocks, s.env.Now()
+	all := []time.Time{s.env.Wall()}
+	c.mu.Lock()
+	for _, other := range c.heard {
+		all = append(all, other.wall.Add(now-other.at))
+	}
+	waited := now-c.started >= clockWait
+	c.mu.Unlock()
+	for i, t := range all {
+		if slices.ContainsFunc(all[i+1:], func(other time.Time) bool { return t.Sub(other).Abs() <= clockTolerance }) {
+			return t, true
+		}
+	}
+	return s.Date(), waited || !s.cfg.HasPeers
 }
 
 // surelyNow returns a time that has come, even if one clock is wrong.

@@ -27,8 +27,10 @@ type Recovery struct {
 	Gaps map[string]manuscriptlog.Gap // by manuscript; see gaps.go. They are forgotten when the recovery ends.
 }
 
-// Open reports whether the recovery is under way.
-func (r Recovery) Open(now time.Time) bool { return r.ID != 0 && now.Before(r.Until) }
+// Open reports whether the recovery is under way. One that lasts no time is over by every clock, however it was dated.
+func (r Recovery) Open(now time.Time) bool {
+	return r.ID != 0 && r.Until.After(r.Began) && now.Before(r.Until)
+}
 
 // RecoveryLog holds the setting in its last record.
 var RecoveryLog = store.Log{Kind: store.Setting, Name: "recovery"}
@@ -80,7 +82,7 @@ func DecodeRecovery(record []byte) (Recovery, error) {
 }
 
 // ChangeRecovery changes the setting, and tries again if somebody else does so meanwhile.
-// To begin a recovery, set all of its fields; to end one, set Until to now.
+// To begin a recovery, set all of its fields; to end one, set Until to Began.
 func ChangeRecovery(ctx context.Context, s store.Store, change func(*Recovery)) (Recovery, error) {
 	for {
 		setting, end, err := ReadRecovery(ctx, s)

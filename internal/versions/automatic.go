@@ -27,7 +27,7 @@ type moment struct {
 const nobody = -1
 
 // maxMoments bounds the work that one search can cause. Beyond it, the smallest deletions are left to the next search,
-// and get no version if a cut comes first.
+// and get no version if a cut comes first. The earliest is never left, as its version has all the text that is older.
 const maxMoments = 16
 
 // KeepMoments stores a version from just before each large deletion and each fallback in a manuscript's archive, unless
@@ -70,9 +70,13 @@ func (l Log) keepMoments(ctx context.Context, a manuscriptlog.Archive, now time.
 		return err
 	}
 	moments := slices.DeleteFunc(found.moments, func(m moment) bool { return slices.Contains(known.handled, m.id) })
-	slices.SortStableFunc(moments, func(a, b moment) int { return cmp.Compare(b.size, a.size) })
-	moments = moments[:min(len(moments), maxMoments)]
-	slices.SortStableFunc(moments, func(a, b moment) int { return a.point.compare(b.point) })
+	byPoint := func(a, b moment) int { return a.point.compare(b.point) }
+	slices.SortStableFunc(moments, byPoint)
+	if len(moments) > maxMoments {
+		slices.SortStableFunc(moments[1:], func(a, b moment) int { return cmp.Compare(b.size, a.size) })
+		moments = moments[:maxMoments]
+		slices.SortStableFunc(moments, byPoint)
+	}
 
 	for _, m := range moments {
 		err := l.Update(ctx, func(s *Set) error {

@@ -1,6 +1,7 @@
 package versions
 
 import (
+	"fmt"
 	"context"
 	"errors"
 	"testing"
@@ -48,5 +49,56 @@ func TestAFirstBaseDoesNotOutliveADeletion(t *testing.T) {
 	err := guarded.KeepBases(ctx, []manuscriptlog.Base{base}, noon, time.Hour)
 	if left := must(log.Bases(ctx, noon)); len(left) > 0 || !errors.Is(err, errDeleted) {
 		t.Errorf("keeping it gave %v, and %d bases are left", err, len(left))
+	}
+}
+
+// A book is imported every hour, and no import pushes out the version of a chapter that was deleted a month ago.
+func TestVersionsLastTheirTimeThoughManyOthersFollow(t *testing.T) {
+	var s Set
+	const hours = 30 * 24
+	for hour := range hours {
+		reason := []Reason{Deletion, Export, Import}[min(hour, 2)]
+		must(s.Add(madeAt(reason, time.Duration(hour)*time.Hour), delta.Delta{{Insert: fmt.Sprint("Draft ", hour)}}))
+	}
+	if kept := len(s.List()); kept != hours {
+		t.Errorf("%d of %d versions are left", kept, hours)
+	}
+}
+
+func madeAt(reason Reason, after time.Duration) Version {
+	return Version{Reason: reason, Time: noon.Add(after), Expires: noon.Add(after + DefaultLifetime)}
+}
+
+// Mallory deletes the book, and then pastes and deletes other text until the versions are over their limit.
+func TestABurstOfVersionsPushesOutOnlyItsOwn(t *testing.T) {
+	var s Set
+	must(s.Add(madeAt(Import, 0), delta.Delta{{Insert: "An outline."}}))
+	book := must(s.Add(madeAt(Deletion, 24*time.Hour), delta.Delta{{Insert: "The whole book."}}))
+	for i := range maxAutomatic + 10 {
+		must(s.Add(madeAt(Deletion, 24*time.Hour+time.Duration(i)*time.Second), delta.Delta{{Insert: fmt.Sprint("Noise ", i)}}))
+	}
+	export := must(s.Add(madeAt(Export, 25*time.Hour), delta.Delta{{Insert: "What is left."}}))
+	for _, v := range []Version{book, export} {
+		if _, err := s.Read(v.ID); err != nil {
+			t.Errorf("the version of the %s: %v", v.Reason, err)
+		}
+	}
+	if count, _ := s.measure(false); count != maxAutomatic {
+		t.Errorf("there are %d versions", count)
+	}
+}
+
+func TestAVersionThatStandsInForANewOneLastsAsLong(t *testing.T) {
+	ctx, log, reading := t.Context(), Of(new(store.Memory), "novel"), delta.Delta{{Insert: "A chapter."}}
+	later := madeAt(Export, 23*time.Hour)
+	for _, v := range []Version{madeAt(Export, 0), later} {
+		must(0, log.Update(ctx, func(s *Set) error {
+			_, err := s.Add(v, reading)
+			return err
+		}))
+	}
+	must(0, log.Sweep(ctx, later.Expires.Add(-time.Second)))
+	if kept := must(log.Load(ctx)).List(); len(kept) != 1 {
+		t.Errorf("just before the second export's time is up, the versions are %+v", kept)
 	}
 }

@@ -39,17 +39,17 @@ const (
 // DefaultLifetime is how long an automatic version is kept.
 const DefaultLifetime = 30 * 24 * time.Hour
 
-// Limits for one manuscript. Beyond them, a new named version is refused, and old automatic versions are dropped.
+// Limits for one manuscript. Beyond them, a new named version is refused, and automatic versions are thinned out.
 const (
 	MaxName = 200 // bytes in a version's name
 
 	maxNamed      = 500
 	maxNamedBytes = 64 << 20
 
-	maxAutomatic = 100
+	maxAutomatic = 1000
 	// Automatic versions may take this many times the bytes of the largest version, or minAutomaticBytes if that is more.
 	automaticShare    = 4
-	minAutomaticBytes = 256 << 10
+	minAutomaticBytes = 16 << 20
 )
 
 var (
@@ -166,7 +166,7 @@ func (s *Set) EachAttribute(f func(delta.Attribute)) error {
 func (s *Set) Add(v Version, reading delta.Delta) (Version, error) {
 	v.Length, v.Digest = Unpack(reading).Text.Len(), reading.Digest()
 	if same, ok := s.equivalent(v); ok {
-		return same, nil
+		return s.prolong(same, v), nil
 	}
 	if v.Reason == Named && s.fullOfNamed() {
 		return Version{}, ErrFull
@@ -196,6 +196,16 @@ func (s *Set) equivalent(v Version) (Version, bool) {
 		return old, old.Reason == Named || v.Time.Sub(old.Time) < 24*time.Hour
 	}
 	return old, old.Reason != Named && old.Reason != Export && v.Time.Sub(old.Time) < time.Hour
+}
+
+// prolong makes a version last as long as the new one that it stands in for. That takes a rewrite of the whole log, so it
+// adds a little, which will do for those that follow soon.
+func (s *Set) prolong(old, v Version) Version {
+	if old.Reason != Named && old.Expires.Before(v.Expires) {
+		old.Expires = v.Expires.Add(v.Expires.Sub(v.Time) / 30).Truncate(time.Second)
+		s.versions[s.index(old.ID)], s.rewrite = old, true
+	}
+	return old
 }
 
 // maxCompared bounds the characters of a version and its parent together. Comparing them takes up to 100 bytes of a
@@ -341,8 +351,7 @@ func (s *Set) fullOfNamed() bool {
 	return count >= maxNamed || bytes >= maxNamedBytes
 }
 
-// dropExcess drops automatic versions until the rest are within their limits: first those of exports, which guard
-// against no loss, and then the oldest. One version alone is always within them.
+// dropExcess drops automatic versions until the rest are within their limits.
 func (s *Set) dropExcess() error {
 	for {
 		largest := slices.MaxFunc(s.versions, func(a, b Version) int { return a.Bytes() - b.Bytes() })
@@ -350,13 +359,28 @@ func (s *Set) dropExcess() error {
 		if count <= maxAutomatic && bytes <= max(minAutomaticBytes, automaticShare*largest.Bytes()) {
 			return nil
 		}
-		i := slices.IndexFunc(s.versions, func(v Version) bool { return v.Reason == Export })
-		if i < 0 {
-			i = slices.IndexFunc(s.versions, func(v Version) bool { return v.Reason != Named })
-		}
-		victim := s.versions[i].ID
+		victim := s.leastNeeded()
 		if err := s.Remove(func(v Version) bool { return v.ID == victim }); err != nil {
 			return err
 		}
 	}
+}
+
+// leastNeeded returns the ID of an automatic version other than the newest: the oldest export's, which guards against no
+// loss, or else the one that came soonest after another. So a burst of versions pushes out its own, and not those of the
+// text that it has destroyed. Any two versions are within the limits, so there is always one to return.
+func (s *Set) leastNeeded() (id int) {
+	var shortest time.Duration
+	for i, v := range s.versions[:len(s.versions)-1] {
+		if v.Reason == Export {
+			return v.ID
+		}
+		if v.Reason == Named || i == 0 {
+			continue
+		}
+		if gap := v.Time.Sub(s.versions[i-1].Time).Abs(); id == 0 || gap < shortest {
+			id, shortest = v.ID, gap
+		}
+	}
+	return id
 }

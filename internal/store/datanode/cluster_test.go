@@ -227,7 +227,7 @@ func (c *cluster) kill(nodes ...int) {
 	}
 }
 
-var ownDisks = flag.Bool("own-disks", false, "give each node an ext4 image, which loses unsynced writes when it is killed (needs root)")
+var ownDisks = flag.Bool("own-disks", false, "give each node an ext4 image, which loses unsynced writes when it is killed (needs root; run it under unshare -m)")
 
 func (c *cluster) run(command ...string) {
 	if out, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
@@ -244,6 +244,9 @@ func (c *cluster) mount(node int) {
 // cutPower stops a file system without writing its cache or its journal, and mounts what is left.
 func (c *cluster) cutPower(node int) {
 	const shutdown, noLogFlush = 0x8004587d, 2
+	if _, err := os.Stat(filepath.Join(c.mountPoint(node), "lost+found")); err != nil {
+		return // the image is not mounted, and this would stop the machine's own file system
+	}
 	f := must(os.Open(c.mountPoint(node)))
 	must(0, errors.Join(unix.IoctlSetPointerInt(int(f.Fd()), shutdown, noLogFlush), f.Close()))
 	eventually(c, "it is unmounted", func() bool { return unix.Unmount(c.mountPoint(node), 0) == nil })
