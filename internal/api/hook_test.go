@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"encoding/base64"
+	"errors"
 	"net/http/httptest"
 	"net/url"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/hooks"
 	"github.com/stetsync/stet/internal/lab/backend"
 	"github.com/stetsync/stet/internal/server"
@@ -206,4 +208,27 @@ func TestWebhooksTellOfCreationsImportsAndDeletions(t *testing.T) {
 	expect(hooks.ManuscriptDeleted)
 	s.Do(201, s.Admin, "PUT", "manuscripts/book", "")
 	expect(hooks.ManuscriptChanged)
+}
+
+// Ann's laptop only gives back what the restore has lost. The receiver must hear of that, and of what she types next.
+func TestWebhooksTellOfWhatComesBackAfterARestore(t *testing.T) {
+	s, b := startWithHook(t, time.Hour)
+	ann := s.Laptop(client.Options{})
+	book := s.Synced(ann, "book")
+	allSucceed(t, errors.Join(book.Insert(0, "One."), book.WaitSaved(s.Ctx)))
+	monday := s.Do(200, s.Admin, "POST", "backups", "")
+	allSucceed(t, errors.Join(book.Insert(4, " Two."), book.WaitSaved(s.Ctx)))
+	ann.SetOffline(true)
+	s.Stop()
+	st := new(store.Memory)
+	apitest.Must(backup.Restore(s.Ctx, strings.NewReader(monday), backup.Target{Store: st, Partitions: 1, Recovery: time.Hour}, func(int, int) {}))
+	s.Start(server.Config{Store: st, Partitions: 1})
+
+	expectEventAfter := func(what string, change func()) {
+		before := b.Counts().Webhooks
+		change()
+		s.Eventually("there is a webhook after "+what, func() bool { return b.Counts().Webhooks > before })
+	}
+	expectEventAfter("the adoption", func() { ann.SetOffline(false) })
+	expectEventAfter("an edit", func() { allSucceed(t, book.Insert(0, "Zero. ")) })
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/images"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -214,4 +215,28 @@ func TestAnHTMLExportTakesItsImagesToAnotherManuscript(t *testing.T) {
 	if lost := apitest.JSON[api.Imported](answer).Lost; len(lost) != 1 || !strings.Contains(lost[0], "images") {
 		t.Errorf("lost: %q", lost)
 	}
+}
+
+func TestAnUnusedImageStaysForSevenDays(t *testing.T) {
+	g := newGallery(t)
+	g.setText("")
+	g.expectAfterWeeks(1, true, "it has only just been found unused")
+	g.Servers[0].SweepImages(g.now.Add(7*24*time.Hour-time.Minute), func(string) bool { return true })
+	g.expectAfterWeeks(0, true, "seven days have not passed")
+	g.expectAfterWeeks(1, false, "they have now")
+}
+
+func TestABackupKeepsTheImagesThatItHasSeen(t *testing.T) {
+	g := newGallery(t)
+	backUp := func() {
+		file := strings.NewReader(g.Do(200, g.Admin, "POST", "backups", ""))
+		summary, _, err := backup.Check(g.Ctx, file, true, func(int, int) {})
+		g.Do(204, g.Admin, "POST", "backups/"+apitest.Must(summary, err).ID+"/confirm", "")
+	}
+	backUp()
+	g.setText("")
+	g.expectAfterWeeks(3, true, "the newest backup shows it")
+	backUp()
+	g.setText("More.")
+	g.expectAfterWeeks(3, false, "the newest backup does not")
 }

@@ -359,3 +359,16 @@ func TestACutWaitsForItsVersionEvenAcrossACrash(t *testing.T) {
 	n.call(200, "POST", "/cut", "")
 	n.expect(book)
 }
+
+func TestACutIsAnsweredOnceItsSnapshotIsInTheStore(t *testing.T) {
+	st := new(store.Memory)
+	n := newNovel(t, st, time.Hour)
+	for i := range 5 {
+		n.edit(chapters(100*i, 100*i+100)...)
+		cut := apitest.JSON[api.Manuscript](n.call(200, "POST", "/cut", "")).Cut
+		file := apitest.Must(server.ReadFile(apitest.Must(st.Read(n.Ctx, store.Log{Kind: store.Manuscript, Name: "novel"}, 0))))
+		if stored := apitest.Must(file.At(file.Base)).Doc; cut == 0 || stored.Cut() < cut || stored.Text() != n.doc.Text() {
+			t.Fatalf("cut %d has been answered, and the store has a snapshot of cut %d", cut, stored.Cut())
+		}
+	}
+}

@@ -30,7 +30,7 @@ import (
 const SubjectPrefix = "oidc:"
 
 const (
-	fetchEvery  = 5 * time.Minute // so a key that the provider has withdrawn stops working within this time
+	fetchEvery  = 4 * time.Minute // with the pause and the fetch itself, a key that is withdrawn stops working within five
 	fetchPause  = 2 * time.Second // between fetches, whatever keys tokens name
 	clockSkew   = time.Minute
 	fetchWithin = 10 * time.Second

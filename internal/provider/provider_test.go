@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -13,6 +14,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
@@ -34,6 +36,7 @@ func newKey() *ecdsa.PrivateKey { return must(ecdsa.GenerateKey(elliptic.P256(),
 
 type issuer struct {
 	url       string
+	mux       *http.ServeMux
 	published atomic.Pointer[jose.JSONWebKey]
 	fetches   atomic.Int32
 }
@@ -51,7 +54,7 @@ func startIssuer(t *testing.T, key *ecdsa.PrivateKey) (*issuer, *Provider) {
 	})
 	web := httptest.NewServer(mux)
 	t.Cleanup(web.Close)
-	i.url = web.URL
+	i.url, i.mux = web.URL, mux
 	p := must(Start(t.Context(), Config{Issuer: i.url, Audience: "stet"}, slog.New(slog.DiscardHandler)))
 	if fetched := p.Fetched(); p.latest.Load().at.IsZero() {
 		<-fetched
@@ -136,4 +139,38 @@ func TestPlainHTTPIsOnlyForThisMachine(t *testing.T) {
 			t.Errorf("%s was accepted", address)
 		}
 	}
+}
+
+// memoryTransport calls a handler with no network between, as a synctest bubble needs.
+type memoryTransport struct{ http.Handler }
+
+func (m memoryTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	m.ServeHTTP(w, r)
+	return w.Result(), nil
+}
+
+// No token names the new key, so nothing prompts a fetch.
+func TestAWithdrawnKeyStopsWithinFiveMinutes(t *testing.T) {
+	withdrawn := newKey()
+	i, started := startIssuer(t, withdrawn)
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		p := &Provider{Config: started.Config, log: started.log, client: &http.Client{Transport: memoryTransport{i.mux}}}
+		p.latest.Store(&fetched{replaced: make(chan struct{})})
+		go p.follow(ctx)
+		synctest.Wait()
+		token := i.sign(jwt.SigningMethodES256, withdrawn, nil, nil)
+		must(p.Verify(token, time.Now()))
+
+		i.published.Store(&jose.JSONWebKey{Key: newKey().Public(), KeyID: "second"})
+		time.Sleep(5 * time.Minute)
+		synctest.Wait()
+		if _, err := p.Verify(token, time.Now()); err == nil {
+			t.Error("its token is still good")
+		}
+		stop()
+		time.Sleep(fetchPause)
+	})
 }

@@ -5,7 +5,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
-import { bin, eventually, sleep, start } from "./harness.js";
+import { bin, sleep, start } from "./harness.js";
 import { ann, begin, server } from "./stage.js";
 
 const measured = Number(process.env.STET_SIEGE ?? 0);
@@ -31,7 +31,6 @@ for (const attack of ["dead-text", "nested-comments", "long-marks", "one-letter-
     const [own] = await begin(`own-${attack}`, "Mine: \n", ann);
     const attacked = await ann.open(attack);
     await attacked.evaluate(() => doc.insert(0, "The opening.").then(() => doc.saved()));
-    await server.api("POST", attack, "/versions", '{"name": "before"}');
     await own.bringToFront();
     const inPeace = measured ? await typeUntil(own, sleep(1000 * seconds)) : "";
 
@@ -43,15 +42,7 @@ for (const attack of ["dead-text", "nested-comments", "long-marks", "one-letter-
     const ended = performance.now();
     await attacked.bringToFront();
     // Its receipt comes after all of the attack that was saved.
-    const edit = () =>
-      attacked.evaluate(() => doc.insert(doc.text().indexOf("The opening"), "!").then(() => doc.saved()));
-    await edit().catch(async (refusal) => {
-      // Enough nested comments fill a book. One command puts it right.
-      assert.match(String(refusal), /is full/);
-      assert.equal(attack, "nested-comments");
-      await server.api("POST", attack, "/versions/1/restore", '{"discard": true}');
-      await eventually(edit);
-    });
+    await attacked.evaluate(() => doc.insert(doc.text().indexOf("The opening"), "!").then(() => doc.saved()));
     const usable = ((performance.now() - ended) / 1000).toFixed(1);
     if (measured)
       console.log(`${attack}: ack ${inPeace} ${underAttack} | an edit to the attacked book is saved ${usable} s later`);

@@ -17,7 +17,6 @@ import (
 	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
-	"github.com/stetsync/stet/text"
 )
 
 // These tests assert what happens and in what order, never how quickly. "make bench-siege" has the times.
@@ -62,7 +61,7 @@ func (w *town) tokenOf(subject string) string {
 }
 
 func (w *town) laptopOf(subject string) *client.Laptop {
-	return w.Laptop(client.Options{Token: w.tokenOf(subject), MarkLimit: text.UsualMarkLimit})
+	return w.Laptop(client.Options{Token: w.tokenOf(subject)})
 }
 
 func (w *town) write(m *client.Manuscript, words string) {

@@ -161,13 +161,6 @@ func (w *world) finishRecovery() {
 	w.endRecovery()
 }
 
-// seesOnlyTheName reports whether a laptop has opened a manuscript that the backup lacked, before any state of it was
-// adopted. Writing there would be writing afresh under a lost manuscript's name.
-func (c *book) seesOnlyTheName() bool {
-	l := c.Ledger()
-	return l.Branch != 0 && l.Recovery.Reached.Index == 0 || l.Index == 0
-}
-
 // storedRecovery returns the setting as the store has it.
 func (w *world) storedRecovery() (setting server.Recovery) {
 	if records := w.store.logs[server.RecoveryLog]; len(records) > 0 {

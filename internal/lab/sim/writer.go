@@ -55,7 +55,6 @@ func (l *laptop) work() {
 	case c.leaving:
 	case c.Ledger().Index == 0 && !w.luck.create && c.Unsent() == nil:
 		// This writer waits to see the manuscript first.
-	case w.disaster == Restore && c.seesOnlyTheName():
 	case w.chance(w.luck.leave):
 		w.count(l.machine, "a laptop leaves")
 		c.leaving = true
