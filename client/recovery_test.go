@@ -409,3 +409,21 @@ func TestLateLaptopsThatReturnTogetherMergeEachChangeOnce(t *testing.T) {
 	}
 	s.expectText(want)
 }
+
+// Ann and Ben have both rewritten a paragraph, so the service's merge marks hers. She has gone on with it offline.
+func TestUnsentEditsGoIntoAParagraphThatAMergeHasMarked(t *testing.T) {
+	s, ann := writtenNovel(t)
+	monday := s.backUp()
+	ann.typeAfter("Three", " LIBELLOUS")
+	ann.sync()
+	ann.goOffline()
+	ann.remove(" LIBELLOUS")
+	ann.typeAfter("Three", " ripe")
+	s.restore(monday)
+	s.endRecovery()
+	ben := s.join("ben")
+	ben.typeAfter("Three", " sour")
+	ben.sync()
+	ann.sync()
+	s.expectText(paragraphsWith("Three plums.", "Three sour plums.\nThree ripe plums."))
+}

@@ -142,6 +142,9 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 	}
 	notice := Notice{Kind: FellBack, Reason: check.mismatch.String(), Copy: mine}
 	base, change := m.ownChange(check.logged, limit)
+	if check.mismatch == diverged && m.isMerged() {
+		current = recovered.Unmarked(base, current)
+	}
 	var patch delta.Delta
 	switch {
 	case m.onlyComments(check):

@@ -23,6 +23,7 @@ func (w *world) backUp(done func()) {
 		return
 	}
 	w.backingUp = true
+	w.noteBackup()
 	var read map[*history]uint32 // the cut that it has of each manuscript
 	var try func()
 	try = func() {
@@ -46,6 +47,9 @@ func (w *world) backUp(done func()) {
 	}
 	try()
 }
+
+// noteBackup tells owners to give each manuscript that is made from now on the backup's pin.
+func (w *world) noteBackup() { w.store.put(server.BackupsLog, []byte("begun")) }
 
 func (w *world) newestCuts() map[*history]uint32 {
 	cuts := map[*history]uint32{}

@@ -84,7 +84,7 @@ func (w *world) misbehave(d time.Duration) {
 		w.after(at, nil, func() { oneOf(w, chosen...)(w, oneOf(w, w.servers...), oneOf(w, w.laptops...)) })
 	}
 	if w.disaster == Restore && w.chance(0.2) {
-		w.store.put(server.BackupsLog, []byte("begun"))
+		w.noteBackup()
 		w.backups = []backup{{maps.Clone(w.store.logs)}} // from before any manuscript was made
 		w.after(w.between(time.Second, d), nil, w.restore)
 	}

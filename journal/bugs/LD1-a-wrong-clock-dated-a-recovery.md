@@ -1,0 +1,17 @@
+# LD1: one wrong clock could date a recovery so that it never began, or never ended
+
+**How it showed.** By following a lead. A store node that reported a loss dated the recovery by its own clock. A month slow, the recovery
+was over at once, so laptops could not bring the lost edits back. A month fast, a second report replaced the recovery that was under way, and
+`stet recovery --end` did not end it. `stet restore` on a machine whose clock was never set began no recovery either. This breaks D15.
+
+**Cause.** [SY27](SY27-one-wrong-clock.md) compared clocks for ending a recovery, but not for beginning one. New machines, which are what
+a loss brings, are the likeliest to have the wrong time.
+
+**Fix.** A node reports a loss only by a time on which two clocks agree. A restore takes the backup's time if its own is earlier.
+A recovery whose end is its start is over by every clock.
+
+**Tests.** `TestANodeWithAWrongClockDatesARecoveryByTheOthers`, `TestARestoreByAClockThatWasNeverSetBeginsARecovery` and
+`TestARecoveryThatAFastClockHasDatedCanBeEnded`.
+
+**Cost and limits.** A loss can be reported a second or two later, or 20 s if no two clocks agree. The restoring machine has no other clock to ask, so
+if it is slow, the recovery is shorter by up to the backup's age.

@@ -1,0 +1,12 @@
+# LD3: an export's version could expire a day early
+
+**How it showed.** By reading what D65's test checks. A file that was exported 23 hours after another of the same text could be merged for only 29 days.
+With a short `--keep-versions` it could be seconds.
+
+**Cause.** An equal version stood in for the new one, and kept its own expiry.
+
+**Fix.** It is prolonged, by a thirtieth more than is needed, so that not every export rewrites the versions.
+
+**Test.** `TestAVersionThatStandsInForANewOneLastsAsLong`.
+
+**Cost.** Such a version may stay for 31 days.
