@@ -68,7 +68,15 @@ func TestEveryMethodCanBeCalledAtOnce(t *testing.T) {
 		func() { ann.Edit(delta.Delta{{Retain: 1}, {Insert: "e"}}); ann.Undo(); ann.Redo() },
 		func() { ann.Update(func(delta.Delta) delta.Delta { return nil }) },
 		func() { ann.EditTree(func(*blocks.Node) error { return nil }) },
-		func() { ann.Len(); ann.Text(); ann.Delta(); ann.Marks(); ann.Tree(); ann.Status(); ann.Name() },
+		func() {
+			ann.Len()
+			ann.Text()
+			ann.Delta()
+			ann.Marks()
+			ann.Tree()
+			ann.Status()
+			ann.Name()
+		},
 		func() { c := ann.Cursor(1, text.Left); c.Move(2); c.Pos(); c.Close(); ann.Locate(ann.Anchor(2)) },
 		func() { ann.Watch(func(delta.Delta) {})(); ann.Announce([]byte("here")); ann.KeepOffline() },
 		func() { ann.AddImage(distinctPicture(2)); ann.Image(s.Ctx, src); ann.FetchImages(s.Ctx) },

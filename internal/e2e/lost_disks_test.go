@@ -12,6 +12,7 @@ import (
 
 	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/rig"
+	"github.com/stetsync/stet/internal/lab/slow"
 )
 
 // loseTwoDisks has Ann save two edits while one store node of three is cut off. Then the other two get new disks.
@@ -190,5 +191,32 @@ func surviveWithUncommitted(t *testing.T, cut, old bool) {
 	check(t, ann.WaitSynced(patient(t)))
 	if got, want := s.open("reader", "novel").Text(), "one three four"; got != want {
 		t.Errorf("the manuscript reads %q after %d fallbacks, want %q", got, ann.fallbacks.Load(), want)
+	}
+}
+
+// Her state is several times the size of a record, and of a commit.
+func TestAStateOfManyMegabytesIsAdoptedAndOutlivesItsOwner(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	s := startTwoServers(t, 3, 1)
+	ann := s.open("ann", "novel")
+	check(t, ann.Insert(0, "The opening."), ann.WaitSaved(patient(t)))
+	must(s.Run(patience, nil, s.through("backup", s.Path("monday.stet"))...))
+	for range 8 {
+		noise := make([]byte, 1<<20)
+		rand.Read(noise)
+		check(t, ann.Insert(ann.Len(), fmt.Sprintf("%x", noise)), ann.WaitSaved(patient(t)))
+	}
+	want := ann.Text()
+	ann.laptop.SetOffline(true)
+	s.restore(s.Path("monday.stet"))
+	ann.laptop.SetOffline(false)
+	check(t, ann.Insert(0, "New. "), ann.WaitSaved(patient(t)), ann.laptop.Close())
+
+	rig.Kill(s.Nodes()...)
+	s.Start(s.Nodes()...)
+	check(t, s.Ready(s.Nodes()...))
+	if got := s.open("ben", "novel").Text(); got != "New. "+want || ann.fallbacks.Load() > 0 {
+		t.Errorf("%d of %d characters are back, after %d fallbacks", len(got), len(want), ann.fallbacks.Load())
 	}
 }

@@ -33,6 +33,9 @@ const (
 
 	inlineBytes = 16 << 10 // a larger write goes in chunks, so that reading a head stays cheap
 	chunkBytes  = 256 << 10
+
+	// A larger ledger does not fit in a head. The head then has none, and its write starts with the ledger.
+	maxHeadLedger = store.MaxRecord - inlineBytes - 64
 )
 
 // A head describes a file.
@@ -62,7 +65,9 @@ func decodeHead(b []byte) (h head, err error) {
 	r := wire.Reader{Rest: b}
 	r.Require(r.Byte() == kindHead)
 	h.start, h.base, h.stored, h.chunks = r.Uint(), r.Uint(), int(r.Upto(1<<50))+len(b), r.Int()
-	h.ledger, err = manuscriptlog.DecodeLedger(r.Bytes())
+	if ledger := r.Bytes(); len(ledger) > 0 || h.chunks == 0 || r.Err != nil {
+		h.ledger, err = manuscriptlog.DecodeLedger(ledger)
+	}
 	h.inline = r.Rest
 	if err != nil {
 		err = fmt.Errorf("%w: %w", ErrDamagedFile, err)
@@ -78,12 +83,13 @@ func (f file) head(ctx context.Context) (head, error) {
 	if err != nil || last.Number == 0 {
 		return head{ledger: manuscriptlog.NewLedger()}, err
 	}
-	if !isHead(last) {
-		h, _, err := f.read(ctx)
-		return h, err
+	if isHead(last) {
+		if h, err := decodeHead(last.Data); err != nil || h.ledger != nil {
+			h.end, h.inline = last.Pos, nil
+			return h, err
+		}
 	}
-	h, err := decodeHead(last.Data)
-	h.end, h.inline = last.Pos, nil
+	h, _, err := f.read(ctx)
 	return h, err
 }
 
@@ -112,9 +118,11 @@ func decodeFile(records []store.Record) (h head, a manuscriptlog.Archive, err er
 			return h, a, fmt.Errorf("record %d: %w", r.Number, err)
 		}
 	}
-	for _, r := range slices.Backward(records) {
+	for i, r := range slices.Backward(records) {
 		if isHead(r) {
-			h, err = decodeHead(r.Data)
+			if h, err = decodeHead(r.Data); err == nil && h.ledger == nil {
+				h, err = gather(records[:i+1])
+			}
 			break
 		}
 	}
@@ -156,15 +164,31 @@ func notedFrom(records []store.Record, start uint64) *uint32 {
 
 // assemble returns the write whose head is the last record.
 func assemble(records []store.Record) (manuscriptlog.Archive, error) {
+	h, err := gather(records)
+	if err != nil {
+		return manuscriptlog.Archive{}, err
+	}
+	return manuscriptlog.DecodeArchive(h.inline)
+}
+
+// gather returns the head that is the last record, with its ledger, and with all of its write inline.
+func gather(records []store.Record) (head, error) {
 	last := len(records) - 1
 	h, err := decodeHead(records[last].Data)
 	if err != nil || h.chunks > last {
-		return manuscriptlog.Archive{}, wire.ErrMalformed
+		return h, cmp.Or(err, fmt.Errorf("%w: its chunks are missing", ErrDamagedFile))
 	}
 	for _, chunk := range records[last-h.chunks : last] {
 		h.inline = append(slices.Clip(h.inline), chunk.Data[min(1, len(chunk.Data)):]...)
 	}
-	return manuscriptlog.DecodeArchive(h.inline)
+	if h.ledger == nil {
+		r := wire.Reader{Rest: h.inline}
+		if h.ledger, err = manuscriptlog.DecodeLedger(r.Bytes()); err != nil {
+			return h, fmt.Errorf("%w: %w", ErrDamagedFile, err)
+		}
+		h.inline = r.Rest
+	}
+	return h, nil
 }
 
 // write adds an archive that ends where the ledger does.
@@ -181,6 +205,12 @@ func (f file) write(ctx context.Context, h head, a manuscriptlog.Archive, ledger
 		h.stored += len(w)
 	}
 	inline, chunks := a.Encode(), 0
+	headLedger := ledger.Encode()
+	if len(headLedger) > maxHeadLedger {
+		var w wire.Writer
+		w.Bytes(headLedger)
+		inline, headLedger = append(w, inline...), nil
+	}
 	if len(inline) > inlineBytes {
 		for chunk := range slices.Chunk(inline, chunkBytes) {
 			if h.end, err = f.store.Append(ctx, f.log, h.end, append([]byte{kindChunk}, chunk...)); err != nil {
@@ -196,7 +226,7 @@ func (f file) write(ctx context.Context, h head, a manuscriptlog.Archive, ledger
 	w.Uint(h.base)
 	w.Int(h.stored)
 	w.Int(chunks)
-	w.Bytes(ledger.Encode())
+	w.Bytes(headLedger)
 	w.Raw(inline)
 	h.stored += len(w)
 	h.ledger = ledger

@@ -99,3 +99,19 @@ test("in a long book, far matches and chapters are brought to the screen, and wo
   });
   await shows(a, ".outline [aria-current=true]", /Chapter 3/);
 });
+
+test("offline, everything is replaced in a book that is far longer than the screen, and undone in one step", async () => {
+  const [a] = await begin("offline", "A cat.", ann);
+  await go.edit([{ retain: 6 }, { insert: `\n${"Some words. ".repeat(40)}A cat.`.repeat(199) }]);
+  await shows(a, ".foot .words", /^16,320 words$/);
+  const book = await a.evaluate(() => doc.text());
+  const engineReads = (text: string) => eventually(async () => assert.equal(await a.evaluate(() => doc.text()), text));
+  ann.network.online = false;
+  await find(a, "cat", "dog");
+  await shows(a, ".find output", /of 200$/);
+  await a.getByRole("button", { name: "Replace all" }).click();
+  await engineReads(book.replaceAll("cat", "dog"));
+  await a.getByLabel("Undo").click();
+  await engineReads(book);
+  ann.network.online = true;
+});

@@ -156,3 +156,29 @@ test("a token is renewed by the callback, before it expires and after the servic
   assert.throws(() => stet.setToken(server.token("somebody else")), /this laptop is kim's/);
   await stet.close();
 });
+
+test("leaving keeps the copy until its edits are saved, also across a restart", async (t) => {
+  const [database, network, other] = [newDir(), await Network.to(server), laptop()];
+  let stet = laptop({ database, url: network.url });
+  t.after(() => Promise.all([stet.close(), other.close()]));
+  const doc = await stet.open("leaving");
+  await doc.insert(0, "saved");
+  await doc.saved();
+  network.online = false;
+  await doc.insert(5, " and unsent");
+  await doc.close();
+  const leaving = stet.leave("leaving").then(
+    () => assert.fail("it has left while offline"),
+    () => {},
+  );
+  assert.equal((await stet.list()).length, 1);
+  await stet.close();
+  await leaving;
+
+  stet = laptop({ database, url: network.url });
+  assert.equal((await stet.list()).length, 1);
+  network.online = true;
+  await stet.leave("leaving");
+  assert.deepEqual(await stet.list(), []);
+  assert.equal((await other.open("leaving")).text(), "saved and unsent");
+});

@@ -135,3 +135,19 @@ test("she signs out", async () => {
   await shows(page, "h1", /Welcome/);
   assert.doesNotMatch(await page.evaluate(() => JSON.stringify(localStorage)), /refresh_token/);
 });
+
+test("edits that are unsent when she signs out arrive once she has signed in again", async () => {
+  await page.goto(`${laptop.network.url}/#doc=novel`);
+  await signIn("Sign in");
+  await wantSaved(/Five/);
+  laptop.network.online = false;
+  await type(" Six.");
+  await page.getByLabel("Sign out").click();
+  await page.getByRole("button", { name: "Yes, sign me out" }).click();
+  await shows(page, "h1", /sign in|Welcome/);
+  laptop.network.online = true;
+  await page.goto("about:blank");
+  await page.goto(`${laptop.network.url}/#doc=novel`);
+  await signIn("Sign in");
+  await eventually(async () => assert.match(await server.api("GET", "novel", "/content"), /Six. Five/));
+});

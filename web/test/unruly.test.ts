@@ -245,3 +245,17 @@ test("among hostile marks and unruly plugins, nothing is written unasked, and ty
   }
   t.diagnostic(JSON.stringify(counts));
 });
+
+test("an editor names what it cannot store in a notice of the kind dropped", async () => {
+  const { mine, close } = await openTwice("dropped", "\nShort.");
+  const notices: Package.Notice[] = [];
+  mine.on("notice", (notice) => notices.push(notice));
+  const editor = editorOn(mine, [StarterKit.configure(starterKit)]);
+  const link = editor.schema.mark("link", { href: `https://example.org/${"x".repeat(20_000)}` });
+  editor.view.dispatch(editor.state.tr.insert(1, editor.schema.text("Linked. ", [link])));
+  await eventually(() => assert.equal(notices[0]?.kind, "dropped"));
+  assert.match(notices[0].message, /link/);
+  assert.equal(mine.text(), "\nLinked. Short.");
+  editor.destroy();
+  await close();
+});
