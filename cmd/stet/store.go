@@ -33,6 +33,7 @@ type storeOptions struct {
 	verbose          bool
 
 	owner atomic.Pointer[server.Server] // nil until a server has put the store to use
+	named chan struct{}                 // closed once Addr is set
 }
 
 func init() {
@@ -90,7 +91,7 @@ func (o *storeOptions) run(ctx context.Context) (err error) {
 	}
 	o.node.Secret, o.node.Logger, o.node.Partitions = o.secret, o.Logger, o.Partitions
 	o.node.Sweep = cmp.Or(o.node.Sweep, o.sweep())
-	o.node.OnLoss = o.beginRecovery
+	o.node.OnLoss, o.named = o.beginRecovery, make(chan struct{})
 	o.node.OnLeadership = func() {
 		if s := o.owner.Load(); s != nil {
 			s.FollowLeadership()
@@ -106,6 +107,10 @@ func (o *storeOptions) run(ctx context.Context) (err error) {
 	if o.Addr, err = nextPort(node.Addr()); err != nil {
 		return err
 	}
+	close(o.named)
+	starting, started := context.WithCancel(ctx)
+	defer started()
+	go server.TellTime(starting, node.Client(), o.Addr, time.Now)
 	linkAddr, err := nextPort(datanode.ListenAddr(node.Addr(), o.node.Listen))
 	if err != nil {
 		return err
@@ -138,10 +143,11 @@ func (o *storeOptions) run(ctx context.Context) (err error) {
 	}
 	o.Leads, o.StepAside, o.OwnerOnly = node.Leads, node.StepAside, true
 	o.MostJustReturned = node.MostJustReturned
-	o.CompareClocks, o.HasPeers = true, len(o.node.Peers) > 1 || len(o.node.Join) > 0
+	o.CompareClocks, o.HasPeers = true, o.hasPeers()
 	s := server.Start(o.Config, links, o.secret.NodeTLS())
 	defer s.Stop()
 	o.owner.Store(s)
+	started()
 	defer api.AnswerRollCalls(s, node.Client())()
 	<-ctx.Done()
 	o.Logger.Info("draining")
@@ -157,19 +163,21 @@ func failureOf(ctx context.Context) error {
 	return nil
 }
 
+func (o *storeOptions) hasPeers() bool { return len(o.node.Peers) > 1 || len(o.node.Join) > 0 }
+
 // beginRecovery lets laptops bring back what the store may have lost.
-func (o *storeOptions) beginRecovery(ctx context.Context, st store.Store) (err error) {
-	if s := o.owner.Load(); s != nil {
-		err = s.ReportLoss(ctx)
-	} else if err = server.CheckUsed(ctx, st); err == nil {
-		return errors.New("the owner is about to start")
-	} else if errors.Is(err, server.ErrUnused) { // so no owner will start, and no clocks will be compared
-		err = server.ReportLoss(ctx, st, rand.Uint32(), time.Now())
+func (o *storeOptions) beginRecovery(ctx context.Context, s store.Store) error {
+	o.Logger.Warn("saved edits may have been lost, so a recovery begins; see stet recovery, and do not use --trust-disk for the next start")
+	now := time.Now()
+	if o.hasPeers() {
+		select {
+		case <-o.named:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		now = server.AgreedNow(ctx, s, o.Addr, time.Now)
 	}
-	if err == nil {
-		o.Logger.Warn("saved edits may have been lost, so a recovery begins; see stet recovery, and do not use --trust-disk for the next start")
-	}
-	return err
+	return server.ReportLoss(ctx, s, rand.Uint32(), now)
 }
 
 // nextPort returns the address of a store node's owners, given that of the node.

@@ -1,10 +1,13 @@
 package server
 
 import (
+	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
 )
 
@@ -46,10 +49,7 @@ func (s *Server) compareClocks() {
 		if due {
 			c.announced = now
 		}
-		var w wire.Writer
-		w.Text(s.cfg.Addr)
-		w.Uint(uint64(max(0, s.env.Wall().Unix())))
-		w.Bool(len(c.heard) == 0)
+		w := encodeClock(s.cfg.Addr, s.env.Wall(), len(c.heard) == 0)
 		c.mu.Unlock()
 		if due {
 			s.cfg.Store.Announce(clockTopic, w)
@@ -57,16 +57,29 @@ func (s *Server) compareClocks() {
 	})
 }
 
-func (s *Server) hearClock(data []byte) {
+func encodeClock(addr string, wall time.Time, wantsAnswer bool) []byte {
+	var w wire.Writer
+	w.Text(addr)
+	w.Uint(uint64(max(0, wall.Unix())))
+	w.Bool(wantsAnswer)
+	return w
+}
+
+func decodeClock(data []byte) (addr string, wall time.Time, wantsAnswer bool, err error) {
 	r := wire.Reader{Rest: data}
 	addr, seconds, wantsAnswer := r.Text(), r.Upto(1<<40), r.Bool()
-	if r.Err != nil || addr == s.cfg.Addr {
+	return addr, time.Unix(int64(seconds), 0), wantsAnswer, r.Err
+}
+
+func (s *Server) hearClock(data []byte) {
+	addr, wall, wantsAnswer, err := decodeClock(data)
+	if err != nil || addr == s.cfg.Addr {
 		return
 	}
 	c := &s.clocks
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.heard[addr] = heardClock{time.Unix(int64(seconds), 0), s.env.Now()}
+	c.heard[addr] = heardClock{wall, s.env.Now()}
 	if wantsAnswer {
 		c.announced = 0
 	}
@@ -109,25 +122,6 @@ func (s *Server) wall() (earliest, latest time.Time) {
 	return own, own
 }
 
-// agreedNow returns the time by two clocks that agree. If no two have since the node started, it gives up after a
-// while, and returns Date.
-func (s *Server) agreedNow() (_ time.Time, known bool) {
-	c, now := &s.clocks, s.env.Now()
-	all := []time.Time{s.env.Wall()}
-	c.mu.Lock()
-	for _, other := range c.heard {
-		all = append(all, other.wall.Add(now-other.at))
-	}
-	waited := now-c.started >= clockWait
-	c.mu.Unlock()
-	for i, t := range all {
-		if slices.ContainsFunc(all[i+1:], func(other time.Time) bool { return t.Sub(other).Abs() <= clockTolerance }) {
-			return t, true
-		}
-	}
-	return s.Date(), waited || !s.cfg.HasPeers
-}
-
 // surelyNow returns a time that has come, even if one clock is wrong.
 func (s *Server) surelyNow() time.Time {
 	earliest, _ := s.wall()
@@ -142,3 +136,41 @@ func (s *Server) Date() time.Time {
 
 // stamp is Date in Unix seconds.
 func (s *Server) stamp() uint64 { return uint64(s.Date().Unix()) }
+
+// A node must report a loss before its owner can start, so it compares clocks for that without one. A machine that has just
+// replaced a lost one may well have a wrong clock, and a recovery that it dated could be over before it began.
+
+// TellTime announces a store node's clock until ctx ends, by when its owner must be doing that under the same address.
+func TellTime(ctx context.Context, st store.Store, addr string, wall func() time.Time) {
+	for ctx.Err() == nil {
+		st.Announce(clockTopic, encodeClock(addr, wall(), false))
+		time.Sleep(tick)
+	}
+}
+
+// AgreedNow returns the time by two store nodes whose clocks agree. If no two do within a while, it returns the latest.
+func AgreedNow(ctx context.Context, st store.Store, addr string, wall func() time.Time) time.Time {
+	var mu sync.Mutex
+	ahead := map[string]time.Duration{addr: 0} // of this node's clock
+	defer st.Listen(clockTopic, func(data []byte) {
+		if from, theirs, _, err := decodeClock(data); err == nil && from != addr {
+			mu.Lock()
+			defer mu.Unlock()
+			ahead[from] = theirs.Sub(wall())
+		}
+	})()
+	for began := time.Now(); ; time.Sleep(tick) {
+		st.Announce(clockTopic, encodeClock(addr, wall(), true))
+		mu.Lock()
+		all := slices.Sorted(maps.Values(ahead))
+		mu.Unlock()
+		for i := 1; i < len(all); i++ {
+			if all[i]-all[i-1] <= clockTolerance {
+				return wall().Add(all[i])
+			}
+		}
+		if ctx.Err() != nil || time.Since(began) > clockWait {
+			return wall().Add(all[len(all)-1])
+		}
+	}
+}

@@ -83,40 +83,17 @@ func TestOneWrongClockRemovesNoImageEarly(t *testing.T) {
 	}
 }
 
+// One of the others has an owner, and one is still starting.
 func TestANodeWithAWrongClockDatesARecoveryByTheOthers(t *testing.T) {
 	const month = 30 * 24 * time.Hour
-	for name, skew := range map[string]time.Duration{"slow": -month, "fast": month} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			ctx, st := t.Context(), new(store.Memory)
-			start := func(addr string, skew time.Duration) *Server {
-				env := skewedEnv{&Net{origin: time.Now().Add(-time.Minute)}, skew}
-				s := New(env, Config{Addr: addr, Store: st, OwnerOnly: true, CompareClocks: true, HasPeers: true, Leads: func(int) bool { return false }})
-				t.Cleanup(s.Stop)
-				return s
-			}
-			start("right", 0)
-			start("right too", 0)
-			wrong := start(name, skew)
-			report := func() Recovery {
-				for wrong.ReportLoss(ctx) != nil {
-					time.Sleep(10 * time.Millisecond)
-				}
-				setting, _, _ := ReadRecovery(ctx, st)
-				return setting
-			}
-
-			first := report()
-			if !first.Open(time.Now()) || time.Since(first.Began).Abs() > time.Hour {
-				t.Fatalf("the recovery lasts from %v to %v", first.Began, first.Until)
-			}
-			if report().ID != first.ID {
-				t.Error("a second report has replaced a recovery that was under way")
-			}
-			ChangeRecovery(ctx, st, func(r *Recovery) { r.Began, r.Until = r.Began.Add(-month/2), r.Until.Add(-month/2) })
-			if report().ID == first.ID {
-				t.Error("a recovery that is over was taken for that of a new loss")
-			}
-		})
+	st := new(store.Memory)
+	running := New(&Net{origin: time.Now()}, Config{Addr: "running", Store: st, OwnerOnly: true, CompareClocks: true, HasPeers: true})
+	defer running.Stop()
+	go TellTime(t.Context(), st, "starting", time.Now)
+	for _, skew := range []time.Duration{-month, month} {
+		now := AgreedNow(t.Context(), st, "wrong", func() time.Time { return time.Now().Add(skew) })
+		if time.Since(now).Abs() > time.Hour {
+			t.Errorf("a clock that is off by %v takes the time to be %v", skew, now)
+		}
 	}
 }

@@ -50,13 +50,13 @@ func CheckLayout(ctx context.Context, s store.Store, partitions int) error {
 	return checkVersion(last.Data)
 }
 
-var ErrUnused = errors.New("no server has ever used this store; is it the right one?")
+var errUnused = errors.New("no server has ever used this store; is it the right one?")
 
 // CheckUsed checks that a server has put a store to use. It writes nothing.
 func CheckUsed(ctx context.Context, s store.Store) error {
 	last, err := s.Last(ctx, layoutLog)
 	if err == nil && (last.Number == 0 || strings.HasPrefix(string(last.Data), restoring)) {
-		return ErrUnused
+		return errUnused
 	}
 	return err
 }
@@ -64,7 +64,7 @@ func CheckUsed(ctx context.Context, s store.Store) error {
 // AwaitLayout waits until a server has put a store to use. Until then it must stay empty, as a restore may be meant
 // for it, so its nodes own nothing.
 func AwaitLayout(ctx context.Context, s store.Store, partitions int) error {
-	for errors.Is(CheckUsed(ctx, s), ErrUnused) {
+	for errors.Is(CheckUsed(ctx, s), errUnused) {
 		time.Sleep(tick)
 	}
 	return CheckLayout(ctx, s, partitions)

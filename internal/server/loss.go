@@ -37,16 +37,6 @@ func ReportLoss(ctx context.Context, s store.Store, random uint32, now time.Time
 	return err
 }
 
-// ReportLoss is the same, but fails until the node knows the time. A machine that has just replaced a lost one may well
-// have a wrong clock, and a recovery that it dated could be over before it began.
-func (s *Server) ReportLoss(ctx context.Context) error {
-	now, known := s.agreedNow()
-	if !known {
-		return errors.New("no two clocks have agreed yet")
-	}
-	return ReportLoss(ctx, s.cfg.Store, uint32(s.env.Random()), now)
-}
-
 // reportLoss begins a recovery, unless another has begun since the takeover, and gives the partition up. An owner that
 // has been replaced sees the same signs as after a loss, so it first makes sure that it has not.
 func (p *partition) reportLoss(manuscript, sign string) {

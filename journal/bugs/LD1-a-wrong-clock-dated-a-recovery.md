@@ -10,8 +10,11 @@ a loss brings, are the likeliest to have the wrong time.
 **Fix.** A node reports a loss only by a time on which two clocks agree. A restore takes the backup's time if its own is earlier.
 A recovery whose end is its start is over by every clock.
 
+**A failed attempt.** I first had the node's owner compare the clocks. But an owner cannot start until the loss has been reported, so
+`TestRunningOwnersJoinARecovery` hung. A node now tells the time from its very start.
+
 **Tests.** `TestANodeWithAWrongClockDatesARecoveryByTheOthers`, `TestARestoreByAClockThatWasNeverSetBeginsARecovery` and
 `TestARecoveryThatAFastClockHasDatedCanBeEnded`.
 
-**Cost and limits.** A loss can be reported a second or two later, or 20 s if no two clocks agree. The restoring machine has no other clock to ask, so
+**Cost and limits.** A loss can be reported a moment later, or 20 s if no two clocks agree. The restoring machine has no other clock to ask, so
 if it is slow, the recovery is shorter by up to the backup's age.
