@@ -18,7 +18,7 @@ Rows such as D74 are those of [the promises](../audit/promises.md).
 | A suggestion's author can be forged | true; no row | D95 is about cursors and comments |
 | Each laptop that never returns pins a cut | true; B5 needs it | `TestEveryRootIsNeeded`. The results now say so |
 | Nothing is cut in a recovery | true; D52 promises it | |
-| A restore brings back leavers' pins | [RC1](bugs/RC1-a-restore-brings-back-leavers-pins.md) | |
+| A restore brings back leavers' pins | fixed: [RC1](bugs/RC1-a-restore-brings-back-leavers-pins.md) | |
 | A writer who falls to `read` leaves a pin | true; D58 promises it, for the unsent edits | It no longer stops sweeps (KN2, KN6, KN14). `TestAFormerWriterCanStillRead` |
 | Any backup takes the series' pins | true; D45 promises it | The older backup then loses no text: `TestRandomRestoresOfAnOlderBackupDropNoText`, and `make fallback`, which I ran |
 | No webhook after a restore, and revisions go back | D93 holds | Ran `TestWebhooksTellOfWhatComesBackAfterARestore` (new). The guide now says to forget old revisions |
@@ -46,7 +46,7 @@ Rows such as D74 are those of [the promises](../audit/promises.md).
 | Tabs of two releases share an engine | holds | `mixed-tabs.test.ts`, with 1.0's real tabs |
 | Stalls at the peak; `make trials` | not tried, since they need a quiet machine | |
 | 1,000 machines, Docker, macOS, Windows, other browsers, Word | not on one machine | B12 and D42 |
-| Real power cuts, and a really full disk | hold | Ran the store's tests with `-own-disks`, which stops ext4 without its cache or journal: OWNDISKS |
+| Real power cuts, and a really full disk | hold | Ran the store's tests with `-own-disks`, which stops ext4 without its cache or journal: all passed but `TestDamage`. It once timed out waiting for a repair, before [its flakiness](flaky-tests.md) was mended, and once could not unmount |
 | A missing sync on a laptop | holds for SQLite, LevelDB and IndexedDB | Ran `synced.test.ts` and `synced-browser.test.ts` (new). With `durability: "relaxed"` the second fails at the first word. Whether Chromium syncs its directories is not judged |
 | The recovery that begins by itself | fixed: AU5, AD2 | `TestTheRecoveryAfterTwoLostDisksIsExact` |
 | Wrong clocks when a recovery begins | **[LD1](bugs/LD1-a-wrong-clock-dated-a-recovery.md)**, fixed | Ran its three tests |
@@ -54,14 +54,15 @@ Rows such as D74 are those of [the promises](../audit/promises.md).
 | The comments' manuscript in a fallback | fixed | `storage.test.ts`, "a comment that is added after a fallback…" |
 | Two processes on one directory | holds; fixed under Node: ED9 | `TestKilledLaptopKeepsWhatItAcknowledged`, `storage.test.ts` |
 | Faults during a change of members | covered | `TestStoreSeeds`, `make audit-members` |
-| Thousands of partitions | PARTITIONS | |
+| Thousands of partitions | 1,000 hold; 2,000 are not shown | Ran three nodes with 1,000: ready in 31 s, and five books were saved 1.3 s after a kill. With 2,000, and a third of a core each, one group had no leader after four minutes |
 | A ledger over `MaxRecord` | **[LD7](bugs/LD7-a-ledger-larger-than-a-record.md)**, fixed | Measured 2.35 MB within the owner's limits |
-| Replies over 1 GiB | GIB | `TestALongPartitionLogIsReadInPages` |
+| Replies over 1 GiB | such a read fails, but only a partition's log can be that long, and it is read in pages | Ran a read of 1.1 GiB of another log, which timed out after two minutes. `TestALongPartitionLogIsReadInPages` |
 | WebAssembly near its 4 GB | not tried with one book | For many books, `slow/storage.test.ts` |
 | `make schemas` and `make suggestions` whole | not run for this page | |
 | What the first record of API calls left out | others cover it | Browsers: `make audit-browser`. Levels, providers, limits and expiring pins: `make audit-publisher`. Laptops' disks: `make crashes`. Upgrades: `TestARollingUpgrade` |
 | The large rewrites of tests, line by line; the journal on speed and salvage | not read | They are about code that is gone, or checks that have had second readers since |
 
+Ten revocations each closed a connection on another server within 8 ms, where D85 allows 2 s.
 Reading the tests behind the promises also found [LD3](bugs/LD3-a-shared-version-expired-early.md) and [LD5](bugs/LD5-a-withdrawn-key-lasted-too-long.md).
 
 ## Tests that had been made milder
@@ -70,9 +71,9 @@ Reading the tests behind the promises also found [LD3](bugs/LD3-a-shared-version
 | --- | --- |
 | `siege.test.ts` discarded a book that comments had filled | **Taken out here.** The strict form passes |
 | The siege's honest laptops had a `MarkLimit` | **Taken out here.** The strict form passes |
-| The simulator's `seesOnlyTheName` | **Taken out here.** Its backups now do what [KN4](bugs/KN4-typing-under-a-lost-name.md)'s fix needs. SIMRESULT |
+| The simulator's `seesOnlyTheName` | **Taken out here.** Its backups now do what [KN4](bugs/KN4-typing-under-a-lost-name.md)'s fix needs. 1,600 seeds of a restore pass |
 | The player's `lateLeavers`, `onlyLooks`, `seesOnlyTheName` and `goesBack` | Gone |
-| `leftBehind`, `ghost` and `lateGhost` | See [RC1](bugs/RC1-a-restore-brings-back-leavers-pins.md) |
+| `leftBehind`, `ghost` and `lateGhost` | Gone, with the fix of [RC1](bugs/RC1-a-restore-brings-back-leavers-pins.md) |
 | A backup may fail at its confirmation, and leave its file | Stays, and hides nothing: such a file now keeps its pins (KN8), and a server can always die at the last step |
 | A restless manuscript may be unpinned | Stays only where an operator asks for a cut after each of 20 pins, and the backup reports that. Busy ones are pinned (KN9) |
 | After a disaster a word may be there once more for each fallback | Narrowed. The player and the audit hold each fallback to the letters that its laptop had. The player also follows deletions and formats |

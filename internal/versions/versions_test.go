@@ -178,6 +178,9 @@ func TestErasingAVersionErasesTheTextThatOnlyItHad(t *testing.T) {
 }
 
 func TestAutomaticVersionsStayWithinTheirBytesAndNamedOnesStay(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it compresses 30 MB")
+	}
 	ctx, log := t.Context(), Of(new(store.Memory), "novel")
 	const size = minAutomaticBytes / 6
 	must(add(ctx, log, Named, noise(0, size)))
