@@ -13,7 +13,6 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/server"
@@ -98,7 +97,6 @@ func TestADeletionIsSavedThoughAnInsertionBehindItMustWait(t *testing.T) {
 }
 
 func TestADeletionIsSavedThoughAnInsertionBeforeItMustWait(t *testing.T) {
-	knownbug.Open(t, "JA1")
 	expectDeletionOverQuota(t, func(ann *novelLaptop) {
 		ann.typeAfter("Seven nuts", "!")
 		ann.remove("\nThree plums.")

@@ -88,6 +88,9 @@ func (m *Meter) MayStore() error {
 	return m.Account.MayStore()
 }
 
+// MayOverdraw is the account's.
+func (m *Meter) MayOverdraw() bool { return m == nil || m.Account.MayOverdraw() }
+
 // Store is the account's.
 func (m *Meter) Store(bytes int) {
 	if m != nil {

@@ -78,6 +78,15 @@ func (a *Account) MayStore() error {
 	return a.refuse(Stored, "has added %d MiB within 30 days; more must wait", a.config.StoredMiB)
 }
 
+// MayOverdraw reports whether the subject has used no more than its quota and an eighth. That eighth is for the edits
+// that a deletion waits behind.
+func (a *Account) MayOverdraw() bool {
+	q := &a.quota
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.known.Bytes+q.unreported.Bytes < a.config.quota().Bytes*9/8
+}
+
 // MayCreate says why the subject may create no more manuscripts, if it may not.
 func (a *Account) MayCreate() error {
 	q := &a.quota

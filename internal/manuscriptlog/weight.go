@@ -32,7 +32,7 @@ const (
 	WindowAnchors = 3072
 )
 
-// Weigh returns the weight that a Seal logs for a text.
+// Weigh returns the weight that a Seal logs for a text. From CommentersWeight on, it is odd only if the text is crowded.
 func Weigh(doc *text.Doc) uint64 {
 	all := doc.Weights()
 	weight := all.Content
@@ -45,5 +45,16 @@ func Weigh(doc *text.Doc) uint64 {
 	if all.Depth > buried {
 		weight = max(weight, (all.Content+all.Overlap)/Discount)
 	}
-	return uint64(max(weight, all.Records))
+	weight = max(weight, all.Records)
+	if all.Depth > crowded {
+		weight |= 1
+	} else if weight >= CommentersWeight {
+		weight &^= 1
+	}
+	return uint64(weight)
+}
+
+// IsHeavyButNotCrowded reports whether the last cut is sealed, and has stopped the commenters only by the text's size.
+func (l *Ledger) IsHeavyButNotCrowded() bool {
+	return l.Sealed == l.Checkpoint && l.Weight >= CommentersWeight && l.Weight%2 == 0
 }

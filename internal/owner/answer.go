@@ -111,12 +111,14 @@ func (o *Owner) archiveFor(ask protocol.Ask) (a manuscriptlog.Archive, byLog, ok
 	return a, byLog, true
 }
 
-// hasRoomFor reports whether another long answer may start. Readers cannot use up the room that writers need.
+// hasRoomFor reports whether another long answer may start. A subject's first always may, so that nobody can keep the others
+// from the manuscript by reading slowly. The session's meter bounds the answers of the whole node.
 func (o *Owner) hasRoomFor(s *Session) bool {
+	room := maxAnswerBytes
 	if s.Write {
-		return o.answerBytes < 2*maxAnswerBytes
+		room *= 2
 	}
-	return o.answerBytes < maxAnswerBytes
+	return o.answerBytes < room || !slices.ContainsFunc(o.answering, func(other *Session) bool { return other.Subject == s.Subject })
 }
 
 // mayAnswerByLog reports whether a laptop can go on from its own state by reading entries.

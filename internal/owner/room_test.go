@@ -3,7 +3,9 @@ package owner
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/text"
 )
@@ -33,4 +35,57 @@ func TestCommentersGetNewRoomOnlyOnceTheirLastEditsAreWeighed(t *testing.T) {
 	expectRoom("during the cut", 0)
 	o.Seal(manuscriptlog.Entry{Kind: manuscriptlog.Seal, Number: o.Unsealed()})
 	expectRoom("after it", manuscriptlog.WindowAnchors)
+}
+
+// A hostile commenter makes every edit a late one. Cuts must not give it new room, nor may it pile up more comments.
+func TestCommentersOverdrawByOneWindowUntilTheTextIsLighter(t *testing.T) {
+	o, err := New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const heavy = manuscriptlog.CommentersWeight
+	for _, step := range []struct {
+		when             string
+		weight           uint64
+		commenters, want int
+	}{
+		{"in a crowded text", heavy + 1, 5, 0},
+		{"in a heavy one", heavy, 1, subjectAnchors},
+		{"after another cut", heavy, 1, 0},
+		{"with four more", heavy, 5, manuscriptlog.WindowAnchors - subjectAnchors},
+		{"after another cut", heavy, 9, 0},
+		{"in a lighter one", heavy / 2, 0, 0},
+		{"once it is heavy again", manuscriptlog.MaxWeight, 1, subjectAnchors},
+	} {
+		o.Cut(text.Pinned, 0)
+		o.Take(0, 0)
+		o.Saved()
+		o.Seal(manuscriptlog.Entry{Kind: manuscriptlog.Seal, Number: o.Unsealed(), Weight: step.weight})
+		got := 0
+		for i := range step.commenters {
+			fit, _ := o.takeRoom(&Session{CommentOnly: true, Subject: fmt.Sprint(i)}, make([]text.Edit, 2000))
+			got += fit
+		}
+		if got != step.want {
+			t.Errorf("%s, %d commenters make %d late edits, and not %d", step.when, step.commenters, got, step.want)
+		}
+	}
+}
+
+// Anybody can say that a deletion is to come.
+func TestThePromiseOfADeletionGivesOnlySoMuchRoom(t *testing.T) {
+	letter := []text.Edit{{Kind: text.Insert, Text: "x"}}
+	d := newDesk(t, lateWeight)
+	if fit, _ := d.takeRoom(&Session{clearing: 1}, letter); fit > 0 {
+		t.Error("there is no limit to the weight")
+	}
+
+	d = newDesk(t, 0)
+	account := limits.New(limits.Config{StoredMiB: 8}, limits.Host{
+		Now: func() time.Duration { return 0 }, Met: func(limits.Limit) {}, Report: func(string, limits.Usage, func(limits.Usage, error)) {},
+	}).Open("mallory", false)
+	account.Store(9 << 20)
+	if fit, _ := d.takeRoom(&Session{clearing: 1, Meter: &limits.Meter{Account: account}}, letter); fit > 0 {
+		t.Error("there is no limit to the quota")
+	}
 }

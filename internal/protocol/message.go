@@ -16,6 +16,7 @@ package protocol
 import (
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/wire"
+	"github.com/stetsync/stet/text"
 )
 
 // A message's first byte says what it is.
@@ -103,11 +104,20 @@ type Ask struct {
 	CanOffer bool   // it would offer its state, if the service lacked that
 	Expiry   uint32 // seconds of silence after which its pin may be released; 0 for never
 	Backlog  int    // edits that it will push once it has caught up; only a hint
+	Clears   bool   // its edits were refused for want of room, and one of those in its backlog makes room
 
 	// Holds is the cut that the laptop writes under, or NoCut. If the laptop has yet to see its confirmation of that
 	// cut in the log, Confirms is the number of that item, and Count that of the last item which it has seen there.
 	Holds           uint32
 	Count, Confirms uint64
+}
+
+// clearsFlag is added to an ask's backlog. Release 1.0 would refuse a flag of its own, and takes this for a long backlog.
+const clearsFlag = 1 << 30
+
+// MakesRoom reports whether an edit is a deletion, or the removal of a mark.
+func MakesRoom(e *text.Edit) bool {
+	return e.Kind == text.Delete || e.Kind == text.Mark && e.Value == ""
 }
 
 // Encode returns the message.
@@ -117,6 +127,9 @@ func (a Ask) Encode() []byte {
 	a.At.Write(&w)
 	w.Flags(a.Write, a.Reload, a.CanOffer)
 	w.Uint32(a.Expiry)
+	if a.Clears {
+		a.Backlog |= clearsFlag
+	}
 	w.Int(a.Backlog)
 	w.Uint32(a.Holds + 1)
 	w.Uint(a.Count)
@@ -131,7 +144,8 @@ func DecodeAsk(msg []byte) (a Ask, err error) {
 	a.At = manuscriptlog.ReadPlace(&r)
 	r.Flags(&a.Write, &a.Reload, &a.CanOffer)
 	a.Expiry = r.Uint32()
-	a.Backlog = r.Int()
+	backlog := r.Int()
+	a.Backlog, a.Clears = backlog&^clearsFlag, backlog&clearsFlag != 0
 	a.Holds = r.Uint32() - 1
 	a.Count = r.Uint()
 	a.Confirms = r.Uint()

@@ -145,6 +145,7 @@ func (m *Manuscript) Ask() [][]byte {
 		CanOffer: m.canOffer(),
 		Expiry:   m.pinExpiry(),
 		Backlog:  m.outbox.edits,
+		Clears:   m.refusal != nil && m.refusal.Code == protocol.TooLarge && m.outbox.makesRoom(),
 		Holds:    m.heldCut,
 	}
 	// If a confirmation is still in the outbox, say so. The owner may want it before it makes another grant.

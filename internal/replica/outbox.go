@@ -65,6 +65,11 @@ func (o *outbox) last(kind manuscriptlog.Kind) int {
 	return -1
 }
 
+// makesRoom reports whether one of the edits does.
+func (o *outbox) makesRoom() bool {
+	return slices.ContainsFunc(o.items, func(it item) bool { return it.kind == manuscriptlog.Edits && protocol.MakesRoom(&it.edit) })
+}
+
 // markSaved notes that the service has the first n items.
 func (o *outbox) markSaved(n int) {
 	for more := n - o.saved; more > 0 && len(o.inFlight) > 0; {

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
@@ -92,7 +91,6 @@ func TestAFullManuscriptTakesLateEditsAndRemovalsOfMarks(t *testing.T) {
 
 // What absent laptops keep has brought a book to the commenters' limit. One of them is a commenter's, and comes back.
 func TestAReturningCommenterGetsThroughThoughPinsHaveUsedTheCommentersRoom(t *testing.T) {
-	knownbug.Open(t, "BJ5")
 	s := newScene(t)
 	cat := s.newCommenter()
 	cat.link.Close()
@@ -101,5 +99,38 @@ func TestAReturningCommenterGetsThroughThoughPinsHaveUsedTheCommentersRoom(t *te
 	s.service.Ledger().Weight = manuscriptlog.CommentersWeight // in place of so many pins
 	if s.connectCommenter(cat); !cat.Status().Settled {
 		t.Errorf("the commenter is back, and has %+v", cat.Status())
+	}
+}
+
+// Ann is alone in a full book. She pastes some text, is told that there is no room, and deletes some.
+func TestADeletionInAFullManuscriptIsSavedThoughItsLaptopHasTypedFirst(t *testing.T) {
+	for name, pasted := range map[string]int{"a letter": 1, "more than a laptop sends unanswered": 2 * protocol.PushWindow} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			s.write(100)
+			s.ok(s.service.Cut())
+			s.ok(s.sync(s.ann))
+			s.service.Ledger().Weight = manuscriptlog.MaxWeight // in place of writing so much
+			_, err := s.ann.Insert(0, strings.Repeat("b", pasted))
+			s.ok(err)
+			retry := func() Status {
+				s.ann.link.Close()
+				s.ann.link = s.service.Connect(true)
+				s.ann.Reset()
+				s.ok(s.sync(s.ann))
+				return s.ann.Status()
+			}
+			for range 2 {
+				if status := retry(); status.Settled || status.Refusal == nil {
+					t.Fatalf("the book is full, and ann has %+v", status)
+				}
+			}
+
+			_, err = s.ann.Delete(pasted, 100)
+			s.ok(err)
+			if status := retry(); !status.Settled {
+				t.Errorf("her deletion waits: %+v", status)
+			}
+		})
 	}
 }

@@ -102,7 +102,7 @@ func (m *manuscript) startRound() (unneeded bool) {
 	delay := time.Duration(p.server.env.Random() % uint64(p.roundLength()*3/4+1))
 	m.round.turnAt = p.nextTick(p.round.started + delay)
 
-	unneeded = !m.round.used && m.idle()
+	unneeded = !m.round.used && m.idle() && !m.owner.IsOverdrawn()
 	m.round.used = false
 	switch {
 	case unneeded:

@@ -1,13 +1,17 @@
-# BJ5 (open): a returning commenter waits if pins have used the commenters' room
+# BJ5: a returning commenter waited if pins had used the commenters' room
 
-**How it shows.** What is kept for absent laptops can bring a book's weight to 56 MiB, which takes somewhat more than 30 of them on the most
-revised full-size book. A commenter who returns then is refused, and its pin stays. That lasts until writers return, or an operator retires
-some laptop. Nothing is lost, and writers still save.
+**How it showed.** What is kept for absent laptops can bring a book's weight to 56 MiB, which takes somewhat more than 30 of them on the most
+revised full-size book. A commenter who returned then was refused, and its pin stayed. If all of them were commenters, none ever got through.
 
-**Cause.** Writers' late edits have more room ([KN14](KN14-absent-laptops-fill-a-book.md)). Commenters' have none, since they must never use the writers' ([KN1](KN1-a-commenter-freezes-a-book.md)).
+**Cause.** Writers' late edits have more room ([KN14](KN14-absent-laptops-fill-a-book.md)). Commenters' had none, since a hostile one can make
+every edit late, and must never use the writers' room ([KN1](KN1-a-commenter-freezes-a-book.md)).
 
-**Not fixed.** A hostile commenter can make every edit a late one, and can raise the weight through its own pin, which the owner cannot tell
-from an honest one. So any room beyond 64 MiB lets it stop the writers, and any below only moves the number of laptops. A small allowance
-for each subject would need a count in the ledger, whose encoding 1.0's laptops fix.
+**Fix.** The overdraft is bounded by a count, and not by a weight: 1,024 late edits for each subject and 3,072 in all, until a cut finds the book
+lighter than 56 MiB. Each commenter that gets through releases a pin, which brings that about. The owner keeps the count, and stays in memory
+while it is not 0. A crowded text gets no overdraft, or that could bury it; its Seal says so by an odd weight.
 
-**Test.** `TestAReturningCommenterGetsThroughThoughPinsHaveUsedTheCommentersRoom` in `internal/replica`, marked as expected to fail.
+**Cost.** Commenters can add about a MiB beyond their limit, and again whenever the book gets a new owner, which they cannot cause.
+One with more than 1,024 unsent edits still waits for others to return, as do all once hostile ones have used the overdraft up.
+
+**Tests.** `TestAReturningCommenterGetsThroughThoughPinsHaveUsedTheCommentersRoom` in `internal/replica`, and
+`TestCommentersOverdrawByOneWindowUntilTheTextIsLighter` in `internal/owner`.

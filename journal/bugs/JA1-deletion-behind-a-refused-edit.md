@@ -1,16 +1,17 @@
-# JA1 (open): a deletion waits behind its own laptop's refused insertion
+# JA1: a deletion waited behind its own laptop's refused insertion
 
-**How it shows.** Ann is over `--limit-stored-mib`. She types a letter, and then deletes a paragraph. Both wait until her quota has filled
-a little. Nothing is lost. In a full manuscript the insertion passes as a late edit after the next cut, up to 96 MiB; beyond that
-another laptop must delete something.
+**How it showed.** Ann is over `--limit-stored-mib`, or alone in a full book. She types a letter, and then deletes a paragraph. Both waited. In the
+full book that was for good, since nothing brought on the cut that would have made her letter a late edit.
 
 **Cause.** A laptop's stream is logged in order, and its ticks may have no gap.
 
-**Not fixed.** The laptop would have to make its unsent edits again, deletions first. A push from an earlier connection may still be on its
-way, and would then fork the stream and force a fallback, which is worse than the wait. Letting through whatever is followed by a deletion
-would end the quota, since the owner cannot tell whether a deletion deletes anything. Neither was built.
+**Fix.** Edits with a deletion or a mark's removal behind them have the room of late edits, and may overdraw the quota by an eighth. The owner sees
+that within one push. For a longer backlog, a laptop that has been refused says so in its next ask, in a way that 1.0's owners take for a long backlog.
 
-**Test.** `TestADeletionIsSavedThoughAnInsertionBeforeItMustWait` in `client`, marked as expected to fail.
+**What no fix can change.** The owner cannot tell whether a deletion deletes anything. So without some bound, anybody could end each limit by sending one.
+Beyond 96 MiB or that eighth, another laptop must delete. Reordering the laptop's outbox was not built: a push that is still on its way would fork its stream.
 
-**Looked at again.** Starting a new writer would fence the push that may be on its way. But if that push wins, the laptop must go back to its first
-order, so it would have to keep both outboxes on its disk. A small overdraft would pass the test, and only move the point at which it waits.
+**Cost.** A hostile subject can store an eighth more. It can make a book no heavier than it already could by late edits.
+
+**Tests.** `TestADeletionIsSavedThoughAnInsertionBeforeItMustWait` in `client`, `TestADeletionInAFullManuscriptIsSavedThoughItsLaptopHasTypedFirst` in
+`internal/replica`, and `TestThePromiseOfADeletionGivesOnlySoMuchRoom` in `internal/owner`.
