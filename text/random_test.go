@@ -30,6 +30,7 @@ type randomHistory struct {
 	*rand.Rand
 	length, burst, comments int
 	away                    map[*laptop]int
+	ended                   []uint64 // replica ids that write no more, and that an attacker has stolen
 }
 
 func playRandom(seed int) error { return playRandomly(seed, false) }
@@ -43,7 +44,7 @@ func playRandomly(seed int, slow bool) (err error) {
 		}
 	}()
 	rnd := rand.New(rand.NewPCG(uint64(seed), 0))
-	h := randomHistory{newWorld(text.Policy(max(0, rnd.IntN(8)-5))), rnd, 2 + rnd.IntN(12), 1 + rnd.IntN(4), []int{2, 3, 40}[seed%3], map[*laptop]int{}}
+	h := randomHistory{newWorld(text.Policy(max(0, rnd.IntN(8)-5))), rnd, 2 + rnd.IntN(12), 1 + rnd.IntN(4), []int{2, 3, 40}[seed%3], map[*laptop]int{}, nil}
 	steps, cutEvery, hostile := 50+h.IntN(300), 2+h.IntN(12), h.IntN(3) == 0
 	if seed%50 == 49 { // a deeper tree, with long runs
 		h.length, h.burst, steps, cutEvery = 4000, 5, 1500, 200
@@ -154,6 +155,12 @@ func (h *randomHistory) attack() {
 	e := text.Edit{Stamp: text.Stamp{Cut: held[h.IntN(len(held))], Era: uint32(1 + h.IntN(30)), Tick: uint32(1 + h.IntN(30)), Replica: 1000 + h.attacks}}
 	if h.IntN(2) == 0 { // one replica's stamps in any order
 		e.Stamp.Era, e.Stamp.Replica = uint32(1+h.IntN(3)), 999
+	}
+	if len(h.ended) > 0 {
+		e.Stamp.Replica = h.ended[h.IntN(len(h.ended))]
+		if used := h.log[h.IntN(len(h.log))].edit.Stamp; slices.Contains(h.ended, used.Replica) && used.Cut == e.Stamp.Cut {
+			e.Stamp = used
+		}
 	}
 	name := func() text.Name {
 		if h.IntN(2) == 0 || len(h.log) == 0 {

@@ -51,13 +51,13 @@ func init() {
 	share.Flags().DurationVar(&ttl, "ttl", 30*24*time.Hour, "how long the link lasts")
 
 	var what auth.Revocation
-	var listed bool
+	var listed, exact bool
 	revoke := remoteCommand(&cobra.Command{
 		Use:   "revoke (--id ID | --subject SUBJECT | --list)",
 		Short: "Withdraw access, also on open connections",
 		Long: "Withdraw one token, or all that a subject has been issued so far, and every link shared from them. Their\n" +
-			"connections are closed on every server, and unsent edits stay on the laptops. It cannot be undone, but a\n" +
-			"token minted afterwards works.",
+			"connections are closed on every server, and unsent edits stay on the laptops. It cannot be undone.\n\n" +
+			"A subject's tokens of the next minute are withdrawn too, since a fast clock dates old ones so. Later ones work.",
 		Example: "  stet revoke --subject ann",
 		Args:    cobra.NoArgs,
 	}, func(r *remote, _ []string) error {
@@ -80,13 +80,14 @@ func init() {
 			}
 			what.ID = claims.ID
 		}
-		if err := r.call(http.MethodPost, "revocations", what, &what); err != nil {
+		if err := r.call(http.MethodPost, fmt.Sprint("revocations?ahead=", !exact), what, &what); err != nil {
 			return err
 		}
 		return r.print(what, func(w io.Writer) { printRevocations(w, what) })
 	})
 	revoke.Flags().StringVar(&what.ID, "id", "", "a token's id, the token itself, or a link that has it")
 	revoke.Flags().StringVar(&what.Subject, "subject", "", "whose tokens to withdraw")
+	revoke.Flags().BoolVar(&exact, "exact", false, "trust the minters' clocks, so that the subject's next token works at once")
 	revoke.Flags().BoolVar(&listed, "list", false, "show what has been withdrawn")
 	revoke.MarkFlagsOneRequired("id", "subject", "list")
 	revoke.MarkFlagsMutuallyExclusive("id", "subject", "list")

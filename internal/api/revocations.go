@@ -263,6 +263,9 @@ func (a *API) revoke(r *request) error {
 		return fail(http.StatusBadRequest, "that is a token or a link, so nothing was revoked; give the token's id (jti), which `stet revoke --id LINK` finds")
 	}
 	body.Time, body.Amends = time.Now().UTC().Truncate(time.Second), false
+	if body.Subject != "" && r.flag("ahead") { // as far as a minter's clock can be, if its tokens work at all
+		body.Time = body.Time.Add(auth.MaxLead)
+	}
 	// Not r.ctx, since the caller may be revoking its own token.
 	ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
 	defer cancel()

@@ -15,7 +15,7 @@ import (
 //     the revocation says that it is from 20 s after.
 const (
 	clockNoise = 2 * time.Second // a token that is no earlier than this is on time
-	maxLead    = time.Minute     // one that is earlier than this is refused
+	MaxLead    = time.Minute     // one that is earlier than this is refused
 )
 
 // ErrEarly means that a token is genuine, but says that it has yet to be issued.
@@ -45,7 +45,7 @@ func (s *Sightings) Note(c Claims, now time.Time) (err error) {
 	}
 	for _, o := range c.Lineage() {
 		lead := time.Unix(o.IssuedAt, 0).Sub(now)
-		if lead > maxLead {
+		if lead > MaxLead {
 			err = ErrEarly
 		}
 		if lead > clockNoise {
@@ -84,7 +84,7 @@ func (s *Sightings) Learn(news []Revocation, began time.Time) {
 func (s *Sightings) mayPredate(o Origin, r *Revocations) bool {
 	seen, early := s.early[o]
 	until, listed := r.asked[o.Subject]
-	return early && listed && seen <= until+int64(maxLead/time.Second)
+	return early && listed && seen <= until+int64(MaxLead/time.Second)
 }
 
 // Cover reports whether a token counts as revoked for when it was shown.
@@ -116,9 +116,9 @@ func (s *Sightings) Escaping(r *Revocations, now time.Time) (missing []Revocatio
 		switch escapes := s.mayPredate(o, r) && !r.covers(o); {
 		case escapes && o.ID != "":
 			missing = append(missing, Revocation{ID: o.ID, Time: now.UTC().Truncate(time.Second)})
-		case escapes && issued.Sub(now) <= maxLead: // or the subject's other tokens would be shut out for long
+		case escapes && issued.Sub(now) <= MaxLead: // or the subject's other tokens would be shut out for long
 			missing = append(missing, Revocation{Subject: o.Subject, Time: issued, Amends: true})
-		case now.Sub(issued) > maxLead:
+		case now.Sub(issued) > MaxLead:
 			delete(s.early, o)
 		}
 	}

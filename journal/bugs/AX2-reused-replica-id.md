@@ -16,6 +16,11 @@ Older ids are not remembered. Doing so would change the ledger's encoding, which
 marked as expected to fail. An owner has only the ledger, and the older ids are only in the text. A longer id or a list of all of them
 would change what laptops of 1.0 compute. Neither was built.
 
-By reading, little is gained by it. A run that is forgotten writes no more, so all its edits are logged before the thief's, and a
-duplicate of a stamp displaces nothing. Any writer can already log one stamp twice with its own ids, and replicas agree on what that
-means (`TestTwoMarksWithOneStampReadAsInTheReplay`).
+**It breaks no promise.** A run starts only once all of its predecessor's edits are logged, and a laptop whose row is forgotten holds no
+pin. So a forgotten id writes no more, and all that it wrote comes before the thief in the log, where the first use of a stamp wins. Nothing
+grants access or names an author by a replica id. The thief can do only what its token lets it do under its own id.
+
+`TestTheReplicaIDOfARunThatHasEndedIsOfNoUseToAThief` in `text` plays that at random. Laptops restart, stay away and go on naming their old
+runs' characters, while a thief inserts, deletes and marks under those runs' stamps. No honest edit fails, and every replica reads as the replay does.
+
+A complete refusal would make each owner load the text, or store every id for as long as its cut is pinned. That is more risk than the bug.
