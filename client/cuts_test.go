@@ -3,7 +3,9 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,7 +14,51 @@ import (
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
 )
+
+// A heldBooksStore can keep each cut of a "book…" from reading its file, for as long as the test lasts.
+type heldBooksStore struct {
+	store.Memory
+	holding atomic.Bool
+	held    atomic.Int32
+	ended   <-chan struct{}
+}
+
+func (s *heldBooksStore) Read(ctx context.Context, log store.Log, from uint64) ([]store.Record, error) {
+	if s.holding.Load() && log.Kind == store.Manuscript && strings.HasPrefix(log.Name, "book") {
+		s.held.Add(1)
+		<-s.ended
+	}
+	return s.Memory.Read(ctx, log, from)
+}
+
+func TestAPartitionIsCutThoughAnotherHoldsEveryPlace(t *testing.T) {
+	const partitions, places = 4, 2
+	st := &heldBooksStore{ended: t.Context().Done()}
+	s := apitest.New(t, 1).Start(server.Config{Store: st, Partitions: partitions, Cutters: places})
+	laptop := s.Laptop(client.Options{})
+	write := func(name string) {
+		m := s.Synced(laptop, name)
+		check(t, m.Insert(0, "Dear Sir."), m.WaitSaved(s.Ctx))
+		s.Do(200, s.Admin, "POST", "manuscripts/"+name+"/cut", "")
+	}
+	write("letter")
+	var books []string
+	for i := 0; len(books) < places; i++ {
+		if name := fmt.Sprint("book", i); server.PartitionOf(name, partitions) == (server.PartitionOf("letter", partitions)+1)%partitions {
+			books = append(books, name)
+			write(name)
+		}
+	}
+
+	st.holding.Store(true)
+	for _, name := range books {
+		go s.Servers[0].Call(t.Context(), name, server.Cut, 0)
+	}
+	s.Eventually("their cuts have every place", func() bool { return st.held.Load() >= places })
+	write("letter")
+}
 
 // The node has one core for cuts, as any with fewer than eight has. Ben, within the default limits, keeps pasting and deleting
 // a chapter in 24 full-size books of one partition. Ann deletes a sentence from a short manuscript in another.

@@ -586,6 +586,8 @@ paths:
         are under way, end usually at once and otherwise within 5 seconds. Unsent edits stay on the laptops.
         An id that holds a whole token or link is refused with 400.
       x-level: operator
+      parameters:
+        - { name: ahead, in: query, description: "Also revoke the subject's tokens of the next minute, since a fast clock dates old ones so.", schema: { type: boolean } }
       requestBody:
         required: true
         content:

@@ -41,6 +41,7 @@ type API struct {
 	holdingLarge, imaging    *semaphore
 	convertingSmall          *semaphore
 	steppingSmall            *semaphore
+	childMemory              childMemory
 	importing                sync.Map // the laptop ids of the imports that are under way here
 	names                    nameCache
 	keepVersions             time.Duration
@@ -53,6 +54,7 @@ func Mount(ctx context.Context, mux *http.ServeMux, s *server.Server, cfg server
 		converting: newSemaphore(conversions), transferring: newSemaphore(transfers), keepVersions: cfg.KeepVersions,
 		holdingLarge: newSemaphore(conversions), imaging: newSemaphore(imageTransfers),
 		convertingSmall: newSemaphore(smallConversions), steppingSmall: newSemaphore(smallSteps),
+		childMemory: newChildMemory(cfg.CutMemory),
 	}
 	s.TrustTokensFor(0) // until the revocations have been read again
 	go access.follow(ctx, s, a.log)

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"mime"
 	"net/http"
 	"strings"
@@ -125,8 +126,11 @@ func (a *API) keepBase(ctx context.Context, r *request, reading delta.Delta, l *
 // LostHeader is on an export once for each kind of thing that its format could not keep.
 const LostHeader = "Stet-Lost"
 
-// maxExportedImages bounds the bytes of the images in one export.
-const maxExportedImages = 256 << 20
+// The images in one export are bounded, and more tightly on a small machine. The child copies them several times.
+const (
+	maxExportedImages = 256 << 20
+	copiesOfImages    = 8
+)
 
 // render writes a manuscript's text as a file, with its images, and sets the answer's headers.
 func (a *API) render(r *request, format *convert.Format, file *document.Document) ([]byte, error) {
@@ -164,10 +168,10 @@ func (a *API) render(r *request, format *convert.Format, file *document.Document
 
 func (a *API) loadImages(r *request, file *document.Document) error {
 	file.Images = map[string][]byte{}
-	loaded := 0
+	loaded, most := 0, int(min(maxExportedImages, a.childMemory.all/copiesOfImages))
 	for _, src := range blocks.Images(file.Text) {
-		if loaded > maxExportedImages {
-			file.Lost.Add("images beyond 256 MiB are only referred to")
+		if loaded > most {
+			file.Lost.Add(fmt.Sprintf("images beyond %d MiB are only referred to", most>>20))
 			continue
 		}
 		if err := r.place.enlarge(r.ctx); err != nil {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/http"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -74,12 +74,12 @@ func defineStep(name string, tooMuch int, f func(work) (outcome, error)) step {
 type converter struct {
 	*convert.Format
 	ctx   context.Context
-	log   *slog.Logger
+	api   *API
 	place *place
 }
 
 func (a *API) converter(ctx context.Context, r *request, format *convert.Format) converter {
-	return converter{format, ctx, a.log, r.place}
+	return converter{format, ctx, a, r.place}
 }
 
 func (c converter) run(s step, w work) (outcome, error) {
@@ -88,10 +88,10 @@ func (c converter) run(s step, w work) (outcome, error) {
 	}
 	out, err := c.call(s, w)
 	if limit, ok := errors.AsType[*confine.LimitError](err); ok {
-		c.log.Warn("a conversion was ended", "why", limit.What, "output", limit.Output)
+		c.api.log.Warn("a conversion was ended", "why", limit.What, "output", limit.Output)
 		return out, costlyError{&Error{s.tooMuch, "the text cannot be converted, since " + limit.What + "; split it, or simplify its structure and marks"}}
 	} else if errors.Is(err, confine.ErrBusy) {
-		return out, costlyError{&Error{http.StatusServiceUnavailable, "this server is too busy to convert the text; try again, or another server"}}
+		return out, costlyError{&Error{http.StatusServiceUnavailable, "this server is too busy, or too short of memory, to convert the text; try again, or another server"}}
 	} else if out.Refusal != nil {
 		return out, out.Refusal
 	}
@@ -101,7 +101,7 @@ func (c converter) run(s step, w work) (outcome, error) {
 // call runs a step within the limits of the request's place. One that a small place cannot hold runs again in a large one.
 func (c converter) call(s step, w work) (out outcome, err error) {
 	if c.place.isSmall() {
-		err = c.place.api.steppingSmall.do(c.ctx, func() (err error) {
+		err = c.api.steppingSmall.do(c.ctx, func() (err error) {
 			out, err = s.Call(c.ctx, smallStep, w)
 			return err
 		})
@@ -118,7 +118,15 @@ func (c converter) call(s step, w work) (out outcome, err error) {
 	for _, image := range w.File.Rest.Images {
 		size += len(image)
 	}
-	return s.Call(c.ctx, confine.Limits{Time: conversionTime, Memory: conversionMemory + copiesOfFile*int64(size)}, w)
+	memory, release, err := c.api.childMemory.reserve(c.ctx, conversionMemory+copiesOfFile*int64(size))
+	if err != nil {
+		return out, confine.ErrBusy
+	}
+	defer release()
+	if size > MaxImport {
+		debug.FreeOSMemory() // reading so much has left garbage, in memory that the child may need
+	}
+	return s.Call(c.ctx, confine.Limits{Time: conversionTime, Memory: memory}, w)
 }
 
 // A costlyError means that a step was ended for taking too much.

@@ -83,7 +83,7 @@ func ImportSomeEdits(ctx context.Context, s *server.Server, token, name, file st
 }
 
 func importInPart(ctx context.Context, s *server.Server, keepVersions time.Duration, token, name, file string, saves func(*virtualLaptop, delta.Delta) (edits int, _ error)) error {
-	a := &API{server: s, keepVersions: keepVersions, log: slog.Default()}
+	a := &API{server: s, keepVersions: keepVersions, log: slog.Default(), childMemory: newChildMemory(0)}
 	r := &request{token: token, name: name, Request: httptest.NewRequest("PUT", "/", nil)}
 	u, err := r.parseUpload(a.converter(ctx, r, convert.Markdown), []byte(file))
 	if err != nil {
@@ -159,7 +159,7 @@ func (c *cutShort) Receive(msg []byte) time.Duration {
 
 // FailToImportWord makes an attempt at a Word file that changes only comments, and ends it just before those are stored.
 func FailToImportWord(ctx context.Context, s *server.Server, token, name, file string) error {
-	a := &API{server: s, log: slog.Default()}
+	a := &API{server: s, log: slog.Default(), childMemory: newChildMemory(0)}
 	r := &request{token: token, name: name, Request: httptest.NewRequest("PUT", "/", nil)}
 	r.claims.Grants = map[string]auth.Level{name + comments: auth.Write}
 	u, err := r.parseUpload(a.converter(ctx, r, convert.Word), []byte(file))

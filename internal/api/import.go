@@ -78,6 +78,7 @@ func (a *API) importText(r *request) error {
 	defer cancel()
 	return a.holdingLarge.do(waiting, func() error {
 		whole := bytes.NewBuffer(body)
+		whole.Grow(int(min(max(r.ContentLength, 0), limit))) // or it would double again and again
 		if _, err := whole.ReadFrom(in); err != nil {
 			return err
 		}

@@ -136,3 +136,26 @@ func TestHeavyLoadsTakeTurns(t *testing.T) {
 	release()
 	s.Do(200, s.Admin, "GET", "manuscripts/book/content", "")
 }
+
+// A node has half as much again as cuts may take. That is too little for the heaviest load beside a heavy cut.
+func TestOnlyTheHeaviestLoadsKeepACutWaiting(t *testing.T) {
+	for length, waits := range map[int]bool{400_000: false, 900_000: true} {
+		s := apitest.New(t, 1).Start(server.Config{CutMemory: 4 << 20})
+		node, laptop := s.Servers[0], s.Laptop(client.Options{})
+		loaded, cut := s.Synced(laptop, "loaded"), s.Synced(laptop, "cut")
+		allSucceed(t, loaded.Insert(0, strings.Repeat("x", length)))
+		allSucceed(t, loaded.WaitSaved(s.Ctx))
+		release := apitest.Must(node.ReserveLoad(s.Ctx, "loaded"))
+		allSucceed(t, cut.Insert(0, strings.Repeat("x", 300_000)))
+		allSucceed(t, cut.WaitSaved(s.Ctx))
+		if waits {
+			briefly, cancel := context.WithTimeout(s.Ctx, time.Second)
+			defer cancel()
+			if _, err := node.Call(briefly, "cut", server.Cut, 0); err == nil {
+				t.Error("a cut is made beside the heaviest load")
+			}
+			release()
+		}
+		s.Do(200, s.Admin, "POST", "manuscripts/cut/cut", "")
+	}
+}

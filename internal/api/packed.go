@@ -1,6 +1,8 @@
 package api
 
 import (
+	"slices"
+
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert/document"
@@ -103,4 +105,28 @@ func (p packedDocument) unpackWithTree() *document.Document {
 	d := p.unpack()
 	d.Tree = blocks.Read(d.Text)
 	return d
+}
+
+// A file's bytes and its images are bulky, to package confine.
+
+func (w *work) Detach() [][]byte         { return detach(&w.Bytes, &w.File.Rest) }
+func (w *work) Attach(blobs [][]byte)    { attach(&w.Bytes, &w.File.Rest, blobs) }
+func (o *outcome) Detach() [][]byte      { return detach(&o.Bytes, &o.File.Rest) }
+func (o *outcome) Attach(blobs [][]byte) { attach(&o.Bytes, &o.File.Rest, blobs) }
+
+// detach returns the bytes, and then each image's source and data.
+func detach(bytes *[]byte, d *document.Document) [][]byte {
+	blobs := [][]byte{*bytes}
+	for src, data := range d.Images {
+		blobs = append(blobs, []byte(src), data)
+	}
+	*bytes, d.Images = nil, nil
+	return blobs
+}
+
+func attach(bytes *[]byte, d *document.Document, blobs [][]byte) {
+	*bytes, d.Images = blobs[0], map[string][]byte{}
+	for image := range slices.Chunk(blobs[1:], 2) {
+		d.Images[string(image[0])] = image[1]
+	}
 }

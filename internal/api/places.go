@@ -1,10 +1,14 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"net/http"
 	"time"
+
+	weighted "golang.org/x/sync/semaphore"
 
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/confine"
@@ -26,6 +30,24 @@ const (
 
 // smallStep is what a step may take in a small place.
 var smallStep = confine.Limits{Time: time.Second, Memory: 64 << 20, Result: 2 * smallBytes}
+
+// childMemory is what the children of the large places may take together. On a small machine they take turns.
+type childMemory struct {
+	all  int64
+	free *weighted.Weighted
+}
+
+// newChildMemory gives them half of the machine's, and at least enough for any file without images.
+func newChildMemory(cutMemory int64) childMemory {
+	all := max(cmp.Or(cutMemory/4*3, math.MaxInt64), conversionMemory+copiesOfFile*MaxImport)
+	return childMemory{all, weighted.NewWeighted(all)}
+}
+
+// reserve waits for as much as is wanted, or for all that there is.
+func (m childMemory) reserve(ctx context.Context, wanted int64) (got int64, release func(), err error) {
+	got = min(wanted, m.all)
+	return got, func() { m.free.Release(got) }, m.free.Acquire(ctx, got)
+}
 
 // needs says what a request uses besides its manuscript and the comments.
 type needs struct {

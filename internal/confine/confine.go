@@ -46,6 +46,7 @@ const (
 	outOfTime     = 72
 	starved       = 73
 	crashed       = 2 // Go's own
+	killed        = -1
 
 	busyFactor = 4
 
@@ -55,7 +56,7 @@ const (
 	keptMemory   = 32 << 20
 )
 
-// ErrBusy means that a call was ended before it had had its share of the processor. It may succeed another time.
+// ErrBusy means that a call was ended before it had had its share of the processor or the memory. It may succeed another time.
 var ErrBusy = errors.New("the machine is too busy")
 
 var functions = map[string]func(*gob.Decoder, *gob.Encoder) error{}
@@ -67,10 +68,10 @@ type Func[In, Out any] struct{ name string }
 func Define[In, Out any](name string, f func(In) Out) Func[In, Out] {
 	functions[name] = func(from *gob.Decoder, to *gob.Encoder) error {
 		var in In
-		if err := from.Decode(&in); err != nil {
+		if err := receive(from, &in); err != nil {
 			return err
 		}
-		return to.Encode(f(in))
+		return send(to, f(in))
 	}
 	return Func[In, Out]{name}
 }
@@ -106,9 +107,9 @@ func (f Func[In, Out]) callIn(ctx context.Context, c *child, limits Limits, in I
 	spare := context.AfterFunc(ctx, func() { c.cmd.Process.Kill() })
 	c.results.N = cmp.Or(limits.Result, math.MaxInt64)
 	var small bool
-	err := errors.Join(c.to.Encode(call{f.name, limits}), c.to.Encode(in))
+	err := errors.Join(c.to.Encode(call{f.name, limits}), send(c.to, in))
 	if err == nil {
-		err = c.from.Decode(&out)
+		err = receive(c.from, &out)
 	}
 	if err == nil {
 		err = c.from.Decode(&small)
@@ -135,6 +136,8 @@ func (f Func[In, Out]) callIn(ctx context.Context, c *child, limits Limits, in I
 		return none, &LimitError{What: fmt.Sprintf("it takes over %d MiB of memory", limits.Memory>>20)}
 	case status == crashed:
 		return none, &LimitError{What: "it makes the converter fail", Output: output}
+	case status == killed: // as the kernel does when the machine has no memory left
+		return none, errors.Join(errGone, ErrBusy)
 	}
 	return none, fmt.Errorf("%w, in %s: %v %s", errGone, f.name, errors.Join(err, ended), c.output)
 }

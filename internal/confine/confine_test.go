@@ -21,6 +21,9 @@ var behave = Define("behave", func(how string) string {
 	for how == "spin" {
 		runtime.Gosched()
 	}
+	if self, err := os.FindProcess(os.Getpid()); how == "be killed" && err == nil && self.Kill() == nil {
+		select {}
+	}
 	if how == "crash" {
 		panic(len(kept))
 	}
@@ -45,6 +48,9 @@ func TestACallIsAnsweredOrEnded(t *testing.T) {
 		if limit, ok := errors.AsType[*LimitError](err); !ok || !strings.Contains(limit.What, c.want) {
 			t.Errorf("%s: %v", c.how, err)
 		}
+	}
+	if _, err := behave.Call(t.Context(), roomy, "be killed"); !errors.Is(err, ErrBusy) {
+		t.Errorf("a child that is killed gives %v", err)
 	}
 	brief := Limits{Time: 50 * time.Millisecond, Memory: 64 << 20}
 	for _, how := range []string{"spin", "hang"} { // which error it is depends on the processor time that the child gets

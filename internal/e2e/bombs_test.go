@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -13,9 +14,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/lab/rig"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/text"
 )
@@ -96,20 +99,53 @@ func bystander(t *testing.T, s *service) (stop func()) {
 	return func() { close(done); exporting.Wait() }
 }
 
+// serveWithin2GB starts a stet serve that is told that it has 2 GB. The test fails if it and its children ever hold more together.
+func serveWithin2GB(t *testing.T) *service {
+	const limit = 2_000_000_000
+	s := serveSmall(t)
+	rig.Kill(s.node)
+	s.node.Env = append(s.node.Env, fmt.Sprint("GOMEMLIMIT=", limit))
+	s.start()
+	var peak int64
+	var sampling sync.WaitGroup
+	sampling.Go(func() {
+		for ; t.Context().Err() == nil; time.Sleep(5 * time.Millisecond) {
+			peak = max(peak, s.node.MemoryWithChildren())
+		}
+	})
+	t.Cleanup(func() {
+		sampling.Wait()
+		alone, _ := s.node.PeakMemory()
+		t.Logf("the server has held at most %d MB, and with its children %d", alone/1e6, peak/1e6)
+		if peak > limit {
+			t.Error("that is too much")
+		}
+	})
+	return s
+}
+
+// Two people send each bomb at once, which is as many as a server converts.
 func TestBombsAreAnsweredWhileOthersAreServed(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
-	s := serveSmall(t)
+	s := serveWithin2GB(t)
 	defer bystander(t, s)()
 	mallory := writerLaptop(s, "bomb*")
-	try := func(what, method, path string, body []byte) {
+	eve := mintEarlier(filepath.Join(s.node.Dir, "secret"), "eve", map[string]auth.Level{"bomb*": auth.Write})
+	tryAs := func(token, what, method, path string, body []byte) {
 		began := time.Now()
-		status, answer, err := callWithin(3*time.Minute, s.node, mallory, method, path, body)
+		status, answer, err := callWithin(3*time.Minute, s.node, token, method, path, body)
 		var why struct{ Error string }
 		if status != 200 && (status/100 != 4 || json.Unmarshal([]byte(answer), &why) != nil || why.Error == "") {
 			t.Errorf("%s: %d %s %v", what, status, answer, err)
 		}
 		t.Logf("%s: %d after %v: %.120s", what, status, time.Since(began).Round(time.Second), why.Error)
+	}
+	try := func(what, method, path string, body []byte) {
+		var both sync.WaitGroup
+		both.Go(func() { tryAs(mallory, what, method, path, body) })
+		both.Go(func() { tryAs(eve, what, method, path, body) })
+		both.Wait()
 	}
 
 	bombs, r := handMadeBombs(), rand.New(rand.NewPCG(1, 2))
@@ -136,10 +172,58 @@ func TestBombsAreAnsweredWhileOthersAreServed(t *testing.T) {
 	stillRuns(t, s, "a bomb")
 }
 
+// Images are the one thing that lets a file exceed 16 MiB, in either direction.
+func TestFilesFullOfImagesAreAnsweredOnASmallServer(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	s := serveWithin2GB(t)
+	defer bystander(t, s)()
+	noise := rand.NewChaCha8([32]byte{})
+	imageOf := func(size int) []byte {
+		image := make([]byte, size)
+		noise.Read(image)
+		copy(image, "GIF89a")
+		return image
+	}
+	twice := func(want int, method, path string, body []byte) {
+		var both sync.WaitGroup
+		for _, subject := range []string{"mallory", "eve"} {
+			token := mintEarlier(filepath.Join(s.node.Dir, "secret"), subject, map[string]auth.Level{"album*": auth.Write})
+			both.Go(func() {
+				status, answer, err := callWithin(3*time.Minute, s.node, token, method, path, body)
+				if status != want {
+					t.Errorf("%s %s: %d %s %v", method, path, status, answer, err)
+				}
+				t.Logf("%s %s: %d %.100q", method, path, status, answer)
+			})
+		}
+		both.Wait()
+	}
+
+	var page strings.Builder
+	for range 18 {
+		fmt.Fprintf(&page, `<p><img src="data:image/gif;base64,%s"></p>`, base64.StdEncoding.EncodeToString(imageOf(5<<20)))
+	}
+	twice(200, "PUT", "manuscripts/album1/content?format=html", []byte(page.String()))
+	twice(413, "PUT", "manuscripts/album2/content?format=html", []byte(strings.Repeat("<p>x", 30<<20)))
+	twice(400, "PUT", "manuscripts/album3/content?format=docx", imageOf(120<<20))
+
+	laptop := must(client.Open(t.TempDir(), client.Options{Servers: []string{s.node.HTTP}, Token: s.token}))
+	defer laptop.Close()
+	m := must(laptop.Manuscript("album"))
+	for range 55 {
+		marks := delta.Attributes{{Type: "atom", Value: `"image"`}, {Type: "atom.src", Value: delta.Quote(must(m.AddImage(imageOf(5 << 20))))}}
+		check(t, m.Edit(delta.Delta{{Insert: blocks.Placeholder, Attributes: marks}}), m.WaitSaved(patient(t)))
+	}
+	twice(200, "GET", "manuscripts/album/content?format=html", nil)
+	twice(200, "GET", "manuscripts/album/content?format=docx", nil)
+	stillRuns(t, s, "a file full of images")
+}
+
 func TestAFullSizeBookGoesThroughEveryFormatOnASmallServer(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()
-	s := serveSmall(t)
+	s := serveWithin2GB(t)
 	bold, italic := delta.Attribute{Type: "bold", Value: "true"}, delta.Attribute{Type: "italic", Value: "true"}
 	var book delta.Builder // 600,000 characters under 250,000 marks
 	for i := range 50_000 {
@@ -216,7 +300,7 @@ func TestTheVersionsOfAHugeTextDoNotKillTheServer(t *testing.T) {
 		"short words":           {{Insert: strings.Repeat("a,", length/2)}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := serveSmall(t)
+			s := serveWithin2GB(t)
 			mallory := writerLaptop(s, "bomb")
 			expectStatus(t, 200, s.node, mallory, "PUT", "manuscripts/bomb/content", "Hello.")
 			expectStatus(t, 201, s.node, mallory, "POST", "manuscripts/bomb/versions", `{"name":"before"}`)

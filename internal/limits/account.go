@@ -169,10 +169,11 @@ func (a *Account) Receive(bytes int, now time.Duration) time.Duration {
 type Pool int
 
 const (
-	Sockets Pool = iota // at a relay: unfinished messages from its laptops, and those that they have not read
-	Pushes              // at an owner: messages that wait to be ordered
-	Answers             // at an owner: long answers under way
-	Offers              // at an owner: states that are offered during a recovery
+	Sockets  Pool = iota // at a relay: unfinished messages from its laptops, and those that they have not read
+	Pushes               // at an owner: messages that wait to be ordered
+	Answers              // at an owner: long answers under way
+	Offers               // at an owner: states that are offered during a recovery
+	Channels             // at a relay: what the manuscripts that its laptops have open take, here and at their owners
 	pools
 )
 

@@ -19,6 +19,7 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/release"
@@ -175,6 +176,27 @@ func TestAConnectionHasOneSessionForEachManuscript(t *testing.T) {
 	report, err := g.Call(t.Context(), "book", Stat, 0)
 	if g.ok(err); report.Connected != 1 {
 		t.Errorf("one connection has %d sessions, and is sent each edit so many times", report.Connected)
+	}
+}
+
+// A token for a prefix can open any number of names, and each takes memory though no such manuscript exists.
+func TestTheManuscriptsThatASubjectHasOpenAreBounded(t *testing.T) {
+	g := newTarget(t, new(store.Memory))
+	others := g.Account(auth.Claims{})
+	defer others.Close()
+	others.Count(limits.Channels, limits.Defaults.BufferedMiB<<20-2*channelBytes) // in place of opening so many
+	const refused = "too many manuscripts are open"
+	c, h := g.follow(1, "a")
+	if h.Receive(openFrame(2, "b")); c.count(refused) > 0 {
+		t.Fatal("the last place is refused")
+	}
+	if h.Receive(openFrame(3, "c")); c.count(refused) != 1 {
+		t.Fatal("one more is not refused")
+	}
+	h.Closed()
+	c, h = g.follow(2, "c")
+	if h.Receive(openFrame(2, "d")); c.count(refused) > 0 {
+		t.Error("the places of a connection that has ended are not free")
 	}
 }
 

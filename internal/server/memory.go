@@ -89,8 +89,8 @@ func (s *Server) reserveForOffer(offer *owner.Offer, stored manuscriptlog.Archiv
 // ErrTooHeavy means that loading a manuscript's text would take more than Config.CutMemory.
 var ErrTooHeavy = errors.New("too heavy for this server to load")
 
-// ReserveLoad waits until there is room for the API to load some manuscripts. Heavy loads take turns among themselves, and
-// not with cuts, since an import may have to wait for a cut.
+// ReserveLoad waits until there is room for the API to load some manuscripts. Heavy loads share half as much memory as
+// cuts have, and do not wait for cuts, since an import may need one. Only a load that exceeds that half also takes the cuts'.
 func (s *Server) ReserveLoad(ctx context.Context, names ...string) (release func(), err error) {
 	budget, need := s.cfg.CutMemory, int64(0)
 	if budget == 0 {
@@ -99,6 +99,7 @@ func (s *Server) ReserveLoad(ctx context.Context, names ...string) (release func
 	tooHeavy := func(name, why string) error {
 		return fmt.Errorf("%q is %w: %s, and --cut-memory-mib is %d", name, ErrTooHeavy, why, budget>>20)
 	}
+	var least int64
 	doubtful := map[string]manuscriptlog.Archive{}
 	for _, name := range names {
 		report, err := s.Call(ctx, name, Stat, 0)
@@ -117,24 +118,43 @@ func (s *Server) ReserveLoad(ctx context.Context, names ...string) (release func
 			continue // whoever loads it will say what is wrong
 		case usual > budget:
 			return nil, tooHeavy(name, fmt.Sprintf("it needs about %d MiB of memory", usual>>20))
-		case worst > budget:
+		case worst > budget/2:
 			doubtful[name] = c.Archive
 		}
+		least += usual
 		need += worst
 	}
 	if need == 0 {
 		return func() {}, nil
 	}
-	need = min(budget, 2*need) // so that loads together take half of what cuts may, unless one alone needs more
+	need = min(budget, 2*need) // each counts twice, so that together they take half
 	if err := s.loadMemory.Acquire(ctx, need); err != nil {
 		return nil, fmt.Errorf("waiting for memory: %w", err)
 	}
 	release = func() { s.loadMemory.Release(need) }
-	for name, a := range doubtful {
-		if err := caught(func() error { return a.TryToLoad(budget) }); errors.Is(err, text.ErrTooManyFormats) {
-			release()
-			return nil, tooHeavy(name, err.Error())
+	fitsIn := func(memory int64) error {
+		for name, a := range doubtful {
+			if err := caught(func() error { return a.TryToLoad(memory) }); errors.Is(err, text.ErrTooManyFormats) {
+				return tooHeavy(name, err.Error())
+			}
 		}
+		return nil
+	}
+	if least <= budget/2 && fitsIn(budget/2) == nil {
+		return release, nil
+	}
+
+	if err := s.cutMemory.Acquire(ctx, budget); err != nil {
+		release()
+		return nil, fmt.Errorf("waiting for memory: %w", err)
+	}
+	release = func() {
+		s.cutMemory.Release(budget)
+		s.loadMemory.Release(need)
+	}
+	if err := fitsIn(budget); err != nil {
+		release()
+		return nil, err
 	}
 	return release, nil
 }

@@ -20,6 +20,7 @@ import (
 const (
 	maxLaptopQueue = 16 << 20 // a laptop that reads more slowly than this catches up later
 	authWithin     = 10 * time.Second
+	channelBytes   = 8 << 10 // about what an open manuscript takes, if it is empty
 
 	// A laptop that sends faster than this is read more slowly.
 	allowance  = time.Second // the burst
@@ -61,6 +62,7 @@ type channel struct {
 	number  uint32
 	name    string
 	level   auth.Level
+	account *limits.Account // which holds its channelBytes
 	route   *route
 	session uint64
 	reply   func([]byte, *protocol.Refusal) // of a call
@@ -289,7 +291,11 @@ func (l *laptop) connect(number uint32, name string, level auth.Level) *protocol
 		l.close(old)
 		l.refuse(old.number, refuseMoved)
 	}
-	c := &channel{laptop: l, number: number, name: name, level: level, route: l.server.routeOf(name)}
+	account := l.account.Load()
+	if err := account.Hold(limits.Channels, channelBytes); err != nil {
+		return protocol.Refuse(protocol.TooLarge, "too many manuscripts are open: %v", err)
+	}
+	c := &channel{laptop: l, number: number, name: name, level: level, account: account, route: l.server.routeOf(name)}
 	var w wire.Writer
 	w.Flags(level >= auth.Comment, level == auth.Comment)
 	w.Text(l.claims.Subject)
@@ -309,6 +315,9 @@ func (l *laptop) close(c *channel) {
 }
 
 func (l *laptop) forget(c *channel) {
+	if l.channels[c.number] == c {
+		c.account.Count(limits.Channels, -channelBytes)
+	}
 	delete(l.channels, c.number)
 	delete(l.named, c.name)
 	l.dropPermit(c.number)

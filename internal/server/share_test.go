@@ -18,12 +18,13 @@ func TestLaptopsAreSharedOutOnlyOnceTheyAreServed(t *testing.T) {
 	s.metrics, s.relays = newMetrics(s), map[uint64]otherRelay{}
 	r := &route{server: s, channels: map[uint64]*channel{}}
 	r.link = &uplink{route: r, conn: new(wiretap)}
-	s.routes = []*route{r}
+	s.routes, s.accounts = []*route{r}, newAccounts(s)
 	var answers wire.Writer
 	served := map[*laptop]bool{}
 	for i := range 50 {
 		l := s.AcceptLaptop(new(wiretap)).(*laptop)
 		l.claims.Grants = map[string]auth.Level{"*": auth.Write}
+		l.setAccount(s.Account(l.claims))
 		if l.open(1, "book"); i%2 == 0 {
 			putFrame(&answers, linkData, l.channels[1].session, []byte("an answer"))
 			served[l] = true

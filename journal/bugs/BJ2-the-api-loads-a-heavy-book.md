@@ -9,7 +9,7 @@ and restored with `--discard`. Loads do not share their turns with cuts, since a
 
 **Cost.** Such a request takes one or two more calls to the owner, and reads a heavy book twice.
 
-**What is left.** States that are offered in a recovery were left out; see RS4. On a node that is also a store, the heaviest load and the heaviest cut can come together.
+**What is left.** States that are offered in a recovery were left out; see RS4. On a node that is also a store, the heaviest load and the heaviest cut could come together; see JB4.
 
 **Tests.** `TestATextThatDoesNotFitInMemoryIsNotLoadedForTheAPI` and `TestAHeavyTextThatFitsInMemoryIsExported` in `internal/api`.
 

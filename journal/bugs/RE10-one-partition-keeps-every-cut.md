@@ -10,6 +10,7 @@ five minutes is listed as stuck. Letting overdue manuscripts in first was not bu
 
 **Cost.** A node can have one more cut under way for each of its partitions. The cores that cuts use are limited as before.
 
-**Test.** `TestOnePartitionDoesNotKeepEveryPlaceForCuts` in `client`. A fast machine can pass it without the fix.
+**Test.** `TestOnePartitionDoesNotKeepEveryPlaceForCuts` in `client`. A fast machine can pass it without the fix, so
+`TestAPartitionIsCutThoughAnotherHoldsEveryPlace` has the store hold the other cuts, and fails without it on any machine.
 
 **Attacked.** By reading, for a place that is never given back: a reload, a lost partition, an abandoned job. None was found.

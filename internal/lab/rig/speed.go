@@ -3,6 +3,7 @@ package rig
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -41,11 +42,34 @@ func (l *links) carry(from, to string, bytes int) {
 
 // PeakMemory returns the most bytes that the running process has had resident.
 func (p *Process) PeakMemory() (bytes int64, err error) {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.current.Load().Process.Pid))
+	return bytesInStatus(fmt.Sprintf("/proc/%d/", p.current.Load().Process.Pid), "VmHWM:")
+}
+
+// MemoryWithChildren returns the bytes that the running process and its children have resident now, together.
+func (p *Process) MemoryWithChildren() int64 {
+	dir := fmt.Sprintf("/proc/%d/", p.current.Load().Process.Pid)
+	sum, _ := bytesInStatus(dir, "VmRSS:")
+	command, _ := os.ReadFile(dir + "cmdline")
+	threads, _ := filepath.Glob(dir + "task/*/children")
+	for _, file := range threads {
+		children, _ := os.ReadFile(file)
+		for pid := range strings.FieldsSeq(string(children)) {
+			// A child shows its parent's memory until it has a command of its own.
+			if its, _ := os.ReadFile("/proc/" + pid + "/cmdline"); string(its) != string(command) {
+				own, _ := bytesInStatus("/proc/"+pid+"/", "RssAnon:")
+				sum += own
+			}
+		}
+	}
+	return sum
+}
+
+func bytesInStatus(dir, field string) (bytes int64, err error) {
+	status, err := os.ReadFile(dir + "status")
 	if err != nil {
 		return 0, err
 	}
-	_, rest, _ := strings.Cut(string(status), "VmHWM:")
+	_, rest, _ := strings.Cut(string(status), field)
 	_, err = fmt.Sscan(rest, &bytes)
 	return bytes << 10, err
 }
