@@ -133,7 +133,6 @@ func TestATokenFromASlightlyFastClockIsRevokedWithItsSubject(t *testing.T) {
 }
 
 func TestATokenFromAFastClockIsRevokedThoughItLiesUnusedUntilItsDate(t *testing.T) {
-	t.Parallel()
 	s := start(t, 1)
 	const lead = 20 * time.Second
 	ann := tokenAhead(s, lead)
