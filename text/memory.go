@@ -12,6 +12,7 @@ import (
 type Footprint struct {
 	Bytes int64 // about what loading it allocates, unless many of its marks overlap
 	Marks int
+	Text  int64 // bytes of it
 }
 
 // FootprintOf reads a snapshot's counts.
@@ -24,7 +25,7 @@ func FootprintOf(snapshot []byte) (Footprint, error) {
 	marks := r.count(colCounts, markMemory)
 	r.at(colCounts).uint(uint64(marks))
 	text := r.at(colCounts).uint(math.MaxInt32)
-	return Footprint{int64(pieces)*pieceMemory + int64(marks)*markMemory + 2*int64(text), marks}, r.err
+	return Footprint{int64(pieces)*pieceMemory + int64(marks)*markMemory + 2*int64(text), marks, int64(text)}, r.err
 }
 
 // Mentions reports whether a mark in a snapshot may have s in its name or value. It takes far less than loading it.

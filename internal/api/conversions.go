@@ -123,7 +123,7 @@ func (c converter) call(s step, w work) (out outcome, err error) {
 		return out, confine.ErrBusy
 	}
 	defer release()
-	if size > MaxImport {
+	if size > MaxImport || delta.Delta(w.File.Text).Len() > MaxImport {
 		debug.FreeOSMemory() // reading so much has left garbage, in memory that the child may need
 	}
 	return s.Call(c.ctx, confine.Limits{Time: conversionTime, Memory: memory}, w)

@@ -139,7 +139,7 @@ func TestHeavyLoadsTakeTurns(t *testing.T) {
 
 // A node has half as much again as cuts may take. That is too little for the heaviest load beside a heavy cut.
 func TestOnlyTheHeaviestLoadsKeepACutWaiting(t *testing.T) {
-	for length, waits := range map[int]bool{400_000: false, 900_000: true} {
+	for length, waits := range map[int]bool{100_000: false, 900_000: true} {
 		s := apitest.New(t, 1).Start(server.Config{CutMemory: 4 << 20})
 		node, laptop := s.Servers[0], s.Laptop(client.Options{})
 		loaded, cut := s.Synced(laptop, "loaded"), s.Synced(laptop, "cut")

@@ -220,6 +220,31 @@ func TestFilesFullOfImagesAreAnsweredOnASmallServer(t *testing.T) {
 	stillRuns(t, s, "a file full of images")
 }
 
+// A manuscript may have nearly 64 MiB of text, which an export copies several times.
+func TestTheLongestTextIsAnsweredOnASmallServer(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	s := serveWithin2GB(t)
+	laptop := must(client.Open(t.TempDir(), client.Options{Servers: []string{s.node.HTTP}, Token: s.token}))
+	defer laptop.Close()
+	m := must(laptop.Manuscript("bomb"))
+	check(t, m.WaitSynced(patient(t)), m.Insert(0, strings.Repeat(`"`, 60_000_000)), m.WaitSaved(patient(t)))
+	for _, format := range []string{"delta", "html"} {
+		var both sync.WaitGroup
+		for _, subject := range []string{"mallory", "eve"} {
+			token := mintEarlier(filepath.Join(s.node.Dir, "secret"), subject, map[string]auth.Level{"bomb": auth.Read})
+			both.Go(func() {
+				status, answer, err := callWithin(3*time.Minute, s.node, token, "GET", "manuscripts/bomb/content?format="+format, nil)
+				if t.Logf("%s: %d %.100q", format, status, answer); status != 200 && status != 409 && status != 503 {
+					t.Error(err)
+				}
+			})
+		}
+		both.Wait()
+	}
+	stillRuns(t, s, "a long text")
+}
+
 func TestAFullSizeBookGoesThroughEveryFormatOnASmallServer(t *testing.T) {
 	slow.Test(t)
 	t.Parallel()

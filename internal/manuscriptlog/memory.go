@@ -7,19 +7,26 @@ const (
 	cutCopies       = 3
 	bytesPerWeight  = 4        // that the edits since the snapshot take in each copy
 	nestedMarkBytes = 10 << 10 // what each of 100,000 nested comments takes in all
+	copiesOfText    = 10       // that a reading makes on its way to a file and back, with their garbage
 )
 
 // CutMemory returns about how many bytes it takes to load and cut the archive's text. That is the usual figure, unless
 // very many marks overlap; then it may be the worst.
 func (a Archive) CutMemory() (usual, worst int64, err error) {
+	size, err := a.footprint()
+	usual = cutCopies * size.Bytes
+	return usual, usual + nestedMarkBytes*int64(size.Marks), err
+}
+
+// footprint is that of the snapshot, with all that the entries add.
+func (a Archive) footprint() (size text.Footprint, _ error) {
 	ledger, encoded, err := a.start()
 	if err != nil {
-		return 0, 0, err
+		return size, err
 	}
-	var size text.Footprint
 	if encoded != nil {
 		if size, err = text.FootprintOf(encoded); err != nil {
-			return 0, 0, err
+			return size, err
 		}
 	}
 	err = a.Each(ledger.Index, a.Last(), func(e *Entry) error {
@@ -31,25 +38,25 @@ func (a Archive) CutMemory() (usual, worst int64, err error) {
 			adopted, err := text.FootprintOf(encoded)
 			size.Bytes += adopted.Bytes
 			size.Marks += adopted.Marks
+			size.Text += adopted.Text
 			return err
 		}
 		size.Bytes += bytesPerWeight * int64(text.Weight(e.Edits))
 		for i := range e.Edits {
+			size.Text += int64(len(e.Edits[i].Text))
 			if e.Edits[i].Kind == text.Mark {
 				size.Marks++
 			}
 		}
 		return nil
 	})
-	usual = cutCopies * size.Bytes
-	return usual, usual + nestedMarkBytes*int64(size.Marks), err
+	return size, err
 }
 
-// LoadMemory is CutMemory for one copy of the text.
-func (a Archive) LoadMemory() (usual, worst int64, err error) {
-	cut, worst, err := a.CutMemory()
-	usual = cut / cutCopies
-	return usual, usual + (worst-cut)/cutCopies, err
+// LoadMemory is CutMemory for one copy of the text. Converting it takes some more besides.
+func (a Archive) LoadMemory() (usual, worst, besides int64, err error) {
+	size, err := a.footprint()
+	return size.Bytes, size.Bytes + nestedMarkBytes*int64(size.Marks)/cutCopies, copiesOfText * size.Text, err
 }
 
 // LoadsWithin reports whether the ledger alone shows that loading its text takes no more than so many bytes.

@@ -112,7 +112,7 @@ func (s *Server) ReserveLoad(ctx context.Context, names ...string) (release func
 		if err != nil {
 			return nil, err
 		}
-		usual, worst, err := c.Archive.LoadMemory()
+		usual, worst, besides, err := c.Archive.LoadMemory()
 		switch {
 		case err != nil:
 			continue // whoever loads it will say what is wrong
@@ -121,8 +121,8 @@ func (s *Server) ReserveLoad(ctx context.Context, names ...string) (release func
 		case worst > budget/2:
 			doubtful[name] = c.Archive
 		}
-		least += usual
-		need += worst
+		least += usual + besides
+		need += worst + besides
 	}
 	if need == 0 {
 		return func() {}, nil
