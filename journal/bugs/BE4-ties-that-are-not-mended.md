@@ -4,7 +4,7 @@
 paragraph. Nothing is lost. It happens if the break outranks the words, and the laptop that catches up later cannot move its part:
 
 - it may have pushed that already, as when both are online; or 1.0 has run on it since, and it does not know;
-- it is a Go laptop, or one of 1.0;
+- its editor lacks `ParagraphEnds`, or it is a Go laptop, or one of 1.0;
 - the passage has an image, or shares an edit or a mark's end with text outside it.
 
 **What was built.** Moving sent text mended most of these, and lost co-editors' work ([BE2](BE2-a-move-leaves-an-absent-editors-work-behind.md)), which is

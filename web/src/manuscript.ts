@@ -147,8 +147,8 @@ export class Manuscript {
   /**
    * Applies a patch. It shows at once, and the promise resolves when it is on this laptop's disk.
    * With `group` set, it is undone together with the edit before it, and with `undoable: false`, never. `types`
-   * declares types of mark, as the option of `connect` does. With `mendTies`, which the editors' binding sets, the
-   * laptop from now on tries to keep words at a paragraph's end before a paragraph that a co-editor starts there.
+   * declares types of mark, as the option of `connect` does. `mendTies` does for this manuscript, from now on, what
+   * `paragraphEndsPlugin` describes.
    */
   edit(
     patch: Delta,

@@ -8,7 +8,7 @@ import { StarterKit } from "@tiptap/starter-kit";
 import { content } from "../editor/content.js";
 import { addFootnote } from "../editor/footnotes.js";
 import type * as Package from "../src/node.js";
-import { starterKit, StetExtension } from "../src/tiptap.js";
+import { ParagraphEnds, starterKit, StetExtension } from "../src/tiptap.js";
 import { eventually, Network, newDir, seeded, Server } from "./harness.js";
 import { knownBug } from "./known-bug.js";
 import { seeds } from "./random.js";
@@ -281,8 +281,23 @@ test("a comment and a deletion hold, if their writer left as soon as the paragra
   await assertAnnotated(ann);
 });
 
-test("typing at a paragraph's end stays there in an editor with only Tiptap's own extensions", async () => {
-  const [ann] = await tie("plain", [StarterKit.configure(starterKit)]);
+test("typing at a paragraph's end stays there in any editor that has ParagraphEnds", async () => {
+  const [ann] = await tie("plain", [StarterKit.configure(starterKit), ParagraphEnds]);
+  await meet();
+  const text = start(ann);
+  for (const writer of writers) await writer.close();
+  assert.equal(text, "\nOneabc\nXYZ");
+});
+
+knownBug("BE4", "typing at a paragraph's end stays there in an editor without ParagraphEnds", async () => {
+  const [ann, ben] = writers;
+  await begin("without", "\nOne\nTwo", [StarterKit.configure(starterKit)]);
+  await ben.goOffline();
+  await cutWithout(ben);
+  for (const writer of writers) writer.goToEndOf(0);
+  for (const key of "abc") ben.press(key);
+  for (const key of "\nXYZ") ann.press(key);
+  await ann.doc.saved();
   await meet();
   const text = start(ann);
   for (const writer of writers) await writer.close();

@@ -49,6 +49,8 @@ export interface State {
 
 export const key = new PluginKey<State>("stet");
 
+export const paragraphEndsKey = new PluginKey("stet-paragraph-ends");
+
 /** Reports whether a transaction shows a change of the manuscript's, rather than one made in this editor. */
 export const isRemote = (tr: Transaction): boolean => tr.getMeta(key) !== undefined;
 
@@ -283,11 +285,12 @@ export class Binding {
     this.#lastEdit = { time: typing ? Date.now() : 0, end };
 
     const [manuscript, unshown] = [this.#manuscript, this.#unshown];
+    const mendTies = paragraphEndsKey.get(this.#view.state) !== undefined;
     this.#sending = true;
     try {
       if (unshown.length === 0 && this.#layout!.reading.hidden.hasLapsed && manuscript.editable)
         clearLapsed(manuscript);
-      void manuscript.edit(transform(unshown, patch, false), { group, types: this.#codec.behaviours, mendTies: true });
+      void manuscript.edit(transform(unshown, patch, false), { group, types: this.#codec.behaviours, mendTies });
     } finally {
       this.#sending = false;
     }

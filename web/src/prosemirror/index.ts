@@ -12,7 +12,7 @@ import { Plugin, type Command, type EditorState, type Transaction } from "prosem
 import { AddMarkStep, RemoveMarkStep, type Step } from "prosemirror-transform";
 import { DecorationSet, type EditorView } from "prosemirror-view";
 import type { Manuscript } from "../manuscript.js";
-import { Binding, bindings, isRemote, key, type State } from "./binding.js";
+import { Binding, bindings, isRemote, key, paragraphEndsKey, type State } from "./binding.js";
 import { storedMarkName } from "./names.js";
 import { lostInPaste } from "./paste.js";
 
@@ -112,6 +112,12 @@ export function stetPlugin(manuscript: Manuscript): Plugin {
     view: (view) => Binding.start(view, manuscript),
   });
 }
+
+/**
+ * Keeps words that are typed at a paragraph's end there, when a co-editor starts a new paragraph at the same place. The
+ * laptop that syncs later moves its own text before it sends that, so the log then has it after edits that were made later.
+ */
+export const paragraphEndsPlugin = (): Plugin => new Plugin({ key: paragraphEndsKey });
 
 /** Fills a new view now. Otherwise that happens in a microtask, and replaces whatever was put in the view before then. */
 export const load = (view: EditorView): void => bindings.get(view)?.load();
