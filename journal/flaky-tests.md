@@ -30,7 +30,8 @@ have let the test pass with a trimmed record still in the files.
 
 **Fix.** A search, a sum of sizes or a copy is repeated until no file has come or gone during it (`atRest`). None of 1,369
 such searches missed. The live record is now looked for on every node, and until it is found, since a write-ahead log
-may split it between two blocks.
+may split it between two blocks. The search of `TestDeletedSentenceLeavesTheStores` (`internal/e2e`) had the same flaw, and
+is repeated in the same way.
 
 Two neighbours were mended after reading them. `TestTwoDamaged` flipped a bit in the newest table that held a record, which
 after a kill may be the unfinished output of a compaction; it now harms every such table. `TestDamageInPowerCut` took for

@@ -69,14 +69,25 @@ func (c *testCluster) inFiles(needles ...[]byte) (files []string) {
 		if n.Role != cluster.Store {
 			continue
 		}
-		_ = filepath.WalkDir(n.Data, func(file string, _ fs.DirEntry, _ error) error {
-			data, _ := os.ReadFile(file) // it may be a directory, or gone
-			if slices.ContainsFunc(needles, func(needle []byte) bool { return bytes.Contains(data, needle) }) {
-				files = append(files, file)
-			}
-			return nil
-		})
+		// A compaction may move the bytes from a file that is yet to be read to one that was not listed.
+		var listed, found []string
+		for now := filesUnder(n.Data); !slices.Equal(listed, now); now = filesUnder(n.Data) {
+			listed = now
+			found = slices.DeleteFunc(slices.Clone(listed), func(file string) bool {
+				data, _ := os.ReadFile(file) // it may be a directory, or gone
+				return !slices.ContainsFunc(needles, func(needle []byte) bool { return bytes.Contains(data, needle) })
+			})
+		}
+		files = append(files, found...)
 	}
+	return files
+}
+
+func filesUnder(dir string) (files []string) {
+	_ = filepath.WalkDir(dir, func(file string, _ fs.DirEntry, _ error) error {
+		files = append(files, file)
+		return nil
+	})
 	return files
 }
 
