@@ -92,7 +92,7 @@ func (g *auditor) emptyStores(flags ...string) {
 
 // These match what stet restore prints. It shows its progress only if it takes a while.
 const (
-	restoreProgress  = `((verifying|restoring): \d+ of \d+ manuscripts \(\w+\) )*`
+	restoreProgress  = `((verifying|restoring)(: \d+ of \d+ manuscripts)? \(\w+\) )*`
 	restoreSucceeded = "ok: " + restoreProgress + "Tokens that were revoked after .* work again.* Restored.*"
 )
 
