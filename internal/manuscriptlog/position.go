@@ -147,6 +147,16 @@ func (l *Ledger) find(p Place) presence {
 	return b.terms.find(p.Position, b.last)
 }
 
+// Deletes reports whether this log has deleted the text of another. A deletion that it has only through an adopted state was
+// undone by a restore. So it says nothing of a branch that this log has never had, where people may have written on.
+func (l *Ledger) Deletes(other *Ledger) bool {
+	lastOwn := Place{Position: l.PositionAt(l.Origin), Branch: l.Branch}
+	if i := slices.IndexFunc(l.ended, func(b branch) bool { return b.shared >= l.Origin }); i >= 0 {
+		lastOwn.Branch = l.ended[i].id
+	}
+	return l.Erasures > other.Erasures && (l.HasBranch(other.Branch) || !other.Descends(lastOwn))
+}
+
 // endedBranch returns nil if the ledger knows of no such branch.
 func (l *Ledger) endedBranch(id uint32) *branch {
 	for i := range l.ended {

@@ -78,18 +78,10 @@ func (o *Owner) makeAgain(f *Offer) {
 	}
 }
 
-// overlapsMerge reports whether an offered state has changes that some entries have brought in by a merge. Were it
-// adopted, and those entries logged again, the text would have the changes twice.
-func (o *Owner) overlapsMerge(f *Offer, entries []savedEntry) bool {
-	isMerge := func(e savedEntry) bool {
-		return e.Kind == manuscriptlog.Edits && e.Replica == protocol.ReplicaID(e.laptop, 0)
-	}
-	overlaps := func(base manuscriptlog.Base) bool {
-		at := base.Ledger.Place()
-		return !o.ledger.Descends(at) && (f.ledger.Includes(at) || base.Ledger.Includes(f.ledger.Place()))
-	}
-	return slices.ContainsFunc(entries, isMerge) &&
-		(slices.ContainsFunc(manuscriptlog.InEffect(f.Bases, o.ledger), overlaps) || o.Merged != nil && overlaps(*o.Merged))
+// isMerge reports whether an entry has edits of a merge. It cannot be logged again on top of an adopted state, which may have
+// the same changes: from the same lost log, or by a merge of its own.
+func isMerge(e savedEntry) bool {
+	return e.Kind == manuscriptlog.Edits && e.Replica == protocol.ReplicaID(e.laptop, 0)
 }
 
 // prepare works out the edits that merge an offer.

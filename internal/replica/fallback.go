@@ -52,7 +52,7 @@ func (m *Manuscript) checkOutbox(next *manuscriptlog.Ledger) (check outboxCheck)
 	check.logged, whole = m.countLogged(was, row)
 
 	switch {
-	case next.Erasures > old.Erasures && m.heldCut != manuscriptlog.NoCut:
+	case next.Deletes(old) && m.heldCut != manuscriptlog.NoCut:
 		check.mismatch = erased
 	case !next.Descends(old.Place()) || m.cutNumberReused(next):
 		check.mismatch = diverged
