@@ -9,9 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -196,5 +199,87 @@ func TestALateLaptopBringsBackABookWhoseNameWasFreeInTheBackup(t *testing.T) {
 				s.expectText(sevenParagraphs)
 			}
 		})
+	}
+}
+
+// The record that makes an import once is lost with the cluster. Ann brings the import back, less a word that she has deleted.
+func TestAnImportThatALaptopHasBroughtBackIsNotMadeAgain(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		t.Run(fmt.Sprint("after the recovery: ", late), func(t *testing.T) {
+			t.Parallel()
+			const content = "manuscripts/novel/content?format=markdown"
+			s := startNovelSite(t)
+			s.importText(sevenParagraphs)
+			file := strings.Replace(s.Do(200, s.Admin, "GET", content+"&with_version=true", ""), "Two", "Two rotten", 1)
+			monday := s.backUp()
+			s.Do(200, s.Admin, "PUT", content, file)
+			ann := s.join("ann")
+			ann.remove(" rotten")
+			ann.sync()
+			ann.goOffline()
+
+			s.restoreWatched(monday)
+			if late {
+				s.endRecovery()
+			}
+			ann.sync()
+			s.Eventually("Ann's state is adopted, or kept as a base", func() bool {
+				return !late || len(apitest.Must(s.Servers[0].Versions("novel").Bases(s.Ctx, time.Now()))) > 0
+			})
+			for range 2 {
+				s.Do(412, s.Admin, "PUT", content, file)
+			}
+			s.expectText(sevenParagraphs)
+
+			fresh := strings.Replace(s.Do(200, s.Admin, "GET", content+"&with_version=true", ""), "Two", "Two rotten", 1)
+			s.Do(200, s.Admin, "PUT", content, fresh)
+			s.expectText(paragraphsWith("Two", "Two rotten"))
+		})
+	}
+}
+
+func TestAWordImportThatIsRepeatedAfterARestoreHasEachCommentOnce(t *testing.T) {
+	s := startNovelSite(t)
+	s.Do(200, s.Admin, "PUT", "manuscripts/draft/content?format=html", `The <span data-comment="c1">old man</span> slept.`)
+	const remark = `{"thread":"c1","id":"a","at":1799141400000,"by":"Ann","text":"How old?"}`
+	s.Do(200, s.Admin, "PUT", "manuscripts/draft%2Fcomments/content?format=delta", fmt.Sprintf(`[{"insert":%q}]`, remark))
+	file := s.Do(200, s.Admin, "GET", "manuscripts/draft/content?format=docx", "")
+	monday := s.backUp()
+	s.Do(200, s.Admin, "PUT", "manuscripts/novel/content?format=docx&force=true", file)
+	ann := s.join("ann")
+	notes := s.Synced(ann.laptop, "novel/comments")
+	ann.goOffline()
+
+	s.restore(monday)
+	s.Do(200, s.Admin, "PUT", "manuscripts/novel/content?format=docx&force=true", file)
+	ann.sync()
+	s.Eventually("Ann's comments are back", func() bool { return notes.Status().Settled })
+	s.expectText("\nThe old man slept.")
+	stored := s.Synced(s.Laptop(client.Options{}), "novel/comments").Text()
+	if threads := document.ReadThreads(stored); len(threads) != 1 || len(threads[0].Remarks) != 1 {
+		t.Errorf("the threads are %+v", threads)
+	}
+}
+
+// Cyd writes before the repeat, so the merge has no text with just the import. It then guesses nothing.
+func TestAParagraphOfARepeatedImportIsMarkedIfItIsThereInBothForms(t *testing.T) {
+	s := startNovelSite(t)
+	s.importText("\nOne apple.\nTwo pears.")
+	monday := s.backUp()
+	s.importText(sevenParagraphs)
+	ann := s.join("ann")
+	ann.typeAfter("Five", " sour")
+	ann.sync()
+	ann.goOffline()
+
+	s.restore(monday)
+	cyd := s.join("cyd")
+	cyd.typeAfter("One", " red")
+	cyd.sync()
+	s.importText(sevenParagraphs) // which replaces her word
+	ann.sync()
+	s.expectText(sevenParagraphs + "\nFive sour limes.")
+	if marked := markedText(s.read(), delta.Attribute{Type: "recovered", Value: "true"}); marked != "\nFive sour limes." || len(ann.told(client.FellBack)) != 1 {
+		t.Errorf("%q is marked, and Ann was told %q", marked, ann.told(client.FellBack))
 	}
 }

@@ -152,6 +152,9 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 		return result, err
 	}
 	rec, err := a.recordOf(ctx, r.name, u, v.Ledger())
+	if err == nil {
+		err = a.recallLost(ctx, v, u, rec)
+	}
 	if err != nil {
 		return result, err
 	}

@@ -27,9 +27,11 @@ import (
 // repeat. So a file's stamp is its version's digest and then, once a file with that stamp has been imported, ".1", ".2"
 // and so on.
 
-// The facts that are noted. The first two are about a stamp. The others follow an import's key, and those of one attempt
-// its number too.
+// The facts that are noted. The first is about an import's laptop, and the next two about a stamp. The others follow an
+// import's key, and those of one attempt its number too.
 const (
+	factKnown = "known" // some key has a record of it
+
 	factUsed = "used"
 	factBody = "body" // the digest of what a file with that stamp stood for
 
@@ -109,6 +111,39 @@ func (a *API) recordOf(ctx context.Context, name string, u upload, l *manuscript
 	return rec, nil
 }
 
+// recallLost makes up for the record of an import that a restore has lost, if a laptop has brought its edits back. All that
+// is left of it is its errand, in the ledger of an adopted or merged state.
+func (a *API) recallLost(ctx context.Context, v *virtualLaptop, u upload, rec *importRecord) error {
+	own := v.Ledger()
+	if own.Branch == 0 || rec.made || u.replacesAnything() {
+		return nil
+	}
+	bases, err := a.server.Versions(v.request.name).Bases(ctx, a.now())
+	if err != nil {
+		return err
+	}
+	var members []manuscriptlog.Member
+	if own.Adopted > 0 {
+		members = slices.Clone(own.Members)
+	}
+	for _, base := range manuscriptlog.InEffect(bases, own) {
+		if base.Ledger.Erasures == own.Erasures {
+			members = append(members, base.Ledger.Members...)
+		}
+	}
+	var facts [][]any
+	for _, m := range members {
+		if hasImported(m) && m.Errand() == own.Member(v.ID()).Errand() && !rec.set.Noted(factKnown, m.ID) {
+			facts = append(facts, []any{factKnown, m.ID})
+		}
+	}
+	if facts == nil {
+		return nil
+	}
+	rec.made = true
+	return a.note(ctx, v, rec, append(facts, []any{factUsed, u.Version}, []any{rec.key, factSaved})...)
+}
+
 func hashOf(values ...any) uint64 {
 	hash := fnv.New64a()
 	fmt.Fprintln(hash, values...)
@@ -135,6 +170,7 @@ func (a *API) noteAttempt(ctx context.Context, v *virtualLaptop, rec *importReco
 	a.keepSteps(ctx, v)
 	n := len(rec.laptops)
 	facts := [][]any{
+		{factKnown, v.ID()},
 		{factUsed, u.Version},
 		{rec.key, n, factBegun},
 		{rec.key, n, factLaptop, v.ID()},

@@ -49,15 +49,16 @@ const notesAsWritten = (comments: Manuscript) =>
 /** Notes count in the order of their lines, which is the same for everybody. A reply reopens its thread. */
 export function readThreads(comments: Manuscript): Map<string, Thread> {
   const threads = new Map<string, Thread>();
-  const signed = new Set<string>();
+  const seen = new Set<string>();
   for (const written of notesAsWritten(comments)) {
     const note = parse(written);
     if (!note) continue;
-    if (note.signature) {
-      // A copy of a signed "Yes" must not pass as the answer to a later question.
-      const identity = JSON.stringify([note.thread, note.id]);
-      if (signed.has(identity)) continue;
-      signed.add(identity);
+    if (note.signature || (note.id && note.text)) {
+      // A copy of a signed "Yes" must not pass as the answer to a later question. And an import that is repeated after a
+      // restore writes the same remarks, unsigned, while a laptop may bring the first ones back.
+      const identity = JSON.stringify([note.thread, note.id, note.signature ? [] : [note.by, note.text]]);
+      if (seen.has(identity)) continue;
+      seen.add(identity);
     }
     const thread = threads.get(note.thread) ?? { id: note.thread, quote: "", remarks: [], resolved: false };
     threads.set(thread.id, thread);

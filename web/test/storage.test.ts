@@ -255,6 +255,16 @@ test("two notes on one line are both read", async (t) => {
   assert.deepEqual([...readThreads(notes).keys()], ["a", "b"]);
 });
 
+test("a remark that two imports have written is read once, and does not reopen its thread", async (t) => {
+  const stet = connect({ url: server.url, token: server.admin, database: newDir() });
+  t.after(() => stet.close());
+  const notes = await stet.open("repeated/comments");
+  const note = (rest: object) => `${JSON.stringify({ thread: "a", id: "1", at: 1, by: "Ann", ...rest })}\n`;
+  await notes.insert(0, note({ text: "Why?" }) + note({ id: "2", resolved: true }) + note({ text: "Why?", at: 2 }));
+  const { remarks, resolved } = readThreads(notes).get("a")!;
+  assert.deepEqual([remarks.length, resolved], [1, true]);
+});
+
 /** What each of some services at one host finds in turn, after release 1.0 has left unsent text in its default directory. */
 async function textsAfterRelease1(paths: string[]): Promise<string[]> {
   const [cwd, token] = [newDir(), server.token("ann")];

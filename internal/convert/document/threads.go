@@ -47,13 +47,21 @@ func ReadThreads(text string) []Thread {
 }
 
 func readThreads(text string, isVerified func(written string, l line) bool) (threads []Thread) {
-	index := map[string]int{}
+	index, imported := map[string]int{}, map[line]bool{}
 	// A note that is added while a fallback appends another, with no line break after it, ends up on the same line.
 	text = strings.ReplaceAll(text, `}{"thread":`, "}\n"+`{"thread":`)
 	for written := range strings.Lines(text) {
 		var l line
 		if json.Unmarshal([]byte(written), &l) != nil || l.Thread == "" {
 			continue
+		}
+		if l.ID != "" && l.Text != "" && !strings.Contains(written, `"signature":`) {
+			// An import that is repeated after a restore writes the same remarks, and a laptop may bring the first ones back.
+			identity := line{Thread: l.Thread, ID: l.ID, By: l.By, Text: l.Text}
+			if imported[identity] {
+				continue
+			}
+			imported[identity] = true
 		}
 		if _, known := index[l.Thread]; !known {
 			index[l.Thread] = len(threads)
