@@ -148,13 +148,13 @@ func (l *Ledger) find(p Place) presence {
 }
 
 // Deletes reports whether this log has deleted the text of another. A deletion that it has only through an adopted state was
-// undone by a restore. So it says nothing of a branch that this log has never had, where people may have written on.
+// undone by a restore. So it says nothing of entries that this log has never had, which people may have written since.
 func (l *Ledger) Deletes(other *Ledger) bool {
 	lastOwn := Place{Position: l.PositionAt(l.Origin), Branch: l.Branch}
 	if i := slices.IndexFunc(l.ended, func(b branch) bool { return b.shared >= l.Origin }); i >= 0 {
 		lastOwn.Branch = l.ended[i].id
 	}
-	return l.Erasures > other.Erasures && (l.HasBranch(other.Branch) || !other.Descends(lastOwn))
+	return l.Erasures > other.Erasures && (l.Descends(other.Place()) || other.find(lastOwn) != present)
 }
 
 // endedBranch returns nil if the ledger knows of no such branch.

@@ -168,6 +168,7 @@ func (o *Owner) finishMerge(f *Offer) *protocol.Refusal {
 	offered, merged := f.ledger.Member(f.from.id), m.base.Ledger.Member(f.from.id)
 	beyond := max(merged.Count, offered.Count) - offered.Count
 	answer.Number = protocol.Merged{Items: uint32(beyond), Writer: uint32(merged.LastWriter())}.Number()
+	answer.MergedAt = o.ledger.Place()
 	return answer
 }
 

@@ -1,7 +1,9 @@
 package protocol
 
 import (
+	"encoding/hex"
 	"fmt"
+	"strings"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/wire"
@@ -40,7 +42,14 @@ type Refusal struct {
 	// With OfferFirst it is the service's newest cut plus 1, or 0 if the laptop's cut does not matter.
 	// With NotAdopted it is 0, unless the service has merged the state; see Merged.
 	Number uint64
+
+	// MergedAt is then a place at which the log has that state's changes. It is sent in hexadecimal as the first word of the
+	// reason, since release 1.0 would refuse another field.
+	MergedAt manuscriptlog.Place
 }
+
+// IsMerge reports whether the refusal says that an offered state has been merged.
+func (e *Refusal) IsMerge() bool { return e.Code == NotAdopted && e.Number > 0 }
 
 func (e *Refusal) Error() string { return e.Reason }
 
@@ -54,7 +63,13 @@ func (e *Refusal) Encode() []byte {
 	w := wire.Writer{MsgRefusal, byte(e.Code)}
 	w.Uint(e.Ask)
 	w.Uint(e.Number)
-	w.Text(e.Reason)
+	reason := e.Reason
+	if e.IsMerge() {
+		var place wire.Writer
+		e.MergedAt.Write(&place)
+		reason = hex.EncodeToString(place) + " " + reason
+	}
+	w.Text(reason)
 	return w
 }
 
@@ -67,6 +82,14 @@ func DecodeRefusal(msg []byte) *Refusal {
 	e := &Refusal{Code: Code(r.Byte()), Ask: r.Uint(), Number: r.Upto(manuscriptlog.MaxNumber), Reason: r.Text()}
 	if r.Done() != nil {
 		return nil
+	}
+	if e.IsMerge() {
+		word, reason, _ := strings.Cut(e.Reason, " ")
+		place, err := hex.DecodeString(word)
+		r := &wire.Reader{Rest: place}
+		if e.MergedAt, e.Reason = manuscriptlog.ReadPlace(r), reason; err != nil || r.Done() != nil {
+			return nil
+		}
 	}
 	return e
 }

@@ -16,6 +16,7 @@ type merger struct {
 
 	isFirstTime bool // the current text cannot have had any of the change
 	onlyPropose bool
+	mayShare    bool // what both sides have added may be the same text, changed further by each
 	othersAdded bool // some current paragraph is not one of the base's
 
 	out      *patcher
@@ -54,7 +55,7 @@ func (m *merger) merge(passages []passage) (delta.Delta, []Skipped) {
 		missing := m.withoutGained(p, made)
 		isNew := len(missing) == len(made) && !m.onlyPropose
 		switch {
-		case isNew && m.isIntact(p):
+		case isNew && m.isIntact(p) && !m.mayDouble(p):
 			m.out.place(m.out.starts[m.startOf(p)], opsOf(p.steps))
 		case isNew && m.placeByNeighbours(p):
 		default:
@@ -135,6 +136,16 @@ func (m *merger) isIntact(p passage) bool {
 	return true
 }
 
+// mayDouble reports whether a passage adds paragraphs beside some that others have added, which may be other forms of them.
+func (m *merger) mayDouble(p passage) bool {
+	grew := func(g gap) bool { return g.to.b-g.from.b > g.to.a-g.from.a }
+	replaced := p.to - p.from
+	if replaced > 0 && m.base[p.from].placeholder {
+		replaced--
+	}
+	return m.mayShare && len(p.result) > replaced && (grew(m.gaps[m.gapAt[p.from]]) || grew(m.gaps[m.gapAt[p.to]]))
+}
+
 // startOf returns the index of the current paragraph at which an intact passage starts.
 func (m *merger) startOf(p passage) int { return m.gaps[m.gapAt[p.from]].to.b }
 
@@ -174,7 +185,7 @@ func (m *merger) deletesWhole(p passage, steps []step) bool {
 	par := m.base[steps[0].paragraph]
 	keepsWords := slices.ContainsFunc(steps, func(s step) bool { return s.Retain > 0 && s.offset+s.Retain > 1 })
 	retyped := slices.ContainsFunc(p.result, func(other paragraph) bool { return other.id == par.id })
-	return steps[len(steps)-1].Delete > 0 && !keepsWords && !retyped
+	return steps[len(steps)-1].Delete > 0 && !keepsWords && !retyped && !par.placeholder
 }
 
 // skip lists the deletions and formats among the steps over one paragraph.

@@ -63,6 +63,7 @@ func Propose(base, change, current delta.Delta) (patch delta.Delta, skipped []Sk
 // anew. Were its words compared, the new one would be built from letters of the old, which a co-editor may be deleting.
 func Merge(base, mine, current delta.Delta) (patch delta.Delta, skipped []Skipped) {
 	m := newMerger(base, current)
+	m.mayShare = true
 	passages := m.compare(m.table.split(mine))
 	if mine.Equal(current) {
 		return nil, m.allPresent(passages)

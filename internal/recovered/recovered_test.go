@@ -46,6 +46,8 @@ func TestMerge(t *testing.T) {
 		{"recovered before that first paragraph", "a|b", "A|b", "b", "[|A]|b"},
 		{"all deleted there", "a", "A", "", "[|A]"},
 		{"both started from nothing", "", "|mine", "|theirs", "|theirs[|mine]"},
+		{"added by both, after a change here", "|a|b", "|a|B|x y", "|a|b|x z", "|a|x z[|B|x y]"},
+		{"added by both, here without a marker", "", "w|x y", "|x z", "|x z[|w|x y]"},
 	} {
 		got := delta.Compose(doc(c.current), merged(doc(c.base), doc(c.mine), doc(c.current)))
 		if !got.Equal(doc(c.want)) {

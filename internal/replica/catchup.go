@@ -146,6 +146,10 @@ func (m *Manuscript) catchUp(answer protocol.Answer) error {
 	if m.isWriter() && !next.Ledger.Member(m.id).Pins(next.Ledger.Newest().Cut) {
 		return errMustAsk // a cut came between the grant and the answer
 	}
+	if m.isMerged() && !next.Ledger.Descends(m.merged.MergedAt) {
+		m.declined, m.merged = manuscriptlog.Place{}, nil
+		return errMustAsk // the merge has been lost in its turn, so the state must be offered again
+	}
 	m.setCommentOnly(answer.CommentOnly)
 	check := m.checkOutbox(next.Ledger)
 	if m.offersLate(next.Ledger) {

@@ -225,7 +225,7 @@ func (m *Manuscript) receiveRefusal(e *protocol.Refusal) {
 		m.beginOffer(e)
 	case protocol.NotAdopted:
 		m.declined, m.merged = m.state.Ledger.Place(), nil
-		if e.Number > 0 {
+		if e.IsMerge() {
 			m.merged = e
 		}
 		m.enter(mustAsk)

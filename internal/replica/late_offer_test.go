@@ -133,3 +133,38 @@ func TestMergesDoNotFillTheLedger(t *testing.T) {
 		t.Errorf("after a cut it is answered with %q", answer)
 	}
 }
+
+// Bob hears that his state has been merged. Before he has caught up, the service is restored again.
+func TestALaptopOffersAgainIfItsMergeHasBeenLost(t *testing.T) {
+	s := &restored{scene: newScene(t)}
+	s.ok(s.sync(s.bob))
+	backup, err := s.service.Archive()
+	s.ok(err)
+	s.ann.link.Close()
+	s.save(s.bob, "Lost twice.\n")
+	want := s.bob.Doc().Text()
+
+	s.restart(backup, 2)
+	s.service.Owner().LastRestore.Recovering = false
+	for range 8 {
+		if s.bob.save(); s.bob.isMerged() {
+			break
+		}
+		s.bob.link.Send(s.bob.Poll()...)
+		for _, msg := range s.bob.link.Inbox {
+			s.ok(s.bob.Receive(msg))
+		}
+		s.bob.link.Inbox = nil
+	}
+	if !s.bob.isMerged() {
+		t.Fatal("Bob's state was not merged")
+	}
+
+	s.restart(backup, 3)
+	s.service.Owner().LastRestore.ID++
+	s.ok(s.sync(s.bob))
+	s.ok(s.sync(s.ann))
+	if got := s.ann.Doc().Text(); got != want {
+		t.Errorf("Ann reads %q", got)
+	}
+}
