@@ -1,15 +1,21 @@
 package client_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/api"
+	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 )
 
 // These stories have more than one restore.
+
+var recoveredMark = delta.Attribute{Type: "recovered", Value: "true"}
 
 // replaceNovel deletes the novel, and gives its name to another book.
 func (s *novelSite) replaceNovel(text string) {
@@ -134,6 +140,34 @@ func TestTwoMergesOfOneLostLogAddAParagraphOnce(t *testing.T) {
 	s.expectText(paragraphsWith("Two pears.", "Two pears.\nA quince."))
 }
 
+// Ann's paragraph comes back in one restored cluster, and Ben's copy of it in the next. Each then changes it.
+func TestAParagraphThatComesBackByTwoLostLogsIsMarked(t *testing.T) {
+	s, ann := writtenNovel(t)
+	monday := s.backUp()
+	ann.typeAfter("Two pears.", "\nA quince.")
+	ann.sync()
+	ann.goOffline()
+	ben := s.join("ben")
+	ben.goOffline()
+
+	s.restore(monday)
+	s.endRecovery()
+	ann.sync()
+	ann.typeAfter("Two pears", " too")
+	ann.sync()
+	ann.goOffline()
+
+	s.restore(monday)
+	s.endRecovery()
+	ben.sync()
+	ben.typeAfter("quince", " or two")
+	ben.sync()
+	ann.sync()
+	if marked := markedText(s.read(), recoveredMark); !strings.Contains(marked, "A quince.") {
+		t.Errorf("%q is marked in %q", marked, s.read().Text())
+	}
+}
+
 // The name was free in the first backup, and is deleted again after the restore. Then that cluster is restored too.
 func TestALateLaptopUndoesNoDeletionFromBetweenTwoRestores(t *testing.T) {
 	s := startNovelSite(t)
@@ -157,4 +191,36 @@ func TestALateLaptopUndoesNoDeletionFromBetweenTwoRestores(t *testing.T) {
 		return refusal != nil && refusal.Code == client.Deleted
 	})
 	s.Do(404, s.Admin, "GET", "manuscripts/novel", "")
+}
+
+// A restore undoes a deletion, and so gives the book's versions back. A laptop's state does not say whether the text was
+// deleted or only discarded, which keeps them. So they stay until somebody erases them.
+func TestAnAdoptionErasesNoVersions(t *testing.T) {
+	for name, replace := range map[string]func(*novelSite, int){
+		"deleted": func(s *novelSite, _ int) { s.replaceNovel(sevenParagraphs) },
+		"discarded": func(s *novelSite, version int) {
+			s.Do(200, s.Admin, "POST", fmt.Sprintf("manuscripts/novel/versions/%d/restore", version), `{"discard":true}`)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startNovelSite(t)
+			s.importText(sevenParagraphs)
+			v := apitest.JSON[api.Version](s.Do(201, s.Admin, "POST", "manuscripts/novel/versions", `{"name":"draft"}`))
+			monday := s.backUp()
+			replace(s, v.ID)
+			ann := s.join("ann")
+			ann.typeAfter("Two", " ripe")
+			ann.sync()
+			ann.goOffline()
+
+			s.restoreWatched(monday)
+			ann.sync()
+			s.expectText(paragraphsWith("Two", "Two ripe"))
+			draft := fmt.Sprint("manuscripts/novel/versions/", v.ID, "/content")
+			s.Do(200, s.Admin, "GET", draft, "")
+			s.Do(204, s.Admin, "DELETE", "manuscripts/novel/versions", "")
+			s.Do(404, s.Admin, "GET", draft, "")
+		})
+	}
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/client"
-	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/backup"
@@ -279,7 +278,7 @@ func TestAParagraphOfARepeatedImportIsMarkedIfItIsThereInBothForms(t *testing.T)
 	s.importText(sevenParagraphs) // which replaces her word
 	ann.sync()
 	s.expectText(sevenParagraphs + "\nFive sour limes.")
-	if marked := markedText(s.read(), delta.Attribute{Type: "recovered", Value: "true"}); marked != "\nFive sour limes." || len(ann.told(client.FellBack)) != 1 {
+	if marked := markedText(s.read(), recoveredMark); marked != "\nFive sour limes." || len(ann.told(client.FellBack)) != 1 {
 		t.Errorf("%q is marked, and Ann was told %q", marked, ann.told(client.FellBack))
 	}
 }

@@ -126,7 +126,11 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	if cmp.Or(err, err2, err3) != nil {
 		return nil // they would be as unreadable next time, so this is left to the laptop
 	}
-	patch, skipped := recovered.Merge(baseText, mine, currentText)
+	bringIn := recovered.Merge
+	if slices.ContainsFunc(bases, func(b manuscriptlog.Base) bool { return !f.ledger.Descends(b.Ledger.Place()) }) {
+		bringIn = recovered.MergeMarking // this log has text of another lost one, and the offered state may have merged that too
+	}
+	patch, skipped := bringIn(baseText, mine, currentText)
 	if m.edits, err = current.Doc.Edit(text.Author{Replica: protocol.ReplicaID(m.member, 0)}, patch); err == nil {
 		m.base = &manuscriptlog.Base{Ledger: f.ledger, Text: func() (delta.Delta, error) { return mine, nil }}
 		m.base.Note = recovered.Describe(patch, skipped)

@@ -16,7 +16,7 @@ type merger struct {
 
 	isFirstTime bool // the current text cannot have had any of the change
 	onlyPropose bool
-	mayShare    bool // what both sides have added may be the same text, changed further by each
+	marksAdded  bool
 	othersAdded bool // some current paragraph is not one of the base's
 
 	out      *patcher
@@ -53,9 +53,9 @@ func (m *merger) merge(passages []passage) (delta.Delta, []Skipped) {
 	for _, p := range passages {
 		made := m.madeBy(p)
 		missing := m.withoutGained(p, made)
-		isNew := len(missing) == len(made) && !m.onlyPropose
+		isNew := len(missing) == len(made) && !m.onlyPropose && !(m.marksAdded && m.adds(p))
 		switch {
-		case isNew && m.isIntact(p) && !m.mayDouble(p):
+		case isNew && m.isIntact(p):
 			m.out.place(m.out.starts[m.startOf(p)], opsOf(p.steps))
 		case isNew && m.placeByNeighbours(p):
 		default:
@@ -136,14 +136,13 @@ func (m *merger) isIntact(p passage) bool {
 	return true
 }
 
-// mayDouble reports whether a passage adds paragraphs beside some that others have added, which may be other forms of them.
-func (m *merger) mayDouble(p passage) bool {
-	grew := func(g gap) bool { return g.to.b-g.from.b > g.to.a-g.from.a }
+// adds reports whether a passage has more paragraphs than its base.
+func (m *merger) adds(p passage) bool {
 	replaced := p.to - p.from
 	if replaced > 0 && m.base[p.from].placeholder {
 		replaced--
 	}
-	return m.mayShare && len(p.result) > replaced && (grew(m.gaps[m.gapAt[p.from]]) || grew(m.gaps[m.gapAt[p.to]]))
+	return len(p.result) > replaced
 }
 
 // startOf returns the index of the current paragraph at which an intact passage starts.

@@ -62,8 +62,18 @@ func Propose(base, change, current delta.Delta) (patch delta.Delta, skipped []Sk
 // Merge is Complete for two versions whose edits are not known. A paragraph whose words differ counts as deleted and typed
 // anew. Were its words compared, the new one would be built from letters of the old, which a co-editor may be deleting.
 func Merge(base, mine, current delta.Delta) (patch delta.Delta, skipped []Skipped) {
+	return newMerger(base, current).mergeVersion(mine, current)
+}
+
+// MergeMarking is Merge for two versions that may have more in common than the base. A paragraph that mine has added may be
+// anywhere in current, and in any form, so each is marked.
+func MergeMarking(base, mine, current delta.Delta) (patch delta.Delta, skipped []Skipped) {
 	m := newMerger(base, current)
-	m.mayShare = true
+	m.marksAdded = true
+	return m.mergeVersion(mine, current)
+}
+
+func (m *merger) mergeVersion(mine, current delta.Delta) (delta.Delta, []Skipped) {
 	passages := m.compare(m.table.split(mine))
 	if mine.Equal(current) {
 		return nil, m.allPresent(passages)

@@ -46,12 +46,24 @@ func TestMerge(t *testing.T) {
 		{"recovered before that first paragraph", "a|b", "A|b", "b", "[|A]|b"},
 		{"all deleted there", "a", "A", "", "[|A]"},
 		{"both started from nothing", "", "|mine", "|theirs", "|theirs[|mine]"},
-		{"added by both, after a change here", "|a|b", "|a|B|x y", "|a|b|x z", "|a|x z[|B|x y]"},
-		{"added by both, here without a marker", "", "w|x y", "|x z", "|x z[|w|x y]"},
 	} {
 		got := delta.Compose(doc(c.current), merged(doc(c.base), doc(c.mine), doc(c.current)))
 		if !got.Equal(doc(c.want)) {
 			t.Errorf("%s: got %v, want %s", c.name, got, c.want)
+		}
+	}
+}
+
+func TestMergeMarking(t *testing.T) {
+	for _, c := range []struct{ base, mine, current, want string }{
+		{"|a|b|c", "|A|b|c", "|a|b|C", "|A|b|C"},
+		{"|a|b|c", "|a|x|b|c", "|a|b|c|x", "|a[|x]|b|c|x"},
+		{"|a|b", "|a|x|b", "|a|x|b", "|a|x|b"},
+		{"", "w|x y", "|x z", "|x z[|w|x y]"},
+	} {
+		patch, _ := MergeMarking(doc(c.base), doc(c.mine), doc(c.current))
+		if got := delta.Compose(doc(c.current), patch); !got.Equal(doc(c.want)) {
+			t.Errorf("%s into %s: got %v, want %s", c.mine, c.current, got, c.want)
 		}
 	}
 }
