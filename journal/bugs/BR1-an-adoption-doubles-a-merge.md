@@ -12,5 +12,5 @@ merged against that base. A state of an unrelated lost log is still adopted.
 
 **Cost.** Each offer reads the stored bases. With `--keep-versions 0` only the last merged state is known, and only to its owner.
 
-**Attacked.** A random test on a real server and laptops mixed restores, old disks, deletions, discards, imports, versions and images, in 3,600 runs. After several disasters, two merges of lost logs that share text can both add a paragraph, with a notice and no mark.
+**Attacked.** A random test on a real server and laptops mixed restores, old disks, deletions, discards, imports, versions and images, in 3,600 runs. After several disasters, two merges of lost logs that share text could both add a paragraph, with no mark. That was HV2, whose simpler rule replaces this one, and HV7.
 A backup that is made during a merge found [HU2](HU2-a-base-ahead-of-its-text.md).

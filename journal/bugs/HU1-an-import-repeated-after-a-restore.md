@@ -16,3 +16,7 @@ The text just after the repeat serves as the base, so that later changes to the 
 **Cost.** That manuscript's laptops take the fallback. No format changes. An import that 1.0 made says nothing of its text, and is not
 recognised. A file that has changed between the two is another import, and both are kept. If somebody else wrote between the restore and
 the repeat, or the recovery has been followed by a cut, a paragraph that was imported and then changed is there in both forms.
+
+**Attacked.** By reading: a hostile writer cannot set it off, since no laptop from outside may have an import's name, and the base holds only
+what the offered state has had too. A paragraph that is there in both forms is marked, and the laptop tells
+(`TestAParagraphOfARepeatedImportIsMarkedIfItIsThereInBothForms`). The other order, and comments, gave HV4 and HV3.

@@ -10,3 +10,5 @@ When it was restored, Ben offered the same edits, was told that they had been me
 **Test.** `TestABaseThatIsAheadOfItsTextHidesNoEdits`, in client.
 
 **Cost.** Some 20 bytes for each base.
+
+**Attacked.** Random restores and old disks found the same mistake in the laptop, which is HV6.

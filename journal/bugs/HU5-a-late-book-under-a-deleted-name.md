@@ -11,3 +11,7 @@ makes the manuscript again, and it is merged as any late one is. A deletion sinc
 **Test.** `TestALateLaptopBringsBackABookWhoseNameWasFreeInTheBackup`, in client.
 
 **Cost.** None. The book's comments come back with a laptop that has them; if none has, `stet create NAME/comments` makes them.
+
+**Attacked.** A deletion between two restores holds (`TestALateLaptopUndoesNoDeletionFromBetweenTwoRestores`). By reading, so does one that races
+with the offer. Across a deletion, an adoption leaves the earlier book's versions: the restore has undone that deletion, and a discard, which looks
+the same in a ledger, must keep them (`TestAnAdoptionErasesNoVersions`).
