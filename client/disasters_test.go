@@ -142,6 +142,7 @@ func TestTwoMergesOfOneLostLogAddAParagraphOnce(t *testing.T) {
 
 // Ann's paragraph comes back in one restored cluster, and Ben's copy of it in the next. Each then changes it.
 func TestAParagraphThatComesBackByTwoLostLogsIsMarked(t *testing.T) {
+	t.Parallel() // laptops wait a little after each start
 	s, ann := writtenNovel(t)
 	monday := s.backUp()
 	ann.typeAfter("Two pears.", "\nA quince.")
