@@ -13,10 +13,13 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/siege"
+	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/text"
 )
 
 // These tests assert what happens and in what order, never how quickly. "make bench-siege" has the times.
@@ -301,11 +304,21 @@ func TestConnectionsWithoutATokenKeepNoLaptopOut(t *testing.T) {
 	w.expectOpens()
 }
 
-// Cleo's own copy is by then too heavily marked for the fallback to read whole.
+// Cleo's own copy is by then too heavily marked for the fallback to read whole. Only a laptop with a MarkLimit gives that up.
 func TestAnOfflineEditOutlivesTheRestoreOfABookThatWasBuriedInComments(t *testing.T) {
+	returnToARestoredBook(t, text.UsualMarkLimit)
+}
+
+func TestALaptopWithoutAMarkLimitDoesNotBuryARestoredBookAgain(t *testing.T) {
+	slow.Test(t)
+	knownbug.Open(t, "FL1")
+	returnToARestoredBook(t, 0)
+}
+
+func returnToARestoredBook(t *testing.T, markLimit int) {
 	const comments = 4000
 	w := newTown(t, limits.Config{})
-	laptop := w.laptopOf("cleo")
+	laptop := w.Laptop(client.Options{Token: w.tokenOf("cleo"), MarkLimit: markLimit})
 	m := w.Synced(laptop, book)
 	w.attackOnce("nested-comments", comments)
 	w.Eventually("Cleo has the comments", func() bool { return len(m.Marks()) == comments })
@@ -315,4 +328,7 @@ func TestAnOfflineEditOutlivesTheRestoreOfABookThatWasBuriedInComments(t *testin
 	w.restore()
 	laptop.SetOffline(false)
 	w.Eventually("Ann has Cleo's edit", func() bool { return strings.Contains(w.attacked.Text(), "Written offline.") })
+	if back := len(w.attacked.Marks()); back > comments/10 {
+		t.Errorf("%d of the comments are back", back)
+	}
 }
