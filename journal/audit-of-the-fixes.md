@@ -157,3 +157,7 @@ There was no time for plain `make audit`. No run of restores met a merge by the 
 | `unpackClient`, moved from `web/test/upgrade.test.ts` | Yes. It is the same, line for line, and in the same directory |
 | `TestDamage` and `TestDamageDuringSweep` | Stricter. Every table with the record is harmed, and the test fails if there is none. By reading, a compaction that has read the record just before the pause can still undo the harm; the test would then fail, and not pass |
 | `web/test/recovered.test.ts` | Stricter. The banner must now go before the undo, so the old one cannot pass for the new |
+| `TestAnImageIsKeptForAReferenceThatACutOfRelease1Dropped` (RS8) | Stricter. Its stand-in for 1.0 also drops the new record, which 1.0 never writes. The first assertion is the same, and the image must now go in the end |
+| `TestANameThatRelease1DeletedGetsNoFirstComment` (RS10) | Stricter. The comments must not exist, where they had to be empty. The refusal is asserted, and honest first comments must get through |
+| `ImportInPart`, in `internal/api/export_test.go` (BI8) | Yes, and closer to a real failure: all edits are made and noted by the real code, and the push is cut short. No caller's expectation changed |
+| `TestPandocAndLibreOfficeReadTheSameBookAfterStet` | Yes, by reading. It is still an exact comparison, and now requires the label that docs/access.md promises |

@@ -397,3 +397,80 @@ func TestAVersionThatIsSavedAsADiscardBeginsIsNotSwept(t *testing.T) {
 		t.Errorf("the versions are %+v", got)
 	}
 }
+
+// With the last marked version erased, nothing in the set says that a discard has begun.
+func TestAVersionThatOverlapsADiscardIsRefusedOrKept(t *testing.T) {
+	t.Parallel()
+	s, st, _ := watchedSite(t)
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "A draft.")
+	s.Do(204, s.Admin, "DELETE", "manuscripts/book/versions", "")
+	life := ledgerOf(s, "book").Life()
+	st.watch(func(log store.Log) (err error) {
+		if log == versionsOfBook { // the version has passed its check
+			st.unwatch()
+			_, err = s.Servers[0].Call(s.Ctx, "book", server.Discard, life)
+		}
+		return err
+	})
+	status := <-inBackground(s, "POST", "manuscripts/book/versions", `{"name": "Final"}`)
+	if ledgerOf(s, "book").Life() == life {
+		t.Fatal("there was no discard")
+	}
+	s.Servers[0].SweepVersions()
+	kept := apitest.JSON[api.Versions](s.Do(200, s.Admin, "GET", "manuscripts/book/versions", "")).Versions
+	if (status == 201) != (len(kept) == 1) {
+		t.Errorf("saving it got %d, and the versions are %+v", status, kept)
+	}
+	s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name": "Final"}`)
+}
+
+// A partition's log and its manuscripts' files are in different groups of the store, so one can go back without the other.
+func TestTheSweepSparesVersionsThatHaveGoneBackToBeforeADiscard(t *testing.T) {
+	t.Parallel()
+	st := &rewindingStore{Store: new(store.Memory), old: new(store.Memory)}
+	s := apitest.New(t, 1).Start(server.Config{Store: st, Partitions: 1})
+	s.Do(201, s.Admin, "PUT", "manuscripts/book", "")
+	s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "As it went to the publisher.")
+	s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name": "Final"}`)
+	st.frozen.Store(true)
+	s.Do(200, s.Admin, "POST", "manuscripts/book/versions/1/restore", `{"discard": true}`)
+	st.rewound.Store(true)
+	s.Servers[0].SweepVersions()
+	if got := apitest.Must(s.Servers[0].Versions("book").Load(s.Ctx)).List(); len(got) != 1 {
+		t.Errorf("the versions are %+v", got)
+	}
+}
+
+// A rewindingStore can take the files and versions back to when it was frozen.
+type rewindingStore struct {
+	store.Store
+	old             store.Store // never trimmed
+	frozen, rewound atomic.Bool
+}
+
+func (s *rewindingStore) holding(log store.Log) store.Store {
+	if s.rewound.Load() && (log.Kind == store.Manuscript || log.Kind == store.Version) {
+		return s.old
+	}
+	return s.Store
+}
+
+func (s *rewindingStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	if !s.frozen.Load() {
+		_, _ = s.old.Append(ctx, log, after, data) // if it fails, so does the other
+	}
+	return s.holding(log).Append(ctx, log, after, data)
+}
+
+func (s *rewindingStore) Last(ctx context.Context, log store.Log) (store.Record, error) {
+	return s.holding(log).Last(ctx, log)
+}
+
+func (s *rewindingStore) Read(ctx context.Context, log store.Log, from uint64) ([]store.Record, error) {
+	return s.holding(log).Read(ctx, log, from)
+}
+
+func (s *rewindingStore) Trim(ctx context.Context, log store.Log, keep uint64, end store.Pos) error {
+	return s.holding(log).Trim(ctx, log, keep, end)
+}

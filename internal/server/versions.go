@@ -95,7 +95,7 @@ func (s *Server) sweepLeftovers(ctx context.Context, name string) error {
 	}
 	report, err := s.Call(ctx, name, Stat, 0)
 	switch l := report.Ledger; {
-	case err != nil || l.Sealed < l.Origin: // the owner has yet to see to them
+	case err != nil || l.Sealed < l.Origin || h.base < l.Origin: // the owner has yet to see to them, or to do so again
 		return err
 	case l.Erased:
 		return s.ClearAttached(ctx, name, l)

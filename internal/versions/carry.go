@@ -8,10 +8,12 @@ import (
 // AnyOrigin is for versions whose manuscript's text is about to be discarded. Release 1.0 marks them with the same number.
 const AnyOrigin = 1 << 62
 
-// CarryOver gives the versions at least the Ledger.Origin that their manuscript has once its text is discarded. A node of
-// release 1.0 would otherwise take them for those of a deleted manuscript, and erase them.
+// CarryOver gives the versions at least the Ledger.Origin that their manuscript has once its text is discarded. They would
+// otherwise be taken for those of a deleted manuscript, and erased. A version that is being added meanwhile is either
+// spared too, or has to start again.
 func (l Log) CarryOver(ctx context.Context, origin uint64) error {
 	return l.Update(ctx, func(s *Set) error {
+		s.rewrite = !s.carried()
 		for i := range s.versions {
 			if v := &s.versions[i]; v.Origin < origin {
 				v.Origin, s.rewrite = origin, true

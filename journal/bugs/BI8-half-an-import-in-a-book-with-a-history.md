@@ -20,3 +20,6 @@ A repeat is still refused, and changes nothing, if the rest truly conflicts with
 `TestAHalfMadeImportIsFinishedUnderLongComments`, in internal/api.
 
 **Cost.** An import of more than one edit makes two more writes, to a small log beside the versions.
+
+**Attacked.** Six imports were cut short after each of their edits, 75 in all, and repeated after a co-editor had typed: tables, a move, lists, marks, footnotes
+and characters outside ASCII. Each came out as the file says. Suggestions were not tried. The real binary of 1.0 ran and backed up a cluster that held the steps of a killed import.

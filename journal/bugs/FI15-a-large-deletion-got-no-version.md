@@ -17,3 +17,5 @@ to half of the text: `TestDeletionsAddUpOverCutsHoweverSmallEachPart`. Open runs
 import happen once: `TestOpenRunsPushOutNoOtherNotes`, in internal/versions.
 
 **Cost.** A cut reads the versions if some writer's first or last edit in its window is a deletion, and may append some 40 bytes to them.
+
+**Attacked.** By reading only: runs across an erasure of versions or a discard, and which notes a rewrite forgets. Nothing came of it.

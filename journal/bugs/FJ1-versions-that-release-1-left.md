@@ -11,3 +11,6 @@ versions for good before it erases, and one that is added after the marking gets
 **Test.** `TestTheVersionsThatRelease1LeftOfADeletedManuscriptAreSwept` and `TestAVersionThatIsSavedAsADiscardBeginsIsNotSwept`, in internal/api.
 
 **Cost.** Two more small reads an hour for each manuscript that has versions.
+
+**Attacked.** The sweep could erase a living manuscript's versions in two ways ([BF1](BF1-a-version-that-overlapped-a-discard.md),
+[BF2](BF2-versions-that-went-back-to-before-a-discard.md)). By reading, it cannot after an adoption, a backup of either release, or a discard through a server of 1.0.

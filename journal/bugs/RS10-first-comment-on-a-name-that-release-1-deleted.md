@@ -13,3 +13,5 @@ ahead of the text. For the same reason, comments that 1.0 has already stored und
 **Test.** `TestANameThatRelease1DeletedGetsNoFirstComment`, in internal/api.
 
 **Cost.** One call in the cluster, once for each manuscript. Its comments cannot be begun while its own partition is down.
+
+**Attacked.** By reading only: a reload or an eviction during the wait, a discard of the book, and a recovery. Nothing came of it.

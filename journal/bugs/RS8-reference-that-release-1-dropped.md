@@ -15,3 +15,7 @@ In the first, a store that ignores the note and the record stands for 1.0.
 
 **Cost.** One more append at each cut that keeps an older one. A laptop that has been away since before the upgrade, or a restore, keeps all
 unused images until it returns or is retired, as in 1.0 (KN6).
+
+**Attacked.** With the real binary of 1.0: a cluster that it founded was upgraded, wrote the record at two cuts, and was taken back node by node.
+1.0 then read, edited, cut and backed up the manuscript, and the new release read it again. By reading, an oversize ledger and an unfinished write
+cannot be taken for the record.
