@@ -161,3 +161,6 @@ There was no time for plain `make audit`. No run of restores met a merge by the 
 | `TestANameThatRelease1DeletedGetsNoFirstComment` (RS10) | Stricter. The comments must not exist, where they had to be empty. The refusal is asserted, and honest first comments must get through |
 | `ImportInPart`, in `internal/api/export_test.go` (BI8) | Yes, and closer to a real failure: all edits are made and noted by the real code, and the push is cut short. No caller's expectation changed |
 | `TestPandocAndLibreOfficeReadTheSameBookAfterStet` | Yes, by reading. It is still an exact comparison, and now requires the label that docs/access.md promises |
+| `checkLoss`, in the simulator (SU1) | Yes. The store's own report counts only in a rollback of the real store, which no earlier seed had. There it must still follow a real loss, and it writes the same setting as `stet store`. It is counted just before that write, which is repeated until it succeeds |
+| `spoilNotes`, taken out of `TestNotesThatMakeNoSenseDoNotStopTheirPartition` | Yes. With 0 it writes the same bytes, and the assertions are the same |
+| `bench/store-faults-local.sh` | Yes. The nodes are killed after the last check, and only the clean-up is tried twice |

@@ -16,7 +16,7 @@ import (
 // Findings are the single manuscripts with which something is wrong. They do not spoil the rest of a backup: if they
 // did, one writer could leave a whole cluster without any.
 type Findings struct {
-	Unreadable []string `json:"unreadable,omitempty"` // replaying them fails, or takes over a minute; each with the reason
+	Unreadable []string `json:"unreadable,omitempty"` // replaying them fails, takes over a minute, or stops short; each with the reason
 	Unpinned   []string `json:"unpinned,omitempty"`   // they were cut too often to be pinned, so their recovery may not be exact
 }
 
@@ -24,11 +24,15 @@ type Findings struct {
 func Check(ctx context.Context, from io.Reader, deep bool, progress Progress) (Summary, Findings, error) {
 	var mu sync.Mutex
 	var found Findings
-	v := visitor{workers: runtime.GOMAXPROCS(0)}
+	var recovery server.Recovery
+	v := visitor{workers: runtime.GOMAXPROCS(0), recovery: &recovery}
 	v.manuscript = func(ctx context.Context, c server.Copy) error {
 		var unreadable error
 		if deep {
 			unreadable = replayWithin(ctx, c)
+		}
+		if unreadable == nil && recovery.Lacks(c.Name, c.Ledger) {
+			unreadable = errors.New("its last saved edits are missing; the rest can be restored")
 		}
 		mu.Lock()
 		defer mu.Unlock()

@@ -86,6 +86,9 @@ func readSound(ctx context.Context, catalog *server.Catalog, name string, needsP
 		}
 	}
 	m, err := catalog.Read(ctx, name)
+	if errors.Is(err, server.ErrIncomplete) { // laptops can bring the rest after a restore too; Check reports it
+		err = nil
+	}
 	if err == nil && needsPin && !isPinned(m.Ledger) {
 		err = errUnpinned
 	}

@@ -90,20 +90,23 @@ func (s *frozenFiles) Append(ctx context.Context, log store.Log, after store.Pos
 func loseNotes(t *testing.T) (*restorablePress, *pressPerson, *frozenFiles) {
 	p := &restorablePress{t: t, store: new(store.Memory)}
 	files := &frozenFiles{Store: p.store}
-	config := server.Config{Store: files, Partitions: 1}
-	p.Site = apitest.New(t, 1).Start(config)
+	p.Site = apitest.New(t, 1).Start(server.Config{Store: files, Partitions: 1})
 	ann := p.person("ann", auth.Write)
 	p.add(ann, "In the file.")
 	p.cut(1)
 	files.frozen.Store(true)
+	p.loseEdit(ann, files)
+	return p, ann, files
+}
+
+func (p *restorablePress) loseEdit(ann *pressPerson, files *frozenFiles) {
 	p.add(ann, " Only in the log.")
 	last := apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Stat, 0)).Ledger.Index
 	p.ok(ann.novel.WaitSynced(p.Ctx))
 	ann.SetOffline(true)
 	p.Stop()
 	p.spoilNotes("novel", last)
-	p.Start(config)
-	return p, ann, files
+	p.Start(server.Config{Store: files, Partitions: 1})
 }
 
 func TestAManuscriptWithUnreadableEntriesAnswersNobodyUntilTheyAreBack(t *testing.T) {
@@ -145,6 +148,71 @@ func TestAManuscriptWithUnreadableEntriesAnswersNobodyUntilTheyAreBack(t *testin
 	}
 	apitest.Must(p.Servers[0].Read(p.Ctx, "novel"))
 	p.Eventually("the reader has it all", func() bool { return reader.Text() == want })
+}
+
+// A manuscript's first entries after any restore or loss begin a branch, of which its file then knows nothing.
+func TestLaptopsFillAGapThatBeginsABranch(t *testing.T) {
+	p := startPress(t)
+	ann := p.person("ann", auth.Write)
+	p.add(ann, "In the file.")
+	b := p.backUp()
+	ann.SetOffline(true)
+	p.Stop()
+	p.store = new(store.Memory)
+	apitest.Must(backup.Restore(p.Ctx, bytes.NewReader(b), backup.Target{Store: p.store, Partitions: 1}, func(int, int) {}))
+	files := &frozenFiles{Store: p.store}
+	files.frozen.Store(true)
+	p.Start(server.Config{Store: files, Partitions: 1})
+	ann.SetOffline(false)
+	p.loseEdit(ann, files)
+
+	files.frozen.Store(false)
+	if got := p.comeBack(ann); got != "In the file. Only in the log." {
+		t.Errorf("it reads %q", got)
+	}
+}
+
+func TestAGapThatWasGivenUpStaysSoInTheNextRecovery(t *testing.T) {
+	p, _, files := loseNotes(t)
+	files.frozen.Store(false)
+	p.Do(200, p.Admin, "DELETE", "manuscripts/novel/recovery", "")
+	p.Stop()
+	p.Start(server.Config{Store: p.store, Partitions: 1, EraseWithin: 4 * time.Second}) // so that its file is soon written
+	p.Eventually("the gap is forgotten", func() bool {
+		setting, _, err := server.ReadRecovery(p.Ctx, p.store)
+		return err == nil && len(setting.Gaps) == 0
+	})
+	p.Stop()
+	apitest.Must(server.ChangeRecovery(p.Ctx, p.store, func(r *server.Recovery) { r.ID += 2 })) // as a laptop's proof of a loss does
+	p.Start(server.Config{Store: p.store, Partitions: 1})
+	if got := p.comeBack(); got != "In the file." {
+		t.Errorf("it reads %q", got)
+	}
+}
+
+func TestABackupHasWhatIsLeftOfAManuscriptWithAGap(t *testing.T) {
+	p, ann, files := loseNotes(t)
+	files.frozen.Store(false)
+	apitest.Must(p.Servers[0].Call(p.Ctx, "novel", server.Stat, 0)) // so its owner has noted the gap
+	p.restore(p.backUp())
+	if got := p.comeBack(); got != "In the file." {
+		t.Errorf("it is restored as %q", got)
+	}
+	if got := p.comeBack(ann); got != "In the file. Only in the log." {
+		t.Errorf("with Ann back, it reads %q", got)
+	}
+}
+
+// Release 1.0 takes over no partition if the setting has any more fields than it knows.
+func TestARecoveryThatHasRunOutLeavesASettingThatRelease1CanRead(t *testing.T) {
+	p := startPress(t)
+	p.add(p.person("ann", auth.Write), "A book.")
+	p.ok(server.ReportLoss(p.Ctx, p.store, 1, time.Now().Add(-2*server.DefaultRecovery)))
+	p.Eventually("the setting ends with the recovery's end", func() bool {
+		r := wire.Reader{Rest: apitest.Must(p.store.Last(p.Ctx, server.RecoveryLog)).Data}
+		_, _, _, _, _ = r.Version(), r.Bytes(), r.Uint32(), r.Uint(), r.Uint()
+		return r.Done() == nil
+	})
 }
 
 // The notes that were set aside are still in the partition's log, before those of the later edit.

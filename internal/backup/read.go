@@ -24,7 +24,8 @@ type visitor struct {
 	begin      func(context.Context, Summary) error
 	log        func(context.Context, Log) error // it has no deadline, since a log may be of any length
 	manuscript func(context.Context, server.Copy) error
-	workers    int // calls of log and manuscript at a time
+	recovery   *server.Recovery // if not nil, it gets the cluster's setting, which comes before the manuscripts
+	workers    int              // calls of log and manuscript at a time
 }
 
 // visit reads a backup, and returns nil only if it was whole.
@@ -46,6 +47,7 @@ func (v visitor) visit(ctx context.Context, from io.Reader, progress Progress) (
 		var payload []byte
 		switch kind, payload, err = r.frame(); kind {
 		case frameLog:
+			v.noteRecovery(payload)
 			group.Go(func() error { return v.visitLog(working, payload) })
 		case frameManuscript:
 			group.Go(func() error {
@@ -69,6 +71,15 @@ func (v visitor) visit(ctx context.Context, from io.Reader, progress Progress) (
 	summary.Bytes = r.offset
 	summary.Manuscripts -= int(deletedComments.Load()) // every deleted manuscript has those, and counts once
 	return summary, nil
+}
+
+func (v visitor) noteRecovery(payload []byte) {
+	if v.recovery == nil {
+		return
+	}
+	if log, _ := decodeLog(payload); log.Log == server.RecoveryLog && len(log.Records) > 0 {
+		*v.recovery, _ = server.DecodeRecovery(log.Records[len(log.Records)-1])
+	}
 }
 
 func (v visitor) visitLog(ctx context.Context, payload []byte) error {

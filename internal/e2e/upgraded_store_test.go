@@ -3,11 +3,13 @@
 package e2e
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stetsync/stet/internal/lab/rig"
+	"github.com/stetsync/stet/internal/server"
 )
 
 // startPrevious starts a cluster of the previous release. The simulator's tests of this need no such binary.
@@ -90,4 +92,61 @@ func TestAfterAnUpgradeRemovedFoundersThatReturnEmptyDoNoHarm(t *testing.T) {
 	time.Sleep(12 * time.Second) // the cluster calls removed nodes every 5 s
 	s.expect("novel", firstDraft)
 	check(t, s.Ready(fresh...))
+}
+
+// Five store nodes keep three replicas, so some groups are wholly back on the previous release before the last nodes are.
+func TestAfterAnUpgradeTheWayBackIsOpen(t *testing.T) {
+	if *previous == "" {
+		t.Skip("give -previous")
+	}
+	t.Parallel()
+	s := newStoreCluster(t, 5, "--replicas", "3", "--partitions", "5")
+	for _, p := range s.Nodes() {
+		p.Command[0] = *previous
+	}
+	s.up(s.Nodes()...)
+	var writers []*storeWriter
+	saved, books := "", 0
+	for i := range 8 {
+		writers = append(writers, s.writer(fmt.Sprint("novel", i)))
+	}
+	replace := func(binary string, ps ...*rig.Process) {
+		for _, p := range ps {
+			rig.Terminate(p)
+			p.Command[0] = binary
+			s.up(p)
+			eventually(t, "stet status succeeds", func() bool { _, err := s.try("status"); return err == nil })
+			saved += p.Name + "\n"
+			for _, w := range writers {
+				w.add(p.Name + "\n")
+				books++
+				newcomer := s.writer(fmt.Sprint("new", books)) // its owner must read a file
+				newcomer.add("A new book.")
+				newcomer.laptop.Close()
+			}
+		}
+	}
+	replace(stet, s.Nodes()...)
+	eventually(t, "every group has begun a new history", func() bool {
+		for group := range 10 {
+			if !slices.ContainsFunc(s.Stores, func(p *rig.Process) bool { return s.logged(p, fmt.Sprint(`a new range of terms" group=`, group)) }) {
+				return false
+			}
+		}
+		return true
+	})
+	replace(*previous, s.server)
+	homes := must(s.dial(s.Stores...).Layout(patient(t))).Homes[bulkGroupOf(server.RecoveryLog.Name, 5)] // every owner needs these
+	for _, first := range []bool{true, false} {
+		for i, p := range s.Stores {
+			if slices.Contains(homes, uint64(i+1)) == first {
+				replace(*previous, p)
+			}
+		}
+	}
+	for i, w := range writers {
+		if s.expect(fmt.Sprint("novel", i), saved); len(w.fellBack()) > 0 {
+			t.Errorf("a laptop has fallen back: %v", w.fellBack())
+		}
+	}
 }

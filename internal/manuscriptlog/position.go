@@ -170,7 +170,7 @@ func (l *Ledger) endedBranch(id uint32) *branch {
 // HasBranch reports whether the log is on a branch, or has been.
 func (l *Ledger) HasBranch(id uint32) bool { return l.Branch == id || l.endedBranch(id) != nil }
 
-// A Gap says that a log had entries up to an index of a branch, which can no longer be read.
+// A Gap says that a log went on from a branch up to an index, with entries that can no longer be read.
 type Gap struct {
 	Branch uint32
 	Last   uint64
@@ -178,10 +178,13 @@ type Gap struct {
 
 // Fills reports whether the log's state has all the entries of a gap, as its own or through an adopted state.
 func (l *Ledger) Fills(g Gap) bool {
-	if b := l.endedBranch(g.Branch); b != nil {
-		return b.last >= g.Last
+	at := slices.IndexFunc(l.ended, func(b branch) bool { return b.id == g.Branch })
+	if at < 0 {
+		return g.Last == 0 || l.Branch == g.Branch && l.Index >= g.Last
 	}
-	return g.Last == 0 || l.Branch == g.Branch && l.Index >= g.Last
+	// The entries may have begun another branch, which the log then knows only from an adopted state.
+	adopted := func(b branch) bool { return b.shared == 0 && b.last >= g.Last }
+	return l.ended[at].last >= g.Last || slices.ContainsFunc(l.ended[at+1:], adopted)
 }
 
 // forgetTerms keeps the last few terms, and those of the windows in which a laptop with a pin may have stopped.

@@ -138,7 +138,7 @@ func (m *manuscript) call(c call) {
 	}
 	l := m.owner.Ledger()
 	if m.owner.Incomplete() && !l.Exists() && (c.op == Stat || c.op == Create) { // the lost entries may have made it
-		c.refuse(protocol.Refuse(protocol.AskAgain, "%v", errIncomplete))
+		c.refuse(protocol.Refuse(protocol.AskAgain, "%v", ErrIncomplete))
 		return
 	}
 	switch {

@@ -129,7 +129,7 @@ func (c Copy) CheckAttached(ctx context.Context, s store.Store) error {
 	return fileOf(s, c.Name).checkOrigin(ctx, c.Ledger.Origin)
 }
 
-// Read returns one of the Names. It fails with ErrDamagedFile also if that is known to lack saved entries.
+// Read returns one of the Names. With ErrIncomplete, it still returns what there is.
 func (c *Catalog) Read(ctx context.Context, name string) (Copy, error) {
 	h, a, err := c.files[name].read(ctx)
 	if err != nil {

@@ -17,7 +17,8 @@ import (
 // those notes, which were saved. So the owner begins a recovery, and writes the gap into the cluster's setting. The
 // manuscript then answers nobody until laptops have filled the gap, or its recovery has ended.
 
-var errIncomplete = fmt.Errorf("%w: it lacks saved edits, and waits for the laptops that hold them", ErrDamagedFile)
+// ErrIncomplete is for a manuscript whose gap is open.
+var ErrIncomplete = fmt.Errorf("%w: it lacks saved edits, and waits for the laptops that hold them", ErrDamagedFile)
 
 // unreadableLog keeps the notes of a manuscript that could not be folded.
 func unreadableLog(manuscript string) store.Log {
@@ -84,14 +85,30 @@ func (p *partition) loadIncomplete() {
 	}
 }
 
+// closedGaps returns those of the partition's that have been filled or given up. The setting must forget them, or the next
+// recovery would wait for them again. It goes by the files, since a Catalog may have read the partition's log earlier.
+func (p *partition) closedGaps() map[string]manuscriptlog.Gap {
+	closed := maps.Clone(p.recovery.Gaps)
+	maps.DeleteFunc(closed, func(name string, _ manuscriptlog.Gap) bool {
+		m := p.manuscripts[name]
+		return m == nil || m.head == nil || p.recovery.Lacks(name, m.head.ledger)
+	})
+	return closed
+}
+
+// Lacks reports whether a manuscript with this ledger has a gap that it has neither filled nor given up.
+func (r Recovery) Lacks(name string, l *manuscriptlog.Ledger) bool {
+	givenUp := l.HasBranch(r.ID) && !l.Recovery.Open
+	return !l.Fills(r.Gaps[name]) && !givenUp
+}
+
 // checkComplete fails if a manuscript with this ledger is known to lack saved entries.
 func (c *Catalog) checkComplete(name string, l *manuscriptlog.Ledger) error {
-	if r := c.recent[name]; r != nil && r.damage != nil && l.Index < r.last {
-		return errIncomplete
+	if c.recovery.Lacks(name, l) && c.recovery.Open(time.Now()) {
+		return ErrIncomplete
 	}
-	ended := l.HasBranch(c.recovery.ID) && !l.Recovery.Open
-	if !l.Fills(c.recovery.Gaps[name]) && !ended && c.recovery.Open(time.Now()) {
-		return errIncomplete
+	if r := c.recent[name]; r != nil && r.damage != nil && l.Index < r.last {
+		return fmt.Errorf("%w: its latest entries: %w", ErrDamagedFile, r.damage)
 	}
 	return nil
 }

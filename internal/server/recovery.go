@@ -24,7 +24,7 @@ type Recovery struct {
 	Began, Until time.Time
 	Loss         bool // the store has lost edits by itself, and was not restored; see loss.go
 
-	Gaps map[string]manuscriptlog.Gap // by manuscript; see gaps.go. They are forgotten when the recovery ends.
+	Gaps map[string]manuscriptlog.Gap // by manuscript; see gaps.go. Each is forgotten once it is closed, or the recovery ends.
 }
 
 // Open reports whether the recovery is under way. One that lasts no time is over by every clock, however it was dated.
@@ -137,15 +137,20 @@ func (p *partition) watchRecovery(now time.Duration) {
 		return
 	}
 	p.readingRecovery = true
+	closed := p.closedGaps()
 	s.env.Go(func() {
 		ctx, cancel := s.env.Timeout(storeTimeout)
 		defer cancel()
-		setting, _, err := ReadRecovery(ctx, s.cfg.Store)
+		setting, err := ChangeRecovery(ctx, s.cfg.Store, func(r *Recovery) {
+			maps.DeleteFunc(r.Gaps, func(name string, gap manuscriptlog.Gap) bool { return closed[name] == gap })
+			r.Loss = r.Loss && r.Open(s.surelyNow()) // see Encode
+		})
 		p.mu.Lock()
 		p.readingRecovery = false
 		same := setting.ID == p.recovery.ID && (p.recovery.Loss || !setting.Loss) && bytes.Equal(setting.Key, p.recovery.Key)
 		if err == nil && same {
 			p.recovery.Until = setting.Until
+			maps.DeleteFunc(p.recovery.Gaps, func(name string, _ manuscriptlog.Gap) bool { return closed[name].Last > 0 })
 		}
 		p.mu.Unlock()
 		if err == nil && !same {

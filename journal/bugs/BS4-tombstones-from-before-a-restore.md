@@ -15,3 +15,5 @@ moved on (`dateTombstones` in `raftstore/upgrade.go`).
 
 **What stays an outage.** A disk with no replica at all is believed. It is just what a node leaves that was added under 1.0 after the
 upgrade, and removed again. Its tombstones are then true, and to ignore them could start a group twice.
+
+**Attacked.** What stays is [BD3](BD3-a-disk-with-only-tombstones.md). The obvious fix for it loses data.

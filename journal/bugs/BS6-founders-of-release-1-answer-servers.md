@@ -18,3 +18,6 @@ group are removed at once, it is out of service until a new one is up. Servers m
 
 **What no design can do.** A server has no disk. If it starts, and reaches only such founders, which the real cluster does not reach, it
 gets the bytes that a new cluster would send, with or without ids. The guarantees say so.
+
+**Attacked.** The way back with more nodes than replicas found [BD4](BD4-the-way-back-with-more-nodes-than-replicas.md). Part of what no design was said to do
+could be done: see [BD1, BD2](BD1-reinstalled-founders-outvote-the-cluster.md).

@@ -15,3 +15,7 @@ adopted state fills the gap, or the recovery is ended. A later owner's first not
 
 **Cost.** That manuscript is out of service meanwhile. If no laptop has read its very last entry, only an operator or the recovery's
 14 days end that. Each read straight from the store also reads the setting.
+
+**Attacked.** By reading, a hostile writer cannot make notes unreadable: a push is read by the decoder that reads notes, merges are logged in short entries, and a
+ledger's rows are bounded. A gap that begins a branch, a second recovery and a backup found [BD5, BD6](BD5-gaps-that-kept-a-sound-manuscript-out.md)
+and [BD7](BD7-a-backup-left-out-a-manuscript-with-a-gap.md).

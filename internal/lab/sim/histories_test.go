@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/raftstore"
 )
 
@@ -323,6 +326,199 @@ func TestARemovedNodeServesWhileAnotherNamesItAsTheLeader(t *testing.T) {
 		saved := len(s.confirmed[s.logs[0]])
 		if w.pass(3 * time.Second); len(s.confirmed[s.logs[0]]) == saved {
 			w.fail("nothing is saved")
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// With more nodes than replicas, all the members of some group are back on 1.0 while the last node still needs it.
+func TestTheLastUpgradedNodeReachesGroupsThatHaveGoneBackToRelease1(t *testing.T) {
+	for _, upgraded := range []int{4, 5} { // of five
+		w := newWorld(1, Options{})
+		err := w.run(func() {
+			w.latency = time.Millisecond
+			c := w.newCluster(5, 3, 5)
+			w.cluster, c.mayFork, c.withoutID = c, true, true
+			startAll(c.nodes...)
+			c.settle()
+			restart := func(withoutID bool, hosts ...*host) {
+				c.withoutID = withoutID
+				for _, h := range hosts {
+					w.stop(h)
+					h.start()
+					c.settle()
+				}
+				w.pass(10 * time.Second)
+			}
+			e, last := w.newClientMachine("owner"), c.nodes[3]
+			client := raftstore.NewClient(e, c.addrs(), last.name)
+			appendToAll := func() {
+				saved := 0
+				for partition := range c.layout.Homes {
+					e.Go(func() {
+						ctx, _ := e.Timeout(3 * time.Second)
+						log := store.Log{Kind: store.Partition, Name: fmt.Sprint(partition)}
+						end, err := client.Last(ctx, log)
+						if _, err2 := client.Append(ctx, log, end.Pos, []byte("record")); err == nil && err2 == nil {
+							saved++
+						}
+					})
+				}
+				if w.pass(4 * time.Second); saved < len(c.layout.Homes) {
+					w.fail("only %d partitions take a record", saved)
+				}
+			}
+			restart(false, c.nodes[:upgraded]...)
+			for _, h := range c.nodes { // so that the client has heard each on this release
+				e.Go(func() {
+					ctx, _ := e.Timeout(time.Second)
+					_, _ = client.Status(ctx, h.name)
+				})
+			}
+			appendToAll()
+			restart(true, c.nodes[:3]...)
+			appendToAll()
+		})
+		if err != nil {
+			t.Errorf("with %d upgraded: %v", upgraded, err)
+		}
+	}
+}
+
+// reinstallFounder moves a cluster of one node to another, and starts the founder empty while the two cannot reach each other
+// for so long. It returns a read by a new server that knows only the founder.
+func reinstallFounder(w *world, apart time.Duration) (read func() (records int, err error)) {
+	w.latency = time.Millisecond
+	c := w.newCluster(1, 1, 1)
+	w.cluster, c.mayFork = c, true
+	founder := c.nodes[0]
+	founder.start()
+	c.settle()
+	s := w.startScribe()
+	w.pass(time.Second)
+	s.stopped = true
+	c.change([]string{c.addHost().name}, []string{founder.name})
+	c.settle()
+	wipe(founder)
+	w.cut(c.nodes[1].machine, founder.machine, apart)
+	founder.start()
+
+	e := w.newClientMachine("server")
+	client := raftstore.NewClient(e, []string{founder.name}, "")
+	return func() (n int, err error) {
+		e.Go(func() {
+			ctx, _ := e.Timeout(3 * time.Second)
+			records, failed := client.Read(ctx, s.logs[0], 0)
+			n, err = len(records), failed
+		})
+		w.pass(4 * time.Second)
+		return n, err
+	}
+}
+
+func TestReinstalledFoundersStopServingOnceTheirClusterReachesThem(t *testing.T) {
+	w := newWorld(1, Options{})
+	err := w.run(func() {
+		read := reinstallFounder(w, 4*time.Second)
+		_, _ = read()
+		w.pass(15 * time.Second)
+		if n, err := read(); err == nil && n == 0 {
+			w.fail("the log still reads as empty")
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestANewServerThatReachesOnlyReinstalledFoundersGetsNoAnswer(t *testing.T) {
+	knownbug.Open(t, "BD2")
+	w := newWorld(1, Options{})
+	err := w.run(func() {
+		if n, err := reinstallFounder(w, time.Hour)(); err == nil && n == 0 {
+			w.fail("the log reads as empty")
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// The earlier cluster had removed a founder, whose disk therefore has nothing but tombstones of release 1.0.
+func TestADiskWithoutReplicasFromBeforeARestoreOfRelease1StopsNoGroup(t *testing.T) {
+	knownbug.Open(t, "BD3")
+	w := newWorld(1, Options{})
+	err := w.run(func() {
+		w.latency = time.Millisecond
+		c := w.newCluster(3, 3, 1)
+		w.cluster, c.mayFork, c.withoutID = c, true, true
+		founders, odd := slices.Clone(c.nodes), c.nodes[0]
+		startAll(founders...)
+		c.settle()
+		added := c.addHost()
+		c.change([]string{added.name}, []string{odd.name})
+		c.settle()
+		w.pass(4 * time.Second)
+		old := odd.data.disks
+		wipe(c.nodes...)
+		added.retired, c.layout = true, c.first
+		startAll(founders...)
+		c.settle()
+		s := w.startScribe()
+		c.upgrade()
+
+		w.stop(founders...)
+		odd.data.disks = old
+		startAll(founders...)
+		w.pass(8 * time.Second)
+		saved := len(s.confirmed[s.logs[0]])
+		if w.pass(5 * time.Second); len(s.confirmed[s.logs[0]]) == saved {
+			w.fail("nothing is saved")
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// The three founders have the same kinds of disk as in the test above, but here the tombstones are true: the absent node has
+// confirmed records that no other has. Only one disk is old, so the store must lose nothing.
+func TestTrueTombstonesOfRelease1AreBelieved(t *testing.T) {
+	w := newWorld(1, Options{})
+	err := w.run(func() {
+		w.latency = time.Millisecond
+		c := w.newCluster(3, 3, 1)
+		w.cluster, c.mayFork, c.withoutID = c, true, true
+		removed, forgetful, away := c.nodes[0], c.nodes[1], c.nodes[2]
+		startAll(c.nodes...)
+		c.settle()
+		s := w.startScribe()
+		c.upgrade()
+		c.withoutID = true
+		wipe(removed)
+		removed.start()
+		c.settle()
+
+		w.stop(away)
+		old, added := forgetful.data.disks, c.addHost()
+		c.change([]string{added.name}, []string{removed.name})
+		for end := w.now + settleWithin; removed.data.node.Status().Replicas > 0; w.pass(100 * time.Millisecond) {
+			if w.now > end {
+				w.fail("the groups do not move")
+			}
+		}
+		w.pass(3 * time.Second)
+		w.stop(c.nodes...)
+		c.withoutID, forgetful.data.disks = false, old
+		startAll(removed, forgetful, away)
+		w.pass(15 * time.Second)
+		added.start()
+		c.settle()
+		s.stopped = true
+		if w.pass(4 * time.Second); s.lost() {
+			w.fail("a confirmed record is gone")
 		}
 	})
 	if err != nil {

@@ -16,7 +16,7 @@ import (
 	"github.com/stetsync/stet/internal/transport"
 )
 
-// stragglersFor is how long Dial waits for more answers, when those that it has are not from most of the addresses.
+// stragglersFor is how long Dial waits for more answers, unless most of the addresses are of a cluster that knows them all.
 const stragglersFor = time.Second
 
 // doubtFor is how long it waits if the only node that answers knows none of the other addresses.
@@ -76,6 +76,14 @@ func (c claim) knows(addrs []string) (n int) {
 	return n
 }
 
+// disowns reports whether the cluster is older than another, and has removed nodes at which that one answers.
+func (c claim) disowns(other claim) bool {
+	removed := func(addr string) bool {
+		return c.layout.Find(addr) == 0 && slices.Contains(c.layout.Nodes, raftstore.Member{Addr: addr, Removed: true})
+	}
+	return c.layout.Cluster < other.layout.Cluster && slices.ContainsFunc(other.at, removed)
+}
+
 // poll returns the layout of the cluster that most of the addresses belong to.
 func poll(ctx context.Context, addrs []string, answers <-chan claim) (*raftstore.Layout, error) {
 	var claims []claim
@@ -101,10 +109,15 @@ func poll(ctx context.Context, addrs []string, answers <-chan claim) (*raftstore
 		best := claims[0]
 		// A node that names only itself among its peers answers at once, whether or not the real nodes are up.
 		credible := best.knows(addrs) > 1 || best.knows(best.at) == 0
+		// Removed founders that are started empty know none of the nodes that replaced them, and may outnumber those.
+		older := slices.IndexFunc(claims, func(c claim) bool { return c.disowns(best) })
+		most := 2*len(best.at) > len(addrs)
 		switch {
-		case 2*len(best.at) > len(addrs):
+		case !waited && heard < len(addrs) && !(most && best.knows(addrs) == len(addrs)):
+		case older >= 0:
+			return nil, fmt.Errorf("the store nodes at %v have founded a new cluster, but the one that removed them still runs at %v", best.at, claims[older].at)
+		case most:
 			return best.layout, nil
-		case !waited && heard < len(addrs):
 		case len(claims) > 1 && rank(best, claims[1]) == 0:
 			return nil, fmt.Errorf("the store nodes at %v and at %v belong to different clusters", best.at, claims[1].at)
 		case credible || heard == len(addrs):

@@ -19,6 +19,15 @@ func TestDialBelievesMostOfTheAddresses(t *testing.T) {
 		return l
 	}
 	real, old, lone := cluster(2, "a", "b", "c"), cluster(1, "a", "b", "c"), cluster(3, "a")
+	moved := func(id uint64) *raftstore.Layout {
+		l := cluster(id, "a", "b", "c")
+		for i := range l.Nodes {
+			l.Nodes[i].Removed = true
+		}
+		l.Version, l.Nodes = 2, append(l.Nodes, raftstore.Member{Addr: "d"})
+		return l
+	}
+	first, firstMoved := cluster(0, "a", "b", "c"), moved(0)
 	for name, c := range map[string]struct {
 		addrs   string
 		answers []*raftstore.Layout // of the first addresses, in order
@@ -29,6 +38,8 @@ func TestDialBelievesMostOfTheAddresses(t *testing.T) {
 		"only one answers":                        {"a b c", []*raftstore.Layout{real}, real},
 		"half are spares":                         {"a b c d e f", []*raftstore.Layout{real, real, real}, real},
 		"they have other names":                   {"x y z", []*raftstore.Layout{real}, real},
+		"most are removed founders":               {"a b c d", []*raftstore.Layout{real, real, real, moved(1)}, nil},
+		"most are removed founders of 1.0":        {"a b c d", []*raftstore.Layout{first, first, first, firstMoved}, firstMoved},
 		"a tie":                                   {"a b c", []*raftstore.Layout{old, real}, nil},
 		"only one that names only itself answers": {"a b c", []*raftstore.Layout{lone}, nil},
 	} {

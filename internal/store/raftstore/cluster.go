@@ -142,13 +142,17 @@ func (c *inbound) greet(h hello) {
 // If that cluster is the older, the member has a disk from before a restore. It then has none of this cluster's data,
 // so the guard need not wait for its report. If that cluster is the newer, it may be this node that has the wrong disk.
 //
-// An older cluster may also call this node as one that it has removed. Then this one was probably founded by mistake.
-func (n *Node) hearStranger(h *hello) {
+// An older cluster may also call this node as one that it has removed. Then this one was probably founded by mistake,
+// and takes no new client. If the caller has a leader, and so is no stray old disk, the node stops serving those that it has.
+func (n *Node) hearStranger(h *hello, hasLeader bool) {
 	if h.layout == nil || h.unsettled {
 		return
 	}
 	if h.layout.Cluster < n.layout.Cluster && slices.Contains(h.layout.Nodes, Member{n.layout.Addr(n.ID), true}) {
 		n.disownedUntil = n.ticks + 3*callRemovedEvery
+		if hasLeader {
+			n.oustedUntil = n.disownedUntil
+		}
 	}
 	if h.layout.Addr(h.from) != n.layout.Addr(h.from) {
 		return

@@ -61,6 +61,7 @@ type Node struct {
 	stopped       bool
 	unsettled     bool // it does not know its cluster's id yet
 	disownedUntil int  // the tick; see hearStranger
+	oustedUntil   int  // likewise
 	loss          lossState
 	keeping       bool // KeepFiles is running
 	kept          bool // it has succeeded
@@ -70,6 +71,7 @@ type Node struct {
 	lanes         [Lanes]lane
 	replicas      []*replica  // by group; nil where it has none
 	tombstones    []tombstone // by group
+	holders       []holder    // by group
 	touched       []*replica  // those that may have work for the Ready loop
 	peers         []*peer     // in the order in which they were met
 	conns         []*inbound
@@ -146,6 +148,7 @@ func (n *Node) loadLayout(v View) error {
 		n.adopt(n.Layout)
 	}
 	n.replicas, n.tombstones = make([]*replica, n.layout.groups()), make([]tombstone, n.layout.groups())
+	n.holders = make([]holder, n.layout.groups())
 	return nil
 }
 

@@ -125,27 +125,39 @@ func (n *Node) others(more ...uint64) []uint64 {
 }
 
 func (n *Node) sendStatus() {
-	var w wire.Writer
-	w.Uint(n.layout.Version)
-	w.Bool(n.fit())
-	if n.upgraded() {
-		w.Bool(true)
-	}
 	var removed []uint64 // one may have missed all the news, and know none of the present nodes
 	for i, m := range n.layout.Nodes {
 		if n.ticks%callRemovedEvery == 0 && n.layout.Find(m.Addr) == 0 {
 			removed = append(removed, uint64(i+1))
 		}
 	}
+	var w wire.Writer
+	w.Uint(n.layout.Version)
+	w.Bool(n.fit())
+	if n.upgraded() || len(removed) > 0 {
+		w.Bool(n.upgraded())
+	}
+	if len(removed) > 0 {
+		w.Bool(slices.ContainsFunc(n.replicas, func(g *replica) bool { return g != nil && g.leader != 0 }))
+	}
 	for _, id := range n.others(removed...) {
 		n.peer(id).send(Urgent, frameStatus, w)
 	}
 }
 
-func (p *peer) hearStatus(r *wire.Reader) {
-	version, fit := r.Uint(), r.Bool()
-	p.upgraded = r.More() && r.Bool()
-	if !fit {
+// A heartbeat is what sendStatus sends. Release 1.0 has only the first two fields.
+type heartbeat struct {
+	version                  uint64
+	fit, upgraded, hasLeader bool
+}
+
+func readHeartbeat(r *wire.Reader) heartbeat {
+	return heartbeat{r.Uint(), r.Bool(), r.More() && r.Bool(), r.More() && r.Bool()}
+}
+
+func (p *peer) hearStatus(h heartbeat) {
+	p.upgraded = h.upgraded
+	if !h.fit {
 		p.fitSince = 0
 	} else if p.fitSince == 0 || !p.alive() {
 		p.fitSince = p.n.ticks
@@ -154,7 +166,7 @@ func (p *peer) hearStatus(r *wire.Reader) {
 		p.returned = p.n.ticks
 	}
 	p.heard = p.n.ticks
-	if version < p.n.layout.Version {
+	if h.version < p.n.layout.Version {
 		p.send(Urgent, frameLayout, p.n.layout.encode())
 	}
 }
@@ -212,7 +224,7 @@ func (c *inbound) handle(kind byte, r *wire.Reader) {
 	switch {
 	case c.stranger != nil:
 		if kind == frameStatus {
-			n.hearStranger(c.stranger)
+			n.hearStranger(c.stranger, readHeartbeat(r).hasLeader)
 		}
 	case kind == frameRequest:
 		c.serve(r)
@@ -228,7 +240,7 @@ func (c *inbound) handle(kind byte, r *wire.Reader) {
 	case c.peer == nil:
 		r.Require(false)
 	case kind == frameStatus:
-		c.peer.hearStatus(r)
+		c.peer.hearStatus(readHeartbeat(r))
 	case kind == frameLayout:
 		if l := readLayout(r); r.Err == nil {
 			n.adopt(l)
@@ -248,6 +260,8 @@ func (c *inbound) handleGroup(kind byte, group int, r *wire.Reader) {
 	case frameReport:
 		if g != nil {
 			g.hearReport(c.peer.id, r)
+		} else {
+			n.hearHolder(c.peer.id, group, r)
 		}
 	case framePull:
 		c.pull(g)

@@ -85,8 +85,13 @@ func (c *inbound) serve(r *wire.Reader) {
 		q.reply(done, 0, status)
 		return
 	}
-	g := n.replicas[n.layout.groupFor(q.command)]
-	if g == nil || g.leader == 0 || n.loss == lossSuspected && q.command.log.Kind != store.Setting {
+	group := n.layout.groupFor(q.command)
+	g := n.replicas[group]
+	if g == nil {
+		q.reply(elsewhere, n.findHolder(group))
+		return
+	}
+	if g.leader == 0 || n.ticks < n.oustedUntil || n.loss == lossSuspected && q.command.log.Kind != store.Setting {
 		q.reply(elsewhere, 0)
 		return
 	}

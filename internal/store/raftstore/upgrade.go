@@ -72,11 +72,54 @@ func (n *Node) dateTombstones() {
 
 // doubts reports whether a node may be a founder that has been reinstalled, and so would answer as if the store were
 // empty. That is so of a node that has been removed, or has gone back to release 1.0. Either may also be sound, and hold
-// the group. So its answer counts if a node that is not in doubt has just named it as the leader.
+// the group. So its answer counts if a node that is not in doubt has just named it; see findHolder too.
 func (c *Client) doubts(addr string, upgraded bool) bool {
 	if c.layout == nil || c.layout.Cluster != 0 || addr == c.near {
 		return false
 	}
 	removed := c.layout.Find(addr) == 0 && slices.Contains(c.layout.Nodes, Member{addr, true})
 	return removed || c.contact(addr).wasUpgraded && !upgraded
+}
+
+// A holder is a node of release 1.0 that has reported a replica of a group of which this node has none.
+type holder struct {
+	id     uint64
+	asked  int // the tick of the question that it answered
+	asking int // the tick of the last question
+}
+
+// findHolder returns a node of release 1.0 that has just shown that it holds a group, or 0. On the way back to that release
+// all of a group's members may run it, and then none of them can name another for a client that doubts them.
+func (n *Node) findHolder(group int) uint64 {
+	h := &n.holders[group]
+	if n.upgraded() && h.asking < n.ticks {
+		h.asking = n.ticks
+		var w wire.Writer
+		w.Int(group)
+		w.Fixed(uint64(n.ticks))
+		w.Bool(false)
+		for _, p := range n.peers {
+			if p.alive() && !p.upgraded {
+				p.send(Urgent, frameAsk, w)
+			}
+		}
+	}
+	if n.ticks-h.asked > aliveWithin {
+		return 0
+	}
+	return h.id
+}
+
+// hearHolder takes a report for findHolder. Reinstalled founders never leave the first history. Until this node's own
+// groups have, that tells nothing, and it can go only by its layout.
+func (n *Node) hearHolder(from uint64, group int, r *wire.Reader) {
+	asked, heard := r.Fixed(), readReport(r)
+	h := &n.holders[group]
+	if r.Err != nil || asked <= uint64(h.asked) || asked > uint64(h.asking) || heard.applied.index <= 1 || !heard.members.votes(from) {
+		return
+	}
+	first := func(g *replica) bool { return g != nil && g.applied.index > 1 && historyOf(g.term) == 0 }
+	if historyOf(heard.applied.term) > 0 || slices.ContainsFunc(n.replicas, first) && slices.Contains(n.layout.Active(), from) {
+		h.id, h.asked = from, int(asked)
+	}
 }
