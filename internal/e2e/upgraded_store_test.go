@@ -120,7 +120,7 @@ func TestAfterAnUpgradeTheWayBackIsOpen(t *testing.T) {
 			for _, w := range writers {
 				w.add(p.Name + "\n")
 				books++
-				newcomer := s.writer(fmt.Sprint("new", books)) // its owner must read a file
+				newcomer := s.writer(fmt.Sprint("new", books))
 				newcomer.add("A new book.")
 				newcomer.laptop.Close()
 			}
@@ -136,7 +136,7 @@ func TestAfterAnUpgradeTheWayBackIsOpen(t *testing.T) {
 		return true
 	})
 	replace(*previous, s.server)
-	homes := must(s.dial(s.Stores...).Layout(patient(t))).Homes[bulkGroupOf(server.RecoveryLog.Name, 5)] // every owner needs these
+	homes := must(s.dial(s.Stores...).Layout(patient(t))).Homes[bulkGroupOf(server.BackupsLog.Name, 5)] // an owner needs these for a new book
 	for _, first := range []bool{true, false} {
 		for i, p := range s.Stores {
 			if slices.Contains(homes, uint64(i+1)) == first {
