@@ -164,3 +164,20 @@ There was no time for plain `make audit`. No run of restores met a merge by the 
 | `checkLoss`, in the simulator (SU1) | Yes. The store's own report counts only in a rollback of the real store, which no earlier seed had. There it must still follow a real loss, and it writes the same setting as `stet store`. It is counted just before that write, which is repeated until it succeeds |
 | `spoilNotes`, taken out of `TestNotesThatMakeNoSenseDoNotStopTheirPartition` | Yes. With 0 it writes the same bytes, and the assertions are the same |
 | `bench/store-faults-local.sh` | Yes. The nodes are killed after the last check, and only the clean-up is tried twice |
+
+## The changes that came with RC1, BR5 and LD1 to LD7, read by somebody else
+
+| test | as strict? |
+| --- | --- |
+| `TestReplay`, "the text has it already" | Yes. It moved to `Complete`, which must list it too. A new row holds `Replay` to keeping both |
+| `TestReplay`, "far apart" | **Weaker, on purpose.** A deletion beside a co-editor's change is no longer made. It must be marked and listed, so no word is lost and nothing is hidden |
+| BR5's marked test | Yes. The case that left it is a passing row, with the exact result |
+| The story in which the notice lists a paragraph; `checkFallback` | Stricter. A paragraph that is listed as present excuses no unmade change |
+| The two hand-written laptops that decline now send a Pong | Yes. The real client of 1.0 does, and was tried |
+| RC1's test, in which Ben reconnects | Yes, for what can be promised. It first demands the pin, and Ben has lost his access. It did not try a copy that had started less often: BB1 |
+| The player retires no leaver | Stricter. Its new check is off once a disk is cloned, and no check asks that a clone keeps its pin |
+| The simulator's `strayPin` | Stricter: a restore excuses no pin. It still retires after a swapped disk, so it could not see BB1 either |
+| The sieges without a discard or a limit on marks; the simulator without `seesOnlyTheName` | Stricter. Its backups note that they have begun, as real ones do |
+| `strace.ts` | Yes. It is a move, but for two filters. The word must still be seen masked on a socket, and the count of answers is still exact |
+| The test of the versions' bytes skips under `-short` | Yes, as long as the plain run has it |
+| `cutPower` without a mounted image | Yes. It could only have hit another file system. It would be better to fail there than to return |

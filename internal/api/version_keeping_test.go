@@ -15,7 +15,6 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -388,9 +387,8 @@ func TestADeletedBookGetsAVersionThoughManyLargerDeletionsFollow(t *testing.T) {
 
 // Ann writes and deletes one draft after another.
 func TestEachOfManyLargeDeletionsBetweenTwoCutsGetsAVersion(t *testing.T) {
-	knownbug.Open(t, "LD4")
 	n := newVersionedNovel(t, "The opening.")
-	const drafts = 20
+	const drafts = 40
 	for i := range drafts {
 		draft := pageOfText(fmt.Sprint("draft", i))
 		n.saved(n.doc.Insert(0, draft))

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -53,9 +54,35 @@ func (o *Owner) releaseLeaversPins() {
 	}
 }
 
-// Farewell releases the pins of a laptop that says again that it has left, unless a copy of it has asked since.
-func (o *Owner) Farewell(id, lastAsk uint64) {
-	if m := o.ledger.Member(id); m.IsLaptop() && m.Ask <= lastAsk {
+// Farewell releases the pins of a laptop that says again that it has left, unless a copy of it has been granted a cut since.
+// The numbers of asks alone do not show that, once the log has forgotten the Leave: a copy counts its starts by itself.
+//
+// A grant of no cut comes first. It records the last ask, as the Leave did, and tells an adoption what the Retire is for.
+func (o *Owner) Farewell(id, lastAsk, lastSeen uint64) {
+	if m := o.ledger.Member(id); m.IsLaptop() && !m.Gone() && m.Ask <= lastAsk && m.Seen <= lastSeen {
+		o.log(&manuscriptlog.Entry{Kind: manuscriptlog.Grant, ID: id, Number: lastAsk, Name: m.Name, Time: m.Seen, Cut: manuscriptlog.NoCut})
 		o.Retire(id)
 	}
+}
+
+// grantTime dates a grant no earlier than the member's last, which Farewell would otherwise take for a copy's. It does not
+// follow a clock that was far ahead, since that would keep the pin from expiring.
+func grantTime(m *manuscriptlog.Member, now uint64) uint64 {
+	if m.Seen > now+seenWithin {
+		return now
+	}
+	return max(now, m.Seen)
+}
+
+// isFarewell reports whether two entries in a row are those that Farewell logs.
+func isFarewell(first, second savedEntry) bool {
+	return first.Kind == manuscriptlog.Grant && first.Cut == manuscriptlog.NoCut && second.Kind == manuscriptlog.Retire && second.laptop == first.ID
+}
+
+// relogFarewell is relog for those. The adopted state may show that a copy of the laptop has joined again since it left.
+func (a *adoption) relogFarewell(grant manuscriptlog.Entry) error {
+	if m := a.after.Member(grant.ID); m.Gone() || m.Ask > grant.Number {
+		return nil
+	}
+	return cmp.Or(a.add(grant), a.retire(grant.ID))
 }

@@ -133,7 +133,7 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	patch, skipped := bringIn(baseText, mine, currentText)
 	if m.edits, err = current.Doc.Edit(text.Author{Replica: protocol.ReplicaID(m.member, 0)}, patch); err == nil {
 		m.base = &manuscriptlog.Base{Ledger: f.ledger, Text: func() (delta.Delta, error) { return mine, nil }}
-		m.base.Note = recovered.Describe(patch, skipped)
+		m.base.Note = recovered.DescribeMerge(baseText, currentText, patch, skipped)
 		m.isNew = true
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/wire"
 )
 
@@ -56,6 +57,7 @@ type Departure struct {
 	Manuscript string
 	Key        Key    // shows that it is the laptop's own word
 	Ask        uint64 // the number of its last ask; a later one is from a copy of its disk, which has stayed
+	Seen       uint64 // the time of its last grant; so is a later one, though a copy's asks may have lower numbers
 }
 
 // The first byte of a note.
@@ -70,6 +72,7 @@ func (d Departure) Note() []byte {
 	w.Text(d.Manuscript)
 	w.Raw(d.Key[:])
 	w.Uint(d.Ask)
+	w.Uint(d.Seen)
 	return w
 }
 
@@ -90,7 +93,8 @@ func OpenNote(clusterKey, note []byte) (d Departure, ok bool) {
 	r.Require(r.Byte() == plainNote)
 	d.Manuscript = r.Text()
 	copy(d.Key[:], r.Raw(len(d.Key)))
-	d.Ask = r.Uint()
+	d.Ask = r.Upto(manuscriptlog.MaxNumber)
+	d.Seen = r.Uint()
 	return d, r.Done() == nil && CheckName(d.Manuscript) == nil
 }
 

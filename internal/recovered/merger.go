@@ -170,6 +170,7 @@ func (m *merger) conflict(p passage, missing []paragraph) {
 		switch c := m.inCurrent[index]; {
 		case c == unmatched && !m.othersAdded:
 			// Nothing is left of it.
+		case m.putsBack(p, steps[:n]):
 		case c != unmatched && !m.onlyPropose && m.deletesWhole(p, steps[:n]):
 			m.out.place(m.out.starts[c], delta.Delta{{Delete: m.base[index].content.Len()}})
 		default:
@@ -183,8 +184,13 @@ func (m *merger) conflict(p passage, missing []paragraph) {
 func (m *merger) deletesWhole(p passage, steps []step) bool {
 	par := m.base[steps[0].paragraph]
 	keepsWords := slices.ContainsFunc(steps, func(s step) bool { return s.Retain > 0 && s.offset+s.Retain > 1 })
-	retyped := slices.ContainsFunc(p.result, func(other paragraph) bool { return other.id == par.id })
-	return steps[len(steps)-1].Delete > 0 && !keepsWords && !retyped && !par.placeholder
+	return steps[len(steps)-1].Delete > 0 && !keepsWords && copiesOf(par, p.result) == 0 && !par.placeholder
+}
+
+// putsBack reports whether the steps delete a whole paragraph that the passage's result has as often as its base.
+func (m *merger) putsBack(p passage, steps []step) bool {
+	par := m.base[steps[0].paragraph]
+	return steps[0].Delete == par.content.Len() && copiesOf(par, p.result) >= copiesOf(par, m.base[p.from:p.to])
 }
 
 // skip lists the deletions and formats among the steps over one paragraph.

@@ -35,6 +35,15 @@ func equal(a, b []paragraph) bool {
 	return slices.EqualFunc(a, b, func(x, y paragraph) bool { return x.id == y.id })
 }
 
+func copiesOf(par paragraph, among []paragraph) (n int) {
+	for i := range among {
+		if among[i].id == par.id {
+			n++
+		}
+	}
+	return n
+}
+
 func join(paragraphs []paragraph) (doc delta.Delta) {
 	for _, par := range paragraphs {
 		doc = append(doc, par.content...)
@@ -110,7 +119,8 @@ func firstLine(s string) string {
 // unformatted returns stand-ins for some paragraphs, which are equal if their words are.
 func (n *interner) unformatted(paragraphs []paragraph) (plain []paragraph) {
 	for _, par := range paragraphs {
-		plain = append(plain, paragraph{id: n.number([]byte(par.content.Text()))})
+		par.id = n.number([]byte(par.content.Text()))
+		plain = append(plain, par)
 	}
 	return plain
 }

@@ -105,26 +105,25 @@ func (m *merger) divide(change delta.Delta) (passages []passage) {
 	return passages
 }
 
-// compare returns the passages that turn the base into another version. It pairs equal paragraphs, and between those the
-// ones that differ only in their format. What lies between two pairs is replaced as a whole.
+// compare returns the passages that turn the base into another version. It pairs the paragraphs that surely have the same
+// words. What lies between two pairs is replaced as a whole, so all of it counts as typed.
 func (m *merger) compare(mine []paragraph) (passages []passage) {
-	eachStretch(match(m.base, mine), len(mine), func(from, to pair) {
-		base, mine := m.base[from.a:to.a], mine[from.b:to.b]
-		sameWords := match(m.table.unformatted(base), m.table.unformatted(mine))
-		eachStretch(sameWords, len(mine), func(start, end pair) {
-			if start != end {
-				passages = append(passages, m.replacing(from.a+start.a, from.a+end.a, mine[start.b:end.b]))
-			}
-			if end.a < len(base) {
-				passages = append(passages, m.reformatting(from.a+end.a, mine[end.b]))
-			}
-		})
+	eachStretch(matchSurely(m.table.unformatted(m.base), m.table.unformatted(mine)), len(mine), func(from, to pair) {
+		if from != to {
+			passages = append(passages, m.replacing(from.a, to.a, mine[from.b:to.b]))
+		}
+		if to.a < len(m.base) && m.base[to.a].id != mine[to.b].id {
+			passages = append(passages, m.reformatting(to.a, mine[to.b]))
+		}
 	})
 	return passages
 }
 
 func (m *merger) replacing(from, to int, result []paragraph) passage {
 	p := passage{from: from, to: to, result: result}
+	for i := range result {
+		result[i].typedIn = true
+	}
 	for _, op := range join(result) {
 		p.steps = append(p.steps, step{Op: op, paragraph: from})
 	}

@@ -151,6 +151,16 @@ func Describe(patch delta.Delta, skipped []Skipped) string {
 	return strings.Join(parts, "; ")
 }
 
+// DescribeMerge is Describe for a result of Merge, which cannot see that words were deleted and typed again. That matters
+// if others have changed their paragraph.
+func DescribeMerge(base, current, patch delta.Delta, skipped []Skipped) string {
+	said := Describe(patch, skipped)
+	if slices.Contains(newMerger(base, current).inCurrent, unmatched) {
+		said = strings.TrimPrefix(said+"; words that were typed again just as they were may have gone with others' deletions", "; ")
+	}
+	return said
+}
+
 func quote(s string) string {
 	const longest = 60
 	words := []rune(strings.ReplaceAll(s, "\n", "¶"))

@@ -239,6 +239,42 @@ func TestReplayLosesNoMoreWordsThanRelease1(t *testing.T) {
 	}
 }
 
+// In these of the random merges, the laptop's text has a paragraph that only reads like one of the base.
+func TestMergeTakesNoTwinOrSpliceForAnUnchangedParagraph(t *testing.T) {
+	for vocabulary, seeds := range map[int][]int{2: {31807, 91723, 92613}, 3: {26996, 32837, 55959}, 10: {16484, 26996, 44866}} {
+		for _, seed := range seeds {
+			base, mine, current, exact := randomMerge(seed, vocabulary)
+			patch, _ := Merge(base, delta.Compose(base, mine), current)
+			has := tally(delta.Compose(current, patch), nil)
+			for word, n := range tally(exact, nil) {
+				if has[word] < n {
+					t.Errorf("with a vocabulary of %d, seed %d loses %s", vocabulary, seed, word)
+				}
+			}
+		}
+	}
+}
+
+func TestMergeListsNoDeletionOfAParagraphThatTheLaptopHas(t *testing.T) {
+	patch, skipped := Merge(doc("|a|*|b|*|c"), doc("|a|*|B|*|c"), doc("|a|*|b!|*|c"))
+	if want := []Skipped{{Text: "\nb"}}; !reflect.DeepEqual(skipped, want) {
+		t.Errorf("it lists %v, with the patch %v", skipped, patch)
+	}
+	if got := delta.Compose(doc("|a|*|b!|*|c"), patch); Count(got) != 1 {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestMergeWarnsOfTypingThatItCannotSee(t *testing.T) {
+	base := doc("|a|Yes.|b") // the laptop has typed "Yes." again, which leaves the same text
+	for current, inDoubt := range map[string]bool{"|a|b": true, "|a|Yes.|b|c": false} {
+		patch, skipped := Merge(base, base, doc(current))
+		if said := DescribeMerge(base, doc(current), patch, skipped); strings.Contains(said, "typed again just as") != inDoubt {
+			t.Errorf("into %s it says %q", current, said)
+		}
+	}
+}
+
 // Another history has the same three inputs, and deserves the result that this one gets: the co-editor has done nothing.
 func TestReplayTellsACoEditorsWordsFromEqualOnes(t *testing.T) {
 	knownbug.Open(t, "BR5")

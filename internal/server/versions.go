@@ -18,9 +18,15 @@ func (j *job) keepVersions(a manuscriptlog.Archive) error {
 	if s.cfg.KeepVersions == 0 {
 		return nil
 	}
-	ctx, cancel := s.env.Timeout(jobTimeout)
-	defer cancel()
-	return s.VersionsOf(j.file.log.Name, j.ledger).Computing(j.compute).KeepMoments(ctx, a, s.Date(), s.cfg.KeepVersions)
+	log := s.VersionsOf(j.file.log.Name, j.ledger).Computing(j.compute)
+	for {
+		ctx, cancel := s.env.Timeout(jobTimeout)
+		more, err := log.KeepNextMoments(ctx, a, s.Date(), s.cfg.KeepVersions)
+		cancel()
+		if !more || err != nil {
+			return err
+		}
+	}
 }
 
 // Versions returns the log of a manuscript's versions. Its heavy work shares the cores that cuts may use.

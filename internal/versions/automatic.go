@@ -26,20 +26,45 @@ type moment struct {
 
 const nobody = -1
 
-// maxMoments bounds the work that one search can cause. Beyond it, the smallest deletions are left to the next search,
-// and get no version if a cut comes first. The earliest is never left, as its version has all the text that is older.
+// maxMoments bounds the work of one call, since each version takes a replay and a comparison of the whole text.
 const maxMoments = 16
 
 // KeepMoments stores a version from just before each large deletion and each fallback in a manuscript's archive, unless
-// that has been done. A cut calls it before it discards the log, so no crash can come between the two. So does anybody
-// who lists the versions, so that a writer who has just lost a chapter need not wait for the cut. It keeps the
-// archive's bases too.
+// that has been done. Whoever lists the versions calls it, so that a writer who has just lost a chapter need not wait for
+// the cut. If there are very many, it leaves the smallest to the next call. It keeps the archive's bases too.
 func (l Log) KeepMoments(ctx context.Context, a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
+	return l.keepChosen(ctx, a, now, lifetime, func(due []moment) []moment { return mostNeeded(due, maxMoments) })
+}
+
+// KeepNextMoments is KeepMoments for a cut, which calls it until there are no more, and only then discards the log. So no
+// crash can come between the two.
+func (l Log) KeepNextMoments(ctx context.Context, a manuscriptlog.Archive, now time.Time, lifetime time.Duration) (more bool, err error) {
+	err = l.keepChosen(ctx, a, now, lifetime, func(due []moment) []moment {
+		more = len(due) > maxMoments
+		return due[:min(len(due), maxMoments)]
+	})
+	return more, err
+}
+
+// mostNeeded returns the largest of some moments that are in order. It always keeps the earliest, as its version has all the
+// text that is older.
+func mostNeeded(moments []moment, n int) []moment {
+	if len(moments) > n {
+		slices.SortStableFunc(moments[1:], func(a, b moment) int { return cmp.Compare(b.size, a.size) })
+		moments = moments[:n]
+		slices.SortStableFunc(moments, byPoint)
+	}
+	return moments
+}
+
+func byPoint(a, b moment) int { return a.point.compare(b.point) }
+
+func (l Log) keepChosen(ctx context.Context, a manuscriptlog.Archive, now time.Time, lifetime time.Duration, choose func([]moment) []moment) error {
 	if err := l.keepBasesIn(ctx, a, now, lifetime); err != nil {
 		return err
 	}
 	for {
-		if err := l.keepMoments(ctx, a, now, lifetime); !errors.Is(err, errErasedMeanwhile) {
+		if err := l.keepMoments(ctx, a, now, lifetime, choose); !errors.Is(err, errErasedMeanwhile) {
 			return err
 		}
 	}
@@ -47,7 +72,7 @@ func (l Log) KeepMoments(ctx context.Context, a manuscriptlog.Archive, now time.
 
 var errErasedMeanwhile = errors.New("versions have been erased since the search")
 
-func (l Log) keepMoments(ctx context.Context, a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
+func (l Log) keepMoments(ctx context.Context, a manuscriptlog.Archive, now time.Time, lifetime time.Duration, choose func([]moment) []moment) error {
 	var found *search
 	searchWith := func(known *Set) error {
 		return l.compute(func() (err error) {
@@ -69,16 +94,11 @@ func (l Log) keepMoments(ctx context.Context, a manuscriptlog.Archive, now time.
 	if err != nil {
 		return err
 	}
-	moments := slices.DeleteFunc(found.moments, func(m moment) bool { return slices.Contains(known.handled, m.id) })
-	byPoint := func(a, b moment) int { return a.point.compare(b.point) }
-	slices.SortStableFunc(moments, byPoint)
-	if len(moments) > maxMoments {
-		slices.SortStableFunc(moments[1:], func(a, b moment) int { return cmp.Compare(b.size, a.size) })
-		moments = moments[:maxMoments]
-		slices.SortStableFunc(moments, byPoint)
-	}
+	slices.SortStableFunc(found.moments, byPoint)
+	due := mostNeeded(found.moments, maxAutomatic) // any more would only push out others
+	due = slices.DeleteFunc(due, func(m moment) bool { return slices.Contains(known.handled, m.id) })
 
-	for _, m := range moments {
+	for _, m := range choose(due) {
 		err := l.Update(ctx, func(s *Set) error {
 			if erasures, err := s.erasuresIn(a); err != nil || !maps.Equal(erasures, found.erasures) {
 				return cmp.Or(err, errErasedMeanwhile)

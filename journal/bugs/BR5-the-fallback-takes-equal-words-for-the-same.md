@@ -28,7 +28,7 @@ In how many of the same 100,000 merges some word is there less often than in the
 | the owner's `Merge`, apart from those that it lists | 10 | 11 | 7 | 0 |
 | the owner's `Merge`, with those | 82 | 55 | 19 | 3 |
 
-The owner's merge has only the two texts, and so lacks fixes 3 and 4 on the laptop's side. In its place 1.0 made no deletion at all (SY3).
+The owner's merge has only the two texts, and so lacked fixes 3 and 4 on the laptop's side; [BB2](BB2-the-late-merge-took-twins-for-unchanged.md) gave it the second. In its place 1.0 made no deletion at all (SY3).
 
 **What stays, and the proof.** A co-editor deletes "Yes." and types it again, while the laptop deletes it. Once a cut has renamed the characters, and the pin
 is gone, the laptop and the service hold the same text as if the co-editor had done nothing. There the word must go (SY9), so it goes here. The ten merges
@@ -40,3 +40,5 @@ this, and the version from before it has the words.
 `TestReplayTellsACoEditorsWordsFromEqualOnes`, marked as expected to fail.
 
 **Cost.** More paragraphs are marked. With 50 words, 31% of the merges are exact, where about 34% were.
+
+**Attacked.** Each of the owner's 28 losses was traced, which gave BB2.

@@ -11,3 +11,6 @@ request. So the relay sends a Ping with the request, and takes a Close for a ref
 **Tests.** `TestALaptopThatOnlyClosesAManuscriptIsStillAskedForProof` and `TestALaptopOfRelease1DeclinesOnlyWhatItHasRead` in `client`.
 
 **Cost.** One byte in that frame, which 1.0 ignores, and a Ping for each request.
+
+**Attacked.** The real client of 1.0 sent its Leave into a dead line, and the server came back with an old disk. It left after 67 s, which fits two
+refusals with its pauses of 30 s, and held no pin. That is too slow to keep as a test.

@@ -15,3 +15,6 @@ story `recovery-and-laptops-that-have-left`. The random restores and the simulat
 
 **Cost.** See the changelog. A laptop that is of 1.0, or never connects again, cannot say that it has left. Nor is it prompted to by a store
 that has gone back in time without anybody noticing, so the simulator's operator still retires those pins (2 of the first 4,000 seeds).
+
+**Attacked.** Copies of the leaver's disk lost their pins in two ways: [BB1](BB1-a-repeated-leave-retired-a-copy.md). By reading, a laptop that opens the manuscript again has a
+new key, and a stranger needs the key as he would for a hello. The keys that he can guess are those of merges, which hold no pin.

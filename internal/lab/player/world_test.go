@@ -175,6 +175,8 @@ func (w *world) serviceStep(s step) (err error) {
 		w.tellLedger()
 	case "settle":
 		return w.settle()
+	case "tomorrow":
+		w.service.Now += day
 	case "failover":
 		archive, err := w.service.Archive()
 		return cmp.Or(err, w.restartService(archive, w.log))

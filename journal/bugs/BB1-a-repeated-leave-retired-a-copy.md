@@ -1,0 +1,21 @@
+# BB1: a repeated leave retired a copy of the leaver's disk
+
+**How it showed.** By reading [RC1](RC1-a-restore-brings-back-leavers-pins.md)'s fix, and then in two stories. The copy lost its pin, and its unsent edits came back
+only by the fallback.
+
+**Causes.**
+
+1. The owner took every ask with a number up to the leaver's last for the leaver's. But a copy counts its starts by itself. It is pushed above the
+   leaver's numbers only by a log that has the Leave, and a restored one has not.
+2. A copy had joined again in the lost log. The leaver was first to return, and released the backup's pin. The adoption of the copy's
+   state then logged that Retire again, on the copy's new pin.
+
+**Fix.** The note has the time of the leaver's last grant too, and a later grant is a copy's. The release is logged as a Grant of no cut, with the leaver's
+last ask, and a Retire. An adoption drops that pair if its state has a later ask.
+
+**A failed attempt.** With the times alone, 1 of 300 simulated restores kept a leaver's pin: a fast clock had dated the grant in the backup. So a member's
+grants are now never dated backwards, unless by over 12 hours.
+
+**Tests.** The stories `recovery-keeps-the-pin-of-a-leavers-copy` and `recovery-adopts-a-copy-that-joined-after-the-leave`.
+
+**What stays.** The first cause needs clocks that put the copy's grant after the leaver's. If they do not, the copy falls back, and loses no words.
