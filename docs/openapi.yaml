@@ -187,7 +187,7 @@ paths:
     get:
       operationId: listVersions
       summary: List the versions, newest first
-      description: It includes the version from before any large deletion that has been saved. See features.md.
+      description: It includes the version from before any large deletion that has been saved, but adds at most 16 at a time. See features.md.
       x-level: read
       parameters:
         - { name: stored_only, in: query, description: "For a stuck manuscript: do not read the edits since its last cut.", schema: { type: boolean } }

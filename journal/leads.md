@@ -41,7 +41,7 @@ Rows such as D74 are those of [the promises](../audit/promises.md).
 | Split passages, moved sentences, inline nodes | true; the replay reads the same, and D19 excepts the first | |
 | Words are accepted unseen; Word's export accepts breaks | no row. By reading | D113 is about dropping. The export lists those breaks, as D66 asks |
 | An image is pasted after its removal, or a restore | true if no laptop has it; D49 and D79 allow that | Ran `TestAnUnusedImageStaysForSevenDays` and `TestABackupKeepsTheImagesThatItHasSeen` (new) |
-| A writer can push out versions | **[LD2](bugs/LD2-versions-were-pushed-out.md)**, fixed; **[LD4](bugs/LD4-not-every-deletion-gets-a-version.md)**, open | Ran both. An hourly import did it too |
+| A writer can push out versions | **[LD2](bugs/LD2-versions-were-pushed-out.md)**, fixed; **[LD4](bugs/LD4-not-every-deletion-gets-a-version.md)**, fixed later | Ran both. An hourly import did it too |
 | A browser may clear unsent edits | true; only the browser decides | The editor calls `persist()`, and the guide tells applications to |
 | Tabs of two releases share an engine | holds | `mixed-tabs.test.ts`, with 1.0's real tabs |
 | Stalls at the peak; `make trials` | not tried, since they need a quiet machine | |
