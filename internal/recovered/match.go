@@ -88,6 +88,20 @@ func withoutSplices(inB []int, a []paragraph, lenB int) []int {
 	return sure
 }
 
+// withTwinsInPlace adds the equal paragraphs that have the same place in stretches of the same length, such as the empty lines
+// around one that has changed.
+func withTwinsInPlace(inB []int, a, b []paragraph) []int {
+	all := slices.Clone(inB)
+	eachStretch(inB, len(b), func(from, to pair) {
+		for i := 0; i < to.a-from.a && to.a-from.a == to.b-from.b; i++ {
+			if a[from.a+i].id == b[from.b+i].id {
+				all[from.a+i] = from.b + i
+			}
+		}
+	})
+	return all
+}
+
 // eachStretch calls f with what lies before each match, and after the last. That may be nothing.
 func eachStretch(inB []int, lenB int, f func(from, to pair)) {
 	var from pair

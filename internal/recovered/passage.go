@@ -108,7 +108,8 @@ func (m *merger) divide(change delta.Delta) (passages []passage) {
 // compare returns the passages that turn the base into another version. It pairs the paragraphs that surely have the same
 // words. What lies between two pairs is replaced as a whole, so all of it counts as typed.
 func (m *merger) compare(mine []paragraph) (passages []passage) {
-	eachStretch(matchSurely(m.table.unformatted(m.base), m.table.unformatted(mine)), len(mine), func(from, to pair) {
+	a, b := m.table.unformatted(m.base), m.table.unformatted(mine)
+	eachStretch(withTwinsInPlace(matchSurely(a, b), a, b), len(mine), func(from, to pair) {
 		if from != to {
 			passages = append(passages, m.replacing(from.a, to.a, mine[from.b:to.b]))
 		}

@@ -256,12 +256,17 @@ func TestMergeTakesNoTwinOrSpliceForAnUnchangedParagraph(t *testing.T) {
 }
 
 func TestMergeListsNoDeletionOfAParagraphThatTheLaptopHas(t *testing.T) {
-	patch, skipped := Merge(doc("|a|*|b|*|c"), doc("|a|*|B|*|c"), doc("|a|*|b!|*|c"))
+	_, skipped := Merge(doc("|a|*|b|*|c"), doc("|a|*|B|more|*|c"), doc("|a|*|b!|*|c"))
 	if want := []Skipped{{Text: "\nb"}}; !reflect.DeepEqual(skipped, want) {
-		t.Errorf("it lists %v, with the patch %v", skipped, patch)
+		t.Errorf("it lists %v", skipped)
 	}
-	if got := delta.Compose(doc("|a|*|b!|*|c"), patch); Count(got) != 1 {
-		t.Errorf("got %v", got)
+}
+
+func TestMergeMakesAChangeBetweenEmptyLinesExactly(t *testing.T) {
+	current := doc("|a||b||C||d")
+	patch, skipped := Merge(doc("|a||b||c||d"), doc("|a||B||c||d"), current)
+	if got := delta.Compose(current, patch); !got.Equal(doc("|a||B||C||d")) || len(skipped) > 0 {
+		t.Errorf("got %v and %v", got, skipped)
 	}
 }
 
