@@ -102,3 +102,16 @@ func TestAVersionThatStandsInForANewOneLastsAsLong(t *testing.T) {
 		t.Errorf("just before the second export's time is up, the versions are %+v", kept)
 	}
 }
+
+// All the versions that one search makes have the same time, Ann's two drafts as well as Mallory's noise.
+func TestABurstSparesAnEarlierOne(t *testing.T) {
+	var s Set
+	must(s.Add(madeAt(Deletion, 0), delta.Delta{{Insert: "One draft."}}))
+	second := must(s.Add(madeAt(Deletion, 0), delta.Delta{{Insert: "Another."}}))
+	for i := range maxAutomatic {
+		must(s.Add(madeAt(Deletion, time.Hour+time.Duration(i/maxMoments)*time.Second), delta.Delta{{Insert: fmt.Sprint("Noise ", i)}}))
+	}
+	if _, kept := s.Get(second.ID); !kept {
+		t.Error("her second draft is gone")
+	}
+}

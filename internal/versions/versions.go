@@ -367,7 +367,7 @@ func (s *Set) dropExcess() error {
 }
 
 // leastNeeded returns the ID of an automatic version other than the newest: the oldest export's, which guards against no
-// loss, or else the one that came soonest after another. So a burst of versions pushes out its own, and not those of the
+// loss, or else the newest of those that came soonest after another. So a burst pushes out its own, and not those of the
 // text that it has destroyed. Any two versions are within the limits, so there is always one to return.
 func (s *Set) leastNeeded() (id int) {
 	var shortest time.Duration
@@ -378,7 +378,7 @@ func (s *Set) leastNeeded() (id int) {
 		if v.Reason == Named || i == 0 {
 			continue
 		}
-		if gap := v.Time.Sub(s.versions[i-1].Time).Abs(); id == 0 || gap < shortest {
+		if gap := v.Time.Sub(s.versions[i-1].Time).Abs(); id == 0 || gap <= shortest {
 			id, shortest = v.ID, gap
 		}
 	}

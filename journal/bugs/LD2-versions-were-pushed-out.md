@@ -14,3 +14,5 @@ version that goes leaves one from shortly before. The newest always stays. A cut
 
 **Cost and limits.** Versions can take more room. There must still be a limit, since a server reads all of a manuscript's versions at once. So with
 over 1,000 in 30 days some still go early: see [LD4](LD4-not-every-deletion-gets-a-version.md). A node of 1.0 that adds a version applies the old limits.
+
+**Attacked.** Ties went against the oldest versions: [BB3](BB3-a-burst-pushed-out-an-earlier-one.md).
