@@ -177,7 +177,7 @@ There was no time for plain `make audit`. No run of restores met a merge by the 
 | RC1's test, in which Ben reconnects | Yes, for what can be promised. It first demands the pin, and Ben has lost his access. It did not try a copy that had started less often: BB1 |
 | The player retires no leaver | Stricter. Its new check is off once a disk is cloned, and no check asks that a clone keeps its pin |
 | The simulator's `strayPin` | Stricter: a restore excuses no pin. It still retires after a swapped disk, so it could not see BB1 either |
-| The sieges without a discard or a limit on marks; the simulator without `seesOnlyTheName` | Stricter. Its backups note that they have begun, as real ones do |
+| The sieges without a discard or a limit on marks; the simulator without `seesOnlyTheName` | Stricter, though one siege has its limit again (FL1). Its backups note that they have begun, as real ones do |
 | `strace.ts` | Yes. It is a move, but for two filters. The word must still be seen masked on a socket, and the count of answers is still exact |
 | The test of the versions' bytes skips under `-short` | Yes, as long as the plain run has it |
 | `cutPower` without a mounted image | Yes. It could only have hit another file system. It would be better to fail there than to return |

@@ -160,6 +160,7 @@ func (m *merger) conflict(p passage, missing []paragraph) {
 		m.out.addRecovered(before, par)
 	}
 
+	had, has := copiesIn(m.base[p.from:p.to]), copiesIn(p.result)
 	steps := slices.DeleteFunc(slices.Clone(p.steps), func(s step) bool { return s.Insert != "" })
 	for len(steps) > 0 {
 		index := steps[0].paragraph
@@ -167,12 +168,14 @@ func (m *merger) conflict(p passage, missing []paragraph) {
 		for n < len(steps) && steps[n].paragraph == index {
 			n++
 		}
+		par := m.base[index]
 		switch c := m.inCurrent[index]; {
 		case c == unmatched && !m.othersAdded:
 			// Nothing is left of it.
-		case m.putsBack(p, steps[:n]):
-		case c != unmatched && !m.onlyPropose && m.deletesWhole(p, steps[:n]):
-			m.out.place(m.out.starts[c], delta.Delta{{Delete: m.base[index].content.Len()}})
+		case steps[0].Delete == par.content.Len() && has[par.id] >= had[par.id]:
+			// The passage puts it back.
+		case c != unmatched && !m.onlyPropose && has[par.id] == 0 && m.deletesWhole(steps[:n]):
+			m.out.place(m.out.starts[c], delta.Delta{{Delete: par.content.Len()}})
 		default:
 			m.skip(steps[:n])
 		}
@@ -181,16 +184,10 @@ func (m *merger) conflict(p passage, missing []paragraph) {
 }
 
 // deletesWhole reports whether the steps over one paragraph leave at most its line break, for another's words.
-func (m *merger) deletesWhole(p passage, steps []step) bool {
+func (m *merger) deletesWhole(steps []step) bool {
 	par := m.base[steps[0].paragraph]
 	keepsWords := slices.ContainsFunc(steps, func(s step) bool { return s.Retain > 0 && s.offset+s.Retain > 1 })
-	return steps[len(steps)-1].Delete > 0 && !keepsWords && copiesOf(par, p.result) == 0 && !par.placeholder
-}
-
-// putsBack reports whether the steps delete a whole paragraph that the passage's result has as often as its base.
-func (m *merger) putsBack(p passage, steps []step) bool {
-	par := m.base[steps[0].paragraph]
-	return steps[0].Delete == par.content.Len() && copiesOf(par, p.result) >= copiesOf(par, m.base[p.from:p.to])
+	return steps[len(steps)-1].Delete > 0 && !keepsWords && !par.placeholder
 }
 
 // skip lists the deletions and formats among the steps over one paragraph.

@@ -35,13 +35,13 @@ func equal(a, b []paragraph) bool {
 	return slices.EqualFunc(a, b, func(x, y paragraph) bool { return x.id == y.id })
 }
 
-func copiesOf(par paragraph, among []paragraph) (n int) {
-	for i := range among {
-		if among[i].id == par.id {
-			n++
-		}
+// copiesIn counts paragraphs by their ids.
+func copiesIn(paragraphs []paragraph) map[rune]int {
+	copies := map[rune]int{}
+	for _, par := range paragraphs {
+		copies[par.id]++
 	}
-	return n
+	return copies
 }
 
 func join(paragraphs []paragraph) (doc delta.Delta) {

@@ -367,10 +367,11 @@ func (s *Set) dropExcess() error {
 }
 
 // leastNeeded returns the ID of an automatic version other than the newest: the oldest export's, which guards against no
-// loss, or else the newest of those that came soonest after another. So a burst pushes out its own, and not those of the
+// loss, or else one that came soonest after another, of the latest such burst. So a burst pushes out its own, and not those of the
 // text that it has destroyed. Any two versions are within the limits, so there is always one to return.
 func (s *Set) leastNeeded() (id int) {
 	var shortest time.Duration
+	var madeAt time.Time
 	for i, v := range s.versions[:len(s.versions)-1] {
 		if v.Reason == Export {
 			return v.ID
@@ -378,8 +379,8 @@ func (s *Set) leastNeeded() (id int) {
 		if v.Reason == Named || i == 0 {
 			continue
 		}
-		if gap := v.Time.Sub(s.versions[i-1].Time).Abs(); id == 0 || gap <= shortest {
-			id, shortest = v.ID, gap
+		if gap := v.Time.Sub(s.versions[i-1].Time).Abs(); id == 0 || gap < shortest || gap == shortest && v.Time.After(madeAt) {
+			id, shortest, madeAt = v.ID, gap, v.Time
 		}
 	}
 	return id

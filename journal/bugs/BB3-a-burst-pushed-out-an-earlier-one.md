@@ -4,6 +4,6 @@
 
 **Cause.** The version that came soonest after another goes first. All those of one search have the same time, and the tie went against the oldest.
 
-**Fix.** It goes against the newest. A burst that is spread over many seconds, one version in each, can still take the second draft, as the limits say.
+**Fix.** It goes against the latest search. A burst that is spread over many seconds, one version in each, can still take the second draft, as the limits say.
 
 **Test.** `TestABurstSparesAnEarlierOne`.
