@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -18,6 +17,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -356,49 +356,38 @@ func TestANameThatRelease1DeletedGetsNoFirstComment(t *testing.T) {
 }
 
 // Under release 1.0, a version that was saved while its manuscript was deleted stayed until the next sweep.
-func TestTheVersionsThatRelease1LeftOfADeletedManuscriptAreSwept(t *testing.T) {
-	t.Parallel()
-	for _, then := range []string{"nothing", "made again", "made again and discarded"} {
-		s, _, _ := watchedSite(t)
-		s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "Confidential.")
-		s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
-		left, want := versions.Version{Reason: versions.Named, Name: "Left", Origin: versions.AnyOrigin}, 0
-		if then != "nothing" {
-			s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The second.")
-			s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name": "Own"}`)
-			left.Origin, want = 0, 1
-		}
-		log := s.Servers[0].Versions("book")
-		allSucceed(t, log.Update(s.Ctx, func(set *versions.Set) (err error) {
-			left, err = set.Add(left, delta.Delta{{Insert: "Confidential."}})
-			return err
-		}))
-		if then == "made again and discarded" {
-			s.Do(200, s.Admin, "POST", "manuscripts/book/versions/1/restore", `{"discard": true}`)
-		}
-		s.Do(404, s.Admin, "GET", fmt.Sprintf("manuscripts/book/versions/%d/content", left.ID), "")
-		s.Servers[0].SweepVersions()
-		if got := apitest.Must(log.Load(s.Ctx)).List(); len(got) != want || want > 0 && got[0].Name != "Own" {
-			t.Errorf("%s: the versions are %+v", then, got)
-		}
-	}
+// leaveAVersion stores what release 1.0 does if a version is saved while its manuscript is deleted.
+func leaveAVersion(t *testing.T, s *apitest.Site) {
+	allSucceed(t, s.Servers[0].Versions("book").Update(s.Ctx, func(set *versions.Set) error {
+		_, err := set.Add(versions.Version{Reason: versions.Named, Name: "Left"}, delta.Delta{{Insert: "Confidential."}})
+		return err
+	}))
 }
 
-func TestAVersionThatIsSavedAsADiscardBeginsIsNotSwept(t *testing.T) {
+func TestTheVersionsThatRelease1LeftOfADeletedManuscriptAreSwept(t *testing.T) {
 	t.Parallel()
 	s, _, _ := watchedSite(t)
-	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "A draft.")
-	s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name": "First"}`)
-	log := s.Servers[0].Versions("book")
-	allSucceed(t, log.CarryOver(s.Ctx, versions.AnyOrigin))
-	s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name": "Second"}`)
-	allSucceed(t, log.DropLeftovers(s.Ctx, 1000)) // the discard's Origin
-	if got := apitest.Must(log.Load(s.Ctx)).List(); len(got) != 2 {
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "Confidential.")
+	s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
+	leaveAVersion(t, s)
+	s.Servers[0].SweepVersions()
+	if got := apitest.Must(s.Servers[0].Versions("book").Load(s.Ctx)).List(); len(got) != 0 {
 		t.Errorf("the versions are %+v", got)
 	}
 }
 
-// With the last marked version erased, nothing in the set says that a discard has begun.
+func TestAVersionThatRelease1LeftIsNotTheNextManuscripts(t *testing.T) {
+	knownbug.Open(t, "FJ1")
+	s, _, _ := watchedSite(t)
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "Confidential.")
+	s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
+	s.Do(201, s.Admin, "PUT", "manuscripts/book", "")
+	leaveAVersion(t, s)
+	if got := apitest.JSON[api.Versions](s.Do(200, s.Admin, "GET", "manuscripts/book/versions", "")).Versions; len(got) != 0 {
+		t.Errorf("the versions are %+v", got)
+	}
+}
+
 func TestAVersionThatOverlapsADiscardIsRefusedOrKept(t *testing.T) {
 	t.Parallel()
 	s, st, _ := watchedSite(t)

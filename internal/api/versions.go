@@ -142,16 +142,11 @@ func (a *API) history(r *request) (h history, err error) {
 	return h, err
 }
 
-// has reports whether a stored version is still the manuscript's.
-func (h history) has(v versions.Version) bool {
-	return !v.Expired(time.Now()) && !v.IsLeftover(h.stored.Ledger.Origin)
-}
-
 // version returns the one whose ID is in a path or a query.
 func (h history) version(id string) (versions.Version, error) {
 	number, _ := strconv.Atoi(id)
 	v, ok := h.set.Get(number)
-	if !ok || !h.has(v) {
+	if !ok || v.Expired(time.Now()) {
 		return v, noVersion(id)
 	}
 	return v, nil
@@ -224,7 +219,7 @@ func (a *API) listVersions(r *request) (err error) {
 	}
 	list := Versions{Versions: []Version{}, Stored: summary.Bytes}
 	for _, v := range slices.Backward(h.set.List()) {
-		if h.has(v) {
+		if !v.Expired(time.Now()) {
 			list.Versions = append(list.Versions, describeVersion(v))
 		}
 	}
@@ -399,9 +394,6 @@ func (a *API) restoreByDiscarding(ctx context.Context, r *request, body Restorin
 	}
 	version, err := h.reading(a.converter(ctx, r, nil), r.PathValue("id"), toCompare)
 	if err != nil {
-		return Restored{}, err
-	}
-	if err := a.server.Versions(r.name).DropLeftovers(ctx, h.stored.Ledger.Origin); err != nil {
 		return Restored{}, err
 	}
 	if err := a.server.Versions(r.name).CarryOver(ctx, versions.AnyOrigin); err != nil {

@@ -98,13 +98,6 @@ func (j *job) run() (err error) {
 		}
 	}
 
-	if l := j.ledger; j.cut > 0 && j.cut == l.Origin && j.cut == l.Sealed && !l.Erased {
-		// The file has gone back to before a discard, and the versions with it. Once it is replaced, nothing will show that.
-		if err := j.finishErasure(); err != nil {
-			return err
-		}
-	}
-
 	before := h.stored
 	if j.cut > 0 {
 		a.Segments = append(slices.Clip(a.Segments), fresh)

@@ -85,14 +85,14 @@ func (s *Server) SweepVersions() {
 	}
 }
 
-// sweepLeftovers erases the versions that release 1.0, or a backup, has left of a deleted manuscript.
+// sweepLeftovers erases the versions that release 1.0, or a backup, has left under a deleted name. It never judges those of
+// a living manuscript: nothing tells surely whether they are from before a deletion or a discard.
 func (s *Server) sweepLeftovers(ctx context.Context, name string) error {
-	log := s.Versions(name)
-	if sum, err := log.Summary(ctx); err != nil || sum.Count == 0 || protocol.CheckName(name) != nil {
+	if sum, err := s.Versions(name).Summary(ctx); err != nil || sum.Count == 0 || protocol.CheckName(name) != nil {
 		return err
 	}
 	h, err := fileOf(s.cfg.Store, name).head(ctx)
-	if err != nil || h.ledger.Origin == 0 {
+	if err != nil || !h.ledger.Erased {
 		return err
 	}
 	recovery, _, err := ReadRecovery(ctx, s.cfg.Store)
@@ -100,12 +100,8 @@ func (s *Server) sweepLeftovers(ctx context.Context, name string) error {
 		return err
 	}
 	report, err := s.Call(ctx, name, Stat, 0)
-	switch l := report.Ledger; {
-	case err != nil || l.Sealed < l.Origin || h.base < l.Origin: // the owner has yet to see to them, or to do so again
+	if err != nil || !report.Ledger.Erased {
 		return err
-	case l.Erased:
-		return s.ClearAttached(ctx, name, l)
-	default:
-		return log.DropLeftovers(ctx, l.Origin)
 	}
+	return s.ClearAttached(ctx, name, report.Ledger)
 }

@@ -69,7 +69,7 @@ type Version struct {
 	Expires time.Time // zero if it is Named
 	Length  int       // in characters
 	Digest  string    // the reading's
-	// Origin is the manuscript's Ledger.Origin. See IsLeftover and Log.CarryOver.
+	// Origin is the manuscript's Ledger.Origin. Only nodes of release 1.0 go by it; see Log.CarryOver.
 	Origin uint64
 
 	parent int    // the ID of an earlier version, or 0 for the empty text
@@ -171,9 +171,6 @@ func (s *Set) Add(v Version, reading delta.Delta) (Version, error) {
 	if v.Reason == Named && s.fullOfNamed() {
 		return Version{}, ErrFull
 	}
-	if s.carried() {
-		v.Origin = AnyOrigin
-	}
 	v.ID = s.lastID + 1
 	if err := s.encode(&v, reading, s.versions); err != nil {
 		return Version{}, err
@@ -188,7 +185,7 @@ func (s *Set) Add(v Version, reading delta.Delta) (Version, error) {
 func (s *Set) equivalent(v Version) (Version, bool) {
 	old, ok := s.Find(v.Digest)
 	switch {
-	case !ok || old.Expired(v.Time) || old.IsLeftover(v.Origin):
+	case !ok || old.Expired(v.Time):
 		return old, false
 	case v.Reason == Named:
 		return old, old.ID == s.lastID && old.Name == v.Name

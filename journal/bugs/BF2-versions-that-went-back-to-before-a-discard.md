@@ -5,8 +5,7 @@ the discard, and the partition's log did not. The sweep erased all the versions,
 
 **Cause.** The sweep of [FJ1](FJ1-versions-that-release-1-left.md) took the owner's seal as proof that the versions were marked. The seal is in the other group.
 
-**Fix.** The sweep also waits until the file has the erasure's snapshot, since a file and its versions go back together. An owner that writes that snapshot
-a second time marks the versions first.
+**Fix.** That part of FJ1's fix was undone: no sweep judges a living manuscript's versions by its erasures.
 
 **Test.** `TestTheSweepSparesVersionsThatHaveGoneBackToBeforeADiscard`, in internal/api.
 
