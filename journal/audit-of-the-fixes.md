@@ -181,3 +181,8 @@ There was no time for plain `make audit`. No run of restores met a merge by the 
 | `strace.ts` | Yes. It is a move, but for two filters. The word must still be seen masked on a socket, and the count of answers is still exact |
 | The test of the versions' bytes skips under `-short` | Yes, as long as the plain run has it |
 | `cutPower` without a mounted image | Yes. It could only have hit another file system. It would be better to fail there than to return |
+| `restoreProgress`, in `internal/lab/audit/operate.go` (AF1) | Yes. `showProgress` prints a line without a count until the first one is known. Only that line is newly accepted, and the result must still follow |
+| `web/test/paragraph-ends.test.ts`: the random test no longer has both writers online | **No, weaker.** That case held with the lossy move, and is BE4 now, with a marked test and a line in the README. Waiting until a laptop has noticed that it is offline leaves out the same case |
+| The same: "…if both left…", without its 16 s sleep; BE2's mark | Yes. No time decides any more, and the assertions on the comment and the deletion stay. Taking the mark off is stricter |
+| The same: `tie()` has Ann insert outside her editor | Yes. Her editor could rank her words first, and the swap would then not be tested |
+| `docs/design.md`, reworded for the era at a paragraph's end | **No, a weaker promise** than D19. The wording is restored; see [BG1](bugs/BG1-a-new-era-split-a-passage.md) |

@@ -6,7 +6,8 @@ import "sort"
 // Each edit that stays keeps its place in the list, with its ticks closed up, and one that goes leaves the zero Edit.
 //
 // A mark that starts in the passage goes with it, if it reaches no further than position reach. Withdraw reports false if
-// any other mark names the passage, or if these edits have not typed all of it apart from the text around it.
+// any other mark names the passage, or if these edits have not typed all of it apart from the text around it. It also does if
+// an era would be left out, which the service refuses.
 func (d *Doc) Withdraw(edits []Edit, at, n, reach int) (kept []Edit, ok bool) {
 	d.applyDeferred()
 	w := withdrawal{Doc: d, passage: map[Stamp]bool{}, gone: map[Stamp]bool{}, reach: reach}
@@ -16,12 +17,19 @@ func (d *Doc) Withdraw(edits []Edit, at, n, reach int) (kept []Edit, ok bool) {
 		}
 	}
 	kept = make([]Edit, len(edits))
+	var last, lastKept Stamp
 	for i, e := range edits {
+		if i == 0 || e.Stamp.Cut != last.Cut {
+			lastKept.Era = e.Stamp.Era - 1 // that is logged, or in an earlier edit
+		}
+		skipsEra := last.Era > lastKept.Era && e.Stamp.Era > lastKept.Era+1
+		last = e.Stamp
 		stays, ok := w.takeOut(&e)
-		if !ok {
+		if !ok || stays && skipsEra {
 			return nil, false
 		}
 		if stays {
+			lastKept = e.Stamp
 			e.Stamp, e.At.Stamp, e.End.Stamp = w.closeUp(e.Stamp), w.closeUp(e.At.Stamp), w.closeUp(e.End.Stamp)
 			kept[i] = e
 		} else {

@@ -71,9 +71,9 @@ func (m *Manuscript) canFollowPast(e *manuscriptlog.Entry) bool {
 	case e.Kind == manuscriptlog.Retire:
 		return !m.isMine(e.Member)
 	case e.Kind.InStream() && m.isMine(e.Member):
-		// A copy of the laptop may have gone on with the writer that was running when the disk was copied.
+		// A copy of the laptop may have gone on with the writer that was running when the disk was copied, or swapped a passage.
 		n, items := e.Items(), m.outbox.items
-		return n > 0 && n <= len(items) && items[0].replica == e.Replica && items[n-1].replica == e.Replica
+		return n > 0 && n <= len(items) && items[0].isIn(e, 0) && items[n-1].isIn(e, n-1)
 	}
 	return true
 }

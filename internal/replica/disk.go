@@ -294,6 +294,7 @@ func (m *Manuscript) load(writes [][]byte) error {
 			m.heldCut = it.cut
 		}
 	}
+	m.markFork()
 	released := m.membership == releasing && m.outbox.last(manuscriptlog.Leave) < 0 && row.Gone()
 	if released || m.membership != staying && !m.isWriter() {
 		m.enter(left)

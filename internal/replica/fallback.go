@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -36,7 +37,8 @@ func (why mismatch) String() string {
 
 // An outboxCheck is the result of comparing the outbox with a newer ledger.
 type outboxCheck struct {
-	logged   int // how many of its items the log certainly holds
+	logged   int // how many of its items the log holds, unless a copy of the disk has swapped them
+	proven   int // how many of those a checksum vouches for
 	mismatch mismatch
 }
 
@@ -49,7 +51,7 @@ func (m *Manuscript) checkOutbox(next *manuscriptlog.Ledger) (check outboxCheck)
 	was := m.member(old)
 	row := m.member(next)
 	var whole bool
-	check.logged, whole = m.countLogged(was, row)
+	check.logged, check.proven, whole = m.countLogged(was, row)
 
 	switch {
 	case next.Deletes(old) && m.heldCut != manuscriptlog.NoCut:
@@ -70,20 +72,22 @@ func (m *Manuscript) checkOutbox(next *manuscriptlog.Ledger) (check outboxCheck)
 	return check
 }
 
-// countLogged returns how many items of the outbox a newer version of the laptop's member certainly has, and whether they
-// are all that the member has gained. Its checksums tell, so edits that come back different do not count. If the
-// stream has gone beyond the outbox, as after this disk was copied, no checksum can match, and the items' writer tells.
-func (m *Manuscript) countLogged(was, row *manuscriptlog.Member) (logged int, whole bool) {
+// countLogged returns how many items of the outbox a newer version of the laptop's member has, and whether they are all
+// that the member has gained. Its checksums prove it, so edits that come back different do not count. If the stream has
+// gone beyond the outbox, as after this disk was copied, no checksum need match, and the items' writer tells.
+func (m *Manuscript) countLogged(was, row *manuscriptlog.Member) (logged, proven int, whole bool) {
 	expected := was.Clone()
 	wentOn := row.Count > was.Count+uint64(len(m.outbox.items))
 	for i := 0; i < len(m.outbox.items) && expected.Count < row.Count; i++ {
 		e := m.outbox.items[i].entry()
 		expected.Extend(&e)
-		if row.Continues(expected) || wentOn && row.Writer(expected.Count) == e.Replica {
+		if row.Continues(expected) {
+			logged, proven = i+1, i+1
+		} else if wentOn && row.Writer(expected.Count) == e.Replica {
 			logged = i + 1
 		}
 	}
-	return logged, row.Count == was.Count+uint64(logged) && row.Continues(expected)
+	return logged, proven, row.Count == was.Count+uint64(logged) && row.Continues(expected)
 }
 
 // cutNumberReused reports whether a log means another cut by the number of the laptop's newest. That shows a store which has
@@ -123,7 +127,7 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 	check.logged = max(check.logged, m.countMerged())
 	unsent := slices.ContainsFunc(m.outbox.items[check.logged:], func(it item) bool { return it.kind == manuscriptlog.Edits })
 	if !unsent && check.mismatch != diverged {
-		r.notice = m.noticeOfLoss(next)
+		r.notice = cmp.Or(m.noticeOfLoss(next), m.noticeOfMissingWords(next, check))
 		return r, nil
 	}
 	if m.options.NoFallback {
@@ -191,7 +195,7 @@ func (m *Manuscript) mayBeLogged(next *manuscriptlog.Ledger, check outboxCheck) 
 // mayHaveArrived reports whether the unlogged part of the outbox may have reached the text by another way: from a copy of
 // the disk, which continues the laptop's stream, or by the merge of a lost log, which only follows a restore.
 func (m *Manuscript) mayHaveArrived(next *manuscriptlog.Ledger, check outboxCheck) bool {
-	_, streamIsOwn := m.countLogged(m.member(m.state.Ledger), m.member(next))
+	_, _, streamIsOwn := m.countLogged(m.member(m.state.Ledger), m.member(next))
 	isForgotten := m.member(next).ID == 0
 	return !streamIsOwn || isForgotten || m.formerID != 0 || check.mismatch == diverged || next.Branch != 0
 }
@@ -207,6 +211,22 @@ func (m *Manuscript) noticeOfLoss(next manuscriptlog.State) *Notice {
 		return nil
 	}
 	return &Notice{Kind: FellBack, Reason: diverged.String(), Copy: mine}
+}
+
+// noticeOfMissingWords is for an old copy of a disk, whose edits have all been logged as far as it can tell. But the laptop
+// may have swapped a passage, which is then sent last, and have died before that. The log does not tell such a passage from
+// one that was deleted later. So it is not made again, and the notice keeps a copy. That is nil if no words are missing.
+func (m *Manuscript) noticeOfMissingWords(next manuscriptlog.State, check outboxCheck) *Notice {
+	if check.proven == check.logged {
+		return nil
+	}
+	mine, limit := m.readOwn()
+	_, change := m.ownChange(check.proven, limit)
+	since := delta.DiffWords(delta.Delta{{Insert: mine.Text()}}, delta.Delta{{Insert: next.Doc.Text()}})
+	if len(delta.Compose(change, since).Text()) == len(change.Text())+len(since.Text()) {
+		return nil
+	}
+	return &Notice{Kind: FellBack, Reason: forked.String() + "; some words that were typed on it are not in the text", Copy: mine}
 }
 
 // read returns a text with all its marks, since the fallback writes those back. It fails only on a laptop that limits

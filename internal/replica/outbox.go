@@ -17,6 +17,7 @@ type item struct {
 	edit           text.Edit // of Edits
 	action         uint64    // the action that made it, or 0; see Status
 	write          uint64    // the number of the Write that stores it; it is not sent until that is durable
+	isFork         bool      // a swap has first changed the stream here, so a copy of the disk may send another item
 }
 
 // entry returns the entry that logs just this item.
@@ -26,6 +27,14 @@ func (it *item) entry() manuscriptlog.Entry {
 		e.Edits = []text.Edit{it.edit}
 	}
 	return e
+}
+
+// isIn reports whether an entry's ith item is this one, as far as its writer and its stamp tell.
+func (it *item) isIn(e *manuscriptlog.Entry, i int) bool {
+	if it.replica != e.Replica || (it.kind == manuscriptlog.Edits) != (e.Kind == manuscriptlog.Edits) {
+		return false
+	}
+	return it.kind != manuscriptlog.Edits || it.edit.Stamp == e.Edits[i].Stamp
 }
 
 // An outbox is the laptop's stream beyond what it has seen in the log. The number of items[i] in the stream is
@@ -188,6 +197,9 @@ func (m *Manuscript) Push(n int) [][]byte {
 	}
 	end := o.sent + min(n, len(o.items)-o.sent)
 	for o.sent < end && flying < protocol.PushWindow && o.items[o.sent].write <= m.disk.durable {
+		if m.phase == following && o.sent > 0 && o.items[o.sent-1].isFork {
+			break // a receipt does not tell whose item the log has, so the rest waits for its echo
+		}
 		if !m.greeted {
 			m.hello()
 		}

@@ -8,9 +8,6 @@ import (
 	"github.com/stetsync/stet/text"
 )
 
-// unusedMark is a type of mark that no text has, so that an edit which removes it changes nothing.
-const unusedMark = "stet.swap"
-
 // Swap exchanges two neighbouring passages, from from to middle and from there to to, and reports whether it could. One of
 // them, as mineIsFirst says, must be text that this laptop has typed, and knows that it has never pushed.
 //
@@ -38,21 +35,16 @@ func (m *Manuscript) Swap(from, middle, to int, mineIsFirst bool) bool {
 	if overlay(next, items) != nil {
 		return false
 	}
-	gone := len(m.outbox.items) - len(items)
 	edits, err := next.Edit(text.Author{Replica: m.replica, Types: m.options.Types}, patch.Delta())
-	// The stream must end up longer than it was, or a backup of the disk would make its edits again; see countLogged.
-	for err == nil && len(edits) <= gone {
-		var filler []text.Edit
-		filler, err = next.Mark(text.Author{Replica: m.replica}, place, 1, delta.Attribute{Type: unusedMark})
-		edits = append(edits, filler...)
-	}
 	if err != nil {
 		return false
 	}
 
-	m.outbox.items = items
-	m.outbox.edits -= gone
-	m.outbox.private -= gone
+	m.outbox.items, m.outbox.edits = nil, 0
+	for _, it := range items {
+		m.outbox.add(it)
+	}
+	m.markFork()
 	m.disk.mustReplace = true
 	m.made++
 	m.queueEdits(edits, m.made)
@@ -62,6 +54,9 @@ func (m *Manuscript) Swap(from, middle, to int, mineIsFirst bool) bool {
 
 // outboxWithout returns the outbox's items as they would be, had the n characters from a position never been typed.
 // The next write stores the private ones anew, and they are not sent until then. See text.Doc.Withdraw for reach.
+//
+// An edit that goes leaves a confirmation of its cut, which changes nothing. So each number in the stream keeps its writer,
+// and a backup of the disk does not make its edits again; see countLogged.
 func (m *Manuscript) outboxWithout(at, n, reach int) (items []item, ok bool) {
 	first := len(m.outbox.items) - m.outbox.private
 	var edits []text.Edit
@@ -76,14 +71,26 @@ func (m *Manuscript) outboxWithout(at, n, reach int) (items []item, ok bool) {
 	items = slices.Clone(m.outbox.items[:first])
 	for _, it := range m.outbox.items[first:] {
 		if it.kind == manuscriptlog.Edits {
+			cut := it.edit.Stamp.Cut
 			if it.edit, edits = edits[0], edits[1:]; it.edit.Stamp == (text.Stamp{}) {
-				continue
+				it = item{kind: manuscriptlog.Confirm, cut: cut, replica: it.replica, nonce: it.nonce}
 			}
 		}
 		it.write = m.disk.next()
 		items = append(items, it)
 	}
 	return items, true
+}
+
+// markFork marks the first item that a swap has left in the outbox: a confirmation of the cut that is held already.
+func (m *Manuscript) markFork() {
+	held, found := m.member(m.state.Ledger).Held, false
+	for i := range m.outbox.items {
+		if it := &m.outbox.items[i]; it.kind == manuscriptlog.Confirm {
+			it.isFork = !found && it.cut == held
+			held, found = it.cut, found || it.isFork
+		}
+	}
 }
 
 // Private says that the items of a laptop's stream, from some number on, have never been pushed. It holds until the count

@@ -2,10 +2,15 @@ package replica
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/lab/service"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/text"
 )
 
 // newTie has Bob, offline, type "BOB" where Ann types "ANN", among other edits. He has then caught up, and pushed nothing.
@@ -135,6 +140,8 @@ func TestWordsBegunAtABlocksEndOutrankABreakThatIsSentAtTheSameMoment(t *testing
 		if annTypes {
 			typist, splitter = s.ann, s.bob
 		}
+		s.save(splitter, "-") // the typist may start an era only after somebody else's edit
+		s.sync(typist)
 		at := len([]rune(strings.Split(s.ann.Doc().Text(), "\nTwo")[0]))
 		for a, keys := range map[*actor]string{typist: "abc", splitter: "\nXYZ"} {
 			a.WordsFirst = true
@@ -217,4 +224,179 @@ func TestABackupOfTheDiskFromBeforeASwapDoublesNothing(t *testing.T) {
 			t.Errorf("seed %d: the text has changed", seed)
 		}
 	}
+}
+
+// newLongerTie is a tie after which Bob has gone on editing, and perhaps restarted. It returns his disk from before that.
+func newLongerTie(t *testing.T, seed uint64) (s *scene, backup [][]byte) {
+	s, at, bobIsFirst := newTie(t, seed, func(s *scene) {
+		backup = slices.Clone(s.bob.disk)
+		if seed%2 == 1 {
+			s.restartBob(20)
+		}
+		for range seed % 3 * 4 {
+			_, err := s.bob.Insert(0, "-")
+			s.ok(err)
+		}
+	})
+	if !s.bob.Swap(at, at+3, at+6, bobIsFirst) {
+		t.Fatalf("seed %d: Bob cannot move his text", seed)
+	}
+	s.bob.save()
+	s.bob.save()
+	return s, backup
+}
+
+// sendItems has the log take so many more of a laptop's items.
+func (a *actor) sendItems(n int) {
+	a.Push(0)
+	a.save()
+	for range n {
+		a.link.Send(a.Push(1)...)
+		a.deliver()
+	}
+}
+
+func (s *scene) restartBob(seed uint64) {
+	s.bob.save()
+	private := s.bob.Private()
+	s.bob = s.open(seed, s.bob.disk)
+	s.bob.RestorePrivate(private)
+}
+
+func TestABackupFromBeforeARestartAndASwapDoublesNothing(t *testing.T) {
+	for seed := range uint64(12) {
+		s, backup := newLongerTie(t, seed)
+		s.sync(s.bob)
+		want := s.bob.Doc().Delta()
+		s.bob = s.open(9, backup)
+		s.sync(s.bob)
+		if s.sync(s.ann); !s.ann.Doc().Delta().Equal(want) || !s.bob.Doc().Delta().Equal(want) {
+			t.Errorf("seed %d: the text has changed", seed)
+		}
+	}
+}
+
+func TestABackupKeepsAPassageThatWasSwappedAndNeverSent(t *testing.T) {
+	for seed := range uint64(6) {
+		for sent, all := 0, 1; sent <= all; sent++ {
+			s, backup := newLongerTie(t, seed)
+			all = len(s.bob.outbox.items)
+			s.bob.sendItems(sent)
+
+			kept := ""
+			s.bob = s.open(9, backup)
+			s.bob.options.OnNotice = func(n Notice) { kept += n.Copy.Text() }
+			s.sync(s.bob)
+			if s.sync(s.ann); !strings.Contains(s.ann.Doc().Text()+kept, "BOB") {
+				t.Errorf("seed %d: the passage is gone, if the disk dies after %d of %d items", seed, sent, all)
+			}
+		}
+	}
+}
+
+func TestTwinsOfWhichOneHasSwappedKeepThePassage(t *testing.T) {
+	for seed := range uint64(6) {
+		for sent := range 20 {
+			for _, swapperFirst := range []bool{false, true} {
+				s, backup := newLongerTie(t, seed)
+				twin := s.open(9, backup)
+				if sent%2 == 1 {
+					s.restartBob(30)
+				}
+				for _, a := range []*actor{twin, s.bob} {
+					if a.save(); !a.Status().Following {
+						a.link.Send(a.Poll()...)
+						a.deliver()
+					}
+				}
+				first, second := twin, s.bob
+				if swapperFirst {
+					first, second = second, first
+				}
+				kept := ""
+				for _, a := range []*actor{first, second} {
+					a.options.OnNotice = func(n Notice) { kept += n.Copy.Text() }
+					a.sendItems(0)
+				}
+				first.sendItems(sent)
+				for _, a := range []*actor{second, first, second, first, second, s.ann} {
+					s.sync(a)
+				}
+				got := s.ann.Doc().Text()
+				if n := strings.Count(got, "BOB"); n == 0 || n > 1 && kept == "" || got != first.Doc().Text() || got != second.Doc().Text() {
+					t.Errorf("seed %d, %d items, swapper first: %v: the passage is there %d times; a notice: %v", seed, sent, swapperFirst, n, kept != "")
+				}
+			}
+		}
+	}
+}
+
+func TestASwapNeverLeavesAnEraOut(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newScene(t)
+		s.sync(s.bob)
+		s.save(s.ann, "<\n")
+		s.sync(s.bob)
+		for run, at := range []int{1, 0, 0} {
+			s.restartBob(100 + 3*seed + uint64(run))
+			s.bob.WordsFirst = true
+			_, err := s.bob.Insert(at, []string{"BOB", "-", "-"}[run])
+			s.ok(err)
+		}
+		s.ok(s.service.Cut())
+		s.sync(s.ann)
+		_, err := s.ann.Insert(1, "ANN")
+		s.ok(err)
+		s.sync(s.ann)
+		s.bob.save()
+		s.bob.link.Send(s.bob.Poll()...)
+		s.bob.deliver()
+		s.bob.options.OnNotice = func(n Notice) { t.Errorf("seed %d: Bob is told: %s", seed, n.Reason) }
+		want := "--<ANNBOB\n"
+		if s.bob.Swap(3, 6, 9, false) {
+			want = "--<BOBANN\n"
+		}
+		s.sync(s.bob)
+		if s.sync(s.ann); !strings.HasPrefix(s.ann.Doc().Text(), want) {
+			t.Errorf("seed %d: it reads %.20q", seed, s.ann.Doc().Text())
+		}
+	}
+}
+
+// assertPassagesStayWhole has Ann, online, type "2" at the start, then words at a block's end, and then "1" before the
+// "2". Bob types at the start meanwhile, and she hears nothing of him.
+func assertPassagesStayWhole(t *testing.T, begin func(*scene)) {
+	for seed := range uint64(8) {
+		s := &scene{TB: t}
+		var err error
+		s.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1)
+		s.ok(err)
+		s.ann, s.bob = s.open(2*seed+1, nil), s.open(2*seed+2, nil)
+		s.ann.WordsFirst = true
+		s.sync(s.ann)
+		s.sync(s.bob)
+		begin(s)
+		_, err = s.bob.Insert(0, "BOB")
+		s.ok(err)
+		s.save(s.ann, "2\n")
+		_, err = s.ann.Insert(1, " words")
+		s.ok(err)
+		s.sync(s.ann)
+		s.save(s.ann, "1")
+		if s.sync(s.bob); !strings.Contains(s.bob.Doc().Text(), "12 words") {
+			t.Fatalf("seed %d: it reads %q", seed, s.bob.Doc().Text())
+		}
+	}
+}
+
+func TestWordsAtABlocksEndDoNotSplitTheirWritersPassage(t *testing.T) {
+	assertPassagesStayWhole(t, func(s *scene) {
+		s.save(s.ann, "One")
+		s.sync(s.bob)
+	})
+}
+
+func TestWordsAtABlocksEndDoNotSplitAManuscriptsFirstPassage(t *testing.T) {
+	knownbug.Open(t, "BG1")
+	assertPassagesStayWhole(t, func(*scene) {})
 }

@@ -5,10 +5,11 @@ paragraph. Nothing is lost. It happens if the break outranks the words, and the 
 
 - it may have pushed that already, as when both are online; or 1.0 has run on it since, and it does not know;
 - its editor lacks `ParagraphEnds`, or it is a Go laptop, or one of 1.0;
-- the passage has an image, or shares an edit or a mark's end with text outside it.
+- the passage has an image, or shares an edit or a mark's end with text outside it, or it was all that was written in its era.
 
 **What was built.** Moving sent text mended most of these, and lost co-editors' work ([BE2](BE2-a-move-leaves-an-absent-editors-work-behind.md)), which is
-worse. A new era for the words is in place, and decides only under one cut.
+worse. A new era for the words is in place, and decides only under one cut, and only if the typist was not the last to write
+([BG1](BG1-a-new-era-split-a-passage.md)).
 
 **Why no way of writing does it.** Words after "One" must name the "e". A break that names it too comes first whenever its cut is newer,
 whatever its era. The only other character that it could name is the next block's marker. That moves the tie to the start of that block,

@@ -6,10 +6,11 @@ came back, swapped a tie and saved everything. When the copy was restored, it to
 **Cause.** The copy's checksum no longer matches the log. It then counts its edits as logged only if the stream has gone beyond them,
 and the swap had shortened the stream.
 
-**Fix.** A swap ends with edits that change nothing, until the stream is longer than it was.
+**Fix.** Each edit that a swap takes out leaves an item that changes nothing, so the stream never gets shorter.
 
 **Test.** `TestABackupOfTheDiskFromBeforeASwapDoublesNothing` in `internal/replica`.
 
-**Cost.** About as many small edits as the passage had keystrokes. And if the real disk is destroyed before it has sent everything, the copy no longer
-resumes exactly: it takes the fallback, or, if the stream has passed it, lacks the swapped passage. That passage was not yet saved, and
-[the guarantees](../../docs/guarantees.md) give such an edit one copy.
+**Cost.** As many empty entries as the passage had keystrokes.
+
+**Attacked.** The first fix padded the stream's end. That failed after a restart ([BG3](BG3-BG5-a-swap-after-a-restart-or-beside-a-twin.md)), and a
+backup could silently lack the passage ([BG2](BG2-a-backup-lacked-a-swapped-passage.md)).

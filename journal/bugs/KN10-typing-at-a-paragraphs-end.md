@@ -12,7 +12,7 @@ offline typist nearly always lost to an online Enter.
   `web/internal/engine/ties.go`). The log gets the text once. Pages are told that the other text moved, so cursors and undo stay with their words.
 - To know that after a restart, the engine stores where the unpushed edits begin, with the count of starts (`replica.Private`). The laptop
   raises that count on its disk before it pushes, and so does any start of 1.0's.
-- Two laptops that send at the same moment have only their stamps. So words that are begun at a block's end while nothing is unsent
+- Two laptops that send at the same moment have only their stamps. So words that are begun at a block's end while nothing is unsent, and after somebody else's edit,
   start a new era (`text.Author.WordsFirst`), which 1.0's service allows and its laptops read alike.
 
 An editor asks for both with `ParagraphEnds`, as Stet's own does. [BE4](BE4-ties-that-are-not-mended.md) lists the ties that stay.
@@ -21,10 +21,12 @@ An editor asks for both with `ParagraphEnds`, as Stet's own does. [BE4](BE4-ties
 `internal/replica/ties_test.go`.
 
 **Cost.** Each mended tie builds the document once more. Offline edits wait for one more write before they are sent.
-A new era is one more point at which a writer's own passage can be split
-by an offline co-editor's, if she later types just before her earlier words. It never comes between two edits that she made offline.
+The era at first let a co-editor's passage split the writer's own: [BG1](BG1-a-new-era-split-a-passage.md).
 
 A backup of the laptop's disk from before a swap has other edits under the same stamps: [EC2](EC2-a-backup-from-before-a-swap.md).
+
+**Attacked.** With restarts before and after a swap, a backup, a disk that dies after each item, and twins that race. That found BG1,
+[BG2](BG2-a-backup-lacked-a-swapped-passage.md) and [BG3 to BG5](BG3-BG5-a-swap-after-a-restart-or-beside-a-twin.md).
 
 **Failed attempts.**
 
