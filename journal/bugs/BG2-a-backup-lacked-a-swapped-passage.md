@@ -10,5 +10,5 @@ It does not type them again: the log cannot tell them from words that were sent 
 
 **Test.** `TestABackupKeepsAPassageThatWasSwappedAndNeverSent` in `internal/replica` lets the disk die after each item.
 
-**Cost.** The user must take the passage from the copy. A backup whose unsent words were later deleted or changed gives the notice too. The texts are
+**Cost.** The user must take the passage from the copy. A backup whose unsent words were later deleted or changed gives the notice too, and its copy has them. The texts are
 compared by words, so a passage counts as there if a co-editor has put the same words in its place.

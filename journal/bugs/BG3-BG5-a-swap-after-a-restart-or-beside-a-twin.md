@@ -6,7 +6,8 @@ All were found by attacking the fix for [KN10](KN10-typing-at-a-paragraphs-end.m
 
 [EC2](EC2-a-backup-from-before-a-swap.md)'s padding was by the run that swapped. If an earlier run had typed the passage, that run's part of the stream was still
 shorter, and the backup took its last edits for unsent. Now each edit that goes leaves, in its own place and by its own writer, a confirmation of the cut
-that is held already. Test: `TestABackupFromBeforeARestartAndASwapDoublesNothing`.
+that is held already. Test: `TestABackupFromBeforeARestartAndASwapDoublesNothing`. The audit makes no swaps, and its check of
+grants would object to these confirmations.
 
 ## BG4: the service refused the edits that stayed
 

@@ -11,3 +11,5 @@ body after the note. 1.0 reads end markers of any container in that way.
 "words that lose a tie to a new footnote…" in `web/test/paragraph-ends.test.ts`.
 
 **Cost.** One more character for each footnote.
+
+**Attacked.** A manuscript with such end markers, one of them followed by words, was exported and imported again as Word, HTML and Markdown. Nothing changed but what the file did.
