@@ -13,8 +13,8 @@ info:
 
     Any operation may answer 429 if the token's subject has met a limit (see operating.md), 408 if its body stands still for
     30 seconds, and 503 if the server cannot tell whether the token is revoked. Every answer has the header `Stet-Api`.
-    A step of a conversion that takes over 25 seconds, or 768 MiB besides six times its file or images, is ended: with 413
-    if the body is the cause, and otherwise with 409. A server that is short of processor time waits up to 100 seconds, and then answers 503.
+    A step of a conversion that takes over 25 seconds (60 for an import's comparison), or 1.25 GiB besides six times its file or images (or half of a small machine's memory), is ended: with 413
+    if the body is the cause, and otherwise with 409. A server that is short of processor time waits up to four times as long, and then answers 503.
 
     Laptops do not sync through this API, but through the WebSocket at `/v1/sync`: see protocol.md.
   license: { name: Apache-2.0, identifier: Apache-2.0 }

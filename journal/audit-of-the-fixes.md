@@ -186,3 +186,7 @@ There was no time for plain `make audit`. No run of restores met a merge by the 
 | The same: "…if both left…", without its 16 s sleep; BE2's mark | Yes. No time decides any more, and the assertions on the comment and the deletion stay. Taking the mark off is stricter |
 | The same: `tie()` has Ann insert outside her editor | Yes. Her editor could rank her words first, and the swap would then not be tested |
 | `docs/design.md`, reworded for the era at a paragraph's end | **No, a weaker promise** than D19. The wording is restored; see [BG1](bugs/BG1-a-new-era-split-a-passage.md) |
+| AX1's test, which was made to pass with `ahead=true` | No: the API's default keeps the gap. The test is back as it was, marked as expected to fail, and the one with `ahead=true` stands beside it |
+| The tests of JA1 and BJ5 | Yes. Only their marks are gone |
+| The tests of bombs | Stricter, with two senders and the children's memory. But their bystander now needs only a small place, which hid BC3, and their full-size book has no links or comments, which hid BC1. Each has a new test |
+| `share_test.go` in `internal/server`, and `export_test.go` in `internal/api` | Yes. They only set up an account, and the children's memory |

@@ -23,7 +23,8 @@ import (
 // which give better reasons, but only this bounds them all. docs/openapi.yaml gives the limits.
 const (
 	conversionTime   = 25 * time.Second // less than another request waits for the place
-	conversionMemory = 768 << 20        // and besides that:
+	comparisonTime   = time.Minute      // for an import's step that writes a file, reads it back, and compares the two
+	conversionMemory = 1280 << 20       // of which the full-size manuscript needs about 900; and besides that:
 	copiesOfFile     = 6                // so many times the bytes of the file, or of its images
 )
 
@@ -56,10 +57,16 @@ type outcome struct {
 type step struct {
 	confine.Func[work, outcome]
 	tooMuch int
+	time    time.Duration
+}
+
+func (s step) taking(time time.Duration) step {
+	s.time = time
+	return s
 }
 
 func defineStep(name string, tooMuch int, f func(work) (outcome, error)) step {
-	return step{tooMuch: tooMuch, Func: confine.Define(name, func(w work) outcome {
+	return step{tooMuch: tooMuch, time: conversionTime, Func: confine.Define(name, func(w work) outcome {
 		out, err := f(w)
 		if refusal, ok := errors.AsType[*Error](err); ok {
 			return outcome{Refusal: refusal}
@@ -126,7 +133,7 @@ func (c converter) call(s step, w work) (out outcome, err error) {
 	if size > MaxImport || delta.Delta(w.File.Text).Len() > MaxImport {
 		debug.FreeOSMemory() // reading so much has left garbage, in memory that the child may need
 	}
-	return s.Call(c.ctx, confine.Limits{Time: conversionTime, Memory: memory}, w)
+	return s.Call(c.ctx, confine.Limits{Time: s.time, Memory: memory}, w)
 }
 
 // A costlyError means that a step was ended for taking too much.
@@ -186,10 +193,10 @@ func (c converter) Render(file *document.Document) ([]byte, error) {
 }
 
 var patching = defineStep("patching", http.StatusConflict, func(w work) (outcome, error) {
-	file := w.File.unpackWithTree()
+	file := w.File.unpack()
 	patch, err := convert.Find(w.Format).Patch(w.text(0), w.Threads, file)
 	return outcome{Text: packedText(patch), Lost: file.Lost}, err
-})
+}).taking(comparisonTime)
 
 // Patch is the format's.
 func (c converter) Patch(current delta.Delta, threads []document.Thread, file *document.Document) (delta.Delta, error) {
@@ -201,10 +208,10 @@ func (c converter) Patch(current delta.Delta, threads []document.Thread, file *d
 }
 
 var checking = defineStep("checking", http.StatusConflict, func(w work) (outcome, error) {
-	file := w.File.unpackWithTree()
+	file := w.File.unpack()
 	convert.Find(w.Format).Check(w.text(0), w.Threads, file)
 	return outcome{Lost: file.Lost}, nil
-})
+}).taking(comparisonTime)
 
 // Check is the format's.
 func (c converter) Check(patched delta.Delta, threads []document.Thread, file *document.Document) error {

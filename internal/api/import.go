@@ -39,7 +39,10 @@ type Imported struct {
 }
 
 // importTimeout bounds an import from when its body has arrived.
-const importTimeout = 2 * time.Minute
+func (a *API) importTimeout() time.Duration {
+	const steps = 7 // of a Word file that is merged
+	return 2*time.Minute + steps*a.childMemory.wait()
+}
 
 // anyVersion, as in "If-Match: *", asks to replace whatever the manuscript has now.
 const anyVersion = "*"
@@ -88,7 +91,7 @@ func (a *API) importText(r *request) error {
 
 func (a *API) importBody(r *request, format *convert.Format, body []byte) error {
 	// It goes on if the caller hangs up, so as to leave neither half a text nor a pin.
-	ctx, cancel := r.outlasting(importTimeout)
+	ctx, cancel := r.outlasting(a.importTimeout())
 	defer cancel()
 	var result Imported
 	err := a.convert(ctx, r, needs{versions: true, turn: true, body: len(body)}, func() error {

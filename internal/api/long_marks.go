@@ -117,7 +117,7 @@ const uncommentMost = 50_000
 // uncomment takes off the comments that have no thread, or all. An editor lists comments by their threads, so nobody
 // could remove the first kind there.
 func (a *API) uncomment(r *request) error {
-	ctx, cancel := r.outlasting(importTimeout)
+	ctx, cancel := r.outlasting(a.importTimeout())
 	defer cancel()
 	if err := a.mustExist(ctx, r.name); err != nil {
 		return err

@@ -37,10 +37,19 @@ type childMemory struct {
 	free *weighted.Weighted
 }
 
-// newChildMemory gives them half of the machine's, and at least enough for any file without images.
+// newChildMemory gives them half of the machine's, and at least about what the full-size manuscript needs.
 func newChildMemory(cutMemory int64) childMemory {
-	all := max(cmp.Or(cutMemory/4*3, math.MaxInt64), conversionMemory+copiesOfFile*MaxImport)
+	all := max(cmp.Or(cutMemory/4*3, math.MaxInt64), 896<<20)
 	return childMemory{all, weighted.NewWeighted(all)}
+}
+
+// wait returns how long a step may have to wait for its turn, which is one step of the other large place. An import gets that
+// much more time for each of its steps, or one subject's slow conversions would make the others' imports fail.
+func (m childMemory) wait() time.Duration {
+	if m.all >= conversions*conversionMemory+copiesOfFile*maxExportedImages {
+		return 0
+	}
+	return comparisonTime
 }
 
 // reserve waits for as much as is wanted, or for all that there is.

@@ -16,6 +16,7 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -133,10 +134,21 @@ func TestATokenFromASlightlyFastClockIsRevokedWithItsSubject(t *testing.T) {
 }
 
 func TestATokenFromAFastClockIsRevokedThoughItLiesUnusedUntilItsDate(t *testing.T) {
-	s := start(t, 1)
+	t.Parallel()
+	knownbug.Open(t, "AX1")
+	expectUnusedEarlyTokenRevoked(t, "revocations")
+}
+
+func TestARevocationThatReachesAheadCoversAnUnusedTokenFromAFastClock(t *testing.T) {
+	t.Parallel()
+	expectUnusedEarlyTokenRevoked(t, "revocations?ahead=true")
+}
+
+func expectUnusedEarlyTokenRevoked(t *testing.T, path string) {
+	s := apitest.New(t, 1).Start(server.Config{})
 	const lead = 20 * time.Second
 	ann := tokenAhead(s, lead)
-	s.Do(201, s.Admin, "POST", "revocations?ahead=true", `{"subject":"ann"}`)
+	s.Do(201, s.Admin, "POST", path, `{"subject":"ann"}`)
 	time.Sleep(lead)
 	s.Do(401, ann, "GET", "manuscripts", "")
 }

@@ -348,7 +348,7 @@ func (a *API) restoreVersion(r *request) error {
 		return err
 	}
 	// Like an import, it goes on if the caller hangs up.
-	ctx, cancel := r.outlasting(importTimeout)
+	ctx, cancel := r.outlasting(a.importTimeout())
 	defer cancel()
 	var result Restored
 	err := a.convert(ctx, r, needs{versions: true, turn: !body.Discard}, func() (err error) {

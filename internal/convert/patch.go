@@ -2,6 +2,7 @@ package convert
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -28,7 +29,7 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 	if err != nil || len(c.change.Patch) == 0 {
 		return nil, err
 	}
-	if isEmpty(file.Tree) {
+	if c.empties {
 		return delta.Transform(restore, delta.Delta{{Delete: current.Len()}}, false), nil
 	}
 	patch, stranded := c.change.Carry(c.repaired)
@@ -109,13 +110,14 @@ func (f *Format) Check(patched delta.Delta, threads []document.Thread, file *doc
 type comparison struct {
 	repaired, exported delta.Delta
 	change             textdiff.Change
+	empties            bool // the file has no text
 }
 
 func (f *Format) compare(current delta.Delta, threads []document.Thread, file *document.Document) (c comparison, err error) {
 	if err := CheckSize(current); err != nil {
 		return c, err
 	}
-	tree := blocks.Read(current)
+	tree := sharingAttrs(blocks.Read(current))
 	if c.repaired, err = blocks.Write(tree); err != nil {
 		return c, err
 	}
@@ -127,7 +129,10 @@ func (f *Format) compare(current delta.Delta, threads []document.Thread, file *d
 	if export, err = f.read(f.Render(export)); err != nil {
 		return c, fmt.Errorf("the manuscript cannot be compared as %s: %w", f.Name, err)
 	}
-	wantedTree := blocks.Read(file.Text)
+	sharingAttrs(export.Tree)
+	readWanted := func() *blocks.Node { return sharingAttrs(blocks.Read(file.Text)) }
+	wantedTree := readWanted()
+	c.empties = isEmpty(wantedTree)
 	if f == Word {
 		export.MatchThreads(threads, tree)
 		document.MatchNotes(export.Tree, tree)
@@ -141,12 +146,36 @@ func (f *Format) compare(current delta.Delta, threads []document.Thread, file *d
 	if !hasValues(wantedTree) {
 		dropValues(export.Tree)
 	}
-	if export.Tree, c.exported, err = f.writeLike(export.Tree, tree); err != nil {
+	// What follows takes the most memory, so it holds only what it must.
+	exportedTree := export.Tree
+	if f != Word {
+		wantedTree = nil
+	}
+	if exportedTree, c.exported, err = f.writeLike(exportedTree, tree); err != nil {
 		return c, err
 	}
-	_, wanted, err := f.writeLike(wantedTree, export.Tree)
+	if wantedTree == nil {
+		wantedTree = readWanted()
+	}
+	_, wanted, err := f.writeLike(wantedTree, exportedTree)
 	c.change = textdiff.Diff(c.exported, wanted)
 	return c, err
+}
+
+// sharingAttrs has a mark that goes on over several nodes keep its attributes once. A comparison holds several trees, and
+// in a book that is full of links and comments, those attributes are most of each.
+func sharingAttrs(tree *blocks.Node) *blocks.Node {
+	last := map[string]blocks.Attrs{} // by the type of mark
+	for n := range tree.All() {
+		for i, m := range n.Marks {
+			if len(m.Attrs) > 0 && reflect.DeepEqual(m.Attrs, last[m.Type]) {
+				n.Marks[i].Attrs = last[m.Type]
+			} else {
+				last[m.Type] = m.Attrs
+			}
+		}
+	}
+	return tree
 }
 
 // MatchThreads gives a file's threads, and their anchors, the ids of those that a manuscript has already.
@@ -176,8 +205,10 @@ func (f *Format) writeLike(tree, earlier *blocks.Node) (_ *blocks.Node, text del
 			return nil, nil, err
 		}
 	}
-	if err := blocks.KeepIDs(tree, earlier); err != nil {
-		return nil, nil, err
+	if slices.ContainsFunc(tree.Content, (*blocks.Node).IsContainer) { // or there are no ids, and matching blocks is costly
+		if err := blocks.KeepIDs(tree, earlier); err != nil {
+			return nil, nil, err
+		}
 	}
 	text, err = blocks.Write(tree)
 	return tree, text, err

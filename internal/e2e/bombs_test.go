@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/lab/book"
 	"github.com/stetsync/stet/internal/lab/rig"
 	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/text"
@@ -172,6 +174,41 @@ func TestBombsAreAnsweredWhileOthersAreServed(t *testing.T) {
 	stillRuns(t, s, "a bomb")
 }
 
+// On a small machine, large conversions take turns, and an import waits before each of its steps. Mallory's one conversion is
+// paused, in place of several slow ones.
+func TestAnImportOutlastsAnotherSubjectsSlowConversionsOnASmallServer(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	s := serveWithin2GB(t)
+	mallory := writerLaptop(s, "bomb*")
+	laptop := must(client.Open(t.TempDir(), client.Options{Servers: []string{s.node.HTTP}, Token: mallory}))
+	defer laptop.Close()
+	m := must(laptop.Manuscript("bomb"))
+	check(t, m.WaitSynced(patient(t)), m.Insert(0, strings.Repeat("\n", 2_000_000)), m.WaitSaved(patient(t)))
+
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	sending.Go(func() { callWithin(patience, s.node, mallory, "GET", "manuscripts/bomb/content?format=docx", nil) })
+	converter := 0
+	for ctx := patient(t); converter == 0; time.Sleep(10 * time.Millisecond) {
+		check(t, ctx.Err())
+		for pid, memory := range s.node.Children() {
+			if memory > 100<<20 {
+				converter = pid
+			}
+		}
+	}
+	check(t, syscall.Kill(converter, syscall.SIGSTOP))
+	sending.Go(func() {
+		time.Sleep(125 * time.Second)
+		syscall.Kill(converter, syscall.SIGKILL)
+	})
+	novel := []byte(strings.Repeat("A novel.\n\n", 20_000))
+	if status, answer, err := callWithin(2*patience, s.node, s.token, "PUT", "manuscripts/novel/content", novel); status != 200 {
+		t.Errorf("the import gets %d: %s %v", status, answer, err)
+	}
+}
+
 // Images are the one thing that lets a file exceed 16 MiB, in either direction.
 func TestFilesFullOfImagesAreAnsweredOnASmallServer(t *testing.T) {
 	slow.Test(t)
@@ -277,6 +314,37 @@ func TestAFullSizeBookGoesThroughEveryFormatOnASmallServer(t *testing.T) {
 		}
 		if answer := importAs(format, file); !strings.Contains(answer, `"inserted":0,"deleted":0`) {
 			t.Errorf("%s: %s", format, answer)
+		}
+		t.Logf("%s: %d bytes, out and in again in %v", format, len(file), time.Since(began).Round(time.Second))
+	}
+}
+
+// Half of this book's 250,000 marks are links and comments, which take far more memory than bold does. As a Delta or for
+// ProseMirror it is over 16 MiB, which no import may be.
+func TestABookFullOfLinksAndCommentsIsEditedAsAFileOnASmallServer(t *testing.T) {
+	slow.Test(t)
+	t.Parallel()
+	s := serveWithin2GB(t)
+	laptop := must(client.Open(t.TempDir(), client.Options{Servers: []string{s.node.HTTP}, Token: s.token}))
+	defer laptop.Close()
+	m := must(laptop.Manuscript("book"))
+	check(t, m.WaitSynced(patient(t)), m.Edit(book.NewMarked(rand.New(rand.NewPCG(1, 1)), 1).Delta()), m.WaitSaved(patient(t)))
+	for _, format := range []string{"markdown", "html", "docx"} {
+		began, path := time.Now(), "manuscripts/book/content?with_version=true&format="+format
+		request := must(http.NewRequest("GET", "http://"+s.node.HTTP+"/v1/"+path, nil))
+		request.Header.Set("Authorization", "Bearer "+s.token)
+		response := must(http.DefaultClient.Do(request))
+		file := must(io.ReadAll(response.Body))
+		if response.Body.Close(); response.StatusCode != 200 {
+			t.Fatalf("%s: %s", format, file)
+		}
+		check(t, m.Insert(1000, "QQ"), m.WaitSaved(patient(t))) // so that the file is merged
+		if format != "docx" {
+			file = append(file, "\n\nThe end.\n"...)
+		}
+		status, answer, err := callWithin(2*patience, s.node, s.token, "PUT", path, file)
+		if status != 200 || !strings.Contains(answer, `"merged":true`) || !strings.Contains(answer, `"deleted":0,`) {
+			t.Errorf("%s: %d %s %v", format, status, answer, err)
 		}
 		t.Logf("%s: %d bytes, out and in again in %v", format, len(file), time.Since(began).Round(time.Second))
 	}

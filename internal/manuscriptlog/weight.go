@@ -32,12 +32,14 @@ const (
 	WindowAnchors = 3072
 )
 
-// Weigh returns the weight that a Seal logs for a text. From CommentersWeight on, it is odd only if the text is crowded.
+// Weigh returns the weight that a Seal logs for a text. From CommentersWeight on, it is even only if what stops the
+// commenters is kept for absent laptops.
 func Weigh(doc *text.Doc) uint64 {
 	all := doc.Weights()
-	weight := all.Content
+	weight, shown := all.Content, 0
 	if weight > light {
-		weight = max(light, doc.ShownWeights().Content, all.Content/Discount)
+		shown = doc.ShownWeights().Content
+		weight = max(light, shown, all.Content/Discount)
 	}
 	if all.Depth > crowded {
 		weight = max(weight, CommentersWeight)
@@ -46,7 +48,7 @@ func Weigh(doc *text.Doc) uint64 {
 		weight = max(weight, (all.Content+all.Overlap)/Discount)
 	}
 	weight = max(weight, all.Records)
-	if all.Depth > crowded {
+	if all.Depth > crowded || shown >= CommentersWeight {
 		weight |= 1
 	} else if weight >= CommentersWeight {
 		weight &^= 1
@@ -54,7 +56,7 @@ func Weigh(doc *text.Doc) uint64 {
 	return uint64(weight)
 }
 
-// IsHeavyButNotCrowded reports whether the last cut is sealed, and has stopped the commenters only by the text's size.
-func (l *Ledger) IsHeavyButNotCrowded() bool {
+// IsHeavyOnlyByPins reports whether the last cut is sealed, and has stopped the commenters only by what pins keep.
+func (l *Ledger) IsHeavyOnlyByPins() bool {
 	return l.Sealed == l.Checkpoint && l.Weight >= CommentersWeight && l.Weight%2 == 0
 }

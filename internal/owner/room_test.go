@@ -2,6 +2,7 @@ package owner
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,6 +70,32 @@ func TestCommentersOverdrawByOneWindowUntilTheTextIsLighter(t *testing.T) {
 		if got != step.want {
 			t.Errorf("%s, %d commenters make %d late edits, and not %d", step.when, step.commenters, got, step.want)
 		}
+	}
+}
+
+// Each new owner counts the overdraft afresh. A commenter who has filled its room must not creep on into the writers' so.
+func TestCommentersGetNoOverdraftInATextThatShowsAllItsWeight(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it builds a text of 56 MiB")
+	}
+	doc := text.New()
+	letters := strings.Repeat("x", text.MaxText)
+	for i := range manuscriptlog.CommentersWeight/text.MaxText + 1 {
+		stamp := text.Stamp{Era: 1, Replica: 1, Tick: uint32(1 + i*text.MaxText)}
+		if err := doc.Apply(text.Edit{Stamp: stamp, Text: letters}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	o, err := New(manuscriptlog.NewLedger(), manuscriptlog.Segment{}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	o.Cut(text.Pinned, 0)
+	o.Take(0, 0)
+	o.Saved()
+	o.Seal(manuscriptlog.Entry{Kind: manuscriptlog.Seal, Number: o.Unsealed(), Weight: manuscriptlog.Weigh(doc)})
+	if fit, _ := o.takeRoom(&Session{CommentOnly: true}, make([]text.Edit, 2000)); fit > 0 {
+		t.Errorf("at a weight of %d, a commenter makes %d late edits", o.ledger.Weight, fit)
 	}
 }
 

@@ -38,3 +38,5 @@ arrive at the same moment can still wait for each other in their places, as in 1
 **Afterwards.** In `faults`, a median export of a shared name took as long as a list of manuscripts, which converts nothing: 209 and 223 ms in one run, and 348 ms each in
 another. It had taken five times as long. Those runs had the machine at a load of 100 to 200, on 32 cores. They broke no rule, but calls that slow still overlap, so
 `faults` found no place for six and for seven errors, and for eight in a third run. It has yet to run on a quiet machine. `members` lacked one place in the first run, and passed the second.
+
+**Attacked.** By reading, for what one caller leaves in a child. No converter keeps a document in a package's variables or leaves a goroutine, tokens never reach a child, and one that failed is not kept. One subject gets a quarter of the small places.

@@ -1,4 +1,4 @@
-# AX1: a token from a fast clock escaped the revocation of its subject
+# AX1: a token from a fast clock escaped the revocation of its subject (still open for exact revocations)
 
 **How it showed.** A token whose `iat` was after the revocation's time went on working, though it was minted before.
 
@@ -21,5 +21,10 @@ as far as a minter can be fast and still have its tokens taken. That costs the s
 later. No service can refuse the first and take the second. Backends that were written for 1.0 revoke a subject and renew its token at once,
 so the API reaches ahead only with `ahead=true`, and the command has `--exact` for the same use. Those keep the gap.
 
-**Tests.** `TestATokenFromAFastClockIsRevokedThoughItLiesUnusedUntilItsDate` (it now passes `ahead=true`), and
-`TestRevokingASubjectReachesAMinuteAheadUnlessItIsExact`.
+**A failed attempt.** The API's default was made to reach ahead too. Four tests then failed, and two of them are 1.0's:
+`TestRevokingClosesConnectionsOnEveryServerAndLasts` and `TestRevokingASubjectDropsTheHooksAnswers`. In the first, a laptop is given a token that was
+minted just after the revocation. That token was refused for good, so its unsent edit never arrived, which breaks D85. It would hit every
+backend that renews at once, whatever its clock. The gap needs a wrong clock, and 1.0's guarantees state it. So the default stays.
+
+**Tests.** `TestARevocationThatReachesAheadCoversAnUnusedTokenFromAFastClock` and `TestRevokingASubjectReachesAMinuteAheadUnlessItIsExact`.
+`TestATokenFromAFastClockIsRevokedThoughItLiesUnusedUntilItsDate` uses the API's default, and is marked as expected to fail.

@@ -24,3 +24,5 @@ grants access or names an author by a replica id. The thief can do only what its
 runs' characters, while a thief inserts, deletes and marks under those runs' stamps. No honest edit fails, and every replica reads as the replay does.
 
 A complete refusal would make each owner load the text, or store every id for as long as its cut is pinned. That is more risk than the bug.
+
+**Attacked again.** By reading. The argument holds. An id in use is among its laptop's last eight, a run's unsent edits come before the next run's, and authors are named by members. To take an id before its laptop does, a thief would have to know that one's nonce.

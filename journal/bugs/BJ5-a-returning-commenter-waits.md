@@ -8,10 +8,12 @@ every edit late, and must never use the writers' room ([KN1](KN1-a-commenter-fre
 
 **Fix.** The overdraft is bounded by a count, and not by a weight: 1,024 late edits for each subject and 3,072 in all, until a cut finds the book
 lighter than 56 MiB. Each commenter that gets through releases a pin, which brings that about. The owner keeps the count, and stays in memory
-while it is not 0. A crowded text gets no overdraft, or that could bury it; its Seal says so by an odd weight.
+while it is not 0. A crowded text gets no overdraft, or that could bury it; its Seal says so by an odd weight. Nor does one that shows all that weight.
 
 **Cost.** Commenters can add about a MiB beyond their limit, and again whenever the book gets a new owner, which they cannot cause.
 One with more than 1,024 unsent edits still waits for others to return, as do all once hostile ones have used the overdraft up.
 
 **Tests.** `TestAReturningCommenterGetsThroughThoughPinsHaveUsedTheCommentersRoom` in `internal/replica`, and
 `TestCommentersOverdrawByOneWindowUntilTheTextIsLighter` in `internal/owner`.
+
+**Attacked.** With a change of owner, which broke it (BC2, fixed).

@@ -15,3 +15,5 @@ Beyond 96 MiB or that eighth, another laptop must delete. Reordering the laptop'
 
 **Tests.** `TestADeletionIsSavedThoughAnInsertionBeforeItMustWait` in `client`, `TestADeletionInAFullManuscriptIsSavedThoughItsLaptopHasTypedFirst` in
 `internal/replica`, and `TestThePromiseOfADeletionGivesOnlySoMuchRoom` in `internal/owner`.
+
+**Attacked.** By reading. The flag gives a commenter no weight, and a writer none that late edits did not. An owner of 1.0 only queues such an ask as a long backlog. Nothing was found.

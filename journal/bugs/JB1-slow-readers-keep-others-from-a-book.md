@@ -8,3 +8,5 @@ that had to catch up then waited for as long as they went on, and saved nothing.
 **Fix.** A subject's first answer in a manuscript never waits for that room. The node's bound on all answers, which has the same rule, still holds.
 
 **Test.** `TestAReaderACommenterAndAStrangerCannotHoldEverySyncConnection` in `internal/e2e`.
+
+**Attacked.** By reading, for a backend with one subject. Its later answers wait for room as before, and go on as each ends. Nothing was found.

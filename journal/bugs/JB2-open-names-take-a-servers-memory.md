@@ -10,3 +10,5 @@
 **Cost.** A subject may have 16,384 manuscripts open on one server. A laptop that is refused one tries again every 30 s.
 
 **Test.** `TestTheManuscriptsThatASubjectHasOpenAreBounded` in `internal/server`.
+
+**Attacked.** By reading. Every way of closing a channel frees its 8 KiB. One laptop keeps at most 4,096 open, a quarter of the bound, and an operator's token has none. A backend with one subject and more than 16,384 must raise the flag.

@@ -14,3 +14,5 @@ The bound on an export's images follows from that share. A child that the kernel
 
 **Tests.** `TestFilesFullOfImagesAreAnsweredOnASmallServer` (slow) in `internal/e2e`. It and the other tests of bombs now sample the memory of the server and its
 children every 5 ms, and fail if the sum passes 2 GB.
+
+**Attacked.** With one subject's slow conversion, which made another's import fail (BC3, fixed).

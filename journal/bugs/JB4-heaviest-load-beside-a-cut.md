@@ -13,3 +13,5 @@ was not built, since an ordinary import would then hold up the cut that it waits
 
 **Looked at with it.** `Ledger.Cost` undercharges edits to a book with many pins, up to eightfold. By reading, that cannot kill a node. It only paces a subject's
 edits by the time that laptops spend on them. An owner applies no edit outside a cut or a load, whose memory is estimated from the stored text and log, undiscounted.
+
+**Attacked.** By reading. An import that holds the cuts' memory and needs a cut waits until its time is up. The cut then runs, so that costs a retry.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -47,21 +48,30 @@ func (p *Process) PeakMemory() (bytes int64, err error) {
 
 // MemoryWithChildren returns the bytes that the running process and its children have resident now, together.
 func (p *Process) MemoryWithChildren() int64 {
+	sum, _ := bytesInStatus(fmt.Sprintf("/proc/%d/", p.current.Load().Process.Pid), "VmRSS:")
+	for _, own := range p.Children() {
+		sum += own
+	}
+	return sum
+}
+
+// Children returns the bytes that each child of the running process has resident, by its pid.
+func (p *Process) Children() map[int]int64 {
 	dir := fmt.Sprintf("/proc/%d/", p.current.Load().Process.Pid)
-	sum, _ := bytesInStatus(dir, "VmRSS:")
 	command, _ := os.ReadFile(dir + "cmdline")
 	threads, _ := filepath.Glob(dir + "task/*/children")
+	all := map[int]int64{}
 	for _, file := range threads {
 		children, _ := os.ReadFile(file)
-		for pid := range strings.FieldsSeq(string(children)) {
+		for child := range strings.FieldsSeq(string(children)) {
 			// A child shows its parent's memory until it has a command of its own.
-			if its, _ := os.ReadFile("/proc/" + pid + "/cmdline"); string(its) != string(command) {
-				own, _ := bytesInStatus("/proc/"+pid+"/", "RssAnon:")
-				sum += own
+			if its, _ := os.ReadFile("/proc/" + child + "/cmdline"); string(its) != string(command) {
+				pid, _ := strconv.Atoi(child)
+				all[pid], _ = bytesInStatus("/proc/"+child+"/", "RssAnon:")
 			}
 		}
 	}
-	return sum
+	return all
 }
 
 func bytesInStatus(dir, field string) (bytes int64, err error) {
