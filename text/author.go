@@ -19,8 +19,8 @@ type Author struct {
 	// that a co-editor makes there meanwhile, unless that is under a newer cut or its writer has started an era too.
 	//
 	// A co-editor's passage can come between two eras. So one is started only after somebody else's edit, where one may
-	// start anyway, or if AfterOwn allows it straight after the author's own.
-	WordsFirst, AfterOwn bool
+	// start anyway.
+	WordsFirst bool
 }
 
 // ErrRange is wrapped by the error for a position or length that does not fit the text.
@@ -245,7 +245,7 @@ func (p *editWriter) write(e Edit) {
 
 // insert returns the number of characters typed.
 func (p *editWriter) insert(at int, s string) (n int) {
-	mayStartEra := p.WordsFirst && (p.AfterOwn || p.seen.highest.Replica != p.Replica)
+	mayStartEra := p.WordsFirst && p.seen.highest.Replica != p.Replica
 	p.newEra = mayStartEra && p.Unsent() == 0 && s[0] != '\n' && p.endsBlock(at) && !p.typesOn(at)
 	for s != "" {
 		size := min(len(s), MaxText)

@@ -122,7 +122,6 @@ var (
 //	m.Receive(echo)      // the edit is saved, and leaves the outbox
 type Manuscript struct {
 	WordsFirst bool // as text.Author's; the host may set it at any time
-	beganText  bool // its last action wrote a manuscript's first text, which only a passage at the very start can split
 
 	identity
 	options Options
@@ -298,10 +297,8 @@ func (m *Manuscript) act(isComment bool, edit func(text.Author) ([]text.Edit, er
 	if m.commentOnly && !isComment {
 		return nil, ErrCommentOnly
 	}
-	isNew := m.state.Doc.Len() == 0 && m.state.Doc.HighestEra() == 0 && m.made == 0
-	edits, err := edit(text.Author{Replica: m.replica, Types: m.options.Types, WordsFirst: m.WordsFirst, AfterOwn: m.beganText})
+	edits, err := edit(text.Author{Replica: m.replica, Types: m.options.Types, WordsFirst: m.WordsFirst})
 	if len(edits) > 0 {
-		m.beganText = isNew
 		m.keepPin() // the owner does the same when it logs the edit
 		m.confirm() // a manuscript that was never synced is being created, under cut 0
 		m.made++

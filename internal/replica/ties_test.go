@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/delta"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/service"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/text"
@@ -397,6 +396,5 @@ func TestWordsAtABlocksEndDoNotSplitTheirWritersPassage(t *testing.T) {
 }
 
 func TestWordsAtABlocksEndDoNotSplitAManuscriptsFirstPassage(t *testing.T) {
-	knownbug.Open(t, "BG1")
 	assertPassagesStayWhole(t, func(*scene) {})
 }

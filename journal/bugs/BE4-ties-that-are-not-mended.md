@@ -19,4 +19,5 @@ and an editor writes nothing until a key is pressed. Another order in the text i
 **What is left to try.** A new kind of push, which the owner logs only if nobody else has written since, would let a laptop move text that
 it has pushed in vain.
 
-**Test.** "it stays there when it was sent just as the network went silent" in `web/test/paragraph-ends.test.ts`, marked as expected to fail.
+**Test.** "it stays there when it was sent just as the network went silent" in `web/test/paragraph-ends.test.ts`, and KN10's original case in
+`web/test/apart.test.ts`, both marked as expected to fail.

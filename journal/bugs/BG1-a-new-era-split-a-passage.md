@@ -1,4 +1,4 @@
-# BG1 (narrowed, still open): the era for words at a paragraph's end let a co-editor split a passage
+# BG1: the era for words at a paragraph's end let a co-editor split a passage
 
 **How it showed.** Ann, online, typed "2", then words at a paragraph's end, then "1" before the "2". Bob typed at that place offline. It read
 "1BOB2", though Ann had received nothing. That breaks promise D19, and the design had been reworded to allow it.
@@ -7,17 +7,12 @@
 
 **Fix.** Such an era starts only where D19 allows a split anyway: after a co-editor's edit, a cut or a restart. The design promises what it did.
 
-**What is open.** There is one exception: the action that follows a manuscript's first text. That text has one neighbour which a co-editor can
-name without having seen it, the manuscript's start. So the split now needs two people who begin one empty manuscript apart, and the one who is online
-must later insert at position 0.
-
-The exception is there because KN10's original case needs it, and no choice of stamps serves both. Ann writes the first text, Ben receives it, and both
+**Failed attempt.** One exception was kept at first, for the action that follows a manuscript's first text. It served only to pass KN10's original
+case, and still broke D19, so it is gone and that case fails again. No choice of stamps serves both. Ann writes the first text, Ben receives it, and both
 send at once. Ben's break must outrank that text, and Ann's words must outrank his break. Eras never fall, so all that she writes later does too.
-A laptop that has not seen her text can have a stamp as high as Ben's. Only a push that is logged on condition ([BE4](BE4-ties-that-are-not-mended.md))
-would let the era go. That was not built.
+A laptop that has not seen her text can have a stamp as high as Ben's. [BE4](BE4-ties-that-are-not-mended.md) says what is left to try.
 
-**Tests.** `TestWordsAtABlocksEndDoNotSplitTheirWritersPassage` in `internal/replica`. `TestWordsAtABlocksEndDoNotSplitAManuscriptsFirstPassage` is
-marked as expected to fail.
+**Tests.** `TestWordsAtABlocksEndDoNotSplitTheirWritersPassage` and `TestWordsAtABlocksEndDoNotSplitAManuscriptsFirstPassage`, in `internal/replica`.
 
 **Cost.** If both send at the same moment and the typist was the last to write, her words follow the new paragraph, as in 1.0 (BE4). So
 `TestWordsBegunAtABlocksEndOutrankABreakThatIsSentAtTheSameMoment` now has the other write last.

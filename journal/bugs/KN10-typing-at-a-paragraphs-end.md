@@ -17,8 +17,8 @@ offline typist nearly always lost to an online Enter.
 
 An editor asks for both with `ParagraphEnds`, as Stet's own does. [BE4](BE4-ties-that-are-not-mended.md) lists the ties that stay.
 
-**Tests.** "typing at the end of a paragraph stays there…" in `web/test/apart.test.ts`; `web/test/paragraph-ends.test.ts`;
-`internal/replica/ties_test.go`.
+**Tests.** `web/test/paragraph-ends.test.ts` and `internal/replica/ties_test.go`. The original case, in `web/test/apart.test.ts`, has both laptops
+send at once, and is still marked as expected to fail (BE4).
 
 **Cost.** Each mended tie builds the document once more. Offline edits wait for one more write before they are sent.
 The era at first let a co-editor's passage split the writer's own: [BG1](BG1-a-new-era-split-a-passage.md).
@@ -32,7 +32,7 @@ A backup of the laptop's disk from before a swap has other edits under the same 
 
 - Moving the text by deleting and retyping it, whether sent or not, lost co-editors' work: [BE1](BE1-a-move-undid-a-co-editors-work.md) and
   [BE2](BE2-a-move-leaves-an-absent-editors-work-behind.md). That code is gone.
-- The swap alone failed the original case in 9 runs of 10, since its two laptops send at the same moment. With the era it passed 12 of 12.
+- The swap alone failed the original case in 9 runs of 10, since its two laptops send at the same moment. An era that could start at any time passed it, and broke D19.
 - It was made the default, and `stetlab audit --web web --seed 1` failed on one reading of 7,341. The audit explains what a tab showed by a prefix of its
   logged edits, and a swapped passage is logged after edits that were made later. No other check failed. The package keeps that order unless an
   editor asks, so the audit does not exercise this code.
