@@ -21,6 +21,7 @@ const (
 	refusalOfferFirst = 15
 	adopted           = "refusal 9" // AskAgain
 	notAdopted        = "refusal 16"
+	notMergedYet      = "the manuscript cannot be merged just now" // an AskAgain too: a cut has overtaken the merge
 )
 
 // A forgery has two manuscripts, each with one word in the backup and one that only its laptop has.
@@ -148,8 +149,17 @@ func (f *forgery) attemptLate() {
 	sure(f.laptop.Close())
 }
 
-// offer makes one on a new connection, after an ask if there is one, and names the refusal that ends it.
+// offer makes one, and names the refusal that ends it. Like a laptop, it tries again if a merge must wait.
 func (f *forgery) offer(token, doc string, hello, ask, offer []byte) (got string) {
+	eventually(func() bool {
+		got = f.offerOnce(token, doc, hello, ask, offer)
+		return got != notMergedYet
+	})
+	return got
+}
+
+// offerOnce makes it on a new connection, after an ask if there is one.
+func (f *forgery) offerOnce(token, doc string, hello, ask, offer []byte) (got string) {
 	c := must(dial(f.Servers[0].HTTP))
 	defer c.Close()
 	first := offer
@@ -168,6 +178,8 @@ func (f *forgery) offer(token, doc string, hello, ask, offer []byte) (got string
 			case got != "" || len(r.b) < 2 || r.b[0] != msgRefusal:
 			case r.b[1] == refusalOfferFirst:
 				c.WriteMessage(websocket.BinaryMessage, frame(1, frameData, offer))
+			case bytes.Contains(r.b, []byte(notMergedYet)):
+				got = notMergedYet
 			default:
 				got = fmt.Sprint("refusal ", r.b[1])
 			}
