@@ -56,3 +56,12 @@ server's own limits on a conversion still apply.
 
 `TestAfterACommenterHasFilledABookWritersSaveAndAnAdminClearsUp` has taken 302 s. It lifted its site's limit of five minutes
 only after the server had started, which would then have stopped reading the revocations, and so stopped serving.
+
+`TestServeSurvivesMoreConnectionsThanItHasDescriptors` missed its 20 s once in 19 runs, at a load average of 300, while the tests
+around it took five times as long as usual. Saving takes 0 to 3 s, and 9 s on one core that twelve busy loops share. That points
+to the load but does not prove it, so the test is unchanged.
+
+## How they were found
+
+Running a whole package again and again found little. Repeating each short test by itself, up to 150 times, found more: with and
+without the race detector, with 1 to 32 processors, and with `TMPDIR` both on a disk and in memory.
