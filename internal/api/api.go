@@ -42,7 +42,7 @@ type API struct {
 	convertingSmall          *semaphore
 	steppingSmall            *semaphore
 	childMemory              childMemory
-	importing                sync.Map // the laptop ids of the imports that are under way here
+	importing                sync.Map // the places of the imports that are under way here, by their laptops' ids
 	names                    nameCache
 	keepVersions             time.Duration
 }

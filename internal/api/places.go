@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	weighted "golang.org/x/sync/semaphore"
@@ -71,6 +72,8 @@ type place struct {
 	request *request
 	large   bool
 	release func()
+
+	enlarging atomic.Bool // it waits for a large one
 }
 
 func (p *place) isSmall() bool { return p != nil && !p.large }
@@ -147,6 +150,8 @@ func (p *place) enlarge(ctx context.Context) error {
 	if !p.isSmall() {
 		return nil
 	}
+	p.enlarging.Store(true)
+	defer p.enlarging.Store(false)
 	leave, err := p.api.converting.acquire(ctx)
 	if err != nil {
 		return err

@@ -45,9 +45,7 @@ func (a *API) startImport(ctx context.Context, r *request) (*virtualLaptop, erro
 		if err != nil {
 			return nil, err
 		}
-		id := v.ID()
-		a.importing.Store(id, nil)
-		context.AfterFunc(ctx, func() { a.importing.Delete(id) })
+		a.importing.Store(v.ID(), r.place)
 		if err = v.takeTurn(ctx); err == nil {
 			return v, nil
 		}
@@ -63,12 +61,20 @@ func (a *API) startImport(ctx context.Context, r *request) (*virtualLaptop, erro
 
 // quit hangs up, and leaves no pin.
 func (v *virtualLaptop) quit() {
+	v.api.importing.Delete(v.ID())
 	v.hangUp()
 	if !v.Status().Left {
 		ctx, cancel := context.WithTimeout(context.Background(), stepTimeout)
 		defer cancel()
 		v.server.Call(ctx, v.request.name, server.Retire, v.ID())
 	}
+}
+
+// isAtWork reports whether an import is this server's own, and so known to be alive. One that waits for a large place
+// does not count, since those that wait for it may hold them all.
+func (a *API) isAtWork(id uint64) bool {
+	p, own := a.importing.Load(id)
+	return own && (p.(*place) == nil || !p.(*place).enlarging.Load())
 }
 
 // takeTurn syncs until every import that began earlier has left the manuscript. Two that compared with the same text
@@ -97,6 +103,8 @@ func (v *virtualLaptop) takeTurn(ctx context.Context) error {
 			continue
 		} else if ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
 			return err
+		} else if v.api.isAtWork(first) {
+			continue
 		}
 		for _, op := range []server.Op{server.Retire, server.Cut} { // the cut drops what its pin kept
 			report, err := v.server.Call(ctx, v.request.name, op, first)

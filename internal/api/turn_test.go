@@ -6,12 +6,14 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/replica"
+	"github.com/stetsync/stet/internal/store"
 )
 
 func TestAnImportThatIsRepeatedBeforeItsAnswerAddsItsTextOnce(t *testing.T) {
@@ -96,5 +98,31 @@ func TestAnImportIsKnownHoweverLongItsSubject(t *testing.T) {
 	slow.Finish(s.Ctx, "Text.\n")
 	if got := s.Do(200, s.Admin, "GET", "manuscripts/book/content", ""); got != "Text.\n" {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestASlowImportIsNotOvertakenOnItsOwnServer(t *testing.T) {
+	t.Parallel()
+	s, st, _ := watchedSite(t)
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "A draft.")
+	stalled, goOn := make(chan struct{}), make(chan struct{})
+	st.watch(func(log store.Log) error {
+		if log == versionsOfBook { // the import has its turn, and has sent nothing
+			st.unwatch()
+			close(stalled)
+			<-goOn
+		}
+		return nil
+	})
+	first := inBackground(s, "PUT", "manuscripts/book/content?force=true", "The first.")
+	<-stalled
+	second := inBackground(s, "PUT", "manuscripts/book/content?force=true", "The second.")
+	time.Sleep(3 * time.Second) // longer than a turn
+	close(goOn)
+	if a, b := <-first, <-second; a != 200 || b != 200 {
+		t.Errorf("the imports get %d and %d", a, b)
+	}
+	if got := s.Do(200, s.Admin, "GET", "manuscripts/book/content", ""); got != "The second.\n" {
+		t.Errorf("it reads %q", got)
 	}
 }

@@ -18,6 +18,7 @@ import (
 // caller's token. So imports and exports pass the same checks, and survive the same failovers, as any other sync.
 type virtualLaptop struct {
 	*replica.Manuscript
+	api     *API
 	request *request
 	server  *server.Server
 	replica *replica.Laptop
@@ -32,7 +33,7 @@ func (a *API) newVirtualLaptop(r *request, o replica.Options) (_ *virtualLaptop,
 	if r.tooHeavy != nil {
 		return nil, r.tooHeavy
 	}
-	v := &virtualLaptop{request: r, server: a.server, replica: replica.NewLaptop(1, r.token, rand.Uint64), born: time.Now()}
+	v := &virtualLaptop{api: a, request: r, server: a.server, replica: replica.NewLaptop(1, r.token, rand.Uint64), born: time.Now()}
 	v.Manuscript, err = v.replica.Open(r.name, nil, o)
 	return v, err
 }

@@ -1,0 +1,13 @@
+# LE1: a slow import was retired by the next one on its own server
+
+**How it showed.** `TestBombsAreAnsweredWhileOthersAreServed` failed on a busy machine. Two large imports of one manuscript came together,
+and the first got 503, "this laptop's pin was released". Nothing was lost, but its work was wasted.
+
+**Cause.** An import retires the one before it after 10 s, in case that one's server has died. It did so even if that was its own server.
+
+**Fix.** It waits for an import of its own server, which has a deadline anyway. It still retires one that is waiting for a large place, or
+the two could wait for each other. Imports on different servers are as before: the one that is overtaken gets 503, and can be repeated.
+
+**Test.** `TestASlowImportIsNotOvertakenOnItsOwnServer`, in internal/api.
+
+**Cost.** An import may wait for as long as the one before it may take.
