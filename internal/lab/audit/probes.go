@@ -103,7 +103,12 @@ func (g *auditor) access() {
 	}
 	revoked, expired := g.token("eve", "--write", "vault"), g.token("old", "--write", "vault", "--ttl", "1s")
 	g.probe("revoked while connected", speak(server, session(revoked, other, askToRead), revoke("eve")), "refusal [345]")
-	g.probe("expires while connected", speak(server, session(g.token("tim", "--read", "vault", "--ttl", "4s"), other, askToRead), func() {}), "refusal 4")
+	brief, ending := g.token("tim", "--read", "vault", "--ttl", "4s"), ""
+	eventually(func() bool { // by its end, the token of 1 s has expired too
+		ending = speak(server, session(brief, other, askToRead), func() {})
+		return ending != "refusal 7" // Moved: a new cluster is still sharing out its partitions
+	})
+	g.probe("expires while connected", ending, "refusal 4")
 	for what, token := range map[string]string{
 		"no token":             "",
 		"another secret":       g.command("token", "--secret-file", g.Dir+"/other-secret", "--subject", "x", "--admin", "*"),
