@@ -70,7 +70,7 @@ Reading the tests behind the promises also found [LD3](bugs/LD3-a-shared-version
 | exemption | now |
 | --- | --- |
 | `siege.test.ts` discarded a book that comments had filled | **Taken out here.** The strict form passes |
-| The siege's honest laptops had a `MarkLimit` | **Taken out here.** The strict form passes |
+| The siege's honest laptops had a `MarkLimit` | **Taken out here,** but for one test, which showed [FL1](bugs/FL1-a-fallback-reads-every-mark.md) |
 | The simulator's `seesOnlyTheName` | **Taken out here.** Its backups now do what [KN4](bugs/KN4-typing-under-a-lost-name.md)'s fix needs. 1,600 seeds of a restore pass |
 | The player's `lateLeavers`, `onlyLooks`, `seesOnlyTheName` and `goesBack` | Gone |
 | `leftBehind`, `ghost` and `lateGhost` | Gone, with the fix of [RC1](bugs/RC1-a-restore-brings-back-leavers-pins.md) |

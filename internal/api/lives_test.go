@@ -355,7 +355,6 @@ func TestANameThatRelease1DeletedGetsNoFirstComment(t *testing.T) {
 	}
 }
 
-// Under release 1.0, a version that was saved while its manuscript was deleted stayed until the next sweep.
 // leaveAVersion stores what release 1.0 does if a version is saved while its manuscript is deleted.
 func leaveAVersion(t *testing.T, s *apitest.Site) {
 	allSucceed(t, s.Servers[0].Versions("book").Update(s.Ctx, func(set *versions.Set) error {
@@ -364,6 +363,7 @@ func leaveAVersion(t *testing.T, s *apitest.Site) {
 	}))
 }
 
+// Release 1.0 would have erased it at its next sweep.
 func TestTheVersionsThatRelease1LeftOfADeletedManuscriptAreSwept(t *testing.T) {
 	t.Parallel()
 	s, _, _ := watchedSite(t)

@@ -16,3 +16,6 @@ A laptop that has not seen her text can have a stamp as high as Ben's. [BE4](BE4
 
 **Cost.** If both send at the same moment and the typist was the last to write, her words follow the new paragraph, as in 1.0 (BE4). So
 `TestWordsBegunAtABlocksEndOutrankABreakThatIsSentAtTheSameMoment` now has the other write last.
+
+**Attacked.** By reading only, and no break was found. A writer's edit outranks all that it has seen, so after it no era can start until
+another's edit arrives, or the writer restarts under a new id.

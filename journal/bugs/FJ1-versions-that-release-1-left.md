@@ -7,7 +7,7 @@ hour, the next manuscript of that name listed it, for good. Under a name that wa
 
 **Fix.** The sweep erases the versions under a name that is deleted, once any recovery has ended.
 
-**Still open** if the name was in use again before the upgrade. The new manuscript lists the version, until an admin erases it.
+**Still open** if the name is in use again before that sweep. The new manuscript lists the version, until an admin erases it.
 
 **Failed attempt.** Versions from before a living manuscript's last erasure were hidden and swept again, unless a discard had marked them.
 That erased good versions in two ways ([BF1](BF1-a-version-that-overlapped-a-discard.md), [BF2](BF2-versions-that-went-back-to-before-a-discard.md)).
@@ -18,3 +18,6 @@ The ledger does not say whether an erasure was a deletion or a discard. Losing n
 marked as expected to fail. Both are in internal/api.
 
 **Cost.** Two more small reads an hour for each manuscript that has versions.
+
+**Attacked.** What is left of the fix was read again, and no break was found. A discard, by either release, never leaves the name deleted,
+and the clearing is guarded by the manuscript's life.

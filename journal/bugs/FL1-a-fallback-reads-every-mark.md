@@ -13,3 +13,4 @@ all, so that an honest book with many long comments is neither refused nor merge
 That leaves a book that is still buried, for which the fallback would have to work on ranges and not on a Delta.
 
 **Test.** `TestALaptopWithoutAMarkLimitCanAffordToLeaveABuriedBook` in `internal/lab/siege`, which is expected to fail.
+`TestALaptopWithoutAMarkLimitKeepsItsOfflineEditToABuriedBook` shows that the edit arrives, with 500 comments.

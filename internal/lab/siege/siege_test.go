@@ -306,20 +306,23 @@ func TestConnectionsWithoutATokenKeepNoLaptopOut(t *testing.T) {
 
 // Cleo's own copy is by then too heavily marked for the fallback to read whole. Only a laptop with a MarkLimit gives that up.
 func TestAnOfflineEditOutlivesTheRestoreOfABookThatWasBuriedInComments(t *testing.T) {
-	returnToARestoredBook(t, text.UsualMarkLimit)
+	returnToARestoredBook(t, 4000, text.UsualMarkLimit)
+}
+
+func TestALaptopWithoutAMarkLimitKeepsItsOfflineEditToABuriedBook(t *testing.T) {
+	returnToARestoredBook(t, 500, 0)
 }
 
 func TestALaptopWithoutAMarkLimitCanAffordToLeaveABuriedBook(t *testing.T) {
 	slow.Test(t)
 	knownbug.Open(t, "FL1")
-	if took := returnToARestoredBook(t, 0); took > 1500 { // with a limit it is 500
+	if took := returnToARestoredBook(t, 4000, 0); took > 1500 { // with a limit it is 500
 		t.Errorf("her return has allocated %d MiB", took)
 	}
 }
 
 // returnToARestoredBook returns the MiB that Cleo's return has allocated.
-func returnToARestoredBook(t *testing.T, markLimit int) uint64 {
-	const comments = 4000
+func returnToARestoredBook(t *testing.T, comments, markLimit int) uint64 {
 	w := newTown(t, limits.Config{})
 	laptop := w.Laptop(client.Options{Token: w.tokenOf("cleo"), MarkLimit: markLimit})
 	m := w.Synced(laptop, book)
