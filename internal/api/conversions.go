@@ -130,10 +130,15 @@ func (c converter) call(s step, w work) (out outcome, err error) {
 		return out, confine.ErrBusy
 	}
 	defer release()
-	if size > MaxImport || delta.Delta(w.File.Text).Len() > MaxImport {
+	limits := confine.Limits{Time: s.time, Memory: memory}
+	isLong := delta.Delta(w.File.Text).Len() > MaxImport
+	if isLong { // this process's copies of such a text, and of its file, may take more than its own half
+		limits.Together = c.api.childMemory.withServer()
+	}
+	if size > MaxImport || isLong {
 		debug.FreeOSMemory() // reading so much has left garbage, in memory that the child may need
 	}
-	return s.Call(c.ctx, confine.Limits{Time: s.time, Memory: memory}, w)
+	return s.Call(c.ctx, limits, w)
 }
 
 // A costlyError means that a step was ended for taking too much.

@@ -44,6 +44,9 @@ func newChildMemory(cutMemory int64) childMemory {
 	return childMemory{all, weighted.NewWeighted(all)}
 }
 
+// withServer returns what a child and the server may hold together. It leaves time to end the child before the machine is full.
+func (m childMemory) withServer() int64 { return min(m.all, math.MaxInt64/2) / 10 * 18 }
+
 // wait returns how long a step may have to wait for its turn, which is one step of the other large place. An import gets that
 // much more time for each of its steps, or one subject's slow conversions would make the others' imports fail.
 func (m childMemory) wait() time.Duration {

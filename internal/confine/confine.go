@@ -30,6 +30,10 @@ type Limits struct {
 	Time   time.Duration // on a machine so busy that the child has had less processor time, up to busyFactor times this
 	Memory int64         // bytes
 	Result int64         // bytes of what it returns, as gob; 0 for any
+
+	// Together is the bytes that the child and this process may have resident, or 0 for any. Beyond it the call gets ErrBusy.
+	// Only Linux tells.
+	Together int64
 }
 
 // A LimitError means that a call was ended, or has crashed. The same arguments would do so again.
@@ -106,6 +110,11 @@ var errGone = errors.New("the converter's process has ended")
 func (f Func[In, Out]) callIn(ctx context.Context, c *child, limits Limits, in In) (out Out, _ error) {
 	spare := context.AfterFunc(ctx, func() { c.cmd.Process.Kill() })
 	c.results.N = cmp.Or(limits.Result, math.MaxInt64)
+	if limits.Together > 0 {
+		watching, stop := context.WithCancel(ctx)
+		defer stop()
+		go c.watch(watching, limits)
+	}
 	var small bool
 	err := errors.Join(c.to.Encode(call{f.name, limits}), send(c.to, in))
 	if err == nil {
@@ -287,6 +296,9 @@ func serve(from *gob.Decoder, to *gob.Encoder) error {
 		if held, free := memory(); held-free > c.Limits.Memory {
 			os.Exit(outOfMemory)
 		}
+		if c.Limits.crowded(os.Getppid()) {
+			os.Exit(starved)
+		}
 		if taken := time.Since(began); taken >= c.Limits.Time {
 			if used, known := processorTime(); !known || used-usedBefore >= c.Limits.Time*3/4 {
 				os.Exit(outOfTime)
@@ -302,4 +314,27 @@ func memory() (held, free int64) {
 	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"}}
 	metrics.Read(samples)
 	return int64(samples[0].Value.Uint64() - samples[1].Value.Uint64()), int64(samples[2].Value.Uint64())
+}
+
+// crowded reports whether this process and another hold more than they may together.
+func (l Limits) crowded(other int) bool {
+	return l.Together > 0 && resident(os.Getpid())+resident(other) > l.Together
+}
+
+// watch kills the child if it is crowded. The child looks too, since one long copy can stop all of a process's goroutines.
+func (c *child) watch(ctx context.Context, limits Limits) {
+	for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+		if limits.crowded(c.cmd.Process.Pid) {
+			c.cmd.Process.Kill()
+			return
+		}
+	}
+}
+
+// resident returns the bytes of a process that are in memory, or 0 if that cannot be known.
+func resident(pid int) int64 {
+	var size, pages int64
+	statm, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
+	fmt.Sscan(string(statm), &size, &pages)
+	return pages * int64(os.Getpagesize())
 }

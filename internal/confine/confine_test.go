@@ -101,3 +101,15 @@ func TestASmallChildTakesTheNextCall(t *testing.T) {
 		t.Errorf("a result beyond the limit gives %v", err)
 	}
 }
+
+func TestAChildIsEndedIfItAndItsParentHoldTooMuch(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells")
+	}
+	limits := Limits{Time: 10 * time.Minute, Memory: 1 << 30, Together: resident(os.Getpid()) / 2}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := behave.Call(ctx, limits, "hang"); !errors.Is(err, ErrBusy) {
+		t.Error(err)
+	}
+}
