@@ -13,6 +13,6 @@ A listing, an import or a restore still makes the 16 that matter most.
 **Test.** `TestEachOfManyLargeDeletionsBetweenTwoCutsGetsAVersion`.
 
 **Cost.** About 0.8 s of a cut for each version, in the full-size manuscript on a busy machine. Edits went on meanwhile, and the listing answered. The pause after a slow cut
-is four times its work, so after 100 such deletions the next cuts of that book are minutes late.
+is four times its work; see [AF5](AF5-many-versions-delay-erasure.md).
 
 **What stays.** A listing can lag behind a burst, and a manuscript thins out its automatic versions beyond 1,000, as its limits say.
