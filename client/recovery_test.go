@@ -17,7 +17,6 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 // A deadLine is a connection to a cluster that may have died without a word: what is written then goes nowhere.
@@ -370,28 +369,6 @@ func TestARestoreBringsBackNoPinOfALaptopThatHasLeft(t *testing.T) {
 	laptop := apitest.Must(client.Open(ben.dir, client.Options{Servers: s.URLs, Token: s.Token("ben", map[string]auth.Level{"other": auth.Read})}))
 	defer laptop.Close()
 	s.Eventually("Ben's pin is released, though he has no access any more", func() bool { return !hasPin() })
-}
-
-// Ben comes back before Ann, who alone holds his last word.
-func TestALaptopThatHasLeftDoesNotSyncWithoutItsOwnEdits(t *testing.T) {
-	knownbug.Open(t, "AF3")
-	s, ann := writtenNovel(t)
-	ben := s.join("ben")
-	monday := s.backUp()
-	ben.typeAfter("Two", " ripe")
-	check(t, ben.Leave(s.Ctx))
-	ben.goOffline()
-	ann.sync()
-	ann.goOffline()
-
-	s.restore(monday)
-	ben.Manuscript = apitest.Must(ben.laptop.Manuscript("novel"))
-	ben.visit()
-	if ben.Status().Settled && !strings.Contains(ben.Text(), "Two ripe") {
-		t.Errorf("Ben has synced without his own word: %q", ben.Text())
-	}
-	ann.sync()
-	s.Eventually("Ben has his word", func() bool { return strings.Contains(ben.Text(), "Two ripe") })
 }
 
 func TestALaptopKeepsNoNameOfWhatItHasLeft(t *testing.T) {

@@ -31,6 +31,10 @@ func (m *Manuscript) fail(err error) error {
 // follow applies newly saved entries, up to any that the laptop cannot pass without asking. The owner begins a new
 // delivery with such an entry, so the laptop has the MAC of just the ledger at which it stops.
 func (m *Manuscript) follow(entries protocol.Entries) error {
+	if m.phase == watching {
+		m.watch(entries)
+		return nil
+	}
 	at := m.state.Ledger.Position()
 	segment := entries.Segment
 	if m.phase != following || segment.Last <= at.Index {
@@ -151,6 +155,12 @@ func (m *Manuscript) catchUp(answer protocol.Answer) error {
 		return errMustAsk // the merge has been lost in its turn, so the state must be offered again
 	}
 	m.setCommentOnly(answer.CommentOnly)
+	if m.awaitsOwnEdits(next.Ledger) {
+		m.refusal = nil
+		m.enter(watching)
+		m.watched = next.Ledger
+		return errNotYet
+	}
 	check := m.checkOutbox(next.Ledger)
 	if m.offersLate(next.Ledger) {
 		m.startOffering()

@@ -17,6 +17,8 @@ import (
 //	asking       the answer has come                           following
 //	asking       ConfirmFirst                                  confirming
 //	asking       OfferFirst                                    offering
+//	asking       the answer lacks edits that it left behind    watching
+//	watching     the wait for those is over, or may be         mustAsk
 //	confirming   the confirmation is saved                     mustAsk
 //	confirming   it is refused                                 mustAskAnew
 //	offering     the state is adopted, or is not               mustAsk
@@ -31,6 +33,7 @@ const (
 	asking                   // nothing but the answer counts
 	confirming               // it pushes without reading, since the owner waits for a confirmation in its outbox
 	offering                 // it sends its state to a service that is recovering
+	watching                 // it reads only the ledger, until a recovering service has its edits again; see rejoin.go
 	following                // it gets each entry as that is saved, and pushes freely
 	stopped                  // until the host resets it
 	left                     // for good
@@ -44,10 +47,11 @@ type conversation struct {
 	out     [][]byte          // messages for the host to take
 	refusal *protocol.Refusal // why it last stopped, until it has caught up again
 
-	answer   []byte              // while asking: the parts so far
-	offer    offer               // while offering
-	declined manuscriptlog.Place // where the laptop stood when its offer was last turned down
-	merged   *protocol.Refusal   // that answer, if it said that the service had merged the state instead
+	answer   []byte                // while asking: the parts so far
+	offer    offer                 // while offering
+	watched  *manuscriptlog.Ledger // while watching
+	declined manuscriptlog.Place   // where the laptop stood when its offer was last turned down
+	merged   *protocol.Refusal     // that answer, if it said that the service had merged the state instead
 }
 
 // asksPerStart divides up the numbers of asks. Those of a laptop's nth start begin at n times this, so they rise across
@@ -61,6 +65,7 @@ func (c *conversation) enter(next phase) {
 	}
 	c.answer = nil
 	c.offer = offer{}
+	c.watched = nil
 }
 
 func (c *conversation) needsToAsk() bool { return c.phase == mustAsk || c.phase == mustAskAnew }

@@ -15,10 +15,16 @@ const (
 	farewellPause = 10 * time.Second // between asking for the epoch, and before it gives an answer up
 )
 
+// A note is what a laptop keeps of one leaving.
+type note struct {
+	protocol.Farewell
+	bookmark *bookmark // only in the last note of a manuscript that followed edits
+}
+
 // farewells are a laptop's notes of what it has left.
 type farewells struct {
-	notes   []protocol.Farewell // oldest first, each with the epoch in which it was last answered
-	changed bool                // since the host was last told to store them
+	notes   []note // oldest first, each with the epoch in which it was last answered
+	changed bool   // since the host was last told to store them
 
 	epoch  uint64        // as the server last said on this connection, or 0
 	cursor int           // the note to look at next; one that gets no answer does not hold up the others
@@ -37,29 +43,54 @@ func (r *Laptop) Farewells() []byte {
 	w := wire.Writer{wire.Version}
 	for _, f := range r.farewells.notes {
 		f.Write(&w)
+		w.Flags(f.bookmark != nil)
+		if f.bookmark != nil {
+			f.bookmark.write(&w)
+		}
 	}
 	return w.Sum()
 }
 
-// LoadFarewells gives a new laptop what Farewells has returned. If that is damaged, the only harm is to the pins that a
-// restore brings back, so it is ignored.
+// LoadFarewells gives a new laptop what Farewells has returned. If that is damaged, it is ignored, since no edit
+// depends on it.
 func (r *Laptop) LoadFarewells(stored []byte) {
 	reader := wire.Checked(stored)
 	if reader.Version() != nil {
 		return
 	}
 	for reader.More() {
-		r.farewells.notes = append(r.farewells.notes, protocol.ReadFarewell(&reader))
+		n := note{Farewell: protocol.ReadFarewell(&reader)}
+		var hasBookmark bool
+		if reader.Flags(&hasBookmark); hasBookmark {
+			n.bookmark = readBookmark(&reader)
+		}
+		r.farewells.notes = append(r.farewells.notes, n)
 	}
 }
 
 func (f *farewells) find(laptop uint64) int {
-	return slices.IndexFunc(f.notes, func(note protocol.Farewell) bool { return note.Laptop == laptop })
+	return slices.IndexFunc(f.notes, func(n note) bool { return n.Laptop == laptop })
 }
 
-func (f *farewells) add(d protocol.Departure) {
+// bookmark returns a manuscript's, or nil.
+func (f *farewells) bookmark(name string) *bookmark {
+	for _, n := range f.notes {
+		if n.bookmark.isFor(name) {
+			return n.bookmark
+		}
+	}
+	return nil
+}
+
+// add notes a departure. Its bookmark, if it has one, takes the place of the manuscript's last.
+func (f *farewells) add(d protocol.Departure, b *bookmark) {
 	if id := d.Key.ID(); f.find(id) < 0 {
-		f.notes = append(f.notes, protocol.Farewell{Laptop: id, Note: d.Note()})
+		for i := range f.notes {
+			if b != nil && f.notes[i].bookmark.isFor(d.Manuscript) {
+				f.notes[i].bookmark = nil
+			}
+		}
+		f.notes = append(f.notes, note{protocol.Farewell{Laptop: id, Note: d.Note()}, b})
 		f.notes = slices.Delete(f.notes, 0, max(0, len(f.notes)-maxFarewells))
 		f.sendAt = 0
 	}
@@ -98,7 +129,7 @@ func (r *Laptop) sayFarewell(now time.Duration) {
 		var next protocol.Farewell
 		i := f.nextDue()
 		if i >= 0 {
-			next = f.notes[i]
+			next = f.notes[i].Farewell
 		}
 		if wentRound := i < f.cursor; wentRound && f.changed {
 			r.ready.Farewells = r.Farewells()

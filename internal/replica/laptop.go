@@ -56,6 +56,7 @@ type openManuscript struct {
 	retryAt      time.Duration // it sends nothing before this
 	flushAt      time.Duration
 	resnapshotAt time.Duration
+	recheckAt    time.Duration
 
 	recentAsks int           // how many times it has asked in quick succession
 	askedAt    time.Duration // when it last did
@@ -105,6 +106,7 @@ func (r *Laptop) Open(name string, writes [][]byte, o Options) (*Manuscript, err
 
 // Add starts syncing a manuscript that the host has opened itself. Its name must be sound, and not in use.
 func (r *Laptop) Add(name string, m *Manuscript) {
+	m.bookmark = r.farewells.bookmark(name)
 	d := &openManuscript{Manuscript: m, name: name}
 	r.byName[name] = d
 	r.order = append(r.order, d)
@@ -121,7 +123,7 @@ func (r *Laptop) Close(name string) {
 	r.closeChannel(d)
 	if !d.busy {
 		if departure, ok := d.Departure(name); ok {
-			r.farewells.add(departure)
+			r.farewells.add(departure, d.newBookmark(name))
 		}
 	}
 	same := func(other *openManuscript) bool { return other == d }
@@ -345,13 +347,14 @@ func (r *Laptop) service(d *openManuscript, now time.Duration) {
 	if !r.usesTasks {
 		d.FinishCut()
 	}
+	d.recheckIfDue(now)
 	if r.conn.Online() {
 		r.sendMessages(d, now)
 	}
 	r.endIdleTransfer(d)
 	r.resnapshotIfDue(d, now)
 	r.flushIfDue(d, now)
-	for _, t := range [...]time.Duration{d.retryAt, d.flushAt, d.resnapshotAt} {
+	for _, t := range [...]time.Duration{d.retryAt, d.flushAt, d.resnapshotAt, d.recheckAt} {
 		if t > now {
 			r.due = min(r.due, t)
 		}

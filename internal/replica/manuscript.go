@@ -17,6 +17,7 @@
 //	laptop.go        many manuscripts on one connection, and when each writes and retries
 //	pacing.go        the turns that they take in catching up
 //	farewells.go     leaving again after a restore
+//	rejoin.go        opening again, after a restore, what it had left
 //	connection.go    dialing, pinging, and moving to another server
 //	tasks.go         slow work, which must not hold up other manuscripts
 package replica
@@ -93,16 +94,17 @@ const (
 
 // Status says where a laptop's work is. Actions are the calls that made edits, counted from 1 since it was opened.
 type Status struct {
-	Made         uint64            // the last action
-	Acknowledged uint64            // the last action on the laptop's own disk
-	Saved        uint64            // the last action that the service has saved
-	Unsaved      int               // edits that the service has not saved, those of earlier runs included
-	Following    bool              // it has caught up, and receives each edit as it is saved
-	Settled      bool              // following, and the log holds all that the laptop has to say
-	Left         bool              // it has released its pins, and its disk may be deleted
-	PinExpires   bool              // see Options.PinExpiry
-	CommentOnly  bool              // it can anchor comments, and make no other edit
-	Refusal      *protocol.Refusal // why it cannot sync, if it cannot
+	Made           uint64            // the last action
+	Acknowledged   uint64            // the last action on the laptop's own disk
+	Saved          uint64            // the last action that the service has saved
+	Unsaved        int               // edits that the service has not saved, those of earlier runs included
+	Following      bool              // it has caught up, and receives each edit as it is saved
+	Settled        bool              // following, and the log holds all that the laptop has to say
+	AwaitsOwnEdits bool              // its first sync waits until a recovering service has what it wrote before it left
+	Left           bool              // it has released its pins, and its disk may be deleted
+	PinExpires     bool              // see Options.PinExpiry
+	CommentOnly    bool              // it can anchor comments, and make no other edit
+	Refusal        *protocol.Refusal // why it cannot sync, if it cannot
 }
 
 // Errors from editing.
@@ -132,6 +134,7 @@ type Manuscript struct {
 	state       manuscriptlog.State  // the log as far as it has been read; the text also shows the outbox
 	attestation protocol.Attestation // the service's word for how far that is
 	condition   condition            // how far state can be trusted
+	bookmark    *bookmark            // where an earlier copy on this laptop left, or nil
 	cutting     *pendingCut          // the newest cut, while the host is doing its work
 
 	// heldCut is the cut that the laptop writes under, or NoCut. Its confirmation is in the log or in the outbox.
@@ -309,7 +312,7 @@ func (m *Manuscript) act(isComment bool, edit func(text.Author) ([]text.Edit, er
 
 // KeepOffline makes the laptop's pin permanent. The service hears of it as soon as it can be reached.
 func (m *Manuscript) KeepOffline() {
-	if m.pinExpiry() > 0 && (m.phase == following || m.phase == asking) {
+	if m.pinExpiry() > 0 && (m.phase == following || m.phase == asking || m.phase == watching) {
 		m.enter(mustAsk)
 	}
 	m.keepPin()
@@ -339,6 +342,9 @@ func (m *Manuscript) Leave() {
 	if !m.isWriter() {
 		m.enter(left) // it has no pin to release
 	}
+	if m.phase == watching && !m.awaitsOwnEdits(m.watched) {
+		m.enter(mustAsk)
+	}
 	m.leaveIfDeleted()
 }
 
@@ -353,16 +359,17 @@ func (m *Manuscript) leaveIfDeleted() {
 // Status returns where the laptop's work is.
 func (m *Manuscript) Status() Status {
 	s := Status{
-		Made:         m.made,
-		Acknowledged: m.disk.acknowledged,
-		Saved:        m.made,
-		Unsaved:      m.outbox.edits,
-		Following:    m.phase == following,
-		Settled:      m.phase == following && len(m.outbox.items) == 0 && m.membership == staying,
-		Left:         m.phase == left,
-		PinExpires:   m.pinExpires(),
-		CommentOnly:  m.commentOnly,
-		Refusal:      m.refusal,
+		Made:           m.made,
+		Acknowledged:   m.disk.acknowledged,
+		Saved:          m.made,
+		Unsaved:        m.outbox.edits,
+		Following:      m.phase == following,
+		Settled:        m.phase == following && len(m.outbox.items) == 0 && m.membership == staying,
+		AwaitsOwnEdits: m.phase == watching,
+		Left:           m.phase == left,
+		PinExpires:     m.pinExpires(),
+		CommentOnly:    m.commentOnly,
+		Refusal:        m.refusal,
 	}
 	// Edits with a receipt are saved, though they stay in the outbox until their echo comes.
 	for i := range m.outbox.items {

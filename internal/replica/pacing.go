@@ -154,9 +154,9 @@ func (r *Laptop) findChannel(d *openManuscript, now time.Duration) bool {
 	return true
 }
 
-// isSilent reports whether a manuscript has nothing to say: it is settled, or pauses as the service keeps putting it off.
+// isSilent reports whether a manuscript has nothing to say: it is settled, watches, or pauses as it keeps being put off.
 func (d *openManuscript) isSilent() bool {
-	return !d.busy && len(d.inbox) == 0 && (d.lastStatus.Settled || d.phase == mustAsk && d.retryAt != 0)
+	return !d.busy && len(d.inbox) == 0 && (d.lastStatus.Settled || d.phase == watching || d.phase == mustAsk && d.retryAt != 0)
 }
 
 // IsTransferring reports whether a manuscript's long answer or offer is under way. Closing it would waste that.

@@ -148,7 +148,7 @@ func (m *Manuscript) receiveQuickly(msg []byte, spent *time.Duration) bool {
 	switch kind := protocol.KindOf(msg); {
 	case kind == protocol.MsgPart, kind == protocol.MsgRefusal, len(msg) > quickBytes:
 		return false // it may have to load a snapshot, or to make one
-	case kind != protocol.MsgEntries:
+	case kind != protocol.MsgEntries, m.phase == watching:
 		_ = m.Receive(msg)
 		return true
 	}

@@ -1,6 +1,4 @@
-# AF3: a laptop that had left reads the backup, without its own last edits
-
-**Still open.** No fix has been built.
+# AF3: a laptop that had left read the backup, without its own last edits
 
 **How it showed.** The audit's `restore-leavers`, seed 211: "a laptop does not show its own acknowledged edit". The laptop had left a
 manuscript 1.6 s before the cluster was lost. It opened it again, and first synced 1.4 s after the restore. That view lacked 43 of its
@@ -8,7 +6,19 @@ own saved letters. None was lost in the end. An earlier run, with seed 5, had th
 
 **Cause.** A laptop that has left has no copy, so it is a newcomer. A newcomer reads the restored backup until a state is adopted.
 
-**A fix to try.** The note that a laptop keeps of its leaving ([RC1](RC1-a-restore-brings-back-leavers-pins.md)) could say where in the log it left.
-Its next first sync would then wait until the service has that place, or the recovery ends. If nobody brings the place back, that is a long wait.
+**Fix.** The note that a laptop keeps of its leaving ([RC1](RC1-a-restore-brings-back-leavers-pins.md)) has a bookmark, if it had edited
+(`replica/rejoin.go`). Its next first sync waits while a recovering log lacks those edits, and a co-editor of that time is still away.
+It watches the ledger meanwhile, so it goes on as soon as a state is adopted. The service is unchanged.
 
-**Test.** `TestALaptopThatHasLeftDoesNotSyncWithoutItsOwnEdits` in `client`, which is expected to fail.
+The wait is no refusal, as a commenter's is, since that would make `Leave`, `WaitSynced` and `saved()` fail where they need only wait.
+In JavaScript `open` waits for a first sync, so it now also resolves when this wait begins, as it does offline. The manuscript is
+then `missing`. The API takes edits, but the example editor shows "Fetching it…" and no page, as for any manuscript that it has yet to fetch.
+
+**Tests.** `TestALaptopThatHasLeftDoesNotSyncWithoutItsOwnEdits` and the others in `client/rejoin_test.go`, `TestAWatchingLaptopAsksAgainNowAndThen`
+in `internal/replica`, and "a laptop that has left waits for its own edits…" in `web/test/storage.test.ts`.
+
+**Cost.** See the changelog. If the edits are lost for good, and a co-editor who joined after the backup never asks again, the wait lasts
+until the recovery ends: the service cannot tell that laptop from one that is on its way.
+
+**What it does not cover.** These still read the backup, as newcomers: a laptop that opens the manuscript only to read, one whose edits are held
+only by a laptop that joined after it had left, one that left under 1.0 or over 1,000 leavings ago, and any laptop before a loss is noticed.

@@ -122,6 +122,45 @@ test("a laptop that has left a manuscript says so again after a restore, even if
   await eventually(async () => assert.doesNotMatch(await found.api("GET", "left", ""), /leaver"/), 60_000);
 });
 
+test("a laptop that has left waits for its own edits after a restore, and takes new ones meanwhile", async (t) => {
+  const [data, restored, backup] = [newDir(), join(newDir(), "data"), join(newDir(), "backup.stet")];
+  const lost = await new Server(data).start();
+  t.after(() => lost.kill());
+  const laptop = (name: string) => {
+    const options = { token: lost.token(name), database: newDir() };
+    return ({ url }: Server) => connect({ ...options, url });
+  };
+  const [startAnn, startBen] = [laptop("ann"), laptop("ben")];
+  let [ann, ben] = [startAnn(lost), startBen(lost)];
+  t.after(() => Promise.all([ann.close(), ben.close()]));
+  const hers = await ann.open("left");
+  await hers.insert(0, "One.").then(() => hers.saved());
+  execFileSync(lost.binary, ["backup", backup, "--server", lost.url, "--token", lost.admin], { stdio: "pipe" });
+  let his = await ben.open("left");
+  await his.insert(4, " Two.").then(() => his.saved());
+  await his.close();
+  await ben.leave("left");
+  await eventually(() => assert.equal(hers.text(), "One. Two."), 60_000);
+  await hers.insert(9, " Three.").then(() => hers.saved()); // so his word is on her disk
+  await Promise.all([ann.close(), ben.close()]);
+
+  await lost.kill();
+  execFileSync(lost.binary, ["restore", backup, "--data", restored], { stdio: "pipe" });
+  cpSync(join(data, "secret"), join(restored, "secret"));
+  const found = await new Server(restored).start();
+  t.after(() => found.kill());
+  ben = startBen(found);
+  his = await ben.open("left");
+  assert.deepEqual([his.text(), his.status.missing], ["", true]);
+  await his.insert(0, " Four.");
+  ann = startAnn(found);
+  await ann.open("left");
+  await his.saved();
+  assert.match(his.text(), /Two/);
+  assert.match(his.text(), /Four/);
+  await eventually(() => assert.equal(his.text().replace(" Four.", ""), "One. Two. Three."), 60_000);
+});
+
 test("a comment that is added after a fallback does not make itself and the one before vanish", async (t) => {
   const network = await Network.to(server);
   const start = (url: string) => connect({ url, token: server.admin, database: newDir() });

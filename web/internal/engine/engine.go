@@ -313,7 +313,7 @@ func (m *manuscript) loaded() bool {
 		return m.err != nil
 	}
 	s := m.laptop.Status()
-	return m.laptop.Ledger().Index > 0 || s.Unsaved > 0 || s.Following || s.Refusal != nil || m.engine.offline
+	return m.laptop.Ledger().Index > 0 || s.Unsaved > 0 || s.Following || s.AwaitsOwnEdits || s.Refusal != nil || m.engine.offline
 }
 
 // A notice is something that the writer should be told.

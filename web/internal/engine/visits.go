@@ -79,7 +79,8 @@ func (m *manuscript) synced() bool {
 	if !m.ready || m.busy || m.laptop == nil {
 		return false
 	}
-	return m.laptop.Status().Settled || m.refusal() != nil || m.engine.offline || m.isAsOnFailingDisk()
+	s := m.laptop.Status()
+	return s.Settled || s.AwaitsOwnEdits || m.refusal() != nil || m.engine.offline || m.isAsOnFailingDisk()
 }
 
 // isAsOnFailingDisk reports whether the disk has taken no write since the manuscript was loaded, and no page has changed it.

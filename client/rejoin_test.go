@@ -1,0 +1,154 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/inside"
+	"github.com/stetsync/stet/internal/replica"
+)
+
+// leaveAndRejoin leaves the novel, restarts the laptop, and opens the novel again, offline.
+func (l *novelLaptop) leaveAndRejoin(name string) *novelLaptop {
+	s := l.site
+	check(s.t, l.Leave(s.Ctx), l.laptop.Close())
+	return s.open(l.dir, client.Options{Token: s.token(name, auth.Write)})
+}
+
+// expectToWait connects a laptop, and checks that it gets its grant, and is neither synced nor refused.
+func (l *novelLaptop) expectToWait() {
+	s := l.site
+	s.t.Helper()
+	var id uint64
+	check(s.t, inside.Do(l.Manuscript, func(c *replica.Manuscript) error { id = c.ID(); return nil }))
+	l.laptop.SetOffline(false)
+	s.Eventually("the laptop has a pin", func() bool {
+		return strings.Contains(s.Do(200, s.Admin, "GET", "manuscripts/novel", ""), fmt.Sprintf("%x", id))
+	})
+	ctx, cancel := context.WithTimeout(s.Ctx, 200*time.Millisecond)
+	defer cancel()
+	if err := l.WaitSynced(ctx); !errors.Is(err, context.DeadlineExceeded) {
+		s.t.Fatalf("the laptop does not wait: %v, with %q", err, l.Text())
+	}
+}
+
+// expectToSync waits on the same connection.
+func (l *novelLaptop) expectToSync(want string) {
+	l.site.t.Helper()
+	ctx, cancel := context.WithTimeout(l.site.Ctx, syncPatience)
+	defer cancel()
+	if err := l.WaitSynced(ctx); err != nil || l.Text() != want {
+		l.site.t.Errorf("the laptop has synced with %v, and reads %q", err, l.Text())
+	}
+}
+
+var ripeNovel = paragraphsWith("Two", "Two ripe")
+
+// Ben comes back before Ann, who alone holds his last word.
+func TestALaptopThatHasLeftDoesNotSyncWithoutItsOwnEdits(t *testing.T) {
+	for _, story := range []string{"both are in the backup", "both joined after it", "he has since left without an edit"} {
+		t.Run(story, func(t *testing.T) {
+			s, ann := writtenNovel(t)
+			ben := s.join("ben")
+			monday := s.backUp()
+			if story == "both joined after it" {
+				ann, ben = ann.leaveAndRejoin("ann"), ben.leaveAndRejoin("ben")
+				ann.sync()
+				ben.sync()
+			}
+			ben.typeAfter("Two", " ripe")
+			ben = ben.leaveAndRejoin("ben")
+			if story == "he has since left without an edit" {
+				ben.sync()
+				ben = ben.leaveAndRejoin("ben")
+			}
+			ann.sync()
+			ann.goOffline()
+
+			s.restore(monday)
+			ben.expectToWait()
+			ann.sync()
+			ben.expectToSync(ripeNovel)
+		})
+	}
+}
+
+// lostWord restores a backup that lacks Ben's last word. He has left and waits. Ann is offline, and may have read that word.
+func lostWord(t *testing.T, annHasIt bool) (s *novelSite, ann, ben *novelLaptop) {
+	s, ann = writtenNovel(t)
+	ben = s.join("ben")
+	ann.goOffline()
+	monday := s.backUp()
+	ben.typeAfter("Two", " ripe")
+	ben = ben.leaveAndRejoin("ben")
+	if annHasIt {
+		ann.sync()
+		ann.goOffline()
+	}
+	s.restore(monday)
+	ben.expectToWait()
+	return s, ann, ben
+}
+
+func TestALaptopThatWaitsForItsOwnEditsTakesNewOnes(t *testing.T) {
+	s, ann, ben := lostWord(t, true)
+	check(t, ben.Insert(0, "\nA preface."), ben.WaitAcknowledged(s.Ctx), ben.laptop.Close())
+	ben = s.open(ben.dir, client.Options{Token: s.token("ben", auth.Write)})
+	ben.expectToWait()
+	ann.sync()
+	ben.sync()
+	if got := s.read().Text(); strings.Replace(got, "\nA preface.", "", 1) != ripeNovel || got == ripeNovel || got != ben.Text() {
+		t.Errorf("the novel reads %q, and Ben has %q", got, ben.Text())
+	}
+}
+
+func TestTheWaitForALaptopsOwnEditsEnds(t *testing.T) {
+	for story, end := range map[string]func(s *novelSite, ann *novelLaptop){
+		"with the recovery":         func(s *novelSite, _ *novelLaptop) { s.endRecovery() },
+		"when all are back":         func(_ *novelSite, ann *novelLaptop) { ann.sync() },
+		"when the rest are retired": (*novelSite).retire,
+	} {
+		t.Run(story, func(t *testing.T) {
+			s, ann, ben := lostWord(t, false)
+			end(s, ann)
+			ben.expectToSync(sevenParagraphs)
+		})
+	}
+	t.Run("when it leaves again", func(t *testing.T) {
+		s, _, ben := lostWord(t, false)
+		ctx, cancel := context.WithTimeout(s.Ctx, syncPatience)
+		defer cancel()
+		check(t, ben.Leave(ctx))
+	})
+}
+
+// The backup has Ben's edits, though not his leaving. Ann stays away.
+func TestALaptopThatHasLeftWaitsForNothingButItsOwnEdits(t *testing.T) {
+	s, ann := writtenNovel(t)
+	ben := s.join("ben")
+	ben.typeAfter("Two", " ripe")
+	ben.sync()
+	monday := s.backUp()
+	ann.typeAfter("Three", " sour")
+	ann.sync()
+	ann.goOffline()
+	ben = ben.leaveAndRejoin("ben")
+	s.restore(monday)
+	ben.sync()
+	ben.expectToSync(ripeNovel)
+}
+
+func TestALaptopThatHasLeftWaitsInNoOtherManuscript(t *testing.T) {
+	s, _, ben := lostWord(t, false)
+	other := apitest.Must(ben.laptop.Manuscript("other"))
+	ctx, cancel := context.WithTimeout(s.Ctx, syncPatience)
+	defer cancel()
+	check(t, other.Insert(0, "Notes."), other.WaitSynced(ctx))
+}
