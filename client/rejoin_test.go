@@ -12,6 +12,7 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/inside"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/replica"
 )
 
@@ -129,7 +130,7 @@ func TestTheWaitForALaptopsOwnEditsEnds(t *testing.T) {
 	})
 }
 
-// The backup has Ben's edits, though not his leaving. Ann stays away.
+// The backup has Ben's edits, though not his confirmation of a later cut, or his leaving. Ann stays away.
 func TestALaptopThatHasLeftWaitsForNothingButItsOwnEdits(t *testing.T) {
 	s, ann := writtenNovel(t)
 	ben := s.join("ben")
@@ -138,6 +139,7 @@ func TestALaptopThatHasLeftWaitsForNothingButItsOwnEdits(t *testing.T) {
 	monday := s.backUp()
 	ann.typeAfter("Three", " sour")
 	ann.sync()
+	s.cut(ann, ben)
 	ann.goOffline()
 	ben = ben.leaveAndRejoin("ben")
 	s.restore(monday)
@@ -151,4 +153,43 @@ func TestALaptopThatHasLeftWaitsInNoOtherManuscript(t *testing.T) {
 	ctx, cancel := context.WithTimeout(s.Ctx, syncPatience)
 	defer cancel()
 	check(t, other.Insert(0, "Notes."), other.WaitSynced(ctx))
+}
+
+// expectNoSyncWithout fails if the laptop syncs, and lacks its own words.
+func (l *novelLaptop) expectNoSyncWithout(words string) {
+	l.laptop.SetOffline(false)
+	ctx, cancel := context.WithTimeout(l.site.Ctx, syncPatience)
+	defer cancel()
+	if l.WaitSynced(ctx) == nil && !strings.Contains(l.Text(), words) {
+		l.site.t.Errorf("the laptop has synced without %q: %q", words, l.Text())
+	}
+}
+
+func TestALaptopThatHasLeftDoesNotReadWithoutItsOwnEdits(t *testing.T) {
+	knownbug.Open(t, "BH2")
+	s, ann := writtenNovel(t)
+	ben := s.join("ben")
+	monday := s.backUp()
+	ben.typeAfter("Two", " ripe")
+	check(t, ben.Leave(s.Ctx), ben.laptop.Close())
+	ann.sync()
+	ann.goOffline()
+	s.restore(monday)
+	ben = s.open(ben.dir, client.Options{Token: s.token("ben", auth.Write), ReadOnly: func(string) bool { return true }})
+	ben.expectNoSyncWithout("Two ripe")
+}
+
+// Cy joins after Ben has left, and alone holds his last word.
+func TestALaptopThatHasLeftWaitsForALaterJoiner(t *testing.T) {
+	knownbug.Open(t, "BH2")
+	s, ann := writtenNovel(t)
+	ben := s.join("ben")
+	ann.goOffline()
+	monday := s.backUp()
+	ben.typeAfter("Two", " ripe")
+	ben = ben.leaveAndRejoin("ben")
+	s.join("cy").goOffline()
+	s.restore(monday)
+	ann.sync()
+	ben.expectNoSyncWithout("Two ripe")
 }

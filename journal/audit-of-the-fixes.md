@@ -209,3 +209,4 @@ There was no time for plain `make audit`. No run of restores met a merge by the 
 | `TestWordsBegunAtABlocksEndOutrankABreak…`, in which the other writes last | **No, weaker.** The case that it lost is BE4. No choice of stamps brings it back without breaking D19 ([BG1](bugs/BG1-a-new-era-split-a-passage.md)) |
 | KN10's original case, marked as BE4; BG1's mark | **No, weaker:** the first passed, and may now fail. It is marked as failing only at times, so it checks nothing. Taking BG1's mark off is stricter |
 | The tests of FJ1, after part of its fix was undone | **No, weaker,** as the fix is. "Made again" is now the marked test, which asks only that the version is not listed. "Made again and discarded" is gone. So is `TestAVersionThatIsSavedAsADiscardBeginsIsNotSwept`, with the code that it called. The tests of BF1 and BF2 are unchanged |
+| `TestALaptopThatHasLeftDoesNotSyncWithoutItsOwnEdits`, rewritten with the fix for AF3 | Stricter. The old one passed on a refusal, and looked for one word. The new one demands neither a sync nor a refusal, then the exact text on the same connection, in three stories and across a restart. Its 200 ms can only miss a bug, and cannot fail a sound build |

@@ -24,7 +24,7 @@ type bookmark struct {
 	laptop uint64 // the id under which it left
 	name   uint64 // see hashName
 	place  manuscriptlog.Place
-	count  uint64     // the items of its stream before the Leave
+	last   text.Stamp // of its last edit
 	others []coEditor // who may have read those
 }
 
@@ -45,7 +45,7 @@ func (m *Manuscript) newBookmark(name string) *bookmark {
 	if row.Last == (text.Stamp{}) || m.refusal != nil {
 		return nil
 	}
-	b := &bookmark{laptop: m.id, name: hashName(m.id, name), place: ledger.Place(), count: row.Count - 1}
+	b := &bookmark{laptop: m.id, name: hashName(m.id, name), place: ledger.Place(), last: row.Last}
 	for i := range ledger.Members {
 		if other := &ledger.Members[i]; other.IsLaptop() && !other.Gone() {
 			b.others = append(b.others, coEditor{other.ID, other.Ask})
@@ -58,7 +58,10 @@ func (b *bookmark) write(w *wire.Writer) {
 	w.Fixed(b.laptop)
 	w.Fixed(b.name)
 	b.place.Write(w)
-	w.Uint(b.count)
+	w.Uint(uint64(b.last.Cut))
+	w.Uint(uint64(b.last.Era))
+	w.Fixed(b.last.Replica)
+	w.Uint(uint64(b.last.Tick))
 	w.Int(len(b.others))
 	for _, other := range b.others {
 		w.Fixed(other.id)
@@ -67,7 +70,8 @@ func (b *bookmark) write(w *wire.Writer) {
 }
 
 func readBookmark(r *wire.Reader) *bookmark {
-	b := &bookmark{laptop: r.Fixed(), name: r.Fixed(), place: manuscriptlog.ReadPlace(r), count: r.Uint()}
+	b := &bookmark{laptop: r.Fixed(), name: r.Fixed(), place: manuscriptlog.ReadPlace(r)}
+	b.last = text.Stamp{Cut: r.Uint32(), Era: r.Uint32(), Replica: r.Fixed(), Tick: r.Uint32()}
 	for range r.Upto(uint64(len(r.Rest))) {
 		b.others = append(b.others, coEditor{r.Fixed(), r.Uint()})
 	}
@@ -76,7 +80,7 @@ func readBookmark(r *wire.Reader) *bookmark {
 
 // mayComeBack reports whether a recovering log lacks the laptop's edits, and a co-editor who may have them is still away.
 func (b *bookmark) mayComeBack(l *manuscriptlog.Ledger) bool {
-	if !l.Recovery.Open || l.Erasures > b.place.Erasures || l.Descends(b.place) || l.Member(b.laptop).Count >= b.count {
+	if !l.Recovery.Open || l.Erasures > b.place.Erasures || l.Descends(b.place) || l.Member(b.laptop).Last == b.last {
 		return false
 	}
 	// An ask is logged only once its laptop has offered what it has. A co-editor without a row joined after the backup.
