@@ -210,3 +210,45 @@ There was no time for plain `make audit`. No run of restores met a merge by the 
 | KN10's original case, marked as BE4; BG1's mark | **No, weaker:** the first passed, and may now fail. It is marked as failing only at times, so it checks nothing. Taking BG1's mark off is stricter |
 | The tests of FJ1, after part of its fix was undone | **No, weaker,** as the fix is. "Made again" is now the marked test, which asks only that the version is not listed. "Made again and discarded" is gone. So is `TestAVersionThatIsSavedAsADiscardBeginsIsNotSwept`, with the code that it called. The tests of BF1 and BF2 are unchanged |
 | `TestALaptopThatHasLeftDoesNotSyncWithoutItsOwnEdits`, rewritten with the fix for AF3 | Stricter. The old one passed on a refusal, and looked for one word. The new one demands neither a sync nor a refusal, then the exact text on the same connection, in three stories and across a restart. Its 200 ms can only miss a bug, and cannot fail a sound build |
+
+## The third audit
+
+Somebody who wrote none of the product repeated the check with new seeds, on the harness as it was before it came into the project. Fixes landed meanwhile.
+The machine's load was from 35 to 310, on 32 cores. No run was repeated with the same build and seed.
+No run lost an acknowledged edit, left replicas that differed, or served a revoked token.
+
+| | finding | found by |
+| --- | --- | --- |
+| [AF6](bugs/AF6-no-cut-ends-after-a-recovery.md) | After a recovery, no cut ends for many minutes | `audit-recovery` |
+| [AF5](bugs/AF5-many-versions-delay-erasure.md) | Making many versions delays cuts, and so erasure | `audit`, `audit-browser` |
+| [AF3](bugs/AF3-a-leaver-reads-the-backup.md) | A laptop that had left synced without its own last edits | `restore-leavers` |
+| [AF1](bugs/AF1-a-progress-line-failed-a-probe.md), [AF2](bugs/AF2-an-offer-that-must-wait-failed-a-probe.md), [AF4](bugs/AF4-a-token-was-tried-before-it-expired.md) | Three probes were wrong | `audit-recovery`, `audit-restore`, `audit` |
+
+"No place" counts the errors that could not be planted, which fails a run though no rule is broken. "The old judge" is change 1 above: a laptop deleted its own
+letter, and was killed before that was acknowledged. Each such record was judged again by `stetlab calls judge`, which found no violation.
+
+| commit | passed | failed |
+| --- | --- | --- |
+| 8f3d596 | `two-empty`, `two-old` and `restore-leavers` 201 to 203; `trust-disk` 201, 202; `restore` 201; `audit-browser` 20102; late merges 20104 to 20106 | `faults` 201: no place for 12. `members` 201: for 2. Long faults on five stores, 20107: for 2. `two-old` 204: the old judge. `retire` 201: recovered paragraphs, and no place for 1. `audit-recovery` 20101: AF1. `audit --restores 3` 20103: AF1, and a slow paste (below) |
+| 181925f | `two-old` 211 to 213; `two-empty`, `trust-disk` and `restore` 211, 212; `restore-leavers` 212; `chaos` 21103; `audit-restore` 21106; `audit-operate` 21107; `audit-publisher` 21108; late merges 21105 | `faults` 211, 212: no place for 12. `members` 211, 212: for 6. Both of 211 also met the old judge. `restore-leavers` 211: AF3. `retire` 211: recovered paragraphs, and no place for 1. `audit-recovery` 21104: AF2. `audit` 21101: no version could be named for 108 s (AF5), and no tagged letter was left to check. `audit-browser` 21102: no version could be named, and a time limit ended it before its verdict |
+| 15c3d91 | `two-old`, `two-empty`, `trust-disk` and `restore-leavers` 221; late merges 22105 | `audit` 22101: AF4. `audit-recovery` 22104: AF6, stopped by hand |
+| db99917 | `restore`, `two-old` and `two-empty` 231 to 233; `trust-disk` and `restore-leavers` 231, 232; `audit` 23101; `audit-restore` 23104; `chaos` 23105 | `retire` 231: only the recovered paragraphs that the guarantees state. `audit-browser` 23102: AF5. `audit-recovery` 23103: AF6, stopped by hand |
+| 61def99 | `restore`, `two-old` and `two-empty` 234, 235; `trust-disk` and `restore-leavers` 233 to 235; `members` 231, with every planted error caught | `faults` 231: no place for 4. `audit-browser` 23102: AF5 again, with 12,864 letters, though the rest after a cut was mended |
+| 0879ba5, with the fix for AF3 | `restore-leavers` 211, and 241 to 245; `restore` 241, 242 | None. Nothing else was run |
+
+So `faults` has still not passed, and `members` has once. The lower the load, the fewer places they lacked. Neither has run on a quiet machine.
+
+**Late merges** is a variant of `audit-restore` that is not in the project. The only laptops that have read the end of the lost log return after the recovery,
+and so do two whose last edits were saved without their hearing of it ([BR4](bugs/BR4-merged-edits-are-sent-again.md)). The service logged from 6 to 38 entries of merges in each run.
+Besides that audit's rules, no reading had a letter twice without the mark `recovered`.
+
+**The slow paste** took over 90 s to be saved in a manuscript of 63 MiB, at a load of 280. It was saved later. Timed alone, the last three pastes before "full" took 4 to 8 s,
+and the others 0.2 s. They wait for a cut of the whole text, which 1.0's do not.
+
+Some runs were only made to find a cause:
+
+| build | run | result |
+| --- | --- | --- |
+| 181925f and 1.0, side by side at a load of 280 | the load of `faults` for 60 s, with no faults or verdict | Medians: an export took 3.3 s and 7.1 s, an import 4.5 s and 13.2 s, a deletion 10.1 s and 1.3 s. Each is of only 5 to 38 calls |
+| 15c3d91, held to two cores | `audit` 21101, stopped by hand | Cuts stopped within 80 s. Profiles had over half of the work of two store nodes and a server in making versions |
+| 61def99, with a cut's versions limited to 16 | `audit-recovery` 23103, `audit-browser` 23102 | Both passed |

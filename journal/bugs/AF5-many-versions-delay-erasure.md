@@ -8,7 +8,8 @@ cut's work, whatever it had to erase. So the next cut had more versions to make,
 
 **Fix.** The part of the rest that is owed to making versions ends when text must be erased.
 
-**Still open.** The cut itself can be late, since each version replays the log from its start and compares the whole text. With the default
+**Still open.** With that fix, seed 23102 failed in the same way: one cut took 96 s, and the next had not ended after 60 s. It passes if a cut makes only 16 versions.
+The cut itself can be late, since each version replays the log from its start and compares the whole text. With the default
 limit that takes a burst of very many deletions in a large book. One replay for all of a cut's versions is left to try. LD4's fix stays, as losing drafts is worse.
 
 **Tests.** `TestTheRestAfterMakingManyVersionsEndsWhenTextMustBeErased` in internal/server. `TestABurstOfLargeDeletionsIsErasedInTime`, in internal/api,
