@@ -65,3 +65,8 @@ to the load but does not prove it, so the test is unchanged.
 
 Running a whole package again and again found little. Repeating each short test by itself, up to 150 times, found more: with and
 without the race detector, with 1 to 32 processors, and with `TMPDIR` both on a disk and in memory.
+
+## A known bug that does not always show
+
+`TestALaptopThatCatchesUpFromOldDisksDoesNotFallBack` was marked as always failing, and passed once, which failed the run. It uses real
+processes, and why it passed was not found. It is now marked as failing sometimes.

@@ -169,7 +169,7 @@ func (m *manuscript) call(c call) {
 		c.done, c.seal = true, l.Index+1
 		m.cuts.requested, m.clean = true, false
 		if m.cuts.trouble == "" {
-			m.cuts.notBefore, m.cuts.idleUntil = 0, 0 // somebody is waiting, so a book that is merely slow does not rest first
+			m.cuts.notBefore = 0 // somebody is waiting, so a book that is merely slow does not rest first
 		}
 	case c.op == MayHaveSeenMarks:
 		c.done = !m.owner.LeftBeforeMarks(c.id) || slices.ContainsFunc(m.sessions, func(s *session) bool { return s.Laptop() == c.id })

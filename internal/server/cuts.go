@@ -30,17 +30,10 @@ type cutState struct {
 	lane      *lane         // in which it holds a place, from logging a cut until its job ends; or nil
 	queuedAt  time.Duration // since when it has waited for such a place; or 0
 	notBefore time.Duration // it rests until then; flushes go on
-	idleUntil time.Duration // it rests until then too, for the versions that it has made, unless it must erase
 	slow      bool          // its last cut was
 	abandoned int           // cuts in a row that were given up
 	trouble   string        // why its last cut failed, if that was not the store's fault
 	roots     int           // at its last cut here, for the metrics
-}
-
-func (c *cutState) mustErase(now time.Duration) bool { return c.eraseBy > 0 && now >= c.eraseBy }
-
-func (c *cutState) rested(now time.Duration) bool {
-	return now >= c.notBefore && (now >= c.idleUntil || c.mustErase(now))
 }
 
 // erasable reports whether the log since the cut may hold words that no longer show.
@@ -67,7 +60,8 @@ func (m *manuscript) wantsCut(now time.Duration) bool {
 		frees, snapshot := m.estimateCut()
 		crowd := max(1, float64(len(m.sessions))/crowdSize)
 		worthWhileBusy := frees >= max(float64(cfg.CutMin), cfg.CutShare*snapshot*crowd)
-		if worthWhileBusy || m.cuts.mustErase(now) || l.Newest().Era > lastEra {
+		mustErase := m.cuts.eraseBy > 0 && now >= m.cuts.eraseBy
+		if worthWhileBusy || mustErase || l.Newest().Era > lastEra {
 			return true
 		}
 		if now-m.cuts.lastChange < cfg.Settle {
@@ -101,22 +95,17 @@ func (m *manuscript) estimateCut() (frees, snapshot float64) {
 }
 
 // restAfterCut makes a manuscript whose cut was slow, or failed by its own fault, wait before the next.
-func (m *manuscript) restAfterCut(j *job, err error, now time.Duration) {
+func (m *manuscript) restAfterCut(j *job, err error) {
 	took := time.Duration(j.computed.Load())
 	m.cuts.slow = took > quickPatience
-	restFor := func(took time.Duration) time.Duration {
-		switch {
-		case j.failed || took > storeTimeout:
-			return storeTimeout + 4*took
-		case took > quickPatience:
-			return took
-		}
-		return 0
+	rest := time.Duration(0)
+	switch {
+	case j.failed || took > storeTimeout:
+		rest = storeTimeout + 4*took
+	case m.cuts.slow:
+		rest = took
 	}
-	m.cuts.notBefore, m.cuts.idleUntil = now+restFor(took), now+restFor(took)
-	if err == nil {
-		m.cuts.notBefore = now + restFor(took-j.versioning)
-	}
+	m.cuts.notBefore = m.partition.server.env.Now() + rest
 	if err == nil {
 		m.cuts.trouble, m.cuts.abandoned = "", 0
 	} else if j.failed {

@@ -28,10 +28,9 @@ type job struct {
 	failed             bool // in computing, so the store is not to blame
 
 	// The manuscript uses these while the job runs.
-	computed   atomic.Int64  // the time that its finished pieces of work took
-	versioning time.Duration // the part of that which made versions
-	computing  atomic.Int64  // since when it has been at the present one; or 0
-	abandoned  atomic.Bool
+	computed  atomic.Int64 // the time that its finished pieces of work took
+	computing atomic.Int64 // since when it has been at the present one; or 0
+	abandoned atomic.Bool
 }
 
 var errAbandoned = errors.New("the job has been given up")
@@ -158,10 +157,7 @@ func (j *job) compacted(ctx context.Context, a manuscriptlog.Archive) (next manu
 		return a, nil, err
 	}
 	defer release()
-	before := j.computed.Load()
-	err = j.keepVersions(a)
-	j.versioning = time.Duration(j.computed.Load() - before)
-	if err != nil {
+	if err := j.keepVersions(a); err != nil {
 		return a, nil, err
 	}
 	err = j.compute(func() (err error) {

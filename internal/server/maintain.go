@@ -115,7 +115,7 @@ func (m *manuscript) nextTask(now time.Duration) task {
 	}
 
 	cut := m.cutToCompact()
-	rested := m.cuts.rested(now)
+	rested := now >= m.cuts.notBefore
 	switch {
 	case cut > 0 && cut == ledger.Origin:
 		return compact // this cut erases the manuscript, which is cheap, so it waits for nothing
@@ -203,7 +203,7 @@ func (m *manuscript) finishJob(j *job, took time.Duration, err error) {
 	m.job, m.head = nil, nil
 	m.leaveLane()
 	if j.cut > 0 {
-		m.restAfterCut(j, err, m.partition.server.env.Now())
+		m.restAfterCut(j, err)
 	}
 	if errors.Is(err, errDiverged) {
 		m.reload(err)

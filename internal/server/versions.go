@@ -19,14 +19,9 @@ func (j *job) keepVersions(a manuscriptlog.Archive) error {
 		return nil
 	}
 	log := s.VersionsOf(j.file.log.Name, j.ledger).Computing(j.compute)
-	for {
-		ctx, cancel := s.env.Timeout(jobTimeout)
-		more, err := log.KeepNextMoments(ctx, a, s.Date(), s.cfg.KeepVersions)
-		cancel()
-		if !more || err != nil {
-			return err
-		}
-	}
+	ctx, cancel := s.env.Timeout(jobTimeout)
+	defer cancel()
+	return log.KeepMoments(ctx, a, s.Date(), s.cfg.KeepVersions)
 }
 
 // Versions returns the log of a manuscript's versions. Its heavy work shares the cores that cuts may use.

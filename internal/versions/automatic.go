@@ -31,19 +31,17 @@ const maxMoments = 16
 
 // KeepMoments stores a version from just before each large deletion and each fallback in a manuscript's archive, unless
 // that has been done. Whoever lists the versions calls it, so that a writer who has just lost a chapter need not wait for
-// the cut. If there are very many, it leaves the smallest to the next call. It keeps the archive's bases too.
+// the cut. A cut calls it before it discards the log. If there are very many, it leaves out the smallest. It keeps the
+// archive's bases too.
 func (l Log) KeepMoments(ctx context.Context, a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
-	return l.keepChosen(ctx, a, now, lifetime, func(due []moment) []moment { return mostNeeded(due, maxMoments) })
-}
-
-// KeepNextMoments is KeepMoments for a cut, which calls it until there are no more, and only then discards the log. So no
-// crash can come between the two.
-func (l Log) KeepNextMoments(ctx context.Context, a manuscriptlog.Archive, now time.Time, lifetime time.Duration) (more bool, err error) {
-	err = l.keepChosen(ctx, a, now, lifetime, func(due []moment) []moment {
-		more = len(due) > maxMoments
-		return due[:min(len(due), maxMoments)]
-	})
-	return more, err
+	if err := l.keepBasesIn(ctx, a, now, lifetime); err != nil {
+		return err
+	}
+	for {
+		if err := l.keepMoments(ctx, a, now, lifetime); !errors.Is(err, errErasedMeanwhile) {
+			return err
+		}
+	}
 }
 
 // mostNeeded returns the largest of some moments that are in order. It always keeps the earliest, as its version has all the
@@ -59,20 +57,9 @@ func mostNeeded(moments []moment, n int) []moment {
 
 func byPoint(a, b moment) int { return a.point.compare(b.point) }
 
-func (l Log) keepChosen(ctx context.Context, a manuscriptlog.Archive, now time.Time, lifetime time.Duration, choose func([]moment) []moment) error {
-	if err := l.keepBasesIn(ctx, a, now, lifetime); err != nil {
-		return err
-	}
-	for {
-		if err := l.keepMoments(ctx, a, now, lifetime, choose); !errors.Is(err, errErasedMeanwhile) {
-			return err
-		}
-	}
-}
-
 var errErasedMeanwhile = errors.New("versions have been erased since the search")
 
-func (l Log) keepMoments(ctx context.Context, a manuscriptlog.Archive, now time.Time, lifetime time.Duration, choose func([]moment) []moment) error {
+func (l Log) keepMoments(ctx context.Context, a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
 	var found *search
 	searchWith := func(known *Set) error {
 		return l.compute(func() (err error) {
@@ -98,7 +85,7 @@ func (l Log) keepMoments(ctx context.Context, a manuscriptlog.Archive, now time.
 	due := mostNeeded(found.moments, maxAutomatic) // any more would only push out others
 	due = slices.DeleteFunc(due, func(m moment) bool { return slices.Contains(known.handled, m.id) })
 
-	for _, m := range choose(due) {
+	for _, m := range mostNeeded(due, maxMoments) {
 		err := l.Update(ctx, func(s *Set) error {
 			if erasures, err := s.erasuresIn(a); err != nil || !maps.Equal(erasures, found.erasures) {
 				return cmp.Or(err, errErasedMeanwhile)

@@ -1,4 +1,4 @@
-# LD4: of over 16 large deletions between two cuts, the smallest got no version
+# LD4 (open): of over 16 large deletions between two cuts, the smallest got no version
 
 **How it showed.** Ann writes and deletes 20 drafts of a page between two cuts. Four had no version, which breaks D74.
 
@@ -7,12 +7,9 @@
 **A failed attempt** raised that limit to 1,000 for everybody. With 100 large deletions in the full-size manuscript, listing the versions gave 503 after 30 s.
 Nor does one version before them all help: there was one, and it lacks what was both written and deleted after it.
 
-**Fix.** Only a cut discards the log, so only a cut must make them all. It makes 16 at a time until none is left, each round with its own time limit.
-A listing, an import or a restore still makes the 16 that matter most.
+**A second failed attempt** had a cut make them all, 16 at a time. Each took about 0.8 s in the full-size manuscript. Under the audits' load cuts then fell
+behind by minutes ([AF5](AF5-many-versions-delay-erasure.md), [AF6](AF6-no-cut-ends-after-a-recovery.md)), so it was undone.
 
-**Test.** `TestEachOfManyLargeDeletionsBetweenTwoCutsGetsAVersion`.
+**What is left to try.** One replay for all of a cut's versions, which are in order.
 
-**Cost.** About 0.8 s of a cut for each version, in the full-size manuscript on a busy machine. Edits went on meanwhile, and the listing answered. The pause after a slow cut
-is four times its work; see [AF5](AF5-many-versions-delay-erasure.md).
-
-**What stays.** A listing can lag behind a burst, and a manuscript thins out its automatic versions beyond 1,000, as its limits say.
+**Test.** `TestEachOfManyLargeDeletionsBetweenTwoCutsGetsAVersion`, marked as expected to fail.
