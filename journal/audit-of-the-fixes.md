@@ -235,7 +235,7 @@ letter, and was killed before that was acknowledged. Each such record was judged
 | db99917 | `restore`, `two-old` and `two-empty` 231 to 233; `trust-disk` and `restore-leavers` 231, 232; `audit` 23101; `audit-restore` 23104; `chaos` 23105 | `retire` 231: only the recovered paragraphs that the guarantees state. `audit-browser` 23102: AF5. `audit-recovery` 23103: AF6, stopped by hand |
 | 61def99 | `restore`, `two-old` and `two-empty` 234, 235; `trust-disk` and `restore-leavers` 233 to 235; `members` 231, with every planted error caught | `faults` 231: no place for 4. `audit-browser` 23102: AF5 again, with 12,864 letters, though the rest after a cut was mended |
 | 0879ba5, with the fix for AF3 | `restore-leavers` 211, and 241 to 245; `restore` 241, 242 | None. Nothing else was run |
-| d09732f, with LD4's fix undone (run by the author of that change) | `audit-recovery` 23103; `audit-browser` 23102 | None. Nothing else was run |
+| d09732f, with LD4's fix undone (run by the author of that change) | `audit-recovery` 23103; `audit-browser` 23102 | `faults` 251 to 253 were cut off by too short a time limit, with no verdict |
 
 So `faults` has still not passed, and `members` has once. The lower the load, the fewer places they lacked. Neither has run on a quiet machine.
 
