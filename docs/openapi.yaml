@@ -142,8 +142,8 @@ paths:
         otherwise changes nothing. That gets 412 if the manuscript no longer has all of the body's changes; the message names
         an If-Match that makes them again. A body that names a version never makes a manuscript that was deleted.
 
-        Imports of one manuscript take turns. One that has held up another for 10 s is retired, and may get 503,
-        unless it is at work on the same server. Then the other waits for it, and may run out of time itself.
+        Imports of one manuscript take turns. One that has held up another for 10 s is retired, and may get 503.
+        If both are on one server, that is only once the other has used half of its own time: a minute, or more on a small machine.
 
         The export's limit on marks applies to the manuscript (409) and to the body (413). So does another: the marks
         beyond the fourth on each character may add up to 8,388,608. A body may have 1,000 marks on one character, and

@@ -37,6 +37,19 @@ func NewImport(s *server.Server, token, name string) (Import, error) {
 	return Import{v}, err
 }
 
+// StartNext starts another import on the same server as this one, and returns when its turn has come. A large one first
+// waits outside the queue.
+func (i Import) StartNext(ctx context.Context, large bool) (Import, error) {
+	i.api.importing.Store(i.ID(), i.request.place)
+	if large {
+		if err := i.api.awaitImports(ctx, i.request.name); err != nil {
+			return Import{}, err
+		}
+	}
+	v, err := i.api.startImport(ctx, &request{token: i.request.token, name: i.request.name})
+	return Import{v}, err
+}
+
 func (i Import) TakeTurn(ctx context.Context) error { return i.takeTurn(ctx) }
 
 func (i Import) Until(ctx context.Context, done func(replica.Status) bool) error {

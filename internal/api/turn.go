@@ -77,6 +77,13 @@ func (a *API) isAtWork(id uint64) bool {
 	return own && (p.(*place) == nil || !p.(*place).enlarging.Load())
 }
 
+// canWait reports whether an import has over half of its time left. Until then it waits for this server's own imports,
+// however slow. The other half is for its own work.
+func (a *API) canWait(ctx context.Context) bool {
+	deadline, ok := ctx.Deadline()
+	return !ok || time.Until(deadline) > a.importTimeout()/2
+}
+
 // takeTurn syncs until every import that began earlier has left the manuscript. Two that compared with the same text
 // would both add what it lacks. One that does not leave, say because its server has died, is retired.
 // A turn starts only once the pin is confirmed in the log, so that no edit made in it fits after a retirement.
@@ -103,7 +110,7 @@ func (v *virtualLaptop) takeTurn(ctx context.Context) error {
 			continue
 		} else if ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
 			return err
-		} else if v.api.isAtWork(first) {
+		} else if v.api.isAtWork(first) && v.api.canWait(ctx) {
 			continue
 		}
 		for _, op := range []server.Op{server.Retire, server.Cut} { // the cut drops what its pin kept
@@ -121,7 +128,6 @@ func (v *virtualLaptop) outgrown() bool {
 }
 
 // awaitImports waits for the imports that are in a manuscript's queue now, as takeTurn would, but without its text.
-// It does not retire this server's own, which are known to be alive.
 func (a *API) awaitImports(ctx context.Context, name string) error {
 	l, err := a.ledger(ctx, name)
 	if err != nil {
@@ -129,7 +135,7 @@ func (a *API) awaitImports(ctx context.Context, name string) error {
 	}
 	for _, id := range queueOf(l) {
 		for began := time.Now(); err == nil && slices.Contains(queueOf(l), id); {
-			if _, own := a.importing.Load(id); !own && time.Since(began) >= turn {
+			if _, own := a.importing.Load(id); time.Since(began) >= turn && !(own && a.canWait(ctx)) {
 				_, err = a.server.Call(ctx, name, server.Retire, id)
 				break
 			}

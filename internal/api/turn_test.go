@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -124,5 +125,29 @@ func TestASlowImportIsNotOvertakenOnItsOwnServer(t *testing.T) {
 	}
 	if got := s.Do(200, s.Admin, "GET", "manuscripts/book/content", ""); got != "The second.\n" {
 		t.Errorf("it reads %q", got)
+	}
+}
+
+func TestASlowImportIsRetiredBeforeTheNextOnItsServerRunsOutOfTime(t *testing.T) {
+	t.Parallel()
+	for name, large := range map[string]bool{"small": false, "large": true} {
+		t.Run(name, func(t *testing.T) {
+			s := start(t, 1)
+			slow := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
+			apitest.Must(0, slow.TakeTurn(s.Ctx))
+			halfGone, cancel := context.WithTimeout(s.Ctx, time.Minute)
+			defer cancel()
+			next, err := slow.StartNext(halfGone, large)
+			if err != nil {
+				t.Fatal(err)
+			}
+			allSucceed(t, next.Finish(s.Ctx, "Next.\n"))
+			if slow.Finish(s.Ctx, "Slow.\n") == nil {
+				t.Error("the slow one succeeded")
+			}
+			if got := s.Do(200, s.Admin, "GET", "manuscripts/book/content", ""); got != "Next.\n" {
+				t.Errorf("it reads %q", got)
+			}
+		})
 	}
 }

@@ -10,9 +10,8 @@ the two could wait for each other. Imports on different servers are as before: t
 
 **Test.** `TestASlowImportIsNotOvertakenOnItsOwnServer`, in internal/api.
 
-**Cost.** An import may wait for as long as the one before it may take. So a writer who keeps slow imports of a manuscript under way can
-make the others' imports and restores of it run out of time, on that server. One that waits in a large place keeps that meanwhile.
+**Cost.** An import waits longer; [SM1](SM1-a-slow-import-times-out-the-next.md) bounds that. One that waits in a large place keeps that meanwhile.
 
 **Attacked.** By reading only. No import waits for good, since each has a deadline and is forgotten when it ends. One circle lasts until
-the first deadline: an import has the book's turn and finds its comments too large for a small place, an import of those comments waits for
+half of the first deadline: an import has the book's turn and finds its comments too large for a small place, an import of those comments waits for
 a large place, and two imports of the book hold both.
