@@ -11,7 +11,7 @@ import (
 	"github.com/stetsync/stet/delta"
 )
 
-var cases = flag.Int("cases", 5000, "random cases in each test")
+var cases = flag.Int("cases", 5000, "random cases in each test; a tenth as many are compared with diff3")
 
 // doc reads a text in which "|" is a line break, and brackets are around what is marked as recovered.
 func doc(s string) delta.Delta {

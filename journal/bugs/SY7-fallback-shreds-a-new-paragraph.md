@@ -25,5 +25,6 @@ No fallback may add a letter more often than its laptop showed it, which bounds 
 **Tests.** `TestANewParagraphSurvivesTheDeletionOfTheOldOne`, `TestReplayLosesNoWordAndListsWhatItSkips`, and the random
 disasters, which now judge deletions and formats.
 
-**Cost.** The result is no longer `diff3`'s, so that comparison has gone. The list errs towards naming a deletion that a co-editor
+**Cost.** The result is no longer `diff3`'s where that sees a conflict. `TestMergeAgreesWithDiff3` demands the same result elsewhere, and
+in a conflict all that either side wrote, once and in order. The list errs towards naming a deletion that a co-editor
 has made too.

@@ -259,19 +259,23 @@ func (g *auditor) hostileText() {
 	status, _ := g.as(g.admin, "GET", contentPath("never-made"), "")
 	g.probe("a manuscript that only refused imports named", status, "404")
 
-	m = l.synced("overlaps")
-	sure(m.Insert(0, strings.Repeat("x\n", 10_000)))
-	for _, name := range names[:900] {
-		sure(m.Mark(0, m.Len(), delta.Attribute{Type: "comment", Name: name, Value: "true"}))
+	// Only marks with the value true are comments' anchors, which a server can set aside.
+	for _, c := range []struct{ doc, value, status string }{{"overlaps", "true", "200"}, {"buried", "1", "409"}} {
+		m = l.synced(c.doc)
+		sure(m.Insert(0, strings.Repeat("x\n", 10_000)))
+		for _, name := range names[:900] {
+			sure(m.Mark(0, m.Len(), delta.Attribute{Type: "comment", Name: name, Value: c.value}))
+		}
+		l.synced(c.doc)
+		for _, call := range [][2]string{{"GET", "delta"}, {"GET", "html"}, {"GET", "markdown"}, {"PUT", "markdown"}} {
+			status, _ := g.as(g.admin, call[0], pathOf(c.doc)+"/content?force=true&format="+call[1], "new")
+			g.probe(call[0]+" of "+c.doc+", with 900 marks on 10,000 lines, as "+call[1], status, c.status)
+		}
+		l.synced(c.doc)
+		sure(m.Delete(1, m.Len()-1))
+		l.synced(c.doc)
+		g.same(c.doc+", once its text is shorter", g.export(c.doc), piecesOf(m.Delta()))
 	}
-	l.synced("overlaps")
-	for _, format := range []string{"delta", "html", "markdown"} {
-		status, _ := g.as(g.admin, "GET", pathOf("overlaps")+"/content?format="+format, "")
-		g.probe("an export of 900 comments on 10,000 lines, as "+format, status, "200")
-	}
-	sure(l.synced("overlaps").Delete(1, m.Len()-1))
-	l.synced("overlaps")
-	g.same("that manuscript, once its text is shorter", g.export("overlaps"), piecesOf(m.Delta()))
 	sure(l.Close())
 }
 

@@ -103,9 +103,9 @@ func (g *auditor) access() {
 	}
 	revoked, expired := g.token("eve", "--write", "vault"), g.token("old", "--write", "vault", "--ttl", "1s")
 	g.probe("revoked while connected", speak(server, session(revoked, other, askToRead), revoke("eve")), "refusal [345]")
-	brief, ending := g.token("tim", "--read", "vault", "--ttl", "4s"), ""
+	var ending string
 	eventually(func() bool { // by its end, the token of 1 s has expired too
-		ending = speak(server, session(brief, other, askToRead), func() {})
+		ending = speak(server, session(g.token("tim", "--read", "vault", "--ttl", "4s"), other, askToRead), func() {})
 		return ending != "refusal 7" // Moved: a new cluster is still sharing out its partitions
 	})
 	g.probe("expires while connected", ending, "refusal 4")
