@@ -58,8 +58,9 @@ server's own limits on a conversion still apply.
 only after the server had started, which would then have stopped reading the revocations, and so stopped serving.
 
 `TestServeSurvivesMoreConnectionsThanItHasDescriptors` missed its 20 s once in 19 runs, at a load average of 300, while the tests
-around it took five times as long as usual. Saving takes 0 to 3 s, and 9 s on one core that twelve busy loops share. That points
-to the load but does not prove it, so the test is unchanged.
+around it took five times as long as usual. Saving takes 0 to 3 s, and 9 s on one core that twelve busy loops share. With 24 of them
+it took 14 and 16 s, and a trace showed edits being saved throughout, with no refusal. The whole test needs 7 s of processor time. A starved server falls
+up to half of the 16 MB behind the typing, and the 20 s must cover that. So the test needs about a thirtieth of a core, and is unchanged.
 
 ## How they were found
 

@@ -26,5 +26,11 @@ so the API reaches ahead only with `ahead=true`, and the command has `--exact` f
 minted just after the revocation. That token was refused for good, so its unsent edit never arrived, which breaks D85. It would hit every
 backend that renews at once, whatever its clock. The gap needs a wrong clock, and 1.0's guarantees state it. So the default stays.
 
+**A second failed attempt** reached ahead by default, and held the answer back until that minute had passed. A token that is minted after
+the answer then works. AX1's test passed, and so did those two of 1.0. But every revocation of a subject took 60 s to answer, and
+two other tests failed. A backend that gives up sooner and renews gets a token that is refused for good, as in the first attempt, and each
+repeat shuts the subject out for another minute. That needs no wrong clock, so it is worse than the bug. No wait is long enough
+for every clock, either. A backend that can wait has the same effect from `ahead=true` and a minute's pause.
+
 **Tests.** `TestARevocationThatReachesAheadCoversAnUnusedTokenFromAFastClock` and `TestRevokingASubjectReachesAMinuteAheadUnlessItIsExact`.
 `TestATokenFromAFastClockIsRevokedThoughItLiesUnusedUntilItsDate` uses the API's default, and is marked as expected to fail.

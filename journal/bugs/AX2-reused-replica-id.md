@@ -13,8 +13,11 @@ Older ids are not remembered. Doing so would change the ledger's encoding, which
 **Attacked.** With an id from nine runs ago, which is taken.
 
 **Still open.** So is the id of a laptop whose row has been forgotten. `TestAReplicaIDIsRefusedThoughItsLaptopHasRestartedOftenSince` is
-marked as expected to fail. An owner has only the ledger, and the older ids are only in the text. A longer id or a list of all of them
-would change what laptops of 1.0 compute. Neither was built.
+marked as expected to fail. An owner has only the ledger, and the older ids are only in the text.
+
+**A failed attempt** kept every id in the ledger. The marked test passed. But once one laptop had started twelve times and the book had been cut,
+a new laptop with the real client of 1.0 never opened it, since 1.0 reads no row of over eight ids. On the unchanged server it opened at once.
+A row would also grow with every start, for good. A longer id is no way out, as laptops of 1.0 compute their own.
 
 **It breaks no promise.** A run starts only once all of its predecessor's edits are logged, and a laptop whose row is forgotten holds no
 pin. So a forgotten id writes no more, and all that it wrote comes before the thief in the log, where the first use of a stamp wins. Nothing

@@ -4,8 +4,13 @@
 
 **Cause.** LevelDB must write in order to open, and 1.0 kept no reserve to give up (LA1). The same happens if another program takes the freed room at that instant.
 
-**Why it stays.** It costs only time: "a laptop of 1.0 that could not start on a full disk has lost nothing" shows that. No fix was built. 1.0 leaves
-nothing that can be given up, and it cannot start there either. A copy on another file system could be read, but most laptops have only one,
+**Why it stays.** It costs only time: "a laptop of 1.0 that could not start on a full disk has lost nothing" shows that. 1.0 cannot start
+there either.
+
+**A failed attempt** gave up the only files of 1.0 that hold no data, LevelDB's `LOG` and `LOG.old`. In the test they had 114 bytes, and
+the log that opening must copy had 29 kB. It failed as before, already at the locks.
+
+**What is left.** A copy on another file system could be read, but most laptops have only one,
 the copy would leave manuscripts outside their directory, and the laptop would run without its lock (ED9). What would work is a reader of
 LevelDB's files that writes nothing.
 
