@@ -90,6 +90,9 @@ func (a *API) importText(r *request) error {
 }
 
 func (a *API) importBody(r *request, format *convert.Format, body []byte) error {
+	if _, err := a.access.Verify(r.token, time.Now()); err != nil { // it may have expired, and would be refused only later
+		return unauthorized(err)
+	}
 	// It goes on if the caller hangs up, so as to leave neither half a text nor a pin.
 	ctx, cancel := r.outlasting(a.importTimeout())
 	defer cancel()

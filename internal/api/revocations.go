@@ -64,17 +64,22 @@ func (a *Access) refresh(ctx context.Context) (end store.Pos, err error) {
 	}
 	before := len(a.revoked.All)
 	defer func() { a.forgetAnswers(a.revoked.All[before:]) }()
+	var news []auth.Revocation // one that the log has had before says nothing of the tokens that have been shown since
 	for _, r := range records {
 		if r.Number > a.end.Number {
 			if err := a.revoked.Add(r.Data); err != nil {
 				return end, fmt.Errorf("revocation %d: %w", r.Number, err)
 			}
 			a.end = r.Pos
-			delete(a.lost, repeatOf(a.revoked.All[len(a.revoked.All)-1]))
+			added := a.revoked.All[len(a.revoked.All)-1]
+			if !a.lost[repeatOf(added)] {
+				news = append(news, added)
+			}
+			delete(a.lost, repeatOf(added))
 		}
 	}
 	if !rewound {
-		a.seen.Learn(a.revoked.All[before:], began)
+		a.seen.Learn(news, began)
 	}
 	return a.end, nil
 }

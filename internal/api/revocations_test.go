@@ -186,6 +186,7 @@ func TestARevokedOperatorCannotFinishRevokingAnother(t *testing.T) {
 type forgetfulStore struct {
 	store.Store
 	revocations atomic.Pointer[store.Memory]
+	closed      atomic.Bool // to new revocations
 }
 
 func (s *forgetfulStore) holding(log store.Log) store.Store {
@@ -200,6 +201,9 @@ func (s *forgetfulStore) Read(ctx context.Context, log store.Log, from uint64) (
 }
 
 func (s *forgetfulStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	if log == backup.Revocations && s.closed.Load() {
+		return store.Pos{}, io.ErrClosedPipe
+	}
 	return s.holding(log).Append(ctx, log, after, data)
 }
 
@@ -225,4 +229,35 @@ func TestARunningServerGivesBackTheRevocationsThatTheStoreHasLost(t *testing.T) 
 	s.Do(401, stolen, "GET", "manuscripts", "")
 	s.Do(401, former, "GET", "manuscripts", "")
 	s.Do(200, renewed, "GET", "manuscripts", "")
+}
+
+// The store is emptied under a server that was left running, and a restore then brings its records back as they were.
+func TestAnOldRevocationThatComesBackSparesTheTokensIssuedSince(t *testing.T) {
+	forgetful, whole := &forgetfulStore{Store: new(store.Memory)}, new(store.Memory)
+	old := apitest.Must(json.Marshal(auth.Revocation{Subject: "ben", Time: time.Now().Add(-time.Hour)}))
+	apitest.Must(whole.Append(t.Context(), backup.Revocations, store.Pos{}, old))
+	forgetful.revocations.Store(whole)
+	s := apitest.New(t, 1).Start(server.Config{Store: forgetful, Partitions: 1})
+	renewed := s.Token("ben", grants{"novel": auth.Write})
+	s.Do(200, renewed, "GET", "manuscripts", "")
+
+	forgetful.closed.Store(true)
+	forgetful.revocations.Store(new(store.Memory))
+	s.Do(200, renewed, "GET", "manuscripts", "")
+	forgetful.revocations.Store(whole)
+	s.Do(200, renewed, "GET", "manuscripts", "")
+}
+
+func TestAnImportWhoseTokenExpiresBeforeItsBodyEndsCreatesNothing(t *testing.T) {
+	s := start(t, 1)
+	now := time.Now()
+	expires := now.Add(2 * time.Second)
+	brief := s.Secret.Mint(auth.Claims{Subject: "ann", IssuedAt: now, Expires: expires, Grants: grants{"novel": auth.Write}})
+	held := beginRequest(t, s, brief, "PUT", "manuscripts/novel/content", len("Late."))
+	time.Sleep(time.Until(expires))
+	io.WriteString(held, "Late.")
+	if answer, err := bufio.NewReader(held).ReadString('\n'); !strings.Contains(answer, "401") {
+		t.Errorf("%q, %v", answer, err)
+	}
+	s.Do(404, s.Admin, "GET", "manuscripts/novel", "")
 }
