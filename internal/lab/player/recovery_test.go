@@ -65,7 +65,7 @@ func TestRandomRestoresAreExact(t *testing.T) {
 		}
 		return w, steps
 	}
-	playRandom(t, 400, exact, adoptions, laterAdoptions, loggedAgain, readersCopies, laptopsLeft, crashLostEdits, droppedAtEnd)
+	playRandom(t, 400, exact, adoptions, laterAdoptions, loggedAgain, voidedGrants, readersCopies, laptopsLeft, crashLostEdits, droppedAtEnd)
 }
 
 // An older backup holds no pin, so a state may be turned down. Its laptop falls back, and nothing is misread.
