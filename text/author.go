@@ -14,13 +14,6 @@ import (
 type Author struct {
 	Replica uint64
 	Types   Types // nil means DefaultTypes
-
-	// WordsFirst has words that are begun at a block's end start a new era, if nothing is unsent. They then outrank a break
-	// that a co-editor makes there meanwhile, unless that is under a newer cut or its writer has started an era too.
-	//
-	// A co-editor's passage can come between two eras. So one is started only after somebody else's edit, where one may
-	// start anyway.
-	WordsFirst bool
 }
 
 // ErrRange is wrapped by the error for a position or length that does not fit the text.
@@ -31,7 +24,6 @@ type editWriter struct {
 	*Doc
 	Author
 	unseen bool   // the edits are not applied; see MarkUnseen
-	newEra bool   // the next edit starts one
 	edits  []Edit // written so far
 	err    error  // the first; nothing is written after it
 }
@@ -225,10 +217,6 @@ func (p *editWriter) write(e Edit) {
 		return
 	}
 	e.Stamp = p.seen.next(p.cut, p.Replica)
-	if highest := p.seen.highest; p.newEra && highest.Cut == p.cut {
-		e.Stamp.Era = highest.Era + 1
-	}
-	p.newEra = false
 	if int64(e.Stamp.Tick)+int64(len(e.Text)) >= MaxTick {
 		p.err = fmt.Errorf("%w: no stamps are left under cut %d", ErrRange, p.cut)
 		return
@@ -245,8 +233,6 @@ func (p *editWriter) write(e Edit) {
 
 // insert returns the number of characters typed.
 func (p *editWriter) insert(at int, s string) (n int) {
-	mayStartEra := p.WordsFirst && p.seen.highest.Replica != p.Replica
-	p.newEra = mayStartEra && p.Unsent() == 0 && s[0] != '\n' && p.endsBlock(at) && !p.typesOn(at)
 	for s != "" {
 		size := min(len(s), MaxText)
 		for size < len(s) && !utf8.RuneStart(s[size]) {
@@ -257,13 +243,6 @@ func (p *editWriter) insert(at int, s string) (n int) {
 		s = s[size:]
 	}
 	return n
-}
-
-// typesOn reports whether a position is just after the last character that the author has typed.
-func (p *editWriter) typesOn(at int) bool {
-	before := p.seek(at - 1)
-	s := before.run().stampAt(before.offset)
-	return s.Cut == p.cut && s.Replica == p.Replica && p.indexOf(s, true).end() == s.Tick+1
 }
 
 // lastInserted returns the character inserted last.

@@ -43,6 +43,7 @@ const (
 type conversation struct {
 	phase   phase
 	greeted bool              // the owner has had its hello in this session
+	guards  guardSupport      // in this session
 	asks    uint64            // the number of the latest ask
 	out     [][]byte          // messages for the host to take
 	refusal *protocol.Refusal // why it last stopped, until it has caught up again
@@ -74,6 +75,7 @@ func (c *conversation) needsToAsk() bool { return c.phase == mustAsk || c.phase 
 func (m *Manuscript) Reset() {
 	m.enter(mustAsk)
 	m.greeted = false
+	m.guards = guardsUntried
 	m.out = nil
 	m.outbox.rewind()
 }
@@ -243,6 +245,10 @@ func (m *Manuscript) receiveRefusal(e *protocol.Refusal) {
 		m.pushRefused(e)
 	case protocol.AskAgain, protocol.Moved, protocol.Unavailable:
 		m.Reset()
+	case protocol.Malformed:
+		if !m.takeRefusalOfGuard() {
+			m.stop(e)
+		}
 	case protocol.Denied: // a former writer that may now only read goes on as a reader
 		if !m.options.ReadOnly || !m.SetReadOnly(true) {
 			m.stop(e)

@@ -6,7 +6,8 @@
 //
 //	manuscript.go    editing, and what the host can ask
 //	outbox.go        the items that the log does not have yet
-//	swap.go          changing the place of text that has never been pushed
+//	swap.go          changing the place of text that the log will never get as it is
+//	guard.go         pushes that are logged only if no co-editor's typing has come first
 //	conversation.go  the phases of talking to the owner
 //	catchup.go       taking entries and answers
 //	offer.go         giving the state back to a service that has been restored
@@ -64,6 +65,10 @@ type Options struct {
 	// unsent edits are merged with those exactly, or else by the fallback. Nothing is pushed before done has returned,
 	// and unlike the other hooks it may call Swap.
 	CatchingUp func(exactly bool) (done func())
+
+	// Crossing, if set, is called likewise around the entries that a following laptop takes while it has unsent edits, if
+	// it MendsTies.
+	Crossing func() (done func())
 
 	OnNotice   func(Notice)
 	OnPresence func(protocol.Presence)
@@ -123,7 +128,7 @@ var (
 //	send(m.Poll())       // the host sends the push
 //	m.Receive(echo)      // the edit is saved, and leaves the outbox
 type Manuscript struct {
-	WordsFirst bool // as text.Author's; the host may set it at any time
+	MendsTies bool // the host calls Swap, so pushes of text are guarded; it may set this at any time
 
 	identity
 	options Options
@@ -300,7 +305,7 @@ func (m *Manuscript) act(isComment bool, edit func(text.Author) ([]text.Edit, er
 	if m.commentOnly && !isComment {
 		return nil, ErrCommentOnly
 	}
-	edits, err := edit(text.Author{Replica: m.replica, Types: m.options.Types, WordsFirst: m.WordsFirst})
+	edits, err := edit(text.Author{Replica: m.replica, Types: m.options.Types})
 	if len(edits) > 0 {
 		m.keepPin() // the owner does the same when it logs the edit
 		m.confirm() // a manuscript that was never synced is being created, under cut 0

@@ -18,6 +18,8 @@ type item struct {
 	action         uint64    // the action that made it, or 0; see Status
 	write          uint64    // the number of the Write that stores it; it is not sent until that is durable
 	isFork         bool      // a swap has first changed the stream here, so a copy of the disk may send another item
+
+	guard protocol.Typing // unless it is private, typing that ties with this makes all of its pushes void; see guard.go
 }
 
 // entry returns the entry that logs just this item.
@@ -47,12 +49,22 @@ type outbox struct {
 	saved    int        // falls to 0 when the laptop catches up; see forgetReceipts
 	sent     int        // falls back to saved with each new session
 	edits    int        // how many of the items are edits
-	private  int        // how many of the last items are known never to have been pushed
+	private  int        // how many of the last items are known to be in no push that could be logged
 	inFlight []inFlight // the pushes from saved to sent, oldest first
+
+	// See guard.go.
+	term       uint64 // of the last push, and so of the items' guards
+	isSetBack  bool   // since the last try at pushing, a push has become void or a passage has been swapped
+	setbacks   int    // how many tries that has happened before, since the outbox was empty or the laptop insisted
+	hasSwapped bool   // in that time
+	insisted   int    // how many of the first items make way for nobody
 }
 
 // An inFlight is a push that is not yet saved.
-type inFlight struct{ items, bytes int }
+type inFlight struct {
+	items, bytes int
+	guard        protocol.Typing
+}
 
 func (o *outbox) add(it item) {
 	o.items = append(o.items, it)
@@ -114,6 +126,10 @@ func (o *outbox) remove(n int) {
 	}
 	o.saved -= n
 	o.sent -= n
+	o.insisted = max(o.insisted-n, 0)
+	if len(o.items) == 0 {
+		o.isSetBack, o.setbacks, o.hasSwapped = false, 0, false
+	}
 }
 
 // rewind has all that is not known to be saved sent again.
@@ -187,6 +203,7 @@ func overlay(doc *text.Doc, items []item) error {
 // window allows. Poll calls it when that is due.
 func (m *Manuscript) Push(n int) [][]byte {
 	o := &m.outbox
+	o.countSetback()
 	// What was read from the disk may not have been synced by the last run. It is once this run's first write is.
 	if m.formerID != 0 || m.disk.durable == 0 || o.sent == len(o.items) || !m.endPrivate() {
 		return m.takeMessages()
@@ -205,7 +222,11 @@ func (m *Manuscript) Push(n int) [][]byte {
 		}
 		p := m.nextPush(end)
 		msg := p.Encode()
-		f := inFlight{items: p.Entry.Items(), bytes: len(msg) + protocol.QueueOverhead}
+		f := inFlight{items: p.Entry.Items(), bytes: len(msg) + protocol.QueueOverhead, guard: p.Guard}
+		if p.Guard != protocol.NoText {
+			m.guards = guardsTried
+		}
+		o.notePush(&p)
 		m.out = append(m.out, msg)
 		o.inFlight = append(o.inFlight, f)
 		o.sent += f.items
@@ -243,6 +264,7 @@ func (m *Manuscript) nextPush(end int) protocol.Push {
 			room -= pushSize(&it.edit)
 		}
 	}
+	p.Guard = m.guard(&p.Entry)
 	return p
 }
 

@@ -9,10 +9,10 @@ import (
 )
 
 // Swap exchanges two neighbouring passages, from from to middle and from there to to, and reports whether it could. One of
-// them, as mineIsFirst says, must be text that this laptop has typed, and knows that it has never pushed.
+// them, as mineIsFirst says, must be text that this laptop has typed, and knows to be in no push that could be logged.
 //
 // Those edits leave the outbox, and the passage is typed again in its new place. So the log gets it once, and nobody can
-// have worked on it where it was. An edit that was ever pushed is never changed, since that push may yet be logged.
+// have worked on it where it was. An edit that was pushed is changed only if that push is void; see guard.go.
 func (m *Manuscript) Swap(from, middle, to int, mineIsFirst bool) bool {
 	at, n, place := middle, to-middle, from
 	if mineIsFirst {
@@ -45,6 +45,7 @@ func (m *Manuscript) Swap(from, middle, to int, mineIsFirst bool) bool {
 		m.outbox.add(it)
 	}
 	m.markFork()
+	m.outbox.isSetBack, m.outbox.hasSwapped = true, true
 	m.disk.mustReplace = true
 	m.made++
 	m.queueEdits(edits, m.made)
@@ -93,7 +94,7 @@ func (m *Manuscript) markFork() {
 	}
 }
 
-// Private says that the items of a laptop's stream, from some number on, have never been pushed. It holds until the count
+// Private says that the items of a laptop's stream, from some number on, are in no push that could be logged. It holds until the count
 // of starts on the laptop's disk changes. So a run that knows nothing of it, such as one of release 1.0, ends it too.
 type Private struct{ Starts, From uint64 }
 

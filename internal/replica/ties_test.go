@@ -129,42 +129,13 @@ func TestTextIsNotSwappedIfAMarkOnOtherTextNamesIt(t *testing.T) {
 	}
 }
 
-func TestWordsBegunAtABlocksEndOutrankABreakThatIsSentAtTheSameMoment(t *testing.T) {
-	for _, annTypes := range []bool{false, true} {
-		s := newScene(t)
-		s.sync(s.bob)
-		s.save(s.ann, "One\nTwo")
-		s.sync(s.bob)
-		typist, splitter := s.bob, s.ann
-		if annTypes {
-			typist, splitter = s.ann, s.bob
-		}
-		s.save(splitter, "-") // the typist may start an era only after somebody else's edit
-		s.sync(typist)
-		at := len([]rune(strings.Split(s.ann.Doc().Text(), "\nTwo")[0]))
-		for a, keys := range map[*actor]string{typist: "abc", splitter: "\nXYZ"} {
-			a.WordsFirst = true
-			for i, key := range keys {
-				_, err := a.Insert(at+i, string(key))
-				s.ok(err)
-			}
-		}
-		for _, a := range []*actor{s.ann, s.bob, s.ann} {
-			s.sync(a)
-		}
-		if got := s.ann.Doc().Text(); !strings.Contains(got, "Oneabc\nXYZ\nTwo") || got != s.bob.Doc().Text() {
-			t.Errorf("it reads %q", got)
-		}
-	}
-}
-
 func TestAnySwapAmongRandomEditsChangesNothingAroundIt(t *testing.T) {
 	swaps := 0
 	for seed := range uint64(60) {
 		s, r := newScene(t), rand.New(rand.NewPCG(seed, 1))
 		s.sync(s.bob)
 		s.bob.options.OnNotice = func(n Notice) { t.Fatalf("seed %d: Bob is told: %s", seed, n.Reason) }
-		s.bob.WordsFirst = true
+		s.bob.MendsTies = true
 		for range 60 {
 			a := []*actor{s.ann, s.bob, s.bob}[r.IntN(3)]
 			at, n := r.IntN(12), 1+r.IntN(3)
@@ -336,9 +307,13 @@ func TestASwapNeverLeavesAnEraOut(t *testing.T) {
 		s.sync(s.bob)
 		s.save(s.ann, "<\n")
 		s.sync(s.bob)
+		above, start := s.ann.replica, 1000*(seed+1)
 		for run, at := range []int{1, 0, 0} {
-			s.restartBob(100 + 3*seed + uint64(run))
-			s.bob.WordsFirst = true
+			for run < 2 && s.bob.replica >= above || run == 2 && s.bob.replica == above { // a lower id starts an era
+				start++
+				s.restartBob(start)
+			}
+			above = s.bob.replica
 			_, err := s.bob.Insert(at, []string{"BOB", "-", "-"}[run])
 			s.ok(err)
 		}
@@ -371,7 +346,7 @@ func assertPassagesStayWhole(t *testing.T, begin func(*scene)) {
 		s.service, err = service.New(text.Pinned, manuscriptlog.Archive{}, 1)
 		s.ok(err)
 		s.ann, s.bob = s.open(2*seed+1, nil), s.open(2*seed+2, nil)
-		s.ann.WordsFirst = true
+		s.ann.MendsTies = true
 		s.sync(s.ann)
 		s.sync(s.bob)
 		begin(s)

@@ -5,17 +5,12 @@
 
 **Cause.** The fix for [KN10](KN10-typing-at-a-paragraphs-end.md) started an era between her two edits, and Bob's stamp fell between them.
 
-**Fix.** Such an era starts only where D19 allows a split anyway: after a co-editor's edit, a cut or a restart. The design promises what it did.
+**Fix.** At first, such an era started only where D19 allows a split anyway. Now none does, since guarded pushes ([BE4](BE4-ties-that-are-not-mended.md))
+settle those ties.
 
 **Failed attempt.** One exception was kept at first, for the action that follows a manuscript's first text. It served only to pass KN10's original
-case, and still broke D19, so it is gone and that case fails again. No choice of stamps serves both. Ann writes the first text, Ben receives it, and both
+case, and still broke D19, so it went and that case failed again. No choice of stamps serves both. Ann writes the first text, Ben receives it, and both
 send at once. Ben's break must outrank that text, and Ann's words must outrank his break. Eras never fall, so all that she writes later does too.
-A laptop that has not seen her text can have a stamp as high as Ben's. [BE4](BE4-ties-that-are-not-mended.md) says what is left to try.
+A laptop that has not seen her text can have a stamp as high as Ben's.
 
 **Tests.** `TestWordsAtABlocksEndDoNotSplitTheirWritersPassage` and `TestWordsAtABlocksEndDoNotSplitAManuscriptsFirstPassage`, in `internal/replica`.
-
-**Cost.** If both send at the same moment and the typist was the last to write, her words follow the new paragraph, as in 1.0 (BE4). So
-`TestWordsBegunAtABlocksEndOutrankABreakThatIsSentAtTheSameMoment` now has the other write last.
-
-**Attacked.** By reading only, and no break was found. A writer's edit outranks all that it has seen, so after it no era can start until
-another's edit arrives, or the writer restarts under a new id.

@@ -9,7 +9,6 @@ import { accept, reject, suggest, suggestionsIn } from "../src/suggestions/index
 import { sweep } from "../src/suggestions/sweep.js";
 import { StetExtension } from "../src/tiptap.js";
 import { eventually, Network, newDir, seeded, Server, sleep } from "./harness.js";
-import { knownBug } from "./known-bug.js";
 import { installDOM } from "./schemas.js";
 
 const { connect }: typeof Package = await import(new URL("../lib/node.js", import.meta.url).href);
@@ -165,7 +164,7 @@ test("a laptop that has returned, and cannot send its edits yet, keeps dropped t
 });
 
 // Both laptops send at the same moment. paragraph-ends.test.ts has them return one after the other.
-knownBug.sometimes("BE4", "typing at a paragraph's end stays there while a co-editor starts a new one", async () => {
+test("typing at a paragraph's end stays there while a co-editor starts a new one", async () => {
   for (const swapped of [false, true]) {
     // The result depends on which of the two ranks higher, so each takes both parts.
     const [a, b] = await openBoth("tie", swapped ? [] : [{ insert: "\nOne\nTwo" }]);

@@ -166,6 +166,13 @@ export class Network {
     for (const socket of this.#sockets) socket.unpipe().pause();
   }
 
+  /** Holds back what the open connections carry, until the result is called. */
+  hold(): () => void {
+    const held = [...this.#sockets];
+    for (const socket of held) socket.cork();
+    return () => held.forEach((socket) => socket.uncork());
+  }
+
   set online(up: boolean) {
     if (!(this.#up = up)) for (const socket of this.#sockets) socket.destroy();
   }

@@ -154,9 +154,9 @@ test("it stays there when the manuscript is closed", () => assertStaysInEachPart
 test("it stays there when the laptop has restarted", () =>
   assertStaysInEachPart("restarted", (late) => late.restart()));
 
-knownBug.sometimes("BE4", "it stays there when it was sent just as the network went silent", async () => {
+async function assertStaysWhenSentInVain(name: string, meanwhile = async () => {}) {
   const [ann, ben] = writers;
-  await begin("sent", "\nOne\nTwo");
+  await begin(name, "\nOne\nTwo");
   await ben.doc.insert("\nOne".length, "a");
   await meet();
   for (const writer of writers) writer.goToEndOf(0);
@@ -164,6 +164,7 @@ knownBug.sometimes("BE4", "it stays there when it was sent just as the network w
   ben.press("b");
   await eventually(() => assert.notEqual(ben.doc.status.state, "writing"));
   await ben.goOffline();
+  await meanwhile();
   await cutWithout(ben);
   for (const key of "\nXYZ") ann.press(key);
   await ann.doc.saved();
@@ -171,6 +172,29 @@ knownBug.sometimes("BE4", "it stays there when it was sent just as the network w
   const text = ann.doc.text();
   for (const writer of writers) await writer.close();
   assert.equal(text, "\nOneab\nXYZ\nTwo");
+}
+
+test("it stays there when it was sent just as the network went silent", () => assertStaysWhenSentInVain("sent"));
+
+knownBug.sometimes("BE4", "it stays there when it was sent in vain, and the server has restarted since", () =>
+  assertStaysWhenSentInVain("sent before a restart", () => server.kill().then(async () => void (await server.start()))),
+);
+
+test("it stays there when both are online, and press their keys at the same moment", async () => {
+  for (const [i, [typist, splitter]] of [writers, writers.toReversed()].entries()) {
+    await begin(`online ${i}`, "\nOne\nTwo");
+    for (const writer of writers) writer.goToEndOf(0);
+    const release = writers.map(({ network }) => network.hold());
+    typist.press("a");
+    splitter.press("\n");
+    await eventually(() => assert.ok(writers.every(({ doc }) => doc.status.state !== "writing")));
+    for (const go of release) go();
+    await eventually(() => assert.equal(typist.doc.length, "\nOnea\n\nTwo".length));
+    await meet();
+    const text = typist.doc.text();
+    for (const writer of writers) await writer.close();
+    assert.equal(text, "\nOnea\n\nTwo");
+  }
 });
 
 test("words that lose a tie to a new footnote stay in the body", async () => {
@@ -213,7 +237,7 @@ async function tie(name: string, extensions = content()) {
   for (const key of " more") ben.press(key);
   ben.goToEndOf(0);
   for (const key of "\nXYZ") ben.press(key);
-  await ann.doc.insert("\nOne".length, "abc"); // not through her editor, which would rank it higher
+  await ann.doc.insert("\nOne".length, "abc");
   await ann.doc.saved();
   ann.goToEndOf(0);
   return [ann, ben];

@@ -20,7 +20,7 @@ type absence struct {
 	report   *away.Report  // nil until a page has asked for one
 	unseen   bool          // others' changes are going unseen,
 	plain    []rune        // and this is the text before the next of them
-	merging  bool          // the laptop is in the middle of catching up
+	merging  bool          // the laptop is in the middle of taking entries that may tie, or of catching up
 	seenTill time.Duration // the last time that a page showed the manuscript live; 0 for never
 }
 
@@ -79,7 +79,7 @@ func (m *manuscript) noteChange(patch delta.Delta, byOthers bool) {
 func (m *manuscript) catchingUp(exactly bool) (done func()) {
 	doc := m.laptop.Doc()
 	mergesEdits := exactly && doc.Unsent() > 0
-	mayTie := mergesEdits && m.laptop.WordsFirst
+	mayTie := mergesEdits && m.laptop.MendsTies
 	if m.report == nil && !mayTie || m.laptop.Ledger().Index == 0 {
 		return func() {}
 	}

@@ -62,7 +62,7 @@ func (m *manuscript) checkpoint(wrote bool) {
 		}
 	}
 	var private replica.Private
-	if m.laptop.WordsFirst {
+	if m.laptop.MendsTies {
 		private = m.laptop.Private()
 	}
 	if len(states) == 0 && !m.storedSessions && !m.checkpointDue && m.report == nil && len(m.unheard) == 0 && private.From == 0 {
@@ -89,7 +89,7 @@ func (m *manuscript) restore(stored []byte) {
 		return
 	}
 	m.report = last.Report
-	m.laptop.WordsFirst = m.laptop.RestorePrivate(last.Private)
+	m.laptop.MendsTies = m.laptop.RestorePrivate(last.Private)
 	m.unheard = append(last.Unheard, m.unheard...)
 	m.watch()
 	for _, t := range last.Sessions {

@@ -3,11 +3,11 @@ package engine
 // Ann types "ANN" at the end of "One" while Ben presses Enter there and types "BEN". Both insert after the same
 // character, so their stamps decide, and the text may read "One¶BENANN". No choice of neighbour avoids that tie.
 //
-// The laptop that catches up later sees the other's text arrive beside its own unsent text, and knows from that that
+// The laptop that is later sees the other's text arrive beside its own unsent text, and knows from that that
 // neither saw the other. Before it sends its own, it gives that another place, so that it reads "OneANN¶BEN". Text that a
 // co-editor may have seen is never moved, since their comments and deletions would stay behind.
 //
-// Two laptops that send at the same moment have only their stamps to go by; see text.Author.WordsFirst.
+// If both send at the same moment, the owner drops the later push, so that laptop's text is unsent again; see protocol.Push.Guard.
 
 import (
 	"strings"
@@ -43,8 +43,20 @@ func findTies(doc *text.Doc, patch delta.Delta) (found []tie) {
 	return found
 }
 
+// crossing is replica.Options.Crossing.
+func (m *manuscript) crossing() (done func()) {
+	m.publish(nil)
+	m.merging = true
+	m.watch()
+	return func() {
+		m.merging = false
+		m.mendTies(m.publish(nil))
+		m.watch()
+	}
+}
+
 // mendTies puts words that were typed at the end of a block before the blocks that were added there. The patch theirs is
-// what the laptop has just caught up on.
+// what the laptop has just received.
 func (m *manuscript) mendTies(theirs delta.Delta) {
 	doc, done := m.laptop.Doc(), 0
 	for _, t := range findTies(doc, theirs) {

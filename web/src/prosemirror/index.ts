@@ -115,7 +115,7 @@ export function stetPlugin(manuscript: Manuscript): Plugin {
 
 /**
  * Keeps words that are typed at a paragraph's end there, when a co-editor starts a new paragraph at the same place. The
- * laptop that syncs later moves its own text before it sends that, so the log then has it after edits that were made later.
+ * laptop that syncs later moves its own text before that is saved, so the log then has it after edits that were made later.
  */
 export const paragraphEndsPlugin = (): Plugin => new Plugin({ key: paragraphEndsKey });
 
