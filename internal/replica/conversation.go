@@ -43,7 +43,7 @@ const (
 type conversation struct {
 	phase   phase
 	greeted bool              // the owner has had its hello in this session
-	guards  guardSupport      // in this session
+	guards  guardSupport      // see guard.go
 	asks    uint64            // the number of the latest ask
 	out     [][]byte          // messages for the host to take
 	refusal *protocol.Refusal // why it last stopped, until it has caught up again
@@ -75,7 +75,7 @@ func (c *conversation) needsToAsk() bool { return c.phase == mustAsk || c.phase 
 func (m *Manuscript) Reset() {
 	m.enter(mustAsk)
 	m.greeted = false
-	m.guards = guardsUntried
+	m.guards = min(m.guards, guardsTried) // the owner may be another; but a refusal of a guard may still be on its way
 	m.out = nil
 	m.outbox.rewind()
 }

@@ -18,14 +18,29 @@ import (
 // Only the owner of one term can log a guarded push. If the log has gone on in another term, it may have lost an end that
 // had the push, which a co-editor could bring back. Such items are never private again.
 
-// How often co-editors' typing may send a laptop's items back, before it insists on all that it has.
+// A laptop makes way for co-editors' typing until that has cost it too much, and then insists on all that it has. These
+// limits decide only whether a tie is mended, and how soon an edit is saved.
 const (
 	maxSetbacks = 3 // the typing is mostly somewhere else
 
 	// A break that has been moved behind a co-editor's words would split them, if it were logged while they go on. So it
 	// follows them for about a sentence, within which a typist will pause.
 	maxSetbacksAfterSwap = 50
+
+	maxBytesInVain = maxSetbacks * protocol.PushWindow // either way
 )
+
+// setbacks is what making way has cost a laptop, since its outbox was empty or it insisted.
+type setbacks struct {
+	isNew      bool // since the last try at pushing, a push has become void or a passage has been swapped
+	count      int  // how many tries that has happened before
+	bytes      int  // of the pushes that had to be sent again
+	hasSwapped bool
+}
+
+func (s *setbacks) areTooMany() bool {
+	return s.count >= maxSetbacks && !s.hasSwapped || s.count >= maxSetbacksAfterSwap || s.bytes >= maxBytesInVain
+}
 
 // guardSupport is what a laptop knows of whether its session's owner takes guards. One of release 1.0 does not.
 type guardSupport uint8
@@ -80,19 +95,20 @@ func (o *outbox) voidPushes(at manuscriptlog.Position, by protocol.Typing) {
 		void = true
 	}
 	if void {
+		o.setbacks.isNew = true
+		o.setbacks.bytes += o.bytesInFlight()
 		o.rewind()
-		o.isSetBack = true
 	}
 }
 
 // countSetback comes before each try at pushing, so that a co-editor who never pauses cannot keep the laptop's edits out.
 func (o *outbox) countSetback() {
-	if o.isSetBack {
-		o.isSetBack = false
-		o.setbacks++
+	if o.setbacks.isNew {
+		o.setbacks.isNew = false
+		o.setbacks.count++
 	}
-	if o.setbacks >= maxSetbacks && !o.hasSwapped || o.setbacks >= maxSetbacksAfterSwap {
-		o.setbacks, o.hasSwapped, o.insisted = 0, false, len(o.items)
+	if o.setbacks.areTooMany() {
+		o.setbacks, o.insisted = setbacks{}, len(o.items)
 		o.rewind()
 	}
 }

@@ -291,3 +291,57 @@ func TestEachKeyIsLoggedOnceWhateverBefallsGuardedPushes(t *testing.T) {
 		t.Errorf("only %d swaps were made", swaps)
 	}
 }
+
+func TestABacklogIsNotSentAgainForEachOfACoEditorsKeys(t *testing.T) {
+	s := newGuardedScene(t)
+	s.ann.MendsTies = false
+	s.ann.link.Send(s.press(s.ann, 1, "a")...)
+	s.bob.deliver()
+	_, err := s.bob.Insert(0, strings.Repeat("Chapter\n", protocol.PushWindow/8))
+	s.ok(err)
+	_, err = s.bob.Insert(s.bob.Doc().Len()-2, "b")
+	s.ok(err)
+	if at := s.bob.Doc().Len() - 3; !s.bob.Swap(at, at+1, at+2, true) {
+		t.Fatal("Bob cannot move his text")
+	}
+	sent := 0
+	for s.bob.save(); s.bob.Status().Unsaved > 0; s.bob.deliver() {
+		out := s.bob.Poll()
+		sent += len(slices.Concat(out...))
+		s.ann.link.Send(s.press(s.ann, s.ann.Doc().Len(), "a")...)
+		s.bob.link.Send(out...)
+		s.ann.deliver()
+	}
+	if sent > 5*protocol.PushWindow {
+		t.Errorf("Bob has sent his backlog %d times", sent/protocol.PushWindow)
+	}
+}
+
+func TestNoEditCountsAsSavedBeforeItsSwappedPassageIs(t *testing.T) {
+	s := newGuardedScene(t)
+	s.ann.link.Send(s.press(s.ann, 1, "a")...)
+	s.bob.link.Send(s.press(s.bob, 1, "\n")...)
+	s.bob.deliver()
+	s.press(s.bob, 4, "b")
+	if s.catchUpAnew(s.bob); !s.bob.swapKey("\n") {
+		t.Fatal("Bob cannot move his text")
+	}
+	for s.bob.Status().Unsaved > 0 {
+		if saved := s.bob.Status().Saved; saved > 0 {
+			t.Fatalf("%d of Bob's actions count as saved, though the first is not", saved)
+		}
+		s.bob.sendItems(1)
+	}
+	if status := s.bob.Status(); status.Saved != status.Made {
+		t.Errorf("Bob's status is %+v", status)
+	}
+}
+
+func TestARefusalOfAGuardMayFollowOneThatEndsTheSession(t *testing.T) {
+	s := newGuardedScene(t)
+	s.press(s.bob, 1, "a")
+	for _, code := range []protocol.Code{protocol.AskAgain, protocol.Malformed} {
+		s.ok(s.bob.Receive(protocol.Refuse(code, "says release 1.0").Encode()))
+	}
+	s.assertBothRead("<a>")
+}

@@ -53,11 +53,9 @@ type outbox struct {
 	inFlight []inFlight // the pushes from saved to sent, oldest first
 
 	// See guard.go.
-	term       uint64 // of the last push, and so of the items' guards
-	isSetBack  bool   // since the last try at pushing, a push has become void or a passage has been swapped
-	setbacks   int    // how many tries that has happened before, since the outbox was empty or the laptop insisted
-	hasSwapped bool   // in that time
-	insisted   int    // how many of the first items make way for nobody
+	term     uint64 // of the last push, and so of the items' guards
+	setbacks setbacks
+	insisted int // how many of the first items make way for nobody
 }
 
 // An inFlight is a push that is not yet saved.
@@ -128,8 +126,15 @@ func (o *outbox) remove(n int) {
 	o.sent -= n
 	o.insisted = max(o.insisted-n, 0)
 	if len(o.items) == 0 {
-		o.isSetBack, o.setbacks, o.hasSwapped = false, 0, false
+		o.setbacks = setbacks{}
 	}
+}
+
+func (o *outbox) bytesInFlight() (n int) {
+	for _, f := range o.inFlight {
+		n += f.bytes
+	}
+	return n
 }
 
 // rewind has all that is not known to be saved sent again.
@@ -208,10 +213,7 @@ func (m *Manuscript) Push(n int) [][]byte {
 	if m.formerID != 0 || m.disk.durable == 0 || o.sent == len(o.items) || !m.endPrivate() {
 		return m.takeMessages()
 	}
-	flying := 0
-	for _, f := range o.inFlight {
-		flying += f.bytes
-	}
+	flying := o.bytesInFlight()
 	end := o.sent + min(n, len(o.items)-o.sent)
 	for o.sent < end && flying < protocol.PushWindow && o.items[o.sent].write <= m.disk.durable {
 		if m.phase == following && o.sent > 0 && o.items[o.sent-1].isFork {

@@ -40,15 +40,17 @@ func (m *Manuscript) Swap(from, middle, to int, mineIsFirst bool) bool {
 		return false
 	}
 
+	action := min(m.Status().Saved+1, m.made) // none that is unsaved now counts as saved before the passage is
 	m.outbox.items, m.outbox.edits = nil, 0
 	for _, it := range items {
+		it.action = min(it.action, action)
 		m.outbox.add(it)
 	}
 	m.markFork()
-	m.outbox.isSetBack, m.outbox.hasSwapped = true, true
+	m.outbox.setbacks.isNew, m.outbox.setbacks.hasSwapped = true, true
 	m.disk.mustReplace = true
 	m.made++
-	m.queueEdits(edits, m.made)
+	m.queueEdits(edits, action)
 	doc.Replace(next)
 	return true
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -50,6 +49,9 @@ type entry struct {
 type edit struct {
 	text.Edit
 	logged []*entry
+
+	withdrawn bool  // a swap has put others in its place, though a crash may undo that; only its words are owed
+	former    *edit // what had its stamp before a swap
 }
 
 type word struct {
@@ -118,7 +120,7 @@ func (h *history) add(n server.Note, previous *entry) error {
 func (h *history) checkAdoption() {
 	for e := h.beforeAdoption; e != nil; e = e.source {
 		for i := range e.Edits {
-			if !h.edits[e.Edits[i].Stamp].in(h.tip) && h.w.disaster == Restore {
+			if !h.find(e.Edits[i]).in(h.tip) && h.w.disaster == Restore {
 				h.w.fail("an adoption has lost a saved edit of %s:%s", h.name, describeEdits(e.Edits[i:i+1]))
 			}
 		}
@@ -188,8 +190,8 @@ func (h *history) grow(next *manuscriptlog.Entry) {
 		if e.Replica == protocol.ReplicaID(h.ledger.Members[e.Member].ID, 0) && h.edits[logged.Stamp] == nil {
 			h.merged(*logged)
 		}
-		made := h.edits[logged.Stamp]
-		if made == nil || !reflect.DeepEqual(made.Edit, *logged) {
+		made := h.find(*logged)
+		if made == nil {
 			w.fail("%s has an edit that nobody made: %+v", h.name, *logged)
 		} else if made.in(e) {
 			w.fail("%s has an edit twice:%s", h.name, describeEdits(e.Edits[i:i+1]))

@@ -34,10 +34,11 @@ func (c *book) excuse() { c.excused = true }
 func (c *book) register(edits []text.Edit) (a action) {
 	h := c.history
 	for _, e := range edits {
-		if h.edits[e.Stamp] != nil {
+		former := h.edits[e.Stamp]
+		if former != nil && !former.withdrawn {
 			h.w.fail("%v uses a stamp again: %v", c, e.Stamp)
 		}
-		h.edits[e.Stamp] = &edit{Edit: e}
+		h.edits[e.Stamp] = &edit{Edit: e, former: former}
 		if a.edits = append(a.edits, h.edits[e.Stamp]); h.w.words {
 			a.words = append(a.words, wordsIn(e.Text)...)
 		}
@@ -144,7 +145,7 @@ func (c *book) missing() *edit {
 		edits = append(edits, a.edits...)
 	}
 	for _, e := range edits {
-		if !e.in(log) && !slices.ContainsFunc(unsent, func(u text.Edit) bool { return u.Stamp == e.Stamp }) {
+		if !e.withdrawn && !e.in(log) && !slices.ContainsFunc(unsent, func(u text.Edit) bool { return u.Stamp == e.Stamp }) {
 			return e
 		}
 	}
@@ -154,7 +155,7 @@ func (c *book) missing() *edit {
 // checkArrived checks that the log holds each edit that the copy has acknowledged.
 func (c *book) checkArrived() {
 	for _, e := range c.owed {
-		if !e.in(c.history.tip) && !c.history.inexact && !(c.history.rewound && c.Status().Left) {
+		if !e.withdrawn && !e.in(c.history.tip) && !c.history.inexact && !(c.history.rewound && c.Status().Left) {
 			c.laptop.w.fail("an acknowledged edit of %v never arrived:%s", c, describeEdits([]text.Edit{e.Edit}))
 		}
 	}
@@ -182,8 +183,9 @@ func (c *book) judge() {
 		}
 	}
 	for ; c.saved < int(status.Saved); c.saved++ {
+		c.checkWordsSaved(c.actions[c.saved])
 		for _, e := range c.actions[c.saved].edits {
-			if len(e.logged) == 0 {
+			if !e.withdrawn && len(e.logged) == 0 {
 				w.fail("%v says that an edit is saved, but it is not:%s", c, describeEdits([]text.Edit{e.Edit}))
 			}
 		}
@@ -209,7 +211,7 @@ func (c *book) checkProgress() {
 	}
 	for e := h.entries[c.at]; !now.follows(e); e = e.source {
 		for i := range e.Edits {
-			if !h.edits[e.Edits[i].Stamp].in(now) {
+			if !h.find(e.Edits[i]).in(now) {
 				h.w.fail("%v has lost an edit that it had read:%s", c, describeEdits(e.Edits[i:i+1]))
 			}
 		}
@@ -255,7 +257,7 @@ func (c *book) checkPins() {
 		}
 	}
 	for _, e := range c.Unsent() {
-		if len(h.edits[e.Stamp].logged) == 0 {
+		if len(h.find(e).logged) == 0 {
 			need(e.Stamp.Cut)
 		}
 	}

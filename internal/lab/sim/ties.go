@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/stetsync/stet/text"
+)
+
+// With Options.Ties, most laptops guard their pushes and swap passages, as an editor with ParagraphEnds does. Real ties are
+// rare among random edits. So whenever they may, they try to move unsent words past whatever words are beside them.
+
+// swapLater is the Crossing hook, and serves for CatchingUp too.
+func (c *book) swapLater() (done func()) {
+	return func() {
+		for range oneOf(c.laptop.w, 0, 3, 20) {
+			at, n := c.pickRange()
+			if before, after := c.Doc().UnsentBeside(at, at+n); before > 0 {
+				c.swap(at-before, at, at+n, true)
+			} else if after > 0 {
+				c.swap(at, at+n, at+n+after, false)
+			}
+		}
+	}
+}
+
+func (c *book) swap(from, middle, to int, mineIsFirst bool) {
+	w, was, old := c.laptop.w, c.Doc().Text(), c.Unsent()
+	endsWord := func(at int) bool { return at == 0 || was[at-1] == ' ' }
+	if !endsWord(from) || !endsWord(middle) || !endsWord(to) || !c.Swap(from, middle, to, mineIsFirst) {
+		return
+	}
+	w.count(c.laptop.machine, "a passage is swapped")
+	if want := was[:from] + was[middle:to] + was[from:middle] + was[to:]; c.Doc().Text() != want {
+		w.fail("%v swaps, and reads\n%.1000q\nand not\n%.1000q", c, c.Doc().Text(), want)
+	}
+	edits := c.Unsent()
+	for len(old) > 0 && len(edits) > 0 && reflect.DeepEqual(old[0], edits[0]) {
+		old, edits = old[1:], edits[1:]
+	}
+	w.say(c.laptop.machine, "in place of%s\nit has%s", describeEdits(old), describeEdits(edits))
+	for _, e := range old {
+		made := c.history.find(e)
+		if len(made.logged) > 0 && !c.excused {
+			w.fail("%v has changed an edit that was logged:%s", c, describeEdits([]text.Edit{e}))
+		}
+		made.withdrawn = true
+	}
+	var a action
+	for _, e := range edits {
+		if c.history.find(e) == nil {
+			c.history.edits[e.Stamp] = &edit{Edit: e, former: c.history.edits[e.Stamp]}
+		}
+		a.edits = append(a.edits, c.history.find(e))
+	}
+	c.actions = append(c.actions, a)
+}
+
+// find returns the record of an edit, or nil if nobody has made it.
+func (h *history) find(e text.Edit) *edit {
+	made := h.edits[e.Stamp]
+	for made != nil && !reflect.DeepEqual(made.Edit, e) {
+		made = made.former
+	}
+	return made
+}
+
+// checkWordsSaved checks that the words of an action which is called saved are in some log, though a swap has typed them again.
+func (c *book) checkWordsSaved(a action) {
+	if !slices.ContainsFunc(a.edits, func(e *edit) bool { return e.withdrawn }) {
+		return
+	}
+	for _, e := range c.Unsent() {
+		for _, s := range a.words {
+			if strings.Contains(e.Text, s) && len(c.history.find(e).logged) == 0 && !c.mayFallBack() {
+				c.laptop.w.fail("%v says that a word is saved, but it is not: %s", c, s)
+			}
+		}
+	}
+}
+
+// keepPrivate stores what the next run may still swap, if the disk has all else.
+func (c *book) keepPrivate() {
+	if c.Manuscript != nil && c.MendsTies && len(c.laptop.writes) == 0 && !c.Urgent() && !c.broken {
+		c.private = c.Private()
+	}
+}
