@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/service"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/text"
@@ -246,7 +248,9 @@ func TestABackupFromBeforeARestartAndASwapDoublesNothing(t *testing.T) {
 	}
 }
 
-func TestABackupKeepsAPassageThatWasSwappedAndNeverSent(t *testing.T) {
+// eachRestoredBackup lets Bob's disk die after each item that he sends after a swap, and restores its backup. It yields the
+// text and the copies that he then has.
+func eachRestoredBackup(t *testing.T, check func(when, text, kept string)) {
 	for seed := range uint64(6) {
 		for sent, all := 0, 1; sent <= all; sent++ {
 			s, backup := newLongerTie(t, seed)
@@ -257,14 +261,55 @@ func TestABackupKeepsAPassageThatWasSwappedAndNeverSent(t *testing.T) {
 			s.bob = s.open(9, backup)
 			s.bob.options.OnNotice = func(n Notice) { kept += n.Copy.Text() }
 			s.sync(s.bob)
-			if s.sync(s.ann); !strings.Contains(s.ann.Doc().Text()+kept, "BOB") {
-				t.Errorf("seed %d: the passage is gone, if the disk dies after %d of %d items", seed, sent, all)
-			}
+			s.sync(s.ann)
+			check(fmt.Sprintf("seed %d, if the disk dies after %d of %d items", seed, sent, all), s.ann.Doc().Text(), kept)
 		}
 	}
 }
 
-func TestTwinsOfWhichOneHasSwappedKeepThePassage(t *testing.T) {
+func TestABackupKeepsAPassageThatWasSwappedAndNeverSent(t *testing.T) {
+	eachRestoredBackup(t, func(when, text, kept string) {
+		if !strings.Contains(text+kept, "BOB") {
+			t.Errorf("%s: the passage is gone", when)
+		}
+	})
+}
+
+func TestABackupSendsAPassageThatWasSwappedAndNeverSent(t *testing.T) {
+	knownbug.Open(t, "BG2")
+	eachRestoredBackup(t, func(when, text, _ string) {
+		if n := strings.Count(text, "BOB"); n != 1 {
+			t.Errorf("%s: the passage is there %d times", when, n)
+		}
+	})
+}
+
+func TestABackupFromBeforeSeveralSwapsBringsNoDeletedTextBack(t *testing.T) {
+	s, backup := newLongerTie(t, 0)
+	for range 3 {
+		s.sync(s.bob)
+		s.sync(s.ann)
+		s.save(s.ann, "a")
+		s.sync(s.bob)
+		_, err := s.bob.Insert(0, "b")
+		if s.ok(err); !s.bob.Swap(0, 1, 2, true) {
+			t.Fatal("Bob cannot move his text")
+		}
+	}
+	_, err := s.bob.Delete(6, 200)
+	s.ok(err)
+	s.sync(s.bob)
+	want := s.bob.Doc().Delta()
+	s.bob = s.open(9, backup)
+	s.sync(s.bob)
+	if s.sync(s.ann); !s.ann.Doc().Delta().Equal(want) {
+		t.Error("the text has changed")
+	}
+}
+
+// eachRaceOfTwins has Bob, who has swapped, and a copy of his disk from before that send in turns. It yields how often the
+// passage is then in the text, and whether either was given a notice.
+func eachRaceOfTwins(t *testing.T, check func(when string, times int, told bool)) {
 	for seed := range uint64(6) {
 		for sent := range 20 {
 			for _, swapperFirst := range []bool{false, true} {
@@ -292,13 +337,31 @@ func TestTwinsOfWhichOneHasSwappedKeepThePassage(t *testing.T) {
 				for _, a := range []*actor{second, first, second, first, second, s.ann} {
 					s.sync(a)
 				}
-				got := s.ann.Doc().Text()
-				if n := strings.Count(got, "BOB"); n == 0 || n > 1 && kept == "" || got != first.Doc().Text() || got != second.Doc().Text() {
-					t.Errorf("seed %d, %d items, swapper first: %v: the passage is there %d times; a notice: %v", seed, sent, swapperFirst, n, kept != "")
+				got, when := s.ann.Doc().Text(), fmt.Sprintf("seed %d, %d items, swapper first: %v", seed, sent, swapperFirst)
+				if got != first.Doc().Text() || got != second.Doc().Text() {
+					t.Errorf("%s: the laptops differ", when)
 				}
+				check(when, strings.Count(got, "BOB"), kept != "")
 			}
 		}
 	}
+}
+
+func TestTwinsOfWhichOneHasSwappedKeepThePassage(t *testing.T) {
+	eachRaceOfTwins(t, func(when string, times int, told bool) {
+		if times == 0 || times > 1 && !told {
+			t.Errorf("%s: the passage is there %d times; a notice: %v", when, times, told)
+		}
+	})
+}
+
+func TestTwinsOfWhichOneHasSwappedSendThePassageOnce(t *testing.T) {
+	knownbug.Open(t, "BG5")
+	eachRaceOfTwins(t, func(when string, times int, _ bool) {
+		if times != 1 {
+			t.Errorf("%s: the passage is there %d times", when, times)
+		}
+	})
 }
 
 func TestASwapNeverLeavesAnEraOut(t *testing.T) {

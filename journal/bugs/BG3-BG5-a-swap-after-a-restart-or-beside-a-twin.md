@@ -14,9 +14,16 @@ grants would object to these confirmations.
 If the passage was all that one run wrote, its era went with it, and the next run's edit was two eras ahead. The laptop raised an alarm and took the fallback.
 Such a passage is not swapped, so its tie stays ([BE4](BE4-ties-that-are-not-mended.md)). Test: `TestASwapNeverLeavesAnEraOut`.
 
-## BG5: twins lost the passage from the text, or doubled it without a notice
+## BG5 (partly open): twins lost the passage from the text, or doubled it without a notice
 
 Two copies of one disk were both online, and one had swapped. They had different items under one writer and number, and each took the other's for its
 own, by receipt or by echo. Now an echo must have the item's kind and stamp, and the laptop that swapped sends nothing beyond its first changed item until
 that has come back. The twin that loses takes the fallback, with a notice, and the passage may then be there twice. It costs one round trip.
 Test: `TestTwinsOfWhichOneHasSwappedKeepThePassage`.
+
+**Still open.** The doubling: `TestTwinsOfWhichOneHasSwappedSendThePassageOnce`, marked as expected to fail. The twins have one paragraph in two forms, and
+the fallback keeps both, marking one as recovered.
+
+**Failed attempt.** The laptop kept its outbox from before the swap, and went back to that if it found its stream forked. This was run together with
+[BG2](BG2-a-backup-lacked-a-swapped-passage.md)'s attempt, which lets the owner tell the twins' items apart. Of the test's 240 races, 222 had doubled the passage. Now 135 did,
+and in 2 it was not in the text at all. Going back cannot help once the swapper has restarted or typed on, nor the twin that has not swapped. It was undone.
