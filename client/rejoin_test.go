@@ -112,9 +112,11 @@ func TestALaptopThatWaitsForItsOwnEditsTakesNewOnes(t *testing.T) {
 
 func TestTheWaitForALaptopsOwnEditsEnds(t *testing.T) {
 	for story, end := range map[string]func(s *novelSite, ann *novelLaptop){
-		"with the recovery":         func(s *novelSite, _ *novelLaptop) { s.endRecovery() },
-		"when all are back":         func(_ *novelSite, ann *novelLaptop) { ann.sync() },
-		"when the rest are retired": (*novelSite).retire,
+		"with the recovery": func(s *novelSite, _ *novelLaptop) { s.endRecovery() },
+		"with the recovery, once all are back": func(s *novelSite, ann *novelLaptop) {
+			ann.sync()
+			s.endRecovery()
+		},
 	} {
 		t.Run(story, func(t *testing.T) {
 			s, ann, ben := lostWord(t, false)
@@ -155,18 +157,22 @@ func TestALaptopThatHasLeftWaitsInNoOtherManuscript(t *testing.T) {
 	check(t, other.Insert(0, "Notes."), other.WaitSynced(ctx))
 }
 
-// expectNoSyncWithout fails if the laptop syncs, and lacks its own words.
+// expectNoSyncWithout connects a laptop, and fails if it syncs and lacks its own words.
 func (l *novelLaptop) expectNoSyncWithout(words string) {
 	l.laptop.SetOffline(false)
-	ctx, cancel := context.WithTimeout(l.site.Ctx, syncPatience)
-	defer cancel()
-	if l.WaitSynced(ctx) == nil && !strings.Contains(l.Text(), words) {
-		l.site.t.Errorf("the laptop has synced without %q: %q", words, l.Text())
+	l.site.Eventually("the laptop has an answer", func() (has bool) {
+		check(l.site.t, inside.Do(l.Manuscript, func(c *replica.Manuscript) error {
+			has = c.Status().Following || c.Status().AwaitsOwnEdits
+			return nil
+		}))
+		return has
+	})
+	if text := l.Text(); text != "" && !strings.Contains(text, words) {
+		l.site.t.Errorf("the laptop has synced without %q: %q", words, text)
 	}
 }
 
 func TestALaptopThatHasLeftDoesNotReadWithoutItsOwnEdits(t *testing.T) {
-	knownbug.Open(t, "BH2")
 	s, ann := writtenNovel(t)
 	ben := s.join("ben")
 	monday := s.backUp()
@@ -177,19 +183,51 @@ func TestALaptopThatHasLeftDoesNotReadWithoutItsOwnEdits(t *testing.T) {
 	s.restore(monday)
 	ben = s.open(ben.dir, client.Options{Token: s.token("ben", auth.Write), ReadOnly: func(string) bool { return true }})
 	ben.expectNoSyncWithout("Two ripe")
+	ann.sync()
+	ben.expectToSync(ripeNovel)
+}
+
+func TestAReadersWaitForItsOwnEditsEndsWithTheRecovery(t *testing.T) {
+	s, ann := writtenNovel(t)
+	ann.goOffline()
+	monday := s.backUp()
+	ben := s.join("ben")
+	ben.typeAfter("Two", " ripe")
+	check(t, ben.Leave(s.Ctx), ben.laptop.Close())
+	s.restore(monday)
+	ben = s.open(ben.dir, client.Options{Token: s.token("ben", auth.Write), ReadOnly: func(string) bool { return true }})
+	ben.expectNoSyncWithout("Two ripe")
+	s.endRecovery()
+	s.Eventually("Ben reads the novel", func() bool { return ben.Text() != "" })
 }
 
 // Cy joins after Ben has left, and alone holds his last word.
 func TestALaptopThatHasLeftWaitsForALaterJoiner(t *testing.T) {
-	knownbug.Open(t, "BH2")
 	s, ann := writtenNovel(t)
 	ben := s.join("ben")
 	ann.goOffline()
 	monday := s.backUp()
 	ben.typeAfter("Two", " ripe")
 	ben = ben.leaveAndRejoin("ben")
-	s.join("cy").goOffline()
+	cy := s.join("cy")
+	cy.goOffline()
 	s.restore(monday)
 	ann.sync()
 	ben.expectNoSyncWithout("Two ripe")
+	cy.sync()
+	ben.expectToSync(ripeNovel)
+}
+
+// Release 1.0 kept nothing of a manuscript that it had left, so Ben's laptop is then as good as new.
+func TestALaptopThatLeftUnderRelease1DoesNotSyncWithoutItsOwnEdits(t *testing.T) {
+	knownbug.Open(t, "BH2")
+	s, ann := writtenNovel(t)
+	ben := s.join("ben")
+	monday := s.backUp()
+	ben.typeAfter("Two", " ripe")
+	check(t, ben.Leave(s.Ctx), ben.laptop.Close())
+	ann.sync()
+	ann.goOffline()
+	s.restore(monday)
+	s.open(t.TempDir(), client.Options{Token: s.token("ben", auth.Write)}).expectNoSyncWithout("Two ripe")
 }

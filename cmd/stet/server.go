@@ -112,7 +112,10 @@ func init() {
 				return err
 			}
 			o.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-			client, err := datanode.Dial(ctx, stores, o.secret)
+			client, err := datanode.DialNew(ctx, stores, o.secret, server.CheckUsed, func(silent []string) {
+				o.Logger.Warn("the store may be new, and addresses that it does not know may hold the real one; mend the network, or take them out of --stores",
+					"waiting for", silent)
+			})
 			if err == nil {
 				err = o.useStore(ctx, client)
 			}

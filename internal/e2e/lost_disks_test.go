@@ -77,13 +77,15 @@ func TestTwoOldDisksBringNoDeletedTextBack(t *testing.T) {
 
 // Two disks are old, and Ben's laptop, which is behind even those, returns a moment before the one that can show it.
 func TestALaptopThatCatchesUpFromOldDisksDoesNotFallBack(t *testing.T) {
-	knownbug.Sometimes(t, "AD3")
+	knownbug.Open(t, "AD3")
 	t.Parallel()
 	s, book := startTwoServers(t, 3, 3), manuscriptPath("novel")
 	ann := s.open("ann", "novel")
 	check(t, ann.Insert(0, "one two three"), ann.WaitSaved(patient(t)))
 	ben := s.open("ben", "novel")
 	ben.laptop.SetOffline(true)
+	// Until then a cut is granted to Ben too. The lost log would keep it for him, and he would not fall back.
+	eventually(t, "the owner knows that Ben has gone", func() bool { return strings.Contains(s.call(1, "GET", book, "").body, `"connected":1,`) })
 	cut := func(number int) {
 		s.want(200, 1, "POST", book+"/cut", "")
 		eventually(t, "Ann has confirmed the cut", func() bool {
@@ -117,7 +119,7 @@ func TestALaptopThatCatchesUpFromOldDisksDoesNotFallBack(t *testing.T) {
 	check(t, ann.WaitSynced(patient(t)))
 	ben.laptop.SetOffline(false)
 	check(t, ben.WaitSynced(patient(t)))
-	if n := ann.fallbacks.Load() + ben.fallbacks.Load(); n > 0 {
+	if n := ann.fallbacks.Load() + ben.fallbacks.Load(); n > 0 || ben.Text() != "zero one three" {
 		t.Errorf("there were %d fallbacks, and the manuscript reads %q", n, ben.Text())
 	}
 }

@@ -15,7 +15,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/rig"
+	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"
 )
@@ -79,7 +81,7 @@ func TestRemovedFoundersThatReturnEmptyDoNoHarm(t *testing.T) {
 			rig.Terminate(founders...)
 			s.wipe(founders...)
 
-			// The cluster calls removed nodes every 5 s. This only makes sure that they start between two calls.
+			// They found a cluster before the real one can call them.
 			s.Separate(founders, fresh)
 			s.Start(founders...)
 			time.Sleep(3 * time.Second)
@@ -99,6 +101,105 @@ func TestRemovedFoundersThatReturnEmptyDoNoHarm(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The only disk is old, and the laptop that could show that stays away.
+func TestOldDisksDoNotServeTheOldText(t *testing.T) {
+	knownbug.Open(t, "SV1")
+	s := startLoneStore(t)
+	ann := s.writer("novel")
+	ann.add(firstDraft)
+	rig.Terminate(s.server)
+	old := s.snapshot(s.server)
+	s.up(s.server)
+	ann.revise()
+	ann.laptop.Close()
+	rig.Kill(s.server)
+	check(t, s.server.SwapDisk(old))
+	s.up(s.server)
+	if got, err := s.read("novel", storePatience); err == nil && got != revisedDraft {
+		t.Errorf("a new laptop reads %q", got)
+	}
+}
+
+// reinstalledFounder moves a cluster with the first draft to a fresh node, and starts its founder empty. The server is down.
+// The fresh node can reach neither of them.
+func reinstalledFounder(t *testing.T) (s *storeService, founder, fresh *rig.Process) {
+	s = startStoreCluster(t, 1, "--partitions", "1")
+	ann := s.writer("novel")
+	ann.add(firstDraft)
+	ann.laptop.Close()
+	founder, fresh = s.Stores[0], s.join()
+	s.nodes(s.Stores[:1], "add", fresh.Link)
+	s.nodes(s.Stores[:1], "remove", "--wait", founder.Link)
+	rig.Kill(founder, s.server)
+	s.wipe(founder)
+	s.Separate([]*rig.Process{founder, s.server}, []*rig.Process{fresh})
+	s.up(founder)
+	return s, founder, fresh
+}
+
+// The server's list has only the founder, so it cannot know better. The operator then follows docs/operating.md.
+func TestNothingIsLostThatWasSavedInReinstalledFounders(t *testing.T) {
+	t.Parallel()
+	s, founder, fresh := reinstalledFounder(t)
+	s.up(s.server)
+	ben := s.writer("novel")
+	ben.add("A preface.\n")
+	leaver := s.writer("notes")
+	leaver.add("Only this store has these.")
+	check(t, leaver.Leave(patient(t)))
+
+	s.HealAll()
+	eventually(t, "the founder knows better", func() bool { return founder.Metric("stet_store_ready") == 0 })
+	rig.Kill(s.server, founder)
+	s.Stores = []*rig.Process{fresh}
+	s.Repoint(s.server)
+	s.up(s.server)
+	eventually(t, "Ben's laptop has brought his words", func() bool {
+		text, _ := s.read("novel", storePatience)
+		return strings.Contains(text, "A preface.") && strings.Contains(text, "A libel.")
+	})
+
+	s.Stores = []*rig.Process{founder}
+	s.Move(founder)
+	s.up(founder)
+	must(s.Run(patience, nil, s.Direct(founder.Link, "backup", s.Path("stray.stet"))...))
+	must(s.Run(patience, nil, "extract", s.Path("stray.stet"), "notes", s.Path("notes.md")))
+	if notes := string(must(os.ReadFile(s.Path("notes.md")))); !strings.Contains(notes, "Only this store has these") {
+		t.Errorf("the notes read %q", notes)
+	}
+}
+
+func TestAServerDoesNotTakeUpAnEmptyStoreWhileAnotherAddressIsSilent(t *testing.T) {
+	t.Parallel()
+	s, founder, fresh := reinstalledFounder(t)
+
+	// With another name for the founder, it is most of the list.
+	s.server = s.NewServer("server", strings.Join([]string{founder.Link, founder.NodePorts[0], fresh.Link}, ","))
+	s.Servers = []*rig.Process{s.server}
+	s.server.MayExit = true
+	s.Start(s.server)
+	eventually(t, "the server serves, or says why not", func() bool {
+		return s.logged(s.server, "msg=ready") || s.logged(s.server, "may hold the real one")
+	})
+	if err := server.CheckUsed(patient(t), s.dial(founder)); err == nil {
+		t.Fatal("the server has put the founder's empty store to use")
+	}
+	rig.Kill(s.server, founder)
+	s.HealAll()
+	s.up(s.server)
+	s.expect("novel", firstDraft)
+}
+
+func TestAFirstStartDoesNotWaitForASpareThatIsNotRunning(t *testing.T) {
+	t.Parallel()
+	s := newStoreCluster(t, 3, "--partitions", "1")
+	spare := s.NewStore(1)[0].NodePorts[0] // no proxy listens there
+	s.server = s.NewServer("server", rig.List(s.Stores)+","+spare)
+	s.Servers = []*rig.Process{s.server}
+	s.up(s.Nodes()...)
+	s.writer("novel").add(firstDraft)
 }
 
 // After a restore, one node of three comes back with the disk that it had before it.

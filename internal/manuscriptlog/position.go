@@ -129,6 +129,9 @@ func (l *Ledger) Includes(p Place) bool { return p.Erasures == l.Erasures && l.f
 // Unlike Includes, it is true where the term is forgotten, and where the manuscript has been deleted since.
 func (l *Ledger) Descends(p Place) bool { return l.find(p) != absent }
 
+// Forgets reports whether the ledger can no longer tell if its log has had a place.
+func (l *Ledger) Forgets(p Place) bool { return l.find(p) == unknown }
+
 // find looks for a place among this log's own entries and in the states that it has adopted.
 func (l *Ledger) find(p Place) presence {
 	b := l.endedBranch(p.Branch)

@@ -68,7 +68,9 @@ func (o *Owner) answer(s *Session) {
 		s.answerCharged = size
 	}
 	s.Meter.Charge(byteCost * time.Duration(size))
-	s.answer = protocol.Answer{ByLog: byLog, CommentOnly: s.CommentOnly, MAC: o.mac(o.saved), Archive: archive}.Encode()
+	s.answer = protocol.Answer{
+		ByLog: byLog, CommentOnly: s.CommentOnly, Recovering: s.ask.Rejoins && o.Recovering(), MAC: o.mac(o.saved), Archive: archive,
+	}.Encode()
 	s.answerSent = 0
 	s.answerRead = 0
 	s.answerStalled = false

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/text"
 )
 
@@ -54,8 +55,10 @@ func (f *Offer) checkLedger() error {
 	case f.attester.VerifyPosition(f.attestation) && f.attestation.Covers(l.Position()):
 		return l.Check()
 	}
-	return errors.New("the service has not attested it")
+	return errUnattested
 }
+
+var errUnattested = errors.New(protocol.Unattested)
 
 // Memory returns about how many bytes the offer's text takes once it is loaded, or 0 if Prepare will refuse to load it.
 func (f *Offer) Memory() int64 {

@@ -105,6 +105,7 @@ type Ask struct {
 	Expiry   uint32 // seconds of silence after which its pin may be released; 0 for never
 	Backlog  int    // edits that it will push once it has caught up; only a hint
 	Clears   bool   // its edits were refused for want of room, and one of those in its backlog makes room
+	Rejoins  bool   // it has left the manuscript before, and understands Answer.Recovering
 
 	// Holds is the cut that the laptop writes under, or NoCut. If the laptop has yet to see its confirmation of that
 	// cut in the log, Confirms is the number of that item, and Count that of the last item which it has seen there.
@@ -112,8 +113,11 @@ type Ask struct {
 	Count, Confirms uint64
 }
 
-// clearsFlag is added to an ask's backlog. Release 1.0 would refuse a flag of its own, and takes this for a long backlog.
-const clearsFlag = 1 << 30
+// These are added to an ask's backlog. Release 1.0 would refuse flags of their own, and takes them for a long backlog.
+const (
+	clearsFlag  = 1 << 30
+	rejoinsFlag = 1 << 29
+)
 
 // MakesRoom reports whether an edit is a deletion, or the removal of a mark.
 func MakesRoom(e *text.Edit) bool {
@@ -130,6 +134,9 @@ func (a Ask) Encode() []byte {
 	if a.Clears {
 		a.Backlog |= clearsFlag
 	}
+	if a.Rejoins {
+		a.Backlog |= rejoinsFlag
+	}
 	w.Int(a.Backlog)
 	w.Uint32(a.Holds + 1)
 	w.Uint(a.Count)
@@ -145,7 +152,7 @@ func DecodeAsk(msg []byte) (a Ask, err error) {
 	r.Flags(&a.Write, &a.Reload, &a.CanOffer)
 	a.Expiry = r.Uint32()
 	backlog := r.Int()
-	a.Backlog, a.Clears = backlog&^clearsFlag, backlog&clearsFlag != 0
+	a.Backlog, a.Clears, a.Rejoins = backlog&^(clearsFlag|rejoinsFlag), backlog&clearsFlag != 0, backlog&rejoinsFlag != 0
 	a.Holds = r.Uint32() - 1
 	a.Count = r.Uint()
 	a.Confirms = r.Uint()
@@ -272,6 +279,7 @@ func readPart(r *wire.Reader, most uint64) Part {
 type Answer struct {
 	ByLog       bool // the archive has no snapshot, and continues the laptop's own log
 	CommentOnly bool // the laptop's token may only comment
+	Recovering  bool // the manuscript adopts states; it is said only to an ask that Rejoins
 	MAC         MAC  // of the position at which the archive ends
 	Archive     manuscriptlog.Archive
 }
@@ -279,7 +287,7 @@ type Answer struct {
 // Encode returns the bytes to be sent in parts.
 func (a Answer) Encode() []byte {
 	w := make(wire.Writer, 0, a.Archive.Size()+32*(len(a.Archive.Segments)+2))
-	w.Flags(a.ByLog, a.CommentOnly)
+	w.Flags(a.ByLog, a.CommentOnly, a.Recovering)
 	w.Raw(a.MAC[:])
 	a.Archive.Write(&w)
 	return w
@@ -289,7 +297,7 @@ func (a Answer) Encode() []byte {
 func DecodeAnswer(b []byte) (Answer, error) {
 	r := &wire.Reader{Rest: b}
 	var a Answer
-	r.Flags(&a.ByLog, &a.CommentOnly)
+	r.Flags(&a.ByLog, &a.CommentOnly, &a.Recovering)
 	a.MAC = readMAC(r)
 	a.Archive = manuscriptlog.ReadArchive(r)
 	return a, r.Done()

@@ -51,6 +51,9 @@ type Refusal struct {
 // IsMerge reports whether the refusal says that an offered state has been merged.
 func (e *Refusal) IsMerge() bool { return e.Code == NotAdopted && e.Number > 0 }
 
+// Unattested is the reason with which a state is turned down whose MAC is not the cluster's.
+const Unattested = "the offered state is damaged: the service has not attested it"
+
 func (e *Refusal) Error() string { return e.Reason }
 
 // Refuse returns a refusal with a formatted reason.

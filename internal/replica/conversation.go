@@ -52,6 +52,7 @@ type conversation struct {
 	offer    offer                 // while offering
 	watched  *manuscriptlog.Ledger // while watching
 	declined manuscriptlog.Place   // where the laptop stood when its offer was last turned down
+	foreign  bool                  // that answer said that another cluster had attested it
 	merged   *protocol.Refusal     // that answer, if it said that the service had merged the state instead
 }
 
@@ -153,6 +154,7 @@ func (m *Manuscript) Ask() [][]byte {
 		Expiry:   m.pinExpiry(),
 		Backlog:  m.outbox.edits,
 		Clears:   m.refusal != nil && m.refusal.Code == protocol.TooLarge && m.outbox.makesRoom(),
+		Rejoins:  m.rejoins(),
 		Holds:    m.heldCut,
 	}
 	// If a confirmation is still in the outbox, say so. The owner may want it before it makes another grant.
@@ -232,6 +234,7 @@ func (m *Manuscript) receiveRefusal(e *protocol.Refusal) {
 		m.beginOffer(e)
 	case protocol.NotAdopted:
 		m.declined, m.merged = m.state.Ledger.Place(), nil
+		m.foreign = e.Reason == protocol.Unattested
 		if e.IsMerge() {
 			m.merged = e
 		}

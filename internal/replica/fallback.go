@@ -54,6 +54,8 @@ func (m *Manuscript) checkOutbox(next *manuscriptlog.Ledger) (check outboxCheck)
 	check.logged, check.proven, whole = m.countLogged(was, row)
 
 	switch {
+	case m.isForeign() && next.Forgets(old.Place()):
+		check.mismatch = diverged
 	case next.Deletes(old) && m.heldCut != manuscriptlog.NoCut:
 		check.mismatch = erased
 	case !next.Descends(old.Place()) || m.cutNumberReused(next):

@@ -11,9 +11,12 @@ import (
 // A laptop says again that it has left a manuscript whenever the service may have forgotten; see protocol.Farewell.
 
 const (
-	maxFarewells  = 1000             // the oldest are forgotten
+	maxFarewells  = 1000             // of older ones, only the bookmarks are kept
 	farewellPause = 10 * time.Second // between asking for the epoch, and before it gives an answer up
 )
+
+// RepeatPause is the time between the notes that a laptop sends though the epoch is the same; see repeatNext.
+const RepeatPause = 10 * time.Minute
 
 // A note is what a laptop keeps of one leaving.
 type note struct {
@@ -29,6 +32,9 @@ type farewells struct {
 	epoch  uint64        // as the server last said on this connection, or 0
 	cursor int           // the note to look at next; one that gets no answer does not hold up the others
 	sendAt time.Duration // when to send the next
+
+	repeated uint64        // the laptop of the note that was last repeated
+	repeatAt time.Duration // when to repeat another, or 0
 }
 
 // Departure returns what the laptop must remember once it has left. It is not ok before that, or if it never took a pin.
@@ -41,6 +47,7 @@ func (m *Manuscript) Departure(name string) (_ protocol.Departure, ok bool) {
 // Ready says so.
 func (r *Laptop) Farewells() []byte {
 	w := wire.Writer{wire.Version}
+	w.Fixed(r.farewells.repeated)
 	for _, f := range r.farewells.notes {
 		f.Write(&w)
 		w.Flags(f.bookmark != nil)
@@ -58,6 +65,7 @@ func (r *Laptop) LoadFarewells(stored []byte) {
 	if reader.Version() != nil {
 		return
 	}
+	r.farewells.repeated = reader.Fixed()
 	for reader.More() {
 		n := note{Farewell: protocol.ReadFarewell(&reader)}
 		var hasBookmark bool
@@ -91,7 +99,10 @@ func (f *farewells) add(d protocol.Departure, b *bookmark) {
 			}
 		}
 		f.notes = append(f.notes, note{protocol.Farewell{Laptop: id, Note: d.Note()}, b})
-		f.notes = slices.Delete(f.notes, 0, max(0, len(f.notes)-maxFarewells))
+		for i := range len(f.notes) - maxFarewells {
+			f.notes[i].Note = nil
+		}
+		f.notes = slices.DeleteFunc(f.notes, func(n note) bool { return len(n.Note) == 0 && n.bookmark == nil })
 		f.sendAt = 0
 	}
 }
@@ -99,7 +110,7 @@ func (f *farewells) add(d protocol.Departure, b *bookmark) {
 // nextDue returns the index of a note that has not been answered in this epoch, or -1.
 func (f *farewells) nextDue() int {
 	for n := range f.notes {
-		if i := (f.cursor + n) % len(f.notes); f.epoch != 0 && f.notes[i].Epoch != f.epoch {
+		if i := (f.cursor + n) % len(f.notes); f.epoch != 0 && f.notes[i].Epoch != f.epoch && len(f.notes[i].Note) > 0 {
 			return i
 		}
 	}
@@ -119,6 +130,22 @@ func (f *farewells) receive(answer protocol.Farewell) {
 	}
 }
 
+// repeatNext makes one note due again now and then, from the newest to the oldest and round again. A store can go back in
+// time without anybody noticing, and so without a new epoch. That costs only pins, so there is no hurry.
+func (f *farewells) repeatNext(now time.Duration) {
+	if f.repeatAt == 0 {
+		f.repeatAt = now + RepeatPause
+	}
+	if now < f.repeatAt {
+		return
+	}
+	i := f.find(f.repeated) - 1
+	if i < 0 || len(f.notes[i].Note) == 0 {
+		i = len(f.notes) - 1
+	}
+	f.notes[i].Epoch, f.repeated, f.repeatAt = 0, f.notes[i].Laptop, now+RepeatPause
+}
+
 // sayFarewell sends the next note that is due, or else asks now and then whether any is.
 func (r *Laptop) sayFarewell(now time.Duration) {
 	f := &r.farewells
@@ -126,6 +153,7 @@ func (r *Laptop) sayFarewell(now time.Duration) {
 		return
 	}
 	if now >= f.sendAt {
+		f.repeatNext(now)
 		var next protocol.Farewell
 		i := f.nextDue()
 		if i >= 0 {

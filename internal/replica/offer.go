@@ -43,11 +43,19 @@ func (m *Manuscript) startOffering() {
 
 // offersLate reports whether the laptop should offer its state unasked, to a restored service that no longer adopts any.
 // The service can still merge it, as it knows where the two parted.
+//
+// It also does if the log has forgotten its place, and does not go on with its stream. Either it was retired long ago, or
+// what it has saved went to another cluster. Only its MAC tells which.
 func (m *Manuscript) offersLate(next *manuscriptlog.Ledger) bool {
 	at := m.state.Ledger.Place()
 	lost := next.Branch != at.Branch && next.Erasures == at.Erasures && !next.Descends(at)
-	return lost && m.isWriter() && !m.commentOnly && !m.options.NoFallback && m.canOffer()
+	was, row := m.member(m.state.Ledger), m.member(next)
+	inDoubt := next.Forgets(at) && was.Count > 0 && row.Writer(was.Count) != was.LastWriter()
+	return (lost || inDoubt) && m.isWriter() && !m.commentOnly && !m.options.NoFallback && m.canOffer()
 }
+
+// isForeign reports whether the service has said that the laptop's state is not from its cluster.
+func (m *Manuscript) isForeign() bool { return m.foreign && m.declined == m.state.Ledger.Place() }
 
 // isMerged reports whether the service has merged all that the laptop has read.
 func (m *Manuscript) isMerged() bool { return m.merged != nil && m.declined == m.state.Ledger.Place() }

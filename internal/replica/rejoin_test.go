@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/stetsync/stet/internal/protocol"
 )
 
 // Nothing is logged when a recovery's time runs out, so only an ask can find that out.
@@ -20,5 +23,44 @@ func TestAWatchingLaptopAsksAgainNowAndThen(t *testing.T) {
 	}
 	if laptop.Poll(wake); m.phase != mustAsk {
 		t.Errorf("it is in phase %d", m.phase)
+	}
+}
+
+func TestABookmarkOutlastsItsNote(t *testing.T) {
+	laptop := NewLaptop(0, "", rand.New(rand.NewPCG(1, 2)).Uint64)
+	leave := func(n int, b *bookmark) {
+		laptop.farewells.add(protocol.Departure{Manuscript: fmt.Sprint("book", n), Key: protocol.Key{byte(n), byte(n >> 8)}}, b)
+	}
+	leave(0, &bookmark{laptop: 7, name: hashName(7, "book0")})
+	for n := range maxFarewells + 5 {
+		leave(n+1, nil)
+	}
+	restarted := NewLaptop(0, "", rand.New(rand.NewPCG(3, 4)).Uint64)
+	restarted.LoadFarewells(laptop.Farewells())
+	f := &restarted.farewells
+	if f.epoch = 1; f.bookmark("book0") == nil || len(f.notes) != maxFarewells+1 || f.nextDue() != 1 {
+		t.Errorf("it has %d notes, of which number %d is due, and the bookmark %v", len(f.notes), f.nextDue(), f.bookmark("book0"))
+	}
+}
+
+func TestEachNoteIsRepeatedInTurnThoughTheLaptopRestarts(t *testing.T) {
+	laptop := NewLaptop(0, "", rand.New(rand.NewPCG(1, 2)).Uint64)
+	for n := range byte(3) {
+		laptop.farewells.add(protocol.Departure{Manuscript: "book", Key: protocol.Key{n}}, nil)
+		laptop.farewells.notes[n].Epoch = 1
+	}
+	for _, want := range []int{2, 1, 0, 2} {
+		stored := laptop.Farewells()
+		laptop = NewLaptop(0, "", rand.New(rand.NewPCG(1, 2)).Uint64)
+		laptop.LoadFarewells(stored)
+		f := &laptop.farewells
+		f.epoch = 1
+		if f.repeatNext(time.Second); f.nextDue() >= 0 {
+			t.Fatal("a note is repeated at once")
+		}
+		if f.repeatNext(time.Second + RepeatPause); f.nextDue() != want {
+			t.Fatalf("note %d is due, and not %d", f.nextDue(), want)
+		}
+		f.receive(protocol.Farewell{Laptop: f.notes[want].Laptop, Epoch: 1, Note: f.notes[want].Note})
 	}
 }

@@ -34,7 +34,7 @@ const (
 // owner of release 1.0 always says that it may have.
 const MayHaveSeenMarks Op = 12
 
-// Farewell releases the pin of a laptop that has left, if a restore has brought it back. Done means that the pin may yet be
+// Farewell releases the pin of a laptop that has left, if a restore or old disks have brought it back. Done means that the pin may yet be
 // there, since the manuscript still adopts states. An owner of release 1.0 does nothing, and always says so.
 const Farewell Op = 13
 

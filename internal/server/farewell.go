@@ -37,10 +37,11 @@ func (l *laptop) handleFarewell(data []byte) {
 		f.Epoch = setting.epoch(now)
 		answer := func() { l.deliver(f.Frame(protocol.FramePong).Append(nil)) }
 		d, ok := protocol.OpenNote(setting.Key, f.Note)
+		isFirst := ok && slices.Equal(f.Note, d.Note()) // it follows the Leave itself
 		if ok {
 			f.Note = d.Seal(setting.Key)
 		}
-		if !ok || setting.ID == 0 {
+		if !ok || isFirst && setting.ID == 0 {
 			answer()
 			return
 		}

@@ -29,3 +29,6 @@ makes writers wait as after a loss: until one is back that holds the newest cut,
 So the holds stay. They decide how often a recovery is exact, and never whether typed text is kept. Edits wait 2 s at most (SU3).
 
 **Test.** `TestALaptopThatCatchesUpFromOldDisksDoesNotFallBack` in `internal/e2e`, marked as expected to fail.
+
+It once passed. Ben went offline just before the first cut, and an owner that has yet to hear of that grants him the cut. The lost log then
+keeps it, and the recovery is exact. Pausing his server for that moment made the test pass. It now waits until the owner has seen him go.

@@ -22,7 +22,7 @@ until the recovery ends: the service cannot tell that laptop from one that is on
 
 **What it does not cover.** These still read the backup, as newcomers: a laptop that opens the manuscript only to read, one whose edits are held
 only by a laptop that joined after it had left, one that left under 1.0 or over 1,000 leavings ago, and any laptop before a loss is noticed.
-That is [BH2](BH2-some-leavers-still-read-the-backup.md), which is open.
+That is [BH2](BH2-some-leavers-still-read-the-backup.md), whose fix has changed the rule above.
 
 **Attacked.** A cut after the backup made it wait for nothing ([BH1](BH1-a-leaver-waited-for-a-confirmation.md)). These held: a manuscript that is deleted
 and made again, before the backup or during the wait; one that the backup lacks; a second restore during the wait; and the end of the whole cluster's recovery.

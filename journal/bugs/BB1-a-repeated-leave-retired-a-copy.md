@@ -18,4 +18,11 @@ grants are now never dated backwards, unless by over 12 hours.
 
 **Tests.** The stories `recovery-keeps-the-pin-of-a-leavers-copy` and `recovery-adopts-a-copy-that-joined-after-the-leave`.
 
-**What stays.** The first cause needs clocks that put the copy's grant after the leaver's. If they do not, the copy falls back, and loses no words.
+**Still open.** The first fix needs clocks that put the copy's grant after the leaver's. If they do not, the copy falls back, and loses no words.
+`TestALeaversCopyKeepsItsPinThoughTheClocksDisagree` in `internal/lab/player` is marked as expected to fail.
+
+**A second failed attempt.** Each grant after a restore was dated after the recovery's start, and no farewell released such a grant. That test passed.
+But a fast clock dates a grant in the backup so too: in 3 of 2,000 simulated restores (seeds 451, 1186 and 1597) a leaver's pin stayed for good, and with it
+deleted text. That needs no copied disk, so it is the worse bug, and the attempt was undone.
+
+An exact rule would have the ledger say on which branch each grant was made. Laptops of 1.0 fold the ledger themselves, and could not offer such a one.

@@ -1,15 +1,22 @@
-# BH2: some laptops that had left still read the backup, without their own last edits
+# BH2 (partly open): some laptops that had left still read the backup, without their own last edits
 
-**Still open.** It is what the fix for [AF3](AF3-a-leaver-reads-the-backup.md) leaves. No fix for this part has been built.
+**How it showed.** During a recovery, a laptop opened a manuscript that it had edited and left, and synced without its last edits.
+It is what the fix for [AF3](AF3-a-leaver-reads-the-backup.md) left.
 
-**How it shows.** During a recovery, a laptop opens a manuscript that it had edited and left, and syncs without its last edits.
-Nothing is lost: they show once a co-editor brings them back.
+**Causes and fixes.**
 
-**Cause.** The laptop does not wait if it only reads, since a reader's ask logs nothing, and so no ledger tells it of the recovery.
-It does not wait for a co-editor who joined after it had left, since it does not know of that one. It has no bookmark if it left
-under 1.0, or over 1,000 leavings ago. And nothing waits before a loss is noticed, as in [AD3](AD3-catching-up-from-old-disks.md).
+- A reader's ask logs nothing, so no ledger told it of the recovery. A laptop with a bookmark now says so, and the answer tells it.
+- It waited only for the co-editors that it knew. Nobody knows of one who joined after it left, so it now waits until its edits are back
+  or the recovery ends. The bookmark no longer lists co-editors.
+- A bookmark went with its note, after 1,000 leavings. It now stays.
 
-**A fix to try.** An answer could tell a reader that a recovery is open. To cover later joiners, the laptop could wait until the recovery ends,
-whoever is back. But then every laptop whose edits are lost for good saves nothing in that manuscript for up to 14 days.
+**Tests.** `TestALaptopThatHasLeftDoesNotReadWithoutItsOwnEdits`, `TestALaptopThatHasLeftWaitsForALaterJoiner`, `TestABookmarkOutlastsItsNote`.
 
-**Tests.** `TestALaptopThatHasLeftDoesNotReadWithoutItsOwnEdits` and `TestALaptopThatHasLeftWaitsForALaterJoiner` in `client`, which are expected to fail.
+**Cost.** If the edits are lost for good, the laptop shows and saves nothing in that manuscript until the recovery ends, which an operator can
+bring about. No rule can wait less: the laptop and the service hold the same bytes whether or not a later joiner is on its way.
+So the wait no longer ends when all the known co-editors are back, and the simulator's operator ends a recovery without waiting for such a laptop.
+
+**Still open, and no fix is possible.** Release 1.0 keeps nothing of a manuscript that it has left. If the laptop joined after the backup,
+neither does the service. So it is byte for byte a new laptop, and only making every newcomer wait for the whole recovery would cover it. Then nobody could
+open a book after a restore. `TestALaptopThatLeftUnderRelease1DoesNotSyncWithoutItsOwnEdits` is marked as expected to fail.
+Before a loss is noticed nothing waits either, which is [SV1](SV1-old-disks-look-like-a-restart.md).

@@ -20,4 +20,4 @@ group are removed at once, it is out of service until a new one is up. Servers m
 gets the bytes that a new cluster would send, with or without ids. The guarantees say so.
 
 **Attacked.** The way back with more nodes than replicas found [BD4](BD4-the-way-back-with-more-nodes-than-replicas.md). Part of what no design was said to do
-could be done: see [BD1, BD2](BD1-reinstalled-founders-outvote-the-cluster.md).
+could be done: see [BD1](BD1-reinstalled-founders-outvote-the-cluster.md) and [BD2](BD2-a-server-that-reaches-only-reinstalled-founders.md).

@@ -13,8 +13,8 @@ as a leaver has often lost access.
 **Tests.** `TestARestoreBringsBackNoPinOfALaptopThatHasLeft` and `TestALaptopKeepsNoNameOfWhatItHasLeft` in `client`, one in `web/test/storage.test.ts`, and the
 story `recovery-and-laptops-that-have-left`. The random restores and the simulator no longer retire any pin that a restore has brought back.
 
-**Cost.** See the changelog. A laptop that is of 1.0, or never connects again, cannot say that it has left. Nor is it prompted to by a store
-that has gone back in time without anybody noticing, so the simulator's operator still retires those pins (2 of the first 4,000 seeds).
+**Cost.** See the changelog. A laptop that is of 1.0, or never connects again, cannot say that it has left.
+A store that goes back in time unnoticed has no new epoch: see [SV4](SV4-old-disks-kept-a-leavers-pin.md).
 
 **Attacked.** Copies of the leaver's disk lost their pins in two ways: [BB1](BB1-a-repeated-leave-retired-a-copy.md). By reading, a laptop that opens the manuscript again has a
 new key, and a stranger needs the key as he would for a hello. The keys that he can guess are those of merges, which hold no pin.

@@ -328,6 +328,8 @@ func (w *world) settle() error {
 		if !left && !d.patched.Equal(spec.Read()) {
 			err = errors.Join(err, fmt.Errorf("%s ends with %s, but the log with %s", d.name, markUp(d.patched), markUp(spec.Read())))
 		}
+		// No system can bring back all that a leaver wrote in a lost log. Whether it typed X or Y there, every disk that is left
+		// is the same, unless another laptop has read it; and checkProgress demands that.
 		if !w.disaster && d.logged != len(d.wrote) && !d.leftLostLog {
 			err = errors.Join(err, fmt.Errorf("%s made %d edits, but the log has %d", d.name, len(d.wrote), d.logged))
 		}

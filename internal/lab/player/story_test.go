@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/text"
 )
 
@@ -73,6 +74,15 @@ func retell(t *testing.T, story string) string {
 		t.Error(err)
 	}
 	return told.String()
+}
+
+// This is recovery-keeps-the-pin-of-a-leavers-copy, but the restored service's clock is no later than the lost one's was.
+func TestALeaversCopyKeepsItsPinThoughTheClocksDisagree(t *testing.T) {
+	knownbug.Open(t, "BB1")
+	story := string(must(os.ReadFile("testdata/recovery-keeps-the-pin-of-a-leavers-copy.txt")))
+	if told := retell(t, strings.Replace(story, "tomorrow\n", "", 1)); strings.Contains(told, "pin was released") {
+		t.Error(told)
+	}
 }
 
 func TestStories(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/text"
@@ -41,7 +42,7 @@ func (w *world) heal() {
 		})
 	}
 	w.within(settleWithin, w.disagreement)
-	w.within(settleWithin, w.strayPin)
+	w.within(settleWithin+w.timeToRepeatFarewells(), w.strayPin)
 
 	// A cut may be due for the deleted words, and another once that is confirmed. Each may wait for a clock that is
 	// slow, and the partition's log takes two more rounds to forget it.
@@ -128,16 +129,24 @@ func (w *world) disagreement() error {
 	return nil
 }
 
+// timeToRepeatFarewells is how long laptops take to say once more all that they have left, if the store has gone back in time
+// and has begun no recovery that would prompt them.
+func (w *world) timeToRepeatFarewells() time.Duration {
+	if !w.forgot || w.storedRecovery().ID != w.recoveryAtLoss {
+		return 0
+	}
+	return time.Duration(w.paths["a laptop has left"]) * (replica.RepeatPause + settleWithin)
+}
+
 // strayPin says who holds a pin without being a laptop. An operator retires the backups, and the keys that were lost with a
-// laptop's disk. No restore calls for that, but a store does that has gone back in time without anybody noticing.
+// laptop's disk, which are to any service as a laptop that stays away.
 func (w *world) strayPin() error {
-	unnoticed := w.forgot && w.storedRecovery().ID == w.recoveryAtLoss
 	for _, h := range w.histories {
 		for _, m := range h.ledger.Members {
 			if m.Gone() || slices.ContainsFunc(w.books(h), func(c *book) bool { return c.ID() == m.ID }) {
 				continue
 			}
-			if w.disaster == OldDisk || w.disaster == Clone || unnoticed || m.IsBackup() {
+			if w.disaster == OldDisk || w.disaster == Clone || m.IsBackup() {
 				w.operate(h.name, server.Retire, m.ID, func(server.Report) {})
 			}
 			return fmt.Errorf("%s keeps a pin for a copy of %s's that is gone", h.name, m.Name)

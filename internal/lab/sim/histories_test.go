@@ -402,6 +402,9 @@ func reinstallFounder(w *world, apart time.Duration) (read func() (records int, 
 	c.change([]string{c.addHost().name}, []string{founder.name})
 	c.settle()
 	wipe(founder)
+	if apart == 0 {
+		w.pass(max(0, w.lastFault-w.now) + 2*time.Second) // until the connections to its last process have ended
+	}
 	w.cut(c.nodes[1].machine, founder.machine, apart)
 	founder.start()
 
@@ -430,6 +433,20 @@ func TestReinstalledFoundersStopServingOnceTheirClusterReachesThem(t *testing.T)
 	})
 	if err != nil {
 		t.Error(err)
+	}
+}
+
+func TestReinstalledFoundersThatTheirClusterCanReachNeverServe(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newWorld(seed, Options{})
+		err := w.run(func() {
+			if n, err := reinstallFounder(w, 0)(); err == nil && n == 0 {
+				w.fail("the log reads as empty")
+			}
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
 	}
 }
 

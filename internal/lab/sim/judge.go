@@ -153,9 +153,14 @@ func (c *book) missing() *edit {
 }
 
 // checkArrived checks that the log holds each edit that the copy has acknowledged.
+//
+// No system can promise that to a laptop whose Leave went with a lost log. It hears just what it would if nothing were lost, and
+// must then delete its copy. Whatever it typed after the backup, the bytes that are left are the same, unless another laptop has
+// read it; and checkProgress demands that.
 func (c *book) checkArrived() {
+	leftLostLog := c.Status().Left && !c.history.tip.follows(c.log())
 	for _, e := range c.owed {
-		if !e.withdrawn && !e.in(c.history.tip) && !c.history.inexact && !(c.history.rewound && c.Status().Left) {
+		if !e.withdrawn && !e.in(c.history.tip) && !c.history.inexact && !leftLostLog {
 			c.laptop.w.fail("an acknowledged edit of %v never arrived:%s", c, describeEdits([]text.Edit{e.Edit}))
 		}
 	}

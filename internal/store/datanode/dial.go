@@ -9,9 +9,11 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/raftstore"
 	"github.com/stetsync/stet/internal/transport"
 )
@@ -58,6 +60,61 @@ func Dial(ctx context.Context, addrs []string, secret auth.Secret) (*raftstore.C
 	client := raftstore.NewClient(network, addrs, "")
 	client.Expect(layout)
 	return client, nil
+}
+
+// DialNew is Dial for a caller that may put an empty store to use, which reinstalled founders are too. If the store is not
+// in use, every other address must be known to hold no other cluster: it is one of the store's own, or nothing runs there.
+// Until then DialNew waits, and tells for which.
+func DialNew(ctx context.Context, addrs []string, secret auth.Secret, checkUsed func(context.Context, store.Store) error, waiting func(silent []string)) (*raftstore.Client, error) {
+	for {
+		client, err := Dial(ctx, addrs, secret)
+		if err != nil {
+			return nil, err
+		}
+		layout, err := client.Layout(ctx)
+		if err != nil {
+			client.Close()
+			return nil, err
+		}
+		others := slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return claim{layout: layout}.knows([]string{addr}) > 0 })
+		if len(others) == 0 {
+			return client, nil
+		}
+		soon, cancel := context.WithTimeout(ctx, probeFor)
+		isUsed := checkUsed(soon, client) == nil
+		if cancel(); isUsed {
+			return client, nil
+		}
+		others = slices.DeleteFunc(others, func(addr string) bool { return holdsNoOther(ctx, addr, layout, secret) })
+		if len(others) == 0 {
+			return client, nil
+		}
+		client.Close()
+		waiting(others)
+	}
+}
+
+// probeFor bounds each of DialNew's questions. One that gets no answer is asked again.
+const probeFor = 3 * time.Second
+
+// holdsNoOther reports whether an address answers for a layout's cluster, or its machine says that nothing listens there.
+func holdsNoOther(ctx context.Context, addr string, layout *raftstore.Layout, secret auth.Secret) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeFor)
+	defer cancel()
+	ctx, refuse := context.WithCancelCause(ctx)
+	defer refuse(nil)
+	network := &env{tls: secret.NodeTLS(), failed: func(_ string, err error) {
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			refuse(syscall.ECONNREFUSED)
+		}
+	}}
+	client := raftstore.NewClient(network, []string{addr}, "")
+	defer client.Close()
+	if theirs, err := client.Layout(ctx); err == nil && theirs.SameCluster(layout) {
+		return true
+	}
+	<-ctx.Done()
+	return context.Cause(ctx) == syscall.ECONNREFUSED
 }
 
 // A claim is a cluster, with the newest layout that was heard of it, and the addresses at which it answers.

@@ -213,7 +213,7 @@ func (n *Node) identify() (err error) {
 	}
 	founders := cfg.Peers
 	if len(founders) == 0 {
-		founders = []string{"local"}
+		founders, n.core.Unreachable = []string{"local"}, true
 	}
 	if cfg.Index < 0 || cfg.Index >= len(founders) || len(slices.Compact(slices.Sorted(slices.Values(founders)))) < len(founders) {
 		return fmt.Errorf("the peers must all differ, and the index must be from 0 to %d", len(founders)-1)

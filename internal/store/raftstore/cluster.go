@@ -82,7 +82,8 @@ func (n *Node) unfound() {
 func (n *Node) established() bool {
 	exists := func(g *replica) bool { return g != nil }
 	hasCommitted := func(g *replica) bool { return g != nil && g.applied.index > 1 }
-	return !n.unsettled && !n.disowned() && (n.layout.Version > 1 || !slices.ContainsFunc(n.replicas, exists) || slices.ContainsFunc(n.replicas, hasCommitted))
+	isOwn := !n.unsettled && !n.disowned() && n.ticks >= n.mayBeCalled
+	return isOwn && (n.layout.Version > 1 || !slices.ContainsFunc(n.replicas, exists) || slices.ContainsFunc(n.replicas, hasCommitted))
 }
 
 // disowned reports whether an older cluster is running that has had this node. A new client may mean that one.

@@ -34,6 +34,8 @@ type Config struct {
 	Repairing bool
 	// TrustDisk ends the guard without the members that do not answer. It loses writes if the disk has lost any.
 	TrustDisk bool
+	// Unreachable means that the node takes no connections, so no cluster can call it.
+	Unreachable bool
 	// Retain is how long the Raft log keeps entries for a member that is behind. Trimmed data stays as long.
 	Retain time.Duration
 	Logger *slog.Logger
@@ -62,6 +64,7 @@ type Node struct {
 	unsettled     bool // it does not know its cluster's id yet
 	disownedUntil int  // the tick; see hearStranger
 	oustedUntil   int  // likewise
+	mayBeCalled   int  // the tick until which an empty founder takes no client, in case a cluster has removed it
 	loss          lossState
 	keeping       bool // KeepFiles is running
 	kept          bool // it has succeeded
@@ -128,6 +131,9 @@ func (n *Node) loadLayout(v View) error {
 		layout := *n.Layout
 		if layout.Cluster == 0 {
 			n.unsettled, layout.Cluster = true, n.NewCluster
+		}
+		if n.unsettled && !n.Unreachable {
+			n.mayBeCalled = aliveWithin
 		}
 		n.lanes[Urgent].held, n.lanes[Bulk].held = true, true
 		n.adopt(&layout)
@@ -376,7 +382,7 @@ func (n *Node) status() Status {
 	if n.stalled() {
 		s.Problem = "its disk is full or stalled"
 	} else if n.disowned() {
-		s.Problem = "it has founded a new cluster, but the one that it was removed from is still running; stop one of them"
+		s.Problem = "it has founded a new cluster, but the one that it was removed from is still running; stop one of them, and keep its disks"
 	} else if now := n.layout.Find(n.layout.Addr(n.ID)); now != 0 && now != n.ID {
 		s.Problem = "it was removed, and its address has been added again; start it with --join and an empty disk"
 	}

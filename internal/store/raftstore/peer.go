@@ -126,8 +126,11 @@ func (n *Node) others(more ...uint64) []uint64 {
 
 func (n *Node) sendStatus() {
 	var removed []uint64 // one may have missed all the news, and know none of the present nodes
+	// Once all the founders are gone, they could found another cluster. They are called as often as members, to forestall that.
+	foundersGone := !slices.ContainsFunc(n.layout.Nodes[:n.layout.Founders], func(m Member) bool { return !m.Removed })
 	for i, m := range n.layout.Nodes {
-		if n.ticks%callRemovedEvery == 0 && n.layout.Find(m.Addr) == 0 {
+		isDue := n.ticks%callRemovedEvery == 0 || foundersGone && i < n.layout.Founders
+		if isDue && n.layout.Find(m.Addr) == 0 {
 			removed = append(removed, uint64(i+1))
 		}
 	}

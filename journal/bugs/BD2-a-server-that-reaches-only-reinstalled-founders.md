@@ -1,0 +1,29 @@
+# BD2 (partly open): a server that reaches only reinstalled founders serves an empty store
+
+**How it showed.** As [BD1](BD1-reinstalled-founders-outvote-the-cluster.md), but no real node answered the server within a second, and none had called the
+founders yet. It needed no fault, since those calls came every 5 s. What laptops saved there could then be lost in silence.
+
+**Who knows better, and what was built.**
+
+1. *The real cluster.* Once all the founders are removed, it calls them at every tick, and an empty founder takes no client in its first
+   five ticks. So founders that it can reach never serve. `TestReinstalledFoundersThatTheirClusterCanReachNeverServe`.
+2. *The other addresses in `--stores`.* A server does not put an unused store to use while one that the store does not know is silent
+   (`DialNew`). It goes on if that refuses connections, since `bench/store-faults-local.sh` starts with such spares, and 1.0 allowed it.
+   `TestAServerDoesNotTakeUpAnEmptyStoreWhileAnotherAddressIsSilent`, `TestAFirstStartDoesNotWaitForASpareThatIsNotRunning`.
+3. *A laptop's MAC.* Back at the real store, a laptop falls back, which brings what it saved. But an old book's ledger has forgotten its early
+   terms. It took the other cluster's place for one of its own, and the laptop dropped its words without a notice. In that doubt a writer now offers
+   its state, and falls back if the MAC is not this cluster's. `TestWhatLaptopsSavedInAnotherClusterComesBack`, and for the laptop
+   that must not fall back, `TestALaptopWhosePlaceIsForgottenBringsNoDeletedTextBack`.
+4. *The operator.* What no laptop holds stays on the founders' disks, and `docs/operating.md` says how to get it. It is not merged unasked, since
+   somebody may have meant to found that cluster. `TestNothingIsLostThatWasSavedInReinstalledFounders`.
+
+**Cost.** See the changelog. A first start waits for a spare in `--stores` whose machine is off, or that is waiting to be added.
+
+**Still open.** The real cluster cannot reach the founders, and no running member of it is in the server's list. Or such a server has put
+the founders to use, and another then hears only them. Deletions that were saved there are not brought back, and a laptop of 1.0, or one that only
+comments, does not ask whose its state is. `TestANewServerThatReachesOnlyReinstalledFoundersGetsNoAnswer` is marked as expected to fail.
+
+**Why no fix is possible for that.** Take a first installation: three empty disks, their commands, and a server. It must come to serve an empty
+store. Now take the same commands years later, with the real cluster cut off. The founders and the server have no disk but an empty one, and
+receive the same bytes, so they do the same. A laptop with another cluster's state decides nothing: it comes to a new cluster after a loss without
+a backup too, and must then be served. The one bit that differs must come from the operator, and if it is required, no command line of 1.0 starts a cluster.
