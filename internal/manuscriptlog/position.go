@@ -157,7 +157,10 @@ func (l *Ledger) Deletes(other *Ledger) bool {
 	if i := slices.IndexFunc(l.ended, func(b branch) bool { return b.shared >= l.Origin }); i >= 0 {
 		lastOwn.Branch = l.ended[i].id
 	}
-	return l.Erasures > other.Erasures && (l.Descends(other.Place()) || other.find(lastOwn) != present)
+	found := other.find(lastOwn)
+	isForgotten := found == unknown || lastOwn.Term == 0
+	hasSeen := found == present || isForgotten && other.Origin == l.Origin && other.HasBranch(lastOwn.Branch)
+	return l.Erasures > other.Erasures && (l.MayContain(other) || !hasSeen)
 }
 
 // endedBranch returns nil if the ledger knows of no such branch.

@@ -84,6 +84,11 @@ func isMerge(e savedEntry) bool {
 	return e.Kind == manuscriptlog.Edits && e.Replica == protocol.ReplicaID(e.laptop, 0)
 }
 
+// isFurther compares two bases. Indexes alone do not tell, since a log keeps its own when it adopts a longer one's state.
+func isFurther(a, b *manuscriptlog.Ledger) bool {
+	return a.Contains(b) || !b.Contains(a) && a.Index > b.Index
+}
+
 // prepare works out the edits that merge an offer.
 func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	stored.Segments = append(slices.Clip(stored.Segments), m.tail)
@@ -101,10 +106,10 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	var from *manuscriptlog.Base
 	for i := range bases {
 		switch base := &bases[i]; {
-		case base.Ledger.Includes(f.ledger.Place()):
+		case base.Ledger.Contains(f.ledger):
 			m.base = base
 			return nil
-		case f.ledger.Includes(base.Ledger.Place()) && (from == nil || base.Ledger.Index > from.Ledger.Index):
+		case f.ledger.Contains(base.Ledger) && (from == nil || isFurther(base.Ledger, from.Ledger)):
 			from = base
 		}
 	}
@@ -127,7 +132,7 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 		return nil // they would be as unreadable next time, so this is left to the laptop
 	}
 	bringIn := recovered.Merge
-	if slices.ContainsFunc(bases, func(b manuscriptlog.Base) bool { return !f.ledger.Descends(b.Ledger.Place()) }) {
+	if slices.ContainsFunc(bases, func(b manuscriptlog.Base) bool { return !f.ledger.MayContain(b.Ledger) }) {
 		bringIn = recovered.MergeMarking // this log has text of another lost one, and the offered state may have merged that too
 	}
 	patch, skipped := bringIn(baseText, mine, currentText)

@@ -58,7 +58,7 @@ func (m *Manuscript) checkOutbox(next *manuscriptlog.Ledger) (check outboxCheck)
 		check.mismatch = diverged
 	case next.Deletes(old) && m.heldCut != manuscriptlog.NoCut:
 		check.mismatch = erased
-	case !next.Descends(old.Place()) || m.cutNumberReused(next):
+	case !next.MayContain(old) || m.cutNumberReused(next):
 		check.mismatch = diverged
 	case row.Count < was.Count && row.Count > 0:
 		check.mismatch = diverged
@@ -202,17 +202,22 @@ func (m *Manuscript) mayHaveArrived(next *manuscriptlog.Ledger, check outboxChec
 	return !streamIsOwn || isForgotten || m.formerID != 0 || check.mismatch == diverged || next.Branch != 0
 }
 
-// noticeOfLoss is for a laptop that is about to take a log, and brings nothing into it. If that log lacks entries which
+// noticeOfLoss is for a laptop that is about to take a log, and brings nothing into it. If that log may lack entries which
 // the laptop has read, this may be their last copy. It returns the notice that keeps one, or nil if nothing is lost.
 func (m *Manuscript) noticeOfLoss(next manuscriptlog.State) *Notice {
-	if next.Ledger.Descends(m.state.Ledger.Place()) {
-		return nil
+	old, reason := m.state.Ledger, diverged.String()
+	if next.Ledger.MayContain(old) {
+		was, row := m.member(old), m.member(next.Ledger)
+		if was.Last.Tick == 0 || row.Count >= was.Count || next.Ledger.Erasures != old.Erasures || next.Ledger.Contains(old) {
+			return nil
+		}
+		reason = "the service has forgotten this laptop, and cannot tell whether it has its edits"
 	}
 	mine, _ := m.readOwn()
 	if current, ok := m.read(next.Doc); len(mine) == 0 || ok && mine.Equal(current) {
 		return nil
 	}
-	return &Notice{Kind: FellBack, Reason: diverged.String(), Copy: mine}
+	return &Notice{Kind: FellBack, Reason: reason, Copy: mine}
 }
 
 // noticeOfMissingWords is for an old copy of a disk, whose edits have all been logged as far as it can tell. But the laptop

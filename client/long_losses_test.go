@@ -1,0 +1,261 @@
+package client_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/api"
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
+)
+
+// In these stories a log has gone on for days. An owner takes a manuscript up anew whenever it has been idle, so the
+// ledger has by then forgotten the terms that would show where two logs parted.
+
+// A rewindable is a store that can go back in time, as if its disks were old.
+type rewindable struct {
+	store.Memory
+	mu     sync.Mutex
+	writes []func(store.Store)
+}
+
+func (r *rewindable) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	end, err := r.Memory.Append(ctx, log, after, data)
+	if data := slices.Clone(data); err == nil {
+		r.writes = append(r.writes, func(s store.Store) { s.Append(context.Background(), log, after, data) })
+	}
+	return end, err
+}
+
+func (r *rewindable) Trim(ctx context.Context, log store.Log, keep uint64, end store.Pos) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	err := r.Memory.Trim(ctx, log, keep, end)
+	if err == nil {
+		r.writes = append(r.writes, func(s store.Store) { s.Trim(context.Background(), log, keep, end) })
+	}
+	return err
+}
+
+// copy returns a store that holds what this one does now.
+func (r *rewindable) copy() store.Store {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	old := new(store.Memory)
+	for _, write := range r.writes {
+		write(old)
+	}
+	return old
+}
+
+// restartOn starts the server again on a store. Its short EraseWithin also shortens the waits that follow a start.
+func (s *novelSite) restartOn(st store.Store) {
+	s.Stop()
+	s.store = st
+	s.Start(server.Config{Store: st, Partitions: 1, EraseWithin: 400 * time.Millisecond})
+}
+
+// rewindableNovel starts a site whose novel Ann has written.
+func rewindableNovel(t *testing.T) (*novelSite, *novelLaptop, *rewindable) {
+	t.Parallel()
+	s, disks := &novelSite{Site: apitest.New(t, 1), t: t}, new(rewindable)
+	s.Stop = func() {}
+	s.restartOn(disks)
+	ann := s.join("ann")
+	check(t, ann.Insert(0, sevenParagraphs))
+	ann.sync()
+	return s, ann, disks
+}
+
+// passDays has more owners take the novel up than a ledger remembers. The laptop keeps up.
+func (s *novelSite) passDays(l *novelLaptop) {
+	for range 18 {
+		l.goOffline()
+		s.restartOn(s.store)
+		l.sync()
+	}
+	s.cut(l)
+	s.cut(l)
+}
+
+func TestALateLaptopFindsTheBaseOfAMuchOlderBackup(t *testing.T) {
+	s, ann, _ := rewindableNovel(t)
+	monday := s.backUp()
+	s.cut(ann)
+	s.backUp()
+	s.passDays(ann)
+	s.backUp()
+	s.cut(ann)
+	ann.typeAfter("Two", " ripe")
+	ann.remove("\nFour figs.")
+	ann.sync()
+	ann.goOffline()
+
+	s.restore(monday)
+	s.endRecovery()
+	cyd := s.join("cyd")
+	cyd.remove("\nSeven nuts.")
+	cyd.sync()
+	ann.sync()
+	s.expectText(paragraphsWith("Two", "Two ripe", "\nFour figs.", "", "\nSeven nuts.", ""))
+}
+
+// crowd has so many laptops join and leave that a ledger may have forgotten any earlier one.
+func (s *novelSite) crowd() {
+	text := s.read().Text()
+	for range 130 {
+		s.importText(text)
+	}
+}
+
+// Cyd writes before anybody has noticed that the disks are old.
+func TestAnAdoptionKeepsWhatWasSavedOnOldDisks(t *testing.T) {
+	for name, crowded := range map[string]bool{"of a few laptops": false, "of a crowd": true} {
+		t.Run(name, func(t *testing.T) {
+			s, ann, disks := rewindableNovel(t)
+			monday := disks.copy()
+			if crowded {
+				s.crowd()
+			}
+			ann.typeAfter("Two", " ripe")
+			s.passDays(ann)
+			ann.goOffline()
+
+			s.restartOn(monday)
+			cyd := s.join("cyd")
+			cyd.typeAfter("Seven", " salted")
+			cyd.sync()
+			cyd.goOffline()
+			ann.laptop.SetOffline(false)
+			s.Eventually("Ann has proved the loss", func() bool {
+				return apitest.JSON[api.Recovery](s.Do(200, s.Admin, "GET", "recovery", "")).Open
+			})
+			cyd.sync() // writers wait for him
+			ann.sync()
+			s.expectWords("Two ripe pears.", 1)
+			s.expectWords("Seven salted nuts.", 1)
+		})
+	}
+}
+
+// loseBensWordForDays has Ben join and write after the disks were copied. The log then goes far past the place at which he stands.
+func loseBensWordForDays(t *testing.T) (s *novelSite, ben *novelLaptop) {
+	s, ann, disks := rewindableNovel(t)
+	ann.goOffline()
+	monday := disks.copy()
+	ben = s.join("ben")
+	ben.typeAfter("Two", " ripe")
+	ben.sync()
+	s.cut(ben)
+	ben.goOffline()
+
+	s.restartOn(monday)
+	s.passDays(ann)
+	s.passDays(ann)
+	return s, ben
+}
+
+func TestALaptopBringsBackWhatOldDisksLostDaysAgo(t *testing.T) {
+	s, ben := loseBensWordForDays(t)
+	ben.sync()
+	s.expectWords("Two ripe pears.", 1)
+}
+
+func TestALaptopThatMayHaveBeenForgottenKeepsACopy(t *testing.T) {
+	s, ben := loseBensWordForDays(t)
+	s.crowd()
+	ben.sync()
+	copies, err := ben.laptop.Copies()
+	check(t, err)
+	if len(ben.told(client.FellBack)) != 1 || len(copies) != 1 || !strings.Contains(copies[0].Delta.Text(), "Two ripe") {
+		t.Errorf("Ben was told %q, and has the copies %v", ben.told(client.FellBack), copies)
+	}
+}
+
+// Nothing was lost here, so Ben must not take the words that Ann has deleted for lost ones.
+func TestALaptopThatWasForgottenBringsNothingBack(t *testing.T) {
+	s, ann, _ := rewindableNovel(t)
+	ben := s.join("ben")
+	ben.typeAfter("Two", " ripe")
+	ben.sync()
+	ben.goOffline()
+	s.retire(ben)
+	ann.sync()
+	ann.remove(" ripe")
+	ann.sync()
+	s.crowd()
+	s.passDays(ann)
+	ben.sync()
+	s.expectText(sevenParagraphs)
+}
+
+// An adopted state has a higher index than the log that goes on from it.
+func TestALateLaptopIsMergedAgainstTheLaterOfTwoBackups(t *testing.T) {
+	t.Parallel() // laptops wait a little after each start
+	s, ann := writtenNovel(t)
+	s.Prepare = func(cfg *server.Config, _ *api.Access) { cfg.KeepVersions = time.Hour }
+	monday := s.backUp()
+	for range 40 {
+		ann.sync() // each is an entry
+	}
+	ann.goOffline()
+
+	s.restore(monday)
+	ann.sync()
+	s.endRecovery()
+	ann.typeAfter("Two pears.", "\nA libel.")
+	ann.sync()
+	tuesday := s.backUp()
+	ann.typeAfter("Six", " ripe")
+	ann.sync()
+	ann.goOffline()
+
+	s.restore(tuesday)
+	s.endRecovery()
+	ben := s.join("ben")
+	ben.remove("\nA libel.")
+	ben.sync()
+	ann.sync()
+	s.expectText(paragraphsWith("Six", "Six ripe"))
+}
+
+func TestAnAdoptionUndoesNoDeletionThatWasMadeOnOldDisks(t *testing.T) {
+	s, ann, disks := rewindableNovel(t)
+	monday := disks.copy()
+	s.passDays(ann)
+	ann.goOffline()
+
+	s.restartOn(monday)
+	s.Do(204, s.Admin, "DELETE", "manuscripts/novel", "")
+	ann.visit()
+	s.Do(404, s.Admin, "GET", "manuscripts/novel", "")
+}
+
+// This is TestADeletionThatWasUndoneTakesNoLaterWords, under a name that was used before, and days ago.
+func TestADeletionThatWasUndoneTakesNoLaterWordsFromAnOldBook(t *testing.T) {
+	s, first, _ := rewindableNovel(t)
+	first.goOffline()
+	s.replaceNovel(sevenParagraphs)
+	ann := s.join("ann")
+	s.passDays(ann)
+	ann.goOffline()
+	monday := s.backUp()
+	s.replaceNovel("\nThe next book.")
+	ben := s.join("ben")
+	ben.goOffline()
+	s.writeAfterRestore(monday, ann)
+
+	s.restore(monday)
+	ben.sync()
+	ann.sync()
+	s.expectWords("The next book.", 1)
+	s.expectWords("Two ripe pears.", 1)
+}

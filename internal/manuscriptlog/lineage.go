@@ -1,0 +1,59 @@
+package manuscriptlog
+
+// A ledger forgets old terms, within days if the manuscript is often taken up anew. A Place then no longer tells whether one
+// state has grown from another, or the two logs have parted, as they do when a store goes back in time unnoticed. But whoever
+// has both ledgers can compare their members, whose rows last far longer.
+
+// Contains is Includes for a whole ledger: this state certainly holds all the edits of the other.
+func (l *Ledger) Contains(other *Ledger) bool {
+	return l.Erasures == other.Erasures && l.findState(other) == present
+}
+
+// MayContain is Descends for a whole ledger. If it is false, the other has entries of a log that was lost.
+func (l *Ledger) MayContain(other *Ledger) bool { return l.findState(other) != absent }
+
+// CountsEditsOf reports whether the members' rows alone show that this state holds all the edits of another.
+func (l *Ledger) CountsEditsOf(other *Ledger) bool { return l.findEdits(other) == present }
+
+// LacksEditsOf reports whether they show that it does not. Where a row may have been forgotten, they show neither.
+func (l *Ledger) LacksEditsOf(other *Ledger) bool { return l.findEdits(other) == absent }
+
+func (l *Ledger) findState(other *Ledger) presence {
+	if found := l.find(other.Place()); found != unknown {
+		return found
+	}
+	return l.findEdits(other)
+}
+
+// findEdits looks for another ledger's deletions, and for the stream of each of its members that has edited since.
+//
+// Rows are in the order in which they joined, and one is forgotten only while keptGone later ones stay.
+func (l *Ledger) findEdits(other *Ledger) presence {
+	if l.Erasures < other.Erasures {
+		return absent
+	}
+	rows := make(map[uint64]*Member, len(l.Members))
+	for i := range l.Members {
+		rows[l.Members[i].ID] = &l.Members[i]
+	}
+	found, later := present, l.Members
+	for i := range other.Members {
+		m := &other.Members[i]
+		if row := rows[m.ID]; m.Last.Tick > 0 && (row == nil || !row.mayContinue(m)) {
+			if len(later) < keptGone {
+				return absent
+			}
+			found = unknown
+		}
+		if len(later) > 0 && later[0].ID == m.ID {
+			later = later[1:]
+		}
+	}
+	return found
+}
+
+// mayContinue reports whether a member's stream starts with an earlier version of it, as far as its writers are remembered.
+func (m *Member) mayContinue(earlier *Member) bool {
+	writer := m.Writer(earlier.Count)
+	return m.Count >= earlier.Count && (writer == 0 || writer == earlier.LastWriter())
+}
