@@ -28,7 +28,7 @@ that has no guards, and those now go by their stamps, as in 1.0.
 **Attacked.** By the simulator, whose laptops now guard and swap with `-ties`, among all its faults and disasters; by two editors and a real laptop of 1.0 that
 typed at one paragraph's end over held and cut connections and then undid it all, on this server and on a real one of 1.0; and on a book of 600,000
 characters and 300,000 runs, where a swap took the engine 20 to 130 ms. No edit was lost or doubled. It found [TG1 to TG3](TG1-TG3-what-guarded-pushes-got-wrong.md).
-No input method was tried.
+Tracked changes that were typed so could all be rejected, and in Chromium an input method's unfinished word survived a tie.
 
 One limit in place of 3 and 50 was weighed and not built. Three alone splits sentences, as above. Fifty alone would hold back every Enter on a slow link for as
 long as anybody types anywhere in the book. With none, a program that keeps appending would keep a co-editor's edits unsaved for good.
