@@ -180,23 +180,6 @@ func TestALaptopThatMayHaveBeenForgottenKeepsACopy(t *testing.T) {
 	}
 }
 
-// Nothing was lost here, so Ben must not take the words that Ann has deleted for lost ones.
-func TestALaptopThatWasForgottenBringsNothingBack(t *testing.T) {
-	s, ann, _ := rewindableNovel(t)
-	ben := s.join("ben")
-	ben.typeAfter("Two", " ripe")
-	ben.sync()
-	ben.goOffline()
-	s.retire(ben)
-	ann.sync()
-	ann.remove(" ripe")
-	ann.sync()
-	s.crowd()
-	s.passDays(ann)
-	ben.sync()
-	s.expectText(sevenParagraphs)
-}
-
 // An adopted state has a higher index than the log that goes on from it.
 func TestALateLaptopIsMergedAgainstTheLaterOfTwoBackups(t *testing.T) {
 	t.Parallel() // laptops wait a little after each start

@@ -85,7 +85,9 @@ func TestALaptopWhosePlaceIsForgottenBringsNoDeletedTextBack(t *testing.T) {
 	s.outliveTerms(right, ann)
 	want := ann.Text()
 	ben.sync()
-	if s.expectText(want); len(ben.told(client.FellBack)) > 0 {
-		t.Errorf("Ben is told %q", ben.told(client.FellBack))
+	s.expectText(want)
+	// He cannot tell this from the loss in TestALaptopThatMayHaveBeenForgottenKeepsACopy.
+	if told := ben.told(client.FellBack); len(told) != 1 || !strings.HasSuffix(told[0], "cannot tell whether it has its edits") {
+		t.Errorf("Ben is told %q", told)
 	}
 }

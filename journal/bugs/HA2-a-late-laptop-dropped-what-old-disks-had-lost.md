@@ -11,6 +11,6 @@ If 128 laptops have joined since, a row may truly have been forgotten, and the l
 undo co-editors' deletions, so a laptop that had edited only keeps a copy, and tells its user.
 
 **Tests.** `TestALaptopBringsBackWhatOldDisksLostDaysAgo`, `TestALaptopThatMayHaveBeenForgottenKeepsACopy` and
-`TestALaptopThatWasForgottenBringsNothingBack`, in client.
+`TestALaptopWhosePlaceIsForgottenBringsNoDeletedTextBack`, in client.
 
 **Cost.** A laptop that was retired and forgotten gives that notice, though nothing was lost. Laptops of 1.0 do not compare the rows.
