@@ -10,3 +10,5 @@ deleted the copy.
 **Test.** "a fallback is announced again if its page ended without hearing of it" in `web/test/storage.test.ts`.
 
 **Cost.** A tab of 1.0 never says so. Under a newer tab's engine, it gets the notice at each opening until a newer tab has had it.
+
+**Attacked.** The editor itself never showed what the notice says: [HB1](HB1-the-editor-hid-a-fallbacks-notice.md).

@@ -10,3 +10,5 @@ text. Only commands that rebuild blocks, such as `setContent`, are still compare
 **Test.** "a word that is typed over another…" and "a sentence that is pasted over another…" in `web/test/editing.test.ts`.
 
 **Cost.** A replacement stores all of its text.
+
+**Attacked.** Pasting a table's cells still shared letters: [HB2](HB2-pasted-cells.md).

@@ -38,6 +38,24 @@ const Alignment = TextAlign.extend({
   },
 }).configure({ types: ["heading", "paragraph"] });
 
+/** The name of a paragraph's style in Word. It shows nothing here, but must follow a paragraph that is split or pasted. */
+const WordStyle = Extension.create({
+  name: "wordStyle",
+  addGlobalAttributes: () => [
+    {
+      types: ["heading", "paragraph"],
+      attributes: {
+        wordStyle: {
+          validate: plainValue,
+          keepOnSplit: false,
+          parseHTML: (dom) => dom.getAttribute("data-word-style"),
+          renderHTML: ({ wordStyle }) => (wordStyle ? { "data-word-style": wordStyle } : {}),
+        },
+      },
+    },
+  ],
+});
+
 const withCheckedWidths = (cell: typeof TableCell) =>
   cell.extend({
     addAttributes() {
@@ -140,7 +158,7 @@ export function content(manuscript?: Manuscript): Extensions {
       Superscript.extend({ excludes: "superscript subscript" }),
       Subscript.extend({ excludes: "superscript subscript" }),
     ],
-    ...[CheckedCodeBlock, NumberedList, TaskList, Alignment, Shortcuts],
+    ...[CheckedCodeBlock, NumberedList, TaskList, Alignment, WordStyle, Shortcuts],
     // An item may start with any block, so that one writer's heading and another's list can both show.
     ...[ListItem, TaskItem.configure({ nested: true })].map((item) => item.extend({ content: "block+" })),
     ...[Table, TableRow, withCheckedWidths(TableCell), withCheckedWidths(TableHeader)],

@@ -1,9 +1,10 @@
 import { Check, CloudOff, Eye, Laptop, RefreshCw, TriangleAlert, X, type IconNode } from "lucide";
 import type { ComponentChildren } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
-import type { Copy, Manuscript, Notice } from "../src/browser.js";
+import type { Manuscript, Notice } from "../src/browser.js";
 import { textOf, type Delta } from "../src/delta.js";
 import { markLimit, pinExpiryDays } from "./account.js";
+import { useFallbacks, type Fallbacks } from "./fallbacks.js";
 import { download, Icon, plural, Tool, useRefresh } from "./ui.js";
 import type { Unsent } from "./unsent.js";
 
@@ -90,38 +91,24 @@ export function KeepOffline({ doc, notes }: Work) {
 }
 
 /** What the writer must not miss. A fallback is shown until it is dismissed, even if it happened with no page open. */
-export function Notices({
-  doc,
-  notes,
-  children,
-}: {
-  doc: Manuscript;
-  notes: Manuscript;
-  children?: ComponentChildren;
-}) {
+export function Notices(props: { subject: string; doc: Manuscript; notes: Manuscript; children?: ComponentChildren }) {
+  const { subject, doc, notes, children } = props;
   const [notices, setNotices] = useState<Notice[]>([]);
-  const [copy, setCopy] = useState<Copy>();
-  const dismissedKey = `stet.fallback.${doc.name}`;
+  const [ofText, ofComments] = [useFallbacks(subject, doc), useFallbacks(subject, notes)];
   useRefresh((refresh) => [doc.on("status", refresh), notes.on("status", refresh)], [doc], 300);
   useEffect(() => {
-    const findCopy = () =>
-      doc.copies().then(
-        (all) => setCopy(all.findLast(({ time }) => time > Number(localStorage.getItem(dismissedKey)))),
-        () => {},
-      );
-    const add = (notice: Notice) => {
-      if (notice.kind === "fallback") void findCopy();
+    const addTo = (fallbacks: Fallbacks) => (notice: Notice) => {
+      if (notice.kind === "fallback") fallbacks.add(notice.message);
       else setNotices((all) => [...all.filter(({ message }) => message !== notice.message), notice]);
     };
-    const stops = [doc.on("notice", add), notes.on("notice", add)];
-    void findCopy();
+    const stops = [doc.on("notice", addTo(ofText)), notes.on("notice", addTo(ofComments))];
     return () => stops.forEach((stop) => stop());
   }, [doc]);
 
   const banner = (kind: string, headline: string, text: string, mine?: () => Delta, dismiss?: () => void) => (
     <div class={`notice ${kind}`} role="alert">
       <p>
-        <b>{headline}</b> {text[0].toUpperCase() + text.slice(1).replace(/\.?$/, ".")}
+        <b>{headline}</b> {sentence(text)}
       </p>
       {mine && <button onClick={() => download(`${doc.name}.txt`, textOf(mine()))}>Download my version</button>}
       {dismiss && <Tool icon={X} label="Dismiss" onClick={dismiss} />}
@@ -130,10 +117,6 @@ export function Notices({
   const { error } = doc.status;
   const notesError = error ? undefined : commentsError(notes);
   const current = doc.length > 0 ? () => doc.delta() : undefined;
-  const dismissCopy = () => {
-    localStorage.setItem(dismissedKey, String(copy!.time));
-    setCopy(undefined);
-  };
   return (
     <div class="notices">
       {error && banner("alarm", "This manuscript is not syncing; your work stays on this laptop.", error, current)}
@@ -144,16 +127,8 @@ export function Notices({
           "Some comments or formats are not shown.",
           `More than ${markLimit} of them overlap in places. They are all kept, and exports have them.`,
         )}
-      {copy &&
-        banner(
-          "fallback",
-          "Please look over your offline edits.",
-          doc.status.commentOnly
-            ? "Your comments could not be placed exactly, so they were put on the same words where those remain."
-            : "They could not be placed exactly, so they were merged paragraph by paragraph. Nothing that you typed was dropped.",
-          () => copy.delta,
-          dismissCopy,
-        )}
+      <FallbackBanner name={doc.name} fallbacks={ofText} headline="Please look over your offline edits." />
+      <FallbackBanner name={notes.name} fallbacks={ofComments} headline="Please look over the comments." />
       {notices
         .filter(({ message }) => message !== error)
         .map((notice) => {
@@ -165,6 +140,26 @@ export function Notices({
           return banner("alarm", "Something went wrong.", notice.message, current, dismiss);
         })}
       {children}
+    </div>
+  );
+}
+
+const sentence = (text: string) => text[0].toUpperCase() + text.slice(1).replace(/\.?$/, ".");
+
+function FallbackBanner({ name, fallbacks, headline }: { name: string; fallbacks: Fallbacks; headline: string }) {
+  const { messages, copies, dismiss } = fallbacks;
+  if (messages.length + copies.length === 0) return null;
+  return (
+    <div class="notice fallback" role="alert">
+      <p>
+        <b>{headline}</b> What this laptop had could not be merged exactly. {messages.map(sentence).join(" ")}
+      </p>
+      {copies.map(({ time, delta }) => (
+        <button key={time} onClick={() => download(`${name}.txt`, textOf(delta))}>
+          Download my version{copies.length > 1 && ` of ${new Date(time).toLocaleString()}`}
+        </button>
+      ))}
+      <Tool icon={X} label="Dismiss" onClick={dismiss} />
     </div>
   );
 }

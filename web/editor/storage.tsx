@@ -2,6 +2,7 @@ import { useEffect, useState } from "preact/hooks";
 import type { Manuscript, Stet, Storage } from "../src/browser.js";
 import { levelOn } from "../src/token.js";
 import { api, linkTo, pathOf, type Account } from "./account.js";
+import { forgetFallbacks } from "./fallbacks.js";
 import { commentsOf } from "./threads.js";
 import { ago, Avatar, bytes, Panel, plural } from "./ui.js";
 
@@ -17,7 +18,10 @@ export function StoragePanel({ stet, account, doc, notes, onClose }: Props) {
   const remove = async () => {
     await Promise.all([doc.close(), notes.close()]);
     location.hash = linkTo(account);
-    await Promise.all([stet.leave(doc.name), stet.leave(commentsOf(doc.name))]).catch((error) => alert(error.message));
+    await Promise.all([stet.leave(doc.name), stet.leave(commentsOf(doc.name))]).then(
+      () => forgetFallbacks(account.subject, doc.name),
+      (error) => alert(error.message),
+    );
   };
   const [storage, setStorage] = useState<Storage>();
   const [problem, setProblem] = useState("");

@@ -4,6 +4,7 @@ import { useEffect, useState } from "preact/hooks";
 import { connect, laptopsOnDevice, type Stet, type StoredLaptop, type Summary } from "../src/browser.js";
 import { hasExpired, levelWith, readToken, tokenFor } from "../src/token.js";
 import { accounts, linkTo, serviceUrl, type Account, pinExpiryDays, markLimit } from "./account.js";
+import { forgetFallbacks } from "./fallbacks.js";
 import { renewerFor, SessionBanner } from "./sign-in.js";
 import { commentsOf, isComments } from "./threads.js";
 import { Dialog, plural } from "./ui.js";
@@ -104,6 +105,7 @@ async function discard({ subject, name }: Unsent) {
   try {
     await stet.discard(name);
     await stet.discard(commentsOf(name));
+    forgetFallbacks(subject, name);
   } finally {
     await stet.close();
   }

@@ -12,6 +12,7 @@ import { EditorState, Plugin } from "prosemirror-state";
 import { EditorView } from "prosemirror-view";
 import { content, rules } from "../editor/content.js";
 import { addFootnote } from "../editor/footnotes.js";
+import { Search } from "../editor/matches.js";
 import type { Delta } from "../src/delta.js";
 import type * as Package from "../src/node.js";
 import { load, stetPlugin } from "../src/prosemirror/index.js";
@@ -301,3 +302,63 @@ for (const name of ["comment", "deletion"])
     view.destroy();
     assert.equal(shown, `doc(paragraph(${name}("Hello")))`);
   });
+
+const tableOf = (...rows: string[][]) =>
+  `<table>${rows.map((cells) => `<tr>${cells.map((cell) => `<td><p>${cell}</p></td>`).join("")}</tr>`).join("")}</table>`;
+
+test("a cell that is pasted over another shares no digit with it", async () => {
+  const [ann, ben] = await begin("\nPrices");
+  const [a, b] = [editorOn(ann), editorOn(ben)];
+  a.commands.setContent(tableOf(["1984", "next"]));
+  await meet(ann, ben);
+  for (const editor of [a, b]) select(editor, "1984");
+  a.view.pasteHTML(tableOf(["1974", "last"]));
+  b.commands.deleteSelection();
+  await meet(ann, ben);
+  assert.equal(b.state.doc.textContent, "1974last");
+});
+
+test("a row that a suggested paste adds to a table has none of the old text", async () => {
+  const [ann] = await begin("\nPrices");
+  const editor = editorOn(ann);
+  editor.commands.setContent(tableOf(["Tea.", "Cheap."]));
+  const original = editor.getHTML();
+  editor.commands.suggestAs("Ann");
+  select(editor, "Tea", true);
+  editor.view.pasteHTML(tableOf(["Milk.", "Dear."], ["Rum.", "Free."]));
+  // Word takes all of an inserted row away when that is rejected.
+  const added = editor.state.doc.firstChild!.children.filter((row) => row.attrs.insertion);
+  assert.deepEqual(
+    added.map((row) => row.textContent),
+    ["Rum.Free."],
+  );
+  await reject(ann, suggestionsIn(ann));
+  assert.equal(editor.getHTML(), original);
+});
+
+test("a word that replaces one which starts with a suggestion is not rejected with that", async () => {
+  const [ann] = await begin("\nA Colour, and a colour.");
+  const editor = editorOn(ann);
+  await suggest(ann, [{ retain: 3 }, { insert: "c" }, { delete: 1 }], "Ben");
+  const search = new Search("colour", { caseSensitive: true, wholeWord: false, regexp: false });
+  editor.view.dispatch(search.replace(editor.state.tr, search.matchesIn(editor.state.doc), "hue"));
+  await reject(ann, suggestionsIn(ann));
+  assert.equal(editor.state.doc.textContent, "A Chue, and a hue.");
+});
+
+test("the name of a style from Word follows a paragraph that is split or moved, and not one that is begun after it", async () => {
+  const verse = { insert: "\n", attributes: { "block.wordStyle": "Verse" } };
+  const [ann] = await begin([verse, { insert: "One.Two.\nProse." }]);
+  const editor = editorOn(ann);
+  for (const words of ["One.", "Two."]) {
+    select(editor, words, true);
+    editor.commands.splitBlock();
+  }
+  assert.deepEqual(ann.delta(), [verse, { insert: "One." }, verse, { insert: "Two.\n\nProse." }]);
+
+  const { dom } = editor.view.serializeForClipboard(editor.state.doc.slice(0, 12));
+  editor.commands.deleteRange({ from: 0, to: 12 });
+  select(editor, "Prose.", true);
+  editor.view.pasteHTML(dom.innerHTML);
+  assert.deepEqual(ann.delta().slice(-4), [verse, { insert: "One." }, verse, { insert: "Two." }]);
+});

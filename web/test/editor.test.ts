@@ -389,6 +389,48 @@ test("a retired laptop's edits take the fallback, and its writer is told", async
   );
 });
 
+test("the editor says what each fallback has left undone, also of the comments, until that is dismissed", async () => {
+  const [a, b] = await begin("undone", "alpha beta gamma\nomega\n", ann, ben);
+  const retireBen = async (name: string) => {
+    const { pins } = JSON.parse(await server.api("GET", name, ""));
+    for (const { laptop } of pins.filter((pin: { name: string }) => pin.name.includes("Ben")))
+      await server.api("DELETE", name, `/laptops/${laptop}`);
+  };
+  const comeBack = async () => {
+    await acknowledged(b);
+    await retireBen("undone");
+    await cut("undone", a);
+    ben.network.online = true;
+    await agree(go, a, b);
+  };
+  await comment(b, "gamma", "First.");
+  await shows(a, ".remark", /First/); // so Ben has a pin on the comments too
+
+  ben.network.online = false;
+  await replace(b, "beta ", "Backspace");
+  await replace(a, "beta", "x");
+  await comeBack();
+  await shows(b, ".notice.fallback", /could not be made: deleting “beta/);
+
+  ben.network.online = false;
+  await comment(b, "omega", "Why?");
+  await retireBen("undone/comments");
+  await server.cut("undone/comments");
+  await comeBack();
+  const banners = b.locator(".notice.fallback");
+  const [ofText, ofComments] = ["offline edits", "the comments"].map((hasText) => banners.filter({ hasText }));
+  await ofComments.waitFor();
+  await b.reload();
+  await ofComments.getByRole("button", { name: "Download my version" }).waitFor();
+  await eventually(async () => assert.equal(await ofText.getByRole("button", { name: "Download" }).count(), 2));
+  assert.match(await ofText.innerText(), /could not be made: deleting “beta/);
+
+  await ofText.getByRole("button", { name: "Dismiss" }).click();
+  await b.reload();
+  await ofComments.getByRole("button", { name: "Download my version" }).waitFor();
+  assert.equal(await ofText.count(), 0);
+});
+
 test("a hostile link, comment, name or piece of HTML runs no script", async () => {
   const attack = `"]}*{display:none}</style><img src=x onerror="pwned=1"><script>pwned=1</script>`;
   const html = `<p onclick="pwned=1">pasted <a href="javascript:pwned=1">one</a> <a href=" jav&#x09;ascript:pwned=1">two</a>${attack.slice(25)}

@@ -24,7 +24,7 @@ import { Codec } from "./codec.js";
 import { drawCursors } from "./cursors.js";
 import { Layout } from "./layout.js";
 import { readSelection } from "./long-text.js";
-import { isPaste } from "./paste.js";
+import { isDrop, isPaste } from "./paste.js";
 import { TreeReader } from "./read.js";
 import { releaseOnceDestroyed } from "./release.js";
 import { reconcile } from "./remote.js";
@@ -94,6 +94,8 @@ export class Binding {
   #lastEdit = { time: 0, end: -1 };
   #clipboard: "html" | "text" = "text";
   #isInKey = false;
+  /** Set from the reading of the clipboard until its edit. A plugin that makes that, as for a table's cells, does not mark it. */
+  #isInPaste = false;
 
   /** ProseMirror makes every plugin's view again when a plugin is added. The binding then goes on where it was. */
   static start(view: EditorView, manuscript: Manuscript): Binding {
@@ -172,6 +174,8 @@ export class Binding {
   /** HTML brings its own suggestions. Plain text only takes on the marks of the place where it lands. */
   notePaste(kind: "html" | "text") {
     this.#clipboard = kind;
+    this.#isInPaste = true;
+    queueMicrotask(() => (this.#isInPaste = false));
   }
 
   /** Notes that the edits of this moment come from Enter, Backspace, Delete or Tab. */
@@ -254,7 +258,8 @@ export class Binding {
   #store(before: Layout, transactions: Transaction[], selected: Selection): number | undefined {
     const [manuscript, lines, { state }] = [this.#manuscript, this.#lines, this.#view];
     const author = suggestingAs(state);
-    const isPasted = transactions.some(isPaste);
+    const isPasted = transactions.some(isPaste) || (this.#isInPaste && !transactions.some(isDrop));
+    this.#isInPaste = false;
     const { patch: plain, refused } = patchFor(this.#codec, this.#reader, {
       lines,
       before,

@@ -64,3 +64,5 @@ export function lostInPaste(schema: Schema, html: string): string[] {
 }
 
 export const isPaste = (tr: Transaction): boolean => tr.getMeta("uiEvent") === "paste";
+
+export const isDrop = (tr: Transaction): boolean => tr.getMeta("uiEvent") === "drop";

@@ -10,7 +10,7 @@ import type { EditorView } from "prosemirror-view";
 import { opLength, type Delta } from "../delta.js";
 import { kinds, originNow, type Kind, type Origin } from "../suggestions/marks.js";
 import { colorOf } from "./cursors.js";
-import { isPaste } from "./paste.js";
+import { isDrop, isPaste } from "./paste.js";
 
 const key = new PluginKey<string | undefined>("stet-suggesting");
 
@@ -73,7 +73,7 @@ function marksForTyping($at: ResolvedPos, inherited: readonly Mark[], author?: s
 function markTyping([tr, ...others]: readonly Transaction[], _: EditorState, state: EditorState) {
   const [step, ...more] = tr.steps;
   if (others.length + more.length > 0 || tr.getMeta("addToHistory") === false) return null;
-  if (isPaste(tr) || tr.getMeta("uiEvent") === "drop") return null; // it may bring suggestions of its own
+  if (isPaste(tr) || isDrop(tr)) return null; // it may bring suggestions of its own
   if (!(step instanceof ReplaceStep) || step.slice.content.childCount !== 1) return null;
   const typed = step.slice.content.firstChild!;
   if (!typed.isText) return null;

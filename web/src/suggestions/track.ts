@@ -85,7 +85,9 @@ export function untracked(lines: Lines, patch: Delta, { isPasted }: Manner = {})
   const out = new Builder();
   const steps = stepsOf(lines, patch);
   const isMoved = movedIn(steps);
-  for (const { op, text, before, after } of steps) {
+  for (const [i, { op, text, before, after }] of steps.entries()) {
+    // What replaces a passage often takes the marks of its first letter.
+    const replaced = [steps[i - 1], steps[i + 1]].find((step) => step?.op.delete)?.text[0]?.attributes;
     if (!op.insert) out.push(keepSuggestions(op));
     for (const part of op.insert ? text : []) {
       let attributes =
@@ -94,7 +96,7 @@ export function untracked(lines: Lines, patch: Delta, { isPasted }: Manner = {})
           : without(part.attributes, (type) => type === "dropped");
       for (const { kind, removal } of suggestionsOn({ ...part, attributes })) {
         const [name] = Object.keys(removal[kind] ?? {});
-        const isInherited = [before, after].some((marks) => namesOf(marks, kind).includes(name));
+        const isInherited = [before, after, replaced].some((marks) => namesOf(marks, kind).includes(name));
         if (isInherited && !isPasted && !isMoved(part, kind as Kind))
           attributes = applyFormat(attributes, removal, "insert");
       }

@@ -1,0 +1,56 @@
+// What a writer must be shown after a fallback, until they dismiss it. The laptop keeps the copies, but gives each notice
+// only once, so those are kept here.
+
+import { useEffect, useState } from "preact/hooks";
+import type { Copy, Manuscript } from "../src/browser.js";
+import { commentsOf } from "./threads.js";
+
+interface Kept {
+  messages: string[];
+  /** The time of the newest copy that has been dismissed. */
+  dismissed: number;
+}
+
+export interface Fallbacks {
+  messages: string[];
+  copies: Copy[];
+  add(message: string): void;
+  dismiss(): void;
+}
+
+const keyOf = (subject: string, name: string) => `stet.fallbacks.${JSON.stringify([subject, name])}`;
+
+function read(subject: string, name: string): Kept {
+  const dismissedInRelease1 = Number(localStorage.getItem(`stet.fallback.${name}`));
+  return JSON.parse(localStorage.getItem(keyOf(subject, name))!) ?? { messages: [], dismissed: dismissedInRelease1 };
+}
+
+export function useFallbacks(subject: string, manuscript: Manuscript): Fallbacks {
+  const { name } = manuscript;
+  const [kept, setKept] = useState(() => read(subject, name));
+  const [all, setAll] = useState<Copy[]>([]);
+  const change = (how: (stored: Kept) => Kept) => {
+    const next = how(read(subject, name)); // another tab may have changed it
+    setKept(next);
+    localStorage.setItem(keyOf(subject, name), JSON.stringify(next));
+  };
+  useEffect(() => void manuscript.copies().then(setAll, () => {}), [kept]);
+
+  const { messages } = kept;
+  const copies = all.filter(({ time }) => time > kept.dismissed);
+  return {
+    messages,
+    copies,
+    add: (message) => change((stored) => ({ ...stored, messages: [...new Set([...stored.messages, message])] })),
+    dismiss: () =>
+      change((stored) => ({
+        messages: stored.messages.filter((message) => !messages.includes(message)),
+        dismissed: copies.at(-1)?.time ?? stored.dismissed,
+      })),
+  };
+}
+
+/** The notices quote the text, so they leave the laptop with it. */
+export function forgetFallbacks(subject: string, name: string) {
+  for (const each of [name, commentsOf(name)]) localStorage.removeItem(keyOf(subject, each));
+}
