@@ -2,6 +2,7 @@ package convert
 
 import (
 	"errors"
+	"io"
 	"strings"
 	"testing"
 
@@ -31,6 +32,12 @@ func TestNothingInMarkdownIsDroppedInSilence(t *testing.T) {
 		{"<!--\n\nA note to self, on <title>.\n\n-->", "", "<!-- and -->"},
 		{"Dear <reader>,", "Dear ,", "<reader>"},
 		{"Dear <name>,", "Dear ,", "<name>"},
+		{"<Figure 3.1 near here>\n\n<Table 2 here>", "<Figure 3.1 near here>\n<Table 2 here>", ""},
+		{"He said <a word or two>, <I think>.", "He said <a word or two>, <I think>.", ""},
+		{"<details open>Shown.</details><hr noshade />", "\nShown.\n\n", ""},
+		{"[Mom]: Okay.\n\n[Mom]: Where are you?", "Where are you?", "[Mom]"},
+		{"[Source]: https://example.org/", "", "[Source]"},
+		{"See [this] ![and][that].\n\n[this]: https://example.org/\n[that]: stet:sha256:" + strings.Repeat("0", 64), "See this", ""},
 		{"| a | b |\n| - | - |\n| c | d | e |", "d", "cells beyond"},
 		{"| a | b |\n| - | - |\n| c \\| x | |", "c | x", ""},
 	} {
@@ -50,6 +57,60 @@ func TestADropCapStartsItsParagraph(t *testing.T) {
 		`<w:p><w:r><w:t>all me Ishmael.</w:t></w:r></w:p>`)))
 	if got := d.Text.Text(); got != "\nCall me Ishmael." {
 		t.Errorf("it reads %q", got)
+	}
+}
+
+func TestHTMLKeepsTheFormatsOfClassesAndTheWordsOfNotesLinks(t *testing.T) {
+	for page, want := range map[string]string{
+		`<style>/* .c3{font-weight:700} */ .c1,span.c2{font-style:italic} h1.c3{font-weight:bold} .c4{font-style:normal}</style>` +
+			`<h1 class="c3">One</h1><p class="c2">I <span class="c0 c1">never</span> <span class="c2 c3">did</span>.` +
+			`<p class="c1">In<span class="c4">verse</span>`: "# One\n\nI *never* *did*.\n\n*In*verse\n",
+		`<p><a role="doc-noteref" href="#n">The war ended</a>.<aside id="n"><a role="doc-backlink" href="javascript:">war ended:</a> See Ann.` +
+			`<a role="doc-backlink" href="#r">Back</a></aside>`: "The war ended[^n].\n\n[^n]: war ended: See Ann.\n",
+	} {
+		if got := render(Markdown, parse(t, HTML, page)); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
+func TestARowThatStartsLateInWordStaysUnderItsHeadings(t *testing.T) {
+	cell := func(s string) string { return `<w:tc><w:p><w:r><w:t>` + s + `</w:t></w:r></w:p></w:tc>` }
+	d := must(Word.Parse(leastWordFile(`<w:tbl><w:tr><w:trPr><w:tblHeader/></w:trPr>` + cell("Owed") + cell("Paid") + `</w:tr>` +
+		`<w:tr><w:trPr><w:gridBefore w:val="1"/></w:trPr>` + cell("100") + `</w:tr></w:tbl>`)))
+	if got := render(Markdown, d.Text); !strings.HasSuffix(got, "|  | 100 |\n") {
+		t.Errorf("it reads\n%s", got)
+	}
+}
+
+func TestAVerdictInWordCannotTakeOtherTextAwayWithARow(t *testing.T) {
+	const row = `<tr data-stet-attrs='{"deletion":{"author":"Ann"}}'><td><del data-author="Ann">Struck.</del>`
+	d := &document.Document{Text: parse(t, HTML, "<table>"+row+row+" Typed by Ben.</table>")}
+	rows := must(Word.Parse(Word.Render(d))).Tree.Content[0].Content
+	if rows[0].Attrs["deletion"] == nil || rows[1].Attrs["deletion"] != nil || len(d.Lost) != 1 {
+		t.Errorf("the rows have %v and %v, and it lists %v", rows[0].Attrs, rows[1].Attrs, d.Lost)
+	}
+}
+
+func TestWhatWordHidesInFieldsCommentsAndNumbersIsListed(t *testing.T) {
+	const entry = `<w:r><w:fldChar w:fldCharType="begin"/><w:instrText>XE "whales"</w:instrText><w:fldChar w:fldCharType="end"/></w:r>`
+	file := withBody(`<w:p><w:pPr><w:numPr><w:numId w:val="1"/></w:numPr></w:pPr><w:r><w:t>Whales.</w:t></w:r>` + entry +
+		`<w:fldSimple w:instr="XE Ahab"/></w:p>`)
+	for part, content := range map[string]string{
+		"word/comments.xml": `<comment id="0"><p><r><t>See 10</t><noBreakHyphen/><t>12 </t></r><hyperlink id="x"><r><t>here</t></r></hyperlink></p></comment>`,
+		"word/numbering.xml": `<abstractNum abstractNumId="0"><lvl ilvl="0"><numFmt val="decimal"/><lvlText val="Rule %1"/></lvl></abstractNum>` +
+			`<num numId="1"><abstractNumId val="0"/></num>`,
+	} {
+		file = rezip(file, part, func(_ string, w io.Writer) { io.WriteString(w, "<all>"+content+"</all>") })
+	}
+	d := must(Word.Parse(file))
+	for _, want := range []string{"index, were left out (2)", "within comments", "automatic numbers"} {
+		if !strings.Contains(strings.Join(d.Lost.Lines(), "; "), want) {
+			t.Errorf("%q is not in %q", want, d.Lost.Lines())
+		}
+	}
+	if got := d.Threads[0].Remarks[0].Text; got != "See 10\u201112 here" {
+		t.Errorf("the comment reads %q", got)
 	}
 }
 

@@ -37,6 +37,9 @@ var (
 
 func (p endedHTML) Open(parent ast.Node, r text.Reader, pc parser.Context) (ast.Node, parser.State) {
 	line, segment := r.PeekLine()
+	if start := bytes.TrimLeft(line, " \t"); bytes.HasPrefix(start, []byte("<")) && isPhrase(tagAt(start)) {
+		return nil, parser.NoChildren
+	}
 	if found := runsOn.FindSubmatch(line); found != nil {
 		source := pc.ComputeIfAbsent(finderKey, func() any { return newFinder(r.Source()) }).(*finder)
 		kind := slices.IndexFunc(found[1:], func(group []byte) bool { return group != nil })
@@ -47,6 +50,19 @@ func (p endedHTML) Open(parent ast.Node, r text.Reader, pc parser.Context) (ast.
 		}
 	}
 	return p.BlockParser.Open(parent, r, pc)
+}
+
+// switchAttributes need no value. Nor does a name with a hyphen, such as data-footnotes.
+var switchAttributes = setOf("allowfullscreen async autoplay border checked compact controls defer disabled download hidden " +
+	"itemscope loop markdown multiple muted noshade nowrap open playsinline readonly required reversed selected")
+
+// isPhrase reports whether what tagAt has found is words in angle brackets, such as "<Figure 3 near here>".
+func isPhrase(name, tag []byte, closing bool) bool {
+	if closing || tag == nil || len(name) == 0 || name[0] < 'a' || name[0] > 'z' || bytes.Contains(tag, []byte("=")) {
+		return false
+	}
+	words := strings.Fields(strings.ToLower(strings.TrimRight(string(tag), "/>")))
+	return slices.ContainsFunc(words[1:], func(word string) bool { return !switchAttributes[word] && !strings.Contains(word, "-") })
 }
 
 // A finder searches a text from positions that never decrease, so that all searches for one string take linear time.
@@ -87,23 +103,30 @@ func hidesContent(name string) bool {
 var proseEnds = strings.Split("</p>\n,</li>\n,</td>\n,</th>\n,</h1>\n,</h2>\n,</h3>\n,</h4>\n,</h5>\n,</h6>\n", ",")
 
 // escapeRunaways turns into text each comment, and each tag that hidesContent, which does not end within its own block.
+// It does the same to each phrase.
 func escapeRunaways(page []byte) []byte {
 	f := newFinder(page)
 	var out []byte
 	done := 0
+	escape := func(at int) {
+		out = append(append(out, page[done:at]...), "&lt;"...)
+		done = at + 1
+	}
 	for at := f.next("<", 0); at < len(page); at = f.next("<", at+1) {
 		name, tag, closing := tagAt(page[at:])
 		end, isComment := "</"+string(name), bytes.HasPrefix(name, []byte("!--"))
 		isEmptyDrawing := (string(name) == "svg" || string(name) == "math") && bytes.HasSuffix(tag, []byte("/>"))
-		if isComment {
+		if isPhrase(name, tag, closing) {
+			escape(at)
+			continue
+		} else if isComment {
 			end = "-->"
 		} else if closing || !hidesContent(string(name)) || isEmptyDrawing {
 			continue
 		}
 		ends := f.next(end, at)
 		if ends == len(page) || slices.ContainsFunc(proseEnds, func(s string) bool { return f.next(s, at) < ends }) {
-			out = append(append(out, page[done:at]...), "&lt;"...)
-			done = at + 1
+			escape(at)
 		} else if isComment {
 			at = ends
 		}

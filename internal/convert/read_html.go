@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"golang.org/x/net/html"
 
@@ -44,10 +45,13 @@ func parseTree(page []byte) (*html.Node, error) {
 }
 
 func readTree(root *html.Node, space *regexp.Regexp, d *document.Document) error {
-	r := htmlReader{Document: d, noteTargets: map[string]bool{}, fromMarkdown: space == wrappedSpace}
+	r := htmlReader{Document: d, noteTargets: map[string]bool{}, sheet: styleSheet{}, fromMarkdown: space == wrappedSpace}
 	for element := range root.Descendants() {
 		if target := noteTarget(element); target != "" {
 			r.noteTargets[target] = true
+		}
+		if element.Type == html.TextNode && element.Parent.Data == "style" {
+			r.sheet.read(element.Data)
 		}
 	}
 	d.Tree = blocks.New("doc")
@@ -78,6 +82,7 @@ type htmlReader struct {
 	*document.Document
 	notes        []*blocks.Node
 	noteTargets  map[string]bool // the ids that footnotes' references link to
+	sheet        styleSheet
 	fromMarkdown bool
 
 	open   *blocks.Node // the block that is taking text
@@ -119,7 +124,7 @@ func (r *htmlReader) walk(n *html.Node, in scope) {
 		r.text(n.Data, in)
 	case skipped[n.Data]:
 		r.noteSkipped(n)
-	case isBacklink(n), n.Data == "hr" && in.inEnd:
+	case isBacklink(n) && !holdsPhrase(n), n.Data == "hr" && in.inEnd:
 	case leftOut[n.Data] != "":
 		r.Lost.Add(leftOut[n.Data] + " were left out")
 	default:
@@ -190,6 +195,20 @@ func isBacklink(n *html.Node) bool {
 	return github || attribute(n, "role") == "doc-backlink" || hasClass(n, "footnote-back")
 }
 
+// holdsPhrase reports whether a link to or from a footnote is on some words of the text, and not only on a number or sign.
+func holdsPhrase(link *html.Node) bool {
+	words := 0
+	for n := range link.Descendants() {
+		if n.Type == html.TextNode {
+			words += len(slices.DeleteFunc(strings.Fields(n.Data), func(s string) bool { return !strings.ContainsFunc(s, unicode.IsLetter) }))
+		}
+		if words > 1 {
+			return true
+		}
+	}
+	return false
+}
+
 // inlineNode reads an element that is a break, an image or the like, and reports whether it was.
 func (r *htmlReader) inlineNode(n *html.Node, in scope) bool {
 	node := &blocks.Node{Marks: in.marks, Inline: true}
@@ -217,6 +236,9 @@ func (r *htmlReader) inlineNode(n *html.Node, in scope) bool {
 	case attribute(n, dataReference) != "":
 		node.Type, node.Attrs = "footnoteReference", readAttrs(n, "footnoteReference")
 	case noteTarget(n) != "":
+		if holdsPhrase(n) {
+			r.walkChildren(n, in)
+		}
 		node.Type, node.Attrs = "footnoteReference", blocks.Attrs{"id": noteTarget(n)}
 		node.Marks = withoutMark(in.marks, "superscript")
 	default:

@@ -159,8 +159,33 @@ func readMarkdown(b []byte, notes map[string]int, d *document.Document) (err err
 	context := parser.NewContext()
 	context.Set(notesKey, notes)
 	context.Set(lostKey, &d.Lost)
-	if err := commonMark.Convert(b, &out, parser.WithContext(context)); err != nil {
+	root := commonMark.Parser().Parse(text.NewReader(b), parser.WithContext(context))
+	if err := commonMark.Renderer().Render(&out, b, root); err != nil {
 		return err
 	}
+	noteDefinitions(root, &d.Lost)
 	return readHTML(escapeRunaways(out.data), wrappedSpace, d)
+}
+
+var likeAddress = regexp.MustCompile(`[/:#]|\.\w`)
+
+// noteDefinitions reports the lines, such as "[Mom]: Okay.", that were taken to define a link, and may not be meant to.
+func noteDefinitions(root ast.Node, lost *document.Losses) {
+	var definitions []*ast.LinkReferenceDefinition
+	used := map[string]bool{}
+	ast.Walk(root, func(n ast.Node, entering bool) (ast.WalkStatus, error) {
+		if definition, ok := n.(*ast.LinkReferenceDefinition); ok && entering {
+			definitions = append(definitions, definition)
+		} else if link, ok := n.(*ast.Link); ok {
+			used[string(link.Destination)] = true
+		} else if image, ok := n.(*ast.Image); ok {
+			used[string(image.Destination)] = true
+		}
+		return ast.WalkContinue, nil
+	})
+	for _, definition := range definitions {
+		if !used[string(definition.Destination)] || !likeAddress.Match(definition.Destination) {
+			lost.Add(fmt.Sprintf("lines that start with [%.40s]: were taken for the addresses of links, and left out", definition.Label))
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package convert
 
 import (
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -83,24 +84,86 @@ var (
 		{"smallCaps", regexp.MustCompile(`font-variant[-a-z]*:\s*small-caps`)},
 	}
 	notBold     = regexp.MustCompile(`font-weight:\s*(normal|[1-5]00)`)
+	notItalic   = regexp.MustCompile(`font-style:\s*normal`)
 	keepsSpaces = regexp.MustCompile(`white-space:\s*(pre-wrap|break-spaces)`)
 	otherLooks  = regexp.MustCompile(`color:|font-family:|font-size:`)
 )
 
-// styled returns the scope that an element's style gives.
-func (r *htmlReader) styled(n *html.Node, in scope) scope {
-	css := attribute(n, "style")
-	if css == "" || in.inCode {
-		return in
-	}
+// A look has the types of mark that some CSS turns on (true) or off (false).
+type look map[string]bool
+
+func lookOf(css string) look {
+	found := look{}
 	for _, m := range marksOfStyle {
 		if m.pattern.MatchString(css) {
-			in = r.with(in, blocks.Mark{Type: m.typ})
+			found[m.typ] = true
 		}
 	}
 	if notBold.MatchString(css) {
-		in.marks = withoutMark(in.marks, "bold")
-		r.copied += len(in.marks)
+		found["bold"] = false
+	}
+	if notItalic.MatchString(css) {
+		found["italic"] = false
+	}
+	return found
+}
+
+// A styleSheet has the look of each selector. Google Docs and e-books write their italics as classes.
+type styleSheet map[string]look
+
+var (
+	cssComment = regexp.MustCompile(`(?s)/\*.*?\*/`)
+	cssRule    = regexp.MustCompile(`([^{};]*)\{([^{}]*)\}`)
+)
+
+func (s styleSheet) read(css string) {
+	for _, rule := range cssRule.FindAllStringSubmatch(cssComment.ReplaceAllString(css, ""), -1) {
+		found := lookOf(rule[2])
+		for selector := range strings.SplitSeq(rule[1], ",") {
+			if selector = strings.TrimSpace(selector); len(found) > 0 {
+				s[selector] = s[selector].and(found)
+			}
+		}
+	}
+}
+
+// and returns a look with a later one over it.
+func (l look) and(later look) look {
+	if len(l) == 0 {
+		return later
+	} else if len(later) == 0 {
+		return l
+	}
+	both := maps.Clone(l)
+	maps.Copy(both, later)
+	return both
+}
+
+// styled returns the scope that an element's classes and style give.
+func (r *htmlReader) styled(n *html.Node, in scope) scope {
+	if in.inCode {
+		return in
+	}
+	var all look
+	for class := range strings.FieldsSeq(attribute(n, "class")) {
+		if !headings[n.Data] { // whose class says only how headings look
+			all = all.and(r.sheet["."+class]).and(r.sheet[n.Data+"."+class])
+		}
+	}
+	css := attribute(n, "style")
+	if css != "" {
+		all = all.and(lookOf(css))
+	}
+	for _, m := range marksOfStyle {
+		if on, said := all[m.typ]; on {
+			in = r.with(in, blocks.Mark{Type: m.typ})
+		} else if said {
+			in.marks = withoutMark(in.marks, m.typ)
+			r.copied += len(in.marks)
+		}
+	}
+	if css == "" {
+		return in
 	}
 	if keepsSpaces.MatchString(css) {
 		in.space = nil

@@ -10,3 +10,5 @@
 **Test.** `TestATagInMarkdownProseDoesNotSwallowTheRest`, `TestNothingInMarkdownIsDroppedInSilence`.
 
 **Cost.** An `<svg>` or `<video>` with Markdown paragraphs inside it shows its tags as text.
+
+**Attacked.** Tags that hide nothing after them still took their own words: [HB4](HB4-imports-lost-words-in-silence.md).

@@ -10,3 +10,5 @@ became a paragraph of one letter.
 **Test.** `TestNothingInMarkdownIsDroppedInSilence`, `TestADropCapStartsItsParagraph`.
 
 **Cost.** None.
+
+**Attacked.** Other messy files found [HB4](HB4-imports-lost-words-in-silence.md).

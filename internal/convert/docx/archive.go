@@ -211,12 +211,12 @@ func (e *element) plainText() string {
 		switch e.name {
 		case "t":
 			out.WriteString(e.text)
-		case "p", "br":
+		case "p", "br", "cr":
 			out.WriteString("\n")
 		case "pPr":
 			return
-		case "tab":
-			out.WriteString("\t")
+		case "tab", "noBreakHyphen":
+			out.WriteString(specialCharacters[e.name])
 		}
 		for _, c := range e.children {
 			walk(c)

@@ -27,7 +27,7 @@ type comments struct {
 	inOrder []*comment
 }
 
-func readComments(root, extended *element) *comments {
+func readComments(root, extended *element, lost *document.Losses) *comments {
 	extras := map[string]*element{}
 	for _, e := range extended.all() {
 		extras[e.attr("paraId")] = e
@@ -40,6 +40,9 @@ func readComments(root, extended *element) *comments {
 			paragraph = cmp.Or(p.attr("paraId"), paragraph)
 		}
 		remark := document.Remark{By: cmp.Or(document.ByAuthor(e.attr("author")), "Unknown"), Text: cmp.Or(e.plainText(), "(empty)"), At: parseTime(e.attr("date"))}
+		if len(e.outermost("drawing", "pict", "object", "hyperlink", "instrText")) > 0 {
+			lost.Add("the pictures and the addresses of links within comments were left out")
+		}
 		c := byParagraph[extras[paragraph].attr("paraIdParent")]
 		if c == nil {
 			c = &comment{}

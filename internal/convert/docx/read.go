@@ -49,7 +49,7 @@ func Read(file []byte, d *document.Document) error {
 	}
 	r.styles = readStyles(r.parseRelated(parts, "styles"))
 	r.numbering = readNumbering(r.parseRelated(parts, "numbering"))
-	r.comments = readComments(r.parseRelated(parts, "comments"), r.parseRelated(parts, "commentsExtended"))
+	r.comments = readComments(r.parseRelated(parts, "comments"), r.parseRelated(parts, "commentsExtended"), &d.Lost)
 	for _, kind := range []string{"footnote", "endnote"} {
 		theirs := r.relationsOf(parts.part(kind + "s"))
 		for _, note := range r.parseRelated(parts, kind+"s").all() {
@@ -227,6 +227,8 @@ func (s *story) paragraph(e *element, f *flow) {
 	if it != nil && block.Type == "heading" && !it.continues {
 		s.Lost.Add("the automatic numbers of headings were left out")
 		it = nil
+	} else if it != nil && it.hasWords {
+		s.Lost.Add("the words in automatic numbers, as in \"Rule 1\", were left out")
 	}
 	f.add(block, it, style.role == quoteRole)
 
@@ -366,6 +368,9 @@ func (s *story) table(e *element, depth int) *blocks.Node {
 	for _, tr := range within(e, "tr") {
 		row := &blocks.Node{Type: "tableRow", Attrs: changesIn(tr.child("trPr"))}
 		column := tr.child("trPr", "gridBefore").number("val", 0)
+		if column > 0 { // or its cells would stand under the wrong headings
+			appendTo(row, blocks.New("tableCell", blocks.New("paragraph")).Set("colspan", float64(column)))
+		}
 		for _, tc := range within(tr, "tc") {
 			content := s.flow(tc, depth)
 			columns, merge := max(tc.child("tcPr", "gridSpan").number("val", 1), 1), tc.child("tcPr", "vMerge")

@@ -41,6 +41,8 @@ func (s *story) runs(parent *element, in *inline) {
 			s.hyperlink(e, in)
 		case e.name == "fldSimple" && linkIn(e.attr("instr")) != "":
 			s.runs(e, in.with(link(linkIn(e.attr("instr")))))
+		case e.name == "fldSimple" && len(e.children) == 0:
+			s.Lost.Add(lostEntries)
 		case e.name == "oMath":
 			s.Lost.Add("formulas became plain text")
 			s.add(blocks.Text(e.plainText()), in, nil)
@@ -75,7 +77,10 @@ type field struct {
 	address     string // if it is a link
 }
 
-const maxFieldDepth = 32
+const (
+	maxFieldDepth = 32
+	lostEntries   = "fields that show no text, such as entries for an index, were left out"
+)
 
 var linkField = regexp.MustCompile(`^\s*HYPERLINK\s+"([^"]+)"`)
 
@@ -97,6 +102,9 @@ func (s *story) fieldChar(e *element) {
 			s.Lost.Add("fields, such as a table of contents, became plain text")
 		}
 	case e.attr("fldCharType") == "end":
+		if len(s.fields[last].instruction) > 0 { // it had no result
+			s.Lost.Add(lostEntries)
+		}
 		s.fields = s.fields[:last]
 	}
 }

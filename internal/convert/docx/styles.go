@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strconv"
 	"strings"
+	"unicode"
 )
 
 // A style is a named style, with what it takes from those that it is based on.
@@ -163,6 +164,7 @@ type item struct {
 	level     int
 	number    int
 	format    string // of the number
+	hasWords  bool   // beside the number
 	checked   bool
 	continues bool // it is not the item's first paragraph
 }
@@ -187,6 +189,7 @@ func (n *numbering) next(properties *element) *item {
 		it.checked = bullet == checkedBullet
 	case format != "bullet" && level != nil:
 		it.typ, it.format = "orderedList", numberFormats[format]
+		it.hasWords = strings.ContainsFunc(bullet, unicode.IsLetter)
 	}
 	if n.counters[l.definition] == nil {
 		n.counters[l.definition] = new([bodyLevel]int)

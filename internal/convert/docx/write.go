@@ -3,6 +3,7 @@ package docx
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -191,6 +192,28 @@ func (w *writer) changes(attrs blocks.Attrs) (xml string) {
 	return xml
 }
 
+// rowChanges returns the tracked changes of a row, except those that only a part of its text has. A verdict in Word would
+// take the rest away too.
+func (w *writer) rowChanges(row *blocks.Node) string {
+	attrs := maps.Clone(row.Attrs)
+	for _, change := range changeTags {
+		if attrs[change.mark] == nil {
+			continue
+		}
+		has := map[bool]bool{}
+		for n := range row.All() {
+			if n.Type == "text" || n.Type == "image" {
+				has[document.Has(n, change.mark)] = true
+			}
+		}
+		if has[true] && has[false] {
+			w.Lost.Add("tracked rows that have other text too became plain rows")
+			delete(attrs, change.mark)
+		}
+	}
+	return w.changes(attrs)
+}
+
 var changeTags = []struct{ mark, tag string }{{"insertion", "w:ins"}, {"deletion", "w:del"}}
 
 func (w *writer) changeXML(who blocks.Attrs) string {
@@ -208,6 +231,9 @@ const firstChangeID = 1 << 24
 var justifications = map[string]string{"center": "center", "right": "right", "justify": "both"}
 
 func (w *writer) paragraph(p *part, f flat, ending string) {
+	if f.Attrs["restyle"] != nil {
+		w.Lost.Add("changes of style that come with a suggestion are shown as made")
+	}
 	p.printf("<w:p><w:pPr>")
 	if style := w.styleOf(f); style != "" {
 		p.printf(`<w:pStyle w:val="%s"/>`, style)
@@ -283,7 +309,7 @@ func (w *writer) table(p *part, table *blocks.Node, inNote bool) {
 		if len(row) > 0 && !slices.ContainsFunc(row, func(c blocks.Cell) bool { return c.Type != "tableHeader" }) {
 			p.printf("<w:tblHeader/>")
 		}
-		p.printf("%s</w:trPr>", w.changes(table.Content[i].Attrs))
+		p.printf("%s</w:trPr>", w.rowChanges(table.Content[i]))
 		cells := slices.Concat(reachingDown, row)
 		slices.SortFunc(cells, func(a, b blocks.Cell) int { return a.Column - b.Column })
 		reachingDown = nil
