@@ -698,7 +698,7 @@ paths:
     get:
       operationId: backup
       summary: A copy of the whole cluster that takes no pins
-      description: Like a backup, but it changes nothing, and recovery after restoring it need not be exact.
+      description: Like a backup, but it takes no pins, and recovery after restoring it need not be exact.
       x-level: operator
       responses:
         "200":

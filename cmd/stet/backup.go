@@ -370,12 +370,8 @@ func identify(ctx context.Context, location string) (backup.Identity, error) {
 }
 
 // mayHaveMore reports whether an earlier backup may have the only copy of something, beside a new one.
-func (j *backupJob) mayHaveMore(previous earlierBackup, next backup.Identity) bool {
-	if previous.Cluster != "" {
-		return !next.Covers(previous.Identity)
-	}
-	unchecked := j.direct != nil || j.noPins // by checkEverBackedUp
-	return previous.location != "" && (unchecked || next.Branch != 0)
+func (b earlierBackup) mayHaveMore(next backup.Identity) bool {
+	return b.location != "" && (b.Cluster == "" || !next.Covers(b.Identity))
 }
 
 // setAside sees to it that no later backup deletes or replaces one.
@@ -389,7 +385,7 @@ func (j *backupJob) setAside(location string) (err error) {
 	if err != nil {
 		return fmt.Errorf("setting the last backup aside: %w", err)
 	}
-	fmt.Fprintf(j.ErrOrStderr(), "This cluster cannot be shown to descend from %s. %s\n", location, why)
+	fmt.Fprintf(j.ErrOrStderr(), "This cluster cannot be shown to have all of %s. %s\n", location, why)
 	return nil
 }
 
@@ -409,6 +405,21 @@ func giveSecondName(path string) (string, error) {
 // unreadableSuffix ends the name of a backup that has not taken the place of a file, because some of it cannot be replayed.
 const unreadableSuffix = ".unreadable"
 
+// spareUnreadable sets such a file aside if the next might replace it, and lack something of it.
+func (j *backupJob) spareUnreadable(next backup.Identity) error {
+	path := j.destination + unreadableSuffix
+	if _, err := os.Stat(path); err != nil || !j.replacesFile() {
+		return nil
+	}
+	if earlier, err := identify(j.Context(), path); err == nil && next.Covers(earlier) {
+		return nil
+	}
+	if err := j.setAside(path); err != nil {
+		return err
+	}
+	return os.RemoveAll(path) // or it would be set aside each time
+}
+
 // store makes a backup, unless it would follow one of another cluster.
 func (j *backupJob) store(previous earlierBackup) (b storedBackup, err error) {
 	update, stop := showProgress(j.Command, "backing up")
@@ -426,10 +437,13 @@ func (j *backupJob) store(previous earlierBackup) (b storedBackup, err error) {
 	if previous.Cluster != "" && identity.Cluster != previous.Cluster {
 		return b, previous.ofAnotherCluster("")
 	}
-	if j.mayHaveMore(previous, identity) {
+	if previous.mayHaveMore(identity) {
 		if err := j.setAside(previous.location); err != nil {
 			return b, err
 		}
+	}
+	if err := j.spareUnreadable(identity); err != nil {
+		return b, err
 	}
 
 	var found backup.Findings

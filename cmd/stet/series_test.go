@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -23,6 +24,7 @@ import (
 	"github.com/stetsync/stet/internal/backup/repository"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
+	"github.com/stetsync/stet/internal/store/datanode"
 )
 
 // someBackupHas reports whether the book can be read, with some words in it, from any of the files that match a pattern.
@@ -232,40 +234,173 @@ func TestAClusterThatIsRestoredFromAnOlderBackupDoesNotDeleteTheNewer(t *testing
 	}
 }
 
-// The backup has the only copy of a version, which no laptop can bring back.
+// The backup has the only copy of a version, which no laptop can bring back. The loss has spared the settings and the witnesses.
 func TestAClusterThatHasLostDataDoesNotDeleteTheBackupThatHasIt(t *testing.T) {
-	for name, lose := range map[string]func(d desk, st store.Store, monday []byte){
-		"a loss that spares the settings": func(d desk, st store.Store, _ []byte) {
-			if err := server.ReportLoss(d.Ctx, st, 7, time.Now()); err != nil {
-				d.t.Fatal(err)
-			}
-			d.Do(200, d.Admin, "DELETE", "recovery", "")
-		},
-		"old disks that nobody has noticed": func(d desk, st store.Store, monday []byte) {
-			apitest.Must(st.Append(d.Ctx, server.BackupsLog, apitest.Must(st.Last(d.Ctx, server.BackupsLog)).Pos, monday))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			for pattern, place := range map[string]string{"plain/*.backup": "plain/ --keep 1", "file.stet*": "file.stet", "sealed/*.age": "sealed/ --keep 1"} {
-				st := new(store.Memory)
-				d := desk{Site: apitest.New(t, 1).Start(server.Config{Store: st, Partitions: 1}), t: t}
-				t.Chdir(t.TempDir())
-				t.Setenv("STET_SERVER", d.URLs[0])
-				t.Setenv("STET_TOKEN", d.Admin)
-				if strings.HasPrefix(place, "sealed") {
-					place += " --encrypt-to " + strings.TrimSpace(operate("backup-key key"))
-				}
-				d.expect("backup "+place, "Backed up")
-				tuesday := apitest.Must(os.ReadFile(apitest.Must(filepath.Glob(pattern))[0]))
+	st := new(store.Memory)
+	d, places := deskOn(t, server.Config{Store: st, Partitions: 1})
+	expectTuesdayKept(d, places, func() {
+		if err := server.ReportLoss(d.Ctx, st, 7, time.Now()); err != nil {
+			t.Fatal(err)
+		}
+		d.Do(200, d.Admin, "DELETE", "recovery", "")
+	})
+}
 
-				lose(d, st, []byte(`{"newest":{"id":"MONDAY","time":"2020-01-06T00:00:00Z"}}`))
-				d.expect("backup "+place, "Backed up")
-				d.expect("backup "+place, "Backed up")
-				files := apitest.Must(filepath.Glob(pattern))
-				if len(files) != 2 || !slices.ContainsFunc(files, func(file string) bool { return bytes.Equal(apitest.Must(os.ReadFile(file)), tuesday) }) {
-					t.Errorf("want the backup from before the loss and the newest, and there are %v", files)
-				}
-			}
+// An oldGroupStore can take some of a store's groups back to when it was frozen.
+type oldGroupStore struct {
+	store.Store
+	old     store.Memory
+	frozen  atomic.Bool
+	rewound atomic.Pointer[func(store.Log) bool]
+}
+
+func (s *oldGroupStore) holding(log store.Log) store.Store {
+	if isOld := s.rewound.Load(); isOld != nil && (*isOld)(log) {
+		return &s.old
+	}
+	return s.Store
+}
+
+func (s *oldGroupStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	end, err := s.holding(log).Append(ctx, log, after, data)
+	if err == nil && !s.frozen.Load() {
+		_, _ = s.old.Append(ctx, log, after, data)
+	}
+	return end, err
+}
+
+func (s *oldGroupStore) Last(ctx context.Context, log store.Log) (store.Record, error) {
+	return s.holding(log).Last(ctx, log)
+}
+
+func (s *oldGroupStore) Read(ctx context.Context, log store.Log, from uint64) ([]store.Record, error) {
+	return s.holding(log).Read(ctx, log, from)
+}
+
+func (s *oldGroupStore) Trim(ctx context.Context, log store.Log, keep uint64, end store.Pos) error {
+	return s.holding(log).Trim(ctx, log, keep, end)
+}
+
+// expectTuesdayKept backs up twice more to each place. Each must then have its backup from before, and the newest.
+func expectTuesdayKept(d desk, places map[string]string, lose func()) {
+	d.t.Helper()
+	tuesday := map[string][]byte{}
+	for pattern, place := range places {
+		d.expect("backup "+place, "Backed up")
+		tuesday[pattern] = apitest.Must(os.ReadFile(apitest.Must(filepath.Glob(pattern))[0]))
+	}
+	lose()
+	for pattern, place := range places {
+		d.expect("backup "+place, "Backed up")
+		d.expect("backup "+place, "Backed up")
+		files := apitest.Must(filepath.Glob(pattern))
+		if len(files) != 2 || !slices.ContainsFunc(files, func(file string) bool { return bytes.Equal(apitest.Must(os.ReadFile(file)), tuesday[pattern]) }) {
+			d.t.Errorf("%s: want the backup from before the loss and the newest, and there are %v", place, files)
+		}
+	}
+}
+
+func deskOn(t *testing.T, cfg server.Config) (_ desk, places map[string]string) {
+	d := desk{Site: apitest.New(t, 1).Start(cfg), t: t}
+	t.Chdir(t.TempDir())
+	t.Setenv("STET_SERVER", d.URLs[0])
+	t.Setenv("STET_TOKEN", d.Admin)
+	d.Do(200, d.Admin, "PUT", "manuscripts/book/content", "It was the best of times.")
+	return d, map[string]string{
+		"first/*.backup": "first/ --keep 1",
+		"second.stet*":   "second.stet",
+		"copy.stet*":     "copy.stet --no-pins",
+		"sealed/*.age":   "sealed/ --no-pins --keep 1 --encrypt-to " + strings.TrimSpace(operate("backup-key key")),
+	}
+}
+
+// No laptop shows the loss, so no recovery begins. Tuesday's backups have the only copies of a version.
+func TestAnOldDiskThatNobodyHasNoticedReplacesNoBackup(t *testing.T) {
+	disk, monday := t.TempDir(), t.TempDir()
+	var node *datanode.Node
+	start := func(dir string) server.Config {
+		node = apitest.Must(datanode.Start(t.Context(), datanode.Config{Dir: dir, Partitions: 2, Logger: slog.New(slog.DiscardHandler)}))
+		if err := node.Ready(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		return server.Config{Store: node.Client(), Partitions: 2}
+	}
+	t.Cleanup(func() { node.Close() })
+	d, places := deskOn(t, start(disk))
+	d.Stop()
+	node.Close()
+	if err := os.CopyFS(monday, os.DirFS(disk)); err != nil {
+		t.Fatal(err)
+	}
+	d.Start(start(disk))
+	d.Do(201, d.Admin, "POST", "manuscripts/book/versions", `{"name": "Tuesday"}`)
+	expectTuesdayKept(d, places, func() {
+		d.Stop()
+		node.Close()
+		d.Start(start(monday))
+	})
+	d.Stop()
+}
+
+// With more nodes than replicas, old disks can take any group back, and spare the others.
+func TestOneOldGroupReplacesNoBackup(t *testing.T) {
+	const partitions = 2
+	for group := range 2 * partitions {
+		st := &oldGroupStore{Store: new(store.Memory)}
+		cfg := server.Config{Store: st, Partitions: partitions}
+		d, places := deskOn(t, cfg)
+		d.Stop()
+		st.frozen.Store(true)
+		d.Start(cfg)
+		d.Do(201, d.Admin, "POST", "manuscripts/book/versions", `{"name": "Tuesday"}`)
+		for pattern, place := range places { // no pins, so that no owner has anything to notice
+			places[pattern] = place + " --no-pins"
+		}
+		expectTuesdayKept(d, places, func() {
+			d.Stop()
+			isOld := func(log store.Log) bool { return log.Group(partitions) == group }
+			st.rewound.Store(&isOld)
+			d.Start(cfg)
 		})
 	}
+}
+
+func TestBackupsOfASoundClusterReplaceEachOther(t *testing.T) {
+	d, places := deskOn(t, server.Config{})
+	for range 3 {
+		for _, place := range places {
+			d.expect("backup "+place, "Backed up 1")
+		}
+	}
+	for pattern := range places {
+		if files := apitest.Must(filepath.Glob(pattern)); len(files) != 1 {
+			t.Errorf("the backups are %v", files)
+		}
+	}
+}
+
+// That file is the newest copy of all the other manuscripts.
+func TestABackupThatDoesNotReadBackIsNotReplacedAfterALoss(t *testing.T) {
+	st, spoilt := &oldGroupStore{Store: new(store.Memory)}, new(atomic.Bool)
+	cfg := server.Config{Store: spoilingStore{st, spoilt}, Partitions: 1}
+	d, _ := deskOn(t, cfg)
+	d.Do(200, d.Admin, "POST", "manuscripts/book/cut", "")
+	d.expect("backup latest.stet --no-pins", "Backed up 1")
+	d.Stop()
+	st.frozen.Store(true)
+	d.Start(cfg)
+	d.Do(200, d.Admin, "PUT", "manuscripts/other/content", "Written on Tuesday.")
+	spoilt.Store(true)
+	d.expect("backup latest.stet --no-pins", "error: cannot be replayed")
+	d.Stop()
+	all := func(store.Log) bool { return true }
+	st.rewound.Store(&all)
+	d.Start(cfg)
+	d.expect("backup latest.stet --no-pins", "error: cannot be replayed")
+	d.expect("backup latest.stet --no-pins", "error: cannot be replayed")
+	kept := apitest.Must(filepath.Glob("latest.stet.unreadable.*"))
+	if len(kept) != 1 {
+		t.Fatalf("%v have been set aside", kept)
+	}
+	d.expect("extract "+kept[0]+" other", "Tuesday")
 }

@@ -22,12 +22,17 @@ const (
 // A Summary describes a backup.
 type Summary struct {
 	Label
-	Follows     *Label `json:"follows,omitempty"` // the last that the cluster had confirmed, or was restored from; nil from 1.0
-	Pinned      bool   `json:"pinned"`            // it took pins, which recovery needs to be exact
-	Manuscripts int    `json:"manuscripts"`       // with those of comments and deleted ones; once it is read, without deleted comments
-	Revocations int    `json:"revocations"`
-	Bytes       int64  `json:"bytes,omitempty"`
-	Repeated    bool   `json:"repeated,omitempty"` // the stores had been restored from it already
+	Pinned      bool  `json:"pinned"`      // it took pins, which recovery needs to be exact
+	Manuscripts int   `json:"manuscripts"` // with those of comments and deleted ones; once it is read, without deleted comments
+	Revocations int   `json:"revocations"`
+	Bytes       int64 `json:"bytes,omitempty"`
+	Repeated    bool  `json:"repeated,omitempty"` // the stores had been restored from it already
+}
+
+// A header is a backup's first frame.
+type header struct {
+	Summary
+	Holds []string `json:"holds"` // as in Identity
 }
 
 // Progress is told how many manuscripts are done, from any goroutine.

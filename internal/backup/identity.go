@@ -8,7 +8,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -21,24 +20,21 @@ type Identity struct {
 	// started empty has another, though its secret is the same. It is "" if no owner has ever started.
 	Cluster string
 	// Branch is the ID in server.Recovery, which changes whenever the cluster goes back in time.
-	Branch  uint32
-	Loss    bool      // some recovery has been after a loss
-	Pinned  time.Time // when it began, if it took pins; a cluster has no record of the others
-	Follows *Label    // as in Summary
+	Branch uint32
+	Loss   bool // some recovery has been after a loss
+	// Holds has the ids of the backups since which the cluster had lost nothing; see server.Witnesses. It is nil from release 1.0.
+	Holds []string
 }
 
 // Covers reports whether a backup has all that an earlier one of its cluster has, but for what was deleted on purpose.
 func (i Identity) Covers(earlier Identity) bool {
 	switch sameBranch := i.Branch == earlier.Branch; {
-	case i.Loss && !(sameBranch && earlier.Loss): // it may have spared the record of backups
+	case i.Loss && !(sameBranch && earlier.Loss): // damage can take data and spare the witnesses
 		return false
-	case i.Follows == nil:
-		return sameBranch
-	case i.Follows.ID == earlier.ID:
-		return true
-	default: // a cluster that has forgotten a backup has old disks, though no laptop may have shown that yet
-		return sameBranch && !i.Follows.Time.Before(earlier.Pinned)
+	case i.Holds == nil:
+		return sameBranch && earlier.Holds == nil // a cluster that is still of release 1.0 can tell no more
 	}
+	return slices.Contains(i.Holds, earlier.ID)
 }
 
 // Note returns what Covers needs of an earlier backup, as words that can be stored unencrypted.
@@ -46,7 +42,7 @@ func (i Identity) Note() []string {
 	if i.Cluster == "" {
 		return []string{i.ID}
 	}
-	return strings.Fields(fmt.Sprintln(i.ID, i.Cluster, i.Branch, i.Loss, i.Pinned.Unix()))
+	return strings.Fields(fmt.Sprintln(i.ID, i.Cluster, i.Branch, i.Loss, i.Holds != nil))
 }
 
 // ParseNote is the inverse of Note.
@@ -54,20 +50,19 @@ func ParseNote(words []string) (i Identity, err error) {
 	if len(words) < 2 {
 		return i, nil
 	}
-	var pinned int64
-	_, err = fmt.Sscan(strings.Join(words, " "), &i.ID, &i.Cluster, &i.Branch, &i.Loss, &pinned)
-	i.Pinned = time.Unix(pinned, 0)
+	var witnessed bool
+	_, err = fmt.Sscan(strings.Join(words, " "), &i.ID, &i.Cluster, &i.Branch, &i.Loss, &witnessed)
+	if witnessed {
+		i.Holds = []string{}
+	}
 	return i, err
 }
 
 // Identify reads the start of a backup, and somewhat more.
 func Identify(from io.Reader) (Identity, error) {
 	r := &reader{in: bufio.NewReader(from)}
-	summary, err := r.header()
-	identity := Identity{ID: summary.ID, Follows: summary.Follows}
-	if summary.Pinned {
-		identity.Pinned = summary.Time
-	}
+	first, err := r.header()
+	identity := Identity{ID: first.ID, Holds: first.Holds}
 	for err == nil {
 		var kind byte
 		var payload []byte

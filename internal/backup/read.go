@@ -31,7 +31,8 @@ type visitor struct {
 // visit reads a backup, and returns nil only if it was whole.
 func (v visitor) visit(ctx context.Context, from io.Reader, progress Progress) (Summary, error) {
 	r := &reader{in: bufio.NewReaderSize(from, 64<<10)}
-	summary, err := r.header()
+	first, err := r.header()
+	summary := first.Summary
 	if err == nil && v.begin != nil {
 		err = step(ctx, func(ctx context.Context) error { return v.begin(ctx, summary) })
 	}
@@ -105,21 +106,21 @@ func (v visitor) visitManuscript(ctx context.Context, payload []byte) (server.Co
 }
 
 // header reads the magic and the first frame.
-func (r *reader) header() (summary Summary, err error) {
+func (r *reader) header() (h header, err error) {
 	start, err := r.read(int64(len(magic)))
 	if err != nil && !errors.Is(err, ErrDamaged) {
-		return summary, err
+		return h, err
 	}
 	if string(start) != magic {
 		version := wire.Version
 		fmt.Sscanf(string(start), magicFormat, &version)
-		return summary, cmp.Or(wire.CheckVersion(version), fmt.Errorf("%w: it does not start like one", ErrDamaged))
+		return h, cmp.Or(wire.CheckVersion(version), fmt.Errorf("%w: it does not start like one", ErrDamaged))
 	}
 	kind, payload, err := r.frame()
-	if err == nil && (kind != frameHeader || json.Unmarshal(payload, &summary) != nil) {
+	if err == nil && (kind != frameHeader || json.Unmarshal(payload, &h) != nil) {
 		err = ErrDamaged
 	}
-	return summary, err
+	return h, err
 }
 
 // Each calls f, from one goroutine, with every manuscript in a backup except the deleted ones.

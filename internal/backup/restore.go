@@ -40,7 +40,7 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 		},
 		log: func(ctx context.Context, log Log) error {
 			switch {
-			case restore.Filled || len(log.Records) == 0:
+			case restore.Filled || len(log.Records) == 0 || log.Kind == store.Setting && !server.IsPortable(log.Log):
 				return nil
 			case log.Log == server.RecoveryLog:
 				old, err := server.DecodeRecovery(log.Records[len(log.Records)-1])
@@ -66,6 +66,9 @@ func Restore(ctx context.Context, from io.Reader, to Target, progress Progress) 
 		}
 		if !restore.Filled {
 			if err := beginRecovery(ctx, to, summary, key); err != nil {
+				return err
+			}
+			if err := server.NewWitnesses(to.Store, to.Partitions).Add(ctx, summary.ID); err != nil {
 				return err
 			}
 		}

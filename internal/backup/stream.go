@@ -27,7 +27,7 @@ var magic = fmt.Sprintf(magicFormat+"\n", wire.Version)
 const magicFormat = "stet backup %d"
 
 const (
-	frameHeader     = iota + 1 // first: a Summary, as JSON
+	frameHeader     = iota + 1 // first: a header, as JSON
 	frameLog                   // a setting, or a log that is attached to a manuscript: its kind, name and records
 	frameManuscript            // a name, a ledger and an archive
 	frameFailure               // why the backup could not be finished

@@ -20,12 +20,17 @@ import (
 // Write writes a backup that holds every edit saved before the call. The cluster may be at work. If it fails
 // half-way, it ends the stream with the reason.
 //
-// It pins what it reads; call Confirm once the backup is stored. With nil for owners it pins nothing and changes nothing.
+// It pins what it reads; call Confirm once the backup is stored. With nil for owners it pins nothing, and writes only to
+// the store's witnesses.
 func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) error {
 	summary := Summary{Label: Label{rand.Text(), time.Now().UTC().Truncate(time.Second)}, Pinned: owners != nil}
 	var settings []Log
+	var witnesses server.Witnesses
 	err := step(ctx, func(ctx context.Context) (err error) {
 		if err = server.CheckUsed(ctx, st); err == nil {
+			witnesses, err = server.ReadWitnesses(ctx, st)
+		}
+		if err == nil {
 			settings, err = readSettings(ctx, st)
 		}
 		return err
@@ -33,11 +38,6 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 	if err != nil {
 		return err
 	}
-	newest, err := Newest(ctx, st)
-	if err != nil {
-		return err
-	}
-	summary.Follows = &newest
 	var pins *pinner
 	if summary.Pinned {
 		if pins, err = beginPinning(ctx, st, owners, summary.Label); err != nil {
@@ -57,13 +57,16 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 
 	w := &writer{out: bufio.NewWriterSize(to, 64<<10)}
 	w.out.WriteString(magic)
-	header, _ := json.Marshal(summary)
-	w.frame(frameHeader, header)
+	first, _ := json.Marshal(header{summary, witnesses.Held()})
+	w.frame(frameHeader, first)
 	for _, setting := range settings {
 		w.frame(frameLog, setting.encode())
 	}
 	stopPadding := w.pad()
 	err = (&copier{w: w, store: st, pins: pins}).copyAll(ctx, catalog)
+	if err == nil {
+		err = witness(ctx, witnesses, summary.ID)
+	}
 	if err == nil && pins != nil {
 		err = pins.finish(ctx)
 	}
@@ -74,6 +77,16 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 		w.frame(frameEnd, nil)
 	}
 	return errors.Join(err, w.out.Flush())
+}
+
+// witness fails only if the backup may lack what its header says that it holds. A store that takes no more writes can still be
+// backed up; the next backup then cannot show that it holds this one.
+func witness(ctx context.Context, witnesses server.Witnesses, id string) error {
+	err := step(ctx, func(ctx context.Context) error { return witnesses.Add(ctx, id) })
+	if errors.Is(err, server.ErrWentBack) {
+		return server.ErrWentBack
+	}
+	return nil
 }
 
 // pad sends something every few seconds. Pinning can take minutes, and a proxy would give up on a silent stream.

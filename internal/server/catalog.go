@@ -33,6 +33,9 @@ func OpenCatalog(ctx context.Context, s store.Store) (*Catalog, error) {
 		return nil, err
 	}
 	for _, partition := range partitions {
+		if isWitness(store.Log{Name: partition}) {
+			continue
+		}
 		if err := c.readPartition(ctx, s, partition); err != nil {
 			return nil, err
 		}

@@ -82,7 +82,7 @@ func (r *Restore) PutLog(ctx context.Context, log store.Log, records [][]byte) (
 
 // IsPortable reports whether a setting belongs in a backup. The others describe one store.
 func IsPortable(setting store.Log) bool {
-	return setting != layoutLog && !isUsage(setting) && !isOutbox(setting)
+	return setting != layoutLog && !isUsage(setting) && !isOutbox(setting) && !isWitness(setting)
 }
 
 // Finish lets servers use the store.

@@ -7,7 +7,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
 	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // A Store holds named logs of records. Every operation is linearizable, and may be called from any goroutine.
@@ -72,6 +76,33 @@ func (l Log) Check() error {
 		return fmt.Errorf("store: no log can be called %v %q", l.Kind, l.Name)
 	}
 	return nil
+}
+
+// Group returns which of a store's replicated groups holds the log. Each partition has two: first come the urgent ones,
+// and then those for all other kinds. A partition's own log is named by its number.
+func (l Log) Group(partitions int) int {
+	hash := int(xxhash.Sum64String(l.Name) % uint64(partitions))
+	if l.Kind != Partition {
+		return partitions + hash
+	}
+	if number, err := strconv.Atoi(l.Name); err == nil && number >= 0 {
+		return number % partitions
+	}
+	return hash
+}
+
+// OnePerGroup returns a log in each group, whose name is the prefix and a number.
+func OnePerGroup(prefix string, partitions int) []Log {
+	logs := make([]Log, 2*partitions)
+	for n := 0; slices.Contains(logs, Log{}); n++ {
+		for _, kind := range []Kind{Partition, Setting} {
+			log := Log{kind, prefix + strconv.Itoa(n)}
+			if group := log.Group(partitions); logs[group] == (Log{}) {
+				logs[group] = log
+			}
+		}
+	}
+	return logs
 }
 
 // CheckAppend returns an error if the log's address is wrong, or the data too long.

@@ -4,9 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strconv"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/wire"
@@ -96,18 +93,7 @@ func (l *Layout) laneOf(group int) int { return group / len(l.Homes) }
 
 func (l *Layout) homesOf(group int) []uint64 { return l.Homes[group%len(l.Homes)] }
 
-// groupOf returns the group that holds a log. A partition's log is named by its number.
-func (l *Layout) groupOf(log store.Log) int {
-	partitions := len(l.Homes)
-	hash := int(xxhash.Sum64String(log.Name) % uint64(partitions))
-	if log.Kind != store.Partition {
-		return partitions + hash
-	}
-	if number, err := strconv.Atoi(log.Name); err == nil && number >= 0 {
-		return number % partitions
-	}
-	return hash
-}
+func (l *Layout) groupOf(log store.Log) int { return log.Group(len(l.Homes)) }
 
 // changed returns the next layout. Adding a node that is there, or removing one that has been removed, does nothing.
 func (l *Layout) changed(add, remove []string) (*Layout, error) {
