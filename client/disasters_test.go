@@ -9,7 +9,6 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 )
 
@@ -113,9 +112,123 @@ func TestAWriterKeepsACopyOfABookThatABackupHasDeleted(t *testing.T) {
 }
 
 func TestADeletionInABackupTakesNoLaterWords(t *testing.T) {
-	knownbug.Open(t, "HV5")
 	s, _ := writeInABookThatABackupHasDeleted(t)
 	s.expectWords("Two ripe pears.", 1)
+	s.expectWords("The next book.", 1)
+	if marked := markedText(s.read(), recoveredMark); !strings.Contains(marked, "Two ripe pears.") {
+		t.Errorf("only %q is marked", marked)
+	}
+}
+
+// The owner brings the book back, so that this holds for a laptop of release 1.0 too. Each later one adds what it has beyond.
+func TestABookThatOutlivesItsDeletionComesBackOnce(t *testing.T) {
+	t.Parallel()
+	s, ann := writtenNovel(t)
+	ann.goOffline()
+	monday := s.backUp()
+	s.replaceNovel("\nThe next book.")
+	tuesday := s.backUp()
+	s.writeAfterRestore(monday, ann)
+	ben := s.join("ben")
+	ben.typeAfter("Seven nuts.", "\nEight quinces.")
+	ben.sync()
+	ben.goOffline()
+	ann.typeAfter("Four", " dried")
+
+	s.restore(tuesday)
+	ann.sync()
+	ben.sync()
+	for _, words := range []string{"The next book.", "One apple.", "Two ripe pears.", "Four dried figs.", "figs", "Eight quinces."} {
+		s.expectWords(words, 1)
+	}
+	if reasons := ann.told(client.FellBack); len(reasons) != 1 || !strings.Contains(reasons[0], "have been merged") {
+		t.Errorf("Ann was told %q", reasons)
+	}
+}
+
+func (s *novelSite) expectDeleted(l *novelLaptop) {
+	s.t.Helper()
+	l.laptop.SetOffline(false)
+	s.Eventually("the laptop hears of the deletion", func() bool {
+		refusal := l.Status().Refusal
+		return refusal != nil && refusal.Code == client.Deleted
+	})
+	s.Do(404, s.Admin, "GET", "manuscripts/novel", "")
+}
+
+func TestLaterWordsBringBackABookThatABackupHasDeleted(t *testing.T) {
+	for _, when := range []string{"in the recovery", "after it", "unless it is deleted again"} {
+		t.Run(when, func(t *testing.T) {
+			t.Parallel()
+			s, ann := writtenNovel(t)
+			ann.goOffline()
+			monday := s.backUp()
+			s.Do(204, s.Admin, "DELETE", "manuscripts/novel", "")
+			tuesday := s.backUp()
+			s.writeAfterRestore(monday, ann)
+			s.restore(tuesday)
+			switch when {
+			case "after it":
+				s.Do(200, s.Admin, "DELETE", "recovery", "")
+				s.Stop() // so that the owner has heard
+				s.Start(server.Config{Store: s.store, Partitions: 1})
+			case "unless it is deleted again":
+				s.Do(204, s.Admin, "DELETE", "manuscripts/novel", "")
+				s.expectDeleted(ann)
+				return
+			}
+			ann.sync()
+			s.expectText(paragraphsWith("Two", "Two ripe"))
+		})
+	}
+}
+
+// The operator restores Monday's backup by mistake, and then Tuesday's. In between, laptops only catch up.
+func TestADeletionInABackupHoldsIfNobodyHasWrittenSince(t *testing.T) {
+	for _, next := range []string{"", "\nThe next book."} {
+		t.Run(next, func(t *testing.T) {
+			t.Parallel()
+			s, ann := writtenNovel(t)
+			ann.typeAfter("Two", " ripe")
+			ann.sync()
+			ann.goOffline()
+			ben := s.join("ben")
+			ben.typeAfter("ripe", " green")
+			ben.sync()
+			s.Do(200, s.Admin, "POST", "manuscripts/novel/cut", "") // which Ann will confirm after the restore
+			monday := s.backUp()
+			ben.typeAfter("green", " sweet")
+			ben.sync()
+			ben.goOffline()
+			if s.Do(204, s.Admin, "DELETE", "manuscripts/novel", ""); next != "" {
+				s.importText(next)
+			}
+			tuesday := s.backUp()
+			s.restore(monday)
+			ann.sync()
+			ann.goOffline()
+			if s.restore(tuesday); next == "" {
+				s.expectDeleted(ann)
+				return
+			}
+			ann.sync()
+			s.expectText(next)
+		})
+	}
+}
+
+// Ann's words were lost before the deletion was made, so it is the later, also after another restore.
+func TestADeletionInABackupHoldsForALogThatWasLostBeforeIt(t *testing.T) {
+	t.Parallel()
+	s, ann := writtenNovel(t)
+	monday := s.backUp()
+	ann.typeAfter("Two", " ripe")
+	ann.sync()
+	ann.goOffline()
+	s.restore(monday)
+	s.Do(204, s.Admin, "DELETE", "manuscripts/novel", "")
+	s.restore(s.backUp())
+	s.expectDeleted(ann)
 }
 
 // Ann's state has a paragraph by a merge. After a second restore, Ben's laptop brings the same one back by another merge.
@@ -186,12 +299,7 @@ func TestALateLaptopUndoesNoDeletionFromBetweenTwoRestores(t *testing.T) {
 	s.Do(200, s.Admin, "DELETE", "recovery", "")
 	s.Stop() // so that the owner has heard
 	s.Start(server.Config{Store: s.store, Partitions: 1})
-	ann.laptop.SetOffline(false)
-	s.Eventually("Ann hears of the deletion", func() bool {
-		refusal := ann.Status().Refusal
-		return refusal != nil && refusal.Code == client.Deleted
-	})
-	s.Do(404, s.Admin, "GET", "manuscripts/novel", "")
+	s.expectDeleted(ann)
 }
 
 // A restore undoes a deletion, and so gives the book's versions back. A laptop's state does not say whether the text was
