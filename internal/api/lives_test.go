@@ -463,3 +463,41 @@ func (s *rewindingStore) Read(ctx context.Context, log store.Log, from uint64) (
 func (s *rewindingStore) Trim(ctx context.Context, log store.Log, keep uint64, end store.Pos) error {
 	return s.holding(log).Trim(ctx, log, keep, end)
 }
+
+// leaveComments stores what release 1.0 does if a laptop sends the first comment after the manuscript has been deleted.
+func leaveComments(t *testing.T) *apitest.Site {
+	s, _, _ := watchedSite(t)
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The first.")
+	s.Do(200, s.Admin, "PUT", "manuscripts/book%2Fcomments/content", "Confidential.")
+	apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.Erase, 0))
+	return s
+}
+
+func TestCommentsUnderADeletedNameGoToTheNextManuscriptOnlyIfSomebodySaysSo(t *testing.T) {
+	t.Parallel()
+	for _, choice := range []struct {
+		status             int
+		method, path, want string
+	}{{204, "DELETE", "manuscripts/book", ""}, {201, "PUT", "manuscripts/book%2Fcomments", "Confidential."}} {
+		s := leaveComments(t)
+		s.Do(409, s.Admin, "PUT", "manuscripts/book", "")
+		s.Do(409, s.Admin, "PUT", "manuscripts/book/content", "The second.")
+		s.Do(choice.status, s.Admin, choice.method, choice.path, "")
+		s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The second.")
+		if got := s.Do(200, s.Admin, "GET", "manuscripts/book%2Fcomments/content", ""); strings.TrimSpace(got) != choice.want {
+			t.Errorf("after a %s the comments are %q", choice.method, got)
+		}
+	}
+}
+
+func TestCommentsCanBeStoredAheadOfTheNextManuscript(t *testing.T) {
+	t.Parallel()
+	s, _, _ := watchedSite(t)
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The first.")
+	s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
+	s.Do(200, s.Admin, "PUT", "manuscripts/book%2Fcomments/content", "Source?")
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "The second.")
+	if got := s.Do(200, s.Admin, "GET", "manuscripts/book%2Fcomments/content", ""); strings.TrimSpace(got) != "Source?" {
+		t.Errorf("the comments are %q", got)
+	}
+}

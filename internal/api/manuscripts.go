@@ -217,11 +217,15 @@ func (a *API) cut(r *request) error {
 }
 
 func (a *API) create(r *request) error {
+	claimed, err := a.claimComments(r.ctx, r.name)
+	if err != nil {
+		return err
+	}
 	report, err := a.ensure(r.ctx, r.name)
 	switch {
 	case err == nil && report.Repeated:
 		return fail(http.StatusServiceUnavailable, "%q exists now, but the cluster's answer was lost, so it is not known whether this request made it", r.name)
-	case err == nil && !report.Done && !isRevivedComments(r.name, report.Ledger):
+	case err == nil && !report.Done && !claimed && !isRevivedComments(r.name, report.Ledger):
 		return fail(http.StatusConflict, "%q exists already; choose another name, or import into it", r.name)
 	}
 	return a.describe(r, http.StatusCreated, report, err)
@@ -241,9 +245,12 @@ func (a *API) ensure(ctx context.Context, name string) (server.Report, error) {
 	if err := paceCreation(ctx, account); err != nil {
 		return server.Report{}, err
 	}
+	if _, err := a.claimComments(ctx, name); err != nil {
+		return server.Report{}, err
+	}
 	for !exists(report.Ledger) {
 		if report.Ledger.Erased {
-			if err := errors.Join(a.clearLeftovers(ctx, name, report.Ledger), a.reviveComments(ctx, name)); err != nil {
+			if err := errors.Join(a.clearLeftovers(ctx, name, report.Ledger), a.reviveComments(ctx, target{name, report.Ledger.Life()})); err != nil {
 				return server.Report{}, err
 			}
 		}
@@ -268,16 +275,68 @@ func (a *API) ensure(ctx context.Context, name string) (server.Report, error) {
 	return report, nil
 }
 
-// reviveComments lets the next manuscript of a name have comments. A laptop cannot make what has been deleted.
-func (a *API) reviveComments(ctx context.Context, name string) error {
-	if protocol.CheckName(name+comments) != nil {
+// reviveComments lets the next manuscript of a deleted name have comments. A laptop cannot make what has been deleted.
+func (a *API) reviveComments(ctx context.Context, deleted target) error {
+	name := deleted.name + comments
+	if protocol.CheckName(name) != nil {
 		return nil
 	}
-	report, err := a.server.Call(ctx, name+comments, server.Stat, 0)
+	report, err := a.server.Call(ctx, name, server.Stat, 0)
+	if err == nil && report.Ledger.Exists() && report.Ledger.Edited != manuscriptlog.NoCut {
+		return a.checkClaimed(ctx, deleted)
+	}
 	for err == nil && report.Ledger.Erased {
-		report, err = a.server.Call(ctx, name+comments, server.Create, report.Ledger.Life())
+		if err = a.noteClaim(ctx, deleted); err == nil {
+			report, err = a.server.Call(ctx, name, server.Create, report.Ledger.Life())
+		}
 	}
 	return err
+}
+
+// Comments under a deleted name may be its next manuscript's, which somebody has stored ahead of the text. Or they may be the
+// last one's, which release 1.0 or a backup has left. So whoever makes them now notes factClaimed, with the name's life, in their
+// versions. Any others are neither erased nor handed on until somebody says which they are.
+const factClaimed = "claimed"
+
+// claimComments gives comments under a deleted name to its next manuscript, and reports whether that was still to do. It does
+// nothing for any other name.
+func (a *API) claimComments(ctx context.Context, name string) (isNew bool, _ error) {
+	book, isComments := strings.CutSuffix(name, comments)
+	if !isComments || protocol.CheckName(book) != nil {
+		return false, nil
+	}
+	l, err := a.ledger(ctx, book)
+	if err != nil || !l.Erased {
+		return false, err
+	}
+	deleted := target{book, l.Life()}
+	if claimed, err := a.isClaimed(ctx, deleted); err != nil || claimed {
+		return false, err
+	}
+	return true, a.noteClaim(ctx, deleted)
+}
+
+func (a *API) noteClaim(ctx context.Context, deleted target) error {
+	return a.server.Versions(deleted.name+comments).Update(ctx, func(s *versions.Set) error {
+		s.Note(factClaimed, deleted.life)
+		return nil
+	})
+}
+
+func (a *API) isClaimed(ctx context.Context, deleted target) (bool, error) {
+	set, err := a.server.Versions(deleted.name + comments).Load(ctx)
+	return err == nil && set.Noted(factClaimed, deleted.life), err
+}
+
+func (a *API) checkClaimed(ctx context.Context, deleted target) error {
+	if claimed, err := a.isClaimed(ctx, deleted); err != nil || claimed {
+		return err
+	}
+	if l, err := a.ledger(ctx, deleted.name); err != nil || l.Life() != deleted.life { // somebody else has made it meanwhile
+		return err
+	}
+	return fail(http.StatusConflict, "%q has been deleted, but still has comments; to erase them run `stet delete %[1]s`, "+
+		"or to give them to the new manuscript run `stet create %s`, and then try again", deleted.name, deleted.name+comments)
 }
 
 // isRevivedComments reports whether a manuscript is as reviveComments leaves it. Its book may have been made just before, by

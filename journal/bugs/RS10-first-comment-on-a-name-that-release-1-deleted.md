@@ -8,10 +8,16 @@
 race with making the name again. A laptop that has read some log is not asked about, since it may hold the only copy after a loss.
 
 Erasing whatever comments there are when the name is made again was the other way. It would destroy those that somebody had put there on purpose,
-ahead of the text. For the same reason, comments that 1.0 has already stored under such a name stay until it is deleted again.
+ahead of the text.
 
-**Test.** `TestANameThatRelease1DeletedGetsNoFirstComment`, in internal/api.
+**What 1.0 had already stored** still went to the next manuscript, and looks just like those. Now the API notes comments that it makes under a deleted name
+as the next manuscript's. If there are any others, making the name gets 409, which says how to erase them or hand them on. That also covers a
+backup that has the comments from before a deletion, and their manuscript from after it.
 
-**Cost.** One call in the cluster, once for each manuscript. Its comments cannot be begun while its own partition is down.
+**Tests.** `TestANameThatRelease1DeletedGetsNoFirstComment`, `TestCommentsUnderADeletedNameGoToTheNextManuscriptOnlyIfSomebodySaysSo` and
+`TestCommentsCanBeStoredAheadOfTheNextManuscript`, in internal/api.
+
+**Cost.** One call in the cluster, once for each manuscript. Its comments cannot be begun while its own partition is down. Making a deleted name again takes
+one more small write, and one more command if it has such comments.
 
 **Attacked.** By reading only: a reload or an eviction during the wait, a discard of the book, and a recovery. Nothing came of it.
