@@ -17,7 +17,6 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -377,7 +376,7 @@ func TestTheVersionsThatRelease1LeftOfADeletedManuscriptAreSwept(t *testing.T) {
 }
 
 func TestAVersionThatRelease1LeftIsNotTheNextManuscripts(t *testing.T) {
-	knownbug.Open(t, "FJ1")
+	t.Parallel()
 	s, _, _ := watchedSite(t)
 	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "Confidential.")
 	s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
@@ -386,6 +385,46 @@ func TestAVersionThatRelease1LeftIsNotTheNextManuscripts(t *testing.T) {
 	if got := apitest.JSON[api.Versions](s.Do(200, s.Admin, "GET", "manuscripts/book/versions", "")).Versions; len(got) != 0 {
 		t.Errorf("the versions are %+v", got)
 	}
+}
+
+func TestTheSweepErasesOnlyWhatRelease1LeftOfAnEarlierManuscript(t *testing.T) {
+	t.Parallel()
+	s, _, _ := twoLives(t)
+	s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name": "Final"}`)
+	leaveAVersion(t, s)
+	s.Servers[0].SweepVersions()
+	if got := apitest.Must(s.Servers[0].Versions("book").Load(s.Ctx)).List(); len(got) != 1 || got[0].Name != "Final" {
+		t.Errorf("the versions are %+v", got)
+	}
+}
+
+// The owner rebuilds the file from the partition's log, and its next snapshot is that of a later cut.
+func TestVersionsOutliveAFileThatIsRebuiltPastADiscardAndACut(t *testing.T) {
+	t.Parallel()
+	st := &rewindingStore{Store: untrimmedPartitions{new(store.Memory)}, old: new(store.Memory)}
+	cfg := server.Config{Store: st, Partitions: 1, EraseWithin: 8 * time.Second} // which shortens the wait after a start
+	s := apitest.New(t, 1).Start(cfg)
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "As it went to the publisher.")
+	s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name": "Final"}`)
+	st.frozen.Store(true)
+	s.Do(200, s.Admin, "POST", "manuscripts/book/versions/1/restore", `{"discard": true}`)
+	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
+	s.Stop()
+	st.rewound.Store(true)
+	s.Start(cfg)
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content?force=true", "As it came back.")
+	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
+	s.Servers[0].SweepVersions()
+	s.Do(200, s.Admin, "GET", "manuscripts/book/versions/1/content", "")
+}
+
+type untrimmedPartitions struct{ store.Store }
+
+func (s untrimmedPartitions) Trim(ctx context.Context, log store.Log, keep uint64, end store.Pos) error {
+	if log.Kind == store.Partition {
+		return nil
+	}
+	return s.Store.Trim(ctx, log, keep, end)
 }
 
 func TestAVersionThatOverlapsADiscardIsRefusedOrKept(t *testing.T) {

@@ -138,8 +138,20 @@ func (a *API) history(r *request) (h history, err error) {
 	if !exists(h.stored.Ledger) {
 		return h, r.missing()
 	}
-	h.set, err = a.server.Versions(r.name).Load(r.ctx)
+	h.set, err = a.loadVersions(r.ctx, h.stored)
 	return h, err
+}
+
+// loadVersions returns a manuscript's own versions.
+func (a *API) loadVersions(ctx context.Context, c server.Copy) (*versions.Set, error) {
+	set, err := a.server.Versions(c.Name).Load(ctx)
+	if err != nil || !set.HasLeftovers(c.Ledger.Origin) {
+		return set, err
+	}
+	if err := a.server.DropLeftovers(ctx, c.Name); err != nil {
+		return nil, err
+	}
+	return a.server.Versions(c.Name).Load(ctx)
 }
 
 // version returns the one whose ID is in a path or a query.
@@ -199,7 +211,7 @@ func (a *API) storedHistory(ctx context.Context, r *request) (h history, err err
 	if !exists(h.stored.Ledger) {
 		return h, r.missing()
 	}
-	h.set, err = a.server.Versions(r.name).Load(ctx)
+	h.set, err = a.loadVersions(ctx, h.stored)
 	return h, err
 }
 

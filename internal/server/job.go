@@ -140,6 +140,11 @@ func (j *job) compact(ctx context.Context, h head, a manuscriptlog.Archive) (hea
 	}
 	ctx, cancel := j.server.env.Timeout(jobTimeout)
 	defer cancel()
+	if h.base < j.ledger.Origin && j.ledger.Exists() {
+		if err := j.server.Versions(j.file.log.Name).NoteDiscard(ctx); err != nil {
+			return h, err
+		}
+	}
 	return j.file.replace(ctx, h, a, j.ledger)
 }
 

@@ -80,15 +80,16 @@ func (s *Server) SweepVersions() {
 	}
 }
 
-// sweepLeftovers erases the versions that release 1.0, or a backup, has left under a deleted name. It never judges those of
-// a living manuscript: nothing tells surely whether they are from before a deletion or a discard.
+// sweepLeftovers erases the versions that release 1.0, or a backup, has left of a deleted manuscript.
 func (s *Server) sweepLeftovers(ctx context.Context, name string) error {
 	if sum, err := s.Versions(name).Summary(ctx); err != nil || sum.Count == 0 || protocol.CheckName(name) != nil {
 		return err
 	}
 	h, err := fileOf(s.cfg.Store, name).head(ctx)
-	if err != nil || !h.ledger.Erased {
+	if err != nil {
 		return err
+	} else if !h.ledger.Erased {
+		return s.dropLeftovers(ctx, name, h)
 	}
 	recovery, _, err := ReadRecovery(ctx, s.cfg.Store)
 	if err != nil || recovery.Open(s.surelyNow()) { // a laptop may bring back the manuscript that they are of
@@ -99,4 +100,28 @@ func (s *Server) sweepLeftovers(ctx context.Context, name string) error {
 		return err
 	}
 	return s.ClearAttached(ctx, name, report.Ledger)
+}
+
+// DropLeftovers erases the versions that release 1.0 has left of an earlier manuscript with a living one's name.
+func (s *Server) DropLeftovers(ctx context.Context, name string) error {
+	h, err := fileOf(s.cfg.Store, name).head(ctx)
+	if err != nil {
+		return err
+	}
+	return s.dropLeftovers(ctx, name, h)
+}
+
+func (s *Server) dropLeftovers(ctx context.Context, name string, h head) error {
+	origin := h.ledger.Origin
+	if h.base < origin {
+		return nil // if that was a discard, it has yet to be noted
+	}
+	unchanged := func(ctx context.Context) error {
+		h, err := fileOf(s.cfg.Store, name).head(ctx)
+		if err == nil && (h.ledger.Origin != origin || h.base < origin) {
+			return ErrErased
+		}
+		return err
+	}
+	return s.Versions(name).Guarded(unchanged).DropLeftovers(ctx, origin)
 }

@@ -14,7 +14,8 @@ import (
 const (
 	erasureNote = iota + 1
 	openRunNote
-	branchNote // only among the bases
+	branchNote  // only among the bases
+	discardNote // see NoteDiscard; it is never forgotten
 )
 
 // An openRun is one that its writer may go on with after a cut.
@@ -33,14 +34,14 @@ func (s *Set) noteOpenRun(r openRun) {
 // forgetOldNotes keeps the latest of each sort, so that the many open runs do not push out what imports have noted.
 func (s *Set) forgetOldNotes() {
 	var kept []uint64
-	hashes, pairs := 0, 0
+	hashes, pairs, discard := 0, 0, momentID(discardNote)
 	for i := len(s.handled) - 1; i >= 0; i-- {
 		isCount := i > 0 && s.handled[i] <= math.MaxUint32 // which no hash is
 		switch {
 		case isCount && pairs < keptRuns:
 			kept = append(kept, s.handled[i], s.handled[i-1])
 			pairs++
-		case !isCount && hashes < keptHandled:
+		case !isCount && (hashes < keptHandled || s.handled[i] == discard):
 			kept = append(kept, s.handled[i])
 			hashes++
 		}

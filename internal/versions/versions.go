@@ -69,7 +69,7 @@ type Version struct {
 	Expires time.Time // zero if it is Named
 	Length  int       // in characters
 	Digest  string    // the reading's
-	// Origin is the manuscript's Ledger.Origin. Only nodes of release 1.0 go by it; see Log.CarryOver.
+	// Origin is the manuscript's Ledger.Origin. See carry.go.
 	Origin uint64
 
 	parent int    // the ID of an earlier version, or 0 for the empty text
@@ -185,7 +185,7 @@ func (s *Set) Add(v Version, reading delta.Delta) (Version, error) {
 func (s *Set) equivalent(v Version) (Version, bool) {
 	old, ok := s.Find(v.Digest)
 	switch {
-	case !ok || old.Expired(v.Time):
+	case !ok || old.Expired(v.Time) || old.Origin < v.Origin:
 		return old, false
 	case v.Reason == Named:
 		return old, old.ID == s.lastID && old.Name == v.Name
