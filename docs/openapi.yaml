@@ -140,7 +140,8 @@ paths:
 
         An import is made once. A repeat of the same body with the same version finishes it if it was cut short, and
         otherwise changes nothing. That gets 412 if the manuscript no longer has all of the body's changes; the message names
-        an If-Match that makes them again. A body that names a version never makes a manuscript that was deleted.
+        an If-Match that makes them again. So does a body whose version is older than an import that release 1.0 made.
+        A body that names a version never makes a manuscript that was deleted.
 
         Imports of one manuscript take turns. One that has held up another for 10 s is retired, and may get 503.
         If both are on one server, that is only once the other has used half of its own time: a minute, or more on a small machine.

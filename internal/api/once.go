@@ -25,13 +25,11 @@ import (
 //
 // A text can come back to a version that it had, and a fresh export of it be changed as the last one was. That is no
 // repeat. So a file's stamp is its version's digest and then, once a file with that stamp has been imported, ".1", ".2"
-// and so on.
+// and so on. Release 1.0 kept no record, so any of its imports counts as one of each plain stamp that there was by then.
 
-// The facts that are noted. The first is about an import's laptop, and the next two about a stamp. The others follow an
-// import's key, and those of one attempt its number too.
+// The facts that are noted. The first two are about a stamp. The others follow an import's key, and those of one attempt its
+// number too.
 const (
-	factKnown = "known" // some key has a record of it
-
 	factUsed = "used"
 	factBody = "body" // the digest of what a file with that stamp stood for
 
@@ -56,7 +54,7 @@ func digestIn(stamp string) string {
 // freshStamp returns the first stamp for a version that no import has had.
 func freshStamp(set *versions.Set, digest string) string {
 	stamp := digest
-	for n := 1; set.Noted(factUsed, stamp); n++ {
+	for n := 1; set.Noted(factUsed, stamp) || set.PrecedesUnknownImport(stamp); n++ {
 		stamp = fmt.Sprint(digest, ".", n)
 	}
 	return stamp
@@ -70,6 +68,7 @@ type importRecord struct {
 	laptops []uint64  // of each attempt, or 0 if the ledger no longer knows
 	partial []attempt // those that saved some of their edits
 	made    bool      // one saved all of them, or may have
+	unknown bool      // it counts as made only because release 1.0 may have made it
 }
 
 type attempt struct {
@@ -111,37 +110,42 @@ func (a *API) recordOf(ctx context.Context, name string, u upload, l *manuscript
 	return rec, nil
 }
 
-// recallLost makes up for the record of an import that a restore has lost, if a laptop has brought its edits back. All that
-// is left of it is its errand, in the ledger of an adopted or merged state.
+// recallLost makes up for a record that is missing: release 1.0 kept none, or a restore has lost it and a laptop has brought the
+// import's edits back.
 func (a *API) recallLost(ctx context.Context, v *virtualLaptop, u upload, rec *importRecord) error {
-	own := v.Ledger()
-	if own.Branch == 0 || rec.made || u.replacesAnything() {
+	own, name := v.Ledger(), v.request.name
+	if rec.made || u.replacesAnything() {
 		return nil
 	}
-	bases, err := a.server.Versions(v.request.name).Bases(ctx, a.now())
-	if err != nil {
-		return err
-	}
-	var members []manuscriptlog.Member
-	if own.Adopted > 0 {
-		members = slices.Clone(own.Members)
-	}
-	for _, base := range manuscriptlog.InEffect(bases, own) {
-		if base.Ledger.Erasures == own.Erasures {
-			members = append(members, base.Ledger.Members...)
+	log := a.server.VersionsOf(name, own)
+	if own.Adopted > own.Sealed { // or a cut has noted its imports
+		stored, err := a.server.Read(ctx, name)
+		if err == nil {
+			err = log.NoteAdoptedImports(ctx, stored.Ledger, stored.Archive)
+		}
+		if err == nil {
+			rec.set, err = log.Load(ctx)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	var facts [][]any
-	for _, m := range members {
-		if hasImported(m) && m.Errand() == own.Member(v.ID()).Errand() && !rec.set.Noted(factKnown, m.ID) {
-			facts = append(facts, []any{factKnown, m.ID})
-		}
-	}
-	if facts == nil {
+	lost := []any{versions.FactLost, own.Erasures, own.Member(v.ID()).Errand()}
+	if !rec.set.Noted(lost...) {
+		isUnknown := func(m manuscriptlog.Member) bool { return hasImported(m) && m.Errand() == manuscriptlog.UnknownErrand }
+		rec.unknown = len(rec.laptops) == 0 &&
+			(rec.set.PrecedesUnknownImport(u.Version) || u.Version == "" && slices.ContainsFunc(own.Members, isUnknown))
+		rec.made = rec.unknown
 		return nil
 	}
 	rec.made = true
-	return a.note(ctx, v, rec, append(facts, []any{factUsed, u.Version}, []any{rec.key, factSaved})...)
+	return log.Update(ctx, func(s *versions.Set) error {
+		s.Forget(lost...)
+		s.Note(factUsed, u.Version)
+		s.Note(rec.key, factSaved)
+		rec.set = s
+		return nil
+	})
 }
 
 func hashOf(values ...any) uint64 {
@@ -170,7 +174,7 @@ func (a *API) noteAttempt(ctx context.Context, v *virtualLaptop, rec *importReco
 	a.keepSteps(ctx, v)
 	n := len(rec.laptops)
 	facts := [][]any{
-		{factKnown, v.ID()},
+		{versions.FactKnown, v.ID()},
 		{factUsed, u.Version},
 		{rec.key, n, factBegun},
 		{rec.key, n, factLaptop, v.ID()},
@@ -230,14 +234,18 @@ func (a *API) planOnce(ctx context.Context, name string, u upload, current delta
 		return a.planRest(ctx, name, u, current, rec, rec.alone(l))
 	}
 	p, err := a.plan(ctx, name, u, current, hasHadText(l))
-	switch {
-	case err != nil, !rec.made, len(p.patch) == 0:
+	if err != nil || !rec.made || len(p.patch) == 0 {
 		return p, err
-	case u.Version == "":
-		return p, fail(http.StatusPreconditionRequired, "this file was imported before, and %q has changed since; to import it again, "+withForce, name)
 	}
-	return p, fail(http.StatusPreconditionFailed, "this file was imported before, and %q has changed since; nothing was changed: "+
-		"to make its changes once more, use --base %s (If-Match)", name, freshStamp(rec.set, digestIn(u.Version)))
+	evidence := "this file was imported before"
+	if rec.unknown {
+		evidence = "release 1.0, which kept no record of imports, may have imported this file before"
+	}
+	if u.Version == "" {
+		return p, fail(http.StatusPreconditionRequired, "%s, and %q has changed since; to import it again, "+withForce, evidence, name)
+	}
+	return p, fail(http.StatusPreconditionFailed, "%s, and %q has changed since; nothing was changed: "+
+		"to make its changes once more, use --base %s (If-Match)", evidence, name, freshStamp(rec.set, digestIn(u.Version)))
 }
 
 // earlierBodies returns what the last few files with an upload's stamp stood for, as far as that is kept. A file that was

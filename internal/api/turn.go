@@ -36,7 +36,7 @@ var errOutgrown = errors.New("the manuscript needs a large place")
 
 // startImport returns an import whose turn has come. One that is overtaken starts again, as the last.
 func (a *API) startImport(ctx context.Context, r *request) (*virtualLaptop, error) {
-	options := replica.Options{Name: importer, NoFallback: true}
+	options := replica.Options{Name: importer, NoFallback: true, Errand: manuscriptlog.ThreadsErrand}
 	if r.brings != "" { // so that an owner can tell if a laptop brings the same import back after a restore
 		options.Errand = uint32(hashOf(r.brings))
 	}

@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"path"
 	"slices"
 
 	"github.com/stetsync/stet/delta"
@@ -12,23 +11,25 @@ import (
 // Whoever misses an import after a restore will make it again, and a laptop may then bring the first one back. An exact
 // merge of the two would have the text twice. Each import's errand stands for its text, so the ledgers show such a repeat.
 
-// A repeat is an import of this log that has the errand of one which only an offered state has.
+// A repeat is an import of this log that has the errand of one which only an offered state has. An import of release 1.0 does not
+// say what it brings, so it may be the same as any other.
 type repeat struct {
 	*manuscriptlog.Member
-	same bool // its edits are as long as that one's, so both are whole
+	same bool // it certainly has that one's text, and its edits are as long, so both are whole
 }
 
 func repeatsOf(own, offered *manuscriptlog.Ledger) (repeats []repeat) {
-	isImport := func(m *manuscriptlog.Member) bool { return path.Base(m.Name) == Importer && m.Errand() != 0 }
+	const unknown = manuscriptlog.UnknownErrand
 	lost := map[uint64][]uint32{} // by errand, the ticks of each
-	for i := range offered.Members {
-		if m := &offered.Members[i]; isImport(m) && m.Last.Tick > 0 && m.Last != own.Member(m.ID).Last {
-			lost[m.Errand()] = append(lost[m.Errand()], m.Last.Tick)
-		}
+	for _, m := range own.LostImports(offered) {
+		lost[m.Errand()] = append(lost[m.Errand()], m.Last.Tick)
 	}
 	for i := range own.Members {
-		if m := &own.Members[i]; isImport(m) && lost[m.Errand()] != nil && offered.Find(m.ID) < 0 {
-			repeats = append(repeats, repeat{m, slices.Contains(lost[m.Errand()], m.Last.Tick)})
+		m := &own.Members[i]
+		errand := m.Errand()
+		mayMatch := lost[errand] != nil || lost[unknown] != nil || errand == unknown && len(lost) > 0
+		if mayMatch && m.IsImport() && offered.Find(m.ID) < 0 {
+			repeats = append(repeats, repeat{m, errand != unknown && slices.Contains(lost[errand], m.Last.Tick)})
 		}
 	}
 	return repeats

@@ -41,10 +41,11 @@ type manuscript struct {
 	dirty bool // it is in partition.dirty
 	clean bool // all is in the file, and no cut will be due until there are more entries
 
-	head     *head         // the file's, if known
-	job      *job          // that is writing the file, if any
-	adopting bool          // a laptop's offer is being prepared
-	retryAt  time.Duration // the file is left alone until then, after a failure
+	head       *head               // the file's, if known
+	job        *job                // that is writing the file, if any
+	adopting   bool                // a laptop's offer is being prepared
+	notedMerge *manuscriptlog.Base // the owner's Merged, if that is seen to and stays in memory
+	retryAt    time.Duration       // the file is left alone until then, after a failure
 
 	round   roundState
 	cuts    cutState

@@ -166,7 +166,7 @@ func (m *manuscript) adopt() {
 	if m.adopting || s.env.Now() < m.retryAt {
 		return
 	}
-	if m.owner.Merged != nil && s.cfg.KeepVersions > 0 {
+	if m.owner.Merged != nil && m.owner.Merged != m.notedMerge {
 		m.keepMerged()
 		return
 	}
@@ -223,20 +223,27 @@ func (m *manuscript) keepMerged() {
 	if !m.owner.MergedIsSaved() {
 		return
 	}
-	s, base := m.partition.server, *m.owner.Merged
-	log := s.VersionsOf(m.name, m.owner.Ledger())
+	s, base, ledger := m.partition.server, m.owner.Merged, m.owner.Ledger().Clone()
+	log := s.VersionsOf(m.name, ledger)
 	m.adopting = true
 	m.background(func() func() {
 		ctx, cancel := s.env.Timeout(jobTimeout)
 		defer cancel()
-		err := log.KeepBases(ctx, []manuscriptlog.Base{base}, s.Date(), s.cfg.KeepVersions)
+		err := log.NoteLostImports(ctx, ledger, ledger.LostImports(base.Ledger))
+		if err == nil && s.cfg.KeepVersions > 0 {
+			err = log.KeepBases(ctx, []manuscriptlog.Base{*base}, s.Date(), s.cfg.KeepVersions)
+		}
 		return func() {
 			m.adopting = false
 			if err != nil {
 				m.fileFailed("keep a base of", err)
 				return
 			}
-			m.owner.Merged = nil
+			if s.cfg.KeepVersions > 0 {
+				m.owner.Merged = nil
+			} else {
+				m.notedMerge = base
+			}
 			m.adopt()
 		}
 	})

@@ -15,12 +15,12 @@ import (
 // keepVersions runs before a cut discards an archive's log. If it fails, so does the cut, which is tried again.
 func (j *job) keepVersions(a manuscriptlog.Archive) error {
 	s := j.server
-	if s.cfg.KeepVersions == 0 {
-		return nil
-	}
 	log := s.VersionsOf(j.file.log.Name, j.ledger).Computing(j.compute)
 	ctx, cancel := s.env.Timeout(jobTimeout)
 	defer cancel()
+	if err := log.NoteAdoptedImports(ctx, j.ledger, a); err != nil || s.cfg.KeepVersions == 0 {
+		return err
+	}
 	return log.KeepMoments(ctx, a, s.Date(), s.cfg.KeepVersions)
 }
 

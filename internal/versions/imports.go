@@ -5,11 +5,13 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 )
 
 // A Set also remembers what the last few hundred imports have done, so that one which is repeated is not made twice.
@@ -26,6 +28,78 @@ func (s *Set) Noted(fact ...any) bool { return slices.Contains(s.handled, hashOf
 func hashOfFact(fact []any) uint64 {
 	sum := sha256.Sum256(fmt.Appendln(nil, fact...))
 	return binary.BigEndian.Uint64(sum[:])
+}
+
+// Forget is the inverse of Note.
+func (s *Set) Forget(fact ...any) {
+	if i := slices.Index(s.handled, hashOfFact(fact)); i >= 0 {
+		s.handled, s.rewrite = slices.Delete(s.handled, i, i+1), true
+	}
+}
+
+// Some imports have no record: a restore has lost it, or release 1.0 made them.
+const (
+	FactKnown = "known" // of an import's laptop: it has a record, or one of the next two stands in for that
+	FactLost  = "lost"  // of a count of erasures and an errand: a laptop has brought back an import of that text
+
+	factUnknown  = "unknown"  // of a version's ID: it was the last when a laptop had brought back an import of release 1.0
+	factRecorded = "recorded" // of a version's ID: it precedes an import that this release made
+)
+
+// NoteLostImports notes imports that a laptop has brought back, given the ledger that they have come into. Ledgers and bases
+// forget them in time. Damaged versions hold up nothing.
+func (l Log) NoteLostImports(ctx context.Context, into *manuscriptlog.Ledger, imports []manuscriptlog.Member) error {
+	if len(imports) == 0 {
+		return nil
+	} else if _, err := l.Load(ctx); errors.Is(err, errUndecodable) {
+		return nil
+	}
+	return l.Update(ctx, func(s *Set) error {
+		for _, m := range imports {
+			switch {
+			case s.Noted(FactKnown, m.ID):
+			case m.Errand() == manuscriptlog.UnknownErrand:
+				s.Note(factUnknown, s.lastID)
+			default:
+				s.Note(FactLost, into.Erasures, m.Errand())
+			}
+			s.Note(FactKnown, m.ID)
+		}
+		return nil
+	})
+}
+
+// NoteAdoptedImports is NoteLostImports for those of an archive, which ends where the ledger does.
+func (l Log) NoteAdoptedImports(ctx context.Context, end *manuscriptlog.Ledger, a manuscriptlog.Archive) error {
+	if end.Adopted <= a.Base {
+		return nil
+	}
+	imports, err := a.AdoptedImports()
+	if err != nil {
+		return err
+	}
+	return l.NoteLostImports(ctx, end, imports)
+}
+
+// PrecedesUnknownImport reports whether release 1.0 has made an import since the first version with a digest. That may have been
+// of any file that names this version.
+func (s *Set) PrecedesUnknownImport(digest string) bool {
+	first := slices.IndexFunc(s.versions, func(v Version) bool { return v.Digest == digest })
+	if first < 0 {
+		return false
+	}
+	noted := map[uint64]bool{}
+	for _, hash := range s.handled {
+		noted[hash] = true
+	}
+	for id := s.versions[first].ID; id <= s.lastID; id++ {
+		if noted[hashOfFact([]any{factUnknown, id})] {
+			return true
+		}
+	}
+	return slices.ContainsFunc(s.versions[first:], func(v Version) bool {
+		return v.Reason == Import && !noted[hashOfFact([]any{factRecorded, v.ID})]
+	})
 }
 
 // The steps of imports that are under way, or were broken off, are kept as automatic versions in a log that nobody lists. So

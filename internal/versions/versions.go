@@ -177,6 +177,9 @@ func (s *Set) Add(v Version, reading delta.Delta) (Version, error) {
 	}
 	s.lastID = v.ID
 	s.versions = append(s.versions, v)
+	if v.Reason == Import {
+		s.Note(factRecorded, v.ID)
+	}
 	return v, s.dropExcess()
 }
 
