@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -144,8 +145,12 @@ func (o *restoreOptions) run(cmd *cobra.Command, path string) error {
 	if err != nil {
 		return err
 	}
+	to := backup.Target{Store: client, Partitions: len(layout.Homes), Recovery: o.recovery, Revoke: revocations}
+	if o.dir == "" { // the store's nodes tell the time while they wait for a restore
+		to.Now = func(ctx context.Context) time.Time { return server.AgreedNow(ctx, client, "restore", time.Now) }
+	}
 	s, err := o.source.read(cmd, "restoring", func(in io.Reader, update backup.Progress) (backup.Summary, error) {
-		return backup.Restore(ctx, in, backup.Target{Store: client, Partitions: len(layout.Homes), Recovery: o.recovery, Revoke: revocations}, update)
+		return backup.Restore(ctx, in, to, update)
 	})
 	switch {
 	case errors.Is(err, server.ErrNotEmpty):

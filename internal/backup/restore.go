@@ -24,6 +24,8 @@ type Target struct {
 	Partitions int
 	Recovery   time.Duration // for so long no manuscript is cut, and laptops' states are adopted
 
+	// Now, unless it is nil, tells the time in place of this machine's clock.
+	Now    func(context.Context) time.Time
 	Revoke []auth.Revocation // those that the backup lacks are added, before any server can start
 }
 
@@ -113,6 +115,9 @@ func beginRecovery(ctx context.Context, to Target, summary Summary, key []byte) 
 		}
 	}
 	now := time.Now()
+	if to.Now != nil {
+		now = to.Now(ctx)
+	}
 	if now.Before(summary.Time) { // a new machine's clock may not have been set, and the recovery must not be over already
 		now = summary.Time
 	}

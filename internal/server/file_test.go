@@ -9,16 +9,21 @@ import (
 	"github.com/stetsync/stet/internal/store"
 )
 
-// Ten thousand laptops that choose their names and numbers at random can make a ledger larger than a record.
-// Until the file is written, its partition's log cannot be trimmed.
-func TestAFileTakesALedgerThatIsLargerThanARecord(t *testing.T) {
-	ctx, f, ledger := t.Context(), fileOf(new(store.Memory), "a"), manuscriptlog.NewLedger()
+func hugeLedger() *manuscriptlog.Ledger {
+	ledger := manuscriptlog.NewLedger()
 	random := rand.NewChaCha8([32]byte{})
 	for range 2 * store.MaxRecord / manuscriptlog.MaxName {
 		name := make([]byte, manuscriptlog.MaxName)
 		random.Read(name)
 		ledger.Members = append(ledger.Members, manuscriptlog.Member{ID: random.Uint64(), Name: string(name)})
 	}
+	return ledger
+}
+
+// Ten thousand laptops that choose their names and numbers at random can make a ledger larger than a record.
+// Until the file is written, its partition's log cannot be trimmed.
+func TestAFileTakesALedgerThatIsLargerThanARecord(t *testing.T) {
+	ctx, f, ledger := t.Context(), fileOf(new(store.Memory), "a"), hugeLedger()
 	want := manuscriptlog.Archive{Base: 3, Snapshot: []byte("a snapshot")}
 	h, err := f.replace(ctx, head{}, want, ledger)
 	if err != nil {
@@ -33,5 +38,25 @@ func TestAFileTakesALedgerThatIsLargerThanARecord(t *testing.T) {
 	}
 	if _, got, err := f.read(ctx); err != nil || !bytes.Equal(got.Encode(), want.Encode()) {
 		t.Errorf("the archive reads back changed (%v)", err)
+	}
+}
+
+// One such manuscript must not keep a whole cluster from being restored.
+func TestARestoreTakesALedgerThatIsLargerThanARecord(t *testing.T) {
+	ctx, st, ledger := t.Context(), new(store.Memory), hugeLedger()
+	ledger.Index, ledger.Window.Deleted = 3, 1 // so that it is due for a cut
+	r, err := BeginRestore(ctx, st, 1, "monday")
+	if err == nil {
+		err = r.Put(ctx, Copy{"a", ledger, manuscriptlog.Archive{Base: 3, Snapshot: []byte("a snapshot")}})
+	}
+	if err == nil {
+		err = r.Finish(ctx)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, err := OpenCatalog(ctx, st)
+	if err != nil || c.recent["a"] == nil || !bytes.Equal(c.recent["a"].ledger.Encode(), ledger.Encode()) {
+		t.Errorf("the partition's log does not have the ledger (%v)", err)
 	}
 }

@@ -352,10 +352,15 @@ func (p *partition) take(taken []*manuscript, notes wire.Writer) ([]*manuscript,
 func (p *partition) append(end store.Pos, notes []byte) (first, _ store.Pos, err error) {
 	ctx, cancel := p.server.env.Timeout(storeTimeout)
 	defer cancel()
-	for c := (record{addr: p.server.cfg.Addr, epoch: p.epoch.Load(), more: true}); c.more && err == nil; {
+	return appendCommit(ctx, p.store, p.number, record{addr: p.server.cfg.Addr, epoch: p.epoch.Load()}, end, notes)
+}
+
+// appendCommit splits notes over as many records as they need, each with the address and epoch of c.
+func appendCommit(ctx context.Context, s store.Store, partition int, c record, end store.Pos, notes []byte) (first, _ store.Pos, err error) {
+	for c.more = true; c.more && err == nil; {
 		n := min(len(notes), store.MaxRecord-1024)
 		c.data, c.more, notes = notes[:n], n < len(notes), notes[n:]
-		end, err = p.store.Append(ctx, partitionLog(p.number), end, c.encode())
+		end, err = s.Append(ctx, partitionLog(partition), end, c.encode())
 		if first.Number == 0 {
 			first = end
 		}

@@ -92,7 +92,7 @@ func (r *Restore) Finish(ctx context.Context) error {
 	notes := make([]wire.Writer, r.partitions)
 	flush := func(p int) (err error) {
 		if len(notes[p]) > 0 {
-			ends[p], err = r.store.Append(ctx, partitionLog(p), ends[p], record{epoch: 1, data: notes[p]}.encode())
+			_, ends[p], err = appendCommit(ctx, r.store, p, record{epoch: 1}, ends[p], notes[p])
 		}
 		notes[p] = nil
 		return err

@@ -14,7 +14,7 @@ older than it. Those are told by the version that 1.0 kept before it, or by a no
 
 **Still open** if 1.0 made the import, the file's version is not kept (1.0 kept none that a restore has spared, or it has expired), and the text has come back to
 exactly that version. No fix can tell: the repeat says "I started from the present text", and so does the first import of somebody who has just read the ETag, byte for byte.
-Nothing that the cluster holds depends on which words the lost import had, once they are deleted and cut. Refusing both would refuse every conditional import of that manuscript for good.
+Nothing that the cluster holds depends on which words the lost import had, once they are deleted and cut. To refuse the one, it would have to refuse every import by ETag in that manuscript, for good.
 
 **Tests.** `TestAnImportThatALaptopHasBroughtBackIsNotMadeAgain`, `TestAnImportThatWasBroughtBackIsKnownAfterItsLedgerHasForgottenIt`, `TestAnImportOfRelease1IsNotMadeAgain`
 and `TestAnImportOfRelease1DoesNotRefillAnEmptiedBook`, in client. `TestAnImportOfRelease1IsNotMadeAgainIfItsVersionIsNotKept` is expected to fail.

@@ -16,5 +16,7 @@ A recovery whose end is its start is over by every clock.
 **Tests.** `TestANodeWithAWrongClockDatesARecoveryByTheOthers`, `TestARestoreByAClockThatWasNeverSetBeginsARecovery` and
 `TestARecoveryThatAFastClockHasDatedCanBeEnded`.
 
-**Cost and limits.** A loss can be reported a moment later, or 20 s if no two clocks agree. The restoring machine has no other clock to ask, so
-if it is slow, the recovery is shorter by up to the backup's age.
+**Cost and limits.** A loss can be reported a moment later, or 20 s if no two clocks agree.
+
+**Attacked.** A slow clock on the restoring machine still shortened the recovery by the backup's age, which gave [BK2](BK2-a-slow-clock-ended-a-restores-recovery.md).
+By reading, a backup that a fast clock has dated makes the recovery longer, until an operator ends it.

@@ -10,3 +10,5 @@ With a short `--keep-versions` it could be seconds.
 **Test.** `TestAVersionThatStandsInForANewOneLastsAsLong`.
 
 **Cost.** Such a version may stay for 31 days.
+
+**Attacked.** By reading only: an export that a version of each other reason stands in for, and whether prolonging one keeps deleted text longer. It has only the present text. Nothing came of it.

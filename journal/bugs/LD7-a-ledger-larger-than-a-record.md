@@ -11,3 +11,5 @@ cannot be trimmed, and in the end takes no more edits to any manuscript. It need
 **Test.** `TestAFileTakesALedgerThatIsLargerThanARecord`.
 
 **Cost.** Release 1.0 takes such a file for damaged. It could not write one.
+
+**Attacked.** The other places that store a ledger were read. Commits and backups take one of any size. A restore did not ([BK1](BK1-a-huge-ledger-stopped-a-restore.md)).

@@ -1,0 +1,34 @@
+package main
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/ports"
+	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store/datanode"
+)
+
+// The backup is a month old, and the clock of the machine that restores it has stood still since.
+func TestARestoreDatesItsRecoveryByTheStoresClocks(t *testing.T) {
+	d := newDesk(t)
+	d.expect("backup monday.stet", "Backed up 1")
+	block := apitest.Must(ports.ReserveAny())
+	defer block.Release()
+	secret := apitest.Must(auth.LoadOrCreateSecret("secret"))
+	node := apitest.Must(datanode.Start(d.Ctx, datanode.Config{
+		Dir: t.TempDir(), Secret: secret, Peers: []string{block.Address(0)}, Logger: slog.New(slog.DiscardHandler),
+	}))
+	defer node.Close()
+	now := func() time.Time { return time.Now().AddDate(0, 1, 0) }
+	for _, addr := range []string{"one", "another"} {
+		go server.TellTime(t.Context(), node.Client(), addr, now)
+	}
+	d.expect("restore monday.stet --secret-file secret --stores "+block.Address(0), "Restored 1")
+	if recovery, _, err := server.ReadRecovery(d.Ctx, node.Client()); err != nil || !recovery.Open(now()) {
+		t.Errorf("the recovery is over at %v (%v)", recovery.Until, err)
+	}
+}
