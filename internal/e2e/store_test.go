@@ -176,9 +176,9 @@ func TestAServerDoesNotTakeUpAnEmptyStoreWhileAnotherAddressIsSilent(t *testing.
 	s, founder, fresh := reinstalledFounder(t)
 
 	// With another name for the founder, it is most of the list.
-	s.server = s.NewServer("server", strings.Join([]string{founder.Link, founder.NodePorts[0], fresh.Link}, ","))
+	s.server = s.NewServer("later", strings.Join([]string{founder.Link, founder.NodePorts[0], fresh.Link}, ","))
 	s.Servers = []*rig.Process{s.server}
-	s.server.MayExit = true
+	s.Separate(s.Servers, []*rig.Process{fresh})
 	s.Start(s.server)
 	eventually(t, "the server serves, or says why not", func() bool {
 		return s.logged(s.server, "msg=ready") || s.logged(s.server, "may hold the real one")
