@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,7 +17,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
-	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -388,7 +390,6 @@ func TestADeletedBookGetsAVersionThoughManyLargerDeletionsFollow(t *testing.T) {
 
 // Ann writes and deletes one draft after another.
 func TestEachOfManyLargeDeletionsBetweenTwoCutsGetsAVersion(t *testing.T) {
-	knownbug.Open(t, "LD4")
 	n := newVersionedNovel(t, "The opening.")
 	const drafts = 40
 	for i := range drafts {
@@ -399,5 +400,67 @@ func TestEachOfManyLargeDeletionsBetweenTwoCutsGetsAVersion(t *testing.T) {
 	n.cut()
 	if kept := apitest.JSON[api.Versions](n.Do(200, n.Admin, "GET", "manuscripts/book/versions", "")).Versions; len(kept) != drafts {
 		t.Errorf("%d drafts were deleted, and %d have a version", drafts, len(kept))
+	}
+}
+
+// A contestedStore lets every other write to the versions lose a race.
+type contestedStore struct {
+	store.Store
+	commits atomic.Int64
+}
+
+func (s *contestedStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	if isCommit := log.Kind == store.Version && data[1] == 1; isCommit && s.commits.Add(1)%2 == 1 {
+		return store.Pos{}, store.ErrConflict
+	}
+	return s.Store.Append(ctx, log, after, data)
+}
+
+// The drafts come in a backlog, so their versions are read from within entries, and a lost race makes the replay go back.
+func TestEachVersionOfABacklogReadsAsTheTextDidJustBeforeItsDeletion(t *testing.T) {
+	t.Parallel()
+	s := apitest.New(t, 1).Start(server.Config{Store: &contestedStore{Store: new(store.Memory)}, Partitions: 1, KeepVersions: time.Hour, CutMin: 1 << 30})
+	laptop := s.Laptop(client.Options{})
+	n := &versionedNovel{s, t, s.Synced(laptop, "book")}
+	var want []string
+	for round := range 5 {
+		laptop.SetOffline(true)
+		for i := range 10 {
+			draft := pageOfText(fmt.Sprint("draft", round, i))
+			allSucceed(t, errors.Join(n.doc.Insert(0, "a"), n.doc.Insert(0, "b"), n.doc.Insert(1, draft), n.doc.Mark(1, 5, delta.Attribute{Type: "bold", Value: "true"})))
+			want = append(want, n.doc.Delta().Digest())
+			allSucceed(t, n.doc.Delete(1, len(draft)))
+		}
+		n.sendTogether(laptop, nil)
+	}
+	n.cut()
+	var got []string
+	for _, v := range apitest.Must(s.Servers[0].Versions("book").Load(s.Ctx)).List() {
+		got = append(got, v.Digest)
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("the versions are %v, and not %v", got, want)
+	}
+}
+
+// Between two cuts Mallory makes more large deletions than there is room for, and each is larger than Ann's.
+func TestAFloodOfDeletionsLeavesRoomForAnotherWritersVersion(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it makes 1,000 versions")
+	}
+	n := newVersionedNovel(t, "The opening.")
+	mallory := n.Synced(n.Laptop(client.Options{Token: n.Token("mallory", map[string]auth.Level{"book": auth.Write})}), "book")
+	for i := range 1050 {
+		noise := fmt.Sprint(i, strings.Repeat("x", 2500))
+		allSucceed(t, errors.Join(mallory.Insert(0, noise), mallory.Delete(0, len(noise))))
+	}
+	n.saved(mallory.WaitSynced(n.Ctx))
+	draft := pageOfText("draft")
+	n.saved(n.doc.Insert(0, draft))
+	before := n.doc.Delta().Digest()
+	n.remove(draft)
+	n.cut()
+	if _, kept := apitest.Must(n.Servers[0].Versions("book").Load(n.Ctx)).Find(before); !kept {
+		t.Error("Ann's draft has no version")
 	}
 }

@@ -16,12 +16,13 @@ import (
 func (j *job) keepVersions(a manuscriptlog.Archive) error {
 	s := j.server
 	log := s.VersionsOf(j.file.log.Name, j.ledger).Computing(j.compute)
-	ctx, cancel := s.env.Timeout(jobTimeout)
+	timeout := func() (context.Context, context.CancelFunc) { return s.env.Timeout(jobTimeout) }
+	ctx, cancel := timeout()
 	defer cancel()
 	if err := log.NoteAdoptedImports(ctx, j.ledger, a); err != nil || s.cfg.KeepVersions == 0 {
 		return err
 	}
-	return log.KeepMoments(ctx, a, s.Date(), s.cfg.KeepVersions)
+	return log.KeepAllMoments(timeout, a, s.Date(), s.cfg.KeepVersions)
 }
 
 // Versions returns the log of a manuscript's versions. Its heavy work shares the cores that cuts may use.

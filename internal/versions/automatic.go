@@ -17,8 +17,8 @@ import (
 
 // A moment is a point in a manuscript's log that deserves a version.
 type moment struct {
-	id     uint64 // the same whenever the log is searched
-	point  point
+	id uint64 // the same whenever the log is searched
+	state
 	reason Reason
 	member int // whose change follows, or nobody
 	size   int // characters that the change deletes
@@ -26,71 +26,77 @@ type moment struct {
 
 const nobody = -1
 
-// maxMoments bounds the work of one call, since each version takes a replay and a comparison of the whole text.
+// maxMoments is how many versions one write adds at most.
 const maxMoments = 16
 
 // KeepMoments stores a version from just before each large deletion and each fallback in a manuscript's archive, unless
 // that has been done. Whoever lists the versions calls it, so that a writer who has just lost a chapter need not wait for
-// the cut. A cut calls it before it discards the log. If there are very many, it leaves out the smallest. It keeps the
-// archive's bases too.
+// the cut. If there are very many, it leaves the smallest to the next call. It keeps the archive's bases too.
 func (l Log) KeepMoments(ctx context.Context, a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
-	if err := l.keepBasesIn(ctx, a, now, lifetime); err != nil {
+	return keeper{l, a, now, lifetime, maxMoments, func() (context.Context, context.CancelFunc) { return ctx, func() {} }}.keep()
+}
+
+// KeepAllMoments is KeepMoments for a cut, which discards the log afterwards and so may leave nothing for later. Each of
+// its steps has a timeout of its own.
+func (l Log) KeepAllMoments(timeout func() (context.Context, context.CancelFunc), a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
+	return keeper{l, a, now, lifetime, maxAutomatic, timeout}.keep()
+}
+
+// A keeper makes the versions that an archive calls for.
+type keeper struct {
+	log      Log
+	archive  manuscriptlog.Archive
+	now      time.Time
+	lifetime time.Duration
+	most     int // versions
+	timeout  func() (context.Context, context.CancelFunc)
+}
+
+var errErasedMeanwhile = errors.New("versions have been erased since the search")
+
+func (k keeper) keep() error {
+	err := k.step(func(ctx context.Context) error { return k.log.keepBasesIn(ctx, k.archive, k.now, k.lifetime) })
+	if err != nil {
 		return err
 	}
 	for {
-		if err := l.keepMoments(ctx, a, now, lifetime); !errors.Is(err, errErasedMeanwhile) {
+		if err := k.keepMoments(); !errors.Is(err, errErasedMeanwhile) {
 			return err
 		}
 	}
 }
 
-// mostNeeded returns the largest of some moments that are in order. It always keeps the earliest, as its version has all the
-// text that is older.
-func mostNeeded(moments []moment, n int) []moment {
-	if len(moments) > n {
-		slices.SortStableFunc(moments[1:], func(a, b moment) int { return cmp.Compare(b.size, a.size) })
-		moments = moments[:n]
-		slices.SortStableFunc(moments, byPoint)
-	}
-	return moments
+func (k keeper) step(do func(context.Context) error) error {
+	ctx, cancel := k.timeout()
+	defer cancel()
+	return do(ctx)
 }
 
-func byPoint(a, b moment) int { return a.point.compare(b.point) }
+func (k keeper) update(change func(*Set) error) error {
+	return k.step(func(ctx context.Context) error { return k.log.Update(ctx, change) })
+}
 
-var errErasedMeanwhile = errors.New("versions have been erased since the search")
-
-func (l Log) keepMoments(ctx context.Context, a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
-	var found *search
-	searchWith := func(known *Set) error {
-		return l.compute(func() (err error) {
-			found, err = searchArchive(a, known)
-			return err
-		})
-	}
-	// The first search saves many cuts from reading the versions.
-	if err := searchWith(new(Set)); err != nil || len(found.moments) == 0 && !found.crossesCut {
-		return err
-	}
-	known, err := l.Load(ctx)
-	if errors.Is(err, errUndecodable) && len(found.moments) == 0 {
-		return nil // damaged versions must not stop every cut that follows a correction
-	}
-	if err == nil {
-		err = searchWith(known)
-	}
+func (k keeper) keepMoments() error {
+	found, due, err := k.search()
 	if err != nil {
 		return err
 	}
-	slices.SortStableFunc(found.moments, byPoint)
-	due := mostNeeded(found.moments, maxAutomatic) // any more would only push out others
-	due = slices.DeleteFunc(due, func(m moment) bool { return slices.Contains(known.handled, m.id) })
-
-	for _, m := range mostNeeded(due, maxMoments) {
-		err := l.Update(ctx, func(s *Set) error {
-			if erasures, err := s.erasuresIn(a); err != nil || !maps.Equal(erasures, found.erasures) {
+	replay := replayer{archive: k.archive}
+	defer replay.close()
+	var recent knownReading
+	for batch := range slices.Chunk(due, maxMoments) {
+		err := k.update(func(s *Set) error {
+			if erasures, err := s.erasuresIn(k.archive); err != nil || !maps.Equal(erasures, found.erasures) {
 				return cmp.Or(err, errErasedMeanwhile)
 			}
-			return s.addMoment(a, m, Version{Reason: m.reason, Time: now, Expires: now.Add(lifetime)})
+			s.recent = recent
+			for _, m := range batch {
+				if err := s.addMoment(&replay, m, Version{Reason: m.reason, Time: k.now, Expires: k.now.Add(k.lifetime)}); err != nil {
+					return err
+				}
+			}
+			recent = s.recent
+			return s.dropExcess()
 		})
 		if err != nil {
 			return err
@@ -99,7 +105,7 @@ func (l Log) keepMoments(ctx context.Context, a manuscriptlog.Archive, now time.
 	if len(found.open) == 0 {
 		return nil
 	}
-	return l.Update(ctx, func(s *Set) error {
+	return k.update(func(s *Set) error {
 		for _, r := range found.open {
 			s.noteOpenRun(r)
 		}
@@ -107,12 +113,82 @@ func (l Log) keepMoments(ctx context.Context, a manuscriptlog.Archive, now time.
 	})
 }
 
-func (s *Set) addMoment(a manuscriptlog.Archive, m moment, v Version) error {
+// search returns what the archive holds, and the moments that are to get a version now, in order.
+func (k keeper) search() (found *search, due []moment, err error) {
+	// The first search saves many cuts from reading the versions.
+	known := new(Set)
+	searchOnce := func() (err error) {
+		found, err = searchArchive(k.archive, known)
+		return err
+	}
+	if err := k.log.compute(searchOnce); err != nil || len(found.moments) == 0 && !found.crossesCut {
+		return found, nil, err
+	}
+	err = k.step(func(ctx context.Context) (err error) {
+		known, err = k.log.Load(ctx)
+		return err
+	})
+	if errors.Is(err, errUndecodable) && len(found.moments) == 0 {
+		return new(search), nil, nil // damaged versions must not stop every cut that follows a correction
+	}
+	if err == nil {
+		err = k.log.compute(searchOnce)
+	}
+	if err == nil && len(found.moments) > maxMoments {
+		err = k.log.compute(func() error { return found.start.makeExact(k.archive) })
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	due = slices.DeleteFunc(found.thatFit(), func(m moment) bool { return slices.Contains(known.handled, m.id) })
+	return found, mostNeeded(due, k.most), nil
+}
+
+// thatFit returns the moments in order, less those whose versions would only push out each other. There is room for few
+// versions of a text that is stored whole, and each takes seconds.
+func (s *search) thatFit() []moment {
+	var usual, whole []moment
+	for _, m := range s.moments {
+		if 2*(s.start.length+m.growth) > maxCompared {
+			whole = append(whole, m)
+		} else {
+			usual = append(usual, m)
+		}
+	}
+	return mostNeeded(append(usual, mostNeeded(whole, maxMoments)...), maxAutomatic)
+}
+
+// mostNeeded returns up to n moments, in order. Those within their writer's share come first, and then the largest. It
+// always keeps the earliest, as its version has all the text that is older.
+func mostNeeded(moments []moment, n int) []moment {
+	slices.SortStableFunc(moments, byPoint)
+	if len(moments) <= n {
+		return moments
+	}
+	spared := withinShares(moments, n, func(m moment) (int, int) { return m.member, 1 })
+	var kept, rest []moment
+	for i, m := range moments {
+		if spared[i] {
+			kept = append(kept, m)
+		} else {
+			rest = append(rest, m)
+		}
+	}
+	slices.SortStableFunc(rest, func(a, b moment) int { return cmp.Compare(b.size, a.size) })
+	kept = append(kept, rest...)[:n]
+	slices.SortStableFunc(kept, byPoint)
+	return kept
+}
+
+func byPoint(a, b moment) int { return a.point.compare(b.point) }
+
+// addMoment leaves it to the caller to drop what is beyond the limits.
+func (s *Set) addMoment(replay *replayer, m moment, v Version) error {
 	if slices.Contains(s.handled, m.id) {
 		return nil // another server was quicker
 	}
 	s.handled = append(s.handled, m.id)
-	state, err := stateAt(a, m.point)
+	state, err := replay.stateAt(m.point)
 	if err != nil || state.Doc.Len() == 0 {
 		return err
 	}
@@ -125,7 +201,7 @@ func (s *Set) addMoment(a manuscriptlog.Archive, m moment, v Version) error {
 		// The deletion may be that of text which verdicts had hidden, and then the version is there to bring it back.
 		reading = reading.Undropped()
 	}
-	_, err = s.Add(v, reading.Pack())
+	_, err = s.add(v, reading.Pack())
 	return err
 }
 
@@ -170,7 +246,7 @@ func searchArchive(a manuscriptlog.Archive, known *Set) (s *search, err error) {
 			f.entry(index, e.Member, e.Edits)
 		case manuscriptlog.Fallback:
 			id := momentID(e.Replica, index, 0)
-			s.moments = append(s.moments, moment{id, point{index, 0}, Fallback, e.Member, largeDeletion})
+			s.moments = append(s.moments, moment{id, state{point{index, 0}, f.growth}, Fallback, e.Member, largeDeletion})
 		case manuscriptlog.Cut: // the next cut's search starts here, and must find the same runs
 			f = s.crossCut(f)
 		case manuscriptlog.Adopt:
@@ -183,7 +259,7 @@ func searchArchive(a manuscriptlog.Archive, known *Set) (s *search, err error) {
 			loss := run{state: state{growth: f.growth}, deleted: f.growth - growth}
 			if loss.large(s.start.length) {
 				id := momentID(adopted.Ledger.Index, adopted.Ledger.Position().Term, index)
-				s.moments = append(s.moments, moment{id, point{index, 0}, Deletion, nobody, loss.deleted})
+				s.moments = append(s.moments, moment{id, state{point{index, 0}, f.growth}, Deletion, nobody, loss.deleted})
 			}
 			f = s.restart(f, growth)
 		case manuscriptlog.Erase:
@@ -230,7 +306,7 @@ func (s *search) judgeRuns(a manuscriptlog.Archive) error {
 			}
 		}
 		if r.large(s.start.length) {
-			s.moments = append(s.moments, moment{stampID(r.stamp), r.point, Deletion, r.member, r.carried + r.deleted})
+			s.moments = append(s.moments, moment{stampID(r.stamp), r.state, Deletion, r.member, r.carried + r.deleted})
 		} else if isOpen {
 			s.crossesCut = true
 			s.open = append(s.open, openRun{last, r.carried + r.deleted})
@@ -297,30 +373,6 @@ func eachEntry(a manuscriptlog.Archive, after uint64, f func(index uint64, e *ma
 		after = max(after, segment.Last)
 	}
 	return nil
-}
-
-var errFound = errors.New("found")
-
-// stateAt replays an archive up to a point. The ledger stops short of the entry that the point is in.
-func stateAt(a manuscriptlog.Archive, p point) (manuscriptlog.State, error) {
-	state, err := a.At(p.entry - 1)
-	if err != nil || p.edit == 0 {
-		return state, err
-	}
-	err = eachEntry(a, p.entry-1, func(_ uint64, e *manuscriptlog.Entry) error {
-		return state.Doc.Batch(func() error {
-			for _, edit := range e.Edits[:p.edit] {
-				if err := state.Doc.Apply(edit); err != nil && !errors.Is(err, text.ErrInvalid) {
-					return err
-				}
-			}
-			return errFound
-		})
-	})
-	if errors.Is(err, errFound) {
-		err = nil
-	}
-	return state, err
 }
 
 // maxMarkBytes bounds a reading's marks, each counted on every piece of text that it covers.

@@ -115,3 +115,37 @@ func TestABurstSparesAnEarlierOne(t *testing.T) {
 		t.Error("her second draft is gone")
 	}
 }
+
+// One cut keeps two drafts. Mallory's stream is slower than that, and may have filled the versions beforehand. Each of
+// her laptops has another name.
+func TestAStreamOfVersionsSparesEarlierOnes(t *testing.T) {
+	for _, c := range []struct {
+		deleter     string
+		noiseBefore int
+	}{{"mallory/desk", 0}, {"ann/desk", maxAutomatic}} {
+		ctx, log, minutes := t.Context(), Of(new(store.Memory), "novel"), 0
+		var drafts []int
+		keep := func(s *Set, author, words string) int {
+			v := madeAt(Deletion, time.Duration(minutes)*time.Minute)
+			v.Author = author
+			return must(s.Add(v, delta.Delta{{Insert: words}})).ID
+		}
+		stream := func(s *Set, n int) {
+			for range n {
+				minutes++
+				keep(s, fmt.Sprint("mallory/", minutes), fmt.Sprint("Noise ", minutes))
+			}
+		}
+		must(0, log.Update(ctx, func(s *Set) error {
+			stream(s, c.noiseBefore)
+			drafts = []int{keep(s, c.deleter, "One draft."), keep(s, c.deleter, "Another.")}
+			stream(s, maxAutomatic)
+			return nil
+		}))
+		for _, id := range drafts {
+			if _, err := must(log.Load(ctx)).Read(id); err != nil {
+				t.Errorf("a draft that %s deleted after %d others: %v", c.deleter, c.noiseBefore, err)
+			}
+		}
+	}
+}

@@ -7,8 +7,10 @@
 //	reading.go    a text whose long comments are set aside, since a Delta would repeat them too often
 //	log.go        how a Set is stored, and changed safely by several servers
 //	patch.go      the bytes of one patch
+//	diff.go       finding it quickly
 //	deletions.go  finding the moments in a manuscript's log that deserve a version
 //	automatic.go  keeping versions of those moments
+//	replay.go     reading the text at each of them
 //	notes.go      what one search for them leaves for the next
 //	bases.go      the texts with which a late laptop's is compared after a restore
 //	compare.go    comparing two readings, and restoring a passage
@@ -22,6 +24,7 @@ import (
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 )
 
 // A Reason says why a version was kept. All but Named are automatic, and expire.
@@ -92,7 +95,18 @@ type Set struct {
 
 	stored  extent // how much of the above is in the store
 	rewrite bool   // something that is stored has changed, so adding to it is not enough
+
+	recent knownReading // the one that was last encoded, which the next usually builds on
 }
+
+// A knownReading saves reading a version from the start of its chain.
+type knownReading struct {
+	id      int
+	digest  string
+	reading delta.Delta
+}
+
+func (k knownReading) isOf(v Version) bool { return k.id == v.ID && k.digest == v.Digest }
 
 type extent struct{ versions, handled int }
 
@@ -108,7 +122,10 @@ func (s *Set) Get(id int) (Version, bool) {
 }
 
 func (s *Set) index(id int) int {
-	return slices.IndexFunc(s.versions, func(v Version) bool { return v.ID == id })
+	if i, found := slices.BinarySearchFunc(s.versions, id, func(v Version, id int) int { return v.ID - id }); found {
+		return i
+	}
+	return -1
 }
 
 // Find returns the newest version whose reading has a digest.
@@ -127,8 +144,15 @@ func (s *Set) Read(id int) (delta.Delta, error) {
 	if !ok {
 		return nil, ErrNotFound
 	}
+	if s.recent.isOf(wanted) {
+		return s.recent.reading, nil
+	}
 	var patches []delta.Delta
 	for v := wanted; ok; v, ok = s.Get(v.parent) {
+		if s.recent.isOf(v) {
+			patches = append(patches, s.recent.reading)
+			break
+		}
 		patch, err := decodePatch(v.patch)
 		if err != nil {
 			return nil, fmt.Errorf("version %d: %w", v.ID, err)
@@ -164,6 +188,14 @@ func (s *Set) EachAttribute(f func(delta.Attribute)) error {
 // complete. If an existing version already serves the purpose, Add returns that one instead.
 // It leaves expired versions to Log.Sweep, since the Time may be that of a wrong clock.
 func (s *Set) Add(v Version, reading delta.Delta) (Version, error) {
+	v, err := s.add(v, reading)
+	if err != nil {
+		return v, err
+	}
+	return v, s.dropExcess()
+}
+
+func (s *Set) add(v Version, reading delta.Delta) (Version, error) {
 	v.Length, v.Digest = Unpack(reading).Text.Len(), reading.Digest()
 	if same, ok := s.equivalent(v); ok {
 		return s.prolong(same, v), nil
@@ -180,7 +212,7 @@ func (s *Set) Add(v Version, reading delta.Delta) (Version, error) {
 	if v.Reason == Import {
 		s.Note(factRecorded, v.ID)
 	}
-	return v, s.dropExcess()
+	return v, nil
 }
 
 // equivalent finds a version that makes a new one needless. For example, an import that deletes a chapter is preceded
@@ -242,6 +274,7 @@ func (s *Set) encode(v *Version, reading delta.Delta, earlier []Version) error {
 			break
 		}
 	}
+	s.recent = knownReading{v.ID, v.Digest, reading}
 	return nil
 }
 
@@ -253,7 +286,7 @@ func (s *Set) patchFrom(parent int, reading delta.Delta, digest string) (_ []byt
 		if base, err = s.Read(parent); err != nil {
 			return nil, err
 		}
-		patch = delta.Diff(base, reading)
+		patch = quickDiff(base, reading)
 	}
 	encoded := encodePatch(patch)
 	if back, err := decodePatch(encoded); err != nil || delta.Compose(base, back).Digest() != digest {
@@ -354,34 +387,74 @@ func (s *Set) fullOfNamed() bool {
 // dropExcess drops automatic versions until the rest are within their limits.
 func (s *Set) dropExcess() error {
 	for {
-		largest := slices.MaxFunc(s.versions, func(a, b Version) int { return a.Bytes() - b.Bytes() })
-		count, bytes := s.measure(false)
-		if count <= maxAutomatic && bytes <= max(minAutomaticBytes, automaticShare*largest.Bytes()) {
+		// Removing several together reads their chain only once.
+		rest := Set{versions: s.List()}
+		for victim := rest.leastNeeded(); victim >= 0; victim = rest.leastNeeded() {
+			rest.versions = slices.Delete(rest.versions, victim, victim+1)
+		}
+		if len(rest.versions) == len(s.versions) {
 			return nil
 		}
-		victim := s.leastNeeded()
-		if err := s.Remove(func(v Version) bool { return v.ID == victim }); err != nil {
+		if err := s.Remove(func(v Version) bool { return rest.index(v.ID) < 0 }); err != nil {
 			return err
 		}
 	}
 }
 
-// leastNeeded returns the ID of an automatic version other than the newest: the oldest export's, which guards against no
-// loss, or else one that came soonest after another, of the latest such burst. So a burst pushes out its own, and not those of the
-// text that it has destroyed. Any two versions are within the limits, so there is always one to return.
-func (s *Set) leastNeeded() (id int) {
-	var shortest time.Duration
-	var madeAt time.Time
-	for i, v := range s.versions[:len(s.versions)-1] {
-		if v.Reason == Export {
-			return v.ID
-		}
-		if v.Reason == Named || i == 0 {
-			continue
-		}
-		if gap := v.Time.Sub(s.versions[i-1].Time).Abs(); id == 0 || gap < shortest || gap == shortest && v.Time.After(madeAt) {
-			id, shortest, madeAt = v.ID, gap, v.Time
+// leastNeeded returns the index of the automatic version that is to go, or -1 if they are within their limits. It is the
+// oldest export's, which guards against no loss. Or else it is beyond its author's share, so that a stream of versions
+// pushes out only its own. Of those it is the one that came soonest after another, in the latest such burst, which leaves a
+// version from shortly before. It is never the newest, as any two versions are within the limits.
+func (s *Set) leastNeeded() int {
+	largest := 0
+	for _, v := range s.versions {
+		largest = max(largest, v.Bytes())
+	}
+	room, takes := maxAutomatic, func(Version) int { return 1 }
+	if count, bytes := s.measure(false); count <= room {
+		if room, takes = max(minAutomaticBytes, automaticShare*largest), Version.Bytes; bytes <= room {
+			return -1
 		}
 	}
-	return id
+	older := s.versions[:len(s.versions)-1]
+	if i := slices.IndexFunc(older, func(v Version) bool { return v.Reason == Export }); i >= 0 {
+		return i
+	}
+	var automatic []int
+	for i, v := range older {
+		if v.Reason != Named {
+			automatic = append(automatic, i)
+		}
+	}
+	spared := withinShares(automatic, room, func(i int) (string, int) {
+		return manuscriptlog.SubjectOf(older[i].Author), takes(older[i])
+	})
+	gap := func(i int) time.Duration { return older[i].Time.Sub(older[i-1].Time).Abs() }
+	victim := -1
+	for n, i := range automatic {
+		if spared[n] {
+			continue
+		}
+		if victim < 0 || gap(i) < gap(victim) || gap(i) == gap(victim) && older[i].Time.After(older[victim].Time) {
+			victim = i
+		}
+	}
+	return victim
+}
+
+// withinShares reports which items are safe from those that follow. Half of the room is divided equally among the writers,
+// and an item is safe if its writer's share holds it and all of theirs before it. So is the very first.
+func withinShares[T any, W comparable](items []T, room int, of func(T) (writer W, takes int)) []bool {
+	taken := map[W]int{}
+	for _, item := range items {
+		writer, _ := of(item)
+		taken[writer] = 0
+	}
+	spared := make([]bool, len(items))
+	for i, item := range items {
+		writer, takes := of(item)
+		taken[writer] += takes
+		spared[i] = i == 0 || taken[writer] <= room/2/len(taken)
+	}
+	return spared
 }

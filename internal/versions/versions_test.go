@@ -192,8 +192,8 @@ func TestAutomaticVersionsStayWithinTheirBytesAndNamedOnesStay(t *testing.T) {
 	for _, v := range set.List() {
 		ids = append(ids, v.ID)
 	}
-	// The export went first, and then the oldest.
-	if _, bytes := set.measure(false); bytes > minAutomaticBytes || !slices.Equal(ids, []int{1, 3, 5, 6, 7, 8}) {
+	// The export went first, and then the oldest beyond their writer's share.
+	if _, bytes := set.measure(false); bytes > minAutomaticBytes || !slices.Equal(ids, []int{1, 2, 3, 6, 7, 8}) {
 		t.Errorf("versions %v remain, and the automatic ones take %d bytes", ids, bytes)
 	}
 }
