@@ -14,6 +14,9 @@ import (
 type Author struct {
 	Replica uint64
 	Types   Types // nil means DefaultTypes
+
+	// Ignores, if set, says which marks the author has not read. Text that it inserts under one keeps it.
+	Ignores func(delta.Attribute) bool
 }
 
 // ErrRange is wrapped by the error for a position or length that does not fit the text.
@@ -350,6 +353,7 @@ func (p *editWriter) removeInherited(at, n int, want delta.Attributes) {
 			shown = shown[1:]
 		}
 		stays := want.Get(has.Type, has.Name) != "" || hidden && (has.Name != "" && wantsNamed || has.Name == "" && wantsUnnamed)
+		stays = stays || p.Ignores != nil && p.Ignores(has)
 		if !stays || p.Types.of(has).carrier() != "" {
 			keys = append(keys, p.key(id))
 		}

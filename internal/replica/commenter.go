@@ -44,13 +44,8 @@ func (m *Manuscript) awaitsLostWords(next manuscriptlog.State, check outboxCheck
 	if check.mismatch != diverged || !next.Ledger.Recovery.Open || !m.onlyComments(check) || next.Doc == nil {
 		return false
 	}
-	current, ok := m.read(next.Doc)
-	if !ok {
-		return false // the fallback will say so
-	}
-	mine, limit := m.readOwn()
-	base, _ := m.ownChange(check.logged, limit)
-	_, skipped := moveAnchors(base, mine, current, true)
+	read := m.read(next.Doc, check.logged)
+	_, skipped := moveAnchors(read.base, read.mine, read.current, true)
 	return len(skipped) > 0
 }
 

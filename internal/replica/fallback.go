@@ -137,17 +137,12 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 		return r, errMustAsk
 	}
 
-	current, ok := m.read(next.Doc)
-	if !ok {
-		m.refusal = protocol.Refuse(protocol.TooLarge, "too many marks overlap for this laptop to merge its edits by paragraphs")
-		return r, errMustAsk
-	}
-	mine, limit := m.readOwn()
-	if !unsent && mine.Equal(current) {
+	read := m.read(next.Doc, check.logged)
+	if !unsent && read.alike {
 		return r, nil
 	}
+	base, change, mine, current := read.base, read.change, read.mine, read.current
 	notice := Notice{Kind: FellBack, Reason: check.mismatch.String(), Copy: mine}
-	base, change := m.ownChange(check.logged, limit)
 	if check.mismatch == diverged && m.isMerged() {
 		current = recovered.Unmarked(base, current)
 	}
@@ -175,9 +170,13 @@ func (m *Manuscript) fallBack(next manuscriptlog.State, check outboxCheck) (repl
 	if doubts := recovered.Describe(patch, notice.Skipped); doubts != "" {
 		notice.Reason += "; " + doubts
 	}
+	if read.leftOut || len(read.aside) > 0 && check.mismatch == diverged {
+		notice.Reason += "; so many marks overlap that the longest have been left as the service has them"
+	}
 
 	var err error
-	notice.Edits, err = next.Doc.Edit(text.Author{Replica: protocol.ReplicaID(m.id, r.nonce), Types: m.options.Types}, patch)
+	author := text.Author{Replica: protocol.ReplicaID(m.id, r.nonce), Types: m.options.Types, Ignores: read.aside.has}
+	notice.Edits, err = next.Doc.Edit(author, patch)
 	if err != nil {
 		return r, fmt.Errorf("merging by paragraphs: %w", err)
 	}
@@ -213,11 +212,11 @@ func (m *Manuscript) noticeOfLoss(next manuscriptlog.State) *Notice {
 		}
 		reason = "the service has forgotten this laptop, and cannot tell whether it has its edits"
 	}
-	mine, _ := m.readOwn()
-	if current, ok := m.read(next.Doc); len(mine) == 0 || ok && mine.Equal(current) {
+	read := m.read(next.Doc, len(m.outbox.items))
+	if len(read.mine) == 0 || read.alike {
 		return nil
 	}
-	return &Notice{Kind: FellBack, Reason: reason, Copy: mine}
+	return &Notice{Kind: FellBack, Reason: reason, Copy: read.mine}
 }
 
 // noticeOfMissingWords is for an old copy of a disk, whose edits have all been logged as far as it can tell. But the laptop
@@ -227,61 +226,13 @@ func (m *Manuscript) noticeOfMissingWords(next manuscriptlog.State, check outbox
 	if check.proven == check.logged {
 		return nil
 	}
-	mine, limit := m.readOwn()
-	_, change := m.ownChange(check.proven, limit)
+	read := m.read(next.Doc, check.proven)
+	mine, change := read.mine, read.change
 	since := delta.DiffWords(delta.Delta{{Insert: mine.Text()}}, delta.Delta{{Insert: next.Doc.Text()}})
 	if len(delta.Compose(change, since).Text()) == len(change.Text())+len(since.Text()) {
 		return nil
 	}
 	return &Notice{Kind: FellBack, Reason: forked.String() + "; some words that were typed on it are not in the text", Copy: mine}
-}
-
-// read returns a text with all its marks, since the fallback writes those back. It fails only on a laptop that limits
-// the marks it shows, if very many overlap.
-func (m *Manuscript) read(doc *text.Doc) (_ delta.Delta, ok bool) {
-	if m.options.MarkLimit == 0 {
-		return doc.Unlimited(), true
-	}
-	reading, err := manuscriptlog.ReadWhole(doc)
-	return reading, err == nil
-}
-
-// fewMarks is the limit on a text of the laptop's own that is too heavily marked to read whole.
-const fewMarks = 8
-
-// readOwn returns the laptop's text, and the limit on marks that it was read with, or 0.
-//
-// Suppose that a co-editor buried the book in comments, and an operator has put an earlier version in its place. The
-// laptop's edits must still come back, though it cannot afford to read its own copy. So its paragraphs come back with
-// only some of their marks. That deletes nothing of the current text: a paragraph that lacks marks matches none there.
-func (m *Manuscript) readOwn() (mine delta.Delta, limit int) {
-	if mine, ok := m.read(m.state.Doc); ok {
-		return mine, 0
-	}
-	doc := m.state.Doc.Clone()
-	doc.LimitMarks(fewMarks)
-	return doc.Delta(), fewMarks
-}
-
-// ownChange returns the laptop's version without its unsent edits, and just what those do to it. The first few items of
-// the outbox have been logged.
-func (m *Manuscript) ownChange(logged, markLimit int) (base, change delta.Delta) {
-	doc := m.state.Doc.Logged()
-	doc.LimitMarks(markLimit)
-	_ = overlay(doc, m.outbox.items[:logged]) // they all show already, so they fit
-	base = doc.Delta()
-	var patches []delta.Delta
-	doc.WatchLimited(markLimit, func(patch delta.Delta) { patches = append(patches, patch) })
-	_ = overlay(doc, m.outbox.items[logged:])
-	return base, composeAll(patches)
-}
-
-// composeAll works by halves, so that a long backlog does not cost its square.
-func composeAll(patches []delta.Delta) delta.Delta {
-	if len(patches) <= 1 {
-		return slices.Concat(patches...)
-	}
-	return delta.Compose(composeAll(patches[:len(patches)/2]), composeAll(patches[len(patches)/2:]))
 }
 
 // appendTo returns the patch that inserts one document at the end of another.

@@ -13,9 +13,7 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/lab/siege"
-	"github.com/stetsync/stet/internal/lab/slow"
 	"github.com/stetsync/stet/internal/limits"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -304,8 +302,9 @@ func TestConnectionsWithoutATokenKeepNoLaptopOut(t *testing.T) {
 	w.expectOpens()
 }
 
-// Cleo's own copy is by then too heavily marked for the fallback to read whole. Only a laptop with a MarkLimit gives that up.
+// Cleo's own copy is by then too heavily marked for the fallback to read whole.
 func TestAnOfflineEditOutlivesTheRestoreOfABookThatWasBuriedInComments(t *testing.T) {
+	returnToARestoredBook(t, 4000, 0)
 	returnToARestoredBook(t, 4000, text.UsualMarkLimit)
 }
 
@@ -314,10 +313,29 @@ func TestALaptopWithoutAMarkLimitKeepsItsOfflineEditToABuriedBook(t *testing.T) 
 }
 
 func TestALaptopWithoutAMarkLimitCanAffordToLeaveABuriedBook(t *testing.T) {
-	slow.Test(t)
-	knownbug.Open(t, "FL1")
-	if took := returnToARestoredBook(t, 4000, 0); took > 1500 { // with a limit it is 500
+	if took := returnToARestoredBook(t, 4000, 0); took > 1500 {
 		t.Errorf("her return has allocated %d MiB", took)
+	}
+}
+
+func TestARetiredLaptopBringsItsEditIntoABookThatIsStillBuried(t *testing.T) {
+	const comments = 4000
+	w := newTown(t, limits.Config{})
+	laptop := w.Laptop(client.Options{Token: w.tokenOf("cleo"), Name: "desk", MarkLimit: text.UsualMarkLimit})
+	m := w.Synced(laptop, book)
+	w.ok(m.Insert(0, "A"))
+	w.ok(m.WaitSynced(w.Ctx))
+	w.attackOnce("nested-comments", comments)
+	w.Eventually("Cleo has the comments", func() bool { return len(m.Marks()) == comments })
+	laptop.SetOffline(true)
+	w.ok(m.Insert(m.Len()/2, " Written offline."))
+	w.Do(200, w.Admin, "DELETE", "laptops/cleo%2Fdesk", "")
+
+	laptop.SetOffline(false)
+	w.ok(m.WaitSaved(w.Ctx))
+	w.Eventually("Ann has Cleo's text", func() bool { return w.attacked.Text() == m.Text() })
+	if got := len(w.attacked.Marks()); got != comments || !strings.Contains(m.Text(), "Written offline.") {
+		t.Errorf("there are %d marks on %.80q", got, m.Text())
 	}
 }
 
