@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -462,5 +463,32 @@ func TestAFloodOfDeletionsLeavesRoomForAnotherWritersVersion(t *testing.T) {
 	n.cut()
 	if _, kept := apitest.Must(n.Servers[0].Versions("book").Load(n.Ctx)).Find(before); !kept {
 		t.Error("Ann's draft has no version")
+	}
+}
+
+// When each version took a replay and a comparison of all the words, cuts fell minutes behind a burst of deletions. The work
+// is measured by what it allocates, which a busy machine does not change. So this test must not run beside others.
+func TestACutDoesLittleWorkForEachLargeDeletion(t *testing.T) {
+	const deletions, mostPerLetter = 48, 60 // bytes; it takes 20, and took over 160
+	s := apitest.New(t, 1).Start(server.Config{Store: new(store.Memory), Partitions: 1, KeepVersions: time.Hour, CutMin: 1 << 30})
+	n := &versionedNovel{s, t, s.Synced(s.Laptop(client.Options{}), "book")}
+	var book strings.Builder
+	for i := range 50_000 {
+		fmt.Fprint(&book, i, " ")
+	}
+	n.saved(n.doc.Insert(0, book.String()))
+	n.cut()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for i := range deletions {
+		draft, at := pageOfText(fmt.Sprint("draft", i)), i*100_003%book.Len()
+		n.saved(n.doc.Insert(at, draft))
+		n.saved(n.doc.Delete(at, len(draft)))
+	}
+	n.cut()
+	runtime.ReadMemStats(&after)
+	kept := len(apitest.Must(s.Servers[0].Versions("book").Load(s.Ctx)).List())
+	if each := int(after.TotalAlloc-before.TotalAlloc) / deletions / book.Len(); kept != deletions || each > mostPerLetter {
+		t.Errorf("there are %d versions, and each has allocated %d bytes for each letter of the book", kept, each)
 	}
 }

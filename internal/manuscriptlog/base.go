@@ -50,6 +50,25 @@ func (a Archive) Bases() (bases []Base, err error) {
 	return bases, err
 }
 
+// TypedSince reports for each character of a state that includes the base whether it was surely typed after it.
+func (b Base) TypedSince(l *Ledger, doc *text.Doc) []bool {
+	lastBefore := map[uint64]text.Stamp{} // for each replica that may have written since: its last stamp in the base, if any
+	for _, m := range l.Members {
+		was := b.Ledger.Member(m.ID)
+		for _, w := range m.writers {
+			if w.first > was.Count {
+				lastBefore[w.replica] = text.Stamp{}
+			} else if w.replica == was.Last.Replica {
+				lastBefore[w.replica] = was.Last
+			}
+		}
+	}
+	return doc.TypedSince(b.Ledger.Newest().Cut, func(s text.Stamp) bool {
+		last, known := lastBefore[s.Replica]
+		return known && (s.Cut > last.Cut || s.Cut == last.Cut && s.Tick > last.Tick)
+	})
+}
+
 func readState(s State, err error) (delta.Delta, error) {
 	if err != nil {
 		return nil, err

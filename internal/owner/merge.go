@@ -154,7 +154,11 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	case f.ledger.Erasures != m.ledger.Erasures || slices.ContainsFunc(bases, isForeign):
 		bringIn = recovered.MergeMarking // this log has text of another lost one, and the offered state may have merged that too
 	}
-	patch, skipped := bringIn(baseText, mine, currentText)
+	var typed []bool
+	if len(repeatsOf(m.ledger, f.ledger)) == 0 { // or else this log has typed some of the same
+		typed = from.TypedSince(f.ledger, offered)
+	}
+	patch, skipped := bringIn(baseText, mine, currentText, typed...)
 	if m.edits, err = current.Doc.Edit(text.Author{Replica: protocol.ReplicaID(m.member, 0)}, patch); err == nil {
 		m.base = &manuscriptlog.Base{Ledger: f.ledger, Text: func() (delta.Delta, error) { return mine, nil }}
 		m.base.Note = recovered.DescribeMerge(baseText, currentText, patch, skipped)

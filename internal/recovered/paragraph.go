@@ -19,7 +19,7 @@ type paragraph struct {
 	id          rune // the same for equal paragraphs
 	unmarkedID  rune // the same for paragraphs that are equal but for the recovered mark
 	placeholder bool // it is the empty stretch before the line break that a text starts with
-	typedIn     bool // it is in a passage's result, and the laptop has typed some of its words
+	typedIn     bool // it is the laptop's, which has typed some of its words
 }
 
 // edgeWords returns the paragraph's first word and its last, or "" if it has none.

@@ -106,14 +106,19 @@ func (m *merger) divide(change delta.Delta) (passages []passage) {
 }
 
 // compare returns the passages that turn the base into another version. It pairs the paragraphs that surely have the same
-// words. What lies between two pairs is replaced as a whole, so all of it counts as typed.
+// words. What lies between two pairs is replaced as a whole, so all of it counts as typed. So is a paragraph that was
+// typed again just as it was, if others have changed it.
 func (m *merger) compare(mine []paragraph) (passages []passage) {
 	a, b := m.table.unformatted(m.base), m.table.unformatted(mine)
 	eachStretch(withTwinsInPlace(matchSurely(a, b), a, b), len(mine), func(from, to pair) {
 		if from != to {
 			passages = append(passages, m.replacing(from.a, to.a, mine[from.b:to.b]))
 		}
-		if to.a < len(m.base) && m.base[to.a].id != mine[to.b].id {
+		switch {
+		case to.a == len(m.base):
+		case mine[to.b].typedIn && m.inCurrent[to.a] == unmatched:
+			passages = append(passages, m.replacing(to.a, to.a+1, mine[to.b:to.b+1]))
+		case m.base[to.a].id != mine[to.b].id:
 			passages = append(passages, m.reformatting(to.a, mine[to.b]))
 		}
 	})

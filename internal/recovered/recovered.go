@@ -61,20 +61,29 @@ func Propose(base, change, current delta.Delta) (patch delta.Delta, skipped []Sk
 
 // Merge is Complete for two versions whose edits are not known. A paragraph whose words differ counts as deleted and typed
 // anew. Were its words compared, the new one would be built from letters of the old, which a co-editor may be deleting.
-func Merge(base, mine, current delta.Delta) (patch delta.Delta, skipped []Skipped) {
-	return newMerger(base, current).mergeVersion(mine, current)
+//
+// If given, typed says for each character of mine whether it is known to be newer than the base. Such words may read just as
+// the old ones did, but no co-editor has deleted them.
+func Merge(base, mine, current delta.Delta, typed ...bool) (patch delta.Delta, skipped []Skipped) {
+	return newMerger(base, current).mergeVersion(mine, current, typed)
 }
 
 // MergeMarking is Merge for two versions that may have more in common than the base. A paragraph that mine has added may be
 // anywhere in current, and in any form, so each is marked.
-func MergeMarking(base, mine, current delta.Delta) (patch delta.Delta, skipped []Skipped) {
+func MergeMarking(base, mine, current delta.Delta, typed ...bool) (patch delta.Delta, skipped []Skipped) {
 	m := newMerger(base, current)
 	m.marksAdded = true
-	return m.mergeVersion(mine, current)
+	return m.mergeVersion(mine, current, typed)
 }
 
-func (m *merger) mergeVersion(mine, current delta.Delta) (delta.Delta, []Skipped) {
-	passages := m.compare(m.table.split(mine))
+func (m *merger) mergeVersion(mine, current delta.Delta, typed []bool) (delta.Delta, []Skipped) {
+	paragraphs := m.table.split(mine)
+	for i, at := 0, 0; i < len(paragraphs) && typed != nil; i++ {
+		end := at + paragraphs[i].content.Len() - 1 // its line break does not count
+		paragraphs[i].typedIn = slices.Contains(typed[at:end], true)
+		at = end + 1
+	}
+	passages := m.compare(paragraphs)
 	if mine.Equal(current) {
 		return nil, m.allPresent(passages)
 	}
@@ -151,7 +160,7 @@ func Describe(patch delta.Delta, skipped []Skipped) string {
 	return strings.Join(parts, "; ")
 }
 
-// DescribeMerge is Describe for a result of Merge, which cannot see that words were deleted and typed again. That matters
+// DescribeMerge is Describe for a result of Merge, which may not know that words were deleted and typed again. That matters
 // if others have changed their paragraph.
 func DescribeMerge(base, current, patch delta.Delta, skipped []Skipped) string {
 	said := Describe(patch, skipped)

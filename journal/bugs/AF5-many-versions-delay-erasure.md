@@ -12,4 +12,4 @@ cut's work, whatever it had to erase. So the next cut had more versions to make,
 
 **Test.** `make audit-browser SEED=23102`.
 
-**Cost.** LD4 is open again.
+**Cost.** LD4 was open again, until each version had become cheap.

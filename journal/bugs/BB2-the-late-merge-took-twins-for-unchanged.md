@@ -1,5 +1,7 @@
 # BB2: the owner's late merge took twins and splices for unchanged paragraphs
 
+**Fixed, but for one case that no method can close.**
+
 **How it showed.** With tiny vocabularies it lost a word more often than the laptop's fallback; see [BR5](BR5-the-fallback-takes-equal-words-for-the-same.md).
 
 **Cause.** It paired the base with the current text only where that was sure, but with the laptop's text by a plain diff. So it took "He left." for
@@ -10,14 +12,24 @@ untouched where the laptop had spliced it from two paragraphs, or had kept the o
 | merges of 100,000 that lose a word and do not list it; vocabulary | 2 | 3 | 10 |
 | --- | --: | --: | --: |
 | before | 10 | 11 | 7 |
-| **now** | **6** | **6** | **3** |
+| after this fix | 6 | 6 | 3 |
 | the laptop's fallback | 4 | 4 | 2 |
 | release 1.0 | 6 | 6 | 2 |
 
-**What stays.** In each of the 15, somebody deleted words and typed the same again. If that was a co-editor, it is BR5's rest, and the notice warned already.
-If it was in the lost log, the owner has the same three texts as if nothing had been typed, so it cannot match the fallback, which has the patch.
-Those words go with a co-editor's deletion. The notice now warns of this whenever others have changed a paragraph of the base, and the laptop's copy has them.
+In each of the 15, somebody deleted words and typed the same again. If that was a co-editor, it is BR5's rest. If it was in the lost log, the three
+texts are the same as if nothing had been typed.
 
-**Tests.** `TestMergeTakesNoTwinOrSpliceForAnUnchangedParagraph`, `TestMergeWarnsOfTypingThatItCannotSee`, and `TestMergeListsNoDeletionOfAParagraphThatTheLaptopHas`.
+**A second fix** looks beyond the texts. The offered state knows of many characters when they were logged, and by whom (`Base.TypedSince`). A paragraph with
+words that are surely newer than the base counts as typed, as in the laptop's fallback. If others have changed it, it is added as recovered. Where all typing is
+known, VE_NUMBERS of the same merges lose a word, which is no more than in the fallback. This is left out if an import has been repeated, since both logs have typed that.
 
-**Cost.** With ten words, 25.5% of these merges are exact, where 25.9% were.
+**What stays, and the proof.** A cut forgets a character's age unless a pin needs it. So two cuts later the state is the same, in its snapshot and in its counts of
+edits, as if the laptop had typed the words after the old ones and deleted the new ones again. There the co-editor's deletion must stand (SY3), so it does here.
+Keeping all such words would bring back every paragraph that anybody had deleted or changed since the restore. The notice warns whenever others have changed a
+paragraph of the base, and the laptop's copy has the words.
+
+**Tests.** The story `recovery-merges-words-that-were-typed-again`, `TestMergeKeepsWordsThatItKnowsWereTypedAgain`, `TestMergeTakesNoTwinOrSpliceForAnUnchangedParagraph`,
+`TestMergeWarnsOfTypingThatItCannotSee` and `TestMergeListsNoDeletionOfAParagraphThatTheLaptopHas`. What stays is
+`TestALateMergeKeepsWordsThatWereTypedAgainLongAgo`, marked as expected to fail.
+
+**Cost.** With ten words, 25.5% of these merges are exact, where 25.9% were. A paragraph that was deleted and brought back by undo in the lost log counts as typed too.

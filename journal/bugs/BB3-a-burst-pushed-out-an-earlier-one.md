@@ -1,9 +1,17 @@
-# BB3: a burst of versions pushed out an earlier, honest one's
+# BB3: later versions pushed out an earlier, honest one
 
 **How it showed.** By reading [LD2](LD2-versions-were-pushed-out.md)'s fix. Ann deletes two drafts, and one cut keeps both. Later, 1,000 versions of noise push out the second.
 
-**Cause.** The version that came soonest after another goes first. All those of one search have the same time, and the tie went against the oldest.
+**Cause.** The version that came soonest after another went first. All those of one search have the same time, so Ann's second draft always looked the least needed.
 
-**Fix.** It goes against the latest search. A burst that is spread over many seconds, one version in each, can still take the second draft, as the limits say.
+**A first fix** had ties go against the latest search. A stream that was spread over many seconds, one version in each, still took the draft.
 
-**Test.** `TestABurstSparesAnEarlierOne`.
+**Fix.** Half of the room is divided equally among the people whose changes the versions precede. A version that its writer's share holds, with all of theirs
+before it, is never pushed out. The earlier rule chooses only among the rest. If one window has more large deletions than there is room for, the same shares choose,
+by laptop, which of them get a version.
+
+**Tests.** `TestAStreamOfVersionsSparesEarlierOnes`, `TestAFloodOfDeletionsLeavesRoomForAnotherWritersVersion` and `TestABurstSparesAnEarlierOne`.
+`TestAutomaticVersionsStayWithinTheirBytesAndNamedOnesStay` used to expect that the oldest version goes, and now expects that it stays.
+
+**Limit.** Somebody who is past their share, in a manuscript whose room is full, can still lose later versions of their own deletions, as the limits in the
+features say. No bounded room can hold an unbounded stream of different texts. Each version that goes leaves one from shortly before.

@@ -1,16 +1,18 @@
-# FL1: a laptop without a `MarkLimit` reads every mark when it falls back
-
-**Still open.** No fix has been built. Nothing is lost, and a laptop with a `MarkLimit` is not affected.
+# FL1: a laptop without a `MarkLimit` read every mark when it fell back
 
 **How it showed.** A book is buried in 4,000 nested comments, an operator restores an earlier version, and a laptop returns with an
-offline edit. With a `MarkLimit` its fallback takes a second. Without one it allocates 5 GB. It took 12 to 60 s, and once over five
-minutes under the race detector, which failed the test. The cost grows with the square of the comments.
+offline edit. Without a `MarkLimit` its fallback allocated 5 GB, and took 12 to 60 s. A laptop with a limit was quick, but if the book was still
+buried it would not fall back at all, and its edits waited.
 
-**Cause.** `Manuscript.read` in `internal/replica/fallback.go` gives up on a crowded text only if a limit is set. Otherwise it reads
-all, so that an honest book with many long comments is neither refused nor merged with fewer marks.
+**Cause.** The fallback compares Deltas, which repeat a mark on each piece of text under it. It could only read them all, or give up.
 
-**What to try.** Read the laptop's own copy with few marks whenever only that copy is too crowded and its unsent edits set no marks.
-That leaves a book that is still buried, for which the fallback would have to work on ranges and not on a Delta.
+**Fix.** One rule for every laptop, in `internal/replica/crowded.go`. If the repeats of a text's marks would take over 128 MiB, its long comments are set aside, and
+then other long marks until there is room. The fallback neither reads nor changes those. They stay as the service has them, and what it inserts under them keeps
+them (`text.Author.Ignores`). A mark that the laptop's unsent edits put on is never set aside. The return now allocates 47 MiB, and the refusal is gone.
 
-**Test.** `TestALaptopWithoutAMarkLimitCanAffordToLeaveABuriedBook` in `internal/lab/siege`, which is expected to fail.
-`TestALaptopWithoutAMarkLimitKeepsItsOfflineEditToABuriedBook` shows that the edit arrives, with 500 comments.
+**Tests.** `TestALaptopWithoutAMarkLimitCanAffordToLeaveABuriedBook` and `TestARetiredLaptopBringsItsEditIntoABookThatIsStillBuried`, in `internal/lab/siege`.
+`TestAnOfflineEditOutlivesTheRestoreOfABookThatWasBuriedInComments` runs with and without a limit. In `internal/replica`:
+`TestAFallbackInACrowdedBookIsAsTheExactMerge`, `TestAFallbackBringsAllItsOwnLongComments` and `TestAFallbackSaysThatItHasLeftLongMarksOn`.
+
+**Cost.** In such a book, a long mark that the laptop took off may stay on, and one that only a lost log had is not brought back. The notice says so in both cases. Its copy
+of the laptop's text lacks the marks that were set aside.

@@ -1,8 +1,8 @@
-# LD4 (open): of over 16 large deletions between two cuts, the smallest got no version
+# LD4: of over 16 large deletions between two cuts, the smallest got no version
 
 **How it showed.** Ann writes and deletes 20 drafts of a page between two cuts. Four had no version, which breaks D74.
 
-**Cause.** Each version takes a replay and a comparison of the whole text, so one search made at most 16, and a cut made one search.
+**Cause.** Each version took a replay, a reading of its parent's chain and a comparison of the whole text. So one search made at most 16, and a cut made one search.
 
 **A failed attempt** raised that limit to 1,000 for everybody. With 100 large deletions in the full-size manuscript, listing the versions gave 503 after 30 s.
 Nor does one version before them all help: there was one, and it lacks what was both written and deleted after it.
@@ -10,6 +10,13 @@ Nor does one version before them all help: there was one, and it lacks what was 
 **A second failed attempt** had a cut make them all, 16 at a time. Each took about 0.8 s in the full-size manuscript. Under the audits' load cuts then fell
 behind by minutes ([AF5](AF5-many-versions-delay-erasure.md), [AF6](AF6-no-cut-ends-after-a-recovery.md)), so it was undone.
 
-**What is left to try.** One replay for all of a cut's versions, which are in order.
+**Fix.** A cut makes them all, and each is cheap. One replay serves them all (`replay.go`), and each builds on the reading before it, which is still in memory.
+That left 150 ms for each, nearly all of it in `delta.Diff`. So equal chunks are paired first, and only the rest is compared by words (`diff.go`). A cut with 200
+large deletions, all over a text of 600,000 characters and 5,000 marks, now takes 5 s. What is beyond the limits is dropped once for each 16.
 
-**Test.** `TestEachOfManyLargeDeletionsBetweenTwoCutsGetsAVersion`, marked as expected to fail.
+**Tests.** `TestEachOfManyLargeDeletionsBetweenTwoCutsGetsAVersion`, `TestEachVersionOfABacklogReadsAsTheTextDidJustBeforeItsDeletion` (which also loses races for
+the versions' log) and `TestAQuickDiffTurnsOneTextIntoTheOther`. `TestACutDoesLittleWorkForEachLargeDeletion` guards the cost.
+`make audit-recovery SEED=23103` and `make audit-browser SEED=23102` show that cuts keep up.
+
+**Cost and limits.** A cut takes about 25 ms longer for each large deletion in a full-size book. It makes at most the 1,000 versions that there is room for; see
+[BB3](BB3-a-burst-pushed-out-an-earlier-one.md). Of a text of over three million characters it makes at most 16, as before: those are stored whole, and there is room for fewer.

@@ -106,3 +106,17 @@ func TestStories(t *testing.T) {
 		})
 	}
 }
+
+// As in the story of that name, but later cuts have made Ann's state forget which of its words are new. It is then the same as
+// if she had typed "Yes." after the old one and deleted that again, and there Cyd's deletion must stand.
+func TestALateMergeKeepsWordsThatWereTypedAgainLongAgo(t *testing.T) {
+	knownbug.Open(t, "BB2")
+	story, err := os.ReadFile("testdata/recovery-merges-words-that-were-typed-again.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	told := retell(t, strings.Replace(string(story), "restore 2", "cut\nann: sync\ncut\nann: sync\nbackup\ncut\nann: sync\nrestore 3", 1))
+	if _, result, _ := strings.Cut(told, "> all read"); !strings.Contains(result, "Yes.") {
+		t.Errorf("all read%s", result)
+	}
+}
