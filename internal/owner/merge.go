@@ -155,7 +155,7 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 		bringIn = recovered.MergeMarking // this log has text of another lost one, and the offered state may have merged that too
 	}
 	var typed []bool
-	if len(repeatsOf(m.ledger, f.ledger)) == 0 { // or else this log has typed some of the same
+	if from != nil && len(repeatsOf(m.ledger, f.ledger)) == 0 { // or else this log has typed some of the same
 		typed = from.TypedSince(f.ledger, offered)
 	}
 	patch, skipped := bringIn(baseText, mine, currentText, typed...)
@@ -167,7 +167,7 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	return nil
 }
 
-func addMissing(_, mine, current delta.Delta) (delta.Delta, []recovered.Skipped) {
+func addMissing(_, mine, current delta.Delta, _ ...bool) (delta.Delta, []recovered.Skipped) {
 	return recovered.AddMissing(mine, current), nil
 }
 

@@ -21,7 +21,7 @@ texts are the same as if nothing had been typed.
 
 **A second fix** looks beyond the texts. The offered state knows of many characters when they were logged, and by whom (`Base.TypedSince`). A paragraph with
 words that are surely newer than the base counts as typed, as in the laptop's fallback. If others have changed it, it is added as recovered. Where all typing is
-known, 4, 2 and 10 of the same merges lose a word. This is left out if an import has been repeated, since both logs have typed that.
+known, 4, 2 and 0 of the same merges lose a word. This is left out if an import has been repeated, since both logs have typed that.
 
 **What stays, and the proof.** A cut forgets a character's age unless a pin needs it. So two cuts later the state is the same, in its snapshot and in its counts of
 edits, as if the laptop had typed the words after the old ones and deleted the new ones again. There the co-editor's deletion must stand (SY3), so it does here.
