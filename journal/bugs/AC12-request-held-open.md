@@ -12,3 +12,5 @@ place.
 **Test.** `TestARevokedTokenCannotFinishARequestThatItHeldOpen`, `TestARevocationEndsAnUploadThatIsUnderWay`.
 
 **Attacked.** By reading each route for work that outlives its token. Revoking did, and confirming a backup: BA4.
+
+**Attacked again.** With a token that expires during a large body (SM3, fixed).

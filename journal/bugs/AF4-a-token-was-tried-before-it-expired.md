@@ -6,4 +6,4 @@ This was a fault of the checker, and not of Stet.
 
 **Cause.** The probe before it, "expires while connected", is what lets the time pass. It ended at once with Moved, since the new cluster was handing a partition over.
 
-**Fix.** That probe connects again after Moved, with the same token, and must still end with Expired (`access`, in `internal/lab/audit`).
+**Fix.** That probe connects again after Moved, with a new token, and must still end with Expired (`access`, in `internal/lab/audit`).

@@ -34,3 +34,5 @@ for every clock, either. A backend that can wait has the same effect from `ahead
 
 **Tests.** `TestARevocationThatReachesAheadCoversAnUnusedTokenFromAFastClock` and `TestRevokingASubjectReachesAMinuteAheadUnlessItIsExact`.
 `TestATokenFromAFastClockIsRevokedThoughItLiesUnusedUntilItsDate` uses the API's default, and is marked as expected to fail.
+
+**Attacked again.** With a log of revocations that empties and comes back, which revoked good tokens (SM2, fixed).

@@ -13,3 +13,6 @@ nine tenths of the machine, and the call gets 503. In six runs the sum then peak
 **Test.** That test, and `TestAChildIsEndedIfItAndItsParentHoldTooMuch` in internal/confine.
 
 **Cost.** On 2 GB, that HTML export is refused. It sometimes got through before. The machine's size is worked out from `--cut-memory-mib`, so lowering that lowers this too.
+
+**Attacked.** With 60 million characters in two versions and none in the present text, so that no load is charged. Two readers compared and exported them at once.
+A comparison is not watched, but the sum peaked at 1,842 MB.
