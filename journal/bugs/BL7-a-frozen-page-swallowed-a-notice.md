@@ -12,3 +12,4 @@ deleted the copy.
 **Cost.** A tab of 1.0 never says so. Under a newer tab's engine, it gets the notice at each opening until a newer tab has had it.
 
 **Attacked.** The editor itself never showed what the notice says: [HB1](HB1-the-editor-hid-a-fallbacks-notice.md).
+And a page with no listener used it up: [HB6](HB6-a-notice-that-nobody-listened-to.md).

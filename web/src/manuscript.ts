@@ -273,7 +273,7 @@ export class Manuscript {
   on<K extends keyof Events>(type: K, listener: (value: Events[K]) => void): () => void {
     const listeners = this.#listeners.get(type) ?? new Set();
     this.#listeners.set(type, listeners.add(listener));
-    if (type === "notice") for (const notice of this.#unheard.splice(0)) this.#emit("notice", notice);
+    if (type === "notice") for (const notice of this.#unheard.splice(0)) this.#notify(notice);
     return () => void listeners.delete(listener);
   }
 
@@ -340,8 +340,6 @@ export class Manuscript {
         this.#emit("peers", this.peers);
         break;
       case "notice":
-        if (event.notice.kind === "fallback")
-          this.#client.send({ op: "heard", ...this.#header(), notice: event.notice });
         this.#notify(event.notice);
         break;
       default:
@@ -427,8 +425,13 @@ export class Manuscript {
   }
 
   #notify(notice: Notice) {
-    if (this.#listeners.get("notice")?.size) this.#emit("notice", notice);
-    else this.#unheard = [...this.#unheard.slice(-9), notice];
+    if (!this.#listeners.get("notice")?.size) {
+      this.#unheard = [...this.#unheard.slice(-9), notice];
+      return;
+    }
+    // Until then the engine keeps it for the next opening, and keeps its copy if the manuscript is left.
+    if (notice.kind === "fallback") this.#client.send({ op: "heard", ...this.#header(), notice });
+    this.#emit("notice", notice);
   }
 
   /** @internal Tells the listeners if the status has changed. */

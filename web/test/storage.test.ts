@@ -481,6 +481,11 @@ test("leaving keeps the copy from a fallback until the writer has been told of i
   await eventually(async () => assert.match(await server.api("GET", "untold", "/content"), /book/));
   assert.deepEqual(await stet.leave("untold"), { keptCopies: true });
 
+  const unlistened = await stet.open("untold"); // as when a page is left before its editor has been drawn
+  await unlistened.saved();
+  await unlistened.close();
+  assert.deepEqual(await stet.leave("untold"), { keptCopies: true });
+
   const [again, notices] = [await stet.open("untold"), [] as string[]];
   again.on("notice", ({ kind }) => notices.push(kind));
   await again.saved();
