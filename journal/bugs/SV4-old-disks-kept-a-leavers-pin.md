@@ -6,7 +6,7 @@
 
 **Fix.** It also repeats one note every 10 minutes, each in turn. The simulator no longer retires those pins. It allows the time for that instead.
 
-**Tests.** `TestEachNoteIsRepeatedInTurnThoughTheLaptopRestarts`, and `strayPin` in every seed.
+**Tests.** `TestEachNoteIsRepeatedInTurnThoughTheLaptopRestarts`, and `strayPin` in every seed. Of 2,500 with `-disaster rollback`, 7 fail without the fix, and none with it.
 
 **Cost.** One call to an owner every 10 minutes for each laptop that has left anything: 50 a second for 30,000.
 
