@@ -119,6 +119,9 @@ func TestABurstSparesAnEarlierOne(t *testing.T) {
 // One cut keeps two drafts. Mallory's stream is slower than that, and may have filled the versions beforehand. Each of
 // her laptops has another name.
 func TestAStreamOfVersionsSparesEarlierOnes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it adds 3,000 versions")
+	}
 	for _, c := range []struct {
 		deleter     string
 		noiseBefore int

@@ -313,12 +313,18 @@ func TestALaptopWithoutAMarkLimitKeepsItsOfflineEditToABuriedBook(t *testing.T) 
 }
 
 func TestALaptopWithoutAMarkLimitCanAffordToLeaveABuriedBook(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it nests 4,000 comments")
+	}
 	if took := returnToARestoredBook(t, 4000, 0); took > 1500 {
 		t.Errorf("her return has allocated %d MiB", took)
 	}
 }
 
 func TestARetiredLaptopBringsItsEditIntoABookThatIsStillBuried(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it nests 4,000 comments")
+	}
 	const comments = 4000
 	w := newTown(t, limits.Config{})
 	laptop := w.Laptop(client.Options{Token: w.tokenOf("cleo"), Name: "desk", MarkLimit: text.UsualMarkLimit})
