@@ -116,7 +116,20 @@ func (s *novelSite) crowd() {
 	}
 }
 
-// Cyd writes before anybody has noticed that the disks are old.
+// writeOnOldDisksBefore has Cyd write before anybody has noticed that the disks are old. Then a laptop returns that shows it.
+func (s *novelSite) writeOnOldDisksBefore(further *novelLaptop) {
+	cyd := s.join("cyd")
+	cyd.typeAfter("Seven", " salted")
+	cyd.sync()
+	cyd.goOffline()
+	further.laptop.SetOffline(false)
+	s.Eventually("the loss is proved", func() bool {
+		return apitest.JSON[api.Recovery](s.Do(200, s.Admin, "GET", "recovery", "")).Open
+	})
+	cyd.sync() // writers wait for him
+	further.sync()
+}
+
 func TestAnAdoptionKeepsWhatWasSavedOnOldDisks(t *testing.T) {
 	for name, crowded := range map[string]bool{"of a few laptops": false, "of a crowd": true} {
 		t.Run(name, func(t *testing.T) {
@@ -130,16 +143,7 @@ func TestAnAdoptionKeepsWhatWasSavedOnOldDisks(t *testing.T) {
 			ann.goOffline()
 
 			s.restartOn(monday)
-			cyd := s.join("cyd")
-			cyd.typeAfter("Seven", " salted")
-			cyd.sync()
-			cyd.goOffline()
-			ann.laptop.SetOffline(false)
-			s.Eventually("Ann has proved the loss", func() bool {
-				return apitest.JSON[api.Recovery](s.Do(200, s.Admin, "GET", "recovery", "")).Open
-			})
-			cyd.sync() // writers wait for him
-			ann.sync()
+			s.writeOnOldDisksBefore(ann)
 			s.expectWords("Two ripe pears.", 1)
 			s.expectWords("Seven salted nuts.", 1)
 		})
@@ -241,4 +245,37 @@ func TestADeletionThatWasUndoneTakesNoLaterWordsFromAnOldBook(t *testing.T) {
 	ann.sync()
 	s.expectWords("The next book.", 1)
 	s.expectWords("Two ripe pears.", 1)
+}
+
+// Nobody has written on the old disks, but they have been cut, so Ann's state cannot be adopted.
+func TestOldDisksThatWereOnlyCutAreTheBaseOfAMerge(t *testing.T) {
+	s, ann, disks := rewindableNovel(t)
+	monday := disks.copy()
+	ann.typeAfter("Two", " ripe")
+	ann.remove("\nFour figs.")
+	for range 20 {
+		ann.sync() // each is an entry
+	}
+	ann.goOffline()
+
+	s.restartOn(monday)
+	s.cut()
+	ann.sync()
+	s.expectText(paragraphsWith("Two", "Two ripe", "\nFour figs.", ""))
+}
+
+// Ann's state lacks the cut under which Cyd writes, so it cannot be adopted.
+func TestThePlaceWhereTwoLogsPartedIsTheBaseOfAMerge(t *testing.T) {
+	s, ann, disks := rewindableNovel(t)
+	monday := disks.copy()
+	ann.typeAfter("Two", " ripe")
+	ann.remove("\nFour figs.")
+	ann.sync()
+	s.cut(ann)
+	s.cut(ann)
+	ann.goOffline()
+
+	s.restartOn(monday)
+	s.writeOnOldDisksBefore(ann)
+	s.expectText(paragraphsWith("Two", "Two ripe", "\nFour figs.", "", "Seven", "Seven salted"))
 }

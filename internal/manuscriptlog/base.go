@@ -36,8 +36,7 @@ func (a Archive) Bases() (bases []Base, err error) {
 		var base Base
 		switch index, snapshot := e.Number, e.Snapshot; {
 		case e.Kind == Restore && index >= a.Base:
-			base.Ledger, err = a.LedgerAt(index)
-			base.Text = func() (delta.Delta, error) { return readState(a.At(index)) }
+			base, err = a.BaseAt(index)
 		case e.Kind == Adopt:
 			base.Ledger, _, err = SplitSnapshot(snapshot)
 			base.Text = func() (delta.Delta, error) { return readState(LoadSnapshot(snapshot)) }
@@ -67,6 +66,12 @@ func (b Base) TypedSince(l *Ledger, doc *text.Doc) []bool {
 		last, known := lastBefore[s.Replica]
 		return known && (s.Cut > last.Cut || s.Cut == last.Cut && s.Tick > last.Tick)
 	})
+}
+
+// BaseAt returns the state at an index from Base to Last, as a base.
+func (a Archive) BaseAt(index uint64) (Base, error) {
+	ledger, err := a.LedgerAt(index)
+	return Base{Ledger: ledger, Text: func() (delta.Delta, error) { return readState(a.At(index)) }}, err
 }
 
 func readState(s State, err error) (delta.Delta, error) {

@@ -4,26 +4,22 @@ package manuscriptlog
 // state has grown from another, or the two logs have parted, as they do when a store goes back in time unnoticed. But whoever
 // has both ledgers can compare their members, whose rows last far longer.
 
-// Contains is Includes for a whole ledger: this state certainly holds all the edits of the other.
+// Contains reports whether this state certainly holds all the edits of another, though their logs may differ in other entries.
 func (l *Ledger) Contains(other *Ledger) bool {
-	return l.Erasures == other.Erasures && l.findState(other) == present
+	return l.Includes(other.Place()) || l.Erasures == other.Erasures && l.CountsEditsOf(other)
 }
 
 // MayContain is Descends for a whole ledger. If it is false, the other has entries of a log that was lost.
-func (l *Ledger) MayContain(other *Ledger) bool { return l.findState(other) != absent }
+func (l *Ledger) MayContain(other *Ledger) bool {
+	at := other.Place()
+	return l.Descends(at) && !(l.Forgets(at) && l.LacksEditsOf(other))
+}
 
 // CountsEditsOf reports whether the members' rows alone show that this state holds all the edits of another.
 func (l *Ledger) CountsEditsOf(other *Ledger) bool { return l.findEdits(other) == present }
 
 // LacksEditsOf reports whether they show that it does not. Where a row may have been forgotten, they show neither.
 func (l *Ledger) LacksEditsOf(other *Ledger) bool { return l.findEdits(other) == absent }
-
-func (l *Ledger) findState(other *Ledger) presence {
-	if found := l.find(other.Place()); found != unknown {
-		return found
-	}
-	return l.findEdits(other)
-}
 
 // findEdits looks for another ledger's deletions, and for the stream of each of its members that has edited since.
 //
@@ -37,6 +33,9 @@ func (l *Ledger) findEdits(other *Ledger) presence {
 		rows[l.Members[i].ID] = &l.Members[i]
 	}
 	found, later := present, l.Members
+	if len(other.Members) >= keptGone {
+		found = unknown // it may have forgotten an editor itself
+	}
 	for i := range other.Members {
 		m := &other.Members[i]
 		if row := rows[m.ID]; m.Last.Tick > 0 && (row == nil || !row.mayContinue(m)) {
@@ -52,8 +51,9 @@ func (l *Ledger) findEdits(other *Ledger) presence {
 	return found
 }
 
-// mayContinue reports whether a member's stream starts with an earlier version of it, as far as its writers are remembered.
+// mayContinue reports whether a member's stream starts with an earlier version of it. If the writer there is forgotten, the
+// asks tell: a laptop that has gone on in another log has done so with higher ones.
 func (m *Member) mayContinue(earlier *Member) bool {
 	writer := m.Writer(earlier.Count)
-	return m.Count >= earlier.Count && (writer == 0 || writer == earlier.LastWriter())
+	return m.Count >= earlier.Count && (writer == earlier.LastWriter() || writer == 0 && m.Ask >= earlier.Ask)
 }

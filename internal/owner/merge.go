@@ -31,6 +31,7 @@ type merge struct {
 	tail     manuscriptlog.Segment // the entries in memory then
 	last     *manuscriptlog.Base   // and its Merged
 	restored manuscriptlog.Archive // and its restored
+	shared   []uint64              // indexes that may serve as bases, since no backup gives one after a loss
 	member   uint64                // the id under which the edits are logged
 
 	// Prepare sets these.
@@ -53,6 +54,12 @@ func (o *Owner) beginMerge(f *Offer, why *protocol.Refusal) {
 	binary.LittleEndian.PutUint64(key[8:], o.ledger.Index)
 	f.merge = &merge{
 		why: why, ledger: o.ledger.Clone(), tail: o.between(o.base, o.ledger.Index), last: o.Merged, restored: o.restored, member: key.ID(),
+	}
+	if o.LastRestore.Loss {
+		f.merge.shared = []uint64{o.ledger.Index} // which serves if nobody has written on the old disks
+		if f.since != nil && f.since.meets {
+			f.merge.shared = append(f.merge.shared, f.since.fork.Index)
+		}
 	}
 }
 
@@ -113,6 +120,11 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	if m.last != nil {
 		bases = append(bases, *m.last)
 	}
+	for _, index := range m.shared {
+		if base, err := stored.BaseAt(index); err == nil { // or else a cut has just discarded it
+			bases = append(bases, base)
+		}
+	}
 	if f.ledger.Erasures != m.ledger.Erasures { // the deletion has undone the effect of any base from before it
 		bases = slices.DeleteFunc(bases, func(b manuscriptlog.Base) bool { return !m.ledger.MayPrecede(b.Ledger) })
 	}
@@ -148,7 +160,8 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 		return nil // they would be as unreadable next time, so this is left to the laptop
 	}
 	bringIn := recovered.Merge
-	switch isForeign := func(b manuscriptlog.Base) bool { return !f.ledger.MayContain(b.Ledger) }; {
+	isForeign := func(b manuscriptlog.Base) bool { return !f.ledger.MayContain(b.Ledger) && !f.ledger.Contains(b.Ledger) }
+	switch {
 	case from == nil:
 		bringIn = addMissing
 	case f.ledger.Erasures != m.ledger.Erasures || slices.ContainsFunc(bases, isForeign):

@@ -12,4 +12,4 @@ too, but only behind 128 later ones. After a loss that doubt refuses the adoptio
 
 **Tests.** `TestAnAdoptionKeepsWhatWasSavedOnOldDisks` and `TestAnAdoptionUndoesNoDeletionThatWasMadeOnOldDisks`, in client.
 
-**Cost.** Such a laptop falls back without a base. So it does if nobody wrote on the old disks, but the lost log has forgotten an editor that they list.
+**Cost.** Such a laptop falls back without a base. So it does if nobody wrote on the old disks, but the manuscript has had over 128 laptops and imports.

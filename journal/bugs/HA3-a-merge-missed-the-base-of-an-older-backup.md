@@ -6,6 +6,6 @@ each paragraph that it had changed was there twice, its deletions were not made,
 **Cause.** Only the newest backup's pin keeps its terms. A base counted only if the laptop's ledger still knew the term at which it ends.
 
 **Fix.** Where that is forgotten, a base also counts if the members' rows show that the state has all of its edits (`Ledger.Contains`; see
-[HA1](HA1-an-adoption-dropped-what-old-disks-had-saved.md)). If one of those rows is forgotten too, there is still no base: a wrong one would delete text.
+[HA1](HA1-an-adoption-dropped-what-old-disks-had-saved.md)). If a row may be forgotten too, which takes 128 laptops and imports, there is still no base: a wrong one would delete text.
 
 **Test.** `TestALateLaptopFindsTheBaseOfAMuchOlderBackup`, in client.
