@@ -8,6 +8,7 @@ import (
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert/document"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 func TestNothingInMarkdownIsDroppedInSilence(t *testing.T) {
@@ -89,6 +90,35 @@ func TestAVerdictInWordCannotTakeOtherTextAwayWithARow(t *testing.T) {
 	rows := must(Word.Parse(Word.Render(d))).Tree.Content[0].Content
 	if rows[0].Attrs["deletion"] == nil || rows[1].Attrs["deletion"] != nil || len(d.Lost) != 1 {
 		t.Errorf("the rows have %v and %v, and it lists %v", rows[0].Attrs, rows[1].Attrs, d.Lost)
+	}
+}
+
+// Or a verdict that takes its text and its reference away would leave an empty footnote.
+func TestAFootnoteThatIsTrackedInWordIsSuggestedWhole(t *testing.T) {
+	file := rezip(withBody(`<w:p><w:ins w:author="Ann"><w:r><w:footnoteReference w:id="1"/></w:r></w:ins></w:p>`), "word/footnotes.xml",
+		func(_ string, w io.Writer) {
+			io.WriteString(w, `<all><footnote id="1"><p><pPr><rPr><ins author="Ann"/></rPr></pPr><ins author="Ann"><r><t>Ibid.</t></r></ins></p></footnote></all>`)
+		})
+	for range 2 {
+		d := must(Word.Parse(file))
+		if note := d.Tree.Content[1]; note.Content[0].Attrs["insertion"] == nil || len(d.Lost) > 0 {
+			t.Fatalf("it reads %v, and lists %v", d.Text, d.Lost)
+		}
+		file = Word.Render(&document.Document{Text: d.Text})
+	}
+}
+
+// A suggestion has taken "Two" out of its list. Rejecting it puts back the path in its note, which must be into that list.
+func TestASuggestedChangeOfStyleStillNamesItsListInACopy(t *testing.T) {
+	knownbug.Open(t, "HB8")
+	text := doc(`[{"insert":"\n","attributes":{"in":"orderedList:list/listItem:one"}},{"insert":"One"},{"insert":"\n","attributes":{"block.restyle":` +
+		`"json:{\"author\":\"Ann\",\"now\":{\"in\":null},\"was\":{\"in\":\"orderedList:list/listItem:two\"}}"}},{"insert":"Two"}]`)
+	for _, f := range []*Format{HTML, ProseMirror} {
+		copied := imported(f, nil, render(f, text))
+		list, _, _ := strings.Cut(stringOf(copied[0].Attributes.Get("in", "")), "/")
+		if !strings.Contains(copied[2].Attributes.Get("block.restyle", ""), list+"/") {
+			t.Errorf("%s: it reads %v", f.Name, copied)
+		}
 	}
 }
 

@@ -15,3 +15,4 @@ edits…" in `suggestions.test.ts`, which are random.
 
 **Attacked.** With the random tests at full size, which found [BE3](BE3-a-code-block-revived-struck-words.md), and by rejecting suggestions one at a time
 in random order, which was exact.
+Exports and imports of such suggestions found [HB8](HB8-a-copy-forgets-a-suggestions-list.md).

@@ -129,6 +129,9 @@ const maxTableDepth = 8
 func (s *story) flow(parent *element, depth int) []*blocks.Node {
 	f := &flow{root: blocks.New("doc"), depth: depth}
 	s.blocks(parent, f)
+	if s.inNote && depth == 0 && f.change != nil {
+		f.trackFirst()
+	}
 	s.dropChange(f)
 	var content []*blocks.Node
 	for i, n := range f.root.Content {
@@ -139,6 +142,16 @@ func (s *story) flow(parent *element, depth int) []*blocks.Node {
 		}
 	}
 	return content
+}
+
+// trackFirst gives the change of the last paragraph's mark to the first block. That is how each tracks a whole footnote.
+func (f *flow) trackFirst() {
+	if first := f.root.Content[0]; !first.IsContainer() {
+		for name, value := range f.change {
+			first.Set(name, value)
+		}
+		f.change = nil
+	}
 }
 
 func (s *story) dropChange(f *flow) {

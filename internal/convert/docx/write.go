@@ -83,6 +83,7 @@ type place struct {
 	bullet int    // the list whose bullet or number the next paragraph gets, or 0 if it continues an item
 	align  string // of the cell
 	inNote bool
+	isNote bool // the blocks are all of one, and not of a cell in it
 }
 
 // A flat is a block or a table, with its place.
@@ -161,8 +162,10 @@ func blocksIn(n *blocks.Node) []*blocks.Node {
 func (w *writer) flow(p *part, nodes []*blocks.Node, at place) {
 	flats := w.flatten(nodes, &at, nil)
 	isTable := func(i int) bool { return flats[i].Type == "table" && flats[i].IsContainer() }
+	// A whole footnote is tracked on its first block here, and on the mark of its last paragraph in Word.
+	tracksNote := at.isNote && len(flats) > 0 && flats[0].Node == nodes[0] && !isTable(0) && !isTable(len(flats)-1)
 	for i, f := range flats {
-		if (i == 0 || isTable(i-1)) && !isTable(i) && w.changes(f.Attrs) != "" {
+		if (i == 0 && !tracksNote || i > 0 && isTable(i-1)) && !isTable(i) && w.changes(f.Attrs) != "" {
 			w.Lost.Add("tracked paragraph breaks with no paragraph before them were accepted")
 		}
 		last := i == len(flats)-1
@@ -177,6 +180,8 @@ func (w *writer) flow(p *part, nodes []*blocks.Node, at place) {
 		ending := ""
 		if !last && !isTable(i+1) {
 			ending = w.changes(flats[i+1].Attrs)
+		} else if last && tracksNote {
+			ending = w.changes(flats[0].Attrs)
 		}
 		w.paragraph(p, f, ending)
 	}
