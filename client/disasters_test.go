@@ -9,6 +9,7 @@ import (
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 )
 
@@ -112,38 +113,9 @@ func TestAWriterKeepsACopyOfABookThatABackupHasDeleted(t *testing.T) {
 }
 
 func TestADeletionInABackupTakesNoLaterWords(t *testing.T) {
+	knownbug.Open(t, "HV5")
 	s, _ := writeInABookThatABackupHasDeleted(t)
 	s.expectWords("Two ripe pears.", 1)
-	s.expectWords("The next book.", 1)
-	if marked := markedText(s.read(), recoveredMark); !strings.Contains(marked, "Two ripe pears.") {
-		t.Errorf("only %q is marked", marked)
-	}
-}
-
-// The owner brings the book back, so that this holds for a laptop of release 1.0 too. Each later one adds what it has beyond.
-func TestABookThatOutlivesItsDeletionComesBackOnce(t *testing.T) {
-	t.Parallel()
-	s, ann := writtenNovel(t)
-	ann.goOffline()
-	monday := s.backUp()
-	s.replaceNovel("\nThe next book.")
-	tuesday := s.backUp()
-	s.writeAfterRestore(monday, ann)
-	ben := s.join("ben")
-	ben.typeAfter("Seven nuts.", "\nEight quinces.")
-	ben.sync()
-	ben.goOffline()
-	ann.typeAfter("Four", " dried")
-
-	s.restore(tuesday)
-	ann.sync()
-	ben.sync()
-	for _, words := range []string{"The next book.", "One apple.", "Two ripe pears.", "Four dried figs.", "figs", "Eight quinces."} {
-		s.expectWords(words, 1)
-	}
-	if reasons := ann.told(client.FellBack); len(reasons) != 1 || !strings.Contains(reasons[0], "have been merged") {
-		t.Errorf("Ann was told %q", reasons)
-	}
 }
 
 func (s *novelSite) expectDeleted(l *novelLaptop) {
@@ -154,33 +126,6 @@ func (s *novelSite) expectDeleted(l *novelLaptop) {
 		return refusal != nil && refusal.Code == client.Deleted
 	})
 	s.Do(404, s.Admin, "GET", "manuscripts/novel", "")
-}
-
-func TestLaterWordsBringBackABookThatABackupHasDeleted(t *testing.T) {
-	for _, when := range []string{"in the recovery", "after it", "unless it is deleted again"} {
-		t.Run(when, func(t *testing.T) {
-			t.Parallel()
-			s, ann := writtenNovel(t)
-			ann.goOffline()
-			monday := s.backUp()
-			s.Do(204, s.Admin, "DELETE", "manuscripts/novel", "")
-			tuesday := s.backUp()
-			s.writeAfterRestore(monday, ann)
-			s.restore(tuesday)
-			switch when {
-			case "after it":
-				s.Do(200, s.Admin, "DELETE", "recovery", "")
-				s.Stop() // so that the owner has heard
-				s.Start(server.Config{Store: s.store, Partitions: 1})
-			case "unless it is deleted again":
-				s.Do(204, s.Admin, "DELETE", "manuscripts/novel", "")
-				s.expectDeleted(ann)
-				return
-			}
-			ann.sync()
-			s.expectText(paragraphsWith("Two", "Two ripe"))
-		})
-	}
 }
 
 // The operator restores Monday's backup by mistake, and then Tuesday's. In between, laptops only catch up.
@@ -229,6 +174,29 @@ func TestADeletionInABackupHoldsForALogThatWasLostBeforeIt(t *testing.T) {
 	s.Do(204, s.Admin, "DELETE", "manuscripts/novel", "")
 	s.restore(s.backUp())
 	s.expectDeleted(ann)
+}
+
+// Ann's words are lost with a second restore. The book is deleted after that, so no later restore may bring it back.
+func TestADeletionHoldsForALogThatItsClusterNeverKnew(t *testing.T) {
+	for name, next := range map[string]string{"under a deleted name": "", "in the next book": "\nThe next book."} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, ann := writtenNovel(t)
+			ann.goOffline()
+			monday := s.backUp()
+			s.writeAfterRestore(monday, ann)
+			s.restore(monday)
+			if s.Do(204, s.Admin, "DELETE", "manuscripts/novel", ""); next != "" {
+				s.importText(next)
+			}
+			if s.restore(s.backUp()); next == "" {
+				s.expectDeleted(ann)
+				return
+			}
+			ann.sync()
+			s.expectText(next)
+		})
+	}
 }
 
 // Ann's state has a paragraph by a merge. After a second restore, Ben's laptop brings the same one back by another merge.

@@ -154,28 +154,6 @@ func (m *Member) Continues(earlier *Member) bool {
 	return slices.Contains(m.writers, last) && m.Writer(earlier.Count) == last.replica
 }
 
-// hasEditsOf reports whether this member's stream certainly has all the edits of its row in another ledger.
-func (m *Member) hasEditsOf(other *Member) bool {
-	if other.Last.Tick == 0 {
-		return true
-	}
-	own, ownEnd := m.runOf(other.Last.Replica)
-	last, lastEnd := other.runOf(other.Last.Replica)
-	return lastEnd > 0 && own.first == last.first && (own.sum == last.sum || ownEnd > lastEnd)
-}
-
-// runOf returns a writer and the number of its last item, or zeros if it is not remembered.
-func (m *Member) runOf(replica uint64) (_ writer, end uint64) {
-	end = m.Count
-	for _, w := range slices.Backward(m.writers) {
-		if w.replica == replica {
-			return w, end
-		}
-		end = w.first - 1
-	}
-	return writer{}, 0
-}
-
 // Clone returns a copy that shares nothing.
 func (m *Member) Clone() *Member {
 	c := *m

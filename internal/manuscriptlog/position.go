@@ -150,41 +150,17 @@ func (l *Ledger) find(p Place) presence {
 	return b.terms.find(p.Position, b.last)
 }
 
-// Deletes reports whether this log has deleted the text of another. Two kinds of deletion say nothing of entries that this log
-// has never had, which people may have written since: one that it has only through an adopted state, which a restore had
-// undone, and one from before the last restore that MayPrecede them.
+// Deletes reports whether this log has deleted the text of another. A deletion that it has only through an adopted state was
+// undone by a restore. So it says nothing of entries that this log has never had, which people may have written since.
 func (l *Ledger) Deletes(other *Ledger) bool {
 	lastOwn := Place{Position: l.PositionAt(l.Origin), Branch: l.Branch}
-	if i := l.deletedOn(); i < len(l.ended) {
-		if lastOwn.Branch = l.ended[i].id; l.MayPrecede(other) {
-			return false
-		}
+	if i := slices.IndexFunc(l.ended, func(b branch) bool { return b.shared >= l.Origin }); i >= 0 {
+		lastOwn.Branch = l.ended[i].id
 	}
 	found := other.find(lastOwn)
 	isForgotten := found == unknown || lastOwn.Term == 0
 	hasSeen := found == present || isForgotten && other.Origin == l.Origin && other.HasBranch(lastOwn.Branch)
 	return l.Erasures > other.Erasures && (l.MayContain(other) || !hasSeen)
-}
-
-// MayPrecede reports whether people may have written in another log's text after this log deleted it:
-//
-//	branch 0:  ... Monday's backup ... Erase ... Tuesday's backup, from which this log is restored
-//	branch X:  ... Monday's backup, Restore, Ann's words
-//
-// Only clocks could tell which came first, so it is enough that the other has edits which this log has never had, and that
-// its branch was not known to be lost at the deletion.
-func (l *Ledger) MayPrecede(other *Ledger) bool {
-	wasLost := slices.ContainsFunc(l.ended[:l.deletedOn()], func(b branch) bool { return b.id == other.Branch })
-	return l.Erasures > other.Erasures && !wasLost && !l.MayContain(other) &&
-		slices.ContainsFunc(other.Members, func(m Member) bool { return !l.Member(m.ID).hasEditsOf(&m) })
-}
-
-// deletedOn returns the index of the ended branch that has the log's last Erase, or len(l.ended) if the present one has it.
-func (l *Ledger) deletedOn() int {
-	if i := slices.IndexFunc(l.ended, func(b branch) bool { return b.shared >= l.Origin }); i >= 0 {
-		return i
-	}
-	return len(l.ended)
 }
 
 // endedBranch returns nil if the ledger knows of no such branch.

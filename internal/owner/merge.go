@@ -63,34 +63,24 @@ func (o *Owner) beginMerge(f *Offer, why *protocol.Refusal) {
 	}
 }
 
-// mayMerge reports whether an offer is a true state that this log lacks. None may undo a deletion that is the later.
+// mayMerge reports whether an offer is a true state that this log lacks. None may undo a deletion of the manuscript.
 func (o *Owner) mayMerge(f *Offer) bool {
-	return f.damage == nil && f.ledgerAttested && !o.ledger.Erased && !o.ledger.Descends(f.ledger.Place()) &&
-		(f.ledger.Erasures == o.ledger.Erasures || o.outlivesDeletion(f))
+	return f.damage == nil && f.ledgerAttested && !o.ledger.Erased && f.ledger.Erasures == o.ledger.Erasures &&
+		!o.ledger.Descends(f.ledger.Place())
 }
 
-// outlivesDeletion reports whether an offer may have been written after the manuscript's last deletion, which an earlier
-// restore had undone.
-func (o *Owner) outlivesDeletion(f *Offer) bool {
-	return !o.deletedSinceRestore() && o.ledger.MayPrecede(f.ledger)
-}
-
-func (o *Owner) deletedSinceRestore() bool {
+// mayBeMadeAgain reports whether the manuscript was deleted before the restore, and a place in the lost log may be in a
+// later one of its name.
+func (o *Owner) mayBeMadeAgain(at manuscriptlog.Place) bool {
 	l := o.ledger
-	return o.LastRestore.ID == 0 || l.HasBranch(o.LastRestore.ID) && l.Origin > l.Recovery.Start
+	deletedSince := l.HasBranch(o.LastRestore.ID) && l.Origin > l.Recovery.Start
+	return l.Erased && o.LastRestore.ID != 0 && !deletedSince && at.Erasures >= l.Erasures
 }
 
-// mayBeMadeAgain reports whether the manuscript was deleted before the restore, so that a lost log may have a later text.
-func (o *Owner) mayBeMadeAgain() bool { return o.ledger.Erased && !o.deletedSinceRestore() }
-
-// makeAgain makes the manuscript if an offer has such a text, and cannot be adopted. Either the lost log made the manuscript
-// again and the recovery is over, or an earlier restore had undone the deletion and people wrote on.
+// makeAgain makes the manuscript if an offer shows that the lost log did, and it is too late to adopt that.
 func (o *Owner) makeAgain(f *Offer) {
-	if f.damage != nil || !f.ledgerAttested || !o.mayBeMadeAgain() || o.ledger.Sealed < o.ledger.Origin {
-		return
-	}
-	isLater := f.ledger.Erasures >= o.ledger.Erasures && f.ledger.Descends(o.reached())
-	if isLater && !o.Recovering() || o.outlivesDeletion(f) {
+	if f.damage == nil && f.ledgerAttested && !o.Recovering() && o.mayBeMadeAgain(f.ledger.Place()) &&
+		f.ledger.Descends(o.reached()) && o.ledger.Sealed >= o.ledger.Origin {
 		o.Create()
 	}
 }
@@ -125,9 +115,6 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 			bases = append(bases, base)
 		}
 	}
-	if f.ledger.Erasures != m.ledger.Erasures { // the deletion has undone the effect of any base from before it
-		bases = slices.DeleteFunc(bases, func(b manuscriptlog.Base) bool { return !m.ledger.MayPrecede(b.Ledger) })
-	}
 	var from *manuscriptlog.Base
 	for i := range bases {
 		switch base := &bases[i]; {
@@ -138,7 +125,7 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 			from = base
 		}
 	}
-	if from == nil && f.ledger.Erasures == m.ledger.Erasures {
+	if from == nil {
 		return nil
 	}
 
@@ -150,10 +137,7 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	if err != nil {
 		return err
 	}
-	var baseText delta.Delta // stays empty for a text that outlives its deletion, all of which comes back
-	if from != nil {
-		baseText, err = m.textWithRepeats(from, f, stored)
-	}
+	baseText, err := m.textWithRepeats(from, f, stored)
 	mine, err2 := manuscriptlog.ReadWhole(offered)
 	currentText, err3 := manuscriptlog.ReadWhole(current.Doc)
 	if cmp.Or(err, err2, err3) != nil {
@@ -161,14 +145,11 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	}
 	bringIn := recovered.Merge
 	isForeign := func(b manuscriptlog.Base) bool { return !f.ledger.MayContain(b.Ledger) && !f.ledger.Contains(b.Ledger) }
-	switch {
-	case from == nil:
-		bringIn = addMissing
-	case f.ledger.Erasures != m.ledger.Erasures || slices.ContainsFunc(bases, isForeign):
+	if slices.ContainsFunc(bases, isForeign) {
 		bringIn = recovered.MergeMarking // this log has text of another lost one, and the offered state may have merged that too
 	}
 	var typed []bool
-	if from != nil && len(repeatsOf(m.ledger, f.ledger)) == 0 { // or else this log has typed some of the same
+	if len(repeatsOf(m.ledger, f.ledger)) == 0 { // or else this log has typed some of the same
 		typed = from.TypedSince(f.ledger, offered)
 	}
 	patch, skipped := bringIn(baseText, mine, currentText, typed...)
@@ -178,10 +159,6 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 		m.isNew = true
 	}
 	return nil
-}
-
-func addMissing(_, mine, current delta.Delta, _ ...bool) (delta.Delta, []recovered.Skipped) {
-	return recovered.AddMissing(mine, current), nil
 }
 
 // finishMerge logs a merge that has been prepared, and returns the laptop's answer.

@@ -12,6 +12,6 @@ deletion has come only with an adopted state, the laptop falls back as from any 
 **Tests.** `TestADeletionThatWasUndoneTakesNoLaterWords` and `TestAnAdoptedDeletionHoldsForTheLogThatMadeIt`, in client.
 
 **Cost.** After two disasters, a book that was deleted after the backup can come back, marked, in the next book of its name. A restore undoes
-such deletions anyway, and one that the operator repeats holds. A deletion that the backup itself has is [HV5](HV5-a-deletion-in-a-backup-takes-later-words.md).
+such deletions anyway, and one that the operator repeats holds. What is left is [HV5](HV5-a-deletion-in-a-backup-takes-later-words.md).
 
 **Attacked.** With ledgers that have forgotten their terms, the fix failed: [HA5](HA5-hv1-came-back-once-a-term-was-forgotten.md).
