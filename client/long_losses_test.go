@@ -11,6 +11,7 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -182,6 +183,14 @@ func TestALaptopThatMayHaveBeenForgottenKeepsACopy(t *testing.T) {
 	if len(ben.told(client.FellBack)) != 1 || len(copies) != 1 || !strings.Contains(copies[0].Delta.Text(), "Two ripe") {
 		t.Errorf("Ben was told %q, and has the copies %v", ben.told(client.FellBack), copies)
 	}
+}
+
+func TestALaptopThatMayHaveBeenForgottenBringsItsWordsBack(t *testing.T) {
+	knownbug.Open(t, "HA7")
+	s, ben := loseBensWordForDays(t)
+	s.crowd()
+	ben.sync()
+	s.expectWords("Two ripe pears.", 1)
 }
 
 // An adopted state has a higher index than the log that goes on from it.

@@ -10,3 +10,6 @@ and Ann's state was then adopted. The paragraph was there twice, with no mark.
 **Test.** `TestTwoMergesOfOneLostLogAddAParagraphOnce`, in client.
 
 **Cost.** After one merge in a recovery, a state of an unrelated lost log no longer comes back exactly.
+
+**Attacked.** Random runs of restores, losses and deletions, with ledgers that forget all but one term. In 2,050 runs one word was there twice
+without a mark, after ten restores; its cause was not found. The few words that were lost were all in runs with deletions.

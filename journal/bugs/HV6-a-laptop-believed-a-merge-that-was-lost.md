@@ -11,3 +11,6 @@ Forgetting the answer at each new session would have been simpler, but long book
 **Test.** `TestALaptopOffersAgainIfItsMergeHasBeenLost`, in internal/replica.
 
 **Cost.** The place goes at the start of that refusal's reason, which 1.0 ignores.
+
+**Attacked.** Random runs of restores, losses and deletions, with ledgers that forget all but one term. In 2,050 runs one word was there twice
+without a mark, after ten restores; its cause was not found. The few words that were lost were all in runs with deletions.

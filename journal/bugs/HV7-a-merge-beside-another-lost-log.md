@@ -11,3 +11,6 @@ A first attempt marked only those beside others' additions, and random runs stil
 **Tests.** `TestAParagraphThatComesBackByTwoLostLogsIsMarked`, in client, and `TestMergeMarking`, in internal/recovered.
 
 **Cost.** More paragraphs are marked after a second disaster. The first is as before.
+
+**Attacked.** Random runs of restores, losses and deletions, with ledgers that forget all but one term. In 2,050 runs one word was there twice
+without a mark, after ten restores; its cause was not found. The few words that were lost were all in runs with deletions.

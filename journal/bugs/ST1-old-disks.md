@@ -19,3 +19,6 @@ A disk from before a recovery went unnoticed: [BO3](BO3-a-disk-from-before-a-rec
 had a fallback and no recovery. In two only a reader had read further, and it kept a copy. In one the store had gone back to before the
 cluster had a key. The simulator now fails in any other such case. The writers that still fall back after one rollback nearly all met a
 cut that was taken before the loss was shown, or returned after the simulated operator had ended the recovery.
+
+After a loss of days, forgotten terms hid where the logs had parted: [HA1](HA1-an-adoption-dropped-what-old-disks-had-saved.md) and
+[HA2](HA2-a-late-laptop-dropped-what-old-disks-had-lost.md).
