@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -362,6 +363,39 @@ func TestOneOldGroupReplacesNoBackup(t *testing.T) {
 			st.rewound.Store(&isOld)
 			d.Start(cfg)
 		})
+	}
+}
+
+// A readWatcher calls a function after each read.
+type readWatcher struct {
+	store.Store
+	after func(store.Log)
+}
+
+func (s readWatcher) Read(ctx context.Context, log store.Log, from uint64) ([]store.Record, error) {
+	defer s.after(log)
+	return s.Store.Read(ctx, log, from)
+}
+
+// If it did not, the old disks would witness a backup that has more than they do, and the next would replace it.
+func TestABackupFailsIfTheStoreGoesBackWhileItRuns(t *testing.T) {
+	st := &oldGroupStore{Store: new(store.Memory)}
+	cfg := server.Config{Store: st, Partitions: 1}
+	d, _ := deskOn(t, cfg)
+	d.expect("backup monday.stet --no-pins", "Backed up 1")
+	d.Stop()
+	st.frozen.Store(true)
+	d.Start(cfg)
+	d.Do(201, d.Admin, "POST", "manuscripts/book/versions", `{"name": "Tuesday"}`)
+	d.Stop()
+	all := func(store.Log) bool { return true }
+	failing := readWatcher{st, func(log store.Log) {
+		if log == (store.Log{Kind: store.Version, Name: "book"}) {
+			st.rewound.Store(&all)
+		}
+	}}
+	if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, server.ErrWentBack) {
+		t.Errorf("the backup ended with %v", err)
 	}
 }
 

@@ -259,6 +259,13 @@ func TestAnyDamageIsFound(t *testing.T) {
 	}
 }
 
+// hookedReads is hooked, but for appends.
+type hookedReads struct{ hooked }
+
+func (h hookedReads) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	return h.Store.Append(ctx, log, after, data)
+}
+
 func TestABackupThatFailsSaysSo(t *testing.T) {
 	s, b, _ := small(t)
 	st := memory()
@@ -266,7 +273,7 @@ func TestABackupThatFailsSaysSo(t *testing.T) {
 	var reads atomic.Int64
 	var out bytes.Buffer
 	failing := hooked{st, func() error { return map[bool]error{true: store.ErrDamaged}[reads.Add(1) == 5] }}
-	if err := backup.Write(s.Ctx, &out, failing, nil); !errors.Is(err, store.ErrDamaged) {
+	if err := backup.Write(s.Ctx, &out, hookedReads{failing}, nil); !errors.Is(err, store.ErrDamaged) {
 		t.Errorf("writing: %v", err)
 	}
 	if _, _, err := backup.Check(s.Ctx, &out, false, quiet); err == nil || !strings.Contains(err.Error(), "damaged record") {

@@ -17,6 +17,9 @@ import (
 	"github.com/stetsync/stet/internal/store"
 )
 
+// touchWithin bounds a wait in which the stream is still silent.
+const touchWithin = 10 * time.Second
+
 // Write writes a backup that holds every edit saved before the call. The cluster may be at work. If it fails
 // half-way, it ends the stream with the reason.
 //
@@ -31,6 +34,9 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 			witnesses, err = server.ReadWitnesses(ctx, st)
 		}
 		if err == nil {
+			touching, cancel := context.WithTimeout(ctx, touchWithin)
+			defer cancel()
+			_ = witnesses.Touch(touching) // a store that takes no writes can still be backed up
 			settings, err = readSettings(ctx, st)
 		}
 		return err

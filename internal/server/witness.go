@@ -13,7 +13,8 @@ import (
 
 // A disk cannot know that it is old, and each group of the store can go back in time by itself. But a group keeps its writes
 // in one order. So when a backup has read everything, it leaves its id in a log in each group, a witness. As long as every
-// witness has that id, no group has gone back to before what the backup read.
+// witness has that id, no group has gone back to before what the backup read. It also writes to them before it reads, so as
+// to notice a group that goes back meanwhile.
 
 const (
 	witnessPrefix = "witness "
@@ -70,6 +71,9 @@ func (ws Witnesses) Held() []string {
 	return held
 }
 
+// Touch writes to each witness, so that Add can tell if it has since gone back to before this call.
+func (ws Witnesses) Touch(ctx context.Context) error { return ws.Add(ctx, "") }
+
 // Add notes that the store has all that a backup has. It may be repeated.
 func (ws Witnesses) Add(ctx context.Context, id string) error {
 	return ws.each(func(w *witness) error {
@@ -105,11 +109,11 @@ func (w *witness) read(ctx context.Context, s store.Store) error {
 }
 
 func (w *witness) add(ctx context.Context, s store.Store, id string) error {
-	known := w.backups
+	known, reached := w.backups, w.end.Number
 	if err := w.read(ctx, s); err != nil {
 		return err
 	}
-	if len(known) > 0 && !slices.Contains(w.backups, known[len(known)-1]) {
+	if w.end.Number < reached || len(known) > 0 && !slices.Contains(w.backups, known[len(known)-1]) {
 		return ErrWentBack
 	} else if slices.Contains(w.backups, id) {
 		return nil
@@ -119,5 +123,6 @@ func (w *witness) add(ctx context.Context, s store.Store, id string) error {
 	if err != nil {
 		return err
 	}
+	w.end = end
 	return s.Trim(ctx, w.log, end.Number, end)
 }
