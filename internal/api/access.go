@@ -34,6 +34,7 @@ type Access struct {
 	revoked  auth.Revocations
 	end      store.Pos                // of the log, as far as it is read
 	lost     map[auth.Revocation]bool // those that the log has had and lacks now, as repeatOf returns them
+	earlier  map[auth.Revocation]bool // likewise, all that it had before it last went back
 	nextRead chan struct{}            // closed once a read that has yet to begin has been acted on
 	running  map[*request]bool
 }

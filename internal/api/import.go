@@ -90,9 +90,6 @@ func (a *API) importText(r *request) error {
 }
 
 func (a *API) importBody(r *request, format *convert.Format, body []byte) error {
-	if _, err := a.access.Verify(r.token, time.Now()); err != nil { // it may have expired, and would be refused only later
-		return unauthorized(err)
-	}
 	// It goes on if the caller hangs up, so as to leave neither half a text nor a pin.
 	ctx, cancel := r.outlasting(a.importTimeout())
 	defer cancel()
@@ -142,6 +139,9 @@ func (c converter) isBlank(d delta.Delta) bool {
 func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Imported, err error) {
 	if err := a.checkNotDeleted(ctx, r.name, u); err != nil {
 		return result, err
+	}
+	if _, err := a.access.Verify(r.token, time.Now()); err != nil { // it may have expired, and would be refused only later
+		return result, unauthorized(err)
 	}
 	report, err := a.ensure(ctx, r.name)
 	if err != nil {

@@ -61,6 +61,7 @@ func (a *Access) refresh(ctx context.Context) (end store.Pos, err error) {
 		for _, r := range a.revoked.All {
 			a.lost[repeatOf(r)] = true
 		}
+		a.earlier = maps.Clone(a.lost)
 	}
 	before := len(a.revoked.All)
 	defer func() { a.forgetAnswers(a.revoked.All[before:]) }()
@@ -72,7 +73,7 @@ func (a *Access) refresh(ctx context.Context) (end store.Pos, err error) {
 			}
 			a.end = r.Pos
 			added := a.revoked.All[len(a.revoked.All)-1]
-			if !a.lost[repeatOf(added)] {
+			if !a.earlier[repeatOf(added)] {
 				news = append(news, added)
 			}
 			delete(a.lost, repeatOf(added))

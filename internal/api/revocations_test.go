@@ -235,7 +235,8 @@ func TestARunningServerGivesBackTheRevocationsThatTheStoreHasLost(t *testing.T) 
 func TestAnOldRevocationThatComesBackSparesTheTokensIssuedSince(t *testing.T) {
 	forgetful, whole := &forgetfulStore{Store: new(store.Memory)}, new(store.Memory)
 	old := apitest.Must(json.Marshal(auth.Revocation{Subject: "ben", Time: time.Now().Add(-time.Hour)}))
-	apitest.Must(whole.Append(t.Context(), backup.Revocations, store.Pos{}, old))
+	first := apitest.Must(whole.Append(t.Context(), backup.Revocations, store.Pos{}, old))
+	apitest.Must(whole.Append(t.Context(), backup.Revocations, first, old)) // as a repeated request leaves it
 	forgetful.revocations.Store(whole)
 	s := apitest.New(t, 1).Start(server.Config{Store: forgetful, Partitions: 1})
 	renewed := s.Token("ben", grants{"novel": auth.Write})
@@ -259,5 +260,28 @@ func TestAnImportWhoseTokenExpiresBeforeItsBodyEndsCreatesNothing(t *testing.T) 
 	if answer, err := bufio.NewReader(held).ReadString('\n'); !strings.Contains(answer, "401") {
 		t.Errorf("%q, %v", answer, err)
 	}
+	s.Do(404, s.Admin, "GET", "manuscripts/novel", "")
+}
+
+// A slowVersions store takes until some time to say how large versions are, which an import asks before it takes a place.
+type slowVersions struct {
+	store.Store
+	until time.Time
+}
+
+func (s slowVersions) Last(ctx context.Context, log store.Log) (store.Record, error) {
+	if log.Kind == store.Version {
+		time.Sleep(time.Until(s.until))
+	}
+	return s.Store.Last(ctx, log)
+}
+
+func TestAnImportWhoseTokenExpiresWhileItWaitsCreatesNothing(t *testing.T) {
+	t.Parallel()
+	now := time.Now()
+	expires := now.Add(3 * time.Second)
+	s := apitest.New(t, 1).Start(server.Config{Store: slowVersions{new(store.Memory), expires}, Partitions: 1})
+	brief := s.Secret.Mint(auth.Claims{Subject: "ann", IssuedAt: now, Expires: expires, Grants: grants{"novel": auth.Write}})
+	s.Do(401, brief, "PUT", "manuscripts/novel/content", "Late.")
 	s.Do(404, s.Admin, "GET", "manuscripts/novel", "")
 }

@@ -11,3 +11,5 @@ the old ones for new.
 **Test.** `TestAnOldRevocationThatComesBackSparesTheTokensIssuedSince`, in internal/api.
 
 **Cost.** None.
+
+**Attacked.** With a revocation that the log has twice, it failed ([CA3](CA3-a-repeated-revocation-took-new-tokens.md)).

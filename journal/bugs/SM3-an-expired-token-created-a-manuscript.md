@@ -10,3 +10,5 @@ A body may take any time, so that could be long afterwards.
 **Test.** `TestAnImportWhoseTokenExpiresBeforeItsBodyEndsCreatesNothing`, in internal/api.
 
 **Cost.** None. An image's upload may still end after its token, or a slow link could never send one. Its bytes are fixed by the hash that it began with.
+
+**Attacked.** With a token that expires after the body has arrived, it failed ([CA4](CA4-a-token-that-expired-in-the-queue.md)).
