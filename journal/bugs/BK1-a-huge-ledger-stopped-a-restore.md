@@ -10,3 +10,5 @@ with "a record is over the limit". No server starts on such stores. The backup's
 **Test.** `TestARestoreTakesALedgerThatIsLargerThanARecord`, in internal/server.
 
 **Cost.** None.
+
+**Attacked.** By reading: a restore that is broken off between two records, and repeated, writes the same ones. Nothing came of it.

@@ -10,3 +10,5 @@ and laptops were merged by paragraphs.
 **Test.** `TestARestoreDatesItsRecoveryByTheStoresClocks`, in cmd/stet.
 
 **Cost.** The restore takes 20 s longer if no two clocks agree, or the nodes are of 1.0. With `--data` there is only one clock, as for `stet serve`.
+
+**Attacked.** By reading: nodes that are silent, and the step's own time limit. Nothing came of it.

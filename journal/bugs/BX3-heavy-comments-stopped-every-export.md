@@ -10,3 +10,5 @@ and saving a version, got 409, though they read no comments.
 **Test.** `TestHeavyCommentsStopOnlyWhatNeedsThem` in `internal/api`.
 
 **Cost.** Such a request asks about the book twice.
+
+**Attacked.** By reading: a book and comments that are each light enough, but not together. Only what needs both is refused.

@@ -10,3 +10,5 @@ would have every upload to that book refused as full, until the next daily sweep
 **Test.** `TestNotesOfMissingImagesLeaveRoomForUploads` in `internal/images`.
 
 **Cost.** One more field in the record of what a manuscript's images take. 1.0 ignores it.
+
+**Attacked.** By reading: uploads at the limit of notes, and a deleted name that has only notes. Nothing came of it.

@@ -25,3 +25,5 @@ The fix above needs no mark on any version, and has one place that all three roa
 
 **Attacked.** The sweep under a deleted name was read again, and no break was found. A discard, by either release, never leaves the name deleted,
 and the clearing is guarded by the manuscript's life.
+
+**Attacked.** The second fix, by reading every write of a file's snapshot and of a version's origin, with adoptions, restores, old groups and owners of 1.0. No good version is erased.

@@ -23,3 +23,5 @@ the repeat, or the recovery has been followed by a cut, a paragraph that was imp
 **Attacked.** By reading: a hostile writer cannot set it off, since no laptop from outside may have an import's name, and the base holds only
 what the offered state has had too. A paragraph that is there in both forms is marked, and the laptop tells
 (`TestAParagraphOfARepeatedImportIsMarkedIfItIsThereInBothForms`). The other order, and comments, gave HV4 and HV3.
+
+**Attacked.** By reading again, for honest imports: a row of 1.0 that the offered ledger has forgotten costs no exactness, since it has no entries after the restore.

@@ -21,3 +21,6 @@ and `TestAnImportOfRelease1DoesNotRefillAnEmptiedBook`, in client. `TestAnImport
 
 **Cost.** A file from before an import of 1.0 is refused once, though it may be another. A forced import and a restored version leave no record, so if one is brought back, a later
 import of just that text can be refused once.
+
+**Attacked.** By reading: after some hundreds of imports the oldest notes are forgotten, and those imports then count as 1.0's. A file that is older still is refused once, which
+is right, since its record may have gone too.

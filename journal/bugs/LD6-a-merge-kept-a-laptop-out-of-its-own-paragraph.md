@@ -10,3 +10,5 @@ After a restore both drafts were in the book, with the words that she had delete
 **Test.** `TestUnsentEditsGoIntoAParagraphThatAMergeHasMarked`.
 
 **Cost.** The words that she adds there do not have the mark, so dropping the recovered paragraph spares them.
+
+**Attacked.** By reading: the mark is overlooked without changing any length, and only after a merge. Nothing came of it.

@@ -21,3 +21,5 @@ backup that has the comments from before a deletion, and their manuscript from a
 one more small write, and one more command if it has such comments.
 
 **Attacked.** By reading only: a reload or an eviction during the wait, a discard of the book, and a recovery. Nothing came of it.
+
+**Attacked.** The second fix, by reading: two requests that make the name at once, a claim while the comments are being cleared, and a restore. No honest user is left without a way through.

@@ -9,4 +9,7 @@ slow imports could keep every other import and restore out of a manuscript. That
 
 **Test.** `TestASlowImportIsRetiredBeforeTheNextOnItsServerRunsOutOfTime`, in internal/api.
 
-**Cost.** An honest import that keeps another waiting for a minute gets 503, and can be repeated. On a small machine it has 4.5 minutes.
+**Cost.** An honest import gets 503, and can be repeated, if it holds up another for 10 s once that has been under way for a minute, or 4.5 on a small machine.
+
+**Attacked.** On an overloaded machine, a server of 2 GB exported the full-size book and imported it again in 41 to 82 s, well within its 4.5 minutes. A larger server
+that is as overloaded may pass its minute. Through two servers the limit is 10 s, as in 1.0.
