@@ -285,12 +285,25 @@ func (s *storm) list(prefix string) {
 	s.note("list", prefix, a)
 }
 
-// lives has so many clients share a name, and takes a new name every so often to keep the check short.
-func (s *storm) lives(clients int) {
+// callsPerName keeps each history short enough to check.
+const callsPerName = 60
+
+// lives has so many clients share a name, and takes a new name every so often. The first calls on each name race,
+// and the others take turns.
+func (s *storm) lives(clients int, racing int64) {
 	var calls atomic.Int64
+	var turn sync.RWMutex
 	lane := s.counter.Add(1)
 	s.every(60*time.Millisecond/time.Duration(clients), clients, func() {
-		doc := fmt.Sprintf("life%d-%d-%d.", clients, lane, calls.Add(1)/60)
+		n := calls.Add(1)
+		if n%callsPerName < racing {
+			turn.RLock()
+			defer turn.RUnlock()
+		} else {
+			turn.Lock()
+			defer turn.Unlock()
+		}
+		doc := fmt.Sprintf("life%d-%d-%d.", clients, lane, n/callsPerName)
 		s.living.Store(lane, doc)
 		s.life(doc)
 	})
@@ -483,10 +496,14 @@ func (s *storm) startClients() {
 	s.every(time.Second, 4, func() { doc := pick(s.docs); s.note("cut", doc, s.ask("POST", path(doc, "cut"), "")) })
 	for i := 0; i < 6 && !s.o.restore; i++ {
 		if s.o.race && i < 3 {
-			s.lives(3)
+			s.lives(3, callsPerName)
 		} else {
-			s.lives(1)
+			s.lives(1, callsPerName)
 		}
+	}
+	// Errors are planted only in calls that overlap no other. Clients that race all the time leave few of those, or none.
+	for i := 0; i < 2 && s.o.race && !s.o.restore; i++ {
+		s.lives(3, callsPerName/4)
 	}
 	if !s.o.restore {
 		s.every(700*time.Millisecond, 8, s.hideSecret)
