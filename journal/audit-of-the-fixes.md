@@ -253,3 +253,39 @@ Some runs were only made to find a cause:
 | 181925f and 1.0, side by side at a load of 280 | the load of `faults` for 60 s, with no faults or verdict | Medians: an export took 3.3 s and 7.1 s, an import 4.5 s and 13.2 s, a deletion 10.1 s and 1.3 s. Each is of only 5 to 38 calls |
 | 15c3d91, held to two cores | `audit` 21101, stopped by hand | Cuts stopped within 80 s. Profiles had over half of the work of two store nodes and a server in making versions |
 | 61def99, with a cut's versions limited to 16 | `audit-recovery` 23103, `audit-browser` 23102 | Both passed |
+
+## The fourth audit
+
+Somebody who wrote none of the product repeated the check with new seeds. Runs of API calls were made with the harness as it was before it came into the project,
+unless they are named `audit-calls`. The load is the machine's, on 32 cores. No run was repeated with the same build and seed.
+
+| | finding | found by |
+| --- | --- | --- |
+| [AG1](bugs/AG1-no-place-to-plant-an-error.md) | Why `faults` finds no place to plant some errors | `faults` |
+| AG2 | A server that had just started turned away the laptops that had waited for it | `make trials` |
+
+| commit | run | seed | load | result |
+| --- | --- | --: | --: | --- |
+| bde3dad | `faults` | 301 to 305 | to 104 | **failed,** all five: no violation in about 31,000 calls each, but no place for 3, 4, 4, 4 and 3 errors |
+| bde3dad | `members` | 301 to 305 | about 60 to 100 | passed, all five |
+| bde3dad | `faults`, with its files in memory | 31001 | 19 to 66 | passed, for the first time: every planted error was caught |
+| bde3dad | the same | 31002, 31003 | 19 to 75 | **failed:** no violation, but no place for 2 and for 1 |
+| bde3dad | the same | 31004, 31005 | 40 to 125 | **failed:** no violation, but no place for 6 each |
+| ed90403 | `two-old` | 31010, 31011 | 81 to 120 | passed, both |
+| ed90403 | `restore`, `restore-leavers`, `two-empty`, `trust-disk` | 31010 | 83 to 125 | passed, all four |
+| ed90403 | `retire` | 31010 | 82 to 122 | **failed,** with only the recovered paragraphs that the guarantees state, in 123 readings |
+| ed90403 | `audit-calls CALLS=faults`, with the change for AG1 | 31020 | 85 to 122 | passed |
+| ed90403 | `trials`, with its files in memory | 31021 | 85 to 110 | **failed:** AG2. Saving resumed 4,169 ms after the whole cluster was started again, where 4,000 are allowed. No loss of one node stalled it for over 1.1 s, and no edit was lost |
+| ed90403 | `bench/fleet.sh`, with `SMALL=32 LASTS=120 STAGE=45` | | about 85 | passed: 36 hosts, 40 servers, 437 laptops and 94,203 edits. Hosts that no fault hit waited at most 1.4 s to save |
+| ed90403 | the same, with `SMALL=72 LASTS=180 STAGE=60`, on 8 cores and 15 GB | | about 80 | passed: 76 hosts, 88 servers, 929 laptops and 321,545 edits. Again 1.4 s |
+
+These were only made to find a cause. All but the first are `stetlab chaos --trials --only 'kill cluster'`, at a load of about 90, and those in one row ran side by side.
+
+| seed | builds | result |
+| --: | --- | --- |
+| 31001 | 1.0 under `faults`, stopped by hand after 100 s | The times in AG1 |
+| 31022 | ed90403; 1.0's nodes | Saving resumed after 3.2 to **5.1** s; after 2.9 to 3.3 s. Six times each |
+| 31023 | ed90403; the same without the hold on edits after a start | 3.1 to 3.9 s; 3.7 to 3.9 s. Six each |
+| 31024 | ed90403, listening before it dials the store | 3.6 to **4.7** s. Five times |
+| 31025 | ed90403; 1.0's nodes | 3.6 to 3.8 s; 2.8 to 2.9 s. Three each |
+| 31026 | ed90403; the same, serving only once it has read the revocations | 3.6 to 4.0 s, all within the limit; 2.8 to 3.3 s. Five each |
