@@ -15,3 +15,5 @@ may still be refused as HTML on 2 GB. That case was not run.
 **Cost.** A bomb can take two thirds more memory, and a comparison more than twice the time.
 
 **Test.** `TestABookFullOfLinksAndCommentsIsEditedAsAFileOnASmallServer` (slow) in `internal/e2e`.
+
+**Attacked.** Its test passed on a machine with nearly three times more load than cores, in all three formats.

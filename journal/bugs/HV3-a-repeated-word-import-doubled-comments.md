@@ -11,3 +11,5 @@ the second could reopen a thread that had been resolved.
 in web/test/storage.test.ts.
 
 **Cost.** None. Both lines stay stored, and an editor of 1.0 shows both.
+
+**Attacked.** By reading: a commenter who copies a remark's line ahead of it hides nothing, since the words and the author must be the same.

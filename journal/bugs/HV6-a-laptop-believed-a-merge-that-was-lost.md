@@ -14,3 +14,5 @@ Forgetting the answer at each new session would have been simpler, but long book
 
 **Attacked.** Random runs of restores, losses and deletions, with ledgers that forget all but one term. In 2,050 runs one word was there twice
 without a mark, after ten restores; its cause was not found. The few words that were lost were all in runs with deletions.
+
+**Attacked.** By reading: a log that has lost the merge is asked again before any fallback. Nothing came of it.

@@ -9,3 +9,5 @@
 **Test.** `TestAWithdrawnKeyStopsWithinFiveMinutes`.
 
 **Cost.** None to speak of.
+
+**Attacked.** By reading: the pause, the wait and two slow requests add up to 262 s. Nothing came of it.
