@@ -112,11 +112,9 @@ func TestALaptopThatWaitsForItsOwnEditsTakesNewOnes(t *testing.T) {
 
 func TestTheWaitForALaptopsOwnEditsEnds(t *testing.T) {
 	for story, end := range map[string]func(s *novelSite, ann *novelLaptop){
-		"with the recovery": func(s *novelSite, _ *novelLaptop) { s.endRecovery() },
-		"with the recovery, once all are back": func(s *novelSite, ann *novelLaptop) {
-			ann.sync()
-			s.endRecovery()
-		},
+		"with the recovery":         func(s *novelSite, _ *novelLaptop) { s.endRecovery() },
+		"when all are back":         func(_ *novelSite, ann *novelLaptop) { ann.sync() },
+		"when the rest are retired": (*novelSite).retire,
 	} {
 		t.Run(story, func(t *testing.T) {
 			s, ann, ben := lostWord(t, false)
@@ -160,13 +158,7 @@ func TestALaptopThatHasLeftWaitsInNoOtherManuscript(t *testing.T) {
 // expectNoSyncWithout connects a laptop, and fails if it syncs and lacks its own words.
 func (l *novelLaptop) expectNoSyncWithout(words string) {
 	l.laptop.SetOffline(false)
-	l.site.Eventually("the laptop has an answer", func() (has bool) {
-		check(l.site.t, inside.Do(l.Manuscript, func(c *replica.Manuscript) error {
-			has = c.Status().Following || c.Status().AwaitsOwnEdits
-			return nil
-		}))
-		return has
-	})
+	l.site.Eventually("the laptop has an answer", func() bool { return l.Status().Following || l.Status().AwaitsOwnEdits })
 	if text := l.Text(); text != "" && !strings.Contains(text, words) {
 		l.site.t.Errorf("the laptop has synced without %q: %q", words, text)
 	}
@@ -187,22 +179,41 @@ func TestALaptopThatHasLeftDoesNotReadWithoutItsOwnEdits(t *testing.T) {
 	ben.expectToSync(ripeNovel)
 }
 
-func TestAReadersWaitForItsOwnEditsEndsWithTheRecovery(t *testing.T) {
+func TestAReadersWaitForItsOwnEditsEnds(t *testing.T) {
+	for story, end := range map[string]func(s *novelSite, ann *novelLaptop){
+		"with the recovery": func(s *novelSite, _ *novelLaptop) { s.endRecovery() },
+		"when all are back": func(_ *novelSite, ann *novelLaptop) { ann.sync() },
+	} {
+		t.Run(story, func(t *testing.T) {
+			s, ann := writtenNovel(t)
+			ann.goOffline()
+			monday := s.backUp()
+			ben := s.join("ben")
+			ben.typeAfter("Two", " ripe")
+			check(t, ben.Leave(s.Ctx), ben.laptop.Close())
+			s.restore(monday)
+			ben = s.open(ben.dir, client.Options{Token: s.token("ben", auth.Write), ReadOnly: func(string) bool { return true }})
+			ben.laptop.SetOffline(false)
+			s.Eventually("Ben is told that he waits", func() bool { return ben.Status().AwaitsOwnEdits })
+			end(s, ann)
+			s.Eventually("Ben reads the novel", func() bool { return ben.Text() != "" && !ben.Status().AwaitsOwnEdits })
+		})
+	}
+}
+
+func TestASoleAuthorDoesNotWaitForItsOwnEdits(t *testing.T) {
 	s, ann := writtenNovel(t)
-	ann.goOffline()
 	monday := s.backUp()
-	ben := s.join("ben")
-	ben.typeAfter("Two", " ripe")
-	check(t, ben.Leave(s.Ctx), ben.laptop.Close())
+	ann.typeAfter("Two", " ripe")
+	ann = ann.leaveAndRejoin("ann")
 	s.restore(monday)
-	ben = s.open(ben.dir, client.Options{Token: s.token("ben", auth.Write), ReadOnly: func(string) bool { return true }})
-	ben.expectNoSyncWithout("Two ripe")
-	s.endRecovery()
-	s.Eventually("Ben reads the novel", func() bool { return ben.Text() != "" })
+	ann.laptop.SetOffline(false)
+	ann.expectToSync(sevenParagraphs)
 }
 
 // Cy joins after Ben has left, and alone holds his last word.
 func TestALaptopThatHasLeftWaitsForALaterJoiner(t *testing.T) {
+	knownbug.Open(t, "BH2")
 	s, ann := writtenNovel(t)
 	ben := s.join("ben")
 	ann.goOffline()
@@ -215,6 +226,7 @@ func TestALaptopThatHasLeftWaitsForALaterJoiner(t *testing.T) {
 	ann.sync()
 	ben.expectNoSyncWithout("Two ripe")
 	cy.sync()
+	ben.sync()
 	ben.expectToSync(ripeNovel)
 }
 

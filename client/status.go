@@ -62,6 +62,10 @@ type Status struct {
 	CommentOnly bool // the service has said that the token may only comment
 	MarksHidden bool // [Options.MarkLimit] has kept some mark from showing
 
+	// AwaitsOwnEdits means that the first sync waits, since the service has been restored and lacks what the laptop wrote
+	// before it left the manuscript. That lasts until its co-editors are back, or an operator ends the recovery. Tell the user.
+	AwaitsOwnEdits bool
+
 	Refusal    *Refusal // why the service will not sync the manuscript, if it will not
 	LinkError  error    // why the laptop could not connect, or lost its connection; it keeps trying
 	DiskError  error    // wraps ErrDisk while edits cannot be acknowledged
@@ -71,22 +75,23 @@ type Status struct {
 func (m *Manuscript) status() Status {
 	s := m.core.Status()
 	return Status{
-		Made:         s.Made,
-		Acknowledged: s.Acknowledged,
-		Saved:        s.Saved,
-		Unsaved:      s.Unsaved,
-		UnsentImages: m.images.unsent,
-		Online:       m.laptop.online,
-		Following:    s.Following,
-		Settled:      s.Settled && !m.images.waiting(),
-		Left:         s.Left,
-		PinExpires:   s.PinExpires,
-		CommentOnly:  s.CommentOnly,
-		MarksHidden:  m.doc.MarksHidden(),
-		Refusal:      refusalOf(s.Refusal),
-		LinkError:    m.laptop.linkErr,
-		DiskError:    m.diskErr,
-		ImageError:   m.images.err,
+		Made:           s.Made,
+		Acknowledged:   s.Acknowledged,
+		Saved:          s.Saved,
+		Unsaved:        s.Unsaved,
+		UnsentImages:   m.images.unsent,
+		Online:         m.laptop.online,
+		Following:      s.Following,
+		Settled:        s.Settled && !m.images.waiting(),
+		Left:           s.Left,
+		PinExpires:     s.PinExpires,
+		CommentOnly:    s.CommentOnly,
+		MarksHidden:    m.doc.MarksHidden(),
+		AwaitsOwnEdits: s.AwaitsOwnEdits,
+		Refusal:        refusalOf(s.Refusal),
+		LinkError:      m.laptop.linkErr,
+		DiskError:      m.diskErr,
+		ImageError:     m.images.err,
 	}
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -24,7 +25,10 @@ type bookmark struct {
 	name   uint64 // see hashName
 	place  manuscriptlog.Place
 	last   text.Stamp // of its last edit
+	others []coEditor // who may have read those
 }
+
+type coEditor struct{ id, lastAsk uint64 }
 
 // hashName lets a laptop recognise a manuscript whose name it no longer keeps.
 func hashName(laptop uint64, name string) uint64 {
@@ -41,7 +45,13 @@ func (m *Manuscript) newBookmark(name string) *bookmark {
 	if row.Last == (text.Stamp{}) || m.refusal != nil {
 		return nil
 	}
-	return &bookmark{laptop: m.id, name: hashName(m.id, name), place: ledger.Place(), last: row.Last}
+	b := &bookmark{laptop: m.id, name: hashName(m.id, name), place: ledger.Place(), last: row.Last}
+	for i := range ledger.Members {
+		if other := &ledger.Members[i]; other.IsLaptop() && !other.Gone() {
+			b.others = append(b.others, coEditor{other.ID, other.Ask})
+		}
+	}
+	return b
 }
 
 func (b *bookmark) write(w *wire.Writer) {
@@ -52,28 +62,43 @@ func (b *bookmark) write(w *wire.Writer) {
 	w.Uint(uint64(b.last.Era))
 	w.Fixed(b.last.Replica)
 	w.Uint(uint64(b.last.Tick))
+	w.Int(len(b.others))
+	for _, other := range b.others {
+		w.Fixed(other.id)
+		w.Uint(other.lastAsk)
+	}
 }
 
 func readBookmark(r *wire.Reader) *bookmark {
 	b := &bookmark{laptop: r.Fixed(), name: r.Fixed(), place: manuscriptlog.ReadPlace(r)}
 	b.last = text.Stamp{Cut: r.Uint32(), Era: r.Uint32(), Replica: r.Fixed(), Tick: r.Uint32()}
+	for range r.Upto(uint64(len(r.Rest))) {
+		b.others = append(b.others, coEditor{r.Fixed(), r.Uint()})
+	}
 	return b
 }
 
-// isLackedBy reports whether a log lacks the laptop's edits, and has not deleted the manuscript since.
-func (b *bookmark) isLackedBy(l *manuscriptlog.Ledger) bool {
-	return l.Erasures <= b.place.Erasures && !l.Descends(b.place) && l.Member(b.laptop).Last != b.last
+// mayComeBack reports whether a log lacks the laptop's edits, and a co-editor who may have them is still away.
+func (b *bookmark) mayComeBack(l *manuscriptlog.Ledger) bool {
+	if l.Erasures > b.place.Erasures || l.Descends(b.place) || l.Member(b.laptop).Last == b.last {
+		return false
+	}
+	// An ask is logged only once its laptop has offered what it has. A co-editor without a row joined after the backup.
+	return slices.ContainsFunc(b.others, func(other coEditor) bool {
+		row := l.Member(other.id)
+		released := row.Ask > 0 && row.Gone()
+		return row.Ask <= other.lastAsk && !released
+	})
 }
 
 // rejoins reports whether the laptop has yet to sync a manuscript that it had edited and left.
 func (m *Manuscript) rejoins() bool { return m.bookmark != nil && m.state.Ledger.Index == 0 }
 
-// awaitsOwnEdits reports whether the laptop must put off its first sync with a recovering log. It does so even if all the
-// co-editors that anybody knows of are back, since one may have joined after it left. It does not if it is leaving again, and
-// has typed nothing.
+// awaitsOwnEdits reports whether the laptop must put off its first sync with a recovering log. It does not if it is leaving
+// again, and has typed nothing.
 func (m *Manuscript) awaitsOwnEdits(l *manuscriptlog.Ledger) bool {
 	reads := m.membership == staying || m.outbox.edits > 0
-	return m.rejoins() && reads && m.bookmark.isLackedBy(l)
+	return m.rejoins() && reads && m.bookmark.mayComeBack(l)
 }
 
 // watch takes entries while the laptop waits. Once it cannot follow them, or they end the wait, it asks again.

@@ -12,7 +12,7 @@ It watches the ledger meanwhile, so it goes on as soon as a state is adopted. Th
 
 The wait is no refusal, as a commenter's is, since that would make `Leave`, `WaitSynced` and `saved()` fail where they need only wait.
 In JavaScript `open` waits for a first sync, so it now also resolves when this wait begins, as it does offline. The manuscript is
-then `missing`. The API takes edits, but the example editor shows "Fetching it…" and no page, as for any manuscript that it has yet to fetch.
+then `missing`. The API takes edits, but the example editor shows no page, and says why ([CB1](CB1-a-leaver-waited-for-nobody.md)).
 
 **Tests.** `TestALaptopThatHasLeftDoesNotSyncWithoutItsOwnEdits` and the others in `client/rejoin_test.go`, `TestAWatchingLaptopAsksAgainNowAndThen`
 in `internal/replica`, and "a laptop that has left waits for its own edits…" in `web/test/storage.test.ts`.
@@ -22,7 +22,7 @@ until the recovery ends: the service cannot tell that laptop from one that is on
 
 **What it does not cover.** These still read the backup, as newcomers: a laptop that opens the manuscript only to read, one whose edits are held
 only by a laptop that joined after it had left, one that left under 1.0 or over 1,000 leavings ago, and any laptop before a loss is noticed.
-That is [BH2](BH2-some-leavers-still-read-the-backup.md), whose fix has changed the rule above.
+That is [BH2](BH2-some-leavers-still-read-the-backup.md), which is fixed in part.
 
 **Attacked.** A cut after the backup made it wait for nothing ([BH1](BH1-a-leaver-waited-for-a-confirmation.md)). These held: a manuscript that is deleted
 and made again, before the backup or during the wait; one that the backup lacks; a second restore during the wait; and the end of the whole cluster's recovery.

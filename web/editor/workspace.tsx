@@ -79,13 +79,18 @@ export function Workspace(props: Props) {
 
 /** Stands in for a manuscript that this laptop has never been able to fetch. */
 function Missing({ doc }: { doc: Manuscript }) {
-  const { error, connected } = doc.status;
+  const { error, connected, awaitsOwnEdits } = doc.status;
   return (
     <>
       <Icon of={CloudOff} />
       <h1>“{doc.name}” is not on this laptop</h1>
       {error ? (
         <p class="problem">The server will not send it: {error}.</p>
+      ) : awaitsOwnEdits ? (
+        <p>
+          The server has been restored from a backup that lacks your last edits. It will appear once your co-editors
+          have connected, or the server’s operator has ended the recovery.
+        </p>
       ) : connected ? (
         <p>Fetching it…</p>
       ) : (

@@ -75,6 +75,11 @@ export interface EngineStatus {
    * blank page, unless the writer means to make a new one. What is written now is added to whatever the service has.
    */
   missing: boolean;
+  /**
+   * Whether the first sync waits, since the service has been restored and lacks what this laptop wrote before it left the
+   * manuscript. That lasts until its co-editors are back, or an operator ends the recovery. Tell the writer.
+   */
+  awaitsOwnEdits?: boolean;
   /** Whether the service may stop keeping history for this laptop's sake; see `pinExpiryDays` in the options. */
   pinExpires: boolean;
   /** Whether `markLimit` in the options has kept some marks from showing. Tell the writer. */

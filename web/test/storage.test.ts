@@ -151,13 +151,14 @@ test("a laptop that has left waits for its own edits after a restore, and takes 
   t.after(() => found.kill());
   ben = startBen(found);
   his = await ben.open("left");
-  assert.deepEqual([his.text(), his.status.missing], ["", true]);
+  assert.deepEqual([his.text(), his.status.missing, his.status.awaitsOwnEdits], ["", true, true]);
   await his.insert(0, " Four.");
   ann = startAnn(found);
   await ann.open("left");
   await his.saved();
   assert.match(his.text(), /Two/);
   assert.match(his.text(), /Four/);
+  await eventually(() => assert.ok(!his.status.awaitsOwnEdits), 60_000);
   await eventually(() => assert.equal(his.text().replace(" Four.", ""), "One. Two. Three."), 60_000);
 });
 

@@ -153,7 +153,7 @@ func (w *world) finishRecovery() {
 		for _, h := range w.histories {
 			for _, c := range w.books(h) {
 				status := c.Status()
-				waits := status.Refusal != nil && status.Refusal.Code == protocol.OfferFirst || status.AwaitsOwnEdits
+				waits := status.Refusal != nil && status.Refusal.Code == protocol.OfferFirst
 				back := status.Following && c.Ledger().Branch == w.recovery.ID || c.laptop.reader
 				if c.laptop.process == nil || !back && !waits {
 					return fmt.Errorf("%v has not been back since the restore: %+v", c, status)

@@ -37,20 +37,21 @@ type event struct {
 }
 
 type status struct {
-	Connected   bool   `json:"connected"`
-	CaughtUp    bool   `json:"caughtUp"`
-	Waiting     int    `json:"waiting"`
-	Unwritten   bool   `json:"unwritten"`
-	ReadOnly    bool   `json:"readOnly"`
-	CommentOnly bool   `json:"commentOnly"`
-	Missing     bool   `json:"missing"`
-	PinExpires  bool   `json:"pinExpires"`
-	MarksHidden bool   `json:"marksHidden"`
-	CanUndo     bool   `json:"canUndo"`
-	CanRedo     bool   `json:"canRedo"`
-	Cut         uint32 `json:"cut"`
-	Away        int    `json:"away"`
-	Error       string `json:"error,omitempty"`
+	Connected      bool   `json:"connected"`
+	CaughtUp       bool   `json:"caughtUp"`
+	Waiting        int    `json:"waiting"`
+	Unwritten      bool   `json:"unwritten"`
+	ReadOnly       bool   `json:"readOnly"`
+	CommentOnly    bool   `json:"commentOnly"`
+	Missing        bool   `json:"missing"`
+	AwaitsOwnEdits bool   `json:"awaitsOwnEdits,omitempty"`
+	PinExpires     bool   `json:"pinExpires"`
+	MarksHidden    bool   `json:"marksHidden"`
+	CanUndo        bool   `json:"canUndo"`
+	CanRedo        bool   `json:"canRedo"`
+	Cut            uint32 `json:"cut"`
+	Away           int    `json:"away"`
+	Error          string `json:"error,omitempty"`
 }
 
 func (s *session) startOpening(r request) {
@@ -355,7 +356,7 @@ func (s *session) deliver() {
 	s.blank = s.missing() || s.blank && len(s.events) > 0
 	status := status{
 		Connected: s.engine.Online() && now.Refusal == nil, CaughtUp: now.Following && s.lastDurable >= s.caughtUpAt && !s.withheld,
-		Waiting: now.Unsaved, ReadOnly: s.access.ReadOnly || !s.laptop.CanEdit(), Missing: s.blank,
+		Waiting: now.Unsaved, ReadOnly: s.access.ReadOnly || !s.laptop.CanEdit(), Missing: s.blank, AwaitsOwnEdits: now.AwaitsOwnEdits,
 		Unwritten: s.unwritten(), PinExpires: now.PinExpires, CommentOnly: now.CommentOnly, MarksHidden: s.laptop.Doc().MarksHidden(),
 		CanUndo: s.undo.CanUndo(), CanRedo: s.undo.CanRedo(), Cut: s.laptop.Doc().Cut(), Away: s.reportRevision(),
 	}
