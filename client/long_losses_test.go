@@ -11,6 +11,7 @@ import (
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
@@ -287,4 +288,38 @@ func TestThePlaceWhereTwoLogsPartedIsTheBaseOfAMerge(t *testing.T) {
 	s.restartOn(monday)
 	s.writeOnOldDisksBefore(ann)
 	s.expectText(paragraphsWith("Two", "Two ripe", "\nFour figs.", "", "Seven", "Seven salted"))
+}
+
+// Nothing is ever lost here, but the ledger forgets all that it can while three laptops are away. Only Ben has edited, so the
+// pin of Cyd expires. The server then has too little memory to load a laptop's state.
+func TestLaptopsThatWereOnlyAwayDoNotFallBack(t *testing.T) {
+	s, ann, _ := rewindableNovel(t)
+	s.importText(sevenParagraphs + "\nEight plums.")
+	ben := s.join("ben")
+	ben.typeAfter("Two", " ripe")
+	ben.sync()
+	ben.goOffline()
+	s.cut(ann)
+	s.cut(ann)
+	s.restartOn(s.store) // his pin keeps the terms so far
+	cyd := s.join("cyd")
+	cyd.goOffline()
+	dee := s.open(t.TempDir(), client.Options{Token: s.token("dee", auth.Write), ReadOnly: func(string) bool { return true }})
+	dee.sync()
+	dee.goOffline()
+	ben.typeAfter("Six", " sour")
+	s.retire(cyd)
+	s.crowd()
+	ann.sync()
+	ann.remove("\nFour figs.")
+	s.passDays(ann)
+
+	s.Stop()
+	s.Start(server.Config{Store: s.store, Partitions: 1, EraseWithin: 400 * time.Millisecond, CutMemory: 1})
+	for name, l := range map[string]*novelLaptop{"Ben": ben, "Cyd": cyd, "Dee": dee} {
+		if err := l.trySync(); err != nil || len(l.told(client.FellBack)) > 0 {
+			t.Errorf("%s has synced with %v, and is told %q", name, err, l.told(client.FellBack))
+		}
+	}
+	s.expectText(paragraphsWith("Two", "Two ripe", "Six", "Six sour", "\nFour figs.", "") + "\nEight plums.")
 }

@@ -159,7 +159,7 @@ func TestALaptopThatHasLeftWaitsInNoOtherManuscript(t *testing.T) {
 func (l *novelLaptop) expectNoSyncWithout(words string) {
 	l.laptop.SetOffline(false)
 	l.site.Eventually("the laptop has an answer", func() bool { return l.Status().Following || l.Status().AwaitsOwnEdits })
-	if text := l.Text(); text != "" && !strings.Contains(text, words) {
+	if synced, text := l.Status().Following, l.Text(); (synced || text != "") && !strings.Contains(text, words) {
 		l.site.t.Errorf("the laptop has synced without %q: %q", words, text)
 	}
 }

@@ -23,14 +23,15 @@ func (l *Ledger) LacksEditsOf(other *Ledger) bool { return l.findEdits(other) ==
 
 // findEdits looks for another ledger's deletions, and for the stream of each of its members that has edited since.
 //
-// Rows are in the order in which they joined, and one is forgotten only while keptGone later ones stay.
+// Rows are in the order in which they joined, and one is forgotten only while keptGone later ones stay. A laptop that was
+// forgotten may have joined again, so only a row with the same writer is known to be in its old place.
 func (l *Ledger) findEdits(other *Ledger) presence {
 	if l.Erasures < other.Erasures {
 		return absent
 	}
-	rows := make(map[uint64]*Member, len(l.Members))
+	rows := make(map[uint64]int, len(l.Members))
 	for i := range l.Members {
-		rows[l.Members[i].ID] = &l.Members[i]
+		rows[l.Members[i].ID] = i
 	}
 	found, later := present, l.Members
 	if len(other.Members) >= keptGone {
@@ -38,14 +39,15 @@ func (l *Ledger) findEdits(other *Ledger) presence {
 	}
 	for i := range other.Members {
 		m := &other.Members[i]
-		if row := rows[m.ID]; m.Last.Tick > 0 && (row == nil || !row.mayContinue(m)) {
+		at, isListed := rows[m.ID]
+		if m.Last.Tick > 0 && !(isListed && l.Members[at].mayContinue(m)) {
 			if len(later) < keptGone {
 				return absent
 			}
 			found = unknown
 		}
-		if len(later) > 0 && later[0].ID == m.ID {
-			later = later[1:]
+		if isListed && m.Count > 0 && l.Members[at].Writer(m.Count) == m.LastWriter() {
+			later = l.Members[at+1:]
 		}
 	}
 	return found

@@ -1,6 +1,7 @@
 package manuscriptlog
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stetsync/stet/text"
@@ -60,5 +61,34 @@ func TestALedgerThatHasForgottenAnEditorIsNotCountedInFull(t *testing.T) {
 	old.log(Entry{Kind: Cut})
 	if old.Find(7) >= 0 || lost.CountsEditsOf(old.Ledger) {
 		t.Error("the lost log counts an edit that it lacks, or its writer is not forgotten")
+	}
+}
+
+// Laptops come, go, are forgotten and come again. Nothing is ever lost, so whoever returns must find no edit missing.
+func TestALogLacksNoEditsOfItsOwnPast(t *testing.T) {
+	for seed := range uint64(5) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		now, starts := story{NewLedger(), t}, map[uint64]uint64{}
+		var past []*Ledger
+		for step := range uint64(600) {
+			laptop := 1000 + step
+			if step < 5 || random.IntN(60) == 0 {
+				laptop = 10 + random.Uint64N(5)
+			}
+			starts[laptop]++
+			now.write(laptop, starts[laptop])
+			if laptop >= 1000 || random.IntN(8) > 0 {
+				now.retire(laptop)
+			}
+			now.log(Entry{Kind: Cut})
+			if step%40 == 10 {
+				past = append(past, now.Clone())
+			}
+			for _, earlier := range past {
+				if now.LacksEditsOf(earlier) {
+					t.Fatalf("seed %d: the log at %d lacks edits that it had at %d", seed, now.Index, earlier.Index)
+				}
+			}
+		}
 	}
 }

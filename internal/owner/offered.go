@@ -31,6 +31,9 @@ func (f *Offer) load() (*text.Doc, error) {
 	if err := f.checkLedger(); err != nil {
 		return nil, err
 	}
+	if f.onlyAsks {
+		return nil, errNotNeeded
+	}
 	doc, err := text.LoadWithin(encoded, f.budget())
 	if err != nil {
 		return nil, err
@@ -58,12 +61,15 @@ func (f *Offer) checkLedger() error {
 	return errUnattested
 }
 
-var errUnattested = errors.New(protocol.Unattested)
+var (
+	errUnattested = errors.New(protocol.Unattested)
+	errNotNeeded  = errors.New("the service has that state already")
+)
 
 // Memory returns about how many bytes the offer's text takes once it is loaded, or 0 if Prepare will refuse to load it.
 func (f *Offer) Memory() int64 {
 	ledger, encoded, err := manuscriptlog.SplitSnapshot(f.snapshot)
-	if err != nil {
+	if err != nil || f.onlyAsks {
 		return 0
 	}
 	trial := Offer{attestation: f.attestation, attester: f.attester, ledger: ledger}

@@ -45,12 +45,12 @@ func (m *Manuscript) startOffering() {
 // The service can still merge it, as it knows where the two parted.
 //
 // It also does if the log has forgotten its place, and does not go on with its stream. Either it was retired long ago, or
-// what it has saved went to another cluster. Only its MAC tells which.
+// what it has saved went to another cluster. Only its MAC tells which, and only if that is of the very ledger that it has.
 func (m *Manuscript) offersLate(next *manuscriptlog.Ledger) bool {
 	at := m.state.Ledger.Place()
 	lost := next.Branch != at.Branch && next.Erasures == at.Erasures && !next.Descends(at)
 	was, row := m.member(m.state.Ledger), m.member(next)
-	inDoubt := next.Forgets(at) && was.Count > 0 && row.Writer(was.Count) != was.LastWriter()
+	inDoubt := next.Forgets(at) && was.Count > 0 && row.Writer(was.Count) != was.LastWriter() && m.attestation.Position == at.Position
 	return (lost || inDoubt) && m.isWriter() && !m.commentOnly && !m.options.NoFallback && m.canOffer()
 }
 

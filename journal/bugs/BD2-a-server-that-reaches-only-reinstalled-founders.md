@@ -27,3 +27,6 @@ comments, does not ask whose its state is. `TestANewServerThatReachesOnlyReinsta
 store. Now take the same commands years later, with the real cluster cut off. The founders and the server have no disk but an empty one, and
 receive the same bytes, so they do the same. A laptop with another cluster's state decides nothing: it comes to a new cluster after a loss without
 a backup too, and must then be served. The one bit that differs must come from the operator, and if it is required, no command line of 1.0 starts a cluster.
+
+**Attacked.** The offer of (3) could stall a sound laptop ([CB3](CB3-a-forgotten-laptop-waited-for-memory.md)), or take it for another cluster's
+([CB4](CB4-a-sound-state-was-taken-for-another-clusters.md)). `bench/store-faults-local.sh`, whose servers start with absent spares, passes its 100 faults.

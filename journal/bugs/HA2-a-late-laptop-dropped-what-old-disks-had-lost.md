@@ -14,3 +14,6 @@ undo co-editors' deletions, so a laptop that had edited only keeps a copy, and t
 `TestALaptopWhosePlaceIsForgottenBringsNoDeletedTextBack`, in client.
 
 **Cost.** A laptop that was retired and forgotten gives that notice, though nothing was lost. Laptops of 1.0 do not compare the rows.
+
+**Attacked.** Random histories that lose nothing found [CB2](CB2-a-log-seemed-to-lack-its-own-past.md). A reader, a writer with a pin, and one whose pin expired before
+any edit come back without a notice, though all terms and rows are forgotten (`TestLaptopsThatWereOnlyAwayDoNotFallBack`).

@@ -19,3 +19,6 @@ delete its copy: that is what leaving promises. Nobody else reads the word, and 
 the word was X or Y, so nothing can bring it back. If another writer has read it, both checkers demand it (`checkProgress`).
 
 The simulator used to excuse every leaver once a store had gone back. It now excuses only one whose Leave the present log lacks.
+
+**Second reading.** The time that `strayPin` allows does not lengthen an old limit. It applies only after an unnoticed rollback, where the simulator used to
+retire the pin itself, and it follows from the promised rate. Every other run has 60 s, as before.
