@@ -58,6 +58,11 @@ func Mount(ctx context.Context, mux *http.ServeMux, s *server.Server, cfg server
 	}
 	s.TrustTokensFor(0) // until the revocations have been read again
 	go access.follow(ctx, s, a.log)
+	// Laptops may be waiting at the port, and would pause for seconds if they were refused.
+	// If the store is silent the server starts all the same, to say so.
+	starting, cancel := context.WithTimeout(ctx, trustFor)
+	defer cancel()
+	_ = access.awaitRevocations(starting)
 	context.AfterFunc(ctx, AnswerRollCalls(s, a.store))
 	for _, r := range routes {
 		mux.HandleFunc(r.pattern, func(w http.ResponseWriter, req *http.Request) { a.serve(r, w, req) })

@@ -5,6 +5,9 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"log/slog"
+	"net"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -64,6 +67,31 @@ func TestARevocationEndsAnUploadThatIsUnderWay(t *testing.T) {
 	held.SetReadDeadline(time.Now().Add(20 * time.Second))
 	if answer, err := bufio.NewReader(held).ReadString('\n'); !strings.Contains(answer, "401") {
 		t.Errorf("%q, %v", answer, err)
+	}
+}
+
+// A distantStore takes a while to read the revocations.
+type distantStore struct{ store.Store }
+
+func (d distantStore) Read(ctx context.Context, log store.Log, from uint64) ([]store.Record, error) {
+	if log == backup.Revocations {
+		time.Sleep(100 * time.Millisecond)
+	}
+	return d.Store.Read(ctx, log, from)
+}
+
+func TestAServerTakesTokensFromTheMomentThatItCanBeReached(t *testing.T) {
+	s := apitest.New(t, 1)
+	cfg := server.Config{Store: distantStore{new(store.Memory)}, Partitions: 1, Logger: slog.New(slog.DiscardHandler)}
+	links, access := apitest.Must(net.Listen("tcp", "127.0.0.1:0")), apitest.Must(api.LoadAccess(s.Ctx, s.Secret, cfg.Store))
+	defer links.Close()
+	cfg.Addr, cfg.Verify, cfg.Leads = links.Addr().String(), access.Verify, func(int) bool { return true }
+	one := server.Start(cfg, links, s.Secret.NodeTLS())
+	defer one.Stop()
+
+	api.Mount(s.Ctx, http.NewServeMux(), one, cfg, access)
+	if !one.TrustsTokens() {
+		t.Error("a laptop that has waited at the port would be refused")
 	}
 }
 
