@@ -162,14 +162,18 @@ func touchedBy(change []textdiff.Step, text delta.Delta) func(at int) bool {
 	return func(at int) bool { return touched[partAt(at)] }
 }
 
-// KeepIDs gives the containers of a tree the ids of the ones in an earlier tree that hold the same blocks.
+// KeepIDs gives the containers of a tree the ids of the ones in an earlier tree that hold the same blocks. Those
+// that a suggested change of style names keep their own.
 func KeepIDs(doc, earlier *Node) error {
 	pairs, err := pairBlocks(earlier, doc)
 	if err != nil {
 		return err
 	}
+	named := namedIDs(doc)
 	for n := range doc.All() {
-		n.id = ""
+		if !named[n.id] {
+			n.id = ""
+		}
 	}
 	taken := map[*Node]bool{}
 	for _, pair := range pairs {

@@ -4,6 +4,7 @@ import (
 	"hash/fnv"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // idSpace holds the ids of five letters or digits.
@@ -71,4 +72,52 @@ func shareColumnIDs(table *Node, maker *idMaker) {
 			}
 		}
 	}
+}
+
+// idAttr holds a container's id in a file.
+const idAttr = "$id"
+
+// ShowIDs gives the attribute "$id" to each container that a suggested change of style names. Without that, a tree that has
+// passed through a file could not say into which list a rejection puts a paragraph back.
+func ShowIDs(doc *Node) {
+	named := namedIDs(doc)
+	for n := range doc.All() {
+		if named[n.id] {
+			n.Set(idAttr, n.id)
+		}
+	}
+}
+
+// TakeIDs undoes ShowIDs.
+func TakeIDs(doc *Node) {
+	if hasNullNode(doc) {
+		return
+	}
+	for n := range doc.All() {
+		if id := n.Attrs.String(idAttr); isID(id) && n.IsContainer() {
+			n.id = id
+			delete(n.Attrs, idAttr)
+		}
+	}
+}
+
+// namedIDs returns the ids of the containers that a tree's suggested changes of style name.
+func namedIDs(doc *Node) map[string]bool {
+	named := map[string]bool{}
+	for n := range doc.All() {
+		note, _ := n.Attrs["restyle"].(map[string]any)
+		for _, side := range []string{"was", "now"} {
+			marks, _ := note[side].(map[string]any)
+			for _, step := range parsePath(Attrs(marks).String("in")) {
+				named[step.id] = true
+			}
+			for typ := range marks {
+				attr, isContainers := strings.CutPrefix(typ, "in.")
+				if id, _, _ := strings.Cut(attr, "."); isContainers && isID(id) {
+					named[id] = true
+				}
+			}
+		}
+	}
+	return named
 }

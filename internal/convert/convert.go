@@ -115,6 +115,7 @@ func (f *Format) read(file []byte) (_ *document.Document, err error) {
 		return nil, err
 	}
 	if d.Tree != nil {
+		blocks.TakeIDs(d.Tree)
 		if d.Text, err = blocks.Write(d.Tree); err != nil {
 			return nil, err
 		}
@@ -176,6 +177,9 @@ func (f *Format) Render(d *document.Document) []byte {
 		}
 		if f != ProseMirror {
 			blocks.Conform(d.Tree)
+		}
+		if f != Word { // which cannot hold a suggested change of style
+			blocks.ShowIDs(d.Tree)
 		}
 		// Paragraphs that a laptop has recovered are for the manuscript's own editors to settle.
 		document.DropMarks(d.Tree, func(m blocks.Mark) bool { return m.Type == "recovered" })

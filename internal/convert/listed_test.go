@@ -3,12 +3,12 @@ package convert
 import (
 	"errors"
 	"io"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/internal/convert/document"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 func TestNothingInMarkdownIsDroppedInSilence(t *testing.T) {
@@ -110,14 +110,39 @@ func TestAFootnoteThatIsTrackedInWordIsSuggestedWhole(t *testing.T) {
 
 // A suggestion has taken "Two" out of its list. Rejecting it puts back the path in its note, which must be into that list.
 func TestASuggestedChangeOfStyleStillNamesItsListInACopy(t *testing.T) {
-	knownbug.Open(t, "HB8")
-	text := doc(`[{"insert":"\n","attributes":{"in":"orderedList:list/listItem:one"}},{"insert":"One"},{"insert":"\n","attributes":{"block.restyle":` +
-		`"json:{\"author\":\"Ann\",\"now\":{\"in\":null},\"was\":{\"in\":\"orderedList:list/listItem:two\"}}"}},{"insert":"Two"}]`)
-	for _, f := range []*Format{HTML, ProseMirror} {
-		copied := imported(f, nil, render(f, text))
-		list, _, _ := strings.Cut(stringOf(copied[0].Attributes.Get("in", "")), "/")
-		if !strings.Contains(copied[2].Attributes.Get("block.restyle", ""), list+"/") {
-			t.Errorf("%s: it reads %v", f.Name, copied)
+	restyled := func(in, note string) string {
+		return `{"insert":"\n","attributes":{` + in + `"block.restyle":` + strconv.Quote(`json:{"author":"Ann",`+note+`}`) + `}},{"insert":"Two"}`
+	}
+	const one = `[{"insert":"\n","attributes":{"in":"orderedList:list/listItem:one"}},{"insert":"One"},`
+	text := doc(one + restyled("", `"now":{"in":null},"was":{"in":"orderedList:list/listItem:two"}`) + `,` +
+		restyled(`"in":"blockquote:quote",`, `"now":{"in":"blockquote:quote"},"was":{"in":null}`) + `]`)
+	for _, f := range []*Format{HTML, ProseMirror, Markdown} {
+		file := render(f, text)
+		for _, into := range []delta.Delta{nil, parse(t, Markdown, "1. One\n2. Two\n\n> Two"), text} {
+			copied := imported(f, into, file)
+			if !strings.HasPrefix(stringOf(copied[0].Attributes.Get("in", "")), "orderedList:list/") || !copied[2:].Equal(text[2:]) {
+				t.Errorf("%s: it reads %v", f.Name, copied)
+			}
+		}
+		if got := imported(f, text, file); !got.Equal(text) {
+			t.Errorf("%s: an export that nobody has touched makes it %v", f.Name, got)
+		}
+	}
+}
+
+func TestWhatHTMLHidesOrSaysInAttributesIsListed(t *testing.T) {
+	for page, listed := range map[string]string{
+		`<p hidden>Cut this.`:                                      "hidden text",
+		`<p>A <span style="display: none">secret</span>.`:          "hidden text",
+		`<style>.note{visibility:hidden}</style><p class=note>No.`: "hidden text",
+		`<ol reversed><li>Two<li>One</ol>`:                         "numbered in order",
+		`<ol><li>One<li value=7>Seven</ol>`:                        "numbered in order",
+		`<p>Name: <input value="Ann">`:                             "form controls",
+		`<ul><li><input type=checkbox checked> Done</ul>`:          "",
+	} {
+		lost := strings.Join(must(HTML.Parse([]byte(page))).Lost.Lines(), "; ")
+		if !strings.Contains(lost, listed) || listed == "" && lost != "" {
+			t.Errorf("%q lists %q", page, lost)
 		}
 	}
 }

@@ -128,6 +128,7 @@ func (r *htmlReader) walk(n *html.Node, in scope) {
 	case leftOut[n.Data] != "":
 		r.Lost.Add(leftOut[n.Data] + " were left out")
 	default:
+		r.noteAttributes(n)
 		in = r.styled(n, in)
 		if !r.inlineNode(n, in) && !r.structure(n, in) {
 			r.span(n, r.marked(n, in))
@@ -145,6 +146,20 @@ func (r *htmlReader) noteSkipped(n *html.Node) {
 			r.Lost.Add("text that a browser does not show, as in <title> or <template>, was left out")
 			return
 		}
+	}
+}
+
+// noteAttributes reports what an element's attributes show or hide, and a manuscript cannot.
+func (r *htmlReader) noteAttributes(n *html.Node) {
+	has := func(key string) bool { _, ok := lookUp(n, key); return ok }
+	if has("hidden") {
+		r.Lost.Add(lostHiding)
+	}
+	switch {
+	case n.Data == "ol" && has("reversed"), n.Data == "li" && has("value") && n.Parent.Data == "ol":
+		r.Lost.Add("lists that count down, or whose items have their own numbers, were numbered in order")
+	case n.Data == "input" && attribute(n, "type") != "checkbox":
+		r.Lost.Add("form controls were left out")
 	}
 }
 

@@ -67,7 +67,10 @@ func withoutMark(marks []blocks.Mark, typ string) []blocks.Mark {
 	return slices.DeleteFunc(slices.Clone(marks), isIt)
 }
 
-const lostLooks = "colours, fonts and sizes were left out"
+const (
+	lostLooks  = "colours, fonts and sizes were left out"
+	lostHiding = "hidden text is now shown"
+)
 
 // Word processors write formatting as styles.
 var (
@@ -86,10 +89,11 @@ var (
 	notBold     = regexp.MustCompile(`font-weight:\s*(normal|[1-5]00)`)
 	notItalic   = regexp.MustCompile(`font-style:\s*normal`)
 	keepsSpaces = regexp.MustCompile(`white-space:\s*(pre-wrap|break-spaces)`)
+	hides       = regexp.MustCompile(`display:\s*none|visibility:\s*hidden`)
 	otherLooks  = regexp.MustCompile(`color:|font-family:|font-size:`)
 )
 
-// A look has the types of mark that some CSS turns on (true) or off (false).
+// A look has the types of mark that some CSS turns on (true) or off (false), and "hidden" if it hides the text.
 type look map[string]bool
 
 func lookOf(css string) look {
@@ -104,6 +108,9 @@ func lookOf(css string) look {
 	}
 	if notItalic.MatchString(css) {
 		found["italic"] = false
+	}
+	if hides.MatchString(css) {
+		found["hidden"] = true
 	}
 	return found
 }
@@ -153,6 +160,9 @@ func (r *htmlReader) styled(n *html.Node, in scope) scope {
 	css := attribute(n, "style")
 	if css != "" {
 		all = all.and(lookOf(css))
+	}
+	if all["hidden"] {
+		r.Lost.Add(lostHiding)
 	}
 	for _, m := range marksOfStyle {
 		if on, said := all[m.typ]; on {

@@ -1,11 +1,12 @@
-# HB8 (open): in a copy of a manuscript, rejecting a suggestion can split a list
+# HB8: in a copy of a manuscript, rejecting a suggestion could split a list
 
-**How it shows.** A suggestion takes an item out of a list. The book is exported as HTML or ProseMirror's JSON, and imported as another
-manuscript. Rejecting the suggestion there makes the item a list of its own, so the numbers start again. A pasted quotation can stay one.
-No word is lost. A Delta is exact, and so is an import into the same manuscript.
+**How it showed.** A suggestion takes an item out of a list. The book is exported as HTML, Markdown or ProseMirror's JSON, and imported as another
+manuscript. Rejecting the suggestion there made the item a list of its own, so the numbers started again. A pasted quotation could stay one.
 
-**Cause.** [ED12](ED12-reject-all-and-blocks.md)'s note names containers by their ids. Those files have no ids, so the import makes new ones.
+**Cause.** [ED12](ED12-reject-all-and-blocks.md)'s note names containers by their ids. Those files had no ids, so the import made new ones.
 
-**Not tried.** The files could give the ids of the containers that a note names.
+**Fix.** A container that a note names has its id in the file, as `$id`, and an import keeps that.
 
-**Test.** `TestASuggestedChangeOfStyleStillNamesItsListInACopy`, in internal/convert, marked as expected to fail.
+**Test.** `TestASuggestedChangeOfStyleStillNamesItsListInACopy`, in internal/convert.
+
+**Cost.** Markdown has such a container as HTML while the suggestion is open. A program that drops unknown attributes drops this one too.
