@@ -170,6 +170,21 @@ func TestAVeryLargeEditDoesNotEndTheProcess(t *testing.T) {
 	}
 }
 
+func TestALeaveFailsIfItsEditsAreDiscardedWhileItWaits(t *testing.T) {
+	s, ann := writtenNovel(t)
+	ann.goOffline()
+	check(t, ann.Insert(0, "Unsent. "))
+	left := make(chan error)
+	go func() { left <- ann.Leave(s.Ctx) }()
+	for !errors.Is(ann.Edit(nil), client.ErrLeft) {
+		time.Sleep(time.Millisecond)
+	}
+	check(t, ann.Discard())
+	if err := <-left; !errors.Is(err, client.ErrClosed) {
+		t.Errorf("Leave gives %v", err)
+	}
+}
+
 func TestUnsentEditsToADeletedManuscriptStayUntilTheyAreDiscarded(t *testing.T) {
 	s, ann := writtenNovel(t)
 	ann.goOffline()

@@ -322,6 +322,9 @@ func (m *Manuscript) Leave(ctx context.Context) error {
 	if err := m.wait(ctx, true, func(Status) bool { return m.removed != nil }); err != nil {
 		return err
 	}
+	if locked(m, func() bool { return m.discarded }) {
+		return fmt.Errorf("%w: it was discarded before it could be left", ErrClosed)
+	}
 	return m.awaitRemoval()
 }
 

@@ -10,3 +10,6 @@ So were 356 whose `leave` waited offline. Heavy ones would exhaust the engine.
 **Test.** `TestManuscriptsWhoseImagesAreAskedForAreLoadedInTurn` and `TestManuscriptsThatWaitToBeLeftAreUnloaded`, in web/internal/engine.
 
 **Cost.** The unsent images of many closed manuscripts start on their way one manuscript after another.
+
+**Attacked.** By discarding during a leave, and by leaving what the laptop does not hold. That found [HC4](HC4-a-leave-succeeded-over-discarded-edits.md) and
+[HC5](HC5-leaving-made-a-manuscript.md), which are older than this fix.

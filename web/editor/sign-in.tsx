@@ -103,6 +103,10 @@ function renew(subject: string): Promise<string> {
       const isTheirs = user && readToken(tokenOf(user))?.subject === subject;
       if (!isTheirs || !user.refresh_token) throw new ErrorResponse({ error: "login_required" });
       const token = tokenOf((await users.signinSilent())!);
+      if (old && !current()) {
+        await users.removeUser();
+        throw new Error("They have signed out meanwhile.");
+      }
       replaceProviderToken(token);
       return token;
     } catch (error) {

@@ -1,10 +1,12 @@
 import { Check, CloudOff, Eye, Laptop, RefreshCw, TriangleAlert, X, type IconNode } from "lucide";
 import type { ComponentChildren } from "preact";
+import type { Schema } from "prosemirror-model";
 import { useEffect, useRef, useState } from "preact/hooks";
 import type { Manuscript, Notice } from "../src/browser.js";
 import { textOf, type Delta } from "../src/delta.js";
 import { markLimit, pinExpiryDays } from "./account.js";
 import { useFallbacks, type Fallbacks } from "./fallbacks.js";
+import { downloadVersion } from "./my-version.js";
 import { download, Icon, plural, Tool, useRefresh } from "./ui.js";
 import type { Unsent } from "./unsent.js";
 
@@ -83,16 +85,17 @@ export function KeepOffline({ doc, notes }: Work) {
   const why =
     `You have only looked at this manuscript here. If this laptop stays offline for over ${pinExpiryDays} days, ` +
     "edits made on it are merged paragraph by paragraph, not exactly. Editing it, or pressing this, lifts that limit.";
+  const keep = () => void Promise.allSettled([doc.keepOffline(), notes.keepOffline()]); // a failing disk has its alarm
   return (
-    <button class="keep-offline" title={why} onClick={() => void Promise.all([doc.keepOffline(), notes.keepOffline()])}>
+    <button class="keep-offline" title={why} onClick={keep}>
       Kept for {pinExpiryDays} days · Keep offline
     </button>
   );
 }
 
 /** What the writer must not miss. A fallback is shown until it is dismissed, even if it happened with no page open. */
-export function Notices(props: { subject: string; doc: Manuscript; notes: Manuscript; children?: ComponentChildren }) {
-  const { subject, doc, notes, children } = props;
+export function Notices(props: Work & { subject: string; schema: Schema; children?: ComponentChildren }) {
+  const { subject, schema, doc, notes, children } = props;
   const [notices, setNotices] = useState<Notice[]>([]);
   const [ofText, ofComments] = [useFallbacks(subject, doc), useFallbacks(subject, notes)];
   useRefresh((refresh) => [doc.on("status", refresh), notes.on("status", refresh)], [doc], 300);
@@ -105,30 +108,35 @@ export function Notices(props: { subject: string; doc: Manuscript; notes: Manusc
     return () => stops.forEach((stop) => stop());
   }, [doc]);
 
-  const banner = (kind: string, headline: string, text: string, mine?: () => Delta, dismiss?: () => void) => (
+  const saveText = (text: Delta) => void downloadVersion(doc, schema, text);
+  const saveComments = (text: Delta) => download(`${notes.name}.txt`, textOf(text));
+  const banner = (kind: string, headline: string, text: string, save?: () => void, dismiss?: () => void) => (
     <div class={`notice ${kind}`} role="alert">
       <p>
         <b>{headline}</b> {sentence(text)}
       </p>
-      {mine && <button onClick={() => download(`${doc.name}.txt`, textOf(mine()))}>Download my version</button>}
+      {save && <button onClick={save}>Download my version</button>}
       {dismiss && <Tool icon={X} label="Dismiss" onClick={dismiss} />}
     </div>
   );
   const { error } = doc.status;
-  const notesError = error ? undefined : commentsError(notes);
-  const current = doc.length > 0 ? () => doc.delta() : undefined;
+  const notesError = commentsError(notes);
+  const current = doc.length > 0 ? () => saveText(doc.delta()) : undefined;
   return (
     <div class="notices">
       {error && banner("alarm", "This manuscript is not syncing; your work stays on this laptop.", error, current)}
-      {notesError && banner("alarm", "Your comments are not syncing; they stay on this laptop.", notesError)}
+      {notesError &&
+        banner("alarm", "Your comments are not syncing; they stay on this laptop.", notesError, () =>
+          saveComments(notes.delta()),
+        )}
       {doc.status.marksHidden &&
         banner(
           "refused",
           "Some comments or formats are not shown.",
           `More than ${markLimit} of them overlap in places. They are all kept, and exports have them.`,
         )}
-      <FallbackBanner name={doc.name} fallbacks={ofText} headline="Please look over your offline edits." />
-      <FallbackBanner name={notes.name} fallbacks={ofComments} headline="Please look over the comments." />
+      <FallbackBanner save={saveText} fallbacks={ofText} headline="Please look over your offline edits." />
+      <FallbackBanner save={saveComments} fallbacks={ofComments} headline="Please look over the comments." />
       {notices
         .filter(({ message }) => message !== error)
         .map((notice) => {
@@ -146,7 +154,8 @@ export function Notices(props: { subject: string; doc: Manuscript; notes: Manusc
 
 const sentence = (text: string) => text[0].toUpperCase() + text.slice(1).replace(/\.?$/, ".");
 
-function FallbackBanner({ name, fallbacks, headline }: { name: string; fallbacks: Fallbacks; headline: string }) {
+function FallbackBanner(props: { fallbacks: Fallbacks; headline: string; save(copy: Delta): void }) {
+  const { fallbacks, headline, save } = props;
   const { messages, copies, dismiss } = fallbacks;
   if (messages.length + copies.length === 0) return null;
   return (
@@ -155,7 +164,7 @@ function FallbackBanner({ name, fallbacks, headline }: { name: string; fallbacks
         <b>{headline}</b> What this laptop had could not be merged exactly. {messages.map(sentence).join(" ")}
       </p>
       {copies.map(({ time, delta }) => (
-        <button key={time} onClick={() => download(`${name}.txt`, textOf(delta))}>
+        <button key={time} onClick={() => save(delta)}>
           Download my version{copies.length > 1 && ` of ${new Date(time).toLocaleString()}`}
         </button>
       ))}

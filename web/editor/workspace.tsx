@@ -172,7 +172,7 @@ function Open({
       <Toolbar editor={editor} doc={doc} onComment={comments.start}>
         <SuggestingSwitch review={review} />
       </Toolbar>
-      <Notices subject={account.subject} doc={doc} notes={notes}>
+      <Notices subject={account.subject} schema={editor.schema} doc={doc} notes={notes}>
         <UnsentBanners account={account} unsent={elsewhere} />
         <RecoveredBanner paragraphs={recovered} onReview={toggle("recovered")} />
         {panel !== "away" && <AwayBanner doc={doc} report={missed} onReview={toggle("away")} />}

@@ -136,6 +136,7 @@ export class Stet {
       const client = {
         images: this.#images,
         send: (request: Request) => this.#send(request),
+        pendingChanged: () => this.#announceUnsent(),
         call: <T>(op: "storage" | "copies" | "keepOffline" | "away", more?: { droppedAges: true }) =>
           this.#call<T>({ op, call: ++this.#serial, name, ...more }),
         forget: (manuscript: Manuscript) => void this.#manuscripts.delete(manuscript),
@@ -152,7 +153,7 @@ export class Stet {
 
   /** The manuscripts on this laptop. */
   async list(): Promise<Summary[]> {
-    return withImages(await this.#call({ op: "list", call: ++this.#serial }), this.#images.unsent);
+    return this.#withImages(await this.#call({ op: "list", call: ++this.#serial }));
   }
 
   /**
@@ -255,10 +256,23 @@ export class Stet {
   }
 
   #announceUnsent() {
-    const unsent = this.#unsentEdits && withImages(this.#unsentEdits, this.#images.unsent);
-    if (!unsent || JSON.stringify(unsent) === JSON.stringify(this.#unsent)) return;
+    if (!this.#unsentEdits) return;
+    const edits = [...this.#unsentEdits];
+    // The engine may not have heard of this page's newest edits. It lists their manuscript before it acknowledges them.
+    for (const { name, hasPending } of this.#manuscripts)
+      if (hasPending && !edits.some((summary) => summary.name === name)) edits.push({ name, waiting: 1 });
+    const unsent = this.#withImages(edits);
+    if (JSON.stringify(unsent) === JSON.stringify(this.#unsent)) return;
     this.#unsent = unsent;
     for (const listener of [...this.#unsentListeners]) listener(unsent);
+  }
+
+  #withImages(summaries: Summary[]): Summary[] {
+    const unsent = this.#images.unsent;
+    return withImages(summaries, unsent).map((summary) => {
+      const error = summary.error ?? (unsent.has(summary.name) ? this.#images.refusal(summary.name) : undefined);
+      return error ? { ...summary, error } : summary;
+    });
   }
 
   #fail(error: string) {

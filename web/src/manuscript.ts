@@ -37,6 +37,8 @@ interface Events {
 export interface Client {
   images: Images;
   send(request: Request): void;
+  /** Says that `hasPending` has changed. */
+  pendingChanged(): void;
   call<T>(op: "storage" | "copies" | "keepOffline" | "away", more?: { droppedAges: true }): Promise<T>;
   forget(manuscript: Manuscript): void;
 }
@@ -111,6 +113,11 @@ export class Manuscript {
 
   get length(): number {
     return this.lines.length;
+  }
+
+  /** @internal Whether the engine has yet to acknowledge some edit. */
+  get hasPending(): boolean {
+    return this.#pending.length > 0;
   }
 
   get readOnly(): boolean {
@@ -241,7 +248,10 @@ export class Manuscript {
     return "oldest" in answer ? answer : undefined;
   }
 
-  /** Makes this laptop's pin permanent, as an edit would. `status.pinExpires` is false once the service has heard. */
+  /**
+   * Makes this laptop's pin permanent, as an edit would. It resolves when that is on the disk, and rejects if that is failing.
+   * `status.pinExpires` is false once the service has heard.
+   */
   keepOffline(): Promise<void> {
     return this.#client.call("keepOffline");
   }
@@ -320,6 +330,7 @@ export class Manuscript {
     for (const event of events) this.#handle(event);
     if (events.some(({ type }) => type === "patch")) this.#client.send({ op: "seen", ...this.#header() });
     this.announce();
+    if (!this.hasPending && events.some(({ type }) => type === "ack")) this.#client.pendingChanged();
   }
 
   #handle(event: Event) {
@@ -385,6 +396,7 @@ export class Manuscript {
     this.#client.send(request);
     this.#apply({ patch, source: "local" });
     this.announce();
+    if (this.#pending.length === 1) this.#client.pendingChanged();
     return durable;
   }
 

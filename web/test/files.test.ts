@@ -116,3 +116,35 @@ test("the editor exports and imports Word files, and merges an edited export", a
   await shows(other, "main", /How old\?/);
   assert.deepEqual(laptop.errors, []);
 });
+
+test("“Download my version” has what the editor shows, with its formats and images, and can be imported", async (t) => {
+  const html = `<h2>Café</h2><p>The <em>old</em> <ins data-author="Ben">grey </ins>man <del data-author="Ben">woke</del>.<ol><li>One</ol>`;
+  await server.api("PUT", "doomed", "/content", html, "text/html");
+  const laptop = await Laptop.start(server, server.token("cy"));
+  t.after(() => laptop.kill());
+  const page = await laptop.open("doomed");
+  await comment(page, "man", "Which?");
+  await shows(page, ".status", /Saved/);
+  laptop.network.online = false;
+  await comment(page, "One", "Unsent remark");
+  await select(page, "gr", true);
+  await page.getByRole("button", { name: "Reject", exact: true }).click();
+  const src = await page.evaluate((bytes) => doc.addImage(new Blob([bytes])), gif("unsent"));
+  await page.evaluate((op) => doc.edit([{ retain: doc.length }, op]), imageOp(src));
+  await server.api("DELETE", "doomed", "");
+  laptop.network.online = true;
+
+  const saved = async (banner: string) => {
+    const button = page.locator(".notice", { hasText: banner }).getByRole("button", { name: "Download my version" });
+    const [download] = await Promise.all([page.waitForEvent("download"), button.click()]);
+    const path = join(newDir(), "file");
+    await download.saveAs(path);
+    return readFileSync(path, "utf8");
+  };
+  await server.api("PUT", "rescued", "/content", await saved("This manuscript is not syncing"), "text/html");
+  const rescued = await server.api("GET", "rescued", "/content?format=markdown");
+  assert.match(rescued, /^## Café\n\nThe \*old\* man <del[^>]*>woke<\/del>\.\n\n1\. One!\[\]\(stet:/);
+  assert.equal(await server.api("GET", "rescued", imagePath(src)), gif("unsent"));
+  assert.match(await saved("Your comments are not syncing"), /Unsent remark/);
+  assert.deepEqual(laptop.errors, []);
+});

@@ -151,3 +151,30 @@ test("edits that are unsent when she signs out arrive once she has signed in aga
   await signIn("Sign in");
   await eventually(async () => assert.match(await server.api("GET", "novel", "/content"), /Six. Five/));
 });
+
+test("a renewal that is under way in another tab does not sign her in again", async () => {
+  const other = await laptop.newPage();
+  await other.goto(page.url());
+  await other.waitForSelector(".ProseMirror");
+  for (const tab of [page, other])
+    await tab.evaluate(`{
+      const send = fetch;
+      globalThis.fetch = async (url, options) => {
+        const response = await send(url, options);
+        if (String(url).endsWith("/token")) await new Promise((resolve) => (globalThis.letThrough = resolve));
+        return response;
+      };
+    }`);
+  const [renewing, leaving] = await eventually(async () => {
+    if (await page.evaluate("!!globalThis.letThrough")) return [page, other];
+    assert.ok(await other.evaluate("!!globalThis.letThrough"));
+    return [other, page];
+  });
+  await leaving.getByLabel("Sign out").click();
+  await shows(renewing, "h1", /Welcome/);
+  await renewing.evaluate(`letThrough(), navigator.locks.request("stet.renewal", () => {})`);
+  assert.doesNotMatch(
+    await renewing.evaluate(() => JSON.stringify(localStorage)),
+    /refresh_token|"stet.tokens":"\[\\"/,
+  );
+});

@@ -495,3 +495,59 @@ test("leaving keeps the copy from a fallback until the writer has been told of i
   assert.deepEqual(await stet.leave("untold"), { keptCopies: false });
   assert.deepEqual(await (await stet.open("untold")).copies(), []);
 });
+
+test("`unsent` is never empty while an edit is not saved", async (t) => {
+  const network = await Network.to(server);
+  network.online = false;
+  const stet = connect({ url: network.url, token: server.admin, database: newDir() });
+  t.after(() => stet.close());
+  // The engine spaces its reports, and each opening has just had one.
+  for (const name of ["at once 1", "at once 2", "at once 3"]) {
+    const doc = await stet.open(name);
+    const isListed = () => stet.unsent?.some((summary) => summary.name === name);
+    const written = doc.insert(0, "A word");
+    assert.ok(isListed(), "on its way to the disk");
+    await written;
+    await doc.close();
+    assert.ok(isListed(), "on the disk");
+  }
+  network.online = true;
+  await eventually(() => assert.deepEqual(stet.unsent, []));
+});
+
+test("a leave fails if its edits are discarded while it waits", async (t) => {
+  const { network, stet, doc } = await withImage("overtaken");
+  t.after(() => stet.close());
+  network.online = false;
+  await doc.insert(0, "Unsent. ");
+  await doc.close();
+  await Promise.all([assert.rejects(stet.leave("overtaken"), /discarded/), stet.discard("overtaken")]);
+});
+
+test("leaving or discarding what the laptop does not hold neither makes it nor pins it", async (t) => {
+  const { stet, doc } = await withImage("held");
+  t.after(() => stet.close());
+  await server.api("PUT", "never held", "/content", "A book.", "text/markdown");
+  for (const name of ["never held", "never made"]) {
+    assert.deepEqual(await stet.leave(name), { keptCopies: false });
+    await stet.discard(name);
+  }
+  await doc.insert(0, "After that. ");
+  await doc.saved();
+  assert.deepEqual(JSON.parse(await server.api("GET", "never held", "")).pins, []);
+  await assert.rejects(server.api("GET", "never made", ""), /404/);
+  assert.deepEqual(await stet.list(), [{ name: "held", waiting: 0 }]);
+});
+
+test("`unsent` says why the service refuses a closed manuscript's image", async (t) => {
+  const stet = connect({ url: server.url, token: server.token("Di"), database: newDir() });
+  t.after(() => stet.close());
+  const doc = await stet.open("demoted");
+  const src = await doc.addImage(new Blob(["GIF89a demoted"]));
+  await doc.edit([imageOp(src)]);
+  await doc.saved();
+  stet.setToken(server.token("Di", "read"));
+  await doc.addImage(new Blob(["GIF89a demoted"]));
+  await doc.close();
+  await eventually(() => assert.match(String(stet.unsent?.[0]?.error), /image cannot be saved/));
+});

@@ -5,6 +5,7 @@ import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { eventually, sleep } from "./harness.js";
 import { acknowledged, agree, select, textOf } from "./page.js";
+import { startSite } from "./site.js";
 import { ann, begin, go, typeAfter } from "./stage.js";
 
 test("tabs share one laptop offline, and nothing is lost or doubled when the leading tab closes", async () => {
@@ -185,4 +186,26 @@ test("an image that one tab has removed is not listed again, without its bytes, 
   ann.network.online = true;
   await page.evaluate(() => doc.saved());
   assert.deepEqual(await rows(false), [0, 0]);
+});
+
+test("keepOffline() holds though the client is closed as soon as it resolves", async () => {
+  await begin("packed", "text\n");
+  const page = await ann.newPage();
+  await page.goto(await startSite());
+  const options = JSON.stringify({ url: ann.network.url, token: ann.token, pinExpiryDays: 1 });
+  const open = () =>
+    page.evaluate(`(async () => {
+      globalThis.stet = (await import("/browser.js")).connect(${options});
+      globalThis.book = await stet.open("packed");
+      await book.saved();
+    })()`);
+  await open();
+  assert.equal(await page.evaluate("book.status.pinExpires"), true);
+  ann.network.online = false;
+  await eventually(async () => assert.equal(await page.evaluate("book.status.connected"), false));
+  await page.evaluate("book.keepOffline().then(() => stet.close())");
+  ann.network.online = true;
+  await open();
+  await eventually(async () => assert.equal(await page.evaluate("book.status.pinExpires"), false));
+  await page.close();
 });

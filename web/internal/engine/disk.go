@@ -78,6 +78,35 @@ func (m *manuscript) rewrite(now time.Duration) {
 	m.checkpointDue = m.checkpointDue || m.lastIssued > m.lastDurable
 }
 
+// keepOffline makes the pin permanent, and calls back once the disk has that.
+func (m *manuscript) keepOffline(done func(error)) {
+	if m.err != nil {
+		done(m.err)
+		return
+	}
+	m.laptop.KeepOffline()
+	m.keptOffline = true
+	m.engine.Touch(m.name)
+	m.onKept = append(m.onKept, done)
+}
+
+func (m *manuscript) reportKept() {
+	switch {
+	case len(m.onKept) == 0:
+	case m.writeFailed:
+		m.answerKept(errors.New("the disk refused a write; free some space, and keep this open"))
+	case !m.laptop.Urgent() && m.lastWritten == m.lastWrite:
+		m.answerKept(nil)
+	}
+}
+
+func (m *manuscript) answerKept(err error) {
+	for _, done := range m.onKept {
+		done(err)
+	}
+	m.onKept = nil
+}
+
 // A leaver waits until a manuscript is off the disk. It is told whether the copies from fallbacks were kept.
 type leaver func(keptCopies bool, err error)
 
@@ -96,6 +125,9 @@ func (m *manuscript) leave(discard bool, done leaver) {
 	case len(m.attached) > 0:
 		done(false, errors.New("close the manuscript, in every tab, before leaving it"))
 	case discard:
+		if !m.discarded {
+			m.failLeavers(fmt.Errorf("%s was discarded before it could be left", m.name))
+		}
 		m.discarded = true
 		m.onLeft = append(m.onLeft, done)
 	default:
@@ -134,6 +166,7 @@ func (m *manuscript) remove() {
 	if m.laptop != nil {
 		r.summary = m.summary()
 		m.failSessions(replica.ErrLeft)
+		m.answerKept(replica.ErrLeft)
 		e.Close(m.name)
 		if m.laptop.Status().Left {
 			e.host.KeepFarewells(e.Farewells())

@@ -131,14 +131,12 @@ func (e *Engine) Request(tab string, message []byte) error {
 	case "away":
 		e.answerWhenLoaded(tab, r, func(m *manuscript) any { return m.viewReport() })
 	case "keepOffline":
-		e.answerWhenLoaded(tab, r, func(m *manuscript) any {
-			m.laptop.KeepOffline()
-			m.keptOffline = true
-			e.Touch(m.name)
-			return nil
-		})
-	case "leave":
 		m := e.manuscript(r.Name)
+		m.whenLoaded(func() { m.keepOffline(func(err error) { e.answer(tab, r.Call, nil, err) }) })
+	case "leave":
+		isLoaded := e.docs[r.Name] != nil
+		m := e.manuscript(r.Name)
+		m.onlyToLeave = m.onlyToLeave || !isLoaded
 		e.answerWaitingLists() // while it is still there
 		m.whenLoaded(func() { m.leave(r.Discard, func(kept bool, err error) { e.answer(tab, r.Call, kept, err) }) })
 	case "open":
@@ -213,7 +211,9 @@ type manuscript struct {
 	ready        bool     // it can be shown, or has failed to load; this is never unset
 	waiting      []func() // until it is ready and not busy
 	discarded    bool     // it is to be removed at once, with any unsent edits
+	onlyToLeave  bool     // it is being loaded for that, and so need not be fetched if the disk lacks it
 	onLeft       []leaver
+	onKept       []func(error)     // those who wait until the disk says that its pin is permanent
 	dropped      droppedAges       // as it was last given
 	staleRefusal *protocol.Refusal // a refusal that was for an earlier token or access, and is no longer reported
 
@@ -266,6 +266,8 @@ func (e *Engine) manuscript(name string) *manuscript {
 // Loaded answers Host.Read.
 func (e *Engine) Loaded(name string, writes [][]byte, sessions []byte, access Access, err error) {
 	m := e.docs[name]
+	m.onlyToLeave = m.onlyToLeave && len(writes) == 0
+	access.ReadOnly = access.ReadOnly || m.onlyToLeave // it has no pin to release
 	m.access, m.err = access, err
 	if err != nil {
 		return
@@ -313,7 +315,8 @@ func (m *manuscript) loaded() bool {
 		return m.err != nil
 	}
 	s := m.laptop.Status()
-	return m.laptop.Ledger().Index > 0 || s.Unsaved > 0 || s.Following || s.AwaitsOwnEdits || s.Refusal != nil || m.engine.offline
+	hasText := m.laptop.Ledger().Index > 0 || s.Unsaved > 0 || s.Following
+	return hasText || s.AwaitsOwnEdits || s.Refusal != nil || m.engine.offline || m.onlyToLeave
 }
 
 // A notice is something that the writer should be told.
@@ -426,6 +429,7 @@ func (e *Engine) poll(now time.Duration) (wake time.Duration) {
 			wrote := slices.ContainsFunc(ready.Writes, func(w replica.DocWrite) bool { return w.Name == name })
 			m.checkpoint(wrote)
 			wake = min(wake, m.describe(wrote))
+			e.hurryReport(m)
 		}
 	}
 	if ready.Farewells != nil {
@@ -494,6 +498,7 @@ func (m *manuscript) advance() {
 		m.unload() // so that it is read again when it is next asked for
 	case m.laptop != nil:
 		m.reportRefusedLeave()
+		m.reportKept()
 		m.closeAbandoned()
 		m.fallBackToReading()
 		m.publish(nil)

@@ -167,7 +167,16 @@ var tokenRefusals = []protocol.Code{protocol.Unauthorized, protocol.Expired, pro
 type reporter struct {
 	tabs     []string
 	reported []byte
-	reportAt time.Duration // the earliest time for the next report
+	listed   map[string]bool // the manuscripts in that report
+	reportAt time.Duration   // the earliest time for the next report
+}
+
+// hurryReport makes the next report go out at once if the last one lacks a manuscript with unsent edits. So no page hears that
+// an edit is on the disk while it believes that the service has everything.
+func (e *Engine) hurryReport(m *manuscript) {
+	if !e.listed[m.name] && m.laptop.Status().Unsaved > 0 {
+		e.reportAt = 0
+	}
 }
 
 // report posts the laptop's status if it has changed, and returns when to call it again.
@@ -178,7 +187,10 @@ func (e *Engine) report() (wake time.Duration) {
 	unsent := slices.DeleteFunc(e.list(), func(s Summary) bool { return s.Waiting == 0 && !s.Unwritten })
 	status := marshal(map[string]any{"unsent": unsent, "needsToken": e.needsToken()})
 	if !bytes.Equal(status, e.reported) {
-		e.reported = status
+		e.reported, e.listed = status, map[string]bool{}
+		for _, s := range unsent {
+			e.listed[s.Name] = true
+		}
 		e.reportAt = e.now + reportEvery
 		for _, tab := range e.tabs {
 			e.host.Post(tab, status)

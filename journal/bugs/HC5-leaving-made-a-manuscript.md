@@ -1,0 +1,12 @@
+# HC5: leaving or discarding what the laptop did not hold fetched it, or made it
+
+**How it showed.** `leave` of a name that did not exist made an empty manuscript for everybody. `discard` of one that the laptop did not hold downloaded it, and
+left a pin that nobody would release. A call that is repeated after a change of engine can be of that kind.
+
+**Cause.** The engine opened the name as it does for a page, and waited for the first sync.
+
+**Fix.** If the disk has nothing under the name, it is removed before it asks the service for anything.
+
+**Test.** "leaving or discarding what the laptop does not hold…", in web/test/storage.test.ts.
+
+**Cost.** None.
