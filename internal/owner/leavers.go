@@ -54,24 +54,15 @@ func (o *Owner) releaseLeaversPins() {
 	}
 }
 
-// Farewell releases the pins of a laptop that says again that it has left, unless a copy of it has been granted a cut since.
-// The numbers of asks alone do not show that, once the log has forgotten the Leave: a copy counts its starts by itself.
+// Farewell releases the pins of a laptop that says again that it has left, unless a copy of it has asked since. A copy's numbers
+// are the higher: either a log that had the Leave has pushed them up, or a challenge has.
 //
 // A grant of no cut comes first. It records the last ask, as the Leave did, and tells an adoption what the Retire is for.
-func (o *Owner) Farewell(id, lastAsk, lastSeen uint64) {
-	if m := o.ledger.Member(id); m.IsLaptop() && !m.Gone() && m.Ask <= lastAsk && m.Seen <= lastSeen {
+func (o *Owner) Farewell(id, lastAsk uint64) {
+	if m := o.ledger.Member(id); m.IsLaptop() && !m.Gone() && m.Ask <= lastAsk {
 		o.log(&manuscriptlog.Entry{Kind: manuscriptlog.Grant, ID: id, Number: lastAsk, Name: m.Name, Time: m.Seen, Cut: manuscriptlog.NoCut})
 		o.Retire(id)
 	}
-}
-
-// grantTime dates a grant no earlier than the member's last, which Farewell would otherwise take for a copy's. It does not
-// follow a clock that was far ahead, since that would keep the pin from expiring.
-func grantTime(m *manuscriptlog.Member, now uint64) uint64 {
-	if m.Seen > now+seenWithin {
-		return now
-	}
-	return max(now, m.Seen)
 }
 
 // isFarewell reports whether two entries in a row are those that Farewell logs.

@@ -57,7 +57,6 @@ type Departure struct {
 	Manuscript string
 	Key        Key    // shows that it is the laptop's own word
 	Ask        uint64 // the number of its last ask; a later one is from a copy of its disk, which has stayed
-	Seen       uint64 // the time of its last grant; so is a later one, though a copy's asks may have lower numbers
 }
 
 // The first byte of a note.
@@ -72,7 +71,6 @@ func (d Departure) Note() []byte {
 	w.Text(d.Manuscript)
 	w.Raw(d.Key[:])
 	w.Uint(d.Ask)
-	w.Uint(d.Seen)
 	return w
 }
 
@@ -94,7 +92,6 @@ func OpenNote(clusterKey, note []byte) (d Departure, ok bool) {
 	d.Manuscript = r.Text()
 	copy(d.Key[:], r.Raw(len(d.Key)))
 	d.Ask = r.Upto(manuscriptlog.MaxNumber)
-	d.Seen = r.Uint()
 	return d, r.Done() == nil && CheckName(d.Manuscript) == nil
 }
 

@@ -39,8 +39,7 @@ type farewells struct {
 
 // Departure returns what the laptop must remember once it has left. It is not ok before that, or if it never took a pin.
 func (m *Manuscript) Departure(name string) (_ protocol.Departure, ok bool) {
-	seen := m.state.Ledger.Member(m.id).Seen
-	return protocol.Departure{Manuscript: name, Key: m.key, Ask: m.asks, Seen: seen}, m.phase == left && m.isWriter()
+	return protocol.Departure{Manuscript: name, Key: m.key, Ask: m.asks}, m.phase == left && m.isWriter()
 }
 
 // Farewells returns the laptop's notes of the manuscripts that it has left. A host stores them with each removal, and whenever

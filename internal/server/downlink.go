@@ -109,7 +109,7 @@ func (l *downlink) handle(kind byte, number uint64, data []byte) {
 		c := call{link: l, number: number, op: Op(r.Byte()), id: r.Uint()}
 		m := p.manuscript(r.Text())
 		if r.More() {
-			c.ask, c.seen = r.Uint(), r.Uint()
+			c.ask = r.Uint()
 		}
 		m.call(c)
 	case s == nil:

@@ -47,7 +47,6 @@ func (l *laptop) handleFarewell(data []byte) {
 		}
 		request := callOf(d.Manuscript, Farewell, d.Key.ID())
 		request.Uint(d.Ask)
-		request.Uint(d.Seen)
 		s.send(d.Manuscript, request, func(r Report, err error) {
 			if mayComeBack := r.Done; err == nil && (!mayComeBack || setting.Open(now)) {
 				answer()

@@ -143,7 +143,9 @@ func (p *partition) watchRecovery(now time.Duration) {
 		defer cancel()
 		setting, err := ChangeRecovery(ctx, s.cfg.Store, func(r *Recovery) {
 			maps.DeleteFunc(r.Gaps, func(name string, gap manuscriptlog.Gap) bool { return closed[name] == gap })
-			r.Loss = r.Loss && r.Open(s.surelyNow()) // see Encode
+			if r.Loss && !r.Open(s.surelyNow()) {
+				r.Loss, r.Until = false, r.Began // see Encode; a slower clock must not take it for a restore's that goes on
+			}
 		})
 		p.mu.Lock()
 		p.readingRecovery = false

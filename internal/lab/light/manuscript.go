@@ -342,7 +342,9 @@ func (m *Manuscript) refuse(why *protocol.Refusal) {
 	case protocol.ConfirmFirst:
 		m.reset()
 		m.phase = confirming
-	case protocol.AskAgain, protocol.Moved, protocol.StaleAsk, protocol.Gap:
+	case protocol.StaleAsk:
+		m.asks, m.phase = max(m.asks, why.Number), mustAsk
+	case protocol.AskAgain, protocol.Moved, protocol.Gap:
 		if m.phase != asking || why.Code != protocol.Gap {
 			m.reset()
 		}

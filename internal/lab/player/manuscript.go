@@ -8,6 +8,7 @@ import (
 	"github.com/stetsync/stet/internal/lab/script"
 	"github.com/stetsync/stet/internal/lab/service"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/replay"
@@ -102,6 +103,7 @@ type laptop struct {
 	progress []progress
 	notices  []replica.Notice
 	refusals int
+	mustAsk  bool // the next round of a pull
 }
 
 // progress says how many of a laptop's edits the log held at an index.
@@ -172,15 +174,16 @@ func (m *manuscript) push(l *laptop) error {
 	})
 }
 
-// pull asks once, and from then on sends only receipts for the parts of the answer.
+// pull asks once, and again if it is challenged. From then on it sends only receipts for the parts of the answer.
 func (m *manuscript) pull(l *laptop) error {
-	asked := false
+	l.mustAsk = true
 	return m.converse(l, func() [][]byte {
-		if asked {
+		if !l.mustAsk {
 			return l.Push(0)
 		}
-		asked = true
-		return l.Ask()
+		out := l.Ask()
+		l.mustAsk = len(out) == 0 && l.Urgent()
+		return out
 	})
 }
 
@@ -238,8 +241,9 @@ func (m *manuscript) receive(l *laptop, msg []byte) error {
 	if m.onMessage != nil {
 		m.onMessage(l, msg, false)
 	}
-	if protocol.DecodeRefusal(msg) != nil {
+	if refusal := protocol.DecodeRefusal(msg); refusal != nil {
 		l.refusals++
+		l.mustAsk = refusal.Reason == owner.Challenged
 	}
 	if err := l.Receive(msg); err != nil {
 		return fmt.Errorf("%s: %w", l.name, err)

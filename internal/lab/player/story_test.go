@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/text"
 )
 
@@ -78,7 +77,6 @@ func retell(t *testing.T, story string) string {
 
 // This is recovery-keeps-the-pin-of-a-leavers-copy, but the restored service's clock is no later than the lost one's was.
 func TestALeaversCopyKeepsItsPinThoughTheClocksDisagree(t *testing.T) {
-	knownbug.Open(t, "BB1")
 	story := string(must(os.ReadFile("testdata/recovery-keeps-the-pin-of-a-leavers-copy.txt")))
 	if told := retell(t, strings.Replace(story, "tomorrow\n", "", 1)); strings.Contains(told, "pin was released") {
 		t.Error(told)

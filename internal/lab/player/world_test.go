@@ -135,7 +135,7 @@ func (w *world) overhear(l *laptop, msg []byte, sent bool) {
 	if d := w.devices[l.name]; sent {
 		d.sent = append(d.sent, msg)
 	} else if d.heard = append(d.heard, msg); w.say != nil {
-		if refusal := protocol.DecodeRefusal(msg); refusal != nil {
+		if refusal := protocol.DecodeRefusal(msg); refusal != nil && refusal.Reason != owner.Challenged {
 			w.say("%s is refused: %s", l.name, refusal.Reason)
 		}
 	}

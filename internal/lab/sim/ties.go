@@ -54,6 +54,7 @@ func (c *book) swap(from, middle, to int, mineIsFirst bool) {
 		}
 		a.edits = append(a.edits, c.history.find(e))
 	}
+	c.history.noteSplits(a.edits)
 	c.actions = append(c.actions, a)
 }
 
