@@ -3,7 +3,9 @@ package owner
 import (
 	"testing"
 
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/manuscriptlog"
+	"github.com/stetsync/stet/internal/protocol"
 )
 
 // Ann has left a manuscript that an older backup had brought back. This is the newer one, in which a fast clock has dated her grant.
@@ -14,5 +16,15 @@ func TestALeaversPinIsReleasedThoughAnotherBackupDatesItsGrantLater(t *testing.T
 	d.log(&manuscriptlog.Entry{Kind: manuscriptlog.Grant, ID: id, Number: row.Ask, Name: row.Name, Time: leftAt + 2, Cut: row.Held})
 	if d.Farewell(id, row.Ask+3); !row.Gone() {
 		t.Error("her pin stays")
+	}
+}
+
+// Ann has left after five starts, and then the store has gone back in time unnoticed. A copy of her disk is at its second start.
+func TestALeaversCopyKeepsItsPinAfterAnUnnoticedLoss(t *testing.T) {
+	knownbug.Open(t, "BB1")
+	d, key := newDesk(t, 0), protocol.Key{7}
+	d.converse(key)(2*manuscriptlog.AsksPerStart + 1)
+	if d.Farewell(key.ID(), 5*manuscriptlog.AsksPerStart+1); d.ledger.Member(key.ID()).Gone() {
+		t.Error("the copy has lost its pin")
 	}
 }

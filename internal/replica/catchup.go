@@ -179,7 +179,7 @@ func (m *Manuscript) catchUp(answer protocol.Answer) error {
 			"the service is recovering from a backup; these comments wait until it has the words that they are on"))
 		return errNotYet
 	}
-	if m.needsNewKey(check.mismatch, next.Ledger) {
+	if m.needsNewKey(check, next.Ledger) {
 		m.formerID = m.id
 		m.newKey()
 		m.disk.identityChanged = true
@@ -215,14 +215,14 @@ func (m *Manuscript) catchUp(answer protocol.Answer) error {
 }
 
 // needsNewKey reports whether the laptop must give up its stream, and take the fallback as a new member.
-func (m *Manuscript) needsNewKey(why mismatch, next *manuscriptlog.Ledger) bool {
+func (m *Manuscript) needsNewKey(check outboxCheck, next *manuscriptlog.Ledger) bool {
 	if m.formerID != 0 {
 		return false // it has just done so
 	}
-	switch why {
+	switch check.mismatch {
 	case forked:
 		// One fork may be a disk that was restored. A second means a copy that is still in use, so the two part ways.
-		return m.forked
+		return m.forked && !check.recovered
 	case diverged:
 		// A commenter may not offer its state. Its stream in the lost log may yet come back in a writer's state, which
 		// could not be adopted if the stream had gone on differently here.

@@ -40,6 +40,10 @@ type outboxCheck struct {
 	logged   int // how many of its items the log holds, unless a copy of the disk has swapped them
 	proven   int // how many of those a checksum vouches for
 	mismatch mismatch
+
+	// recovered is set if a restore or an adoption has come between. That can bring back what the laptop itself wrote on another
+	// branch, so a fork is then no sign of a copy.
+	recovered bool
 }
 
 // checkOutbox decides how much of the outbox a newer ledger has, and whether the rest can follow it unchanged.
@@ -52,6 +56,7 @@ func (m *Manuscript) checkOutbox(next *manuscriptlog.Ledger) (check outboxCheck)
 	row := m.member(next)
 	var whole bool
 	check.logged, check.proven, whole = m.countLogged(was, row)
+	check.recovered = next.Branch != old.Branch || next.Adopted != old.Adopted
 
 	switch {
 	case m.isForeign() && next.Forgets(old.Place()):
@@ -249,7 +254,7 @@ func appendTo(doc, more delta.Delta) delta.Delta {
 // leaves either the old outbox, to fall back again, or the new one.
 func (m *Manuscript) swapOutbox(r replacement, check outboxCheck) {
 	action := min(m.Status().Saved+1, m.made)
-	m.forked = (m.forked || check.mismatch == forked) && m.formerID == 0
+	m.forked = (m.forked || check.mismatch == forked && !check.recovered) && m.formerID == 0
 	m.formerID = 0
 	m.useWriter(r.nonce)
 	m.outbox = outbox{}

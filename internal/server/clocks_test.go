@@ -97,3 +97,21 @@ func TestANodeWithAWrongClockDatesARecoveryByTheOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestARecoveryThatOneOwnerSeesExpireIsOverForASlowerClockToo(t *testing.T) {
+	ctx, st, began := t.Context(), new(store.Memory), time.Now().Add(-DefaultRecovery-time.Second)
+	if err := ReportLoss(ctx, st, 7, began); err != nil {
+		t.Fatal(err)
+	}
+	s := New(&Net{origin: time.Now()}, Config{Addr: "owner", Store: st, Partitions: 1, OwnerOnly: true, Alone: true})
+	defer s.Stop()
+	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if setting, _, err := ReadRecovery(ctx, st); err == nil && !setting.Loss {
+			if setting.Open(began.Add(DefaultRecovery - time.Minute)) {
+				t.Error("by a slower clock it goes on, as if after a restore")
+			}
+			return
+		}
+	}
+	t.Error("the setting never becomes one that release 1.0 can read")
+}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/text"
 )
 

@@ -40,11 +40,11 @@ type guard struct {
 // An inquiry collects reports. A replica that has no leader for long makes them too, as it may have been removed
 // from its group, or its floor may have been an uncommitted entry that has since been lost.
 type inquiry struct {
-	nonce    uint64
-	began    int    // the tick
-	fence    uint64 // the term that the others are asked to move to; or 0
-	repeated bool   // the one before it showed a loss
-	reports  map[uint64]report
+	nonce   uint64
+	began   int    // the tick
+	fence   uint64 // the term that the others are asked to move to; or 0
+	earlier tally  // of the one before it, if that showed a loss
+	reports map[uint64]report
 }
 
 const (
@@ -311,9 +311,14 @@ func (g *replica) tally() tally {
 
 // showsLoss reports whether confirmed writes may be gone. If most of the voters have empty disks, in a group that has had
 // entries, they may have been the only ones with the last of those.
-func (t tally) showsLoss() bool {
-	mostAreBlank := t.blank > len(t.members.voters)/2 && t.furthest.index > 1
-	return mostAreBlank || len(t.missing) == 0 && t.furthest.before(t.committed)
+func (t tally) showsLoss() bool { return t.confirms(t) }
+
+func (t tally) mostAreBlank() bool { return t.blank > len(t.members.voters)/2 && t.furthest.index > 1 }
+
+// confirms reports whether a tally shows the same loss as an earlier one. One tally cannot be sure, since its reports are from
+// different times. Every disk was empty once, and a log may have grown since its report, to an entry that another already owes.
+func (t tally) confirms(earlier tally) bool {
+	return t.mostAreBlank() && earlier.mostAreBlank() || len(t.missing) == 0 && t.furthest.before(earlier.committed)
 }
 
 func (g *replica) trusted() bool { return g.n.TrustDisk && g.n.ticks-g.inquiry.began >= trustAfter }
@@ -331,9 +336,8 @@ func (g *replica) conclude() {
 		g.drop(t.members) // it has been removed, and the others can do without it
 		return
 	}
-	if q := g.inquiry; t.showsLoss() && !q.repeated {
-		// Some reports may be from long before the others, and every disk was empty once. So they are all made again.
-		g.inquiry = &inquiry{nonce: n.env.Random(), began: q.began, repeated: true, reports: map[uint64]report{}}
+	if q := g.inquiry; t.showsLoss() && !t.confirms(q.earlier) {
+		g.inquiry = &inquiry{nonce: n.env.Random(), began: q.began, earlier: t, reports: map[uint64]report{}}
 		return
 	}
 	if g.raft != nil {

@@ -1,0 +1,16 @@
+# SX1: a held-up ask took a pin for a laptop that had left
+
+**How it showed.** In 2 of 100,000 simulated runs (seeds 25274 and 53689, at the time) a pin stayed for good, and with it deleted text.
+
+**Cause.** A Leave records the laptop's last ask, so that one which is still on its way is refused. But a store that goes back in time forgets the Leave, and a laptop
+that leaves a deleted manuscript logs none. The late ask was granted. The laptop's farewell then took that grant for a copy's, since it was dated after its own last.
+That was the third failure of going by dates, after [BB1](BB1-a-repeated-leave-retired-a-copy.md) and [TG4](TG4-a-leavers-pin-after-two-restores.md).
+
+**Fix.** A farewell goes by the numbers of asks alone, so it releases whatever its own laptop has asked for. A writer that has not read the latest restore or
+deletion is *challenged*: it gets StaleAsk with a very high number that the owner picks, and must ask with just the next (`owner/challenge.go`). A held-up ask cannot.
+A copy of the leaver's disk does, and so gets above the leaver's numbers. Laptops of 1.0 answer StaleAsk in that way already. The dates are gone from the notes.
+
+**Tests.** `TestAHeldUpAskTakesNoPinAfterARestoreOrADeletion` in `internal/owner`, and those of TG4 and BB1.
+
+**Cost.** One more round trip, and one more sync of the laptop's disk, for a writer's first ask after a restore or a deletion. That includes every newcomer to a manuscript
+that was ever restored or deleted. The dates also protected a copy after a loss that nobody had noticed, which the challenge cannot: see BB1.

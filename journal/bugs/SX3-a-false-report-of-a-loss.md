@@ -1,0 +1,10 @@
+# SX3: a starting node reported a loss, and there was none
+
+**How it showed.** In a simulated run with `-raft` (seed 4449, at the time), a node was slow to start while another was added. That would have begun a recovery of 14 days.
+
+**Cause.** The reports of an inquiry are from different times. The new learner's said that it owed entry 16, and the voters' were from when their logs ended at 15.
+An inquiry that shows a loss was therefore repeated, but only once, and an earlier false sign of another kind had used that up.
+
+**Fix.** A loss is reported only if a later inquiry shows the same one: the logs still end before what was committed *before it began*, or most disks are empty in both.
+
+**Test.** `TestReportsFromDifferentTimesShowNoLoss` in `internal/store/raftstore`.
