@@ -4,6 +4,7 @@ import (
 	"math"
 	"path"
 
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/protocol"
 )
 
@@ -26,6 +27,8 @@ func (o *Owner) challenge(s *Session, a protocol.Ask, now uint64) *protocol.Refu
 	present := stretch{o.presentBranch(), o.ledger.Erasures}
 	switch {
 	case present == stretch{a.At.Branch, a.At.Erasures} || present == s.liveIn:
+		return nil
+	case a.Number < manuscriptlog.AsksPerStart: // a client that counts no starts has no disk, and so no copy and no farewell
 		return nil
 	case path.Base(s.name) == Importer: // its numbers tell its errand, and the next import retires it
 		return nil

@@ -21,6 +21,7 @@ func (d *desk) converse(key protocol.Key) (ask func(number uint64) *protocol.Ref
 }
 
 func TestAHeldUpAskTakesNoPinAfterARestoreOrADeletion(t *testing.T) {
+	const firstAsk = manuscriptlog.AsksPerStart + 1
 	for name, forget := range map[string]func(*desk){
 		"restore":  func(d *desk) { d.LastRestore.ID += 2 },
 		"deletion": func(d *desk) { d.Erase(); d.Create() },
@@ -29,7 +30,7 @@ func TestAHeldUpAskTakesNoPinAfterARestoreOrADeletion(t *testing.T) {
 			d, key := newDesk(t, 0), protocol.Key{7}
 			d.Create()
 			forget(d)
-			first := d.converse(key)(1)
+			first := d.converse(key)(firstAsk)
 			if first == nil || first.Code != protocol.StaleAsk {
 				t.Fatalf("an ask from before is answered with %v", first)
 			}
@@ -38,13 +39,13 @@ func TestAHeldUpAskTakesNoPinAfterARestoreOrADeletion(t *testing.T) {
 			forget(d)
 			d.BeginBackup(0)
 			late := d.converse(key)
-			late(1)
+			late(firstAsk)
 			if late(first.Number + 1); !d.ledger.Member(key.ID()).Gone() {
 				t.Fatal("an answer to another session's challenge has taken a pin")
 			}
 
 			live := d.converse(key)
-			number := live(1).Number
+			number := live(firstAsk).Number
 			for range 2 {
 				number++
 				if refusal := live(number); refusal != nil || d.ledger.Member(key.ID()).Gone() {

@@ -342,9 +342,7 @@ func (m *Manuscript) refuse(why *protocol.Refusal) {
 	case protocol.ConfirmFirst:
 		m.reset()
 		m.phase = confirming
-	case protocol.StaleAsk:
-		m.asks, m.phase = max(m.asks, why.Number), mustAsk
-	case protocol.AskAgain, protocol.Moved, protocol.Gap:
+	case protocol.AskAgain, protocol.Moved, protocol.StaleAsk, protocol.Gap:
 		if m.phase != asking || why.Code != protocol.Gap {
 			m.reset()
 		}
