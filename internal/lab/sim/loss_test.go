@@ -412,3 +412,26 @@ func TestTheGuardFencesTheVoterThatItDoesWithout(t *testing.T) {
 	}
 	t.Error("without the fence, nothing went wrong")
 }
+
+// An operator replaces a disk as soon as all the founders say that they are ready, and the power fails. One founder's disk is slow.
+func TestANodeIsReadyOnlyOnceItsDiskIsNoLongerBlank(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(seed, Options{})
+		err := w.run(func() {
+			w.latency = time.Millisecond
+			c := w.newCluster(3, 3, 1)
+			w.cluster, c.mayFork, c.nodes[2].data.sync = c, true, 2*time.Second
+			startAll(c.nodes...)
+			for c.unsettled() != nil && w.now < settleWithin {
+				w.pass(time.Millisecond)
+			}
+			w.stop(c.nodes...)
+			wipe(c.nodes[0])
+			startAll(c.nodes...)
+			c.settle()
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}

@@ -35,6 +35,7 @@ type guard struct {
 	inquiry *inquiry
 
 	lossReported bool // since the group last had a leader
+	blankOnDisk  bool // it has refilled, but a crash would undo that, so the node is not ready for another to be replaced
 }
 
 // An inquiry collects reports. A replica that has no leader for long makes them too, as it may have been removed

@@ -20,8 +20,13 @@ func readDebt(r *wire.Reader) debt { return debt{r.Bool(), readPosition(r)} }
 
 func (g *replica) setDebt(d debt) {
 	if d != g.debt {
+		refilled := g.refilling && !d.refilling
 		g.debt = d
 		g.lane.put(d.change(g.group))
+		if refilled {
+			g.blankOnDisk = true
+			g.lane.whenDurable(func() { g.blankOnDisk = false })
+		}
 	}
 }
 

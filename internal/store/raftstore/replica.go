@@ -380,7 +380,7 @@ func (g *replica) problem() string {
 		return g.guardProblem()
 	case g.leader == 0:
 		return "has no leader"
-	case !g.members.votes(g.n.ID) || !g.mayElect(g.end()) || g.applied.term != g.term:
+	case !g.members.votes(g.n.ID) || !g.mayElect(g.end()) || g.applied.term != g.term || g.refilling || g.blankOnDisk:
 		return "is catching up"
 	case g.leader != g.n.ID && (g.caughtUp == 0 || g.n.ticks-g.caughtUp > behindAfter):
 		return "is behind"

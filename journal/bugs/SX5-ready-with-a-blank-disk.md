@@ -1,0 +1,12 @@
+# SX5: a node said that it was ready while its disk was still blank
+
+**How it showed.** In a simulated run with `-raft` (seed 32419, at the time), a loss was reported, and there was none. That would have begun a recovery of 14 days.
+
+**Cause.** A founder had caught up in memory, but its first slow write had not landed. All nodes said that they were ready, so one lost its disk, which the store
+must survive. Then the power failed, and two of three disks were blank. A node that refills an emptied disk could do the same to an operator who replaces disks in turn.
+
+**Fix.** A replica that began blank is "catching up" until it is durable that it no longer is.
+
+**Test.** `TestANodeIsReadyOnlyOnceItsDiskIsNoLongerBlank` in `internal/lab/sim`.
+
+**Cost.** Such a node is ready one tick and one sync later.
