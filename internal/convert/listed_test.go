@@ -75,6 +75,26 @@ func TestHTMLKeepsTheFormatsOfClassesAndTheWordsOfNotesLinks(t *testing.T) {
 	}
 }
 
+func TestTheRulesOfClassesRankAsInABrowser(t *testing.T) {
+	for _, css := range []string{
+		`.plain{font-style:normal} .it{font-style:italic}`,
+		`span.it{font-style:italic} .plain{font-style:normal}`,
+		`@media print { .x{color:red} .y{color:red} } .it{font-style:italic} @media print { .it{font-style:normal} }`,
+		`<!-- .it{FONT-STYLE: ITALIC} -->`,
+	} {
+		if got := render(Markdown, parse(t, HTML, `<style>`+css+`</style><p><span class="it plain">never</span>`)); got != "*never*\n" {
+			t.Errorf("with %s it reads %q", css, got)
+		}
+	}
+}
+
+func TestARowThatStartsBeforeTheFirstColumnInWordIsKept(t *testing.T) {
+	const row = `<w:tr><w:trPr><w:gridBefore w:val="-3"/></w:trPr><w:tc><w:p><w:r><w:t>100</w:t></w:r></w:p></w:tc></w:tr>`
+	if d := must(Word.Parse(leastWordFile(`<w:tbl>` + row + `</w:tbl>`))); !strings.Contains(d.Text.Text(), "100") {
+		t.Errorf("it reads %v", d.Text)
+	}
+}
+
 func TestARowThatStartsLateInWordStaysUnderItsHeadings(t *testing.T) {
 	cell := func(s string) string { return `<w:tc><w:p><w:r><w:t>` + s + `</w:t></w:r></w:p></w:tc>` }
 	d := must(Word.Parse(leastWordFile(`<w:tbl><w:tr><w:trPr><w:tblHeader/></w:trPr>` + cell("Owed") + cell("Paid") + `</w:tr>` +
@@ -105,6 +125,17 @@ func TestAFootnoteThatIsTrackedInWordIsSuggestedWhole(t *testing.T) {
 			t.Fatalf("it reads %v, and lists %v", d.Text, d.Lost)
 		}
 		file = Word.Render(&document.Document{Text: d.Text})
+	}
+}
+
+func TestTrackingAFootnotesLastParagraphSuggestsNothingOfItsFirst(t *testing.T) {
+	file := rezip(withBody(`<w:p><w:r><w:footnoteReference w:id="1"/></w:r></w:p>`), "word/footnotes.xml", func(_ string, w io.Writer) {
+		io.WriteString(w, `<all><footnote id="1"><p><r><t>Old.</t></r></p>`+
+			`<p><pPr><rPr><del author="Ann"/></rPr></pPr><del author="Ann"><r><delText>Gone.</delText></r></del></p></footnote></all>`)
+	})
+	d := must(Word.Parse(file))
+	if note := d.Tree.Content[1]; note.Content[0].Attrs["deletion"] != nil || len(d.Lost) != 1 {
+		t.Errorf("it reads %v, and lists %v", d.Text, d.Lost)
 	}
 }
 

@@ -45,7 +45,7 @@ func parseTree(page []byte) (*html.Node, error) {
 }
 
 func readTree(root *html.Node, space *regexp.Regexp, d *document.Document) error {
-	r := htmlReader{Document: d, noteTargets: map[string]bool{}, sheet: styleSheet{}, fromMarkdown: space == wrappedSpace}
+	r := htmlReader{Document: d, noteTargets: map[string]bool{}, sheet: styleSheet{looks: map[string]look{}}, fromMarkdown: space == wrappedSpace}
 	for element := range root.Descendants() {
 		if target := noteTarget(element); target != "" {
 			r.noteTargets[target] = true

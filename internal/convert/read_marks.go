@@ -93,56 +93,81 @@ var (
 	otherLooks  = regexp.MustCompile(`color:|font-family:|font-size:`)
 )
 
-// A look has the types of mark that some CSS turns on (true) or off (false), and "hidden" if it hides the text.
-type look map[string]bool
+// A look has the types of mark that some CSS turns on or off, and "hidden" if it hides the text.
+type look map[string]setting
 
-func lookOf(css string) look {
-	found := look{}
+type setting struct {
+	on   bool
+	rank int // the highest wins
+}
+
+// A rule's rank is its place in the page, plus one of these if it applies.
+const (
+	namesElement = 1 << 28
+	isOwnStyle   = 1 << 29
+)
+
+func lookOf(css string, rank int) look {
+	css, found := strings.ToLower(css), look{}
 	for _, m := range marksOfStyle {
 		if m.pattern.MatchString(css) {
-			found[m.typ] = true
+			found[m.typ] = setting{true, rank}
 		}
 	}
 	if notBold.MatchString(css) {
-		found["bold"] = false
+		found["bold"] = setting{false, rank}
 	}
 	if notItalic.MatchString(css) {
-		found["italic"] = false
+		found["italic"] = setting{false, rank}
 	}
 	if hides.MatchString(css) {
-		found["hidden"] = true
+		found["hidden"] = setting{true, rank}
 	}
 	return found
 }
 
 // A styleSheet has the look of each selector. Google Docs and e-books write their italics as classes.
-type styleSheet map[string]look
+type styleSheet struct {
+	looks map[string]look
+	rules int
+}
 
 var (
-	cssComment = regexp.MustCompile(`(?s)/\*.*?\*/`)
+	cssComment = regexp.MustCompile(`(?s)/\*.*?\*/|<!--|-->`)
+	cssOfPaper = regexp.MustCompile(`@media\s+(only\s+)?print\s*\{([^{}]*\{[^{}]*\})*`)
 	cssRule    = regexp.MustCompile(`([^{};]*)\{([^{}]*)\}`)
 )
 
-func (s styleSheet) read(css string) {
-	for _, rule := range cssRule.FindAllStringSubmatch(cssComment.ReplaceAllString(css, ""), -1) {
-		found := lookOf(rule[2])
+func (s *styleSheet) read(css string) {
+	css = cssOfPaper.ReplaceAllString(cssComment.ReplaceAllString(css, ""), "")
+	for _, rule := range cssRule.FindAllStringSubmatch(css, -1) {
+		s.rules++
+		ofClass, ofElement := lookOf(rule[2], s.rules), lookOf(rule[2], s.rules+namesElement)
 		for selector := range strings.SplitSeq(rule[1], ",") {
-			if selector = strings.TrimSpace(selector); len(found) > 0 {
-				s[selector] = s[selector].and(found)
+			found := ofElement
+			if selector = strings.TrimSpace(selector); strings.HasPrefix(selector, ".") {
+				found = ofClass
+			}
+			if len(found) > 0 {
+				s.looks[selector] = s.looks[selector].and(found)
 			}
 		}
 	}
 }
 
-// and returns a look with a later one over it.
-func (l look) and(later look) look {
+// and returns two looks together.
+func (l look) and(other look) look {
 	if len(l) == 0 {
-		return later
-	} else if len(later) == 0 {
+		return other
+	} else if len(other) == 0 {
 		return l
 	}
 	both := maps.Clone(l)
-	maps.Copy(both, later)
+	for typ, s := range other {
+		if s.rank > both[typ].rank {
+			both[typ] = s
+		}
+	}
 	return both
 }
 
@@ -154,18 +179,18 @@ func (r *htmlReader) styled(n *html.Node, in scope) scope {
 	var all look
 	for class := range strings.FieldsSeq(attribute(n, "class")) {
 		if !headings[n.Data] { // whose class says only how headings look
-			all = all.and(r.sheet["."+class]).and(r.sheet[n.Data+"."+class])
+			all = all.and(r.sheet.looks["."+class]).and(r.sheet.looks[n.Data+"."+class])
 		}
 	}
 	css := attribute(n, "style")
 	if css != "" {
-		all = all.and(lookOf(css))
+		all = all.and(lookOf(css, isOwnStyle))
 	}
-	if all["hidden"] {
+	if all["hidden"].on {
 		r.Lost.Add(lostHiding)
 	}
 	for _, m := range marksOfStyle {
-		if on, said := all[m.typ]; on {
+		if s, said := all[m.typ]; s.on {
 			in = r.with(in, blocks.Mark{Type: m.typ})
 		} else if said {
 			in.marks = withoutMark(in.marks, m.typ)

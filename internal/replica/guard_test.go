@@ -116,6 +116,25 @@ func TestAPushThatIsDelayedBeyondTheNextAnswerIsVoid(t *testing.T) {
 	s.assertBothRead("<ba>")
 }
 
+// The adopted state may have typing that ties with the push, and that the owner has never logged by itself.
+func TestAGuardedPushThatIsDelayedBeyondAnAdoptionIsLoggedOnlyOnceSentAgain(t *testing.T) {
+	s := newRestored(t)
+	s.ok(s.sync(s.ann))
+	s.ann.MendsTies = true
+	delayed := s.press(s.ann, 0, "§")
+	s.ok(s.sync(s.bob))
+	adopted := s.service.Ledger().Index
+	s.ann.link.Send(delayed...)
+	if l := s.service.Ledger(); l.Adopted == 0 || l.Index != adopted {
+		t.Fatalf("the adoption is at %d, and the log has gone from %d to %d", l.Adopted, adopted, l.Index)
+	}
+	s.ok(s.sync(s.ann))
+	got := s.ann.Doc().Text()
+	if s.assertBothRead(got); strings.Count(got, "§") != 1 || !strings.Contains(got, "lost ") || len(s.notices) > 0 {
+		t.Errorf("they read %q, with the notices %v", got, s.notices)
+	}
+}
+
 func TestAGuardedPushThatMayBeLoggedIsNeverSwapped(t *testing.T) {
 	for name, do := range map[string]func(s *scene, push [][]byte){
 		"its echo is lost": func(s *scene, push [][]byte) { s.bob.link.Send(push...) },

@@ -26,20 +26,20 @@ type moment struct {
 
 const nobody = -1
 
-// maxMoments is how many versions one write adds at most.
+// maxMoments is how many versions one write adds at most, and how many a cut still makes once it has spent its work.
 const maxMoments = 16
 
 // KeepMoments stores a version from just before each large deletion and each fallback in a manuscript's archive, unless
 // that has been done. Whoever lists the versions calls it, so that a writer who has just lost a chapter need not wait for
 // the cut. If there are very many, it leaves the smallest to the next call. It keeps the archive's bases too.
 func (l Log) KeepMoments(ctx context.Context, a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
-	return keeper{l, a, now, lifetime, maxMoments, func() (context.Context, context.CancelFunc) { return ctx, func() {} }}.keep()
+	return keeper{l, a, now, lifetime, maxMoments, workOfACut, func() (context.Context, context.CancelFunc) { return ctx, func() {} }}.keep()
 }
 
 // KeepAllMoments is KeepMoments for a cut, which discards the log afterwards and so may leave nothing for later. Each of
 // its steps has a timeout of its own.
 func (l Log) KeepAllMoments(timeout func() (context.Context, context.CancelFunc), a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
-	return keeper{l, a, now, lifetime, maxAutomatic, timeout}.keep()
+	return keeper{l, a, now, lifetime, maxAutomatic, workOfACut, timeout}.keep()
 }
 
 // A keeper makes the versions that an archive calls for.
@@ -49,6 +49,7 @@ type keeper struct {
 	now      time.Time
 	lifetime time.Duration
 	most     int // versions
+	affords  work
 	timeout  func() (context.Context, context.CancelFunc)
 }
 
@@ -84,23 +85,32 @@ func (k keeper) keepMoments() error {
 	replay := replayer{archive: k.archive}
 	defer replay.close()
 	var recent knownReading
-	for batch := range slices.Chunk(due, maxMoments) {
+	for left := k.affords; len(due) > 0; {
+		if left <= 0 {
+			due = mostNeeded(due, maxMoments)
+		}
+		var made int
+		var spent work
 		err := k.update(func(s *Set) error {
 			if erasures, err := s.erasuresIn(k.archive); err != nil || !maps.Equal(erasures, found.erasures) {
 				return cmp.Or(err, errErasedMeanwhile)
 			}
-			s.recent = recent
-			for _, m := range batch {
+			s.recent, recent = recent, knownReading{} // it may take hundreds of megabytes, so only the latest is held
+			for made = 0; made < min(len(due), maxMoments) && s.work < workOfAWrite; made++ {
+				m := due[made]
 				if err := s.addMoment(&replay, m, Version{Reason: m.reason, Time: k.now, Expires: k.now.Add(k.lifetime)}); err != nil {
 					return err
 				}
 			}
 			recent = s.recent
-			return s.dropExcess()
+			err := s.dropExcess()
+			spent = s.work
+			return err
 		})
 		if err != nil {
 			return err
 		}
+		due, left = due[made:], left-spent
 	}
 	if len(found.open) == 0 {
 		return nil
@@ -197,6 +207,7 @@ func (s *Set) addMoment(replay *replayer, m moment, v Version) error {
 		v.Author = state.Ledger.Members[m.member].Name
 	}
 	reading := ReadAnyhow(state.Doc, withinMaxMarkBytes)
+	s.work += workToRead(reading)
 	if m.reason == Deletion {
 		// The deletion may be that of text which verdicts had hidden, and then the version is there to bring it back.
 		reading = reading.Undropped()

@@ -10,12 +10,21 @@ import (
 
 // quickDiff is delta.Diff for two long texts that have much in common. It divides them into chunks and pairs the equal ones,
 // so that only the rest is compared word by word. That is what lets a cut afford a version for each of many deletions.
-func quickDiff(a, b delta.Delta) delta.Delta {
+// It adds the work of that comparison to spent.
+func quickDiff(a, b delta.Delta, spent *work) delta.Delta {
 	letters := map[string]rune{}
-	x, y := chunksOf(a), chunksOf(b)
 	var patch delta.Builder
+	for len(a) > 0 && len(b) > 0 && sameInsert(a[0], b[0]) {
+		patch.Retain(a[0].Len(), nil)
+		a, b = a[1:], b[1:]
+	}
+	for len(a) > 0 && len(b) > 0 && sameInsert(a[len(a)-1], b[len(b)-1]) {
+		a, b = a[:len(a)-1], b[:len(b)-1]
+	}
+	x, y := chunksOf(a), chunksOf(b)
 	var removed, added delta.Delta // since the last chunk that is the same in both
 	compare := func() {
+		*spent += workToCompare(removed) + workToCompare(added)
 		rest := removed.Len()
 		for _, op := range delta.Diff(removed, added) {
 			patch.Push(op)
@@ -31,7 +40,7 @@ func quickDiff(a, b delta.Delta) delta.Delta {
 		}
 		removed, x = append(removed, slices.Concat(x[:op.Delete]...)...), x[op.Delete:]
 		for range min(op.Retain, len(x)) {
-			if !x[0].Equal(y[0]) { // in their formats
+			if !slices.EqualFunc(x[0], y[0], sameInsert) { // in their formats
 				removed, added = append(removed, x[0]...), append(added, y[0]...)
 			} else {
 				if removed != nil || added != nil {
@@ -46,12 +55,14 @@ func quickDiff(a, b delta.Delta) delta.Delta {
 	return patch.Delta()
 }
 
+func sameInsert(a, b delta.Op) bool { return a.Insert == b.Insert && a.Attributes.Equal(b.Attributes) }
+
 // chunksOf cuts a text every few hundred characters. The places depend on the characters just before them, so after an
 // edit they are soon the same again.
 func chunksOf(d delta.Delta) (chunks []delta.Delta) {
 	const shortest = 64
-	var chunk delta.Delta
-	var hash uint32 // of the last 32 characters
+	chunk := make(delta.Delta, 0, len(d)+len(d)/8) // the next starts where this one ends
+	var hash uint32                                // of the last 32 characters
 	length := 0
 	for _, op := range d {
 		from := 0
@@ -60,7 +71,7 @@ func chunksOf(d delta.Delta) (chunks []delta.Delta) {
 				if i > from {
 					chunk = append(chunk, delta.Op{Insert: op.Insert[from:i], Attributes: op.Attributes})
 				}
-				chunks, chunk, from, length = append(chunks, chunk), nil, i, 0
+				chunks, chunk, from, length = append(chunks, chunk), chunk[len(chunk):], i, 0
 			}
 			hash = hash<<1 + uint32(r)*0x9e3779b1
 			length++

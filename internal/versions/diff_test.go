@@ -18,7 +18,7 @@ func TestAQuickDiffTurnsOneTextIntoTheOther(t *testing.T) {
 	}
 	for i, a := range texts {
 		for _, b := range []delta.Delta{nil, a, texts[max(0, i-1)], texts[random.IntN(len(texts))]} {
-			if patch := quickDiff(a, b); !delta.Compose(a, patch).Equal(b) {
+			if patch := quickDiff(a, b, new(work)); !delta.Compose(a, patch).Equal(b) {
 				t.Fatalf("from %v to %v it gives %v", a, b, patch)
 			}
 		}

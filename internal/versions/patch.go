@@ -2,6 +2,7 @@ package versions
 
 import (
 	"fmt"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/stetsync/stet/delta"
@@ -109,6 +110,7 @@ func decodePatch(encoded []byte) (delta.Delta, error) {
 		}
 
 		marks := &cols[colMark]
+		op.Attributes = slices.Grow(op.Attributes, min(shape/kinds, len(marks.Rest)))
 		for i := 0; i < shape/kinds && marks.Err == nil; i++ {
 			switch code := marks.Int(); {
 			case code == markNew:

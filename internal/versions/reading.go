@@ -136,7 +136,10 @@ func (r Reading) WithoutDropped() (shown Reading, restore delta.Delta) {
 // Undropped is blocks.Undropped for a reading.
 func (r Reading) Undropped() Reading {
 	isDropped := func(m text.Marked) bool { return m.Type == blocks.Dropped }
-	return Reading{blocks.Undropped(r.Text), slices.DeleteFunc(slices.Clone(r.Long), isDropped)}
+	if blocks.HasDropped(r.Text) {
+		r.Text = blocks.Undropped(r.Text)
+	}
+	return Reading{r.Text, slices.DeleteFunc(slices.Clone(r.Long), isDropped)}
 }
 
 // MoveMarks returns where some marks are after a patch. They do not grow at their ends, and go if all their text does.

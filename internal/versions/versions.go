@@ -11,6 +11,7 @@
 //	deletions.go  finding the moments in a manuscript's log that deserve a version
 //	automatic.go  keeping versions of those moments
 //	replay.go     reading the text at each of them
+//	work.go       what that costs, and how much a cut may spend
 //	notes.go      what one search for them leaves for the next
 //	bases.go      the texts with which a late laptop's is compared after a restore
 //	compare.go    comparing two readings, and restoring a passage
@@ -97,6 +98,7 @@ type Set struct {
 	rewrite bool   // something that is stored has changed, so adding to it is not enough
 
 	recent knownReading // the one that was last encoded, which the next usually builds on
+	work   work         // that it has taken since it was loaded
 }
 
 // A knownReading saves reading a version from the start of its chain.
@@ -158,9 +160,11 @@ func (s *Set) Read(id int) (delta.Delta, error) {
 			return nil, fmt.Errorf("version %d: %w", v.ID, err)
 		}
 		patches = append(patches, patch)
+		s.work += workToPack(v.patch) / 4
 	}
 	slices.Reverse(patches)
 	reading := delta.ComposeAll(patches)
+	s.work += workToCopy(reading)
 	if reading.Digest() != wanted.Digest {
 		return nil, fmt.Errorf("version %d does not read as it did when it was stored", id)
 	}
@@ -286,9 +290,10 @@ func (s *Set) patchFrom(parent int, reading delta.Delta, digest string) (_ []byt
 		if base, err = s.Read(parent); err != nil {
 			return nil, err
 		}
-		patch = quickDiff(base, reading)
+		patch = quickDiff(base, reading, &s.work)
 	}
 	encoded := encodePatch(patch)
+	s.work += workToCopy(reading) + workToPack(encoded)
 	if back, err := decodePatch(encoded); err != nil || delta.Compose(base, back).Digest() != digest {
 		return nil, errors.Join(errors.New("a new version does not read back as it was written"), err)
 	}

@@ -15,3 +15,6 @@ by laptop, which of them get a version.
 
 **Limit.** Somebody who is past their share, in a manuscript whose room is full, can still lose later versions of their own deletions, as the limits in the
 features say. No bounded room can hold an unbounded stream of different texts. Each version that goes leaves one from shortly before.
+
+**Attacked.** By reading, and with 1,001 versions by one writer. The shares hold. But the limit breaks D74 as it is frozen, so it is **still open**:
+`TestEveryAutomaticVersionLastsItsTimeThoughTheRoomIsFull` is marked as expected to fail. Deletions may not be refused (B4, D25), so only storage without a bound could close it.

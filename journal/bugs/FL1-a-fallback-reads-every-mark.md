@@ -16,3 +16,6 @@ them (`text.Author.Ignores`). A mark that the laptop's unsent edits put on is ne
 
 **Cost.** In such a book, a long mark that the laptop took off may stay on, and one that only a lost log had is not brought back. The notice says so in both cases. Its copy
 of the laptop's text lacks the marks that were set aside.
+
+**Attacked.** By reading, for a change in an ordinary book. Nothing is set aside below 128 MiB, and the full-size book with 250,000 marks comes to
+about 20. With nothing aside, the readings and the patch are made as before.

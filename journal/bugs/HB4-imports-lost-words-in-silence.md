@@ -18,3 +18,6 @@
 `TestARowThatStartsLateInWordStaysUnderItsHeadings` and `TestWhatWordHidesInFieldsCommentsAndNumbersIsListed`.
 
 **Cost.** Importing again a file that 1.0 has imported adds what that had dropped.
+
+**Attacked.** With 30 awkward pieces of Markdown and HTML, and odd rows in Word. That found [CC3 and CC4](CC3-CC4-imports.md). A link such as "Back to text"
+now stays in its footnote, and a tag with an unusual bare attribute, as in `<br clear>`, is shown as text. Neither loses a word.

@@ -20,3 +20,10 @@ the versions' log) and `TestAQuickDiffTurnsOneTextIntoTheOther`. `TestACutDoesLi
 
 **Cost and limits.** A cut takes about 25 ms longer for each large deletion in a full-size book. It makes at most the 1,000 versions that there is room for; see
 [BB3](BB3-a-burst-pushed-out-an-earlier-one.md). Of a text of over three million characters it makes at most 16, as before: those are stored whole, and there is room for fewer.
+
+**Attacked.** With the full-size book and 250,000 marks, and by a hostile writer. That found [CC1 and CC2](CC1-CC2-versions-of-a-heavy-book.md).
+`TestOneReplayReadsAtEachPointAsTheTextDid` compares the versions with the text as it was, and found nothing.
+
+**Still open.** Beyond those limits, and beyond the work that CC2 allows a cut, D74 is broken. With no limit, D81 is: see AF5 and CC2.
+`TestEachLargeDeletionGetsAVersionHoweverMuchWorkThatIs` is marked as expected to fail. Left to try: keep the edits between the moments, and
+work a version out only when it is read. That needs a new format, since a version is stored with the digest of its whole text.

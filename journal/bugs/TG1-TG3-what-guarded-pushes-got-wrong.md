@@ -18,3 +18,7 @@ Test: `TestABacklogIsNotSentAgainForEachOfACoEditorsKeys`.
 
 If an AskAgain came just before the refusal of a guard, as when a state is adopted, the laptop had forgotten that it had tried one. It took the refusal for a
 real one. Now it remembers. Test: `TestARefusalOfAGuardMayFollowOneThatEndsTheSession`.
+
+**Attacked.** With three tabs in Chromium, two of which typed in the passage during an online swap, while the engine's tab closed or its messages were lost (18 runs).
+And in a cluster whose store nodes were killed under typing, and came back as 1.0 or as this release, behind a server of either (40 rounds). Each key was there once.
+The clause for adoptions has `TestAGuardedPushThatIsDelayedBeyondAnAdoptionIsLoggedOnlyOnceSentAgain`.

@@ -145,13 +145,28 @@ func (s *story) flow(parent *element, depth int) []*blocks.Node {
 }
 
 // trackFirst gives the change of the last paragraph's mark to the first block. That is how each tracks a whole footnote.
+// If some of its text lacks the change, only that paragraph is meant.
 func (f *flow) trackFirst() {
-	if first := f.root.Content[0]; !first.IsContainer() {
-		for name, value := range f.change {
+	first := f.root.Content[0]
+	for name, value := range f.change {
+		if _, lacks := sharesChange(f.root, name); !lacks && !first.IsContainer() {
 			first.Set(name, value)
+			delete(f.change, name)
 		}
+	}
+	if len(f.change) == 0 {
 		f.change = nil
 	}
+}
+
+// sharesChange reports whether some of a node's text has a kind of tracked change, and whether some lacks it.
+func sharesChange(parent *blocks.Node, mark string) (has, lacks bool) {
+	for n := range parent.All() {
+		if n.Type == "text" || n.Type == "image" {
+			has, lacks = has || document.Has(n, mark), lacks || !document.Has(n, mark)
+		}
+	}
+	return has, lacks
 }
 
 func (s *story) dropChange(f *flow) {
@@ -380,7 +395,7 @@ func (s *story) table(e *element, depth int) *blocks.Node {
 	above := map[int]*blocks.Node{} // the cell that a merged one in each column continues
 	for _, tr := range within(e, "tr") {
 		row := &blocks.Node{Type: "tableRow", Attrs: changesIn(tr.child("trPr"))}
-		column := tr.child("trPr", "gridBefore").number("val", 0)
+		column := max(tr.child("trPr", "gridBefore").number("val", 0), 0)
 		if column > 0 { // or its cells would stand under the wrong headings
 			appendTo(row, blocks.New("tableCell", blocks.New("paragraph")).Set("colspan", float64(column)))
 		}

@@ -205,13 +205,7 @@ func (w *writer) rowChanges(row *blocks.Node) string {
 		if attrs[change.mark] == nil {
 			continue
 		}
-		has := map[bool]bool{}
-		for n := range row.All() {
-			if n.Type == "text" || n.Type == "image" {
-				has[document.Has(n, change.mark)] = true
-			}
-		}
-		if has[true] && has[false] {
+		if has, lacks := sharesChange(row, change.mark); has && lacks {
 			w.Lost.Add("tracked rows that have other text too became plain rows")
 			delete(attrs, change.mark)
 		}
