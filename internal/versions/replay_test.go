@@ -68,6 +68,9 @@ func noTimeout() (context.Context, context.CancelFunc) { return context.Backgrou
 
 // There are enough long marks for a batch to defer some, and the points are within entries as well as between them.
 func TestOneReplayReadsAtEachPointAsTheTextDid(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it makes 100 versions")
+	}
 	for seed := range uint64(5) {
 		random, l := rand.New(rand.NewPCG(seed, 0)), newDraftedLog("ann", "ben")
 		l.made(l.doc.Insert(authorOf(0), 0, pageNumbered(0)))
@@ -115,6 +118,9 @@ func TestOneReplayReadsAtEachPointAsTheTextDid(t *testing.T) {
 // Each version of this text is much work, as its marks are long. All of them would outlast a timeout, so if they were saved
 // together, no listing and no cut would ever get through.
 func TestHeavyVersionsAreNotAllLostToOneTimeout(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it compares heavily marked texts")
+	}
 	l, author := newDraftedLog("ann"), authorOf(0)
 	l.made(l.doc.Insert(author, 0, strings.Repeat("words ", 4000)))
 	for i := range 300 {

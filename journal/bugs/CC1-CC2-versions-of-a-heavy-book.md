@@ -15,7 +15,9 @@ the text for its digest or to take off marks that it lacks, and the diff skips c
 | one cut, on a busy machine | versions | time | live heap |
 | --- | --: | --: | --: |
 | 1,000 deletions in that book | 1,000 | 144 s | 200 MiB |
-| 150 by the hostile writer | 125 | 164 s | HEAP |
+| 150 by the hostile writer | 125 | 204 s | 858 MiB |
+
+The hostile text took about as much memory before LD4's fix: 763 MiB for six versions, where it now takes 746.
 
 **Tests.** `TestHeavyVersionsAreNotAllLostToOneTimeout` and `TestACutThatHasSpentItsWorkEndsSoonAndSparesOtherWriters`.
 

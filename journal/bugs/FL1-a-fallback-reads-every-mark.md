@@ -19,3 +19,4 @@ of the laptop's text lacks the marks that were set aside.
 
 **Attacked.** By reading, for a change in an ordinary book. Nothing is set aside below 128 MiB, and the full-size book with 250,000 marks comes to
 about 20. With nothing aside, the readings and the patch are made as before.
+With the limit set to 0, random disasters showed only the cost above: marks that the laptop took off stay on.
