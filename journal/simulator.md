@@ -204,9 +204,3 @@ The third and fourth were made before the simulator's first commit, so they were
 | a grant sent before it is logged | the store's client | a laptop has read an entry that is not saved |
 | a confirmation that overtakes older edits | `internal/flaw` | a salvage without a cause |
 | truncating before the snapshot is saved | `internal/flaw` | after a trim the store cannot rebuild the manuscript |
-
-## A word that arrives in halves
-
-A long passage is several edits, and one may end within a word. With `-ties`, seed 1816 (at the time), a co-editor deleted the half that had arrived, and the judge
-called the word lost. It now counts such a word as deleted, but only if a writer deletes the end of that half, or types there, while the other half has yet to
-reach that writer's laptop (`splitWordsEndingIn`).

@@ -31,9 +31,8 @@ type history struct {
 	copies         map[string]int        // how often laptops that fell back had each word, and so may have added it
 	beforeAdoption *entry                // the tip, while the commit that adopts a state is being read
 
-	edits  map[text.Stamp]*edit
-	words  map[string]*word
-	splits []split
+	edits map[text.Stamp]*edit
+	words map[string]*word
 }
 
 // An entry knows the log that leads to it.
@@ -59,23 +58,6 @@ type word struct {
 	keepers []*book // that have promised not to lose it
 	deleted bool    // by somebody, whether or not that was saved
 	erased  bool    // with the whole manuscript
-}
-
-// A split is a word within which one edit of a long passage ends and the next begins. The two may be saved at different times.
-type split struct {
-	word, half    string // and its first half
-	first, second *edit
-}
-
-// noteSplits finds those among edits that were made together.
-func (h *history) noteSplits(edits []*edit) {
-	for i := 1; i < len(edits) && h.w.words; i++ {
-		first, second := edits[i-1], edits[i]
-		half := first.Text[strings.LastIndexAny(first.Text, " \n")+1:]
-		if 0 < len(half) && len(half) < wordLength && len(half)+len(second.Text) >= wordLength {
-			h.splits = append(h.splits, split{half + second.Text[:wordLength-len(half)], half, first, second})
-		}
-	}
 }
 
 func newHistory(w *world, name string) *history {

@@ -43,7 +43,6 @@ func (c *book) register(edits []text.Edit) (a action) {
 			a.words = append(a.words, wordsIn(e.Text)...)
 		}
 	}
-	h.noteSplits(a.edits)
 	return a
 }
 

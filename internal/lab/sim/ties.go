@@ -54,7 +54,6 @@ func (c *book) swap(from, middle, to int, mineIsFirst bool) {
 		}
 		a.edits = append(a.edits, c.history.find(e))
 	}
-	c.history.noteSplits(a.edits)
 	c.actions = append(c.actions, a)
 }
 

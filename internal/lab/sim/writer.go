@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"strings"
 	"time"
 
@@ -74,14 +73,11 @@ func (c *book) edit() {
 	var deleted []string
 	switch what := w.IntN(10); {
 	case n == 0 || what < 5:
-		at += oneOf(w, 0, n)
-		deleted = c.splitWordsEndingIn(at-1, at)
-		edits, err = c.Insert(at, w.pickText())
+		edits, err = c.Insert(at+oneOf(w, 0, n), w.pickText())
 	case what < 8:
 		if w.words {
 			shown := c.Doc().Text()
 			deleted = wordsIn(shown[max(0, at-wordLength+1):min(len(shown), at+n+wordLength-1)])
-			deleted = append(deleted, c.splitWordsEndingIn(at, at+n)...)
 		}
 		edits, err = c.Delete(at, n)
 	default:
@@ -95,23 +91,6 @@ func (c *book) edit() {
 		w.say(c.laptop.machine, "edits %s:%s %.80s", c.history.name, describeEdits(edits), strings.Join(deleted, " "))
 	}
 	c.made(edits, deleted)
-}
-
-// splitWordsEndingIn returns the words of which the copy has only the first half so far, and shows the end of that in a range.
-// Whoever deletes that half, or types straight after it, breaks the word.
-func (c *book) splitWordsEndingIn(from, to int) (words []string) {
-	for _, s := range c.history.splits {
-		if !s.first.in(c.log()) || s.second.in(c.log()) {
-			continue
-		}
-		half := regexp.MustCompile(s.half + "([^a-z]|$)")
-		for _, at := range half.FindAllStringIndex(c.Doc().Text(), -1) {
-			if end := at[0] + len(s.half); from < end && end <= to {
-				words = append(words, s.word)
-			}
-		}
-	}
-	return words
 }
 
 // pickRange returns a part of the text: mostly a short one, and of whole words if the run keeps to those.
