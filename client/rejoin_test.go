@@ -243,3 +243,20 @@ func TestALaptopThatLeftUnderRelease1DoesNotSyncWithoutItsOwnEdits(t *testing.T)
 	s.restore(monday)
 	s.open(t.TempDir(), client.Options{Token: s.token("ben", auth.Write)}).expectNoSyncWithout("Two ripe")
 }
+
+// Ann joined after the backup, and left after Ben. So nobody has his last word, and the restored ledger has never heard of her.
+func TestALaptopThatHasLeftDoesNotWaitForACoEditorWhoHasLeftToo(t *testing.T) {
+	s, ann := writtenNovel(t)
+	ben := s.join("ben")
+	monday := s.backUp()
+	ann = ann.leaveAndRejoin("ann")
+	ann.sync()
+	ben.typeAfter("Two", " ripe")
+	ben.sync()
+	ben = ben.leaveAndRejoin("ben")
+	ann = ann.leaveAndRejoin("ann")
+	s.restore(monday)
+	ben.expectToWait()
+	ann.laptop.SetOffline(false)
+	ben.expectToSync(sevenParagraphs)
+}

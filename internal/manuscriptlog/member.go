@@ -172,6 +172,9 @@ func (l *Ledger) Find(id uint64) int {
 	return -1
 }
 
+// NeverHad reports whether a laptop has no row, in a ledger that is too short to have forgotten any.
+func (l *Ledger) NeverHad(id uint64) bool { return len(l.Members) < keptGone && l.Find(id) < 0 }
+
 // AnotherHasUsed reports whether a replica id is among those that are remembered of any laptop but the given one.
 func (l *Ledger) AnotherHasUsed(replica, laptop uint64) bool {
 	for i := range l.Members {

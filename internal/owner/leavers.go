@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -60,9 +59,22 @@ func (o *Owner) releaseLeaversPins() {
 // A grant of no cut comes first. It records the last ask, as the Leave did, and tells an adoption what the Retire is for.
 func (o *Owner) Farewell(id, lastAsk uint64) {
 	if m := o.ledger.Member(id); m.IsLaptop() && !m.Gone() && m.Ask <= lastAsk {
-		o.log(&manuscriptlog.Entry{Kind: manuscriptlog.Grant, ID: id, Number: lastAsk, Name: m.Name, Time: m.Seen, Cut: manuscriptlog.NoCut})
-		o.Retire(id)
+		o.logFarewell(id, lastAsk, m.Name, m.Seen)
 	}
+}
+
+// NoteLeaver follows Farewell, if the laptop may still write. During a recovery it lists one that joined after the backup as
+// gone. Otherwise a co-editor who has left too could wait for it, and an adopted state could bring its pin back.
+func (o *Owner) NoteLeaver(id, lastAsk uint64) {
+	l, leaver := o.ledger, manuscriptlog.Member{ID: id}
+	if o.Recovering() && l.Exists() && leaver.IsLaptop() && l.NeverHad(id) {
+		o.logFarewell(id, lastAsk, "(left)", 0)
+	}
+}
+
+func (o *Owner) logFarewell(id, lastAsk uint64, name string, seen uint64) {
+	o.log(&manuscriptlog.Entry{Kind: manuscriptlog.Grant, ID: id, Number: lastAsk, Name: name, Time: seen, Cut: manuscriptlog.NoCut})
+	o.log(&manuscriptlog.Entry{Kind: manuscriptlog.Retire, Member: o.ledger.Find(id)})
 }
 
 // isFarewell reports whether two entries in a row are those that Farewell logs.
@@ -72,8 +84,14 @@ func isFarewell(first, second savedEntry) bool {
 
 // relogFarewell is relog for those. The adopted state may show that a copy of the laptop has joined again since it left.
 func (a *adoption) relogFarewell(grant manuscriptlog.Entry) error {
-	if m := a.after.Member(grant.ID); m.Gone() || m.Ask > grant.Number {
-		return nil
+	if m := a.after.Member(grant.ID); m.ID != 0 {
+		if m.Gone() || m.Ask > grant.Number {
+			return nil
+		}
+		grant.Name, grant.Time = m.Name, m.Seen
 	}
-	return cmp.Or(a.add(grant), a.retire(grant.ID))
+	if err := a.add(grant); err != nil {
+		return err
+	}
+	return a.add(manuscriptlog.Entry{Kind: manuscriptlog.Retire, Member: a.after.Find(grant.ID)})
 }

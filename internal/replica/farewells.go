@@ -22,6 +22,9 @@ const RepeatPause = 10 * time.Minute
 type note struct {
 	protocol.Farewell
 	bookmark *bookmark // only in the last note of a manuscript that followed edits
+
+	// While a recovering service lacks the manuscript, it puts the note off, each time for twice as long.
+	notBefore, putOff time.Duration
 }
 
 // farewells are a laptop's notes of what it has left.
@@ -97,7 +100,7 @@ func (f *farewells) add(d protocol.Departure, b *bookmark) {
 				f.notes[i].bookmark = nil
 			}
 		}
-		f.notes = append(f.notes, note{protocol.Farewell{Laptop: id, Note: d.Note()}, b})
+		f.notes = append(f.notes, note{Farewell: protocol.Farewell{Laptop: id, Note: d.Note()}, bookmark: b})
 		for i := range len(f.notes) - maxFarewells {
 			f.notes[i].Note = nil
 		}
@@ -107,25 +110,35 @@ func (f *farewells) add(d protocol.Departure, b *bookmark) {
 }
 
 // nextDue returns the index of a note that has not been answered in this epoch, or -1.
-func (f *farewells) nextDue() int {
+func (f *farewells) nextDue(now time.Duration) int {
 	for n := range f.notes {
-		if i := (f.cursor + n) % len(f.notes); f.epoch != 0 && f.notes[i].Epoch != f.epoch && len(f.notes[i].Note) > 0 {
+		i := (f.cursor + n) % len(f.notes)
+		if next := &f.notes[i]; f.epoch != 0 && next.Epoch != f.epoch && len(next.Note) > 0 && now >= next.notBefore {
 			return i
 		}
 	}
 	return -1
 }
 
-func (f *farewells) receive(answer protocol.Farewell) {
+func (f *farewells) receive(answer protocol.Farewell, now time.Duration) {
 	if answer.Epoch != f.epoch {
 		f.epoch = answer.Epoch
 		f.sendAt = 0
+		for i := range f.notes {
+			f.notes[i].notBefore, f.notes[i].putOff = 0, 0
+		}
 	}
-	if i := f.find(answer.Laptop); i >= 0 && len(answer.Note) > 0 {
-		f.notes[i].Epoch = answer.Epoch
-		f.notes[i].Note = slices.Clone(answer.Note)
+	i := f.find(answer.Laptop)
+	if i < 0 {
+		return
+	}
+	f.sendAt = 0
+	if n := &f.notes[i]; len(answer.Note) == 0 {
+		n.putOff = max(2*n.putOff, farewellPause)
+		n.notBefore = now + n.putOff
+	} else {
+		n.Epoch, n.Note = answer.Epoch, slices.Clone(answer.Note)
 		f.changed = true
-		f.sendAt = 0
 	}
 }
 
@@ -154,7 +167,7 @@ func (r *Laptop) sayFarewell(now time.Duration) {
 	if now >= f.sendAt {
 		f.repeatNext(now)
 		var next protocol.Farewell
-		i := f.nextDue()
+		i := f.nextDue(now)
 		if i >= 0 {
 			next = f.notes[i].Farewell
 		}

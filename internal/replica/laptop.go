@@ -272,7 +272,7 @@ func (r *Laptop) Receive(msg []byte, now time.Duration) {
 			r.conn.Send(protocol.Frame{Kind: protocol.FramePong})
 		case f.Kind == protocol.FramePong && len(f.Data) > 0:
 			if answer, err := protocol.DecodeFarewell(f.Data); err == nil {
-				r.farewells.receive(answer)
+				r.farewells.receive(answer, now)
 			}
 		case f.Kind == protocol.FrameClose && (f.Channel == 0 || d != nil):
 			r.handleClose(d, protocol.DecodeRefusal(f.Data), now)

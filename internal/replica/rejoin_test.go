@@ -38,8 +38,8 @@ func TestABookmarkOutlastsItsNote(t *testing.T) {
 	restarted := NewLaptop(0, "", rand.New(rand.NewPCG(3, 4)).Uint64)
 	restarted.LoadFarewells(laptop.Farewells())
 	f := &restarted.farewells
-	if f.epoch = 1; f.bookmark("book0") == nil || len(f.notes) != maxFarewells+1 || f.nextDue() != 1 {
-		t.Errorf("it has %d notes, of which number %d is due, and the bookmark %v", len(f.notes), f.nextDue(), f.bookmark("book0"))
+	if f.epoch = 1; f.bookmark("book0") == nil || len(f.notes) != maxFarewells+1 || f.nextDue(0) != 1 {
+		t.Errorf("it has %d notes, of which number %d is due, and the bookmark %v", len(f.notes), f.nextDue(0), f.bookmark("book0"))
 	}
 }
 
@@ -55,12 +55,28 @@ func TestEachNoteIsRepeatedInTurnThoughTheLaptopRestarts(t *testing.T) {
 		laptop.LoadFarewells(stored)
 		f := &laptop.farewells
 		f.epoch = 1
-		if f.repeatNext(time.Second); f.nextDue() >= 0 {
+		if f.repeatNext(time.Second); f.nextDue(0) >= 0 {
 			t.Fatal("a note is repeated at once")
 		}
-		if f.repeatNext(time.Second + RepeatPause); f.nextDue() != want {
-			t.Fatalf("note %d is due, and not %d", f.nextDue(), want)
+		if f.repeatNext(time.Second + RepeatPause); f.nextDue(0) != want {
+			t.Fatalf("note %d is due, and not %d", f.nextDue(0), want)
 		}
-		f.receive(protocol.Farewell{Laptop: f.notes[want].Laptop, Epoch: 1, Note: f.notes[want].Note})
+		f.receive(protocol.Farewell{Laptop: f.notes[want].Laptop, Epoch: 1, Note: f.notes[want].Note}, 0)
+	}
+}
+
+func TestANoteThatIsPutOffIsSentAgainEverLessOften(t *testing.T) {
+	var f farewells
+	f.add(protocol.Departure{Manuscript: "novel", Key: protocol.Key{1}}, nil)
+	notYet, now := protocol.Farewell{Laptop: f.notes[0].Laptop, Epoch: 4}, time.Hour
+	for _, pause := range []time.Duration{farewellPause, 2 * farewellPause, 4 * farewellPause} {
+		f.receive(notYet, now)
+		if now += pause; f.nextDue(now-1) >= 0 || f.nextDue(now) < 0 {
+			t.Fatalf("it is not due after just %v", pause)
+		}
+	}
+	f.receive(notYet, now)
+	if f.receive(protocol.Farewell{Epoch: 3}, now); f.nextDue(now) < 0 {
+		t.Error("it is not due when the recovery has ended")
 	}
 }

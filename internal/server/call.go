@@ -55,6 +55,7 @@ type call struct {
 	op     Op
 	id     uint64
 	ask    uint64 // of a Farewell
+	writer bool   // its laptop's token may still take a pin
 	done   bool
 	seal   uint64 // it waits until a cut at this index or later is sealed
 	early  bool   // it has not been carried out, and will be after that wait
@@ -149,7 +150,9 @@ func (m *manuscript) call(c call) {
 	case c.op == EndRecovery:
 		c.done = m.owner.EndRecovery()
 	case c.op == Farewell:
-		m.owner.Farewell(c.id, c.ask)
+		if m.owner.Farewell(c.id, c.ask); c.writer {
+			m.owner.NoteLeaver(c.id, c.ask)
+		}
 		c.done = m.owner.Recovering()
 	case !l.Exists():
 	case c.op == BackupBegin:

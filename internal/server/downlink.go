@@ -109,7 +109,7 @@ func (l *downlink) handle(kind byte, number uint64, data []byte) {
 		c := call{link: l, number: number, op: Op(r.Byte()), id: r.Uint()}
 		m := p.manuscript(r.Text())
 		if r.More() {
-			c.ask = r.Uint()
+			c.ask, c.writer = r.Uint(), r.More() && r.Bool()
 		}
 		m.call(c)
 	case s == nil:

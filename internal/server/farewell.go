@@ -5,11 +5,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/protocol"
 )
 
-// This file is the relay's part in a protocol.Farewell. The note's key is all the authority that it needs, since whoever has
-// left a manuscript has often lost access to it too.
+// This file is the relay's part in a protocol.Farewell. The note's key is all the authority that releasing a pin needs, since
+// whoever has left a manuscript has often lost access to it too.
 
 // costOfFarewell is for the manuscript that an owner may have to take up.
 const costOfFarewell = 10 * costOfOpen
@@ -31,7 +32,7 @@ func (l *laptop) handleFarewell(data []byte) {
 	if len(f.Note) > 0 {
 		l.debt += costOfFarewell
 	}
-	s := l.server
+	s, claims := l.server, l.claims
 	s.withRecovery(func(setting Recovery) {
 		now := s.surelyNow()
 		f.Epoch = setting.epoch(now)
@@ -46,11 +47,17 @@ func (l *laptop) handleFarewell(data []byte) {
 			return
 		}
 		request := callOf(d.Manuscript, Farewell, d.Key.ID())
+		isWriter := claims.Level(d.Manuscript) >= auth.Comment
 		request.Uint(d.Ask)
+		request.Bool(isWriter)
 		s.send(d.Manuscript, request, func(r Report, err error) {
-			if mayComeBack := r.Done; err == nil && (!mayComeBack || setting.Open(now)) {
-				answer()
+			if mayComeBack := r.Done; err != nil || mayComeBack && !setting.Open(now) {
+				return
 			}
+			if isWriter && r.Done && r.Ledger.Index == 0 {
+				f.Note = nil // it must be sent again, since a farewell makes no manuscript
+			}
+			answer()
 		})
 	})
 }

@@ -1,0 +1,17 @@
+# SX6: a leaver waited for a co-editor who had left too
+
+**How it showed.** In 3 of 100,000 simulated runs (seeds 5660, 74766 and 91182, at the time), a laptop showed and saved nothing of a manuscript until the recovery
+was ended. `stet recovery` listed nobody to wait for.
+
+**Cause.** It had left, and waited for a co-editor who might hold its last edits ([AF3](AF3-a-leaver-reads-the-backup.md)). That one had joined after the backup, and had
+left too. Its farewell found no pin to release, and so logged nothing. For the same reason a state that was adopted later could bring its pin back until the recovery's end.
+
+**Fix.** During a recovery such a farewell is logged too, as a row that is gone, and an adoption logs it again. That needs a token that may write or comment, since it adds
+a row. A farewell must not make a manuscript that the backup lacks. So the server then puts it off, and the laptop tries again after ever longer pauses.
+
+**Tests.** `TestALaptopThatHasLeftDoesNotWaitForACoEditorWhoHasLeftToo` in `client`, and `TestANoteThatIsPutOffIsSentAgainEverLessOften` in `internal/replica`.
+
+**Cost.** Two entries for each such leaver. Up to 17 calls in 14 days for a note whose manuscript stays absent.
+
+**What is left.** The laptop still waits, as for an absent co-editor, if that one has lost its access or is of 1.0, or if the ledger has 128 rows or more. There a missing row
+may be a forgotten one, and adding those would push out rows that show what a log has lost. Nothing is lost, and ending the recovery ends the wait.
