@@ -118,6 +118,84 @@ func (s *novelSite) crowd() {
 	}
 }
 
+// age has a laptop's co-editors come, write and go for so long that the ledger has forgotten the first of them.
+func (s *novelSite) age(l *novelLaptop) {
+	text := s.read().Text()
+	for i := range 132 {
+		s.importText(text + strings.Repeat("!", 1-i%2))
+		if i%66 == 65 {
+			s.cut(l)
+		}
+	}
+}
+
+// forgetSome has the ledger forget two more editors, and days pass.
+func (s *novelSite) forgetSome(l *novelLaptop) {
+	text := s.read().Text()
+	s.importText(text + "!")
+	s.importText(text)
+	s.cut(l)
+	s.backUp()
+	s.passDays(l)
+	s.backUp()
+	s.cut(l)
+}
+
+func TestAnOldBookComesBackExactlyAfterOldDisks(t *testing.T) {
+	s, ann, disks := rewindableNovel(t)
+	s.age(ann)
+	monday := disks.copy()
+	s.forgetSome(ann)
+	ann.typeAfter("Two", " ripe")
+	ann.remove("\nFour figs.")
+	ann.sync()
+	ann.goOffline()
+
+	s.restartOn(monday)
+	ann.sync()
+	s.expectText(paragraphsWith("Two", "Two ripe", "\nFour figs.", ""))
+	if told := ann.told(client.FellBack); len(told) > 0 {
+		t.Errorf("Ann was told %q", told)
+	}
+}
+
+func TestALateLaptopFindsTheBaseOfAnOlderBackupOfAnOldBook(t *testing.T) {
+	s, ann, _ := rewindableNovel(t)
+	s.age(ann)
+	monday := s.backUp()
+	s.forgetSome(ann)
+	ann.typeAfter("Two", " ripe")
+	ann.remove("\nFour figs.")
+	ann.sync()
+	ann.goOffline()
+
+	s.restore(monday)
+	cyd := s.join("cyd")
+	cyd.remove("\nSeven nuts.")
+	cyd.sync()
+	ann.sync()
+	s.expectText(paragraphsWith("Two", "Two ripe", "\nFour figs.", "", "\nSeven nuts.", ""))
+}
+
+// The lost log has forgotten the last editors that the backup lists.
+func TestALateLaptopFindsTheBaseOfABackupThatACrowdHasFollowed(t *testing.T) {
+	knownbug.Open(t, "HD2")
+	s, ann, _ := rewindableNovel(t)
+	s.importText(sevenParagraphs + "!")
+	s.importText(sevenParagraphs)
+	monday := s.backUp()
+	s.age(ann)
+	s.forgetSome(ann)
+	ann.remove("\nFour figs.")
+	ann.sync()
+	ann.goOffline()
+
+	s.restore(monday)
+	s.endRecovery()
+	ann.sync()
+	s.expectText(paragraphsWith("\nFour figs.", ""))
+}
+
 // writeOnOldDisksBefore has Cyd write before anybody has noticed that the disks are old. Then a laptop returns that shows it.
 func (s *novelSite) writeOnOldDisksBefore(further *novelLaptop) {
 	cyd := s.join("cyd")
@@ -187,7 +265,6 @@ func TestALaptopThatMayHaveBeenForgottenKeepsACopy(t *testing.T) {
 }
 
 func TestALaptopThatMayHaveBeenForgottenBringsItsWordsBack(t *testing.T) {
-	knownbug.Open(t, "HA7")
 	s, ben := loseBensWordForDays(t)
 	s.crowd()
 	ben.sync()

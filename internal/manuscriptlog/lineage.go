@@ -1,5 +1,7 @@
 package manuscriptlog
 
+import "cmp"
+
 // A ledger forgets old terms, within days if the manuscript is often taken up anew. A Place then no longer tells whether one
 // state has grown from another, or the two logs have parted, as they do when a store goes back in time unnoticed. But whoever
 // has both ledgers can compare their members, whose rows last far longer.
@@ -16,7 +18,10 @@ func (l *Ledger) MayContain(other *Ledger) bool {
 }
 
 // CountsEditsOf reports whether the members' rows alone show that this state holds all the edits of another.
-func (l *Ledger) CountsEditsOf(other *Ledger) bool { return l.findEdits(other) == present }
+func (l *Ledger) CountsEditsOf(other *Ledger) bool {
+	found := l.findEdits(other)
+	return found == present || found == unknown && l.forgotOnlySharedEdits(other)
+}
 
 // LacksEditsOf reports whether they show that it does not. Where a row may have been forgotten, they show neither.
 func (l *Ledger) LacksEditsOf(other *Ledger) bool { return l.findEdits(other) == absent }
@@ -29,10 +34,7 @@ func (l *Ledger) findEdits(other *Ledger) presence {
 	if l.Erasures < other.Erasures {
 		return absent
 	}
-	rows := make(map[uint64]int, len(l.Members))
-	for i := range l.Members {
-		rows[l.Members[i].ID] = i
-	}
+	rows := l.rows()
 	found, later := present, l.Members
 	if len(other.Members) >= keptGone {
 		found = unknown // it may have forgotten an editor itself
@@ -46,7 +48,7 @@ func (l *Ledger) findEdits(other *Ledger) presence {
 			}
 			found = unknown
 		}
-		if isListed && m.Count > 0 && l.Members[at].Writer(m.Count) == m.LastWriter() {
+		if isListed && l.Members[at].hasStreamOf(m) {
 			later = l.Members[at+1:]
 		}
 	}
@@ -58,4 +60,49 @@ func (l *Ledger) findEdits(other *Ledger) presence {
 func (m *Member) mayContinue(earlier *Member) bool {
 	writer := m.Writer(earlier.Count)
 	return m.Count >= earlier.Count && (writer == earlier.LastWriter() || writer == 0 && m.Ask >= earlier.Ask)
+}
+
+// forgotOnlySharedEdits settles most of the doubt about an old manuscript, whose ledgers have always forgotten some rows.
+//
+// A stream that both have shows a cut that both logs have had. So both have every stream that ended before that cut.
+// All other editors must be listed in this ledger, and the other must not have forgotten one since the logs may have parted.
+func (l *Ledger) forgotOnlySharedEdits(other *Ledger) bool {
+	rows := l.rows()
+	var shared uint32
+	mine, theirs := 0, 0 // how many rows each has up to the last such stream
+	for i := range other.Members {
+		m := &other.Members[i]
+		if at, isListed := rows[m.ID]; isListed && l.Members[at].hasStreamOf(m) {
+			shared, mine, theirs = max(shared, m.Last.Cut), at+1, i+1
+		}
+	}
+	common := 0
+	for i := range other.Members {
+		m := &other.Members[i]
+		at, isListed := rows[m.ID]
+		if isListed && at < mine {
+			common++
+		}
+		if m.Last.Tick > 0 && other.WindowOf(m, m.Count) >= shared && !(isListed && l.Members[at].mayContinue(m)) {
+			return false
+		}
+	}
+	// The other would have forgotten a newcomer only behind keptGone later rows. An earlier laptop is still listed here, unless this
+	// log has retired it. For that case: the other lists all who have gone since its backup, or else since its newest cut.
+	listsSince := cmp.Or(other.Pin(min(other.Backup())), other.Newest())
+	return len(other.Members)-theirs < keptGone && common == mine && listsSince.Time <= l.Newest().Time
+}
+
+// hasStreamOf reports whether a member's stream surely starts with that of another, which is not empty.
+func (m *Member) hasStreamOf(earlier *Member) bool {
+	return earlier.Count > 0 && m.Writer(earlier.Count) == earlier.LastWriter()
+}
+
+// rows returns each member's index by its id.
+func (l *Ledger) rows() map[uint64]int {
+	rows := make(map[uint64]int, len(l.Members))
+	for i := range l.Members {
+		rows[l.Members[i].ID] = i
+	}
+	return rows
 }

@@ -92,3 +92,57 @@ func TestALogLacksNoEditsOfItsOwnPast(t *testing.T) {
 		}
 	}
 }
+
+// A crowd is a few laptops that return again and again, and many that come once.
+type crowd struct {
+	*rand.Rand
+	starts map[uint64]uint64
+	now    uint64
+}
+
+// live takes random steps, and reports whether anybody wrote.
+func (c *crowd) live(s story, steps int) (wrote bool) {
+	for range steps {
+		c.now++
+		laptop := 10 + c.Uint64N(3)
+		switch step := c.IntN(12); {
+		case step < 5:
+			laptop = 1000 + c.now
+			s.write(laptop, 1)
+			s.retire(laptop)
+			wrote = true
+		case step < 7:
+			c.starts[laptop]++
+			s.write(laptop, c.starts[laptop])
+			wrote = true
+		case step < 9 && s.Find(laptop) >= 0:
+			s.retire(laptop)
+		case step < 11:
+			s.log(Entry{Kind: Cut, Time: c.now})
+		default:
+			s.log(Entry{Kind: BackupBegin, Cut: s.Newest().Cut})
+			s.log(Entry{Kind: BackupEnd, Cut: s.Newest().Cut})
+		}
+	}
+	return wrote
+}
+
+func TestTheLostLogOfAnOldBookCountsNoEditThatWasMadeOnOldDisks(t *testing.T) {
+	c := &crowd{Rand: rand.New(rand.NewPCG(1, 0)), starts: map[uint64]uint64{}}
+	book, counted := story{NewLedger(), t}, 0
+	c.live(book, 4*keptGone)
+	for round := range 3000 {
+		c.live(book, 1)
+		lost, old := book.fork(), book.fork()
+		c.live(lost, c.IntN(40))
+		wrote := c.live(old, c.IntN(8))
+		if lost.CountsEditsOf(old.Ledger) {
+			if counted++; wrote {
+				t.Fatalf("round %d: the lost log counts an edit that it lacks", round)
+			}
+		}
+	}
+	if t.Log(counted); counted == 0 {
+		t.Error("it never counts them, even if nobody has written")
+	}
+}

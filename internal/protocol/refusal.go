@@ -54,6 +54,9 @@ func (e *Refusal) IsMerge() bool { return e.Code == NotAdopted && e.Number > 0 }
 // Unattested is the reason with which a state is turned down whose MAC is not the cluster's.
 const Unattested = "the offered state is damaged: the service has not attested it"
 
+// LostLongAgo is the reason if the ledger has forgotten the state's place, and the service knows that its log never had it.
+const LostLongAgo = "the offered state is of a log that was lost long ago"
+
 func (e *Refusal) Error() string { return e.Reason }
 
 // Refuse returns a refusal with a formatted reason.

@@ -234,7 +234,7 @@ func (m *Manuscript) receiveRefusal(e *protocol.Refusal) {
 		m.beginOffer(e)
 	case protocol.NotAdopted:
 		m.declined, m.merged = m.state.Ledger.Place(), nil
-		m.foreign = e.Reason == protocol.Unattested
+		m.foreign = e.Reason == protocol.Unattested || e.Reason == protocol.LostLongAgo
 		if e.IsMerge() {
 			m.merged = e
 		}

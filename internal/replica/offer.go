@@ -54,7 +54,7 @@ func (m *Manuscript) offersLate(next *manuscriptlog.Ledger) bool {
 	return (lost || inDoubt) && m.isWriter() && !m.commentOnly && !m.options.NoFallback && m.canOffer()
 }
 
-// isForeign reports whether the service has said that the laptop's state is not from its cluster.
+// isForeign reports whether the service has said that the laptop's state is from another cluster, or from a lost log.
 func (m *Manuscript) isForeign() bool { return m.foreign && m.declined == m.state.Ledger.Place() }
 
 // isMerged reports whether the service has merged all that the laptop has read.

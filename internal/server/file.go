@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/stetsync/stet/internal/flaw"
@@ -20,7 +19,7 @@ import (
 // counts only if that is there; if it is large, chunks come first. Only saved entries are ever written, so even
 // a stale owner writes nothing wrong, and the conditional append keeps the writes in one line.
 //
-// A snapshot's write may start with one more chunk, which its head does not claim, and which holds head.notedFrom. Release 1.0
+// A snapshot's write may start with one more chunk, which its head does not claim, and which holds its extras. Release 1.0
 // passes over that, and drops it with the snapshot.
 type file struct {
 	store store.Store
@@ -45,13 +44,30 @@ type head struct {
 	stored int       // bytes from there on
 	base   uint64    // the index of its snapshot
 	ledger *manuscriptlog.Ledger
-
-	// notedFrom is nil, or an older cut than the snapshot's. The cuts since have noted every reference to an image that they
-	// dropped. Only reading the whole file finds it.
-	notedFrom *uint32
+	extras // only reading the whole file finds them
 
 	chunks int // before it, that hold its write
 	inline []byte
+}
+
+// The extras of a snapshot are what the service knows beyond its ledger. It can do without them.
+type extras struct {
+	// notedFrom is nil, or an older cut than the snapshot's. The cuts since have noted every reference to an image that they dropped.
+	notedFrom *uint32
+	past      manuscriptlog.Past // empty until the ledger forgets a term
+}
+
+// encode returns their chunk, or nil if there are none.
+func (x extras) encode() []byte {
+	if x.notedFrom == nil && x.past.IsEmpty() {
+		return nil
+	}
+	w := wire.Writer{kindChunk}
+	w.Uint32(*cmp.Or(x.notedFrom, new(uint32(manuscriptlog.NoCut))))
+	if !x.past.IsEmpty() {
+		x.past.Write(&w)
+	}
+	return w
 }
 
 func fileOf(s store.Store, name string) file {
@@ -139,7 +155,7 @@ func decodeFile(records []store.Record) (h head, a manuscriptlog.Archive, err er
 			return h, a, fmt.Errorf("%w: record %d: %w", ErrDamagedFile, r.Number, err)
 		}
 		if len(write.Snapshot) > 0 {
-			a, h.notedFrom = write, notedFrom(records[:i+1], h.start)
+			a, h.extras = write, readExtras(records[:i+1], h.start)
 		} else {
 			a.Segments = append(a.Segments, write.Segments...)
 		}
@@ -147,19 +163,25 @@ func decodeFile(records []store.Record) (h head, a manuscriptlog.Archive, err er
 	return h, a, nil
 }
 
-// notedFrom returns what the file's first record says, if the snapshot whose head is the last record has not claimed it.
-func notedFrom(records []store.Record, start uint64) *uint32 {
+// readExtras returns what the file's first record says, if the snapshot whose head is the last record has not claimed it.
+func readExtras(records []store.Record, start uint64) (x extras) {
 	h, _ := decodeHead(records[len(records)-1].Data)
 	i := len(records) - 2 - h.chunks
 	if i < 0 || records[i].Number != start {
-		return nil
+		return extras{}
 	}
 	r := wire.Reader{Rest: records[i].Data}
 	r.Require(r.Byte() == kindChunk)
-	if cut := uint32(r.Upto(math.MaxUint32)); r.Done() == nil {
-		return &cut
+	if cut := r.Uint32(); cut != manuscriptlog.NoCut {
+		x.notedFrom = &cut
 	}
-	return nil
+	if r.More() {
+		x.past = manuscriptlog.ReadPast(&r)
+	}
+	if r.Done() != nil {
+		return extras{}
+	}
+	return x
 }
 
 // assemble returns the write whose head is the last record.
@@ -194,16 +216,15 @@ func gather(records []store.Record) (head, error) {
 // write adds an archive that ends where the ledger does.
 func (f file) write(ctx context.Context, h head, a manuscriptlog.Archive, ledger *manuscriptlog.Ledger) (_ head, err error) {
 	if len(a.Snapshot) > 0 {
-		h.start, h.base, h.stored = h.end.Number+1, a.Base, 0
-	}
-	if len(a.Snapshot) > 0 && h.notedFrom != nil {
-		w := wire.Writer{kindChunk}
-		w.Uint(uint64(*h.notedFrom))
-		if h.end, err = f.store.Append(ctx, f.log, h.end, w); err != nil {
-			return h, err
+		chunk := h.extras.encode()
+		h.start, h.base, h.stored = h.end.Number+1, a.Base, len(chunk)
+		if chunk != nil {
+			if h.end, err = f.store.Append(ctx, f.log, h.end, chunk); err != nil {
+				return h, err
+			}
 		}
-		h.stored += len(w)
 	}
+	h.extras = extras{} // a head stays in memory
 	inline, chunks := a.Encode(), 0
 	headLedger := ledger.Encode()
 	if len(headLedger) > maxHeadLedger {

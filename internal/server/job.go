@@ -119,9 +119,16 @@ func (j *job) run() (err error) {
 // compact does the cut's work on the whole archive, and replaces the file with the result.
 func (j *job) compact(ctx context.Context, h head, a manuscriptlog.Archive) (head, error) {
 	var from uint32
+	var past manuscriptlog.Past
 	if j.ledger.Origin <= a.Base { // or else the cuts' numbers have started again
 		var err error
-		if from, err = firstNoted(h, a); err != nil {
+		if from, err = firstNoted(h, a); err == nil && j.ledger.HasForgottenTerms() {
+			err = j.compute(func() (err error) {
+				past, err = h.past.Extend(a, j.cut)
+				return err
+			})
+		}
+		if err != nil {
 			return h, err
 		}
 	}
@@ -134,7 +141,7 @@ func (j *job) compact(ctx context.Context, h head, a manuscriptlog.Archive) (hea
 	if err != nil {
 		return h, err
 	}
-	h.notedFrom = nil
+	h.extras = extras{past: past}
 	if noted && !adopts && holdsOlderCut(j.ledger) {
 		h.notedFrom = &from
 	}

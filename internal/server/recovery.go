@@ -182,6 +182,7 @@ func (m *manuscript) adopt() {
 		defer cancel()
 		h, archive, err := m.file.read(ctx)
 		if err == nil {
+			offer.Past = h.past
 			offer.Bases, err = s.Versions(m.name).Bases(ctx, s.surelyNow())
 		}
 		var release func()

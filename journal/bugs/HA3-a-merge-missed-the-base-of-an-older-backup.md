@@ -7,5 +7,6 @@ each paragraph that it had changed was there twice, its deletions were not made,
 
 **Fix.** Where that is forgotten, a base also counts if the members' rows show that the state has all of its edits (`Ledger.Contains`; see
 [HA1](HA1-an-adoption-dropped-what-old-disks-had-saved.md)). If a row may be forgotten too, which takes 128 laptops and imports, there is still no base: a wrong one would delete text.
+[HD1](HD1-an-old-book-had-no-base.md) narrows that.
 
 **Test.** `TestALateLaptopFindsTheBaseOfAMuchOlderBackup`, in client.

@@ -1,13 +1,16 @@
-# HA7: a laptop that may have been forgotten cannot tell a loss (open)
+# HA7: a laptop that may have been forgotten could not tell a loss
 
-**How it shows.** This is what [HA2](HA2-a-late-laptop-dropped-what-old-disks-had-lost.md) leaves. Old disks go unnoticed for days, and 128 laptops or imports
-join the manuscript. A laptop that had joined in the lost log then finds neither its term nor its row. Its saved words are only in the copy that it keeps.
+**How it showed.** This is what [HA2](HA2-a-late-laptop-dropped-what-old-disks-had-lost.md) left. Old disks went unnoticed for days, and 128 laptops or imports
+joined the manuscript. A laptop that had joined in the lost log then found neither its term nor its row. Its saved words were only in the copy that it kept.
 
-**Why it is open.** The same state meets a ledger of the same kind if nothing was lost: the laptop was retired, a co-editor deleted those words, and the ledger forgot
-both. Its MAC holds either way. Bringing the words back would undo that deletion, as `TestALaptopWhosePlaceIsForgottenBringsNoDeletedTextBack` requires it not to.
-So no rule that reads the ledger can be right in both.
+**Cause.** The same state meets a ledger of the same kind if nothing was lost: the laptop was retired, a co-editor deleted those words, and the ledger forgot
+both. So no rule that reads the ledger can be right in both. Nor can the ledger remember more, since laptops of 1.0 must come to the same one.
 
-The ledger cannot remember more, since laptops of 1.0 must come to the same one. The service could keep every term of a manuscript beside it, for ever, and answer
-from that. This was not built.
+**Fix.** Each cut stores the log's terms beside its snapshot, once the ledger has forgotten one (`manuscriptlog/past.go`). They are in the same write, so they
+cannot go back in time without it. Such a laptop already offers its state to learn whose its MAC is. If another term had that index, the refusal says so, and
+the laptop falls back as in HA2.
 
-**Test.** `TestALaptopThatMayHaveBeenForgottenBringsItsWordsBack`, in client, which is expected to fail.
+**Tests.** `TestALaptopThatMayHaveBeenForgottenBringsItsWordsBack`, in client. `TestALaptopWhosePlaceIsForgottenBringsNoDeletedTextBack` has the laptop that was only retired.
+
+**Cost.** About 7 stored bytes for each term, and one more pass over a window's entries in a cut. Terms that were forgotten before a cut by 1.0, or before a backup that
+is restored, stay unknown. A laptop that stands in one of those keeps a copy and says so, as before.

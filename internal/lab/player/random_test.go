@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/stetsync/stet/internal/flaw"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/text"
 )
 
@@ -22,6 +23,10 @@ var (
 	histories = flag.Int("histories", 0, "how many random histories to play (default: a few seconds' worth)")
 	firstSeed = flag.Int("seed", 0, "the seed of the first random history")
 )
+
+func init() {
+	flag.BoolFunc("aged", "have ledgers forget terms and laptops almost at once", func(string) error { manuscriptlog.ForgetSoon(); return nil })
+}
 
 var policies = []text.Policy{text.Pinned, text.Settled, text.Off}
 

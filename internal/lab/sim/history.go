@@ -41,6 +41,7 @@ type entry struct {
 	at      manuscriptlog.Position
 	parent  *entry        // the entry before it
 	source  *entry        // the entry whose state it continues: its parent, or for an Adopt the one that was adopted
+	retired uint64        // the laptop, if it is a Retire; its row may move, or be forgotten
 	depth   int           // how many sources it has
 	lines   []replay.Line // of the whole log since it was last erased
 	reading delta.Delta   // of those lines, once it has been asked for
@@ -170,6 +171,9 @@ func (h *history) grow(next *manuscriptlog.Entry) {
 	w, e := h.w, &entry{Entry: *next, at: h.ledger.Position(), parent: h.tip, source: h.tip}
 	if e.Kind == manuscriptlog.Adopt {
 		h.beforeAdoption, e.source = h.tip, h.entries[h.ledger.Recovery.Reached.Position]
+	}
+	if e.Kind == manuscriptlog.Retire {
+		e.retired = h.ledger.Members[e.Member].ID
 	}
 	e.depth, e.lines = e.source.depth+1, e.source.lines
 	if e.Edits = slices.Clone(e.Edits); h.rewound {

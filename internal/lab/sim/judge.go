@@ -101,9 +101,8 @@ func (c *book) mayFallBack() bool {
 	if w := c.laptop.w; w.disaster != Retirement && w.disaster != Deletion {
 		return false
 	}
-	me := c.history.ledger.Find(c.ID())
 	for e := c.history.tip; e != nil; e = e.parent {
-		if e.Kind == manuscriptlog.Erase || e.Kind == manuscriptlog.Retire && e.Member == me {
+		if e.Kind == manuscriptlog.Erase || e.retired == c.ID() {
 			return true
 		}
 	}
@@ -255,7 +254,7 @@ func (c *book) checkPins() {
 	if c.laptop.reader || c.Ledger().Index == 0 || c.mayFallBack() || h.rewound {
 		return
 	}
-	m := h.ledger.Members[h.ledger.Find(c.ID())]
+	m := h.ledger.Member(c.ID())
 	need := func(cut uint32) {
 		if cut != m.Held && cut != m.Granted {
 			h.w.fail("%v writes under cut %d, but holds %d and is granted %d", c, cut, int32(m.Held), int32(m.Granted))

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/stetsync/stet/internal/flaw"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 )
 
 var (
@@ -26,6 +27,10 @@ var (
 	ties  = flag.Bool("ties", false, "have laptops guard their pushes and swap passages")
 	seed  = flag.Uint64("seed", 0, "the seed that TestSeed traces")
 )
+
+func init() {
+	flag.BoolFunc("aged", "have ledgers forget terms and laptops almost at once", func(string) error { manuscriptlog.ForgetSoon(); return nil })
+}
 
 // rare lists what a few hundred seeds must all have reached.
 var rare = []string{

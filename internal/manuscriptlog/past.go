@@ -1,0 +1,83 @@
+package manuscriptlog
+
+import (
+	"slices"
+
+	"github.com/stetsync/stet/internal/wire"
+)
+
+// A Past is a log's terms up to its snapshot, also those that the ledger has forgotten. Every laptop holds the ledger, but only the
+// service keeps this. It tells a laptop that was retired long ago from one that has read a log which was lost.
+type Past struct {
+	terms timeline // each cut short; see shortTerm
+	last  uint64
+}
+
+// maxPast keeps a Past within one record of the store.
+const maxPast = 100_000
+
+// shortTerm saves half of the bytes. If it gives two terms the same number, or 0, the Past only knows less.
+func shortTerm(term uint64) uint64 { return uint64(uint32(term)) }
+
+// Extend takes the Past of an archive's snapshot, which may be empty, and returns that of a later checkpoint.
+func (p Past) Extend(a Archive, checkpoint uint64) (Past, error) {
+	next := Past{last: a.Base}
+	add := func(start Position) { next.terms = append(next.terms, Position{start.Index, shortTerm(start.Term)}) }
+	if p.last == a.Base {
+		next.terms = slices.Clone(p.terms)
+	} else if ledger, _, err := a.start(); err != nil {
+		return Past{}, err
+	} else {
+		for _, start := range ledger.terms {
+			add(start)
+		}
+	}
+	err := a.Each(a.Base, checkpoint, func(e *Entry) error {
+		if next.last++; e.Kind == Term {
+			add(Position{next.last, e.Number})
+		}
+		return nil
+	})
+	next.terms = lastOf(next.terms, maxPast)
+	return next, err
+}
+
+// HasForgottenTerms reports whether a Past could know more than the ledger does.
+func (l *Ledger) HasForgottenTerms() bool {
+	return slices.ContainsFunc(l.terms, func(start Position) bool { return start.Term == 0 })
+}
+
+// ShowsLost reports whether a place that a log's ledger has forgotten is certainly in another log, which was lost. It is
+// false if the manuscript has been deleted since, or an adopted state may have brought the place back.
+func (p Past) ShowsLost(l *Ledger, at Place) bool {
+	b := l.endedBranch(at.Branch)
+	onlyOwnEntries := at.Branch == l.Branch || b != nil && max(at.Index, l.Adopted) <= b.shared
+	return l.Forgets(at) && onlyOwnEntries && at.Erasures == l.Erasures && at.Index <= p.last &&
+		p.terms.find(Position{at.Index, shortTerm(at.Term)}, p.last) == absent
+}
+
+// IsEmpty reports whether nothing is known.
+func (p Past) IsEmpty() bool { return len(p.terms) == 0 }
+
+// Write appends the Past to w.
+func (p Past) Write(w *wire.Writer) {
+	w.Uint(p.last)
+	w.Int(len(p.terms))
+	var index uint64
+	for _, start := range p.terms {
+		w.Uint(start.Index - index)
+		w.Uint(start.Term)
+		index = start.Index
+	}
+}
+
+// ReadPast reads what Write wrote.
+func ReadPast(r *wire.Reader) (p Past) {
+	p.last = r.Uint()
+	var index uint64
+	p.terms = wire.List(r, func() Position {
+		index += r.Upto(MaxNumber)
+		return Position{index, r.Uint()}
+	})
+	return p
+}

@@ -1,0 +1,17 @@
+# HD1: in an old book, a restore or old disks doubled paragraphs and undid deletions
+
+**How it showed.** A book had had 128 laptops and imports, as most do in time. A backup of some days ago was restored, and a laptop could not be adopted. Or the
+store came back with disks of that age, and nobody wrote on them. Either way each paragraph that the lost log had changed was there twice, and its deletions were undone.
+
+**Cause.** Once terms are forgotten, [HA1](HA1-an-adoption-dropped-what-old-disks-had-saved.md), HA3 and HA6 compare the members' rows. They gave up
+whenever a row might have been forgotten, and in an old book one always has been.
+
+**Fix.** `Ledger.forgotOnlySharedEdits`. A stream that both ledgers have, by one writer, shows a cut that both logs have had. A row whose stream ended before
+that cut may be missing. The other ledger, in turn, must not have forgotten a later editor. It has not if it has fewer than 128 rows beyond the last shared one, and
+all the earlier rows that this one has. That leaves a laptop which one log has retired, and which has written in the other and left. Against that, the other
+ledger must list all who have gone since this one's last cut, by the cuts' dates.
+
+So a wrong answer takes logs that part unnoticed, and all who then write in one being forgotten by both, and also a clock that is behind, or else the later log being the one that counts.
+
+**Tests.** `TestAnOldBookComesBackExactlyAfterOldDisks` and `TestALateLaptopFindsTheBaseOfAnOlderBackupOfAnOldBook`, in client;
+`TestTheLostLogOfAnOldBookCountsNoEditThatWasMadeOnOldDisks`, in manuscriptlog. [HD2](HD2-the-lost-log-forgot-the-last-editors.md) is what is left.

@@ -1,0 +1,11 @@
+# HD2: a lost log that has forgotten a backup's last editors has no base (open)
+
+**How it shows.** This is what [HD1](HD1-an-old-book-had-no-base.md) leaves. The lost log has forgotten the term at which a backup or an old disk ends. It has also
+forgotten one of the last who edited before that: that laptop has gone, and so have 128 that joined after it. A state that is not adopted is then merged without a base.
+A changed paragraph is there twice, deletions are not made, and the user is told.
+
+**Why it is open.** The laptop's ledger is the same if that editor wrote on old disks, after the two logs had parted. The base would then delete those saved words.
+`TestAnAdoptionKeepsWhatWasSavedOnOldDisks` has that case, "of a crowd". The terms that [HA7](HA7-a-forgotten-laptop-cannot-tell-a-loss.md) keeps do not help, since
+those of the lost log are lost with it.
+
+**Test.** `TestALateLaptopFindsTheBaseOfABackupThatACrowdHasFollowed`, in client, which is expected to fail.
