@@ -151,7 +151,8 @@ func TestAnOldBookComesBackExactlyAfterOldDisks(t *testing.T) {
 	ann.sync()
 	ann.goOffline()
 
-	s.restartOn(monday)
+	s.Stop()
+	s.Start(server.Config{Store: monday, Partitions: 1, EraseWithin: time.Hour}) // so no cut comes before Ann
 	ann.sync()
 	s.expectText(paragraphsWith("Two", "Two ripe", "\nFour figs.", ""))
 	if told := ann.told(client.FellBack); len(told) > 0 {
@@ -253,9 +254,12 @@ func TestALaptopBringsBackWhatOldDisksLostDaysAgo(t *testing.T) {
 	s.expectWords("Two ripe pears.", 1)
 }
 
+// A backup leaves out the terms that the ledger has forgotten.
 func TestALaptopThatMayHaveBeenForgottenKeepsACopy(t *testing.T) {
 	s, ben := loseBensWordForDays(t)
 	s.crowd()
+	s.cut()
+	s.restore(s.backUp())
 	ben.sync()
 	copies, err := ben.laptop.Copies()
 	check(t, err)

@@ -86,8 +86,7 @@ func TestALaptopWhosePlaceIsForgottenBringsNoDeletedTextBack(t *testing.T) {
 	want := ann.Text()
 	ben.sync()
 	s.expectText(want)
-	// He cannot tell this from the loss in TestALaptopThatMayHaveBeenForgottenKeepsACopy.
-	if told := ben.told(client.FellBack); len(told) != 1 || !strings.HasSuffix(told[0], "cannot tell whether it has its edits") {
+	if told := ben.told(client.FellBack); len(told) > 0 {
 		t.Errorf("Ben is told %q", told)
 	}
 }

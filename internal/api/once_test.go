@@ -13,7 +13,9 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/versions"
 )
 
 func removeWords(s *apitest.Site, words string) {
@@ -37,6 +39,35 @@ func TestTheSameChangeToAFreshExportIsNoRepeat(t *testing.T) {
 		if got := readBook(s).Text(); got != "\nThe minister spoke." {
 			t.Fatalf("it reads %q", got)
 		}
+	}
+}
+
+// A book that takes an import every hour makes that many notes within two weeks.
+func TestAnImportIsRememberedThoughHundredsFollow(t *testing.T) {
+	s := start(t, 1)
+	s.Do(200, s.Admin, "PUT", content+"markdown", "The minister spoke.\n\nNobody listened.")
+	export := exportAs(s, "markdown")
+	s.Do(200, s.Admin, "PUT", content+"markdown", replaceEach(t, export, "Nobody", "Somebody"))
+	s.Do(200, s.Admin, "PUT", content+"markdown", replaceEach(t, exportAs(s, "markdown"), "The ", "The honest "))
+	removeWords(s, "honest ")
+	file := replaceEach(t, exportAs(s, "markdown"), "The ", "The corrupt ")
+	s.Do(200, s.Admin, "PUT", content+"markdown", file)
+	removeWords(s, "corrupt ")
+	err := s.Servers[0].Versions("book").Update(s.Ctx, func(set *versions.Set) error {
+		for n := range 10_000 {
+			set.Note("another import's", n)
+			set.NoteErasure(manuscriptlog.Position{Term: uint64(n)}) // as many moments, of which the oldest are forgotten
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	s.Do(412, s.Admin, "PUT", content+"markdown", file)
+	s.Do(200, s.Admin, "PUT", content+"markdown", replaceEach(t, export, "spoke", "sang"))
+	if got := readBook(s).Text(); got != "\nThe minister sang.\nSomebody listened." {
+		t.Errorf("it reads %q", got)
 	}
 }
 

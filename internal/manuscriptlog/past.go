@@ -16,7 +16,7 @@ type Past struct {
 // maxPast keeps a Past within one record of the store.
 const maxPast = 100_000
 
-// shortTerm saves half of the bytes. If it gives two terms the same number, or 0, the Past only knows less.
+// shortTerm saves half of the bytes. Two terms at one index are the same once in four billion times.
 func shortTerm(term uint64) uint64 { return uint64(uint32(term)) }
 
 // Extend takes the Past of an archive's snapshot, which may be empty, and returns that of a later checkpoint.
@@ -52,8 +52,17 @@ func (l *Ledger) HasForgottenTerms() bool {
 func (p Past) ShowsLost(l *Ledger, at Place) bool {
 	b := l.endedBranch(at.Branch)
 	onlyOwnEntries := at.Branch == l.Branch || b != nil && max(at.Index, l.Adopted) <= b.shared
-	return l.Forgets(at) && onlyOwnEntries && at.Erasures == l.Erasures && at.Index <= p.last &&
-		p.terms.find(Position{at.Index, shortTerm(at.Term)}, p.last) == absent
+	return l.Forgets(at) && onlyOwnEntries && at.Erasures == l.Erasures && p.find(at.Position) == absent
+}
+
+// Has is Ledger.Has, but also for a position that the ledger has forgotten.
+func (p Past) Has(at Position) bool { return p.find(at) == present }
+
+func (p Past) find(at Position) presence {
+	if at.Index > p.last {
+		return unknown
+	}
+	return p.terms.find(Position{at.Index, shortTerm(at.Term)}, p.last)
 }
 
 // IsEmpty reports whether nothing is known.

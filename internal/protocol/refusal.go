@@ -54,8 +54,11 @@ func (e *Refusal) IsMerge() bool { return e.Code == NotAdopted && e.Number > 0 }
 // Unattested is the reason with which a state is turned down whose MAC is not the cluster's.
 const Unattested = "the offered state is damaged: the service has not attested it"
 
-// LostLongAgo is the reason if the ledger has forgotten the state's place, and the service knows that its log never had it.
-const LostLongAgo = "the offered state is of a log that was lost long ago"
+// These are the reasons if the ledger has forgotten the state's place, and the service still knows whether its log had it.
+const (
+	LostLongAgo  = "the offered state is of a log that was lost long ago"
+	SavedLongAgo = "the service had that state long ago"
+)
 
 func (e *Refusal) Error() string { return e.Reason }
 

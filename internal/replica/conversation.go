@@ -52,7 +52,7 @@ type conversation struct {
 	offer    offer                 // while offering
 	watched  *manuscriptlog.Ledger // while watching
 	declined manuscriptlog.Place   // where the laptop stood when its offer was last turned down
-	foreign  bool                  // that answer said that another cluster had attested it
+	reason   string                // of that answer
 	merged   *protocol.Refusal     // that answer, if it said that the service had merged the state instead
 }
 
@@ -234,7 +234,7 @@ func (m *Manuscript) receiveRefusal(e *protocol.Refusal) {
 		m.beginOffer(e)
 	case protocol.NotAdopted:
 		m.declined, m.merged = m.state.Ledger.Place(), nil
-		m.foreign = e.Reason == protocol.Unattested || e.Reason == protocol.LostLongAgo
+		m.reason = e.Reason
 		if e.IsMerge() {
 			m.merged = e
 		}

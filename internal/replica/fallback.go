@@ -212,7 +212,8 @@ func (m *Manuscript) noticeOfLoss(next manuscriptlog.State) *Notice {
 	old, reason := m.state.Ledger, diverged.String()
 	if next.Ledger.MayContain(old) {
 		was, row := m.member(old), m.member(next.Ledger)
-		if was.Last.Tick == 0 || row.Count >= was.Count || next.Ledger.Erasures != old.Erasures || next.Ledger.Contains(old) {
+		isSaved := m.isDeclinedAs(protocol.SavedLongAgo) || next.Ledger.Contains(old)
+		if was.Last.Tick == 0 || row.Count >= was.Count || next.Ledger.Erasures != old.Erasures || isSaved {
 			return nil
 		}
 		reason = "the service has forgotten this laptop, and cannot tell whether it has its edits"

@@ -55,7 +55,13 @@ func (m *Manuscript) offersLate(next *manuscriptlog.Ledger) bool {
 }
 
 // isForeign reports whether the service has said that the laptop's state is from another cluster, or from a lost log.
-func (m *Manuscript) isForeign() bool { return m.foreign && m.declined == m.state.Ledger.Place() }
+func (m *Manuscript) isForeign() bool {
+	return m.isDeclinedAs(protocol.Unattested) || m.isDeclinedAs(protocol.LostLongAgo)
+}
+
+func (m *Manuscript) isDeclinedAs(reason string) bool {
+	return m.reason == reason && m.declined == m.state.Ledger.Place()
+}
 
 // isMerged reports whether the service has merged all that the laptop has read.
 func (m *Manuscript) isMerged() bool { return m.merged != nil && m.declined == m.state.Ledger.Place() }

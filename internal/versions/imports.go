@@ -14,8 +14,13 @@ import (
 	"github.com/stetsync/stet/internal/manuscriptlog"
 )
 
-// A Set also remembers what the last few hundred imports have done, so that one which is repeated is not made twice.
-// Each fact is kept as a hash among the handled moments. So it can be asked about, but holds no text.
+// A Set also remembers what every import has done, so that one which is repeated is not made twice. Each fact is kept as a
+// hash among the handled moments. So it can be asked about, but holds no text.
+
+// factBits are set in the hash of each fact. Unlike a moment, it is never forgotten, since a file can come back after any time.
+const factBits = 0xffff << 48
+
+func isFact(hash uint64) bool { return hash&factBits == factBits }
 
 // Note remembers a fact, which is any values that print.
 func (s *Set) Note(fact ...any) {
@@ -27,7 +32,7 @@ func (s *Set) Noted(fact ...any) bool { return slices.Contains(s.handled, hashOf
 
 func hashOfFact(fact []any) uint64 {
 	sum := sha256.Sum256(fmt.Appendln(nil, fact...))
-	return binary.BigEndian.Uint64(sum[:])
+	return binary.BigEndian.Uint64(sum[:]) | factBits
 }
 
 // Forget is the inverse of Note.

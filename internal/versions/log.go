@@ -52,7 +52,7 @@ const (
 const (
 	inlineBytes = 4 << 10 // a larger write goes in parts, so that reading the last record stays cheap
 	partBytes   = 256 << 10
-	keptHandled = 4096 // moments and notes that a rewrite remembers; see Set.handled
+	keptHandled = 4096 // moments that a rewrite remembers; see Set.handled
 	keptRuns    = 1024 // open runs that it remembers besides
 )
 
@@ -230,7 +230,7 @@ func (l Log) Update(ctx context.Context, change func(*Set) error) error {
 		if !changed && (!leftovers || isPart(records[len(records)-1])) {
 			return nil
 		}
-		s.rewrite = s.rewrite || leftovers || len(s.handled) > 2*keptHandled
+		s.rewrite = s.rewrite || leftovers || s.hasManyNotes()
 		if err := l.write(ctx, records, s); !errors.Is(err, store.ErrConflict) {
 			return err
 		}

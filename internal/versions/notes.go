@@ -31,7 +31,18 @@ func (s *Set) noteOpenRun(r openRun) {
 	}
 }
 
-// forgetOldNotes keeps the latest of each sort, so that the many open runs do not push out what imports have noted.
+// hasManyNotes reports whether forgetOldNotes is due.
+func (s *Set) hasManyNotes() bool {
+	n := 0
+	for _, hash := range s.handled {
+		if !isFact(hash) {
+			n++
+		}
+	}
+	return n > 2*keptHandled
+}
+
+// forgetOldNotes keeps all the facts, and the latest of each other sort, so that the many open runs do not push out the moments.
 func (s *Set) forgetOldNotes() {
 	var kept []uint64
 	hashes, pairs, discard := 0, 0, momentID(discardNote)
@@ -41,6 +52,8 @@ func (s *Set) forgetOldNotes() {
 		case isCount && pairs < keptRuns:
 			kept = append(kept, s.handled[i], s.handled[i-1])
 			pairs++
+		case isFact(s.handled[i]):
+			kept = append(kept, s.handled[i])
 		case !isCount && (hashes < keptHandled || s.handled[i] == discard):
 			kept = append(kept, s.handled[i])
 			hashes++

@@ -8,7 +8,7 @@ both. So no rule that reads the ledger can be right in both. Nor can the ledger 
 
 **Fix.** Each cut stores the log's terms beside its snapshot, once the ledger has forgotten one (`manuscriptlog/past.go`). They are in the same write, so they
 cannot go back in time without it. Such a laptop already offers its state to learn whose its MAC is. If another term had that index, the refusal says so, and
-the laptop falls back as in HA2.
+the laptop falls back as in HA2. If its own term had, the laptop gives no notice of doubt any more.
 
 **Tests.** `TestALaptopThatMayHaveBeenForgottenBringsItsWordsBack`, in client. `TestALaptopWhosePlaceIsForgottenBringsNoDeletedTextBack` has the laptop that was only retired.
 

@@ -1,0 +1,12 @@
+# HD3: after some 340 later imports, a repeated one was made again
+
+**How it showed.** A file was imported, and a co-editor deleted a word that it had added. Some hundreds of other imports followed, which takes two weeks at one an hour.
+The same file was then imported again, and the word was back, with a plain 200. Other old files were refused, as if release 1.0 might have imported them.
+
+**Cause.** What imports note shared a list of 4,096 hashes with the moments of automatic versions. A file's base can last longer: 30 days, or for good if it is named.
+
+**Fix.** An import's facts are never forgotten. A tag in their hashes tells them from the moments.
+
+**Test.** `TestAnImportIsRememberedThoughHundredsFollow`, in api.
+
+**Cost.** About 100 bytes for each import stay with the manuscript's versions. They hold no text.
