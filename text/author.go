@@ -237,15 +237,30 @@ func (p *editWriter) write(e Edit) {
 // insert returns the number of characters typed.
 func (p *editWriter) insert(at int, s string) (n int) {
 	for s != "" {
-		size := min(len(s), MaxText)
-		for size < len(s) && !utf8.RuneStart(s[size]) {
-			size--
-		}
+		size := firstPart(s)
 		p.write(Edit{Kind: Insert, At: p.name(p.seek(at + n - 1)), Text: s[:size]})
 		n = n + utf8.RuneCountInString(s[:size])
 		s = s[size:]
 	}
 	return n
+}
+
+// firstPart returns how many bytes of a text go into its first edit. Others may see that edit before the next arrives,
+// and what they add at its end then stands between the two. So it ends with a paragraph if it can, or else with a word.
+func firstPart(s string) int {
+	if len(s) <= MaxText {
+		return len(s)
+	}
+	for _, end := range []byte{'\n', ' '} {
+		if i := strings.LastIndexByte(s[:MaxText], end); i >= 0 {
+			return i + 1
+		}
+	}
+	size := MaxText
+	for !utf8.RuneStart(s[size]) {
+		size--
+	}
+	return size
 }
 
 // lastInserted returns the character inserted last.

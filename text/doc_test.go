@@ -146,6 +146,26 @@ func TestLargeEditsAreSplit(t *testing.T) {
 	w.expect(t, "")
 }
 
+func TestTypingAtTheEndOfAHalfArrivedPasteBreaksNothingInIt(t *testing.T) {
+	for _, unit := range []string{"Three whole words.\n", "Abcdef "} {
+		w, ann, bob := begin("")
+		paste := strings.Repeat(unit, text.MaxText/len(unit)+10)
+		ann.insert(0, paste)
+		ann.push(1)
+		bob.pull(all)
+		arrived := bob.Text()
+		if arrived == paste || !strings.HasSuffix(arrived, unit) {
+			t.Fatalf("the first part has %d of %d bytes, and ends with %q", len(arrived), len(paste), arrived[len(arrived)-20:])
+		}
+		bob.insert(bob.Len(), "Mine.")
+		bob.push(all)
+		ann.push(all)
+		if rest := strings.ReplaceAll(w.doc.Text(), unit, ""); rest != "Mine." || w.doc.Len() != len(paste)+len(rest) {
+			t.Errorf("besides whole copies of %q, the text has %q", unit, rest)
+		}
+	}
+}
+
 func TestEditWritesNoNeedlessMarks(t *testing.T) {
 	_, ann, _ := begin("ab")
 	ann.style("a", bold)
