@@ -54,8 +54,8 @@ func (l *laptop) handleFarewell(data []byte) {
 			if mayComeBack := r.Done; err != nil || mayComeBack && !setting.Open(now) {
 				return
 			}
-			if isWriter && r.Done && r.Ledger.Index == 0 {
-				f.Note = nil // it must be sent again, since a farewell makes no manuscript
+			if isWriter && r.Done && r.Ledger.NeverHad(d.Key.ID()) {
+				f.Note = nil // it must be sent again: the manuscript was not there, and a farewell makes none
 			}
 			answer()
 		})

@@ -9,6 +9,9 @@ left too. Its farewell found no pin to release, and so logged nothing. For the s
 **Fix.** During a recovery such a farewell is logged too, as a row that is gone, and an adoption logs it again. That needs a token that may write or comment, since it adds
 a row. A farewell must not make a manuscript that the backup lacks. So the server then puts it off, and the laptop tries again after ever longer pauses.
 
+**A slip.** The server first went by whether the manuscript was there in the owner's answer. But a co-editor's ask may have made it in the same commit, just after
+the farewell (`-disaster restore`, seed 6594). It now looks for the row.
+
 **Tests.** `TestALaptopThatHasLeftDoesNotWaitForACoEditorWhoHasLeftToo` in `client`, and `TestANoteThatIsPutOffIsSentAgainEverLessOften` in `internal/replica`.
 
 **Cost.** Two entries for each such leaver. Up to 17 calls in 14 days for a note whose manuscript stays absent.
