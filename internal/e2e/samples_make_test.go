@@ -22,7 +22,17 @@ var (
 	unsentImage = []byte("GIF89a\x01\x00\x01\x00\x80\x00\x00\xff\x00\x00\xff\xff\xff,\x00\x00\x00\x00\x01\x00\x01\x00\x00\x02\x02D\x01\x00;")
 )
 
-// TestMakeSamples plays one story on a lone node and on a cluster, and keeps what they and the laptop have stored.
+func picture(data []byte) delta.Op {
+	src := delta.Attribute{Type: "atom.src", Value: delta.Quote(blocks.ImageSource(data))}
+	return delta.Op{Insert: blocks.Placeholder, Attributes: delta.Attributes{{Type: "atom", Value: `"image"`}, src}}
+}
+
+func addPicture(t *testing.T, m *client.Manuscript, data []byte) {
+	must(m.AddImage(data))
+	check(t, m.Edit(delta.Delta{{Retain: m.Len()}, picture(data)}))
+}
+
+// TestMakeSamples plays one story on a lone node and on a cluster, and another through a restore. It keeps what the nodes and laptops have stored.
 func TestMakeSamples(t *testing.T) {
 	if *samplesDir == "" {
 		t.Skip("it rewrites the samples; use `make samples`")
@@ -34,19 +44,30 @@ func TestMakeSamples(t *testing.T) {
 			files := t.TempDir()
 			expected := s.playStory(filepath.Join(files, "laptop"))
 			s.stet("backup", filepath.Join(files, "backup.stet"))
-			rig.Kill(s.Nodes()...) // which leaves the last edits in the write-ahead logs
-			for name, dir := range s.dirs() {
-				check(t, os.CopyFS(filepath.Join(files, name), os.DirFS(dir)))
-			}
-			check(t, os.WriteFile(filepath.Join(files, "secret"), must(os.ReadFile(s.secretFile())), 0o600))
-
-			check(t, os.MkdirAll(*samplesDir, 0o755))
-			file := must(os.Create(filepath.Join(*samplesDir, kind+".zip")))
-			archive := zip.NewWriter(file)
-			check(t, archive.AddFS(os.DirFS(files)), archive.Close(), file.Close())
+			s.keepSample(files, kind)
 			check(t, os.WriteFile(filepath.Join(*samplesDir, "expected.json"), must(json.MarshalIndent(expected, "", " ")), 0o644))
 		})
 	}
+	t.Run("restored", func(t *testing.T) {
+		s, files := install(t, "cluster"), t.TempDir()
+		s.playRestore(files)
+		s.keepSample(files, "restored")
+	})
+}
+
+// keepSample kills the nodes, which leaves the last edits in their write-ahead logs, and zips their disks with the files.
+func (s *installation) keepSample(files, name string) {
+	t := s.t
+	rig.Kill(s.Nodes()...)
+	for node, dir := range s.dirs() {
+		check(t, os.CopyFS(filepath.Join(files, node), os.DirFS(dir)))
+	}
+	check(t, os.WriteFile(filepath.Join(files, "secret"), must(os.ReadFile(s.secretFile())), 0o600))
+
+	check(t, os.MkdirAll(*samplesDir, 0o755))
+	file := must(os.Create(filepath.Join(*samplesDir, name+".zip")))
+	archive := zip.NewWriter(file)
+	check(t, archive.AddFS(os.DirFS(files)), archive.Close(), file.Close())
 }
 
 // playStory leaves Ann's laptop in a directory, with unsent edits under a pin that is three cuts old. As in the
@@ -59,19 +80,11 @@ func (s *installation) playStory(annsDir string) expectation {
 	marked := func(text string, a delta.Attribute) delta.Op {
 		return delta.Op{Insert: text, Attributes: delta.Attributes{a}}
 	}
-	picture := func(data []byte) delta.Op {
-		src := delta.Attribute{Type: "atom.src", Value: delta.Quote(blocks.ImageSource(data))}
-		return delta.Op{Insert: blocks.Placeholder, Attributes: delta.Attributes{{Type: "atom", Value: `"image"`}, src}}
-	}
-	addPicture := func(m *client.Manuscript, data []byte) {
-		must(m.AddImage(data))
-		check(t, m.Edit(delta.Delta{{Retain: m.Len()}, picture(data)}))
-	}
 
 	annsLaptop, ann := s.open(annsDir, "ann", client.Options{})
 	check(t, ann.WaitSynced(patient(t)))
 	check(t, ann.Insert(0, "abcd Rain fell all day. She left."), ann.Mark(0, 2, bold))
-	addPicture(ann, savedImage)
+	addPicture(t, ann, savedImage)
 	check(t, ann.WaitSaved(patient(t)))
 	s.stet("versions", "save", sampleName, "First draft")
 	s.stet("cut", sampleName)
@@ -79,7 +92,7 @@ func (s *installation) playStory(annsDir string) expectation {
 
 	annsLaptop.SetOffline(true)
 	check(t, ann.Mark(10, 8, italic), ann.Delete(24, 4), ann.Insert(24, "Zoë "), ann.Insert(3, "Y"), ann.Insert(2, "X"))
-	addPicture(ann, unsentImage)
+	addPicture(t, ann, unsentImage)
 	check(t, annsLaptop.Close())
 
 	// A restart moves what there is so far from the write-ahead logs into tables, so the samples have both.

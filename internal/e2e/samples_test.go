@@ -90,14 +90,19 @@ func (s *installation) checkSample(files string, expected expectation) {
 	s.checkFreshLaptop(expected.Merged)
 
 	// What this build writes beside the old data survives a crash too.
-	s.stet("recovery", "--end") // a restore begins one, and it holds cuts back
-	eventually(t, "there is a cut", func() bool {
-		_, err := s.try("cut", sampleName)
-		return err == nil
-	})
+	s.endRecovery()
 	rig.Kill(s.Nodes()...)
 	s.start()
 	s.checkFreshLaptop(expected.Merged)
+}
+
+// endRecovery ends the one that a restore begins, which holds cuts back, and takes a cut.
+func (s *installation) endRecovery() {
+	s.stet("recovery", "--end")
+	eventually(s.t, "there is a cut", func() bool {
+		_, err := s.try("cut", sampleName)
+		return err == nil
+	})
 }
 
 func (s *installation) checkFreshLaptop(want delta.Delta) {

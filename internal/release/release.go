@@ -8,9 +8,9 @@
 // stored format, or a new version of the sync protocol, takes two releases:
 //
 //	release   reads     writes   node protocol
-//	1.0       old       old      1
-//	1.1       old, new  old      1 to 2     2 means "I can read the new format"
-//	1.2       old, new  new      2          so it cannot join a node of 1.0
+//	N         old       old      1
+//	N+1       old, new  old      1 to 2     2 means "I can read the new format"
+//	N+2       old, new  new      2          so it cannot join a node of N
 //
 // Then any release can share a cluster with the one before, and can be taken back to it. No node needs to know what the
 // whole cluster runs. Reading of the old format is never dropped: testdata/releases holds every build to that.
@@ -27,7 +27,7 @@ import (
 // These are strings, so that the tests of upgrading can link a later release with go build -ldflags=-X.
 var (
 	// Version is the release's number. The npm package and the newest heading in CHANGELOG.md have the same.
-	Version = "1.0.0"
+	Version = "1.1.0"
 
 	// The oldest never rises, since a laptop may come back with any release and unsent edits.
 	syncVersions = "3-3"

@@ -61,6 +61,10 @@ const nora = connect({ url: network.url, token: server.token("Nora"), database: 
 const noras = await nora.open("node");
 await noras.saved();
 await noras.image(savedImage.op.attributes["atom.src"]);
+const left = await nora.open("left"); // a laptop keeps a note of what it has edited and left
+await left.insert(0, "Finished.");
+await left.close();
+await nora.leave("left");
 network.online = false;
 await editOffline(noras, unsentImage);
 await nora.close();
