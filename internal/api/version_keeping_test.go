@@ -404,6 +404,25 @@ func TestEachOfManyLargeDeletionsBetweenTwoCutsGetsAVersion(t *testing.T) {
 	}
 }
 
+// All these versions would take longer than deleted text may stay stored.
+func TestACutSpendsNoMoreOnVersionsThanErasingInTimeAllows(t *testing.T) {
+	t.Parallel()
+	const drafts, fewest, most = 200, 16, 100
+	s := apitest.New(t, 1).Start(server.Config{Store: new(store.Memory), Partitions: 1, KeepVersions: time.Hour, EraseWithin: 400 * time.Millisecond})
+	n := &versionedNovel{s, t, s.Synced(s.Laptop(client.Options{}), "book")}
+	n.saved(n.doc.Insert(0, "The opening."))
+	apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.HoldCuts, 600))
+	for i := range drafts {
+		draft := pageOfText(fmt.Sprint("draft", i))
+		allSucceed(t, errors.Join(n.doc.Insert(0, draft), n.doc.Delete(0, len(draft))))
+	}
+	n.saved(nil)
+	n.cut()
+	if kept := apitest.Must(s.Servers[0].Versions("book").Summary(s.Ctx)).Count; kept < fewest || kept > most {
+		t.Errorf("one cut has made %d versions", kept)
+	}
+}
+
 // A contestedStore lets every other write to the versions lose a race.
 type contestedStore struct {
 	store.Store

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/stetsync/stet/internal/manuscriptlog"
@@ -95,17 +96,25 @@ func (m *manuscript) estimateCut() (frees, snapshot float64) {
 }
 
 // restAfterCut makes a manuscript whose cut was slow, or failed by its own fault, wait before the next.
+// The part of that rest which is for making versions ends when deleted text must be cut.
 func (m *manuscript) restAfterCut(j *job, err error) {
-	took := time.Duration(j.computed.Load())
+	s := m.partition.server
+	now, took := s.env.Now(), time.Duration(j.computed.Load())
 	m.cuts.slow = took > quickPatience
-	rest := time.Duration(0)
-	switch {
-	case j.failed || took > storeTimeout:
-		rest = storeTimeout + 4*took
-	case m.cuts.slow:
-		rest = took
+	restFor := func(took time.Duration) time.Duration {
+		switch {
+		case j.failed || took > storeTimeout:
+			return storeTimeout + 4*took
+		case took > quickPatience:
+			return took
+		}
+		return 0
 	}
-	m.cuts.notBefore = m.partition.server.env.Now() + rest
+	m.cuts.notBefore = now + restFor(took)
+	if !j.failed {
+		eraseBy := cmp.Or(m.cuts.eraseBy, now+s.cfg.EraseWithin/2) // or no sooner than this
+		m.cuts.notBefore = max(min(m.cuts.notBefore, eraseBy), now+restFor(took-j.versioning))
+	}
 	if err == nil {
 		m.cuts.trouble, m.cuts.abandoned = "", 0
 	} else if j.failed {

@@ -25,7 +25,8 @@ type job struct {
 	seal               manuscriptlog.Entry
 	stats              text.Stats
 	written, reclaimed int
-	failed             bool // in computing, so the store is not to blame
+	failed             bool          // in computing, so the store is not to blame
+	versioning         time.Duration // the part of computed that made versions
 
 	// The manuscript uses these while the job runs.
 	computed  atomic.Int64 // the time that its finished pieces of work took

@@ -22,7 +22,11 @@ func (j *job) keepVersions(a manuscriptlog.Archive) error {
 	if err := log.NoteAdoptedImports(ctx, j.ledger, a); err != nil || s.cfg.KeepVersions == 0 {
 		return err
 	}
-	return log.KeepAllMoments(timeout, a, s.Date(), s.cfg.KeepVersions)
+	// Deleted text waits for half of EraseWithin, and the store's sweep takes a quarter. That leaves a quarter for the whole cut.
+	before := j.computed.Load()
+	err := log.KeepAllMoments(timeout, s.cfg.EraseWithin/8, a, s.Date(), s.cfg.KeepVersions)
+	j.versioning = time.Duration(j.computed.Load() - before)
+	return err
 }
 
 // Versions returns the log of a manuscript's versions. Its heavy work shares the cores that cuts may use.

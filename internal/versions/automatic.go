@@ -37,9 +37,9 @@ func (l Log) KeepMoments(ctx context.Context, a manuscriptlog.Archive, now time.
 }
 
 // KeepAllMoments is KeepMoments for a cut, which discards the log afterwards and so may leave nothing for later. Each of
-// its steps has a timeout of its own.
-func (l Log) KeepAllMoments(timeout func() (context.Context, context.CancelFunc), a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
-	return keeper{l, a, now, lifetime, maxAutomatic, workOfACut, timeout}.keep()
+// its steps has a timeout of its own. Once it has done about as much work as the cut affords, it makes only the most needed.
+func (l Log) KeepAllMoments(timeout func() (context.Context, context.CancelFunc), affords work, a manuscriptlog.Archive, now time.Time, lifetime time.Duration) error {
+	return keeper{l, a, now, lifetime, maxAutomatic, min(affords, workOfACut), timeout}.keep()
 }
 
 // A keeper makes the versions that an archive calls for.

@@ -15,8 +15,8 @@ const (
 	// little has to be done again.
 	workOfAWrite work = 2 * time.Second
 
-	// A cut that has done this much makes only maxMoments more. It is enough for maxAutomatic versions of a book with
-	// 600,000 characters and 250,000 marks. With much more, deleted text would not be erased in time.
+	// No cut affords more than this, or it might be given up. It is enough for maxAutomatic versions of a book with
+	// 600,000 characters and 250,000 marks.
 	workOfACut work = 150 * time.Second
 )
 

@@ -21,5 +21,7 @@ The hostile text took about as much memory before LD4's fix: 763 MiB for six ver
 
 **Tests.** `TestHeavyVersionsAreNotAllLostToOneTimeout` and `TestACutThatHasSpentItsWorkEndsSoonAndSparesOtherWriters`.
 
-**Cost.** Beyond that work, the smallest deletions get no version; see LD4. A flood of 1,000 deletions in such a book is erased in time with the default `--erase-within`, but not
-with one of a few minutes: the manuscript rests for four times its last cut.
+**Cost.** Beyond that work, the smallest deletions get no version; see LD4.
+
+**Attacked.** With a flood and a short `--erase-within`, which found [CD1](CD1-versions-put-off-erasure.md). By reading: every write makes a version, so the loop ends,
+and the digest's shortcut takes only what a Builder would leave as it is.
