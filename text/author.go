@@ -251,10 +251,11 @@ func firstPart(s string) int {
 	if len(s) <= MaxText {
 		return len(s)
 	}
-	for _, end := range []byte{'\n', ' '} {
-		if i := strings.LastIndexByte(s[:MaxText], end); i >= 0 {
-			return i + 1
-		}
+	if i := strings.LastIndexByte(s[:MaxText+1], '\n'); i > 0 {
+		return i // a newline opens a paragraph, so it goes with the words after it
+	}
+	if i := strings.LastIndexByte(s[:MaxText], ' '); i >= 0 {
+		return i + 1
 	}
 	size := MaxText
 	for !utf8.RuneStart(s[size]) {

@@ -147,7 +147,7 @@ func TestLargeEditsAreSplit(t *testing.T) {
 }
 
 func TestTypingAtTheEndOfAHalfArrivedPasteBreaksNothingInIt(t *testing.T) {
-	for _, unit := range []string{"Three whole words.\n", "Abcdef "} {
+	for _, unit := range []string{"\nThree whole words.", "Abcdef "} {
 		w, ann, bob := begin("")
 		paste := strings.Repeat(unit, text.MaxText/len(unit)+10)
 		ann.insert(0, paste)
@@ -163,6 +163,21 @@ func TestTypingAtTheEndOfAHalfArrivedPasteBreaksNothingInIt(t *testing.T) {
 		if rest := strings.ReplaceAll(w.doc.Text(), unit, ""); rest != "Mine." || w.doc.Len() != len(paste)+len(rest) {
 			t.Errorf("besides whole copies of %q, the text has %q", unit, rest)
 		}
+	}
+}
+
+// A newline opens a paragraph, and has its format.
+func TestAParagraphAddedToAHalfArrivedPasteTakesNoWordsOfIt(t *testing.T) {
+	const paragraph = "\nThree whole words."
+	w, ann, bob := begin("")
+	ann.insert(0, strings.Repeat(paragraph, text.MaxText/len(paragraph)+10))
+	ann.push(1)
+	bob.pull(all)
+	bob.insert(bob.Len(), "\nMine.")
+	bob.push(all)
+	ann.push(all)
+	if rest := strings.ReplaceAll(w.doc.Text(), paragraph, ""); rest != "\nMine." {
+		t.Errorf("besides the pasted paragraphs, the text has %q", rest)
 	}
 }
 

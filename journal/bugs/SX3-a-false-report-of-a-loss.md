@@ -8,3 +8,5 @@ An inquiry that shows a loss was therefore repeated, but only once, and an earli
 **Fix.** A loss is reported only if a later inquiry shows the same one: the logs still end before what was committed *before it began*, or most disks are empty in both.
 
 **Test.** `TestReportsFromDifferentTimesShowNoLoss` in `internal/store/raftstore`.
+
+**Attacked.** By reading: the guard now waits wherever it waited before, so no disk votes earlier, and a lasting loss is confirmed by the third inquiry. `TestLossSeeds` passed 400 seeds.

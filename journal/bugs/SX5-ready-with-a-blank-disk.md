@@ -10,3 +10,5 @@ must survive. Then the power failed, and two of three disks were blank. A node t
 **Test.** `TestANodeIsReadyOnlyOnceItsDiskIsNoLongerBlank` in `internal/lab/sim`.
 
 **Cost.** Such a node is ready one tick and one sync later.
+
+**Attacked.** By reading: it only puts off readiness and a follower's answers, and each tick repays the debt. `TestLossSeeds` passed 400 seeds.
