@@ -9,3 +9,5 @@ Laptops that had waited at its port came within those milliseconds, were refused
 **Fix.** `api.Mount` waits for that read, for at most 4.5 s, so that a server whose store is silent can still say so.
 
 **Test.** `TestAServerTakesTokensFromTheMomentThatItCanBeReached`, in internal/api.
+
+**Attacked.** By reading: the wait is bounded, and tokens are still refused if it ends without the revocations.

@@ -10,3 +10,5 @@ So the next backup would have replaced the only copy of the version.
 **Test.** `TestABackupFailsIfTheStoreGoesBackWhileItRuns`, in cmd/stet.
 
 **Cost and limits.** One more write to each group, for which a backup waits up to 10 s. It does not show disks that are both copied and put back within one backup's run.
+
+**Attacked.** By reading, with full witnesses and retries. A group that goes back is still missed if the first write to its witness had failed, or if another backup writes to the old disks first.

@@ -9,3 +9,5 @@
 **Test.** `TestAnOldRevocationThatComesBackSparesTheTokensIssuedSince`, in internal/api.
 
 **Cost.** None.
+
+**Attacked.** By reading, with a log that goes back twice. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `TestAnImportWhoseTokenExpiresWhileItWaitsCreatesNothing`, in internal/api.
 
 **Cost.** None.
+
+**Attacked.** By reading: nothing is written before the check in its new place.

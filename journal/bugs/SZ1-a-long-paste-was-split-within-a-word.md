@@ -15,3 +15,4 @@ anybody who typed at the end of a paste that was still arriving. Release 1.0 doe
 neither a line break nor a space are cut at any character.
 
 **Attacked.** With a paragraph added to the half that has arrived, which found [CD2](CD2-a-paste-was-split-after-a-newline.md).
+The text package of 1.0 applied 40 random long insertions that were split in the new way, and came to the same digests.
