@@ -44,9 +44,14 @@ func (s *installation) playRestore(files string) {
 	check(t, cleo.WaitSynced(patient(t)), cleo.Insert(cleo.Len(), "Five.\n"), cleo.WaitSaved(patient(t)))
 	s.endRecovery()
 
-	// An image that is uploaded after a cut has that in its record.
+	// The album has had more owners than its ledger lists, so its file has the others. Its image's record names a cut.
 	album := must(cleosLaptop.Manuscript("album"))
 	check(t, album.WaitSynced(patient(t)), album.Insert(0, "A picture: "), album.WaitSaved(patient(t)))
+	for range 17 {
+		rig.Terminate(s.Stores...)
+		s.start()
+		check(t, album.Insert(0, "."), album.WaitSaved(patient(t)))
+	}
 	s.stet("cut", "album")
 	addPicture(t, album, savedImage)
 	check(t, album.WaitSaved(patient(t)))
