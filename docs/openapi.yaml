@@ -775,7 +775,12 @@ components:
   securitySchemes:
     token: { type: http, scheme: bearer, bearerFormat: JWT }
   parameters:
-    Name: { name: name, in: path, required: true, description: Up to 200 bytes of UTF-8., schema: { type: string } }
+    Name:
+      name: name
+      in: path
+      required: true
+      description: Up to 200 bytes of UTF-8. The names `.` and `..` may be followed by `%09`, so that a browser does not take them for steps in the path.
+      schema: { type: string }
   responses:
     Recovery:
       description: The state of recovery, in the cluster or in one manuscript.

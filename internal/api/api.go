@@ -188,8 +188,18 @@ func HasAnswered(h http.Header) bool {
 	return h.Get(MarkHeader) != "" || h.Get("Content-Security-Policy") == contentPolicy
 }
 
+// nameInPath returns the manuscript's name. A browser takes "." and ".." for steps in the path, even if they are escaped, so
+// they may be followed by a tab, which no name has.
+func nameInPath(req *http.Request) string {
+	name := req.PathValue("name")
+	if name == ".\t" || name == "..\t" {
+		return strings.TrimSuffix(name, "\t")
+	}
+	return name
+}
+
 func (a *API) serve(route route, w http.ResponseWriter, req *http.Request) {
-	r := &request{Request: req, w: w, name: req.PathValue("name")}
+	r := &request{Request: req, w: w, name: nameInPath(req)}
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set(MarkHeader, "1")
 	w.Header().Set("X-Content-Type-Options", "nosniff")

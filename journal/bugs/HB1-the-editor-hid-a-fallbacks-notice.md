@@ -12,3 +12,5 @@ nothing, and of two copies only the later could be downloaded.
 **Test.** "the editor says what each fallback has left undone…" in `web/test/editor.test.ts`.
 
 **Cost.** None.
+
+**Attacked.** A clock that is set back hid a later copy: [CE2](CE2-a-copy-was-taken-for-dismissed.md).

@@ -12,3 +12,5 @@ note stayed in the book.
 **Cost.** None. After a verdict in Word on a footnote that was suggested in the editor, its end marker is still a suggestion, which shows no text.
 
 **Attacked.** With footnotes of which only a part is tracked. That found [CC3](CC3-CC4-imports.md).
+
+**Attacked.** The test fails without either half of the fix.

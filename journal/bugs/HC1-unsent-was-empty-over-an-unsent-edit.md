@@ -11,3 +11,5 @@ offered no way to discard it.
 **Tests.** "`unsent` is never empty while an edit is not saved" and "`unsent` says why…", in web/test/storage.test.ts.
 
 **Cost.** Up to twice as many reports. While a tab of 1.0 runs the engine, its reports are as late as before.
+
+**Attacked.** Both tests fail without the changes to the page.

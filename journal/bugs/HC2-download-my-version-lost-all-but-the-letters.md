@@ -11,3 +11,5 @@ their own banner and download, also while the text is not syncing.
 **Test.** "“Download my version” has what the editor shows…", in web/test/files.test.ts.
 
 **Cost.** It waits up to 5 s for images that are not on the laptop. What the editor's schema cannot show is only in `copies()`.
+
+**Attacked.** A text with a footnote, a table, code, nested lists, tasks, alignment and double spaces came back from the download unchanged. The test fails without the fix.

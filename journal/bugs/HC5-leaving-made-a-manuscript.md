@@ -10,3 +10,5 @@ left a pin that nobody would release. A call that is repeated after a change of 
 **Test.** "leaving or discarding what the laptop does not hold…", in web/test/storage.test.ts.
 
 **Cost.** None.
+
+**Attacked.** An `open` right after `leave` or `discard` was tried. One of the two calls fails with a clear error, and the next opening has the text and can write.

@@ -137,8 +137,7 @@ export function setNew(account: Account, doc: string, isNew: boolean) {
   else localStorage.removeItem(newKey(account, doc));
 }
 
-/** The HTTP API's path for something about a manuscript. */
-export const pathOf = (doc: string, rest = "") => `manuscripts/${encodeURIComponent(doc)}${rest}`;
+export { pathOf } from "../src/paths.js";
 
 /** Calls the HTTP API. */
 export async function api(

@@ -7,8 +7,8 @@ import { commentsOf } from "./threads.js";
 
 interface Kept {
   messages: string[];
-  /** The time of the newest copy that has been dismissed. */
-  dismissed: number;
+  /** The times of the copies that have been dismissed. A later copy may have an earlier one, if the clock was set back. */
+  dismissedCopies?: number[];
 }
 
 export interface Fallbacks {
@@ -21,8 +21,7 @@ export interface Fallbacks {
 const keyOf = (subject: string, name: string) => `stet.fallbacks.${JSON.stringify([subject, name])}`;
 
 function read(subject: string, name: string): Kept {
-  const dismissedInRelease1 = Number(localStorage.getItem(`stet.fallback.${name}`));
-  return JSON.parse(localStorage.getItem(keyOf(subject, name))!) ?? { messages: [], dismissed: dismissedInRelease1 };
+  return JSON.parse(localStorage.getItem(keyOf(subject, name))!) ?? { messages: [] };
 }
 
 export function useFallbacks(subject: string, manuscript: Manuscript): Fallbacks {
@@ -36,8 +35,9 @@ export function useFallbacks(subject: string, manuscript: Manuscript): Fallbacks
   };
   useEffect(() => void manuscript.copies().then(setAll, () => {}), [kept]);
 
-  const { messages } = kept;
-  const copies = all.filter(({ time }) => time > kept.dismissed);
+  const { messages, dismissedCopies } = kept;
+  const dismissedInRelease1 = Number(localStorage.getItem(`stet.fallback.${name}`));
+  const copies = all.filter(({ time }) => time > dismissedInRelease1 && !dismissedCopies?.includes(time));
   return {
     messages,
     copies,
@@ -45,7 +45,7 @@ export function useFallbacks(subject: string, manuscript: Manuscript): Fallbacks
     dismiss: () =>
       change((stored) => ({
         messages: stored.messages.filter((message) => !messages.includes(message)),
-        dismissed: copies.at(-1)?.time ?? stored.dismissed,
+        dismissedCopies: [...(stored.dismissedCopies ?? []), ...copies.map(({ time }) => time)],
       })),
   };
 }

@@ -429,6 +429,22 @@ test("the editor says what each fallback has left undone, also of the comments, 
   await b.reload();
   await ofComments.getByRole("button", { name: "Download my version" }).waitFor();
   assert.equal(await ofText.count(), 0);
+
+  // A later fallback's copy, as the disk has it if the clock has been set back.
+  await b.evaluate(`(async () => {
+    const resultOf = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
+    for (const { name } of await indexedDB.databases()) {
+      const db = await resultOf(indexedDB.open(name));
+      if (db.objectStoreNames.contains("copies")) {
+        const tx = db.transaction("copies", "readwrite");
+        tx.objectStore("copies").put('[{"insert":"mine"}]', ["undone", Date.now() - 86_400_000]);
+        await new Promise((resolve) => (tx.oncomplete = resolve));
+      }
+      db.close();
+    }
+  })()`);
+  await b.reload();
+  await eventually(async () => assert.equal(await ofText.getByRole("button", { name: "Download" }).count(), 1));
 });
 
 test("a hostile link, comment, name or piece of HTML runs no script", async () => {

@@ -148,3 +148,15 @@ test("“Download my version” has what the editor shows, with its formats and 
   assert.match(await saved("Your comments are not syncing"), /Unsent remark/);
   assert.deepEqual(laptop.errors, []);
 });
+
+test("images of manuscripts that are named with dots alone reach co-editors", async (t) => {
+  const [ann, ben] = [0, 1].map(() => connect({ url: server.url, token: server.admin, database: newDir() }));
+  t.after(() => Promise.all([ann.close(), ben.close()]));
+  for (const name of [".", ".."]) {
+    const doc = await ann.open(name);
+    const src = await doc.addImage(new Blob([gif(name)]));
+    await doc.edit([imageOp(src)]);
+    await eventually(() => assert.deepEqual(ann.unsent, []));
+    assert.equal(await (await (await ben.open(name)).image(src)).text(), gif(name));
+  }
+});

@@ -8,6 +8,7 @@
 
 import type { Delta } from "../delta.js";
 import type { Summary } from "../messages.js";
+import { pathOf } from "../paths.js";
 import { callWith, levelWith } from "../token.js";
 import { imagesIn, maxImageBytes, prefix, sourceOf, typeOf } from "./source.js";
 import { keyOf, type Held, type ImageStore } from "./store.js";
@@ -377,7 +378,7 @@ export class Images {
 
   /** Calls the API for one image, or for all if `src` is empty. It fails unless that succeeds, or a GET finds nothing. */
   async #call(method: string, name: string, src: string, body?: string | Bytes): Promise<Response> {
-    const path = `v1/manuscripts/${encodeURIComponent(name)}/images${src && `/${src.slice(prefix.length)}`}`;
+    const path = `v1/${pathOf(name)}/images${src && `/${src.slice(prefix.length)}`}`;
     const response = await callWith(
       () => this.#service.tokenFor(name),
       (token) =>

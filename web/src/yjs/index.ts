@@ -8,6 +8,7 @@
 
 import * as Y from "yjs";
 import { maxImageBytes, prefix, sourceOf, typeOf } from "../images/source.js";
+import { pathOf } from "../paths.js";
 import { readText } from "./text.js";
 import { descendants, Losses, type TreeNode } from "./tree.js";
 import { readFragment } from "./xml.js";
@@ -54,7 +55,7 @@ const alreadyExists = 409;
 const hasOtherText = 428;
 
 async function put({ url, token, name }: ImportOptions, path: string, body?: BodyInit, harmless: number[] = []) {
-  const manuscript = `${url.replace(/\/$/, "")}/v1/manuscripts/${encodeURIComponent(name)}`;
+  const manuscript = `${url.replace(/\/$/, "")}/v1/${pathOf(name)}`;
   const headers = { Authorization: `Bearer ${token.trim()}` };
   const response = await fetch(manuscript + path, { method: "PUT", headers, body });
   if (response.ok || harmless.includes(response.status)) return response;
