@@ -14,3 +14,5 @@ the laptop falls back as in HA2. If its own term had, the laptop gives no notice
 
 **Cost.** About 7 stored bytes for each term, and one more pass over a window's entries in a cut. Terms that were forgotten before a cut by 1.0, or before a backup that
 is restored, stay unknown. A laptop that stands in one of those keeps a copy and says so, as before.
+
+**Attacked.** The simulator with `-aged` passed new seeds: those with rollbacks from 770001 to 772500, and 500 each with restores and `-dense`.

@@ -15,3 +15,5 @@ So a wrong answer takes logs that part unnoticed, and all who then write in one 
 
 **Tests.** `TestAnOldBookComesBackExactlyAfterOldDisks` and `TestALateLaptopFindsTheBaseOfAnOlderBackupOfAnOldBook`, in client;
 `TestTheLostLogOfAnOldBookCountsNoEditThatWasMadeOnOldDisks`, in manuscriptlog. [HD2](HD2-the-lost-log-forgot-the-last-editors.md) is what is left.
+
+**Attacked.** The simulator with `-aged` passed new seeds: those with rollbacks from 770001 to 772500, and 500 each with restores and `-dense`.
