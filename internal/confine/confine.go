@@ -281,9 +281,17 @@ func serve(from *gob.Decoder, to *gob.Encoder) error {
 	}
 	debug.SetMemoryLimit(c.Limits.Memory / 4 * 3)
 	began := time.Now()
+	// Only the function's own thread counts. The collector's threads use processor time beside it, so on a busy machine
+	// their sum would pass the limit in a call that a quiet one ends well within it.
+	clocks, done := make(chan func() (time.Duration, bool)), make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		clocks <- threadClock()
+		done <- functions[c.Name](from, to)
+	}()
+	processorTime := <-clocks
 	usedBefore, _ := processorTime()
-	done := make(chan error)
-	go func() { done <- functions[c.Name](from, to) }()
 	tick := time.NewTicker(5 * time.Millisecond)
 	defer tick.Stop()
 	for {

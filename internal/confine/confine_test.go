@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -69,6 +70,30 @@ var (
 	identify = Define("identify", func(bool) int { return os.Getpid() })
 	repeat   = Define("repeat", func(n int) string { return strings.Repeat("x", n) })
 )
+
+// idleBeside waits while other threads spin, as a function does on a busy machine while the collector runs.
+var idleBeside = Define("idle beside", func(d time.Duration) bool {
+	var done atomic.Bool
+	defer done.Store(true)
+	for range 3 {
+		go func() {
+			for !done.Load() {
+			}
+		}()
+	}
+	time.Sleep(d)
+	return true
+})
+
+func TestACallThatHasNotHadItsTimeIsNotCalledTooLarge(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells")
+	}
+	_, err := idleBeside.Call(t.Context(), Limits{Time: time.Second, Memory: 64 << 20}, 3*time.Second)
+	if err != nil && !errors.Is(err, ErrBusy) {
+		t.Error(err)
+	}
+}
 
 func TestASmallChildTakesTheNextCall(t *testing.T) {
 	roomy := Limits{Time: time.Minute, Memory: 1 << 30}

@@ -4,4 +4,6 @@ package confine
 
 import "time"
 
-func processorTime() (used time.Duration, known bool) { return 0, false }
+func threadClock() func() (used time.Duration, known bool) {
+	return func() (time.Duration, bool) { return 0, false }
+}

@@ -1,4 +1,4 @@
-//go:build unix
+//go:build unix && !linux
 
 package confine
 
@@ -7,8 +7,11 @@ import (
 	"time"
 )
 
-func processorTime() (used time.Duration, known bool) {
-	var usage syscall.Rusage
-	err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), err == nil
+// threadClock has to count the whole process here.
+func threadClock() func() (used time.Duration, known bool) {
+	return func() (time.Duration, bool) {
+		var usage syscall.Rusage
+		err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), err == nil
+	}
 }
