@@ -435,3 +435,30 @@ func TestANodeIsReadyOnlyOnceItsDiskIsNoLongerBlank(t *testing.T) {
 		}
 	}
 }
+
+// One founder has heard from the other, and so serves. The other dies before it has written anything.
+func TestTheNodesAreNotChangedBeforeEveryGroupHasBegun(t *testing.T) {
+	for seed := range uint64(6) {
+		w := newWorld(seed, Options{})
+		err := w.run(func() {
+			w.latency = time.Millisecond
+			c := w.newCluster(2, 1, 2)
+			w.cluster, c.mayLose = c, true
+			late := c.nodes[seed%2]
+			late.data.sync = time.Hour
+			for _, h := range c.nodes {
+				h.start()
+			}
+			w.pass(time.Second)
+			w.stop(late)
+			c.change([]string{c.addHost().name}, nil)
+			w.pass(5 * time.Second)
+			late.data.sync = time.Millisecond
+			late.start()
+			c.settle()
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -471,6 +472,14 @@ func (c *Client) ChangeNodes(ctx context.Context, add, remove []string) (*Layout
 		next, err := current.changed(add, remove)
 		if err != nil || slices.Equal(next.Nodes, current.Nodes) {
 			return current, err
+		}
+		if current.Version == 1 {
+			// No founder starts a group once the layout has changed (see unfound). So each must have begun, as its answer shows.
+			for _, kind := range []store.Kind{store.Partition, store.Manuscript} {
+				if _, err := c.List(ctx, kind); err != nil {
+					return nil, fmt.Errorf("every group must answer before the nodes are first changed: %w", err)
+				}
+			}
 		}
 		if _, err := c.append(ctx, layoutLog, last.Pos, next.encode()); !errors.Is(err, store.ErrConflict) {
 			return next, err

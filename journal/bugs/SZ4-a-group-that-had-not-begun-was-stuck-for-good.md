@@ -1,0 +1,13 @@
+# SZ4: a group that had not begun when the nodes were changed was stuck for good
+
+**How it showed.** `make sim`, store seed 19515 on cbdf0d7: "store0 is not ready: group 0 has not reached this node yet". Nothing was lost.
+
+**Cause.** In a new cluster of two nodes with one replica of each group, one founder served while the other died before it had written anything.
+The operator then changed the nodes. A founder with an empty disk starts no group once the layout has changed, since the group may live
+elsewhere by then (`unfound`). But its groups lived nowhere.
+
+**Fix.** The first change of nodes waits until every group has answered, and so has begun on disk.
+
+**Test.** `TestTheNodesAreNotChangedBeforeEveryGroupHasBegun`. It and the seed fail on cbdf0d7, and pass there with the fix.
+
+**Cost.** A cluster's first change of nodes lists every group's logs, and fails while a group has no quorum. Such a group could not move anyway.
