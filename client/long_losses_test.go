@@ -197,16 +197,68 @@ func TestALateLaptopFindsTheBaseOfABackupThatACrowdHasFollowed(t *testing.T) {
 	s.expectText(paragraphsWith("\nFour figs.", ""))
 }
 
+// Nobody has taken up the backup's newest cut, so nothing shows that the lost log had it.
+func TestALateLaptopFindsTheBaseOfAnOldBookThatWasCutWhileAllWereAway(t *testing.T) {
+	knownbug.Open(t, "HD2")
+	s, ann, _ := rewindableNovel(t)
+	s.age(ann)
+	ann.typeAfter("Six", " sour")
+	ann.sync()
+	ann.goOffline()
+	s.cut()
+	monday := s.backUp()
+	ann.sync()
+	s.forgetSome(ann)
+	ann.remove("\nFour figs.")
+	ann.sync()
+	ann.goOffline()
+
+	s.restore(monday)
+	s.endRecovery()
+	ann.sync()
+	s.expectText(paragraphsWith("Six", "Six sour", "\nFour figs.", ""))
+}
+
+// Ben joined so early that both logs forget him as soon as he has gone. Only Dee, who has typed nothing, still has his word.
+func TestAnOldBookKeepsTheWordsOfAnEditorWhomBothLogsHaveForgotten(t *testing.T) {
+	s, ann, disks := rewindableNovel(t)
+	ben := s.join("ben")
+	s.age(ann)
+	ann.goOffline()
+	dee := s.join("dee")
+	ben.sync()
+	monday := disks.copy()
+	ben.typeAfter("Two", " ripe")
+	ben.sync()
+	ben.goOffline()
+	s.retire(ben)
+	s.cut(dee)
+	dee.goOffline()
+
+	s.restartOn(monday)
+	s.retire(ben)
+	s.cut()
+	s.proveLoss(dee)
+	ann.sync() // writers wait for her
+	dee.sync()
+	s.expectWords("Two ripe pears.", 1)
+}
+
+// proveLoss has a laptop return that has read further than the old disks.
+func (s *novelSite) proveLoss(further *novelLaptop) {
+	further.laptop.SetOffline(false)
+	s.Eventually("the loss is proved", func() bool {
+		return apitest.JSON[api.Recovery](s.Do(200, s.Admin, "GET", "recovery", "")).Open
+	})
+}
+
 // writeOnOldDisksBefore has Cyd write before anybody has noticed that the disks are old. Then a laptop returns that shows it.
 func (s *novelSite) writeOnOldDisksBefore(further *novelLaptop) {
 	cyd := s.join("cyd")
 	cyd.typeAfter("Seven", " salted")
 	cyd.sync()
 	cyd.goOffline()
-	further.laptop.SetOffline(false)
-	s.Eventually("the loss is proved", func() bool {
-		return apitest.JSON[api.Recovery](s.Do(200, s.Admin, "GET", "recovery", "")).Open
-	})
+	s.proveLoss(further)
 	cyd.sync() // writers wait for him
 	further.sync()
 }

@@ -1,7 +1,5 @@
 package manuscriptlog
 
-import "cmp"
-
 // A ledger forgets old terms, within days if the manuscript is often taken up anew. A Place then no longer tells whether one
 // state has grown from another, or the two logs have parted, as they do when a store goes back in time unnoticed. But whoever
 // has both ledgers can compare their members, whose rows last far longer.
@@ -62,35 +60,26 @@ func (m *Member) mayContinue(earlier *Member) bool {
 	return m.Count >= earlier.Count && (writer == earlier.LastWriter() || writer == 0 && m.Ask >= earlier.Ask)
 }
 
-// forgotOnlySharedEdits settles most of the doubt about an old manuscript, whose ledgers have always forgotten some rows.
+// forgotOnlySharedEdits settles the doubt about an old manuscript, whose ledgers have always forgotten some rows.
 //
-// A stream that both have shows a cut that both logs have had. So both have every stream that ended before that cut.
-// All other editors must be listed in this ledger, and the other must not have forgotten one since the logs may have parted.
+// Rows are forgotten only at a cut. So if both logs have had the other's newest cut, both have all that came before it, and
+// the other lists all who have written since. A stream that both have shows such a cut, by an edit under it or its confirmation.
 func (l *Ledger) forgotOnlySharedEdits(other *Ledger) bool {
 	rows := l.rows()
-	var shared uint32
-	mine, theirs := 0, 0 // how many rows each has up to the last such stream
+	newest, isShared := other.Newest().Cut, false
 	for i := range other.Members {
-		m := &other.Members[i]
-		if at, isListed := rows[m.ID]; isListed && l.Members[at].hasStreamOf(m) {
-			shared, mine, theirs = max(shared, m.Last.Cut), at+1, i+1
+		m, own := &other.Members[i], new(Member)
+		if at, isListed := rows[m.ID]; isListed {
+			own = &l.Members[at]
 		}
-	}
-	common := 0
-	for i := range other.Members {
-		m := &other.Members[i]
-		at, isListed := rows[m.ID]
-		if isListed && at < mine {
-			common++
-		}
-		if m.Last.Tick > 0 && other.WindowOf(m, m.Count) >= shared && !(isListed && l.Members[at].mayContinue(m)) {
+		if m.Last.Tick > 0 && other.WindowOf(m, m.Count) == newest && !own.mayContinue(m) {
 			return false
 		}
+		// An adoption voids the confirmation of a cut that its state lacks, which then ends the stream.
+		confirmed := m.Held == newest && (own.Held == newest || own.Count > m.Count)
+		isShared = isShared || own.hasStreamOf(m) && (m.Last.Cut == newest || confirmed)
 	}
-	// The other would have forgotten a newcomer only behind keptGone later rows. An earlier laptop is still listed here, unless this
-	// log has retired it. For that case: the other lists all who have gone since its backup, or else since its newest cut.
-	listsSince := cmp.Or(other.Pin(min(other.Backup())), other.Newest())
-	return len(other.Members)-theirs < keptGone && common == mine && listsSince.Time <= l.Newest().Time
+	return isShared
 }
 
 // hasStreamOf reports whether a member's stream surely starts with that of another, which is not empty.

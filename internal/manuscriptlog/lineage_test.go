@@ -146,3 +146,22 @@ func TestTheLostLogOfAnOldBookCountsNoEditThatWasMadeOnOldDisks(t *testing.T) {
 		t.Error("it never counts them, even if nobody has written")
 	}
 }
+
+// Laptop 7 writes in one log, and is then forgotten by both. No clock tells which of the two counts the other's edits.
+func TestNoLogCountsTheEditsOfALaptopThatBothHaveForgotten(t *testing.T) {
+	with := story{NewLedger(), t}
+	with.write(7, 1)
+	for laptop := range uint64(keptGone) {
+		with.write(100+laptop, 1)
+		with.retire(100 + laptop)
+	}
+	without := with.fork()
+	with.write(7, 2)
+	for i, s := range []story{with, without} {
+		s.retire(7)
+		s.log(Entry{Kind: Cut, Time: uint64(i)})
+	}
+	if without.CountsEditsOf(with.Ledger) {
+		t.Error("a log counts an edit that it lacks")
+	}
+}

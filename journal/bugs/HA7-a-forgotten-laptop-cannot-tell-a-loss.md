@@ -16,3 +16,5 @@ the laptop falls back as in HA2. If its own term had, the laptop gives no notice
 is restored, stay unknown. A laptop that stands in one of those keeps a copy and says so, as before.
 
 **Attacked.** The simulator with `-aged` passed new seeds: those with rollbacks from 770001 to 772500, and 500 each with restores and `-dense`.
+
+**Attacked.** By reading: cuts, adoptions, deletions, restores, the size of a record and 1.0's nodes. Nothing broke. Terms that are missing only ever lead to the copy and the notice.

@@ -7,13 +7,11 @@ store came back with disks of that age, and nobody wrote on them. Either way eac
 whenever a row might have been forgotten, and in an old book one always has been.
 
 **Fix.** `Ledger.forgotOnlySharedEdits`. A stream that both ledgers have, by one writer, shows a cut that both logs have had. A row whose stream ended before
-that cut may be missing. The other ledger, in turn, must not have forgotten a later editor. It has not if it has fewer than 128 rows beyond the last shared one, and
-all the earlier rows that this one has. That leaves a laptop which one log has retired, and which has written in the other and left. Against that, the other
-ledger must list all who have gone since this one's last cut, by the cuts' dates.
-
-So a wrong answer takes logs that part unnoticed, and all who then write in one being forgotten by both, and also a clock that is behind, or else the later log being the one that counts.
+that cut may be missing. The other ledger, in turn, must not have forgotten a later editor. The first rule for that compared the rows' order and the cuts' dates.
 
 **Tests.** `TestAnOldBookComesBackExactlyAfterOldDisks` and `TestALateLaptopFindsTheBaseOfAnOlderBackupOfAnOldBook`, in client;
 `TestTheLostLogOfAnOldBookCountsNoEditThatWasMadeOnOldDisks`, in manuscriptlog. [HD2](HD2-the-lost-log-forgot-the-last-editors.md) is what is left.
 
 **Attacked.** The simulator with `-aged` passed new seeds: those with rollbacks from 770001 to 772500, and 500 each with restores and `-dense`.
+
+**Attacked.** Two logs that both forget their only writer: saved words were lost. [CF1](CF1-a-guess-from-rows-lost-saved-words.md) has the narrower rule that replaces the dates.

@@ -10,3 +10,5 @@ The same file was then imported again, and the word was back, with a plain 200. 
 **Test.** `TestAnImportIsRememberedThoughHundredsFollow`, in api.
 
 **Cost.** About 100 bytes for each import stay with the manuscript's versions. They hold no text.
+
+**Attacked.** By reading: rewrites, backups, the size of a record and 1.0's decoder. Nothing broke. The facts also outlast a deletion, which needs some of them; a node of 1.0 may still forget old ones.
