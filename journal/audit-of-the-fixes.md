@@ -262,7 +262,7 @@ unless they are named `audit-calls`. The load is the machine's, on 32 cores. No 
 | | finding | found by |
 | --- | --- | --- |
 | [AG1](bugs/AG1-no-place-to-plant-an-error.md) | Why `faults` finds no place to plant some errors | `faults` |
-| AG2 | A server that had just started turned away the laptops that had waited for it | `make trials` |
+| [AG2](bugs/AG2-a-starting-server-refused-waiting-laptops.md) | A server that had just started turned away the laptops that had waited for it | `make trials` |
 
 | commit | run | seed | load | result |
 | --- | --- | --: | --: | --- |
@@ -278,8 +278,19 @@ unless they are named `audit-calls`. The load is the machine's, on 32 cores. No 
 | ed90403 | `trials`, with its files in memory | 31021 | 85 to 110 | **failed:** AG2. Saving resumed 4,169 ms after the whole cluster was started again, where 4,000 are allowed. No loss of one node stalled it for over 1.1 s, and no edit was lost |
 | ed90403 | `bench/fleet.sh`, with `SMALL=32 LASTS=120 STAGE=45` | | about 85 | passed: 36 hosts, 40 servers, 437 laptops and 94,203 edits. Hosts that no fault hit waited at most 1.4 s to save |
 | ed90403 | the same, with `SMALL=72 LASTS=180 STAGE=60`, on 8 cores and 15 GB | | about 80 | passed: 76 hosts, 88 servers, 929 laptops and 321,545 edits. Again 1.4 s |
+| 74e0f6b | `audit-restore`, `audit-recovery`, `audit-browser`, `audit-operate`, `audit-publisher` | 31030 to 31034 | 55 to 278 | passed, all five |
+| 74e0f6b | `two-empty` | 31106 | 127 to 177 | **failed:** "a confirmed version is missing". It had been erased by a call that spanned the disaster, which is the old judge's error (change 2 above). `stetlab calls judge` finds no violation in that record |
+| 74e0f6b | `restore` | 31108 | 127 to 217 | passed |
+| 74e0f6b | `retire` | 31112 | 141 to 285 | **failed,** with only the recovered paragraphs, in 361 readings |
+| 58593f5, with the fix for AG2 | `trials`, with its files in memory | 31021 | 57 to 275 | passed. The whole cluster resumed after 2.9 s, and the killed stores after 3.9 s. No loss of one node stalled saving for over 1.7 s |
+| 58593f5 | `trials`, only "kill stores", eight times | 31027 | 57 to over 150 | **failed:** 3.8, 4.001 and 3.4 s, and then 4.8 to 5.9 s as the load rose. See 31028 below |
+| ae9d340 | `audit-calls CALLS=faults`; `members`; `restore-leavers`; `two-old`; `audit` | 31101 to 31105 | 64 to 177 | passed, all five |
+| ae9d340 | `trust-disk`; `restores`, `chaos`, `audit-members` | 31107; 31109 to 31111 | 104 to 285 | passed, all four |
+| ff36277 | `audit-browser`, `audit-recovery`, with the seeds that showed AF5 and AF6 | 23102, 23103 | 57 to 197 | passed, both |
+| 21ce73a | `audit-operate`, `audit-restore`, `two-empty`, `restore`, `audit-publisher` | 31201 to 31205 | 36 to 197 | passed, all five |
+| 21ce73a | `faults`, with its files in memory | 31206 | 36 to 119 | **failed:** no violation in 30,691 calls, but no place for 5 |
 
-These were only made to find a cause. All but the first are `stetlab chaos --trials --only 'kill cluster'`, at a load of about 90, and those in one row ran side by side.
+These were only made to find a cause. Those in one row ran side by side. Seeds 31022 to 31026 are of `stetlab chaos --trials --only 'kill cluster'`, at a load of about 90.
 
 | seed | builds | result |
 | --: | --- | --- |
@@ -289,3 +300,8 @@ These were only made to find a cause. All but the first are `stetlab chaos --tri
 | 31024 | ed90403, listening before it dials the store | 3.6 to **4.7** s. Five times |
 | 31025 | ed90403; 1.0's nodes | 3.6 to 3.8 s; 2.8 to 2.9 s. Three each |
 | 31026 | ed90403; the same, serving only once it has read the revocations | 3.6 to 4.0 s, all within the limit; 2.8 to 3.3 s. Five each |
+| 31028 | ae9d340; 1.0's nodes. "Kill stores", at a load of about 160 | **4.0 to 5.1** s; 3.7 to **5.0** s. Four each |
+
+So at that load 1.0 misses the limit after killed stores too. The limit must hold the store's start and a laptop's longest pause, of 2.7 s.
+Whether this build is slower there than 1.0 is not known: at a load under 100 it took 3.4 to 4.0 s, and 1.0 was not run beside it.
+The stall of 6.7 s that was once seen in a storm of reconnections was not looked for, since the machine was never quiet.

@@ -11,3 +11,5 @@ Laptops that had waited at its port came within those milliseconds, were refused
 **Test.** `TestAServerTakesTokensFromTheMomentThatItCanBeReached`, in internal/api.
 
 **Attacked.** By reading: the wait is bounded, and tokens are still refused if it ends without the revocations.
+
+**Checked.** `make trials SEED=31021` passes with it, and that outage ends after 2.9 s. The wait was also read for a silent store and for a signal during the start: both end it.
