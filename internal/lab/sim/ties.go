@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/stetsync/stet/delta"
 	"github.com/stetsync/stet/text"
 )
 
@@ -27,6 +28,7 @@ func (c *book) swapLater() (done func()) {
 
 func (c *book) swap(from, middle, to int, mineIsFirst bool) {
 	w, was, old := c.laptop.w, c.Doc().Text(), c.Unsent()
+	formats := c.Doc().Delta()
 	endsWord := func(at int) bool { return at == 0 || was[at-1] == ' ' }
 	if !endsWord(from) || !endsWord(middle) || !endsWord(to) || !c.Swap(from, middle, to, mineIsFirst) {
 		return
@@ -39,6 +41,11 @@ func (c *book) swap(from, middle, to int, mineIsFirst bool) {
 	for len(old) > 0 && len(edits) > 0 && reflect.DeepEqual(old[0], edits[0]) {
 		old, edits = old[1:], edits[1:]
 	}
+	first, second := formats.Slice(from, middle), formats.Slice(middle, to)
+	if mineIsFirst && slices.ContainsFunc(old, func(e text.Edit) bool { return e.Kind == text.Mark }) {
+		second = c.Doc().Range(from, to-middle) // a mark that starts in the passage goes with it, and may have spread over these words
+	}
+	c.checkSwappedFormats(formats.Slice(0, from), second, first, formats.Slice(to, len(was)))
 	w.say(c.laptop.machine, "in place of%s\nit has%s", describeEdits(old), describeEdits(edits))
 	for _, e := range old {
 		made := c.history.find(e)
@@ -55,6 +62,17 @@ func (c *book) swap(from, middle, to int, mineIsFirst bool) {
 		a.edits = append(a.edits, c.history.find(e))
 	}
 	c.actions = append(c.actions, a)
+}
+
+// checkSwappedFormats checks that the copy reads as these parts do, one after another.
+func (c *book) checkSwappedFormats(parts ...delta.Delta) {
+	var joined delta.Builder
+	for _, op := range slices.Concat(parts...) {
+		joined.Push(op)
+	}
+	if got, want := c.Doc().Delta(), joined.Delta(); !got.Equal(want) {
+		c.laptop.w.fail("%v swaps, and has the formats\n%v\nand not\n%v", c, got, want)
+	}
 }
 
 // find returns the record of an edit, or nil if nobody has made it.
