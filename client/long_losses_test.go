@@ -327,6 +327,16 @@ func TestALaptopThatMayHaveBeenForgottenBringsItsWordsBack(t *testing.T) {
 	s.expectWords("Two ripe pears.", 1)
 }
 
+func TestAForgottenLaptopBringsItsWordsBackAfterARestoreToo(t *testing.T) {
+	knownbug.Open(t, "HA7")
+	s, ben := loseBensWordForDays(t)
+	s.crowd()
+	s.cut()
+	s.restore(s.backUp())
+	ben.sync()
+	s.expectWords("Two ripe pears.", 1)
+}
+
 // An adopted state has a higher index than the log that goes on from it.
 func TestALateLaptopIsMergedAgainstTheLaterOfTwoBackups(t *testing.T) {
 	t.Parallel() // laptops wait a little after each start

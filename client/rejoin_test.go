@@ -260,3 +260,25 @@ func TestALaptopThatHasLeftDoesNotWaitForACoEditorWhoHasLeftToo(t *testing.T) {
 	ann.laptop.SetOffline(false)
 	ben.expectToSync(sevenParagraphs)
 }
+
+// The same, but Ann may now only read, so her farewell adds no row. Ben waits until the recovery is ended.
+func TestALaptopThatHasLeftDoesNotWaitForACoEditorWhoHasLeftAndLostAccess(t *testing.T) {
+	knownbug.Open(t, "SX6")
+	s, ann := writtenNovel(t)
+	ben := s.join("ben")
+	monday := s.backUp()
+	ann = ann.leaveAndRejoin("ann")
+	ann.sync()
+	ben.typeAfter("Two", " ripe")
+	ben.sync()
+	ben = ben.leaveAndRejoin("ben")
+	check(t, ann.Leave(s.Ctx), ann.laptop.Close())
+	s.restore(monday)
+	ben.expectToWait()
+	s.open(ann.dir, client.Options{Token: s.token("ann", auth.Read)}).laptop.SetOffline(false)
+	ctx, cancel := context.WithTimeout(s.Ctx, 2*time.Second)
+	defer cancel()
+	if err := ben.WaitSynced(ctx); err != nil {
+		t.Errorf("Ben has not synced: %v; he awaits his own edits: %v", err, ben.Status().AwaitsOwnEdits)
+	}
+}

@@ -23,6 +23,7 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/backup/repository"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/store/datanode"
@@ -377,8 +378,8 @@ func (s readWatcher) Read(ctx context.Context, log store.Log, from uint64) ([]st
 	return s.Store.Read(ctx, log, from)
 }
 
-// If it did not, the old disks would witness a backup that has more than they do, and the next would replace it.
-func TestABackupFailsIfTheStoreGoesBackWhileItRuns(t *testing.T) {
+// tuesdayOnNewDisks returns a store with one backup, and with a version that its old disks lack.
+func tuesdayOnNewDisks(t *testing.T) *oldGroupStore {
 	st := &oldGroupStore{Store: new(store.Memory)}
 	cfg := server.Config{Store: st, Partitions: 1}
 	d, _ := deskOn(t, cfg)
@@ -388,14 +389,61 @@ func TestABackupFailsIfTheStoreGoesBackWhileItRuns(t *testing.T) {
 	d.Start(cfg)
 	d.Do(201, d.Admin, "POST", "manuscripts/book/versions", `{"name": "Tuesday"}`)
 	d.Stop()
+	return st
+}
+
+// goingBack returns a store that goes back to its old disks once the book's versions have been read, and then calls a function.
+func (s *oldGroupStore) goingBack(then func()) store.Store {
 	all := func(store.Log) bool { return true }
-	failing := readWatcher{st, func(log store.Log) {
-		if log == (store.Log{Kind: store.Version, Name: "book"}) {
-			st.rewound.Store(&all)
+	return readWatcher{s, func(log store.Log) {
+		if log == (store.Log{Kind: store.Version, Name: "book"}) && s.rewound.Swap(&all) == nil {
+			then()
 		}
 	}}
+}
+
+// If it did not, the old disks would witness a backup that has more than they do, and the next would replace it.
+func TestABackupFailsIfTheStoreGoesBackWhileItRuns(t *testing.T) {
+	failing := tuesdayOnNewDisks(t).goingBack(func() {})
 	if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, server.ErrWentBack) {
 		t.Errorf("the backup ended with %v", err)
+	}
+}
+
+// The second backup's writes bring the old disks' witnesses as far as the first had left the lost ones.
+func TestABackupFailsIfTheStoreGoesBackAndAnotherBackupFollows(t *testing.T) {
+	knownbug.Open(t, "CA2")
+	st := tuesdayOnNewDisks(t)
+	failing := st.goingBack(func() {
+		if err := backup.Write(t.Context(), io.Discard, st, nil); err != nil {
+			t.Error(err)
+		}
+	})
+	if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, server.ErrWentBack) {
+		t.Errorf("the backup ended with %v", err)
+	}
+}
+
+// A lateStore takes no appends until it is writable.
+type lateStore struct {
+	store.Store
+	writable *atomic.Bool
+}
+
+func (s lateStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	if !s.writable.Load() {
+		return store.Pos{}, errors.New("no room")
+	}
+	return s.Store.Append(ctx, log, after, data)
+}
+
+func TestOldDisksDoNotWitnessABackupThatCouldNotWriteAtFirst(t *testing.T) {
+	st, writable := tuesdayOnNewDisks(t), new(atomic.Bool)
+	if err := backup.Write(t.Context(), io.Discard, lateStore{st.goingBack(func() { writable.Store(true) }), writable}, nil); err != nil {
+		t.Fatal(err)
+	}
+	if held := apitest.Must(server.ReadWitnesses(t.Context(), st)).Held(); len(held) != 1 {
+		t.Errorf("the old disks claim to hold %d backups, and not just Monday's", len(held))
 	}
 }
 

@@ -29,6 +29,7 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 	summary := Summary{Label: Label{rand.Text(), time.Now().UTC().Truncate(time.Second)}, Pinned: owners != nil}
 	var settings []Log
 	var witnesses server.Witnesses
+	var touched bool
 	err := step(ctx, func(ctx context.Context) (err error) {
 		if err = server.CheckUsed(ctx, st); err == nil {
 			witnesses, err = server.ReadWitnesses(ctx, st)
@@ -36,7 +37,7 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 		if err == nil {
 			touching, cancel := context.WithTimeout(ctx, touchWithin)
 			defer cancel()
-			_ = witnesses.Touch(touching) // a store that takes no writes can still be backed up
+			touched = witnesses.Touch(touching) == nil // a store that takes no writes can still be backed up
 			settings, err = readSettings(ctx, st)
 		}
 		return err
@@ -71,7 +72,7 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 	stopPadding := w.pad()
 	err = (&copier{w: w, store: st, pins: pins}).copyAll(ctx, catalog)
 	if err == nil {
-		err = witness(ctx, witnesses, summary.ID)
+		err = witness(ctx, witnesses, summary.ID, touched)
 	}
 	if err == nil && pins != nil {
 		err = pins.finish(ctx)
@@ -86,8 +87,12 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 }
 
 // witness fails only if the backup may lack what its header says that it holds. A store that takes no more writes can still be
-// backed up; the next backup then cannot show that it holds this one.
-func witness(ctx context.Context, witnesses server.Witnesses, id string) error {
+// backed up; the next backup then cannot show that it holds this one. Nor may it if the witnesses were not touched at
+// the start, since the store may have gone back unseen.
+func witness(ctx context.Context, witnesses server.Witnesses, id string, touched bool) error {
+	if !touched {
+		id = ""
+	}
 	err := step(ctx, func(ctx context.Context) error { return witnesses.Add(ctx, id) })
 	if errors.Is(err, server.ErrWentBack) {
 		return server.ErrWentBack

@@ -9,6 +9,11 @@ So the next backup would have replaced the only copy of the version.
 
 **Test.** `TestABackupFailsIfTheStoreGoesBackWhileItRuns`, in cmd/stet.
 
-**Cost and limits.** One more write to each group, for which a backup waits up to 10 s. It does not show disks that are both copied and put back within one backup's run.
+**Cost and limits.** One more write to each group, for which a backup waits up to 10 s.
 
-**Attacked.** By reading, with full witnesses and retries. A group that goes back is still missed if the first write to its witness had failed, or if another backup writes to the old disks first.
+**Attacked.** With full witnesses and retries. A group that went back was still missed if the first write to its witness had failed. Such a backup now leaves no id,
+so the next one sets it aside and does not replace it (`TestOldDisksDoNotWitnessABackupThatCouldNotWriteAtFirst`).
+
+**Still open,** and it breaks B21. A backup misses disks that are both copied and put back within its run, and old disks to which another backup writes first.
+`TestABackupFailsIfTheStoreGoesBackAndAnotherBackupFollows` is marked as a known bug. No fix has been tried. For the second case, the first write could leave a
+word of its own that the last looks for. The first needs a check of each log that was read.

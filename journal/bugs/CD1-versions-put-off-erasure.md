@@ -15,3 +15,5 @@ no more often than in half of the setting.
 
 **Cost.** With a shorter setting than the default, LD4's limit comes sooner: that flood got 144 versions, where it got 1,000, and 16 before LD4's fix.
 A flooded manuscript can keep a core busy for about a third of the time, where it could for a fifth.
+
+**Attacked.** By reading: failed and overdue cuts, and deletions during the rest. Nothing broke. A cut's last 16 versions and its other work are still not bounded by the setting.

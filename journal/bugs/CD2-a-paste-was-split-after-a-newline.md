@@ -8,3 +8,5 @@ The pasted words had joined his paragraph, and so had its format.
 **Fix.** A part ends before it.
 
 **Test.** `TestAParagraphAddedToAHalfArrivedPasteTakesNoWordsOfIt`, in `text`. SZ1's test now pastes paragraphs that begin with their newline.
+
+**Attacked.** By reading: a newline at either end of a part, paragraphs longer than a part, and text without spaces. Each part is within its size, and none is empty.

@@ -10,3 +10,5 @@ those for the versions of "." were about a manuscript named "versions".
 **Test.** "images of manuscripts that are named with dots alone reach co-editors", in web/test/files.test.ts.
 
 **Cost.** None. A server of 1.0 refuses that spelling, and the image waits on the laptop.
+
+**Attacked.** By reading: every path that JavaScript makes, every route's name, and the comments of such manuscripts. No valid name has a tab, and access is checked on the name without it.

@@ -15,6 +15,9 @@ the laptop falls back as in HA2. If its own term had, the laptop gives no notice
 **Cost.** About 7 stored bytes for each term, and one more pass over a window's entries in a cut. Terms that were forgotten before a cut by 1.0, or before a backup that
 is restored, stay unknown. A laptop that stands in one of those keeps a copy and says so, as before.
 
+**Still open.** That laptop's saved words are then only in its copy, which breaks B20. `TestAForgottenLaptopBringsItsWordsBackAfterARestoreToo`, in client, is marked as a known bug.
+No fix has been tried. Backups could carry the terms too; those that 1.0 has dropped are gone.
+
 **Attacked.** The simulator with `-aged` passed new seeds: those with rollbacks from 770001 to 772500, and 500 each with restores and `-dense`.
 
 **Attacked.** By reading: cuts, adoptions, deletions, restores, the size of a record and 1.0's nodes. Nothing broke. Terms that are missing only ever lead to the copy and the notice.

@@ -12,3 +12,5 @@ have the threads' times, so this is from the code.
 **Test.** `TestACallThatHasNotHadItsTimeIsNotCalledTooLarge`, in internal/confine.
 
 **Cost.** On a busy machine, a bomb that keeps the collector working holds its place for longer, within the same bound.
+
+**Attacked.** By reading: work that a conversion hands to other threads, coroutines on the locked thread, a child that is used again, and a clock that cannot be read. Nothing broke.

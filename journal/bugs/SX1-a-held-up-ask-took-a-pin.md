@@ -14,3 +14,5 @@ A copy of the leaver's disk does, and so gets above the leaver's numbers. Laptop
 
 **Cost.** One more round trip, and one more sync of the laptop's disk, for a writer's first ask after a restore or a deletion. That includes every newcomer to a manuscript
 that was ever restored or deleted. The dates also protected a copy after a loss that nobody had noticed, which the challenge cannot: see BB1.
+
+**Attacked.** By reading: lost and repeated answers, a new session or a restart between the two asks, imports, and the bounds of 1.0's laptops on such numbers. Nothing broke.

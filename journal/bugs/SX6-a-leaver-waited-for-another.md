@@ -18,3 +18,4 @@ the farewell (`-disaster restore`, seed 6594). It now looks for the row.
 
 **What is left.** The laptop still waits, as for an absent co-editor, if that one has lost its access or is of 1.0, or if the ledger has 128 rows or more. There a missing row
 may be a forgotten one, and adding those would push out rows that show what a log has lost. Nothing is lost, and ending the recovery ends the wait.
+This is still open, and breaks D51. `TestALaptopThatHasLeftDoesNotWaitForACoEditorWhoHasLeftAndLostAccess`, in `client`, is marked as a known bug.
