@@ -71,6 +71,9 @@ func checkRemoved(ctx context.Context, c *raftstore.Client, addrs []string) erro
 	return nil
 }
 
+// slowChange is how long a change of nodes waits before it says why.
+const slowChange = 5 * time.Second
+
 func nodesCommand(cmd *cobra.Command, change func(context.Context, *raftstore.Client, []string) (*raftstore.Layout, error)) *cobra.Command {
 	var stores storeFlags
 	var wait, asJSON bool
@@ -87,7 +90,12 @@ func nodesCommand(cmd *cobra.Command, change func(context.Context, *raftstore.Cl
 		defer client.Close()
 		layout, err := client.Layout(ctx)
 		if err == nil && change != nil {
+			notice := time.AfterFunc(slowChange, func() {
+				fmt.Fprintln(cmd.ErrOrStderr(), `Still waiting: some group does not answer. "stet nodes" shows the nodes that are not ready;`+"\n"+
+					`see "Other failures" in docs/operating.md. It is safe to interrupt this command and run it again.`)
+			})
 			layout, err = change(ctx, client, args)
+			notice.Stop()
 		}
 		if err != nil {
 			return err

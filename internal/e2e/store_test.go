@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"os"
@@ -548,6 +549,23 @@ func TestAnAddressCanBeAddedAgain(t *testing.T) {
 		s.Run(patience, nil, s.Direct(s.Stores[0].Link, "nodes", "add", d.Link)...) // it may refuse
 		answers(s, d)
 	})
+}
+
+// With one replica, a dead node's groups have no quorum.
+func TestAChangeOfNodesSaysWhyItWaits(t *testing.T) {
+	s := newStoreCluster(t, 2, "--replicas", "1", "--partitions", "2")
+	s.up(s.Stores...)
+	living, dead := s.Stores[0], s.Stores[1]
+	rig.Kill(dead)
+	remove := exec.CommandContext(patient(t), s.Stet, s.Direct(living.Link, "nodes", "remove", dead.Link, "--wait")...)
+	remove.Dir = s.Dir
+	said := bufio.NewReader(must(remove.StderrPipe()))
+	check(t, remove.Start())
+	if line, _ := said.ReadString('\n'); !strings.Contains(line, "some group does not answer") {
+		t.Errorf("the command says %q", line)
+	}
+	s.Start(dead)
+	check(t, remove.Wait())
 }
 
 // The first node in --stores is started on an empty disk with a wrong flag. The other two go on, and a server restarts.

@@ -12,3 +12,4 @@ must survive. Then the power failed, and two of three disks were blank. A node t
 **Cost.** Such a node is ready one tick and one sync later.
 
 **Attacked.** By reading: it only puts off readiness and a follower's answers, and each tick repays the debt. `TestLossSeeds` passed 400 seeds.
+Then by simulation, with slow disks: in 422 seeds, disks were emptied in turn as soon as all were ready, with power failures. Nothing was lost, or reported lost.

@@ -11,3 +11,7 @@ elsewhere by then (`unfound`). But its groups lived nowhere.
 **Test.** `TestTheNodesAreNotChangedBeforeEveryGroupHasBegun`. It and the seed fail on cbdf0d7, and pass there with the fix.
 
 **Cost.** A cluster's first change of nodes lists every group's logs, and fails while a group has no quorum. Such a group could not move anyway.
+
+**Attacked.** With real nodes, in clusters that had never been changed. A dead node was replaced or removed with three and five replicas, with five nodes for three,
+after a restore, a loss and `--trust-disk`, and beside 1.0. With one replica, a living node and an emptied one were. While a group had no quorum the change waited, and went through once
+that was mended as documented. Without the fix, the removal did not finish in those cases either. But the wait was silent: CH1.
