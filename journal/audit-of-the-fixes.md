@@ -289,6 +289,8 @@ unless they are named `audit-calls`. The load is the machine's, on 32 cores. No 
 | ff36277 | `audit-browser`, `audit-recovery`, with the seeds that showed AF5 and AF6 | 23102, 23103 | 57 to 197 | passed, both |
 | 21ce73a | `audit-operate`, `audit-restore`, `two-empty`, `restore`, `audit-publisher` | 31201 to 31205 | 36 to 197 | passed, all five |
 | 21ce73a | `faults`, with its files in memory | 31206 | 36 to 119 | **failed:** no violation in 30,691 calls, but no place for 5 |
+| 45fabc8 | `audit-restore`; `audit-recovery`, `audit-browser`; `two-old` | 31301; 23103, 23102; 31303 | 21 to 93 | passed, all four |
+| 45fabc8 | `retire` | 31302 | 19 to 40 | **failed,** with only the recovered paragraphs, in 375 readings |
 
 These were only made to find a cause. Those in one row ran side by side. Seeds 31022 to 31026 are of `stetlab chaos --trials --only 'kill cluster'`, at a load of about 90.
 
