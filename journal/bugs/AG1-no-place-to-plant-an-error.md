@@ -27,3 +27,5 @@ The other clients, the faults, the judge and the planting are as they were.
 **Test.** `make audit-calls CALLS=faults SEED=31020` passed at a load of 85 to 122. Without the change, at 40 to 125, two runs each lacked six places.
 
 **Cost.** A few more calls in that run.
+
+**Read by somebody else.** As strict: on the earlier names every call still races, since none takes the exclusive turn. The change only adds names.
