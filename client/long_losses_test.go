@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/lab/knownbug"
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
@@ -465,4 +467,81 @@ func TestLaptopsThatWereOnlyAwayDoNotFallBack(t *testing.T) {
 		}
 	}
 	s.expectText(paragraphsWith("Two", "Two ripe", "Six", "Six sour", "\nFour figs.", "") + "\nEight plums.")
+}
+
+// A rewoundBen is a laptop whose disk goes back in time together with the store. Dee reads what he writes before that.
+type rewoundBen struct {
+	*novelLaptop
+	ann, dee *novelLaptop
+	oldDir   string
+	oldStore store.Store
+}
+
+func copyBenAndTheStore(t *testing.T) (*novelSite, *rewoundBen) {
+	s, ann, disks := rewindableNovel(t)
+	ann.goOffline()
+	b := &rewoundBen{novelLaptop: s.join("ben"), ann: ann, dee: s.join("dee"), oldDir: t.TempDir()}
+	check(t, b.laptop.Close(), os.CopyFS(b.oldDir, os.DirFS(b.dir)))
+	b.oldStore = disks.copy()
+	return s, b
+}
+
+// typeInRuns has Ben start so many times, and type once each time.
+func (b *rewoundBen) typeInRuns(runs int, after, more string) {
+	for range runs {
+		b.novelLaptop = b.site.open(b.dir, client.Options{Token: b.site.token("ben", auth.Write)})
+		b.typeAfter(after, more)
+		b.sync()
+		check(b.site.t, b.laptop.Close())
+	}
+}
+
+func (b *rewoundBen) rewind() {
+	b.dee.sync()
+	b.dee.goOffline()
+	lostAt := time.Now().Unix()
+	b.site.Eventually("a ledger can tell that it is later", func() bool { return time.Now().Unix() > lostAt })
+	b.site.Stop()
+	b.site.Start(server.Config{Store: b.oldStore, Partitions: 1, EraseWithin: time.Hour}) // so it takes no cut by itself
+	b.dir = b.oldDir
+}
+
+func (b *rewoundBen) allReturn() {
+	b.site.proveLoss(b.dee)
+	b.ann.laptop.SetOffline(false) // writers wait for each other
+	b.site.open(b.dir, client.Options{Token: b.site.token("ben", auth.Write)}).sync()
+	b.ann.sync()
+	b.dee.sync()
+}
+
+func TestALongerStreamOnOldDisksDoesNotHideTheWordsOfALostOne(t *testing.T) {
+	s, ben := copyBenAndTheStore(t)
+	ben.typeInRuns(1, "Two", " ripe")
+	ben.rewind()
+	ben.typeInRuns(manuscriptlog.KeptWriters+1, "Seven", "!")
+	ben.allReturn()
+	s.expectWords("Two ripe pears.", 1)
+	s.expectWords("Seven!!!!!!!!! nuts.", 1)
+}
+
+func TestALongerStreamInALostLogDoesNotHideTheWordsOfOldDisks(t *testing.T) {
+	s, ben := copyBenAndTheStore(t)
+	ben.typeInRuns(manuscriptlog.KeptWriters+3, "Seven", "!")
+	ben.rewind()
+	ben.typeInRuns(1, "Two", " ripe")
+	s.cut() // so Dee's state is merged, and not adopted
+	ben.allReturn()
+	s.expectWords("Two ripe pears.", 1)
+	s.expectWords("Seven!!!!!!!!!!! nuts.", 1)
+}
+
+func TestAnAdoptionKeepsTheWordsOfAStreamThatItsStateHasOutgrown(t *testing.T) {
+	knownbug.Open(t, "NB1")
+	s, ben := copyBenAndTheStore(t)
+	ben.typeInRuns(manuscriptlog.KeptWriters+3, "Seven", "!")
+	ben.rewind()
+	ben.typeInRuns(1, "Two", " ripe")
+	ben.allReturn()
+	s.expectWords("Two ripe pears.", 1)
+	s.expectWords("Seven!!!!!!!!!!! nuts.", 1)
 }

@@ -9,6 +9,12 @@ func (l *Ledger) Contains(other *Ledger) bool {
 	return l.Includes(other.Place()) || l.Erasures == other.Erasures && l.CountsEditsOf(other)
 }
 
+// ContainsLost is Contains for the state of a log that ended before this one. If the two have parted, an old copy of a laptop may
+// have gone on here, with higher asks and later. So only a writer that is remembered shows that a stream is the same.
+func (l *Ledger) ContainsLost(lost *Ledger) bool {
+	return l.Contains(lost) && (l.Descends(lost.Place()) || len(l.withForgottenWriters(lost)) == 0)
+}
+
 // MayContain is Descends for a whole ledger. If it is false, the other has entries of a log that was lost.
 func (l *Ledger) MayContain(other *Ledger) bool {
 	at := other.Place()
@@ -17,6 +23,11 @@ func (l *Ledger) MayContain(other *Ledger) bool {
 
 // CountsEditsOf reports whether the members' rows alone show that this state holds all the edits of another.
 func (l *Ledger) CountsEditsOf(other *Ledger) bool {
+	for _, m := range l.withForgottenWriters(other) {
+		if m.Seen > l.Member(m.ID).Seen {
+			return false // an old copy of the laptop has gone on there, with lower asks
+		}
+	}
 	found := l.findEdits(other)
 	return found == present || found == unknown && l.forgotOnlySharedEdits(other)
 }
@@ -85,6 +96,20 @@ func (l *Ledger) forgotOnlySharedEdits(other *Ledger) bool {
 // hasStreamOf reports whether a member's stream surely starts with that of another, which is not empty.
 func (m *Member) hasStreamOf(earlier *Member) bool {
 	return earlier.Count > 0 && m.Writer(earlier.Count) == earlier.LastWriter()
+}
+
+// withForgottenWriters returns another ledger's editors whose streams are longer here, by so many writers that theirs is forgotten.
+func (l *Ledger) withForgottenWriters(other *Ledger) (editors []*Member) {
+	rows := l.rows()
+	for i := range other.Members {
+		m := &other.Members[i]
+		if at, isListed := rows[m.ID]; isListed && m.Last.Tick > 0 {
+			if _, first := l.Members[at].OldestWriter(); first > m.Count {
+				editors = append(editors, m)
+			}
+		}
+	}
+	return editors
 }
 
 // rows returns each member's index by its id.

@@ -12,3 +12,6 @@ The other then lists everybody who has written since.
 **Tests.** `TestAnOldBookKeepsTheWordsOfAnEditorWhomBothLogsHaveForgotten`, in client; `TestNoLogCountsTheEditsOfALaptopThatBothHaveForgotten`, in manuscriptlog.
 
 **Cost.** If nobody had taken up the newest cut of a backup or an old disk, there is no base, as before HD1. That is now part of [HD2](HD2-the-lost-log-forgot-the-last-editors.md).
+
+**Attacked.** `TestNoLogCountsAnEditThatOnlyItsForkHas` forks random logs that keep one to three gone rows. In 100,000 of them the rule said yes 723,093 times, and never wrongly.
+It relies on a forgotten laptop coming back with a new writer, which a replica does. A laptop whose own disk goes back broke an older rule: [NB1](NB1-a-longer-stream-stood-for-another.md).
