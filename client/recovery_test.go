@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,8 +16,10 @@ import (
 
 	"github.com/stetsync/stet/client"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 // A deadLine is a connection to a cluster that may have died without a word: what is written then goes nowhere.
@@ -426,4 +429,34 @@ func TestUnsentEditsGoIntoAParagraphThatAMergeHasMarked(t *testing.T) {
 	ben.sync()
 	ann.sync()
 	s.expectText(paragraphsWith("Three plums.", "Three sour plums.\nThree ripe plums."))
+}
+
+// Cat has read the lost log, and so goes on under a new key. Ann's state then brings the old key's pin back once more.
+func TestACommenterLeavesNoPinUnderHerOldKey(t *testing.T) {
+	knownbug.Open(t, "NB4")
+	s, ann := writtenNovel(t)
+	cat := s.open(t.TempDir(), client.Options{Token: s.token("cat", auth.Comment)})
+	cat.sync()
+	monday := s.backUp()
+	remark := delta.Attribute{Type: "comment", Name: "remark", Value: "true"}
+	cat.mark("pears", remark)
+	cat.sync()
+	cat.goOffline()
+	ann.typeAfter("Six", " sour")
+	ann.sync()
+	ann.goOffline()
+
+	s.restore(monday)
+	cat.sync()
+	ann.sync()
+	s.endRecovery()
+	cat.sync()
+	s.Eventually("Ann and Cat hold one pin each", func() bool {
+		pins := apitest.JSON[api.Manuscript](s.Do(200, s.Admin, "GET", "manuscripts/novel", "")).Pins
+		return len(slices.DeleteFunc(pins, func(p api.Pin) bool { return strings.HasPrefix(p.Name, "backup") })) == 2
+	})
+	s.expectText(paragraphsWith("Six", "Six sour"))
+	if on := markedText(s.read(), remark); on != "pears" || len(ann.told(client.FellBack)) > 0 {
+		t.Errorf("the comment is on %q, and Ann was told %q", on, ann.told(client.FellBack))
+	}
 }

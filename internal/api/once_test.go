@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/convert"
+	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/versions"
@@ -271,5 +273,38 @@ func TestAHalfMadeImportIsFinishedUnderLongComments(t *testing.T) {
 	got := s.Do(200, s.Admin, "GET", content+"markdown", "")
 	if !strings.HasPrefix(got, "The young boy woke.") || !strings.HasSuffix(got, "The very end.\n") || !strings.Contains(got, "Typed.") {
 		t.Errorf("it reads %.200q", got)
+	}
+}
+
+// Ben joined so early that the ledger forgets him as soon as he has gone, and then lists the same editors as before his edit.
+func TestARepeatKeepsTheWordsOfAnEditorWhoIsForgotten(t *testing.T) {
+	knownbug.Open(t, "NB2")
+	var book, revised strings.Builder
+	for i := range 40 {
+		fmt.Fprintf(&book, "Paragraph number%d is here.\n\n", i)
+		fmt.Fprintf(&revised, "Paragraph number%d added%[1]d is here.\n\n", i)
+	}
+	s := apitest.New(t, 1).Start(server.Config{KeepVersions: time.Hour})
+	s.Do(200, s.Admin, "PUT", content+"markdown", "A draft.")
+	ben := s.Laptop(client.Options{})
+	bens := s.Synced(ben, "book")
+	for range 130 {
+		s.Do(200, s.Admin, "PUT", content+"markdown", exportAs(s, "markdown")) // each joins and leaves
+	}
+	s.Do(200, s.Admin, "PUT", content+"markdown", replaceEach(t, exportAs(s, "markdown"), "A draft", book.String()+"A draft"))
+	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
+	file := replaceEach(t, exportAs(s, "markdown"), book.String(), revised.String())
+	if err := api.ImportInPart(s.Ctx, s.Servers[0], time.Hour, s.Admin, "book", file, 21); err != nil {
+		t.Fatal(err)
+	}
+
+	s.Synced(ben, "book")
+	if err := cmp.Or(bens.Insert(bens.Len(), " Typed."), bens.Leave(s.Ctx)); err != nil {
+		t.Fatal(err)
+	}
+	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
+	s.Do(200, s.Admin, "PUT", content+"markdown", file)
+	if got := readBook(s).Text(); !strings.HasSuffix(got, " Typed.") || strings.Count(got, "added") != 40 {
+		t.Errorf("it reads %q", got)
 	}
 }

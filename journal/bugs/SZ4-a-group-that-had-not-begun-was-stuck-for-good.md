@@ -15,3 +15,6 @@ elsewhere by then (`unfound`). But its groups lived nowhere.
 **Attacked.** With real nodes, in clusters that had never been changed. A dead node was replaced or removed with three and five replicas, with five nodes for three,
 after a restore, a loss and `--trust-disk`, and beside 1.0. With one replica, a living node and an emptied one were. While a group had no quorum the change waited, and went through once
 that was mended as documented. Without the fix, the removal did not finish in those cases either. But the wait was silent: CH1.
+
+**Seen again.** On d23a6b9, just before the fix, the Raft seeds 71611, 88276 and 94601 never began to serve. Each changes the nodes of a new cluster with one replica.
+They pass on c954d91, but a seed plays differently there, so it is likely and not shown that the cause was this one.
