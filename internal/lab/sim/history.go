@@ -51,7 +51,7 @@ type edit struct {
 	text.Edit
 	logged []*entry
 
-	withdrawn bool  // a swap has put others in its place, though a crash may undo that; only its words are owed
+	withdrawn bool  // a swap has put others in its place, on some disk and perhaps only until a crash; its stamp is free
 	former    *edit // what had its stamp before a swap
 }
 

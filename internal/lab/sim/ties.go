@@ -47,12 +47,15 @@ func (c *book) swap(from, middle, to int, mineIsFirst bool) {
 	}
 	c.checkSwappedFormats(formats.Slice(0, from), second, first, formats.Slice(to, len(was)))
 	w.say(c.laptop.machine, "in place of%s\nit has%s", describeEdits(old), describeEdits(edits))
+	if c.withdrawn == nil {
+		c.withdrawn = map[*edit]bool{}
+	}
 	for _, e := range old {
 		made := c.history.find(e)
 		if len(made.logged) > 0 && !c.excused {
 			w.fail("%v has changed an edit that was logged:%s", c, describeEdits([]text.Edit{e}))
 		}
-		made.withdrawn = true
+		made.withdrawn, c.withdrawn[made] = true, true
 	}
 	var a action
 	for _, e := range edits {
@@ -62,6 +65,16 @@ func (c *book) swap(from, middle, to int, mineIsFirst bool) {
 		a.edits = append(a.edits, c.history.find(e))
 	}
 	c.actions = append(c.actions, a)
+	c.oweUnsent()
+}
+
+// oweUnsent notes that no edit in the copy's outbox is withdrawn.
+func (c *book) oweUnsent() {
+	for _, e := range c.Unsent() {
+		if made := c.history.find(e); c.withdrawn[made] {
+			c.withdrawn[made] = false
+		}
+	}
 }
 
 // checkSwappedFormats checks that the copy reads as these parts do, one after another.
@@ -86,7 +99,7 @@ func (h *history) find(e text.Edit) *edit {
 
 // checkWordsSaved checks that the words of an action which is called saved are in some log, though a swap has typed them again.
 func (c *book) checkWordsSaved(a action) {
-	if !slices.ContainsFunc(a.edits, func(e *edit) bool { return e.withdrawn }) {
+	if !slices.ContainsFunc(a.edits, func(e *edit) bool { return c.withdrawn[e] }) {
 		return
 	}
 	for _, e := range c.Unsent() {
