@@ -536,7 +536,6 @@ func TestALongerStreamInALostLogDoesNotHideTheWordsOfOldDisks(t *testing.T) {
 }
 
 func TestAnAdoptionKeepsTheWordsOfAStreamThatItsStateHasOutgrown(t *testing.T) {
-	knownbug.Open(t, "NB1")
 	s, ben := copyBenAndTheStore(t)
 	ben.typeInRuns(manuscriptlog.KeptWriters+3, "Seven", "!")
 	ben.rewind()

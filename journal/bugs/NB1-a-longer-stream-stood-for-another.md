@@ -13,5 +13,7 @@ And a base that has parted from an offered state contains it only by writers tha
 
 **Cost.** A state with no lost edits may find no base on old disks that have been cut, if an editor has written there in over eight starts.
 
-**What is left.** A clock that went back with the disks defeats the dates. And an adoption still takes items whose writer its state has forgotten for repeats (`relogItems`):
-`TestAnAdoptionKeepsTheWordsOfAStreamThatItsStateHasOutgrown` is expected to fail.
+**A second way.** An adoption took items whose writer its state had forgotten for repeats, and dropped them. It now does so only if both rows remember one writer further on.
+Otherwise the state is merged. The test is `TestAnAdoptionKeepsTheWordsOfAStreamThatItsStateHasOutgrown`.
+
+**What is left.** A clock that went back with the disks defeats the dates.
