@@ -155,9 +155,11 @@ func hashOf(values ...any) uint64 {
 }
 
 // othersEdits returns a number that changes whenever a laptop edits, unless it is an attempt at this import.
-func (rec *importRecord) othersEdits(l *manuscriptlog.Ledger) (sum uint64) {
-	for _, m := range l.Members {
-		if m.Last.Tick > 0 && !slices.Contains(rec.laptops, m.ID) {
+// Those that joined before an attempt's laptop count even without an edit, since the ledger may forget them before that one.
+func (rec *importRecord) othersEdits(l *manuscriptlog.Ledger, laptop uint64) (sum uint64) {
+	own := l.Find(laptop)
+	for i, m := range l.Members {
+		if (m.Last.Tick > 0 || m.IsLaptop() && i < own) && !slices.Contains(rec.laptops, m.ID) {
 			sum += hashOf(m.ID, m.Last)
 		}
 	}
@@ -166,7 +168,11 @@ func (rec *importRecord) othersEdits(l *manuscriptlog.Ledger) (sum uint64) {
 
 // alone reports whether nobody has edited since the last attempt that saved a part read the text.
 func (rec *importRecord) alone(l *manuscriptlog.Ledger) bool {
-	return len(rec.partial) > 0 && rec.set.Noted(rec.key, rec.partial[len(rec.partial)-1].number, factOthers, rec.othersEdits(l))
+	if len(rec.partial) == 0 {
+		return false
+	}
+	n := rec.partial[len(rec.partial)-1].number
+	return rec.set.Noted(rec.key, n, factOthers, rec.othersEdits(l, rec.laptops[n]))
 }
 
 // noteAttempt saves all that a repeat needs to know of edits that a laptop has made to a text, and not yet sent.
@@ -180,7 +186,7 @@ func (a *API) noteAttempt(ctx context.Context, v *virtualLaptop, rec *importReco
 		{rec.key, n, factLaptop, v.ID()},
 		{rec.key, n, factStart, v.reading.Text.Digest()},
 		{rec.key, n, factStart, v.reading.Pack().Digest()}, // its version's, which differs if it has long comments
-		{rec.key, n, factOthers, rec.othersEdits(v.Ledger())},
+		{rec.key, n, factOthers, rec.othersEdits(v.Ledger(), v.ID())},
 		{rec.key, n, factLast, v.made.last},
 		{rec.key, n, factText, insertedBy(patch)},
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/convert"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/versions"
@@ -278,7 +277,6 @@ func TestAHalfMadeImportIsFinishedUnderLongComments(t *testing.T) {
 
 // Ben joined so early that the ledger forgets him as soon as he has gone, and then lists the same editors as before his edit.
 func TestARepeatKeepsTheWordsOfAnEditorWhoIsForgotten(t *testing.T) {
-	knownbug.Open(t, "NB2")
 	var book, revised strings.Builder
 	for i := range 40 {
 		fmt.Fprintf(&book, "Paragraph number%d is here.\n\n", i)

@@ -1,11 +1,11 @@
-# NB2 (open): a repeated import deleted the words of a forgotten editor
+# NB2: a repeated import deleted the words of a forgotten editor
 
 **How it showed.** An import into an old book was broken off. Ben, who had joined early and never edited, typed a word and left. After a cut the import was repeated, and his word was gone.
 
 **Cause.** The repeat takes the text for its own work if the editors' rows are as they were. Ben's was not among them before, and was forgotten afterwards.
 
-**A fix that is not in yet.** It passes the test, but nobody has tried to break it. The rows of all laptops that joined before the attempt count, with or without an edit.
+**Fix.** The rows of all laptops that joined before the attempt count, with or without an edit.
 
-**Test.** `TestARepeatKeepsTheWordsOfAnEditorWhoIsForgotten`, in api. It is expected to fail.
+**Test.** `TestARepeatKeepsTheWordsOfAnEditorWhoIsForgotten`, in api.
 
-**What it would cost.** If any such row has been forgotten, the repeat needs the attempt's steps and its version, as when somebody has typed.
+**Cost.** If any such row has been forgotten, the repeat needs the attempt's steps and its version, as when somebody has typed.
