@@ -206,8 +206,9 @@ func (m *merge) mayResend(f *Offer) (ids []uint64) {
 		lost := &f.ledger.Members[i]
 		own := m.ledger.Member(lost.ID)
 		isAway := own.Ask <= lost.Ask
-		isSameStream := own.LastWriter() == lost.Writer(own.Count)
-		if lost.ID != f.from.id && !own.Gone() && (isAway || isSameStream) && own.Count < lost.Count && own.Last != lost.Last {
+		writer := lost.Writer(own.Count) // 0 if it is forgotten
+		mayBeSameStream := writer == own.LastWriter() || writer == 0
+		if lost.ID != f.from.id && !own.Gone() && (isAway || mayBeSameStream) && own.Count < lost.Count && own.Last != lost.Last {
 			ids = append(ids, lost.ID)
 		}
 	}

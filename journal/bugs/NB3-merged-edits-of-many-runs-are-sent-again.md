@@ -1,11 +1,11 @@
-# NB3 (open): edits of many runs were sent again after a merge
+# NB3: edits of many runs were sent again after a merge
 
 **How it showed.** As in [BR4](BR4-merged-edits-are-sent-again.md)'s second way, but Ben had typed in over eight runs before he pushed. His paragraph was there twice, and nobody was told.
 
 **Cause.** The merged state had forgotten the writer at which Ben's stream ends in this log. That counted as a stream that had gone another way.
 
-**A fix that is not in yet.** It passes the test, but nobody has tried to break it. In that doubt the merge retires the laptop.
+**Fix.** In that doubt the merge retires the laptop.
 
-**Test.** `TestMergedEditsOfManyRunsAreNotSentAgain`, in the player. It is expected to fail.
+**Test.** The story `recovery-merges-edits-that-many-runs-have-typed`.
 
-**What it would cost.** A laptop whose stream did go another way may be retired too, and then falls back.
+**Cost.** A laptop whose stream did go another way may be retired too, and then falls back.

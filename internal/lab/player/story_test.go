@@ -119,14 +119,3 @@ func TestALateMergeKeepsWordsThatWereTypedAgainLongAgo(t *testing.T) {
 		t.Errorf("all read%s", result)
 	}
 }
-
-func TestMergedEditsOfManyRunsAreNotSentAgain(t *testing.T) {
-	knownbug.Open(t, "NB3")
-	story, err := os.ReadFile("testdata/open/recovery-merges-edits-that-many-runs-have-typed.txt")
-	if err != nil {
-		t.Fatal(err)
-	}
-	if told := retell(t, string(story)); told != string(story) {
-		t.Errorf("the story went otherwise\n%s", told)
-	}
-}
