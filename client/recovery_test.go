@@ -19,7 +19,6 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
-	"github.com/stetsync/stet/internal/lab/knownbug"
 )
 
 // A deadLine is a connection to a cluster that may have died without a word: what is written then goes nowhere.
@@ -433,7 +432,6 @@ func TestUnsentEditsGoIntoAParagraphThatAMergeHasMarked(t *testing.T) {
 
 // Cat has read the lost log, and so goes on under a new key. Ann's state then brings the old key's pin back once more.
 func TestACommenterLeavesNoPinUnderHerOldKey(t *testing.T) {
-	knownbug.Open(t, "NB4")
 	s, ann := writtenNovel(t)
 	cat := s.open(t.TempDir(), client.Options{Token: s.token("cat", auth.Comment)})
 	cat.sync()

@@ -180,6 +180,9 @@ func (m *Manuscript) catchUp(answer protocol.Answer) error {
 		return errNotYet
 	}
 	if m.needsNewKey(check, next.Ledger) {
+		if check.mismatch == diverged { // or else a copy of the disk goes on with the old key
+			m.givenUp = &protocol.Departure{Key: m.key, Ask: m.asks}
+		}
 		m.formerID = m.id
 		m.newKey()
 		m.disk.identityChanged = true

@@ -158,6 +158,15 @@ func (f *farewells) repeatNext(now time.Duration) {
 	f.notes[i].Epoch, f.repeated, f.repeatAt = 0, f.notes[i].Laptop, now+RepeatPause
 }
 
+// noteGivenUpKey leaves a manuscript under the key that its copy has given up, if there is one.
+func (r *Laptop) noteGivenUpKey(d *openManuscript) {
+	if d.givenUp != nil {
+		d.givenUp.Manuscript = d.name
+		r.farewells.add(*d.givenUp, nil)
+		d.givenUp, r.ready.Farewells = nil, r.Farewells()
+	}
+}
+
 // sayFarewell sends the next note that is due, or else asks now and then whether any is.
 func (r *Laptop) sayFarewell(now time.Duration) {
 	f := &r.farewells

@@ -348,6 +348,7 @@ func (r *Laptop) service(d *openManuscript, now time.Duration) {
 		d.FinishCut()
 	}
 	d.recheckIfDue(now)
+	r.noteGivenUpKey(d)
 	if r.conn.Online() {
 		r.sendMessages(d, now)
 	}

@@ -140,6 +140,7 @@ type Manuscript struct {
 	attestation protocol.Attestation // the service's word for how far that is
 	condition   condition            // how far state can be trusted
 	bookmark    *bookmark            // where an earlier copy on this laptop left, or nil
+	givenUp     *protocol.Departure  // of a key whose pin nobody needs, until the Laptop has noted it
 	cutting     *pendingCut          // the newest cut, while the host is doing its work
 
 	// heldCut is the cut that the laptop writes under, or NoCut. Its confirmation is in the log or in the outbox.

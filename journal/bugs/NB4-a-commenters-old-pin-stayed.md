@@ -1,9 +1,9 @@
-# NB4 (open): a commenter's old pin stayed for good
+# NB4: a commenter's old pin stayed for good
 
 **How it showed.** A commenter who had read a lost log returned during the recovery. She then held two pins, and one never moved again, so deleted text was kept.
 
 **Cause.** Such a laptop goes on under a new key. Nothing released the pin of the old one.
 
-**A fix that is not in yet.** It passes the test, but nobody has tried to break it. It notes a farewell for the old key, which it repeats like any other. A crash just between storing the new key and the note still leaves the pin to the operator.
+**Fix.** It notes a farewell for the old key, which it repeats like any other. A crash just between storing the new key and the note still leaves the pin to the operator.
 
-**Test.** `TestACommenterLeavesNoPinUnderHerOldKey`, in client. It is expected to fail.
+**Test.** `TestACommenterLeavesNoPinUnderHerOldKey`, in client.
