@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -412,7 +413,6 @@ func TestABackupFailsIfTheStoreGoesBackWhileItRuns(t *testing.T) {
 
 // The second backup's writes bring the old disks' witnesses as far as the first had left the lost ones.
 func TestABackupFailsIfTheStoreGoesBackAndAnotherBackupFollows(t *testing.T) {
-	knownbug.Open(t, "CA2")
 	st := tuesdayOnNewDisks(t)
 	failing := st.goingBack(func() {
 		if err := backup.Write(t.Context(), io.Discard, st, nil); err != nil {
@@ -421,6 +421,136 @@ func TestABackupFailsIfTheStoreGoesBackAndAnotherBackupFollows(t *testing.T) {
 	})
 	if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, server.ErrWentBack) {
 		t.Errorf("the backup ended with %v", err)
+	}
+}
+
+// A flickeringStore does all of this as the book's versions are first read: its disks are copied, a version is added, the read
+// is made, the disks are put back, and a function is called. No other write comes between.
+type flickeringStore struct {
+	*oldGroupStore
+	t    *testing.T
+	then func(st store.Store, versions store.Log)
+	mu   sync.Mutex
+}
+
+func copiedInMidRun(t *testing.T, then func(st store.Store, versions store.Log)) store.Store {
+	st := &oldGroupStore{Store: new(store.Memory)}
+	d, _ := deskOn(t, server.Config{Store: st, Partitions: 1})
+	d.Do(201, d.Admin, "POST", "manuscripts/book/versions", `{"name": "Monday"}`)
+	d.Stop()
+	return &flickeringStore{oldGroupStore: st, t: t, then: then}
+}
+
+func (s *flickeringStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.oldGroupStore.Append(ctx, log, after, data)
+}
+
+func (s *flickeringStore) Read(ctx context.Context, log store.Log, from uint64) ([]store.Record, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if log == (store.Log{Kind: store.Version, Name: "book"}) && !s.frozen.Swap(true) {
+		appendTo(s.t, s.oldGroupStore, log, "Tuesday")
+	}
+	return s.goingBack(func() { s.then(s.oldGroupStore, log) }).Read(ctx, log, from)
+}
+
+func appendTo(t *testing.T, st store.Store, log store.Log, data string) store.Pos {
+	return apitest.Must(st.Append(t.Context(), log, apitest.Must(st.Last(t.Context(), log)).Pos, []byte(data)))
+}
+
+// Those disks have the backup's first writes.
+func TestABackupFailsIfTheDisksAreCopiedAndPutBackWhileItRuns(t *testing.T) {
+	for name, later := range map[string][]string{"shorter": nil, "as long": {"Wednesday"}, "longer": {"Wednesday", "Thursday"}} {
+		t.Run(name, func(t *testing.T) {
+			failing := copiedInMidRun(t, func(st store.Store, versions store.Log) {
+				for _, data := range later {
+					appendTo(t, st, versions, data)
+				}
+			})
+			if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, server.ErrWentBack) {
+				t.Errorf("the backup ended with %v", err)
+			}
+		})
+	}
+}
+
+// The log goes on past the place that was read, and is trimmed, before the backup can look again.
+func TestABackupFailsIfALogGoesBackAndIsTrimmedAtOnce(t *testing.T) {
+	knownbug.Open(t, "CA2")
+	failing := copiedInMidRun(t, func(st store.Store, versions store.Log) {
+		appendTo(t, st, versions, "Wednesday")
+		end := appendTo(t, st, versions, "Thursday")
+		if err := st.Trim(t.Context(), versions, end.Number, end); err != nil {
+			t.Error(err)
+		}
+	})
+	if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, server.ErrWentBack) {
+		t.Errorf("the backup ended with %v", err)
+	}
+}
+
+// The disks go back after the last check, and so take the backup's id.
+func TestABackupFailsIfTheStoreGoesBackJustAsItEnds(t *testing.T) {
+	st, all := tuesdayOnNewDisks(t), func(store.Log) bool { return true }
+	var hasRead atomic.Bool
+	watched := readWatcher{st, func(log store.Log) { hasRead.CompareAndSwap(false, log.Kind == store.Version) }}
+	failing := lastWatcher{watched, func(log store.Log) {
+		if hasRead.Load() && strings.HasPrefix(log.Name, "witness ") {
+			st.rewound.Store(&all)
+		}
+	}}
+	if err := backup.Write(t.Context(), io.Discard, failing, nil); !errors.Is(err, server.ErrWentBack) {
+		t.Errorf("the backup ended with %v", err)
+	}
+}
+
+// A lastWatcher calls a function before each Last.
+type lastWatcher struct {
+	store.Store
+	before func(store.Log)
+}
+
+func (s lastWatcher) Last(ctx context.Context, log store.Log) (store.Record, error) {
+	s.before(log)
+	return s.Store.Last(ctx, log)
+}
+
+// A sound store fails no backup and forgets none, though another runs meanwhile and trims the witnesses, and a log that was read is trimmed.
+func TestBackupsThatOverlapAreBothWitnessed(t *testing.T) {
+	st, overlapped := tuesdayOnNewDisks(t), new(atomic.Bool)
+	busy := readWatcher{st, func(log store.Log) {
+		if log.Kind == store.Version && !overlapped.Swap(true) {
+			end := appendTo(t, st, log, "Wednesday")
+			if err := errors.Join(st.Trim(t.Context(), log, end.Number, end), backup.Write(t.Context(), io.Discard, st, nil)); err != nil {
+				t.Error(err)
+			}
+		}
+	}}
+	if err := backup.Write(t.Context(), io.Discard, busy, nil); err != nil {
+		t.Fatal(err)
+	}
+	if held := apitest.Must(server.ReadWitnesses(t.Context(), st)).Held(); len(held) != 3 {
+		t.Errorf("the store holds %v, and not Monday's and those two", held)
+	}
+}
+
+// It leaves no id, since nothing vouches for what it has read.
+func TestABackupGoesOnIfTheStoreStopsTakingWrites(t *testing.T) {
+	st, writable := tuesdayOnNewDisks(t), new(atomic.Bool)
+	writable.Store(true)
+	full := readWatcher{st, func(log store.Log) { writable.CompareAndSwap(log.Kind == store.Manuscript, false) }}
+	emptied := lastWatcher{full, func(log store.Log) { // in time for the id
+		if strings.HasPrefix(log.Name, "witness ") {
+			writable.Store(true)
+		}
+	}}
+	if err := backup.Write(t.Context(), io.Discard, lateStore{emptied, writable}, nil); err != nil {
+		t.Fatal(err)
+	}
+	if held := apitest.Must(server.ReadWitnesses(t.Context(), st)).Held(); len(held) != 1 {
+		t.Errorf("the store claims to hold %d backups, and not just Monday's", len(held))
 	}
 }
 

@@ -29,6 +29,7 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 	summary := Summary{Label: Label{rand.Text(), time.Now().UTC().Truncate(time.Second)}, Pinned: owners != nil}
 	var settings []Log
 	var witnesses server.Witnesses
+	var watch *server.Watch
 	var touched bool
 	err := step(ctx, func(ctx context.Context) (err error) {
 		if err = server.CheckUsed(ctx, st); err == nil {
@@ -37,8 +38,9 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 		if err == nil {
 			touching, cancel := context.WithTimeout(ctx, touchWithin)
 			defer cancel()
-			touched = witnesses.Touch(touching) == nil // a store that takes no writes can still be backed up
-			settings, err = readSettings(ctx, st)
+			watch = witnesses.Watch()
+			touched = watch.Check(touching) == nil // a store that takes no writes can still be backed up
+			settings, err = readSettings(ctx, watch)
 		}
 		return err
 	})
@@ -47,11 +49,11 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 	}
 	var pins *pinner
 	if summary.Pinned {
-		if pins, err = beginPinning(ctx, st, owners, summary.Label); err != nil {
+		if pins, err = beginPinning(ctx, watch, owners, summary.Label); err != nil {
 			return err
 		}
 	}
-	catalog, err := openCatalog(ctx, st)
+	catalog, err := openCatalog(ctx, watch)
 	if err != nil {
 		return err
 	}
@@ -70,9 +72,17 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 		w.frame(frameLog, setting.encode())
 	}
 	stopPadding := w.pad()
-	err = (&copier{w: w, store: st, pins: pins}).copyAll(ctx, catalog)
+	copyAll := func(ctx context.Context) error {
+		return (&copier{w: w, store: watch, pins: pins}).copyAll(ctx, catalog)
+	}
+	var checked bool
+	if touched {
+		checked, err = checkDuring(ctx, watch, copyAll)
+	} else {
+		err = copyAll(ctx)
+	}
 	if err == nil {
-		err = witness(ctx, witnesses, summary.ID, touched)
+		err = witness(ctx, witnesses, watch, summary.ID, checked)
 	}
 	if err == nil && pins != nil {
 		err = pins.finish(ctx)
@@ -86,18 +96,56 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 	return errors.Join(err, w.out.Flush())
 }
 
-// witness fails only if the backup may lack what its header says that it holds. A store that takes no more writes can still be
-// backed up; the next backup then cannot show that it holds this one. Nor may it if the witnesses were not touched at
-// the start, since the store may have gone back unseen.
-func witness(ctx context.Context, witnesses server.Witnesses, id string, touched bool) error {
-	if !touched {
+// checkDuring checks what some work reads, and reports whether all could be checked. It fails as the work does, or with server.ErrWentBack.
+func checkDuring(ctx context.Context, watch *server.Watch, work func(context.Context) error) (checked bool, err error) {
+	group, working := errgroup.WithContext(ctx)
+	done := make(chan struct{})
+	group.Go(func() error {
+		err := work(working)
+		if err == nil {
+			close(done)
+		}
+		return err
+	})
+	group.Go(func() error {
+		for isLast := false; !isLast; {
+			select {
+			case <-working.Done():
+				return working.Err()
+			case <-done:
+				isLast = true
+			case <-time.After(server.CheckEvery):
+			}
+			err := step(working, watch.Check)
+			if errors.Is(err, server.ErrWentBack) {
+				return server.ErrWentBack
+			}
+			checked = err == nil
+		}
+		return nil
+	})
+	err = group.Wait()
+	return checked, err
+}
+
+// witness fails only if the backup may lack what its header says that it holds, or its id may be on disks that lack what it has read.
+// A store that takes no writes can still be backed up. Its reads are then not checked, so it leaves no id, and the next backup cannot
+// show that it holds this one.
+func witness(ctx context.Context, witnesses server.Witnesses, watch *server.Watch, id string, checked bool) error {
+	if !checked {
 		id = ""
 	}
 	err := step(ctx, func(ctx context.Context) error { return witnesses.Add(ctx, id) })
-	if errors.Is(err, server.ErrWentBack) {
-		return server.ErrWentBack
+	if !errors.Is(err, server.ErrWentBack) {
+		if !checked {
+			return nil
+		}
+		err = step(ctx, watch.FindMarks)
 	}
-	return nil
+	if errors.Is(err, server.ErrWentBack) {
+		return server.ErrWentBack // once, and not for each group
+	}
+	return err
 }
 
 // pad sends something every few seconds. Pinning can take minutes, and a proxy would give up on a silent stream.

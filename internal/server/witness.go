@@ -13,8 +13,8 @@ import (
 
 // A disk cannot know that it is old, and each group of the store can go back in time by itself. But a group keeps its writes
 // in one order. So when a backup has read everything, it leaves its id in a log in each group, a witness. As long as every
-// witness has that id, no group has gone back to before what the backup read. It also writes to them before it reads, so as
-// to notice a group that goes back meanwhile.
+// witness has that id, no group has gone back to before what the backup read. A Watch shows that none
+// went back while it read.
 
 const (
 	witnessPrefix = "witness "
@@ -35,7 +35,7 @@ type witness struct {
 	backups []string // oldest first
 }
 
-// ErrWentBack means that the store has lost some writes since its witnesses were read.
+// ErrWentBack means that the store has lost some writes since a backup began.
 var ErrWentBack = errors.New("the store has gone back in time meanwhile")
 
 // NewWitnesses returns those of a store, unread.
@@ -71,9 +71,6 @@ func (ws Witnesses) Held() []string {
 	return held
 }
 
-// Touch writes to each witness, so that Add can tell if it has since gone back to before this call.
-func (ws Witnesses) Touch(ctx context.Context) error { return ws.Add(ctx, "") }
-
 // Add notes that the store has all that a backup has. It may be repeated.
 func (ws Witnesses) Add(ctx context.Context, id string) error {
 	return ws.each(func(w *witness) error {
@@ -85,13 +82,15 @@ func (ws Witnesses) Add(ctx context.Context, id string) error {
 	})
 }
 
-// each returns all the errors, so that none hides an ErrWentBack.
-func (ws Witnesses) each(f func(*witness) error) error {
+func (ws Witnesses) each(f func(*witness) error) error { return eachGroup(ws.all, f) }
+
+// eachGroup returns all the errors, so that none hides an ErrWentBack.
+func eachGroup[T any](all []T, f func(*T) error) error {
 	var group errgroup.Group
 	group.SetLimit(64)
-	errs := make([]error, len(ws.all))
-	for i := range ws.all {
-		group.Go(func() error { errs[i] = f(&ws.all[i]); return nil })
+	errs := make([]error, len(all))
+	for i := range all {
+		group.Go(func() error { errs[i] = f(&all[i]); return nil })
 	}
 	return errors.Join(group.Wait(), errors.Join(errs...))
 }

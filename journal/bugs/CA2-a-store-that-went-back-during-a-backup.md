@@ -5,15 +5,23 @@ So the next backup would have replaced the only copy of the version.
 
 **Cause.** [HU4](HU4-a-backup-after-a-loss-deleted-the-last-whole-one.md)'s witnesses showed only a return to before the *previous* backup, since nothing else writes to them.
 
-**Fix.** A backup writes to each witness before it reads anything, and fails if that write is gone at the end.
+**First fix.** A backup wrote to each witness before it read anything, and failed if the witness was shorter at the end. If that write failed, it left no id, so the next
+one set it aside (`TestOldDisksDoNotWitnessABackupThatCouldNotWriteAtFirst`). That missed old disks to which another backup wrote first, and disks that were copied after the write.
 
-**Test.** `TestABackupFailsIfTheStoreGoesBackWhileItRuns`, in cmd/stet.
+**Fix.** A backup reads through a `server.Watch`, which notes where each log ended. Every second, and after the last read, it writes a mark to each group and looks
+for those ends again. An end that is still there came before the mark. Marks are random, each is written only if the one before is found, and the last is looked for
+once the id is written. They have logs of their own, so that they are small.
 
-**Cost and limits.** One more write to each group, for which a backup waits up to 10 s.
+**Tests,** in cmd/stet. `TestABackupFailsIfTheStoreGoesBackWhileItRuns`, `TestABackupFailsIfTheStoreGoesBackAndAnotherBackupFollows`,
+`TestABackupFailsIfTheDisksAreCopiedAndPutBackWhileItRuns` and `TestABackupFailsIfTheStoreGoesBackJustAsItEnds`. The honest cases are in
+`TestBackupsThatOverlapAreBothWitnessed` and `TestABackupGoesOnIfTheStoreStopsTakingWrites`.
 
-**Attacked.** With full witnesses and retries. A group that went back was still missed if the first write to its witness had failed. Such a backup now leaves no id,
-so the next one sets it aside and does not replace it (`TestOldDisksDoNotWitnessABackupThatCouldNotWriteAtFirst`).
+**Cost.** A tiny write to each group every second. Each log's last record is read twice, which for a small image is all of it. A backup waits up to 10 s for its first marks,
+and fails if it cannot read its last. It leaves no id if another backup writes 1,000 marks between two of its own.
 
-**Still open,** and it breaks B21. A backup misses disks that are both copied and put back within its run, and old disks to which another backup writes first.
-`TestABackupFailsIfTheStoreGoesBackAndAnotherBackupFollows` is marked as a known bug. No fix has been tried. For the second case, the first write could leave a
-word of its own that the last looks for. The first needs a check of each log that was read.
+**Still open,** and it breaks B21. An end that has been trimmed away shows nothing, and counts as found. So a backup misses disks that are both copied and put back between two
+checks, if each log that lost something has by then grown past the old end and been trimmed. `TestABackupFailsIfALogGoesBackAndIsTrimmedAtOnce` is marked as a known bug.
+
+**Failed attempt.** Each read wrote a mark and looked for its end at once, and read the log again if that had been trimmed. That is exact, but a file that is cut
+more often than it can be read is then never copied: `TestABackupHoldsEveryEditSavedBeforeIt` ran into the minute that a step may take. Leaving no id instead would set
+aside most backups of a busy cluster. What is left to try is for the store to say with each read how far its group's log has come, and in which term.

@@ -20,7 +20,7 @@ witness goes back while it runs. `FILE.unreadable` is guarded in the same way. N
 `TestBackupsOfASoundClusterReplaceEachOther`, in cmd/stet. The first two replace a case that took only the record of backups back.
 
 **Cost.** A backup that is set aside stays until an operator deletes it. That is also so for the last one of 1.0, for one that 1,000 others have followed elsewhere,
-and for one that was made while the store took no writes. Each backup twice writes up to 27 kB to each group. Between two backups that servers of 1.0 have
+and for one that was made while the store took no writes. Each backup writes up to 27 kB to each group. Between two backups that servers of 1.0 have
 made, only the recovery's id can be compared.
 
 **Attacked.** A store that went back while a backup ran was not noticed ([CA2](CA2-a-store-that-went-back-during-a-backup.md)). By reading, replaced members and a restore of the newest
