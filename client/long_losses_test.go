@@ -1,7 +1,10 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"os"
 	"slices"
 	"strings"
@@ -287,6 +290,11 @@ func TestAnAdoptionKeepsWhatWasSavedOnOldDisks(t *testing.T) {
 
 // loseBensWordForDays has Ben join and write after the disks were copied. The log then goes far past the place at which he stands.
 func loseBensWordForDays(t *testing.T) (s *novelSite, ben *novelLaptop) {
+	s, _, ben = loseBensWordWhileAnnWorks(t)
+	return s, ben
+}
+
+func loseBensWordWhileAnnWorks(t *testing.T) (s *novelSite, ann, ben *novelLaptop) {
 	s, ann, disks := rewindableNovel(t)
 	ann.goOffline()
 	monday := disks.copy()
@@ -299,7 +307,7 @@ func loseBensWordForDays(t *testing.T) (s *novelSite, ben *novelLaptop) {
 	s.restartOn(monday)
 	s.passDays(ann)
 	s.passDays(ann)
-	return s, ben
+	return s, ann, ben
 }
 
 func TestALaptopBringsBackWhatOldDisksLostDaysAgo(t *testing.T) {
@@ -308,12 +316,28 @@ func TestALaptopBringsBackWhatOldDisksLostDaysAgo(t *testing.T) {
 	s.expectWords("Two ripe pears.", 1)
 }
 
-// A backup leaves out the terms that the ledger has forgotten.
+// withoutTerms returns a backup as release 1.0 would have made it: without the terms that ledgers have forgotten.
+func withoutTerms(b []byte) []byte {
+	const framePast, headBytes = 7, 5
+	start := bytes.IndexByte(b, '\n') + 1
+	out, rest := slices.Clone(b[:start]), b[start:]
+	var sum [sha256.Size]byte
+	for len(rest) > 0 {
+		frame := rest[:headBytes+binary.LittleEndian.Uint32(rest[1:])]
+		rest = rest[len(frame)+len(sum):]
+		if frame[0] != framePast {
+			sum = sha256.Sum256(slices.Concat(sum[:], frame))
+			out = slices.Concat(out, frame, sum[:])
+		}
+	}
+	return out
+}
+
 func TestALaptopThatMayHaveBeenForgottenKeepsACopy(t *testing.T) {
 	s, ben := loseBensWordForDays(t)
 	s.crowd()
 	s.cut()
-	s.restore(s.backUp())
+	s.restore(withoutTerms(s.backUp()))
 	ben.sync()
 	copies, err := ben.laptop.Copies()
 	check(t, err)
@@ -330,11 +354,67 @@ func TestALaptopThatMayHaveBeenForgottenBringsItsWordsBack(t *testing.T) {
 }
 
 func TestAForgottenLaptopBringsItsWordsBackAfterARestoreToo(t *testing.T) {
-	knownbug.Open(t, "HA7")
 	s, ben := loseBensWordForDays(t)
 	s.crowd()
 	s.cut()
 	s.restore(s.backUp())
+	ben.sync()
+	s.expectWords("Two ripe pears.", 1)
+}
+
+// After most restores some laptop has read further than the backup. Its state has grown from the backup's, so it has not brought Ben's place back.
+func TestAForgottenLaptopBringsItsWordsBackAfterAnAdoptionToo(t *testing.T) {
+	for name, then := range map[string]func(*novelSite, *novelLaptop){
+		"at once":             func(*novelSite, *novelLaptop) {},
+		"after a restart":     func(s *novelSite, _ *novelLaptop) { s.restartOn(s.store) },
+		"days later":          func(s *novelSite, ann *novelLaptop) { s.endRecovery(); s.passDays(ann) },
+		"and another restore": func(s *novelSite, _ *novelLaptop) { s.restore(s.backUp()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, ann, ben := loseBensWordWhileAnnWorks(t)
+			s.crowd()
+			s.cut()
+			tuesday := s.backUp()
+			ann.typeAfter("Six", " sour")
+			s.passDays(ann)
+			ann.goOffline()
+			s.restore(tuesday)
+			ann.sync()
+			then(s, ann)
+			ben.sync()
+			s.expectWords("Two ripe pears.", 1)
+			s.expectWords("Six sour dates.", 1)
+		})
+	}
+}
+
+// Nothing is lost here. Ben was retired and forgotten, and Ann has deleted his word since.
+func TestAForgottenLaptopBringsNoDeletedTextBackAfterARestore(t *testing.T) {
+	s, ann, _ := rewindableNovel(t)
+	ben := s.join("ben")
+	ben.typeAfter("Two", " ripe")
+	ben.sync()
+	ben.goOffline()
+	s.retire(ben)
+	s.crowd()
+	ann.sync()
+	ann.remove(" ripe")
+	s.passDays(ann)
+	ann.goOffline()
+	s.restore(s.backUp())
+	ben.sync()
+	s.expectText(sevenParagraphs)
+	if told := ben.told(client.FellBack); len(told) > 0 {
+		t.Errorf("Ben is told %q", told)
+	}
+}
+
+func TestAForgottenLaptopBringsItsWordsBackAfterRelease1HasDroppedTheTerms(t *testing.T) {
+	knownbug.Open(t, "HA7")
+	s, ben := loseBensWordForDays(t)
+	s.crowd()
+	s.cut()
+	s.restore(withoutTerms(s.backUp()))
 	ben.sync()
 	s.expectWords("Two ripe pears.", 1)
 }

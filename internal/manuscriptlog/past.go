@@ -11,6 +11,9 @@ import (
 type Past struct {
 	terms timeline // each cut short; see shortTerm
 	last  uint64
+
+	restored uint64 // the index up to which the last restore or loss kept the log, or 0 if that is not known
+	mixed    uint64 // no later Adopt has a state that may have parted from this log before its restore
 }
 
 // maxPast keeps a Past within one record of the store.
@@ -21,26 +24,52 @@ func shortTerm(term uint64) uint64 { return uint64(uint32(term)) }
 
 // Extend takes the Past of an archive's snapshot, which may be empty, and returns that of a later checkpoint.
 func (p Past) Extend(a Archive, checkpoint uint64) (Past, error) {
-	next := Past{last: a.Base}
-	add := func(start Position) { next.terms = append(next.terms, Position{start.Index, shortTerm(start.Term)}) }
 	if p.last == a.Base {
-		next.terms = slices.Clone(p.terms)
+		p.terms = slices.Clone(p.terms)
 	} else if ledger, _, err := a.start(); err != nil {
 		return Past{}, err
 	} else {
+		p = Past{last: a.Base, mixed: ledger.Adopted}
 		for _, start := range ledger.terms {
-			add(start)
+			p.addTerm(start)
 		}
 	}
-	err := a.Each(a.Base, checkpoint, func(e *Entry) error {
-		if next.last++; e.Kind == Term {
-			add(Position{next.last, e.Number})
-		}
-		return nil
-	})
-	next.terms = lastOf(next.terms, maxPast)
-	return next, err
+	err := a.Each(a.Base, checkpoint, p.add)
+	p.terms = lastOf(p.terms, maxPast)
+	return p, err
 }
+
+func (p *Past) addTerm(start Position) {
+	p.terms = append(p.terms, Position{start.Index, shortTerm(start.Term)})
+}
+
+func (p *Past) add(e *Entry) error {
+	p.last++
+	switch e.Kind {
+	case Term:
+		p.addTerm(Position{p.last, e.Number})
+	case Restore:
+		p.restored = e.Number
+	case Adopt:
+		from, _, err := SplitSnapshot(e.Snapshot)
+		if err != nil {
+			return err
+		}
+		if !p.leadsTo(from) {
+			p.mixed = p.last
+		}
+	}
+	return nil
+}
+
+// leadsTo reports whether a state has certainly grown from this log as it was restored, and has adopted nothing since.
+func (p Past) leadsTo(from *Ledger) bool {
+	at := from.PositionAt(p.restored)
+	return at.Term != 0 && from.Has(at) && p.Has(at) && from.Adopted <= p.restored
+}
+
+// Last returns the index up to which the log is known.
+func (p Past) Last() uint64 { return p.last }
 
 // HasForgottenTerms reports whether a Past could know more than the ledger does.
 func (l *Ledger) HasForgottenTerms() bool {
@@ -51,7 +80,11 @@ func (l *Ledger) HasForgottenTerms() bool {
 // false if the manuscript has been deleted since, or an adopted state may have brought the place back.
 func (p Past) ShowsLost(l *Ledger, at Place) bool {
 	b := l.endedBranch(at.Branch)
-	onlyOwnEntries := at.Branch == l.Branch || b != nil && max(at.Index, l.Adopted) <= b.shared
+	mixed := l.Adopted
+	if l.Adopted <= p.last {
+		mixed = min(mixed, p.mixed)
+	}
+	onlyOwnEntries := at.Branch == l.Branch || b != nil && max(at.Index, mixed) <= b.shared
 	return l.Forgets(at) && onlyOwnEntries && at.Erasures == l.Erasures && p.find(at.Position) == absent
 }
 
@@ -78,9 +111,11 @@ func (p Past) Write(w *wire.Writer) {
 		w.Uint(start.Term)
 		index = start.Index
 	}
+	w.Uint(p.restored)
+	w.Uint(p.mixed)
 }
 
-// ReadPast reads what Write wrote.
+// ReadPast reads what Write wrote, which must be the last thing in r.
 func ReadPast(r *wire.Reader) (p Past) {
 	p.last = r.Uint()
 	var index uint64
@@ -88,5 +123,9 @@ func ReadPast(r *wire.Reader) (p Past) {
 		index += r.Upto(MaxNumber)
 		return Position{index, r.Uint()}
 	})
+	p.mixed = p.last
+	if r.More() {
+		p.restored, p.mixed = r.Uint(), r.Uint()
+	}
 	return p
 }

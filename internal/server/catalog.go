@@ -125,6 +125,7 @@ type Copy struct {
 	Name    string
 	Ledger  *manuscriptlog.Ledger // where the archive ends
 	Archive manuscriptlog.Archive
+	Past    manuscriptlog.Past // up to the archive's snapshot; it may be empty
 }
 
 // CheckAttached fails with ErrErased if the manuscript's versions and images may have been cleared since it was copied.
@@ -138,7 +139,7 @@ func (c *Catalog) Read(ctx context.Context, name string) (Copy, error) {
 	if err != nil {
 		return Copy{}, err
 	}
-	whole := Copy{name, h.ledger, a}
+	whole := Copy{name, h.ledger, a, h.past}
 	if r := c.ahead(name, h); r != nil {
 		rest, err := r.tail.From(h.ledger.Index)
 		if err != nil {
@@ -158,7 +159,7 @@ func (c *Catalog) ReadRaw(ctx context.Context, name string) (Copy, error) {
 	for _, r := range records {
 		raw.Bytes(r.Data)
 	}
-	return Copy{name, manuscriptlog.NewLedger(), manuscriptlog.Archive{Snapshot: raw}}, err
+	return Copy{Name: name, Ledger: manuscriptlog.NewLedger(), Archive: manuscriptlog.Archive{Snapshot: raw}}, err
 }
 
 // Peek reads only the head of a manuscript's file, which may lag its log by some seconds.

@@ -47,7 +47,7 @@ func TestARestoreTakesALedgerThatIsLargerThanARecord(t *testing.T) {
 	ledger.Index, ledger.Window.Deleted = 3, 1 // so that it is due for a cut
 	r, err := BeginRestore(ctx, st, 1, "monday")
 	if err == nil {
-		err = r.Put(ctx, Copy{"a", ledger, manuscriptlog.Archive{Base: 3, Snapshot: []byte("a snapshot")}})
+		err = r.Put(ctx, Copy{Name: "a", Ledger: ledger, Archive: manuscriptlog.Archive{Base: 3, Snapshot: []byte("a snapshot")}})
 	}
 	if err == nil {
 		err = r.Finish(ctx)

@@ -65,7 +65,7 @@ func (r *Restore) Put(ctx context.Context, c Copy) error {
 		r.due[c.Name] = l
 		r.mu.Unlock()
 	}
-	_, err := fileOf(r.store, c.Name).write(ctx, head{}, c.Archive, c.Ledger)
+	_, err := fileOf(r.store, c.Name).write(ctx, head{extras: extras{past: c.Past}}, c.Archive, c.Ledger)
 	return err
 }
 

@@ -12,11 +12,20 @@ the laptop falls back as in HA2. If its own term had, the laptop gives no notice
 
 **Tests.** `TestALaptopThatMayHaveBeenForgottenBringsItsWordsBack`, in client. `TestALaptopWhosePlaceIsForgottenBringsNoDeletedTextBack` has the laptop that was only retired.
 
-**Cost.** About 7 stored bytes for each term, and one more pass over a window's entries in a cut. Terms that were forgotten before a cut by 1.0, or before a backup that
-is restored, stay unknown. A laptop that stands in one of those keeps a copy and says so, as before.
+**After a restore.** At first backups left the terms out, so a restore brought the bug back. A backup now has them in a frame before the manuscript's, and a restore stores them
+beside the snapshot. 1.0 passes over that frame. `TestAForgottenLaptopBringsItsWordsBackAfterARestoreToo` shows it, and `TestAForgottenLaptopBringsNoDeletedTextBackAfterARestore`
+has the laptop that was only retired.
 
-**Still open.** That laptop's saved words are then only in its copy, which breaks B20. `TestAForgottenLaptopBringsItsWordsBackAfterARestoreToo`, in client, is marked as a known bug.
-No fix has been tried. Backups could carry the terms too; those that 1.0 has dropped are gone.
+That was not enough. After any adoption the service would not say that a place was lost, since the adopted state might have had it, and most restores are followed by one.
+So the terms now also note the last adoption whose state had not certainly grown from the restored log, and only that one counts
+(`TestAForgottenLaptopBringsItsWordsBackAfterAnAdoptionToo`, and `TestOnlyAStateThatHasGrownFromTheBackupLeavesThePastUnmixed` in `internal/manuscriptlog`).
+After such an adoption the laptop still keeps a copy and says so, since the service has only the terms that the adopted ledger remembers.
+
+**Cost.** About 7 bytes for each term, in the store and in backups, and one more pass over a window's entries in a cut.
+
+**Still open,** and it breaks B20. A cut, a backup or a restore by 1.0 drops the terms. A laptop that stands in one of those keeps a copy and says so, and its saved words are only there
+(`TestALaptopThatMayHaveBeenForgottenKeepsACopy`). No fix is possible: 1.0 keeps only the ledger, which is of the same kind whether the words were lost or deleted, as the cause says.
+`TestAForgottenLaptopBringsItsWordsBackAfterRelease1HasDroppedTheTerms`, in client, is marked as a known bug.
 
 **Attacked.** The simulator with `-aged` passed new seeds: those with rollbacks from 770001 to 772500, and 500 each with restores and `-dense`.
 
