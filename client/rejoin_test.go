@@ -261,22 +261,43 @@ func TestALaptopThatHasLeftDoesNotWaitForACoEditorWhoHasLeftToo(t *testing.T) {
 	ben.expectToSync(sevenParagraphs)
 }
 
-// The same, but Ann may now only read, so her farewell adds no row. Ben waits until the recovery is ended.
-func TestALaptopThatHasLeftDoesNotWaitForACoEditorWhoHasLeftAndLostAccess(t *testing.T) {
-	knownbug.Open(t, "SX6")
-	s, ann := writtenNovel(t)
-	ben := s.join("ben")
+// loseBothLeavers is that story up to the restore, with what Ann's last leaving is.
+func loseBothLeavers(s *novelSite, ann *novelLaptop, leave func(ann *novelLaptop)) (ben *novelLaptop) {
+	ben = s.join("ben")
 	monday := s.backUp()
 	ann = ann.leaveAndRejoin("ann")
 	ann.sync()
 	ben.typeAfter("Two", " ripe")
 	ben.sync()
 	ben = ben.leaveAndRejoin("ben")
-	check(t, ann.Leave(s.Ctx), ann.laptop.Close())
+	leave(ann)
 	s.restore(monday)
 	ben.expectToWait()
-	s.open(ann.dir, client.Options{Token: s.token("ann", auth.Read)}).laptop.SetOffline(false)
-	ctx, cancel := context.WithTimeout(s.Ctx, 2*time.Second)
+	return ben
+}
+
+func TestALaptopThatHasLeftDoesNotWaitForACoEditorWhoHasLeftAndLostAccess(t *testing.T) {
+	s, ann := writtenNovel(t)
+	ben := loseBothLeavers(s, ann, func(ann *novelLaptop) { ann.leaveUntilSealed(s.token("ann", auth.Write)) })
+	s.open(ann.dir, client.Options{Token: s.Token("ann", map[string]auth.Level{"other": auth.Read})}).laptop.SetOffline(false)
+	ben.expectToSync(sevenParagraphs)
+}
+
+func TestALaptopThatHasLeftACrowdedBookDoesNotWaitForACoEditorWhoHasLeftToo(t *testing.T) {
+	s, ann := writtenNovel(t)
+	s.crowd()
+	ben := loseBothLeavers(s, ann, func(ann *novelLaptop) { check(t, ann.Leave(s.Ctx), ann.laptop.Close()) })
+	s.open(ann.dir, client.Options{Token: s.token("ann", auth.Write)}).laptop.SetOffline(false)
+	ben.expectToSync(sevenParagraphs)
+}
+
+// Release 1.0 keeps no note of its leaving, so Ann's laptop is then as good as new. Ben waits until the recovery is ended.
+func TestALaptopThatHasLeftDoesNotWaitForACoEditorWhoLeftUnderRelease1(t *testing.T) {
+	knownbug.Open(t, "SX6")
+	s, ann := writtenNovel(t)
+	ben := loseBothLeavers(s, ann, func(ann *novelLaptop) { check(t, ann.Leave(s.Ctx), ann.laptop.Close()) })
+	s.join("ann")
+	ctx, cancel := context.WithTimeout(s.Ctx, time.Second)
 	defer cancel()
 	if err := ben.WaitSynced(ctx); err != nil {
 		t.Errorf("Ben has not synced: %v; he awaits his own edits: %v", err, ben.Status().AwaitsOwnEdits)

@@ -63,13 +63,34 @@ func (o *Owner) Farewell(id, lastAsk uint64) {
 	}
 }
 
-// NoteLeaver follows Farewell, if the laptop may still write. During a recovery it lists one that joined after the backup as
+// NoteLeaver follows Farewell, if the laptop is known to have had the right to write. During a recovery it lists one that joined after the backup as
 // gone. Otherwise a co-editor who has left too could wait for it, and an adopted state could bring its pin back.
-func (o *Owner) NoteLeaver(id, lastAsk uint64) {
+//
+// In a long ledger a missing row may be a forgotten one, and adding those would push out rows that show what a log has lost. There
+// the laptop must have left at a place that this log lacks.
+func (o *Owner) NoteLeaver(id, lastAsk uint64, leftAt manuscriptlog.Place) {
 	l, leaver := o.ledger, manuscriptlog.Member{ID: id}
-	if o.Recovering() && l.Exists() && leaver.IsLaptop() && l.NeverHad(id) {
-		o.logFarewell(id, lastAsk, "(left)", 0)
+	if !o.Recovering() || !l.Exists() || !leaver.IsLaptop() || l.Find(id) >= 0 {
+		return
 	}
+	if l.NeverHad(id) || !l.Descends(leftAt) && o.hasRoomForLeaver() {
+		o.logFarewell(id, lastAsk, leaverName, 0)
+	}
+}
+
+const (
+	leaverName = "(left)"
+	maxLeavers = 128 // rows of that name, since a writer can make notes up
+)
+
+func (o *Owner) hasRoomForLeaver() bool {
+	leavers := 0
+	for i := range o.ledger.Members {
+		if o.ledger.Members[i].Name == leaverName {
+			leavers++
+		}
+	}
+	return leavers < maxLeavers && len(o.ledger.Members) < manuscriptlog.MaxMembers
 }
 
 func (o *Owner) logFarewell(id, lastAsk uint64, name string, seen uint64) {

@@ -28,3 +28,24 @@ func TestALeaversCopyKeepsItsPinAfterAnUnnoticedLoss(t *testing.T) {
 		t.Error("the copy has lost its pin")
 	}
 }
+
+func TestALongLedgerListsOnlyThoseWhoLeftInTheLostLog(t *testing.T) {
+	d := newDesk(t, 0)
+	d.join("ann")
+	for id := range uint64(130) {
+		d.logFarewell(1<<40+id, 1, "ben", 0)
+	}
+	rows, before := len(d.ledger.Members), d.ledger.Place()
+	lost := before
+	lost.Index += 1000 // beyond what this owner logs in the same term
+	d.LastRestore = Restore{ID: 7, Recovering: true}
+	if d.NoteLeaver(1<<41, 1, before); len(d.ledger.Members) != rows {
+		t.Error("one that was forgotten is listed again")
+	}
+	for id := range uint64(2 * maxLeavers) {
+		d.NoteLeaver(1<<42+id, 1, lost)
+	}
+	if added := len(d.ledger.Members) - rows; added != maxLeavers {
+		t.Errorf("%d rows were added", added)
+	}
+}

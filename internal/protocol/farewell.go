@@ -55,14 +55,19 @@ func DecodeFarewell(data []byte) (Farewell, error) {
 // A Departure says that a laptop has left a manuscript.
 type Departure struct {
 	Manuscript string
-	Key        Key    // shows that it is the laptop's own word
-	Ask        uint64 // the number of its last ask; a later one is from a copy of its disk, which has stayed
+	Key        Key                 // shows that it is the laptop's own word
+	Ask        uint64              // the number of its last ask; a later one is from a copy of its disk, which has stayed
+	At         manuscriptlog.Place // where it left, or zero
+
+	// Vouched is the cluster's word that the note has come with a token that could take a pin. Only a sealed note says so.
+	Vouched bool
 }
 
 // The first byte of a note.
 const (
 	plainNote = iota
 	sealedNote
+	vouchedNote // in place of plainNote, within a sealed one
 )
 
 // Note returns the departure as a laptop first notes it.
@@ -71,12 +76,18 @@ func (d Departure) Note() []byte {
 	w.Text(d.Manuscript)
 	w.Raw(d.Key[:])
 	w.Uint(d.Ask)
+	if d.At != (manuscriptlog.Place{}) {
+		d.At.Write(&w)
+	}
 	return w
 }
 
 // Seal returns a note that only the cluster can read. Its nonce is a MAC of its content, so no two notes share one.
 func (d Departure) Seal(clusterKey []byte) []byte {
 	aead, plain := noteCipher(clusterKey), d.Note()
+	if d.Vouched {
+		plain[0] = vouchedNote
+	}
 	nonce := noteMAC(clusterKey, plain)[:aead.NonceSize()]
 	return aead.Seal(append([]byte{sealedNote}, nonce...), nonce, plain, nil)
 }
@@ -86,12 +97,18 @@ func OpenNote(clusterKey, note []byte) (d Departure, ok bool) {
 	if aead := noteCipher(clusterKey); len(note) > aead.NonceSize() && note[0] == sealedNote {
 		nonce, sealed := note[1:][:aead.NonceSize()], note[1+aead.NonceSize():]
 		note, _ = aead.Open(nil, nonce, sealed, nil)
+		if d.Vouched = len(note) > 0 && note[0] == vouchedNote; d.Vouched {
+			note[0] = plainNote
+		}
 	}
 	r := wire.Reader{Rest: note}
 	r.Require(r.Byte() == plainNote)
 	d.Manuscript = r.Text()
 	copy(d.Key[:], r.Raw(len(d.Key)))
 	d.Ask = r.Upto(manuscriptlog.MaxNumber)
+	if r.More() {
+		d.At = manuscriptlog.ReadPlace(&r)
+	}
 	return d, r.Done() == nil && CheckName(d.Manuscript) == nil
 }
 

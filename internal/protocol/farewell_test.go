@@ -26,3 +26,16 @@ func TestOnlyItsClusterCanReadOrMakeASealedNote(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASealedNoteIsVouchedFor(t *testing.T) {
+	key, d := []byte("the cluster's key"), Departure{Manuscript: "novel", Key: Key{7}, Ask: 3, Vouched: true}
+	d.At.Index = 9
+	if got, ok := OpenNote(key, d.Seal(key)); !ok || got != d {
+		t.Errorf("it opens as %+v", got)
+	}
+	for _, forged := range [][]byte{d.Note(), append([]byte{vouchedNote}, d.Note()[1:]...)} {
+		if got, _ := OpenNote(key, forged); got.Vouched {
+			t.Errorf("%q vouches for itself", forged)
+		}
+	}
+}

@@ -42,7 +42,7 @@ type farewells struct {
 
 // Departure returns what the laptop must remember once it has left. It is not ok before that, or if it never took a pin.
 func (m *Manuscript) Departure(name string) (_ protocol.Departure, ok bool) {
-	return protocol.Departure{Manuscript: name, Key: m.key, Ask: m.asks}, m.phase == left && m.isWriter()
+	return protocol.Departure{Manuscript: name, Key: m.key, Ask: m.asks, At: m.state.Ledger.Place()}, m.phase == left && m.isWriter()
 }
 
 // Farewells returns the laptop's notes of the manuscripts that it has left. A host stores them with each removal, and whenever

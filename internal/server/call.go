@@ -55,7 +55,8 @@ type call struct {
 	op     Op
 	id     uint64
 	ask    uint64 // of a Farewell
-	writer bool   // its laptop's token may still take a pin
+	writer bool   // its note is Vouched
+	leftAt manuscriptlog.Place
 	done   bool
 	seal   uint64 // it waits until a cut at this index or later is sealed
 	early  bool   // it has not been carried out, and will be after that wait
@@ -151,7 +152,7 @@ func (m *manuscript) call(c call) {
 		c.done = m.owner.EndRecovery()
 	case c.op == Farewell:
 		if m.owner.Farewell(c.id, c.ask); c.writer {
-			m.owner.NoteLeaver(c.id, c.ask)
+			m.owner.NoteLeaver(c.id, c.ask, c.leftAt)
 		}
 		c.done = m.owner.Recovering()
 	case !l.Exists():

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/owner"
 	"github.com/stetsync/stet/internal/protocol"
 	"github.com/stetsync/stet/internal/wire"
@@ -110,6 +111,9 @@ func (l *downlink) handle(kind byte, number uint64, data []byte) {
 		m := p.manuscript(r.Text())
 		if r.More() {
 			c.ask, c.writer = r.Uint(), r.More() && r.Bool()
+		}
+		if r.More() {
+			c.leftAt = manuscriptlog.ReadPlace(r)
 		}
 		m.call(c)
 	case s == nil:

@@ -10,7 +10,8 @@ import (
 )
 
 // This file is the relay's part in a protocol.Farewell. The note's key is all the authority that releasing a pin needs, since
-// whoever has left a manuscript has often lost access to it too.
+// whoever has left a manuscript has often lost access to it too. Adding a row needs more: a token that may take a pin, or a
+// note that was sealed under one.
 
 // costOfFarewell is for the manuscript that an owner may have to take up.
 const costOfFarewell = 10 * costOfOpen
@@ -40,6 +41,7 @@ func (l *laptop) handleFarewell(data []byte) {
 		d, ok := protocol.OpenNote(setting.Key, f.Note)
 		isFirst := ok && slices.Equal(f.Note, d.Note()) // it follows the Leave itself
 		if ok {
+			d.Vouched = d.Vouched || claims.Level(d.Manuscript) >= auth.Comment
 			f.Note = d.Seal(setting.Key)
 		}
 		if !ok || isFirst && setting.ID == 0 {
@@ -47,14 +49,14 @@ func (l *laptop) handleFarewell(data []byte) {
 			return
 		}
 		request := callOf(d.Manuscript, Farewell, d.Key.ID())
-		isWriter := claims.Level(d.Manuscript) >= auth.Comment
 		request.Uint(d.Ask)
-		request.Bool(isWriter)
+		request.Bool(d.Vouched)
+		d.At.Write(&request)
 		s.send(d.Manuscript, request, func(r Report, err error) {
 			if mayComeBack := r.Done; err != nil || mayComeBack && !setting.Open(now) {
 				return
 			}
-			if isWriter && r.Done && r.Ledger.NeverHad(d.Key.ID()) {
+			if d.Vouched && r.Done && r.Ledger.NeverHad(d.Key.ID()) {
 				f.Note = nil // it must be sent again: the manuscript was not there, and a farewell makes none
 			}
 			answer()

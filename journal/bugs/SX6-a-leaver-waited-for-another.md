@@ -16,6 +16,17 @@ the farewell (`-disaster restore`, seed 6594). It now looks for the row.
 
 **Cost.** Two entries for each such leaver. Up to 17 calls in 14 days for a note whose manuscript stays absent.
 
-**What is left.** The laptop still waits, as for an absent co-editor, if that one has lost its access or is of 1.0, or if the ledger has 128 rows or more. There a missing row
-may be a forgotten one, and adding those would push out rows that show what a log has lost. Nothing is lost, and ending the recovery ends the wait.
-This is still open, and breaks D51. `TestALaptopThatHasLeftDoesNotWaitForACoEditorWhoHasLeftAndLostAccess`, in `client`, is marked as a known bug.
+**Lost access.** A note that the server seals under a token that may write or comment now says so, and is as good as such a token from then on
+(`TestALaptopThatHasLeftDoesNotWaitForACoEditorWhoHasLeftAndLostAccess`, and `TestOnlyASealedNoteIsVouchedFor` in `internal/protocol`). So a former writer who has hoarded notes can add
+up to 128 gone rows to a manuscript during a recovery, and learn whether it is there yet. They can read and change no text.
+
+**Long ledgers.** With 128 rows or more, a missing row may be a forgotten one, and adding those would push out rows that show what a log has lost. So a note now has the place at which
+its laptop left, about 15 bytes, and gets a row if the log lacks that place (`TestALaptopThatHasLeftACrowdedBookDoesNotWaitForACoEditorWhoHasLeftToo`, and
+`TestALongLedgerListsOnlyThoseWhoLeftInTheLostLog` in `internal/owner`).
+
+**What is left.** The laptop still waits, as for an absent co-editor, in three cases. Nothing is lost, and ending the recovery ends the wait. This is still open, and breaks D51.
+
+- The co-editor is of 1.0, and keeps no note. The service then hears just what it would if that laptop were away with the edits, so no fix is possible.
+  `TestALaptopThatHasLeftDoesNotWaitForACoEditorWhoLeftUnderRelease1`, in `client`, is marked as a known bug.
+- It went offline in the round trip between its Leave and the sealing of its note, and has lost its access since. Anybody with a token could make that note up.
+- The ledger already has 128 rows that notes have added. Notes can be made up, so there must be some bound.

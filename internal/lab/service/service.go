@@ -146,7 +146,7 @@ func (s *Service) Retire(id uint64) {
 // Farewell takes the word of a laptop that has left.
 func (s *Service) Farewell(d protocol.Departure) {
 	s.owner.Farewell(d.Key.ID(), d.Ask)
-	s.owner.NoteLeaver(d.Key.ID(), d.Ask)
+	s.owner.NoteLeaver(d.Key.ID(), d.Ask, d.At)
 	s.Commit()
 }
 
