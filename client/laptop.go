@@ -34,6 +34,13 @@ import (
 )
 
 // Options configure a laptop. With none it works offline.
+//
+// InOrder, TLS and Offline are off by default. No gain of theirs was measured, and only TLS has a journal entry
+// (journal/faults.md).
+//   - InOrder lets a laptop prefer a near server. It is off so that laptops spread out. Set it if you spread them yourself.
+//   - TLS keeps tokens and text private. It is off because a server has none by default. Beyond loopback, set it or give
+//     https URLs.
+//   - Offline keeps the laptop from dialing. It is off because nothing syncs then. Set it if the user chose to work offline.
 type Options struct {
 	Servers []string    // as HOST:PORT or URLs; any of a cluster's will do, and the laptop moves between them
 	InOrder bool        // try them from the first on; otherwise the order is random, so that laptops spread out
@@ -47,16 +54,22 @@ type Options struct {
 	Renew func(context.Context) (token string, err error)
 
 	// ReadOnly says which manuscripts are only read. The service keeps no history for a reader's sake.
+	// It is off because a reader cannot edit. Set it for viewers and exports. It saves a pin, and the first absent one
+	// cost a full-size book about 90 kB (journal/settled-or-pinned.md).
 	ReadOnly func(manuscript string) bool
 
 	// PinExpiry, if set, lets the service stop keeping history for this laptop's sake after so long a silence, in a
 	// manuscript that it has only looked at. The first edit, or [Manuscript.KeepOffline], makes its pin permanent.
 	// Edits that are made after a pin has expired are merged by paragraphs, which is less exact.
+	// That is why it is off. Set it where many people only look: without it, 40 visitors who typed nothing took a book
+	// from 190 to 574 kB for good. See journal/expiring-pins.md.
 	PinExpiry time.Duration
 
 	// MarkLimit, if set, is the most comments that Delta and Watch show on one character, and the most other marks.
 	// [text.UsualMarkLimit] suits a display. Without it they are exact, until one of them would list ten million marks;
 	// from then on that limit applies. See [Status.MarksHidden]. Syncing, Text and Marks are exact and cheap either way.
+	// It is off because a limit gives a program that compares readings a wrong answer. Set it for a display, where it
+	// keeps nested comments cheap. That gain was not measured. See journal/bugs/EN3-long-comments-stop-exports.md.
 	MarkLimit int
 
 	// Hooks is called as each manuscript is opened.

@@ -16,10 +16,15 @@ const UsualMarkLimit = 64
 // LimitMarks is for display. It bounds what Delta, Range and patches show on any one character: the first n comments,
 // the first n other marks that have a name, and the first n that have none, in order of type and name. The others stay in
 // the document, and show when there is room. Set it before reading or watching. It may be at most 254; 0 means no limit.
+// There is none by default, since a limit gives a program that compares readings a wrong answer. Set one where a
+// co-editor could nest thousands of comments. The gain was not measured. See
+// journal/bugs/EN3-long-comments-stop-exports.md.
 func (d *Doc) LimitMarks(n int) { d.markLimit, d.fewerComments = clampLimit(n), 0 }
 
 // LimitMarksIfCrowded lets a document that has no limit take UsualMarkLimit, once one reading or patch has listed as many
 // marks as make an ExactReader give up. So it is exact for every honest text, and no co-editor can exhaust its memory.
+// It is off so that a bare document always reads exactly. Call it for a text that others write, as the Go client does:
+// 3,000 long comments could exhaust a laptop without it. See journal/bugs/EN3-long-comments-stop-exports.md.
 func (d *Doc) LimitMarksIfCrowded() { d.limitIfCrowded = true }
 
 // Unlimited is Delta without any limit, whatever that costs.

@@ -69,6 +69,8 @@ await build({
 cpSync("../LICENSE", "LICENSE");
 writeFileSync("lib/THIRD-PARTY-LICENSES", thirdPartyLicenses());
 
+// STET_DEBUG leaves the editor unminified, and the symbols in stet.wasm above. It is off because the files are then
+// larger. Set it to debug or profile. Neither gain nor cost was measured, and no journal entry or guide covers it.
 const inMemory = { ...common, outdir: "static/app", write: false, minify: !process.env.STET_DEBUG };
 const editor = await build({ ...inMemory, entryPoints: ["editor/main.tsx"], loader: { ".woff2": "file" } });
 const files = new Map(editor.outputFiles.map((file) => [basename(file.path), file.contents]));

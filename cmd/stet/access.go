@@ -46,6 +46,9 @@ func init() {
 				r.base(), s.Token, url.QueryEscape(args[0]), s.Level, s.Expires.Local().Format(time.DateTime), s.ID)
 		})
 	})
+	// --comment and --write let a guest take part; the gain was not measured. They are off because anybody who has the
+	// link gets that access. Turn one on for a guest who needs it. No journal entry covers the default; see
+	// docs/access.md.
 	share.Flags().BoolVar(&comment, "comment", false, "allow commenting, not only reading")
 	share.Flags().BoolVar(&write, "write", false, "allow editing, not only reading")
 	share.Flags().DurationVar(&ttl, "ttl", 30*24*time.Hour, "how long the link lasts")
@@ -87,6 +90,9 @@ func init() {
 	})
 	revoke.Flags().StringVar(&what.ID, "id", "", "a token's id, the token itself, or a link that has it")
 	revoke.Flags().StringVar(&what.Subject, "subject", "", "whose tokens to withdraw")
+	// --exact spares the subject a minute without a working token. It is off because an old token from a fast clock can
+	// then escape. Turn it on if you renew the token at once, and trust the minters' clocks. Nothing more was measured.
+	// See journal/bugs/AX1-fast-clock.md.
 	revoke.Flags().BoolVar(&exact, "exact", false, "trust the minters' clocks, so that the subject's next token works at once")
 	revoke.Flags().BoolVar(&listed, "list", false, "show what has been withdrawn")
 	revoke.MarkFlagsOneRequired("id", "subject", "list")

@@ -109,11 +109,23 @@ func init() {
 	}, o.run)
 	o.stores.register(cmd)
 	f := cmd.Flags()
+	// --stores makes a backup while no server runs; the gain was not measured. It is off because without pins a restore
+	// is not exact for laptops that are ahead. Use it when the servers are stopped. See journal/backup-pins.md.
 	f.Lookup("stores").Usage = "read the store directly, at these nodes, which needs no server but takes no pins"
+	// --no-pins makes an extra copy without taking the pins from the regular series. It is off because only a backup
+	// with pins restores exactly: in a test without them, 2 of 10 manuscripts adopted a state. Turn it on for any copy
+	// outside that series. The gain was not measured. See journal/backup-pins.md.
 	f.BoolVar(&o.noPins, "no-pins", false, "leave the pins with the newest backup")
 	f.StringVar(&o.confirm, "confirm", "", "make no backup: say that the one with this id, which was written to -, is now stored")
+	// --encrypt-to keeps a backup from whoever can read its destination. It is off because it needs your key, without
+	// which nothing can be restored. Turn it on unless the destination is as private as the cluster. Neither gain nor
+	// cost was measured. See docs/operating.md; the journal has only journal/bugs/FI27-empty-backup-key.md.
 	f.StringSliceVar(&o.publicKeys, "encrypt-to", nil, "public keys from \"stet backup-key\" or age-keygen")
+	// --every makes backups without a scheduler. It is off because the command then never ends. Turn it on under a
+	// supervisor, with a token that outlasts it. The gain was not measured. See journal/adoption.md.
 	f.DurationVar(&o.every, "every", 0, "keep running, and make a backup whenever the newest is this old")
+	// --keep and --keep-weekly bound the room that a series takes; the gain was not measured. They are off because they
+	// delete backups. Turn them on for a scheduled series. No journal entry covers the choice; see docs/operating.md.
 	f.IntVar(&o.keep.Last, "keep", 0, "delete all but so many of the newest backups (default: delete none)")
 	f.IntVar(&o.keep.Weekly, "keep-weekly", 0, "also keep the last backup of each of so many weeks")
 

@@ -60,6 +60,9 @@ func init() {
 		return r.describe(http.MethodPost, manuscriptPath(args[0])+"/cut")
 	})
 
+	// --all also clears up after a hostile commenter who wrote threads, or whose threads are too heavy to read. It is
+	// off because it takes honest comments off too. Turn it on if the plain command is not enough. The gain was not
+	// measured. See journal/bugs/KN1-a-commenter-freezes-a-book.md and docs/operating.md.
 	var all bool
 	remoteCommand(&cobra.Command{
 		Use:   "uncomment NAME",

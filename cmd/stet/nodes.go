@@ -79,6 +79,8 @@ func nodesCommand(cmd *cobra.Command, change func(context.Context, *raftstore.Cl
 	var wait, asJSON bool
 	stores.register(cmd)
 	cmd.MarkFlagRequired("stores")
+	// --wait tells when a change of nodes is complete. It is off because that takes as long as the copying. Turn it on
+	// before you stop a removed node. The gain was not measured; one removal took 4 s (journal/fresh-reader.md).
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait until every node is ready and has exactly its share")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

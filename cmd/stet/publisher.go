@@ -27,16 +27,24 @@ type publisherOptions struct {
 }
 
 func (p *publisherOptions) registerRelay(f *pflag.FlagSet) {
+	// The --oidc flags let people sign in with the publisher's own accounts; the gain was not measured. They are off
+	// because they need your provider. Set --oidc-issuer if you have one, and --oidc-client-id for "Sign in" in the
+	// editor. See journal/publishers-systems.md.
 	f.StringVar(&p.oidc.Issuer, "oidc-issuer", "", "accept tokens from this OpenID Connect provider")
 	f.StringVar(&p.oidc.Audience, "oidc-audience", "", "the audience that those tokens must have (default: --oidc-client-id)")
 	f.StringVar(&p.oidc.ClientID, "oidc-client-id", "", "the public client as which the editor signs in")
 	f.StringVar(&p.oidc.Scope, "oidc-scope", "openid profile offline_access", "the scopes that the editor asks for")
 	f.StringToStringVar(&p.oidc.Params, "oidc-param", nil, "more parameters for the editor's sign-in, such as resource=URI")
+	// --access-hook lets your backend grant and withdraw access, so that tokens need list no grants. It is off because
+	// it needs that backend. Turn it on if permissions live there. The gain was not measured. With both hooks the nodes
+	// used 5 to 8% more at the peak (journal/scaling.md). See journal/publishers-systems.md.
 	f.StringVar(&p.accessHook, "access-hook", "", "the URL to ask what the holder of a token without grants may do")
 	f.DurationVar(&p.accessTTL, "access-ttl", hooks.DefaultTTL, "the longest time for which an answer of the access hook is used")
 }
 
 func (p *publisherOptions) registerOwner(f *pflag.FlagSet) {
+	// --webhook saves your systems from polling for changes. It is off because it needs a receiver. Turn it on if they
+	// act on changes. The gain was not measured; for the cost see --access-hook. See journal/publishers-systems.md.
 	f.StringVar(&p.webhook, "webhook", "", "the URL to tell of changed manuscripts; give it to every store node")
 	f.DurationVar(&p.webhookEvery, "webhook-every", hooks.DefaultEvery, "how long a manuscript's changes are gathered into one webhook")
 }

@@ -88,6 +88,9 @@ func init() {
 	f.DurationVar(&o.recovery, "recovery", backup.DefaultRecovery, "how long to wait for laptops; 0 if the backup lacks nothing")
 	f.StringVar(&o.dir, "data", "", "a new directory for \"stet serve\"")
 	f.IntVar(&o.partitions, "partitions", 0, "with --data, how many it is to have (default: 4)")
+	// --revocations keeps tokens that were revoked since the backup from working again; the gain was not measured. It
+	// is off because it needs an old server's log. Give it whenever you have one. See
+	// journal/bugs/AC18-restore-undoes-revocations.md.
 	f.StringArrayVar(&o.revocations, "revocations", nil, "a server's log, or the output of \"stet revoke --list --json\": repeat the revocations in it (may be given several times)")
 	f.BoolVar(&o.check, "check", false, "restore nothing: only verify the backup and replay each manuscript")
 	f.BoolVar(&o.json, "json", false, "print JSON")

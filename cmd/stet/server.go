@@ -44,6 +44,9 @@ type serverOptions struct {
 
 func (o *serverOptions) registerRelay(f *pflag.FlagSet) {
 	f.StringVar(&o.listen, "listen", "127.0.0.1:7380", "host:port for laptops, the editor, the API and the metrics")
+	// TLS keeps tokens and text private on the network. It is off because it needs your certificate. Turn it on unless
+	// the server is on loopback or behind a proxy that ends TLS. A core does about 1,000 handshakes a second with
+	// ECDSA, and 300 with RSA (docs/operating.md); the cost for each edit was not measured. See journal/faults.md.
 	f.StringVar(&o.cert, "tls-cert", "", "a PEM certificate, to serve with TLS")
 	f.StringVar(&o.key, "tls-key", "", "its PEM key")
 	f.DurationVar(&o.WriteInterval, "write-interval", server.DefaultWriteInterval, "the time between writes to a laptop that gets many edits; longer costs less")
@@ -55,11 +58,16 @@ func (o *serverOptions) registerOwner(f *pflag.FlagSet) {
 	f.StringVar(&o.policy, "compaction", "pinned", "which old cuts to honour: pinned, settled or off")
 	f.DurationVar(&o.EraseWithin, "erase-within", server.DefaultEraseWithin, "how long deleted text may stay stored")
 	f.DurationVar(&o.Settle, "settle", server.DefaultSettle, "cut a manuscript that has been quiet this long, if that frees anything")
+	// --pin-limit frees what absent laptops keep stored: a full-size book took 169 kB with none, and 811 kB with 10
+	// (journal/settled-or-pinned.md). The flag's own gain was not measured. It is off because a laptop without its pin
+	// no longer merges exactly. Turn it on if laptops that never return add up. See journal/expiring-pins.md.
 	f.DurationVar(&o.PinLimit, "pin-limit", 0, "release any laptop's pin after this long a silence, so that its edits take the fallback (default: never)")
 	f.Float64Var(&o.CutShare, "cut-share", server.DefaultCutShare, "cut a busy manuscript when that frees this share of its snapshot")
 	f.IntVar(&o.CutMin, "cut-min", server.DefaultCutMin, "and at least this many bytes")
 	f.UintVar(&o.cutMemoryMiB, "cut-memory-mib", 0, "what cuts may take together; one that needs more waits, and is reported; the API loads no text that needs more (default: two thirds of the memory)")
 	f.DurationVar(&o.Linger, "linger", server.DefaultLinger, "the least time between a partition's commits; up to three times that while they are small")
+	// --log-cuts shows for each manuscript what the metrics only sum up. It is off because it logs every cut. Turn it
+	// on to study what compaction keeps. Neither gain nor cost was measured. See journal/roots.md.
 	f.BoolVar(&o.LogCuts, "log-cuts", false, "log what each cut keeps")
 	o.publisher.registerOwner(f)
 }
@@ -68,6 +76,9 @@ func (o *serverOptions) registerShared(f *pflag.FlagSet) {
 	f.DurationVar(&o.KeepVersions, "keep-versions", versions.DefaultLifetime, "how long to keep automatic versions, and the deleted text in them; 0 makes none")
 	o.publisher.registerShared(f)
 	registerLimits(f, &o.Limits)
+	// --profile shows where a node spends time and memory. It is off because it asks for no token. Turn it on to
+	// measure on a private network, as bench/machine.sh does. Neither gain nor cost was measured, and no journal entry
+	// or guide covers it.
 	f.BoolVar(&o.profile, "profile", false, "serve /debug/pprof, to anybody")
 }
 

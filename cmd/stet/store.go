@@ -75,8 +75,16 @@ func init() {
 	f.StringVar(&o.node.Listen, "listen", "", "host or host:port to listen on (default: this node's own)")
 	f.StringVar(&o.secretFile, "secret-file", "", "the cluster's secret")
 	f.DurationVar(&o.node.Sweep, "sweep", 0, "how long discarded data may stay on the disk (default: a quarter of --erase-within, at most 5m)")
+	// --http lets monitoring and readiness probes see the node; the gain was not measured. It is off because each node
+	// needs a port of its own for it, which asks for no token. Turn it on in production, on a private network. No
+	// journal entry covers it; see docs/operating.md.
 	f.StringVar(&o.http, "http", "", "host:port for /healthz, /readyz and /metrics (default: none)")
+	// --trust-disk ends an outage in which this node waits for a peer that is gone; the gain was not measured. It is
+	// off because an old disk then loses saved edits, as TestTrustDisk shows. Turn it on for one start, and only if the
+	// peer cannot be brought back, even empty. See journal/old-disk-guard.md and journal/raft-store.md.
 	f.BoolVar(&o.node.TrustDisk, "trust-disk", false, "start though a peer is unreachable, and begin a recovery, as saved edits are lost if this disk is old or empty")
+	// --verbose shows what the storage engine does. It is off to keep the log short. Turn it on to look into trouble
+	// with a disk. Nothing was measured, and no journal entry or guide covers it.
 	f.BoolVar(&o.verbose, "verbose", false, "log Pebble's messages too")
 	cmd.MarkFlagRequired("data")
 	cmd.MarkFlagRequired("secret-file")

@@ -59,6 +59,9 @@ func init() {
 	f.StringVar(&secretFile, "secret-file", "", "the cluster's secret")
 	f.StringVar(&subject, "subject", "", "who the token is for")
 	f.StringVar(&name, "name", "", "the name on their cursor and comments (default: the subject)")
+	// --ask-hook makes a token whose access can change without a new one; the gain was not measured. It is off because
+	// such a token allows nothing without --access-hook. Turn it on if the servers have that. See
+	// journal/publishers-systems.md.
 	f.BoolVar(&askHook, "ask-hook", false, "grant nothing, and have the servers' --access-hook decide")
 	f.DurationVar(&ttl, "ttl", 24*time.Hour, "how long the token lasts")
 	for level := auth.Read; level <= auth.Admin; level++ {

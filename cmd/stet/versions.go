@@ -32,6 +32,9 @@ func init() {
 		return cmd
 	}
 
+	// --stored-only lists the versions of a stuck manuscript, since it reads no edits; the gain was not measured. It is
+	// off because it misses the versions since the last cut. Turn it on before a discard. No journal entry covers it;
+	// see docs/operating.md.
 	var storedOnly bool
 	add(&cobra.Command{
 		Use:   "list NAME",
@@ -85,8 +88,13 @@ func init() {
 		return restoreVersion(r, args[0], args[1], passage, discard)
 	})
 	restore.Flags().StringVar(&passage, "passage", "", "only the characters FROM-TO of the version, as \"stet versions diff\" shows them")
+	// --discard frees a stuck manuscript, since it never loads the text; the gain was not measured. It is off because
+	// the present text is lost. Turn it on only for a stuck manuscript. See journal/limits.md.
 	restore.Flags().BoolVar(&discard, "discard", false, "for a stuck manuscript: throw the present text away unread, keeping no version of it")
 
+	// --all rids the disks of deleted text, whichever version has it; the gain was not measured. It is off because
+	// named versions go too, for good. Turn it on when some text must go. See journal/versions.md and
+	// docs/operating.md.
 	var all bool
 	add(&cobra.Command{
 		Use:   "erase NAME (VERSION | --all)",

@@ -122,8 +122,12 @@ func (o *loadFlags) clusterFlags(f *pflag.FlagSet) {
 	f.StringSliceVar(&o.Cluster.Servers, "servers", nil, "host:port or URL of each editing server")
 	f.StringVar(&o.Cluster.Token, "token", "", "a token that may write every manuscript (default: $STET_TOKEN)")
 	f.StringVar(&o.Cluster.SecretFile, "secret-file", "", "the cluster's secret, to give each laptop a subject of its own; without it, use an operator's token")
+	// --ask-hook puts the access hook under load. It is off because it needs servers with --access-hook. Turn it on to
+	// measure that: with both hooks the nodes used 5 to 8% more at the peak. See journal/scaling.md.
 	f.BoolVar(&o.AskHook, "ask-hook", false, "with the secret, give the laptops tokens without grants; see stetlab backend")
 	f.StringSliceVar(&o.storeMetrics, "store-http", nil, "host:port of each store node's metrics")
+	// --tls-ca includes the cost of TLS in a run. It is off because servers have none by default. Turn it on if they
+	// have --tls-cert. The peak was measured without it (journal/results/performance.md).
 	f.StringVar(&o.caFile, "tls-ca", "", "use TLS, and trust the certificates in this file")
 	f.StringVar(&o.Dir, "data", "", "where the laptops' disks go, until the run ends (default: the temporary directory)")
 	f.DurationVar(&o.Patience, "patience", 2*time.Minute, "how long to wait for a laptop that makes no progress")

@@ -29,12 +29,17 @@ server:
 
 # The servers speak plain HTTP, and the ingress ends TLS. It must pass WebSockets, %2F in paths and bodies of 128 MiB.
 ingress:
+  # The ingress lets laptops reach the servers from outside. It is off because it needs your host name. Set that, and
+  # tlsSecretName for HTTPS, unless you expose the servers another way. It was never run on Kubernetes, so nothing was
+  # measured. See deploy/README.md; journal/adoption.md has the chart, but not this choice.
   host: "" # none is made without it
   className: ""
   tlsSecretName: ""
   annotations: {}
 
 backup:
+  # Backups outlast the loss of every disk. They are off because they need your destination. Turn them on for any text
+  # that matters. The chart's job was not measured. See journal/adoption.md and journal/backup.md.
   to: "" # s3://BUCKET/PREFIX, or /backups/ with a claimName; none are made without it
   encryptTo: "" # what `stet backup-key` prints
   schedule: "0 3 * * *"

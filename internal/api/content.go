@@ -49,6 +49,10 @@ func (a *API) export(r *request) error {
 	if err != nil {
 		return err
 	}
+	// "with_version" keeps the exported text, so that an import of the edited file can be merged with newer work. It is
+	// off because it stores a version, and the export fails if it cannot. Turn it on for a file that will come back, as
+	// stet export does. The gain was not measured. See journal/imports-and-files.md and
+	// journal/bugs/LI3-an-export-lacked-its-version.md.
 	return a.sendFile(r, needs{versions: r.flag("with_version")}, func() ([]byte, error) {
 		v, err := a.newVirtualLaptop(r, replica.Options{ReadOnly: true})
 		if err != nil {

@@ -110,6 +110,8 @@ func (a *API) importBody(r *request, format *convert.Format, body []byte) error 
 
 // parseUpload makes every check that does not need the manuscript, so that a bad body creates nothing.
 func (r *request) parseUpload(format converter, body []byte) (u upload, err error) {
+	// "force" lets through an import that looks like a mistake; the gain was not measured. It is off because an empty
+	// or cut body would delete text. Turn it on when you mean that. See journal/imports-and-files.md.
 	u = upload{format: format, force: r.flag("force")}
 	var blank bool
 	if u.Document, blank, err = format.Parse(body); err != nil {
@@ -198,6 +200,9 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 			return result, err
 		}
 	}
+	// "with_version" keeps the body, so that the same file can be edited further and merged again. It is off because it
+	// costs one more version. Turn it on if the file will come back, and names no version; for the others it is
+	// implied. The gain was not measured. See journal/bugs/BI4-edited-further-without-with-version.md.
 	if r.flag("with_version") || len(p.patch) > 0 && u.Version != "" && !p.replaces { // see earlierBodies
 		if err := a.keepBase(ctx, r, p.body, v.Ledger(), u.Document); err != nil {
 			return result, err

@@ -156,6 +156,9 @@ func (a *API) uncomment(r *request) error {
 
 func (a *API) unwantedComments(ctx context.Context, r *request, doc *text.Doc) ([]text.Marked, error) {
 	wanted := map[string]bool{}
+	// "all" needs no reading of the threads, and clears up after a hostile commenter who wrote some. It is off because
+	// it takes honest comments off too. Turn it on if the plain call is not enough. The gain was not measured. See
+	// journal/bugs/KN1-a-commenter-freezes-a-book.md and docs/operating.md.
 	if !r.flag("all") {
 		if !r.mayUseThreads(auth.Read) {
 			return nil, fail(http.StatusForbidden, "the token may not read %q, so it cannot tell which comments have a thread", r.name+comments)

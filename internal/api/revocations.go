@@ -269,6 +269,10 @@ func (a *API) revoke(r *request) error {
 		return fail(http.StatusBadRequest, "that is a token or a link, so nothing was revoked; give the token's id (jti), which `stet revoke --id LINK` finds")
 	}
 	body.Time, body.Amends = time.Now().UTC().Truncate(time.Second), false
+	// "ahead" also catches an unused token from a clock that is up to a minute fast. It is off because it refuses the
+	// subject's tokens of the next minute, and backends written for 1.0 renew at once: as the default it failed four
+	// tests. Turn it on if the subject can wait a minute. The gain was not measured. See
+	// journal/bugs/AX1-fast-clock.md.
 	if body.Subject != "" && r.flag("ahead") { // as far as a minter's clock can be, if its tokens work at all
 		body.Time = body.Time.Add(auth.MaxLead)
 	}

@@ -58,6 +58,8 @@ type Restoring struct {
 	To   *int `json:"to,omitempty"`
 
 	// Discard throws the present text away unread, for a manuscript that is stuck. It needs admin access.
+	// It is off because that text is lost, so set it for nothing else. The gain was not measured. See
+	// journal/limits.md.
 	Discard bool `json:"discard,omitempty"`
 }
 
@@ -217,6 +219,9 @@ func (a *API) storedHistory(ctx context.Context, r *request) (h history, err err
 
 func (a *API) listVersions(r *request) (err error) {
 	var h history
+	// "stored_only" lists the versions of a stuck manuscript, since it reads no edits; the gain was not measured. It is
+	// off because it misses the versions since the last cut. Turn it on before a discard. No journal entry covers it;
+	// see docs/operating.md.
 	if r.flag("stored_only") {
 		h, err = a.storedHistory(r.ctx, r)
 	} else {

@@ -3,6 +3,9 @@
 //
 //	if flaw.Planted(flaw.EarlyTrim) { ... }  // in the code
 //	defer flaw.Plant(t, flaw.EarlyTrim)()    // in a test
+//
+// The tag is off so that no flawed code is in a shipped binary. Turn it on only for tests, which skip their flaws without
+// it. Its cost was not measured. See journal/one-rig.md.
 package flaw
 
 // A Flaw is one rule switched off.

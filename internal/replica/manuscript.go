@@ -37,6 +37,7 @@ import (
 )
 
 // Options configure a Manuscript. Only Random is required. The hooks must not call back into the manuscript.
+// ReadOnly, MarkLimit and PinExpiry are off by default; client.Options says why, and what they gain.
 type Options struct {
 	Random   func() uint64 // never the same sequence twice, not even from a restored backup
 	Name     string        // shown to operators
@@ -52,6 +53,8 @@ type Options struct {
 
 	// NoFallback is for a host that can make its edits again. Edits that no longer fit the log then stay unsent, and
 	// Status has a Refusal.
+	// It is off because a person's edits cannot be made again. An import sets it, so that one which was overtaken adds
+	// nothing twice. The gain was not measured. See journal/imports-take-turns.md.
 	NoFallback bool
 
 	// Errand is for a laptop that runs once. The ledger shows it; see manuscriptlog.Member.Errand.
@@ -128,6 +131,10 @@ var (
 //	send(m.Poll())       // the host sends the push
 //	m.Receive(echo)      // the edit is saved, and leaves the outbox
 type Manuscript struct {
+	// MendsTies keeps words at a paragraph's end out of a co-editor's new paragraph; the gain was not measured. It is
+	// off because a swap logs edits out of order, and took 20 to 130 ms in a full-size book. A host sets it for an
+	// editor with ParagraphEnds. See journal/bugs/KN10-typing-at-a-paragraphs-end.md and
+	// journal/bugs/BE4-ties-that-are-not-mended.md.
 	MendsTies bool // the host calls Swap, so pushes of text are guarded; it may set this at any time
 
 	identity

@@ -68,6 +68,7 @@ type Conn = transport.Conn
 type Handler = transport.Handler
 
 // Config is a server's settings. Zero values mean the defaults.
+// AskHook, Outbox, LogCuts and PinLimit are off by default; their flags in cmd/stet say why, and what they gain.
 type Config struct {
 	Addr             string // where other servers dial this one
 	Store            store.Store
@@ -96,6 +97,9 @@ type Config struct {
 	CutMemory   int64         // bytes that they may take together; 0 for no limit
 	Linger      time.Duration // the least time between a partition's commits; see lingering
 
+	// CompareClocks keeps one wrong clock from ending recoveries and pins; the gain was not measured. It is off unless
+	// set, since a node that hears no other waits 20 s. Every store node sets it. See
+	// journal/bugs/SY27-one-wrong-clock.md.
 	CompareClocks bool // with those of the other owners; see clocks.go
 	HasPeers      bool // there are sure to be some
 

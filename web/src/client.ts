@@ -36,12 +36,19 @@ export interface Options {
   /**
    * Lets the service stop keeping history for this laptop's sake after so many silent days, in a manuscript that was only
    * looked at. The first edit, or `keepOffline()`, makes that pin permanent. By default no pin expires.
+   *
+   * It is off because edits that are made after the expiry merge less exactly. Set it where many people only look, as
+   * Stet's editor does: without it, 40 visitors who typed nothing took a book from 190 to 574 kB for good. See
+   * journal/expiring-pins.md.
    */
   pinExpiryDays?: number;
   /**
    * For an editor: the most comments to show on one character, and the most other marks; 64 suits. The rest stay in the
    * manuscript, and `status.marksHidden` says so. Without it the text is exact, and a co-editor who nests thousands of
    * comments can make it too large to open. All tabs of one laptop should give the same limit, which is at most 254.
+   *
+   * It is off because a limit gives a program that compares readings a wrong answer. Its gain was not measured. See
+   * journal/bugs/EN3-long-comments-stop-exports.md.
    */
   markLimit?: number;
   /** Types of mark besides the usual ones. */

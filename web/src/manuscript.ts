@@ -163,6 +163,7 @@ export class Manuscript {
       group = false,
       undoable = true,
       types,
+      // Off by default; `paragraphEndsPlugin` says what it gains, why it is off and when to turn it on.
       mendTies,
     }: { group?: boolean; mendTies?: boolean; undoable?: boolean; types?: Record<string, MarkType> } = {},
   ): Promise<void> {

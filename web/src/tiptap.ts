@@ -122,7 +122,11 @@ export const ParagraphEnds = Extension.create({
   addProseMirrorPlugins: () => [paragraphEndsPlugin()],
 });
 
-/** Speeds up very long manuscripts, by not drawing paragraphs that are far from the screen. */
+/**
+ * Speeds up very long manuscripts, by not drawing paragraphs that are far from the screen.
+ *
+ * It is off unless you add it; `longTextPlugin` says what it gains and costs.
+ */
 export const LongText = Extension.create({
   name: "stetLongText",
   addProseMirrorPlugins: () => [longTextPlugin()],

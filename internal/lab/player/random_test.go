@@ -25,6 +25,7 @@ var (
 )
 
 func init() {
+	// Off by default; manuscriptlog.ForgetSoon says why, and when to turn it on.
 	flag.BoolFunc("aged", "have ledgers forget terms and laptops almost at once", func(string) error { manuscriptlog.ForgetSoon(); return nil })
 }
 

@@ -65,6 +65,7 @@ const (
 )
 
 // Options are what a seed does not decide.
+// Raft, Dense and Ties are off by default; their flags in sim_test.go say why, and what they gain.
 type Options struct {
 	Trace    io.Writer // if set, it is told all that happens
 	Plant    Plant

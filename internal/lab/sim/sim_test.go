@@ -17,6 +17,13 @@ import (
 	"github.com/stetsync/stet/internal/manuscriptlog"
 )
 
+// Three modes are off, so that a plain run has the usual mix of faults and the ideal store. make sim runs each.
+//   - -dense finds faults of repeated restores: one came 14 times in 4,000 seeds, against twice in 16,666 with -rollbacks
+//     (journal/simulator.md). Turn it on after a change to recovery.
+//   - -raft finds faults between the real store and the rest. Its gain was not measured; journal/raft-store.md has its
+//     runs. Turn it on after a change to the store.
+//   - -ties plays ParagraphEnds, and showed a fault in a third of its seeds
+//     (journal/bugs/TG1-TG3-what-guarded-pushes-got-wrong.md). Turn it on after a change to guards or swaps.
 var (
 	seeds = flag.Uint64("seeds", 600, "how many seeds to run")
 	from  = flag.Uint64("from", 1, "the first of them")
@@ -29,6 +36,7 @@ var (
 )
 
 func init() {
+	// Off by default; manuscriptlog.ForgetSoon says why, and when to turn it on.
 	flag.BoolFunc("aged", "have ledgers forget terms and laptops almost at once", func(string) error { manuscriptlog.ForgetSoon(); return nil })
 }
 

@@ -31,6 +31,7 @@ import (
 const DefaultSweep = 5 * time.Minute
 
 // Config is a node's settings. With neither Peers nor Join it is alone, and takes no connections.
+// TrustDisk is off by default; --trust-disk in cmd/stet says why, and when to set it. See journal/old-disk-guard.md.
 type Config struct {
 	Dir    string
 	Secret auth.Secret

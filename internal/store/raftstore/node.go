@@ -33,6 +33,7 @@ type Config struct {
 	// Repairing means that the disks lack groups because they were damaged, so this is certainly no new cluster.
 	Repairing bool
 	// TrustDisk ends the guard without the members that do not answer. It loses writes if the disk has lost any.
+	// So it is off; --trust-disk in cmd/stet says when to set it. See journal/old-disk-guard.md.
 	TrustDisk bool
 	// Unreachable means that the node takes no connections, so no cluster can call it.
 	Unreachable bool

@@ -116,6 +116,10 @@ export function stetPlugin(manuscript: Manuscript): Plugin {
 /**
  * Keeps words that are typed at a paragraph's end there, when a co-editor starts a new paragraph at the same place. The
  * laptop that syncs later moves its own text before that is saved, so the log then has it after edits that were made later.
+ *
+ * That change of order is why it is off unless you add it: as the default, it failed the audit on one reading of 7,341.
+ * Add it to an editor in which people write together. The gain was not measured; a move took 20 to 130 ms in a
+ * full-size book. See journal/bugs/KN10-typing-at-a-paragraphs-end.md and journal/bugs/BE4-ties-that-are-not-mended.md.
  */
 export const paragraphEndsPlugin = (): Plugin => new Plugin({ key: paragraphEndsKey });
 

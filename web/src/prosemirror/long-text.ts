@@ -113,7 +113,13 @@ function refold(view: EditorView) {
   first?.standFor(fold);
 }
 
-/** Speeds up very long manuscripts. It takes over the drawing of paragraphs. */
+/**
+ * Speeds up very long manuscripts. It takes over the drawing of paragraphs.
+ *
+ * It is off unless you add it. Do so for book-length text. The price is that, over 50,000 characters, a screen reader
+ * sees only what is near the screen and the cursor. Its folding alone took a key's p99 in a full-size book from 26 to
+ * 41 ms down to 18 to 32; the plugin as a whole was not measured against none. See journal/browser-speed.md.
+ */
 export function longTextPlugin(): Plugin {
   let [size, asleep, changed] = [0, 0, false];
   const sleeps = (node: Node, view: EditorView, decorations: readonly Decoration[]) =>

@@ -17,7 +17,13 @@ const key = new PluginKey<string | undefined>("stet-suggesting");
 /** The author under whose name an editor's edits are suggested, if they are. */
 export const suggestingAs = (state: EditorState): string | undefined => key.getState(state);
 
-/** Starts suggesting under a name, or stops. The editor needs `suggestingPlugin`. */
+/**
+ * Starts suggesting under a name, or stops. The editor needs `suggestingPlugin`.
+ *
+ * Suggesting lets others accept or reject each edit; that gain was not measured. It is off because edits then wait for
+ * a verdict. Turn it on for a copy edit. A key took 15.9 ms to paint at the median, against 13.6 to 15.8 without. See
+ * journal/tracked-changes.md.
+ */
 export const suggestAs =
   (author?: string): Command =>
   (state, dispatch) => {

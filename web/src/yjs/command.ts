@@ -60,6 +60,7 @@ async function main() {
       field: { type: "string" },
       server: { type: "string", default: process.env.STET_SERVER ?? "http://127.0.0.1:7380" },
       token: { type: "string", default: process.env.STET_TOKEN ?? "" },
+      // Off by default; see `force` in ImportOptions.
       force: { type: "boolean" },
       help: { type: "boolean" },
     },

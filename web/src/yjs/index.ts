@@ -20,7 +20,12 @@ export interface ImportOptions {
   token: string;
   /** The manuscript, which is created if there is none. */
   name: string;
-  /** Replace the manuscript's text if it has some already, and accept a document that has none. */
+  /**
+   * Replace the manuscript's text if it has some already, and accept a document that has none.
+   *
+   * It is off so that a repeated or mistaken import destroys no text. Turn it on to import a document again. The gain
+   * was not measured. No journal entry covers it; journal/adoption.md has the import itself.
+   */
   force?: boolean;
 }
 
