@@ -1,5 +1,7 @@
 # AC10: one token held every place for imports and exports
 
+**Found by** the outside reviewer of access and hostile input in 1.0.
+
 **How it showed.** With 16 idle connections under a token and a link made from it, everybody else's export got 503.
 
 **Cause.** A link was a second subject, each subject could have half of the places, and a place was held while a body failed to

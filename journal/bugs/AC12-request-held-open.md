@@ -1,5 +1,7 @@
 # AC12: a revoked token finished a request that it held open
 
+**Found by** the outside reviewer of access and hostile input in 1.0.
+
 **How it showed.** An admin held back the body of a discarding restore, was revoked, and sent it. She got 401, and the manuscript
 was empty.
 

@@ -1,5 +1,7 @@
 # AC13, EN10: one offer could take 64 GB
 
+**Found by** the outside reviewer of access and hostile input in 1.0.
+
 **How it showed.** An offer of 14 MB, mostly padding, unpacked to 12 GB. `Verify` also took 48 s on 16,000 nested comments.
 
 **Cause.** A decoder may allocate 1 KiB for each byte of input, and the text was loaded before anything was checked.

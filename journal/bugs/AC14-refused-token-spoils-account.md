@@ -1,5 +1,7 @@
 # AC14 (ED21): a stranger's link, or a revoked token, disabled an account in the editor
 
+**Found by** the outside reviewer of access and hostile input in 1.0.
+
 **How it showed.** A link with an unsigned token full of spaces stopped all syncing for good. A forged or revoked token that
 claimed more was used for every call, so images were never sent.
 

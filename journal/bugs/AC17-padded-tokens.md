@@ -1,5 +1,7 @@
 # AC17: a reader could delay everybody's revocations
 
+**Found by** the outside reviewer of access and hostile input in 1.0.
+
 **How it showed.** Hundreds of connections that were renewed with 1 MB of unsigned token kept somebody else's revoked connection
 open for 16 s.
 

@@ -1,5 +1,7 @@
 # AC18: a restore undid revocations, and nothing said which
 
+**Found by** the outside reviewer of access and hostile input in 1.0.
+
 **How it showed.** A stolen token worked again after a restore, and the only record of its revocation was in the lost store.
 
 **Cause.** Revocations were not logged, and could be made only through a running server.

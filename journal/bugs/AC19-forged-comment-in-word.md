@@ -1,5 +1,7 @@
 # AC19: a Word export showed a forged comment as genuine
 
+**Found by** the outside reviewer of access and hostile input in 1.0.
+
 **How it showed.** An unsigned line with `"by":"Chief Editor"` was exported with that author, like a real one.
 
 **Cause.** The server never looked at signatures.

@@ -1,5 +1,7 @@
 # AC2: a 7 kB Word file or a 1 MB Delta killed the server
 
+**Found by** the outside reviewer of access and hostile input in 1.0.
+
 **How it showed.** Each took about 30 GB while it was read.
 
 **Cause.** A long attribute or link was copied for each of very many nodes, before anything had measured it.

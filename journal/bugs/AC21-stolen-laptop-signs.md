@@ -1,5 +1,7 @@
 # AC21: a stolen laptop signed verified comments for ever
 
+**Found by** the outside reviewer of access and hostile input in 1.0.
+
 **How it showed.** After its owner was revoked, its key still made signatures that every reader verified.
 
 **Cause.** A certificate named no token, and readers knew of no revocations.

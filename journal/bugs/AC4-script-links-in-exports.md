@@ -1,5 +1,7 @@
 # AC4: exports carried `javascript:` links
 
+**Found by** the outside reviewer of access and hostile input in 1.0.
+
 **How it showed.** Marks stored as `mark:link` and `mark:link.href` came out as a live link in HTML, Markdown and ProseMirror. So
 did links within `block.$marks` and `atom.$content`.
 

@@ -1,5 +1,7 @@
 # AC5 (AU8): a server that was cut off obeyed a revoked token
 
+**Found by** the outside reviewer of access and hostile input in 1.0.
+
 **How it showed.** A token was revoked while one server was cut off or paused. Twelve seconds later it sent that server a DELETE,
 and the book was gone once the network healed.
 

@@ -1,5 +1,7 @@
 # AD1: a Node laptop did not sync its directories before it acknowledged an edit
 
+**Found by** an independent auditor of the fixes, on real processes.
+
 **How it showed.** The audit followed a laptop's system calls. Each edit was synced, but not the name of the log that held it,
 nor the directories on the way. On some file systems a power cut could then lose acknowledged edits. None was seen lost.
 

@@ -1,5 +1,7 @@
 # AD2: a cut that was never committed kept every laptop's state out
 
+**Found by** an independent auditor of the fixes, on real processes.
+
 **How it showed.** In two of the audit's first three runs with lost disks, one manuscript was never adopted. Its writers waited
 until all laptops were back, and then each fell back with no base. Deleted words returned.
 

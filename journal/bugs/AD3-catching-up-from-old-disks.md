@@ -1,5 +1,7 @@
 # AD3 (open): a laptop that catches up from old disks falls back
 
+**Found by** an independent auditor of the fixes, on real processes.
+
 **How it shows.** Most of the store's disks are old. Ben's laptop, which is behind even those, returns before any laptop that can
 show the loss. He is granted the newest cut of the old disks, and types on. Then Ann's state is adopted, which has dropped that cut.
 Ben takes the fallback. Nothing that he typed is lost, but a paragraph is there twice, and his copy can hold words that Ann deleted.

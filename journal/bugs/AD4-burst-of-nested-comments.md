@@ -1,5 +1,7 @@
 # AD4: in Go, a burst of nested comments made each mark slower without bound
 
+**Found by** an independent auditor of the fixes, on real processes.
+
 **How it showed.** An audit was still placing its 6,000 nested comments after seven minutes. Five hundred took 9 s, on 1.0 too.
 
 **Cause.** Edits within a second of each other are joined in one step to undo. For n nested comments that step lists n² marks,

@@ -1,5 +1,7 @@
 # AD5: with old disks, a cut that was never committed was compacted before the loss was noticed
 
+**Found by** an independent auditor of the fixes, on real processes.
+
 **How it showed.** As [AD2](AD2-an-uncommitted-cut-kept-every-state-out.md), but two disks were old and not empty. In one run five
 laptops fell back with no base, and nine deleted words returned, although all were online.
 

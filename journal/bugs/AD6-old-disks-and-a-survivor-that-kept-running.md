@@ -1,5 +1,7 @@
 # AD6: a node that outlived the others held neither cuts nor grants
 
+**Found by** an independent auditor of the fixes, on real processes.
+
 **How it showed.** As [AD5](AD5-an-uncommitted-cut-on-old-disks.md) and [AD3](AD3-catching-up-from-old-disks.md), in `two-old` seeds 44
 and 45, after their fixes. Only the two nodes with old disks had been restarted, and the third took the partitions over.
 

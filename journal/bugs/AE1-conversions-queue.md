@@ -1,5 +1,7 @@
 # AE1: exports, imports and versions queue for longer than in 1.0
 
+**Found by** an independent auditor of the fixes, on real processes.
+
 **How it showed.** The audit's `faults` run never passed. It broke no rule, but found no place to plant some of its errors.
 That needs a call on a shared name which overlaps no other, in a history whose writes were all answered.
 

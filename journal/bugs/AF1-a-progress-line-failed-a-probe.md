@@ -1,5 +1,7 @@
 # AF1: a line of progress failed the audit's probe of a restore
 
+**Found by** an independent auditor of the fixes, on real processes.
+
 This was a fault of the checker, and not of Stet.
 
 **How it showed.** `audit-recovery`, seed 20101, and `audit-restore`, seed 20103, on a very busy machine. `stet restore` printed "restoring (1s)", and succeeded.

@@ -1,5 +1,7 @@
 # AF2: an offer that had to wait failed the audit's probe
 
+**Found by** an independent auditor of the fixes, on real processes.
+
 This was a fault of the checker, and not of Stet.
 
 **How it showed.** In `audit-recovery`, seed 21104, a late offer that was made a second time got AskAgain, and not NotAdopted. The text was right.

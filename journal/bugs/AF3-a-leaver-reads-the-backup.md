@@ -1,5 +1,7 @@
 # AF3: a laptop that had left read the backup, without its own last edits
 
+**Found by** an independent auditor of the fixes, on real processes.
+
 **How it showed.** The audit's `restore-leavers`, seed 211: "a laptop does not show its own acknowledged edit". The laptop had left a
 manuscript 1.6 s before the cluster was lost. It opened it again, and first synced 1.4 s after the restore. That view lacked 43 of its
 own saved letters. None was lost in the end. An earlier run, with seed 5, had the same line.

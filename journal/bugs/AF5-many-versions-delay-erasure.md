@@ -1,5 +1,7 @@
 # AF5: after a burst of large deletions, deleted text stayed past `--erase-within`
 
+**Found by** an independent auditor of the fixes, on real processes.
+
 **How it showed.** In `audit-browser`, seed 23102, 11,898 deleted letters were on the disks after 60 s, with `--erase-within 20s`. That breaks D81.
 One cut had taken 37 s, and no other followed it.
 

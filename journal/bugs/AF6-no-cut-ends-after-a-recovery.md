@@ -1,5 +1,7 @@
 # AF6: after a recovery, no cut ends for many minutes
 
+**Found by** an independent auditor of the fixes, on real processes.
+
 **How it showed.** `audit-recovery` failed both times that it ran after the fix for [LD4](LD4-not-every-deletion-gets-a-version.md), with seeds 22104 and 23103.
 Once the recovery had ended, three small manuscripts could not be cut. Each request for a cut got 503, for 9 and for 10 minutes, until the runs ended or were stopped.
 So nothing was compacted or erased (D80, D81). Neither run reached a verdict.

@@ -1,5 +1,7 @@
 # AG1: the audit's `faults` run found no place to plant some errors
 
+**Found by** an independent auditor of the fixes, on real processes.
+
 **How it showed.** `faults` broke no rule, and still failed: from one to twelve errors were "missed, for want of a place to plant it".
 At a load of up to 125 on 32 cores, they were all among the six that go into a name which three clients share.
 

@@ -1,5 +1,7 @@
 # AG2: a starting server refused the laptops that had waited for it
 
+**Found by** an independent auditor of the fixes, on real processes.
+
 **How it showed.** `make trials SEED=31021` failed: after the whole cluster was killed, saving resumed in 4.2 s, where 4 s are allowed.
 Side by side, the nodes of 1.0 took 2.9 to 3.3 s, and these 3.2 to 5.1 s. Nothing was lost.
 

@@ -1,5 +1,7 @@
 # AU1: a deletion was done twice, or late, and destroyed the next manuscript
 
+**Found by** the outside audit of 1.0, on real processes.
+
 **How it showed.** A server missed the owner's answer to a DELETE and sent it again, or sent it after it had answered 503. By then
 the name was another manuscript's.
 

@@ -1,5 +1,7 @@
 # AU11: a backup could hold a text without its versions and images
 
+**Found by** the outside audit of 1.0, on real processes.
+
 **How it showed.** A manuscript was deleted while a backup ran. The backup restored its text alone.
 
 **Cause.** Every text was read first, and the attached logs last.

@@ -1,5 +1,7 @@
 # AU13: two overlapping restores doubled the book
 
+**Found by** the outside audit of 1.0, on real processes.
+
 **How it showed.** A discarding restore overlapped another restore, and the text was there twice.
 
 **Cause.** The discarding one inserted its version whatever had been written since its reset.

@@ -1,5 +1,7 @@
 # AU14: a restore wrote a deleted manuscript's text into the next one
 
+**Found by** the outside audit of 1.0, on real processes.
+
 **How it showed.** While a restore read its version, the manuscript was deleted and made again. The new one got the old text.
 
 **Cause.** The restore edited whichever manuscript had the name.

@@ -1,5 +1,7 @@
 # AU15: an image that was stored during a deletion outlived it
 
+**Found by** the outside audit of 1.0, on real processes.
+
 **How it showed.** A large image's PUT overlapped a DELETE, and the next manuscript of that name had the image.
 
 **Cause.** The manuscript's existence was checked only before the upload.

@@ -1,5 +1,7 @@
 # AU16: a killed server left half an import, and repeating it was refused
 
+**Found by** the outside audit of 1.0, on real processes.
+
 **How it showed.** A server died during an import of 3.3 MB. The repeat got 412, or 428 for a new manuscript.
 
 **Cause.** The repeat took the first part for a co-editor's change.

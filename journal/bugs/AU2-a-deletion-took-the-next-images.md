@@ -1,5 +1,7 @@
 # AU2: a deletion removed the next manuscript's images
 
+**Found by** the outside audit of 1.0, on real processes.
+
 **How it showed.** Images that were stored (204) under a name that had just been made again were gone.
 
 **Cause.** The API removed the images after the owner had freed the name.

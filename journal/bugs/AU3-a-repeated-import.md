@@ -1,5 +1,7 @@
 # AU3: repeating an import brought back words that a co-editor had deleted
 
+**Found by** the outside audit of 1.0, on real processes.
+
 **How it showed.** A file was imported, a co-editor deleted a word that it added, and a repeat put it back.
 
 **Cause.** Nothing recorded the import, so "added and deleted" looked like "not yet added".

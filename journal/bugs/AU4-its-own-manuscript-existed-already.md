@@ -1,5 +1,7 @@
 # AU4: creating a manuscript answered "exists already" to the request that made it
 
+**Found by** the outside audit of 1.0, on real processes.
+
 **How it showed.** In a failover, the only PUT of a new name got 409.
 
 **Cause.** `server.Call` repeated Create after a lost answer.

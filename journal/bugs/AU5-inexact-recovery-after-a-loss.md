@@ -1,5 +1,7 @@
 # AU5: the recovery after two lost disks refused the laptops
 
+**Found by** the outside audit of 1.0, on real processes.
+
 **How it showed.** They fell back and doubled the text, though they held every saved edit.
 
 **Cause.** The survivor's log could end with entries that were never committed, from which no laptop descends. And a new writer could

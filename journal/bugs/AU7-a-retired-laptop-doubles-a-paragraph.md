@@ -1,5 +1,7 @@
 # AU7: a retired laptop doubled a paragraph that both had changed far apart
 
+**Found by** the outside audit of 1.0, on real processes.
+
 **How it showed.** The marked copy brought a deleted word back.
 
 **Cause.** Only whole paragraphs were compared.

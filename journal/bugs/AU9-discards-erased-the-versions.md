@@ -1,5 +1,7 @@
 # AU9: two overlapping discards erased every version
 
+**Found by** the outside audit of 1.0, on real processes.
+
 **How it showed.** Two `restore --discard` both got 200, and the named versions were gone. Overlapping a DELETE instead, the
 versions outlived it.
 

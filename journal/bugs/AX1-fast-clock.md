@@ -1,5 +1,7 @@
 # AX1: a token from a fast clock escaped the revocation of its subject (still open for exact revocations)
 
+**Found by** the outside reviewer who checked 1.0's own notes, as a lead without a test.
+
 **How it showed.** A token whose `iat` was after the revocation's time went on working, though it was minted before.
 
 **Cause.** Revoking a subject compares the minter's clock with the server's.

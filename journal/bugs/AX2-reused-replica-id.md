@@ -1,5 +1,7 @@
 # AX2: a laptop could take another's replica id (partly still open)
 
+**Found by** the outside reviewer who checked 1.0's own notes, as a lead without a test.
+
 **How it showed.** By reading: an id has 52 bits, so days of hashing find a nonce that gives a co-editor's, and with it that one's
 stamps.
 

@@ -1,5 +1,7 @@
 # BA1: the versions of a huge text killed the server
 
+**Found by** somebody attacking the fix for AC3.
+
 **How it showed.** A server that was held to 2 GB ran out of memory. One way was to read `versions/present/content` of twelve million
 line breaks and one `dropped` mark, which any reader may do. The other was to save a second version of 24 million characters.
 

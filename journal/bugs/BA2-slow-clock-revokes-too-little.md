@@ -1,5 +1,7 @@
 # BA2: a token in daily use escaped a revocation, if the server that took it had a slow clock
 
+**Found by** somebody attacking the fix for AX1.
+
 **How it showed.** `stet revoke --subject` reported success, and a token that had been served a moment before went on working. It was
 enough that the token's date was after that server's time. The same happened with a minter that was one or two seconds fast.
 

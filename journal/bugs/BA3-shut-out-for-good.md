@@ -1,5 +1,7 @@
 # BA3: after a revocation, a fast minter's new tokens were refused for good
 
+**Found by** somebody attacking the fix for AX1.
+
 **How it showed.** With a provider that is over two seconds fast and gives tokens no id, a subject who had been revoked once never got
 in again, as long as they tried at least once a minute.
 

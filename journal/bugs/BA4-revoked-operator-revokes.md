@@ -1,5 +1,7 @@
 # BA4: a revoked operator could still finish revoking another
 
+**Found by** somebody attacking the fixes for AC5 and AC12.
+
 **How it showed.** A thief's request to revoke the operator was waiting for the store when the operator revoked the thief. It was
 stored afterwards, and answered with 201.
 

@@ -1,5 +1,7 @@
 # BB1: a repeated leave retired a copy of the leaver's disk
 
+**Found by** somebody attacking the fix for RC1.
+
 **How it showed.** By reading [RC1](RC1-a-restore-brings-back-leavers-pins.md)'s fix, and then in two stories. The copy lost its pin, and its unsent edits came back
 only by the fallback.
 

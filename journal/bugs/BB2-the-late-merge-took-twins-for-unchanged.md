@@ -1,5 +1,7 @@
 # BB2: the owner's late merge took twins and splices for unchanged paragraphs
 
+**Found by** somebody attacking the fix for BR5.
+
 **Fixed, but for one case that no method can close.**
 
 **How it showed.** With tiny vocabularies it lost a word more often than the laptop's fallback; see [BR5](BR5-the-fallback-takes-equal-words-for-the-same.md).

@@ -1,5 +1,7 @@
 # BB3: later versions pushed out an earlier, honest one
 
+**Found by** somebody attacking the fix for LD2.
+
 **How it showed.** By reading [LD2](LD2-versions-were-pushed-out.md)'s fix. Ann deletes two drafts, and one cut keeps both. Later, 1,000 versions of noise push out the second.
 
 **Cause.** The version that came soonest after another went first. All those of one search have the same time, so Ann's second draft always looked the least needed.

@@ -1,5 +1,7 @@
 # BC1: the full-size manuscript could be exported, but not imported again
 
+**Found by** somebody attacking the fix for AC2.
+
 **How it showed.** The book of `make story`, with its 250,000 bold, italic, link and comment marks, was exported as Markdown and as Word. Importing
 either file unchanged gave 409, "it takes over 768 MiB of memory", on any machine. The test of a full-size book had only marks without attributes.
 

@@ -1,5 +1,7 @@
 # BC2: a commenter could creep into the writers' room
 
+**Found by** somebody attacking the fix for BJ5.
+
 **How it showed.** By reading, and then in a test. A commenter fills a book to 56 MiB, and keeps an old pin. Each new owner of the book, as after a
 restart, gave it [BJ5](BJ5-a-returning-commenter-waits.md)'s overdraft again. That is a third of a MiB for each subject, with no end before 96 MiB, and writers stop at 64.
 

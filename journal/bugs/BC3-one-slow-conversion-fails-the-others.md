@@ -1,5 +1,7 @@
 # BC3: on a small machine, one subject's slow conversions made the others' imports fail
 
+**Found by** somebody attacking the fix for JB3.
+
 **How it showed.** By reading. A Word file's import has up to seven steps, and two minutes. On a server of 2 GB, another subject can take 25 s before each of them.
 In the test, one conversion is paused for 125 s instead, and another subject's import then failed.
 

@@ -1,5 +1,7 @@
 # BD1: a server that starts can take reinstalled founders for the cluster
 
+**Found by** somebody attacking the fix for BS6.
+
 **How it showed.** All the founders were removed, and later started with empty disks, so they founded another cluster. A server that started
 with them in `--stores` read every log as empty, and its edits were confirmed there. It did so even if a real node in that list answered too,
 and it went on for good after the real cluster had reached the founders.

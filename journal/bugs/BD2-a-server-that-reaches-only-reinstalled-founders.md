@@ -1,5 +1,7 @@
 # BD2 (partly open): a server that reaches only reinstalled founders serves an empty store
 
+**Found by** somebody attacking the fix for BS6.
+
 **How it showed.** As [BD1](BD1-reinstalled-founders-outvote-the-cluster.md), but no real node answered the server within a second, and none had called the
 founders yet. It needed no fault, since those calls came every 5 s. What laptops saved there could then be lost in silence.
 

@@ -1,5 +1,7 @@
 # BD3: a disk with no replica, from before a restore by release 1.0, stops a group (still open)
 
+**Found by** somebody attacking the fix for BS4.
+
 **How it showed.** It is what [BS4](BS4-tombstones-from-before-a-restore.md) left. The earlier cluster had removed a founder. With that disk back,
 the restored cluster's groups wait at their next start for the node that replaced it, which only the earlier cluster had. Nothing is lost or
 answered wrongly, and emptying the disk ends it.

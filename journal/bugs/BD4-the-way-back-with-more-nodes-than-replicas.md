@@ -1,5 +1,7 @@
 # BD4: going back to 1.0 stopped a cluster that has more nodes than replicas
 
+**Found by** somebody attacking the fix for BS6.
+
 **How it showed.** Store nodes were taken back one by one, as the guide says. Once all the members of some group were on 1.0, the remaining nodes could not
 use that group. If it held the settings, they took over no partition.
 

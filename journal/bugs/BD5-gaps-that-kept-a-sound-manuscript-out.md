@@ -1,5 +1,7 @@
 # BD5, BD6: a gap kept a manuscript out of service when nothing more could come
 
+**Found by** somebody attacking the fix for SU1.
+
 **How it showed.** A laptop brought back all of a manuscript's unreadable entries, and it still answered nobody (BD5). An operator had given a gap
 up, and the next loss anywhere in the cluster made that manuscript wait for it again (BD6).
 

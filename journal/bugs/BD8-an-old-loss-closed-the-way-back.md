@@ -1,5 +1,7 @@
 # BD8: after a loss whose recovery had run out, release 1.0 could own no partition
 
+**Found by** somebody attacking the fixes for the store, by reading.
+
 **How it showed.** By reading, and then in a test of the setting's bytes. The changelog only says not to go back during a recovery.
 
 **Cause.** A loss adds a field to the cluster's setting, which 1.0 refuses. Ending the recovery took it away, but running out did not.

@@ -1,5 +1,7 @@
 # BE1: mending a tie undid a co-editor's comments and deletions
 
+**Found by** somebody attacking the fix for KN10.
+
 **How it showed.** Ben came back with a new paragraph and much else to send. Ann saw the paragraph, commented on it and deleted a
 letter. Once Ben had sent everything, the comment had lost its words and the letter was back.
 

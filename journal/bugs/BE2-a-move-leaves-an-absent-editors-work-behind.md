@@ -1,5 +1,7 @@
 # BE2: mending a tie left behind the work of a co-editor who had not seen the move
 
+**Found by** somebody attacking the fix for KN10.
+
 **How it showed.** Ben's new paragraph was logged and then moved. Ann went offline between the two, commented on that paragraph and
 deleted from it. Her comment lost its words, and what she deleted was back.
 

@@ -1,5 +1,7 @@
 # BE3: making a code block brought struck words back
 
+**Found by** somebody attacking the fix for ED12, with the random test of suggestions.
+
 **How it showed.** `make suggestions`, seed 877. With *Suggest* on, formatted words and a mention were struck, and their paragraph was made
 a code block. *Accept all* kept the words.
 

@@ -1,5 +1,7 @@
 # BE4 (partly open): some ties at a paragraph's end are not mended
 
+**Found by** somebody attacking the fix for KN10.
+
 **How it showed.** As [KN10](KN10-typing-at-a-paragraphs-end.md): words that are typed at a paragraph's end follow a co-editor's new
 paragraph. Nothing is lost. The later laptop could move only text that it had never pushed. So the tie stayed if both were online, if both came back
 at the same moment, as in KN10's original case, or if a push had gone into a dead connection.

@@ -1,5 +1,7 @@
 # BE5: destroyed editors stayed in memory, with their manuscripts
 
+**Found by** a long run of the random test of suggestions.
+
 **How it showed.** `make suggestions` ran out of Node's 4 GB heap after some 2,100 editors, and `binding.test.ts` at
 `STET_SCALE=100` grew to 3.4 GB. The heap grew by 1 MB or more for each editor that was made and destroyed. The second test
 grows at the same rate in 1.0.

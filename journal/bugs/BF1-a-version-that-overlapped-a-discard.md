@@ -1,5 +1,7 @@
 # BF1: a version that was saved during a discard could be swept
 
+**Found by** somebody attacking the fix for FJ1.
+
 **How it showed.** A discard had begun, and somebody erased the manuscript's versions. A named version that was then saved across the
 discard got 201, was never listed, and was erased by the sweep.
 

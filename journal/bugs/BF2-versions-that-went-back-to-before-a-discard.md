@@ -1,5 +1,7 @@
 # BF2: the sweep erased every version once a part of the store had gone back to before a discard
 
+**Found by** somebody attacking the fix for FJ1.
+
 **How it showed.** A name had been deleted and used again, and its text was later discarded. The group that holds its file and versions went back to before
 the discard, and the partition's log did not. The sweep erased all the versions, also named ones from long before what the store had lost.
 

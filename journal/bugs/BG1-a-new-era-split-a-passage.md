@@ -1,5 +1,7 @@
 # BG1: the era for words at a paragraph's end let a co-editor split a passage
 
+**Found by** somebody attacking the fix for KN10.
+
 **How it showed.** Ann, online, typed "2", then words at a paragraph's end, then "1" before the "2". Bob typed at that place offline. It read
 "1BOB2", though Ann had received nothing. That breaks promise D19, and the design had been reworded to allow it.
 

@@ -1,5 +1,7 @@
 # BG2 (partly open): a restored backup of a laptop's disk silently dropped a passage that it held
 
+**Found by** somebody attacking the fix for KN10.
+
 **How it showed.** A disk was backed up offline. The laptop made more edits, came back, swapped a tie, and died in mid-upload. The backup was restored, and
 its passage was in neither the text nor a copy. There was no notice.
 

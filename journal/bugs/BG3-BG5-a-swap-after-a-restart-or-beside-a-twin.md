@@ -1,5 +1,7 @@
 # BG3, BG4, BG5: a swap after a restart, or beside a twin
 
+**Found by** somebody attacking the fix for KN10.
+
 All were found by attacking the fix for [KN10](KN10-typing-at-a-paragraphs-end.md). The tests are in `internal/replica/ties_test.go`.
 
 ## BG3: a backup from before a restart and a swap made edits again

@@ -1,5 +1,7 @@
 # BH2 (partly open): some laptops that had left still read the backup, without their own last edits
 
+**Found by** somebody whose role is not recorded. It is what the fix for AF3 left.
+
 **How it showed.** During a recovery, a laptop opened a manuscript that it had edited and left, and synced without its last edits.
 It is what the fix for [AF3](AF3-a-leaver-reads-the-backup.md) left.
 

@@ -1,5 +1,7 @@
 # BI1: restamping changed a file's owner, and parted its hard links
 
+**Found by** somebody attacking the fix for FI3.
+
 **How it showed.** Imported by root, a writer's file of mode 0600 became root's. A hard link kept the old file, so later edits
 there were not imported.
 

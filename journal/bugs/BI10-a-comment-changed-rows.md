@@ -1,5 +1,7 @@
 # BI10: a comment went to another row of a table in silence
 
+**Found by** somebody attacking the fixes for imports.
+
 **How it showed.** Ann's row had a comment on "yes". It changed places in Markdown with Ben's, which says "yes" too. The comment
 was then in Ben's row.
 

@@ -1,5 +1,7 @@
 # BI11: a paragraph that two files had moved was still doubled
 
+**Found by** somebody attacking the fix for FI28.
+
 **How it showed.** As in [FI28](FI28-a-paragraph-moved-by-both.md), whenever the first import came from the command or the editor.
 A second file that deleted the paragraph was ignored.
 

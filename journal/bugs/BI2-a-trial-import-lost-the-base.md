@@ -1,5 +1,7 @@
 # BI2: a file that was tried in another manuscript no longer merged into its own
 
+**Found by** somebody attacking the fix for FI3.
+
 **How it showed.** An edited export of `book` was imported as `trial`. Importing it into `book` then got 412, and its base was
 written nowhere. 1.0 merged it.
 

@@ -1,5 +1,7 @@
 # BI3: a file that 1.0 had imported brought back deleted words
 
+**Found by** somebody attacking the fix for FI3.
+
 **How it showed.** 1.0 imported a file, and a co-editor deleted words that it had added. After the upgrade, its next import put
 them back.
 

@@ -1,5 +1,7 @@
 # BI6: a Word file from 1.0 brought back deleted comments, and resolved reopened ones
 
+**Found by** somebody attacking the fix for FI13.
+
 **How it showed.** As in [FI13](FI13-comments-have-a-base.md), with a file from 1.0 or from another program.
 
 **Cause.** Such a file does not say which comments it had.

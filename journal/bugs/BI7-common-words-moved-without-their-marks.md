@@ -1,5 +1,7 @@
 # BI7: common words that moved in a file lost their unshown marks in silence
 
+**Found by** somebody attacking the fix for FI5.
+
 **How it showed.** "and he" had a colour, and was moved in Markdown. The colour was gone, and nothing was listed.
 
 **Cause.** Moved words were known only by a word or passage that occurs once.

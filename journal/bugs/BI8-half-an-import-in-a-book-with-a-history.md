@@ -1,5 +1,7 @@
 # BI8: a half-made import cannot always be finished once somebody else has edited
 
+**Found by** somebody attacking the fix for AU16.
+
 **How it showed.** A server died during an import, and a co-editor typed. The repeat got 412 and changed nothing. The half stays
 until somebody restores the version from before it, or imports with `--base '*'`.
 

@@ -1,5 +1,7 @@
 # BI9: a ProseMirror or Yjs import dropped a heading's level of 1
 
+**Found by** somebody attacking the fix for FI11.
+
 **How it showed.** In a schema whose default level is 2, such a heading read as level 2.
 
 **Cause.** `blocks.Write` leaves out what it takes for a default.

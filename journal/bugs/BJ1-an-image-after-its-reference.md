@@ -1,5 +1,7 @@
 # BJ1: an image that came after its reference was removed under an absent laptop
 
+**Found by** somebody attacking the fix for KN6.
+
 **How it showed.** Ben saw a reference whose image had not arrived, left, and copied it. The image arrived, and the reference was deleted,
 in either order, with no daily sweep in between. A week later the image was removed, and Ben's copy showed nothing. 1.0 kept it.
 

@@ -1,5 +1,7 @@
 # BJ2: the API loaded a heavy book whatever the server's memory
 
+**Found by** somebody attacking the fix for KN14.
+
 **How it showed.** By reading. Since [KN14](KN14-absent-laptops-fill-a-book.md) a book can take gigabytes. A cut that did not fit waited, but any reader's export loaded
 the same book, on any server, and two at once.
 

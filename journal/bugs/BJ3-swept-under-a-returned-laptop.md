@@ -1,5 +1,7 @@
 # BJ3: dropped text was deleted though a laptop that had just returned kept it
 
+**Found by** somebody attacking the fix for KN2.
+
 **How it showed.** Ben, offline, suggested deleting a sentence. Ann suggested a word inside it, and rejected that. Ben returned, but could not
 send yet. His mark lay over her word, so for him it showed, and he accepted it. Ann's editor deleted it. 1.0 waited for him.
 

@@ -1,5 +1,7 @@
 # BJ5: a returning commenter waited if pins had used the commenters' room
 
+**Found by** somebody attacking the fix for KN1.
+
 **How it showed.** What is kept for absent laptops can bring a book's weight to 56 MiB, which takes somewhat more than 30 of them on the most
 revised full-size book. A commenter who returned then was refused, and its pin stayed. If all of them were commenters, none ever got through.
 

@@ -1,5 +1,7 @@
 # BK1: one manuscript with a huge ledger kept a whole backup from being restored
 
+**Found by** somebody attacking the fix for LD7.
+
 **How it showed.** By attacking [LD7](LD7-a-ledger-larger-than-a-record.md). If such a manuscript had deleted text, the restore failed at its last step, each time,
 with "a record is over the limit". No server starts on such stores. The backup's own check had passed.
 

@@ -1,5 +1,7 @@
 # BK2: a slow clock where a restore ran could end its recovery before it began
 
+**Found by** somebody attacking the fix for LD1.
+
 **How it showed.** By attacking [LD1](LD1-a-wrong-clock-dated-a-recovery.md). With a backup that was older than the recovery's length, there was then no recovery,
 and laptops were merged by paragraphs.
 

@@ -1,5 +1,7 @@
 # BL1: after a restore, a laptop with over 4,096 manuscripts stopped syncing
 
+**Found by** somebody attacking the fix for KN7.
+
 **How it showed.** Found by reading [KN7](KN7-more-manuscripts-than-channels.md)'s fix. Of 4,116 manuscripts, 52 were never
 offered, and the others never caught up.
 

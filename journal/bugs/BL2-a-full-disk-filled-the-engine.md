@@ -1,5 +1,7 @@
 # BL2: on a full disk the engine ran out of memory, and lost what had been typed
 
+**Found by** somebody attacking the fix for ED15.
+
 **How it showed.** With the disk full, the engine died at the twentieth of 40 long manuscripts, under a sixteenth of its usual
 memory. The edits that waited for the disk went with it. Offline, its own visits load every manuscript, so none need be opened.
 

@@ -1,5 +1,7 @@
 # BL4: any 404 destroyed the unsent images of a manuscript that had been left
 
+**Found by** somebody attacking the fix for ED5.
+
 **How it showed.** A proxy answered 404 for the API. `leave` resolved, nothing was unsent, and the image was nowhere.
 
 **Cause.** [ED5](ED5-images-of-closed-manuscripts.md)'s fix took a 404 to mean that the manuscript was deleted. A proxy says the same,

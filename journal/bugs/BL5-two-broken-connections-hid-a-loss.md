@@ -1,5 +1,7 @@
 # BL5: two broken connections hid a loss of saved edits
 
+**Found by** somebody attacking the fix for RE2.
+
 **How it showed.** The store went back to an old disk. The one laptop that could prove it lost its connection twice before its offer
 began. No recovery followed. It fell back, which doubled a paragraph and brought a deleted one back.
 

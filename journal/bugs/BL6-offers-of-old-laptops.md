@@ -1,5 +1,7 @@
 # BL6: RE2 remained for laptops of 1.0
 
+**Found by** somebody attacking the fix for RE2.
+
 **How it showed.** After a restore, the client of 1.0 sent 7.9 MB for ten states of 0.3 MB each, at 320 kbit/s, since the owners gave
 them up as stalled. With more books [none arrives](RE2-offers-on-a-slow-uplink.md).
 

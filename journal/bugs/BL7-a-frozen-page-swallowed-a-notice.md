@@ -1,5 +1,7 @@
 # BL7: a frozen page swallowed the notice of a fallback
 
+**Found by** somebody attacking the fix for KN15.
+
 **How it showed.** A page was frozen while the engine fell back, and was then killed. The writer was never told, and `leave` would have
 deleted the copy.
 

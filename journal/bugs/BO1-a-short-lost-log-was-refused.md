@@ -1,5 +1,7 @@
 # BO1: a lost log was refused if it was shorter than what had been written since
 
+**Found by** somebody attacking the fix for AU5.
+
 **How it showed.** Old disks lacked one edit of Bob's. Ann connected first, which alone logs two entries, and was also the first to ask
 in the recovery. Bob's state was then refused, and he fell back. It was among the commonest causes in simulated rollbacks.
 

@@ -1,5 +1,7 @@
 # BO2: a writer could begin a recovery with an old attestation, though nothing was lost
 
+**Found by** somebody attacking the fix for ST1.
+
 **How it showed.** By reading, and then in a test. A recovery stops compaction in the whole cluster for 14 days, and makes edits wait.
 
 **Cause.** Release 1.0's attestation covers every earlier position of its term, with any ledger. A writer could make up a state from before

@@ -1,5 +1,7 @@
 # BO3: a disk from before a recovery went unnoticed
 
+**Found by** somebody attacking the fix for ST1.
+
 **How it showed.** `stet serve` was put back twice to one snapshot. The first time a laptop proved the loss. The second time no recovery
 began, and the laptop fell back.
 

@@ -1,5 +1,7 @@
 # BR1: an adoption doubled what a merge had brought in
 
+**Found by** somebody attacking the fixes for SY3 and SY4.
+
 **How it showed.** After the restore of an older backup, Ann's state could not be adopted, and was merged. Ben's earlier state
 could, and was. Every paragraph that both had was then there twice, with no mark.
 

@@ -1,5 +1,7 @@
 # BR2: a forged late offer could do more than edits
 
+**Found by** somebody attacking the fixes for SY1, SY3 and AC13.
+
 **How it showed.** Three ways, each with a true ledger and at any time after a restore.
 
 - With 10 MB of overlapping marks, the owner allocated 34 GB.

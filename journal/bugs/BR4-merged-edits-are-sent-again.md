@@ -1,5 +1,7 @@
 # BR4: a laptop sent edits again that a merge had brought in
 
+**Found by** somebody attacking the fix for SY3.
+
 **How it showed.** Ben pushed a paragraph, and read nothing of the lost log. Ann had read it, and was merged after the recovery.
 Ben then pushed it again. It was there twice, with no mark and no notice.
 

@@ -1,5 +1,7 @@
 # BR5: the fallback takes equal words for the same words
 
+**Found by** somebody attacking the fix for SY9.
+
 **Fixed, but for one case that no method can close.**
 
 **How it showed.** Against the exact merge, `Replay` lost a word far more often than 1.0's merge, given few enough words. With unique words it never has.

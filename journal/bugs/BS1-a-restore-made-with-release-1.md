@@ -1,5 +1,7 @@
 # BS1: ST3 remained for a cluster that release 1.0 had restored
 
+**Found by** somebody attacking the fix for ST3, in the simulator.
+
 **How it showed.** In the simulator, a cluster without an id was restored, and then upgraded. One disk from before that restore still set
 everybody's floor and stopped the cluster, as in ST3.
 

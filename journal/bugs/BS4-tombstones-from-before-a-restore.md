@@ -1,5 +1,7 @@
 # BS4: a disk from before a restore by release 1.0 could stop a group
 
+**Found by** somebody attacking the fix for ST3, in the simulator.
+
 **How it showed.** In the simulator, the earlier cluster had moved a group off the disk. With that disk back, the group's members waited at
 their next start for a node that only the earlier cluster had. Nothing was lost, and emptying the disk ended it.
 

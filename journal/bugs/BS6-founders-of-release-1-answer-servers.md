@@ -1,5 +1,7 @@
 # BS6: removed founders that were reinstalled with release 1.0 could answer a server
 
+**Found by** somebody attacking the fix for ST2, in the simulator.
+
 **How it showed.** In the simulator, a client that could not reach the members asked such a founder, and read a log as empty. A write
 that was confirmed there would have been lost. With one replica, the founder could also take the group over (the rest of BS5).
 

@@ -1,5 +1,7 @@
 # BV1: one fast clock erased the automatic versions
 
+**Found by** somebody attacking the fix for SY27.
+
 **How it showed.** A server whose clock was over 30 days ahead kept any version, say for an export, and all automatic versions of
 that manuscript were gone. One whose clock was that far behind made versions that had already expired.
 

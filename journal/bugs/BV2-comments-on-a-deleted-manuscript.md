@@ -1,5 +1,7 @@
 # BV2: a deleted manuscript got comments, and the next one inherited them
 
+**Found by** somebody attacking the fix for AU1.
+
 **How it showed.** A manuscript without comments was deleted. A laptop that had been offline then saved the first comment, with
 its quotation. That stayed, and the next manuscript of that name had it.
 

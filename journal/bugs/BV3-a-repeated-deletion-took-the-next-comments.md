@@ -1,5 +1,7 @@
 # BV3: a repeated deletion took the next manuscript's comments
 
+**Found by** somebody attacking the fixes for AU1 and LI1.
+
 **How it showed.** Making a deleted name again revives its comments first (LI1). A repeat of the DELETE that came before the
 second step erased them, so the new manuscript could have none. If that repeat was slow, it erased what had been written in them.
 

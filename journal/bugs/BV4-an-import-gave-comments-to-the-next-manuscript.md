@@ -1,5 +1,7 @@
 # BV4: an import gave its comments to the next manuscript
 
+**Found by** somebody attacking the fix for AU14.
+
 **How it showed.** A manuscript was deleted while a Word file was being imported. The import failed, but the file's comments were
 saved, and the next manuscript of that name had them.
 

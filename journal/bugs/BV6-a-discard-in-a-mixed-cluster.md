@@ -1,5 +1,7 @@
 # BV6: a discard could lose every version while a cluster was being upgraded
 
+**Found by** somebody attacking the fix for AU9.
+
 **How it showed.** Found by reading. If an owner of 1.0 took over between a discard's entry and its job, it took the discard for a
 deletion, and erased the versions, named ones too.
 

@@ -1,5 +1,7 @@
 # BV7: a restored manuscript's text could outlive its deletion, as a base
 
+**Found by** somebody attacking the fix for AU9.
+
 **How it showed.** Found by reading. A manuscript's first base was stored just as the manuscript was deleted, and stayed for 30
 days.
 

@@ -1,5 +1,7 @@
 # BV8: an emptied cluster still pruned an encrypted series of release 1.0
 
+**Found by** somebody attacking the fix for FI10.
+
 **How it showed.** As FI10, if the disks were lost between the upgrade and the first new backup.
 
 **Cause.** Those files do not say whose they are, so any cluster could continue the series.

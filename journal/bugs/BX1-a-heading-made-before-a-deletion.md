@@ -1,5 +1,7 @@
 # BX1: the version before a deletion lacked a heading that was made offline
 
+**Found by** somebody attacking the fix for EN12.
+
 **How it showed.** Offline, a writer made the first block a heading. Then they selected all and typed, or deleted a letter and then
 everything. Neither the text nor any version had the heading.
 

@@ -1,5 +1,7 @@
 # BX3: heavy comments stopped every export and import of a light book
 
+**Found by** somebody attacking the fix for BJ2.
+
 **How it showed.** `NAME/comments`, which a commenter may write, was too heavy for the server's memory. Markdown exports and imports,
 and saving a version, got 409, though they read no comments.
 

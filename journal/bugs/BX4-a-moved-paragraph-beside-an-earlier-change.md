@@ -1,5 +1,7 @@
 # BX4: an import ignored the deletion of a paragraph that a co-editor had moved
 
+**Found by** somebody attacking the fix for BI11.
+
 **How it showed.** A file added a paragraph, and a co-editor moved another next to it. The file was edited further to delete that
 other one. Its import succeeded, and the paragraph stayed. The only notice was about the added one.
 

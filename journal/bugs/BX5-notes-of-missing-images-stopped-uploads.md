@@ -1,5 +1,7 @@
 # BX5: notes of missing images stopped all uploads
 
+**Found by** somebody attacking the fix for BJ1.
+
 **How it showed.** By reading. A comment's name can hold three sources of images. So a commenter who made and removed 3,400 comments
 would have every upload to that book refused as full, until the next daily sweep. The test makes the notes directly.
 

@@ -1,5 +1,7 @@
 # BX6: closing a manuscript twice could hide a loss of saved edits
 
+**Found by** somebody attacking the fix for BL5.
+
 **How it showed.** By reading. An offer can wait for minutes behind another book's transfer, and the engine gives up a visit after one.
 After two such closings the owner no longer asked for proof, so the laptop would fall back as in [BL5](BL5-two-broken-connections-hid-a-loss.md).
 

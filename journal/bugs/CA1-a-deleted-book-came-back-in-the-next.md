@@ -1,5 +1,7 @@
 # CA1: a deleted book came back, in the next one of its name
 
+**Found by** somebody attacking an attempted fix for HV5.
+
 **How it showed.** Ann writes in a restored book, and goes offline. The same backup is restored again, the book is deleted, and its name is given to another.
 Any later backup is restored. When Ann's laptop returned, all of the deleted book was added to the new one, for that one's readers. If the name was
 unused, the book was made again.

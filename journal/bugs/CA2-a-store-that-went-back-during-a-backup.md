@@ -1,5 +1,7 @@
 # CA2: a store that went back during a backup witnessed it
 
+**Found by** somebody attacking the fix for HU4.
+
 **How it showed.** A backup read a named version, and the store then came back on disks from before that. The backup succeeded, and the old disks took its id.
 So the next backup would have replaced the only copy of the version.
 

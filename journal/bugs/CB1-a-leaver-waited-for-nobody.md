@@ -1,5 +1,7 @@
 # CB1: a leaver waited for nobody, and was not told why
 
+**Found by** somebody attacking the fix for BH2.
+
 **How it showed.** After a restore, a laptop opened a manuscript that it had edited and left. Its last edits were lost for good. It showed and saved
 nothing until the recovery ended, 14 days later, even if it was the only author. `stet recovery` did not list it, and the editor said "Fetching it…".
 

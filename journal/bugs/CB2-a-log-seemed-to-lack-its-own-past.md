@@ -1,5 +1,7 @@
 # CB2: a log that had lost nothing seemed to lack an editor's edits
 
+**Found by** somebody attacking the fix for HA2.
+
 **How it showed.** In a random test of ledgers. An editor was retired, forgotten, came back and went again, and 127 others came and went after that. A laptop
 that had been away all that time, without a pin, then found that "the service has gone back to an earlier state". A reader would give that notice. A writer
 would fall back, and bring deleted paragraphs back.

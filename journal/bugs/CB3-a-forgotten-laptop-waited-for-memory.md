@@ -1,5 +1,7 @@
 # CB3: a laptop whose pin had expired waited for an owner with more memory
 
+**Found by** somebody attacking the fix for BD2.
+
 **How it showed.** Nothing was ever lost. A laptop came back after the ledger had forgotten it, and never synced: its state was too large for `--cut-memory-mib`.
 
 **Cause.** Since [BD2](BD2-a-server-that-reaches-only-reinstalled-founders.md)'s fix such a laptop offers its state, to learn whose its MAC is. The owner

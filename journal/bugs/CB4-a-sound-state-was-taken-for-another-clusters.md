@@ -1,5 +1,7 @@
 # CB4: a sound state was taken for another cluster's, and deleted text came back
 
+**Found by** somebody attacking the fix for BD2.
+
 **How it showed.** A copy of a laptop's disk stopped in the middle of a delivery, at an edit of the original's, and went offline. It came back after it had been
 retired and forgotten. It fell back as after a loss, and added every paragraph that had been deleted or changed meanwhile.
 

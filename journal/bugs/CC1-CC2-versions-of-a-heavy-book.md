@@ -1,5 +1,7 @@
 # CC1, CC2: the versions of a heavily marked book could hold up its cuts for half an hour, or for good
 
+**Found by** somebody attacking the fix for LD4.
+
 **How it showed.** By measuring [LD4](LD4-not-every-deletion-gets-a-version.md)'s fix on the full-size book with 250,000 marks, on a busy machine. A version took about 0.35 s,
 so 1,000 would outlast the five minutes after which a cut is given up. A hostile writer put 14 comments on the whole book, and changed a long link before each deletion.
 A version then took about 2 s. So 1,000 would keep deleted text stored far beyond `--erase-within` (D81), and hold the memory for cuts meanwhile (CC2).

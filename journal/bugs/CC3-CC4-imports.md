@@ -1,5 +1,7 @@
 # CC3, CC4: what attacking the fixes of imports found
 
+**Found by** somebody attacking the fixes for HB4 and HB7.
+
 | | how it showed | cause | fix |
 | --- | --- | --- | --- |
 | CC3 | In Word, Ann deleted only a footnote's last paragraph. The import suggested deleting the first one's break, and listed nothing. | [HB7](HB7-a-tracked-footnote-left-an-empty-one.md)'s fix took any change of the last mark for one of the whole note. | It does so only if all of the note's text has that change. |

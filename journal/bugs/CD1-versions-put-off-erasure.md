@@ -1,5 +1,7 @@
 # CD1: a flood of large deletions kept other deleted text stored past `--erase-within`
 
+**Found by** somebody attacking the fix for CC1.
+
 **How it showed.** With `--erase-within 20s`, a writer made 1,000 large deletions in a book of 590,000 characters. Five letters that were deleted as the cut
 began were cut out 96 s later, which breaks D81. By the times in [CC2](CC1-CC2-versions-of-a-heavy-book.md), a hostile writer could do that to the default of 20 minutes too.
 

@@ -1,5 +1,7 @@
 # CD2: a long paste was split between a paragraph's newline and its words
 
+**Found by** somebody attacking the fix for SZ1.
+
 **How it showed.** Bob added a paragraph at the end of a paste that had half arrived. The text then had an empty paragraph, and "Mine.Three whole words."
 The pasted words had joined his paragraph, and so had its format.
 

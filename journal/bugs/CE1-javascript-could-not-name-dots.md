@@ -1,5 +1,7 @@
 # CE1: JavaScript could not send images for a manuscript named "." or ".."
 
+**Found by** somebody whose role is not recorded.
+
 **How it showed.** Such a manuscript synced, but its images stayed unsent for good (D78). The editor's other calls for it went to other paths too:
 those for the versions of "." were about a manuscript named "versions".
 

@@ -1,5 +1,7 @@
 # CE2: after a clock was set back, a fallback's copy had no button
 
+**Found by** somebody attacking the fix for HB1.
+
 **How it showed.** A fallback had been dismissed under a clock that was ahead. The copy from a later one, which may be the last of some words, was not offered.
 
 **Cause.** The editor kept only the time of the newest dismissed copy, and hid all that were dated before it.

@@ -1,5 +1,7 @@
 # CF1: HD1's guess from rows and clocks lost saved words
 
+**Found by** somebody attacking the fix for HD1.
+
 **How it showed.** Ben had joined an old book early. He typed a word and was retired, and the next cut forgot him. The store then came back with old disks, on which
 he was retired and forgotten too. Dee, who had read his word and typed nothing, returned. She was told that her state had been merged, and the word was gone. No clock was wrong.
 

@@ -1,5 +1,7 @@
 # EC1 (open): a default directory of 1.0 can go to another service at the same host
 
+**Found by** somebody whose role is not recorded. It is what the fix for ED26 left.
+
 **How it shows.** Under Node, 1.0 was used with `https://host/one/` and no `database`. The first start of this release is with
 `https://host/two/`, for the same subject. That service gets the manuscripts, with any unsent edits, as it would have under 1.0. It is what is left of
 [ED26](ED26-default-directory.md). Nothing is destroyed, and the option `database` gives the directory to the right service.

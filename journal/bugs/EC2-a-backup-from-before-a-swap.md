@@ -1,5 +1,7 @@
 # EC2: a backup of a laptop's disk from before a swap made its offline edits again
 
+**Found by** somebody attacking the fix for KN10.
+
 **How it showed.** Found by attacking the fix for [KN10](KN10-typing-at-a-paragraphs-end.md). A laptop's disk was copied while it was offline. The laptop
 came back, swapped a tie and saved everything. When the copy was restored, it took the fallback, and its words were there twice.
 

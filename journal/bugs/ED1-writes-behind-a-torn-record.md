@@ -1,5 +1,7 @@
 # ED1: under Node, edits acknowledged after one failed write were lost
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** The disk filled for a moment. Later edits were acknowledged, and all were gone at the next start.
 
 **Cause.** LevelDB leaves half a record in its log and appends behind it. Recovery drops everything after that record.

@@ -1,5 +1,7 @@
 # ED10: cutting and pasting settled suggestions
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** Struck words came back as plain text, and insertions were accepted.
 
 **Cause.** Suggestions had no parse rules, and the binding took pasted ones for inherited ones.

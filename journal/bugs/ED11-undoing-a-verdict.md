@@ -1,5 +1,7 @@
 # ED11: undoing a verdict doubled the text
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** If a co-editor kept the text or typed in it, the original showed beside the undo's copy.
 
 **Cause.** An undo always typed hidden text again, in case an editor was deleting it.

@@ -1,5 +1,7 @@
 # ED12: *Reject all* did not give back the original blocks
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** A suggested table left a cell, a pasted heading left its style, and text joined to a code block lost its marks.
 
 **Cause.** Edits restyle markers that they keep, and that went through untracked. Verdicts also guessed at joins that the edit had decided.

@@ -1,5 +1,7 @@
 # ED13: on a full disk the editor said that the work was on it
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** After going to another manuscript and back, unwritten edits showed as "On this laptop", and the tab closed
 unasked.
 

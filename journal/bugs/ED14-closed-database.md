@@ -1,5 +1,7 @@
 # ED14: nothing was saved once the browser had closed the database
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** After the site's data was cleared, every edit stayed at "Saving…".
 
 **Cause.** Both IndexedDB stores opened once, and ignored `close`.

@@ -1,5 +1,7 @@
 # ED15: the engine kept every manuscript in memory
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** With some 80 heavy books stored, and none open, it died of "out of memory" at each start.
 
 **Cause.** Nothing but leaving unloaded a manuscript.

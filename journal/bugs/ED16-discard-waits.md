@@ -1,5 +1,7 @@
 # ED16: discarded edits came back in a browser
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** `discard` and then `close` left the manuscript on the disk 7 times of 10, and its edits were sent.
 
 **Cause.** The engine answered before the removal was committed.

@@ -1,5 +1,7 @@
 # ED17: an edit in the same tick as `registerPlugin` was thrown away
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** The text showed and then vanished.
 
 **Cause.** ProseMirror made the plugin's view again, and the new binding loaded only in a microtask.

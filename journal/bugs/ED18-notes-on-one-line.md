@@ -1,5 +1,7 @@
 # ED18: a comment made itself and the one before vanish
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** After a fallback with no base, the next comment and the recovered one no longer showed.
 
 **Cause.** The fallback leaves no line break at the end, and the next note was appended to that line.

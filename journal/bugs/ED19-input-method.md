@@ -1,5 +1,7 @@
 # ED19: a co-editor's edit left an input method's unfinished letters
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** Composing 日本 gave "に日本".
 
 **Cause.** The binding redrew the text under the composition, and the browser gave that up.

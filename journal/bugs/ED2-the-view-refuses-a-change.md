@@ -1,5 +1,7 @@
 # ED2: a change that the view did not take was written back as a deletion
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** With `CharacterCount`'s limit, or a plugin that threw, one click deleted the manuscript or a co-editor's words.
 
 **Cause.** The binding took any difference between the view and its last layout for an edit.

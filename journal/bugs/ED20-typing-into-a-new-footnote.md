@@ -1,5 +1,7 @@
 # ED20: words typed at a paragraph's end became part of a co-editor's new footnote
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** The note read "A note. and more."
 
 **Cause.** The tie of [KN10](KN10-typing-at-a-paragraphs-end.md).

@@ -1,5 +1,7 @@
 # ED22: refused comments were said to be on their way
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** With a token that lacked `NAME/comments`, the status stayed at "On this laptop".
 
 **Cause.** The editor read only the text's error.

@@ -1,5 +1,7 @@
 # ED23: a refused image kept its manuscript from being saved, even once deleted
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** The error stayed, and later images waited behind it.
 
 **Cause.** Every unsent image was retried for ever, and sending stopped at the first refusal.

@@ -1,5 +1,7 @@
 # ED24: a damaged manuscript could not be discarded
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** `open`, `leave` and `discard` all failed.
 
 **Cause.** `leave` returned the error of loading first, and that error was kept for good.

@@ -1,5 +1,7 @@
 # ED25: signing out left the key that signs comments
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** The next person at that browser could sign as her.
 
 **Cause.** Only the tokens were removed.

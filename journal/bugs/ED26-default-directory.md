@@ -1,5 +1,7 @@
 # ED26: two services at one host shared a directory under Node
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** One service received the other's manuscript.
 
 **Cause.** The default directory was named after the host alone.

@@ -1,5 +1,7 @@
 # ED27: leaving or discarding kept the copies from fallbacks
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** `copies()` still returned the whole book.
 
 **Cause.** Nothing deleted them.

@@ -1,5 +1,7 @@
 # ED28: a schema's own `comment` or `deletion` mark could not be applied
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** The engine refused the one, and the binding took the other off.
 
 **Cause.** They were stored under names that mean something else.

@@ -1,5 +1,7 @@
 # ED29: an emoji that arrived as two halves became "��"
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** Each half of the surrogate pair was stored as U+FFFD.
 
 **Cause.** The binding stored the first half before the second came.

@@ -1,5 +1,7 @@
 # ED3 (AC7): one hostile mark broke every editor
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** A comment named `{"id":{"toString":0}}` made drawing throw. Typing showed under "Saved" and was never stored.
 
 **Cause.** Any JSON became an attribute, and a throw while drawing kept the binding from hearing of edits.

@@ -1,5 +1,7 @@
 # ED30: the browser's own *Select all* selected nothing in a long manuscript
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** The selection stayed empty.
 
 **Cause.** The text ended in a hidden fold.

@@ -1,5 +1,7 @@
 # ED4: opening a ragged table with a huge span erased the manuscript
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** A cell with `colspan: 2e9` made `TableMap` throw, and ED2 did the rest.
 
 **Cause.** `repairTable` left spans unclamped when it left a table ragged.

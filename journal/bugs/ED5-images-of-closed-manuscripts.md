@@ -1,5 +1,7 @@
 # ED5: images were sent only while their manuscript was open
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** An image pasted offline was never sent, under "Saved". After a restore, `leave` deleted the only copy of
 one.
 

@@ -1,5 +1,7 @@
 # ED6: a verdict destroyed the rule or block image before a suggested paragraph
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** Rejecting a paragraph in which a co-editor had typed turned the rule before it into that paragraph.
 
 **Cause.** `mendJoins` took any block without text for an empty paragraph.

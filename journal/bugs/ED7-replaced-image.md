@@ -1,5 +1,7 @@
 # ED7: an image in the place of another was a change of format
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** It was not tracked, and the first writer's undo removed it.
 
 **Cause.** Every inline node compared as U+FFFC.

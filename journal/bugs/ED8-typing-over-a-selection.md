@@ -1,5 +1,7 @@
 # ED8: typing over a selection reused its letters
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** Two people who replaced "cat" with "cow" and "dog" got "dogow".
 
 **Cause.** Whatever a step replaced was compared with the new text, and the common ends were kept.

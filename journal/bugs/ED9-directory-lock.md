@@ -1,5 +1,7 @@
 # ED9: the lock on a directory could be got round by accident
 
+**Found by** the outside reviewer of 1.0's editor and JavaScript package.
+
 **How it showed.** A second `connect` to `dir/` succeeded. Or it was refused, and another process then got in. The first
 client's later edits were lost.
 

@@ -1,5 +1,7 @@
 # EN1: 65 long comments froze a book for good
 
+**Found by** the outside reviewer of 1.0's engine.
+
 **How it showed.** A book with 120,000 marks got 65 comments on all of it. After the next cut it refused even deletions.
 
 **Cause.** Every mark under more than 64 others weighed 896 more, so the weight jumped past the limit for deletions.

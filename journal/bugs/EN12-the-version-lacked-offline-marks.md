@@ -1,5 +1,7 @@
 # EN12: the version from before a deletion lacked the marks made just before it
 
+**Found by** the outside reviewer of 1.0's engine.
+
 **How it showed.** An editor commented and formatted offline, and then deleted the chapter. Its version had none of those marks.
 
 **Cause.** The deletion's action was taken to start after the last typing. Likewise, a large deletion joined an earlier small one

@@ -1,5 +1,7 @@
 # EN3: very few long comments stopped exports, imports and versions
 
+**Found by** the outside reviewer of 1.0's engine.
+
 **How it showed.** Sixteen comments on a whole book stopped imports and versions, and 22 stopped exports. With 27 the editor could
 not open it, and 3,000 could exhaust a Go laptop.
 

@@ -1,5 +1,7 @@
 # EN4: a writer could make every snapshot unloadable
 
+**Found by** the outside reviewer of 1.0's engine.
+
 **How it showed.** A writer kept its pin, and typed and deleted 2^30 letters. Every cut then failed, and so did co-editors' restarts.
 
 **Cause.** Joined tombstones weigh 16 however many they are, but a snapshot holds only 2^30 records.

@@ -1,5 +1,7 @@
 # EN7: JSON could not say all that the engine holds
 
+**Found by** the outside reviewer of 1.0's engine.
+
 **How it showed.** JavaScript laptops differed over a type with both a named and an unnamed mark, and an exported Delta did
 not come back as it was.
 

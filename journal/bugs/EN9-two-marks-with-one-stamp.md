@@ -1,5 +1,7 @@
 # EN9: the engine and the replay read two marks with one stamp differently
 
+**Found by** the outside reviewer of 1.0's engine.
+
 **Cause.** A hostile laptop can write as an earlier replica again, from tick 1. The engine lets the first such mark in the log win. The
 replay did not break the tie.
 

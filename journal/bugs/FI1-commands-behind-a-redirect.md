@@ -1,5 +1,7 @@
 # FI1: behind a redirect, commands reported success and did nothing
 
+**Found by** the outside reviewer of 1.0's files, versions and backups.
+
 **How it showed.** Through a proxy that answers 301, `stet revoke`, `delete` and `versions erase` exited 0.
 
 **Cause.** Go's client repeats the request as a GET, which those paths answer with 200.

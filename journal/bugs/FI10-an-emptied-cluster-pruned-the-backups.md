@@ -1,5 +1,7 @@
 # FI10: a backup of an emptied cluster became the newest, and pruned the good ones
 
+**Found by** the outside reviewer of 1.0's files, versions and backups.
+
 **How it showed.** The disks were lost, the nodes restarted empty, and the schedule backed up nothing, successfully. Two runs with
 `--keep 2` deleted every backup that had the book.
 

@@ -1,5 +1,7 @@
 # FI11 (EN15): imports broke up items, cells and quotations that hold text directly
 
+**Found by** the outside reviewer of 1.0's files, versions and backups.
+
 **How it showed.** `taskItem("Buy milk")` became an empty item and a paragraph, in an import from Yjs or after any other import.
 
 **Cause.** Go's reader took well-known names to mean what they do in Tiptap's default schema, and imports wrote its reading back

@@ -1,5 +1,7 @@
 # FI12: a backup of large images swamped the store
 
+**Found by** the outside reviewer of 1.0's files, versions and backups.
+
 **How it showed.** The stores sent each image many times, grew to gigabytes, and the backup timed out.
 
 **Cause.** 32 readers each fetched a whole log, the client asked again after 0.3 s, and every request was answered in full.

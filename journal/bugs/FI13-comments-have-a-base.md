@@ -1,5 +1,7 @@
 # FI13: an unchanged Word file brought back deleted comments, and resolved reopened ones
 
+**Found by** the outside reviewer of 1.0's files, versions and backups.
+
 **How it showed.** The thread that had been deleted since the export was back.
 
 **Cause.** Only the text had a base. The file's threads were compared with the present ones.

@@ -1,5 +1,7 @@
 # FI14: text came back in a version after all versions were erased
 
+**Found by** the outside reviewer of 1.0's files, versions and backups.
+
 **How it showed.** A run of deletions that began before the erasure became large after it, or was beyond the 16 that one search
 keeps. Its version was read from before the erasure.
 

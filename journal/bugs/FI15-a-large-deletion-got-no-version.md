@@ -1,5 +1,7 @@
 # FI15: a large deletion could get no version
 
+**Found by** the outside reviewer of 1.0's files, versions and backups.
+
 **How it showed.** The whole book was deleted just after a version was erased, and joined the run whose version that was. And
 1,900 characters on each side of a cut got none.
 

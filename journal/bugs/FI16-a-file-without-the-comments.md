@@ -1,5 +1,7 @@
 # FI16: a Word file that never had the comments removed all their anchors
 
+**Found by** the outside reviewer of 1.0's files, versions and backups.
+
 **How it showed.** The export's token could not read the comments. After the import every earlier comment had lost its text.
 
 **Cause.** The file was compared with an export that had the importer's threads.

@@ -1,5 +1,7 @@
 # FI17: a backup that did not read back replaced the good one
 
+**Found by** the outside reviewer of 1.0's files, versions and backups.
+
 **How it showed.** `stet backup latest.stet` failed with "cannot be replayed", having overwritten the file. A restore from a
 directory took such a backup in silence.
 

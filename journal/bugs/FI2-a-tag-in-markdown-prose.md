@@ -1,5 +1,7 @@
 # FI2: `<title>` in Markdown prose deleted the rest of the book
 
+**Found by** the outside reviewer of 1.0's files, versions and backups.
+
 **How it showed.** Everything after `# Two: <title>` went, and no loss was listed.
 
 **Cause.** Raw HTML went to the HTML parser, for which the element ran to the end. Skipped elements were dropped in silence.

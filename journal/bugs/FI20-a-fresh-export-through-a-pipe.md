@@ -1,5 +1,7 @@
 # FI20: after `stet export > FILE`, an import could skip the file's change
 
+**Found by** 1.0's developers, whose notes admitted it. The outside reviewer of 1.0's files, versions and backups showed it with a test.
+
 **How it showed.** After a restore, the same change to a fresh export was not made, with status 0.
 
 **Cause.** The new export had the old stamp, so the old `FILE.stet` matched it.

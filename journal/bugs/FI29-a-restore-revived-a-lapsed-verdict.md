@@ -1,5 +1,7 @@
 # FI29: restoring a version could hide text that the version has
 
+**Found by** the outside reviewer of 1.0's files, versions and backups.
+
 **How it showed.** A word was rejected by one person and accepted by another, so it stayed. Restoring a version in which it was a
 suggestion hid it.
 

@@ -1,5 +1,7 @@
 # FI3: a second copy of an export undid the first one's import
 
+**Found by** the outside reviewer of 1.0's files, versions and backups.
+
 **How it showed.** Two readers' replies were saved as `draft.md` in turn. The second import took back the first reader's changes.
 
 **Cause.** `FILE.stet` matched any file with that name and stamp, so the second copy passed for a later state of the first.

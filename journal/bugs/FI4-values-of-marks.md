@@ -1,5 +1,7 @@
 # FI4 (EN5): any import or `EditTree` turned every mark's value into `true`
 
+**Found by** the outside reviewer of 1.0's files, versions and backups.
+
 **How it showed.** After one word was corrected elsewhere, `color: "#e60000"` read `color: true`.
 
 **Cause.** The tree does not show the value, and every difference between the text and `Write(Read(text))` was written back.

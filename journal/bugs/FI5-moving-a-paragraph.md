@@ -1,5 +1,7 @@
 # FI5: moving a paragraph in a file lost what the format lacks
 
+**Found by** the outside reviewer of 1.0's files, versions and backups.
+
 **How it showed.** Two paragraphs were swapped. A comment lost its anchor, or a citation changed paragraphs, and nothing was
 listed.
 

@@ -1,5 +1,7 @@
 # FI6: a merge dropped the file's suggestions and formats on text that others had moved
 
+**Found by** the outside reviewer of 1.0's files, versions and backups.
+
 **How it showed.** The import answered `merged`, and neither the suggestion nor the italics were made.
 
 **Cause.** Only my deletion of what they had formatted was a conflict, and not the reverse.

@@ -1,5 +1,7 @@
 # FI7: a new comment in Word disappeared into an old thread with the same words
 
+**Found by** the outside reviewer of 1.0's files, versions and backups.
+
 **How it showed.** A second "Source?" was tied to the old, resolved thread.
 
 **Cause.** The last pass of `MatchThreads` looked at neither time nor place.

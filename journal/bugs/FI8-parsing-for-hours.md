@@ -1,5 +1,7 @@
 # FI8 (AC8): one small file kept a place for conversions for hours
 
+**Found by** the outside reviewer of 1.0's files, versions and backups.
+
 **How it showed.** Nested footnote definitions or quotes in Markdown, many `<body>` tags in HTML, and one slow JPEG shown many
 times in Word each took quadratic time, and could not be stopped.
 

@@ -1,5 +1,7 @@
 # FJ1: versions that 1.0 left of a deleted manuscript were never swept
 
+**Found by** somebody attacking the fix for AU9.
+
 **How it showed.** Under 1.0, a version that was saved while its manuscript was deleted stayed hidden until the hourly sweep. After an upgrade within that
 hour, the next manuscript of that name listed it, for good. Under a name that was not used again, it stayed on the disks.
 

@@ -1,5 +1,7 @@
 # FL1: a laptop without a `MarkLimit` read every mark when it fell back
 
+**Found by** a developer who took an exemption out of the siege's tests.
+
 **How it showed.** A book is buried in 4,000 nested comments, an operator restores an earlier version, and a laptop returns with an
 offline edit. Without a `MarkLimit` its fallback allocated 5 GB, and took 12 to 60 s. A laptop with a limit was quick, but if the book was still
 buried it would not fall back at all, and its edits waited.

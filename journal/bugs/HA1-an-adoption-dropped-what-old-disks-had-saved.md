@@ -1,5 +1,7 @@
 # HA1: an adoption dropped what had been saved on old disks
 
+**Found by** a fresh reader who was hunting for bugs.
+
 **How it showed.** The store came back with disks that were days old. Cyd wrote before anybody noticed. Then Ann's laptop proved the loss, and its
 state was adopted. Cyd's saved words were gone, with no notice and no copy. A deletion of the manuscript was undone in the same way.
 

@@ -1,5 +1,7 @@
 # HA2: a late laptop dropped saved edits that old disks had lost
 
+**Found by** a fresh reader who was hunting for bugs.
+
 **How it showed.** Ben joined and wrote. The store went back to before that, unnoticed, and others worked on for days. When Ben returned, his laptop took
 the service's text. His saved words were gone, with no notice and no copy.
 

@@ -1,5 +1,7 @@
 # HA3: a merge missed the base of an older backup
 
+**Found by** a fresh reader who was hunting for bugs.
+
 **How it showed.** A backup that was days older than the newest was restored. A laptop that could not be adopted fell back as if there were no base:
 each paragraph that it had changed was there twice, its deletions were not made, and a co-editor's deletion was undone.
 

@@ -1,5 +1,7 @@
 # HA6: a merge after a loss had no base
 
+**Found by** a fresh reader who was hunting for bugs.
+
 **How it showed.** The store came back with old disks, and the manuscript was cut or written in before a laptop showed that. The laptop could not be adopted,
 and added each paragraph that the service lacked. So all that the lost log had changed was there in both forms, and what either log had deleted was back.
 

@@ -1,5 +1,7 @@
 # HA7: a laptop that may have been forgotten could not tell a loss
 
+**Found by** somebody whose role is not recorded. It is what the fix for HA2 left.
+
 **How it showed.** This is what [HA2](HA2-a-late-laptop-dropped-what-old-disks-had-lost.md) left. Old disks went unnoticed for days, and 128 laptops or imports
 joined the manuscript. A laptop that had joined in the lost log then found neither its term nor its row. Its saved words were only in the copy that it kept.
 

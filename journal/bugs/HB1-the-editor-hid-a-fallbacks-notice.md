@@ -1,5 +1,7 @@
 # HB1: the editor threw away a fallback's notice, and said that nothing was dropped
 
+**Found by** a fresh reader who was attacking the fix for BL7.
+
 **How it showed.** A retired laptop's deletion could not be made. The notice said so, but the editor showed only "Nothing that you typed was
 dropped". It said that too when the notice was that words are missing, and that the copy is their last. A fallback of the comments showed
 nothing, and of two copies only the later could be downloaded.

@@ -1,5 +1,7 @@
 # HB2: cells that were pasted over others shared their letters, and a verdict in Word could then delete old text
 
+**Found by** a fresh reader who was attacking the fix for ED8.
+
 **How it showed.** Two cells were pasted, with "1974" over a "1984" that a co-editor deleted, which left "74". When a suggested paste made the
 table longer, an old cell's text ended up in the new row. *Reject all* in Word took that row away, and the import deleted the text.
 

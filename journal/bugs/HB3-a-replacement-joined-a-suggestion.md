@@ -1,5 +1,7 @@
 # HB3: a word that *Replace* had put in was rejected with somebody's suggestion
 
+**Found by** a fresh reader who was hunting for bugs.
+
 **How it showed.** Ben suggested "c" for the "C" of "Colour". Ann, who was not suggesting, replaced all "colour" with "hue". Rejecting Ben's
 change left only "C".
 

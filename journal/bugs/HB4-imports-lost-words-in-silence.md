@@ -1,5 +1,7 @@
 # HB4: imports lost words, italics and index entries in silence
 
+**Found by** a fresh reader who was attacking the fixes for FI2 and IM1.
+
 **How it showed.** With files such as publishers get. None of this was listed.
 
 | file | what happened | now |

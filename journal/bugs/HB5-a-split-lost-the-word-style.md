@@ -1,5 +1,7 @@
 # HB5: a paragraph that was split or pasted lost its style from Word
 
+**Found by** a fresh reader who was hunting for bugs.
+
 **How it showed.** Enter in the middle of a paragraph with the style "Verse" left the second half without it, and so did cutting and
 pasting paragraphs. The editor does not show the name, so that came out only in the next Word file.
 

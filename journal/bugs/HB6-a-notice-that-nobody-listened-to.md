@@ -1,5 +1,7 @@
 # HB6: opening a manuscript used up a fallback's notice, though nobody listened
 
+**Found by** a fresh reader who was attacking the fix for BL7.
+
 **How it showed.** A manuscript that had fallen back was opened and closed with no listener for notices, as when a page is left before its
 editor has been drawn. The notice never came again, and `leave` deleted the copy.
 

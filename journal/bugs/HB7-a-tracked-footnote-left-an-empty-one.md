@@ -1,5 +1,7 @@
 # HB7: a footnote that was tracked in Word left an empty one
 
+**Found by** a fresh reader who was hunting for bugs.
+
 **How it showed.** Rejecting a footnote that had been inserted in Word, or accepting its deletion, took its text and its reference away. An empty
 note stayed in the book.
 

@@ -1,5 +1,7 @@
 # HB8: in a copy of a manuscript, rejecting a suggestion could split a list
 
+**Found by** a fresh reader who was attacking the fix for ED12.
+
 **How it showed.** A suggestion takes an item out of a list. The book is exported as HTML, Markdown or ProseMirror's JSON, and imported as another
 manuscript. Rejecting the suggestion there made the item a list of its own, so the numbers started again. A pasted quotation could stay one.
 

@@ -1,5 +1,7 @@
 # HC1: `unsent` was empty while an edit was not saved
 
+**Found by** a fresh reader who was hunting for bugs.
+
 **How it showed.** Offline, a program opened a manuscript, waited for an edit, and closed it. `stet.unsent` was `[]`, which promises that the
 service has everything (D106). A program that then wiped the laptop lost the edit. Nor did an entry say why the service refused an image, so the editor
 offered no way to discard it.

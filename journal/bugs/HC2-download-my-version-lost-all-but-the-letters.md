@@ -1,5 +1,7 @@
 # HC2: "Download my version" had only the letters, and too many of them
 
+**Found by** a fresh reader who was hunting for bugs.
+
 **How it showed.** The editor says to download a manuscript before discarding its unsent edits. That file had no formatting and no images, though an unsent
 image has no other copy. It had struck words unmarked, and words that a verdict had hidden. Unsent comments could not be downloaded at all.
 

@@ -1,5 +1,7 @@
 # HC3: `keepOffline()` was forgotten if the client was closed at once
 
+**Found by** a fresh reader who was hunting for bugs.
+
 **How it showed.** In Chromium, offline, `await doc.keepOffline(); await stet.close()` left a pin that expires, three times of three. Edits on a long
 trip would then be merged by paragraphs.
 

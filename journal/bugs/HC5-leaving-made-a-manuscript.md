@@ -1,5 +1,7 @@
 # HC5: leaving or discarding what the laptop did not hold fetched it, or made it
 
+**Found by** a fresh reader who was attacking the fix for RS5.
+
 **How it showed.** `leave` of a name that did not exist made an empty manuscript for everybody. `discard` of one that the laptop did not hold downloaded it, and
 left a pin that nobody would release. A call that is repeated after a change of engine can be of that kind.
 

@@ -1,5 +1,7 @@
 # HC6: a renewal in another tab undid signing out
 
+**Found by** a fresh reader who was hunting for bugs.
+
 **How it showed.** She signed out in one tab while another waited for the provider to renew her token. That tab then stored the new token and refresh token,
 so the browser's next user was signed in as her.
 

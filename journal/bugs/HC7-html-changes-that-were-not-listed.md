@@ -1,5 +1,7 @@
 # HC7: an import of HTML changed some things without listing them
 
+**Found by** a fresh reader who was hunting for bugs.
+
 **How it showed.** Hidden text was shown, lists with `reversed` or `<li value>` got other numbers, and an `<input>`'s value was dropped. None was listed (D66).
 
 **Cause.** The reader did not look at those attributes.

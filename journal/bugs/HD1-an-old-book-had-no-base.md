@@ -1,5 +1,7 @@
 # HD1: in an old book, a restore or old disks doubled paragraphs and undid deletions
 
+**Found by** a fresh reader who was hunting for bugs.
+
 **How it showed.** A book had had 128 laptops and imports, as most do in time. A backup of some days ago was restored, and a laptop could not be adopted. Or the
 store came back with disks of that age, and nobody wrote on them. Either way each paragraph that the lost log had changed was there twice, and its deletions were undone.
 

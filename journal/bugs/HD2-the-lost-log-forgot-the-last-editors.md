@@ -1,5 +1,7 @@
 # HD2: a lost log that has forgotten a backup's last editors has no base (open)
 
+**Found by** somebody whose role is not recorded. It is what the fix for HD1 left.
+
 **How it shows.** This is what [HD1](HD1-an-old-book-had-no-base.md) leaves. The lost log has forgotten the term at which a backup or an old disk ends. It has also
 forgotten one of the last who edited before that: that laptop has gone, and so have 128 that joined after it. A state that is not adopted is then merged without a base.
 A changed paragraph is there twice, deletions are not made, and the user is told.

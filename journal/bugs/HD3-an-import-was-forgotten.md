@@ -1,5 +1,7 @@
 # HD3: after some 340 later imports, a repeated one was made again
 
+**Found by** a fresh reader who was hunting for bugs.
+
 **How it showed.** A file was imported, and a co-editor deleted a word that it had added. Some hundreds of other imports followed, which takes two weeks at one an hour.
 The same file was then imported again, and the word was back, with a plain 200. Other old files were refused, as if release 1.0 might have imported them.
 

@@ -1,5 +1,7 @@
 # HU1: an import that was repeated after a restore was there twice
 
+**Found by** a fresh reader who was attacking the fixes for KN4 and AU13.
+
 **How it showed.** A book was imported after the backup. After the restore it was missing, so it was imported again. A laptop then
 brought the first one back, and the book was there twice, with no mark and no notice. So was a chapter that a version had restored.
 

@@ -1,5 +1,7 @@
 # HU2: a base that was ahead of its text made a laptop drop saved edits
 
+**Found by** a fresh reader who was attacking the fix for BR1.
+
 **How it showed.** Ann's state was merged while a backup was being made. The backup had the text from before, and her base from after.
 When it was restored, Ben offered the same edits, was told that they had been merged, and dropped them. Only his copy had them.
 

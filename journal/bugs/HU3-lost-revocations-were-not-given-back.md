@@ -1,5 +1,7 @@
 # HU3: servers disagreed about revocations that the store had lost
 
+**Found by** a fresh reader who was attacking the fix for AC18.
+
 **How it showed.** The store went back to old disks. A server that kept running still listed a revocation, and refused the token. One
 that started later served it, and so did every cluster restored from a later backup.
 

@@ -1,5 +1,7 @@
 # HU4: after a loss, the next backup deleted the last whole one
 
+**Found by** a fresh reader who was attacking the fix for RS1.
+
 **How it showed.** A loss of disks took some partitions' files and versions, and spared the settings. The next backup replaced the one from
 before, which had the only copy of those versions. So did one that ran on old disks before any laptop had shown them to be old, as an overdue
 schedule does at once.

@@ -1,5 +1,7 @@
 # HU5: a late laptop was told that its book was deleted, when only an earlier one of that name was
 
+**Found by** a fresh reader who was attacking the fix for SY12.
+
 **How it showed.** A name was deleted, backed up so, and used again. After the restore, a laptop with the new book returned once the recovery had
 ended. It was refused with "the manuscript has been deleted", and leaving would have removed the only copy. A book under a new name comes back.
 

@@ -1,5 +1,7 @@
 # HV1: a deletion that a restore had undone took the words that were saved afterwards
 
+**Found by** a fresh reader who was hunting for bugs.
+
 **How it showed.** A book was deleted after the backup, and its name used again. The restore brought it back, and Ann wrote on in it. After
 a second restore, a laptop of the next book was adopted first. Ann's saved words were then only in her laptop's copy. She was told that the
 service had gone back, or that the book had been deleted. Random runs had shown this, and had been excused.

@@ -1,5 +1,7 @@
 # HV2: an adoption doubled what two merges had brought in
 
+**Found by** a fresh reader who was attacking the fix for BR1.
+
 **How it showed.** Ann's state had a paragraph by a merge. After a second restore, Ben's laptop brought the same one in by another merge,
 and Ann's state was then adopted. The paragraph was there twice, with no mark.
 

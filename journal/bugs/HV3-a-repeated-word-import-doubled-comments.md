@@ -1,5 +1,7 @@
 # HV3: a Word import that was repeated after a restore had each comment twice
 
+**Found by** a fresh reader who was attacking the fix for HU1.
+
 **How it showed.** The file was imported again, and a laptop then brought the first import's comments back. Each remark was listed twice, and
 the second could reopen a thread that had been resolved.
 

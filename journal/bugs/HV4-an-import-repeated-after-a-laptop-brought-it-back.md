@@ -1,5 +1,7 @@
 # HV4 (partly open): an import that a laptop had brought back was made again
 
+**Found by** a fresh reader who was attacking the fix for HU1.
+
 **How it showed.** A file was imported after the backup, and Ann deleted one of its words. After the restore her laptop brought all that back.
 A retry of the import then put the word in again, and answered 200.
 

@@ -1,5 +1,7 @@
 # HV5: a deletion in a backup takes words that were saved after it (open)
 
+**Found by** a fresh reader who was hunting for bugs.
+
 **How it shows.** A book is deleted between Monday's backup and Tuesday's. Monday's is restored, and Ann writes on in the book. Then Tuesday's
 is restored. Her saved words go with the book. If its name is in use again, she is told and keeps a copy; if not, her laptop keeps the book.
 

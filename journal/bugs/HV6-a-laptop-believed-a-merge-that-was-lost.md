@@ -1,5 +1,7 @@
 # HV6: a laptop believed in a merge that had been lost, and dropped saved edits
 
+**Found by** a fresh reader who was attacking the fix for HU2.
+
 **How it showed.** A laptop was told that its state had been merged, and went offline or was made to wait. The cluster was restored again.
 The laptop then replayed only its unsent edits, and told its user that the others had been merged. They were only in its copy.
 

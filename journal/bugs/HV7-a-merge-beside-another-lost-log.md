@@ -1,5 +1,7 @@
 # HV7: a paragraph that came back by two lost logs was there twice, unmarked
 
+**Found by** a fresh reader who was attacking the fix for BR1.
+
 **How it showed.** After several restores, two laptops had the same paragraph by different merges, and had changed it or its neighbours. The
 second merge put its form in as plain text.
 

@@ -1,5 +1,7 @@
 # IM1: three small losses in imports were not listed
 
+**Found by** the outside reviewer of 1.0's files, versions and backups, among the smaller things.
+
 **How it showed.** Cells beyond a Markdown table's header were dropped, `<q>` lost its quotation marks, and a drop cap in Word
 became a paragraph of one letter.
 

@@ -1,5 +1,7 @@
 # IM2: a file that was edited further brought back words that a co-editor had deleted
 
+**Found by** somebody whose role is not recorded.
+
 **How it showed.** A file was imported in the editor, and a co-editor deleted a word that it had added. The file was changed
 somewhere else and imported again, and the word was back. It is [AU3](AU3-a-repeated-import.md) with a body that differs.
 

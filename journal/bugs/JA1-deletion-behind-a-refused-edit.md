@@ -1,5 +1,7 @@
 # JA1: a deletion waited behind its own laptop's refused insertion
 
+**Found by** somebody whose role is not recorded. It is what the fix for SY23 left.
+
 **How it showed.** Ann is over `--limit-stored-mib`, or alone in a full book. She types a letter, and then deletes a paragraph. Both waited. In the
 full book that was for good, since nothing brought on the cut that would have made her letter a late edit.
 

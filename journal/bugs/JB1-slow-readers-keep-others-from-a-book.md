@@ -1,5 +1,7 @@
 # JB1: a commenter could keep everybody from a book, and a reader every other reader
 
+**Found by** somebody whose role is not recorded.
+
 **How it showed.** A commenter and its guests asked for a book of 3 MB on 90 connections, and took each answer very slowly. A writer's laptop
 that had to catch up then waited for as long as they went on, and saved nothing.
 

@@ -1,5 +1,7 @@
 # JB2: a reader could fill a node's memory by opening names
 
+**Found by** somebody whose role is not recorded.
+
 **How it showed.** A token that may read a prefix opened 4,096 names on each of 15 connections. None of them existed. The server grew from 35 to
 500 MiB. The token may have 1,000 connections.
 

@@ -1,5 +1,7 @@
 # JB3: exporting a book with many images killed a server of 2 GB
 
+**Found by** somebody whose role is not recorded.
+
 **How it showed.** Two exports at once of a book with 275 MiB of images ended the server with "out of memory". Reading is all that this needs.
 Nothing bounded a server and its children together, either: two bombs at once took them to 1.9 GB, and their limits allowed more.
 

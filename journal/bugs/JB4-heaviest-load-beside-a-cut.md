@@ -1,5 +1,7 @@
 # JB4: the heaviest load and a heavy cut could run together
 
+**Found by** somebody whose role is not recorded. It is what the fix for BJ2 left.
+
 **How it showed.** Cuts may take two thirds of a node's memory, and so could one load for the API. `stet serve` does both, and let them run at once.
 A load was also charged two to four bytes for each byte of text, and takes about ten. Two exports at once of a text of 60 million characters, just after it
 was typed, killed a server of 2 GB.

@@ -1,5 +1,7 @@
 # KN1 (also AC6): a commenter could freeze a book
 
+**Found by** the outside reviewer who checked 1.0's own notes against the code.
+
 **How it showed.** A token that may only comment laid 40,000 comments over a text. The book was then full, and refused the writers'
 edits, even the removal of a comment. Only discarding saved text got it going.
 

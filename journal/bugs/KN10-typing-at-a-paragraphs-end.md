@@ -1,5 +1,7 @@
 # KN10 (ED20): typing at a paragraph's end landed in a co-editor's new paragraph or footnote
 
+**Found by** 1.0's developers, whose notes admitted it. The outside review of 1.0 showed it with a test.
+
 **How it showed.** Ann typed after "One" while Ben pressed Enter there, and it read "One", "BENANN".
 
 **Cause.** Both insert after one character, so their stamps decide. Whatever is written under a newer cut comes first, so an

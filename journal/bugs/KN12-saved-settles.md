@@ -1,5 +1,7 @@
 # KN12: `saved()` never settled if the manuscript was closed first
 
+**Found by** 1.0's developers, whose notes admitted it. The outside review of 1.0 showed it with a test.
+
 **How it showed.** The promise hung, though the edit was saved.
 
 **Cause.** `close` cleared the listeners.

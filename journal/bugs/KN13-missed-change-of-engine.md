@@ -1,5 +1,7 @@
 # KN13: a tab that missed a change of engine never stored another edit
 
+**Found by** 1.0's developers, whose notes admitted it. The outside review of 1.0 showed it with a test.
+
 **How it showed.** It stayed at `writing` after being stopped in the debugger.
 
 **Cause.** The engine dropped a message for its predecessor without an answer.

@@ -1,5 +1,7 @@
 # KN14: absent laptops made the typical manuscript "full"
 
+**Found by** the outside reviewer who checked 1.0's own notes against the code.
+
 **How it showed.** With two laptops away, a book of 600,000 characters and 250,000 marks refused every edit once 1.6 times its
 text had been retyped. The two were refused too when they came back, so their pins never went.
 

@@ -1,5 +1,7 @@
 # KN15: a fallback in a closed manuscript was not announced after a restart
 
+**Found by** 1.0's developers, whose notes admitted it. The outside review of 1.0 showed it with a test.
+
 **How it showed.** The copy was kept, but no notice came.
 
 **Cause.** Unheard notices were only in memory.

@@ -1,5 +1,7 @@
 # KN2: with tracked changes, one absent laptop kept every dead draft
 
+**Found by** 1.0's developers, whose notes admitted it. The outside review of 1.0 showed it with a test.
+
 **How it showed.** A page was rewritten with *Suggest* while a laptop was away. Each draft added 1 kB for good.
 
 **Cause.** The sweep waited for the oldest pin, whatever that had seen. It also deleted neighbouring runs only together.

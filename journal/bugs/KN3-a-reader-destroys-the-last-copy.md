@@ -1,5 +1,7 @@
 # KN3: a reader destroyed the last copy of saved text
 
+**Found by** 1.0's developers, whose notes admitted it. The outside review of 1.0 showed it with a test.
+
 **How it showed.** After a restore, a reader's laptop took the older log, and a chapter vanished from its disk.
 
 **Cause.** Only a laptop with an outbox compared the new log with what it had read.

@@ -1,5 +1,7 @@
 # KN4: one keystroke spoiled the recovery of a manuscript that the backup lacked
 
+**Found by** 1.0's developers, whose notes admitted it. The outside review of 1.0 showed it with a test.
+
 **How it showed.** Somebody found the book blank and typed. No state was adopted after that, and old drafts came back.
 
 **Cause.** The keystroke was under cut 0, which the laptops' states had dropped.

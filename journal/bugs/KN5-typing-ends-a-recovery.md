@@ -1,5 +1,7 @@
 # KN5 (also SY17, AC16): typing, or a commenter, ended a recovery
 
+**Found by** 1.0's developers, whose notes admitted it. The outside review of 1.0 showed it with a test.
+
 **How it showed.** After two million keystrokes or 204,000 anchors, a manuscript's recovery was over, and nobody was told. A laptop
 that came back in time took the fallback.
 

@@ -1,5 +1,7 @@
 # KN6: one absent laptop kept every image that was ever added and deleted
 
+**Found by** 1.0's developers, whose notes admitted it. The outside review of 1.0 showed it with a test.
+
 **Cause.** The sweep waited for every pin up to the cut in which an image became unused.
 
 **Fix.** An upload notes the newest cut, and the sweep ignores older pins. If a sweep finds the image's reference on older text, because

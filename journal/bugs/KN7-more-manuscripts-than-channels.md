@@ -1,5 +1,7 @@
 # KN7 (also SY26): a laptop's 4,097th manuscript was never saved
 
+**Found by** the outside reviewer who checked 1.0's own notes against the code.
+
 **How it showed.** Its edits were acknowledged, and refused every 30 s for good.
 
 **Cause.** A connection has 4,096 channels, and a laptop never closed one.

@@ -1,5 +1,7 @@
 # KN8: the newest backup could be one that had lost its pins
 
+**Found by** 1.0's developers, whose notes admitted it. The outside review of 1.0 showed it with a test.
+
 **How it showed.** A backup was stored but not confirmed. The next moved the pins, and failed. After a restore from the first,
 laptops fell back.
 

@@ -1,5 +1,7 @@
 # KN9: a manuscript that was cut often slowed every backup, and went unpinned (also FI21)
 
+**Found by** 1.0's developers, whose notes admitted it. The outside review of 1.0 showed it with a test.
+
 **How it showed.** A writer pasted and deleted over and over. The backup listed the cluster 50 times, and held no pin on that
 manuscript.
 

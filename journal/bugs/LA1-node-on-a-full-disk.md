@@ -1,5 +1,7 @@
 # LA1: under Node, a laptop could not start on a full disk
 
+**Found by** a developer who was writing the random test of full disks.
+
 **How it showed.** Found while writing the random test of full disks: `open` failed with "No space left on device", so the
 writer could neither read nor edit. It is SY19 for LevelDB.
 

@@ -1,5 +1,7 @@
 # LD1: one wrong clock could date a recovery so that it never began, or never ended
 
+**Found by** a developer who followed a lead from the outside review of 1.0.
+
 **How it showed.** By following a lead. A store node that reported a loss dated the recovery by its own clock. A month slow, the recovery
 was over at once, so laptops could not bring the lost edits back. A month fast, a second report replaced the recovery that was under way, and
 `stet recovery --end` did not end it. `stet restore` on a machine whose clock was never set began no recovery either. This breaks D15.

@@ -1,5 +1,7 @@
 # LD2: newer versions pushed out those that were promised for 30 days
 
+**Found by** a developer who followed a lead from the outside review of 1.0.
+
 **How it showed.** By following a lead. With an import every hour, the version of a deleted chapter lasted four days. After that each export's version was
 dropped as it was stored. A writer could also delete a book, and then push its version out by pasting and deleting, or keep it from being made by 16 larger
 deletions before the next cut. This breaks D65, D74 and B21.

@@ -1,5 +1,7 @@
 # LD3: an export's version could expire a day early
 
+**Found by** a developer who read the tests behind the promises.
+
 **How it showed.** By reading what D65's test checks. A file that was exported 23 hours after another of the same text could be merged for only 29 days.
 With a short `--keep-versions` it could be seconds.
 

@@ -1,5 +1,7 @@
 # LD4: of over 16 large deletions between two cuts, the smallest got no version
 
+**Found by** a developer who followed a lead from the outside review of 1.0.
+
 **How it showed.** Ann writes and deletes 20 drafts of a page between two cuts. Four had no version, which breaks D74.
 
 **Cause.** Each version took a replay, a reading of its parent's chain and a comparison of the whole text. So one search made at most 16, and a cut made one search.

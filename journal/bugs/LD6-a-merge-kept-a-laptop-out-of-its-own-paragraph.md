@@ -1,5 +1,7 @@
 # LD6: a merge kept a laptop's unsent edits out of its own paragraph
 
+**Found by** a developer who followed a lead from the outside review of 1.0, with `make fallback`.
+
 **How it showed.** `make fallback` failed at seed 8 of "a second disaster", with a paragraph there twice. Ann had saved a paragraph, and revised it offline.
 After a restore both drafts were in the book, with the words that she had deleted.
 

@@ -1,5 +1,7 @@
 # LE1: a slow import was retired by the next one on its own server
 
+**Found by** a test of the project's own that failed.
+
 **How it showed.** `TestBombsAreAnsweredWhileOthersAreServed` failed on a busy machine. Two large imports of one manuscript came together,
 and the first got 503, "this laptop's pin was released". Nothing was lost, but its work was wasted.
 

@@ -1,5 +1,7 @@
 # LE2: a server and its converter together passed 2 GB
 
+**Found by** a test of the project's own that failed.
+
 **How it showed.** `TestTheLongestTextIsAnsweredOnASmallServer` failed once: 2,039 MB, while two readers exported 60 million characters as HTML.
 
 **Cause.** The child may take half of the machine, which [BC1](BC1-the-typical-book-cannot-be-imported-again.md) made usable. The server's copies of such a text, and of

@@ -1,5 +1,7 @@
 # LF1: a busy server called an honest book too large to convert
 
+**Found by** a test of the project's own that failed.
+
 **How it showed.** `TestABookFullOfLinksAndCommentsIsEditedAsAFileOnASmallServer` failed on a machine with a load of 145 on 32 cores. The HTML import got 409,
 "it takes over 1m0s; split it". A quiet machine imports the same file.
 

@@ -1,5 +1,7 @@
 # LI1: a manuscript with the name of a deleted one could have no comments
 
+**Found by** somebody whose role is not recorded.
+
 **How it showed.** Delete a manuscript that has comments, and make it again. Every laptop that opened NAME/comments was told that
 it was deleted.
 

@@ -1,5 +1,7 @@
 # LI3: an export succeeded without keeping its version
 
+**Found by** a run of the audit, on real processes.
+
 **How it showed.** In two runs of the audit on an overloaded machine, an export `with_version` took 30 s and got 200. The edited
 file then got 412, since its version was "not kept".
 

@@ -1,5 +1,7 @@
 # NB1: a laptop's longer stream stood for another, and saved words were lost
 
+**Found by** somebody attacking the fix for CF1.
+
 **How it showed.** Ben's laptop and the store both came back with old disks. In one of the two logs he had typed a word. In the other he started nine times or more, and typed
 each time. Dee, who had read the lost log, returned and was told that her state had been merged. The word was gone, whichever log had had it.
 

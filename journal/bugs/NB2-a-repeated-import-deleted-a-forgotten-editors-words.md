@@ -1,5 +1,7 @@
 # NB2: a repeated import deleted the words of a forgotten editor
 
+**Found by** somebody whose role is not recorded.
+
 **How it showed.** An import into an old book was broken off. Ben, who had joined early and never edited, typed a word and left. After a cut the import was repeated, and his word was gone.
 
 **Cause.** The repeat takes the text for its own work if the editors' rows are as they were. Ben's was not among them before, and was forgotten afterwards.

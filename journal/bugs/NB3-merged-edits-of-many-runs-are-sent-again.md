@@ -1,5 +1,7 @@
 # NB3: edits of many runs were sent again after a merge
 
+**Found by** somebody whose role is not recorded.
+
 **How it showed.** As in [BR4](BR4-merged-edits-are-sent-again.md)'s second way, but Ben had typed in over eight runs before he pushed. His paragraph was there twice, and nobody was told.
 
 **Cause.** The merged state had forgotten the writer at which Ben's stream ends in this log. That counted as a stream that had gone another way.

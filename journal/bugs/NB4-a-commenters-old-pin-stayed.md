@@ -1,5 +1,7 @@
 # NB4: a commenter's old pin stayed for good
 
+**Found by** somebody whose role is not recorded.
+
 **How it showed.** A commenter who had read a lost log returned during the recovery. She then held two pins, and one never moved again, so deleted text was kept.
 
 **Cause.** Such a laptop goes on under a new key. Nothing released the pin of the old one.

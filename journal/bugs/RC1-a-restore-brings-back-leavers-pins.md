@@ -1,5 +1,7 @@
 # RC1: a restore brought back the pins of laptops that had left
 
+**Found by** the outside reviewer who checked 1.0's own notes, as a lead without a test.
+
 **How it showed.** A laptop left after the backup, and no laptop that returned had read its Leave. After the restore it held a
 pin again, and was listed as not yet back. The pin kept tombstones until an operator retired it.
 

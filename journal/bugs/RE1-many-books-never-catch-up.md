@@ -1,5 +1,7 @@
 # RE1: a laptop with several dozen changed books was disconnected again and again
 
+**Found by** the outside reviewer of 1.0's relay.
+
 **How it showed.** A laptop came back with an unsent word in each of 60 full-size books. At 80 Mbit/s it had saved none
 after 40 s, on its fifteenth connection.
 

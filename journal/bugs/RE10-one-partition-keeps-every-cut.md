@@ -1,5 +1,7 @@
 # RE10: one busy partition kept every place for cuts
 
+**Found by** the outside reviewer of 1.0's relay.
+
 **How it showed.** While one writer kept 24 books of one partition busy, another partition's deleted text was not erased
 for two minutes, under `--erase-within 6s`.
 

@@ -1,5 +1,7 @@
 # RE2: after a restore, a laptop with many books on a slow uplink never got one adopted
 
+**Found by** the outside reviewer of 1.0's relay.
+
 **How it showed.** Twenty states that needed three minutes at 400 kbit/s had taken 178 MB after an hour, and none had arrived.
 
 **Cause.** Each offer queued its own window on the one link. So each part waited behind all the others, and the owner

@@ -1,5 +1,7 @@
 # RE3: laptops that caught up took a node's memory without bound
 
+**Found by** the outside reviewer of 1.0's relay.
+
 **How it showed.** Eighty laptops on slow links, each opening 20 books, took `stet serve` to 3.3 GB.
 
 **Cause.** An owner holds a copy of each answer until it has been read. Those were bounded for each manuscript and each

@@ -1,5 +1,7 @@
 # RE4: the relay dropped a laptop that was reading steadily
 
+**Found by** the outside reviewer of 1.0's relay.
+
 **How it showed.** At 400 kbit/s, a laptop with 24 books was disconnected every two minutes, and saved nothing in an hour.
 
 **Cause.** The relay wrote its whole queue under one deadline. An owner, likewise, counted only sending a part as

@@ -1,5 +1,7 @@
 # RE5: a large image never passed a slow link, and blocked the others
 
+**Found by** the outside reviewer of 1.0's relay.
+
 **How it showed.** Below 35 kB/s a laptop sent an image of 10 MiB again and again, and never the small one behind it.
 
 **Cause.** The server's deadlines, in both directions, and both clients' were for the whole body.

@@ -1,5 +1,7 @@
 # RE6: an image whose connection went silent waited ten minutes
 
+**Found by** the outside reviewer of 1.0's relay.
+
 **How it showed.** A laptop changed networks during an upload. Its text was saved after 0.7 s, and the image after ten minutes.
 
 **Cause.** The request knew nothing of the connection for edits, and had only its own deadline.

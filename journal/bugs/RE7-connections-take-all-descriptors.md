@@ -1,5 +1,7 @@
 # RE7: connections could take all of `stet serve`'s descriptors
 
+**Found by** the outside reviewer of 1.0's relay.
+
 **How it showed.** Pebble panicked, or logged hundreds of megabytes.
 
 **Cause.** Listeners accepted until nothing was left.

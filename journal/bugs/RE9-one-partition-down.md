@@ -1,5 +1,7 @@
 # RE9: one partition that was down kept disconnecting laptops
 
+**Found by** the outside reviewer of 1.0's relay.
+
 **How it showed.** A laptop that held one manuscript there never got a book of 2 MB from a sound partition.
 
 **Cause.** A relay that cannot reach an owner says so after 4 s, and the laptop then tried another server, which ended

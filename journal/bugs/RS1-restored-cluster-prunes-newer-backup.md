@@ -1,5 +1,7 @@
 # RS1: a cluster that was restored from an older backup deleted the newer one
 
+**Found by** somebody whose role is not recorded.
+
 **How it showed.** Monday's backup was restored, though Tuesday's existed. The schedule went on, and `--keep` deleted Tuesday's, which had
 the only copy of that day's versions, images and imports. A single file was replaced at once. Likewise, an emptied cluster that used
 `--no-pins` or `--stores` deleted an encrypted series of 1.0 ([BV8](BV8-an-emptied-cluster-pruned-an-encrypted-series.md)).

@@ -1,5 +1,7 @@
 # RS10: a name that 1.0 deleted can get a first comment, which its next manuscript inherits
 
+**Found by** somebody whose role is not recorded. It is what the fix for BV2 left.
+
 **How it showed.** As BV2, for a manuscript without comments that was deleted before the upgrade.
 
 **Cause.** 1.0 did not mark such comments as deleted, and a laptop may make any name that has never existed.

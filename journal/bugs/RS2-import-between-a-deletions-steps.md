@@ -1,5 +1,7 @@
 # RS2: an import between a deletion's two steps left its comments to the next manuscript
 
+**Found by** somebody whose role is not recorded. It is what the fix for BV4 left.
+
 **How it showed.** A deletion had erased NAME/comments, and not yet NAME. A Word import made the comments again and filled them. The next
 manuscript of that name had them, with their quotations.
 

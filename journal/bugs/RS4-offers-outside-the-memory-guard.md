@@ -1,5 +1,7 @@
 # RS4: a laptop's state was loaded whatever the node's memory
 
+**Found by** somebody whose role is not recorded. It is what the fix for BJ2 left.
+
 **How it showed.** After a restore, a node with `--cut-memory-mib 1` loaded and adopted a state that needs four times that. At full size, several such
 offers at once, or one on too small a machine, would end the node, and then the next owner.
 

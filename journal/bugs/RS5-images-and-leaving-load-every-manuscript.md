@@ -1,5 +1,7 @@
 # RS5: the JavaScript engine loaded any number of closed manuscripts for their images, or to leave them
 
+**Found by** somebody whose role is not recorded.
+
 **How it showed.** A page asked for the images of 356 closed manuscripts, as it does at a start for all that have unsent ones, and all were in memory at once.
 So were 356 whose `leave` waited offline. Heavy ones would exhaust the engine.
 

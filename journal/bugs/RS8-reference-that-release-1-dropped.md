@@ -1,5 +1,7 @@
 # RS8: an image can be removed under an absent laptop if no cut noted its reference
 
+**Found by** somebody whose role is not recorded. It is what the fix for BJ1 left.
+
 **How it showed.** Ben sees a reference whose image has not arrived, goes offline and copies it. The reference is deleted, and a cut by an owner of 1.0 drops it.
 After the upgrade the image arrives. It is removed seven days later, and Ben's copy shows nothing unless a laptop that has the bytes opens the text.
 The same holds once a manuscript has had 20,000 references to missing images in a day.

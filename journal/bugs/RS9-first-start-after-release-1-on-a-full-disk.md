@@ -1,5 +1,7 @@
 # RS9: under Node, the first start after 1.0 fails on a full disk (open)
 
+**Found by** somebody whose role is not recorded. It is what the fix for LA1 left.
+
 **How it shows.** `open` fails with "No space left on device". Nothing is lost, and the laptop starts once there is room.
 
 **Cause.** LevelDB must write in order to open, and 1.0 kept no reserve to give up (LA1). The same happens if another program takes the freed room at that instant.

@@ -1,5 +1,7 @@
 # SM1: a slow import made the next one on its server run out of time
 
+**Found by** somebody reading the cost of the fix for LE1.
+
 **How it showed.** By reading the cost of [LE1](LE1-a-slow-import-was-overtaken.md). An import waited for one of its own server until its own deadline. So a writer's
 slow imports could keep every other import and restore out of a manuscript. That breaks D64: one that holds up another is retired.
 

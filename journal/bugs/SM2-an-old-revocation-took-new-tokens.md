@@ -1,5 +1,7 @@
 # SM2: an old revocation that came back took its subject's new tokens
 
+**Found by** somebody attacking the fix for AX1.
+
 **How it showed.** A server read an empty log of revocations, and then the whole one again, as when it is left running through a restore.
 Everybody who had ever been revoked by subject lost the token that they had been given since, on every server.
 

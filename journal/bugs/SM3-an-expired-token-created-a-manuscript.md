@@ -1,5 +1,7 @@
 # SM3: an import with an expired token created its manuscript
 
+**Found by** somebody attacking the fix for AC12.
+
 **How it showed.** An import began with a valid token, and its body ended after that had expired. It got 401, but left an empty manuscript (D62, D82).
 A body may take any time, so that could be long afterwards.
 

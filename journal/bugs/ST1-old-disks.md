@@ -1,5 +1,7 @@
 # ST1, AU6: old disks went unnoticed, though a laptop could prove the loss
 
+**Found by** the outside reviewer of 1.0's store.
+
 **How it showed.** No recovery began. Laptops fell back, which doubled paragraphs and brought deleted ones back.
 
 **Cause.** An owner asked for a laptop's state only in a recovery.

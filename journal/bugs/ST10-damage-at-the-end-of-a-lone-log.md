@@ -1,5 +1,7 @@
 # ST10: `stet serve` dropped confirmed edits after damage in its last 32 kB
 
+**Found by** the outside reviewer of 1.0's store.
+
 **How it showed.** It started without a word, and the laptop fell back.
 
 **Cause.** The count of writes was never synced, so the damage looked like a torn write.

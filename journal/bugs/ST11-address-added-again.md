@@ -1,5 +1,7 @@
 # ST11: adding a removed node's address again deadlocked that node
 
+**Found by** the outside reviewer of 1.0's store.
+
 **How it showed.** It hung, `/readyz` included.
 
 **Cause.** Two ids had its address, and it dialled itself while it held its lock.

@@ -1,5 +1,7 @@
 # ST12: a misconfigured node captured every server that started
 
+**Found by** the outside reviewer of 1.0's store.
+
 **How it showed.** The server hung, or read every manuscript as empty.
 
 **Cause.** A client kept the first layout that any node sent.

@@ -1,5 +1,7 @@
 # ST13: a majority that restarted waited for a node that it did not need
 
+**Found by** the outside reviewer of 1.0's store.
+
 **How it showed.** Four sound nodes of five, or three voters without a dead learner, saved nothing.
 
 **Cause.** The guard needed a report from every member.

@@ -1,5 +1,7 @@
 # ST15: a partition whose log had grown long could never be taken over
 
+**Found by** the outside reviewer of 1.0's store.
+
 **How it showed.** Every takeover ran out of time, and only an owner can trim.
 
 **Cause.** The log was read in one reply within ten seconds, and nothing bounded it.

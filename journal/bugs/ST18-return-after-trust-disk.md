@@ -1,5 +1,7 @@
 # ST18: a sound node that returned after `--trust-disk` stopped all saving
 
+**Found by** the outside reviewer of 1.0's store.
+
 **How it showed.** Elections looped.
 
 **Cause.** It had applied entries that the others lacked, under terms that they used again, and acknowledged theirs as its own.

@@ -1,5 +1,7 @@
 # ST2: removed founders that returned empty took the cluster over
 
+**Found by** the outside reviewer of 1.0's store.
+
 **How it showed.** Every manuscript read as empty, and edits confirmed meanwhile were lost.
 
 **Cause.** The blank founders founded the groups again, and nothing told their cluster from the real one.

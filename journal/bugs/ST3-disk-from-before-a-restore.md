@@ -1,5 +1,7 @@
 # ST3: one disk from before a restore overwrote two good ones
 
+**Found by** the outside reviewer of 1.0's store.
+
 **How it showed.** All that was saved since the restore was gone, and `stet status` succeeded.
 
 **Cause.** Terms start again after a restore, so the old disk had the highest, and set everybody's floor.

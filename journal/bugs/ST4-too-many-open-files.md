@@ -1,5 +1,7 @@
 # ST4: "too many open files" made a node throw its sound disk away
 
+**Found by** the outside reviewer of 1.0's store.
+
 **How it showed.** Or it stayed up and dead, if the repair failed too.
 
 **Cause.** Any error in a read counted as damage.

@@ -1,5 +1,7 @@
 # ST5: running owners never heard that a recovery had begun
 
+**Found by** the outside reviewer of 1.0's store.
+
 **How it showed.** The laptop was never asked for its state, and fell back.
 
 **Cause.** Owners read the setting again only during a recovery.

@@ -1,5 +1,7 @@
 # ST7: a second empty disk went unnoticed while the first was copying
 
+**Found by** the outside reviewer of 1.0's store.
+
 **How it showed.** The store answered without confirmed records, and began no recovery.
 
 **Cause.** A replica stopped counting as empty when its guard ended, and a floor that no log reached was taken as never committed.

@@ -1,5 +1,7 @@
 # ST8: one flipped bit discarded a node's whole disk
 
+**Found by** the outside reviewer of 1.0's store.
+
 **How it showed.** Unrelated damage on two nodes lost a confirmed record. On three, nothing answered again.
 
 **Cause.** A repair set both databases aside, and deleted them unread.

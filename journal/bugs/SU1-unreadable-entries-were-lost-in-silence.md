@@ -1,5 +1,7 @@
 # SU1, SU2: entries that could not be read were lost in silence, and so were later ones
 
+**Found by** somebody reading the fix for SY1.
+
 **How it showed.** By reading SY1's fix, and then in a test. A manuscript's notes in a partition's log could not be folded. Reads, exports,
 syncs and backups then gave its older file, with no sign but a line in a node's log (SU1). Edits that were saved afterwards were missing
 from backups, and were dropped if the owner changed again before they had reached the file (SU2).

@@ -1,5 +1,7 @@
 # SU4: a replica gave up the copy that it had just taken
 
+**Found by** the simulator.
+
 **How it showed.** In the simulator, a node restarted just as its group left the first history. It copied the group, and then took a late
 offer of the same copy for a sign that its log had diverged. Nothing was lost, but it kept its files, with text that was due to be erased.
 

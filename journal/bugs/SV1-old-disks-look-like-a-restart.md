@@ -1,5 +1,7 @@
 # SV1 (open): old disks serve the old text until a laptop shows the loss
 
+**Found by** the outside review of 1.0. It is what the fix for ST1 leaves.
+
 **How it shows.** Most of the store's disks, or its only one, come back old. A newcomer reads the old text. Laptops later bring the text back,
 but not versions, images that they do not hold, or revocations. The audit's `two-old` has it.
 

@@ -1,5 +1,7 @@
 # SV2 (open): a retired laptop's edit beside a co-editor's deletion doubles the paragraph
 
+**Found by** the outside review of 1.0. It is what the fix for AU7 leaves.
+
 **How it shows.** The paragraph is there twice, once marked `recovered`, and that copy has the deleted words. The audit's `retire` has it.
 
 **No fix is possible.** The text is "very very good". Ben types "so" between the two, offline. Ann deletes one of them, Ben is retired, and a cut

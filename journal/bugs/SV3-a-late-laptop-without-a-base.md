@@ -1,5 +1,7 @@
 # SV3 (open): a late laptop without a base brings deleted paragraphs back
 
+**Found by** the outside review of 1.0. It is what the fixes for SY3 and SY4 leave.
+
 **How it shows.** A laptop with saved edits that a backup lacks returns after the recovery, and after the bases have expired. It adds each paragraph
 that the service lacks, and its notice says that deleted text may be back.
 

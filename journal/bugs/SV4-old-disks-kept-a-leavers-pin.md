@@ -1,5 +1,7 @@
 # SV4: old disks that nobody noticed kept a leaver's pin
 
+**Found by** the simulator.
+
 **How it showed.** The simulator's operator had to retire such pins, in 2 of 4,000 seeds.
 
 **Cause.** A laptop said again that it had left only when a recovery began or ended ([RC1](RC1-a-restore-brings-back-leavers-pins.md)).

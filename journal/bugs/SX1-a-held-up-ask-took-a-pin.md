@@ -1,5 +1,7 @@
 # SX1: a held-up ask took a pin for a laptop that had left
 
+**Found by** the simulator.
+
 **How it showed.** In 2 of 100,000 simulated runs (seeds 25274 and 53689, at the time) a pin stayed for good, and with it deleted text.
 
 **Cause.** A Leave records the laptop's last ask, so that one which is still on its way is refused. But a store that goes back in time forgets the Leave, and a laptop

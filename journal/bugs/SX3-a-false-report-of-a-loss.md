@@ -1,5 +1,7 @@
 # SX3: a starting node reported a loss, and there was none
 
+**Found by** the simulator.
+
 **How it showed.** In a simulated run with `-raft` (seed 4449, at the time), a node was slow to start while another was added. That would have begun a recovery of 14 days.
 
 **Cause.** The reports of an inquiry are from different times. The new learner's said that it owed entry 16, and the voters' were from when their logs ended at 15.

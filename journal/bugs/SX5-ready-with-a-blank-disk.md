@@ -1,5 +1,7 @@
 # SX5: a node said that it was ready while its disk was still blank
 
+**Found by** the simulator.
+
 **How it showed.** In a simulated run with `-raft` (seed 32419, at the time), a loss was reported, and there was none. That would have begun a recovery of 14 days.
 
 **Cause.** A founder had caught up in memory, but its first slow write had not landed. All nodes said that they were ready, so one lost its disk, which the store

@@ -1,5 +1,7 @@
 # SX6: a leaver waited for a co-editor who had left too
 
+**Found by** the simulator.
+
 **How it showed.** In 3 of 100,000 simulated runs (seeds 5660, 74766 and 91182, at the time), a laptop showed and saved nothing of a manuscript until the recovery
 was ended. `stet recovery` listed nobody to wait for.
 

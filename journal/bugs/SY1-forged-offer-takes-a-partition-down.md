@@ -1,5 +1,7 @@
 # SY1, AC1: a forged offer took a partition down for good
 
+**Found by** the outside reviewer of 1.0's sync and recovery.
+
 **How it showed.** A writer offered a state with 850,000 cuts. It was adopted, backups failed, and after the next change of owner
 nobody could take the partition.
 

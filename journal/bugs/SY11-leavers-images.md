@@ -1,5 +1,7 @@
 # SY11: a Go laptop that left after a restore deleted the only copy of its images
 
+**Found by** the outside reviewer of 1.0's sync and recovery.
+
 **How it showed.** The text showed 20 images that nobody had.
 
 **Cause.** Removal waited only for images marked as unsent, not for the question to the service.

@@ -1,5 +1,7 @@
 # SY12: a deletion that was repeated after a restore did not hold
 
+**Found by** the outside reviewer of 1.0's sync and recovery.
+
 **How it showed.** The manuscript was newer than the backup, so the DELETE got 404, and a laptop then brought it back.
 
 **Cause.** The owner logged no Erase for a name that did not exist.

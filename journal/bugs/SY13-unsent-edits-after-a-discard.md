@@ -1,5 +1,7 @@
 # SY13: unsent deletions and repeated paragraphs were dropped after a discard
 
+**Found by** the outside reviewer of 1.0's sync and recovery.
+
 **How it showed.** A new paragraph "Yes." was lost since the book had another, and a deletion was not made.
 
 **Cause.** An erased manuscript had a merge of its own, which only counted paragraphs.

@@ -1,5 +1,7 @@
 # SY14: a forged offer kept honest states out
 
+**Found by** the outside reviewer of 1.0's sync and recovery.
+
 **How it showed.** A state under an invented branch was adopted, and every further one was refused. With an invented deletion too,
 laptops dropped saved text in silence.
 

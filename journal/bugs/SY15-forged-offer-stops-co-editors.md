@@ -1,5 +1,7 @@
 # SY15, EN8: a forged offer stopped co-editors' edits
 
+**Found by** the outside reviewer of 1.0's sync and recovery.
+
 **How it showed.** A text with the last era, or an era that its ledger lacked, made honest laptops refuse edits or fall back for
 ever.
 

@@ -1,5 +1,7 @@
 # SY16: two offers that never came kept everybody out
 
+**Found by** the outside reviewer of 1.0's sync and recovery.
+
 **How it showed.** A writer began two offers of 64 MiB, and sent an empty part now and then.
 
 **Cause.** Room was reserved for the declared size, and an empty part counted as progress.

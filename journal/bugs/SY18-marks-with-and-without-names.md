@@ -1,5 +1,7 @@
 # SY18, EN11: one type of mark, with a name and without, stopped the fallback
 
+**Found by** the outside reviewer of 1.0's sync and recovery.
+
 **How it showed.** The laptop raised an alarm for ever. A version with named links could not be restored.
 
 **Cause.** `Doc.Edit` wanted a type to be always or never named, though the log takes both.

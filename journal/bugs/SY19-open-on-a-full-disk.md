@@ -1,5 +1,7 @@
 # SY19: a Go laptop could not be opened on a full disk
 
+**Found by** the outside reviewer of 1.0's sync and recovery.
+
 **How it showed.** `Open` failed with "database or disk is full".
 
 **Cause.** Three settings, and the recovery of the journal, wrote at every start.

@@ -1,5 +1,7 @@
 # SY20: a Go laptop never sent an image that was copied offline
 
+**Found by** the outside reviewer of 1.0's sync and recovery.
+
 **How it showed.** After a restart `WaitSaved` succeeded, and the service lacked the image.
 
 **Cause.** The need was noted only in memory.

@@ -1,5 +1,7 @@
 # SY21: a reader who had become a writer kept the furthest state out
 
+**Found by** the outside reviewer of 1.0's sync and recovery.
+
 **How it showed.** Her state was adopted, somebody typed, and the furthest state was then refused.
 
 **Cause.** She had no pin on her newest cut, so further states had dropped it.

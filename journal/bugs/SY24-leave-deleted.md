@@ -1,5 +1,7 @@
 # SY24: a Go laptop could never leave a deleted manuscript
 
+**Found by** the outside reviewer of 1.0's sync and recovery.
+
 **How it showed.** `Leave` failed, and the text stayed on the disk for good.
 
 **Cause.** Leaving needed the owner to log it.

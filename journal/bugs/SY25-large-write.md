@@ -1,5 +1,7 @@
 # SY25: a local write of over 128 MiB ended the process
 
+**Found by** the outside reviewer of 1.0's sync and recovery.
+
 **How it showed.** SQLite panicked with "out of memory".
 
 **Cause.** A value was passed whole, and copied, in a memory of 256 MiB.

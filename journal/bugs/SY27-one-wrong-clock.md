@@ -1,5 +1,7 @@
 # SY27: one store node's wrong clock ended recoveries and expired pins
 
+**Found by** the outside reviewer of 1.0's sync and recovery.
+
 **How it showed.** Found by reading. Neither can be undone.
 
 **Cause.** An owner compared its own clock with a stored time.

@@ -1,5 +1,7 @@
 # SY3: a state that was not adopted undid deletions, and doubled paragraphs
 
+**Found by** 1.0's developers, whose notes admitted it. The outside reviewer of 1.0's sync and recovery showed it with a test.
+
 **How it showed.** A laptop returned after the recovery, or after a second restore. Saved deletions were lost, and each changed
 paragraph was there twice.
 

@@ -1,5 +1,7 @@
 # SY4: each late laptop added its own version of a paragraph
 
+**Found by** 1.0's developers, whose notes admitted it. The outside reviewer of 1.0's sync and recovery showed it with a test.
+
 **How it showed.** Four laptops gave five versions of one paragraph, deleted words among them.
 
 **Cause.** Nothing recorded how much of the lost log had been brought back.

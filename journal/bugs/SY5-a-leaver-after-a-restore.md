@@ -1,5 +1,7 @@
 # SY5, AU10: a laptop that was leaving lost or doubled text after a restore
 
+**Found by** 1.0's developers, whose notes admitted it. The outside reviewer of 1.0's sync and recovery showed it with a test.
+
 **How it showed.** Its saved edits were missing for the whole recovery, and then came back doubled. If it held only others' edits,
 it deleted them in silence.
 

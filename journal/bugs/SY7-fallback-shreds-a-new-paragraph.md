@@ -1,5 +1,7 @@
 # SY7: the fallback built a new paragraph from the old one's words
 
+**Found by** the outside reviewer of 1.0's sync and recovery.
+
 **How it showed.** A co-editor's late deletion of the old paragraph then took the new one's spaces and common words.
 
 **Cause.** It compared words, to guess what the laptop had done.

@@ -1,5 +1,7 @@
 # SY8: an old copy of a disk made its saved edits again
 
+**Found by** the outside reviewer of 1.0's sync and recovery.
+
 **How it showed.** A restored laptop deleted a paragraph that had since been typed again.
 
 **Cause.** Only a checksum could show that an item was logged, and that differs once its writer has gone on.

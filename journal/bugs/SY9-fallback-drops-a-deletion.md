@@ -1,5 +1,7 @@
 # SY9: the fallback dropped a deletion next to a co-editor's change
 
+**Found by** the outside reviewer of 1.0's sync and recovery.
+
 **How it showed.** The deleted paragraph stayed, unmarked, and its neighbour was doubled.
 
 **Cause.** As in `diff3`, changes to neighbouring paragraphs were one conflict.

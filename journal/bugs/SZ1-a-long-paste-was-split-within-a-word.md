@@ -1,5 +1,7 @@
 # SZ1: a long paste was split within a word
 
+**Found by** the simulator.
+
 **How it showed.** `make sim`, `-raft` seed 48681 on cbdf0d7: "book0 has lost a word of laptop0's: Wjyzkm". No letter was lost. The
 text read `Wjy`, then two paragraphs of another writer's, then `zkm`.
 

@@ -1,5 +1,7 @@
 # SZ4: a group that had not begun when the nodes were changed was stuck for good
 
+**Found by** the simulator.
+
 **How it showed.** `make sim`, store seed 19515 on cbdf0d7: "store0 is not ready: group 0 has not reached this node yet". Nothing was lost.
 
 **Cause.** In a new cluster of two nodes with one replica of each group, one founder served while the other died before it had written anything.

@@ -1,5 +1,7 @@
 # TG1, TG2, TG3: what swaps and guarded pushes got wrong
 
+**Found by** somebody attacking the fix for BE4.
+
 All were found by attacking the fix for [BE4](BE4-ties-that-are-not-mended.md). The tests are in `internal/replica/guard_test.go`.
 
 ## TG1: an action counted as saved before its swapped passage was

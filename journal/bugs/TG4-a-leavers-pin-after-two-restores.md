@@ -1,5 +1,7 @@
 # TG4: a leaver's pin stayed after two restores, if the clocks disagreed
 
+**Found by** the simulator.
+
 **How it showed.** In about one of 1,000 simulated runs with `-dense` (seeds 2248 and 2879, and 281 with `-ties`, at the time). A laptop left a manuscript that an
 older backup had brought back. A newer backup was then restored, and the laptop's pin stayed, and with it deleted text. Nothing was lost.
 

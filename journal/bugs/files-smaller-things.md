@@ -1,5 +1,7 @@
 # What the review of imports, versions and backups noted without a case
 
+**Found by** the outside reviewer of 1.0's files, versions and backups.
+
 The review of 1.0 listed some smaller things, and some that it had not looked at. This is what became of each.
 
 | noted | now | shown by |
