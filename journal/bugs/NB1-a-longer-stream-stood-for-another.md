@@ -19,3 +19,6 @@ And a base that has parted from an offered state contains it only by writers tha
 Otherwise the state is merged. The test is `TestAnAdoptionKeepsTheWordsOfAStreamThatItsStateHasOutgrown`.
 
 **What is left.** A clock that went back with the disks defeats the dates.
+
+**Attacked.** A tester repeated the second way on a real server: the word is lost without the fix, and kept with it. But the fix refuses an honest state too (TF1).
+If a laptop sends the edits of ten starts again after a restore, and then types in nine more, a co-editor's state is merged instead of adopted, and a paragraph can be there twice.

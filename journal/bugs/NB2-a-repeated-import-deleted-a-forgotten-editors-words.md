@@ -11,3 +11,6 @@
 **Test.** `TestARepeatKeepsTheWordsOfAnEditorWhoIsForgotten`, in api.
 
 **Cost.** If any such row has been forgotten, the repeat needs the attempt's steps and its version, as when somebody has typed.
+
+**Attacked.** A tester broke real imports off with kill -9. The fix keeps the words of an editor who joined before the attempt, but not of one who joined after it (TF2).
+The dead import keeps its pin, so its row outlasts his, once 128 more laptops have come and gone.
