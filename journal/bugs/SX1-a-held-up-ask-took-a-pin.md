@@ -18,3 +18,8 @@ A copy of the leaver's disk does, and so gets above the leaver's numbers. Laptop
 that was ever restored or deleted. The dates also protected a copy after a loss that nobody had noticed, which the challenge cannot: see BB1.
 
 **Attacked.** By reading: lost and repeated answers, a new session or a restart between the two asks, imports, and the bounds of 1.0's laptops on such numbers. Nothing broke.
+
+**Stray pins with `-aged`.** On 429b4c0, 8 of 3,000 seeds fail on one (133, 452, 770, 2171, 2224, 2419, 2692, 2989), and so do 857, 2259 and 2348 with `-raft -disaster rollback`.
+In each, an old connection's ask arrives again after its laptop has left and the ledger has forgotten that, so it is granted as a newcomer's. The simulator waits
+one minute. Given time for the repeated farewells, each pin goes, within 41 minutes, and each seed passes. A real ledger remembers at least 128 leavers, so the ask would have to be
+held up while so many more leave the manuscript. Nothing was changed.

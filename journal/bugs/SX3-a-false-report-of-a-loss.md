@@ -14,5 +14,4 @@ An inquiry that shows a loss was therefore repeated, but only once, and an earli
 **Attacked.** By reading: the guard now waits wherever it waited before, so no disk votes earlier, and a lasting loss is confirmed by the third inquiry. `TestLossSeeds` passed 400 seeds.
 Then by simulation, with slow disks: 437 seeds of restarts while a node is added reported no loss, and all 557 of real losses with restarts during the inquiries reported one.
 
-**Seen again, and not yet explained.** On d23a6b9, which has this fix, store seed 69054 reported a loss that had not happened. It came four seconds after the third change of nodes,
-with two empty disks counted. Nothing was lost. The seed plays differently on later commits, so no test shows it yet.
+**Seen again.** On d23a6b9, which has this fix, store seed 69054 reported a loss that had not happened. That had another cause: [SX7](SX7-a-new-voter-looked-emptied.md).

@@ -19,4 +19,5 @@ after a restore, a loss and `--trust-disk`, and beside 1.0. With one replica, a 
 that was mended as documented. Without the fix, the removal did not finish in those cases either. But the wait was silent: CH1.
 
 **Seen again.** On d23a6b9, just before the fix, the Raft seeds 71611, 88276 and 94601 never began to serve. Each changes the nodes of a new cluster with one replica.
-They pass on c954d91, but a seed plays differently there, so it is likely and not shown that the cause was this one.
+The cause was this one. In each, a founder had crashed or paused at its start, and a group "has not reached this node yet" at the end. With only this fix added to d23a6b9,
+each plays the same up to the change, which then waits for that founder, and all three pass.

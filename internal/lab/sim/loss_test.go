@@ -462,3 +462,57 @@ func TestTheNodesAreNotChangedBeforeEveryGroupHasBegun(t *testing.T) {
 		}
 	}
 }
+
+// A new node loses power just after it has acknowledged its copy, for which it may be made a voter. Then one other disk is emptied.
+func TestANewVoterIsNotTakenForAnEmptiedDisk(t *testing.T) {
+	for _, test := range []struct {
+		name                     string
+		followersSync, afterCopy time.Duration
+	}{
+		{"it has all the entries", time.Millisecond, 10 * time.Millisecond},
+		{"it lacks uncommitted ones", 2 * time.Second, time.Millisecond},
+	} {
+		for seed := range uint64(10) {
+			w := newWorld(seed, Options{})
+			if err := w.run(func() { interruptNewcomer(w, test.followersSync, test.afterCopy) }); err != nil {
+				t.Errorf("%s, seed %d: %v", test.name, seed, err)
+			}
+		}
+	}
+}
+
+func interruptNewcomer(w *world, followersSync, afterCopy time.Duration) {
+	w.latency = time.Millisecond
+	c := w.newCluster(3, 3, 1)
+	w.cluster, c.mayFork = c, true
+	startAll(c.nodes...)
+	c.settle()
+	s := w.startScribe()
+	w.pass(3 * time.Second)
+	emptied, removed, added := c.nodes[1], c.nodes[2], c.addHost()
+	for _, h := range c.nodes {
+		h.data.sync = time.Millisecond
+	}
+	await := func(state func(raftstore.GroupStatus) bool) {
+		for added.process == nil || !slices.ContainsFunc(added.data.node.Status().Groups, state) {
+			if w.pass(time.Millisecond); w.now > settleWithin {
+				w.fail("no group reaches the new node")
+			}
+		}
+	}
+
+	c.change([]string{added.name}, []string{removed.name})
+	await(func(raftstore.GroupStatus) bool { return true })
+	emptied.data.sync, removed.data.sync = followersSync, followersSync
+	await(func(g raftstore.GroupStatus) bool { return g.Applied > 0 })
+	w.pass(afterCopy)
+	w.kill(added.machine, true)
+	emptied.data.sync, removed.data.sync, s.stopped = time.Millisecond, time.Millisecond, true
+	w.pass(8 * time.Second)
+
+	wipe(emptied)
+	startAll(emptied, added)
+	if c.settle(); s.lost() {
+		w.fail("a confirmed record is gone")
+	}
+}

@@ -25,12 +25,13 @@ type leading struct {
 	elected      int  // the tick
 	yielding     bool // it is passing the group on to a rival, and so does not own the partition
 	proofs       map[uint64]proof
-	committed    uint64 // at the last tick; a member that has as much is keeping up
-	forwarded    int    // the tick at which a follower last passed a request on
-	nextChange   int    // the tick before which it does not change the members
-	nextHandOver int    // or try again to hand the group over
-	keepFrom     uint64 // the Raft log is kept from here for a member that is taking a copy,
-	keepUntil    int    // until this tick
+	blankAt      map[uint64]uint64 // by member, the last index that it has acknowledged from a blank disk
+	committed    uint64            // at the last tick; a member that has as much is keeping up
+	forwarded    int               // the tick at which a follower last passed a request on
+	nextChange   int               // the tick before which it does not change the members
+	nextHandOver int               // or try again to hand the group over
+	keepFrom     uint64            // the Raft log is kept from here for a member that is taking a copy,
+	keepUntil    int               // until this tick
 }
 
 // lead does a leader's chores at a tick.
@@ -159,11 +160,26 @@ func (g *replica) changeMembers(keepsUp func(id uint64) bool) {
 			g.proposeChange(pb.ConfChangeAddLearnerNode, id)
 			return
 		}
-		if g.members.has(id) && !g.members.votes(id) && working(id) {
+		if g.members.has(id) && !g.members.votes(id) && working(id) && g.progress()[id].Match > g.blankAt[id] {
 			g.proposeChange(pb.ConfChangeAddNode, id)
 			return
 		}
 	}
+}
+
+// stillBlank is the context of an acknowledgement from a replica that is refilling. The library, and so release 1.0, ignores it.
+const stillBlank = "blank"
+
+// noteBlank keeps a learner from being made a voter while its disk is blank. It could not be told from a voter whose
+// disk has been emptied, so one more of those would look like a loss.
+func (g *replica) noteBlank(ack *pb.Message) {
+	if string(ack.GetContext()) != stillBlank || g.leader != g.n.ID || ack.GetTerm() != g.term {
+		return
+	}
+	if g.blankAt == nil {
+		g.blankAt = map[uint64]uint64{}
+	}
+	g.blankAt[ack.GetFrom()] = max(g.blankAt[ack.GetFrom()], ack.GetIndex())
 }
 
 // proposeChange offers a change of members. The library ignores it while an earlier one has yet to be applied.

@@ -376,6 +376,7 @@ func (g *replica) lowerFloor(t tally) {
 	}
 	if !g.n.awaitsAcceptance(g.group) {
 		g.floor = t.floor
+		g.repay()
 	}
 }
 

@@ -39,7 +39,8 @@ func (d debt) change(group int) Change {
 	return Change{Key: key(group, tagDebt), Value: w}
 }
 
-// repay forgets the part of the debt that the log has reached.
+// repay forgets the part of the debt that the log has reached. That goes into the same write as the entries, so no crash
+// leaves a disk that has acknowledged its floor and still counts as blank.
 func (g *replica) repay() {
 	d, end := g.debt, g.end()
 	if !end.before(g.floor) {

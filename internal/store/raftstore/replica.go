@@ -128,9 +128,6 @@ func (g *replica) tick() {
 		_ = g.touch().ForgetLeader()
 		g.stand()
 	}
-	if g.raft != nil {
-		g.repay()
-	}
 	g.inquire()
 	if g.copy != nil && g.copy.stalled() {
 		g.endCopy()
@@ -206,6 +203,7 @@ func (g *replica) receive(m *pb.Message, senderBase, senderCommit uint64) {
 		if m.GetReject() {
 			g.checkRejection(m)
 		}
+		g.noteBlank(m)
 	case pb.MsgProp, pb.MsgReadIndex:
 		g.forwarded = g.n.ticks
 	case pb.MsgSnap:
@@ -321,6 +319,7 @@ func (g *replica) save(m *pb.Message) {
 		g.installCopy()
 	}
 	g.saveEntries(m.GetEntries())
+	g.repay()
 	if g.term != term || g.vote != vote || len(m.GetEntries()) > 0 {
 		g.saveHardState(max(m.GetCommit(), g.applied.index))
 	}
@@ -328,6 +327,9 @@ func (g *replica) save(m *pb.Message) {
 		if response.GetType() == pb.MsgAppResp && !response.GetReject() {
 			if acked := (position{response.GetTerm(), response.GetIndex()}); g.acked.before(acked) {
 				g.acked = acked
+			}
+			if g.refilling {
+				response.Context = []byte(stillBlank)
 			}
 		}
 		if response.GetType() == pb.MsgStorageAppendResp || flaw.Planted(flaw.AckUnsynced) {
