@@ -27,3 +27,7 @@ checks, if each log that lost something has by then grown past the old end and b
 **Failed attempt.** Each read wrote a mark and looked for its end at once, and read the log again if that had been trimmed. That is exact, but a file that is cut
 more often than it can be read is then never copied: `TestABackupHoldsEveryEditSavedBeforeIt` ran into the minute that a step may take. Leaving no id instead would set
 aside most backups of a busy cluster. What is left to try is for the store to say with each read how far its group's log has come, and in which term.
+
+**Attacked.** On three real store nodes. Disks that were copied and put back within one backup failed it, also after an outage of 70 s and with a second backup between; without the fix that backup passed.
+Under load and 36 ordinary faults, 137 backups had the saved words, and none was set aside or said that the store had gone back. 1.0 ran on disks with over 1,000 marks in each group, and backed them up.
+Its backup carries marks, and its own restore writes them one by one, which took 12 s where 1.1 took 2 s.

@@ -32,3 +32,6 @@ After such an adoption the laptop still keeps a copy and says so, since the serv
 **Attacked.** The simulator with `-aged` passed new seeds: those with rollbacks from 770001 to 772500, and 500 each with restores and `-dense`.
 
 **Attacked.** By reading: cuts, adoptions, deletions, restores, the size of a record and 1.0's nodes. Nothing broke. Terms that are missing only ever lead to the copy and the notice.
+
+**Attacked** again, on real processes. The word came back after a restore, an adoption, the recovery's end and a second restore, and a retired laptop brought no deleted word back. 1.0 checked and extracted such a backup.
+A tester found one more order (TK2): if the adoption came before the ledger had forgotten any term, nothing noted that it had grown from the backup, and the word stayed only in the laptop's copy.

@@ -32,3 +32,6 @@ its laptop left, about 15 bytes, and gets a row if the log lacks that place (`Te
   `TestALaptopThatHasLeftDoesNotWaitForACoEditorWhoLeftUnderRelease1`, in `client`, is marked as a known bug.
 - It went offline in the round trip between its Leave and the sealing of its note, and has lost its access since. Anybody with a token could make that note up.
 - The ledger already has 128 rows that notes have added. Notes can be made up, so there must be some bound.
+
+**Attacked.** On real processes, the wait ended at once for a leaver who had lost access, in a crowded book, and with both. A tester found two cases in which it did not. No note was vouched for if the leaver's access
+came from the access hook (TK1). And a `Close` straight after `Leave` came before the note was sealed in four runs of four, so the second case above took no fault (TK3).
