@@ -60,6 +60,7 @@ type call struct {
 	done   bool
 	seal   uint64 // it waits until a cut at this index or later is sealed
 	early  bool   // it has not been carried out, and will be after that wait
+	ledger []byte // for its Report; see takeCalls
 }
 
 // Ask sends a request to a manuscript's owner, and calls reply once. The id is a laptop's for Retire, and a cut for
@@ -187,15 +188,34 @@ func (m *manuscript) call(c call) {
 	m.partition.commitSoon(m)
 }
 
-// answer replies to the calls whose work is saved. Those that wait for a cut go round again.
+// takeCalls has the next commit answer the calls that wait for no cut. Their ledger is noted now, when that commit has all of it.
+// By the time that it is saved, more may have been ordered, and a crash could undo that.
+func (m *manuscript) takeCalls() {
+	l := m.owner.Ledger()
+	var waiting []call
+	var ledger []byte
+	for _, c := range m.calls {
+		if l.Sealed < c.seal {
+			waiting = append(waiting, c)
+			continue
+		}
+		if c.op == Cut && !c.done && l.Exists() && !m.owner.Recovering() {
+			c.early = true // it has been made since, and its caller would take the refusal for a recovery's
+		}
+		if ledger == nil {
+			ledger = l.Encode()
+		}
+		c.ledger = ledger
+		m.answering = append(m.answering, c)
+	}
+	m.calls = waiting
+}
+
+// answer replies to the calls whose work is saved, and carries out those that were early.
 func (m *manuscript) answer() {
 	l := m.owner.Ledger()
 	var due []call
 	for _, c := range m.answering {
-		if l.Sealed < c.seal {
-			m.calls = append(m.calls, c)
-			continue
-		}
 		if c.early {
 			c.early = false
 			due = append(due, c)
@@ -211,7 +231,7 @@ func (m *manuscript) answer() {
 		w.Bool(c.done)
 		w.Int(stored)
 		w.Int(len(m.sessions))
-		w.Raw(l.Encode())
+		w.Raw(c.ledger)
 		c.link.put(linkData, c.number, w)
 	}
 	m.answering = nil

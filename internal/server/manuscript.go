@@ -234,8 +234,7 @@ func (m *manuscript) take(notes *wire.Writer, budget int, now uint64) {
 	m.owner.JustStarted = m.holdsEdits(p.server.env.Now())
 	n := Note{Name: m.name, Entries: m.owner.Take(budget, now)}
 	m.count()
-	m.answering = append(m.answering, m.calls...)
-	m.calls = nil
+	m.takeCalls()
 	ledger, clock := m.owner.Ledger(), p.server.env.Now()
 	if edits := ledger.Window.Edits; edits != m.cuts.windowEdits {
 		added := edits - min(edits, m.cuts.windowEdits)
