@@ -268,7 +268,8 @@ func (a *API) revoke(r *request) error {
 	} else if given := body.ID + body.Subject; strings.Contains(given, "token=") || auth.FindToken(given) != "" {
 		return fail(http.StatusBadRequest, "that is a token or a link, so nothing was revoked; give the token's id (jti), which `stet revoke --id LINK` finds")
 	}
-	body.Time, body.Amends = time.Now().UTC().Truncate(time.Second), false
+	thisSecond := time.Now().UTC().Truncate(time.Second)
+	body.Time, body.Amends = thisSecond, false
 	// "ahead" also catches an unused token from a clock that is up to a minute fast. It is off because it refuses the
 	// subject's tokens of the next minute, and backends written for 1.0 renew at once: as the default it failed four
 	// tests. Turn it on if the subject can wait a minute. The gain was not measured. See
@@ -284,6 +285,10 @@ func (a *API) revoke(r *request) error {
 	}
 	if err := a.access.awaitRevocations(ctx); err != nil {
 		return err
+	}
+	if body.Subject != "" {
+		// Tokens are dated in whole seconds, so only one from the next second can be told from those that are revoked.
+		time.Sleep(time.Until(thisSecond.Add(time.Second)))
 	}
 	return r.reply(http.StatusCreated, body)
 }

@@ -44,6 +44,20 @@ func TestATokenFromAFastClockIsRevokedWithItsSubject(t *testing.T) {
 	s.Do(200, mint("new", 0), "GET", "manuscripts", "")
 }
 
+func TestATokenThatIsMintedOnceARevocationIsAnsweredWorks(t *testing.T) {
+	s := start(t, 1)
+	mint := func() string {
+		now := time.Now()
+		return s.Secret.Mint(auth.Claims{Subject: "ann", IssuedAt: now, Expires: now.Add(time.Hour), Grants: grants{"novel": auth.Write}})
+	}
+	for range 2 {
+		old := mint()
+		s.Do(201, s.Admin, "POST", "revocations", `{"subject":"ann"}`)
+		s.Do(200, mint(), "GET", "manuscripts", "")
+		s.Do(401, old, "GET", "manuscripts", "")
+	}
+}
+
 func TestTheAPIDoesNotTakeATokenForAnID(t *testing.T) {
 	s := start(t, 1)
 	token := s.Token("ann", grants{"novel": auth.Write})
