@@ -75,3 +75,29 @@ func TestFiveNodesTakeOneBackWhileAnotherIsDead(t *testing.T) {
 	m.fill(t, nodes[2].Client(), 10, 100)
 	checkAll(t, []store.Store{nodes[3].Client()}, m)
 }
+
+func TestARunningClientLearnsAFoundersNewAddress(t *testing.T) {
+	t.Parallel()
+	secret, ctx := auth.NewSecret(), patient(t)
+	dirs, addrs := []string{t.TempDir(), t.TempDir(), t.TempDir()}, []string{freeAddr(t), freeAddr(t), freeAddr(t)}
+	startAll := func(addrs []string) (nodes []*Node) {
+		for i, dir := range dirs {
+			nodes = append(nodes, startNode(t, Config{Dir: dir, Peers: addrs, Index: i, Secret: secret, Partitions: 3}))
+		}
+		return nodes
+	}
+	nodes := startAll(addrs)
+	client := raftstore.NewClient(&env{tls: secret.NodeTLS()}, addrs, "")
+	defer client.Close()
+	must(client.List(ctx, store.Manuscript))
+	for _, n := range nodes {
+		n.Close()
+	}
+
+	moved := []string{addrs[0], addrs[1], freeAddr(t)}
+	startAll(moved)
+	must(client.List(ctx, store.Manuscript))
+	if layout := must(client.Layout(ctx)); layout.Addr(3) != moved[2] {
+		t.Errorf("the client has %v, and the founders are at %v", layout.Nodes, moved)
+	}
+}

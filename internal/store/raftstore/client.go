@@ -296,14 +296,14 @@ func (l *link) Receive(msg []byte) time.Duration {
 	return 0
 }
 
-// hearLayout takes a newer layout. The first decides which cluster the client belongs to, for good.
+// hearLayout takes a layout that is not older than its own. The first decides which cluster the client belongs to, for good.
 func (l *link) hearLayout(r *wire.Reader) {
 	c, layout := l.client, readLayout(r)
 	if r.Err != nil {
 		return
 	}
 	l.foreign = c.layout != nil && !layout.SameCluster(c.layout)
-	if c.layout == nil || !l.foreign && layout.Version > c.layout.Version {
+	if c.layout == nil || !l.foreign && layout.Version >= c.layout.Version {
 		c.layout = layout
 	}
 }

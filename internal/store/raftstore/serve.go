@@ -51,6 +51,7 @@ func (q *request) reply(outcome byte, leader uint64, result ...[]byte) {
 }
 
 // checkLayout sends a client the layout if it has an older one, and fails the reader if it has another cluster's.
+// Every connection gets it once, since a founder's address can change at a restart without a new version.
 // It reports whether the client may be served.
 func (c *inbound) checkLayout(r *wire.Reader) bool {
 	version, identity := r.Uint(), r.Uint()
@@ -58,7 +59,8 @@ func (c *inbound) checkLayout(r *wire.Reader) bool {
 		return false
 	}
 	r.Require(version == 0 || identity == c.n.layout.identity())
-	if r.Err == nil && version < c.n.layout.Version {
+	if r.Err == nil && (version < c.n.layout.Version || !c.hasLayout) {
+		c.hasLayout = true
 		c.conn.Send(frame(frameLayout, c.n.layout.encode()))
 	}
 	return r.Err == nil
