@@ -268,6 +268,27 @@ func TestTheClusterStateFollowsAStoppedServer(t *testing.T) {
 	})
 }
 
+func TestALaptopThatHasOnlyJustGoneIsNotRetiredAsSilent(t *testing.T) {
+	s := start(t, 1)
+	writer, desktop := s.Laptop(client.Options{Name: "writer"}), s.Laptop(client.Options{Name: "desktop"})
+	m := s.Synced(writer, "novel")
+	s.Synced(desktop, "novel")
+	time.Sleep(4 * time.Second)
+	going := time.Now()
+	desktop.SetOffline(true)
+	s.Eventually("the desktop has missed a cut", func() bool {
+		check(t, m.Insert(0, "word "), m.WaitSaved(s.Ctx))
+		s.Do(200, s.Admin, "POST", "manuscripts/novel/cut", "")
+		return strings.Contains(s.Do(200, s.Admin, "GET", "pins?silent_days=0", ""), "desktop")
+	})
+	silence := time.Since(going) + 3*time.Second
+	s.Do(200, s.Admin, "DELETE", fmt.Sprint("pins?silent_days=", silence.Hours()/24), "")
+	// Times are in whole seconds, so it may seem to have gone one second sooner.
+	if len(pins(s, "novel")) != 2 && time.Since(going)+time.Second < silence {
+		t.Errorf("it has been gone for %v, and was retired as silent for %v", time.Since(going), silence)
+	}
+}
+
 func TestListingAndRetiringCostlyPins(t *testing.T) {
 	s := start(t, 1)
 	writer := s.Laptop(client.Options{Name: "writer"})

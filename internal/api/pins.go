@@ -58,8 +58,7 @@ func readPinFilter(r *request) (f pinFilter, err error) {
 }
 
 func (f pinFilter) matches(l *manuscriptlog.Ledger, m *manuscriptlog.Member) bool {
-	// A laptop that is connected is granted each cut, so one that is behind has really been silent since it was last seen.
-	silent := isBehind(l, m) && !unix(m.Seen).After(f.silentSince)
+	silent := isBehind(l, m) && !unix(l.SurelySilentFrom(m)).After(f.silentSince)
 	ofSubject := m.Subject() == manuscriptlog.SubjectOf(manuscriptlog.MemberName(f.subject, ""))
 	switch {
 	case m.Gone():

@@ -206,6 +206,22 @@ func (l *Ledger) Backup() (held, pending uint32) {
 	return m.Held, m.Granted
 }
 
+// SeenWithin is how many seconds a member's Seen may lag while it is connected; see Owner.RefreshPins.
+const SeenWithin = 12 * 60 * 60
+
+// SurelySilentFrom returns the latest time at which a laptop can still have been connected, in Unix seconds. Had it stayed, its
+// Seen would have been refreshed, and it would have been granted the next cut.
+func (l *Ledger) SurelySilentFrom(m *Member) uint64 {
+	latest := m.Seen + SeenWithin
+	for _, p := range slices.Backward(l.Pins) {
+		if m.Pins(p.Cut) {
+			break
+		}
+		latest = min(latest, p.Time)
+	}
+	return latest
+}
+
 // WindowOf returns the window in which an item of a member's stream was logged.
 func (l *Ledger) WindowOf(m *Member, number uint64) uint32 {
 	for _, t := range m.countsAtCuts {

@@ -200,3 +200,28 @@ func TestTimeSpentConnectedIsNotSilence(t *testing.T) {
 		t.Error("the pin has expired early")
 	}
 }
+
+// This is what "stet retire --silent-days" goes by.
+func TestALaptopWhosePinNeverExpiresIsSilentOnlyOnceItHasGone(t *testing.T) {
+	c := newCalendar(t)
+	l, err := c.add("desktop")
+	c.ok(err)
+	c.ok(c.sync(l))
+	link := c.service.Connect(true)
+	l.Reset()
+	link.Send(l.Poll()...)
+	for range 100 * 24 {
+		c.service.Now += day / 24
+		c.service.Owner().RefreshPins(c.service.Now, 0)
+		c.service.Commit()
+	}
+	link.Close()
+	gone := c.service.Now
+	silentFrom := func() uint64 { return c.service.Ledger().SurelySilentFrom(c.service.Ledger().Member(l.ID())) }
+	if c.pass(0); silentFrom() != gone {
+		t.Errorf("it went at %d and missed a cut at once, but is silent from %d", gone, silentFrom())
+	}
+	if c.pass(90); silentFrom() < gone || silentFrom() > gone+day/2 {
+		t.Errorf("it went at %d, but is silent from %d", gone, silentFrom())
+	}
+}
