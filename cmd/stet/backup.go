@@ -126,7 +126,7 @@ func init() {
 	f.DurationVar(&o.every, "every", 0, "keep running, and make a backup whenever the newest is this old")
 	// --keep and --keep-weekly bound the room that a series takes; the gain was not measured. They are off because they
 	// delete backups. Turn them on for a scheduled series. No journal entry covers the choice; see docs/operating.md.
-	f.IntVar(&o.keep.Last, "keep", 0, "delete all but so many of the newest backups (default: delete none)")
+	f.IntVar(&o.keep.Last, "keep", 0, "keep only so many of the newest backups, and the last of each of so many days, or periods of --every (default: delete none)")
 	f.IntVar(&o.keep.Weekly, "keep-weekly", 0, "also keep the last backup of each of so many weeks")
 
 	root.AddCommand(&cobra.Command{
@@ -183,6 +183,7 @@ func (o *backupOptions) run(r *remote, args []string) error {
 		return err
 	}
 	if o.every > 0 {
+		o.keep.Period = o.every
 		return job.repeat()
 	}
 	return job.once()
@@ -223,6 +224,9 @@ func (j *backupJob) repeat() error {
 		if errors.Is(err, errUnreadable) {
 			log.Error("older backups are being kept", "error", err)
 			err = nil
+		} else if errors.Is(err, errAfterwards) {
+			log.Error("the next backup is made as scheduled", "error", err)
+			err = nil
 		}
 		failed = err != nil
 		if failed && ctx.Err() == nil {
@@ -250,7 +254,7 @@ type storedBackup struct {
 	unreadable error
 }
 
-// onceMore finishes the last backup rather than make another, since a new one each minute would push out the daily ones.
+// onceMore finishes the last backup rather than make another, since a new one each minute would fill the destination.
 func (j *backupJob) onceMore() error {
 	if j.unconfirmed != nil {
 		return j.finish(*j.unconfirmed)
@@ -296,6 +300,9 @@ func (j *backupJob) checkEverBackedUp(previous earlierBackup) error {
 	return previous.ofAnotherCluster("this cluster has never confirmed a backup, so ")
 }
 
+// errAfterwards is for a failure that another backup would not mend.
+var errAfterwards = errors.New("the backup is complete")
+
 func (j *backupJob) finish(b storedBackup) error {
 	j.unconfirmed = nil
 	if b.Pinned {
@@ -308,10 +315,13 @@ func (j *backupJob) finish(b storedBackup) error {
 	}
 	if j.repository != nil && b.unreadable == nil { // an older backup may have the last good copy
 		if _, err := j.repository.Prune(j.Context(), j.keep); err != nil {
-			return fmt.Errorf("%s is whole, but older backups could not be deleted: %w", b.location, err)
+			return fmt.Errorf("%s: %w, but older backups could not be deleted: %w", b.location, errAfterwards, err)
 		}
 	}
-	return errors.Join(printSummary(j.OutOrStdout(), j.json, "Backed up", b.location, b.Summary), b.unreadable)
+	if err := printSummary(j.OutOrStdout(), j.json, "Backed up", b.location, b.Summary); err != nil {
+		return errors.Join(fmt.Errorf("%s: %w, but its summary could not be printed: %w", b.location, errAfterwards, err), b.unreadable)
+	}
+	return b.unreadable
 }
 
 // An earlierBackup is one that a destination has already.

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -138,6 +139,54 @@ func TestAScheduleRepeatsAFailedConfirmationAndNotTheBackup(t *testing.T) {
 	err := options.run(&remote{Command: cmd, server: proxy.URL}, []string{"nightly/"})
 	if files := apitest.Must(filepath.Glob("nightly/*")); err != nil || len(files) != 1 {
 		t.Errorf("the backups are %v (%v)", files, err)
+	}
+}
+
+// The job's output is on a full disk. It is stopped at its first complaint.
+func TestAScheduleDoesNotRepeatABackupThatIsComplete(t *testing.T) {
+	d := newDesk(t)
+	ctx, stop := context.WithCancel(d.Ctx)
+	defer stop()
+	var logged string
+	cmd := new(cobra.Command)
+	cmd.SetContext(ctx)
+	cmd.SetOut(writerFunc(func([]byte) (int, error) { return 0, syscall.ENOSPC }))
+	cmd.SetErr(writerFunc(func(line []byte) (int, error) {
+		if bytes.Contains(line, []byte("level=ERROR")) {
+			logged = string(line)
+			stop()
+		}
+		return len(line), nil
+	}))
+	options := backupOptions{every: 24 * time.Hour}
+	err := options.run(&remote{Command: cmd, server: d.URLs[0], token: d.Admin}, []string{"nightly/"})
+	if err != nil || !strings.Contains(logged, "as scheduled") || !strings.Contains(logged, syscall.ENOSPC.Error()) {
+		t.Errorf("it logs %s (%v)", logged, err)
+	}
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
+
+// A supervisor starts the command again and again, whatever its exit status.
+func TestABackupThatIsRepeatedInALoopLeavesTheDailyOnes(t *testing.T) {
+	d := newDesk(t)
+	d.expect("backup nightly/", "Backed up 1")
+	first := apitest.Must(filepath.Glob("nightly/*"))[0]
+	daysAgo := func(n int) string {
+		return time.Now().UTC().AddDate(0, 0, -n).Format("nightly/stet-20060102T150405.000Z.backup")
+	}
+	expired, daily := daysAgo(9), []string{daysAgo(2), daysAgo(1)}
+	for _, name := range append(daily, expired, daysAgo(8), daysAgo(7)) {
+		apitest.Must(0, os.Link(first, name))
+	}
+	for range 6 {
+		d.expect("backup nightly/ --keep 4", "Backed up 1")
+	}
+	files := apitest.Must(filepath.Glob("nightly/*"))
+	if !slices.Contains(files, daily[0]) || !slices.Contains(files, daily[1]) || slices.Contains(files, expired) || len(files) > 7 {
+		t.Errorf("the backups are %v", files)
 	}
 }
 

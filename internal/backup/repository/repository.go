@@ -2,6 +2,7 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -99,10 +100,14 @@ func (r *Repository) Add(ctx context.Context, encrypted bool, write func(io.Writ
 	return r.location + name, r.files.put(ctx, name, write)
 }
 
-// A Retention says which backups to keep. One that either rule keeps stays, and so does the newest. The zero value keeps all.
+// A Retention says which backups to keep. One that any rule keeps stays, and so does the newest. The zero value keeps all.
 type Retention struct {
-	Last   int // so many of the newest
+	Last   int // so many of the newest, and the newest of each of so many periods that have any
 	Weekly int // the newest of each of so many calendar weeks that have any
+
+	// Period is the time between scheduled backups, or 0 for a day. However often a backup is repeated within one, for
+	// whatever reason, that pushes out no more of the earlier periods' than a single backup would.
+	Period time.Duration
 }
 
 // keptSuffix follows a backup's name in that of a file which protects it.
@@ -116,9 +121,9 @@ func (r *Repository) Keep(ctx context.Context, location, why string) error {
 	})
 }
 
-// Prune deletes the backups that are not to be kept, and returns their names.
+// Prune deletes the backups that are not to be kept, and returns their names. One that cannot be deleted does not stop it.
 func (r *Repository) Prune(ctx context.Context, keep Retention) (deleted []string, err error) {
-	if keep == (Retention{}) {
+	if keep.Last == 0 && keep.Weekly == 0 {
 		return nil, nil
 	}
 	entries, err := r.List(ctx)
@@ -126,20 +131,24 @@ func (r *Repository) Prune(ctx context.Context, keep Retention) (deleted []strin
 		return nil, err
 	}
 	slices.Reverse(entries)
-	weeks := map[[2]int]bool{}
+	periods, weeks := map[time.Time]bool{}, map[[2]int]bool{}
 	for age, entry := range entries {
+		period := entry.Time.Truncate(cmp.Or(keep.Period, 24*time.Hour))
+		newestOfPeriod := !periods[period]
+		periods[period] = true
 		year, week := entry.Time.ISOWeek()
 		newestOfWeek := !weeks[[2]int{year, week}]
 		weeks[[2]int{year, week}] = true
-		if entry.Kept || age < max(keep.Last, 1) || newestOfWeek && len(weeks) <= keep.Weekly {
+		if entry.Kept || age < max(keep.Last, 1) || newestOfPeriod && len(periods) <= keep.Last || newestOfWeek && len(weeks) <= keep.Weekly {
 			continue
 		}
-		if err := r.files.remove(ctx, entry.Name); err != nil {
-			return deleted, err
+		if failure := r.files.remove(ctx, entry.Name); failure != nil {
+			err = cmp.Or(err, failure)
+		} else {
+			deleted = append(deleted, entry.Name)
 		}
-		deleted = append(deleted, entry.Name)
 	}
-	return deleted, nil
+	return deleted, err
 }
 
 // Resolve returns the location of one backup: that which is given, or the newest in the repository that is given.

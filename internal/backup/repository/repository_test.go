@@ -2,6 +2,8 @@ package repository
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"io"
 	"net/http/httptest"
 	"os"
@@ -84,6 +86,35 @@ func TestRetention(t *testing.T) {
 			t.Errorf("left are %v", must(r.files.list(ctx)))
 		}
 	})
+}
+
+func TestAnHourlyScheduleKeepsItsHoursThroughRepeatsAndABackupThatCannotBeDeleted(t *testing.T) {
+	ctx, dir := t.Context(), t.TempDir()
+	r := must(At(dir))
+	name := func(minute int) string {
+		return "stet-" + time.Date(2027, time.January, 4, 0, minute, 0, 0, time.UTC).Format(timeLayout) + ".backup"
+	}
+	for _, minute := range []int{0, 60, 120, 180, 240, 241, 242, 243} {
+		r.files.put(ctx, name(minute), writing("x", nil))
+	}
+	r.files = stuckFile{r.files, name(60)}
+	deleted, err := r.Prune(ctx, Retention{Last: 3, Period: time.Hour})
+	if !errors.Is(err, os.ErrPermission) || !slices.Equal(deleted, []string{name(240), name(0)}) {
+		t.Errorf("%v were deleted (%v)", deleted, err)
+	}
+}
+
+// stuckFile is storage from which one file cannot be removed.
+type stuckFile struct {
+	storage
+	name string
+}
+
+func (s stuckFile) remove(ctx context.Context, name string) error {
+	if name == s.name {
+		return os.ErrPermission
+	}
+	return s.storage.remove(ctx, name)
 }
 
 func TestEncryption(t *testing.T) {
