@@ -156,7 +156,9 @@ func (m *manuscript) needsFlush(now time.Duration) bool {
 	}
 	holdsUpRound := m.hasTurn(now) && m.flushed < m.round.mustFlush
 	// Lists of manuscripts go by the files, so a file must soon show that its manuscript exists.
-	unlisted := m.flushed == 0 || m.head != nil && m.head.ledger.Erased && !m.owner.Ledger().Erased
+	l := m.owner.Ledger()
+	mayShowDeleted := l.Erasures > 0 && (m.head == nil || m.head.ledger.Erased)
+	unlisted := m.flushed == 0 || mayShowDeleted && !l.Erased
 	return holdsUpRound || unlisted || m.unflushedBytes() > flushBytes
 }
 

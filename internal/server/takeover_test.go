@@ -3,6 +3,7 @@ package server_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"strings"
@@ -86,5 +87,35 @@ func TestAPartitionWithALongLogIsTakenOver(t *testing.T) {
 	leader.Store(1)
 	if err := save("busy", "Three.", 45*time.Second); err != nil {
 		t.Errorf("nothing is saved, though the store is whole: %v", err)
+	}
+}
+
+// Lists go by the files, and a round is too long to wait for.
+func TestANameThatIsMadeAgainAfterATakeoverIsSoonInItsFile(t *testing.T) {
+	st, ctx := new(store.Memory), t.Context()
+	const names = 8
+	forEachName := func(s *server.Server, op server.Op) {
+		for i := range names {
+			must(s.Call(ctx, fmt.Sprint("novel", i), op, 0))
+		}
+	}
+	first, _ := ownEverything(t, st, time.Second)
+	forEachName(first, server.Create)
+	time.Sleep(time.Second) // for some rounds
+	first.Stop()
+
+	second, _ := ownEverything(t, st, time.Hour)
+	forEachName(second, server.Erase)
+	second.Stop()
+
+	third, _ := ownEverything(t, st, time.Hour)
+	forEachName(third, server.Create)
+	deadline := time.Now().Add(8 * time.Second)
+	for i := 0; i < names; time.Sleep(10 * time.Millisecond) {
+		if listed, _, _ := third.Peek(ctx, fmt.Sprint("novel", i)); listed {
+			i++
+		} else if time.Now().After(deadline) {
+			t.Fatalf("the file of novel%d still shows it as deleted", i)
+		}
 	}
 }
