@@ -185,6 +185,7 @@ test("typing is saved after the browser has closed the database under the engine
 for (const [what, patch] of Object.entries<Delta>({
   "deletes an earlier word": [{ retain: 1 }, { delete: 4 }],
   "types before the word": [{ retain: 5 }, { insert: "!" }],
+  "types further on in the paragraph": [{ retain: 14 }, { insert: "!" }],
   "types at the end of the paragraph": [{ retain: 17 }, { insert: "!" }],
   "makes the paragraph a heading": [{ retain: 1, attributes: { block: "heading" } }],
   "makes the paragraph bold": [{ retain: 1 }, { retain: 16, attributes: { bold: true } }],

@@ -317,7 +317,7 @@ export class Binding {
 
   /**
    * The browser gives up a composition whose text is redrawn, and leaves the unfinished letters. So a change to that block
-   * waits until the composition ends, unless it only adds words further on.
+   * waits until the composition ends, unless it only adds words at the block's end, beyond the cursor.
    */
   #disturbsComposition(patch: Delta): boolean {
     const [layout, { head }] = [this.#layout, this.#view.state.selection];
@@ -329,7 +329,7 @@ export class Binding {
       const from = at;
       at += op.retain ?? op.delete ?? 0;
       if (at < start || from > end || (op.retain && !op.attributes)) return false;
-      return !op.insert || op.insert.includes("\n") || from <= layout.toOffset(head);
+      return !op.insert || op.insert.includes("\n") || from < end || from <= layout.toOffset(head);
     });
   }
 
