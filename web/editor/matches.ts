@@ -1,7 +1,7 @@
 // Searching a whole book. prosemirror-search does the matching, but its plugin would search and decorate all of the text
 // after every keystroke. Here each block is searched once, for as long as it stays the same.
 
-import type { Node } from "prosemirror-model";
+import { Fragment, type Node } from "prosemirror-model";
 import { SearchQuery, type SearchResult } from "prosemirror-search";
 import { EditorState, type Transaction } from "prosemirror-state";
 
@@ -66,16 +66,46 @@ export class Search {
    * After a pattern, `$1` stands for its first group.
    */
   replace(tr: Transaction, matches: Match[], text: string): Transaction {
-    const template = new SearchQuery({ search: "", replace: text, literal: true });
     for (const { from, to, block, result } of matches.toReversed()) {
       if (this.#options.regexp) {
         const start = from - result.from;
-        for (const part of template.getReplacements(EditorState.create({ doc: block }), result).toReversed())
-          tr.replace(start + part.from, start + part.to, part.insert);
+        for (const part of replacementsOf(block, result, text).toReversed())
+          tr.replaceWith(start + part.from, start + part.to, part.content);
       } else {
         tr.replaceWith(from, to, text ? block.type.schema.text(text, block.nodeAt(result.from)!.marks) : []);
       }
     }
     return tr.setMeta("preventAutolink", true);
   }
+}
+
+/**
+ * The changes that turn a match into what a template says, in order. A group stays in its place if it can, and so keeps
+ * its comments. One that is used again or out of order, is inside another, or lies beyond the match is copied.
+ */
+function replacementsOf(block: Node, { from, to, match, matchStart }: SearchResult, template: string) {
+  const marks = block.resolve(from).marksAcross(block.resolve(to));
+  const changes: { from: number; to: number; content: Fragment }[] = [];
+  let [at, content] = [from, Fragment.empty];
+  const replaceUpTo = (end: number) => {
+    if (end > at || content.size > 0) changes.push({ from: at, to: end, content });
+    content = Fragment.empty;
+  };
+  for (const part of template.split(/(\$[$&\d])/).filter(Boolean)) {
+    if (!/^\$[&\d]$/.test(part)) {
+      content = content.addToEnd(block.type.schema.text(part === "$$" ? "$" : part, marks));
+      continue;
+    }
+    const group = match!.indices![part === "$&" ? 0 : Number(part[1])];
+    if (!group) continue;
+    const [start, end] = group.map((index) => matchStart + index);
+    if (start >= at && end <= to) {
+      replaceUpTo(start);
+      at = end;
+    } else {
+      content = content.append(block.slice(start, end).content);
+    }
+  }
+  replaceUpTo(to);
+  return changes;
 }

@@ -346,6 +346,20 @@ test("a word that replaces one which starts with a suggestion is not rejected wi
   assert.equal(editor.state.doc.textContent, "A Chue, and a hue.");
 });
 
+test("replacing by a pattern gives what JavaScript gives, however its groups lie", async () => {
+  const text = "on 1984-05 we met Dr Jones";
+  const [ann] = await begin(`\n${text}`);
+  const { state } = editorOn(ann);
+  const patterns = ["((\\d+)-\\d+)", "((Dr|Mr) \\w+)", "(\\d+)-(\\d+)", "(we) (?=(\\w+))", "(?<=(\\w+) )(we)", "(we)|(Dr)"];
+  for (const pattern of patterns) {
+    const search = new Search(pattern, { caseSensitive: true, wholeWord: false, regexp: true });
+    for (const template of ["$1 (in $2)", "$1$2", "$2$1", "$2, $&, $1", "$&$&", "$$$2", "$+", ""]) {
+      const { doc } = search.replace(state.tr, search.matchesIn(state.doc), template);
+      assert.equal(doc.textContent, text.replace(new RegExp(pattern, "g"), template), `${pattern} to ${template}`);
+    }
+  }
+});
+
 test("the name of a style from Word follows a paragraph that is split or moved, and not one that is begun after it", async () => {
   const verse = { insert: "\n", attributes: { "block.wordStyle": "Verse" } };
   const [ann] = await begin([verse, { insert: "One.Two.\nProse." }]);
