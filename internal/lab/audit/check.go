@@ -170,6 +170,14 @@ func (m *manuscript) assemble() {
 			sent[edit.Stamp] = true
 		}
 	}
+	destroyed := map[Stamp]bool{} // the edits of laptops that were lost with the cluster, and so pushed nothing to the restored one
+	for _, w := range m.events["wiped"] {
+		for _, e := range m.events["made"] {
+			for _, edit := range e.Edits {
+				destroyed[edit.Stamp] = destroyed[edit.Stamp] || e.Run == w.Run
+			}
+		}
+	}
 	// After an outage a snapshot can come before anybody has heard of the entries behind it. Those can only hold what
 	// had been pushed by then and is nowhere else in the log. If that guess were wrong, the readings would differ.
 	for _, s := range m.events["snapshot"] {
@@ -188,6 +196,9 @@ func (m *manuscript) assemble() {
 		}
 		for _, p := range m.events["push"] {
 			for _, edit := range p.Entry.Edits {
+				if s.Restored && destroyed[edit.Stamp] {
+					continue
+				}
 				if p.T < s.T && !sent[edit.Stamp] && s.N > 0 && m.log[min(s.N, uint64(len(m.log)))-1].Text == "gap" {
 					sent[edit.Stamp], s.Entry.Edits = true, append(s.Entry.Edits, edit)
 				}
