@@ -152,6 +152,32 @@ func TestAReaderDoesNotDestroyTheLastCopyOfSavedText(t *testing.T) {
 
 // A manuscript is made after the backup. After the restore, somebody opens its name and types before any laptop that
 // holds it is back. Those laptops must still bring it back as it was.
+func TestTypingUnderANameThatTheBackupHasAsDeletedDoesNotSpoilItsRecovery(t *testing.T) {
+	p := startPress(t)
+	p.Do(201, p.Admin, "PUT", "manuscripts/novel", "")
+	p.Do(204, p.Admin, "DELETE", "manuscripts/novel", "")
+	b := p.backUp()
+	p.Do(201, p.Admin, "PUT", "manuscripts/novel", "")
+	ann, ben := p.person("ann", auth.Write), p.person("ben", auth.Write)
+	p.add(ann, "\nIt was a drak night.\nA libel, since deleted.\nThe end.")
+	p.cut(2)
+	ben.SetOffline(true)
+	p.replace(ann, "drak", "dark")
+	p.replace(ann, "\nA libel, since deleted.", "")
+	p.cut(1)
+	want := p.Synced(ann.Laptop, "novel").Text()
+	ann.SetOffline(true)
+
+	p.restore(b)
+	p.Do(201, p.Admin, "PUT", "manuscripts/novel", "")
+	const typed = "\nHello?"
+	p.add(p.person("cy", auth.Write), typed)
+	text := p.comeBack(ann, ben)
+	if !strings.Contains(text, typed) || strings.Replace(text, typed, "", 1) != want || len(ann.told())+len(ben.told()) > 0 {
+		t.Errorf("the novel reads %q, with the notices %v and %v. It should be %q, and what Cy typed", text, ann.told(), ben.told(), want)
+	}
+}
+
 func TestTypingUnderALostNameDoesNotSpoilItsRecovery(t *testing.T) {
 	for _, typed := range []string{"", "\nHello?"} { // the first is a control
 		t.Run(fmt.Sprintf("typed %q", typed), func(t *testing.T) {

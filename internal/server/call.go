@@ -61,6 +61,8 @@ type call struct {
 	seal   uint64 // it waits until a cut at this index or later is sealed
 	early  bool   // it has not been carried out, and will be after that wait
 	ledger []byte // for its Report; see takeCalls
+
+	knowsBackups bool // see lookForBackups
 }
 
 // Ask sends a request to a manuscript's owner, and calls reply once. The id is a laptop's for Retire, and a cut for
@@ -142,6 +144,10 @@ func (m *manuscript) call(c call) {
 	l := m.owner.Ledger()
 	if m.owner.Incomplete() && !l.Exists() && (c.op == Stat || c.op == Create) { // the lost entries may have made it
 		c.refuse(protocol.Refuse(protocol.AskAgain, "%v", ErrIncomplete))
+		return
+	}
+	if c.op == Create && l.Erased && !c.knowsBackups {
+		m.lookForBackups(c)
 		return
 	}
 	switch {

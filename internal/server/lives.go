@@ -45,6 +45,28 @@ func (m *manuscript) create(c *call) {
 	}
 }
 
+// lookForBackups goes on with a call to make a deleted name again, once the owner knows whether the cluster makes backups.
+// The newest lacks this manuscript, and so needs a pin on it from the start.
+func (m *manuscript) lookForBackups(c call) {
+	p, owner := m.partition, m.owner
+	p.server.env.Go(func() {
+		ctx, cancel := p.server.env.Timeout(storeTimeout)
+		defer cancel()
+		backups, err := m.file.store.Last(ctx, BackupsLog)
+		p.mu.Lock()
+		defer p.unlock()
+		if err != nil || m.owner != owner || p.phase == stopped {
+			c.refuse(refuseMoved)
+			return
+		}
+		if backups.Number > 0 {
+			owner.BackedUp = uint64(p.server.env.Wall().Unix())
+		}
+		c.knowsBackups = true
+		m.call(c)
+	})
+}
+
 // erase deletes even what does not exist, if the cluster has ever been restored: a laptop could bring it back.
 // A call that names a life is done if nothing of that life is left.
 func (m *manuscript) erase(c *call) {
