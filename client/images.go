@@ -9,13 +9,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/protocol"
 )
 
 // Images travel by the HTTP API, beside the edits. The rule is that whoever has an image which the text refers to gives
@@ -346,7 +346,7 @@ func (m *Manuscript) callImages(ctx context.Context, method, src string, body []
 	if !online {
 		return nil, errors.New("the laptop is offline")
 	}
-	name := strings.ReplaceAll(url.PathEscape(m.name), ".", "%2E")
+	name := protocol.NameInPath(m.name)
 	address := "http" + strings.TrimPrefix(strings.TrimSuffix(server, "sync"), "ws") + "manuscripts/" + name + "/images"
 	if src != "" {
 		address += "/" + strings.TrimPrefix(src, blocks.ImagePrefix)

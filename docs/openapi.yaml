@@ -779,7 +779,7 @@ components:
       name: name
       in: path
       required: true
-      description: Up to 200 bytes of UTF-8. The names `.` and `..` may be followed by `%09`, so that a browser does not take them for steps in the path.
+      description: Up to 200 bytes of UTF-8. The names `.` and `..` may be followed by `%09`, so that a browser does not take them for steps in the path. The name `/` must be.
       schema: { type: string }
   responses:
     Recovery:

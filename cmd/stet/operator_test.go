@@ -126,6 +126,19 @@ func readDoc(name string) string {
 	return string(apitest.Must(os.ReadFile(filepath.Join("..", "..", "docs", name))))
 }
 
+func TestCommandsReachNamesThatMeanSomethingInAPath(t *testing.T) {
+	s := apitest.New(t, 1).Start(server.Config{})
+	t.Setenv("STET_SERVER", s.URLs[0])
+	t.Setenv("STET_TOKEN", s.Admin)
+	for _, name := range []string{"/", "//", ".", ".."} {
+		for _, command := range []string{"create", "stat", "delete"} {
+			if got := operate(command + " " + name); strings.HasPrefix(got, "error") {
+				t.Errorf("stet %s %s: %s", command, name, got)
+			}
+		}
+	}
+}
+
 func TestTheDashboardAndAlertsUseOnlyMetricsThatExist(t *testing.T) {
 	s := apitest.New(t, 1).Start(server.Config{})
 	node := apitest.Must(datanode.Start(s.Ctx, datanode.Config{Dir: t.TempDir()}))

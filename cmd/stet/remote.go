@@ -10,7 +10,6 @@ import (
 	"io"
 	"maps"
 	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,6 +20,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/stetsync/stet/internal/api"
+	"github.com/stetsync/stet/internal/protocol"
 )
 
 // A remote is a command's way to a server's HTTP API.
@@ -45,7 +45,7 @@ func remoteCommand(cmd *cobra.Command, run func(r *remote, args []string) error)
 }
 
 func manuscriptPath(name string) string {
-	return "manuscripts/" + strings.ReplaceAll(url.PathEscape(name), ".", "%2E")
+	return "manuscripts/" + protocol.NameInPath(name)
 }
 
 func (r *remote) base() string {

@@ -188,11 +188,11 @@ func HasAnswered(h http.Header) bool {
 	return h.Get(MarkHeader) != "" || h.Get("Content-Security-Policy") == contentPolicy
 }
 
-// nameInPath returns the manuscript's name. A browser takes "." and ".." for steps in the path, even if they are escaped, so
-// they may be followed by a tab, which no name has.
+// nameInPath returns the manuscript's name. A browser takes "." and ".." for steps in the path, even if they are escaped, and the
+// router takes "/" for its end. So those may be followed by a tab, which no name has.
 func nameInPath(req *http.Request) string {
 	name := req.PathValue("name")
-	if name == ".\t" || name == "..\t" {
+	if name == ".\t" || name == "..\t" || name == "/\t" {
 		return strings.TrimSuffix(name, "\t")
 	}
 	return name

@@ -8,6 +8,7 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
+	"net/url"
 	"strings"
 	"unicode/utf8"
 
@@ -25,6 +26,15 @@ func CheckName(name string) error {
 		return fmt.Errorf("a manuscript's name must be 1 to %d bytes of UTF-8, without control characters", MaxManuscriptName)
 	}
 	return nil
+}
+
+// NameInPath returns a manuscript's name as a segment of a path in the HTTP API. A router takes "/" for the end of a path even
+// if it is escaped, so a tab follows it, which no name has.
+func NameInPath(name string) string {
+	if name == "/" {
+		name += "\t"
+	}
+	return strings.ReplaceAll(url.PathEscape(name), ".", "%2E")
 }
 
 // A Key is a laptop's secret for one manuscript. Its id derives from it, so nobody else can act as that laptop.

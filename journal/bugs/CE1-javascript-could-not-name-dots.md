@@ -9,7 +9,7 @@ those for the versions of "." were about a manuscript named "versions".
 
 **Fix.** The API also takes them with a tab after them, which no name has. All JavaScript makes its paths with `pathOf`.
 
-**Test.** "images of manuscripts that are named with dots alone reach co-editors", in web/test/files.test.ts.
+**Test.** "images of manuscripts that are named with dots or a slash alone reach co-editors", in web/test/files.test.ts.
 
 **Cost.** None. A server of 1.0 refuses that spelling, and the image waits on the laptop.
 

@@ -1,3 +1,3 @@
-/** A manuscript's path in the HTTP API, after "v1/". In a URL, "." and ".." are steps even if escaped, so a tab follows them. */
+/** A manuscript's path in the HTTP API, after "v1/". ".", ".." and "/" mean something else even if escaped, so a tab follows them. */
 export const pathOf = (name: string, rest = "") =>
-  `manuscripts/${encodeURIComponent(name === "." || name === ".." ? `${name}\t` : name)}${rest}`;
+  `manuscripts/${encodeURIComponent([".", "..", "/"].includes(name) ? `${name}\t` : name)}${rest}`;

@@ -149,10 +149,10 @@ test("“Download my version” has what the editor shows, with its formats and 
   assert.deepEqual(laptop.errors, []);
 });
 
-test("images of manuscripts that are named with dots alone reach co-editors", async (t) => {
+test("images of manuscripts that are named with dots or a slash alone reach co-editors", async (t) => {
   const [ann, ben] = [0, 1].map(() => connect({ url: server.url, token: server.admin, database: newDir() }));
   t.after(() => Promise.all([ann.close(), ben.close()]));
-  for (const name of [".", ".."]) {
+  for (const name of [".", "..", "/"]) {
     const doc = await ann.open(name);
     const src = await doc.addImage(new Blob([gif(name)]));
     await doc.edit([imageOp(src)]);
