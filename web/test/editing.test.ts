@@ -350,7 +350,14 @@ test("replacing by a pattern gives what JavaScript gives, however its groups lie
   const text = "on 1984-05 we met Dr Jones";
   const [ann] = await begin(`\n${text}`);
   const { state } = editorOn(ann);
-  const patterns = ["((\\d+)-\\d+)", "((Dr|Mr) \\w+)", "(\\d+)-(\\d+)", "(we) (?=(\\w+))", "(?<=(\\w+) )(we)", "(we)|(Dr)"];
+  const patterns = [
+    "((\\d+)-\\d+)",
+    "((Dr|Mr) \\w+)",
+    "(\\d+)-(\\d+)",
+    "(we) (?=(\\w+))",
+    "(?<=(\\w+) )(we)",
+    "(we)|(Dr)",
+  ];
   for (const pattern of patterns) {
     const search = new Search(pattern, { caseSensitive: true, wholeWord: false, regexp: true });
     for (const template of ["$1 (in $2)", "$1$2", "$2$1", "$2, $&, $1", "$&$&", "$$$2", "$+", ""]) {
