@@ -247,5 +247,5 @@ func pairBlocks(earlier, later *Node) (pairs []blockPair, err error) {
 }
 
 // DiffTexts is delta.Diff for texts that are made of blocks. It never takes an end marker for one that opens a block,
-// and it deletes and inserts a block that has moved whole.
+// it deletes and inserts a block that has moved whole, and it compares tables by their rows and columns.
 func DiffTexts(a, b delta.Delta) delta.Delta { return textdiff.Diff(a, b).Patch }

@@ -336,7 +336,7 @@ var restoring = defineStep("restoring", http.StatusConflict, func(w work) (outco
 	shown, hidden := blocks.WithoutDropped(w.text(0))
 	var patch delta.Delta
 	if w.Passage == nil {
-		patch = delta.Diff(shown, w.text(1))
+		patch = blocks.DiffTexts(shown, w.text(1))
 	} else {
 		patch = versions.RestorePassage(w.text(1), shown, w.Passage[0], w.Passage[1])
 	}

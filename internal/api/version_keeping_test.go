@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -509,5 +510,32 @@ func TestACutDoesLittleWorkForEachLargeDeletion(t *testing.T) {
 	kept := len(apitest.Must(s.Servers[0].Versions("book").Load(s.Ctx)).List())
 	if each := int(after.TotalAlloc-before.TotalAlloc) / deletions / book.Len(); kept != deletions || each > mostPerLetter {
 		t.Errorf("there are %d versions, and each has allocated %d bytes for each letter of the book", kept, each)
+	}
+}
+
+func TestRestoringARowLeavesTheCellsOfTheOthers(t *testing.T) {
+	for _, passage := range []bool{false, true} {
+		t.Run(fmt.Sprint("passage=", passage), func(t *testing.T) {
+			n := newVersionedNovel(t, "Fees")
+			const table = "| Author | Fee |\n| --- | --- |\n"
+			n.Do(200, n.Admin, "PUT", "manuscripts/book/content?format=markdown&force=true", table+"| Anna | due |\n| Boris | due |\n")
+			version := apitest.JSON[struct{ ID json.Number }](n.Do(201, n.Admin, "POST", "manuscripts/book/versions", `{"name":"Before"}`))
+			n.Do(200, n.Admin, "PUT", "manuscripts/book/content?format=markdown&force=true", table+"| Boris | due |\n| Carl | due |\n")
+
+			laptop := n.Laptop(client.Options{})
+			doc := n.Synced(laptop, "book")
+			laptop.SetOffline(true)
+			apitest.Must(0, doc.Insert(strings.Index(doc.Text(), "due"), "over"))
+			body := "{}"
+			if passage {
+				body = fmt.Sprintf(`{"from":0,"to":%d}`, doc.Len()-len("over"))
+			}
+			n.Do(200, n.Admin, "POST", "manuscripts/book/versions/"+version.ID.String()+"/restore", body)
+			laptop.SetOffline(false)
+			apitest.Must(0, doc.WaitSynced(n.Ctx))
+			if got := n.Do(200, n.Admin, "GET", "manuscripts/book/content?format=markdown", ""); !strings.Contains(got, "| Anna | due |\n| Boris | overdue |\n") {
+				t.Errorf("got\n%s", got)
+			}
+		})
 	}
 }

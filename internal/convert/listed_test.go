@@ -333,15 +333,24 @@ func TestAProseMirrorFileKeepsAHeadingsLevelOfOne(t *testing.T) {
 	}
 }
 
-func TestACommentThatStaysBehindWhenRowsChangePlacesIsListed(t *testing.T) {
-	current := parse(t, HTML, `<table><tr><th>Name<th>Paid<tr><td>Ann<td><span data-comment="c1">yes</span><tr><td>Ben<td>yes</table><p>End.`)
-	for listed, edit := range map[bool]*strings.Replacer{
-		true:  strings.NewReplacer("Ann", "Ben", "Ben", "Ann"),
-		false: strings.NewReplacer("| Ann", "| Abe | no |\n| Ann"),
+func TestACommentFollowsItsRowOrIsListed(t *testing.T) {
+	const commented = `<span data-comment="c1">yes</span>`
+	table := func(rows ...string) delta.Delta {
+		return parse(t, HTML, "<table><tr><th>Day<th>Name<th>Paid<tr><td>"+strings.ReplaceAll(strings.Join(rows, "<tr><td>"), "|", "<td>")+"</table><p>End.")
+	}
+	current := table("Mon|Ann|"+commented, "Tue|Ben|yes")
+	for _, c := range []struct {
+		want   delta.Delta
+		listed bool
+	}{
+		{table("Tue|Ben|yes", "Mon|Ann|"+commented), false},
+		{table("Sun|Abe|yes", "Mon|Ann|"+commented, "Tue|Ben|yes"), false},
+		{table("Mon|Ben|"+commented, "Tue|Ann|yes"), true}, // it may be about the day, or about Ann
 	} {
-		file := must(Markdown.Parse([]byte(edit.Replace(render(Markdown, current)))))
-		if patch := must(Markdown.Patch(current, nil, file)); len(patch) == 0 || len(file.Lost) > 0 != listed {
-			t.Errorf("%v lists %v", patch, file.Lost)
+		file := must(Markdown.Parse([]byte(render(Markdown, c.want))))
+		got := delta.Compose(current, must(Markdown.Patch(current, nil, file)))
+		if treeOf(got) != treeOf(c.want) || len(file.Lost) > 0 != c.listed {
+			t.Errorf("%s lists %v", render(HTML, got), file.Lost)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"strings"
 	"unicode"
 
@@ -33,7 +34,8 @@ func (c *Conflict) Error() string { return fmt.Sprintf("both have changed the te
 //	The old man woke.     The old man snored.    a conflict
 //	The man slept.        The *old* man slept.   a conflict, since mine deletes what the other has formatted
 //
-// A move is a deletion and an insertion, so moving a passage conflicts with any other change to it.
+// A move is a deletion and an insertion, so moving a passage conflicts with any other change to it. A table's rows and columns
+// move likewise.
 func Merge(base, mine, current delta.Delta) (delta.Delta, error) {
 	return MergeListing(base, mine, current, new(document.Losses))
 }
@@ -43,7 +45,7 @@ func Merge(base, mine, current delta.Delta) (delta.Delta, error) {
 // The earlier texts were made from the same base, and have been merged already. A change that one of them has is not made
 // again, since the current text lacks it only if somebody has taken it back.
 func MergeListing(base, mine, current delta.Delta, lost *document.Losses, earlier ...delta.Delta) (delta.Delta, error) {
-	m := merger{base: []rune(base.Text()), lost: lost}
+	m := merger{base: []rune(base.Text()), ends: textdiff.EndsIn(base), lost: lost}
 	_, hidden := blocks.WithoutDropped(base)
 	m.hidden = hiddenChars(hidden, len(m.base))
 	my, their := textdiff.Diff(base, withOwnNotes(base, mine, current)), textdiff.Diff(base, current)
@@ -67,6 +69,14 @@ func MergeListing(base, mine, current delta.Delta, lost *document.Losses, earlie
 	}
 	for _, group := range m.touching(slices.Concat(myChanges, theirChanges)) {
 		if err := m.settle(group); err != nil {
+			return nil, err
+		}
+	}
+	for _, err := range []error{
+		m.checkDoubts(my.Doubtful, myChanges, theirChanges), m.checkDoubts(their.Doubtful, theirChanges, myChanges),
+		m.checkColumns(myChanges, theirChanges), m.checkColumns(theirChanges, myChanges),
+	} {
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -121,7 +131,8 @@ func hiddenChars(restore delta.Delta, length int) []bool {
 
 type merger struct {
 	base   []rune
-	hidden []bool // for each character of the base
+	ends   []textdiff.End // of its rows and cells
+	hidden []bool         // for each character of the base
 	lost   *document.Losses
 }
 
@@ -236,6 +247,52 @@ func (m merger) checkMoves(changes []*change, moves []textdiff.Move) error {
 	return nil
 }
 
+// checkDoubts refuses the other side's change in a row or block, if one side's changes leave it open which that has become.
+func (m merger) checkDoubts(doubtful []textdiff.Block, one, other []*change) error {
+	// changed reports whether a change that only one side has made reaches from, and starts at to or before.
+	changed := func(changes []*change, from, to int) bool {
+		for i := sort.Search(len(changes), func(i int) bool { return changes[i].To >= from }); i < len(changes) && changes[i].From <= to; i++ {
+			if !changes[i].shared {
+				return true
+			}
+		}
+		return false
+	}
+	for _, b := range doubtful {
+		if changed(one, b.Start, b.End) && changed(other, b.Start+1, b.End) {
+			return m.conflict(b.Start)
+		}
+	}
+	return nil
+}
+
+// checkColumns refuses if one side has deleted or moved a column, and the other has added a row, which still has it.
+func (m merger) checkColumns(one, other []*change) error {
+	grown := map[string]bool{}
+	for _, c := range other {
+		for _, end := range textdiff.EndsIn(c.Insert) {
+			if end.OfRow && !c.shared {
+				grown[end.Table] = true
+			}
+		}
+	}
+	for _, c := range one {
+		// A deletion whose last end is a cell's leaves the rest of that row.
+		if ends := m.endsIn(c); len(ends) > 0 && c.Format == nil && !c.shared {
+			if last := ends[len(ends)-1]; !last.OfRow && grown[last.Table] {
+				return m.conflict(c.From)
+			}
+		}
+	}
+	return nil
+}
+
+// endsIn returns the ends of rows and cells that are among the characters of a change.
+func (m merger) endsIn(c *change) []textdiff.End {
+	index := func(at int) int { return sort.Search(len(m.ends), func(i int) bool { return m.ends[i].At >= at }) }
+	return m.ends[index(c.From):index(c.To)]
+}
+
 func disagree(a, b delta.Attributes) bool {
 	for _, x := range a {
 		for _, y := range b {
@@ -256,6 +313,9 @@ func (m merger) reach(c *change) (from, to int) {
 		moved = m.base[from:to]
 	} else if from < to {
 		moved = nil // it both inserts and deletes, and so has only one place
+	}
+	if len(m.endsIn(c)) > 0 || len(textdiff.EndsIn(c.Insert)) > 0 {
+		moved = nil // so has a row or a cell, whatever its neighbours read
 	}
 	if n := len(moved); n > 0 {
 		for i := 0; from > 0 && m.base[from-1] == moved[n-1-i%n]; i++ {

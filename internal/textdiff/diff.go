@@ -111,6 +111,9 @@ type Change struct {
 	Patch delta.Delta
 	Moves []Move // in the order of the first text; the Patch deletes and inserts each whole
 
+	// Doubtful has the bounds of the rows and blocks of the first text that may as well have become others than the Patch says.
+	Doubtful []Block
+
 	from, to delta.Delta
 }
 
@@ -118,22 +121,15 @@ type Change struct {
 type Move struct{ From, To Block }
 
 // Diff compares two texts. Comparing words alone would turn each of two swapped paragraphs into the other, keeping what
-// they happen to share, and every mark on that. So it first takes out the blocks that have moved.
+// they happen to share, and every mark on that. It would also take a cell for any other that reads the same. So it first
+// pairs the blocks and tables, takes out those that have moved, and compares each table by its rows and columns.
 func Diff(a, b delta.Delta) Change {
-	c := Change{Moves: findMoves(splitBlocks(a), splitBlocks(b)), from: a, to: b}
-	if len(c.Moves) == 0 {
-		c.Patch = InOrder(a, b)
-		return c
-	}
-	var sources, targets []Block
-	for _, m := range c.Moves {
-		sources = append(sources, m.From)
-		targets = append(targets, m.To)
-	}
-	takeOut, takeBack := deleting(sources), deleting(targets)
-	rest := InOrder(delta.Compose(a, takeOut), delta.Compose(b, takeBack))
-	c.Patch = delta.Compose(delta.Compose(takeOut, rest), delta.Invert(takeBack, b))
-	return c
+	d := differ{Change: Change{from: a, to: b}, target: splitBlocks(b)}
+	d.blocks(splitBlocks(a), d.target, 0)
+	d.replaceUpTo(a.Len(), b.Len())
+	d.Patch = d.out.Delta()
+	slices.SortFunc(d.Moves, func(x, y Move) int { return x.From.Start - y.From.Start })
+	return d.Change
 }
 
 // deleting returns the patch that deletes some blocks.

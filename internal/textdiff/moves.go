@@ -16,19 +16,15 @@ type Block struct {
 
 func (b Block) words() string { return strings.TrimPrefix(b.Text.Text(), marker) }
 
-// inTable reports whether a block is in a cell. Those never count as moved, since their text does not say which they are.
-func (b Block) inTable() bool {
-	return strings.Contains(b.Text[0].Attributes.Get("in", ""), "tableRow:")
-}
-
-// row returns the path of the outermost table's row that a block is in, or "".
-func (b Block) row() string {
-	table, rest, found := strings.Cut(b.Text[0].Attributes.Get("in", ""), "tableRow:")
-	if !found {
-		return ""
+// wordsOf returns the text of the blocks that have any, each on a line.
+func wordsOf(all []Block) string {
+	var lines []string
+	for _, b := range all {
+		if words := b.words(); words != "" {
+			lines = append(lines, words)
+		}
 	}
-	id, _, _ := strings.Cut(rest, "/")
-	return table + id
+	return strings.Join(lines, marker)
 }
 
 func splitBlocks(text delta.Delta) (all []Block) {
@@ -55,39 +51,102 @@ func splitBlocks(text delta.Delta) (all []Block) {
 	return all
 }
 
-// A pair is the indexes of one block in two texts.
-type pair struct{ a, b int }
-
-// findMoves pairs the blocks of two texts, and returns as little as must move for the rest to be in order.
-func findMoves(a, b []Block) (moves []Move) {
-	pairs := pairBlocks(a, b)
-	if slices.IsSortedFunc(pairs, func(x, y pair) int { return x.b - y.b }) {
-		return nil
-	}
-	fixed := func(p pair) bool { return a[p.a].inTable() || b[p.b].inTable() }
-	whole := int64(a[len(a)-1].End)
-	stays := heaviestChain(pairs, len(b), func(p pair) int64 {
-		if fixed(p) {
-			return whole
-		}
-		return int64(a[p.a].End - a[p.a].Start)
-	})
-	for i, p := range pairs {
-		if !stays[i] && !fixed(p) {
-			moves = append(moves, Move{a[p.a], b[p.b]})
-		}
-	}
-	return moves
+// A unit is what can move as a whole: a table, or a block outside of one.
+type unit struct {
+	blocks   []Block
+	text     string
+	isTable  bool
+	repeated bool // another unit of its text reads the same
+	apart    bool // it takes no part in the comparison of words
 }
 
-// pairBlocks pairs, in the order of a, the blocks whose text occurs once on each side. Of the others it pairs those that
-// share most of their words, unless some of the rest have gone to another block: that is a move of words.
-func pairBlocks(a, b []Block) (pairs []pair) {
+func (u unit) start() int { return u.blocks[0].Start }
+func (u unit) end() int   { return u.blocks[len(u.blocks)-1].End }
+
+func (u unit) isHeading() bool {
+	return !u.isTable && u.blocks[0].Text[0].Attributes.Get("block", "") == `"heading"`
+}
+
+// isLike reports whether two units may be paired at all.
+func (u unit) isLike(v unit) bool {
+	return u.isTable == v.isTable && (u.isTable || u.blocks[0].isEnd() == v.blocks[0].isEnd())
+}
+
+func unitsOf(all []Block, outer int) (units []unit) {
+	times := map[string]int{}
+	for len(all) > 0 {
+		table, n := all[0].container(outer, tableLevel), 1
+		for table != "" && n < len(all) && all[n].container(outer, tableLevel) == table {
+			n++
+		}
+		u := unit{blocks: all[:n], text: wordsOf(all[:n]), isTable: table != ""}
+		units, all = append(units, u), all[n:]
+		times[u.text]++
+	}
+	for i, u := range units {
+		units[i].repeated = times[u.text] > 1
+	}
+	return units
+}
+
+// A pair is the indexes of one thing in two lists.
+type pair struct{ a, b int }
+
+// matchUnits pairs the units of two texts, in the order of a. As little has moved as must for the rest to be in order, and
+// it sets that apart.
+func matchUnits(a, b []unit) []match {
+	pairs, doubtful := pairNeighbours(a, b, pairByText(a, b))
+	stays := heaviestChain(pairs, len(b), func(p pair) int64 { return int64(lengthOf(a[p.a].blocks)) })
+	var all []match
+	var staying []pair
+	pairedA, pairedB := make([]bool, len(a)), make([]bool, len(b))
+	add := func(m match) {
+		all = append(all, m)
+		pairedA[m.a], pairedB[m.b] = true, true
+		a[m.a].apart, b[m.b].apart = m.moved, m.moved
+	}
+	for i, p := range pairs {
+		add(match{p, !stays[i], doubtful[p.a]})
+		if stays[i] {
+			staying = append(staying, p)
+		}
+	}
+
+	// A table that has changed too much to be known by its text is known by its place.
+	leftInA := func(i int) bool { return a[i].isTable && !pairedA[i] }
+	leftInB := func(j int) bool { return b[j].isTable && !pairedB[j] }
+	items := func(tables []unit) (items []item) {
+		for _, t := range tables {
+			items = append(items, item{id: pathOf(t.blocks[len(t.blocks)-1].Text[0].Attributes), text: t.text})
+		}
+		return items
+	}
+	eachGap(staying, len(a), len(b), leftInA, leftInB, func(inA, inB []int) {
+		for _, p := range matchByPlace(items(pick(a, inA)), items(pick(b, inB))) {
+			add(match{pair: pair{inA[p.a], inB[p.b]}})
+		}
+	})
+	// The words of one that is left may have become paragraphs, or come from some, but they do not go to another table.
+	eachGap(nil, len(a), len(b), leftInA, leftInB, func(inA, inB []int) {
+		for _, i := range inA {
+			a[i].apart = true
+		}
+		for _, j := range inB {
+			b[j].apart = true
+		}
+	})
+	slices.SortFunc(all, func(x, y match) int { return x.a - y.a })
+	return all
+}
+
+// pairByText pairs the units whose text occurs once on each side. Of the others it pairs those that share most of their
+// words, unless some of the rest have gone to another: that is a move of words.
+func pairByText(a, b []unit) (pairs []pair) {
 	textsA, textsB := textsOf(a), textsOf(b)
 	whole := func(text string) []string { return []string{text} }
 	inA, inB := soleHolders(textsA, whole), soleHolders(textsB, whole)
 	for text, i := range inA {
-		if j, ok := inB[text]; ok && i != several && j != several {
+		if j, ok := inB[text]; ok && text != "" && i != several && j != several && a[i].isLike(b[j]) {
 			pairs = append(pairs, pair{i, j})
 			textsA[i], textsB[j] = "", ""
 		}
@@ -103,33 +162,85 @@ func pairBlocks(a, b []Block) (pairs []pair) {
 				}
 			}
 		}
-		if len(votes) == 1 && alike(text, textsB[best]) {
+		if (len(votes) == 1 || len(votes) > 1 && a[i].isTable) && a[i].isLike(b[best]) && alike(text, textsB[best]) {
 			pairs = append(pairs, pair{i, best})
 			textsB[best] = ""
 		}
 	}
-	slices.SortFunc(pairs, func(x, y pair) int { return x.a - y.a })
 	return pairs
 }
 
-func textsOf(all []Block) []string {
+// pairNeighbours adds to some pairs the units whose text does not say which they are, such as a "To be written." under each
+// heading, and returns all in the order of a. Such a unit goes with the one before it, or with the one after it if that
+// accounts for more of those that read the same. It is doubtful if the two disagree, unless a heading settles it.
+func pairNeighbours(a, b []unit, known []pair) (pairs []pair, doubtful map[int]bool) {
+	toB, toA := slices.Repeat([]int{-1}, len(a)), slices.Repeat([]int{-1}, len(b))
+	for _, p := range known {
+		toB[p.a], toA[p.b] = p.b, p.a
+	}
+	follow := func(step int) (found map[int]int, times map[string]int) {
+		found, times = map[int]int{}, map[string]int{}
+		for _, p := range known {
+			if step < 0 && a[p.a].isHeading() {
+				continue
+			}
+			for i, j := p.a+step, p.b+step; min(i, j) >= 0 && i < len(a) && j < len(b) && toB[i] < 0 && toA[j] < 0; i, j = i+step, j+step {
+				if !a[i].isLike(b[j]) || a[i].text != b[j].text && !(a[i].repeated && alike(a[i].text, b[j].text)) {
+					break
+				}
+				found[i] = j
+				times[a[i].text]++
+			}
+		}
+		return found, times
+	}
+	forward, timesForward := follow(+1)
+	backward, timesBackward := follow(-1)
+	underHeading := func(i int) bool {
+		_, found := forward[i]
+		return found && a[i-1].isHeading()
+	}
+	prefersForward := func(i int) bool { return underHeading(i) || timesForward[a[i].text] >= timesBackward[a[i].text] }
+	take := func(found map[int]int, wanted func(i int) bool) {
+		for i := range a {
+			if j, ok := found[i]; ok && toB[i] < 0 && toA[j] < 0 && wanted(i) {
+				toB[i], toA[j] = j, i
+			}
+		}
+	}
+	take(forward, prefersForward)
+	take(backward, func(int) bool { return true })
+	take(forward, func(int) bool { return true })
+
+	doubtful = map[int]bool{}
+	for i, j := range toB {
+		if j >= 0 {
+			pairs = append(pairs, pair{i, j})
+		}
+		after, ok1 := forward[i]
+		before, ok2 := backward[i]
+		if ok1 && ok2 && after != before && !underHeading(i) {
+			doubtful[i] = true
+		}
+	}
+	return pairs, doubtful
+}
+
+func textsOf(all []unit) []string {
 	texts := make([]string, len(all))
-	for i, b := range all {
-		texts[i] = b.words()
+	for i, u := range all {
+		texts[i] = u.text
 	}
 	return texts
 }
 
 const several = -1
 
-// soleHolders maps each part of some texts to the index of the one that has it, or to several. It skips empty texts.
-func soleHolders(texts []string, parts func(string) []string) map[string]int {
-	holders := map[string]int{}
-	for i, text := range texts {
-		if text == "" {
-			continue
-		}
-		for _, part := range parts(text) {
+// soleHolders maps each part of some things to the index of the one that has it, or to several.
+func soleHolders[T any, P comparable](all []T, parts func(T) []P) map[P]int {
+	holders := map[P]int{}
+	for i, thing := range all {
+		for _, part := range parts(thing) {
 			if holder, seen := holders[part]; !seen {
 				holders[part] = i
 			} else if holder != i {

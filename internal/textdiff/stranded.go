@@ -15,7 +15,7 @@ import (
 func (k *carrier) findStranded() {
 	from, to := []rune(k.from.Text()), []rune(k.to.Text())
 	k.findRetyped(from)
-	k.findInMovedRows()
+	k.findInDoubt()
 	type place struct{ start, anchor int } // of a passage, and of a character in it that has something unsaid
 	watched := map[string][]place{}
 	for _, s := range k.unsaid.steps {
@@ -28,6 +28,9 @@ func (k *carrier) findStranded() {
 					k.stranded = append(k.stranded, anchor)
 					continue
 				}
+			}
+			if own := k.view[blockAt(k.view, anchor)]; !k.disturbs(own.Start, own.End) { // so only its neighbours have changed
+				continue
 			}
 			for start, end := range passagesAround(from, anchor) {
 				if k.disturbs(min(start, anchor), end) {
@@ -105,24 +108,15 @@ func (k *carrier) findRetyped(from []rune) {
 	}
 }
 
-// findInMovedRows finds what is unsaid in a table's row of which some cell's text is now in another place. Rows do not
-// move, so it would stay with another row's cell that reads the same.
-func (k *carrier) findInMovedRows() {
-	if !slices.ContainsFunc(k.view, Block.inTable) {
-		return
-	}
-	edited, moved := splitBlocks(k.to), map[string]bool{}
-	for _, p := range pairBlocks(k.view, edited) {
-		if was, is := k.view[p.a], edited[p.b]; was.inTable() && was.words() == is.words() {
-			if at, kept := k.change.follow(was.Start + 1); !kept || at != is.Start+1 {
-				moved[was.row()] = true
+// findInDoubt finds what is unsaid in a row or block that may have been taken for another.
+func (k *carrier) findInDoubt() {
+	for _, b := range k.Doubtful {
+		for _, s := range k.unsaid.steps[k.unsaid.firstAfter(b.Start):] {
+			if s.From >= b.End {
+				break
+			} else if isInline(s) {
+				k.stranded = append(k.stranded, min(s.To, b.End)-1)
 			}
-		}
-	}
-	for _, s := range k.unsaid.steps {
-		at := max(s.To-1, 0)
-		if i := blockAt(k.view, at); i < len(k.view) && isInline(s) && moved[k.view[i].row()] {
-			k.stranded = append(k.stranded, at)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"unicode"
 
+	"github.com/stetsync/stet/blocks"
 	"github.com/stetsync/stet/delta"
 )
 
@@ -161,7 +162,7 @@ func RestorePassage(version, present delta.Delta, from, to int) delta.Delta {
 		kept.Push(resized(op, after))
 		at = end
 	}
-	return delta.Diff(present, delta.Compose(version, kept.Delta()))
+	return blocks.DiffTexts(present, delta.Compose(version, kept.Delta()))
 }
 
 // resized returns a retain or a delete with another length.

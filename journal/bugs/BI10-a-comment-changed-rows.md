@@ -9,6 +9,6 @@ was then in Ben's row.
 
 **Fix.** What a file does not show is listed if another cell of its row has gone elsewhere.
 
-**Test.** `TestACommentThatStaysBehindWhenRowsChangePlacesIsListed`.
+**Test.** `TestACommentFollowsItsRowOrIsListed`.
 
-**Cost.** The comment is listed, and does not follow its row.
+**Cost.** The comment is listed, and did not follow its row. Since [TL2](TL2-a-cell-went-to-another-row.md) it does, and is listed only if its row is in doubt.
