@@ -15,7 +15,6 @@ import (
 	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/images"
-	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/replica"
 	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/versions"
@@ -73,7 +72,7 @@ func (a *API) export(r *request) error {
 		r.w.Header().Set("ETag", `"`+current.Digest()+`"`)
 		if r.flag("with_version") {
 			file.Version = a.stampFor(r, current.Digest())
-			if err := a.keepBase(r.ctx, r, current, v.Ledger(), file); err != nil {
+			if err := a.keepBase(r.ctx, r, current, r.source(v.Ledger()), file); err != nil {
 				return nil, err
 			}
 		}
@@ -114,18 +113,20 @@ func (a *API) stampFor(r *request, digest string) string {
 
 // keepBase keeps a reading as a version, so that a file which names it can be merged when it comes back. Only a writer
 // can make the service store anything. It fails unless the versions are damaged, which must keep nobody from the text.
-func (a *API) keepBase(ctx context.Context, r *request, reading delta.Delta, l *manuscriptlog.Ledger, file *document.Document) error {
+func (a *API) keepBase(ctx context.Context, r *request, reading delta.Delta, from versions.Source, file *document.Document) error {
 	if r.claims.Level(r.name) < auth.Write {
 		return nil
 	}
-	_, err := a.keepVersion(ctx, r, versions.Export, reading, l)
+	_, err := a.keepVersion(ctx, r, versions.Export, reading, from)
 	if err == nil || ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, server.ErrErased) {
 		return err
 	}
 	a.log.Warn("cannot keep the version of an export", "manuscript", r.name, "error", err)
-	file.Lost.Add("the file's version could not be stored, so it cannot be merged if others edit meanwhile")
+	file.Lost.Add(versionNotStored)
 	return nil
 }
+
+const versionNotStored = "the file's version could not be stored, so it cannot be merged if others edit meanwhile"
 
 // LostHeader is on an export once for each kind of thing that its format could not keep.
 const LostHeader = "Stet-Lost"

@@ -119,7 +119,7 @@ func importInPart(ctx context.Context, s *server.Server, keepVersions time.Durat
 	if err != nil {
 		return err
 	}
-	if _, err := a.keepVersion(ctx, r, versions.Import, v.reading.Pack(), v.Ledger()); err != nil {
+	if _, err := a.keepVersion(ctx, r, versions.Import, v.reading.Pack(), r.source(v.Ledger())); err != nil {
 		return err
 	}
 	edits, err := saves(v, p.patch)

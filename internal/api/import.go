@@ -52,9 +52,10 @@ type upload struct {
 	*document.Document // its Version is the one that it started from, anyVersion, or "" if it does not say
 	format             converter
 	force              bool
-	threads            []document.Thread // the manuscript's, if the format holds threads
-	stillMeant         func() error      // likewise; see storeThreads
-	earlier            []delta.Delta     // what other files with the same stamp stood for, when they were imported
+	threads            []document.Thread     // the manuscript's, if the format holds threads
+	stillMeant         func() error          // likewise; see storeThreads
+	earlier            []delta.Delta         // what other files with the same stamp stood for, when they were imported
+	ledger             *manuscriptlog.Ledger // the manuscript's, from when it was read
 }
 
 // replacesAnything reports whether the sender has asked for the file's text, whatever the manuscript has.
@@ -191,7 +192,7 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 			"the import would delete %d of the manuscript's %d characters; if it should, "+withForce, result.Deleted, length)
 	}
 	if len(p.patch) > 0 {
-		if _, err := a.keepVersion(ctx, r, versions.Import, v.reading.Pack(), v.Ledger()); err != nil {
+		if _, err := a.keepVersion(ctx, r, versions.Import, v.reading.Pack(), r.source(v.Ledger())); err != nil {
 			return result, err
 		}
 	}
@@ -203,8 +204,11 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 	// "with_version" keeps the body, so that the same file can be edited further and merged again. It is off because it
 	// costs one more version. Turn it on if the file will come back, and names no version; for the others it is
 	// implied. The gain was not measured. See journal/bugs/BI4-edited-further-without-with-version.md.
-	if r.flag("with_version") || len(p.patch) > 0 && u.Version != "" && !p.replaces { // see earlierBodies
-		if err := a.keepBase(ctx, r, p.body, v.Ledger(), u.Document); err != nil {
+	p.keepsBody = r.flag("with_version") || len(p.patch) > 0 && u.Version != "" && !p.replaces // see earlierBodies
+	if p.keepsBody {
+		from := r.source(v.Ledger())
+		from.Planned = len(p.patch) > 0
+		if err := a.keepBase(ctx, r, p.body, from, u.Document); err != nil {
 			return result, err
 		}
 	}
@@ -221,7 +225,7 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 // carryOut makes the edits of a plan, stores what they refer to, and waits until all is saved.
 func (a *API) carryOut(ctx context.Context, v *virtualLaptop, u upload, p plan, rec *importRecord) error {
 	r := v.request
-	addsThreads := len(u.Threads) > 0 && !rec.set.Noted(rec.key, factComments)
+	addsThreads := len(u.Threads) > 0 && !rec.commented
 	noted := (len(p.patch) > 0 || addsThreads) && !u.replacesAnything()
 	stop := func() {}
 	if noted {
@@ -248,7 +252,7 @@ func (a *API) carryOut(ctx context.Context, v *virtualLaptop, u upload, p plan, 
 			return err
 		}
 		if noted && r.mayWriteThreads() {
-			if err := a.note(ctx, v, rec, []any{rec.key, factComments}); err != nil {
+			if err := a.noteComments(ctx, v, rec); err != nil {
 				return err
 			}
 		}
@@ -257,11 +261,21 @@ func (a *API) carryOut(ctx context.Context, v *virtualLaptop, u upload, p plan, 
 		u.Base = document.BaseOf(r.name, u.Threads)
 	}
 	v.Leave()
-	if err := v.until(ctx, func(s replica.Status) bool { return s.Left }); err != nil || !noted {
+	if err := v.until(ctx, func(s replica.Status) bool { return s.Left }); err != nil || !noted && !p.keepsBody {
 		return err
 	}
-	if err := a.note(ctx, v, rec, []any{rec.key, factSaved}, []any{u.Version, factBody, p.body.Digest()}); err != nil { // the ledger says so too, for a while
+	err = a.note(ctx, v, rec, func(s *versions.Set) {
+		s.Reached(p.body.Digest(), v.Ledger())
+		if noted { // the ledger says so too, for a while
+			s.NoteAt(v.Ledger().Place(), rec.key, factSaved)
+			s.NoteAt(v.Ledger().Place(), u.Version, factBody, p.body.Digest())
+		}
+	})
+	if err != nil {
 		a.log.Warn("cannot note that an import is saved", "manuscript", r.name, "error", err)
+		if p.keepsBody {
+			u.Lost.Add(versionNotStored)
+		}
 	}
 	a.dropSteps(ctx, v, rec)
 	return nil
@@ -290,6 +304,8 @@ type plan struct {
 	body     delta.Delta // the text that the body stands for, with the marks that its format cannot show
 	merged   bool
 	replaces bool // a text that the body was not exported from
+
+	keepsBody bool // as a version
 }
 
 // plan refuses an upload that might undo changes which its author has not seen. Emptying the manuscript is such a change,
@@ -317,7 +333,7 @@ func (a *API) plan(ctx context.Context, name string, u upload, current delta.Del
 	const advice = "nothing was changed: export it again and redo your changes there, or to discard the newer work use --base '*' (If-Match: *)"
 	base, found := current, digestIn(u.Version) == current.Digest()
 	if !found {
-		if base, found, err = a.findVersion(ctx, name, digestIn(u.Version)); err != nil {
+		if base, found, err = a.findVersion(ctx, name, u.ledger, digestIn(u.Version)); err != nil {
 			return plan{}, err
 		}
 	}

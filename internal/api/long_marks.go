@@ -134,7 +134,7 @@ func (a *API) uncomment(r *request) error {
 			return err
 		}
 		if len(unwanted) > 0 {
-			before, err := a.keepVersion(ctx, r, versions.Restore, versions.ReadAnyhow(v.Doc(), toCompare.affords).Pack(), v.Ledger())
+			before, err := a.keepVersion(ctx, r, versions.Restore, versions.ReadAnyhow(v.Doc(), toCompare.affords).Pack(), r.source(v.Ledger()))
 			if err != nil {
 				return err
 			}

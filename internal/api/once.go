@@ -23,6 +23,8 @@ import (
 //	a part    makes the rest
 //	all       changes nothing, and is refused if the manuscript no longer has all that the file changed
 //
+// The record may be ahead of a log that has been restored. So it names places in the log, and what that lacks does not count.
+//
 // A text can come back to a version that it had, and a fresh export of it be changed as the last one was. That is no
 // repeat. So a file's stamp is its version's digest and then, once a file with that stamp has been imported, ".1", ".2"
 // and so on. Release 1.0 kept no record, so any of its imports counts as one of each plain stamp that there was by then.
@@ -69,6 +71,8 @@ type importRecord struct {
 	partial []attempt // those that saved some of their edits
 	made    bool      // one saved all of them, or may have
 	unknown bool      // it counts as made only because release 1.0 may have made it
+
+	commented bool // its comments have been stored
 }
 
 type attempt struct {
@@ -89,14 +93,29 @@ func (a *API) recordOf(ctx context.Context, name string, u upload, l *manuscript
 	if u.replacesAnything() {
 		return rec, nil
 	}
-	rec.made = set.Noted(rec.key, factSaved)
+	if rec.made, err = a.holds(ctx, name, l, set, rec.key, factSaved); err != nil {
+		return nil, err
+	}
+	if set.Noted(rec.key, factComments) {
+		threads, err := a.ledger(ctx, name+comments)
+		if err == nil {
+			rec.commented, err = a.holds(ctx, name+comments, threads, set, rec.key, factComments)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 	for n := 0; set.Noted(rec.key, n, factBegun); n++ {
 		i := slices.IndexFunc(l.Members, func(m manuscriptlog.Member) bool {
 			return path.Base(m.Name) == importer && set.Noted(rec.key, n, factLaptop, m.ID)
 		})
 		if i < 0 {
+			forgotten, err := a.holds(ctx, name, l, set, rec.key, n, factBegun) // or else the log has never had it
+			if err != nil {
+				return nil, err
+			}
 			rec.laptops = append(rec.laptops, 0)
-			rec.made = true
+			rec.made = rec.made || forgotten
 			continue
 		}
 		m := l.Members[i]
@@ -108,6 +127,14 @@ func (a *API) recordOf(ctx context.Context, name string, u upload, l *manuscript
 		}
 	}
 	return rec, nil
+}
+
+// holds reports whether a fact is noted, at a place whose effect a manuscript has.
+func (a *API) holds(ctx context.Context, name string, l *manuscriptlog.Ledger, set *versions.Set, fact ...any) (bool, error) {
+	if !set.Noted(fact...) {
+		return false, nil
+	}
+	return a.hasEffectOf(ctx, name, l, set.PlaceOf(fact...))
 }
 
 // recallLost makes up for a record that is missing: release 1.0 kept none, or a restore has lost it and a laptop has brought the
@@ -142,7 +169,7 @@ func (a *API) recallLost(ctx context.Context, v *virtualLaptop, u upload, rec *i
 	return log.Update(ctx, func(s *versions.Set) error {
 		s.Forget(lost...)
 		s.Note(factUsed, u.Version)
-		s.Note(rec.key, factSaved)
+		s.NoteAt(own.Place(), rec.key, factSaved)
 		rec.set = s
 		return nil
 	})
@@ -182,7 +209,6 @@ func (a *API) noteAttempt(ctx context.Context, v *virtualLaptop, rec *importReco
 	facts := [][]any{
 		{versions.FactKnown, v.ID()},
 		{factUsed, u.Version},
-		{rec.key, n, factBegun},
 		{rec.key, n, factLaptop, v.ID()},
 		{rec.key, n, factStart, v.reading.Text.Digest()},
 		{rec.key, n, factStart, v.reading.Pack().Digest()}, // its version's, which differs if it has long comments
@@ -193,16 +219,28 @@ func (a *API) noteAttempt(ctx context.Context, v *virtualLaptop, rec *importReco
 	if rec.alone(v.Ledger()) {
 		facts = append(facts, []any{rec.key, n, factAlone})
 	}
-	return a.note(ctx, v, rec, facts...)
+	return a.note(ctx, v, rec, func(s *versions.Set) {
+		s.NoteAt(v.Ledger().Place(), rec.key, n, factBegun)
+		for _, fact := range facts {
+			s.Note(fact...)
+		}
+	})
+}
+
+// noteComments follows the storing of an import's comments. Its place is in their log.
+func (a *API) noteComments(ctx context.Context, v *virtualLaptop, rec *importRecord) error {
+	threads, err := a.ledger(ctx, v.request.name+comments)
+	if err != nil {
+		return err
+	}
+	return a.note(ctx, v, rec, func(s *versions.Set) { s.NoteAt(threads.Place(), rec.key, factComments) })
 }
 
 func insertedBy(patch delta.Delta) string { return delta.Delta{{Insert: patch.Text()}}.Digest() }
 
-func (a *API) note(ctx context.Context, v *virtualLaptop, rec *importRecord, facts ...[]any) error {
+func (a *API) note(ctx context.Context, v *virtualLaptop, rec *importRecord, write func(*versions.Set)) error {
 	return a.server.VersionsOf(v.request.name, v.Ledger()).Update(ctx, func(s *versions.Set) error {
-		for _, fact := range facts {
-			s.Note(fact...)
-		}
+		write(s)
 		rec.set = s
 		return nil
 	})
@@ -230,6 +268,7 @@ func (a *API) dropSteps(ctx context.Context, v *virtualLaptop, rec *importRecord
 
 // planOnce is plan, but does not make again what earlier attempts have saved.
 func (a *API) planOnce(ctx context.Context, name string, u upload, current delta.Delta, l *manuscriptlog.Ledger, rec *importRecord) (plan, error) {
+	u.ledger = l
 	if !rec.made {
 		var err error
 		if u.earlier, err = a.earlierBodies(ctx, name, u, rec.set); err != nil {
@@ -263,11 +302,16 @@ func (a *API) earlierBodies(ctx context.Context, name string, u upload, set *ver
 	}
 	seen := map[string]bool{digestIn(u.Version): true}
 	for _, v := range slices.Backward(set.List()) {
-		if len(bodies) == most || seen[v.Digest] || !set.Noted(u.Version, factBody, v.Digest) {
+		if len(bodies) == most || seen[v.Digest] {
+			continue
+		}
+		if imported, err := a.holds(ctx, name, u.ledger, set, u.Version, factBody, v.Digest); err != nil {
+			return nil, err
+		} else if !imported {
 			continue
 		}
 		seen[v.Digest] = true
-		if body, found, err := a.findVersion(ctx, name, v.Digest); err != nil {
+		if body, found, err := a.findVersion(ctx, name, u.ledger, v.Digest); err != nil {
 			return nil, err
 		} else if found {
 			bodies = append(bodies, body)
@@ -305,7 +349,7 @@ func (a *API) planRest(ctx context.Context, name string, u upload, current delta
 		return u.format.clearingLapsed(now, patch)
 	}
 	for i, try := range rec.partial {
-		text, found, err := a.startOf(ctx, name, rec, try)
+		text, found, err := a.startOf(ctx, name, u.ledger, rec, try)
 		switch {
 		case err != nil:
 			return p, err
@@ -329,13 +373,13 @@ func (a *API) planRest(ctx context.Context, name string, u upload, current delta
 }
 
 // startOf returns the text that an attempt edited, if that is kept.
-func (a *API) startOf(ctx context.Context, name string, rec *importRecord, try attempt) (_ delta.Delta, found bool, err error) {
+func (a *API) startOf(ctx context.Context, name string, l *manuscriptlog.Ledger, rec *importRecord, try attempt) (_ delta.Delta, found bool, err error) {
 	if rec.set.Noted(rec.key, try.number, factStart, delta.Delta{}.Digest()) {
 		return nil, true, nil
 	}
 	for _, v := range rec.set.List() {
 		if rec.set.Noted(rec.key, try.number, factStart, v.Digest) {
-			return a.findVersion(ctx, name, v.Digest)
+			return a.findVersion(ctx, name, l, v.Digest)
 		}
 	}
 	return nil, false, nil

@@ -1,10 +1,13 @@
 package api_test
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,9 +16,11 @@ import (
 	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/backup"
 	"github.com/stetsync/stet/internal/convert"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/server"
+	"github.com/stetsync/stet/internal/store"
 	"github.com/stetsync/stet/internal/versions"
 )
 
@@ -304,5 +309,40 @@ func TestARepeatKeepsTheWordsOfAnEditorWhoIsForgotten(t *testing.T) {
 	s.Do(200, s.Admin, "PUT", content+"markdown", file)
 	if got := readBook(s).Text(); !strings.HasSuffix(got, " Typed.") || strings.Count(got, "added") != 40 {
 		t.Errorf("it reads %q", got)
+	}
+}
+
+// slowToVersions calls a function before any versions are read.
+type slowToVersions struct {
+	store.Store
+	before func()
+}
+
+func (s slowToVersions) Read(ctx context.Context, log store.Log, from uint64) ([]store.Record, error) {
+	if log.Kind == store.Version {
+		s.before()
+	}
+	return s.Store.Read(ctx, log, from)
+}
+
+func TestCommentsThatABackupHasOnlyTheRecordOfAreStoredAgain(t *testing.T) {
+	t.Parallel()
+	lost, restored := new(store.Memory), new(store.Memory)
+	s := apitest.New(t, 1).Start(server.Config{Store: lost, Partitions: 1, KeepVersions: time.Hour})
+	s.Do(200, s.Admin, "PUT", content+"markdown", "The old man slept by the sea.")
+	file := commentInWord(t, exportAs(s, "docx"), "the sea", "Dee", "Which?")
+	var b bytes.Buffer
+	importOnce := sync.OnceFunc(func() { importsWhole(s, "docx", file) })
+	allSucceed(t, backup.Write(s.Ctx, &b, slowToVersions{lost, importOnce}, nil))
+	if len(bookThreads(s)) != 1 {
+		t.Fatal("the first import has failed")
+	}
+	s.Stop()
+
+	apitest.Must(backup.Restore(s.Ctx, &b, backup.Target{Store: restored, Partitions: 1}, func(int, int) {}))
+	s.Start(server.Config{Store: restored, Partitions: 1, KeepVersions: time.Hour})
+	s.Do(200, s.Admin, "PUT", content+"docx", file)
+	if threads := bookThreads(s); len(threads) != 1 || textUnder(readBook(s), "comment", threads[0].ID) != "the sea" {
+		t.Errorf("the threads are %+v", threads)
 	}
 }

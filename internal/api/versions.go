@@ -90,8 +90,7 @@ func (a *API) catchUp(ctx context.Context, name string) (server.Copy, error) {
 func (a *API) now() time.Time { return unix(uint64(a.server.Date().Unix())) }
 
 // keepVersion keeps an automatic version of a reading, unless those are turned off or it is empty.
-// The ledger is the manuscript's, from when it was read.
-func (a *API) keepVersion(ctx context.Context, r *request, reason versions.Reason, reading delta.Delta, l *manuscriptlog.Ledger) (kept versions.Version, err error) {
+func (a *API) keepVersion(ctx context.Context, r *request, reason versions.Reason, reading delta.Delta, from versions.Source) (kept versions.Version, err error) {
 	if a.keepVersions == 0 || len(reading) == 0 {
 		return kept, nil
 	}
@@ -100,27 +99,42 @@ func (a *API) keepVersion(ctx context.Context, r *request, reason versions.Reaso
 			return kept, err
 		}
 	}
-	v := versions.Version{Reason: reason, Author: r.claims.Subject, Time: a.now(), Origin: l.Origin}
+	v := versions.Version{Reason: reason, Author: r.claims.Subject, Time: a.now()}
 	v.Expires = v.Time.Add(a.keepVersions)
-	err = a.server.VersionsOf(r.name, l).Update(ctx, func(s *versions.Set) (err error) {
-		kept, err = s.Add(v, reading)
+	err = a.server.VersionsOf(r.name, from.Ledger).Update(ctx, func(s *versions.Set) (err error) {
+		kept, err = s.AddFrom(from, v, reading)
 		return err
 	})
 	return kept, err
 }
 
-// findVersion returns the stored version of a manuscript that has a digest.
-func (a *API) findVersion(ctx context.Context, name, digest string) (_ delta.Delta, found bool, err error) {
+// findVersion returns the stored version of a manuscript that has a digest, provided that the log has had its text.
+func (a *API) findVersion(ctx context.Context, name string, l *manuscriptlog.Ledger, digest string) (_ delta.Delta, found bool, err error) {
 	set, err := a.server.Versions(name).Load(ctx)
 	if err != nil {
 		return nil, false, err
 	}
-	v, found := set.Find(digest)
-	if !found {
-		return nil, false, nil
+	for _, v := range slices.Backward(set.List()) {
+		if v.Digest != digest {
+			continue
+		}
+		if had, err := a.hasEffectOf(ctx, name, l, set.Since(v)); err != nil {
+			return nil, false, err
+		} else if had {
+			reading, err := set.Read(v.ID)
+			return versions.Unpack(reading).Text, err == nil, err
+		}
 	}
-	reading, err := set.Read(v.ID)
-	return versions.Unpack(reading).Text, err == nil, err
+	return nil, false, nil
+}
+
+func (a *API) hasEffectOf(ctx context.Context, name string, l *manuscriptlog.Ledger, at manuscriptlog.Place) (bool, error) {
+	return a.server.Versions(name).HasEffectOf(ctx, l, at, a.now())
+}
+
+// source describes what a request has read of a manuscript with the given ledger.
+func (r *request) source(l *manuscriptlog.Ledger) versions.Source {
+	return versions.Source{Ledger: l}
 }
 
 // A history is a manuscript and its versions, as one request found them.
@@ -292,8 +306,10 @@ func (a *API) saveVersion(r *request) error {
 		if err != nil {
 			return err
 		}
-		v := versions.Version{Reason: versions.Named, Name: name, Author: r.claims.Subject, Time: a.now(), Origin: h.stored.Ledger.Origin}
-		return a.changeVersions(r, h, http.StatusCreated, func(s *versions.Set) (versions.Version, error) { return s.Add(v, reading.Pack()) })
+		v := versions.Version{Reason: versions.Named, Name: name, Author: r.claims.Subject, Time: a.now()}
+		return a.changeVersions(r, h, http.StatusCreated, func(s *versions.Set) (versions.Version, error) {
+			return s.AddFrom(r.source(h.stored.Ledger), v, reading.Pack())
+		})
 	})
 }
 
@@ -457,7 +473,7 @@ func (a *API) restore(ctx context.Context, r *request, life uint64, version vers
 		}
 	}
 	if len(patch) > 0 || !slices.Equal(v.reading.Long, version.Long) {
-		before, err := a.keepVersion(ctx, r, versions.Restore, v.reading.Pack(), v.Ledger())
+		before, err := a.keepVersion(ctx, r, versions.Restore, v.reading.Pack(), r.source(v.Ledger()))
 		if err != nil {
 			return result, err
 		}

@@ -202,7 +202,6 @@ func (s *Set) addMoment(replay *replayer, m moment, v Version) error {
 	if err != nil || state.Doc.Len() == 0 {
 		return err
 	}
-	v.Origin = state.Ledger.Origin
 	if m.member != nobody && m.member < len(state.Ledger.Members) {
 		v.Author = state.Ledger.Members[m.member].Name
 	}
@@ -212,7 +211,7 @@ func (s *Set) addMoment(replay *replayer, m moment, v Version) error {
 		// The deletion may be that of text which verdicts had hidden, and then the version is there to bring it back.
 		reading = reading.Undropped()
 	}
-	_, err = s.add(v, reading.Pack())
+	_, err = s.addFrom(Source{Ledger: state.Ledger}, v, reading.Pack())
 	return err
 }
 

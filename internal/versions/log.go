@@ -382,6 +382,9 @@ func (l Log) clear(ctx context.Context, note func(*Set) error) error {
 		if err != nil {
 			s = new(Set)
 		}
+		for _, v := range s.versions {
+			s.forgetPlace(factVersion, v.ID)
+		}
 		s.versions, s.rewrite = nil, true
 		if note != nil {
 			if err := l.compute(func() error { return note(s) }); err != nil {

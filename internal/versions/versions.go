@@ -13,6 +13,7 @@
 //	replay.go     reading the text at each of them
 //	work.go       what that costs, and how much a cut may spend
 //	notes.go      what one search for them leaves for the next
+//	places.go     where in the manuscript's log each version, and each fact about an import, belongs
 //	bases.go      the texts with which a late laptop's is compared after a restore
 //	compare.go    comparing two readings, and restoring a passage
 package versions
@@ -188,8 +189,8 @@ func (s *Set) EachAttribute(f func(delta.Attribute)) error {
 	return nil
 }
 
-// Add stores a reading. The caller gives the version's Reason, Name, Author, Time, Expires and Origin, and gets it back
-// complete. If an existing version already serves the purpose, Add returns that one instead.
+// Add stores a reading that has no place in the log, as release 1.0 did; see AddFrom. The caller gives the version's Reason, Name, Author, Time,
+// Expires and Origin, and gets it back complete. If an existing version already serves the purpose, Add returns that one instead.
 // It leaves expired versions to Log.Sweep, since the Time may be that of a wrong clock.
 func (s *Set) Add(v Version, reading delta.Delta) (Version, error) {
 	v, err := s.add(v, reading)
@@ -369,6 +370,9 @@ func (s *Set) Remove(match func(Version) bool) error {
 	}
 	if len(gone) > 0 {
 		s.versions, s.rewrite = kept, true
+	}
+	for id := range gone {
+		s.forgetPlace(factVersion, id)
 	}
 	return nil
 }

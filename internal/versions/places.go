@@ -1,0 +1,121 @@
+package versions
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/manuscriptlog"
+)
+
+// A version that is the base of a merge, or a fact about an import, says that the manuscript has had some text. But they are stored
+// apart from its log, so a backup or an old disk can pair them with a log that ends too soon. The missing text would then pass for
+// text that a co-editor has deleted. So each names the place in the log from which it is true, and counts only if the log has that.
+//
+// A place is kept among the facts: one hash, and then placeWords numbers that look like facts too.
+
+const (
+	factPlace   = "place"   // follows the fact whose place it is
+	factVersion = "version" // of an ID
+
+	placeWords = 3
+)
+
+// nowhere is a place that no log has.
+var nowhere = manuscriptlog.Place{Position: manuscriptlog.Position{Index: ^uint64(factBits)}}
+
+func placeKey(fact []any) uint64 { return hashOfFact(append(slices.Clip(fact), factPlace)) }
+
+// NoteAt is Note for a fact that is true from a place on.
+func (s *Set) NoteAt(at manuscriptlog.Place, fact ...any) {
+	s.Note(fact...)
+	s.setPlace(at, fact...)
+}
+
+func (s *Set) setPlace(at manuscriptlog.Place, fact ...any) {
+	s.handled = append(s.handled, placeKey(fact),
+		factBits|at.Index, factBits|at.Term, factBits|at.Term>>48<<32|uint64(at.Branch))
+}
+
+// PlaceOf returns what NoteAt was given. Otherwise it returns the start of the log, which every log has.
+func (s *Set) PlaceOf(fact ...any) (at manuscriptlog.Place) {
+	if i := s.findPlace(fact); i >= 0 {
+		index, low, rest := s.handled[i+1]&^factBits, s.handled[i+2]&^factBits, s.handled[i+3]&^factBits
+		at.Index, at.Term, at.Branch = index, rest>>32<<48|low, uint32(rest)
+	}
+	return at
+}
+
+// findPlace returns the index in handled of the last that was set, or -1.
+func (s *Set) findPlace(fact []any) int {
+	key := placeKey(fact)
+	for i := len(s.handled) - 1 - placeWords; i >= 0; i-- {
+		if s.handled[i] == key {
+			return i
+		}
+	}
+	return -1
+}
+
+func (s *Set) forgetPlace(fact ...any) {
+	for i := s.findPlace(fact); i >= 0; i = s.findPlace(fact) {
+		s.handled, s.rewrite = slices.Delete(s.handled, i, i+1+placeWords), true
+	}
+}
+
+// Since returns the place from which the manuscript has had a version's text, or the changes that lead to it.
+func (s *Set) Since(v Version) manuscriptlog.Place { return s.PlaceOf(factVersion, v.ID) }
+
+// A Source says where a reading comes from.
+type Source struct {
+	Ledger *manuscriptlog.Ledger // the manuscript's, from when it was read
+	// Planned means that it is an import's body, whose changes are still to be made. Call Reached when they are saved.
+	Planned bool
+}
+
+// AddFrom is Add for a reading of the manuscript.
+func (s *Set) AddFrom(from Source, v Version, reading delta.Delta) (Version, error) {
+	v, err := s.addFrom(from, v, reading)
+	if err != nil {
+		return v, err
+	}
+	return v, s.dropExcess()
+}
+
+func (s *Set) addFrom(from Source, v Version, reading delta.Delta) (Version, error) {
+	last := s.lastID
+	v.Origin = from.Ledger.Origin
+	v, err := s.add(v, reading)
+	switch isNew := v.ID > last; {
+	case err != nil:
+		return v, err
+	case isNew && from.Planned:
+		s.setPlace(nowhere, factVersion, v.ID)
+	case isNew:
+		s.setPlace(from.Ledger.Place(), factVersion, v.ID)
+	case !from.Planned:
+		s.Reached(v.Digest, from.Ledger)
+	}
+	return v, nil
+}
+
+// Reached notes that a log has had the text of the newest version with a digest, unless that is known.
+func (s *Set) Reached(digest string, l *manuscriptlog.Ledger) {
+	if v, found := s.Find(digest); found && !l.Descends(s.Since(v)) {
+		s.setPlace(l.Place(), factVersion, v.ID)
+	}
+}
+
+// HasEffectOf reports whether a manuscript with the given ledger has what was logged up to a place: as its own entries, or
+// through a state that it has adopted or merged by paragraphs.
+func (l Log) HasEffectOf(ctx context.Context, ledger *manuscriptlog.Ledger, at manuscriptlog.Place, now time.Time) (bool, error) {
+	if ledger.Descends(at) {
+		return true, nil
+	} else if at == nowhere {
+		return false, nil
+	}
+	bases, err := l.Bases(ctx, now)
+	brings := func(b manuscriptlog.Base) bool { return b.Ledger.Descends(at) }
+	return slices.ContainsFunc(manuscriptlog.InEffect(bases, ledger), brings), err
+}
