@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -115,7 +116,7 @@ func nodesCommand(cmd *cobra.Command, change func(context.Context, *raftstore.Cl
 			for _, n := range nodes {
 				state := cmp.Or(n.Problem, "ready")
 				if n.Removed {
-					state = "being removed"
+					state = strings.TrimSuffix("being removed; "+n.Problem, "; ")
 				}
 				fmt.Fprintf(w, "%s\t%d of %d\t%d\t%d\t%s\t%s\n", n.Addr, n.Replicas, n.Share, n.Leads, n.Behind, byteSize(int64(n.Bytes)), state)
 			}

@@ -1,6 +1,7 @@
 package datanode
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -45,6 +46,41 @@ func TestEveryNodeIsReplaced(t *testing.T) {
 	}
 	for _, cfg := range configs {
 		startNode(t, cfg)
+	}
+	checkAll(t, []store.Store{client}, models...)
+}
+
+// With one replica, a group that moves has two voters for a while, and needs both. The operator cannot reach the one that leaves.
+func TestARemovedNodeThatDoesNotAnswerIsNotSettledWhileItVotes(t *testing.T) {
+	t.Parallel()
+	cfg, ctx := Config{Peers: []string{freeAddr(t), freeAddr(t)}, Secret: auth.NewSecret(), Replicas: 1, Partitions: 4}, patient(t)
+	var nodes []*Node
+	for cfg.Index = range cfg.Peers {
+		cfg.Dir = t.TempDir()
+		nodes = append(nodes, startNode(t, cfg))
+	}
+	client := must(Dial(ctx, cfg.Peers, cfg.Secret))
+	defer client.Close()
+	var models []*model
+	for _, log := range store.OnePerGroup("log ", cfg.Partitions) {
+		m := &model{log: log}
+		m.fill(t, client, 1, 100)
+		models = append(models, m)
+	}
+
+	layout := *must(client.ChangeNodes(ctx, nil, cfg.Peers[:1]))
+	layout.Nodes = slices.Clone(layout.Nodes)
+	layout.Nodes[0].Addr = freeAddr(t)
+	patience := 100 * time.Millisecond
+	eventually(t, "the replicas have moved", func() bool {
+		patience += 10 * time.Millisecond
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		return !slices.ContainsFunc(client.Survey(ctx, &layout), func(n raftstore.NodeState) bool { return !n.Settled() })
+	})
+	nodes[0].Close()
+	for _, m := range models {
+		m.fill(t, client, 1, 100)
 	}
 	checkAll(t, []store.Store{client}, models...)
 }

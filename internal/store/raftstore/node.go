@@ -369,6 +369,7 @@ type GroupStatus struct {
 	Group     int
 	Applied   uint64
 	LiveBytes [store.Kinds]int
+	Voters    []uint64 // release 1.0 leaves them out
 }
 
 // Status returns the node's state.
@@ -400,7 +401,7 @@ func (n *Node) status() Status {
 		if g.leader == n.ID {
 			s.Leads[n.layout.laneOf(group)]++
 		}
-		held := GroupStatus{Group: group, Applied: g.applied.index}
+		held := GroupStatus{Group: group, Applied: g.applied.index, Voters: g.members.voters}
 		for kind, bytes := range g.logs.bytes {
 			s.LiveBytes[kind] += bytes
 			if kind != layoutLog.Kind {

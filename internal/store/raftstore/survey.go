@@ -28,8 +28,8 @@ func (n NodeState) Settled() bool { return n.Problem == "" && n.Replicas == n.Sh
 
 const surveyPatience = 2 * time.Second
 
-// Survey asks every node about itself. It leaves out those that have been removed, unless they say that they still have
-// replicas. It is for real goroutines only.
+// Survey asks every node about itself. It leaves out those that have been removed, unless they still have replicas. A removed
+// node may be silent or emptied, so each group in which it still votes counts as one. It is for real goroutines only.
 func (c *Client) Survey(ctx context.Context, l *Layout) []NodeState {
 	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
 	defer cancel()
@@ -51,7 +51,26 @@ func (c *Client) Survey(ctx context.Context, l *Layout) []NodeState {
 	}
 	asking.Wait()
 	addUpGroups(nodes)
+	for i := range nodes {
+		if n := &nodes[i]; n.Removed {
+			n.Replicas = max(n.Replicas, groupsWithVoter(nodes, uint64(i+1)))
+		}
+	}
 	return slices.DeleteFunc(nodes, func(n NodeState) bool { return n.Removed && n.Replicas == 0 })
+}
+
+// groupsWithVoter counts the groups in which any replica takes a node for a voter. One that is behind counts too, since it
+// may need that vote to catch up.
+func groupsWithVoter(nodes []NodeState, id uint64) int {
+	groups := map[int]bool{}
+	for _, n := range nodes {
+		for _, g := range n.groups {
+			if slices.Contains(g.Voters, id) {
+				groups[g.Group] = true
+			}
+		}
+	}
+	return len(groups)
 }
 
 // addUpGroups sets each node's Behind and Bytes.
