@@ -80,7 +80,7 @@ paths:
       description: |
         Laptops stop syncing it, and keep their copies with any unsent edits. A request never deletes a later manuscript
         of that name than the one that it found; it answers 503 if it cannot tell. If the cluster has ever been restored, a name that
-        does not exist is deleted too, so that no laptop brings it back.
+        does not exist is deleted too, so that no laptop brings it back. Otherwise that gets 404, and nothing is erased, not even NAME/comments.
       x-level: admin
       responses:
         "204": { description: It is deleted, or was already. Its text leaves the disks within the erase time. }

@@ -540,3 +540,28 @@ func TestCommentsCanBeStoredAheadOfTheNextManuscript(t *testing.T) {
 		t.Errorf("the comments are %q", got)
 	}
 }
+
+// A laptop's first comments can arrive ahead of its new manuscript.
+func TestADeletionThatFindsNoManuscriptErasesNoComments(t *testing.T) {
+	t.Parallel()
+	s := apitest.New(t, 1).Start(server.Config{})
+	s.Do(200, s.Admin, "PUT", "manuscripts/book%2Fcomments/content", "Source?")
+	s.Do(404, s.Admin, "DELETE", "manuscripts/book", "")
+	if got := s.Do(200, s.Admin, "GET", "manuscripts/book%2Fcomments/content", ""); strings.TrimSpace(got) != "Source?" {
+		t.Errorf("the comments are %q", got)
+	}
+	s.Do(204, s.Admin, "DELETE", "manuscripts/book%2Fcomments", "")
+	s.Do(404, s.Admin, "GET", "manuscripts/book%2Fcomments/content", "")
+}
+
+func TestARestoredClusterDeletesTheCommentsOfAManuscriptThatItLacks(t *testing.T) {
+	t.Parallel()
+	cfg := server.Config{Store: new(store.Memory), Partitions: 1}
+	s := apitest.New(t, 1).Start(cfg)
+	s.Do(200, s.Admin, "PUT", "manuscripts/book%2Fcomments/content", "Source?")
+	s.Stop()
+	apitest.Must(server.ChangeRecovery(s.Ctx, cfg.Store, func(r *server.Recovery) { r.ID = 1 }))
+	s.Start(cfg)
+	s.Do(204, s.Admin, "DELETE", "manuscripts/book", "")
+	s.Do(404, s.Admin, "GET", "manuscripts/book%2Fcomments/content", "")
+}

@@ -394,7 +394,11 @@ func (a *API) delete(r *request) error {
 	if err != nil {
 		return err
 	}
-	if book := targets[len(targets)-1]; len(targets) > 1 && manuscriptlog.LifeExists(book.life) && !strings.HasSuffix(r.name, comments) {
+	book := targets[len(targets)-1]
+	if err := a.checkErasable(r.ctx, book); err != nil {
+		return err
+	}
+	if len(targets) > 1 && manuscriptlog.LifeExists(book.life) && !strings.HasSuffix(r.name, comments) {
 		a.noteDeletion(r.ctx, book)
 	}
 	var last server.Report
@@ -407,13 +411,26 @@ func (a *API) delete(r *request) error {
 		}
 	}
 	if last.Ledger.Erasures == 0 {
-		return r.missing()
+		return fail(http.StatusServiceUnavailable, "any comments of %q are deleted, but its owner does not yet keep laptops from bringing it back; try again", r.name)
 	}
 	if err := a.clearLeftovers(r.ctx, r.name, last.Ledger); err != nil {
 		return err
 	}
 	r.w.WriteHeader(http.StatusNoContent)
 	return nil
+}
+
+// checkErasable fails if a name has never had a manuscript, since any comments under it are then those of one that is to come.
+// In a cluster that has been restored, it may have had one that only laptops know of.
+func (a *API) checkErasable(ctx context.Context, book target) error {
+	if book.life != manuscriptlog.UnusedLife {
+		return nil
+	}
+	recovery, _, err := server.ReadRecovery(ctx, a.store)
+	if err == nil && recovery.ID == 0 {
+		return noManuscript(book.name)
+	}
+	return err
 }
 
 // factDeleting is noted, with a manuscript's life, in the versions of its comments. Notes outlast an erasure.
