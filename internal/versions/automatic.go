@@ -218,14 +218,14 @@ func (s *Set) addMoment(replay *replayer, m moment, v Version) error {
 // A search is what an archive's entries hold.
 type search struct {
 	moments    []moment
-	open       []openRun       // at its cuts, and not yet large
-	crossesCut bool            // some run is open at a cut, or may go on from one that was
+	open       []openRun       // at its cuts and erasures, and not yet large
+	crossesCut bool            // some run is open at one of those, or may go on from one that was
 	erasures   map[uint64]bool // the indexes at which versions were erased
 
 	known *Set
 	start *startLength
 	runs  []*run
-	ends  map[*run]text.Stamp // for those that are open at a cut: their writer's last edit
+	ends  map[*run]text.Stamp // for those that are open at the end of a window: their writer's last edit
 }
 
 // searchArchive takes into account what a set has noted of erasures and of earlier windows. It usually has no need to load
@@ -235,20 +235,24 @@ func searchArchive(a manuscriptlog.Archive, known *Set) (s *search, err error) {
 	if s.erasures, err = known.erasuresIn(a); err != nil {
 		return nil, err
 	}
-	f := newFinder(0)
-	if len(a.Snapshot) > 0 {
-		ledger, _, err := manuscriptlog.SplitSnapshot(a.Snapshot)
-		if err != nil {
-			return nil, err
-		}
-		s.start = &startLength{cut: ledger.Newest().Cut}
-		for _, m := range ledger.Members {
-			f.goOnFrom(m.Last)
-		}
+	ledger, err := a.LedgerAt(a.Base)
+	if err != nil {
+		return nil, err
 	}
+	if len(a.Snapshot) > 0 {
+		s.start = &startLength{cut: ledger.Newest().Cut}
+	}
+	f := newFinder(0, ledger.Members)
 	err = eachEntry(a, a.Base, func(index uint64, e *manuscriptlog.Entry) error {
 		if s.erasures[index-1] {
-			f = s.restart(f, f.growth)
+			s.endWindow(f, ledger)
+			f = newFinder(f.growth, ledger.Members)
+		}
+		if e.Kind == manuscriptlog.Cut { // before it renumbers the members
+			s.endWindow(f, ledger)
+		}
+		if err := ledger.Apply(e); err != nil {
+			return err
 		}
 		switch e.Kind {
 		case manuscriptlog.Edits:
@@ -258,7 +262,7 @@ func searchArchive(a manuscriptlog.Archive, known *Set) (s *search, err error) {
 			id := momentID(e.Replica, index, 0)
 			s.moments = append(s.moments, moment{id, state{point{index, 0}, f.growth}, Fallback, e.Member, largeDeletion})
 		case manuscriptlog.Cut: // the next cut's search starts here, and must find the same runs
-			f = s.crossCut(f)
+			f = newFinder(f.growth, ledger.Members)
 		case manuscriptlog.Adopt:
 			// The state may come from after a large deletion whose version was lost together with the log.
 			adopted, err := manuscriptlog.LoadSnapshot(e.Snapshot)
@@ -271,9 +275,10 @@ func searchArchive(a manuscriptlog.Archive, known *Set) (s *search, err error) {
 				id := momentID(adopted.Ledger.Index, adopted.Ledger.Position().Term, index)
 				s.moments = append(s.moments, moment{id, state{point{index, 0}, f.growth}, Deletion, nobody, loss.deleted})
 			}
-			f = s.restart(f, growth)
+			s.runs = append(s.runs, f.runs...)
+			f = newFinder(growth, nil)
 		case manuscriptlog.Erase:
-			s.moments, s.runs, f = nil, nil, newFinder(0)
+			s.moments, s.runs, f = nil, nil, newFinder(0, nil)
 			s.start = &startLength{exact: true}
 		}
 		return nil
@@ -285,21 +290,14 @@ func searchArchive(a manuscriptlog.Archive, known *Set) (s *search, err error) {
 	return s, s.judgeRuns(a)
 }
 
-// restart ends a finder's runs, and returns a new one.
-func (s *search) restart(f *finder, growth int) *finder {
+// endWindow takes a finder's runs, and notes those that their writers may go on with.
+func (s *search) endWindow(f *finder, ledger *manuscriptlog.Ledger) {
 	s.runs = append(s.runs, f.runs...)
-	return newFinder(growth)
-}
-
-func (s *search) crossCut(f *finder) *finder {
-	next := s.restart(f, f.growth)
-	for writer, last := range f.last {
-		next.goOnFrom(last)
-		if r := f.open[writer]; r != nil && r.keys < typing {
-			s.ends[r] = last
+	for writer, r := range f.open {
+		if r.keys < typing {
+			s.ends[r] = ledger.Members[writer].Last
 		}
 	}
-	return next
 }
 
 // judgeRuns makes a moment of each run that is large.
@@ -325,7 +323,7 @@ func (s *search) judgeRuns(a manuscriptlog.Archive) error {
 	return nil
 }
 
-// deletedBefore returns the count of the run that was open at a cut, given its writer's last edit; or 0.
+// deletedBefore returns the count of the run that was open at the end of a window, given its writer's last edit; or 0.
 func (s *search) deletedBefore(last text.Stamp) int {
 	if i := slices.IndexFunc(s.open, func(r openRun) bool { return r.last == last }); i >= 0 {
 		return s.open[i].deleted

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/text"
 )
 
@@ -13,15 +14,18 @@ import (
 // treats every client alike.
 //
 // One deletion can take many edits: a key is held down, or a script rewrites the text word by word. So a writer's
-// deletions are gathered into runs, and a run is large when they add up to enough. Each run has a point in the log at
-// which all that it deletes was still in the text. That is where its version is read. A new run starts when
+// deletions are gathered into runs, and a run is large when they add up to enough. A writer here is a member of the ledger,
+// however often its laptop restarts. Each run has a point in the log at which all that it deletes was still in the text.
+// That is where its version is read. A new run starts when
 //
 //   - the writer has typed since the last deletion, or else a day of ordinary revising would be one run;
 //   - a deletion takes text that was inserted after the run's point, which a version from there would lack;
 //   - a deletion is large by itself, and since the run began others have written or anybody has formatted the text, so
 //     the point is no longer just before;
 //   - versions have been erased, since the run's version is gone, or would bring erased text back; or
-//   - there has been a cut, which leaves no earlier point to read. The new run then counts on from the old one.
+//   - there has been a cut, which leaves no earlier point to read.
+//
+// In the last two cases a window of the log ends. The new run counts on from the old one, unless that was large.
 
 const (
 	largeDeletion = 2000 // characters, about a page
@@ -86,28 +90,27 @@ type insertion struct {
 // A finder gathers the runs in one window of a log. It is given the entries in order.
 type finder struct {
 	runs       []*run                // in the order in which they began
-	open       map[uint64]*run       // by replica: the run that its next deletion may join
+	open       map[int]*run          // by member: the run that its next deletion may join
 	insertions map[clock][]insertion // by tick
 	inserts    int
-	insertsBy  map[uint64]int // by replica
-	formats    int            // marks on text that the same action has not inserted
+	insertsBy  map[int]int // by member
+	formats    int         // marks on text that the same action has not inserted
 	growth     int
 
-	last   map[uint64]text.Stamp // by replica: its last edit
-	before map[uint64]text.Stamp // its last edit before the window
-	keys   map[uint64]int        // that it has typed in the window
+	before map[int]text.Stamp // by member: its last edit before the window
+	keys   map[int]int        // that it has typed in the window
 }
 
-func newFinder(growth int) *finder {
-	return &finder{
-		growth: growth, open: map[uint64]*run{}, insertions: map[clock][]insertion{}, insertsBy: map[uint64]int{},
-		last: map[uint64]text.Stamp{}, before: map[uint64]text.Stamp{}, keys: map[uint64]int{},
+// newFinder takes the members whose runs may go on from the window before.
+func newFinder(growth int, members []manuscriptlog.Member) *finder {
+	f := &finder{
+		growth: growth, open: map[int]*run{}, insertions: map[clock][]insertion{}, insertsBy: map[int]int{},
+		before: map[int]text.Stamp{}, keys: map[int]int{},
 	}
-}
-
-// goOnFrom tells a new finder of a writer's last edit before its window.
-func (f *finder) goOnFrom(last text.Stamp) {
-	f.last[last.Replica], f.before[last.Replica] = last, last
+	for i := range members {
+		f.before[i] = members[i].Last
+	}
+	return f
 }
 
 // A restyling is the latest marks of an entry, if they are all on one block's marker. They are part of a deletion that
@@ -149,7 +152,6 @@ func (f *finder) entry(index uint64, member int, edits []text.Edit) {
 	var restyled restyling
 	for i := range edits {
 		e, here := &edits[i], point{index, i}
-		f.last[e.Stamp.Replica] = e.LastStamp()
 		switch e.Kind {
 		case text.Mark:
 			after := state{here.next(), f.growth}
@@ -161,7 +163,7 @@ func (f *finder) entry(index uint64, member int, edits []text.Edit) {
 				f.formats++
 			}
 		case text.Insert:
-			if f.insert(e, here) == 1 {
+			if f.insert(e, here, member) == 1 {
 				actionStart, afterLastKey = afterLastKey, state{here.next(), f.growth}
 			}
 		case text.Delete:
@@ -171,9 +173,9 @@ func (f *finder) entry(index uint64, member int, edits []text.Edit) {
 }
 
 // insert returns the number of characters inserted.
-func (f *finder) insert(e *text.Edit, here point) int {
-	writer, n := e.Stamp.Replica, utf8.RuneCountInString(e.Text)
-	c := clock{e.Stamp.Cut, writer}
+func (f *finder) insert(e *text.Edit, here point, writer int) int {
+	n := utf8.RuneCountInString(e.Text)
+	c := clock{e.Stamp.Cut, e.Stamp.Replica}
 	f.inserts++
 	f.insertsBy[writer]++
 	f.growth += n
@@ -187,7 +189,7 @@ func (f *finder) insert(e *text.Edit, here point) int {
 	return n
 }
 
-func (f *finder) delete(e *text.Edit, here point, actionStart state, restyled restyling, member int) {
+func (f *finder) delete(e *text.Edit, here point, actionStart state, restyled restyling, writer int) {
 	var whole state // from here on, all that the edit deletes is in the text
 	size := 0
 	for _, span := range e.Spans {
@@ -197,13 +199,12 @@ func (f *finder) delete(e *text.Edit, here point, actionStart state, restyled re
 		size += int(span.Len)
 	}
 
-	writer := e.Stamp.Replica
 	otherInserts := f.inserts - f.insertsBy[writer]
 	r := f.open[writer]
 	joins := r != nil && r.keys < typing && r.reaches(whole.point, here) &&
 		(size < largeDeletion || otherInserts == r.otherInserts && f.formats == r.formats && !r.lacks.isTakenBy(e))
 	if !joins {
-		r = &run{state: actionStart, first: here, stamp: e.Stamp, member: member, otherInserts: otherInserts, formats: f.formats}
+		r = &run{state: actionStart, first: here, stamp: e.Stamp, member: writer, otherInserts: otherInserts, formats: f.formats}
 		if actionStart == restyled.after && !restyled.isTakenBy(e) {
 			r.state, r.lacks = restyled.before, restyled
 		}

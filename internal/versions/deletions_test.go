@@ -14,7 +14,7 @@ func TestFewOfABooksDeletionsAreLarge(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it plays a book's history")
 	}
-	doc, f := text.New(), newFinder(0)
+	doc, f := text.New(), newFinder(0, nil)
 	deleted, index := 0, uint64(0)
 	for s := range must(book.Steps(book.Options{Seed: 1, Scale: *scale, Cuts: 1})) {
 		if s.Op != script.Insert && s.Op != script.Delete || !s.Clamp(doc.Len()) {

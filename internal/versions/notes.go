@@ -18,7 +18,7 @@ const (
 	discardNote // see NoteDiscard; it is never forgotten
 )
 
-// An openRun is one that its writer may go on with after a cut.
+// An openRun is one that its writer may go on with after a cut, or an erasure of versions.
 type openRun struct {
 	last    text.Stamp // the writer's last edit
 	deleted int

@@ -1,0 +1,72 @@
+package api_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/api"
+	"github.com/stetsync/stet/internal/api/apitest"
+)
+
+// features.md: "a writer's deletions add up until that writer types".
+func TestDeletionsAddUpOverRestartsAndErasures(t *testing.T) {
+	one, two := pageOfText("one")[:1900], pageOfText("two")[:1900]
+	for _, c := range []struct {
+		between          string
+		withOne, withTwo int // versions
+	}{
+		{"restart", 1, 1},
+		{"restart restart", 1, 1},
+		{"restart cut", 0, 1},
+		{"cut restart", 0, 1},
+		{"erase", 0, 1},
+		{"erase-all", 0, 1},
+		{"erase cut", 0, 1},
+		{"cut erase restart", 0, 1},
+		{"restart type", 0, 0},
+		{"type restart", 0, 0},
+		{"erase type", 0, 0},
+		{"type erase", 0, 0},
+	} {
+		t.Run(c.between, func(t *testing.T) {
+			n, disk := newVersionedNovel(t, strings.Repeat(pageOfText("three"), 5)), t.TempDir()
+			unrelated := apitest.JSON[api.Version](n.Do(201, n.Admin, "POST", "manuscripts/book/versions", `{"name": "First draft"}`))
+			n.saved(n.doc.Insert(0, one+two))
+			n.cut()
+			var laptop *client.Laptop
+			start := func() {
+				laptop = apitest.Must(client.Open(disk, client.Options{Servers: n.URLs, Token: n.Admin}))
+				n.doc = n.Synced(laptop, "book")
+			}
+			start()
+			defer func() { laptop.Close() }()
+
+			n.remove(one)
+			for step := range strings.FieldsSeq(c.between) {
+				switch step {
+				case "restart":
+					laptop.Close()
+					start()
+				case "cut":
+					n.cut()
+				case "erase":
+					n.Do(204, n.Admin, "DELETE", fmt.Sprint("manuscripts/book/versions/", unrelated.ID), "")
+				case "erase-all":
+					n.Do(204, n.Admin, "DELETE", "manuscripts/book/versions", "")
+				case "type":
+					n.saved(n.doc.Insert(n.doc.Len(), "o"))
+					n.saved(n.doc.Insert(n.doc.Len(), "k"))
+				}
+			}
+			n.remove(two)
+			for _, when := range []string{"before", "after"} {
+				if a, b := n.versionsWith("one"), n.versionsWith(two); len(a) != c.withOne || len(b) != c.withTwo {
+					t.Errorf("%s the next cut, the versions %v have the first part, and %v the second", when, a, b)
+				}
+				n.cut()
+			}
+		})
+	}
+}

@@ -1,0 +1,16 @@
+# TD2: a large deletion got no version if a restart or an erasure split it
+
+**Found by** a developer, from the lead of a tester of the core, who read the code.
+
+**How it showed.** A writer deleted 1,900 characters, and then 1,900 more with no typing between. There was no version if the laptop had restarted meanwhile,
+or if anybody had erased any version of that manuscript.
+
+**Cause.** Runs of deletions were kept by the id in the edits' stamps, which is new at each start. And an erasure ended all runs
+([FI14](FI14-erased-text-came-back-in-a-version.md)) without passing their counts on, as a cut does ([FI15](FI15-a-large-deletion-got-no-version.md)).
+
+**Fix.** Runs are kept by the ledger's member. An erasure ends a window just as a cut does. So the count goes on, but the version is from after the erasure, and brings
+no erased text back.
+
+**Test.** `TestDeletionsAddUpOverRestartsAndErasures`, in internal/api.
+
+**Cost.** A few more versions. The search applies the log to a ledger as it goes. Two large deletions with only a restart between them share one version, which has both.
