@@ -540,6 +540,79 @@ func TestABackupFailsIfALogGoesBackAndIsTrimmedAtOnce(t *testing.T) {
 	}
 }
 
+// The revocations are read first. The disks go back at once. Pinning or listing then takes long, in which time any log could be trimmed.
+func TestABackupChecksWhatItHasReadBeforeItCopiesAnyManuscript(t *testing.T) {
+	for name, isSlow := range map[string]func(store.Log) bool{
+		"pinning": func(log store.Log) bool { return log == server.BackupsLog },
+		"listing": func(log store.Log) bool { return log == server.RecoveryLog },
+	} {
+		t.Run(name, func(t *testing.T) {
+			st, all := &oldGroupStore{Store: new(store.Memory)}, func(store.Log) bool { return true }
+			d, _ := deskOn(t, server.Config{Store: st, Partitions: 1})
+			d.Stop()
+			appendTo(t, st, backup.Revocations, "{}")
+			var once sync.Once
+			flickering := beforeRead{st, func(log store.Log) {
+				if log == backup.Revocations {
+					once.Do(func() {
+						st.frozen.Store(true)
+						appendTo(t, st, log, `{"subject": "lost"}`)
+					})
+				}
+			}}
+			goingBack := readWatcher{flickering, func(log store.Log) {
+				if log == backup.Revocations {
+					st.rewound.Store(&all)
+				}
+			}}
+			slow := slowStore{goingBack, isSlow}
+			if err := backup.Write(t.Context(), io.Discard, slow, d.Servers[0]); !errors.Is(err, server.ErrWentBack) {
+				t.Errorf("the backup ended with %v", err)
+			}
+		})
+	}
+}
+
+// A beforeRead calls a function before each read.
+type beforeRead struct {
+	store.Store
+	before func(store.Log)
+}
+
+func (s beforeRead) Read(ctx context.Context, log store.Log, from uint64) ([]store.Record, error) {
+	s.before(log)
+	return s.Store.Read(ctx, log, from)
+}
+
+// A slowStore does not answer Last for some logs.
+type slowStore struct {
+	store.Store
+	isSlow func(store.Log) bool
+}
+
+func (s slowStore) Last(ctx context.Context, log store.Log) (store.Record, error) {
+	if s.isSlow(log) {
+		<-ctx.Done()
+		return store.Record{}, ctx.Err()
+	}
+	return s.Store.Last(ctx, log)
+}
+
+// Release 1.0 backs up every setting but these, and has a minute to restore each, one record at a time.
+func TestBackupsLeaveNoLongSettingForRelease1ToCarry(t *testing.T) {
+	st := new(store.Memory)
+	d, _ := deskOn(t, server.Config{Store: st, Partitions: 1})
+	for range 5 {
+		d.expect("backup monday.stet", "Backed up 1")
+	}
+	for _, name := range apitest.Must(st.List(t.Context(), store.Setting)) {
+		isCarried := !strings.HasPrefix(name, "usage/") && !strings.HasPrefix(name, "outbox ")
+		if records := apitest.Must(st.Read(t.Context(), store.Log{Kind: store.Setting, Name: name}, 0)); isCarried && len(records) >= 5 {
+			t.Errorf("%q has %d records", name, len(records))
+		}
+	}
+}
+
 // The disks go back after the last check, and so take the backup's id.
 func TestABackupFailsIfTheStoreGoesBackJustAsItEnds(t *testing.T) {
 	st, all := tuesdayOnNewDisks(t), func(store.Log) bool { return true }

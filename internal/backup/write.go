@@ -48,31 +48,21 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 		return err
 	}
 	var pins *pinner
-	if summary.Pinned {
-		if pins, err = beginPinning(ctx, watch, owners, summary.Label); err != nil {
+	var w *writer // nil until the stream has begun
+	stopPadding := func() {}
+	copyAll := func(ctx context.Context) (err error) {
+		if summary.Pinned {
+			if pins, err = beginPinning(ctx, watch, owners, summary.Label); err != nil {
+				return err
+			}
+		}
+		catalog, err := openCatalog(ctx, watch)
+		if err != nil {
 			return err
 		}
-	}
-	catalog, err := openCatalog(ctx, watch)
-	if err != nil {
-		return err
-	}
-	summary.Manuscripts = len(catalog.Names)
-	for _, setting := range settings {
-		if setting.Log == Revocations {
-			summary.Revocations = len(setting.Records)
-		}
-	}
-
-	w := &writer{out: bufio.NewWriterSize(to, 64<<10)}
-	w.out.WriteString(magic)
-	first, _ := json.Marshal(header{summary, witnesses.Held()})
-	w.frame(frameHeader, first)
-	for _, setting := range settings {
-		w.frame(frameLog, setting.encode())
-	}
-	stopPadding := w.pad()
-	copyAll := func(ctx context.Context) error {
+		summary.Manuscripts = len(catalog.Names)
+		w = beginStream(to, header{summary, witnesses.Held()}, settings)
+		stopPadding = w.pad()
 		return (&copier{w: w, store: watch, pins: pins}).copyAll(ctx, catalog)
 	}
 	var checked bool
@@ -80,6 +70,9 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 		checked, err = checkDuring(ctx, watch, copyAll)
 	} else {
 		err = copyAll(ctx)
+	}
+	if w == nil {
+		return err
 	}
 	if err == nil {
 		err = witness(ctx, witnesses, watch, summary.ID, checked)
@@ -94,6 +87,23 @@ func Write(ctx context.Context, to io.Writer, st store.Store, owners Owners) err
 		w.frame(frameEnd, nil)
 	}
 	return errors.Join(err, w.out.Flush())
+}
+
+// beginStream writes all that comes before the manuscripts.
+func beginStream(to io.Writer, h header, settings []Log) *writer {
+	for _, setting := range settings {
+		if setting.Log == Revocations {
+			h.Revocations = len(setting.Records)
+		}
+	}
+	w := &writer{out: bufio.NewWriterSize(to, 64<<10)}
+	w.out.WriteString(magic)
+	first, _ := json.Marshal(h)
+	w.frame(frameHeader, first)
+	for _, setting := range settings {
+		w.frame(frameLog, setting.encode())
+	}
+	return w
 }
 
 // checkDuring checks what some work reads, and reports whether all could be checked. It fails as the work does, or with server.ErrWentBack.

@@ -51,7 +51,7 @@ var errTrimmed = errors.New("the record has been trimmed")
 // Watch returns one for the witnesses' store. Only its Read may be called from several goroutines.
 func (ws Witnesses) Watch() *Watch {
 	w := &Watch{Store: ws.store}
-	for _, log := range store.OnePerGroup(witnessPrefix+"mark ", len(ws.all)/2) {
+	for _, log := range store.OnePerGroup(markPrefix, len(ws.all)/2) {
 		w.marks = append(w.marks, logEnd{log: log})
 	}
 	return w

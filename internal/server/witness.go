@@ -18,10 +18,13 @@ import (
 
 const (
 	witnessPrefix = "witness "
-	maxWitnessed  = 1000 // backups that a witness remembers
+	markPrefix    = outboxPrefix + witnessPrefix // for a Watch's long logs, so that release 1.0 leaves them out of its backups
+	maxWitnessed  = 1000                         // backups that a witness remembers
 )
 
-func isWitness(log store.Log) bool { return strings.HasPrefix(log.Name, witnessPrefix) }
+func isWitness(log store.Log) bool {
+	return strings.HasPrefix(log.Name, witnessPrefix) || strings.HasPrefix(log.Name, markPrefix)
+}
 
 // Witnesses are those of one store, as they were read.
 type Witnesses struct {

@@ -30,4 +30,5 @@ aside most backups of a busy cluster. What is left to try is for the store to sa
 
 **Attacked.** On three real store nodes. Disks that were copied and put back within one backup failed it, also after an outage of 70 s and with a second backup between; without the fix that backup passed.
 Under load and 36 ordinary faults, 137 backups had the saved words, and none was set aside or said that the store had gone back. 1.0 ran on disks with over 1,000 marks in each group, and backed them up.
-Its backup carries marks, and its own restore writes them one by one, which took 12 s where 1.1 took 2 s.
+Its backup carried the marks, and its own restore wrote them one by one, which took 12 s where 1.1 took 2 s ([TD4](TD4-release-1-carried-a-backups-marks.md)).
+By reading, no checks ran while a backup pinned and listed ([TD3](TD3-a-backup-made-no-checks-while-it-pinned.md)).
