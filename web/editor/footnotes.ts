@@ -2,7 +2,8 @@
 
 import { Node, type Editor } from "@tiptap/core";
 import type { Node as DocNode } from "prosemirror-model";
-import { Plugin, TextSelection } from "prosemirror-state";
+import { Plugin, TextSelection, type Transaction } from "prosemirror-state";
+import { Mapping } from "prosemirror-transform";
 import { Decoration, DecorationSet } from "prosemirror-view";
 import { newId } from "./threads.js";
 
@@ -39,6 +40,7 @@ export const Footnote = Node.create({
         init: (_, { doc }) => numbers(doc),
         apply: (tr, old) => (tr.docChanged ? numbers(tr.doc) : old),
       },
+      appendTransaction: (transactions, _old, state) => renameCopies(transactions, state.tr),
       props: {
         decorations(state) {
           return this.getState(state);
@@ -75,6 +77,22 @@ export function addFootnote(editor: Editor): boolean {
   editor.view.dispatch(tr.scrollIntoView());
   editor.view.focus();
   return true;
+}
+
+/** Gives a new id to each pasted or dropped note whose id another note has, and to the references that came with it. */
+function renameCopies(transactions: readonly Transaction[], tr: Transaction): Transaction | null {
+  if (!transactions.some((made) => ["paste", "drop"].includes(made.getMeta("uiEvent")))) return null;
+  const back = new Mapping(transactions.flatMap((made) => made.mapping.maps)).invert();
+  const isNew = ({ pos }: Part) => back.mapResult(pos, 1).deletedAfter;
+  const parts = partsOf(tr.doc);
+  const taken = new Set(parts.filter((part) => part.node.isBlock && !isNew(part)).map(({ node }) => node.attrs.id));
+  const added = parts.filter(isNew);
+  const copies = added.filter(({ node }) => node.isBlock && taken.has(node.attrs.id));
+  const ids = new Map(copies.map(({ node }) => [node.attrs.id, newId()]));
+  for (const { node, pos } of added) {
+    if (ids.has(node.attrs.id)) tr.setNodeAttribute(pos, "id", ids.get(node.attrs.id));
+  }
+  return tr.docChanged ? tr : null;
 }
 
 interface Part {

@@ -20,7 +20,7 @@ export function useSuggestions(editor: Editor, doc: Manuscript, writer: () => st
       editor.on("selectionUpdate", moved);
       const changed = doc.on("change", ({ patch }) => {
         const types = patch.flatMap((op) => Object.keys(op.attributes ?? {}));
-        if (seen.any || types.some((type) => /insertion|deletion|dropped/.test(type))) refresh();
+        if (seen.any || types.some((type) => /insertion|deletion|dropped|restyle/.test(type))) refresh();
       });
       return [changed, () => void editor.off("selectionUpdate", moved)];
     },

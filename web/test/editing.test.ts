@@ -288,6 +288,26 @@ test("words typed at the end of a paragraph do not become part of a co-editor's 
   }
 });
 
+for (const how of ["copied", "moved"])
+  test(`a footnote that is ${how} with its reference is the only one of its id`, async () => {
+    const [ann] = await begin("\nThe Goths came.\nEnd.");
+    const editor = editorOn(ann);
+    const ids = () => [...editor.getHTML().matchAll(/data-footnote-(?:id|text)="(.*?)"/g)].map((match) => match[1]);
+    select(editor, "came.", true);
+    addFootnote(editor);
+    type(editor, "Gibbon");
+    const [id] = ids();
+    const { doc } = editor.state;
+    const end = doc.content.size - doc.lastChild!.nodeSize;
+    const tr = editor.state.tr.insert(doc.content.size, doc.slice(0, end).content);
+    editor.view.dispatch((how === "moved" ? tr.delete(0, end) : tr).setMeta("uiEvent", "paste"));
+
+    const last = ids().at(-1);
+    assert.deepEqual(ids(), how === "moved" ? [id, id] : [id, id, last, last]);
+    assert.equal(last === id, how === "moved");
+    assert.equal(editorOn(ann).getHTML(), editor.getHTML(), "and so it is stored");
+  });
+
 for (const name of ["comment", "deletion"])
   test(`a schema may have a mark of its own that is called ${name}`, async () => {
     const [ann, ben] = await begin("\nHello");

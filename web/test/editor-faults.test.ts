@@ -214,6 +214,28 @@ for (const [what, patch] of Object.entries<Delta>({
     }, patience);
   });
 
+test("typing goes on at the cursor when a change was held back for an input method", async (t) => {
+  const his = await written("\nThey met at the and talked. It rained.");
+  const laptop = await annsLaptop(t);
+  const page = await laptop.open(his.name);
+  await select(page, "at the", true);
+  const ime = await laptop.context.newCDPSession(page);
+  await ime.send("Input.imeSetComposition", { text: "´", selectionStart: 1, selectionEnd: 1 });
+  await eventually(() => assert.match(his.text(), /´/), patience);
+  await his.edit([{ retain: 1 }, { retain: 28, attributes: { bold: true } }]);
+  await eventually(async () => assert.match(await page.evaluate(() => JSON.stringify(doc.delta())), /bold/), patience);
+  // The next letter comes before any timer can show his change.
+  await page.evaluate(() => {
+    const type = () => editor.view.dispatch(editor.state.tr.insertText("s"));
+    editor.view.dom.addEventListener("compositionend", () => queueMicrotask(type), { once: true });
+  });
+  await ime.send("Input.insertText", { text: "é" });
+  await shows(page, ".ProseMirror strong", /They met/);
+  await page.keyboard.type("!");
+  await eventually(() => assert.match(his.text(), /!/), patience);
+  assert.equal(his.text(), "\nThey met at theés! and talked. It rained.");
+});
+
 test("a link with a token that the service refuses does not spoil the account's good token", async (t) => {
   const his = await written("\nHello");
   const laptop = await annsLaptop(t);

@@ -76,6 +76,17 @@ test("typing, erasing, pasting, splitting, joining and composing are all suggest
   await reads(a, "The c猫ati sat.|It purred.");
 });
 
+test("a suggestion that only indents is listed at once", async () => {
+  const [a, b] = await begin("indenting", "one\ntwo", ann, ben);
+  await a.evaluate(() => editor.chain().selectAll().toggleBulletList().run());
+  await shows(b, ".ProseMirror li", /one/);
+  await press(a, "Suggest");
+  await select(a, "two", true);
+  await keys(a, "Tab");
+  await b.getByRole("button", { name: "Suggestions" }).click();
+  await eventually(async () => assert.equal(await b.locator(".card.suggestion").count(), 1), 20_000);
+});
+
 test("two people settle suggestions, one of them offline across cuts, and no trace is left", async () => {
   const [a, b] = await begin("review", "A good day. All told. The end.", ann, ben);
   for (const page of [a, b]) await press(page, "Suggest");

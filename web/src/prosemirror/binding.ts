@@ -371,7 +371,8 @@ export class Binding {
     const view = this.#view;
     const { tr, storedMarks, selection } = view.state;
     const before = this.#layout;
-    const keepsWaiting = !source && this.#unshown.length > 0 && view.composing;
+    // What has been held back is never shown along with an edit: the selection is carried over it from a layout that has the edit.
+    const keepsWaiting = !source && this.#unshown.length > 0;
     const patch = keepsWaiting ? [] : this.#unshown;
     if (!keepsWaiting) {
       this.#lines = this.#manuscript.lines;

@@ -1,0 +1,11 @@
+# TL8: a copied footnote kept its id
+
+**Found by** a tester of the clients, in Chromium with a real server.
+
+**How it showed.** A paragraph was copied with its footnote, and the copy was changed. Exports gave it the original's note, and put its own in the body.
+
+**Cause.** The editor gave a pasted note no new id, and an export takes the first note of each id.
+
+**Fix.** A pasted or dropped note whose id is taken gets a new one, with the references that came with it.
+
+**Test.** "a footnote that is copied with its reference is the only one of its id", in web/test/editing.test.ts.
