@@ -3,6 +3,7 @@ package datanode
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,6 +84,31 @@ func TestARemovedNodeThatDoesNotAnswerIsNotSettledWhileItVotes(t *testing.T) {
 		m.fill(t, client, 1, 100)
 	}
 	checkAll(t, []store.Store{client}, models...)
+}
+
+func TestANodeIsNotCountedAgainUnderAnotherName(t *testing.T) {
+	t.Parallel()
+	cfg, ctx := Config{Dir: t.TempDir(), Peers: []string{freeAddr(t)}, Secret: auth.NewSecret(), Partitions: 2}, patient(t)
+	startNode(t, cfg)
+	client := must(Dial(ctx, cfg.Peers, cfg.Secret))
+	defer client.Close()
+	alias := []string{strings.Replace(cfg.Peers[0], "127.0.0.1", "[::ffff:127.0.0.1]", 1)}
+
+	layout := must(client.ChangeNodes(ctx, alias, nil))
+	var added raftstore.NodeState
+	eventually(t, "somebody answers at the new address", func() bool {
+		added = client.Survey(ctx, layout)[1]
+		return added.Problem != "it does not answer"
+	})
+	if added.Replicas > 0 || !strings.Contains(added.Problem, cfg.Peers[0]) {
+		t.Errorf("it has %d replicas, and the problem %q", added.Replicas, added.Problem)
+	}
+
+	layout = must(client.ChangeNodes(ctx, nil, alias))
+	eventually(t, "the mistake is undone", func() bool {
+		nodes := client.Survey(ctx, layout)
+		return len(nodes) == 1 && nodes[0].Settled()
+	})
 }
 
 func TestFiveNodesTakeOneBackWhileAnotherIsDead(t *testing.T) {

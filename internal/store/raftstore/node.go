@@ -355,6 +355,7 @@ func (n *Node) readFailed(err error) {
 
 // A Status is what a node says about itself.
 type Status struct {
+	Node      uint64 // its id; release 1.0 leaves it out
 	Problem   string // why it is not ready, if it is not
 	Replicas  int    // groups that it holds
 	Leads     [Lanes]int
@@ -380,7 +381,7 @@ func (n *Node) Status() Status {
 }
 
 func (n *Node) status() Status {
-	s := Status{Elections: n.elections, LiveBytes: map[store.Kind]int{}, Layout: n.layout}
+	s := Status{Node: n.ID, Elections: n.elections, LiveBytes: map[store.Kind]int{}, Layout: n.layout}
 	if n.stalled() {
 		s.Problem = "its disk is full or stalled"
 	} else if n.disowned() {

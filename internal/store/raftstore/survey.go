@@ -42,11 +42,13 @@ func (c *Client) Survey(ctx context.Context, l *Layout) []NodeState {
 		}
 		asking.Go(func() {
 			s, err := c.Status(ctx, m.Addr)
+			if err != nil {
+				s = Status{Problem: "it does not answer"}
+			} else if other := l.Addr(s.Node); other != "" && other != m.Addr {
+				s = Status{Problem: "its address leads to another node, " + other}
+			}
 			nodes[i].Replicas, nodes[i].Leads, nodes[i].Problem = s.Replicas, s.Leads[Urgent], s.Problem
 			nodes[i].groups = s.Groups
-			if err != nil {
-				nodes[i].Problem = "it does not answer"
-			}
 		})
 	}
 	asking.Wait()
