@@ -84,18 +84,32 @@ func RouteLevels() map[string]auth.Level {
 
 // ImportInPart makes an attempt at importing some Markdown that ends as if its server had died after saving so many changes.
 func ImportInPart(ctx context.Context, s *server.Server, keepVersions time.Duration, token, name, file string, changes int) error {
-	return importInPart(ctx, s, keepVersions, token, name, file, func(v *virtualLaptop, patch delta.Delta) (int, error) {
+	return importInPart(ctx, s, keepVersions, token, name, file, editsOf(changes), (*virtualLaptop).quit)
+}
+
+// ImportInPartAndStayPinned is ImportInPart, but the attempt keeps its pin until release is called.
+func ImportInPartAndStayPinned(ctx context.Context, s *server.Server, token, name, file string, changes int) (release func(), err error) {
+	err = importInPart(ctx, s, time.Hour, token, name, file, editsOf(changes), func(v *virtualLaptop) {
+		v.hangUp()
+		release = v.quit
+	})
+	return release, err
+}
+
+func editsOf(changes int) func(*virtualLaptop, delta.Delta) (int, error) {
+	return func(v *virtualLaptop, patch delta.Delta) (int, error) {
 		edits, err := v.Doc().Clone().Edit(text.Author{Replica: 1}, textdiff.PatchOf(textdiff.Steps(patch)[:changes]))
 		return len(edits), err
-	})
+	}
 }
 
 // ImportSomeEdits is ImportInPart for so many edits, which may end in the middle of a change.
 func ImportSomeEdits(ctx context.Context, s *server.Server, token, name, file string, edits int) error {
-	return importInPart(ctx, s, time.Hour, token, name, file, func(*virtualLaptop, delta.Delta) (int, error) { return edits, nil })
+	return importInPart(ctx, s, time.Hour, token, name, file, func(*virtualLaptop, delta.Delta) (int, error) { return edits, nil }, (*virtualLaptop).quit)
 }
 
-func importInPart(ctx context.Context, s *server.Server, keepVersions time.Duration, token, name, file string, saves func(*virtualLaptop, delta.Delta) (edits int, _ error)) error {
+func importInPart(ctx context.Context, s *server.Server, keepVersions time.Duration, token, name, file string,
+	saves func(*virtualLaptop, delta.Delta) (edits int, _ error), end func(*virtualLaptop)) error {
 	a := &API{server: s, keepVersions: keepVersions, log: slog.Default(), childMemory: newChildMemory(0)}
 	r := &request{token: token, name: name, Request: httptest.NewRequest("PUT", "/", nil)}
 	u, err := r.parseUpload(a.converter(ctx, r, convert.Markdown), []byte(file))
@@ -106,7 +120,7 @@ func importInPart(ctx context.Context, s *server.Server, keepVersions time.Durat
 	if err != nil {
 		return err
 	}
-	defer v.quit()
+	defer end(v)
 	current, err := v.read()
 	if err != nil {
 		return err

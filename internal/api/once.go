@@ -38,13 +38,14 @@ const (
 	factSaved    = "saved"    // all of it
 	factComments = "comments" // they have been stored
 
-	factBegun  = "begun"
-	factLaptop = "laptop" // its id
-	factStart  = "start"  // the digest of the text that it edited
-	factOthers = "others" // othersEdits at that time
-	factAlone  = "alone"  // nobody else had edited since the last attempt that saved a part
-	factLast   = "last"   // the stamp of its last edit
-	factText   = "text"   // the digest of all that it inserts
+	factBegun      = "begun"
+	factLaptop     = "laptop"     // its id
+	factStart      = "start"      // the digest of the text that it edited
+	factOthers     = "others"     // othersEdits at that time
+	factCheckpoint = "checkpoint" // the ledger's then
+	factAlone      = "alone"      // nobody else had edited since the last attempt that saved a part
+	factLast       = "last"       // the stamp of its last edit
+	factText       = "text"       // the digest of all that it inserts
 )
 
 // digestIn returns the digest in a stamp.
@@ -182,24 +183,24 @@ func hashOf(values ...any) uint64 {
 }
 
 // othersEdits returns a number that changes whenever a laptop edits, unless it is an attempt at this import.
-// Those that joined before an attempt's laptop count even without an edit, since the ledger may forget them before that one.
-func (rec *importRecord) othersEdits(l *manuscriptlog.Ledger, laptop uint64) (sum uint64) {
-	own := l.Find(laptop)
-	for i, m := range l.Members {
-		if (m.Last.Tick > 0 || m.IsLaptop() && i < own) && !slices.Contains(rec.laptops, m.ID) {
+func (rec *importRecord) othersEdits(l *manuscriptlog.Ledger) (sum uint64) {
+	for _, m := range l.Members {
+		if m.Last.Tick > 0 && !slices.Contains(rec.laptops, m.ID) {
 			sum += hashOf(m.ID, m.Last)
 		}
 	}
 	return sum
 }
 
-// alone reports whether nobody has edited since the last attempt that saved a part read the text.
+// alone reports whether it is certain that nobody has edited since the last attempt that saved a part read the text.
+// The rows show that only if none can have been forgotten meanwhile, which happens only at a checkpoint.
 func (rec *importRecord) alone(l *manuscriptlog.Ledger) bool {
 	if len(rec.partial) == 0 {
 		return false
 	}
 	n := rec.partial[len(rec.partial)-1].number
-	return rec.set.Noted(rec.key, n, factOthers, rec.othersEdits(l, rec.laptops[n]))
+	listsAll := l.HasAllRows() || rec.set.Noted(rec.key, n, factCheckpoint, l.Checkpoint)
+	return listsAll && rec.set.Noted(rec.key, n, factOthers, rec.othersEdits(l))
 }
 
 // noteAttempt saves all that a repeat needs to know of edits that a laptop has made to a text, and not yet sent.
@@ -212,7 +213,8 @@ func (a *API) noteAttempt(ctx context.Context, v *virtualLaptop, rec *importReco
 		{rec.key, n, factLaptop, v.ID()},
 		{rec.key, n, factStart, v.reading.Text.Digest()},
 		{rec.key, n, factStart, v.reading.Pack().Digest()}, // its version's, which differs if it has long comments
-		{rec.key, n, factOthers, rec.othersEdits(v.Ledger(), v.ID())},
+		{rec.key, n, factOthers, rec.othersEdits(v.Ledger())},
+		{rec.key, n, factCheckpoint, v.Ledger().Checkpoint},
 		{rec.key, n, factLast, v.made.last},
 		{rec.key, n, factText, insertedBy(patch)},
 	}

@@ -280,13 +280,33 @@ func TestAHalfMadeImportIsFinishedUnderLongComments(t *testing.T) {
 	}
 }
 
+// fortyParagraphs returns a book, and a revision that adds a word to each paragraph.
+func fortyParagraphs() (book, revised string) {
+	for i := range 40 {
+		book += fmt.Sprintf("Paragraph number%d is here.\n\n", i)
+		revised += fmt.Sprintf("Paragraph number%d added%[1]d is here.\n\n", i)
+	}
+	return book, revised
+}
+
+// visitOften has more laptops join and leave than a ledger remembers.
+func visitOften(t *testing.T, s *apitest.Site) {
+	var visits sync.WaitGroup
+	for range 130 {
+		l := s.Laptop(client.Options{})
+		m := apitest.Must(l.Manuscript("book"))
+		visits.Go(func() {
+			if err := cmp.Or(m.WaitSynced(s.Ctx), m.Leave(s.Ctx), l.Close()); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	visits.Wait()
+}
+
 // Ben joined so early that the ledger forgets him as soon as he has gone, and then lists the same editors as before his edit.
 func TestARepeatKeepsTheWordsOfAnEditorWhoIsForgotten(t *testing.T) {
-	var book, revised strings.Builder
-	for i := range 40 {
-		fmt.Fprintf(&book, "Paragraph number%d is here.\n\n", i)
-		fmt.Fprintf(&revised, "Paragraph number%d added%[1]d is here.\n\n", i)
-	}
+	book, revised := fortyParagraphs()
 	s := apitest.New(t, 1).Start(server.Config{KeepVersions: time.Hour})
 	s.Do(200, s.Admin, "PUT", content+"markdown", "A draft.")
 	ben := s.Laptop(client.Options{})
@@ -294,9 +314,9 @@ func TestARepeatKeepsTheWordsOfAnEditorWhoIsForgotten(t *testing.T) {
 	for range 130 {
 		s.Do(200, s.Admin, "PUT", content+"markdown", exportAs(s, "markdown")) // each joins and leaves
 	}
-	s.Do(200, s.Admin, "PUT", content+"markdown", replaceEach(t, exportAs(s, "markdown"), "A draft", book.String()+"A draft"))
+	s.Do(200, s.Admin, "PUT", content+"markdown", replaceEach(t, exportAs(s, "markdown"), "A draft", book+"A draft"))
 	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
-	file := replaceEach(t, exportAs(s, "markdown"), book.String(), revised.String())
+	file := replaceEach(t, exportAs(s, "markdown"), book, revised)
 	if err := api.ImportInPart(s.Ctx, s.Servers[0], time.Hour, s.Admin, "book", file, 21); err != nil {
 		t.Fatal(err)
 	}
@@ -344,5 +364,50 @@ func TestCommentsThatABackupHasOnlyTheRecordOfAreStoredAgain(t *testing.T) {
 	s.Do(200, s.Admin, "PUT", content+"docx", file)
 	if threads := bookThreads(s); len(threads) != 1 || textUnder(readBook(s), "comment", threads[0].ID) != "the sea" {
 		t.Errorf("the threads are %+v", threads)
+	}
+}
+
+// Ben joins after the attempt, whose laptop still holds its pin. So he is forgotten, and no row before his is.
+func TestARepeatKeepsTheWordsOfALaterEditorWhoIsForgotten(t *testing.T) {
+	book, revised := fortyParagraphs()
+	s := apitest.New(t, 1).Start(server.Config{KeepVersions: time.Hour})
+	changeOnLaptop(s, "book", func(m *client.Manuscript) { m.Insert(0, "\n"+strings.ReplaceAll(book, "\n\n", "\n")+"The end.") })
+	file := replaceEach(t, exportAs(s, "markdown"), book, revised)
+	release := apitest.Must(api.ImportInPartAndStayPinned(s.Ctx, s.Servers[0], s.Admin, "book", file, 21))
+
+	bens := s.Synced(s.Laptop(client.Options{}), "book")
+	if err := cmp.Or(bens.Insert(bens.Len(), " Typed."), bens.Leave(s.Ctx)); err != nil {
+		t.Fatal(err)
+	}
+	visitOften(t, s)
+	s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
+	release()
+	s.Do(200, s.Admin, "PUT", content+"markdown", file)
+	if got := readBook(s).Text(); !strings.HasSuffix(got, " Typed.") || strings.Count(got, "added") != 40 {
+		t.Errorf("it reads %q", got)
+	}
+}
+
+// With a cut in between, the repeat cannot know that nobody has typed. Without one it can, and then needs no version.
+func TestAHalfMadeImportIsFinishedInACrowdedBook(t *testing.T) {
+	for name, keep := range map[string]time.Duration{"after a cut": time.Hour, "without versions": 0} {
+		t.Run(name, func(t *testing.T) {
+			book, revised := fortyParagraphs()
+			s := apitest.New(t, 1).Start(server.Config{KeepVersions: keep})
+			s.Do(200, s.Admin, "PUT", content+"markdown", book)
+			visitOften(t, s)
+			s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
+			file := replaceEach(t, exportAs(s, "markdown"), strings.TrimSpace(book), strings.TrimSpace(revised))
+			if err := api.ImportInPart(s.Ctx, s.Servers[0], keep, s.Admin, "book", file, 21); err != nil {
+				t.Fatal(err)
+			}
+			if keep > 0 {
+				s.Do(200, s.Admin, "POST", "manuscripts/book/cut", "")
+			}
+			s.Do(200, s.Admin, "PUT", content+"markdown", file)
+			if got := exportAs(s, "markdown"); strings.Count(got, "added") != 40 || !strings.Contains(got, strings.TrimSpace(revised)) {
+				t.Errorf("it reads %q", got)
+			}
+		})
 	}
 }

@@ -45,7 +45,7 @@ func (l *Ledger) findEdits(other *Ledger) presence {
 	}
 	rows := l.rows()
 	found, later := present, l.Members
-	if len(other.Members) >= keptGone {
+	if !other.HasAllRows() {
 		found = unknown // it may have forgotten an editor itself
 	}
 	for i := range other.Members {

@@ -178,8 +178,11 @@ func (l *Ledger) Find(id uint64) int {
 	return -1
 }
 
-// NeverHad reports whether a laptop has no row, in a ledger that is too short to have forgotten any.
-func (l *Ledger) NeverHad(id uint64) bool { return len(l.Members) < keptGone && l.Find(id) < 0 }
+// HasAllRows reports whether the ledger is too short to have forgotten any member.
+func (l *Ledger) HasAllRows() bool { return len(l.Members) < keptGone }
+
+// NeverHad reports whether it is certain that a laptop has never had a row.
+func (l *Ledger) NeverHad(id uint64) bool { return l.HasAllRows() && l.Find(id) < 0 }
 
 // AnotherHasUsed reports whether a replica id is among those that are remembered of any laptop but the given one.
 func (l *Ledger) AnotherHasUsed(replica, laptop uint64) bool {

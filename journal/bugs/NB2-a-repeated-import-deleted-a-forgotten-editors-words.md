@@ -14,3 +14,4 @@
 
 **Attacked.** A tester broke real imports off with kill -9. The fix keeps the words of an editor who joined before the attempt, but not of one who joined after it (TF2).
 The dead import keeps its pin, so its row outlasts his, once 128 more laptops have come and gone.
+[TF2's rule](TF2-a-repeated-import-deleted-a-later-editors-words.md) has replaced this fix and its cost.
