@@ -154,12 +154,6 @@ func (m *Member) Continues(earlier *Member) bool {
 	return slices.Contains(m.writers, last) && m.Writer(earlier.Count) == last.replica
 }
 
-// JoinsUpWith reports whether one stream surely starts with the other, since both remember one writer for the shorter's last item.
-func (m *Member) JoinsUpWith(other *Member) bool {
-	end := min(m.Count, other.Count)
-	return m.Writer(end) != 0 && m.Writer(end) == other.Writer(end)
-}
-
 // Clone returns a copy that shares nothing.
 func (m *Member) Clone() *Member {
 	c := *m

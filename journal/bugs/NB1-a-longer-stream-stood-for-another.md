@@ -15,10 +15,10 @@ And a base that has parted from an offered state contains it only by writers tha
 
 **Cost.** A state with no lost edits may find no base on old disks that have been cut, if an editor has written there in over eight starts.
 
-**A second way.** An adoption took items whose writer its state had forgotten for repeats, and dropped them. It now does so only if both rows remember one writer further on.
+**A second way.** An adoption took items whose writer its state had forgotten for repeats, and dropped them. It now does so only if the state remembers the writer of a later entry.
 Otherwise the state is merged. The test is `TestAnAdoptionKeepsTheWordsOfAStreamThatItsStateHasOutgrown`.
 
 **What is left.** A clock that went back with the disks defeats the dates.
 
-**Attacked.** A tester repeated the second way on a real server: the word is lost without the fix, and kept with it. But the fix refuses an honest state too (TF1).
-If a laptop sends the edits of ten starts again after a restore, and then types in nine more, a co-editor's state is merged instead of adopted, and a paragraph can be there twice.
+**Attacked.** A tester repeated the second way on a real server: the word is lost without the fix, and kept with it. At first the fix refused an honest state too:
+[TF1](TF1-an-honest-state-was-not-adopted.md).
