@@ -35,9 +35,10 @@ type merge struct {
 	member   uint64                // the id under which the edits are logged
 
 	// Prepare sets these.
-	unreadable error               // the archive is not whole just now
-	base       *manuscriptlog.Base // one that includes the offered state, after the edits; nil if there is no base to merge by
-	isNew      bool                // it is the offered state
+	unreadable error                 // the archive is not whole just now
+	base       *manuscriptlog.Base   // one that includes the offered state, after the edits; nil if there is no base to merge by
+	isNew      bool                  // it is the offered state
+	from       *manuscriptlog.Ledger // of the base that it was then merged against
 	edits      []text.Edit
 }
 
@@ -156,7 +157,7 @@ func (m *merge) prepare(f *Offer, stored manuscriptlog.Archive) error {
 	if m.edits, err = current.Doc.Edit(text.Author{Replica: protocol.ReplicaID(m.member, 0)}, patch); err == nil {
 		m.base = &manuscriptlog.Base{Ledger: f.ledger, Text: func() (delta.Delta, error) { return mine, nil }}
 		m.base.Note = recovered.DescribeMerge(baseText, currentText, patch, skipped)
-		m.isNew = true
+		m.isNew, m.from = true, from.Ledger
 	}
 	return nil
 }
@@ -208,7 +209,8 @@ func (m *merge) mayResend(f *Offer) (ids []uint64) {
 		isAway := own.Ask <= lost.Ask
 		writer := lost.Writer(own.Count) // 0 if it is forgotten
 		mayBeSameStream := writer == own.LastWriter() || writer == 0
-		if lost.ID != f.from.id && !own.Gone() && (isAway || mayBeSameStream) && own.Count < lost.Count && own.Last != lost.Last {
+		isBroughtIn := m.isNew && lost.Last != m.from.Member(lost.ID).Last && own.Count < lost.Count && own.Last != lost.Last
+		if lost.ID != f.from.id && !own.Gone() && (isAway || mayBeSameStream) && isBroughtIn {
 			ids = append(ids, lost.ID)
 		}
 	}

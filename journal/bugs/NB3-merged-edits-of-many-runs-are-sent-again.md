@@ -12,5 +12,5 @@
 
 **Cost.** A laptop whose stream did go another way may be retired too, and then falls back.
 
-**Attacked.** A tester repeated it on a real server: the paragraph is there twice without the fix, and once with it. The cost takes only plain use (TF3).
-A laptop that typed in eleven starts after the backup, and is back already, is retired by a late co-editor's merge that brings in none of its edits.
+**Attacked.** A tester repeated it on a real server: the paragraph is there twice without the fix, and once with it. At first it also retired a laptop
+of which the merge brought in nothing: [TF3](TF3-a-merge-retired-a-bystander.md).
