@@ -295,6 +295,13 @@ func loseBensWordForDays(t *testing.T) (s *novelSite, ben *novelLaptop) {
 }
 
 func loseBensWordWhileAnnWorks(t *testing.T) (s *novelSite, ann, ben *novelLaptop) {
+	s, ann, ben = loseBensWord(t)
+	s.passDays(ann)
+	s.passDays(ann)
+	return s, ann, ben
+}
+
+func loseBensWord(t *testing.T) (s *novelSite, ann, ben *novelLaptop) {
 	s, ann, disks := rewindableNovel(t)
 	ann.goOffline()
 	monday := disks.copy()
@@ -305,8 +312,6 @@ func loseBensWordWhileAnnWorks(t *testing.T) (s *novelSite, ann, ben *novelLapto
 	ben.goOffline()
 
 	s.restartOn(monday)
-	s.passDays(ann)
-	s.passDays(ann)
 	return s, ann, ben
 }
 
@@ -386,6 +391,32 @@ func TestAForgottenLaptopBringsItsWordsBackAfterAnAdoptionToo(t *testing.T) {
 			s.expectWords("Six sour dates.", 1)
 		})
 	}
+}
+
+// Here the adoption comes while the ledger still remembers all its terms, and the days pass afterwards.
+func TestAForgottenLaptopBringsItsWordsBackAfterAnEarlyAdoptionToo(t *testing.T) {
+	s, ann, ben := loseBensWord(t)
+	for range 8 { // the log passes Ben's place
+		ann.typeAfter("Seven", "!")
+		ann.sync()
+	}
+	s.cut(ann)
+	tuesday := s.backUp()
+	ann.typeAfter("Six", " sour")
+	ann.sync()
+	s.cut(ann)
+	ann.goOffline()
+	s.restore(tuesday)
+	ann.sync()
+	s.endRecovery()
+	s.cut(ann)
+	s.backUp() // which releases the last one's pin, and the terms with it
+	s.passDays(ann)
+	s.crowd()
+	s.cut(ann)
+	ben.sync()
+	s.expectWords("Two ripe pears.", 1)
+	s.expectWords("Six sour dates.", 1)
 }
 
 // Nothing is lost here. Ben was retired and forgotten, and Ann has deleted his word since.

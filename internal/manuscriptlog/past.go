@@ -71,9 +71,10 @@ func (p Past) leadsTo(from *Ledger) bool {
 // Last returns the index up to which the log is known.
 func (p Past) Last() uint64 { return p.last }
 
-// HasForgottenTerms reports whether a Past could know more than the ledger does.
-func (l *Ledger) HasForgottenTerms() bool {
-	return slices.ContainsFunc(l.terms, func(start Position) bool { return start.Term == 0 })
+// NeedsPast reports whether a Past could know more than the ledger does: terms that it has forgotten, or, after a restore,
+// where an adopted state came from.
+func (l *Ledger) NeedsPast() bool {
+	return len(l.ended) > 0 || slices.ContainsFunc(l.terms, func(start Position) bool { return start.Term == 0 })
 }
 
 // ShowsLost reports whether a place that a log's ledger has forgotten is certainly in another log, which was lost. It is

@@ -54,7 +54,7 @@ type head struct {
 type extras struct {
 	// notedFrom is nil, or an older cut than the snapshot's. The cuts since have noted every reference to an image that they dropped.
 	notedFrom *uint32
-	past      manuscriptlog.Past // empty until the ledger forgets a term
+	past      manuscriptlog.Past // empty until the ledger NeedsPast
 }
 
 // encode returns their chunk, or nil if there are none.

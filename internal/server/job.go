@@ -123,7 +123,7 @@ func (j *job) compact(ctx context.Context, h head, a manuscriptlog.Archive) (hea
 	var past manuscriptlog.Past
 	if j.ledger.Origin <= a.Base { // or else the cuts' numbers have started again
 		var err error
-		if from, err = firstNoted(h, a); err == nil && j.ledger.HasForgottenTerms() {
+		if from, err = firstNoted(h, a); err == nil && j.ledger.NeedsPast() {
 			err = j.compute(func() (err error) {
 				past, err = h.past.Extend(a, j.cut)
 				return err
