@@ -37,30 +37,48 @@ func (l *laptop) handleFarewell(data []byte) {
 	s.withRecovery(func(setting Recovery) {
 		now := s.surelyNow()
 		f.Epoch = setting.epoch(now)
-		answer := func() { l.deliver(f.Frame(protocol.FramePong).Append(nil)) }
+		answer := func(f protocol.Farewell) { l.deliver(f.Frame(protocol.FramePong).Append(nil)) }
 		d, ok := protocol.OpenNote(setting.Key, f.Note)
-		isFirst := ok && slices.Equal(f.Note, d.Note()) // it follows the Leave itself
-		if ok {
-			d.Vouched = d.Vouched || claims.Level(d.Manuscript) >= auth.Comment
-			f.Note = d.Seal(setting.Key)
-		}
-		if !ok || isFirst && setting.ID == 0 {
-			answer()
+		if !ok {
+			answer(f)
 			return
 		}
-		request := callOf(d.Manuscript, Farewell, d.Key.ID())
-		request.Uint(d.Ask)
-		request.Bool(d.Vouched)
-		d.At.Write(&request)
-		s.send(d.Manuscript, request, func(r Report, err error) {
-			if mayComeBack := r.Done; err != nil || mayComeBack && !setting.Open(now) {
-				return
+		d.Vouched = d.Vouched || claims.Level(d.Manuscript) >= auth.Comment
+		if d.Vouched || s.cfg.AskHook == nil || !claims.AsksHook(d.Manuscript) {
+			s.passOnFarewell(setting, now, f, d, answer)
+			return
+		}
+		s.env.Go(func() {
+			level, _, err := s.cfg.AskHook(claims.Hook.Subject, d.Manuscript)
+			if err != nil {
+				answer = func(protocol.Farewell) {} // the pin can go all the same
 			}
-			if d.Vouched && r.Done && r.Ledger.NeverHad(d.Key.ID()) {
-				f.Note = nil // it must be sent again: the manuscript was not there, and a farewell makes none
-			}
-			answer()
+			d.Vouched = err == nil && claims.LevelGiven(d.Manuscript, level) >= auth.Comment
+			s.passOnFarewell(setting, now, f, d, answer)
 		})
+	})
+}
+
+// passOnFarewell tells the owner of a departure, if it may not know, and answers with the sealed note.
+func (s *Server) passOnFarewell(setting Recovery, now time.Time, f protocol.Farewell, d protocol.Departure, answer func(protocol.Farewell)) {
+	isFirst := slices.Equal(f.Note, d.Note()) // it follows the Leave itself
+	f.Note = d.Seal(setting.Key)
+	if isFirst && setting.ID == 0 {
+		answer(f)
+		return
+	}
+	request := callOf(d.Manuscript, Farewell, d.Key.ID())
+	request.Uint(d.Ask)
+	request.Bool(d.Vouched)
+	d.At.Write(&request)
+	s.send(d.Manuscript, request, func(r Report, err error) {
+		if mayComeBack := r.Done; err != nil || mayComeBack && !setting.Open(now) {
+			return
+		}
+		if d.Vouched && r.Done && r.Ledger.NeverHad(d.Key.ID()) {
+			f.Note = nil // it must be sent again: the manuscript was not there, and a farewell makes none
+		}
+		answer(f)
 	})
 }
 
