@@ -1,6 +1,12 @@
 package client
 
-import "github.com/ncruces/go-sqlite3"
+import (
+	"context"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"github.com/stetsync/stet/internal/replica"
+)
 
 // A laptop's notes of the manuscripts that it has left are one value; see replica.Laptop.Farewells. The table is made when
 // it is first needed, so that a database of release 1.0 can still be opened on a full disk.
@@ -19,4 +25,24 @@ func (d *db) farewells(laptop string) (notes []byte, err error) {
 	}
 	err = d.query(func(s *sqlite3.Stmt) { notes = s.ColumnBlob(0, nil) }, `SELECT notes FROM farewells WHERE laptop = ?`, laptop)
 	return notes, err
+}
+
+// awaitSeal waits a little for the service to seal the note of a leaving; see replica.Laptop.AwaitsSeal.
+func (l *Laptop) awaitSeal(ctx context.Context, id uint64) {
+	ctx, cancel := context.WithTimeout(ctx, replica.SealPatience)
+	defer cancel()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.replica.AwaitsSeal(id) && ctx.Err() == nil {
+		if l.polled == nil {
+			l.polled = make(chan struct{})
+		}
+		polled := l.polled
+		l.mu.Unlock()
+		select {
+		case <-polled:
+		case <-ctx.Done():
+		}
+		l.mu.Lock()
+	}
 }

@@ -99,6 +99,7 @@ type Laptop struct {
 	damaged     map[string]damage // those that could not be opened
 	holdsImages bool              // the disk has some, for any manuscript
 	closed      bool
+	polled      chan struct{} // if somebody waits for the next poll, which closes it
 
 	link      *link        // the connection or the attempt at one, or nil
 	linkErr   error        // see Status.LinkError
@@ -437,6 +438,10 @@ func (l *Laptop) poll() {
 	}
 	if ready.Farewells != nil {
 		l.disk.submit(job{farewells: ready.Farewells, prefix: l.prefix})
+	}
+	if l.polled != nil {
+		close(l.polled)
+		l.polled = nil
 	}
 	if ready.Hangup {
 		l.hangup()

@@ -393,6 +393,30 @@ func TestAForgottenLaptopBringsItsWordsBackAfterAnAdoptionToo(t *testing.T) {
 	}
 }
 
+// Ben returns before the adopted state's snapshot is stored, and with it the terms' note of that adoption.
+func TestAForgottenLaptopBringsItsWordsBackWhileAnAdoptionIsUnsealed(t *testing.T) {
+	s, ann, ben := loseBensWordWhileAnnWorks(t)
+	s.crowd()
+	s.cut()
+	tuesday := s.backUp()
+	ann.typeAfter("Six", " sour")
+	s.passDays(ann)
+	ann.goOffline()
+	watched := s.restoreWatched(tuesday)
+	watched.refusesFiles.Store(true)
+	ann.laptop.SetOffline(false)
+	s.Eventually("Ann's state is adopted", func() bool {
+		report, err := s.Servers[0].Call(s.Ctx, "novel", server.Stat, 0)
+		return err == nil && report.Ledger.Adopted > report.Ledger.Sealed
+	})
+	ben.laptop.SetOffline(false)
+	s.Eventually("Ben falls back", func() bool { return len(ben.told(client.FellBack)) > 0 })
+	watched.refusesFiles.Store(false)
+	ben.sync()
+	s.expectWords("Two ripe pears.", 1)
+	s.expectWords("Six sour dates.", 1)
+}
+
 // Here the adoption comes while the ledger still remembers all its terms, and the days pass afterwards.
 func TestAForgottenLaptopBringsItsWordsBackAfterAnEarlyAdoptionToo(t *testing.T) {
 	s, ann, ben := loseBensWord(t)

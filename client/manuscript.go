@@ -307,7 +307,8 @@ func (m *Manuscript) KeepOffline() error {
 }
 
 // Leave waits until every edit is saved, tells the service to keep nothing more for this laptop's sake, and deletes
-// the manuscript from the disk. If ctx ends first it goes on all the same, even after a restart.
+// the manuscript from the disk. If ctx ends first it goes on all the same, even after a restart. It then waits, for at most
+// 10 s and only while online, for the service to answer the note that the laptop keeps of its leaving.
 //
 // A manuscript that the service has deleted can be left too, unless it has unsent edits or images. Then Leave fails with
 // the *Refusal, and only [Manuscript.Discard] removes it.
@@ -325,7 +326,11 @@ func (m *Manuscript) Leave(ctx context.Context) error {
 	if locked(m, func() bool { return m.discarded }) {
 		return fmt.Errorf("%w: it was discarded before it could be left", ErrClosed)
 	}
-	return m.awaitRemoval()
+	if err := m.awaitRemoval(); err != nil {
+		return err
+	}
+	m.laptop.awaitSeal(ctx, locked(m, m.core.ID))
+	return nil
 }
 
 // Discard deletes the manuscript from the disk at once, and destroys its unsent edits and images. It is for those that

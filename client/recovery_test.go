@@ -375,18 +375,13 @@ func TestARestoreBringsBackNoPinOfALaptopThatHasLeft(t *testing.T) {
 
 func TestALaptopKeepsNoNameOfWhatItHasLeft(t *testing.T) {
 	_, ann := writtenNovel(t)
-	ann.leaveUntilSealed(ann.site.Admin)
-}
-
-// leaveUntilSealed leaves the novel, and connects with a token until the laptop's disk no longer has the name.
-func (l *novelLaptop) leaveUntilSealed(token string) {
-	s := l.site
-	check(s.t, l.Leave(s.Ctx), l.laptop.Close())
-	s.Eventually("the note of the leaving is sealed", func() bool {
-		laptop := apitest.Must(client.Open(l.dir, client.Options{Servers: s.URLs, Token: token}))
+	check(t, ann.Leave(ann.site.Ctx))
+	check(t, ann.laptop.Close())
+	ann.site.Eventually("the note of her leaving is sealed", func() bool {
+		laptop := apitest.Must(client.Open(ann.dir, client.Options{Servers: ann.site.URLs, Token: ann.site.Admin}))
 		time.Sleep(200 * time.Millisecond)
-		check(s.t, laptop.Close())
-		return !bytes.Contains(apitest.Must(os.ReadFile(filepath.Join(l.dir, "stet.db"))), []byte("novel"))
+		check(t, laptop.Close())
+		return !bytes.Contains(apitest.Must(os.ReadFile(filepath.Join(ann.dir, "stet.db"))), []byte("novel"))
 	})
 }
 

@@ -102,10 +102,11 @@ func TestARepeatedImportThatALaptopOvertakesIsThereOnce(t *testing.T) {
 	s.expectText(sevenParagraphs)
 }
 
-// A watchedStore can call a function before it lists the versions, or appends to them.
+// A watchedStore can call a function before it lists the versions, or appends to them. It can also refuse to change files.
 type watchedStore struct {
 	store.Memory
 	listing, appending atomic.Pointer[func()]
+	refusesFiles       atomic.Bool
 }
 
 func (s *watchedStore) List(ctx context.Context, kind store.Kind) ([]string, error) {
@@ -118,6 +119,9 @@ func (s *watchedStore) List(ctx context.Context, kind store.Kind) ([]string, err
 func (s *watchedStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
 	if f := s.appending.Load(); f != nil && log.Kind == store.Version {
 		(*f)()
+	}
+	if log.Kind == store.Manuscript && s.refusesFiles.Load() {
+		return store.Pos{}, context.DeadlineExceeded
 	}
 	return s.Memory.Append(ctx, log, after, data)
 }

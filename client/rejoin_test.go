@@ -1,19 +1,29 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"net"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stetsync/stet/client"
+	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
+	"github.com/stetsync/stet/internal/hooks"
 	"github.com/stetsync/stet/internal/inside"
+	"github.com/stetsync/stet/internal/lab/backend"
 	"github.com/stetsync/stet/internal/lab/knownbug"
 	"github.com/stetsync/stet/internal/replica"
+	"github.com/stetsync/stet/internal/server"
 )
 
 // leaveAndRejoin leaves the novel, restarts the laptop, and opens the novel again, offline.
@@ -278,8 +288,57 @@ func loseBothLeavers(s *novelSite, ann *novelLaptop, leave func(ann *novelLaptop
 
 func TestALaptopThatHasLeftDoesNotWaitForACoEditorWhoHasLeftAndLostAccess(t *testing.T) {
 	s, ann := writtenNovel(t)
-	ben := loseBothLeavers(s, ann, func(ann *novelLaptop) { ann.leaveUntilSealed(s.token("ann", auth.Write)) })
+	ben := loseBothLeavers(s, ann, func(ann *novelLaptop) { check(t, ann.Leave(s.Ctx), ann.laptop.Close()) })
 	s.open(ann.dir, client.Options{Token: s.Token("ann", map[string]auth.Level{"other": auth.Read})}).laptop.SetOffline(false)
+	ben.expectToSync(sevenParagraphs)
+}
+
+// A slowLine takes its time over each write.
+type slowLine struct{ net.Conn }
+
+func (c slowLine) Write(b []byte) (int, error) {
+	time.Sleep(50 * time.Millisecond)
+	return c.Conn.Write(b)
+}
+
+func TestALeavingEndsOnlyOnceItsNoteIsSealed(t *testing.T) {
+	s, _ := writtenNovel(t)
+	ben := s.open(t.TempDir(), client.Options{Token: s.token("ben", auth.Write), Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		c, err := new(net.Dialer).DialContext(ctx, network, address)
+		return slowLine{c}, err
+	}})
+	ben.sync()
+	check(t, ben.Leave(s.Ctx), ben.laptop.Close())
+	if bytes.Contains(apitest.Must(os.ReadFile(filepath.Join(ben.dir, "stet.db"))), []byte("novel")) {
+		t.Error("the note still has the name")
+	}
+}
+
+// Ann's token has no grants, so only the access hook knows that she may write.
+func TestALaptopThatHasLeftDoesNotWaitForACoEditorWhomTheHookAllows(t *testing.T) {
+	secretFile := filepath.Join(t.TempDir(), "secret")
+	check(t, os.WriteFile(secretFile, []byte("whsec_"+base64.StdEncoding.EncodeToString(make([]byte, 32))), 0o600))
+	publisher := backend.New(apitest.Must(hooks.LoadSecrets(secretFile))[0], auth.Write)
+	web := httptest.NewServer(publisher)
+	defer web.Close()
+	s := &novelSite{Site: apitest.New(t, 1), t: t}
+	s.Prepare = func(cfg *server.Config, access *api.Access) {
+		access.Hook = hooks.NewAccess(apitest.Must(hooks.NewEndpoint(web.URL, secretFile)), time.Hour, cfg.Logger)
+		cfg.AskHook = access.Hook.Level
+	}
+	s.Start(server.Config{})
+	ann := s.join("ann")
+	check(t, ann.Insert(0, sevenParagraphs))
+	ann.sync()
+	hooked := client.Options{Token: s.Token("ann", nil)}
+	ben := loseBothLeavers(s, ann, func(ann *novelLaptop) {
+		check(t, ann.laptop.Close())
+		ann = s.open(ann.dir, hooked)
+		ann.sync()
+		check(t, ann.Leave(s.Ctx), ann.laptop.Close())
+	})
+	publisher.Down.Store(true) // her note is vouched for by now
+	s.open(ann.dir, hooked).laptop.SetOffline(false)
 	ben.expectToSync(sevenParagraphs)
 }
 

@@ -36,6 +36,8 @@ type farewells struct {
 	cursor int           // the note to look at next; one that gets no answer does not hold up the others
 	sendAt time.Duration // when to send the next
 
+	isIgnored bool // this connection's server is of release 1.0
+
 	repeated uint64        // the laptop of the note that was last repeated
 	repeatAt time.Duration // when to repeat another, or 0
 }
@@ -58,6 +60,17 @@ func (r *Laptop) Farewells() []byte {
 		}
 	}
 	return w.Sum()
+}
+
+// SealPatience is how long a host lets a leaving wait while AwaitsSeal.
+const SealPatience = 10 * time.Second
+
+// AwaitsSeal reports whether the note of a leaving is about to be sealed and stored. A host waits for that before it reports the
+// leaving, since the laptop may then be closed, and only a note that was sealed while it had access counts as a writer's.
+func (r *Laptop) AwaitsSeal(laptop uint64) bool {
+	f := &r.farewells
+	i := f.find(laptop)
+	return i >= 0 && r.conn.Online() && !f.isIgnored && (f.changed || f.notes[i].Epoch == 0 && f.notes[i].putOff == 0)
 }
 
 // LoadFarewells gives a new laptop what Farewells has returned. If that is damaged, it is ignored, since no edit
@@ -121,6 +134,7 @@ func (f *farewells) nextDue(now time.Duration) int {
 }
 
 func (f *farewells) receive(answer protocol.Farewell, now time.Duration) {
+	f.isIgnored = false
 	if answer.Epoch != f.epoch {
 		f.epoch = answer.Epoch
 		f.sendAt = 0

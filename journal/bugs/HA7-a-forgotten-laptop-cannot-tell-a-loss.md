@@ -21,7 +21,8 @@ has the laptop that was only retired.
 That was not enough. After any adoption the service would not say that a place was lost, since the adopted state might have had it, and most restores are followed by one.
 So the terms now also note the last adoption whose state had not certainly grown from the restored log, and only that one counts
 (`TestAForgottenLaptopBringsItsWordsBackAfterAnAdoptionToo`, and `TestOnlyAStateThatHasGrownFromTheBackupLeavesThePastUnmixed` in `internal/manuscriptlog`).
-After such an adoption the laptop still keeps a copy and says so, since the service has only the terms that the adopted ledger remembers.
+`TestAForgottenLaptopBringsItsWordsBackWhileAnAdoptionIsUnsealed` has an adoption that is not yet in the stored terms, and [TK2](TK2-an-early-adoption-hid-a-loss.md) one that came before any were kept.
+After an adoption that counts, the laptop still keeps a copy and says so, since the service has only the terms that the adopted ledger remembers.
 
 **Cost.** About 7 bytes for each term, in the store and in backups, and one more pass over a window's entries in a cut.
 

@@ -30,7 +30,7 @@ its laptop left, about 15 bytes, and gets a row if the log lacks that place (`Te
 
 - The co-editor is of 1.0, and keeps no note. The service then hears just what it would if that laptop were away with the edits, so no fix is possible.
   `TestALaptopThatHasLeftDoesNotWaitForACoEditorWhoLeftUnderRelease1`, in `client`, is marked as a known bug.
-- It went offline in the round trip between its Leave and the sealing of its note, and has lost its access since. Anybody with a token could make that note up.
+- Its connection broke between its Leave and the sealing of its note, for which a leaving waits ([TK3](TK3-a-leaving-ended-before-its-note-was-sealed.md)), and it has lost its access since. Anybody with a token could make that note up.
 - The ledger already has 128 rows that notes have added. Notes can be made up, so there must be some bound.
 
 **Attacked.** On real processes, the wait ended at once for a leaver who had lost access, in a crowded book, and with both. A tester found two cases in which it did not. No note was vouched for if the leaver's access

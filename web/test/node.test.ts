@@ -6,6 +6,7 @@ import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { after, before, test } from "node:test";
 import type * as Package from "../src/node.js";
+import { openLevel } from "../src/worker/level.js";
 import { eventually, Network, newDir, seeded, Server } from "./harness.js";
 
 const built = new URL("../lib/node.js", import.meta.url).href;
@@ -155,6 +156,22 @@ test("a token is renewed by the callback, before it expires and after the servic
   await untilSaved();
   assert.throws(() => stet.setToken(server.token("somebody else")), /this laptop is kim's/);
   await stet.close();
+});
+
+test("a leaving ends only once its note is sealed, and so no longer has the name", async () => {
+  const [database, network] = [newDir(), await Network.to(server)];
+  network.rate = 2000;
+  const stet = laptop({ database, url: network.url });
+  const doc = await stet.open("sealed-name");
+  await doc.insert(0, "saved");
+  await doc.saved();
+  await doc.close();
+  await stet.leave("sealed-name");
+  await stet.close();
+  const disk = await openLevel(database);
+  const notes = Buffer.from((await disk.sessions(""))!, "base64");
+  await disk.close();
+  assert.ok(!notes.includes("sealed-name"));
 });
 
 test("leaving keeps the copy until its edits are saved, also across a restart", async (t) => {

@@ -115,6 +115,8 @@ type removal struct {
 	summary    Summary
 	keptCopies bool
 	leavers    []leaver
+	id         uint64        // under which the laptop has left, or 0
+	sealBy     time.Duration // when its leavers stop waiting for its note to be sealed
 }
 
 func (m *manuscript) leave(discard bool, done leaver) {
@@ -170,6 +172,7 @@ func (m *manuscript) remove() {
 		e.Close(m.name)
 		if m.laptop.Status().Left {
 			e.host.KeepFarewells(e.Farewells())
+			r.id, r.sealBy = m.laptop.ID(), e.now+replica.SealPatience
 		}
 	}
 	delete(e.docs, m.name)
@@ -190,8 +193,28 @@ func (e *Engine) Removed(name, failure string) {
 		if e.stored(name) < 0 {
 			e.config.Stored = append(e.config.Stored, r.summary)
 		}
+	} else if e.AwaitsSeal(r.id) {
+		e.sealing = append(e.sealing, r)
+		return
 	}
+	r.report(err)
+}
+
+func (r removal) report(err error) {
 	for _, done := range r.leavers {
 		done(r.keptCopies, err)
 	}
+}
+
+// reportSealed ends the leavings that no longer wait for their notes, and returns when to look again, at the latest.
+func (e *Engine) reportSealed(wake time.Duration) time.Duration {
+	e.sealing = slices.DeleteFunc(e.sealing, func(r removal) bool {
+		if e.AwaitsSeal(r.id) && e.now < r.sealBy {
+			wake = min(wake, r.sealBy)
+			return false
+		}
+		r.report(nil)
+		return true
+	})
+	return wake
 }

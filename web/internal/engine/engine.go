@@ -54,6 +54,7 @@ type Engine struct {
 	tasks    []task // that have not ended, the next to run first
 	random   func() uint64
 	removals []removal // that the host has not answered, oldest first
+	sealing  []removal // those that are done, but wait for their notes
 	offline  bool      // the last connection, or attempt at one, has ended
 	visitor
 	reporter
@@ -435,6 +436,7 @@ func (e *Engine) poll(now time.Duration) (wake time.Duration) {
 	if ready.Farewells != nil {
 		e.host.KeepFarewells(ready.Farewells)
 	}
+	wake = e.reportSealed(wake)
 	if ready.Hangup {
 		e.offline = true
 		e.host.Hangup()
