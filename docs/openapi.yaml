@@ -790,7 +790,7 @@ components:
             type: object
             properties:
               open: { type: boolean }
-              began: { type: string, format: date-time, description: Absent if there has been no restore. }
+              began: { type: string, format: date-time, description: When the last restore or loss was. Absent if there has been none. }
               until: { type: string, format: date-time }
               newest_backup: { type: string, format: date-time, description: When the newest confirmed backup began. }
               manuscripts: { type: integer, description: Those that are in recovery. The fields below count only these. }

@@ -298,6 +298,17 @@ func TestAClusterThatHasLostDataDoesNotDeleteTheBackupThatHasIt(t *testing.T) {
 	})
 }
 
+func TestASecondLossInOneRecoveryDoesNotDeleteTheBackupFromBetweenThem(t *testing.T) {
+	st := new(store.Memory)
+	apitest.Must(0, server.ReportLoss(t.Context(), st, 7, time.Now().Add(-time.Hour)))
+	d, places := deskOn(t, server.Config{Store: st, Partitions: 1})
+	expectTuesdayKept(d, places, func() {
+		d.Stop()
+		apitest.Must(0, server.ReportLoss(t.Context(), st, 9, time.Now()))
+		d.Start(server.Config{Store: st, Partitions: 1})
+	})
+}
+
 // An oldGroupStore can take some of a store's groups back to when it was frozen.
 type oldGroupStore struct {
 	store.Store

@@ -19,8 +19,8 @@ type Identity struct {
 	// Cluster is a hash of the key in server.Recovery. So a cluster that is restored has that of its backup, and one that is
 	// started empty has another, though its secret is the same. It is "" if no owner has ever started.
 	Cluster string
-	// Branch is the ID in server.Recovery, which changes whenever the cluster goes back in time.
-	Branch uint32
+	// Branch is the ID and the start of the server.Recovery, one of which changes whenever the cluster goes back in time.
+	Branch uint64
 	Loss   bool // some recovery has been after a loss
 	// Holds has the ids of the backups since which the cluster had lost nothing; see server.Witnesses. It is nil from release 1.0.
 	Holds []string
@@ -76,7 +76,7 @@ func Identify(from io.Reader) (Identity, error) {
 		if log.Log == server.RecoveryLog && len(log.Records) > 0 {
 			recovery, err := server.DecodeRecovery(log.Records[len(log.Records)-1])
 			sum := sha256.Sum256(append([]byte("stet cluster "), recovery.Key...))
-			identity.Cluster, identity.Branch = hex.EncodeToString(sum[:12]), recovery.ID
+			identity.Cluster, identity.Branch = hex.EncodeToString(sum[:12]), uint64(recovery.Began.Unix())<<32|uint64(recovery.ID)
 			identity.Loss = slices.ContainsFunc(log.Records, func(record []byte) bool { // one that has been ended no longer says so
 				recovery, _ := server.DecodeRecovery(record)
 				return recovery.Loss

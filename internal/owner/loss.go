@@ -82,7 +82,7 @@ type lossWait struct {
 // awaited returns how many laptops may yet bring back lost edits, or 0 if writers need not wait for them.
 func (o *Owner) awaited() (n int) {
 	l, begun := o.ledger, o.ledger.HasBranch(o.LastRestore.ID)
-	lost := o.LastRestore.Loss && o.Recovering() && !(begun && l.Recovery.Adoptions > 0)
+	lost := o.LastRestore.Loss && o.Recovering()
 	mayHaveLost := o.JustStarted && !o.Recovering()
 	if o.wait.over || !lost && !mayHaveLost {
 		return 0

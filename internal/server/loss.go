@@ -26,13 +26,20 @@ func (r *Recovery) beginAfterLoss(random uint32, now time.Time) {
 }
 
 // ReportLoss begins a recovery, for a store that may have lost confirmed writes. Each of its nodes may report the same
-// loss, at each start. So a recovery that is under way keeps its id: another would shut its laptops out.
+// loss, at each start. So a recovery that is under way keeps its id: another would shut its laptops out. But the loss may
+// as well be a new one, and then whoever was back before may hold lost edits again. So the recovery counts from now.
 func ReportLoss(ctx context.Context, s store.Store, random uint32, now time.Time) error {
 	_, err := ChangeRecovery(ctx, s, func(r *Recovery) {
 		if !r.Open(now) {
 			r.beginAfterLoss(random, now)
 		}
 		r.Loss = true
+		if now.After(r.Began) {
+			r.Began = now
+		}
+		if until := now.Add(DefaultRecovery); until.After(r.Until) {
+			r.Until = until
+		}
 	})
 	return err
 }

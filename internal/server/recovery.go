@@ -19,10 +19,10 @@ import (
 //
 // Owners read it when they take a partition over, and again every second.
 type Recovery struct {
-	Key          []byte // from which the MACs of positions derive; a backup carries it through a restore
-	ID           uint32 // random and not 0, for each restore; 0 if there has been none
-	Began, Until time.Time
-	Loss         bool // the store has lost edits by itself, and was not restored; see loss.go
+	Key          []byte    // from which the MACs of positions derive; a backup carries it through a restore
+	ID           uint32    // random and not 0, for each restore; 0 if there has been none
+	Began, Until time.Time // ReportLoss may move both on
+	Loss         bool      // the store has lost edits by itself, and was not restored; see loss.go
 
 	Gaps map[string]manuscriptlog.Gap // by manuscript; see gaps.go. Each is forgotten once it is closed, or the recovery ends.
 }
@@ -149,7 +149,8 @@ func (p *partition) watchRecovery(now time.Duration) {
 		})
 		p.mu.Lock()
 		p.readingRecovery = false
-		same := setting.ID == p.recovery.ID && (p.recovery.Loss || !setting.Loss) && bytes.Equal(setting.Key, p.recovery.Key)
+		newLoss := setting.Loss && (!p.recovery.Loss || setting.Began.Unix() != p.recovery.Began.Unix())
+		same := setting.ID == p.recovery.ID && !newLoss && bytes.Equal(setting.Key, p.recovery.Key)
 		if err == nil && same {
 			p.recovery.Until = setting.Until
 			maps.DeleteFunc(p.recovery.Gaps, func(name string, _ manuscriptlog.Gap) bool { return closed[name].Last > 0 })

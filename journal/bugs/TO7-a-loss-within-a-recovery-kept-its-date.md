@@ -1,0 +1,21 @@
+# TO7: a loss within a recovery kept that recovery's date
+
+**Found by** a tester of the operator's tools, on real processes.
+
+**How it showed.** After a restore, both laptops returned. Then Ann saved an edit and went away, and two disks were lost. `stet recovery` said that
+everybody was back, so the operator ended it. Ann then fell back, and her paragraph was there twice.
+
+**Cause.** `ReportLoss` left an open recovery as it was, since several nodes report one loss, and a new id would shut out the laptops of the first event.
+But a laptop counts as back if it was seen since `Began`. The writers' wait went by that too, or by any adoption, and the recovery ended as if there had been no loss.
+
+**Fix.** A node cannot tell a new loss from one that another has reported, so each report keeps the id, and moves `Began` and `Until` forward. Owners take their
+partitions over when `Began` moves, so connected laptops ask again, and count as back. An adoption ends the writers' wait only for the owner that makes it; the next goes by the grant
+that follows. A backup's identity includes `Began`, so one from between two losses is set aside.
+
+Only store nodes report in this way. A laptop's proof goes through `ProvesLoss`, as before, which accepts none twice.
+
+**Tests.** `TestALossWithinARecoveryWaitsForEveryLaptopAgain`, in internal/backup; `TestASecondLossInOneRecoveryDoesNotDeleteTheBackupFromBetweenThem`, in cmd/stet.
+
+**Cost.** One more takeover for each node that reports the loss in a later second. A node that is always started with `--trust-disk` prolongs the recovery each time.
+
+**What it does not change.** A manuscript whose recovery an operator has ended by name is not taken back in, since only a new id could do that. It has one when a laptop proves the loss.
