@@ -41,12 +41,21 @@ func NewImport(s *server.Server, token, name string) (Import, error) {
 // waits outside the queue.
 func (i Import) StartNext(ctx context.Context, large bool) (Import, error) {
 	i.api.importing.Store(i.ID(), i.request.place)
+	return i.api.startOne(ctx, i.request.token, i.request.name, large)
+}
+
+// StartImport is StartNext on a server that knows of no other.
+func StartImport(ctx context.Context, s *server.Server, token, name string, large bool) (Import, error) {
+	return (&API{server: s}).startOne(ctx, token, name, large)
+}
+
+func (a *API) startOne(ctx context.Context, token, name string, large bool) (Import, error) {
 	if large {
-		if err := i.api.awaitImports(ctx, i.request.name); err != nil {
+		if err := a.awaitImports(ctx, name); err != nil {
 			return Import{}, err
 		}
 	}
-	v, err := i.api.startImport(ctx, &request{token: i.request.token, name: i.request.name})
+	v, err := a.startImport(ctx, &request{token: token, name: name})
 	return Import{v}, err
 }
 

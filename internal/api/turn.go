@@ -113,6 +113,9 @@ func (v *virtualLaptop) takeTurn(ctx context.Context) error {
 		} else if v.api.isAtWork(first) && v.api.canWait(ctx) {
 			continue
 		}
+		if err := v.api.retireAbsent(ctx, v.request.name, queue[1:slices.Index(queue, v.ID())]); err != nil {
+			return err
+		}
 		for _, op := range []server.Op{server.Retire, server.Cut} { // the cut drops what its pin kept
 			report, err := v.server.Call(ctx, v.request.name, op, first)
 			if err != nil {
@@ -121,6 +124,17 @@ func (v *virtualLaptop) takeTurn(ctx context.Context) error {
 			seen = report.Ledger.Index
 		}
 	}
+}
+
+// retireAbsent is for the imports that queue behind one which is to be retired. Those that have died with it would each hold up the next for
+// another turn. One that is only reconnecting starts again, as the last.
+func (a *API) retireAbsent(ctx context.Context, name string, ids []uint64) error {
+	for _, id := range ids {
+		if _, err := a.server.Call(ctx, name, server.RetireAbsent, id); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (v *virtualLaptop) outgrown() bool {
@@ -133,10 +147,13 @@ func (a *API) awaitImports(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	for _, id := range queueOf(l) {
+	queue := queueOf(l)
+	for i, id := range queue {
 		for began := time.Now(); err == nil && slices.Contains(queueOf(l), id); {
 			if _, own := a.importing.Load(id); time.Since(began) >= turn && !(own && a.canWait(ctx)) {
-				_, err = a.server.Call(ctx, name, server.Retire, id)
+				if err = a.retireAbsent(ctx, name, queue[i+1:]); err == nil {
+					_, err = a.server.Call(ctx, name, server.Retire, id)
+				}
 				break
 			}
 			time.Sleep(50 * time.Millisecond)

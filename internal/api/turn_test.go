@@ -14,6 +14,7 @@ import (
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/replica"
+	"github.com/stetsync/stet/internal/server"
 	"github.com/stetsync/stet/internal/store"
 )
 
@@ -48,6 +49,43 @@ func TestAnImportRetiresOneThatNeverEndsAndNobodyElse(t *testing.T) {
 	got := apitest.JSON[api.Manuscript](s.Do(200, s.Admin, "GET", "manuscripts/book", ""))
 	if got.Cut == 0 || len(got.Pins) != 1 || !strings.HasSuffix(got.Pins[0].Name, "/import") {
 		t.Errorf("want a cut and one pin, got %+v", got)
+	}
+}
+
+// They are so many that a turn for each would outlast the test's patience.
+func TestDeadImportsHoldUpTheNextForOneTurnAltogether(t *testing.T) {
+	t.Parallel()
+	for name, large := range map[string]bool{"small": false, "large": true} {
+		t.Run(name, func(t *testing.T) {
+			s := start(t, 1)
+			s.Do(200, s.Admin, "PUT", "manuscripts/book/content", "A draft.")
+			for range 40 {
+				dead := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
+				apitest.Must(0, dead.Until(s.Ctx, func(s replica.Status) bool { return s.Settled }))
+				dead.Reconnect()
+			}
+			ctx, cancel := context.WithTimeout(s.Ctx, 40*time.Second)
+			defer cancel()
+			if _, err := api.StartImport(ctx, s.Servers[0], s.Admin, "book", large); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+func TestAnImportThatQueuesBehindADeadOneKeepsItsPlace(t *testing.T) {
+	s := start(t, 1)
+	dead, alive := apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book")), apitest.Must(api.NewImport(s.Servers[0], s.Admin, "book"))
+	for _, i := range []api.Import{dead, alive} {
+		apitest.Must(0, i.Until(s.Ctx, func(s replica.Status) bool { return s.Settled }))
+	}
+	dead.Reconnect()
+	retire := func(i api.Import) bool {
+		return apitest.Must(s.Servers[0].Call(s.Ctx, "book", server.RetireAbsent, i.ID())).Done
+	}
+	s.Eventually("the dead one is retired", func() bool { return retire(dead) })
+	if retire(alive) {
+		t.Error("so is the one that is connected")
 	}
 }
 

@@ -38,6 +38,9 @@ const MayHaveSeenMarks Op = 12
 // there, since the manuscript still adopts states. An owner of release 1.0 does nothing, and always says so.
 const Farewell Op = 13
 
+// RetireAbsent is Retire unless the laptop is connected. An owner of release 1.0 does nothing.
+const RetireAbsent Op = 14
+
 // A Report is the owner's answer, once what was asked is saved.
 type Report struct {
 	Done      bool // false if there was nothing to do: it exists already, is not there, the laptop or backup holds no pin, or a recovery forbids cuts
@@ -182,9 +185,11 @@ func (m *manuscript) call(c call) {
 			m.cuts.notBefore = 0 // somebody is waiting, so a book that is merely slow does not rest first
 		}
 	case c.op == MayHaveSeenMarks:
-		c.done = !m.owner.LeftBeforeMarks(c.id) || slices.ContainsFunc(m.sessions, func(s *session) bool { return s.Laptop() == c.id })
+		c.done = !m.owner.LeftBeforeMarks(c.id) || m.isConnected(c.id)
 	case c.op == Retire:
 		c.done = m.owner.Retire(c.id)
+	case c.op == RetireAbsent:
+		c.done = !m.isConnected(c.id) && m.owner.Retire(c.id)
 	case c.op == Discard || c.op == Reset:
 		m.discardText(&c)
 	default:
@@ -192,6 +197,10 @@ func (m *manuscript) call(c call) {
 	}
 	m.calls = append(m.calls, c)
 	m.partition.commitSoon(m)
+}
+
+func (m *manuscript) isConnected(laptop uint64) bool {
+	return slices.ContainsFunc(m.sessions, func(s *session) bool { return s.Laptop() == laptop })
 }
 
 // takeCalls has the next commit answer the calls that wait for no cut. Their ledger is noted now, when that commit has all of it.
