@@ -539,3 +539,18 @@ func TestRestoringARowLeavesTheCellsOfTheOthers(t *testing.T) {
 		})
 	}
 }
+
+func TestASuggestionOfTheSameWordDoesNotStandForAnImports(t *testing.T) {
+	n := newVersionedNovel(t, "He was guilty.")
+	const path = "manuscripts/book/content?format=markdown"
+	file := strings.Replace(n.Do(200, n.Admin, "GET", path+"&with_version=true", ""), "was", "was not", 1)
+	n.saved(n.doc.Insert(len("He was "), "not "))
+	n.suggest("insertion", "not ", "true")
+	n.Do(412, n.Admin, "PUT", path, file) // or rejecting the suggestion would take the file's word away
+
+	n.drop("insertion", "not ")
+	n.Do(200, n.Admin, "PUT", path, file)
+	if got := n.Do(200, n.Admin, "GET", path, ""); got != "He was not guilty.\n" {
+		t.Errorf("got %q", got)
+	}
+}

@@ -178,6 +178,9 @@ func (f *Format) Render(d *document.Document) []byte {
 		if f != ProseMirror {
 			blocks.Conform(d.Tree)
 		}
+		if f.endsNotes {
+			document.SeparateNotes(d.Tree)
+		}
 		if f != Word { // which cannot hold a suggested change of style
 			blocks.ShowIDs(d.Tree)
 		}

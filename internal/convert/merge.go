@@ -48,6 +48,7 @@ func MergeListing(base, mine, current delta.Delta, lost *document.Losses, earlie
 	m := merger{base: []rune(base.Text()), ends: textdiff.EndsIn(base), lost: lost}
 	_, hidden := blocks.WithoutDropped(base)
 	m.hidden = hiddenChars(hidden, len(m.base))
+	current, rejected := withoutRejected(base, current)
 	my, their := textdiff.Diff(base, withOwnNotes(base, mine, current)), textdiff.Diff(base, current)
 	myChanges, theirChanges := changesIn(my.Patch, true), changesIn(their.Patch, false)
 	old := map[*change]bool{}
@@ -101,7 +102,31 @@ func MergeListing(base, mine, current delta.Delta, lost *document.Losses, earlie
 			steps = append(steps, c.Step)
 		}
 	}
-	return delta.Transform(their.Patch, textdiff.PatchOf(steps), true), nil
+	return delta.Transform(rejected, delta.Transform(their.Patch, textdiff.PatchOf(steps), true), false), nil
+}
+
+// withoutRejected returns the current text without what has been added since the base and is hidden by a verdict, and the
+// patch that puts that back. Nobody sees those words, so they are no change.
+func withoutRejected(base, current delta.Delta) (shown, restore delta.Delta) {
+	if !blocks.HasDropped(current) {
+		return current, nil
+	}
+	_, restore = blocks.WithoutDropped(current)
+	hidden := hiddenChars(restore, current.Len())
+	var takeOut delta.Builder
+	for _, op := range blocks.DiffTexts(base, current) {
+		n := op.Len() - op.Delete
+		for _, isHidden := range hidden[:n] {
+			if isHidden && op.Insert != "" {
+				takeOut.Delete(1)
+			} else {
+				takeOut.Retain(1, nil)
+			}
+		}
+		hidden = hidden[n:]
+	}
+	patch := takeOut.Delta()
+	return delta.Compose(current, patch), delta.Invert(patch, current)
 }
 
 // A change is one step of either side's patch to the base.
@@ -393,7 +418,7 @@ func (m merger) result(from, to int, changes []*change) delta.Delta {
 	return out.Insert(string(m.base[from:to]), nil).Delta()
 }
 
-// covers reports whether a has the text of b, with all of b's marks.
+// covers reports whether a has the text of b, with all of b's marks, and only suggests what b only suggests.
 func covers(a, b delta.Delta) bool {
 	if a.Text() != b.Text() {
 		return false
@@ -402,5 +427,15 @@ func covers(a, b delta.Delta) bool {
 	for _, op := range b {
 		marks.Retain(op.Len(), op.Attributes)
 	}
-	return delta.Compose(a, marks.Delta()).Equal(a)
+	return delta.Compose(a, marks.Delta()).Equal(a) && suggested(a) == suggested(b)
+}
+
+// suggested counts the characters of a text that rejecting suggestions would take away.
+func suggested(text delta.Delta) (n int) {
+	for _, op := range text {
+		if slices.ContainsFunc(op.Attributes, func(a delta.Attribute) bool { return a.Type == "insertion" || strings.HasSuffix(a.Type, ".insertion") }) {
+			n += op.Len()
+		}
+	}
+	return n
 }

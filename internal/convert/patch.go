@@ -25,7 +25,10 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 		return blocks.DiffTexts(withSafeAddresses(current, new(document.Losses)), file.Text), nil
 	}
 	current, restore := blocks.WithoutDropped(current)
-	c, err := f.compare(current, threads, file)
+	c, err := f.compare(current, threads, file, false)
+	if c.renumbered {
+		file.Lost.Add(labelsKept)
+	}
 	if err != nil || len(c.change.Patch) == 0 {
 		return nil, err
 	}
@@ -48,6 +51,8 @@ func (f *Format) Patch(current delta.Delta, threads []document.Thread, file *doc
 	}
 	return delta.Transform(restore, patch, false), nil
 }
+
+const labelsKept = "the file has renumbered footnotes, which keep their earlier labels"
 
 // withLevels makes a patch store level 1 on the headings that it makes or changes. Write leaves that out, but the schema
 // that the file is from may have another default.
@@ -93,7 +98,7 @@ func (f *Format) Check(patched delta.Delta, threads []document.Thread, file *doc
 	if f == Delta {
 		return
 	}
-	c, err := f.compare(patched, threads, file)
+	c, err := f.compare(patched, threads, file, true)
 	if err != nil {
 		return
 	}
@@ -111,9 +116,11 @@ type comparison struct {
 	repaired, exported delta.Delta
 	change             textdiff.Change
 	empties            bool // the file has no text
+	renumbered         bool // its labels do not say which footnote is which
 }
 
-func (f *Format) compare(current delta.Delta, threads []document.Thread, file *document.Document) (c comparison, err error) {
+// compare finds that. If the manuscript has been patched already, its footnotes may have kept other labels than the file has.
+func (f *Format) compare(current delta.Delta, threads []document.Thread, file *document.Document, patched bool) (c comparison, err error) {
 	if err := CheckSize(current); err != nil {
 		return c, err
 	}
@@ -138,6 +145,7 @@ func (f *Format) compare(current delta.Delta, threads []document.Thread, file *d
 		document.MatchNotes(export.Tree, tree)
 		document.MatchNotes(wantedTree, export.Tree)
 	}
+	c.renumbered = f.endsNotes && f != Word && document.Renumbered(wantedTree, export.Tree)
 	// A file with no anchors at all, such as one that another program has made, says nothing about comments.
 	if f != ProseMirror && len(document.CommentsIn(file.Text)) == 0 {
 		document.DropMarks(export.Tree, func(m blocks.Mark) bool { return m.Type == "comment" })
@@ -155,7 +163,9 @@ func (f *Format) compare(current delta.Delta, threads []document.Thread, file *d
 		return c, err
 	}
 	if wantedTree == nil {
-		wantedTree = readWanted()
+		if wantedTree = readWanted(); c.renumbered || f.endsNotes && patched {
+			document.MatchNotes(wantedTree, exportedTree)
+		}
 	}
 	_, wanted, err := f.writeLike(wantedTree, exportedTree)
 	c.change = textdiff.Diff(c.exported, wanted)

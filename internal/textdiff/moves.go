@@ -67,6 +67,25 @@ func (u unit) isHeading() bool {
 	return !u.isTable && u.blocks[0].Text[0].Attributes.Get("block", "") == `"heading"`
 }
 
+// note returns the id of the footnote that a unit is in, or "".
+func (u unit) note() string {
+	marks := u.blocks[0].Text[0].Attributes
+	_, rest, found := strings.Cut(pathOf(marks), "footnote:")
+	if !found {
+		return ""
+	}
+	container, _, _ := strings.Cut(rest, "/")
+	return marks.Get("in."+container+".id", "")
+}
+
+// textInNote tells one "Ibid." from another.
+func (u unit) textInNote() []string {
+	if id := u.note(); id != "" {
+		return []string{id + marker + u.text}
+	}
+	return nil
+}
+
 // isLike reports whether two units may be paired at all.
 func (u unit) isLike(v unit) bool {
 	return u.isTable == v.isTable && (u.isTable || u.blocks[0].isEnd() == v.blocks[0].isEnd())
@@ -139,20 +158,22 @@ func matchUnits(a, b []unit) []match {
 	return all
 }
 
-// pairByText pairs the units whose text occurs once on each side. Of the others it pairs those that share most of their
+// pairByText pairs the units whose text occurs once on each side, or in one footnote. Of the others it pairs those that share most of their
 // words, unless some of the rest have gone to another: that is a move of words.
 func pairByText(a, b []unit) (pairs []pair) {
 	textsA, textsB := textsOf(a), textsOf(b)
-	whole := func(text string) []string { return []string{text} }
-	inA, inB := soleHolders(textsA, whole), soleHolders(textsB, whole)
-	for text, i := range inA {
-		if j, ok := inB[text]; ok && text != "" && i != several && j != several && a[i].isLike(b[j]) {
-			pairs = append(pairs, pair{i, j})
-			textsA[i], textsB[j] = "", ""
+	wholeText := func(u unit) []string { return []string{u.text} }
+	for _, key := range []func(unit) []string{wholeText, unit.textInNote} {
+		inA, inB := soleHolders(a, key), soleHolders(b, key)
+		for k, i := range inA {
+			if j, ok := inB[k]; ok && i != several && j != several && textsA[i] != "" && a[i].isLike(b[j]) {
+				pairs = append(pairs, pair{i, j})
+				textsA[i], textsB[j] = "", ""
+			}
 		}
 	}
 
-	inA, inB = soleHolders(textsA, strings.Fields), soleHolders(textsB, strings.Fields)
+	inA, inB := soleHolders(textsA, strings.Fields), soleHolders(textsB, strings.Fields)
 	for i, text := range textsA {
 		votes, best := map[int]int{}, several
 		for word := range strings.FieldsSeq(text) {
@@ -185,7 +206,7 @@ func pairNeighbours(a, b []unit, known []pair) (pairs []pair, doubtful map[int]b
 				continue
 			}
 			for i, j := p.a+step, p.b+step; min(i, j) >= 0 && i < len(a) && j < len(b) && toB[i] < 0 && toA[j] < 0; i, j = i+step, j+step {
-				if !a[i].isLike(b[j]) || a[i].text != b[j].text && !(a[i].repeated && alike(a[i].text, b[j].text)) {
+				if !a[i].isLike(b[j]) || a[i].note() != b[j].note() || a[i].text != b[j].text && !(a[i].repeated && alike(a[i].text, b[j].text)) {
 					break
 				}
 				found[i] = j

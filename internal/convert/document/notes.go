@@ -2,8 +2,10 @@ package document
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/delta"
 )
 
 // In a manuscript a footnote may stand anywhere, but files keep them apart from the body.
@@ -157,38 +159,144 @@ func insertNotes(n *blocks.Node, depth int, pending []Note, following map[*block
 	return pending
 }
 
-// MatchNotes gives the footnotes of a tree the ids of those in an earlier one, for a format that does not keep ids.
-// Two match if they have the same text, or else if they follow two that match.
+// SeparateNotes gives each footnote that has an earlier one's id, as a pasted copy can, an id of its own. The second note
+// of an id goes with the second reference to it, and so on.
+func SeparateNotes(tree *blocks.Node) {
+	notes, references := map[string][]*blocks.Node{}, map[string][]*blocks.Node{}
+	for n := range tree.All() {
+		if id := n.Attrs.String("id"); n.Type == "footnote" && id != "" {
+			notes[id] = append(notes[id], n)
+		} else if n.Type == "footnoteReference" {
+			references[id] = append(references[id], n)
+		}
+	}
+	for id, same := range notes {
+		for i := 1; i < min(len(same), len(references[id])); i++ {
+			same[i].Set("id", NewID(id, "copy", i))
+			references[id][i].Set("id", NewID(id, "copy", i))
+		}
+	}
+}
+
+// MatchNotes gives the footnotes of a tree the ids of those in an earlier one, for a file whose ids do not say which they are.
 func MatchNotes(tree, earlier *blocks.Node) {
-	_, notes := SplitNotes(tree)
-	_, old := SplitNotes(earlier)
-	byText, oldIDs := map[string][]int{}, map[string]bool{}
-	for i, note := range old {
-		oldIDs[note.ID] = true
-		byText[note.PlainText()] = append(byText[note.PlainText()], i)
-	}
-	match, taken := map[int]int{}, map[int]bool{}
-	for i, note := range notes {
-		if same := byText[note.PlainText()]; len(same) > 0 {
-			match[i], taken[same[0]] = same[0], true
-			byText[note.PlainText()] = same[1:]
-		}
-	}
-	renamed, next := map[string]string{}, 0
-	for i, note := range notes {
-		if j, matched := match[i]; matched {
-			renamed[note.ID] = old[j].ID
-			next = j + 1
-		} else if next < len(old) && !taken[next] {
-			renamed[note.ID], taken[next] = old[next].ID, true
-			next++
-		} else if oldIDs[note.ID] {
-			renamed[note.ID] = NewID(note.ID, len(old))
-		}
-	}
+	renamed, _ := matchNotes(tree, earlier)
 	for n := range tree.All() {
 		if id := renamed[n.Attrs.String("id")]; id != "" && (n.Type == "footnote" || n.Type == "footnoteReference") {
 			n.Set("id", id)
 		}
 	}
+}
+
+// Renumbered reports whether an id has passed from one footnote of an earlier tree to another footnote.
+func Renumbered(tree, earlier *blocks.Node) bool {
+	renamed, oldIDs := matchNotes(tree, earlier)
+	for id, old := range renamed {
+		if id != old && oldIDs[old] && (oldIDs[id] || renamed[old] != "") {
+			return true
+		}
+	}
+	return false
+}
+
+// matchNotes returns the id that each footnote of a tree is to have. Two match if no other has their text, or else if their
+// references are in the same place: many may say "Ibid.".
+func matchNotes(tree, earlier *blocks.Node) (renamed map[string]string, oldIDs map[string]bool) {
+	body, notes := SplitNotes(tree)
+	oldBody, old := SplitNotes(earlier)
+	oldIDs = map[string]bool{}
+	for _, note := range old {
+		oldIDs[note.ID] = true
+	}
+	renamed, taken := map[string]string{}, map[string]bool{}
+	match := func(id, oldID string) { renamed[id], taken[oldID] = oldID, true }
+	// left forgets the notes that have been matched, and reports whether both trees have others.
+	left := func() bool {
+		notes = slices.DeleteFunc(notes, func(n Note) bool { return renamed[n.ID] != "" })
+		old = slices.DeleteFunc(old, func(n Note) bool { return taken[n.ID] })
+		return len(notes) > 0 && len(old) > 0
+	}
+	matchSole := func(key, oldKey func(Note) string) {
+		byKey, oldByKey := map[string][]string{}, map[string][]string{}
+		for _, note := range notes {
+			byKey[key(note)] = append(byKey[key(note)], note.ID)
+		}
+		for _, note := range old {
+			oldByKey[oldKey(note)] = append(oldByKey[oldKey(note)], note.ID)
+		}
+		for k, ids := range byKey {
+			if len(ids) == 1 && len(oldByKey[k]) == 1 {
+				match(ids[0], oldByKey[k][0])
+			}
+		}
+	}
+	matchSole(Note.PlainText, Note.PlainText)
+	if left() { // by the words before each, which may have moved
+		is, was := placesOf(body, notes), placesOf(oldBody, old)
+		matchSole(is.keyOf, was.keyOf)
+	}
+	if left() {
+		is, was := placesOf(body, notes), placesOf(oldBody, old)
+		from, to := 0, 0
+		for _, op := range append(blocks.DiffTexts(was.delta(), is.delta()), delta.Op{Retain: len(was.text)}) {
+			for i := range op.Retain {
+				if oldID, id := was.idAt[from+i], is.idAt[to+i]; oldID != "" && id != "" {
+					match(id, oldID)
+				}
+			}
+			from, to = from+op.Retain+op.Delete, to+op.Len()-op.Delete
+		}
+		left()
+		isReferredTo := func(p places) func(Note) bool { return func(n Note) bool { return p.endOf[n.ID] > 0 } }
+		loose, oldLoose := slices.DeleteFunc(slices.Clone(notes), isReferredTo(is)), slices.DeleteFunc(slices.Clone(old), isReferredTo(was))
+		for i := range min(len(loose), len(oldLoose)) {
+			match(loose[i].ID, oldLoose[i].ID)
+		}
+	}
+	left()
+	for _, note := range notes { // which are new, and must not pass for old ones
+		id := note.ID
+		for oldIDs[id] {
+			id = NewID(id, len(oldIDs))
+		}
+		renamed[note.ID] = id
+	}
+	return renamed, oldIDs
+}
+
+// The places of some footnotes are where a body's plain text first refers to each.
+type places struct {
+	text  []rune
+	idAt  map[int]string
+	endOf map[string]int // the position after each reference
+}
+
+func placesOf(body *blocks.Node, notes []Note) places {
+	p := places{idAt: map[int]string{}, endOf: map[string]int{}}
+	wanted := map[string]bool{}
+	for _, note := range notes {
+		wanted[note.ID] = true
+	}
+	for n := range body.All() {
+		if id := n.Attrs.String("id"); n.Type == "footnoteReference" && wanted[id] {
+			delete(wanted, id)
+			p.idAt[len(p.text)] = id
+			p.text = append(p.text, []rune(blocks.Placeholder)...)
+			p.endOf[id] = len(p.text)
+		} else if len(n.Content) > 0 && !n.IsContainer() {
+			p.text = append(p.text, '\n')
+		} else {
+			p.text = append(p.text, []rune(n.Text)...)
+		}
+	}
+	return p
+}
+
+func (p places) delta() delta.Delta { return delta.Delta{{Insert: string(p.text)}} }
+
+// keyOf returns a note's text, with the last words that its block has before the reference.
+func (p places) keyOf(n Note) string {
+	const enough = 30
+	before := string(p.text[max(p.endOf[n.ID]-enough, 0):p.endOf[n.ID]])
+	return before[strings.LastIndexByte(before, '\n')+1:] + "\n" + n.PlainText()
 }

@@ -225,6 +225,14 @@ func (d *Document) MatchThreads(known []Thread, manuscript *blocks.Node) {
 	match(byTime, first)
 	match(byTime, func(t ThreadState) []RemarkState { return t.Remarks[1:] }) // some programs make each reply a comment of its own
 	match(byPlace, first)                                                     // and some change the dates
+	for _, thread := range mine {                                             // a new one's id follows from its place in the file, which an older one may have had
+		if id := thread.ID; renamed[id] == "" {
+			for taken[id] {
+				id = NewID(id)
+			}
+			renamed[thread.ID], taken[id] = id, true
+		}
+	}
 	d.renameThreads(renamed)
 }
 

@@ -1,0 +1,138 @@
+package convert
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stetsync/stet/blocks"
+	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/convert/document"
+)
+
+// A claim is a sentence, which may have a footnote and may end its paragraph.
+type claim struct {
+	words, note string
+	last        bool
+}
+
+// textOfClaims numbers the footnotes in order.
+func textOfClaims(t *testing.T, claims []claim) delta.Delta {
+	var body, notes strings.Builder
+	n := 0
+	for _, c := range claims {
+		body.WriteString(c.words)
+		if c.note != "" {
+			n++
+			fmt.Fprintf(&body, "[^%d]", n)
+			fmt.Fprintf(&notes, "[^%d]: %s\n\n", n, c.note)
+		}
+		body.WriteString(map[bool]string{true: "\n\n", false: " "}[c.last])
+	}
+	return parse(t, Markdown, body.String()+"The end.\n\n"+notes.String())
+}
+
+// withNotesInPlace returns the words of a text, with each footnote's where its reference is.
+func withNotesInPlace(text delta.Delta) string {
+	body, notes := document.SplitNotes(blocks.Read(text))
+	var out strings.Builder
+	for n := range body.All() {
+		out.WriteString(n.Text)
+		for _, note := range notes {
+			if n.Type == "footnoteReference" && note.ID == n.Attrs.String("id") {
+				out.WriteString("(" + note.PlainText() + ")")
+			}
+		}
+	}
+	return fmt.Sprint(out.String(), len(notes))
+}
+
+func TestAChangeToOneOfManyEqualNotesStaysWithItsSentence(t *testing.T) {
+	outcomes := map[string]int{}
+	for seed := *firstSeed; seed < *firstSeed+uint64(documents()/2); seed++ {
+		r := rand.New(rand.NewPCG(seed, 5))
+		f := []*Format{Word, Markdown, HTML}[seed%3]
+		var claims []claim
+		for _, people := range strings.Fields("Celts Goths Huns Franks Danes Normans") {
+			claims = append(claims, claim{"The " + people + " came.", []string{"", "Ibid.", "Ibid.", "Gibbon on the " + people}[r.IntN(4)], r.IntN(2) == 0})
+		}
+		order := r.Perm(len(claims))
+		theirs, mine := order[0], order[1]
+		claims[theirs].note = "Ibid."
+		base := textOfClaims(t, claims)
+
+		// They type at the start of their note.
+		marked := slices.Clone(claims)
+		marked[theirs].note = "§"
+		before, _, _ := strings.Cut(textOfClaims(t, marked).Text(), "§")
+		typed := new(delta.Builder).Retain(len([]rune(before)), nil).Insert("See ", nil).Delta()
+		current := delta.Compose(base, typed)
+
+		claims[mine].note = map[bool]string{true: "Ibid.", false: ""}[claims[mine].note == ""]
+		if r.IntN(2) == 0 {
+			claims[order[r.IntN(3)]].words += " They left."
+		}
+		file := must(f.Parse(f.Render(&document.Document{Text: textOfClaims(t, claims)})))
+		patch := must(f.Patch(base, nil, file))
+		delete(file.Lost, labelsKept)
+		if f.Check(delta.Compose(base, patch), nil, file); len(file.Lost) > 0 {
+			t.Errorf("seed %d: %q", seed, file.Lost.Lines())
+		}
+		claims[theirs].note = "See Ibid."
+		results := map[string]delta.Delta{"offline": delta.Transform(typed, patch, true)}
+		if merged, err := Merge(base, delta.Compose(base, patch), current); err == nil {
+			results["merged"] = merged
+		}
+		for how, patch := range results {
+			outcomes[how]++
+			if got, want := withNotesInPlace(delta.Compose(current, patch)), withNotesInPlace(textOfClaims(t, claims)); got != want {
+				t.Errorf("seed %d, %s, %s:\nbase %s\ngot  %s\nwant %s", seed, f.Name, how, withNotesInPlace(base), got, want)
+			}
+		}
+	}
+	if t.Log(outcomes); outcomes["merged"] < outcomes["offline"]/2 {
+		t.Error("too few were merged")
+	}
+}
+
+func TestTwoNotesWithOneIDAreExportedWithTheirOwnReferences(t *testing.T) {
+	passage := func(people, page string) string {
+		return `{"insert":"\nThe ` + people + ` came."},{"insert":"\ufffc","attributes":{"atom":"footnoteReference","atom.id":"a"}},` +
+			`{"insert":"\n","attributes":{"in":"footnote:` + people + `","in.` + people + `.id":"a"}},{"insert":"Page ` + page + `"}`
+	}
+	text := func(page string) delta.Delta {
+		return doc("[" + passage("goths", "10") + "," + passage("huns", page) + `,{"insert":"\nThe end."}]`)
+	}
+	for _, f := range []*Format{Markdown, HTML, Word} {
+		export := &document.Document{Text: text("99")}
+		if got := withNotesInPlace(must(f.Parse(f.Render(export))).Text); got != "The goths came.(Page 10)The huns came.(Page 99)The end.2" || len(export.Lost) > 0 {
+			t.Errorf("%s: got %q, and %q", f.Name, got, export.Lost.Lines())
+		}
+		for _, page := range []string{"99", "100"} {
+			file := must(f.Parse(f.Render(&document.Document{Text: text(page)})))
+			if got := delta.Compose(text("99"), must(f.Patch(text("99"), nil, file))); !got.Equal(text(page)) {
+				t.Errorf("%s: importing it gives %v", f.Name, got)
+			}
+		}
+	}
+}
+
+func TestANewCommentWithoutADateIsNotTakenForAnEarlierOne(t *testing.T) {
+	var known []document.Thread
+	var current delta.Delta
+	const second = `<span data-comment="b">two</span>`
+	for i, html := range []string{`one and ` + second, `<span data-comment="a">one</span> and ` + second, `<span data-comment="a">one</span> and ` + second} {
+		export := &document.Document{Text: parse(t, HTML, html)}
+		for _, id := range []string{"a", "b"}[1-min(i, 1):] {
+			export.Threads = append(export.Threads, document.Thread{ID: id, Remarks: []document.Remark{{By: "Author", Text: "Source?"}}})
+		}
+		file := must(Word.Parse(Word.Render(export)))
+		must(0, MatchThreads(file, current, known))
+		current, known = delta.Compose(current, must(Word.Patch(current, known, file))), file.Threads
+		if got := document.CommentsIn(current); len(got) != len(export.Threads) {
+			t.Errorf("import %d leaves the comments %v", i+1, got)
+		}
+	}
+}

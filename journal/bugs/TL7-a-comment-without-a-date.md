@@ -1,0 +1,13 @@
+# TL7: a new comment without a date became part of an earlier one
+
+**Found by** a tester of the clients, on real processes.
+
+**How it showed.** An anonymised Word file with "Source?" was imported, and again with a second "Source?" before the first. There was one thread, in both places.
+
+**Cause.** A comment's id follows from its author, words, date and place among the file's comments. The new one had all of the old one's.
+
+**Fix.** A new thread gets another id if its own has gone to one of the file's other threads.
+
+**Test.** `TestANewCommentWithoutADateIsNotTakenForAnEarlierOne`, in convert.
+
+**Cost.** None.
