@@ -174,6 +174,9 @@ func (a *API) rewrite(ctx context.Context, r *request, u upload) (result Importe
 		if u.threads, err = a.readThreads(ctx, r); err != nil {
 			return result, err
 		}
+		if u.Earlier, err = a.earlierTraces(ctx, r.name, u.Version, rec.set); err != nil {
+			return result, err
+		}
 		if err := u.format.MatchThreads(u.Document, current, u.threads); err != nil {
 			return result, err
 		}
@@ -252,7 +255,7 @@ func (a *API) carryOut(ctx context.Context, v *virtualLaptop, u upload, p plan, 
 			return err
 		}
 		if noted && r.mayWriteThreads() {
-			if err := a.noteComments(ctx, v, rec); err != nil {
+			if err := a.noteComments(ctx, v, rec, u.Version, u.NewTraces(base)); err != nil {
 				return err
 			}
 		}

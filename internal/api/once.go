@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/stetsync/stet/delta"
+	"github.com/stetsync/stet/internal/convert/document"
 	"github.com/stetsync/stet/internal/manuscriptlog"
 	"github.com/stetsync/stet/internal/versions"
 )
@@ -29,11 +30,14 @@ import (
 // repeat. So a file's stamp is its version's digest and then, once a file with that stamp has been imported, ".1", ".2"
 // and so on. Release 1.0 kept no record, so any of its imports counts as one of each plain stamp that there was by then.
 
-// The facts that are noted. The first two are about a stamp. The others follow an import's key, and those of one attempt its
+// The facts that are noted. The first four are about a stamp. The others follow an import's key, and those of one attempt its
 // number too.
 const (
 	factUsed = "used"
 	factBody = "body" // the digest of what a file with that stamp stood for
+
+	factThreads = "threads" // the nth file with that stamp has changed the comments
+	factTraces  = "traces"  // of those changes
 
 	factSaved    = "saved"    // all of it
 	factComments = "comments" // they have been stored
@@ -230,12 +234,49 @@ func (a *API) noteAttempt(ctx context.Context, v *virtualLaptop, rec *importReco
 }
 
 // noteComments follows the storing of an import's comments. Its place is in their log.
-func (a *API) noteComments(ctx context.Context, v *virtualLaptop, rec *importRecord) error {
+func (a *API) noteComments(ctx context.Context, v *virtualLaptop, rec *importRecord, stamp string, traces []document.Trace) error {
 	threads, err := a.ledger(ctx, v.request.name+comments)
 	if err != nil {
 		return err
 	}
-	return a.note(ctx, v, rec, func(s *versions.Set) { s.NoteAt(threads.Place(), rec.key, factComments) })
+	var numbers []uint64
+	for _, trace := range traces {
+		numbers = append(numbers, trace.Key, trace.Value)
+	}
+	return a.note(ctx, v, rec, func(s *versions.Set) {
+		s.NoteAt(threads.Place(), rec.key, factComments)
+		if stamp == "" || len(numbers) == 0 {
+			return
+		}
+		n := 0
+		for s.Noted(stamp, n, factThreads) {
+			n++
+		}
+		s.NoteAt(threads.Place(), stamp, n, factThreads)
+		s.NoteNumbers(numbers, stamp, n, factTraces)
+	})
+}
+
+// earlierTraces returns what the files with a stamp have changed in the comments, unless a restore has lost that.
+func (a *API) earlierTraces(ctx context.Context, name, stamp string, set *versions.Set) (traces []document.Trace, _ error) {
+	if !set.Noted(stamp, 0, factThreads) {
+		return nil, nil
+	}
+	threads, err := a.ledger(ctx, name+comments)
+	if err != nil {
+		return nil, err
+	}
+	for n := 0; set.Noted(stamp, n, factThreads); n++ {
+		if made, err := a.holds(ctx, name+comments, threads, set, stamp, n, factThreads); err != nil {
+			return nil, err
+		} else if !made {
+			continue
+		}
+		for pair := set.Numbers(stamp, n, factTraces); len(pair) >= 2; pair = pair[2:] {
+			traces = append(traces, document.Trace{Key: pair[0], Value: pair[1]})
+		}
+	}
+	return traces, nil
 }
 
 func insertedBy(patch delta.Delta) string { return delta.Delta{{Insert: patch.Text()}}.Digest() }

@@ -163,6 +163,50 @@ func TestAFileThatAProgramEditsFurtherUndoesNoNewerWork(t *testing.T) {
 	}
 }
 
+// The editor's Import button cannot write a new base into the file.
+func TestAWordFileThatIsEditedFurtherUndoesNoNewerWorkOnComments(t *testing.T) {
+	s := start(t, 1)
+	s.Do(200, s.Admin, "PUT", content+"html", `At dawn the <span data-comment="c1">old man</span> slept by the sea.`)
+	addCommentLines(s, `{"thread":"c1","id":"a","at":1600000000000,"by":"Ann","text":"How old?"}`)
+	file := editWordPart(t, exportAs(s, "docx"), "commentsExtended", `done="0"`, `done="1"`)
+	file = commentInWord(t, file, "sea", "Carl", "Libellous")
+	s.Do(200, s.Admin, "PUT", content+"docx&with_version=true", file)
+	threads := bookThreads(s)
+	if len(threads) != 2 || !threads[0].Resolved {
+		t.Fatalf("the threads are %+v", threads)
+	}
+	changeOnLaptop(s, "book", func(m *client.Manuscript) { m.Mark(0, m.Len(), delta.Attribute{Type: "comment", Name: threads[1].ID}) })
+	changeOnLaptop(s, "book/comments", func(m *client.Manuscript) {
+		for line := range strings.Lines(m.Text()) {
+			if strings.Contains(line, "Libellous") {
+				m.Delete(strings.Index(m.Text(), line), len(line))
+			}
+		}
+	})
+	addCommentLines(s, `{"thread":"c1","id":"b","at":1600000100000,"by":"Ben"}`)
+
+	expect := func(file string, wantThreads int, wantCommented string) {
+		t.Helper()
+		lost := apitest.JSON[api.Imported](s.Do(200, s.Admin, "PUT", content+"docx&with_version=true", file)).Lost
+		threads, commented := bookThreads(s), textUnder(readBook(s), "comment", "")
+		if len(threads) != wantThreads || threads[0].Resolved || commented != wantCommented {
+			t.Fatalf("the threads are %+v, on %q", threads, commented)
+		}
+		if listed := strings.Join(lost, "\n"); !strings.Contains(listed, `comment on "sea"`) || !strings.Contains(listed, `comment on "old man"`) {
+			t.Errorf("it lists %q", lost)
+		}
+	}
+	file = editWordPart(t, file, "document", "slept", "dozed")
+	expect(file, 1, "old man")
+
+	// A new comment takes the deleted one's place in the file, and says the same in the same minute.
+	file = editWordPart(t, file, "document", `Start w:id="90"`, `Start w:id="91"`, `End w:id="90"`, `End w:id="91"`, `ence w:id="90"`, `ence w:id="91"`)
+	file = commentInWord(t, file, "dawn", "Carl", "Libellous")
+	file = editWordPart(t, file, "comments", `</w:comment><w:comment w:id="90"`, `</w:comment><w:comment w:id="92"`,
+		`</w:comment><w:comment w:id="90"`, `</w:comment><w:comment w:id="91"`, `w:id="92"`, `w:id="90"`)
+	expect(file, 2, "dawnold man")
+}
+
 // The ledger forgets old attempts, and then any of them may have saved its text. That says nothing of its comments.
 func TestCommentsArriveLongAfterAnAttemptHasFailed(t *testing.T) {
 	s := start(t, 1)

@@ -104,7 +104,8 @@ func (a *API) storeThreads(ctx context.Context, r *request, file *document.Docum
 		return err
 	}
 	text := v.Doc().Text()
-	lines := base.NewLines(document.ReadThreads(text), file.Threads, r.claims.Subject, time.Now())
+	known := document.ReadThreads(text)
+	lines := file.WithEarlier(base, known).NewLines(known, file.Threads, r.claims.Subject, time.Now())
 	if lines != "" && text != "" && text[len(text)-1] != '\n' {
 		lines = "\n" + lines
 	}

@@ -194,6 +194,7 @@ func MatchThreads(file *document.Document, current delta.Delta, threads []docume
 		return err
 	}
 	file.MatchThreads(threads, blocks.Read(current))
+	file.MatchEarlier(threads)
 	file.Text, err = blocks.Write(file.Tree)
 	return err
 }

@@ -35,6 +35,27 @@ func hashOfFact(fact []any) uint64 {
 	return binary.BigEndian.Uint64(sum[:]) | factBits
 }
 
+// NoteNumbers remembers numbers of 48 bits under a fact. They follow its hash and their count, and look like facts too.
+func (s *Set) NoteNumbers(numbers []uint64, fact ...any) {
+	s.handled = append(s.handled, hashOfFact(fact), factBits|uint64(len(numbers)))
+	for _, n := range numbers {
+		s.handled = append(s.handled, factBits|n)
+	}
+}
+
+// Numbers returns what NoteNumbers was given.
+func (s *Set) Numbers(fact ...any) (numbers []uint64) {
+	i := slices.Index(s.handled, hashOfFact(fact))
+	if i < 0 || i+1 == len(s.handled) {
+		return nil
+	}
+	count, rest := s.handled[i+1]&^factBits, s.handled[i+2:]
+	for _, n := range rest[:min(count, uint64(len(rest)))] {
+		numbers = append(numbers, n&^factBits)
+	}
+	return numbers
+}
+
 // Forget is the inverse of Note.
 func (s *Set) Forget(fact ...any) {
 	if i := slices.Index(s.handled, hashOfFact(fact)); i >= 0 {

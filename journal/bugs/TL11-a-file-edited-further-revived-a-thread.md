@@ -1,0 +1,18 @@
+# TL11: a Word file that was edited further revived a deleted thread
+
+**Found by** a tester of the clients, on real processes.
+
+**How it showed.** A Word file added one comment and resolved another, and was imported in the editor. A co-editor deleted the first thread and
+reopened the second. The file was changed elsewhere and imported again: the first was back, and the second resolved.
+
+**Cause.** The editor cannot write a new base into the file. [IM2](IM2-a-file-edited-further.md) remembered the text of earlier files with the same stamp,
+but not their comments, so all the file's changes to those were made again.
+
+**Fix.** An import notes hashes of what it has changed in the comments, under its stamp and with their place in the comments' log. A later file's base
+counts those as had, and the answer lists any that the manuscript has lost since. A deleted thread gets its old id back, even if other comments
+now come before it in the file, so its anchor is not made again either.
+
+**Test.** `TestAWordFileThatIsEditedFurtherUndoesNoNewerWorkOnComments`, in internal/api.
+
+**Cost.** 16 bytes for each reply or resolving, and 48 for each new thread, for good. A deleted comment that has no date, and whose words the file
+has changed too, counts as a new one: it looks just like the same remark made somewhere else, which must not be dropped.
