@@ -134,6 +134,7 @@ func newManuscript(v *verdict, name string, events map[string][]Event) *manuscri
 // oneHistory applies every rule to a log that never went back in time.
 func (m *manuscript) oneHistory() {
 	m.assemble()
+	m.findHiddenCuts()
 	m.play()
 	m.playUnlogged()
 	m.grants()
@@ -205,6 +206,28 @@ func (m *manuscript) assemble() {
 			}
 		}
 		put(s)
+	}
+}
+
+// findHiddenCuts fills in cuts of which nobody was sent an entry or a snapshot. The next grant shows how many there were. They can only
+// be in gaps since the last grant of the newest cut, and nobody can have written under them.
+func (m *manuscript) findHiddenCuts() {
+	var cuts uint64
+	var gaps []int
+	for i, e := range m.log {
+		switch {
+		case e.Text == "gap":
+			gaps = append(gaps, i)
+		case e.Entry.Kind == kindCut:
+			cuts++
+		case e.Entry.Kind == kindGrant && e.Entry.Rest[2] > cuts: // that is its cut + 1
+			for ; cuts < e.Entry.Rest[2]-1 && len(gaps) > 0; cuts++ {
+				m.log[gaps[len(gaps)-1]].Entry.Kind = kindCut
+				gaps = gaps[:len(gaps)-1]
+				m.tested["cuts known only by a later grant"]++
+			}
+			gaps = nil
+		}
 	}
 }
 

@@ -68,3 +68,26 @@ func TestASnapshotIsOfACutOnlyIfThatIsSealed(t *testing.T) {
 		}
 	}
 }
+
+func TestCutsThatNobodyWasSentAreInferredOnlyInAGap(t *testing.T) {
+	grant := func(index, cut uint64) Event {
+		return Event{N: index, Entry: &Entry{Kind: kindGrant, Rest: []uint64{0, 0, cut + 1, 0}}}
+	}
+	for _, c := range []struct {
+		what    string
+		entries []Event
+		cuts    int
+	}{
+		{"two in a gap", []Event{grant(1, 0), grant(5, 2)}, 2},
+		{"none in a gap", []Event{grant(1, 0), grant(5, 0)}, 0},
+		{"no gap", []Event{grant(1, 0), grant(2, 1)}, 0},
+		{"a gap that a grant has shown to have none", []Event{grant(3, 0), grant(4, 1)}, 0},
+	} {
+		m := newManuscript(&verdict{map[string][]string{}, map[string]int{}}, "one", map[string][]Event{"entry": c.entries})
+		m.assemble()
+		m.findHiddenCuts()
+		if m.play(); m.tested["cuts"] != c.cuts {
+			t.Errorf("%s: %d cuts, want %d", c.what, m.tested["cuts"], c.cuts)
+		}
+	}
+}
