@@ -10,3 +10,6 @@
 Where there are none, the run fails as before. The guess only builds the replay, so a wrong one fails a run and excuses no reading.
 
 **Test.** `TestCutsThatNobodyWasSentAreInferredOnlyInAGap`, in internal/lab/audit. That manuscript's record was judged again, without a new run, and has none of those violations.
+
+**Second reader.** Without a gap nothing changes. After one, a grant of too high a cut is now believed, for at most one cut in each unseen entry. The judge could not know
+how many cuts those held before either, and took it to be none. Every reading is still compared with the replay.
