@@ -340,3 +340,17 @@ func check(t *testing.T, errs ...error) {
 		t.Fatal(err)
 	}
 }
+
+func TestRetiringASubjectLeavesOneThatStartsAlike(t *testing.T) {
+	s := start(t, 1)
+	issuer := "https://login.example.org/" + strings.Repeat("tenant/", 10)
+	for _, person := range []string{"ann", "ben"} {
+		l := s.Laptop(client.Options{Name: person, Token: s.Token(issuer+person, grants{"*": auth.Write})})
+		s.Synced(l, "book")
+		l.SetOffline(true)
+	}
+	s.Do(200, s.Admin, "DELETE", "pins?subject="+issuer+"ann", "")
+	if got := pins(s, "book"); len(got) != 1 || !strings.HasSuffix(got[0].Name, "/ben") {
+		t.Errorf("after retiring Ann there are %+v", got)
+	}
+}

@@ -1,6 +1,8 @@
 package manuscriptlog
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -68,14 +70,17 @@ type countAtCut struct {
 }
 
 // MemberName returns "ann/desk" for a token's subject and a laptop's own name, or just "ann" if the laptop adds nothing.
-// The last slash always ends the subject, so no laptop can name itself into another. A long subject is cut short.
+// The last slash always ends the subject, so no laptop can name itself into another. A long subject is cut short, and
+// ends in a hash that tells it from others which start alike.
 func MemberName(subject, laptop string) string {
-	const longestSubject, cut = MaxName - 12, "…"
+	const longestSubject = MaxName - 12
 	if laptop == subject {
 		laptop = ""
 	}
 	if len(subject) > longestSubject {
-		subject = strings.ToValidUTF8(subject[:longestSubject-len(cut)], "") + cut
+		sum := sha256.Sum256([]byte(subject))
+		end := fmt.Sprintf("…%x", sum[:8])
+		subject = strings.ToValidUTF8(subject[:longestSubject-len(end)], "") + end
 	}
 	if laptop == "" && !strings.Contains(subject, "/") {
 		return subject
