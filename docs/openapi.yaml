@@ -394,6 +394,7 @@ paths:
       description: |
         This clears up after a hostile commenter. The text and the threads stay, and a version from just before keeps the
         comments. One request does only so much: repeat it until `left` is 0.
+        While the manuscript is in a recovery, laptops may still bring threads back, so it gets 409 without `all`.
       x-level: admin
       parameters:
         - { name: all, in: query, schema: { type: boolean }, description: Take off those that have a thread too. }

@@ -163,6 +163,9 @@ func (a *API) unwantedComments(ctx context.Context, r *request, doc *text.Doc) (
 		if !r.mayUseThreads(auth.Read) {
 			return nil, fail(http.StatusForbidden, "the token may not read %q, so it cannot tell which comments have a thread", r.name+comments)
 		}
+		if err := a.checkThreadsAreBack(ctx, r.name); err != nil {
+			return nil, err
+		}
 		threads, err := a.readThreads(ctx, r)
 		if err != nil {
 			return nil, err
@@ -172,4 +175,24 @@ func (a *API) unwantedComments(ctx context.Context, r *request, doc *text.Doc) (
 		}
 	}
 	return slices.DeleteFunc(doc.Marks(), func(m text.Marked) bool { return m.Type != "comment" || wanted[m.Name] }), nil
+}
+
+// checkThreadsAreBack fails during a recovery, when a comment may lack its thread only because some laptop is still away.
+func (a *API) checkThreadsAreBack(ctx context.Context, name string) error {
+	tally, err := a.newRecoveryTally(ctx)
+	if err != nil || !tally.total.Open {
+		return err
+	}
+	for _, name := range []string{name, name + comments} {
+		ledger, err := a.ledger(ctx, name)
+		if err != nil {
+			return err
+		}
+		tally.add(name, ledger)
+	}
+	if tally.total.Manuscripts == 0 {
+		return nil
+	}
+	return fail(http.StatusConflict, "%q is in a recovery, so laptops may still bring back the threads of its comments; "+
+		"wait, end that with `stet recovery NAME --end`, or take off every comment with --all (all=true in the API)", name)
 }
