@@ -54,6 +54,9 @@ type Entry struct {
 	Name string
 	Time time.Time // when it began
 	Kept bool      // no retention deletes it
+
+	named time.Time // the time in its name
+	date  string    // the file that corrects that, if any; see dateInfix
 }
 
 // Location returns where one of the backups is.
@@ -63,6 +66,10 @@ func (r *Repository) Location(e Entry) string { return r.location + e.Name }
 const timeLayout = "20060102T150405.000Z"
 
 var namePattern = regexp.MustCompile(`^stet-(\d{8}T\d{6}\.\d{3}Z)\.backup(\.age)?$`)
+
+// If a clock was once ahead, later backups cannot have their own times as names. Each then has an empty file beside it,
+// whose name is the backup's, dateInfix, and the time when it began.
+const dateInfix = ".at-"
 
 // List returns the backups, oldest first.
 func (r *Repository) List(ctx context.Context) (entries []Entry, err error) {
@@ -75,7 +82,12 @@ func (r *Repository) List(ctx context.Context) (entries []Entry, err error) {
 		if parts := namePattern.FindStringSubmatch(name); parts != nil {
 			if began, err := time.Parse(timeLayout, parts[1]); err == nil {
 				_, kept := slices.BinarySearch(names, name+keptSuffix)
-				entries = append(entries, Entry{name, began, kept})
+				entries = append(entries, Entry{Name: name, Time: began, Kept: kept, named: began})
+			}
+		} else if of, date, _ := strings.Cut(name, dateInfix); len(entries) > 0 && of == entries[len(entries)-1].Name {
+			if began, err := time.Parse(timeLayout, date); err == nil {
+				last := &entries[len(entries)-1]
+				last.Time, last.date = began, name
 			}
 		}
 	}
@@ -90,14 +102,22 @@ func (r *Repository) Add(ctx context.Context, encrypted bool, write func(io.Writ
 	}
 	// If the clock has been set back, the new backup must still sort last, or Prune would take it for an old one.
 	now := time.Now().UTC().Truncate(time.Millisecond)
-	if n := len(entries); n > 0 && !now.After(entries[n-1].Time) {
-		now = entries[n-1].Time.Add(time.Millisecond)
+	named := now
+	if n := len(entries); n > 0 && !now.After(entries[n-1].named) {
+		named = entries[n-1].named.Add(time.Millisecond)
 	}
-	name := "stet-" + now.Format(timeLayout) + ".backup"
+	name := "stet-" + named.Format(timeLayout) + ".backup"
 	if encrypted {
 		name += ".age"
 	}
-	return r.location + name, r.files.put(ctx, name, write)
+	if err := r.files.put(ctx, name, write); err != nil {
+		return r.location + name, err
+	}
+	if named.Sub(now) > time.Second {
+		// The backup is whole even if this fails. It then counts as of the day and week in its name.
+		r.files.put(ctx, name+dateInfix+now.Format(timeLayout), func(io.Writer) error { return nil })
+	}
+	return r.location + name, nil
 }
 
 // A Retention says which backups to keep. One that any rule keeps stays, and so does the newest. The zero value keeps all.
@@ -144,8 +164,11 @@ func (r *Repository) Prune(ctx context.Context, keep Retention) (deleted []strin
 		}
 		if failure := r.files.remove(ctx, entry.Name); failure != nil {
 			err = cmp.Or(err, failure)
-		} else {
-			deleted = append(deleted, entry.Name)
+			continue
+		}
+		deleted = append(deleted, entry.Name)
+		if entry.date != "" {
+			err = cmp.Or(err, r.files.remove(ctx, entry.date))
 		}
 	}
 	return deleted, err

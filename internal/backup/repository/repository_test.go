@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/johannesboyne/gofakes3"
@@ -155,4 +156,27 @@ func TestEncryption(t *testing.T) {
 	if bytes.Contains(b, []byte("swordfish")) {
 		t.Error("it is not encrypted")
 	}
+}
+
+func TestRetentionGoesOnAfterABackupThatIsDatedInTheFuture(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // which starts on Saturday, 1 January 2000
+		ctx, r := t.Context(), must(At(t.TempDir()))
+		r.files.put(ctx, "stet-29990101T000000.000Z.backup", writing("made by a clock that was wrong", nil))
+		for range 25 {
+			r.Add(ctx, false, writing("half", io.ErrUnexpectedEOF))
+			must(r.Add(ctx, false, writing(time.Now().UTC().Format("Jan 2"), nil)))
+			must(r.Prune(ctx, Retention{Last: 2, Weekly: 3}))
+			time.Sleep(24 * time.Hour)
+		}
+		var kept []string
+		for _, entry := range must(r.List(ctx)) {
+			kept = append(kept, string(must(os.ReadFile(r.Location(entry)))))
+		}
+		if want := []string{"Jan 16", "Jan 23", "Jan 24", "Jan 25"}; !slices.Equal(kept, want) {
+			t.Errorf("it keeps %q, want %q", kept, want)
+		}
+		if names := must(r.files.list(ctx)); len(names) > 2*len(kept) {
+			t.Errorf("it leaves %q", names)
+		}
+	})
 }
