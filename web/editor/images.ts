@@ -105,8 +105,9 @@ function moveCursorTo(view: EditorView, { clientX, clientY }: DragEvent) {
 async function storeEmbedded(manuscript: Manuscript, images: Element[]) {
   for (const img of images) {
     const address = img.getAttribute("src")!;
-    if (/^https?:/i.test(address)) {
-      manuscript.report("a picture on the web was kept only as its address; save it, and add the file");
+    const isRelative = !/^\s*[a-z][a-z\d+.-]*:/i.test(address);
+    if (isRelative || /^https?:/i.test(address)) {
+      manuscript.report("a picture from elsewhere was kept only as its address; save it, and add the file");
       continue;
     }
     const picture = decodeDataURL(address);

@@ -150,6 +150,24 @@ test("a pasted image is stored by its hash, and one on the web is reported", asy
   await shows(a, ".notice", /kept only as its address/);
 });
 
+test("cutting and pasting keeps line breaks at the ends of paragraphs, and images that are only addresses", async () => {
+  const [a] = await begin("cut and paste", "Start", ann);
+  const before = await a.evaluate(() => {
+    const [text, lineBreak] = [{ type: "text", text: "Verse" }, { type: "hardBreak" }];
+    const images = ["figures/1.png", "https://example.org/a.png"].map((src) => ({ type: "image", attrs: { src } }));
+    const paragraphs = [[text, lineBreak], [lineBreak], images, [text, lineBreak, lineBreak]];
+    editor.commands.setContent({ type: "doc", content: paragraphs.map((content) => ({ type: "paragraph", content })) });
+    const before = editor.getJSON();
+    editor.commands.selectAll();
+    const clipboardData = new DataTransfer();
+    for (const kind of ["cut", "paste"])
+      editor.view.dom.dispatchEvent(new ClipboardEvent(kind, { clipboardData, bubbles: true, cancelable: true }));
+    return before;
+  });
+  await shows(a, ".notice", /kept only as its address/);
+  await eventually(async () => assert.deepEqual(await a.evaluate(() => editor.getJSON()), before), 20_000);
+});
+
 test("an image that is added offline survives a reload, and reaches a co-editor later", async () => {
   const [a, b] = await begin("offline image", "Start", ann, ben);
   ann.network.online = false;

@@ -14,7 +14,7 @@ import { DecorationSet, type EditorView } from "prosemirror-view";
 import type { Manuscript } from "../manuscript.js";
 import { Binding, bindings, isRemote, key, paragraphEndsKey, type State } from "./binding.js";
 import { storedMarkName } from "./names.js";
-import { lostInPaste } from "./paste.js";
+import { keepingLineBreaks, lostInPaste } from "./paste.js";
 
 export { isRemote };
 export { colorOf } from "./cursors.js";
@@ -79,7 +79,7 @@ export function stetPlugin(manuscript: Manuscript): Plugin {
         const lost = lostInPaste(view.state.schema, html);
         if (lost.length > 0) manuscript.report(`what you pasted has lost: ${lost.join(", ")}`);
         bindings.get(view)?.notePaste("html");
-        return html;
+        return keepingLineBreaks(html);
       },
       transformPastedText(text, _plain, view) {
         bindings.get(view)?.notePaste("text");

@@ -63,6 +63,15 @@ export function lostInPaste(schema: Schema, html: string): string[] {
   return [...lost];
 }
 
+/**
+ * ProseMirror drops a line break that ends a pasted paragraph, since web pages use those as padding. In what an editor has
+ * copied they are content, so this puts an empty comment after each.
+ */
+export function keepingLineBreaks(html: string): string {
+  if (!html.includes(" data-pm-slice=")) return html;
+  return html.replace(/<(\w+)(?!\w)(?:"[^"]*"|[^"<>])*>/g, (tag, name) => (name === "br" ? `${tag}<!---->` : tag));
+}
+
 export const isPaste = (tr: Transaction): boolean => tr.getMeta("uiEvent") === "paste";
 
 export const isDrop = (tr: Transaction): boolean => tr.getMeta("uiEvent") === "drop";
