@@ -1,6 +1,7 @@
 package blocks
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sort"
 
@@ -10,6 +11,7 @@ import (
 
 // Diff returns a small patch after which a text reads as a tree. Lists and tables that both have stay the same
 // containers, so what co-editors add to them meanwhile stays in them. What the tree does not show stays as it is.
+// New containers get random ids, so that they stay apart from any that co-editors add beside them.
 func Diff(current delta.Delta, doc *Node) (delta.Delta, error) {
 	current, restore := WithoutDropped(current)
 	was := Read(current)
@@ -20,6 +22,7 @@ func Diff(current delta.Delta, doc *Node) (delta.Delta, error) {
 	if err := KeepIDs(doc, was); err != nil {
 		return nil, err
 	}
+	assignIDs(doc, rand.Uint64())
 	after, err := Write(doc)
 	if err != nil {
 		return nil, err

@@ -10,8 +10,8 @@ import (
 // idSpace holds the ids of five letters or digits.
 const idSpace = 36 * 36 * 36 * 36 * 36
 
-// An idMaker makes ids that look random, so that writers who work apart pick different ones. They follow from the
-// document's text, so that writing the same tree twice gives the same result.
+// An idMaker makes ids that look random. Unless it is given a state, they follow from the document's text, so that writing
+// the same tree twice gives the same result.
 type idMaker struct {
 	doc   *Node
 	state uint64
@@ -28,8 +28,9 @@ func (m *idMaker) next() string {
 }
 
 // assignIDs gives each container an id that differs from those of its neighbours and ancestors. It keeps what it can.
-func assignIDs(doc *Node) {
-	maker := &idMaker{doc: doc}
+// New ones follow from the seed, or from the text if that is 0.
+func assignIDs(doc *Node, seed uint64) {
+	maker := &idMaker{doc: doc, state: seed}
 	var assign func(parent *Node, ancestors []string)
 	assign = func(parent *Node, ancestors []string) {
 		before := ""

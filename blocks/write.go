@@ -56,7 +56,7 @@ func write(doc *Node) (*writer, error) {
 	if hasNullNode(doc) {
 		return w, errors.New("a node is null")
 	}
-	assignIDs(doc)
+	assignIDs(doc, 0)
 	for _, n := range doc.Content {
 		w.node(n, nesting{})
 	}
