@@ -307,3 +307,24 @@ These were only made to find a cause. Those in one row ran side by side. Seeds 3
 So at that load 1.0 misses the limit after killed stores too. The limit must hold the store's start and a laptop's longest pause, of 2.7 s.
 Whether this build is slower there than 1.0 is not known: at a load under 100 it took 3.4 to 4.0 s, and 1.0 was not run beside it.
 The stall of 6.7 s that was once seen in a storm of reconnections was not looked for, since the machine was never quiet.
+
+## The fifth audit
+
+Somebody who wrote none of the product repeated the check with new seeds, on 429b4c0 but for the last row. The machine's load was from 50 to 240, on 32 cores.
+Files were in memory, and no run was repeated with the same seed. It found TP2 (dead imports each cost the next a turn), and wrong guesses of the checker, TP1 and TP3.
+
+| run | seed | result |
+| --- | --: | --- |
+| the outside audit: `members`, `restore`, `restore-leavers`, `two-empty`, `trust-disk`, `two-old` | 41000 | passed, all six |
+| the outside audit: `retire` | 41000 | **failed:** no violation, but no place for 5 errors |
+| `make audit-calls` | 41001 | five runs passed. **Failed:** `faults` and `members`, with no violation but no place for 12 and 4 (an import took 4 s, as in AG1); `retire`, with recovered paragraphs in 28 readings, and no place for 3 |
+| `make audit-recovery` | 41002 | **failed:** TP1. The checker guessed a destroyed laptop's lost edits into entries that nobody was sent. Without that, the same record passes |
+| `make audit-restore` | 41003 | passed |
+| `make audit-operate` | 41004 | **failed:** TP3. In such entries it missed a second cut of one manuscript, and gave another 15 edits that had been pushed minutes before. Each, judged alone with that corrected, breaks no rule. The whole record was not judged with both corrections |
+| `make audit-browser`, `audit-members`, `audit`, `audit-publisher` | 41005 to 41008 | passed, all four |
+| tales: laptops' faults only; all faults; kills and hail; five stores and long faults; changes of nodes | 41100 to 41102, 41104, 41105 | no violation in about 64,000 calls. In 41102 imports stalled for three minutes after the last fault: TP2 |
+| tales, rolling twice from 1.0 and back | 41103 | **failed,** 65 times. All that were traced are answers of 1.0's servers, or documented refusals of files that 1.0 may have imported. Laptops, pins, lists and webhooks held |
+| `make audit-calls CALLS='faults members'`, on 1fe6bf9 | 41009 | passed, both |
+
+**Tales** is a checker that is not in the project, and has no planted errors. It repeats each unclear call, and judges imports in all five formats, Word comments, renamed, compared and partly restored versions,
+revoked subjects and their links, pins, pages of lists, and a backend that follows webhooks. Its laptops use `Watch`, `Undo` and `EditTree`, with tokens that last 12 s.
