@@ -11,3 +11,5 @@
 **Test.** "typing goes on at the cursor when a change was held back for an input method", in web/test/editor-faults.test.ts.
 
 **Cost.** Such a change can wait until the writer pauses for a tenth of a second.
+
+**Attacked.** In 32 random sessions in Chromium, half of them suggesting, a writer composed, typed, erased and split while a co-editor typed and formatted around her. All were saved as typed. Before this fix and TL3's, 13 of 16 went wrong.

@@ -11,3 +11,5 @@
 **Test.** "an input method leaves no unfinished letters when a co-editor types further on in the paragraph", in web/test/editor-faults.test.ts.
 
 **Cost.** Such typing shows only when the composition ends.
+
+**Attacked.** In Chromium, a second editor typed, selected, split, indented, replaced and added rows and footnotes during a composition in a paragraph, a list, a table and a note. None of 55 cases left letters. The compositions were driven by the debugging protocol, not by a real input method.

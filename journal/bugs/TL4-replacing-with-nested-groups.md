@@ -11,3 +11,5 @@
 **Test.** "replacing by a pattern gives what JavaScript gives, however its groups lie", in web/test/editing.test.ts.
 
 **Cost.** None.
+
+**Attacked.** 45 random patterns and templates went through *Replace all* in Chromium, in marked text, a list, a quote and code, some as suggestions that were then accepted or rejected. All came out as JavaScript's `replace` has it, or unchanged when rejected. Before the fix, 4 did not.

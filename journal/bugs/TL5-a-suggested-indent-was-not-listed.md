@@ -9,3 +9,5 @@
 **Fix.** It is now.
 
 **Test.** "a suggestion that only indents is listed at once", in web/test/review.test.ts.
+
+**Attacked.** After each of 13 sequences of keys in lists, a quote, code and a table, with undo and redo, both open panels counted what a reloaded page did. Nothing was found.
