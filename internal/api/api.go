@@ -146,6 +146,9 @@ type request struct {
 	place  *place // while it converts
 	brings string // the digest of the text that an import or a restore is to put in the manuscript
 
+	erasures  int   // of all its versions, before the request read the manuscript; see countErasures
+	uncounted error // why that is not known
+
 	tooHeavy        error // why the manuscript's text must not be loaded; see place.enlarge
 	threadsTooHeavy error // and why its comments must not
 

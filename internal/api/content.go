@@ -112,7 +112,8 @@ func (a *API) stampFor(r *request, digest string) string {
 }
 
 // keepBase keeps a reading as a version, so that a file which names it can be merged when it comes back. Only a writer
-// can make the service store anything. It fails unless the versions are damaged, which must keep nobody from the text.
+// can make the service store anything. It fails unless the versions are damaged, which must keep nobody from the text, or
+// have just been erased.
 func (a *API) keepBase(ctx context.Context, r *request, reading delta.Delta, from versions.Source, file *document.Document) error {
 	if r.claims.Level(r.name) < auth.Write {
 		return nil

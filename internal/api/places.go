@@ -115,6 +115,9 @@ func (a *API) convert(ctx context.Context, r *request, n needs, f func() error) 
 		return err
 	}
 	r.place = p
+	if n.versions {
+		a.countErasures(ctx, r)
+	}
 	return f()
 }
 

@@ -554,3 +554,61 @@ func TestASuggestionOfTheSameWordDoesNotStandForAnImports(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+// An overtakenStore calls a function, once it has been given one, before the next write to any manuscript's versions.
+type overtakenStore struct {
+	store.Store
+	first atomic.Pointer[func()]
+}
+
+func (s *overtakenStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	if log.Kind == store.Version {
+		if first := s.first.Swap(nil); first != nil {
+			(*first)()
+		}
+	}
+	return s.Store.Append(ctx, log, after, data)
+}
+
+func TestAReadingFromBeforeAnErasureIsNotStoredAfterIt(t *testing.T) {
+	const secret, rest = "The informant is Quill. ", "The minister spoke at length, and nobody listened."
+	for name, c := range map[string]struct {
+		method, path, body string
+		status, versions   int
+		reads              string
+	}{
+		"a named version": {"POST", "/versions", `{"name":"Draft"}`, 201, 1, rest},
+		"an export":       {"GET", "/content?with_version=true", "", 200, 0, rest},
+		"an import":       {"PUT", "/content?force=true&with_version=true", secret + rest + " Amen.", 200, 0, rest + " Amen."},
+		"a restore":       {"POST", "/versions/1/restore", "{}", 200, 0, rest + " Hush."},
+		"uncommenting":    {"POST", "/uncomment", "", 200, 0, rest},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			st := &overtakenStore{Store: new(store.Memory)}
+			s := apitest.New(t, 1).Start(server.Config{Store: st, Partitions: 1, KeepVersions: time.Hour, CutMin: 1 << 30})
+			n := &versionedNovel{s, t, s.Synced(s.Laptop(client.Options{}), "book")}
+			n.saved(n.doc.Insert(0, "\n"+secret+rest+" Hush."))
+			s.Do(201, s.Admin, "POST", "manuscripts/book/versions", `{"name":"First"}`)
+			n.remove(" Hush.")
+			n.saved(n.doc.Mark(n.doc.Len()-5, 4, delta.Attribute{Type: "comment", Name: "c1", Value: "true"}))
+
+			overtake := func() {
+				n.remove(secret)
+				s.Do(204, s.Admin, "DELETE", "manuscripts/book/versions", "")
+			}
+			st.first.Store(&overtake)
+			s.Do(c.status, s.Admin, c.method, "manuscripts/book"+c.path, c.body)
+			if got := readBook(s).Text(); got != "\n"+c.reads {
+				t.Errorf("it reads %q", got)
+			}
+			if secrets, all := n.versionsWith("Quill"), n.versionsWith("minister"); len(secrets) > 0 || len(all) != c.versions {
+				t.Errorf("of the versions %v, %v have the erased text", all, secrets)
+			}
+			s.Do(200, s.Admin, "PUT", "manuscripts/book/content?force=true", rest+" Later.")
+			if len(n.versionsWith("minister")) != c.versions+1 {
+				t.Error("a later import has kept no version")
+			}
+		})
+	}
+}

@@ -93,6 +93,8 @@ func (a *API) now() time.Time { return unix(uint64(a.server.Date().Unix())) }
 func (a *API) keepVersion(ctx context.Context, r *request, reason versions.Reason, reading delta.Delta, from versions.Source) (kept versions.Version, err error) {
 	if a.keepVersions == 0 || len(reading) == 0 {
 		return kept, nil
+	} else if r.uncounted != nil {
+		return kept, r.uncounted
 	}
 	if reason != versions.Export { // which is too frequent to be worth a search
 		if _, err := a.catchUp(ctx, r.name); err != nil {
@@ -105,6 +107,9 @@ func (a *API) keepVersion(ctx context.Context, r *request, reason versions.Reaso
 		kept, err = s.AddFrom(from, v, reading)
 		return err
 	})
+	if errors.Is(err, versions.ErrErasedMeanwhile) && reason != versions.Export { // for those, keepBase tells the user
+		return kept, nil // it has gone with the others, as if it had been stored a moment sooner
+	}
 	return kept, err
 }
 
@@ -132,9 +137,17 @@ func (a *API) hasEffectOf(ctx context.Context, name string, l *manuscriptlog.Led
 	return a.server.Versions(name).HasEffectOf(ctx, l, at, a.now())
 }
 
+// countErasures comes before a request reads a text that it may keep as a version. A failure stops only the keeping.
+func (a *API) countErasures(ctx context.Context, r *request) {
+	set, err := a.server.Versions(r.name).Load(ctx)
+	if r.uncounted = err; err == nil {
+		r.erasures = set.Erasures()
+	}
+}
+
 // source describes what a request has read of a manuscript with the given ledger.
 func (r *request) source(l *manuscriptlog.Ledger) versions.Source {
-	return versions.Source{Ledger: l}
+	return versions.Source{Ledger: l, Erasures: r.erasures}
 }
 
 // A history is a manuscript and its versions, as one request found them.
@@ -297,9 +310,9 @@ func (a *API) saveVersion(r *request) error {
 	if err != nil {
 		return err
 	}
-	return a.convert(r.ctx, r, needs{versions: true}, func() error {
+	save := func() error {
 		h, err := a.history(r)
-		if err != nil {
+		if err = cmp.Or(err, r.uncounted); err != nil {
 			return err
 		}
 		reading, err := h.reading(a.converter(r.Context(), r, nil), Present, toCompare)
@@ -310,7 +323,12 @@ func (a *API) saveVersion(r *request) error {
 		return a.changeVersions(r, h, http.StatusCreated, func(s *versions.Set) (versions.Version, error) {
 			return s.AddFrom(r.source(h.stored.Ledger), v, reading.Pack())
 		})
-	})
+	}
+	for {
+		if err := a.convert(r.ctx, r, needs{versions: true}, save); !errors.Is(err, versions.ErrErasedMeanwhile) {
+			return err
+		}
+	}
 }
 
 func (a *API) nameVersion(r *request) error {

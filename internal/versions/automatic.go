@@ -53,15 +53,13 @@ type keeper struct {
 	timeout  func() (context.Context, context.CancelFunc)
 }
 
-var errErasedMeanwhile = errors.New("versions have been erased since the search")
-
 func (k keeper) keep() error {
 	err := k.step(func(ctx context.Context) error { return k.log.keepBasesIn(ctx, k.archive, k.now, k.lifetime) })
 	if err != nil {
 		return err
 	}
 	for {
-		if err := k.keepMoments(); !errors.Is(err, errErasedMeanwhile) {
+		if err := k.keepMoments(); !errors.Is(err, ErrErasedMeanwhile) {
 			return err
 		}
 	}
@@ -93,7 +91,7 @@ func (k keeper) keepMoments() error {
 		var spent work
 		err := k.update(func(s *Set) error {
 			if erasures, err := s.erasuresIn(k.archive); err != nil || !maps.Equal(erasures, found.erasures) {
-				return cmp.Or(err, errErasedMeanwhile)
+				return cmp.Or(err, ErrErasedMeanwhile)
 			}
 			s.recent, recent = recent, knownReading{} // it may take hundreds of megabytes, so only the latest is held
 			for made = 0; made < min(len(due), maxMoments) && s.work < workOfAWrite; made++ {
@@ -218,9 +216,9 @@ func (s *Set) addMoment(replay *replayer, m moment, v Version) error {
 // A search is what an archive's entries hold.
 type search struct {
 	moments    []moment
-	open       []openRun       // at its cuts and erasures, and not yet large
-	crossesCut bool            // some run is open at one of those, or may go on from one that was
-	erasures   map[uint64]bool // the indexes at which versions were erased
+	open       []openRun          // at its cuts and erasures, and not yet large
+	crossesCut bool               // some run is open at one of those, or may go on from one that was
+	erasures   map[uint64]erasure // by the index of the entry that each follows
 
 	known *Set
 	start *startLength
@@ -243,8 +241,9 @@ func searchArchive(a manuscriptlog.Archive, known *Set) (s *search, err error) {
 		s.start = &startLength{cut: ledger.Newest().Cut}
 	}
 	f := newFinder(0, ledger.Members)
+	var moments, runs int // that were found up to the last adoption; the entries that it logs again do not precede those
 	err = eachEntry(a, a.Base, func(index uint64, e *manuscriptlog.Entry) error {
-		if s.erasures[index-1] {
+		if s.erasures[index-1] != 0 {
 			s.endWindow(f, ledger)
 			f = newFinder(f.growth, ledger.Members)
 		}
@@ -277,9 +276,17 @@ func searchArchive(a manuscriptlog.Archive, known *Set) (s *search, err error) {
 			}
 			s.runs = append(s.runs, f.runs...)
 			f = newFinder(growth, nil)
+			moments, runs = len(s.moments), len(s.runs)
 		case manuscriptlog.Erase:
 			s.moments, s.runs, f = nil, nil, newFinder(0, nil)
 			s.start = &startLength{exact: true}
+			moments, runs = 0, 0
+		}
+		if s.erasures[index] == ofAll {
+			s.moments = s.moments[:moments]
+			for _, r := range slices.Concat(s.runs[runs:], f.runs) {
+				r.erased = true
+			}
 		}
 		return nil
 	})
@@ -313,9 +320,9 @@ func (s *search) judgeRuns(a manuscriptlog.Archive) error {
 				return err
 			}
 		}
-		if r.large(s.start.length) {
+		if large := r.large(s.start.length); large && !r.erased {
 			s.moments = append(s.moments, moment{stampID(r.stamp), r.state, Deletion, r.member, r.carried + r.deleted})
-		} else if isOpen {
+		} else if !large && isOpen {
 			s.crossesCut = true
 			s.open = append(s.open, openRun{last, r.carried + r.deleted})
 		}

@@ -70,6 +70,7 @@ type run struct {
 	follows text.Stamp // its writer's last edit before the window, if the run may go on from one that was open then
 	carried int        // what that one had deleted
 	lacks   restyling  // that its point is before
+	erased  bool       // all versions have been since, so it gets none; it still counts towards the next
 
 	keys         int // that the writer has typed since its last deletion
 	otherInserts int // how many inserts others had made when it began

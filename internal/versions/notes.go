@@ -2,6 +2,8 @@ package versions
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"math"
 	"slices"
 
@@ -16,6 +18,7 @@ const (
 	openRunNote
 	branchNote  // only among the bases
 	discardNote // see NoteDiscard; it is never forgotten
+	erasedEditNote
 )
 
 // An openRun is one that its writer may go on with after a cut, or an erasure of versions.
@@ -76,8 +79,21 @@ func (s *Set) openRunAt(last text.Stamp) int {
 
 func erasureID(at manuscriptlog.Position) uint64 { return momentID(erasureNote, at.Index, at.Term) }
 
-// erasuresIn returns the indexes at which an archive's log stood when versions were erased.
-func (s *Set) erasuresIn(a manuscriptlog.Archive) (map[uint64]bool, error) {
+// erasedEditID stands for the last edit of an entry, which stays the same if an adoption logs the entry again.
+func erasedEditID(e *manuscriptlog.Entry) uint64 {
+	return momentID(erasedEditNote, stampID(e.Edits[len(e.Edits)-1].LastStamp()))
+}
+
+// An erasure is what has happened to the versions after some entry was saved.
+type erasure int
+
+const (
+	ofSome erasure = iota + 1 // runs of deletions end there
+	ofAll                     // and no version is read from before it
+)
+
+// erasuresIn returns the erasures that follow an archive's entries, by their indexes.
+func (s *Set) erasuresIn(a manuscriptlog.Archive) (map[uint64]erasure, error) {
 	if len(s.handled) == 0 {
 		return nil, nil
 	}
@@ -85,14 +101,14 @@ func (s *Set) erasuresIn(a manuscriptlog.Archive) (map[uint64]bool, error) {
 	if err != nil {
 		return nil, err
 	}
-	noted, erasures := map[uint64]bool{}, map[uint64]bool{}
+	noted, erasures := map[uint64]bool{}, map[uint64]erasure{}
 	for _, id := range s.handled {
 		noted[id] = true
 	}
 	at := ledger.Position()
 	check := func() {
 		if noted[erasureID(at)] {
-			erasures[at.Index] = true
+			erasures[at.Index] = ofSome
 		}
 	}
 	check()
@@ -101,6 +117,9 @@ func (s *Set) erasuresIn(a manuscriptlog.Archive) (map[uint64]bool, error) {
 			at.Term = e.Number
 		}
 		check()
+		if len(e.Edits) > 0 && noted[erasedEditID(e)] {
+			erasures[index] = ofAll
+		}
 		return nil
 	})
 	return erasures, err
@@ -116,8 +135,21 @@ func (s *Set) markHandled(id uint64) {
 	}
 }
 
+// ErrErasedMeanwhile means that a version was not added, since it may have been read before an erasure.
+var ErrErasedMeanwhile = errors.New("versions have been erased since the text was read")
+
+const factErasure = "erasure" // of a count
+
+// Erasures returns how often all the versions have been erased.
+func (s *Set) Erasures() (n int) {
+	for s.Noted(factErasure, n+1) {
+		n++
+	}
+	return n
+}
+
 // EraseAll erases every version, given the manuscript as it is stored and where its log ends. No later version is read from
-// before that place.
+// a text that lacks any of those edits. It notes each writer's last, for searches, and counts itself, for readings under way.
 func (l Log) EraseAll(ctx context.Context, a manuscriptlog.Archive, end manuscriptlog.Position) error {
 	if err := l.eraseBases(ctx, a); err != nil {
 		return err
@@ -127,10 +159,24 @@ func (l Log) EraseAll(ctx context.Context, a manuscriptlog.Archive, end manuscri
 		if err != nil {
 			return err
 		}
-		for _, m := range found.moments {
+		last := map[uint64]uint64{} // by replica
+		err = eachEntry(a, a.Base, func(_ uint64, e *manuscriptlog.Entry) error {
+			if len(e.Edits) > 0 {
+				last[e.Replica] = erasedEditID(e)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		for _, id := range slices.Sorted(maps.Values(last)) {
+			s.markHandled(id)
+		}
+		for _, m := range found.moments { // release 1.0 heeds only these
 			s.markHandled(m.id)
 		}
 		s.NoteErasure(end)
+		s.Note(factErasure, s.Erasures()+1)
 		return nil
 	})
 }

@@ -69,13 +69,17 @@ func (s *Set) Since(v Version) manuscriptlog.Place { return s.PlaceOf(factVersio
 
 // A Source says where a reading comes from.
 type Source struct {
-	Ledger *manuscriptlog.Ledger // the manuscript's, from when it was read
+	Ledger   *manuscriptlog.Ledger // the manuscript's, from when it was read
+	Erasures int                   // Set.Erasures, from before that
 	// Planned means that it is an import's body, whose changes are still to be made. Call Reached when they are saved.
 	Planned bool
 }
 
-// AddFrom is Add for a reading of the manuscript.
+// AddFrom is Add for a reading of the manuscript. It fails with ErrErasedMeanwhile if that may have text which has been erased.
 func (s *Set) AddFrom(from Source, v Version, reading delta.Delta) (Version, error) {
+	if from.Erasures != s.Erasures() {
+		return Version{}, ErrErasedMeanwhile
+	}
 	v, err := s.addFrom(from, v, reading)
 	if err != nil {
 		return v, err
