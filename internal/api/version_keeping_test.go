@@ -612,3 +612,12 @@ func TestAReadingFromBeforeAnErasureIsNotStoredAfterIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAnExpiredVersionIsErasedAsSoonAsDeletedTextIs(t *testing.T) {
+	t.Parallel()
+	st := new(store.Memory)
+	s := apitest.New(t, 1).Start(server.Config{Store: st, Partitions: 1, KeepVersions: time.Second, EraseWithin: 2 * time.Second})
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", secret)
+	s.Do(200, s.Admin, "PUT", "manuscripts/book/content?force=true", "Nothing.") // which keeps a version
+	s.Eventually("the text has left the store", func() bool { return !held(s.Ctx, st, secret) })
+}

@@ -192,7 +192,7 @@ func New(env Env, cfg Config) *Server {
 		s.tickRoutes()
 		s.accounts.Tick()
 	})
-	s.sweepVersionsAfter(firstSweep)
+	s.startSweeping()
 	return s
 }
 

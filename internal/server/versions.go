@@ -37,27 +37,47 @@ func (s *Server) Versions(name string) versions.Log {
 	})
 }
 
-// When expired versions are looked for: soon after a start, in case the server never stays up for long, and then hourly.
+// When leftover versions and unused images are looked for: soon after a start, in case the server never stays up for long, and
+// then hourly.
 const (
 	firstSweep    = 5 * time.Minute
 	sweepInterval = time.Hour
 )
 
-func (s *Server) sweepVersionsAfter(wait time.Duration) {
+func (s *Server) startSweeping() {
+	// An expired version may be missed once, if its partition changes hands. The store's own sweep takes another quarter.
+	often := min(s.cfg.EraseWithin/4, sweepInterval)
+	s.sweepAfter(often, often, func() { s.sweepEach(s.sweepExpired) })
+	s.sweepAfter(firstSweep, sweepInterval, func() {
+		s.sweepEach(s.sweepLeftovers)
+		s.sweepSomeImages()
+	})
+}
+
+func (s *Server) sweepAfter(wait, interval time.Duration, sweep func()) {
 	s.env.After(wait, func() {
 		if s.stopped.Load() {
 			return
 		}
 		s.env.Go(func() {
-			s.SweepVersions()
-			s.sweepSomeImages()
-			s.sweepVersionsAfter(sweepInterval)
+			sweep()
+			s.sweepAfter(interval, interval, sweep)
 		})
 	})
 }
 
-// SweepVersions erases the expired versions of the manuscripts that this server owns, though nobody may have them open.
+// SweepVersions erases the expired and leftover versions now.
 func (s *Server) SweepVersions() {
+	s.sweepEach(s.sweepExpired)
+	s.sweepEach(s.sweepLeftovers)
+}
+
+func (s *Server) sweepExpired(ctx context.Context, name string) error {
+	return s.Versions(name).Sweep(ctx, s.surelyNow())
+}
+
+// sweepEach sweeps each log of versions of the manuscripts that this server owns, though nobody may have them open.
+func (s *Server) sweepEach(sweep func(ctx context.Context, name string) error) {
 	owned := s.basicState().Epochs
 	if len(owned) == 0 {
 		return
@@ -80,8 +100,7 @@ func (s *Server) SweepVersions() {
 		if _, mine := owned[PartitionOf(name, s.cfg.Partitions)]; !mine || s.stopped.Load() {
 			continue
 		}
-		try(name, func(ctx context.Context) error { return s.Versions(name).Sweep(ctx, s.surelyNow()) })
-		try(name, func(ctx context.Context) error { return s.sweepLeftovers(ctx, name) })
+		try(name, func(ctx context.Context) error { return sweep(ctx, name) })
 	}
 }
 
