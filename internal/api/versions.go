@@ -534,6 +534,10 @@ func (a *API) eraseVersions(r *request) error {
 		if protocol.CheckName(name) != nil {
 			continue
 		}
+		// The erasure notes the manuscript's branch, which must tell it from any log that has been lost.
+		if _, err := a.server.Call(r.ctx, name, server.LogRestore, 0); err != nil {
+			return err
+		}
 		c, err := a.server.Read(r.ctx, name)
 		switch {
 		case err != nil:
@@ -542,7 +546,7 @@ func (a *API) eraseVersions(r *request) error {
 			// The first step works even if the manuscript's log cannot be searched.
 			log := a.server.VersionsOf(name, c.Ledger)
 			if err = log.Clear(r.ctx); err == nil {
-				err = log.EraseAll(r.ctx, c.Archive, c.Ledger.Position())
+				err = log.EraseAll(r.ctx, c.Archive, c.Ledger.Place())
 			}
 		case name == r.name:
 			err = r.missing()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stetsync/stet/internal/api"
 	"github.com/stetsync/stet/internal/api/apitest"
 	"github.com/stetsync/stet/internal/auth"
 	"github.com/stetsync/stet/internal/backup"
@@ -137,4 +138,30 @@ func TestAnErasureSparesTheBasesOfALaterRestore(t *testing.T) {
 	p.add(p.person("cyd", auth.Write), " More.")
 	p.cut(1)
 	p.Eventually("the base is stored", func() bool { return p.storedBases() == 1 })
+}
+
+// The libel was written and deleted after the backup. Nobody has opened the book when the operator repeats the erasure.
+func TestAnErasureJustAfterARestoreCoversTheLostLog(t *testing.T) {
+	libel := strings.Repeat("\nA libel.", 300)
+	p := startPress(t)
+	ann, ben := p.person("ann", auth.Write), p.person("ben", auth.Write)
+	p.add(ben, "\nA harmless book.")
+	monday := p.backUp()
+	p.add(ben, libel)
+	ben.SetOffline(true)
+	p.Eventually("Ann has it", func() bool { return strings.Contains(ann.novel.Text(), libel) })
+	p.replace(ann, libel, "")
+	ann.SetOffline(true)
+
+	p.restoreWithRecovery(monday, time.Hour)
+	p.Do(204, p.Admin, "DELETE", "manuscripts/novel/versions", "")
+	if got := p.comeBack(ben, ann); got != "\nA harmless book." {
+		t.Fatalf("the novel reads %.100q", got)
+	}
+	if list := apitest.JSON[api.Versions](p.Do(200, p.Admin, "GET", "manuscripts/novel/versions", "")); len(list.Versions) > 0 {
+		t.Errorf("the versions are %+v", list.Versions)
+	}
+	if n := p.storedBases(); n > 0 {
+		t.Errorf("%d bases are stored", n)
+	}
 }

@@ -41,6 +41,10 @@ const Farewell Op = 13
 // RetireAbsent is Retire unless the laptop is connected. An owner of release 1.0 does nothing.
 const RetireAbsent Op = 14
 
+// LogRestore puts a manuscript on the branch of the cluster's last restore, which otherwise waits until it has something to log.
+// An owner of release 1.0 does nothing.
+const LogRestore Op = 15
+
 // A Report is the owner's answer, once what was asked is saved.
 type Report struct {
 	Done      bool // false if there was nothing to do: it exists already, is not there, the laptop or backup holds no pin, or a recovery forbids cuts
@@ -172,6 +176,8 @@ func (m *manuscript) call(c call) {
 	case c.op == BackupKeep:
 		m.owner.KeepBackup(uint32(c.id))
 		c.done = true
+	case c.op == LogRestore:
+		c.done = m.owner.LogRestore()
 	case c.op == HoldCuts:
 		m.cuts.heldUntil = m.partition.server.env.Now() + time.Duration(c.id)*time.Second
 		c.done = true

@@ -22,6 +22,8 @@ type moment struct {
 	reason Reason
 	member int // whose change follows, or nobody
 	size   int // characters that the change deletes
+
+	relogged uint64 // a second id, which stays the same if an adoption logs the entry again; 0 if id does
 }
 
 const nobody = -1
@@ -148,7 +150,7 @@ func (k keeper) search() (found *search, due []moment, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	due = slices.DeleteFunc(found.thatFit(), func(m moment) bool { return slices.Contains(known.handled, m.id) })
+	due = slices.DeleteFunc(found.thatFit(), known.hasHandled)
 	return found, mostNeeded(due, k.most), nil
 }
 
@@ -192,10 +194,10 @@ func byPoint(a, b moment) int { return a.point.compare(b.point) }
 
 // addMoment leaves it to the caller to drop what is beyond the limits.
 func (s *Set) addMoment(replay *replayer, m moment, v Version) error {
-	if slices.Contains(s.handled, m.id) {
+	if s.hasHandled(m) {
 		return nil // another server was quicker
 	}
-	s.handled = append(s.handled, m.id)
+	s.markMoment(m)
 	state, err := replay.stateAt(m.point)
 	if err != nil || state.Doc.Len() == 0 {
 		return err
@@ -258,21 +260,22 @@ func searchArchive(a manuscriptlog.Archive, known *Set) (s *search, err error) {
 			s.start.observe(e.Edits)
 			f.entry(index, e.Member, e.Edits)
 		case manuscriptlog.Fallback:
-			id := momentID(e.Replica, index, 0)
-			s.moments = append(s.moments, moment{id, state{point{index, 0}, f.growth}, Fallback, e.Member, largeDeletion})
+			id, relogged := momentID(e.Replica, index, 0), momentID(fallbackNote, e.Replica, ledger.Members[e.Member].Count, 0)
+			s.moments = append(s.moments, moment{id, state{point{index, 0}, f.growth}, Fallback, e.Member, largeDeletion, relogged})
 		case manuscriptlog.Cut: // the next cut's search starts here, and must find the same runs
 			f = newFinder(f.growth, ledger.Members)
 		case manuscriptlog.Adopt:
-			// The state may come from after a large deletion whose version was lost together with the log.
+			// The state may come from after a large deletion whose version was lost together with the log. That deletion is older
+			// than any erasure since the restore.
 			adopted, err := manuscriptlog.LoadSnapshot(e.Snapshot)
 			if err = cmp.Or(err, s.start.makeExact(a)); err != nil {
 				return err
 			}
 			growth := adopted.Doc.Len() - s.start.length
 			loss := run{state: state{growth: f.growth}, deleted: f.growth - growth}
-			if loss.large(s.start.length) {
+			if loss.large(s.start.length) && !known.Noted(factErasedOn, ledger.Branch) {
 				id := momentID(adopted.Ledger.Index, adopted.Ledger.Position().Term, index)
-				s.moments = append(s.moments, moment{id, state{point{index, 0}, f.growth}, Deletion, nobody, loss.deleted})
+				s.moments = append(s.moments, moment{id, state{point{index, 0}, f.growth}, Deletion, nobody, loss.deleted, 0})
 			}
 			s.runs = append(s.runs, f.runs...)
 			f = newFinder(growth, nil)
@@ -321,7 +324,7 @@ func (s *search) judgeRuns(a manuscriptlog.Archive) error {
 			}
 		}
 		if large := r.large(s.start.length); large && !r.erased {
-			s.moments = append(s.moments, moment{stampID(r.stamp), r.state, Deletion, r.member, r.carried + r.deleted})
+			s.moments = append(s.moments, moment{stampID(r.stamp), r.state, Deletion, r.member, r.carried + r.deleted, 0})
 		} else if !large && isOpen {
 			s.crossesCut = true
 			s.open = append(s.open, openRun{last, r.carried + r.deleted})

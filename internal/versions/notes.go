@@ -19,6 +19,7 @@ const (
 	branchNote  // only among the bases
 	discardNote // see NoteDiscard; it is never forgotten
 	erasedEditNote
+	fallbackNote
 )
 
 // An openRun is one that its writer may go on with after a cut, or an erasure of versions.
@@ -129,6 +130,16 @@ func (s *Set) erasuresIn(a manuscriptlog.Archive) (map[uint64]erasure, error) {
 // gets a version of its own, which has nothing that was deleted before.
 func (s *Set) NoteErasure(at manuscriptlog.Position) { s.markHandled(erasureID(at)) }
 
+func (s *Set) hasHandled(m moment) bool {
+	return slices.Contains(s.handled, m.id) || m.relogged != 0 && slices.Contains(s.handled, m.relogged)
+}
+
+func (s *Set) markMoment(m moment) {
+	if s.markHandled(m.id); m.relogged != 0 {
+		s.markHandled(m.relogged)
+	}
+}
+
 func (s *Set) markHandled(id uint64) {
 	if !slices.Contains(s.handled, id) {
 		s.handled = append(s.handled, id)
@@ -138,7 +149,10 @@ func (s *Set) markHandled(id uint64) {
 // ErrErasedMeanwhile means that a version was not added, since it may have been read before an erasure.
 var ErrErasedMeanwhile = errors.New("versions have been erased since the text was read")
 
-const factErasure = "erasure" // of a count
+const (
+	factErasure  = "erasure"   // of a count
+	factErasedOn = "erased on" // of a branch
+)
 
 // Erasures returns how often all the versions have been erased.
 func (s *Set) Erasures() (n int) {
@@ -150,7 +164,7 @@ func (s *Set) Erasures() (n int) {
 
 // EraseAll erases every version, given the manuscript as it is stored and where its log ends. No later version is read from
 // a text that lacks any of those edits. It notes each writer's last, for searches, and counts itself, for readings under way.
-func (l Log) EraseAll(ctx context.Context, a manuscriptlog.Archive, end manuscriptlog.Position) error {
+func (l Log) EraseAll(ctx context.Context, a manuscriptlog.Archive, end manuscriptlog.Place) error {
 	if err := l.eraseBases(ctx, a); err != nil {
 		return err
 	}
@@ -173,9 +187,10 @@ func (l Log) EraseAll(ctx context.Context, a manuscriptlog.Archive, end manuscri
 			s.markHandled(id)
 		}
 		for _, m := range found.moments { // release 1.0 heeds only these
-			s.markHandled(m.id)
+			s.markMoment(m)
 		}
-		s.NoteErasure(end)
+		s.NoteErasure(end.Position)
+		s.Note(factErasedOn, end.Branch)
 		s.Note(factErasure, s.Erasures()+1)
 		return nil
 	})

@@ -183,3 +183,23 @@ func TestEveryAutomaticVersionLastsItsTimeThoughTheRoomIsFull(t *testing.T) {
 		t.Errorf("version %d has been pushed out", id)
 	}
 }
+
+// The second log has the same items of Ann's at later indexes, as it would after an adoption.
+func TestAnErasedVersionOfAFallbackStaysAwayIfThatIsLoggedAgain(t *testing.T) {
+	log := Of(new(store.Memory), "novel")
+	keep := func(writers ...string) (kept int) {
+		l := newDraftedLog(writers...)
+		l.made(l.doc.Insert(authorOf(0), 0, "A libel."))
+		l.send(0)
+		l.entries.Add(&manuscriptlog.Entry{Kind: manuscriptlog.Fallback, Replica: authorOf(0).Replica})
+		must(0, log.KeepMoments(t.Context(), l.archive(), time.Now(), time.Hour))
+		return must(log.Summary(t.Context())).Count
+	}
+	if keep("ann") != 1 {
+		t.Fatal("the fallback has no version")
+	}
+	must(0, log.Update(t.Context(), func(s *Set) error { return s.Remove(func(Version) bool { return true }) }))
+	if keep("ann", "ben") != 0 {
+		t.Error("its version is back")
+	}
+}
