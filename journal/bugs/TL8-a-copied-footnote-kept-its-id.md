@@ -6,7 +6,7 @@
 
 **Cause.** The editor gave a pasted note no new id, and an export takes the first note of each id.
 
-**Fix.** A pasted or dropped note whose id is taken gets a new one, with the references that came with it.
+**Fix.** A pasted or dropped note whose id is taken gets a new one, with the references that came with it. See TN1 for one that comes with none.
 
 **Test.** "a footnote that is copied with its reference is the only one of its id", in web/test/editing.test.ts.
 

@@ -1,7 +1,7 @@
 // A footnote is a reference in the text, and a container with the same id. Its text is ordinary text, so it merges as any does.
 
 import { Node, type Editor } from "@tiptap/core";
-import type { Node as DocNode } from "prosemirror-model";
+import { Slice, type Node as DocNode } from "prosemirror-model";
 import { Plugin, TextSelection, type Transaction } from "prosemirror-state";
 import { Mapping } from "prosemirror-transform";
 import { Decoration, DecorationSet } from "prosemirror-view";
@@ -42,6 +42,7 @@ export const Footnote = Node.create({
       },
       appendTransaction: (transactions, _old, state) => renameCopies(transactions, state.tr),
       props: {
+        transformPasted: (slice, view) => withoutOpenNote(slice, view.state.doc),
         decorations(state) {
           return this.getState(state);
         },
@@ -79,7 +80,18 @@ export function addFootnote(editor: Editor): boolean {
   return true;
 }
 
-/** Gives a new id to each pasted or dropped note whose id another note has, and to the references that came with it. */
+/** Words that are copied from inside a note are pasted as words. They stay a note only for a reference that has lost its own. */
+function withoutOpenNote(slice: Slice, doc: DocNode): Slice {
+  const { content, openStart, openEnd } = slice;
+  const note = content.firstChild;
+  if (note?.type.name !== "footnote" || openStart === 0) return slice;
+  const namesakes = partsOf(doc).filter(({ node }) => node.attrs.id === note.attrs.id);
+  if (namesakes.length > 0 && namesakes.every(({ node }) => node.isInline)) return slice;
+  const rest = content.cut(note.nodeSize);
+  return new Slice(note.content.append(rest), openStart - 1, rest.size > 0 ? openEnd : Math.max(0, openEnd - 1));
+}
+
+/** Gives a new id to each pasted or dropped note that comes with a reference, and to that, if another note has its id. */
 function renameCopies(transactions: readonly Transaction[], tr: Transaction): Transaction | null {
   if (!transactions.some((made) => ["paste", "drop"].includes(made.getMeta("uiEvent")))) return null;
   const back = new Mapping(transactions.flatMap((made) => made.mapping.maps)).invert();
@@ -87,7 +99,8 @@ function renameCopies(transactions: readonly Transaction[], tr: Transaction): Tr
   const parts = partsOf(tr.doc);
   const taken = new Set(parts.filter((part) => part.node.isBlock && !isNew(part)).map(({ node }) => node.attrs.id));
   const added = parts.filter(isNew);
-  const copies = added.filter(({ node }) => node.isBlock && taken.has(node.attrs.id));
+  const referred = new Set(added.filter(({ node }) => node.isInline).map(({ node }) => node.attrs.id));
+  const copies = added.filter(({ node }) => node.isBlock && taken.has(node.attrs.id) && referred.has(node.attrs.id));
   const ids = new Map(copies.map(({ node }) => [node.attrs.id, newId()]));
   for (const { node, pos } of added) {
     if (ids.has(node.attrs.id)) tr.setNodeAttribute(pos, "id", ids.get(node.attrs.id));

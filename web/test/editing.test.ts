@@ -288,6 +288,23 @@ test("words typed at the end of a paragraph do not become part of a co-editor's 
   }
 });
 
+test("a word that is copied from a footnote makes no note of the paragraph that it is pasted in", async () => {
+  const [ann] = await begin("\nThe Goths came.\nBury disagrees.");
+  const editor = editorOn(ann);
+  select(editor, "came.", true);
+  addFootnote(editor);
+  type(editor, "Gibbon, page 10");
+  select(editor, "Gibbon");
+  const { dom } = editor.view.serializeForClipboard(editor.state.selection.content());
+  select(editor, "Bury");
+  editor.commands.setTextSelection(editor.state.selection.from);
+  editor.view.pasteHTML(dom.innerHTML, new Event("paste") as ClipboardEvent);
+  assert.deepEqual(
+    editor.state.doc.children.map((node) => `${node.type.name}: ${node.textContent}`),
+    ["paragraph: The Goths came.", "footnote: Gibbon, page 10", "paragraph: GibbonBury disagrees."],
+  );
+});
+
 for (const how of ["copied", "moved"])
   test(`a footnote that is ${how} with its reference is the only one of its id`, async () => {
     const [ann] = await begin("\nThe Goths came.\nEnd.");

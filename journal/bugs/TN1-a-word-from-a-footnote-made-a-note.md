@@ -1,0 +1,11 @@
+# TN1: a word that was copied from a footnote made a note of a paragraph
+
+**Found by** a tester of TL8's fix, in Chromium with a real server.
+
+**How it showed.** A word from a note was pasted at the start of a paragraph, which became a note without a reference. Word exports left it out.
+
+**Cause.** Copied words bring the note around them along. TL8's fix then gave that note a new id, which nothing referred to. Before, exports had at least kept it in the body.
+
+**Fix.** What is copied from inside a note is pasted without it, unless a reference in the book has lost that note. A pasted note gets a new id only if a reference comes with it.
+
+**Test.** "a word that is copied from a footnote makes no note of the paragraph that it is pasted in", in web/test/editing.test.ts.
