@@ -613,11 +613,27 @@ func TestAReadingFromBeforeAnErasureIsNotStoredAfterIt(t *testing.T) {
 	}
 }
 
+// A secretSeeingStore notes whether the secret has ever been among any versions.
+type secretSeeingStore struct {
+	store.Store
+	hadSecret atomic.Bool
+}
+
+func (s *secretSeeingStore) Append(ctx context.Context, log store.Log, after store.Pos, data []byte) (store.Pos, error) {
+	if log.Kind == store.Version && strings.Contains(string(data), secret) {
+		s.hadSecret.Store(true)
+	}
+	return s.Store.Append(ctx, log, after, data)
+}
+
 func TestAnExpiredVersionIsErasedAsSoonAsDeletedTextIs(t *testing.T) {
 	t.Parallel()
-	st := new(store.Memory)
+	st := &secretSeeingStore{Store: new(store.Memory)}
 	s := apitest.New(t, 1).Start(server.Config{Store: st, Partitions: 1, KeepVersions: time.Second, EraseWithin: 2 * time.Second})
-	s.Do(200, s.Admin, "PUT", "manuscripts/book/content", secret)
-	s.Do(200, s.Admin, "PUT", "manuscripts/book/content?force=true", "Nothing.") // which keeps a version
+	s.Do(200, s.Admin, "PUT", "manuscripts/novel/content", secret)
+	s.Do(200, s.Admin, "PUT", "manuscripts/novel/content?force=true", "Nothing.")
+	if !st.hadSecret.Load() {
+		t.Fatal("the import has kept no version")
+	}
 	s.Eventually("the text has left the store", func() bool { return !held(s.Ctx, st, secret) })
 }
