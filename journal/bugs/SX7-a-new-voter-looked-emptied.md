@@ -19,3 +19,7 @@ The seed passes on d23a6b9 with the fix, but plays differently. With the first h
 
 **Cost.** Seven bytes in each acknowledgement from a blank disk, and a promotion may wait for the entries that were under way. Release 1.0 neither marks nor reads the mark,
 so a group whose leader or learner is of 1.0 promotes as before.
+
+**Attacked.** On real processes, a node was replaced 168 times: idle, under load, and with nodes of 1.0. The newcomer was often killed as it joined, and about half the time another disk
+was emptied too. No loss was reported, and no saved word was lost. One change beside 1.0 did not finish: the leaving node, of 1.0, stopped answering and logged nothing, and a group waited for it.
+Why is not known, and 80 more such changes did not repeat it. No run shows that it met the narrow moment that the fix closes.

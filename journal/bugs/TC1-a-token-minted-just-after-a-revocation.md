@@ -11,3 +11,6 @@
 **Test.** `TestATokenThatIsMintedOnceARevocationIsAnsweredWorks`, in internal/api.
 
 **Cost.** Revoking a subject takes up to a second. A minter whose clock is slow must still wait for as long as it is behind.
+
+**Attacked.** On real processes. The first case passes. In 120 more revocations, half of them beside a server of 1.0, the next token worked at once on both servers, and the old one was refused.
+A subject that revokes itself gets its 201. Nothing broke.

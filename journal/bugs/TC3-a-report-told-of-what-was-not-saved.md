@@ -12,3 +12,6 @@ Without a crash, a cut once got 409, "it recovers from a restore", in a cluster 
 **Tests.** `TestAReportTellsOnlyOfWhatIsSaved` and `TestACutIsNotRefusedForAManuscriptThatIsMadeJustAfterIt`, in internal/server.
 
 **Cost.** None.
+
+**Attacked.** On real processes. The first case passes, 40 of 40. Six names were made and deleted 1,100 times beside reads and cuts, while store nodes were killed and paused.
+No answer was undone, and no cut got 409. With one store node of 1.0, ten cuts still did.

@@ -14,3 +14,6 @@ has missed and the ledger still lists, whichever is earlier. It cannot have been
 
 **Cost.** One small entry each six hours, for each connected writer of a manuscript without cuts. A laptop is retired up to twelve hours later.
 Time that a laptop spent connected to an owner of 1.0 was never recorded, and still counts as silence.
+
+**Attacked.** The first case passes on real processes. The six hours were not waited for. A build that refreshes every second ran for eleven minutes under load, with kills, pauses, retirements and restores,
+and nothing broke. By reading, a laptop that is connected with a token that may only read is not refreshed, and still counts as silent.

@@ -11,3 +11,5 @@
 **Test.** `TestANameThatIsMadeAgainAfterATakeoverIsSoonInItsFile`, in internal/server.
 
 **Cost.** After a takeover, the file of each active manuscript whose name was once deleted is written at once.
+
+**Attacked.** On real processes. The first case passes. Names were made again 1,600 times while store nodes were killed and paused, 500 of them beside 1.0, and each was in the next list. Nothing broke.

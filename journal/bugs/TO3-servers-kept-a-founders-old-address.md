@@ -11,3 +11,6 @@
 **Test.** `TestARunningClientLearnsAFoundersNewAddress`, in internal/store/datanode.
 
 **Cost.** One small frame for each connection. A server of 1.0 ignores it.
+
+**Attacked.** On real processes. The first case passes, and so do restarts one by one, with the moved founder first or last. But the fix caused TM1: a founder that was restarted with
+wrong addresses in `--peers` gave them to every running server. They kept them after it was switched off, and one with a single address in `--stores` answered nothing. Before the fix that did no harm.
