@@ -13,3 +13,5 @@ a writer, the laptop's next entry decides, and only doubt about its last entry r
 **Test.** The story `recovery-adopts-edits-that-many-runs-have-sent-again`. NB1's tests still show the refusal that is needed.
 
 **Cost.** None is added. A state is still merged if a laptop's stream there is longer than this log's by eight writers or more, and this log has some of it since the restore.
+
+**Attacked.** On a real server the case passes with 2, 9 and 20 starts after the restore, and three stories of NB1 still keep their words. A tester found nothing.

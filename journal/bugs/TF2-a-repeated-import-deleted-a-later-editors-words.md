@@ -14,3 +14,6 @@ the attempt. Otherwise the repeat merges, as when somebody has typed. Counting t
 
 **Cost.** In a book that has had 128 laptops and imports, a repeat after a cut needs the attempt's steps and its version. Without them it gets 412, and changes nothing.
 If the attempt's own row has been forgotten too, the repeat gets 412, as it did before.
+
+**Attacked.** A tester broke real imports off with kill -9 in a crowded book, once or twice, with and without a cut or a co-editor. The text was right each time.
+But the repeat says that it was merged with newer changes even if nobody has typed (TR5).

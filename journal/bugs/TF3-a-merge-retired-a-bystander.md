@@ -13,3 +13,5 @@ The last edit's stamp is in the row however many writers are forgotten.
 **Test.** The story `recovery-merge-spares-a-laptop-that-is-merged-already`.
 
 **Cost.** None is added. NB3's remains for a laptop of which a merge does bring in edits.
+
+**Attacked.** On a real server the bystander keeps its pin after 4, 11 and 20 starts, and NB3's stories still have each paragraph once. A tester found nothing.

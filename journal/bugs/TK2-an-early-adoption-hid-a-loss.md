@@ -13,3 +13,5 @@ might have brought Ben's place back. All the tests had the days pass first.
 **Test.** `TestAForgottenLaptopBringsItsWordsBackAfterAnEarlyAdoptionToo`, in client.
 
 **Cost.** HA7's cost, about 7 bytes a term and a pass over a window's entries in each cut, begins sooner for a manuscript that has been restored.
+
+**Attacked.** On real processes the case passes, and so do two restores with adoptions. A retired laptop brings no deleted word back. A tester found nothing.

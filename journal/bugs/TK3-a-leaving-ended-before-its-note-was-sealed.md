@@ -13,3 +13,8 @@ but it was the usual outcome. SX6's test had been changed to reconnect until the
 just leaves and closes again.
 
 **Cost.** A leaving takes one or two more round trips, and at worst 10 s more.
+
+**Attacked.** On real processes the case now passes, also if the program exits without closing. The wait ends promptly at a server of 1.0, a paused server, a close, going offline or a cancelled context.
+A tester found two holes and a new bug. On a line of 250 to 300 ms, a keep-alive's Pong is taken for a server of 1.0, so nothing waits (TR1). A laptop that leaves 100 manuscripts at 150 ms and closes stores
+no sealed note (TR2). In JavaScript, a `leave` that still waits removes an image that was saved after the manuscript was opened again (TR3).
+`TestALaptopThatHasLeftDoesNotWaitForACoEditorWhoHasLeftAndLostAccess` allowed 20 s then, where it had allowed 2 s. Its old body, with 2 s, passed 40 runs of 40.
