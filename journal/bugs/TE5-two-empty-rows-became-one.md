@@ -12,3 +12,5 @@ had one new row, and four columns.
 **Test.** `TestEmptyRowsThatTwoLaptopsAddOfflineAreBothKept`, in client.
 
 **Cost.** The patch that `blocks.Diff` returns is no longer the same each time.
+
+**Attacked.** A tester merged pairs of `blocks.Diff` patches in one process: two empty rows, columns or tables, a row and a column, and one list made twice. All read rightly. Separate laptops were not tried.

@@ -18,3 +18,7 @@ A change in what has moved is then a conflict, as for any paragraph. Three more 
 In 3,000 random sets of sections, 228 merges were wrong and 551 comments misplaced; now none is. 1,313 merges go through, where 1,288 did rightly.
 
 **Cost.** Those refusals.
+
+**Attacked.** A tester compared real processes before and after the fix, and found two merges that were refused before and are now wrong. Doubt about a column is ignored, so with one renamed and one
+added, a saved change lands under the new heading (TS4). When chapters are renumbered, a recurring first paragraph stays with the number (TS5). In 2,023 random merges of prose, in one process, none
+was wrong. The test that the fix replaced is stricter than it was.

@@ -23,3 +23,7 @@ A row is known by its whole text, or by its first cell that no other row has (wo
 Importing a table of 5,000 rows takes 3.3 s of processor time, not 2.3. A full-size book takes no more time or memory.
 
 **What no comparison can tell.** A row that is deleted, and a new one in its very place, are one row whose cells have been rewritten.
+
+**Attacked.** A tester found three faults on real processes, in cases that the build before the fix gets right. If a value passes from one row to the next ("editing", from Chapter 2 to Chapter 3), so does a
+co-editor's change or comment (TS1). Two like tables can be paired crosswise (TS2). Splitting or joining tables, or merging cells, retypes text that has not moved (TS3). For 10,000 random pairs of texts with
+disordered markers, the patch always gave the second text.

@@ -11,3 +11,6 @@
 **Test.** `TestASuggestionOfTheSameWordDoesNotStandForAnImports`, in api.
 
 **Cost.** While the suggestion is open, the import is refused. A merge into a text that hides something makes one more comparison.
+
+**Attacked.** A tester ran 21 pairs of a suggestion and a file on real processes, each rejected, accepted and left open. No word of a file was lost, and repeating an import changed nothing. A link or format
+can still land on hidden text and be lost unlisted, as before the fix (TS6).
