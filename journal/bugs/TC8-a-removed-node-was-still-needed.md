@@ -14,3 +14,6 @@ the refusal in `stet nodes add` all see it.
 
 **Cost.** A few bytes for each group in a node's status. The address of a dead node cannot be added again until its groups have dropped it. Nodes of 1.0 report no
 voters, so a group that only they hold is judged as before.
+
+**Attacked.** On real processes. With one replica, four nodes in turn were removed while they were paused again and again, and killed as soon as `--wait` returned. Every manuscript could be read.
+With three, the removal of a paused node and of a dead one ended, and the dead one's address could be added again. Nothing was found.

@@ -14,3 +14,6 @@ Answering 204 everywhere was the other choice. But a laptop could then still mak
 
 **Cost.** One more read of the store for an unused name. In a restored cluster, an owner that does not erase such a name causes a 503, not a 404. That is one
 of release 1.0, or one that has yet to hear of a loss.
+
+**Attacked.** On real processes: in a new cluster, in a recovery, after one, and after a restore with none. No deletion that answered 404 erased comments, and none got 503. Nothing was found.
+Deleting a name that is already deleted answers 204, and does take comments that were written under it since.

@@ -12,3 +12,6 @@ the partitions' logs before its first such check. That can take minutes, in whic
 **Test.** `TestABackupChecksWhatItHasReadBeforeItCopiesAnyManuscript`, in cmd/stet.
 
 **Cost.** The marks are written during that time too.
+
+**Attacked.** On three real store nodes, with a server built to detect races. Under edits, cuts, deletions and 13 kills and pauses, 278 backups ran, two at a time. Each had the last saved word, none failed
+or was set aside, and no race was reported. Disks were not put back during the pinning.

@@ -12,3 +12,5 @@ writes one record at a time and has a minute for a log. The tester measured 12 s
 **Test.** `TestBackupsLeaveNoLongSettingForRelease1ToCarry`, in cmd/stet.
 
 **Cost.** None.
+
+**Attacked.** A cluster that 1.0 had founded made 278 backups and went back to 1.0. The backup that 1.0 then made had no marks, and its restore took under a second and gave the same text.

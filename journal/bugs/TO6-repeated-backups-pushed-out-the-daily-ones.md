@@ -16,3 +16,6 @@ It goes on past a file that it cannot delete. And a schedule does not repeat a b
 
 **Cost.** Without `--every` the period is a day. A series that another scheduler runs more often keeps up to twice as many backups, and repeats can
 still push out its hourly ones.
+
+**Attacked.** On real processes. Both of the first cases pass. Eight repeats in a row left the earlier days' and weeks' backups, and a schedule with a full output still pruned.
+An encrypted series kept the backup from before each of two losses. The fix caused one fault: after a backup that is dated far ahead, all later ones fall in one period, so those from before it stay until that date (TQ4).

@@ -19,3 +19,7 @@ Only store nodes report in this way. A laptop's proof goes through `ProvesLoss`,
 **Cost.** One more takeover for each node that reports the loss in a later second. A node that is always started with `--trust-disk` prolongs the recovery each time.
 
 **What it does not change.** A manuscript whose recovery an operator has ended by name is not taken back in, since only a new id could do that. It has one when a laptop proves the loss.
+
+**Attacked.** On three real store nodes. After a restore and then two lost disks, the absent laptop was listed and the merge was exact, also with the server left running, and for a book made in between.
+A node that returned late, and plain restarts, did not move the date. Two faults were found. A name that was deleted and used again in the first recovery stays out of the second, like one
+that was ended by name, and a paragraph doubled (TQ1; so it was before). And the fix caused one: if the adoption and its grant fall in the recovery's first second, the next owner makes new writers wait again (TQ3).

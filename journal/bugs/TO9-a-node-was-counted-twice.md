@@ -13,3 +13,6 @@ Removing the wrong address undoes the mistake.
 **Test.** `TestANodeIsNotCountedAgainUnderAnotherName`, in internal/store/datanode.
 
 **Cost.** A few bytes in a status. A node of 1.0 gives no id, and is still believed.
+
+**Attacked.** On real processes. Another name of a running node, or of one that was joining, was reported, and `--wait` did not succeed until it was removed. Such a name in `--stores`, and an address
+that was used again, raised no false alarm. Nothing was found.
