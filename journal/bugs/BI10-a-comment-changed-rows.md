@@ -12,3 +12,6 @@ was then in Ben's row.
 **Test.** `TestACommentFollowsItsRowOrIsListed`.
 
 **Cost.** The comment is listed, and did not follow its row. Since [TL2](TL2-a-cell-went-to-another-row.md) it does, and is listed only if its row is in doubt.
+
+**Second reader.** The test that replaced the first is stricter: it checks where the comment ends up as well as what is listed. It fails on the code before TL2's fix, and
+when rows in doubt are not listed. With the first test's two inputs, the comment now stays in Ann's row.

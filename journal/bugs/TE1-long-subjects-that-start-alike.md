@@ -13,3 +13,6 @@ that person's offline edits would have taken the fallback. The two also shared o
 
 **Cost.** A name that 1.0 has cut does not say whose it is, so `--subject` with the whole subject leaves it alone until its laptop returns and is named
 again. The subject as `stet stat` shows it still matches.
+
+**Attacked.** Five laptops of 1.0, with subjects of 88 bytes and more, returned with offline edits after an upgrade and again after a restore. None fell back, each long subject got a name of its own,
+and retiring one left the others. The cost is as stated.

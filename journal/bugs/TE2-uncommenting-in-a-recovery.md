@@ -14,3 +14,6 @@ end that manuscript's recovery, or give `--all`.
 **Test.** `TestUncommentingWaitsForTheThreadsThatARecoveryMayBring`, in internal/api.
 
 **Cost.** That wait, or that extra command.
+
+**Attacked.** After a real restore it refused whether or not the comments existed, also for a new book and after a kill of every process. `--all` and both ways of ending
+the recovery let it through, and a thread that a laptop had brought back kept its anchor.

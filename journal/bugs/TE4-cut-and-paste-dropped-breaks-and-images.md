@@ -14,3 +14,6 @@ web is, with the same notice.
 **Test.** "cutting and pasting keeps line breaks at the ends of paragraphs, and images that are only addresses", in web/test/content.test.ts.
 
 **Cost.** A relative image from another site now leaves its address in the text. It is never fetched.
+
+**Attacked.** Cutting and pasting with the keyboard in Chromium kept breaks in lists, quotes, headings and cells, and `<br>` as text in code and attributes. No pasted address was fetched.
+A scheme disguised with a control character passes for a relative address in the editor, but exports left it out and said so.

@@ -16,3 +16,6 @@ now come before it in the file, so its anchor is not made again either.
 
 **Cost.** 16 bytes for each reply or resolving, and 48 for each new thread, for good. A deleted comment that has no date, and whose words the file
 has changed too, counts as a new one: it looks just like the same remark made somewhere else, which must not be dropped.
+
+**Attacked.** It held for dated and undated comments with equal ones added before and after, for a thread that the file reopens, and after a kill of every process or a restore.
+A comment that a restore had lost was stored again, and `If-Match: *` still brings a deleted one back.

@@ -11,3 +11,6 @@
 **Test.** `TestANewCommentWithoutADateIsNotTakenForAnEarlierOne`, in convert.
 
 **Cost.** None.
+
+**Attacked.** It held for new comments before and after an equal one in the same file. A second file from the same export, with the same undated remark on other words,
+still joined the first one's thread (TT2). An undated comment is doubled if a file changes its words and adds a comment before it. The fix caused neither.

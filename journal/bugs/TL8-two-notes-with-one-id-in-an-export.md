@@ -11,3 +11,6 @@
 **Test.** `TestTwoNotesWithOneIDAreExportedWithTheirOwnReferences`, in convert.
 
 **Cost.** None.
+
+**Attacked.** Equal and unequal copies came back rightly from Word, Markdown and HTML, untouched or edited. If the first note has two references, the export gives the second
+of those the copy's note, and the copy's reference the first note (TT3).
