@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/stetsync/stet/blocks"
@@ -42,11 +43,16 @@ type imageState struct {
 	placed    []string // by edits that are in no write yet
 	placedIn  uint64   // the last write that has had any
 	countedTo uint64   // the last such write after which unsent was counted
+
+	placings atomic.Uint64 // how many edits have placed any; it can be read while the disk is in use
 }
 
 // noteEdit follows an edit of this laptop's own.
 func (s *imageState) noteEdit(patch delta.Delta) {
-	s.placed = append(s.placed, blocks.Images(patch)...)
+	if images := blocks.Images(patch); len(images) > 0 {
+		s.placed = append(s.placed, images...)
+		s.placings.Add(1)
+	}
 }
 
 // takePlaced returns the images that go with a write.
@@ -268,8 +274,21 @@ func (m *Manuscript) supplyImages() error {
 	if err != nil && !isLasting(err) {
 		return err
 	}
-	sent, unshown := without(slices.Concat(unsent, missing), refused), without(refused, shown)
-	return cmp.Or(m.useImages(func(t imageTable) error { return t.markSent(sent, unshown) }), err)
+	return cmp.Or(m.noteAnswers(without(slices.Concat(unsent, missing), refused), refused), err)
+}
+
+// noteAnswers stores which images the service has, and stops waiting for refused ones that have been taken out of the text.
+func (m *Manuscript) noteAnswers(sent, refused []string) error {
+	placings := m.images.placings.Load()
+	if len(refused) > 0 {
+		refused = without(refused, m.shownImages())
+	}
+	return m.useImages(func(t imageTable) error {
+		if m.images.placings.Load() != placings {
+			refused = nil // an edit may just have marked one, so the next round decides
+		}
+		return t.markSent(sent, refused)
+	})
 }
 
 func without(sources, others []string) []string {

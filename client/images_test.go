@@ -158,3 +158,34 @@ func TestLeaveEndsThoughTheManuscriptIsDeletedMeanwhile(t *testing.T) {
 		}
 	}
 }
+
+// Ann puts an image in the text while the service is making up its mind to refuse it.
+func TestAnImageThatIsShownWhileItIsRefusedStaysUnsent(t *testing.T) {
+	s := startNovelSite(t)
+	uploads, refuse := make(chan struct{}), make(chan struct{})
+	service := httputil.NewSingleHostReverseProxy(apitest.Must(url.Parse(s.URLs[0])))
+	var asked atomic.Int32
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Method == http.MethodPut:
+			close(uploads)
+			<-refuse
+			w.WriteHeader(http.StatusTooManyRequests)
+		case r.Method == http.MethodPost && asked.Add(1) > 1: // so that no later round mends the first
+			w.WriteHeader(http.StatusBadGateway)
+		default:
+			service.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(proxy.Close)
+	ann := s.Synced(s.Laptop(client.Options{Servers: []string{proxy.URL}}), "novel")
+	check(t, ann.Insert(0, "See "), ann.WaitSaved(s.Ctx))
+	src := apitest.Must(ann.AddImage(distinctPicture(1)))
+	<-uploads
+	check(t, ann.Edit(showPicture(src)), ann.WaitAcknowledged(s.Ctx))
+	close(refuse)
+	s.Eventually("the first round ends", func() bool { return asked.Load() > 1 })
+	if n := ann.Status().UnsentImages; n != 1 {
+		t.Errorf("%d images are unsent, though the text shows one that the service has refused", n)
+	}
+}

@@ -13,4 +13,4 @@
 **Cost.** None. Clients of 1.0 still cannot reach that name through the API, though they sync it.
 
 **Attacked.** On real processes, also beside 1.0. The first case passes, as do imports, cuts, backups and deleting its comments. Grants on other names do not reach it, and other names with a tab are refused.
-An image that a server of 1.0 refuses arrives after the upgrade. That showed an older fault, TM3: for a refused image, Go's `WaitSaved` could return nil.
+An image that a server of 1.0 refuses arrives after the upgrade. That showed an older fault, [TM3](TM3-a-refused-image-counted-as-saved.md): for a refused image, Go's `WaitSaved` could return nil.

@@ -551,3 +551,25 @@ test("`unsent` says why the service refuses a closed manuscript's image", async 
   await doc.close();
   await eventually(() => assert.match(String(stet.unsent?.[0]?.error), /image cannot be saved/));
 });
+
+test("an image that is put in the text while the service refuses it is not called saved", async (t) => {
+  const stet = connect({ url: server.url, token: server.admin, database: newDir() });
+  t.after(() => stet.close());
+  const doc = await stet.open("refused meanwhile");
+  await doc.insert(0, "See ");
+  await doc.saved();
+
+  // The first upload is refused once the image is in the text. Later rounds fail, so that none mends the first.
+  let [src, rounds] = ["", 0];
+  const realFetch = globalThis.fetch;
+  t.mock.method(globalThis, "fetch", async (...[url, init]: Parameters<typeof fetch>) => {
+    if (!String(url).includes("/images")) return realFetch(url, init);
+    if (init?.method === "POST") return ++rounds > 1 ? new Response("", { status: 502 }) : realFetch(url, init);
+    await doc.edit([imageOp(src)]);
+    return Response.json({ error: "no room" }, { status: 429 });
+  });
+  src = await doc.addImage(new Blob(["GIF89a refused meanwhile"]));
+  await eventually(() => assert.ok(rounds > 1));
+  assert.match(String(doc.status.error), /no room/);
+  assert.notEqual(doc.status.state, "saved");
+});

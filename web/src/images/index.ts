@@ -256,21 +256,22 @@ export class Images {
 
   async #visitNow(name: string) {
     await this.#filePlaced(name);
+    const before = this.#lastShown(name);
     const open = [...this.#open].find((manuscript) => manuscript.name === name && manuscript.isLoaded());
     if (open) {
       const shown = open.images();
-      const outcomes = await Promise.allSettled([this.#supply(name, shown), this.#fetchAll(name, shown)]);
+      const outcomes = await Promise.allSettled([this.#supply(name, before, shown), this.#fetchAll(name, shown)]);
       for (const outcome of outcomes) if (outcome.status === "rejected") throw outcome.reason;
       return;
     }
     if (this.#held.size === 0) return;
     const held = this.#heldFor(name);
     const summary = await this.#summaryOf(name).catch(() => ({ images: undefined })); // its text may be damaged
-    if (summary) return this.#supply(name, summary.images && new Set(summary.images));
+    if (summary) return this.#supply(name, before, summary.images && new Set(summary.images));
 
     // It has been left. A service that has no such manuscript may have deleted it, or may be yet to recover it.
     let absent: Absent | undefined;
-    await this.#supply(name, new Set(held.map(({ src }) => src))).catch((error) => {
+    await this.#supply(name, before, new Set(held.map(({ src }) => src))).catch((error) => {
       if (!(error instanceof Absent)) throw error;
       absent = error;
     });
@@ -299,8 +300,9 @@ export class Images {
   /**
    * Tells the service which images the text needs, and uploads those that it lacks and this laptop has. `shown` is unset if
    * that is not known. An image that is refused, and that the text does not show, stays for an undo but is no longer unsent.
+   * `before` is `#lastShown` from before the text was read. It tells which images any tab has put in the text since.
    */
-  async #supply(name: string, shown?: Set<string>) {
+  async #supply(name: string, before: Map<string, number>, shown?: Set<string>) {
     const placed = [...this.#placed.values()].filter((image) => image.name === name);
     const unsent = new Set([...this.#heldFor(name).filter(({ unsent }) => unsent), ...placed].map(({ src }) => src));
     const onlyReads = levelWith(this.#service.tokenFor(name), name) === "read";
@@ -328,7 +330,9 @@ export class Images {
     if (unsent.size > 0 || (images.length > 0 && !onlyReads))
       await this.#call("POST", name, "", JSON.stringify({ images })).then(upload, noteRefusal(unsent));
 
-    const stuck = [...refused].filter(([src]) => shown?.has(src) ?? true);
+    const isStuck = (src: string) =>
+      refused.has(src) && ((shown?.has(src) ?? true) || this.#lastShown(name).get(src) !== before.get(src));
+    const stuck = [...refused].filter(([src]) => isStuck(src));
     for (const [src] of stuck) unsent.delete(src);
     for (const image of placed)
       if (unsent.has(image.src) && this.#placed.get(keyOf(image)) === image) this.#placed.delete(keyOf(image));
@@ -336,7 +340,7 @@ export class Images {
     else this.#refusals.delete(name);
     this.#changed();
     for (const image of this.#heldFor(name))
-      if (image.unsent && unsent.has(image.src)) await this.#write({ ...image, unsent: false });
+      if (image.unsent && unsent.has(image.src) && !isStuck(image.src)) await this.#write({ ...image, unsent: false });
     if (stuck.length > 0) throw stuck[0][1];
   }
 
@@ -407,6 +411,12 @@ export class Images {
 
   #heldFor(name: string): Held[] {
     return [...this.#held.values()].filter((image) => image.name === name);
+  }
+
+  /** When each of a manuscript's images was last known to be shown, by source. Putting one in the text changes that. */
+  #lastShown(name: string): Map<string, number> {
+    const images = [...this.#held.values(), ...this.#placed.values()].filter((image) => image.name === name);
+    return new Map(images.map(({ src, shown }) => [src, shown]));
   }
 
   /** Reads an image that any of this laptop's manuscripts has. */
